@@ -1,0 +1,3 @@
+module coppice.dev/coppice
+
+go 1.26

@@ -1,0 +1,66 @@
+package cluster
+
+import (
+	"strings"
+	"time"
+)
+
+// RepoID names a repository in keys and pack names. It is never reused.
+type RepoID uint32
+
+// Repo is a repository and its policy.
+type Repo struct {
+	ID   RepoID `json:"id"`
+	Name string `json:"name"`
+	// Trunk is the full name of the ref that HEAD points to.
+	Trunk string `json:"trunk"`
+	// Shared are the refs, besides trunk, that a large repository lists to everyone.
+	Shared []Pattern `json:"shared,omitempty"`
+	// LargeAfter is the number of refs past which listings are bounded.
+	LargeAfter int `json:"large_after"`
+	// Rules are tried in order; the first whose pattern matches a ref governs it.
+	Rules []Rule `json:"rules,omitempty"`
+}
+
+// Rule is the policy for the refs that match a pattern. The zero Rule allows everything.
+type Rule struct {
+	Refs     Pattern `json:"refs"`
+	NoForce  bool    `json:"no_force,omitempty"`
+	NoDelete bool    `json:"no_delete,omitempty"`
+	// QueueOnly refs move only through refs/for/.
+	QueueOnly bool `json:"queue_only,omitempty"`
+	// Pushers, if any, match the names of the only tokens that may move the ref.
+	Pushers []Pattern `json:"pushers,omitempty"`
+	// TTL, if set, is how long after its last push the ref is deleted.
+	TTL time.Duration `json:"ttl,omitempty"`
+}
+
+// RuleFor returns the rule that governs ref.
+func (r *Repo) RuleFor(ref string) Rule {
+	for _, rule := range r.Rules {
+		if rule.Refs.Match(ref) {
+			return rule
+		}
+	}
+	return Rule{}
+}
+
+// Pattern is a name in which each * stands for any run of characters, slashes included.
+type Pattern string
+
+// Match reports whether the pattern describes the whole of name.
+func (p Pattern) Match(name string) bool {
+	part, pattern, more := strings.Cut(string(p), "*")
+	name, ok := strings.CutPrefix(name, part)
+	if !ok || !more {
+		return ok && name == ""
+	}
+	for {
+		if part, pattern, more = strings.Cut(pattern, "*"); !more {
+			return strings.HasSuffix(name, part)
+		}
+		if _, name, ok = strings.Cut(name, part); !ok {
+			return false
+		}
+	}
+}

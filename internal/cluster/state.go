@@ -1,0 +1,83 @@
+// Package cluster describes what every node knows without asking: the members, the shards and their
+// slots, the repositories, and the epoch. The root group holds the truth, and each node serves from
+// its own copy, so that a push never waits for the root.
+package cluster
+
+import (
+	"context"
+	"time"
+)
+
+// NodeID names a node. It is small because every reference to a pack lists some, and never reused.
+type NodeID uint32
+
+// ShardID names one etcd group of ref records.
+type ShardID uint32
+
+// Slot is the unit in which ref records are placed on shards and moved between them.
+type Slot uint16
+
+// Slots is the number of slots in every cluster.
+const Slots = 1024
+
+// Epoch is a slowly rising number, and the one fence (I5). Only the root group advances it, so
+// whoever knows epoch e+1 learned it after everything that preceded that advance.
+type Epoch uint64
+
+// Roles is a set of the jobs that a node does.
+type Roles uint8
+
+// The roles.
+const (
+	RoleGateway Roles = 1 << iota
+	RoleRefs
+	RolePacks
+	RoleWorker
+)
+
+// Node is a member of the cluster.
+type Node struct {
+	ID    NodeID
+	Name  string
+	Zone  string
+	Roles Roles
+	// Addr is where other nodes call it; URL is where Git clients do.
+	Addr string
+	URL  string
+	// Leaving nodes take no new packs, hints or shards. Dead ones have been silent for so long
+	// that their copies are made again elsewhere.
+	Leaving bool
+	Dead    bool
+}
+
+// Shard is one etcd group of ref records.
+type Shard struct {
+	ID      ShardID
+	Members []NodeID
+}
+
+// State is one moment of the root group's contents. It is immutable once published.
+type State struct {
+	// Revision rises with every change.
+	Revision int64
+	// Replicas is the size of every replica group: 3 or 5, or 1 for a lone node.
+	Replicas int
+	// Grace is how long superseded packs stay readable.
+	Grace time.Duration
+	Epoch Epoch
+
+	Nodes  map[NodeID]Node
+	Shards map[ShardID]Shard
+	// Owners says where to ask for each slot. The shard itself has the last word.
+	Owners [Slots]ShardID
+
+	Repos map[string]*Repo
+}
+
+// Catalog is a node's copy of the root group.
+type Catalog interface {
+	// State returns the latest copy, without any network call.
+	State() *State
+	// AdvanceEpoch returns an epoch that no node knew before the call began.
+	AdvanceEpoch(ctx context.Context) (Epoch, error)
+}

@@ -1,0 +1,58 @@
+// Package hint keeps facts that speed things up and decide nothing: losing one costs time or a
+// retry, never a wrong answer. Each key holds a set of members, ordered by when they were last
+// added, on a few pack nodes chosen by hashing the key.
+package hint
+
+import (
+	"context"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+)
+
+// Kind separates the families of hints.
+type Kind byte
+
+// The kinds of hint.
+const (
+	// KindRoot maps the id of a commit or tag to lines that hold it.
+	KindRoot Kind = 'c'
+	// KindShared lists a repository's shared lines, each with a recent copy of its record.
+	KindShared Kind = 's'
+	// KindView maps a user to the refs and trunk commits that they lately used.
+	KindView Kind = 'v'
+	// KindListed names the recent tags and shared refs that a large repository lists to everyone.
+	KindListed Kind = 't'
+	// KindLog maps a ref to its past updates.
+	KindLog Kind = 'l'
+)
+
+// Key names a set.
+type Key struct {
+	Kind Kind
+	Repo cluster.RepoID
+	Name string
+}
+
+// Hint is one member of a set. Of two with the same Key and Member, the later Stamp wins.
+type Hint struct {
+	Key    Key
+	Member string
+	Value  []byte
+	Stamp  time.Time
+	// TTL, if set, is how long after Stamp the hint is forgotten.
+	TTL time.Duration
+	// Removed cancels earlier hints for the member, and is never returned by Get.
+	Removed bool
+}
+
+// Store is the hints of a whole cluster.
+type Store interface {
+	// Put returns once each hint is on a quorum of its nodes, so that any later Get sees it.
+	// It makes one call per node concerned.
+	Put(ctx context.Context, hints ...Hint) error
+
+	// Get returns at most limit members of a set, latest first. It makes do with one node's answer
+	// if a quorum is slow. A set keeps a bounded number of members, and drops the oldest.
+	Get(ctx context.Context, key Key, limit int) ([]Hint, error)
+}

@@ -1,0 +1,70 @@
+// Package packstore keeps immutable packs. A pack that was committed is on a write quorum of disks
+// or in the bucket (I2), and a read returns verified bytes or an error. Contents are opaque here;
+// package pack gives them meaning.
+package packstore
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+
+	"coppice.dev/coppice/internal/cluster"
+)
+
+// BlockBytes is the unit of checksums, reads and caching.
+const BlockBytes = 32 << 10
+
+// ErrGone means that every place that should hold a pack answered that it does not. A reader that
+// meets it has outlasted the grace period, and plans again from fresh records.
+var ErrGone = errors.New("pack no longer exists")
+
+// Name identifies a pack, and is never reused. It holds what is needed to tell whether the pack is
+// garbage: the slot of the one record that may name it, and the epoch in which it was begun.
+type Name struct {
+	Repo  cluster.RepoID
+	Slot  cluster.Slot
+	Epoch cluster.Epoch
+	Nonce [12]byte
+}
+
+// NewName returns a name that no pack has had.
+func NewName(repo cluster.RepoID, slot cluster.Slot, epoch cluster.Epoch) Name {
+	name := Name{Repo: repo, Slot: slot, Epoch: epoch}
+	rand.Read(name.Nonce[:])
+	return name
+}
+
+func (n Name) String() string { return fmt.Sprintf("%04d-%d-%d-%x", n.Slot, n.Repo, n.Epoch, n.Nonce) }
+
+// Location is all that is needed to read a pack.
+type Location struct {
+	Name Name
+	Size int64
+	// Nodes were each sent a copy, and a write quorum of them confirmed it. No nodes means that
+	// the pack is in the bucket.
+	Nodes []cluster.NodeID
+}
+
+// Store is somewhere to keep packs.
+type Store interface {
+	// Create begins a pack. The Writer holds a bounded amount of it in memory.
+	Create(ctx context.Context, name Name) Writer
+
+	// ReadBlocks returns count blocks of a pack, from block number first; the pack's last block may
+	// be short. The caller must not change them.
+	ReadBlocks(ctx context.Context, at Location, first int64, count int) ([][]byte, error)
+
+	// Delete removes every copy that it can reach. A pack that is not there is no error.
+	Delete(ctx context.Context, packs ...Location) error
+}
+
+// Writer receives the bytes of one pack.
+type Writer interface {
+	io.Writer
+	// Commit returns once the pack is durable.
+	Commit() (Location, error)
+	// Abort gives up. It does nothing after Commit.
+	Abort()
+}

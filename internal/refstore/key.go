@@ -1,0 +1,45 @@
+package refstore
+
+import (
+	"hash/crc32"
+	"strings"
+
+	"coppice.dev/coppice/internal/cluster"
+)
+
+// Kind separates the families of keys.
+type Kind byte
+
+// The kinds of key.
+const (
+	// KindRef keys are named by a full ref name, and hold its record or a directory marker.
+	KindRef Kind = 'r'
+	// KindHold keys are named by a full ref name, a NUL and a suffix. They keep packs that the
+	// ref's record does not name.
+	KindHold Kind = 'h'
+)
+
+// Key names a value. Keys sort by kind, repository and name, so a listing is one range per shard.
+type Key struct {
+	Kind Kind
+	Repo cluster.RepoID
+	Name string
+}
+
+// Slot places the key. It is part of the stored format.
+//
+// A ref's holds share its slot, so that one transaction can change both. So do the six names that
+// Git tries for one short name, so that a fetch by name asks one shard.
+func (k Key) Slot() cluster.Slot {
+	name, _, _ := strings.Cut(k.Name, "\x00")
+	name = strings.TrimSuffix(name, "/HEAD")
+	for _, namespace := range [...]string{"refs/heads/", "refs/tags/", "refs/remotes/", "refs/"} {
+		if short, ok := strings.CutPrefix(name, namespace); ok {
+			name = short
+			break
+		}
+	}
+	// The multiplication spreads CRCs of similar names, whose differences are linear.
+	sum := crc32.Update(uint32(k.Repo), crc32.IEEETable, []byte(name))
+	return cluster.Slot(uint64(sum) * 0x9e3779b97f4a7c15 >> 32 % cluster.Slots)
+}

@@ -1,0 +1,139 @@
+// Package refstore is compare-and-swap over sharded etcd groups. Reads are linearizable (I4), a swap
+// is one conditional write (I3), and both check in the same transaction that the shard still owns
+// the slot. Values are opaque here; package ledger gives them meaning.
+package refstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+
+	"coppice.dev/coppice/internal/cluster"
+)
+
+// Store is the ref records of a whole cluster.
+type Store interface {
+	// Epoch is the highest epoch this node has heard of, from the root group or from any floor.
+	Epoch() cluster.Epoch
+
+	// Read returns one Result for each Query, in order. Each reflects every swap acknowledged before
+	// the call. It asks each shard concerned once, all in parallel, and concurrent calls share trips.
+	// Keys of one slot are read at one moment. A shard that has not answered when ctx ends fails
+	// only its own Results.
+	Read(ctx context.Context, queries ...Query) []Result
+
+	// Swap applies txn or does nothing. It returns the version that the written keys now have, or
+	// a *ConflictError, a *FencedError, ErrUnavailable or ErrBusy (all: certainly not applied), or
+	// ErrUnknown. It never resends a transaction that may have been applied.
+	Swap(ctx context.Context, txn Txn) (Version, error)
+
+	// List yields the entries of a range in name order, in bounded memory. It accounts for every
+	// slot, and yields an error rather than come back short, unless the range is Partial.
+	List(ctx context.Context, r Range) iter.Seq2[Entry, error]
+
+	// Survey visits every entry, of every kind and repository, that a shard held at one moment, and
+	// returns the floors of the slots that it owned at that moment. It yields to other traffic.
+	Survey(ctx context.Context, shard cluster.ShardID, visit func(Entry) error) (map[cluster.Slot]Fence, error)
+
+	// Raise lifts the floors of every slot to at least floor, or fails having lifted some.
+	Raise(ctx context.Context, floor Fence) error
+}
+
+// Version identifies one state of a key. Absent is the state of a key that does not exist; no other
+// version recurs, even when the slot moves. A later state of a key has a greater version.
+type Version uint64
+
+// Absent is the version of a key that does not exist.
+const Absent Version = 0
+
+// Entry is a key's state.
+type Entry struct {
+	Key     Key
+	Version Version
+	Value   []byte
+}
+
+// Query asks for one key.
+type Query struct {
+	Key Key
+	// HeadBytes, if set, cuts the value to that length.
+	HeadBytes int
+	// Known, if it is the key's version, spares sending the value.
+	Known Version
+}
+
+// Result answers a Query.
+type Result struct {
+	Entry
+	Err error
+}
+
+// Range is the keys of one kind and repository whose names start with Prefix and sort after After.
+type Range struct {
+	Kind   Kind
+	Repo   cluster.RepoID
+	Prefix string
+	After  string
+	// HeadBytes, if set, cuts each value to that length.
+	HeadBytes int
+	// Limit, if set, is the most entries the caller will take.
+	Limit int
+	// Partial leaves out the shards that are slow or down, instead of failing.
+	Partial bool
+}
+
+// Txn is a conditional write of keys that share a slot.
+type Txn struct {
+	// Relies holds the oldest epochs that the writer relied on. Zero fields rely on nothing.
+	Relies Fence
+	Steps  []Step
+}
+
+// Step requires a key to be at a version, and may then change it.
+type Step struct {
+	Key    Key
+	Expect Version
+	// Put, if not nil, is the new value.
+	Put    []byte
+	Delete bool
+}
+
+// Fence holds an epoch for each kind of thing that can be reclaimed under a writer (I5). A slot has
+// one as its floor, and refuses a transaction that relies on anything older.
+type Fence struct {
+	// Packs concerns the epoch in the name of a pack that no record names yet.
+	Packs cluster.Epoch
+	// Lines concerns the epoch in which a borrowed line was last seen to be open to borrowers.
+	Lines cluster.Epoch
+	// Names concerns the epoch in which a directory marker was last seen to stand.
+	Names cluster.Epoch
+}
+
+// Admits reports whether a floor lets through a transaction that relies on these epochs.
+func (floor Fence) Admits(relies Fence) bool {
+	admits := func(floor, relied cluster.Epoch) bool { return relied == 0 || relied >= floor }
+	return admits(floor.Packs, relies.Packs) && admits(floor.Lines, relies.Lines) && admits(floor.Names, relies.Names)
+}
+
+var (
+	// ErrUnknown means that a swap may have been applied, or may yet be.
+	ErrUnknown = errors.New("outcome unknown")
+	// ErrUnavailable means that a shard could not be reached, and nothing was written.
+	ErrUnavailable = errors.New("ref shard unavailable")
+	// ErrBusy means that too many writers wait for one key or shard, and nothing was written.
+	ErrBusy = errors.New("too many writers are waiting")
+)
+
+// ConflictError reports that a key was not at the version expected.
+type ConflictError struct {
+	// Current holds the state of each Step's key, in order, at some moment during the call.
+	Current []Entry
+}
+
+func (*ConflictError) Error() string { return "the record has changed" }
+
+// FencedError reports that a transaction relied on an epoch below its slot's floor.
+type FencedError struct{ Floor Fence }
+
+func (e *FencedError) Error() string { return fmt.Sprintf("fenced by floor %+v", e.Floor) }
