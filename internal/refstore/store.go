@@ -1,6 +1,7 @@
 // Package refstore is compare-and-swap over sharded etcd groups. Reads are linearizable (I4), a swap
 // is one conditional write (I3), and both check in the same transaction that the shard still owns
-// the slot. Values are opaque here; package ledger gives them meaning.
+// the slot. Values are opaque here; package ledger gives them meaning. Callers may share the values
+// that they are given, and must not change them.
 package refstore
 
 import (
@@ -25,7 +26,8 @@ type Store interface {
 
 	// Swap applies txn or does nothing. It returns the version that the written keys now have, or
 	// a *ConflictError, a *FencedError, ErrUnavailable or ErrBusy (all: certainly not applied), or
-	// ErrUnknown. It never resends a transaction that may have been applied.
+	// ErrUnknown. It never resends a transaction that may have been applied. A transaction that is both
+	// stale and fenced gets the *ConflictError, whose entries may settle an earlier try.
 	Swap(ctx context.Context, txn Txn) (Version, error)
 
 	// List yields the entries of a range in name order, in bounded memory. It accounts for every

@@ -1,0 +1,155 @@
+package refstore
+
+import (
+	"bytes"
+	"context"
+	"iter"
+	"slices"
+	"sync"
+
+	"coppice.dev/coppice/internal/cluster"
+)
+
+// Memory is a Store in one process, for the tests of the packages above. It is one shard, under any
+// id, that owns every slot. It passes the same contract suite as the real one.
+type Memory struct {
+	mu      sync.Mutex
+	epoch   cluster.Epoch
+	floor   Fence
+	version Version
+	entries map[Key]Entry
+	counts  Counts
+}
+
+// Counts says how often a Memory was called, so that tests can assert costs.
+type Counts struct {
+	// Reads is the number of calls, and Keys the number of queries in them.
+	Reads, Keys  int
+	Swaps, Lists int
+}
+
+// NewMemory returns an empty store in epoch 1.
+func NewMemory() *Memory { return &Memory{epoch: 1, entries: map[Key]Entry{}} }
+
+// Counts returns the calls made so far.
+func (m *Memory) Counts() Counts {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.counts
+}
+
+// Advance stands in for cluster.Catalog's AdvanceEpoch.
+func (m *Memory) Advance() cluster.Epoch {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.epoch++
+	return m.epoch
+}
+
+// Epoch implements Store.
+func (m *Memory) Epoch() cluster.Epoch {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.epoch
+}
+
+// Read implements Store.
+func (m *Memory) Read(_ context.Context, queries ...Query) []Result {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.counts.Reads++
+	m.counts.Keys += len(queries)
+	results := make([]Result, len(queries))
+	for i, q := range queries {
+		results[i].Entry = q.Answer(m.get(q.Key))
+	}
+	return results
+}
+
+func (m *Memory) get(key Key) Entry {
+	entry := m.entries[key]
+	entry.Key = key
+	return entry
+}
+
+// Swap implements Store.
+func (m *Memory) Swap(_ context.Context, txn Txn) (Version, error) {
+	if err := txn.Check(); err != nil {
+		return Absent, err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.counts.Swaps++
+	current, stale := make([]Entry, len(txn.Steps)), false
+	for i, step := range txn.Steps {
+		current[i] = m.get(step.Key)
+		stale = stale || current[i].Version != step.Expect
+	}
+	if stale {
+		return Absent, &ConflictError{Current: current}
+	}
+	if !m.floor.Admits(txn.Relies) {
+		return Absent, &FencedError{Floor: m.floor}
+	}
+	m.version++
+	for _, step := range txn.Steps {
+		if step.Delete {
+			delete(m.entries, step.Key)
+		} else if step.Put != nil {
+			m.entries[step.Key] = Entry{step.Key, m.version, slices.Clip(bytes.Clone(step.Put))}
+		}
+	}
+	return m.version, nil
+}
+
+// List implements Store.
+func (m *Memory) List(_ context.Context, r Range) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		m.mu.Lock()
+		m.counts.Lists++
+		entries := m.sorted(r.Contains)
+		m.mu.Unlock()
+		for i, entry := range entries {
+			if !yield(entry.Head(r.HeadBytes), nil) || i+1 == r.Limit {
+				return
+			}
+		}
+	}
+}
+
+func (m *Memory) sorted(keep func(Key) bool) []Entry {
+	var entries []Entry
+	for key, entry := range m.entries {
+		if keep(key) {
+			entries = append(entries, entry)
+		}
+	}
+	slices.SortFunc(entries, func(a, b Entry) int { return a.Key.Compare(b.Key) })
+	return entries
+}
+
+// Survey implements Store.
+func (m *Memory) Survey(_ context.Context, _ cluster.ShardID, visit func(Entry) error) (map[cluster.Slot]Fence, error) {
+	m.mu.Lock()
+	entries, floor := m.sorted(func(Key) bool { return true }), m.floor
+	m.mu.Unlock()
+	for _, entry := range entries {
+		if err := visit(entry); err != nil {
+			return nil, err
+		}
+	}
+	floors := make(map[cluster.Slot]Fence, cluster.Slots)
+	for slot := range cluster.Slot(cluster.Slots) {
+		floors[slot] = floor
+	}
+	return floors, nil
+}
+
+// Raise implements Store.
+func (m *Memory) Raise(_ context.Context, floor Fence) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.floor = m.floor.Max(floor)
+	m.epoch = max(m.epoch, floor.Highest())
+	return nil
+}

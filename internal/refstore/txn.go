@@ -1,0 +1,86 @@
+package refstore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+
+	"coppice.dev/coppice/internal/cluster"
+)
+
+// Bounds on one transaction (I7).
+const (
+	MaxSteps    = 64
+	MaxTxnBytes = 512 << 10
+)
+
+// Check reports a transaction that no Store would take, which is a bug in its writer.
+func (t Txn) Check() error {
+	if len(t.Steps) == 0 || len(t.Steps) > MaxSteps {
+		return fmt.Errorf("a transaction has %d steps, and must have 1 to %d", len(t.Steps), MaxSteps)
+	}
+	for i, step := range t.Steps {
+		if step.Put != nil && step.Delete {
+			return errors.New("a step both puts and deletes")
+		}
+		for _, earlier := range t.Steps[:i] {
+			if earlier.Key == step.Key {
+				return fmt.Errorf("a transaction names %q twice", step.Key.Name)
+			}
+		}
+		if i > 0 && step.Key.Slot() != t.Slot() {
+			return fmt.Errorf("%q and %q are in different slots", t.Steps[0].Key.Name, step.Key.Name)
+		}
+	}
+	if size := t.Size(); size > MaxTxnBytes {
+		return fmt.Errorf("a transaction has %d bytes, and may have %d", size, MaxTxnBytes)
+	}
+	return nil
+}
+
+// Slot is the slot of the transaction's keys.
+func (t Txn) Slot() cluster.Slot { return t.Steps[0].Key.Slot() }
+
+// Size is the number of bytes in the transaction's names and values.
+func (t Txn) Size() int {
+	size := 0
+	for _, step := range t.Steps {
+		size += len(step.Key.Name) + len(step.Put)
+	}
+	return size
+}
+
+// Max returns the higher of each pair of epochs.
+func (floor Fence) Max(other Fence) Fence {
+	return Fence{max(floor.Packs, other.Packs), max(floor.Lines, other.Lines), max(floor.Names, other.Names)}
+}
+
+// Highest returns the highest of the three epochs.
+func (floor Fence) Highest() cluster.Epoch { return max(floor.Packs, floor.Lines, floor.Names) }
+
+// Compare orders keys by kind, repository and name.
+func (k Key) Compare(other Key) int {
+	return cmp.Or(cmp.Compare(k.Kind, other.Kind), cmp.Compare(k.Repo, other.Repo), cmp.Compare(k.Name, other.Name))
+}
+
+// Contains reports whether the key is in the range.
+func (r Range) Contains(k Key) bool {
+	return k.Kind == r.Kind && k.Repo == r.Repo && strings.HasPrefix(k.Name, r.Prefix) && k.Name > r.After
+}
+
+// Head returns the entry with its value cut to n bytes, or whole if n is zero.
+func (e Entry) Head(n int) Entry {
+	if n > 0 && len(e.Value) > n {
+		e.Value = e.Value[:n:n]
+	}
+	return e
+}
+
+// Answer returns what the query asks to see of its key's entry.
+func (q Query) Answer(e Entry) Entry {
+	if e.Version == q.Known {
+		e.Value = nil
+	}
+	return e.Head(q.HeadBytes)
+}
