@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"fmt"
+	"regexp"
 	"strings"
 	"time"
 )
@@ -20,6 +22,31 @@ type Repo struct {
 	LargeAfter int `json:"large_after"`
 	// Rules are tried in order; the first whose pattern matches a ref governs it.
 	Rules []Rule `json:"rules,omitempty"`
+}
+
+// DefaultLargeAfter is the LargeAfter of a new repository.
+const DefaultLargeAfter = 1000
+
+// NewRepo returns a repository with no id yet, whose trunk can be neither force-pushed nor deleted.
+func NewRepo(name string) Repo {
+	const trunk = "refs/heads/main"
+	return Repo{
+		Name:       name,
+		Trunk:      trunk,
+		LargeAfter: DefaultLargeAfter,
+		Rules:      []Rule{{Refs: trunk, NoForce: true, NoDelete: true}},
+	}
+}
+
+var repoName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,99}$`)
+
+// CheckRepoName refuses a name that could not stand in a URL as NAME.git.
+func CheckRepoName(name string) error {
+	if !repoName.MatchString(name) || strings.HasSuffix(name, ".git") {
+		return fmt.Errorf("%.100q cannot name a repository: use up to 100 letters, digits, dots, dashes and "+
+			"underscores, start with a letter or digit, and leave off .git", name)
+	}
+	return nil
 }
 
 // Rule is the policy for the refs that match a pattern. The zero Rule allows everything.
