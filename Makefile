@@ -1,0 +1,36 @@
+# `make test` is the one command that decides whether a change is good. `make help` lists the rest.
+
+LINTER_VERSION := v2.15.0
+LINTER         := bin/tools/golangci-lint-$(LINTER_VERSION)/golangci-lint
+FUZZTIME       ?= 20s
+
+.PHONY: build test lint format long fuzz help
+
+build: ## Build bin/coppice.
+	go build -o bin/coppice ./cmd/coppice
+
+# End-to-end tests run a binary that Go's test cache does not know about, hence -count=1.
+test: lint ## Lint, then run every test with the race detector.
+	go test -race -count=1 -timeout=60m ./...
+
+lint: $(LINTER) ## Check formatting, vet, the linters and import layering.
+	$(LINTER) fmt --diff
+	go vet ./...
+	$(LINTER) run
+	go test -count=1 ./test/layers
+
+format: $(LINTER) ## Format the code.
+	$(LINTER) fmt
+
+long: ## Run the scenarios that need minutes and gigabytes.
+	COPPICE_LONG=1 go test -count=1 -timeout=60m -v -run=Long ./test/...
+
+fuzz: ## Run every fuzz test for FUZZTIME each.
+	scripts/fuzz $(FUZZTIME)
+
+help: ## List these targets.
+	@sed -n 's/^\([a-z-]*\):.*## /\1\t/p' $(MAKEFILE_LIST) | expand -t 20
+
+# Tools are installed by version, outside go.mod, so that they add nothing to the product's dependencies.
+$(LINTER):
+	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINTER_VERSION)

@@ -1,0 +1,150 @@
+// Package devcluster runs `coppice dev` for a test: real processes on free loopback ports, which the
+// test may kill and bring back. It knows only the public interface, and leaves nothing running.
+//
+// Under `go test -race` the nodes run with the race detector too, and a race fails the test.
+package devcluster
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+// Repo is the repository that every cluster starts with.
+const Repo = "demo"
+
+// Cluster is a running `coppice dev`. Its methods may be called from any goroutine, but only one
+// may kill or restart a given node at a time.
+type Cluster struct {
+	Token string  `json:"token"` // the administrator's
+	Nodes []*Node `json:"nodes"`
+
+	scratch string // holds the cluster's folder, logs and race reports
+	port    int
+	flags   []string
+	dev     *process
+}
+
+// Start runs `coppice dev` with the given extra flags, such as "--nodes=9", until the test ends.
+func Start(t testing.TB, flags ...string) *Cluster {
+	t.Helper()
+	c := &Cluster{scratch: t.TempDir(), port: reservePorts(t), flags: flags}
+	t.Cleanup(func() {
+		c.kill()
+		c.report(t)
+	})
+	if err := c.Resume(); err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+// Dir is the folder that holds cluster.json and the nodes' folders.
+func (c *Cluster) Dir() string { return filepath.Join(c.scratch, "cluster") }
+
+// Resume starts a stopped cluster again on the same folder, and waits until every node is ready.
+func (c *Cluster) Resume() error {
+	binary, err := Binary()
+	if err != nil {
+		return err
+	}
+	manifest := filepath.Join(c.Dir(), "cluster.json")
+	if err := os.RemoveAll(manifest); err != nil {
+		return err
+	}
+	command := []string{binary, "dev", "--dir", c.Dir(), "--port", strconv.Itoa(c.port)}
+	if c.dev, err = spawn(c.scratch, "dev", append(command, c.flags...)); err != nil {
+		return err
+	}
+	var text []byte
+	await(func() bool {
+		text, err = os.ReadFile(manifest)
+		return err == nil || c.dev.exited()
+	})
+	if err != nil {
+		return fmt.Errorf("coppice dev did not come up: %w", err)
+	}
+	c.Nodes = nil
+	if err := json.Unmarshal(text, c); err != nil {
+		return fmt.Errorf("reading %s: %w", manifest, err)
+	}
+	for _, n := range c.Nodes {
+		n.scratch = c.scratch
+		err = errors.Join(err, n.AwaitReady())
+	}
+	return err
+}
+
+// Stop ends the cluster as Ctrl-C would, and keeps its data.
+func (c *Cluster) Stop() error {
+	defer c.kill()
+	if err := c.dev.Signal(syscall.SIGTERM); err != nil {
+		return err
+	}
+	if !await(c.dev.exited) {
+		return errors.New("coppice dev did not stop on SIGTERM")
+	}
+	return nil
+}
+
+// GitURL is the address of a repository on one node, with the administrator's token.
+func (c *Cluster) GitURL(node int, user, repo string) string {
+	return strings.Replace(c.Nodes[node].URL, "://", "://"+user+":"+c.Token+"@", 1) + "/" + repo + ".git"
+}
+
+// Env is what the command line needs to administer the cluster through its first node.
+func (c *Cluster) Env() []string {
+	return []string{"COPPICE_URL=" + c.Nodes[0].URL, "COPPICE_TOKEN=" + c.Token}
+}
+
+// Coppice runs an administrative command, and returns what it printed.
+func (c *Cluster) Coppice(args ...string) (string, error) {
+	binary, err := Binary()
+	if err != nil {
+		return "", err
+	}
+	var stderr strings.Builder
+	cmd := exec.Command(binary, args...)
+	cmd.Env, cmd.Stderr = append(os.Environ(), c.Env()...), &stderr
+	out, err := cmd.Output()
+	if err != nil {
+		return "", fmt.Errorf("coppice %s: %w\n%s", strings.Join(args, " "), err, &stderr)
+	}
+	return strings.TrimSpace(string(out)), nil
+}
+
+func (c *Cluster) kill() {
+	for _, n := range c.Nodes {
+		_ = n.Kill() // it may be down already
+	}
+	if c.dev != nil {
+		c.dev.killGroup()
+	}
+}
+
+// report fails the test if a node met a data race, and shows the end of each log if it has failed.
+func (c *Cluster) report(t testing.TB) {
+	const tailBytes = 4 << 10
+	races, _ := filepath.Glob(filepath.Join(c.scratch, "race.*"))
+	for _, path := range races {
+		text, _ := os.ReadFile(path)
+		t.Errorf("a node met a data race:\n%s", text[:min(len(text), 2*tailBytes)])
+	}
+	if !t.Failed() {
+		return
+	}
+	for _, pattern := range []string{"*.log", "cluster/*.log", "cluster/*/*.log"} {
+		logs, _ := filepath.Glob(filepath.Join(c.scratch, pattern))
+		for _, path := range logs {
+			text, _ := os.ReadFile(path)
+			t.Logf("%s ends:\n%s", path, text[max(0, len(text)-tailBytes):])
+		}
+	}
+}

@@ -1,0 +1,63 @@
+package devcluster
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// A cluster takes a block of ports, below those that the kernel gives to outgoing connections.
+const (
+	firstPort  = 2000
+	lastPort   = 19999
+	blockPorts = 1000
+)
+
+// reservePorts returns the first port of a free block, waiting for one if need be. A file lock holds
+// the block until the test ends, so that no other test takes the ports of a node that is down.
+func reservePorts(t testing.TB) int {
+	t.Helper()
+	for deadline := time.Now().Add(10 * patience); time.Now().Before(deadline); time.Sleep(time.Second) {
+		for port := firstPort; port < lastPort; port += blockPorts {
+			file, err := lock(filepath.Join(os.TempDir(), fmt.Sprintf("coppice-ports-%d.lock", port)), syscall.LOCK_NB)
+			if err != nil {
+				continue
+			}
+			if blockIsFree(port) {
+				t.Cleanup(func() { file.Close() })
+				return port
+			}
+			file.Close()
+		}
+	}
+	t.Fatalf("no block of %d ports is free between %d and %d", blockPorts, firstPort, lastPort)
+	return 0
+}
+
+func blockIsFree(first int) bool {
+	for port := first; port < first+blockPorts; port++ {
+		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
+		if err != nil {
+			return false
+		}
+		listener.Close()
+	}
+	return true
+}
+
+// lock takes an exclusive lock that lasts until the file is closed.
+func lock(path string, flags int) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_RDONLY, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|flags); err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
+}

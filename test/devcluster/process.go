@@ -1,0 +1,67 @@
+package devcluster
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"time"
+)
+
+// patience bounds every wait. It is generous because tests share two cores with the race detector.
+const patience = 3 * time.Minute
+
+// process is a child in its own process group.
+type process struct {
+	*os.Process
+	done chan struct{}
+}
+
+// spawn starts a command whose output and race reports go to the scratch folder.
+func spawn(scratch, name string, command []string) (*process, error) {
+	log, err := os.OpenFile(filepath.Join(scratch, name+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	cmd := exec.Command(command[0], command[1:]...)
+	cmd.Env = append(os.Environ(), "GORACE=log_path="+filepath.Join(scratch, "race"))
+	cmd.Stdout, cmd.Stderr = log, log
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	endWithParent(cmd.SysProcAttr)
+	if err := cmd.Start(); err != nil {
+		return nil, err
+	}
+	p := &process{cmd.Process, make(chan struct{})}
+	go func() {
+		_ = cmd.Wait() // being killed is the usual end
+		close(p.done)
+	}()
+	return p, nil
+}
+
+func (p *process) exited() bool {
+	select {
+	case <-p.done:
+		return true
+	default:
+		return false
+	}
+}
+
+func (p *process) killGroup() {
+	if !p.exited() {
+		_ = syscall.Kill(-p.Pid, syscall.SIGKILL)
+		<-p.done
+	}
+}
+
+// await polls until the condition holds, and reports whether it did in time.
+func await(condition func() bool) bool {
+	for deadline := time.Now().Add(patience); !condition(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
+}
