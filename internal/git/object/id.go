@@ -55,3 +55,13 @@ func (t Type) String() string {
 	}
 	return [...]string{"commit", "tree", "blob", "tag"}[t-TypeCommit]
 }
+
+// ParseType is the inverse of Type.String.
+func ParseType(name string) (Type, bool) {
+	for t := TypeCommit; t <= TypeTag; t++ {
+		if name == t.String() {
+			return t, true
+		}
+	}
+	return 0, false
+}

@@ -1,0 +1,100 @@
+package object
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+)
+
+// The checks here are those of "git fsck" that protect a client. What it finds merely odd passes,
+// because real histories are full of it: zero-padded modes, impossible dates, missing addresses.
+
+// maxNameBytes is the longest name in a tree that recent versions of Git accept.
+const maxNameBytes = 4096
+
+// CheckCommit reports why a commit must not be served, if there is a reason.
+func CheckCommit(data []byte) error {
+	c, err := ParseCommit(data)
+	switch {
+	case err != nil:
+		return err
+	case c.Author == nil:
+		return errors.New("the commit has no author")
+	case c.Committer == nil:
+		return errors.New("the commit has no committer")
+	}
+	return checkFields(TypeCommit, data)
+}
+
+// CheckTag reports why a tag must not be served, if there is a reason.
+func CheckTag(data []byte) error {
+	if _, err := ParseTag(data); err != nil {
+		return err
+	}
+	return checkFields(TypeTag, data)
+}
+
+// checkFields refuses a header that a parser written in C would cut short or run past.
+func checkFields(t Type, data []byte) error {
+	fields, _, found := bytes.Cut(data, []byte("\n\n"))
+	if bytes.IndexByte(fields, 0) >= 0 {
+		return fmt.Errorf("the %v has a NUL byte in its header", t)
+	}
+	if !found && !bytes.HasSuffix(data, []byte("\n")) {
+		return fmt.Errorf("the %v's header does not end", t)
+	}
+	return nil
+}
+
+// CheckTree reports why a tree must not be served, if there is a reason. The caller must also pass
+// the blob of each entry that IsGitmodules to CheckGitmodules.
+func CheckTree(data []byte) error {
+	var previous TreeEntry
+	// The file "a" and the subtree "a" need not be neighbours: "a.c" sorts between them. So keep
+	// the earlier names that the current one starts with.
+	prefixes := make([][]byte, 0, 8)
+	for len(data) > 0 {
+		e, rest, err := NextEntry(data)
+		if err != nil {
+			return err
+		}
+		if fault := e.fault(); fault != "" {
+			return fmt.Errorf("the tree's entry %.100q %s", e.Name, fault)
+		}
+		for len(prefixes) > 0 && !bytes.HasPrefix(e.Name, prefixes[len(prefixes)-1]) {
+			prefixes = prefixes[:len(prefixes)-1]
+		}
+		if len(prefixes) > 0 && len(prefixes[len(prefixes)-1]) == len(e.Name) {
+			return fmt.Errorf("the tree holds %.100q twice", e.Name)
+		}
+		if previous.Name != nil && CompareEntries(previous, e) >= 0 {
+			return fmt.Errorf("the tree's entry %.100q is out of order", e.Name)
+		}
+		prefixes = append(prefixes, e.Name)
+		previous, data = e, rest
+	}
+	return nil
+}
+
+// fault completes the sentence "the entry ...", or is empty if the entry is harmless.
+func (e *TreeEntry) fault() string {
+	switch {
+	case e.ID.IsZero():
+		return "has the null id"
+	case e.Mode > 0o177777 || e.Mode.Type() == TypeCommit && e.Mode.kind() != ModeSubmodule:
+		return "has an unknown mode"
+	case len(e.Name) > maxNameBytes:
+		return "has too long a name"
+	case isPlain(e.Name):
+		return ""
+	case bytes.IndexByte(e.Name, '/') >= 0:
+		return "has a slash in its name"
+	case string(e.Name) == "." || string(e.Name) == "..":
+		return "would be checked out outside its directory"
+	case spellsDotGit(e.Name):
+		return "would be checked out as .git"
+	case e.Mode.kind() != ModeFile.kind() && e.IsGitmodules():
+		return "would be checked out as .gitmodules, which must be a regular file"
+	}
+	return ""
+}

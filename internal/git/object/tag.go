@@ -1,0 +1,30 @@
+package object
+
+import "errors"
+
+// Tag is a parsed annotated tag.
+type Tag struct {
+	Target ID
+	// Type is what the tag claims its target to be.
+	Type Type
+	Name string
+}
+
+// ParseTag reads any tag that Git can read. CheckTag asks for more.
+func ParseTag(data []byte) (Tag, error) {
+	value, rest, _ := cutField(data, "object ")
+	target, err := ParseID(value)
+	if err != nil {
+		return Tag{}, errors.New("the tag does not start by naming its target")
+	}
+	value, rest, _ = cutField(rest, "type ")
+	t, ok := ParseType(string(value))
+	if !ok {
+		return Tag{}, errors.New("the tag does not give a known type for its target")
+	}
+	name, _, ok := cutField(rest, "tag ")
+	if !ok {
+		return Tag{}, errors.New("the tag has no name")
+	}
+	return Tag{Target: target, Type: t, Name: string(name)}, nil
+}
