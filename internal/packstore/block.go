@@ -1,0 +1,23 @@
+package packstore
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Blocks returns the number of blocks in the pack.
+func (at Location) Blocks() int64 { return (at.Size + BlockBytes - 1) / BlockBytes }
+
+// Span returns the bytes of the pack that some blocks hold, and fails if it has no such blocks.
+func (at Location) Span(first int64, count int) (start, end int64, err error) {
+	if first < 0 || count < 0 || first > at.Blocks()-int64(count) {
+		return 0, 0, fmt.Errorf("pack %s has %d blocks, and not %d from %d", at.Name, at.Blocks(), count, first)
+	}
+	return min(first*BlockBytes, at.Size), min((first+int64(count))*BlockBytes, at.Size), nil
+}
+
+// Split cuts data into blocks, without copying it.
+func Split(data []byte) [][]byte {
+	blocks := make([][]byte, 0, (len(data)+BlockBytes-1)/BlockBytes)
+	return slices.AppendSeq(blocks, slices.Chunk(data, BlockBytes))
+}

@@ -1,0 +1,99 @@
+package packstore
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+)
+
+// Memory is a Store for tests, which counts what it is asked to do.
+type Memory struct {
+	mu     sync.Mutex
+	packs  map[Name][]byte
+	counts Counts
+}
+
+// Counts is the work that a Memory has done.
+type Counts struct {
+	// Reads is the number of calls to ReadBlocks, and Blocks the number of blocks that they asked for.
+	Reads, Blocks int
+	// Commits is the number of packs written, and Written the number of bytes in them.
+	Commits int
+	Written int64
+}
+
+// NewMemory returns an empty Memory.
+func NewMemory() *Memory { return &Memory{packs: map[Name][]byte{}} }
+
+// Counts returns the work done so far.
+func (m *Memory) Counts() Counts {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.counts
+}
+
+// Names returns the packs that exist, in no order.
+func (m *Memory) Names() []Name {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Collect(maps.Keys(m.packs))
+}
+
+// Create implements Store.
+func (m *Memory) Create(ctx context.Context, name Name) Writer {
+	return &memoryWriter{ctx: ctx, store: m, name: name}
+}
+
+// ReadBlocks implements Store.
+func (m *Memory) ReadBlocks(ctx context.Context, at Location, first int64, count int) ([][]byte, error) {
+	start, end, err := at.Span(first, count)
+	if err != nil {
+		return nil, err
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.counts.Reads++
+	m.counts.Blocks += count
+	data, ok := m.packs[at.Name]
+	if !ok {
+		return nil, fmt.Errorf("%s: %w", at.Name, ErrGone)
+	}
+	return Split(data[start:end]), nil
+}
+
+// Delete implements Store.
+func (m *Memory) Delete(_ context.Context, packs ...Location) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, at := range packs {
+		delete(m.packs, at.Name)
+	}
+	return nil
+}
+
+type memoryWriter struct {
+	bytes.Buffer
+	ctx   context.Context
+	store *Memory
+	name  Name
+}
+
+func (w *memoryWriter) Commit() (Location, error) {
+	if err := w.ctx.Err(); err != nil {
+		return Location{}, err
+	}
+	w.store.mu.Lock()
+	defer w.store.mu.Unlock()
+	w.store.packs[w.name] = w.Bytes()
+	w.store.counts.Commits++
+	w.store.counts.Written += int64(w.Len())
+	return Location{Name: w.name, Size: int64(w.Len())}, nil
+}
+
+func (w *memoryWriter) Abort() {}

@@ -1,0 +1,141 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"sync"
+	"time"
+)
+
+const (
+	// maxPeers bounds the peers with open connections. Past it, the longest idle one is dropped.
+	maxPeers = 512
+	// bulkBytes is the size from which a request takes the bulk lane unasked.
+	bulkBytes = 256 << 10
+)
+
+// lane is a class of traffic. Each has a connection of its own, made on first use, because bytes
+// that are already in a socket's buffer cannot be overtaken.
+type lane struct {
+	index int
+	// A peer that is awaited and says nothing is pinged, then counts as unhealthy, then is dropped.
+	pingAfter, suspectAfter, dropAfter time.Duration
+}
+
+var (
+	quickLane = lane{0, 75 * time.Millisecond, 300 * time.Millisecond, 4 * time.Second}
+	bulkLane  = lane{1, 250 * time.Millisecond, 2 * time.Second, 15 * time.Second}
+)
+
+// Client makes the calls of one node.
+type Client struct {
+	config *tls.Config
+	self   string
+	local  *Server
+
+	open context.Context
+	shut context.CancelFunc
+
+	mu    sync.RWMutex
+	peers map[string]*peer
+}
+
+// NewClient returns a Client that hands calls for the address self straight to local. A process
+// that serves nothing passes "" and nil.
+func NewClient(creds *Credentials, self string, local *Server) *Client {
+	c := &Client{config: linkConfig(creds), self: self, local: local, peers: map[string]*peer{}}
+	c.open, c.shut = context.WithCancel(context.Background())
+	return c
+}
+
+// Close drops every connection, and fails the calls on them.
+func (c *Client) Close() { c.shut() }
+
+// Call runs a method on the node at addr, at most once. The caller must not change req afterwards,
+// nor the reply. An error is ErrNotSent, ErrNoReply or a *HandlerError.
+func (c *Client) Call(ctx context.Context, addr string, m Method, req []byte) ([]byte, error) {
+	if len(req) >= bulkBytes {
+		return c.call(ctx, addr, bulkLane, m, req)
+	}
+	return c.call(ctx, addr, quickLane, m, req)
+}
+
+// CallBulk is Call for a call whose reply may be large, and must not delay small ones.
+func (c *Client) CallBulk(ctx context.Context, addr string, m Method, req []byte) ([]byte, error) {
+	return c.call(ctx, addr, bulkLane, m, req)
+}
+
+func (c *Client) call(ctx context.Context, addr string, lane lane, m Method, req []byte) ([]byte, error) {
+	if len(req) > MaxMessageBytes {
+		return nil, notSent(addr, errTooLarge)
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, notSent(addr, err)
+	}
+	if c.isSelf(addr) {
+		return outcome(addr, c.local.run(ctx, m, req))
+	}
+	out := c.peer(addr).connection(lane)
+	reply, err := out.call(ctx, m, req)
+	if err != nil {
+		return nil, err
+	}
+	return outcome(addr, reply)
+}
+
+func outcome(addr string, reply frame) ([]byte, error) {
+	switch reply.kind {
+	case frameFailed:
+		return nil, decodeError(reply.body)
+	case frameRefused:
+		return nil, notSent(addr, decodeError(reply.body))
+	default:
+		return reply.body, nil
+	}
+}
+
+// Healthy reports whether the node at addr is worth trying first, from recent calls alone; one that
+// was never called is. Asking about an unhealthy node has it tried again in the background. This is
+// advice: a busy machine can make a live node look unhealthy for a moment.
+func (c *Client) Healthy(addr string) bool {
+	c.mu.RLock()
+	p := c.peers[addr]
+	c.mu.RUnlock()
+	return p == nil || p.healthy()
+}
+
+func (c *Client) isSelf(addr string) bool { return c.local != nil && addr == c.self }
+
+func (c *Client) peer(addr string) *peer {
+	c.mu.RLock()
+	p := c.peers[addr]
+	c.mu.RUnlock()
+	if p != nil {
+		return p
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if p = c.peers[addr]; p == nil {
+		if len(c.peers) >= maxPeers {
+			c.dropIdlest()
+		}
+		p = &peer{client: c, addr: addr}
+		c.peers[addr] = p
+	}
+	return p
+}
+
+// dropIdlest makes room for a peer. One with calls in flight is never dropped.
+func (c *Client) dropIdlest() {
+	var idlest *peer
+	var longest time.Duration
+	for _, p := range c.peers {
+		if idle := p.idleFor(); idle > longest {
+			idlest, longest = p, idle
+		}
+	}
+	if idlest != nil {
+		idlest.closeIdle()
+		delete(c.peers, idlest.addr)
+	}
+}

@@ -1,0 +1,127 @@
+package rpc
+
+import (
+	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"math/big"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+// ServerName is the name in every node's certificate. A certificate proves knowledge of the
+// cluster's secret, and says nothing about addresses.
+const ServerName = "node.coppice.internal"
+
+// MinSecretBytes is the length of the shortest secret. Anyone who can connect sees a public key
+// derived from the secret and can test guesses against it, so the secret must be random.
+const MinSecretBytes = 16
+
+// Credentials prove to other nodes that this one knows the cluster's secret.
+type Credentials struct {
+	authority *x509.Certificate
+	node      tls.Certificate
+}
+
+// NewCredentials derives an authority and a node's certificate from the secret. Every node derives
+// the same ones, and they are valid whatever the clock says.
+func NewCredentials(secret string) (*Credentials, error) {
+	if len(secret) < MinSecretBytes {
+		return nil, fmt.Errorf("the cluster secret needs at least %d characters; "+
+			"make one with `openssl rand -hex 32`", MinSecretBytes)
+	}
+	seeds, err := hkdf.Key(sha256.New, []byte(secret), nil, "coppice node certificates", 2*ed25519.SeedSize)
+	if err != nil {
+		return nil, fmt.Errorf("deriving keys: %w", err)
+	}
+	authorityKey := ed25519.NewKeyFromSeed(seeds[:ed25519.SeedSize])
+	nodeKey := ed25519.NewKeyFromSeed(seeds[ed25519.SeedSize:])
+
+	authority := template(1, "Coppice cluster")
+	authority.IsCA, authority.KeyUsage = true, x509.KeyUsageCertSign
+	if authority, err = sign(authority, authority, authorityKey, authorityKey); err != nil {
+		return nil, err
+	}
+	node := template(2, ServerName)
+	node.DNSNames, node.KeyUsage = []string{ServerName}, x509.KeyUsageDigitalSignature
+	node.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
+	if node, err = sign(node, authority, nodeKey, authorityKey); err != nil {
+		return nil, err
+	}
+	return &Credentials{
+		authority: authority,
+		node:      tls.Certificate{Certificate: [][]byte{node.Raw}, PrivateKey: nodeKey, Leaf: node},
+	}, nil
+}
+
+func template(serial int64, name string) *x509.Certificate {
+	return &x509.Certificate{
+		SerialNumber:          big.NewInt(serial),
+		Subject:               pkix.Name{CommonName: name},
+		NotBefore:             time.Date(1950, 1, 1, 0, 0, 0, 0, time.UTC),
+		NotAfter:              time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC),
+		BasicConstraintsValid: true,
+	}
+}
+
+func sign(cert, parent *x509.Certificate, key, parentKey ed25519.PrivateKey) (*x509.Certificate, error) {
+	der, err := x509.CreateCertificate(rand.Reader, cert, parent, key.Public(), parentKey)
+	if err != nil {
+		return nil, fmt.Errorf("signing a certificate: %w", err)
+	}
+	return x509.ParseCertificate(der)
+}
+
+// TLSConfig returns a new configuration, for dialling or listening, that accepts only this cluster.
+func (c *Credentials) TLSConfig() *tls.Config {
+	pool := x509.NewCertPool()
+	pool.AddCert(c.authority)
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{c.node},
+		ServerName:   ServerName,
+		RootCAs:      pool,
+		ClientCAs:    pool,
+		ClientAuth:   tls.RequireAndVerifyClientCert,
+	}
+}
+
+// Files are the paths of credentials in PEM form.
+type Files struct{ CA, Cert, Key string }
+
+// WriteFiles puts the credentials in dir, for etcd, which takes them no other way. Whoever uses
+// them must expect ServerName, and must not check a client's address against its certificate.
+func (c *Credentials) WriteFiles(dir string) (Files, error) {
+	key, err := x509.MarshalPKCS8PrivateKey(c.node.PrivateKey)
+	if err != nil {
+		return Files{}, fmt.Errorf("encoding the node's key: %w", err)
+	}
+	files := Files{
+		CA:   filepath.Join(dir, "ca.pem"),
+		Cert: filepath.Join(dir, "node.pem"),
+		Key:  filepath.Join(dir, "node.key"),
+	}
+	return files, errors.Join(
+		os.MkdirAll(dir, 0o700),
+		writePEM(files.CA, "CERTIFICATE", c.authority.Raw),
+		writePEM(files.Cert, "CERTIFICATE", c.node.Leaf.Raw),
+		writePEM(files.Key, "PRIVATE KEY", key),
+	)
+}
+
+// writePEM replaces the file in one step, because etcd reads it again at every handshake.
+func writePEM(path, kind string, der []byte) error {
+	fresh := path + "." + rand.Text()
+	if err := os.WriteFile(fresh, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}), 0o600); err != nil {
+		return err
+	}
+	return os.Rename(fresh, path)
+}

@@ -1,0 +1,92 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"sync"
+)
+
+const (
+	// maxInFlightBytes bounds the requests that a server is working on for one connection.
+	maxInFlightBytes = 64 << 20
+	// callOverheadBytes is added to the size of each, which bounds their number too.
+	callOverheadBytes = 8 << 10
+)
+
+// inbound is the server's end of a connection.
+type inbound struct {
+	server *Server
+	link   *link
+
+	mu       sync.Mutex
+	cancels  map[uint64]context.CancelFunc
+	inFlight int
+}
+
+// serve reads frames until the link fails. It never waits for a handler, so that a pong shows that
+// the node is alive however slow its work is.
+func (in *inbound) serve() error {
+	for {
+		f, err := readFrame(in.link.in)
+		if err != nil {
+			return err
+		}
+		switch f.kind {
+		case frameCall:
+			if !in.start(f) {
+				busyRefusals.Inc()
+				reply := refusal(errBusy)
+				reply.id = f.id
+				if err := in.link.send(in.link.dead, reply); err != nil {
+					return err
+				}
+			}
+		case frameCancel:
+			in.cancel(f.id)
+		case framePing:
+			in.link.offer(frame{kind: framePong})
+		default:
+			return fmt.Errorf("unexpected frame of kind %d", f.kind)
+		}
+	}
+}
+
+// start runs a call in the background, unless too many are running.
+func (in *inbound) start(call frame) bool {
+	cost := len(call.body) + callOverheadBytes
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.inFlight+cost > maxInFlightBytes {
+		return false
+	}
+	ctx, cancel := in.contextFor(call)
+	in.inFlight += cost
+	in.cancels[call.id] = cancel
+
+	in.server.spawn(func() {
+		reply := in.server.run(ctx, call.method, call.body)
+		reply.id = call.id
+		_ = in.link.send(in.link.dead, reply) // On a dead link, the caller has its answer already.
+		cancel()
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		in.inFlight -= cost
+		delete(in.cancels, call.id)
+	})
+	return true
+}
+
+func (in *inbound) contextFor(call frame) (context.Context, context.CancelFunc) {
+	if call.timeout == 0 {
+		return context.WithCancel(in.link.dead)
+	}
+	return context.WithTimeout(in.link.dead, call.timeout)
+}
+
+func (in *inbound) cancel(id uint64) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if cancel := in.cancels[id]; cancel != nil {
+		cancel()
+	}
+}

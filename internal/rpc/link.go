@@ -1,0 +1,176 @@
+package rpc
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+)
+
+const (
+	// maxQueuedBytes is how much may wait to be written to one connection before senders wait too.
+	maxQueuedBytes = 4 << 20
+	// socketBufferBytes is the most that one system call reads. One may write four times as much.
+	socketBufferBytes = 64 << 10
+)
+
+// buffers holds write buffers, so that an idle connection needs none.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// link is one end of a connection. Senders add frames to a queue, and one goroutine writes all that
+// has gathered there, so the busier a link is, the fewer system calls a frame costs.
+type link struct {
+	socket *socket
+	tls    *tls.Conn
+	in     *bufio.Reader
+
+	wake chan struct{}
+	dead context.Context
+	kill context.CancelCauseFunc
+
+	mu    sync.Mutex
+	queue *[]byte       // nil when empty
+	room  chan struct{} // if senders are waiting: closed when the queue is taken
+}
+
+// newLink shakes hands over conn, as tls.Client or tls.Server.
+func newLink(
+	ctx context.Context, conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config,
+) (*link, error) {
+	s := &socket{Conn: conn, in: bufio.NewReaderSize(conn, socketBufferBytes)}
+	l := &link{socket: s, tls: side(s, config), wake: make(chan struct{}, 1)}
+	if err := l.tls.HandshakeContext(ctx); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	l.in = bufio.NewReader(l.tls)
+	l.dead, l.kill = context.WithCancelCause(context.Background())
+	go l.writeQueued()
+	return l, nil
+}
+
+func linkConfig(creds *Credentials) *tls.Config {
+	config := creds.TLSConfig()
+	config.NextProtos = []string{protocol}
+	config.DynamicRecordSizingDisabled = true
+	config.SessionTicketsDisabled = true
+	return config
+}
+
+// close ends the link. The first cause is the one that is reported.
+func (l *link) close(cause error) {
+	l.kill(cause)
+	l.socket.Close()
+}
+
+// send queues a copy of f, waiting for room. After an error no part of f is ever written.
+func (l *link) send(ctx context.Context, f frame) error {
+	for {
+		if l.dead.Err() != nil {
+			return context.Cause(l.dead)
+		}
+		room := l.offer(f)
+		if room == nil {
+			return nil
+		}
+		select {
+		case <-room:
+		case <-l.dead.Done():
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// offer queues a copy of f and returns nil, or else returns what to wait for before trying again.
+func (l *link) offer(f frame) <-chan struct{} {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.queue == nil {
+		l.queue = buffers.Get().(*[]byte)
+		l.wake <- struct{}{}
+	} else if len(*l.queue) >= maxQueuedBytes {
+		if l.room == nil {
+			l.room = make(chan struct{})
+		}
+		return l.room
+	}
+	*l.queue = f.appendTo(*l.queue)
+	return nil
+}
+
+func (l *link) writeQueued() {
+	for {
+		select {
+		case <-l.wake:
+		case <-l.dead.Done():
+			return
+		}
+		l.mu.Lock()
+		batch := l.queue
+		l.queue = nil
+		if l.room != nil {
+			close(l.room)
+			l.room = nil
+		}
+		l.mu.Unlock()
+
+		l.socket.hold()
+		_, err := l.tls.Write(*batch)
+		if err == nil {
+			err = l.socket.release()
+		}
+		if err != nil {
+			l.close(err)
+			return
+		}
+		*batch = (*batch)[:0]
+		buffers.Put(batch)
+	}
+}
+
+// socket sits under TLS, which left to itself makes a system call for every 16 KiB record.
+type socket struct {
+	net.Conn
+	in *bufio.Reader
+
+	mu   sync.Mutex
+	held *[]byte // nil unless writes are being gathered
+}
+
+func (s *socket) Read(p []byte) (int, error) { return s.in.Read(p) }
+
+func (s *socket) Write(p []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.held == nil {
+		return s.Conn.Write(p)
+	}
+	if *s.held = append(*s.held, p...); len(*s.held) < 4*socketBufferBytes {
+		return len(p), nil
+	}
+	return len(p), s.flush()
+}
+
+// hold gathers writes until release.
+func (s *socket) hold() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.held = buffers.Get().(*[]byte)
+}
+
+func (s *socket) release() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	err := s.flush()
+	buffers.Put(s.held)
+	s.held = nil
+	return err
+}
+
+func (s *socket) flush() error {
+	_, err := s.Conn.Write(*s.held)
+	*s.held = (*s.held)[:0]
+	return err
+}

@@ -1,0 +1,82 @@
+package rpc
+
+import "time"
+
+// watch runs on a timer: often while the peer owes an answer, and otherwise to close an idle link.
+func (out *outbound) watch() {
+	if out.closeIfIdle(idleTimeout) {
+		return
+	}
+	out.mu.Lock()
+	defer out.mu.Unlock()
+	if out.watching = !out.owedSince.IsZero(); !out.watching {
+		out.watchdog.Reset(idleTimeout)
+		return
+	}
+	// A link is dropped only for an unanswered ping, so a pause of our own is not blamed on the peer.
+	switch silence := time.Since(out.owedSince); {
+	case !out.pinged && silence >= out.lane.pingAfter:
+		out.pinged, out.owedSince = true, time.Now().Add(-out.lane.pingAfter)
+		out.link.offer(frame{kind: framePing})
+	case silence >= out.lane.dropAfter:
+		out.link.close(errSilent)
+		return
+	}
+	out.watchdog.Reset(out.lane.pingAfter)
+}
+
+// ping asks for a sign of life, if the link is up.
+func (out *outbound) ping() {
+	if out.connected() {
+		out.link.offer(frame{kind: framePing})
+	}
+}
+
+// suspect reports whether the peer has been silent for longer than a live one is.
+func (out *outbound) suspect() bool {
+	if out.failed() {
+		return false // The peer remembers that.
+	}
+	out.mu.Lock()
+	defer out.mu.Unlock()
+	return !out.owedSince.IsZero() && time.Since(out.owedSince) >= out.lane.suspectAfter
+}
+
+func (out *outbound) dialed() bool {
+	select {
+	case <-out.ready:
+		return true
+	default:
+		return false
+	}
+}
+
+func (out *outbound) connected() bool {
+	return out.dialed() && out.dialErr == nil && out.link.dead.Err() == nil
+}
+
+func (out *outbound) failed() bool { return out.dialed() && !out.connected() }
+
+func (out *outbound) idleFor() time.Duration {
+	busy := !out.failed()
+	out.mu.Lock()
+	defer out.mu.Unlock()
+	if busy && (len(out.waiting) > 0 || !out.owedSince.IsZero()) {
+		return 0
+	}
+	return time.Since(out.used)
+}
+
+// closeIfIdle closes a link that has been unused for so long, and reports whether it is now closed.
+func (out *outbound) closeIfIdle(after time.Duration) bool {
+	if !out.connected() {
+		return true
+	}
+	out.mu.Lock()
+	defer out.mu.Unlock()
+	if len(out.waiting) > 0 || time.Since(out.used) < after {
+		return false
+	}
+	out.link.close(errIdle)
+	return true
+}

@@ -1,0 +1,21 @@
+package rpc
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var (
+	connections = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "coppice_rpc_connections",
+		Help: "Connections that this node has open to others.",
+	})
+	failedHandshakes = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_rpc_failed_handshakes_total",
+		Help: "Connections to this node that did not prove knowledge of the cluster secret.",
+	})
+	busyRefusals = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_rpc_busy_refusals_total",
+		Help: "Calls refused because their sender had too much work in flight here.",
+	})
+)

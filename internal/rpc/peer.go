@@ -1,0 +1,76 @@
+package rpc
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// redialEvery is how often a peer that is down is tried again, for as long as anyone asks about it.
+const redialEvery = 100 * time.Millisecond
+
+// peer is what a Client knows about one address.
+type peer struct {
+	client *Client
+	addr   string
+	// down is set when a connection fails, and cleared when one is made.
+	down atomic.Bool
+
+	mu     sync.Mutex
+	lanes  [2]*outbound
+	dialed time.Time
+}
+
+// connection returns the lane's connection, which may still be being made.
+func (p *peer) connection(lane lane) *outbound {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.connectionLocked(lane)
+}
+
+func (p *peer) connectionLocked(lane lane) *outbound {
+	if out := p.lanes[lane.index]; out == nil || out.failed() {
+		p.lanes[lane.index], p.dialed = dial(p, lane), time.Now()
+	}
+	return p.lanes[lane.index]
+}
+
+func (p *peer) healthy() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.down.Load() {
+		if time.Since(p.dialed) >= redialEvery {
+			p.connectionLocked(quickLane).ping()
+		}
+		return false
+	}
+	for _, out := range p.lanes {
+		if out != nil && out.suspect() {
+			return false
+		}
+	}
+	return true
+}
+
+func (p *peer) idleFor() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	idle := time.Duration(math.MaxInt64)
+	for _, out := range p.lanes {
+		if out != nil {
+			idle = min(idle, out.idleFor())
+		}
+	}
+	return idle
+}
+
+func (p *peer) closeIdle() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, out := range p.lanes {
+		if out != nil {
+			out.closeIfIdle(0)
+		}
+	}
+}

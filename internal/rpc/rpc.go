@@ -1,0 +1,53 @@
+// Package rpc carries calls between nodes, by address, over mutual TLS keyed by one cluster secret.
+//
+// A call runs at most once. It ends in one of four ways that the caller can tell apart (I3): a
+// reply, the handler's own error, ErrNotSent or ErrNoReply. Connections are lazy, capped and shared,
+// and a peer is pinged only while someone is waiting for it (I7).
+package rpc
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+)
+
+// MaxMessageBytes bounds a request and a reply.
+const MaxMessageBytes = 32 << 20
+
+// Method names a kind of call, such as "packs.read".
+type Method string
+
+// Handler answers a call. Its context ends when the caller gives up. It may keep req but not change
+// it, and must not change its reply afterwards: on a call to oneself, both are shared.
+type Handler func(ctx context.Context, req []byte) ([]byte, error)
+
+// HandleJSON registers a handler for a rare call, whose messages are JSON.
+func HandleJSON[Req, Reply any](s *Server, m Method, h func(context.Context, Req) (Reply, error)) {
+	s.Handle(m, func(ctx context.Context, body []byte) ([]byte, error) {
+		var req Req
+		if err := json.Unmarshal(body, &req); err != nil {
+			return nil, fmt.Errorf("decoding a request for %s: %w", m, err)
+		}
+		reply, err := h(ctx, req)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(reply)
+	})
+}
+
+// CallJSON calls a method that was registered with HandleJSON.
+func CallJSON[Reply any](ctx context.Context, c *Client, addr string, m Method, req any) (Reply, error) {
+	var reply Reply
+	body, err := json.Marshal(req)
+	if err != nil {
+		return reply, notSent(addr, err)
+	}
+	if body, err = c.Call(ctx, addr, m, body); err != nil {
+		return reply, err
+	}
+	if err := json.Unmarshal(body, &reply); err != nil {
+		return reply, noReply(addr, err)
+	}
+	return reply, nil
+}
