@@ -90,6 +90,10 @@ type Txn struct {
 	// Relies holds the oldest epochs that the writer relied on. Zero fields rely on nothing.
 	Relies Fence
 	Steps  []Step
+	// Unsettled is the error of the last try, when a transaction is sent again after ErrUnknown. The
+	// tries then count as one call, and at most one of them is applied: if a key that was to be created
+	// has come and gone since the first, the *ConflictError holds the state in which it was deleted.
+	Unsettled error
 }
 
 // Step requires a key to be at a version, and may then change it.
