@@ -1,0 +1,156 @@
+package protocol
+
+import (
+	"bytes"
+	"strings"
+
+	"coppice.dev/coppice/internal/git/object"
+)
+
+// Ref is a ref as a client is told of it.
+type Ref struct {
+	Name string
+	// ID is zero for an unborn HEAD.
+	ID object.ID
+	// Peeled is what an annotated tag leads to in the end, and otherwise zero.
+	Peeled object.ID
+	// Target is the name that a symbolic ref such as HEAD stands for.
+	Target string
+}
+
+// WriteService writes the lines that open an advertisement over HTTP. Version 2 does without them.
+func WriteService(w *Writer, service string) {
+	w.Line("# service=", service)
+	w.Flush()
+}
+
+// WriteCapabilities writes the advertisement of version 2, which lists no refs.
+func WriteCapabilities(w *Writer, capabilities Capabilities) {
+	w.Line("version 2")
+	for _, capability := range capabilities {
+		w.Line(capability)
+	}
+	w.Flush()
+}
+
+// Advertiser writes the advertisement of version 0 a ref at a time.
+type Advertiser struct {
+	w            *Writer
+	capabilities Capabilities
+	started      bool
+}
+
+// NewAdvertiser starts an advertisement. HEAD, if it is listed, must come first.
+func NewAdvertiser(w *Writer, capabilities Capabilities) *Advertiser {
+	return &Advertiser{w: w, capabilities: capabilities}
+}
+
+// Ref lists a ref, unless it is unborn. For a push, leave Peeled zero.
+func (a *Advertiser) Ref(ref Ref) {
+	if ref.ID.IsZero() {
+		return
+	}
+	a.line(ref.ID, ref.Name, ref.Target)
+	if !ref.Peeled.IsZero() {
+		a.line(ref.Peeled, ref.Name+"^{}", "")
+	}
+}
+
+// Have tells a pusher that it need not send what is reachable from id.
+func (a *Advertiser) Have(id object.ID) { a.line(id, ".have", "") }
+
+// End ends the advertisement.
+func (a *Advertiser) End() {
+	if !a.started {
+		a.line(object.ID{}, "capabilities^{}", "")
+	}
+	a.w.Flush()
+}
+
+func (a *Advertiser) line(id object.ID, name, target string) {
+	a.w.open().id(id).text(" ", name)
+	if !a.started {
+		a.started = true
+		a.w.text("\x00", strings.Join(a.capabilities, " "))
+		if target != "" {
+			a.w.text(" symref=", name, ":", target)
+		}
+	}
+	a.w.closeLine()
+}
+
+// Advertisement is what a client learns from a server's first message.
+type Advertisement struct {
+	Version      int
+	Capabilities Capabilities
+	Refs         []Ref
+	Haves        []object.ID
+}
+
+// ReadAdvertisement reads an advertisement of either version, with or without HTTP's opening lines.
+func ReadAdvertisement(r *Reader) (*Advertisement, error) {
+	a := new(Advertisement)
+	opening := false
+	visit := func(line []byte) error {
+		if opening = bytes.HasPrefix(line, []byte("# service=")); opening {
+			return nil
+		}
+		return a.addLine(line)
+	}
+	_, err := r.Section(visit)
+	if err == nil && opening {
+		_, err = r.Section(a.addLine)
+	}
+	if err != nil {
+		return nil, unexpected(err)
+	}
+	if symref, ok := a.Capabilities.Value("symref"); ok && len(a.Refs) > 0 {
+		if name, target, _ := strings.Cut(symref, ":"); name == a.Refs[0].Name {
+			a.Refs[0].Target = target
+		}
+	}
+	return a, nil
+}
+
+func (a *Advertisement) addLine(line []byte) error {
+	if a.Version == 2 {
+		a.Capabilities = append(a.Capabilities, string(line))
+		return nil
+	}
+	if string(line) == "version 2" {
+		a.Version = 2
+		return nil
+	}
+	line, capabilities, found := bytes.Cut(line, []byte{0})
+	if found {
+		a.Capabilities = strings.Fields(string(capabilities))
+	}
+	digits, name := cutWord(line)
+	id, err := parseID(digits)
+	switch {
+	case err != nil:
+		return err
+	case string(name) == "capabilities^{}":
+	case string(name) == ".have":
+		a.Haves = append(a.Haves, id)
+	case bytes.HasSuffix(name, []byte("^{}")) && len(a.Refs) > 0:
+		a.Refs[len(a.Refs)-1].Peeled = id
+	default:
+		a.Refs = append(a.Refs, Ref{Name: string(name), ID: id})
+	}
+	return nil
+}
+
+func parseID(digits []byte) (object.ID, error) {
+	id, err := object.ParseID(digits)
+	if err != nil {
+		return id, malformed("%v", err)
+	}
+	return id, nil
+}
+
+func appendID(ids *[]object.ID, digits []byte) error {
+	id, err := parseID(digits)
+	*ids = append(*ids, id)
+	return err
+}

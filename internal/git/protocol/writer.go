@@ -1,0 +1,97 @@
+package protocol
+
+import (
+	"encoding/hex"
+	"fmt"
+	"io"
+
+	"coppice.dev/coppice/internal/git/object"
+)
+
+// sendBytes is how much a Writer gathers before it writes unasked.
+const sendBytes = 32 << 10
+
+// Writer gathers packets, so that a short message costs one write. Nothing is sure to have been
+// written until Send, which also reports the first failure.
+type Writer struct {
+	w     io.Writer
+	buf   []byte
+	start int // of the open packet in buf
+	err   error
+}
+
+// NewWriter writes packets to w.
+func NewWriter(w io.Writer) *Writer { return &Writer{w: w, buf: make([]byte, 0, 512)} }
+
+// Line adds a packet that holds the parts and a newline.
+func (w *Writer) Line(parts ...string) { w.open().text(parts...).closeLine() }
+
+// IDLine adds a line such as "ACK id common", from "ACK", id and "common".
+func (w *Writer) IDLine(key string, id object.ID, words ...string) {
+	w.open().text(key, " ").id(id)
+	for _, word := range words {
+		w.text(" ", word)
+	}
+	w.closeLine()
+}
+
+// Error adds a line that makes Git print the message and give up.
+func (w *Writer) Error(message string) { w.Line("ERR ", clip(message)) }
+
+// Flush adds the packet that ends a message. It does not Send.
+func (w *Writer) Flush() { w.text("0000") }
+
+// Delim adds the packet that ends a section.
+func (w *Writer) Delim() { w.text("0001") }
+
+// Send writes what has been gathered.
+func (w *Writer) Send() error {
+	if w.err == nil && len(w.buf) > 0 {
+		_, w.err = w.w.Write(w.buf)
+	}
+	w.buf = w.buf[:0]
+	return w.err
+}
+
+// Err returns the first failure so far, which lets a long listing stop early.
+func (w *Writer) Err() error { return w.err }
+
+func (w *Writer) open() *Writer {
+	w.start = len(w.buf)
+	return w.text("....")
+}
+
+func (w *Writer) text(parts ...string) *Writer {
+	for _, part := range parts {
+		w.buf = append(w.buf, part...)
+	}
+	return w
+}
+
+func (w *Writer) id(id object.ID) *Writer {
+	w.buf = hex.AppendEncode(w.buf, id[:])
+	return w
+}
+
+func (w *Writer) closeLine() {
+	w.text("\n")
+	packet := w.buf[w.start:]
+	if len(packet) > MaxPacketBytes && w.err == nil {
+		w.err = fmt.Errorf("a line of %d bytes does not fit in a packet", len(packet))
+	}
+	putLength(packet)
+	if len(w.buf) >= sendBytes {
+		_ = w.Send() // the next Send reports it
+	}
+}
+
+// putLength fills in the first four bytes of a packet.
+func putLength(packet []byte) {
+	hex.Encode(packet, []byte{byte(len(packet) >> 8), byte(len(packet))})
+}
+
+// clip shortens a message meant for a person, so that it always fits in a packet.
+func clip(message string) string {
+	const maxMessageBytes = 4096
+	return message[:min(len(message), maxMessageBytes)]
+}
