@@ -34,6 +34,8 @@ type Credential struct {
 
 	// PublicKey is a key's line from authorized_keys.
 	PublicKey string `json:"public_key,omitempty"`
+	// Trust says which of an issuer's tokens are accepted.
+	Trust *Trust `json:"trust,omitempty"`
 }
 
 // Keyring is a node's copy of the cluster's credentials. Its methods make no network call.
@@ -57,12 +59,26 @@ func NewSecret() string { return secretPrefix + rand.Text() }
 
 // NewToken returns the record that makes secret a valid token.
 func NewToken(secret, name string, grant Grant) Credential {
-	return Credential{ID: digest(KindToken, secret), Kind: KindToken, Name: name, Grant: grant, Created: time.Now().UTC()}
+	return newCredential(KindToken, secret, name, grant)
+}
+
+func newCredential(kind Kind, presented, name string, grant Grant) Credential {
+	return Credential{ID: digest(kind, presented), Kind: kind, Name: name, Grant: grant, Created: time.Now().UTC()}
 }
 
 // CheckToken returns the identity that a token proves.
 func CheckToken(ring Keyring, user, secret string) (Identity, error) {
 	return ring.Credential(digest(KindToken, secret)).identify(user)
+}
+
+// Recheck reports whether the credential behind an identity still stands. Whatever outlasts a
+// request, such as an SSH connection or a stream of events, calls it again and again.
+func Recheck(ring Keyring, who Identity) error {
+	if !who.Expires.IsZero() && time.Now().After(who.Expires) {
+		return ErrExpired
+	}
+	_, err := ring.Credential(who.ID).identify(who.User)
+	return err
 }
 
 // digest is the ID of the credential that these bytes prove. Secrets are long and random, so a fast
@@ -80,5 +96,5 @@ func (c *Credential) identify(user string) (Identity, error) {
 	case !c.Expires.IsZero() && time.Now().After(c.Expires):
 		return Identity{}, ErrExpired
 	}
-	return Identity{ID: c.ID, Name: c.Name, User: user, Grant: c.Grant}, nil
+	return Identity{ID: c.ID, Name: c.Name, User: user, Grant: c.Grant, Expires: c.Expires}, nil
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 )
@@ -111,6 +112,8 @@ type Identity struct {
 	// User is whatever the client gave as its user name. It selects a view and proves nothing.
 	User string
 	Grant
+	// Expires, if set, is when the proof runs out.
+	Expires time.Time
 }
 
 // String names the caller in logs.

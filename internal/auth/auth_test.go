@@ -1,0 +1,169 @@
+package auth
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/rsa"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/coreos/go-oidc/v3/oidc/oidctest"
+	"golang.org/x/crypto/ssh"
+
+	"coppice.dev/coppice/internal/cluster"
+)
+
+type ring map[string]*Credential
+
+func (r ring) Credential(id string) *Credential { return r[id] }
+
+func (r ring) add(c Credential) *Credential {
+	r[c.ID] = &c
+	return &c
+}
+
+func TestTokenWorksUntilItExpiresOrIsRevoked(t *testing.T) {
+	keys, secret := ring{}, NewSecret()
+	record := keys.add(NewToken(secret, "ci", Grant{Access: Read, Repo: 7}))
+	if stored, _ := json.Marshal(record); strings.Contains(string(stored), secret[len(secretPrefix):]) {
+		t.Fatalf("the record holds the secret: %s", stored)
+	}
+	who, err := CheckToken(keys, "agent", secret)
+	if err != nil || who.String() != "agent@ci" {
+		t.Fatalf("got %v, %v", who, err)
+	}
+	for _, wrong := range []string{"", NewSecret(), record.ID} {
+		if _, err := CheckToken(keys, "agent", wrong); !errors.Is(err, ErrUnrecognised) {
+			t.Errorf("token %q: %v", wrong, err)
+		}
+	}
+	record.Expires = time.Now().Add(-time.Second)
+	if _, err := CheckToken(keys, "agent", secret); !errors.Is(err, ErrExpired) {
+		t.Errorf("expired: %v", err)
+	}
+	delete(keys, record.ID)
+	if err := Recheck(keys, who); !errors.Is(err, ErrUnrecognised) {
+		t.Errorf("revoked: %v", err)
+	}
+}
+
+func TestGrantLimitsRepositoryAndRefs(t *testing.T) {
+	write := func(refs ...string) Grant {
+		g := Grant{Access: Write, Repo: 1}
+		for _, ref := range refs {
+			g.Refs = append(g.Refs, RefPattern(ref))
+		}
+		return g
+	}
+	for _, c := range []struct {
+		grant Grant
+		repo  cluster.RepoID
+		ref   string
+		want  bool
+	}{
+		{write(), 1, "refs/tags/v1", true},
+		{write(), 2, "refs/heads/x", false},
+		{Grant{Access: Read, Repo: 1}, 1, "refs/heads/x", false},
+		{Grant{Access: Admin}, 2, "refs/heads/x", true},
+		{write("agents/*"), 1, "refs/heads/agents/7/task", true},
+		{write("agents/*"), 1, "refs/tags/agents/7", false},
+		{write("agents/*"), 1, "refs/for/main", false},
+		{write("main"), 1, "refs/for/main", true},
+		{write("refs/for/main"), 1, "refs/for/main", true},
+		{write("refs/for/main"), 1, "refs/heads/main", false},
+	} {
+		if got := c.grant.MayChange(c.repo, c.ref); got != c.want {
+			t.Errorf("%+v may change %s in %d: %v", c.grant, c.ref, c.repo, got)
+		}
+	}
+}
+
+func TestPublicKeyIsNoToken(t *testing.T) {
+	public, _, _ := ed25519.GenerateKey(nil)
+	key, _ := ssh.NewPublicKey(public)
+	record, err := NewKey(string(ssh.MarshalAuthorizedKey(key)), "laptop", Grant{Access: Admin})
+	if err != nil {
+		t.Fatal(err)
+	}
+	keys := ring{}
+	keys.add(record)
+	if _, err := CheckKey(keys, "git", key); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := CheckToken(keys, "git", string(key.Marshal())); err == nil {
+		t.Fatal("knowing a public key was enough")
+	}
+}
+
+func TestSignedTokensAreMappedToPermissions(t *testing.T) {
+	signer, _ := rsa.GenerateKey(rand.Reader, 2048)
+	forger, _ := rsa.GenerateKey(rand.Reader, 2048)
+	issuer := &oidctest.Server{
+		PublicKeys: []oidctest.PublicKey{{PublicKey: signer.Public(), KeyID: "k", Algorithm: oidc.RS256}},
+	}
+	var calls atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		calls.Add(1)
+		issuer.ServeHTTP(w, r)
+	}))
+	defer server.Close()
+	issuer.SetIssuer(server.URL)
+	sign := func(key *rsa.PrivateKey, audience, subject string, life time.Duration) string {
+		body, _ := json.Marshal(claims{"iss": server.URL, "aud": audience, "sub": subject, "exp": time.Now().Add(life).Unix()})
+		return oidctest.SignIDToken(key, "k", oidc.RS256, string(body))
+	}
+
+	keys := ring{}
+	trust := Trust{Issuer: server.URL, Audience: "coppice", Claims: map[string]cluster.Pattern{"sub": "repo:acme/*"}}
+	record, err := NewTrust(trust, "ci", Grant{Access: Write, Repo: 3})
+	if err != nil {
+		t.Fatal(err)
+	}
+	checker, good := NewChecker(keys), sign(signer, "coppice", "repo:acme/app", time.Hour)
+	if _, err := checker.Check(t.Context(), "job", good); err == nil || calls.Load() > 0 {
+		t.Fatalf("an untrusted issuer: %v, after %d calls to it", err, calls.Load())
+	}
+	keys.add(record)
+	if who, err := checker.Check(t.Context(), "job", good); err != nil || !who.Allows(3, Write) {
+		t.Fatalf("got %+v, %v", who, err)
+	}
+	before := calls.Load()
+	_, err = checker.Check(t.Context(), "job", sign(signer, "coppice", "repo:acme/other", time.Hour))
+	if err != nil || calls.Load() != before {
+		t.Errorf("a second token: %v, after %d more calls to the issuer", err, calls.Load()-before)
+	}
+	for name, token := range map[string]string{
+		"forged":           sign(forger, "coppice", "repo:acme/app", time.Hour),
+		"expired":          sign(signer, "coppice", "repo:acme/app", -time.Hour),
+		"another audience": sign(signer, "else", "repo:acme/app", time.Hour),
+		"another subject":  sign(signer, "coppice", "repo:evil/app", time.Hour),
+		"unsigned":         "eyJhbGciOiJub25lIn0." + strings.Split(good, ".")[1] + ".",
+	} {
+		for range 2 { // The second try meets the cache.
+			if _, err := checker.Check(t.Context(), "job", token); err == nil {
+				t.Errorf("a token was accepted: %s", name)
+			}
+		}
+	}
+	delete(keys, record.ID)
+	if _, err := checker.Check(t.Context(), "job", good); err == nil {
+		t.Error("a token outlived its trust")
+	}
+}
+
+func FuzzCheck(f *testing.F) {
+	f.Add("eyJhbGciOiJub25lIn0.eyJpc3MiOiJ4IiwiYXVkIjpbImEiLDFdfQ.")
+	checker := NewChecker(ring{})
+	f.Fuzz(func(t *testing.T, token string) {
+		if _, err := checker.Check(t.Context(), "", token); err == nil {
+			t.Fatal("an empty keyring let someone in")
+		}
+	})
+}
