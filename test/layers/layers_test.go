@@ -20,7 +20,7 @@ var floors = [][]string{
 	{"refstore"},
 	{"packstore"},
 	{"hint"},
-	{"auth"},
+	{"auth", "admit"},
 	{"catalog"},
 	{"pack"},
 	{"line"},

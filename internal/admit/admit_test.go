@@ -1,0 +1,119 @@
+package admit
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// These tests run on synctest's clock, so their times are exact and take no time.
+
+func TestCredentialsThenUsersTakeTurns(t *testing.T) {
+	var queue turns
+	callers := map[*waiter]string{}
+	for _, who := range []Caller{{"a", "1"}, {"a", "1"}, {"a", "1"}, {"a", "2"}, {"b", "1"}, {"b", "1"}} {
+		callers[queue.push(who)] = who.Credential + who.User
+	}
+	var got []string
+	for w := queue.pop(); w != nil; w = queue.pop() {
+		got = append(got, callers[w])
+	}
+	if want := []string{"a1", "b1", "a2", "b1", "a1", "a1"}; !slices.Equal(got, want) {
+		t.Fatalf("got %v, want %v", got, want)
+	}
+	if len(queue.root.byName) > 0 {
+		t.Fatal("an empty queue remembers its callers")
+	}
+}
+
+func TestAFullQueueKeepsRoomForNewcomers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lanes := NewLanes[string]("test", 1, 8)
+		var refusals atomic.Int64
+		var all sync.WaitGroup
+		work := func(user string) error {
+			err := lanes.Enter(t.Context(), "", Caller{User: user}, Begun)
+			if err == nil {
+				time.Sleep(time.Millisecond)
+				lanes.Leave("")
+			}
+			return err
+		}
+		for range 100 {
+			all.Go(func() {
+				if errors.Is(work("greedy"), ErrOverloaded) {
+					refusals.Add(1)
+				}
+			})
+		}
+		synctest.Wait()
+		start := time.Now()
+		if err := work("modest"); err != nil || time.Since(start) > 3*time.Millisecond {
+			t.Errorf("the newcomer got %v after %v", err, time.Since(start))
+		}
+		all.Wait()
+		if refusals.Load() != 95 || len(lanes.lanes) > 0 {
+			t.Errorf("%d refusals, and %d lanes left", refusals.Load(), len(lanes.lanes))
+		}
+	})
+}
+
+// offer sends requests at a rate for a time, each taking 10 ms, and reports on those served.
+func offer(t *testing.T, lanes *Lanes[int], perSecond int, span time.Duration) (served int, slowest time.Duration) {
+	var mu sync.Mutex
+	var all sync.WaitGroup
+	for i := range perSecond * int(span/time.Second) {
+		all.Go(func() {
+			start := time.Now()
+			if lanes.Enter(t.Context(), 0, Caller{User: fmt.Sprint(i)}, New) != nil {
+				return
+			}
+			waited := time.Since(start)
+			time.Sleep(10 * time.Millisecond)
+			lanes.Leave(0)
+			mu.Lock()
+			defer mu.Unlock()
+			served++
+			if i > perSecond*int(span/time.Second)/2 {
+				slowest = max(slowest, waited)
+			}
+		})
+		time.Sleep(time.Second / time.Duration(perSecond))
+	}
+	all.Wait()
+	return served, slowest
+}
+
+func TestOverloadKeepsGoodputAndShortWaitsThenRecovers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lanes := NewLanes[int]("test", 4, 4096) // 400 a second
+		if served, slowest := offer(t, lanes, 800, 10*time.Second); served < 4000 || slowest > overloadPatience {
+			t.Errorf("at twice capacity, %d were served, the later half within %v", served, slowest)
+		}
+		if served, slowest := offer(t, lanes, 250, 2*time.Second); served != 500 || slowest > 0 {
+			t.Errorf("afterwards, %d of 500 were served, within %v", served, slowest)
+		}
+	})
+}
+
+func TestPacerSlowsOnlyACrowd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer := NewPacer(10*time.Millisecond, 5, time.Second)
+		var got []time.Duration
+		for range 200 {
+			got = append(got, max(0, pacer.reserve("hot")))
+		}
+		if got[4] != 0 || got[5] != 10*time.Millisecond || got[199] != time.Second {
+			t.Errorf("delays were %v", got)
+		}
+		time.Sleep(2 * time.Second)
+		if delay := pacer.reserve("hot"); delay > 0 {
+			t.Errorf("still delayed by %v after the crowd left", delay)
+		}
+	})
+}

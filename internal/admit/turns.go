@@ -1,0 +1,76 @@
+package admit
+
+import "container/list"
+
+// turns is a queue in which credentials take turns, then the users of each credential, then each
+// user's requests in order of arrival. Every operation takes constant time.
+type turns struct {
+	root flow
+	len  int
+}
+
+// flow is a node of that tree, and exists only while someone waits below it.
+type flow struct {
+	name   string
+	parent *flow
+	place  *list.Element // in parent.order
+	order  list.List     // of *flow, or of *waiter in a user's flow
+	byName map[string]*flow
+}
+
+type waiter struct {
+	admitted chan struct{}
+	flow     *flow
+	place    *list.Element // in flow.order
+}
+
+func (f *flow) child(name string) *flow {
+	child := f.byName[name]
+	if child == nil {
+		if f.byName == nil {
+			f.byName = map[string]*flow{}
+		}
+		child = &flow{name: name, parent: f}
+		child.place = f.order.PushBack(child)
+		f.byName[name] = child
+	}
+	return child
+}
+
+func (t *turns) has(who Caller) bool {
+	credential := t.root.byName[who.Credential]
+	return credential != nil && credential.byName[who.User] != nil
+}
+
+func (t *turns) push(who Caller) *waiter {
+	w := &waiter{admitted: make(chan struct{}), flow: t.root.child(who.Credential).child(who.User)}
+	w.place = w.flow.order.PushBack(w)
+	t.len++
+	return w
+}
+
+// pop removes the waiter whose turn it is, if any, and sends their flows to the back.
+func (t *turns) pop() *waiter {
+	if t.len == 0 {
+		return nil
+	}
+	user := t.root.rotate().rotate()
+	w := user.order.Front().Value.(*waiter)
+	t.remove(w)
+	return w
+}
+
+func (f *flow) rotate() *flow {
+	first := f.order.Front()
+	f.order.MoveToBack(first)
+	return first.Value.(*flow)
+}
+
+func (t *turns) remove(w *waiter) {
+	t.len--
+	w.flow.order.Remove(w.place)
+	for f := w.flow; f.parent != nil && f.order.Len() == 0; f = f.parent {
+		f.parent.order.Remove(f.place)
+		delete(f.parent.byName, f.name)
+	}
+}
