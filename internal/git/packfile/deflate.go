@@ -1,0 +1,46 @@
+package packfile
+
+import (
+	"encoding/binary"
+	"hash/adler32"
+	"sync"
+
+	"github.com/klauspost/compress/flate"
+)
+
+// minDeflateBytes is the size below which data is stored as it is. Most such data is a delta that
+// holds a new object id, and would not shrink.
+const minDeflateBytes = 64
+
+type deflater struct {
+	flate *flate.Writer
+	out   []byte
+}
+
+func (d *deflater) Write(p []byte) (int, error) {
+	d.out = append(d.out, p...)
+	return len(p), nil
+}
+
+var deflaters = sync.Pool{New: func() any {
+	d := new(deflater)
+	d.flate, _ = flate.NewWriter(d, flate.DefaultCompression) // only a bad level fails
+	return d
+}}
+
+// Deflate appends data as a zlib stream.
+func Deflate(dst, data []byte) []byte {
+	dst = append(dst, 0x78, 0x9c) // deflate, with a window of 32 KiB
+	if size := byte(len(data)); len(data) < minDeflateBytes {
+		dst = append(append(dst, 1, size, 0, ^size, 0xff), data...) // one final, stored block
+	} else {
+		d := deflaters.Get().(*deflater)
+		d.out = dst
+		d.flate.Reset(d)
+		_, _ = d.flate.Write(data) // writing to memory cannot fail
+		_ = d.flate.Close()
+		dst, d.out = d.out, nil
+		deflaters.Put(d)
+	}
+	return binary.BigEndian.AppendUint32(dst, adler32.Checksum(data))
+}

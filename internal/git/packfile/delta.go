@@ -1,0 +1,116 @@
+package packfile
+
+import "encoding/binary"
+
+// A delta is the sizes of its base and its result, then instructions. An instruction with its top bit
+// set copies from the base; its other bits say which bytes of an offset and a length follow. Any other
+// inserts that many of the bytes that follow.
+const (
+	copyBit        = 0x80
+	maxInsertBytes = 0x7f
+	// maxCopyBytes is the longest copy that Git writes, and the meaning of a length of zero.
+	maxCopyBytes = 1 << 16
+	// minDeltaBytes is the shortest delta that Git applies.
+	minDeltaBytes = 4
+)
+
+var errBadDelta = invalid("the pack is corrupt: a delta is malformed or does not fit its base")
+
+// DeltaSize returns the size of the object that a delta makes. Its first few bytes are enough.
+func DeltaSize(delta []byte) (resultSize int64, err error) {
+	_, resultSize, _, err = openDelta(delta)
+	return resultSize, err
+}
+
+func openDelta(delta []byte) (baseSize, resultSize int64, instructions []byte, err error) {
+	var sizes [2]int64
+	for i := range sizes {
+		size, n := binary.Uvarint(delta[:min(len(delta), maxVarintBytes)])
+		if n <= 0 {
+			return 0, 0, nil, errBadDelta
+		}
+		sizes[i], delta = int64(size), delta[n:]
+	}
+	return sizes[0], sizes[1], delta, nil
+}
+
+// ApplyDelta returns the object that delta makes of base. A few bytes can make a huge one, so check
+// the DeltaSize of a stranger's delta first.
+func ApplyDelta(base, delta []byte) ([]byte, error) {
+	baseSize, resultSize, instructions, err := openDelta(delta)
+	if err != nil || baseSize != int64(len(base)) || len(delta) < minDeltaBytes {
+		return nil, errBadDelta
+	}
+	// A dry run, so that a false size allocates nothing.
+	size := int64(0)
+	for rest := instructions; len(rest) > 0; {
+		var piece []byte
+		if piece, rest = nextPiece(base, rest); piece == nil {
+			return nil, errBadDelta
+		}
+		size += int64(len(piece))
+	}
+	if size != resultSize {
+		return nil, errBadDelta
+	}
+	result := make([]byte, 0, size)
+	for rest := instructions; len(rest) > 0; {
+		var piece []byte
+		piece, rest = nextPiece(base, rest)
+		result = append(result, piece...)
+	}
+	return result, nil
+}
+
+// nextPiece returns the bytes that the first instruction yields, or nil if it is malformed.
+func nextPiece(base, instructions []byte) (piece, rest []byte) {
+	op, rest := instructions[0], instructions[1:]
+	if op&copyBit == 0 {
+		if op == 0 || int(op) > len(rest) {
+			return nil, nil
+		}
+		return rest[:op], rest[op:]
+	}
+	var fields uint64 // four bytes of offset, then three of length
+	for i := range 7 {
+		if op&(1<<i) != 0 {
+			if len(rest) == 0 {
+				return nil, nil
+			}
+			fields, rest = fields|uint64(rest[0])<<(8*i), rest[1:]
+		}
+	}
+	offset, length := fields&0xffffffff, fields>>32
+	if length == 0 {
+		length = maxCopyBytes
+	}
+	if offset+length > uint64(len(base)) {
+		return nil, nil
+	}
+	return base[offset : offset+length], rest
+}
+
+func appendCopy(delta []byte, offset, length int) []byte {
+	for length > 0 {
+		n := min(length, maxCopyBytes)
+		op := len(delta)
+		delta = append(delta, copyBit)
+		fields := uint64(offset) | uint64(n%maxCopyBytes)<<32
+		for i := range 7 {
+			if b := byte(fields >> (8 * i)); b != 0 {
+				delta = append(delta, b)
+				delta[op] |= 1 << i
+			}
+		}
+		offset, length = offset+n, length-n
+	}
+	return delta
+}
+
+func appendInsert(delta, data []byte) []byte {
+	for len(data) > 0 {
+		n := min(len(data), maxInsertBytes)
+		delta, data = append(append(delta, byte(n)), data[:n]...), data[n:]
+	}
+	return delta
+}

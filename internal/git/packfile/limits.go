@@ -1,0 +1,80 @@
+package packfile
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// Limits bound what one pack may cost.
+type Limits struct {
+	PackBytes int64
+	Objects   int
+	// ObjectBytes bounds whatever must be held in memory, which is all but a blob that is sent whole
+	// and is no delta's base.
+	ObjectBytes int64
+	// Inflating the pack and applying its deltas may yield InflatedBytes, and InflatedRatio more for
+	// each byte of the pack. So a sender pays for the work that it causes.
+	InflatedBytes int64
+	InflatedRatio int64
+}
+
+// DefaultLimits admit any ordinary push, and the whole history of all but the largest projects.
+var DefaultLimits = Limits{
+	PackBytes:     16 << 30,
+	Objects:       4 << 20,
+	ObjectBytes:   128 << 20,
+	InflatedBytes: 512 << 20,
+	InflatedRatio: 256,
+}
+
+func (l *Limits) allowance(packBytes int64) int64 { return l.InflatedBytes + l.InflatedRatio*packBytes }
+
+var errBomb = invalid("the pack expands to far more than its own size; push fewer commits at a time")
+
+func (l *Limits) checkDelta(sizes ...int64) error {
+	for _, size := range sizes {
+		if size > l.ObjectBytes {
+			return invalid("a delta involves an object of %d MiB, and the limit is %d MiB; to send large files "+
+				"whole, set core.bigFileThreshold to %[2]dm and run git repack -adf", size>>20, l.ObjectBytes>>20)
+		}
+	}
+	return nil
+}
+
+// ErrBusy reports that other large pushes have taken the memory that this one needs.
+var ErrBusy = errors.New("the server is busy with other large pushes; try again in a few minutes")
+
+// Large pushes share three budgets for the whole process (I7). A small push touches none of them, so
+// it never waits behind a large one.
+const (
+	// indexBudgetBytes is for the records of entries. A push that does not fit fails with ErrBusy: if
+	// it waited, two half-read pushes could wait for each other.
+	indexBudgetBytes = 1 << 30
+	// cacheBudgetBytes is for inflated objects. A push that gets no more makes do with what it has.
+	cacheBudgetBytes = 96 << 20
+	// workBudgetBytes is for applying deltas to large objects. A push waits for its turn.
+	workBudgetBytes = 192 << 20
+
+	// smallObjectBytes is the largest object that is worked on outside the budgets.
+	smallObjectBytes = 1 << 20
+)
+
+var (
+	indexBudget = semaphore.NewWeighted(indexBudgetBytes)
+	cacheBudget = semaphore.NewWeighted(cacheBudgetBytes)
+	workBudget  = semaphore.NewWeighted(workBudgetBytes)
+)
+
+// withRoomFor runs work once there is room for a base, a delta and a result of the given size.
+func withRoomFor(ctx context.Context, objectBytes int64, work func() error) error {
+	if objectBytes > smallObjectBytes {
+		room := min(3*objectBytes, workBudgetBytes)
+		if err := workBudget.Acquire(ctx, room); err != nil {
+			return err
+		}
+		defer workBudget.Release(room)
+	}
+	return work()
+}

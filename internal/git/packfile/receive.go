@@ -1,0 +1,221 @@
+package packfile
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"math"
+
+	"coppice.dev/coppice/internal/git/object"
+)
+
+// Receive reads one pack from r, checks its form and its checksum, and names its whole objects. It may
+// consume bytes that follow the pack, but never waits for any. A large pack is kept in a nameless file
+// in scratchDir. The caller must Resolve the result before it uses it, and Close it.
+func Receive(r io.Reader, limits Limits, scratchDir string) (*Received, error) {
+	limits.ObjectBytes = min(limits.ObjectBytes, math.MaxInt32) // as a record can hold
+	p := &Received{limits: limits, spool: newSpool(r, limits.PackBytes, scratchDir)}
+	p.cache.init()
+	s := scanner{Received: p, in: bufferedReader(&p.spool), inflater: inflaters.Get().(*inflater)}
+	err := s.scan()
+	releaseReader(s.in)
+	s.inflater.release()
+	if err != nil {
+		if p.spool.failure != nil {
+			err = p.spool.failure
+		}
+		_ = p.Close() // nothing in the file matters
+		return nil, err
+	}
+	p.index.makeTable()
+	for n := number(1); n <= p.entries; n++ {
+		if p.index.at(n).typ != 0 {
+			p.index.publish(n)
+		}
+	}
+	return p, nil
+}
+
+// A scanner makes the one pass over a pack as it arrives.
+type scanner struct {
+	*Received
+	in       *bufio.Reader
+	inflater *inflater
+	hasher   object.Hasher
+}
+
+func (s *scanner) position() int64 { return s.spool.size() - int64(s.in.Buffered()) }
+
+func (s *scanner) scan() error {
+	if err := s.readOpening(); err != nil {
+		return err
+	}
+	for range s.entries {
+		if err := s.readEntry(); err != nil {
+			return err
+		}
+	}
+	trailer, err := s.in.Peek(object.IDBytes)
+	if err != nil {
+		return errTruncated
+	}
+	s.end = s.position()
+	sum, err := s.spool.seal(s.end)
+	if err == nil && !bytes.Equal(sum, trailer) {
+		return invalid("the pack is corrupt: its checksum is wrong")
+	}
+	return err
+}
+
+func (s *scanner) readOpening() error {
+	opening, err := s.in.Peek(openingBytes)
+	if err != nil {
+		return errTruncated
+	}
+	// Git reads a version 3 that is the same as 2.
+	if v := binary.BigEndian.Uint32(opening[4:]); string(opening[:4]) != signature || v != version && v != 3 {
+		return invalid("what was sent is not a Git pack")
+	}
+	if s.entries = number(binary.BigEndian.Uint32(opening[8:])); int64(s.entries) > int64(s.limits.Objects) {
+		return invalid("the push has %d objects, and the limit is %d; push fewer commits at a time",
+			s.entries, s.limits.Objects)
+	}
+	_, err = s.in.Discard(openingBytes)
+	return err
+}
+
+func (s *scanner) readEntry() error {
+	r := record{offset: s.position()}
+	h, err := s.readHeader()
+	if err != nil {
+		return err
+	}
+	r.headerBytes = uint8(s.position() - r.offset)
+	n, err := s.index.add(r)
+	if err != nil {
+		return err
+	}
+	if h.Type == 0 {
+		return s.readDelta(n, h)
+	}
+	return s.readWhole(n, h)
+}
+
+// readHeader asks for no more bytes than it is sure to need.
+func (s *scanner) readHeader() (Header, error) {
+	for want := max(1, min(s.in.Buffered(), MaxHeaderBytes)); ; want++ {
+		b, err := s.in.Peek(want)
+		if err != nil {
+			return Header{}, errTruncated
+		}
+		if h, n, err := ParseHeader(b); !errors.Is(err, errTruncated) {
+			_, _ = s.in.Discard(n)
+			return h, err
+		}
+	}
+}
+
+func (s *scanner) readWhole(n number, h Header) error {
+	if h.Type != object.TypeBlob && h.Size > s.limits.ObjectBytes {
+		return invalid("the push has a %v of %d MiB, and the limit is %d MiB",
+			h.Type, h.Size>>20, s.limits.ObjectBytes>>20)
+	}
+	s.hasher.Reset(h.Type, h.Size)
+	err := s.readStream(n, h, func(chunk []byte) error {
+		_, err := s.hasher.Write(chunk)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	r := s.index.at(n)
+	r.typ, r.size = h.Type, h.Size
+	if r.id, err = s.hasher.Sum(); err != nil {
+		return invalid("%v", err)
+	}
+	return nil
+}
+
+func (s *scanner) readDelta(n number, h Header) error {
+	if h.Size < minDeltaBytes {
+		return errBadDelta
+	}
+	if err := s.limits.checkDelta(h.Size); err != nil {
+		return err
+	}
+	r := s.index.at(n)
+	r.deltaBytes = uint32(h.Size)
+	opened := false
+	err := s.readStream(n, h, func(chunk []byte) (err error) {
+		if opened {
+			return nil
+		}
+		var baseSize int64
+		if baseSize, r.size, _, err = openDelta(chunk); err != nil {
+			return err
+		}
+		opened = true
+		s.largest = max(s.largest, baseSize, r.size, h.Size)
+		if err := s.limits.checkDelta(baseSize, r.size); err != nil {
+			return err
+		}
+		return s.charge(r.size) // now, so that a bomb is refused before any of it is built
+	})
+	if err != nil {
+		return err
+	}
+	return s.enlist(n, h)
+}
+
+// enlist puts a delta on the list of those that wait for its base.
+func (s *scanner) enlist(n number, h Header) error {
+	r := s.index.at(n)
+	if h.Distance > 0 {
+		base := s.index.startingAt(r.offset - h.Distance)
+		if base == 0 {
+			return invalid("the pack is corrupt: a delta's base is not at the start of an entry")
+		}
+		r.nextDelta, s.index.at(base).firstDelta = s.index.at(base).firstDelta, n
+		return nil
+	}
+	if s.waiting == nil {
+		s.waiting = make(map[object.ID]number)
+	}
+	if r.nextDelta = s.waiting[h.Base]; r.nextDelta == 0 {
+		s.awaited = append(s.awaited, h.Base)
+	}
+	s.waiting[h.Base] = n
+	return nil
+}
+
+// readStream shows visit an entry's inflated bytes. It keeps them if it can, so that a small pack is
+// inflated only once. Blobs get little of the cache, because they are seldom read again.
+func (s *scanner) readStream(n number, h Header, visit func(chunk []byte) error) error {
+	charged := func(chunk []byte) error {
+		if err := s.charge(int64(len(chunk))); err != nil {
+			return err
+		}
+		return visit(chunk)
+	}
+	share := int64(maxCacheBytes / 2)
+	if h.Type == object.TypeBlob {
+		share = freeCacheBytes / 2
+	}
+	if h.Size > smallObjectBytes || !s.cache.hasRoom(h.Size, share) {
+		buf := chunks.Get().(*[readBytes]byte)
+		defer chunks.Put(buf)
+		return s.inflater.inflate(s.in, h.Size, buf[:], charged)
+	}
+	data := make([]byte, h.Size)
+	s.cache.put(n, data)
+	return s.inflater.inflate(s.in, h.Size, data, charged)
+}
+
+func (s *scanner) charge(inflatedBytes int64) error {
+	if s.inflated += inflatedBytes; s.inflated > s.limits.allowance(s.position()) {
+		return errBomb
+	}
+	return nil
+}

@@ -1,0 +1,126 @@
+package packfile
+
+import (
+	"context"
+	"io"
+	"iter"
+	"sync/atomic"
+
+	"coppice.dev/coppice/internal/git/object"
+)
+
+// Received is a pack that was pushed. Once Resolve has returned, and until Close, it is safe for
+// concurrent use.
+type Received struct {
+	limits  Limits
+	spool   spool
+	end     int64 // of the last entry
+	entries number
+	index   index
+	cache   cache
+
+	// Deltas that name their base by id wait here. Awaited has those ids in the order of the pack.
+	waiting map[object.ID]number
+	awaited []object.ID
+	largest int64 // of the deltas, their bases and their results
+	base    BaseFunc
+
+	inflated int64        // by the first pass, counting the results of deltas in advance
+	rebuilt  atomic.Int64 // since then, because the cache was too small
+}
+
+// Entry is an object in a received pack.
+type Entry struct {
+	ID   object.ID
+	Type object.Type
+	// Size is that of the object, even if it was sent as a delta.
+	Size int64
+	// Base is zero unless the object was sent as a delta.
+	Base object.ID
+	// Thin says that the base came from outside the pack. The pack may hold that object too, even as
+	// a delta against this one. Following Base through entries that are not Thin always ends.
+	Thin bool
+	// Depth counts the deltas down to a whole object or a base outside the pack. It stops at 65535.
+	Depth int
+
+	number number
+}
+
+// Len returns the number of distinct objects.
+func (p *Received) Len() int { return p.index.objects }
+
+// Size returns the length of the pack as it was sent.
+func (p *Received) Size() int64 { return p.end + object.IDBytes }
+
+// Find returns the entry of an object.
+func (p *Received) Find(id object.ID) (Entry, bool) {
+	if n := *p.index.cell(id); n != 0 {
+		return p.entry(n), true
+	}
+	return Entry{}, false
+}
+
+// All yields each object once, in the order of the pack.
+func (p *Received) All() iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		for n := number(1); n <= p.entries; n++ {
+			if r := p.index.at(n); r.typ != 0 && *p.index.cell(r.id) == n && !yield(p.entry(n)) {
+				return
+			}
+		}
+	}
+}
+
+func (p *Received) entry(n number) Entry {
+	r := p.index.at(n)
+	e := Entry{ID: r.id, Type: r.typ, Size: r.size, Thin: r.base > p.entries, Depth: int(r.depth), number: n}
+	if r.base != 0 {
+		e.Base = p.index.at(r.base).id
+	}
+	return e
+}
+
+// WriteEntry writes e with its compressed bytes as they were sent. A delta names its base by id, so
+// what is written means the same anywhere.
+func (p *Received) WriteEntry(w io.Writer, e Entry) error {
+	if _, err := w.Write(AppendHeader(make([]byte, 0, MaxHeaderBytes), p.header(e))); err != nil {
+		return err
+	}
+	start, end := p.stream(e.number)
+	return p.spool.copyTo(w, start, end)
+}
+
+// StoredBytes returns how many bytes WriteEntry writes.
+func (p *Received) StoredBytes(e Entry) int64 {
+	start, end := p.stream(e.number)
+	return int64(len(AppendHeader(make([]byte, 0, MaxHeaderBytes), p.header(e)))) + end - start
+}
+
+func (p *Received) header(e Entry) Header {
+	if r := p.index.at(e.number); r.base != 0 {
+		return Header{Base: e.Base, Size: int64(r.deltaBytes)}
+	}
+	return Header{Type: e.Type, Size: e.Size}
+}
+
+// stream returns where an entry's compressed bytes lie.
+func (p *Received) stream(n number) (start, end int64) {
+	r := p.index.at(n)
+	if end = p.end; n < p.entries {
+		end = p.index.at(n + 1).offset
+	}
+	return r.offset + int64(r.headerBytes), end
+}
+
+// Content returns the object, which the caller must not change and may keep after Close. It refuses a
+// blob over Limits.ObjectBytes.
+func (p *Received) Content(ctx context.Context, e Entry) ([]byte, error) {
+	return p.content(ctx, e.number)
+}
+
+// Close frees the pack's memory and its file.
+func (p *Received) Close() error {
+	p.index.release()
+	p.cache.release()
+	return p.spool.close()
+}

@@ -1,0 +1,205 @@
+package packfile
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"coppice.dev/coppice/internal/git/object"
+)
+
+// BaseFunc returns an object from outside the pack, or an error that wraps ErrNoBase. It may call Find,
+// All and Content, which see what has been resolved so far. Content may call it again later.
+type BaseFunc = func(ctx context.Context, id object.ID) (object.Type, []byte, error)
+
+// ErrNoBase reports that a BaseFunc does not have the object.
+var ErrNoBase = errors.New("no such base")
+
+const (
+	// A pack gets a core for each workerBytes that it inflates to, up to maxWorkers.
+	workerBytes = 8 << 20
+	maxWorkers  = 4
+	// maxThinPasses bounds how often a missing base is asked for again.
+	maxThinPasses = 32
+)
+
+// Resolve names every delta: first those that the pack explains by itself, then the thin ones, for
+// which it calls base, one call at a time and in the order of the pack. A base that is missing is asked
+// for again after others have been found, unless the pack has produced it meanwhile.
+func (p *Received) Resolve(ctx context.Context, base BaseFunc) error {
+	p.base = base
+	r := resolver{Received: p}
+	if err := r.resolveInPack(ctx); err != nil {
+		return err
+	}
+	for pass, before := 0, -1; len(p.waiting) > 0 && p.index.objects != before && pass < maxThinPasses; pass++ {
+		before = p.index.objects
+		for _, id := range p.awaited {
+			if err := r.resolveThin(ctx, id); err != nil {
+				return err
+			}
+		}
+	}
+	for _, id := range p.awaited {
+		if p.waiting[id] != 0 {
+			return invalid("a delta needs the object %v, which the server cannot find; "+
+				"fetch and try again, or push with --no-thin", id)
+		}
+	}
+	p.waiting, p.awaited = nil, nil
+	return nil
+}
+
+// A resolver walks down from each known object to the deltas that wait for it. Every delta is on one
+// list, which is taken once, so neither duplicates nor cycles make it visit anything twice.
+type resolver struct {
+	*Received
+	mu sync.Mutex // guards waiting, the table, and the resolving of a record
+}
+
+func (r *resolver) resolveInPack(ctx context.Context) error {
+	var claimed atomic.Uint32
+	work := func(ctx context.Context) error {
+		for n := number(claimed.Add(1)); n <= r.entries; n = number(claimed.Add(1)) {
+			if r.index.at(n).deltaBytes == 0 {
+				if err := r.resolveWhole(ctx, n); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	}
+	if r.inflated < 2*workerBytes {
+		return work(ctx)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for range min(r.inflated/workerBytes, maxWorkers, int64(runtime.GOMAXPROCS(0))) {
+		group.Go(func() error { return work(ctx) })
+	}
+	return group.Wait()
+}
+
+func (r *resolver) resolveWhole(ctx context.Context, n number) error {
+	r.mu.Lock()
+	root := r.family(n, *r.index.cell(r.index.at(n).id))
+	r.mu.Unlock()
+	if root.isEmpty() {
+		return nil
+	}
+	return withRoomFor(ctx, max(r.largest, r.index.at(n).size), func() error { return r.descend(ctx, root) })
+}
+
+func (r *resolver) resolveThin(ctx context.Context, id object.ID) error {
+	if r.waiting[id] == 0 || r.base == nil {
+		return nil
+	}
+	return withRoomFor(ctx, r.largest, func() error {
+		t, data, err := r.base(ctx, id)
+		if errors.Is(err, ErrNoBase) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("reading the base %v: %w", id, err)
+		}
+		n, err := r.index.add(record{id: id, typ: t, size: int64(len(data))})
+		if err != nil {
+			return err
+		}
+		r.cache.put(n, data)
+		root := r.family(n, n)
+		root.data = data
+		return r.descend(ctx, root)
+	})
+}
+
+// A family is a base and the deltas that still wait for it.
+type family struct {
+	base           number
+	data           []byte // nil unless it happens to be at hand
+	byOffset, byID number
+}
+
+// family takes the deltas that wait for the resolved record n, whose object is that of first.
+func (r *resolver) family(n, first number) family {
+	record := r.index.at(n)
+	f := family{base: first, byOffset: record.firstDelta, byID: r.waiting[record.id]}
+	delete(r.waiting, record.id)
+	return f
+}
+
+func (f *family) isEmpty() bool { return f.byOffset == 0 && f.byID == 0 }
+
+func (f *family) pop(x *index) number {
+	list := &f.byOffset
+	if *list == 0 {
+		list = &f.byID
+	}
+	n := *list
+	*list = x.at(n).nextDelta
+	return n
+}
+
+// descend resolves a family and all its descendants, depth first. It holds only the base in use. The
+// others are left to the cache, so no shape of chain can take more memory.
+func (r *resolver) descend(ctx context.Context, root family) (err error) {
+	for stack := append(make([]family, 0, 4), root); len(stack) > 0; {
+		top := &stack[len(stack)-1]
+		if top.data == nil {
+			if top.data, err = r.content(ctx, top.base); err != nil {
+				return err
+			}
+		}
+		next, err := r.apply(top.pop(&r.index), top)
+		if err != nil {
+			return err
+		}
+		if top.isEmpty() || !next.isEmpty() {
+			top.data = nil
+		}
+		if top.isEmpty() {
+			stack = stack[:len(stack)-1]
+		}
+		if !next.isEmpty() {
+			stack = append(stack, next)
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// apply resolves the delta n, of the given family, and returns the family that it heads in turn.
+func (r *resolver) apply(n number, of *family) (next family, err error) {
+	delta, cached := r.cache.take(n)
+	if !cached {
+		if delta, err = r.inflateDelta(n); err != nil {
+			return family{}, err
+		}
+	}
+	data, err := ApplyDelta(of.data, delta)
+	if err != nil {
+		return family{}, err
+	}
+	base := r.index.at(of.base)
+	id, err := object.Hash(base.typ, data)
+	if err != nil {
+		return family{}, invalid("%v", err)
+	}
+
+	r.mu.Lock()
+	record := r.index.at(n)
+	record.id, record.typ, record.base = id, base.typ, of.base
+	record.depth = min(base.depth, math.MaxUint16-1) + 1
+	next = r.family(n, r.index.publish(n))
+	r.mu.Unlock()
+
+	r.cache.put(next.base, data)
+	next.data = data
+	return next, nil
+}
