@@ -1,0 +1,169 @@
+// Package line is the shape of a ref's history: an append-only log of positions, stored in packs and
+// resting on bases. It does no I/O. Values here are immutable once built, so they can be cached and
+// shared; every change returns a copy.
+package line
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/hex"
+	"slices"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/packstore"
+)
+
+// ID identifies a line, and is never reused.
+type ID [12]byte
+
+// NewID returns an id that nothing has had.
+func NewID() (id ID) {
+	rand.Read(id[:])
+	return id
+}
+
+func (id ID) String() string { return hex.EncodeToString(id[:]) }
+
+// Name is enough to find a line: it is in the record of Ref, or in one of Ref's holds.
+type Name struct {
+	Ref string
+	ID  ID
+}
+
+// Position counts the roots of a line from 1. Position 0 is the empty prefix.
+type Position uint32
+
+// Rank orders shared lines so that bases form no cycle.
+type Rank uint32
+
+// Private is the rank of a line that is not shared.
+const Private Rank = 0
+
+// Base is "that line, up to this position".
+type Base struct {
+	Name
+	Rank     Rank
+	Position Position
+}
+
+// Pack holds the positions of a line after After, up to Last.
+type Pack struct {
+	packstore.Location
+	After, Last Position
+}
+
+// Line is an append-only log of roots, parents first, each with the objects that it adds. It holds
+// each object once, and every prefix of it is closed once its bases are added (I1).
+type Line struct {
+	Name
+	// Born is the epoch that the transaction which began the line relied on.
+	Born cluster.Epoch
+	Rank Rank
+	// Bases include the bases' own bases, highest rank first.
+	Bases []Base
+	// Packs cover every position, in order.
+	Packs []Pack
+}
+
+// New returns an empty, private line for a ref.
+func New(ref string) *Line { return &Line{Name: Name{Ref: ref, ID: NewID()}} }
+
+// Len is the last position.
+func (l *Line) Len() Position {
+	if len(l.Packs) == 0 {
+		return 0
+	}
+	return l.Packs[len(l.Packs)-1].Last
+}
+
+// PackAt returns the index of the pack that holds position p, or len(l.Packs) if none does yet.
+func (l *Line) PackAt(p Position) int {
+	i, _ := slices.BinarySearchFunc(l.Packs, p, func(k Pack, p Position) int { return cmp.Compare(k.Last, p) })
+	return i
+}
+
+// Bytes is the size of the packs that hold the prefix up to p.
+func (l *Line) Bytes(p Position) (n int64) {
+	for _, k := range l.Packs {
+		if k.After < p {
+			n += k.Size
+		}
+	}
+	return n
+}
+
+// Needs is the whole line and its bases.
+func (l *Line) Needs() Frontier {
+	f := make(Frontier, 0, len(l.Bases)+1)
+	for _, b := range l.Bases {
+		f = append(f, Mark{b.ID, b.Position})
+	}
+	return f.With(l.ID, l.Len())
+}
+
+// Base returns the base on the line with that id.
+func (l *Line) Base(id ID) (Base, bool) {
+	if i := slices.IndexFunc(l.Bases, func(b Base) bool { return b.ID == id }); i >= 0 {
+		return l.Bases[i], true
+	}
+	return Base{}, false
+}
+
+// Shared reports whether other lines may borrow this one.
+func (l *Line) Shared() bool { return l.Rank != Private }
+
+// Share returns the line with a rank above all its bases'.
+func (l *Line) Share() *Line {
+	next := *l
+	if !l.Shared() {
+		next.Rank = 1
+		if len(l.Bases) > 0 {
+			next.Rank += l.Bases[0].Rank
+		}
+	}
+	return &next
+}
+
+// Borrow returns the line with the bases that it takes to rely on needs, which is a frontier over
+// the shared line from and its bases. It reports false if the ranks forbid that.
+func (l *Line) Borrow(from *Line, needs Frontier) (*Line, bool) {
+	if !from.Shared() || l.Shared() && from.Rank >= l.Rank {
+		return nil, false
+	}
+	next := *l
+	next.Bases = slices.Clone(l.Bases)
+	for _, m := range needs {
+		if i := slices.IndexFunc(next.Bases, func(b Base) bool { return b.ID == m.Line }); i >= 0 {
+			next.Bases[i].Position = max(next.Bases[i].Position, m.Position)
+			continue
+		}
+		base, ok := from.Base(m.Line)
+		if !ok {
+			base = Base{Name: from.Name, Rank: from.Rank}
+		}
+		base.Position = m.Position
+		next.Bases = append(next.Bases, base)
+	}
+	slices.SortStableFunc(next.Bases, func(a, b Base) int { return cmp.Compare(b.Rank, a.Rank) })
+	return &next, true
+}
+
+// Append returns the line with one more pack, of that many positions.
+func (l *Line) Append(at packstore.Location, positions int) *Line {
+	next := *l
+	next.Packs = append(slices.Clip(l.Packs), Pack{at, l.Len(), l.Len() + Position(positions)})
+	return &next
+}
+
+// Replace returns the line with one pack in place of a run of them that holds the same positions.
+// It reports false if the line no longer has that run.
+func (l *Line) Replace(run []Pack, with packstore.Location) (*Line, bool) {
+	i := l.PackAt(run[0].Last)
+	same := func(a, b Pack) bool { return a.Name == b.Name }
+	if i+len(run) > len(l.Packs) || !slices.EqualFunc(l.Packs[i:i+len(run)], run, same) {
+		return nil, false
+	}
+	next := *l
+	next.Packs = slices.Concat(l.Packs[:i], []Pack{{with, run[0].After, run[len(run)-1].Last}}, l.Packs[i+len(run):])
+	return &next, true
+}

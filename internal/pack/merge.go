@@ -1,0 +1,136 @@
+package pack
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"math"
+	"slices"
+
+	"coppice.dev/coppice/internal/line"
+	"coppice.dev/coppice/internal/packstore"
+)
+
+// Merge writes one pack that holds the positions of several consecutive ones. Entries are copied
+// and indexes merged as they stream, so its memory does not depend on their sizes.
+func Merge(ctx context.Context, out io.Writer, packs []*Reader) error {
+	m := merger{out: bufio.NewWriterSize(out, packstore.BlockBytes), packs: packs}
+	total := footer{after: packs[0].after}
+	for _, r := range packs {
+		if r.after != total.after+line.Position(total.positions) || r.entries > math.MaxUint32-total.entries {
+			return errors.New("packs to merge must be consecutive, and hold under 2^32 entries")
+		}
+		m.before = append(m.before, total)
+		total.dataBytes += r.dataBytes
+		total.noteBytes += r.noteBytes
+		total.entries += r.entries
+		total.positions += r.positions
+		total.rootIDs += r.rootIDs
+	}
+	for _, section := range []func(context.Context, *Reader, footer) error{m.data, m.entries, m.positions, m.notes} {
+		for i, r := range packs {
+			if err := section(ctx, r, m.before[i]); err != nil {
+				return err
+			}
+		}
+	}
+	err := m.ids(ctx, func(r *Reader, _ footer) idCursor { return idCursor{table: r.rootIDsAt(), count: r.rootIDs} })
+	if err != nil {
+		return err
+	}
+	err = m.ids(ctx, func(r *Reader, before footer) idCursor {
+		return idCursor{table: r.entryIDsAt(), count: r.entries, shift: before.entries}
+	})
+	if err != nil {
+		return err
+	}
+	m.put(total.append(nil))
+	return m.out.Flush()
+}
+
+type merger struct {
+	out   *bufio.Writer
+	packs []*Reader
+	// before holds, for each pack, the sizes of the sections of all those before it.
+	before []footer
+}
+
+// put leaves any error for Flush to report.
+func (m merger) put(b []byte) { _, _ = m.out.Write(b) }
+
+func (m merger) data(ctx context.Context, r *Reader, _ footer) error {
+	return r.Copy(ctx, m.out, 0, r.dataBytes)
+}
+
+func (m merger) entries(ctx context.Context, r *Reader, before footer) error {
+	for e, err := range r.Entries(ctx, Extent{Count: r.entries}) {
+		if err != nil {
+			return err
+		}
+		e.Offset += before.dataBytes
+		m.put(e.appendRow(m.out.AvailableBuffer()))
+	}
+	return nil
+}
+
+func (m merger) positions(ctx context.Context, r *Reader, before footer) error {
+	for i := range r.positions {
+		row, err := r.rows(ctx, r.positionsAt(), positionRowBytes, i, 1)
+		if err != nil {
+			return err
+		}
+		first := be.AppendUint32(m.out.AvailableBuffer(), be.Uint32(row)+before.entries)
+		m.put(appendOffset(first, parseOffset(row[4:])+before.noteBytes))
+	}
+	return nil
+}
+
+func (m merger) notes(ctx context.Context, r *Reader, _ footer) error {
+	return r.Copy(ctx, m.out, r.notesAt(), r.rootIDsAt())
+}
+
+// idCursor walks one id table.
+type idCursor struct {
+	pack        *Reader
+	table       int64
+	next, count uint32
+	// shift is added to each row's target.
+	shift uint32
+	row   idRow
+}
+
+// ids merges one id table of each pack. A merge takes few packs, so a sorted slice does for a heap.
+func (m merger) ids(ctx context.Context, table func(r *Reader, before footer) idCursor) error {
+	var queue []*idCursor
+	advance := func(c *idCursor) (err error) {
+		if c.next == c.count {
+			return nil
+		}
+		c.row, err = c.pack.idRow(ctx, c.table, c.next)
+		c.next++
+		c.row.target += c.shift
+		at := len(queue)
+		for at > 0 && queue[at-1].row.prefix < c.row.prefix {
+			at--
+		}
+		queue = slices.Insert(queue, at, c)
+		return err
+	}
+	for i, r := range m.packs {
+		c := table(r, m.before[i])
+		c.pack = r
+		if err := advance(&c); err != nil {
+			return err
+		}
+	}
+	for len(queue) > 0 {
+		least := queue[len(queue)-1]
+		queue = queue[:len(queue)-1]
+		m.put(least.row.append(m.out.AvailableBuffer()))
+		if err := advance(least); err != nil {
+			return err
+		}
+	}
+	return nil
+}
