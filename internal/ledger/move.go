@@ -1,0 +1,273 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/line"
+	"coppice.dev/coppice/internal/refstore"
+)
+
+const (
+	// maxAttempts bounds the transactions that one change may send.
+	maxAttempts = 32
+	// settleWithin bounds how long a move whose outcome is unknown tries to find out.
+	settleWithin = 5 * time.Second
+)
+
+var (
+	// ErrMoved means that someone else moved the ref first, and nothing was written.
+	ErrMoved = errors.New("the ref has moved")
+	// ErrOutdated means that something the change was built on has been fenced or reclaimed, and
+	// nothing was written. The change can be built again from fresh records.
+	ErrOutdated = errors.New("what the change was built on is out of date")
+)
+
+// Move creates, updates or deletes a ref.
+type Move struct {
+	// From is the record that the move was built on.
+	From *Record
+	// Tip is zero to delete the ref.
+	Tip, Peeled object.ID
+	Pusher      string
+	// Line is From's line or a new one, with the bases that Tip needs, and without Draft's pack.
+	Line *line.Line
+	// Draft, if not nil, is a committed pack of Positions positions to append to Line.
+	Draft     *Draft
+	Positions int
+}
+
+// Move applies a move if the ref's tip is still From's, and returns the new record. Maintenance that
+// changed the record meanwhile does not get in its way. An error that wraps refstore.ErrUnknown
+// means that the move may have been applied; any other means that it was not, and never will be.
+func (l *Ledger) Move(ctx context.Context, m Move) (*Record, error) {
+	op, current := newOp(), m.From
+	for range maxAttempts {
+		txn, written, err := l.prepare(ctx, m, op, current)
+		if err != nil {
+			return nil, err
+		}
+		version, found, err := l.commit(ctx, txn, func(found []*Record) outcome { return m.outcome(op, found) })
+		var fenced *refstore.FencedError
+		switch {
+		case err == nil && found != nil:
+			return written[0], nil // applied by a swap whose reply was lost
+		case err == nil:
+			for _, r := range written {
+				r.Version = version
+			}
+			if !written[0].Exists() {
+				written[0].Version = refstore.Absent
+			}
+			l.publish(ctx, written...)
+			return written[0], nil
+		case errors.As(err, &fenced):
+			if m.Draft != nil && !fenced.Floor.Admits(refstore.Fence{Packs: txn.Relies.Packs}) {
+				return nil, ErrOutdated
+			}
+		case found != nil:
+			if current = found[0]; !sameMoves(current, m.From) {
+				return nil, ErrMoved
+			}
+			m.Draft.observe(found)
+		default:
+			return nil, err
+		}
+	}
+	return nil, refstore.ErrBusy
+}
+
+// sameMoves reports whether nothing but maintenance separates two states of a ref.
+func sameMoves(a, b *Record) bool {
+	if !a.Exists() || !b.Exists() {
+		return a.Exists() == b.Exists()
+	}
+	return a.Ops[0] == b.Ops[0]
+}
+
+// prepare builds the transaction that applies a move to the current record, and the records that it
+// writes, the ref's own first.
+func (l *Ledger) prepare(ctx context.Context, m Move, op Op, current *Record) (refstore.Txn, []*Record, error) {
+	var txn refstore.Txn
+	if current.Kind == Marker {
+		var err error
+		if current, err = l.takeName(ctx, current); err != nil {
+			return txn, nil, err
+		}
+	}
+	repo, ref, now, seen := current.Key.Repo, current.Key.Name, time.Now(), l.epoch()
+	ops := append([]Op{op}, current.Ops[:min(len(current.Ops), recentOps-1)]...)
+	next := &Record{Key: current.Key, Version: current.Version, Seen: seen}
+	written := []*Record{next}
+	txn.Steps = []refstore.Step{current.remove()}
+
+	if current.Exists() && (m.Tip.IsZero() || m.Line.ID != current.Line.ID) {
+		former := *current
+		former.Key, former.Version, former.Seen = holdKey(repo, ref, current.Line.ID), refstore.Absent, seen
+		former.Kind, former.Time, former.Ops = Former, now, ops
+		txn.Steps, written = append(txn.Steps, former.put()), append(written, &former)
+	}
+	if m.Tip.IsZero() {
+		return txn, written, nil
+	}
+
+	m.Draft.guard(&txn)
+	built, err := l.buildLine(ctx, m, current, &txn)
+	if err != nil {
+		return txn, nil, err
+	}
+	next.Kind, next.Time, next.Ops = Live, now, ops
+	next.Tip, next.Peeled, next.Pusher, next.Line = m.Tip, m.Peeled, m.Pusher, built
+	txn.Steps[0] = next.put()
+	if !current.Exists() {
+		// An absent key can recur, so a late duplicate of this transaction could bring a deleted ref
+		// back with packs that are being reclaimed. The line's hold stops it, until the floor does.
+		txn.Steps = append(txn.Steps, refstore.Step{Key: holdKey(repo, ref, built.ID)})
+		txn.Relies.Names, err = l.claimDirectories(ctx, repo, ref)
+	}
+	return txn, written, err
+}
+
+// buildLine returns the line that a move leaves the ref with, and notes in txn what it relies on.
+func (l *Ledger) buildLine(ctx context.Context, m Move, current *Record, txn *refstore.Txn) (*line.Line, error) {
+	built := *m.Line
+	switch {
+	case current.has(built.Name):
+		if current.Line.Rank != built.Rank && !slices.Equal(current.Line.Bases, built.Bases) {
+			return nil, ErrOutdated // it became shared, and may not be free to take these bases
+		}
+		built.Rank, built.Packs = max(built.Rank, current.Line.Rank), current.Line.Packs
+	case m.Draft != nil:
+		built.Born = m.Draft.at.Name.Epoch
+	default:
+		built.Born = l.epoch()
+		txn.Relies.Packs = built.Born
+	}
+	for _, base := range built.Bases {
+		if current.Exists() {
+			if _, named := current.Line.Base(base.ID); named {
+				continue
+			}
+		}
+		seen, err := l.borrow(ctx, current.Key.Repo, base.Name)
+		if errors.Is(err, ErrNoLine) {
+			return nil, ErrOutdated
+		} else if err != nil {
+			return nil, asUnavailable(err)
+		}
+		txn.Relies.Lines = oldest(txn.Relies.Lines, seen)
+	}
+	if m.Draft == nil {
+		return &built, nil
+	}
+	return built.Append(m.Draft.at, m.Positions), nil
+}
+
+func oldest(a, b cluster.Epoch) cluster.Epoch {
+	if a == 0 {
+		return b
+	}
+	return min(a, b)
+}
+
+// asUnavailable keeps the unknown outcome of a preparatory write from passing for that of a move.
+func asUnavailable(err error) error {
+	if errors.Is(err, refstore.ErrUnknown) {
+		return fmt.Errorf("%w: %s", refstore.ErrUnavailable, err.Error())
+	}
+	return err
+}
+
+type outcome int
+
+const (
+	unknown outcome = iota
+	applied
+	lost
+)
+
+// outcome tells, from the records that a move's keys now have, what became of a transaction whose
+// reply was lost.
+func (m Move) outcome(op Op, found []*Record) outcome {
+	result := unknown
+	for _, r := range found {
+		switch {
+		case slices.Contains(r.Ops, op), !m.Tip.IsZero() && r.has(m.Line.Name) && !m.From.has(m.Line.Name):
+			return applied
+		case m.From.Exists() && slices.Contains(r.Ops, m.From.Ops[0]):
+			result = lost // every move since From is listed, and this is not among them
+		}
+	}
+	return result
+}
+
+// commit sends a transaction until its outcome is known. Sending it again is safe, as it can apply
+// only once. If its keys were not as expected it returns their records, with a nil error if judge
+// finds from them that an earlier send was applied.
+func (l *Ledger) commit(
+	ctx context.Context, txn refstore.Txn, judge func([]*Record) outcome,
+) (refstore.Version, []*Record, error) {
+	version, found, err := l.swap(ctx, txn)
+	if !errors.Is(err, refstore.ErrUnknown) {
+		return version, found, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, settleWithin)
+	defer cancel()
+	for attempt := 0; attempt < maxAttempts && ctx.Err() == nil; attempt++ {
+		if version, found, err = l.swap(ctx, txn); err == nil {
+			return version, nil, nil
+		}
+		var fenced *refstore.FencedError
+		if found != nil || errors.As(err, &fenced) {
+			break
+		}
+	}
+	switch judge(found) {
+	case applied:
+		return 0, found, nil
+	case lost:
+		// Only a changed version of the first key rules out that an earlier send applies later.
+		if found[0].Version != txn.Steps[0].Expect {
+			return 0, found, err
+		}
+	case unknown:
+	}
+	return 0, nil, refstore.ErrUnknown
+}
+
+// swap sends a transaction once. On a conflict it returns the records that it met.
+func (l *Ledger) swap(ctx context.Context, txn refstore.Txn) (refstore.Version, []*Record, error) {
+	seen := l.epoch()
+	version, err := l.store.Swap(ctx, txn)
+	if err == nil {
+		return version, nil, nil
+	}
+	if fenced, ok := errors.AsType[*refstore.FencedError](err); ok {
+		l.floor.Store(&fenced.Floor)
+	}
+	conflict, ok := errors.AsType[*refstore.ConflictError](err)
+	if !ok {
+		return 0, nil, err
+	}
+	found := make([]*Record, len(conflict.Current))
+	for i, e := range conflict.Current {
+		e.Key = txn.Steps[i].Key
+		r, err := Decode(e)
+		if err != nil {
+			return 0, nil, err
+		}
+		r.Seen, found[i] = seen, r
+	}
+	return 0, found, err
+}
+
+// retryable reports whether a swap that is safe to repeat should be built and sent again.
+func retryable(err error) bool {
+	_, conflict := errors.AsType[*refstore.ConflictError](err)
+	return conflict || errors.Is(err, refstore.ErrUnknown)
+}

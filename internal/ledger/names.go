@@ -1,0 +1,98 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/refstore"
+)
+
+// ClashError reports that a ref cannot be created because another's name is a directory of its own,
+// or the other way round.
+type ClashError struct{ Ref, With string }
+
+func (e *ClashError) Error() string { return fmt.Sprintf("'%s' exists; cannot create '%s'", e.With, e.Ref) }
+
+// claimDirectories sees to it that each directory of a ref's name, below its namespace, has a marker.
+// It returns the oldest epoch in which one of them was seen to stand. Markers are cached, so most
+// creations ask no other shard.
+func (l *Ledger) claimDirectories(ctx context.Context, repo cluster.RepoID, ref string) (cluster.Epoch, error) {
+	var relied cluster.Epoch
+	floor := l.floor.Load().Names
+	for end, slashes := 0, 0; end < len(ref); end++ {
+		if ref[end] != '/' {
+			continue
+		}
+		if slashes++; slashes < 3 {
+			continue
+		}
+		key := refKey(repo, ref[:end])
+		seen, ok := l.markers.GetIfPresent(key)
+		if !ok || seen < floor {
+			var err error
+			if seen, err = l.placeMarker(ctx, key, ref); err != nil {
+				return 0, asUnavailable(err)
+			}
+			key.Name = strings.Clone(key.Name)
+			l.markers.Set(key, seen)
+		}
+		relied = oldest(relied, seen)
+	}
+	return relied, nil
+}
+
+func (l *Ledger) placeMarker(ctx context.Context, key refstore.Key, forRef string) (cluster.Epoch, error) {
+	for range maxAttempts {
+		current, err := l.Read(ctx, key.Repo, key.Name)
+		switch {
+		case err != nil:
+			return 0, err
+		case current.Exists():
+			return 0, &ClashError{Ref: forRef, With: key.Name}
+		case current.Kind == Marker && !current.Retiring:
+			return current.Seen, nil
+		}
+		marker := Record{Key: key, Version: current.Version, Kind: Marker, Time: time.Now()}
+		if _, _, err = l.swap(ctx, refstore.Txn{Steps: []refstore.Step{marker.put()}}); !retryable(err) {
+			return current.Seen, err
+		}
+	}
+	return 0, refstore.ErrBusy
+}
+
+// takeName retires a marker so that a ref can have its name, and returns the record to swap against.
+// This is the one step of any push that needs the root group and every shard.
+func (l *Ledger) takeName(ctx context.Context, marker *Record) (*Record, error) {
+	if err := l.CheckEmpty(ctx, marker); err != nil {
+		return nil, err
+	}
+	marked, err := l.MarkRetiring(ctx, marker)
+	if retryable(err) {
+		return nil, ErrOutdated
+	} else if err != nil {
+		return nil, err
+	}
+	epoch, err := l.catalog.AdvanceEpoch(ctx)
+	if err == nil {
+		err = l.store.Raise(ctx, refstore.Fence{Names: epoch})
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s was a directory, and reusing its name needs every shard: %w",
+			marker.Key.Name, asUnavailable(err))
+	}
+	return marked, l.CheckEmpty(ctx, marked)
+}
+
+// CheckEmpty asks every shard for a ref below a marker, and returns a *ClashError if there is one.
+func (l *Ledger) CheckEmpty(ctx context.Context, marker *Record) error {
+	for tip, err := range l.List(ctx, refstore.Range{Repo: marker.Key.Repo, Prefix: marker.Key.Name + "/", Limit: 64}) {
+		if err != nil {
+			return err
+		}
+		return &ClashError{Ref: marker.Key.Name, With: tip.Ref}
+	}
+	return nil
+}

@@ -1,0 +1,167 @@
+package ledger
+
+import (
+	"crypto/rand"
+	"fmt"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/line"
+	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/wire"
+)
+
+const (
+	format = 1
+	// HeadBytes is the part of a stored record that a listing needs.
+	HeadBytes = 2 + 2*object.IDBytes
+	// recentOps is how many moves a record remembers, to settle a swap whose reply was lost (I3).
+	recentOps = 8
+)
+
+// Kind says what a record stands for.
+type Kind byte
+
+// The kinds of record. The first three are under a ref's own key; the others are holds.
+const (
+	// Absent is no record at all.
+	Absent Kind = iota
+	// Live is a ref.
+	Live
+	// Marker says that refs may exist below this name, so that none may have the name itself.
+	Marker
+	// Former is a ref as it was when it was deleted or force-pushed, with the line that it had.
+	Former
+	// Replaced keeps the packs that a rewrite took out of a line.
+	Replaced
+	// Writing keeps a pack that is taking long to write from being fenced.
+	Writing
+)
+
+func (k Kind) String() string {
+	return [...]string{"absent", "live", "marker", "former", "replaced", "writing"}[k]
+}
+
+// Op identifies one move of a ref.
+type Op [8]byte
+
+func newOp() (op Op) {
+	rand.Read(op[:])
+	return op
+}
+
+// Record is the state of one key, as it was read.
+type Record struct {
+	Key     refstore.Key
+	Version refstore.Version
+	// Seen is an epoch that was known before the read began.
+	Seen cluster.Epoch
+
+	Kind Kind
+	// Retiring is set on a Marker or a shared Former line that nothing new may depend on.
+	Retiring bool
+	// Time is when the ref last moved, or when the hold was made or renewed. It paces expiry and
+	// the grace period, and decides nothing else.
+	Time time.Time
+
+	// The rest of a Live or Former record. Peeled is set if Tip is an annotated tag. Everything in
+	// Line is reachable from Tip. Ops, latest first, end a Former record with the move that retired it.
+	Tip, Peeled object.ID
+	Pusher      string
+	Line        *line.Line
+	Ops         []Op
+
+	// Packs are those of a Replaced or Writing hold.
+	Packs []packstore.Location
+}
+
+// Exists reports whether the record is that of a ref.
+func (r *Record) Exists() bool { return r.Kind == Live }
+
+// Ref is the name of the ref that the record belongs to.
+func (r *Record) Ref() string { return refOf(r.Key) }
+
+func (r *Record) encode() []byte {
+	w := make(wire.Writer, 0, 256)
+	w.Byte(format)
+	w.Byte(byte(r.Kind))
+	w.Fixed(r.Tip[:])
+	w.Fixed(r.Peeled[:])
+	w.Bool(r.Retiring)
+	w.Int(r.Time.UnixMilli())
+	switch r.Kind {
+	case Live, Former:
+		w.Text(r.Pusher)
+		w.Len(len(r.Ops))
+		for _, op := range r.Ops {
+			w.Fixed(op[:])
+		}
+		r.Line.Encode(&w)
+	case Replaced, Writing:
+		w.Len(len(r.Packs))
+		for _, at := range r.Packs {
+			line.EncodeLocation(&w, at)
+		}
+	case Absent, Marker:
+	}
+	return w
+}
+
+// decodeHead reads the first HeadBytes of a record.
+func (r *Record) decodeHead(in *wire.Reader) error {
+	if v := in.Byte(); v != format {
+		return fmt.Errorf("the record of %q has format %d and this program reads format %d: upgrade it",
+			r.Key.Name, v, format)
+	}
+	if r.Kind = Kind(in.Byte()); r.Kind > Writing {
+		return fmt.Errorf("the record of %q: %w", r.Key.Name, wire.ErrMalformed)
+	}
+	in.Fixed(r.Tip[:])
+	in.Fixed(r.Peeled[:])
+	return in.Err()
+}
+
+// Decode gives meaning to an entry of the store.
+func Decode(e refstore.Entry) (*Record, error) {
+	r := &Record{Key: e.Key, Version: e.Version}
+	if e.Version == refstore.Absent {
+		return r, nil
+	}
+	in := wire.NewReader(e.Value)
+	if err := r.decodeHead(in); err != nil {
+		return nil, err
+	}
+	r.Retiring = in.Bool()
+	r.Time = time.UnixMilli(in.Int())
+	switch r.Kind {
+	case Live, Former:
+		r.Pusher = in.Text()
+		r.Ops = make([]Op, in.Len())
+		for i := range r.Ops {
+			in.Fixed(r.Ops[i][:])
+		}
+		r.Line = line.Decode(in, e.Key.Repo, e.Key.Slot(), r.Ref())
+	case Replaced, Writing:
+		r.Packs = make([]packstore.Location, in.Len())
+		for i := range r.Packs {
+			r.Packs[i] = line.DecodeLocation(in, e.Key.Repo, e.Key.Slot())
+		}
+	case Absent, Marker:
+	}
+	if err := in.Done(); err != nil {
+		return nil, fmt.Errorf("the record of %q: %w", e.Key.Name, err)
+	}
+	return r, nil
+}
+
+// put is the step that replaces the record that was read with r.
+func (r *Record) put() refstore.Step {
+	return refstore.Step{Key: r.Key, Expect: r.Version, Put: r.encode()}
+}
+
+// remove is the step that deletes the record that was read.
+func (r *Record) remove() refstore.Step {
+	return refstore.Step{Key: r.Key, Expect: r.Version, Delete: true}
+}

@@ -1,0 +1,95 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/line"
+	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/refstore"
+)
+
+// Rewrite puts a committed draft in place of a run of a line's packs, which go into a Replaced hold.
+// It moves no tip, and goes through however busy the ref is.
+func (l *Ledger) Rewrite(ctx context.Context, name line.Name, run []line.Pack, draft *Draft) (*Record, error) {
+	repo := draft.at.Name.Repo
+	return l.amendLine(ctx, repo, name, draft, func(r *Record) (*refstore.Txn, error) {
+		if slices.ContainsFunc(r.Line.Packs, func(k line.Pack) bool { return k.Name == draft.at.Name }) {
+			return nil, nil
+		}
+		next, ok := r.Line.Replace(run, draft.at)
+		if !ok {
+			return nil, ErrOutdated
+		}
+		hold := Record{Key: holdKey(repo, name.Ref, line.NewID()), Kind: Replaced, Time: time.Now()}
+		for _, k := range r.Line.Packs[r.Line.PackAt(run[0].Last):][:len(run)] {
+			hold.Packs = append(hold.Packs, k.Location)
+		}
+		r.Line = next
+		txn := &refstore.Txn{Steps: []refstore.Step{hold.put()}}
+		draft.guard(txn)
+		return txn, nil
+	})
+}
+
+// Relocate records where the copies of a pack of a line now are.
+func (l *Ledger) Relocate(ctx context.Context, name line.Name, k line.Pack, to packstore.Location) (*Record, error) {
+	return l.amendLine(ctx, k.Name.Repo, name, nil, func(r *Record) (*refstore.Txn, error) {
+		i := r.Line.PackAt(k.Last)
+		switch {
+		case i == len(r.Line.Packs) || r.Line.Packs[i].Name != to.Name:
+			return nil, ErrOutdated
+		case slices.Equal(r.Line.Packs[i].Nodes, to.Nodes):
+			return nil, nil
+		case !slices.Equal(r.Line.Packs[i].Nodes, k.Nodes):
+			return nil, ErrOutdated
+		}
+		r.Line, _ = r.Line.Replace([]line.Pack{k}, to)
+		return &refstore.Txn{}, nil
+	})
+}
+
+// amendLine changes the record that has a line, wherever the line is by then. The change edits a
+// copy of the record and returns the rest of the transaction, or nil if there is nothing to do. It
+// is applied again to each newer record that a swap meets, so it must recognise its own work.
+func (l *Ledger) amendLine(
+	ctx context.Context, repo cluster.RepoID, name line.Name, draft *Draft,
+	change func(*Record) (*refstore.Txn, error),
+) (*Record, error) {
+	var current *Record
+	for range maxAttempts {
+		var err error
+		if current == nil || !current.has(name) {
+			if current, err = l.Line(ctx, repo, name); err != nil {
+				return nil, err
+			}
+		}
+		next := *current
+		txn, err := change(&next)
+		if txn == nil || err != nil {
+			return current, err
+		}
+		txn.Steps = slices.Insert(txn.Steps, 0, next.put())
+		next.Seen = l.epoch()
+		version, found, err := l.swap(ctx, *txn)
+		if err == nil {
+			next.Version = version
+			l.publish(ctx, &next)
+			return &next, nil
+		}
+		if _, fenced := errors.AsType[*refstore.FencedError](err); fenced {
+			return nil, ErrOutdated
+		}
+		if !retryable(err) {
+			return nil, err
+		}
+		if current = nil; found != nil {
+			current = found[0]
+			draft.observe(found)
+		}
+	}
+	return nil, refstore.ErrBusy
+}
