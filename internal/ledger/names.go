@@ -14,7 +14,9 @@ import (
 // or the other way round.
 type ClashError struct{ Ref, With string }
 
-func (e *ClashError) Error() string { return fmt.Sprintf("'%s' exists; cannot create '%s'", e.With, e.Ref) }
+func (e *ClashError) Error() string {
+	return fmt.Sprintf("'%s' exists; cannot create '%s'", e.With, e.Ref)
+}
 
 // claimDirectories sees to it that each directory of a ref's name, below its namespace, has a marker.
 // It returns the oldest epoch in which one of them was seen to stand. Markers are cached, so most

@@ -1,0 +1,177 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/line"
+	"coppice.dev/coppice/internal/pack"
+)
+
+// Span is the positions of a line after After, up to Last.
+type Span struct {
+	Line        *Line
+	After, Last line.Position
+}
+
+// Whole is all of the line, without its bases.
+func (l *Line) Whole() Span { return Span{Line: l, Last: l.Len()} }
+
+// Scope is some spans to search, in order.
+type Scope []Span
+
+// Closure is the line and then its bases, highest rank first.
+func (l *Line) Closure(ctx context.Context) (Scope, error) { return l.Within(ctx, l.Needs()) }
+
+// Closure is what the root needs: all that it reaches, and perhaps more.
+func (r Root) Closure(ctx context.Context) (Scope, error) { return r.Line.Within(ctx, r.Needs) }
+
+// Within is the part of the line and its bases that is within a frontier, highest rank first.
+func (l *Line) Within(ctx context.Context, f line.Frontier) (Scope, error) {
+	scope := make(Scope, 0, 1+len(l.Bases))
+	scope = append(scope, Span{Line: l, Last: min(f.At(l.ID), l.Len())})
+	for _, base := range l.Bases {
+		if base.Position = f.At(base.ID); base.Position == 0 {
+			continue
+		}
+		open, err := l.reader.OpenBase(ctx, base)
+		if err != nil {
+			return nil, err
+		}
+		scope = append(scope, Span{Line: open, Last: base.Position})
+	}
+	return scope, nil
+}
+
+// Beyond is the part of the scope that is outside a frontier.
+func (s Scope) Beyond(f line.Frontier) Scope {
+	beyond := slices.Clone(s)
+	for i := range beyond {
+		beyond[i].After = max(beyond[i].After, f.At(beyond[i].Line.ID))
+	}
+	return beyond
+}
+
+// FindRoot looks for a commit or tag.
+func (s Scope) FindRoot(ctx context.Context, id object.ID) (Root, bool, error) {
+	return s.findRoot(ctx, id, (*pack.Reader).FindRoot)
+}
+
+// FindLanded looks for the commit that the landing queue made from a pushed one.
+func (s Scope) FindLanded(ctx context.Context, id object.ID) (Root, bool, error) {
+	return s.findRoot(ctx, id, (*pack.Reader).FindLanded)
+}
+
+func (s Scope) findRoot(
+	ctx context.Context, id object.ID, find func(*pack.Reader, context.Context, object.ID) (pack.Root, bool, error),
+) (root Root, found bool, err error) {
+	found, err = s.search(ctx, func(l *Line, p *pack.Reader) (at line.Position, ok bool, err error) {
+		root.Root, ok, err = find(p, ctx, id)
+		root.Line = l
+		return root.Position, ok, err
+	})
+	return root, found, err
+}
+
+// FindEntry looks for any object.
+func (s Scope) FindEntry(ctx context.Context, id object.ID) (e Entry, found bool, err error) {
+	found, err = s.search(ctx, func(l *Line, p *pack.Reader) (at line.Position, ok bool, err error) {
+		e.Entry, ok, err = p.FindEntry(ctx, id)
+		e.Line, e.Pack = l, p
+		return e.Position, ok, err
+	})
+	return e, found, err
+}
+
+// search tries the packs of each span, newest first, as most lookups are for recent things.
+func (s Scope) search(ctx context.Context, try func(*Line, *pack.Reader) (line.Position, bool, error)) (bool, error) {
+	for _, span := range s {
+		if span.After >= span.Last {
+			continue
+		}
+		for i := span.Line.PackAt(span.Last); i >= 0 && span.Line.Packs[i].Last > span.After; i-- {
+			p, err := span.Line.Pack(ctx, i)
+			if err != nil {
+				return false, err
+			}
+			at, ok, err := try(span.Line, p)
+			if err != nil {
+				return false, err
+			}
+			if ok && at > span.After && at <= span.Last {
+				return true, nil
+			}
+			if ok {
+				break // a line holds each object once
+			}
+		}
+	}
+	return false, nil
+}
+
+// ParentRoots returns the root's parents, in order.
+func (r Root) ParentRoots(ctx context.Context) ([]Root, error) {
+	scope, err := r.Closure(ctx)
+	if err != nil {
+		return nil, err
+	}
+	parents := make([]Root, len(r.Parents))
+	for i, id := range r.Parents {
+		if r.Position > 1 { // most often the parent is the position before
+			if parents[i], err = r.Line.Root(ctx, r.Position-1); err != nil {
+				return nil, err
+			} else if parents[i].ID == id {
+				continue
+			}
+		}
+		var found bool
+		if parents[i], found, err = scope.FindRoot(ctx, id); err != nil {
+			return nil, err
+		} else if !found {
+			return nil, fmt.Errorf("%w: parent %s of %s is missing", pack.ErrDamaged, id, r.ID)
+		}
+	}
+	return parents, nil
+}
+
+// Reaches reports whether ancestor is r or one of its ancestors. The frontiers nearly always settle
+// it; otherwise it walks only the roots that they leave in doubt.
+func (r Root) Reaches(ctx context.Context, ancestor Root) (bool, error) {
+	if r.ID == ancestor.ID {
+		return true, nil
+	}
+	scope, err := r.Closure(ctx)
+	if err != nil {
+		return false, err
+	}
+	var copies []line.Mark
+	for _, span := range scope {
+		// What a root covers is reachable from it, so it can be no earlier than the last of that.
+		span.After = max(ancestor.Covers.At(span.Line.ID), 1) - 1
+		if found, ok, err := (Scope{span}).FindRoot(ctx, ancestor.ID); err != nil {
+			return false, err
+		} else if ok {
+			copies = append(copies, found.Mark())
+		}
+	}
+	seen := map[object.ID]bool{}
+	for stack := []Root{r}; len(stack) > 0; {
+		root := stack[len(stack)-1]
+		stack = stack[:len(stack)-1]
+		if root.ID == ancestor.ID || slices.ContainsFunc(copies, root.Covers.Includes) {
+			return true, nil
+		}
+		if seen[root.ID] || !slices.ContainsFunc(copies, root.Needs.Includes) {
+			continue
+		}
+		seen[root.ID] = true
+		parents, err := root.ParentRoots(ctx)
+		if err != nil {
+			return false, err
+		}
+		stack = append(stack, parents...)
+	}
+	return false, nil
+}
