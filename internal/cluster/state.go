@@ -54,17 +54,32 @@ type Node struct {
 type Shard struct {
 	ID      ShardID
 	Members []NodeID
+	// Founded is set once the group has run. From then on, empty disks never start it afresh.
+	Founded bool
 }
 
 // State is one moment of the root group's contents. It is immutable once published.
 type State struct {
+	// ID tells this cluster from any other with the same secret and addresses.
+	ID string
 	// Revision rises with every change.
 	Revision int64
 	// Replicas is the size of every replica group: 3 or 5, or 1 for a lone node.
 	Replicas int
 	// Grace is how long superseded packs stay readable.
 	Grace time.Duration
-	Epoch Epoch
+	// ReplaceAfter is how long a node may be silent before it is Dead.
+	ReplaceAfter time.Duration
+	Epoch        Epoch
+
+	// Root is the addresses of the nodes that should hold the root group.
+	Root []string
+	// Expect is the number of nodes to wait for before the first shards are placed.
+	Expect int
+	// LastNode, LastShard and LastRepo are the highest ids ever given out.
+	LastNode  NodeID
+	LastShard ShardID
+	LastRepo  RepoID
 
 	Nodes  map[NodeID]Node
 	Shards map[ShardID]Shard

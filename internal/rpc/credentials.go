@@ -51,7 +51,7 @@ func NewCredentials(secret string) (*Credentials, error) {
 		return nil, err
 	}
 	node := template(2, ServerName)
-	node.DNSNames, node.KeyUsage = []string{ServerName}, x509.KeyUsageDigitalSignature
+	node.DNSNames, node.KeyUsage = []string{ServerName, "*." + ServerName}, x509.KeyUsageDigitalSignature
 	node.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
 	if node, err = sign(node, authority, nodeKey, authorityKey); err != nil {
 		return nil, err

@@ -22,8 +22,12 @@ var (
 	errTooLarge = fmt.Errorf("message is over %d bytes", MaxMessageBytes)
 )
 
-func notSent(addr string, cause error) error { return fmt.Errorf("%w to %s: %w", ErrNotSent, addr, cause) }
-func noReply(addr string, cause error) error { return fmt.Errorf("%w from %s: %w", ErrNoReply, addr, cause) }
+func notSent(addr string, cause error) error {
+	return fmt.Errorf("%w to %s: %w", ErrNotSent, addr, cause)
+}
+func noReply(addr string, cause error) error {
+	return fmt.Errorf("%w from %s: %w", ErrNoReply, addr, cause)
+}
 
 // sentinels maps the text of each registered error to the error.
 var sentinels sync.Map

@@ -46,7 +46,9 @@ func newLink(
 	}
 	l.in = bufio.NewReader(l.tls)
 	l.dead, l.kill = context.WithCancelCause(context.Background())
-	go l.writeQueued()
+	if l.tls.ConnectionState().NegotiatedProtocol == protocol {
+		go l.writeQueued()
+	}
 	return l, nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -23,6 +24,7 @@ const (
 type Server struct {
 	config   *tls.Config
 	handlers sync.Map // Method to Handler
+	divert   atomic.Pointer[func(*tls.Conn)]
 
 	work        chan func()
 	idleWorkers chan struct{}
@@ -48,6 +50,10 @@ func NewServer(creds *Credentials) *Server {
 
 // Handle sets the handler of a method, at any time. Until then calls to it end in ErrNotSent.
 func (s *Server) Handle(m Method, h Handler) { s.handlers.Store(m, h) }
+
+// Divert gives away the authenticated connections that speak another protocol, so that etcd can
+// share the port.
+func (s *Server) Divert(to func(*tls.Conn)) { s.divert.Store(&to) }
 
 // Serve answers calls that arrive on l. It returns nil after Close, and closes l.
 func (s *Server) Serve(l net.Listener) error {
@@ -107,9 +113,21 @@ func (s *Server) serveConn(conn net.Conn) {
 		failedHandshakes.Inc()
 		return
 	}
+	if l.tls.ConnectionState().NegotiatedProtocol != protocol {
+		s.giveAway(l)
+		return
+	}
 	defer context.AfterFunc(s.open, func() { l.close(errClosed) })()
 	in := &inbound{server: s, link: l, cancels: map[uint64]context.CancelFunc{}}
 	l.close(in.serve())
+}
+
+func (s *Server) giveAway(l *link) {
+	if to := s.divert.Load(); to != nil {
+		(*to)(l.tls)
+		return
+	}
+	l.close(errClosed)
 }
 
 // run answers a call, whether it came over the network or from this node.

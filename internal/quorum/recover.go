@@ -1,0 +1,126 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+
+	"coppice.dev/coppice/internal/rpc"
+)
+
+// eraBits is the part of a Raft term that counts elections. A recovery raises the part above, so
+// that its history outranks whatever the lost members hold, should they return.
+const eraBits = 32
+
+func era(term uint64) uint64 { return term >> eraBits }
+
+// ErrNoSurvivor means that no reachable member has any of a group's data.
+var ErrNoSurvivor = errors.New("no reachable member has the group's data; restore it from a backup")
+
+// Stuck reports whether the group cannot resume unless members that are absent come back, or an
+// operator recovers it.
+func (s Survey) Stuck() bool {
+	if s.Leader() != "" {
+		return false
+	}
+	voters := s.Seats().Voters()
+	var answered, running, holding int
+	for _, seat := range voters {
+		if report, ok := s[seat.Addr]; ok {
+			answered++
+			if report.Phase != Waiting {
+				running++
+			}
+		}
+		if s.Holds(seat) {
+			holding++
+		}
+	}
+	return running < voters.quorum() && (answered < len(voters) || holding < voters.quorum())
+}
+
+// Recover restarts a stuck group from the most up-to-date member that can be reached, and returns
+// that member's address. Writes that only the unreachable members hold are lost. The other members
+// of the plan then join it afresh.
+func Recover(ctx context.Context, client *rpc.Client, g Group, addrs []string) (string, error) {
+	survey := Poll(ctx, client, g, addrs)
+	if !survey.Stuck() {
+		return "", errors.New("the group does not need recovery")
+	}
+	// Only a stopped member can say where its log ends. None can start again, the group being stuck.
+	for addr, report := range survey {
+		if report.running() {
+			if _, err := ask[struct{}](ctx, client, addr, g, methodHalt, struct{}{}); err != nil {
+				return "", fmt.Errorf("stopping the member on %s: %w", addr, err)
+			}
+		}
+	}
+	survey = Poll(ctx, client, g, addrs)
+	best := ""
+	for _, seat := range survey.Seats().Voters() {
+		if survey.Holds(seat) && (best == "" || survey.outranks(seat.Addr, best)) {
+			best = seat.Addr
+		}
+	}
+	switch {
+	case !survey.Stuck():
+		return "", errors.New("the missing members are back, and the group is resuming by itself")
+	case best == "":
+		return "", ErrNoSurvivor
+	}
+	_, err := ask[struct{}](ctx, client, best, g, methodRefound, struct{}{})
+	return best, err
+}
+
+// halt sends the member back to the gate, and waits until it is there.
+func (m *Member) halt(ctx context.Context, _ struct{}) (struct{}, error) {
+	m.interrupt(errors.New("an operator is recovering the group"))
+	for sleep(ctx, minGatePause) {
+		if report, _ := m.report(); report.Phase == Waiting {
+			break
+		}
+	}
+	return struct{}{}, ctx.Err()
+}
+
+// refound has a member at the gate start as the whole group, and waits until it serves.
+func (m *Member) refound(ctx context.Context, _ struct{}) (struct{}, error) {
+	select {
+	case m.refounding <- struct{}{}:
+		m.log.Warn("an operator is restarting the group from this member alone")
+	case <-time.After(admitTimeout):
+		return struct{}{}, errors.New("the member is no longer at the gate")
+	}
+	for m.Server() == nil && sleep(ctx, minGatePause) {
+	}
+	return struct{}{}, ctx.Err()
+}
+
+// beginEra marks all of a stopped member's log as committed, in a new era. etcd would drop the
+// entries that this member never heard were committed, and those may have been acknowledged.
+func beginEra(dir string) error {
+	var p Progress
+	if err := p.readLog(dir); err != nil {
+		return err
+	}
+	snapshot, err := lastSnapshot(dir)
+	if err != nil {
+		return err
+	}
+	wal.Repair(zap.NewNop(), datadir.ToWALDir(dir)) // A crash may have torn the last write.
+	log, err := wal.Open(zap.NewNop(), datadir.ToWALDir(dir), snapshot)
+	if err != nil {
+		return fmt.Errorf("opening the log: %w", err)
+	}
+	defer log.Close()
+	if _, _, _, err := log.ReadAll(); err != nil {
+		return fmt.Errorf("reading the log: %w", err)
+	}
+	return log.Save(&raftpb.HardState{Term: new((era(p.Term) + 1) << eraBits), Commit: &p.LastIndex}, nil)
+}

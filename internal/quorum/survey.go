@@ -1,0 +1,130 @@
+package quorum
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/rpc"
+)
+
+// reportTimeout is how long a member has to answer before it counts as absent.
+const reportTimeout = time.Second
+
+// Phase is where a member is in its life.
+type Phase string
+
+// The phases, in order.
+const (
+	// Waiting members are at the gate, and take no part in Raft.
+	Waiting Phase = "waiting"
+	// Entering members have asked a leader to admit them, or been let through, and may start at any time.
+	Entering Phase = "entering"
+	// CatchingUp members vote, but answer no one.
+	CatchingUp Phase = "catching up"
+	Serving    Phase = "serving"
+)
+
+// Report is what a member says of itself.
+type Report struct {
+	Phase Phase
+	Leads bool `json:",omitempty"`
+	// Stopping members should not be given the lead.
+	Stopping bool `json:",omitempty"`
+	Progress
+	// Damaged means that the member has files, but cannot use them.
+	Damaged bool `json:",omitempty"`
+	// Problem is what keeps it from serving.
+	Problem string `json:",omitempty"`
+	// Bytes is the size of its database.
+	Bytes int64 `json:",omitempty"`
+}
+
+func (r Report) running() bool { return r.Phase == CatchingUp || r.Phase == Serving }
+
+// Survey is the reports of a group's reachable members, by address.
+type Survey map[string]Report
+
+// Poll asks the nodes at addrs about a group, and then any others that they name.
+func Poll(ctx context.Context, client *rpc.Client, g Group, addrs []string) Survey {
+	return poll(ctx, client, g, addrs, func(Report) bool { return false })
+}
+
+// poll is Poll that ends at once when it hears enough.
+func poll(ctx context.Context, client *rpc.Client, g Group, addrs []string, enough func(Report) bool) Survey {
+	type answer struct {
+		addr   string
+		report Report
+		err    error
+	}
+	answers, asked, ended := make(chan answer), map[string]bool{}, make(chan struct{})
+	defer close(ended)
+	call := func(addr string) {
+		if asked[addr] {
+			return
+		}
+		asked[addr] = true
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+			defer cancel()
+			report, err := rpc.CallJSON[Report](ctx, client, addr, methodReport, g)
+			select {
+			case answers <- answer{addr, report, err}:
+			case <-ended:
+			}
+		}()
+	}
+	for _, addr := range addrs {
+		call(addr)
+	}
+	survey := Survey{}
+	for heard := 0; heard < len(asked); heard++ {
+		a := <-answers
+		if a.err != nil {
+			continue
+		}
+		if survey[a.addr] = a.report; enough(a.report) {
+			break
+		}
+		for _, seat := range a.report.Seats {
+			call(seat.Addr)
+		}
+	}
+	return survey
+}
+
+// Leader returns the address of the member that claims to lead in the latest term, or "".
+func (s Survey) Leader() string {
+	leader := ""
+	for addr, report := range s {
+		if report.Leads && (leader == "" || report.Term > s[leader].Term) {
+			leader = addr
+		}
+	}
+	return leader
+}
+
+// Seats returns the latest membership that any member knows.
+func (s Survey) Seats() Seats {
+	if len(s) == 0 {
+		return nil
+	}
+	return slices.MaxFunc(slices.Collect(maps.Values(s)), func(a, b Report) int {
+		return cmp.Or(cmp.Compare(era(a.Term), era(b.Term)), cmp.Compare(a.Applied, b.Applied))
+	}).Seats
+}
+
+// Holds reports whether the member in a seat answered, and has a log that belongs to that seat.
+func (s Survey) Holds(seat Seat) bool { return s[seat.Addr].Seat == seat.ID }
+
+// outranks reports whether a's log is more up to date than b's, as Raft judges that. Ties are broken
+// the same way everywhere.
+func (s Survey) outranks(a, b string) bool {
+	return cmp.Or(
+		cmp.Compare(s[a].LastTerm, s[b].LastTerm),
+		cmp.Compare(s[a].LastIndex, s[b].LastIndex),
+		cmp.Compare(b, a),
+	) > 0
+}
