@@ -19,6 +19,11 @@ type Memory struct {
 	version Version
 	entries map[Key]Entry
 	counts  Counts
+
+	// history is the last of all the changes, and changed is closed at the next.
+	history []Change
+	changes int
+	changed chan struct{}
 }
 
 // Counts says how often a Memory was called, so that tests can assert costs.
@@ -29,7 +34,9 @@ type Counts struct {
 }
 
 // NewMemory returns an empty store in epoch 1.
-func NewMemory() *Memory { return &Memory{epoch: 1, entries: map[Key]Entry{}} }
+func NewMemory() *Memory {
+	return &Memory{epoch: 1, entries: map[Key]Entry{}, changed: make(chan struct{})}
+}
 
 // Counts returns the calls made so far.
 func (m *Memory) Counts() Counts {
@@ -92,11 +99,14 @@ func (m *Memory) Swap(_ context.Context, txn Txn) (Version, error) {
 		return Absent, &FencedError{Floor: m.floor}
 	}
 	m.version++
-	for _, step := range txn.Steps {
+	for i, step := range txn.Steps {
 		if step.Delete {
 			delete(m.entries, step.Key)
 		} else if step.Put != nil {
 			m.entries[step.Key] = Entry{step.Key, m.version, slices.Clip(bytes.Clone(step.Put))}
+		}
+		if after := m.get(step.Key); after.Version != step.Expect {
+			m.record(current[i], after)
 		}
 	}
 	return m.version, nil

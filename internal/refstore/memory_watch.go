@@ -1,0 +1,65 @@
+package refstore
+
+import (
+	"context"
+	"iter"
+	"strconv"
+)
+
+// memoryHistory is the number of changes that a Memory keeps for watchers.
+const memoryHistory = 4096
+
+// record adds a change to the history, and wakes the watchers. m.mu is held.
+func (m *Memory) record(before, after Entry) {
+	m.changes++
+	m.history = append(m.history, Change{after, before, Cursor(strconv.Itoa(m.changes))})
+	m.history = m.history[max(len(m.history)-memoryHistory, 0):]
+	close(m.changed)
+	m.changed = make(chan struct{})
+}
+
+// Watch implements Watcher.
+func (m *Memory) Watch(ctx context.Context, r Range, from Cursor) iter.Seq2[Change, error] {
+	return func(yield func(Change, error) bool) {
+		m.mu.Lock()
+		seen := m.changes
+		m.mu.Unlock()
+		if from != "" {
+			n, err := strconv.Atoi(string(from))
+			if err != nil || n > seen {
+				yield(Change{}, ErrBadCursor)
+				return
+			}
+			seen = n
+		}
+		for more := yield(Change{Cursor: Cursor(strconv.Itoa(seen))}, nil); more; seen++ {
+			c, err := m.changeAfter(ctx, seen)
+			if err != nil {
+				yield(Change{}, err)
+				return
+			}
+			if r.Contains(c.Key) {
+				more = yield(Change{c.Head(r.HeadBytes), c.Before.Head(r.HeadBytes), c.Cursor}, nil)
+			}
+		}
+	}
+}
+
+func (m *Memory) changeAfter(ctx context.Context, seen int) (Change, error) {
+	for {
+		m.mu.Lock()
+		history, unseen, changed := m.history, m.changes-seen, m.changed
+		m.mu.Unlock()
+		if unseen > len(history) {
+			return Change{}, ErrTooOld
+		}
+		if unseen > 0 {
+			return history[len(history)-unseen], nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return Change{}, ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,171 @@
+package shards
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/refstore"
+)
+
+const (
+	// readLanes is the number of reads that a node has under way at one shard.
+	readLanes = 2
+	// readKeys closes a batch of reads.
+	readKeys = 1024
+	// maxReaders bounds the calls that wait for one shard (I7).
+	maxReaders = 1 << 15
+)
+
+var (
+	errMoved          = errors.New("the slot has moved")
+	errUnanswered     = fmt.Errorf("%w: no answer in time", refstore.ErrUnavailable)
+	errTooManyReaders = fmt.Errorf("%w: too many reads are waiting for it", refstore.ErrUnavailable)
+)
+
+// readCall is one call of Read. The shards share nothing with it but its parts, so it can leave early.
+type readCall struct {
+	client   *Client
+	queries  []refstore.Query
+	deadline time.Time
+	answered chan *readPart
+	pending  int
+}
+
+// readPart is the queries of a call that go to one shard.
+type readPart struct {
+	call    *readCall
+	shard   cluster.ShardID
+	try     int
+	indexes []int
+	queries []refstore.Query
+	results []refstore.Result
+}
+
+func (p *readPart) weight() int { return len(p.queries) }
+
+// Read implements refstore.Store.
+func (c *Client) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
+	results, all := make([]refstore.Result, len(queries)), make([]int, len(queries))
+	for i, q := range queries {
+		results[i].Key, results[i].Err, all[i] = q.Key, errUnanswered, i
+	}
+	call := &readCall{c, queries, time.Now().Add(patience), make(chan *readPart, len(queries)), 0}
+	for call.send(all, 0); call.pending > 0; call.pending-- {
+		select {
+		case part := <-call.answered:
+			call.collect(part, results)
+		case <-ctx.Done():
+			for len(call.answered) > 0 {
+				call.deadline = time.Time{}
+				call.collect(<-call.answered, results)
+			}
+			return results
+		}
+	}
+	return results
+}
+
+// send divides some of the call's queries among their shards.
+func (call *readCall) send(indexes []int, try int) {
+	routes := call.client.currentRoutes()
+	var parts []*readPart
+	for _, i := range indexes {
+		owner := routes.owners[call.queries[i].Key.Slot()]
+		at := slices.IndexFunc(parts, func(p *readPart) bool { return p.shard == owner })
+		if at < 0 {
+			at, parts = len(parts), append(parts, &readPart{call: call, shard: owner, try: try})
+		}
+		parts[at].indexes = append(parts[at].indexes, i)
+		parts[at].queries = append(parts[at].queries, call.queries[i])
+	}
+	call.pending += len(parts)
+	for _, part := range parts {
+		if rest := backoff(try); rest > 0 {
+			time.AfterFunc(rest, part.enqueue)
+		} else {
+			part.enqueue()
+		}
+	}
+}
+
+func (p *readPart) enqueue() {
+	if !p.call.client.shard(p.shard).reads.add(p) {
+		p.fail(errTooManyReaders)
+	}
+}
+
+func (p *readPart) fail(err error) {
+	for _, q := range p.queries {
+		p.results = append(p.results, refstore.Result{Entry: refstore.Entry{Key: q.Key}, Err: err})
+	}
+	p.call.answered <- p
+}
+
+// collect takes a part's results, and sends again the queries that went to the wrong shard.
+func (call *readCall) collect(part *readPart, results []refstore.Result) {
+	var again []int
+	for at, i := range part.indexes {
+		if results[i] = part.results[at]; errors.Is(results[i].Err, errMoved) {
+			results[i].Err, again = errBetweenOwners, append(again, i)
+		}
+	}
+	if len(again) > 0 && time.Now().Before(call.deadline) {
+		call.send(again, part.try+1)
+	}
+}
+
+// read makes one trip for all the parts, and asks once for what several of them want.
+func (s *shard) read(parts []*readPart) {
+	queries, deadline := parts[0].queries, parts[0].call.deadline
+	var places map[refstore.Query]int
+	if len(parts) > 1 {
+		queries, places = nil, make(map[refstore.Query]int, len(parts)*len(queries))
+		for _, part := range parts {
+			for _, q := range part.queries {
+				if _, asked := places[q]; !asked {
+					places[q], queries = len(queries), append(queries, q)
+				}
+			}
+			if part.call.deadline.After(deadline) {
+				deadline = part.call.deadline
+			}
+		}
+	}
+	results, err := s.ask(deadline, queries)
+	for _, part := range parts {
+		if err != nil {
+			part.fail(err)
+			continue
+		}
+		if part.results = results; places != nil {
+			part.results = make([]refstore.Result, len(part.queries))
+			for i, q := range part.queries {
+				part.results[i] = results[places[q]]
+			}
+		}
+		part.call.answered <- part
+	}
+}
+
+func (s *shard) ask(deadline time.Time, queries []refstore.Query) ([]refstore.Result, error) {
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
+	in, err := s.call(ctx, methodRead, encodeQueries(queries))
+	if err != nil {
+		return nil, err
+	}
+	results := make([]refstore.Result, len(queries))
+	for i, q := range queries {
+		if in.Bool() {
+			results[i].Entry = readState(in, q.Key)
+		} else {
+			results[i].Key, results[i].Err = q.Key, errMoved
+			s.client.redirect(q.Key.Slot(), cluster.ShardID(in.Uint()))
+		}
+	}
+	return results, in.Done()
+}

@@ -1,0 +1,167 @@
+package shards
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+const (
+	// searchGap spaces the searches of one shard, and leaderGap those made while a follower answers.
+	searchGap = 20 * time.Millisecond
+	leaderGap = 250 * time.Millisecond
+	// searchTimeout leaves time to connect, and for a member's barrier to fail.
+	searchTimeout = barrierTimeout + time.Second
+	// leaderGrace is how long the leader may answer after a follower, and still be chosen.
+	leaderGrace = 50 * time.Millisecond
+)
+
+// locate returns the address of a member that can answer, and waits for one if none is known.
+func (s *shard) locate(ctx context.Context) (string, error) {
+	for ctx.Err() == nil {
+		s.mu.Lock()
+		if addr := s.target; addr != "" {
+			s.mu.Unlock()
+			return addr, nil
+		}
+		search := s.startSearch()
+		s.mu.Unlock()
+		select {
+		case <-search:
+		case <-ctx.Done():
+		}
+	}
+	return "", s.unavailable()
+}
+
+// awaitTakeover searches until a member other than the one at addr is the target, or ctx ends.
+func (s *shard) awaitTakeover(ctx context.Context, addr string) bool {
+	for ctx.Err() == nil {
+		s.mu.Lock()
+		if s.target != addr && s.target != "" {
+			s.mu.Unlock()
+			return true
+		}
+		if s.target == addr && time.Since(s.searched) < stallDelay {
+			s.mu.Unlock()
+			sleep(ctx, stallDelay/2)
+			continue
+		}
+		search := s.startSearch()
+		s.mu.Unlock()
+		select {
+		case <-search:
+		case <-ctx.Done():
+		}
+	}
+	return false
+}
+
+// seekLeader looks for a better target in the background.
+func (s *shard) seekLeader() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.searched) > leaderGap {
+		s.startSearch()
+	}
+}
+
+// drop stops using a member that has failed a call.
+func (s *shard) drop(addr string, why error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.target == addr {
+		s.target, s.why = "", why
+	}
+}
+
+// downFor is how long the shard has been known not to answer.
+func (s *shard) downFor() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.lost.IsZero() {
+		return 0
+	}
+	return time.Since(s.lost)
+}
+
+// startSearch returns the search under way, which it starts if need be. s.mu is held.
+func (s *shard) startSearch() <-chan struct{} {
+	if s.search != nil {
+		return s.search
+	}
+	s.search = make(chan struct{})
+	time.AfterFunc(searchGap-time.Since(s.searched), func() {
+		began := time.Now()
+		found := s.probe()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.target, s.why, s.searched = found.addr, found.err, time.Now()
+		if found.err == nil {
+			s.lost = time.Time{}
+		} else if s.lost.IsZero() {
+			s.lost = began
+		}
+		searches.WithLabelValues(found.kind()).Inc()
+		close(s.search)
+		s.search = nil
+	})
+	return s.search
+}
+
+// finding is a member's answer to a probe.
+type finding struct {
+	addr  string
+	leads bool
+	err   error
+}
+
+func (f finding) kind() string {
+	switch {
+	case f.err != nil:
+		return "nobody"
+	case f.leads:
+		return "leader"
+	}
+	return "follower"
+}
+
+// probe sends an empty read to every member. One that answers has just reached a quorum, and during
+// an election the answers come the moment that it ends. A follower is chosen when this node cannot
+// reach the leader and the follower can.
+func (s *shard) probe() finding {
+	ctx, cancel := context.WithTimeout(context.Background(), searchTimeout)
+	defer cancel()
+	state := s.client.catalog.State()
+	members := state.Shards[s.id].Members
+	findings := make(chan finding, len(members))
+	for _, id := range members {
+		go func() {
+			addr := state.Nodes[id].Addr
+			_, leads, err := s.send(ctx, addr, methodRead, encodeQueries(nil))
+			findings <- finding{addr, leads, err}
+		}()
+	}
+
+	best := finding{err: errors.New("this node knows of no members")}
+	var limit <-chan time.Time
+	for range members {
+		select {
+		case f := <-findings:
+			switch {
+			case f.err == nil && f.leads:
+				return f
+			case f.err == nil && best.err != nil:
+				best, limit = f, time.After(leaderGrace)
+			case best.err != nil:
+				// A member that is silent must not keep the others from being asked again.
+				if best.err = f.err; limit == nil && errors.Is(f.err, errNotNow) {
+					limit = time.After(barrierTimeout / 2)
+				}
+			}
+		case <-limit:
+			return best
+		}
+	}
+	return best
+}

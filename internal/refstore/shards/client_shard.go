@@ -1,0 +1,130 @@
+package shards
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/rpc"
+	"coppice.dev/coppice/internal/wire"
+)
+
+// stallDelay is how long a call may go unanswered before the other members are asked whether they can
+// do better. A false alarm costs three empty reads.
+const stallDelay = 100 * time.Millisecond
+
+// shard is a client's dealings with one shard.
+type shard struct {
+	id     cluster.ShardID
+	client *Client
+	// rev is the highest revision that any member has reported.
+	rev   atomic.Int64
+	reads batcher[*readPart]
+
+	mu sync.Mutex
+	// target is the address of the member to call, if one is known to answer.
+	target string
+	// search is closed when the search for a target ends, and nil if there is none.
+	search   chan struct{}
+	searched time.Time
+	// lost is when a search first failed, if the last one did, and why is that one's reason.
+	lost    time.Time
+	why     error
+	mirrors map[refstore.Range]*mirror
+}
+
+func newShard(c *Client, id cluster.ShardID) *shard {
+	s := &shard{id: id, client: c, mirrors: map[refstore.Range]*mirror{}}
+	s.reads = batcher[*readPart]{lanes: readLanes, maxWaiting: maxReaders, maxWeight: readKeys, work: s.read}
+	return s
+}
+
+// call repeats an idempotent call until some member answers it.
+func (s *shard) call(ctx context.Context, m method, body []byte) (*wire.Reader, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for {
+		addr, err := s.locate(ctx)
+		if err != nil {
+			return nil, err
+		}
+		in, err := s.try(ctx, addr, m, body)
+		if err == nil || !undone(err) && !errors.Is(err, rpc.ErrNoReply) {
+			return in, err
+		}
+	}
+}
+
+// undone reports whether a call certainly had no effect, and might at another member.
+func undone(err error) bool { return errors.Is(err, rpc.ErrNotSent) || errors.Is(err, errNotNow) }
+
+// try makes a call once. It gives up on the member as soon as another is found to have taken over.
+func (s *shard) try(ctx context.Context, addr string, m method, body []byte) (*wire.Reader, error) {
+	attempt, abandon := context.WithCancel(ctx)
+	defer abandon()
+	defer time.AfterFunc(m.poll+stallDelay, func() {
+		if s.awaitTakeover(attempt, addr) {
+			abandon()
+		}
+	}).Stop()
+	in, leads, err := s.send(attempt, addr, m, body)
+	switch {
+	case err == nil && !leads:
+		s.seekLeader()
+	case ctx.Err() == nil && (undone(err) || errors.Is(err, rpc.ErrNoReply)):
+		s.drop(addr, err)
+	}
+	return in, err
+}
+
+func (s *shard) send(ctx context.Context, addr string, m method, body []byte) (*wire.Reader, bool, error) {
+	req := make(wire.Writer, 0, len(body)+4)
+	req.Uint(uint64(s.id))
+	req.Fixed(body)
+	call := s.client.calls.Call
+	if m.bulk {
+		call = s.client.calls.CallBulk
+	}
+	reply, err := call(ctx, addr, m.name, req)
+	if err != nil {
+		return nil, false, err
+	}
+	in := wire.NewReader(reply)
+	h := readHeading(in)
+	raiseTo(&s.rev, h.rev)
+	raiseTo(&s.client.floor, int64(h.epoch))
+	return in, h.leads, in.Err()
+}
+
+func (s *shard) page(ctx context.Context, m method, body []byte) (*page, error) {
+	in, err := s.call(ctx, m, body)
+	if err != nil {
+		return nil, err
+	}
+	p := readPage(in)
+	return p, in.Done()
+}
+
+func (s *shard) report(ctx context.Context) (report, error) {
+	in, err := s.call(ctx, methodReport, nil)
+	if err != nil {
+		return report{}, err
+	}
+	return decodeReport(in)
+}
+
+// unavailable is the error for a call that ran out of time.
+func (s *shard) unavailable() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.why == nil {
+		return fmt.Errorf("%w: shard %d did not answer in time", refstore.ErrUnavailable, s.id)
+	}
+	// The reason is quoted and not wrapped, for it is not about this call.
+	return fmt.Errorf("%w: shard %d: %s", refstore.ErrUnavailable, s.id, s.why.Error())
+}

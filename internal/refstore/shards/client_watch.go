@@ -1,0 +1,177 @@
+package shards
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/wire"
+)
+
+// cursor is the next mark to read in each shard's log. A shard that it lacks is read from its birth.
+type cursor map[cluster.ShardID]mark
+
+func (c cursor) encode() refstore.Cursor {
+	w := wire.Writer{format}
+	w.Len(len(c))
+	for _, id := range slices.Sorted(maps.Keys(c)) {
+		w.Uint(uint64(id))
+		w.Uint(uint64(c[id]))
+	}
+	return refstore.Cursor(base64.RawURLEncoding.EncodeToString(w))
+}
+
+func decodeCursor(text refstore.Cursor) (cursor, error) {
+	b, err := base64.RawURLEncoding.DecodeString(string(text))
+	r, c := wire.NewReader(b), cursor{}
+	if err != nil || r.Byte() != format {
+		return nil, refstore.ErrBadCursor
+	}
+	for range r.Len() {
+		c[cluster.ShardID(r.Uint())] = max(mark(r.Uint()), markAt(1, 0))
+	}
+	if r.Done() != nil {
+		return nil, refstore.ErrBadCursor
+	}
+	return c, nil
+}
+
+// watch is one call of Watch. It has one poll under way at each shard, and makes the next only when
+// the consumer has taken the last, so a slow consumer holds one reply per shard (I7).
+type watch struct {
+	client  *Client
+	req     watchRequest
+	cursor  cursor
+	polling map[cluster.ShardID]bool
+	polled  chan polled
+	// held are replies that wait for another shard's earlier changes to the same slots.
+	held []polled
+}
+
+type polled struct {
+	shard cluster.ShardID
+	reply *watchReply
+	err   error
+}
+
+// Watch implements refstore.Watcher. It waits for a shard that is down, and goes on with the others.
+func (c *Client) Watch(ctx context.Context, r refstore.Range, from refstore.Cursor) iter.Seq2[refstore.Change, error] {
+	return func(yield func(refstore.Change, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		w := &watch{
+			client: c, req: watchRequest{span: spanOf(r), headBytes: r.HeadBytes},
+			polling: map[cluster.ShardID]bool{}, polled: make(chan polled),
+		}
+		err := w.begin(ctx, from)
+		if err == nil {
+			err = w.run(ctx, func(c refstore.Change) bool { return yield(c, nil) })
+		}
+		if err != nil {
+			yield(refstore.Change{}, err)
+		}
+	}
+}
+
+func (w *watch) begin(ctx context.Context, from refstore.Cursor) (err error) {
+	if from != "" {
+		w.cursor, err = decodeCursor(from)
+		return err
+	}
+	w.cursor = cursor{}
+	shards := w.client.catalog.State().Shards
+	for id := range shards {
+		go w.poll(ctx, id, 0)
+	}
+	for range shards {
+		select {
+		case p := <-w.polled:
+			if p.err != nil {
+				return p.err
+			}
+			w.cursor[p.shard] = p.reply.next
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (w *watch) poll(ctx context.Context, id cluster.ShardID, from mark) {
+	req, p := w.req, polled{shard: id}
+	req.from = from
+	in, err := w.client.shard(id).call(ctx, methodWatch, req.encode())
+	if p.err = err; err == nil {
+		p.reply = readWatchReply(in)
+		p.err = in.Done()
+	}
+	select {
+	case w.polled <- p:
+	case <-ctx.Done():
+	}
+}
+
+func (w *watch) run(ctx context.Context, yield func(refstore.Change) bool) error {
+	if !yield(refstore.Change{Cursor: w.cursor.encode()}) {
+		return nil
+	}
+	for {
+		for id := range w.client.catalog.State().Shards {
+			if !w.polling[id] {
+				w.polling[id] = true
+				go w.poll(ctx, id, max(w.cursor[id], markAt(1, 0)))
+			}
+		}
+		select {
+		case p := <-w.polled:
+			switch {
+			case errors.Is(p.err, errCompacted):
+				return fmt.Errorf("%w: shards keep their changes for %v", refstore.ErrTooOld, History)
+			case errors.Is(p.err, refstore.ErrUnavailable) && ctx.Err() == nil:
+				w.polling[p.shard] = false
+			case p.err != nil:
+				return errors.Join(ctx.Err(), p.err)
+			default:
+				w.held = append(w.held, p)
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if more, err := w.deliver(yield); !more {
+			return err
+		}
+	}
+}
+
+// deliver yields the held replies whose turn has come, and reports whether the watch goes on.
+func (w *watch) deliver(yield func(refstore.Change) bool) (bool, error) {
+	for i := 0; i < len(w.held); i++ {
+		id, reply := w.held[i].shard, w.held[i].reply
+		if w.cursor[reply.source] < reply.sourceMark {
+			if _, exists := w.client.catalog.State().Shards[reply.source]; !exists && !w.polling[reply.source] {
+				return false, fmt.Errorf("%w: shard %d has been retired since", refstore.ErrTooOld, reply.source)
+			}
+			continue
+		}
+		for _, e := range reply.events {
+			w.cursor[id] = e.next
+			if !yield(refstore.Change{Entry: e.after, Before: e.before, Cursor: w.cursor.encode()}) {
+				return false, nil
+			}
+		}
+		advanced := w.cursor[id] != reply.next && len(reply.events) == 0
+		w.cursor[id], w.polling[id] = reply.next, false
+		if advanced && !yield(refstore.Change{Cursor: w.cursor.encode()}) {
+			return false, nil
+		}
+		// This may have let through a reply that was passed over.
+		w.held, i = slices.Delete(w.held, i, i+1), -1
+	}
+	return true, nil
+}

@@ -1,0 +1,214 @@
+package shards
+
+import (
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/rpc"
+	"coppice.dev/coppice/internal/wire"
+)
+
+// method is a kind of call to a shard. A request is the shard's id and a body; a reply is a heading
+// and a body.
+type method struct {
+	name rpc.Method
+	// bulk replies may be large, and must not delay small ones.
+	bulk bool
+	// poll is how long a healthy member may hold the call back.
+	poll time.Duration
+}
+
+var (
+	methodRead    = method{name: "refs.read"}
+	methodSwap    = method{name: "refs.swap"}
+	methodMirror  = method{name: "refs.mirror"}
+	methodScan    = method{name: "refs.scan", bulk: true}
+	methodWatch   = method{name: "refs.watch", bulk: true, poll: watchPoll}
+	methodRaise   = method{name: "refs.raise"}
+	methodReport  = method{name: "refs.report"}
+	methodStats   = method{name: "refs.stats", poll: time.Second}
+	methodReceive = method{name: "refs.receive"}
+	methodFollow  = method{name: "refs.follow", bulk: true}
+	methodFreeze  = method{name: "refs.freeze"}
+	methodRelease = method{name: "refs.release"}
+)
+
+var (
+	// errNotNow means that this member cannot answer and has changed nothing. Another may.
+	errNotNow = rpc.NewError("this member cannot answer for its shard")
+	// errCompacted means that the history asked for is gone.
+	errCompacted = rpc.NewError("the shard has dropped that part of its history")
+)
+
+// heading is what a member says of itself in every reply.
+type heading struct {
+	leads bool
+	// rev is a revision that the shard has reached, and epoch its highest floor.
+	rev   int64
+	epoch cluster.Epoch
+}
+
+func (h heading) write(w *wire.Writer) {
+	w.Bool(h.leads)
+	w.Int(h.rev)
+	w.Uint(uint64(h.epoch))
+}
+
+func readHeading(r *wire.Reader) heading { return heading{r.Bool(), r.Int(), cluster.Epoch(r.Uint())} }
+
+func writeFence(w *wire.Writer, f refstore.Fence) {
+	w.Uint(uint64(f.Packs))
+	w.Uint(uint64(f.Lines))
+	w.Uint(uint64(f.Names))
+}
+
+func readFence(r *wire.Reader) refstore.Fence {
+	epoch := func() cluster.Epoch { return cluster.Epoch(r.Uint()) }
+	return refstore.Fence{Packs: epoch(), Lines: epoch(), Names: epoch()}
+}
+
+func writeKey(w *wire.Writer, k refstore.Key) {
+	w.Byte(byte(k.Kind))
+	w.Uint(uint64(k.Repo))
+	w.Text(k.Name)
+}
+
+func readKey(r *wire.Reader) refstore.Key {
+	return refstore.Key{Kind: refstore.Kind(r.Byte()), Repo: cluster.RepoID(r.Uint()), Name: r.Text()}
+}
+
+// writeState writes an entry without its key.
+func writeState(w *wire.Writer, e refstore.Entry) {
+	w.Uint(uint64(e.Version))
+	w.Bytes(e.Value)
+}
+
+func readState(r *wire.Reader, key refstore.Key) refstore.Entry {
+	e := refstore.Entry{Key: key, Version: refstore.Version(r.Uint()), Value: r.Bytes()}
+	if len(e.Value) == 0 {
+		e.Value = nil
+	}
+	return e
+}
+
+func writeEntries(w *wire.Writer, entries []refstore.Entry) {
+	w.Len(len(entries))
+	for _, e := range entries {
+		writeKey(w, e.Key)
+		writeState(w, e)
+	}
+}
+
+func readEntries(r *wire.Reader) []refstore.Entry {
+	entries := make([]refstore.Entry, r.Len())
+	for i := range entries {
+		entries[i] = readState(r, readKey(r))
+	}
+	return entries
+}
+
+// A read's request is its queries. Its reply has, for each, whether the shard owns the slot, and
+// then the key's state or the shard to ask instead.
+func encodeQueries(queries []refstore.Query) []byte {
+	w := make(wire.Writer, 0, 64*len(queries)+1)
+	w.Len(len(queries))
+	for _, q := range queries {
+		writeKey(&w, q.Key)
+		w.Len(q.HeadBytes)
+		w.Uint(uint64(q.Known))
+	}
+	return w
+}
+
+func readQueries(r *wire.Reader) []refstore.Query {
+	queries := make([]refstore.Query, r.Len())
+	for i := range queries {
+		queries[i] = refstore.Query{Key: readKey(r), HeadBytes: int(r.Uint()), Known: refstore.Version(r.Uint())}
+	}
+	return queries
+}
+
+// swapRequest is one try at a transaction.
+type swapRequest struct {
+	refstore.Txn
+	// since is a revision that the shard had reached before the first try was sent.
+	since int64
+}
+
+func (s swapRequest) encode() []byte {
+	w := make(wire.Writer, 0, s.Size()+32*len(s.Steps)+32)
+	w.Int(s.since)
+	writeFence(&w, s.Relies)
+	w.Len(len(s.Steps))
+	for _, step := range s.Steps {
+		writeKey(&w, step.Key)
+		w.Uint(uint64(step.Expect))
+		w.Bool(step.Delete)
+		w.Bool(step.Put != nil)
+		if step.Put != nil {
+			w.Bytes(step.Put)
+		}
+	}
+	return w
+}
+
+func readSwapRequest(r *wire.Reader) swapRequest {
+	s := swapRequest{since: r.Int()}
+	s.Relies = readFence(r)
+	s.Steps = make([]refstore.Step, r.Len())
+	for i := range s.Steps {
+		s.Steps[i] = refstore.Step{Key: readKey(r), Expect: refstore.Version(r.Uint()), Delete: r.Bool()}
+		if r.Bool() {
+			s.Steps[i].Put = r.Bytes()
+		}
+	}
+	return s
+}
+
+// verdict is how a try ended. Only applied and unknown may have written anything.
+type verdict byte
+
+const (
+	unknown verdict = iota
+	applied
+	conflict
+	fenced
+	// moved: the shard does not own the slot.
+	moved
+	// recreated: a key to be created has been deleted since the first try.
+	recreated
+	// forgotten: the shard can no longer tell whether that is so.
+	forgotten
+	busy
+	full
+	// overtaken: what the swap was planned from changed before the log applied it. It is planned again.
+	overtaken
+)
+
+var verdictNames = [...]string{
+	"unknown", "applied", "conflict", "fenced", "moved", "recreated", "forgotten", "busy", "full", "overtaken",
+}
+
+// swapReply is a verdict, with whichever field explains it.
+type swapReply struct {
+	verdict verdict
+	version refstore.Version
+	current []refstore.Entry
+	floor   refstore.Fence
+	peer    cluster.ShardID
+}
+
+func (s swapReply) write(w *wire.Writer) {
+	w.Byte(byte(s.verdict))
+	w.Uint(uint64(s.version))
+	writeEntries(w, s.current)
+	writeFence(w, s.floor)
+	w.Uint(uint64(s.peer))
+}
+
+func readSwapReply(r *wire.Reader) swapReply {
+	return swapReply{
+		verdict(r.Byte()), refstore.Version(r.Uint()), readEntries(r), readFence(r), cluster.ShardID(r.Uint()),
+	}
+}

@@ -1,0 +1,150 @@
+package shards
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
+	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/wire"
+)
+
+// scan reads a page of a span. It looks at no more than req.limit keys, so a page may be empty and
+// still have a next.
+func (v view) scan(req *scanRequest) (*page, error) {
+	p := &page{rev: v.rev, slots: req.slots}
+	if p.slots == (slotSet{}) {
+		p.slots = v.table.owned
+	}
+	keys, err := v.keys(req.span, req.limit+1)
+	if err != nil {
+		return nil, err
+	}
+	bytes := 0
+	for i, found := range keys {
+		if i == req.limit || bytes >= pageBytes {
+			p.next = found.Key
+			break
+		}
+		if key, ok := decodeKey(found.Key); ok && p.slots.has(key.Slot()) {
+			e, _, err := v.entry(key)
+			if err != nil {
+				return nil, err
+			}
+			e = e.Head(req.headBytes)
+			p.entries, bytes = append(p.entries, e), bytes+len(key.Name)+len(e.Value)
+		}
+	}
+	return p, nil
+}
+
+// serveScan reads a page at the present revision, or one more page at an earlier one.
+func (r *replica) serveScan(ctx context.Context, in *wire.Reader, out *wire.Writer) error {
+	req := readScanRequest(in)
+	if err := in.Done(); err != nil {
+		return err
+	}
+	if req.rev == 0 || req.rev > r.rev.Load() {
+		if err := r.barrier(ctx); err != nil {
+			return err
+		}
+	}
+	if req.rev != 0 {
+		r.pins.hold(req.rev)
+		done, err := r.takeScanTurn(ctx)
+		if err != nil {
+			return err
+		}
+		defer done()
+	}
+	return r.look(lengthy, req.rev, func(v view) error {
+		p, err := v.scan(req)
+		if err == nil {
+			p.write(out)
+		}
+		return err
+	})
+}
+
+// takeScanTurn keeps all long scans together to half of one core: after each page, the turn rests
+// for as long as the page took.
+func (r *replica) takeScanTurn(ctx context.Context) (done func(), err error) {
+	const maxRest = 20 * time.Millisecond
+	select {
+	case r.scanning <- struct{}{}:
+	case <-ctx.Done():
+		return nil, fmt.Errorf("%w: %w", errNotNow, ctx.Err())
+	}
+	began := time.Now()
+	return func() { time.AfterFunc(min(time.Since(began), maxRest), func() { <-r.scanning }) }, nil
+}
+
+// serveMirror brings the caller's copy of a first page up to date. It sends only the changes if they
+// are recent and the table has not changed, and otherwise the page.
+func (r *replica) serveMirror(ctx context.Context, in *wire.Reader, out *wire.Writer) error {
+	req := readScanRequest(in)
+	// The caller's copy ends at known, if it does not cover the span.
+	known := in.Bytes()
+	if err := in.Done(); err != nil {
+		return err
+	}
+	return r.lookNow(ctx, lengthy, func(v view) error {
+		if v.table.rev <= req.since && req.since <= v.rev && v.rev-req.since <= logWindow {
+			within := *req
+			if within.slots = v.table.owned; len(known) > 0 {
+				within.end = known
+			}
+			p, err := r.changes(v, &within)
+			if err == nil && !p.behind {
+				p.write(out)
+				return nil
+			}
+			if err != nil && !errors.Is(err, mvcc.ErrCompacted) {
+				return err
+			}
+		}
+		p, err := v.scan(req)
+		if err == nil {
+			p.write(out)
+		}
+		return err
+	})
+}
+
+// changes reads a page of the swaps made after req.since.
+func (r *replica) changes(v view, req *scanRequest) (*page, error) {
+	p, bytes := &page{slots: req.slots, delta: true}, 0
+	var err error
+	p.rev, err = r.readLog(v, req.since, func(c change) error {
+		if c.number == 0 && bytes >= pageBytes {
+			return errEnough
+		}
+		if c.chore || !req.contains(c.key) {
+			return nil
+		}
+		e, err := c.entry(req.headBytes)
+		if err == nil && req.slots.has(e.Key.Slot()) {
+			p.entries, bytes = append(p.entries, e), bytes+len(c.key)+len(e.Value)
+		}
+		return err
+	})
+	p.behind = p.rev < v.rev
+	return p, err
+}
+
+// latest keeps the last change to each key.
+func latest(changes []refstore.Entry) []refstore.Entry {
+	last := make(map[refstore.Key]int, len(changes))
+	var entries []refstore.Entry
+	for _, e := range changes {
+		if i, ok := last[e.Key]; ok {
+			entries[i] = e
+		} else {
+			last[e.Key], entries = len(entries), append(entries, e)
+		}
+	}
+	return entries
+}

@@ -1,0 +1,93 @@
+package shards
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/wire"
+)
+
+// seed gives a new shard its table. The first shards of a cluster own what State says. State names a
+// later shard only once slots have moved to it, so that one starts with none.
+func (r *replica) seed() error {
+	state := r.client.catalog.State()
+	if _, ok := state.Shards[r.id]; !ok {
+		return errors.New("this node has not heard of the shard yet")
+	}
+	var t table
+	for slot, owner := range state.Owners {
+		if owner == r.id {
+			t.slots[slot].tenure = owned
+		}
+	}
+	_, err := r.write([]*pb.Compare{unchanged(tableKey, 0)}, putTable(&t))
+	return err
+}
+
+func putTable(t *table) *pb.RequestOp { return put(tableKey, seal(tableKey, t.encode())) }
+
+// tableEdit is a change to the table, and whatever must be checked and written with it.
+type tableEdit struct {
+	slots      [cluster.Slots]slotState
+	conditions []*pb.Compare
+	ops        []*pb.RequestOp
+}
+
+// editTable applies edit to the present table, again if another writer comes first. It returns a
+// report of a table that has the edit. Edits must be idempotent, because a caller that gets an error
+// may repeat one that was applied.
+func (r *replica) editTable(ctx context.Context, edit func(view, *tableEdit) error) (report, error) {
+	for {
+		var before report
+		var e tableEdit
+		err := r.lookNow(ctx, brief, func(v view) error {
+			before, e.slots = report{rev: v.rev, table: v.table}, v.table.slots
+			return edit(v, &e)
+		})
+		if err != nil || e.slots == before.table.slots && len(e.ops) == 0 {
+			return before, err
+		}
+		after := &table{slots: e.slots}
+		conditions := append(e.conditions, unchanged(tableKey, before.table.rev))
+		rev, err := r.write(conditions, append(e.ops, putTable(after))...)
+		if err == nil {
+			return report{rev: rev, table: after}, nil
+		}
+		if !errors.Is(err, errOvertaken) {
+			return report{}, fmt.Errorf("%w: %w", errNotNow, err)
+		}
+	}
+}
+
+// serveRaise lifts the floors of the owned slots. Those of a frozen one are final, and the caller
+// lifts them at its next owner.
+func (r *replica) serveRaise(ctx context.Context, in *wire.Reader, out *wire.Writer) error {
+	floor := readFence(in)
+	if err := in.Done(); err != nil {
+		return err
+	}
+	raised, err := r.editTable(ctx, func(_ view, e *tableEdit) error {
+		for i := range e.slots {
+			if s := &e.slots[i]; s.tenure == owned {
+				s.floor = s.floor.Max(floor)
+			}
+		}
+		return nil
+	})
+	if err == nil {
+		(&page{rev: raised.rev, slots: raised.table.with(owned)}).write(out)
+	}
+	return err
+}
+
+func (r *replica) serveReport(ctx context.Context, _ *wire.Reader, out *wire.Writer) error {
+	return r.lookNow(ctx, lengthy, func(v view) error {
+		moveRev, err := v.modified(moveKey)
+		report{rev: v.rev, table: v.table, receiving: moveRev != 0}.write(out)
+		return err
+	})
+}

@@ -1,0 +1,259 @@
+package shards
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/wire"
+)
+
+// phase is the next step of a move.
+type phase string
+
+const (
+	// phaseClear deletes whatever the destination holds of the slots.
+	phaseClear phase = "clear"
+	// phaseCopy copies them as they were at one revision of the source.
+	phaseCopy phase = "copy"
+	// phaseFollow replays the source's later swaps, until few are left.
+	phaseFollow phase = "follow"
+	// phaseFlip freezes the slots at the source, replays the rest, and takes them over. Only during
+	// this step does anyone wait.
+	phaseFlip phase = "flip"
+	// phaseRelease tells the source that it may purge its copy.
+	phaseRelease phase = "release"
+)
+
+// move is a transfer and its progress. The destination stores it, and its leader carries it out.
+// Every write of a move requires the move as its writer last saw it, and rewrites it. So a new leader
+// goes on from where the last one stopped, and of two movers one loses at its next write.
+type move struct {
+	transfer
+	Phase phase
+	// Rev is the source's revision that the copy reflects, and Next the key that the copy has got to.
+	Rev  int64
+	Next []byte
+
+	// stored is the revision at which the destination stored it.
+	stored int64
+}
+
+func decodeMove(stored []byte) (*move, error) {
+	body, err := unseal(moveKey, stored)
+	if err != nil {
+		return nil, err
+	}
+	m := new(move)
+	return m, json.Unmarshal(body, m)
+}
+
+func (m *move) put() *pb.RequestOp {
+	body, _ := json.Marshal(m) // numbers and bytes cannot fail to encode
+	return put(moveKey, seal(moveKey, body))
+}
+
+// serveReceive starts a move to this shard, unless one is under way.
+func (r *replica) serveReceive(ctx context.Context, in *wire.Reader, _ *wire.Writer) error {
+	t, err := readTransfer(in)
+	if err != nil {
+		return err
+	}
+	defer r.wakeChores()
+	_, err = r.editTable(ctx, func(v view, e *tableEdit) error {
+		if rev, err := v.modified(moveKey); rev != 0 || err != nil {
+			return err
+		}
+		for slot, generation := range t.Slots {
+			if s := e.slots[slot]; s.tenure != elsewhere && s.tenure != stale {
+				return fmt.Errorf("shard %d has not let go of slot %d", r.id, slot)
+			}
+			e.slots[slot] = slotState{tenure: arriving, generation: generation, peer: t.From}
+		}
+		e.conditions = []*pb.Compare{unchanged(moveKey, 0)}
+		e.ops = []*pb.RequestOp{(&move{transfer: t, Phase: phaseClear}).put()}
+		return nil
+	})
+	return err
+}
+
+// advanceMove takes one step of the shard's move, and reports whether there was one.
+func (r *replica) advanceMove(ctx context.Context) (bool, error) {
+	var m *move
+	err := r.look(brief, 0, func(v view) error {
+		stored, rev, err := v.get(moveKey)
+		if rev != 0 {
+			if m, err = decodeMove(stored); err == nil {
+				m.stored = rev
+			}
+		}
+		return err
+	})
+	if m == nil || err != nil {
+		return false, err
+	}
+	switch source := r.client.shard(m.From); m.Phase {
+	case phaseClear:
+		err = r.clear(ctx, m, source)
+	case phaseCopy:
+		err = r.copyPage(ctx, m, source)
+	case phaseFollow:
+		err = r.follow(ctx, m, source)
+	case phaseFlip:
+		err = r.flip(ctx, m, source)
+	case phaseRelease:
+		err = r.release(ctx, m, source)
+	default:
+		err = errNewerFormat
+	}
+	switch {
+	case errors.Is(err, errCompacted):
+		// The slots may be frozen by now, so the move starts over rather than give up.
+		m.Phase = phaseClear
+		err = r.record(m)
+	case errors.Is(err, errSlotsGone):
+		err = r.abandon(ctx, m)
+	}
+	return true, err
+}
+
+func (r *replica) clear(ctx context.Context, m *move, source *shard) error {
+	slots := m.set()
+	err := r.sweep(ctx, &slots, func(ops []*pb.RequestOp) error { return r.record(m, ops...) })
+	if err != nil {
+		return err
+	}
+	now, err := source.report(ctx)
+	if err != nil {
+		return err
+	}
+	if !m.possible(now.table) {
+		return errSlotsGone
+	}
+	m.Phase, m.Rev, m.Next = phaseCopy, now.rev, allEntries.start
+	return r.record(m)
+}
+
+func (r *replica) copyPage(ctx context.Context, m *move, source *shard) error {
+	req := scanRequest{span: span{m.Next, allEntries.end}, rev: m.Rev, slots: m.set(), limit: maxPageEntries}
+	p, err := source.page(ctx, methodScan, req.encode())
+	if err != nil {
+		return err
+	}
+	return r.store(m, p.entries, func() {
+		if m.Next = p.next; !p.more() {
+			m.Phase = phaseFollow
+		}
+	})
+}
+
+// follow replays one page of the source's log, and turns to the flip once that was the last and short.
+func (r *replica) follow(ctx context.Context, m *move, source *shard) error {
+	req := scanRequest{span: allEntries, since: m.Rev, slots: m.set()}
+	p, err := source.page(ctx, methodFollow, req.encode())
+	if err != nil {
+		return err
+	}
+	return r.store(m, latest(p.entries), func() {
+		if m.Rev = p.rev; !p.behind && len(p.entries) < pageEntries {
+			m.Phase = phaseFlip
+		}
+	})
+}
+
+func (r *replica) flip(ctx context.Context, m *move, source *shard) error {
+	began := time.Now()
+	in, err := source.call(ctx, methodFreeze, m.transfer.encode())
+	if err != nil {
+		return err
+	}
+	last, err := decodeReport(in)
+	for err == nil && m.Rev < last.rev {
+		err = r.follow(ctx, m, source)
+	}
+	if err != nil {
+		return err
+	}
+	m.Phase = phaseRelease
+	err = r.conclude(ctx, m, func(e *tableEdit) {
+		e.ops = append(e.ops, m.put())
+		for slot, generation := range m.Slots {
+			e.slots[slot] = slotState{tenure: owned, generation: generation + 1, floor: last.table.slots[slot].floor}
+			e.ops = append(e.ops, put(deletionKey(slot), []byte{format}))
+		}
+	})
+	if err == nil {
+		slotsMoved.Add(float64(len(m.Slots)))
+		movePauseSeconds.Observe(time.Since(began).Seconds())
+		r.log.Info("took over slots", "from", m.From, "slots", len(m.Slots), "pause", time.Since(began))
+	}
+	return err
+}
+
+func (r *replica) release(ctx context.Context, m *move, source *shard) error {
+	if _, err := source.call(ctx, methodRelease, m.transfer.encode()); err != nil {
+		return err
+	}
+	return r.conclude(ctx, m, func(e *tableEdit) { e.ops = append(e.ops, remove(moveKey)) })
+}
+
+// abandon ends a move that the source will never freeze for.
+func (r *replica) abandon(ctx context.Context, m *move) error {
+	return r.conclude(ctx, m, func(e *tableEdit) {
+		e.ops = append(e.ops, remove(moveKey))
+		for slot := range m.Slots {
+			e.slots[slot].tenure = stale
+		}
+	})
+}
+
+// conclude edits the table as a write of the move.
+func (r *replica) conclude(ctx context.Context, m *move, edit func(*tableEdit)) error {
+	_, err := r.editTable(ctx, func(v view, e *tableEdit) error {
+		rev, err := v.modified(moveKey)
+		if err == nil && rev != m.stored {
+			return errOvertaken
+		}
+		e.conditions, e.ops = []*pb.Compare{unchanged(moveKey, rev)}, []*pb.RequestOp{put(choreKey, nil)}
+		edit(e)
+		return err
+	})
+	return err
+}
+
+// store writes copies of entries, with the versions that they had, and then the progress made.
+func (r *replica) store(m *move, entries []refstore.Entry, progress func()) error {
+	var ops []*pb.RequestOp
+	size := 0
+	for _, e := range entries {
+		if size >= commitBytes || len(ops) == choreOps {
+			if err := r.record(m, ops...); err != nil {
+				return err
+			}
+			ops, size = nil, 0
+		}
+		key := encodeKey(e.Key)
+		if size += len(key) + len(e.Value); e.Version == refstore.Absent {
+			ops = append(ops, remove(key))
+		} else {
+			ops = append(ops, put(key, encodeValue(key, e.Version, e.Value)))
+		}
+	}
+	progress()
+	return r.record(m, ops...)
+}
+
+// record stores the move, and applies ops with it.
+func (r *replica) record(m *move, ops ...*pb.RequestOp) error {
+	ops = append([]*pb.RequestOp{put(choreKey, nil), m.put()}, ops...)
+	rev, err := r.write([]*pb.Compare{unchanged(moveKey, m.stored)}, ops...)
+	if err == nil {
+		m.stored = rev
+	}
+	return err
+}

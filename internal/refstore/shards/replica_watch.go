@@ -1,0 +1,88 @@
+package shards
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"coppice.dev/coppice/internal/wire"
+)
+
+const (
+	// watchPoll is how long a member holds a watcher's call while nothing changes.
+	watchPoll = 500 * time.Millisecond
+	// watchInterval is how often it looks meanwhile. Watchers read the log, and no write knows of them.
+	watchInterval = 20 * time.Millisecond
+)
+
+func (r *replica) serveWatch(ctx context.Context, in *wire.Reader, out *wire.Writer) error {
+	req := readWatchRequest(in)
+	if err := in.Done(); err != nil {
+		return err
+	}
+	// Without this, a member that is cut off would pass for a quiet one.
+	if err := r.barrier(ctx); err != nil {
+		return err
+	}
+	reply := &watchReply{next: req.from}
+	for deadline := time.Now().Add(watchPoll); ; {
+		behind := false
+		err := r.look(lengthy, 0, func(v view) (err error) {
+			if req.from == 0 {
+				reply.next = markAt(v.rev+1, 0)
+				return nil
+			}
+			err = r.readEvents(v, req, reply)
+			behind = reply.next.rev() <= v.rev
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if req.from == 0 || len(reply.events) > 0 || reply.source != 0 || time.Now().After(deadline) {
+			break
+		}
+		if behind {
+			sleep(ctx, time.Millisecond)
+		} else {
+			sleep(ctx, watchInterval)
+		}
+		if ctx.Err() != nil {
+			return errNotNow
+		}
+	}
+	reply.write(out)
+	return nil
+}
+
+// readEvents adds to the reply from its mark on.
+func (r *replica) readEvents(v view, req watchRequest, reply *watchReply) error {
+	size := 0
+	reached, err := r.readLog(v, reply.next.rev()-1, func(c change) error {
+		// A reply has one source, which must come before all its events.
+		if c.number == 0 && (size >= pageBytes || reply.source != 0 || c.chore && len(reply.events) > 0) {
+			return errEnough
+		}
+		if bytes.Equal(c.key, moveKey) && !c.deleted {
+			m, err := decodeMove(c.value)
+			if err == nil && m.Phase == phaseRelease {
+				reply.source, reply.sourceMark = m.From, markAt(m.Rev+1, 0)
+			}
+			return err
+		}
+		if c.chore || markAt(c.rev, c.number) < reply.next || !req.contains(c.key) {
+			return nil
+		}
+		after, err := c.entry(req.headBytes)
+		if err != nil {
+			return err
+		}
+		before, _, err := v.at(c.rev - 1).entry(after.Key)
+		before = before.Head(req.headBytes)
+		reply.events = append(reply.events, event{before, after, markAt(c.rev, c.number+1)})
+		size += len(c.key) + len(before.Value) + len(after.Value)
+		return err
+	})
+	reply.next = max(reply.next, markAt(reached+1, 0))
+	return err
+}

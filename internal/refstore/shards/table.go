@@ -1,0 +1,104 @@
+package shards
+
+import (
+	"math/bits"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/wire"
+)
+
+// tenure is how a shard stands to one slot. A move takes its source from owned through frozen and
+// stale to elsewhere, and its destination through arriving to owned. The destination owns the slot
+// only after the source has frozen it, and nothing thaws a slot, so there are never two owners.
+type tenure byte
+
+const (
+	// elsewhere: the shard holds nothing of the slot.
+	elsewhere tenure = iota
+	// arriving: it holds part of a copy.
+	arriving
+	// owned: it alone reads and writes the slot.
+	owned
+	// frozen: it holds the slot's last state, which only the peer may take.
+	frozen
+	// stale: it holds leftovers, to be purged.
+	stale
+)
+
+// slotState is one row of a table.
+type slotState struct {
+	tenure tenure
+	// generation counts the slot's moves.
+	generation uint32
+	// peer is whom to ask for a slot that is not owned, or zero if the shard has no idea.
+	peer  cluster.ShardID
+	floor refstore.Fence
+}
+
+// table is a shard's word on every slot. It is one etcd key, so a whole batch of reads or swaps
+// checks ownership and floors with one comparison. It is immutable once decoded.
+type table struct {
+	slots [cluster.Slots]slotState
+
+	// rev is the revision that wrote it, and the rest is derived from slots.
+	rev     int64
+	owned   slotSet
+	highest cluster.Epoch
+}
+
+func (t *table) encode() []byte {
+	var w wire.Writer
+	for _, s := range t.slots {
+		w.Byte(byte(s.tenure))
+		w.Uint(uint64(s.generation))
+		w.Uint(uint64(s.peer))
+		writeFence(&w, s.floor)
+	}
+	return w
+}
+
+func decodeTable(b []byte) (*table, error) {
+	r, t := wire.NewReader(b), new(table)
+	for slot := range t.slots {
+		s := slotState{tenure(r.Byte()), uint32(r.Uint()), cluster.ShardID(r.Uint()), readFence(r)}
+		t.slots[slot], t.highest = s, max(t.highest, s.floor.Highest())
+	}
+	t.owned = t.with(owned)
+	return t, r.Done()
+}
+
+// with returns the slots that have the given tenure.
+func (t *table) with(want tenure) slotSet {
+	var set slotSet
+	for slot, s := range t.slots {
+		if s.tenure == want {
+			set.add(cluster.Slot(slot))
+		}
+	}
+	return set
+}
+
+// slotSet is a set of slots.
+type slotSet [cluster.Slots / 8]byte
+
+func (s *slotSet) add(slot cluster.Slot)      { s[slot/8] |= 1 << (slot % 8) }
+func (s *slotSet) has(slot cluster.Slot) bool { return s[slot/8]&(1<<(slot%8)) != 0 }
+
+func (s *slotSet) len() int {
+	n := 0
+	for _, b := range s {
+		n += bits.OnesCount8(b)
+	}
+	return n
+}
+
+// claim adds other to the set, and returns the slots that were new to it.
+func (s *slotSet) claim(other *slotSet) slotSet {
+	var added slotSet
+	for i := range s {
+		added[i] = other[i] &^ s[i]
+		s[i] |= other[i]
+	}
+	return added
+}
