@@ -1,0 +1,59 @@
+package bench
+
+import (
+	"errors"
+	"io"
+	"time"
+)
+
+// Config describes a run.
+type Config struct {
+	Target
+	Progress io.Writer
+
+	Warmup, Duration time.Duration // in whole seconds
+	Timeout          time.Duration // after which an operation is a miss
+	Files            int           // in the first commit, if the repository is empty
+
+	Rate    float64 // pushes a second, arriving at random whatever the server does
+	Clients int     // if set, so many clients push without pause instead
+	Users   int     // each working on one branch at a time
+	Skew    float64 // the busiest fraction f of users make the fraction f^(1/Skew) of pushes
+
+	Force  float64 // the chance that a push amends its branch's last commit
+	Finish float64 // the chance that a user is done with a branch, and will start another
+	Keep   float64 // the fraction of finished branches that are not deleted
+
+	Fetches float64 // after each push, of its branch, by name
+	NoTags  bool
+
+	TrunkRate float64 // changes a minute that reach trunk by fetch, rebase and push
+	QueueRate float64 // changes a minute that reach it through refs/for/main, from stale clones
+	Racers    int     // writers that race for trunk without pause
+
+	GitClients int // stock git processes, each pushing and fetching once a second
+}
+
+// Defaults returns a light load that a laptop, or stock Git, can bear.
+func Defaults() Config {
+	return Config{
+		Progress: io.Discard, Warmup: 3 * time.Second, Duration: 20 * time.Second, Timeout: 10 * time.Second,
+		Files: 20_000, Rate: 100, Users: 400, Skew: 3, Force: 0.1, Finish: 0.1, Fetches: 1, TrunkRate: 60,
+	}
+}
+
+func (c *Config) check() error {
+	switch {
+	case len(c.URLs) == 0:
+		return errors.New("there is no repository to push to")
+	case c.Duration < time.Second || c.Warmup < 0 || c.Duration%time.Second != 0 || c.Warmup%time.Second != 0:
+		return errors.New("the duration and the warm-up must be whole seconds")
+	case c.Users < max(1, c.Clients):
+		return errors.New("there must be at least one user, and one for each client")
+	case c.Skew < 1:
+		return errors.New("the skew must be at least 1, which spreads pushes evenly")
+	case min(c.Force, c.Finish, c.Keep) < 0 || max(c.Force+c.Finish, c.Keep) > 1:
+		return errors.New("the chances of forcing, finishing and keeping must lie between 0 and 1")
+	}
+	return nil
+}

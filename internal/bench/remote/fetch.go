@@ -1,0 +1,131 @@
+package remote
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+)
+
+const uploadPack = "git-upload-pack"
+
+// MaxHaves is how many commits Git offers in its first round, which is nearly always enough.
+const MaxHaves = 16
+
+var fetchCapabilities = protocol.Capabilities{"agent=" + agent, "object-format=sha1"}
+
+// Fetch is `git fetch origin Branch`, by a client that owns Haves.
+type Fetch struct {
+	Branch string // without refs/heads/
+	Haves  []object.ID
+	NoTags bool
+	Depth  int // ignored if the server cannot make shallow clones
+}
+
+// Fetched is what a fetch brought.
+type Fetched struct {
+	Tip          object.ID // zero if there is no such branch
+	Pack         []byte    // nil if the tip is among the haves
+	ListingBytes int
+}
+
+// Fetch lists the branch over protocol version 2, and gets it unless it is up to date.
+func (s *Session) Fetch(f Fetch) (got Fetched, err error) {
+	reply, err := s.request(uploadPack)
+	if err != nil {
+		return got, err
+	}
+	server, err := protocol.ReadAdvertisement(reader(reply))
+	if err != nil {
+		return got, err
+	}
+	if got, err = s.list(f); err != nil || got.Tip.IsZero() || slices.Contains(f.Haves, got.Tip) {
+		return got, err
+	}
+	request := protocol.FetchRequest{
+		Haves: f.Haves, Done: len(f.Haves) == 0, Capabilities: fetchCapabilities,
+		ThinPack: true, OfsDelta: true, NoProgress: true, IncludeTag: !f.NoTags,
+	}
+	features, _ := server.Capabilities.Value("fetch")
+	if strings.Contains(features, "shallow") {
+		request.Depth = f.Depth
+	}
+	if strings.Contains(features, "ref-in-want") {
+		request.WantRefs = []string{"refs/heads/" + f.Branch}
+	} else {
+		request.Wants = []object.ID{got.Tip}
+	}
+	if err = s.negotiate(&request, &got); err == nil && got.Pack == nil && !request.Done {
+		request.Done = true
+		err = s.negotiate(&request, &got)
+	}
+	if err == nil && got.Pack == nil {
+		err = errors.New("the server sent no pack")
+	}
+	return got, err
+}
+
+// list asks for every ref that the branch's name could mean, as Git does.
+func (s *Session) list(f Fetch) (got Fetched, err error) {
+	name := f.Branch
+	request := protocol.LsRefsRequest{Symrefs: true, Peel: true, Unborn: true, Prefixes: []string{
+		name, "refs/" + name, "refs/tags/" + name, "refs/heads/" + name,
+		"refs/remotes/" + name, "refs/remotes/" + name + "/HEAD",
+	}}
+	if !f.NoTags {
+		request.Prefixes = append(request.Prefixes, "refs/tags/")
+	}
+	reply, err := s.request(uploadPack, encode(func(w *protocol.Writer) { request.Write(w, fetchCapabilities) }))
+	if err != nil {
+		return got, err
+	}
+	refs, err := protocol.ReadRefs(reader(reply))
+	for _, ref := range refs {
+		if ref.Name == request.Prefixes[3] {
+			got.Tip = ref.ID
+		}
+	}
+	got.ListingBytes = len(reply)
+	return got, err
+}
+
+// negotiate runs one round, which brings a pack if the server is ready.
+func (s *Session) negotiate(request *protocol.FetchRequest, got *Fetched) error {
+	reply, err := s.request(uploadPack, encode(request.Write))
+	if err != nil {
+		return err
+	}
+	r := reader(reply)
+	for end := protocol.Delim; end == protocol.Delim; {
+		_, title, err := r.Line()
+		if err != nil {
+			return err
+		}
+		visit := func([]byte) error { return nil }
+		switch string(title) {
+		case "packfile":
+			s.pack.Reset()
+			_, err := s.pack.ReadFrom(protocol.NewSidebandReader(r, io.Discard))
+			got.Pack = s.pack.Bytes()
+			return err
+		case "wanted-refs": // the branch may have moved since it was listed
+			visit = func(line []byte) (err error) {
+				id, _, _ := bytes.Cut(line, []byte(" "))
+				got.Tip, err = object.ParseID(id)
+				return err
+			}
+		case "acknowledgments", "shallow-info":
+		default:
+			return fmt.Errorf("the server sent the unasked section %.40q", title)
+		}
+		if end, err = r.Section(visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,174 @@
+// Package remote makes the requests of an unconfigured stock Git client, at a small part of its
+// cost: a new connection for each command, the 401, the advertisement, ls-refs and negotiation.
+package remote
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/tls"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+)
+
+const (
+	agent = "git/2.39.5"
+
+	// postBufferBytes is the size above which Git probes the server, and then sends in chunks.
+	postBufferBytes = 1<<20 - 64<<10
+	readBufferBytes = 32 << 10
+	dialTimeout     = 2 * time.Second
+)
+
+// Caller is whom a session speaks for.
+type Caller struct{ User, Token string }
+
+// Session is the connection of one Git command. What it returns is valid until its next request.
+type Session struct {
+	urls     []*url.URL
+	at       int
+	caller   Caller
+	deadline time.Time
+
+	authorization  string // empty until the server has asked
+	conn           net.Conn
+	reader         *bufio.Reader
+	head, body     bytes.Buffer
+	pack, unzipped bytes.Buffer
+	unzip          gzip.Reader
+}
+
+var sessions = sync.Pool{New: func() any { return &Session{reader: bufio.NewReaderSize(nil, readBufferBytes)} }}
+
+// Open starts a command against the repository at urls[first]. Like curl with a name that has several
+// addresses, it goes on to the next only if it cannot connect.
+func Open(urls []*url.URL, first int, caller Caller, deadline time.Time) *Session {
+	s := sessions.Get().(*Session)
+	s.urls, s.at, s.caller, s.deadline, s.authorization = urls, first, caller, deadline, ""
+	return s
+}
+
+// Node is the address that the session speaks to.
+func (s *Session) Node() string { return s.urls[s.at].Host }
+
+// Close ends the command. The session and all that it returned must not be used again.
+func (s *Session) Close() {
+	s.hangUp()
+	sessions.Put(s)
+}
+
+func (s *Session) hangUp() {
+	if s.conn != nil {
+		s.conn.Close()
+		s.conn = nil
+	}
+}
+
+func (s *Session) dial() (err error) {
+	// A generator opens connections faster than a real client could, so it must leave no TIME_WAIT.
+	dialer := net.Dialer{Timeout: dialTimeout, Deadline: s.deadline, KeepAlive: -1}
+	for range s.urls {
+		u := s.urls[s.at]
+		address := u.Host
+		if u.Port() == "" {
+			address = net.JoinHostPort(u.Hostname(), u.Scheme)
+		}
+		if s.conn, err = dialer.Dial("tcp", address); err == nil {
+			err = errors.Join(s.conn.(*net.TCPConn).SetLinger(0), s.conn.SetDeadline(s.deadline))
+			if u.Scheme == "https" {
+				s.conn = tls.Client(s.conn, &tls.Config{ServerName: u.Hostname()})
+			}
+			s.reader.Reset(s.conn)
+			return err
+		}
+		s.at = (s.at + 1) % len(s.urls)
+	}
+	return err
+}
+
+// request sends a POST with the given body to a service, or with no body gets its advertisement.
+func (s *Session) request(service string, body ...[]byte) ([]byte, error) {
+	status, reply, err := s.exchange(service, body)
+	if err == nil && status == http.StatusUnauthorized && s.authorization == "" {
+		s.authorization = base64.StdEncoding.EncodeToString([]byte(s.caller.User + ":" + s.caller.Token))
+		status, reply, err = s.exchange(service, body)
+	}
+	if err == nil && status != http.StatusOK {
+		err = fmt.Errorf("%s answered %s: %.200s", service, http.StatusText(status), bytes.TrimSpace(reply))
+	}
+	return reply, err
+}
+
+func (s *Session) exchange(service string, body [][]byte) (status int, reply []byte, err error) {
+	if s.conn == nil {
+		if err := s.dial(); err != nil {
+			return 0, nil, err
+		}
+	}
+	message := s.frame(service, body)
+	if _, err := message.WriteTo(s.conn); err != nil {
+		return 0, nil, err
+	}
+	response, err := http.ReadResponse(s.reader, nil)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer response.Body.Close()
+	if response.Close {
+		defer s.hangUp()
+	}
+	s.body.Reset()
+	if _, err := s.body.ReadFrom(response.Body); err != nil || response.Header.Get("Content-Encoding") != "gzip" {
+		return response.StatusCode, s.body.Bytes(), err
+	}
+	s.unzipped.Reset()
+	if err = s.unzip.Reset(&s.body); err == nil {
+		_, err = s.unzipped.ReadFrom(&s.unzip)
+	}
+	return response.StatusCode, s.unzipped.Bytes(), err
+}
+
+// frame wraps a body in the headers that Git sends.
+func (s *Session) frame(service string, body [][]byte) net.Buffers {
+	u, h := s.urls[s.at], &s.head
+	path := strings.TrimSuffix(u.Path, "/")
+	h.Reset()
+	if body == nil {
+		fmt.Fprintf(h, "GET %s/info/refs?service=%s HTTP/1.1\r\nAccept: */*\r\nPragma: no-cache\r\n", path, service)
+	} else {
+		fmt.Fprintf(h, "POST %s/%s HTTP/1.1\r\nContent-Type: application/x-%[2]s-request\r\n"+
+			"Accept: application/x-%[2]s-result\r\n", path, service)
+	}
+	fmt.Fprintf(h, "Host: %s\r\nUser-Agent: %s\r\nAccept-Encoding: deflate, gzip\r\n", u.Host, agent)
+	if s.authorization != "" {
+		fmt.Fprintf(h, "Authorization: Basic %s\r\n", s.authorization)
+	}
+	if service == uploadPack {
+		h.WriteString("Git-Protocol: version=2\r\n")
+	}
+	switch size := length(body); {
+	case body == nil:
+		h.WriteString("\r\n")
+	case size > postBufferBytes:
+		fmt.Fprintf(h, "Transfer-Encoding: chunked\r\n\r\n%x\r\n", size)
+		return append(append(net.Buffers{h.Bytes()}, body...), []byte("\r\n0\r\n\r\n"))
+	default:
+		fmt.Fprintf(h, "Content-Length: %d\r\n\r\n", size)
+	}
+	return append(net.Buffers{h.Bytes()}, body...)
+}
+
+func length(pieces [][]byte) (bytes int) {
+	for _, piece := range pieces {
+		bytes += len(piece)
+	}
+	return bytes
+}

@@ -1,0 +1,79 @@
+package bench
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"strings"
+)
+
+// Target is a repository to drive, and the processes that serve it.
+type Target struct {
+	URLs      []*url.URL // of the same repository; each command picks one at random
+	Token     string
+	ReadToken string // for the fetches that follow a push; Token if empty
+
+	PIDs []int // whose CPU and memory to report
+	Dirs []string
+}
+
+// Manifest is the part of the cluster.json of `coppice dev` that a benchmark needs.
+type Manifest struct {
+	Token string `json:"token"`
+	Nodes []Node `json:"nodes"`
+}
+
+// Node is one server process in a Manifest.
+type Node struct {
+	URL string `json:"url"`
+	PID int    `json:"pid"`
+	Dir string `json:"dir"`
+}
+
+// Write replaces the file at path, so that a reader never sees half of it.
+func (m Manifest) Write(path string) error {
+	text, err := json.Marshal(m)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(path+".new", text, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
+
+// AddURL adds an address of the repository. A password in it becomes the token.
+func (t *Target) AddURL(address string) error {
+	u, err := url.Parse(address)
+	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return errors.New("a repository's URL must look like http://USER:TOKEN@HOST:PORT/REPO.git")
+	}
+	if password, ok := u.User.Password(); ok {
+		t.Token = password
+	}
+	t.URLs = append(t.URLs, u)
+	return nil
+}
+
+// AddCluster adds every node in a cluster.json. The token there is used if there is no other.
+func (t *Target) AddCluster(path, repo string) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var m Manifest
+	if err := json.Unmarshal(text, &m); err != nil {
+		return fmt.Errorf("reading %s: %w", path, err)
+	}
+	t.Token = cmp.Or(t.Token, m.Token)
+	for _, n := range m.Nodes {
+		t.PIDs, t.Dirs = append(t.PIDs, n.PID), append(t.Dirs, n.Dir)
+		if err := t.AddURL(strings.TrimSuffix(n.URL, "/") + "/" + repo + ".git"); err != nil {
+			return err
+		}
+	}
+	return nil
+}
