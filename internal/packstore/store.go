@@ -5,9 +5,7 @@ package packstore
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
-	"fmt"
 	"io"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -20,23 +18,11 @@ const BlockBytes = 32 << 10
 // meets it has outlasted the grace period, and plans again from fresh records.
 var ErrGone = errors.New("pack no longer exists")
 
-// Name identifies a pack, and is never reused. It holds what is needed to tell whether the pack is
-// garbage: the slot of the one record that may name it, and the epoch in which it was begun.
-type Name struct {
-	Repo  cluster.RepoID
-	Slot  cluster.Slot
-	Epoch cluster.Epoch
-	Nonce [12]byte
-}
+// ErrDamaged means that a copy of a pack failed its checksums.
+var ErrDamaged = errors.New("copy of pack is damaged")
 
-// NewName returns a name that no pack has had.
-func NewName(repo cluster.RepoID, slot cluster.Slot, epoch cluster.Epoch) Name {
-	name := Name{Repo: repo, Slot: slot, Epoch: epoch}
-	rand.Read(name.Nonce[:])
-	return name
-}
-
-func (n Name) String() string { return fmt.Sprintf("%04d-%d-%d-%x", n.Slot, n.Repo, n.Epoch, n.Nonce) }
+// ErrUnavailable means that too few of the places that keep packs are working. Trying later may help.
+var ErrUnavailable = errors.New("pack storage is unavailable")
 
 // Location is all that is needed to read a pack.
 type Location struct {

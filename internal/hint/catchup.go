@@ -1,0 +1,192 @@
+package hint
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"log/slog"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/rpc"
+	"coppice.dev/coppice/internal/wire"
+)
+
+const (
+	// checkEvery is how often a node looks for a reason to compare its shelves with their other owners'.
+	checkEvery = 250 * time.Millisecond
+	// compareEvery is how often it does so without one.
+	compareEvery = time.Hour
+	// After a round a node rests restFactor times as long as it worked, up to maxRest.
+	restFactor = 4
+	maxRest    = time.Minute
+
+	shelvesPerCall = 64
+)
+
+// keepCurrent brings this node the hints that it should have, and rids it of the others.
+func (s *Server) keepCurrent(ctx context.Context) {
+	var last *placement
+	var compared time.Time
+	var behind bool
+	for rest := time.Duration(0); pause(ctx, rest); {
+		start, p := time.Now(), s.peers.placer.current()
+		missed := s.missed.Load()
+		for i := range shelf(shelves) {
+			if missed || p != last && !p.owns(s.peers.self, i) {
+				s.current[i].Store(false)
+			}
+		}
+		if missed {
+			s.missed.Store(false)
+		}
+		routine := time.Since(compared) >= compareEvery
+		if routine {
+			compared = start
+		}
+		if routine || missed || behind || p != last {
+			behind = !s.catchUp(ctx, p, routine)
+		}
+		if (s.strays.Swap(false) || p != last) && !s.handOver(ctx, p) {
+			s.strays.Store(true)
+		}
+		last, rest = p, min(checkEvery+restFactor*time.Since(start), maxRest)
+	}
+}
+
+// catchUp fetches what other nodes have on the shelves that this one owns and is not current on, or
+// on all that it owns. It reports whether it is now current on all.
+func (s *Server) catchUp(ctx context.Context, p *placement, all bool) bool {
+	var wanted []shelf
+	byPeer := map[cluster.Node][]shelf{}
+	for i := range shelf(shelves) {
+		if p.owns(s.peers.self, i) && (all || !s.current[i].Load()) {
+			wanted = append(wanted, i)
+			// Past owners and stand-ins may have what no owner has yet.
+			for _, peer := range p.ranking(i) {
+				byPeer[peer] = append(byPeer[peer], i)
+			}
+		}
+	}
+	unheard := map[shelf]int{}
+	for peer, shared := range byPeer {
+		if peer.ID == s.peers.self {
+			continue
+		}
+		if err := s.compare(ctx, peer, shared); err != nil {
+			slog.Debug("cannot compare hints", "node", peer.Name, "error", err)
+			for _, i := range shared {
+				if p.owns(peer.ID, i) {
+					unheard[i]++
+				}
+			}
+		}
+	}
+	caughtUp := true
+	for _, i := range wanted {
+		// Every hint is on a quorum, so fewer unheard owners than that cannot be hiding one.
+		if unheard[i] < p.quorum() {
+			s.current[i].Store(true)
+		} else {
+			caughtUp = false
+		}
+	}
+	return caughtUp
+}
+
+func (s *Server) compare(ctx context.Context, peer cluster.Node, shared []shelf) error {
+	if s.peers.unhealthy(peer) {
+		return ErrUnavailable
+	}
+	for shared := range slices.Chunk(shared, shelvesPerCall) {
+		var req wire.Writer
+		for _, i := range shared {
+			req.Uint(uint64(i))
+		}
+		theirs, err := s.bulkCall(ctx, peer, methodDigests, req)
+		if err != nil {
+			return err
+		}
+		if len(theirs) != 8*len(shared) {
+			return wire.ErrMalformed
+		}
+		for n, i := range shared {
+			if err := s.fetchUnlessSame(ctx, peer, i, binary.BigEndian.Uint64(theirs[8*n:])); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Server) fetchUnlessSame(ctx context.Context, peer cluster.Node, on shelf, theirs uint64) error {
+	if theirs == 0 {
+		return nil
+	}
+	if ours, err := s.digest(on); err != nil || ours == theirs {
+		return err
+	}
+	for after := on.firstKey(); ; {
+		page, err := s.bulkCall(ctx, peer, methodPage, after)
+		if err != nil {
+			return err
+		}
+		entries, err := decodeEntries(page)
+		if err != nil || len(entries) == 0 {
+			return err
+		}
+		after = entries[len(entries)-1].key
+		entries = slices.DeleteFunc(entries, func(e entry) bool {
+			stored, _ := s.sets.stored(e.key)
+			return bytes.Equal(stored, e.hints)
+		})
+		fetchedSets.Add(float64(len(entries)))
+		if err := s.sets.add(entries, false); err != nil || len(page) < pageBytes {
+			return err
+		}
+	}
+}
+
+// handOver gives the owners of other shelves what this node has on them, and then forgets it. It
+// reports whether nothing is left.
+func (s *Server) handOver(ctx context.Context, p *placement) bool {
+	clean := true
+	for i := range shelf(shelves) {
+		if len(p.nodes) == 0 || p.owns(s.peers.self, i) {
+			continue
+		}
+		if slices.ContainsFunc(p.owners(i), s.peers.unhealthy) || s.handOverShelf(ctx, p, i) != nil {
+			clean = false
+		}
+	}
+	return clean
+}
+
+func (s *Server) handOverShelf(ctx context.Context, p *placement, on shelf) error {
+	for after := on.firstKey(); ; {
+		page, err := s.page(ctx, after)
+		if err != nil || len(page) == 0 {
+			return err
+		}
+		for _, owner := range p.owners(on) {
+			if _, err := s.bulkCall(ctx, owner, methodPut, append([]byte{0}, page...)); err != nil {
+				return err
+			}
+		}
+		entries, err := decodeEntries(page)
+		if err != nil {
+			return err
+		}
+		if err := s.sets.drop(entries); err != nil {
+			return err
+		}
+		after = entries[len(entries)-1].key
+	}
+}
+
+func (s *Server) bulkCall(ctx context.Context, peer cluster.Node, m rpc.Method, req []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	return s.peers.calls.CallBulk(ctx, peer.Addr, m, req)
+}

@@ -1,0 +1,86 @@
+package hint
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/wire"
+)
+
+// keyPrefix begins every hint's key in the Pebble that it shares with packs.
+const keyPrefix = 'h'
+
+// keyHeadBytes is the length of a key before its name: prefix, shelf, kind and repository.
+const keyHeadBytes = 1 + 2 + 1 + 4
+
+// encode returns the key as it is stored and sent.
+func (k Key) encode() []byte {
+	key := make([]byte, 0, keyHeadBytes+len(k.Name))
+	key = append(key, keyPrefix, 0, 0, byte(k.Kind))
+	key = append(binary.BigEndian.AppendUint32(key, uint32(k.Repo)), k.Name...)
+	binary.BigEndian.PutUint16(key[1:], uint16(crc32.ChecksumIEEE(key[3:])%shelves))
+	return key
+}
+
+func validKey(key []byte) bool {
+	return len(key) >= keyHeadBytes && key[0] == keyPrefix && shelfOf(key) < shelves
+}
+
+func shelfOf(key []byte) shelf { return shelf(binary.BigEndian.Uint16(key[1:])) }
+
+func kindOf(key []byte) Kind { return Kind(key[3]) }
+
+// firstKey comes before every key on the shelf, and after every key on the one before.
+func (s shelf) firstKey() []byte { return binary.BigEndian.AppendUint16([]byte{keyPrefix}, uint16(s)) }
+
+// appendHints encodes hints without their keys. Two encodings, joined, are the encoding of both.
+func appendHints(w wire.Writer, hints ...Hint) wire.Writer {
+	for _, h := range hints {
+		w.Text(h.Member)
+		w.Bytes(h.Value)
+		w.Int(h.Stamp.Unix())
+		w.Uint(uint64(h.Stamp.Nanosecond()))
+		w.Int(int64(h.TTL))
+		w.Bool(h.Removed)
+	}
+	return w
+}
+
+// decodeHints adds to hints. Their values alias b.
+func decodeHints(hints []Hint, b []byte) ([]Hint, error) {
+	r := wire.NewReader(b)
+	for r.More() {
+		h := Hint{Member: r.Text(), Value: r.Bytes()}
+		h.Stamp = time.Unix(r.Int(), int64(r.Uint()))
+		h.TTL, h.Removed = time.Duration(r.Int()), r.Bool()
+		hints = append(hints, h)
+	}
+	return hints, r.Done()
+}
+
+// entry is some of one set's hints, encoded.
+type entry struct{ key, hints []byte }
+
+func (e entry) appendTo(w wire.Writer) wire.Writer {
+	w.Bytes(e.key)
+	w.Bytes(e.hints)
+	return w
+}
+
+func decodeEntries(b []byte) ([]entry, error) {
+	var entries []entry
+	r := wire.NewReader(b)
+	for r.More() {
+		e := entry{key: r.Bytes(), hints: r.Bytes()}
+		if !validKey(e.key) {
+			return nil, wire.ErrMalformed
+		}
+		entries = append(entries, e)
+	}
+	return entries, r.Done()
+}
+
+// Catalog is what this package needs of a node's copy of the root group.
+type Catalog interface{ State() *cluster.State }

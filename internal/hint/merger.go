@@ -1,0 +1,46 @@
+package hint
+
+import (
+	"bytes"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Merger must be the merge operator of a Server's Pebble. It lets a hint be written without reading
+// its set, and has Pebble's own compactions trim sets and drop what has expired. Its name versions
+// the encoding, since Pebble refuses to open under another.
+var Merger = &pebble.Merger{
+	Name: "coppice.hints.1",
+	Merge: func(_, value []byte) (pebble.ValueMerger, error) {
+		return &setMerger{encoded: bytes.Clone(value)}, nil
+	},
+}
+
+type setMerger struct{ encoded []byte }
+
+var _ pebble.DeletableValueMerger = (*setMerger)(nil)
+
+func (m *setMerger) MergeOlder(value []byte) error { return m.MergeNewer(value) }
+
+func (m *setMerger) MergeNewer(value []byte) error {
+	m.encoded = append(m.encoded, value...)
+	return nil
+}
+
+func (m *setMerger) Finish(includesBase bool) ([]byte, io.Closer, error) {
+	set, err := decodeHints(nil, m.encoded)
+	set = merge(set)
+	// Until the whole set is in view, an expired hint may still be hiding an earlier one.
+	if now := time.Now(); includesBase {
+		set = slices.DeleteFunc(set, func(h Hint) bool { return h.expired(now) })
+	}
+	return appendHints(m.encoded[:0:0], set...), nil, err
+}
+
+func (m *setMerger) DeletableFinish(includesBase bool) ([]byte, bool, io.Closer, error) {
+	value, _, err := m.Finish(includesBase)
+	return value, includesBase && len(value) == 0, nil, err
+}

@@ -1,0 +1,139 @@
+package hint
+
+import (
+	"context"
+	"encoding/binary"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
+
+	"coppice.dev/coppice/internal/rpc"
+	"coppice.dev/coppice/internal/wire"
+)
+
+const (
+	// syncEvery bounds how long a hint stays only in memory.
+	syncEvery = 250 * time.Millisecond
+	// pageBytes is about the most of a shelf that travels in one call.
+	pageBytes = 128 << 10
+)
+
+// Server keeps a pack node's share of the hints.
+type Server struct {
+	sets  *sets
+	peers *Client
+	// current marks the shelves that this node owns and has caught up on.
+	current [shelves]atomic.Bool
+	// missed is set when a writer says that this node went without some hints.
+	missed atomic.Bool
+	// strays is set when this node may hold hints that belong elsewhere.
+	strays atomic.Bool
+
+	stop   context.CancelFunc
+	chores sync.WaitGroup
+}
+
+// Serve answers calls about the hints in db, which must have been opened with Merger. Through peers
+// it fetches the hints that it lacks, and hands on those that belong elsewhere.
+func Serve(calls *rpc.Server, db *pebble.DB, peers *Client) *Server {
+	ctx, stop := context.WithCancel(context.Background())
+	s := &Server{sets: newSets(db), peers: peers, stop: stop}
+	calls.Handle(methodPut, s.put)
+	calls.Handle(methodGet, s.get)
+	calls.Handle(methodDigests, s.digests)
+	calls.Handle(methodPage, s.page)
+	s.chores.Go(func() { s.keepCurrent(ctx) })
+	s.chores.Go(func() {
+		for pause(ctx, syncEvery) {
+			if err := s.sets.sync(); err != nil {
+				slog.Warn("cannot sync hints", "error", err)
+			}
+		}
+	})
+	return s
+}
+
+// Close stops the Server's background work. It must come before its Pebble is closed.
+func (s *Server) Close() {
+	s.stop()
+	s.chores.Wait()
+}
+
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (s *Server) put(_ context.Context, req []byte) ([]byte, error) {
+	r := wire.NewReader(req)
+	if r.Bool() {
+		s.missed.Store(true)
+	}
+	entries, err := decodeEntries(r.Rest())
+	if err != nil {
+		return nil, err
+	}
+	// Views alone do not wait for an fsync: every fetch writes one, and the worst that losing one does
+	// is to make a push try twice.
+	err = s.sets.add(entries, slices.ContainsFunc(entries, func(e entry) bool { return kindOf(e.key) != KindView }))
+	p := s.peers.placer.current()
+	for _, e := range entries {
+		if !p.owns(s.peers.self, shelfOf(e.key)) {
+			s.strays.Store(true)
+		}
+	}
+	return nil, err
+}
+
+func (s *Server) get(_ context.Context, req []byte) ([]byte, error) {
+	r := wire.NewReader(req)
+	limit, key := min(r.Uint(), MaxMembers), r.Rest()
+	if !validKey(key) {
+		return nil, wire.ErrMalformed
+	}
+	var reply wire.Writer
+	reply.Bool(s.current[shelfOf(key)].Load() && !s.missed.Load())
+	return s.sets.appendHead(reply, key, int(limit))
+}
+
+func (s *Server) digests(ctx context.Context, req []byte) ([]byte, error) {
+	var reply []byte
+	for r := wire.NewReader(req); r.More() && ctx.Err() == nil; {
+		digest, err := s.digest(shelf(r.Uint() % shelves))
+		if err != nil {
+			return nil, err
+		}
+		reply = binary.BigEndian.AppendUint64(reply, digest)
+	}
+	return reply, ctx.Err()
+}
+
+// digest is the same on two nodes if their shelves are, and zero for an empty one.
+func (s *Server) digest(on shelf) (digest uint64, err error) {
+	err = s.sets.scan(on.firstKey(), func(e entry) bool {
+		digest += xxhash.Sum64(e.key) ^ xxhash.Sum64(e.hints)
+		return true
+	})
+	return digest, err
+}
+
+func (s *Server) page(_ context.Context, after []byte) ([]byte, error) {
+	if len(after) < len(shelf(0).firstKey()) || after[0] != keyPrefix || shelfOf(after) >= shelves {
+		return nil, wire.ErrMalformed
+	}
+	var page wire.Writer
+	err := s.sets.scan(after, func(e entry) bool {
+		page = e.appendTo(page)
+		return len(page) < pageBytes
+	})
+	return page, err
+}

@@ -1,0 +1,156 @@
+package hint
+
+import (
+	"bytes"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/maypok86/otter/v2"
+)
+
+const (
+	// cacheBytes bounds the sets that a node keeps decoded in memory.
+	cacheBytes = 32 << 20
+	// hintOverheadBytes is about what a decoded hint takes besides its member and value.
+	hintOverheadBytes = 128
+	lockStripes       = 256
+)
+
+// sets is one node's hints. A set that is read stays in memory, where writes keep it up to date, so
+// a hot one costs no more than a cold one however many writes Pebble has yet to merge.
+type sets struct {
+	db    *pebble.DB
+	cache *otter.Cache[string, []Hint]
+	// locks guard cached sets, which change in place. One is held to fill the cache, and taken by a
+	// write after it is in Pebble, so either the fill sees the write or the write sees the fill.
+	locks    [lockStripes]sync.Mutex
+	unsynced atomic.Bool
+}
+
+func newSets(db *pebble.DB) *sets {
+	return &sets{db: db, cache: otter.Must(&otter.Options[string, []Hint]{
+		MaximumWeight: cacheBytes,
+		Weigher: func(key string, set []Hint) uint32 {
+			size := len(key) + (1+cap(set))*hintOverheadBytes
+			for i := range set {
+				size += len(set[i].Member) + len(set[i].Value)
+			}
+			return uint32(size)
+		},
+	})}
+}
+
+func (s *sets) lock(key []byte) *sync.Mutex {
+	mu := &s.locks[shelfOf(key)%lockStripes]
+	mu.Lock()
+	return mu
+}
+
+// add merges entries into their sets. If it is not told to sync them, they are synced soon.
+func (s *sets) add(entries []entry, sync bool) error {
+	batch := s.db.NewBatch()
+	defer batch.Close()
+	for _, e := range entries {
+		if _, err := decodeHints(make([]Hint, 0, 1), e.hints); err != nil {
+			return err // It would fail every compaction that met it.
+		}
+		_ = batch.Merge(e.key, e.hints, nil) // Only an indexed batch can fail to grow.
+	}
+	if err := batch.Commit(&pebble.WriteOptions{Sync: sync}); err != nil {
+		return err
+	}
+	if !sync {
+		s.unsynced.Store(true)
+	}
+	for _, e := range entries {
+		s.updateCached(e)
+	}
+	return nil
+}
+
+func (s *sets) updateCached(e entry) {
+	defer s.lock(e.key).Unlock()
+	cached, ok := s.cache.GetEntryQuietly(string(e.key))
+	if !ok {
+		return
+	}
+	set := cached.Value
+	hints, _ := decodeHints(nil, bytes.Clone(e.hints))
+	if len(hints) == 1 {
+		set = insert(set, hints[0])
+	} else {
+		set = merge(append(set, hints...))
+	}
+	s.cache.Set(cached.Key, set)
+}
+
+// appendHead encodes the head of a set.
+func (s *sets) appendHead(dst, key []byte, limit int) ([]byte, error) {
+	defer s.lock(key).Unlock()
+	set, ok := s.cache.GetIfPresent(string(key))
+	if !ok {
+		encoded, err := s.stored(key)
+		if err != nil || len(encoded) == 0 {
+			return dst, err
+		}
+		if set, err = decodeHints(nil, encoded); err != nil {
+			return nil, err
+		}
+		set = merge(set)
+		s.cache.Set(string(key), set)
+	}
+	return appendHints(dst, head(set, limit, time.Now())...), nil
+}
+
+func (s *sets) stored(key []byte) ([]byte, error) {
+	encoded, closer, err := s.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer closer.Close()
+	return bytes.Clone(encoded), nil
+}
+
+// scan visits the sets on a key's shelf that come after it, until visit returns false. An entry is
+// valid only during its visit.
+func (s *sets) scan(after []byte, visit func(entry) bool) error {
+	iter, err := s.db.NewIter(&pebble.IterOptions{
+		LowerBound: append(bytes.Clone(after), 0),
+		UpperBound: (shelfOf(after) + 1).firstKey(),
+	})
+	if err != nil {
+		return err
+	}
+	for ok := iter.First(); ok && visit(entry{key: iter.Key(), hints: iter.Value()}); ok = iter.Next() {
+	}
+	return iter.Close()
+}
+
+// drop forgets sets that other nodes now hold.
+func (s *sets) drop(entries []entry) error {
+	for _, e := range entries {
+		mu := s.lock(e.key)
+		stored, err := s.stored(e.key)
+		if err == nil && bytes.Equal(stored, e.hints) {
+			err = s.db.Delete(e.key, pebble.NoSync)
+			s.cache.Invalidate(string(e.key))
+		}
+		if mu.Unlock(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *sets) sync() error {
+	if !s.unsynced.Swap(false) {
+		return nil
+	}
+	return s.db.LogData(nil, pebble.Sync)
+}

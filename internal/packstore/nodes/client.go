@@ -1,0 +1,105 @@
+package nodes
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/rpc"
+)
+
+const (
+	// callTimeout bounds a call to a node that answers pings but whose disk hangs.
+	callTimeout = 10 * time.Second
+	// A node that is full, or that was slow to write, is chosen last for a while.
+	shunFor = 2 * time.Second
+)
+
+// Client is the packstore.Store of a cluster's pack nodes.
+type Client struct {
+	calls   *rpc.Client
+	catalog Catalog
+	self    cluster.NodeID
+
+	layout atomic.Pointer[layout]
+	loads  sync.Map // cluster.NodeID to *load
+}
+
+// load is what a Client has lately asked of a node, and how that went.
+type load struct {
+	// backlog is the bytes of small packs that the node has yet to confirm.
+	backlog   atomic.Int64
+	shunnedAt atomic.Pointer[time.Time]
+}
+
+func (l *load) shun() { l.shunnedAt.Store(new(time.Now())) }
+
+func (l *load) shunned() bool {
+	at := l.shunnedAt.Load()
+	return at != nil && time.Since(*at) < shunFor
+}
+
+// NewClient returns the Client of the node self.
+func NewClient(calls *rpc.Client, catalog Catalog, self cluster.NodeID) *Client {
+	return &Client{calls: calls, catalog: catalog, self: self}
+}
+
+func (c *Client) load(id cluster.NodeID) *load {
+	l, ok := c.loads.Load(id)
+	if !ok {
+		l, _ = c.loads.LoadOrStore(id, new(load))
+	}
+	return l.(*load)
+}
+
+func (c *Client) node(id cluster.NodeID) (cluster.Node, error) {
+	node, ok := c.catalog.State().Nodes[id]
+	if !ok {
+		return node, fmt.Errorf("node %d is not a known member", id)
+	}
+	return node, nil
+}
+
+// call makes a call that should be quick.
+func (c *Client) call(ctx context.Context, node cluster.Node, m rpc.Method, req []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	reply, err := c.calls.Call(ctx, node.Addr, m, req)
+	if errors.Is(err, ErrFull) {
+		c.load(node.ID).shun()
+	}
+	return reply, blame(node, err)
+}
+
+func blame(node cluster.Node, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("node %s: %w", node.Name, err)
+}
+
+// Delete implements packstore.Store. It fails only if a node that it reached could not delete.
+func (c *Client) Delete(ctx context.Context, packs ...packstore.Location) error {
+	byNode := map[cluster.NodeID][]packstore.Name{}
+	for _, at := range packs {
+		for _, id := range at.Nodes {
+			byNode[id] = append(byNode[id], at.Name)
+		}
+	}
+	results := make(chan error, len(byNode))
+	for id, names := range byNode {
+		go func() { results <- c.DeleteOn(ctx, id, names...) }()
+	}
+	var failures error
+	for range byNode {
+		if err, reached := errors.AsType[*rpc.HandlerError](<-results); reached {
+			failures = errors.Join(failures, err)
+		}
+	}
+	return errors.Join(failures, ctx.Err())
+}

@@ -1,0 +1,64 @@
+package nodes
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+)
+
+const (
+	memTableBytes   = 32 << 20
+	blockCacheBytes = 64 << 20
+	// separateFromBytes is the size from which a pack goes to a blob file, which compactions of the
+	// tree leave alone.
+	separateFromBytes = 512
+)
+
+func (d *Disk) pebbleOptions(merger *pebble.Merger) *pebble.Options {
+	o := &pebble.Options{
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		Merger:                      merger,
+		Logger:                      pebbleLog{},
+		EventListener:               &pebble.EventListener{DataCorruption: d.noteCorruption},
+		MemTableSize:                memTableBytes,
+		MemTableStopWritesThreshold: 4,
+		// Pebble charges its memtables to the cache.
+		CacheSize:             blockCacheBytes + 2*memTableBytes,
+		L0CompactionThreshold: 4,
+		L0StopWritesThreshold: 1000,
+	}
+	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// Packs are compressed already, and hints are mostly hashes.
+	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled:               true,
+			MinimumSize:           separateFromBytes,
+			MaxBlobReferenceDepth: 100,
+			RewriteMinimumAge:     10 * time.Second,
+			TargetGarbageRatio:    0.3,
+		}
+	}
+	o.Experimental.SpanPolicyFunc = pebble.MakeStaticSpanPolicyFunc(
+		pebble.DefaultComparer.Compare,
+		pebble.KeyRange{Start: []byte{dataPrefix + 1}, End: []byte{0xff}},
+		pebble.SpanPolicy{ValueStoragePolicy: pebble.ValueStorageLowReadLatency},
+	)
+	return o
+}
+
+type pebbleLog struct{}
+
+func (pebbleLog) Infof(format string, args ...any) { slog.Debug("pebble: " + fmt.Sprintf(format, args...)) }
+
+func (pebbleLog) Errorf(format string, args ...any) { slog.Error("pebble: " + fmt.Sprintf(format, args...)) }
+
+// Fatalf is called when a write or an fsync fails. Nothing can be promised about the disk after that.
+func (l pebbleLog) Fatalf(format string, args ...any) {
+	l.Errorf(format, args...)
+	os.Exit(1)
+}

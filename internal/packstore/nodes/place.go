@@ -1,0 +1,131 @@
+package nodes
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"coppice.dev/coppice/internal/cluster"
+)
+
+// layout is where one node's packs go, worked out once for each State.
+type layout struct {
+	state *cluster.State
+	// near are the nodes that take turns to get packs, and far the few that stand in when those fail.
+	// Keeping to some nodes keeps connections few and busy, however large the cluster.
+	near, far []cluster.Node
+	// self is this node, if it takes packs.
+	self *cluster.Node
+	// quorum nodes, in minZones zones, must confirm a pack.
+	quorum, minZones int
+}
+
+func (c *Client) currentLayout() *layout {
+	state := c.catalog.State()
+	if l := c.layout.Load(); l != nil && l.state == state {
+		return l
+	}
+	all, writers := state.PackNodes(), 0
+	for _, n := range state.Nodes {
+		if n.Roles&cluster.RoleGateway != 0 {
+			writers++
+		}
+	}
+	// Between them, the gateways must give work to every pack node.
+	width := 4 * state.Replicas * max(1, len(all)/max(1, writers))
+	ranked := cluster.Rank(all, uint64(c.self), 2*width)
+	width = min(width, len(ranked))
+
+	l := &layout{state: state, near: ranked[:width], far: ranked[width:], quorum: state.Replicas/2 + 1}
+	l.minZones = min(l.quorum, (zones(all)+1)/2)
+	if i := slices.IndexFunc(all, func(n cluster.Node) bool { return n.ID == c.self }); i >= 0 {
+		l.self = &all[i]
+	}
+	c.layout.Store(l)
+	return l
+}
+
+// durable reports whether a pack on these nodes survives a minority of its nodes, or of all zones.
+func (l *layout) durable(confirmed []cluster.Node) bool {
+	return len(confirmed) >= l.quorum && zones(confirmed) >= l.minZones
+}
+
+func zones(nodes []cluster.Node) (count int) {
+	for i, n := range nodes {
+		if !slices.ContainsFunc(nodes[:i], func(m cluster.Node) bool { return m.Zone == n.Zone }) {
+			count++
+		}
+	}
+	return count
+}
+
+// next returns the best node to add to those taken: a healthy one, in the zone that has fewest of
+// the holders. Among equals this node comes first, and then any other.
+func (c *Client) next(l *layout, taken, holders []cluster.Node) (best cluster.Node, ok bool) {
+	const unwell = 1 << 10
+	bestCost := 2 * unwell
+	consider := func(n cluster.Node) {
+		if bestCost == 0 || slices.ContainsFunc(taken, func(m cluster.Node) bool { return m.ID == n.ID }) {
+			return
+		}
+		cost := 0
+		for _, h := range holders {
+			if h.Zone == n.Zone {
+				cost++
+			}
+		}
+		if cost < bestCost && !c.willing(n) {
+			cost += unwell
+		}
+		if cost < bestCost {
+			best, bestCost, ok = n, cost, true
+		}
+	}
+	if l.self != nil {
+		consider(*l.self)
+	}
+	start := rand.IntN(max(1, len(l.near)))
+	for i := range l.near {
+		consider(l.near[(start+i)%len(l.near)])
+	}
+	for _, n := range l.far {
+		consider(n)
+	}
+	return best, ok
+}
+
+func (c *Client) willing(n cluster.Node) bool { return c.calls.Healthy(n.Addr) && !c.load(n.ID).shunned() }
+
+// extend adds the best nodes to some holders, until there are size of them or no more.
+func (c *Client) extend(l *layout, holders []cluster.Node, size int) []cluster.Node {
+	for len(holders) < size {
+		n, ok := c.next(l, holders, holders)
+		if !ok {
+			break
+		}
+		holders = append(holders, n)
+	}
+	return holders
+}
+
+// Spares returns healthy nodes that could take another copy of a pack which the given nodes hold.
+// Each is the best one to add after those before it.
+func (c *Client) Spares(holders []cluster.NodeID) []cluster.NodeID {
+	l := *c.currentLayout()
+	l.self = nil // A worker's own node is no better a home than any other.
+	var held []cluster.Node
+	for _, id := range holders {
+		if n, ok := l.state.Nodes[id]; ok {
+			held = append(held, n)
+		}
+	}
+	spares := c.extend(&l, held, len(held)+l.state.Replicas)[len(held):]
+	return ids(slices.DeleteFunc(spares, func(n cluster.Node) bool { return !c.willing(n) }))
+}
+
+func ids(nodes []cluster.Node) []cluster.NodeID {
+	ids := make([]cluster.NodeID, len(nodes))
+	for i, n := range nodes {
+		ids[i] = n.ID
+	}
+	return ids
+}

@@ -1,0 +1,98 @@
+package nodes
+
+import (
+	"context"
+	"slices"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/rpc"
+)
+
+// List returns at most limit of a node's copies in a slot, in order of repository, epoch and nonce,
+// from after a name; the zero name is before all. Fewer than limit means that there are no more.
+func (c *Client) List(
+	ctx context.Context, id cluster.NodeID, slot cluster.Slot, after packstore.Name, limit int,
+) ([]Copy, error) {
+	var copies []Copy
+	for len(copies) < limit {
+		want := min(limit-len(copies), maxListCopies)
+		page, err := c.askForCopies(ctx, id, methodList, request(after, uint64(slot), uint64(want)))
+		if copies = append(copies, page...); err != nil || len(page) < want {
+			return copies, err
+		}
+		after = page[want-1].Name
+	}
+	return copies, nil
+}
+
+// Stat returns the copies that a node has of some packs, without reading them.
+func (c *Client) Stat(ctx context.Context, id cluster.NodeID, names ...packstore.Name) ([]Copy, error) {
+	var copies []Copy
+	for names := range slices.Chunk(names, maxListCopies) {
+		page, err := c.askForCopies(ctx, id, methodStat, encodeNames(names))
+		if err != nil {
+			return nil, err
+		}
+		copies = append(copies, page...)
+	}
+	return copies, nil
+}
+
+// DeleteOn removes a node's copies of some packs. A copy that is not there is no error.
+func (c *Client) DeleteOn(ctx context.Context, id cluster.NodeID, names ...packstore.Name) error {
+	const namesPerCall = 1024
+	node, err := c.node(id)
+	for names := range slices.Chunk(names, namesPerCall) {
+		if err == nil {
+			_, err = c.call(ctx, node, methodDelete, encodeNames(names))
+		}
+	}
+	return err
+}
+
+// Verify has a node read all of its copy. A bad one gives packstore.ErrGone or packstore.ErrDamaged.
+func (c *Client) Verify(ctx context.Context, id cluster.NodeID, at packstore.Location) error {
+	_, err := ask[struct{}](ctx, c, id, methodVerify, at)
+	return err
+}
+
+// CopyTo returns once a node has a sound and durable copy of a pack, under the same name. The node
+// fetches it from at.Nodes, if it needs to.
+func (c *Client) CopyTo(ctx context.Context, id cluster.NodeID, at packstore.Location) error {
+	_, err := ask[struct{}](ctx, c, id, methodCopy, at)
+	return err
+}
+
+// Scrub has a node read all its copies now, at full speed, and mark the damaged ones.
+func (c *Client) Scrub(ctx context.Context, id cluster.NodeID) (Scrubbed, error) {
+	return ask[Scrubbed](ctx, c, id, methodScrub, struct{}{})
+}
+
+// Usage measures a node's disk.
+func (c *Client) Usage(ctx context.Context, id cluster.NodeID) (Usage, error) {
+	return ask[Usage](ctx, c, id, methodUsage, struct{}{})
+}
+
+func (c *Client) askForCopies(ctx context.Context, id cluster.NodeID, m rpc.Method, req []byte) ([]Copy, error) {
+	node, err := c.node(id)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := c.call(ctx, node, m, req)
+	if err != nil {
+		return nil, err
+	}
+	return decodeCopies(reply)
+}
+
+// ask makes a call that may take as long as ctx allows.
+func ask[Reply any](ctx context.Context, c *Client, id cluster.NodeID, m rpc.Method, req any) (Reply, error) {
+	var reply Reply
+	node, err := c.node(id)
+	if err != nil {
+		return reply, err
+	}
+	reply, err = rpc.CallJSON[Reply](ctx, c.calls, node.Addr, m, req)
+	return reply, blame(node, err)
+}
