@@ -74,7 +74,7 @@ func (c *Client) newItem(p *placement, h Hint) *item {
 // put sends each item to as many nodes as there are replicas, and to more if those fail or are slow.
 // Calls that are left when every item has its quorum finish in the background.
 func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
-	results := make(chan *delivery, len(p.nodes))
+	results := make(chan *delivery, p.replicas)
 	finished := make(chan struct{})
 	defer close(finished)
 	hedge := time.NewTicker(putHedgeAfter)

@@ -119,6 +119,9 @@ func (r *Reader) Text() string { return string(r.Bytes()) }
 // Rest consumes what is left, which aliases the input.
 func (r *Reader) Rest() []byte { return r.take(len(r.rest)) }
 
+// More reports whether any input is left.
+func (r *Reader) More() bool { return len(r.rest) > 0 }
+
 // Err reports whether any read ran past the input.
 func (r *Reader) Err() error {
 	if r.failed {

@@ -53,9 +53,13 @@ func (d *Disk) pebbleOptions(merger *pebble.Merger) *pebble.Options {
 
 type pebbleLog struct{}
 
-func (pebbleLog) Infof(format string, args ...any) { slog.Debug("pebble: " + fmt.Sprintf(format, args...)) }
+func (pebbleLog) Infof(format string, args ...any) {
+	slog.Debug("pebble: " + fmt.Sprintf(format, args...))
+}
 
-func (pebbleLog) Errorf(format string, args ...any) { slog.Error("pebble: " + fmt.Sprintf(format, args...)) }
+func (pebbleLog) Errorf(format string, args ...any) {
+	slog.Error("pebble: " + fmt.Sprintf(format, args...))
+}
 
 // Fatalf is called when a write or an fsync fails. Nothing can be promised about the disk after that.
 func (l pebbleLog) Fatalf(format string, args ...any) {

@@ -93,7 +93,9 @@ func (c *Client) next(l *layout, taken, holders []cluster.Node) (best cluster.No
 	return best, ok
 }
 
-func (c *Client) willing(n cluster.Node) bool { return c.calls.Healthy(n.Addr) && !c.load(n.ID).shunned() }
+func (c *Client) willing(n cluster.Node) bool {
+	return c.calls.Healthy(n.Addr) && !c.load(n.ID).shunned()
+}
 
 // extend adds the best nodes to some holders, until there are size of them or no more.
 func (c *Client) extend(l *layout, holders []cluster.Node, size int) []cluster.Node {

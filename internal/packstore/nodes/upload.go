@@ -29,7 +29,9 @@ type upload struct {
 	id   uint64
 }
 
-func (d *Disk) uploadPath(u upload) string { return d.path(uploadsDir, fmt.Sprintf("%s.%x", u.name, u.id)) }
+func (d *Disk) uploadPath(u upload) string {
+	return d.path(uploadsDir, fmt.Sprintf("%s.%x", u.name, u.id))
+}
 
 // append adds sealed blocks to an upload, which block 0 begins. With no blocks it keeps it alive.
 func (d *Disk) append(u upload, first int64, sealed []byte) error {

@@ -1,0 +1,202 @@
+package packstore
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/maypok86/otter/v2"
+
+	"coppice.dev/coppice/internal/cluster"
+)
+
+const (
+	// sequentialBlocks is the most blocks that a read may ask for and still count as a lookup.
+	sequentialBlocks = 8
+	// freshBytes is the size of the largest pack that is cached as it is written.
+	freshBytes = 256 << 10
+	// blockOverheadBytes is about what it takes to remember a block.
+	blockOverheadBytes = 160
+)
+
+// CacheConfig bounds a Cache.
+type CacheConfig struct {
+	MemoryBytes int64
+	// DiskBytes of Dir are used for blocks that had to come from afar. Zero uses none.
+	Dir       string
+	DiskBytes int64
+	// Self is this node. Packs that it holds are not put on its disk a second time.
+	Self cluster.NodeID
+}
+
+// Cache is a Store that remembers the blocks of another. Blocks never change, so none is ever stale,
+// and losing them costs only time. However many callers want a block at once, it is read once.
+type Cache struct {
+	store Store
+	self  cluster.NodeID
+	// hot holds what lookups read. What long reads pass through goes to passing, where others who
+	// read the same can share it, and where it displaces nothing that is hot.
+	hot, passing *otter.Cache[blockID, []byte]
+	disk         *ring
+
+	mu      sync.Mutex
+	flights map[blockID]*flight
+}
+
+type blockID struct {
+	name Name
+	n    int64
+}
+
+// NewCache puts a cache in front of store.
+func NewCache(store Store, config CacheConfig) (*Cache, error) {
+	disk, err := newRing(config.Dir, config.DiskBytes)
+	if err != nil {
+		return nil, err
+	}
+	return &Cache{
+		store:   store,
+		self:    config.Self,
+		hot:     newBlockCache(config.MemoryBytes - config.MemoryBytes/4),
+		passing: newBlockCache(config.MemoryBytes / 4),
+		disk:    disk,
+		flights: map[blockID]*flight{},
+	}, nil
+}
+
+func newBlockCache(size int64) *otter.Cache[blockID, []byte] {
+	return otter.Must(&otter.Options[blockID, []byte]{
+		MaximumWeight: uint64(max(size, 1)),
+		Weigher:       func(_ blockID, block []byte) uint32 { return uint32(cap(block) + blockOverheadBytes) },
+	})
+}
+
+// Close gives the Cache's disk space back.
+func (c *Cache) Close() error { return c.disk.close() }
+
+type readMode int
+
+const (
+	modeSequential readMode = iota + 1
+	modeUncached
+)
+
+type readModeKey struct{}
+
+// Sequential marks reads that go once through much of a pack, such as those of a clone.
+func Sequential(ctx context.Context) context.Context {
+	if ctx.Value(readModeKey{}) == modeUncached {
+		return ctx
+	}
+	return context.WithValue(ctx, readModeKey{}, modeSequential)
+}
+
+// Uncached marks reads that must come from storage itself, and that no Cache is to keep.
+func Uncached(ctx context.Context) context.Context {
+	return context.WithValue(ctx, readModeKey{}, modeUncached)
+}
+
+// ReadBlocks implements Store.
+func (c *Cache) ReadBlocks(ctx context.Context, at Location, first int64, count int) ([][]byte, error) {
+	mode, _ := ctx.Value(readModeKey{}).(readMode)
+	if mode == modeUncached {
+		return c.store.ReadBlocks(ctx, at, first, count)
+	}
+	if _, _, err := at.Span(first, count); err != nil {
+		return nil, err
+	}
+	tier := c.hot
+	if mode == modeSequential || count > sequentialBlocks {
+		tier = c.passing
+	}
+	blocks, hits := make([][]byte, count), 0
+	for i := range blocks {
+		if blocks[i] = c.inMemory(blockID{at.Name, first + int64(i)}, tier); blocks[i] != nil {
+			hits++
+		}
+	}
+	memoryHits.Add(float64(hits))
+	if hits < count {
+		if err := c.fill(ctx, at, first, blocks, tier); err != nil {
+			return nil, err
+		}
+	}
+	return blocks, nil
+}
+
+func (c *Cache) inMemory(id blockID, tier *otter.Cache[blockID, []byte]) []byte {
+	if block, ok := tier.GetIfPresent(id); ok {
+		return block
+	}
+	if tier == c.passing {
+		entry, _ := c.hot.GetEntryQuietly(id)
+		return entry.Value
+	}
+	block, ok := c.passing.GetIfPresent(id)
+	if ok {
+		block = bytes.Clone(block) // It may be a small part of a large buffer.
+		c.hot.Set(id, block)
+	}
+	return block
+}
+
+// Delete implements Store.
+func (c *Cache) Delete(ctx context.Context, packs ...Location) error {
+	for _, at := range packs {
+		for n := range at.Blocks() {
+			id := blockID{at.Name, n}
+			c.hot.Invalidate(id)
+			c.passing.Invalidate(id)
+			c.disk.forget(id)
+		}
+	}
+	return c.store.Delete(ctx, packs...)
+}
+
+// Create implements Store. A small pack is cached at once, since its fetches are about to arrive.
+func (c *Cache) Create(ctx context.Context, name Name) Writer {
+	if ctx.Value(readModeKey{}) != nil {
+		return c.store.Create(ctx, name)
+	}
+	return &cachingWriter{Writer: c.store.Create(ctx, name), cache: c}
+}
+
+type cachingWriter struct {
+	Writer
+	cache  *Cache
+	size   int64
+	blocks [][]byte // nil once the pack is too large
+}
+
+func (w *cachingWriter) Write(p []byte) (int, error) {
+	n, err := w.Writer.Write(p)
+	if w.size += int64(n); w.size > freshBytes {
+		w.blocks = nil
+		return n, err
+	}
+	for p = p[:n]; len(p) > 0; {
+		if len(w.blocks) == 0 || len(w.blocks[len(w.blocks)-1]) == BlockBytes {
+			w.blocks = append(w.blocks, nil)
+		}
+		last := &w.blocks[len(w.blocks)-1]
+		take := min(len(p), BlockBytes-len(*last))
+		*last, p = append(*last, p[:take]...), p[take:]
+	}
+	return n, err
+}
+
+func (w *cachingWriter) Commit() (Location, error) {
+	at, err := w.Writer.Commit()
+	if err == nil {
+		for n, block := range w.blocks {
+			w.cache.hot.Set(blockID{at.Name, int64(n)}, block)
+		}
+	}
+	return at, err
+}
+
+// worthDisk reports whether reading a pack again would cost much more than reading the local disk.
+func (c *Cache) worthDisk(at Location) bool {
+	return at.InBucket() || at.Size > freshBytes && !slices.Contains(at.Nodes, c.self)
+}

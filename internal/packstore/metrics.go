@@ -1,0 +1,16 @@
+package packstore
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var (
+	cacheBlocks = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "coppice_cache_blocks_total",
+		Help: "Blocks read through the cache, by where they were found.",
+	}, []string{"from"})
+	memoryHits = cacheBlocks.WithLabelValues("memory")
+	diskHits   = cacheBlocks.WithLabelValues("disk")
+	misses     = cacheBlocks.WithLabelValues("store")
+)
