@@ -61,6 +61,15 @@ func (r *Reader) Open(l *line.Line) *Line {
 	return open
 }
 
+// Draft opens a line that no record has yet, such as one with the bases that a push is giving it.
+func (r *Reader) Draft(l *line.Line) *Line {
+	draft := &Line{Line: l, reader: r, packs: make([]*pack.Reader, len(l.Packs))}
+	if open := r.lines[l.ID]; open != nil && len(l.Packs) > 0 && len(open.Packs) > 0 && &open.Packs[0] == &l.Packs[0] {
+		draft.packs = open.packs
+	}
+	return draft
+}
+
 // OpenBase opens the line that a base is on. It may be longer than the base.
 func (r *Reader) OpenBase(ctx context.Context, base line.Base) (*Line, error) {
 	if open := r.lines[base.ID]; open != nil && open.Len() >= base.Position && open.Shared() {

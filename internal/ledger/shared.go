@@ -168,13 +168,14 @@ func (l *Ledger) publish(ctx context.Context, records ...*Record) {
 
 // Share opens a line to borrowers, if it is not open already, and returns its record.
 func (l *Ledger) Share(ctx context.Context, repo cluster.RepoID, name line.Name) (*Record, error) {
-	return l.amendLine(ctx, repo, name, nil, func(r *Record) (*refstore.Txn, error) {
+	r, err := l.amendLine(ctx, repo, name, nil, func(r *Record) (*refstore.Txn, error) {
 		if r.shared() && !r.Retiring {
 			return nil, nil
 		}
 		r.Line, r.Retiring = r.Line.Share(), false
 		return &refstore.Txn{}, nil
 	})
+	return r, asUnavailable(err)
 }
 
 // borrow returns an epoch in which a line was open to borrowers.

@@ -98,3 +98,17 @@ func (e *TreeEntry) fault() string {
 	}
 	return ""
 }
+
+// Check reports why an object of any type must not be served, if there is a reason.
+func Check(t Type, data []byte) error {
+	switch t {
+	case TypeCommit:
+		return CheckCommit(data)
+	case TypeTree:
+		return CheckTree(data)
+	case TypeTag:
+		return CheckTag(data)
+	default:
+		return nil
+	}
+}

@@ -1,0 +1,198 @@
+package push
+
+import (
+	"context"
+	"slices"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/history"
+)
+
+// maxTreeDepth is Git's own bound on nested directories.
+const maxTreeDepth = 2048
+
+// prover finds the objects that each new root adds to a line, and so proves the line closed (I1).
+// What a root's parents have at the same path is known to be there, so it reads only the trees that
+// changed, and looks up only what neither the parents nor the pack explain.
+type prover struct {
+	*plan
+	open *history.Line
+	// needed is what the present root may rely on: the line as it was, then its bases.
+	needed history.Scope
+	// known holds the objects met so far, whether they were there or have been added.
+	known map[object.ID]*fact
+	added []*addition
+}
+
+// fact is what is known about an object that the line has or is getting.
+type fact struct {
+	t     object.Type
+	depth uint8
+	// pending is set until the object has been written.
+	pending *addition
+}
+
+// addition is an object to write.
+type addition struct {
+	id object.ID
+	// previous is the parents' versions of it, which are the best bases for a delta.
+	previous []object.ID
+	origin
+	started bool
+}
+
+// prove returns the objects that a root adds, itself first.
+func (pr *prover) prove(ctx context.Context, root *node) (_ []*addition, err error) {
+	if pr.needed, err = pr.open.Within(ctx, root.Needs); err != nil {
+		return nil, err
+	}
+	pr.added = pr.added[:0]
+	switch root.Type {
+	case object.TypeCommit:
+		err = pr.commit(ctx, root)
+	case object.TypeTag:
+		err = pr.annotatedTag(ctx, root)
+	case object.TypeTree, object.TypeBlob:
+		err = pr.object(ctx, root.ID, root.Type, nil, 0)
+	}
+	return pr.added, err
+}
+
+func (pr *prover) commit(ctx context.Context, root *node) error {
+	var trees []object.ID
+	for _, id := range root.Parents {
+		parent := pr.nodes[id]
+		if err := expectType(id, parent.Type, object.TypeCommit); err != nil {
+			return err
+		}
+		trees = append(trees, parent.Tree)
+	}
+	if _, err := pr.add(ctx, root.ID, root.Type, nil); err != nil {
+		return err
+	}
+	return pr.object(ctx, root.Tree, object.TypeTree, trees, 0)
+}
+
+func (pr *prover) annotatedTag(ctx context.Context, root *node) error {
+	tag, err := pr.tag(ctx, root.ID)
+	if err != nil {
+		return err
+	}
+	if _, err := pr.add(ctx, root.ID, root.Type, nil); err != nil {
+		return err
+	}
+	if len(root.Parents) > 0 {
+		return expectType(tag.Target, pr.nodes[tag.Target].Type, tag.Type)
+	}
+	return pr.object(ctx, tag.Target, tag.Type, nil, 0)
+}
+
+// object sees to it that the line has a tree or a blob, and all that it refers to.
+func (pr *prover) object(ctx context.Context, id object.ID, t object.Type, previous []object.ID, depth int) error {
+	if slices.Contains(previous, id) {
+		return nil
+	}
+	// An object that was sent need only be kept from entering the line twice. One that was not is
+	// most likely in a base.
+	within := pr.needed
+	if _, sent := pr.push.incoming.find(id); sent {
+		within = within[:1]
+	}
+	if f, err := pr.held(ctx, within, id); err != nil {
+		return err
+	} else if f != nil {
+		return expectType(id, f.t, t)
+	}
+	tree, err := pr.add(ctx, id, t, previous)
+	if err != nil || t != object.TypeTree {
+		return err
+	}
+	if depth == maxTreeDepth {
+		return refuse(BadPack, "tree %s is nested over %d deep", id, maxTreeDepth)
+	}
+	return pr.entries(ctx, id, tree, previous, depth)
+}
+
+// entries proves those entries of a new tree that differ from its previous versions'.
+func (pr *prover) entries(ctx context.Context, id object.ID, tree []byte, previous []object.ID, depth int) error {
+	parents := make([][]byte, len(previous))
+	for i, id := range previous {
+		var err error
+		if parents[i], err = pr.content(ctx, id); err != nil {
+			return err
+		}
+	}
+	var failure error
+	fault := object.Added(tree, parents, func(e object.TreeEntry, olds []object.TreeEntry) error {
+		t := e.Mode.Type()
+		if t == object.TypeCommit {
+			return nil // a submodule's commit is in another repository
+		}
+		previous := make([]object.ID, len(olds))
+		for i, old := range olds {
+			previous[i] = old.ID
+		}
+		if failure = pr.object(ctx, e.ID, t, previous, depth+1); failure == nil && e.IsGitmodules() {
+			failure = pr.gitmodules(ctx, e.ID)
+		}
+		return failure
+	})
+	if failure != nil {
+		return failure
+	}
+	return malformed(object.TypeTree, id, fault)
+}
+
+func (pr *prover) gitmodules(ctx context.Context, id object.ID) error {
+	if pr.push.Lenient {
+		return nil
+	}
+	blob, err := pr.content(ctx, id)
+	if err != nil {
+		return err
+	}
+	return malformed(object.TypeBlob, id, object.CheckGitmodules(blob))
+}
+
+// held returns what is known of an object that this push has met or that a scope holds, or nil.
+func (pr *prover) held(ctx context.Context, within history.Scope, id object.ID) (*fact, error) {
+	if f := pr.known[id]; f != nil {
+		return f, nil
+	}
+	e, found, err := within.FindEntry(ctx, id)
+	if !found {
+		return nil, err
+	}
+	f := &fact{t: e.Type, depth: e.Depth}
+	pr.known[id] = f
+	return f, nil
+}
+
+// add notes an object for writing, checks it if it is new to the repository, and returns its
+// content unless it is a blob.
+func (pr *prover) add(ctx context.Context, id object.ID, t object.Type, previous []object.ID) ([]byte, error) {
+	from, err := pr.locate(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	if err := expectType(id, from.t, t); err != nil {
+		return nil, err
+	}
+	a := &addition{id: id, previous: previous, origin: from}
+	pr.added, pr.known[id] = append(pr.added, a), &fact{t: t, pending: a}
+	if t == object.TypeBlob {
+		return nil, nil
+	}
+	data, err := pr.content(ctx, id)
+	if err != nil || !from.sent || pr.push.Lenient {
+		return data, err
+	}
+	return data, malformed(t, id, object.Check(t, data))
+}
+
+func expectType(id object.ID, got, want object.Type) error {
+	if got != want {
+		return refuse(BadPack, "object %s is a %s, and is used as a %s", id, got, want)
+	}
+	return nil
+}

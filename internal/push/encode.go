@@ -1,0 +1,206 @@
+package push
+
+import (
+	"context"
+	"io"
+	"slices"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/pack"
+)
+
+const (
+	// maxDiffBytes is the size of the largest object that a push makes a new delta for.
+	maxDiffBytes = 16 << 20
+	// maxKeptBytes is how much of a push is kept inflated for the next one to build on.
+	maxKeptBytes = 8 << 20
+)
+
+// origin is an object's entry in the pushed pack or on another line.
+type origin struct {
+	t    object.Type
+	size int64
+	sent bool
+	// base is zero if the entry is whole.
+	base       object.ID
+	entryBytes int64
+	copyTo     func(context.Context, io.Writer) error
+}
+
+func (s *stored) locate(ctx context.Context, id object.ID) (origin, error) {
+	in := s.push.incoming
+	if e, ok := in.find(id); ok {
+		copyTo := func(_ context.Context, w io.Writer) error { return in.pack.WriteEntry(w, e) }
+		return origin{e.Type, e.Size, true, e.Base, in.pack.StoredBytes(e), copyTo}, nil
+	}
+	e, found, err := s.findEntry(ctx, id)
+	if !found {
+		return origin{}, missing(id, err)
+	}
+	base, err := e.Base(ctx)
+	return origin{e.Type, e.Size, false, base, e.End - e.Offset, e.Copy}, err
+}
+
+// encoder writes a plan's roots as a pack in which every delta points backward.
+type encoder struct {
+	prover
+	out *pack.Writer
+	// kept holds the new objects that the next push is likely to need.
+	kept      map[object.ID]history.Object
+	keptBytes int64
+}
+
+// encode proves and writes each root of the plan.
+func (pl *plan) encode(ctx context.Context, w io.Writer) (kept map[object.ID]history.Object, err error) {
+	en := &encoder{
+		prover: prover{plan: pl, open: pl.reader.Draft(pl.line), known: map[object.ID]*fact{}},
+		out:    pack.NewWriter(w, pl.line.Len()),
+		kept:   map[object.ID]history.Object{},
+	}
+	for _, root := range pl.roots {
+		added, err := en.prove(ctx, root)
+		if err != nil {
+			return nil, err
+		}
+		en.out.StartRoot(root.Root)
+		for _, a := range added {
+			if err := en.write(ctx, a, 0); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return en.kept, en.out.Close()
+}
+
+// write adds an object to the pack, unless it has been. Waiting counts the deltas that are being
+// held back until it is.
+func (en *encoder) write(ctx context.Context, a *addition, waiting int) error {
+	if a.started {
+		return nil
+	}
+	a.started = true
+	depth, usable, err := en.depthAsIs(ctx, a, waiting)
+	if err != nil {
+		return err
+	}
+	var entry []byte
+	if !usable || en.worthDiffing(a) {
+		var newDepth uint8
+		if entry, newDepth, err = en.reencode(ctx, a, usable); err != nil {
+			return err
+		}
+		if entry != nil {
+			depth = newDepth
+		}
+	}
+
+	en.out.StartEntry(pack.Entry{ID: a.id, Type: a.t, Size: a.size, Depth: depth})
+	if entry != nil {
+		_, err = en.out.Write(entry)
+	} else {
+		err = a.copyTo(ctx, en.out)
+	}
+	*en.known[a.id] = fact{t: a.t, depth: depth}
+	if err != nil {
+		return err
+	}
+	return en.keep(ctx, a, depth)
+}
+
+// depthAsIs reports whether the object's entry can be copied, and how deep it would then be. It can
+// if it is whole, or if its base comes earlier and is not too deep.
+func (en *encoder) depthAsIs(ctx context.Context, a *addition, waiting int) (uint8, bool, error) {
+	if a.base.IsZero() {
+		return 0, true, nil
+	}
+	if f := en.known[a.base]; f != nil && f.pending != nil && waiting < pack.MaxDepth && a != en.added[0] {
+		if err := en.write(ctx, f.pending, waiting+1); err != nil {
+			return 0, false, err
+		}
+	}
+	// A base that was sent and has not been met belongs to a later commit, or was resent.
+	if _, sent := en.push.incoming.find(a.base); sent && en.known[a.base] == nil && !slices.Contains(a.previous, a.base) {
+		return 0, false, nil
+	}
+	return en.depthOver(ctx, a, a.base)
+}
+
+// depthOver returns the depth of a delta against base, and whether the line may hold one here.
+func (en *encoder) depthOver(ctx context.Context, a *addition, base object.ID) (uint8, bool, error) {
+	// A previous version is known to be on the line, so a cached depth saves looking it up.
+	if en.known[base] == nil && slices.Contains(a.previous, base) {
+		if o, ok := en.reader.Cached(base); ok {
+			return o.Depth + 1, o.Depth < pack.MaxDepth, nil
+		}
+	}
+	f, err := en.held(ctx, en.needed, base)
+	if f == nil {
+		return 0, false, err
+	}
+	return f.depth + 1, f.pending == nil && f.depth < pack.MaxDepth, nil
+}
+
+// worthDiffing reports whether the previous version may be a better base than the client's choice.
+// A client that pushes several commits sends the newest version first and the others against it, so
+// it never tried that pair.
+func (en *encoder) worthDiffing(a *addition) bool {
+	return len(en.roots) > 1 && a.sent && len(a.previous) > 0 && !slices.Contains(a.previous, a.base)
+}
+
+// reencode returns a new entry for an object and its depth: a delta against its previous version,
+// or else the whole of it. If the entry at hand is usable and no larger, it returns nil.
+func (en *encoder) reencode(ctx context.Context, a *addition, usable bool) ([]byte, uint8, error) {
+	if usable && a.size > maxDiffBytes {
+		return nil, 0, nil
+	}
+	data, err := en.content(ctx, a.id)
+	if err != nil {
+		return nil, 0, err
+	}
+	entry, depth, err := en.diff(ctx, a, data)
+	switch {
+	case err != nil, usable && (entry == nil || int64(len(entry)) >= a.entryBytes):
+		return nil, 0, err
+	case entry == nil:
+		return packfile.AppendWhole(nil, a.t, data), 0, nil
+	}
+	return entry, depth, nil
+}
+
+// diff returns a delta entry against the object's previous version, or nil if that will not do.
+func (en *encoder) diff(ctx context.Context, a *addition, data []byte) ([]byte, uint8, error) {
+	if len(a.previous) == 0 || a.size > maxDiffBytes {
+		return nil, 0, nil
+	}
+	base := a.previous[0]
+	depth, ok, err := en.depthOver(ctx, a, base)
+	if !ok || err != nil {
+		return nil, 0, err
+	}
+	if _, cached := en.reader.Cached(base); !cached {
+		if from, err := en.locate(ctx, base); err != nil || from.size > maxDiffBytes {
+			return nil, 0, err
+		}
+	}
+	previous, err := en.content(ctx, base)
+	if err != nil {
+		return nil, 0, err
+	}
+	delta := packfile.Diff(previous, data)
+	if delta == nil {
+		return nil, 0, nil
+	}
+	return packfile.AppendDelta(nil, base, delta), depth, nil
+}
+
+// keep sets aside the trees and blobs of a small push, which are the bases of the next one's deltas.
+func (en *encoder) keep(ctx context.Context, a *addition, depth uint8) error {
+	if en.keptBytes += a.size; !a.sent || a.t == object.TypeCommit || en.keptBytes > maxKeptBytes {
+		return nil
+	}
+	data, err := en.content(ctx, a.id)
+	en.kept[a.id] = history.Object{Type: a.t, Data: data, Depth: depth}
+	return err
+}

@@ -1,0 +1,169 @@
+package push
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/line"
+	"coppice.dev/coppice/internal/packstore"
+)
+
+// incoming is the pack that came with a push, if one did. The refs of the push share it.
+type incoming struct {
+	pack *packfile.Received
+
+	mu sync.Mutex
+	// placed holds the lines on which the refs applied so far found or put roots of the pack. It is
+	// nil if the push has one ref.
+	placed map[object.ID]*line.Line
+}
+
+// receive reads and checks the pack.
+func (p *push) receive(ctx context.Context, updates []*update) error {
+	p.incoming = &incoming{}
+	if len(updates) > 1 {
+		p.incoming.placed = map[object.ID]*line.Line{}
+	}
+	if p.Pack == nil {
+		return nil
+	}
+	received, err := packfile.Receive(p.Pack, p.config.Limits, p.config.ScratchDir)
+	if err != nil {
+		return err
+	}
+	p.incoming.pack = received
+	bases := &thinBases{push: p, reader: p.store.NewReader(p.Repo), own: updates[0].current.Line}
+	if err := received.Resolve(ctx, bases.get); err != nil {
+		p.incoming.close()
+		return err
+	}
+	return nil
+}
+
+func (in *incoming) close() {
+	if in.pack != nil {
+		_ = in.pack.Close() // it was only read
+	}
+}
+
+func (in *incoming) find(id object.ID) (packfile.Entry, bool) {
+	if in.pack == nil {
+		return packfile.Entry{}, false
+	}
+	return in.pack.Find(id)
+}
+
+// brings reports whether id is a commit of the pack that no ref has stored yet.
+func (in *incoming) brings(id object.ID) bool {
+	e, ok := in.find(id)
+	return ok && e.Type == object.TypeCommit && in.placeOf(id) == nil
+}
+
+func (in *incoming) placeOf(id object.ID) *line.Line {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.placed[id]
+}
+
+func (in *incoming) place(id object.ID, on *line.Line) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.placed != nil {
+		in.placed[id] = on
+	}
+}
+
+// thinBases finds the stored objects that a thin pack's deltas refer to.
+type thinBases struct {
+	push   *push
+	reader *history.Reader
+	own    *line.Line
+
+	mu sync.Mutex
+	// stored is opened at the first base that is not cached.
+	stored     *stored
+	discovered bool
+}
+
+func (t *thinBases) get(ctx context.Context, id object.ID) (object.Type, []byte, error) {
+	if o, ok := t.reader.Cached(id); ok {
+		return o.Type, o.Data, nil
+	}
+	o, err := t.read(ctx, id)
+	if errors.Is(err, packfile.ErrNoBase) && t.discoverParents(ctx) {
+		o, err = t.read(ctx, id)
+	}
+	return o.Type, o.Data, err
+}
+
+func (t *thinBases) read(ctx context.Context, id object.ID) (o history.Object, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if o, err = t.lookUp(ctx, id); errors.Is(err, packstore.ErrGone) {
+		t.reader.Restart()
+		t.stored, t.own, t.discovered = nil, nil, false
+		o, err = t.lookUp(ctx, id)
+	}
+	return o, err
+}
+
+func (t *thinBases) lookUp(ctx context.Context, id object.ID) (history.Object, error) {
+	if t.stored == nil {
+		stored, err := t.push.openStored(ctx, t.reader, t.own)
+		if err != nil {
+			return history.Object{}, err
+		}
+		t.stored = stored
+	}
+	e, found, err := t.stored.scope.FindEntry(ctx, id)
+	if !found && err == nil && t.discovered {
+		e, found, err = t.stored.findEntry(ctx, id)
+	}
+	if err != nil {
+		return history.Object{}, err
+	}
+	if !found {
+		return history.Object{}, fmt.Errorf("%w: %s", packfile.ErrNoBase, id)
+	}
+	return t.stored.read(ctx, e)
+}
+
+// discoverParents opens the lines of the commits that the pack builds on, as a base that is on
+// neither trunk nor the ref's own line comes from one of those. It reports false if it did so before.
+func (t *thinBases) discoverParents(ctx context.Context) bool {
+	t.mu.Lock()
+	done := t.discovered
+	t.mu.Unlock()
+	if done {
+		return false
+	}
+	in := t.push.incoming
+	var parents []object.ID
+	for e := range in.pack.All() {
+		if e.Type != object.TypeCommit {
+			continue
+		}
+		// What is wrong with a commit is reported when the push comes to use it.
+		data, _ := in.pack.Content(ctx, e)
+		commit, _ := object.ParseCommit(data)
+		for _, id := range commit.Parents {
+			if _, ok := in.find(id); !ok && len(parents) < maxStoredLines {
+				parents = append(parents, id)
+			}
+		}
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.discovered = true
+	for _, id := range parents {
+		if t.stored != nil {
+			_, _, _ = t.stored.findRoot(ctx, id)
+		}
+	}
+	return true
+}

@@ -1,0 +1,178 @@
+package push
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/line"
+)
+
+const (
+	// A push copies up to this much of another ref's private line. Beyond it, it shares the line.
+	maxCopyBytes     = 4 << 20
+	maxCopyPositions = 256
+
+	// A line that has this many bases copies instead of taking more. The bound on shared lines is
+	// lower, so that a branch can always borrow a few of them, bases and all.
+	maxPrivateBases = 24
+	maxSharedBases  = 7
+)
+
+// plan is where a change goes: the line, and the roots to append to it.
+type plan struct {
+	*graph
+	// line has the bases that the roots need, and not yet their pack.
+	line   *line.Line
+	roots  []*node
+	peeled object.ID
+	// maxBases is the bound that applies to line.
+	maxBases int
+}
+
+// plan works out the change that moves a ref to its new tip, or refuses it.
+func (p *push) plan(ctx context.Context, s *stored, u *update) (*plan, error) {
+	g := &graph{stored: s, nodes: map[object.ID]*node{}}
+	tip, err := g.node(ctx, u.New)
+	if err != nil {
+		return nil, err
+	}
+	if tip.Type != object.TypeCommit && strings.HasPrefix(u.Ref, headsPrefix) {
+		return nil, refuse(BadName, "a branch must point to a commit, and %s is a %s", tip.ID, tip.Type)
+	}
+	pl := &plan{graph: g, maxBases: maxPrivateBases}
+	if pl.line, err = p.chooseLine(ctx, g, tip, u); err != nil {
+		return nil, err
+	}
+	trunk := u.Ref == p.Repo.Trunk
+	if trunk || pl.line.Shared() {
+		pl.maxBases = maxSharedBases
+	}
+	if err := pl.order(ctx, tip); err != nil {
+		return nil, err
+	}
+	if trunk {
+		pl.line = pl.line.Share()
+	}
+	pl.peeled, err = g.peel(ctx, tip)
+	return pl, err
+}
+
+// chooseLine returns the ref's own line for a fast-forward, and otherwise a new one.
+func (p *push) chooseLine(ctx context.Context, g *graph, tip *node, u *update) (*line.Line, error) {
+	if !u.current.Exists() {
+		return line.New(u.Ref), nil
+	}
+	forward, err := g.isFastForward(ctx, tip, u.current)
+	own, rule := u.current.Line, p.Repo.RuleFor(u.Ref)
+	switch {
+	case err != nil:
+		return nil, err
+	case !forward && u.Old.IsZero():
+		return nil, errUnlisted
+	case !forward && rule.NoForce:
+		return nil, p.refuseByRule(rule, "force-pushing this ref", "--allow-force")
+	case !forward:
+		return line.New(u.Ref), nil
+	case !own.Shared() && own.Len() > 0 && tip.on != nil && tip.on.Shared():
+		return line.New(u.Ref), nil // it was merged, and a base now holds all that its packs do
+	}
+	return own, nil
+}
+
+// order appends the roots that the line lacks, parents first.
+//
+// A depth-first walk gives each root's new ancestors the positions just before its own. So a root
+// covers the line up to itself if its parents cover all that came before the walk entered it.
+func (pl *plan) order(ctx context.Context, tip *node) error {
+	type frame struct {
+		*node
+		next    int
+		entered line.Position
+	}
+	var stack []frame
+	last := pl.line.Len()
+	enter := func(n *node) (err error) {
+		if !n.planned {
+			if n.planned, err = pl.rely(ctx, n); !n.planned {
+				stack = append(stack, frame{node: n, entered: last})
+			}
+		}
+		return err
+	}
+	if err := enter(tip); err != nil {
+		return err
+	}
+	for len(stack) > 0 {
+		top := &stack[len(stack)-1]
+		if top.next < len(top.Parents) {
+			top.next++
+			parent, err := pl.node(ctx, top.Parents[top.next-1])
+			if err == nil {
+				err = enter(parent)
+			}
+			if err != nil {
+				return err
+			}
+			continue
+		}
+		stack = stack[:len(stack)-1]
+		last++
+		// The tip reaches the whole line, even if it reached the old tip through another line's copy.
+		pl.append(top.node, last, top.entered, len(stack) == 0)
+	}
+	return nil
+}
+
+// append gives a root, whose parents are planned, its position and its frontiers.
+func (pl *plan) append(n *node, at, entered line.Position, isTip bool) {
+	n.Covers = nil
+	for _, id := range n.Parents {
+		n.Covers = n.Covers.Join(pl.nodes[id].Covers)
+	}
+	if isTip || n.Covers.At(pl.line.ID) >= entered {
+		n.Covers = n.Covers.With(pl.line.ID, at)
+	}
+	n.Position, n.Needs = at, pl.line.Needs().With(pl.line.ID, at)
+	n.Landed, n.planned = pl.push.Landed[n.ID], true
+	pl.roots = append(pl.roots, n)
+}
+
+// rely reports whether the line can do without a copy of a root, because it has the root already or
+// has now taken a base that does.
+func (pl *plan) rely(ctx context.Context, n *node) (bool, error) {
+	if n.on == nil || n.on.ID == pl.line.ID {
+		return n.on != nil, nil
+	}
+	from := n.on.Line
+	if !from.Shared() {
+		small := n.Position <= maxCopyPositions && from.Bytes(n.Position) <= maxCopyBytes
+		if small || pl.borrowing(from.Share(), n) == nil {
+			return false, nil
+		}
+		record, err := pl.reader.Ledger.Share(ctx, pl.push.Repo.ID, from.Name)
+		if errors.Is(err, ledger.ErrNoLine) {
+			err = ledger.ErrOutdated
+		}
+		if err != nil {
+			return false, err
+		}
+		from = pl.reader.Open(record.Line).Line
+	}
+	borrowing := pl.borrowing(from, n)
+	if borrowing != nil {
+		pl.line = borrowing
+	}
+	return borrowing != nil, nil
+}
+
+// borrowing returns the line with the bases that a root of another needs, or nil if it may not have them.
+func (pl *plan) borrowing(from *line.Line, n *node) *line.Line {
+	next, ok := pl.line.Borrow(from, n.Needs)
+	if !ok || len(next.Bases) > max(pl.maxBases, len(pl.line.Bases)) {
+		return nil
+	}
+	return next
+}

@@ -1,0 +1,214 @@
+// Package push is the steps of a push, in order:
+//
+//	screen.go    apply policy, and turn away what is stale before its pack is decoded
+//	incoming.go  check the pack, and resolve its deltas against stored objects
+//	graph.go     find which of the pushed commits are new, and whether this is a fast-forward
+//	plan.go      choose the line, and give each new commit its position, needs and covers
+//	closure.go   prove that each new commit is complete, at a cost set by the change (I1)
+//	encode.go    write what is new and reachable as one pack, copying entries where it can
+//	publish.go   make the pack durable (I2), then swap the record (I3)
+//
+// Nothing is visible before the last step, so a push that stops anywhere changes nothing.
+package push
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/hint"
+	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/packstore"
+)
+
+const (
+	// maxParallelRefs is how many refs of one push are applied at once.
+	maxParallelRefs = 32
+	// maxBuilds is how often one ref's change is built again because something moved under it.
+	maxBuilds = 8
+)
+
+// Config holds a Pusher's limits.
+type Config struct {
+	Limits packfile.Limits
+	// ScratchDir is where large packs wait while they are checked.
+	ScratchDir string
+}
+
+// Pusher applies pushes. It is safe for concurrent use.
+type Pusher struct {
+	store  *history.Store
+	config Config
+	turns  turns
+}
+
+// New returns a Pusher.
+func New(store *history.Store, config Config) *Pusher {
+	if config.Limits == (packfile.Limits{}) {
+		config.Limits = packfile.DefaultLimits
+	}
+	return &Pusher{store: store, config: config}
+}
+
+// Request is one push, from a caller who may write to the refs that it names.
+type Request struct {
+	Repo *cluster.Repo
+	// Pusher is the name of the caller's token, and User the name that they gave with it.
+	Pusher, User string
+	Commands     []protocol.Update
+	// Pack is nil if none was sent. It is not read unless some ref may need it.
+	Pack io.Reader
+	// Buffered says that all of Pack is in memory, so that reading it cannot hold anyone up.
+	Buffered bool
+
+	// CreateOnly refuses refs that exist.
+	CreateOnly bool
+	// Lenient accepts the malformed objects of old histories, so long as Git can read them.
+	Lenient bool
+	// Landed is set by the landing queue, and maps each commit that it made to those that were pushed.
+	Landed map[object.ID][]object.ID
+
+	// Strict reports whether the caller was shown every ref, so that a zero old id means "create".
+	// If it is nil they were.
+	Strict func(context.Context) bool
+	// Nearby, if not nil, names refs that the caller was shown, and so may have left objects out for.
+	Nearby func(context.Context) []string
+	// Hints, if not nil, gives hints to save along with the change to a ref.
+	Hints func(ref string) []hint.Hint
+}
+
+// Result is what became of one ref.
+type Result struct {
+	Ref string
+	// Old is the tip that New replaced. They are equal if the ref was already where it was asked to be.
+	Old, New object.ID
+	// Err is a *Refusal if the change is at fault, and wraps refstore.ErrUnknown if it may have been
+	// applied. Any other error is a failure of the server, which changed nothing.
+	Err error
+}
+
+// push is a Request on its way.
+type push struct {
+	Request
+	store    *history.Store
+	config   *Config
+	turns    *turns
+	incoming *incoming
+}
+
+// update is one ref's part of a push.
+type update struct {
+	protocol.Update
+	// current is the ref's record, as last read.
+	current *ledger.Record
+	// settled is set once err is final.
+	settled bool
+	err     error
+}
+
+func (u *update) settle(err error) { u.settled, u.err = true, err }
+
+// Push applies each command on its own, and returns a Result for each, in order.
+func (s *Pusher) Push(ctx context.Context, req Request) []Result {
+	p := &push{Request: req, store: s.store, config: &s.config, turns: &s.turns}
+	updates := make([]*update, len(req.Commands))
+	for i, command := range req.Commands {
+		updates[i] = &update{Update: command}
+	}
+
+	watch := startWatch()
+	p.screen(ctx, updates)
+	if len(updates) == 1 && req.Buffered {
+		defer p.takeTurn(ctx, updates[0])()
+	}
+	watch.lap(stageScreen)
+
+	if open := unsettled(updates); len(open) > 0 {
+		err := p.receive(ctx, open)
+		watch.lap(stageReceive)
+		if err == nil {
+			p.applyAll(ctx, open)
+			p.incoming.close()
+		}
+		for _, u := range unsettled(open) {
+			u.settle(err)
+		}
+	}
+
+	results := make([]Result, len(updates))
+	for i, u := range updates {
+		results[i] = Result{Ref: u.Ref, Old: u.Old, New: u.New, Err: refuseInvalid(u.err)}
+		if u.current != nil {
+			results[i].Old = u.current.Tip
+		}
+		count(results[i].Err)
+	}
+	return results
+}
+
+func unsettled(updates []*update) []*update {
+	return slices.DeleteFunc(slices.Clone(updates), func(u *update) bool { return u.settled })
+}
+
+// applyAll applies several refs so that history which they share is stored once: trunk goes first,
+// then one at a time the refs that bring new commits, then the rest at once. Deletions go before
+// all of these, so that one push can replace x/y with x.
+func (p *push) applyAll(ctx context.Context, updates []*update) {
+	if len(updates) == 1 {
+		p.apply(ctx, updates[0])
+		return
+	}
+	phases := []struct {
+		selects  func(u *update) bool
+		parallel bool
+	}{
+		{func(u *update) bool { return u.New.IsZero() }, true},
+		{func(u *update) bool { return u.Ref == p.Repo.Trunk }, false},
+		{func(u *update) bool { return strings.HasPrefix(u.Ref, headsPrefix) && p.incoming.brings(u.New) }, false},
+		{func(u *update) bool { return p.incoming.brings(u.New) }, false},
+		{func(*update) bool { return true }, true},
+	}
+	for _, phase := range phases {
+		var group errgroup.Group
+		group.SetLimit(maxParallelRefs)
+		for _, u := range unsettled(updates) {
+			switch {
+			case !phase.selects(u):
+			case phase.parallel:
+				group.Go(func() error { p.apply(ctx, u); return nil })
+			default:
+				p.apply(ctx, u)
+			}
+		}
+		_ = group.Wait() // each update has its own error
+	}
+}
+
+// apply settles one ref. If the ref or what the change rests on moves meanwhile, it starts again
+// from fresh records, which is also how a loser learns that it is stale.
+func (p *push) apply(ctx context.Context, u *update) {
+	reader := p.store.NewReader(p.Repo)
+	for builds := 1; !u.settled; builds++ {
+		err := p.publish(ctx, reader, u)
+		gone := errors.Is(err, packstore.ErrGone) || errors.Is(err, ledger.ErrOutdated)
+		if !gone && !errors.Is(err, ledger.ErrMoved) {
+			u.settle(err)
+			return
+		}
+		if gone {
+			reader.Restart()
+		}
+		if p.screen(ctx, []*update{u}); !u.settled && builds == maxBuilds {
+			u.settle(err)
+		}
+	}
+}

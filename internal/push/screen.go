@@ -1,0 +1,164 @@
+package push
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/refstore"
+)
+
+const (
+	headsPrefix = "refs/heads/"
+	// QueuePrefix is the namespace of the landing queue, in which no ref can exist.
+	QueuePrefix = "refs/for/"
+
+	// screenBatchRefs is how many records are read at a time.
+	screenBatchRefs = 1024
+	// maxTurnWaiters is how many pushes may wait on one gateway for their turn at one ref.
+	maxTurnWaiters = 512
+)
+
+// screen reads the record of each ref, and settles the updates that need no more than that.
+func (p *push) screen(ctx context.Context, updates []*update) {
+	for _, u := range updates {
+		if err := p.permit(u); err != nil {
+			u.settle(err)
+		}
+	}
+	for batch := range slices.Chunk(unsettled(updates), screenBatchRefs) {
+		refs := make([]string, len(batch))
+		for i, u := range batch {
+			refs[i] = u.Ref
+		}
+		records, errs := p.store.Ledger.ReadAll(ctx, p.Repo.ID, refs)
+		for i, u := range batch {
+			if u.current = records[i]; errs[i] != nil {
+				u.settle(errs[i])
+			} else {
+				p.compare(ctx, u)
+			}
+		}
+	}
+}
+
+// permit applies the rules that do not depend on the ref's state.
+func (p *push) permit(u *update) error {
+	if err := protocol.CheckRefName(u.Ref); err != nil {
+		return refuse(BadName, "%v", err)
+	}
+	switch rule := p.Repo.RuleFor(u.Ref); {
+	case strings.HasPrefix(u.Ref, QueuePrefix):
+		return refuse(BadName, "%s is the landing queue, and holds no refs", QueuePrefix)
+	case p.Landed != nil:
+		return nil // the queue has asked MayPush about each change
+	case rule.QueueOnly && !u.New.IsZero():
+		return refuse(Policy, "this branch moves only through the landing queue: git push origin HEAD:%s%s",
+			QueuePrefix, strings.TrimPrefix(u.Ref, headsPrefix))
+	case rule.NoDelete && u.New.IsZero():
+		return p.refuseByRule(rule, "deleting this ref", "--allow-delete")
+	}
+	return MayPush(p.Repo, u.Ref, p.Pusher)
+}
+
+// MayPush refuses a token that a repository's rules do not let move a ref.
+func MayPush(repo *cluster.Repo, ref, token string) error {
+	pushers := repo.RuleFor(ref).Pushers
+	if len(pushers) == 0 || slices.ContainsFunc(pushers, func(p cluster.Pattern) bool { return p.Match(token) }) {
+		return nil
+	}
+	return refuse(Policy, "only tokens named %v may push to this ref, and yours is named %q", pushers, token)
+}
+
+func (p *push) refuseByRule(rule cluster.Rule, what, flag string) error {
+	return refuse(Policy, "%s is not allowed; an admin can allow it with: coppice policy set %s '%s' %s",
+		what, p.Repo.Name, rule.Refs, flag)
+}
+
+// compare settles an update that is stale, or already done. The second is what makes a replayed
+// request harmless.
+func (p *push) compare(ctx context.Context, u *update) {
+	switch exists := u.current.Exists(); {
+	case p.CreateOnly && exists && (u.current.Tip != u.New || u.current.Pusher != p.author()):
+		u.settle(refuse(Exists, "the ref already exists, and -o create-only was given"))
+	case u.current.Tip == u.New:
+		u.settle(nil)
+	case u.current.Tip == u.Old:
+	case !exists:
+		u.settle(errStaleInfo)
+	case !u.Old.IsZero() || p.Strict == nil || p.Strict(ctx):
+		u.settle(errFetchFirst)
+	case u.New.IsZero():
+		u.settle(errUnlisted)
+	}
+	// What is left is either up to date, or a push to an unlisted ref that may be a fast-forward.
+}
+
+var errUnlisted = &Refusal{Unlisted, "this ref exists but was not listed to you, so only a fast-forward is accepted; " +
+	"it is listed from now on, so run the same command again"}
+
+func (p *push) author() string { return p.Pusher + ":" + p.User }
+
+// takeTurn lets one push at a time on this gateway work on a ref, so that of many racers only one
+// decodes and stores its pack; the others wake to find that they are stale. It returns the function
+// that ends the turn.
+func (p *push) takeTurn(ctx context.Context, u *update) (end func()) {
+	key := refstore.Key{Repo: p.Repo.ID, Name: u.Ref}
+	for !u.settled {
+		taken, ended, err := p.turns.take(key)
+		if taken {
+			return func() { p.turns.end(key) }
+		}
+		if err != nil {
+			u.settle(err)
+			break
+		}
+		select {
+		case <-ended:
+			p.screen(ctx, []*update{u})
+		case <-ctx.Done():
+			u.settle(ctx.Err())
+		}
+	}
+	return func() {}
+}
+
+// turns holds the refs that some push on this gateway is working on.
+type turns struct {
+	mu   sync.Mutex
+	refs map[refstore.Key]*turn
+}
+
+type turn struct {
+	waiters int
+	ended   chan struct{}
+}
+
+// take takes the turn at a ref, or else returns a channel that is closed when the present one ends.
+func (t *turns) take(key refstore.Key) (taken bool, ended <-chan struct{}, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	current := t.refs[key]
+	switch {
+	case current == nil:
+		if t.refs == nil {
+			t.refs = map[refstore.Key]*turn{}
+		}
+		t.refs[key] = &turn{ended: make(chan struct{})}
+		return true, nil, nil
+	case current.waiters == maxTurnWaiters:
+		return false, nil, errBusy
+	}
+	current.waiters++
+	return false, current.ended, nil
+}
+
+func (t *turns) end(key refstore.Key) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	close(t.refs[key].ended)
+	delete(t.refs, key)
+}
