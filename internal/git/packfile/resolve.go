@@ -15,7 +15,8 @@ import (
 )
 
 // BaseFunc returns an object from outside the pack, or an error that wraps ErrNoBase. It may call Find,
-// All and Content, which see what has been resolved so far. Content may call it again later.
+// All and Content, which see what has been resolved so far. Content may call it again later, from any
+// goroutine.
 type BaseFunc = func(ctx context.Context, id object.ID) (object.Type, []byte, error)
 
 // ErrNoBase reports that a BaseFunc does not have the object.
@@ -108,6 +109,9 @@ func (r *resolver) resolveThin(ctx context.Context, id object.ID) error {
 		}
 		n, err := r.index.add(record{id: id, typ: t, size: int64(len(data))})
 		if err != nil {
+			return err
+		}
+		if err := r.chargeRebuild(ctx, n); err != nil { // a few bytes can name many large bases
 			return err
 		}
 		r.cache.put(n, data)

@@ -1,0 +1,200 @@
+package object
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"coppice.dev/coppice/internal/git/gittest"
+)
+
+const (
+	someID      = "1111111111111111111111111111111111111111"
+	commitStart = "tree 4b825dc642cb6eb9a060e54bf8d69288fbee4904\n"
+	signatures  = "author A <a@b> 1 +0000\ncommitter C <c@d> 1 +0000\n"
+	tagStart    = "object " + someID + "\ntype commit\n"
+)
+
+// oddities are the complaints of "git fsck" that do not protect a client.
+var oddities = []string{
+	"zeroPaddedFilemode", "badFilemode", "badDate", "zeroPaddedDate", "badTimezone", "missingEmail",
+	"multipleAuthors", "missingTaggerEntry", "nulInCommit", "gitmodulesParse", "gitmodulesMissing",
+}
+
+// fsck stores objects, and returns what stock Git holds against each. It leaves out the oddities.
+func fsck(t *testing.T, cases []checkCase) map[ID]string {
+	git := gittest.New(t)
+	for _, typ := range []Type{TypeBlob, TypeTree, TypeCommit, TypeTag} {
+		var paths strings.Builder
+		for i, c := range cases {
+			if c.typ == typ {
+				git.Write(fmt.Sprint(i), c.data)
+				fmt.Fprintln(&paths, i)
+			}
+		}
+		git.Pipe([]byte(paths.String()), "hash-object", "-w", "--literally", "--stdin-paths", "-t", typ.String())
+	}
+	out, _ := git.Command("fsck", "--strict", "--no-dangling").CombinedOutput() // it is meant to fail
+	complaints := make(map[ID]string)
+	for line := range strings.Lines(string(out)) {
+		odd := false
+		for _, oddity := range oddities {
+			odd = odd || strings.Contains(line, ": "+oddity+": ")
+		}
+		// The objects name others that do not exist. Closure is not what is checked here.
+		if !odd && strings.HasPrefix(line, "error") && !strings.HasSuffix(line, ": broken links\n") {
+			for word := range strings.FieldsSeq(line) {
+				if id, err := ParseID(strings.TrimSuffix(word, ":")); err == nil {
+					complaints[id] = line
+				}
+			}
+		}
+	}
+	return complaints
+}
+
+type checkCase struct {
+	typ     Type
+	data    []byte
+	refused bool
+}
+
+func (c checkCase) id() ID {
+	id, _ := Hash(c.typ, c.data)
+	return id
+}
+
+func checkCases() (cases []checkCase) {
+	add := func(typ Type, refused bool, texts ...string) {
+		for _, text := range texts {
+			cases = append(cases, checkCase{typ, []byte(text), refused})
+		}
+	}
+	add(TypeCommit, false, commitStart+signatures+"\nmessage", commitStart+signatures,
+		commitStart+signatures+"\nNUL\x00", commitStart+"author A <a@b> 1 +0000\n"+signatures+"\n",
+		commitStart+"author A <a@b> 01 +0000\ncommitter C\n\n", commitStart+"author A <a> 1 +1\ncommitter C\n")
+	add(TypeCommit, true, signatures, commitStart+"\n", commitStart+"parent 12\n"+signatures+"\n",
+		commitStart+"author A <a@b> 1 +0000\n\n", commitStart+signatures+"x \x00\n\n", commitStart+signatures+"x")
+	add(TypeTag, false, tagStart+"tag v1\ntagger T <t@u> 1 +0000\n\nmessage", tagStart+"tag old\n\n")
+	add(TypeTag, true, tagStart+"\nno name", "object "+someID+"\ntype thing\ntag v1\n\n", tagStart+"tag \x00\n\n")
+
+	entry := func(modeAndName string) string { return modeAndName + "\x00" + strings.Repeat("\x22", IDBytes) }
+	add(TypeTree, false, "", entry("040000 padded"), entry("100664 a"), entry("160000 module"),
+		entry("100644 a.c")+entry("40000 a"), entry("120000 link"))
+	add(TypeTree, true, entry("100644 b")+entry("100644 a"), entry("100644 a")+entry("120000 a"),
+		entry("120000 a")+entry("100644 a.c")+entry("40000 a"), "100644 a\x00"+string(make([]byte, IDBytes)))
+	for _, name := range []string{
+		".", "..", "a/b", ".git", ".GiT", ".git. .", ".git:stream", "GIT~1", `a\.git`, `.git\a`,
+		".g\u200cit", "\ufeff.git", ".git\u206f", ".git\xff",
+	} {
+		add(TypeTree, true, entry("40000 "+name))
+	}
+	for _, name := range []string{".gitmodules", ".GITMODULES .", "gitmod~4", "gi7eb~12", "~1000000", `a\gitmod~1`} {
+		add(TypeTree, true, entry("120000 "+name))
+	}
+	for _, name := range []string{"...", ".github", "git~2", ".git x", "gitmod~5", "gi7eb~02", `a\b`, "é"} {
+		add(TypeTree, false, entry("120000 "+name))
+	}
+	return cases
+}
+
+func check(c checkCase) error {
+	return map[Type]func([]byte) error{
+		TypeCommit: CheckCommit, TypeTag: CheckTag, TypeTree: CheckTree, TypeBlob: CheckGitmodules,
+	}[c.typ](c.data)
+}
+
+func TestChecksRefuseWhatFsckRefuses(t *testing.T) {
+	cases := checkCases()
+	complaints := fsck(t, cases)
+	for _, c := range cases {
+		if err := check(c); (err != nil) != c.refused || (complaints[c.id()] != "") != c.refused {
+			t.Errorf("%q: refused should be %v; we say %v, Git says %q", c.data, c.refused, err, complaints[c.id()])
+		}
+	}
+}
+
+// scramble joins random pieces.
+func scramble(random *rand.Rand, most int, pieces ...string) (text string) {
+	for range 1 + random.IntN(most) {
+		text += pieces[random.IntN(len(pieces))]
+	}
+	return text
+}
+
+func TestRandomNamesAreJudgedAsFsckJudgesThem(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var cases []checkCase
+	for range 2000 {
+		name := scramble(random, 4, ".", ".git", ".GIT", "git", "modules", ".gitmodules", "mod", "gi7eba", "gi7e",
+			"~1", "~4", "~5", "0", "12", " ", ":", `\`, "x", "\u200d", "\ufeff", "\xff")
+		cases = append(cases, checkCase{typ: TypeTree, data: treeOf(TreeEntry{ModeSymlink, []byte(name), ID{1}})})
+	}
+	complaints := fsck(t, cases)
+	for _, c := range cases {
+		// Git stops at a backslash when it looks for .git, but not for .gitmodules. We stop for both.
+		stricter := strings.Contains(string(c.data), `\`) && complaints[c.id()] == ""
+		if err := check(c); (err != nil) != (complaints[c.id()] != "") && !stricter {
+			t.Errorf("%q: we say %v, Git says %q", c.data, err, complaints[c.id()])
+		}
+	}
+}
+
+var gitmodulesCases = []struct {
+	text    string
+	refused bool
+}{
+	{"[submodule \"lib\"]\n\tpath = lib\n\turl = https://example.com/lib.git\n\tupdate = rebase\n", false},
+	{"[submodule \"a..b\"]\nurl = ../../lib\n[other \"..\"]\nurl = -x\n", false},
+	{"[submodule \"a\"]\nurl = git@example.com:lib # -x\n<<<<<<< ours\nurl = -x\n", false},
+	{"[submodule \"../hooks\"]\npath = a\n", true},
+	{"[submodule \"a\\\\..\"]\npath = a\n", true},
+	{"[submodule \"\"]\npath\n", true},
+	{"[SubModule.a] URL=\"-\"u\r\n", true},
+	{"[submodule \"a\"]\nurl = \\\n-oProxyCommand=x", true},
+	{"[submodule \"a.url\x00\"]\nx = -u\n", true},
+	{"[submodule \"a\"]\npath = -x\n", true},
+	{"[submodule \"a\"]\nupdate = !sh\n", true},
+	{"[submodule \"a\"]\nurl = https://example.com?%0Ahost=other\n", true},
+	{"[submodule \"a\"]\nurl = ./a\\nb\n", true},
+	{"[submodule \"a\"]\nurl = https:///path\n", true},
+	{"[submodule \"a\"]\nurl = http::example.com\n", true},
+	{"[submodule \"a\"]\nurl = ../../:x\n", true},
+}
+
+// asGitmodules returns a blob, and the tree that makes Git check it.
+func asGitmodules(text string) []checkCase {
+	blob := checkCase{typ: TypeBlob, data: []byte(text)}
+	return []checkCase{blob, {typ: TypeTree, data: treeOf(TreeEntry{ModeFile, []byte(".gitmodules"), blob.id()})}}
+}
+
+func TestHostileGitmodulesAreRefused(t *testing.T) {
+	var cases []checkCase
+	for _, c := range gitmodulesCases {
+		cases = append(cases, asGitmodules(c.text)...)
+	}
+	complaints := fsck(t, cases)
+	for i, c := range gitmodulesCases {
+		blob := cases[2*i]
+		if err := check(blob); (err != nil) != c.refused || (complaints[blob.id()] != "") != c.refused {
+			t.Errorf("%q: refused should be %v; we say %v, Git says %q", c.text, c.refused, err, complaints[blob.id()])
+		}
+	}
+}
+
+func TestRandomGitmodulesAreParsedAsGitParsesThem(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	var cases []checkCase
+	for range 1500 {
+		cases = append(cases, asGitmodules("[submodule \"a\"]\n"+scramble(random, 8,
+			"update", "update=", "update = !", "!", "=", "\n", "\r\n", "\r", " ", "\t", `"`, `\`, "\\\n", "#", ";", "x",
+			"\x00", "[submodule.b]", "[other]", `[submodule "`, `.."]`, `"]`))...)
+	}
+	complaints := fsck(t, cases)
+	for _, c := range cases {
+		if err := check(c); (err != nil) != (complaints[c.id()] != "") {
+			t.Errorf("%q: we say %v, Git says %q", c.data, err, complaints[c.id()])
+		}
+	}
+}
