@@ -1,0 +1,137 @@
+package merge
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"coppice.dev/coppice/internal/git/gittest"
+)
+
+func TestText(t *testing.T) {
+	const conflict = "conflict"
+	for name, c := range map[string]struct{ base, ours, theirs, want string }{
+		"changes apart":          {"a\nb\nc\n", "A\nb\nc\n", "a\nb\nC", "A\nb\nC"},
+		"changes side by side":   {"a\nb\n", "A\nb\n", "a\nB\n", conflict},
+		"the same change twice":  {"a\nb\nc\n", "A\nb\nc\n", "A\nb\nC\n", "A\nb\nC\n"},
+		"both append":            {"a\n", "a\nb\n", "a\nc\n", conflict},
+		"both create":            {"", "a\n", "b\n", conflict},
+		"binary":                 {"a\n\x00\nc\n", "A\n\x00\nc\n", "a\n\x00\nC\n", conflict},
+		"binary, changed by one": {"\x00", "\x00", "\x00\x01", "\x00\x01"},
+	} {
+		merged, ok := Text([]byte(c.base), []byte(c.ours), []byte(c.theirs))
+		if !ok {
+			merged = []byte(conflict)
+		}
+		if string(merged) != c.want {
+			t.Errorf("%s: got %q, want %q", name, merged, c.want)
+		}
+	}
+}
+
+// An author writes with few distinct lines, which leaves a diff many ways to align them.
+type author struct {
+	*rand.Rand
+	vocabulary int
+}
+
+func (a author) write(count int) (lines []string) {
+	for range count {
+		lines = append(lines, fmt.Sprintln(a.IntN(1+a.IntN(a.vocabulary))))
+	}
+	return lines
+}
+
+func (a author) edit(lines []string) []string {
+	for range 1 + a.IntN(4) {
+		start := a.IntN(len(lines) + 1)
+		end, added := min(len(lines), start+a.IntN(4)), a.write(a.IntN(4))
+		switch from := a.IntN(len(lines) + 1); a.IntN(8) {
+		case 0:
+			added = lines[from:min(len(lines), from+a.IntN(12))]
+		case 1:
+			added = author{a.Rand, 40}.write(a.IntN(30))
+		}
+		lines = slices.Concat(lines[:start], added, lines[end:])
+	}
+	return lines
+}
+
+func (a author) versions() (texts [3][]byte) {
+	base := a.write(a.IntN([]int{10, 60, 600}[a.IntN(3)]))
+	shared := base
+	if a.IntN(4) == 0 {
+		shared = a.edit(base)
+	}
+	for i, lines := range [][]string{base, a.edit(shared), a.edit(shared)} {
+		if texts[i] = []byte(strings.Join(lines, "")); a.IntN(30) == 0 {
+			texts[i] = bytes.TrimSuffix(texts[i], []byte("\n"))
+		}
+	}
+	return texts
+}
+
+// The oracle is "git merge-tree", which merges as "git rebase" does. "git merge-file" diffs otherwise.
+func TestRandomEditsMergeAsGitMergesThem(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	files := make([][3][]byte, 3000)
+	for i := range files {
+		files[i] = author{random, []int{2, 4, 12, 1000}[i%4]}.versions()
+	}
+	var stream bytes.Buffer
+	for version, branch := range []string{"base", "ours", "theirs"} {
+		fmt.Fprintf(&stream, "commit refs/heads/%s\ncommitter C <c@example.com> 0 +0000\ndata 0\n", branch)
+		if version > 0 {
+			stream.WriteString("from refs/heads/base\n")
+		}
+		for i, texts := range files {
+			fmt.Fprintf(&stream, "M 644 inline %d\ndata %d\n%s\n", i, len(texts[version]), texts[version])
+		}
+	}
+	git := gittest.New(t)
+	git.Pipe(stream.Bytes(), "fast-import", "--quiet")
+	out, _ := git.Try(nil, "merge-tree", "--write-tree", "--no-messages", "--name-only", "ours", "theirs")
+	tree, conflicts, _ := strings.Cut(string(out), "\n")
+	git.Run("read-tree", "--reset", "-u", tree)
+
+	clean := 0
+	for i, texts := range files {
+		want, _ := os.ReadFile(filepath.Join(git.Dir, fmt.Sprint(i)))
+		wantOK := !strings.Contains("\n"+conflicts, fmt.Sprintf("\n%d\n", i))
+		if merged, ok := Text(texts[0], texts[1], texts[2]); ok != wantOK || ok && !bytes.Equal(merged, want) {
+			t.Errorf("%.200q: got %.200q, %v; want %.200q, %v", texts, merged, ok, want, wantOK)
+		} else if ok {
+			clean++
+		}
+	}
+	if clean < len(files)/4 || clean > len(files)*3/4 {
+		t.Errorf("%d of %d merges are clean, so one outcome is hardly tested", clean, len(files))
+	}
+}
+
+func TestAMergeThatWouldTakeTooLongIsAConflict(t *testing.T) {
+	a := author{rand.New(rand.NewPCG(1, 2)), 2}
+	const head, tail = "head\nfixed\n", "fixed\ntail\n"
+	before, after := strings.Join(a.write(MaxLines/2), ""), strings.Join(a.write(MaxLines/2), "")
+	if _, ok := Text([]byte(head+before+tail), []byte(head+after+tail), []byte("HEAD"+head+before+tail)); ok {
+		t.Error("the bound on steps did not apply")
+	}
+}
+
+func FuzzText(f *testing.F) {
+	f.Add([]byte("abcde"), []byte("xbcde"), []byte("abcd"))
+	f.Add(bytes.Repeat([]byte("ab"), 99), bytes.Repeat([]byte("abb"), 77), []byte("a"))
+	f.Fuzz(func(t *testing.T, base, ours, theirs []byte) {
+		asLines := func(text []byte) []byte { return bytes.Join(bytes.Split(text, nil), []byte("\n")) }
+		base, ours, theirs = asLines(base), asLines(ours), asLines(theirs)
+		merged, ok := Text(base, ours, theirs)
+		if swapped, swappedOK := Text(base, theirs, ours); ok != swappedOK || !bytes.Equal(merged, swapped) {
+			t.Fatalf("got %q, %v one way, and %q, %v the other", merged, ok, swapped, swappedOK)
+		}
+	})
+}
