@@ -24,17 +24,6 @@ const Slots = 1024
 // whoever knows epoch e+1 learned it after everything that preceded that advance.
 type Epoch uint64
 
-// Roles is a set of the jobs that a node does.
-type Roles uint8
-
-// The roles.
-const (
-	RoleGateway Roles = 1 << iota
-	RoleRefs
-	RolePacks
-	RoleWorker
-)
-
 // Node is a member of the cluster.
 type Node struct {
 	ID    NodeID

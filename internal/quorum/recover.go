@@ -23,6 +23,9 @@ func era(term uint64) uint64 { return term >> eraBits }
 // ErrNoSurvivor means that no reachable member has any of a group's data.
 var ErrNoSurvivor = errors.New("no reachable member has the group's data; restore it from a backup")
 
+// ErrNotStuck means that a group is running, or has all that it needs to resume.
+var ErrNotStuck = errors.New("the group is not stuck, so there is nothing to recover")
+
 // Stuck reports whether the group cannot resume unless members that are absent come back, or an
 // operator recovers it.
 func (s Survey) Stuck() bool {
@@ -51,7 +54,7 @@ func (s Survey) Stuck() bool {
 func Recover(ctx context.Context, client *rpc.Client, g Group, addrs []string) (string, error) {
 	survey := Poll(ctx, client, g, addrs)
 	if !survey.Stuck() {
-		return "", errors.New("the group does not need recovery")
+		return "", ErrNotStuck
 	}
 	// Only a stopped member can say where its log ends. None can start again, the group being stuck.
 	for addr, report := range survey {
@@ -70,7 +73,7 @@ func Recover(ctx context.Context, client *rpc.Client, g Group, addrs []string) (
 	}
 	switch {
 	case !survey.Stuck():
-		return "", errors.New("the missing members are back, and the group is resuming by itself")
+		return "", ErrNotStuck
 	case best == "":
 		return "", ErrNoSurvivor
 	}

@@ -52,6 +52,13 @@ func Poll(ctx context.Context, client *rpc.Client, g Group, addrs []string) Surv
 	return poll(ctx, client, g, addrs, func(Report) bool { return false })
 }
 
+// FindLeader returns the address of the first member to claim that it leads, or "".
+func FindLeader(ctx context.Context, client *rpc.Client, g Group, addrs []string) string {
+	return poll(ctx, client, g, addrs, leads).Leader()
+}
+
+func leads(r Report) bool { return r.Leads }
+
 // poll is Poll that ends at once when it hears enough.
 func poll(ctx context.Context, client *rpc.Client, g Group, addrs []string, enough func(Report) bool) Survey {
 	type answer struct {
@@ -114,6 +121,14 @@ func (s Survey) Seats() Seats {
 	return slices.MaxFunc(slices.Collect(maps.Values(s)), func(a, b Report) int {
 		return cmp.Or(cmp.Compare(era(a.Term), era(b.Term)), cmp.Compare(a.Applied, b.Applied))
 	}).Seats
+}
+
+// Settled reports whether the group's members are exactly those planned, and all vote and serve.
+func (s Survey) Settled(plan Plan) bool {
+	seats := s[s.Leader()].Seats
+	return len(seats) == len(plan.Peers) && !slices.ContainsFunc(seats, func(seat Seat) bool {
+		return seat.Learner || !plan.has(seat.Addr) || s[seat.Addr].Phase != Serving
+	})
 }
 
 // Holds reports whether the member in a seat answered, and has a log that belongs to that seat.

@@ -25,6 +25,7 @@ type lane struct {
 var (
 	quickLane = lane{0, 75 * time.Millisecond, 300 * time.Millisecond, 4 * time.Second}
 	bulkLane  = lane{1, 250 * time.Millisecond, 2 * time.Second, 15 * time.Second}
+	idleLane  = lane{2, 10 * time.Second, 15 * time.Second, 15 * time.Second}
 )
 
 // Client makes the calls of one node.
@@ -63,6 +64,11 @@ func (c *Client) Call(ctx context.Context, addr string, m Method, req []byte) ([
 // CallBulk is Call for a call whose reply may be large, and must not delay small ones.
 func (c *Client) CallBulk(ctx context.Context, addr string, m Method, req []byte) ([]byte, error) {
 	return c.call(ctx, addr, bulkLane, m, req)
+}
+
+// CallIdle is Call for a long poll, whose silence for some seconds is no cause to ping the peer.
+func (c *Client) CallIdle(ctx context.Context, addr string, m Method, req []byte) ([]byte, error) {
+	return c.call(ctx, addr, idleLane, m, req)
 }
 
 func (c *Client) call(ctx context.Context, addr string, lane lane, m Method, req []byte) ([]byte, error) {

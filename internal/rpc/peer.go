@@ -18,7 +18,7 @@ type peer struct {
 	down atomic.Bool
 
 	mu     sync.Mutex
-	lanes  [2]*outbound
+	lanes  [3]*outbound
 	dialed time.Time
 }
 

@@ -1,0 +1,218 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"coppice.dev/coppice/internal/auth"
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/quorum"
+	"coppice.dev/coppice/internal/rpc"
+)
+
+// The settings of a new cluster, where its founders give none.
+const (
+	DefaultGrace        = time.Hour
+	DefaultReplaceAfter = 10 * time.Minute
+)
+
+// Config is what an Agent needs.
+type Config struct {
+	// Self describes this node, all but its ID.
+	Self cluster.Node
+	// Peers are addresses to find the cluster at. If they include this node's, they are its founders.
+	Peers []string
+	// Expect and Admin are used only to found the cluster: see cluster.State for the first; the
+	// second is the first credential.
+	Expect int
+	Admin  auth.Credential
+	// Grace and ReplaceAfter, if not zero, become the cluster's.
+	Grace, ReplaceAfter time.Duration
+
+	// Version and Ready are what this node tells others of itself.
+	Version string
+	Ready   func() bool
+
+	CachePath string
+	Host      *quorum.Host
+	Server    *rpc.Server
+	Client    *rpc.Client
+}
+
+// Agent is a node's Catalog, together with its part in keeping the original: it joins the node to
+// the cluster, runs the members that the State gives it, and controls the cluster while it leads.
+type Agent struct {
+	*Catalog
+	cfg      Config
+	follower *follower
+	leader   *leader
+}
+
+// Open loads the cached copy, and answers other nodes from now on. It makes no network call.
+func Open(cfg Config) (*Agent, error) {
+	m := newMirror()
+	f := &follower{addr: cfg.Self.Addr, seeds: cfg.Peers, client: cfg.Client, mirror: m, cache: cache{path: cfg.CachePath}}
+	if err := f.cache.load(m); err != nil {
+		return nil, err
+	}
+	a := &Agent{
+		Catalog: &Catalog{mirror: m, root: f}, cfg: cfg, follower: f,
+		leader: &leader{host: cfg.Host, mirror: m, audience: newAudience()},
+	}
+	rpc.HandleJSON(cfg.Server, methodCommit, a.leader.commit)
+	rpc.HandleJSON(cfg.Server, methodFollow, a.leader.follow)
+	rpc.HandleJSON(cfg.Server, methodNudge, f.nudge)
+	rpc.HandleJSON(cfg.Server, methodLocate, func(context.Context, struct{}) ([]string, error) {
+		return m.State().Root, nil
+	})
+	rpc.HandleJSON(cfg.Server, methodPing, func(context.Context, struct{}) (pong, error) {
+		return pong{Ready: cfg.Ready(), Version: cfg.Version, Members: len(cfg.Host.Members())}, nil
+	})
+	return a, nil
+}
+
+// Run keeps the copy up to date, and this node's root member running, until ctx ends.
+func (a *Agent) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	running.Go(func() { a.follower.run(ctx) })
+	a.host(ctx, func(*cluster.State) []quorum.Group { return []quorum.Group{quorum.Root} }, nil)
+	running.Wait()
+	a.follower.applying.Lock()
+	defer a.follower.applying.Unlock()
+	a.follower.cache.close()
+}
+
+// HostShards runs this node's members of shards until ctx ends, and calls serve once for each.
+func (a *Agent) HostShards(ctx context.Context, serve func(*quorum.Member)) {
+	a.host(ctx, shardIDs, serve)
+}
+
+// host runs a member of each group that this node should be in, or has yet to be released from.
+func (a *Agent) host(ctx context.Context, groups func(*cluster.State) []quorum.Group, serve func(*quorum.Member)) {
+	for {
+		changed, state := a.Changed(), a.State()
+		for _, g := range groups(state) {
+			if a.cfg.Host.Member(g) != nil || !a.belongs(state, g) && !a.cfg.Host.Stores(g) {
+				continue
+			}
+			member := a.cfg.Host.Run(g, func() quorum.Plan { return a.plan(a.State(), g) })
+			if serve != nil {
+				serve(member)
+			}
+		}
+		select {
+		case <-changed:
+		case <-time.After(pollPeriod): // A member may have left just as it was wanted again.
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (a *Agent) belongs(state *cluster.State, g quorum.Group) bool {
+	return slices.Contains(a.plan(state, g).Addrs(), a.cfg.Self.Addr)
+}
+
+func (a *Agent) plan(state *cluster.State, g quorum.Group) quorum.Plan {
+	plan := quorum.Plan{Revision: state.Revision}
+	switch {
+	case g != quorum.Root:
+		shard := state.Shards[g]
+		plan.MayFound = !shard.Founded
+		for _, id := range shard.Members {
+			plan.Peers = append(plan.Peers, quorum.Peer{ID: id, Addr: state.Nodes[id].Addr})
+		}
+	case state.ID == "":
+		// A founder that lost its disk gets here too. The others' answers keep it from founding.
+		plan.MayFound = true
+		for _, addr := range a.cfg.Peers {
+			plan.Peers = append(plan.Peers, quorum.Peer{Addr: addr})
+		}
+	default:
+		for _, addr := range state.Root {
+			plan.Peers = append(plan.Peers, quorum.Peer{Addr: addr})
+		}
+	}
+	return plan
+}
+
+// Self returns this node as the copy has it, or false if it is not there.
+func (a *Agent) Self() (cluster.Node, bool) { return nodeNamed(a.State(), a.cfg.Self.Name) }
+
+// Behind returns the groups that this node should serve, and does not yet.
+func (a *Agent) Behind() (behind []quorum.Group) {
+	state := a.State()
+	for _, g := range append(shardIDs(state), quorum.Root) {
+		if member := a.cfg.Host.Member(g); a.belongs(state, g) && (member == nil || member.Server() == nil) {
+			behind = append(behind, g)
+		}
+	}
+	return behind
+}
+
+// Join records this node in the catalog, or brings its record up to date. A node is known by its
+// name, so one that lost its disk gets its old ID back. The first founder creates the cluster.
+func (a *Agent) Join(ctx context.Context) error {
+	if err := a.Sync(ctx); err != nil {
+		return err
+	}
+	if a.State().ID == "" {
+		if !slices.Contains(a.cfg.Peers, a.cfg.Self.Addr) {
+			return fmt.Errorf("waiting for the founders: %w", ErrUnavailable)
+		}
+		if err := a.found(ctx); err != nil {
+			return err
+		}
+	}
+	return a.Update(ctx, a.enrol)
+}
+
+func (a *Agent) found(ctx context.Context) error {
+	state := &cluster.State{
+		ID: rand.Text(), Replicas: len(a.cfg.Peers), Root: a.cfg.Peers, Expect: a.cfg.Expect,
+		Grace: DefaultGrace, ReplaceAfter: DefaultReplaceAfter,
+	}
+	_, err := a.propose(ctx, proposal{Edits: true, Rows: append(stateRows(state), credentialRow(a.cfg.Admin))})
+	if errors.Is(err, errConflict) {
+		return nil // Another founder was first.
+	}
+	return err
+}
+
+func (a *Agent) enrol(s *cluster.State) error {
+	self := a.cfg.Self
+	for _, node := range s.Nodes {
+		switch {
+		case node.Name == self.Name && node.Addr == self.Addr:
+			self.ID, self.Leaving = node.ID, node.Leaving
+		case node.Name == self.Name || node.Addr == self.Addr:
+			return fmt.Errorf("the cluster has a node named %s at %s, and a node keeps its name and address "+
+				"for life; use both, or others and `coppice node remove %[1]s`", node.Name, node.Addr)
+		}
+	}
+	if self.ID == 0 {
+		s.LastNode++
+		self.ID = s.LastNode
+	}
+	s.Nodes[self.ID] = self
+	s.Grace, s.ReplaceAfter = cmp.Or(a.cfg.Grace, s.Grace), cmp.Or(a.cfg.ReplaceAfter, s.ReplaceAfter)
+	return nil
+}
+
+func nodeNamed(s *cluster.State, name string) (cluster.Node, bool) {
+	for _, node := range s.Nodes {
+		if node.Name == name {
+			return node, true
+		}
+	}
+	return cluster.Node{}, false
+}
+
+func shardIDs(s *cluster.State) []cluster.ShardID { return slices.Sorted(maps.Keys(s.Shards)) }

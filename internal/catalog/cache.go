@@ -1,0 +1,94 @@
+package catalog
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+)
+
+// cacheSlackBytes is how much the changes in a cache may outweigh its first line before it is rewritten.
+const cacheSlackBytes = 256 << 10
+
+// cache is a mirror on disk: one change per line, after its checksum, the first of them whole. Its
+// loss costs only a copy from the root group, so reading stops at the first line that is damaged.
+type cache struct {
+	path string
+	file *os.File // nil if the next write must be a whole one
+	room int      // the bytes that may still be appended
+}
+
+func (c *cache) load(m *mirror) error {
+	text, err := os.ReadFile(c.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("reading the catalog's cache: %w", err)
+	}
+	for line := range bytes.Lines(text) {
+		var next change
+		_, body, _ := bytes.Cut(bytes.TrimSuffix(line, []byte("\n")), []byte(" "))
+		if !bytes.Equal(line, cacheLine(body)) || json.Unmarshal(body, &next) != nil {
+			slog.Warn("the catalog's cache is damaged; using the part before that", "path", c.path)
+			break
+		}
+		if _, err := m.apply(m.position(), next); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func cacheLine(body []byte) []byte {
+	return fmt.Appendf(nil, "%08x %s\n", crc32.ChecksumIEEE(body), body)
+}
+
+// record stores a change that the mirror has just applied.
+func (c *cache) record(m *mirror, applied change) error {
+	if c.file == nil || applied.Whole || c.room <= 0 {
+		return c.rewrite(m.whole())
+	}
+	line := cacheLine(encode(applied))
+	c.room -= len(line)
+	_, err := c.file.Write(line)
+	if err == nil && len(applied.Rows) > 0 { // An old epoch is harmless.
+		err = c.file.Sync()
+	}
+	if err != nil {
+		c.close()
+	}
+	return err
+}
+
+func (c *cache) rewrite(whole change) error {
+	c.close()
+	file, err := os.OpenFile(c.path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	written, err := file.Write(cacheLine(encode(whole)))
+	if err = errors.Join(err, file.Sync()); err == nil {
+		err = os.Rename(file.Name(), c.path)
+	}
+	if err != nil {
+		file.Close()
+		return err
+	}
+	c.file, c.room = file, written+cacheSlackBytes
+	dir, err := os.Open(filepath.Dir(c.path))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return dir.Sync()
+}
+
+func (c *cache) close() {
+	if c.file != nil {
+		c.file.Close()
+		c.file = nil
+	}
+}

@@ -1,0 +1,200 @@
+// Package catalog keeps what the whole cluster must agree on: its nodes, shards, repositories,
+// credentials and epoch. The truth is in the root group. Every node has a copy, in memory and on
+// disk, and reads only that, so pushes and fetches go on while the root group is down.
+//
+// A change is a conditional write at the root group's leader. It returns once every node in touch
+// has it, and what travels to each is the change alone (I7).
+package catalog
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"sync"
+	"time"
+
+	"coppice.dev/coppice/internal/auth"
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/rpc"
+)
+
+const (
+	// changeTimeout bounds a change, with all its retries.
+	changeTimeout    = 10 * time.Second
+	minConflictPause = 5 * time.Millisecond
+	maxConflictPause = time.Second
+)
+
+var (
+	// ErrExists means that the name is taken.
+	ErrExists = errors.New("already exists")
+	// ErrNotFound means that nothing has the name.
+	ErrNotFound = errors.New("not found")
+	// ErrUnavailable means that the root group did not answer. A change may still have been made.
+	ErrUnavailable = errors.New("the root group is unavailable; see `coppice status`")
+
+	errConflict = rpc.NewError("the catalog changed meanwhile")
+)
+
+// Catalog is one node's copy, and the way to change the original.
+type Catalog struct {
+	*mirror
+	root root
+	// editing makes this node's updates take turns, which spares them conflicts with each other.
+	editing sync.Mutex
+}
+
+// root is where the truth is kept.
+type root interface {
+	// commit applies a proposal at most once, and returns the change that it became.
+	commit(ctx context.Context, p proposal) (change, error)
+	// sync brings the mirror up to date with every commit that has returned.
+	sync(ctx context.Context) error
+}
+
+// proposal asks for a change.
+type proposal struct {
+	// Stamp is random, and lets the root recognise a proposal that is sent again.
+	Stamp string
+	// Base is a revision from before the proposal was first sent.
+	Base int64
+	Rows []row
+	// Edits means that Rows were worked out from the State at Base, which must still stand.
+	Edits bool `json:",omitempty"`
+	// Advance raises the epoch. No one waits for that to spread.
+	Advance bool `json:",omitempty"`
+	// Leap is added to the revision and the epoch, after a recovery that may have set them back.
+	Leap int64 `json:",omitempty"`
+}
+
+// Sync makes this node's copy reflect every change that returned before the call.
+func (c *Catalog) Sync(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	return c.root.sync(ctx)
+}
+
+// Update changes the State. It gives edit a private copy of the latest, and calls it again if
+// someone else got in first. The epoch and the revision are not edit's to change.
+func (c *Catalog) Update(ctx context.Context, edit func(*cluster.State) error) error {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	c.editing.Lock()
+	defer c.editing.Unlock()
+	for pause := minConflictPause; ; pause = min(2*pause, maxConflictPause) {
+		if err := c.root.sync(ctx); err != nil {
+			return err
+		}
+		base := c.State()
+		rows, err := editRows(base, edit)
+		if err != nil || len(rows) == 0 {
+			return err
+		}
+		_, err = c.propose(ctx, proposal{Base: base.Revision, Rows: rows, Edits: true})
+		if !errors.Is(err, errConflict) {
+			return err
+		}
+		sleep(ctx, mathrand.N(pause))
+	}
+}
+
+func (c *Catalog) propose(ctx context.Context, p proposal) (change, error) {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	p.Stamp = rand.Text()
+	if !p.Edits {
+		p.Base = c.State().Revision
+	}
+	made, err := c.root.commit(ctx, p)
+	if err == nil && c.State().Revision < made.Revision {
+		_ = c.root.sync(ctx) // The change is made, and will arrive here whether or not this fails.
+	}
+	return made, err
+}
+
+// AdvanceEpoch implements cluster.Catalog.
+func (c *Catalog) AdvanceEpoch(ctx context.Context) (cluster.Epoch, error) {
+	made, err := c.propose(ctx, proposal{Advance: true})
+	return made.Epoch, err
+}
+
+// CreateRepo gives the repository an id and stores it, or fails with ErrExists.
+func (c *Catalog) CreateRepo(ctx context.Context, repo cluster.Repo) (*cluster.Repo, error) {
+	err := c.Update(ctx, func(s *cluster.State) error {
+		if s.Repos[repo.Name] != nil {
+			return fmt.Errorf("repository %s %w", repo.Name, ErrExists)
+		}
+		s.LastRepo++
+		repo.ID, s.Repos[repo.Name] = s.LastRepo, &repo
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &repo, nil
+}
+
+// UpdateRepo is Update for one repository.
+func (c *Catalog) UpdateRepo(ctx context.Context, name string, edit func(*cluster.Repo) error) error {
+	return c.Update(ctx, func(s *cluster.State) error {
+		if s.Repos[name] == nil {
+			return fmt.Errorf("repository %s %w", name, ErrNotFound)
+		}
+		return edit(s.Repos[name])
+	})
+}
+
+// PutCredential stores a credential, over any with the same ID.
+func (c *Catalog) PutCredential(ctx context.Context, credential auth.Credential) error {
+	_, err := c.propose(ctx, proposal{Rows: []row{credentialRow(credential)}})
+	return err
+}
+
+// DeleteCredential revokes a credential. It is no error if there is none.
+func (c *Catalog) DeleteCredential(ctx context.Context, id string) error {
+	_, err := c.propose(ctx, proposal{Rows: []row{{Key: credentialPrefix + id}}})
+	return err
+}
+
+// NewMemory returns a Catalog that is its own root, for tests.
+func NewMemory(state cluster.State) *Catalog {
+	m := newMirror()
+	for _, repo := range state.Repos {
+		state.LastRepo = max(state.LastRepo, repo.ID)
+	}
+	whole := change{head: head{Epoch: max(state.Epoch, 1)}, Whole: true, Rows: stateRows(&state)}
+	if _, err := m.apply(head{}, whole); err != nil {
+		panic(err)
+	}
+	return &Catalog{mirror: m, root: &memoryRoot{mirror: m}}
+}
+
+type memoryRoot struct {
+	mu     sync.Mutex
+	mirror *mirror
+}
+
+func (*memoryRoot) sync(context.Context) error { return nil }
+
+func (r *memoryRoot) commit(_ context.Context, p proposal) (change, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	at := r.mirror.position()
+	next, err := at.next(p)
+	if err == nil {
+		_, err = r.mirror.apply(at, next)
+	}
+	return next, err
+}
+
+// sleep reports whether the whole time passed.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

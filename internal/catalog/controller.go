@@ -1,0 +1,282 @@
+package catalog
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/errgroup"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/quorum"
+	"coppice.dev/coppice/internal/rpc"
+)
+
+const (
+	controlEvery = time.Second
+	// foundingEvery replaces controlEvery while a shard is being founded.
+	foundingEvery = 100 * time.Millisecond
+	// balanceEvery is how often the slots are checked when nothing suggests that they should move.
+	balanceEvery = time.Minute
+	compactEvery = 5 * time.Minute
+	// maxFanOut bounds the calls in flight when every node or group is asked something (I7).
+	maxFanOut = 64
+)
+
+// Storage is what the controller needs from the stores.
+type Storage struct {
+	// Balance moves some slots towards an even spread over these shards, and returns who owns each.
+	Balance func(context.Context, []cluster.ShardID) (owners [cluster.Slots]cluster.ShardID, moved bool, err error)
+	// Drained reports whether a leaving node's packs have all been moved.
+	Drained func(context.Context, cluster.Node) bool
+}
+
+// controller keeps the cluster in shape during one spell of leading the root group. It only edits
+// the State, by conditional write, and each group acts on that safely; so it does no harm if a
+// deposed leader's controller runs on for a while.
+type controller struct {
+	*Agent
+	storage Storage
+	since   time.Time
+	// answered is when each node that does not poll last answered a ping.
+	answered map[cluster.NodeID]time.Time
+}
+
+// Control runs the controller whenever this node leads the root group, until ctx ends.
+func (a *Agent) Control(ctx context.Context, storage Storage) {
+	for ctx.Err() == nil {
+		member := a.cfg.Host.Member(quorum.Root)
+		if member == nil {
+			sleep(ctx, controlEvery)
+			continue
+		}
+		changed := member.Changed()
+		spell, end := context.WithCancel(ctx)
+		var running sync.WaitGroup
+		if member.Leads() {
+			a.leader.audience.reset()
+			c := &controller{Agent: a, storage: storage, since: time.Now(), answered: map[cluster.NodeID]time.Time{}}
+			for _, job := range []func(context.Context){c.nudgeAll, c.steer, c.balance, c.compact} {
+				running.Go(func() { job(spell) })
+			}
+		}
+		select {
+		case <-changed:
+		case <-member.Done():
+		case <-ctx.Done():
+		}
+		end()
+		running.Wait()
+	}
+}
+
+// forEach calls do for every item, several at a time.
+func forEach[T any](items []T, do func(i int, item T)) {
+	var calls errgroup.Group
+	calls.SetLimit(maxFanOut)
+	for i, item := range items {
+		calls.Go(func() error { do(i, item); return nil })
+	}
+	_ = calls.Wait()
+}
+
+func (c *controller) nudgeAll(ctx context.Context) {
+	forEach(sortedNodes(c.State()), func(_ int, node cluster.Node) {
+		ctx, cancel := context.WithTimeout(ctx, spreadTimeout)
+		defer cancel()
+		if _, err := rpc.CallJSON[struct{}](ctx, c.cfg.Client, node.Addr, methodNudge, c.cfg.Self.Addr); err != nil {
+			c.leader.audience.lose(node.Addr)
+		}
+	})
+}
+
+func (c *controller) steer(ctx context.Context) {
+	for ctx.Err() == nil {
+		changed, pause := c.Changed(), controlEvery
+		for _, step := range []func(context.Context) error{c.markDead, c.addShards, c.markFounded, c.moveMembers, c.release} {
+			if err := step(ctx); err != nil && ctx.Err() == nil {
+				slog.Warn("the controller will try again", "error", err)
+			}
+		}
+		if len(foundedShards(c.State())) < len(c.State().Shards) {
+			pause = foundingEvery
+		}
+		if len(c.State().Shards) > 0 {
+			changed = nil // Only a new cluster is in a hurry.
+		}
+		select {
+		case <-changed:
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// markDead marks the nodes that have been silent for too long, and clears the mark of any that is
+// back. Only a node that has stopped polling is pinged. The clock decides cost here, never
+// correctness: a live node that is marked dead just has its copies made again.
+func (c *controller) markDead(ctx context.Context) error {
+	state := c.State()
+	heard := func(node cluster.Node) time.Time {
+		return slices.MaxFunc([]time.Time{c.leader.audience.lastHeard(node.Addr), c.answered[node.ID]}, time.Time.Compare)
+	}
+	verdicts := map[cluster.NodeID]bool{}
+	var suspects []cluster.Node
+	for _, node := range state.Nodes {
+		patience := state.ReplaceAfter
+		if node.Leaving {
+			patience = min(patience, 2*pollPeriod)
+		}
+		switch silence := time.Since(heard(node)); {
+		case node.Dead && silence < min(patience, pollPeriod):
+			verdicts[node.ID] = false
+		case !node.Dead && min(silence, time.Since(c.since)) > patience:
+			suspects = append(suspects, node)
+		}
+	}
+	for i, pong := range c.pingAll(ctx, suspects) {
+		if pong == nil {
+			verdicts[suspects[i].ID] = true
+		} else {
+			c.answered[suspects[i].ID] = time.Now()
+		}
+	}
+	if len(verdicts) == 0 {
+		return nil
+	}
+	return c.Update(ctx, func(s *cluster.State) error {
+		for id, dead := range verdicts {
+			if node, ok := s.Nodes[id]; ok {
+				slog.Warn("a node has changed", "node", node.Name, "dead", dead)
+				node.Dead = dead
+				s.Nodes[id] = node
+			}
+		}
+		return nil
+	})
+}
+
+func (c *controller) addShards(ctx context.Context) error {
+	if !newLayout(c.State()).wantsShard() {
+		return nil
+	}
+	return c.Update(ctx, func(s *cluster.State) error {
+		newLayout(s).addShards()
+		return nil
+	})
+}
+
+func (c *controller) survey(ctx context.Context, g quorum.Group) quorum.Survey {
+	return quorum.Poll(ctx, c.cfg.Client, g, c.plan(c.State(), g).Addrs())
+}
+
+func (c *controller) markFounded(ctx context.Context) error {
+	state := c.State()
+	ids := slices.DeleteFunc(shardIDs(state), func(id cluster.ShardID) bool { return state.Shards[id].Founded })
+	forEach(ids, func(i int, id cluster.ShardID) {
+		if quorum.FindLeader(ctx, c.cfg.Client, id, c.plan(state, id).Addrs()) == "" {
+			ids[i] = 0
+		}
+	})
+	if ids = slices.DeleteFunc(ids, func(id cluster.ShardID) bool { return id == 0 }); len(ids) == 0 {
+		return nil
+	}
+	return c.Update(ctx, func(s *cluster.State) error {
+		for _, id := range ids {
+			shard := s.Shards[id]
+			shard.Founded = true
+			s.Shards[id] = shard
+		}
+		return nil
+	})
+}
+
+// moveMembers replaces at most one member of each group. A live member is moved only while the
+// group is whole, and a dead one only while the group has a leader to admit its successor.
+func (c *controller) moveMembers(ctx context.Context) error {
+	for _, g := range groupsOf(c.State()) {
+		state := c.State()
+		next, ok := newLayout(state).nextMove(g)
+		if !ok {
+			continue
+		}
+		survey := c.survey(ctx, g)
+		if survey.Leader() == "" || !next.from.Dead && !survey.Settled(c.plan(state, g)) {
+			continue
+		}
+		err := c.Update(ctx, func(s *cluster.State) error {
+			l := newLayout(s)
+			if again, _ := l.nextMove(g); again == next {
+				slog.Info("moving a member", "group", quorum.Name(g), "from", next.from.Name, "to", next.to.Name)
+				l.apply(next)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// release forgets the leaving nodes that nothing needs any more.
+func (c *controller) release(ctx context.Context) error {
+	state := c.State()
+	for _, node := range state.Nodes {
+		if !node.Leaving || newLayout(state).load[node.ID] > 0 {
+			continue
+		}
+		if !node.Dead {
+			if pong := c.ping(ctx, node); pong == nil || pong.Members > 0 || !c.storage.Drained(ctx, node) {
+				continue
+			}
+		}
+		slog.Info("a node has left", "node", node.Name)
+		if err := c.Update(ctx, func(s *cluster.State) error { delete(s.Nodes, node.ID); return nil }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func foundedShards(s *cluster.State) []cluster.ShardID {
+	return slices.DeleteFunc(shardIDs(s), func(id cluster.ShardID) bool { return !s.Shards[id].Founded })
+}
+
+// balance gives new shards their slots, and keeps the State's account of the owners true.
+func (c *controller) balance(ctx context.Context) {
+	var balanced []cluster.ShardID
+	var checked time.Time
+	for sleep(ctx, controlEvery) {
+		active := foundedShards(c.State())
+		if len(active) < len(c.State().Shards) && len(balanced) == 0 || len(active) == 0 {
+			continue // The first shards are still being founded.
+		}
+		for again := !slices.Equal(active, balanced) || time.Since(checked) > balanceEvery; again; {
+			owners, moved, err := c.storage.Balance(ctx, active)
+			if err == nil && owners != c.State().Owners {
+				err = c.Update(ctx, func(s *cluster.State) error { s.Owners = owners; return nil })
+			}
+			if err != nil {
+				slog.Debug("cannot balance the slots yet", "error", err)
+				break
+			}
+			balanced, checked, again = active, time.Now(), moved
+		}
+	}
+}
+
+// compact drops etcd's history of the root group, all but what a node may still be copying from.
+func (c *controller) compact(ctx context.Context) {
+	for previous := int64(0); sleep(ctx, compactEvery); {
+		if s, _, err := c.leader.store(); err == nil {
+			if previous > 0 {
+				_, _ = s.etcd.Compact(ctx, &pb.CompactionRequest{Revision: previous}) // The next will do.
+			}
+			_, previous, _ = s.head(ctx, false)
+		}
+	}
+}

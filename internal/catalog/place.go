@@ -1,0 +1,182 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/quorum"
+)
+
+const (
+	// nodesPerShard sets the number of shards. Members that share a machine slow each other down.
+	nodesPerShard = 3
+	// maxShards bounds what a complete listing has to ask (I7).
+	maxShards = 64
+)
+
+// layout decides which nodes hold which groups. It does no I/O, and edits the State that it is given.
+type layout struct {
+	state *cluster.State
+	// fit are the nodes that may take a member, in order of ID.
+	fit []cluster.Node
+	// load counts each node's members: a shard's as two and the root's as one, so that the root
+	// group breaks ties but takes no machine from the shards.
+	load map[cluster.NodeID]int
+}
+
+func weight(g quorum.Group) int {
+	if g == quorum.Root {
+		return 1
+	}
+	return 2
+}
+
+func isFit(node cluster.Node) bool {
+	return node.Roles.Has(cluster.RoleRefs) && !node.Dead && !node.Leaving
+}
+
+func newLayout(s *cluster.State) *layout {
+	l := &layout{state: s, load: map[cluster.NodeID]int{}}
+	for _, id := range slices.Sorted(maps.Keys(s.Nodes)) {
+		if isFit(s.Nodes[id]) {
+			l.fit = append(l.fit, s.Nodes[id])
+		}
+	}
+	for _, g := range groupsOf(s) {
+		for _, node := range membersOf(s, g) {
+			l.load[node.ID] += weight(g)
+		}
+	}
+	return l
+}
+
+func groupsOf(s *cluster.State) []quorum.Group {
+	return append([]quorum.Group{quorum.Root}, shardIDs(s)...)
+}
+
+// membersOf returns the nodes that should hold a group, but for founders that have yet to join.
+func membersOf(s *cluster.State, g quorum.Group) (members []cluster.Node) {
+	if g != quorum.Root {
+		for _, id := range s.Shards[g].Members {
+			members = append(members, s.Nodes[id])
+		}
+		return members
+	}
+	for _, node := range s.Nodes {
+		if slices.Contains(s.Root, node.Addr) {
+			members = append(members, node)
+		}
+	}
+	slices.SortFunc(members, func(a, b cluster.Node) int { return cmp.Compare(a.ID, b.ID) })
+	return members
+}
+
+// sharesZone counts the others that are in a node's zone.
+func sharesZone(node cluster.Node, others []cluster.Node) (count int) {
+	for _, other := range others {
+		if other.ID != node.ID && other.Zone == node.Zone {
+			count++
+		}
+	}
+	return count
+}
+
+// best returns the node that should join these members: zones count first, and then load.
+func (l *layout) best(members []cluster.Node) (best cluster.Node, ok bool) {
+	for _, node := range l.fit {
+		if slices.Contains(members, node) {
+			continue
+		}
+		if !ok || cmp.Or(
+			cmp.Compare(sharesZone(node, members), sharesZone(best, members)),
+			cmp.Compare(l.load[node.ID], l.load[best.ID]),
+		) < 0 {
+			best, ok = node, true
+		}
+	}
+	return best, ok
+}
+
+func (l *layout) wantsShard() bool {
+	s := l.state
+	if len(l.fit) < s.Replicas || len(s.Shards) == 0 && len(s.Nodes) < s.Expect {
+		return false
+	}
+	return len(s.Shards) < min(max(len(l.fit)/nodesPerShard, 1), maxShards)
+}
+
+// addShards places as many shards as the nodes call for. The first ones share out the slots; later
+// ones start with none.
+func (l *layout) addShards() {
+	s, first := l.state, len(l.state.Shards) == 0
+	for l.wantsShard() {
+		s.LastShard++
+		shard := cluster.Shard{ID: s.LastShard}
+		var members []cluster.Node
+		for range s.Replicas {
+			node, _ := l.best(members)
+			members, shard.Members = append(members, node), append(shard.Members, node.ID)
+			l.load[node.ID] += weight(shard.ID)
+		}
+		s.Shards[shard.ID] = shard
+	}
+	if ids := shardIDs(s); first && len(ids) > 0 {
+		for slot := range s.Owners {
+			s.Owners[slot] = ids[slot*len(ids)/cluster.Slots]
+		}
+	}
+}
+
+// move is the replacement of one member of a group.
+type move struct {
+	group    quorum.Group
+	from, to cluster.Node
+}
+
+// nextMove returns the most pressing move for a group, if one would help. A dead member goes first,
+// then one that may not stay, then one whose replacement spreads the zones or the load better.
+func (l *layout) nextMove(g quorum.Group) (chosen move, ok bool) {
+	members, urgency := membersOf(l.state, g), 0
+	if len(members) < l.state.Replicas {
+		return move{}, false
+	}
+	for i, from := range members {
+		rest := slices.Delete(slices.Clone(members), i, i+1)
+		to, found := l.best(rest)
+		if !found || to.ID == from.ID {
+			continue
+		}
+		if u := l.urgency(move{g, from, to}, rest); u > urgency {
+			chosen, urgency = move{g, from, to}, u
+		}
+	}
+	return chosen, urgency > 0
+}
+
+func (l *layout) urgency(m move, rest []cluster.Node) int {
+	crowding := sharesZone(m.from, rest) - sharesZone(m.to, rest)
+	switch {
+	case m.from.Dead:
+		return 4
+	case !isFit(m.from):
+		return 3
+	case crowding > 0:
+		return 2
+	case crowding == 0 && l.load[m.from.ID]-l.load[m.to.ID] > weight(m.group)+1:
+		return 1
+	}
+	return 0
+}
+
+func (l *layout) apply(m move) {
+	l.load[m.from.ID] -= weight(m.group)
+	l.load[m.to.ID] += weight(m.group)
+	if m.group == quorum.Root {
+		l.state.Root[slices.Index(l.state.Root, m.from.Addr)] = m.to.Addr
+		return
+	}
+	members := l.state.Shards[m.group].Members
+	members[slices.Index(members, m.from.ID)] = m.to.ID
+}

@@ -1,0 +1,210 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/quorum"
+	"coppice.dev/coppice/internal/rpc"
+)
+
+const pingTimeout = time.Second
+
+// Health is how a group, or the whole cluster, stands.
+type Health string
+
+// The kinds of health, from best to worst.
+const (
+	Healthy Health = "healthy"
+	// Degraded works, but can stand fewer failures than it should.
+	Degraded Health = "degraded"
+	// Down has no leader now, and has all that it needs to elect one.
+	Down Health = "down"
+	// Stuck stays down until absent members return, or an operator recovers it.
+	Stuck Health = "stuck"
+)
+
+func worse(a, b Health) Health {
+	order := []Health{Healthy, Degraded, Down, Stuck}
+	return order[max(slices.Index(order, a), slices.Index(order, b))]
+}
+
+// Status is the cluster as one node found it just now.
+type Status struct {
+	Health   Health        `json:"health"`
+	Replicas int           `json:"replicas"`
+	Epoch    cluster.Epoch `json:"epoch"`
+	Nodes    []NodeStatus  `json:"nodes"`
+	Groups   []GroupStatus `json:"groups"`
+	// Advice is what an operator should know or do, a sentence or two each.
+	Advice []string `json:"advice,omitempty"`
+}
+
+// NodeStatus is one node. State is ready, starting, unreachable or dead.
+type NodeStatus struct {
+	ID      cluster.NodeID `json:"id"`
+	Name    string         `json:"name"`
+	Zone    string         `json:"zone,omitempty"`
+	Roles   string         `json:"roles"`
+	Addr    string         `json:"addr"`
+	URL     string         `json:"url,omitempty"`
+	State   string         `json:"state"`
+	Leaving bool           `json:"leaving,omitempty"`
+	Version string         `json:"version,omitempty"`
+}
+
+// GroupStatus is the root group or a shard.
+type GroupStatus struct {
+	Name    string         `json:"name"`
+	Health  Health         `json:"health"`
+	Leader  string         `json:"leader,omitempty"`
+	Slots   int            `json:"slots"`
+	Bytes   int64          `json:"bytes"`
+	Members []MemberStatus `json:"members"`
+}
+
+// MemberStatus is one member of a group. State is a quorum.Phase, or unreachable.
+type MemberStatus struct {
+	Node    string `json:"node"`
+	State   string `json:"state"`
+	Problem string `json:"problem,omitempty"`
+}
+
+// pong is what a node says of itself.
+type pong struct {
+	Ready   bool
+	Version string
+	Members int
+}
+
+func (a *Agent) ping(ctx context.Context, node cluster.Node) *pong {
+	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	reply, _ := rpc.CallJSON[*pong](ctx, a.cfg.Client, node.Addr, methodPing, struct{}{})
+	return reply
+}
+
+func (a *Agent) pingAll(ctx context.Context, nodes []cluster.Node) []*pong {
+	pongs := make([]*pong, len(nodes))
+	forEach(nodes, func(i int, node cluster.Node) { pongs[i] = a.ping(ctx, node) })
+	return pongs
+}
+
+func sortedNodes(s *cluster.State) []cluster.Node {
+	return slices.SortedFunc(maps.Values(s.Nodes), func(a, b cluster.Node) int {
+		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name)) // n9 before n10
+	})
+}
+
+// Status asks every node and group how it is. It needs no quorum anywhere.
+func (a *Agent) Status(ctx context.Context) Status {
+	state := a.State()
+	status := Status{Health: Healthy, Replicas: state.Replicas, Epoch: state.Epoch}
+	nodes, groups := sortedNodes(state), groupsOf(state)
+	pinged := make(chan []*pong, 1)
+	go func() { pinged <- a.pingAll(ctx, nodes) }()
+	status.Groups = make([]GroupStatus, len(groups))
+	forEach(groups, func(i int, g quorum.Group) { status.Groups[i] = a.groupStatus(ctx, state, g) })
+
+	for i, pong := range <-pinged {
+		node := nodeStatus(nodes[i], pong)
+		status.Nodes = append(status.Nodes, node)
+		if node.State != "ready" {
+			status.Health = Degraded
+		}
+	}
+	for _, group := range status.Groups {
+		status.Health = worse(status.Health, group.Health)
+	}
+	if len(state.Shards) == 0 {
+		status.Health = worse(status.Health, Down)
+	}
+	status.Advice = advise(state, status)
+	return status
+}
+
+func nodeStatus(node cluster.Node, pong *pong) NodeStatus {
+	status := NodeStatus{
+		ID: node.ID, Name: node.Name, Zone: node.Zone, Roles: node.Roles.String(), Addr: node.Addr, URL: node.URL,
+		State: "unreachable", Leaving: node.Leaving,
+	}
+	switch {
+	case pong != nil && pong.Ready:
+		status.State, status.Version = "ready", pong.Version
+	case pong != nil:
+		status.State, status.Version = "starting", pong.Version
+	case node.Dead:
+		status.State = "dead"
+	}
+	return status
+}
+
+func (a *Agent) groupStatus(ctx context.Context, state *cluster.State, g quorum.Group) GroupStatus {
+	plan := a.plan(state, g)
+	survey := quorum.Poll(ctx, a.cfg.Client, g, plan.Addrs())
+	leader := survey.Leader()
+	status := GroupStatus{Name: quorum.Name(g), Leader: nameAt(state, leader), Bytes: survey[leader].Bytes}
+	switch {
+	case survey.Settled(plan):
+		status.Health = Healthy
+	case leader != "":
+		status.Health = Degraded
+	case survey.Stuck() && !plan.MayFound:
+		status.Health = Stuck
+	default:
+		status.Health = Down
+	}
+	addrs := plan.Addrs()
+	for _, seat := range survey.Seats() {
+		if !slices.Contains(addrs, seat.Addr) {
+			addrs = append(addrs, seat.Addr)
+		}
+	}
+	for _, addr := range addrs {
+		report := survey[addr]
+		status.Members = append(status.Members, MemberStatus{
+			Node: nameAt(state, addr), State: cmp.Or(string(report.Phase), "unreachable"), Problem: report.Problem,
+		})
+	}
+	for _, owner := range state.Owners {
+		if owner == g && g != quorum.Root {
+			status.Slots++
+		}
+	}
+	return status
+}
+
+func nameAt(s *cluster.State, addr string) string {
+	for _, node := range s.Nodes {
+		if node.Addr == addr {
+			return node.Name
+		}
+	}
+	return addr
+}
+
+func advise(state *cluster.State, status Status) (advice []string) {
+	if len(state.Shards) == 0 {
+		advice = append(advice, fmt.Sprintf("No push can be served until %d nodes have joined, %d of them with the refs role.",
+			max(state.Expect, state.Replicas), state.Replicas))
+	}
+	for _, group := range status.Groups {
+		if group.Health == Stuck {
+			advice = append(advice, fmt.Sprintf("%s cannot resume by itself, and an operator must decide. Bring its "+
+				"missing members back with their disks, and nothing is lost. If they are gone for good, run "+
+				"`coppice recover %[1]s`, which says what may be lost.", group.Name))
+		}
+	}
+	layout := newLayout(state)
+	for _, node := range sortedNodes(state) {
+		if !isFit(node) && layout.load[node.ID] > 0 && len(layout.fit) < state.Replicas {
+			advice = append(advice, fmt.Sprintf("No node can take the place of %s. Add one with the refs role.", node.Name))
+		}
+	}
+	return advice
+}

@@ -1,0 +1,128 @@
+package catalog
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+)
+
+// The root group's keys: the head, every row, and a log of the last changes by revision.
+const (
+	headKey   = "head"
+	rowPrefix = "row/"
+	rowsEnd   = "row0"
+	logEnd    = "log0"
+
+	// logChanges is how far a node may fall behind before it takes a whole copy.
+	logChanges = 4096
+	// pageRows bounds the rows in one part of a whole copy.
+	pageRows = 4096
+)
+
+func logKey(revision int64) []byte { return fmt.Appendf(nil, "log/%020d", max(revision, 0)) }
+
+// store is the catalog as the root group holds it.
+type store struct{ etcd *etcdserver.EtcdServer }
+
+// head returns the head and its version in etcd. Unless fresh, it asks no other member.
+func (s store) head(ctx context.Context, fresh bool) (h head, version int64, err error) {
+	reply, err := s.etcd.Range(ctx, &pb.RangeRequest{Key: []byte(headKey), Serializable: !fresh})
+	if err != nil || len(reply.Kvs) == 0 {
+		return head{}, 0, err
+	}
+	if err = json.Unmarshal(reply.Kvs[0].Value, &h); err == nil && h.Format > format {
+		err = errNewerFormat
+	}
+	return h, reply.Kvs[0].ModRevision, err
+}
+
+// log returns the changes from a revision on.
+func (s store) log(ctx context.Context, from int64) ([]change, error) {
+	reply, err := s.etcd.Range(ctx, &pb.RangeRequest{Key: logKey(from), RangeEnd: []byte(logEnd), Serializable: true})
+	if err != nil {
+		return nil, err
+	}
+	changes := make([]change, len(reply.Kvs))
+	for i, kv := range reply.Kvs {
+		if err := json.Unmarshal(kv.Value, &changes[i]); err != nil {
+			return nil, fmt.Errorf("decoding %s: %w", kv.Key, err)
+		}
+	}
+	return changes, nil
+}
+
+// since returns the changes after a head as one, or false if the log does not lead on from there.
+func (s store) since(ctx context.Context, from head) (change, bool, error) {
+	changes, err := s.log(ctx, from.Revision)
+	if err != nil || len(changes) == 0 || changes[0].head != from {
+		return change{}, false, err
+	}
+	merged := change{head: from}
+	for _, next := range changes[1:] {
+		merged.head, merged.Rows = next.head, append(merged.Rows, next.Rows...)
+	}
+	return merged, true, nil
+}
+
+// cursor is a place in a whole copy.
+type cursor struct {
+	// Version pins the copy to one moment in etcd.
+	Version int64
+	After   string
+}
+
+// page returns the rows after a cursor, and the cursor for the rest if there may be more.
+func (s store) page(ctx context.Context, at cursor) ([]row, *cursor, error) {
+	reply, err := s.etcd.Range(ctx, &pb.RangeRequest{
+		Key: []byte(rowPrefix + at.After + "\x00"), RangeEnd: []byte(rowsEnd),
+		Revision: at.Version, Limit: pageRows, Serializable: true,
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	rows := make([]row, len(reply.Kvs))
+	for i, kv := range reply.Kvs {
+		rows[i] = row{strings.TrimPrefix(string(kv.Key), rowPrefix), kv.Value}
+	}
+	if !reply.More {
+		return rows, nil, nil
+	}
+	return rows, &cursor{at.Version, rows[len(rows)-1].Key}, nil
+}
+
+// write stores a change, unless the head is no longer at this version.
+func (s store) write(ctx context.Context, version int64, c change) (bool, error) {
+	ops := []*pb.RequestOp{
+		put([]byte(headKey), encode(c.head)),
+		put(logKey(c.Revision), encode(c)),
+		remove(logKey(0), logKey(c.Revision-logChanges)),
+	}
+	for _, r := range c.Rows {
+		if key := []byte(rowPrefix + r.Key); r.Value == nil {
+			ops = append(ops, remove(key, nil))
+		} else {
+			ops = append(ops, put(key, r.Value))
+		}
+	}
+	reply, err := s.etcd.Txn(ctx, &pb.TxnRequest{
+		Compare: []*pb.Compare{{
+			Key: []byte(headKey), Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: version},
+		}},
+		Success: ops,
+	})
+	return reply.GetSucceeded(), err
+}
+
+func put(key, value []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: value}}}
+}
+
+func remove(key, end []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{
+		RequestDeleteRange: &pb.DeleteRangeRequest{Key: key, RangeEnd: end},
+	}}
+}
