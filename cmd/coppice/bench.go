@@ -1,0 +1,104 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"coppice.dev/coppice/internal/bench"
+	"coppice.dev/coppice/internal/bench/report"
+)
+
+func init() { root.AddCommand(benchCommand()) }
+
+func benchCommand() *cobra.Command {
+	c := bench.Defaults()
+	cmd := &cobra.Command{
+		Use:   "bench [URL...]",
+		Short: "Put a load on a repository, and report its latency",
+		Long: "Push to and fetch from any smart-HTTP repository as a crowd of stock Git clients would, and check\n" +
+			"every answer. It adds commits to trunk, so do not aim it at a repository that matters.",
+		Example: "  coppice bench --cluster .coppice/cluster.json --rate 1000 --users 5000\n" +
+			"  coppice bench http://me:TOKEN@a:7400/demo.git http://me:TOKEN@b:7400/demo.git --clients 256",
+		Args: cobra.ArbitraryArgs,
+	}
+	aim, asJSON := targetFlags(cmd, &c), cmd.Flags().Bool("json", false, "print the result as JSON")
+	loadFlags(cmd, &c)
+	cmd.RunE = func(cmd *cobra.Command, urls []string) error {
+		if err := aim(urls); err != nil {
+			return err
+		}
+		result, err := bench.Run(cmd.Context(), c)
+		if err != nil {
+			return err
+		}
+		return printResult(cmd, result, *asJSON)
+	}
+	cmd.AddCommand(benchPopulateCommand(), benchMergeCommand(), benchStockCommand())
+	return cmd
+}
+
+func loadFlags(cmd *cobra.Command, c *bench.Config) {
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.DurationVar(&c.Duration, "duration", c.Duration, "how long to measure")
+	f.DurationVar(&c.Warmup, "warmup", c.Warmup, "how long to run before that")
+	f.DurationVar(&c.Timeout, "timeout", c.Timeout, "the wait after which an operation is a miss")
+	f.Float64Var(&c.Rate, "rate", c.Rate, "pushes a second, arriving at random")
+	f.IntVar(&c.Clients, "clients", 0, "saturate the server instead: so many clients push without pause")
+	f.IntVar(&c.Users, "users", c.Users, "users, each working on one branch at a time")
+	f.Float64Var(&c.Skew, "skew", c.Skew, "1 spreads pushes evenly; at 3, 1% of users make a fifth of them")
+	f.Float64Var(&c.Force, "force", c.Force, "the chance that a push is forced")
+	f.Float64Var(&c.Finish, "finish", c.Finish, "the chance that a user leaves a branch for a new one")
+	f.Float64Var(&c.Keep, "keep", c.Keep, "the fraction of those branches that are not deleted")
+	f.Float64Var(&c.Fetches, "fetches", c.Fetches, "fetches of a branch, by name, after each push to it")
+	f.BoolVar(&c.NoTags, "no-tags", false, "fetch with --no-tags")
+	f.Float64Var(&c.TrunkRate, "trunk", c.TrunkRate, "changes a minute to trunk, by fetch, rebase and push")
+	f.Float64Var(&c.QueueRate, "queue", 0, "changes a minute to refs/for/main, from stale clones")
+	f.IntVar(&c.Racers, "racers", 0, "writers that race for trunk without pause")
+	f.IntVar(&c.GitClients, "git", 0, "stock git processes among the load, each pushing once a second")
+	f.StringVar(&c.ReadToken, "read-token", "", "the `token` for fetches of branches, if not the same")
+	f.IntSliceVar(&c.PIDs, "pid", nil, "report the CPU and memory of these server processes")
+	f.StringSliceVar(&c.Dirs, "dir", nil, "report the disk that these folders take")
+}
+
+// targetFlags adds the flags that name a repository, and returns what completes c from them.
+func targetFlags(cmd *cobra.Command, c *bench.Config) func(urls []string) error {
+	f := cmd.Flags()
+	manifest := f.String("cluster", "", "use and watch every node in this cluster.json `file`")
+	repo := f.String("repo", "demo", "the repository, with --cluster or COPPICE_URL")
+	f.StringVar(&c.Token, "token", "", "the password to send (default: the URL's, or COPPICE_TOKEN)")
+	f.IntVar(&c.Files, "files", c.Files, "files in the first commit, if the repository is empty")
+	return func(urls []string) (err error) {
+		c.Progress = cmd.ErrOrStderr()
+		if *manifest != "" {
+			err = c.AddCluster(*manifest, *repo)
+		} else if node := os.Getenv("COPPICE_URL"); len(urls) == 0 && node != "" {
+			urls = []string{node + "/" + *repo + ".git"}
+		}
+		for _, address := range urls {
+			err = errors.Join(err, c.AddURL(address))
+		}
+		if err == nil && len(c.URLs) == 0 {
+			err = errors.New("give a repository's URL, or --cluster with the cluster.json of `coppice dev`")
+		}
+		c.Token = cmp.Or(c.Token, os.Getenv("COPPICE_TOKEN"))
+		return err
+	}
+}
+
+func printResult(cmd *cobra.Command, result *report.Result, asJSON bool) (err error) {
+	if asJSON {
+		err = json.NewEncoder(cmd.OutOrStdout()).Encode(result)
+	} else {
+		_, err = fmt.Fprint(cmd.OutOrStdout(), result)
+	}
+	if result.Wrong > 0 {
+		return fmt.Errorf("the server gave %d wrong answers", result.Wrong)
+	}
+	return err
+}
