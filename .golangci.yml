@@ -20,6 +20,8 @@ linters:
   disable:
     - govet # `make lint` runs go vet itself
   settings:
+    staticcheck:
+      checks: [all, -QF*, -ST1003, -ST1020, -ST1021, -ST1022] # revive covers names and comments
     revive:
       rules:
         - name: context-as-argument

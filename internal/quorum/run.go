@@ -23,7 +23,7 @@ const (
 // run takes part in Raft until ctx ends or the member must go back to the gate, and returns why.
 func (m *Member) run(ctx context.Context, how entry) error {
 	select {
-	case <-m.interrupts: // It was meant for the last run.
+	case <-m.interrupts: //nolint:errcheck // It was meant for the last run.
 	default:
 	}
 	defer m.setPhase("", nil) // What the gate knew of the disk is out of date.

@@ -87,7 +87,7 @@ func poll(ctx context.Context, client *rpc.Client, g Group, addrs []string, enou
 		call(addr)
 	}
 	survey := Survey{}
-	for heard := 0; heard < len(asked); heard++ {
+	for range len(asked) {
 		a := <-answers
 		if a.err != nil {
 			continue

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/packfile"
 )
 
 var corpus = sync.OnceValue(NewCorpus)
@@ -89,4 +90,33 @@ func BenchmarkCommit(b *testing.B) {
 		work = corpus().Commit(work, Change{Seed: seed}, &pack)
 		pack.Seal()
 	}
+}
+
+// BenchmarkDeflate is what compressing one median push would add, were the corpus not compressed already.
+func BenchmarkDeflate(b *testing.B) {
+	text := corpus().Text()
+	for b.Loop() {
+		packfile.Deflate(nil, text)
+	}
+}
+
+// BenchmarkCheck compares the two ways to check a fetched pack.
+func BenchmarkCheck(b *testing.B) {
+	work, find := checkedOut(b)
+	var pack Pack
+	for seed := uint64(0); len(pack.data)>>10 != 20; seed++ {
+		pack.Reset()
+		corpus().Commit(work, Change{Seed: seed}, &pack)
+	}
+	sealed := pack.Seal()
+	b.Run("copies", func(b *testing.B) {
+		for b.Loop() {
+			Copies(sealed, pack.Entries)
+		}
+	})
+	b.Run("unpack", func(b *testing.B) {
+		for b.Loop() {
+			Unpack(sealed, find)
+		}
+	})
 }

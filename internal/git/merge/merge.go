@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// MaxBytes and MaxLines bound each of the texts.
+	// MaxBytes bounds the size of each text.
 	MaxBytes = 8 << 20
+	// MaxLines bounds the lines of each text.
 	MaxLines = 1 << 18
 
 	// maxSteps bounds the lines compared in one merge, to some tenths of a second.

@@ -1,0 +1,106 @@
+package scenarios
+
+import (
+	"crypto/rand"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/rogpeppe/go-internal/testscript"
+)
+
+func init() {
+	commands["git"] = func(ts *testscript.TestScript, negated bool, args []string) { run(ts, negated, "git", args) }
+	commands["commit"] = commit
+	commands["random"] = random
+	commands["capture"] = capture
+	commands["served"] = served
+	commands["verify"] = verify
+}
+
+func run(ts *testscript.TestScript, negated bool, program string, args []string) {
+	if err := ts.Exec(program, args...); (err != nil) != negated {
+		ts.Fatalf("%s ended with the error %v", filepath.Base(program), err)
+	}
+}
+
+// git runs a command that must succeed, and returns what it printed.
+func git(ts *testscript.TestScript, args ...string) string {
+	run(ts, false, "git", args)
+	return strings.TrimSpace(ts.ReadFile("stdout"))
+}
+
+// commit FILE [WORDS...] adds a line to a file, and commits it.
+func commit(ts *testscript.TestScript, _ bool, args []string) {
+	path := ts.MkAbs(args[0])
+	ts.Check(os.MkdirAll(filepath.Dir(path), 0o755))
+	text, _ := os.ReadFile(path) // it may be new
+	if len(text) == 0 {
+		text = []byte(strings.Repeat(args[0]+" is long enough that its edits are sent as deltas.\n", 20))
+	}
+	line := strings.Join(args, " ")
+	ts.Check(os.WriteFile(path, append(text, line+"\n"...), 0o644))
+	git(ts, "add", args[0])
+	git(ts, "commit", "--quiet", "--message", line)
+}
+
+// random FILE KIB writes a file that does not compress.
+func random(ts *testscript.TestScript, _ bool, args []string) {
+	kib, err := strconv.Atoi(args[1])
+	ts.Check(err)
+	data := make([]byte, kib<<10)
+	rand.Read(data)
+	ts.Check(os.WriteFile(ts.MkAbs(args[0]), data, 0o644))
+}
+
+// capture NAME sets a variable to what the last command printed.
+func capture(ts *testscript.TestScript, _ bool, args []string) {
+	ts.Setenv(args[0], strings.TrimSpace(ts.ReadFile("stdout")))
+}
+
+// served REF REVISION|nothing checks what every running node shows for a ref.
+func served(ts *testscript.TestScript, _ bool, args []string) {
+	w, ref, want := worldOf(ts), args[0], ""
+	if !strings.HasPrefix(ref, "refs/") {
+		ref = "refs/heads/" + ref
+	}
+	if args[1] != "nothing" {
+		want = git(ts, "rev-parse", "--verify", args[1])
+	}
+	for i, n := range w.cluster.Nodes {
+		if n.PID == 0 {
+			continue
+		}
+		if got, _, _ := strings.Cut(git(ts, "ls-remote", w.cluster.GitURL(i, "checker", w.repo)+"/~", ref), "\t"); got != want {
+			ts.Fatalf("%s shows %s at %q, not %q", n.Name, ref, got, want)
+		}
+	}
+}
+
+// verify clones the whole repository over both protocols, and each ref alone, as the strictest client.
+func verify(ts *testscript.TestScript, _ bool, _ []string) {
+	w := worldOf(ts)
+	var url string
+	for i, n := range w.cluster.Nodes {
+		if n.PID != 0 {
+			url = w.cluster.GitURL(i, "checker", w.repo) + "/~"
+		}
+	}
+	fetch := func(version, refspec string) {
+		dir, err := os.MkdirTemp(ts.Getenv("TMPDIR"), "verify-")
+		ts.Check(err)
+		git(ts, "init", "--quiet", "--bare", dir)
+		git(ts, "-C", dir, "-c", "protocol.version="+version, "-c", "fetch.fsckObjects=true", "-c", "fetch.unpackLimit=1",
+			"fetch", "--quiet", "--no-tags", url, refspec)
+		git(ts, "-C", dir, "fsck", "--full", "--no-dangling")
+		ts.Check(os.RemoveAll(dir))
+	}
+	fetch("0", "refs/*:refs/*")
+	fetch("2", "refs/*:refs/*")
+	const maxRefsAlone = 12
+	listing := strings.Fields(git(ts, "ls-remote", "--refs", url))
+	for i := 1; i < min(len(listing), 2*maxRefsAlone); i += 2 {
+		fetch("2", listing[i]+":"+listing[i])
+	}
+}

@@ -1,0 +1,86 @@
+// Package scenarios drives real clusters with the stock git binary. Most scenarios are scripts in
+// testdata; README.md there lists what they can use.
+package scenarios
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"coppice.dev/coppice/test/devcluster"
+)
+
+// gitEnv is a user with no configuration but a name.
+var gitEnv = []string{
+	"GIT_CONFIG_NOSYSTEM=1", "GIT_TERMINAL_PROMPT=0", "GIT_EDITOR=true", "LC_ALL=C",
+	"GIT_AUTHOR_NAME=Alice", "GIT_AUTHOR_EMAIL=alice@example.com",
+	"GIT_COMMITTER_NAME=Alice", "GIT_COMMITTER_EMAIL=alice@example.com",
+}
+
+// world is what one script works on.
+type world struct {
+	t       *testing.T
+	cluster *devcluster.Cluster
+	repo    string
+	stalled chan struct{}
+}
+
+type worldKey struct{}
+
+func worldOf(ts *testscript.TestScript) *world { return ts.Value(worldKey{}).(*world) }
+
+// commands are added to those of testscript, each from the file that holds it.
+var commands = map[string]func(ts *testscript.TestScript, negated bool, args []string){}
+
+// TestScripts gives each script a new repository on one shared cluster.
+func TestScripts(t *testing.T) {
+	t.Parallel()
+	shared := devcluster.Start(t)
+	var repos atomic.Int32
+	testscript.RunT(scriptT{t}, testscript.Params{
+		Dir:  "testdata",
+		Cmds: commands,
+		Setup: func(env *testscript.Env) error {
+			w := &world{t: env.T().(scriptT).T, cluster: shared, repo: fmt.Sprint("repo", repos.Add(1))}
+			env.Values[worldKey{}] = w
+			env.Vars = append(env.Vars, gitEnv...)
+			env.Setenv("HOME", env.WorkDir)
+			w.export(env.Setenv)
+			_, err := shared.Coppice("repo", "create", w.repo)
+			return err
+		},
+	})
+}
+
+// export tells the script where its repository is.
+func (w *world) export(setenv func(name, value string)) {
+	setenv("REPO", w.repo)
+	setenv("URL", w.cluster.GitURL(0, "alice", w.repo))
+	setenv("COPPICE_URL", w.cluster.Nodes[0].URL)
+	setenv("COPPICE_TOKEN", w.cluster.Token)
+	for i, n := range w.cluster.Nodes {
+		setenv("URL"+strconv.Itoa(i+1), w.cluster.GitURL(i, "alice", w.repo))
+		setenv("HOST"+strconv.Itoa(i+1), strings.TrimPrefix(n.URL, "http://"))
+	}
+}
+
+// scriptT lets a script reach its own *testing.T, which a cluster of its own is tied to.
+type scriptT struct{ *testing.T }
+
+func (t scriptT) Run(name string, f func(testscript.T)) {
+	t.T.Run(name, func(t *testing.T) { f(scriptT{t}) })
+}
+
+func (t scriptT) Verbose() bool { return testing.Verbose() }
+
+// long skips a test unless `make long` asked for it.
+func long(t *testing.T) {
+	if os.Getenv("COPPICE_LONG") == "" {
+		t.Skip("run by `make long`")
+	}
+}
