@@ -138,7 +138,7 @@ func (l *Ledger) buildLine(ctx context.Context, m Move, current *Record, txn *re
 	built := *m.Line
 	switch {
 	case current.has(built.Name):
-		if current.Line.Rank != built.Rank && !slices.Equal(current.Line.Bases, built.Bases) {
+		if current.Line.Shared() && current.Line.Rank != built.Rank && !slices.Equal(current.Line.Bases, built.Bases) {
 			return nil, ErrOutdated // it became shared, and may not be free to take these bases
 		}
 		built.Rank, built.Packs = max(built.Rank, current.Line.Rank), current.Line.Packs

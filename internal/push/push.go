@@ -1,6 +1,7 @@
 // Package push is the steps of a push, in order:
 //
 //	screen.go    apply policy, and turn away what is stale before its pack is decoded
+//	turn.go      let one racer at a time go further
 //	incoming.go  check the pack, and resolve its deltas against stored objects
 //	graph.go     find which of the pushed commits are new, and whether this is a fast-forward
 //	plan.go      choose the line, and give each new commit its position, needs and covers
@@ -28,6 +29,7 @@ import (
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/refstore"
 )
 
 const (
@@ -56,7 +58,7 @@ func New(store *history.Store, config Config) *Pusher {
 	if config.Limits == (packfile.Limits{}) {
 		config.Limits = packfile.DefaultLimits
 	}
-	return &Pusher{store: store, config: config}
+	return &Pusher{store: store, config: config, turns: turns{refs: map[refstore.Key]*turn{}}}
 }
 
 // Request is one push, from a caller who may write to the refs that it names.
@@ -126,9 +128,10 @@ func (s *Pusher) Push(ctx context.Context, req Request) []Result {
 	}
 
 	watch := startWatch()
-	p.screen(ctx, updates)
 	if len(updates) == 1 && req.Buffered {
-		defer p.takeTurn(ctx, updates[0])()
+		defer p.screenInTurn(ctx, updates[0])()
+	} else {
+		p.screen(ctx, updates)
 	}
 	watch.lap(stageScreen)
 

@@ -4,11 +4,9 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"sync"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/protocol"
-	"coppice.dev/coppice/internal/refstore"
 )
 
 const (
@@ -18,8 +16,6 @@ const (
 
 	// screenBatchRefs is how many records are read at a time.
 	screenBatchRefs = 1024
-	// maxTurnWaiters is how many pushes may wait on one gateway for their turn at one ref.
-	maxTurnWaiters = 512
 )
 
 // screen reads the record of each ref, and settles the updates that need no more than that.
@@ -101,64 +97,3 @@ var errUnlisted = &Refusal{Unlisted, "this ref exists but was not listed to you,
 	"it is listed from now on, so run the same command again"}
 
 func (p *push) author() string { return p.Pusher + ":" + p.User }
-
-// takeTurn lets one push at a time on this gateway work on a ref, so that of many racers only one
-// decodes and stores its pack; the others wake to find that they are stale. It returns the function
-// that ends the turn.
-func (p *push) takeTurn(ctx context.Context, u *update) (end func()) {
-	key := refstore.Key{Repo: p.Repo.ID, Name: u.Ref}
-	for !u.settled {
-		taken, ended, err := p.turns.take(key)
-		if taken {
-			return func() { p.turns.end(key) }
-		}
-		if err != nil {
-			u.settle(err)
-			break
-		}
-		select {
-		case <-ended:
-			p.screen(ctx, []*update{u})
-		case <-ctx.Done():
-			u.settle(ctx.Err())
-		}
-	}
-	return func() {}
-}
-
-// turns holds the refs that some push on this gateway is working on.
-type turns struct {
-	mu   sync.Mutex
-	refs map[refstore.Key]*turn
-}
-
-type turn struct {
-	waiters int
-	ended   chan struct{}
-}
-
-// take takes the turn at a ref, or else returns a channel that is closed when the present one ends.
-func (t *turns) take(key refstore.Key) (taken bool, ended <-chan struct{}, err error) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	current := t.refs[key]
-	switch {
-	case current == nil:
-		if t.refs == nil {
-			t.refs = map[refstore.Key]*turn{}
-		}
-		t.refs[key] = &turn{ended: make(chan struct{})}
-		return true, nil, nil
-	case current.waiters == maxTurnWaiters:
-		return false, nil, errBusy
-	}
-	current.waiters++
-	return false, current.ended, nil
-}
-
-func (t *turns) end(key refstore.Key) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	close(t.refs[key].ended)
-	delete(t.refs, key)
-}

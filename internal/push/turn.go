@@ -1,0 +1,81 @@
+package push
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/refstore"
+)
+
+// maxTurnWaiters is how many pushes may wait on one gateway for their turn at one ref.
+const maxTurnWaiters = 512
+
+// screenInTurn screens an update, and lets one push at a time on this gateway go further with its
+// ref. So of many racers only one decodes and stores its pack; the others wake to find that they
+// are stale. It returns the function that ends the turn.
+func (p *push) screenInTurn(ctx context.Context, u *update) (end func()) {
+	key := refstore.Key{Repo: p.Repo.ID, Name: u.Ref}
+	ends := &p.turns.ends[key.Slot()]
+	for {
+		before := ends.Load()
+		if p.screen(ctx, []*update{u}); u.settled {
+			return func() {}
+		}
+		ended, err := p.turns.take(key)
+		if ended == nil && err == nil {
+			if ends.Load() != before { // a winner may have come and gone since the record was read
+				p.screen(ctx, []*update{u})
+			}
+			return func() { p.turns.end(key) }
+		}
+		if err == nil {
+			select {
+			case <-ended:
+				continue
+			case <-ctx.Done():
+				err = ctx.Err()
+			}
+		}
+		u.settle(err)
+		return func() {}
+	}
+}
+
+// turns holds the refs that some push on this gateway is working on.
+type turns struct {
+	mu   sync.Mutex
+	refs map[refstore.Key]*turn
+	// ends counts the turns that have ended, by slot.
+	ends [cluster.Slots]atomic.Uint32
+}
+
+type turn struct {
+	waiters int
+	ended   chan struct{}
+}
+
+// take takes the turn at a ref, or else returns a channel that is closed when the present one ends.
+func (t *turns) take(key refstore.Key) (ended <-chan struct{}, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	current := t.refs[key]
+	switch {
+	case current == nil:
+		t.refs[key] = &turn{ended: make(chan struct{})}
+		return nil, nil
+	case current.waiters == maxTurnWaiters:
+		return nil, errBusy
+	}
+	current.waiters++
+	return current.ended, nil
+}
+
+func (t *turns) end(key refstore.Key) {
+	t.ends[key.Slot()].Add(1)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	close(t.refs[key].ended)
+	delete(t.refs, key)
+}
