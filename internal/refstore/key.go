@@ -12,6 +12,8 @@ type Kind byte
 
 // The kinds of key.
 const (
+	// AnyKind has a Survey visit every kind.
+	AnyKind Kind = 0
 	// KindRef keys are named by a full ref name, and hold its record or a directory marker.
 	KindRef Kind = 'r'
 	// KindHold keys are named by a full ref name, a NUL and a suffix. They keep packs that the

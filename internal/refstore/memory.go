@@ -139,9 +139,11 @@ func (m *Memory) sorted(keep func(Key) bool) []Entry {
 }
 
 // Survey implements Store.
-func (m *Memory) Survey(_ context.Context, _ cluster.ShardID, visit func(Entry) error) (map[cluster.Slot]Fence, error) {
+func (m *Memory) Survey(
+	_ context.Context, _ cluster.ShardID, kind Kind, visit func(Entry) error,
+) (map[cluster.Slot]Fence, error) {
 	m.mu.Lock()
-	entries, floor := m.sorted(func(Key) bool { return true }), m.floor
+	entries, floor := m.sorted(func(k Key) bool { return kind == AnyKind || k.Kind == kind }), m.floor
 	m.mu.Unlock()
 	for _, entry := range entries {
 		if err := visit(entry); err != nil {

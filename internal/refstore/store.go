@@ -34,9 +34,9 @@ type Store interface {
 	// slot, and yields an error rather than come back short, unless the range is Partial.
 	List(ctx context.Context, r Range) iter.Seq2[Entry, error]
 
-	// Survey visits every entry, of every kind and repository, that a shard held at one moment, and
+	// Survey visits every entry of a kind, in any repository, that a shard held at one moment, and
 	// returns the floors of the slots that it owned at that moment. It yields to other traffic.
-	Survey(ctx context.Context, shard cluster.ShardID, visit func(Entry) error) (map[cluster.Slot]Fence, error)
+	Survey(ctx context.Context, shard cluster.ShardID, kind Kind, visit func(Entry) error) (map[cluster.Slot]Fence, error)
 
 	// Raise lifts the floors of every slot to at least floor, or fails having lifted some.
 	Raise(ctx context.Context, floor Fence) error
@@ -46,7 +46,8 @@ type Store interface {
 // version recurs, even when the slot moves. A later state of a key has a greater version.
 type Version uint64
 
-// Absent is the version of a key that does not exist.
+// Absent is the version of a key that does not exist. It can recur, so a transaction that expects
+// nothing else needs a guard of its own against being applied twice, or late.
 const Absent Version = 0
 
 // Entry is a key's state.
@@ -90,10 +91,6 @@ type Txn struct {
 	// Relies holds the oldest epochs that the writer relied on. Zero fields rely on nothing.
 	Relies Fence
 	Steps  []Step
-	// Unsettled is the error of the last try, when a transaction is sent again after ErrUnknown. The
-	// tries then count as one call, and at most one of them is applied: if a key that was to be created
-	// has come and gone since the first, the *ConflictError holds the state in which it was deleted.
-	Unsettled error
 }
 
 // Step requires a key to be at a version, and may then change it.

@@ -32,7 +32,7 @@ type Client struct {
 
 	routes atomic.Pointer[routes]
 	// floor is the highest epoch that any shard has reported.
-	floor  atomic.Int64
+	floor  atomic.Uint64
 	shards sync.Map // cluster.ShardID to *shard
 }
 
@@ -51,6 +51,13 @@ func NewClient(calls Caller, catalog Catalog) *Client {
 // Epoch implements refstore.Store.
 func (c *Client) Epoch() cluster.Epoch {
 	return max(c.catalog.State().Epoch, cluster.Epoch(c.floor.Load()))
+}
+
+// learn notes an epoch that is, or is about to be, a floor.
+func (c *Client) learn(epoch cluster.Epoch) {
+	for old := c.floor.Load(); old < uint64(epoch) && !c.floor.CompareAndSwap(old, uint64(epoch)); {
+		old = c.floor.Load()
+	}
 }
 
 func (c *Client) shard(id cluster.ShardID) *shard {

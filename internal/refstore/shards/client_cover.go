@@ -102,9 +102,7 @@ func (c *Client) Raise(ctx context.Context, floor refstore.Fence) error {
 	var body wire.Writer
 	writeFence(&body, floor)
 	_, err := c.cover(ctx, false, func(s *shard, answers chan<- share) { go s.share(ctx, methodRaise, body, answers) })
-	if err == nil {
-		raiseTo(&c.floor, int64(floor.Highest()))
-	}
+	c.learn(floor.Highest())
 	return err
 }
 

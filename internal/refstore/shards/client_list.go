@@ -47,17 +47,17 @@ func firstPage(r refstore.Range) scanRequest {
 
 // Survey implements refstore.Store.
 func (c *Client) Survey(
-	ctx context.Context, id cluster.ShardID, visit func(refstore.Entry) error,
+	ctx context.Context, id cluster.ShardID, kind refstore.Kind, visit func(refstore.Entry) error,
 ) (map[cluster.Slot]refstore.Fence, error) {
 	s := c.shard(id)
 	moment, err := s.report(ctx)
 	if err != nil {
 		return nil, err
 	}
-	slots := moment.table.owned
+	slots, keys := moment.table.owned, spanOfKind(kind)
 	all := scan{
-		share: share{shard: s, page: &page{rev: moment.rev, slots: slots, next: allEntries.start}, slots: slots},
-		req:   scanRequest{span: allEntries, limit: pageEntries},
+		share: share{shard: s, page: &page{rev: moment.rev, slots: slots, next: keys.start}, slots: slots},
+		req:   scanRequest{span: keys, limit: pageEntries},
 	}
 	for {
 		if ok, err := all.advance(ctx); err != nil {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -22,9 +21,7 @@ const stallDelay = 100 * time.Millisecond
 type shard struct {
 	id     cluster.ShardID
 	client *Client
-	// rev is the highest revision that any member has reported.
-	rev   atomic.Int64
-	reads batcher[*readPart]
+	reads  batcher[*readPart]
 
 	mu sync.Mutex
 	// target is the address of the member to call, if one is known to answer.
@@ -96,8 +93,7 @@ func (s *shard) send(ctx context.Context, addr string, m method, body []byte) (*
 	}
 	in := wire.NewReader(reply)
 	h := readHeading(in)
-	raiseTo(&s.rev, h.rev)
-	raiseTo(&s.client.floor, int64(h.epoch))
+	s.client.learn(h.epoch)
 	return in, h.leads, in.Err()
 }
 

@@ -30,12 +30,6 @@ var (
 	defragKey = []byte("c/defrag")
 )
 
-// deletionKey is rewritten by every swap that deletes from the slot. Its history stands in for
-// tombstones.
-func deletionKey(slot cluster.Slot) []byte {
-	return binary.BigEndian.AppendUint16([]byte("c/deletion/"), uint16(slot))
-}
-
 // An entry's key is entryMark, the kind, the repository and the name.
 const (
 	entryMark        = 'k'
@@ -60,6 +54,13 @@ func decodeKey(b []byte) (refstore.Key, bool) {
 type span struct{ start, end []byte }
 
 var allEntries = span{[]byte{entryMark}, []byte{entryMark + 1}}
+
+func spanOfKind(kind refstore.Kind) span {
+	if kind == refstore.AnyKind {
+		return allEntries
+	}
+	return span{[]byte{entryMark, byte(kind)}, []byte{entryMark, byte(kind) + 1}}
+}
 
 func spanOf(r refstore.Range) span {
 	prefix := encodeKey(refstore.Key{Kind: r.Kind, Repo: r.Repo, Name: r.Prefix})

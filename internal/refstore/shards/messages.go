@@ -44,18 +44,16 @@ var (
 // heading is what a member says of itself in every reply.
 type heading struct {
 	leads bool
-	// rev is a revision that the shard has reached, and epoch its highest floor.
-	rev   int64
+	// epoch is the shard's highest floor.
 	epoch cluster.Epoch
 }
 
 func (h heading) write(w *wire.Writer) {
 	w.Bool(h.leads)
-	w.Int(h.rev)
 	w.Uint(uint64(h.epoch))
 }
 
-func readHeading(r *wire.Reader) heading { return heading{r.Bool(), r.Int(), cluster.Epoch(r.Uint())} }
+func readHeading(r *wire.Reader) heading { return heading{r.Bool(), cluster.Epoch(r.Uint())} }
 
 func writeFence(w *wire.Writer, f refstore.Fence) {
 	w.Uint(uint64(f.Packs))
@@ -129,19 +127,11 @@ func readQueries(r *wire.Reader) []refstore.Query {
 	return queries
 }
 
-// swapRequest is one try at a transaction.
-type swapRequest struct {
-	refstore.Txn
-	// since is a revision that the shard had reached before the first try was sent.
-	since int64
-}
-
-func (s swapRequest) encode() []byte {
-	w := make(wire.Writer, 0, s.Size()+32*len(s.Steps)+32)
-	w.Int(s.since)
-	writeFence(&w, s.Relies)
-	w.Len(len(s.Steps))
-	for _, step := range s.Steps {
+func encodeTxn(txn refstore.Txn) []byte {
+	w := make(wire.Writer, 0, txn.Size()+32*len(txn.Steps)+32)
+	writeFence(&w, txn.Relies)
+	w.Len(len(txn.Steps))
+	for _, step := range txn.Steps {
 		writeKey(&w, step.Key)
 		w.Uint(uint64(step.Expect))
 		w.Bool(step.Delete)
@@ -153,20 +143,18 @@ func (s swapRequest) encode() []byte {
 	return w
 }
 
-func readSwapRequest(r *wire.Reader) swapRequest {
-	s := swapRequest{since: r.Int()}
-	s.Relies = readFence(r)
-	s.Steps = make([]refstore.Step, r.Len())
-	for i := range s.Steps {
-		s.Steps[i] = refstore.Step{Key: readKey(r), Expect: refstore.Version(r.Uint()), Delete: r.Bool()}
+func readTxn(r *wire.Reader) refstore.Txn {
+	txn := refstore.Txn{Relies: readFence(r), Steps: make([]refstore.Step, r.Len())}
+	for i := range txn.Steps {
+		txn.Steps[i] = refstore.Step{Key: readKey(r), Expect: refstore.Version(r.Uint()), Delete: r.Bool()}
 		if r.Bool() {
-			s.Steps[i].Put = r.Bytes()
+			txn.Steps[i].Put = r.Bytes()
 		}
 	}
-	return s
+	return txn
 }
 
-// verdict is how a try ended. Only applied and unknown may have written anything.
+// verdict is how a swap ended. Only applied and unknown may have written anything.
 type verdict byte
 
 const (
@@ -176,10 +164,6 @@ const (
 	fenced
 	// moved: the shard does not own the slot.
 	moved
-	// recreated: a key to be created has been deleted since the first try.
-	recreated
-	// forgotten: the shard can no longer tell whether that is so.
-	forgotten
 	busy
 	full
 	// overtaken: what the swap was planned from changed before the log applied it. It is planned again.
@@ -187,7 +171,7 @@ const (
 )
 
 var verdictNames = [...]string{
-	"unknown", "applied", "conflict", "fenced", "moved", "recreated", "forgotten", "busy", "full", "overtaken",
+	"unknown", "applied", "conflict", "fenced", "moved", "busy", "full", "overtaken",
 }
 
 // swapReply is a verdict, with whichever field explains it.

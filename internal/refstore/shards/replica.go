@@ -33,9 +33,8 @@ type replica struct {
 	reading sync.RWMutex
 	open    bool
 
-	// table is the latest that any view has decoded, and rev the highest revision seen.
+	// table is the latest that any view has decoded.
 	table atomic.Pointer[table]
-	rev   atomic.Int64
 
 	// reign ends when another leader is known, for what was proposed before may then be lost.
 	reign atomic.Pointer[context.Context]
@@ -125,7 +124,7 @@ func (r *replica) trackLeader(ctx context.Context) {
 func (r *replica) leads() bool { return r.etcd.Leader() == r.etcd.MemberID() }
 
 func (r *replica) heading() heading {
-	h := heading{leads: r.leads(), rev: r.rev.Load()}
+	h := heading{leads: r.leads()}
 	if t := r.table.Load(); t != nil {
 		h.epoch = t.highest
 	}
@@ -158,13 +157,6 @@ func (r *replica) explain(err error) error {
 		return fmt.Errorf("%w: %w", errNotNow, err)
 	}
 	return err
-}
-
-// raiseTo lifts v to at least n.
-func raiseTo(v *atomic.Int64, n int64) {
-	for old := v.Load(); old < n && !v.CompareAndSwap(old, n); {
-		old = v.Load()
-	}
 }
 
 // sleep reports whether d passed before ctx ended.

@@ -87,7 +87,6 @@ func (r *replica) propose(txn *pb.TxnRequest) (*pb.TxnResponse, error) {
 	case err != nil:
 		return nil, fmt.Errorf("%w: %w", refstore.ErrUnknown, err)
 	}
-	raiseTo(&r.rev, done.Header.Revision)
 	return done, nil
 }
 

@@ -47,10 +47,9 @@ func (r *replica) serveScan(ctx context.Context, in *wire.Reader, out *wire.Writ
 	if err := in.Done(); err != nil {
 		return err
 	}
-	if req.rev == 0 || req.rev > r.rev.Load() {
-		if err := r.barrier(ctx); err != nil {
-			return err
-		}
+	// An earlier revision needs this too, for it may have come from a member that was further on.
+	if err := r.barrier(ctx); err != nil {
+		return err
 	}
 	if req.rev != 0 {
 		r.pins.hold(req.rev)

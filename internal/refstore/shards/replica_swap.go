@@ -1,22 +1,17 @@
 package shards
 
 import (
-	"cmp"
 	"context"
 	"errors"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/wire"
 )
 
-// maxDeletionsRecalled bounds the search of a slot's deletions for one key (I7).
-const maxDeletionsRecalled = 64
-
 func (r *replica) serveSwap(ctx context.Context, in *wire.Reader, out *wire.Writer) error {
-	req := readSwapRequest(in)
+	req := readTxn(in)
 	if err := errors.Join(in.Done(), req.Check()); err != nil {
 		return err
 	}
@@ -32,7 +27,7 @@ func (r *replica) serveSwap(ctx context.Context, in *wire.Reader, out *wire.Writ
 // swap trusts this member's copy enough to propose a write, because the log checks it again. It
 // refuses one only after a barrier, because the copy may be stale. So a winner needs no barrier, and
 // a loser no write.
-func (r *replica) swap(ctx context.Context, req swapRequest) (swapReply, error) {
+func (r *replica) swap(ctx context.Context, req refstore.Txn) (swapReply, error) {
 	for fresh := false; ; {
 		reply, err := r.trySwap(ctx, req, fresh)
 		switch {
@@ -52,7 +47,7 @@ func (r *replica) swap(ctx context.Context, req swapRequest) (swapReply, error) 
 }
 
 // trySwap takes a turn at the transaction's keys, and proposes it if it still looks right.
-func (r *replica) trySwap(ctx context.Context, req swapRequest, doomed bool) (swapReply, error) {
+func (r *replica) trySwap(ctx context.Context, req refstore.Txn, doomed bool) (swapReply, error) {
 	// A swap that has been found wanting once most likely is again, and need not queue to be told.
 	if doomed {
 		if p, refusal, err := r.plan(req); p == nil {
@@ -76,18 +71,18 @@ func (r *replica) trySwap(ctx context.Context, req swapRequest, doomed bool) (sw
 }
 
 // plan returns the write that carries out a swap, or else the reason to refuse it.
-func (r *replica) plan(req swapRequest) (p *plan, refusal swapReply, err error) {
+func (r *replica) plan(req refstore.Txn) (p *plan, refusal swapReply, err error) {
 	err = r.look(brief, 0, func(v view) (err error) {
 		p, refusal, err = v.plan(req)
 		return err
 	})
-	if p != nil && onlyCreates(req.Txn) && r.full.Load() {
+	if p != nil && onlyCreates(req) && r.full.Load() {
 		return nil, swapReply{verdict: full}, nil
 	}
 	return p, refusal, err
 }
 
-func (v view) plan(req swapRequest) (*plan, swapReply, error) {
+func (v view) plan(req refstore.Txn) (*plan, swapReply, error) {
 	slot := v.table.slots[req.Slot()]
 	if slot.tenure != owned {
 		return nil, swapReply{verdict: moved, peer: slot.peer}, nil
@@ -101,27 +96,13 @@ func (v view) plan(req swapRequest) (*plan, swapReply, error) {
 		current[i], lost = e, lost || e.Version != step.Expect
 		txn.Compare = append(txn.Compare, unchanged(encodeKey(step.Key), rev))
 	}
-	if onlyCreates(req.Txn) {
-		key := deletionKey(req.Slot())
-		rev, err := v.modified(key)
-		if err != nil {
-			return nil, swapReply{}, err
-		}
-		switch deleted, err := v.recall(req, rev, current); {
-		case errors.Is(err, mvcc.ErrCompacted):
-			return nil, swapReply{verdict: forgotten}, nil
-		case deleted || err != nil:
-			return nil, swapReply{verdict: recreated, current: current}, err
-		}
-		txn.Compare = append(txn.Compare, unchanged(key, rev))
-	}
 	switch {
 	case lost:
 		return nil, swapReply{verdict: conflict, current: current}, nil
 	case !slot.floor.Admits(req.Relies):
 		return nil, swapReply{verdict: fenced, floor: slot.floor}, nil
 	}
-	txn.Success = writes(req.Txn, slot.generation)
+	txn.Success = writes(req, slot.generation)
 	p := &plan{txn: txn, tableRev: v.table.rev, generation: slot.generation, done: make(chan struct{})}
 	p.bytes = 2*req.Size() + stepBytes*len(req.Steps)
 	return p, swapReply{}, nil
@@ -129,24 +110,18 @@ func (v view) plan(req swapRequest) (*plan, swapReply, error) {
 
 func writes(txn refstore.Txn, generation uint32) []*pb.RequestOp {
 	var ops []*pb.RequestOp
-	deletes := false
 	for _, step := range txn.Steps {
 		key := encodeKey(step.Key)
 		if step.Put != nil {
 			ops = append(ops, put(key, encodeValue(key, versionAt(generation, 0), step.Put)))
 		} else if step.Delete && step.Expect != refstore.Absent {
-			ops, deletes = append(ops, remove(key)), true
+			ops = append(ops, remove(key))
 		}
-	}
-	if deletes {
-		ops = append(ops, put(deletionKey(txn.Slot()), nil))
 	}
 	return ops
 }
 
-// onlyCreates reports whether a transaction writes, and leaves alone every key that exists. Any other
-// spoils its own condition for good, because versions do not recur. This kind could be applied a
-// second time, or long after its writer was told no, once somebody has deleted the key.
+// onlyCreates reports whether a transaction adds keys, and leaves alone every key that exists.
 func onlyCreates(txn refstore.Txn) bool {
 	creates := false
 	for _, step := range txn.Steps {
@@ -156,30 +131,4 @@ func onlyCreates(txn refstore.Txn) bool {
 		creates = creates || step.Put != nil
 	}
 	return creates
-}
-
-// recall walks back through the slot's deletions, from the one at rev to the swap's first try, and
-// reports whether any took a key that the swap creates. It leaves in states the earliest state so
-// deleted, which is the only one that a try can have led to.
-func (v view) recall(req swapRequest, rev int64, states []refstore.Entry) (deleted bool, err error) {
-	key := deletionKey(req.Slot())
-	for n := 0; rev > req.since && err == nil; n++ {
-		before, after := v.at(rev-1), v.at(rev)
-		// A slot's arrival leaves a value here, for what came before it is in another shard's log.
-		if arrival, _, err := after.get(key); err != nil || len(arrival) > 0 || n == maxDeletionsRecalled {
-			return false, cmp.Or(err, mvcc.ErrCompacted)
-		}
-		for i, step := range req.Steps {
-			was, _, errBefore := before.entry(step.Key)
-			is, _, errAfter := after.entry(step.Key)
-			if err := cmp.Or(errBefore, errAfter); err != nil {
-				return false, err
-			}
-			if step.Put != nil && was.Version != refstore.Absent && is.Version == refstore.Absent {
-				states[i], deleted = was, true
-			}
-		}
-		rev, err = before.modified(key)
-	}
-	return deleted, err
 }

@@ -184,7 +184,6 @@ func (r *replica) flip(ctx context.Context, m *move, source *shard) error {
 		e.ops = append(e.ops, m.put())
 		for slot, generation := range m.Slots {
 			e.slots[slot] = slotState{tenure: owned, generation: generation + 1, floor: last.table.slots[slot].floor}
-			e.ops = append(e.ops, put(deletionKey(slot), []byte{format}))
 		}
 	})
 	if err == nil {

@@ -41,7 +41,6 @@ func (r *replica) look(mode mvcc.ReadTxMode, rev int64, see func(view) error) er
 	}
 	v := view{txn: r.etcd.KV().Read(mode, traceutil.TODO()), rev: rev}
 	defer v.txn.End()
-	raiseTo(&r.rev, v.txn.Rev())
 	if rev == 0 {
 		v.rev = v.txn.Rev()
 	}

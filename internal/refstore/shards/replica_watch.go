@@ -25,50 +25,46 @@ func (r *replica) serveWatch(ctx context.Context, in *wire.Reader, out *wire.Wri
 		return err
 	}
 	reply := &watchReply{next: req.from}
-	for deadline := time.Now().Add(watchPoll); ; {
-		behind := false
+	for deadline := time.Now().Add(watchPoll); ctx.Err() == nil; {
+		ready, rest := req.from == 0, watchInterval
 		err := r.look(lengthy, 0, func(v view) (err error) {
-			if req.from == 0 {
+			if ready {
 				reply.next = markAt(v.rev+1, 0)
-				return nil
+			} else if ready, err = r.readEvents(v, req, reply); reply.next.rev() <= v.rev {
+				rest = time.Millisecond
 			}
-			err = r.readEvents(v, req, reply)
-			behind = reply.next.rev() <= v.rev
 			return err
 		})
 		if err != nil {
 			return err
 		}
-		if req.from == 0 || len(reply.events) > 0 || reply.source != 0 || time.Now().After(deadline) {
-			break
+		if ready || time.Now().After(deadline) {
+			reply.write(out)
+			return nil
 		}
-		if behind {
-			sleep(ctx, time.Millisecond)
-		} else {
-			sleep(ctx, watchInterval)
-		}
-		if ctx.Err() != nil {
-			return errNotNow
-		}
+		sleep(ctx, rest)
 	}
-	reply.write(out)
-	return nil
+	return errNotNow
 }
 
-// readEvents adds to the reply from its mark on.
-func (r *replica) readEvents(v view, req watchRequest, reply *watchReply) error {
+// readEvents adds to the reply from its mark on, and reports whether it should be sent now.
+func (r *replica) readEvents(v view, req watchRequest, reply *watchReply) (ready bool, err error) {
 	size := 0
 	reached, err := r.readLog(v, reply.next.rev()-1, func(c change) error {
-		// A reply has one source, which must come before all its events.
-		if c.number == 0 && (size >= pageBytes || reply.source != 0 || c.chore && len(reply.events) > 0) {
+		if c.number == 0 && size >= pageBytes {
 			return errEnough
 		}
 		if bytes.Equal(c.key, moveKey) && !c.deleted {
 			m, err := decodeMove(c.value)
-			if err == nil && m.Phase == phaseRelease {
-				reply.source, reply.sourceMark = m.From, markAt(m.Rev+1, 0)
+			if err != nil || m.Phase != phaseRelease {
+				return err
 			}
-			return err
+			// An arrival starts a reply, so that nothing before it is held back with it. Otherwise two
+			// shards that had traded slots could each wait for the other.
+			if ready = true; c.rev > req.from.rev() {
+				return errEnough
+			}
+			reply.source, reply.sourceMark = m.From, markAt(m.Rev+1, 0)
 		}
 		if c.chore || markAt(c.rev, c.number) < reply.next || !req.contains(c.key) {
 			return nil
@@ -84,5 +80,5 @@ func (r *replica) readEvents(v view, req watchRequest, reply *watchReply) error 
 		return err
 	})
 	reply.next = max(reply.next, markAt(reached+1, 0))
-	return err
+	return ready || len(reply.events) > 0, err
 }

@@ -1,0 +1,168 @@
+package shards
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/quorum"
+	"coppice.dev/coppice/internal/quorum/quorumtest"
+	"coppice.dev/coppice/internal/refstore/storetest"
+	"coppice.dev/coppice/internal/rpc"
+)
+
+// rig is real shards on real sockets, with a catalog of its own and a way to meddle with calls.
+type rig struct {
+	t       testing.TB
+	groups  map[cluster.ShardID]*quorumtest.Group
+	state   atomic.Pointer[cluster.State]
+	servers sync.Map // cluster.NodeID to *Server
+	running sync.WaitGroup
+
+	// cut holds the addresses of the nodes that calls get to neither in nor out.
+	cut    sync.Map
+	meddle atomic.Pointer[meddler]
+}
+
+// meddler stands between every client and the network. It makes the call with send, or does not.
+type meddler func(ctx context.Context, m rpc.Method, send func() ([]byte, error)) ([]byte, error)
+
+// newRig starts shards of the given size, and spreads the slots over the first owning of them.
+func newRig(t testing.TB, shards, owning, size int) *rig {
+	r := &rig{t: t, groups: map[cluster.ShardID]*quorumtest.Group{}}
+	t.Cleanup(r.running.Wait)
+	state := &cluster.State{Epoch: 1, Nodes: map[cluster.NodeID]cluster.Node{}, Shards: map[cluster.ShardID]cluster.Shard{}}
+	for id := cluster.ShardID(1); int(id) <= shards; id++ {
+		r.groups[id] = quorumtest.StartShard(t, quorum.Group(id), cluster.NodeID(10*id), size)
+		shard := cluster.Shard{ID: id}
+		for _, n := range r.groups[id].Nodes {
+			state.Nodes[n.ID], shard.Members = cluster.Node{ID: n.ID, Addr: n.Addr}, append(shard.Members, n.ID)
+		}
+		state.Shards[id] = shard
+	}
+	for slot := range state.Owners {
+		state.Owners[slot] = cluster.ShardID(1 + slot%owning)
+	}
+	r.state.Store(state)
+	for id, g := range r.groups {
+		for _, n := range g.Nodes {
+			r.serve(id, n)
+		}
+	}
+	client := r.client()
+	for id := range r.groups {
+		quorumtest.Await(t, "the shard's table", func() bool { _, err := client.shard(id).report(t.Context()); return err == nil })
+	}
+	return r
+}
+
+func (r *rig) State() *cluster.State { return r.state.Load() }
+
+func (r *rig) ids() []cluster.ShardID { return slices.Sorted(maps.Keys(r.groups)) }
+
+func (r *rig) serve(id cluster.ShardID, n *quorumtest.Node) {
+	server, member := NewServer(n.RPC, NewClient(line{r, n.Client, n.Addr}, r)), n.Member
+	r.servers.Store(n.ID, server)
+	r.running.Go(func() { server.Run(context.Background(), id, member) })
+}
+
+func (r *rig) restart(id cluster.ShardID, i int) {
+	r.groups[id].Restart(i)
+	r.serve(id, r.groups[id].Nodes[i])
+}
+
+// leader returns the replica that leads a shard.
+func (r *rig) leader(id cluster.ShardID) (found *replica) {
+	quorumtest.Await(r.t, "a replica that leads", func() bool {
+		found = r.replica(id, r.groups[id].Leader())
+		return found != nil
+	})
+	return found
+}
+
+func (r *rig) replica(id cluster.ShardID, i int) *replica {
+	server, _ := r.servers.Load(r.groups[id].Nodes[i].ID)
+	server.(*Server).mu.RLock()
+	defer server.(*Server).mu.RUnlock()
+	return server.(*Server).replicas[id]
+}
+
+// client returns the client of a new gateway.
+func (r *rig) client() *Client {
+	creds, err := rpc.NewCredentials(quorumtest.Secret)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	calls := rpc.NewClient(creds, "", nil)
+	r.t.Cleanup(calls.Close)
+	return NewClient(line{r, calls, ""}, r)
+}
+
+func (r *rig) fixture() storetest.Fixture {
+	return storetest.Fixture{T: r.t.(*testing.T), Store: r.client(), Repo: 1}
+}
+
+// isolate cuts a node off from everyone, without closing a connection, until heal is called.
+func (r *rig) isolate(id cluster.ShardID, i int) (heal func()) {
+	node := r.groups[id].Nodes[i]
+	r.cut.Store(node.Addr, true)
+	victim, mends := node.Member.Server(), []func(){func() { r.cut.Delete(node.Addr) }}
+	for _, n := range r.groups[id].Nodes {
+		if other := n.Member.Server(); n != node && other != nil && victim != nil {
+			other.CutPeer(victim.MemberID())
+			victim.CutPeer(other.MemberID())
+			mends = append(mends, func() { other.MendPeer(victim.MemberID()); victim.MendPeer(other.MemberID()) })
+		}
+	}
+	return func() {
+		for _, mend := range mends {
+			mend()
+		}
+	}
+}
+
+func (r *rig) meddleWith(m meddler) { r.meddle.Store(&m) }
+
+// countCalls counts the calls of a method from now on.
+func (r *rig) countCalls(want method) *atomic.Int64 {
+	count := new(atomic.Int64)
+	r.meddleWith(func(_ context.Context, m rpc.Method, send func() ([]byte, error)) ([]byte, error) {
+		if m == want.name {
+			count.Add(1)
+		}
+		return send()
+	})
+	return count
+}
+
+// line is one node's calls, as the rig lets them through.
+type line struct {
+	rig   *rig
+	calls *rpc.Client
+	self  string
+}
+
+func (l line) Call(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error) {
+	return l.pass(ctx, addr, m, func() ([]byte, error) { return l.calls.Call(ctx, addr, m, req) })
+}
+
+func (l line) CallBulk(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error) {
+	return l.pass(ctx, addr, m, func() ([]byte, error) { return l.calls.CallBulk(ctx, addr, m, req) })
+}
+
+func (l line) pass(ctx context.Context, addr string, m rpc.Method, send func() ([]byte, error)) ([]byte, error) {
+	_, to := l.rig.cut.Load(addr)
+	if _, from := l.rig.cut.Load(l.self); to != from {
+		<-ctx.Done()
+		return nil, fmt.Errorf("%w: %w", rpc.ErrNoReply, ctx.Err())
+	}
+	if meddle := l.rig.meddle.Load(); meddle != nil && *meddle != nil {
+		return (*meddle)(ctx, m, send)
+	}
+	return send()
+}
