@@ -121,3 +121,6 @@ func (l *Line) Root(ctx context.Context, at line.Position) (Root, error) {
 	root, err := p.Root(ctx, at)
 	return Root{root, l}, err
 }
+
+// Repo is the repository that the line belongs to.
+func (l *Line) Repo() *cluster.Repo { return l.reader.Repo }

@@ -1,0 +1,95 @@
+package fetch
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/line"
+)
+
+// ancestry is the history of some commits, cut off at others. It is walked newest first, and only as
+// far back as it is asked about.
+type ancestry struct {
+	cut set
+	// covered spares most of the walk, but holds only if nothing is cut off.
+	covered map[line.ID]line.Position
+	known   set
+	// pending are known, and their parents not yet. The newest is last.
+	pending []history.Root
+}
+
+func newAncestry(tips []history.Root, cut set) *ancestry {
+	a := &ancestry{cut: cut, covered: map[line.ID]line.Position{}, known: set{}}
+	for _, tip := range tips {
+		a.add(tip)
+	}
+	return a
+}
+
+// compareRoots puts every root after its parents.
+func compareRoots(a, b history.Root) int {
+	return cmp.Or(cmp.Compare(height(a.Line), height(b.Line)), cmp.Compare(a.Position, b.Position))
+}
+
+func (a *ancestry) add(root history.Root) {
+	if len(a.cut) == 0 {
+		for _, m := range root.Covers {
+			a.covered[m.Line] = max(a.covered[m.Line], m.Position)
+		}
+	}
+	if a.known.add(root.ID) && !a.cut.has(root.ID) {
+		at, _ := slices.BinarySearchFunc(a.pending, root, compareRoots)
+		a.pending = slices.Insert(a.pending, at, root)
+	}
+}
+
+func (a *ancestry) holds(root history.Root) bool {
+	return a.known.has(root.ID) || root.Position <= a.covered[root.Line.ID]
+}
+
+// reaches reports whether the history holds a commit. A commit that was copied to another line may
+// be older there, so each copy that is met is tried too.
+func (a *ancestry) reaches(ctx context.Context, root history.Root) (bool, error) {
+	for !a.holds(root) && len(a.pending) > 0 && len(a.known) < maxWalkedCommits {
+		newest := a.pending[len(a.pending)-1]
+		if compareRoots(newest, root) < 0 {
+			return a.reachesCopy(ctx, root)
+		}
+		a.pending = a.pending[:len(a.pending)-1]
+		parents, err := newest.ParentRoots(ctx)
+		if err != nil {
+			return false, err
+		}
+		for _, parent := range parents {
+			a.add(parent)
+		}
+	}
+	return a.holds(root), nil
+}
+
+// reachesCopy looks for the commit on the lines of what is left to walk.
+func (a *ancestry) reachesCopy(ctx context.Context, root history.Root) (bool, error) {
+	tried := map[line.ID]bool{root.Line.ID: true}
+	for _, from := range slices.Backward(a.pending) {
+		scope, err := from.Closure(ctx)
+		if err != nil {
+			return false, err
+		}
+		for _, span := range scope {
+			if tried[span.Line.ID] {
+				continue
+			}
+			tried[span.Line.ID] = true
+			other, found, err := history.Scope{span.Line.Whole()}.FindRoot(ctx, root.ID)
+			if err != nil {
+				return false, err
+			}
+			if found && compareRoots(other, root) < 0 {
+				return a.reaches(ctx, other)
+			}
+		}
+	}
+	return false, nil
+}

@@ -1,0 +1,197 @@
+package fetch
+
+import (
+	"context"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/line"
+	"coppice.dev/coppice/internal/pack"
+)
+
+const (
+	// smallSpanEntries is the size up to which a span's ids are always remembered.
+	smallSpanEntries = 4096
+	// lookupCost is roughly how many ids can be remembered in the time of one lookup in an index.
+	lookupCost = 4
+	// Past roomyIDs only small spans are remembered, and past maxIDs the fetch is refused (I7).
+	roomyIDs = 1 << 20
+	maxIDs   = 8 << 20
+)
+
+var errTooLarge = refuse("this fetch is too large to plan at once; ask for fewer refs or a smaller depth at a time")
+
+// copier plans a pack from spans of lines. A line holds each object once and its deltas point
+// backward, so one line can be sent as it lies. The work is in what lines repeat of each other: Git
+// rejects a pack that holds an object twice, or holds it after a delta that took the client's own copy
+// as its base (I6). The ids that must not come again are remembered if they are few, and are otherwise
+// looked up where they are stored, so that a clone needs no set of all its objects.
+type copier struct {
+	plan
+	gap    *gap
+	filter filter
+	// wanted are spared by the filter, for a ref may point straight at a tree or blob.
+	wanted set
+	// thin says that deltas may lean on what is covered. whole says that nothing is.
+	thin, whole bool
+
+	remembered set
+	indexed    history.Scope
+	isIndexed  map[line.ID]bool
+}
+
+// stretch is the part of a span that one pack holds.
+type stretch struct {
+	pack *pack.Reader
+	pack.Extent
+}
+
+func (s *session) planCopy(ctx context.Context) (*plan, error) {
+	if s.boundary != nil {
+		clear(s.gap.covered) // a shallow client's haves prove nothing about prefixes
+	}
+	if err := s.includeTagsOfGap(ctx); err != nil {
+		return nil, err
+	}
+	c := copier{plan: plan{method: "copy"}, gap: &s.gap, filter: s.filter, remembered: set{}}
+	c.thin, c.whole = s.Args.ThinPack, len(s.gap.covered) == 0
+	if s.filter != (filter{}) {
+		c.wanted = make(set, len(s.wants))
+		for _, w := range s.wants {
+			c.wanted.add(w.id)
+		}
+	}
+	return c.addSpans(ctx, s.gap.spans())
+}
+
+func (c *copier) addSpans(ctx context.Context, spans history.Scope) (*plan, error) {
+	stretches, counts := make([][]stretch, len(spans)), make([]int64, len(spans))
+	var rest int64
+	for i, span := range spans {
+		var err error
+		if stretches[i], counts[i], err = locate(ctx, span); err != nil {
+			return nil, err
+		}
+		rest += counts[i]
+	}
+	for i, span := range spans {
+		rest -= counts[i]
+		if err := c.addSpan(ctx, span, stretches[i], counts[i], rest); err != nil {
+			return nil, err
+		}
+	}
+	return &c.plan, nil
+}
+
+// locate returns where a span is stored, and how many entries it has.
+func locate(ctx context.Context, span history.Span) (stretches []stretch, count int64, err error) {
+	for i := span.Line.PackAt(span.After + 1); i < len(span.Line.Packs) && span.Line.Packs[i].After < span.Last; i++ {
+		p, err := span.Line.Pack(ctx, i)
+		if err != nil {
+			return nil, 0, err
+		}
+		x, err := p.Extent(ctx, span.After, span.Last)
+		if err != nil {
+			return nil, 0, err
+		}
+		stretches, count = append(stretches, stretch{p, x}), count+int64(x.Count)
+	}
+	return stretches, count, nil
+}
+
+// addSpan plans a span of count entries, which rest more will follow.
+func (c *copier) addSpan(ctx context.Context, span history.Span, stretches []stretch, count, rest int64) error {
+	remember := count <= smallSpanEntries || count <= lookupCost*rest && int64(len(c.remembered))+count <= roomyIDs
+	asItLies := c.objects == 0 && c.filter == filter{} && (c.whole || c.thin && len(span.Line.Bases) == 0)
+	if asItLies && rest == 0 {
+		remember = false
+	}
+	if !remember && c.thin && !c.whole {
+		for _, base := range span.Line.Bases {
+			c.index(base.ID) // its deltas may lean on any of them
+		}
+	}
+	for _, part := range stretches {
+		if asItLies && !remember {
+			c.copyRun(part.pack, part.Extent)
+			continue
+		}
+		for e, err := range part.pack.Entries(ctx, part.Extent) {
+			if err == nil {
+				err = c.addEntry(ctx, history.Entry{Entry: e, Line: span.Line, Pack: part.pack}, remember)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	if !remember && rest > 0 {
+		c.index(span.Line.ID)
+	}
+	if len(c.remembered) > maxIDs {
+		return errTooLarge
+	}
+	return nil
+}
+
+// index has later entries looked up in all that deltas may lean on of a line.
+func (c *copier) index(id line.ID) {
+	span, needed := c.gap.prefix(id)
+	if !needed || c.isIndexed[id] {
+		return
+	}
+	if !c.thin {
+		span.After = c.gap.covered[id]
+	}
+	if c.isIndexed == nil {
+		c.isIndexed = map[line.ID]bool{}
+	}
+	c.indexed, c.isIndexed[id] = append(c.indexed, span), true
+}
+
+func (c *copier) addEntry(ctx context.Context, e history.Entry, remember bool) error {
+	if c.filter.omits(e) && !c.wanted.has(e.ID) || c.remembered.has(e.ID) {
+		return nil
+	}
+	excluded := c.filter.excludes(e.Type, e.Size)
+	if !excluded { // else the indexed lines may hold it and not have sent it
+		if _, repeat, err := c.indexed.FindEntry(ctx, e.ID); repeat || err != nil {
+			return err
+		}
+	}
+	if remember || excluded {
+		c.remembered.add(e.ID)
+	}
+	base, usable, err := c.baseOf(ctx, e, remember)
+	if err != nil {
+		return err
+	}
+	if !usable {
+		c.encode(encoding{scope: history.Scope{{Line: e.Line, After: e.Position - 1, Last: e.Position}}, id: e.ID})
+		return nil
+	}
+	if remember && !base.IsZero() {
+		c.remembered.add(base)
+	}
+	c.copyEntry(e)
+	return nil
+}
+
+// baseOf reports whether the client can use an entry as it is stored. It reads the id of the entry's
+// base only if that is in doubt, or must be remembered.
+func (c *copier) baseOf(ctx context.Context, e history.Entry, remember bool) (object.ID, bool, error) {
+	// A delta has the type of its base, so only a limit on size can part an entry that passes from it.
+	filtered := c.filter.concerns(e.Type)
+	if e.Depth == 0 || !filtered && (c.whole || c.thin && !remember) {
+		return object.ID{}, true, nil
+	}
+	id, err := e.Base(ctx)
+	if err != nil || !filtered && c.thin || c.remembered.has(id) {
+		return id, true, err
+	}
+	base, err := e.FindBase(ctx, id)
+	if err != nil {
+		return id, false, err
+	}
+	return id, !c.filter.excludes(base.Type, base.Size) && (c.thin || c.gap.holds(base.Line.ID, base.Position)), nil
+}

@@ -1,0 +1,139 @@
+// Package fetch answers Git's requests for objects from the entries that pushes stored. Every pack
+// that it sends is closed, holds each object once, and puts bases before their deltas (I6).
+//
+// A fetch resolves its wants to lines (wants.go), learns what the client has (haves.go), and makes a
+// plan in one of two ways. As a rule it copies the spans of lines that lie between the two, and
+// inflates nothing (copy.go). A shallow client owns no prefix of any line, so its objects are picked by
+// a walk (shallow.go, walk.go, pick.go). Neither way searches for deltas.
+package fetch
+
+import (
+	"context"
+	"fmt"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/line"
+)
+
+// CapabilityV2 is the line with which version 2 offers the fetch command.
+const CapabilityV2 = "fetch=shallow wait-for-done filter ref-in-want"
+
+// CapabilitiesV0 are what version 0 offers for a fetch.
+var CapabilitiesV0 = protocol.Capabilities{
+	"multi_ack", "multi_ack_detailed", "no-done", "thin-pack", "side-band", "side-band-64k", "ofs-delta",
+	"shallow", "deepen-since", "deepen-not", "deepen-relative", "no-progress", "include-tag", "filter",
+	"allow-tip-sha1-in-want", "allow-reachable-sha1-in-want",
+}
+
+// Config is a Fetcher's settings. The zero Config works.
+type Config struct {
+	// ScratchDir is where checkouts are cached, in files that have no name.
+	ScratchDir string
+	// CheckoutBytes bounds that cache. Zero means DefaultCheckoutBytes.
+	CheckoutBytes int64
+}
+
+// Fetcher serves fetches of every repository. It is safe for concurrent use.
+type Fetcher struct {
+	store   *history.Store
+	encoder *encoder
+}
+
+// New returns a Fetcher that reads from store.
+func New(store *history.Store, config Config) *Fetcher {
+	return &Fetcher{store: store, encoder: newEncoder(config)}
+}
+
+// Request is one fetch, and what the gateway knows of its caller.
+type Request struct {
+	Repo *cluster.Repo
+	Args *protocol.FetchRequest
+	// Notice is shown in the user's terminal before the pack.
+	Notice string
+	// Listed returns the tips that the caller would be shown. It is asked only when cheaper ways to
+	// find a commit have failed.
+	Listed func(context.Context) ([]ledger.Tip, error)
+	// Tags returns the tags that the caller would be shown. They may be stale.
+	Tags func(context.Context) ([]ledger.Tip, error)
+	// Origin is the scheme and host by which the caller reached the cluster, if it came over HTTP.
+	Origin string
+}
+
+// Served is what came of a Request.
+type Served struct {
+	// Sent says that a whole pack went out. The other fields are set only then.
+	Sent bool
+	// Trunk is the newest wanted commit on trunk's line, which is TrunkLine. It is zero if none was.
+	Trunk     object.ID
+	TrunkLine line.ID
+	// Fresh says that the client had no history, or asked for a new shallow boundary.
+	Fresh bool
+}
+
+// Refusal is a request that cannot be served as it stands. Its text is meant for the user.
+type Refusal struct{ Message string }
+
+func (r *Refusal) Error() string { return r.Message }
+
+func refuse(format string, args ...any) error {
+	return &Refusal{Message: fmt.Sprintf(format, args...)}
+}
+
+// session is what has been worked out about a Request from one reading of the records.
+type session struct {
+	Request
+	reader *history.Reader
+	filter filter
+
+	wants []want
+	// refs are the tips of Args.WantRefs, in that order.
+	refs []object.ID
+	gap  gap
+	// haves are the commits that the client offered and that were found.
+	haves []history.Root
+	// boundary is set if the client is shallow, or asks to be.
+	boundary *boundary
+
+	// listed and privateRoots are filled in at their first use.
+	listed       map[object.ID]string
+	privateRoots map[object.ID][]history.Span
+}
+
+// open resolves a request's wants and its shallow boundary.
+func (f *Fetcher) open(ctx context.Context, request Request, reader *history.Reader) (*session, error) {
+	s := &session{Request: request, reader: reader, gap: newGap()}
+	var err error
+	if s.filter, err = parseFilter(s.Args.Filter); err != nil {
+		return nil, err
+	}
+	if err := s.resolveWants(ctx); err != nil {
+		return nil, err
+	}
+	if len(s.wants) > 0 && (s.Args.Deepens() || len(s.Args.Shallows) > 0) {
+		s.boundary, err = s.findBoundary(ctx)
+	}
+	return s, err
+}
+
+// plan decides what the pack will hold.
+func (s *session) plan(ctx context.Context) (*plan, error) {
+	if s.needsWalk() {
+		return s.planWalk(ctx)
+	}
+	return s.planCopy(ctx)
+}
+
+func (s *session) served() Served {
+	served := Served{Sent: true, Fresh: len(s.haves) == 0 || s.Args.Deepens()}
+	var newest line.Position
+	for _, w := range s.wants {
+		if at := w.needs.At(w.line.ID); w.line.Ref == s.Repo.Trunk && !w.content && at >= newest {
+			served.Trunk, served.TrunkLine, newest = w.id, w.line.ID, at
+		}
+	}
+	return served
+}

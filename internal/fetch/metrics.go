@@ -1,0 +1,33 @@
+package fetch
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var (
+	packsSent = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "coppice_fetch_packs_total",
+		Help: "Packs sent, by whether they were planned as a copy of spans or by a walk.",
+	}, []string{"method"})
+	objectsSent = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_fetch_objects_total",
+		Help: "Objects sent.",
+	})
+	bytesCopied = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_fetch_copied_bytes_total",
+		Help: "Bytes of stored entries sent as they are.",
+	})
+	objectsEncoded = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_fetch_encoded_objects_total",
+		Help: "Objects encoded again because a client lacked the base of their stored delta.",
+	})
+	checkoutHits = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_fetch_checkout_hits_total",
+		Help: "Entries found in the cache of checkouts.",
+	})
+	replans = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_fetch_replans_total",
+		Help: "Fetches planned again because a pack had been merged away.",
+	})
+)

@@ -1,0 +1,206 @@
+package fetch
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/pack"
+)
+
+// maxPicks bounds the objects that one walk holds in memory, at about 200 bytes each (I7).
+const maxPicks = 3 << 20
+
+// fate is what becomes of an object that the picker has met.
+type fate byte
+
+const (
+	unmet fate = iota
+	// owned: the client has it, and all that it reaches, unless its filter excludes them.
+	owned
+	omitted
+	picked
+	// placed: picked, and already in the plan.
+	placed
+)
+
+// picker picks objects by comparing each tree with trees that the client will have, so that its cost
+// is set by the change. A tree that has nothing to be compared with is a checkout: all of it is sent
+// whole, from the cache of checkouts, and none of it is looked up unless that cache lacks it.
+type picker struct {
+	plan
+	filter filter
+	thin   bool
+	fates  map[object.ID]fate
+	picks  []pick
+}
+
+// pick is an object to send, and what stood at its path before.
+type pick struct {
+	history.Entry
+	scope history.Scope
+	old   object.ID
+}
+
+func newPicker(f filter, thin bool) *picker {
+	return &picker{plan: plan{method: "walk"}, filter: f, thin: thin, fates: map[object.ID]fate{}}
+}
+
+func (p *picker) isPicked(id object.ID) bool { return p.fates[id] >= picked }
+
+func findEntry(ctx context.Context, scope history.Scope, id object.ID) (history.Entry, error) {
+	e, found, err := scope.FindEntry(ctx, id)
+	if err == nil && !found {
+		err = fmt.Errorf("%w: object %s is missing", pack.ErrDamaged, id)
+	}
+	return e, err
+}
+
+func (p *picker) add(e history.Entry, scope history.Scope, old object.ID) {
+	p.fates[e.ID], p.picks = picked, append(p.picks, pick{e, scope, old})
+}
+
+// pickWanted picks a tag, tree or blob whatever the filter says.
+func (p *picker) pickWanted(ctx context.Context, scope history.Scope, id object.ID) error {
+	if p.isPicked(id) {
+		return nil
+	}
+	e, err := findEntry(ctx, scope, id)
+	if err != nil {
+		return err
+	}
+	if p.add(e, scope, object.ID{}); e.Type == object.TypeBlob {
+		return nil
+	}
+	o, err := e.Object(ctx)
+	if err != nil {
+		return err
+	}
+	if e.Type == object.TypeTree {
+		return p.pickChildren(ctx, scope, o.Data, nil, true)
+	}
+	tag, err := object.ParseTag(o.Data)
+	if err == nil && (tag.Type == object.TypeTree || tag.Type == object.TypeBlob) {
+		return p.pickWanted(ctx, scope, tag.Target) // any other target is a root, and is walked to
+	}
+	return err
+}
+
+// pickCommit picks a commit, and what its tree adds to trees that the client will have.
+func (p *picker) pickCommit(ctx context.Context, scope history.Scope, root history.Root, olds []object.ID) error {
+	e, err := findEntry(ctx, history.Scope{{Line: root.Line, After: root.Position - 1, Last: root.Position}}, root.ID)
+	if err != nil {
+		return err
+	}
+	p.add(e, scope, object.ID{})
+	return p.pickContent(ctx, scope, root.Tree, object.TypeTree, olds, len(olds) == 0)
+}
+
+func (p *picker) pickContent(
+	ctx context.Context, scope history.Scope, id object.ID, t object.Type, olds []object.ID, checkout bool,
+) error {
+	for _, old := range olds {
+		if p.fates[old] == unmet {
+			p.fates[old] = owned
+		}
+	}
+	if p.fates[id] != unmet {
+		return nil
+	}
+	if len(p.fates) > maxPicks {
+		return errLongWalk
+	}
+	if omit, err := p.omits(ctx, scope, id, t); omit || err != nil {
+		p.fates[id] = omitted
+		return err
+	}
+	if checkout {
+		p.fates[id] = placed
+		p.encode(encoding{scope: scope, id: id})
+	} else if e, err := findEntry(ctx, scope, id); err != nil {
+		return err
+	} else {
+		p.add(e, scope, cmp.Or(olds...))
+	}
+	if t == object.TypeBlob {
+		return nil
+	}
+	tree, err := scope.Object(ctx, id)
+	if err != nil {
+		return err
+	}
+	return p.pickChildren(ctx, scope, tree.Data, olds, checkout)
+}
+
+func (p *picker) pickChildren(ctx context.Context, scope history.Scope, tree []byte, olds []object.ID, checkout bool) error {
+	oldTrees := make([][]byte, len(olds))
+	for i, id := range olds {
+		old, err := scope.Object(ctx, id)
+		if err != nil {
+			return err
+		}
+		oldTrees[i] = old.Data
+	}
+	return object.Added(tree, oldTrees, func(e object.TreeEntry, oldEntries []object.TreeEntry) error {
+		if e.Mode.Type() == object.TypeCommit {
+			return nil // a submodule
+		}
+		olds := make([]object.ID, len(oldEntries))
+		for i, old := range oldEntries {
+			olds[i] = old.ID
+		}
+		return p.pickContent(ctx, scope, e.ID, e.Mode.Type(), olds, checkout)
+	})
+}
+
+// omits is filter.omits, without a lookup in the shared lines unless the size matters.
+func (p *picker) omits(ctx context.Context, scope history.Scope, id object.ID, t object.Type) (bool, error) {
+	if !p.filter.concerns(t) {
+		return false, nil
+	}
+	if !p.filter.excludes(t, 0) {
+		e, err := findEntry(ctx, scope, id)
+		return err == nil && p.filter.omits(e), err
+	}
+	for _, span := range scope {
+		if !span.Line.Shared() {
+			if _, found, err := (history.Scope{span}).FindEntry(ctx, id); found || err != nil {
+				return false, err
+			}
+		}
+	}
+	return true, nil
+}
+
+// arrange puts the picks in the order in which they are stored, which has bases first, and copies
+// every entry whose base the client will have.
+func (p *picker) arrange(ctx context.Context) (*plan, error) {
+	slices.SortFunc(p.picks, func(a, b pick) int {
+		return cmp.Or(cmp.Compare(height(a.Line), height(b.Line)), slices.Compare(a.Line.ID[:], b.Line.ID[:]),
+			cmp.Compare(a.Position, b.Position), cmp.Compare(a.Offset, b.Offset))
+	})
+	for _, e := range p.picks {
+		base, err := e.Base(ctx)
+		if err != nil {
+			return nil, err
+		}
+		switch {
+		case base.IsZero() || p.canLeanOn(base, e.Type):
+			p.copyEntry(e.Entry)
+		case p.canLeanOn(e.old, e.Type):
+			p.encode(encoding{scope: e.scope, id: e.ID, base: e.old})
+		default:
+			p.encode(encoding{scope: e.scope, id: e.ID})
+		}
+		p.fates[e.ID] = placed
+	}
+	return &p.plan, nil
+}
+
+// canLeanOn never allows a base that is yet to be sent, even if the client has it (I6).
+func (p *picker) canLeanOn(base object.ID, t object.Type) bool {
+	return p.fates[base] == placed || p.fates[base] == owned && p.thin && !p.filter.concerns(t)
+}

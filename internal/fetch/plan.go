@@ -1,0 +1,75 @@
+package fetch
+
+import (
+	"context"
+	"io"
+	"math"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/pack"
+)
+
+// plan is a pack, as the list of where its bytes will come from.
+type plan struct {
+	// method labels the metrics.
+	method  string
+	objects int64
+	pieces  []piece
+}
+
+// piece is a run of stored entries, or else one object to encode.
+type piece struct {
+	pack     *pack.Reader
+	from, to int64
+	encode   *encoding
+}
+
+// encoding is an object whose stored entry is of no use to the client, or has not been looked up.
+type encoding struct {
+	// scope holds both objects. The client will have base, unless it is zero.
+	scope    history.Scope
+	id, base object.ID
+}
+
+func (p *plan) copyRun(from *pack.Reader, x pack.Extent) {
+	p.objects += int64(x.Count)
+	if n := len(p.pieces); n > 0 && p.pieces[n-1].pack == from && p.pieces[n-1].to == x.Offset {
+		p.pieces[n-1].to = x.End
+		return
+	}
+	p.pieces = append(p.pieces, piece{pack: from, from: x.Offset, to: x.End})
+}
+
+func (p *plan) copyEntry(e history.Entry) {
+	p.copyRun(e.Pack, pack.Extent{Count: 1, Offset: e.Offset, End: e.End})
+}
+
+func (p *plan) encode(e encoding) {
+	p.objects++
+	p.pieces = append(p.pieces, piece{encode: &e})
+}
+
+func (p *plan) write(ctx context.Context, w io.Writer, encoder *encoder) error {
+	if p.objects > math.MaxUint32 {
+		return errTooLarge
+	}
+	out := packfile.NewWriter(w, uint32(p.objects))
+	var copied int64
+	for _, piece := range p.pieces {
+		err := ctx.Err()
+		if err == nil && piece.encode != nil {
+			err = encoder.write(ctx, out, piece.encode)
+		} else if err == nil {
+			err, copied = piece.pack.Copy(ctx, out, piece.from, piece.to), copied+piece.to-piece.from
+		}
+		if err != nil {
+			return err
+		}
+	}
+	packsSent.WithLabelValues(p.method).Inc()
+	objectsSent.Add(float64(p.objects))
+	bytesCopied.Add(float64(copied))
+	return out.Close()
+}

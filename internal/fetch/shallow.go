@@ -1,0 +1,226 @@
+package fetch
+
+import (
+	"context"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/history"
+)
+
+// maxWalkedCommits bounds the commits that one walk holds in memory (I7).
+const maxWalkedCommits = 1 << 19
+
+// boundary is where a shallow client's history ends, before the fetch and after it. It is drawn
+// exactly where Git's own server draws it.
+type boundary struct {
+	// before and added are the commits whose parents the client lacked, and will now lack as well.
+	before set
+	added  []object.ID
+	// lifted are those of before whose parents it will now get.
+	lifted []history.Root
+}
+
+func (b *boundary) write(w *protocol.Writer) {
+	for _, id := range b.added {
+		w.IDLine("shallow", id)
+	}
+	for _, root := range b.lifted {
+		w.IDLine("unshallow", root.ID)
+	}
+}
+
+// place records that a commit is at the edge of what was asked for, or else inside it.
+func (b *boundary) place(root history.Root, edge bool) {
+	switch was := b.before.has(root.ID); {
+	case edge && !was:
+		b.added = append(b.added, root.ID)
+	case !edge && was:
+		b.lifted = append(b.lifted, root)
+	}
+}
+
+func (s *session) findBoundary(ctx context.Context) (*boundary, error) {
+	b := &boundary{before: make(set, len(s.Args.Shallows))}
+	for _, id := range s.Args.Shallows {
+		b.before.add(id)
+	}
+	args := s.Args
+	switch {
+	case !args.Deepens():
+		return b, nil
+	case args.Depth > 0 && (args.DeepenSince != 0 || len(args.DeepenNot) > 0):
+		return nil, refuse("a depth cannot be combined with --shallow-since or --shallow-exclude")
+	case args.Depth == protocol.InfiniteDepth:
+		var err error
+		b.lifted, err = s.shallowRoots(ctx)
+		return b, err
+	case args.Depth > 0 && args.DeepenRelative:
+		starts, err := s.shallowRoots(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return b, b.drawAtDepth(ctx, starts, args.Depth+1)
+	}
+	starts, err := s.wantedCommits(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if args.Depth > 0 {
+		return b, b.drawAtDepth(ctx, starts, args.Depth)
+	}
+	excluded, err := s.excludedHistory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return b, b.drawAround(ctx, starts, func(root history.Root) (bool, error) {
+		if root.Time < args.DeepenSince {
+			return false, nil
+		}
+		reached, err := excluded.reaches(ctx, root)
+		return !reached, err
+	})
+}
+
+// drawAtDepth goes breadth first, so that each commit counts at its least depth.
+func (b *boundary) drawAtDepth(ctx context.Context, level []history.Root, depth int) error {
+	seen := set{}
+	for ; depth > 0 && len(level) > 0; depth-- {
+		var next []history.Root
+		for _, root := range level {
+			if !seen.add(root.ID) {
+				continue
+			}
+			if b.place(root, depth == 1); depth == 1 {
+				continue
+			}
+			parents, err := root.ParentRoots(ctx)
+			if err != nil {
+				return err
+			}
+			next = append(next, parents...)
+		}
+		if level = next; len(seen) > maxWalkedCommits {
+			return errTooLarge
+		}
+	}
+	return nil
+}
+
+// drawAround puts the edge at each commit that is inside and has a parent that is not.
+func (b *boundary) drawAround(ctx context.Context, starts []history.Root, inside func(history.Root) (bool, error)) error {
+	var stack []history.Root
+	verdicts := map[object.ID]bool{}
+	allInside := func(roots []history.Root) (all bool, err error) {
+		all = true
+		for _, root := range roots {
+			verdict, known := verdicts[root.ID]
+			if !known {
+				if verdict, err = inside(root); err != nil {
+					return false, err
+				}
+				if verdicts[root.ID] = verdict; verdict {
+					stack = append(stack, root)
+				}
+			}
+			all = all && verdict
+		}
+		return all, nil
+	}
+	if _, err := allInside(starts); err != nil {
+		return err
+	} else if len(stack) == 0 {
+		return refuse("no commits selected for shallow requests: give an earlier date, or exclude less")
+	}
+	for len(stack) > 0 {
+		root := stack[len(stack)-1]
+		stack = stack[:len(stack)-1]
+		parents, err := root.ParentRoots(ctx)
+		if err != nil {
+			return err
+		}
+		all, err := allInside(parents)
+		if err != nil {
+			return err
+		}
+		if b.place(root, !all); len(verdicts) > maxWalkedCommits {
+			return errTooLarge
+		}
+	}
+	return nil
+}
+
+// wantedCommits returns the commits that the wants are, or are tags of.
+func (s *session) wantedCommits(ctx context.Context) (commits []history.Root, err error) {
+	for _, w := range s.wants {
+		if w.content {
+			continue
+		}
+		root, err := w.root(ctx)
+		if err == nil {
+			root, err = peel(ctx, root)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if root.Type == object.TypeCommit {
+			commits = append(commits, root)
+		}
+	}
+	return commits, nil
+}
+
+// peel follows tags for as long as they lead to roots.
+func peel(ctx context.Context, root history.Root) (history.Root, error) {
+	for root.Type == object.TypeTag && len(root.Parents) > 0 {
+		targets, err := root.ParentRoots(ctx)
+		if err != nil {
+			return history.Root{}, err
+		}
+		root = targets[0]
+	}
+	return root, nil
+}
+
+// shallowRoots finds the client's boundary. A commit that no ref holds any more stays as it is.
+func (s *session) shallowRoots(ctx context.Context) (roots []history.Root, err error) {
+	search := s.newSearch(s.Args.Shallows, func(w want) error {
+		root, err := w.root(ctx)
+		if err == nil && root.Type == object.TypeCommit {
+			roots = append(roots, root)
+		}
+		return err
+	})
+	if err := search.run(ctx, search.onWantedLines, search.onTrunk, search.byHints); err != nil {
+		return nil, err
+	}
+	if len(search.missing) > 0 {
+		return roots, search.failure
+	}
+	return roots, nil
+}
+
+// excludedHistory resolves the names of --shallow-exclude, which come as the user typed them.
+func (s *session) excludedHistory(ctx context.Context) (*ancestry, error) {
+	var tips []history.Root
+	for _, name := range s.Args.DeepenNot {
+		forms := []string{s.unalias(name), "refs/" + name, "refs/tags/" + name, "refs/heads/" + name}
+		before := len(tips)
+		for record, err := range s.records(ctx, forms) {
+			if err != nil {
+				return nil, err
+			}
+			if record.Exists() {
+				root, err := s.wantTip(record).root(ctx)
+				if err != nil {
+					return nil, err
+				}
+				tips = append(tips, root)
+			}
+		}
+		if len(tips) != before+1 {
+			return nil, refuse("--shallow-exclude needs the name of exactly one branch or tag, and %.200q is not", name)
+		}
+	}
+	return newAncestry(tips, nil), nil
+}

@@ -1,0 +1,127 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+)
+
+// maxCommon bounds the haves that a negotiation over SSH may pile up.
+const maxCommon = 1 << 16
+
+// ServeV0 reads haves from r and answers them in version 0, whose wants are already in the request.
+// Over HTTP, which is stateless, it stops after one round. It tells the client of any error that it
+// returns, unless the error is in reading from that client.
+func (f *Fetcher) ServeV0(
+	ctx context.Context, w io.Writer, r *protocol.Reader, request Request, stateless bool,
+) (Served, error) {
+	n := negotiation{exchange: f.newExchange(w, request), boundaryDue: request.Args.Deepens()}
+	// Over SSH the client waits for its boundary. Over HTTP the body must be read before any answer.
+	if n.boundaryDue && !stateless {
+		if err := n.answer(ctx, n.writeBoundary); err != nil {
+			return Served{}, err
+		}
+		n.boundaryDue = false
+	}
+	for {
+		if err := request.Args.ReadHaves(r); errors.Is(err, io.EOF) {
+			return Served{}, n.answer(ctx, n.writeBoundary)
+		} else if err != nil {
+			return Served{}, err
+		}
+		err := n.answer(ctx, func(s *session) error { return n.round(ctx, s) })
+		if err != nil || stateless || n.served.Sent {
+			return n.served, err
+		}
+	}
+}
+
+// negotiation is what version 0 remembers from round to round.
+type negotiation struct {
+	*exchange
+	boundaryDue bool
+	// common are the haves acknowledged so far, which toldOf has been offered.
+	common []object.ID
+	toldOf *session
+}
+
+func (n *negotiation) writeBoundary(s *session) error {
+	if n.boundaryDue {
+		s.boundary.write(n.packets)
+		n.packets.Flush()
+	}
+	return nil
+}
+
+func (n *negotiation) round(ctx context.Context, s *session) error {
+	if n.toldOf != s {
+		if _, err := s.offer(ctx, n.common); err != nil {
+			return err
+		}
+		n.toldOf = s
+	}
+	found, err := s.offer(ctx, s.Args.Haves)
+	if err != nil {
+		return err
+	}
+	common := slices.Concat(n.common, found)
+	if len(common) > maxCommon {
+		return refuse("the negotiation has gone on too long; fetch fewer refs at a time")
+	}
+	ready := false
+	if len(common) > 0 && !s.Args.Done && s.Args.Capabilities.Has("multi_ack_detailed") {
+		if ready, err = s.ready(ctx); err != nil {
+			return err
+		}
+	}
+	if err := n.writeBoundary(s); err != nil {
+		return err
+	}
+	if !n.acknowledge(s.Args, found, common, ready) {
+		n.common = common
+		return nil
+	}
+	p, err := s.plan(ctx)
+	if err != nil {
+		return err
+	}
+	return n.sendPack(ctx, p, s.Args.Capabilities.Framing())
+}
+
+// acknowledge answers a round in whichever of the three dialects the client chose, and reports
+// whether the pack follows.
+func (n *negotiation) acknowledge(args *protocol.FetchRequest, found, common []object.ID, ready bool) bool {
+	word := ""
+	if args.Capabilities.Has("multi_ack_detailed") {
+		word = "common"
+	} else if args.Capabilities.Has("multi_ack") {
+		word = "continue"
+	}
+	last := args.Done || ready && args.Capabilities.Has("no-done")
+	switch {
+	case len(common) == 0:
+		n.packets.Line("NAK")
+	case word == "": // only the first is acknowledged, and then nothing is said until the pack
+		if len(n.common) == 0 {
+			n.packets.IDLine("ACK", found[0])
+		}
+	default:
+		for _, id := range found {
+			n.packets.IDLine("ACK", id, word)
+		}
+		if ready {
+			n.packets.IDLine("ACK", common[len(common)-1], "ready")
+		}
+		if !args.Done {
+			n.packets.Line("NAK")
+		}
+		if last {
+			n.packets.IDLine("ACK", common[len(common)-1])
+		}
+	}
+	return last
+}

@@ -1,0 +1,72 @@
+package fetch
+
+import (
+	"context"
+	"io"
+
+	"coppice.dev/coppice/internal/git/protocol"
+)
+
+// ServeV2 answers one fetch command of version 2: with acknowledgments, a pack, or both. It tells the
+// client of any error that it returns.
+func (f *Fetcher) ServeV2(ctx context.Context, w io.Writer, request Request) (Served, error) {
+	x := f.newExchange(w, request)
+	err := x.answer(ctx, func(s *session) error {
+		if len(s.wants) == 0 && !s.Args.WaitForDone {
+			return nil // as Git does
+		}
+		if ready, err := x.acknowledge(ctx, s); err != nil || !ready {
+			return err
+		}
+		p, err := s.plan(ctx)
+		if err != nil {
+			return err
+		}
+		x.writeSections(s)
+		return x.sendPack(ctx, p, protocol.Sideband64K)
+	})
+	return x.served, err
+}
+
+// acknowledge reports whether the pack follows.
+func (x *exchange) acknowledge(ctx context.Context, s *session) (ready bool, err error) {
+	common, err := s.offer(ctx, s.Args.Haves)
+	if err != nil || s.Args.Done || len(s.Args.Haves) == 0 && !s.Args.WaitForDone {
+		return true, err
+	}
+	if !s.Args.WaitForDone {
+		if ready, err = s.ready(ctx); err != nil {
+			return false, err
+		}
+	}
+	x.packets.Line("acknowledgments")
+	for _, id := range common {
+		x.packets.IDLine("ACK", id)
+	}
+	if ready {
+		x.packets.Line("ready")
+		x.packets.Delim()
+		return true, nil
+	}
+	if len(common) == 0 {
+		x.packets.Line("NAK")
+	}
+	x.packets.Flush()
+	return false, nil
+}
+
+func (x *exchange) writeSections(s *session) {
+	if s.boundary != nil {
+		x.packets.Line("shallow-info")
+		s.boundary.write(x.packets)
+		x.packets.Delim()
+	}
+	if len(s.refs) > 0 {
+		x.packets.Line("wanted-refs")
+		for i, tip := range s.refs {
+			x.packets.Line(tip.String(), " ", s.Args.WantRefs[i])
+		}
+		x.packets.Delim()
+	}
+	x.packets.Line("packfile")
+}

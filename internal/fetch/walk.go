@@ -1,0 +1,191 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/history"
+)
+
+const (
+	// maxShallowWalkCommits is the length of walk past which a shallow client that asked for no new
+	// boundary is sent whole lines instead. That happens when an old branch is merged.
+	maxShallowWalkCommits = 1 << 14
+	// maxReferences is how many of the client's commits a commit with no parents is compared with.
+	maxReferences = 2
+)
+
+var errLongWalk = errors.New("the walk is too long")
+
+// needsWalk reports whether prefixes of lines would be the wrong thing to send.
+func (s *session) needsWalk() bool {
+	if s.boundary != nil {
+		return s.Args.Depth != protocol.InfiniteDepth
+	}
+	return slices.ContainsFunc(s.wants, func(w want) bool { return w.content })
+}
+
+// walker picks the commits that the client lacks, parents first, and has picker pick their objects.
+type walker struct {
+	*picker
+	owned *ancestry
+	// cut are the commits whose parents are not sent for their sake.
+	cut     set
+	visited set
+	limit   int
+	// references are commits that the client will have all of, latest last.
+	references []history.Root
+}
+
+func (s *session) planWalk(ctx context.Context) (*plan, error) {
+	p, err := s.walk(ctx)
+	if !errors.Is(err, errLongWalk) {
+		return p, err
+	}
+	if s.Args.Deepens() || slices.ContainsFunc(s.wants, func(w want) bool { return w.content }) {
+		return nil, errTooLarge
+	}
+	return s.planCopy(ctx)
+}
+
+func (s *session) walk(ctx context.Context) (*plan, error) {
+	b := s.boundary
+	if b == nil {
+		b = &boundary{}
+	}
+	w := s.newWalker(b)
+	for _, want := range s.wants {
+		if err := w.visitWant(ctx, want); err != nil {
+			return nil, err
+		}
+	}
+	for _, root := range b.lifted {
+		parents, err := root.ParentRoots(ctx)
+		if err == nil {
+			err = w.visit(ctx, parents...)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, tag := range s.tagsOf(ctx, s.unwantedTags(ctx), w.isPicked) {
+		if err := w.visitWant(ctx, tag); err != nil {
+			return nil, err
+		}
+	}
+	return w.arrange(ctx)
+}
+
+func (s *session) newWalker(b *boundary) *walker {
+	w := &walker{picker: newPicker(s.filter, s.Args.ThinPack), cut: set{}, visited: set{}, limit: maxWalkedCommits}
+	if !s.Args.Deepens() {
+		w.limit = maxShallowWalkCommits
+	}
+	for id := range b.before {
+		w.cut.add(id)
+	}
+	for _, id := range b.added {
+		w.cut.add(id)
+	}
+	// The rest of the old boundary is not owned for sure: Git may list there commits that it lacks.
+	owned := slices.Concat(s.haves, b.lifted)
+	w.owned = newAncestry(owned, b.before)
+	for _, root := range slices.Concat(b.lifted, s.haves) {
+		if root.Type == object.TypeCommit && len(w.references) < maxReferences {
+			w.references = append(w.references, root)
+		}
+	}
+	return w
+}
+
+func (w *walker) visitWant(ctx context.Context, want want) error {
+	if want.content {
+		scope, err := want.scope(ctx)
+		if err != nil {
+			return err
+		}
+		return w.pickWanted(ctx, scope, want.id)
+	}
+	root, err := want.root(ctx)
+	if err != nil {
+		return err
+	}
+	return w.visit(ctx, root)
+}
+
+// visit goes depth first, with a stack of its own, as histories are deep.
+func (w *walker) visit(ctx context.Context, roots ...history.Root) error {
+	type frame struct {
+		root     history.Root
+		parents  []history.Root
+		expanded bool
+	}
+	var stack []frame
+	push := func(roots []history.Root) {
+		for _, root := range slices.Backward(roots) {
+			stack = append(stack, frame{root: root})
+		}
+	}
+	for push(roots); len(stack) > 0; {
+		top := &stack[len(stack)-1]
+		if top.expanded {
+			if err := w.pickRoot(ctx, top.root, top.parents); err != nil {
+				return err
+			}
+		} else if send, err := w.lacks(ctx, top.root); err != nil {
+			return err
+		} else if send {
+			if top.expanded = true; !w.cut.has(top.root.ID) {
+				if top.parents, err = top.root.ParentRoots(ctx); err != nil {
+					return err
+				}
+				push(top.parents)
+			}
+			continue
+		}
+		stack = stack[:len(stack)-1]
+	}
+	return nil
+}
+
+// lacks reports whether a root is still to be sent.
+func (w *walker) lacks(ctx context.Context, root history.Root) (bool, error) {
+	if !w.visited.add(root.ID) {
+		return false, nil
+	}
+	if len(w.visited) > w.limit {
+		return false, errLongWalk
+	}
+	owned, err := w.owned.reaches(ctx, root)
+	return !owned, errors.Join(err, ctx.Err())
+}
+
+// pickRoot picks a root and what it adds to its parents, all of which the client will have by then.
+func (w *walker) pickRoot(ctx context.Context, root history.Root, parents []history.Root) error {
+	scope, err := root.Closure(ctx)
+	if err != nil {
+		return err
+	}
+	if root.Type != object.TypeCommit {
+		return w.pickWanted(ctx, scope, root.ID)
+	}
+	if len(parents) == 0 {
+		parents = w.references
+		w.references = append(slices.Clone(parents[max(len(parents)+1-maxReferences, 0):]), root)
+		for _, reference := range parents {
+			more, err := reference.Closure(ctx)
+			if err != nil {
+				return err
+			}
+			scope = append(scope, more...)
+		}
+	}
+	trees := make([]object.ID, len(parents))
+	for i, parent := range parents {
+		trees[i] = parent.Tree
+	}
+	return w.pickCommit(ctx, scope, root, trees)
+}
