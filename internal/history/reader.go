@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/maypok86/otter/v2"
 
@@ -22,8 +23,12 @@ type Store struct {
 	Ledger *ledger.Ledger
 	Packs  packstore.Store
 	Hints  hint.Store
+	// Nudge, if set, tells a worker that a line has packs to merge. It must not block.
+	Nudge func(cluster.RepoID, line.Name)
 
-	objects *otter.Cache[objectKey, Object]
+	// shortening holds a channel for each line that Tidy is merging, which is closed when it is done.
+	shortening sync.Map
+	objects    *otter.Cache[objectKey, Object]
 }
 
 // NewStore returns a Store that keeps up to cacheBytes of inflated objects.

@@ -141,7 +141,7 @@ func (l *Ledger) buildLine(ctx context.Context, m Move, current *Record, txn *re
 		if current.Line.Shared() && current.Line.Rank != built.Rank && !slices.Equal(current.Line.Bases, built.Bases) {
 			return nil, ErrOutdated // it became shared, and may not be free to take these bases
 		}
-		built.Rank, built.Packs = max(built.Rank, current.Line.Rank), current.Line.Packs
+		built.Rank, built.Packs, built.Cold = max(built.Rank, current.Line.Rank), current.Line.Packs, current.Line.Cold
 	case m.Draft != nil:
 		built.Born = m.Draft.at.Name.Epoch
 	default:

@@ -83,6 +83,18 @@ func (r *Record) Exists() bool { return r.Kind == Live }
 // Ref is the name of the ref that the record belongs to.
 func (r *Record) Ref() string { return refOf(r.Key) }
 
+// Locations returns every pack that the record names.
+func (r *Record) Locations() []packstore.Location {
+	if r.Line == nil {
+		return r.Packs
+	}
+	packs := make([]packstore.Location, len(r.Line.Packs))
+	for i, k := range r.Line.Packs {
+		packs[i] = k.Location
+	}
+	return packs
+}
+
 func (r *Record) encode() []byte {
 	w := make(wire.Writer, 0, 256)
 	w.Byte(format)

@@ -23,12 +23,17 @@ func (l *Ledger) MarkRetiring(ctx context.Context, r *Record) (*Record, error) {
 	return &marked, nil
 }
 
-// Remove deletes a hold or a marker if it is still as it was read. Before that, its slot's pack floor
-// must have passed the birth of a Former line, and a Marker or a shared line must have been retired.
+// Remove deletes holds or markers of one slot, if all are still as they were read. Before that, the
+// slot's pack floor must have passed the birth of a Former line, and a Marker or a shared line must
+// have been retired.
 //
 // Once a Former or Replaced hold is removed, its packs may be deleted. Those of a Writing hold may
 // not: the hold can outlast the transaction that published its pack.
-func (l *Ledger) Remove(ctx context.Context, r *Record) error {
-	_, _, err := l.swap(ctx, refstore.Txn{Steps: []refstore.Step{r.remove()}})
+func (l *Ledger) Remove(ctx context.Context, records ...*Record) error {
+	var txn refstore.Txn
+	for _, r := range records {
+		txn.Steps = append(txn.Steps, r.remove())
+	}
+	_, _, err := l.swap(ctx, txn)
 	return err
 }

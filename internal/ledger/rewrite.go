@@ -12,10 +12,20 @@ import (
 	"coppice.dev/coppice/internal/refstore"
 )
 
+// Rewrite stores some positions of a line anew.
+type Rewrite struct {
+	Line line.Name
+	// Run is consecutive packs of the line.
+	Run []line.Pack
+	// Cold says that the new pack was compressed for keeps.
+	Cold bool
+}
+
 // Rewrite puts a committed draft in place of a run of a line's packs, which go into a Replaced hold.
-// It moves no tip, and goes through however busy the ref is.
-func (l *Ledger) Rewrite(ctx context.Context, name line.Name, run []line.Pack, draft *Draft) (*Record, error) {
-	repo := draft.at.Name.Repo
+// It moves no tip, and goes through however busy the ref is. Whatever the error, the draft may have
+// been published, so only a survey may delete it.
+func (l *Ledger) Rewrite(ctx context.Context, rewrite Rewrite, draft *Draft) (*Record, error) {
+	repo, name, run := draft.at.Name.Repo, rewrite.Line, rewrite.Run
 	return l.amendLine(ctx, repo, name, draft, func(r *Record) (*refstore.Txn, error) {
 		if slices.ContainsFunc(r.Line.Packs, func(k line.Pack) bool { return k.Name == draft.at.Name }) {
 			return nil, nil
@@ -28,7 +38,9 @@ func (l *Ledger) Rewrite(ctx context.Context, name line.Name, run []line.Pack, d
 		for _, k := range r.Line.Packs[r.Line.PackAt(run[0].Last):][:len(run)] {
 			hold.Packs = append(hold.Packs, k.Location)
 		}
-		r.Line = next
+		if r.Line = next; rewrite.Cold {
+			next.Cold = max(next.Cold, run[len(run)-1].Last)
+		}
 		txn := &refstore.Txn{Steps: []refstore.Step{hold.put()}}
 		draft.guard(txn)
 		return txn, nil

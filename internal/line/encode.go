@@ -12,6 +12,7 @@ func (l *Line) Encode(w *wire.Writer) {
 	w.Fixed(l.ID[:])
 	w.Uint(uint64(l.Born))
 	w.Uint(uint64(l.Rank))
+	w.Uint(uint64(l.Cold))
 	w.Len(len(l.Bases))
 	for _, b := range l.Bases {
 		w.Text(b.Ref)
@@ -32,6 +33,7 @@ func Decode(r *wire.Reader, repo cluster.RepoID, slot cluster.Slot, ref string) 
 	r.Fixed(l.ID[:])
 	l.Born = cluster.Epoch(r.Uint())
 	l.Rank = Rank(r.Uint())
+	l.Cold = Position(r.Uint())
 	l.Bases = make([]Base, r.Len())
 	for i := range l.Bases {
 		b := &l.Bases[i]

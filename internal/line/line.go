@@ -63,6 +63,8 @@ type Line struct {
 	Bases []Base
 	// Packs cover every position, in order.
 	Packs []Pack
+	// Cold is the position up to which the entries have been compressed for keeps.
+	Cold Position
 }
 
 // New returns an empty, private line for a ref.

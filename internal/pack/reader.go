@@ -35,6 +35,11 @@ func Open(ctx context.Context, store packstore.Store, at packstore.Location) (*R
 	return r, nil
 }
 
+// Positions says that the pack holds the positions after after, up to last.
+func (r *Reader) Positions() (after, last line.Position) {
+	return r.after, r.after + line.Position(r.positions)
+}
+
 // Extent is the entries of some consecutive positions: by number, and as bytes of the pack.
 type Extent struct {
 	First, Count uint32

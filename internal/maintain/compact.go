@@ -1,0 +1,121 @@
+package maintain
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/line"
+	"coppice.dev/coppice/internal/packstore"
+)
+
+// How many lines a worker rewrites at a time, in each lane. They are few so that pushes come first.
+const (
+	tailMergers = 4
+	headMergers = 2
+	settlers    = 2
+)
+
+// chore is a rewrite that a line is due. One with no run is nothing to do.
+type chore struct {
+	run []line.Pack
+	to  packstore.Store
+}
+
+// lane is the lines that wait for one kind of chore.
+type lane struct {
+	*queue
+	name  string
+	width int
+	due   func(*ledger.Record) chore
+}
+
+func newLane(name string, width int, due func(*ledger.Record) chore) *lane {
+	return &lane{newQueue(name), name, width, due}
+}
+
+func (w *Worker) lanes() [3]*lane { return [...]*lane{w.tails, w.heads, w.settling} }
+
+// lasting reports whether a record has a line that is not about to be reclaimed.
+func lasting(r *ledger.Record) bool {
+	return r.Exists() || r.Kind == ledger.Former && r.Line.Shared() && !r.Retiring
+}
+
+func (l *lane) wants(r *ledger.Record) bool { return lasting(r) && len(l.due(r).run) > 0 }
+
+func (w *Worker) hasChores(r *ledger.Record) bool {
+	return w.tails.wants(r) || w.heads.wants(r) || w.settling.wants(r)
+}
+
+// tend does one chore for a line, and reports whether the lane has more to do for it.
+func (w *Worker) tend(ctx context.Context, l *lane, key lineKey) (again bool) {
+	brief, cancel := context.WithTimeout(ctx, callPatience)
+	r, err := w.History.Ledger.Line(brief, key.repo, key.Name)
+	cancel()
+	if err != nil {
+		note(ctx, l.name, err)
+		return false
+	}
+	w.refer(l, r)
+	if !l.wants(r) {
+		return false
+	}
+	c := l.due(r)
+	r, err = w.rewrite(ctx, r, c)
+	if note(ctx, l.name, err); err != nil {
+		return false
+	}
+	rewrittenBytes.WithLabelValues(l.name).Add(float64(line.Size(c.run)))
+	w.refer(l, r)
+	return l.wants(r)
+}
+
+// refer hands a line to the other lanes that have something to do for it.
+func (w *Worker) refer(from *lane, r *ledger.Record) {
+	for _, l := range w.lanes() {
+		if l != from && l.wants(r) {
+			l.add(lineKey{r.Key.Repo, r.Line.Name})
+		}
+	}
+}
+
+func (w *Worker) rewrite(ctx context.Context, r *ledger.Record, c chore) (*ledger.Record, error) {
+	return w.History.Merge(ctx, r.Line.Name, c.run, c.to)
+}
+
+func (w *Worker) tailChore(r *ledger.Record) chore {
+	return chore{run: r.Line.TailMerge(), to: w.History.Packs}
+}
+
+func (w *Worker) headChore(r *ledger.Record) chore {
+	return chore{run: r.Line.HeadMerge(), to: w.archive()}
+}
+
+// settleChore moves to the bucket what has stayed as it is for a grace period: each pack of the head,
+// and the tail as a whole.
+func (w *Worker) settleChore(r *ledger.Record) chore {
+	if w.Bucket == nil || r.Line.HeadMerge() != nil {
+		return chore{}
+	}
+	grace, head, tail := w.pace().grace, r.Line.Head(), r.Line.Tail()
+	for i, k := range head {
+		if onNodes(k) && w.age(k.Name.Epoch) >= grace {
+			return chore{run: head[i : i+1], to: w.Bucket}
+		}
+	}
+	if first := slices.IndexFunc(tail, onNodes); first >= 0 && time.Since(r.Time) >= grace {
+		return chore{run: tail[first:], to: w.Bucket}
+	}
+	return chore{}
+}
+
+func onNodes(k line.Pack) bool { return len(k.Nodes) > 0 }
+
+// archive is where bulk history goes.
+func (w *Worker) archive() packstore.Store {
+	if w.Bucket != nil {
+		return w.Bucket
+	}
+	return w.History.Packs
+}

@@ -1,0 +1,101 @@
+package maintain
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/rpc"
+)
+
+const (
+	methodPing rpc.Method = "maintain.ping"
+
+	// candidates is how many workers stand in line for each duty. Only they ask after each other.
+	candidates = 5
+	// A candidate asks every rollCall whether those before it are at work, and waits that long too.
+	rollCall = 2 * time.Second
+
+	// wholeCluster is the duty of keeping the fence. Every other duty is that of a shard.
+	wholeCluster cluster.ShardID = 0
+)
+
+// lineUp returns the workers that stand in line for a duty or a slot.
+func lineUp(state *cluster.State, seed uint64) []cluster.Node {
+	var workers []cluster.Node
+	for _, n := range state.Nodes {
+		if n.Roles&cluster.RoleWorker != 0 && !n.Dead {
+			workers = append(workers, n)
+		}
+	}
+	return cluster.Rank(workers, seed, candidates)
+}
+
+// takeDuties does each duty for as long as no worker before this one in line answers.
+func (w *Worker) takeDuties(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	held := map[cluster.ShardID]context.CancelFunc{}
+	for {
+		mine := w.dutiesNow(ctx)
+		for duty, stop := range held {
+			if !mine[duty] {
+				stop()
+				delete(held, duty)
+			}
+		}
+		for duty := range mine {
+			if held[duty] == nil {
+				ctx, stop := context.WithCancel(ctx)
+				held[duty] = stop
+				running.Go(func() { w.do(ctx, duty) })
+			}
+		}
+		if !sleep(ctx, rollCall) {
+			return
+		}
+	}
+}
+
+func (w *Worker) dutiesNow(ctx context.Context) map[cluster.ShardID]bool {
+	state, mine, answers := w.Catalog.State(), map[cluster.ShardID]bool{}, map[cluster.NodeID]bool{}
+	atWork := func(n cluster.Node) bool {
+		if _, asked := answers[n.ID]; !asked {
+			ctx, cancel := context.WithTimeout(ctx, rollCall)
+			defer cancel()
+			_, err := w.Calls.Call(ctx, n.Addr, methodPing, nil)
+			answers[n.ID] = err == nil
+		}
+		return answers[n.ID]
+	}
+	for _, duty := range append(shardsOf(state), wholeCluster) {
+		queue := lineUp(state, uint64(duty))
+		place := slices.IndexFunc(queue, func(n cluster.Node) bool { return n.ID == w.Self })
+		if place >= 0 && !slices.ContainsFunc(queue[:place], atWork) {
+			mine[duty] = true
+		}
+	}
+	return mine
+}
+
+// shardsOf returns the shards that own slots.
+func shardsOf(state *cluster.State) []cluster.ShardID {
+	owners := slices.Compact(slices.Sorted(slices.Values(state.Owners[:])))
+	return slices.DeleteFunc(owners, func(id cluster.ShardID) bool { return id == wholeCluster })
+}
+
+func (w *Worker) do(ctx context.Context, duty cluster.ShardID) {
+	var running sync.WaitGroup
+	if duty == wholeCluster {
+		running.Go(func() { repeat(ctx, "fence", (&fence{Worker: w}).advance) })
+		running.Go(func() { repeat(ctx, "retire", (&retirement{Worker: w}).round) })
+	} else {
+		s := &steward{Worker: w, shard: duty}
+		defer s.forgetMetrics()
+		running.Go(func() { repeat(ctx, "sweep", s.sweep) })
+		running.Go(func() { repeat(ctx, "survey", s.survey) })
+	}
+	running.Wait()
+}

@@ -1,0 +1,48 @@
+package maintain
+
+import (
+	"context"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/refstore"
+)
+
+// fence advances the epoch, and raises the pack floors behind it.
+type fence struct {
+	*Worker
+	// begun holds the epochs that the floors have yet to reach, oldest first.
+	begun []beginning
+}
+
+type beginning struct {
+	epoch cluster.Epoch
+	at    time.Time
+}
+
+func (f *fence) advance(ctx context.Context) (time.Duration, error) {
+	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	defer cancel()
+	pace := f.pace()
+	epoch, err := f.Catalog.AdvanceEpoch(ctx)
+	if err != nil {
+		return pace.tick(), err
+	}
+	f.begun = append(f.begun, beginning{epoch, time.Now()})
+
+	// A pack with an earlier epoch than floor was begun at least a trail ago. By now it is
+	// published or held, or its writer has stalled.
+	var floor cluster.Epoch
+	for len(f.begun) > 0 && time.Since(f.begun[0].at) >= pace.trail() {
+		floor, f.begun = f.begun[0].epoch, f.begun[1:]
+	}
+	if floor == 0 {
+		return pace.tick(), nil
+	}
+	return pace.tick(), f.Refs.Raise(ctx, refstore.Fence{Packs: floor})
+}
+
+// age is roughly how long ago an epoch was current.
+func (w *Worker) age(epoch cluster.Epoch) time.Duration {
+	return time.Duration(max(w.Refs.Epoch(), epoch)-epoch) * w.pace().tick()
+}

@@ -1,0 +1,203 @@
+package maintain
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/hint"
+	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/line"
+	"coppice.dev/coppice/internal/pack"
+	"coppice.dev/coppice/internal/packstore"
+)
+
+const (
+	hintsPerPut = 1024
+	// hintSample is how many lines have their hints checked by a survey. If any has lost some, all
+	// the lines that the next survey can take on are checked.
+	hintSample = 32
+	// hintsPerRoot is how many of the lines that hints name for one root are looked at.
+	hintsPerRoot = 64
+)
+
+// hintBatch gathers hints from several goroutines into few calls.
+type hintBatch struct {
+	store hint.Store
+	mu    sync.Mutex
+	hints []hint.Hint
+}
+
+func (b *hintBatch) add(ctx context.Context, h hint.Hint) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.hints = append(b.hints, h); len(b.hints) < hintsPerPut {
+		return nil
+	}
+	return b.flush(ctx)
+}
+
+func (b *hintBatch) flush(ctx context.Context) error {
+	hints := b.hints
+	if b.hints = nil; len(hints) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	defer cancel()
+	return b.store.Put(ctx, hints...)
+}
+
+func removal(h hint.Hint, stamp time.Time) hint.Hint {
+	return hint.Hint{Key: h.Key, Member: h.Member, Stamp: stamp, Removed: true}
+}
+
+// eachRoot visits the id of every root in some packs.
+func (w *Worker) eachRoot(ctx context.Context, packs []packstore.Location, visit func(object.ID) error) error {
+	ctx = packstore.Uncached(ctx)
+	for _, at := range packs {
+		p, err := pack.Open(ctx, w.History.Packs, at)
+		if err != nil {
+			return err
+		}
+		after, last := p.Positions()
+		for position := after + 1; position <= last; position++ {
+			root, err := p.Root(ctx, position)
+			if err == nil {
+				err = visit(root.ID)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// dropHints removes the hints that lead to lines which have been reclaimed.
+func (w *Worker) dropHints(ctx context.Context, removed []*ledger.Record) error {
+	batch, now := hintBatch{store: w.History.Hints}, time.Now()
+	lines := slices.DeleteFunc(slices.Clone(removed), func(r *ledger.Record) bool { return r.Line == nil })
+	each(ctx, "hint", lines, func(ctx context.Context, r *ledger.Record) error {
+		var err error
+		if r.Line.Shared() {
+			err = batch.add(ctx, removal(ledger.SharedHint(r), now))
+		}
+		return errors.Join(err, w.eachRoot(ctx, r.Locations(), func(id object.ID) error {
+			return batch.add(ctx, removal(history.RootHint(r.Key.Repo, id, r.Line.Name, now), now))
+		}))
+	})
+	return batch.flush(ctx)
+}
+
+// dropStrayHints removes the hints that were written beside an orphan, by a push that then failed.
+func (w *Worker) dropStrayHints(ctx context.Context, orphan packstore.Location) error {
+	repo := w.repo(orphan.Name.Repo)
+	if repo == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	defer cancel()
+	batch, reader := hintBatch{store: w.History.Hints}, w.History.NewReader(repo)
+	err := w.eachRoot(ctx, []packstore.Location{orphan}, func(id object.ID) error {
+		hints, err := w.rootHints(ctx, repo.ID, id)
+		for _, h := range hints {
+			key := lineKey{repo.ID, history.HintedLine(h)}
+			// A young hint may be that of a second try, which is still under way.
+			if key.slot() != orphan.Name.Slot || time.Since(h.Stamp) < w.pace().trail()/2 {
+				continue
+			}
+			if holds, err := lineHolds(ctx, reader, key.Name, id); err != nil {
+				return err
+			} else if !holds {
+				// The removal is only just later, so that it loses to any push that writes the hint anew.
+				if err := batch.add(ctx, removal(h, h.Stamp.Add(time.Millisecond))); err != nil {
+					return err
+				}
+			}
+		}
+		return err
+	})
+	if errors.Is(err, packstore.ErrGone) {
+		err = nil // its hold was swept after it was listed
+	}
+	return errors.Join(err, batch.flush(ctx))
+}
+
+func (w *Worker) rootHints(ctx context.Context, repo cluster.RepoID, id object.ID) ([]hint.Hint, error) {
+	return w.History.Hints.Get(ctx, history.RootHint(repo, id, line.Name{}, time.Time{}).Key, hintsPerRoot)
+}
+
+func lineHolds(ctx context.Context, reader *history.Reader, name line.Name, root object.ID) (bool, error) {
+	r, err := reader.Ledger.Line(ctx, reader.Repo.ID, name)
+	if errors.Is(err, ledger.ErrNoLine) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	_, found, err := history.Scope{reader.Open(r.Line).Whole()}.FindRoot(ctx, root)
+	return found, err
+}
+
+// rebuildHints checks a sample of lines, and reports whether any had lost hints.
+func (w *Worker) rebuildHints(ctx context.Context, c *census) bool {
+	var lost atomic.Bool
+	each(ctx, "hint", c.sample, func(ctx context.Context, r *ledger.Record) error {
+		repo := c.repos[r.Key.Repo]
+		if repo == nil || r.Ref() == repo.Trunk {
+			return nil
+		}
+		if sound, err := w.probeHints(ctx, repo, r.Line); sound || err != nil {
+			return err
+		}
+		lost.Store(true)
+		rebuiltHints.Inc()
+		batch, now := hintBatch{store: w.History.Hints}, time.Now()
+		err := w.eachRoot(ctx, r.Locations(), func(id object.ID) error {
+			return batch.add(ctx, history.RootHint(repo.ID, id, r.Line.Name, now))
+		})
+		return errors.Join(err, batch.flush(ctx))
+	})
+	return lost.Load()
+}
+
+// probeHints reports whether hints lead to a line from its last root, and from one drawn at random.
+func (w *Worker) probeHints(ctx context.Context, repo *cluster.Repo, l *line.Line) (bool, error) {
+	ctx, cancel := context.WithTimeout(packstore.Uncached(ctx), callPatience)
+	defer cancel()
+	open := w.History.NewReader(repo).Open(l)
+	for _, position := range slices.Compact([]line.Position{l.Len(), 1 + rand.N(l.Len())}) {
+		root, err := open.Root(ctx, position)
+		if errors.Is(err, packstore.ErrGone) {
+			return false, ledger.ErrOutdated
+		} else if err != nil {
+			return false, err
+		}
+		hints, err := w.rootHints(ctx, repo.ID, root.ID)
+		leads := func(h hint.Hint) bool { return history.HintedLine(h).ID == l.ID }
+		if err != nil || len(hints) < hintsPerRoot && !slices.ContainsFunc(hints, leads) {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// refreshCopy renews the hint that lets pushes borrow a shared line while its shard is down.
+func (w *Worker) refreshCopy(ctx context.Context, key lineKey) error {
+	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	defer cancel()
+	began := time.Now()
+	r, err := w.History.Ledger.Line(ctx, key.repo, key.Name)
+	if err != nil {
+		return err
+	}
+	h := ledger.SharedHint(r)
+	h.Stamp = began // so that it loses to the hint of any later change
+	return w.History.Hints.Put(ctx, h)
+}

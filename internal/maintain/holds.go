@@ -1,0 +1,111 @@
+package maintain
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/refstore"
+)
+
+// removalsPerBatch is how many transactions share the calls that delete their packs and hints.
+const removalsPerBatch = 64
+
+// sweep removes the shard's holds that have served their time. This is how nearly all space comes
+// back, and it reads no refs.
+func (s *steward) sweep(ctx context.Context) (time.Duration, error) {
+	pace, holds := s.pace(), 0
+	var due findings[*ledger.Record]
+	floors, err := s.Refs.Survey(ctx, s.shard, refstore.KindHold, func(e refstore.Entry) error {
+		holds++
+		// A hold that cannot be read is left alone here, and reported by the survey.
+		if r, err := ledger.Decode(e); err == nil && pace.served(r) {
+			due.add(r)
+		}
+		return nil
+	})
+	if err != nil {
+		return pace.tick(), err
+	}
+	bySlot := map[cluster.Slot][]*ledger.Record{}
+	for _, r := range due.items {
+		if slot := r.Key.Slot(); unrepeatable(r, floors[slot]) {
+			bySlot[slot] = append(bySlot[slot], r)
+		}
+	}
+	var groups [][]*ledger.Record
+	for group := range maps.Values(bySlot) {
+		groups = slices.AppendSeq(groups, slices.Chunk(group, refstore.MaxSteps))
+	}
+	s.gauge("holds", holds)
+	s.gauge("holds_due", due.total)
+	removed := s.reclaim(ctx, groups)
+	s.gauge("holds_due", due.total-removed)
+	if due.total > maxFindings && removed > maxFindings/2 {
+		return 0, nil
+	}
+	return pace.rest(holds-removed, s.shards()), nil
+}
+
+// served reports whether a hold has been kept for long enough. Shared lines are left to retirement.
+func (p pace) served(r *ledger.Record) bool {
+	if r.Kind == ledger.Writing {
+		return time.Since(r.Time) >= p.trail()
+	}
+	return time.Since(r.Time) >= p.grace && (r.Line == nil || !r.Line.Shared())
+}
+
+// unrepeatable reports whether the floor has taken over a Former hold's job of stopping a late
+// duplicate of the transaction that created its line (I5).
+func unrepeatable(r *ledger.Record, floor refstore.Fence) bool {
+	return r.Line == nil || r.Line.Born < floor.Packs
+}
+
+// reclaim removes groups of records that each share a slot, then deletes what they kept, and returns
+// how many it removed. If it is cut short between the two, the packs are orphans.
+func (w *Worker) reclaim(ctx context.Context, groups [][]*ledger.Record) (count int) {
+	for batch := range slices.Chunk(groups, removalsPerBatch) {
+		var mu sync.Mutex
+		var removed []*ledger.Record
+		each(ctx, "remove", batch, func(ctx context.Context, group []*ledger.Record) error {
+			ctx, cancel := context.WithTimeout(ctx, callPatience)
+			defer cancel()
+			// Only a removal that is known to have been applied is evidence.
+			err := w.History.Ledger.Remove(ctx, group...)
+			if err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				removed = append(removed, group...)
+			}
+			return err
+		})
+		if count += len(removed); len(removed) > 0 {
+			note(ctx, "delete", w.release(ctx, removed))
+		}
+	}
+	return count
+}
+
+// release deletes the hints and the packs of records that this worker has removed.
+func (w *Worker) release(ctx context.Context, removed []*ledger.Record) error {
+	var packs []packstore.Location
+	var bytes int64
+	for _, r := range removed {
+		reclaimedRecords.WithLabelValues(r.Kind.String()).Inc()
+		if r.Kind == ledger.Writing {
+			continue // its pack may have been published
+		}
+		for _, at := range r.Locations() {
+			packs, bytes = append(packs, at), bytes+at.Size
+		}
+	}
+	reclaimedBytes.WithLabelValues("hold").Add(float64(bytes))
+	hintErr := w.dropHints(ctx, removed) // first, as it reads the packs
+	return errors.Join(hintErr, w.History.Packs.Delete(ctx, packs...))
+}

@@ -1,0 +1,121 @@
+package maintain
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/packstore"
+)
+
+const (
+	// maxInventoryPacks bounds a survey's memory, at about 150 bytes a pack. A shard that has more
+	// is surveyed a few slots at a time.
+	maxInventoryPacks = 400_000
+	slotsPerListing   = 32
+	listingPage       = 4096
+)
+
+// inventory is what the pack stores held for some slots, shortly before a survey.
+type inventory struct {
+	slots map[cluster.Slot]bool
+	// heard holds the nodes that listed all of those slots.
+	heard map[cluster.NodeID]bool
+	// epoch was current when listing began. Packs of it or later may have been on their way.
+	epoch cluster.Epoch
+
+	mu     sync.Mutex
+	packs  map[packstore.Name]*stock
+	copies int
+}
+
+// stock is the copies of one pack.
+type stock struct {
+	size           int64
+	sound, damaged []cluster.NodeID
+	inBucket       bool
+	// named is set once the survey has met a record that names the pack.
+	named bool
+}
+
+// takeInventory lists the first of some slots, until it has as many packs as it may hold.
+func (w *Worker) takeInventory(ctx context.Context, slots []cluster.Slot, withBucket bool) *inventory {
+	inv := &inventory{
+		slots: map[cluster.Slot]bool{}, heard: map[cluster.NodeID]bool{},
+		epoch: w.Refs.Epoch(), packs: map[packstore.Name]*stock{},
+	}
+	for _, n := range w.Catalog.State().Nodes {
+		if n.Roles&cluster.RolePacks != 0 && !n.Dead {
+			inv.heard[n.ID] = true
+		}
+	}
+	for slots := range slices.Chunk(slots, slotsPerListing) {
+		if len(inv.packs) >= maxInventoryPacks {
+			break
+		}
+		for _, slot := range slots {
+			inv.slots[slot] = true
+		}
+		each(ctx, "list", slices.Collect(maps.Keys(inv.heard)), func(ctx context.Context, id cluster.NodeID) error {
+			return w.listNode(ctx, inv, id, slots)
+		})
+		if withBucket {
+			listed := each(ctx, "list", slots, func(ctx context.Context, slot cluster.Slot) error {
+				return w.listBucket(ctx, inv, slot)
+			})
+			withBucket = listed == len(slots)
+		}
+	}
+	return inv
+}
+
+func (w *Worker) listNode(ctx context.Context, inv *inventory, id cluster.NodeID, slots []cluster.Slot) error {
+	for after := (packstore.Name{}); ; {
+		page, err := w.Disks.List(ctx, id, slots, after, listingPage)
+		inv.mu.Lock()
+		if err != nil {
+			delete(inv.heard, id)
+		}
+		for _, c := range page {
+			if s := inv.stock(c.Name, c.Size); c.Damaged {
+				s.damaged = append(s.damaged, id)
+			} else {
+				s.sound = append(s.sound, id)
+			}
+			after = c.Name
+		}
+		inv.mu.Unlock()
+		if err != nil || len(page) < listingPage {
+			return err
+		}
+	}
+}
+
+func (w *Worker) listBucket(ctx context.Context, inv *inventory, slot cluster.Slot) error {
+	for after := (packstore.Name{}); ; {
+		brief, cancel := context.WithTimeout(ctx, callPatience)
+		page, err := w.Bucket.List(brief, slot, after, listingPage)
+		cancel()
+		inv.mu.Lock()
+		for _, at := range page {
+			inv.stock(at.Name, at.Size).inBucket, after = true, at.Name
+		}
+		inv.mu.Unlock()
+		if err != nil || len(page) < listingPage {
+			return err
+		}
+	}
+}
+
+// stock counts one more copy of a pack, and returns where to note it.
+func (inv *inventory) stock(name packstore.Name, size int64) *stock {
+	inv.copies++
+	s := inv.packs[name]
+	if s == nil {
+		s = &stock{size: size}
+		inv.packs[name] = s
+	}
+	return s
+}

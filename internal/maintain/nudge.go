@@ -1,0 +1,76 @@
+package maintain
+
+import (
+	"context"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/line"
+	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/rpc"
+	"coppice.dev/coppice/internal/wire"
+)
+
+const (
+	methodNudge rpc.Method = "maintain.nudge"
+
+	nudgeSenders  = 4
+	nudgePatience = time.Second
+)
+
+// Nudger tells workers which lines have packs to merge, so that they need not search for them. A
+// nudge is a hint: if it is lost, the line's next push sends another.
+type Nudger struct {
+	calls   *rpc.Client
+	catalog cluster.Catalog
+	unsent  *queue
+}
+
+// NewNudger returns a Nudger that sends nothing until Run.
+func NewNudger(calls *rpc.Client, catalog cluster.Catalog) *Nudger {
+	return &Nudger{calls: calls, catalog: catalog, unsent: newQueue("nudge")}
+}
+
+// Nudge never blocks.
+func (n *Nudger) Nudge(repo cluster.RepoID, name line.Name) { n.unsent.add(lineKey{repo, name}) }
+
+// Run sends nudges until ctx ends.
+func (n *Nudger) Run(ctx context.Context) {
+	n.unsent.serve(ctx, nudgeSenders, func(key lineKey) bool {
+		ctx, cancel := context.WithTimeout(ctx, nudgePatience)
+		defer cancel()
+		nudge(ctx, n.calls, n.catalog.State(), key)
+		return false
+	})
+}
+
+// nudge reports whether a worker took the line. All the lines of a slot go to the same one, so that
+// two seldom make the same merge.
+func nudge(ctx context.Context, calls *rpc.Client, state *cluster.State, key lineKey) bool {
+	var req wire.Writer
+	req.Uint(uint64(key.repo))
+	req.Fixed(key.ID[:])
+	req.Text(key.Ref)
+	for _, worker := range lineUp(state, uint64(key.slot())) {
+		if calls.Healthy(worker.Addr) {
+			if _, err := calls.Call(ctx, worker.Addr, methodNudge, req); err == nil {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (key lineKey) slot() cluster.Slot { return refstore.Key{Repo: key.repo, Name: key.Ref}.Slot() }
+
+func (w *Worker) nudged(_ context.Context, req []byte) ([]byte, error) {
+	in := wire.NewReader(req)
+	key := lineKey{repo: cluster.RepoID(in.Uint())}
+	in.Fixed(key.ID[:])
+	key.Ref = in.Text()
+	if err := in.Done(); err != nil {
+		return nil, err
+	}
+	w.tails.add(key)
+	return nil, nil
+}

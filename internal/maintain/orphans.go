@@ -1,0 +1,44 @@
+package maintain
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/refstore"
+)
+
+// deleteOrphans deletes the packs that a survey found unnamed and below their slot's floor. No record
+// named such a pack at that moment, and the floor refuses every later attempt to (I5). The floors must
+// be the survey's own; a slot that it did not cover has none, and so no orphans.
+func (w *Worker) deleteOrphans(ctx context.Context, inv *inventory, floors map[cluster.Slot]refstore.Fence) {
+	quorum := w.Catalog.State().Replicas/2 + 1
+	byNode := map[cluster.NodeID][]packstore.Name{}
+	var inBucket, refused []packstore.Location
+	for name, s := range inv.packs {
+		if s.named || name.Epoch >= floors[name.Slot].Packs {
+			continue
+		}
+		orphans.Inc()
+		reclaimedBytes.WithLabelValues("orphan").Add(float64(s.size))
+		for _, id := range slices.Concat(s.sound, s.damaged) {
+			byNode[id] = append(byNode[id], name)
+		}
+		if s.inBucket {
+			inBucket = append(inBucket, packstore.Location{Name: name, Size: s.size})
+		}
+		// One with fewer copies is what a node kept because it was away when the others were deleted.
+		if s.inBucket || len(s.sound) >= quorum {
+			refused = append(refused, packstore.Location{Name: name, Size: s.size, Nodes: s.sound})
+		}
+	}
+	each(ctx, "hint", refused, w.dropStrayHints)
+	each(ctx, "delete", slices.Collect(maps.Keys(byNode)), func(ctx context.Context, id cluster.NodeID) error {
+		return w.Disks.DeleteOn(ctx, id, byNode[id]...)
+	})
+	if len(inBucket) > 0 {
+		note(ctx, "delete", w.Bucket.Delete(ctx, inBucket...))
+	}
+}

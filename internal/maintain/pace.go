@@ -1,0 +1,102 @@
+package maintain
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/refstore"
+)
+
+const (
+	// scannedPerSecond is how many records and copies each kind of scan may look at, over the whole
+	// cluster. So scans cost the same small share of a core however much is stored.
+	scannedPerSecond = 20_000
+	// maxFindings bounds the work of each kind that a scan takes on (I7). One that finds more is
+	// repeated without a rest.
+	maxFindings = 50_000
+	// sideBySide is how many small jobs of one scan are under way at a time.
+	sideBySide = 8
+	// callPatience bounds a step that should be quick, so that a hung node stalls no loop.
+	callPatience = 10 * time.Second
+)
+
+// complaints keeps an outage, in which every task fails, from flooding the log.
+var complaints = rate.Sometimes{Interval: 5 * time.Second}
+
+// pace derives every interval from the grace period.
+type pace struct{ grace time.Duration }
+
+// tick is how often the epoch advances, and holds are swept.
+func (p pace) tick() time.Duration { return min(max(p.grace/4, time.Second), 30*time.Second) }
+
+// trail is how long floors stay behind the epoch, and how long a silent writer keeps its hold. A
+// writer must stall for this long to be fenced.
+func (p pace) trail() time.Duration { return min(max(p.grace, 10*ledger.RenewEvery), time.Minute) }
+
+// rest is how long to wait after scanning some items in one of so many shards.
+func (p pace) rest(items, shards int) time.Duration {
+	return max(p.tick(), time.Duration(items*shards)*(time.Second/scannedPerSecond))
+}
+
+// repeat does a task until ctx ends, and waits in between for as long as the task says.
+func repeat(ctx context.Context, name string, task func(context.Context) (time.Duration, error)) {
+	for {
+		rest, err := task(ctx)
+		if note(ctx, name, err); !sleep(ctx, rest) {
+			return
+		}
+	}
+}
+
+// sleep reports false if ctx ended first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// each does a task for every item, a few at a time, and returns how many succeeded.
+func each[T any](ctx context.Context, name string, items []T, task func(context.Context, T) error) int {
+	var next, done atomic.Int64
+	var running sync.WaitGroup
+	for range min(sideBySide, len(items)) {
+		running.Go(func() {
+			for i := next.Add(1) - 1; i < int64(len(items)) && ctx.Err() == nil; i = next.Add(1) - 1 {
+				err := task(ctx, items[i])
+				if note(ctx, name, err); err == nil {
+					done.Add(1)
+				}
+			}
+		})
+	}
+	running.Wait()
+	return int(done.Load())
+}
+
+// findings is some of what a scan found to do, and a count of all of it.
+type findings[T any] struct {
+	items []T
+	total int
+}
+
+func (f *findings[T]) add(item T) {
+	if f.total++; f.total <= maxFindings {
+		f.items = append(f.items, item)
+	}
+}
+
+// overtaken reports whether a task failed only because a push or another worker got there first.
+func overtaken(err error) bool {
+	_, conflict := errors.AsType[*refstore.ConflictError](err)
+	return conflict || errors.Is(err, ledger.ErrOutdated) || errors.Is(err, ledger.ErrNoLine) ||
+		errors.Is(err, ledger.ErrMoved)
+}

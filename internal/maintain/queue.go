@@ -1,0 +1,77 @@
+package maintain
+
+import (
+	"context"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/line"
+)
+
+// maxQueuedLines bounds a queue (I7). A line that does not fit is found again by its next push, or
+// by a survey.
+const maxQueuedLines = 16 << 10
+
+type lineKey struct {
+	repo cluster.RepoID
+	line.Name
+}
+
+// queue holds lines that wait their turn. A line is in it, or being served, at most once.
+type queue struct {
+	waiting chan lineKey
+	length  prometheus.Gauge
+
+	mu      sync.Mutex
+	present map[lineKey]bool
+}
+
+func newQueue(name string) *queue {
+	return &queue{
+		waiting: make(chan lineKey, maxQueuedLines),
+		length:  queuedLines.WithLabelValues(name),
+		present: map[lineKey]bool{},
+	}
+}
+
+// add never blocks.
+func (q *queue) add(key lineKey) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if !q.present[key] && len(q.present) < maxQueuedLines {
+		q.present[key] = true
+		q.waiting <- key
+		q.length.Inc()
+	}
+}
+
+func (q *queue) forget(key lineKey) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	delete(q.present, key)
+	q.length.Dec()
+}
+
+// serve gives lines their turns, width at a time, until ctx ends. One that needs another goes last.
+func (q *queue) serve(ctx context.Context, width int, turn func(lineKey) (again bool)) {
+	var running sync.WaitGroup
+	for range width {
+		running.Go(func() {
+			for {
+				select {
+				case key := <-q.waiting:
+					if turn(key) {
+						q.waiting <- key
+					} else {
+						q.forget(key)
+					}
+				case <-ctx.Done():
+					return
+				}
+			}
+		})
+	}
+	running.Wait()
+}

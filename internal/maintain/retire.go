@@ -1,0 +1,197 @@
+package maintain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/line"
+	"coppice.dev/coppice/internal/refstore"
+)
+
+// retirement reclaims what records in other slots may depend on: shared lines that have lost their
+// ref, and directory markers. A round scans every shard once. It removes what the last round marked,
+// if the scan bears that out, and marks the next batch.
+type retirement struct {
+	*Worker
+	// marked were seen to be retiring before epoch began.
+	marked []*ledger.Record
+	epoch  cluster.Epoch
+}
+
+// uses is what a scan of every slot found.
+type uses struct {
+	records int
+	floors  map[cluster.Slot]refstore.Fence
+	// borrowed lines are a base of some line. Directories, kept as hashes, have a ref below them.
+	borrowed    map[line.ID]bool
+	directories map[uint64]bool
+	// shared is every shared line; idle is the markers and Former shared lines that are past their grace.
+	shared []lineKey
+	idle   []*ledger.Record
+}
+
+var directorySeed = maphash.MakeSeed()
+
+// directoryHash may collide, which only keeps an empty marker for longer.
+func directoryHash(repo cluster.RepoID, name string) uint64 {
+	return maphash.String(directorySeed, name) + uint64(repo)
+}
+
+func (t *retirement) round(ctx context.Context) (time.Duration, error) {
+	pace := t.pace()
+	u, err := t.scan(ctx)
+	// Each raise of these floors costs every gateway a refused swap, so rounds are far apart.
+	rest := max(pace.rest(u.records, 1), pace.grace/2)
+	if err != nil {
+		return rest, err
+	}
+	t.removeMarked(ctx, u)
+	return rest, t.markUnused(ctx, u)
+}
+
+// scan fails unless it has seen every record of every slot.
+func (t *retirement) scan(ctx context.Context) (*uses, error) {
+	u := &uses{
+		floors: map[cluster.Slot]refstore.Fence{}, borrowed: map[line.ID]bool{}, directories: map[uint64]bool{},
+	}
+	grace := t.pace().grace
+	for _, shard := range shardsOf(t.Catalog.State()) {
+		floors, err := t.Refs.Survey(ctx, shard, refstore.AnyKind, func(e refstore.Entry) error {
+			r, err := ledger.Decode(e)
+			if err == nil {
+				u.add(r, grace)
+			}
+			return err
+		})
+		if err != nil {
+			return u, err
+		}
+		maps.Copy(u.floors, floors)
+	}
+	if len(u.floors) < cluster.Slots {
+		return u, fmt.Errorf("slots moved during the scan: %w", ledger.ErrOutdated)
+	}
+	return u, nil
+}
+
+func (u *uses) add(r *ledger.Record, grace time.Duration) {
+	u.records++
+	if r.Line != nil {
+		for _, base := range r.Line.Bases {
+			u.borrowed[base.ID] = true
+		}
+	}
+	shared := r.Line != nil && r.Line.Shared()
+	if shared {
+		u.shared = append(u.shared, lineKey{r.Key.Repo, r.Line.Name})
+	}
+	switch {
+	case r.Exists():
+		for name := r.Ref(); strings.Contains(name, "/"); {
+			name = name[:strings.LastIndexByte(name, '/')]
+			u.directories[directoryHash(r.Key.Repo, name)] = true
+		}
+	case (shared || r.Kind == ledger.Marker) && time.Since(r.Time) >= grace:
+		u.idle = append(u.idle, r)
+	}
+}
+
+func (u *uses) include(r *ledger.Record) bool {
+	if r.Kind == ledger.Marker {
+		return u.directories[directoryHash(r.Key.Repo, r.Key.Name)]
+	}
+	return u.borrowed[r.Line.ID]
+}
+
+// removeMarked removes the marked records that nothing uses. A writer that saw one before it was
+// marked is stopped by the floors that the scan itself saw, and one that saw it since has taken the
+// mark off, which makes the removal fail (I5).
+func (t *retirement) removeMarked(ctx context.Context, u *uses) {
+	linesFenced, namesFenced := true, true
+	for _, floor := range u.floors {
+		linesFenced, namesFenced = linesFenced && floor.Lines >= t.epoch, namesFenced && floor.Names >= t.epoch
+	}
+	var groups [][]*ledger.Record
+	removing := map[refstore.Key]bool{}
+	for _, r := range t.marked {
+		fenced := namesFenced
+		if r.Kind != ledger.Marker {
+			fenced = linesFenced
+		}
+		if fenced && !u.include(r) && unrepeatable(r, u.floors[r.Key.Slot()]) {
+			groups, removing[r.Key] = append(groups, []*ledger.Record{r}), true
+		}
+	}
+	t.marked = nil
+	u.idle = slices.DeleteFunc(u.idle, func(r *ledger.Record) bool { return removing[r.Key] })
+	t.reclaim(ctx, groups)
+}
+
+// markUnused marks the next batch, and fences the writers that have not seen the marks.
+func (t *retirement) markUnused(ctx context.Context, u *uses) (err error) {
+	marked := t.mark(ctx, u)
+	if len(marked) == 0 {
+		return nil
+	}
+	if t.epoch, err = t.Catalog.AdvanceEpoch(ctx); err != nil {
+		return err
+	}
+	var floor refstore.Fence
+	for _, r := range marked {
+		if r.Kind == ledger.Marker {
+			floor.Names = t.epoch
+		} else {
+			floor.Lines = t.epoch
+		}
+	}
+	// Meanwhile gateways read their shared lines again, in the new epoch.
+	if !sleep(ctx, t.pace().trail()) {
+		return ctx.Err()
+	}
+	// A push must be able to borrow trunk even if trunk's shard fails just after this.
+	if floor.Lines > 0 && each(ctx, "hint", u.shared, t.refreshIfThere) < len(u.shared) {
+		return errors.New("shared lines are not retired while a copy of one cannot be renewed")
+	}
+	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	defer cancel()
+	t.marked = marked
+	return t.Refs.Raise(ctx, floor)
+}
+
+func (t *retirement) mark(ctx context.Context, u *uses) (marked []*ledger.Record) {
+	var unused findings[*ledger.Record]
+	for _, r := range u.idle {
+		if !u.include(r) {
+			unused.add(r)
+		}
+	}
+	var mu sync.Mutex
+	each(ctx, "mark", unused.items, func(ctx context.Context, r *ledger.Record) error {
+		ctx, cancel := context.WithTimeout(ctx, callPatience)
+		defer cancel()
+		r, err := t.History.Ledger.MarkRetiring(ctx, r)
+		if err == nil {
+			mu.Lock()
+			defer mu.Unlock()
+			marked = append(marked, r)
+		}
+		return err
+	})
+	return marked
+}
+
+func (t *retirement) refreshIfThere(ctx context.Context, key lineKey) error {
+	if err := t.refreshCopy(ctx, key); !errors.Is(err, ledger.ErrNoLine) {
+		return err
+	}
+	return nil
+}

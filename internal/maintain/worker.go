@@ -1,0 +1,110 @@
+// Package maintain is the background work of a cluster: it merges packs, reclaims what nothing names,
+// repairs copies and hints, and expires refs.
+//
+// Workers keep no state and take no locks. They divide the work only to avoid doing it twice; any
+// number of them may do the same thing at once, and any may stop or be paused at any step. Each
+// change is one conditional write (I3), and a pack is deleted only on evidence that stays true for
+// ever (I5):
+//
+//   - this worker removed the Former or Replaced hold that named it (holds.go), or
+//   - one survey saw that its epoch was below its slot's floor and that nothing named it (orphans.go).
+//
+// Clocks say when to look, and never what is safe.
+package maintain
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/packstore/nodes"
+	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/rpc"
+)
+
+// Disks is the copies that pack nodes hold. *nodes.Client is one.
+type Disks interface {
+	List(ctx context.Context, id cluster.NodeID, slots []cluster.Slot, after packstore.Name, limit int) (
+		[]nodes.Copy, error)
+	DeleteOn(ctx context.Context, id cluster.NodeID, names ...packstore.Name) error
+	CopyTo(ctx context.Context, id cluster.NodeID, at packstore.Location) error
+	Spares(holders []cluster.NodeID) []cluster.NodeID
+}
+
+// Bucket is where aged packs go. *s3.Store is one.
+type Bucket interface {
+	packstore.Store
+	List(ctx context.Context, slot cluster.Slot, after packstore.Name, limit int) ([]packstore.Location, error)
+}
+
+// Config is what a Worker works on.
+type Config struct {
+	Self    cluster.NodeID
+	Catalog cluster.Catalog
+	Calls   *rpc.Client
+	Refs    refstore.Store
+	// History's pack store must read and delete packs wherever they are.
+	History *history.Store
+	Disks   Disks
+	// Bucket is nil if the cluster has none.
+	Bucket Bucket
+}
+
+// Worker does one node's share of the background work.
+type Worker struct {
+	Config
+	// Lines wait in a lane for each kind of rewrite, so that slow ones never hold up quick ones.
+	tails, heads, settling *lane
+}
+
+// New returns a Worker that does nothing until Run.
+func New(config Config) *Worker {
+	w := &Worker{Config: config}
+	w.tails = newLane("tail", tailMergers, w.tailChore)
+	w.heads = newLane("head", headMergers, w.headChore)
+	w.settling = newLane("settle", settlers, w.settleChore)
+	return w
+}
+
+// Run works until ctx ends. It takes other nodes' calls from server.
+func (w *Worker) Run(ctx context.Context, server *rpc.Server) {
+	server.Handle(methodNudge, w.nudged)
+	server.Handle(methodPing, func(context.Context, []byte) ([]byte, error) { return nil, ctx.Err() })
+	var running sync.WaitGroup
+	for _, l := range w.lanes() {
+		running.Go(func() { l.serve(ctx, l.width, func(key lineKey) bool { return w.tend(ctx, l, key) }) })
+	}
+	w.takeDuties(ctx)
+	running.Wait()
+}
+
+func (w *Worker) pace() pace { return pace{w.Catalog.State().Grace} }
+
+// repo returns nil for a repository that this node has not heard of yet.
+func (w *Worker) repo(id cluster.RepoID) *cluster.Repo {
+	for _, repo := range w.Catalog.State().Repos {
+		if repo.ID == id {
+			return repo
+		}
+	}
+	return nil
+}
+
+// note records how a task ended. Nothing more is needed, as a later round finds whatever is left.
+func note(ctx context.Context, task string, err error) {
+	switch {
+	case ctx.Err() != nil:
+	case err == nil:
+		tasks.WithLabelValues(task, "done").Inc()
+	case overtaken(err):
+		tasks.WithLabelValues(task, "overtaken").Inc()
+	default:
+		tasks.WithLabelValues(task, "failed").Inc()
+		complaints.Do(func() {
+			slog.WarnContext(ctx, "background work failed, and will be tried again", "task", task, "error", err)
+		})
+	}
+}
