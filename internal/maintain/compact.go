@@ -110,7 +110,7 @@ func (w *Worker) settleChore(r *ledger.Record) chore {
 	return chore{}
 }
 
-func onNodes(k line.Pack) bool { return len(k.Nodes) > 0 }
+func onNodes(k line.Pack) bool { return !k.InBucket() }
 
 // archive is where bulk history goes.
 func (w *Worker) archive() packstore.Store {

@@ -24,7 +24,7 @@ type repair struct {
 // waited for, until the cluster gives it up as dead.
 func (c *census) checkCopies(key lineKey, l *line.Line) {
 	for _, k := range l.Packs {
-		if !onNodes(k) {
+		if k.InBucket() {
 			continue
 		}
 		fix, stock, unheard := repair{line: key, pack: k}, c.inventory.packs[k.Name], false

@@ -70,6 +70,7 @@ func (p *push) publish(ctx context.Context, reader *history.Reader, u *update) e
 	for _, root := range pl.roots {
 		p.incoming.place(root.ID, record.Line)
 	}
+	p.store.Tidy(ctx, record)
 	return nil
 }
 

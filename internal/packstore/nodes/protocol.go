@@ -27,7 +27,7 @@ const (
 	methodFinish rpc.Method = "packs.finish" // upload, size
 	methodAbort  rpc.Method = "packs.abort"  // upload
 	methodRead   rpc.Method = "packs.read"   // first block, count; the reply is sealed blocks
-	methodList   rpc.Method = "packs.list"   // slot, limit; the reply is copies
+	methodList   rpc.Method = "packs.list"   // limit, slots; the reply is copies
 	methodStat   rpc.Method = "packs.stat"   // more names; the reply is copies
 	methodDelete rpc.Method = "packs.delete" // more names
 )

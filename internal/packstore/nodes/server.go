@@ -88,12 +88,23 @@ func (s server) read(_ context.Context, req []byte) ([]byte, error) {
 
 func (s server) list(_ context.Context, req []byte) ([]byte, error) {
 	r := wire.NewReader(req)
-	after, slot, limit := readName(r), cluster.Slot(r.Uint()%cluster.Slots), min(r.Uint(), maxListCopies)
-	if err := r.Done(); err != nil {
-		return nil, err
+	after, limit := readName(r), int(min(r.Uint(), maxListCopies))
+	var copies []Copy
+	for range r.Len() {
+		slot, from := cluster.Slot(r.Uint()%cluster.Slots), packstore.Name{}
+		if slot < after.Slot || len(copies) == limit {
+			continue
+		}
+		if slot == after.Slot {
+			from = after
+		}
+		page, err := s.disk.list(slot, from, limit-len(copies))
+		if err != nil {
+			return nil, err
+		}
+		copies = append(copies, page...)
 	}
-	copies, err := s.disk.list(slot, after, int(limit))
-	return encodeCopies(copies), err
+	return encodeCopies(copies), r.Done()
 }
 
 func (s server) stat(_ context.Context, req []byte) ([]byte, error) {

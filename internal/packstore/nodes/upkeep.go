@@ -9,15 +9,19 @@ import (
 	"coppice.dev/coppice/internal/rpc"
 )
 
-// List returns at most limit of a node's copies in a slot, in order of repository, epoch and nonce,
-// from after a name; the zero name is before all. Fewer than limit means that there are no more.
+// List returns at most limit of a node's copies in some slots, which must ascend. They are in order of
+// Name.Key, from after a name; the zero name is before all. Fewer than limit means that there are no more.
 func (c *Client) List(
-	ctx context.Context, id cluster.NodeID, slot cluster.Slot, after packstore.Name, limit int,
+	ctx context.Context, id cluster.NodeID, slots []cluster.Slot, after packstore.Name, limit int,
 ) ([]Copy, error) {
 	var copies []Copy
 	for len(copies) < limit {
 		want := min(limit-len(copies), maxListCopies)
-		page, err := c.askForCopies(ctx, id, methodList, request(after, uint64(slot), uint64(want)))
+		req := request(after, uint64(want), uint64(len(slots)))
+		for _, slot := range slots {
+			req.Uint(uint64(slot))
+		}
+		page, err := c.askForCopies(ctx, id, methodList, req)
 		if copies = append(copies, page...); err != nil || len(page) < want {
 			return copies, err
 		}
