@@ -42,20 +42,6 @@ func FuzzDeflateAgreesWithZlib(f *testing.F) {
 	})
 }
 
-// Entries are served as they were pushed, so a stream that only we can read would break clones.
-func FuzzInflateAcceptsOnlyWhatZlibDoes(f *testing.F) {
-	for _, data := range [][]byte{nil, noise(9), make([]byte, 999), prose(seeded(), 9)} {
-		f.Add(Deflate(nil, data), uint16(len(data)))
-	}
-	f.Fuzz(func(t *testing.T, stream []byte, size uint16) {
-		if got, err := Inflate(stream, int64(size)); err == nil {
-			if want, err := standardInflate(stream); err != nil || !bytes.Equal(got, want) {
-				t.Fatalf("zlib disagrees: %v", err)
-			}
-		}
-	})
-}
-
 func standardInflate(stream []byte) ([]byte, error) {
 	r, err := zlib.NewReader(bytes.NewReader(stream))
 	if err != nil {

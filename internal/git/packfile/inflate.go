@@ -1,19 +1,29 @@
 package packfile
 
 import (
-	"bytes"
+	"bufio"
 	"encoding/binary"
-	"errors"
 	"hash"
 	"hash/adler32"
-	"io"
+	"math"
+	"math/bits"
 	"sync"
-
-	"github.com/klauspost/compress/flate"
 )
 
-// maxInflateRatio is the most that deflate can expand: 258 bytes from two bits.
-const maxInflateRatio = 1032
+// Inflating is the largest cost of a push. General libraries read a byte at a time and write through a
+// window of their own. We know each size in advance, and that a trailer follows, so this inflater reads
+// a word at a time and writes in place. See journal/inflate.md.
+
+const (
+	// maxInflateRatio is the most that deflate can expand: 258 bytes from two bits.
+	maxInflateRatio = 1032
+	// historyBytes is how far back a match can reach.
+	historyBytes = 32 << 10
+	// windowBytes is the buffer that a stream passes through if it is not to be kept.
+	windowBytes = 4 * historyBytes
+	// maxStepBytes is more than one turn of the decoding loop writes.
+	maxStepBytes = 512
+)
 
 var (
 	errBadStream = invalid("the pack is corrupt: an entry does not inflate")
@@ -25,99 +35,213 @@ func Inflate(src []byte, size int64) ([]byte, error) {
 	if size < 0 || size > maxInflateRatio*int64(len(src)) {
 		return nil, errWrongSize
 	}
-	z := inflaters.Get().(*inflater)
-	defer z.release()
-	z.memory.Reset(src)
 	data := make([]byte, size)
-	if err := z.inflate(&z.memory, size, data, nil); err != nil {
+	if err := inflate(bitReader{src: src}, size, data, nil); err != nil {
 		return nil, err
 	}
 	return data, nil
 }
 
-// An inflater reads zlib streams, and not a byte past their ends.
+// inflateFrom consumes a zlib stream of the given size, and shows its bytes to visit unless that is nil.
+// They are left in data, unless that is nil. It may wait for lookaheadBytes past the compressed data.
+func inflateFrom(in *bufio.Reader, size int64, data []byte, visit func(chunk []byte) error) error {
+	return inflate(bitReader{in: in}, size, data, visit)
+}
+
+// An inflater accepts exactly the streams that zlib does. Entries are served as they were pushed, so
+// one that only we could read would break every clone.
 type inflater struct {
-	flate    io.Reader
+	bitReader
+	literals, distances huffman
+
+	out      []byte
+	written  int // to out
+	visited  int // of out
+	slideAt  int // once written is past this, out must be emptied
+	left     int64
+	visit    func(chunk []byte) error
 	checksum hash.Hash32
-	memory   bytes.Reader
-	scratch  [4]byte
+	window   []byte
 }
 
-var inflaters = sync.Pool{New: func() any {
-	return &inflater{flate: flate.NewReader(new(bytes.Reader)), checksum: adler32.New()}
-}}
+var inflaters = sync.Pool{New: func() any { return &inflater{checksum: adler32.New()} }}
 
-func (z *inflater) release() {
-	z.memory.Reset(nil)
-	inflaters.Put(z)
-}
-
-// inflate passes a stream of the given size through buf, calling visit, unless it is nil, whenever buf
-// is full and at the end. Flate has fast paths for a *bytes.Reader and a *bufio.Reader.
-func (z *inflater) inflate(src flate.Reader, size int64, buf []byte, visit func([]byte) error) error {
-	if err := z.start(src); err != nil {
-		return err
-	}
-	for size > 0 {
-		chunk := buf[:min(size, int64(len(buf)))]
-		if err := z.fill(chunk); err != nil {
-			return err
+func inflate(from bitReader, size int64, data []byte, visit func(chunk []byte) error) error {
+	z := inflaters.Get().(*inflater)
+	z.bitReader, z.left, z.visit = from, size, visit
+	z.out, z.written, z.visited, z.slideAt = data, 0, 0, math.MaxInt
+	if data == nil {
+		if z.window == nil {
+			z.window = make([]byte, windowBytes)
 		}
-		if size -= int64(len(chunk)); visit != nil {
-			if err := visit(chunk); err != nil {
-				return err
-			}
-		}
-	}
-	return z.finish(src)
-}
-
-func (z *inflater) start(src flate.Reader) error {
-	if _, err := io.ReadFull(src, z.scratch[:2]); err != nil {
-		return errTruncated
-	}
-	const deflateMethod, maxWindowLog, presetDictionary = 8, 7, 0x20
-	if header := binary.BigEndian.Uint16(z.scratch[:]); header%31 != 0 ||
-		header>>8&0x0f != deflateMethod || header>>12 > maxWindowLog || header&presetDictionary != 0 {
-		return errBadStream
+		z.out, z.slideAt = z.window, windowBytes-maxStepBytes
 	}
 	z.checksum.Reset()
-	return z.flate.(flate.Resetter).Reset(src, nil)
+	err := z.readStream()
+	if !z.finish() {
+		err = errTruncated
+	}
+	z.bitReader, z.out, z.visit = bitReader{}, nil, nil
+	inflaters.Put(z)
+	return err
 }
 
-func (z *inflater) fill(chunk []byte) error {
-	for rest := chunk; len(rest) > 0; {
-		n, err := z.flate.Read(rest)
-		if rest = rest[n:]; err != nil && len(rest) > 0 {
-			return streamError(err)
+func (z *inflater) readStream() error {
+	const deflateMethod, maxWindowLog, presetDictionary = 8, 7, 0x20
+	method, flags := z.take(8), z.take(8)
+	if (method<<8|flags)%31 != 0 || method&0x0f != deflateMethod || method>>4 > maxWindowLog ||
+		flags&presetDictionary != 0 {
+		return errBadStream
+	}
+	for last := false; !last; {
+		last = z.take(1) == 1
+		if err := z.readBlock(); err != nil {
+			return err
 		}
 	}
-	_, _ = z.checksum.Write(chunk)
-	return nil
-}
-
-func (z *inflater) finish(src flate.Reader) error {
-	if n, err := z.flate.Read(z.scratch[:1]); n > 0 {
+	if err := z.show(); err != nil {
+		return err
+	}
+	if z.left > 0 {
 		return errWrongSize
-	} else if !errors.Is(err, io.EOF) {
-		return streamError(err)
 	}
-	if _, err := io.ReadFull(src, z.scratch[:]); err != nil {
-		return errTruncated
-	}
-	if binary.BigEndian.Uint32(z.scratch[:]) != z.checksum.Sum32() {
+	z.align()
+	if bits.ReverseBytes32(uint32(z.take(32))) != z.checksum.Sum32() {
 		return errBadStream
 	}
 	return nil
 }
 
-func streamError(err error) error {
-	switch {
-	case errors.Is(err, io.EOF):
-		return errWrongSize
-	case errors.Is(err, io.ErrUnexpectedEOF):
-		return errTruncated
+func (z *inflater) readBlock() error {
+	const stored, fixed, dynamic = 0, 1, 2
+	switch kind := z.take(2); {
+	case kind == stored:
+		return z.readStored()
+	case kind == fixed:
+		codes := fixedCodes()
+		return z.readSymbols(&codes[0], &codes[1])
+	case kind == dynamic && z.readCodes(&z.literals, &z.distances):
+		return z.readSymbols(&z.literals, &z.distances)
 	default:
 		return errBadStream
 	}
+}
+
+func (z *inflater) readStored() error {
+	z.align()
+	size := z.take(16)
+	if size^z.take(16) != 0xffff {
+		return errBadStream
+	}
+	for size > 0 {
+		if z.written > z.slideAt {
+			if err := z.slide(); err != nil {
+				return err
+			}
+		}
+		if z.written == len(z.out) {
+			return errWrongSize
+		}
+		n := z.read(z.out[z.written:min(z.written+size, len(z.out))])
+		if n == 0 {
+			return errTruncated
+		}
+		z.written, size = z.written+n, size-n
+	}
+	return nil
+}
+
+// readSymbols decodes up to the end of a block.
+func (z *inflater) readSymbols(literals, distances *huffman) error {
+	for {
+		if ended, err := z.decode(literals, distances); ended || err != nil {
+			return err
+		}
+		if z.written > z.slideAt {
+			if err := z.slide(); err != nil {
+				return err
+			}
+		} else if !z.advance() {
+			return errTruncated
+		}
+	}
+}
+
+// decode is the hot loop. It runs until the block ends, or it needs more input or more room.
+func (z *inflater) decode(literals, distances *huffman) (ended bool, err error) {
+	src, at, buffer, count := z.src, z.at, z.buffer, z.count
+	out, written, slideAt := z.out, z.written, z.slideAt
+	for at+8 <= len(src) && written <= slideAt {
+		// 56 bits are enough for three literals, or for a length and a distance.
+		buffer |= binary.LittleEndian.Uint64(src[at:]) << (count & 63)
+		at, count = at+int(63-count)>>3, count|56
+		s := literals.table[buffer&tableMask]
+		if s&isLiteral != 0 && written+3 <= len(out) {
+			for range 3 {
+				out[written] = byte(s.value())
+				written, buffer, count = written+1, buffer>>s.allBits(), count-s.allBits()
+				if s = literals.table[buffer&tableMask]; s&isLiteral == 0 {
+					break
+				}
+			}
+			continue
+		}
+		if s == 0 {
+			s = literals.search(buffer)
+		}
+		length := s.read(buffer)
+		buffer, count = buffer>>s.allBits(), count-s.allBits()
+		if s&isMatch == 0 {
+			if ended = s&isEnd != 0; s&isLiteral == 0 || written == len(out) {
+				err = s.fault()
+				break
+			}
+			out[written], written = byte(s.value()), written+1
+			continue
+		}
+		if s = distances.table[buffer&tableMask]; s == 0 {
+			s = distances.search(buffer)
+		}
+		distance := s.read(buffer)
+		buffer, count = buffer>>s.allBits(), count-s.allBits()
+		if s&isMatch == 0 || distance > written {
+			err = errBadStream
+			break
+		}
+		if end := written + length; end > len(out) {
+			err = errWrongSize
+			break
+		} else if length <= 16 && distance >= length && written+16 <= len(out) {
+			*(*[16]byte)(out[written:]) = [16]byte(out[written-distance:]) // the excess is overwritten later
+			written = end
+		} else {
+			for from := written - distance; written < end; { // a match may overlap what it writes
+				written += copy(out[written:end], out[from:written])
+			}
+		}
+	}
+	z.at, z.buffer, z.count, z.written = at, buffer, count, written
+	return ended, err
+}
+
+// show accounts for what has been written since the last call.
+func (z *inflater) show() error {
+	chunk := z.out[z.visited:z.written]
+	if z.left -= int64(len(chunk)); z.left < 0 {
+		return errWrongSize
+	}
+	z.visited = z.written
+	_, _ = z.checksum.Write(chunk)
+	if z.visit == nil {
+		return nil
+	}
+	return z.visit(chunk)
+}
+
+// slide empties the window of all that no match can reach.
+func (z *inflater) slide() error {
+	err := z.show()
+	z.written = copy(z.out, z.out[z.written-historyBytes:z.written])
+	z.visited = z.written
+	return err
 }

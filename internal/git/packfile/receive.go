@@ -18,10 +18,9 @@ func Receive(r io.Reader, limits Limits, scratchDir string) (*Received, error) {
 	limits.ObjectBytes = min(limits.ObjectBytes, math.MaxInt32) // as a record can hold
 	p := &Received{limits: limits, spool: newSpool(r, limits.PackBytes, scratchDir)}
 	p.cache.init()
-	s := scanner{Received: p, in: bufferedReader(&p.spool), inflater: inflaters.Get().(*inflater)}
+	s := scanner{Received: p, in: bufferedReader(&p.spool)}
 	err := s.scan()
 	releaseReader(s.in)
-	s.inflater.release()
 	if err != nil {
 		if p.spool.failure != nil {
 			err = p.spool.failure
@@ -41,9 +40,8 @@ func Receive(r io.Reader, limits Limits, scratchDir string) (*Received, error) {
 // A scanner makes the one pass over a pack as it arrives.
 type scanner struct {
 	*Received
-	in       *bufio.Reader
-	inflater *inflater
-	hasher   object.Hasher
+	in     *bufio.Reader
+	hasher object.Hasher
 }
 
 func (s *scanner) position() int64 { return s.spool.size() - int64(s.in.Buffered()) }
@@ -204,13 +202,11 @@ func (s *scanner) readStream(n number, h Header, visit func(chunk []byte) error)
 		share = freeCacheBytes / 2
 	}
 	if h.Size > smallObjectBytes || !s.cache.hasRoom(h.Size, share) {
-		buf := chunks.Get().(*[readBytes]byte)
-		defer chunks.Put(buf)
-		return s.inflater.inflate(s.in, h.Size, buf[:], charged)
+		return inflateFrom(s.in, h.Size, nil, charged)
 	}
 	data := make([]byte, h.Size)
 	s.cache.put(n, data)
-	return s.inflater.inflate(s.in, h.Size, data, charged)
+	return inflateFrom(s.in, h.Size, data, charged)
 }
 
 func (s *scanner) charge(inflatedBytes int64) error {

@@ -301,3 +301,21 @@ func BenchmarkReceive(b *testing.B) {
 	}
 	b.ReportMetric(float64(len(pack)), "pack-bytes")
 }
+
+// BenchmarkReceiveFile checks the pack that COPPICE_PACK names, such as a real project's history.
+func BenchmarkReceiveFile(b *testing.B) {
+	pack, err := os.Open(os.Getenv("COPPICE_PACK"))
+	if err != nil {
+		b.Skip("set COPPICE_PACK to a pack that is not thin")
+	}
+	defer pack.Close()
+	for b.Loop() {
+		p, err := Receive(io.NewSectionReader(pack, 0, DefaultLimits.PackBytes), DefaultLimits, b.TempDir())
+		if err == nil {
+			err = errors.Join(p.Resolve(b.Context(), nil), p.Close())
+		}
+		if err != nil {
+			b.Fatal(err)
+		}
+	}
+}

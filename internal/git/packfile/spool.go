@@ -102,10 +102,8 @@ func (s *spool) inflate(start, end, size int64) ([]byte, error) {
 	}
 	in := bufferedReader(io.NewSectionReader(s.file, start, end-start))
 	defer releaseReader(in)
-	z := inflaters.Get().(*inflater)
-	defer z.release()
 	data := make([]byte, size)
-	if z.inflate(in, size, data, nil) != nil { // it inflated once, so the pack is not to blame
+	if inflateFrom(in, size, data, nil) != nil { // it inflated once, so the pack is not to blame
 		return nil, errors.New("the spooled pack cannot be read back")
 	}
 	return data, nil
