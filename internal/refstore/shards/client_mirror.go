@@ -56,8 +56,9 @@ func (m *mirror) request(answers chan<- share) {
 }
 
 func (m *mirror) refresh(waiters []mirrorWaiter) {
+	m.req.since, m.req.slots = m.page.rev, m.page.slots
 	// A copy that deletions have made too short is fetched afresh.
-	if m.req.since = m.page.rev; m.page.more() && len(m.page.entries) < m.req.limit/2 {
+	if m.page.more() && len(m.page.entries) < m.req.limit/2 {
 		m.req.since = 0
 	}
 	body := wire.Writer(m.req.encode())

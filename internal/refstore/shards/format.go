@@ -9,7 +9,7 @@ import (
 	"coppice.dev/coppice/internal/refstore"
 )
 
-// format starts every value that a shard stores.
+// format is in every value that a shard stores.
 const format = 1
 
 var (
@@ -86,9 +86,9 @@ func versionAt(generation uint32, rev int64) refstore.Version {
 	return refstore.Version(generation)<<revisionBits | refstore.Version(rev)
 }
 
-// A sealed value is the format, a checksum of the key and the rest, and the rest. etcd's database
-// has no checksums of its own.
-const sealBytes = 5
+// A sealed value is a checksum of the key and all that follows, the format, and the body. etcd's
+// database has no checksums of its own.
+const checksumBytes, sealBytes = 4, 5
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -105,16 +105,16 @@ func seal(key []byte, parts ...[]byte) []byte {
 	for _, part := range parts {
 		b = append(b, part...)
 	}
-	b[0] = format
-	binary.BigEndian.PutUint32(b[1:], checksum(key, b[sealBytes:]))
+	b[checksumBytes] = format
+	binary.BigEndian.PutUint32(b, checksum(key, b[checksumBytes:]))
 	return b
 }
 
 func unseal(key, b []byte) ([]byte, error) {
 	switch {
-	case len(b) < sealBytes || binary.BigEndian.Uint32(b[1:]) != checksum(key, b[sealBytes:]):
+	case len(b) < sealBytes || binary.BigEndian.Uint32(b) != checksum(key, b[checksumBytes:]):
 		return nil, errCorrupt
-	case b[0] != format:
+	case b[checksumBytes] != format:
 		return nil, errNewerFormat
 	}
 	return b[sealBytes:], nil

@@ -64,6 +64,10 @@ func (r *replica) readLog(v view, since int64, visit func(change) error) (int64,
 
 	c := change{rev: since}
 	for i, place := range places {
+		// What etcd has just committed can come twice, from its database and then from its buffer.
+		if i > 0 && bytes.Compare(place, places[i-1]) <= 0 {
+			break
+		}
 		if err := c.parse(place, stored[i]); err != nil {
 			return 0, err
 		}

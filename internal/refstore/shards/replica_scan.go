@@ -2,11 +2,8 @@ package shards
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
-
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/wire"
@@ -82,29 +79,25 @@ func (r *replica) takeScanTurn(ctx context.Context) (done func(), err error) {
 }
 
 // serveMirror brings the caller's copy of a first page up to date. It sends only the changes if they
-// are recent and the table has not changed, and otherwise the page.
+// are few and no slot has come or gone, and otherwise the page.
 func (r *replica) serveMirror(ctx context.Context, in *wire.Reader, out *wire.Writer) error {
 	req := readScanRequest(in)
-	// The caller's copy ends at known, if it does not cover the span.
-	known := in.Bytes()
+	copied := *req
+	if end := in.Bytes(); len(end) > 0 {
+		copied.end = end
+	}
 	if err := in.Done(); err != nil {
 		return err
 	}
 	return r.lookNow(ctx, lengthy, func(v view) error {
-		if v.table.rev <= req.since && req.since <= v.rev && v.rev-req.since <= logWindow {
-			within := *req
-			if within.slots = v.table.owned; len(known) > 0 {
-				within.end = known
-			}
-			p, err := r.changes(v, &within)
-			if err == nil && !p.behind {
+		recent := max(v.table.moved, v.rev-logWindow) <= req.since && req.since <= v.rev
+		if recent && copied.slots == v.table.owned {
+			if p, err := r.changes(v, &copied); err == nil && !p.behind {
 				p.write(out)
 				return nil
 			}
-			if err != nil && !errors.Is(err, mvcc.ErrCompacted) {
-				return err
-			}
 		}
+		req.slots = slotSet{}
 		p, err := v.scan(req)
 		if err == nil {
 			p.write(out)

@@ -79,7 +79,10 @@ func (r *replica) tableAt(v view) (*table, error) {
 	if err != nil {
 		return nil, err
 	}
-	if t.rev = rev; known == nil || known.rev < rev {
+	if t.rev, t.moved = rev, rev; known == nil || known.rev < rev {
+		if known != nil && known.sameSlots(t) {
+			t.moved = known.moved
+		}
 		r.table.CompareAndSwap(known, t)
 	}
 	return t, nil

@@ -30,7 +30,9 @@ type rig struct {
 }
 
 // meddler stands between every client and the network. It makes the call with send, or does not.
-type meddler func(ctx context.Context, m rpc.Method, send func() ([]byte, error)) ([]byte, error)
+type meddler func(ctx context.Context, m rpc.Method, send sender) ([]byte, error)
+
+type sender func(context.Context) ([]byte, error)
 
 // newRig starts shards of the given size, and spreads the slots over the first owning of them.
 func newRig(t testing.TB, shards, owning, size int) *rig {
@@ -128,18 +130,6 @@ func (r *rig) isolate(id cluster.ShardID, i int) (heal func()) {
 
 func (r *rig) meddleWith(m meddler) { r.meddle.Store(&m) }
 
-// countCalls counts the calls of a method from now on.
-func (r *rig) countCalls(want method) *atomic.Int64 {
-	count := new(atomic.Int64)
-	r.meddleWith(func(_ context.Context, m rpc.Method, send func() ([]byte, error)) ([]byte, error) {
-		if m == want.name {
-			count.Add(1)
-		}
-		return send()
-	})
-	return count
-}
-
 // line is one node's calls, as the rig lets them through.
 type line struct {
 	rig   *rig
@@ -148,21 +138,21 @@ type line struct {
 }
 
 func (l line) Call(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error) {
-	return l.pass(ctx, addr, m, func() ([]byte, error) { return l.calls.Call(ctx, addr, m, req) })
+	return l.pass(ctx, addr, m, func(ctx context.Context) ([]byte, error) { return l.calls.Call(ctx, addr, m, req) })
 }
 
 func (l line) CallBulk(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error) {
-	return l.pass(ctx, addr, m, func() ([]byte, error) { return l.calls.CallBulk(ctx, addr, m, req) })
+	return l.pass(ctx, addr, m, func(ctx context.Context) ([]byte, error) { return l.calls.CallBulk(ctx, addr, m, req) })
 }
 
-func (l line) pass(ctx context.Context, addr string, m rpc.Method, send func() ([]byte, error)) ([]byte, error) {
+func (l line) pass(ctx context.Context, addr string, m rpc.Method, send sender) ([]byte, error) {
 	_, to := l.rig.cut.Load(addr)
 	if _, from := l.rig.cut.Load(l.self); to != from {
 		<-ctx.Done()
 		return nil, fmt.Errorf("%w: %w", rpc.ErrNoReply, ctx.Err())
 	}
-	if meddle := l.rig.meddle.Load(); meddle != nil && *meddle != nil {
+	if meddle := l.rig.meddle.Load(); meddle != nil {
 		return (*meddle)(ctx, m, send)
 	}
-	return send()
+	return send(ctx)
 }

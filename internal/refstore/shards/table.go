@@ -45,6 +45,8 @@ type table struct {
 	rev     int64
 	owned   slotSet
 	highest cluster.Epoch
+	// moved is a revision since which no slot has come or gone.
+	moved int64
 }
 
 func (t *table) encode() []byte {
@@ -56,6 +58,16 @@ func (t *table) encode() []byte {
 		writeFence(&w, s.floor)
 	}
 	return w
+}
+
+// sameSlots reports whether two tables own the same generations of the same slots.
+func (t *table) sameSlots(other *table) bool {
+	for slot, s := range t.slots {
+		if s.tenure == owned && s.generation != other.slots[slot].generation {
+			return false
+		}
+	}
+	return t.owned == other.owned
 }
 
 func decodeTable(b []byte) (*table, error) {

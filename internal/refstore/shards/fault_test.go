@@ -1,0 +1,150 @@
+package shards
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
+	"coppice.dev/coppice/internal/quorum/quorumtest"
+	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/rpc"
+)
+
+func TestNoCallFailsWhileLeadersStopOrAreCutOff(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1, 3)
+	l := startLoad(t, r)
+	for range 2 {
+		l.progress(100)
+		heal := r.isolate(1, r.groups[1].Leader())
+		l.progress(100)
+		heal()
+		l.progress(100)
+		leader := r.groups[1].Leader()
+		r.groups[1].Stop(leader)
+		l.progress(100)
+		r.restart(1, leader)
+	}
+	l.check()
+}
+
+func TestAGatewayThatCannotReachTheLeaderGoesThroughAFollower(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1, 3)
+	l := startLoad(t, r)
+	l.progress(50)
+	r.cut.Store(r.groups[1].Nodes[r.groups[1].Leader()].Addr, true)
+	l.progress(200)
+	l.check()
+}
+
+func TestACutOffLeaderServesNothing(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1, 3)
+	f, leader := r.fixture(), r.groups[1].Leader()
+	old := f.Set(f.Key("x"), "old")
+	node := r.groups[1].Nodes[leader]
+	minority, listing := NewClient(line{r, node.Client, node.Addr}, r), f.Range()
+	listing.HeadBytes, listing.Limit = 8, 8
+	for range minority.List(t.Context(), listing) { //nolint:revive // It fills the mirror.
+	}
+
+	heal := r.isolate(1, leader)
+	f.Set(old.Key, "new")
+	errs := make(chan error)
+	go func() { errs <- minority.Read(t.Context(), refstore.Query{Key: old.Key})[0].Err }()
+	go func() {
+		var last error
+		for _, last = range minority.List(t.Context(), listing) { //nolint:revive // Only the end matters.
+		}
+		errs <- last
+	}()
+	for range 2 {
+		if err := <-errs; !errors.Is(err, refstore.ErrUnavailable) {
+			t.Errorf("a read in the minority: %v", err)
+		}
+	}
+	stale := refstore.Txn{Steps: []refstore.Step{{Key: old.Key, Expect: old.Version, Put: []byte("stale")}}}
+	if _, err := minority.Swap(t.Context(), stale); !errors.Is(err, refstore.ErrUnavailable) {
+		t.Errorf("a swap in the minority: %v", err)
+	}
+
+	heal()
+	quorumtest.Await(t, "the minority to catch up", func() bool {
+		return string(minority.Read(t.Context(), refstore.Query{Key: old.Key})[0].Value) == "new"
+	})
+}
+
+func TestALostReplyIsUnknownAndAnUndeliveredSwapIsResent(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1, 1)
+	f := r.fixture()
+	var tries atomic.Int32
+	r.meddleWith(func(ctx context.Context, m rpc.Method, send sender) ([]byte, error) {
+		if m != methodSwap.name {
+			return send(ctx)
+		}
+		if tries.Add(1) == 1 {
+			return nil, rpc.ErrNotSent
+		}
+		send(ctx)
+		return nil, rpc.ErrNoReply
+	})
+	_, err := f.Store.Swap(t.Context(), refstore.Txn{Steps: []refstore.Step{{Key: f.Key("x"), Put: []byte("x")}}})
+	if !errors.Is(err, refstore.ErrUnknown) || tries.Load() != 2 || f.Get(f.Key("x")).Value == nil {
+		t.Fatalf("got %v after %d tries", err, tries.Load())
+	}
+}
+
+func TestAShardThatIsDownFailsOnlyItsOwnKeysAndWholeListings(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 2, 1)
+	f := r.fixture()
+	var queries []refstore.Query
+	var live []refstore.Entry
+	for _, e := range f.Fill("b", 20) {
+		if queries = append(queries, refstore.Query{Key: e.Key}); r.State().Owners[e.Key.Slot()] == 1 {
+			live = append(live, e)
+		}
+	}
+	r.groups[2].Stop(0)
+
+	var read []refstore.Entry
+	for _, result := range f.Store.Read(t.Context(), queries...) {
+		if result.Err == nil {
+			read = append(read, result.Entry)
+		} else if !errors.Is(result.Err, refstore.ErrUnavailable) {
+			t.Error(result.Err)
+		}
+	}
+	f.Same(read, live, 0)
+	partial := f.Range()
+	partial.Partial = true
+	f.Same(f.List(partial), live, 0)
+	for e, err := range f.Store.List(t.Context(), f.Range()) {
+		if !errors.Is(err, refstore.ErrUnavailable) {
+			t.Fatalf("a whole listing yielded %q, %v", e.Key.Name, err)
+		}
+	}
+}
+
+func TestAMemberWithADamagedValueIsReplacedAndNeverBelieved(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1, 3)
+	f := r.fixture()
+	want := f.Set(f.Key("x"), "the truth")
+	victim := r.leader(1)
+	var stored []byte
+	victim.look(brief, 0, func(v view) (err error) { stored, _, err = v.get(encodeKey(want.Key)); return err })
+	stored[len(stored)-1] ^= 1
+	mvcc.WriteView(victim.etcd.KV()).Put(encodeKey(want.Key), stored, 0)
+
+	f.Same([]refstore.Entry{f.Get(want.Key)}, []refstore.Entry{want}, 0)
+	quorumtest.Await(t, "the member to be copied afresh", func() bool {
+		server := victim.member.Server()
+		return server != nil && server != victim.etcd
+	})
+}
