@@ -1,0 +1,213 @@
+package fetch_test
+
+import (
+	"bytes"
+	"compress/zlib"
+	"crypto/sha1"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/git/protocol"
+)
+
+type ids = map[object.ID]bool
+
+// clone is a client that is stricter about packs than any version of Git.
+type clone struct {
+	*world
+	owns, shallow ids
+	// tips are the commits that it has fetched, latest first.
+	tips   []object.ID
+	filter string
+	// thick says that it cannot take thin packs.
+	thick bool
+}
+
+func (w *world) newClone() *clone { return &clone{world: w, owns: ids{}, shallow: ids{}} }
+
+// reply is an answer in version 2.
+type reply struct {
+	sections map[string][]string
+	pack     []byte
+}
+
+func (w *world) ask(args *protocol.FetchRequest) (reply, error) {
+	var out bytes.Buffer
+	_, failure := w.fetcher.ServeV2(w.t.Context(), &out, w.request(args))
+	r, err := readReply(&out)
+	if (err == nil) != (failure == nil) {
+		w.t.Fatalf("the server's error was %v, and the client's %v", failure, err)
+	}
+	return r, err
+}
+
+func readReply(from io.Reader) (r reply, err error) {
+	r.sections = map[string][]string{}
+	for in := protocol.NewReader(from); ; {
+		_, header, err := in.Line()
+		if err != nil {
+			return r, err
+		}
+		name := string(header)
+		if name == "packfile" {
+			r.pack, err = io.ReadAll(protocol.NewSidebandReader(in, io.Discard))
+			return r, err
+		}
+		end, err := in.Section(func(line []byte) error {
+			r.sections[name] = append(r.sections[name], string(line))
+			return nil
+		})
+		if err != nil || end == protocol.Flush {
+			return r, err
+		}
+	}
+}
+
+// fetch asks for refs or ids, checks that it then has all that they reach, and returns what was sent.
+func (c *clone) fetch(args protocol.FetchRequest) []object.ID {
+	c.t.Helper()
+	args.Haves, args.Done, args.Filter, args.ThinPack = c.tips, true, c.filter, !c.thick
+	args.Shallows = slices.SortedFunc(maps.Keys(c.shallow), func(a, b object.ID) int { return bytes.Compare(a[:], b[:]) })
+	r, err := c.ask(&args)
+	if err != nil {
+		c.t.Fatalf("fetching %+v: %v", args, err)
+	}
+	for _, line := range r.sections["shallow-info"] {
+		word, digits, _ := strings.Cut(line, " ")
+		if id := must(object.ParseID(digits)); word == "shallow" {
+			c.shallow[id] = true
+		} else if delete(c.shallow, id); !c.owns[id] {
+			c.t.Fatalf("told to unshallow %s, which the client lacks", id)
+		}
+	}
+	sent := c.receive(r.pack, args.ThinPack)
+	wants := slices.Clone(args.Wants)
+	for i, ref := range args.WantRefs {
+		wants = append(wants, c.world.tips[ref])
+		if got, want := r.sections["wanted-refs"][i], fmt.Sprint(c.world.tips[ref], " ", ref); got != want {
+			c.t.Fatalf("told %q, want %q", got, want)
+		}
+	}
+	for _, id := range wants {
+		if c.author.Object(id).Type == object.TypeCommit {
+			c.tips = append([]object.ID{id}, c.tips...)
+		}
+	}
+	if missing := c.missing(slices.Concat(wants, c.tips, sent)); len(missing) > 0 {
+		c.t.Fatalf("after %+v the client lacks %s %s", args, c.author.Object(missing[0]).Type, missing[0])
+	}
+	return sent
+}
+
+func (c *clone) fetchRefs(refs ...string) []object.ID {
+	c.t.Helper()
+	return c.fetch(protocol.FetchRequest{WantRefs: refs})
+}
+
+// receive takes in a pack, if it upholds I6.
+func (c *clone) receive(pack []byte, thin bool) (sent []object.ID) {
+	c.t.Helper()
+	body, trailer := pack[:len(pack)-sha1.Size], pack[len(pack)-sha1.Size:]
+	if sum := sha1.Sum(body); !bytes.Equal(sum[:], trailer) {
+		c.t.Fatal("the pack has the wrong checksum")
+	}
+	inPack, leanedOn, rest := ids{}, ids{}, body[12:]
+	for range binary.BigEndian.Uint32(body[8:]) {
+		header, n, err := packfile.ParseHeader(rest)
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		stream := bytes.NewReader(rest[n:])
+		data, t := must(io.ReadAll(must(zlib.NewReader(stream)))), header.Type
+		rest = rest[len(rest)-stream.Len():]
+		if t == 0 {
+			if leanedOn[header.Base] = true; !inPack[header.Base] && (!thin || !c.owns[header.Base]) {
+				c.t.Fatalf("a delta leans on %s, which the client cannot use", header.Base)
+			}
+			base := c.author.Object(header.Base)
+			data, t = must(packfile.ApplyDelta(base.Data, data)), base.Type
+		}
+		id := must(object.Hash(t, data))
+		if inPack[id] || leanedOn[id] || c.author.Object(id).Type != t {
+			c.t.Fatalf("%s %s came twice, after a delta against it, or from nowhere", t, id)
+		}
+		inPack[id], sent = true, append(sent, id)
+	}
+	if len(rest) > 0 {
+		c.t.Fatalf("%d bytes follow the last entry", len(rest))
+	}
+	maps.Copy(c.owns, inPack)
+	return sent
+}
+
+// reachable is the naive reference: all that some objects reach, down to the client's boundary.
+func (c *clone) reachable(from []object.ID) (all []object.ID) {
+	seen := ids{}
+	for stack := slices.Clone(from); len(stack) > 0; {
+		id := stack[len(stack)-1]
+		if stack = stack[:len(stack)-1]; seen[id] {
+			continue
+		}
+		seen[id], all = true, append(all, id)
+		switch o := c.author.Object(id); o.Type {
+		case object.TypeCommit:
+			commit := must(object.ParseCommit(o.Data))
+			if stack = append(stack, commit.Tree); !c.shallow[id] {
+				stack = append(stack, commit.Parents...)
+			}
+		case object.TypeTag:
+			stack = append(stack, must(object.ParseTag(o.Data)).Target)
+		case object.TypeTree:
+			_ = object.Added(o.Data, nil, func(e object.TreeEntry, _ []object.TreeEntry) error {
+				stack = append(stack, e.ID)
+				return nil
+			})
+		case object.TypeBlob:
+		}
+	}
+	return all
+}
+
+// missing returns what the client lacks and its filter does not excuse.
+func (c *clone) missing(from []object.ID) []object.ID {
+	return slices.DeleteFunc(c.reachable(from), func(id object.ID) bool { return c.owns[id] || c.excused(id) })
+}
+
+func (c *clone) excused(id object.ID) bool {
+	switch o := c.author.Object(id); c.filter {
+	case "":
+		return false
+	case "blob:none":
+		return o.Type == object.TypeBlob
+	case "tree:0":
+		return o.Type == object.TypeBlob || o.Type == object.TypeTree
+	default:
+		return o.Type == object.TypeBlob && len(o.Data) >= sizeLimit
+	}
+}
+
+// fill fetches by id, as a partial clone does, all that the client lacks of some objects.
+func (c *clone) fill(from ...object.ID) {
+	c.t.Helper()
+	for {
+		lacks := slices.DeleteFunc(c.reachable(from), func(id object.ID) bool { return c.owns[id] })
+		if len(lacks) == 0 {
+			return
+		}
+		lacks = lacks[:(len(lacks)+1)/2]
+		r, err := c.ask(&protocol.FetchRequest{Wants: lacks, Filter: "blob:none", ThinPack: true, Done: true})
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		c.receive(r.pack, false)
+		if i := slices.IndexFunc(lacks, func(id object.ID) bool { return !c.owns[id] }); i >= 0 {
+			c.t.Fatalf("%s was wanted and not sent", lacks[i])
+		}
+	}
+}
