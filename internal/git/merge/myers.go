@@ -52,7 +52,8 @@ func (d *differ) worthAligning(counts []int32, head, tail int) (places []int) {
 		if count >= common {
 			lackingBefore, frequentBefore := survey(i, -1)
 			lackingAfter, frequentAfter := survey(i, +1)
-			lost = min(lackingBefore, lackingAfter) > 0 && lackingBefore+lackingAfter > 3*(frequentBefore+frequentAfter)
+			lost = min(lackingBefore, lackingAfter) > 0 &&
+				lackingBefore+lackingAfter > 3*(frequentBefore+frequentAfter)
 		}
 		if count > 0 && !lost {
 			places = append(places, head+i)

@@ -178,7 +178,8 @@ func TestHostileGitmodulesAreRefused(t *testing.T) {
 	for i, c := range gitmodulesCases {
 		blob := cases[2*i]
 		if err := check(blob); (err != nil) != c.refused || (complaints[blob.id()] != "") != c.refused {
-			t.Errorf("%q: refused should be %v; we say %v, Git says %q", c.text, c.refused, err, complaints[blob.id()])
+			t.Errorf("%q: refused should be %v; we say %v, Git says %q",
+				c.text, c.refused, err, complaints[blob.id()])
 		}
 	}
 }
@@ -188,8 +189,8 @@ func TestRandomGitmodulesAreParsedAsGitParsesThem(t *testing.T) {
 	var cases []checkCase
 	for range 1500 {
 		cases = append(cases, asGitmodules("[submodule \"a\"]\n"+scramble(random, 8,
-			"update", "update=", "update = !", "!", "=", "\n", "\r\n", "\r", " ", "\t", `"`, `\`, "\\\n", "#", ";", "x",
-			"\x00", "[submodule.b]", "[other]", `[submodule "`, `.."]`, `"]`))...)
+			"update", "update=", "update = !", "!", "=", "\n", "\r\n", "\r", " ", "\t", `"`, `\`, "\\\n", "#", ";",
+			"x", "\x00", "[submodule.b]", "[other]", `[submodule "`, `.."]`, `"]`))...)
 	}
 	complaints := fsck(t, cases)
 	for _, c := range cases {

@@ -28,7 +28,8 @@ func TestObjectsReadAsGitWroteThem(t *testing.T) {
 	}
 	c, err := ParseCommit(read(TypeCommit, tip))
 	got := fmt.Sprintf("%v %v %d %s %s", c.Tree, c.Parents, c.Time, c.Author, c.Message)
-	want := git.Run("rev-parse", "@^{tree}") + " [" + parent + "] 1700000001 A <a@example.com> 1700000000 +0000 change\n"
+	want := git.Run("rev-parse", "@^{tree}") + " [" + parent + "] " +
+		"1700000001 A <a@example.com> 1700000000 +0000 change\n"
 	if err != nil || got != want {
 		t.Errorf("commit = %q, %v; want %q", got, err, want)
 	}

@@ -39,6 +39,7 @@ func (p *Received) content(ctx context.Context, n number) (data []byte, err erro
 		if err != nil {
 			return nil, err
 		}
+		collectBefore(p.index.at(n).size)
 		if data, err = ApplyDelta(data, delta); err != nil {
 			return nil, err
 		}

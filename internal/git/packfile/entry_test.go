@@ -68,7 +68,8 @@ func FuzzDiff(f *testing.F) {
 	f.Add([]byte{}, text)
 	f.Fuzz(func(t *testing.T, base, target []byte) {
 		if delta := Diff(base, target); delta != nil {
-			if got, err := ApplyDelta(base, delta); err != nil || !bytes.Equal(got, target) || len(delta) > len(target)/2 {
+			got, err := ApplyDelta(base, delta)
+			if err != nil || !bytes.Equal(got, target) || len(delta) > len(target)/2 {
 				t.Fatalf("a delta of %d bytes for %d does not apply: %v", len(delta), len(target), err)
 			}
 		}

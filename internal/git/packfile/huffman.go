@@ -51,7 +51,9 @@ func (s symbol) fault() error {
 }
 
 // The meanings of the symbols. The two at the end of each alphabet have none.
-var literalAlphabet, distanceAlphabet = func() (literals [maxLiterals + 2]symbol, distances [maxDistances + 2]symbol) {
+var literalAlphabet, distanceAlphabet = alphabets()
+
+func alphabets() (literals [maxLiterals + 2]symbol, distances [maxDistances + 2]symbol) {
 	for i := range symbol(endOfBlock) {
 		literals[i] = isLiteral | i<<16
 	}
@@ -65,7 +67,7 @@ var literalAlphabet, distanceAlphabet = func() (literals [maxLiterals + 2]symbol
 	ranges(literals[endOfBlock+1:maxLiterals-1], 3, 4)
 	ranges(distances[:maxDistances], 1, 2)
 	return literals, distances
-}()
+}
 
 // A huffman decodes one canonical prefix code.
 type huffman struct {

@@ -98,7 +98,8 @@ func TestGitReadsEveryDamagedStreamThatWeAccept(t *testing.T) {
 			damaged := slices.Clone(stream)
 			damaged[bit/8] ^= 1 << (bit % 8)
 			if _, err := Inflate(damaged, int64(len(data))); err == nil {
-				entries = append(entries, append(AppendHeader(nil, Header{Type: object.TypeBlob, Size: int64(len(data))}), damaged...))
+				header := AppendHeader(nil, Header{Type: object.TypeBlob, Size: int64(len(data))})
+				entries = append(entries, append(header, damaged...))
 			}
 		}
 	}
@@ -119,7 +120,8 @@ func FuzzInflateAgreesWithZlib(f *testing.F) {
 		// A mutation nearly always spoils the checksum, which would hide how the rest is judged.
 		body := bytes.NewReader(stream[min(2, len(stream)):])
 		if data, err := io.ReadAll(flate.NewReader(body)); err == nil {
-			expectLikeZlib(t, binary.BigEndian.AppendUint32(slices.Clone(stream[:len(stream)-body.Len()]), adler32.Checksum(data)))
+			unchecked := slices.Clone(stream[:len(stream)-body.Len()])
+			expectLikeZlib(t, binary.BigEndian.AppendUint32(unchecked, adler32.Checksum(data)))
 		}
 	})
 }

@@ -3,6 +3,7 @@ package packfile
 import (
 	"context"
 	"errors"
+	"runtime"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -66,6 +67,15 @@ var (
 	cacheBudget = semaphore.NewWeighted(cacheBudgetBytes)
 	workBudget  = semaphore.NewWeighted(workBudgetBytes)
 )
+
+// collectBefore collects garbage before a huge object is built. Left alone, the collector would let dead
+// versions of it pile up to the size of the live ones, and double what the budget allows.
+func collectBefore(objectBytes int64) {
+	const hugeObjectBytes = 32 << 20
+	if objectBytes >= hugeObjectBytes {
+		runtime.GC()
+	}
+}
 
 // withRoomFor runs work once there is room for a base, a delta and a result of the given size.
 func withRoomFor(ctx context.Context, objectBytes int64, work func() error) error {

@@ -164,6 +164,19 @@ func TestLargePushesShareTheBudgetsAndGiveThemBack(t *testing.T) {
 	mustReceive(t, packOf(chain(many[:100])...), nil) // and a small one does not notice
 }
 
+func TestAFewBytesCannotMakeUsReadManyLargeBases(t *testing.T) {
+	v := versions(50, 100_000)
+	var entries [][]byte
+	for _, base := range v {
+		entries = append(entries, deltaEntry(base, base[:100]))
+	}
+	limits, stored := DefaultLimits, blobs(v...)
+	limits.InflatedBytes, limits.InflatedRatio = 100_000, 0
+	if _, err := receive(t, packOf(entries...), limits, stored.base); !errors.Is(err, errBomb) || stored.reads > 10 {
+		t.Errorf("after %d reads: %v", stored.reads, err)
+	}
+}
+
 // repeat returns a delta that makes count copies of a base of maxCopyBytes.
 func repeat(count int) []byte {
 	delta := binary.AppendUvarint(binary.AppendUvarint(nil, maxCopyBytes), uint64(count)*maxCopyBytes)
@@ -171,7 +184,7 @@ func repeat(count int) []byte {
 }
 
 func TestBadPacksAreRefusedWithAReason(t *testing.T) {
-	limits := Limits{PackBytes: 1 << 20, Objects: 100, ObjectBytes: 1 << 20, InflatedBytes: 4 << 20, InflatedRatio: 10}
+	limits := Limits{PackBytes: 1 << 20, Objects: 100, ObjectBytes: 1 << 20, InflatedBytes: 4 << 20}
 	v, zeros := versions(2, 100), make([]byte, maxCopyBytes)
 	stated := func(h Header, data []byte) []byte { return packOf(whole(v[0]), Deflate(AppendHeader(nil, h), data)) }
 	repeated := func(count int) []byte { return AppendDelta(nil, blobID(zeros), repeat(count)) }
@@ -222,11 +235,12 @@ func TestEveryTruncationAndEveryFlippedBitIsRefused(t *testing.T) {
 
 func TestTheServersFailuresAreNotBlamedOnThePack(t *testing.T) {
 	broken, v := errors.New("broken"), versions(2, 2*memoryBytes)
-	_, err := Receive(io.MultiReader(bytes.NewReader(packOf(whole(v[0]))[:99]), iotest.ErrReader(broken)), DefaultLimits, "")
+	large := packOf(whole(v[0]))
+	_, err := Receive(io.MultiReader(bytes.NewReader(large[:99]), iotest.ErrReader(broken)), DefaultLimits, "")
 	if !errors.Is(err, broken) {
 		t.Errorf("with a broken connection: %v", err)
 	}
-	if _, err = Receive(bytes.NewReader(packOf(whole(v[0]))), DefaultLimits, "missing"); !errors.Is(err, os.ErrNotExist) {
+	if _, err = Receive(bytes.NewReader(large), DefaultLimits, "missing"); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("with no scratch space: %v", err)
 	}
 	_, err = receive(t, packOf(deltaEntry(v[0], v[1])), DefaultLimits,
@@ -245,7 +259,8 @@ func TestNothingIsAwaitedAfterTheTrailer(t *testing.T) {
 	shortest := append(AppendHeader(nil, Header{Type: object.TypeBlob}), "\x78\x9c\x03\x00\x00\x00\x00\x01"...)
 	for _, pack := range [][]byte{packOf(), packOf(shortest), packOf(whole(noise(2*memoryBytes)), shortest)} {
 		dir := t.TempDir()
-		p, err := Receive(io.MultiReader(iotest.OneByteReader(bytes.NewReader(pack)), readerFunc(func([]byte) (int, error) {
+		trickle := iotest.OneByteReader(bytes.NewReader(pack))
+		p, err := Receive(io.MultiReader(trickle, readerFunc(func([]byte) (int, error) {
 			t.Error("read past the trailer")
 			return 0, io.EOF
 		})), DefaultLimits, dir)

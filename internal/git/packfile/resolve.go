@@ -186,6 +186,7 @@ func (r *resolver) apply(n number, of *family) (next family, err error) {
 			return family{}, err
 		}
 	}
+	collectBefore(r.index.at(n).size)
 	data, err := ApplyDelta(of.data, delta)
 	if err != nil {
 		return family{}, err

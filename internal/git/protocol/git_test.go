@@ -125,7 +125,9 @@ func TestGitPushesAndUnderstandsTheReport(t *testing.T) {
 		_ = band.Close()
 	})
 	out, _ := git.Command("push", "-o", "a b", url, "@:refs/for/main", "@:refs/heads/stale").CombinedOutput()
-	for _, want := range []string{"remote: hello", fmt.Sprintf("%.7s..%.7s  HEAD -> main", parent, tip), "[rejected]"} {
+	for _, want := range []string{
+		"remote: hello", fmt.Sprintf("%.7s..%.7s  HEAD -> main", parent, tip), "[rejected]",
+	} {
 		if !strings.Contains(string(out), want) {
 			t.Errorf("Git did not print %q:\n%s", want, out)
 		}
@@ -165,14 +167,15 @@ func TestGitsFetchesReadAlikeInBothVersions(t *testing.T) {
 		url := serve(t, c.advertise, func(body io.Reader, reply io.Writer) {
 			_, _ = reply.Write(encode(t, func(w *Writer) {
 				if f, err := c.read(NewReader(body), w); f != nil {
-					expect(t, []any{f.Wants, len(f.Haves), f.Filter, f.ThinPack, f.OfsDelta, f.NoProgress, f.IncludeTag},
-						[]any{[]object.ID{wanted.ID}, 2, "blob:none", true, true, true, false}, err)
+					expect(t, []any{f.Wants, len(f.Haves), f.Filter}, []any{[]object.ID{{1}}, 2, "blob:none"}, err)
+					expect(t, f.ThinPack && f.OfsDelta && f.NoProgress && !f.IncludeTag, true, nil)
 					w.Error("far enough")
 				}
 			}))
 		})
 		git.Run("remote", "add", "origin", url)
-		_, err := git.Try(nil, "-c", "protocol.version="+version, "fetch", "--no-tags", "--filter=blob:none", "origin", "x")
+		_, err := git.Try(nil, "-c", "protocol.version="+version,
+			"fetch", "--no-tags", "--filter=blob:none", "origin", "x")
 		if err == nil || !strings.Contains(err.Error(), "far enough") {
 			t.Errorf("version %s: %v", version, err)
 		}
@@ -182,8 +185,9 @@ func TestGitsFetchesReadAlikeInBothVersions(t *testing.T) {
 func TestRefNamesAreJudgedAsGitJudgesThem(t *testing.T) {
 	git := gittest.New(t)
 	for _, name := range []string{
-		"a", "a/b", "é", "@", "a@b", "-a", "a.b", "a./b", "a.locks", "{a}", "\xff", "", "a/", "/a", "a//b", ".a", "a/.b",
-		"a.", "a..b", "a.lock", "a.lock/b", "a@{b", "a b", "a\tb", "a\x7f", "a~", "a^", "a:", "a?", "a*", "a[", `a\b`,
+		"a", "a/b", "é", "@", "a@b", "-a", "a.b", "a./b", "a.locks", "{a}", "\xff", "",
+		"a/", "/a", "a//b", ".a", "a/.b", "a.", "a..b", "a.lock", "a.lock/b", "a@{b",
+		"a b", "a\tb", "a\x7f", "a~", "a^", "a:", "a?", "a*", "a[", `a\b`,
 	} {
 		_, stock := git.Try(nil, "check-ref-format", "refs/heads/"+name)
 		if err := CheckRefName("refs/heads/" + name); (err == nil) != (stock == nil) {

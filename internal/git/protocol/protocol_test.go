@@ -16,8 +16,9 @@ var (
 	someIDs   = []object.ID{{1}, {2}}
 	someFetch = &FetchRequest{
 		Wants: someIDs, WantRefs: []string{"refs/heads/a"}, Haves: someIDs[1:], Shallows: someIDs[:1],
-		Depth: 3, DeepenSince: 4, DeepenNot: []string{"v1"}, Filter: "tree:0", URIProtocols: []string{"http", "https"},
-		Done: true, DeepenRelative: true, ThinPack: true, IncludeTag: true, Capabilities: Capabilities{"agent=test"},
+		Depth: 3, DeepenSince: 4, DeepenNot: []string{"v1"}, Filter: "tree:0",
+		URIProtocols: []string{"http", "https"}, Done: true,
+		DeepenRelative: true, ThinPack: true, IncludeTag: true, Capabilities: Capabilities{"agent=test"},
 	}
 	somePush = &PushRequest{
 		Updates:  []Update{{Old: someIDs[0], Ref: "refs/heads/a"}, {New: someIDs[1], Ref: "refs/heads/b"}},
@@ -96,7 +97,8 @@ func TestBadRequestsAreMalformed(t *testing.T) {
 		fetch + strings.Repeat(line("want-ref "+strings.Repeat("a", 60_000)), 600): "too many refs",
 		strings.Repeat("0004", 20_000):                                             "over 64 KiB",
 	} {
-		if _, err := readFetch(decode([]byte(request))); !errors.Is(err, ErrMalformed) || !strings.Contains(err.Error(), reason) {
+		_, err := readFetch(decode([]byte(request)))
+		if !errors.Is(err, ErrMalformed) || !strings.Contains(err.Error(), reason) {
 			t.Errorf("%.60q: got %v, want %q", request, err, reason)
 		}
 	}
