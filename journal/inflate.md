@@ -22,7 +22,7 @@ Medians and ranges of five alternating runs on a shared 32-core machine, at a lo
 The first column repeats one input, which the branch predictor may learn, so the second is the safer
 estimate: a quarter less. A C library was not tried, because it would end the static binary.
 
-**Chosen:** ours, at the price of some 550 lines. SHA-1 with collision detection is now as large a cost as
+**Chosen:** ours, at the price of some 500 lines. SHA-1 with collision detection is now as large a cost as
 inflating. Deflating stays with the library, since a push seldom needs it.
 
 **The risk** is accepting a stream that zlib refuses: entries are served as they were pushed, so one such
