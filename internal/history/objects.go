@@ -94,8 +94,8 @@ func (e Entry) FindBase(ctx context.Context, id object.ID) (Entry, error) {
 	return base, err
 }
 
-// inflate returns the entry's content or delta, and its base if it is a delta.
-func (e Entry) inflate(ctx context.Context) ([]byte, object.ID, error) {
+// Inflate returns the entry's content or delta, and its base if it is a delta.
+func (e Entry) Inflate(ctx context.Context) ([]byte, object.ID, error) {
 	stored, err := e.Pack.Bytes(ctx, e.Offset, e.End)
 	if err != nil {
 		return nil, object.ID{}, err
@@ -120,7 +120,7 @@ func (e Entry) Object(ctx context.Context) (Object, error) {
 	var chain []step
 	o, ok := reader.Cached(e.ID)
 	for !ok {
-		data, base, err := e.inflate(ctx)
+		data, base, err := e.Inflate(ctx)
 		if err != nil {
 			return Object{}, err
 		}

@@ -28,7 +28,7 @@ var floors = [][]string{
 	{"history"},
 	{"view"},
 	{"fetch", "push"},
-	{"land", "maintain"},
+	{"land", "maintain", "fsck"},
 	{"gateway"},
 	{"api", "console"},
 	{"node"},

@@ -1,0 +1,203 @@
+package fsck
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/line"
+	"coppice.dev/coppice/internal/packstore"
+)
+
+// stretchPositions is how many positions of a long line one goroutine proves at a time.
+const stretchPositions = 2048
+
+// proof is how far a line has been proved, and which of its packs have had their copies checked.
+type proof struct {
+	mu    sync.Mutex
+	upTo  line.Position
+	packs map[packstore.Name]bool
+	err   error
+}
+
+func (k *check) proofOf(id line.ID) *proof {
+	p, _ := k.proofs.LoadOrStore(id, &proof{})
+	return p.(*proof)
+}
+
+func (k *check) proveRef(ctx context.Context, r *ledger.Record) error {
+	if err := k.proveBases(ctx, r); err != nil {
+		return err
+	}
+	p := &proof{}
+	if r.Line.Shared() {
+		p = k.proofOf(r.Line.ID)
+	}
+	p.mu.Lock()
+	err := k.extend(ctx, p, r)
+	p.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	return k.onLine(ctx, r, func(_ *history.Reader, open *history.Line) error {
+		scope, err := closedScope(ctx, open, r.Line.Needs())
+		if err != nil {
+			return err
+		}
+		if _, found, err := scope.FindRoot(ctx, r.Tip); err != nil || found {
+			return err
+		}
+		return fmt.Errorf("the tip %s is not on the ref's line or its bases", r.Tip)
+	})
+}
+
+// proveBases proves a line's bases, and theirs. Ranks fall at each step, so no two wait for each other.
+func (k *check) proveBases(ctx context.Context, r *ledger.Record) error {
+	for _, base := range r.Line.Bases {
+		if r.Line.Shared() && base.Rank >= r.Line.Rank {
+			return fmt.Errorf("its base on %s is not of a lower rank", base.Ref)
+		}
+		err := k.proveBase(ctx, base)
+		if errors.Is(err, ledger.ErrNoLine) || errors.Is(err, errReclaimed) {
+			if _, err := k.line(ctx, r.Line.Name); errors.Is(err, ledger.ErrNoLine) {
+				return errReclaimed
+			}
+			err = errors.New("that line no longer exists")
+		}
+		if err != nil {
+			return fmt.Errorf("its base on %s: %w", base.Ref, err)
+		}
+	}
+	return nil
+}
+
+func (k *check) proveBase(ctx context.Context, base line.Base) error {
+	p := k.proofOf(base.ID)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.upTo >= base.Position || p.err != nil {
+		return p.err
+	}
+	r, err := k.line(ctx, base.Name)
+	switch {
+	case err != nil:
+		return err
+	case r.Line.Rank != base.Rank || r.Line.Len() < base.Position:
+		return fmt.Errorf("that line has rank %d and %d positions, and should have rank %d and at least %d",
+			r.Line.Rank, r.Line.Len(), base.Rank, base.Position)
+	}
+	if err := k.proveBases(ctx, r); err != nil {
+		return err
+	}
+	return k.extend(ctx, p, r)
+}
+
+// extend carries a proof, which the caller has locked, to the end of a record's line.
+func (k *check) extend(ctx context.Context, p *proof, r *ledger.Record) error {
+	if p.err != nil || p.upTo >= r.Line.Len() {
+		return p.err
+	}
+	if p.packs == nil {
+		p.packs = map[packstore.Name]bool{}
+	}
+	p.err = k.onLine(ctx, r, func(_ *history.Reader, open *history.Line) error {
+		return k.checkCopies(ctx, open.Line, p)
+	})
+	if p.err != nil {
+		return p.err
+	}
+	stretches, ctx := errgroup.WithContext(ctx)
+	for after := p.upTo; after < r.Line.Len() && ctx.Err() == nil; after += stretchPositions {
+		k.hashing <- struct{}{}
+		stretches.Go(func() error {
+			defer func() { <-k.hashing }()
+			return k.proveStretch(ctx, r, after, min(after+stretchPositions, r.Line.Len()))
+		})
+	}
+	p.upTo, p.err = r.Line.Len(), stretches.Wait()
+	return p.err
+}
+
+func (k *check) proveStretch(ctx context.Context, r *ledger.Record, after, last line.Position) error {
+	return k.onLine(ctx, r, func(reader *history.Reader, open *history.Line) error {
+		var before line.Frontier
+		if after > 0 {
+			root, err := open.Root(ctx, after)
+			if err != nil {
+				return err
+			}
+			before = root.Needs
+		}
+		for ; after < last; after++ {
+			root, err := open.Root(ctx, after+1)
+			if err == nil {
+				err = k.proveRoot(ctx, reader, root, before)
+			}
+			if err != nil {
+				return fmt.Errorf("position %d: %w", after+1, err)
+			}
+			before = root.Needs
+		}
+		return nil
+	})
+}
+
+// proveRoot proves one position, given what the one before it needs.
+func (k *check) proveRoot(ctx context.Context, reader *history.Reader, root history.Root, before line.Frontier) error {
+	if root.Needs.At(root.Line.ID) != root.Position || !within(before, root.Needs) ||
+		!within(root.Needs, root.Line.Needs()) {
+		return fmt.Errorf("what %s needs does not fit its line", root.ID)
+	}
+	scope, err := closedScope(ctx, root.Line, root.Needs)
+	if err != nil {
+		return err
+	}
+	p, err := root.Line.Pack(ctx, root.Line.PackAt(root.Position))
+	if err != nil {
+		return err
+	}
+	extent, err := p.Extent(ctx, root.Position-1, root.Position)
+	if err != nil {
+		return err
+	}
+	w := walker{reader: reader, root: root, scope: scope}
+	for e, err := range p.Entries(ctx, extent) {
+		if err == nil {
+			err = w.prove(ctx, history.Entry{Entry: e, Line: root.Line, Pack: p})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	k.tally.objects.Add(int64(extent.Count))
+	return nil
+}
+
+// closedScope returns what a frontier holds, and fails unless the frontier includes all that it needs.
+// Needs only grow along a line, so the last root of each span speaks for the rest.
+func closedScope(ctx context.Context, l *history.Line, f line.Frontier) (history.Scope, error) {
+	scope, err := l.Within(ctx, f)
+	for _, span := range scope {
+		if span.Last == 0 {
+			continue
+		}
+		root, err := span.Line.Root(ctx, span.Last)
+		if err != nil {
+			return nil, err
+		}
+		if !within(root.Needs, f) {
+			return nil, fmt.Errorf("%s on %s needs more than the bases give", root.ID, span.Line.Ref)
+		}
+	}
+	return scope, err
+}
+
+func within(inner, outer line.Frontier) bool {
+	return !slices.ContainsFunc(inner, func(m line.Mark) bool { return !outer.Includes(m) })
+}

@@ -1,0 +1,70 @@
+package fsck
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/line"
+	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/refstore"
+)
+
+const (
+	// outagePatience outlasts an election, so that a check may be run straight after a fault.
+	outagePatience = 30 * time.Second
+	retryEvery     = 250 * time.Millisecond
+	// maxRestarts is how often a step starts again because a pack was merged away under it.
+	maxRestarts = 16
+)
+
+// errReclaimed means that a line was deleted and reclaimed during the check, and so needs no proof.
+var errReclaimed = errors.New("the line has been reclaimed")
+
+// patiently repeats a step while it fails for want of a shard or a node.
+func (k *check) patiently(ctx context.Context, step func() error) error {
+	for began := time.Now(); ; {
+		err := step()
+		outage := errors.Is(err, refstore.ErrUnavailable) || errors.Is(err, refstore.ErrBusy) ||
+			errors.Is(err, packstore.ErrUnavailable) && !errors.Is(err, packstore.ErrDamaged)
+		if !outage || k.exhausted.Load() {
+			return err
+		}
+		if time.Since(began) > outagePatience {
+			k.exhausted.Store(true)
+		}
+		select {
+		case <-time.After(retryEvery):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// onLine does a step on a record's line. A check outlasts the grace period, so if a pack has gone it
+// reads the records again. The line may then be longer, but its positions never change.
+func (k *check) onLine(ctx context.Context, r *ledger.Record, step func(*history.Reader, *history.Line) error) error {
+	reader := k.history.NewReader(k.repo)
+	for restarts := 0; ; restarts++ {
+		err := k.patiently(ctx, func() error { return step(reader, reader.Open(r.Line)) })
+		if !errors.Is(err, packstore.ErrGone) || restarts == maxRestarts {
+			return err
+		}
+		reader.Restart()
+		if r, err = k.line(ctx, r.Line.Name); errors.Is(err, ledger.ErrNoLine) {
+			return errReclaimed
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+func (k *check) line(ctx context.Context, name line.Name) (r *ledger.Record, err error) {
+	err = k.patiently(ctx, func() error {
+		r, err = k.history.Ledger.Line(ctx, k.repo.ID, name)
+		return err
+	})
+	return r, err
+}
