@@ -43,19 +43,26 @@ func (k *check) patiently(ctx context.Context, step func() error) error {
 	}
 }
 
-// onLine does a step on a record's line. A check outlasts the grace period, so if a pack has gone it
-// reads the records again. The line may then be longer, but its positions never change.
+// onLine does a step on a record's line. A check outlasts the grace period, so if a pack cannot be
+// read it starts again from fresh records. The line may then be longer, but its positions never change.
 func (k *check) onLine(ctx context.Context, r *ledger.Record, step func(*history.Reader, *history.Line) error) error {
-	reader := k.history.NewReader(k.repo)
-	for restarts := 0; ; restarts++ {
-		err := k.patiently(ctx, func() error { return step(reader, reader.Open(r.Line)) })
-		if !errors.Is(err, packstore.ErrGone) || restarts == maxRestarts {
-			return err
+	reader, fresh := k.history.NewReader(k.repo), true
+	attempt := func() error {
+		if !fresh {
+			reader.Restart()
+			again, err := k.history.Ledger.Line(ctx, k.repo.ID, r.Line.Name)
+			if errors.Is(err, ledger.ErrNoLine) {
+				return errReclaimed
+			} else if err != nil {
+				return err
+			}
+			r = again
 		}
-		reader.Restart()
-		if r, err = k.line(ctx, r.Line.Name); errors.Is(err, ledger.ErrNoLine) {
-			return errReclaimed
-		} else if err != nil {
+		fresh = false
+		return step(reader, reader.Open(r.Line))
+	}
+	for restarts := 0; ; restarts++ {
+		if err := k.patiently(ctx, attempt); !errors.Is(err, packstore.ErrGone) || restarts == maxRestarts {
 			return err
 		}
 	}

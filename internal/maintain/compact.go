@@ -21,6 +21,8 @@ const (
 type chore struct {
 	run []line.Pack
 	to  packstore.Store
+	// compress says that run is one pack to compress for keeps. Otherwise its entries are copied.
+	compress bool
 }
 
 // lane is the lines that wait for one kind of chore.
@@ -81,6 +83,9 @@ func (w *Worker) refer(from *lane, r *ledger.Record) {
 }
 
 func (w *Worker) rewrite(ctx context.Context, r *ledger.Record, c chore) (*ledger.Record, error) {
+	if c.compress {
+		return w.compress(ctx, r, c.run[0], c.to)
+	}
 	return w.History.Merge(ctx, r.Line.Name, c.run, c.to)
 }
 
@@ -92,25 +97,30 @@ func (w *Worker) headChore(r *ledger.Record) chore {
 	return chore{run: r.Line.HeadMerge(), to: w.archive()}
 }
 
-// settleChore moves to the bucket what has stayed as it is for a grace period: each pack of the head,
-// and the tail as a whole.
+// settleChore deals with what has stayed as it is for a grace period. It compresses the head of a
+// shared line, oldest pack first. It moves to the bucket each pack of a head, and a tail as a whole.
 func (w *Worker) settleChore(r *ledger.Record) chore {
-	if w.Bucket == nil || r.Line.HeadMerge() != nil {
-		return chore{}
+	l, grace := r.Line, w.pace().grace
+	if l.HeadMerge() != nil {
+		return chore{} // which would overtake this
 	}
-	grace, head, tail := w.pace().grace, r.Line.Head(), r.Line.Tail()
-	for i, k := range head {
-		if onNodes(k) && w.age(k.Name.Epoch) >= grace {
-			return chore{run: head[i : i+1], to: w.Bucket}
+	for i, k := range l.Head() {
+		compress := l.Shared() && k.Last > l.Cold && k.Size <= maxColdPackBytes
+		if !compress && (w.Bucket == nil || k.InBucket()) {
+			continue
 		}
+		if w.age(k.Name.Epoch) < grace {
+			return chore{}
+		}
+		return chore{run: l.Packs[i : i+1], to: w.archive(), compress: compress}
 	}
-	if first := slices.IndexFunc(tail, onNodes); first >= 0 && time.Since(r.Time) >= grace {
-		return chore{run: tail[first:], to: w.Bucket}
+	if tail := l.Tail(); w.Bucket != nil && time.Since(r.Time) >= grace {
+		if first := slices.IndexFunc(tail, func(k line.Pack) bool { return !k.InBucket() }); first >= 0 {
+			return chore{run: tail[first:], to: w.Bucket}
+		}
 	}
 	return chore{}
 }
-
-func onNodes(k line.Pack) bool { return !k.InBucket() }
 
 // archive is where bulk history goes.
 func (w *Worker) archive() packstore.Store {

@@ -1,0 +1,208 @@
+package maintain
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/line"
+	"coppice.dev/coppice/internal/pack"
+	"coppice.dev/coppice/internal/packstore"
+)
+
+const (
+	// maxColdPackBytes bounds the pack that is compressed, as about 150 bytes are held for each entry.
+	maxColdPackBytes = 1 << 30
+	coldCacheBytes   = 64 << 20
+	// Entries smaller than minColdEntryBytes have too little to gain, and objects larger than
+	// maxColdObjectBytes cost too much to compare.
+	minColdEntryBytes  = 128
+	maxColdObjectBytes = 8 << 20
+	// maxAnchorDepth leaves room for a chain after each anchor.
+	maxAnchorDepth = pack.MaxDepth * 3 / 5
+
+	// Compression rests for as long as it has worked, each time that it has worked for a stint.
+	stint = 20 * time.Millisecond
+)
+
+// compress rewrites one pack with better deltas. A push compares each object only with its previous
+// version; here it is compared with whatever resembles it, which finds copies and renames, and
+// spares the whole version that ends each chain.
+//
+// Bases are earlier entries of the same pack, so the result serves every fetch that the original did.
+// Depths in it are exact. Deltas elsewhere that rest on it may end up deeper than they say, by at
+// most pack.MaxDepth for each line that they lead through.
+func (w *Worker) compress(
+	ctx context.Context, r *ledger.Record, k line.Pack, to packstore.Store,
+) (*ledger.Record, error) {
+	repo := w.repo(r.Key.Repo)
+	if repo == nil {
+		return nil, ledger.ErrOutdated
+	}
+	// A cache of its own keeps old objects from pushing out the ones that pushes need.
+	store := history.NewStore(w.History.Ledger, w.History.Packs, w.History.Hints, coldCacheBytes)
+	rewrite := ledger.Rewrite{Line: r.Line.Name, Run: []line.Pack{k}, Cold: true}
+	return w.History.Rewrite(ctx, rewrite, to, func(out io.Writer) error {
+		c := compressor{line: store.NewReader(repo).Open(r.Line), out: pack.NewWriter(out, k.After)}
+		return c.run(packstore.Sequential(ctx), k)
+	})
+}
+
+type compressor struct {
+	line *history.Line
+	from *pack.Reader
+	out  *pack.Writer
+	// written describes the entries so far, in order. Similar leads from contents to them.
+	written []written
+	similar *resemblance
+}
+
+type written struct {
+	id object.ID
+	// offset is where the entry is in the old pack.
+	offset int64
+	depth  uint8
+	// anchor is the entry that began this one's stretch of its chain, or -1 if that is in another pack.
+	anchor int32
+}
+
+func (c *compressor) run(ctx context.Context, k line.Pack) (err error) {
+	if c.from, err = c.line.Pack(ctx, c.line.PackAt(k.Last)); err != nil {
+		return err
+	}
+	all, err := c.from.Extent(ctx, k.After, k.Last)
+	if err != nil {
+		return err
+	}
+	c.similar = newResemblance(int(all.Count))
+	position, rested := k.After, time.Now()
+	for e, err := range c.from.Entries(ctx, all) {
+		if err == nil && e.Position != position {
+			var root pack.Root
+			root, err = c.from.Root(ctx, e.Position)
+			c.out.StartRoot(root)
+			position = e.Position
+		}
+		if err == nil {
+			err = c.write(ctx, history.Entry{Entry: e, Line: c.line, Pack: c.from})
+		}
+		if err != nil {
+			return err
+		}
+		if time.Since(rested) > stint {
+			sleep(ctx, stint)
+			rested = time.Now()
+		}
+	}
+	return c.out.Close()
+}
+
+// write adds an entry to the new pack, in the smallest form that it finds.
+func (c *compressor) write(ctx context.Context, e history.Entry) error {
+	as, err := c.asItIs(ctx, e)
+	if err != nil {
+		return err
+	}
+	var better []byte
+	diffable := (e.Type == object.TypeTree || e.Type == object.TypeBlob) && e.Size <= maxColdObjectBytes
+	if tooDeep := as.depth > pack.MaxDepth; tooDeep || diffable && e.Position > c.line.Cold {
+		o, err := e.Object(ctx)
+		if err != nil {
+			return err
+		}
+		toBeat := e.End - e.Offset
+		if tooDeep {
+			better = packfile.AppendWhole(nil, e.Type, o.Data)
+			toBeat, as.depth, as.anchor = int64(len(better)), 0, int32(len(c.written))
+		}
+		if diffable {
+			if better, err = c.improve(ctx, o, toBeat, better, &as); err != nil {
+				return err
+			}
+		}
+	}
+	c.written = append(c.written, as)
+	stored := e.Entry
+	stored.Depth = as.depth
+	c.out.StartEntry(stored)
+	if better == nil {
+		return e.Copy(ctx, c.out)
+	}
+	_, err = c.out.Write(better)
+	return err
+}
+
+// asItIs describes the entry as it would be if it were copied.
+func (c *compressor) asItIs(ctx context.Context, e history.Entry) (written, error) {
+	as := written{id: e.ID, offset: e.Offset, anchor: int32(len(c.written))}
+	id, err := e.Base(ctx)
+	if err != nil || id.IsZero() {
+		return as, err
+	}
+	base, err := e.FindBase(ctx, id)
+	as.depth, as.anchor = base.Depth+1, -1
+	if base.Pack == c.from {
+		i, _ := slices.BinarySearchFunc(c.written, base.Offset, func(w written, offset int64) int {
+			return cmp.Compare(w.offset, offset)
+		})
+		as.depth, as.anchor = c.written[i].depth+1, c.written[i].anchor
+	}
+	return as, err
+}
+
+// improve returns a delta entry well under toBeat bytes, and describes it in as; or else best.
+func (c *compressor) improve(
+	ctx context.Context, o history.Object, toBeat int64, best []byte, as *written,
+) ([]byte, error) {
+	self := int32(len(c.written))
+	candidates := c.similar.add(o.Data, self)
+	if toBeat < minColdEntryBytes {
+		return best, nil
+	}
+	for _, i := range candidates {
+		anchor := c.written[i].anchor
+		if c.written[i].depth >= pack.MaxDepth {
+			// The chain is full. A delta against its anchor spans the stretch, and begins another.
+			if i, anchor = anchor, self; i < 0 || c.written[i].depth >= maxAnchorDepth {
+				continue
+			}
+		}
+		entry, err := c.delta(ctx, c.written[i].id, o)
+		if err != nil {
+			return nil, err
+		}
+		if entry != nil && int64(len(entry)) < toBeat*7/8 {
+			best, toBeat, as.depth, as.anchor = entry, int64(len(entry)), c.written[i].depth+1, anchor
+		}
+	}
+	return best, nil
+}
+
+// delta returns an entry that makes an object of an earlier one, or nil if they are too unlike.
+func (c *compressor) delta(ctx context.Context, baseID object.ID, o history.Object) ([]byte, error) {
+	e, _, err := c.from.FindEntry(ctx, baseID)
+	if err != nil || e.Type != o.Type || e.Size > maxColdObjectBytes {
+		return nil, err
+	}
+	base, err := history.Entry{Entry: e, Line: c.line, Pack: c.from}.Object(ctx)
+	if err != nil {
+		return nil, err
+	}
+	delta := packfile.Diff(base.Data, o.Data)
+	if delta == nil {
+		return nil, nil
+	}
+	// The original is about to be deleted, so this is the last chance to notice a bad delta.
+	if again, err := packfile.ApplyDelta(base.Data, delta); err != nil || !bytes.Equal(again, o.Data) {
+		return nil, fmt.Errorf("a new delta against %s does not give back its object", baseID)
+	}
+	return packfile.AppendDelta(nil, baseID, delta), nil
+}
