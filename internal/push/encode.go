@@ -43,20 +43,28 @@ func (s *stored) locate(ctx context.Context, id object.ID) (origin, error) {
 	return origin{e.Type, e.Size, false, base, e.End - e.Offset, e.Copy}, err
 }
 
+// sink takes entries as a pack.Writer does.
+type sink interface {
+	io.Writer
+	StartRoot(pack.Root)
+	StartEntry(pack.Entry)
+	Close() error
+}
+
 // encoder writes a plan's roots as a pack in which every delta points backward.
 type encoder struct {
 	prover
-	out *pack.Writer
+	out sink
 	// kept holds the new objects that the next push is likely to need.
 	kept      map[object.ID]history.Object
 	keptBytes int64
 }
 
 // encode proves and writes each root of the plan.
-func (pl *plan) encode(ctx context.Context, w io.Writer) (kept map[object.ID]history.Object, err error) {
+func (pl *plan) encode(ctx context.Context, out sink) (kept map[object.ID]history.Object, err error) {
 	en := &encoder{
 		prover: prover{plan: pl, open: pl.reader.Draft(pl.line), known: map[object.ID]*fact{}},
-		out:    pack.NewWriter(w, pl.line.Len()),
+		out:    out,
 		kept:   map[object.ID]history.Object{},
 	}
 	for _, root := range pl.roots {

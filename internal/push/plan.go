@@ -30,6 +30,8 @@ type plan struct {
 	peeled object.ID
 	// maxBases is the bound that applies to line.
 	maxBases int
+	// asItIs forbids changing the line's bases at all.
+	asItIs bool
 }
 
 // plan works out the change that moves a ref to its new tip, or refuses it.
@@ -145,6 +147,9 @@ func (pl *plan) append(n *node, at, entered line.Position, isTip bool) {
 func (pl *plan) rely(ctx context.Context, n *node) (bool, error) {
 	if n.on == nil || n.on.ID == pl.line.ID {
 		return n.on != nil, nil
+	}
+	if pl.asItIs {
+		return pl.line.Needs().Includes(line.Mark{Line: n.on.ID, Position: n.Position}), nil
 	}
 	from := n.on.Line
 	if !from.Shared() {

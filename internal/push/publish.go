@@ -10,6 +10,7 @@ import (
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/pack"
 )
 
 const (
@@ -46,7 +47,7 @@ func (p *push) publish(ctx context.Context, reader *history.Reader, u *update) e
 
 	move.Draft = refs.NewDraft(ctx, p.store.Packs, p.Repo.ID, u.Ref)
 	defer move.Draft.Close()
-	kept, err := pl.encode(ctx, move.Draft)
+	kept, err := pl.encode(ctx, pack.NewWriter(move.Draft, pl.line.Len()))
 	if err != nil {
 		return p.unlessMoved(ctx, u, err)
 	}

@@ -107,6 +107,10 @@ type push struct {
 	incoming *incoming
 }
 
+func (s *Pusher) begin(req Request) *push {
+	return &push{Request: req, store: s.store, config: &s.config, turns: &s.turns}
+}
+
 // update is one ref's part of a push.
 type update struct {
 	protocol.Update
@@ -121,7 +125,7 @@ func (u *update) settle(err error) { u.settled, u.err = true, err }
 
 // Push applies each command on its own, and returns a Result for each, in order.
 func (s *Pusher) Push(ctx context.Context, req Request) []Result {
-	p := &push{Request: req, store: s.store, config: &s.config, turns: &s.turns}
+	p := s.begin(req)
 	updates := make([]*update, len(req.Commands))
 	for i, command := range req.Commands {
 		updates[i] = &update{Update: command}

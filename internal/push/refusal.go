@@ -28,6 +28,8 @@ const (
 	BadPack Reason = "bad_pack"
 	// Incomplete changes refer to an object that neither they nor the repository hold.
 	Incomplete Reason = "incomplete"
+	// Conflict is for a change that the landing queue cannot merge.
+	Conflict Reason = "conflict"
 	// Busy is for a change that would have had to wait behind too many others.
 	Busy Reason = "busy"
 )

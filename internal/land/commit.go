@@ -1,0 +1,56 @@
+package land
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"coppice.dev/coppice/internal/git/object"
+)
+
+// commit is a commit with the parts that a copy of it keeps. The zero commit has an empty tree.
+type commit struct {
+	object.Commit
+	id object.ID
+	// headers is what precedes the blank line, and message what follows it.
+	headers, message string
+}
+
+func (b *batch) commit(ctx context.Context, id object.ID) (commit, error) {
+	data, err := b.read(ctx, id)
+	if err != nil || id.IsZero() {
+		return commit{}, err
+	}
+	c := commit{id: id}
+	c.Commit, err = object.ParseCommit(data)
+	c.headers, c.message, _ = strings.Cut(string(data), "\n\n")
+	return c, err
+}
+
+func (b *batch) writeCommit(data []byte) (object.ID, error) {
+	return b.write(object.TypeCommit, data, object.ID{}, nil)
+}
+
+// with returns a copy of the commit, committed now, with another tree, message and parents. The
+// author and the committer's name are kept. Signatures would no longer hold, and are left out.
+func (c commit) with(tree object.ID, message string, parents ...object.ID) []byte {
+	data := fmt.Appendf(nil, "tree %s\n", tree)
+	for _, parent := range parents {
+		data = fmt.Appendf(data, "parent %s\n", parent)
+	}
+	var name string
+	for header := range strings.SplitSeq(strings.TrimSuffix(c.headers, "\n"), "\n") {
+		if !strings.HasPrefix(header, " ") { // otherwise the last header goes on
+			name, _, _ = strings.Cut(header, " ")
+		}
+		switch name {
+		case "tree", "parent", "gpgsig", "gpgsig-sha256", "mergetag":
+		case "committer":
+			data = fmt.Appendf(data, "%s %d +0000\n", header[:strings.LastIndexByte(header, '>')+1], time.Now().Unix())
+		default:
+			data = append(append(data, header...), '\n')
+		}
+	}
+	return append(append(data, '\n'), message...)
+}

@@ -1,0 +1,199 @@
+// Package land is the landing queue: a push to refs/for/main is rebased on the server and lands in
+// arrival order, many changes to one swap.
+//
+// The gateway that takes a change checks it and sends it to the one node that queues for its branch.
+// Having one queue only avoids races. What makes landing safe is that each batch is an ordinary push,
+// whose pack records the pushed commits that it landed; so a change that is sent again, to any
+// queue, is recognised and never lands twice.
+package land
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"slices"
+	"strings"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/hint"
+	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/push"
+	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/rpc"
+)
+
+const (
+	methodLand rpc.Method = "land.submit"
+
+	// landWithin bounds a change's wait, in all the queues that it is sent to.
+	landWithin = time.Minute
+	// maxQueuesTried is how many nodes a change is offered to before its own gateway queues it.
+	maxQueuesTried = 3
+	// maxCommits bounds one change.
+	maxCommits = 1000
+)
+
+// Style is the form in which a change lands.
+type Style byte
+
+// The styles.
+const (
+	// Rebase lands a copy of each commit, unless the change already sits on the tip.
+	Rebase Style = iota
+	// Merge lands the commits as they are, signatures included, under a merge commit.
+	Merge
+	// Squash lands one commit.
+	Squash
+)
+
+// StyleOf returns the style that a push's options ask for.
+func StyleOf(options []string) (Style, error) {
+	switch merge, squash := slices.Contains(options, "merge"), slices.Contains(options, "squash"); {
+	case merge && squash:
+		return 0, &push.Refusal{Reason: push.Policy, Message: "give -o merge or -o squash, and not both"}
+	case merge:
+		return Merge, nil
+	case squash:
+		return Squash, nil
+	}
+	return Rebase, nil
+}
+
+// Target returns the branch that a push to ref is to land on, and whether it is such a push.
+func Target(ref string) (string, bool) {
+	name, ok := strings.CutPrefix(ref, push.QueuePrefix)
+	return "refs/heads/" + strings.TrimPrefix(name, "refs/heads/"), ok
+}
+
+// Config is what a Lander is made of.
+type Config struct {
+	Store   *history.Store
+	Pusher  *push.Pusher
+	Catalog interface{ State() *cluster.State }
+	// Client and Server connect the gateways. Without them, every change queues on this node.
+	Client *rpc.Client
+	Server *rpc.Server
+	// Hints, if not nil, gives hints to save along with each landing.
+	Hints func(repo *cluster.Repo, ref string) []hint.Hint
+}
+
+// Lander sends changes to their queues, and runs the queues that fall to this node.
+type Lander struct {
+	config Config
+	queues queues
+}
+
+// New returns a Lander.
+func New(config Config) *Lander {
+	l := &Lander{config: config, queues: queues{byRef: map[refstore.Key]*queue{}}}
+	if config.Server != nil {
+		config.Server.Handle(methodLand, l.serve)
+	}
+	return l
+}
+
+// Land lands the one command of a request, which is to a ref under refs/for/. The result's Ref is the
+// branch, New is the commit that the change became, and Old is the tip that it landed on. If the
+// change had landed before, or changes nothing, Old and New are equal.
+func (l *Lander) Land(ctx context.Context, req push.Request, style Style) push.Result {
+	start := time.Now()
+	target, _ := Target(req.Commands[0].Ref)
+	c := &change{repo: req.Repo, ref: target, style: style, pusher: req.Pusher, user: req.User, tip: req.Commands[0].New}
+	result := push.Result{Err: l.check(ctx, req, c)}
+	if result.Err == nil {
+		ctx, cancel := context.WithTimeout(ctx, landWithin)
+		defer cancel()
+		result = l.send(ctx, c)
+	}
+	result.Ref = target
+	observe(start, result.Err)
+	return result
+}
+
+// check applies policy, checks the pack, and fills in the change's commits and objects.
+func (l *Lander) check(ctx context.Context, req push.Request, c *change) (err error) {
+	if err := protocol.CheckRefName(c.ref); err != nil {
+		return &push.Refusal{Reason: push.BadName, Message: err.Error()}
+	}
+	if c.tip.IsZero() {
+		return &push.Refusal{Reason: push.BadName, Message: "the landing queue holds no refs to delete"}
+	}
+	if err := push.MayPush(c.repo, c.ref, c.pusher); err != nil {
+		return err
+	}
+	req.Commands = []protocol.Update{{Ref: c.ref, New: c.tip}}
+	if c.commits, c.pack, err = l.config.Pusher.Extract(ctx, req); err == nil && len(c.commits) > maxCommits {
+		err = &push.Refusal{Reason: push.Policy, Message: fmt.Sprintf(
+			"the landing queue takes up to %d commits at a time, and this is %d", maxCommits, len(c.commits))}
+	}
+	if len(c.commits) == 0 {
+		c.commits = []object.ID{c.tip} // the branch has it, as the queue will find
+	}
+	return err
+}
+
+// send offers a change to the queues of its branch in turn, until one answers.
+func (l *Lander) send(ctx context.Context, c *change) push.Result {
+	message, inDoubt := c.encode(), false
+	answer := func(result push.Result) push.Result {
+		if inDoubt && result.Err != nil { // a queue that went silent may still land it
+			result.Err = fmt.Errorf("%w: %s", refstore.ErrUnknown, result.Err.Error())
+		}
+		return result
+	}
+	for _, node := range l.queueNodes(c) {
+		if len(message) > rpc.MaxMessageBytes || !l.config.Client.Healthy(node.Addr) {
+			continue
+		}
+		reply, err := l.config.Client.Call(ctx, node.Addr, methodLand, message)
+		if err == nil {
+			result := decodeResult(reply)
+			if _, refused := errors.AsType[*push.Refusal](result.Err); refused || result.Err == nil {
+				return answer(result)
+			}
+			err = result.Err
+		}
+		inDoubt = inDoubt || errors.Is(err, rpc.ErrNoReply) || errors.Is(err, refstore.ErrUnknown)
+	}
+	return answer(l.enqueue(ctx, c))
+}
+
+// queueNodes returns the gateways that may queue for a change's branch, in an order that all agree on.
+func (l *Lander) queueNodes(c *change) []cluster.Node {
+	if l.config.Client == nil {
+		return nil
+	}
+	var gateways []cluster.Node
+	for _, node := range l.config.Catalog.State().Nodes {
+		if node.Roles&cluster.RoleGateway != 0 && !node.Dead && !node.Leaving {
+			gateways = append(gateways, node)
+		}
+	}
+	seed := fnv.New64a()
+	fmt.Fprint(seed, c.repo.ID, c.ref)
+	return cluster.Rank(gateways, seed.Sum64(), maxQueuesTried)
+}
+
+func (l *Lander) serve(ctx context.Context, message []byte) ([]byte, error) {
+	c, err := decodeChange(message, l.config.Catalog.State())
+	if err != nil {
+		return nil, err
+	}
+	return encodeResult(l.enqueue(ctx, c)), nil
+}
+
+// change is some checked commits on their way to a branch.
+type change struct {
+	repo         *cluster.Repo
+	ref          string
+	style        Style
+	pusher, user string
+	tip          object.ID
+	// commits are those that the branch lacked, parents first, and pack is what they add to it.
+	commits []object.ID
+	pack    []byte
+}

@@ -1,0 +1,192 @@
+package land
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/push"
+	"coppice.dev/coppice/internal/push/pushtest"
+	"coppice.dev/coppice/internal/refstore"
+)
+
+type files = pushtest.Files
+
+// site is a cluster whose trunk has one commit and takes changes only through the queue.
+type site struct {
+	*pushtest.Cluster
+	t      *testing.T
+	git    *pushtest.Client
+	first  object.ID
+	lander *Lander
+}
+
+func newSite(t *testing.T, start files) *site {
+	s := &site{Cluster: pushtest.NewCluster(t), t: t, git: pushtest.NewClient()}
+	s.first = s.git.Commit(start)
+	s.Push(pushtest.Trunk, s.first, s.git.Pack(s.first))
+	s.Repo.Rules = []cluster.Rule{{Refs: pushtest.Trunk, QueueOnly: true, NoForce: true}}
+	s.lander = New(Config{Store: s.Store, Pusher: s.Pusher})
+	return s
+}
+
+func (s *site) request(tip object.ID) push.Request {
+	return s.Request("refs/for/main", object.ID{}, tip, s.git.Pack(tip, s.first))
+}
+
+func (s *site) try(tip object.ID, style Style) push.Result {
+	return s.lander.Land(context.Background(), s.request(tip), style)
+}
+
+func (s *site) land(tip object.ID, style Style) object.ID {
+	s.t.Helper()
+	result := s.try(tip, style)
+	if result.Err != nil {
+		s.t.Fatal(result.Err)
+	}
+	return result.New
+}
+
+// log returns trunk's first-parent history, newest first.
+func (s *site) log() (commits []commit) {
+	s.t.Helper()
+	b, err := openBatch(s.t.Context(), s.Store.NewReader(s.Repo), pushtest.Trunk)
+	for id := b.tip; err == nil; {
+		var c commit
+		c, err = b.commit(s.t.Context(), id)
+		if commits = append(commits, c); len(c.Parents) == 0 {
+			break
+		}
+		id = c.Parents[0]
+	}
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return commits
+}
+
+func (s *site) want(commits int, content files) {
+	s.t.Helper()
+	if log := s.log(); len(log) != commits || log[0].Tree != s.git.Tree(content) {
+		s.t.Errorf("trunk has %d commits, want %d; the right files: %t", len(log), commits, log[0].Tree == s.git.Tree(content))
+	}
+}
+
+func TestStaleChangesAllLandInFewSwaps(t *testing.T) {
+	s := newSite(t, files{"README": "hello"})
+	all := files{"README": "hello"}
+	requests := make([]push.Request, 200)
+	for i := range requests {
+		path := fmt.Sprintf("src/%d/%d", i%7, i)
+		all[path] = pushtest.Text(i)
+		requests[i] = s.request(s.git.Commit(files{path: all[path]}, s.first))
+	}
+	var clients sync.WaitGroup
+	for _, req := range requests {
+		clients.Go(func() {
+			if err := s.lander.Land(t.Context(), req, Rebase).Err; err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	clients.Wait()
+	s.want(201, all)
+	if swaps := s.Refs.Counts().Swaps; swaps > 150 {
+		t.Errorf("200 changes took %d swaps", swaps)
+	}
+}
+
+func TestAChangeLandsOnceHoweverOftenItIsSent(t *testing.T) {
+	for style, commits := range map[Style]int{Rebase: 4, Squash: 3, Merge: 3} {
+		s := newSite(t, files{"a": "0"})
+		s.land(s.git.Commit(files{"b": "1"}, s.first), Rebase)
+		tip := s.git.Commit(files{"c": "2"}, s.git.Commit(files{"c": "1"}, s.first))
+		s.land(tip, style)
+		s.want(commits, files{"a": "0", "b": "1", "c": "2"})
+
+		// Even after it has been undone, so that its edit would apply again, and by another queue.
+		s.Repo.Rules = nil
+		undo := s.git.CommitTree(s.git.Tree(files{"a": "0"}), s.Record(pushtest.Trunk).Tip)
+		s.Push(pushtest.Trunk, undo, s.git.PackOf(undo))
+		other := s.Gateway(s.Refs, s.Packs)
+		s.lander = New(Config{Store: other.Store, Pusher: other.Pusher})
+		if again := s.try(tip, style); again.Err != nil || again.Old != again.New {
+			t.Errorf("style %d landed again: %+v", style, again)
+		}
+		s.want(commits+1, files{"a": "0"})
+	}
+}
+
+func TestAChangeOnOneThatLandedAddsOnlyItsOwnCommits(t *testing.T) {
+	for _, style := range []Style{Rebase, Squash} {
+		s := newSite(t, files{"a": "0"})
+		s.land(s.git.Commit(files{"b": "1"}, s.first), Rebase)
+		one := s.git.Commit(files{"a": "1"}, s.first)
+		s.land(one, style)
+		s.land(s.git.Commit(files{"a": "2"}, one), style)
+		s.want(4, files{"a": "2", "b": "1"})
+	}
+}
+
+func TestAConflictIsRefusedWithItsPathsAndLandsNothing(t *testing.T) {
+	s := newSite(t, files{"src/a": "0", "b": "0"})
+	s.land(s.git.Commit(files{"src/a": "1", "b": ""}, s.first), Rebase)
+	harmless := s.git.Commit(files{"c": "1"}, s.first)
+	err := s.try(s.git.Commit(files{"src/a": "2", "b": "2"}, harmless), Rebase).Err
+	if refusal, ok := errors.AsType[*push.Refusal](err); !ok || !strings.HasPrefix(refusal.Message, "conflict in b, src/a;") {
+		t.Errorf("got %v", err)
+	}
+	s.want(2, files{"src/a": "1"})
+}
+
+func TestARebaseKeepsAuthorAndMessageAndAMergeKeepsTheCommit(t *testing.T) {
+	s := newSite(t, files{"a": "0"})
+	s.land(s.git.Commit(files{"b": "1"}, s.first), Rebase)
+	signed := func(path string) object.ID {
+		tree := s.git.Tree(files{"a": "0", path: "1"})
+		return s.git.Add(object.TypeCommit, fmt.Appendf(nil, "tree %s\nparent %s\nauthor Ada <ada@example.com> 1 +0100\n"+
+			"committer Bo <bo@example.com> 2 +0100\ngpgsig BEGIN\n \n END\n\nSubject\n\nBody\n", tree, s.first), tree, s.first)
+	}
+	s.land(signed("c"), Rebase)
+	if c := s.log()[0]; c.message != "Subject\n\nBody\n" || strings.Contains(c.headers, "END") ||
+		!strings.Contains(c.headers, "\nauthor Ada <ada@example.com> 1 +0100\ncommitter Bo <bo@example.com> ") {
+		t.Errorf("rebased as %+v", c)
+	}
+	s.land(signed("d"), Merge)
+	if c := s.log()[0]; len(c.Parents) != 2 || c.Parents[1] != signed("d") {
+		t.Errorf("merged as %+v", c)
+	}
+}
+
+func TestARebaseRefusesToLoseWhatAMergeCommitDid(t *testing.T) {
+	s := newSite(t, files{"a": "0"})
+	theirs, mine := s.git.Commit(files{"b": "1"}, s.first), s.git.Commit(files{"c": "1"}, s.first)
+	s.land(theirs, Rebase)
+	if err := s.try(s.git.Commit(files{"evil": "1"}, mine, theirs), Rebase).Err; err == nil {
+		t.Error("the merge's own edit was dropped")
+	}
+	s.land(s.git.Commit(nil, mine, theirs), Rebase)
+	s.want(3, files{"a": "0", "b": "1", "c": "1"})
+}
+
+// mute applies swaps but never says so.
+type mute struct{ refstore.Store }
+
+func (m mute) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+	_, _ = m.Store.Swap(ctx, txn)
+	return 0, refstore.ErrUnknown
+}
+
+func TestASwapOfUnknownOutcomeDoesNotLandAChangeTwice(t *testing.T) {
+	s := newSite(t, files{"a": "0"})
+	s.land(s.git.Commit(files{"b": "1"}, s.first), Rebase)
+	deaf := s.Gateway(mute{s.Refs}, s.Packs)
+	s.lander = New(Config{Store: deaf.Store, Pusher: deaf.Pusher})
+	s.land(s.git.Commit(nil, s.first), Rebase) // an empty commit would apply any number of times
+	s.want(3, files{"a": "0", "b": "1"})
+}

@@ -1,0 +1,82 @@
+package push
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/line"
+	"coppice.dev/coppice/internal/pack"
+)
+
+// maxExtractBytes bounds a change that is held in memory on its way to the landing queue.
+const maxExtractBytes = 100 << 20
+
+// Extract checks the one command of a request as Push would, but stores nothing. It returns the
+// commits that the ref lacks, parents first, and a thin pack of what they add to it.
+func (s *Pusher) Extract(ctx context.Context, req Request) ([]object.ID, []byte, error) {
+	p, u := s.begin(req), &update{Update: req.Commands[0]}
+	var err error
+	if u.current, err = s.store.Ledger.Read(ctx, req.Repo.ID, u.Ref); err != nil {
+		return nil, nil, err
+	}
+	if err := p.receive(ctx, []*update{u}); err != nil {
+		return nil, nil, refuseInvalid(err)
+	}
+	defer p.incoming.close()
+
+	var out entries
+	if err := p.extract(ctx, u, &out); err != nil {
+		return nil, nil, refuseInvalid(err)
+	}
+	var framed bytes.Buffer
+	w := packfile.NewWriter(&framed, out.count)
+	_, err = w.Write(out.data)
+	err = errors.Join(err, w.Close())
+	return out.roots, framed.Bytes(), err
+}
+
+func (p *push) extract(ctx context.Context, u *update, out sink) error {
+	s, err := p.openStored(ctx, p.store.NewReader(p.Repo), u.current.Line)
+	if err != nil {
+		return err
+	}
+	pl := &plan{graph: &graph{stored: s, nodes: map[object.ID]*node{}}, line: u.current.Line, asItIs: true}
+	if !u.current.Exists() {
+		pl.line = line.New(u.Ref)
+	}
+	tip, err := pl.node(ctx, u.New)
+	if err != nil {
+		return err
+	}
+	if err := expectType(tip.ID, tip.Type, object.TypeCommit); err != nil {
+		return err
+	}
+	if err := pl.order(ctx, tip); err != nil {
+		return err
+	}
+	_, err = pl.encode(ctx, out)
+	return err
+}
+
+// entries is a sink that keeps entries in memory, with no index.
+type entries struct {
+	roots []object.ID
+	count uint32
+	data  []byte
+}
+
+func (e *entries) StartRoot(root pack.Root) { e.roots = append(e.roots, root.ID) }
+func (e *entries) StartEntry(pack.Entry)    { e.count++ }
+func (e *entries) Close() error             { return nil }
+
+func (e *entries) Write(p []byte) (int, error) {
+	if len(e.data)+len(p) > maxExtractBytes {
+		return 0, refuse(BadPack, "the landing queue takes changes of up to %d MiB; land this one in parts",
+			maxExtractBytes>>20)
+	}
+	e.data = append(e.data, p...)
+	return len(p), nil
+}
