@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"strings"
 	"time"
 )
 
@@ -56,6 +57,11 @@ const secretPrefix = "cop_"
 
 // NewSecret returns a token that no one can guess.
 func NewSecret() string { return secretPrefix + rand.Text() }
+
+// LooksSecret reports whether text, which should not be a token, seems to be one.
+func LooksSecret(text string) bool {
+	return strings.HasPrefix(text, secretPrefix) || isSigned(text)
+}
 
 // NewToken returns the record that makes secret a valid token.
 func NewToken(secret, name string, grant Grant) Credential {

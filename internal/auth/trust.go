@@ -106,8 +106,7 @@ func NewChecker(ring Keyring) *Checker {
 
 // Check returns the identity that a token proves.
 func (c *Checker) Check(ctx context.Context, user, token string) (Identity, error) {
-	// Every signed token starts with the encoding of `{"`.
-	if !strings.HasPrefix(token, "eyJ") || strings.Count(token, ".") != 2 {
+	if !isSigned(token) {
 		return CheckToken(c.ring, user, token)
 	}
 	key := digest(KindTrust, token)
@@ -136,6 +135,11 @@ func (c *Checker) Check(ctx context.Context, user, token string) (Identity, erro
 	}
 	who.Expires = known.expires
 	return who, nil
+}
+
+// isSigned knows a signed token by its three parts, and by the encoding of `{"` that opens it.
+func isSigned(token string) bool {
+	return strings.HasPrefix(token, "eyJ") && strings.Count(token, ".") == 2
 }
 
 func unverifiedClaims(token string) (c claims) {
