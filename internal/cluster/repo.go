@@ -22,19 +22,25 @@ type Repo struct {
 	LargeAfter int `json:"large_after"`
 	// Rules are tried in order; the first whose pattern matches a ref governs it.
 	Rules []Rule `json:"rules,omitempty"`
+	// LogRetention is how long a ref's log keeps each update. Zero keeps no log.
+	LogRetention time.Duration `json:"log_retention,omitempty"`
 }
 
-// DefaultLargeAfter is the LargeAfter of a new repository.
-const DefaultLargeAfter = 1000
+// The settings of a new repository.
+const (
+	DefaultLargeAfter   = 1000
+	DefaultLogRetention = 7 * 24 * time.Hour
+)
 
 // NewRepo returns a repository with no id yet, whose trunk can be neither force-pushed nor deleted.
 func NewRepo(name string) Repo {
 	const trunk = "refs/heads/main"
 	return Repo{
-		Name:       name,
-		Trunk:      trunk,
-		LargeAfter: DefaultLargeAfter,
-		Rules:      []Rule{{Refs: trunk, NoForce: true, NoDelete: true}},
+		Name:         name,
+		Trunk:        trunk,
+		LargeAfter:   DefaultLargeAfter,
+		LogRetention: DefaultLogRetention,
+		Rules:        []Rule{{Refs: trunk, NoForce: true, NoDelete: true}},
 	}
 }
 
