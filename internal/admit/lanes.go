@@ -18,6 +18,7 @@ const (
 	overloadMemory   = 500 * time.Millisecond
 	// Work that has begun was paid for in part already, and is the last to be refused.
 	begunPatience = 5 * time.Second
+	bulkPatience  = time.Minute
 )
 
 // ErrOverloaded means that a caller's turn did not come, and nothing was done.
@@ -39,6 +40,8 @@ const (
 	New Stage = iota
 	// Begun work follows a request that was served.
 	Begun
+	// Bulk work is a long transfer, which waits behind others as long.
+	Bulk
 )
 
 // Lanes lets a fixed number of callers into the lane of each key. An idle lane takes no memory.
@@ -103,9 +106,12 @@ func (l *Lanes[K]) join(key K, who Caller, stage Stage) (*waiter, time.Duration,
 		return nil, 0, ErrOverloaded
 	}
 	patience := newPatience
-	if stage == Begun {
+	switch {
+	case stage == Begun:
 		patience = begunPatience
-	} else if time.Now().Before(at.overloadedUntil) {
+	case stage == Bulk:
+		patience = bulkPatience
+	case time.Now().Before(at.overloadedUntil):
 		patience = overloadPatience
 	}
 	return at.waiting.push(who), patience, nil

@@ -36,6 +36,9 @@ func (p *push) receive(ctx context.Context, updates []*update) error {
 	if err != nil {
 		return err
 	}
+	if p.Received != nil {
+		p.Received()
+	}
 	p.incoming.pack = received
 	bases := &thinBases{push: p, reader: p.store.NewReader(p.Repo), own: updates[0].current.Line}
 	if err := received.Resolve(ctx, bases.get); err != nil {

@@ -71,6 +71,8 @@ type Request struct {
 	Pack io.Reader
 	// Buffered says that all of Pack is in memory, so that reading it cannot hold anyone up.
 	Buffered bool
+	// Received, if not nil, is called when the last of Pack has been read.
+	Received func()
 
 	// CreateOnly refuses refs that exist.
 	CreateOnly bool

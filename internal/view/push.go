@@ -1,0 +1,101 @@
+package view
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/hint"
+	"coppice.dev/coppice/internal/ledger"
+)
+
+const (
+	// maxListedBytes keeps a push advertisement under 64 KiB, however long its names are.
+	maxListedBytes = 56 << 10
+	refLineBytes   = 46
+	// absentLife is how long a view keeps a ref that does not exist, as its push may still be under way.
+	absentLife = time.Minute
+)
+
+// PushListing is what a pusher is shown.
+type PushListing struct {
+	// Refs are in name order. They end with an error if the URL's scope could not be listed in full.
+	Refs iter.Seq2[ledger.Tip, error]
+	// Haves are commits that the pusher need not send, nor anything that they reach.
+	Haves []object.ID
+}
+
+// ForPush returns the advertisement for a push. In a large repository it costs one read of the
+// view, and then one trip to the shards of the refs in it.
+func (v *Views) ForPush(ctx context.Context, c Caller) (PushListing, error) {
+	s, w := v.stateOf(c.Repo), v.viewOf(c)
+	members, crowded := v.read(ctx, w)
+	var tips []ledger.Tip
+	var scope []string
+	if c.Scope != "" {
+		scope = []string{c.Scope}
+	}
+	err := errLarge
+	if c.Scope == allRefs {
+		err = nil
+	} else if !v.isLarge(ctx, s, sizeLife) {
+		tips, err = v.list(ctx, s, allRefs, true)
+	}
+	if errors.Is(err, errLarge) {
+		tips, err = v.viewTips(ctx, s, w, members, crowded)
+	}
+	if err != nil {
+		return PushListing{}, err
+	}
+	trunkListed := slices.ContainsFunc(tips, func(tip ledger.Tip) bool { return tip.Ref == s.Trunk })
+	return PushListing{Refs: v.merged(ctx, s.ID, tips, scope), Haves: v.haves(ctx, s, members, trunkListed)}, nil
+}
+
+// viewTips reads the shared refs and those of a view, and returns in name order the ones that exist.
+func (v *Views) viewTips(ctx context.Context, s *repoState, w *view, members []hint.Hint, crowded bool) ([]ledger.Tip, error) {
+	shown, dropped := listed(members, crowded)
+	refs := v.sharedRefs(ctx, s)
+	shared, bytes := refs, 0
+	for _, ref := range shared {
+		bytes += refLineBytes + len(ref)
+	}
+	for _, h := range shown {
+		if bytes += refLineBytes + len(h.Member); bytes <= maxListedBytes && !slices.Contains(shared, h.Member) {
+			refs = append(refs, h.Member)
+		}
+	}
+	tips, err := v.tips(ctx, s.ID, refs)
+	for _, tip := range tips {
+		if tip.Err != nil {
+			leftOut.Inc()
+		} else if !exists(tip) {
+			at := slices.IndexFunc(shown, func(h hint.Hint) bool { return h.Member == tip.Ref })
+			if at >= 0 && time.Since(shown[at].Stamp) > absentLife {
+				dropped = append(dropped, shown[at])
+			}
+		}
+	}
+	w.discard(dropped)
+	return existing(tips), err
+}
+
+// Nearby names refs that the caller was shown, and so may have left objects out of a push for.
+func (v *Views) Nearby(ctx context.Context, c Caller) (refs []string) {
+	s := v.stateOf(c.Repo)
+	members, _ := v.read(ctx, v.viewOf(c))
+	shown, _ := listed(members, false)
+	for _, h := range shown {
+		refs = append(refs, h.Member)
+	}
+	if v.isLarge(ctx, s, sizeLife) {
+		return append(refs, v.sharedRefs(ctx, s)...)
+	}
+	tips, _ := v.list(ctx, s, allRefs, true) // The push will say what it could not find.
+	for _, tip := range tips {
+		refs = append(refs, tip.Ref)
+	}
+	return refs
+}

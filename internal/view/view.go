@@ -1,0 +1,238 @@
+package view
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"coppice.dev/coppice/internal/auth"
+	"coppice.dev/coppice/internal/hint"
+)
+
+const (
+	// A view lists its baseRefs latest refs, and up to maxRefs that were used within recentSpan.
+	baseRefs   = 16
+	maxRefs    = 128
+	recentSpan = 5 * time.Minute
+	maxMembers = maxRefs + 2*servedSlots
+	// viewTTL is when an unused member is forgotten, so that users who have left take no space.
+	viewTTL = 90 * 24 * time.Hour
+	// tombstoneTTL outlasts the repair of a node that missed a removal.
+	tombstoneTTL = time.Minute
+
+	// Using a ref again writes nothing if a copy younger than copyLife shows it near the top of the
+	// view, with a stamp younger than stampLife.
+	copyLife  = time.Second
+	stampLife = time.Minute
+
+	// A view is crowded when crowdRequests requests have each added to it within crowdSpan: many
+	// clients share its name, and it cannot serve them anyway. Each gateway then reads and writes it
+	// once per crowdInterval, and lists few of its refs, so that it is no hot spot.
+	crowdRequests = 120
+	crowdSpan     = 750 * time.Millisecond
+	crowdInterval = 250 * time.Millisecond
+	crowdRefs     = 24
+)
+
+// view is a gateway's copy of one caller's set of hints. Its members are refs, and slots that hold
+// the trunk commits that the caller was served.
+type view struct {
+	key hint.Key
+
+	mu sync.Mutex
+	// members are latest first. The slice is replaced, never changed.
+	members []hint.Hint
+	readAt  time.Time
+	// pending goes out with the next write.
+	pending      []hint.Hint
+	flushing     bool
+	crowdedUntil time.Time
+}
+
+// viewOf returns nil for a caller who cannot push, and so needs no view.
+func (v *Views) viewOf(c Caller) *view {
+	if !c.Who.Allows(c.Repo.ID, auth.Write) {
+		return nil
+	}
+	const idBytes = 16
+	key := hint.Key{Kind: hint.KindView, Repo: c.Repo.ID, Name: c.Who.ID[:min(len(c.Who.ID), idBytes)] + c.Who.User}
+	if w, ok := v.views.GetIfPresent(key); ok {
+		return w
+	}
+	w, _ := v.views.ComputeIfAbsent(key, func() (*view, bool) { return &view{key: key}, false })
+	return w
+}
+
+// read returns the view's members as they are now, and whether it is crowded.
+func (v *Views) read(ctx context.Context, w *view) (members []hint.Hint, crowded bool) {
+	if w == nil {
+		return nil, false
+	}
+	w.mu.Lock()
+	now := time.Now()
+	if members, crowded = w.members, now.Before(w.crowdedUntil); crowded && now.Sub(w.readAt) < crowdInterval {
+		w.mu.Unlock()
+		return members, true
+	}
+	if crowded {
+		w.readAt = now // The others carry on with the copy meanwhile.
+	}
+	w.mu.Unlock()
+
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	stored, err := v.hints.Get(ctx, w.key, maxMembers)
+	if err != nil {
+		return members, crowded
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.members, w.readAt = stored, now; crowded {
+		w.add(slices.DeleteFunc(slices.Clone(w.pending), func(h hint.Hint) bool { return h.Removed }))
+	}
+	crowded = w.checkCrowd(now)
+	return w.members, crowded
+}
+
+// add puts hints among the members, in their place.
+func (w *view) add(hints []hint.Hint) {
+	members := slices.DeleteFunc(slices.Clone(w.members), func(old hint.Hint) bool {
+		return slices.ContainsFunc(hints, func(h hint.Hint) bool { return h.Member == old.Member })
+	})
+	for _, h := range hints {
+		at, _ := slices.BinarySearchFunc(members, h, func(a, b hint.Hint) int { return b.Stamp.Compare(a.Stamp) })
+		members = slices.Insert(members, at, h)
+	}
+	w.members = members[:min(len(members), maxMembers)]
+}
+
+func (w *view) checkCrowd(now time.Time) bool {
+	requests := 0
+	for i := 0; i < len(w.members) && now.Sub(w.members[i].Stamp) < crowdSpan; i++ {
+		if i == 0 || !w.members[i].Stamp.Equal(w.members[i-1].Stamp) {
+			requests++
+		}
+	}
+	if requests >= crowdRequests {
+		w.crowdedUntil = now.Add(2 * crowdInterval)
+	}
+	return now.Before(w.crowdedUntil)
+}
+
+// holds reports whether writing h again would change nothing that matters.
+func (w *view) holds(h hint.Hint) bool {
+	return h.Stamp.Sub(w.readAt) < copyLife &&
+		slices.ContainsFunc(w.members[:min(len(w.members), baseRefs/2)], func(old hint.Hint) bool {
+			return old.Member == h.Member && slices.Equal(old.Value, h.Value) && h.Stamp.Sub(old.Stamp) < stampLife
+		})
+}
+
+// Change is a change to a view that has yet to be saved. A nil Change changes nothing.
+type Change struct {
+	views *Views
+	view  *view
+	hints atomic.Pointer[[]hint.Hint]
+}
+
+// Take returns the Change's hints the first time, for a caller who will save them along with its own.
+func (c *Change) Take() []hint.Hint {
+	if c != nil {
+		if hints := c.hints.Swap(nil); hints != nil {
+			return *hints
+		}
+	}
+	return nil
+}
+
+// Save returns once every gateway can see the Change, unless it was taken or the hints are slow.
+func (c *Change) Save() {
+	if hints := c.Take(); hints != nil {
+		c.views.save(c.view, hints)
+	}
+}
+
+// change adds hints to the copy of a view, and returns what has to be saved now, if anything.
+func (v *Views) change(w *view, hints []hint.Hint) *Change {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !slices.ContainsFunc(hints, func(h hint.Hint) bool { return !w.holds(h) }) {
+		viewWrites.skipped.Inc()
+		return nil
+	}
+	w.add(hints)
+	batch := append(w.pending[max(0, len(w.pending)-maxMembers):], hints...)
+	if w.checkCrowd(time.Now()) {
+		viewWrites.deferred.Inc()
+		if w.pending = batch; !w.flushing {
+			w.flushing = true
+			time.AfterFunc(crowdInterval, func() { v.flush(w) })
+		}
+		return nil
+	}
+	viewWrites.sent.Inc()
+	w.pending = nil
+	c := &Change{views: v, view: w}
+	c.hints.Store(&batch)
+	return c
+}
+
+func (v *Views) flush(w *view) {
+	w.mu.Lock()
+	batch := w.pending
+	w.pending, w.flushing = nil, false
+	w.mu.Unlock()
+	v.save(w, batch)
+}
+
+func (v *Views) save(w *view, batch []hint.Hint) {
+	ctx, cancel := detached(patience)
+	defer cancel()
+	if err := v.hints.Put(ctx, batch...); err != nil {
+		slog.Debug("a view was not saved", "err", err)
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.readAt = time.Time{} // The copy must not excuse the next write.
+	}
+}
+
+// listed returns the refs that a view shows, and those that have dropped out of it.
+func listed(members []hint.Hint, crowded bool) (shown, dropped []hint.Hint) {
+	now, limit := time.Now(), maxRefs
+	if crowded {
+		limit = crowdRefs
+	}
+	for _, h := range members {
+		switch {
+		case !strings.HasPrefix(h.Member, allRefs):
+		case len(shown) < baseRefs, len(shown) < limit && now.Sub(h.Stamp) < recentSpan:
+			shown = append(shown, h)
+		case !crowded:
+			dropped = append(dropped, h)
+		}
+	}
+	return shown, dropped
+}
+
+// discard has the view's next write remove some members. Each removal is stamped just after what it
+// removes, so that it loses to any later use of the ref, whatever the clocks say.
+func (w *view) discard(members []hint.Hint) {
+	if len(members) == 0 {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.flushing {
+		return
+	}
+	w.pending = make([]hint.Hint, len(members))
+	for i, h := range members {
+		w.pending[i] = hint.Hint{
+			Key: w.key, Member: h.Member, Removed: true,
+			Stamp: h.Stamp.Add(time.Nanosecond), TTL: time.Since(h.Stamp) + tombstoneTTL,
+		}
+	}
+}
