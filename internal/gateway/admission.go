@@ -1,0 +1,142 @@
+package gateway
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"coppice.dev/coppice/internal/admit"
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/refstore"
+)
+
+// A short request, whose client cannot keep us waiting, works in one of the node's slots. On its way
+// there it passes the lanes of its ref and its shard, so that a hot ref or a dead shard can take only
+// a few of those slots (promise 5). A long transfer takes none of them, and has lanes of its own.
+const (
+	slotsPerCore = 16
+	minNodeSlots = 128
+	maxNodeSlots = 512
+	// One shard's requests may take one slot in shardShare, and one ref's may take refSlots.
+	shardShare = 4
+	refSlots   = 4
+
+	uploadSlots       = 256
+	callerUploadSlots = 64
+	downloadSlots     = 512
+
+	maxWaiting    = 8192
+	maxRefWaiting = 1024
+
+	// Requests of up to maxBufferedBytes are read before their turn, into bufferBudgetBytes in all.
+	// That is the most that Git sends without chunking.
+	maxBufferedBytes  = 1 << 20
+	bufferBudgetBytes = 128 << 20
+
+	// Those who lose the race for a ref are told so once per loserInterval on each gateway, after the
+	// first loserBurst, and never more than maxLoserDelay late.
+	loserInterval = 10 * time.Millisecond
+	loserBurst    = 32
+	maxLoserDelay = 2 * time.Second
+)
+
+// anyShard is the lane of listings that need shards other than a named ref's.
+const anyShard cluster.ShardID = 0
+
+type admission struct {
+	refs          *admit.Lanes[refstore.Key]
+	shards        *admit.Lanes[cluster.ShardID]
+	callerUploads *admit.Lanes[admit.Caller]
+
+	node, uploads, downloads *admit.Lanes[struct{}]
+
+	buffers *semaphore.Weighted
+	losers  *admit.Pacer
+}
+
+func newAdmission() *admission {
+	slots := min(max(slotsPerCore*runtime.GOMAXPROCS(0), minNodeSlots), maxNodeSlots)
+	return &admission{
+		refs:          admit.NewLanes[refstore.Key]("ref", refSlots, maxRefWaiting),
+		shards:        admit.NewLanes[cluster.ShardID]("shard", slots/shardShare, maxWaiting),
+		node:          admit.NewLanes[struct{}]("node", slots, maxWaiting),
+		callerUploads: admit.NewLanes[admit.Caller]("caller_upload", callerUploadSlots, maxWaiting),
+		uploads:       admit.NewLanes[struct{}]("upload", uploadSlots, maxWaiting),
+		downloads:     admit.NewLanes[struct{}]("download", downloadSlots, maxWaiting),
+		buffers:       semaphore.NewWeighted(bufferBudgetBytes),
+		losers:        admit.NewPacer(loserInterval, loserBurst, maxLoserDelay),
+	}
+}
+
+// turn is the lanes that one request is in.
+type turn struct {
+	gateway *Gateway
+	call    *Call
+	leaves  []func()
+	// working is set while it holds one of the node's slots.
+	working bool
+}
+
+func enter[K comparable](ctx context.Context, t *turn, lanes *admit.Lanes[K], key K, stage admit.Stage) error {
+	err := lanes.Enter(ctx, key, t.call.caller(), stage)
+	if err == nil {
+		t.leaves = append(t.leaves, func() { lanes.Leave(key) })
+	}
+	return err
+}
+
+// work takes one of the node's slots.
+func (t *turn) work(ctx context.Context, stage admit.Stage) error {
+	err := enter(ctx, t, t.gateway.admission.node, struct{}{}, stage)
+	t.working = err == nil
+	return err
+}
+
+// workOnShard is work for a request that needs a ref's shard, or that of any ref if ref is empty.
+func (t *turn) workOnShard(ctx context.Context, ref string, stage admit.Stage) error {
+	if state := t.gateway.Catalog.State(); len(state.Shards) > 1 {
+		shard := anyShard
+		if ref != "" {
+			shard = state.Owners[t.key(ref).Slot()]
+		}
+		if err := enter(ctx, t, t.gateway.admission.shards, shard, stage); err != nil {
+			return err
+		}
+	}
+	return t.work(ctx, stage)
+}
+
+// workOnRef is work for a push.
+func (t *turn) workOnRef(ctx context.Context, ref string) error {
+	if err := enter(ctx, t, t.gateway.admission.refs, t.key(ref), admit.Begun); err != nil {
+		return err
+	}
+	return t.workOnShard(ctx, ref, admit.Begun)
+}
+
+func (t *turn) key(ref string) refstore.Key {
+	return refstore.Key{Kind: refstore.KindRef, Repo: t.call.Repo.ID, Name: ref}
+}
+
+// upload admits a push that goes at the pace of its client.
+func (t *turn) upload(ctx context.Context) error {
+	if err := enter(ctx, t, t.gateway.admission.callerUploads, t.call.caller(), admit.Bulk); err != nil {
+		return err
+	}
+	return enter(ctx, t, t.gateway.admission.uploads, struct{}{}, admit.Bulk)
+}
+
+// download admits a fetch that goes at the pace of its client, and gives up any slot that it had.
+func (t *turn) download(ctx context.Context) error {
+	t.end()
+	return enter(ctx, t, t.gateway.admission.downloads, struct{}{}, admit.Bulk)
+}
+
+func (t *turn) end() {
+	for _, leave := range t.leaves {
+		leave()
+	}
+	t.leaves, t.working = t.leaves[:0], false
+}

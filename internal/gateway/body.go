@@ -1,0 +1,67 @@
+package gateway
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"net/http"
+	"sync"
+
+	"github.com/klauspost/compress/gzip"
+)
+
+var bodyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// readBody gives an exchange its input. A short body is read now, before the request takes its turn,
+// so that a slow client holds up no one.
+func (g *Gateway) readBody(x *exchange, r *http.Request, control *http.ResponseController) error {
+	body := &pacedReader{allowance: allowance{limit: httpStallLimit, setDeadline: control.SetReadDeadline}, r: r.Body}
+	if size := r.ContentLength; size >= 0 && size <= maxBufferedBytes && g.admission.buffers.TryAcquire(size) {
+		buf := bodyBuffers.Get().(*bytes.Buffer)
+		x.in, x.buffered = buf, true
+		x.releaseInput = func() {
+			buf.Reset()
+			bodyBuffers.Put(buf)
+			g.admission.buffers.Release(size)
+		}
+		buf.Grow(int(size) + bytes.MinRead)
+		if _, err := buf.ReadFrom(body); err != nil {
+			return err
+		}
+	} else {
+		x.in = bufio.NewReader(body)
+	}
+	switch encoding := r.Header.Get("Content-Encoding"); encoding {
+	case "", "identity":
+		return nil
+	case "gzip", "x-gzip":
+		inflated, err := gzip.NewReader(x.in)
+		if err != nil {
+			return Problemf(http.StatusBadRequest, "the request is not gzipped as it says")
+		}
+		x.in = bufio.NewReader(&boundedReader{inflated, maxInflatedBytes})
+		return nil
+	default:
+		return Problemf(http.StatusUnsupportedMediaType, "a request cannot be encoded as %.32q", encoding)
+	}
+}
+
+// maxInflatedBytes bounds a gzipped request. Git compresses only those of fetches.
+const maxInflatedBytes = 64 << 20
+
+// boundedReader blames the client for a gzipped request that is corrupt or too long.
+type boundedReader struct {
+	r    io.Reader
+	left int
+}
+
+func (b *boundedReader) Read(p []byte) (int, error) {
+	n, err := b.r.Read(p)
+	if b.left -= n; b.left < 0 {
+		return 0, Problemf(http.StatusRequestEntityTooLarge, "the request inflates to over %d MiB", maxInflatedBytes>>20)
+	}
+	if ignoreEOF(err) != nil {
+		err = Problemf(http.StatusBadRequest, "the request cannot be inflated: %v", err)
+	}
+	return n, err
+}

@@ -1,0 +1,160 @@
+package gateway
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"time"
+	"unicode"
+
+	"coppice.dev/coppice/internal/admit"
+	"coppice.dev/coppice/internal/auth"
+	"coppice.dev/coppice/internal/push"
+	"coppice.dev/coppice/internal/view"
+)
+
+// Call is one request, whichever way it came in.
+type Call struct {
+	// ID is quoted in every error that the caller sees, and in the log.
+	ID string
+	view.Caller
+
+	// op is one of a few words for what was asked, and from is the client's address.
+	op    string
+	from  string
+	start time.Time
+}
+
+// NewCall starts a request. The op labels its metrics, so it must not come from the client.
+func NewCall(op, from string) *Call {
+	var id [8]byte
+	binary.BigEndian.PutUint64(id[:], rand.Uint64())
+	return &Call{ID: hex.EncodeToString(id[:]), op: op, from: from, start: time.Now()}
+}
+
+// Finish records how the call ended, and returns what to tell the caller if that was badly.
+func (c *Call) Finish(ctx context.Context, err error) *Problem {
+	if err == nil {
+		observe(c.op, http.StatusOK, time.Since(c.start))
+		c.log(ctx, slog.LevelDebug, "served", nil)
+		return nil
+	}
+	problem := problemFrom(err)
+	observe(c.op, problem.Status, time.Since(c.start))
+	switch {
+	case problem == errNoToken, problem == errOverloaded, reasonOf(err) == push.Stale, problem.Status == statusClientGone:
+		// Stock Git opens every command without a token, and logging an overload or a race would add to it.
+		c.log(ctx, slog.LevelDebug, "refused", err)
+	case problem.Status < http.StatusInternalServerError:
+		c.log(ctx, slog.LevelInfo, "refused", err)
+	default:
+		c.log(ctx, slog.LevelWarn, "failed", err)
+	}
+	return problem
+}
+
+// log leaves out the user name, because people put tokens there.
+func (c *Call) log(ctx context.Context, level slog.Level, outcome string, err error) {
+	if !slog.Default().Enabled(ctx, level) {
+		return
+	}
+	attrs := []any{"request", c.ID, "op", c.op, "from", c.from, "credential", c.Who.Name, "took", time.Since(c.start)}
+	if c.Repo != nil {
+		attrs = append(attrs, "repo", c.Repo.Name)
+	}
+	if err != nil {
+		attrs = append(attrs, "err", err)
+	}
+	slog.Log(ctx, level, "request "+outcome, attrs...)
+}
+
+// quote ends a message with the means of finding it in the log.
+func (c *Call) quote(message string) string { return message + " (request " + c.ID + ")" }
+
+func (c *Call) caller() admit.Caller { return admit.Caller{Credential: c.Who.ID, User: c.Who.User} }
+
+// maxUserBytes bounds the part of a user name that selects a view.
+const maxUserBytes = 128
+
+var errNoToken = Problemf(http.StatusUnauthorized,
+	"a token is needed: give it as the password, with any user name, or as a bearer token")
+
+// Authenticate learns who makes an HTTP request.
+func (g *Gateway) Authenticate(c *Call, r *http.Request) (err error) {
+	user, token, basic := r.BasicAuth()
+	if scheme, value, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		token = value
+	} else if basic && token == "" {
+		user, token = "", user // as in https://TOKEN@host
+	}
+	if token == "" {
+		return errNoToken
+	}
+	if user == token {
+		user = ""
+	}
+	c.Who, err = g.tokens.Check(r.Context(), userName(user), token)
+	return unauthorized(err)
+}
+
+// userName makes what a client gave fit to be kept in a ref's log, and shown on a terminal.
+func userName(given string) string {
+	if auth.LooksSecret(given) {
+		return ""
+	}
+	return strings.Map(func(r rune) rune {
+		if unicode.IsControl(r) {
+			return '?'
+		}
+		return r
+	}, given[:min(len(given), maxUserBytes)])
+}
+
+// Recheck fails once the call's credential has expired or been revoked.
+func (g *Gateway) Recheck(c *Call) error { return unauthorized(auth.Recheck(g.Catalog, c.Who)) }
+
+func unauthorized(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, auth.ErrUnrecognised), errors.Is(err, auth.ErrExpired):
+		return Problemf(http.StatusUnauthorized, "%v; ask an administrator for a new one", err)
+	}
+	return Problemf(http.StatusUnauthorized, "%v", err)
+}
+
+// Authorize gives the call its repository, if its credential allows that access.
+func (g *Gateway) Authorize(c *Call, name string, access auth.Access) error {
+	repo := g.Catalog.State().Repos[name]
+	switch {
+	case repo == nil && c.Who.Access == auth.Admin:
+		return Problemf(http.StatusNotFound, "there is no such repository; `coppice repo create NAME` makes one")
+	case repo == nil || !c.Who.Allows(repo.ID, auth.Read):
+		// One answer for both, so that a token does not reveal which other repositories exist.
+		return Problemf(http.StatusNotFound, "there is no such repository, or the credential is for another one")
+	case !c.Who.Allows(repo.ID, access):
+		return Problemf(http.StatusForbidden, "this needs %v access to %s, and the credential has only %v access",
+			access, repo.Name, c.Who.Access)
+	}
+	c.Repo = repo
+	return nil
+}
+
+// locate is Authorize for the path of a Git URL: NAME.git, NAME.git/~ or NAME.git/~/PREFIX.
+func (g *Gateway) locate(c *Call, path string, access auth.Access) error {
+	name, rest, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	switch prefix, narrowed := strings.CutPrefix(rest, "~/"); {
+	case rest == "~" || rest == "~/":
+		c.Scope = "refs/"
+	case narrowed:
+		c.Scope = "refs/heads/" + prefix
+	case rest != "":
+		return Problemf(http.StatusNotFound, "a repository's URL ends in NAME.git, NAME.git/~ or NAME.git/~/PREFIX")
+	}
+	return g.Authorize(c, strings.TrimSuffix(name, ".git"), access)
+}

@@ -1,0 +1,121 @@
+package gateway
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"slices"
+
+	"coppice.dev/coppice/internal/auth"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/hint"
+	"coppice.dev/coppice/internal/push"
+)
+
+// The push options that mean something here. Others are ignored, as by a stock server with no hooks.
+const (
+	optionCreateOnly = "create-only"
+	// optionLenient, from an admin, accepts the malformed objects of old histories.
+	optionLenient = "lenient"
+)
+
+// change is some updates of refs, from a push or from the API.
+type change struct {
+	updates []protocol.Update
+	options []string
+	atomic  bool
+
+	// exact says that a zero old id means "create", whatever the caller was shown.
+	exact bool
+	// pack is nil if none was sent, and slow if it goes at the pace of its client.
+	pack     io.Reader
+	slow     bool
+	received func()
+}
+
+// Swap moves a ref between objects that the repository has, as a push would and by the same rules.
+func (g *Gateway) Swap(ctx context.Context, c *Call, update protocol.Update) error {
+	t := turn{gateway: g, call: c}
+	defer t.end()
+	err := g.update(ctx, &t, change{updates: []protocol.Update{update}, exact: true})[0].Err
+	if reasonOf(err) == push.Stale {
+		return Problemf(http.StatusConflict, "%s is not where you expected; read it again", update.Ref)
+	}
+	return err
+}
+
+// update applies the updates that the caller may make, and returns a result for every one, in order.
+func (g *Gateway) update(ctx context.Context, t *turn, ch change) []push.Result {
+	results := make([]push.Result, len(ch.updates))
+	var allowed []protocol.Update
+	for i, u := range ch.updates {
+		if results[i] = (push.Result{Ref: u.Ref, Err: ch.permit(t.call, u)}); results[i].Err == nil {
+			allowed = append(allowed, u)
+		}
+	}
+	if len(allowed) == 0 {
+		return results
+	}
+	ch.updates = allowed
+	var applied []push.Result
+	err := ch.admit(ctx, t)
+	if err == nil {
+		applied = g.apply(ctx, t.call, ch)
+	}
+	for i := range results {
+		switch {
+		case results[i].Err != nil:
+		case err != nil:
+			results[i].Err = err
+		default:
+			results[i], applied = applied[0], applied[1:]
+		}
+	}
+	return results
+}
+
+func (ch *change) permit(c *Call, u protocol.Update) error {
+	switch {
+	case ch.atomic && len(ch.updates) > 1:
+		return Problemf(http.StatusUnprocessableEntity,
+			"several refs cannot be updated atomically, so nothing was changed; push without --atomic")
+	case !c.Who.MayChange(c.Repo.ID, u.Ref):
+		return Problemf(http.StatusForbidden, "your credential may change only the refs that match %v", c.Who.Refs)
+	}
+	return nil
+}
+
+func (ch *change) admit(ctx context.Context, t *turn) error {
+	if ch.slow {
+		return t.upload(ctx)
+	}
+	return t.workOnRef(ctx, ch.updates[0].Ref)
+}
+
+// apply hands updates to package push, and keeps the caller's view in step. A ref joins the view
+// whatever becomes of its update, so that after a refusal the next try is shown its tip.
+func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
+	refs := make([]string, len(ch.updates))
+	for i, u := range ch.updates {
+		refs[i] = u.Ref
+	}
+	used := g.Views.Use(c.Caller, refs)
+	defer used.Save()
+	results := g.Pusher.Push(ctx, push.Request{
+		Repo: c.Repo, Pusher: c.Who.Name, User: c.Who.User, Commands: ch.updates,
+		Pack: ch.pack, Buffered: !ch.slow, Received: ch.received,
+		CreateOnly: slices.Contains(ch.options, optionCreateOnly),
+		Lenient:    slices.Contains(ch.options, optionLenient) && c.Who.Access == auth.Admin,
+		Strict:     func(ctx context.Context) bool { return ch.exact || g.Views.Strict(ctx, c.Caller, refs) },
+		Nearby:     func(ctx context.Context) []string { return g.Views.Nearby(ctx, c.Caller) },
+		Hints:      func(string) []hint.Hint { return used.Take() },
+	})
+	var moved []protocol.Update
+	for _, result := range results {
+		if result.Err == nil && result.Old != result.New {
+			moved = append(moved, protocol.Update{Ref: result.Ref, Old: result.Old, New: result.New})
+		}
+	}
+	g.Views.Moved(ctx, c.Caller, moved)
+	return results
+}

@@ -1,0 +1,125 @@
+// Package gateway is where Git clients come in, over HTTP or SSH. A transport learns who is calling and
+// which repository they mean; all that follows is shared, and starts in receive.go for a push and in
+// upload.go for a fetch. Every refusal reaches the user's terminal, and no client, however slow or
+// greedy, can hold what others need (I7).
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"coppice.dev/coppice/internal/auth"
+	"coppice.dev/coppice/internal/catalog"
+	"coppice.dev/coppice/internal/fetch"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/push"
+	"coppice.dev/coppice/internal/view"
+)
+
+// Git's names for its two services.
+const (
+	servicePush  = "git-receive-pack"
+	serviceFetch = "git-upload-pack"
+)
+
+// The words for what a call asks, in metrics and logs.
+const (
+	opAdvertisePush  = "advertise_push"
+	opPush           = "push"
+	opAdvertiseFetch = "advertise_fetch"
+	opListRefs       = "list_refs"
+	opFetch          = "fetch"
+)
+
+// maxDiscardedBytes bounds what is read of a push that has been refused. It is well above the size
+// limit of a pack, so that the author of an oversized one is told of that limit.
+const maxDiscardedBytes = 64 << 30
+
+// commonCapabilities are offered by both services, in both versions of the protocol.
+var commonCapabilities = protocol.Capabilities{"object-format=sha1", "agent=coppice"}
+
+// Config is what a Gateway stands on.
+type Config struct {
+	Catalog *catalog.Catalog
+	Views   *view.Views
+	Pusher  *push.Pusher
+	Fetcher *fetch.Fetcher
+}
+
+// Gateway serves Git clients. It holds nothing durable, and is safe for concurrent use.
+type Gateway struct {
+	Config
+	tokens    *auth.Checker
+	admission *admission
+}
+
+// New returns a Gateway.
+func New(config Config) *Gateway {
+	return &Gateway{Config: config, tokens: auth.NewChecker(config.Catalog), admission: newAdmission()}
+}
+
+// exchange is a Git request and its answer, as the services see them on any transport.
+type exchange struct {
+	*Call
+	turn turn
+	// in is what the client sends. If buffered is set it is all in memory, and cannot keep us waiting.
+	in       io.Reader
+	buffered bool
+	// releaseInput, if set, gives back the memory of a buffered request.
+	releaseInput func()
+	out          output
+
+	// stateless is set over HTTP, where each round of a negotiation is a request of its own.
+	stateless bool
+	// origin is the scheme and host that the client used, if it came over HTTP.
+	origin string
+	// told is set once the client has been told how the exchange ended.
+	told bool
+}
+
+func (g *Gateway) newExchange(ctx context.Context, call *Call, client io.Writer) *exchange {
+	x := &exchange{Call: call, turn: turn{gateway: g, call: call}}
+	x.out = output{ctx: ctx, turn: &x.turn, client: client}
+	return x
+}
+
+// yield gives up what others may be waiting for.
+func (x *exchange) yield() {
+	x.turn.end()
+	if x.releaseInput != nil {
+		x.releaseInput()
+		x.in, x.releaseInput = nil, nil
+	}
+}
+
+func (x *exchange) close() {
+	x.yield()
+	x.out.release()
+}
+
+// finishReading consumes the rest of an HTTP request. If it is answered sooner, Git sends what is
+// left as a string of new, malformed requests, and the user never sees the answer.
+func (x *exchange) finishReading() {
+	if x.stateless && !x.buffered {
+		_, _ = io.CopyN(io.Discard, x.in, maxDiscardedBytes) // A client that has gone needs no answer.
+	}
+}
+
+// tell gives the client a problem as the end of a message in Git's protocol.
+func (x *exchange) tell(problem *Problem) {
+	// An answer that was refused its lane is lost, along with whatever it told.
+	if x.out.err != nil && x.out.retract() || !x.told {
+		w := protocol.NewWriter(&x.out)
+		w.Error(x.quote(problem.Message))
+		_ = w.Send() // There is no one else to tell.
+	}
+}
+
+// ignoreEOF is for a client that may hang up instead of asking for anything.
+func ignoreEOF(err error) error {
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,65 @@
+package gateway
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"time"
+)
+
+// minBytesPerSecond is the slowest that a client may send or read, on average.
+const minBytesPerSecond = 1 << 10
+
+// allowance is how long a client may yet keep us waiting. Waiting uses it up, and every byte that
+// moves earns some back, so it runs out for a client that has stalled and for one that only drips.
+type allowance struct {
+	limit, spent time.Duration
+	// setDeadline makes the transfer under way fail at a time, or never if that is zero.
+	setDeadline func(time.Time) error
+}
+
+func (a *allowance) transfer(move func([]byte) (int, error), p []byte) (int, error) {
+	start := time.Now()
+	_ = a.setDeadline(start.Add(a.limit - a.spent)) // It fails only if the transfer will.
+	n, err := move(p)
+	_ = a.setDeadline(time.Time{})
+	a.spent = max(0, a.spent+time.Since(start)-time.Duration(n)*time.Second/minBytesPerSecond)
+	return n, err
+}
+
+// pacedReader reads from a client that must keep up. Its errors are the client's own doing.
+type pacedReader struct {
+	allowance
+	r   io.Reader
+	err error
+}
+
+func (r *pacedReader) Read(p []byte) (n int, err error) {
+	if r.err != nil {
+		return 0, r.err
+	}
+	switch n, err = r.transfer(r.r.Read, p); {
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		r.err = errStalled
+	case errors.Is(err, io.EOF):
+		r.err = io.EOF
+	case err != nil:
+		r.err = Problemf(http.StatusBadRequest, "the upload was cut short and nothing was changed: %v", err)
+	}
+	return n, r.err
+}
+
+// pacedWriter writes to a client that must keep up.
+type pacedWriter struct {
+	allowance
+	write func([]byte) (int, error)
+}
+
+func (w *pacedWriter) Write(p []byte) (int, error) {
+	n, err := w.transfer(w.write, p)
+	if err != nil {
+		return n, Problemf(statusClientGone, "the client stopped reading: %v", err)
+	}
+	return n, nil
+}

@@ -1,0 +1,79 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"coppice.dev/coppice/internal/admit"
+	"coppice.dev/coppice/internal/catalog"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/push"
+	"coppice.dev/coppice/internal/refstore"
+)
+
+// Problem is why a request was not served, in words meant for the caller.
+type Problem struct {
+	// Status classifies it, over any transport, by HTTP's codes.
+	Status  int
+	Message string
+}
+
+// Problemf formats a Problem.
+func Problemf(status int, format string, args ...any) *Problem {
+	return &Problem{Status: status, Message: fmt.Sprintf(format, args...)}
+}
+
+func (p *Problem) Error() string { return p.Message }
+
+// statusClientGone is the customary code for a request whose client did not wait for the answer.
+const statusClientGone = 499
+
+var (
+	errOverloaded = Problemf(http.StatusServiceUnavailable,
+		"the server is overloaded and did nothing; try again in a few seconds")
+	// errUnknown is the one answer after which a change may have been made (I3).
+	errUnknown = Problemf(http.StatusGatewayTimeout,
+		"outcome unknown: the change may or may not have been made; it is safe to try it again")
+	errStalled = Problemf(http.StatusRequestTimeout,
+		"the upload stalled and nothing was changed; check the connection and try again")
+)
+
+var refusalStatuses = map[push.Reason]int{
+	push.Stale:    http.StatusConflict,
+	push.Unlisted: http.StatusConflict,
+	push.Exists:   http.StatusConflict,
+	push.Policy:   http.StatusForbidden,
+	push.Busy:     http.StatusTooManyRequests,
+}
+
+// problemFrom says what any error means to the caller. Details of a failure are for the log alone.
+func problemFrom(err error) *Problem {
+	if problem, ok := errors.AsType[*Problem](err); ok {
+		return problem
+	}
+	if refusal, ok := errors.AsType[*push.Refusal](err); ok {
+		return &Problem{cmp.Or(refusalStatuses[refusal.Reason], http.StatusUnprocessableEntity), refusal.Message}
+	}
+	switch {
+	case errors.Is(err, refstore.ErrUnknown):
+		return errUnknown
+	case errors.Is(err, catalog.ErrUnavailable):
+		return Problemf(http.StatusGatewayTimeout, "outcome unknown: %v", catalog.ErrUnavailable)
+	case errors.Is(err, protocol.ErrMalformed):
+		return Problemf(http.StatusBadRequest, "%v", err)
+	case errors.Is(err, admit.ErrOverloaded), errors.Is(err, refstore.ErrBusy):
+		return errOverloaded
+	case errors.Is(err, context.Canceled):
+		return Problemf(statusClientGone, "the request was abandoned")
+	case errors.Is(err, refstore.ErrUnavailable), errors.Is(err, packstore.ErrUnavailable),
+		errors.Is(err, context.DeadlineExceeded):
+		return Problemf(http.StatusServiceUnavailable,
+			"part of the cluster cannot be reached, and nothing was changed; try again shortly")
+	}
+	return Problemf(http.StatusInternalServerError,
+		"the server failed, and nothing was changed; if this persists, give its operator the request id")
+}

@@ -1,0 +1,128 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/push"
+)
+
+// keepAliveInterval is well within what proxies allow a silent connection.
+const keepAliveInterval = 5 * time.Second
+
+// receivePack serves a push, after its advertisement.
+func (g *Gateway) receivePack(ctx context.Context, x *exchange) error {
+	req, err := protocol.ReadPushRequest(protocol.NewReader(x.in))
+	if err != nil {
+		return x.tellOnSideband(ignoreEOF(err))
+	}
+	if len(req.Updates) == 0 {
+		return nil // Git sends this before a large push, to learn whether it needs a token.
+	}
+	band := protocol.NewSideband(&x.out, req.Capabilities.Framing())
+	alive := keepAlive{band: band, out: &x.out}
+	ch := change{updates: req.Updates, options: req.Options, atomic: req.Capabilities.Has("atomic")}
+	if req.HasPack() {
+		ch.pack, ch.slow = x.in, !x.buffered
+		ch.received = func() {
+			x.finishReading()
+			alive.start()
+		}
+	}
+	results := g.update(ctx, &x.turn, ch)
+	alive.stop()
+	x.finishReading()
+	x.yield()
+
+	if lost := results[0]; reasonOf(lost.Err) == push.Stale {
+		g.admission.losers.Wait(ctx, x.Repo.Name+lost.Ref)
+	}
+	x.told = true
+	return g.report(x, band, req.Capabilities, results)
+}
+
+// report tells the client what became of each ref, and returns the worst of it.
+func (g *Gateway) report(x *exchange, band *protocol.Sideband, asked protocol.Capabilities, results []push.Result) (worst error) {
+	report := protocol.Report{Results: make([]protocol.Result, len(results))}
+	var unlisted []string
+	for i, result := range results {
+		report.Results[i].Ref = result.Ref
+		if result.Err == nil {
+			continue
+		}
+		problem := problemFrom(result.Err)
+		if worst == nil || problem.Status > problemFrom(worst).Status {
+			worst = result.Err
+		}
+		switch report.Results[i].Reason = x.quote(problem.Message); reasonOf(result.Err) {
+		case push.Stale:
+			report.Results[i].Reason = problem.Message // Git knows these words, and adds its own advice.
+		case push.Unlisted:
+			unlisted = append(unlisted, result.Ref)
+		}
+	}
+	if len(unlisted) > 0 {
+		advice := "This repository is large, so it lists only the branches that you lately pushed or fetched by name.\n"
+		if g.Views.Pin(x.Caller, unlisted) {
+			advice += "Too many clients share your user name for that to work well: give each its own.\n"
+		}
+		_ = band.Progress(advice) // Close reports a failure.
+	}
+	w := protocol.NewWriter(band)
+	report.Write(w, asked)
+	if err := errors.Join(w.Send(), band.Close()); worst == nil {
+		return err
+	}
+	return worst
+}
+
+func reasonOf(err error) push.Reason {
+	if refusal, refused := errors.AsType[*push.Refusal](err); refused {
+		return refusal.Reason
+	}
+	return ""
+}
+
+// tellOnSideband reports a push that could not be read. Git always asks for a sideband, and shows
+// nothing that is sent outside it.
+func (x *exchange) tellOnSideband(err error) error {
+	if err != nil {
+		x.finishReading()
+		x.told = true
+		_ = protocol.NewSideband(&x.out, protocol.Sideband64K).Fatal(x.quote(problemFrom(err).Message))
+	}
+	return err
+}
+
+// keepAlive breaks the silence while a large push is checked.
+type keepAlive struct {
+	band *protocol.Sideband
+	out  *output
+
+	mu    sync.Mutex
+	timer *time.Timer
+}
+
+func (k *keepAlive) start() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.timer = time.AfterFunc(keepAliveInterval, func() {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		if k.timer != nil && k.band.KeepAlive() == nil && k.out.send() == nil {
+			k.timer.Reset(keepAliveInterval)
+		}
+	})
+}
+
+func (k *keepAlive) stop() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.timer != nil {
+		k.timer.Stop()
+		k.timer = nil
+	}
+}

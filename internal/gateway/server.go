@@ -1,0 +1,67 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+)
+
+const (
+	// headerTimeout is how long a stranger may hold a connection without saying who they are.
+	headerTimeout = 10 * time.Second
+	// idleTimeout spans a client's pause between the advertisement and its push.
+	idleTimeout    = 2 * time.Minute
+	maxHeaderBytes = 32 << 10
+
+	certificateCheckInterval = time.Second
+)
+
+// NewServer returns a server that no slow client can tie up. Git requests replace its limit on
+// reading a body with one on stalling.
+func NewServer(handler http.Handler) *http.Server {
+	return &http.Server{
+		Handler:           handler,
+		ReadHeaderTimeout: headerTimeout,
+		ReadTimeout:       httpStallLimit,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		HTTP2:             &http.HTTP2Config{WriteByteTimeout: httpStallLimit},
+		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+	}
+}
+
+// LoadTLS serves the certificate in these files, and takes up a new one soon after they change.
+func LoadTLS(certFile, keyFile string) (*tls.Config, error) {
+	first, err := tls.LoadX509KeyPair(certFile, keyFile)
+	if err != nil {
+		return nil, fmt.Errorf("loading the certificate: %w", err)
+	}
+	c := &certificate{certFile: certFile, keyFile: keyFile, current: &first, checked: time.Now()}
+	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: c.get}, nil
+}
+
+type certificate struct {
+	certFile, keyFile string
+
+	mu      sync.Mutex
+	current *tls.Certificate
+	checked time.Time
+}
+
+func (c *certificate) get(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.checked) >= certificateCheckInterval {
+		c.checked = time.Now()
+		// The two files do not change at one moment, so a pair that does not match is expected.
+		if next, err := tls.LoadX509KeyPair(c.certFile, c.keyFile); err != nil {
+			slog.Warn("keeping the certificate in use, because its files cannot be loaded", "err", err)
+		} else {
+			c.current = &next
+		}
+	}
+	return c.current, nil
+}

@@ -1,0 +1,99 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+
+	"coppice.dev/coppice/internal/admit"
+	"coppice.dev/coppice/internal/fetch"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/ledger"
+)
+
+// serveCommand serves one command of version 2. It returns io.EOF if the client has no more to ask.
+func (g *Gateway) serveCommand(ctx context.Context, x *exchange) error {
+	command, err := protocol.ReadCommand(protocol.NewReader(x.in))
+	if err != nil {
+		return err
+	}
+	switch command.Name {
+	case "ls-refs":
+		x.op = opListRefs
+		req, err := command.LsRefs()
+		if err != nil {
+			return err
+		}
+		x.finishReading()
+		return g.listRefs(ctx, x, req)
+	case "fetch":
+		args, err := command.Fetch()
+		if err != nil {
+			return err
+		}
+		x.finishReading()
+		if err := x.turn.work(ctx, admit.Begun); err != nil {
+			return err
+		}
+		served, err := g.Fetcher.ServeV2(ctx, &x.out, g.fetchRequest(ctx, x, args))
+		return g.fetched(ctx, x, served, err)
+	}
+	return Problemf(http.StatusBadRequest, "there is no command %.32q", command.Name)
+}
+
+// uploadPackV0 serves a fetch in version 0, whose negotiation package fetch reads for itself.
+func (g *Gateway) uploadPackV0(ctx context.Context, x *exchange) error {
+	in := protocol.NewReader(x.in)
+	args, err := protocol.ReadWants(in)
+	if err != nil || len(args.Wants) == 0 {
+		return ignoreEOF(err)
+	}
+	if x.buffered {
+		err = x.turn.work(ctx, admit.Begun)
+	} else {
+		err = x.turn.download(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	out := io.Writer(&x.out)
+	if !x.stateless {
+		out = rounds{&x.out}
+	}
+	served, err := g.Fetcher.ServeV0(ctx, out, in, g.fetchRequest(ctx, x, args), x.stateless)
+	return g.fetched(ctx, x, served, err)
+}
+
+// rounds is the output of a negotiation on one stream, whose client waits for each answer.
+type rounds struct{ *output }
+
+func (r rounds) Flush() { _ = r.flush() } // The next write reports a failure.
+
+func (g *Gateway) fetchRequest(ctx context.Context, x *exchange, args *protocol.FetchRequest) fetch.Request {
+	req := fetch.Request{
+		Repo: x.Repo, Args: args, Origin: x.origin,
+		Listed: func(ctx context.Context) ([]ledger.Tip, error) { return g.Views.Listed(ctx, x.Caller) },
+		Tags:   func(ctx context.Context) ([]ledger.Tip, error) { return g.Views.Tags(ctx, x.Caller), nil },
+	}
+	// A clone is told even if no one seems to be watching.
+	clone := len(args.Haves) == 0 && len(args.WantRefs) > 0
+	if (clone || !args.NoProgress) && x.Scope == "" && g.Views.Large(ctx, x.Repo) {
+		req.Notice = "This repository is large, so only shared branches and your own are listed. " +
+			"Fetch any other by name, or add /~/PREFIX to the URL to list those under PREFIX.\n"
+	}
+	return req
+}
+
+// fetched remembers the trunk commit that the client now owns, before the client hears the last of
+// the answer, so that its next push is small.
+func (g *Gateway) fetched(ctx context.Context, x *exchange, served fetch.Served, err error) error {
+	x.told = true
+	if refusal, refused := errors.AsType[*fetch.Refusal](err); refused {
+		return Problemf(http.StatusBadRequest, "%v", refusal)
+	}
+	if err == nil && served.Sent && !served.Trunk.IsZero() {
+		g.Views.Served(ctx, x.Caller, served.Trunk, served.TrunkLine, served.Fresh)
+	}
+	return err
+}
