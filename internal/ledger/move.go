@@ -46,6 +46,14 @@ type Move struct {
 // changed the record meanwhile does not get in its way. An error that wraps refstore.ErrUnknown
 // means that the move may have been applied; any other means that it was not, and never will be.
 func (l *Ledger) Move(ctx context.Context, m Move) (*Record, error) {
+	record, err := l.move(ctx, m)
+	if err == nil && l.Moved != nil {
+		l.Moved(m)
+	}
+	return record, err
+}
+
+func (l *Ledger) move(ctx context.Context, m Move) (*Record, error) {
 	op, current := newOp(), m.From
 	for range maxAttempts {
 		txn, written, err := l.prepare(ctx, m, op, current)
