@@ -1,0 +1,49 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"coppice.dev/coppice/internal/api"
+	"coppice.dev/coppice/internal/auth"
+)
+
+func repoCommand() *cobra.Command {
+	return group("repo", "Create and list repositories", repoCreateCommand(), repoListCommand())
+}
+
+func repoCreateCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "create NAME",
+		Short: "Create an empty repository",
+		Long:  "Create an empty repository. Its trunk refuses force-pushes and deletion; see `coppice policy`.",
+		Args:  cobra.ExactArgs(1),
+	}
+	trunk := cmd.Flags().String("trunk", "main", "the `branch` that a clone checks out")
+	return printing(cmd, func(args []string) (api.Repo, error) {
+		return call[api.Repo](cmd, http.MethodPost, "/repos", api.Repo{Name: args[0], Trunk: fullRef(*trunk)})
+	}, func(w io.Writer, repo api.Repo) {
+		fmt.Fprintf(w, "Created %s/%s.git\n", strings.TrimSuffix(os.Getenv("COPPICE_URL"), "/"), repo.Name)
+		fmt.Fprintf(w, "For a token to push with: coppice token create --repo %s --write\n", repo.Name)
+	})
+}
+
+func repoListCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "List the repositories that the token may read", Args: cobra.NoArgs}
+	return printing(cmd, func([]string) (api.Repos, error) {
+		return call[api.Repos](cmd, http.MethodGet, "/repos", nil)
+	}, func(w io.Writer, list api.Repos) {
+		fmt.Fprintln(w, "NAME\tTRUNK")
+		for _, repo := range list.Repos {
+			fmt.Fprintf(w, "%s\t%s\n", repo.Name, repo.Trunk)
+		}
+	})
+}
+
+// fullRef reads a ref's name as people type it: one that does not start with refs/ is a branch.
+func fullRef(typed string) string { return string(auth.RefPattern(typed)) }

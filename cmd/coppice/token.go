@@ -1,0 +1,93 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"coppice.dev/coppice/internal/api"
+	"coppice.dev/coppice/internal/auth"
+	"coppice.dev/coppice/internal/cluster"
+)
+
+func tokenCommand() *cobra.Command {
+	create := &cobra.Command{
+		Use:   "create --repo NAME --read|--write",
+		Short: "Create a token and print it, for the only time",
+		Example: "  coppice token create --repo demo --write --refs 'agents/*' --ttl 30d --name agents\n" +
+			"  coppice token create --admin",
+		Args: cobra.NoArgs,
+	}
+	permission := permissionFlags(create)
+	printing(create, func([]string) (api.Credential, error) {
+		return call[api.Credential](create, http.MethodPost, "/tokens", permission())
+	}, func(w io.Writer, c api.Credential) { fmt.Fprintln(w, c.Token) })
+	return credentialGroup(auth.KindToken, "Create, list and revoke tokens", create)
+}
+
+// permissionFlags adds the flags that every kind of credential takes, and returns their reader.
+func permissionFlags(cmd *cobra.Command) func() api.NewCredential {
+	var asked api.NewCredential
+	flags := cmd.Flags()
+	flags.StringVar(&asked.Repo, "repo", "", "the one repository that it is for")
+	read := flags.Bool("read", false, "allow fetching")
+	write := flags.Bool("write", false, "allow fetching and pushing")
+	admin := flags.Bool("admin", false, "allow everything, in every repository")
+	refs := flags.StringSlice("refs", nil, "allow pushing only to refs that match a `glob`, whose * also matches /")
+	flags.Var(&asked.TTL, "ttl", "expire after this long, such as 12h or 30d (0: never)")
+	flags.StringVar(&asked.Name, "name", "", "what rules and logs call it")
+	cmd.MarkFlagsOneRequired("read", "write", "admin")
+	cmd.MarkFlagsMutuallyExclusive("read", "write", "admin")
+	return func() api.NewCredential {
+		asked.Refs = refPatterns(*refs)
+		switch {
+		case *read:
+			asked.Access = auth.Read
+		case *write:
+			asked.Access = auth.Write
+		case *admin:
+			asked.Access = auth.Admin
+		}
+		return asked
+	}
+}
+
+// credentialGroup adds listing and revoking to the command that creates a kind of credential.
+func credentialGroup(kind auth.Kind, short string, create *cobra.Command) *cobra.Command {
+	path := "/" + string(kind) + "s"
+	list := &cobra.Command{Use: "list", Short: fmt.Sprintf("List %ss", kind), Args: cobra.NoArgs}
+	printing(list, func([]string) (api.Credentials, error) {
+		return call[api.Credentials](list, http.MethodGet, path, nil)
+	}, func(w io.Writer, all api.Credentials) {
+		fmt.Fprintln(w, "ID\tNAME\tACCESS\tREPO\tREFS\tEXPIRES")
+		for _, c := range all.Credentials {
+			fmt.Fprintf(w, "%s\t%s\t%v\t%s\t%s\t%s\n", c.ID, c.Name, c.Access, cmp.Or(c.Repo, "*"),
+				cmp.Or(joinPatterns(c.Refs), "*"), timeOr(c.Expires, "never"))
+		}
+	})
+	revoke := &cobra.Command{Use: "revoke ID|NAME", Short: fmt.Sprintf("Revoke a %s", kind), Args: cobra.ExactArgs(1)}
+	printing(revoke, func(args []string) (api.Credential, error) {
+		return call[api.Credential](revoke, http.MethodDelete, path+"/"+url.PathEscape(args[0]), nil)
+	}, func(w io.Writer, c api.Credential) { fmt.Fprintf(w, "Revoked %s (%s)\n", c.Name, c.ID) })
+	return group(string(kind), short, create, list, revoke)
+}
+
+func refPatterns(typed []string) (patterns []cluster.Pattern) {
+	for _, pattern := range typed {
+		patterns = append(patterns, auth.RefPattern(pattern))
+	}
+	return patterns
+}
+
+func joinPatterns(patterns []cluster.Pattern) string {
+	var texts []string
+	for _, pattern := range patterns {
+		texts = append(texts, string(pattern))
+	}
+	return strings.Join(texts, ",")
+}

@@ -1,0 +1,421 @@
+openapi: 3.0.3
+info:
+  title: Coppice
+  version: "1"
+  description: |
+    Any node answers. Every call but this description needs a token, as a bearer token or as the password of
+    basic authentication. A change answered with 504 may or may not have been made, and is safe to repeat; one
+    answered with any other error was not made.
+  license: { name: Apache-2.0 }
+security: [{ token: [] }]
+
+paths:
+  /api/v1/openapi.yaml:
+    get:
+      operationId: describe
+      summary: This description
+      security: []
+      responses:
+        "200": { description: The description, content: { application/yaml: { schema: { type: string } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/whoami:
+    get:
+      operationId: whoami
+      summary: What the caller's token allows
+      responses:
+        "200": { $ref: "#/components/responses/Credential" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /api/v1/repos:
+    get:
+      operationId: listRepos
+      summary: List the repositories that the token may read
+      responses:
+        "200": { $ref: "#/components/responses/Repos" }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: createRepo
+      summary: Create an empty repository (admin)
+      requestBody: { $ref: "#/components/requestBodies/Repo" }
+      responses:
+        "200": { $ref: "#/components/responses/Repo" }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/repos/{repo}/policy:
+    parameters:
+      - { $ref: "#/components/parameters/repo" }
+    get:
+      operationId: readPolicy
+      summary: Read a repository's rules and settings
+      responses:
+        "200": { $ref: "#/components/responses/Policy" }
+        default: { $ref: "#/components/responses/Error" }
+    put:
+      operationId: replacePolicy
+      summary: Replace them, if they are still at the version given (admin)
+      requestBody: { $ref: "#/components/requestBodies/Policy" }
+      responses:
+        "200": { $ref: "#/components/responses/Policy" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /api/v1/repos/{repo}/refs:
+    parameters:
+      - { $ref: "#/components/parameters/repo" }
+      - { $ref: "#/components/parameters/prefix" }
+      - { $ref: "#/components/parameters/limit" }
+      - { name: after, in: query, description: The "next" of the page before, schema: { type: string } }
+    get:
+      operationId: listRefs
+      summary: List refs in name order. It asks every shard, and fails rather than leave any out.
+      responses:
+        "200": { $ref: "#/components/responses/Refs" }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/repos/{repo}/refs/{ref}:
+    parameters:
+      - { $ref: "#/components/parameters/repo" }
+      - { $ref: "#/components/parameters/ref" }
+    get:
+      operationId: readRef
+      summary: Read a ref, as of every change acknowledged so far
+      responses:
+        "200": { $ref: "#/components/responses/Ref" }
+        default: { $ref: "#/components/responses/Error" }
+    put:
+      operationId: moveRef
+      summary: Create or move a ref by compare-and-swap, to an object that the repository has (write)
+      description: The rules of a push apply. The answer is 409 if the ref is at neither the old tip nor the new.
+      requestBody: { $ref: "#/components/requestBodies/Swap" }
+      responses:
+        "200": { $ref: "#/components/responses/Update" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: deleteRef
+      summary: Delete a ref by compare-and-swap (write)
+      parameters: [{ name: old, in: query, required: true, schema: { $ref: "#/components/schemas/ID" } }]
+      responses:
+        "200": { $ref: "#/components/responses/Update" }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/repos/{repo}/log/refs/{ref}:
+    parameters:
+      - { $ref: "#/components/parameters/repo" }
+      - { $ref: "#/components/parameters/ref" }
+      - { $ref: "#/components/parameters/limit" }
+      - { name: before, in: query, description: Only earlier updates, schema: { $ref: "#/components/schemas/Time" } }
+    get:
+      operationId: readLog
+      summary: Who moved a ref, when and from what, latest first
+      responses:
+        "200": { $ref: "#/components/responses/Log" }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/repos/{repo}/restore:
+    parameters:
+      - { $ref: "#/components/parameters/repo" }
+    post:
+      operationId: restoreRef
+      summary: Undo a force-push or a deletion, within the grace period (write)
+      requestBody: { $ref: "#/components/requestBodies/Restore" }
+      responses:
+        "200": { $ref: "#/components/responses/Update" }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/repos/{repo}/events:
+    parameters:
+      - { $ref: "#/components/parameters/repo" }
+      - { $ref: "#/components/parameters/prefix" }
+      - { name: cursor, in: query, description: The id of the last event seen, schema: { type: string } }
+      - { name: Last-Event-ID, in: header, description: The same; it wins, schema: { type: string } }
+    get:
+      operationId: streamEvents
+      summary: Follow updates, as server-sent events that are in order for each ref
+      description: |
+        The id of every event is a cursor, which any node resumes from. A `ref` event holds an Update. A `cursor`
+        event holds nothing: the first says that the watch is in place, and the rest are heartbeats. An `end`
+        event holds an Error, whose status is 410 if the consumer is too far behind and has missed updates.
+      responses:
+        "200": { description: The stream, content: { text/event-stream: { schema: { type: string } } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /api/v1/tokens:
+    get:
+      operationId: listTokens
+      summary: List tokens, oldest first (admin)
+      responses:
+        "200": { $ref: "#/components/responses/Credentials" }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: createToken
+      summary: Create a token, whose secret is in this answer alone (admin)
+      requestBody: { $ref: "#/components/requestBodies/NewCredential" }
+      responses:
+        "200": { $ref: "#/components/responses/Credential" }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/tokens/{id}:
+    delete:
+      operationId: revokeToken
+      summary: Revoke a token (admin)
+      parameters: [{ $ref: "#/components/parameters/id" }]
+      responses:
+        "200": { $ref: "#/components/responses/Credential" }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/keys:
+    get:
+      operationId: listKeys
+      summary: List SSH keys, oldest first (admin)
+      responses:
+        "200": { $ref: "#/components/responses/Credentials" }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: createKey
+      summary: Let in the holder of public_key, over SSH (admin)
+      requestBody: { $ref: "#/components/requestBodies/NewCredential" }
+      responses:
+        "200": { $ref: "#/components/responses/Credential" }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/keys/{id}:
+    delete:
+      operationId: revokeKey
+      summary: Revoke a key (admin)
+      parameters: [{ $ref: "#/components/parameters/id" }]
+      responses:
+        "200": { $ref: "#/components/responses/Credential" }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/trusts:
+    get:
+      operationId: listTrusts
+      summary: List trusted issuers, oldest first (admin)
+      responses:
+        "200": { $ref: "#/components/responses/Credentials" }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: createTrust
+      summary: Accept the OpenID Connect tokens that trust describes (admin)
+      requestBody: { $ref: "#/components/requestBodies/NewCredential" }
+      responses:
+        "200": { $ref: "#/components/responses/Credential" }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/trusts/{id}:
+    delete:
+      operationId: revokeTrust
+      summary: Revoke a trust (admin)
+      parameters: [{ $ref: "#/components/parameters/id" }]
+      responses:
+        "200": { $ref: "#/components/responses/Credential" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /metrics:
+    get:
+      operationId: metrics
+      summary: This node's metrics, for Prometheus
+      responses:
+        "200": { description: The metrics, content: { text/plain: { schema: { type: string } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /debug/pprof/{profile}:
+    get:
+      operationId: profile
+      summary: A profile of this node, such as profile (CPU), heap, goroutine or trace (admin)
+      parameters: [{ name: profile, in: path, required: true, schema: { type: string } }]
+      responses:
+        "200": { description: The profile, content: { application/octet-stream: { schema: { type: string } } } }
+        default: { $ref: "#/components/responses/Error" }
+
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer }
+
+  parameters:
+    repo: { name: repo, in: path, required: true, schema: { type: string } }
+    ref:
+      { name: ref, in: path, required: true, description: The name after refs/, example: heads/main, schema: { type: string } }
+    id: { name: id, in: path, required: true, description: An id or a unique name, schema: { type: string } }
+    prefix: { name: prefix, in: query, example: refs/heads/agents/, schema: { type: string } }
+    limit: { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
+
+  requestBodies:
+    NewCredential:
+      required: true
+      content: { application/json: { schema: { $ref: "#/components/schemas/NewCredential" } } }
+    Policy:
+      required: true
+      content: { application/json: { schema: { $ref: "#/components/schemas/Policy" } } }
+    Repo:
+      required: true
+      content: { application/json: { schema: { $ref: "#/components/schemas/Repo" } } }
+    Restore:
+      required: true
+      content: { application/json: { schema: { $ref: "#/components/schemas/Restore" } } }
+    Swap:
+      required: true
+      content: { application/json: { schema: { $ref: "#/components/schemas/Swap" } } }
+
+  responses:
+    Credential:
+      description: The credential
+      content: { application/json: { schema: { $ref: "#/components/schemas/Credential" } } }
+    Credentials:
+      description: The credentials
+      content: { application/json: { schema: { $ref: "#/components/schemas/Credentials" } } }
+    Error:
+      description: Why the call was refused or failed
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+    Log:
+      description: The updates
+      content: { application/json: { schema: { $ref: "#/components/schemas/Log" } } }
+    Policy:
+      description: The policy as it now is
+      content: { application/json: { schema: { $ref: "#/components/schemas/Policy" } } }
+    Ref:
+      description: The ref
+      content: { application/json: { schema: { $ref: "#/components/schemas/Ref" } } }
+    Refs:
+      description: A page of refs
+      content: { application/json: { schema: { $ref: "#/components/schemas/Refs" } } }
+    Repo:
+      description: The repository
+      content: { application/json: { schema: { $ref: "#/components/schemas/Repo" } } }
+    Repos:
+      description: The repositories
+      content: { application/json: { schema: { $ref: "#/components/schemas/Repos" } } }
+    Update:
+      description: The update that was made
+      content: { application/json: { schema: { $ref: "#/components/schemas/Update" } } }
+
+  schemas:
+    ID: { type: string, pattern: "^[0-9a-f]{40}$", description: An object id. Forty zeros name nothing. }
+    Time: { type: string, format: date-time }
+    Duration: { type: string, example: 7d, description: "Such as 90s, 1h30m or 7d" }
+    Patterns:
+      type: array
+      description: In each, * stands for any run of characters, slashes included.
+      items: { type: string, example: refs/heads/agents/* }
+    Access: { type: string, enum: [read, write, admin] }
+    Error:
+      type: object
+      required: [status, error, request_id]
+      properties:
+        status: { type: integer }
+        error: { type: string, description: What went wrong and what to do next }
+        request_id: { type: string, description: Finds the request in the node's log }
+
+    Repo:
+      type: object
+      required: [name]
+      properties:
+        name: { type: string }
+        trunk: { type: string, default: refs/heads/main }
+    Repos:
+      type: object
+      required: [repos]
+      properties:
+        repos: { type: array, items: { $ref: "#/components/schemas/Repo" } }
+    Policy:
+      type: object
+      required: [large_after]
+      properties:
+        version: { type: string, description: Send it back to replace only the policy that you read }
+        rules:
+          type: array
+          description: The first whose pattern matches a ref governs it.
+          items: { $ref: "#/components/schemas/Rule" }
+        shared: { $ref: "#/components/schemas/Patterns" }
+        large_after: { type: integer, description: The number of refs past which listings are bounded }
+        log_retention: { $ref: "#/components/schemas/Duration" }
+    Rule:
+      type: object
+      required: [refs]
+      properties:
+        refs: { type: string }
+        no_force: { type: boolean }
+        no_delete: { type: boolean }
+        queue_only: { type: boolean }
+        pushers: { $ref: "#/components/schemas/Patterns" }
+        ttl: { $ref: "#/components/schemas/Duration" }
+
+    Ref:
+      type: object
+      required: [ref, id]
+      properties:
+        ref: { type: string }
+        id: { $ref: "#/components/schemas/ID" }
+        peeled: { $ref: "#/components/schemas/ID" }
+        pusher: { type: string }
+        time: { $ref: "#/components/schemas/Time" }
+    Refs:
+      type: object
+      required: [refs]
+      properties:
+        refs: { type: array, items: { $ref: "#/components/schemas/Ref" } }
+        next: { type: string, description: Set if there are more }
+    Swap:
+      type: object
+      required: [new]
+      description: Leave out old to create the ref.
+      properties:
+        old: { $ref: "#/components/schemas/ID" }
+        new: { $ref: "#/components/schemas/ID" }
+    Update:
+      type: object
+      required: [ref, old, new]
+      properties:
+        ref: { type: string }
+        old: { $ref: "#/components/schemas/ID" }
+        new: { $ref: "#/components/schemas/ID" }
+    Restore:
+      type: object
+      required: [ref]
+      description: Without to, the ref goes back to where it was before its last force-push or deletion.
+      properties:
+        ref: { type: string }
+        to: { $ref: "#/components/schemas/ID" }
+    Log:
+      type: object
+      required: [entries]
+      properties:
+        entries: { type: array, items: { $ref: "#/components/schemas/LogEntry" } }
+    LogEntry:
+      type: object
+      required: [time, old, new, pusher]
+      properties:
+        time: { $ref: "#/components/schemas/Time" }
+        old: { $ref: "#/components/schemas/ID" }
+        new: { $ref: "#/components/schemas/ID" }
+        forced: { type: boolean }
+        pusher: { type: string, description: "A credential's name, a colon, and the user name given with it" }
+
+    NewCredential:
+      type: object
+      required: [access]
+      properties:
+        name: { type: string, description: What rules and logs call it }
+        access: { $ref: "#/components/schemas/Access" }
+        repo: { type: string, description: Needed unless access is admin }
+        refs: { $ref: "#/components/schemas/Patterns" }
+        ttl: { $ref: "#/components/schemas/Duration" }
+        public_key: { type: string, description: "For a key: its line of authorized_keys" }
+        trust: { $ref: "#/components/schemas/Trust" }
+    Credential:
+      type: object
+      required: [id, access]
+      properties:
+        id: { type: string }
+        name: { type: string }
+        access: { $ref: "#/components/schemas/Access" }
+        repo: { type: string }
+        refs: { $ref: "#/components/schemas/Patterns" }
+        created: { $ref: "#/components/schemas/Time" }
+        expires: { $ref: "#/components/schemas/Time" }
+        public_key: { type: string }
+        trust: { $ref: "#/components/schemas/Trust" }
+        token: { type: string, description: The secret of a token that has just been created }
+    Credentials:
+      type: object
+      required: [credentials]
+      properties:
+        credentials: { type: array, items: { $ref: "#/components/schemas/Credential" } }
+    Trust:
+      type: object
+      required: [issuer, audience, claims]
+      properties:
+        issuer: { type: string }
+        audience: { type: string }
+        claims:
+          type: object
+          description: A pattern for each claim that a token must have
+          additionalProperties: { type: string }

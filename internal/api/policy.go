@@ -1,0 +1,125 @@
+package api
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+)
+
+// These bound the policy that every push consults, and the listing of a small repository (I7).
+const (
+	maxRules          = 256
+	maxSharedPatterns = 16
+	maxLargeAfter     = 100_000
+)
+
+// Policy is all that an administrator may change about a repository.
+type Policy struct {
+	// Version identifies the policy as it was read. If it is sent back, a replacement is refused
+	// unless the policy is still the same.
+	Version string `json:"version,omitempty"`
+	// Rules are tried in order; the first whose pattern matches a ref governs it.
+	Rules []Rule `json:"rules"`
+	// Shared are the refs, besides trunk, that a large repository lists to everyone.
+	Shared []cluster.Pattern `json:"shared"`
+	// LargeAfter is the number of refs past which listings are bounded.
+	LargeAfter int `json:"large_after"`
+	// LogRetention is how long a ref's log keeps each update. Zero keeps no log.
+	LogRetention Duration `json:"log_retention"`
+}
+
+// Rule is cluster.Rule, with a duration that people can read.
+type Rule struct {
+	cluster.Rule
+	TTL Duration `json:"ttl,omitempty"`
+}
+
+// RuleFor returns the rule for exactly this pattern, for the caller to change. A new one starts as
+// a copy of the rule that governed those refs until now, and goes just before it.
+func (p *Policy) RuleFor(refs cluster.Pattern) *Rule {
+	at := slices.IndexFunc(p.Rules, func(rule Rule) bool { return rule.Refs.Match(string(refs)) })
+	switch {
+	case at < 0:
+		at, p.Rules = len(p.Rules), append(p.Rules, Rule{})
+	case p.Rules[at].Refs != refs:
+		p.Rules = slices.Insert(p.Rules, at, p.Rules[at])
+	}
+	p.Rules[at].Refs = refs
+	return &p.Rules[at]
+}
+
+func policyOf(repo *cluster.Repo) Policy {
+	p := Policy{
+		Rules:        []Rule{},
+		Shared:       append([]cluster.Pattern{}, repo.Shared...),
+		LargeAfter:   repo.LargeAfter,
+		LogRetention: Duration(repo.LogRetention),
+	}
+	for _, rule := range repo.Rules {
+		p.Rules = append(p.Rules, Rule{rule, Duration(rule.TTL)})
+	}
+	p.Version = fmt.Sprintf("%.8x", sha256.Sum256(fmt.Appendf(nil, "%#v", p)))
+	return p
+}
+
+func (p *Policy) applyTo(repo *cluster.Repo) {
+	repo.Shared, repo.LargeAfter, repo.LogRetention = p.Shared, p.LargeAfter, time.Duration(p.LogRetention)
+	repo.Rules = nil
+	for _, rule := range p.Rules {
+		rule.Rule.TTL = time.Duration(rule.TTL)
+		repo.Rules = append(repo.Rules, rule.Rule)
+	}
+}
+
+func (p *Policy) validate() error {
+	switch {
+	case len(p.Rules) > maxRules:
+		return invalid("a repository may have at most %d rules", maxRules)
+	case len(p.Shared) > maxSharedPatterns:
+		return invalid("a repository may have at most %d patterns of shared refs", maxSharedPatterns)
+	case p.LargeAfter < 1 || p.LargeAfter > maxLargeAfter:
+		return invalid("large_after must be between 1 and %d", maxLargeAfter)
+	}
+	patterns := slices.Clone(p.Shared)
+	for _, rule := range p.Rules {
+		patterns = append(patterns, rule.Refs)
+	}
+	return checkPatterns(patterns)
+}
+
+// checkPatterns refuses a pattern that could match no ref, since its author meant something else.
+func checkPatterns(patterns []cluster.Pattern) error {
+	for _, pattern := range patterns {
+		if pattern != "*" && !cluster.Pattern("refs/*").Match(string(pattern)) {
+			return invalid("%.100q matches no ref: write patterns in full, such as refs/heads/agents/*", pattern)
+		}
+	}
+	return nil
+}
+
+func (s *server) readPolicy(_ context.Context, r request) (Policy, error) {
+	return policyOf(r.Repo), nil
+}
+
+func (s *server) replacePolicy(ctx context.Context, r request) (stored Policy, err error) {
+	var asked Policy
+	if err := r.decode(&asked); err != nil {
+		return Policy{}, err
+	}
+	if err := asked.validate(); err != nil {
+		return Policy{}, err
+	}
+	err = s.Catalog.UpdateRepo(ctx, r.Repo.Name, func(repo *cluster.Repo) error {
+		if asked.Version != "" && asked.Version != policyOf(repo).Version {
+			return conflict("the policy has changed since it was read; read it again")
+		}
+		asked.applyTo(repo)
+		stored = policyOf(repo)
+		return nil
+	})
+	return stored, err
+}

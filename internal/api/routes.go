@@ -1,0 +1,77 @@
+package api
+
+import (
+	_ "embed"
+	"net/http"
+	"net/http/pprof"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"coppice.dev/coppice/internal/auth"
+)
+
+// route needs its access to the repository in its path, or to any if there is none.
+type route struct {
+	pattern string
+	access  auth.Access
+	handle  handler
+}
+
+// public is the access of a route that needs no token.
+const public auth.Access = 0
+
+func (s *server) routes() []route {
+	return []route{
+		{"GET /api/v1/openapi.yaml", public, describe},
+		{"GET /api/v1/whoami", auth.Read, document(s.whoami)},
+
+		{"GET /api/v1/repos", auth.Read, document(s.listRepos)},
+		{"POST /api/v1/repos", auth.Admin, document(s.createRepo)},
+		{"GET /api/v1/repos/{repo}/policy", auth.Read, document(s.readPolicy)},
+		{"PUT /api/v1/repos/{repo}/policy", auth.Admin, document(s.replacePolicy)},
+
+		{"GET /api/v1/repos/{repo}/refs", auth.Read, document(s.listRefs)},
+		{"GET /api/v1/repos/{repo}/refs/{ref...}", auth.Read, document(s.readRef)},
+		{"PUT /api/v1/repos/{repo}/refs/{ref...}", auth.Write, document(s.moveRef)},
+		{"DELETE /api/v1/repos/{repo}/refs/{ref...}", auth.Write, document(s.deleteRef)},
+		{"GET /api/v1/repos/{repo}/log/refs/{ref...}", auth.Read, document(s.readLog)},
+		{"POST /api/v1/repos/{repo}/restore", auth.Write, document(s.restoreRef)},
+		{"GET /api/v1/repos/{repo}/events", auth.Read, s.streamEvents},
+
+		{"GET /api/v1/tokens", auth.Admin, s.listCredentials(auth.KindToken)},
+		{"POST /api/v1/tokens", auth.Admin, s.createCredential(auth.KindToken)},
+		{"DELETE /api/v1/tokens/{id}", auth.Admin, s.revokeCredential(auth.KindToken)},
+		{"GET /api/v1/keys", auth.Admin, s.listCredentials(auth.KindKey)},
+		{"POST /api/v1/keys", auth.Admin, s.createCredential(auth.KindKey)},
+		{"DELETE /api/v1/keys/{id}", auth.Admin, s.revokeCredential(auth.KindKey)},
+		{"GET /api/v1/trusts", auth.Admin, s.listCredentials(auth.KindTrust)},
+		{"POST /api/v1/trusts", auth.Admin, s.createCredential(auth.KindTrust)},
+		{"DELETE /api/v1/trusts/{id}", auth.Admin, s.revokeCredential(auth.KindTrust)},
+
+		// Metrics name no repository, ref or user, so a scraper can do with the weakest token.
+		{"GET /metrics", auth.Read, plain(promhttp.Handler())},
+		{"GET /debug/pprof/{profile}", auth.Admin, profile},
+	}
+}
+
+//go:embed openapi.yaml
+var description []byte
+
+func describe(w http.ResponseWriter, _ request) error {
+	w.Header().Set("Content-Type", "application/yaml")
+	_, _ = w.Write(description)
+	return nil
+}
+
+// profile leaves out pprof's command line, which may hold the cluster's secret.
+func profile(w http.ResponseWriter, r request) error {
+	switch name := r.http.PathValue("profile"); name {
+	case "profile":
+		pprof.Profile(w, r.http)
+	case "trace":
+		pprof.Trace(w, r.http)
+	default:
+		pprof.Handler(name).ServeHTTP(w, r.http)
+	}
+	return nil
+}
