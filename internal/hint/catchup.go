@@ -19,10 +19,10 @@ const (
 	// compareEvery is how often it does so without one.
 	compareEvery = time.Hour
 	// After a round a node rests restFactor times as long as it worked, up to maxRest.
-	restFactor = 4
+	restFactor = 10
 	maxRest    = time.Minute
 
-	shelvesPerCall = 64
+	shelvesPerCall = 256
 )
 
 // keepCurrent brings this node the hints that it should have, and rids it of the others.
@@ -100,19 +100,12 @@ func (s *Server) compare(ctx context.Context, peer cluster.Node, shared []shelf)
 		return ErrUnavailable
 	}
 	for shared := range slices.Chunk(shared, shelvesPerCall) {
-		var req wire.Writer
-		for _, i := range shared {
-			req.Uint(uint64(i))
-		}
-		theirs, err := s.bulkCall(ctx, peer, methodDigests, req)
+		differing, err := s.differing(ctx, peer, shared)
 		if err != nil {
 			return err
 		}
-		if len(theirs) != 8*len(shared) {
-			return wire.ErrMalformed
-		}
-		for n, i := range shared {
-			if err := s.fetchUnlessSame(ctx, peer, i, binary.BigEndian.Uint64(theirs[8*n:])); err != nil {
+		for _, i := range differing {
+			if err := s.fetch(ctx, peer, i); err != nil {
 				return err
 			}
 		}
@@ -120,13 +113,30 @@ func (s *Server) compare(ctx context.Context, peer cluster.Node, shared []shelf)
 	return nil
 }
 
-func (s *Server) fetchUnlessSame(ctx context.Context, peer cluster.Node, on shelf, theirs uint64) error {
-	if theirs == 0 {
-		return nil
+// differing returns those of some shelves on which a peer may have what this node lacks.
+func (s *Server) differing(ctx context.Context, peer cluster.Node, shared []shelf) (differing []shelf, _ error) {
+	var req wire.Writer
+	for _, i := range shared {
+		req.Uint(uint64(i))
 	}
-	if ours, err := s.digest(on); err != nil || ours == theirs {
-		return err
+	reply, err := s.bulkCall(ctx, peer, methodDigests, req)
+	if err != nil {
+		return nil, err
 	}
+	theirs := make([]uint64, len(shared))
+	if _, err := binary.Decode(reply, binary.BigEndian, theirs); err != nil || slices.Max(theirs) == 0 {
+		return nil, err
+	}
+	ours, err := s.sets.digests(shared)
+	for n := range ours {
+		if theirs[n] != 0 && theirs[n] != ours[n] {
+			differing = append(differing, shared[n])
+		}
+	}
+	return differing, err
+}
+
+func (s *Server) fetch(ctx context.Context, peer cluster.Node, on shelf) error {
 	for after := on.firstKey(); ; {
 		page, err := s.bulkCall(ctx, peer, methodPage, after)
 		if err != nil {
@@ -151,8 +161,9 @@ func (s *Server) fetchUnlessSame(ctx context.Context, peer cluster.Node, on shel
 // handOver gives the owners of other shelves what this node has on them, and then forgets it. It
 // reports whether nothing is left.
 func (s *Server) handOver(ctx context.Context, p *placement) bool {
-	clean := true
-	for i := range shelf(shelves) {
+	occupied, err := s.sets.occupied()
+	clean := err == nil
+	for _, i := range occupied {
 		if len(p.nodes) == 0 || p.owns(s.peers.self, i) {
 			continue
 		}

@@ -79,7 +79,7 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 	defer close(finished)
 	hedge := time.NewTicker(putHedgeAfter)
 	defer hedge.Stop()
-	failure := errors.New("there are no pack nodes")
+	failure := errNoNodes
 	for width := p.replicas; ; {
 		items = slices.DeleteFunc(items, func(it *item) bool { return it.confirmed >= p.quorum() })
 		if len(items) == 0 {

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
 	"coppice.dev/coppice/internal/rpc"
@@ -105,25 +104,16 @@ func (s *Server) get(_ context.Context, req []byte) ([]byte, error) {
 	return s.sets.appendHead(reply, key, int(limit))
 }
 
-func (s *Server) digests(ctx context.Context, req []byte) ([]byte, error) {
-	var reply []byte
-	for r := wire.NewReader(req); r.More() && ctx.Err() == nil; {
-		digest, err := s.digest(shelf(r.Uint() % shelves))
-		if err != nil {
-			return nil, err
-		}
-		reply = binary.BigEndian.AppendUint64(reply, digest)
+func (s *Server) digests(_ context.Context, req []byte) ([]byte, error) {
+	var asked []shelf
+	for r := wire.NewReader(req); r.More(); {
+		asked = append(asked, shelf(r.Uint()%shelves))
 	}
-	return reply, ctx.Err()
-}
-
-// digest is the same on two nodes if their shelves are, and zero for an empty one.
-func (s *Server) digest(on shelf) (digest uint64, err error) {
-	err = s.sets.scan(on.firstKey(), func(e entry) bool {
-		digest += xxhash.Sum64(e.key) ^ xxhash.Sum64(e.hints)
-		return true
-	})
-	return digest, err
+	digests, err := s.sets.digests(asked)
+	if err != nil {
+		return nil, err
+	}
+	return binary.Append(nil, binary.BigEndian, digests)
 }
 
 func (s *Server) page(_ context.Context, after []byte) ([]byte, error) {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/maypok86/otter/v2"
 )
@@ -130,6 +131,38 @@ func (s *sets) scan(after []byte, visit func(entry) bool) error {
 	for ok := iter.First(); ok && visit(entry{key: iter.Key(), hints: iter.Value()}); ok = iter.Next() {
 	}
 	return iter.Close()
+}
+
+func (s *sets) all() (*pebble.Iterator, error) {
+	return s.db.NewIter(&pebble.IterOptions{LowerBound: shelf(0).firstKey(), UpperBound: shelf(shelves).firstKey()})
+}
+
+// digests returns a number for each shelf, which is the same on two nodes if their shelves are, and
+// zero for an empty one.
+func (s *sets) digests(of []shelf) ([]uint64, error) {
+	iter, err := s.all()
+	if err != nil {
+		return nil, err
+	}
+	digests := make([]uint64, len(of))
+	for i := 0; i < len(of) && iter.Error() == nil; i++ {
+		for iter.SeekGE(of[i].firstKey()); iter.Valid() && shelfOf(iter.Key()) == of[i]; iter.Next() {
+			digests[i] += xxhash.Sum64(iter.Key()) ^ xxhash.Sum64(iter.Value())
+		}
+	}
+	return digests, iter.Close()
+}
+
+// occupied returns the shelves that are not empty.
+func (s *sets) occupied() (occupied []shelf, _ error) {
+	iter, err := s.all()
+	if err != nil {
+		return nil, err
+	}
+	for iter.First(); iter.Valid(); iter.SeekGE((shelfOf(iter.Key()) + 1).firstKey()) {
+		occupied = append(occupied, shelfOf(iter.Key()))
+	}
+	return occupied, iter.Close()
 }
 
 // drop forgets sets that other nodes now hold.

@@ -63,9 +63,9 @@ func (d *Disk) readSmall(name packstore.Name, first int64, count int) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
-	defer closer.Close()
 	start, end := sealedSpan(int64(len(sealed)), first, count)
-	return bytes.Clone(sealed[start:end]), nil
+	// Pebble reports a corrupt blob as an empty value, and gives the reason only here.
+	return bytes.Clone(sealed[start:end]), closer.Close()
 }
 
 func (d *Disk) readLarge(name packstore.Name, first int64, count int) ([]byte, error) {

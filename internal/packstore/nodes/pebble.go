@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -39,8 +38,9 @@ func (d *Disk) pebbleOptions(merger *pebble.Merger) *pebble.Options {
 			Enabled:               true,
 			MinimumSize:           separateFromBytes,
 			MaxBlobReferenceDepth: 100,
-			RewriteMinimumAge:     10 * time.Second,
-			TargetGarbageRatio:    0.3,
+			// With a minimum age, a quiet node would never come back to a file that was too young.
+			RewriteMinimumAge:  0,
+			TargetGarbageRatio: 0.3,
 		}
 	}
 	o.Experimental.SpanPolicyFunc = pebble.MakeStaticSpanPolicyFunc(

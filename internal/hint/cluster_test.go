@@ -1,0 +1,196 @@
+package hint_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/hint"
+	"coppice.dev/coppice/internal/packstore/nodes/nodestest"
+	"coppice.dev/coppice/internal/rpc/rpctest"
+)
+
+const keys = 200
+
+func start(t *testing.T, zones string, replicas int) *nodestest.Cluster {
+	t.Parallel()
+	return nodestest.Start(t, nodestest.Config{
+		Zones: zones, Replicas: replicas, Merger: hint.Merger,
+		Also: func(c *nodestest.Cluster, n *nodestest.Node) func() {
+			return hint.Serve(n.Server, n.Disk.DB(), hint.NewClient(n.Calls, c, n.ID)).Close
+		},
+	})
+}
+
+func client(c *nodestest.Cluster) *hint.Client { return hint.NewClient(c.Calls, c, 0) }
+
+func key(i int) hint.Key { return hint.Key{Kind: hint.KindRoot, Repo: 1, Name: fmt.Sprint(i)} }
+
+func many() (hints []hint.Hint) {
+	for i := range keys {
+		hints = append(hints, hint.Hint{Key: key(i), Member: "m", Stamp: origin})
+	}
+	return hints
+}
+
+// expectAll retries, because Get makes do with one answer whenever the machine is busy.
+func expectAll(t *testing.T, store hint.Store) {
+	t.Helper()
+	for i := range keys {
+		rpctest.Eventually(t, "a hint is found", func() bool { return get(t, store, key(i), 9) == "m=" })
+	}
+}
+
+// sets counts the sets on some nodes' disks.
+func sets(nodes ...*nodestest.Node) (n int) {
+	for _, node := range nodes {
+		iter, _ := node.Disk.DB().NewIter(&pebble.IterOptions{LowerBound: []byte("h"), UpperBound: []byte("i")})
+		for iter.First(); iter.Valid(); iter.Next() {
+			n++
+		}
+		iter.Close()
+	}
+	return n
+}
+
+func awaitSets(t *testing.T, want int, nodes ...*nodestest.Node) {
+	t.Helper()
+	rpctest.Eventually(t, fmt.Sprint("the nodes hold ", want, " sets"), func() bool { return sets(nodes...) == want })
+}
+
+func TestPutMakesOneCallToEachNode(t *testing.T) {
+	t.Parallel()
+	var calls atomic.Int64
+	c := nodestest.Start(t, nodestest.Config{Zones: "abc", Replicas: 3})
+	for _, n := range c.Nodes {
+		n.Server.Handle("hints.put", func(context.Context, []byte) ([]byte, error) {
+			calls.Add(1)
+			return nil, nil
+		})
+	}
+	put(t, client(c), many()...)
+	if n := calls.Load(); n < 2 || n > 3 {
+		t.Errorf("made %d calls", n)
+	}
+}
+
+func TestStandInsServeDeadOwnersAndHandBack(t *testing.T) {
+	c := start(t, "aaaaaa", 3)
+	c.Nodes[0].Stop()
+	c.Nodes[1].Stop()
+	c.Nodes[2].Freeze()
+	put(t, client(c), many()...)
+	expectAll(t, client(c))
+
+	c.Nodes[0].Start()
+	c.Nodes[1].Start()
+	c.Nodes[2].Thaw()
+	rpctest.Eventually(t, "each hint is on its three owners alone", func() bool {
+		return sets(c.Nodes...) == 3*keys && sets(c.Nodes[3:]...) < 2*keys
+	})
+	expectAll(t, client(c))
+}
+
+func TestAMinorityTakesNoHintsButStillAnswers(t *testing.T) {
+	c := start(t, "abc", 3)
+	store := client(c)
+	put(t, store, many()...)
+	awaitSets(t, 3*keys, c.Nodes...)
+	c.Nodes[0].Stop()
+	c.Nodes[1].Freeze()
+	expect(t, store, key(0), 9, "m=")
+	if err := store.Put(t.Context(), many()...); !errors.Is(err, hint.ErrUnavailable) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAWipedNodeRegainsItsShare(t *testing.T) {
+	c := start(t, "abc", 3)
+	put(t, client(c), many()...)
+	for _, n := range c.Nodes {
+		awaitSets(t, 3*keys, c.Nodes...)
+		n.Wipe()
+	}
+	awaitSets(t, 3*keys, c.Nodes...)
+	expectAll(t, client(c))
+}
+
+func TestANodeThatWasCutOffIsToldToCatchUp(t *testing.T) {
+	c := start(t, "abc", 3)
+	store, cut := client(c), c.Nodes[0]
+	time.Sleep(time.Second) // Let the round that follows a start go by.
+	cut.Freeze()
+	put(t, store, many()...)
+	if _, err := c.Calls.Call(t.Context(), cut.Addr, "any", nil); err == nil {
+		t.Fatal("a frozen node answered")
+	}
+	cut.Thaw()
+	rpctest.Eventually(t, "the node has caught up", func() bool {
+		put(t, store, many()[0])
+		return sets(cut) == keys
+	})
+}
+
+func TestHintsFollowAWhollyNewMembership(t *testing.T) {
+	c := start(t, "abc", 3)
+	put(t, client(c), many()...)
+	c.Add("abc")
+	expectAll(t, client(c))
+	c.Update(func(state *cluster.State) {
+		for _, old := range c.Nodes[:3] {
+			node := state.Nodes[old.ID]
+			node.Leaving = true
+			state.Nodes[old.ID] = node
+		}
+	})
+	awaitSets(t, 0, c.Nodes[:3]...)
+	awaitSets(t, 3*keys, c.Nodes[3:]...)
+	expectAll(t, client(c))
+}
+
+func TestEveryWriterOfAHotSetReadsItsOwnWrite(t *testing.T) {
+	c := start(t, "a", 1)
+	store, hot := client(c), hint.Key{Kind: hint.KindView, Name: "hot"}
+	var writers sync.WaitGroup
+	for w := range 8 {
+		writers.Go(func() {
+			for i := range 100 {
+				h := hint.Hint{Key: hot, Member: fmt.Sprint(w), Value: fmt.Append(nil, i), Stamp: at(i)}
+				err := store.Put(t.Context(), h)
+				got, _ := store.Get(t.Context(), hot, 8)
+				if !slices.ContainsFunc(got, func(g hint.Hint) bool { return g.Member == h.Member && g.Stamp.Equal(h.Stamp) }) {
+					t.Errorf("writer %d does not see its write %d: %v", w, i, err)
+				}
+			}
+		})
+	}
+	writers.Wait()
+	want := get(t, store, hot, 9)
+	c.Nodes[0].Stop()
+	c.Nodes[0].Start()
+	expect(t, hint.NewClient(c.Nodes[0].Calls, c, 1), hot, 9, want)
+}
+
+func TestExpiredHintsLeaveTheDisk(t *testing.T) {
+	c := start(t, "a", 1)
+	db := c.Nodes[0].Disk.DB()
+	put(t, client(c), many()...)
+	db.Flush()
+	hints := many()
+	for i := range hints {
+		hints[i].Stamp, hints[i].Removed = at(1), true
+	}
+	put(t, client(c), hints...)
+	db.Compact(t.Context(), []byte("h"), []byte("i"), false)
+	if size, _ := db.EstimateDiskUsage([]byte("h"), []byte("i")); size > 0 || sets(c.Nodes...) > 0 {
+		t.Errorf("%d sets are left, in %d bytes", sets(c.Nodes...), size)
+	}
+}

@@ -1,0 +1,117 @@
+package hint
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/wire"
+)
+
+const (
+	// getHedgeAfter is how long Get waits before asking a further node. After so many such waits it
+	// makes do without a quorum, and then without a node that is current.
+	getHedgeAfter   = 50 * time.Millisecond
+	waitsForQuorum  = 2
+	waitsForCurrent = 40
+)
+
+type answer struct {
+	from cluster.NodeID
+	// current is false from a node that may lack hints, such as one back with an old disk (I8).
+	current bool
+	hints   []Hint
+	err     error
+}
+
+// poll is what one Get has heard so far.
+type poll struct {
+	unheard           []cluster.Node
+	hints             []Hint
+	answered, current int
+	waits             int
+	failure           error
+}
+
+// Get implements Store.
+func (c *Client) Get(ctx context.Context, key Key, limit int) ([]Hint, error) {
+	p, encoded := c.placer.current(), key.encode()
+	var req wire.Writer
+	req.Len(max(limit, 0))
+	req.Fixed(encoded)
+
+	unasked := c.selfFirst(p, shelfOf(encoded))
+	poll, answers := poll{unheard: slices.Clone(unasked)}, make(chan answer, len(unasked))
+	hedge := time.NewTicker(getHedgeAfter)
+	defer hedge.Stop()
+	for !c.enough(&poll, p.quorum()) {
+		for len(unasked) > 0 && poll.current+len(poll.unheard)-len(unasked) < p.quorum()+poll.waits {
+			go func(node cluster.Node) { answers <- c.getFrom(node, req) }(unasked[0])
+			unasked = unasked[1:]
+		}
+		select {
+		case a := <-answers:
+			poll.note(a)
+		case <-hedge.C:
+			poll.waits++
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	if poll.answered == 0 {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, cmp.Or(poll.failure, errNoNodes))
+	}
+	hints := live(merge(poll.hints), limit, time.Now())
+	for i := range hints {
+		hints[i].Key = key
+	}
+	return hints, nil
+}
+
+func (p *poll) note(a answer) {
+	p.unheard = slices.DeleteFunc(p.unheard, func(n cluster.Node) bool { return n.ID == a.from })
+	if a.err != nil {
+		p.failure = a.err
+		return
+	}
+	p.hints = append(p.hints, a.hints...)
+	if p.answered++; a.current {
+		p.current++
+	}
+}
+
+func (c *Client) enough(p *poll, quorum int) bool {
+	switch {
+	case p.current >= quorum || len(p.unheard) == 0:
+		return true
+	case p.answered == 0 || p.waits < waitsForQuorum:
+		return false
+	}
+	healthy := func(n cluster.Node) bool { return !c.unhealthy(n) }
+	return p.current > 0 || p.waits >= waitsForCurrent || !slices.ContainsFunc(p.unheard, healthy)
+}
+
+// selfFirst is candidates, with this node ahead of the other owners.
+func (c *Client) selfFirst(p *placement, s shelf) []cluster.Node {
+	nodes := c.candidates(p, s)
+	i := slices.IndexFunc(nodes, func(n cluster.Node) bool { return n.ID == c.self })
+	if i > 0 && p.owns(c.self, s) {
+		return slices.Concat(nodes[i:i+1], nodes[:i], nodes[i+1:])
+	}
+	return nodes
+}
+
+// getFrom is not cancelled when Get returns, which would cost more than the answer does.
+func (c *Client) getFrom(node cluster.Node, req []byte) answer {
+	reply, err := c.call(context.Background(), node, methodGet, req)
+	if err != nil {
+		return answer{from: node.ID, err: err}
+	}
+	r := wire.NewReader(reply)
+	a := answer{from: node.ID, current: r.Bool()}
+	a.hints, a.err = decodeHints(nil, r.Rest())
+	return a
+}

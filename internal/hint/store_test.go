@@ -1,0 +1,89 @@
+package hint_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/hint"
+)
+
+var origin = time.Now().Add(-time.Hour)
+
+func at(seconds int) time.Time { return origin.Add(time.Duration(seconds) * time.Second) }
+
+func put(t *testing.T, store hint.Store, hints ...hint.Hint) {
+	t.Helper()
+	if err := store.Put(t.Context(), hints...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// get returns a set as "member=value ...".
+func get(t *testing.T, store hint.Store, key hint.Key, limit int) string {
+	t.Helper()
+	hints, err := store.Get(t.Context(), key, limit)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var members []string
+	for _, h := range hints {
+		if members = append(members, fmt.Sprintf("%s=%s", h.Member, h.Value)); h.Key != key {
+			t.Errorf("a member of %v has the key %v", key, h.Key)
+		}
+	}
+	return strings.Join(members, " ")
+}
+
+func expect(t *testing.T, store hint.Store, key hint.Key, limit int, want string) {
+	t.Helper()
+	if got := get(t, store, key, limit); got != want {
+		t.Errorf("%v holds %q, want %q", key, got, want)
+	}
+}
+
+func TestMemoryKeepsTheContract(t *testing.T) { contract(t, hint.NewMemory()) }
+
+func TestClientKeepsTheContract(t *testing.T) {
+	t.Run("OneNode", func(t *testing.T) { contract(t, client(start(t, "a", 1))) })
+	t.Run("FiveNodes", func(t *testing.T) { contract(t, client(start(t, "aabbc", 3))) })
+}
+
+func contract(t *testing.T, store hint.Store) {
+	t.Run("TheLaterStampWinsAndComesFirst", func(t *testing.T) {
+		key := hint.Key{Kind: hint.KindRoot, Repo: 1, Name: t.Name()}
+		expect(t, store, key, 9, "")
+		put(t, store, hint.Hint{Key: key, Member: "a", Value: []byte("new"), Stamp: at(3)})
+		expect(t, store, key, 9, "a=new")
+		put(t, store, hint.Hint{Key: key, Member: "a", Value: []byte("old"), Stamp: at(1)})
+		put(t, store, hint.Hint{Key: key, Member: "b", Stamp: at(2)}, hint.Hint{Key: key, Member: "c", Stamp: at(4)})
+		expect(t, store, key, 9, "c= a=new b=")
+		expect(t, store, key, 2, "c= a=new")
+		expect(t, store, hint.Key{Kind: hint.KindView, Repo: 1, Name: key.Name}, 9, "")
+		expect(t, store, hint.Key{Kind: hint.KindRoot, Repo: 2, Name: key.Name}, 9, "")
+	})
+	t.Run("RemovedAndExpiredMembersAreHiddenAndNotCounted", func(t *testing.T) {
+		key, now := hint.Key{Kind: hint.KindView, Name: t.Name()}, time.Now()
+		put(t, store,
+			hint.Hint{Key: key, Member: "kept", Stamp: at(1), TTL: 24 * time.Hour},
+			hint.Hint{Key: key, Member: "expired", Stamp: at(2), TTL: time.Minute},
+			hint.Hint{Key: key, Member: "removed", Stamp: now, Removed: true})
+		put(t, store, hint.Hint{Key: key, Member: "removed", Stamp: at(3)})
+		expect(t, store, key, 1, "kept=")
+		put(t, store, hint.Hint{Key: key, Member: "removed", Stamp: now.Add(time.Second)})
+		expect(t, store, key, 9, "removed= kept=")
+	})
+	t.Run("ASetDropsItsOldestMembers", func(t *testing.T) {
+		key := hint.Key{Kind: hint.KindLog, Name: t.Name()}
+		var hints []hint.Hint
+		for i := range hint.MaxMembers + 5 {
+			hints = append(hints, hint.Hint{Key: key, Member: fmt.Sprint(i), Stamp: at(i)})
+		}
+		put(t, store, hints...)
+		got, err := store.Get(t.Context(), key, 2*hint.MaxMembers)
+		if len(got) != hint.MaxMembers || got[len(got)-1].Member != "5" {
+			t.Errorf("got %d members, %v", len(got), err)
+		}
+	})
+}

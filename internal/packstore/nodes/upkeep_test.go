@@ -1,0 +1,180 @@
+package nodes_test
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/packstore/nodes"
+	"coppice.dev/coppice/internal/packstore/nodes/nodestest"
+	"coppice.dev/coppice/internal/packstore/storetest"
+	"coppice.dev/coppice/internal/rpc/rpctest"
+)
+
+// flip restarts a node with a bit changed wherever its files hold some bytes.
+func flip(t *testing.T, n *nodestest.Node, needle []byte) {
+	t.Helper()
+	n.Disk.DB().Flush()
+	n.Stop()
+	flipped := 0
+	filepath.WalkDir(n.Dir, func(path string, _ fs.DirEntry, _ error) error {
+		content, _ := os.ReadFile(path)
+		if i := bytes.Index(content, needle); i >= 0 && filepath.Ext(path) != ".log" {
+			content[i] ^= 1
+			flipped++
+			return os.WriteFile(path, content, 0o600)
+		}
+		return nil
+	})
+	if flipped == 0 {
+		t.Fatal("found nothing to damage")
+	}
+	n.Start()
+}
+
+func TestFlippedBitsAreFoundReadAroundAndRepaired(t *testing.T) {
+	for name, size := range map[string]int{"InABlobFile": small, "InAFile": large} {
+		t.Run(name, func(t *testing.T) {
+			c, data := start(t, "abc", 3), storetest.Random(size)
+			at := putEverywhere(t, c, data)
+			n := c.Nodes[0]
+			flip(t, n, data[size-40:size-10])
+			if got, err := n.Packs.Scrub(t.Context(), n.ID); got != (nodes.Scrubbed{Copies: 1, Damaged: 1}) {
+				t.Errorf("the scrub found %+v, %v", got, err)
+			}
+			if copies, err := n.Packs.Stat(t.Context(), n.ID, at.Name); len(copies) != 1 || !copies[0].Damaged {
+				t.Errorf("the copy is %+v, %v", copies, err)
+			}
+			storetest.Expect(t, n.Packs, at, data)
+			if err := n.Packs.CopyTo(t.Context(), n.ID, at); err != nil {
+				t.Fatal(err)
+			}
+			at.Nodes = []cluster.NodeID{n.ID}
+			storetest.Expect(t, n.Packs, at, data)
+			if got, err := n.Packs.Scrub(t.Context(), n.ID); got != (nodes.Scrubbed{Copies: 1}) {
+				t.Errorf("after repair the scrub found %+v, %v", got, err)
+			}
+		})
+	}
+}
+
+func TestACorruptTableIsCutOutSoThatTheNodeGoesOn(t *testing.T) {
+	c, data := start(t, "abc", 3), storetest.Random(100)
+	at, n := putEverywhere(t, c, data), c.Nodes[0]
+	flip(t, n, data[:30])
+	storetest.Expect(t, n.Packs, at, data)
+	rpctest.Eventually(t, "the copy is repaired and the tree compacts", func() bool {
+		return n.Packs.CopyTo(t.Context(), n.ID, at) == nil &&
+			n.Disk.DB().Compact(t.Context(), []byte("a"), []byte("z"), false) == nil &&
+			n.Packs.Verify(t.Context(), n.ID, at) == nil
+	})
+}
+
+func TestAPackDamagedEverywhereInDifferentPlacesIsSaved(t *testing.T) {
+	c, data := start(t, "abc", 3), storetest.Random(large)
+	at := putEverywhere(t, c, data)
+	for i, n := range c.Nodes {
+		flip(t, n, data[i<<21:][:30])
+		if err := n.Packs.Verify(t.Context(), n.ID, at); !errors.Is(err, packstore.ErrDamaged) {
+			t.Fatalf("got %v", err)
+		}
+	}
+	n := c.Nodes[0]
+	if err := errors.Join(n.Packs.CopyTo(t.Context(), n.ID, at), n.Packs.Verify(t.Context(), n.ID, at)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAPackIsNotGoneWhileANodeIsSilent(t *testing.T) {
+	c := start(t, "abc", 3)
+	at := putEverywhere(t, c, []byte("x"))
+	c.Nodes[0].Wipe()
+	c.Nodes[1].Wipe()
+	c.Nodes[2].Stop()
+	_, err := c.Nodes[0].Packs.ReadBlocks(t.Context(), at, 0, 1)
+	if !errors.Is(err, packstore.ErrUnavailable) || errors.Is(err, packstore.ErrGone) {
+		t.Errorf("got %v", err)
+	}
+	c.Nodes[2].Start()
+	storetest.Expect(t, c.Nodes[1].Packs, at, []byte("x"))
+}
+
+func TestListingPagesThroughOneSlotAndSurvivesARestart(t *testing.T) {
+	c := start(t, "a", 1)
+	var want []nodes.Copy
+	for i, size := range []int{1, 2, large, 4, 5} {
+		for _, slot := range []cluster.Slot{cluster.Slots - 2, cluster.Slots - 1} {
+			name := packstore.NewName(1, slot, cluster.Epoch(i*100))
+			storetest.TryPut(t.Context(), c.Packs, name, make([]byte, size))
+			if slot == cluster.Slots-2 {
+				want = append(want, nodes.Copy{Name: name, Size: int64(size)})
+			}
+		}
+	}
+	n := c.Nodes[0]
+	n.Stop()
+	n.Start()
+	var after packstore.Name
+	for page := range slices.Chunk(want, 2) {
+		if got, err := n.Packs.List(t.Context(), n.ID, cluster.Slots-2, after, 2); !slices.Equal(got, page) {
+			t.Fatalf("got %v, %v; want %v", got, err, page)
+		}
+		after = page[len(page)-1].Name
+	}
+	rpctest.Eventually(t, "the packs are counted", func() bool {
+		usage, _ := n.Packs.Usage(t.Context(), n.ID)
+		return usage.Packs == 10 && usage.PackBytes == 2*(large+12)
+	})
+}
+
+func TestSparesAreHealthyAndInTheMissingZone(t *testing.T) {
+	c := start(t, "aabcc", 3)
+	c.Nodes[3].Stop()
+	c.Packs.Usage(t.Context(), 4)
+	if got := c.Packs.Spares([]cluster.NodeID{1, 3}); !slices.Equal(got, []cluster.NodeID{5, 2}) {
+		t.Errorf("got %v", got)
+	}
+}
+
+// stored returns the size of a node's files, apart from Pebble's logs, which are few and reused.
+func stored(n *nodestest.Node) (size int64) {
+	filepath.WalkDir(n.Dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() || filepath.Ext(path) == ".log" {
+			return nil
+		}
+		if info, err := entry.Info(); err == nil {
+			size += info.Size()
+		}
+		return nil
+	})
+	return size
+}
+
+func TestSpaceComesBackOnAQuietNode(t *testing.T) {
+	c := start(t, "a", 1)
+	data := storetest.Random(200 << 10)
+	var kept []packstore.Location
+	doomed := []packstore.Location{storetest.Put(t, c.Packs, storetest.Random(large))}
+	for i := range 300 {
+		if at := storetest.Put(t, c.Packs, data); i%10 == 0 {
+			kept = append(kept, at)
+		} else {
+			doomed = append(doomed, at)
+		}
+	}
+	c.Nodes[0].Disk.DB().Flush()
+	if err := c.Packs.Delete(t.Context(), doomed...); err != nil {
+		t.Fatal(err)
+	}
+	live := int64(len(kept) * len(data))
+	rpctest.Eventually(t, "the files are within twice the live bytes", func() bool { return stored(c.Nodes[0]) < 2*live })
+	for _, at := range kept {
+		storetest.Expect(t, c.Packs, at, data)
+	}
+}

@@ -1,0 +1,172 @@
+// Package s3 keeps packs in a bucket of any S3-compatible engine.
+//
+// An object holds exactly the bytes of its pack, so that a client can be sent there to download it.
+// The checksums of its blocks are kept beside them: in the object's metadata if it is one part long,
+// and otherwise in a second object, which is written first.
+package s3
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/maypok86/otter/v2"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/packstore"
+)
+
+const (
+	// format is the first part of every key below the prefix.
+	format     = "v1"
+	packSuffix = ".pack"
+	sumsSuffix = ".sums"
+	// sumsField is the metadata that holds a short pack's checksums.
+	sumsField = "coppice-sums"
+
+	// An attempt fails once the bucket has been silent for answerTimeout, and a request with all its
+	// attempts after requestTimeout.
+	dialTimeout    = 2 * time.Second
+	answerTimeout  = 10 * time.Second
+	requestTimeout = time.Minute
+	maxBackoff     = 500 * time.Millisecond
+	maxConnections = 256
+)
+
+// Address says where a bucket is.
+type Address struct {
+	Bucket, Prefix string
+	// Endpoint is empty for Amazon's own service, and Region if the environment gives it.
+	Endpoint, Region string
+}
+
+// ParseAddress reads s3://BUCKET[/PREFIX][?endpoint=URL][&region=NAME].
+func ParseAddress(s string) (Address, error) {
+	const form = "write s3://BUCKET[/PREFIX][?endpoint=http://HOST:PORT][&region=NAME]"
+	u, err := url.Parse(s)
+	if err != nil || u.Scheme != "s3" || u.Host == "" {
+		return Address{}, errors.New("not the address of a bucket; " + form)
+	}
+	if u.User != nil {
+		return Address{}, errors.New("a bucket's address may be logged, so it takes no keys; " +
+			"set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	query := u.Query()
+	a := Address{u.Host, strings.Trim(u.Path, "/"), query.Get("endpoint"), query.Get("region")}
+	for option := range query {
+		if option != "endpoint" && option != "region" {
+			return Address{}, fmt.Errorf("a bucket has no option %q; %s", option, form)
+		}
+	}
+	if a.Endpoint != "" && !strings.HasPrefix(a.Endpoint, "http://") && !strings.HasPrefix(a.Endpoint, "https://") {
+		return Address{}, errors.New("a bucket's endpoint must begin with http:// or https://")
+	}
+	return a, nil
+}
+
+// Store is the packstore.Store of a bucket.
+type Store struct {
+	client *s3.Client
+	bucket string
+	prefix string
+	sums   *otter.Cache[sumsPage, []byte]
+}
+
+// Open makes no request, so that a node can start while its bucket is down. Keys come from wherever
+// the AWS SDK finds them: the environment, shared files, or the machine's role.
+func Open(ctx context.Context, a Address) (*Store, error) {
+	transport := awshttp.NewBuildableClient().
+		WithDialerOptions(func(d *net.Dialer) { d.Timeout = dialTimeout }).
+		WithTransportOptions(func(t *http.Transport) {
+			t.ResponseHeaderTimeout = answerTimeout
+			t.MaxConnsPerHost, t.MaxIdleConnsPerHost, t.MaxIdleConns = maxConnections, maxConnections, maxConnections
+		})
+	settings, err := config.LoadDefaultConfig(ctx, config.WithHTTPClient(transport))
+	if err != nil {
+		return nil, fmt.Errorf("loading the settings for bucket %s: %w", a.Bucket, err)
+	}
+	client := s3.NewFromConfig(settings, func(o *s3.Options) {
+		o.Region = cmp.Or(a.Region, o.Region, "us-east-1")
+		if a.Endpoint != "" {
+			o.BaseEndpoint = &a.Endpoint
+		}
+		o.UsePathStyle = o.BaseEndpoint != nil
+		// Not every engine knows the newer checksums. Writes carry an MD5, and reads have our own.
+		o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
+		o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
+		o.Retryer = retry.NewStandard(func(r *retry.StandardOptions) {
+			r.Backoff, r.RateLimiter = retry.NewExponentialJitterBackoff(maxBackoff), ratelimit.None
+		})
+	})
+	return &Store{
+		client: client, bucket: a.Bucket, prefix: path.Join(a.Prefix, format) + "/",
+		sums: otter.Must(&otter.Options[sumsPage, []byte]{MaximumSize: cachedSumsPages}),
+	}, nil
+}
+
+func (s *Store) slotPrefix(slot cluster.Slot) string { return fmt.Sprintf("%s%04d/", s.prefix, slot) }
+
+// key sorts as packstore.Name.Key does.
+func (s *Store) key(name packstore.Name, suffix string) *string {
+	return new(fmt.Sprintf("%s%08x-%016x-%x%s", s.slotPrefix(name.Slot), name.Repo, name.Epoch, name.Nonce, suffix))
+}
+
+// parseKey undoes key.
+func (s *Store) parseKey(key string) (name packstore.Name, ok bool) {
+	var nonce []byte
+	suffix := path.Ext(key)
+	_, err := fmt.Sscanf(strings.TrimSuffix(strings.TrimPrefix(key, s.prefix), suffix),
+		"%d/%x-%x-%x", &name.Slot, &name.Repo, &name.Epoch, &nonce)
+	copy(name.Nonce[:], nonce)
+	return name, err == nil && (suffix == packSuffix || suffix == sumsSuffix) && *s.key(name, suffix) == key
+}
+
+// request runs one operation, and sorts out its failure. Only the engine's word that a key does not
+// exist is ErrGone: a missing bucket or a refused key is not.
+func (s *Store) request(ctx context.Context, operation string, run func(context.Context) error) error {
+	bounded, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	requests.WithLabelValues(operation).Inc()
+	err := run(bounded)
+	switch {
+	case err == nil:
+		return nil
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case errorCode(err) == "NoSuchKey":
+		return packstore.ErrGone
+	}
+	failures.Inc()
+	return fmt.Errorf("%w: bucket %s: %s", packstore.ErrUnavailable, s.bucket, err.Error())
+}
+
+func errorCode(err error) string {
+	var coded interface{ ErrorCode() string }
+	if errors.As(err, &coded) {
+		return coded.ErrorCode()
+	}
+	return ""
+}
+
+// Presign returns a URL from which anyone can download exactly the bytes of a pack, for a while.
+func (s *Store) Presign(ctx context.Context, at packstore.Location, ttl time.Duration) (string, error) {
+	signed, err := s3.NewPresignClient(s.client).PresignGetObject(ctx,
+		&s3.GetObjectInput{Bucket: &s.bucket, Key: s.key(at.Name, packSuffix)}, s3.WithPresignExpires(ttl))
+	if err != nil {
+		return "", fmt.Errorf("signing a URL for %s: %w", at.Name, err)
+	}
+	return signed.URL, nil
+}
