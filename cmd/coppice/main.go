@@ -12,18 +12,32 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// root is the command that all others add themselves to, each from its own file.
-var root = &cobra.Command{
-	Use:           "coppice",
-	Short:         "A Git server for one huge repository that thousands push to at once",
-	SilenceUsage:  true,
-	SilenceErrors: true,
+func rootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "coppice",
+		Short: "A Git server for one huge repository that thousands push to at once",
+		Long: `A Git server for one huge repository that thousands push to at once.
+
+Start with "coppice dev". The commands that administer a cluster read COPPICE_URL and COPPICE_TOKEN.`,
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
+	})
+	root.AddCommand(
+		devCommand(), nodeCommand(), statusCommand(), recoverCommand(),
+		repoCommand(), policyCommand(), tokenCommand(), keyCommand(), trustCommand(),
+		benchCommand(), versionCommand(),
+	)
+	return root
 }
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
-	if err := root.ExecuteContext(ctx); err != nil {
+	err := rootCommand().ExecuteContext(ctx)
+	stop()
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "coppice:", err)
 		os.Exit(1)
 	}

@@ -21,17 +21,17 @@ const (
 
 var roleNames = []string{"gateway", "refs", "packs", "worker"}
 
-// ParseRoles reads a list such as "gateway,worker".
-func ParseRoles(list string) (Roles, error) {
-	var roles Roles
-	for name := range strings.SplitSeq(list, ",") {
+// UnmarshalText reads a list such as "gateway,worker".
+func (r *Roles) UnmarshalText(list []byte) error {
+	*r = 0
+	for name := range strings.FieldsFuncSeq(string(list), func(c rune) bool { return c == ',' }) {
 		i := slices.Index(roleNames, strings.TrimSpace(name))
 		if i < 0 {
-			return 0, fmt.Errorf("%q is not a role; choose from %s", name, AllRoles)
+			return fmt.Errorf("%q is not a role; choose from %s", name, AllRoles)
 		}
-		roles |= 1 << i
+		*r |= 1 << i
 	}
-	return roles, nil
+	return nil
 }
 
 // Has reports whether the set includes a role.
@@ -46,3 +46,6 @@ func (r Roles) String() string {
 	}
 	return strings.Join(names, ",")
 }
+
+// MarshalText implements encoding.TextMarshaler.
+func (r Roles) MarshalText() ([]byte, error) { return []byte(r.String()), nil }

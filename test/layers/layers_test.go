@@ -32,6 +32,7 @@ var floors = [][]string{
 	{"gateway"},
 	{"api", "console"},
 	{"node"},
+	{"dev"},
 }
 
 // folder returns the folder of internal/ that holds a package, if one does.

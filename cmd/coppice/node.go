@@ -1,0 +1,90 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"coppice.dev/coppice/internal/api"
+	"coppice.dev/coppice/internal/node"
+)
+
+func nodeCommand() *cobra.Command {
+	var cfg node.Config
+	cmd := &cobra.Command{
+		Use:   "node",
+		Short: "Run one node of a cluster",
+		Long: `Run one node of a cluster, until SIGINT or SIGTERM.
+
+Every flag may also be a variable (--secret-file is COPPICE_SECRET_FILE) or a key in the --config
+file. A flag beats a variable, and a variable beats the file.
+
+The same command founds a cluster, joins one, and brings a node back whatever became of its disk.`,
+		Example: `  # On git1, git2 and git3, and on any machine added later:
+  coppice node --peers git1:7700,git2:7700,git3:7700 --secret-file /etc/coppice/secret`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := cfg.Load(cmd.Flags()); err != nil {
+				return err
+			}
+			if err := cfg.Complete(); err != nil {
+				return err
+			}
+			node.SetUpProcess(&cfg)
+			return node.Run(cmd.Context(), &cfg)
+		},
+	}
+	configFlags(cmd, &cfg)
+	cmd.AddCommand(nodeTokenCommand(), nodeRemoveCommand())
+	return cmd
+}
+
+func configFlags(cmd *cobra.Command, cfg *node.Config) {
+	cmd.Flags().SortFlags = false
+	cmd.Flags().String("config", "", "a YAML `file` whose keys are the names of these flags")
+	cfg.Flags(cmd.Flags())
+	cfg.SharedFlags(cmd.Flags())
+}
+
+func nodeTokenCommand() *cobra.Command {
+	var cfg node.Config
+	cmd := &cobra.Command{
+		Use:   "token",
+		Short: "Print the administrator's token that the cluster was founded with",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := cfg.Load(cmd.Flags()); err != nil {
+				return err
+			}
+			if err := cfg.LoadSecret(); err != nil {
+				return err
+			}
+			fmt.Fprintln(cmd.OutOrStdout(), node.AdminToken(cfg.Secret))
+			return nil
+		},
+	}
+	configFlags(cmd, &cfg)
+	cmd.Flags().VisitAll(func(flag *pflag.Flag) { flag.Hidden = flag.Name != "config" && flag.Name != "secret-file" })
+	return cmd
+}
+
+func nodeRemoveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "remove NAME",
+		Short: "Drain a node, and then forget it",
+		Long: `Drain a node, and then forget it.
+
+Its shards and packs move to other nodes while it goes on serving. Leave it running: it stops by
+itself when nothing needs it. A node that is down is replaced at once.`,
+		Args: cobra.ExactArgs(1),
+	}
+	return printing(cmd, func(args []string) (api.Leaving, error) {
+		return call[api.Leaving](cmd, http.MethodDelete, "/nodes/"+url.PathEscape(args[0]), nil)
+	}, func(w io.Writer, leaving api.Leaving) {
+		fmt.Fprintf(w, "%s is leaving. `coppice status` lists it until it has been drained.\n", leaving.Node)
+	})
+}

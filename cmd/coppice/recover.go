@@ -1,0 +1,83 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"coppice.dev/coppice/internal/api"
+	"coppice.dev/coppice/internal/catalog"
+)
+
+func recoverCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "recover [GROUP...]",
+		Short: "Restart stuck groups without their lost members, accepting possible loss",
+		Long: `Restart stuck groups without their lost members, accepting possible loss.
+
+Each group starts again from the most up-to-date member that can be reached. With no GROUP, that is
+every group that ` + "`coppice status`" + ` calls stuck. Without --accept-loss, nothing is changed.
+
+Be sure that the missing nodes are off, and not merely out of reach: if they are a working majority
+somewhere else, this makes two clusters.`,
+	}
+	accepted := cmd.Flags().Bool("accept-loss", false, "go ahead, though acknowledged changes may be lost")
+	return printing(cmd, func(names []string) (recovered []api.Recovered, err error) {
+		groups, err := stuckGroups(cmd, names)
+		if err != nil {
+			return nil, err
+		}
+		for _, group := range groups {
+			fmt.Fprintln(cmd.ErrOrStderr(), describeLoss(group))
+		}
+		if !*accepted {
+			return nil, errors.New("nothing was changed; to go ahead, add --accept-loss")
+		}
+		for _, group := range groups {
+			done, err := call[api.Recovered](cmd, http.MethodPost, "/groups/"+group.Name+"/recover", nil)
+			if err != nil {
+				return nil, fmt.Errorf("recovering %s: %w", group.Name, err)
+			}
+			recovered = append(recovered, done)
+		}
+		return recovered, nil
+	}, func(w io.Writer, recovered []api.Recovered) {
+		for _, done := range recovered {
+			fmt.Fprintf(w, "%s is running again, from the copy on %s.\n", done.Group, done.Survivor)
+		}
+		fmt.Fprintln(w, "Next: replace the lost nodes, and run `coppice fsck` on each repository.")
+	})
+}
+
+func stuckGroups(cmd *cobra.Command, names []string) ([]catalog.GroupStatus, error) {
+	status, err := getStatus(cmd)
+	if err != nil {
+		return nil, err
+	}
+	stuck := slices.DeleteFunc(status.Groups, func(g catalog.GroupStatus) bool {
+		return g.Health != catalog.Stuck || len(names) > 0 && !slices.Contains(names, g.Name)
+	})
+	if len(stuck) == 0 || len(stuck) < len(names) {
+		return nil, errors.New("only a stuck group can be recovered; see `coppice status`")
+	}
+	return stuck, nil
+}
+
+func describeLoss(group catalog.GroupStatus) string {
+	var missing []string
+	for _, member := range group.Members {
+		if !member.HasData {
+			missing = append(missing, member.Node)
+		}
+	}
+	loss := "Branches on this shard may go back to earlier tips, vanish or return, though their pushes were acknowledged."
+	if group.Name == "root" {
+		loss = "New repositories and tokens may vanish, and revoked tokens and old policies may return."
+	}
+	return fmt.Sprintf("%s will lose any change that only %s had. %s", group.Name, strings.Join(missing, " and "), loss)
+}

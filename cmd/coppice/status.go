@@ -1,0 +1,67 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"coppice.dev/coppice/internal/catalog"
+)
+
+func statusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show the nodes and shards, and whether they need an operator",
+		Long: `Show the nodes and shards, and whether they need an operator.
+
+The node at COPPICE_URL asks all the others, so this works with no quorum. A group is healthy,
+degraded (it works, but is short of a member), down (it will resume by itself) or stuck (it waits
+for members to return, or for ` + "`coppice recover`" + `).`,
+		Args: cobra.NoArgs,
+	}
+	return printing(cmd, func([]string) (catalog.Status, error) { return getStatus(cmd) }, showStatus)
+}
+
+func getStatus(cmd *cobra.Command) (catalog.Status, error) {
+	return call[catalog.Status](cmd, http.MethodGet, "/status", nil)
+}
+
+func showStatus(w io.Writer, status catalog.Status) {
+	fmt.Fprintf(w, "The cluster is %s. Nodes: %d. Shards: %d. Replicas: %d.\n",
+		status.Health, len(status.Nodes), len(status.Groups)-1, status.Replicas)
+
+	fmt.Fprintln(w, "\nNODE\tSTATE\tZONE\tROLES\tURL\tVERSION")
+	for _, node := range status.Nodes {
+		if node.Leaving {
+			node.State += ", leaving"
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, node.State, cmp.Or(node.Zone, "-"), node.Roles, node.URL, node.Version)
+	}
+
+	var problems []string
+	fmt.Fprintln(w, "\nGROUP\tHEALTH\tLEADER\tSLOTS\tMiB\tMEMBERS")
+	for _, group := range status.Groups {
+		var members []string
+		for _, member := range group.Members {
+			if member.Problem != "" {
+				problems = append(problems, fmt.Sprintf("%s on %s: %s", group.Name, member.Node, member.Problem))
+			}
+			if member.State != "serving" {
+				member.Node += " (" + member.State + ")"
+			}
+			members = append(members, member.Node)
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\t%s\n", group.Name, group.Health, cmp.Or(group.Leader, "-"),
+			group.Slots, group.Bytes>>20, strings.Join(members, ", "))
+	}
+	if len(problems) > 0 {
+		fmt.Fprintf(w, "\n%s\n", strings.Join(problems, "\n"))
+	}
+	for _, advice := range status.Advice {
+		fmt.Fprintf(w, "\n%s\n", advice)
+	}
+}

@@ -1,0 +1,96 @@
+package dev
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"syscall"
+	"time"
+)
+
+const (
+	readyPoll = 25 * time.Millisecond
+	// stopTimeout is longer than a node takes to drain.
+	stopTimeout = time.Minute
+)
+
+// process is a node, as cluster.json describes it.
+type process struct {
+	Name    string   `json:"name"`
+	URL     string   `json:"url"`
+	PID     int      `json:"pid"`
+	Dir     string   `json:"dir"`
+	Zone    string   `json:"zone"`
+	Command []string `json:"command"`
+
+	cmd    *exec.Cmd
+	exited chan struct{}
+}
+
+func (p *process) logPath() string { return p.Dir + ".log" }
+
+func (p *process) start() error {
+	log, err := os.OpenFile(p.logPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	p.cmd = exec.Command(p.Command[0], p.Command[1:]...)
+	p.cmd.Stdout, p.cmd.Stderr, p.cmd.SysProcAttr = log, log, stopsWithParent()
+	if err := p.cmd.Start(); err != nil {
+		return fmt.Errorf("starting %s: %w", p.Name, err)
+	}
+	p.PID, p.exited = p.cmd.Process.Pid, make(chan struct{})
+	go func() {
+		defer close(p.exited)
+		_ = p.cmd.Wait() // Its log says why.
+	}()
+	return nil
+}
+
+func (p *process) awaitReady(ctx context.Context) error {
+	for !p.ready(ctx) {
+		select {
+		case <-time.After(readyPoll):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+func (p *process) ready(ctx context.Context) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, p.URL+"/readyz", nil)
+	if err != nil {
+		return false
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}
+
+// obituary says how a node that has exited ended.
+func (p *process) obituary() error {
+	log, _ := os.ReadFile(p.logPath())
+	log = bytes.TrimSpace(log)
+	last := log[bytes.LastIndexByte(log, '\n')+1:]
+	return fmt.Errorf("%s has stopped (%v); %s ends: %s", p.Name, p.cmd.ProcessState, p.logPath(), last)
+}
+
+func (p *process) stop() {
+	// The node may have exited already, or been paused.
+	_ = p.cmd.Process.Signal(syscall.SIGTERM)
+	_ = p.cmd.Process.Signal(syscall.SIGCONT)
+	select {
+	case <-p.exited:
+	case <-time.After(stopTimeout):
+		_ = p.cmd.Process.Kill()
+		<-p.exited
+	}
+}

@@ -1,0 +1,206 @@
+package node
+
+import (
+	"crypto/hkdf"
+	"crypto/sha256"
+	"encoding/base32"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/url"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/rpc"
+)
+
+// Config is everything that an operator can set. Each field has one key, which is the name of its
+// flag; see Load.
+type Config struct {
+	Name, Zone string
+	Roles      cluster.Roles
+	Dir        string
+
+	Listen, Advertise string
+	Peers             []string
+	Expect            int
+	SecretFile        string
+	// Secret has no flag, since anyone on the machine can read a command line.
+	Secret string
+
+	HTTP, PublicURL string
+	TLSCert, TLSKey string
+
+	Grace, ReplaceAfter time.Duration
+	Drain               time.Duration
+	CacheMemoryMiB      int64
+	CacheDiskMiB        int64
+	LogLevel            slog.Level
+	LogJSON             bool
+}
+
+// Flags defines the keys that tell one node from another.
+func (c *Config) Flags(flags *pflag.FlagSet) {
+	host, _ := os.Hostname()
+	flags.StringVar(&c.Name, "name", host, "the node's `name`, which it keeps for life")
+	flags.StringVar(&c.Zone, "zone", "", "the rack or data centre that may fail with it; replicas are spread over zones")
+	flags.TextVar(&c.Roles, "roles", cluster.AllRoles, "the `jobs` that it does")
+	flags.StringVar(&c.Dir, "dir", "/var/lib/coppice", "the `folder` for its data")
+
+	flags.StringVar(&c.Listen, "listen", ":7700", "the `address` to listen on for other nodes")
+	flags.StringVar(&c.Advertise, "advertise", "", "the `address` at which other nodes reach it, which it keeps for life "+
+		"(default: --listen, with this machine's name if that has no host)")
+	flags.StringSliceVar(&c.Peers, "peers", nil, "the advertised `addresses` of the 1, 3 or 5 nodes that found the cluster, "+
+		"or of any nodes of a running one (default: this node alone)")
+	flags.IntVar(&c.Expect, "expect", 0, "when founding, wait for this `many` nodes before placing the shards")
+	flags.StringVar(&c.SecretFile, "secret-file", "", "the `file` that holds the cluster's secret; or set COPPICE_SECRET")
+
+	flags.StringVar(&c.HTTP, "http", ":7400", "the `address` to listen on for Git, the API and health checks")
+	flags.StringVar(&c.PublicURL, "public-url", "", "the `URL` at which clients reach it (default: from --advertise and --http)")
+	flags.StringVar(&c.TLSCert, "tls-cert", "", "serve HTTPS with the certificate in this `file`, which is reloaded when it changes")
+	flags.StringVar(&c.TLSKey, "tls-key", "", "the `file` that holds that certificate's key")
+}
+
+// SharedFlags defines the keys that are usually the same on every node. `coppice dev` passes them on.
+func (c *Config) SharedFlags(flags *pflag.FlagSet) {
+	flags.DurationVar(&c.Grace, "grace", 0, "set how long the cluster keeps packs that nothing names (at first 1h)")
+	flags.DurationVar(&c.ReplaceAfter, "replace-after", 0, "set how long the cluster waits before it replaces a silent node (at first 10m)")
+	flags.DurationVar(&c.Drain, "drain", 3*time.Second, "how long a stopping node still takes requests, if clients are connected")
+	flags.Int64Var(&c.CacheMemoryMiB, "cache-memory", 192, "`MiB` of memory for caching packs and objects")
+	flags.Int64Var(&c.CacheDiskMiB, "cache-disk", 2048, "`MiB` of disk for caching packs that are kept elsewhere")
+	flags.TextVar(&c.LogLevel, "log-level", slog.LevelInfo, "the lowest `level` to log: debug, info, warn or error")
+	flags.BoolVar(&c.LogJSON, "log-json", false, "log in JSON")
+}
+
+// badKey is the form of every complaint about the configuration.
+func badKey(key, format string, args ...any) error {
+	return fmt.Errorf("%s: %w", key, fmt.Errorf(format, args...))
+}
+
+var nodeName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+// Complete fills in what follows from other keys, and refuses a configuration that cannot work.
+func (c *Config) Complete() error {
+	if err := errors.Join(c.LoadSecret(), c.completeAddresses()); err != nil {
+		return err
+	}
+	switch {
+	case !nodeName.MatchString(c.Name):
+		return badKey("name", "%q is not a name; use up to 63 letters, digits, dots, dashes and underscores", c.Name)
+	case c.Roles == 0:
+		return badKey("roles", "choose at least one of %s", cluster.AllRoles)
+	case c.Dir == "":
+		return badKey("dir", "name a folder for this node's data")
+	case c.founder() && !slices.Contains([]int{1, 3, 5}, len(c.Peers)):
+		return badKey("peers", "the list includes this node, so it names the founders, and must have 1, 3 or 5 "+
+			"addresses: one for each replica; other nodes join by listing the founders")
+	case c.founder() && !c.Roles.Has(cluster.RoleRefs):
+		return badKey("roles", "a founder needs the refs role")
+	case (c.TLSCert == "") != (c.TLSKey == ""):
+		return badKey("tls-cert", "set it together with tls-key")
+	}
+	for key, value := range map[string]int64{
+		"expect": int64(c.Expect), "grace": int64(c.Grace), "replace-after": int64(c.ReplaceAfter),
+		"drain": int64(c.Drain), "cache-memory": c.CacheMemoryMiB - 1, "cache-disk": c.CacheDiskMiB,
+	} {
+		if value < 0 {
+			return badKey(key, "too small")
+		}
+	}
+	return nil
+}
+
+func (c *Config) founder() bool { return slices.Contains(c.Peers, c.Advertise) }
+
+func (c *Config) completeAddresses() error {
+	host, port, err := net.SplitHostPort(c.Listen)
+	if err != nil {
+		return badKey("listen", "%w", err)
+	}
+	if c.Advertise == "" {
+		if isAnyHost(host) {
+			host, _ = os.Hostname()
+		}
+		c.Advertise = net.JoinHostPort(host, port)
+	}
+	if err := checkReachable("advertise", c.Advertise); err != nil {
+		return err
+	}
+	if len(c.Peers) == 0 {
+		c.Peers = []string{c.Advertise}
+	}
+	for i, peer := range c.Peers {
+		if err := checkReachable("peers", peer); err != nil {
+			return err
+		}
+		if slices.Contains(c.Peers[:i], peer) {
+			return badKey("peers", "%s is listed twice", peer)
+		}
+	}
+	return c.completeURL()
+}
+
+func (c *Config) completeURL() error {
+	host, port, err := net.SplitHostPort(c.HTTP)
+	if err != nil {
+		return badKey("http", "%w", err)
+	}
+	if c.PublicURL == "" {
+		if isAnyHost(host) {
+			host, _, _ = net.SplitHostPort(c.Advertise)
+		}
+		scheme := "http://"
+		if c.TLSCert != "" {
+			scheme = "https://"
+		}
+		c.PublicURL = scheme + net.JoinHostPort(host, port)
+	}
+	if u, err := url.Parse(c.PublicURL); err != nil || u.Host == "" || u.User != nil {
+		return badKey("public-url", "it must look like https://git.example.com")
+	}
+	return nil
+}
+
+func isAnyHost(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }
+
+func checkReachable(key, addr string) error {
+	host, port, err := net.SplitHostPort(addr)
+	if number, _ := strconv.ParseUint(port, 10, 16); err != nil || isAnyHost(host) || number == 0 {
+		return badKey(key, "%q is not an address that another machine can call; it must look like git1:7700", addr)
+	}
+	return nil
+}
+
+// LoadSecret reads the secret from its file, if it has one, and checks it.
+func (c *Config) LoadSecret() error {
+	if c.SecretFile != "" {
+		text, err := os.ReadFile(c.SecretFile)
+		if err != nil {
+			return badKey("secret-file", "%w", err)
+		}
+		c.Secret = strings.TrimSpace(string(text))
+	}
+	if len(c.Secret) < rpc.MinSecretBytes {
+		return badKey("secret-file", "name a file that holds a random secret of at least %d characters, the same on "+
+			"every node, or set COPPICE_SECRET; `openssl rand -hex 32` makes one", rpc.MinSecretBytes)
+	}
+	return nil
+}
+
+// AdminToken returns the token that a cluster is founded with. It follows from the secret, so it
+// needs no safe place of its own, but it does not reveal the secret, and can be revoked like any other.
+func AdminToken(secret string) string {
+	key, err := hkdf.Key(sha256.New, []byte(secret), nil, "coppice first token", 20)
+	if err != nil {
+		panic(err) // Only a length beyond what the hash allows is refused.
+	}
+	return "cop_" + base32.StdEncoding.EncodeToString(key)
+}

@@ -1,0 +1,225 @@
+// Package node is one Coppice process: its configuration, and the wiring of its roles. Parts start
+// from the bottom up, in the order of Run, and stop in the opposite order.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"coppice.dev/coppice/internal/auth"
+	"coppice.dev/coppice/internal/catalog"
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/hint"
+	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/packstore/nodes"
+	"coppice.dev/coppice/internal/quorum"
+	"coppice.dev/coppice/internal/refstore/shards"
+	"coppice.dev/coppice/internal/rpc"
+)
+
+const (
+	// rootPatience is how long a node that has a cached catalog waits for a fresh one before it serves.
+	rootPatience = 3 * time.Second
+	readyPoll    = 10 * time.Millisecond
+)
+
+// errRemoved ends a node that the cluster has let go.
+var errRemoved = errors.New("this node has been removed from the cluster")
+
+// node is the parts of a process. Each is set by the step of Run that starts it.
+type node struct {
+	cfg  *Config
+	self cluster.NodeID
+
+	creds   *rpc.Credentials
+	server  *rpc.Server
+	client  *rpc.Client
+	host    *quorum.Host
+	catalog *catalog.Agent
+
+	refs      *shards.Client
+	packNodes *nodes.Client
+	packs     packstore.Store
+	hints     *hint.Client
+	history   *history.Store
+
+	front *front
+	ready atomic.Bool
+	// fail ends the process with an error, from any goroutine.
+	fail  context.CancelCauseFunc
+	stops []func()
+}
+
+// Run is a node's whole life. When ctx ends it drains, and returns nil.
+func Run(ctx context.Context, cfg *Config) error {
+	n := &node{cfg: cfg}
+	life, fail := context.WithCancelCause(ctx)
+	n.fail = fail
+	defer n.stop()
+	for _, step := range []func(context.Context) error{
+		n.lock, n.listen, n.connect, n.startCatalog, n.startRefs, n.join,
+		n.startPacks, n.startController, n.startWorker, n.startGateway, n.awaitReady, n.serve,
+	} {
+		if err := step(life); err != nil {
+			fail(err)
+			break
+		}
+	}
+	switch err := context.Cause(life); {
+	case errors.Is(err, errRemoved):
+		slog.Info("this node has been removed from the cluster; its folder can be deleted")
+	case ctx.Err() == nil:
+		return err
+	}
+	return nil
+}
+
+// onStop adds to what is done when the node stops, ahead of all that was added before.
+func (n *node) onStop(stop func()) { n.stops = append(n.stops, stop) }
+
+func (n *node) stop() {
+	for _, stop := range slices.Backward(n.stops) {
+		stop()
+	}
+}
+
+// background runs a job until its turn comes to stop.
+func (n *node) background(job func(context.Context)) {
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		job(ctx)
+	}()
+	n.onStop(func() { cancel(); <-done })
+}
+
+func (n *node) path(name string) string { return filepath.Join(n.cfg.Dir, name) }
+
+func (n *node) lock(context.Context) error {
+	lock, err := LockDir(n.cfg.Dir)
+	if err != nil {
+		return badKey("dir", "%w", err)
+	}
+	n.onStop(func() { lock.Close() })
+	slog.Info("starting", "node", n.cfg.Name, "version", Version(), "roles", n.cfg.Roles, "addr", n.cfg.Advertise)
+	return nil
+}
+
+// connect opens the port that other nodes call.
+func (n *node) connect(context.Context) (err error) {
+	if n.creds, err = rpc.NewCredentials(n.cfg.Secret); err != nil {
+		return badKey("secret-file", "%w", err)
+	}
+	listener, err := net.Listen("tcp", n.cfg.Listen)
+	if err != nil {
+		return badKey("listen", "%w", err)
+	}
+	n.server = rpc.NewServer(n.creds)
+	n.client = rpc.NewClient(n.creds, n.cfg.Advertise, n.server)
+	n.onStop(n.client.Close)
+	n.onStop(n.server.Close)
+	go func() {
+		if err := n.server.Serve(listener); err != nil {
+			n.fail(fmt.Errorf("serving other nodes: %w", err))
+		}
+	}()
+	return nil
+}
+
+func (n *node) startCatalog(context.Context) (err error) {
+	cfg := n.cfg
+	if n.host, err = quorum.NewHost(n.path("groups"), cfg.Advertise, n.creds, n.server, n.client); err != nil {
+		return err
+	}
+	n.onStop(n.host.Close)
+	n.catalog, err = catalog.Open(catalog.Config{
+		Self:  cluster.Node{Name: cfg.Name, Zone: cfg.Zone, Roles: cfg.Roles, Addr: cfg.Advertise, URL: cfg.PublicURL},
+		Peers: cfg.Peers, Expect: cfg.Expect, Grace: cfg.Grace, ReplaceAfter: cfg.ReplaceAfter,
+		Admin:   auth.NewToken(AdminToken(cfg.Secret), "admin", auth.Grant{Access: auth.Admin}),
+		Version: Version(), Ready: n.ready.Load,
+		CachePath: n.path("catalog"), Host: n.host, Server: n.server, Client: n.client,
+	})
+	if err == nil {
+		n.background(n.catalog.Run)
+	}
+	return err
+}
+
+// join finds out which node this is. With the root group down, the cached catalog will do.
+func (n *node) join(ctx context.Context) error {
+	joined := make(chan struct{})
+	n.background(func(ctx context.Context) {
+		for ctx.Err() == nil {
+			switch err := n.catalog.Join(ctx); {
+			case err == nil:
+				close(joined)
+				return
+			case !errors.Is(err, catalog.ErrUnavailable):
+				n.fail(err)
+				return
+			}
+			slog.Info("waiting for the root group", "peers", n.cfg.Peers)
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+	var patience <-chan time.Time
+	if _, cached := n.catalog.Self(); cached {
+		patience = time.After(rootPatience)
+	}
+	select {
+	case <-joined:
+	case <-patience:
+		slog.Warn("the root group does not answer; serving from the cached catalog")
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	self, ok := n.catalog.Self()
+	if !ok {
+		return errors.New("the root group went away while this node was joining; start it again")
+	}
+	n.self = self.ID
+	return nil
+}
+
+// awaitReady waits until pushes can be served, and every member on this node has caught up. So a
+// rolling restart that waits for each node to be ready never costs a group its quorum.
+func (n *node) awaitReady(ctx context.Context) error {
+	for !hasShards(n.catalog.State()) || len(n.catalog.Behind()) > 0 {
+		select {
+		case <-time.After(readyPoll):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	n.ready.Store(true)
+	slog.Info("ready", "id", n.self, "url", n.cfg.PublicURL)
+	return nil
+}
+
+func hasShards(s *cluster.State) bool {
+	return !slices.ContainsFunc(s.Owners[:], func(id cluster.ShardID) bool { return !s.Shards[id].Founded })
+}
+
+// serve returns when the node should stop.
+func (n *node) serve(ctx context.Context) error {
+	for {
+		changed := n.catalog.Changed()
+		if _, ok := n.catalog.State().Nodes[n.self]; !ok {
+			return errRemoved
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"coppice.dev/coppice/internal/catalog"
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/hint"
+	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/maintain"
+	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/packstore/nodes"
+	"coppice.dev/coppice/internal/quorum"
+	"coppice.dev/coppice/internal/refstore/shards"
+)
+
+// startRefs serves whichever shards the catalog places here. A node that has given up the refs role
+// still does, until others have taken them over.
+func (n *node) startRefs(context.Context) error {
+	n.refs = shards.NewClient(n.client, n.catalog)
+	server := shards.NewServer(n.server, n.refs)
+	n.background(func(ctx context.Context) {
+		var serving sync.WaitGroup
+		defer serving.Wait()
+		n.catalog.HostShards(ctx, func(member *quorum.Member) {
+			serving.Go(func() { server.Run(ctx, member.Group(), member) })
+		})
+	})
+	return nil
+}
+
+// startPacks reaches the cluster's packs and hints, and keeps a share of them on a pack node.
+func (n *node) startPacks(context.Context) error {
+	n.packNodes = nodes.NewClient(n.client, n.catalog, n.self)
+	n.hints = hint.NewClient(n.client, n.catalog, n.self)
+	if n.cfg.Roles.Has(cluster.RolePacks) {
+		disk, err := nodes.OpenDisk(n.path("packs"), hint.Merger)
+		if err != nil {
+			return fmt.Errorf("opening the pack store: %w", err)
+		}
+		nodes.Serve(n.server, disk, n.packNodes)
+		hints := hint.Serve(n.server, disk.DB(), n.hints)
+		n.onStop(func() {
+			n.server.Close() // No call may be using the disk when it closes.
+			hints.Close()
+			disk.Close()
+		})
+	}
+	memory := n.cfg.CacheMemoryMiB << 20
+	cache, err := packstore.NewCache(packstore.Tiered{Nodes: n.packNodes}, packstore.CacheConfig{
+		MemoryBytes: memory * 2 / 3, Dir: n.path("cache"), DiskBytes: n.cfg.CacheDiskMiB << 20, Self: n.self,
+	})
+	if err != nil {
+		return fmt.Errorf("opening the cache: %w", err)
+	}
+	n.onStop(func() { cache.Close() })
+	n.packs = cache
+	n.history = history.NewStore(ledger.New(n.refs, n.hints, n.catalog), n.packs, n.hints, memory/3)
+	return nil
+}
+
+func (n *node) startWorker(context.Context) error {
+	if n.cfg.Roles.Has(cluster.RoleWorker) {
+		worker := maintain.New(maintain.Config{
+			Self: n.self, Catalog: n.catalog, Calls: n.client, Refs: n.refs, History: n.history, Disks: n.packNodes,
+		})
+		n.background(func(ctx context.Context) { worker.Run(ctx, n.server) })
+	}
+	return nil
+}
+
+// startController stands by to control the cluster, should this node come to lead the root group.
+func (n *node) startController(context.Context) error {
+	storage := catalog.Storage{Balance: n.refs.Balance, Drained: n.drained}
+	n.background(func(ctx context.Context) { n.catalog.Control(ctx, storage) })
+	return nil
+}
+
+func (n *node) drained(ctx context.Context, leaving cluster.Node) bool {
+	if !leaving.Roles.Has(cluster.RolePacks) {
+		return true
+	}
+	usage, err := n.packNodes.Usage(ctx, leaving.ID)
+	return err == nil && usage.Packs == 0
+}
+
