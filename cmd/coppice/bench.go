@@ -13,8 +13,6 @@ import (
 	"coppice.dev/coppice/internal/bench/report"
 )
 
-func init() { root.AddCommand(benchCommand()) }
-
 func benchCommand() *cobra.Command {
 	c := bench.Defaults()
 	cmd := &cobra.Command{
