@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -19,7 +18,7 @@ const (
 // layout decides which nodes hold which groups. It does no I/O, and edits the State that it is given.
 type layout struct {
 	state *cluster.State
-	// fit are the nodes that may take a member, in order of ID.
+	// fit are the nodes that may take a member, in order of name.
 	fit []cluster.Node
 	// load counts each node's members: a shard's as two and the root's as one, so that the root
 	// group breaks ties but takes no machine from the shards.
@@ -39,11 +38,7 @@ func isFit(node cluster.Node) bool {
 
 func newLayout(s *cluster.State) *layout {
 	l := &layout{state: s, load: map[cluster.NodeID]int{}}
-	for _, id := range slices.Sorted(maps.Keys(s.Nodes)) {
-		if isFit(s.Nodes[id]) {
-			l.fit = append(l.fit, s.Nodes[id])
-		}
-	}
+	l.fit = slices.DeleteFunc(sortedNodes(s), func(node cluster.Node) bool { return !isFit(node) })
 	for _, g := range groupsOf(s) {
 		for _, node := range membersOf(s, g) {
 			l.load[node.ID] += weight(g)

@@ -32,7 +32,9 @@ func (c *Config) Load(flags *pflag.FlagSet) error {
 	return nil
 }
 
-func variable(key string) string { return "COPPICE_" + strings.ToUpper(strings.ReplaceAll(key, "-", "_")) }
+func variable(key string) string {
+	return "COPPICE_" + strings.ToUpper(strings.ReplaceAll(key, "-", "_"))
+}
 
 func loadFile(flags *pflag.FlagSet, path string) error {
 	text, err := os.ReadFile(path)

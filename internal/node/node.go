@@ -56,11 +56,13 @@ type node struct {
 	// fail ends the process with an error, from any goroutine.
 	fail  context.CancelCauseFunc
 	stops []func()
+	// closeDisk is called out of turn, once no other node's call can be using the disk.
+	closeDisk func()
 }
 
 // Run is a node's whole life. When ctx ends it drains, and returns nil.
 func Run(ctx context.Context, cfg *Config) error {
-	n := &node{cfg: cfg}
+	n := &node{cfg: cfg, closeDisk: func() {}}
 	life, fail := context.WithCancelCause(ctx)
 	n.fail = fail
 	defer n.stop()
@@ -126,6 +128,7 @@ func (n *node) connect(context.Context) (err error) {
 	n.server = rpc.NewServer(n.creds)
 	n.client = rpc.NewClient(n.creds, n.cfg.Advertise, n.server)
 	n.onStop(n.client.Close)
+	n.onStop(func() { n.closeDisk() })
 	n.onStop(n.server.Close)
 	go func() {
 		if err := n.server.Serve(listener); err != nil {

@@ -43,11 +43,10 @@ func (n *node) startPacks(context.Context) error {
 		}
 		nodes.Serve(n.server, disk, n.packNodes)
 		hints := hint.Serve(n.server, disk.DB(), n.hints)
-		n.onStop(func() {
-			n.server.Close() // No call may be using the disk when it closes.
+		n.closeDisk = func() {
 			hints.Close()
 			disk.Close()
-		})
+		}
 	}
 	memory := n.cfg.CacheMemoryMiB << 20
 	cache, err := packstore.NewCache(packstore.Tiered{Nodes: n.packNodes}, packstore.CacheConfig{
@@ -86,4 +85,3 @@ func (n *node) drained(ctx context.Context, leaving cluster.Node) bool {
 	usage, err := n.packNodes.Usage(ctx, leaving.ID)
 	return err == nil && usage.Packs == 0
 }
-
