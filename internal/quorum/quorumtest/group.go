@@ -71,7 +71,7 @@ func StartShard(t testing.TB, id quorum.Group, first cluster.NodeID, size int) *
 }
 
 func (g *Group) addNode(id cluster.NodeID) net.Listener {
-	listener := listenFresh(g.t)
+	listener := Listen(g.t)
 	g.Nodes = append(g.Nodes, &Node{ID: id, Addr: listener.Addr().String(), Dir: g.t.TempDir()})
 	return listener
 }
