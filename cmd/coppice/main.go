@@ -28,6 +28,7 @@ Start with "coppice dev". The commands that administer a cluster read COPPICE_UR
 	root.AddCommand(
 		devCommand(), nodeCommand(), statusCommand(), recoverCommand(),
 		repoCommand(), policyCommand(), tokenCommand(), keyCommand(), trustCommand(),
+		refCommand(), watchCommand(),
 		benchCommand(), versionCommand(),
 	)
 	return root

@@ -200,6 +200,32 @@ paths:
         "200": { $ref: "#/components/responses/Credential" }
         default: { $ref: "#/components/responses/Error" }
 
+  /api/v1/status:
+    get:
+      operationId: status
+      summary: Ask every node and group how it is (admin). It needs no quorum.
+      responses:
+        "200": { $ref: "#/components/responses/Status" }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/nodes/{node}:
+    parameters:
+      - { name: node, in: path, required: true, schema: { type: string } }
+    delete:
+      operationId: removeNode
+      summary: Begin to drain a node (admin). It is forgotten once nothing needs it.
+      responses:
+        "200": { $ref: "#/components/responses/Leaving" }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/groups/{group}/recover:
+    parameters:
+      - { name: group, in: path, required: true, description: root or shard-N, schema: { type: string } }
+    post:
+      operationId: recoverGroup
+      summary: Restart a stuck group (admin). Changes that only its unreachable members hold are lost.
+      responses:
+        "200": { $ref: "#/components/responses/Recovered" }
+        default: { $ref: "#/components/responses/Error" }
+
   /metrics:
     get:
       operationId: metrics
@@ -246,6 +272,17 @@ components:
       content: { application/json: { schema: { $ref: "#/components/schemas/Swap" } } }
 
   responses:
+    Status:
+      description: The cluster
+      content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } }
+    Leaving:
+      description: The node that is leaving
+      content: { application/json: { schema: { type: object, properties: { node: { type: string } } } } }
+    Recovered:
+      description: The group, and the node whose copy it now runs from
+      content:
+        application/json:
+          schema: { type: object, properties: { group: { type: string }, survivor: { type: string } } }
     Credential:
       description: The credential
       content: { application/json: { schema: { $ref: "#/components/schemas/Credential" } } }
@@ -278,6 +315,47 @@ components:
       content: { application/json: { schema: { $ref: "#/components/schemas/Update" } } }
 
   schemas:
+    Health: { type: string, enum: [healthy, degraded, down, stuck] }
+    Status:
+      type: object
+      properties:
+        health: { $ref: "#/components/schemas/Health" }
+        replicas: { type: integer }
+        epoch: { type: integer }
+        advice: { type: array, items: { type: string } }
+        nodes:
+          type: array
+          items:
+            type: object
+            properties:
+              id: { type: integer }
+              name: { type: string }
+              zone: { type: string }
+              roles: { type: string }
+              addr: { type: string }
+              url: { type: string }
+              state: { type: string, enum: [ready, starting, unreachable, dead] }
+              leaving: { type: boolean }
+              version: { type: string }
+        groups:
+          type: array
+          items:
+            type: object
+            properties:
+              name: { type: string }
+              health: { $ref: "#/components/schemas/Health" }
+              leader: { type: string }
+              slots: { type: integer }
+              bytes: { type: integer }
+              members:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    node: { type: string }
+                    state: { type: string, enum: [waiting, entering, catching up, serving, unreachable] }
+                    has_data: { type: boolean }
+                    problem: { type: string }
     ID: { type: string, pattern: "^[0-9a-f]{40}$", description: An object id. Forty zeros name nothing. }
     Time: { type: string, format: date-time }
     Duration: { type: string, example: 7d, description: "Such as 90s, 1h30m or 7d" }

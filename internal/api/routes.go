@@ -48,6 +48,10 @@ func (s *server) routes() []route {
 		{"POST /api/v1/trusts", auth.Admin, s.createCredential(auth.KindTrust)},
 		{"DELETE /api/v1/trusts/{id}", auth.Admin, s.revokeCredential(auth.KindTrust)},
 
+		{"GET /api/v1/status", auth.Admin, document(s.status)},
+		{"DELETE /api/v1/nodes/{node}", auth.Admin, document(s.removeNode)},
+		{"POST /api/v1/groups/{group}/recover", auth.Admin, document(s.recoverGroup)},
+
 		// Metrics name no repository, ref or user, so a scraper can do with the weakest token.
 		{"GET /metrics", auth.Read, plain(promhttp.Handler())},
 		{"GET /debug/pprof/{profile}", auth.Admin, profile},

@@ -28,6 +28,7 @@ const (
 // Config is what the API stands on.
 type Config struct {
 	Catalog *catalog.Catalog
+	Cluster Cluster
 	Gateway *gateway.Gateway
 	Ledger  *ledger.Ledger
 	Log     *reflog.Log

@@ -35,6 +35,10 @@ func must[T any](value T, err error) T {
 	return value
 }
 
+func token(id string) auth.Credential {
+	return auth.Credential{ID: id, Grant: auth.Grant{Access: auth.Read}}
+}
+
 func startCluster(t *testing.T, size int) []*testNode {
 	t.Parallel()
 	nodes, listeners, peers := make([]*testNode, size), make([]net.Listener, size), make([]string, size)
@@ -62,7 +66,7 @@ func (n *testNode) serve(listener net.Listener) {
 	host := must(quorum.NewHost(n.dir, n.addr, creds, server, client))
 	n.Agent = must(Open(Config{
 		Self: cluster.Node{Name: n.name, Addr: n.addr, Roles: cluster.RoleRefs}, Peers: n.peers,
-		Admin: auth.Credential{ID: "admin"}, Ready: func() bool { return true },
+		Admin: token("admin"), Ready: func() bool { return true },
 		CachePath: filepath.Join(n.dir, "catalog"), Host: host, Server: server, Client: client,
 	}))
 	ctx, cancel := context.WithCancel(context.Background())
@@ -89,7 +93,7 @@ func TestAChangeIsOnEveryNodeWhenItReturns(t *testing.T) {
 	late := 0
 	for i := range tries {
 		id := fmt.Sprint("token", i)
-		if err := nodes[i%5].PutCredential(t.Context(), auth.Credential{ID: id}); err != nil {
+		if err := nodes[i%5].PutCredential(t.Context(), token(id)); err != nil {
 			t.Fatal(err)
 		}
 		for _, n := range nodes {
@@ -144,7 +148,7 @@ func TestOnlyTheChangeTravels(t *testing.T) {
 	for i := range batches {
 		rows := make([]row, batch)
 		for j := range rows {
-			rows[j] = credentialRow(auth.Credential{ID: fmt.Sprint(i, "-", j)})
+			rows[j] = credentialRow(token(fmt.Sprint(i, "-", j)))
 		}
 		must(n.propose(t.Context(), proposal{Rows: rows}))
 	}
@@ -172,7 +176,7 @@ func TestANodeRestartsFromItsCacheWhileTheRootIsDown(t *testing.T) {
 	n := nodes[3]
 	must(n.CreateRepo(t.Context(), cluster.NewRepo("kept")))
 	must(0, n.DeleteCredential(t.Context(), "admin"))
-	must(0, n.PutCredential(t.Context(), auth.Credential{ID: "last"}))
+	must(0, n.PutCredential(t.Context(), token("last")))
 	each(nodes, func(n *testNode) { n.stop() })
 	n.start()
 	if _, ok := n.Self(); !ok || n.State().Repos["kept"] == nil || n.Credential("admin") != nil || n.Credential("last") == nil {

@@ -103,6 +103,10 @@ func (c *Catalog) Update(ctx context.Context, edit func(*cluster.State) error) e
 func (c *Catalog) propose(ctx context.Context, p proposal) (change, error) {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
+	// A row that cannot be decoded would stop every node from following.
+	if _, err := newMirror().apply(head{}, change{Rows: p.Rows}); err != nil {
+		return change{}, err
+	}
 	p.Stamp = rand.Text()
 	if !p.Edits {
 		p.Base = c.State().Revision

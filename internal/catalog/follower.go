@@ -98,7 +98,7 @@ func (f *follower) withLeader(ctx context.Context, try func(leader string) error
 			if err == nil || errors.Is(err, errConflict) || errors.Is(err, errOtherCluster) || errors.Is(err, errNewerFormat) {
 				return err
 			}
-			slog.Debug("the root group's leader did not answer", "addr", leader, "error", err)
+			slog.Info("the root group's leader did not answer", "addr", leader, "error", err)
 			f.mu.Lock()
 			if f.leader == leader && ctx.Err() == nil {
 				f.leader = ""

@@ -72,7 +72,7 @@ type GroupStatus struct {
 type MemberStatus struct {
 	Node    string `json:"node"`
 	State   string `json:"state"`
-	HasData bool `json:"has_data"`
+	HasData bool   `json:"has_data"`
 	Problem string `json:"problem,omitempty"`
 }
 
@@ -169,8 +169,8 @@ func (a *Agent) groupStatus(ctx context.Context, state *cluster.State, g quorum.
 	for _, addr := range addrs {
 		report := survey[addr]
 		status.Members = append(status.Members, MemberStatus{
-			Node: nameAt(state, addr), State: cmp.Or(string(report.Phase), "unreachable"), 
-HasData: report.Seat != 0, Problem: report.Problem,
+			Node: nameAt(state, addr), State: cmp.Or(string(report.Phase), "unreachable"),
+			HasData: report.Seat != 0, Problem: report.Problem,
 		})
 	}
 	for _, owner := range state.Owners {

@@ -15,7 +15,7 @@ import (
 
 const (
 	defaultPort = 7400
-	// Each kind of port takes a band of maxNodes, from the cluster's first port: clients', then peers'.
+	// Each kind of port takes a band of maxNodes, from the cluster's first port: HTTP, peers, then SSH.
 	maxNodes = 300
 )
 
@@ -90,10 +90,12 @@ func (l layout) node(o Options, binary string, i int) *process {
 	}
 	name := fmt.Sprintf("n%d", i+1)
 	p := &process{Name: name, URL: "http://" + loopback(l.Port+i), Dir: filepath.Join(o.Dir, name)}
+	p.SSH = loopback(l.Port + 2*maxNodes + i)
 	p.Zone = fmt.Sprintf("z%d", i%l.Replicas+1)
 	p.Command = append([]string{
 		binary, "node", "--name", name, "--zone", p.Zone, "--dir", p.Dir,
 		"--http", loopback(l.Port + i), "--listen", loopback(l.PeerPort + i),
+		"--ssh", p.SSH,
 		"--peers", strings.Join(founders, ","), "--expect", fmt.Sprint(l.Nodes), "--secret-file", secretPath(o.Dir),
 	}, o.NodeFlags...)
 	return p

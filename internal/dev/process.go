@@ -24,6 +24,7 @@ type process struct {
 	PID     int      `json:"pid"`
 	Dir     string   `json:"dir"`
 	Zone    string   `json:"zone"`
+	SSH     string   `json:"ssh"`
 	Command []string `json:"command"`
 
 	cmd    *exec.Cmd

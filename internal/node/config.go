@@ -38,6 +38,7 @@ type Config struct {
 
 	HTTP, PublicURL string
 	TLSCert, TLSKey string
+	SSH             string
 
 	Grace, ReplaceAfter time.Duration
 	Drain               time.Duration
@@ -67,6 +68,7 @@ func (c *Config) Flags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.PublicURL, "public-url", "", "the `URL` at which clients reach it (default: from --advertise and --http)")
 	flags.StringVar(&c.TLSCert, "tls-cert", "", "serve HTTPS with the certificate in this `file`, which is reloaded when it changes")
 	flags.StringVar(&c.TLSKey, "tls-key", "", "the `file` that holds that certificate's key")
+	flags.StringVar(&c.SSH, "ssh", "", "the `address` to listen on for Git over SSH (default: none)")
 }
 
 // SharedFlags defines the keys that are usually the same on every node. `coppice dev` passes them on.

@@ -27,10 +27,12 @@ type front struct {
 	server      *http.Server
 	handler     atomic.Pointer[http.Handler]
 	connections atomic.Int64
+	ssh         *gateway.SSHServer // or nil
+	draining    chan struct{}
 }
 
 func (n *node) listen(context.Context) error {
-	f := &front{}
+	f := &front{draining: make(chan struct{})}
 	f.server = gateway.NewServer(http.HandlerFunc(n.route))
 	f.server.ConnState = func(_ net.Conn, state http.ConnState) {
 		switch state {
@@ -91,6 +93,7 @@ func (n *node) drain() {
 	slog.Info("draining")
 	began := time.Now()
 	wasReady := n.ready.Swap(false)
+	close(n.front.draining)
 	ctx, cancel := context.WithTimeout(context.Background(), n.cfg.Drain+finishTimeout)
 	defer cancel()
 
@@ -101,6 +104,11 @@ func (n *node) drain() {
 	handingOver.Wait()
 	for wasReady && time.Since(began) < n.cfg.Drain && (time.Since(began) < minDrain || n.front.connections.Load() > 0) {
 		time.Sleep(readyPoll)
+	}
+	var finishing sync.WaitGroup
+	defer finishing.Wait()
+	if n.front.ssh != nil {
+		finishing.Go(func() { n.front.ssh.Shutdown(ctx) })
 	}
 	if err := n.front.server.Shutdown(ctx); err != nil {
 		slog.Warn("stopping with requests unfinished", "error", err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 
 	"coppice.dev/coppice/internal/api"
@@ -28,16 +29,36 @@ func (n *node) startGateway(context.Context) error {
 	n.background(nudger.Run)
 
 	gate := gateway.New(gateway.Config{
-		Catalog: n.catalog,
+		Catalog: n.catalog.Catalog,
 		Views:   view.New(n.history, n.catalog),
 		Pusher:  push.New(n.history, push.Config{Limits: packfile.DefaultLimits, ScratchDir: scratch}),
 		Fetcher: fetch.New(n.history, fetch.Config{ScratchDir: scratch}),
 	})
-	handler := api.New(api.Config{Catalog: n.catalog.Catalog, Cluster: n.catalog, Gateway: gate})
+	handler := api.New(api.Config{
+		Catalog: n.catalog.Catalog, Cluster: n.catalog, Gateway: gate,
+		Ledger: n.ledger, Log: n.reflog, Watcher: n.refs, Draining: n.front.draining,
+	})
 	if n.cfg.Roles.Has(cluster.RoleGateway) {
 		handler = gate.Handler(handler)
 	}
 	n.front.handler.Store(&handler)
 	n.onStop(n.drain)
+	if n.cfg.SSH == "" || !n.cfg.Roles.Has(cluster.RoleGateway) {
+		return nil
+	}
+	return n.startSSH(gate)
+}
+
+func (n *node) startSSH(gate *gateway.Gateway) error {
+	server, err := gate.NewSSHServer(n.cfg.Secret)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", n.cfg.SSH)
+	if err != nil {
+		return badKey("ssh", "%w", err)
+	}
+	n.front.ssh = server
+	go server.Serve(listener)
 	return nil
 }

@@ -18,9 +18,11 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/packstore/nodes"
 	"coppice.dev/coppice/internal/quorum"
+	"coppice.dev/coppice/internal/reflog"
 	"coppice.dev/coppice/internal/refstore/shards"
 	"coppice.dev/coppice/internal/rpc"
 )
@@ -49,6 +51,8 @@ type node struct {
 	packNodes *nodes.Client
 	packs     packstore.Store
 	hints     *hint.Client
+	ledger    *ledger.Ledger
+	reflog    *reflog.Log
 	history   *history.Store
 
 	front *front
@@ -68,7 +72,7 @@ func Run(ctx context.Context, cfg *Config) error {
 	defer n.stop()
 	for _, step := range []func(context.Context) error{
 		n.lock, n.listen, n.connect, n.startCatalog, n.startRefs, n.join,
-		n.startPacks, n.startController, n.startWorker, n.startGateway, n.awaitReady, n.serve,
+		n.startPacks, n.startHistory, n.startController, n.startWorker, n.startGateway, n.awaitReady, n.serve,
 	} {
 		if err := step(life); err != nil {
 			fail(err)

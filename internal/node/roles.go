@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/packstore/nodes"
 	"coppice.dev/coppice/internal/quorum"
+	"coppice.dev/coppice/internal/reflog"
 	"coppice.dev/coppice/internal/refstore/shards"
 )
 
@@ -48,16 +49,25 @@ func (n *node) startPacks(context.Context) error {
 			disk.Close()
 		}
 	}
-	memory := n.cfg.CacheMemoryMiB << 20
 	cache, err := packstore.NewCache(packstore.Tiered{Nodes: n.packNodes}, packstore.CacheConfig{
-		MemoryBytes: memory * 2 / 3, Dir: n.path("cache"), DiskBytes: n.cfg.CacheDiskMiB << 20, Self: n.self,
+		MemoryBytes: n.cfg.CacheMemoryMiB << 20 * 2 / 3, // The rest is for objects.
+		Dir:         n.path("cache"), DiskBytes: n.cfg.CacheDiskMiB << 20, Self: n.self,
 	})
 	if err != nil {
 		return fmt.Errorf("opening the cache: %w", err)
 	}
 	n.onStop(func() { cache.Close() })
 	n.packs = cache
-	n.history = history.NewStore(ledger.New(n.refs, n.hints, n.catalog), n.packs, n.hints, memory/3)
+	return nil
+}
+
+// startHistory gives the records and packs their meaning.
+func (n *node) startHistory(context.Context) error {
+	n.ledger = ledger.New(n.refs, n.hints, n.catalog)
+	n.reflog = reflog.New(n.hints, n.catalog)
+	n.ledger.Moved = n.reflog.Note
+	n.background(n.reflog.Run)
+	n.history = history.NewStore(n.ledger, n.packs, n.hints, n.cfg.CacheMemoryMiB<<20/3)
 	return nil
 }
 

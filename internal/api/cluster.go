@@ -1,0 +1,52 @@
+package api
+
+import (
+	"context"
+	"errors"
+
+	"coppice.dev/coppice/internal/catalog"
+	"coppice.dev/coppice/internal/quorum"
+)
+
+// Cluster is what an operator can ask of the nodes. A *catalog.Agent is one.
+type Cluster interface {
+	Status(ctx context.Context) catalog.Status
+	Remove(ctx context.Context, node string) error
+	Recover(ctx context.Context, group string) (survivor string, err error)
+}
+
+// Leaving is a node that has begun to drain.
+type Leaving struct {
+	Node string `json:"node"`
+}
+
+// Recovered is a group that runs again, from the copy on one node.
+type Recovered struct {
+	Group    string `json:"group"`
+	Survivor string `json:"survivor"`
+}
+
+func (s *server) status(ctx context.Context, _ request) (catalog.Status, error) {
+	return s.Cluster.Status(ctx), nil
+}
+
+func (s *server) removeNode(ctx context.Context, r request) (Leaving, error) {
+	name := r.http.PathValue("node")
+	err := s.Cluster.Remove(ctx, name)
+	if errors.Is(err, catalog.ErrNotFound) {
+		return Leaving{}, notFound("there is no node %.100q; `coppice status` lists them", name)
+	}
+	return Leaving{name}, err
+}
+
+func (s *server) recoverGroup(ctx context.Context, r request) (Recovered, error) {
+	group := r.http.PathValue("group")
+	survivor, err := s.Cluster.Recover(ctx, group)
+	switch {
+	case errors.Is(err, catalog.ErrNotFound):
+		return Recovered{}, notFound("there is no group %.100q; `coppice status` lists them", group)
+	case errors.Is(err, quorum.ErrNotStuck), errors.Is(err, quorum.ErrNoSurvivor):
+		return Recovered{}, conflict("%v", err)
+	}
+	return Recovered{group, survivor}, err
+}
