@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/auth"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/hint"
+	"coppice.dev/coppice/internal/land"
 	"coppice.dev/coppice/internal/push"
 )
 
@@ -59,7 +60,9 @@ func (g *Gateway) update(ctx context.Context, t *turn, ch change) []push.Result 
 	ch.updates = allowed
 	var applied []push.Result
 	err := ch.admit(ctx, t)
-	if err == nil {
+	if _, landing := land.Target(allowed[0].Ref); err == nil && landing {
+		applied = []push.Result{g.land(ctx, t, ch)}
+	} else if err == nil {
 		applied = g.apply(ctx, t.call, ch)
 	}
 	for i := range results {
@@ -75,7 +78,13 @@ func (g *Gateway) update(ctx context.Context, t *turn, ch change) []push.Result 
 }
 
 func (ch *change) permit(c *Call, u protocol.Update) error {
+	target, landing := land.Target(u.Ref)
+	if landing {
+		u.Ref = target
+	}
 	switch {
+	case landing && len(ch.updates) > 1:
+		return Problemf(http.StatusUnprocessableEntity, "a change for the landing queue must be pushed on its own")
 	case ch.atomic && len(ch.updates) > 1:
 		return Problemf(http.StatusUnprocessableEntity,
 			"several refs cannot be updated atomically, so nothing was changed; push without --atomic")
@@ -118,4 +127,22 @@ func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
 	}
 	g.Views.Moved(ctx, c.Caller, moved)
 	return results
+}
+
+// land hands a change to the landing queue, and gives up its turn while it waits there.
+func (g *Gateway) land(ctx context.Context, t *turn, ch change) push.Result {
+	c := t.call
+	style, err := land.StyleOf(ch.options)
+	if err != nil {
+		return push.Result{Ref: ch.updates[0].Ref, Err: err}
+	}
+	result := g.Lander.Land(ctx, push.Request{
+		Repo: c.Repo, Pusher: c.Who.Name, User: c.Who.User, Commands: ch.updates, Pack: ch.pack, Received: ch.received,
+		Nearby: func(ctx context.Context) []string { return g.Views.Nearby(ctx, c.Caller) },
+	}, style, t.end)
+	if result.Err == nil && result.Old != result.New {
+		g.Views.Moved(ctx, c.Caller, []protocol.Update{{Ref: result.Ref, Old: result.Old, New: result.New}})
+	}
+	result.Ref = ch.updates[0].Ref
+	return result
 }

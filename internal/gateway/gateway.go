@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/catalog"
 	"coppice.dev/coppice/internal/fetch"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/land"
 	"coppice.dev/coppice/internal/push"
 	"coppice.dev/coppice/internal/view"
 )
@@ -44,6 +45,7 @@ type Config struct {
 	Catalog *catalog.Catalog
 	Views   *view.Views
 	Pusher  *push.Pusher
+	Lander  *land.Lander
 	Fetcher *fetch.Fetcher
 }
 

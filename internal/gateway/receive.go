@@ -3,10 +3,13 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"sync"
 	"time"
 
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/land"
 	"coppice.dev/coppice/internal/push"
 )
 
@@ -51,6 +54,7 @@ func (g *Gateway) report(x *exchange, band *protocol.Sideband, asked protocol.Ca
 	for i, result := range results {
 		report.Results[i].Ref = result.Ref
 		if result.Err == nil {
+			report.Results[i].Actual = tellLanded(band, result)
 			continue
 		}
 		problem := problemFrom(result.Err)
@@ -77,6 +81,22 @@ func (g *Gateway) report(x *exchange, band *protocol.Sideband, asked protocol.Ca
 		return err
 	}
 	return worst
+}
+
+// tellLanded names the commit that a landed change became, and returns the update to report. That is
+// under a name outside refs/heads/, or Git would try to point its tracking ref at a commit that it lacks.
+func tellLanded(band *protocol.Sideband, result push.Result) protocol.Update {
+	branch, landing := land.Target(result.Ref)
+	if !landing {
+		return protocol.Update{}
+	}
+	format := "Landed on %s as %s\n"
+	if result.Old == result.New {
+		format = "Already on %s, as of %s\n"
+	}
+	branch = strings.TrimPrefix(branch, "refs/heads/")
+	_ = band.Progress(fmt.Sprintf(format, branch, result.New)) // Close reports a failure.
+	return protocol.Update{Ref: "refs/landed/" + branch, Old: result.Old, New: result.New}
 }
 
 func reasonOf(err error) push.Reason {

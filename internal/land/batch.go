@@ -9,7 +9,6 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/git/protocol"
-	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/push"
@@ -63,9 +62,6 @@ func (l *Lander) landBatch(ctx context.Context, reader *history.Reader, tickets 
 		Repo: repo, Pusher: last.pusher, User: last.user, Landed: b.landed,
 		Commands: []protocol.Update{{Ref: ref, Old: b.start.ID, New: b.tip}},
 		Pack:     bytes.NewReader(pack), Buffered: true,
-	}
-	if l.config.Hints != nil {
-		req.Hints = func(ref string) []hint.Hint { return l.config.Hints(repo, ref) }
 	}
 	if err = l.config.Pusher.Push(ctx, req)[0].Err; err == nil {
 		swaps.Inc()

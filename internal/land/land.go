@@ -19,7 +19,6 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
-	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/push"
 	"coppice.dev/coppice/internal/refstore"
@@ -77,8 +76,6 @@ type Config struct {
 	// Client and Server connect the gateways. Without them, every change queues on this node.
 	Client *rpc.Client
 	Server *rpc.Server
-	// Hints, if not nil, gives hints to save along with each landing.
-	Hints func(repo *cluster.Repo, ref string) []hint.Hint
 }
 
 // Lander sends changes to their queues, and runs the queues that fall to this node.
@@ -98,13 +95,14 @@ func New(config Config) *Lander {
 
 // Land lands the one command of a request, which is to a ref under refs/for/. The result's Ref is the
 // branch, New is the commit that the change became, and Old is the tip that it landed on. If the
-// change had landed before, or changes nothing, Old and New are equal.
-func (l *Lander) Land(ctx context.Context, req push.Request, style Style) push.Result {
+// change had landed before, or changes nothing, Old and New are equal. It calls checked when the
+// work on this node is over, and only the wait is left.
+func (l *Lander) Land(ctx context.Context, req push.Request, style Style, checked func()) push.Result {
 	start := time.Now()
 	target, _ := Target(req.Commands[0].Ref)
 	c := &change{repo: req.Repo, ref: target, style: style, pusher: req.Pusher, user: req.User, tip: req.Commands[0].New}
 	result := push.Result{Err: l.check(ctx, req, c)}
-	if result.Err == nil {
+	if checked(); result.Err == nil {
 		ctx, cancel := context.WithTimeout(ctx, landWithin)
 		defer cancel()
 		result = l.send(ctx, c)

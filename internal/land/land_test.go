@@ -40,7 +40,7 @@ func (s *site) request(tip object.ID) push.Request {
 }
 
 func (s *site) try(tip object.ID, style Style) push.Result {
-	return s.lander.Land(context.Background(), s.request(tip), style)
+	return s.lander.Land(context.Background(), s.request(tip), style, func() {})
 }
 
 func (s *site) land(tip object.ID, style Style) object.ID {
@@ -89,7 +89,7 @@ func TestStaleChangesAllLandInFewSwaps(t *testing.T) {
 	var clients sync.WaitGroup
 	for _, req := range requests {
 		clients.Go(func() {
-			if err := s.lander.Land(t.Context(), req, Rebase).Err; err != nil {
+			if err := s.lander.Land(t.Context(), req, Rebase, func() {}).Err; err != nil {
 				t.Error(err)
 			}
 		})
