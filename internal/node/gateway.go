@@ -12,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/fetch"
 	"coppice.dev/coppice/internal/gateway"
 	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/land"
 	"coppice.dev/coppice/internal/maintain"
 	"coppice.dev/coppice/internal/push"
 	"coppice.dev/coppice/internal/view"
@@ -28,10 +29,14 @@ func (n *node) startGateway(context.Context) error {
 	n.history.Nudge = nudger.Nudge
 	n.background(nudger.Run)
 
+	pusher := push.New(n.history, push.Config{Limits: packfile.DefaultLimits, ScratchDir: scratch})
 	gate := gateway.New(gateway.Config{
 		Catalog: n.catalog.Catalog,
 		Views:   view.New(n.history, n.catalog),
-		Pusher:  push.New(n.history, push.Config{Limits: packfile.DefaultLimits, ScratchDir: scratch}),
+		Pusher:  pusher,
+		Lander: land.New(land.Config{
+			Store: n.history, Pusher: pusher, Catalog: n.catalog, Client: n.client, Server: n.server,
+		}),
 		Fetcher: fetch.New(n.history, fetch.Config{ScratchDir: scratch}),
 	})
 	handler := api.New(api.Config{
