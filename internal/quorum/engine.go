@@ -77,7 +77,7 @@ func (m *Member) startEngine(how entry) (e *engine, err error) {
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
 	server.Start()
-	return &engine{EtcdServer: server, raft: raftNode(server), peers: etcdhttp.NewPeerHandler(cfg.Logger, server)}, nil
+	return &engine{EtcdServer: server, raft: RaftNode(server), peers: etcdhttp.NewPeerHandler(cfg.Logger, server)}, nil
 }
 
 func (m *Member) engineConfig(how entry) (config.ServerConfig, error) {
@@ -124,10 +124,10 @@ func (m *Member) engineConfig(how entry) (config.ServerConfig, error) {
 
 func peerURL(addr string) string { return "https://" + addr }
 
-// raftNode reaches for a field that etcd does not export. Only the leader's record of each
+// RaftNode reaches for a field that etcd does not export. Only the leader's record of each
 // follower's progress can show that a returning member has lost nothing, and without it every
 // restart would have to cost the group an election.
-func raftNode(server *etcdserver.EtcdServer) raft.Node {
+func RaftNode(server *etcdserver.EtcdServer) raft.Node {
 	field := reflect.ValueOf(server).Elem().FieldByName("r").FieldByName("Node")
 	return *(*raft.Node)(field.Addr().UnsafePointer())
 }

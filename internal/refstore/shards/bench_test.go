@@ -34,8 +34,8 @@ type benchRig struct {
 func newBenchRig(b *testing.B, branches int) *benchRig {
 	slog.SetLogLoggerLevel(slog.LevelError)
 	r := &benchRig{rig: newRig(b, 1, 1, 3), branches: branches}
-	for _, n := range r.groups[1].Nodes {
-		r.gateways = append(r.gateways, NewClient(line{r.rig, n.Client, n.Addr}, r))
+	for i := range 3 {
+		r.gateways = append(r.gateways, r.beside(1, i))
 	}
 	var writers sync.WaitGroup
 	for w := range 500 {
@@ -124,8 +124,8 @@ func BenchmarkPush(b *testing.B) {
 	}
 }
 
-// beside runs pushes at 3,000 a second while others do something again and again.
-func (r *benchRig) beside(b *testing.B, others int, do func(*Client)) {
+// among runs pushes at 3,000 a second while others do something again and again.
+func (r *benchRig) among(b *testing.B, others int, do func(*Client)) {
 	ctx, stop := context.WithCancel(b.Context())
 	var running sync.WaitGroup
 	for i := range others {
@@ -143,9 +143,9 @@ func (r *benchRig) beside(b *testing.B, others int, do func(*Client)) {
 func BenchmarkBystanders(b *testing.B) {
 	r := newBenchRig(b, 300_000)
 	b.Run("quiet", func(b *testing.B) { r.offer(b, 3000, r.gateways) })
-	b.Run("500-racers", func(b *testing.B) { r.beside(b, 500, func(c *Client) { r.update(c, benchKey(0)) }) })
+	b.Run("500-racers", func(b *testing.B) { r.among(b, 500, func(c *Client) { r.update(c, benchKey(0)) }) })
 	b.Run("10-listings", func(b *testing.B) {
-		r.beside(b, 10, func(c *Client) {
+		r.among(b, 10, func(c *Client) {
 			for range c.List(b.Context(), refstore.Range{Kind: refstore.KindRef, Repo: 1, HeadBytes: benchHeadBytes}) { //nolint:revive // It is only load.
 			}
 		})

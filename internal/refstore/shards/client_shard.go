@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -21,7 +22,9 @@ const stallDelay = 100 * time.Millisecond
 type shard struct {
 	id     cluster.ShardID
 	client *Client
-	reads  batcher[*readPart]
+	// local is the shard's replica on this node, if there is one.
+	local atomic.Pointer[replica]
+	reads batcher[*readPart]
 
 	mu sync.Mutex
 	// target is the address of the member to call, if one is known to answer.
@@ -80,8 +83,13 @@ func (s *shard) try(ctx context.Context, addr string, m method, body []byte) (*w
 }
 
 func (s *shard) send(ctx context.Context, addr string, m method, body []byte) (*wire.Reader, bool, error) {
-	req := make(wire.Writer, 0, len(body)+4)
+	req := make(wire.Writer, 0, len(body)+24)
 	req.Uint(uint64(s.id))
+	var word witness
+	if r := s.local.Load(); m.witnessed && r != nil && !r.leads() {
+		word = r.testify()
+	}
+	word.write(&req)
 	req.Fixed(body)
 	call := s.client.calls.Call
 	if m.bulk {

@@ -42,7 +42,7 @@ func TestAReadAsksEachShardOnce(t *testing.T) {
 	}
 	var trips atomic.Int32
 	counting := heldReplies{r.client().calls, func(req []byte) {
-		if isProbe := len(req) == 2; !isProbe {
+		if isProbe := len(req) == 4; !isProbe {
 			trips.Add(1)
 		}
 	}}
@@ -59,8 +59,8 @@ func TestWaitingReadsShareALaterTripAndNeverAnEarlierOne(t *testing.T) {
 	var held, asked atomic.Int32
 	release := make(chan struct{})
 	client.calls = heldReplies{client.calls, func(req []byte) {
-		if len(req) > 2 {
-			asked.Add(int32(req[1]))
+		if len(req) > 4 {
+			asked.Add(int32(req[3]))
 			held.Add(1)
 			<-release
 		}

@@ -3,6 +3,7 @@ package shards
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -46,13 +47,16 @@ func TestACutOffLeaderServesNothing(t *testing.T) {
 	r := newRig(t, 1, 1, 3)
 	f, leader := r.fixture(), r.groups[1].Leader()
 	old := f.Set(f.Key("x"), "old")
-	node := r.groups[1].Nodes[leader]
-	minority, listing := NewClient(line{r, node.Client, node.Addr}, r), f.Range()
+	minority, listing := r.beside(1, leader), f.Range()
 	listing.HeadBytes, listing.Limit = 8, 8
 	for range minority.List(t.Context(), listing) { //nolint:revive // It fills the mirror.
 	}
 
 	heal := r.isolate(1, leader)
+	// For a few hundred milliseconds it still believes that it leads.
+	if err := r.replica(1, leader).barrier(t.Context()); !errors.Is(err, errNotNow) {
+		t.Errorf("a barrier in the minority: %v", err)
+	}
 	f.Set(old.Key, "new")
 	errs := make(chan error)
 	go func() { errs <- minority.Read(t.Context(), refstore.Query{Key: old.Key})[0].Err }()
@@ -76,6 +80,41 @@ func TestACutOffLeaderServesNothing(t *testing.T) {
 	quorumtest.Await(t, "the minority to catch up", func() bool {
 		return string(minority.Read(t.Context(), refstore.Query{Key: old.Key})[0].Value) == "new"
 	})
+}
+
+func TestALeaderIsConfirmedOnlyByAMajorityInItsTerm(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1, 5)
+	at := r.groups[1].Leader()
+	leader, a, b := r.leader(1), r.replica(1, (at+1)%5).testify(), r.replica(1, (at+2)%5).testify()
+	status := leader.raft.Status()
+	a.term, b.term = status.GetTerm(), status.GetTerm()
+	if _, ok := leader.confirm(status, a, b); !ok {
+		t.Error("two followers of four did not confirm the leader")
+	}
+	for name, second := range map[string]witness{
+		"nobody": {}, "the same": a, "itself": leader.testify(), "a stranger": {1, b.term}, "a later term": {b.member, b.term + 1},
+	} {
+		if _, ok := leader.confirm(status, a, second); ok {
+			t.Errorf("one follower and %s confirmed the leader", name)
+		}
+	}
+}
+
+// Gateways that share nodes with members bring their word, and one of them is always on the wrong side.
+func TestGatewaysBesideMembersSeeNothingStale(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1, 3)
+	l := startLoad(t, r, r.beside(1, 0), r.beside(1, 1), r.beside(1, 2))
+	for range 4 {
+		l.progress(100)
+		heal := r.isolate(1, r.groups[1].Leader())
+		l.progress(100)
+		heal()
+	}
+	l.stop()
+	l.failed = slices.DeleteFunc(l.failed, func(err error) bool { return errors.Is(err, refstore.ErrUnavailable) })
+	l.check()
 }
 
 func TestALostReplyIsUnknownAndAnUndeliveredSwapIsResent(t *testing.T) {

@@ -77,13 +77,15 @@ type load struct {
 	failed  []error
 }
 
-func startLoad(t *testing.T, r *rig) *load {
+func startLoad(t *testing.T, r *rig, clients ...*Client) *load {
 	l := &load{t: t, rig: r, began: time.Now()}
 	var workers sync.WaitGroup
 	var stopped atomic.Bool
 	l.stop = func() { stopped.Store(true); workers.Wait() }
 	t.Cleanup(l.stop)
-	clients := []*Client{r.client(), r.client()}
+	if len(clients) == 0 {
+		clients = []*Client{r.client(), r.client()}
+	}
 	for w := range loadWorkers {
 		workers.Go(func() {
 			client, random := clients[w%len(clients)], rand.New(rand.NewPCG(1, uint64(w)))

@@ -9,20 +9,23 @@ import (
 	"coppice.dev/coppice/internal/wire"
 )
 
-// method is a kind of call to a shard. A request is the shard's id and a body; a reply is a heading
-// and a body.
+// method is a kind of call to a shard. A request is the shard's id, a witness and a body; a reply is a
+// heading and a body.
 type method struct {
 	name rpc.Method
 	// bulk replies may be large, and must not delay small ones.
 	bulk bool
+	// witnessed calls are frequent and need a barrier, so a follower's word is worth bringing.
+	witnessed bool
 	// poll is how long a healthy member may hold the call back.
 	poll time.Duration
 }
 
 var (
-	methodRead    = method{name: "refs.read"}
+	methodRead    = method{name: "refs.read", witnessed: true}
 	methodSwap    = method{name: "refs.swap"}
-	methodMirror  = method{name: "refs.mirror"}
+	methodMirror  = method{name: "refs.mirror", witnessed: true}
+	methodWitness = method{name: "refs.witness"}
 	methodScan    = method{name: "refs.scan", bulk: true}
 	methodWatch   = method{name: "refs.watch", bulk: true, poll: watchPoll}
 	methodRaise   = method{name: "refs.raise"}

@@ -34,6 +34,9 @@ var (
 		Name: "coppice_shard_read_keys", Help: "Keys that shared one read of a shard.",
 		Buckets: prometheus.ExponentialBuckets(1, 4, 7),
 	})
+	slowBarriers = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_shard_slow_barriers_total", Help: "Calls that waited for a round of Raft's heartbeats.",
+	})
 	slotsMoved = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_shard_slots_moved_total", Help: "Slots that this node's shard members took over.",
 	})

@@ -10,22 +10,20 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
-	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/raft/v3"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/quorum"
 	"coppice.dev/coppice/internal/refstore"
 )
-
-// barrierTimeout is how long a member waits for a quorum before it says that it has none. It
-// outlasts an election.
-const barrierTimeout = time.Second
 
 // replica serves one shard from one run of its etcd member.
 type replica struct {
 	id     cluster.ShardID
 	member Member
 	etcd   *etcdserver.EtcdServer
+	raft   raft.Node
 	client *Client
 	log    *slog.Logger
 
@@ -38,6 +36,10 @@ type replica struct {
 
 	// reign ends when another leader is known, for what was proposed before may then be lost.
 	reign atomic.Pointer[context.Context]
+
+	confirmations batcher[confirmation]
+	// firstWitness belongs to the one lane of confirmations.
+	firstWitness int
 
 	writers keyQueues
 	commits batcher[*plan]
@@ -53,9 +55,12 @@ type replica struct {
 
 func newReplica(id cluster.ShardID, member Member, etcd *etcdserver.EtcdServer, client *Client) *replica {
 	r := &replica{
-		id: id, member: member, etcd: etcd, client: client, log: slog.With("shard", id),
+		id: id, member: member, etcd: etcd, raft: quorum.RaftNode(etcd), client: client, log: slog.With("shard", id),
 		writers:  keyQueues{queues: map[refstore.Key]*keyQueue{}},
 		scanning: make(chan struct{}, 1), wake: make(chan struct{}, 1),
+	}
+	r.confirmations = batcher[confirmation]{
+		lanes: 1, maxWaiting: maxReaders, maxWeight: maxReaders, work: r.askWitnesses,
 	}
 	r.commits = batcher[*plan]{
 		lanes: commitLanes, maxWaiting: maxShardWriters, maxWeight: commitBytes, work: r.commit,
@@ -77,12 +82,12 @@ func (r *replica) run(ctx context.Context) {
 
 	ctx, cancel := context.WithCancel(ctx)
 	var background sync.WaitGroup
+	r.setOpen(true)
+	defer r.setOpen(false)
 	background.Go(func() { r.trackLeader(ctx) })
 	background.Go(func() { r.keepUp(ctx) })
-	r.setOpen(true)
 	r.awaitEnd(ctx)
 	cancel()
-	r.setOpen(false)
 	background.Wait()
 }
 
@@ -129,22 +134,6 @@ func (r *replica) heading() heading {
 		h.epoch = t.highest
 	}
 	return h
-}
-
-// barrier returns once this member has applied every write that was acknowledged before the call
-// (I4). etcd shares one round of heartbeats among all who are waiting.
-func (r *replica) barrier(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
-	defer cancel()
-	for {
-		err := r.etcd.LinearizableReadNotify(ctx)
-		if err == nil {
-			return nil
-		}
-		if !errors.Is(err, etcderrors.ErrLeaderChanged) {
-			return fmt.Errorf("%w: it cannot reach a quorum", errNotNow)
-		}
-	}
 }
 
 // explain turns an error into one that tells a client what to do next.

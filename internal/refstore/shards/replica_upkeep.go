@@ -151,7 +151,7 @@ func (r *replica) checkQuota(ctx context.Context) error {
 		}
 		// No write gets through the alarm, so there is no turn to take and no swap to delay.
 		if backend.Size() > quota/10*9 && !r.full.Load() {
-			if err := backend.Defrag(); err != nil {
+			if err := r.rewriteDatabase(); err != nil {
 				return err
 			}
 		}
@@ -196,6 +196,13 @@ func (r *replica) defragment(turnRev int64) error {
 	} else if err != nil {
 		return err
 	}
+	return r.rewriteDatabase()
+}
+
+// rewriteDatabase sends readers to other members meanwhile. They would wait for it, and it for them.
+func (r *replica) rewriteDatabase() error {
+	r.setOpen(false)
+	defer r.setOpen(true)
 	backend := r.etcd.Backend()
 	began, before := time.Now(), backend.Size()
 	if err := backend.Defrag(); err != nil {

@@ -37,7 +37,7 @@ func (r *replica) look(mode mvcc.ReadTxMode, rev int64, see func(view) error) er
 	r.reading.RLock()
 	defer r.reading.RUnlock()
 	if !r.open {
-		return fmt.Errorf("%w: it is stopping", errNotNow)
+		return fmt.Errorf("%w: it is stopping, or defragmenting", errNotNow)
 	}
 	v := view{txn: r.etcd.KV().Read(mode, traceutil.TODO()), rev: rev}
 	defer v.txn.End()

@@ -88,10 +88,13 @@ func (r *rig) leader(id cluster.ShardID) (found *replica) {
 }
 
 func (r *rig) replica(id cluster.ShardID, i int) *replica {
+	return r.beside(id, i).shard(id).local.Load()
+}
+
+// beside returns the client of the gateway that shares a node with a member.
+func (r *rig) beside(id cluster.ShardID, i int) *Client {
 	server, _ := r.servers.Load(r.groups[id].Nodes[i].ID)
-	server.(*Server).mu.RLock()
-	defer server.(*Server).mu.RUnlock()
-	return server.(*Server).replicas[id]
+	return server.(*Server).client
 }
 
 // client returns the client of a new gateway.

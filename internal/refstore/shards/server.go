@@ -3,7 +3,6 @@ package shards
 import (
 	"context"
 	"fmt"
-	"sync"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
@@ -25,23 +24,19 @@ type Member interface {
 }
 
 // Server answers for the shards that one node hosts.
-type Server struct {
-	client *Client
-
-	mu       sync.RWMutex
-	replicas map[cluster.ShardID]*replica
-}
+type Server struct{ client *Client }
 
 // handler reads a request's body from in, and appends the reply's to out.
 type handler func(r *replica, ctx context.Context, in *wire.Reader, out *wire.Writer) error
 
-// NewServer registers the handlers. The client is how a shard takes slots from another.
+// NewServer registers the handlers. The client must be the node's own.
 func NewServer(calls *rpc.Server, client *Client) *Server {
-	s := &Server{client: client, replicas: map[cluster.ShardID]*replica{}}
+	s := &Server{client: client}
 	for m, h := range map[method]handler{
 		methodRead:    (*replica).serveRead,
 		methodSwap:    (*replica).serveSwap,
 		methodMirror:  (*replica).serveMirror,
+		methodWitness: (*replica).serveWitness,
 		methodScan:    (*replica).serveScan,
 		methodWatch:   (*replica).serveWatch,
 		methodRaise:   (*replica).serveRaise,
@@ -60,9 +55,10 @@ func NewServer(calls *rpc.Server, client *Client) *Server {
 func (s *Server) serve(ctx context.Context, h handler, req []byte) ([]byte, error) {
 	in := wire.NewReader(req)
 	id := cluster.ShardID(in.Uint())
-	s.mu.RLock()
-	r := s.replicas[id]
-	s.mu.RUnlock()
+	if w := readWitness(in); w != (witness{}) {
+		ctx = context.WithValue(ctx, witnessKey{}, w)
+	}
+	r := s.client.shard(id).local.Load()
 	if r == nil {
 		return nil, fmt.Errorf("%w: shard %d is not running here", errNotNow, id)
 	}
@@ -98,13 +94,8 @@ func (s *Server) Run(ctx context.Context, id cluster.ShardID, member Member) {
 
 // host serves from one replica for as long as its etcd is the member's.
 func (s *Server) host(ctx context.Context, r *replica) {
-	s.mu.Lock()
-	s.replicas[r.id] = r
-	s.mu.Unlock()
+	local := &s.client.shard(r.id).local
+	local.Store(r)
 	r.run(ctx)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.replicas[r.id] == r {
-		delete(s.replicas, r.id)
-	}
+	local.CompareAndSwap(r, nil)
 }

@@ -56,9 +56,8 @@ func TestFollowersTakeTurnsToGiveSpaceBack(t *testing.T) {
 	if a, b := first.etcd.Backend().Size(), second.etcd.Backend().Size(); a > small || b < small {
 		t.Errorf("the member whose turn it was has %d bytes, and the other %d", a, b)
 	}
-	node := r.groups[1].Nodes[(leader+1)%3]
 	r.cut.Store(r.groups[1].Nodes[leader].Addr, true)
-	f.Store = NewClient(line{r, node.Client, node.Addr}, r)
+	f.Store = r.beside(1, (leader+1)%3)
 	f.Same(f.List(f.Range()), kept, 0)
 }
 
