@@ -1,0 +1,73 @@
+// Package model checks the fence with Spin, over every interleaving of a few writers and workers.
+package model
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var states = regexp.MustCompile(`\d+ states, stored`)
+
+// violated searches all the states of a model, and reports whether one fails its assertion.
+func violated(t *testing.T, model string, defines ...string) bool {
+	t.Helper()
+	source, err := os.ReadFile(model)
+	if err != nil {
+		t.Fatal(err)
+	}
+	dir := t.TempDir()
+	if err := os.WriteFile(filepath.Join(dir, model), source, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	var out []byte
+	for _, command := range [][]string{
+		append(append([]string{"spin"}, defines...), "-a", model),
+		{"cc", "-O1", "-w", "-DSAFETY", "-o", "pan", "pan.c"},
+		{"./pan", "-E", "-n", "-m100000"}, // -E: a process that never ends has crashed, which is allowed
+	} {
+		cmd := exec.CommandContext(t.Context(), command[0], command[1:]...)
+		cmd.Dir = dir
+		if out, err = cmd.CombinedOutput(); err != nil {
+			t.Fatalf("%s: %v (`make test` installs Spin)\n%s", strings.Join(command, " "), err, out)
+		}
+	}
+	report := string(out)
+	if strings.Contains(report, "assertion violated") {
+		return true
+	}
+	if !strings.Contains(report, "errors: 0") || strings.Contains(report, "Search not completed") ||
+		strings.Contains(report, "depth too small") {
+		t.Fatalf("the search was not complete:\n%s", report)
+	}
+	t.Log(states.FindString(report))
+	return false
+}
+
+func TestTheFenceHoldsAndNeedsEachOfItsParts(t *testing.T) {
+	for model, safeguards := range map[string][]string{
+		"reclaim.pml": {"PACK_FLOOR", "LINE_FLOOR", "UNMARKING", "HOLD_CHECK", "SPARING_WRITING", "BIRTH_CHECK"},
+		"names.pml":   {"NAME_FLOOR", "UNMARKING"},
+	} {
+		t.Run(model, func(t *testing.T) {
+			t.Parallel()
+			if violated(t, model) {
+				t.Errorf("the protocol is unsafe; to see how: spin -run -E %s; spin -t -p %[1]s", model)
+			}
+			if !violated(t, model, "-DSHOW_PROGRESS") {
+				t.Error("the model is safe only because it never reclaims anything")
+			}
+		})
+		for _, safeguard := range safeguards {
+			t.Run(model+"/WITHOUT_"+safeguard, func(t *testing.T) {
+				t.Parallel()
+				if !violated(t, model, "-DWITHOUT_"+safeguard) {
+					t.Error("the model does not notice that the safeguard is gone")
+				}
+			})
+		}
+	}
+}
