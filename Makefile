@@ -4,13 +4,13 @@ LINTER_VERSION := v2.15.0
 LINTER         := bin/tools/golangci-lint-$(LINTER_VERSION)/golangci-lint
 FUZZTIME       ?= 20s
 
-.PHONY: build test lint format long fuzz help
+.PHONY: build test lint format long fuzz spin help
 
 build: ## Build bin/coppice.
 	go build -o bin/coppice ./cmd/coppice
 
 # End-to-end tests run a binary that Go's test cache does not know about, hence -count=1.
-test: lint ## Lint, then run every test with the race detector.
+test: lint spin ## Lint, then run every test with the race detector.
 	go test -race -count=1 -timeout=60m ./...
 
 lint: $(LINTER) ## Check formatting, vet, the linters and import layering.
@@ -34,3 +34,7 @@ help: ## List these targets.
 # Tools are installed by version, outside go.mod, so that they add nothing to the product's dependencies.
 $(LINTER):
 	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINTER_VERSION)
+
+# Spin checks the model in test/model.
+spin:
+	command -v spin || { apt-get update -qq && apt-get install -y -qq spin; }

@@ -26,7 +26,7 @@ Start with "coppice dev". The commands that administer a cluster read COPPICE_UR
 		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
 	})
 	root.AddCommand(
-		devCommand(), nodeCommand(), statusCommand(), recoverCommand(),
+		devCommand(), nodeCommand(), statusCommand(), recoverCommand(), fsckCommand(),
 		repoCommand(), policyCommand(), tokenCommand(), keyCommand(), trustCommand(),
 		refCommand(), watchCommand(),
 		benchCommand(), versionCommand(),

@@ -132,6 +132,16 @@ paths:
       responses:
         "200": { description: The stream, content: { text/event-stream: { schema: { type: string } } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/repos/{repo}/fsck:
+    parameters: [{ $ref: "#/components/parameters/repo" }]
+    post:
+      operationId: checkRepo
+      summary: Prove every tip closed and every pack readable (admin)
+      responses:
+        "200":
+          description: A line of JSON about once a second. The last is `done`, and is the verdict.
+          content: { application/x-ndjson: { schema: { $ref: "#/components/schemas/Check" } } }
+        default: { $ref: "#/components/responses/Error" }
 
   /api/v1/tokens:
     get:
@@ -315,6 +325,21 @@ components:
       content: { application/json: { schema: { $ref: "#/components/schemas/Update" } } }
 
   schemas:
+    Check:
+      type: object
+      properties:
+        done: { type: boolean }
+        ok: { type: boolean }
+        refs: { type: integer }
+        objects: { type: integer }
+        packs: { type: integer }
+        bytes: { type: integer }
+        short_packs: { type: integer, description: "Readable, but with fewer sound copies than they should have" }
+        failures: { $ref: "#/components/schemas/Findings" }
+        warnings: { $ref: "#/components/schemas/Findings" }
+    Findings:
+      type: array
+      items: { type: object, properties: { ref: { type: string }, message: { type: string } } }
     Health: { type: string, enum: [healthy, degraded, down, stuck] }
     Status:
       type: object

@@ -37,6 +37,7 @@ func (s *server) routes() []route {
 		{"GET /api/v1/repos/{repo}/log/refs/{ref...}", auth.Read, document(s.readLog)},
 		{"POST /api/v1/repos/{repo}/restore", auth.Write, document(s.restoreRef)},
 		{"GET /api/v1/repos/{repo}/events", auth.Read, s.streamEvents},
+		{"POST /api/v1/repos/{repo}/fsck", auth.Admin, s.checkRepo},
 
 		{"GET /api/v1/tokens", auth.Admin, s.listCredentials(auth.KindToken)},
 		{"POST /api/v1/tokens", auth.Admin, s.createCredential(auth.KindToken)},

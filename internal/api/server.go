@@ -13,6 +13,7 @@ import (
 
 	"coppice.dev/coppice/internal/auth"
 	"coppice.dev/coppice/internal/catalog"
+	"coppice.dev/coppice/internal/fsck"
 	"coppice.dev/coppice/internal/gateway"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/reflog"
@@ -28,6 +29,7 @@ const (
 // Config is what the API stands on.
 type Config struct {
 	Catalog *catalog.Catalog
+	Checker *fsck.Checker
 	Cluster Cluster
 	Gateway *gateway.Gateway
 	Ledger  *ledger.Ledger

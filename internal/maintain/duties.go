@@ -95,7 +95,7 @@ func (w *Worker) do(ctx context.Context, duty cluster.ShardID) {
 		s := &steward{Worker: w, shard: duty}
 		defer s.forgetMetrics()
 		running.Go(func() { repeat(ctx, "sweep", s.sweep) })
-		running.Go(func() { repeat(ctx, "survey", s.survey) })
+		running.Go(func() { repeat(ctx, "survey", s.surveyAndRest) })
 	}
 	running.Wait()
 }

@@ -58,29 +58,39 @@ func (t *retirement) round(ctx context.Context) (time.Duration, error) {
 	return rest, t.markUnused(ctx, u)
 }
 
-// scan fails unless it has seen every record of every slot.
-func (t *retirement) scan(ctx context.Context) (*uses, error) {
-	u := &uses{
-		floors: map[cluster.Slot]refstore.Fence{}, borrowed: map[line.ID]bool{}, directories: map[uint64]bool{},
-	}
-	grace := t.pace().grace
-	for _, shard := range shardsOf(t.Catalog.State()) {
-		floors, err := t.Refs.Survey(ctx, shard, refstore.AnyKind, func(e refstore.Entry) error {
+func (t *retirement) scan(ctx context.Context) (u *uses, err error) {
+	u = &uses{borrowed: map[line.ID]bool{}, directories: map[uint64]bool{}}
+	state := t.Catalog.State()
+	u.floors, err = surveyAll(ctx, t.Refs, state, func(r *ledger.Record) error {
+		u.add(r, state.Grace)
+		return nil
+	})
+	return u, err
+}
+
+// surveyAll visits every record of every slot, or fails. It returns each slot's floor as it was when
+// its records were seen.
+func surveyAll(
+	ctx context.Context, refs refstore.Store, state *cluster.State, visit func(*ledger.Record) error,
+) (map[cluster.Slot]refstore.Fence, error) {
+	all := map[cluster.Slot]refstore.Fence{}
+	for _, shard := range shardsOf(state) {
+		floors, err := refs.Survey(ctx, shard, refstore.AnyKind, func(e refstore.Entry) error {
 			r, err := ledger.Decode(e)
-			if err == nil {
-				u.add(r, grace)
+			if err != nil {
+				return err
 			}
-			return err
+			return visit(r)
 		})
 		if err != nil {
-			return u, err
+			return nil, err
 		}
-		maps.Copy(u.floors, floors)
+		maps.Copy(all, floors)
 	}
-	if len(u.floors) < cluster.Slots {
-		return u, fmt.Errorf("slots moved during the scan: %w", ledger.ErrOutdated)
+	if len(all) < cluster.Slots {
+		return nil, fmt.Errorf("slots moved during the survey: %w", ledger.ErrOutdated)
 	}
-	return u, nil
+	return all, nil
 }
 
 func (u *uses) add(r *ledger.Record, grace time.Duration) {

@@ -87,18 +87,23 @@ func (s *steward) survey(ctx context.Context) (time.Duration, error) {
 	if sum.behind {
 		return 0, failure
 	}
-	s.awaitChange(ctx, state, pace.rest(sum.scanned, s.shards()))
-	return 0, failure
+	return pace.rest(sum.scanned, s.shards()), failure
 }
 
-// awaitChange waits out a rest, unless a node is given up on or told to leave meanwhile.
-func (s *steward) awaitChange(ctx context.Context, since *cluster.State, rest time.Duration) {
+// surveyAndRest cuts the rest short if a pack node comes, is given up on or is told to leave.
+func (s *steward) surveyAndRest(ctx context.Context) (time.Duration, error) {
+	since := s.Catalog.State()
+	rest, err := s.survey(ctx)
+	if err != nil {
+		return rest, err
+	}
 	same := func(a, b cluster.Node) bool { return a.ID == b.ID }
 	for end := time.Now().Add(rest); time.Now().Before(end) && sleep(ctx, min(time.Until(end), rollCall)); {
 		if !slices.EqualFunc(s.Catalog.State().PackNodes(), since.PackNodes(), same) {
-			return
+			break
 		}
 	}
+	return 0, nil
 }
 
 func (s *steward) newCensus(inv *inventory) *census {

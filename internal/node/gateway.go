@@ -10,6 +10,7 @@ import (
 	"coppice.dev/coppice/internal/api"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/fetch"
+	"coppice.dev/coppice/internal/fsck"
 	"coppice.dev/coppice/internal/gateway"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/land"
@@ -41,7 +42,8 @@ func (n *node) startGateway(context.Context) error {
 	})
 	handler := api.New(api.Config{
 		Catalog: n.catalog.Catalog, Cluster: n.catalog, Gateway: gate,
-		Ledger: n.ledger, Log: n.reflog, Watcher: n.refs, Draining: n.front.draining,
+		Checker: fsck.New(n.history, n.packNodes, n.catalog),
+		Ledger:  n.ledger, Log: n.reflog, Watcher: n.refs, Draining: n.front.draining,
 	})
 	if n.cfg.Roles.Has(cluster.RoleGateway) {
 		handler = gate.Handler(handler)

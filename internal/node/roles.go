@@ -83,15 +83,7 @@ func (n *node) startWorker(context.Context) error {
 
 // startController stands by to control the cluster, should this node come to lead the root group.
 func (n *node) startController(context.Context) error {
-	storage := catalog.Storage{Balance: n.refs.Balance, Drained: n.drained}
+	storage := catalog.Storage{Balance: n.refs.Balance, Drained: maintain.NewDrains(n.refs, n.catalog).Drained}
 	n.background(func(ctx context.Context) { n.catalog.Control(ctx, storage) })
 	return nil
-}
-
-func (n *node) drained(ctx context.Context, leaving cluster.Node) bool {
-	if !leaving.Roles.Has(cluster.RolePacks) {
-		return true
-	}
-	usage, err := n.packNodes.Usage(ctx, leaving.ID)
-	return err == nil && usage.Packs == 0
 }

@@ -1,0 +1,74 @@
+package maintain
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/line"
+	"coppice.dev/coppice/internal/refstore"
+)
+
+var errStillNeeded = errors.New("a record still lists the node")
+
+// Drains says when repair has finished moving packs off a leaving node. Its disk cannot: a copy
+// stays there until the pack itself goes.
+type Drains struct {
+	refs    refstore.Store
+	catalog cluster.Catalog
+
+	mu sync.Mutex
+	// leaving holds, for each node, an epoch that began after it was told to leave, and when to look next.
+	leaving map[cluster.NodeID]beginning
+}
+
+// NewDrains returns a Drains that has been asked about no node.
+func NewDrains(refs refstore.Store, catalog cluster.Catalog) *Drains {
+	return &Drains{refs: refs, catalog: catalog, leaving: map[cluster.NodeID]beginning{}}
+}
+
+// Drained reports whether no line has a pack on a leaving node, and no write under way can give it
+// one. It may be asked often; it looks only as often as a survey would.
+func (d *Drains) Drained(ctx context.Context, node cluster.Node) bool {
+	if !node.Roles.Has(cluster.RolePacks) {
+		return true
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	next, known := d.leaving[node.ID]
+	if !known {
+		if epoch, err := d.catalog.AdvanceEpoch(ctx); err == nil {
+			d.leaving[node.ID] = beginning{epoch, time.Now().Add(pace{}.trail())}
+		}
+		return false
+	}
+	if time.Now().Before(next.at) {
+		return false
+	}
+	records := 0
+	err := d.refs.Raise(ctx, refstore.Fence{Packs: next.epoch})
+	if err == nil {
+		_, err = surveyAll(ctx, d.refs, d.catalog.State(), func(r *ledger.Record) error {
+			if records++; needs(r, node.ID, next.epoch) {
+				return errStillNeeded
+			}
+			return nil
+		})
+	}
+	d.leaving[node.ID] = beginning{next.epoch, time.Now().Add(pace{}.rest(records, 1))}
+	return err == nil
+}
+
+// needs reports whether a record keeps history on a node, or holds a write that may have chosen it.
+func needs(r *ledger.Record, id cluster.NodeID, leftBefore cluster.Epoch) bool {
+	if r.Kind == ledger.Writing {
+		return r.Packs[0].Name.Epoch < leftBefore
+	}
+	return r.Line != nil && slices.ContainsFunc(r.Line.Packs, func(k line.Pack) bool {
+		return slices.Contains(k.Nodes, id)
+	})
+}
