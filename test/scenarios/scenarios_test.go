@@ -5,6 +5,8 @@ package scenarios
 import (
 	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -41,6 +43,7 @@ var commands = map[string]func(ts *testscript.TestScript, negated bool, args []s
 func TestScripts(t *testing.T) {
 	t.Parallel()
 	shared := devcluster.Start(t)
+	bin := boundedGit(t)
 	var repos atomic.Int32
 	testscript.RunT(scriptT{t}, testscript.Params{
 		Dir:  "testdata",
@@ -50,11 +53,27 @@ func TestScripts(t *testing.T) {
 			env.Values[worldKey{}] = w
 			env.Vars = append(env.Vars, gitEnv...)
 			env.Setenv("HOME", env.WorkDir)
+			env.Setenv("PATH", bin+":"+env.Getenv("PATH"))
 			w.export(env.Setenv)
 			_, err := shared.Coppice("repo", "create", w.repo)
 			return err
 		},
 	})
+}
+
+// boundedGit returns a folder whose git may take 2 GiB. A malformed answer can make stock Git
+// allocate without end, and that must fail one script and not the machine.
+func boundedGit(t *testing.T) string {
+	dir := t.TempDir()
+	git, err := exec.LookPath("git")
+	if err == nil {
+		script := fmt.Appendf(nil, "#!/bin/sh\nulimit -d %d\nexec '%s' \"$@\"\n", 2<<20, git)
+		err = os.WriteFile(filepath.Join(dir, "git"), script, 0o755)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return dir
 }
 
 // export tells the script where its repository is.

@@ -25,6 +25,7 @@ const (
 	// postBufferBytes is the size above which Git probes the server, and then sends in chunks.
 	postBufferBytes = 1<<20 - 64<<10
 	readBufferBytes = 32 << 10
+	maxPooledBytes  = 256 << 10
 	dialTimeout     = 2 * time.Second
 )
 
@@ -62,7 +63,9 @@ func (s *Session) Node() string { return s.urls[s.at].Host }
 // Close ends the command. The session and all that it returned must not be used again.
 func (s *Session) Close() {
 	s.hangUp()
-	sessions.Put(s)
+	if s.body.Cap()+s.unzipped.Cap() <= maxPooledBytes {
+		sessions.Put(s)
+	}
 }
 
 func (s *Session) hangUp() {
