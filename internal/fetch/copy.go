@@ -49,6 +49,11 @@ type stretch struct {
 func (s *session) planCopy(ctx context.Context) (*plan, error) {
 	if s.boundary != nil {
 		clear(s.gap.covered) // a shallow client's haves prove nothing about prefixes
+		for _, root := range s.boundary.lifted {
+			if err := s.gap.need(ctx, root.Line, root.Needs); err != nil {
+				return nil, err
+			}
+		}
 	}
 	if err := s.includeTagsOfGap(ctx); err != nil {
 		return nil, err

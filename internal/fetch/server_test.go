@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"strings"
 	"sync"
 
@@ -74,7 +73,7 @@ func (w *world) advertise(ctx context.Context, packets *protocol.Writer, version
 	if version == 2 {
 		protocol.WriteCapabilities(packets, protocol.Capabilities{"ls-refs", fetch.CapabilityV2})
 	} else {
-		a := protocol.NewAdvertiser(packets, append(slices.Clone(fetch.CapabilitiesV0), "symref=HEAD:"+trunk))
+		a := protocol.NewAdvertiser(packets, fetch.CapabilitiesV0)
 		for _, ref := range w.listing(ctx) {
 			a.Ref(ref)
 		}

@@ -103,7 +103,7 @@ func (w *world) compact(ref string) []line.Pack {
 		w.t.Fatal(err)
 	}
 	must(draft.Commit())
-	must(worker.Rewrite(ctx, l.Name, l.Packs, draft))
+	must(worker.Rewrite(ctx, ledger.Rewrite{Line: l.Name, Run: l.Packs}, draft))
 	return l.Packs
 }
 

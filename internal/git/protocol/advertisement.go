@@ -72,7 +72,8 @@ func (a *Advertiser) line(id object.ID, name, target string) {
 	if !a.started {
 		a.started = true
 		a.w.text("\x00", strings.Join(a.capabilities, " "))
-		if target != "" {
+		// Told of two, Git before 2.40.1 loops until it has used all the client's memory.
+		if target != "" && !a.capabilities.Has("symref") {
 			a.w.text(" symref=", name, ":", target)
 		}
 	}
