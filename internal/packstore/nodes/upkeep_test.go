@@ -122,7 +122,7 @@ func TestListingPagesThroughOneSlotAndSurvivesARestart(t *testing.T) {
 	n.Start()
 	var after packstore.Name
 	for page := range slices.Chunk(want, 2) {
-		if got, err := n.Packs.List(t.Context(), n.ID, cluster.Slots-2, after, 2); !slices.Equal(got, page) {
+		if got, err := n.Packs.List(t.Context(), n.ID, []cluster.Slot{cluster.Slots - 2}, after, 2); !slices.Equal(got, page) {
 			t.Fatalf("got %v, %v; want %v", got, err, page)
 		}
 		after = page[len(page)-1].Name
