@@ -55,18 +55,17 @@ func (s *session) findBoundary(ctx context.Context) (*boundary, error) {
 		var err error
 		b.lifted, err = s.shallowRoots(ctx)
 		return b, err
+	}
+	starts, err := s.wantedCommits(ctx)
+	switch {
+	case err != nil:
+		return nil, err
 	case args.Depth > 0 && args.DeepenRelative:
-		starts, err := s.shallowRoots(ctx)
-		if err != nil {
+		if starts, err = s.shallowRootsBelow(ctx, starts); err != nil {
 			return nil, err
 		}
 		return b, b.drawAtDepth(ctx, starts, args.Depth+1)
-	}
-	starts, err := s.wantedCommits(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if args.Depth > 0 {
+	case args.Depth > 0:
 		return b, b.drawAtDepth(ctx, starts, args.Depth)
 	}
 	excluded, err := s.excludedHistory(ctx)
@@ -198,6 +197,23 @@ func (s *session) shallowRoots(ctx context.Context) (roots []history.Root, err e
 		return roots, search.failure
 	}
 	return roots, nil
+}
+
+// shallowRootsBelow is the part of the client's boundary that some commits reach.
+func (s *session) shallowRootsBelow(ctx context.Context, tips []history.Root) (below []history.Root, err error) {
+	roots, err := s.shallowRoots(ctx)
+	if err != nil {
+		return nil, err
+	}
+	wanted := newAncestry(tips, nil)
+	for _, root := range roots {
+		if reached, err := wanted.reaches(ctx, root); err != nil {
+			return nil, err
+		} else if reached {
+			below = append(below, root)
+		}
+	}
+	return below, nil
 }
 
 // excludedHistory resolves the names of --shallow-exclude, which come as the user typed them.

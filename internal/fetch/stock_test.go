@@ -2,6 +2,7 @@ package fetch_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -57,8 +58,9 @@ func (tw *twins) mirror() {
 func state(r *gittest.Repo) string {
 	shallow, _ := os.ReadFile(filepath.Join(r.Dir, ".git", "shallow"))
 	objects := strings.Fields(r.Run("rev-list", "--objects", "--no-object-names", "--remotes"))
-	return fmt.Sprintf("%s\nshallow %v\n%v", r.Run("for-each-ref", "refs/remotes"),
-		slices.Sorted(strings.FieldsSeq(string(shallow))), slices.Sorted(slices.Values(objects)))
+	slices.Sort(objects)
+	return fmt.Sprintf("%s\nshallow %v\n%d objects, %x", r.Run("for-each-ref", "refs/remotes"),
+		slices.Sorted(strings.FieldsSeq(string(shallow))), len(objects), sha256.Sum256(fmt.Append(nil, objects)))
 }
 
 func (tw *twins) fetch(args ...string) {
@@ -80,7 +82,6 @@ func (tw *twins) fetchAtRandom(shallow bool) {
 		args = append(args, strings.TrimPrefix(pick(tw.world, tw.refs("refs/heads/")), "refs/heads/"))
 	}
 	if shallow {
-		// Git's server sees any commit that it still has on disk, and Coppice only what a record names.
 		switch tw.rand.IntN(8) {
 		case 0, 1, 2:
 			args = append(args, fmt.Sprint("--depth=", 1+tw.rand.IntN(4)))
