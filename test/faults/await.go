@@ -1,0 +1,117 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/test/faults/rig"
+	"coppice.dev/coppice/test/faults/workload"
+)
+
+const pollInterval = 200 * time.Millisecond
+
+// broke records a violation that ends the run.
+func (r *run) broke(rule string, err error) error {
+	if err == nil || r.ctx.Err() != nil {
+		return r.ctx.Err()
+	}
+	r.say("VIOLATION %s: %v", rule, err)
+	r.log.Violation(rule, "%v", err)
+	return errBroken
+}
+
+// await polls until check passes, and returns its last complaint if patience runs out first.
+func (r *run) await(patience time.Duration, check func() error) error {
+	for deadline := time.Now().Add(patience); ; time.Sleep(pollInterval) {
+		err := check()
+		if err == nil || r.ctx.Err() != nil {
+			return err
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("after %v: %w", patience, err)
+		}
+	}
+}
+
+// revive starts nodes that stopped by themselves, as a service manager would.
+func (r *run) revive() (err error) {
+	for _, n := range r.cluster.Nodes {
+		if !n.Died() {
+			continue
+		}
+		if r.say("%s stopped by itself", n); !r.excused[n] {
+			r.log.Violation("alive", "%s stopped by itself: %s", n, n.LastWords())
+		}
+		time.Sleep(time.Second)
+		err = errors.Join(err, n.Start())
+	}
+	return err
+}
+
+// awaitHealth waits until every node is ready and `coppice status` is content.
+func (r *run) awaitHealth() error {
+	return r.broke("recovery", r.await(r.Patience, func() error {
+		if err := r.revive(); err != nil {
+			return err
+		}
+		if err := each(r.cluster.Nodes, ready); err != nil {
+			return err
+		}
+		status, err := r.cluster.Status(r.ctx, r.cluster.Nodes[0])
+		if err == nil && status.Health != "healthy" {
+			err = fmt.Errorf("the status is %+v", status)
+		}
+		return err
+	}))
+}
+
+func (r *run) awaitReady(n *rig.Node) error {
+	return r.broke("recovery", r.await(r.Patience, func() error { return ready(n) }))
+}
+
+func ready(n *rig.Node) error {
+	if !workload.Ready(n.URL) {
+		return fmt.Errorf("%s is not ready: %s", n, n.LastWords())
+	}
+	return nil
+}
+
+// recover waits until the cluster is whole, and works through every node.
+func (r *run) recover() error {
+	if err := r.awaitHealth(); err != nil {
+		return err
+	}
+	return r.broke("recovery", r.load.AwaitProgress(r.ctx, urls(r.cluster.Nodes)))
+}
+
+// awaitMajority waits until the cluster works through every node but the victims.
+func (r *run) awaitMajority(victims []*rig.Node) error {
+	return r.broke("progress", r.load.AwaitProgress(r.ctx, urls(r.others(victims))))
+}
+
+// awaitRepair waits until `coppice fsck` finds every copy in place. Until then, harming another disk
+// would be a fault of the majority.
+func (r *run) awaitRepair() error {
+	return r.broke("repair", r.await(3*r.Patience, func() error {
+		ctx, cancel := context.WithTimeout(r.ctx, 3*r.Patience)
+		defer cancel()
+		if err := r.revive(); err != nil {
+			return err
+		}
+		_, err := r.cluster.Coppice(ctx, r.cluster.Nodes[0], "fsck", repo)
+		return err
+	}))
+}
+
+func (r *run) others(victims []*rig.Node) []*rig.Node {
+	return slices.DeleteFunc(slices.Clone(r.cluster.Nodes), func(n *rig.Node) bool { return slices.Contains(victims, n) })
+}
+
+// linger lets between one and three grace periods pass.
+func (r *run) linger() { time.Sleep(r.Grace + time.Duration(r.random.Int64N(int64(2*r.Grace)))) }
+
+// blink lets a moment pass, so that the next step falls anywhere in what the last one set off.
+func (r *run) blink() { time.Sleep(time.Duration(r.random.Int64N(int64(1500 * time.Millisecond)))) }

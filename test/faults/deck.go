@@ -1,0 +1,57 @@
+package faults
+
+import (
+	"fmt"
+	"slices"
+)
+
+// fault is one episode. It leaves every node running and the network whole.
+type fault struct {
+	name string
+	play func(*run) error
+	// needsDisks says that nodes must have file systems of their own.
+	needsDisks bool
+}
+
+// faults lists every fault: each harm to a minority alone, two harms together, and the scenarios.
+func faults() (all []fault) {
+	for _, h := range slices.Concat(networkHarms, machineHarms) {
+		all = append(all, fault{h.name, func(r *run) error { return r.harmMinority(h) }, h.needsDisks})
+	}
+	return append(all,
+		fault{name: "combined", play: (*run).combine},
+		fault{name: "cut-and-wipe", play: func(r *run) error { return r.harmMinority(isolate, emptyDisk) }},
+		fault{name: "one-link", play: (*run).cutOneLink},
+		fault{name: "amnesia", play: (*run).amnesia},
+		fault{name: "majority", play: (*run).loseMajority},
+		fault{name: "blackout", play: (*run).blackout},
+		fault{name: "rolling", play: (*run).rollingRestart},
+		fault{name: "resize", play: func(r *run) error { return r.resize(false) }},
+		fault{name: "resize-crash", play: func(r *run) error { return r.resize(true) }},
+		fault{name: "replace", play: (*run).replace},
+	)
+}
+
+// Names lists the faults that Config.Faults may name.
+func Names() (names []string) {
+	for _, f := range faults() {
+		names = append(names, f.name)
+	}
+	return names
+}
+
+// deck returns the faults of a run. One that is named twice is played twice as often.
+func (r *run) deck() (deck []fault, err error) {
+	all := slices.DeleteFunc(faults(), func(f fault) bool { return f.needsDisks && !r.Cluster.Disks })
+	if len(r.Faults) == 0 {
+		return all, nil
+	}
+	for _, name := range r.Faults {
+		i := slices.IndexFunc(all, func(f fault) bool { return f.name == name })
+		if i < 0 {
+			return nil, fmt.Errorf("%q is no fault, or needs nodes with disks of their own", name)
+		}
+		deck = append(deck, all[i])
+	}
+	return deck, nil
+}

@@ -1,0 +1,189 @@
+package judge
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+	"golang.org/x/sync/errgroup"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/test/faults/record"
+)
+
+const (
+	// familyDepth is how many parts of their names the refs of one family share.
+	familyDepth   = 5
+	maxFamilyRefs = 4
+	// searchTimeout bounds the search for one family's order. Running out of it counts as a violation.
+	searchTimeout = 2 * time.Minute
+)
+
+// family is the history of refs whose names may clash, which is judged as that of one object.
+type family struct {
+	refs []string
+	ops  []*record.Op
+}
+
+// state is the tips of a family's refs. Once the history is over, writes whose outcome is unknown may
+// be placed without effect. Allowing that no earlier keeps the search from growing with their number.
+type state struct {
+	tips [maxFamilyRefs]object.ID
+	over bool
+}
+
+func familyOf(ref string) string {
+	parts := strings.SplitN(ref, "/", familyDepth+1)
+	return strings.Join(parts[:min(len(parts), familyDepth)], "/")
+}
+
+// checkBranches proves each family linearizable. With the final listing in its history, that also
+// proves every acknowledged push saved.
+func (j *judge) checkBranches() {
+	var searches errgroup.Group
+	var mu sync.Mutex
+	searches.SetLimit(runtime.GOMAXPROCS(0))
+	for name, f := range j.families() {
+		searches.Go(func() error {
+			if text := j.search(f); text != "" {
+				mu.Lock()
+				defer mu.Unlock()
+				j.report("linearizable", "%s: %s", name, text)
+			}
+			return nil
+		})
+	}
+	_ = searches.Wait() // none of them fails
+}
+
+// families sorts operations by family. A listing becomes one read of each ref under its prefix, present
+// or not, since it may mix moments (promise 4).
+func (j *judge) families() map[string]*family {
+	families := map[string]*family{}
+	join := func(ref string) *family {
+		name := familyOf(ref)
+		if families[name] == nil {
+			families[name] = &family{}
+		}
+		f := families[name]
+		if !slices.Contains(f.refs, ref) {
+			f.refs = append(f.refs, ref)
+		}
+		return f
+	}
+	refs := map[string]bool{}
+	for _, op := range j.Ops {
+		for ref := range op.Refs {
+			refs[ref] = true
+		}
+		telling := op.Outcome == record.OK || op.Kind == record.Push && (mayApply(op) || op.Outcome == record.Stale)
+		if telling && op.Kind != record.List && op.Kind != record.Want && op.Ref != record.Trunk {
+			f := join(op.Ref)
+			f.ops, refs[op.Ref] = append(f.ops, op), true
+		}
+	}
+	sorted := slices.Sorted(maps.Keys(refs))
+	for _, op := range j.Ops {
+		if op.Kind != record.List || op.Outcome != record.OK {
+			continue
+		}
+		for i, _ := slices.BinarySearch(sorted, op.Ref); i < len(sorted) && strings.HasPrefix(sorted[i], op.Ref); i++ {
+			read := *op
+			read.Ref, read.New = sorted[i], op.Refs[sorted[i]]
+			f := join(read.Ref)
+			f.ops = append(f.ops, &read)
+		}
+	}
+	return families
+}
+
+// search looks for an order that explains a family's history, and says what is wrong if it finds none.
+func (j *judge) search(f *family) string {
+	if len(f.refs) > maxFamilyRefs {
+		return "refs exist that no one pushed: " + strings.Join(f.refs, " ")
+	}
+	const end = math.MaxInt64
+	history := []porcupine.Operation{{Input: (*record.Op)(nil), Call: end - 1, Return: end}}
+	for _, op := range f.ops {
+		history = append(history, porcupine.Operation{Input: op, Call: int64(op.Start), Return: int64(op.End)})
+		if op.Outcome == record.Unknown {
+			history[len(history)-1].Return = end
+		}
+	}
+	model := porcupine.Model{
+		Init: func() any { return state{} },
+		Step: func(s, op, _ any) (bool, any) { return j.step(f, s.(state), op.(*record.Op)) },
+	}
+	switch porcupine.CheckOperationsTimeout(model, history, searchTimeout) {
+	case porcupine.Ok:
+		return ""
+	case porcupine.Unknown:
+		return "no order was found in " + searchTimeout.String()
+	}
+	_, info := porcupine.CheckOperationsVerbose(model, history, searchTimeout)
+	return explain(f, info)
+}
+
+// step says whether op can happen in state s, and what follows. A nil op ends the history.
+func (j *judge) step(f *family, s state, op *record.Op) (bool, state) {
+	if op == nil || s.over {
+		s.over = true
+		return true, s
+	}
+	i := slices.Index(f.refs, op.Ref)
+	tip := s.tips[i]
+	switch {
+	case op.Kind != record.Push:
+		return tip == op.New, s
+	case op.Outcome == record.Stale:
+		return tip != op.Old, s
+	case tip == op.New: // a push to where the ref already is answers ok
+		return op.Outcome == record.OK, s
+	case tip != op.Old && !j.fastForwardsUnseen(op, tip):
+		return false, s
+	}
+	for k, other := range f.refs {
+		clash := strings.HasPrefix(other, op.Ref+"/") || strings.HasPrefix(op.Ref, other+"/")
+		if clash && !s.tips[k].IsZero() {
+			return false, s
+		}
+	}
+	s.tips[i] = op.New
+	return true, s
+}
+
+// fastForwardsUnseen is the one exception to compare-and-swap: a client that was not shown a branch
+// sends no old id, and may then only extend it.
+func (j *judge) fastForwardsUnseen(op *record.Op, tip object.ID) bool {
+	return op.Old.IsZero() && !op.CreateOnly && j.reaches(op.New, tip)
+}
+
+// explain shows the end of the longest order that works, and the operations that cannot follow it.
+func explain(f *family, info porcupine.LinearizationInfo) string {
+	const shownOps = 6
+	var longest []*record.Op
+	if orders := info.PartialLinearizationsOperations()[0]; len(orders) > 0 {
+		for _, op := range slices.MaxFunc(orders, func(a, b []porcupine.Operation) int { return len(a) - len(b) }) {
+			longest = append(longest, op.Input.(*record.Op))
+		}
+	}
+	rest := slices.DeleteFunc(slices.Clone(f.ops), func(op *record.Op) bool {
+		return op.Outcome == record.Unknown || slices.Contains(longest, op)
+	})
+	slices.SortFunc(rest, func(a, b *record.Op) int { return cmp.Compare(a.End, b.End) })
+	var text strings.Builder
+	text.WriteString("no order explains the history")
+	for _, op := range longest[max(0, len(longest)-shownOps):] {
+		text.WriteString("\n  after " + op.String())
+	}
+	for _, op := range rest[:min(len(rest), shownOps/2)] {
+		text.WriteString("\n  stuck " + op.String())
+	}
+	return text.String()
+}

@@ -1,0 +1,155 @@
+package rig
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	diskBytes = "16G" // the image is sparse
+
+	// Linux's requests to a mounted file system.
+	ioctlFreeze   = 0xC0045877
+	ioctlThaw     = 0xC0045878
+	ioctlShutdown = 0x8004587D
+	// noLogFlush makes a shutdown drop all that was not synced, as a power cut does.
+	noLogFlush = 2
+)
+
+// Disk is where a node keeps its data: a plain folder, or an ext4 image that is mounted there.
+type Disk struct {
+	root    string
+	mounted bool
+}
+
+// Dir is the node's folder.
+func (d *Disk) Dir() string { return filepath.Join(d.root, "data") }
+
+func (d *Disk) image() string   { return d.root + ".img" }
+func (d *Disk) backup() string  { return d.root + ".old" }
+func (d *Disk) ballast() string { return filepath.Join(d.root, "ballast") }
+
+func run(command ...string) error {
+	if out, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", strings.Join(command, " "), err, out)
+	}
+	return nil
+}
+
+func (d *Disk) create(own bool) error {
+	if err := os.MkdirAll(d.root, 0o700); err != nil || !own {
+		return err
+	}
+	err := run("mkfs.ext4", "-q", "-m0", "-N65536", "-Jsize=16", "-Elazy_journal_init=1", d.image(), diskBytes)
+	if err != nil {
+		return err
+	}
+	return d.mount()
+}
+
+func (d *Disk) mount() error {
+	err := run("mount", "-o", "loop,discard,noinit_itable", d.image(), d.root)
+	d.mounted = err == nil
+	return err
+}
+
+func (d *Disk) unmount() error {
+	if !d.mounted {
+		return nil
+	}
+	d.mounted = false
+	return run("umount", d.root)
+}
+
+// control never touches a file system that the rig did not make.
+func (d *Disk) control(request uint, argument int) error {
+	if !d.mounted {
+		return errors.New("the node has no file system of its own")
+	}
+	dir, err := os.Open(d.root)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return unix.IoctlSetPointerInt(int(dir.Fd()), request, argument)
+}
+
+// Stall makes every write and sync hang until the returned function is called.
+func (d *Disk) Stall() (resume func(), err error) { return d.thaw, d.control(ioctlFreeze, 0) }
+
+func (d *Disk) thaw() { _ = d.control(ioctlThaw, 0) } // it need not be frozen
+
+// CutPower drops every write that was not synced. Kill the node, and then call RestorePower.
+func (d *Disk) CutPower() error { return d.control(ioctlShutdown, noLogFlush) }
+
+// RestorePower mounts the disk again.
+func (d *Disk) RestorePower() error {
+	if err := d.unmount(); err != nil {
+		return err
+	}
+	return d.mount()
+}
+
+// Fill takes all but spareBytes of the free space, until the returned function is called.
+func (d *Disk) Fill(spareBytes int64) (free func() error, err error) {
+	var stat unix.Statfs_t
+	if err := unix.Statfs(d.root, &stat); err != nil || !d.mounted {
+		return nil, errors.Join(err, errors.New("only a node's own file system can be filled"))
+	}
+	// This fails for want of space if the node writes meanwhile, having taken all that there is.
+	_ = run("fallocate", "-l", fmt.Sprint(int64(stat.Bavail)*int64(stat.Bsize)-spareBytes), d.ballast())
+	return func() error { return os.Remove(d.ballast()) }, nil
+}
+
+// Wipe leaves the node with no data.
+func (d *Disk) Wipe() error { return os.RemoveAll(d.Dir()) }
+
+// Save copies the data of a node that is down.
+func (d *Disk) Save() error { return run("cp", "-a", "--sparse=always", d.Dir(), d.backup()) }
+
+// Restore puts back what Save copied.
+func (d *Disk) Restore() error {
+	if err := d.Wipe(); err != nil {
+		return err
+	}
+	return errors.Join(run("mv", d.backup(), d.Dir()), run("sync", "-f", d.Dir()))
+}
+
+// FlipBits flips a few bits in some of the node's files, and returns their names. It aims at bytes
+// that are not zero, since much of a file may only be reserved.
+func (d *Disk) FlipBits(random *rand.Rand, share float64) (damaged []string) {
+	const flipsPerFile, maxProbes = 4, 4096
+	// The node may be running, so any file may vanish at any step.
+	_ = filepath.WalkDir(d.Dir(), func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() || random.Float64() > share {
+			return nil
+		}
+		file, err := os.OpenFile(path, os.O_RDWR, 0)
+		if err != nil {
+			return nil
+		}
+		defer file.Close()
+		info, err := file.Stat()
+		var flips int
+		for probe := 0; err == nil && info.Size() > 0 && probe < maxProbes && flips < flipsPerFile; probe++ {
+			at, b := random.Int64N(info.Size()), []byte{0}
+			if _, err = file.ReadAt(b, at); err == nil && b[0] != 0 {
+				_, err = file.WriteAt([]byte{b[0] ^ 1<<random.IntN(8)}, at)
+				flips++
+			}
+		}
+		if flips > 0 {
+			damaged = append(damaged, strings.TrimPrefix(path, d.Dir()+"/"))
+		}
+		return nil
+	})
+	return damaged
+}

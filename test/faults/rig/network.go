@@ -1,0 +1,153 @@
+package rig
+
+import (
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Flow is one direction of a connection between two nodes.
+type Flow struct {
+	From, To *Node
+	// Reply says that To dialled the connection.
+	Reply bool
+}
+
+// Rule says how long each piece of a flow is delayed.
+type Rule func(Flow) time.Duration
+
+// Held delays a flow until the rule changes. Like TCP, the proxy then delivers what was sent meanwhile,
+// however stale, unless the connection is reset first.
+const Held time.Duration = -1
+
+const heldPollInterval = 10 * time.Millisecond
+
+// Network is the proxies that stand at the nodes' advertised addresses.
+type Network struct {
+	owner func(net.Conn) *Node
+	rule  atomic.Pointer[Rule]
+
+	mu        sync.Mutex
+	listeners []net.Listener
+	links     map[*link]bool
+}
+
+// link is a connection through a proxy.
+type link struct {
+	near, far net.Conn
+	acceptor  *Node
+	dialler   atomic.Pointer[Node] // looked up when a rule first needs it
+	closed    atomic.Bool
+}
+
+func newNetwork(owner func(net.Conn) *Node) *Network {
+	return &Network{owner: owner, links: map[*link]bool{}}
+}
+
+// Set replaces the rule. With nil, traffic flows freely.
+func (w *Network) Set(rule Rule) {
+	if rule == nil {
+		w.rule.Store(nil)
+	} else {
+		w.rule.Store(&rule)
+	}
+}
+
+// Reset breaks every connection to or from the nodes, and loses what was on its way.
+func (w *Network) Reset(nodes ...*Node) {
+	w.mu.Lock()
+	links := slices.Collect(maps.Keys(w.links))
+	w.mu.Unlock()
+	for _, l := range links {
+		if slices.Contains(nodes, l.acceptor) || slices.Contains(nodes, w.dialler(l)) {
+			l.close()
+		}
+	}
+}
+
+func (w *Network) dialler(l *link) *Node {
+	if l.dialler.Load() == nil {
+		l.dialler.Store(w.owner(l.near))
+	}
+	return l.dialler.Load()
+}
+
+func (w *Network) listen(n *Node, advertised, behind string) error {
+	listener, err := net.Listen("tcp", advertised)
+	if err != nil {
+		return err
+	}
+	w.listeners = append(w.listeners, listener)
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			go w.relay(&link{near: near, acceptor: n}, behind)
+		}
+	}()
+	return nil
+}
+
+func (w *Network) relay(l *link, behind string) {
+	var err error
+	if l.far, err = net.Dial("tcp", behind); err != nil {
+		l.near.Close()
+		return
+	}
+	w.mu.Lock()
+	w.links[l] = true
+	w.mu.Unlock()
+	var flows sync.WaitGroup
+	flows.Go(func() { w.carry(l, l.near, l.far) })
+	flows.Go(func() { w.carry(l, l.far, l.near) })
+	flows.Wait()
+	l.close()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	delete(w.links, l)
+}
+
+// carry copies one flow. Its end is delayed like its bytes, so a node that is cut off sees no hang-up.
+func (w *Network) carry(l *link, from, to net.Conn) {
+	buffer := make([]byte, 64<<10)
+	for {
+		n, readErr := from.Read(buffer)
+		w.delay(l, from == l.far)
+		if _, err := to.Write(buffer[:n]); err != nil || readErr != nil {
+			_ = to.(*net.TCPConn).CloseWrite() // it may be closed already
+			return
+		}
+	}
+}
+
+func (w *Network) delay(l *link, reply bool) {
+	for rule := w.rule.Load(); rule != nil && !l.closed.Load(); rule = w.rule.Load() {
+		flow := Flow{From: w.dialler(l), To: l.acceptor}
+		if flow.From == nil { // it has hung up, so there is no telling which side it was on
+			time.Sleep(time.Second)
+			continue
+		}
+		if reply {
+			flow = Flow{From: flow.To, To: flow.From, Reply: true}
+		}
+		if delay := (*rule)(flow); delay != Held {
+			time.Sleep(delay)
+			return
+		}
+		time.Sleep(heldPollInterval)
+	}
+}
+
+func (l *link) close() {
+	l.closed.Store(true)
+	l.near.Close()
+	l.far.Close()
+}
+
+func (w *Network) close() {
+	w.Set(nil)
+	for _, listener := range w.listeners {
+		listener.Close()
+	}
+}

@@ -1,0 +1,111 @@
+package rig
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// Node is one process, with its disk.
+type Node struct {
+	Name, Zone, URL string
+	Log             string // the path of its log
+	Disk            *Disk
+
+	advertised   string
+	command, env []string
+	pid          atomic.Int64  // zero while it is down
+	exited       chan struct{} // nil once it was ended on purpose
+}
+
+func (n *Node) String() string { return n.Name }
+
+// Start runs the node's command, unless it is running.
+func (n *Node) Start() error {
+	if n.Running() {
+		return nil
+	}
+	log, err := os.OpenFile(n.Log, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	fmt.Fprintf(log, "--- started at %s\n", time.Now().Format(time.StampMilli))
+	cmd := exec.Command(n.command[0], n.command[1:]...)
+	cmd.Env, cmd.Stdout, cmd.Stderr = n.env, log, log
+	cmd.SysProcAttr = childAttributes()
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	exited := make(chan struct{})
+	n.pid.Store(int64(cmd.Process.Pid))
+	n.exited = exited
+	go func() {
+		_ = cmd.Wait() // being killed is the usual end
+		n.pid.Store(0)
+		close(exited)
+	}()
+	return nil
+}
+
+// Running reports whether the node's process exists.
+func (n *Node) Running() bool { return n.pid.Load() != 0 }
+
+// Died reports whether the process has ended though no one ended it.
+func (n *Node) Died() bool { return n.exited != nil && !n.Running() }
+
+func (n *Node) signal(signal syscall.Signal) {
+	if pid := n.pid.Load(); pid != 0 {
+		_ = syscall.Kill(int(pid), signal) // it may just have died
+	}
+}
+
+// Kill is kill -9. It returns once the process is gone.
+func (n *Node) Kill() {
+	if n.Running() {
+		n.signal(syscall.SIGKILL)
+		<-n.exited
+		n.exited = nil
+	}
+}
+
+// Terminate sends SIGTERM, and reports whether the node then stopped in time.
+func (n *Node) Terminate(patience time.Duration) bool {
+	if !n.Running() {
+		return false
+	}
+	defer n.Kill()
+	n.signal(syscall.SIGTERM)
+	select {
+	case <-n.exited:
+		n.exited = nil
+		return true
+	case <-time.After(patience):
+		return false
+	}
+}
+
+// Pause freezes the process.
+func (n *Node) Pause() { n.signal(syscall.SIGSTOP) }
+
+// Resume wakes it.
+func (n *Node) Resume() { n.signal(syscall.SIGCONT) }
+
+// LastWords is what the node's log says of its death: the start of a panic, or else its last lines.
+func (n *Node) LastWords() string {
+	const shownBytes = 1500
+	all, _ := os.ReadFile(n.Log) // no log has no words
+	log := string(all)
+	log = log[max(0, strings.LastIndex(log, "--- started")):]
+	from := max(0, len(log)-shownBytes)
+	for _, opening := range []string{"\npanic: ", "\nfatal error: ", "\nWARNING: DATA RACE"} {
+		if at := strings.Index(log, opening); at >= 0 {
+			from = at
+		}
+	}
+	return log[from:min(len(log), from+shownBytes)]
+}

@@ -1,0 +1,102 @@
+package faults
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/test/faults/record"
+	"coppice.dev/coppice/test/faults/rig"
+)
+
+// zones returns the nodes of each zone, the zones in a drawn order.
+func (r *run) zones() (zones [][]*rig.Node) {
+	for _, z := range r.random.Perm(r.Cluster.Replicas) {
+		zones = append(zones, slices.DeleteFunc(slices.Clone(r.cluster.Nodes), func(n *rig.Node) bool {
+			return n.Zone != rig.Zone(z)
+		}))
+	}
+	return zones
+}
+
+// amnesia is the trap that I8 is about. A bare majority acknowledges writes. One of its zones comes back
+// with old or empty disks, and the others freeze. The zones that were left out now make a majority with
+// the forgetful one, none of which has those writes. It must not serve.
+func (r *run) amnesia() error {
+	zones, half := r.zones(), r.Cluster.Replicas/2
+	forgetful, behind, witnesses := zones[0], slices.Concat(zones[1:1+half]...), slices.Concat(zones[1+half:]...)
+	old := r.random.IntN(3) > 0
+	err := r.span(record.Fault{Name: fmt.Sprint("amnesia of ", forgetful)}, r.cluster.Nodes, func() error {
+		if old {
+			if err := errors.Join(r.backUp(forgetful), r.awaitHealth()); err != nil {
+				return err
+			}
+		}
+		heal, _ := isolate.begin(r, behind) // it never fails
+		if err := r.awaitMajority(behind); err != nil {
+			return err
+		}
+		resume, err := r.pause(witnesses)
+		if old {
+			err = errors.Join(err, r.rollBack(forgetful))
+		} else {
+			_, failure := r.emptyDisks(forgetful)
+			err = errors.Join(err, failure)
+		}
+		r.cluster.Net.Reset(behind...)
+		err = errors.Join(err, heal())
+		time.Sleep(3 * time.Second) // for elections
+		r.linger()
+		return errors.Join(err, resume())
+	})
+	if err != nil {
+		return err
+	}
+	return r.mend()
+}
+
+// loseMajority crashes a majority of zones. What is left may acknowledge nothing.
+func (r *run) loseMajority() error {
+	lost := slices.Concat(r.zones()[r.Cluster.Replicas/2:]...)
+	if err := r.crash(lost...); err != nil {
+		return err
+	}
+	left := r.others(lost)
+	err := r.span(record.Fault{Name: "majority lost", CutOff: true}, r.cluster.Nodes, func() error {
+		return r.broke("minority", r.load.AwaitRefusal(r.ctx, left[0].URL))
+	})
+	return errors.Join(err, starter(lost)())
+}
+
+// blackout crashes every node at once, and brings them back one by one.
+func (r *run) blackout() error {
+	nodes := r.cluster.Nodes
+	return r.span(record.Fault{Name: "blackout"}, nodes, func() error {
+		err := r.crash(nodes...)
+		for _, i := range r.random.Perm(len(nodes)) {
+			time.Sleep(time.Duration(r.random.Int64N(int64(3*time.Second))) / time.Duration(len(nodes)))
+			err = errors.Join(err, nodes[i].Start())
+		}
+		return err
+	})
+}
+
+// rollingRestart restarts up to three nodes as an upgrade does, each once the last is ready.
+func (r *run) rollingRestart() error {
+	return r.span(record.Fault{Name: "rolling restart", Gentle: true}, nil, func() error {
+		for _, i := range r.random.Perm(len(r.cluster.Nodes))[:3] {
+			n := r.cluster.Nodes[i]
+			if r.say("  restarting %s", n); !n.Terminate(r.Patience) {
+				r.log.Violation("gentle", "%s outlived SIGTERM by %v", n, r.Patience)
+			}
+			if err := n.Start(); err != nil {
+				return err
+			}
+			if err := r.awaitReady(n); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,93 @@
+package workload
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// Names are refs/heads/RECORDER/GROUP/FAMILY, and a listing asks for one group.
+	familiesPerGroup = 16
+	hotFamilies      = 6
+	// A family is left alone after a while. That keeps its history short enough to judge, and leaves
+	// refs at rest, which only repair and compaction touch.
+	maxHotUses   = 1500
+	maxUsualUses = 60
+)
+
+// family is a ref, or a few refs whose names clash.
+type family struct {
+	group    string
+	branches []*branch
+	usesLeft int
+}
+
+type branch struct {
+	ref string
+	// steady branches only grow, so their lines get long enough to be compacted and borrowed.
+	steady bool
+	// tip is the latest that any client saw, and nil if it saw no ref.
+	tip atomic.Pointer[commit]
+}
+
+// branches deals out the refs that clients work on.
+type branches struct {
+	prefix string
+
+	mu     sync.Mutex
+	all    []*family
+	active []*family // the first few are hot
+}
+
+// pick returns a branch that is in use.
+func (bs *branches) pick() *branch {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	i, maxUses := rand.N(len(bs.active)), maxUsualUses
+	if chance(0.2) {
+		i = rand.N(hotFamilies)
+	}
+	if i < hotFamilies {
+		maxUses = maxHotUses
+	}
+	if bs.active[i] == nil || bs.active[i].usesLeft == 0 {
+		bs.active[i] = bs.found(i%6 == 1)
+		bs.active[i].usesLeft = 1 + rand.N(maxUses)
+		bs.active[i].branches[0].steady = i%3 == 0
+	}
+	bs.active[i].usesLeft--
+	return oneOf(bs.active[i].branches)
+}
+
+// fresh returns a branch that no one else will write to. A push to it that is held up for however
+// long is still not stale, so only the fence can stop it.
+func (bs *branches) fresh() *branch {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	return bs.found(false).branches[0]
+}
+
+func (bs *branches) found(clashing bool) *family {
+	f := &family{group: fmt.Sprintf("%sg%d/", bs.prefix, len(bs.all)/familiesPerGroup)}
+	suffixes := []string{""}
+	if clashing {
+		suffixes = []string{"", "/a", "/a/b", "/c"}
+	}
+	for _, suffix := range suffixes {
+		f.branches = append(f.branches, &branch{ref: fmt.Sprintf("%sf%d%s", f.group, len(bs.all), suffix)})
+	}
+	bs.all = append(bs.all, f)
+	return f
+}
+
+// any returns a family that is or once was in use.
+func (bs *branches) any() *family {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	if len(bs.all) == 0 {
+		return bs.found(false)
+	}
+	return oneOf(bs.all)
+}

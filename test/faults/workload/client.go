@@ -1,0 +1,163 @@
+package workload
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/test/faults/record"
+)
+
+const (
+	receivePack = "git-receive-pack"
+	uploadPack  = "git-upload-pack"
+
+	// requestTimeout outlasts any pause of a node, so that it wakes with its clients still waiting.
+	requestTimeout = 60 * time.Second
+)
+
+// client is one user at one node. It never repeats a POST unasked, so that each attempt is recorded.
+type client struct {
+	*Load
+	node  *node
+	user  string
+	due   time.Time
+	final bool
+}
+
+// statusError is an answer other than 200.
+type statusError struct {
+	status int
+	text   string
+}
+
+func (e *statusError) Error() string { return fmt.Sprintf("HTTP %d: %s", e.status, e.text) }
+
+// request posts a body to a service, or with no body gets its advertisement.
+func (c client) request(ctx context.Context, service string, body io.Reader) (*protocol.Reader, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	method, path := http.MethodPost, service
+	if body == nil {
+		method, path = http.MethodGet, "info/refs?service="+service
+	}
+	request, err := http.NewRequestWithContext(ctx, method, c.node.url+"/"+c.Repo+".git/"+path, body)
+	if err != nil {
+		return nil, err
+	}
+	request.SetBasicAuth(c.user, c.Token)
+	request.Header.Set("Content-Type", "application/x-"+service+"-request")
+	if service == uploadPack {
+		request.Header.Set("Git-Protocol", "version=2")
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	reply, err := io.ReadAll(response.Body)
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = &statusError{response.StatusCode, string(bytes.TrimSpace(reply))}
+	}
+	return protocol.NewReader(bytes.NewReader(reply)), err
+}
+
+func encode(write func(*protocol.Writer)) *bytes.Buffer {
+	var message bytes.Buffer
+	w := protocol.NewWriter(&message)
+	write(w)
+	_ = w.Send() // a bytes.Buffer never fails
+	return &message
+}
+
+// begin starts the clock of an operation.
+func (c client) begin(kind record.Kind, ref string) *record.Op {
+	return &record.Op{
+		Kind: kind, Ref: ref, Node: c.node.name, Start: c.Log.Now(), Unready: !c.node.ready.Load(), Final: c.final,
+	}
+}
+
+// end records an operation. Unless it has an outcome already, err decides it.
+func (c client) end(op *record.Op, err error) bool {
+	const maxTextBytes = 400
+	op.End = c.Log.Now()
+	if op.Writes() {
+		op.Waited = time.Since(c.due)
+	}
+	if err != nil {
+		op.Text = err.Error()
+	}
+	op.Text = op.Text[:min(len(op.Text), maxTextBytes)]
+	if op.Outcome == "" {
+		if op.Outcome = record.OK; err != nil {
+			op.Outcome = record.Failed
+		}
+	}
+	c.Log.Op(op)
+	c.tell(op)
+	return op.Outcome == record.OK
+}
+
+// advertised begins a push: it returns where the advertisement shows ref, or zero if it is not shown.
+func (c client) advertised(ctx context.Context, ref string) (object.ID, error) {
+	op := c.begin(record.Read, ref)
+	reply, err := c.request(ctx, receivePack, nil)
+	if err != nil {
+		return op.New, err
+	}
+	advertisement, err := protocol.ReadAdvertisement(reply)
+	if err != nil {
+		return op.New, err
+	}
+	// A ref may be left out, so absence says nothing. What is shown must be fresh.
+	for _, shown := range advertisement.Refs {
+		if shown.Name == ref {
+			op.New = shown.ID
+			c.end(op, nil)
+		}
+	}
+	return op.New, nil
+}
+
+func (c client) lsRefs(ctx context.Context, prefix string) (map[string]object.ID, error) {
+	request := protocol.LsRefsRequest{Prefixes: []string{prefix}}
+	reply, err := c.request(ctx, uploadPack, encode(func(w *protocol.Writer) { request.Write(w, nil) }))
+	if err != nil {
+		return nil, err
+	}
+	listed, err := protocol.ReadRefs(reply)
+	refs := make(map[string]object.ID, len(listed))
+	for _, ref := range listed {
+		refs[ref.Name] = ref.ID
+	}
+	return refs, err
+}
+
+// download runs a fetch of one round. It returns the tip too, if that was asked for by name.
+func (c client) download(ctx context.Context, request *protocol.FetchRequest) (tip object.ID, pack []byte, err error) {
+	request.Done, request.ThinPack, request.OfsDelta, request.NoProgress = true, true, true, true
+	reply, err := c.request(ctx, uploadPack, encode(request.Write))
+	for err == nil {
+		var title []byte
+		if _, title, err = reply.Line(); err != nil {
+			break
+		}
+		section := string(title)
+		if section == "packfile" {
+			pack, err = io.ReadAll(protocol.NewSidebandReader(reply, io.Discard))
+			break
+		}
+		_, err = reply.Section(func(line []byte) (err error) {
+			if id, _, _ := bytes.Cut(line, []byte(" ")); section == "wanted-refs" {
+				tip, err = object.ParseID(id)
+			}
+			return err
+		})
+	}
+	return tip, pack, err
+}

@@ -1,0 +1,107 @@
+package workload
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/packfile"
+)
+
+// delivery is a pack that was sent for tip, to a client that owns just what haves reach.
+type delivery struct {
+	pack    []byte
+	tip     object.ID
+	haves   []*commit
+	shallow bool // commits may lack their parents
+}
+
+// receive proves that a delivery is safe and closed (I6), and adds its objects to the graph. It
+// returns the commits in it that tip does not reach.
+func (g *graph) receive(d delivery, scratchDir string) (extras []object.ID, err error) {
+	pack, err := packfile.Receive(bytes.NewReader(d.pack), packfile.DefaultLimits, scratchDir)
+	if err != nil {
+		return nil, err
+	}
+	defer pack.Close()
+	err = pack.Resolve(context.Background(), func(_ context.Context, id object.ID) (object.Type, []byte, error) {
+		if !g.owns(d.haves, id) {
+			return 0, nil, packfile.ErrNoBase
+		}
+		it := g.item(id)
+		return it.typ, it.content(), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if sent := int(binary.BigEndian.Uint32(d.pack[8:])); sent != pack.Len() {
+		return nil, fmt.Errorf("%d entries hold only %d objects", sent, pack.Len())
+	}
+	fresh, err := g.checkLinks(pack, d)
+	if err != nil || d.shallow {
+		return nil, err
+	}
+	for _, it := range fresh {
+		g.put(it)
+	}
+	tip := g.adopt(d.tip)
+	for e := range pack.All() {
+		if e.Type == object.TypeCommit && !tip.reaches(g.adopt(e.ID)) {
+			extras = append(extras, e.ID)
+		}
+	}
+	return extras, nil
+}
+
+// checkLinks follows every link in a pack, and returns the objects that the graph lacks.
+func (g *graph) checkLinks(pack *packfile.Received, d delivery) (fresh []*item, err error) {
+	present := func(id object.ID) bool {
+		_, sent := pack.Find(id)
+		return sent || g.owns(d.haves, id)
+	}
+	if !present(d.tip) {
+		return nil, fmt.Errorf("the tip %s is missing", d.tip)
+	}
+	earlier := make(map[object.ID]bool, pack.Len())
+	for e := range pack.All() {
+		if _, sent := pack.Find(e.Base); sent && !earlier[e.Base] {
+			return nil, fmt.Errorf("the delta %s comes before its base %s", e.ID, e.Base)
+		}
+		earlier[e.ID] = true
+		it := g.item(e.ID)
+		if it == nil {
+			content, err := pack.Content(context.Background(), e)
+			if err != nil {
+				return nil, err
+			}
+			if err := object.Check(e.Type, content); err != nil {
+				return nil, err
+			}
+			it = &item{typ: e.Type, head: bytes.Clone(content)}
+			fresh = append(fresh, it)
+		}
+		for _, id := range it.links(d.shallow) {
+			if !present(id) {
+				return nil, fmt.Errorf("the %s %s links to %s, which is missing", e.Type, e.ID, id)
+			}
+		}
+	}
+	return fresh, nil
+}
+
+func (it *item) links(shallow bool) (ids []object.ID) {
+	switch it.typ {
+	case object.TypeCommit:
+		c, _ := object.ParseCommit(it.head) // it has passed object.Check
+		if ids = append(ids, c.Tree); !shallow {
+			ids = append(ids, c.Parents...)
+		}
+	case object.TypeTree:
+		for _, e := range it.entries() {
+			ids = append(ids, e.ID)
+		}
+	}
+	return ids
+}
