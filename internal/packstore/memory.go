@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+
+	"coppice.dev/coppice/internal/cluster"
 )
 
 // Memory is a Store for tests, which counts what it is asked to do.
@@ -40,6 +42,24 @@ func (m *Memory) Names() []Name {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return slices.Collect(maps.Keys(m.packs))
+}
+
+// List returns at most limit of the packs in a slot that come after a name, as a bucket does.
+func (m *Memory) List(_ context.Context, slot cluster.Slot, after Name, limit int) ([]Location, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	compare := func(a, b Name) int {
+		keyA, keyB := a.Key(), b.Key()
+		return bytes.Compare(keyA[:], keyB[:])
+	}
+	var packs []Location
+	for name, data := range m.packs {
+		if name.Slot == slot && compare(name, after) > 0 {
+			packs = append(packs, Location{Name: name, Size: int64(len(data))})
+		}
+	}
+	slices.SortFunc(packs, func(a, b Location) int { return compare(a.Name, b.Name) })
+	return packs[:min(len(packs), limit)], nil
 }
 
 // Create implements Store.

@@ -1,0 +1,220 @@
+package maintain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/hint"
+	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/line"
+	"coppice.dev/coppice/internal/push/pushtest"
+	"coppice.dev/coppice/internal/refstore"
+)
+
+func inWorld(t *testing.T, test func(t *testing.T, w *world)) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) { test(t, newWorld(t)) })
+}
+
+func (w *world) hinted(id object.ID) int {
+	hints, _ := w.Hints.Get(w.t.Context(), history.RootHint(w.Repo.ID, id, line.Name{}, time.Time{}).Key, 10)
+	return len(hints)
+}
+
+func TestDeletedAndForcedBranchesAreReclaimedOnlyAfterTheGracePeriod(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.startWorker(&process{})
+		time.Sleep(ages)
+		deleted, forced := w.grow("refs/heads/agents/a/deleted", 3), w.grow("refs/heads/forced", 3)
+		time.Sleep(ages)
+		w.remove("refs/heads/agents/a/deleted")
+		kept := w.commit("refs/heads/forced", w.root)
+
+		before := len(w.Packs.Names())
+		if time.Sleep(grace - time.Millisecond); len(w.Packs.Names()) != before {
+			t.Error("packs were deleted within the grace period")
+		}
+		if time.Sleep(grace / 2); len(w.Packs.Names()) != before-6 {
+			t.Errorf("%d of 6 packs went soon after the grace period", before-len(w.Packs.Names()))
+		}
+		time.Sleep(ages)
+		w.expectSound()
+		w.expectClean()
+		if got := [...]int{w.hinted(deleted), w.hinted(forced), w.hinted(kept)}; got != [...]int{0, 0, 1} {
+			t.Errorf("the deleted, the forced and the kept tip have %v hints", got)
+		}
+	})
+}
+
+func TestASharedLineOutlivesItsRefUntilNoOneBorrowsIt(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.startWorker(&process{})
+		release := w.grow("refs/heads/release", 3)
+		w.share("refs/heads/release")
+		w.commit("refs/heads/fix", release)
+		w.remove("refs/heads/release")
+		time.Sleep(ages)
+		w.expectSound()
+		if len(w.records()) != 3 {
+			t.Fatalf("the fix did not borrow the release: %+v", w.Record("refs/heads/fix").Line)
+		}
+
+		w.remove("refs/heads/fix")
+		time.Sleep(ages)
+		w.expectClean()
+		if copies, _ := w.Store.Ledger.SharedLines(t.Context(), w.Repo.ID); len(copies) != 1 || w.hinted(release) > 0 {
+			t.Errorf("hints still lead to the release: %d shared lines", len(copies))
+		}
+	})
+}
+
+// shardDown fails every call that concerns one key.
+type shardDown struct {
+	*refstore.Memory
+	name string
+}
+
+func (s shardDown) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
+	results := s.Memory.Read(ctx, queries...)
+	for i, q := range queries {
+		if q.Key.Name == s.name {
+			results[i] = refstore.Result{Err: refstore.ErrUnavailable}
+		}
+	}
+	return results
+}
+
+func TestPushesSurviveTheLossOfTrunksShardJustAfterTheFloorsRise(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.startWorker(&process{})
+		w.grow("refs/heads/release", 1)
+		w.share("refs/heads/release")
+		w.remove("refs/heads/release")
+		for floor := cluster.Epoch(0); floor == 0; time.Sleep(10 * time.Millisecond) {
+			floors, _ := w.Refs.Survey(t.Context(), 1, refstore.KindHold, func(refstore.Entry) error { return nil })
+			floor = floors[0].Lines
+		}
+		tip := w.client.Commit(pushtest.Files{"new": "file"}, w.root)
+		w.Gateway(shardDown{w.Refs, trunk}, w.Packs).Push("refs/heads/topic", tip, w.client.Pack(tip, w.root))
+	})
+}
+
+func TestALineThatIsPushedToWithoutPauseStaysShort(t *testing.T) {
+	for name, c := range map[string]struct {
+		workers, maxPacks int
+	}{"WithTwoWorkers": {2, 24}, "WithNone": {0, line.MaxPacks}} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(t *testing.T, w *world) {
+				for range c.workers {
+					w.startWorker(&process{})
+				}
+				for i := range 400 {
+					w.grow(trunk, 1)
+					if packs := len(w.Record(trunk).Line.Packs); packs > c.maxPacks {
+						t.Fatalf("after %d pushes the line has %d packs", i+1, packs)
+					}
+					time.Sleep(50 * time.Millisecond)
+				}
+				w.expectSound()
+				w.startWorker(&process{})
+				time.Sleep(ages)
+				w.expectClean()
+			})
+		})
+	}
+}
+
+func TestAPushSucceedsThoughItsOwnMergeFails(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		tip := w.grow(trunk, line.MaxPacks-6)
+		next := w.client.Commit(pushtest.Files{"last": "straw"}, tip)
+		p := &process{at: 3, crashes: true, matters: func(call string) bool { return call == "commit" }}
+		w.Gateway(w.Refs, p.packs(w)).Push(trunk, next, w.client.Pack(next, tip))
+		if w.tips[trunk] = next; !p.struck() {
+			t.Error("the push did not try to merge")
+		}
+		w.expectSound()
+	})
+}
+
+func TestShortBranchesAreNeverMerged(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.startWorker(&process{})
+		w.grow("refs/heads/topic", 5)
+		if time.Sleep(ages); w.Packs.Counts().Commits != 6 {
+			t.Errorf("6 pushes led to %d packs being written", w.Packs.Counts().Commits)
+		}
+	})
+}
+
+func TestBranchesExpireUnlessTheyArePushedTo(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		const ttl = 30 * time.Second
+		w.Repo.Rules = []cluster.Rule{{Refs: "refs/heads/kept"}, {Refs: "refs/heads/*", TTL: ttl}}
+		w.startWorker(&process{})
+		for _, ref := range []string{"kept", "idle", "busy"} {
+			w.grow("refs/heads/"+ref, 1)
+		}
+		for range 5 {
+			time.Sleep(ttl - time.Second)
+			w.grow("refs/heads/busy", 1)
+		}
+		delete(w.tips, "refs/heads/idle")
+		w.expectSound()
+	})
+}
+
+func TestExpiryLosesToAPushThatCameAfterItsSurvey(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.grow("refs/heads/topic", 1)
+		surveyed := w.Record("refs/heads/topic")
+		w.grow("refs/heads/topic", 1)
+		if err := New(Config{History: w.Store}).expire(t.Context(), surveyed); !errors.Is(err, ledger.ErrMoved) {
+			t.Errorf("expiry ended in %v", err)
+		}
+		w.expectSound()
+	})
+}
+
+func TestLostHintsAreRebuilt(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		var roots []object.ID
+		for i := range 4 * hintSample {
+			ref := fmt.Sprint("refs/heads/topic", i)
+			roots = append(roots, w.grow(ref, 1), w.grow(ref, 1))
+		}
+		w.Hints = hint.NewMemory()
+		w.startWorker(&process{})
+		time.Sleep(3 * time.Second)
+		for _, id := range roots {
+			if w.hinted(id) != 1 {
+				t.Fatalf("%s has %d hints", id, w.hinted(id))
+			}
+		}
+		if copies, _ := w.Store.Ledger.SharedLines(t.Context(), w.Repo.ID); len(copies) != 1 {
+			t.Errorf("there are copies of %d shared lines", len(copies))
+		}
+	})
+}
+
+func TestAnUnreadableRecordProtectsThePacksOfItsSlot(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.grow("refs/heads/topic", 2)
+		r := w.Record("refs/heads/topic")
+		newer := refstore.Step{Key: r.Key, Expect: r.Version, Put: []byte("\x7f a format from the future")}
+		if _, err := w.Refs.Swap(t.Context(), refstore.Txn{Steps: []refstore.Step{newer}}); err != nil {
+			t.Fatal(err)
+		}
+		w.startWorker(&process{})
+		if time.Sleep(ages); len(w.Packs.Names()) != 3 {
+			t.Errorf("%d of 3 packs are left", len(w.Packs.Names()))
+		}
+	})
+}
