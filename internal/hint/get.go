@@ -13,10 +13,10 @@ import (
 
 const (
 	// getHedgeAfter is how long Get waits before asking a further node. After so many such waits it
-	// makes do without a quorum, and then without a node that is current.
-	getHedgeAfter   = 50 * time.Millisecond
-	waitsForQuorum  = 2
-	waitsForCurrent = 40
+	// makes do without the nodes that look unhealthy, and then without those that are only slow.
+	getHedgeAfter     = 50 * time.Millisecond
+	waitsForUnhealthy = 2
+	waitsForSlow      = 40
 )
 
 type answer struct {
@@ -87,11 +87,11 @@ func (c *Client) enough(p *poll, quorum int) bool {
 	switch {
 	case p.current >= quorum || len(p.unheard) == 0:
 		return true
-	case p.answered == 0 || p.waits < waitsForQuorum:
+	case p.answered == 0 || p.answered < quorum && p.waits < waitsForUnhealthy:
 		return false
 	}
 	healthy := func(n cluster.Node) bool { return !c.unhealthy(n) }
-	return p.current > 0 || p.waits >= waitsForCurrent || !slices.ContainsFunc(p.unheard, healthy)
+	return p.waits >= waitsForSlow || !slices.ContainsFunc(p.unheard, healthy)
 }
 
 // selfFirst is candidates, with this node ahead of the other owners.

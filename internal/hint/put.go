@@ -12,7 +12,10 @@ import (
 )
 
 const (
+	// Every putHedgeAfter, Put tries a further node if one that it awaits looks unhealthy. It is
+	// patient with one that is only slow, because readers will ask that node and not its stand-in.
 	putHedgeAfter = 150 * time.Millisecond
+	putPatience   = 2 * time.Second
 	// maxPutBytes bounds the hints in one round of calls.
 	maxPutBytes = 1 << 20
 	// maxBacklogBytes bounds the hints that one node may be behind by (I7), counting
@@ -80,12 +83,14 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 	hedge := time.NewTicker(putHedgeAfter)
 	defer hedge.Stop()
 	failure := errNoNodes
-	for width := p.replicas; ; {
+	var awaited []*delivery
+	for width, start := p.replicas, time.Now(); ; {
 		items = slices.DeleteFunc(items, func(it *item) bool { return it.confirmed >= p.quorum() })
 		if len(items) == 0 {
 			return nil
 		}
 		for _, d := range plan(items, width) {
+			awaited = append(awaited, d)
 			go func() {
 				d.err = c.deliver(d)
 				select {
@@ -99,11 +104,15 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 		}
 		select {
 		case d := <-results:
+			awaited = slices.DeleteFunc(awaited, func(other *delivery) bool { return other == d })
 			if d.settle(); d.err != nil {
 				failure = d.err
 			}
 		case <-hedge.C:
-			width++
+			stuck := func(d *delivery) bool { return c.unhealthy(d.node) }
+			if time.Since(start) >= putPatience || slices.ContainsFunc(awaited, stuck) {
+				width++
+			}
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -1,0 +1,202 @@
+package s3_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/packstore/nodes/nodestest"
+	"coppice.dev/coppice/internal/packstore/s3"
+	"coppice.dev/coppice/internal/packstore/storetest"
+	"coppice.dev/coppice/internal/rpc/rpctest"
+	"coppice.dev/coppice/test/seaweed"
+)
+
+const long = 9 << 20
+
+// open returns a Store with a prefix that no other test uses.
+func open(t *testing.T, engine *seaweed.Engine) *s3.Store {
+	store, err := s3.Open(t.Context(), s3.Address{Bucket: seaweed.Bucket, Prefix: t.Name(), Endpoint: engine.Endpoint})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return store
+}
+
+func keys(t *testing.T, engine *seaweed.Engine) (keys []string) {
+	out, err := engine.Client().ListObjectsV2(t.Context(),
+		&sdk.ListObjectsV2Input{Bucket: new(seaweed.Bucket), Prefix: new(t.Name() + "/")})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, object := range out.Contents {
+		keys = append(keys, *object.Key)
+	}
+	return keys
+}
+
+func TestSeaweedFS(t *testing.T) {
+	t.Parallel()
+	engine := seaweed.Start(t)
+	for name, check := range map[string]func(*testing.T, *seaweed.Engine, *s3.Store){
+		"Contract":                         func(t *testing.T, _ *seaweed.Engine, s *s3.Store) { storetest.Run(t, s) },
+		"ListingPagesThroughOneSlot":       listingPagesThroughOneSlot,
+		"StrandedChecksumsAreListed":       strandedChecksumsAreListed,
+		"ASignedURLGivesExactlyThePack":    aSignedURLGivesExactlyThePack,
+		"ChangedBytesAreNeverReturned":     changedBytesAreNeverReturned,
+		"AnAbortedUploadCannotBeCommitted": anAbortedUploadCannotBeCommitted,
+		"AMissingBucketIsNotAMissingPack":  aMissingBucketIsNotAMissingPack,
+	} {
+		t.Run(name, func(t *testing.T) { check(t, engine, open(t, engine)) })
+	}
+}
+
+func listingPagesThroughOneSlot(t *testing.T, engine *seaweed.Engine, store *s3.Store) {
+	var want []packstore.Location
+	for i, size := range []int{1, long, 3, 4, 5} {
+		at, err := storetest.TryPut(t.Context(), store, packstore.NewName(1, 70, cluster.Epoch(i*7)), make([]byte, size))
+		if want = append(want, at); err != nil {
+			t.Fatal(err)
+		}
+	}
+	other := storetest.Put(t, store, []byte("in another slot"))
+	var after packstore.Name
+	for page := range slices.Chunk(want, 2) {
+		got, err := store.List(t.Context(), 70, after, 2)
+		if !slices.EqualFunc(got, page, func(a, b packstore.Location) bool { return a.Name == b.Name && a.Size == b.Size }) {
+			t.Fatalf("got %v, %v; want %v", got, err, page)
+		}
+		after = page[len(page)-1].Name
+	}
+	if err := store.Delete(t.Context(), append(want, other)...); err != nil || len(keys(t, engine)) > 0 {
+		t.Errorf("%v are left: %v", keys(t, engine), err)
+	}
+}
+
+func strandedChecksumsAreListed(t *testing.T, engine *seaweed.Engine, store *s3.Store) {
+	at := storetest.Put(t, store, make([]byte, long))
+	engine.Client().DeleteObject(t.Context(), &sdk.DeleteObjectInput{Bucket: new(seaweed.Bucket), Key: &keys(t, engine)[0]})
+	listed, err := store.List(t.Context(), at.Name.Slot, packstore.Name{}, 10)
+	if len(listed) != 1 || listed[0].Name != at.Name {
+		t.Fatalf("got %v, %v", listed, err)
+	}
+	if err := store.Delete(t.Context(), listed...); err != nil || len(keys(t, engine)) > 0 {
+		t.Errorf("%v are left: %v", keys(t, engine), err)
+	}
+}
+
+func aSignedURLGivesExactlyThePack(t *testing.T, _ *seaweed.Engine, store *s3.Store) {
+	data := storetest.Random(long)
+	signed, err := store.Presign(t.Context(), storetest.Put(t, store, data), time.Hour)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for url, allowed := range map[string]bool{signed: true, strings.Replace(signed, "Expires=3600", "Expires=9999", 1): false} {
+		resp, err := http.Get(url)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if body, _ := io.ReadAll(resp.Body); bytes.Equal(body, data) != allowed {
+			t.Errorf("%s gave %s and %d bytes", url, resp.Status, len(body))
+		}
+	}
+}
+
+func changedBytesAreNeverReturned(t *testing.T, engine *seaweed.Engine, store *s3.Store) {
+	client, bucket := engine.Client(), new(seaweed.Bucket)
+	for _, size := range []int{100_000, long} {
+		data := storetest.Random(size)
+		at, key := storetest.Put(t, store, data), &keys(t, engine)[0]
+		head, err := client.HeadObject(t.Context(), &sdk.HeadObjectInput{Bucket: bucket, Key: key})
+		if err != nil {
+			t.Fatal(err)
+		}
+		data[packstore.BlockBytes] ^= 1
+		client.PutObject(t.Context(), &sdk.PutObjectInput{Bucket: bucket, Key: key, Body: bytes.NewReader(data), Metadata: head.Metadata})
+		if _, err := store.ReadBlocks(t.Context(), at, 0, 1); err != nil {
+			t.Errorf("the good block of %d bytes: %v", size, err)
+		}
+		if _, err := store.ReadBlocks(t.Context(), at, 0, 2); !errors.Is(err, packstore.ErrDamaged) {
+			t.Errorf("the bad block of %d bytes: %v", size, err)
+		}
+		store.Delete(t.Context(), at)
+	}
+}
+
+func anAbortedUploadCannotBeCommitted(t *testing.T, _ *seaweed.Engine, store *s3.Store) {
+	stale, fresh := store.Create(t.Context(), packstore.NewName(1, 7, 1)), store.Create(t.Context(), packstore.NewName(1, 7, 2))
+	for _, w := range []packstore.Writer{stale, fresh} {
+		w.Write(make([]byte, 2*long))
+	}
+	if n, err := store.AbortStale(t.Context(), func(name packstore.Name) bool { return name.Epoch < 2 }); n != 1 {
+		t.Errorf("aborted %d uploads: %v", n, err)
+	}
+	if _, err := stale.Commit(); err == nil {
+		t.Error("the stale upload was committed")
+	}
+	if _, err := fresh.Commit(); err != nil {
+		t.Error(err)
+	}
+}
+
+func aMissingBucketIsNotAMissingPack(t *testing.T, engine *seaweed.Engine, store *s3.Store) {
+	at := storetest.Put(t, store, []byte("x"))
+	wrong, _ := s3.Open(t.Context(), s3.Address{Bucket: "misspelt", Prefix: t.Name(), Endpoint: engine.Endpoint})
+	if _, err := wrong.ReadBlocks(t.Context(), at, 0, 1); !errors.Is(err, packstore.ErrUnavailable) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestTiersOverAReplicatedEngineThatFails(t *testing.T) {
+	t.Parallel()
+	engine := seaweed.StartReplicated(t)
+	tiered := packstore.Tiered{
+		Nodes:  nodestest.Start(t, nodestest.Config{Zones: "abc", Replicas: 3}).Packs,
+		Bucket: open(t, engine),
+	}
+	direct := packstore.Tiered{Nodes: tiered.Nodes, Bucket: tiered.Bucket, Direct: true}
+	t.Run("Contract", func(t *testing.T) { storetest.Run(t, direct) })
+
+	data := storetest.Random(long)
+	aged := storetest.Put(t, direct, data)
+	readable := func() bool {
+		_, err := tiered.ReadBlocks(t.Context(), aged, 0, int(aged.Blocks()))
+		return err == nil
+	}
+	engine.Volumes[0].Kill()
+	engine.Masters[0].Kill()
+	rpctest.Eventually(t, "the bucket reads without a third of its servers", readable)
+
+	engine.Gateway.Kill()
+	storetest.Expect(t, tiered, storetest.Put(t, tiered, data), data)
+	_, err := tiered.ReadBlocks(t.Context(), aged, 0, 1)
+	if !errors.Is(err, packstore.ErrUnavailable) || !strings.Contains(err.Error(), "bucket "+seaweed.Bucket) {
+		t.Errorf("with the bucket down a read gave %v", err)
+	}
+	if err := engine.Gateway.Restart(); err != nil {
+		t.Fatal(err)
+	}
+	rpctest.Eventually(t, "the bucket is back", readable)
+	storetest.Expect(t, tiered, aged, data)
+}
+
+func TestParseAddress(t *testing.T) {
+	got, err := s3.ParseAddress("s3://b/some/prefix/?endpoint=http://h:1&region=r")
+	if got != (s3.Address{Bucket: "b", Prefix: "some/prefix", Endpoint: "http://h:1", Region: "r"}) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	for _, bad := range []string{"b", "s3:///p", "s3://key:hunter2@b", "s3://b?endpoint=h:1", "s3://b?secret=hunter2"} {
+		if _, err := s3.ParseAddress(bad); err == nil || strings.Contains(err.Error(), "hunter2") {
+			t.Errorf("%s gave %v", bad, err)
+		}
+	}
+}
