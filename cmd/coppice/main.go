@@ -27,7 +27,7 @@ Start with "coppice dev". The commands that administer a cluster read COPPICE_UR
 	})
 	root.AddCommand(
 		devCommand(), nodeCommand(), statusCommand(), recoverCommand(), fsckCommand(),
-		repoCommand(), policyCommand(), tokenCommand(), keyCommand(), trustCommand(),
+		repoCommand(), importCommand(), policyCommand(), tokenCommand(), keyCommand(), trustCommand(),
 		refCommand(), watchCommand(),
 		benchCommand(), versionCommand(),
 	)

@@ -40,6 +40,16 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Repo" }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/repos/{repo}:
+    parameters:
+      - { $ref: "#/components/parameters/repo" }
+    put:
+      operationId: setTrunk
+      summary: Name another branch as trunk, while trunk has no commits yet (admin)
+      requestBody: { $ref: "#/components/requestBodies/Repo" }
+      responses:
+        "200": { $ref: "#/components/responses/Repo" }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/repos/{repo}/policy:
     parameters:
       - { $ref: "#/components/parameters/repo" }

@@ -45,14 +45,42 @@ func (s *server) createRepo(ctx context.Context, r request) (Repo, error) {
 	}
 	repo := cluster.NewRepo(asked.Name)
 	if asked.Trunk != "" {
-		if err := protocol.CheckRefName(asked.Trunk); err != nil || !cluster.Pattern("refs/heads/*").Match(asked.Trunk) {
-			return Repo{}, invalid("trunk must be the full name of a branch, such as refs/heads/main")
+		if err := renameTrunk(&repo, asked.Trunk); err != nil {
+			return Repo{}, err
 		}
-		repo.Trunk, repo.Rules[0].Refs = asked.Trunk, cluster.Pattern(asked.Trunk)
 	}
 	_, err := s.Catalog.CreateRepo(ctx, repo)
 	if errors.Is(err, catalog.ErrExists) {
 		return Repo{}, conflict("the repository %s already exists", repo.Name)
 	}
 	return Repo{repo.Name, repo.Trunk}, err
+}
+
+// setTrunk refuses once trunk has commits, since those have no hints and could not be found by id.
+func (s *server) setTrunk(ctx context.Context, r request) (Repo, error) {
+	var asked Repo
+	if err := r.decode(&asked); err != nil {
+		return Repo{}, err
+	}
+	if record, err := s.Ledger.Read(ctx, r.Repo.ID, r.Repo.Trunk); err != nil {
+		return Repo{}, err
+	} else if record.Exists() && asked.Trunk != r.Repo.Trunk {
+		return Repo{}, conflict("%s has commits, so it stays trunk", r.Repo.Trunk)
+	}
+	err := s.Catalog.UpdateRepo(ctx, r.Repo.Name, func(repo *cluster.Repo) error { return renameTrunk(repo, asked.Trunk) })
+	return Repo{r.Repo.Name, asked.Trunk}, err
+}
+
+// renameTrunk takes trunk's own rule along.
+func renameTrunk(repo *cluster.Repo, trunk string) error {
+	if err := protocol.CheckRefName(trunk); err != nil || !cluster.Pattern("refs/heads/*").Match(trunk) {
+		return invalid("trunk must be the full name of a branch, such as refs/heads/main")
+	}
+	for i, rule := range repo.Rules {
+		if rule.Refs == cluster.Pattern(repo.Trunk) {
+			repo.Rules[i].Refs = cluster.Pattern(trunk)
+		}
+	}
+	repo.Trunk = trunk
+	return nil
 }

@@ -27,6 +27,7 @@ func (s *server) routes() []route {
 
 		{"GET /api/v1/repos", auth.Read, document(s.listRepos)},
 		{"POST /api/v1/repos", auth.Admin, document(s.createRepo)},
+		{"PUT /api/v1/repos/{repo}", auth.Admin, document(s.setTrunk)},
 		{"GET /api/v1/repos/{repo}/policy", auth.Read, document(s.readPolicy)},
 		{"PUT /api/v1/repos/{repo}/policy", auth.Admin, document(s.replacePolicy)},
 

@@ -55,17 +55,18 @@ func (s *session) findBoundary(ctx context.Context) (*boundary, error) {
 		var err error
 		b.lifted, err = s.shallowRoots(ctx)
 		return b, err
-	}
-	starts, err := s.wantedCommits(ctx)
-	switch {
-	case err != nil:
-		return nil, err
 	case args.Depth > 0 && args.DeepenRelative:
-		if starts, err = s.shallowRootsBelow(ctx, starts); err != nil {
+		starts, err := s.shallowRoots(ctx)
+		if err != nil {
 			return nil, err
 		}
 		return b, b.drawAtDepth(ctx, starts, args.Depth+1)
-	case args.Depth > 0:
+	}
+	starts, err := s.wantedCommits(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if args.Depth > 0 {
 		return b, b.drawAtDepth(ctx, starts, args.Depth)
 	}
 	excluded, err := s.excludedHistory(ctx)
@@ -181,7 +182,7 @@ func peel(ctx context.Context, root history.Root) (history.Root, error) {
 	return root, nil
 }
 
-// shallowRoots finds the client's boundary. A commit that no ref holds any more stays as it is.
+// shallowRoots finds the client's boundary. A commit that no record names any more stays as it is.
 func (s *session) shallowRoots(ctx context.Context) (roots []history.Root, err error) {
 	search := s.newSearch(s.Args.Shallows, func(w want) error {
 		root, err := w.root(ctx)
@@ -190,30 +191,14 @@ func (s *session) shallowRoots(ctx context.Context) (roots []history.Root, err e
 		}
 		return err
 	})
-	if err := search.run(ctx, search.onWantedLines, search.onTrunk, search.byHints); err != nil {
+	steps := append([]step{search.onWantedLines}, search.stepsForWants()...)
+	if err := search.run(ctx, steps...); err != nil {
 		return nil, err
 	}
 	if len(search.missing) > 0 {
 		return roots, search.failure
 	}
 	return roots, nil
-}
-
-// shallowRootsBelow is the part of the client's boundary that some commits reach.
-func (s *session) shallowRootsBelow(ctx context.Context, tips []history.Root) (below []history.Root, err error) {
-	roots, err := s.shallowRoots(ctx)
-	if err != nil {
-		return nil, err
-	}
-	wanted := newAncestry(tips, nil)
-	for _, root := range roots {
-		if reached, err := wanted.reaches(ctx, root); err != nil {
-			return nil, err
-		} else if reached {
-			below = append(below, root)
-		}
-	}
-	return below, nil
 }
 
 // excludedHistory resolves the names of --shallow-exclude, which come as the user typed them.

@@ -37,13 +37,16 @@ func (w *world) newTwins(url, version string) *twins {
 func (tw *twins) mirror() {
 	var updates bytes.Buffer
 	var fresh []object.ID
-	for ref := range strings.FieldsSeq(tw.server.Run("for-each-ref", "--format=%(refname)")) {
+	for ref := range strings.FieldsSeq(tw.server.Run("for-each-ref", "--format=%(refname)", "refs/heads")) {
 		if _, ok := tw.tips[ref]; !ok {
 			fmt.Fprintln(&updates, "delete", ref)
 		}
 	}
 	for ref, tip := range tw.tips {
 		fmt.Fprintln(&updates, "update", ref, tip)
+		if !tw.copied[tip] { // Coppice's holds keep old tips, and --deepen sees them
+			fmt.Fprintf(&updates, "update refs/held/%s %[1]s\n", tip)
+		}
 		for _, id := range tw.author.Reachable(tip) {
 			if !tw.copied[id] {
 				tw.copied[id], fresh = true, append(fresh, id)

@@ -14,7 +14,7 @@ const internal = "coppice.dev/coppice/internal/"
 var floors = [][]string{
 	{"wire"},
 	{"git"},
-	{"rpc", "bench"}, // bench is a client: it knows Git's formats and nothing of the server
+	{"rpc", "bench", "importer"}, // the last two are clients, and know nothing of the server
 	{"cluster"},
 	{"quorum"},
 	{"refstore"},

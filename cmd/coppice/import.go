@@ -1,0 +1,76 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"coppice.dev/coppice/internal/api"
+	"coppice.dev/coppice/internal/importer"
+)
+
+func importCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "import REPO PATH",
+		Short: "Bring in a local Git repository, with all its branches and tags",
+		Long: `Bring in a local Git repository, with all its branches and tags, using the git on this machine.
+
+REPO is created if need be. If its trunk has no commits and PATH has no branch of that name, the branch
+that HEAD names in PATH becomes trunk. Nothing is forced or deleted. Run the command again to resume
+after an interruption, or to bring in what PATH has gained since.`,
+		Args: cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			ctx, start := cmd.Context(), time.Now()
+			client, err := dial()
+			if err != nil {
+				return err
+			}
+			source, err := importer.Open(ctx, args[1])
+			if err != nil {
+				return err
+			}
+			repo, err := repoToImportInto(ctx, client, args[0], source)
+			if err != nil {
+				return err
+			}
+			url := strings.TrimSuffix(client.URL, "/") + "/" + repo.Name + ".git"
+			target := importer.Target{URL: url, Token: client.Token, Trunk: repo.Trunk}
+			if err := importer.Import(ctx, source, target, cmd.ErrOrStderr()); ctx.Err() != nil {
+				return errors.New("the import was interrupted; run the same command to resume it")
+			} else if err != nil {
+				return fmt.Errorf("%w\nWhat was imported is kept; run the same command to resume", err)
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Imported %d refs into %s in %s. Its trunk is %s.\n",
+				len(source.Refs), url, time.Since(start).Round(time.Second/10), repo.Trunk)
+			return nil
+		},
+	}
+}
+
+func repoToImportInto(ctx context.Context, client *api.Client, name string, source *importer.Source) (api.Repo, error) {
+	var list api.Repos
+	if err := client.Do(ctx, http.MethodGet, "/repos", nil, &list); err != nil {
+		return api.Repo{}, err
+	}
+	asked := api.Repo{Name: name, Trunk: source.Head}
+	i := slices.IndexFunc(list.Repos, func(repo api.Repo) bool { return repo.Name == name })
+	if i < 0 {
+		err := client.Do(ctx, http.MethodPost, "/repos", asked, &asked)
+		return asked, err
+	}
+	repo := list.Repos[i]
+	if source.Head == "" || slices.ContainsFunc(source.Refs, func(ref importer.Ref) bool { return ref.Name == repo.Trunk }) {
+		return repo, nil
+	}
+	err := client.Do(ctx, http.MethodPut, repoPath(name, ""), asked, &repo)
+	if refusal, refused := errors.AsType[*api.Error](err); refused && refusal.Status < http.StatusInternalServerError {
+		return repo, nil // trunk has commits, or the token is not an administrator's
+	}
+	return repo, err
+}

@@ -1,0 +1,71 @@
+package importer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// Ref is a branch or a tag. Ids stay as Git prints them.
+type Ref struct{ Name, ID string }
+
+// Source is a repository on this machine.
+type Source struct {
+	// Head is the branch that HEAD names, if that has commits.
+	Head string
+	Refs []Ref
+
+	path string
+}
+
+// Open reads the branches and tags of the repository at path.
+func Open(ctx context.Context, path string) (*Source, error) {
+	s := &Source{path: path}
+	facts, err := s.git(ctx, nil, "", "rev-parse", "--is-shallow-repository", "--show-object-format")
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("%s is not a Git repository: %w", path, err)
+	case facts[0] == "true":
+		return nil, fmt.Errorf("%s is a shallow clone; run `git fetch --unshallow` there first", path)
+	case facts[1] != "sha1":
+		return nil, fmt.Errorf("%s uses %s, and Coppice keeps only SHA-1 repositories", path, facts[1])
+	}
+	lines, err := s.git(ctx, nil, "", "for-each-ref", "--format=%(objectname) %(refname) %(HEAD)", "refs/heads", "refs/tags")
+	for _, line := range lines {
+		fields := strings.Split(line, " ")
+		if s.Refs = append(s.Refs, Ref{Name: fields[1], ID: fields[0]}); fields[2] == "*" {
+			s.Head = fields[1]
+		}
+	}
+	return s, err
+}
+
+// git runs a command in the repository, and returns the lines that it printed.
+func (s *Source) git(ctx context.Context, env []string, input string, args ...string) ([]string, error) {
+	var out, complaint bytes.Buffer
+	cmd := exec.CommandContext(ctx, "git", append([]string{"-C", s.path}, args...)...)
+	// History goes in as it is stored, and not as replacements would have it.
+	cmd.Env = append(append(os.Environ(), "GIT_NO_REPLACE_OBJECTS=1", "GIT_TERMINAL_PROMPT=0"), env...)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = strings.NewReader(input), &out, &complaint
+	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, time.Second
+	err := cmd.Run()
+	if _, exited := errors.AsType[*exec.ExitError](err); exited {
+		err = fmt.Errorf("git %s: %s", args[0], strings.TrimSpace(complaint.String()))
+	}
+	return strings.FieldsFunc(out.String(), func(c rune) bool { return c == '\n' }), err
+}
+
+// revList lists what tips reach and stops do not. A stop that the repository lacks is ignored.
+func (s *Source) revList(ctx context.Context, tips, stops []string, flags ...string) ([]string, error) {
+	input := strings.Join(tips, "\n") + "\n"
+	for _, id := range stops {
+		input += "^" + id + "\n"
+	}
+	return s.git(ctx, nil, input, append([]string{"rev-list", "--ignore-missing", "--stdin"}, flags...)...)
+}
