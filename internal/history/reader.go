@@ -26,7 +26,7 @@ type Store struct {
 	// Nudge, if set, tells a worker that a line has packs to merge. It must not block.
 	Nudge func(cluster.RepoID, line.Name)
 
-	// shortening holds a channel for each line that Tidy is merging, which is closed when it is done.
+	// shortening holds a channel for each merge that Tidy has begun, by its first pack. It is closed at the end.
 	shortening sync.Map
 	objects    *otter.Cache[objectKey, Object]
 }

@@ -74,11 +74,11 @@ func (s *Store) Tidy(ctx context.Context, r *ledger.Record) {
 	if run == nil {
 		return
 	}
-	done, begun := s.shortening.LoadOrStore(r.Line.ID, make(chan struct{}))
+	done, begun := s.shortening.LoadOrStore(run[0].Name, make(chan struct{}))
 	if !begun {
 		go func() {
 			defer close(done.(chan struct{}))
-			defer s.shortening.Delete(r.Line.ID)
+			defer s.shortening.Delete(run[0].Name)
 			s.shorten(context.WithoutCancel(ctx), r.Line.Name, run)
 		}()
 	}

@@ -230,8 +230,11 @@ func (l *Ledger) commit(
 		if version, found, err = l.swap(ctx, txn); err == nil {
 			return version, nil, nil
 		}
-		var fenced *refstore.FencedError
-		if found != nil || errors.As(err, &fenced) {
+		fenced, isFenced := errors.AsType[*refstore.FencedError](err)
+		if isFenced && !couldRecur(txn, fenced.Floor) {
+			return 0, nil, err // its keys are as it expects, and the floor stops every send of it
+		}
+		if found != nil || isFenced {
 			break
 		}
 	}
@@ -246,6 +249,13 @@ func (l *Ledger) commit(
 	case unknown:
 	}
 	return 0, nil, refstore.ErrUnknown
+}
+
+// couldRecur reports whether a transaction's keys could be as it expects even though it was applied.
+// Only absence recurs, and a created line leaves a hold until the pack floor has passed its birth.
+func couldRecur(txn refstore.Txn, floor refstore.Fence) bool {
+	present := func(step refstore.Step) bool { return step.Expect != refstore.Absent }
+	return !slices.ContainsFunc(txn.Steps, present) && txn.Relies.Packs < floor.Packs
 }
 
 // swap sends a transaction once. On a conflict it returns the records that it met.

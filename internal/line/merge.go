@@ -17,9 +17,8 @@ const (
 	// maxMergeBytes bounds the time and the spare space that one merge needs.
 	maxMergeBytes = 64 << 30
 
-	// A push merges overflowRun packs once its line has overflowPacks, which leaves room under
-	// MaxPacks for the pushes that race with it.
-	overflowPacks, overflowRun = MaxPacks - 4, 16
+	// overflowPacks leaves room under MaxPacks for a tail to grow while a head is merged.
+	overflowPacks = MaxPacks - growth - 2
 )
 
 // budget is how many packs a part of a line may have. Uneven sizes can leave no run that grows
@@ -29,6 +28,7 @@ type budget struct{ easy, full int }
 var (
 	headBudget = budget{easy: 20, full: 36}
 	tailBudget = budget{easy: 12, full: 22}
+	noBudget   = budget{easy: 0, full: 1}
 )
 
 // Head returns the packs up to the last large one.
@@ -71,19 +71,16 @@ func (b budget) choose(packs []Pack) (best []Pack) {
 	return best
 }
 
-// Overflow returns nil unless the line is nearly at MaxPacks, and then the run that is cheapest to
-// merge among those long enough to make room.
-func (l *Line) Overflow() (best []Pack) {
+// Overflow returns nil unless the line is near MaxPacks, and then a run to merge. It is of the tail
+// if that is long enough to be worth it, so that it seldom takes long.
+func (l *Line) Overflow() []Pack {
 	if len(l.Packs) < overflowPacks {
 		return nil
 	}
-	length := overflowRun + len(l.Packs) - overflowPacks
-	for first := 0; first+length <= len(l.Packs); first++ {
-		if run := l.Packs[first : first+length]; best == nil || Size(run) <= Size(best) {
-			best = run
-		}
+	if tail := l.Tail(); len(tail) >= growth {
+		return noBudget.choose(tail)
 	}
-	return best
+	return noBudget.choose(l.Head())
 }
 
 // Size is the number of bytes in some packs.

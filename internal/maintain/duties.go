@@ -92,7 +92,7 @@ func (w *Worker) do(ctx context.Context, duty cluster.ShardID) {
 		running.Go(func() { repeat(ctx, "fence", (&fence{Worker: w}).advance) })
 		running.Go(func() { repeat(ctx, "retire", (&retirement{Worker: w}).round) })
 	} else {
-		s := &steward{Worker: w, shard: duty}
+		s := newSteward(w, duty)
 		defer s.forgetMetrics()
 		running.Go(func() { repeat(ctx, "sweep", s.sweep) })
 		running.Go(func() { repeat(ctx, "survey", s.surveyAndRest) })

@@ -45,7 +45,11 @@ func (s *steward) sweep(ctx context.Context) (time.Duration, error) {
 	}
 	s.gauge("holds", holds)
 	s.gauge("holds_due", due.total)
+	if err := s.looking.Acquire(ctx, 1); err != nil {
+		return 0, err
+	}
 	removed := s.reclaim(ctx, groups)
+	s.looking.Release(1)
 	s.gauge("holds_due", due.total-removed)
 	if due.total > maxFindings && removed > maxFindings/2 {
 		return 0, nil

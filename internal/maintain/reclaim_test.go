@@ -133,7 +133,7 @@ func TestALineThatIsPushedToWithoutPauseStaysShort(t *testing.T) {
 
 func TestAPushSucceedsThoughItsOwnMergeFails(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
-		tip := w.grow(trunk, line.MaxPacks-6)
+		tip := w.grow(trunk, line.MaxPacks-10)
 		next := w.client.Commit(pushtest.Files{"last": "straw"}, tip)
 		p := &process{at: 3, crashes: true, matters: func(call string) bool { return call == "commit" }}
 		w.Gateway(w.Refs, p.packs(w)).Push(trunk, next, w.client.Pack(next, tip))

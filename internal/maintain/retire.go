@@ -22,6 +22,9 @@ import (
 // if the scan bears that out, and marks the next batch.
 type retirement struct {
 	*Worker
+	// unused were so in the last round. Only what stays unused is marked, as a directory is often
+	// empty for a moment between one branch and the next.
+	unused map[refstore.Key]bool
 	// marked were seen to be retiring before epoch began.
 	marked []*ledger.Record
 	epoch  cluster.Epoch
@@ -179,8 +182,13 @@ func (t *retirement) markUnused(ctx context.Context, u *uses) (err error) {
 
 func (t *retirement) mark(ctx context.Context, u *uses) (marked []*ledger.Record) {
 	var unused findings[*ledger.Record]
+	before := t.unused
+	t.unused = map[refstore.Key]bool{}
 	for _, r := range u.idle {
-		if !u.include(r) {
+		if u.include(r) {
+			continue
+		}
+		if t.unused[r.Key] = true; before[r.Key] {
 			unused.add(r)
 		}
 	}

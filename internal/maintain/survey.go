@@ -3,13 +3,13 @@ package maintain
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/ledger"
-	"coppice.dev/coppice/internal/refstore"
 )
 
 // minBucketListingEvery keeps a short grace period from running up a bill: listing the bucket takes
@@ -19,36 +19,20 @@ const minBucketListingEvery = 30 * time.Second
 // steward looks after one shard.
 type steward struct {
 	*Worker
-	shard        cluster.ShardID
+	shard cluster.ShardID
+	// looking keeps a sweep from removing holds in the middle of a survey, which would take their
+	// packs for orphans and delete them a second time.
+	looking      *semaphore.Weighted
 	bucketListed time.Time
 	// hintsLost says that the last sample of lines found hints missing.
 	hintsLost bool
 }
 
-func (s *steward) shards() int { return len(shardsOf(s.Catalog.State())) }
-
-// census is what one pass over a shard found.
-type census struct {
-	inventory *inventory
-	state     *cluster.State
-	repos     map[cluster.RepoID]*cluster.Repo
-	// unreadable holds the slots that have a record which this program cannot decode.
-	unreadable map[cluster.Slot]error
-
-	copiesWanted int
-
-	records, packs, shortPacks int
-	// bytes counts each pack once, by the kind of record that names it.
-	bytes map[ledger.Kind]int64
-
-	repairs findings[repair]
-	expired findings[*ledger.Record]
-	untidy  findings[lineKey]
-	shared  findings[lineKey]
-	// sample is a few of the lines, each as likely as any other, whose hints will be checked.
-	sample []*ledger.Record
-	lines  int
+func newSteward(w *Worker, shard cluster.ShardID) *steward {
+	return &steward{Worker: w, shard: shard, looking: semaphore.NewWeighted(1)}
 }
+
+func (s *steward) shards() int { return len(shardsOf(s.Catalog.State())) }
 
 // survey compares a shard's records with what the pack stores hold, and puts right all that no push
 // and no hold points to.
@@ -67,20 +51,16 @@ func (s *steward) survey(ctx context.Context) (time.Duration, error) {
 	var sum totals
 	var failure error
 	for len(slots) > 0 {
-		c := s.newCensus(s.takeInventory(ctx, slots, withBucket))
-		floors, err := s.Refs.Survey(ctx, s.shard, refstore.AnyKind, func(e refstore.Entry) error {
-			s.examine(c, e)
-			return nil
-		})
+		c, err := s.takeCensus(ctx, slots, withBucket)
 		if err != nil {
 			return pace.rest(sum.scanned, s.shards()), err
 		}
 		for slot, err := range c.unreadable {
-			delete(floors, slot) // that record may name any pack of its slot
+			delete(c.floors, slot) // that record may name any pack of its slot
 			failure = err
 		}
 		sum.add(c)
-		sum.behind = s.act(ctx, c, floors) || sum.behind
+		sum.behind = s.act(ctx, c) || sum.behind
 		slots = slots[len(c.inventory.slots):]
 	}
 	s.publish(sum)
@@ -106,67 +86,11 @@ func (s *steward) surveyAndRest(ctx context.Context) (time.Duration, error) {
 	return 0, nil
 }
 
-func (s *steward) newCensus(inv *inventory) *census {
-	c := &census{
-		inventory: inv, state: s.Catalog.State(), repos: map[cluster.RepoID]*cluster.Repo{},
-		unreadable: map[cluster.Slot]error{}, bytes: map[ledger.Kind]int64{},
-	}
-	if c.sample = make([]*ledger.Record, 0, hintSample); s.hintsLost {
-		c.sample = make([]*ledger.Record, 0, maxFindings)
-	}
-	c.copiesWanted = min(c.state.Replicas, len(c.state.PackNodes()))
-	for _, repo := range c.state.Repos {
-		c.repos[repo.ID] = repo
-	}
-	return c
-}
-
-// examine does no I/O, because the shard holds its moment open meanwhile.
-func (s *steward) examine(c *census, e refstore.Entry) {
-	if c.records++; !c.inventory.slots[e.Key.Slot()] {
-		return
-	}
-	r, err := ledger.Decode(e)
-	if err != nil {
-		c.unreadable[e.Key.Slot()] = err
-		return
-	}
-	for _, at := range r.Locations() {
-		c.packs++
-		c.bytes[r.Kind] += at.Size
-		if stock := c.inventory.packs[at.Name]; stock != nil {
-			stock.named = true
-		}
-	}
-	if r.Line == nil {
-		return
-	}
-	key := lineKey{r.Key.Repo, r.Line.Name}
-	c.checkCopies(key, r.Line)
-	if repo := c.repos[key.repo]; repo != nil && expired(repo, r) {
-		c.expired.add(r)
-		return
-	}
-	if r.Line.Shared() {
-		c.shared.add(key)
-	}
-	if s.hasChores(r) {
-		c.untidy.add(key)
-	}
-	if lasting(r) && r.Line.Len() > 0 {
-		if c.lines++; len(c.sample) < cap(c.sample) {
-			c.sample = append(c.sample, r)
-		} else if i := rand.IntN(c.lines); i < len(c.sample) {
-			c.sample[i] = r
-		}
-	}
-}
-
 // act does what a census found to do, most urgent first. It reports whether it got on well, and yet
 // had to leave some.
-func (s *steward) act(ctx context.Context, c *census, floors map[cluster.Slot]refstore.Fence) (behind bool) {
+func (s *steward) act(ctx context.Context, c *census) (behind bool) {
 	repaired := each(ctx, "repair", c.repairs.items, s.repair)
-	s.deleteOrphans(ctx, c.inventory, floors)
+	s.deleteOrphans(ctx, c.inventory, c.floors)
 	deleted := each(ctx, "expire", c.expired.items, s.expire)
 	each(ctx, "nudge", c.untidy.items, func(ctx context.Context, key lineKey) error {
 		ctx, cancel := context.WithTimeout(ctx, nudgePatience)

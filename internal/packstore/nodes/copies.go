@@ -55,6 +55,7 @@ func (d *Disk) read(name packstore.Name, first int64, count int) ([]byte, error)
 
 func isDamage(err error) bool {
 	return errors.Is(err, packstore.ErrDamaged) || pebble.IsCorruptionError(err) ||
+		errors.Is(err, pebble.ErrNotFound) ||
 		errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO)
 }
 
@@ -72,6 +73,9 @@ func (d *Disk) readLarge(name packstore.Name, first int64, count int) ([]byte, e
 	c, err := d.stat(name)
 	if err != nil {
 		return nil, err
+	}
+	if c.small() { // It has arrived since it was first looked for.
+		return d.readSmall(name, first, count)
 	}
 	f, err := os.Open(d.filePath(name))
 	if err != nil {
