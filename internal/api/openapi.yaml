@@ -116,6 +116,16 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Log" }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/repos/{repo}/line/refs/{ref}:
+    parameters:
+      - { $ref: "#/components/parameters/repo" }
+      - { $ref: "#/components/parameters/ref" }
+    get:
+      operationId: readLine
+      summary: The packs and bases that hold a ref's history
+      responses:
+        "200": { description: The line, content: { application/json: { schema: { $ref: "#/components/schemas/Line" } } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/repos/{repo}/restore:
     parameters:
       - { $ref: "#/components/parameters/repo" }
@@ -227,6 +237,13 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Status" }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/activity:
+    get:
+      operationId: activity
+      summary: What the gateways have done since the last call, if that was in the last ten seconds (admin)
+      responses:
+        "200": { description: Rates and waits, content: { application/json: { schema: { $ref: "#/components/schemas/Activity" } } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/nodes/{node}:
     parameters:
       - { name: node, in: path, required: true, schema: { type: string } }
@@ -335,6 +352,47 @@ components:
       content: { application/json: { schema: { $ref: "#/components/schemas/Update" } } }
 
   schemas:
+    Line:
+      type: object
+      properties:
+        id: { type: string }
+        shared: { type: boolean }
+        bases:
+          type: array
+          items: { type: object, properties: { ref: { type: string }, position: { type: integer } } }
+        packs:
+          type: array
+          items:
+            type: object
+            properties:
+              name: { type: string }
+              first: { type: integer }
+              last: { type: integer }
+              bytes: { type: integer }
+              level: { type: integer, description: 0 below 64 KiB and one more for each factor of four }
+              nodes: { type: array, items: { type: integer }, description: Absent if it is in the bucket }
+    Activity:
+      type: object
+      description: Rates are per second, and waits are in milliseconds.
+      properties:
+        gateways: { type: integer }
+        silent: { type: integer, description: Gateways that did not answer }
+        pushes: { type: number }
+        refused: { type: number }
+        fetches: { type: number }
+        push_p50: { type: number }
+        push_p99: { type: number }
+        landings: { type: number }
+        queued: { type: number, description: Changes in landing queues }
+        hot_refs:
+          type: array
+          items:
+            type: object
+            properties:
+              repo: { type: string }
+              ref: { type: string }
+              attempts: { type: number }
+              moves: { type: number }
     Check:
       type: object
       properties:

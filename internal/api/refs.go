@@ -108,16 +108,21 @@ func (s *server) listRefs(ctx context.Context, r request) (Refs, error) {
 	return page, nil
 }
 
-func (s *server) readRef(ctx context.Context, r request) (Ref, error) {
+func (s *server) liveRecord(ctx context.Context, r request) (*ledger.Record, error) {
 	if err := checkRefName(r.ref()); err != nil {
-		return Ref{}, err
+		return nil, err
 	}
 	record, err := s.Ledger.Read(ctx, r.Repo.ID, r.ref())
+	if err == nil && !record.Exists() {
+		err = notFound("there is no ref %s", r.ref())
+	}
+	return record, err
+}
+
+func (s *server) readRef(ctx context.Context, r request) (Ref, error) {
+	record, err := s.liveRecord(ctx, r)
 	if err != nil {
 		return Ref{}, err
-	}
-	if !record.Exists() {
-		return Ref{}, notFound("there is no ref %s", r.ref())
 	}
 	return Ref{r.ref(), record.Tip, record.Peeled, record.Pusher, record.Time.UTC()}, nil
 }

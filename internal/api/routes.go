@@ -36,6 +36,7 @@ func (s *server) routes() []route {
 		{"PUT /api/v1/repos/{repo}/refs/{ref...}", auth.Write, document(s.moveRef)},
 		{"DELETE /api/v1/repos/{repo}/refs/{ref...}", auth.Write, document(s.deleteRef)},
 		{"GET /api/v1/repos/{repo}/log/refs/{ref...}", auth.Read, document(s.readLog)},
+		{"GET /api/v1/repos/{repo}/line/refs/{ref...}", auth.Read, document(s.readLine)},
 		{"POST /api/v1/repos/{repo}/restore", auth.Write, document(s.restoreRef)},
 		{"GET /api/v1/repos/{repo}/events", auth.Read, s.streamEvents},
 		{"POST /api/v1/repos/{repo}/fsck", auth.Admin, s.checkRepo},
@@ -51,6 +52,7 @@ func (s *server) routes() []route {
 		{"DELETE /api/v1/trusts/{id}", auth.Admin, s.revokeCredential(auth.KindTrust)},
 
 		{"GET /api/v1/status", auth.Admin, document(s.status)},
+		{"GET /api/v1/activity", auth.Admin, document(s.activity)},
 		{"DELETE /api/v1/nodes/{node}", auth.Admin, document(s.removeNode)},
 		{"POST /api/v1/groups/{group}/recover", auth.Admin, document(s.recoverGroup)},
 

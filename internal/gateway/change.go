@@ -73,6 +73,9 @@ func (g *Gateway) update(ctx context.Context, t *turn, ch change) []push.Result 
 		default:
 			results[i], applied = applied[0], applied[1:]
 		}
+		if g.Activity != nil {
+			g.Activity.Note(t.call.Repo.Name, results[i].Ref, results[i].Err == nil)
+		}
 	}
 	return results
 }

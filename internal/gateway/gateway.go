@@ -9,6 +9,7 @@ import (
 	"errors"
 	"io"
 
+	"coppice.dev/coppice/internal/activity"
 	"coppice.dev/coppice/internal/auth"
 	"coppice.dev/coppice/internal/catalog"
 	"coppice.dev/coppice/internal/fetch"
@@ -47,6 +48,8 @@ type Config struct {
 	Pusher  *push.Pusher
 	Lander  *land.Lander
 	Fetcher *fetch.Fetcher
+	// Activity, if not nil, is told of each attempt to move a ref.
+	Activity *activity.Monitor
 }
 
 // Gateway serves Git clients. It holds nothing durable, and is safe for concurrent use.

@@ -7,8 +7,10 @@ import (
 	"net"
 	"os"
 
+	"coppice.dev/coppice/internal/activity"
 	"coppice.dev/coppice/internal/api"
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/console"
 	"coppice.dev/coppice/internal/fetch"
 	"coppice.dev/coppice/internal/fsck"
 	"coppice.dev/coppice/internal/gateway"
@@ -38,13 +40,15 @@ func (n *node) startGateway(context.Context) error {
 		Lander: land.New(land.Config{
 			Store: n.history, Pusher: pusher, Catalog: n.catalog, Client: n.client, Server: n.server,
 		}),
-		Fetcher: fetch.New(n.history, fetch.Config{ScratchDir: scratch}),
+		Fetcher:  fetch.New(n.history, fetch.Config{ScratchDir: scratch}),
+		Activity: activity.New(n.catalog, n.client, n.server),
 	})
 	handler := api.New(api.Config{
 		Catalog: n.catalog.Catalog, Cluster: n.catalog, Gateway: gate,
 		Checker: fsck.New(n.history, n.packNodes, n.catalog),
 		Ledger:  n.ledger, Log: n.reflog, Watcher: n.refs, Draining: n.front.draining,
 	})
+	handler = console.Handler(handler)
 	if n.cfg.Roles.Has(cluster.RoleGateway) {
 		handler = gate.Handler(handler)
 	}

@@ -28,7 +28,7 @@ var floors = [][]string{
 	{"history"},
 	{"view"},
 	{"fetch", "push"},
-	{"land", "maintain", "fsck"},
+	{"activity", "land", "maintain", "fsck"},
 	{"gateway"},
 	{"api", "console"},
 	{"node"},

@@ -1,0 +1,56 @@
+groups:
+  - name: coppice
+    rules:
+      - alert: CoppiceNodeDown
+        expr: up{job="coppice"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} is down. Its groups may not survive another loss." }
+      - alert: CoppiceShardHasNoLeader
+        expr: max by (shard) (coppice_shard_leader) == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations: { summary: "The refs of shard {{ $labels.shard }} cannot be read or moved. Run coppice status." }
+      - alert: CoppicePushesFail
+        expr: sum(rate(coppice_push_refs_total{outcome=~"failed|unknown"}[5m])) > 0.01 * sum(rate(coppice_push_refs_total[5m]))
+        for: 2m
+        labels: { severity: critical }
+        annotations: { summary: "Over 1% of pushes fail through no fault of their own. Run coppice status." }
+      - alert: CoppicePushesAreSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(coppice_gateway_request_seconds_bucket{op="push"}[5m]))) > 1
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "Push p99 is over a second. The dashboard shows in which stage." }
+      - alert: CoppiceOverloaded
+        expr: sum by (instance) (rate(coppice_admission_refused_total{lane="node"}[5m])) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} is turning requests away. Add gateways." }
+      - alert: CoppicePacksShortOfCopies
+        expr: sum(coppice_maintenance_found{what="packs_short"}) > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations: { summary: "Repair is not keeping up, or has no spare node to copy to." }
+      - alert: CoppiceDamagedCopies
+        expr: increase(coppice_pack_damaged_copies_total[1h]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "The disk of {{ $labels.instance }} returned damaged data. It is being repaired; check the disk." }
+      - alert: CoppiceCompactionIsBehind
+        expr: sum(rate(coppice_line_overflows_total[10m])) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations: { summary: "Pushes are having to merge packs themselves. Add workers." }
+      - alert: CoppiceDiskFillsUp
+        expr: predict_linear(coppice_pack_disk_free_bytes[1h], 6 * 3600) < 0
+        for: 30m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} will be full in six hours. Add pack nodes or a bucket." }
+      - alert: CoppiceDiskFull
+        expr: coppice_pack_disk_full == 1
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} takes no new packs." }
+      - alert: CoppiceShardNearQuota
+        expr: coppice_shard_used_bytes > 0.5 * coppice_shard_quota_bytes
+        for: 15m
+        labels: { severity: warning }
+        annotations: { summary: "Shard {{ $labels.shard }} is half full, and creates no refs at three quarters. Add nodes." }
