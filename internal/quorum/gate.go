@@ -19,7 +19,7 @@ const (
 
 var (
 	errRemoved = errors.New("this node is no longer in the group")
-	errLost    = errors.New("no member has the group's data")
+	errLost    = errors.New("too few members have the group's data")
 	errTurn    = errors.New("waiting for the members with the latest logs to elect a leader")
 )
 
@@ -143,9 +143,12 @@ func (s Survey) unborn() bool {
 func (s Survey) mayResume(self string) error {
 	voters := s.Seats().Voters()
 	addrs := make([]string, len(voters))
-	ahead := 0
+	ahead, holding := 0, 0
 	for i, seat := range voters {
 		addrs[i] = seat.Addr
+		if s.Holds(seat) {
+			holding++
+		}
 		started := s[seat.Addr].Phase != Waiting
 		if seat.Addr != self && (started || s.Holds(seat) && s.outranks(seat.Addr, self)) {
 			ahead++
@@ -153,6 +156,9 @@ func (s Survey) mayResume(self string) error {
 	}
 	if err := s.absent(addrs); err != nil {
 		return err
+	}
+	if holding < voters.quorum() {
+		return errLost
 	}
 	if seat, ok := voters.at(self); !ok || !s.Holds(seat) || ahead >= voters.quorum() {
 		return errTurn

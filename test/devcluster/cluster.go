@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -147,4 +148,17 @@ func (c *Cluster) report(t testing.TB) {
 			t.Logf("%s ends:\n%s", path, text[max(0, len(text)-tailBytes):])
 		}
 	}
+}
+
+// AddNode starts one more node, as an operator would on a new machine. It does not wait for it.
+func (c *Cluster) AddNode() (*Node, error) {
+	i := len(c.Nodes)
+	name := fmt.Sprint("n", i+1)
+	http := fmt.Sprint("127.0.0.1:", c.port+i)
+	n := &Node{Name: name, URL: "http://" + http, Dir: filepath.Join(c.Dir(), name), scratch: c.scratch}
+	// Of a flag that is given twice, the last counts.
+	n.Command = append(slices.Clone(c.Nodes[i%3].Command), "--name", name, "--dir", n.Dir,
+		"--http", http, "--listen", fmt.Sprint("127.0.0.1:", c.port+blockPorts/2+i), "--ssh=")
+	c.Nodes = append(c.Nodes, n)
+	return n, n.Restart()
 }

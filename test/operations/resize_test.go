@@ -1,0 +1,65 @@
+package operations
+
+import (
+	"os"
+	"slices"
+	"testing"
+
+	"coppice.dev/coppice/internal/catalog"
+)
+
+func TestNodesJoinAndANewShardTakesSlots(t *testing.T) {
+	s := open(t)
+	stop := s.startWriters()
+	for range 3 {
+		n, err := s.AddNode()
+		s.must(err)
+		s.await(n.Name+" to be ready", n.Ready)
+		s.sendTo(s.Nodes...)
+	}
+	s.awaitStatus("two even shards", func(status catalog.Status) bool {
+		return healthy(status) && len(status.Groups) == 3 && status.Groups[1].Slots == status.Groups[2].Slots
+	})
+	stop()
+	s.requireNoFailure()
+}
+
+func TestARemovedNodeIsDrained(t *testing.T) {
+	s := open(t, "--nodes=4", "--grace=2s")
+	stop := s.startWriters()
+	leaving := s.Nodes[1]
+	s.sendTo(s.others(leaving)...)
+	s.coppice("node", "remove", leaving.Name)
+	s.awaitStatus("three nodes", func(status catalog.Status) bool { return healthy(status) && len(status.Nodes) == 3 })
+	s.await("the node to stop by itself", func() bool { return leaving.Signal(0) != nil })
+	stop()
+	s.requireNoFailure()
+	s.standsTheLossOf(2)
+}
+
+func TestADeadNodeIsReplaced(t *testing.T) {
+	s := open(t, "--nodes=4", "--grace=2s", "--replace-after=2s")
+	stop := s.startWriters()
+	dead := s.Nodes[1]
+	s.sendTo(s.others(dead)...)
+	s.must(dead.Kill())
+	s.awaitStatus("its replacement", func(status catalog.Status) bool {
+		degraded := slices.ContainsFunc(status.Groups, func(g catalog.GroupStatus) bool { return g.Health != catalog.Healthy })
+		return !degraded && !holdsMember(status, dead) && status.Nodes[1].State == "dead"
+	})
+	s.awaitProgress()
+
+	// If it does come back, it is a node like any other.
+	s.restart(dead)
+	s.sendTo(s.Nodes...)
+	s.awaitStatus("health", healthy)
+	stop()
+}
+
+// standsTheLossOf requires the cluster to have all its data, and to take pushes, without a node.
+func (s *site) standsTheLossOf(i int) {
+	s.must(s.Nodes[i].Kill())
+	s.must(os.RemoveAll(s.Nodes[i].Dir))
+	s.sendTo(s.Nodes[0])
+	s.startWriters()()
+}

@@ -1,0 +1,137 @@
+package operations
+
+import (
+	"flag"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/catalog"
+	"coppice.dev/coppice/test/devcluster"
+)
+
+var (
+	seed   = flag.Uint64("seed", 1, "chooses the crashes of TestCrashesLoseNothing")
+	rounds = flag.Int("rounds", 5, "how many crashes TestCrashesLoseNothing has")
+)
+
+func TestARollingRestartFailsNoPush(t *testing.T) {
+	s := open(t)
+	stop := s.startWriters()
+	for _, n := range slices.Concat(s.Nodes, s.Nodes) {
+		// The balancer goes on sending to the node until it says that it is not ready.
+		stopped := make(chan error)
+		go func() { stopped <- n.Stop() }()
+		s.await(n.Name+" to drain", func() bool { return !n.Ready() })
+		s.sendTo(s.others(n)...)
+		s.must(<-stopped)
+		s.restart(n)
+		s.sendTo(s.Nodes...)
+		s.awaitProgress()
+	}
+	stop()
+	s.requireNoFailure()
+}
+
+// Each round kills any number of nodes, and gives up to a minority an old disk or none. The writers
+// notice if an acknowledged tip is ever lost.
+func TestCrashesLoseNothing(t *testing.T) {
+	t.Parallel()
+	for _, replicas := range []string{"3", "5"} {
+		t.Run(replicas, func(t *testing.T) {
+			s := open(t, "--replicas="+replicas, "--grace=2s")
+			random := rand.New(rand.NewPCG(*seed, 0))
+			stop := s.startWriters()
+			// Packs are copied again in the background, so it is always the same disks that fail.
+			flaky, restores := s.Nodes[:len(s.Nodes)/2], map[*devcluster.Node]func(){}
+			for range *rounds {
+				victims := slices.Clone(s.Nodes)
+				random.Shuffle(len(victims), func(i, j int) { victims[i], victims[j] = victims[j], victims[i] })
+				victims = victims[:min(1+random.IntN(len(victims)+1), len(victims))]
+				for _, n := range victims {
+					s.must(n.Kill())
+					time.Sleep(time.Duration(random.IntN(2)*random.IntN(700)) * time.Millisecond)
+				}
+				for _, n := range victims {
+					switch fate := random.IntN(3); {
+					case !slices.Contains(flaky, n):
+					case fate == 0:
+						s.must(os.RemoveAll(n.Dir))
+					case restores[n] != nil:
+						restores[n]()
+					default:
+						restores[n] = s.backUp(n)
+					}
+				}
+				s.restart(victims...)
+				s.awaitProgress()
+			}
+			stop()
+		})
+	}
+}
+
+func TestPushesGoOnWithoutTheRootGroup(t *testing.T) {
+	s := open(t, "--nodes=6")
+	// Which shard a branch is on is the server's business, so this needs the root away from all of
+	// them: two of its members lose their root folder, and wait for the third.
+	s.cutPower(s.Nodes...)
+	s.must(os.RemoveAll(s.Nodes[0].Dir + "/groups/root"))
+	s.must(os.RemoveAll(s.Nodes[1].Dir + "/groups/root"))
+	s.each(s.Nodes[:3], (*devcluster.Node).Restart)
+	s.restart(s.Nodes[3:]...)
+	s.startWriters()()
+
+	s.awaitStatus("the root to be stuck", func(status catalog.Status) bool { return status.Groups[0].Health == catalog.Stuck })
+	s.coppice("recover", "root", "--accept-loss")
+	s.awaitStatus("health", healthy)
+	s.coppice("repo", "create", "afterwards")
+}
+
+func TestAnOperatorRecoversFromTheLossOfAMajority(t *testing.T) {
+	s := open(t)
+	s.startWriters()()
+	s.cutPower(s.Nodes[1:]...)
+	s.awaitStatus("the cluster to be stuck", func(status catalog.Status) bool {
+		return status.Groups[0].Health == catalog.Stuck && status.Groups[1].Health == catalog.Stuck
+	})
+	if out := s.coppice("status"); !strings.Contains(out, "coppice recover shard-1") {
+		t.Errorf("status does not say what to do:\n%s", out)
+	}
+	if _, err := s.Coppice("recover"); err == nil || !strings.Contains(err.Error(), "only n2 and n3 had") {
+		t.Errorf("without --accept-loss, recover gave: %v", err)
+	}
+	s.coppice("recover", "--accept-loss")
+
+	// New machines take the lost ones' names and addresses.
+	s.each(s.Nodes[1:], func(n *devcluster.Node) error { return os.RemoveAll(n.Dir) })
+	s.restart(s.Nodes[1:]...)
+	s.awaitStatus("health", healthy)
+	s.startWriters()()
+}
+
+func TestABackupIsRestored(t *testing.T) {
+	s := open(t, "--nodes=6")
+	stop := s.startWriters()
+	s.awaitProgress()
+	stop()
+	s.must(s.Stop())
+	var restores []func()
+	for _, n := range s.Nodes {
+		restores = append(restores, s.backUp(n))
+	}
+	s.must(s.Resume())
+	s.coppice("repo", "create", "after-the-backup")
+	s.must(s.Stop())
+	for _, restore := range restores {
+		restore()
+	}
+	s.must(s.Resume())
+	s.checkBranches()
+	if repos := s.coppice("repo", "list"); strings.Contains(repos, "after-the-backup") {
+		t.Errorf("the cluster is not as it was:\n%s", repos)
+	}
+}
