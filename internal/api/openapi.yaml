@@ -446,7 +446,7 @@ components:
                   type: object
                   properties:
                     node: { type: string }
-                    state: { type: string, enum: [waiting, entering, catching up, serving, unreachable] }
+                    state: { type: string, enum: [inspecting, waiting, entering, catching up, serving, unreachable] }
                     has_data: { type: boolean }
                     problem: { type: string }
     ID: { type: string, pattern: "^[0-9a-f]{40}$", description: An object id. Forty zeros name nothing. }

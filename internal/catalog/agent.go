@@ -23,6 +23,9 @@ const (
 	DefaultReplaceAfter = 10 * time.Minute
 )
 
+// ErrRemoved means that the cluster has let this node go.
+var ErrRemoved = errors.New("this node has been removed from the cluster")
+
 // Config is what an Agent needs.
 type Config struct {
 	// Self describes this node, all but its ID.
@@ -53,6 +56,8 @@ type Agent struct {
 	cfg      Config
 	follower *follower
 	leader   *leader
+	// cachedID is who this node was when it last ran, or zero.
+	cachedID cluster.NodeID
 }
 
 // Open loads the cached copy, and answers other nodes from now on. It makes no network call.
@@ -66,6 +71,9 @@ func Open(cfg Config) (*Agent, error) {
 		Catalog: &Catalog{mirror: m, root: f}, cfg: cfg, follower: f,
 		leader: &leader{host: cfg.Host, mirror: m, audience: newAudience()},
 	}
+	cached, _ := a.Self()
+	a.cachedID = cached.ID
+	cfg.Host.Follow(func(g quorum.Group) quorum.Plan { return a.plan(a.State(), g) })
 	rpc.HandleJSON(cfg.Server, methodCommit, a.leader.commit)
 	rpc.HandleJSON(cfg.Server, methodFollow, a.leader.follow)
 	rpc.HandleJSON(cfg.Server, methodNudge, f.nudge)
@@ -102,7 +110,7 @@ func (a *Agent) host(ctx context.Context, groups func(*cluster.State) []quorum.G
 			if a.cfg.Host.Member(g) != nil || !a.belongs(state, g) && !a.cfg.Host.Stores(g) {
 				continue
 			}
-			member := a.cfg.Host.Run(g, func() quorum.Plan { return a.plan(a.State(), g) })
+			member := a.cfg.Host.Run(g)
 			if serve != nil {
 				serve(member)
 			}
@@ -196,6 +204,9 @@ func (a *Agent) enrol(s *cluster.State) error {
 			return fmt.Errorf("the cluster has a node named %s at %s, and a node keeps its name and address "+
 				"for life; use both, or others and `coppice node remove %[1]s`", node.Name, node.Addr)
 		}
+	}
+	if a.cachedID != 0 && self.ID != a.cachedID {
+		return ErrRemoved
 	}
 	if self.ID == 0 {
 		s.LastNode++

@@ -244,3 +244,28 @@ func TestNewerDataIsRefused(t *testing.T) {
 		t.Errorf("loading gave %v", err)
 	}
 }
+
+func TestWipedFormerFoundersDoNotFoundAgain(t *testing.T) {
+	nodes := startCluster(t, 6)
+	id := nodes[0].State().ID
+	for i, founder := range nodes[:3] {
+		must(0, nodes[5].Update(t.Context(), func(s *cluster.State) error { s.Root[i] = nodes[3+i].addr; return nil }))
+		quorumtest.Await(t, "the root to move", func() bool { return founder.cfg.Host.Member(quorum.Root) == nil })
+	}
+	each(nodes[3:], func(n *testNode) { n.stop() })
+	each(nodes[:2], func(n *testNode) {
+		n.stop()
+		must(0, os.RemoveAll(n.dir))
+		n.start()
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if err := nodes[0].Join(ctx); !errors.Is(err, ErrUnavailable) {
+		t.Fatalf("with the root group down, it joined with %v", err)
+	}
+	each(nodes[3:], (*testNode).start)
+	each(nodes[:2], (*testNode).join)
+	if got := nodes[0].State().ID; got != id {
+		t.Errorf("it is in cluster %s, not %s", got, id)
+	}
+}

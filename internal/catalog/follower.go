@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/quorum"
 	"coppice.dev/coppice/internal/rpc"
 )
@@ -174,6 +175,7 @@ func (f *follower) ask(ctx context.Context, leader string, q question) (got answ
 	defer cancel()
 	body, err := call(ctx, leader, methodFollow, encode(q))
 	if err == nil {
+		lastContact.SetToCurrentTime()
 		err = json.Unmarshal(body, &got)
 	}
 	return got, err
@@ -193,9 +195,21 @@ func (f *follower) apply(from head, c change) (bool, error) {
 	}
 	applied, err := f.mirror.apply(from, c)
 	if applied {
+		if len(c.Rows) > 0 {
+			deadNodes.Set(countDead(f.mirror.State()))
+		}
 		if err := f.cache.record(f.mirror, c); err != nil {
 			slog.Warn("cannot cache the catalog on disk", "error", err)
 		}
 	}
 	return applied, err
+}
+
+func countDead(s *cluster.State) (count float64) {
+	for _, node := range s.Nodes {
+		if node.Dead {
+			count++
+		}
+	}
+	return count
 }

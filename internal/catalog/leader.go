@@ -107,6 +107,7 @@ func (l *leader) follow(ctx context.Context, q question) (answer, error) {
 	if err != nil {
 		return answer{}, err
 	}
+	questions.Inc()
 	if q.Rest != nil {
 		rows, rest, err := s.page(ctx, *q.Rest)
 		return answer{change{Rows: rows}, rest}, err

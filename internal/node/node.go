@@ -30,11 +30,9 @@ import (
 const (
 	// rootPatience is how long a node that has a cached catalog waits for a fresh one before it serves.
 	rootPatience = 3 * time.Second
+	joinPause    = 100 * time.Millisecond
 	readyPoll    = 10 * time.Millisecond
 )
-
-// errRemoved ends a node that the cluster has let go.
-var errRemoved = errors.New("this node has been removed from the cluster")
 
 // node is the parts of a process. Each is set by the step of Run that starts it.
 type node struct {
@@ -55,8 +53,9 @@ type node struct {
 	reflog    *reflog.Log
 	history   *history.Store
 
-	front *front
-	ready atomic.Bool
+	front  *front
+	joined chan struct{}
+	ready  atomic.Bool
 	// fail ends the process with an error, from any goroutine.
 	fail  context.CancelCauseFunc
 	stops []func()
@@ -66,13 +65,13 @@ type node struct {
 
 // Run is a node's whole life. When ctx ends it drains, and returns nil.
 func Run(ctx context.Context, cfg *Config) error {
-	n := &node{cfg: cfg, closeDisk: func() {}}
+	n := &node{cfg: cfg, joined: make(chan struct{}), closeDisk: func() {}}
 	life, fail := context.WithCancelCause(ctx)
 	n.fail = fail
 	defer n.stop()
 	for _, step := range []func(context.Context) error{
 		n.lock, n.listen, n.connect, n.startCatalog, n.startRefs, n.join,
-		n.startPacks, n.startHistory, n.startController, n.startWorker, n.startGateway, n.awaitReady, n.serve,
+		n.startPacks, n.startHistory, n.startController, n.startWorker, n.awaitCatalog, n.startGateway, n.awaitReady, n.serve,
 	} {
 		if err := step(life); err != nil {
 			fail(err)
@@ -80,7 +79,7 @@ func Run(ctx context.Context, cfg *Config) error {
 		}
 	}
 	switch err := context.Cause(life); {
-	case errors.Is(err, errRemoved):
+	case errors.Is(err, catalog.ErrRemoved):
 		slog.Info("this node has been removed from the cluster; its folder can be deleted")
 	case ctx.Err() == nil:
 		return err
@@ -161,40 +160,45 @@ func (n *node) startCatalog(context.Context) (err error) {
 	return err
 }
 
-// join finds out which node this is. With the root group down, the cached catalog will do.
+// join finds out which node this is. One that has a cached catalog knows, and joins in the background.
 func (n *node) join(ctx context.Context) error {
-	joined := make(chan struct{})
 	n.background(func(ctx context.Context) {
 		for ctx.Err() == nil {
 			switch err := n.catalog.Join(ctx); {
 			case err == nil:
-				close(joined)
+				close(n.joined)
 				return
 			case !errors.Is(err, catalog.ErrUnavailable):
 				n.fail(err)
 				return
 			}
 			slog.Info("waiting for the root group", "peers", n.cfg.Peers)
-			time.Sleep(100 * time.Millisecond)
+			time.Sleep(joinPause)
 		}
 	})
-	var patience <-chan time.Time
-	if _, cached := n.catalog.Self(); cached {
-		patience = time.After(rootPatience)
+	for {
+		changed := n.catalog.Changed()
+		if self, ok := n.catalog.Self(); ok {
+			n.self = self.ID
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
+}
+
+// awaitCatalog keeps clients from an old copy of the tokens and policy, if a fresh one can be had.
+func (n *node) awaitCatalog(ctx context.Context) error {
 	select {
-	case <-joined:
-	case <-patience:
+	case <-n.joined:
+	case <-time.After(rootPatience):
 		slog.Warn("the root group does not answer; serving from the cached catalog")
 	case <-ctx.Done():
-		return ctx.Err()
 	}
-	self, ok := n.catalog.Self()
-	if !ok {
-		return errors.New("the root group went away while this node was joining; start it again")
-	}
-	n.self = self.ID
-	return nil
+	return ctx.Err()
 }
 
 // awaitReady waits until pushes can be served, and every member on this node has caught up. So a
@@ -221,7 +225,7 @@ func (n *node) serve(ctx context.Context) error {
 	for {
 		changed := n.catalog.Changed()
 		if _, ok := n.catalog.State().Nodes[n.self]; !ok {
-			return errRemoved
+			return catalog.ErrRemoved
 		}
 		select {
 		case <-changed:

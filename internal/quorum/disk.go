@@ -149,7 +149,26 @@ func (p *Progress) readRow(bucket, key, value []byte) error {
 func unprovenMark(dir string) string { return filepath.Join(dir, "unproven") }
 
 func markUnproven(dir string) error {
-	return errors.Join(os.MkdirAll(dir, 0o700), os.WriteFile(unprovenMark(dir), nil, 0o600))
+	return errors.Join(
+		os.MkdirAll(datadir.ToMemberDir(dir), 0o700),
+		os.WriteFile(unprovenMark(dir), nil, 0o600),
+		syncFolders(dir),
+	)
+}
+
+// syncFolders makes the path from the node's folder to a member's durable. etcd does the rest.
+func syncFolders(dir string) error {
+	for range 3 {
+		folder, err := os.Open(dir)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(folder.Sync(), folder.Close()); err != nil {
+			return err
+		}
+		dir = filepath.Dir(dir)
+	}
+	return nil
 }
 
 func isUnproven(dir string) bool {

@@ -62,6 +62,7 @@ func (m *Member) inspectDisk() {
 	}
 	if err != nil {
 		m.log.Error("this member's files are damaged; it will be copied afresh", "error", err)
+		damaged.Inc()
 		progress = Progress{}
 	}
 	m.atGate = Report{Phase: Waiting, Progress: progress, Damaged: err != nil}
@@ -125,10 +126,10 @@ func (m *Member) askAdmission(ctx context.Context, leader string) (entry, error)
 	return entry{addrs: verdict.Addrs}, nil
 }
 
-// unborn reports whether no member that answered has seen an election. Founding is term 1.
+// unborn reports whether no node that answered knows of an election. Founding is term 1.
 func (s Survey) unborn() bool {
 	for _, report := range s {
-		if report.Term > 1 || report.Damaged {
+		if report.Term > 1 || report.Damaged || report.Founded {
 			return false
 		}
 	}
@@ -167,7 +168,7 @@ func (s Survey) mayResume(self string) error {
 }
 
 func (s Survey) absent(addrs []string) error {
-	absent := slices.DeleteFunc(addrs, func(addr string) bool { return s[addr].Phase != "" })
+	absent := slices.DeleteFunc(addrs, func(addr string) bool { return s[addr].Phase != "" && s[addr].Phase != Inspecting })
 	if len(absent) > 0 {
 		return fmt.Errorf("the group has no leader; waiting to hear from %s", strings.Join(absent, ", "))
 	}

@@ -283,3 +283,10 @@ func TestAnOperatorRecoversFromOneSurvivor(t *testing.T) {
 	s.Launch(0)
 	s.check(0, 1, 2)
 }
+
+func TestAPollFindsTheMembersThatItWasNotToldOf(t *testing.T) {
+	s := begin(t, 3)
+	quorumtest.Await(t, "three reports", func() bool {
+		return len(quorum.Poll(t.Context(), s.Nodes[0].Client, s.ID, []string{s.Nodes[0].Addr})) == 3
+	})
+}

@@ -33,6 +33,8 @@ type Host struct {
 	client *rpc.Client
 	certs  rpc.Files
 	peers  *peerServer
+	server *rpc.Server
+	plan   func(Group) Plan
 
 	mu      sync.Mutex
 	members map[Group]*Member
@@ -44,9 +46,8 @@ func NewHost(dir, addr string, creds *rpc.Credentials, server *rpc.Server, clien
 	if err != nil {
 		return nil, fmt.Errorf("writing credentials for etcd: %w", err)
 	}
-	h := &Host{dir: dir, addr: addr, client: client, certs: certs, members: map[Group]*Member{}}
+	h := &Host{dir: dir, addr: addr, client: client, server: server, certs: certs, members: map[Group]*Member{}}
 	h.peers = servePeers(server, h.peerHandler)
-	rpc.HandleJSON(server, methodReport, h.report)
 	handle(h, server, methodAdmit, (*Member).admit)
 	handle(h, server, methodDigest, (*Member).digestNow)
 	handle(h, server, methodHalt, (*Member).halt)
@@ -54,13 +55,19 @@ func NewHost(dir, addr string, creds *rpc.Credentials, server *rpc.Server, clien
 	return h, nil
 }
 
-// Run starts this node's member of a group in the background, unless it is running already. The
-// member calls plan whenever it needs to know who should be in the group.
-func (h *Host) Run(g Group, plan func() Plan) *Member {
+// Follow says where to learn who should be in each group. Call it once, before Run. Until then the
+// Host answers no one, since it cannot say which groups it knows to have been founded.
+func (h *Host) Follow(plan func(Group) Plan) {
+	h.plan = plan
+	rpc.HandleJSON(h.server, methodReport, h.report)
+}
+
+// Run starts this node's member of a group in the background, unless it is running already.
+func (h *Host) Run(g Group) *Member {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.members[g] == nil {
-		h.members[g] = startMember(h, g, plan)
+		h.members[g] = startMember(h, g)
 	}
 	return h.members[g]
 }
@@ -111,13 +118,14 @@ func (h *Host) groupDir(g Group) string { return filepath.Join(h.dir, Name(g)) }
 // report answers for a group that this node has never heard of too: a node that lost its disk may
 // not know which groups are waiting for it to say so.
 func (h *Host) report(_ context.Context, g Group) (Report, error) {
+	report := Report{Phase: Waiting}
 	if m := h.Member(g); m != nil {
-		return m.report()
+		report = m.report()
+	} else if h.Stores(g) {
+		report.Phase = Inspecting
 	}
-	if h.Stores(g) {
-		return Report{}, errNotRunning
-	}
-	return Report{Phase: Waiting}, nil
+	report.Founded = !h.plan(g).MayFound
+	return report, nil
 }
 
 func serverName(g Group) string { return fmt.Sprintf("%d.%s", g, rpc.ServerName) }

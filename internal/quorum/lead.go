@@ -112,8 +112,8 @@ func (e *engine) adopt(ctx context.Context, plan Plan) bool {
 // and a voter when it serves. Only then does the member that it replaces lose its seat.
 func (m *Member) reconcile(ctx context.Context, e *engine) error {
 	plan, seats := m.plan(), e.seats()
-	if !plan.has(m.host.addr) {
-		if heir, ok := m.chooseHeir(ctx, e); ok && plan.has(heir.Addr) && e.adopt(ctx, plan) {
+	if !plan.has(m.host.addr) || m.Server() == nil { // Clients would not come to this leader.
+		if _, ideal := m.chooseHeir(ctx, e); ideal && e.adopt(ctx, plan) {
 			return m.handOver(ctx, e)
 		}
 	}
@@ -160,8 +160,8 @@ func (m *Member) handOver(ctx context.Context, e *engine) error {
 	ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
 	defer cancel()
 	for e.leads() {
-		heir, ok := m.chooseHeir(ctx, e)
-		if !ok {
+		heir, _ := m.chooseHeir(ctx, e)
+		if heir.ID == 0 {
 			return errors.New("no other member can lead")
 		}
 		changed := e.LeaderChangedNotify()
@@ -177,7 +177,7 @@ func (m *Member) handOver(ctx context.Context, e *engine) error {
 }
 
 // chooseHeir returns the first voter to say that it serves and is staying, or else any that runs.
-func (m *Member) chooseHeir(ctx context.Context, e *engine) (heir Seat, ok bool) {
+func (m *Member) chooseHeir(ctx context.Context, e *engine) (heir Seat, isIdeal bool) {
 	plan := m.plan()
 	voters := slices.DeleteFunc(e.seats().Voters(), func(seat Seat) bool { return seat.Addr == m.host.addr })
 	ideal := func(r Report) bool {
@@ -190,8 +190,8 @@ func (m *Member) chooseHeir(ctx context.Context, e *engine) (heir Seat, ok bool)
 		case ideal(report):
 			return seat, true
 		case report.running() && !report.Stopping:
-			heir, ok = seat, true
+			heir = seat
 		}
 	}
-	return heir, ok
+	return heir, false
 }

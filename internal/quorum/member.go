@@ -46,11 +46,13 @@ type knownLeader struct {
 	node cluster.NodeID
 }
 
-func startMember(h *Host, g Group, plan func() Plan) *Member {
+func startMember(h *Host, g Group) *Member {
 	ctx, cancel := context.WithCancel(context.Background())
 	m := &Member{
-		host: h, group: g, dir: h.groupDir(g), plan: plan, log: slog.With("group", Name(g)),
+		host: h, group: g, dir: h.groupDir(g), plan: func() Plan { return h.plan(g) },
+		log:    slog.With("group", Name(g)),
 		cancel: cancel, done: make(chan struct{}), changed: make(chan struct{}),
+		atGate:     Report{Phase: Inspecting},
 		interrupts: make(chan error, 1), refounding: make(chan struct{}),
 	}
 	go m.live(ctx)
@@ -134,6 +136,8 @@ func (m *Member) Stop() {
 func (m *Member) live(ctx context.Context) {
 	defer close(m.done)
 	defer m.host.forget(m.group)
+	notServing.Inc()
+	defer notServing.Dec()
 	for ctx.Err() == nil {
 		how, err := m.pass(ctx)
 		if errors.Is(err, errRemoved) {
@@ -176,26 +180,25 @@ func (m *Member) setPhase(phase Phase, problem error) Report {
 	return m.atGate
 }
 
-// report returns what the member says of itself. It fails while the member is between phases.
-func (m *Member) report() (Report, error) {
+// report returns what the member says of itself.
+func (m *Member) report() Report {
 	e := m.engine.Load()
 	m.mu.Lock()
 	report := m.atGate
 	m.mu.Unlock()
 	if e == nil {
-		if report.Phase == "" {
-			return Report{}, errNotRunning
-		}
-		return report, nil
+		return report
 	}
 	report = Report{
 		Phase: CatchingUp, Problem: report.Problem, Leads: e.leads(), Stopping: m.leaving.Load(),
-		Progress: Progress{Seat: uint64(e.MemberID()), Term: e.raft.Status().GetTerm(), Applied: e.AppliedIndex(), Seats: e.seats()},
+		Progress: Progress{
+			Seat: uint64(e.MemberID()), Term: e.raft.Status().GetTerm(), Applied: e.AppliedIndex(), Seats: e.seats(),
+		},
 	}
 	if m.serving.Load() == e {
 		report.Phase, report.Problem, report.Bytes = Serving, "", e.Backend().Size()
 	}
-	return report, nil
+	return report
 }
 
 // sleep reports whether the whole time passed.

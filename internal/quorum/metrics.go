@@ -10,6 +10,14 @@ var (
 		Name: "coppice_quorum_starts_total",
 		Help: "Times that one of this node's members has passed the start-up gate.",
 	})
+	notServing = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "coppice_quorum_members_not_serving",
+		Help: "This node's members that are at the start-up gate, or catching up.",
+	})
+	damaged = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_quorum_damaged_total",
+		Help: "Times that one of this node's members found its data damaged.",
+	})
 	leaderChanges = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_quorum_leader_changes_total",
 		Help: "New leaders seen by this node's members.",

@@ -29,17 +29,20 @@ var ErrNotStuck = errors.New("the group is not stuck, so there is nothing to rec
 // Stuck reports whether the group cannot resume unless members that are absent come back, or an
 // operator recovers it.
 func (s Survey) Stuck() bool {
-	if s.Leader() != "" {
-		return false
+	for _, report := range s {
+		if report.Leads || report.Phase == Inspecting {
+			return false
+		}
 	}
 	voters := s.Seats().Voters()
 	var answered, running, holding int
 	for _, seat := range voters {
-		if report, ok := s[seat.Addr]; ok {
+		report, ok := s[seat.Addr]
+		if ok {
 			answered++
-			if report.Phase != Waiting {
-				running++
-			}
+		}
+		if report.running() || report.Phase == Entering {
+			running++
 		}
 		if s.Holds(seat) {
 			holding++
@@ -85,7 +88,7 @@ func Recover(ctx context.Context, client *rpc.Client, g Group, addrs []string) (
 func (m *Member) halt(ctx context.Context, _ struct{}) (struct{}, error) {
 	m.interrupt(errors.New("an operator is recovering the group"))
 	for sleep(ctx, minGatePause) {
-		if report, _ := m.report(); report.Phase == Waiting {
+		if m.report().Phase == Waiting {
 			break
 		}
 	}

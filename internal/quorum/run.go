@@ -26,7 +26,7 @@ func (m *Member) run(ctx context.Context, how entry) error {
 	case <-m.interrupts: //nolint:errcheck // It was meant for the last run.
 	default:
 	}
-	defer m.setPhase("", nil) // What the gate knew of the disk is out of date.
+	defer m.forgetDisk()
 	if err := markUnproven(m.dir); err != nil {
 		return err
 	}
@@ -68,6 +68,9 @@ func (m *Member) watch(ctx context.Context, e *engine) error {
 
 // withdraw stops a run. A member that is shutting down serves until it has handed over the lead.
 func (m *Member) withdraw(e *engine, shuttingDown bool) {
+	if m.serving.Load() != nil {
+		notServing.Inc()
+	}
 	if !shuttingDown {
 		m.serving.Store(nil)
 	}
@@ -80,8 +83,15 @@ func (m *Member) withdraw(e *engine, shuttingDown bool) {
 	m.notify()
 	time.Sleep(withdrawPause)
 	e.stop()
-	m.setPhase("", nil)
+	m.forgetDisk()
 	m.engine.Store(nil)
+}
+
+// forgetDisk drops what the gate knew of the disk, which a run has made out of date.
+func (m *Member) forgetDisk() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.atGate = Report{Phase: Inspecting}
 }
 
 // serve starts answering once the member has caught up and its data is sound, and keeps checking it.
@@ -99,6 +109,7 @@ func (m *Member) serve(ctx context.Context, e *engine) {
 		default:
 			_ = os.Remove(unprovenMark(m.dir)) // A mark that stays costs only a copy.
 			m.serving.Store(e)
+			notServing.Dec()
 			m.notify()
 			m.log.Info("caught up, and serving")
 			pause = scrubEvery

@@ -18,6 +18,8 @@ type Phase string
 
 // The phases, in order.
 const (
+	// Inspecting members have yet to find out what their disks hold.
+	Inspecting Phase = "inspecting"
 	// Waiting members are at the gate, and take no part in Raft.
 	Waiting Phase = "waiting"
 	// Entering members have asked a leader to admit them, or been let through, and may start at any time.
@@ -34,6 +36,8 @@ type Report struct {
 	// Stopping members should not be given the lead.
 	Stopping bool `json:",omitempty"`
 	Progress
+	// Founded means that the node knows the group to have run, whether or not it has any of its data.
+	Founded bool `json:",omitempty"`
 	// Damaged means that the member has files, but cannot use them.
 	Damaged bool `json:",omitempty"`
 	// Problem is what keeps it from serving.
@@ -68,11 +72,13 @@ func poll(ctx context.Context, client *rpc.Client, g Group, addrs []string, enou
 	}
 	answers, asked, ended := make(chan answer), map[string]bool{}, make(chan struct{})
 	defer close(ended)
+	pending := 0
 	call := func(addr string) {
 		if asked[addr] {
 			return
 		}
 		asked[addr] = true
+		pending++
 		go func() {
 			ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 			defer cancel()
@@ -87,8 +93,9 @@ func poll(ctx context.Context, client *rpc.Client, g Group, addrs []string, enou
 		call(addr)
 	}
 	survey := Survey{}
-	for range len(asked) {
+	for pending > 0 {
 		a := <-answers
+		pending--
 		if a.err != nil {
 			continue
 		}

@@ -86,7 +86,8 @@ func (g *Group) launch(n *Node, listener net.Listener) {
 	if n.Host, err = quorum.NewHost(n.Dir, n.Addr, creds, n.RPC, n.Client); err != nil {
 		g.t.Fatal(err)
 	}
-	n.Member = n.Host.Run(g.ID, g.Plan)
+	n.Host.Follow(func(quorum.Group) quorum.Plan { return g.Plan() })
+	n.Member = n.Host.Run(g.ID)
 	go n.RPC.Serve(listener) //nolint:errcheck // It ends when the node is stopped.
 }
 

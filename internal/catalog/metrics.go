@@ -1,0 +1,21 @@
+package catalog
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var (
+	lastContact = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "coppice_catalog_last_contact_timestamp_seconds",
+		Help: "When this node last heard from the root group's leader, as it does every few seconds.",
+	})
+	deadNodes = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "coppice_catalog_dead_nodes",
+		Help: "Nodes that have been silent for so long that they are being replaced.",
+	})
+	questions = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_catalog_questions_total",
+		Help: "Requests for changes that this node took while it led the root group.",
+	})
+)
