@@ -123,10 +123,11 @@ func (g *Gateway) exchangeHTTP(
 		x.buffered = true
 		return g.advertise(ctx, x, route.service, version)
 	}
-	if err := g.readBody(x, r, control); err != nil {
+	switch err := g.readBody(x, r, control); {
+	case err != nil && route.service == servicePush:
+		return x.tellOnSideband(err)
+	case err != nil:
 		return err
-	}
-	switch {
 	case route.service == servicePush:
 		return g.receivePack(ctx, x)
 	case version == 2:

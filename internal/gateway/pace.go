@@ -23,7 +23,10 @@ func (a *allowance) transfer(move func([]byte) (int, error), p []byte) (int, err
 	start := time.Now()
 	_ = a.setDeadline(start.Add(a.limit - a.spent)) // It fails only if the transfer will.
 	n, err := move(p)
-	_ = a.setDeadline(time.Time{})
+	// A deadline that has passed stays, or net/http would wait for the rest of the body before it answers.
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		_ = a.setDeadline(time.Time{})
+	}
 	a.spent = max(0, a.spent+time.Since(start)-time.Duration(n)*time.Second/minBytesPerSecond)
 	return n, err
 }

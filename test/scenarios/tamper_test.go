@@ -45,6 +45,11 @@ func tamper(ts *testscript.TestScript, _ bool, args []string) {
 		case isPush && args[0] == "replay": // as curl does when a connection drops before the answer
 			proxy.ServeHTTP(httptest.NewRecorder(), r.Clone(r.Context()))
 			r.Body = io.NopCloser(bytes.NewReader(body))
+		case isPush && args[0] == "rename": // back again, for Git knows the ref by its own name
+			answer := httptest.NewRecorder()
+			proxy.ServeHTTP(answer, r)
+			reply.Write(bytes.Replace(answer.Body.Bytes(), []byte(args[2]), []byte(args[1]), 1))
+			return
 		case isPush && args[0] == "stall":
 			stalled, sender := io.Pipe()
 			defer sender.Close()
