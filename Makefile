@@ -4,13 +4,13 @@ LINTER_VERSION := v2.15.0
 LINTER         := bin/tools/golangci-lint-$(LINTER_VERSION)/golangci-lint
 FUZZTIME       ?= 20s
 
-.PHONY: build test lint format long fuzz spin help
+.PHONY: build test lint format long fuzz programs help
 
 build: ## Build bin/coppice.
 	go build -o bin/coppice ./cmd/coppice
 
 # End-to-end tests run a binary that Go's test cache does not know about, hence -count=1.
-test: lint spin ## Lint, then run every test with the race detector.
+test: lint programs ## Lint, then run every test with the race detector.
 	go test -race -count=1 -timeout=60m ./...
 
 lint: $(LINTER) ## Check formatting, vet, the linters and import layering.
@@ -35,6 +35,7 @@ help: ## List these targets.
 $(LINTER):
 	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINTER_VERSION)
 
-# Spin checks the model in test/model.
-spin:
-	command -v spin || { apt-get update -qq && apt-get install -y -qq spin; }
+# Spin checks the model in test/model, and Chromium shows the console in test/console.
+programs:
+	scripts/need spin spin
+	scripts/need chromium chromium google-chrome

@@ -85,7 +85,7 @@ func TestAnOperatorWatchesTheClusterAndFindsABranch(t *testing.T) {
 	}{
 		{"a wrong token shows nothing", []action{
 			chromedp.Navigate(c.Nodes[0].URL), chromedp.SendKeys("#token", "wrong\n"),
-			shows("problem", "token"), until(`document.querySelector("main").hidden`),
+			shows("problem", "not recognised"), until(`document.querySelector("main").hidden`),
 		}},
 		{"nodes and shards are listed", []action{
 			chromedp.SendKeys("#token", c.Token+"\n"), shows("nodes", "n3"), shows("groups", "shard-1"), shows("health", "healthy"),

@@ -69,7 +69,7 @@ async function showRefs() {
   const prefix = typed.startsWith("refs/") ? typed : HEADS + typed;
   const page = await api(`repos/${repo}/refs?limit=50&prefix=${encodeURIComponent(prefix)}`);
   if (repo !== $("repo").value || typed !== $("search").value) return; // a later search will answer
-  show("refs", table(["Ref", "Tip"], page.refs.map((ref) => [link(repo, ref.ref), ref.id.slice(0, 8)]), "No ref starts so."));
+  show("refs", table(["Ref", "Tip"], page.refs.map((ref) => [link(repo, ref.ref), ref.id.slice(0, 8)]), "No ref matches."));
   if (page.next) $("refs").append(element("p", {}, "Type more to narrow the list."));
 }
 
