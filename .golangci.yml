@@ -10,7 +10,6 @@ linters:
     - copyloopvar
     - durationcheck
     - errorlint
-    - intrange
     - misspell
     - nolintlint
     - revive
