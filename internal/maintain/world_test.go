@@ -36,8 +36,12 @@ type world struct {
 	tips map[string]object.ID
 }
 
+func emptyWorld(t *testing.T) *world {
+	return &world{Cluster: pushtest.NewCluster(t), t: t, client: pushtest.NewClient(), tips: map[string]object.ID{}}
+}
+
 func newWorld(t *testing.T) *world {
-	w := &world{Cluster: pushtest.NewCluster(t), t: t, client: pushtest.NewClient(), tips: map[string]object.ID{}}
+	w := emptyWorld(t)
 	w.root = w.commit(trunk)
 	return w
 }

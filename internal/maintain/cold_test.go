@@ -1,0 +1,89 @@
+package maintain
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/line"
+	"coppice.dev/coppice/internal/pack"
+	"coppice.dev/coppice/internal/push/pushtest"
+)
+
+func noise(random *rand.Rand, lines int) []string {
+	text := make([]string, lines)
+	for i := range text {
+		text[i] = fmt.Sprintf("%x %x\n", random.Uint64(), random.Uint64())
+	}
+	return text
+}
+
+// pushWhole pushes a change to trunk as a client that makes no deltas would.
+func (w *world) pushWhole(change pushtest.Files) {
+	old := w.tips[trunk]
+	w.tips[trunk] = w.client.Commit(change, old)
+	w.Push(trunk, w.tips[trunk], w.client.Pack(w.tips[trunk], old, old))
+}
+
+// depths checks the recorded depth of every entry of a line, and returns the greatest.
+func (w *world) depths(l *line.Line) (deepest uint8) {
+	ctx, open := w.t.Context(), w.Store.NewReader(w.Repo).Open(l)
+	depths := map[object.ID]uint8{}
+	for i, k := range l.Packs {
+		p, _ := open.Pack(ctx, i)
+		all, _ := p.Extent(ctx, k.After, k.Last)
+		for e := range p.Entries(ctx, all) {
+			base, _ := history.Entry{Entry: e, Pack: p}.Base(ctx)
+			if below, earlier := depths[base]; !base.IsZero() && (!earlier || e.Depth != below+1) {
+				w.t.Fatalf("%+v rests on an entry of depth %d", e, below)
+			}
+			depths[e.ID], deepest = e.Depth, max(deepest, e.Depth)
+		}
+	}
+	return deepest
+}
+
+func TestColdHistoryIsCompressedOnce(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		random := rand.New(rand.NewPCG(1, 2))
+		file := noise(random, 1000)
+		// Three times the deepest chain, with a rename now and then, and then enough to make a head.
+		for i := range 3 * pack.MaxDepth {
+			file[random.IntN(len(file))] = noise(random, 1)[0]
+			w.pushWhole(pushtest.Files{fmt.Sprint("name", i/20-1): "", fmt.Sprint("name", i/20): strings.Join(file, "")})
+		}
+		w.pushWhole(pushtest.Files{"large": strings.Join(noise(random, 280_000), "")})
+		w.grow("refs/heads/topic", 1)
+		w.commit("refs/heads/topic", w.tips[trunk])
+		before := w.Record(trunk).Line
+		merged, err := w.Store.Merge(t.Context(), before.Name, before.Packs, w.Packs)
+		if err != nil {
+			t.Fatal(err)
+		}
+		large := before.Packs[len(before.Packs)-1].Size
+
+		w.startWorker(&process{})
+		time.Sleep(ages)
+		after := w.Record(trunk).Line
+		if was, is := line.Size(merged.Line.Packs)-large, line.Size(after.Packs)-large; is > was/10 {
+			t.Errorf("the versions of one file went from %d bytes to %d", was, is)
+		}
+		if deepest := w.depths(after); deepest != pack.MaxDepth {
+			t.Errorf("the deepest entry is at %d", deepest)
+		}
+		w.grow(trunk, 1)
+		time.Sleep(ages)
+		if now := w.Record(trunk).Line; !slices.EqualFunc(now.Head(), after.Head(), func(a, b line.Pack) bool {
+			return a.Name == b.Name
+		}) {
+			t.Error("cold history was rewritten again")
+		}
+		w.expectSound()
+		w.expectClean()
+	})
+}

@@ -1,0 +1,152 @@
+package maintain
+
+import (
+	"slices"
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/fsck"
+	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/packstore/nodes/nodestest"
+	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/rpc/rpctest"
+)
+
+// farm is a world whose packs are on real pack nodes, and whose one steward acts when it is told to.
+type farm struct {
+	*world
+	nodes   *nodestest.Cluster
+	steward *steward
+}
+
+func newFarm(t *testing.T, zones string) *farm {
+	f := &farm{world: emptyWorld(t), nodes: nodestest.Start(t, nodestest.Config{Zones: zones, Replicas: 3})}
+	f.Cluster = f.Gateway(f.Refs, f.nodes.Packs)
+	f.steward = newSteward(New(Config{Catalog: f, Refs: f.Refs, History: f.Store, Disks: f.nodes.Packs}), 1)
+	f.root = f.commit(trunk)
+	f.grow("refs/heads/topic", 3)
+	rpctest.Eventually(t, "every copy is written", func() bool { return f.check().ShortPacks == 0 })
+	return f
+}
+
+func (f *farm) State() *cluster.State {
+	state := f.world.State()
+	state.Replicas, state.Nodes = 3, f.nodes.State().Nodes
+	return state
+}
+
+func (f *farm) check() fsck.Report {
+	return fsck.New(f.Store, f.nodes.Packs, f).Check(f.t.Context(), f.Repo, func(fsck.Report) {})
+}
+
+// surveyUntil surveys in one epoch after another. A node that has just come back may take a moment
+// to be trusted again.
+func (f *farm) surveyUntil(what string, holds func() bool) {
+	f.t.Helper()
+	rpctest.Eventually(f.t, what, func() bool {
+		f.Refs.Raise(f.t.Context(), refstore.Fence{Packs: f.Refs.Advance()})
+		if _, err := f.steward.survey(f.t.Context()); err != nil {
+			f.t.Fatal(err)
+		}
+		return holds()
+	})
+}
+
+func (f *farm) expectRepair() {
+	f.t.Helper()
+	if report := f.check(); !report.OK || report.ShortPacks == 0 || len(report.Warnings) == 0 {
+		f.t.Fatalf("before repair, fsck says %+v", report)
+	}
+	f.surveyUntil("no pack is short of copies", func() bool { r := f.check(); return r.OK && r.ShortPacks == 0 })
+}
+
+func (f *farm) change(id cluster.NodeID, change func(*cluster.Node)) {
+	f.nodes.Update(func(s *cluster.State) {
+		n := s.Nodes[id]
+		change(&n)
+		s.Nodes[id] = n
+	})
+}
+
+func (f *farm) lists(id cluster.NodeID) bool {
+	return slices.ContainsFunc(f.records(), func(r *ledger.Record) bool { return needs(r, id, 0) })
+}
+
+func TestAMissedWriteIsRepaired(t *testing.T) {
+	f := newFarm(t, "abc")
+	f.nodes.Nodes[2].Stop()
+	f.grow("refs/heads/topic", 2)
+	f.nodes.Nodes[2].Start()
+	f.expectRepair()
+}
+
+func TestEveryDiskMayBeLostInTurn(t *testing.T) {
+	f := newFarm(t, "abc")
+	for _, n := range f.nodes.Nodes {
+		n.Wipe()
+		f.expectRepair()
+	}
+}
+
+func TestADeadNodesCopiesAreMadeElsewhere(t *testing.T) {
+	f := newFarm(t, "abc")
+	f.nodes.Nodes[0].Stop()
+	f.change(1, func(n *cluster.Node) { n.Dead = true })
+	f.surveyUntil("a survey is over", func() bool { return true })
+	if !f.lists(1) {
+		t.Fatal("a node was dropped with none to take its place")
+	}
+	f.nodes.Add("a")
+	f.expectRepair()
+	if f.lists(1) {
+		t.Error("a record still lists the dead node")
+	}
+}
+
+func TestNodesMayAllLeaveAtOnce(t *testing.T) {
+	f := newFarm(t, "abc")
+	f.nodes.Add("abc")
+	for _, n := range f.nodes.Nodes[:3] {
+		f.change(n.ID, func(n *cluster.Node) { n.Leaving = true })
+	}
+	drains := NewDrains(f.Refs, f)
+	drained := func() bool {
+		for id, next := range drains.leaving {
+			drains.leaving[id] = beginning{epoch: next.epoch} // look now
+		}
+		return drains.Drained(t.Context(), f.State().Nodes[1])
+	}
+	if drained() || drained() {
+		t.Fatal("a node is drained before its packs have moved")
+	}
+	f.surveyUntil("the first node is drained", drained)
+	for _, n := range f.nodes.Nodes[:3] {
+		n.Stop()
+	}
+	if report := f.check(); !report.OK || report.ShortPacks > 0 {
+		t.Errorf("fsck says %+v", report)
+	}
+}
+
+func TestANodeThatMissedADeletionIsCleanedWhenItReturns(t *testing.T) {
+	f := newFarm(t, "abc")
+	f.nodes.Nodes[2].Stop()
+	f.remove("refs/heads/topic")
+	for hold := range f.Store.Ledger.Holds(t.Context(), f.Repo.ID, "") {
+		f.steward.reclaim(t.Context(), [][]*ledger.Record{{hold}})
+	}
+	f.nodes.Nodes[2].Start()
+	f.surveyUntil("only trunk's pack is left", func() bool {
+		usage, err := f.nodes.Packs.Usage(t.Context(), 3)
+		return err == nil && usage.Packs == 1
+	})
+}
+
+func TestFsckFailsOnceNoCopyIsLeft(t *testing.T) {
+	f := newFarm(t, "abc")
+	lost := f.Record("refs/heads/topic").Line.Packs[1].Location
+	f.nodes.Packs.Delete(t.Context(), lost)
+	if report := f.check(); report.OK || len(report.Failures) != 1 || report.Failures[0].Ref != "refs/heads/topic" {
+		t.Errorf("fsck says %+v", report)
+	}
+}
