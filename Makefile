@@ -3,8 +3,9 @@
 LINTER_VERSION := v2.15.0
 LINTER         := bin/tools/golangci-lint-$(LINTER_VERSION)/golangci-lint
 FUZZTIME       ?= 20s
+SEED           ?= 1
 
-.PHONY: build test lint format long fuzz programs help
+.PHONY: build test lint format long faults fuzz programs help
 
 build: ## Build bin/coppice.
 	go build -o bin/coppice ./cmd/coppice
@@ -24,6 +25,9 @@ format: $(LINTER) ## Format the code.
 
 long: ## Run the scenarios that need minutes and gigabytes.
 	COPPICE_LONG=1 go test -count=1 -timeout=60m -v -run=Long ./test/...
+
+faults: ## Play every fault from SEED, in every configuration or just in ONLY. See docs/faults.md.
+	COPPICE_FAULT_SEED=$(SEED) go test -count=1 -timeout=3h -v -run='EveryFault/$(ONLY)' ./test/faults
 
 fuzz: ## Run every fuzz test for FUZZTIME each.
 	scripts/fuzz $(FUZZTIME)

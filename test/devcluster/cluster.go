@@ -36,7 +36,7 @@ type Cluster struct {
 // Start runs `coppice dev` with the given extra flags, such as "--nodes=9", until the test ends.
 func Start(t testing.TB, flags ...string) *Cluster {
 	t.Helper()
-	c := &Cluster{scratch: t.TempDir(), port: reservePorts(t), flags: flags}
+	c := &Cluster{scratch: t.TempDir(), port: ReservePorts(t), flags: flags}
 	t.Cleanup(func() {
 		c.kill()
 		c.report(t)

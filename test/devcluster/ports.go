@@ -17,9 +17,9 @@ const (
 	blockPorts = 1000
 )
 
-// reservePorts returns the first port of a free block, waiting for one if need be. A file lock holds
+// ReservePorts returns the first port of a free block, waiting for one if need be. A file lock holds
 // the block until the test ends, so that no other test takes the ports of a node that is down.
-func reservePorts(t testing.TB) int {
+func ReservePorts(t testing.TB) int {
 	t.Helper()
 	for deadline := time.Now().Add(10 * patience); time.Now().Before(deadline); time.Sleep(time.Second) {
 		for port := firstPort; port < lastPort; port += blockPorts {

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -95,15 +96,30 @@ func (r *run) awaitMajority(victims []*rig.Node) error {
 // awaitRepair waits until `coppice fsck` finds every copy in place. Until then, harming another disk
 // would be a fault of the majority.
 func (r *run) awaitRepair() error {
-	return r.broke("repair", r.await(3*r.Patience, func() error {
+	var report struct {
+		Done, OK           bool
+		ShortPacks         int `json:"short_packs"`
+		Failures, Warnings []struct{ Ref, Message string }
+	}
+	err := r.await(3*r.Patience, func() error {
 		ctx, cancel := context.WithTimeout(r.ctx, 3*r.Patience)
 		defer cancel()
 		if err := r.revive(); err != nil {
 			return err
 		}
-		_, err := r.cluster.Coppice(ctx, r.cluster.Nodes[0], "fsck", repo)
-		return err
-	}))
+		out, err := r.cluster.Coppice(ctx, r.cluster.Nodes[0], "fsck", "--json", repo)
+		if failure := json.Unmarshal([]byte(out), &report); failure != nil || !report.Done {
+			return errors.Join(errors.New("fsck did not finish"), err)
+		}
+		if report.OK && report.ShortPacks > 0 {
+			return fmt.Errorf("%d packs are short of copies: %.600s", report.ShortPacks, fmt.Sprint(report.Warnings))
+		}
+		return nil
+	})
+	if err == nil && !report.OK {
+		return r.broke("saved", fmt.Errorf("fsck fails: %.1000s", fmt.Sprint(report.Failures)))
+	}
+	return r.broke("repair", err)
 }
 
 func (r *run) others(victims []*rig.Node) []*rig.Node {

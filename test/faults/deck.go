@@ -43,6 +43,9 @@ func Names() (names []string) {
 // deck returns the faults of a run. One that is named twice is played twice as often.
 func (r *run) deck() (deck []fault, err error) {
 	all := slices.DeleteFunc(faults(), func(f fault) bool { return f.needsDisks && !r.Cluster.Disks })
+	if r.Bucket != nil {
+		all = append(all, bucketFaults...)
+	}
 	if len(r.Faults) == 0 {
 		return all, nil
 	}

@@ -17,16 +17,22 @@ import (
 	"coppice.dev/coppice/test/faults/record"
 	"coppice.dev/coppice/test/faults/rig"
 	"coppice.dev/coppice/test/faults/workload"
+	"coppice.dev/coppice/test/seaweed"
 )
 
 const repo = "checked"
+
+// UsualLoad is a load that a few cores can carry, along with the cluster.
+var UsualLoad = workload.Config{Rate: 150, TrunkRate: 8, LargeShare: 0.002, Stock: 2}
 
 // Config describes a run on this machine.
 type Config struct {
 	Cluster rig.Config
 	// Load needs only its rates, its share of large files and its number of stock clients.
 	Load workload.Config
-	Seed uint64
+	// Bucket, unless it is nil, is where the cluster keeps bulk history. Its servers fail too.
+	Bucket *seaweed.Engine
+	Seed   uint64
 	// Faults names the faults to draw from. If it is empty, they are all that can be had.
 	Faults []string
 	// Each fault is drawn once before any is drawn again. With no Duration, that is the whole run.
@@ -66,6 +72,9 @@ func Run(ctx context.Context, config Config) ([]*record.Violation, error) {
 	}
 	r.Cluster.Flags = append(r.Cluster.Flags, "--grace="+r.Grace.String(), "--replace-after="+r.ReplaceAfter.String(),
 		"--cache-memory=16", "--cache-disk=64") // a large cache would hide a lost pack
+	if r.Bucket != nil {
+		r.Cluster.Flags = append(r.Cluster.Flags, "--bucket="+r.Bucket.Address())
+	}
 	if r.cluster, err = rig.Start(r.Cluster); err != nil {
 		return nil, errors.Join(err, r.log.Close())
 	}

@@ -50,8 +50,8 @@ func verdict(violations []*record.Violation, err error) error {
 }
 
 func loadFlags(flags *pflag.FlagSet, c *workload.Config) {
-	flags.Float64Var(&c.Rate, "rate", 150, "actions a second, of which four in five are pushes")
-	flags.Float64Var(&c.TrunkRate, "trunk-rate", 8, "changes to trunk a second")
-	flags.Float64Var(&c.LargeShare, "large-share", 0.002, "the share of commits that write a file of 2 MiB")
-	flags.IntVar(&c.Stock, "stock", 2, "how many clients run stock Git")
+	flags.Float64Var(&c.Rate, "rate", faults.UsualLoad.Rate, "actions a second, of which four in five are pushes")
+	flags.Float64Var(&c.TrunkRate, "trunk-rate", faults.UsualLoad.TrunkRate, "changes to trunk a second")
+	flags.Float64Var(&c.LargeShare, "large-share", faults.UsualLoad.LargeShare, "the share of commits that write a file of 2 MiB")
+	flags.IntVar(&c.Stock, "stock", faults.UsualLoad.Stock, "how many clients run stock Git")
 }

@@ -15,7 +15,7 @@ import (
 
 const (
 	shownPerRule = 4
-	shownReasons = 14
+	shownReasons = 10
 )
 
 // Summarize prints what a run did and what it broke.
@@ -58,7 +58,7 @@ func (t *tally) add(op *record.Op) {
 	if !op.Writes() {
 		return
 	}
-	if op.Outcome == record.OK && !op.Repeat {
+	if op.Outcome == record.OK && !op.Repeat && !op.Tampered {
 		if t.acked++; t.acked > 1 {
 			t.silence = max(t.silence, op.End-t.lastAck)
 		}
@@ -100,13 +100,13 @@ func printFaults(w io.Writer, r *record.Record) {
 }
 
 // particulars are the parts of a message that differ from one request to the next.
-var particulars = regexp.MustCompile(`\(request \w+\)|"?http://\S+|refs/\S+|\b[0-9a-f]{8,}\b|\d+|\s*\n[\s\S]*`)
+var particulars = regexp.MustCompile(`\s*(\(request \w+\)\s*)?$|"?http://\S+|refs/\S+|\b[0-9a-f]{8,}\b|\d+|\s*\n[\s\S]*`)
 
-// printReasons shows the commonest reasons that clients were given.
+// printReasons shows the commonest reasons that ready nodes gave for not answering.
 func printReasons(w io.Writer, r *record.Record) {
 	counts := map[string]int{}
 	for _, op := range r.Ops {
-		if op.Outcome != record.OK && !op.Tampered && !op.Unready {
+		if !op.Answered() && op.Kind != record.Want && !op.Tampered && !op.Unready {
 			counts[fmt.Sprintf("%s %s: %.150s", op.Kind, op.Outcome, particulars.ReplaceAllString(op.Text, "_"))]++
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -95,12 +96,14 @@ func (n *Node) Pause() { n.signal(syscall.SIGSTOP) }
 // Resume wakes it.
 func (n *Node) Resume() { n.signal(syscall.SIGCONT) }
 
+var aboutRequests = regexp.MustCompile(`(?m)^.* msg="request .*\n`)
+
 // LastWords is what the node's log says of its death: the start of a panic, or else its last lines.
 func (n *Node) LastWords() string {
-	const shownBytes = 1500
+	const shownBytes = 1000
 	all, _ := os.ReadFile(n.Log) // no log has no words
 	log := string(all)
-	log = log[max(0, strings.LastIndex(log, "--- started")):]
+	log = aboutRequests.ReplaceAllString(log[max(0, strings.LastIndex(log, "--- started")):], "")
 	from := max(0, len(log)-shownBytes)
 	for _, opening := range []string{"\npanic: ", "\nfatal error: ", "\nWARNING: DATA RACE"} {
 		if at := strings.Index(log, opening); at >= 0 {

@@ -1,0 +1,85 @@
+//go:build linux
+
+package faults_test
+
+import (
+	"cmp"
+	"os"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"coppice.dev/coppice/test/devcluster"
+	"coppice.dev/coppice/test/faults"
+	"coppice.dev/coppice/test/faults/rig"
+	"coppice.dev/coppice/test/faults/workload"
+	"coppice.dev/coppice/test/seaweed"
+)
+
+// The short run shares two cores with the race detector and other tests. So its load is light, its
+// patience is long, and it leaves out the faults that need root or that allow no push to fail.
+func TestPromisesHoldOnThreeNodes(t *testing.T) {
+	check(t, faults.Config{
+		Cluster: rig.Config{Nodes: 3, Replicas: 3},
+		Load:    workload.Config{Rate: 20, TrunkRate: 2, Stock: 1},
+		Faults:  []string{"kill", "pause", "isolate", "lost-replies", "cut-and-wipe", "amnesia", "blackout"},
+		Seed:    1, Grace: time.Second, ReplaceAfter: time.Hour, Patience: 3 * time.Minute,
+	})
+}
+
+// TestEveryFault is `make faults`: each fault once, in each configuration.
+func TestEveryFault(t *testing.T) {
+	seed, err := strconv.ParseUint(os.Getenv("COPPICE_FAULT_SEED"), 10, 64)
+	if err != nil {
+		t.Skip("run `make faults`")
+	}
+	for _, c := range []struct {
+		name            string
+		nodes, replicas int
+		bucket          bool
+		flags           []string
+	}{
+		{name: "three", nodes: 3, replicas: 3},
+		{name: "nine", nodes: 9, replicas: 3},
+		{name: "five-replicas", nodes: 5, replicas: 5},
+		{name: "bucket", nodes: 3, replicas: 3, bucket: true},
+		{name: "direct", nodes: 3, replicas: 3, bucket: true, flags: []string{"--bucket-direct"}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			config := faults.Config{
+				Cluster: rig.Config{Nodes: c.nodes, Replicas: c.replicas, Flags: c.flags, Disks: os.Geteuid() == 0},
+				Load:    faults.UsualLoad,
+				Seed:    seed, Grace: 2 * time.Second, ReplaceAfter: 30 * time.Second, Patience: 30 * time.Second,
+			}
+			if c.bucket {
+				config.Bucket = seaweed.StartReplicated(t)
+			}
+			if check(t, config); !c.bucket {
+				return
+			}
+			objects, err := config.Bucket.Client().ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: aws.String(seaweed.Bucket)})
+			if err != nil || len(objects.Contents) == 0 {
+				t.Errorf("the run proves nothing of the bucket, which is empty (%v)", err)
+			}
+		})
+	}
+}
+
+// check makes a run, and keeps its record and logs if it fails.
+func check(t *testing.T, config faults.Config) {
+	binary, err := devcluster.Binary()
+	dir, dirErr := os.MkdirTemp("", "faults-")
+	if err := cmp.Or(err, dirErr); err != nil {
+		t.Fatal(err)
+	}
+	config.Cluster.Binary, config.Cluster.Dir, config.Cluster.Port = binary, dir, devcluster.ReservePorts(t)
+	config.Out = t.Output()
+	violations, err := faults.Run(t.Context(), config)
+	if err != nil || len(violations) > 0 {
+		t.Fatalf("%d violations, error %v; the record and the logs are in %s", len(violations), err, dir)
+	}
+	os.RemoveAll(dir)
+}

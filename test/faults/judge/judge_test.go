@@ -1,0 +1,124 @@
+package judge_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/test/faults/judge"
+	"coppice.dev/coppice/test/faults/record"
+)
+
+// A history is one operation a line, each after the one before unless it starts with "&":
+//
+//	KIND REF OLD NEW OUTCOME
+//
+// A commit is a word whose parent is that word less its last letter, and whose change is that letter.
+// "-" is no commit. The last read of main is the final one.
+var histories = []struct{ name, want, ops string }{
+	{"pushes and reads in order", "", `
+		push x - a ok; read x - a ok; push x a ab ok; push x a ac stale; push x ab - ok; read x - - ok`},
+	{"a read beside a push sees either", "", `push x - a ok; push x a ab ok; &read x - a ok; &read x - ab ok`},
+	{"an unknown push takes effect late", "", `push x - a unknown; read x - - ok; read x - a ok`},
+	{"an unknown push never takes effect", "", `push x - a unknown; push x - b ok; read x - b ok`},
+	{"a replay finds the ref where it wanted", "", `push x - a unknown; read x - a ok; push x - a ok`},
+	{"a client that was not shown a branch extends it", "", `push x - a ok; push x - ab ok`},
+	{"a client that was not shown a branch overwrites it", "linearizable", `push x - a ok; push x - b ok`},
+	{"a stale read", "linearizable", `push x - a ok; push x a ab ok; read x - a ok`},
+	{"a branch goes back", "linearizable", `push x - a ok; push x a ab unknown; read x - ab ok; read x - a ok`},
+	{"two winners", "linearizable", `push x - a ok; push x a ab ok; &push x a ac ok`},
+	{"a fresh push is called stale", "linearizable", `push x - a ok; push x a ab stale`},
+	{"a failed push takes effect", "linearizable", `push x - a failed; read x - a ok`},
+	{"one unknown push takes effect twice", "linearizable", `
+		push x - a unknown; read x - a ok; push x a - ok; read x - a ok`},
+	{"a listing comes back short", "linearizable", `push x - a ok; list x - - ok`},
+	{"names clash", "linearizable", `push x - a ok; &push x/y - b ok`},
+	{"a name is used again", "", `push x - a ok; push x a - ok; push x/y - b ok`},
+	{"a refused commit is served", "invisible", `push x - a refused; want x - a ok`},
+	{"changes land, one of them repeated", "", `land main ta ta ok; land main tb - unknown; land main tb tab ok; read main - tab ok`},
+	{"a landed change is lost", "saved", `land main ta ta ok; land main tb tb ok; read main - tb ok`},
+	{"a change lands twice", "once", `land main ta - unknown; land main tb tab ok; read main - taba ok`},
+	{"a refused change lands", "invisible", `land main tb - refused; read main - tb ok`},
+	{"trunk goes back", "linearizable", `land main ta ta ok; read main - t ok; read main - ta ok`},
+}
+
+func TestHistories(t *testing.T) {
+	for _, h := range histories {
+		t.Run(h.name, func(t *testing.T) {
+			if got := rules(parse(h.ops)); got != h.want {
+				t.Errorf("the rules broken are %q, want %q", got, h.want)
+			}
+		})
+	}
+}
+
+func TestFaultsHaveTheirOwnRules(t *testing.T) {
+	for want, f := range map[string]record.Fault{
+		"minority": {CutOff: true, Victims: []string{"n1"}},
+		"gentle":   {Gentle: true},
+		"":         {CutOff: true, Victims: []string{"n2"}},
+	} {
+		r := parse("push x - a ok; push x a ab failed")
+		f.End = time.Hour
+		r.Faults = append(r.Faults, &f)
+		if got := rules(r); got != want {
+			t.Errorf("in %+v the rules broken are %q, want %q", f, got, want)
+		}
+	}
+}
+
+func TestRunInWhichAllFailedProvesNothing(t *testing.T) {
+	r := parse("push x - a ok")
+	for _, op := range r.Ops {
+		op.Outcome = record.Failed
+	}
+	if got := rules(r); got != "progress saved" {
+		t.Errorf("the rules broken are %q", got)
+	}
+}
+
+func rules(r *record.Record) string {
+	var rules []string
+	for _, v := range judge.Violations(r) {
+		rules = append(rules, v.Rule)
+	}
+	slices.Sort(rules)
+	return strings.Join(slices.Compact(rules), " ")
+}
+
+func parse(history string) *record.Record {
+	r := &record.Record{}
+	id := func(word string) (id object.ID) {
+		copy(id[:], strings.Trim(word, "-"))
+		return id
+	}
+	var now time.Duration
+	var trunk *record.Op
+	for line := range strings.SplitSeq("push z - z ok; fetch z - z ok; list other - - ok; read main - t ok;"+history, ";") {
+		line, beside := strings.CutPrefix(strings.TrimSpace(line), "&")
+		if !beside {
+			now += 2
+		}
+		f := strings.Fields(line)
+		op := &record.Op{
+			Kind: record.Kind(f[0]), Ref: "refs/heads/test/group/" + f[1], Old: id(f[2]), New: id(f[3]),
+			Outcome: record.Outcome(f[4]), Node: "n1", Start: now, End: now + 1, Final: f[0] == "list",
+		}
+		if f[1] == "main" {
+			if op.Ref = record.Trunk; op.Kind == record.Read {
+				trunk = op
+			}
+		}
+		for _, word := range f[2:4] {
+			for ; word != "" && word != "-"; word = word[:len(word)-1] {
+				last := len(word) - 1
+				r.Commits = append(r.Commits, &record.Commit{ID: id(word), Parent: id(word[:last]), Change: word[last:]})
+			}
+		}
+		r.Ops = append(r.Ops, op)
+	}
+	trunk.Kind, trunk.Final = record.Fetch, true
+	return r
+}
