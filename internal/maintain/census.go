@@ -72,6 +72,8 @@ func (s *steward) examine(c *census, e refstore.Entry) {
 		c.bytes[r.Kind] += at.Size
 		if stock := c.inventory.packs[at.Name]; stock != nil {
 			stock.named = true
+		} else if c.inventory.withBucket {
+			c.inventory.unlisted[at.Name] = true
 		}
 	}
 	if r.Line == nil {

@@ -25,6 +25,10 @@ type inventory struct {
 	heard map[cluster.NodeID]bool
 	// epoch was current when listing began. Packs of it or later may have been on their way.
 	epoch cluster.Epoch
+	// withBucket is whether the bucket listed all of those slots too.
+	withBucket bool
+	// unlisted holds the packs that records name and that no store listed, such as those being written.
+	unlisted map[packstore.Name]bool
 
 	mu     sync.Mutex
 	packs  map[packstore.Name]*stock
@@ -44,7 +48,7 @@ type stock struct {
 func (w *Worker) takeInventory(ctx context.Context, slots []cluster.Slot, withBucket bool) *inventory {
 	inv := &inventory{
 		slots: map[cluster.Slot]bool{}, heard: map[cluster.NodeID]bool{},
-		epoch: w.Refs.Epoch(), packs: map[packstore.Name]*stock{},
+		epoch: w.Refs.Epoch(), packs: map[packstore.Name]*stock{}, unlisted: map[packstore.Name]bool{},
 	}
 	for _, n := range w.Catalog.State().Nodes {
 		if n.Roles&cluster.RolePacks != 0 && !n.Dead {
@@ -68,6 +72,7 @@ func (w *Worker) takeInventory(ctx context.Context, slots []cluster.Slot, withBu
 			withBucket = listed == len(slots)
 		}
 	}
+	inv.withBucket = withBucket
 	return inv
 }
 

@@ -41,4 +41,11 @@ func (w *Worker) deleteOrphans(ctx context.Context, inv *inventory, floors map[c
 	if len(inBucket) > 0 {
 		note(ctx, "delete", w.Bucket.Delete(ctx, inBucket...))
 	}
+	if inv.withBucket {
+		_, err := w.Bucket.AbortStale(ctx, func(name packstore.Name) bool {
+			return inv.slots[name.Slot] && inv.packs[name] == nil && !inv.unlisted[name] &&
+				name.Epoch < floors[name.Slot].Packs
+		})
+		note(ctx, "delete", err)
+	}
 }

@@ -129,3 +129,8 @@ func (w processWriter) Commit() (at packstore.Location, err error) {
 	err = w.p.call("commit", func(context.Context) error { at, err = w.Writer.Commit(); return err })
 	return at, err
 }
+
+// AbortStale finds nothing to do: these packs are written in one step.
+func (processPacks) AbortStale(context.Context, func(packstore.Name) bool) (int, error) {
+	return 0, nil
+}

@@ -38,6 +38,7 @@ type Disks interface {
 type Bucket interface {
 	packstore.Store
 	List(ctx context.Context, slot cluster.Slot, after packstore.Name, limit int) ([]packstore.Location, error)
+	AbortStale(ctx context.Context, stale func(packstore.Name) bool) (aborted int, err error)
 }
 
 // Config is what a Worker works on.

@@ -19,6 +19,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/packstore/s3"
 	"coppice.dev/coppice/internal/rpc"
 )
 
@@ -39,6 +40,9 @@ type Config struct {
 	HTTP, PublicURL string
 	TLSCert, TLSKey string
 	SSH             string
+
+	Bucket       string
+	BucketDirect bool
 
 	Grace, ReplaceAfter time.Duration
 	Drain               time.Duration
@@ -73,6 +77,9 @@ func (c *Config) Flags(flags *pflag.FlagSet) {
 
 // SharedFlags defines the keys that are usually the same on every node. `coppice dev` passes them on.
 func (c *Config) SharedFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&c.Bucket, "bucket", "", "keep compacted and aged packs at this `address`: "+
+		"s3://BUCKET[/PREFIX][?endpoint=URL][&region=NAME]; keys come from the usual AWS variables and files")
+	flags.BoolVar(&c.BucketDirect, "bucket-direct", false, "send every new pack straight to the bucket")
 	flags.DurationVar(&c.Grace, "grace", 0, "set how long the cluster keeps packs that nothing names (at first 1h)")
 	flags.DurationVar(&c.ReplaceAfter, "replace-after", 0, "set how long the cluster waits before it replaces a silent node (at first 10m)")
 	flags.DurationVar(&c.Drain, "drain", 3*time.Second, "how long a stopping node still takes requests, if clients are connected")
@@ -91,7 +98,7 @@ var nodeName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
 // Complete fills in what follows from other keys, and refuses a configuration that cannot work.
 func (c *Config) Complete() error {
-	if err := errors.Join(c.LoadSecret(), c.completeAddresses()); err != nil {
+	if err := errors.Join(c.LoadSecret(), c.completeAddresses(), c.checkBucket()); err != nil {
 		return err
 	}
 	switch {
@@ -116,6 +123,16 @@ func (c *Config) Complete() error {
 		if value < 0 {
 			return badKey(key, "too small")
 		}
+	}
+	return nil
+}
+
+func (c *Config) checkBucket() error {
+	if c.Bucket == "" && c.BucketDirect {
+		return badKey("bucket-direct", "set it together with bucket")
+	}
+	if _, err := s3.ParseAddress(c.Bucket); c.Bucket != "" && err != nil {
+		return badKey("bucket", "%w", err)
 	}
 	return nil
 }

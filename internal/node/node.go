@@ -19,6 +19,7 @@ import (
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/maintain"
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/packstore/nodes"
 	"coppice.dev/coppice/internal/quorum"
@@ -47,6 +48,7 @@ type node struct {
 
 	refs      *shards.Client
 	packNodes *nodes.Client
+	bucket    maintain.Bucket // nil if there is none
 	packs     packstore.Store
 	hints     *hint.Client
 	ledger    *ledger.Ledger
@@ -71,7 +73,8 @@ func Run(ctx context.Context, cfg *Config) error {
 	defer n.stop()
 	for _, step := range []func(context.Context) error{
 		n.lock, n.listen, n.connect, n.startCatalog, n.startRefs, n.join,
-		n.startPacks, n.startHistory, n.startController, n.startWorker, n.awaitCatalog, n.startGateway, n.awaitReady, n.serve,
+		n.openBucket, n.startPacks, n.startHistory, n.startController, n.startWorker,
+		n.awaitCatalog, n.startGateway, n.awaitReady, n.serve,
 	} {
 		if err := step(life); err != nil {
 			fail(err)

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"path"
 	"sync"
 
 	"coppice.dev/coppice/internal/catalog"
@@ -13,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/maintain"
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/packstore/nodes"
+	"coppice.dev/coppice/internal/packstore/s3"
 	"coppice.dev/coppice/internal/quorum"
 	"coppice.dev/coppice/internal/reflog"
 	"coppice.dev/coppice/internal/refstore/shards"
@@ -33,6 +35,23 @@ func (n *node) startRefs(context.Context) error {
 	return nil
 }
 
+// openBucket keeps to a folder named for the cluster. Workers delete whatever their own records do
+// not name, so two clusters that were given one address must never see each other's packs.
+func (n *node) openBucket(ctx context.Context) error {
+	if n.cfg.Bucket == "" {
+		return nil
+	}
+	address, err := s3.ParseAddress(n.cfg.Bucket)
+	if err == nil {
+		address.Prefix = path.Join(address.Prefix, n.catalog.State().ID)
+		n.bucket, err = s3.Open(ctx, address)
+	}
+	if err != nil {
+		return badKey("bucket", "%w", err)
+	}
+	return nil
+}
+
 // startPacks reaches the cluster's packs and hints, and keeps a share of them on a pack node.
 func (n *node) startPacks(context.Context) error {
 	n.packNodes = nodes.NewClient(n.client, n.catalog, n.self)
@@ -49,7 +68,8 @@ func (n *node) startPacks(context.Context) error {
 			disk.Close()
 		}
 	}
-	cache, err := packstore.NewCache(packstore.Tiered{Nodes: n.packNodes}, packstore.CacheConfig{
+	tiers := packstore.Tiered{Nodes: n.packNodes, Bucket: n.bucket, Direct: n.cfg.BucketDirect}
+	cache, err := packstore.NewCache(tiers, packstore.CacheConfig{
 		MemoryBytes: n.cfg.CacheMemoryMiB << 20 * 2 / 3, // The rest is for objects.
 		Dir:         n.path("cache"), DiskBytes: n.cfg.CacheDiskMiB << 20, Self: n.self,
 	})
@@ -75,6 +95,7 @@ func (n *node) startWorker(context.Context) error {
 	if n.cfg.Roles.Has(cluster.RoleWorker) {
 		worker := maintain.New(maintain.Config{
 			Self: n.self, Catalog: n.catalog, Calls: n.client, Refs: n.refs, History: n.history, Disks: n.packNodes,
+			Bucket: n.bucket,
 		})
 		n.background(func(ctx context.Context) { worker.Run(ctx, n.server) })
 	}

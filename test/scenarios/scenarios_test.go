@@ -15,6 +15,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"coppice.dev/coppice/test/devcluster"
+	"coppice.dev/coppice/test/seaweed"
 )
 
 // gitEnv is a user with no configuration but a name.
@@ -30,6 +31,7 @@ type world struct {
 	cluster *devcluster.Cluster
 	repo    string
 	stalled chan struct{}
+	bucket  *seaweed.Engine
 }
 
 type worldKey struct{}
