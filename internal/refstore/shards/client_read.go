@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// readLanes is the number of reads that a node has under way at one shard.
-	readLanes = 2
+	// readLanes is the number of reads that a node has under way at one shard, readGap apart.
+	readLanes, readGap = 3, time.Millisecond
 	// readKeys closes a batch of reads.
 	readKeys = 1024
 	// maxReaders bounds the calls that wait for one shard (I7).

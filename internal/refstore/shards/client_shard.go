@@ -40,7 +40,9 @@ type shard struct {
 
 func newShard(c *Client, id cluster.ShardID) *shard {
 	s := &shard{id: id, client: c, mirrors: map[refstore.Range]*mirror{}}
-	s.reads = batcher[*readPart]{lanes: readLanes, maxWaiting: maxReaders, maxWeight: readKeys, work: s.read}
+	s.reads = batcher[*readPart]{
+		lanes: readLanes, laneGap: readGap, maxWaiting: maxReaders, maxWeight: readKeys, work: s.read,
+	}
 	return s
 }
 

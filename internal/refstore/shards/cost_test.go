@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/quorum/quorumtest"
 	"coppice.dev/coppice/internal/refstore"
@@ -69,6 +70,7 @@ func TestWaitingReadsShareALaterTripAndNeverAnEarlierOne(t *testing.T) {
 	for lane := range int32(readLanes) {
 		readers.Go(func() { client.Read(t.Context(), refstore.Query{Key: key}) })
 		quorumtest.Await(t, "a reply to be held", func() bool { return held.Load() > lane })
+		time.Sleep(readGap)
 	}
 	f.Set(key, "new")
 	for range 50 {

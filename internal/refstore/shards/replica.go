@@ -63,7 +63,7 @@ func newReplica(id cluster.ShardID, member Member, etcd *etcdserver.EtcdServer, 
 		lanes: 1, maxWaiting: maxReaders, maxWeight: maxReaders, work: r.askWitnesses,
 	}
 	r.commits = batcher[*plan]{
-		lanes: commitLanes, maxWaiting: maxShardWriters, maxWeight: commitBytes, work: r.commit,
+		lanes: commitLanes, laneGap: commitGap, maxWaiting: maxShardWriters, maxWeight: commitBytes, work: r.commit,
 	}
 	return r
 }
