@@ -7,6 +7,7 @@ import (
 	"sync"
 	"testing"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/line"
@@ -124,6 +125,30 @@ func TestARefAndItsDirectoryExcludeEachOther(t *testing.T) {
 	if err := move(c, "refs/heads/x/y/z", 1); !isClash(err) {
 		t.Errorf("creating a ref under cached markers: %v", err)
 	}
+}
+
+// lagging hears of a new epoch only from a floor that refuses it.
+type lagging struct {
+	refstore.Store
+	known cluster.Epoch
+}
+
+func (s *lagging) Epoch() cluster.Epoch { return s.known }
+
+func (s *lagging) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+	version, err := s.Store.Swap(ctx, txn)
+	if fenced, ok := errors.AsType[*refstore.FencedError](err); ok {
+		s.known = fenced.Floor.Names
+	}
+	return version, err
+}
+
+func TestTakingADirectorysNameIsNotUndoneByItsOwnFence(t *testing.T) {
+	c := pushtest.NewCluster(t)
+	c = c.Gateway(&lagging{Store: c.Refs}, c.Packs)
+	must(t, move(c, "refs/heads/x/a/b", 1))
+	must(t, move(c, "refs/heads/x/a/b", 0))
+	must(t, move(c, "refs/heads/x/a", 1))
 }
 
 func TestOneOfARefAndItsDirectoryWinsARace(t *testing.T) {

@@ -55,7 +55,17 @@ func (l *Ledger) Move(ctx context.Context, m Move) (*Record, error) {
 
 func (l *Ledger) move(ctx context.Context, m Move) (*Record, error) {
 	op, current := newOp(), m.From
+	// Taking a marker's name raises the floors, which may fence this very move. It must not then be
+	// taken again, or the next attempt is fenced as well.
+	var taken refstore.Version
 	for range maxAttempts {
+		if current.Kind == Marker && current.Version != taken {
+			var err error
+			if current, err = l.takeName(ctx, current); err != nil {
+				return nil, err
+			}
+			taken = current.Version
+		}
 		txn, written, err := l.prepare(ctx, m, op, current)
 		if err != nil {
 			return nil, err
@@ -102,12 +112,6 @@ func sameMoves(a, b *Record) bool {
 // writes, the ref's own first.
 func (l *Ledger) prepare(ctx context.Context, m Move, op Op, current *Record) (refstore.Txn, []*Record, error) {
 	var txn refstore.Txn
-	if current.Kind == Marker {
-		var err error
-		if current, err = l.takeName(ctx, current); err != nil {
-			return txn, nil, err
-		}
-	}
 	repo, ref, now, seen := current.Key.Repo, current.Key.Name, time.Now(), l.epoch()
 	ops := append([]Op{op}, current.Ops[:min(len(current.Ops), recentOps-1)]...)
 	next := &Record{Key: current.Key, Version: current.Version, Seen: seen}
