@@ -28,7 +28,7 @@ Start with "coppice dev". The commands that administer a cluster read COPPICE_UR
 	root.AddCommand(
 		devCommand(), nodeCommand(), statusCommand(), recoverCommand(), fsckCommand(),
 		repoCommand(), importCommand(), policyCommand(), tokenCommand(), keyCommand(), trustCommand(),
-		refCommand(), watchCommand(),
+		refCommand(), explainCommand(), watchCommand(),
 		benchCommand(), versionCommand(),
 	)
 	return root

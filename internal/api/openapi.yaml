@@ -126,6 +126,17 @@ paths:
       responses:
         "200": { description: The line, content: { application/json: { schema: { $ref: "#/components/schemas/Line" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/repos/{repo}/explain/refs/{ref}:
+    parameters:
+      - { $ref: "#/components/parameters/repo" }
+      - { $ref: "#/components/parameters/ref" }
+      - { name: have, in: query, description: Commits that the client has, schema: { type: array, items: { $ref: "#/components/schemas/ID" } } }
+    get:
+      operationId: explainRef
+      summary: A ref's record, and the packs and ranges that a fetch of it would use
+      responses:
+        "200": { $ref: "#/components/responses/Explanation" }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/repos/{repo}/restore:
     parameters:
       - { $ref: "#/components/parameters/repo" }
@@ -329,6 +340,9 @@ components:
     Error:
       description: Why the call was refused or failed
       content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
+    Explanation:
+      description: The record and the plan
+      content: { application/json: { schema: { $ref: "#/components/schemas/Explanation" } } }
     Log:
       description: The updates
       content: { application/json: { schema: { $ref: "#/components/schemas/Log" } } }
@@ -535,6 +549,41 @@ components:
       properties:
         ref: { type: string }
         to: { $ref: "#/components/schemas/ID" }
+    Explanation:
+      type: object
+      required: [ref, tip, version, pusher, time, lines, common, objects, bytes]
+      properties:
+        ref: { type: string }
+        tip: { $ref: "#/components/schemas/ID" }
+        version: { type: integer }
+        pusher: { type: string }
+        time: { $ref: "#/components/schemas/Time" }
+        lines: { type: array, description: "The ref's own line, then its bases", items: { $ref: "#/components/schemas/ExplainedLine" } }
+        common: { type: array, description: The haves that were of use, items: { $ref: "#/components/schemas/ID" } }
+        objects: { type: integer }
+        bytes: { type: integer }
+    ExplainedLine:
+      type: object
+      required: [ref, id, rank, needed, covered, packs]
+      properties:
+        ref: { type: string }
+        id: { type: string }
+        rank: { type: integer, description: Zero for a private line }
+        needed: { type: integer }
+        covered: { type: integer }
+        packs: { type: array, items: { $ref: "#/components/schemas/ExplainedPack" } }
+    ExplainedPack:
+      type: object
+      required: [name, size, nodes, first, last, from, to, entries]
+      properties:
+        name: { type: string }
+        size: { type: integer }
+        nodes: { type: array, description: Empty for a pack in the bucket, items: { type: integer } }
+        first: { type: integer }
+        last: { type: integer }
+        from: { type: integer, description: The first byte that the fetch reads }
+        to: { type: integer }
+        entries: { type: integer }
     Log:
       type: object
       required: [entries]

@@ -108,6 +108,7 @@ func (s *server) listRefs(ctx context.Context, r request) (Refs, error) {
 	return page, nil
 }
 
+// liveRecord reads the ref that the path names.
 func (s *server) liveRecord(ctx context.Context, r request) (*ledger.Record, error) {
 	if err := checkRefName(r.ref()); err != nil {
 		return nil, err

@@ -37,6 +37,7 @@ func (s *server) routes() []route {
 		{"DELETE /api/v1/repos/{repo}/refs/{ref...}", auth.Write, document(s.deleteRef)},
 		{"GET /api/v1/repos/{repo}/log/refs/{ref...}", auth.Read, document(s.readLog)},
 		{"GET /api/v1/repos/{repo}/line/refs/{ref...}", auth.Read, document(s.readLine)},
+		{"GET /api/v1/repos/{repo}/explain/refs/{ref...}", auth.Read, document(s.explainRef)},
 		{"POST /api/v1/repos/{repo}/restore", auth.Write, document(s.restoreRef)},
 		{"GET /api/v1/repos/{repo}/events", auth.Read, s.streamEvents},
 		{"POST /api/v1/repos/{repo}/fsck", auth.Admin, s.checkRepo},

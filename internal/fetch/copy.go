@@ -59,7 +59,7 @@ func (s *session) planCopy(ctx context.Context) (*plan, error) {
 		return nil, err
 	}
 	c := copier{plan: plan{method: "copy"}, gap: &s.gap, filter: s.filter, remembered: set{}}
-	c.thin, c.whole = s.Args.ThinPack, len(s.gap.covered) == 0
+	c.thin, c.whole = s.thin, len(s.gap.covered) == 0
 	if s.filter != (filter{}) {
 		c.wanted = make(set, len(s.wants))
 		for _, w := range s.wants {

@@ -4,12 +4,18 @@
 // A fetch resolves its wants to lines (wants.go), learns what the client has (haves.go), and makes a
 // plan in one of two ways. As a rule it copies the spans of lines that lie between the two, and
 // inflates nothing (copy.go). A shallow client owns no prefix of any line, so its objects are picked by
-// a walk (shallow.go, walk.go, pick.go). Neither way searches for deltas.
+// a walk (shallow.go, walk.go, pick.go). Neither way searches for deltas. A client that asks may
+// download the old part of a clone from a link instead (uris.go).
 package fetch
 
 import (
 	"context"
 	"fmt"
+	"strings"
+
+	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
@@ -20,7 +26,7 @@ import (
 )
 
 // CapabilityV2 is the line with which version 2 offers the fetch command.
-const CapabilityV2 = "fetch=shallow wait-for-done filter ref-in-want"
+const CapabilityV2 = "fetch=shallow wait-for-done filter ref-in-want packfile-uris"
 
 // CapabilitiesV0 are what version 0 offers for a fetch.
 var CapabilitiesV0 = protocol.Capabilities{
@@ -35,17 +41,32 @@ type Config struct {
 	ScratchDir string
 	// CheckoutBytes bounds that cache. Zero means DefaultCheckoutBytes.
 	CheckoutBytes int64
+	// Secret, which every gateway shares, signs the links of packfile-uris. Without it none is made.
+	Secret string
+	// PackOrigin is the scheme and host of those links, such as a CDN's. It defaults to each Request's.
+	PackOrigin string
 }
 
 // Fetcher serves fetches of every repository. It is safe for concurrent use.
 type Fetcher struct {
 	store   *history.Store
 	encoder *encoder
+
+	signer     signer
+	packOrigin string
+	checksums  *otter.Cache[string, checksum]
+	summing    singleflight.Group
+	downloads  *semaphore.Weighted
 }
 
 // New returns a Fetcher that reads from store.
 func New(store *history.Store, config Config) *Fetcher {
-	return &Fetcher{store: store, encoder: newEncoder(config)}
+	return &Fetcher{
+		store: store, encoder: newEncoder(config),
+		signer: newSigner(config.Secret), packOrigin: strings.TrimSuffix(config.PackOrigin, "/"),
+		checksums: otter.Must(&otter.Options[string, checksum]{MaximumSize: maxChecksums}),
+		downloads: semaphore.NewWeighted(maxDownloads),
+	}
 }
 
 // Request is one fetch, and what the gateway knows of its caller.
@@ -88,6 +109,8 @@ type session struct {
 	Request
 	reader *history.Reader
 	filter filter
+	// thin says that deltas may lean on what the client has.
+	thin bool
 
 	wants []want
 	// refs are the tips of Args.WantRefs, in that order.
@@ -105,7 +128,7 @@ type session struct {
 
 // open resolves a request's wants and its shallow boundary.
 func (f *Fetcher) open(ctx context.Context, request Request, reader *history.Reader) (*session, error) {
-	s := &session{Request: request, reader: reader, gap: newGap()}
+	s := &session{Request: request, reader: reader, thin: request.Args.ThinPack, gap: newGap()}
 	var err error
 	if s.filter, err = parseFilter(s.Args.Filter); err != nil {
 		return nil, err

@@ -26,6 +26,10 @@ var (
 		Name: "coppice_fetch_checkout_hits_total",
 		Help: "Entries found in the cache of checkouts.",
 	})
+	downloadsServed = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_fetch_downloads_total",
+		Help: "Requests answered for the packs behind packfile-uris.",
+	})
 	replans = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_fetch_replans_total",
 		Help: "Fetches planned again because a pack had been merged away.",

@@ -9,7 +9,11 @@ import (
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/pack"
+	"coppice.dev/coppice/internal/packstore"
 )
+
+// sequentialBytes is the size of pack past which its blocks would only push others out of memory.
+const sequentialBytes = 32 << 20
 
 // plan is a pack, as the list of where its bytes will come from.
 type plan struct {
@@ -51,18 +55,28 @@ func (p *plan) encode(e encoding) {
 	p.pieces = append(p.pieces, piece{encode: &e})
 }
 
+func (p *plan) copiedBytes() (n int64) {
+	for _, piece := range p.pieces {
+		n += piece.to - piece.from
+	}
+	return n
+}
+
 func (p *plan) write(ctx context.Context, w io.Writer, encoder *encoder) error {
 	if p.objects > math.MaxUint32 {
 		return errTooLarge
 	}
 	out := packfile.NewWriter(w, uint32(p.objects))
-	var copied int64
+	copied := p.copiedBytes()
+	if copied > sequentialBytes {
+		ctx = packstore.Sequential(ctx)
+	}
 	for _, piece := range p.pieces {
 		err := ctx.Err()
 		if err == nil && piece.encode != nil {
 			err = encoder.write(ctx, out, piece.encode)
 		} else if err == nil {
-			err, copied = piece.pack.Copy(ctx, out, piece.from, piece.to), copied+piece.to-piece.from
+			err = piece.pack.Copy(ctx, out, piece.from, piece.to)
 		}
 		if err != nil {
 			return err

@@ -18,11 +18,12 @@ func (f *Fetcher) ServeV2(ctx context.Context, w io.Writer, request Request) (Se
 		if ready, err := x.acknowledge(ctx, s); err != nil || !ready {
 			return err
 		}
+		link := f.offerBulk(ctx, s)
 		p, err := s.plan(ctx)
 		if err != nil {
 			return err
 		}
-		x.writeSections(s)
+		x.writeSections(s, link)
 		return x.sendPack(ctx, p, protocol.Sideband64K)
 	})
 	return x.served, err
@@ -55,7 +56,7 @@ func (x *exchange) acknowledge(ctx context.Context, s *session) (ready bool, err
 	return false, nil
 }
 
-func (x *exchange) writeSections(s *session) {
+func (x *exchange) writeSections(s *session, link string) {
 	if s.boundary != nil {
 		x.packets.Line("shallow-info")
 		s.boundary.write(x.packets)
@@ -66,6 +67,11 @@ func (x *exchange) writeSections(s *session) {
 		for i, tip := range s.refs {
 			x.packets.Line(tip.String(), " ", s.Args.WantRefs[i])
 		}
+		x.packets.Delim()
+	}
+	if link != "" {
+		x.packets.Line("packfile-uris")
+		x.packets.Line(link)
 		x.packets.Delim()
 	}
 	x.packets.Line("packfile")

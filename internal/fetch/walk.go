@@ -80,7 +80,7 @@ func (s *session) walk(ctx context.Context) (*plan, error) {
 }
 
 func (s *session) newWalker(b *boundary) *walker {
-	w := &walker{picker: newPicker(s.filter, s.Args.ThinPack), cut: set{}, visited: set{}, limit: maxWalkedCommits}
+	w := &walker{picker: newPicker(s.filter, s.thin), cut: set{}, visited: set{}, limit: maxWalkedCommits}
 	if !s.Args.Deepens() {
 		w.limit = maxShallowWalkCommits
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/auth"
+	"coppice.dev/coppice/internal/fetch"
 	"coppice.dev/coppice/internal/git/protocol"
 )
 
@@ -25,6 +26,8 @@ func (g *Gateway) Handler(rest http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if route, ok := routeOf(r); ok {
 			g.serveHTTP(w, r, route)
+		} else if strings.HasPrefix(r.URL.Path, fetch.DownloadPath) {
+			g.Fetcher.Download(w, r)
 		} else {
 			rest.ServeHTTP(w, r)
 		}

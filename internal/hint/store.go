@@ -25,6 +25,8 @@ const (
 	KindListed Kind = 't'
 	// KindLog maps a ref to its past updates.
 	KindLog Kind = 'l'
+	// KindChecksum maps a run of packs to the checksum of the Git pack that they make.
+	KindChecksum Kind = 'k'
 )
 
 // Key names a set.

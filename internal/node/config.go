@@ -19,6 +19,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/fetch"
 	"coppice.dev/coppice/internal/packstore/s3"
 	"coppice.dev/coppice/internal/rpc"
 )
@@ -40,6 +41,7 @@ type Config struct {
 	HTTP, PublicURL string
 	TLSCert, TLSKey string
 	SSH             string
+	PackURL         string
 
 	Bucket       string
 	BucketDirect bool
@@ -48,6 +50,7 @@ type Config struct {
 	Drain               time.Duration
 	CacheMemoryMiB      int64
 	CacheDiskMiB        int64
+	CheckoutDiskMiB     int64
 	LogLevel            slog.Level
 	LogJSON             bool
 }
@@ -85,6 +88,9 @@ func (c *Config) SharedFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.Drain, "drain", 3*time.Second, "how long a stopping node still takes requests, if clients are connected")
 	flags.Int64Var(&c.CacheMemoryMiB, "cache-memory", 192, "`MiB` of memory for caching packs and objects")
 	flags.Int64Var(&c.CacheDiskMiB, "cache-disk", 2048, "`MiB` of disk for caching packs that are kept elsewhere")
+	flags.Int64Var(&c.CheckoutDiskMiB, "checkout-disk", fetch.DefaultCheckoutBytes>>20,
+		"`MiB` of disk for caching what shallow clones check out")
+	flags.StringVar(&c.PackURL, "pack-url", "", "the `URL` of a CDN in front of the gateways, for clients that take packfile-uris")
 	flags.TextVar(&c.LogLevel, "log-level", slog.LevelInfo, "the lowest `level` to log: debug, info, warn or error")
 	flags.BoolVar(&c.LogJSON, "log-json", false, "log in JSON")
 }
@@ -119,6 +125,7 @@ func (c *Config) Complete() error {
 	for key, value := range map[string]int64{
 		"expect": int64(c.Expect), "grace": int64(c.Grace), "replace-after": int64(c.ReplaceAfter),
 		"drain": int64(c.Drain), "cache-memory": c.CacheMemoryMiB - 1, "cache-disk": c.CacheDiskMiB,
+		"checkout-disk": c.CheckoutDiskMiB - 1,
 	} {
 		if value < 0 {
 			return badKey(key, "too small")

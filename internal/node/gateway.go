@@ -40,7 +40,9 @@ func (n *node) startGateway(context.Context) error {
 		Lander: land.New(land.Config{
 			Store: n.history, Pusher: pusher, Catalog: n.catalog, Client: n.client, Server: n.server,
 		}),
-		Fetcher:  fetch.New(n.history, fetch.Config{ScratchDir: scratch}),
+		Fetcher: fetch.New(n.history, fetch.Config{
+			ScratchDir: scratch, CheckoutBytes: n.cfg.CheckoutDiskMiB << 20, Secret: n.cfg.Secret, PackOrigin: n.cfg.PackURL,
+		}),
 		Activity: activity.New(n.catalog, n.client, n.server),
 	})
 	handler := api.New(api.Config{
