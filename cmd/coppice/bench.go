@@ -36,7 +36,7 @@ func benchCommand() *cobra.Command {
 		}
 		return printResult(cmd, result, *asJSON)
 	}
-	cmd.AddCommand(benchPopulateCommand(), benchMergeCommand(), benchStockCommand())
+	cmd.AddCommand(benchPopulateCommand(), benchMergeCommand(), benchStockCommand(), benchFetchesCommand(), benchHistoryCommand())
 	return cmd
 }
 
