@@ -3,10 +3,15 @@ package shards
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/refstore"
 )
+
+// busyRest is the least that a writer waits before it tries a full queue again.
+const busyRest = 10 * time.Millisecond
 
 // Swap implements refstore.Store.
 func (c *Client) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
@@ -22,11 +27,18 @@ func (c *Client) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, 
 		if err != nil {
 			return refstore.Absent, err
 		}
-		if reply.verdict != moved {
+		rest, outOfTime := backoff(try), errBetweenOwners
+		switch reply.verdict {
+		case moved:
+			c.redirect(slot, reply.peer)
+		case busy:
+			// Most crowds vanish with one write, as when everyone wants to make the same marker.
+			rest, outOfTime = busyRest+rand.N(busyRest*time.Duration(try)), refstore.ErrBusy
+		default:
 			return reply.version, reply.err(s.id)
 		}
-		if c.redirect(slot, reply.peer); !sleep(ctx, backoff(try)) {
-			return refstore.Absent, errBetweenOwners
+		if !sleep(ctx, rest) {
+			return refstore.Absent, outOfTime
 		}
 	}
 }
@@ -61,8 +73,6 @@ func (s swapReply) err(shard cluster.ShardID) error {
 		return &refstore.ConflictError{Current: s.current}
 	case fenced:
 		return &refstore.FencedError{Floor: s.floor}
-	case busy:
-		return refstore.ErrBusy
 	case full:
 		return fmt.Errorf("%w: shard %d is full; delete refs, or add nodes with the refs role", refstore.ErrUnavailable, shard)
 	}

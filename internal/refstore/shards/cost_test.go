@@ -130,6 +130,31 @@ func TestAHotKeyTakesOnePlaceInTheLog(t *testing.T) {
 	}
 }
 
+func TestACrowdTooLargeForAKeysQueueStillHearsThatItLost(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1, 1)
+	f, leader := r.fixture(), r.leader(1)
+	release := holdCommits(leader)
+	var writers sync.WaitGroup
+	var turnedAway atomic.Int32
+	r.meddleWith(func(ctx context.Context, m rpc.Method, send sender) ([]byte, error) {
+		reply, err := send(ctx)
+		if m == methodSwap.name && turnedAway.Add(1) == 1 {
+			release()
+		}
+		return reply, err
+	})
+	for range 2 * maxKeyWriters {
+		writers.Go(func() {
+			_, err := f.Store.Swap(t.Context(), refstore.Txn{Steps: []refstore.Step{{Key: f.Key("x"), Put: []byte("x")}}})
+			if _, lost := errors.AsType[*refstore.ConflictError](err); err != nil && !lost {
+				t.Error(err)
+			}
+		})
+	}
+	writers.Wait()
+}
+
 func TestAFloorRaisedAfterASwapWasPlannedStopsIt(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1, 1)

@@ -34,7 +34,7 @@ type replica struct {
 	// table is the latest that any view has decoded.
 	table atomic.Pointer[table]
 
-	// reign ends when another leader is known, for what was proposed before may then be lost.
+	// reign ends when the leader is lost, for what was proposed before may then be lost.
 	reign atomic.Pointer[context.Context]
 
 	confirmations batcher[confirmation]
@@ -114,13 +114,18 @@ func (r *replica) trackLeader(ctx context.Context) {
 	var chores sync.WaitGroup
 	defer chores.Wait()
 	for ctx.Err() == nil {
-		changed := r.etcd.LeaderChangedNotify()
+		elected, leader := r.etcd.LeaderChangedNotify(), r.etcd.Lead()
 		reign, cancel := context.WithCancel(ctx)
 		r.reign.Store(&reign)
 		chores.Go(func() { r.doChores(reign) })
-		select {
-		case <-changed:
-		case <-ctx.Done():
+		// etcd tells of a new leader at once, and the member tells when there is none.
+		for changed := r.member.Changed(); reign.Err() == nil && r.etcd.Lead() == leader; changed = r.member.Changed() {
+			select {
+			case <-elected:
+				cancel()
+			case <-changed:
+			case <-ctx.Done():
+			}
 		}
 		cancel()
 	}

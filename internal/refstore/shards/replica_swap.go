@@ -3,6 +3,7 @@ package shards
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -55,6 +56,12 @@ func (r *replica) trySwap(ctx context.Context, req refstore.Txn, doomed bool) (s
 		}
 	}
 	if !r.writers.enter(ctx, req.Steps) {
+		if ctx.Err() != nil {
+			return swapReply{}, fmt.Errorf("%w: %w", errNotNow, ctx.Err())
+		}
+		if p, refusal, err := r.plan(req); p == nil {
+			return refusal, err
+		}
 		return swapReply{verdict: busy}, nil
 	}
 	defer r.writers.leave(req.Steps)
