@@ -1,7 +1,6 @@
 package hint
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -19,12 +18,16 @@ const (
 	methodPage    rpc.Method = "hints.page"    // key; the reply is the entries after it on its shelf
 )
 
-const callTimeout = 5 * time.Second
+// patience bounds the wait for nodes that answer pings but whose disks hang.
+const patience = 5 * time.Second
 
 // ErrUnavailable means that too few of a key's nodes, or of their stand-ins, are working.
 var ErrUnavailable = errors.New("hints are unavailable")
 
-var errNoNodes = errors.New("there are no pack nodes")
+var (
+	errNoNodes = errors.New("there are no pack nodes")
+	errSlow    = errors.New("their nodes are too slow")
+)
 
 // Client is the Store of a cluster's pack nodes.
 type Client struct {
@@ -43,12 +46,6 @@ type debt struct {
 // NewClient returns the Client of the node self.
 func NewClient(calls *rpc.Client, catalog Catalog, self cluster.NodeID) *Client {
 	return &Client{calls: calls, placer: placer{catalog: catalog}, self: self}
-}
-
-func (c *Client) call(ctx context.Context, node cluster.Node, m rpc.Method, req []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	return c.calls.Call(ctx, node.Addr, m, req)
 }
 
 // candidates returns the nodes for a shelf in the order that readers and writers both try them: the

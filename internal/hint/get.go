@@ -20,17 +20,16 @@ const (
 )
 
 type answer struct {
-	from cluster.NodeID
-	// current is false from a node that may lack hints, such as one back with an old disk (I8).
-	current bool
-	hints   []Hint
-	err     error
+	from  cluster.NodeID
+	reply []byte
+	err   error
 }
 
 // poll is what one Get has heard so far.
 type poll struct {
-	unheard           []cluster.Node
-	hints             []Hint
+	unheard []cluster.Node
+	hints   []Hint
+	// A node that may lack hints, such as one back with an old disk, answers but is not current (I8).
 	answered, current int
 	waits             int
 	failure           error
@@ -49,14 +48,17 @@ func (c *Client) Get(ctx context.Context, key Key, limit int) ([]Hint, error) {
 	defer hedge.Stop()
 	for !c.enough(&poll, p.quorum()) {
 		for len(unasked) > 0 && poll.current+len(poll.unheard)-len(unasked) < p.quorum()+poll.waits {
-			go func(node cluster.Node) { answers <- c.getFrom(node, req) }(unasked[0])
+			id := unasked[0].ID
+			c.calls.Start(unasked[0].Addr, methodGet, req, func(reply []byte, err error) { answers <- answer{id, reply, err} })
 			unasked = unasked[1:]
 		}
 		select {
 		case a := <-answers:
 			poll.note(a)
 		case <-hedge.C:
-			poll.waits++
+			if poll.waits++; poll.waits > int(patience/getHedgeAfter) {
+				return nil, fmt.Errorf("%w: %w", ErrUnavailable, errSlow)
+			}
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
@@ -73,12 +75,15 @@ func (c *Client) Get(ctx context.Context, key Key, limit int) ([]Hint, error) {
 
 func (p *poll) note(a answer) {
 	p.unheard = slices.DeleteFunc(p.unheard, func(n cluster.Node) bool { return n.ID == a.from })
-	if a.err != nil {
-		p.failure = a.err
+	r := wire.NewReader(a.reply)
+	current := r.Bool()
+	hints, err := decodeHints(p.hints, r.Rest())
+	if err = cmp.Or(a.err, err); err != nil {
+		p.failure = err
 		return
 	}
-	p.hints = append(p.hints, a.hints...)
-	if p.answered++; a.current {
+	p.hints = hints
+	if p.answered++; current {
 		p.current++
 	}
 }
@@ -102,16 +107,4 @@ func (c *Client) selfFirst(p *placement, s shelf) []cluster.Node {
 		return slices.Concat(nodes[i:i+1], nodes[:i], nodes[i+1:])
 	}
 	return nodes
-}
-
-// getFrom is not cancelled when Get returns, which would cost more than the answer does.
-func (c *Client) getFrom(node cluster.Node, req []byte) answer {
-	reply, err := c.call(context.Background(), node, methodGet, req)
-	if err != nil {
-		return answer{from: node.ID, err: err}
-	}
-	r := wire.NewReader(reply)
-	a := answer{from: node.ID, current: r.Bool()}
-	a.hints, a.err = decodeHints(nil, r.Rest())
-	return a
 }

@@ -31,13 +31,13 @@ func (m *setMerger) MergeNewer(value []byte) error {
 }
 
 func (m *setMerger) Finish(includesBase bool) ([]byte, io.Closer, error) {
-	set, err := decodeHints(nil, m.encoded)
+	set, err := decodeHints(make([]Hint, 0, 8), m.encoded)
 	set = merge(set)
 	// Until the whole set is in view, an expired hint may still be hiding an earlier one.
 	if now := time.Now(); includesBase {
 		set = slices.DeleteFunc(set, func(h Hint) bool { return h.expired(now) })
 	}
-	return appendHints(m.encoded[:0:0], set...), nil, err
+	return appendHints(make([]byte, 0, len(m.encoded)), set...), nil, err
 }
 
 func (m *setMerger) DeletableFinish(includesBase bool) ([]byte, bool, io.Closer, error) {

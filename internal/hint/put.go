@@ -15,7 +15,7 @@ const (
 	// Every putHedgeAfter, Put tries a further node if one that it awaits looks unhealthy. It is
 	// patient with one that is only slow, because readers will ask that node and not its stand-in.
 	putHedgeAfter = 150 * time.Millisecond
-	putPatience   = 2 * time.Second
+	standInAfter  = 2 * time.Second
 	// maxPutBytes bounds the hints in one round of calls.
 	maxPutBytes = 1 << 20
 	// maxBacklogBytes bounds the hints that one node may be behind by (I7), counting
@@ -63,9 +63,9 @@ func (c *Client) newItem(p *placement, h Hint) *item {
 	if h.Removed && h.TTL == 0 {
 		h.TTL = max(c.placer.catalog.State().Grace, minRemovalTTL)
 	}
-	e := entry{key: h.Key.encode(), hints: appendHints(nil, h)}
+	e := entry{key: h.Key.encode(), hints: appendHints(make([]byte, 0, len(h.Member)+len(h.Value)+32), h)}
 	s := shelfOf(e.key)
-	it := &item{entry: e.appendTo(nil), untried: c.candidates(p, s)}
+	it := &item{entry: e.appendTo(make([]byte, 0, len(e.key)+len(e.hints)+8)), untried: c.candidates(p, s)}
 	for _, owner := range p.owners(s) {
 		if !slices.Contains(it.untried[:min(len(it.untried), p.replicas)], owner) {
 			c.debt(owner.ID).missed.Store(true)
@@ -77,9 +77,7 @@ func (c *Client) newItem(p *placement, h Hint) *item {
 // put sends each item to as many nodes as there are replicas, and to more if those fail or are slow.
 // Calls that are left when every item has its quorum finish in the background.
 func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
-	results := make(chan *delivery, p.replicas)
-	finished := make(chan struct{})
-	defer close(finished)
+	results := make(chan *delivery, len(items)*len(items[0].untried)) // There is room for every call.
 	hedge := time.NewTicker(putHedgeAfter)
 	defer hedge.Stop()
 	failure := errNoNodes
@@ -91,13 +89,7 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 		}
 		for _, d := range plan(items, width) {
 			awaited = append(awaited, d)
-			go func() {
-				d.err = c.deliver(d)
-				select {
-				case results <- d:
-				case <-finished:
-				}
-			}()
+			c.deliver(d, results)
 		}
 		if slices.ContainsFunc(items, func(it *item) bool { return it.confirmed+it.pending < p.quorum() }) {
 			return fmt.Errorf("%w: %w", ErrUnavailable, failure)
@@ -109,8 +101,11 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 				failure = d.err
 			}
 		case <-hedge.C:
+			if time.Since(start) >= patience {
+				return fmt.Errorf("%w: %w", ErrUnavailable, errSlow)
+			}
 			stuck := func(d *delivery) bool { return c.unhealthy(d.node) }
-			if time.Since(start) >= putPatience || slices.ContainsFunc(awaited, stuck) {
+			if time.Since(start) >= standInAfter || slices.ContainsFunc(awaited, stuck) {
 				width++
 			}
 		case <-ctx.Done():
@@ -145,23 +140,27 @@ func (d *delivery) settle() {
 }
 
 // deliver makes one call. The first to reach a node after a failure tells it to catch up.
-func (c *Client) deliver(d *delivery) (err error) {
+func (c *Client) deliver(d *delivery, results chan<- *delivery) {
 	debt := c.debt(d.node.ID)
-	var req wire.Writer
+	req := make(wire.Writer, 0, 1+len(d.items)*len(d.items[0].entry))
 	req.Bool(debt.missed.Load() && debt.missed.Swap(false))
 	for _, it := range d.items {
 		req.Fixed(it.entry)
 	}
 	cost := int64(len(req) + putOverheadBytes)
-	defer debt.backlog.Add(-cost)
-	if err = errBacklog; debt.backlog.Add(cost) <= maxBacklogBytes {
-		_, err = c.call(context.Background(), d.node, methodPut, req)
+	done := func(_ []byte, err error) {
+		debt.backlog.Add(-cost)
+		if d.err = err; err != nil {
+			missedPuts.Inc()
+			debt.missed.Store(true)
+		}
+		results <- d
 	}
-	if err != nil {
-		missedPuts.Inc()
-		debt.missed.Store(true)
+	if debt.backlog.Add(cost) > maxBacklogBytes {
+		done(nil, errBacklog)
+		return
 	}
-	return err
+	c.calls.Start(d.node.Addr, methodPut, req, done)
 }
 
 func (c *Client) debt(id cluster.NodeID) *debt {

@@ -3,6 +3,7 @@ package hint
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -55,7 +56,7 @@ func (s *sets) add(entries []entry, sync bool) error {
 	batch := s.db.NewBatch()
 	defer batch.Close()
 	for _, e := range entries {
-		if _, err := decodeHints(make([]Hint, 0, 1), e.hints); err != nil {
+		if _, err := decodeHints(make([]Hint, 0, 4), e.hints); err != nil {
 			return err // It would fail every compaction that met it.
 		}
 		_ = batch.Merge(e.key, e.hints, nil) // Only an indexed batch can fail to grow.
@@ -103,7 +104,8 @@ func (s *sets) appendHead(dst, key []byte, limit int) ([]byte, error) {
 		set = merge(set)
 		s.cache.Set(string(key), set)
 	}
-	return appendHints(dst, head(set, limit, time.Now())...), nil
+	set = head(set, limit, time.Now())
+	return appendHints(slices.Grow(dst, len(set)*hintOverheadBytes), set...), nil
 }
 
 func (s *sets) stored(key []byte) ([]byte, error) {

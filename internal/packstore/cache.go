@@ -159,39 +159,36 @@ func (c *Cache) Create(ctx context.Context, name Name) Writer {
 	if ctx.Value(readModeKey{}) != nil {
 		return c.store.Create(ctx, name)
 	}
-	return &cachingWriter{Writer: c.store.Create(ctx, name), cache: c}
+	return &cachingWriter{Writer: c.store.Create(ctx, name), cache: c, fresh: freshBuffers.Get().(*bytes.Buffer)}
 }
+
+var freshBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 type cachingWriter struct {
 	Writer
-	cache  *Cache
-	size   int64
-	blocks [][]byte // nil once the pack is too large
+	cache *Cache
+	fresh *bytes.Buffer // nil once the pack is too large, or committed
 }
 
 func (w *cachingWriter) Write(p []byte) (int, error) {
 	n, err := w.Writer.Write(p)
-	if w.size += int64(n); w.size > freshBytes {
-		w.blocks = nil
-		return n, err
-	}
-	for p = p[:n]; len(p) > 0; {
-		if len(w.blocks) == 0 || len(w.blocks[len(w.blocks)-1]) == BlockBytes {
-			w.blocks = append(w.blocks, nil)
-		}
-		last := &w.blocks[len(w.blocks)-1]
-		take := min(len(p), BlockBytes-len(*last))
-		*last, p = append(*last, p[:take]...), p[take:]
+	if w.fresh != nil && w.fresh.Len()+n <= freshBytes {
+		w.fresh.Write(p[:n])
+	} else {
+		w.fresh = nil
 	}
 	return n, err
 }
 
 func (w *cachingWriter) Commit() (Location, error) {
 	at, err := w.Writer.Commit()
-	if err == nil {
-		for n, block := range w.blocks {
-			w.cache.hot.Set(blockID{at.Name, int64(n)}, block)
+	if err == nil && w.fresh != nil {
+		for n, block := range Split(w.fresh.Bytes()) {
+			w.cache.hot.Set(blockID{at.Name, int64(n)}, bytes.Clone(block))
 		}
+		w.fresh.Reset()
+		freshBuffers.Put(w.fresh)
+		w.fresh = nil
 	}
 	return at, err
 }

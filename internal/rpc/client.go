@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -33,6 +34,8 @@ type Client struct {
 	config *tls.Config
 	self   string
 	local  *Server
+	// localInFlight is the cost of the errands that this node is running for itself.
+	localInFlight atomic.Int64
 
 	open context.Context
 	shut context.CancelFunc
@@ -81,12 +84,7 @@ func (c *Client) call(ctx context.Context, addr string, lane lane, m Method, req
 	if c.isSelf(addr) {
 		return outcome(addr, c.local.run(ctx, m, req))
 	}
-	out := c.peer(addr).connection(lane)
-	reply, err := out.call(ctx, m, req)
-	if err != nil {
-		return nil, err
-	}
-	return outcome(addr, reply)
+	return c.peer(addr).connection(lane).call(ctx, m, req)
 }
 
 func outcome(addr string, reply frame) ([]byte, error) {

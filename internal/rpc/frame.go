@@ -22,6 +22,7 @@ const (
 	frameFailed  // the handler returned an error
 	frameRefused // the handler was not run
 	framePong
+	frameErrand // a call that is never cancelled
 )
 
 // frame is one message on a connection. Only a call has a method and a timeout, which is a duration

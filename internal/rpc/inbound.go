@@ -32,7 +32,7 @@ func (in *inbound) serve() error {
 			return err
 		}
 		switch f.kind {
-		case frameCall:
+		case frameCall, frameErrand:
 			if !in.start(f) {
 				busyRefusals.Inc()
 				reply := refusal(errBusy)
@@ -77,10 +77,14 @@ func (in *inbound) start(call frame) bool {
 }
 
 func (in *inbound) contextFor(call frame) (context.Context, context.CancelFunc) {
-	if call.timeout == 0 {
+	switch {
+	case call.kind == frameErrand:
+		return in.link.dead, func() {}
+	case call.timeout == 0:
 		return context.WithCancel(in.link.dead)
+	default:
+		return context.WithTimeout(in.link.dead, call.timeout)
 	}
-	return context.WithTimeout(in.link.dead, call.timeout)
 }
 
 func (in *inbound) cancel(id uint64) {

@@ -5,6 +5,8 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"os"
+	"runtime"
 	"sync"
 )
 
@@ -14,6 +16,8 @@ const (
 	// socketBufferBytes is the most that one system call reads. One may write four times as much.
 	socketBufferBytes = 64 << 10
 )
+
+var yield = os.Getenv("TRY_YIELD") != ""
 
 // buffers holds write buffers, so that an idle connection needs none.
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -108,6 +112,9 @@ func (l *link) writeQueued() {
 		case <-l.wake:
 		case <-l.dead.Done():
 			return
+		}
+		if yield {
+			runtime.Gosched()
 		}
 		l.mu.Lock()
 		batch := l.queue

@@ -25,7 +25,7 @@ type outbound struct {
 
 	mu      sync.Mutex
 	lastID  uint64
-	waiting map[uint64]chan frame
+	waiting map[uint64]func([]byte, error)
 	used    time.Time
 	// owedSince is when the peer's present silence began to count, or zero if it owes no answer.
 	// A call that gave up leaves the debt, so that short timeouts still find a frozen peer.
@@ -39,7 +39,7 @@ func dial(p *peer, lane lane) *outbound {
 	now := time.Now()
 	out := &outbound{
 		peer: p, lane: lane, ready: make(chan struct{}),
-		waiting: map[uint64]chan frame{}, used: now, owedSince: now,
+		waiting: map[uint64]func([]byte, error){}, used: now, owedSince: now,
 	}
 	go out.run()
 	return out
@@ -66,6 +66,13 @@ func (out *outbound) run() {
 		out.peer.down.Store(true)
 	}
 	out.link.close(err)
+	out.mu.Lock()
+	waiting := out.waiting
+	out.waiting = map[uint64]func([]byte, error){}
+	out.mu.Unlock()
+	for _, done := range waiting {
+		done(nil, noReply(out.peer.addr, context.Cause(out.link.dead)))
+	}
 }
 
 func (out *outbound) connect() (*link, error) {
@@ -85,59 +92,61 @@ func (out *outbound) receive() error {
 			return err
 		}
 		out.mu.Lock()
-		reply := out.waiting[f.id]
+		done := out.waiting[f.id]
 		delete(out.waiting, f.id)
 		out.owedSince, out.pinged = time.Time{}, false
 		if len(out.waiting) > 0 {
 			out.owedSince = time.Now()
 		}
 		out.mu.Unlock()
-		if reply != nil {
-			reply <- f
+		if done != nil {
+			done(outcome(out.peer.addr, f))
 		} else if f.kind == framePong {
 			out.peer.down.Store(false)
 		}
 	}
 }
 
-func (out *outbound) call(ctx context.Context, m Method, req []byte) (frame, error) {
+func (out *outbound) call(ctx context.Context, m Method, req []byte) ([]byte, error) {
 	addr := out.peer.addr
 	select {
 	case <-out.ready:
 	case <-ctx.Done():
-		return frame{}, notSent(addr, ctx.Err())
+		return nil, notSent(addr, ctx.Err())
 	}
 	if out.dialErr != nil {
-		return frame{}, notSent(addr, out.dialErr)
+		return nil, notSent(addr, out.dialErr)
 	}
-	id, reply := out.expect()
-	call := frame{kind: frameCall, id: id, method: m, body: req}
+	var reply []byte
+	ended := make(chan error, 1)
+	call := frame{kind: frameCall, method: m, body: req, id: out.expect(func(body []byte, err error) {
+		reply = body
+		ended <- err
+	})}
 	if deadline, ok := ctx.Deadline(); ok {
 		call.timeout = max(time.Until(deadline), 1)
 	}
 	if err := out.link.send(ctx, call); err != nil {
-		out.forget(id)
-		return frame{}, notSent(addr, err)
+		out.forget(call.id)
+		return nil, notSent(addr, err)
 	}
 	select {
-	case f := <-reply:
-		return f, nil
-	case <-out.link.dead.Done():
-		return frame{}, noReply(addr, context.Cause(out.link.dead))
+	case err := <-ended:
+		return reply, err
 	case <-ctx.Done():
-		out.forget(id)
-		out.link.offer(frame{kind: frameCancel, id: id})
-		return frame{}, noReply(addr, ctx.Err())
+		out.forget(call.id)
+		out.link.offer(frame{kind: frameCancel, id: call.id})
+		return nil, noReply(addr, ctx.Err())
 	}
 }
 
-// expect numbers a call, and starts the clock on the peer's silence.
-func (out *outbound) expect() (uint64, <-chan frame) {
-	reply := make(chan frame, 1)
+// expect numbers a call, and starts the clock on the peer's silence. If the link is alive after
+// that, then done is sure to be called, unless the call is forgotten.
+func (out *outbound) expect(done func([]byte, error)) uint64 {
 	out.mu.Lock()
 	defer out.mu.Unlock()
 	out.lastID++
-	out.waiting[out.lastID] = reply
+	out.waiting[out.lastID] = done
 	out.used = time.Now()
 	if out.owedSince.IsZero() {
 		out.owedSince = out.used
@@ -146,11 +155,13 @@ func (out *outbound) expect() (uint64, <-chan frame) {
 		out.watching = true
 		out.watchdog.Reset(out.lane.pingAfter)
 	}
-	return out.lastID, reply
+	return out.lastID
 }
 
-func (out *outbound) forget(id uint64) {
+func (out *outbound) forget(id uint64) (found bool) {
 	out.mu.Lock()
 	defer out.mu.Unlock()
+	_, found = out.waiting[id]
 	delete(out.waiting, id)
+	return found
 }

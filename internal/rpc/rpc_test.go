@@ -187,6 +187,35 @@ func TestASlowHandlerIsNotADeadPeer(t *testing.T) {
 	}
 }
 
+func TestEveryErrandEndsOnceThoughItsPeerComesAndGoes(t *testing.T) {
+	client, server, port := pair(t)
+	near := rpc.NewClient(rpctest.Credentials(t), port.Addr, server)
+	var errands sync.WaitGroup
+	var answered atomic.Int64
+	for i := range 4000 {
+		errands.Add(1)
+		req := fmt.Append(nil, i)
+		[]*rpc.Client{client, near}[i%2].Start(port.Addr, "echo", req, func(reply []byte, err error) {
+			defer errands.Done()
+			if err == nil && bytes.Equal(reply, req) {
+				answered.Add(1)
+			} else if !errors.Is(err, rpc.ErrNotSent) && !errors.Is(err, rpc.ErrNoReply) {
+				t.Errorf("errand %d ended with %q, %v", i, reply, err)
+			}
+		})
+		switch i % 1000 {
+		case 500:
+			errands.Wait()
+		case 700:
+			server.Close()
+			server = serve(t, port)
+		}
+	}
+	if errands.Wait(); answered.Load() < 501 {
+		t.Errorf("only %d errands were answered", answered.Load())
+	}
+}
+
 func TestWorkInFlightIsBounded(t *testing.T) {
 	client, server, port := pair(t)
 	release := make(chan struct{})

@@ -34,6 +34,7 @@ type Client struct {
 type load struct {
 	// backlog is the bytes of small packs that the node has yet to confirm.
 	backlog   atomic.Int64
+	outbox    outbox
 	shunnedAt atomic.Pointer[time.Time]
 }
 
@@ -70,10 +71,15 @@ func (c *Client) call(ctx context.Context, node cluster.Node, m rpc.Method, req 
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	reply, err := c.calls.Call(ctx, node.Addr, m, req)
+	return reply, c.learn(node, err)
+}
+
+// learn is blame, and remembers a node that is full.
+func (c *Client) learn(node cluster.Node, err error) error {
 	if errors.Is(err, ErrFull) {
 		c.load(node.ID).shun()
 	}
-	return reply, blame(node, err)
+	return blame(node, err)
 }
 
 func blame(node cluster.Node, err error) error {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"strconv"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -29,6 +31,15 @@ func (d *Disk) pebbleOptions(merger *pebble.Merger) *pebble.Options {
 		CacheSize:             blockCacheBytes + 2*memTableBytes,
 		L0CompactionThreshold: 4,
 		L0StopWritesThreshold: 1000,
+	}
+	if interval, err := time.ParseDuration(os.Getenv("TRY_SYNC_INTERVAL")); err == nil {
+		o.WALMinSyncInterval = func() time.Duration { return interval }
+	}
+	if os.Getenv("TRY_INLINE") != "" {
+		defer func() { o.Experimental.ValueSeparationPolicy = nil }()
+	}
+	if n, err := strconv.Atoi(os.Getenv("TRY_MEMTABLE_MIB")); err == nil {
+		o.MemTableSize, o.CacheSize = uint64(n)<<20, blockCacheBytes+int64(n)<<21
 	}
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Packs are compressed already, and hints are mostly hashes.

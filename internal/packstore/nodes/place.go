@@ -99,6 +99,7 @@ func (c *Client) willing(n cluster.Node) bool {
 
 // extend adds the best nodes to some holders, until there are size of them or no more.
 func (c *Client) extend(l *layout, holders []cluster.Node, size int) []cluster.Node {
+	holders = slices.Grow(holders, max(0, size-len(holders)))
 	for len(holders) < size {
 		n, ok := c.next(l, holders, holders)
 		if !ok {

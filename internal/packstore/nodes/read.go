@@ -1,7 +1,6 @@
 package nodes
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,41 +34,74 @@ func (c *Client) ReadBlocks(ctx context.Context, at packstore.Location, first in
 	return blocks, nil
 }
 
-type answer struct {
-	sealed []byte
-	blocks [][]byte
-	err    error
-}
-
 // readChunk returns checked blocks, sealed and unsealed, from the first copy that has them.
 func (c *Client) readChunk(
 	ctx context.Context, at packstore.Location, first int64, count int,
 ) ([]byte, [][]byte, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	sources := c.sources(at)
+	sources, req := c.sources(at), request(at.Name, uint64(first), uint64(count))
 	answers := make(chan answer, len(sources))
+	timer := time.NewTimer(readHedgeAfter)
+	defer timer.Stop()
 	var failures []error
 	for asked := 0; len(failures) < len(sources); {
-		var hedge <-chan time.Time
 		if asked < len(sources) {
-			go func(id cluster.NodeID) { answers <- c.readFrom(ctx, id, at, first, count) }(sources[asked])
+			c.startRead(sources[asked], req, count, answers)
 			asked++
-			hedge = time.After(readHedgeAfter)
+		}
+		if asked == len(sources) {
+			timer.Reset(callTimeout)
 		}
 		select {
 		case a := <-answers:
-			if a.err == nil {
-				return a.sealed, a.blocks, nil
+			blocks, err := a.check(at, first, count)
+			if err == nil {
+				return a.sealed, blocks, nil
 			}
 			readFailovers.Inc()
-			failures = append(failures, a.err)
-		case <-hedge:
+			failures = append(failures, err)
+		case <-timer.C:
+			if timer.Reset(readHedgeAfter); asked == len(sources) {
+				return nil, nil, readFailure(at, append(failures, errSlow))
+			}
 		case <-ctx.Done():
 			return nil, nil, ctx.Err()
 		}
 	}
-	return nil, nil, cmp.Or(ctx.Err(), readFailure(at, failures))
+	return nil, nil, readFailure(at, failures)
+}
+
+type answer struct {
+	from   cluster.Node
+	sealed []byte
+	err    error
+}
+
+func (c *Client) startRead(id cluster.NodeID, req []byte, count int, answers chan<- answer) {
+	node, err := c.node(id)
+	done := func(sealed []byte, err error) { answers <- answer{node, sealed, blame(node, err)} }
+	switch {
+	case err != nil:
+		answers <- answer{err: err}
+	case count < bulkBlocks:
+		c.calls.Start(node.Addr, methodRead, req, done)
+	default:
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+			defer cancel()
+			done(c.calls.CallBulk(ctx, node.Addr, methodRead, req))
+		}()
+	}
+}
+
+func (a answer) check(at packstore.Location, first int64, count int) ([][]byte, error) {
+	if a.err != nil {
+		return nil, a.err
+	}
+	if start, end := sealedSpan(packstore.SealedSize(at.Size), first, count); int64(len(a.sealed)) != end-start {
+		return nil, blame(a.from, packstore.ErrDamaged)
+	}
+	blocks, err := packstore.Unseal(at.Name, first, a.sealed)
+	return blocks, blame(a.from, err)
 }
 
 func readFailure(at packstore.Location, failures []error) error {
@@ -96,28 +128,4 @@ func (c *Client) sources(at packstore.Location) []cluster.NodeID {
 		}
 	}
 	return append(healthy, rest...)
-}
-
-func (c *Client) readFrom(
-	ctx context.Context, id cluster.NodeID, at packstore.Location, first int64, count int,
-) answer {
-	node, err := c.node(id)
-	if err != nil {
-		return answer{err: err}
-	}
-	call := c.calls.Call
-	if count >= bulkBlocks {
-		call = c.calls.CallBulk
-	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	sealed, err := call(ctx, node.Addr, methodRead, request(at.Name, uint64(first), uint64(count)))
-	if err != nil {
-		return answer{err: blame(node, err)}
-	}
-	if start, end := sealedSpan(packstore.SealedSize(at.Size), first, count); int64(len(sealed)) != end-start {
-		return answer{err: blame(node, packstore.ErrDamaged)}
-	}
-	blocks, err := packstore.Unseal(at.Name, first, sealed)
-	return answer{sealed: sealed, blocks: blocks, err: blame(node, err)}
 }

@@ -16,10 +16,11 @@ import (
 type replication struct {
 	client *Client
 	layout *layout
-	// send gets a durable copy onto a node. It may go on after the pack is committed.
-	send func(cluster.Node) error
-	// hedgeAfter is how long to wait for a quorum before trying a further node as well.
-	hedgeAfter time.Duration
+	// send starts getting a durable copy onto a node. That may end after the pack is committed.
+	send func(node cluster.Node, done func(error))
+	// hedgeAfter is how long to wait for a quorum before trying a further node as well, and limit,
+	// if set, how long to wait at all.
+	hedgeAfter, limit time.Duration
 
 	tried, confirmed, pending []cluster.Node
 	results                   chan result
@@ -27,26 +28,30 @@ type replication struct {
 }
 
 type result struct {
-	node cluster.Node
-	err  error
+	id  cluster.NodeID
+	err error
 }
 
 // run returns the nodes of the pack's Location as soon as it is durable (I2).
 func (r *replication) run(ctx context.Context, first []cluster.Node) ([]cluster.NodeID, error) {
 	r.results = make(chan result, r.maxTries())
+	r.tried, r.pending, r.confirmed = first, slices.Clone(first), make([]cluster.Node, 0, len(first))
 	for _, node := range first {
-		r.try(node)
+		r.start(node)
 	}
 	hedge := time.NewTicker(r.hedgeAfter)
 	defer hedge.Stop()
-	for !r.layout.durable(r.confirmed) {
-		if !r.layout.durable(slices.Concat(r.confirmed, r.pending)) && !r.tryAnother() {
+	for start := time.Now(); !r.layout.durable(r.confirmed); {
+		if !r.hopeful() && !r.tryAnother() {
 			return nil, r.failure()
 		}
 		select {
 		case result := <-r.results:
 			r.note(result)
 		case <-hedge.C:
+			if r.limit > 0 && time.Since(start) >= r.limit {
+				return nil, r.failure()
+			}
 			for _, node := range r.pending {
 				r.client.load(node.ID).shun()
 			}
@@ -58,17 +63,20 @@ func (r *replication) run(ctx context.Context, first []cluster.Node) ([]cluster.
 	return r.holders(), nil
 }
 
+// hopeful reports whether the pack will be durable if all the nodes that are awaited confirm it.
+func (r *replication) hopeful() bool {
+	return r.layout.durable(append(r.confirmed, r.pending...))
+}
+
 func (r *replication) maxTries() int { return 3 * r.layout.state.Replicas }
 
-func (r *replication) try(node cluster.Node) {
-	r.tried, r.pending = append(r.tried, node), append(r.pending, node)
-	go func() {
-		err := r.send(node)
+func (r *replication) start(node cluster.Node) {
+	r.send(node, func(err error) {
 		if err != nil {
 			missedCopies.Inc()
 		}
-		r.results <- result{node, err}
-	}()
+		r.results <- result{node.ID, err}
+	})
 }
 
 func (r *replication) tryAnother() bool {
@@ -78,15 +86,18 @@ func (r *replication) tryAnother() bool {
 	node, ok := r.client.next(r.layout, r.tried, slices.Concat(r.confirmed, r.pending))
 	if ok {
 		standIns.Inc()
-		r.try(node)
+		r.tried, r.pending = append(r.tried, node), append(r.pending, node)
+		r.start(node)
 	}
 	return ok
 }
 
 func (r *replication) note(result result) {
-	r.pending = slices.DeleteFunc(r.pending, func(n cluster.Node) bool { return n.ID == result.node.ID })
+	i := slices.IndexFunc(r.pending, func(n cluster.Node) bool { return n.ID == result.id })
+	node := r.pending[i]
+	r.pending = slices.Delete(r.pending, i, i+1)
 	if result.err == nil {
-		r.confirmed = append(r.confirmed, result.node)
+		r.confirmed = append(r.confirmed, node)
 		return
 	}
 	r.failures = append(r.failures, result.err)
@@ -100,15 +111,20 @@ func (r *replication) note(result result) {
 func (r *replication) holders() []cluster.NodeID {
 	holders := ids(r.confirmed)
 	slices.Reverse(r.pending)
-	for _, id := range ids(slices.Concat(r.pending, r.tried)) {
-		if len(holders) < r.layout.state.Replicas && !slices.Contains(holders, id) {
-			holders = append(holders, id)
+	for _, rest := range [][]cluster.Node{r.pending, r.tried} {
+		for _, node := range rest {
+			if len(holders) < r.layout.state.Replicas && !slices.Contains(holders, node.ID) {
+				holders = append(holders, node.ID)
+			}
 		}
 	}
 	return holders
 }
 
 func (r *replication) failure() error {
+	for _, node := range r.pending {
+		r.failures = append(r.failures, blame(node, errSlow))
+	}
 	return unavailable(fmt.Sprintf("a pack needs %d nodes in %d zones, and too few can store it",
 		r.layout.quorum, r.layout.minZones), r.failures)
 }

@@ -44,6 +44,9 @@ func Serve(calls *rpc.Server, disk *Disk, peers *Client) {
 
 func (s server) put(_ context.Context, req []byte) ([]byte, error) {
 	r := wire.NewReader(req)
+	if batchWindow > 0 {
+		return nil, s.disk.putMany(r)
+	}
 	name, size, sealed := readName(r), int64(r.Uint()), r.Rest()
 	if err := r.Done(); err != nil {
 		return nil, err

@@ -17,6 +17,8 @@ const (
 	// A node that holds the writer up for maxLag is left behind, if the others are enough.
 	maxLag           = time.Second
 	streamHedgeAfter = 3 * time.Second
+	// minCopyBytesPerSecond bounds the time that a stand-in may take.
+	minCopyBytesPerSecond = 1 << 20
 )
 
 // stream is a large pack on its way to its nodes.
@@ -77,7 +79,7 @@ func (s *stream) pump(ctx context.Context, f *feed) error {
 			req = chunk
 		case <-time.After(keepAliveEvery):
 		case <-ctx.Done():
-			return blame(f.node, errBacklog)
+			return blame(f.node, errSlow)
 		}
 		if _, err := s.client.call(ctx, f.node, methodAppend, req); err != nil {
 			return err
@@ -157,20 +159,25 @@ func (s *stream) commit(ctx context.Context, size int64) ([]cluster.NodeID, erro
 	}
 	source := sync.OnceValue(s.firstCopy)
 	r := replication{client: s.client, layout: s.layout, hedgeAfter: streamHedgeAfter}
-	r.send = func(node cluster.Node) error {
-		if i := slices.IndexFunc(s.feeds, func(f *feed) bool { return f.node.ID == node.ID }); i >= 0 {
-			<-s.feeds[i].done
-			if s.feeds[i].err == nil || !s.client.willing(node) {
-				return s.feeds[i].err
-			}
-		}
-		return s.client.CopyTo(s.ctx, node.ID, source())
-	}
+	r.send = func(node cluster.Node, done func(error)) { go func() { done(s.await(node, source)) }() }
 	holders, err := r.run(ctx, s.client.extend(s.layout, fed, s.layout.state.Replicas))
 	if s.detach(); err != nil {
 		s.cancel()
 	}
 	return holders, err
+}
+
+// await returns once a node has the pack: from its feed, or failing that from the source.
+func (s *stream) await(node cluster.Node, source func() packstore.Location) error {
+	if i := slices.IndexFunc(s.feeds, func(f *feed) bool { return f.node.ID == node.ID }); i >= 0 {
+		if <-s.feeds[i].done; s.feeds[i].err == nil || !s.client.willing(node) {
+			return s.feeds[i].err
+		}
+	}
+	at := source()
+	ctx, cancel := context.WithTimeout(s.ctx, callTimeout+time.Duration(at.Size/minCopyBytesPerSecond)*time.Second)
+	defer cancel()
+	return s.client.CopyTo(ctx, node.ID, at)
 }
 
 // firstCopy waits until one of the fed nodes has the whole pack, or none can.

@@ -1,8 +1,10 @@
 package nodes
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -19,9 +21,11 @@ const (
 )
 
 var (
-	errBacklog  = errors.New("too far behind")
+	errSlow     = errors.New("too slow")
 	errFinished = errors.New("the pack was already committed or aborted")
 )
+
+var chunks = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // writer holds a pack back until it outgrows a chunk, and streams it from then on.
 type writer struct {
@@ -30,24 +34,24 @@ type writer struct {
 	name   packstore.Name
 
 	size   int64
-	chunk  []byte
+	chunk  *bytes.Buffer
 	stream *stream
 	err    error
 }
 
 // Create implements packstore.Store.
 func (c *Client) Create(ctx context.Context, name packstore.Name) packstore.Writer {
-	return &writer{ctx: ctx, client: c, name: name}
+	return &writer{ctx: ctx, client: c, name: name, chunk: chunks.Get().(*bytes.Buffer)}
 }
 
 func (w *writer) Write(p []byte) (written int, _ error) {
 	for w.err == nil && written < len(p) {
-		if len(w.chunk) == chunkBytes {
+		if w.chunk.Len() == chunkBytes {
 			w.flush()
 			continue
 		}
-		n := min(len(p)-written, chunkBytes-len(w.chunk))
-		w.chunk = append(w.chunk, p[written:written+n]...)
+		n := min(len(p)-written, chunkBytes-w.chunk.Len())
+		w.chunk.Write(p[written : written+n])
 		w.size += int64(n)
 		written += n
 	}
@@ -58,11 +62,11 @@ func (w *writer) flush() {
 	if w.stream == nil {
 		w.stream = w.client.newStream(w.ctx, w.name)
 	}
-	if err := w.stream.send(w.ctx, w.chunk); err != nil {
-		w.Abort()
+	if err := w.stream.send(w.ctx, w.chunk.Bytes()); err != nil {
+		w.stream.cancel()
 		w.err = err
 	}
-	w.chunk = w.chunk[:0]
+	w.chunk.Reset()
 }
 
 func (w *writer) Commit() (packstore.Location, error) {
@@ -80,10 +84,10 @@ func (w *writer) Commit() (packstore.Location, error) {
 	if w.stream != nil {
 		at.Nodes, err = w.stream.commit(w.ctx, w.size)
 	} else {
-		at.Nodes, err = w.client.put(w.ctx, w.name, w.chunk)
+		at.Nodes, err = w.client.put(w.ctx, w.name, w.chunk.Bytes())
 	}
 	commitSeconds.Observe(time.Since(start).Seconds())
-	w.err = errFinished
+	w.finish()
 	if err != nil {
 		return packstore.Location{}, err
 	}
@@ -94,22 +98,37 @@ func (w *writer) Abort() {
 	if w.err == nil && w.stream != nil {
 		w.stream.cancel()
 	}
-	w.err = errFinished
+	w.finish()
+}
+
+func (w *writer) finish() {
+	if w.err = errFinished; w.chunk != nil {
+		w.chunk.Reset()
+		chunks.Put(w.chunk)
+		w.chunk = nil
+	}
 }
 
 // put writes a small pack with one call to each node.
 func (c *Client) put(ctx context.Context, name packstore.Name, data []byte) ([]cluster.NodeID, error) {
 	req := packstore.Seal(request(name, uint64(len(data))), name, 0, data)
 	cost := int64(len(req) + putOverheadBytes)
-	r := replication{client: c, layout: c.currentLayout(), hedgeAfter: putHedgeAfter}
-	r.send = func(node cluster.Node) error {
-		backlog := &c.load(node.ID).backlog
-		defer backlog.Add(-cost)
-		if backlog.Add(cost) > maxBacklogBytes {
-			return blame(node, errBacklog)
+	r := replication{client: c, layout: c.currentLayout(), hedgeAfter: putHedgeAfter, limit: callTimeout}
+	r.send = func(node cluster.Node, done func(error)) {
+		load := c.load(node.ID)
+		sent := func(_ []byte, err error) {
+			load.backlog.Add(-cost)
+			done(c.learn(node, err))
 		}
-		_, err := c.call(context.Background(), node, methodPut, req)
-		return err
+		if load.backlog.Add(cost) > maxBacklogBytes {
+			sent(nil, errSlow)
+			return
+		}
+		if batchWindow > 0 {
+			load.outbox.add(c.calls, node.Addr, req, sent)
+			return
+		}
+		c.calls.Start(node.Addr, methodPut, req, sent)
 	}
 	return r.run(ctx, c.extend(r.layout, nil, r.layout.state.Replicas))
 }
