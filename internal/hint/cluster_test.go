@@ -180,19 +180,3 @@ func TestEveryWriterOfAHotSetReadsItsOwnWrite(t *testing.T) {
 	c.Nodes[0].Start()
 	expect(t, hint.NewClient(c.Nodes[0].Calls, c, 1), hot, 9, want)
 }
-
-func TestExpiredHintsLeaveTheDisk(t *testing.T) {
-	c := start(t, "a", 1)
-	db := c.Nodes[0].Disk.DB()
-	put(t, client(c), many()...)
-	db.Flush()
-	hints := many()
-	for i := range hints {
-		hints[i].Stamp, hints[i].Removed = at(1), true
-	}
-	put(t, client(c), hints...)
-	db.Compact(t.Context(), []byte("h"), []byte("i"), false)
-	if size, _ := db.EstimateDiskUsage([]byte("h"), []byte("i")); size > 0 || sets(c.Nodes...) > 0 {
-		t.Errorf("%d sets are left, in %d bytes", sets(c.Nodes...), size)
-	}
-}

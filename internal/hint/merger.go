@@ -19,9 +19,9 @@ var Merger = &pebble.Merger{
 	},
 }
 
+// setMerger must not be a pebble.DeletableValueMerger: Pebble 2.1 panics in a compaction if one deletes
+// a key that was merged over a value. Spent sets are left to the sweep.
 type setMerger struct{ encoded []byte }
-
-var _ pebble.DeletableValueMerger = (*setMerger)(nil)
 
 func (m *setMerger) MergeOlder(value []byte) error { return m.MergeNewer(value) }
 
@@ -38,9 +38,4 @@ func (m *setMerger) Finish(includesBase bool) ([]byte, io.Closer, error) {
 		set = slices.DeleteFunc(set, func(h Hint) bool { return h.expired(now) })
 	}
 	return appendHints(make([]byte, 0, len(m.encoded)), set...), nil, err
-}
-
-func (m *setMerger) DeletableFinish(includesBase bool) ([]byte, bool, io.Closer, error) {
-	value, _, err := m.Finish(includesBase)
-	return value, includesBase && len(value) == 0, nil, err
 }

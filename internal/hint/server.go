@@ -47,6 +47,7 @@ func Serve(calls *rpc.Server, db *pebble.DB, peers *Client) *Server {
 	calls.Handle(methodDigests, s.digests)
 	calls.Handle(methodPage, s.page)
 	s.chores.Go(func() { s.keepCurrent(ctx) })
+	s.chores.Go(func() { s.keepSweeping(ctx) })
 	s.chores.Go(func() {
 		for pause(ctx, syncEvery) {
 			if err := s.sets.sync(); err != nil {

@@ -149,7 +149,9 @@ func (s *sets) digests(of []shelf) ([]uint64, error) {
 	digests := make([]uint64, len(of))
 	for i := 0; i < len(of) && iter.Error() == nil; i++ {
 		for iter.SeekGE(of[i].firstKey()); iter.Valid() && shelfOf(iter.Key()) == of[i]; iter.Next() {
-			digests[i] += xxhash.Sum64(iter.Key()) ^ xxhash.Sum64(iter.Value())
+			if len(iter.Value()) > 0 {
+				digests[i] += xxhash.Sum64(iter.Key()) ^ xxhash.Sum64(iter.Value())
+			}
 		}
 	}
 	return digests, iter.Close()
@@ -167,7 +169,7 @@ func (s *sets) occupied() (occupied []shelf, _ error) {
 	return occupied, iter.Close()
 }
 
-// drop forgets sets that other nodes now hold.
+// drop forgets sets that are spent or that other nodes now hold, unless they have changed.
 func (s *sets) drop(entries []entry) error {
 	for _, e := range entries {
 		mu := s.lock(e.key)
