@@ -71,6 +71,8 @@ func New(store *history.Store, config Config) *Fetcher {
 
 // Request is one fetch, and what the gateway knows of its caller.
 type Request struct {
+	// ID, if set, is quoted in an error, so that an operator can find it in the log.
+	ID   string
 	Repo *cluster.Repo
 	Args *protocol.FetchRequest
 	// Notice is shown in the user's terminal before the pack.

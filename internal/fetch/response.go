@@ -104,6 +104,9 @@ func (x *exchange) fail(err error) {
 	if refusal := new(Refusal); !errors.As(err, &refusal) && !errors.Is(err, protocol.ErrMalformed) {
 		message = fmt.Sprintf("the fetch failed, and can be tried again: %s", message)
 	}
+	if x.request.ID != "" {
+		message += " (request " + x.request.ID + ")"
+	}
 	if !x.client.begun {
 		x.takeBack()
 	}

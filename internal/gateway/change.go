@@ -92,7 +92,7 @@ func (ch *change) permit(c *Call, u protocol.Update) error {
 		return Problemf(http.StatusUnprocessableEntity,
 			"several refs cannot be updated atomically, so nothing was changed; push without --atomic")
 	case !c.Who.MayChange(c.Repo.ID, u.Ref):
-		return Problemf(http.StatusForbidden, "your credential may change only the refs that match %v", c.Who.Refs)
+		return Problemf(http.StatusForbidden, "your token or key may change only the refs that match %v", c.Who.Refs)
 	}
 	return nil
 }

@@ -72,7 +72,7 @@ func (r rounds) Flush() { _ = r.flush() } // The next write reports a failure.
 
 func (g *Gateway) fetchRequest(ctx context.Context, x *exchange, args *protocol.FetchRequest) fetch.Request {
 	req := fetch.Request{
-		Repo: x.Repo, Args: args, Origin: x.origin,
+		ID: x.ID, Repo: x.Repo, Args: args, Origin: x.origin,
 		Listed: func(ctx context.Context) ([]ledger.Tip, error) { return g.Views.Listed(ctx, x.Caller) },
 		Tags:   func(ctx context.Context) ([]ledger.Tip, error) { return g.Views.Tags(ctx, x.Caller), nil },
 	}

@@ -11,6 +11,7 @@ import (
 type Node struct {
 	Name    string   `json:"name"`
 	URL     string   `json:"url"`
+	SSH     string   `json:"ssh"`
 	PID     int      `json:"pid"` // zero while the node is down
 	Dir     string   `json:"dir"`
 	Command []string `json:"command"`

@@ -2,10 +2,13 @@ package scenarios
 
 import (
 	"crypto/rand"
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
 )
@@ -13,6 +16,7 @@ import (
 func init() {
 	commands["git"] = func(ts *testscript.TestScript, negated bool, args []string) { run(ts, negated, "git", args) }
 	commands["commit"] = commit
+	commands["advance"] = advance
 	commands["random"] = random
 	commands["capture"] = capture
 	commands["served"] = served
@@ -43,6 +47,23 @@ func commit(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Check(os.WriteFile(path, append(text, line+"\n"...), 0o644))
 	git(ts, "add", args[0])
 	git(ts, "commit", "--quiet", "--message", line)
+}
+
+// advance COUNT adds that many small commits to the branch that is checked out.
+func advance(ts *testscript.TestScript, _ bool, args []string) {
+	count, err := strconv.Atoi(args[0])
+	ts.Check(err)
+	branch, from := git(ts, "symbolic-ref", "HEAD"), "from "+git(ts, "rev-parse", "HEAD")+"\n"
+	var stream strings.Builder
+	for i := range count {
+		fmt.Fprintf(&stream, "commit %s\ncommitter Bob <bob@example.com> %d +0000\ndata 0\n%s", branch, time.Now().Unix(), from)
+		fmt.Fprintf(&stream, "M 644 inline busy/%d\ndata <<END\n%s\nEND\n", i%20, rand.Text())
+		from = ""
+	}
+	importer := exec.Command("git", "fast-import", "--quiet")
+	importer.Dir, importer.Stdin = ts.MkAbs("."), strings.NewReader(stream.String())
+	ts.Check(importer.Run())
+	git(ts, "reset", "--quiet", "--hard")
 }
 
 // random FILE KIB writes a file that does not compress.

@@ -87,6 +87,7 @@ func (w *world) export(setenv func(name, value string)) {
 	for i, n := range w.cluster.Nodes {
 		setenv("URL"+strconv.Itoa(i+1), w.cluster.GitURL(i, "alice", w.repo))
 		setenv("HOST"+strconv.Itoa(i+1), strings.TrimPrefix(n.URL, "http://"))
+		setenv("SSH"+strconv.Itoa(i+1), n.SSH)
 	}
 }
 
