@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 
 	"coppice.dev/coppice/internal/auth"
 	"coppice.dev/coppice/internal/git/protocol"
@@ -83,7 +84,7 @@ func (g *Gateway) update(ctx context.Context, t *turn, ch change) []push.Result 
 func (ch *change) permit(c *Call, u protocol.Update) error {
 	target, landing := land.Target(u.Ref)
 	if landing {
-		u.Ref = target
+		u.Ref = push.QueuePrefix + strings.TrimPrefix(target, "refs/heads/") // It has two spellings.
 	}
 	switch {
 	case landing && len(ch.updates) > 1:

@@ -80,6 +80,9 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 		err = Problemf(http.StatusForbidden, "this server speaks only Git's smart protocol")
 	}
 	if err != nil {
+		if r.ContentLength != 0 {
+			w.Header().Set("Connection", "close") // or the refusal would wait for a stranger's body
+		}
 		refuseHTTP(w, call, call.Finish(ctx, err))
 		return
 	}

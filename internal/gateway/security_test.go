@@ -1,0 +1,181 @@
+package gateway_test
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/auth"
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/gateway/gatewaytest"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/push/pushtest"
+)
+
+// captureLog returns a reader of all that is logged, at any level, until the test ends.
+func captureLog(t *testing.T) func() string {
+	file, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	old := slog.Default()
+	slog.SetDefault(slog.New(slog.NewTextHandler(file, &slog.HandlerOptions{Level: slog.LevelDebug})))
+	t.Cleanup(func() { slog.SetDefault(old); file.Close() })
+	return func() string {
+		text, _ := os.ReadFile(file.Name())
+		return string(text)
+	}
+}
+
+func TestBadCredentialsAreRefusedAndNeverLogged(t *testing.T) {
+	log := captureLog(t)
+	onSite(t, func(t *testing.T, s *site) {
+		var revokedID string
+		revoked := s.Token(auth.Write, func(c *auth.Credential) { revokedID = c.ID })
+		s.Catalog.DeleteCredential(t.Context(), revokedID)
+		expired := s.Token(auth.Write, func(c *auth.Credential) { c.Expires = time.Now().Add(time.Minute) })
+		time.Sleep(2 * time.Minute)
+		for name, c := range map[string]struct {
+			user, token string
+			fetch, push int
+		}{
+			"no token":             {"", "", 401, 401},
+			"a guess":              {"eve", auth.NewSecret(), 401, 401},
+			"a record's id":        {"eve", revokedID, 401, 401},
+			"a forged signature":   {"eve", "eyJhbGciOiJub25lIn0.eyJpc3MiOiJ4In0.", 401, 401},
+			"revoked":              {"eve", revoked, 401, 401},
+			"expired":              {"eve", expired, 401, 401},
+			"swapped":              {s.Token(auth.Write), "eve-the-user", 401, 401},
+			"another repository's": {"eve", s.Token(auth.Write, func(c *auth.Credential) { c.Repo++ }), 404, 404},
+			"read only":            {"eve", s.Token(auth.Read), 200, 403},
+		} {
+			body := s.pushOf("refs/heads/evil", object.ID{}, name)
+			for _, try := range []struct {
+				path string
+				body io.Reader
+				want int
+			}{
+				{advertiseFetch, nil, c.fetch}, {uploadPack, strings.NewReader("0000"), c.fetch},
+				{advertisePush, nil, c.push}, {receivePack, bytes.NewReader(body), c.push},
+			} {
+				status, text := s.do(c.user, c.token, try.path, try.body)
+				_, id, _ := strings.Cut(strings.TrimSuffix(text, ")\n"), "(request ")
+				if status != try.want || status != 200 && (len(id) != 16 || !strings.Contains(log(), id)) {
+					t.Errorf("%s, %s: %d %s", name, try.path, status, text)
+				}
+			}
+			encoded := base64.StdEncoding.EncodeToString([]byte(c.user + ":" + c.token))
+			if c.token != "" && (strings.Contains(log(), c.token) || strings.Contains(log(), encoded)) {
+				t.Errorf("%s reached the log", name)
+			}
+		}
+		if strings.Contains(log(), "cop_") || s.Cluster.Record("refs/heads/evil").Exists() {
+			t.Errorf("a token was logged, or a ref was made:\n%s", log())
+		}
+	})
+}
+
+func TestTokenAsUserNameIsNotRecorded(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		for i, password := range []string{"", s.writer} {
+			ref := fmt.Sprint("refs/heads/", i)
+			outcome := s.push(s.writer, password, bytes.NewReader(s.pushOf(ref, object.ID{}, ref)))
+			if pusher := s.Cluster.Record(ref).Pusher; outcome != "ok" || pusher != "write:" {
+				t.Errorf("got %q, recorded as by %q", outcome, pusher)
+			}
+		}
+	})
+}
+
+func TestRefPatternsBindPushesAndTheLandingQueue(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		token := s.Token(auth.Write, func(c *auth.Credential) { c.Refs = []cluster.Pattern{"refs/heads/agents/*"} })
+		for ref, want := range map[string]string{
+			"refs/heads/agents/1":        "ok",
+			"refs/heads/other":           "may change only",
+			"refs/tags/agents/1":         "may change only",
+			"refs/for/main":              "may change only",
+			"refs/for/refs/heads/main":   "may change only",
+			"refs/heads/agents/../other": "a bad name",
+		} {
+			got := s.push("bot", token, bytes.NewReader(s.pushOf(ref, object.ID{}, ref)))
+			if (got == "ok") != (want == "ok") || want == "may change only" && !strings.Contains(got, want) {
+				t.Errorf("%s: %s", ref, got)
+			}
+		}
+		if s.Cluster.Record(pushtest.Trunk).Tip != s.First {
+			t.Error("trunk moved")
+		}
+	})
+}
+
+func TestAnotherRepositorysObjectsAreOutOfReach(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		other, _ := s.Catalog.CreateRepo(t.Context(), cluster.NewRepo("other"))
+		token := s.Token(auth.Write, func(c *auth.Credential) { c.Repo = other.ID })
+		for _, id := range s.Client.Reachable(s.First) {
+			var body bytes.Buffer
+			w := protocol.NewWriter(&body)
+			(&protocol.FetchRequest{Wants: []object.ID{id}, Done: true}).Write(w)
+			w.Send()
+			asked := body.String()
+			_, own := s.do("", s.writer, uploadPack, strings.NewReader(asked), "Git-Protocol", "version=2")
+			_, stolen := s.do("", token, "/other.git/git-upload-pack", strings.NewReader(asked), "Git-Protocol", "version=2")
+			if !strings.Contains(own, "PACK") || !strings.Contains(stolen, "ERR ") {
+				t.Errorf("%v: its owner got %.40q, and a stranger %.40q", id, own, stolen)
+			}
+		}
+		// Nor can they be drawn in by building on them.
+		body := bytes.NewReader(s.pushOf("refs/heads/theft", object.ID{}, "theft"))
+		if _, text := s.do("", token, "/other.git/git-receive-pack", body); !strings.Contains(text, "ng refs/heads/theft") {
+			t.Errorf("got %q", text)
+		}
+	})
+}
+
+func TestGzippedRequestsAreBounded(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		for prefixes, want := range map[int]string{1: s.First.String(), 1 << 22: "ERR "} {
+			var body bytes.Buffer
+			z, _ := gzip.NewWriterLevel(&body, gzip.BestSpeed)
+			io.WriteString(z, "0014command=ls-refs\n0001"+strings.Repeat("0014ref-prefix HEAD\n", prefixes)+"0000")
+			z.Close()
+			_, text := s.do("", s.writer, uploadPack, &body, "Git-Protocol", "version=2", "Content-Encoding", "gzip")
+			if !strings.Contains(text, want) {
+				t.Errorf("%d prefixes: %.200q", prefixes, text)
+			}
+		}
+	})
+}
+
+func FuzzRequest(f *testing.F) {
+	f.Add(receivePack, "", []byte("0000"))
+	f.Add(uploadPack, "version=2", []byte("0014command=ls-refs\n00010009peel\n0000"))
+	f.Add("/demo.git/~/x/git-upload-pack", "", []byte("0032want 1111111111111111111111111111111111111111\n00000009done\n"))
+	f.Add("/demo/~/info/refs", "version=1", []byte(nil))
+	g := gatewaytest.New(f, pushtest.NewCluster(f))
+	handler, token := g.Handler(http.NotFoundHandler()), g.Token(auth.Write)
+	f.Fuzz(func(t *testing.T, path, version string, body []byte) {
+		request := httptest.NewRequest(http.MethodPost, "/?service=git-upload-pack", bytes.NewReader(body))
+		if request.URL.Path = path; len(body) == 0 {
+			request.Method = http.MethodGet
+		}
+		request.SetBasicAuth("fuzz", token)
+		request.Header.Set("Git-Protocol", version)
+		answer := httptest.NewRecorder()
+		if handler.ServeHTTP(answer, request); strings.Contains(answer.Body.String(), "the server failed") {
+			t.Errorf("bad input passed for a failure of the server: %q", answer.Body)
+		}
+	})
+}
