@@ -32,7 +32,7 @@ func (c *cache) load(m *mirror) error {
 		var next change
 		_, body, _ := bytes.Cut(bytes.TrimSuffix(line, []byte("\n")), []byte(" "))
 		if !bytes.Equal(line, cacheLine(body)) || json.Unmarshal(body, &next) != nil {
-			slog.Warn("the catalog's cache is damaged; using the part before that", "path", c.path)
+			slog.Info("the catalog's cache is cut short, as is usual after a power loss", "path", c.path)
 			break
 		}
 		if _, err := m.apply(m.position(), next); err != nil {

@@ -115,50 +115,6 @@ func (c *controller) steer(ctx context.Context) {
 	}
 }
 
-// markDead marks the nodes that have been silent for too long, and clears the mark of any that is
-// back. Only a node that has stopped polling is pinged. The clock decides cost here, never
-// correctness: a live node that is marked dead just has its copies made again.
-func (c *controller) markDead(ctx context.Context) error {
-	state := c.State()
-	heard := func(node cluster.Node) time.Time {
-		return slices.MaxFunc([]time.Time{c.leader.audience.lastHeard(node.Addr), c.answered[node.ID]}, time.Time.Compare)
-	}
-	verdicts := map[cluster.NodeID]bool{}
-	var suspects []cluster.Node
-	for _, node := range state.Nodes {
-		patience := state.ReplaceAfter
-		if node.Leaving {
-			patience = min(patience, 2*pollPeriod)
-		}
-		switch silence := time.Since(heard(node)); {
-		case node.Dead && silence < min(patience, pollPeriod):
-			verdicts[node.ID] = false
-		case !node.Dead && min(silence, time.Since(c.since)) > patience:
-			suspects = append(suspects, node)
-		}
-	}
-	for i, pong := range c.pingAll(ctx, suspects) {
-		if pong == nil {
-			verdicts[suspects[i].ID] = true
-		} else {
-			c.answered[suspects[i].ID] = time.Now()
-		}
-	}
-	if len(verdicts) == 0 {
-		return nil
-	}
-	return c.Update(ctx, func(s *cluster.State) error {
-		for id, dead := range verdicts {
-			if node, ok := s.Nodes[id]; ok {
-				slog.Warn("a node has changed", "node", node.Name, "dead", dead)
-				node.Dead = dead
-				s.Nodes[id] = node
-			}
-		}
-		return nil
-	})
-}
-
 func (c *controller) addShards(ctx context.Context) error {
 	if !newLayout(c.State()).wantsShard() {
 		return nil
@@ -216,26 +172,6 @@ func (c *controller) moveMembers(ctx context.Context) error {
 			return nil
 		})
 		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// release forgets the leaving nodes that nothing needs any more.
-func (c *controller) release(ctx context.Context) error {
-	state := c.State()
-	for _, node := range state.Nodes {
-		if !node.Leaving || newLayout(state).load[node.ID] > 0 {
-			continue
-		}
-		if !node.Dead {
-			if pong := c.ping(ctx, node); pong == nil || pong.Members > 0 || !c.storage.Drained(ctx, node) {
-				continue
-			}
-		}
-		slog.Info("a node has left", "node", node.Name)
-		if err := c.Update(ctx, func(s *cluster.State) error { delete(s.Nodes, node.ID); return nil }); err != nil {
 			return err
 		}
 	}

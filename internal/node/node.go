@@ -175,7 +175,8 @@ func (n *node) join(ctx context.Context) error {
 				n.fail(err)
 				return
 			}
-			slog.Info("waiting for the root group", "peers", n.cfg.Peers)
+			slog.Info("waiting for the root group", "peers", n.cfg.Peers,
+				"advertise", n.cfg.Advertise, "founder", n.cfg.founder())
 			time.Sleep(joinPause)
 		}
 	})

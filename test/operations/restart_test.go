@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -134,4 +135,36 @@ func TestABackupIsRestored(t *testing.T) {
 	if repos := s.coppice("repo", "list"); strings.Contains(repos, "after-the-backup") {
 		t.Errorf("the cluster is not as it was:\n%s", repos)
 	}
+}
+
+// This is the guide's backup of a running cluster.
+func TestABackupTakenUnderLoadIsRestored(t *testing.T) {
+	s := open(t, "--nodes=6", "--grace=2s")
+	stop := s.startWriters()
+	var acked []int64
+	for _, w := range s.writers {
+		acked = append(acked, w.acked.Load())
+	}
+	s.each(s.Nodes, func(n *devcluster.Node) error { return n.Signal(syscall.SIGSTOP) })
+	time.Sleep(time.Second) // for writes that are already in the kernel
+	var restores []func()
+	for _, n := range s.Nodes {
+		restores = append(restores, s.backUp(n))
+	}
+	s.each(s.Nodes, func(n *devcluster.Node) error { return n.Signal(syscall.SIGCONT) })
+	stop()
+
+	s.cutPower(s.Nodes...)
+	for _, restore := range restores {
+		restore()
+	}
+	s.restart(s.Nodes...)
+	for i, w := range s.writers {
+		var objects int64
+		if w.tip, objects = w.clone(); objects <= acked[i] {
+			t.Errorf("%s has %d objects, and had %d commits before the backup", w.branch, objects, acked[i])
+		}
+		w.acked.Store(0)
+	}
+	s.startWriters()()
 }

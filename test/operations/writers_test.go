@@ -78,21 +78,29 @@ func (s *site) awaitProgress() {
 func (s *site) checkBranches() {
 	s.t.Helper()
 	for _, w := range s.writers {
-		s.await("a clone of "+w.branch, func() bool {
-			session := w.open()
-			defer session.Close()
-			got, err := session.Fetch(remote.Fetch{Branch: w.branch, NoTags: true})
-			if err != nil {
-				s.lastFailure.Store(&err)
-				return false
-			}
-			w.observe(got.Tip)
-			if objects := int64(binary.BigEndian.Uint32(got.Pack[8:])); objects < w.acked.Load() {
-				s.t.Errorf("%s has %d objects after %d pushes", w.branch, objects, w.acked.Load())
-			}
-			return true
-		})
+		tip, objects := w.clone()
+		if w.observe(tip); objects < w.acked.Load() {
+			s.t.Errorf("%s has %d objects after %d pushes", w.branch, objects, w.acked.Load())
+		}
 	}
+}
+
+// clone returns the branch's tip, and how many objects it reaches.
+func (w *writer) clone() (tip object.ID, objects int64) {
+	w.await("a clone of "+w.branch, func() bool {
+		session := w.open()
+		defer session.Close()
+		got, err := session.Fetch(remote.Fetch{Branch: w.branch, NoTags: true})
+		if err != nil {
+			w.lastFailure.Store(&err)
+			return false
+		}
+		if tip = got.Tip; got.Pack != nil {
+			objects = int64(binary.BigEndian.Uint32(got.Pack[8:]))
+		}
+		return true
+	})
+	return tip, objects
 }
 
 func (w *writer) open() *remote.Session {
