@@ -60,7 +60,8 @@ func TestEveryFault(t *testing.T) {
 			if check(t, config); !c.bucket {
 				return
 			}
-			objects, err := config.Bucket.Client().ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: aws.String(seaweed.Bucket)})
+			all := &s3.ListObjectsV2Input{Bucket: aws.String(seaweed.Bucket)}
+			objects, err := config.Bucket.Client().ListObjectsV2(t.Context(), all)
 			if err != nil || len(objects.Contents) == 0 {
 				t.Errorf("the run proves nothing of the bucket, which is empty (%v)", err)
 			}

@@ -112,7 +112,8 @@ func (r *run) oldDisks(victims []*rig.Node) (func() error, error) {
 func (r *run) flipBits(victims []*rig.Node) (func() error, error) {
 	for _, n := range victims {
 		r.excused[n] = true
-		r.say("  flipped bits on %s in %.400s", n, strings.Join(n.Disk.FlipBits(rand.New(rand.NewPCG(r.random.Uint64(), 0)), 0.3), " "))
+		damaged := n.Disk.FlipBits(rand.New(rand.NewPCG(r.random.Uint64(), 0)))
+		r.say("  flipped bits on %s in %.400s", n, strings.Join(damaged, " "))
 	}
 	return func() error {
 		return each(victims, func(n *rig.Node) error {
@@ -151,7 +152,7 @@ func (r *run) slowDisks(victims []*rig.Node) (func() error, error) {
 
 // fillDisks leaves a little room or none.
 func (r *run) fillDisks(victims []*rig.Node) (func() error, error) {
-	spareBytes := []int64{0, 0, 1 << 20, 200 << 20}[r.random.IntN(4)]
+	spareBytes := []uint64{0, 0, 1 << 20, 200 << 20}[r.random.IntN(4)]
 	frees := map[*rig.Node]func() error{}
 	err := each(victims, func(n *rig.Node) (err error) {
 		r.excused[n] = r.excused[n] || spareBytes <= 1<<20

@@ -61,7 +61,7 @@ var errBroken = errors.New("the cluster does not work")
 // Run makes a run, prints its summary and returns its violations. The record and the nodes' logs are
 // left in the cluster's folder. An error means that the checker itself could not go on.
 func Run(ctx context.Context, config Config) ([]*record.Violation, error) {
-	r := &run{Config: config, ctx: ctx, random: rand.New(rand.NewPCG(config.Seed, 0)), excused: map[*rig.Node]bool{}}
+	r := &run{Config: config, ctx: ctx, excused: map[*rig.Node]bool{}}
 	deck, err := r.deck()
 	if err != nil {
 		return nil, err
@@ -149,9 +149,9 @@ func (r *run) deal(deck []fault) error {
 			break
 		}
 		if played%len(deck) == 0 {
-			rand.New(rand.NewPCG(r.Seed, uint64(played))).Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
+			r.reseed(played).Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
 		}
-		r.random = rand.New(rand.NewPCG(r.Seed, uint64(played)))
+		r.random = r.reseed(played)
 		r.say("%s", deck[played%len(deck)].name)
 		if err = deck[played%len(deck)].play(r); err == nil {
 			err = r.recover()
@@ -159,6 +159,9 @@ func (r *run) deal(deck []fault) error {
 	}
 	return err
 }
+
+// reseed gives each fault draws of its own, which do not depend on how many the last one made.
+func (r *run) reseed(played int) *rand.Rand { return rand.New(rand.NewPCG(r.Seed, uint64(played))) }
 
 // finish crashes every node and empties its cache, so that what is read back comes from the disks.
 func (r *run) finish() error {

@@ -19,7 +19,9 @@ import (
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	root := &cobra.Command{Use: "faultcheck", Short: "Check that Coppice keeps its promises while machines fail", SilenceUsage: true}
+	root := &cobra.Command{
+		Use: "faultcheck", Short: "Check that Coppice keeps its promises while machines fail", SilenceUsage: true,
+	}
 	root.AddCommand(runCommand(), loadCommand(), judgeCommand())
 	err := root.ExecuteContext(ctx)
 	stop()
@@ -50,8 +52,9 @@ func verdict(violations []*record.Violation, err error) error {
 }
 
 func loadFlags(flags *pflag.FlagSet, c *workload.Config) {
-	flags.Float64Var(&c.Rate, "rate", faults.UsualLoad.Rate, "actions a second, of which four in five are pushes")
-	flags.Float64Var(&c.TrunkRate, "trunk-rate", faults.UsualLoad.TrunkRate, "changes to trunk a second")
-	flags.Float64Var(&c.LargeShare, "large-share", faults.UsualLoad.LargeShare, "the share of commits that write a file of 2 MiB")
-	flags.IntVar(&c.Stock, "stock", faults.UsualLoad.Stock, "how many clients run stock Git")
+	usual := faults.UsualLoad
+	flags.Float64Var(&c.Rate, "rate", usual.Rate, "actions a second, of which four in five are pushes")
+	flags.Float64Var(&c.TrunkRate, "trunk-rate", usual.TrunkRate, "changes to trunk a second")
+	flags.Float64Var(&c.LargeShare, "large-share", usual.LargeShare, "the share of commits that write a file of 2 MiB")
+	flags.IntVar(&c.Stock, "stock", usual.Stock, "how many clients run stock Git")
 }

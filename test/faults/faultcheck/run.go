@@ -18,7 +18,8 @@ func runCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "run",
 		Short: "Run a cluster on this machine under load and faults, and judge it",
-		Long:  "Run a cluster on this machine under load and faults, and judge it. The faults are:\n\n" + strings.Join(faults.Names(), ", "),
+		Long:  "Run a cluster on this machine under load and faults, and judge it. The faults are:\n\n" +
+			strings.Join(faults.Names(), ", "),
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if c.Cluster.Binary == "" {

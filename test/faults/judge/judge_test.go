@@ -37,7 +37,8 @@ var histories = []struct{ name, want, ops string }{
 	{"names clash", "linearizable", `push x - a ok; &push x/y - b ok`},
 	{"a name is used again", "", `push x - a ok; push x a - ok; push x/y - b ok`},
 	{"a refused commit is served", "invisible", `push x - a refused; want x - a ok`},
-	{"changes land, one of them repeated", "", `land main ta ta ok; land main tb - unknown; land main tb tab ok; read main - tab ok`},
+	{"changes land, one of them repeated", "", `
+		land main ta ta ok; land main tb - unknown; land main tb tab ok; read main - tab ok`},
 	{"a landed change is lost", "saved", `land main ta ta ok; land main tb tb ok; read main - tb ok`},
 	{"a change lands twice", "once", `land main ta - unknown; land main tb tab ok; read main - taba ok`},
 	{"a refused change lands", "invisible", `land main tb - refused; read main - tb ok`},

@@ -99,13 +99,13 @@ func (d *Disk) RestorePower() error {
 }
 
 // Fill takes all but spareBytes of the free space, until the returned function is called.
-func (d *Disk) Fill(spareBytes int64) (free func() error, err error) {
+func (d *Disk) Fill(spareBytes uint64) (free func() error, err error) {
 	var stat unix.Statfs_t
 	if err := unix.Statfs(d.root, &stat); err != nil || !d.mounted {
 		return nil, errors.Join(err, errors.New("only a node's own file system can be filled"))
 	}
 	// This fails for want of space if the node writes meanwhile, having taken all that there is.
-	_ = run("fallocate", "-l", fmt.Sprint(int64(stat.Bavail)*int64(stat.Bsize)-spareBytes), d.ballast())
+	_ = run("fallocate", "-l", fmt.Sprint(stat.Bavail*uint64(stat.Bsize)-spareBytes), d.ballast())
 	return func() error { return os.Remove(d.ballast()) }, nil
 }
 
@@ -125,8 +125,8 @@ func (d *Disk) Restore() error {
 
 // FlipBits flips a few bits in some of the node's files, and returns their names. It aims at bytes
 // that are not zero, since much of a file may only be reserved.
-func (d *Disk) FlipBits(random *rand.Rand, share float64) (damaged []string) {
-	const flipsPerFile, maxProbes = 4, 4096
+func (d *Disk) FlipBits(random *rand.Rand) (damaged []string) {
+	const share, flipsPerFile, maxProbes = 0.3, 4, 4096
 	// The node may be running, so any file may vanish at any step.
 	_ = filepath.WalkDir(d.Dir(), func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.Type().IsRegular() || random.Float64() > share {

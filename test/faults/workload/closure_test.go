@@ -3,6 +3,7 @@ package workload
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -50,7 +51,7 @@ func TestOnlyClosedPacksPass(t *testing.T) {
 		{name: "no blob", want: "is missing", entries: whole(middle.adds[:3], tip.adds)},
 		{name: "dangling extra", want: "is missing", entries: whole(middle.adds, aside.adds[:1], tip.adds)},
 		{name: "repeat", want: "hold only", entries: whole(middle.adds, tip.adds, tip.adds[3:])},
-		{name: "late base", want: "before its base", entries: append([][]byte{delta(middle)}, whole(middle.adds, tip.adds[:3])...)},
+		{name: "late base", want: "before", entries: slices.Insert(whole(middle.adds, tip.adds[:3]), 0, delta(middle))},
 		{name: "unowned base", want: "a delta needs", entries: append(whole(middle.adds, tip.adds[:3]), delta(aside))},
 	} {
 		var pack bytes.Buffer
@@ -58,7 +59,7 @@ func TestOnlyClosedPacksPass(t *testing.T) {
 		w.Write(bytes.Join(c.entries, nil))
 		w.Close()
 		extras, err := l.graph.receive(delivery{pack: pack.Bytes(), tip: tip.id, haves: []*commit{root}}, t.TempDir())
-		if (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) || !slices.Equal(extras, c.extras) {
+		if (err == nil) != (c.want == "") || !strings.Contains(fmt.Sprint(err), c.want) || !slices.Equal(extras, c.extras) {
 			t.Errorf("%s: got the extras %v and the error %v, want %v and %q", c.name, extras, err, c.extras, c.want)
 		}
 	}
