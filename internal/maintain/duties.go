@@ -82,8 +82,9 @@ func (w *Worker) dutiesNow(ctx context.Context) map[cluster.ShardID]bool {
 
 // shardsOf returns the shards that own slots.
 func shardsOf(state *cluster.State) []cluster.ShardID {
-	owners := slices.Compact(slices.Sorted(slices.Values(state.Owners[:])))
-	return slices.DeleteFunc(owners, func(id cluster.ShardID) bool { return id == wholeCluster })
+	owners := state.Owners
+	slices.Sort(owners[:])
+	return slices.DeleteFunc(slices.Compact(owners[:]), func(id cluster.ShardID) bool { return id == wholeCluster })
 }
 
 func (w *Worker) do(ctx context.Context, duty cluster.ShardID) {

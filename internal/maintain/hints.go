@@ -37,16 +37,19 @@ type hintBatch struct {
 
 func (b *hintBatch) add(ctx context.Context, h hint.Hint) error {
 	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.hints = append(b.hints, h); len(b.hints) < hintsPerPut {
-		return nil
+	b.hints = append(b.hints, h)
+	full := len(b.hints) == hintsPerPut
+	if b.mu.Unlock(); full {
+		return b.flush(ctx)
 	}
-	return b.flush(ctx)
+	return nil
 }
 
 func (b *hintBatch) flush(ctx context.Context) error {
+	b.mu.Lock()
 	hints := b.hints
-	if b.hints = nil; len(hints) == 0 {
+	b.hints = nil
+	if b.mu.Unlock(); len(hints) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, callPatience)

@@ -15,12 +15,12 @@ import (
 )
 
 // removalsPerBatch is how many transactions share the calls that delete their packs and hints.
-const removalsPerBatch = 64
+const removalsPerBatch = 256
 
 // sweep removes the shard's holds that have served their time. This is how nearly all space comes
 // back, and it reads no refs.
 func (s *steward) sweep(ctx context.Context) (time.Duration, error) {
-	pace, holds := s.pace(), 0
+	pace, began, holds := s.pace(), time.Now(), 0
 	var due findings[*ledger.Record]
 	floors, err := s.Refs.Survey(ctx, s.shard, refstore.KindHold, func(e refstore.Entry) error {
 		holds++
@@ -51,10 +51,10 @@ func (s *steward) sweep(ctx context.Context) (time.Duration, error) {
 	removed := s.reclaim(ctx, groups)
 	s.looking.Release(1)
 	s.gauge("holds_due", due.total-removed)
-	if due.total > maxFindings && removed > maxFindings/2 {
+	if removed > maxFindings/2 {
 		return 0, nil
 	}
-	return pace.rest(holds-removed, s.shards()), nil
+	return pace.rest(holds-removed, s.shards()) - time.Since(began), nil
 }
 
 // served reports whether a hold has been kept for long enough. Shared lines are left to retirement.

@@ -56,7 +56,7 @@ type totals struct {
 }
 
 func (t *totals) add(c *census) {
-	t.scanned += c.records + c.inventory.copies
+	t.scanned += c.records + c.inventory.copies + scannedPerNode*len(c.inventory.heard)
 	t.packs += c.packs
 	t.shortPacks += c.shortPacks
 	t.untidy += c.untidy.total

@@ -17,11 +17,14 @@ const (
 	// scannedPerSecond is how many records and copies each kind of scan may look at, over the whole
 	// cluster. So scans cost the same small share of a core however much is stored.
 	scannedPerSecond = 20_000
+	// scannedPerNode is what asking a node counts as. In a large cluster that takes a new connection.
+	scannedPerNode = 100
 	// maxFindings bounds the work of each kind that a scan takes on (I7). One that finds more is
 	// repeated without a rest.
 	maxFindings = 50_000
-	// sideBySide is how many small jobs of one scan are under way at a time.
-	sideBySide = 8
+	// sideBySide is how many small tasks of one scan are under way at a time. They mostly wait, and
+	// they must keep up with pushes even when every call is slow. Repairs copy whole packs.
+	sideBySide, repairsSideBySide = 64, 8
 	// callPatience bounds a step that should be quick, so that a hung node stalls no loop.
 	callPatience = 10 * time.Second
 )
@@ -64,11 +67,15 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	}
 }
 
-// each does a task for every item, a few at a time, and returns how many succeeded.
+// each does a small task for every item, and returns how many succeeded.
 func each[T any](ctx context.Context, name string, items []T, task func(context.Context, T) error) int {
+	return eachAtMost(ctx, sideBySide, name, items, task)
+}
+
+func eachAtMost[T any](ctx context.Context, width int, name string, items []T, task func(context.Context, T) error) int {
 	var next, done atomic.Int64
 	var running sync.WaitGroup
-	for range min(sideBySide, len(items)) {
+	for range min(width, len(items)) {
 		running.Go(func() {
 			for i := next.Add(1) - 1; i < int64(len(items)) && ctx.Err() == nil; i = next.Add(1) - 1 {
 				err := task(ctx, items[i])

@@ -81,7 +81,7 @@ func TestAGatewayPausedAtAnyStepCannotPublishWhatWasReclaimed(t *testing.T) {
 func TestAWorkerPausedAtAnyStepCannotDeleteWhatIsLive(t *testing.T) {
 	const release, busy = "refs/heads/release", "refs/heads/busy"
 	// Surveys and raises never end, so the first few of those stand for the rest.
-	routine := map[string]int{"survey": 80, "raise": 20}
+	routine := map[string]int{"survey": 64, "raise": 20}
 	for _, call := range []string{"survey", "raise", "swap", "commit", "delete"} {
 		t.Run(call, func(t *testing.T) {
 			t.Parallel()

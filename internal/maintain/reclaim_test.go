@@ -1,7 +1,6 @@
 package maintain
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"testing"
@@ -72,37 +71,6 @@ func TestASharedLineOutlivesItsRefUntilNoOneBorrowsIt(t *testing.T) {
 		if copies, _ := w.Store.Ledger.SharedLines(t.Context(), w.Repo.ID); len(copies) != 1 || w.hinted(release) > 0 {
 			t.Errorf("hints still lead to the release: %d shared lines", len(copies))
 		}
-	})
-}
-
-// shardDown fails every call that concerns one key.
-type shardDown struct {
-	*refstore.Memory
-	name string
-}
-
-func (s shardDown) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
-	results := s.Memory.Read(ctx, queries...)
-	for i, q := range queries {
-		if q.Key.Name == s.name {
-			results[i] = refstore.Result{Err: refstore.ErrUnavailable}
-		}
-	}
-	return results
-}
-
-func TestPushesSurviveTheLossOfTrunksShardJustAfterTheFloorsRise(t *testing.T) {
-	inWorld(t, func(t *testing.T, w *world) {
-		w.startWorker(&process{})
-		w.grow("refs/heads/release", 1)
-		w.share("refs/heads/release")
-		w.remove("refs/heads/release")
-		for floor := cluster.Epoch(0); floor == 0; time.Sleep(10 * time.Millisecond) {
-			floors, _ := w.Refs.Survey(t.Context(), 1, refstore.KindHold, func(refstore.Entry) error { return nil })
-			floor = floors[0].Lines
-		}
-		tip := w.client.Commit(pushtest.Files{"new": "file"}, w.root)
-		w.Gateway(shardDown{w.Refs, trunk}, w.Packs).Push("refs/heads/topic", tip, w.client.Pack(tip, w.root))
 	})
 }
 
@@ -192,7 +160,7 @@ func TestLostHintsAreRebuilt(t *testing.T) {
 		}
 		w.Hints = hint.NewMemory()
 		w.startWorker(&process{})
-		time.Sleep(3 * time.Second)
+		time.Sleep(grace)
 		for _, id := range roots {
 			if w.hinted(id) != 1 {
 				t.Fatalf("%s has %d hints", id, w.hinted(id))

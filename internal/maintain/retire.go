@@ -76,7 +76,7 @@ func (t *retirement) scan(ctx context.Context) (u *uses, err error) {
 func surveyAll(
 	ctx context.Context, refs refstore.Store, state *cluster.State, visit func(*ledger.Record) error,
 ) (map[cluster.Slot]refstore.Fence, error) {
-	all := map[cluster.Slot]refstore.Fence{}
+	all := make(map[cluster.Slot]refstore.Fence, cluster.Slots)
 	for _, shard := range shardsOf(state) {
 		floors, err := refs.Survey(ctx, shard, refstore.AnyKind, func(e refstore.Entry) error {
 			r, err := ledger.Decode(e)

@@ -89,7 +89,7 @@ func (s *steward) surveyAndRest(ctx context.Context) (time.Duration, error) {
 // act does what a census found to do, most urgent first. It reports whether it got on well, and yet
 // had to leave some.
 func (s *steward) act(ctx context.Context, c *census) (behind bool) {
-	repaired := each(ctx, "repair", c.repairs.items, s.repair)
+	repaired := eachAtMost(ctx, repairsSideBySide, "repair", c.repairs.items, s.repair)
 	s.deleteOrphans(ctx, c.inventory, c.floors)
 	deleted := each(ctx, "expire", c.expired.items, s.expire)
 	each(ctx, "nudge", c.untidy.items, func(ctx context.Context, key lineKey) error {

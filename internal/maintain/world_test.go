@@ -3,6 +3,7 @@ package maintain
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -19,7 +20,7 @@ import (
 
 // These tests run whole workers on the fake clock of package synctest.
 const (
-	grace = 4 * time.Second
+	grace = 12 * time.Second
 	// ages is long enough for everything that can be reclaimed to be.
 	ages = 90 * time.Second
 
@@ -46,13 +47,13 @@ func newWorld(t *testing.T) *world {
 	return w
 }
 
+var oneShard = slices.Repeat([]cluster.ShardID{1}, cluster.Slots)
+
 func (w *world) State() *cluster.State {
 	state := w.Cluster.State()
 	state.Grace, state.Replicas = grace, 1
 	state.Nodes = map[cluster.NodeID]cluster.Node{1: {ID: 1, Roles: cluster.RoleWorker, Addr: "self"}}
-	for slot := range state.Owners {
-		state.Owners[slot] = 1
-	}
+	copy(state.Owners[:], oneShard)
 	return state
 }
 

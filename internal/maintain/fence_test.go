@@ -1,0 +1,105 @@
+package maintain
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/push/pushtest"
+	"coppice.dev/coppice/internal/refstore"
+)
+
+// shardDown fails every call that concerns one key.
+type shardDown struct {
+	*refstore.Memory
+	name string
+}
+
+func (s shardDown) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
+	results := s.Memory.Read(ctx, queries...)
+	for i, q := range queries {
+		if q.Key.Name == s.name {
+			results[i] = refstore.Result{Err: refstore.ErrUnavailable}
+		}
+	}
+	return results
+}
+
+func TestPushesSurviveTheLossOfTrunksShardJustAfterTheFloorsRise(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		// No steward runs, as in a cluster so large that their surveys are far apart.
+		retirer := &retirement{Worker: New(Config{Catalog: w, Refs: w.Refs, History: w.Store})}
+		w.grow("refs/heads/release", 1)
+		w.share("refs/heads/release")
+		w.remove("refs/heads/release")
+		for retirer.marked == nil {
+			time.Sleep(grace)
+			retirer.round(t.Context())
+		}
+		tip := w.client.Commit(pushtest.Files{"new": "file"}, w.root)
+		w.Gateway(shardDown{w.Refs, trunk}, w.Packs).Push("refs/heads/topic", tip, w.client.Pack(tip, w.root))
+	})
+}
+
+func TestABorrowerWithAnOldCopyOfAReclaimedLineIsFenced(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		const release, fix = "refs/heads/release", "refs/heads/fix"
+		tip := w.grow(release, 1)
+		w.share(release)
+		shared := w.Record(release).Line
+		w.remove(release)
+		w.startWorker(&process{})
+
+		// It pauses having seen the line open. Its move has no pack, so only the lines floor can stop it.
+		p := &process{at: 2, matters: func(call string) bool { return call == "read" }}
+		paused := w.Gateway(p.refs(w), w.Packs).Store.Ledger
+		w.grow(fix, 1)
+		borrowing, _ := w.Record(fix).Line.Borrow(shared, shared.Needs())
+		_, err := paused.Move(t.Context(), ledger.Move{From: w.Record(fix), Tip: tip, Line: borrowing})
+		if !errors.Is(err, ledger.ErrOutdated) {
+			t.Errorf("borrowing ended in %v", err)
+		}
+		w.expectSound()
+	})
+}
+
+func TestAHoldThatOutlastsItsPushDoesNotTakeThePackWithIt(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		tip := w.client.Commit(pushtest.Files{"slow": "push"}, w.root)
+		// The pack takes long enough to be given a hold, whose own reply is slower still.
+		gateway := w.Gateway(slowHolds{w.Refs}, slowCommits{w.Packs})
+		gateway.Push("refs/heads/topic", tip, w.client.Pack(tip, w.root))
+		if w.tips["refs/heads/topic"] = tip; len(w.records()) != 3 {
+			t.Fatal("no hold was left behind")
+		}
+		w.startWorker(&process{})
+		time.Sleep(ages)
+		w.expectSound()
+		w.expectClean()
+	})
+}
+
+type slowHolds struct{ *refstore.Memory }
+
+func (s slowHolds) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+	if txn.Steps[0].Key.Kind == refstore.KindHold {
+		defer time.Sleep(time.Second)
+	}
+	return s.Memory.Swap(ctx, txn)
+}
+
+type slowCommits struct{ *packstore.Memory }
+
+func (s slowCommits) Create(ctx context.Context, name packstore.Name) packstore.Writer {
+	return slowCommit{s.Memory.Create(ctx, name)}
+}
+
+type slowCommit struct{ packstore.Writer }
+
+func (w slowCommit) Commit() (packstore.Location, error) {
+	time.Sleep(ledger.RenewEvery + time.Millisecond)
+	return w.Writer.Commit()
+}
