@@ -147,7 +147,7 @@ func nodeStatus(node cluster.Node, pong *pong) NodeStatus {
 
 func (a *Agent) groupStatus(ctx context.Context, state *cluster.State, g quorum.Group) GroupStatus {
 	plan := a.plan(state, g)
-	survey := quorum.Poll(ctx, a.cfg.Client, g, plan.Addrs())
+	survey := quorum.Examine(ctx, a.cfg.Client, g, plan.Addrs())
 	leader := survey.Leader()
 	status := GroupStatus{Name: quorum.Name(g), Leader: nameAt(state, leader), Bytes: survey[leader].Bytes}
 	switch {

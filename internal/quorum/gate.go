@@ -73,7 +73,7 @@ func (m *Member) tryGate(ctx context.Context) (entry, error) {
 		return entry{}, err
 	}
 	plan, self := m.plan(), m.host.addr
-	survey := poll(ctx, m.host.client, m.group, append(plan.Addrs(), self), leads)
+	survey := poll(ctx, m.host.client, m.group, append(plan.Addrs(), self), reportTimeout, leads)
 	if leader := survey.Leader(); leader != "" {
 		return m.askAdmission(ctx, leader)
 	}

@@ -184,7 +184,7 @@ func (m *Member) chooseHeir(ctx context.Context, e *engine) (heir Seat, isIdeal 
 		return r.Phase == Serving && !r.Stopping &&
 			slices.ContainsFunc(voters, func(seat Seat) bool { return seat.ID == r.Seat && plan.has(seat.Addr) })
 	}
-	survey := poll(ctx, m.host.client, m.group, []string{m.host.addr}, ideal)
+	survey := poll(ctx, m.host.client, m.group, []string{m.host.addr}, reportTimeout, ideal)
 	for _, seat := range voters {
 		switch report := survey[seat.Addr]; {
 		case ideal(report):

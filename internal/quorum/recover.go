@@ -55,7 +55,7 @@ func (s Survey) Stuck() bool {
 // that member's address. Writes that only the unreachable members hold are lost. The other members
 // of the plan then join it afresh.
 func Recover(ctx context.Context, client *rpc.Client, g Group, addrs []string) (string, error) {
-	survey := Poll(ctx, client, g, addrs)
+	survey := Examine(ctx, client, g, addrs)
 	if !survey.Stuck() {
 		return "", ErrNotStuck
 	}
@@ -67,7 +67,7 @@ func Recover(ctx context.Context, client *rpc.Client, g Group, addrs []string) (
 			}
 		}
 	}
-	survey = Poll(ctx, client, g, addrs)
+	survey = Examine(ctx, client, g, addrs)
 	best := ""
 	for _, seat := range survey.Seats().Voters() {
 		if survey.Holds(seat) && (best == "" || survey.outranks(seat.Addr, best)) {

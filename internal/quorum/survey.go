@@ -10,8 +10,12 @@ import (
 	"coppice.dev/coppice/internal/rpc"
 )
 
-// reportTimeout is how long a member has to answer before it counts as absent.
-const reportTimeout = time.Second
+const (
+	// reportTimeout is how long a member has to answer before it counts as absent.
+	reportTimeout = time.Second
+	// lastChanceTimeout replaces it before anyone is told that members are missing for good.
+	lastChanceTimeout = 4 * time.Second
+)
 
 // Phase is where a member is in its life.
 type Phase string
@@ -53,18 +57,28 @@ type Survey map[string]Report
 
 // Poll asks the nodes at addrs about a group, and then any others that they name.
 func Poll(ctx context.Context, client *rpc.Client, g Group, addrs []string) Survey {
-	return poll(ctx, client, g, addrs, func(Report) bool { return false })
+	return poll(ctx, client, g, addrs, reportTimeout, nil)
+}
+
+// Examine is Poll that looks again, with more patience, before it finds a group stuck.
+func Examine(ctx context.Context, client *rpc.Client, g Group, addrs []string) Survey {
+	if survey := Poll(ctx, client, g, addrs); !survey.Stuck() {
+		return survey
+	}
+	return poll(ctx, client, g, addrs, lastChanceTimeout, nil)
 }
 
 // FindLeader returns the address of the first member to claim that it leads, or "".
 func FindLeader(ctx context.Context, client *rpc.Client, g Group, addrs []string) string {
-	return poll(ctx, client, g, addrs, leads).Leader()
+	return poll(ctx, client, g, addrs, reportTimeout, leads).Leader()
 }
 
 func leads(r Report) bool { return r.Leads }
 
 // poll is Poll that ends at once when it hears enough.
-func poll(ctx context.Context, client *rpc.Client, g Group, addrs []string, enough func(Report) bool) Survey {
+func poll(
+ctx context.Context, client *rpc.Client, g Group, addrs []string, timeout time.Duration, enough func(Report) bool,
+) Survey {
 	type answer struct {
 		addr   string
 		report Report
@@ -80,7 +94,7 @@ func poll(ctx context.Context, client *rpc.Client, g Group, addrs []string, enou
 		asked[addr] = true
 		pending++
 		go func() {
-			ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
 			report, err := rpc.CallJSON[Report](ctx, client, addr, methodReport, g)
 			select {
@@ -99,7 +113,7 @@ func poll(ctx context.Context, client *rpc.Client, g Group, addrs []string, enou
 		if a.err != nil {
 			continue
 		}
-		if survey[a.addr] = a.report; enough(a.report) {
+		if survey[a.addr] = a.report; enough != nil && enough(a.report) {
 			break
 		}
 		for _, seat := range a.report.Seats {
