@@ -1,6 +1,8 @@
 package scenarios
 
 import (
+	"errors"
+	"os"
 	"slices"
 
 	"github.com/rogpeppe/go-internal/testscript"
@@ -36,16 +38,17 @@ func cluster(ts *testscript.TestScript, _ bool, args []string) {
 	w.export(ts.Setenv)
 }
 
-// node kill|stop|restart NAME... acts on nodes of the script's own cluster.
+// node kill|stop|restart|wipe NAME... acts on nodes of the script's own cluster.
 func node(ts *testscript.TestScript, _ bool, args []string) {
 	action, ok := map[string]func(*devcluster.Node) error{
 		"kill": (*devcluster.Node).Kill, "stop": (*devcluster.Node).Stop, "restart": (*devcluster.Node).Restart,
+		"wipe": func(n *devcluster.Node) error { return errors.Join(os.RemoveAll(n.Dir), n.Restart()) },
 	}[args[0]]
 	nodes := slices.DeleteFunc(slices.Clone(worldOf(ts).own().Nodes), func(n *devcluster.Node) bool {
 		return !slices.Contains(args[1:], n.Name)
 	})
 	if !ok || len(nodes) != len(args)-1 {
-		ts.Fatalf("usage: node kill|stop|restart NAME...")
+		ts.Fatalf("usage: node kill|stop|restart|wipe NAME...")
 	}
 	for _, n := range nodes {
 		ts.Check(action(n))
