@@ -122,6 +122,7 @@ func document[T any](answer func(context.Context, request) (T, error)) handler {
 // plain makes a handler of one that knows nothing of callers.
 func plain(h http.Handler) handler {
 	return func(w http.ResponseWriter, r request) error {
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(callTimeout))
 		h.ServeHTTP(w, r.http)
 		return nil
 	}

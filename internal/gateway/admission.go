@@ -31,7 +31,9 @@ const (
 	maxRefWaiting = 1024
 
 	// Requests of up to maxBufferedBytes are read before their turn, into bufferBudgetBytes in all.
-	// That is the most that Git sends without chunking.
+	// That is the most that Git sends without chunking. The smallest cost little more than their
+	// connections, and do not count, so that slow clients cannot use up what they need.
+	freeBufferedBytes = 64 << 10
 	maxBufferedBytes  = 1 << 20
 	bufferBudgetBytes = 128 << 20
 

@@ -57,7 +57,7 @@ func TestSlowLorisIsCutOffAndHoldsUpNoOne(t *testing.T) {
 			return conn
 		}, body)
 		attack("a slow push", "stalled", time.Minute, func() net.Conn {
-			return s.open(receivePack, fmt.Sprint("Content-Length: ", len(body)))
+			return s.open(receivePack, "Content-Length: 1000000")
 		}, body)
 		chunked := s.pushOf("refs/heads/chunked", object.ID{}, "slow")
 		attack("a slow chunked push", "(request ", 2*time.Minute, func() net.Conn {

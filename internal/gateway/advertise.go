@@ -93,7 +93,9 @@ func (g *Gateway) listRefs(ctx context.Context, x *exchange, req *protocol.LsRef
 }
 
 // list writes what a fetcher is shown, HEAD first.
-func (g *Gateway) list(ctx context.Context, x *exchange, w *protocol.Writer, prefixes []string, write func(protocol.Ref)) error {
+func (g *Gateway) list(
+	ctx context.Context, x *exchange, w *protocol.Writer, prefixes []string, write func(protocol.Ref),
+) error {
 	if err := x.turn.workOnShard(ctx, view.NamedRef(prefixes), admit.New); err != nil {
 		return err
 	}

@@ -16,13 +16,15 @@ var bodyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 // so that a slow client holds up no one.
 func (g *Gateway) readBody(x *exchange, r *http.Request, control *http.ResponseController) error {
 	body := &pacedReader{allowance: allowance{limit: httpStallLimit, setDeadline: control.SetReadDeadline}, r: r.Body}
-	if size := r.ContentLength; size >= 0 && size <= maxBufferedBytes && g.admission.buffers.TryAcquire(size) {
+	size := r.ContentLength
+	charge := max(0, size-freeBufferedBytes)
+	if size >= 0 && size <= maxBufferedBytes && g.admission.buffers.TryAcquire(charge) {
 		buf := bodyBuffers.Get().(*bytes.Buffer)
 		x.in, x.buffered = buf, true
 		x.releaseInput = func() {
 			buf.Reset()
 			bodyBuffers.Put(buf)
-			g.admission.buffers.Release(size)
+			g.admission.buffers.Release(charge)
 		}
 		buf.Grow(int(size) + bytes.MinRead)
 		if _, err := buf.ReadFrom(body); err != nil {

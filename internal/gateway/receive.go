@@ -48,7 +48,9 @@ func (g *Gateway) receivePack(ctx context.Context, x *exchange) error {
 }
 
 // report tells the client what became of each ref, and returns the worst of it.
-func (g *Gateway) report(x *exchange, band *protocol.Sideband, asked protocol.Capabilities, results []push.Result) (worst error) {
+func (g *Gateway) report(
+	x *exchange, band *protocol.Sideband, asked protocol.Capabilities, results []push.Result,
+) (worst error) {
 	report := protocol.Report{Results: make([]protocol.Result, len(results))}
 	var unlisted []string
 	for i, result := range results {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 
@@ -71,6 +72,7 @@ func (n *node) startSSH(gate *gateway.Gateway) error {
 	if err != nil {
 		return badKey("ssh", "%w", err)
 	}
+	slog.Info("serving SSH", "addr", n.cfg.SSH, "host_key", server.Fingerprint)
 	n.front.ssh = server
 	go server.Serve(listener)
 	return nil

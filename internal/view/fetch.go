@@ -27,19 +27,21 @@ func (v *Views) ForFetch(ctx context.Context, c Caller, prefixes []string) (Fetc
 	}
 	var refs []string
 	for _, tip := range named {
-		refs = append(refs, tip.Ref)
+		if exists(tip) {
+			refs = append(refs, tip.Ref)
+		}
 	}
 	v.Use(c, refs).Save()
 
 	// A client that named what it needs can do without the rest, so another ref's shard cannot stop it.
-	lenient := len(named) > 0 || len(q.names) > 0
+	lenient := len(named) > 0
 	wide, err := v.wideTips(ctx, c, s, q.wide, lenient)
 	if err != nil {
 		return FetchListing{}, err
 	}
 	tips := wide
 	if len(named) > 0 {
-		tips = existing(append(named, wide...))
+		tips = existing(append(named, wide...)) // A listed tag may be stale, and a named one is not.
 	}
 	listing := FetchListing{Refs: v.merged(ctx, s.ID, tips, q.complete)}
 	if q.head || !lenient && slices.Contains(q.wide, branches) {
@@ -52,7 +54,7 @@ func (v *Views) ForFetch(ctx context.Context, c Caller, prefixes []string) (Fetc
 	return listing, err
 }
 
-// namedTips returns the refs that a query asks for exactly, if they exist.
+// namedTips returns the refs that a query asks for exactly, whether or not they exist.
 func (v *Views) namedTips(ctx context.Context, s *repoState, q *query) ([]ledger.Tip, error) {
 	refs := slices.Clone(q.upstreams)
 	fallbacks := map[string][]string{}
@@ -68,11 +70,10 @@ func (v *Views) namedTips(ctx context.Context, s *repoState, q *query) ([]ledger
 		if err != nil {
 			return nil, err
 		}
-		refs = nil
+		refs, found = nil, append(found, tips...)
 		for _, tip := range tips {
 			switch {
 			case exists(tip):
-				found = append(found, tip)
 			case slices.Contains(q.upstreams, tip.Ref):
 				q.complete = append(q.complete, tip.Ref)
 			default:
@@ -85,7 +86,9 @@ func (v *Views) namedTips(ctx context.Context, s *repoState, q *query) ([]ledger
 }
 
 // wideTips answers the prefixes that routine commands send, in name order.
-func (v *Views) wideTips(ctx context.Context, c Caller, s *repoState, prefixes []string, lenient bool) ([]ledger.Tip, error) {
+func (v *Views) wideTips(
+	ctx context.Context, c Caller, s *repoState, prefixes []string, lenient bool,
+) ([]ledger.Tip, error) {
 	if len(prefixes) == 0 {
 		return nil, nil
 	}

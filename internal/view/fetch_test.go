@@ -121,7 +121,12 @@ func TestLatestTagsAreListed(t *testing.T) {
 		check("refs/tags/imported-0", true)
 		here.Moved(w.t.Context(), alice, w.create("refs/tags/v2"))
 		check("refs/tags/v2", true)
+		w.forFetch(there, alice, tags)
 		w.Push("refs/tags/v2", object.ID{}, nil)
+		if got, _ := w.forFetch(there, alice, byName("v2", tags)...); slices.Contains(got, "refs/tags/v2") {
+			t.Error("a deleted tag was found by name")
+		}
+		time.Sleep(2 * rosterLife)
 		here.Moved(w.t.Context(), alice, []protocol.Update{{Ref: "refs/tags/v2", Old: w.commits[0]}})
 		check("refs/tags/v2", false)
 		w.wantFetch(there, alice, byName("imported-99"), "refs/tags/imported-99")

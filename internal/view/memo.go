@@ -11,7 +11,7 @@ import (
 type memo[T any] struct {
 	mu    sync.Mutex
 	value T
-	// asOf is when the last load began, whether or not it succeeded.
+	// asOf is when the last load ended, whether or not it succeeded.
 	asOf time.Time
 	// loading is closed when the load under way ends, or has kept its callers long enough.
 	loading chan struct{}
@@ -46,16 +46,15 @@ func (m *memo[T]) reload(loading chan struct{}, generation int, old T, load func
 	defer time.AfterFunc(patience, release).Stop()
 	ctx, cancel := detached(readTimeout)
 	defer cancel()
-	began := time.Now()
 	value, err := load(ctx, old)
 	if err != nil {
 		slog.Debug("a listing goes on with what it knew before", "err", err)
-		value, began = old, time.Now()
+		value = old
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.generation == generation {
-		m.value, m.asOf, m.loading = value, began, nil
+		m.value, m.asOf, m.loading = value, time.Now(), nil
 	}
 }
 

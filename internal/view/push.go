@@ -55,7 +55,9 @@ func (v *Views) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 }
 
 // viewTips reads the shared refs and those of a view, and returns in name order the ones that exist.
-func (v *Views) viewTips(ctx context.Context, s *repoState, w *view, members []hint.Hint, crowded bool) ([]ledger.Tip, error) {
+func (v *Views) viewTips(
+	ctx context.Context, s *repoState, w *view, members []hint.Hint, crowded bool,
+) ([]ledger.Tip, error) {
 	shown, dropped := listed(members, crowded)
 	refs := v.sharedRefs(ctx, s)
 	shared, bytes := refs, 0

@@ -60,11 +60,7 @@ func (v *Views) viewOf(c Caller) *view {
 	}
 	const idBytes = 16
 	key := hint.Key{Kind: hint.KindView, Repo: c.Repo.ID, Name: c.Who.ID[:min(len(c.Who.ID), idBytes)] + c.Who.User}
-	if w, ok := v.views.GetIfPresent(key); ok {
-		return w
-	}
-	w, _ := v.views.ComputeIfAbsent(key, func() (*view, bool) { return &view{key: key}, false })
-	return w
+	return v.copies.of(key)
 }
 
 // read returns the view's members as they are now, and whether it is crowded.

@@ -28,7 +28,6 @@ const (
 	allRefs  = "refs/"
 
 	maxCachedRepos = 4096
-	maxCachedViews = 8192
 
 	// readTimeout bounds a read that a request cannot do without.
 	readTimeout = 10 * time.Second
@@ -49,8 +48,8 @@ type Views struct {
 	hints   hint.Store
 	catalog cluster.Catalog
 
-	repos *otter.Cache[cluster.RepoID, *repoState]
-	views *otter.Cache[hint.Key, *view]
+	repos  *otter.Cache[cluster.RepoID, *repoState]
+	copies copies
 	// slow holds the id of each shard that did not answer the last time it was asked.
 	slow sync.Map
 }
@@ -60,7 +59,6 @@ func New(store *history.Store, catalog cluster.Catalog) *Views {
 	return &Views{
 		history: store, ledger: store.Ledger, hints: store.Hints, catalog: catalog,
 		repos: otter.Must(&otter.Options[cluster.RepoID, *repoState]{MaximumSize: maxCachedRepos}),
-		views: otter.Must(&otter.Options[hint.Key, *view]{MaximumSize: maxCachedViews}),
 	}
 }
 

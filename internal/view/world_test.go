@@ -63,7 +63,8 @@ func (w *world) gateway() *Views {
 }
 
 func (w *world) user(name string) Caller {
-	return Caller{Repo: w.Repo, Who: auth.Identity{ID: "token", User: name, Grant: auth.Grant{Access: auth.Write, Repo: w.Repo.ID}}}
+	grant := auth.Grant{Access: auth.Write, Repo: w.Repo.ID}
+	return Caller{Repo: w.Repo, Who: auth.Identity{ID: "token", User: name, Grant: grant}}
 }
 
 func (w *world) grow(commits int) {

@@ -1,0 +1,36 @@
+package view
+
+import (
+	"sync"
+	"time"
+
+	"coppice.dev/coppice/internal/hint"
+)
+
+// maxNewCopies bounds one generation of copies.
+const maxNewCopies = 4096
+
+// copies holds the views that were used in the last second or two. What counts is that a copy lasts
+// from an advertisement to its push, which a cache that favours frequent keys would not ensure.
+type copies struct {
+	mu       sync.Mutex
+	new, old map[hint.Key]*view
+	turned   time.Time
+}
+
+func (c *copies) of(key hint.Key) *view {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if w := c.new[key]; w != nil {
+		return w
+	}
+	w := c.old[key]
+	if w == nil {
+		w = &view{key: key}
+	}
+	if len(c.new) == maxNewCopies || time.Since(c.turned) > copyLife {
+		c.new, c.old, c.turned = make(map[hint.Key]*view, len(c.new)), c.new, time.Now()
+	}
+	c.new[key] = w
+	return w
+}
