@@ -18,9 +18,9 @@ func runCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "run",
 		Short: "Run a cluster on this machine under load and faults, and judge it",
-		Long:  "Run a cluster on this machine under load and faults, and judge it. The faults are:\n\n" +
+		Long: "Run a cluster on this machine under load and faults, and judge it. The faults are:\n\n" +
 			strings.Join(faults.Names(), ", "),
-		Args:  cobra.NoArgs,
+		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if c.Cluster.Binary == "" {
 				if c.Cluster.Binary, err = devcluster.Binary(); err != nil {

@@ -77,22 +77,18 @@ func (c *Cluster) Add(zone string) (*Node, error) {
 	n := &Node{Name: fmt.Sprint("n", i+1), Zone: zone, URL: "http://" + c.address(i, 0), env: c.Env}
 	n.Log = filepath.Join(c.Dir, n.Name+".log")
 	n.Disk = &Disk{root: filepath.Join(c.Dir, n.Name)}
-	var peers []string
-	for peer := range c.Replicas {
-		peers = append(peers, c.address(peer, 1))
-	}
-	if i >= c.Config.Nodes { // the founders may be gone by now
-		peers = nil
-		for _, peer := range c.Nodes {
-			peers = append(peers, peer.advertised)
-		}
-	}
 	n.advertised = c.address(i, 1)
 	n.command = append([]string{
 		c.Binary, "node", "--name", n.Name, "--zone", n.Zone, "--dir", n.Disk.Dir(),
 		"--http", c.address(i, 0), "--advertise", n.advertised, "--listen", c.address(i, 2),
-		"--peers", strings.Join(peers, ","), "--expect", fmt.Sprint(c.Config.Nodes),
+		"--expect", fmt.Sprint(c.Config.Nodes),
 	}, c.Flags...)
+	for founder := range c.Replicas {
+		n.peers = append(n.peers, c.address(founder, 1))
+	}
+	if i >= c.Config.Nodes {
+		c.introduce(n)
+	}
 	c.mu.Lock()
 	c.all, c.Nodes = append(c.all, n), append(c.Nodes, n)
 	c.mu.Unlock()
@@ -102,10 +98,25 @@ func (c *Cluster) Add(zone string) (*Node, error) {
 	return n, n.Start()
 }
 
-// Drop ends a node for good.
+// introduce gives a node the others as its peers, for when it next starts.
+func (c *Cluster) introduce(n *Node) {
+	n.peers = nil
+	for _, other := range c.Nodes {
+		if other != n {
+			n.peers = append(n.peers, other.advertised)
+		}
+	}
+}
+
+// Drop ends a node for good. As an operator must, it takes the node out of the others' --peers.
 func (c *Cluster) Drop(n *Node) {
 	n.Kill()
 	c.Nodes = slices.DeleteFunc(slices.Clone(c.Nodes), func(other *Node) bool { return other == n })
+	for _, other := range c.Nodes {
+		if slices.Contains(other.peers, n.advertised) {
+			c.introduce(other)
+		}
+	}
 }
 
 // Close kills every node and unmounts its disk. Logs and data stay.

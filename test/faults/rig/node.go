@@ -18,6 +18,7 @@ type Node struct {
 	Disk            *Disk
 
 	advertised   string
+	peers        []string
 	command, env []string
 	pid          atomic.Int64  // zero while it is down
 	exited       chan struct{} // nil once it was ended on purpose
@@ -37,6 +38,7 @@ func (n *Node) Start() error {
 	defer log.Close()
 	fmt.Fprintf(log, "--- started at %s\n", time.Now().Format(time.StampMilli))
 	cmd := exec.Command(n.command[0], n.command[1:]...)
+	cmd.Args = append(cmd.Args, "--peers", strings.Join(n.peers, ","))
 	cmd.Env, cmd.Stdout, cmd.Stderr = n.env, log, log
 	cmd.SysProcAttr = childAttributes()
 	if err := cmd.Start(); err != nil {
