@@ -39,7 +39,8 @@ help: ## List these targets.
 $(LINTER):
 	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINTER_VERSION)
 
-# Spin checks the model in test/model, and Chromium shows the console in test/console.
+# Spin checks the model in test/model, libgit2 is a client in test/clients, and Chromium shows the console in test/console.
 programs:
 	scripts/need spin spin
+	echo '#include <git2.h>' | cc -E - >/dev/null 2>&1 || scripts/need libgit2-dev
 	scripts/need chromium chromium google-chrome

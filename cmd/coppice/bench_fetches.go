@@ -12,7 +12,7 @@ func benchFetchesCommand() *cobra.Command {
 		Use:   "fetches PATH",
 		Short: "Compare each kind of fetch with stock git upload-pack",
 		Long: "Compare each kind of fetch from a cluster with the same from the bare repository at PATH.\n" +
-			"Import PATH first, and give stock Git its best with `git repack -adfb`.",
+			"Import PATH first, and give stock Git its best with `git repack -adfb` and a commit graph.",
 		Example: "  coppice import big big.git && coppice bench fetches big.git --cluster .coppice/cluster.json --repo big",
 		Args:    cobra.ExactArgs(1),
 	}

@@ -52,8 +52,8 @@ func (s *session) addHave(root history.Root) {
 	s.gap.cover(root.Covers)
 }
 
-// matchHave looks on every wanted line, as several may hold the commit, and past what is wanted of
-// them, as the client may be ahead.
+// matchHave looks on every line that has a gap, as several may hold the commit, and past what is
+// wanted of them, as the client may be ahead.
 func (s *session) matchHave(ctx context.Context, id object.ID) error {
 	lines := s.gap.needed
 	if len(lines) > manyLines {
@@ -63,10 +63,12 @@ func (s *session) matchHave(ctx context.Context, id object.ID) error {
 		lines = slices.Concat(s.privateRoots[id], s.privateRoots[object.ID{}])
 	}
 	for _, span := range lines {
-		span = span.Line.Whole()
 		if len(s.Args.Shallows) == 0 {
-			span.After = s.gap.covered[span.Line.ID]
+			if span.After = s.gap.covered[span.Line.ID]; span.After >= span.Last {
+				continue
+			}
 		}
+		span.Last = span.Line.Len()
 		if root, found, err := (history.Scope{span}).FindRoot(ctx, id); err != nil {
 			return err
 		} else if found {

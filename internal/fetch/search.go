@@ -16,7 +16,7 @@ const (
 	// manyWants is the number of bare ids past which they are more likely tips than not.
 	manyWants = 4
 	// maxHintLookups bounds the hints that one search reads.
-	maxHintLookups = 256
+	maxHintLookups = 4096
 	// maxSweptRecords bounds the refs, and the holds, whose lines are searched as a last resort.
 	maxSweptRecords = 2048
 	// maxSweptLookups bounds the lookups of one step that tries every id on every line.

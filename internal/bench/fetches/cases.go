@@ -89,8 +89,8 @@ func kinds(ctx context.Context, path string) ([]kind, error) {
 		}
 		all = append(all, t.moving(fmt.Sprint(size.commits, " behind"), size.runs, steps, protocol.FetchRequest{}))
 	}
-	tips, err := gitIDs(ctx, path, "for-each-ref", "--format=%(objectname)", "refs/heads", "refs/tags")
-	clone := protocol.FetchRequest{Wants: tips}
+	refs, err := git(ctx, path, "for-each-ref", "--format=%(refname)", "refs/heads", "refs/tags")
+	clone := protocol.FetchRequest{WantRefs: refs}
 	return append(all,
 		t.moving("--depth=1", 11, 0, protocol.FetchRequest{Depth: 1}),
 		t.moving("--filter=blob:none", 3, 0, protocol.FetchRequest{Filter: "blob:none"}),

@@ -155,7 +155,8 @@ type stock struct {
 }
 
 func (s *stock) fetch(ctx context.Context, request []byte) (int64, error) {
-	cmd := exec.CommandContext(ctx, "git", "-c", "uploadpack.allowFilter=true", "upload-pack", "--stateless-rpc", s.path)
+	cmd := exec.CommandContext(ctx, "git", "-c", "uploadpack.allowFilter=true", "-c", "uploadpack.allowRefInWant=true",
+		"upload-pack", "--stateless-rpc", s.path)
 	cmd.Env, cmd.Stdin = append(os.Environ(), "GIT_PROTOCOL=version=2"), bytes.NewReader(request)
 	answer, err := cmd.StdoutPipe()
 	if err == nil {

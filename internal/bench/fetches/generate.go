@@ -68,7 +68,10 @@ func Generate(ctx context.Context, path string, objects int) error {
 	if _, err := git(ctx, path, "update-ref", "refs/heads/main", tip.String()); err != nil {
 		return err
 	}
-	_, err = git(ctx, path, "repack", "-adbq")
+	if _, err := git(ctx, path, "repack", "-adbq"); err != nil {
+		return err
+	}
+	_, err = git(ctx, path, "commit-graph", "write", "--reachable")
 	return err
 }
 

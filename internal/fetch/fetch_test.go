@@ -1,0 +1,268 @@
+package fetch_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"coppice.dev/coppice/internal/fetch"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/hint"
+	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/push/pushtest"
+)
+
+const topic = "refs/heads/topic"
+
+// longTrunk pushes many commits at once, each of which edits one of ten files.
+func (w *world) longTrunk(commits int) (ids []object.ID) {
+	ids = append(ids, w.edit(trunk, "README", 0))
+	for i := range commits {
+		change := pushtest.Files{fmt.Sprint("src/", i%10): pushtest.Text(i)}
+		ids = append(ids, w.author.Commit(change, ids[i]))
+	}
+	w.push(trunk, ids[commits], ids[0])
+	return ids
+}
+
+// reconnect goes to a gateway with nothing cached, which has other stores if they are given.
+func (w *world) reconnect(packs packstore.Store, hints hint.Store) {
+	store := history.NewStore(ledger.New(w.Refs, hints, w), packs, hints, 64<<20)
+	w.fetcher = fetch.New(store, fetch.Config{ScratchDir: w.t.TempDir(), Secret: "a secret"})
+}
+
+func noise(bytes int) string {
+	data := make([]byte, bytes)
+	_, _ = rand.NewChaCha8([32]byte{byte(bytes)}).Read(data)
+	return string(data)
+}
+
+func TestSmallFetchReadsOneRecordAndFewBlocks(t *testing.T) {
+	w := newWorld(t, 0)
+	commits := w.longTrunk(3000)
+	w.commit(topic, pushtest.Files{"mine": "1"}, commits[2000])
+	c := w.newClone()
+	c.fetchRefs(topic)
+	c.tips = append(c.tips, commits[1985:2000]...)
+	w.edit(topic, "mine", 2)
+
+	refs, packs, hints := w.Refs.Counts(), w.Packs.Counts(), w.Hints.Counts()
+	if sent := c.fetchRefs(topic); len(sent) != 3 {
+		t.Errorf("sent %d objects, want a commit, a tree and a blob", len(sent))
+	}
+	// The second record is trunk's, if its copy has just grown old.
+	if reads := w.Refs.Counts().Reads - refs.Reads; reads > 2 || w.Hints.Counts() != hints || w.Refs.Counts().Lists != refs.Lists {
+		t.Errorf("it took %d reads of records, or a hint, or a listing", reads)
+	}
+	if blocks := w.Packs.Counts().Blocks - packs.Blocks; blocks > 12 {
+		t.Errorf("it read %d blocks", blocks)
+	}
+}
+
+func TestCloneOfOneLineReadsNoEntryRows(t *testing.T) {
+	w := newWorld(t, 0)
+	w.longTrunk(3000)
+	before := w.Packs.Counts().Blocks
+	r := must(w.ask(&protocol.FetchRequest{WantRefs: []string{trunk}, Done: true}))
+	if blocks, data := w.Packs.Counts().Blocks-before, len(r.pack)/packstore.BlockBytes; blocks > data+5 {
+		t.Errorf("read %d blocks to send %d", blocks, data)
+	}
+}
+
+func TestMirrorOfManyBranchesCostsTheSameForEach(t *testing.T) {
+	perBranch := func(branches int) float64 {
+		w := newWorld(t, 0)
+		base := w.edit(trunk, "README", 0)
+		for i := range branches {
+			w.commit(fmt.Sprint("refs/heads/b", i), pushtest.Files{"file": fmt.Sprint(i)}, base)
+		}
+		c := w.newClone()
+		c.fetchRefs(w.refs("refs/")...)
+		for i := range branches {
+			w.edit(fmt.Sprint("refs/heads/b", i), "file", i)
+		}
+		before := w.Packs.Counts().Reads
+		if sent := c.fetchRefs(w.refs("refs/")...); len(sent) != 3*branches {
+			t.Errorf("sent %d objects for %d new commits", len(sent), branches)
+		}
+		return float64(w.Packs.Counts().Reads-before) / float64(branches)
+	}
+	if few, many := perBranch(40), perBranch(400); many > few*1.1 {
+		t.Errorf("reads for each branch rose from %.1f to %.1f", few, many)
+	}
+}
+
+func TestTipOfAnotherBranchVouchesForTrunk(t *testing.T) {
+	w := newWorld(t, 0)
+	w.commit(trunk, pushtest.Files{"large": noise(2 << 20)})
+	w.commit(topic, pushtest.Files{"mine": "1"}, w.tips[trunk])
+	for _, hints := range []hint.Store{w.Hints, hint.NewMemory()} {
+		w.reconnect(w.Packs, hints)
+		c := w.newClone()
+		c.fetchRefs(topic)
+		w.edit(trunk, "README", len(c.owns))
+		want := len(c.missing([]object.ID{w.tips[trunk]}))
+		if sent := c.fetchRefs(trunk); len(sent) != want {
+			t.Errorf("sent %d objects, want %d", len(sent), want)
+		}
+	}
+}
+
+func TestCommitsAreFoundByIDWithEveryHintLost(t *testing.T) {
+	w := newWorld(t, 0)
+	base := w.edit(trunk, "README", 0)
+	forcedAway := w.commit(topic, pushtest.Files{"mine": "0"}, base)
+	inner := w.commit(topic, pushtest.Files{"mine": "1"}, base)
+	tip := w.edit(topic, "mine", 2)
+	w.reconnect(w.Packs, hint.NewMemory())
+	for _, id := range []object.ID{base, tip, inner, forcedAway} {
+		w.newClone().fetch(protocol.FetchRequest{Wants: []object.ID{id}})
+	}
+}
+
+func TestUnfinishedPushIsNeverServed(t *testing.T) {
+	w := newWorld(t, 0)
+	base := w.edit(trunk, "README", 0)
+	w.push("refs/heads/x/y", base, base)
+	// The clash of names is found after the pack and its hints have been written.
+	lost := w.author.Commit(pushtest.Files{"secret": "1"}, base)
+	if err := w.Try("refs/heads/x", lost, w.author.Pack(lost, base)); err == nil {
+		t.Fatal("the push went through")
+	}
+	for _, id := range w.author.Reachable(lost) {
+		_, err := w.ask(&protocol.FetchRequest{Wants: []object.ID{id}, Done: true})
+		if served := slices.Contains(w.author.Reachable(base), id); served != (err == nil) {
+			t.Errorf("wanting %s %s: %v", w.author.Object(id).Type, id, err)
+		}
+	}
+}
+
+func TestTagsOfSentCommitsAreIncluded(t *testing.T) {
+	w := newWorld(t, 0)
+	commits := w.longTrunk(4)
+	old, fresh := w.author.Tag("old", commits[1]), w.author.Tag("fresh", commits[4])
+	w.push("refs/tags/old", old, commits[1])
+	w.push("refs/tags/fresh", fresh, commits[4])
+	for _, depth := range []int{0, 1} {
+		c := w.newClone()
+		c.fetch(protocol.FetchRequest{Wants: commits[2:3], Depth: depth})
+		sent := c.fetch(protocol.FetchRequest{WantRefs: []string{trunk}, IncludeTag: true})
+		if !slices.Contains(sent, fresh) || slices.Contains(sent, old) {
+			t.Errorf("at depth %d, the wrong tags came", depth)
+		}
+	}
+}
+
+func TestPushNegotiationFindsCommitsOnAnyBranch(t *testing.T) {
+	w := newWorld(t, 0)
+	pushed := w.commit(topic, pushtest.Files{"mine": "1"}, w.edit(trunk, "README", 0))
+	local := w.author.Commit(pushtest.Files{"mine": "2"}, pushed)
+	r := must(w.ask(&protocol.FetchRequest{Haves: []object.ID{local, pushed}, WaitForDone: true}))
+	if got := r.sections["acknowledgments"]; !slices.Equal(got, []string{"ACK " + pushed.String()}) || r.pack != nil {
+		t.Errorf("the answer was %q", got)
+	}
+}
+
+func TestNegotiationGoesOnUntilSomethingIsCommon(t *testing.T) {
+	w := newWorld(t, 0)
+	haves := []object.ID{w.commit(trunk, pushtest.Files{"large": noise(100 << 10)})}
+	w.edit(trunk, "README", 0)
+	for i := range 16 {
+		haves = append(haves, w.author.Commit(pushtest.Files{"local": "1"}, haves[i]))
+	}
+	if r := must(w.ask(&protocol.FetchRequest{WantRefs: []string{trunk}, Haves: haves[1:]})); r.pack != nil {
+		t.Error("the whole history was sent after one round of unknown commits")
+	}
+	if r := must(w.ask(&protocol.FetchRequest{WantRefs: []string{trunk}, Haves: haves})); r.pack == nil {
+		t.Error("another round was asked for")
+	}
+}
+
+func TestNextShallowCloneReadsOnlyWhatChanged(t *testing.T) {
+	w := newWorld(t, 0)
+	w.edit(trunk, "README", "first")
+	files := pushtest.Files{}
+	for version := range 3 {
+		for i := range 300 {
+			files[fmt.Sprint("src/", i)] = noise(2000+i) + fmt.Sprint(version)
+		}
+		w.commit(trunk, files, w.tips[trunk])
+	}
+	w.reconnect(w.Packs, w.Hints)
+	cloneReads := func() int {
+		before := w.Packs.Counts().Reads
+		w.newClone().fetch(protocol.FetchRequest{WantRefs: []string{trunk}, Depth: 1})
+		return w.Packs.Counts().Reads - before
+	}
+	first := cloneReads()
+	w.edit(trunk, "README", 0)
+	if next := cloneReads(); next > first/4 {
+		t.Errorf("the first clone made %d reads, and the next %d", first, next)
+	}
+}
+
+func TestShallowClonesOutliveATinyCache(t *testing.T) {
+	w := newWorld(t, 0)
+	w.longTrunk(30)
+	w.fetcher = fetch.New(w.Store, fetch.Config{ScratchDir: t.TempDir(), CheckoutBytes: 3000})
+	for range 3 {
+		w.newClone().fetch(protocol.FetchRequest{WantRefs: []string{trunk}, Depth: 1})
+	}
+}
+
+func TestFetchPlansAgainWhenItsPacksAreGone(t *testing.T) {
+	w := newWorld(t, 0)
+	w.edit(trunk, "README", 0)
+	w.commit(topic, pushtest.Files{"mine": "1"}, w.edit(trunk, "README", 1))
+	w.newClone().fetchRefs(topic) // the gateway now has a copy of trunk's record
+	for _, k := range w.compact(trunk) {
+		if err := w.Packs.Delete(t.Context(), k.Location); err != nil {
+			t.Fatal(err)
+		}
+	}
+	w.newClone().fetchRefs(topic)
+}
+
+// vanishing loses one block of every pack.
+type vanishing struct {
+	packstore.Store
+	block int64
+}
+
+func (v vanishing) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	if first <= v.block && v.block < first+int64(count) {
+		return nil, packstore.ErrGone
+	}
+	return v.Store.ReadBlocks(ctx, at, first, count)
+}
+
+func TestFetchFailsLoudlyOnceItHasBegun(t *testing.T) {
+	w := newWorld(t, 0)
+	w.commit(trunk, pushtest.Files{"large": noise(3 << 20)})
+	w.reconnect(vanishing{w.Packs, 50}, w.Hints)
+	r, err := w.ask(&protocol.FetchRequest{WantRefs: []string{trunk}, Done: true})
+	if told, ok := errors.AsType[protocol.RemoteError](err); !ok || !strings.Contains(string(told), "tried again") || len(r.pack) == 0 {
+		t.Errorf("after %d bytes the client was told: %v", len(r.pack), err)
+	}
+}
+
+func FuzzRequestsNeverPanic(f *testing.F) {
+	f.Add("blob:limit=1k", "HEAD", 2, int64(0), true)
+	f.Add("combine:tree:0+blob%3anone", "refs/heads/main", 0, int64(1), false)
+	f.Fuzz(func(t *testing.T, filter, ref string, depth int, since int64, relative bool) {
+		w := newWorld(t, 0)
+		commits := w.longTrunk(3)
+		_, _ = w.fetcher.ServeV2(t.Context(), io.Discard, w.request(&protocol.FetchRequest{
+			WantRefs: []string{trunk, ref}, Shallows: commits[2:3], Haves: commits[2:3], Filter: filter,
+			Depth: max(depth, 0), DeepenSince: since, DeepenRelative: relative,
+		}))
+	})
+}

@@ -1,0 +1,111 @@
+// Package clients checks that Git's other implementations can clone, fetch and push.
+package clients
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"coppice.dev/coppice/internal/git/gittest"
+	"coppice.dev/coppice/test/devcluster"
+)
+
+func run(t *testing.T, dir string, command ...string) {
+	t.Helper()
+	cmd := exec.CommandContext(t.Context(), command[0], command[1:]...)
+	cmd.Dir = dir
+	if out, err := cmd.CombinedOutput(); err != nil {
+		t.Fatalf("%s: %v\n%s", strings.Join(command, " "), err, out)
+	}
+}
+
+// edit commits a small change to a long file, which makes a delta.
+func edit(r *gittest.Repo, name string, version int) string {
+	r.Write(name, fmt.Appendf(nil, "%sversion %d\n", strings.Repeat("a line that stays the same\n", 100), version))
+	return r.Commit()
+}
+
+func TestOtherClientsCloneFetchAndPush(t *testing.T) {
+	cluster := devcluster.Start(t)
+	for _, c := range []struct {
+		name    string
+		build   func(t *testing.T, program string)
+		shallow bool
+	}{
+		{"go-git", func(t *testing.T, program string) {
+			run(t, "testdata/gogit", "go", "build", "-buildvcs=false", "-o", program, ".")
+		}, true},
+		{"libgit2", func(t *testing.T, program string) {
+			run(t, "testdata", "cc", "-o", program, "libgit2.c", "-lgit2")
+		}, false},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			program := filepath.Join(t.TempDir(), c.name)
+			c.build(t, program)
+			if _, err := cluster.Coppice("repo", "create", c.name); err != nil {
+				t.Fatal(err)
+			}
+			client := func(args ...string) { run(t, ".", append([]string{program}, args...)...) }
+			exercise(t, client, cluster.GitURL(0, "alice", c.name), cluster.GitURL(1, "bob", c.name), c.shallow)
+		})
+	}
+}
+
+func exercise(t *testing.T, client func(args ...string), authorURL, clientURL string, clonesShallow bool) {
+	author := gittest.New(t)
+	for version := range 40 {
+		edit(author, "file", version)
+	}
+	author.Run("tag", "-a", "-m", "A release", "v1")
+	author.Run("push", authorURL, "main", "main~3:refs/heads/old", "v1")
+
+	clone := gittest.New(t)
+	if err := os.RemoveAll(filepath.Join(clone.Dir, ".git")); err != nil {
+		t.Fatal(err)
+	}
+	expect := func(revision, want string) {
+		t.Helper()
+		if clone.Run("fsck", "--full"); clone.Run("rev-parse", revision) != author.Run("rev-parse", want) {
+			t.Fatalf("the client's %s is not the author's %s", revision, want)
+		}
+	}
+	client("clone", clone.Dir, clientURL)
+	expect("HEAD", "main")
+	expect("v1", "v1")
+
+	// The new commits are stored as deltas against what the client has, and one is a revert.
+	edit(author, "file", 40)
+	edit(author, "file", 39)
+	author.Run("push", authorURL, "main")
+	author.Run("switch", "--create", "topic")
+	edit(author, "file", 41)
+	author.Run("push", authorURL, "topic")
+	client("fetch", clone.Dir)
+	expect("origin/main", "main")
+	expect("origin/topic", "topic")
+
+	clone.Run("switch", "--create", "mine", "origin/topic")
+	for version := range 2 {
+		edit(clone, "mine", version)
+		client("push", clone.Dir, "refs/heads/mine:refs/heads/mine")
+		author.Run("fetch", authorURL, "mine")
+		expect("mine", "FETCH_HEAD")
+	}
+	client("push", clone.Dir, ":refs/heads/old")
+	if listed := author.Run("ls-remote", authorURL, "old"); listed != "" {
+		t.Fatalf("the deleted branch is still listed: %s", listed)
+	}
+
+	if !clonesShallow {
+		return
+	}
+	shallow := filepath.Join(t.TempDir(), "shallow")
+	client("clone", shallow, clientURL, "1")
+	if got := clone.Run("-C", shallow, "rev-list", "HEAD"); got != author.Run("rev-parse", "main") {
+		t.Fatalf("a clone of depth 1 has the commits %s", got)
+	}
+	clone.Run("-C", shallow, "fsck", "--full")
+}
