@@ -13,7 +13,6 @@ linters:
     - misspell
     - nolintlint
     - revive
-    - unconvert
     - usestdlibvars
     - wastedassign
   disable:

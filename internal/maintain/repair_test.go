@@ -116,7 +116,7 @@ func TestNodesMayAllLeaveAtOnce(t *testing.T) {
 		}
 		return drains.Drained(t.Context(), f.State().Nodes[1])
 	}
-	if drained() || drained() {
+	if first, second := drained(), drained(); first || second {
 		t.Fatal("a node is drained before its packs have moved")
 	}
 	f.surveyUntil("the first node is drained", drained)

@@ -49,7 +49,7 @@ func TestACutOffLeaderServesNothing(t *testing.T) {
 	old := f.Set(f.Key("x"), "old")
 	minority, listing := r.beside(1, leader), f.Range()
 	listing.HeadBytes, listing.Limit = 8, 8
-	for range minority.List(t.Context(), listing) { //nolint:revive // It fills the mirror.
+	for range minority.List(t.Context(), listing) { // It fills the mirror.
 	}
 
 	heal := r.isolate(1, leader)
@@ -62,7 +62,7 @@ func TestACutOffLeaderServesNothing(t *testing.T) {
 	go func() { errs <- minority.Read(t.Context(), refstore.Query{Key: old.Key})[0].Err }()
 	go func() {
 		var last error
-		for _, last = range minority.List(t.Context(), listing) { //nolint:revive // Only the end matters.
+		for _, last = range minority.List(t.Context(), listing) { // Only the end matters.
 		}
 		errs <- last
 	}()
