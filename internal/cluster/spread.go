@@ -6,10 +6,13 @@ import (
 )
 
 // PackNodes returns the nodes that take new packs and hints, in order of id.
-func (s *State) PackNodes() []Node {
+func (s *State) PackNodes() []Node { return s.Working(RolePacks) }
+
+// Working returns the nodes that take new work in a role, in order of id.
+func (s *State) Working(role Roles) []Node {
 	var nodes []Node
 	for _, n := range s.Nodes {
-		if n.Roles&RolePacks != 0 && !n.Leaving && !n.Dead {
+		if n.Roles&role != 0 && !n.Leaving && !n.Dead {
 			nodes = append(nodes, n)
 		}
 	}

@@ -45,7 +45,7 @@ func (r *Reader) Cached(id object.ID) (Object, bool) {
 	return r.objects.GetIfPresent(objectKey{r.Repo.ID, id})
 }
 
-// Cache keeps an object that a record has come to name, for the next push to build on.
+// Cache keeps an object that has been checked and stored, for the next push to build on.
 func (r *Reader) Cache(id object.ID, o Object) {
 	if len(o.Data) <= MaxCachedObjectBytes {
 		r.objects.Set(objectKey{r.Repo.ID, id}, o)

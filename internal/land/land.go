@@ -165,15 +165,9 @@ func (l *Lander) queueNodes(c *change) []cluster.Node {
 	if l.config.Client == nil {
 		return nil
 	}
-	var gateways []cluster.Node
-	for _, node := range l.config.Catalog.State().Nodes {
-		if node.Roles&cluster.RoleGateway != 0 && !node.Dead && !node.Leaving {
-			gateways = append(gateways, node)
-		}
-	}
 	seed := fnv.New64a()
 	fmt.Fprint(seed, c.repo.ID, c.ref)
-	return cluster.Rank(gateways, seed.Sum64(), maxQueuesTried)
+	return cluster.Rank(l.config.Catalog.State().Working(cluster.RoleGateway), seed.Sum64(), maxQueuesTried)
 }
 
 func (l *Lander) serve(ctx context.Context, message []byte) ([]byte, error) {

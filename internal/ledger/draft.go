@@ -36,6 +36,12 @@ func (l *Ledger) NewDraft(ctx context.Context, packs packstore.Store, repo clust
 	return d
 }
 
+// Written returns the draft of a pack that another node has committed. It relies on the pack's epoch.
+func Written(at packstore.Location) *Draft { return &Draft{at: at} }
+
+// Location is where a committed draft is.
+func (d *Draft) Location() packstore.Location { return d.at }
+
 func (l *Ledger) renew(ctx context.Context, d *Draft, name packstore.Name, key refstore.Key) {
 	hold := Record{Key: key, Kind: Writing, Time: time.Now(), Packs: []packstore.Location{{Name: name}}}
 	d.mu.Lock()

@@ -95,7 +95,8 @@ func (r *Record) Locations() []packstore.Location {
 	return packs
 }
 
-func (r *Record) encode() []byte {
+// Encode returns the value that Decode reads.
+func (r *Record) Encode() []byte {
 	w := make(wire.Writer, 0, 256)
 	w.Byte(format)
 	w.Byte(byte(r.Kind))
@@ -170,7 +171,7 @@ func Decode(e refstore.Entry) (*Record, error) {
 
 // put is the step that replaces the record that was read with r.
 func (r *Record) put() refstore.Step {
-	return refstore.Step{Key: r.Key, Expect: r.Version, Put: r.encode()}
+	return refstore.Step{Key: r.Key, Expect: r.Version, Put: r.Encode()}
 }
 
 // remove is the step that deletes the record that was read.

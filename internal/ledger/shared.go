@@ -138,7 +138,7 @@ func SharedHint(r *Record) hint.Hint {
 	w.Byte(byte(r.Key.Kind))
 	w.Text(r.Key.Name)
 	w.Uint(uint64(r.Version))
-	w.Fixed(r.encode())
+	w.Fixed(r.Encode())
 	return hint.Hint{
 		Key:    hint.Key{Kind: hint.KindShared, Repo: r.Key.Repo},
 		Member: string(r.Line.ID[:]), Value: w, Stamp: time.Now(),

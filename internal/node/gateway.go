@@ -34,6 +34,7 @@ func (n *node) startGateway(context.Context) error {
 	n.background(nudger.Run)
 
 	pusher := push.New(n.history, push.Config{Limits: packfile.DefaultLimits, ScratchDir: scratch})
+	pusher.UseHomes(n.catalog, n.client, n.server, n.cfg.Advertise)
 	gate := gateway.New(gateway.Config{
 		Catalog: n.catalog.Catalog,
 		Views:   view.New(n.history, n.catalog),

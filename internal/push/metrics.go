@@ -21,6 +21,12 @@ var (
 	stageCheck   = stageSeconds.WithLabelValues("check")
 	stageStore   = stageSeconds.WithLabelValues("store")
 	stageSwap    = stageSeconds.WithLabelValues("swap")
+	stageHome    = stageSeconds.WithLabelValues("home")
+
+	builtAway = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_push_built_away_total",
+		Help: "Pushes that their branch's home did not build, being down, busy or unable to, so that the gateway did.",
+	})
 
 	outcomes = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "coppice_push_refs_total",

@@ -19,16 +19,43 @@ const (
 	hintPatience = 500 * time.Millisecond
 )
 
+// build is a change to one ref that lacks only its swap.
+type build struct {
+	ledger.Move
+	roots []*node
+	// hintsSaved waits for the hints that were sent along with the pack.
+	hintsSaved func()
+}
+
+func (b *build) close() {
+	if b.hintsSaved != nil {
+		b.hintsSaved()
+	}
+	if b.Draft != nil {
+		b.Draft.Close()
+	}
+}
+
 // publish builds one ref's change on its current record, and swaps that record.
 func (p *push) publish(ctx context.Context, reader *history.Reader, u *update) error {
-	refs := p.store.Ledger
-	move := ledger.Move{From: u.current, Tip: u.New, Pusher: p.author()}
+	var b build
+	defer b.close()
 	if u.New.IsZero() {
-		defer p.saveHints(ctx, u, nil)()
-		_, err := refs.Move(ctx, move)
-		return err
+		b.hintsSaved = p.saveHints(ctx, u, nil)
+	} else if err := p.build(ctx, reader, u, &b); err != nil {
+		return p.unlessMoved(ctx, u, err)
 	}
+	record, err := p.swap(ctx, u, b.Move)
+	if err == nil {
+		for _, root := range b.roots {
+			p.incoming.place(root.ID, record.Line)
+		}
+	}
+	return err
+}
 
+// build plans a change, and makes its pack durable (I2).
+func (p *push) build(ctx context.Context, reader *history.Reader, u *update, b *build) error {
 	watch := startWatch()
 	s, err := p.openStored(ctx, reader, u.current.Line)
 	if err != nil {
@@ -36,43 +63,42 @@ func (p *push) publish(ctx context.Context, reader *history.Reader, u *update) e
 	}
 	pl, err := p.plan(ctx, s, u)
 	if err != nil {
-		return p.unlessMoved(ctx, u, err)
-	}
-	move.Line, move.Peeled, move.Positions = pl.line, pl.peeled, len(pl.roots)
-	if len(pl.roots) == 0 {
-		defer p.saveHints(ctx, u, nil)()
-		_, err := refs.Move(ctx, move)
 		return err
 	}
+	b.Line, b.Peeled, b.Positions, b.roots = pl.line, pl.peeled, len(pl.roots), pl.roots
+	if len(pl.roots) == 0 {
+		b.hintsSaved = p.saveHints(ctx, u, nil)
+		return nil
+	}
 
-	move.Draft = refs.NewDraft(ctx, p.store.Packs, p.Repo.ID, u.Ref)
-	defer move.Draft.Close()
-	kept, err := pl.encode(ctx, pack.NewWriter(move.Draft, pl.line.Len()))
+	b.Draft = p.store.Ledger.NewDraft(ctx, p.store.Packs, p.Repo.ID, u.Ref)
+	kept, err := pl.encode(ctx, pack.NewWriter(b.Draft, pl.line.Len()))
 	if err != nil {
-		return p.unlessMoved(ctx, u, err)
+		return err
 	}
 	watch.lap(stageCheck)
 
-	defer p.saveHints(ctx, u, pl)()
-	if _, err := move.Draft.Commit(); err != nil {
+	b.hintsSaved = p.saveHints(ctx, u, pl)
+	if _, err := b.Draft.Commit(); err != nil {
 		return err
 	}
 	watch.lap(stageStore)
-
-	record, err := refs.Move(ctx, move)
-	if err != nil {
-		return err
-	}
-	watch.lap(stageSwap)
-
 	for id, o := range kept {
 		reader.Cache(id, o)
 	}
-	for _, root := range pl.roots {
-		p.incoming.place(root.ID, record.Line)
-	}
-	p.store.Tidy(ctx, record)
 	return nil
+}
+
+// swap is the commit point (I3).
+func (p *push) swap(ctx context.Context, u *update, move ledger.Move) (*ledger.Record, error) {
+	watch := startWatch()
+	move.From, move.Tip, move.Pusher = u.current, u.New, p.author()
+	record, err := p.store.Ledger.Move(ctx, move)
+	if err == nil && move.Draft != nil {
+		watch.lap(stageSwap)
+		p.store.Tidy(ctx, record)
+	}
+	return record, err
 }
 
 // unlessMoved returns ErrMoved in place of a complaint about missing objects if the ref has moved,

@@ -2,6 +2,7 @@
 //
 //	screen.go    apply policy, and turn away what is stale before its pack is decoded
 //	turn.go      let one racer at a time go further
+//	home.go      hand the next four steps to the node that has the branch's packs at hand
 //	incoming.go  check the pack, and resolve its deltas against stored objects
 //	graph.go     find which of the pushed commits are new, and whether this is a fast-forward
 //	plan.go      choose the line, and give each new commit its position, needs and covers
@@ -51,6 +52,7 @@ type Pusher struct {
 	store  *history.Store
 	config Config
 	turns  turns
+	homes  *homes
 }
 
 // New returns a Pusher.
@@ -136,12 +138,15 @@ func (s *Pusher) Push(ctx context.Context, req Request) []Result {
 	watch := startWatch()
 	if len(updates) == 1 && req.Buffered {
 		defer p.screenInTurn(ctx, updates[0])()
+		watch.lap(stageScreen)
+		s.homes.try(ctx, p, updates[0])
 	} else {
 		p.screen(ctx, updates)
+		watch.lap(stageScreen)
 	}
-	watch.lap(stageScreen)
 
 	if open := unsettled(updates); len(open) > 0 {
+		watch = startWatch()
 		err := p.receive(ctx, open)
 		watch.lap(stageReceive)
 		if err == nil {
@@ -208,16 +213,20 @@ func (p *push) apply(ctx context.Context, u *update) {
 	reader := p.store.NewReader(p.Repo)
 	for builds := 1; !u.settled; builds++ {
 		err := p.publish(ctx, reader, u)
-		gone := errors.Is(err, packstore.ErrGone) || errors.Is(err, ledger.ErrOutdated)
-		if !gone && !errors.Is(err, ledger.ErrMoved) {
-			u.settle(err)
-			return
-		}
-		if gone {
+		if errors.Is(err, packstore.ErrGone) || errors.Is(err, ledger.ErrOutdated) {
 			reader.Restart()
 		}
-		if p.screen(ctx, []*update{u}); !u.settled && builds == maxBuilds {
+		if p.conclude(ctx, u, err); !u.settled && builds == maxBuilds {
 			u.settle(err)
 		}
+	}
+}
+
+// conclude settles an update with the outcome of publishing it, unless another try may do better.
+func (p *push) conclude(ctx context.Context, u *update, err error) {
+	if errors.Is(err, packstore.ErrGone) || errors.Is(err, ledger.ErrOutdated) || errors.Is(err, ledger.ErrMoved) {
+		p.screen(ctx, []*update{u})
+	} else {
+		u.settle(err)
 	}
 }

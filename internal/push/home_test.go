@@ -1,0 +1,81 @@
+package push_test
+
+import (
+	"bytes"
+	"net"
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/push"
+	. "coppice.dev/coppice/internal/push/pushtest"
+	"coppice.dev/coppice/internal/rpc"
+)
+
+// onlyGateway is a catalog in which one node is the home of every branch.
+type onlyGateway struct {
+	*Cluster
+	addr string
+}
+
+func (g onlyGateway) State() *cluster.State {
+	state := g.Cluster.State()
+	state.Nodes = map[cluster.NodeID]cluster.Node{1: {ID: 1, Addr: g.addr, Roles: cluster.RoleGateway}}
+	return state
+}
+
+// connect makes one gateway the home of another's pushes, and returns the function that stops it.
+func connect(t *testing.T, gateway, home *Cluster) (stop func()) {
+	credentials, err := rpc.NewCredentials("a secret for this test")
+	if err != nil {
+		t.Fatal(err)
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	addr, server, client := listener.Addr().String(), rpc.NewServer(credentials), rpc.NewClient(credentials, "", nil)
+	go server.Serve(listener)
+	t.Cleanup(client.Close)
+	t.Cleanup(server.Close)
+	home.Pusher.UseHomes(onlyGateway{home, addr}, client, server, addr)
+	gateway.Pusher.UseHomes(onlyGateway{home, addr}, client, rpc.NewServer(credentials), "")
+	return server.Close
+}
+
+func pushBuffer(t *testing.T, c *Cluster, tip object.ID, pack []byte) error {
+	req := c.Request(topic, c.Record(topic).Tip, tip, nil)
+	req.Pack = bytes.NewBuffer(pack)
+	return c.Pusher.Push(t.Context(), req)[0].Err
+}
+
+func TestAGatewayTouchesNoPackOfAPushThatItsHomeBuilds(t *testing.T) {
+	home, git, tip := start(t)
+	blind := home.Gateway(home.Refs, packstore.NewMemory())
+	connect(t, blind, home)
+	for range 3 {
+		next := edits(git, tip, "src/a", 2)
+		// The gateway cannot read trunk, so a try fails only if the home was too slow to be waited for.
+		for tries := 1; pushBuffer(t, blind, next, git.Pack(next, tip)) != nil; tries++ {
+			if tries == 50 {
+				t.Fatal("the home never built the push")
+			}
+		}
+		tip = next
+	}
+	home.Check(git, topic)
+}
+
+func TestAGatewayBuildsWhatItsHomeCannot(t *testing.T) {
+	home, git, first := start(t)
+	gateway := home.Gateway(home.Refs, home.Packs)
+	stop := connect(t, gateway, home)
+	tip := edits(git, first, "src/a", 1)
+	wantRefusal(t, pushBuffer(t, gateway, tip, git.PackOf(tip)), push.Incomplete)
+	stop()
+	if err := pushBuffer(t, gateway, tip, git.Pack(tip, first)); err != nil {
+		t.Fatal(err)
+	}
+	home.Check(git, topic)
+}
