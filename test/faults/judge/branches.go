@@ -108,6 +108,7 @@ func (j *judge) search(f *family) string {
 	if len(f.refs) > maxFamilyRefs {
 		return "refs exist that no one pushed: " + strings.Join(f.refs, " ")
 	}
+	f.ops = j.prune(f.ops)
 	const end = math.MaxInt64
 	history := []porcupine.Operation{{Input: (*record.Op)(nil), Call: end - 1, Return: end}}
 	for _, op := range f.ops {

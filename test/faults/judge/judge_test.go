@@ -27,6 +27,7 @@ var histories = []struct{ name, want, ops string }{
 	{"a client that was not shown a branch extends it", "", `push x - a ok; push x - ab ok`},
 	{"a client that was not shown a branch overwrites it", "linearizable", `push x - a ok; push x - b ok`},
 	{"a stale read", "linearizable", `push x - a ok; push x a ab ok; read x - a ok`},
+	{"a stale read beside a fresh one", "linearizable", `push x - a ok; push x a ab ok; read x - a ok; &read x - ab ok`},
 	{"a branch goes back", "linearizable", `push x - a ok; push x a ab unknown; read x - ab ok; read x - a ok`},
 	{"two winners", "linearizable", `push x - a ok; push x a ab ok; &push x a ac ok`},
 	{"a fresh push is called stale", "linearizable", `push x - a ok; push x a ab stale`},
