@@ -35,8 +35,9 @@ const (
 	maxLearners      = 5
 	// walSegmentBytes is allocated twice over, in advance, by each member.
 	walSegmentBytes = 16 << 20
-	// catchUpEntries is how far a member may fall behind before it needs a whole copy.
-	catchUpEntries = 20_000
+	// catchUpEntries is how far a member may fall behind before it needs a whole copy. They are
+	// all in memory, and one entry of a busy shard holds hundreds of swaps.
+	catchUpEntries = 5000
 )
 
 func init() { wal.SegmentSizeBytes = walSegmentBytes }
