@@ -152,9 +152,13 @@ func (r *replica) walkKeys(ctx context.Context, visit func([]*mvccpb.KeyValue) e
 			return err
 		}
 		var keys []*mvccpb.KeyValue
-		err = r.look(lengthy, 0, func(v view) (err error) {
-			keys, err = v.keys(rest, maxPageEntries)
-			return err
+		err = r.look(lengthy, 0, func(v view) error {
+			for found, err := range v.walk(rest, false) {
+				if keys = append(keys, found); err != nil || len(keys) == maxPageEntries {
+					return err
+				}
+			}
+			return nil
 		})
 		if done(); err == nil {
 			err = visit(keys)

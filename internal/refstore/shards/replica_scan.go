@@ -16,24 +16,32 @@ func (v view) scan(req *scanRequest) (*page, error) {
 	if p.slots == (slotSet{}) {
 		p.slots = v.table.owned
 	}
-	keys, err := v.keys(req.span, req.limit+1)
-	if err != nil {
-		return nil, err
-	}
-	bytes := 0
-	for i, found := range keys {
-		if i == req.limit || bytes >= pageBytes {
+	// Values come cheaper with their keys, unless most of the keys are not wanted.
+	withValues := 2*p.slots.len() > v.table.owned.len()
+	seen, bytes := 0, 0
+	for found, err := range v.walk(req.span, withValues) {
+		if err != nil {
+			return nil, err
+		}
+		if seen++; seen > req.limit || bytes >= pageBytes {
 			p.next = found.Key
 			break
 		}
-		if key, ok := decodeKey(found.Key); ok && p.slots.has(key.Slot()) {
-			e, _, err := v.entry(key)
-			if err != nil {
-				return nil, err
-			}
-			e = e.Head(req.headBytes)
-			p.entries, bytes = append(p.entries, e), bytes+len(key.Name)+len(e.Value)
+		key, ok := decodeKey(found.Key)
+		if !ok || !p.slots.has(key.Slot()) {
+			continue
 		}
+		e := refstore.Entry{Key: key}
+		if withValues {
+			e.Version, e.Value, err = decodeValue(found.Key, found.Value, found.ModRevision)
+		} else {
+			e, _, err = v.entry(key)
+		}
+		if err != nil {
+			return nil, err
+		}
+		e = e.Head(req.headBytes)
+		p.entries, bytes = append(p.entries, e), bytes+len(key.Name)+len(e.Value)
 	}
 	return p, nil
 }

@@ -18,8 +18,9 @@ const (
 
 	// History is how long a shard keeps its changes, at least. A watcher must come back within it.
 	History = 3 * time.Minute
-	// compactInterval spaces compactions, each of which reads every key.
-	compactInterval = 90 * time.Second
+	// A compaction reads every key. So it waits for the database to grow by a third, within these bounds.
+	minCompactInterval = time.Minute
+	maxCompactInterval = 15 * time.Minute
 	// maxHistory is how long a scan may hold compaction back (I7).
 	maxHistory = 30 * time.Minute
 
@@ -48,7 +49,7 @@ func (r *replica) keepUp(ctx context.Context) {
 		}
 		setGauges(r, slots)
 		now := time.Now()
-		past.note(now, rev)
+		past.note(now, rev, r.etcd.Backend().SizeInUse())
 		err = r.checkQuota(ctx)
 		if r.leads() {
 			err = errors.Join(err, r.compact(ctx, past.due(now, r.pins.oldest())))
@@ -65,6 +66,8 @@ func (r *replica) keepUp(ctx context.Context) {
 type history struct {
 	samples   []sample
 	compacted sample
+	// used is the database's bytes in use, and leastUsed the fewest since the last compaction.
+	used, leastUsed int64
 }
 
 type sample struct {
@@ -72,8 +75,9 @@ type sample struct {
 	rev int64
 }
 
-func (h *history) note(now time.Time, rev int64) {
+func (h *history) note(now time.Time, rev, used int64) {
 	h.samples = append(h.samples, sample{now, rev})
+	h.used, h.leastUsed = used, min(h.leastUsed, used)
 	for now.Sub(h.samples[0].at) > maxHistory {
 		h.samples = h.samples[1:]
 	}
@@ -81,20 +85,21 @@ func (h *history) note(now time.Time, rev int64) {
 
 // due returns the revision to compact to now, or zero. It keeps pinned, unless that is too old.
 func (h *history) due(now time.Time, pinned int64) int64 {
-	if now.Sub(h.compacted.at) < compactInterval {
+	rested, grown := now.Sub(h.compacted.at), h.used > h.leastUsed/3*4
+	if rested < minCompactInterval || rested < maxCompactInterval && !grown {
 		return 0
 	}
 	var rev int64
 	for i, s := range h.samples {
 		age := now.Sub(s.at)
-		if age >= History && (s.rev <= pinned || i == 0 && age > maxHistory-compactInterval) {
+		if age >= History && (s.rev <= pinned || i == 0 && age > maxHistory-minCompactInterval) {
 			rev = s.rev
 		}
 	}
 	if rev <= h.compacted.rev {
 		return 0
 	}
-	h.compacted = sample{now, rev}
+	h.compacted, h.leastUsed = sample{now, rev}, h.used
 	return rev
 }
 

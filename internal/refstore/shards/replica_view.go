@@ -3,6 +3,8 @@ package shards
 import (
 	"context"
 	"fmt"
+	"iter"
+	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/pkg/v3/traceutil"
@@ -91,23 +93,35 @@ func (r *replica) tableAt(v view) (*table, error) {
 // at returns the same view at an earlier revision, for reading keys alone.
 func (v view) at(rev int64) view { return view{txn: v.txn, rev: rev} }
 
-// keys returns the first keys of a span, without their values.
-func (v view) keys(s span, limit int) ([]*mvccpb.KeyValue, error) {
-	options := mvcc.RangeOptions{Rev: v.rev, Limit: int64(limit), FastKeysOnly: true}
-	found, err := v.txn.Range(context.Background(), s.start, s.end, options)
-	if err != nil {
-		return nil, err
+// walk yields the keys of a span. It takes a few at a time, because etcd's index is locked meanwhile.
+func (v view) walk(s span, withValues bool) iter.Seq2[*mvccpb.KeyValue, error] {
+	return func(yield func(*mvccpb.KeyValue, error) bool) {
+		for options := (mvcc.RangeOptions{Rev: v.rev, Limit: 16, FastKeysOnly: !withValues}); ; options.Limit = 128 {
+			found, err := v.txn.Range(context.Background(), s.start, s.end, options)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, kv := range found.KVs {
+				if !yield(kv, nil) {
+					return
+				}
+			}
+			if len(found.KVs) < int(options.Limit) {
+				return
+			}
+			s.start = append(slices.Clip(found.KVs[len(found.KVs)-1].Key), 0)
+		}
 	}
-	return found.KVs, nil
 }
 
 // modified returns the revision that last wrote a key, or zero if the key is absent.
 func (v view) modified(key []byte) (int64, error) {
-	found, err := v.keys(span{start: key}, 1)
-	if len(found) == 0 {
+	found, err := v.txn.Range(context.Background(), key, nil, mvcc.RangeOptions{Rev: v.rev, FastKeysOnly: true})
+	if err != nil || len(found.KVs) == 0 {
 		return 0, err
 	}
-	return found[0].ModRevision, nil
+	return found.KVs[0].ModRevision, nil
 }
 
 // get returns a key's stored value and the revision that wrote it, or zero if the key is absent.

@@ -11,23 +11,29 @@ import (
 	"coppice.dev/coppice/internal/refstore"
 )
 
-func TestCompactionKeepsHistoryAndHonoursPinsForAWhile(t *testing.T) {
-	for _, pinned := range []int64{math.MaxInt64, 100} {
+func TestCompactionKeepsHistoryAndCostsInProportionToChurn(t *testing.T) {
+	for name, c := range map[string]struct {
+		live, pinned int64
+		mostKept     time.Duration
+		most         int
+	}{
+		"small":  {0, math.MaxInt64, History + 2*minCompactInterval, 60},
+		"large":  {1e6, math.MaxInt64, History + maxCompactInterval, 4},
+		"pinned": {0, 100, maxHistory + maxCompactInterval, 60},
+	} {
 		var past history
-		var compacted int64
-		// The shard is at revision n after n seconds.
+		compacted, compactions := int64(0), 0
+		// The shard is at revision n after n seconds, and each revision takes a byte.
 		for rev := int64(5); rev < 3600; rev += 5 {
 			now := time.Unix(1e9+rev, 0)
-			past.note(now, rev)
-			compacted = max(compacted, past.due(now, pinned))
-			kept := time.Duration(rev-compacted) * time.Second
-			most := History + compactInterval
-			if pinned < rev {
-				most = maxHistory + compactInterval
+			past.note(now, rev, c.live+rev-compacted)
+			if due := past.due(now, c.pinned); due > 0 {
+				compacted, compactions = due, compactions+1
 			}
-			unpinned := compacted > pinned && time.Duration(rev-pinned)*time.Second < maxHistory-compactInterval
-			if compacted > 0 && kept < History || kept > most || unpinned {
-				t.Fatalf("with %d pinned, the shard at %d is compacted to %d", pinned, rev, compacted)
+			kept := time.Duration(rev-compacted) * time.Second
+			unpinned := compacted > c.pinned && time.Duration(rev-c.pinned)*time.Second < maxHistory-minCompactInterval
+			if compacted > 0 && kept < History || kept > c.mostKept || unpinned || compactions > c.most {
+				t.Fatalf("%s: the shard at %d is compacted to %d, after %d compactions", name, rev, compacted, compactions)
 			}
 		}
 	}
