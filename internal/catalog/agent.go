@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"coppice.dev/coppice/internal/auth"
@@ -58,6 +59,8 @@ type Agent struct {
 	leader   *leader
 	// cachedID is who this node was when it last ran, or zero.
 	cachedID cluster.NodeID
+	// newID is the last ID that this node proposed for itself.
+	newID atomic.Uint32
 }
 
 // Open loads the cached copy, and answers other nodes from now on. It makes no network call.
@@ -154,6 +157,12 @@ func (a *Agent) plan(state *cluster.State, g quorum.Group) quorum.Plan {
 // Self returns this node as the copy has it, or false if it is not there.
 func (a *Agent) Self() (cluster.Node, bool) { return nodeNamed(a.State(), a.cfg.Self.Name) }
 
+// Newcomer reports whether this node was never in the cluster before this process started.
+func (a *Agent) Newcomer() bool {
+	self, ok := a.Self()
+	return ok && uint32(self.ID) == a.newID.Load()
+}
+
 // Behind returns the groups that this node should serve, and does not yet.
 func (a *Agent) Behind() (behind []quorum.Group) {
 	state := a.State()
@@ -211,6 +220,7 @@ func (a *Agent) enrol(s *cluster.State) error {
 	if self.ID == 0 {
 		s.LastNode++
 		self.ID = s.LastNode
+		a.newID.Store(uint32(self.ID))
 	}
 	s.Nodes[self.ID] = self
 	s.Grace, s.ReplaceAfter = cmp.Or(a.cfg.Grace, s.Grace), cmp.Or(a.cfg.ReplaceAfter, s.ReplaceAfter)

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -34,6 +36,12 @@ type process struct {
 func (p *process) logPath() string { return p.Dir + ".log" }
 
 func (p *process) start() error {
+	// Otherwise another cluster's node could be taken for this one, in the moment before it fails.
+	listener, err := net.Listen("tcp", strings.TrimPrefix(p.URL, "http://"))
+	if err != nil {
+		return fmt.Errorf("%w; stop what is using it, or choose another --port", err)
+	}
+	listener.Close()
 	log, err := os.OpenFile(p.logPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err

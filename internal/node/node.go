@@ -55,6 +55,9 @@ type node struct {
 	reflog    *reflog.Log
 	history   *history.Store
 
+	// wiped means that the pack store had to be made afresh.
+	wiped bool
+
 	front  *front
 	joined chan struct{}
 	ready  atomic.Bool
@@ -74,7 +77,7 @@ func Run(ctx context.Context, cfg *Config) error {
 	for _, step := range []func(context.Context) error{
 		n.lock, n.listen, n.connect, n.startCatalog, n.startRefs, n.join,
 		n.openBucket, n.startPacks, n.startHistory, n.startController, n.startWorker,
-		n.awaitCatalog, n.startGateway, n.awaitReady, n.serve,
+		n.awaitCatalog, n.startGateway, n.awaitGroups, n.refill, n.serve,
 	} {
 		if err := step(life); err != nil {
 			fail(err)
@@ -205,9 +208,9 @@ func (n *node) awaitCatalog(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// awaitReady waits until pushes can be served, and every member on this node has caught up. So a
+// awaitGroups waits until pushes can be served, and every member on this node has caught up. So a
 // rolling restart that waits for each node to be ready never costs a group its quorum.
-func (n *node) awaitReady(ctx context.Context) error {
+func (n *node) awaitGroups(ctx context.Context) error {
 	for !hasShards(n.catalog.State()) || len(n.catalog.Behind()) > 0 {
 		select {
 		case <-time.After(readyPoll):
@@ -215,8 +218,6 @@ func (n *node) awaitReady(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
-	n.ready.Store(true)
-	slog.Info("ready", "id", n.self, "url", n.cfg.PublicURL)
 	return nil
 }
 
@@ -224,8 +225,10 @@ func hasShards(s *cluster.State) bool {
 	return !slices.ContainsFunc(s.Owners[:], func(id cluster.ShardID) bool { return !s.Shards[id].Founded })
 }
 
-// serve returns when the node should stop.
+// serve says that the node is ready, and returns when the node should stop.
 func (n *node) serve(ctx context.Context) error {
+	n.ready.Store(true)
+	slog.Info("ready", "id", n.self, "url", n.cfg.PublicURL)
 	for {
 		changed := n.catalog.Changed()
 		if _, ok := n.catalog.State().Nodes[n.self]; !ok {

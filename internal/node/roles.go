@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"os"
 	"path"
 	"sync"
 
@@ -57,6 +58,8 @@ func (n *node) startPacks(context.Context) error {
 	n.packNodes = nodes.NewClient(n.client, n.catalog, n.self)
 	n.hints = hint.NewClient(n.client, n.catalog, n.self)
 	if n.cfg.Roles.Has(cluster.RolePacks) {
+		_, err := os.Stat(n.path("packs"))
+		n.wiped = err != nil
 		disk, err := nodes.OpenDisk(n.path("packs"), hint.Merger)
 		if err != nil {
 			return fmt.Errorf("opening the pack store: %w", err)

@@ -168,3 +168,16 @@ func TestABackupTakenUnderLoadIsRestored(t *testing.T) {
 	}
 	s.startWriters()()
 }
+
+// Waiting for each node to be ready is all the care that replacing every disk takes.
+func TestEveryDiskIsReplacedInTurn(t *testing.T) {
+	s := open(t)
+	s.startWriters()()
+	for _, n := range s.Nodes {
+		s.must(n.Kill())
+		s.must(os.RemoveAll(n.Dir))
+		s.restart(n)
+	}
+	s.checkBranches()
+	s.coppice("fsck", devcluster.Repo)
+}

@@ -1,0 +1,46 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/maintain"
+)
+
+const (
+	// refillBudget is how long a node that still has its disk looks for packs that it missed. That
+	// takes a scan of every record, which a large cluster cannot afford at each restart.
+	refillBudget = 10 * time.Second
+	// refillPatience is how long it waits for a shard or a node that is down, as when all start at once.
+	refillPatience = 3 * time.Second
+	refillPause    = 200 * time.Millisecond
+)
+
+// refill gets back the packs that this node should have, so that once it is ready, another's disk can go.
+func (n *node) refill(life context.Context) error {
+	if !n.cfg.Roles.Has(cluster.RolePacks) || n.catalog.Newcomer() {
+		return nil
+	}
+	ctx := life
+	if !n.wiped {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(life, refillBudget)
+		defer cancel()
+	}
+	for progressed := time.Now(); ; time.Sleep(refillPause) {
+		copied, err := maintain.Refill(ctx, n.refs, n.catalog.State(), n.packNodes, n.self)
+		if copied > 0 {
+			progressed = time.Now()
+			slog.Info("fetched packs that this node lacked", "count", copied)
+		}
+		if err == nil || life.Err() != nil {
+			return life.Err()
+		}
+		if ctx.Err() != nil || time.Since(progressed) > refillPatience {
+			slog.Info("leaving any packs that this node still lacks to the workers", "reason", err)
+			return nil
+		}
+	}
+}
