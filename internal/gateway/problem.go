@@ -69,6 +69,12 @@ func problemFrom(err error) *Problem {
 		return errOverloaded
 	case errors.Is(err, context.Canceled):
 		return Problemf(statusClientGone, "the request was abandoned")
+	case errors.Is(err, packstore.ErrFull):
+		return Problemf(http.StatusInsufficientStorage,
+			"the server's disks are nearly full, and nothing was changed; ask its operator to add space")
+	case errors.Is(err, packstore.ErrBucket):
+		return Problemf(http.StatusServiceUnavailable,
+			"the bucket that holds this history cannot be reached, and nothing was changed; try again shortly")
 	case errors.Is(err, refstore.ErrUnavailable), errors.Is(err, packstore.ErrUnavailable),
 		errors.Is(err, context.DeadlineExceeded):
 		return Problemf(http.StatusServiceUnavailable,

@@ -10,8 +10,7 @@ import (
 )
 
 // Merger must be the merge operator of a Server's Pebble. It lets a hint be written without reading
-// its set, and has Pebble's own compactions trim sets and drop what has expired. Its name versions
-// the encoding, since Pebble refuses to open under another.
+// its set, and has Pebble's own compactions trim sets and drop what has expired.
 var Merger = &pebble.Merger{
 	Name: "coppice.hints.1",
 	Merge: func(_, value []byte) (pebble.ValueMerger, error) {

@@ -16,7 +16,11 @@ const (
 
 func (s *Server) keepSweeping(ctx context.Context) {
 	for pause(ctx, sweepEvery) {
-		for on := range shelf(shelves) {
+		occupied, err := s.sets.occupied()
+		if err != nil {
+			slog.Warn("cannot look for expired hints", "error", err)
+		}
+		for _, on := range occupied {
 			seen, err := s.sets.sweep(on)
 			if err != nil {
 				slog.Warn("cannot drop expired hints", "error", err)

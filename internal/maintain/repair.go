@@ -9,7 +9,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/line"
-	"coppice.dev/coppice/internal/packstore/nodes"
+	"coppice.dev/coppice/internal/packstore"
 )
 
 // repair is a pack that is short of copies.
@@ -55,7 +55,7 @@ func (w *Worker) repair(ctx context.Context, fix repair) error {
 	var failure error
 	for _, id := range fix.lacking {
 		err := w.Disks.CopyTo(ctx, id, fix.pack.Location)
-		if errors.Is(err, nodes.ErrFull) {
+		if errors.Is(err, packstore.ErrFull) {
 			fix.departing = append(fix.departing, id)
 		}
 		failure = errors.Join(failure, err)

@@ -24,6 +24,12 @@ var ErrDamaged = errors.New("copy of pack is damaged")
 // ErrUnavailable means that too few of the places that keep packs are working. Trying later may help.
 var ErrUnavailable = errors.New("pack storage is unavailable")
 
+// ErrUnavailable comes with one of these when the cause is something that a user can be told.
+var (
+	ErrFull   = errors.New("disks are nearly full; add space or pack nodes")
+	ErrBucket = errors.New("the bucket failed")
+)
+
 // Location is all that is needed to read a pack.
 type Location struct {
 	Name Name

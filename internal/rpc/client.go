@@ -10,7 +10,7 @@ import (
 
 const (
 	// maxPeers bounds the peers with open connections. Past it, the longest idle one is dropped.
-	maxPeers = 512
+	maxPeers = 1024
 	// bulkBytes is the size from which a request takes the bulk lane unasked.
 	bulkBytes = 256 << 10
 )

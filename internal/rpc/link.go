@@ -5,8 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
-	"os"
-	"runtime"
 	"sync"
 )
 
@@ -16,8 +14,6 @@ const (
 	// socketBufferBytes is the most that one system call reads. One may write four times as much.
 	socketBufferBytes = 64 << 10
 )
-
-var yield = os.Getenv("TRY_YIELD") != ""
 
 // buffers holds write buffers, so that an idle connection needs none.
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -42,7 +38,7 @@ type link struct {
 func newLink(
 	ctx context.Context, conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config,
 ) (*link, error) {
-	s := &socket{Conn: conn, in: bufio.NewReaderSize(conn, socketBufferBytes)}
+	s := &socket{Conn: conn, in: bufio.NewReader(conn)}
 	l := &link{socket: s, tls: side(s, config), wake: make(chan struct{}, 1)}
 	if err := l.tls.HandshakeContext(ctx); err != nil {
 		conn.Close()
@@ -113,9 +109,6 @@ func (l *link) writeQueued() {
 		case <-l.dead.Done():
 			return
 		}
-		if yield {
-			runtime.Gosched()
-		}
 		l.mu.Lock()
 		batch := l.queue
 		l.queue = nil
@@ -148,7 +141,13 @@ type socket struct {
 	held *[]byte // nil unless writes are being gathered
 }
 
-func (s *socket) Read(p []byte) (int, error) { return s.in.Read(p) }
+// Read starts with a small buffer, which is all that most of a large cluster's connections need.
+func (s *socket) Read(p []byte) (int, error) {
+	if len(p) > s.in.Size() && s.in.Size() < socketBufferBytes && s.in.Buffered() == 0 {
+		s.in = bufio.NewReaderSize(s.Conn, socketBufferBytes)
+	}
+	return s.in.Read(p)
+}
 
 func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()

@@ -34,7 +34,6 @@ type Client struct {
 type load struct {
 	// backlog is the bytes of small packs that the node has yet to confirm.
 	backlog   atomic.Int64
-	outbox    outbox
 	shunnedAt atomic.Pointer[time.Time]
 }
 
@@ -76,7 +75,7 @@ func (c *Client) call(ctx context.Context, node cluster.Node, m rpc.Method, req 
 
 // learn is blame, and remembers a node that is full.
 func (c *Client) learn(node cluster.Node, err error) error {
-	if errors.Is(err, ErrFull) {
+	if errors.Is(err, packstore.ErrFull) {
 		c.load(node.ID).shun()
 	}
 	return blame(node, err)

@@ -2,6 +2,7 @@ package nodes
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -20,7 +21,7 @@ func (d *Disk) put(name packstore.Name, size int64, sealed []byte) error {
 		return fmt.Errorf("%s is not a small pack of %d bytes", name, size)
 	}
 	if d.full.Load() {
-		return ErrFull
+		return packstore.ErrFull
 	}
 	batch := d.db.NewBatch()
 	defer batch.Close()
@@ -33,56 +34,65 @@ func (d *Disk) put(name packstore.Name, size int64, sealed []byte) error {
 	return nil
 }
 
-// read returns sealed blocks that it has checked.
-func (d *Disk) read(name packstore.Name, first int64, count int) ([]byte, error) {
-	sealed, err := d.readSmall(name, first, count)
-	if errors.Is(err, pebble.ErrNotFound) {
-		sealed, err = d.readLarge(name, first, count)
-	}
-	if err == nil {
-		_, err = packstore.Unseal(name, first, sealed)
-	}
+// read returns sealed blocks that it has checked. The reader knows the pack's size, and so where it
+// would be, which spares a look at the index.
+func (d *Disk) read(want Copy, first int64, count int) ([]byte, error) {
+	sealed, err := d.readBytes(want, first, count)
 	if err == nil || !isDamage(err) {
 		return sealed, err
 	}
-	// The same errors come of a copy that is deleted while it is read.
-	if _, statErr := d.stat(name); statErr != nil {
-		return nil, statErr
+	// The same errors come of a copy that is absent, or that came or went while it was read.
+	if c, err := d.stat(want.Name); err != nil {
+		return nil, err
+	} else if c.Size != want.Size {
+		return nil, fmt.Errorf("%s has %d bytes, and not %d", c.Name, c.Size, want.Size)
 	}
-	d.markDamaged(name, err)
+	if sealed, err = d.readBytes(want, first, count); err == nil || !isDamage(err) {
+		return sealed, err
+	}
+	if !d.markDamaged(want.Name, err) {
+		return nil, fmt.Errorf("%s: %w", want.Name, packstore.ErrGone)
+	}
 	return nil, fmt.Errorf("%w: %w", packstore.ErrDamaged, err)
 }
 
 func isDamage(err error) bool {
-	return errors.Is(err, packstore.ErrDamaged) || pebble.IsCorruptionError(err) ||
-		errors.Is(err, pebble.ErrNotFound) ||
+	return errors.Is(err, packstore.ErrDamaged) || errors.Is(err, pebble.ErrNotFound) ||
+		pebble.IsCorruptionError(err) ||
 		errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO)
 }
 
-func (d *Disk) readSmall(name packstore.Name, first int64, count int) ([]byte, error) {
+func (d *Disk) readBytes(c Copy, first int64, count int) (sealed []byte, err error) {
+	start, end := sealedSpan(packstore.SealedSize(c.Size), first, count)
+	if c.small() {
+		sealed, err = d.readSmall(c.Name, start, end)
+	} else {
+		sealed, err = d.readLarge(c.Name, start, end)
+	}
+	if err == nil {
+		_, err = packstore.Unseal(c.Name, first, sealed)
+	}
+	return sealed, err
+}
+
+func (d *Disk) readSmall(name packstore.Name, start, end int64) ([]byte, error) {
 	sealed, closer, err := d.db.Get(dataKey(name))
 	if err != nil {
 		return nil, err
 	}
-	start, end := sealedSpan(int64(len(sealed)), first, count)
-	// Pebble reports a corrupt blob as an empty value, and gives the reason only here.
+	if int64(len(sealed)) < end {
+		// Pebble reports a corrupt blob as an empty value, and gives the reason only on closing.
+		return nil, cmp.Or(closer.Close(), io.EOF)
+	}
 	return bytes.Clone(sealed[start:end]), closer.Close()
 }
 
-func (d *Disk) readLarge(name packstore.Name, first int64, count int) ([]byte, error) {
-	c, err := d.stat(name)
-	if err != nil {
-		return nil, err
-	}
-	if c.small() { // It has arrived since it was first looked for.
-		return d.readSmall(name, first, count)
-	}
+func (d *Disk) readLarge(name packstore.Name, start, end int64) ([]byte, error) {
 	f, err := os.Open(d.filePath(name))
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
-	start, end := sealedSpan(packstore.SealedSize(c.Size), first, count)
 	sealed := make([]byte, end-start)
 	_, err = f.ReadAt(sealed, start)
 	return sealed, err

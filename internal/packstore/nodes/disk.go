@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
@@ -14,9 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 )
-
-// format names the layout below. A newer one is refused.
-const format = "coppice pack store 1\n"
 
 // What a Disk's folder holds.
 const (
@@ -30,8 +25,9 @@ const (
 // Disk is one node's copies of packs. It looks after itself: it scrubs them, gives the space of
 // deleted ones back, and removes abandoned uploads.
 type Disk struct {
-	dir string
-	db  *pebble.DB
+	dir  string
+	lock *pebble.Lock
+	db   *pebble.DB
 
 	// changing is held to replace, mark or delete a copy. A first write needs no lock.
 	changing sync.Mutex
@@ -39,7 +35,9 @@ type Disk struct {
 	bytes    atomic.Int64
 	garbage  garbage
 	full     atomic.Bool
-	corrupt  chan pebble.DataCorruptionInfo
+	// corrupt has a table that failed its checksums, and suspect a reason to scrub now.
+	corrupt chan pebble.DataCorruptionInfo
+	suspect chan struct{}
 
 	stop   context.CancelFunc
 	chores sync.WaitGroup
@@ -48,14 +46,11 @@ type Disk struct {
 // OpenDisk opens or creates a Disk. Its Pebble is shared with hints, so that one fsync serves both;
 // merger is theirs, or nil.
 func OpenDisk(dir string, merger *pebble.Merger) (*Disk, error) {
-	d := &Disk{dir: dir, corrupt: make(chan pebble.DataCorruptionInfo, 1)}
-	if err := d.prepare(); err != nil {
+	d := &Disk{dir: dir, corrupt: make(chan pebble.DataCorruptionInfo, 1), suspect: make(chan struct{}, 1)}
+	if err := d.open(merger); err != nil {
 		return nil, fmt.Errorf("opening the pack store in %s: %w", dir, err)
 	}
-	if err := d.openPebble(merger); err != nil {
-		return nil, fmt.Errorf("opening the pack store in %s: %w", dir, err)
-	}
-	// Uploads are swept only now, under Pebble's lock on the folder.
+	// Uploads are swept only now, under the lock on the folder.
 	d.sweepUploads(0)
 	d.checkSpace()
 
@@ -67,6 +62,7 @@ func OpenDisk(dir string, merger *pebble.Merger) (*Disk, error) {
 	d.every(ctx, uploadIdleLimit/4, func() { d.sweepUploads(uploadIdleLimit) })
 	d.every(ctx, reclaimEvery, func() { d.reclaim(ctx) })
 	d.chores.Go(func() { d.keepScrubbed(ctx) })
+	d.chores.Go(func() { d.containCorruption(ctx) })
 	return d, nil
 }
 
@@ -77,48 +73,10 @@ func (d *Disk) DB() *pebble.DB { return d.db }
 func (d *Disk) Close() error {
 	d.stop()
 	d.chores.Wait()
-	return d.db.Close()
+	return errors.Join(d.db.Close(), d.lock.Close())
 }
 
 func (d *Disk) path(elems ...string) string { return filepath.Join(d.dir, filepath.Join(elems...)) }
-
-func (d *Disk) prepare() error {
-	found, err := os.ReadFile(d.path(formatFile))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if len(found) > 0 && string(found) != format {
-		return fmt.Errorf("its format is %q, and this binary knows only %q; upgrade Coppice", found, format)
-	}
-	for _, dir := range []string{pebbleDir, filesDir, uploadsDir} {
-		if err := os.MkdirAll(d.path(dir), 0o700); err != nil {
-			return err
-		}
-	}
-	if len(found) > 0 {
-		return nil
-	}
-	return errors.Join(
-		os.WriteFile(d.path(formatFile), []byte(format), 0o600),
-		syncPath(d.path(formatFile)), syncPath(d.dir), syncPath(filepath.Dir(d.dir)),
-	)
-}
-
-// openPebble treats a Pebble that is corrupt as a lost disk, which repair knows how to refill.
-func (d *Disk) openPebble(merger *pebble.Merger) (err error) {
-	if d.db, err = pebble.Open(d.path(pebbleDir), d.pebbleOptions(merger)); !pebble.IsCorruptionError(err) {
-		return err
-	}
-	slog.Error("the pack store is corrupt; starting empty, to be refilled from other nodes",
-		"kept_in", d.path(corruptDir), "error", err)
-	if err := errors.Join(
-		os.RemoveAll(d.path(corruptDir)), os.Rename(d.path(pebbleDir), d.path(corruptDir)),
-	); err != nil {
-		return err
-	}
-	d.db, err = pebble.Open(d.path(pebbleDir), d.pebbleOptions(merger))
-	return err
-}
 
 func (d *Disk) every(ctx context.Context, period time.Duration, chore func()) {
 	d.chores.Go(func() {

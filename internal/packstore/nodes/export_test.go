@@ -9,4 +9,6 @@ func (d *Disk) Fill() {
 	d.full.Store(true)
 }
 
+var FormatLine = formatLine
+
 func (d *Disk) SweepUploads(idle time.Duration) { d.sweepUploads(idle) }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -17,11 +18,14 @@ const (
 	// separateFromBytes is the size from which a pack goes to a blob file, which compactions of the
 	// tree leave alone.
 	separateFromBytes = 512
+	// minSyncInterval gathers the packs and hints of a busy node into fewer fsyncs.
+	minSyncInterval = 500 * time.Microsecond
 )
 
 func (d *Disk) pebbleOptions(merger *pebble.Merger) *pebble.Options {
 	o := &pebble.Options{
 		FormatMajorVersion:          pebble.FormatValueSeparation,
+		FS:                          blobChecker{vfs.Default, d},
 		Merger:                      merger,
 		Logger:                      pebbleLog{},
 		EventListener:               &pebble.EventListener{DataCorruption: d.noteCorruption},
@@ -31,12 +35,10 @@ func (d *Disk) pebbleOptions(merger *pebble.Merger) *pebble.Options {
 		CacheSize:             blockCacheBytes + 2*memTableBytes,
 		L0CompactionThreshold: 4,
 		L0StopWritesThreshold: 1000,
+		WALMinSyncInterval:    func() time.Duration { return minSyncInterval },
 	}
-	if interval, err := time.ParseDuration(os.Getenv("TRY_SYNC_INTERVAL")); err == nil {
-		o.WALMinSyncInterval = func() time.Duration { return interval }
-	}
-	if os.Getenv("TRY_INLINE") != "" {
-		defer func() { o.Experimental.ValueSeparationPolicy = nil }()
+	if n, err := strconv.Atoi(os.Getenv("TRY_L0")); err == nil {
+		o.L0CompactionThreshold = n
 	}
 	if n, err := strconv.Atoi(os.Getenv("TRY_MEMTABLE_MIB")); err == nil {
 		o.MemTableSize, o.CacheSize = uint64(n)<<20, blockCacheBytes+int64(n)<<21

@@ -26,7 +26,7 @@ const (
 	methodAppend rpc.Method = "packs.append" // upload, first block, sealed blocks
 	methodFinish rpc.Method = "packs.finish" // upload, size
 	methodAbort  rpc.Method = "packs.abort"  // upload
-	methodRead   rpc.Method = "packs.read"   // first block, count; the reply is sealed blocks
+	methodRead   rpc.Method = "packs.read"   // size, first block, count; the reply is sealed blocks
 	methodList   rpc.Method = "packs.list"   // limit, slots; the reply is copies
 	methodStat   rpc.Method = "packs.stat"   // more names; the reply is copies
 	methodDelete rpc.Method = "packs.delete" // more names
@@ -40,10 +40,9 @@ const (
 	methodUsage  rpc.Method = "packs.usage"
 )
 
-// ErrFull means that a node's disk is nearly full, so that it takes no new packs.
-var ErrFull = rpc.NewError("disk is nearly full; add space or pack nodes")
-
-func init() { rpc.RegisterErrors(packstore.ErrGone, packstore.ErrDamaged, packstore.ErrUnavailable) }
+func init() {
+	rpc.RegisterErrors(packstore.ErrGone, packstore.ErrDamaged, packstore.ErrUnavailable, packstore.ErrFull)
+}
 
 // Copy is one node's copy of a pack.
 type Copy struct {

@@ -38,7 +38,7 @@ func (c *Client) ReadBlocks(ctx context.Context, at packstore.Location, first in
 func (c *Client) readChunk(
 	ctx context.Context, at packstore.Location, first int64, count int,
 ) ([]byte, [][]byte, error) {
-	sources, req := c.sources(at), request(at.Name, uint64(first), uint64(count))
+	sources, req := c.sources(at), request(at.Name, uint64(at.Size), uint64(first), uint64(count))
 	answers := make(chan answer, len(sources))
 	timer := time.NewTimer(readHedgeAfter)
 	defer timer.Stop()

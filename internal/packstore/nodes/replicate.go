@@ -136,8 +136,8 @@ func unavailable(what string, causes []error) error {
 	for _, err := range causes {
 		reasons = append(reasons, err.Error())
 	}
-	if errors.Is(errors.Join(causes...), ErrFull) {
-		return fmt.Errorf("%w: %s: %w", packstore.ErrUnavailable, what, ErrFull)
+	if errors.Is(errors.Join(causes...), packstore.ErrFull) {
+		return fmt.Errorf("%w: %s: %w", packstore.ErrUnavailable, what, packstore.ErrFull)
 	}
 	return fmt.Errorf("%w: %s (%s)", packstore.ErrUnavailable, what, strings.Join(reasons, "; "))
 }

@@ -1,6 +1,7 @@
 package nodes
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,7 +9,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,6 +22,7 @@ const (
 	// The first scrub comes soon after a start, so that a node that restarts often is scrubbed too.
 	firstScrubAfter = time.Hour
 	scrubEvery      = 24 * time.Hour
+	scrubRetryAfter = 10 * time.Minute
 	// scrubBlocksPerSecond paces a scrub that nobody is waiting for: 16 MiB/s.
 	scrubBlocksPerSecond = 512
 	scrubPageCopies      = 1024
@@ -31,6 +32,9 @@ const (
 type Scrubbed struct{ Copies, Damaged int }
 
 func (d *Disk) keepScrubbed(ctx context.Context) {
+	if err := d.listUnlistedFiles(ctx); err != nil && ctx.Err() == nil {
+		slog.Warn("cannot look for packs that the index lacks", "error", err)
+	}
 	next := time.NewTimer(firstScrubAfter)
 	defer next.Stop()
 	for {
@@ -38,18 +42,17 @@ func (d *Disk) keepScrubbed(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-next.C:
-		case info := <-d.corrupt:
-			d.contain(ctx, info)
+		case <-d.suspect:
 		}
 		_, err := d.scrub(ctx, rate.NewLimiter(scrubBlocksPerSecond, chunkBlocks))
-		if err != nil && ctx.Err() == nil {
+		if next.Reset(scrubEvery); err != nil && ctx.Err() == nil {
 			slog.Warn("a scrub did not finish", "error", err)
+			next.Reset(scrubRetryAfter)
 		}
-		next.Reset(scrubEvery)
 	}
 }
 
-// scrub reads every copy and marks the damaged ones. It also removes bytes that the index lacks.
+// scrub reads every copy and marks the damaged ones. It also sees to bytes that the index lacks.
 func (d *Disk) scrub(ctx context.Context, pace *rate.Limiter) (Scrubbed, error) {
 	var result Scrubbed
 	for slot := range cluster.Slot(cluster.Slots) {
@@ -71,7 +74,7 @@ func (d *Disk) scrub(ctx context.Context, pace *rate.Limiter) (Scrubbed, error) 
 			more = len(copies) == scrubPageCopies
 		}
 	}
-	return result, errors.Join(d.dropUnlistedFiles(), d.dropUnlistedData())
+	return result, errors.Join(d.listUnlistedFiles(ctx), d.dropUnlistedData())
 }
 
 func unpaced() *rate.Limiter { return rate.NewLimiter(rate.Inf, 0) }
@@ -86,24 +89,37 @@ func (d *Disk) verify(ctx context.Context, c Copy, pace *rate.Limiter) error {
 		if err := pace.WaitN(ctx, count); err != nil {
 			return err
 		}
-		if _, err := d.read(c.Name, first, count); err != nil {
+		if _, err := d.read(c, first, count); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// dropUnlistedFiles removes the files that a crash left between their rename and their index entry.
-func (d *Disk) dropUnlistedFiles() error {
+// listUnlistedFiles restores the index entries that a crash came before, or that corruption took. A
+// file is whole before it has its name, and if nothing needs it, workers will delete it.
+func (d *Disk) listUnlistedFiles(ctx context.Context) error {
 	return filepath.WalkDir(d.path(filesDir), func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
+		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
 		name, ok := packstore.ParseName(entry.Name())
 		if !ok {
 			return nil
 		}
-		return d.ifUnlisted(name, func() error { return os.RemoveAll(path) })
+		return d.ifUnlisted(name, func() error {
+			info, err := os.Stat(path)
+			if err != nil {
+				return nil // It was deleted meanwhile.
+			}
+			blocks := (info.Size() + packstore.SealedBlockBytes - 1) / packstore.SealedBlockBytes
+			c := Copy{Name: name, Size: info.Size() - blocks*packstore.SumBytes}
+			if c.small() {
+				return os.Remove(path) // It was cut short.
+			}
+			d.account(1, c.Size)
+			return d.db.Set(indexKey(name), c.entry(), pebble.NoSync)
+		})
 	})
 }
 
@@ -119,32 +135,12 @@ func (d *Disk) dropUnlistedData() error {
 	return errors.Join(err, iter.Close())
 }
 
-func (d *Disk) ifUnlisted(name packstore.Name, drop func() error) error {
+func (d *Disk) ifUnlisted(name packstore.Name, mend func() error) error {
 	d.changing.Lock()
 	defer d.changing.Unlock()
 	_, err := d.stat(name)
 	if errors.Is(err, packstore.ErrGone) {
-		return drop()
+		return mend()
 	}
 	return err
-}
-
-// noteCorruption is told by Pebble of each read that fails its own checksums.
-func (d *Disk) noteCorruption(info pebble.DataCorruptionInfo) {
-	select {
-	case d.corrupt <- info:
-	default:
-	}
-}
-
-// contain cuts a corrupt table out of the tree, where it would fail every compaction and in the end
-// stop all writes. What it held is then missing, and repair brings it back. A corrupt blob file needs
-// none of this: it goes when the packs in it have been replaced.
-func (d *Disk) contain(ctx context.Context, info pebble.DataCorruptionInfo) {
-	if !strings.HasSuffix(info.Path, ".sst") {
-		return
-	}
-	span := pebble.KeyRange{Start: info.Bounds.Start, End: append([]byte(string(info.Bounds.End.Key)), 0)}
-	slog.Error("dropping a corrupt part of the pack store, to be refilled from other nodes",
-		"error", errors.Join(info.Details, d.db.Excise(ctx, span)))
 }

@@ -14,6 +14,9 @@ import (
 // maxListCopies bounds one page of a listing, and the names in one call.
 const maxListCopies = 1 << 16
 
+// maxPackBytes is as much as 32 bits can number the blocks of.
+const maxPackBytes = packstore.BlockBytes << 32
+
 type server struct {
 	disk  *Disk
 	peers *Client
@@ -44,9 +47,6 @@ func Serve(calls *rpc.Server, disk *Disk, peers *Client) {
 
 func (s server) put(_ context.Context, req []byte) ([]byte, error) {
 	r := wire.NewReader(req)
-	if batchWindow > 0 {
-		return nil, s.disk.putMany(r)
-	}
 	name, size, sealed := readName(r), int64(r.Uint()), r.Rest()
 	if err := r.Done(); err != nil {
 		return nil, err
@@ -82,11 +82,12 @@ func (s server) abort(_ context.Context, req []byte) ([]byte, error) {
 
 func (s server) read(_ context.Context, req []byte) ([]byte, error) {
 	r := wire.NewReader(req)
-	name, first, count := readName(r), uint32(r.Uint()), min(r.Uint(), chunkBlocks)
+	want := Copy{Name: readName(r), Size: int64(min(r.Uint(), maxPackBytes))}
+	first, count := uint32(r.Uint()), min(r.Uint(), chunkBlocks)
 	if err := r.Done(); err != nil {
 		return nil, err
 	}
-	return s.disk.read(name, int64(first), int(count))
+	return s.disk.read(want, int64(first), int(count))
 }
 
 func (s server) list(_ context.Context, req []byte) ([]byte, error) {

@@ -3,6 +3,7 @@ package nodes_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -74,6 +75,38 @@ func TestACorruptTableIsCutOutSoThatTheNodeGoesOn(t *testing.T) {
 			n.Disk.DB().Compact(t.Context(), []byte("a"), []byte("z"), false) == nil &&
 			n.Packs.Verify(t.Context(), n.ID, at) == nil
 	})
+}
+
+func TestANodeRecoversFromABitFlippedInAnyOfItsFiles(t *testing.T) {
+	for _, pattern := range []string{"FORMAT", "*/OPTIONS-*", "*/MANIFEST-*", "*/*.log", "*/*.sst", "*/*.blob"} {
+		for _, percent := range []int{0, 50, 99, 100} {
+			t.Run(fmt.Sprint(filepath.Base(pattern), percent), func(t *testing.T) {
+				c := start(t, "ab", 2)
+				n := c.Nodes[0]
+				packs := []packstore.Location{putEverywhere(t, c, storetest.Random(2<<20))}
+				for i := range 20 {
+					if packs = append(packs, putEverywhere(t, c, storetest.Random(1+i*200))); i == 10 {
+						n.Disk.DB().Flush()
+					}
+				}
+				n.Stop()
+				paths, _ := filepath.Glob(filepath.Join(n.Dir, pattern))
+				for _, path := range paths {
+					if content, _ := os.ReadFile(path); len(content) > 0 {
+						content[max(0, len(content)*percent/100-20)] ^= 1
+						os.WriteFile(path, content, 0o600)
+					}
+				}
+				n.Start()
+				rpctest.Eventually(t, "the large pack is still there", func() bool { return len(holders(t, packs[0], n)) == 1 })
+				rpctest.Eventually(t, "the others are repaired and the tree compacts", func() bool {
+					return !slices.ContainsFunc(packs, func(at packstore.Location) bool {
+						return n.Packs.CopyTo(t.Context(), n.ID, at) != nil
+					}) && n.Disk.DB().Compact(t.Context(), []byte("a"), []byte("z"), false) == nil
+				})
+			})
+		}
+	}
 }
 
 func TestAPackDamagedEverywhereInDifferentPlacesIsSaved(t *testing.T) {

@@ -36,7 +36,7 @@ func (d *Disk) uploadPath(u upload) string {
 // append adds sealed blocks to an upload, which block 0 begins. With no blocks it keeps it alive.
 func (d *Disk) append(u upload, first int64, sealed []byte) error {
 	if d.full.Load() {
-		return ErrFull
+		return packstore.ErrFull
 	}
 	if len(sealed) == 0 {
 		return os.Chtimes(d.uploadPath(u), time.Time{}, time.Now())

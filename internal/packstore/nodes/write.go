@@ -124,10 +124,6 @@ func (c *Client) put(ctx context.Context, name packstore.Name, data []byte) ([]c
 			sent(nil, errSlow)
 			return
 		}
-		if batchWindow > 0 {
-			load.outbox.add(c.calls, node.Addr, req, sent)
-			return
-		}
 		c.calls.Start(node.Addr, methodPut, req, sent)
 	}
 	return r.run(ctx, c.extend(r.layout, nil, r.layout.state.Replicas))

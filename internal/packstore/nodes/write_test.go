@@ -171,7 +171,7 @@ func TestFullDisksSaySoAndStillReadAndDelete(t *testing.T) {
 	c.Nodes[0].Disk.Fill()
 	c.Nodes[1].Disk.Fill()
 	for _, size := range []int{small, large} {
-		if err := tryPut(t, c.Packs, size); !errors.Is(err, nodes.ErrFull) {
+		if err := tryPut(t, c.Packs, size); !errors.Is(err, packstore.ErrFull) {
 			t.Errorf("a pack of %d bytes gave %v", size, err)
 		}
 	}
@@ -197,7 +197,7 @@ func TestAnUploadThatWasSweptAwayCannotCommit(t *testing.T) {
 
 func TestANewerFormatIsRefused(t *testing.T) {
 	dir := t.TempDir()
-	os.WriteFile(filepath.Join(dir, "FORMAT"), []byte("coppice pack store 2\n"), 0o600)
+	os.WriteFile(filepath.Join(dir, "FORMAT"), []byte(nodes.FormatLine(2)), 0o600)
 	if _, err := nodes.OpenDisk(dir, nil); err == nil || !strings.Contains(err.Error(), "upgrade") {
 		t.Errorf("got %v", err)
 	}

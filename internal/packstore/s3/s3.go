@@ -150,7 +150,7 @@ func (s *Store) request(ctx context.Context, operation string, run func(context.
 		return packstore.ErrGone
 	}
 	failures.Inc()
-	return fmt.Errorf("%w: bucket %s: %s", packstore.ErrUnavailable, s.bucket, err.Error())
+	return fmt.Errorf("%w: %w (bucket %s: %s)", packstore.ErrUnavailable, packstore.ErrBucket, s.bucket, err.Error())
 }
 
 func errorCode(err error) string {

@@ -1,0 +1,88 @@
+package nodes
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/blob"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"coppice.dev/coppice/internal/packstore"
+)
+
+// noteCorruption is told by Pebble of each read that fails its own checksums. A corrupt blob file
+// needs only a scrub: it goes when the packs in it have been replaced.
+func (d *Disk) noteCorruption(info pebble.DataCorruptionInfo) {
+	if !strings.HasSuffix(info.Path, ".sst") {
+		d.scrubSoon()
+		return
+	}
+	select {
+	case d.corrupt <- info:
+	default:
+	}
+}
+
+func (d *Disk) scrubSoon() {
+	select {
+	case d.suspect <- struct{}{}:
+	default:
+	}
+}
+
+// containCorruption cuts corrupt tables out of the tree, where they would fail every compaction and
+// in the end stop all writes. What they held is then missing, and repair brings it back.
+func (d *Disk) containCorruption(ctx context.Context) {
+	for last := ""; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case info := <-d.corrupt:
+			// A read that began before the cut may report the table again. A second cut would take the
+			// copies that were repaired since.
+			if info.Path == last {
+				continue
+			}
+			span := pebble.KeyRange{Start: info.Bounds.Start, End: append(slices.Clone(info.Bounds.End.Key), 0)}
+			err := d.db.Excise(ctx, span)
+			if err == nil {
+				last = info.Path
+			}
+			slog.Error("dropping a corrupt part of the pack store, to be refilled from other nodes",
+				"error", errors.Join(info.Details, err))
+			d.scrubSoon()
+		}
+	}
+}
+
+// blobChecker keeps a blob file with a corrupt footer from Pebble 2.1, which panics on opening one.
+type blobChecker struct {
+	vfs.FS
+	disk *Disk
+}
+
+func (fs blobChecker) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(path, options...)
+	if err != nil || !strings.HasSuffix(path, ".blob") {
+		return file, err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err == nil {
+		_, err = blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
+	}
+	if err == nil {
+		return file, nil
+	}
+	file.Close()
+	if pebble.IsCorruptionError(err) {
+		fs.disk.scrubSoon()
+		err = fmt.Errorf("the footer of %s is corrupt: %w", path, packstore.ErrDamaged)
+	}
+	return nil, err
+}
