@@ -2,7 +2,6 @@ package shards
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -80,7 +79,7 @@ func (c *Client) coverOnce(
 		case <-timeout:
 			return shares, false, errUnanswered
 		case <-ctx.Done():
-			return shares, false, fmt.Errorf("%w: %w", refstore.ErrUnavailable, ctx.Err())
+			return shares, false, unanswered(ctx)
 		}
 	}
 	return shares, covered.len() == cluster.Slots, err

@@ -63,6 +63,11 @@ func (c *Client) Read(ctx context.Context, queries ...refstore.Query) []refstore
 				call.deadline = time.Time{}
 				call.collect(<-call.answered, results)
 			}
+			for i := range results {
+				if errors.Is(results[i].Err, errUnanswered) {
+					results[i].Err = unanswered(ctx)
+				}
+			}
 			return results
 		}
 	}

@@ -14,6 +14,8 @@ const (
 	searchTimeout = barrierTimeout + time.Second
 	// leaderGrace is how long the leader may answer after a follower, and still be chosen.
 	leaderGrace = 50 * time.Millisecond
+	// followerDelay is how long a stalled call stays with the leader when a follower could take it.
+	followerDelay = 400 * time.Millisecond
 )
 
 // locate returns the address of a member that can answer, and waits for one if none is known.
@@ -31,20 +33,23 @@ func (s *shard) locate(ctx context.Context) (string, error) {
 		case <-ctx.Done():
 		}
 	}
-	return "", s.unavailable()
+	return "", s.unavailable(ctx)
 }
 
-// awaitTakeover searches until a member other than the one at addr is the target, or ctx ends.
+// awaitTakeover searches until a member other than the one at addr is the target, or ctx ends. A new
+// leader takes over at once. A follower does only in time, for the leader may be just slow, and to
+// abandon a swap is to make its outcome unknown.
 func (s *shard) awaitTakeover(ctx context.Context, addr string) bool {
-	for ctx.Err() == nil {
+	for began := time.Now(); ctx.Err() == nil; {
 		s.mu.Lock()
-		if s.target != addr && s.target != "" {
+		other := s.target != addr && s.target != ""
+		if other && (s.targetLeads || time.Since(began) > followerDelay) {
 			s.mu.Unlock()
 			return true
 		}
-		if s.target == addr && time.Since(s.searched) < stallDelay {
+		if s.target != "" && time.Since(s.searched) < stallDelay {
 			s.mu.Unlock()
-			sleep(ctx, stallDelay/2)
+			sleep(ctx, stallDelay/4)
 			continue
 		}
 		search := s.startSearch()
@@ -96,7 +101,7 @@ func (s *shard) startSearch() <-chan struct{} {
 		found := s.probe()
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.target, s.why, s.searched = found.addr, found.err, time.Now()
+		s.target, s.targetLeads, s.why, s.searched = found.addr, found.leads, found.err, time.Now()
 		if found.err == nil {
 			s.lost = time.Time{}
 		} else if s.lost.IsZero() {

@@ -28,7 +28,8 @@ type shard struct {
 
 	mu sync.Mutex
 	// target is the address of the member to call, if one is known to answer.
-	target string
+	target      string
+	targetLeads bool
 	// search is closed when the search for a target ends, and nil if there is none.
 	search   chan struct{}
 	searched time.Time
@@ -124,8 +125,16 @@ func (s *shard) report(ctx context.Context) (report, error) {
 	return decodeReport(in)
 }
 
+// unanswered is the error for a call whose caller has stopped waiting.
+func unanswered(ctx context.Context) error {
+	return fmt.Errorf("%w: %w", refstore.ErrUnavailable, ctx.Err())
+}
+
 // unavailable is the error for a call that ran out of time.
-func (s *shard) unavailable() error {
+func (s *shard) unavailable(ctx context.Context) error {
+	if errors.Is(ctx.Err(), context.Canceled) {
+		return unanswered(ctx)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.why == nil {
