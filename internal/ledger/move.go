@@ -17,7 +17,8 @@ const (
 	// maxAttempts bounds the transactions that one change may send.
 	maxAttempts = 32
 	// settleWithin bounds how long a move whose outcome is unknown tries to find out.
-	settleWithin = 5 * time.Second
+	settleWithin  = 5 * time.Second
+	maxSettleRest = 50 * time.Millisecond
 )
 
 var (
@@ -230,7 +231,7 @@ func (l *Ledger) commit(
 	}
 	ctx, cancel := context.WithTimeout(ctx, settleWithin)
 	defer cancel()
-	for attempt := 0; attempt < maxAttempts && ctx.Err() == nil; attempt++ {
+	for rest := time.Millisecond; ctx.Err() == nil; rest = min(2*rest, maxSettleRest) {
 		if version, found, err = l.swap(ctx, txn); err == nil {
 			return version, nil, nil
 		}
@@ -241,6 +242,7 @@ func (l *Ledger) commit(
 		if found != nil || isFenced {
 			break
 		}
+		time.Sleep(rest)
 	}
 	switch judge(found) {
 	case applied:
@@ -252,7 +254,7 @@ func (l *Ledger) commit(
 		}
 	case unknown:
 	}
-	return 0, nil, refstore.ErrUnknown
+	return 0, nil, fmt.Errorf("%w: sent again: %s", refstore.ErrUnknown, err.Error())
 }
 
 // couldRecur reports whether a transaction's keys could be as it expects even though it was applied.
