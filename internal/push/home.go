@@ -65,8 +65,10 @@ func (h *homes) of(slot cluster.Slot) string {
 		return known.addr
 	}
 	chosen := &home{h.self, time.Now()}
-	for _, node := range cluster.Rank(h.catalog.State().Working(cluster.RoleGateway), uint64(slot), 1) {
-		chosen.addr = node.Addr
+	state := h.catalog.State()
+	// Where every gateway has every pack on its own disk, the trip to a home costs what it saves.
+	if gateways := state.Working(cluster.RoleGateway); len(gateways) > 0 && len(state.Nodes) > state.Replicas {
+		chosen.addr = cluster.Rank(gateways, uint64(slot), 1)[0].Addr
 	}
 	h.bySlot[slot].Store(chosen)
 	return chosen.addr
