@@ -23,6 +23,7 @@ func faults() (all []fault) {
 		fault{name: "cut-and-wipe", play: func(r *run) error { return r.harmMinority(isolate, emptyDisk) }},
 		fault{name: "one-link", play: (*run).cutOneLink},
 		fault{name: "amnesia", play: (*run).amnesia},
+		fault{name: "wipe-in-turn", play: (*run).wipeInTurn},
 		fault{name: "majority", play: (*run).loseMajority},
 		fault{name: "blackout", play: (*run).blackout},
 		fault{name: "rolling", play: (*run).rollingRestart},

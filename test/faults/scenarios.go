@@ -100,3 +100,19 @@ func (r *run) rollingRestart() error {
 		return nil
 	})
 }
+
+// wipeInTurn gives every zone empty disks, each as soon as the last is ready.
+func (r *run) wipeInTurn() error {
+	for _, zone := range r.zones() {
+		err := r.span(record.Fault{Name: "wipe in turn"}, zone, func() error {
+			if _, err := r.emptyDisks(zone); err != nil {
+				return err
+			}
+			return each(zone, r.awaitReady)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return r.mend()
+}
