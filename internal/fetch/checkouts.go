@@ -54,6 +54,14 @@ func newCheckouts(dir string, bytes int64) *checkouts {
 	return &checkouts{dir: dir, generationBytes: bytes / 2, young: &generation{}, old: &generation{}}
 }
 
+// has reports whether an entry is young, and so sure to stay a while.
+func (c *checkouts) has(key entryKey) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	_, ok := c.young.entries[key]
+	return ok
+}
+
 // get reads an entry into buffer, or into a larger one.
 func (c *checkouts) get(key entryKey, buffer []byte) ([]byte, bool) {
 	c.mu.RLock()

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"runtime"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
 
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/history"
 )
@@ -20,43 +22,47 @@ const (
 	encodingBytes = 128 << 20
 )
 
+// encoding is an object whose stored entry is of no use to the client, or has not been looked up.
+type encoding struct {
+	// scope holds both objects. The client will have base, unless it is zero.
+	scope    history.Scope
+	id, base object.ID
+}
+
+func (e *encoding) key() entryKey { return entryKey{e.scope[0].Line.Repo().ID, e.id, e.base} }
+
 // encoder makes the entries that cannot be copied, and keeps them for the next client.
 type encoder struct {
 	cache  *checkouts
 	memory *semaphore.Weighted
 	// turns make clients that ask for an entry at once wait for one of them to encode it.
 	turns [256]sync.Mutex
+
+	// scouts bounds the goroutines that work ahead of fetches. They read through scoutStore, so that
+	// the old versions which they pass through push out nothing that a push needs.
+	scouts     *semaphore.Weighted
+	scoutStore *history.Store
 }
 
-func newEncoder(config Config) *encoder {
+func newEncoder(store *history.Store, config Config) *encoder {
 	return &encoder{
-		cache:  newCheckouts(config.ScratchDir, cmp.Or(config.CheckoutBytes, DefaultCheckoutBytes)),
-		memory: semaphore.NewWeighted(encodingBytes),
+		cache:      newCheckouts(config.ScratchDir, cmp.Or(config.CheckoutBytes, DefaultCheckoutBytes)),
+		memory:     semaphore.NewWeighted(encodingBytes),
+		scouts:     semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0), minScouts))),
+		scoutStore: history.NewStore(store.Ledger, store.Packs, store.Hints, scoutCacheBytes),
 	}
 }
 
 var entryBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-func (n *encoder) write(ctx context.Context, w io.Writer, e *encoding) (err error) {
+func (n *encoder) write(ctx context.Context, w io.Writer, e *encoding) error {
 	buffer := entryBuffers.Get().(*[]byte)
-	key := entryKey{e.scope[0].Line.Repo().ID, e.id, e.base}
-	entry, cached := n.cache.get(key, *buffer)
-	if !cached {
-		stored, err := findEntry(ctx, e.scope, e.id)
-		if err != nil {
-			return err
-		}
-		if stored.Depth == 0 && stored.End-stored.Offset > maxCachedEntryBytes {
-			return stored.Copy(ctx, w)
-		}
-		weight := min(stored.Size, encodingBytes)
-		if err := n.memory.Acquire(ctx, weight); err != nil {
-			return err
-		}
-		entry, err = n.encodeOnce(ctx, key, stored, e.scope, *buffer)
-		if n.memory.Release(weight); err != nil {
-			return err
-		}
+	entry, stored, err := n.entry(ctx, e, *buffer)
+	if err != nil {
+		return err
+	}
+	if entry == nil {
+		return stored.Copy(ctx, w)
 	}
 	if _, err = w.Write(entry); cap(entry) <= maxCachedEntryBytes {
 		*buffer = entry
@@ -65,23 +71,51 @@ func (n *encoder) write(ctx context.Context, w io.Writer, e *encoding) (err erro
 	return err
 }
 
-func (n *encoder) encodeOnce(
-	ctx context.Context, key entryKey, stored history.Entry, scope history.Scope, buffer []byte,
-) ([]byte, error) {
-	turn := &n.turns[key.id[0]]
-	turn.Lock()
-	defer turn.Unlock()
-	if entry, cached := n.cache.get(key, buffer); cached {
-		return entry, nil
+// content returns an object that is to be sent whole.
+func (n *encoder) content(ctx context.Context, e *encoding) ([]byte, error) {
+	entry, stored, err := n.entry(ctx, e, nil)
+	if err != nil {
+		return nil, err
 	}
-	entry, err := encode(ctx, key, stored, scope, buffer[:0])
-	if err == nil {
-		n.cache.put(key, entry)
+	if entry == nil {
+		o, err := stored.Object(ctx)
+		return o.Data, err
 	}
-	return entry, err
+	header, length, err := packfile.ParseHeader(entry)
+	if err != nil {
+		return nil, err
+	}
+	return packfile.Inflate(entry[length:], header.Size)
 }
 
-func encode(ctx context.Context, key entryKey, stored history.Entry, scope history.Scope, dst []byte) ([]byte, error) {
+// entry returns the bytes of an entry, in buffer if they fit; or else nil, and a large one to copy.
+func (n *encoder) entry(ctx context.Context, e *encoding, buffer []byte) ([]byte, history.Entry, error) {
+	key := e.key()
+	if entry, cached := n.cache.get(key, buffer); cached {
+		return entry, history.Entry{}, nil
+	}
+	stored, err := findEntry(ctx, e.scope, e.id)
+	if err != nil || stored.Depth == 0 && stored.End-stored.Offset > maxCachedEntryBytes {
+		return nil, stored, err
+	}
+	weight := min(stored.Size, encodingBytes)
+	if err := n.memory.Acquire(ctx, weight); err != nil {
+		return nil, stored, err
+	}
+	defer n.memory.Release(weight)
+	turn := &n.turns[e.id[0]]
+	turn.Lock()
+	defer turn.Unlock()
+	entry, cached := n.cache.get(key, buffer)
+	if !cached {
+		if entry, err = e.encode(ctx, stored, buffer[:0]); err == nil {
+			n.cache.put(key, entry)
+		}
+	}
+	return entry, stored, err
+}
+
+func (e *encoding) encode(ctx context.Context, stored history.Entry, dst []byte) ([]byte, error) {
 	if stored.Depth == 0 {
 		entry, err := stored.Pack.Bytes(ctx, stored.Offset, stored.End)
 		return append(dst, entry...), err
@@ -91,8 +125,8 @@ func encode(ctx context.Context, key entryKey, stored history.Entry, scope histo
 	if err != nil {
 		return nil, err
 	}
-	if !key.base.IsZero() && len(o.Data) <= history.MaxCachedObjectBytes {
-		base, err := findEntry(ctx, scope, key.base)
+	if !e.base.IsZero() && len(o.Data) <= history.MaxCachedObjectBytes {
+		base, err := findEntry(ctx, e.scope, e.base)
 		if err != nil {
 			return nil, err
 		}
@@ -102,7 +136,7 @@ func encode(ctx context.Context, key entryKey, stored history.Entry, scope histo
 				return nil, err
 			}
 			if delta := packfile.Diff(old.Data, o.Data); delta != nil {
-				return packfile.AppendDelta(dst, key.base, delta), nil
+				return packfile.AppendDelta(dst, e.base, delta), nil
 			}
 		}
 	}

@@ -62,7 +62,7 @@ type Fetcher struct {
 // New returns a Fetcher that reads from store.
 func New(store *history.Store, config Config) *Fetcher {
 	return &Fetcher{
-		store: store, encoder: newEncoder(config),
+		store: store, encoder: newEncoder(store, config),
 		signer: newSigner(config.Secret), packOrigin: strings.TrimSuffix(config.PackOrigin, "/"),
 		checksums: otter.Must(&otter.Options[string, checksum]{MaximumSize: maxChecksums}),
 		downloads: semaphore.NewWeighted(maxDownloads),
@@ -109,8 +109,9 @@ func refuse(format string, args ...any) error {
 // session is what has been worked out about a Request from one reading of the records.
 type session struct {
 	Request
-	reader *history.Reader
-	filter filter
+	reader  *history.Reader
+	encoder *encoder
+	filter  filter
 	// thin says that deltas may lean on what the client has.
 	thin bool
 
@@ -130,7 +131,7 @@ type session struct {
 
 // open resolves a request's wants and its shallow boundary.
 func (f *Fetcher) open(ctx context.Context, request Request, reader *history.Reader) (*session, error) {
-	s := &session{Request: request, reader: reader, thin: request.Args.ThinPack, gap: newGap()}
+	s := &session{Request: request, reader: reader, encoder: f.encoder, thin: request.Args.ThinPack, gap: newGap()}
 	var err error
 	if s.filter, err = parseFilter(s.Args.Filter); err != nil {
 		return nil, err

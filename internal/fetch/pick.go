@@ -36,6 +36,7 @@ type picker struct {
 	thin   bool
 	fates  map[object.ID]fate
 	picks  []pick
+	scouts scouts
 }
 
 // pick is an object to send, and what stood at its path before.
@@ -45,8 +46,11 @@ type pick struct {
 	old   object.ID
 }
 
-func newPicker(f filter, thin bool) *picker {
-	return &picker{plan: plan{method: "walk"}, filter: f, thin: thin, fates: map[object.ID]fate{}}
+func (s *session) newPicker() *picker {
+	return &picker{
+		plan: plan{method: "walk"}, filter: s.filter, thin: s.thin,
+		fates: map[object.ID]fate{}, scouts: scouts{encoder: s.encoder},
+	}
 }
 
 func (p *picker) isPicked(id object.ID) bool { return p.fates[id] >= picked }
@@ -118,21 +122,38 @@ func (p *picker) pickContent(
 		return err
 	}
 	if checkout {
-		p.fates[id] = placed
-		p.encode(encoding{scope: scope, id: id})
-	} else if e, err := findEntry(ctx, scope, id); err != nil {
-		return err
-	} else {
-		p.add(e, scope, cmp.Or(olds...))
+		return p.pickForCheckout(ctx, encoding{scope: scope, id: id}, t)
 	}
-	if t == object.TypeBlob {
-		return nil
-	}
-	tree, err := scope.Object(ctx, id)
+	e, err := findEntry(ctx, scope, id)
 	if err != nil {
 		return err
 	}
-	return p.pickChildren(ctx, scope, tree.Data, olds, checkout)
+	if p.add(e, scope, cmp.Or(olds...)); t == object.TypeBlob {
+		return nil
+	}
+	tree, err := e.Object(ctx)
+	if err != nil {
+		return err
+	}
+	return p.pickChildren(ctx, scope, tree.Data, olds, false)
+}
+
+func (p *picker) pickForCheckout(ctx context.Context, e encoding, t object.Type) error {
+	p.fates[e.id] = placed
+	if p.encode(e); t == object.TypeBlob {
+		return nil
+	}
+	tree, err := p.scouts.content(ctx, &e)
+	for rest := tree; len(rest) > 0 && err == nil && !p.filter.trees; {
+		var child object.TreeEntry
+		if child, rest, err = object.NextEntry(rest); err == nil && child.Mode.Type() == object.TypeTree {
+			p.scouts.send(ctx, &encoding{scope: e.scope, id: child.ID})
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return p.pickChildren(ctx, e.scope, tree, nil, true)
 }
 
 func (p *picker) pickChildren(ctx context.Context, scope history.Scope, tree []byte, olds []object.ID, checkout bool) error {

@@ -5,15 +5,18 @@ import (
 	"io"
 	"math"
 
-	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/pack"
 	"coppice.dev/coppice/internal/packstore"
 )
 
-// sequentialBytes is the size of pack past which its blocks would only push others out of memory.
-const sequentialBytes = 32 << 20
+const (
+	// sequentialBytes is the size of pack past which its blocks would only push others out of memory.
+	sequentialBytes = 32 << 20
+	// unscoutedPieces are dealt with on the spot, so that a small fetch starts no goroutine.
+	unscoutedPieces = 32
+)
 
 // plan is a pack, as the list of where its bytes will come from.
 type plan struct {
@@ -28,13 +31,6 @@ type piece struct {
 	pack     *pack.Reader
 	from, to int64
 	encode   *encoding
-}
-
-// encoding is an object whose stored entry is of no use to the client, or has not been looked up.
-type encoding struct {
-	// scope holds both objects. The client will have base, unless it is zero.
-	scope    history.Scope
-	id, base object.ID
 }
 
 func (p *plan) copyRun(from *pack.Reader, x pack.Extent) {
@@ -67,16 +63,24 @@ func (p *plan) write(ctx context.Context, w io.Writer, encoder *encoder) error {
 		return errTooLarge
 	}
 	out := packfile.NewWriter(w, uint32(p.objects))
-	copied := p.copiedBytes()
+	copied, copying := p.copiedBytes(), ctx
 	if copied > sequentialBytes {
-		ctx = packstore.Sequential(ctx)
+		copying = packstore.Sequential(ctx)
 	}
-	for _, piece := range p.pieces {
+	scouts := scouts{encoder: encoder}
+	defer scouts.recall()
+	scouted := unscoutedPieces
+	for i, piece := range p.pieces {
+		for ; scouted < min(i+scoutingEntries, len(p.pieces)); scouted++ {
+			if e := p.pieces[scouted].encode; e != nil {
+				scouts.send(ctx, e)
+			}
+		}
 		err := ctx.Err()
 		if err == nil && piece.encode != nil {
 			err = encoder.write(ctx, out, piece.encode)
 		} else if err == nil {
-			err = piece.pack.Copy(ctx, out, piece.from, piece.to)
+			err = piece.pack.Copy(copying, out, piece.from, piece.to)
 		}
 		if err != nil {
 			return err

@@ -57,6 +57,7 @@ func (s *session) walk(ctx context.Context) (*plan, error) {
 		b = &boundary{}
 	}
 	w := s.newWalker(b)
+	defer w.scouts.recall()
 	for _, want := range s.wants {
 		if err := w.visitWant(ctx, want); err != nil {
 			return nil, err
@@ -80,7 +81,7 @@ func (s *session) walk(ctx context.Context) (*plan, error) {
 }
 
 func (s *session) newWalker(b *boundary) *walker {
-	w := &walker{picker: newPicker(s.filter, s.thin), cut: set{}, visited: set{}, limit: maxWalkedCommits}
+	w := &walker{picker: s.newPicker(), cut: set{}, visited: set{}, limit: maxWalkedCommits}
 	if !s.Args.Deepens() {
 		w.limit = maxShallowWalkCommits
 	}

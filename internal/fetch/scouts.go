@@ -1,0 +1,68 @@
+package fetch
+
+import (
+	"context"
+	"sync"
+
+	"coppice.dev/coppice/internal/history"
+)
+
+const (
+	// minScouts is how many scouts even one core has, since they mostly wait for blocks.
+	minScouts       = 4
+	scoutCacheBytes = 16 << 20
+	// scoutingEntries is how far ahead of a fetch its scouts may be.
+	scoutingEntries = 512
+)
+
+// scouts encode entries into the cache before one fetch comes to them. The first checkout that a
+// gateway serves follows a chain of deltas for every file, and would otherwise wait for each block
+// in turn. They decide nothing: the fetch makes for itself whatever they have not.
+type scouts struct {
+	*encoder
+	// todo is made at the first entry that is not cached.
+	todo    chan *encoding
+	stop    context.CancelFunc
+	running sync.WaitGroup
+}
+
+// send asks for an entry to be made soon, and never waits.
+func (s *scouts) send(ctx context.Context, e *encoding) {
+	if s.cache.has(e.key()) {
+		return
+	}
+	if s.todo == nil {
+		s.todo = make(chan *encoding, scoutingEntries)
+		ctx, s.stop = context.WithCancel(ctx)
+		for s.scouts.TryAcquire(1) {
+			s.running.Go(func() { s.run(ctx, s.scoutStore.NewReader(e.scope[0].Line.Repo())) })
+		}
+	}
+	select {
+	case s.todo <- e:
+	default:
+	}
+}
+
+func (s *scouts) run(ctx context.Context, reader *history.Reader) {
+	defer s.scouts.Release(1)
+	for e := range s.todo {
+		if ctx.Err() != nil || s.cache.has(e.key()) {
+			continue
+		}
+		own := encoding{id: e.id, base: e.base} // a Reader is for one goroutine
+		for _, span := range e.scope {
+			own.scope = append(own.scope, history.Span{Line: reader.Open(span.Line.Line), After: span.After, Last: span.Last})
+		}
+		_, _, _ = s.entry(ctx, &own, nil)
+	}
+}
+
+// recall returns once the scouts have stopped.
+func (s *scouts) recall() {
+	if s.todo != nil {
+		s.stop()
+		close(s.todo)
+		s.running.Wait()
+	}
+}
