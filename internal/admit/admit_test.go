@@ -103,16 +103,16 @@ func TestOverloadKeepsGoodputAndShortWaitsThenRecovers(t *testing.T) {
 
 func TestPacerSlowsOnlyACrowd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pacer := NewPacer(10*time.Millisecond, 5, time.Second)
+		pacer := NewPacer(1, 10*time.Millisecond, 5, time.Second)
 		var got []time.Duration
 		for range 200 {
-			got = append(got, max(0, pacer.reserve("hot")))
+			got = append(got, max(0, pacer.reserve(0)))
 		}
 		if got[4] != 0 || got[5] != 10*time.Millisecond || got[199] != time.Second {
 			t.Errorf("delays were %v", got)
 		}
 		time.Sleep(2 * time.Second)
-		if delay := pacer.reserve("hot"); delay > 0 {
+		if delay := pacer.reserve(0); delay > 0 {
 			t.Errorf("still delayed by %v after the crowd left", delay)
 		}
 	})

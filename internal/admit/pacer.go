@@ -2,37 +2,33 @@ package admit
 
 import (
 	"context"
-	"hash/maphash"
 	"sync/atomic"
 	"time"
 )
 
-// pacerCells bounds a Pacer's memory. Keys that share a cell share a pace, which is harmless.
-const pacerCells = 1024
-
 // Pacer spaces out events that share a key. A client that retries without pause does so as fast as
-// it is refused, so pacing refusals is what bounds its cost to everyone else.
+// it is answered, so pacing it is what bounds its cost to everyone else.
 type Pacer struct {
 	interval time.Duration
 	burst    time.Duration
 	maxDelay time.Duration
 
-	seed  maphash.Seed
 	start time.Time
-	// due holds, as time since start, when each cell's next event is due.
-	due [pacerCells]atomic.Int64
+	// due holds, as time since start, when each key's next event is due.
+	due []atomic.Int64
 }
 
-// NewPacer lets burst events pass at once and then one per interval, but delays none by more than maxDelay.
-func NewPacer(interval time.Duration, burst int, maxDelay time.Duration) *Pacer {
+// NewPacer takes keys from 0 to keys-1. For each it lets burst events pass at once and then one per
+// interval, but delays none by more than maxDelay.
+func NewPacer(keys int, interval time.Duration, burst int, maxDelay time.Duration) *Pacer {
 	return &Pacer{
 		interval: interval, burst: time.Duration(burst) * interval, maxDelay: maxDelay,
-		seed: maphash.MakeSeed(), start: time.Now(),
+		start: time.Now(), due: make([]atomic.Int64, keys),
 	}
 }
 
 // Wait returns when an event for key is due, or ctx ends.
-func (p *Pacer) Wait(ctx context.Context, key string) {
+func (p *Pacer) Wait(ctx context.Context, key int) {
 	delay := p.reserve(key)
 	if delay <= 0 {
 		return
@@ -46,8 +42,8 @@ func (p *Pacer) Wait(ctx context.Context, key string) {
 	}
 }
 
-func (p *Pacer) reserve(key string) time.Duration {
-	cell, now := &p.due[maphash.String(p.seed, key)%pacerCells], time.Since(p.start)
+func (p *Pacer) reserve(key int) time.Duration {
+	cell, now := &p.due[key], time.Since(p.start)
 	for {
 		was := cell.Load()
 		due := min(max(time.Duration(was), now)+p.interval, now+p.burst+p.maxDelay)

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"runtime"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -36,12 +35,6 @@ const (
 	freeBufferedBytes = 64 << 10
 	maxBufferedBytes  = 1 << 20
 	bufferBudgetBytes = 128 << 20
-
-	// Those who lose the race for a ref are told so once per loserInterval on each gateway, after the
-	// first loserBurst, and never more than maxLoserDelay late.
-	loserInterval = 10 * time.Millisecond
-	loserBurst    = 32
-	maxLoserDelay = 2 * time.Second
 )
 
 // anyShard is the lane of listings that need shards other than a named ref's.
@@ -55,7 +48,6 @@ type admission struct {
 	node, uploads, downloads *admit.Lanes[struct{}]
 
 	buffers *semaphore.Weighted
-	losers  *admit.Pacer
 }
 
 func newAdmission() *admission {
@@ -68,7 +60,6 @@ func newAdmission() *admission {
 		uploads:       admit.NewLanes[struct{}]("upload", uploadSlots, maxWaiting),
 		downloads:     admit.NewLanes[struct{}]("download", downloadSlots, maxWaiting),
 		buffers:       semaphore.NewWeighted(bufferBudgetBytes),
-		losers:        admit.NewPacer(loserInterval, loserBurst, maxLoserDelay),
 	}
 }
 

@@ -48,7 +48,7 @@ func send(w *protocol.Writer, err error) error {
 }
 
 func (g *Gateway) advertisePush(ctx context.Context, x *exchange, w *protocol.Writer) (err error) {
-	if x.Scope == "" {
+	if g.races.beforeAdvertising(ctx, x.Call); x.Scope == "" {
 		err = x.turn.work(ctx, admit.New)
 	} else {
 		err = x.turn.workOnShard(ctx, "", admit.New)
@@ -68,6 +68,7 @@ func (g *Gateway) advertisePush(ctx context.Context, x *exchange, w *protocol.Wr
 	for _, commit := range listing.Haves {
 		advertiser.Have(commit)
 	}
+	g.races.afterAdvertising(x.Call)
 	advertiser.End()
 	return nil
 }
@@ -96,7 +97,9 @@ func (g *Gateway) listRefs(ctx context.Context, x *exchange, req *protocol.LsRef
 func (g *Gateway) list(
 	ctx context.Context, x *exchange, w *protocol.Writer, prefixes []string, write func(protocol.Ref),
 ) error {
-	if err := x.turn.workOnShard(ctx, view.NamedRef(prefixes), admit.New); err != nil {
+	named := view.NamedRef(prefixes)
+	g.races.beforeListing(ctx, x.Call, named)
+	if err := x.turn.workOnShard(ctx, named, admit.New); err != nil {
 		return err
 	}
 	listing, err := g.Views.ForFetch(ctx, x.Caller, prefixes)

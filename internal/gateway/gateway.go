@@ -10,8 +10,10 @@ import (
 	"io"
 
 	"coppice.dev/coppice/internal/activity"
+	"coppice.dev/coppice/internal/admit"
 	"coppice.dev/coppice/internal/auth"
 	"coppice.dev/coppice/internal/catalog"
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/fetch"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/land"
@@ -57,11 +59,15 @@ type Gateway struct {
 	Config
 	tokens    *auth.Checker
 	admission *admission
+	races     *races
 }
 
 // New returns a Gateway.
 func New(config Config) *Gateway {
-	return &Gateway{Config: config, tokens: auth.NewChecker(config.Catalog), admission: newAdmission()}
+	return &Gateway{
+		Config: config, tokens: auth.NewChecker(config.Catalog), admission: newAdmission(),
+		races: &races{pacer: admit.NewPacer(cluster.Slots, raceInterval, raceBurst, maxRaceDelay)},
+	}
 }
 
 // exchange is a Git request and its answer, as the services see them on any transport.

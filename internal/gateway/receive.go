@@ -40,9 +40,7 @@ func (g *Gateway) receivePack(ctx context.Context, x *exchange) error {
 	x.finishReading()
 	x.yield()
 
-	if lost := results[0]; reasonOf(lost.Err) == push.Stale {
-		g.admission.losers.Wait(ctx, x.Repo.Name+lost.Ref)
-	}
+	g.races.afterPush(ctx, x.Call, results[0])
 	x.told = true
 	return g.report(x, band, req.Capabilities, results)
 }
