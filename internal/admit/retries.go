@@ -40,8 +40,10 @@ func (r *Retries) Achieved(who Caller) {
 	r.update(who, func(a *attempts) { *a = attempts{productive: time.Now()} })
 }
 
-// Forgive forgets the caller's attempts so far.
-func (r *Retries) Forgive(who Caller) { r.update(who, func(a *attempts) { a.fruitless = 0 }) }
+// Forgive forgets all but one of the caller's attempts so far.
+func (r *Retries) Forgive(who Caller) {
+	r.update(who, func(a *attempts) { a.fruitless = min(a.fruitless, 1) })
+}
 
 // Fruitless returns how many of the caller's recent attempts in a row came to nothing.
 func (r *Retries) Fruitless(who Caller) int {

@@ -222,3 +222,39 @@ func TestOverloadIsRefusedAtTheAdvertisementAndSparesTheModest(t *testing.T) {
 		}
 	})
 }
+
+func TestRacersWhoNeverSendAPushArePacedToo(t *testing.T) {
+	const listing = "0014command=ls-refs\n00010000"
+	for _, fetches := range []bool{true, false} {
+		onSite(t, func(t *testing.T, s *site) {
+			list := func(user string) {
+				s.do(user, s.writer, uploadPack, strings.NewReader(listing), "Git-Protocol", "version=2")
+			}
+			var attempts atomic.Int64
+			var racers sync.WaitGroup
+			end := time.Now().Add(10 * time.Second)
+			for i := range 100 {
+				racers.Go(func() {
+					for time.Now().Before(end) && attempts.Add(1) <= 4000 {
+						if s.do(fmt.Sprint(i), s.writer, advertisePush, nil); fetches {
+							list(fmt.Sprint(i))
+						}
+					}
+				})
+			}
+			time.Sleep(5 * time.Second)
+			start := time.Now()
+			for i := range 10 {
+				s.do("bystander", s.writer, advertisePush, nil)
+				s.servesAtOnce(fmt.Sprint("refs/heads/topic-", i))
+				list("bystander")
+			}
+			if took := time.Since(start); took > 0 {
+				t.Errorf("a bystander waited %v", took)
+			}
+			if racers.Wait(); attempts.Load() > 4000 {
+				t.Errorf("racers went round %d times in 10 s", attempts.Load())
+			}
+		})
+	}
+}

@@ -17,8 +17,10 @@ const (
 	raceInterval = 10 * time.Millisecond
 	raceBurst    = 32
 	maxRaceDelay = 2 * time.Second
-	// maxBlindTries is how many advertisements a caller may ignore without fetching, and not be a racer.
-	maxBlindTries = 3
+	// A caller is a racer if they fetch after racerTries advertisements that came to nothing, or ask
+	// for another after blindTries. Anyone may have one, if only because there was nothing to push.
+	racerTries = 2
+	blindTries = 4
 )
 
 type races struct {
@@ -31,10 +33,10 @@ func (r *races) pace(ctx context.Context, c *Call, ref string) {
 	r.pacer.Wait(ctx, int(refstore.Key{Repo: c.Repo.ID, Name: ref}.Slot()))
 }
 
-// beforeListing holds back a caller whose last push came to nothing. That is the best place for the
+// beforeListing holds back a caller whose last pushes came to nothing. That is the best place for the
 // wait, as they then start from a fresh tip. If they name no ref, it is taken to be trunk.
 func (r *races) beforeListing(ctx context.Context, c *Call, ref string) {
-	if r.retries.Fruitless(c.caller()) == 0 {
+	if r.retries.Fruitless(c.caller()) < racerTries {
 		return
 	}
 	if ref == "" {
@@ -45,7 +47,7 @@ func (r *races) beforeListing(ctx context.Context, c *Call, ref string) {
 }
 
 func (r *races) beforeAdvertising(ctx context.Context, c *Call) {
-	if r.retries.Fruitless(c.caller()) >= maxBlindTries {
+	if r.retries.Fruitless(c.caller()) >= blindTries {
 		r.pace(ctx, c, c.Repo.Trunk)
 	}
 }
