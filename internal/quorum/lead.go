@@ -62,7 +62,7 @@ func (m *Member) admit(ctx context.Context, a applicant) (admission, error) {
 		return admission{}, errNotLeader
 	}
 	// A disk that remembers another membership could form a quorum with members long gone.
-	keep := a.Seat == seat.ID && era(a.Term) == era(status.GetTerm()) && slices.Equal(a.Seats, seats)
+	keep := a.Seat == seat.ID && Era(a.Term) == Era(status.GetTerm()) && slices.Equal(a.Seats, seats)
 	if progress.Match > 0 && (!keep || a.LastTerm != status.GetTerm() || a.LastIndex < progress.Match) {
 		return admission{}, m.forgetProgress(ctx, e, seat)
 	}

@@ -18,7 +18,8 @@ import (
 // that its history outranks whatever the lost members hold, should they return.
 const eraBits = 32
 
-func era(term uint64) uint64 { return term >> eraBits }
+// Era counts the recoveries that a group has been through by a term.
+func Era(term uint64) uint64 { return term >> eraBits }
 
 // ErrNoSurvivor means that no reachable member has any of a group's data.
 var ErrNoSurvivor = errors.New("no reachable member has the group's data; restore it from a backup")
@@ -128,5 +129,5 @@ func beginEra(dir string) error {
 	if _, _, _, err := log.ReadAll(); err != nil {
 		return fmt.Errorf("reading the log: %w", err)
 	}
-	return log.Save(&raftpb.HardState{Term: new((era(p.Term) + 1) << eraBits), Commit: &p.LastIndex}, nil)
+	return log.Save(&raftpb.HardState{Term: new((Era(p.Term) + 1) << eraBits), Commit: &p.LastIndex}, nil)
 }

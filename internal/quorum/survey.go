@@ -140,7 +140,7 @@ func (s Survey) Seats() Seats {
 		return nil
 	}
 	return slices.MaxFunc(slices.Collect(maps.Values(s)), func(a, b Report) int {
-		return cmp.Or(cmp.Compare(era(a.Term), era(b.Term)), cmp.Compare(a.Applied, b.Applied))
+		return cmp.Or(cmp.Compare(Era(a.Term), Era(b.Term)), cmp.Compare(a.Applied, b.Applied))
 	}).Seats
 }
 

@@ -56,7 +56,7 @@ func (m *mirror) request(answers chan<- share) {
 }
 
 func (m *mirror) refresh(waiters []mirrorWaiter) {
-	m.req.since, m.req.slots = m.page.rev, m.page.slots
+	m.req.since, m.req.era, m.req.slots = m.page.rev, m.page.era, m.page.slots
 	// A copy that deletions have made too short is fetched afresh.
 	if m.page.more() && len(m.page.entries) < m.req.limit/2 {
 		m.req.since = 0

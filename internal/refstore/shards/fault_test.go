@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
+	"coppice.dev/coppice/internal/quorum"
 	"coppice.dev/coppice/internal/quorum/quorumtest"
 	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/rpc"
@@ -168,6 +169,38 @@ func TestAShardThatIsDownFailsOnlyItsOwnKeysAndWholeListings(t *testing.T) {
 			t.Fatalf("a whole listing yielded %q, %v", e.Key.Name, err)
 		}
 	}
+}
+
+func TestWhatARecoveryLosesIsNeverTakenForWhatFollows(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1, 3)
+	f, g := r.fixture(), r.groups[1]
+	listing := f.Range()
+	listing.HeadBytes, listing.Limit = 8, 8
+	kept, survivor := f.Set(f.Key("x"), "kept"), (g.Leader()+1)%3
+	if err := r.replica(1, survivor).barrier(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	g.Stop(survivor)
+	f.Set(f.Key("y"), "lost")
+	lost := f.Set(kept.Key, "lost")
+	f.List(listing)
+
+	g.Stop((survivor + 1) % 3)
+	g.Stop((survivor + 2) % 3)
+	g.Launch(survivor)
+	r.serve(1, g.Nodes[survivor])
+	quorumtest.Await(t, "the recovery", func() bool {
+		_, err := quorum.Recover(t.Context(), g.Nodes[survivor].Client, g.ID, []string{g.Nodes[survivor].Addr})
+		return err == nil
+	})
+	g.AwaitServing(survivor)
+	now := f.Set(kept.Key, "first")
+	if now.Version <= lost.Version {
+		t.Errorf("version %d follows the lost %d", now.Version, lost.Version)
+	}
+	now = f.Set(kept.Key, "second")
+	f.Same(f.List(listing), []refstore.Entry{now}, 8)
 }
 
 func TestAMemberWithADamagedValueIsReplacedAndNeverBelieved(t *testing.T) {

@@ -18,8 +18,9 @@ type scanRequest struct {
 	span
 	// rev is the revision to read at, or zero for the present.
 	rev int64
-	// since is a revision whose entries the caller already has.
+	// since is a revision whose entries the caller already has, and era that of their page.
 	since int64
+	era   uint64
 	// slots are those wanted. If there are none, they are all that the shard owns.
 	slots     slotSet
 	headBytes int
@@ -32,6 +33,7 @@ func (s *scanRequest) encode() []byte {
 	w.Bytes(s.end)
 	w.Int(s.rev)
 	w.Int(s.since)
+	w.Uint(s.era)
 	w.Fixed(s.slots[:])
 	w.Len(s.headBytes)
 	w.Len(s.limit)
@@ -39,7 +41,7 @@ func (s *scanRequest) encode() []byte {
 }
 
 func readScanRequest(r *wire.Reader) *scanRequest {
-	s := &scanRequest{span: span{r.Bytes(), r.Bytes()}, rev: r.Int(), since: r.Int()}
+	s := &scanRequest{span: span{r.Bytes(), r.Bytes()}, rev: r.Int(), since: r.Int(), era: r.Uint()}
 	r.Fixed(s.slots[:])
 	s.headBytes, s.limit = int(r.Uint()), int(min(max(r.Uint(), 1), maxPageEntries))
 	return s
@@ -48,6 +50,7 @@ func readScanRequest(r *wire.Reader) *scanRequest {
 // page is entries of some slots at one revision, in key order. It is immutable once shared.
 type page struct {
 	rev     int64
+	era     uint64
 	slots   slotSet
 	entries []refstore.Entry
 	// next is the key at which the scan goes on, if it does.
@@ -59,6 +62,7 @@ type page struct {
 
 func (p *page) write(w *wire.Writer) {
 	w.Int(p.rev)
+	w.Uint(p.era)
 	w.Fixed(p.slots[:])
 	writeEntries(w, p.entries)
 	w.Bytes(p.next)
@@ -67,7 +71,7 @@ func (p *page) write(w *wire.Writer) {
 }
 
 func readPage(r *wire.Reader) *page {
-	p := &page{rev: r.Int()}
+	p := &page{rev: r.Int(), era: r.Uint()}
 	r.Fixed(p.slots[:])
 	p.entries, p.next, p.delta, p.behind = readEntries(r), r.Bytes(), r.Bool(), r.Bool()
 	return p

@@ -23,11 +23,7 @@ const (
 func (r *replica) doChores(reign context.Context) {
 	var lastWarned time.Time
 	for reign.Err() == nil && r.leads() {
-		// A new leader may not have applied its predecessor's last steps yet.
-		err := r.barrier(reign)
-		if err == nil {
-			err = r.workThroughChores(reign)
-		}
+		err := r.workThroughChores(reign)
 		if err == nil {
 			r.awaitChores(reign)
 			continue
@@ -42,18 +38,18 @@ func (r *replica) doChores(reign context.Context) {
 }
 
 func (r *replica) workThroughChores(ctx context.Context) error {
-	for {
-		moving, err := r.advanceMove(ctx)
-		if errors.Is(err, errUnseeded) {
-			err = r.seed()
-		}
-		if err != nil {
-			return err
-		}
-		if !moving {
-			return r.purge(ctx)
-		}
+	// This also passes a barrier, for a new leader may not have applied its predecessor's last steps.
+	err := r.enterEra(ctx)
+	if errors.Is(err, errUnseeded) {
+		return r.seed()
 	}
+	for moving := true; moving && err == nil; {
+		moving, err = r.advanceMove(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return r.purge(ctx)
 }
 
 // awaitChores returns when there may be work. Looking costs no message, so an idle shard stays idle.

@@ -12,7 +12,7 @@ import (
 // scan reads a page of a span. It looks at no more than req.limit keys, so a page may be empty and
 // still have a next.
 func (v view) scan(req *scanRequest) (*page, error) {
-	p := &page{rev: v.rev, slots: req.slots}
+	p := &page{rev: v.rev, era: v.table.era, slots: req.slots}
 	if p.slots == (slotSet{}) {
 		p.slots = v.table.owned
 	}
@@ -99,7 +99,7 @@ func (r *replica) serveMirror(ctx context.Context, in *wire.Reader, out *wire.Wr
 	}
 	return r.lookNow(ctx, lengthy, func(v view) error {
 		recent := max(v.table.moved, v.rev-logWindow) <= req.since && req.since <= v.rev
-		if recent && copied.slots == v.table.owned {
+		if recent && req.era == v.table.era && copied.slots == v.table.owned {
 			if p, err := r.changes(v, &copied); err == nil && !p.behind {
 				p.write(out)
 				return nil
@@ -116,7 +116,7 @@ func (r *replica) serveMirror(ctx context.Context, in *wire.Reader, out *wire.Wr
 
 // changes reads a page of the swaps made after req.since.
 func (r *replica) changes(v view, req *scanRequest) (*page, error) {
-	p, bytes := &page{slots: req.slots, delta: true}, 0
+	p, bytes := &page{era: v.table.era, slots: req.slots, delta: true}, 0
 	var err error
 	p.rev, err = r.readLog(v, req.since, func(c change) error {
 		if c.number == 0 && bytes >= pageBytes {

@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/quorum"
 	"coppice.dev/coppice/internal/wire"
 )
 
@@ -18,7 +19,7 @@ func (r *replica) seed() error {
 	if _, ok := state.Shards[r.id]; !ok {
 		return errors.New("this node has not heard of the shard yet")
 	}
-	var t table
+	t := table{era: r.era()}
 	for slot, owner := range state.Owners {
 		if owner == r.id {
 			t.slots[slot].tenure = owned
@@ -28,11 +29,30 @@ func (r *replica) seed() error {
 	return err
 }
 
+func (r *replica) era() uint64 { return quorum.Era(r.etcd.Term()) }
+
+// enterEra gives every slot a new generation after a recovery. That may have lost the last revisions,
+// and their versions, which gateways still hold, must not come to mean anything else.
+func (r *replica) enterEra(ctx context.Context) error {
+	_, err := r.editTable(ctx, func(_ view, e *tableEdit) error {
+		era := r.era()
+		for i := range e.slots {
+			if s := &e.slots[i]; s.tenure == owned && era > e.era {
+				s.generation += uint32(era - e.era)
+			}
+		}
+		e.era = max(e.era, era)
+		return nil
+	})
+	return err
+}
+
 func putTable(t *table) *pb.RequestOp { return put(tableKey, seal(tableKey, t.encode())) }
 
 // tableEdit is a change to the table, and whatever must be checked and written with it.
 type tableEdit struct {
 	slots      [cluster.Slots]slotState
+	era        uint64
 	conditions []*pb.Compare
 	ops        []*pb.RequestOp
 }
@@ -45,13 +65,13 @@ func (r *replica) editTable(ctx context.Context, edit func(view, *tableEdit) err
 		var before report
 		var e tableEdit
 		err := r.lookNow(ctx, brief, func(v view) error {
-			before, e.slots = report{rev: v.rev, table: v.table}, v.table.slots
+			before, e.slots, e.era = report{rev: v.rev, table: v.table}, v.table.slots, v.table.era
 			return edit(v, &e)
 		})
-		if err != nil || e.slots == before.table.slots && len(e.ops) == 0 {
+		if err != nil || e.slots == before.table.slots && e.era == before.table.era && len(e.ops) == 0 {
 			return before, err
 		}
-		after := &table{slots: e.slots}
+		after := &table{slots: e.slots, era: e.era}
 		conditions := append(e.conditions, unchanged(tableKey, before.table.rev))
 		rev, err := r.write(conditions, append(e.ops, putTable(after))...)
 		if err == nil {

@@ -28,6 +28,9 @@ func (r *replica) serveWatch(ctx context.Context, in *wire.Reader, out *wire.Wri
 	for deadline := time.Now().Add(watchPoll); ctx.Err() == nil; {
 		ready, rest := req.from == 0, watchInterval
 		err := r.look(lengthy, 0, func(v view) (err error) {
+			if req.from.rev() > v.rev+1 {
+				return errCompacted // it is from a history that a recovery has lost
+			}
 			if ready {
 				reply.next = markAt(v.rev+1, 0)
 			} else if ready, err = r.readEvents(v, req, reply); reply.next.rev() <= v.rev {

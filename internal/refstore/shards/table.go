@@ -1,6 +1,7 @@
 package shards
 
 import (
+	"encoding/binary"
 	"math/bits"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -29,7 +30,7 @@ const (
 // slotState is one row of a table.
 type slotState struct {
 	tenure tenure
-	// generation counts the slot's moves.
+	// generation rises when the slot moves, or its shard is recovered.
 	generation uint32
 	// peer is whom to ask for a slot that is not owned, or zero if the shard has no idea.
 	peer  cluster.ShardID
@@ -40,6 +41,8 @@ type slotState struct {
 // checks ownership and floors with one comparison. It is immutable once decoded.
 type table struct {
 	slots [cluster.Slots]slotState
+	// era counts the times that an operator has recovered the shard from a minority.
+	era uint64
 
 	// rev is the revision that wrote it, and the rest is derived from slots.
 	rev     int64
@@ -56,6 +59,9 @@ func (t *table) encode() []byte {
 		w.Uint(uint64(s.generation))
 		w.Uint(uint64(s.peer))
 		writeFence(&w, s.floor)
+	}
+	if t.era > 0 {
+		w.Uint(t.era)
 	}
 	return w
 }
@@ -77,7 +83,8 @@ func decodeTable(b []byte) (*table, error) {
 		t.slots[slot], t.highest = s, max(t.highest, s.floor.Highest())
 	}
 	t.owned = t.with(owned)
-	return t, r.Done()
+	t.era, _ = binary.Uvarint(r.Rest())
+	return t, r.Err()
 }
 
 // with returns the slots that have the given tenure.
