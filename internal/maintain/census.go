@@ -43,9 +43,7 @@ func (s *steward) takeCensus(ctx context.Context, slots []cluster.Slot, withBuck
 		inventory: s.takeInventory(ctx, slots, withBucket), state: s.Catalog.State(), repos: map[cluster.RepoID]*cluster.Repo{},
 		unreadable: map[cluster.Slot]error{}, bytes: map[ledger.Kind]int64{},
 	}
-	if c.sample = make([]*ledger.Record, 0, hintSample); s.hintsLost {
-		c.sample = make([]*ledger.Record, 0, maxFindings)
-	}
+	c.sample = make([]*ledger.Record, 0, min(hintSample*(1+s.hintsLost), maxFindings))
 	c.copiesWanted = min(c.state.Replicas, len(c.state.PackNodes()))
 	for _, repo := range c.state.Repos {
 		c.repos[repo.ID] = repo

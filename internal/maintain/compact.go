@@ -66,6 +66,9 @@ func (w *Worker) tend(ctx context.Context, l *lane, key lineKey) (again bool) {
 	c := l.due(r)
 	r, err = w.rewrite(ctx, r, c)
 	if note(ctx, l.name, err); err != nil {
+		if l != w.tails && !overtaken(err) {
+			sleep(ctx, w.pace().tick()) // or each push would start it again, for as long as the bucket is down
+		}
 		return false
 	}
 	rewrittenBytes.WithLabelValues(l.name).Add(float64(line.Size(c.run)))

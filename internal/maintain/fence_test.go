@@ -3,6 +3,7 @@ package maintain
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -102,4 +103,18 @@ type slowCommit struct{ packstore.Writer }
 func (w slowCommit) Commit() (packstore.Location, error) {
 	time.Sleep(ledger.RenewEvery + time.Millisecond)
 	return w.Writer.Commit()
+}
+
+func TestTrunksCopyIsNotCrowdedOutByOtherSharedLines(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		for i := range ledger.MaxSharedLines + 10 {
+			time.Sleep(time.Second)
+			w.grow(fmt.Sprint("refs/heads/release", i), 1)
+			w.share(fmt.Sprint("refs/heads/release", i))
+		}
+		w.startWorker(&process{})
+		time.Sleep(grace)
+		tip := w.client.Commit(pushtest.Files{"new": "file"}, w.root)
+		w.Gateway(shardDown{w.Refs, trunk}, w.Packs).Push("refs/heads/topic", tip, w.client.Pack(tip, w.root))
+	})
 }

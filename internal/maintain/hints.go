@@ -21,8 +21,8 @@ import (
 
 const (
 	hintsPerPut = 1024
-	// hintSample is how many lines have their hints checked by a survey. If any has lost some, all
-	// the lines that the next survey can take on are checked.
+	// hintSample is how many lines have their hints checked by a survey. For each that has lost some,
+	// the next survey checks as many more.
 	hintSample = 32
 	// hintsPerRoot is how many of the lines that hints name for one root are looked at.
 	hintsPerRoot = 64
@@ -148,9 +148,9 @@ func lineHolds(ctx context.Context, reader *history.Reader, name line.Name, root
 	return found, err
 }
 
-// rebuildHints checks a sample of lines, and reports whether any had lost hints.
-func (w *Worker) rebuildHints(ctx context.Context, c *census) bool {
-	var lost atomic.Bool
+// rebuildHints checks a sample of lines, and returns how many had lost hints.
+func (w *Worker) rebuildHints(ctx context.Context, c *census) int {
+	var lost atomic.Int64
 	each(ctx, "hint", c.sample, func(ctx context.Context, r *ledger.Record) error {
 		repo := c.repos[r.Key.Repo]
 		if repo == nil || r.Ref() == repo.Trunk {
@@ -159,7 +159,7 @@ func (w *Worker) rebuildHints(ctx context.Context, c *census) bool {
 		if sound, err := w.probeHints(ctx, repo, r.Line); sound || err != nil {
 			return err
 		}
-		lost.Store(true)
+		lost.Add(1)
 		rebuiltHints.Inc()
 		batch, now := hintBatch{store: w.History.Hints}, time.Now()
 		err := w.eachRoot(ctx, r.Locations(), func(id object.ID) error {
@@ -167,7 +167,7 @@ func (w *Worker) rebuildHints(ctx context.Context, c *census) bool {
 		})
 		return errors.Join(err, batch.flush(ctx))
 	})
-	return lost.Load()
+	return int(lost.Load())
 }
 
 // probeHints reports whether hints lead to a line from its last root, and from one drawn at random.
@@ -189,18 +189,4 @@ func (w *Worker) probeHints(ctx context.Context, repo *cluster.Repo, l *line.Lin
 		}
 	}
 	return true, nil
-}
-
-// refreshCopy renews the hint that lets pushes borrow a shared line while its shard is down.
-func (w *Worker) refreshCopy(ctx context.Context, key lineKey) error {
-	ctx, cancel := context.WithTimeout(ctx, callPatience)
-	defer cancel()
-	began := time.Now()
-	r, err := w.History.Ledger.Line(ctx, key.repo, key.Name)
-	if err != nil {
-		return err
-	}
-	h := ledger.SharedHint(r)
-	h.Stamp = began // so that it loses to the hint of any later change
-	return w.History.Hints.Put(ctx, h)
 }

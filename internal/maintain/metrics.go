@@ -56,7 +56,8 @@ type totals struct {
 }
 
 func (t *totals) add(c *census) {
-	t.scanned += c.records + c.inventory.copies + scannedPerNode*len(c.inventory.heard)
+	t.scanned += c.records + c.inventory.copies + scannedPerNode*len(c.inventory.heard) +
+		scannedPerHint*(len(c.sample)+len(c.shared.items))
 	t.packs += c.packs
 	t.shortPacks += c.shortPacks
 	t.untidy += c.untidy.total

@@ -17,8 +17,9 @@ const (
 	// scannedPerSecond is how many records and copies each kind of scan may look at, over the whole
 	// cluster. So scans cost the same small share of a core however much is stored.
 	scannedPerSecond = 20_000
-	// scannedPerNode is what asking a node counts as. In a large cluster that takes a new connection.
-	scannedPerNode = 100
+	// These are what it counts as to ask a node, which in a large cluster takes a new connection, and
+	// to check a line's hints.
+	scannedPerNode, scannedPerHint = 100, 50
 	// maxFindings bounds the work of each kind that a scan takes on (I7). One that finds more is
 	// repeated without a rest.
 	maxFindings = 50_000

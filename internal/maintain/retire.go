@@ -171,7 +171,7 @@ func (t *retirement) markUnused(ctx context.Context, u *uses) (err error) {
 		return ctx.Err()
 	}
 	// A push must be able to borrow trunk even if trunk's shard fails just after this.
-	if floor.Lines > 0 && each(ctx, "hint", u.shared, t.refreshIfThere) < len(u.shared) {
+	if floor.Lines > 0 && !t.renewCopies(ctx, u.shared) {
 		return errors.New("shared lines are not retired while a copy of one cannot be renewed")
 	}
 	ctx, cancel := context.WithTimeout(ctx, callPatience)
@@ -205,11 +205,4 @@ func (t *retirement) mark(ctx context.Context, u *uses) (marked []*ledger.Record
 		return err
 	})
 	return marked
-}
-
-func (t *retirement) refreshIfThere(ctx context.Context, key lineKey) error {
-	if err := t.refreshCopy(ctx, key); !errors.Is(err, ledger.ErrNoLine) {
-		return err
-	}
-	return nil
 }

@@ -24,8 +24,8 @@ type steward struct {
 	// packs for orphans and delete them a second time.
 	looking      *semaphore.Weighted
 	bucketListed time.Time
-	// hintsLost says that the last sample of lines found hints missing.
-	hintsLost bool
+	// hintsLost is how many lines of the last sample had hints missing.
+	hintsLost int
 }
 
 func newSteward(w *Worker, shard cluster.ShardID) *steward {
@@ -100,7 +100,7 @@ func (s *steward) act(ctx context.Context, c *census) (behind bool) {
 		}
 		return nil
 	})
-	each(ctx, "hint", c.shared.items, s.refreshCopy)
+	s.renewCopies(ctx, c.shared.items)
 	s.hintsLost = s.rebuildHints(ctx, c)
 	return repaired > maxFindings/2 || deleted > maxFindings/2
 }
@@ -118,6 +118,6 @@ func expired(repo *cluster.Repo, r *ledger.Record) bool {
 func (w *Worker) expire(ctx context.Context, r *ledger.Record) error {
 	ctx, cancel := context.WithTimeout(ctx, callPatience)
 	defer cancel()
-	_, err := w.History.Ledger.Move(ctx, ledger.Move{From: r})
+	_, err := w.History.Ledger.Move(ctx, ledger.Move{From: r, Pusher: "expiry"})
 	return err
 }
