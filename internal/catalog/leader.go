@@ -96,7 +96,7 @@ func (l *leader) write(ctx context.Context, p proposal) (change, error) {
 		if err != nil {
 			return change{}, err
 		}
-		if written, err := s.write(ctx, version, next); written || err != nil {
+		if written, err := s.write(ctx, at, version, next); written || err != nil {
 			return next, err
 		}
 	}

@@ -94,12 +94,13 @@ func (s store) page(ctx context.Context, at cursor) ([]row, *cursor, error) {
 	return rows, &cursor{at.Version, rows[len(rows)-1].Key}, nil
 }
 
-// write stores a change, unless the head is no longer at this version.
-func (s store) write(ctx context.Context, version int64, c change) (bool, error) {
+// write stores the change that follows a head, unless that is no longer at this version.
+func (s store) write(ctx context.Context, after head, version int64, c change) (bool, error) {
 	ops := []*pb.RequestOp{
 		put([]byte(headKey), encode(c.head)),
 		put(logKey(c.Revision), encode(c)),
-		remove(logKey(0), logKey(c.Revision-logChanges)),
+		// Until it compacts, etcd walks over deleted keys too, so the range must not start at zero.
+		remove(logKey(after.Revision-logChanges), logKey(c.Revision-logChanges)),
 	}
 	for _, r := range c.Rows {
 		if key := []byte(rowPrefix + r.Key); r.Value == nil {

@@ -77,7 +77,7 @@ func leads(r Report) bool { return r.Leads }
 
 // poll is Poll that ends at once when it hears enough.
 func poll(
-ctx context.Context, client *rpc.Client, g Group, addrs []string, timeout time.Duration, enough func(Report) bool,
+	ctx context.Context, client *rpc.Client, g Group, addrs []string, timeout time.Duration, enough func(Report) bool,
 ) Survey {
 	type answer struct {
 		addr   string
