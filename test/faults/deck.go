@@ -24,6 +24,8 @@ func faults() (all []fault) {
 		fault{name: "one-link", play: (*run).cutOneLink},
 		fault{name: "amnesia", play: (*run).amnesia},
 		fault{name: "wipe-in-turn", play: (*run).wipeInTurn},
+		fault{name: "starve", play: (*run).starve, needsDisks: true},
+		fault{name: "stutter", play: (*run).stutter},
 		fault{name: "majority", play: (*run).loseMajority},
 		fault{name: "blackout", play: (*run).blackout},
 		fault{name: "rolling", play: (*run).rollingRestart},

@@ -153,9 +153,15 @@ func (r *run) slowDisks(victims []*rig.Node) (func() error, error) {
 // fillDisks leaves a little room or none.
 func (r *run) fillDisks(victims []*rig.Node) (func() error, error) {
 	spareBytes := []uint64{0, 0, 1 << 20, 200 << 20}[r.random.IntN(4)]
-	frees := map[*rig.Node]func() error{}
-	err := each(victims, func(n *rig.Node) (err error) {
+	for _, n := range victims {
 		r.excused[n] = r.excused[n] || spareBytes <= 1<<20
+	}
+	return fill(victims, spareBytes)
+}
+
+func fill(victims []*rig.Node, spareBytes uint64) (free func() error, err error) {
+	frees := map[*rig.Node]func() error{}
+	err = each(victims, func(n *rig.Node) (err error) {
 		frees[n], err = n.Disk.Fill(spareBytes)
 		return err
 	})

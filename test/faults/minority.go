@@ -46,7 +46,7 @@ func (r *run) span(f record.Fault, victims []*rig.Node, during func() error) err
 	for _, n := range victims {
 		f.Victims = append(f.Victims, workload.NodeName(n.URL))
 	}
-	if len(victims) > 0 {
+	if len(victims) > 0 && len(r.others(victims)) > 0 {
 		f.Name += fmt.Sprint(" ", victims)
 	}
 	r.say("  %s", f.Name)

@@ -116,3 +116,40 @@ func (r *run) wipeInTurn() error {
 	}
 	return r.mend()
 }
+
+// starve leaves a majority of zones too little room for packs, though enough for records. Then it
+// wipes the others, which loses any pack that was acknowledged short of a write quorum.
+func (r *run) starve() error {
+	const spareBytes = 200 << 20
+	zones, half := r.zones(), r.Cluster.Replicas/2
+	full := slices.Concat(zones[half:]...)
+	err := r.span(record.Fault{Name: fmt.Sprint("starve ", full)}, r.cluster.Nodes, func() error {
+		free, err := fill(full, spareBytes)
+		if err != nil {
+			return err
+		}
+		time.Sleep(3 * time.Second) // for the nodes to notice
+		r.linger()
+		_, err = r.emptyDisks(r.others(full))
+		return errors.Join(err, free())
+	})
+	if err != nil {
+		return err
+	}
+	return r.mend()
+}
+
+// stutter freezes one node again and again, so that some pushes wake between writing their pack and
+// swapping their record, after reclaim has had its chance at the pack (I5).
+func (r *run) stutter() error {
+	victim := r.minority()[:1]
+	return r.span(record.Fault{Name: "stutter"}, victim, func() error {
+		for range 6 {
+			victim[0].Pause()
+			time.Sleep(r.Grace + time.Duration(r.random.Int64N(int64(4*time.Second))))
+			victim[0].Resume()
+			time.Sleep(time.Duration(r.random.Int64N(int64(100 * time.Millisecond))))
+		}
+		return nil
+	})
+}

@@ -25,6 +25,7 @@ var (
 	saysCorrupt = regexp.MustCompile(`did not send all necessary|did not receive expected|fsck error|` +
 		`unresolved delta|appears twice|pack is corrupted|pack has bad object|already resolved`)
 	saysAbsent   = regexp.MustCompile(`couldn't find remote ref`)
+	traceLine    = regexp.MustCompile(`(?m)^[0-9:.]+ http\.c:.*\n`)
 	saysPost     = regexp.MustCompile(`Send header: POST `)
 	saysAccepted = regexp.MustCompile(`(?m)^[ +*-]\t`)
 	saysRejected = regexp.MustCompile(`(?m)^!\t.*\[(?:remote )?rejected\] \((.*)\)$`)
@@ -76,7 +77,7 @@ func (s stock) git(ctx context.Context, input []byte, args ...string) (stdout, s
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 	if err = cmd.Run(); err != nil {
-		text := strings.ReplaceAll(messages.String(), s.Token, "TOKEN")
+		text := strings.ReplaceAll(traceLine.ReplaceAllString(messages.String(), ""), s.Token, "TOKEN")
 		err = errors.New(strings.TrimSpace(text[max(0, len(text)-300):]))
 	}
 	return out.String(), messages.String(), err
