@@ -3,7 +3,9 @@ package hint
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"sync"
 	"time"
+	"unsafe"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/wire"
@@ -48,16 +50,36 @@ func appendHints(w wire.Writer, hints ...Hint) wire.Writer {
 	return w
 }
 
-// decodeHints adds to hints. Their values alias b.
+// readHint returns a hint whose member and value alias the input, which must not change while it lives.
+func readHint(r *wire.Reader) Hint {
+	member := r.Bytes()
+	h := Hint{Member: unsafe.String(unsafe.SliceData(member), len(member)), Value: r.Bytes()}
+	h.Stamp = time.Unix(r.Int(), int64(r.Uint()))
+	h.TTL, h.Removed = time.Duration(r.Int()), r.Bool()
+	return h
+}
+
+// decodeHints adds to hints, which alias b.
 func decodeHints(hints []Hint, b []byte) ([]Hint, error) {
 	r := wire.NewReader(b)
 	for r.More() {
-		h := Hint{Member: r.Text(), Value: r.Bytes()}
-		h.Stamp = time.Unix(r.Int(), int64(r.Uint()))
-		h.TTL, h.Removed = time.Duration(r.Int()), r.Bool()
-		hints = append(hints, h)
+		hints = append(hints, readHint(r))
 	}
 	return hints, r.Done()
+}
+
+var scratch = sync.Pool{New: func() any { return new([]Hint) }}
+
+// recode returns what edit makes of some encoded hints. It allocates nothing but its result.
+func recode(encoded []byte, edit func([]Hint) []Hint) (result []byte, _ error) {
+	room := scratch.Get().(*[]Hint)
+	defer scratch.Put(room)
+	hints, err := decodeHints((*room)[:0], encoded)
+	if *room = hints; err == nil {
+		result = appendHints(make([]byte, 0, len(encoded)), edit(hints)...)
+	}
+	clear(hints)
+	return result, err
 }
 
 // entry is some of one set's hints, encoded.

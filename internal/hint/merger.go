@@ -30,11 +30,10 @@ func (m *setMerger) MergeNewer(value []byte) error {
 }
 
 func (m *setMerger) Finish(includesBase bool) ([]byte, io.Closer, error) {
-	set, err := decodeHints(make([]Hint, 0, 8), m.encoded)
-	set = merge(set)
-	// Until the whole set is in view, an expired hint may still be hiding an earlier one.
-	if now := time.Now(); includesBase {
-		set = slices.DeleteFunc(set, func(h Hint) bool { return h.expired(now) })
-	}
-	return appendHints(make([]byte, 0, len(m.encoded)), set...), nil, err
+	encoded, err := recode(m.encoded, func(hints []Hint) []Hint {
+		set, now := merge(hints), time.Now()
+		// Until the whole set is in view, an expired hint may still be hiding an earlier one.
+		return slices.DeleteFunc(set, func(h Hint) bool { return includesBase && h.expired(now) })
+	})
+	return encoded, nil, err
 }

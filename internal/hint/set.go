@@ -15,8 +15,11 @@ const (
 
 // latestFirst orders hints. It breaks every tie, so that all nodes agree on a winner.
 func latestFirst(a, b Hint) int {
-	if order := cmp.Or(b.Stamp.Compare(a.Stamp), cmp.Compare(a.Member, b.Member)); order != 0 {
+	if order := b.Stamp.Compare(a.Stamp); order != 0 {
 		return order
+	}
+	if a.Member != b.Member {
+		return cmp.Compare(a.Member, b.Member)
 	}
 	if a.Removed != b.Removed {
 		if a.Removed {
@@ -33,7 +36,7 @@ func merge(hints []Hint) []Hint {
 		return hints
 	}
 	slices.SortFunc(hints, latestFirst)
-	seen := make(map[string]bool, len(hints))
+	seen := map[string]bool{}
 	hints = slices.DeleteFunc(hints, func(h Hint) bool {
 		beaten := seen[h.Member]
 		seen[h.Member] = true
@@ -42,37 +45,11 @@ func merge(hints []Hint) []Hint {
 	return trim(hints)
 }
 
-// insert is merge for one more hint, without the sort.
-func insert(set []Hint, h Hint) []Hint {
-	if i := slices.IndexFunc(set, func(old Hint) bool { return old.Member == h.Member }); i >= 0 {
-		if latestFirst(set[i], h) <= 0 {
-			return set
-		}
-		set = slices.Delete(set, i, i+1)
-	}
-	i, _ := slices.BinarySearchFunc(set, h, latestFirst)
-	return trim(slices.Insert(set, i, h))
-}
-
 func trim(set []Hint) []Hint {
 	size := 0
 	for i := range set {
 		if size += len(set[i].Member) + len(set[i].Value); i == MaxMembers || size > MaxSetBytes {
 			return set[:i]
-		}
-	}
-	return set
-}
-
-// head returns the start of a set that holds its first live members. It keeps the dead ones among
-// them, which may cancel members in another node's copy.
-func head(set []Hint, limit int, now time.Time) []Hint {
-	for i := range set {
-		if limit == 0 {
-			return set[:i]
-		}
-		if !set[i].Removed && !set[i].expired(now) {
-			limit--
 		}
 	}
 	return set

@@ -23,7 +23,7 @@ func TestNodesAgreeWhateverOrderHintsArriveIn(t *testing.T) {
 		hints := rapid.SliceOf(one).Draw(t, "hints")
 		var set []Hint
 		for _, h := range rapid.Permutation(hints).Draw(t, "order") {
-			set = insert(set, h)
+			set = merge(append(set, h))
 		}
 		if want := merge(slices.Clone(hints)); !bytes.Equal(appendHints(nil, set...), appendHints(nil, want...)) {
 			t.Fatalf("one by one gives %v, and all at once %v", set, want)
@@ -37,7 +37,7 @@ func FuzzDecodeEntries(f *testing.F) {
 		entries, _ := decodeEntries(input)
 		for _, e := range entries {
 			hints, _ := decodeHints(nil, e.hints)
-			head(merge(hints), 1, time.Now())
+			live(merge(hints), 1, time.Now())
 		}
 	})
 }

@@ -11,37 +11,32 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/maypok86/otter/v2"
+
+	"coppice.dev/coppice/internal/wire"
 )
 
 const (
-	// cacheBytes bounds the sets that a node keeps decoded in memory.
-	cacheBytes = 32 << 20
-	// hintOverheadBytes is about what a decoded hint takes besides its member and value.
-	hintOverheadBytes = 128
-	lockStripes       = 256
+	// cacheBytes bounds the sets that a node keeps in memory, counting setOverheadBytes for each.
+	cacheBytes       = 48 << 20
+	setOverheadBytes = 128
+	lockStripes      = 256
 )
 
 // sets is one node's hints. A set that is read stays in memory, where writes keep it up to date, so
 // a hot one costs no more than a cold one however many writes Pebble has yet to merge.
 type sets struct {
 	db    *pebble.DB
-	cache *otter.Cache[string, []Hint]
-	// locks guard cached sets, which change in place. One is held to fill the cache, and taken by a
-	// write after it is in Pebble, so either the fill sees the write or the write sees the fill.
+	cache *otter.Cache[string, []byte]
+	// One of locks is held to fill the cache, and taken by a write after it is in Pebble. So either
+	// the fill sees the write, or the write sees the fill.
 	locks    [lockStripes]sync.Mutex
 	unsynced atomic.Bool
 }
 
 func newSets(db *pebble.DB) *sets {
-	return &sets{db: db, cache: otter.Must(&otter.Options[string, []Hint]{
+	return &sets{db: db, cache: otter.Must(&otter.Options[string, []byte]{
 		MaximumWeight: cacheBytes,
-		Weigher: func(key string, set []Hint) uint32 {
-			size := len(key) + (1+cap(set))*hintOverheadBytes
-			for i := range set {
-				size += len(set[i].Member) + len(set[i].Value)
-			}
-			return uint32(size)
-		},
+		Weigher:       func(key string, set []byte) uint32 { return uint32(len(key) + cap(set) + setOverheadBytes) },
 	})}
 }
 
@@ -75,37 +70,41 @@ func (s *sets) add(entries []entry, sync bool) error {
 
 func (s *sets) updateCached(e entry) {
 	defer s.lock(e.key).Unlock()
-	cached, ok := s.cache.GetEntryQuietly(string(e.key))
-	if !ok {
-		return
+	if cached, ok := s.cache.GetEntryQuietly(string(e.key)); ok {
+		set, _ := recode(slices.Concat(e.hints, cached.Value), merge) // Both have decoded before.
+		s.cache.Set(cached.Key, set)
 	}
-	set := cached.Value
-	hints, _ := decodeHints(nil, bytes.Clone(e.hints))
-	if len(hints) == 1 {
-		set = insert(set, hints[0])
-	} else {
-		set = merge(append(set, hints...))
-	}
-	s.cache.Set(cached.Key, set)
 }
 
-// appendHead encodes the head of a set.
+// appendHead encodes the start of a set, up to its limit of live members. It keeps the dead ones among
+// them, which may cancel members in another node's copy.
 func (s *sets) appendHead(dst, key []byte, limit int) ([]byte, error) {
+	set, err := s.get(key)
+	if err != nil {
+		return nil, err
+	}
+	dst = slices.Grow(dst, min(len(set), limit*setOverheadBytes))
+	r, now := wire.NewReader(set), time.Now()
+	for limit > 0 && r.More() {
+		h := readHint(r)
+		if dst = appendHints(dst, h); !h.Removed && !h.expired(now) {
+			limit--
+		}
+	}
+	return dst, r.Err()
+}
+
+// get remembers an empty view, which is about to be written, but no other set that is empty.
+func (s *sets) get(key []byte) ([]byte, error) {
+	if set, ok := s.cache.GetIfPresent(string(key)); ok {
+		return set, nil
+	}
 	defer s.lock(key).Unlock()
-	set, ok := s.cache.GetIfPresent(string(key))
-	if !ok {
-		encoded, err := s.stored(key)
-		if err != nil || len(encoded) == 0 {
-			return dst, err
-		}
-		if set, err = decodeHints(nil, encoded); err != nil {
-			return nil, err
-		}
-		set = merge(set)
+	set, err := s.stored(key)
+	if err == nil && (len(set) > 0 || kindOf(key) == KindView) {
 		s.cache.Set(string(key), set)
 	}
-	set = head(set, limit, time.Now())
-	return appendHints(slices.Grow(dst, len(set)*hintOverheadBytes), set...), nil
+	return set, err
 }
 
 func (s *sets) stored(key []byte) ([]byte, error) {

@@ -69,6 +69,14 @@ func (p *Process) Kill() {
 	}
 }
 
+// PID is zero while the server is down.
+func (p *Process) PID() int {
+	if p.cmd == nil {
+		return 0
+	}
+	return p.cmd.Process.Pid
+}
+
 // Signal sends a signal to the server: SIGSTOP and SIGCONT pause and resume it.
 func (p *Process) Signal(signal syscall.Signal) error {
 	if p.cmd == nil {

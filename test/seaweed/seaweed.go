@@ -133,8 +133,11 @@ func await(t testing.TB, what string, try func(context.Context) error) {
 	}
 }
 
-// build returns the path of the binary, which Go keeps in its build cache.
+// build returns the path of the binary, which Go keeps in its build cache. SEAWEEDFS_BINARY names another.
 func build() (string, error) {
+	if path := os.Getenv("SEAWEEDFS_BINARY"); path != "" {
+		return filepath.Abs(path)
+	}
 	module, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("finding the module: %w", err)
