@@ -40,7 +40,9 @@ func TestEachLineIsProvedOnce(t *testing.T) {
 
 // tamper rewrites the one pack of a ref, as a faulty worker might. Change returns the bytes to store
 // for an entry, or nil to leave it out.
-func tamper(t *testing.T, c *pushtest.Cluster, ref string, root func(*pack.Root), change func(*pack.Entry, []byte) []byte) {
+func tamper(
+	t *testing.T, c *pushtest.Cluster, ref string, root func(*pack.Root), change func(*pack.Entry, []byte) []byte,
+) {
 	ctx, l := t.Context(), c.Record(ref).Line
 	_, err := c.Store.Rewrite(ctx, ledger.Rewrite{Line: l.Name, Run: l.Packs}, c.Packs, func(w io.Writer) error {
 		p, _ := pack.Open(ctx, c.Packs, l.Packs[0].Location)
@@ -94,7 +96,8 @@ func TestWrongHistoryFailsThoughItsChecksumsAreRight(t *testing.T) {
 			c := sample(t)
 			tamper(t, c, damage.ref, damage.root, damage.entry)
 			report := run(t, c)
-			if report.OK || len(report.Failures) != damage.failures || !strings.Contains(report.Failures[0].Message, damage.says) {
+			if report.OK || len(report.Failures) != damage.failures ||
+				!strings.Contains(report.Failures[0].Message, damage.says) {
 				t.Errorf("the report is %+v", report)
 			}
 		})

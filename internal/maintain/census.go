@@ -40,7 +40,8 @@ func (s *steward) takeCensus(ctx context.Context, slots []cluster.Slot, withBuck
 	}
 	defer s.looking.Release(1)
 	c = &census{
-		inventory: s.takeInventory(ctx, slots, withBucket), state: s.Catalog.State(), repos: map[cluster.RepoID]*cluster.Repo{},
+		inventory: s.takeInventory(ctx, slots, withBucket), state: s.Catalog.State(),
+		repos:      map[cluster.RepoID]*cluster.Repo{},
 		unreadable: map[cluster.Slot]error{}, bytes: map[ledger.Kind]int64{},
 	}
 	c.sample = make([]*ledger.Record, 0, min(hintSample*(1+s.hintsLost), maxFindings))

@@ -60,12 +60,13 @@ func repeat(ctx context.Context, name string, task func(context.Context) (time.D
 
 // sleep reports false if ctx ended first.
 func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
+	if d > 0 {
+		select {
+		case <-time.After(d):
+		case <-ctx.Done():
+		}
 	}
+	return ctx.Err() == nil
 }
 
 // each does a small task for every item, and returns how many succeeded.
@@ -73,7 +74,9 @@ func each[T any](ctx context.Context, name string, items []T, task func(context.
 	return eachAtMost(ctx, sideBySide, name, items, task)
 }
 
-func eachAtMost[T any](ctx context.Context, width int, name string, items []T, task func(context.Context, T) error) int {
+func eachAtMost[T any](
+	ctx context.Context, width int, name string, items []T, task func(context.Context, T) error,
+) int {
 	var next, done atomic.Int64
 	var running sync.WaitGroup
 	for range min(width, len(items)) {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -161,8 +160,10 @@ func TestTenThousandPushesCutOffAtEveryStepAreWhollyOldOrWhollyNew(t *testing.T)
 			time.Sleep(5 * time.Millisecond)
 		}
 		reader := w.Store.NewReader(w.Repo)
-		if slices.ContainsFunc(lost, func(id object.ID) bool { _, found, _ := reader.Discover(t.Context(), id); return found }) {
-			t.Error("a commit of a push that failed can be fetched")
+		for _, id := range lost {
+			if _, found, _ := reader.Discover(t.Context(), id); found {
+				t.Fatal("a commit of a push that failed can be fetched")
+			}
 		}
 		w.expectSound()
 		time.Sleep(ages)
