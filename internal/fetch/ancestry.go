@@ -9,6 +9,9 @@ import (
 	"coppice.dev/coppice/internal/line"
 )
 
+// maxCopySources is how many of the commits left to walk have their lines searched for a copy.
+const maxCopySources = 64
+
 // ancestry is the history of some commits, cut off at others. It is walked newest first, and only as
 // far back as it is asked about.
 type ancestry struct {
@@ -72,7 +75,7 @@ func (a *ancestry) reaches(ctx context.Context, root history.Root) (bool, error)
 // reachesCopy looks for the commit on the lines of what is left to walk.
 func (a *ancestry) reachesCopy(ctx context.Context, root history.Root) (bool, error) {
 	tried := map[line.ID]bool{root.Line.ID: true}
-	for _, from := range slices.Backward(a.pending) {
+	for _, from := range slices.Backward(a.pending[max(len(a.pending)-maxCopySources, 0):]) {
 		scope, err := from.Closure(ctx)
 		if err != nil {
 			return false, err

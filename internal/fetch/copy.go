@@ -27,7 +27,8 @@ var errTooLarge = refuse("this fetch is too large to plan at once; ask for fewer
 // as its base (I6). The ids that must not come again are remembered if they are few, and are otherwise
 // looked up where they are stored, so that a clone needs no set of all its objects.
 type copier struct {
-	plan
+	*plan
+	share  *share
 	gap    *gap
 	filter filter
 	// wanted are spared by the filter, for a ref may point straight at a tree or blob.
@@ -58,7 +59,7 @@ func (s *session) planCopy(ctx context.Context) (*plan, error) {
 	if err := s.includeTagsOfGap(ctx); err != nil {
 		return nil, err
 	}
-	c := copier{plan: plan{method: "copy"}, gap: &s.gap, filter: s.filter, remembered: set{}}
+	c := copier{plan: &plan{method: "copy"}, share: s.share, gap: &s.gap, filter: s.filter, remembered: set{}}
 	c.thin, c.whole = s.thin, len(s.gap.covered) == 0
 	if s.filter != (filter{}) {
 		c.wanted = make(set, len(s.wants))
@@ -85,7 +86,7 @@ func (c *copier) addSpans(ctx context.Context, spans history.Scope) (*plan, erro
 			return nil, err
 		}
 	}
-	return &c.plan, nil
+	return c.plan, nil
 }
 
 // locate returns where a span is stored, and how many entries it has.
@@ -122,6 +123,9 @@ func (c *copier) addSpan(ctx context.Context, span history.Span, stretches []str
 			continue
 		}
 		for e, err := range part.pack.Entries(ctx, part.Extent) {
+			if err == nil {
+				err = c.share.spend(ctx)
+			}
 			if err == nil {
 				err = c.addEntry(ctx, history.Entry{Entry: e, Line: span.Line, Pack: part.pack}, remember)
 			}

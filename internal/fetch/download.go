@@ -67,11 +67,12 @@ func (s signer) link(b bulk, now time.Time) string {
 // check returns the bulk that a link names, and when the link expires.
 func (s signer) check(path string) (b bulk, expires time.Time, ok bool) {
 	signed, err := linkEncoding.DecodeString(strings.TrimSuffix(strings.TrimPrefix(path, DownloadPath), ".pack"))
-	if s == nil || err != nil || len(signed) < sha256.Size || !hmac.Equal(signed[:sha256.Size], s.sign(signed[sha256.Size:])) {
+	if s == nil || err != nil || len(signed) < sha256.Size {
 		return bulk{}, time.Time{}, false
 	}
-	in := wire.NewReader(signed[sha256.Size:])
-	if in.Byte() != linkFormat {
+	signature, payload := signed[:sha256.Size], signed[sha256.Size:]
+	in := wire.NewReader(payload)
+	if !hmac.Equal(signature, s.sign(payload)) || in.Byte() != linkFormat {
 		return bulk{}, time.Time{}, false
 	}
 	expires = time.Unix(in.Int(), 0)

@@ -54,7 +54,9 @@ type ExplainedPack struct {
 func (f *Fetcher) Explain(
 	ctx context.Context, repo *cluster.Repo, record *ledger.Record, haves []object.ID,
 ) (Explanation, error) {
-	s, err := f.open(ctx, Request{Repo: repo, Args: &protocol.FetchRequest{ThinPack: true}}, f.store.NewReader(repo))
+	request, share := Request{Repo: repo, Args: &protocol.FetchRequest{ThinPack: true}}, &share{budget: f.budget}
+	defer share.release()
+	s, err := f.open(ctx, request, f.store.NewReader(repo), share)
 	if err == nil {
 		err = s.addWant(ctx, s.wantTip(record))
 	}

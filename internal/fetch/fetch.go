@@ -51,6 +51,7 @@ type Config struct {
 type Fetcher struct {
 	store   *history.Store
 	encoder *encoder
+	budget  budget
 
 	signer     signer
 	packOrigin string
@@ -62,7 +63,7 @@ type Fetcher struct {
 // New returns a Fetcher that reads from store.
 func New(store *history.Store, config Config) *Fetcher {
 	return &Fetcher{
-		store: store, encoder: newEncoder(store, config),
+		store: store, encoder: newEncoder(store, config), budget: newBudget(),
 		signer: newSigner(config.Secret), packOrigin: strings.TrimSuffix(config.PackOrigin, "/"),
 		checksums: otter.Must(&otter.Options[string, checksum]{MaximumSize: maxChecksums}),
 		downloads: semaphore.NewWeighted(maxDownloads),
@@ -82,6 +83,8 @@ type Request struct {
 	Listed func(context.Context) ([]ledger.Tip, error)
 	// Tags returns the tags that the caller would be shown. They may be stale.
 	Tags func(context.Context) ([]ledger.Tip, error)
+	// Long is called when planning turns out to take a while, and before it waits for other fetches.
+	Long func(context.Context) error
 	// Origin is the scheme and host by which the caller reached the cluster, if it came over HTTP.
 	Origin string
 }
@@ -111,6 +114,7 @@ type session struct {
 	Request
 	reader  *history.Reader
 	encoder *encoder
+	share   *share
 	filter  filter
 	// thin says that deltas may lean on what the client has.
 	thin bool
@@ -130,8 +134,9 @@ type session struct {
 }
 
 // open resolves a request's wants and its shallow boundary.
-func (f *Fetcher) open(ctx context.Context, request Request, reader *history.Reader) (*session, error) {
-	s := &session{Request: request, reader: reader, encoder: f.encoder, thin: request.Args.ThinPack, gap: newGap()}
+func (f *Fetcher) open(ctx context.Context, request Request, reader *history.Reader, share *share) (*session, error) {
+	s := &session{Request: request, reader: reader, encoder: f.encoder, share: share, gap: newGap()}
+	s.thin = s.Args.ThinPack
 	var err error
 	if s.filter, err = parseFilter(s.Args.Filter); err != nil {
 		return nil, err
@@ -146,11 +151,16 @@ func (f *Fetcher) open(ctx context.Context, request Request, reader *history.Rea
 }
 
 // plan decides what the pack will hold.
-func (s *session) plan(ctx context.Context) (*plan, error) {
+func (s *session) plan(ctx context.Context) (p *plan, err error) {
 	if s.needsWalk() {
-		return s.planWalk(ctx)
+		p, err = s.planWalk(ctx)
+	} else {
+		p, err = s.planCopy(ctx)
 	}
-	return s.planCopy(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return p, s.share.keep(ctx, p)
 }
 
 func (s *session) served() Served {

@@ -59,7 +59,8 @@ func TestSmallFetchReadsOneRecordAndFewBlocks(t *testing.T) {
 		t.Errorf("sent %d objects, want a commit, a tree and a blob", len(sent))
 	}
 	// The second record is trunk's, if its copy has just grown old.
-	if reads := w.Refs.Counts().Reads - refs.Reads; reads > 2 || w.Hints.Counts() != hints || w.Refs.Counts().Lists != refs.Lists {
+	reads := w.Refs.Counts().Reads - refs.Reads
+	if reads > 2 || w.Hints.Counts() != hints || w.Refs.Counts().Lists != refs.Lists {
 		t.Errorf("it took %d reads of records, or a hint, or a listing", reads)
 	}
 	if blocks := w.Packs.Counts().Blocks - packs.Blocks; blocks > 12 {
@@ -218,6 +219,30 @@ func TestShallowClonesOutliveATinyCache(t *testing.T) {
 	}
 }
 
+func TestLargePlansMakeWayAndGiveBackTheirTurns(t *testing.T) {
+	w := newWorld(t, 0)
+	files := pushtest.Files{}
+	for i := range 33_000 {
+		files[fmt.Sprint(i%100, "/", i)] = fmt.Sprint(i)
+	}
+	w.commit(trunk, files)
+	// More requests than there are turns, whether they are served or their client leaves.
+	for i := range 8 {
+		ctx, leave := context.WithCancel(t.Context())
+		request, madeWay := w.request(&protocol.FetchRequest{WantRefs: []string{trunk}, Filter: "blob:none"}), 0
+		request.Long = func(context.Context) error {
+			if madeWay++; i%2 == 1 {
+				leave()
+			}
+			return nil
+		}
+		if served, _ := w.fetcher.ServeV2(ctx, io.Discard, request); madeWay != 1 || served.Sent != (i%2 == 0) {
+			t.Errorf("request %d made way %d times, and its result was %+v", i, madeWay, served)
+		}
+		leave()
+	}
+}
+
 func TestFetchPlansAgainWhenItsPacksAreGone(t *testing.T) {
 	w := newWorld(t, 0)
 	w.edit(trunk, "README", 0)
@@ -249,7 +274,8 @@ func TestFetchFailsLoudlyOnceItHasBegun(t *testing.T) {
 	w.commit(trunk, pushtest.Files{"large": noise(3 << 20)})
 	w.reconnect(vanishing{w.Packs, 50}, w.Hints)
 	r, err := w.ask(&protocol.FetchRequest{WantRefs: []string{trunk}, Done: true})
-	if told, ok := errors.AsType[protocol.RemoteError](err); !ok || !strings.Contains(string(told), "tried again") || len(r.pack) == 0 {
+	told, ok := errors.AsType[protocol.RemoteError](err)
+	if !ok || !strings.Contains(string(told), "tried again") || len(r.pack) == 0 {
 		t.Errorf("after %d bytes the client was told: %v", len(r.pack), err)
 	}
 }

@@ -31,7 +31,8 @@ const (
 // is set by the change. A tree that has nothing to be compared with is a checkout: all of it is sent
 // whole, from the cache of checkouts, and none of it is looked up unless that cache lacks it.
 type picker struct {
-	plan
+	*plan
+	share  *share
 	filter filter
 	thin   bool
 	fates  map[object.ID]fate
@@ -48,7 +49,7 @@ type pick struct {
 
 func (s *session) newPicker() *picker {
 	return &picker{
-		plan: plan{method: "walk"}, filter: s.filter, thin: s.thin,
+		plan: &plan{method: "walk"}, share: s.share, filter: s.filter, thin: s.thin,
 		fates: map[object.ID]fate{}, scouts: scouts{encoder: s.encoder},
 	}
 }
@@ -117,6 +118,9 @@ func (p *picker) pickContent(
 	if len(p.fates) > maxPicks {
 		return errLongWalk
 	}
+	if err := p.share.spend(ctx); err != nil {
+		return err
+	}
 	if omit, err := p.omits(ctx, scope, id, t); omit || err != nil {
 		p.fates[id] = omitted
 		return err
@@ -156,7 +160,9 @@ func (p *picker) pickForCheckout(ctx context.Context, e encoding, t object.Type)
 	return p.pickChildren(ctx, e.scope, tree, nil, true)
 }
 
-func (p *picker) pickChildren(ctx context.Context, scope history.Scope, tree []byte, olds []object.ID, checkout bool) error {
+func (p *picker) pickChildren(
+	ctx context.Context, scope history.Scope, tree []byte, olds []object.ID, checkout bool,
+) error {
 	oldTrees := make([][]byte, len(olds))
 	for i, id := range olds {
 		old, err := scope.Object(ctx, id)
@@ -218,7 +224,7 @@ func (p *picker) arrange(ctx context.Context) (*plan, error) {
 		}
 		p.fates[e.ID] = placed
 	}
-	return &p.plan, nil
+	return p.plan, nil
 }
 
 // canLeanOn never allows a base that is yet to be sent, even if the client has it (I6).

@@ -29,6 +29,7 @@ type exchange struct {
 	request Request
 	client  client
 	reader  *history.Reader
+	share   share
 	// session is nil until the first answer, and again after its records prove outdated.
 	session *session
 	served  Served
@@ -51,7 +52,10 @@ func (c *client) Write(p []byte) (int, error) {
 }
 
 func (f *Fetcher) newExchange(w io.Writer, request Request) *exchange {
-	return &exchange{Fetcher: f, request: request, client: client{Writer: w}, reader: f.store.NewReader(request.Repo)}
+	return &exchange{
+		Fetcher: f, request: request, client: client{Writer: w},
+		reader: f.store.NewReader(request.Repo), share: share{budget: f.budget, long: request.Long},
+	}
 }
 
 // answer runs write, and tells the client if it fails. If a pack is gone and nothing has left yet,
@@ -85,9 +89,10 @@ func (x *exchange) answer(ctx context.Context, write func(*session) error) (err 
 }
 
 func (x *exchange) attempt(ctx context.Context, write func(*session) error) (err error) {
+	defer x.share.release()
 	x.takeBack()
 	if x.session == nil {
-		if x.session, err = x.open(ctx, x.request, x.reader); err != nil {
+		if x.session, err = x.open(ctx, x.request, x.reader, &x.share); err != nil {
 			return err
 		}
 	}

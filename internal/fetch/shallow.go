@@ -19,6 +19,8 @@ type boundary struct {
 	added  []object.ID
 	// lifted are those of before whose parents it will now get.
 	lifted []history.Root
+
+	share *share
 }
 
 func (b *boundary) write(w *protocol.Writer) {
@@ -31,17 +33,21 @@ func (b *boundary) write(w *protocol.Writer) {
 }
 
 // place records that a commit is at the edge of what was asked for, or else inside it.
-func (b *boundary) place(root history.Root, edge bool) {
+func (b *boundary) place(ctx context.Context, root history.Root, edge bool) error {
 	switch was := b.before.has(root.ID); {
 	case edge && !was:
 		b.added = append(b.added, root.ID)
 	case !edge && was:
 		b.lifted = append(b.lifted, root)
 	}
+	if b.share.items > maxWalkedCommits {
+		return errTooLarge
+	}
+	return b.share.spend(ctx)
 }
 
 func (s *session) findBoundary(ctx context.Context) (*boundary, error) {
-	b := &boundary{before: make(set, len(s.Args.Shallows))}
+	b := &boundary{before: make(set, len(s.Args.Shallows)), share: s.share}
 	for _, id := range s.Args.Shallows {
 		b.before.add(id)
 	}
@@ -91,7 +97,9 @@ func (b *boundary) drawAtDepth(ctx context.Context, level []history.Root, depth 
 			if !seen.add(root.ID) {
 				continue
 			}
-			if b.place(root, depth == 1); depth == 1 {
+			if err := b.place(ctx, root, depth == 1); err != nil {
+				return err
+			} else if depth == 1 {
 				continue
 			}
 			parents, err := root.ParentRoots(ctx)
@@ -100,15 +108,15 @@ func (b *boundary) drawAtDepth(ctx context.Context, level []history.Root, depth 
 			}
 			next = append(next, parents...)
 		}
-		if level = next; len(seen) > maxWalkedCommits {
-			return errTooLarge
-		}
+		level = next
 	}
 	return nil
 }
 
 // drawAround puts the edge at each commit that is inside and has a parent that is not.
-func (b *boundary) drawAround(ctx context.Context, starts []history.Root, inside func(history.Root) (bool, error)) error {
+func (b *boundary) drawAround(
+	ctx context.Context, starts []history.Root, inside func(history.Root) (bool, error),
+) error {
 	var stack []history.Root
 	verdicts := map[object.ID]bool{}
 	allInside := func(roots []history.Root) (all bool, err error) {
@@ -143,8 +151,8 @@ func (b *boundary) drawAround(ctx context.Context, starts []history.Root, inside
 		if err != nil {
 			return err
 		}
-		if b.place(root, !all); len(verdicts) > maxWalkedCommits {
-			return errTooLarge
+		if err := b.place(ctx, root, !all); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -161,7 +161,7 @@ func (w *walker) lacks(ctx context.Context, root history.Root) (bool, error) {
 		return false, errLongWalk
 	}
 	owned, err := w.owned.reaches(ctx, root)
-	return !owned, errors.Join(err, ctx.Err())
+	return !owned, errors.Join(err, w.share.spend(ctx))
 }
 
 // pickRoot picks a root and what it adds to its parents, all of which the client will have by then.

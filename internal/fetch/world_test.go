@@ -117,7 +117,8 @@ func must[T any](v T, err error) T {
 func pick[T any](w *world, from []T) T { return from[w.rand.IntN(len(from))] }
 
 func (w *world) refs(prefix string) []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(w.tips)), func(ref string) bool { return !strings.HasPrefix(ref, prefix) })
+	all := slices.Sorted(maps.Keys(w.tips))
+	return slices.DeleteFunc(all, func(ref string) bool { return !strings.HasPrefix(ref, prefix) })
 }
 
 func (w *world) parents(commit object.ID) []object.ID {

@@ -75,6 +75,12 @@ func (g *Gateway) fetchRequest(ctx context.Context, x *exchange, args *protocol.
 		ID: x.ID, Repo: x.Repo, Args: args, Origin: x.origin,
 		Listed: func(ctx context.Context) ([]ledger.Tip, error) { return g.Views.Listed(ctx, x.Caller) },
 		Tags:   func(ctx context.Context) ([]ledger.Tip, error) { return g.Views.Tags(ctx, x.Caller), nil },
+		Long: func(ctx context.Context) error {
+			if !x.turn.working {
+				return nil
+			}
+			return x.turn.download(ctx)
+		},
 	}
 	// A clone is told even if no one seems to be watching.
 	clone := len(args.Haves) == 0 && len(args.WantRefs) > 0

@@ -36,7 +36,8 @@ func Open(ctx context.Context, path string) (*Source, error) {
 	case facts[1] != "sha1":
 		return nil, fmt.Errorf("%s uses %s, and Coppice keeps only SHA-1 repositories", path, facts[1])
 	}
-	lines, err := s.git(ctx, nil, "", "for-each-ref", "--format=%(objectname) %(refname) %(HEAD)", "refs/heads", "refs/tags")
+	const format = "--format=%(objectname) %(refname) %(HEAD)"
+	lines, err := s.git(ctx, nil, "", "for-each-ref", format, "refs/heads", "refs/tags")
 	for _, line := range lines {
 		fields := strings.Split(line, " ")
 		if s.Refs = append(s.Refs, Ref{Name: fields[1], ID: fields[0]}); fields[2] == "*" {

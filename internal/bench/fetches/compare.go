@@ -116,7 +116,8 @@ func drain(answer io.Reader) (int64, error) {
 type cluster struct{ bench.Target }
 
 func (c cluster) fetch(ctx context.Context, body []byte) (int64, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.URLs[0].String()+"/git-upload-pack", bytes.NewReader(body))
+	url := c.URLs[0].String() + "/git-upload-pack"
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
 		return 0, err
 	}
