@@ -146,7 +146,8 @@ func BenchmarkBystanders(b *testing.B) {
 	b.Run("500-racers", func(b *testing.B) { r.among(b, 500, func(c *Client) { r.update(c, benchKey(0)) }) })
 	b.Run("10-listings", func(b *testing.B) {
 		r.among(b, 10, func(c *Client) {
-			for range c.List(b.Context(), refstore.Range{Kind: refstore.KindRef, Repo: 1, HeadBytes: benchHeadBytes}) { // It is only load.
+			all := refstore.Range{Kind: refstore.KindRef, Repo: 1, HeadBytes: benchHeadBytes}
+			for range c.List(b.Context(), all) { // It is only load.
 			}
 		})
 	})

@@ -208,12 +208,21 @@ func TestAMemberWithADamagedValueIsReplacedAndNeverBelieved(t *testing.T) {
 	r := newRig(t, 1, 1, 3)
 	f := r.fixture()
 	want := f.Set(f.Key("x"), "the truth")
-	victim := r.leader(1)
+	at := r.groups[1].Leader()
+	victim := r.replica(1, at)
 	var stored []byte
-	victim.look(brief, 0, func(v view) (err error) { stored, _, err = v.get(encodeKey(want.Key)); return err })
+	quorumtest.Await(t, "the member to have the value", func() bool {
+		victim.look(brief, 0, func(v view) (err error) { stored, _, err = v.get(encodeKey(want.Key)); return err })
+		return stored != nil
+	})
 	stored[len(stored)-1] ^= 1
 	mvcc.WriteView(victim.etcd.KV()).Put(encodeKey(want.Key), stored, 0)
 
+	query := encodeQueries([]refstore.Query{{Key: want.Key}})
+	_, _, err := r.client().shard(1).send(t.Context(), r.groups[1].Nodes[at].Addr, methodRead, query)
+	if !errors.Is(err, errNotNow) {
+		t.Errorf("the damaged member answered: %v", err)
+	}
 	f.Same([]refstore.Entry{f.Get(want.Key)}, []refstore.Entry{want}, 0)
 	quorumtest.Await(t, "the member to be copied afresh", func() bool {
 		server := victim.member.Server()

@@ -193,6 +193,32 @@ func TestRivalMoversAndLateMessagesHarmNothing(t *testing.T) {
 	}
 }
 
+func TestAMoverThatSleptThroughTheMoveOverwritesNothing(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 1, 1)
+	f := r.fixture()
+	all := f.Fill("b", 100)
+	var mu sync.Mutex
+	var sleeper *move
+	r.meddleWith(func(ctx context.Context, m rpc.Method, send sender) ([]byte, error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if m == methodScan.name && sleeper == nil {
+			sleeper, _ = r.leader(2).currentMove()
+		}
+		return send(ctx)
+	})
+	r.balance(2)
+	for i, e := range all {
+		all[i] = f.Set(e.Key, "newer")
+	}
+	// It reads the source as it was, from history.
+	if err := r.leader(2).copyPage(t.Context(), sleeper, r.client().shard(1)); !errors.Is(err, errOvertaken) {
+		t.Errorf("a late copy: %v", err)
+	}
+	f.Same(f.List(f.Range()), all, 0)
+}
+
 func TestAMoveStartsOverIfTheSourcesHistoryIsGone(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2, 1, 1)

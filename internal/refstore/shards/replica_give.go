@@ -2,56 +2,9 @@ package shards
 
 import (
 	"context"
-	"encoding/json"
 
-	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/rpc"
 	"coppice.dev/coppice/internal/wire"
 )
-
-// errSlotsGone means that a move can never succeed, because one of its slots has gone another way.
-var errSlotsGone = rpc.NewError("the slots have moved elsewhere")
-
-// transfer names a batch of slots, each with its generation at the source. A generation has one
-// owner, once, so a late message about a transfer can affect no other.
-type transfer struct {
-	From, To cluster.ShardID
-	Slots    map[cluster.Slot]uint32
-}
-
-func (t transfer) encode() []byte {
-	b, _ := json.Marshal(t) // numbers cannot fail to encode
-	return b
-}
-
-func readTransfer(in *wire.Reader) (t transfer, err error) {
-	err = json.Unmarshal(in.Rest(), &t)
-	for slot := range t.Slots {
-		if slot >= cluster.Slots {
-			return t, wire.ErrMalformed
-		}
-	}
-	return t, err
-}
-
-func (t transfer) set() slotSet {
-	var set slotSet
-	for slot := range t.Slots {
-		set.add(slot)
-	}
-	return set
-}
-
-// possible reports whether the source's table lets the transfer go on. Once false, it stays so.
-func (t transfer) possible(source *table) bool {
-	for slot, generation := range t.Slots {
-		s := source.slots[slot]
-		if s.generation != generation || s.tenure != owned && (s.tenure != frozen || s.peer != t.To) {
-			return false
-		}
-	}
-	return true
-}
 
 // serveFollow sends a destination the swaps made since its copy.
 func (r *replica) serveFollow(ctx context.Context, in *wire.Reader, out *wire.Writer) error {

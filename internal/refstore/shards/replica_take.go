@@ -2,7 +2,6 @@ package shards
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
@@ -12,51 +11,6 @@ import (
 	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/wire"
 )
-
-// phase is the next step of a move.
-type phase string
-
-const (
-	// phaseClear deletes whatever the destination holds of the slots.
-	phaseClear phase = "clear"
-	// phaseCopy copies them as they were at one revision of the source.
-	phaseCopy phase = "copy"
-	// phaseFollow replays the source's later swaps, until few are left.
-	phaseFollow phase = "follow"
-	// phaseFlip freezes the slots at the source, replays the rest, and takes them over. Only during
-	// this step does anyone wait.
-	phaseFlip phase = "flip"
-	// phaseRelease tells the source that it may purge its copy.
-	phaseRelease phase = "release"
-)
-
-// move is a transfer and its progress. The destination stores it, and its leader carries it out.
-// Every write of a move requires the move as its writer last saw it, and rewrites it. So a new leader
-// goes on from where the last one stopped, and of two movers one loses at its next write.
-type move struct {
-	transfer
-	Phase phase
-	// Rev is the source's revision that the copy reflects, and Next the key that the copy has got to.
-	Rev  int64
-	Next []byte
-
-	// stored is the revision at which the destination stored it.
-	stored int64
-}
-
-func decodeMove(stored []byte) (*move, error) {
-	body, err := unseal(moveKey, stored)
-	if err != nil {
-		return nil, err
-	}
-	m := new(move)
-	return m, json.Unmarshal(body, m)
-}
-
-func (m *move) put() *pb.RequestOp {
-	body, _ := json.Marshal(m) // numbers and bytes cannot fail to encode
-	return put(moveKey, seal(moveKey, body))
-}
 
 // serveReceive starts a move to this shard, unless one is under way.
 func (r *replica) serveReceive(ctx context.Context, in *wire.Reader, _ *wire.Writer) error {
@@ -82,10 +36,9 @@ func (r *replica) serveReceive(ctx context.Context, in *wire.Reader, _ *wire.Wri
 	return err
 }
 
-// advanceMove takes one step of the shard's move, and reports whether there was one.
-func (r *replica) advanceMove(ctx context.Context) (bool, error) {
-	var m *move
-	err := r.look(brief, 0, func(v view) error {
+// currentMove returns the move that is bringing slots here, if there is one.
+func (r *replica) currentMove() (m *move, err error) {
+	err = r.look(brief, 0, func(v view) error {
 		stored, rev, err := v.get(moveKey)
 		if rev != 0 {
 			if m, err = decodeMove(stored); err == nil {
@@ -94,6 +47,12 @@ func (r *replica) advanceMove(ctx context.Context) (bool, error) {
 		}
 		return err
 	})
+	return m, err
+}
+
+// advanceMove takes one step of the shard's move, and reports whether there was one.
+func (r *replica) advanceMove(ctx context.Context) (bool, error) {
+	m, err := r.currentMove()
 	if m == nil || err != nil {
 		return false, err
 	}
