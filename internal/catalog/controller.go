@@ -94,9 +94,10 @@ func (c *controller) nudgeAll(ctx context.Context) {
 }
 
 func (c *controller) steer(ctx context.Context) {
+	steps := []func(context.Context) error{c.markDead, c.addShards, c.markFounded, c.moveMembers, c.release}
 	for ctx.Err() == nil {
 		changed, pause := c.Changed(), controlEvery
-		for _, step := range []func(context.Context) error{c.markDead, c.addShards, c.markFounded, c.moveMembers, c.release} {
+		for _, step := range steps {
 			if err := step(ctx); err != nil && ctx.Err() == nil {
 				slog.Warn("the controller will try again", "error", err)
 			}

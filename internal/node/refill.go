@@ -13,8 +13,9 @@ const (
 	// refillBudget is how long a node that still has its disk looks for packs that it missed. That
 	// takes a scan of every record, which a large cluster cannot afford at each restart.
 	refillBudget = 10 * time.Second
-	// refillPatience is how long it waits for a shard or a node that is down, as when all start at once.
+	// It waits a little for a shard or a node that is down, as when all start at once; longer, if it is empty.
 	refillPatience = 3 * time.Second
+	wipedPatience  = 20 * time.Second
 	refillPause    = 200 * time.Millisecond
 )
 
@@ -23,22 +24,26 @@ func (n *node) refill(life context.Context) error {
 	if !n.cfg.Roles.Has(cluster.RolePacks) || n.catalog.Newcomer() {
 		return nil
 	}
-	ctx := life
+	ctx, patience := life, wipedPatience
 	if !n.wiped {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(life, refillBudget)
 		defer cancel()
+		patience = refillPatience
 	}
-	for progressed := time.Now(); ; time.Sleep(refillPause) {
+	var failingSince time.Time
+	for ; ; time.Sleep(refillPause) {
 		copied, err := maintain.Refill(ctx, n.refs, n.catalog.State(), n.packNodes, n.self)
+		if copied > 0 || failingSince.IsZero() {
+			failingSince = time.Now()
+		}
 		if copied > 0 {
-			progressed = time.Now()
 			slog.Info("fetched packs that this node lacked", "count", copied)
 		}
 		if err == nil || life.Err() != nil {
 			return life.Err()
 		}
-		if ctx.Err() != nil || time.Since(progressed) > refillPatience {
+		if ctx.Err() != nil || time.Since(failingSince) > patience {
 			slog.Info("leaving any packs that this node still lacks to the workers", "reason", err)
 			return nil
 		}

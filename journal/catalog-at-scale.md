@@ -1,0 +1,50 @@
+# One catalog for a thousand nodes
+
+**Problem.** Every node checks tokens and finds shards with no network call, yet a new token should work
+everywhere at once, and the epoch advances every few seconds. Neither may cost a copy of 45,000 tokens, and no
+node may heartbeat all the others.
+
+| Option | |
+|---|---|
+| An etcd client and a watch on every node | A second protocol and port, and no way to learn that a change has arrived. Not built. |
+| The leader calls each node | More peers than a node keeps connections to. Not built. |
+| Each node long-polls the leader, which reads a log of changes kept in the root group | **Chosen.** The next poll acknowledges the change, and the polls are the heartbeat. |
+
+Ordinary calls ping a silent peer after 75 ms, which would have turned a thousand parked polls into 13,000 pings
+a second. So long polls have a connection of their own.
+
+## Tokens
+
+Three nodes on a shared 32-core machine at a load of 100-120. Creating a token through the API, until every node
+has it, took a median of 3.3 ms with none and 3.2 ms with 45,000 (200 tries each). With those, the cache is 12 MB,
+and a node is ready 2 s after it starts.
+
+The first version trimmed the log by deleting from its very start. etcd walks over deleted keys until it compacts,
+so that grew with every change: the 45,000 took 278 s to create, by nine callers.
+
+## 200 nodes
+
+`GOMAXPROCS=2 coppice dev --nodes 200`, on the same machine at a load of 100, makes 64 shards and is ready in
+17-26 s. Then, idle for 140 s, and sampled from `/proc` for 30 s:
+
+| Node | CPU, % of a core | Sockets | Anonymous memory, MiB |
+|---|---|---|---|
+| with no member (5): median | 0.6 | 70 | 124 |
+| with a shard's member (192): median, and largest | 1.8, 2.3 | 83, 285 | 136, 231 |
+| the root's followers | 2.2-2.6 | 218-337 | 167-219 |
+| the root's leader | 4.3 | 589 | 211 |
+
+The leader took 40 polls a second. A token reached all nodes in 82-94 ms in one run, and 0.15-2.7 s in the other.
+
+**At 1,000, extrapolated and not measured:** 200 polls a second, and if the leader's 2% over its followers grows in
+step, about 12% of a core. It holds a thousand more sockets, each with a 64 KiB buffer. Shards stay at 64, so a
+member's costs do not change.
+
+**What does grow** is not the catalog. Each shard's steward lists the packs of every node, which is 64 of an
+ordinary node's 70 sockets, and 200 more on a steward. At 1,000, that is past the 512 peers that a node stays
+connected to, so each listing pays a handshake. And for the first two minutes, while nodes compare hints, the
+median node had 290 sockets.
+
+**What failed.** 200 pushes a second, spread over all 200 cold gateways, nearly all timed out. The machine was
+saturated and gave the servers 9 cores. A small repository's listing also asks all 64 shards, over connections
+that were yet to be made. We did not separate the causes, so this run says nothing about 200 nodes under load.
