@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"strconv"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -36,12 +35,6 @@ func (d *Disk) pebbleOptions(merger *pebble.Merger) *pebble.Options {
 		L0CompactionThreshold: 4,
 		L0StopWritesThreshold: 1000,
 		WALMinSyncInterval:    func() time.Duration { return minSyncInterval },
-	}
-	if n, err := strconv.Atoi(os.Getenv("TRY_L0")); err == nil {
-		o.L0CompactionThreshold = n
-	}
-	if n, err := strconv.Atoi(os.Getenv("TRY_MEMTABLE_MIB")); err == nil {
-		o.MemTableSize, o.CacheSize = uint64(n)<<20, blockCacheBytes+int64(n)<<21
 	}
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Packs are compressed already, and hints are mostly hashes.

@@ -1,0 +1,52 @@
+# What a pack and its hints cost
+
+**Problem.** In the first profile of a whole cluster, calls, Pebble and hints were about 30% of a push's CPU.
+`BenchmarkPushes` isolates them: on three nodes in one process, each "push" reads a view and one block, then writes
+two hints beside a pack (log-normal, median 20 KiB), with real TLS and fsync.
+
+| | CPU µs, 3,000/s | p50 ms | p99 ms | CPU µs, 64 clients |
+|---|---|---|---|---|
+| a goroutine and timer for each call (9575e50) | 1744 (1693-2043) | 2.5 | 22 (20-40) | 1218 (1214-1324) |
+| errands, pooled buffers (c910018); the rows below add to this | 1504 (1433-1540) | 2.2 | 16 (13-21) | 973 (965-1009) |
+| **500 µs between fsyncs** | 1446 (1396-1473) | 2.6 | 13 (12-16) | 1029 (974-1045) |
+| 1 ms between fsyncs | 1404 (1347-1406) | 3.2 | 16 (14-25) | 960 (897-982) |
+| many packs to a call and a batch, one call in flight | 1581 (1489-1641) | 3.0 | 21 (18-24) | 1085 (1044-1139) |
+| the same, two in flight | 1650 (1594-1725) | 2.6 | 19 (19-20) | 1091 (992-1111) |
+| yield before each socket write | 1518 (1479-1545) | 2.3 | 13 (12-17) | 1006 (1005-1043) |
+| packs in the tree, not in blob files | 1724 (1712-1788) | 4.1 | 22 (20-29) | 1219 (1125-1260) |
+| 8 MiB memtables, not 32 | 1787 (1698-1852) | 2.3 | 19 (15-21) | 1319 (1199-1327) |
+
+Medians and ranges of three 4-second runs on an idle 32-core EPYC virtual machine. The variants are switches in
+commit c910018. The runs are too short to reach a steady state of compaction.
+
+    go test -run xx -bench Pushes -benchtime 12000x -cpu 8 ./internal/hint
+
+**Batching lost.** Frames already share system calls on a connection, and commits already share fsyncs in Pebble,
+so a batch saves little, and it makes a pack wait for the call before it. Our batch also copied each pack once more
+per node; a tighter one might draw level. **The pause between fsyncs** is a small gain at a moderate rate, at the edge
+of the noise, for 0.4 ms. Twice the pause saved a little more and cost a whole millisecond.
+
+On a whole cluster at saturation (three nodes and the generator on one 8-core machine, two runs each, commit 1e1685b),
+64 MiB memtables gave 3.04 and 3.17 ms a push against 3.18 and 3.14, and compacting at 12 sublevels rather than 4
+gave 3.21 (one run). Neither was kept.
+
+**Not built:** a log of our own for small packs. It would write each byte once rather than twice, but recovery and
+reclaiming would be ours.
+
+## What the tests found in Pebble 2.1.7
+
+| Finding | What we do |
+|---|---|
+| `Get` of a corrupt blob returns an empty value and no error. Our scrub passed such a copy. | Check the length, and the error from `Close`. |
+| Opening a blob file with a corrupt footer panics, in any goroutine (found by reading its source). | Check the footer first, in the file system that we give it. |
+| A corrupt table fails every compaction that meets it. | Excise its range, and let repair refill it. |
+| A merge operator that deletes a key panics a compaction. It crashed every node at once, after two minutes of churn. | A sweep deletes spent hints. |
+| Blob files are considered for rewriting only after a flush or compaction. A quiet node never gave back the space of deleted packs. | No minimum age, and a compaction of the epochs concerned once an eighth is garbage. |
+
+A bit flipped in our own `FORMAT` file looked like a newer version and kept the node down; the line now has a checksum.
+
+## Wrong guesses about hints
+
+A write used to try a stand-in after 150 ms, and a read made do with the first answer after 100 ms. On a busy machine
+a read could then miss a hint whose write had been acknowledged, with no node down. Both now give up early only on a
+node that has stopped answering pings, and wait two seconds for one that is merely slow.
