@@ -3,7 +3,6 @@ package judge
 import (
 	"cmp"
 	"maps"
-	"math"
 	"runtime"
 	"slices"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"github.com/anishathalye/porcupine"
 	"golang.org/x/sync/errgroup"
 
-	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/test/faults/record"
 )
 
@@ -22,20 +20,13 @@ const (
 	familyDepth   = 5
 	maxFamilyRefs = 4
 	// searchTimeout bounds the search for one family's order. Running out of it counts as a violation.
-	searchTimeout = 2 * time.Minute
+	searchTimeout = time.Minute
 )
 
 // family is the history of refs whose names may clash, which is judged as that of one object.
 type family struct {
 	refs []string
 	ops  []*record.Op
-}
-
-// state is the tips of a family's refs. Once the history is over, writes whose outcome is unknown may
-// be placed without effect. Allowing that no earlier keeps the search from growing with their number.
-type state struct {
-	tips [maxFamilyRefs]object.ID
-	over bool
 }
 
 func familyOf(ref string) string {
@@ -108,19 +99,7 @@ func (j *judge) search(f *family) string {
 	if len(f.refs) > maxFamilyRefs {
 		return "refs exist that no one pushed: " + strings.Join(f.refs, " ")
 	}
-	f.ops = j.prune(f.ops)
-	const end = math.MaxInt64
-	history := []porcupine.Operation{{Input: (*record.Op)(nil), Call: end - 1, Return: end}}
-	for _, op := range f.ops {
-		history = append(history, porcupine.Operation{Input: op, Call: int64(op.Start), Return: int64(op.End)})
-		if op.Outcome == record.Unknown {
-			history[len(history)-1].Return = end
-		}
-	}
-	model := porcupine.Model{
-		Init: func() any { return state{} },
-		Step: func(s, op, _ any) (bool, any) { return j.step(f, s.(state), op.(*record.Op)) },
-	}
+	model, history := j.model(f)
 	switch porcupine.CheckOperationsTimeout(model, history, searchTimeout) {
 	case porcupine.Ok:
 		return ""
@@ -131,47 +110,13 @@ func (j *judge) search(f *family) string {
 	return explain(f, info)
 }
 
-// step says whether op can happen in state s, and what follows. A nil op ends the history.
-func (j *judge) step(f *family, s state, op *record.Op) (bool, state) {
-	if op == nil || s.over {
-		s.over = true
-		return true, s
-	}
-	i := slices.Index(f.refs, op.Ref)
-	tip := s.tips[i]
-	switch {
-	case op.Kind != record.Push:
-		return tip == op.New, s
-	case op.Outcome == record.Stale:
-		return tip != op.Old, s
-	case tip == op.New: // a push to where the ref already is answers ok
-		return op.Outcome == record.OK, s
-	case tip != op.Old && !j.fastForwardsUnseen(op, tip):
-		return false, s
-	}
-	for k, other := range f.refs {
-		clash := strings.HasPrefix(other, op.Ref+"/") || strings.HasPrefix(op.Ref, other+"/")
-		if clash && !s.tips[k].IsZero() {
-			return false, s
-		}
-	}
-	s.tips[i] = op.New
-	return true, s
-}
-
-// fastForwardsUnseen is the one exception to compare-and-swap: a client that was not shown a branch
-// sends no old id, and may then only extend it.
-func (j *judge) fastForwardsUnseen(op *record.Op, tip object.ID) bool {
-	return op.Old.IsZero() && !op.CreateOnly && j.reaches(op.New, tip)
-}
-
 // explain shows the end of the longest order that works, and the operations that cannot follow it.
 func explain(f *family, info porcupine.LinearizationInfo) string {
 	const shownOps = 6
 	var longest []*record.Op
 	if orders := info.PartialLinearizationsOperations()[0]; len(orders) > 0 {
 		for _, op := range slices.MaxFunc(orders, func(a, b []porcupine.Operation) int { return len(a) - len(b) }) {
-			longest = append(longest, op.Input.(*record.Op))
+			longest = append(longest, f.ops[op.Input.(int)])
 		}
 	}
 	rest := slices.DeleteFunc(slices.Clone(f.ops), func(op *record.Op) bool {

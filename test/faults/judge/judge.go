@@ -13,16 +13,14 @@ import (
 type judge struct {
 	*record.Record
 	commits map[object.ID]*record.Commit
-	parents map[object.ID]bool
 	found   []*record.Violation
 }
 
 // Violations returns every broken promise in a record.
 func Violations(r *record.Record) []*record.Violation {
-	j := &judge{Record: r, commits: map[object.ID]*record.Commit{}, parents: map[object.ID]bool{}}
-	j.found = slices.Clone(r.Violations)
+	j := &judge{Record: r, commits: map[object.ID]*record.Commit{}, found: slices.Clone(r.Violations)}
 	for _, c := range r.Commits {
-		j.commits[c.ID], j.parents[c.Parent] = c, true
+		j.commits[c.ID] = c
 	}
 	j.checkBranches()
 	j.checkTrunk()

@@ -98,6 +98,10 @@ func (c client) send(ctx context.Context, w write) *record.Op {
 	if w.mishap == cutShort && op.Outcome != record.OK && op.Outcome != record.Stale {
 		op.Outcome = record.Refused // whatever was heard, half a pack can move nothing
 	}
+	if op.Outcome == record.Failed && saysLacking.MatchString(err.Error()) && w.base != nil &&
+		!c.trunk.Load().reaches(w.base) {
+		op.Outcome = record.Refused // it builds on a branch, which may be gone
+	}
 	c.end(op, err)
 	return op
 }
@@ -136,7 +140,8 @@ func (c client) post(ctx context.Context, op *record.Op, body io.Reader) error {
 var (
 	saysUnknown = regexp.MustCompile(`outcome.* unknown|unknown whether|may or may not`)
 	saysStale   = regexp.MustCompile(`^(fetch first|stale info|non-fast.forward)`)
-	saysRefused = regexp.MustCompile(`cannot create|conflict|already exists|not listed|missing`)
+	saysRefused = regexp.MustCompile(`cannot create|conflict|already exists|not listed`)
+	saysLacking = regexp.MustCompile(`cannot find|missing`)
 )
 
 // interpret reads the reason for which a push was not acknowledged. Unless it says "unknown", the

@@ -1,0 +1,105 @@
+package judge
+
+import (
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/anishathalye/porcupine"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/test/faults/record"
+)
+
+// tips is where the refs of a family are.
+type tips [maxFamilyRefs]object.ID
+
+// apply is the specification: it says whether op can happen with the refs at t, and where that leaves them.
+func (j *judge) apply(f *family, t tips, op *record.Op) (bool, tips) {
+	i := slices.Index(f.refs, op.Ref)
+	switch {
+	case op.Kind != record.Push:
+		return t[i] == op.New, t
+	case op.Outcome == record.Stale:
+		return t[i] != op.Old, t
+	case t[i] == op.New: // a push to where the ref already is answers ok
+		return op.Outcome == record.OK, t
+	case t[i] != op.Old && !j.fastForwardsUnseen(op, t[i]):
+		return false, t
+	}
+	for k, other := range f.refs {
+		clash := strings.HasPrefix(other, op.Ref+"/") || strings.HasPrefix(op.Ref, other+"/")
+		if clash && !t[k].IsZero() {
+			return false, t
+		}
+	}
+	t[i] = op.New
+	return true, t
+}
+
+// fastForwardsUnseen is the one exception to compare-and-swap: a client that was not shown a branch
+// sends no old id, and may then only extend it.
+func (j *judge) fastForwardsUnseen(op *record.Op, tip object.ID) bool {
+	return op.Old.IsZero() && !op.CreateOnly && j.reaches(op.New, tip)
+}
+
+// An outage makes hundreds of operations overlap, and a plain search would try every subset of them.
+// Two rules leave out only orders that are no better than one that is tried:
+//
+//   - An operation that changes nothing goes as soon as it can.
+//   - A push whose outcome is unknown either takes effect, or waits until all else is over.
+//
+// state is what the rules need: the tips, and which operations have been placed.
+type state struct {
+	tips   tips
+	placed []bool
+	next   int  // the operation that must go next, or -1
+	over   bool // only unknown pushes are left
+}
+
+// model returns a family's history, whose inputs are indexes of f.ops, with the rules for ordering it.
+func (j *judge) model(f *family) (porcupine.Model, []porcupine.Operation) {
+	history := make([]porcupine.Operation, len(f.ops))
+	for i, op := range f.ops {
+		history[i] = porcupine.Operation{Input: i, Call: int64(op.Start), Return: int64(op.End)}
+		if op.Outcome == record.Unknown {
+			history[i].Return = math.MaxInt64
+		}
+	}
+	reach := func(t tips, placed []bool) *state {
+		horizon := int64(math.MaxInt64) // nothing can go that began after another had ended
+		for i, h := range history {
+			if !placed[i] {
+				horizon = min(horizon, h.Return)
+			}
+		}
+		s := &state{tips: t, placed: placed, next: -1, over: horizon == math.MaxInt64}
+		for i, op := range f.ops {
+			if !placed[i] && history[i].Call <= horizon && (op.Kind != record.Push || op.Outcome == record.Stale) {
+				if ok, _ := j.apply(f, t, op); ok {
+					s.next = i
+					break
+				}
+			}
+		}
+		return s
+	}
+	return porcupine.Model{
+		Init: func() any { return reach(tips{}, make([]bool, len(f.ops))) },
+		// Porcupine compares only states that have placed the same operations.
+		Equal: func(a, b any) bool { return a.(*state).tips == b.(*state).tips },
+		Step: func(before, input, _ any) (bool, any) {
+			s, i := before.(*state), input.(int)
+			if s.over || s.next >= 0 && s.next != i {
+				return s.over, s
+			}
+			ok, t := j.apply(f, s.tips, f.ops[i])
+			if !ok {
+				return false, s
+			}
+			placed := slices.Clone(s.placed)
+			placed[i] = true
+			return true, reach(t, placed)
+		},
+	}, history
+}
