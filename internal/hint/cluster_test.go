@@ -168,7 +168,8 @@ func TestEveryWriterOfAHotSetReadsItsOwnWrite(t *testing.T) {
 				h := hint.Hint{Key: hot, Member: fmt.Sprint(w), Value: fmt.Append(nil, i), Stamp: at(i)}
 				err := store.Put(t.Context(), h)
 				got, _ := store.Get(t.Context(), hot, 8)
-				if !slices.ContainsFunc(got, func(g hint.Hint) bool { return g.Member == h.Member && g.Stamp.Equal(h.Stamp) }) {
+				same := func(g hint.Hint) bool { return g.Member == h.Member && g.Stamp.Equal(h.Stamp) }
+				if !slices.ContainsFunc(got, same) {
 					t.Errorf("writer %d does not see its write %d: %v", w, i, err)
 				}
 			}

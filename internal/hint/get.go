@@ -49,7 +49,9 @@ func (c *Client) Get(ctx context.Context, key Key, limit int) ([]Hint, error) {
 	for !c.enough(&poll, p.quorum()) {
 		for len(unasked) > 0 && poll.current+len(poll.unheard)-len(unasked) < p.quorum()+poll.waits {
 			id := unasked[0].ID
-			c.calls.Start(unasked[0].Addr, methodGet, req, func(reply []byte, err error) { answers <- answer{id, reply, err} })
+			c.calls.Start(unasked[0].Addr, methodGet, req, func(reply []byte, err error) {
+				answers <- answer{id, reply, err}
+			})
 			unasked = unasked[1:]
 		}
 		select {

@@ -11,7 +11,8 @@ import (
 )
 
 func newCache(t testing.TB, store packstore.Store, memory, disk int64) *packstore.Cache {
-	cache, err := packstore.NewCache(store, packstore.CacheConfig{MemoryBytes: memory, Dir: t.TempDir(), DiskBytes: disk})
+	config := packstore.CacheConfig{MemoryBytes: memory, Dir: t.TempDir(), DiskBytes: disk}
+	cache, err := packstore.NewCache(store, config)
 	if err != nil {
 		t.Fatal(err)
 	}

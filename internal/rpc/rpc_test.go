@@ -40,7 +40,8 @@ func TestConcurrentCallsShareOneConnectionAndGetTheirOwnReplies(t *testing.T) {
 	for i := range 500 {
 		calls.Go(func() {
 			req := bytes.Repeat(fmt.Append(nil, i), i*20)
-			if reply, err := client.Call(t.Context(), port.Addr, "echo", req); err != nil || !bytes.Equal(reply, req) {
+			reply, err := client.Call(t.Context(), port.Addr, "echo", req)
+			if err != nil || !bytes.Equal(reply, req) {
 				t.Errorf("call %d: %d bytes came back for %d, %v", i, len(reply), len(req), err)
 			}
 		})
@@ -235,7 +236,9 @@ func TestWorkInFlightIsBounded(t *testing.T) {
 			}
 		}()
 	}
-	rpctest.Eventually(t, "every call runs or is refused", func() bool { return running.Load()+refused.Load() == calls })
+	rpctest.Eventually(t, "every call runs or is refused", func() bool {
+		return running.Load()+refused.Load() == calls
+	})
 	if n := running.Load(); n == 0 || n > 16 {
 		t.Errorf("%d calls of 4 MiB are running at once", n)
 	}
@@ -247,7 +250,8 @@ func TestStrangersAreTurnedAway(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, err := rpc.NewClient(other, "", nil).Call(t.Context(), port.Addr, "echo", nil); !errors.Is(err, rpc.ErrNotSent) {
+	_, err = rpc.NewClient(other, "", nil).Call(t.Context(), port.Addr, "echo", nil)
+	if !errors.Is(err, rpc.ErrNotSent) {
 		t.Errorf("a node of another cluster got %v", err)
 	}
 	for _, certificates := range [][]tls.Certificate{nil, other.TLSConfig().Certificates} {

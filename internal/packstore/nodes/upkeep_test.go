@@ -98,7 +98,9 @@ func TestANodeRecoversFromABitFlippedInAnyOfItsFiles(t *testing.T) {
 					}
 				}
 				n.Start()
-				rpctest.Eventually(t, "the large pack is still there", func() bool { return len(holders(t, packs[0], n)) == 1 })
+				rpctest.Eventually(t, "the large pack is still there", func() bool {
+					return len(holders(t, packs[0], n)) == 1
+				})
 				rpctest.Eventually(t, "the others are repaired and the tree compacts", func() bool {
 					return !slices.ContainsFunc(packs, func(at packstore.Location) bool {
 						return n.Packs.CopyTo(t.Context(), n.ID, at) != nil
@@ -155,7 +157,8 @@ func TestListingPagesThroughOneSlotAndSurvivesARestart(t *testing.T) {
 	n.Start()
 	var after packstore.Name
 	for page := range slices.Chunk(want, 2) {
-		if got, err := n.Packs.List(t.Context(), n.ID, []cluster.Slot{cluster.Slots - 2}, after, 2); !slices.Equal(got, page) {
+		got, err := n.Packs.List(t.Context(), n.ID, []cluster.Slot{cluster.Slots - 2}, after, 2)
+		if !slices.Equal(got, page) {
 			t.Fatalf("got %v, %v; want %v", got, err, page)
 		}
 		after = page[len(page)-1].Name
@@ -206,7 +209,9 @@ func TestSpaceComesBackOnAQuietNode(t *testing.T) {
 		t.Fatal(err)
 	}
 	live := int64(len(kept) * len(data))
-	rpctest.Eventually(t, "the files are within twice the live bytes", func() bool { return stored(c.Nodes[0]) < 2*live })
+	rpctest.Eventually(t, "the files are within twice the live bytes", func() bool {
+		return stored(c.Nodes[0]) < 2*live
+	})
 	for _, at := range kept {
 		storetest.Expect(t, c.Packs, at, data)
 	}

@@ -14,7 +14,7 @@ import (
 const (
 	// maxBacklogBytes bounds the small packs that one node may be behind by (I7). Past it the node
 	// misses packs, and repair brings them later.
-	maxBacklogBytes = 48 << 20
+	maxBacklogBytes = 32 << 20
 	// putOverheadBytes is added to the size of each, which bounds their number too.
 	putOverheadBytes = 8 << 10
 	putHedgeAfter    = 150 * time.Millisecond

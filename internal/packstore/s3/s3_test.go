@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -25,7 +26,8 @@ const long = 9 << 20
 
 // open returns a Store with a prefix that no other test uses.
 func open(t *testing.T, engine *seaweed.Engine) *s3.Store {
-	store, err := s3.Open(t.Context(), s3.Address{Bucket: seaweed.Bucket, Prefix: t.Name(), Endpoint: engine.Endpoint})
+	address := s3.Address{Bucket: seaweed.Bucket, Prefix: t.Name(), Endpoint: engine.Endpoint}
+	store, err := s3.Open(t.Context(), address)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -63,7 +65,8 @@ func TestSeaweedFS(t *testing.T) {
 func listingPagesThroughOneSlot(t *testing.T, engine *seaweed.Engine, store *s3.Store) {
 	var want []packstore.Location
 	for i, size := range []int{1, long, 3, 4, 5} {
-		at, err := storetest.TryPut(t.Context(), store, packstore.NewName(1, 70, cluster.Epoch(i*7)), make([]byte, size))
+		name := packstore.NewName(1, 70, cluster.Epoch(i*7))
+		at, err := storetest.TryPut(t.Context(), store, name, make([]byte, size))
 		if want = append(want, at); err != nil {
 			t.Fatal(err)
 		}
@@ -72,7 +75,7 @@ func listingPagesThroughOneSlot(t *testing.T, engine *seaweed.Engine, store *s3.
 	var after packstore.Name
 	for page := range slices.Chunk(want, 2) {
 		got, err := store.List(t.Context(), 70, after, 2)
-		if !slices.EqualFunc(got, page, func(a, b packstore.Location) bool { return a.Name == b.Name && a.Size == b.Size }) {
+		if !reflect.DeepEqual(got, page) {
 			t.Fatalf("got %v, %v; want %v", got, err, page)
 		}
 		after = page[len(page)-1].Name
@@ -84,7 +87,8 @@ func listingPagesThroughOneSlot(t *testing.T, engine *seaweed.Engine, store *s3.
 
 func strandedChecksumsAreListed(t *testing.T, engine *seaweed.Engine, store *s3.Store) {
 	at := storetest.Put(t, store, make([]byte, long))
-	engine.Client().DeleteObject(t.Context(), &sdk.DeleteObjectInput{Bucket: new(seaweed.Bucket), Key: &keys(t, engine)[0]})
+	engine.Client().DeleteObject(t.Context(),
+		&sdk.DeleteObjectInput{Bucket: new(seaweed.Bucket), Key: &keys(t, engine)[0]})
 	listed, err := store.List(t.Context(), at.Name.Slot, packstore.Name{}, 10)
 	if len(listed) != 1 || listed[0].Name != at.Name {
 		t.Fatalf("got %v, %v", listed, err)
@@ -100,7 +104,8 @@ func aSignedURLGivesExactlyThePack(t *testing.T, _ *seaweed.Engine, store *s3.St
 	if err != nil {
 		t.Fatal(err)
 	}
-	for url, allowed := range map[string]bool{signed: true, strings.Replace(signed, "Expires=3600", "Expires=9999", 1): false} {
+	forged := strings.Replace(signed, "Expires=3600", "Expires=9999", 1)
+	for url, allowed := range map[string]bool{signed: true, forged: false} {
 		resp, err := http.Get(url)
 		if err != nil {
 			t.Fatal(err)
@@ -121,7 +126,8 @@ func changedBytesAreNeverReturned(t *testing.T, engine *seaweed.Engine, store *s
 			t.Fatal(err)
 		}
 		data[packstore.BlockBytes] ^= 1
-		client.PutObject(t.Context(), &sdk.PutObjectInput{Bucket: bucket, Key: key, Body: bytes.NewReader(data), Metadata: head.Metadata})
+		client.PutObject(t.Context(),
+			&sdk.PutObjectInput{Bucket: bucket, Key: key, Body: bytes.NewReader(data), Metadata: head.Metadata})
 		if _, err := store.ReadBlocks(t.Context(), at, 0, 1); err != nil {
 			t.Errorf("the good block of %d bytes: %v", size, err)
 		}
@@ -133,7 +139,8 @@ func changedBytesAreNeverReturned(t *testing.T, engine *seaweed.Engine, store *s
 }
 
 func anAbortedUploadCannotBeCommitted(t *testing.T, _ *seaweed.Engine, store *s3.Store) {
-	stale, fresh := store.Create(t.Context(), packstore.NewName(1, 7, 1)), store.Create(t.Context(), packstore.NewName(1, 7, 2))
+	stale := store.Create(t.Context(), packstore.NewName(1, 7, 1))
+	fresh := store.Create(t.Context(), packstore.NewName(1, 7, 2))
 	for _, w := range []packstore.Writer{stale, fresh} {
 		w.Write(make([]byte, 2*long))
 	}

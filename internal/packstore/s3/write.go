@@ -96,7 +96,8 @@ func (w *writer) sendPart(part []byte) error {
 	s, key := w.store, w.store.key(w.name, packSuffix)
 	if w.uploadID == nil {
 		if err := s.request(w.ctx, "begin", func(ctx context.Context) error {
-			out, err := s.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &s.bucket, Key: key})
+			out, err := s.client.CreateMultipartUpload(ctx,
+				&s3.CreateMultipartUploadInput{Bucket: &s.bucket, Key: key})
 			if err == nil {
 				w.uploadID = out.UploadId
 			}
@@ -170,7 +171,8 @@ func (w *writer) fail(err error) {
 func (s *Store) put(ctx context.Context, key *string, body []byte, metadata map[string]string) error {
 	return s.request(ctx, "put", func(ctx context.Context) error {
 		_, err := s.client.PutObject(ctx, &s3.PutObjectInput{
-			Bucket: &s.bucket, Key: key, Body: bytes.NewReader(body), ContentMD5: contentMD5(body), Metadata: metadata,
+			Bucket: &s.bucket, Key: key, Metadata: metadata,
+			Body: bytes.NewReader(body), ContentMD5: contentMD5(body),
 		})
 		return err
 	})

@@ -79,7 +79,8 @@ func (c *Cluster) Add(zones string) {
 	first := len(c.Nodes)
 	c.Update(func(state *cluster.State) {
 		for _, zone := range zones {
-			n := &Node{ID: cluster.NodeID(len(c.Nodes) + 1), Dir: c.t.TempDir(), Port: rpctest.NewPort(c.t), cluster: c}
+			id := cluster.NodeID(len(c.Nodes) + 1)
+			n := &Node{ID: id, Dir: c.t.TempDir(), Port: rpctest.NewPort(c.t), cluster: c}
 			c.Nodes = append(c.Nodes, n)
 			c.t.Cleanup(n.Stop)
 			state.Nodes[n.ID] = cluster.Node{
