@@ -20,7 +20,8 @@ has it, took a median of 3.3 ms with none and 3.2 ms with 45,000 (200 tries each
 and a node is ready 2 s after it starts.
 
 The first version trimmed the log by deleting from its very start. etcd walks over deleted keys until it compacts,
-so that grew with every change: the 45,000 took 278 s to create, by nine callers.
+so we now trim from the last change. With the first version the 45,000 took 278 s to create, by nine callers; the
+load was not repeated, so how much of that was the trimming is not known.
 
 ## 200 nodes
 
@@ -40,7 +41,7 @@ The leader took 40 polls a second. A token reached all nodes in 82-94 ms in one 
 step, about 12% of a core. It holds a thousand more sockets, each with a 64 KiB buffer. Shards stay at 64, so a
 member's costs do not change.
 
-**What does grow** is not the catalog. Each shard's steward lists the packs of every node, which is 64 of an
+**What does grow** is not the catalog. Each shard's steward lists the packs of every node, which would explain 64 of an
 ordinary node's 70 sockets, and 200 more on a steward. At 1,000, that is past the 512 peers that a node stays
 connected to, so each listing pays a handshake. And for the first two minutes, while nodes compare hints, the
 median node had 290 sockets.

@@ -33,9 +33,11 @@ the cluster has all its data.`,
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.IntVar(&options.Nodes, "nodes", 0, "how `many` nodes to run (default 3, or as last time)")
-	flags.IntVar(&options.Replicas, "replicas", 0, "how `many` copies to keep of everything: 1, 3 or 5 (default 3)")
+	flags.IntVar(&options.Replicas, "replicas", 0,
+		"how `many` copies to keep of everything: 1, 3 or 5 (default 3)")
 	flags.StringVar(&options.Dir, "dir", ".coppice", "the `folder` for the cluster's data and logs")
-	flags.IntVar(&options.Port, "port", 0, "the first of the 1,000 `ports` that it may use (default 7400, or as last time)")
+	flags.IntVar(&options.Port, "port", 0,
+		"the first of the 1,000 `ports` that it may use (default 7400, or as last time)")
 	flags.AddFlagSet(shared)
 	return cmd
 }

@@ -39,7 +39,8 @@ func showStatus(w io.Writer, status catalog.Status) {
 		if node.Leaving {
 			node.State += ", leaving"
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, node.State, cmp.Or(node.Zone, "-"), node.Roles, node.URL, node.Version)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n",
+			node.Name, node.State, cmp.Or(node.Zone, "-"), node.Roles, node.URL, node.Version)
 	}
 
 	var problems []string

@@ -66,7 +66,9 @@ type Agent struct {
 // Open loads the cached copy, and answers other nodes from now on. It makes no network call.
 func Open(cfg Config) (*Agent, error) {
 	m := newMirror()
-	f := &follower{addr: cfg.Self.Addr, seeds: cfg.Peers, client: cfg.Client, mirror: m, cache: cache{path: cfg.CachePath}}
+	f := &follower{
+		addr: cfg.Self.Addr, seeds: cfg.Peers, client: cfg.Client, mirror: m, cache: cache{path: cfg.CachePath},
+	}
 	if err := f.cache.load(m); err != nil {
 		return nil, err
 	}
@@ -116,6 +118,11 @@ func (a *Agent) host(ctx context.Context, groups func(*cluster.State) []quorum.G
 			member := a.cfg.Host.Run(g)
 			if serve != nil {
 				serve(member)
+			}
+		}
+		for _, member := range a.cfg.Host.Members() {
+			if _, placed := a.State().Shards[member.Group()]; !placed && member.Group() != quorum.Root {
+				member.Stop()
 			}
 		}
 		select {

@@ -94,7 +94,9 @@ func (c *controller) nudgeAll(ctx context.Context) {
 }
 
 func (c *controller) steer(ctx context.Context) {
-	steps := []func(context.Context) error{c.markDead, c.addShards, c.markFounded, c.moveMembers, c.release}
+	steps := []func(context.Context) error{
+		c.markDead, c.dropStillborn, c.addShards, c.markFounded, c.moveMembers, c.release,
+	}
 	for ctx.Err() == nil {
 		changed, pause := c.Changed(), controlEvery
 		for _, step := range steps {
@@ -117,11 +119,26 @@ func (c *controller) steer(ctx context.Context) {
 }
 
 func (c *controller) addShards(ctx context.Context) error {
-	if !newLayout(c.State()).wantsShard() {
+	l := newLayout(c.State())
+	// A shard is founded by all its members, so it must not be placed on a node that has just died.
+	if !l.wantsShard() || slices.Contains(c.pingAll(ctx, l.fit), nil) {
 		return nil
 	}
 	return c.Update(ctx, func(s *cluster.State) error {
 		newLayout(s).addShards()
+		return nil
+	})
+}
+
+// dropStillborn gives up on the shards that can never be founded, so that others are placed instead.
+func (c *controller) dropStillborn(ctx context.Context) error {
+	if len(stillborn(c.State())) == 0 {
+		return nil
+	}
+	return c.Update(ctx, func(s *cluster.State) error {
+		for _, id := range stillborn(s) {
+			delete(s.Shards, id)
+		}
 		return nil
 	})
 }
@@ -161,6 +178,9 @@ func (c *controller) moveMembers(ctx context.Context) error {
 			continue
 		}
 		survey := c.survey(ctx, g)
+		if c.ping(ctx, next.to) == nil {
+			continue // It will answer, or be marked dead.
+		}
 		if survey.Leader() == "" || !next.from.Dead && !survey.Settled(c.plan(state, g)) {
 			continue
 		}

@@ -96,7 +96,8 @@ func (f *follower) withLeader(ctx context.Context, try func(leader string) error
 		}
 		if leader != "" {
 			err := try(leader)
-			if err == nil || errors.Is(err, errConflict) || errors.Is(err, errOtherCluster) || errors.Is(err, errNewerFormat) {
+			if err == nil || errors.Is(err, errConflict) ||
+				errors.Is(err, errOtherCluster) || errors.Is(err, errNewerFormat) {
 				return err
 			}
 			slog.Info("the root group's leader did not answer", "addr", leader, "error", err)

@@ -124,6 +124,14 @@ func (l *layout) addShards() {
 	}
 }
 
+// stillborn returns the shards that lost a member before they were founded, and have no slots.
+func stillborn(s *cluster.State) []cluster.ShardID {
+	return slices.DeleteFunc(shardIDs(s), func(id cluster.ShardID) bool {
+		return s.Shards[id].Founded || slices.Contains(s.Owners[:], id) ||
+			!slices.ContainsFunc(membersOf(s, id), func(node cluster.Node) bool { return node.Dead })
+	})
+}
+
 // move is the replacement of one member of a group.
 type move struct {
 	group    quorum.Group

@@ -113,3 +113,18 @@ func checkPlacement(t *rapid.T, s *cluster.State) {
 		}
 	}
 }
+
+func TestOnlyAnEmptyShardThatWasNeverFoundedIsGivenUp(t *testing.T) {
+	s := emptyState()
+	s.Nodes[1], s.Nodes[2] = cluster.Node{ID: 1, Dead: true}, cluster.Node{ID: 2}
+	s.Shards = map[cluster.ShardID]cluster.Shard{
+		1: {Members: []cluster.NodeID{1, 2}},
+		2: {Members: []cluster.NodeID{1, 2}, Founded: true},
+		3: {Members: []cluster.NodeID{2}},
+		4: {Members: []cluster.NodeID{1, 2}},
+	}
+	s.Owners[0] = 1
+	if got := stillborn(s); !slices.Equal(got, []cluster.ShardID{4}) {
+		t.Errorf("gave up on %v", got)
+	}
+}

@@ -192,7 +192,8 @@ func nameAt(s *cluster.State, addr string) string {
 
 func advise(state *cluster.State, status Status) (advice []string) {
 	if len(state.Shards) == 0 {
-		advice = append(advice, fmt.Sprintf("No push can be served until %d nodes have joined, %d of them with the refs role.",
+		advice = append(advice, fmt.Sprintf(
+			"No push can be served until %d nodes have joined, %d of them with the refs role.",
 			max(state.Expect, state.Replicas), state.Replicas))
 	}
 	for _, group := range status.Groups {
@@ -205,7 +206,8 @@ func advise(state *cluster.State, status Status) (advice []string) {
 	layout := newLayout(state)
 	for _, node := range sortedNodes(state) {
 		if !isFit(node) && layout.load[node.ID] > 0 && len(layout.fit) < state.Replicas {
-			advice = append(advice, fmt.Sprintf("No node can take the place of %s. Add one with the refs role.", node.Name))
+			advice = append(advice,
+				fmt.Sprintf("No node can take the place of %s. Add one with the refs role.", node.Name))
 		}
 	}
 	return advice

@@ -59,21 +59,27 @@ type Config struct {
 func (c *Config) Flags(flags *pflag.FlagSet) {
 	host, _ := os.Hostname()
 	flags.StringVar(&c.Name, "name", host, "the node's `name`, which it keeps for life")
-	flags.StringVar(&c.Zone, "zone", "", "the rack or data centre that may fail with it; replicas are spread over zones")
+	flags.StringVar(&c.Zone, "zone", "",
+		"the rack or data centre that may fail with it; replicas are spread over zones")
 	flags.TextVar(&c.Roles, "roles", cluster.AllRoles, "the `jobs` that it does")
 	flags.StringVar(&c.Dir, "dir", "/var/lib/coppice", "the `folder` for its data")
 
 	flags.StringVar(&c.Listen, "listen", ":7700", "the `address` to listen on for other nodes")
-	flags.StringVar(&c.Advertise, "advertise", "", "the `address` at which other nodes reach it, which it keeps for life "+
-		"(default: --listen, with this machine's name if that has no host)")
-	flags.StringSliceVar(&c.Peers, "peers", nil, "the advertised `addresses` of the 1, 3 or 5 nodes that found the cluster, "+
-		"or of any nodes of a running one (default: this node alone)")
+	flags.StringVar(&c.Advertise, "advertise", "",
+		"the `address` at which other nodes reach it, which it keeps for life "+
+			"(default: --listen, with this machine's name if that has no host)")
+	flags.StringSliceVar(&c.Peers, "peers", nil,
+		"the advertised `addresses` of the 1, 3 or 5 nodes that found the cluster, "+
+			"or of any nodes of a running one (default: this node alone)")
 	flags.IntVar(&c.Expect, "expect", 0, "when founding, wait for this `many` nodes before placing the shards")
-	flags.StringVar(&c.SecretFile, "secret-file", "", "the `file` that holds the cluster's secret; or set COPPICE_SECRET")
+	flags.StringVar(&c.SecretFile, "secret-file", "",
+		"the `file` that holds the cluster's secret; or set COPPICE_SECRET")
 
 	flags.StringVar(&c.HTTP, "http", ":7400", "the `address` to listen on for Git, the API and health checks")
-	flags.StringVar(&c.PublicURL, "public-url", "", "the `URL` at which clients reach it (default: from --advertise and --http)")
-	flags.StringVar(&c.TLSCert, "tls-cert", "", "serve HTTPS with the certificate in this `file`, which is reloaded when it changes")
+	flags.StringVar(&c.PublicURL, "public-url", "",
+		"the `URL` at which clients reach it (default: from --advertise and --http)")
+	flags.StringVar(&c.TLSCert, "tls-cert", "",
+		"serve HTTPS with the certificate in this `file`, which is reloaded when it changes")
 	flags.StringVar(&c.TLSKey, "tls-key", "", "the `file` that holds that certificate's key")
 	flags.StringVar(&c.SSH, "ssh", "", "the `address` to listen on for Git over SSH (default: none)")
 }
@@ -83,15 +89,20 @@ func (c *Config) SharedFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.Bucket, "bucket", "", "keep compacted and aged packs at this `address`: "+
 		"s3://BUCKET[/PREFIX][?endpoint=URL][&region=NAME]; keys come from the usual AWS variables and files")
 	flags.BoolVar(&c.BucketDirect, "bucket-direct", false, "send every new pack straight to the bucket")
-	flags.DurationVar(&c.Grace, "grace", 0, "set how long the cluster keeps packs that nothing names (at first 1h)")
-	flags.DurationVar(&c.ReplaceAfter, "replace-after", 0, "set how long the cluster waits before it replaces a silent node (at first 10m)")
-	flags.DurationVar(&c.Drain, "drain", 3*time.Second, "how long a stopping node still takes requests, if clients are connected")
+	flags.DurationVar(&c.Grace, "grace", 0,
+		"set how long the cluster keeps packs that nothing names (at first 1h)")
+	flags.DurationVar(&c.ReplaceAfter, "replace-after", 0,
+		"set how long the cluster waits before it replaces a silent node (at first 10m)")
+	flags.DurationVar(&c.Drain, "drain", 3*time.Second,
+		"how long a stopping node still takes requests, if clients are connected")
 	flags.Int64Var(&c.CacheMemoryMiB, "cache-memory", 192, "`MiB` of memory for caching packs and objects")
 	flags.Int64Var(&c.CacheDiskMiB, "cache-disk", 2048, "`MiB` of disk for caching packs that are kept elsewhere")
 	flags.Int64Var(&c.CheckoutDiskMiB, "checkout-disk", fetch.DefaultCheckoutBytes>>20,
 		"`MiB` of disk for caching what shallow clones check out")
-	flags.StringVar(&c.PackURL, "pack-url", "", "the `URL` of a CDN in front of the gateways, for clients that take packfile-uris")
-	flags.TextVar(&c.LogLevel, "log-level", slog.LevelInfo, "the lowest `level` to log: debug, info, warn or error")
+	flags.StringVar(&c.PackURL, "pack-url", "",
+		"the `URL` of a CDN in front of the gateways, for clients that take packfile-uris")
+	flags.TextVar(&c.LogLevel, "log-level", slog.LevelInfo,
+		"the lowest `level` to log: debug, info, warn or error")
 	flags.BoolVar(&c.LogJSON, "log-json", false, "log in JSON")
 }
 

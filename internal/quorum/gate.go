@@ -168,7 +168,9 @@ func (s Survey) mayResume(self string) error {
 }
 
 func (s Survey) absent(addrs []string) error {
-	absent := slices.DeleteFunc(addrs, func(addr string) bool { return s[addr].Phase != "" && s[addr].Phase != Inspecting })
+	absent := slices.DeleteFunc(addrs, func(addr string) bool {
+		return s[addr].Phase != "" && s[addr].Phase != Inspecting
+	})
 	if len(absent) > 0 {
 		return fmt.Errorf("the group has no leader; waiting to hear from %s", strings.Join(absent, ", "))
 	}

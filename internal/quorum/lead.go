@@ -103,7 +103,9 @@ func (e *engine) adopt(ctx context.Context, plan Plan) bool {
 			Key: key, Target: pb.Compare_VALUE, Result: pb.Compare_GREATER,
 			TargetUnion: &pb.Compare_Value{Value: revision},
 		}},
-		Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: revision}}}},
+		Failure: []*pb.RequestOp{{
+			Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: revision}},
+		}},
 	})
 	return err == nil && !reply.Succeeded
 }

@@ -4,6 +4,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/catalog"
 )
@@ -44,7 +45,9 @@ func TestADeadNodeIsReplaced(t *testing.T) {
 	s.sendTo(s.others(dead)...)
 	s.must(dead.Kill())
 	s.awaitStatus("its replacement", func(status catalog.Status) bool {
-		degraded := slices.ContainsFunc(status.Groups, func(g catalog.GroupStatus) bool { return g.Health != catalog.Healthy })
+		degraded := slices.ContainsFunc(status.Groups, func(g catalog.GroupStatus) bool {
+			return g.Health != catalog.Healthy
+		})
 		return !degraded && !holdsMember(status, dead) && status.Nodes[1].State == "dead"
 	})
 	s.awaitProgress()
@@ -62,4 +65,18 @@ func (s *site) standsTheLossOf(i int) {
 	s.must(os.RemoveAll(s.Nodes[i].Dir))
 	s.sendTo(s.Nodes[0])
 	s.startWriters()()
+}
+
+func TestANewShardIsNotPlacedOnANodeThatHasJustDied(t *testing.T) {
+	s := open(t, "--nodes=5")
+	s.must(s.Nodes[4].Kill())
+	n, err := s.AddNode()
+	s.must(err)
+	s.await(n.Name+" to be ready", n.Ready)
+	time.Sleep(3 * time.Second)
+	if status := s.awaitStatus("an answer", func(catalog.Status) bool { return true }); len(status.Groups) != 2 {
+		t.Fatalf("with a node down, the groups are %+v", status.Groups)
+	}
+	s.restart(s.Nodes[4])
+	s.awaitStatus("two shards", func(status catalog.Status) bool { return healthy(status) && len(status.Groups) == 3 })
 }
