@@ -18,7 +18,8 @@ type census struct {
 	// unreadable holds the slots that have a record which this program cannot decode.
 	unreadable map[cluster.Slot]error
 
-	copiesWanted int
+	// homes counts the pack nodes that answered, and are staying.
+	homes int
 
 	records, packs, shortPacks int
 	// bytes counts each pack once, by the kind of record that names it.
@@ -45,7 +46,11 @@ func (s *steward) takeCensus(ctx context.Context, slots []cluster.Slot, withBuck
 		unreadable: map[cluster.Slot]error{}, bytes: map[ledger.Kind]int64{},
 	}
 	c.sample = make([]*ledger.Record, 0, min(hintSample*(1+s.hintsLost), maxFindings))
-	c.copiesWanted = min(c.state.Replicas, len(c.state.PackNodes()))
+	for _, n := range c.state.PackNodes() {
+		if c.inventory.heard[n.ID] {
+			c.homes++
+		}
+	}
 	for _, repo := range c.state.Repos {
 		c.repos[repo.ID] = repo
 	}

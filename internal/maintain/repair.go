@@ -27,22 +27,23 @@ func (c *census) checkCopies(key lineKey, l *line.Line) {
 		if k.InBucket() {
 			continue
 		}
-		fix, stock, unheard := repair{line: key, pack: k}, c.inventory.packs[k.Name], false
+		fix, stock, unheard := repair{line: key, pack: k}, c.inventory.packs[k.Name], 0
 		for _, id := range k.Nodes {
 			switch n := c.state.Nodes[id]; {
 			case n.Roles&cluster.RolePacks == 0 || n.Dead || n.Leaving:
 				fix.departing = append(fix.departing, id)
 			case !c.inventory.heard[id]:
-				unheard = true
+				unheard++
 			case k.Name.Epoch < c.inventory.epoch && (stock == nil || !slices.Contains(stock.sound, id)):
 				fix.lacking = append(fix.lacking, id)
 			}
 		}
 		staying := len(k.Nodes) - len(fix.departing)
-		if unheard || staying-len(fix.lacking) < c.state.Replicas {
+		if staying-unheard-len(fix.lacking) < c.state.Replicas {
 			c.shortPacks++
 		}
-		if len(fix.lacking) > 0 || staying < c.copiesWanted {
+		// Repairs that have nowhere to go must not crowd out the others.
+		if spare := c.homes > staying-unheard; len(fix.lacking) > 0 || spare && staying < c.state.Replicas {
 			c.repairs.add(fix)
 		}
 	}
@@ -76,7 +77,7 @@ func (w *Worker) rehome(ctx context.Context, fix repair) error {
 	if staying >= replicas {
 		return nil
 	}
-	var failure error
+	failure := errors.New("no pack node can take another copy")
 	for _, id := range w.Disks.Spares(to.Nodes) {
 		if len(to.Nodes) == replicas || slices.Contains(fix.departing, id) {
 			continue
