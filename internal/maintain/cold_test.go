@@ -49,6 +49,7 @@ func (w *world) depths(l *line.Line) (deepest uint8) {
 }
 
 func TestColdHistoryIsCompressedOnce(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(t *testing.T, w *world) {
 		random := rand.New(rand.NewPCG(1, 2))
 		file := noise(random, 1000)

@@ -16,6 +16,8 @@ const (
 	maxInventoryPacks = 400_000
 	slotsPerListing   = 32
 	listingPage       = 4096
+	// bucketListings is how many slots of the bucket are listed at a time.
+	bucketListings = 4
 )
 
 // inventory is what the pack stores held for some slots, shortly before a survey.
@@ -66,9 +68,8 @@ func (w *Worker) takeInventory(ctx context.Context, slots []cluster.Slot, withBu
 			return w.listNode(ctx, inv, id, slots)
 		})
 		if withBucket {
-			listed := each(ctx, "list", slots, func(ctx context.Context, slot cluster.Slot) error {
-				return w.listBucket(ctx, inv, slot)
-			})
+			listed := eachAtMost(ctx, bucketListings, "list", slots,
+				func(ctx context.Context, slot cluster.Slot) error { return w.listBucket(ctx, inv, slot) })
 			withBucket = listed == len(slots)
 		}
 	}

@@ -30,6 +30,7 @@ func atEveryStep(t *testing.T, matters func(string) bool, test func(t *testing.T
 }
 
 func TestAGatewayPausedAtAnyStepCannotPublishWhatWasReclaimed(t *testing.T) {
+	t.Parallel()
 	const release, topic = "refs/heads/release", "refs/heads/team/topic"
 	// Each returns the parent of the commit to push to topic, having left things for a worker to do.
 	scenes := map[string]func(w *world) object.ID{
@@ -78,6 +79,7 @@ func TestAGatewayPausedAtAnyStepCannotPublishWhatWasReclaimed(t *testing.T) {
 }
 
 func TestAWorkerPausedAtAnyStepCannotDeleteWhatIsLive(t *testing.T) {
+	t.Parallel()
 	const release, busy = "refs/heads/release", "refs/heads/busy"
 	// Surveys and raises never end, so the first few of those stand for the rest.
 	routine := map[string]int{"survey": 64, "raise": 20}
@@ -108,7 +110,7 @@ func TestAWorkerPausedAtAnyStepCannotDeleteWhatIsLive(t *testing.T) {
 				w.grow("refs/heads/team/new", 1)
 				w.grow(busy, 8)
 				w.startWorker(&process{})
-				time.Sleep(3 * ages)
+				time.Sleep(2 * ages)
 				w.expectSound()
 				w.expectClean()
 				if w.Try("refs/heads/team", w.root, nil) == nil {
@@ -120,6 +122,7 @@ func TestAWorkerPausedAtAnyStepCannotDeleteWhatIsLive(t *testing.T) {
 }
 
 func TestTenThousandPushesCutOffAtEveryStepAreWhollyOldOrWhollyNew(t *testing.T) {
+	t.Parallel()
 	inWorld(t, func(t *testing.T, w *world) {
 		w.startWorker(&process{})
 		random, outcomes := rand.New(rand.NewPCG(1, 2)), map[string]int{}

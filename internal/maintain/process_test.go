@@ -38,7 +38,7 @@ func (p *process) step(call string) error {
 	p.mu.Lock()
 	if p.matters == nil || p.matters(call) {
 		if p.steps++; p.steps == p.at {
-			p.wakesAt = time.Now().Add(2 * ages)
+			p.wakesAt = time.Now().Add(ages)
 		}
 	}
 	wakesAt := p.wakesAt
