@@ -41,7 +41,7 @@ func runCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&c.Cluster.Binary, "binary", "", "the coppice binary to check (default: built from this module)")
 	flags.StringVar(&c.Cluster.Dir, "dir", os.TempDir(), "the folder in which the run makes its own")
-	flags.IntVar(&c.Cluster.Port, "port", 21000, "the first of 100 ports")
+	flags.IntVar(&c.Cluster.Port, "port", 1100, "the first of 100 ports, below those given to outgoing connections")
 	flags.IntVar(&c.Cluster.Nodes, "nodes", 3, "how many nodes to start with")
 	flags.IntVar(&c.Cluster.Replicas, "replicas", 3, "3 or 5, which is also the number of zones")
 	flags.BoolVar(&c.Cluster.Disks, "disks", os.Geteuid() == 0, "give each node its own file system, which needs root")

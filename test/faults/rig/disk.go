@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -66,7 +67,13 @@ func (d *Disk) unmount() error {
 		return nil
 	}
 	d.mounted = false
-	return run("umount", d.root)
+	// A child that is being forked holds, for a moment, whatever this process has open.
+	err := run("umount", d.root)
+	for try := 0; err != nil && try < 50; try++ {
+		time.Sleep(100 * time.Millisecond)
+		err = run("umount", d.root)
+	}
+	return err
 }
 
 // control never touches a file system that the rig did not make.
