@@ -40,14 +40,16 @@ func (r *run) await(patience time.Duration, check func() error) error {
 // revive starts nodes that stopped by themselves, as a service manager would.
 func (r *run) revive() (err error) {
 	for _, n := range r.cluster.Nodes {
-		if !n.Died() {
-			continue
+		if n.Died() {
+			time.Sleep(time.Second)
+			err = errors.Join(err, n.Start())
 		}
-		if r.say("%s stopped by itself", n); !r.excused[n] {
-			r.log.Violation("alive", "%s stopped by itself: %s", n, n.LastWords())
+		for _, words := range n.Deaths {
+			if r.say("%s stopped by itself", n); !r.excused[n] {
+				r.log.Violation("alive", "%s stopped by itself: %s", n, words)
+			}
 		}
-		time.Sleep(time.Second)
-		err = errors.Join(err, n.Start())
+		n.Deaths = nil
 	}
 	return err
 }

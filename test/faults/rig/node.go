@@ -16,6 +16,8 @@ type Node struct {
 	Name, Zone, URL string
 	Log             string // the path of its log
 	Disk            *Disk
+	// Deaths gains the node's last words whenever it is started after stopping by itself.
+	Deaths []string
 
 	advertised   string
 	peers        []string
@@ -30,6 +32,9 @@ func (n *Node) String() string { return n.Name }
 func (n *Node) Start() error {
 	if n.Running() {
 		return nil
+	}
+	if n.Died() {
+		n.Deaths = append(n.Deaths, n.LastWords())
 	}
 	log, err := os.OpenFile(n.Log, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	if err != nil {
