@@ -12,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/land"
 	"coppice.dev/coppice/internal/push"
+	"coppice.dev/coppice/internal/view"
 )
 
 // The push options that mean something here. Others are ignored, as by a stock server with no hooks.
@@ -112,8 +113,13 @@ func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
 	for i, u := range ch.updates {
 		refs[i] = u.Ref
 	}
-	used := g.Views.Use(c.Caller, refs)
-	defer used.Save()
+	var used *view.Change
+	dropped := len(refs) == 1 && ch.updates[0].New.IsZero() && !ch.updates[0].Old.IsZero()
+	if dropped {
+		used = g.Views.Drop(c.Caller, refs[0])
+	} else {
+		used = g.Views.Use(c.Caller, refs)
+	}
 	results := g.Pusher.Push(ctx, push.Request{
 		Repo: c.Repo, Pusher: c.Who.Name, User: c.Who.User, Commands: ch.updates,
 		Pack: ch.pack, Buffered: !ch.slow, Received: ch.received,
@@ -123,6 +129,9 @@ func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
 		Nearby:     func(ctx context.Context) []string { return g.Views.Nearby(ctx, c.Caller) },
 		Hints:      func(string) []hint.Hint { return used.Take() },
 	})
+	if used.Save(); dropped && results[0].Err != nil {
+		g.Views.Use(c.Caller, refs).Save()
+	}
 	var moved []protocol.Update
 	for _, result := range results {
 		if result.Err == nil && result.Old != result.New {

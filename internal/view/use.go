@@ -37,6 +37,25 @@ func (v *Views) use(c Caller, refs []string, stamp time.Time) *Change {
 	return v.change(w, hints)
 }
 
+// Drop takes a ref that is being deleted out of the caller's view, so that their listings stop asking
+// its shard about it. If the ref turns out to stay, the caller must Use it again.
+func (v *Views) Drop(c Caller, ref string) *Change {
+	w := v.viewOf(c)
+	if w == nil {
+		return nil
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	at := slices.IndexFunc(w.members, func(h hint.Hint) bool { return h.Member == ref })
+	if at < 0 || time.Now().Before(w.crowdedUntil) {
+		return nil // A later listing will find it absent, and discard it.
+	}
+	change := &Change{views: v, view: w}
+	change.hints.Store(&[]hint.Hint{w.removal(w.members[at])})
+	w.members = slices.Delete(slices.Clone(w.members), at, at+1)
+	return change
+}
+
 // Pin keeps refs whose push was refused in a crowded view, long enough for another try. It reports
 // whether the view is crowded.
 func (v *Views) Pin(c Caller, refs []string) bool {

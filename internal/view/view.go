@@ -213,8 +213,7 @@ func listed(members []hint.Hint, crowded bool) (shown, dropped []hint.Hint) {
 	return shown, dropped
 }
 
-// discard has the view's next write remove some members. Each removal is stamped just after what it
-// removes, so that it loses to any later use of the ref, whatever the clocks say.
+// discard has the view's next write remove some members.
 func (w *view) discard(members []hint.Hint) {
 	if len(members) == 0 {
 		return
@@ -226,9 +225,15 @@ func (w *view) discard(members []hint.Hint) {
 	}
 	w.pending = make([]hint.Hint, len(members))
 	for i, h := range members {
-		w.pending[i] = hint.Hint{
-			Key: w.key, Member: h.Member, Removed: true,
-			Stamp: h.Stamp.Add(time.Nanosecond), TTL: time.Since(h.Stamp) + tombstoneTTL,
-		}
+		w.pending[i] = w.removal(h)
+	}
+}
+
+// removal is stamped just after what it removes, so that it loses to any later use of the ref, whatever
+// the clocks say.
+func (w *view) removal(h hint.Hint) hint.Hint {
+	return hint.Hint{
+		Key: w.key, Member: h.Member, Removed: true,
+		Stamp: h.Stamp.Add(time.Nanosecond), TTL: time.Since(h.Stamp) + tombstoneTTL,
 	}
 }
