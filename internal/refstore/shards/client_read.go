@@ -98,7 +98,13 @@ func (call *readCall) send(indexes []int, try int) {
 }
 
 func (p *readPart) enqueue() {
-	if !p.call.client.shard(p.shard).reads.add(p) {
+	s := p.call.client.shard(p.shard)
+	reads := &s.reads
+	// Only the records of shared lines are cached, so only their reads know a version.
+	if s.gap.Load() > 0 && slices.ContainsFunc(p.queries, func(q refstore.Query) bool { return q.Known != refstore.Absent }) {
+		reads = &s.paced
+	}
+	if !reads.add(p) {
 		p.fail(errTooManyReaders)
 	}
 }
@@ -154,6 +160,13 @@ func (s *shard) read(parts []*readPart) {
 		}
 		part.call.answered <- part
 	}
+}
+
+// readAndRest is read, and then keeps the next batch waiting for the gap that the shard asks for.
+func (s *shard) readAndRest(parts []*readPart) {
+	began := time.Now()
+	s.read(parts)
+	time.Sleep(time.Duration(s.gap.Load()) - time.Since(began))
 }
 
 func (s *shard) ask(deadline time.Time, queries []refstore.Query) ([]refstore.Result, error) {

@@ -25,6 +25,9 @@ type shard struct {
 	// local is the shard's replica on this node, if there is one.
 	local atomic.Pointer[replica]
 	reads batcher[*readPart]
+	// While the shard asks for a gap, reads of shared lines go by paced.
+	gap   atomic.Int64
+	paced batcher[*readPart]
 
 	mu sync.Mutex
 	// target is the address of the member to call, if one is known to answer.
@@ -44,6 +47,7 @@ func newShard(c *Client, id cluster.ShardID) *shard {
 	s.reads = batcher[*readPart]{
 		lanes: readLanes, laneGap: readGap, maxWaiting: maxReaders, maxWeight: readKeys, work: s.read,
 	}
+	s.paced = batcher[*readPart]{lanes: 1, maxWaiting: maxReaders, maxWeight: maxReaders, work: s.readAndRest}
 	return s
 }
 
@@ -105,6 +109,7 @@ func (s *shard) send(ctx context.Context, addr string, m method, body []byte) (*
 	in := wire.NewReader(reply)
 	h := readHeading(in)
 	s.client.learn(h.epoch)
+	s.gap.Store(int64(h.gap))
 	return in, h.leads, in.Err()
 }
 

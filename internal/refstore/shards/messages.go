@@ -49,14 +49,19 @@ type heading struct {
 	leads bool
 	// epoch is the shard's highest floor.
 	epoch cluster.Epoch
+	// gap is the time that it asks for between one node's reads of shared lines.
+	gap time.Duration
 }
 
 func (h heading) write(w *wire.Writer) {
 	w.Bool(h.leads)
 	w.Uint(uint64(h.epoch))
+	w.Int(int64(h.gap))
 }
 
-func readHeading(r *wire.Reader) heading { return heading{r.Bool(), cluster.Epoch(r.Uint())} }
+func readHeading(r *wire.Reader) heading {
+	return heading{r.Bool(), cluster.Epoch(r.Uint()), time.Duration(r.Int())}
+}
 
 func writeFence(w *wire.Writer, f refstore.Fence) {
 	w.Uint(uint64(f.Packs))

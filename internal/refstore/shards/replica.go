@@ -41,6 +41,7 @@ type replica struct {
 	// firstWitness belongs to the one lane of confirmations.
 	firstWitness int
 
+	pacer   pacer
 	writers keyQueues
 	commits batcher[*plan]
 	full    atomic.Bool
@@ -134,7 +135,7 @@ func (r *replica) trackLeader(ctx context.Context) {
 func (r *replica) leads() bool { return r.etcd.Leader() == r.etcd.MemberID() }
 
 func (r *replica) heading() heading {
-	h := heading{leads: r.leads()}
+	h := heading{leads: r.leads(), gap: r.pacer.current()}
 	if t := r.table.Load(); t != nil {
 		h.epoch = t.highest
 	}

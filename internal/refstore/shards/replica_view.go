@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/pkg/v3/traceutil"
@@ -163,6 +164,7 @@ func (r *replica) serveRead(ctx context.Context, in *wire.Reader, out *wire.Writ
 		mode = lengthy
 	}
 	readBatchKeys.Observe(float64(len(queries)))
+	r.pacer.count(time.Now())
 	return r.lookNow(ctx, mode, func(v view) error {
 		for _, q := range queries {
 			slot := &v.table.slots[q.Key.Slot()]

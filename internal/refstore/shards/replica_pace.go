@@ -1,0 +1,49 @@
+package shards
+
+import (
+	"runtime"
+	"sync"
+	"time"
+)
+
+// Every advertisement reads trunk. A gateway shares one trip among its waiting requests, but in a large
+// cluster few are waiting at any one gateway, and trunk's leader would get a call for each. So a member
+// that gets too many calls asks the gateways to leave a gap between their reads of shared lines. Those
+// reads then wait a little, and share more; no other read does.
+const (
+	// callsPerCore is how many reads a second a member would rather not go over.
+	callsPerCore = 1000
+	paceInterval = 100 * time.Millisecond
+	// A gap shorter than minReadGap is not worth a timer.
+	minReadGap, maxReadGap = time.Millisecond, 40 * time.Millisecond
+)
+
+// pacer finds the gap that brings a member's reads down to its limit.
+type pacer struct {
+	mu    sync.Mutex
+	since time.Time
+	calls int
+	gap   time.Duration
+}
+
+// count notes a read.
+func (p *pacer) count(now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.calls++
+	elapsed := now.Sub(p.since)
+	if elapsed < paceInterval {
+		return
+	}
+	excess := float64(p.calls) / elapsed.Seconds() / float64(callsPerCore*runtime.GOMAXPROCS(0))
+	if p.gap = min(time.Duration(float64(max(p.gap, minReadGap))*excess), maxReadGap); p.gap < minReadGap {
+		p.gap = 0
+	}
+	p.since, p.calls = now, 0
+}
+
+func (p *pacer) current() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.gap
+}
