@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -15,6 +14,9 @@ const (
 	firstPort  = 2000
 	lastPort   = 19999
 	blockPorts = 1000
+
+	// portLockPath ignores TMPDIR, because ports belong to the whole machine.
+	portLockPath = "/tmp/coppice-ports-%d.lock"
 )
 
 // ReservePorts returns the first port of a free block, waiting for one if need be. A file lock holds
@@ -23,7 +25,7 @@ func ReservePorts(t testing.TB) int {
 	t.Helper()
 	for deadline := time.Now().Add(10 * patience); time.Now().Before(deadline); time.Sleep(time.Second) {
 		for port := firstPort; port < lastPort; port += blockPorts {
-			file, err := lock(filepath.Join(os.TempDir(), fmt.Sprintf("coppice-ports-%d.lock", port)), syscall.LOCK_NB)
+			file, err := lock(fmt.Sprintf(portLockPath, port), syscall.LOCK_NB)
 			if err != nil {
 				continue
 			}

@@ -26,7 +26,7 @@ var floors = [][]string{
 	{"pack"},
 	{"ledger"},
 	{"history"},
-	{"view"},
+	{"view", "reflog"},
 	{"fetch", "push"},
 	{"activity", "land", "maintain", "fsck"},
 	{"gateway"},
