@@ -34,13 +34,17 @@ func showStatus(w io.Writer, status catalog.Status) {
 	fmt.Fprintf(w, "The cluster is %s. Nodes: %d. Shards: %d. Replicas: %d.\n",
 		status.Health, len(status.Nodes), len(status.Groups)-1, status.Replicas)
 
-	fmt.Fprintln(w, "\nNODE\tSTATE\tZONE\tROLES\tURL\tVERSION")
+	fmt.Fprintln(w, "\nNODE\tSTATE\tZONE\tROLES\tPACK GiB\tFREE GiB\tURL\tVERSION")
 	for _, node := range status.Nodes {
 		if node.Leaving {
 			node.State += ", leaving"
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n",
-			node.Name, node.State, cmp.Or(node.Zone, "-"), node.Roles, node.URL, node.Version)
+		disk := "-\t-"
+		if d := node.Disk; d != nil {
+			disk = fmt.Sprintf("%.1f\t%.1f", float64(d.PackBytes)/(1<<30), float64(d.FreeBytes)/(1<<30))
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
+			node.Name, node.State, cmp.Or(node.Zone, "-"), node.Roles, disk, node.URL, node.Version)
 	}
 
 	var problems []string

@@ -444,6 +444,14 @@ components:
               state: { type: string, enum: [ready, starting, unreachable, dead] }
               leaving: { type: boolean }
               version: { type: string }
+              disk:
+                type: object
+                properties:
+                  packs: { type: integer }
+                  pack_bytes: { type: integer }
+                  disk_bytes: { type: integer }
+                  free_bytes: { type: integer }
+                  full: { type: boolean }
         groups:
           type: array
           items:

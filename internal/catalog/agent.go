@@ -14,6 +14,7 @@ import (
 
 	"coppice.dev/coppice/internal/auth"
 	"coppice.dev/coppice/internal/cluster"
+	packnodes "coppice.dev/coppice/internal/packstore/nodes"
 	"coppice.dev/coppice/internal/quorum"
 	"coppice.dev/coppice/internal/rpc"
 )
@@ -40,9 +41,10 @@ type Config struct {
 	// Grace and ReplaceAfter, if not zero, become the cluster's.
 	Grace, ReplaceAfter time.Duration
 
-	// Version and Ready are what this node tells others of itself.
+	// Version, Ready and Disk are what this node tells others of itself. Disk may be nil, or return nil.
 	Version string
 	Ready   func() bool
+	Disk    func() *packnodes.Usage
 
 	CachePath string
 	Host      *quorum.Host
@@ -86,7 +88,11 @@ func Open(cfg Config) (*Agent, error) {
 		return m.State().Root, nil
 	})
 	rpc.HandleJSON(cfg.Server, methodPing, func(context.Context, struct{}) (pong, error) {
-		return pong{Ready: cfg.Ready(), Version: cfg.Version, Members: len(cfg.Host.Members())}, nil
+		reply := pong{Ready: cfg.Ready(), Version: cfg.Version, Members: len(cfg.Host.Members())}
+		if cfg.Disk != nil {
+			reply.Disk = cfg.Disk()
+		}
+		return reply, nil
 	})
 	return a, nil
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	packnodes "coppice.dev/coppice/internal/packstore/nodes"
 	"coppice.dev/coppice/internal/quorum"
 	"coppice.dev/coppice/internal/rpc"
 )
@@ -56,6 +57,8 @@ type NodeStatus struct {
 	State   string         `json:"state"`
 	Leaving bool           `json:"leaving,omitempty"`
 	Version string         `json:"version,omitempty"`
+	// Disk is set for a pack node that answered.
+	Disk *packnodes.Usage `json:"disk,omitempty"`
 }
 
 // GroupStatus is the root group or a shard.
@@ -81,6 +84,7 @@ type pong struct {
 	Ready   bool
 	Version string
 	Members int
+	Disk    *packnodes.Usage
 }
 
 func (a *Agent) ping(ctx context.Context, node cluster.Node) *pong {
@@ -115,7 +119,7 @@ func (a *Agent) Status(ctx context.Context) Status {
 	for i, pong := range <-pinged {
 		node := nodeStatus(nodes[i], pong)
 		status.Nodes = append(status.Nodes, node)
-		if node.State != "ready" {
+		if node.State != "ready" || node.full() {
 			status.Health = Degraded
 		}
 	}
@@ -142,8 +146,13 @@ func nodeStatus(node cluster.Node, pong *pong) NodeStatus {
 	case node.Dead:
 		status.State = "dead"
 	}
+	if pong != nil {
+		status.Disk = pong.Disk
+	}
 	return status
 }
+
+func (n NodeStatus) full() bool { return n.Disk != nil && n.Disk.Full }
 
 func (a *Agent) groupStatus(ctx context.Context, state *cluster.State, g quorum.Group) GroupStatus {
 	plan := a.plan(state, g)
@@ -201,6 +210,12 @@ func advise(state *cluster.State, status Status) (advice []string) {
 			advice = append(advice, fmt.Sprintf("%s cannot resume by itself, and an operator must decide. Bring its "+
 				"missing members back with their disks, and nothing is lost. If they are gone for good, run "+
 				"`coppice recover %[1]s`, which says what may be lost.", group.Name))
+		}
+	}
+	for _, node := range status.Nodes {
+		if node.full() {
+			advice = append(advice, fmt.Sprintf(
+				"The disk of %s is nearly full, so it takes no new packs. Add space or pack nodes.", node.Name))
 		}
 	}
 	layout := newLayout(state)

@@ -11,6 +11,7 @@ package fetch
 import (
 	"context"
 	"fmt"
+	"io"
 	"strings"
 
 	"github.com/maypok86/otter/v2"
@@ -45,6 +46,14 @@ type Config struct {
 	Secret string
 	// PackOrigin is the scheme and host of those links, such as a CDN's. It defaults to each Request's.
 	PackOrigin string
+	// Mirror, if set, is asked first for a link of its own.
+	Mirror Mirror
+}
+
+// Mirror serves copies of downloads in place of the gateways. *s3.Downloads is one.
+type Mirror interface {
+	// Link returns "" until it has copied the content, which it may start to do from open.
+	Link(ctx context.Context, repo cluster.RepoID, hash []byte, open func(context.Context) (io.Reader, error)) string
 }
 
 // Fetcher serves fetches of every repository. It is safe for concurrent use.
@@ -55,6 +64,7 @@ type Fetcher struct {
 
 	signer     signer
 	packOrigin string
+	mirror     Mirror
 	checksums  *otter.Cache[string, checksum]
 	summing    singleflight.Group
 	downloads  *semaphore.Weighted
@@ -64,7 +74,7 @@ type Fetcher struct {
 func New(store *history.Store, config Config) *Fetcher {
 	return &Fetcher{
 		store: store, encoder: newEncoder(store, config), budget: newBudget(),
-		signer: newSigner(config.Secret), packOrigin: strings.TrimSuffix(config.PackOrigin, "/"),
+		signer: newSigner(config.Secret), packOrigin: strings.TrimSuffix(config.PackOrigin, "/"), mirror: config.Mirror,
 		checksums: otter.Must(&otter.Options[string, checksum]{MaximumSize: maxChecksums}),
 		downloads: semaphore.NewWeighted(maxDownloads),
 	}

@@ -52,7 +52,20 @@ func (f *Fetcher) offerBulk(ctx context.Context, s *session) string {
 	}
 	s.gap.cover(line.Frontier{{Line: spans[0].Line.ID, Position: packs[len(packs)-1].Last}})
 	s.thin = false
-	return b.hash() + " " + origin + f.signer.link(b, time.Now())
+	return b.hash() + " " + cmp.Or(f.mirrorLink(ctx, s, b), origin+f.signer.link(b, time.Now()))
+}
+
+func (f *Fetcher) mirrorLink(ctx context.Context, s *session, b bulk) string {
+	if f.mirror == nil {
+		return ""
+	}
+	link := f.mirror.Link(ctx, s.Repo.ID, b.checksum[:], func(ctx context.Context) (io.Reader, error) {
+		return b.open(ctx, f.store.Packs)
+	})
+	if scheme, _, _ := strings.Cut(link, ":"); !slices.Contains(s.Args.URIProtocols, scheme) {
+		return ""
+	}
+	return link
 }
 
 func stablePacks(packs []line.Pack, upTo line.Position) (stable []line.Pack) {

@@ -137,7 +137,7 @@ func TestANodeThatMissedADeletionIsCleanedWhenItReturns(t *testing.T) {
 	}
 	f.nodes.Nodes[2].Start()
 	f.surveyUntil("only trunk's pack is left", func() bool {
-		usage, err := f.nodes.Packs.Usage(t.Context(), 3)
+		usage, err := f.nodes.Node(3).Disk.Usage()
 		return err == nil && usage.Packs == 1
 	})
 }

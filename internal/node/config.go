@@ -45,6 +45,7 @@ type Config struct {
 
 	Bucket       string
 	BucketDirect bool
+	BucketLinks  bool
 
 	Grace, ReplaceAfter time.Duration
 	Drain               time.Duration
@@ -89,6 +90,8 @@ func (c *Config) SharedFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.Bucket, "bucket", "", "keep compacted and aged packs at this `address`: "+
 		"s3://BUCKET[/PREFIX][?endpoint=URL][&region=NAME]; keys come from the usual AWS variables and files")
 	flags.BoolVar(&c.BucketDirect, "bucket-direct", false, "send every new pack straight to the bucket")
+	flags.BoolVar(&c.BucketLinks, "bucket-links", false,
+		"send clients that take packfile-uris to presigned URLs of the bucket, which they must be able to reach")
 	flags.DurationVar(&c.Grace, "grace", 0,
 		"set how long the cluster keeps packs that nothing names (at first 1h)")
 	flags.DurationVar(&c.ReplaceAfter, "replace-after", 0,
@@ -146,8 +149,8 @@ func (c *Config) Complete() error {
 }
 
 func (c *Config) checkBucket() error {
-	if c.Bucket == "" && c.BucketDirect {
-		return badKey("bucket-direct", "set it together with bucket")
+	if c.Bucket == "" && (c.BucketDirect || c.BucketLinks) {
+		return badKey("bucket", "bucket-direct and bucket-links need it")
 	}
 	if _, err := s3.ParseAddress(c.Bucket); c.Bucket != "" && err != nil {
 		return badKey("bucket", "%w", err)

@@ -43,7 +43,8 @@ func (n *node) startGateway(context.Context) error {
 			Store: n.history, Pusher: pusher, Catalog: n.catalog, Client: n.client, Server: n.server,
 		}),
 		Fetcher: fetch.New(n.history, fetch.Config{
-			ScratchDir: scratch, CheckoutBytes: n.cfg.CheckoutDiskMiB << 20, Secret: n.cfg.Secret, PackOrigin: n.cfg.PackURL,
+			ScratchDir: scratch, CheckoutBytes: n.cfg.CheckoutDiskMiB << 20,
+			Secret: n.cfg.Secret, PackOrigin: n.cfg.PackURL, Mirror: n.mirror,
 		}),
 		Activity: activity.New(n.catalog, n.client, n.server),
 	})

@@ -16,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/auth"
 	"coppice.dev/coppice/internal/catalog"
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/fetch"
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/ledger"
@@ -47,8 +48,10 @@ type node struct {
 	catalog *catalog.Agent
 
 	refs      *shards.Client
+	disk      atomic.Pointer[nodes.Disk]
 	packNodes *nodes.Client
 	bucket    maintain.Bucket // nil if there is none
+	mirror    fetch.Mirror    // likewise
 	packs     packstore.Store
 	hints     *hint.Client
 	ledger    *ledger.Ledger
@@ -157,7 +160,7 @@ func (n *node) startCatalog(context.Context) (err error) {
 		Self:  cluster.Node{Name: cfg.Name, Zone: cfg.Zone, Roles: cfg.Roles, Addr: cfg.Advertise, URL: cfg.PublicURL},
 		Peers: cfg.Peers, Expect: cfg.Expect, Grace: cfg.Grace, ReplaceAfter: cfg.ReplaceAfter,
 		Admin:   auth.NewToken(AdminToken(cfg.Secret), "admin", auth.Grant{Access: auth.Admin}),
-		Version: Version(), Ready: n.ready.Load,
+		Version: Version(), Ready: n.ready.Load, Disk: n.diskUsage,
 		CachePath: n.path("catalog"), Host: n.host, Server: n.server, Client: n.client,
 	})
 	if err == nil {

@@ -50,6 +50,14 @@ func (n *node) openBucket(ctx context.Context) error {
 	if err != nil {
 		return badKey("bucket", "%w", err)
 	}
+	if n.cfg.BucketLinks {
+		downloads, err := s3.OpenDownloads(ctx, address)
+		if err != nil {
+			return badKey("bucket", "%w", err)
+		}
+		n.mirror = downloads
+		n.background(downloads.Run)
+	}
 	return nil
 }
 
@@ -64,6 +72,7 @@ func (n *node) startPacks(context.Context) error {
 		if err != nil {
 			return fmt.Errorf("opening the pack store: %w", err)
 		}
+		n.disk.Store(disk)
 		nodes.Serve(n.server, disk, n.packNodes)
 		hints := hint.Serve(n.server, disk.DB(), n.hints)
 		n.closeDisk = func() {
@@ -81,6 +90,15 @@ func (n *node) startPacks(context.Context) error {
 	}
 	n.onStop(func() { cache.Close() })
 	n.packs = cache
+	return nil
+}
+
+func (n *node) diskUsage() *nodes.Usage {
+	if disk := n.disk.Load(); disk != nil {
+		if usage, err := disk.Usage(); err == nil {
+			return &usage
+		}
+	}
 	return nil
 }
 

@@ -13,7 +13,7 @@ import (
 
 func init() { commands["bucket"] = bucket }
 
-// bucket start|kill|restart runs a SeaweedFS at $BUCKET. bucket await N waits until N clusters have packs in it.
+// bucket start|kill|restart runs a SeaweedFS at $BUCKET. bucket await N waits until N of its folders have packs.
 func bucket(ts *testscript.TestScript, _ bool, args []string) {
 	w := worldOf(ts)
 	switch args[0] {
@@ -24,15 +24,15 @@ func bucket(ts *testscript.TestScript, _ bool, args []string) {
 		w.bucket.Gateway.Kill()
 	case "restart":
 		ts.Check(w.bucket.Gateway.Restart())
-		rpctest.Eventually(w.t, "the bucket answers", func() bool { return clustersIn(w) > 0 })
+		rpctest.Eventually(w.t, "the bucket answers", func() bool { return foldersIn(w) > 0 })
 	case "await":
-		rpctest.Eventually(w.t, "the bucket holds packs", func() bool { return strconv.Itoa(clustersIn(w)) == args[1] })
+		rpctest.Eventually(w.t, "the bucket holds packs", func() bool { return strconv.Itoa(foldersIn(w)) == args[1] })
 	default:
 		ts.Fatalf("usage: bucket start|kill|restart|await N")
 	}
 }
 
-func clustersIn(w *world) int {
+func foldersIn(w *world) int {
 	out, err := w.bucket.Client().ListObjectsV2(w.t.Context(), &s3.ListObjectsV2Input{Bucket: new(seaweed.Bucket)})
 	if err != nil {
 		return 0

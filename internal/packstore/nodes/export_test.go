@@ -1,6 +1,9 @@
 package nodes
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
 // Fill stops the Disk's chores, and has it believe that it is nearly full.
 func (d *Disk) Fill() {
@@ -8,6 +11,8 @@ func (d *Disk) Fill() {
 	d.chores.Wait()
 	d.full.Store(true)
 }
+
+func (d *Disk) Scrub(ctx context.Context) error { return d.scrub(ctx, unpaced()) }
 
 var FormatLine = formatLine
 

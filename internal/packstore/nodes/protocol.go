@@ -32,12 +32,10 @@ const (
 	methodDelete rpc.Method = "packs.delete" // more names
 )
 
-// These are rare, and use JSON.
+// These are rare, and take a Location as JSON.
 const (
 	methodCopy   rpc.Method = "packs.copy"
 	methodVerify rpc.Method = "packs.verify"
-	methodScrub  rpc.Method = "packs.scrub"
-	methodUsage  rpc.Method = "packs.usage"
 )
 
 func init() {

@@ -28,9 +28,6 @@ const (
 	scrubPageCopies      = 1024
 )
 
-// Scrubbed is the result of a scrub.
-type Scrubbed struct{ Copies, Damaged int }
-
 func (d *Disk) keepScrubbed(ctx context.Context) {
 	if err := d.listUnlistedFiles(ctx); err != nil && ctx.Err() == nil {
 		slog.Warn("cannot look for packs that the index lacks", "error", err)
@@ -44,7 +41,7 @@ func (d *Disk) keepScrubbed(ctx context.Context) {
 		case <-next.C:
 		case <-d.suspect:
 		}
-		_, err := d.scrub(ctx, rate.NewLimiter(scrubBlocksPerSecond, chunkBlocks))
+		err := d.scrub(ctx, rate.NewLimiter(scrubBlocksPerSecond, chunkBlocks))
 		if next.Reset(scrubEvery); err != nil && ctx.Err() == nil {
 			slog.Warn("a scrub did not finish", "error", err)
 			next.Reset(scrubRetryAfter)
@@ -53,28 +50,24 @@ func (d *Disk) keepScrubbed(ctx context.Context) {
 }
 
 // scrub reads every copy and marks the damaged ones. It also sees to bytes that the index lacks.
-func (d *Disk) scrub(ctx context.Context, pace *rate.Limiter) (Scrubbed, error) {
-	var result Scrubbed
+func (d *Disk) scrub(ctx context.Context, pace *rate.Limiter) error {
 	for slot := range cluster.Slot(cluster.Slots) {
 		for after, more := (packstore.Name{}), true; more; {
 			copies, err := d.list(slot, after, scrubPageCopies)
 			if err != nil {
-				return result, err
+				return err
 			}
 			for _, c := range copies {
-				switch err := d.verify(ctx, c, pace); {
-				case errors.Is(err, packstore.ErrDamaged):
-					result.Damaged++
-				case err != nil && !errors.Is(err, packstore.ErrGone):
-					return result, err
+				err := d.verify(ctx, c, pace)
+				if err != nil && !errors.Is(err, packstore.ErrDamaged) && !errors.Is(err, packstore.ErrGone) {
+					return err
 				}
-				result.Copies++
 				after = c.Name
 			}
 			more = len(copies) == scrubPageCopies
 		}
 	}
-	return result, errors.Join(d.listUnlistedFiles(ctx), d.dropUnlistedData())
+	return errors.Join(d.listUnlistedFiles(ctx), d.dropUnlistedData())
 }
 
 func unpaced() *rate.Limiter { return rate.NewLimiter(rate.Inf, 0) }

@@ -39,10 +39,6 @@ func Serve(calls *rpc.Server, disk *Disk, peers *Client) {
 	rpc.HandleJSON(calls, methodVerify, func(ctx context.Context, at packstore.Location) (struct{}, error) {
 		return struct{}{}, s.verify(ctx, at)
 	})
-	rpc.HandleJSON(calls, methodScrub, func(ctx context.Context, _ struct{}) (Scrubbed, error) {
-		return disk.scrub(ctx, unpaced())
-	})
-	rpc.HandleJSON(calls, methodUsage, func(context.Context, struct{}) (Usage, error) { return disk.Usage() })
 }
 
 func (s server) put(_ context.Context, req []byte) ([]byte, error) {

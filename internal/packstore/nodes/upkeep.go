@@ -57,25 +57,13 @@ func (c *Client) DeleteOn(ctx context.Context, id cluster.NodeID, names ...packs
 
 // Verify has a node read all of its copy. A bad one gives packstore.ErrGone or packstore.ErrDamaged.
 func (c *Client) Verify(ctx context.Context, id cluster.NodeID, at packstore.Location) error {
-	_, err := ask[struct{}](ctx, c, id, methodVerify, at)
-	return err
+	return c.ask(ctx, id, methodVerify, at)
 }
 
 // CopyTo returns once a node has a sound and durable copy of a pack, under the same name. The node
 // fetches it from at.Nodes, if it needs to.
 func (c *Client) CopyTo(ctx context.Context, id cluster.NodeID, at packstore.Location) error {
-	_, err := ask[struct{}](ctx, c, id, methodCopy, at)
-	return err
-}
-
-// Scrub has a node read all its copies now, at full speed, and mark the damaged ones.
-func (c *Client) Scrub(ctx context.Context, id cluster.NodeID) (Scrubbed, error) {
-	return ask[Scrubbed](ctx, c, id, methodScrub, struct{}{})
-}
-
-// Usage measures a node's disk.
-func (c *Client) Usage(ctx context.Context, id cluster.NodeID) (Usage, error) {
-	return ask[Usage](ctx, c, id, methodUsage, struct{}{})
+	return c.ask(ctx, id, methodCopy, at)
 }
 
 func (c *Client) askForCopies(ctx context.Context, id cluster.NodeID, m rpc.Method, req []byte) ([]Copy, error) {
@@ -90,13 +78,12 @@ func (c *Client) askForCopies(ctx context.Context, id cluster.NodeID, m rpc.Meth
 	return decodeCopies(reply)
 }
 
-// ask makes a call that may take as long as ctx allows.
-func ask[Reply any](ctx context.Context, c *Client, id cluster.NodeID, m rpc.Method, req any) (Reply, error) {
-	var reply Reply
+// ask makes a call about a whole pack, which may take as long as ctx allows.
+func (c *Client) ask(ctx context.Context, id cluster.NodeID, m rpc.Method, at packstore.Location) error {
 	node, err := c.node(id)
 	if err != nil {
-		return reply, err
+		return err
 	}
-	reply, err = rpc.CallJSON[Reply](ctx, c.calls, node.Addr, m, req)
-	return reply, blame(node, err)
+	_, err = rpc.CallJSON[struct{}](ctx, c.calls, node.Addr, m, at)
+	return blame(node, err)
 }

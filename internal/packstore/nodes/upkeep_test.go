@@ -46,21 +46,21 @@ func TestFlippedBitsAreFoundReadAroundAndRepaired(t *testing.T) {
 			at := putEverywhere(t, c, data)
 			n := c.Nodes[0]
 			flip(t, n, data[size-40:size-10])
-			if got, err := n.Packs.Scrub(t.Context(), n.ID); got != (nodes.Scrubbed{Copies: 1, Damaged: 1}) {
-				t.Errorf("the scrub found %+v, %v", got, err)
+			scrub := func(damaged bool) {
+				scrubErr := n.Disk.Scrub(t.Context())
+				copies, err := n.Packs.Stat(t.Context(), n.ID, at.Name)
+				if scrubErr != nil || len(copies) != 1 || copies[0].Damaged != damaged {
+					t.Errorf("after a scrub the copy is %+v: %v, %v", copies, scrubErr, err)
+				}
 			}
-			if copies, err := n.Packs.Stat(t.Context(), n.ID, at.Name); len(copies) != 1 || !copies[0].Damaged {
-				t.Errorf("the copy is %+v, %v", copies, err)
-			}
+			scrub(true)
 			storetest.Expect(t, n.Packs, at, data)
 			if err := n.Packs.CopyTo(t.Context(), n.ID, at); err != nil {
 				t.Fatal(err)
 			}
 			at.Nodes = []cluster.NodeID{n.ID}
 			storetest.Expect(t, n.Packs, at, data)
-			if got, err := n.Packs.Scrub(t.Context(), n.ID); got != (nodes.Scrubbed{Copies: 1}) {
-				t.Errorf("after repair the scrub found %+v, %v", got, err)
-			}
+			scrub(false)
 		})
 	}
 }
@@ -164,7 +164,7 @@ func TestListingPagesThroughOneSlotAndSurvivesARestart(t *testing.T) {
 		after = page[len(page)-1].Name
 	}
 	rpctest.Eventually(t, "the packs are counted", func() bool {
-		usage, _ := n.Packs.Usage(t.Context(), n.ID)
+		usage, _ := n.Disk.Usage()
 		return usage.Packs == 10 && usage.PackBytes == 2*(large+12)
 	})
 }
@@ -172,7 +172,7 @@ func TestListingPagesThroughOneSlotAndSurvivesARestart(t *testing.T) {
 func TestSparesAreHealthyAndInTheMissingZone(t *testing.T) {
 	c := start(t, "aabcc", 3)
 	c.Nodes[3].Stop()
-	c.Packs.Usage(t.Context(), 4)
+	c.Packs.Stat(t.Context(), 4, packstore.Name{})
 	if got := c.Packs.Spares([]cluster.NodeID{1, 3}); !slices.Equal(got, []cluster.NodeID{5, 2}) {
 		t.Errorf("got %v", got)
 	}

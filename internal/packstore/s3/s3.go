@@ -161,12 +161,12 @@ func errorCode(err error) string {
 	return ""
 }
 
-// Presign returns a URL from which anyone can download exactly the bytes of a pack, for a while.
-func (s *Store) Presign(ctx context.Context, at packstore.Location, ttl time.Duration) (string, error) {
+// presign returns a URL from which anyone can download exactly the bytes of a pack, for a while.
+func (s *Store) presign(ctx context.Context, name packstore.Name, ttl time.Duration) (string, error) {
 	signed, err := s3.NewPresignClient(s.client).PresignGetObject(ctx,
-		&s3.GetObjectInput{Bucket: &s.bucket, Key: s.key(at.Name, packSuffix)}, s3.WithPresignExpires(ttl))
+		&s3.GetObjectInput{Bucket: &s.bucket, Key: s.key(name, packSuffix)}, s3.WithPresignExpires(ttl))
 	if err != nil {
-		return "", fmt.Errorf("signing a URL for %s: %w", at.Name, err)
+		return "", fmt.Errorf("signing a URL for %s: %w", name, err)
 	}
 	return signed.URL, nil
 }

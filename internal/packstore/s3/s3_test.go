@@ -2,6 +2,7 @@ package s3_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -24,10 +25,13 @@ import (
 
 const long = 9 << 20
 
-// open returns a Store with a prefix that no other test uses.
+// addressOf has a prefix that no other test uses.
+func addressOf(t *testing.T, engine *seaweed.Engine) s3.Address {
+	return s3.Address{Bucket: seaweed.Bucket, Prefix: t.Name(), Endpoint: engine.Endpoint}
+}
+
 func open(t *testing.T, engine *seaweed.Engine) *s3.Store {
-	address := s3.Address{Bucket: seaweed.Bucket, Prefix: t.Name(), Endpoint: engine.Endpoint}
-	store, err := s3.Open(t.Context(), address)
+	store, err := s3.Open(t.Context(), addressOf(t, engine))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -53,7 +57,7 @@ func TestSeaweedFS(t *testing.T) {
 		"Contract":                         func(t *testing.T, _ *seaweed.Engine, s *s3.Store) { storetest.Run(t, s) },
 		"ListingPagesThroughOneSlot":       listingPagesThroughOneSlot,
 		"StrandedChecksumsAreListed":       strandedChecksumsAreListed,
-		"ASignedURLGivesExactlyThePack":    aSignedURLGivesExactlyThePack,
+		"ADownloadIsMadeSignedAndPruned":   aDownloadIsMadeSignedAndPruned,
 		"ChangedBytesAreNeverReturned":     changedBytesAreNeverReturned,
 		"AnAbortedUploadCannotBeCommitted": anAbortedUploadCannotBeCommitted,
 		"AMissingBucketIsNotAMissingPack":  aMissingBucketIsNotAMissingPack,
@@ -98,13 +102,24 @@ func strandedChecksumsAreListed(t *testing.T, engine *seaweed.Engine, store *s3.
 	}
 }
 
-func aSignedURLGivesExactlyThePack(t *testing.T, _ *seaweed.Engine, store *s3.Store) {
-	data := storetest.Random(long)
-	signed, err := store.Presign(t.Context(), storetest.Put(t, store, data), time.Hour)
+func aDownloadIsMadeSignedAndPruned(t *testing.T, engine *seaweed.Engine, store *s3.Store) {
+	downloads, err := s3.OpenDownloads(t.Context(), addressOf(t, engine))
 	if err != nil {
 		t.Fatal(err)
 	}
-	forged := strings.Replace(signed, "Expires=3600", "Expires=9999", 1)
+	go downloads.Run(t.Context())
+	data, signed := storetest.Random(long), ""
+	rpctest.Eventually(t, "the download is made", func() bool {
+		signed = downloads.Link(t.Context(), 1, data, func(context.Context) (io.Reader, error) {
+			return bytes.NewReader(data), nil
+		})
+		return signed != ""
+	})
+	if packs, err := store.List(t.Context(), 0, packstore.Name{}, 9); err != nil || len(packs) > 0 {
+		t.Errorf("workers would see %v, %v", packs, err)
+	}
+	s3.Prune(downloads, t.Context(), time.Now().Add(3*time.Hour))
+	forged := strings.Replace(signed, "Expires=7200", "Expires=9999", 1)
 	for url, allowed := range map[string]bool{signed: true, forged: false} {
 		resp, err := http.Get(url)
 		if err != nil {
@@ -114,6 +129,9 @@ func aSignedURLGivesExactlyThePack(t *testing.T, _ *seaweed.Engine, store *s3.St
 			t.Errorf("%s gave %s and %d bytes", url, resp.Status, len(body))
 		}
 	}
+	rpctest.Eventually(t, "the download is pruned", func() bool {
+		return s3.Prune(downloads, t.Context(), time.Now().Add(48*time.Hour)) == nil && len(keys(t, engine)) == 0
+	})
 }
 
 func changedBytesAreNeverReturned(t *testing.T, engine *seaweed.Engine, store *s3.Store) {

@@ -1,0 +1,4 @@
+package s3
+
+// Prune is what Run does every hour.
+var Prune = (*Downloads).prune
