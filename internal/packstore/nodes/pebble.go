@@ -36,6 +36,11 @@ func (d *Disk) pebbleOptions(merger *pebble.Merger) *pebble.Options {
 		L0StopWritesThreshold: 1000,
 		WALMinSyncInterval:    func() time.Duration { return minSyncInterval },
 	}
+	if os.Getenv("TRY_FILES") != "" {
+		for level := range o.TargetFileSizes {
+			o.TargetFileSizes[level] = 16 << 20
+		}
+	}
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Packs are compressed already, and hints are mostly hashes.
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
