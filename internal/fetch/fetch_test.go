@@ -210,6 +210,19 @@ func TestNextShallowCloneReadsOnlyWhatChanged(t *testing.T) {
 	}
 }
 
+func TestBoundaryBehindItselfCanBeLifted(t *testing.T) {
+	w := newWorld(t, 0)
+	old := w.edit(trunk, "README", 0)
+	side := w.author.Commit(pushtest.Files{"side": "1"}, old)
+	w.push(trunk, w.author.Commit(nil, old, side), old)
+	c, since := w.newClone(), must(object.ParseCommit(w.author.Object(side).Data)).Time
+	c.fetch(protocol.FetchRequest{WantRefs: []string{trunk}, DeepenSince: since})
+	if !c.shallow[side] || !c.shallow[w.tips[trunk]] {
+		t.Fatalf("the boundary is %v", c.shallow)
+	}
+	c.fetch(protocol.FetchRequest{WantRefs: []string{trunk}, Depth: protocol.InfiniteDepth})
+}
+
 func TestShallowClonesOutliveATinyCache(t *testing.T) {
 	w := newWorld(t, 0)
 	w.longTrunk(30)

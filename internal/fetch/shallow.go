@@ -16,7 +16,7 @@ const maxWalkedCommits = 1 << 19
 type boundary struct {
 	// before and added are the commits whose parents the client lacked, and will now lack as well.
 	before set
-	added  []object.ID
+	added  []history.Root
 	// lifted are those of before whose parents it will now get.
 	lifted []history.Root
 
@@ -24,8 +24,8 @@ type boundary struct {
 }
 
 func (b *boundary) write(w *protocol.Writer) {
-	for _, id := range b.added {
-		w.IDLine("shallow", id)
+	for _, root := range b.added {
+		w.IDLine("shallow", root.ID)
 	}
 	for _, root := range b.lifted {
 		w.IDLine("unshallow", root.ID)
@@ -36,7 +36,7 @@ func (b *boundary) write(w *protocol.Writer) {
 func (b *boundary) place(ctx context.Context, root history.Root, edge bool) error {
 	switch was := b.before.has(root.ID); {
 	case edge && !was:
-		b.added = append(b.added, root.ID)
+		b.added = append(b.added, root)
 	case !edge && was:
 		b.lifted = append(b.lifted, root)
 	}

@@ -72,6 +72,11 @@ func (s *session) walk(ctx context.Context) (*plan, error) {
 			return nil, err
 		}
 	}
+	// A boundary by date may lie partly behind itself. Git's own server names such commits and does not
+	// send them, after which the client can never deepen past them.
+	if err := w.visit(ctx, b.added...); err != nil {
+		return nil, err
+	}
 	for _, tag := range s.tagsOf(ctx, s.unwantedTags(ctx), w.isPicked) {
 		if err := w.visitWant(ctx, tag); err != nil {
 			return nil, err
@@ -88,8 +93,8 @@ func (s *session) newWalker(b *boundary) *walker {
 	for id := range b.before {
 		w.cut.add(id)
 	}
-	for _, id := range b.added {
-		w.cut.add(id)
+	for _, root := range b.added {
+		w.cut.add(root.ID)
 	}
 	// The rest of the old boundary is not owned for sure: Git may list there commits that it lacks.
 	owned := slices.Concat(s.haves, b.lifted)
