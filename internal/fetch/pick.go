@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/history"
@@ -23,7 +22,8 @@ const (
 	owned
 	omitted
 	picked
-	// placed: picked, and already in the plan.
+	// placing and placed: picked, and on its way into the plan or already there.
+	placing
 	placed
 )
 
@@ -202,32 +202,3 @@ func (p *picker) omits(ctx context.Context, scope history.Scope, id object.ID, t
 	return true, nil
 }
 
-// arrange puts the picks in the order in which they are stored, which has bases first, and copies
-// every entry whose base the client will have.
-func (p *picker) arrange(ctx context.Context) (*plan, error) {
-	slices.SortFunc(p.picks, func(a, b pick) int {
-		return cmp.Or(cmp.Compare(height(a.Line), height(b.Line)), slices.Compare(a.Line.ID[:], b.Line.ID[:]),
-			cmp.Compare(a.Position, b.Position), cmp.Compare(a.Offset, b.Offset))
-	})
-	for _, e := range p.picks {
-		base, err := e.Base(ctx)
-		if err != nil {
-			return nil, err
-		}
-		switch {
-		case base.IsZero() || p.canLeanOn(base, e.Type):
-			p.copyEntry(e.Entry)
-		case p.canLeanOn(e.old, e.Type):
-			p.encode(encoding{scope: e.scope, id: e.ID, base: e.old})
-		default:
-			p.encode(encoding{scope: e.scope, id: e.ID})
-		}
-		p.fates[e.ID] = placed
-	}
-	return p.plan, nil
-}
-
-// canLeanOn never allows a base that is yet to be sent, even if the client has it (I6).
-func (p *picker) canLeanOn(base object.ID, t object.Type) bool {
-	return p.fates[base] == placed || p.fates[base] == owned && p.thin && !p.filter.concerns(t)
-}

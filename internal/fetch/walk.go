@@ -36,7 +36,7 @@ type walker struct {
 	cut     set
 	visited set
 	limit   int
-	// references are commits that the client will have all of, latest last.
+	// references are commits that the client will have all of, latest first.
 	references []history.Root
 }
 
@@ -58,6 +58,12 @@ func (s *session) walk(ctx context.Context) (*plan, error) {
 	}
 	w := s.newWalker(b)
 	defer w.scouts.recall()
+	// The new boundary goes first and in order, so that each commit of it is compared with one like it.
+	// It is sent even where it lies behind itself, as one drawn by date can. Git's own server names such
+	// commits without sending them, and the client can then never deepen past them.
+	if err := w.visit(ctx, slices.SortedFunc(slices.Values(b.added), compareRoots)...); err != nil {
+		return nil, err
+	}
 	for _, want := range s.wants {
 		if err := w.visitWant(ctx, want); err != nil {
 			return nil, err
@@ -71,11 +77,6 @@ func (s *session) walk(ctx context.Context) (*plan, error) {
 		if err != nil {
 			return nil, err
 		}
-	}
-	// A boundary by date may lie partly behind itself. Git's own server names such commits and does not
-	// send them, after which the client can never deepen past them.
-	if err := w.visit(ctx, b.added...); err != nil {
-		return nil, err
 	}
 	for _, tag := range s.tagsOf(ctx, s.unwantedTags(ctx), w.isPicked) {
 		if err := w.visitWant(ctx, tag); err != nil {
@@ -180,7 +181,7 @@ func (w *walker) pickRoot(ctx context.Context, root history.Root, parents []hist
 	}
 	if len(parents) == 0 {
 		parents = w.references
-		w.references = append(slices.Clone(parents[max(len(parents)+1-maxReferences, 0):]), root)
+		w.references = append([]history.Root{root}, parents[:min(len(parents), maxReferences-1)]...)
 		for _, reference := range parents {
 			more, err := reference.Closure(ctx)
 			if err != nil {
