@@ -24,7 +24,8 @@ type Process struct {
 func run(t testing.TB, role string, port int, flags ...string) *Process {
 	t.Helper()
 	p := &Process{Dir: t.TempDir(), args: append([]string{
-		"-logtostderr", role, "-ip=127.0.0.1", fmt.Sprint("-port=", port), fmt.Sprint("-port.grpc=", port+1),
+		"-logtostderr", role, "-ip=127.0.0.1", "-ip.bind=127.0.0.1",
+		fmt.Sprint("-port=", port), fmt.Sprint("-port.grpc=", port+1),
 	}, flags...)}
 	t.Cleanup(func() {
 		const tailBytes = 2 << 10
@@ -99,12 +100,25 @@ func reservePorts(t testing.TB) func() int {
 	for port := firstPort; port < lastPort; port += blockPorts {
 		if holder, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil {
 			t.Cleanup(func() { holder.Close() })
-			return func() int {
-				port += 2
-				return port
+			if free(port+1, port+blockPorts) {
+				return func() int {
+					port += 2
+					return port
+				}
 			}
 		}
 	}
 	t.Fatalf("no block of ports is free between %d and %d", firstPort, lastPort)
 	return nil
+}
+
+func free(first, end int) bool {
+	for port := first; port < end; port++ {
+		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+		if err != nil {
+			return false
+		}
+		listener.Close()
+	}
+	return true
 }

@@ -1,67 +1,108 @@
 package nodes
 
 import (
+	"context"
 	"errors"
-	"os"
+	"fmt"
 	"strings"
 	"sync"
+	"syscall"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/blob"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
+
+	"coppice.dev/coppice/internal/packstore"
 )
 
-const writeBytes = 1 << 20
+const (
+	blobSuffix = ".blob"
+	// directBytes is the size of a write that bypasses the page cache. Go aligns so large a buffer to
+	// a page, as such a write needs.
+	directBytes = 512 << 10
+)
 
-var mode = os.Getenv("TRY_BLOB")
+// blobFS is Pebble's file system, with care taken over the blob files that hold small packs.
+type blobFS struct {
+	vfs.FS
+	disk *Disk
+}
 
-var writeBuffers = sync.Pool{New: func() any { return new([writeBytes]byte) }}
-
-func (fs blobChecker) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := fs.FS.Create(path, category)
-	if err != nil || mode == "" || !strings.HasSuffix(path, ".blob") && !strings.HasSuffix(path, ".sst") {
+// Open keeps a blob file with a corrupt footer from Pebble 2.1, which would panic.
+func (fs blobFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(path, options...)
+	if err != nil || !strings.HasSuffix(path, blobSuffix) {
 		return file, err
 	}
-	f := &gatheredFile{File: file, buf: writeBuffers.Get().(*[writeBytes]byte)}
-	if mode == "direct" && strings.HasSuffix(path, ".blob") {
-		unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
+	readable, err := sstable.NewSimpleReadable(file)
+	if err == nil {
+		_, err = blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
 	}
-	return f, nil
+	if err == nil {
+		return file, nil
+	}
+	file.Close()
+	if pebble.IsCorruptionError(err) {
+		fs.disk.scrubSoon()
+		err = fmt.Errorf("the footer of %s is corrupt: %w", path, packstore.ErrDamaged)
+	}
+	return nil, err
 }
 
-type gatheredFile struct {
+// Create writes a blob file past the page cache, where the system allows. Most copies of a pack are
+// never read, and finding fresh pages for them cost more than anything else that a pack node did.
+func (fs blobFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(path, category)
+	if err != nil || !strings.HasSuffix(path, blobSuffix) || setDirect(file.Fd(), true) != nil {
+		return file, err
+	}
+	return &directFile{File: file, buffer: directBuffers.Get().(*[directBytes]byte)}, nil
+}
+
+var directBuffers = sync.Pool{New: func() any { return new([directBytes]byte) }}
+
+// directFile is a file that is only appended to, then synced and closed.
+type directFile struct {
 	vfs.File
-	buf  *[writeBytes]byte
-	held int
+	buffer *[directBytes]byte
+	held   int
 }
 
-func (f *gatheredFile) Write(p []byte) (written int, err error) {
+func (f *directFile) Write(p []byte) (written int, err error) {
 	for written < len(p) && err == nil {
-		n := copy(f.buf[f.held:], p[written:])
-		if written, f.held = written+n, f.held+n; f.held == writeBytes {
+		n := copy(f.buffer[f.held:], p[written:])
+		if written, f.held = written+n, f.held+n; f.held == directBytes {
 			err = f.flush()
 		}
 	}
 	return written, err
 }
 
-func (f *gatheredFile) flush() error {
-	if f.held == 0 {
+// flush falls back on the page cache for what the disk will not take directly, such as the file's end.
+func (f *directFile) flush() error {
+	data := f.buffer[:f.held]
+	if f.held = 0; len(data) == 0 {
 		return nil
 	}
-	if f.held < writeBytes && mode == "direct" {
-		unix.FcntlInt(f.Fd(), unix.F_SETFL, 0)
+	n, err := f.File.Write(data)
+	if errors.Is(err, syscall.EINVAL) && setDirect(f.Fd(), false) == nil {
+		_, err = f.File.Write(data[n:])
 	}
-	_, err := f.File.Write(f.buf[:f.held])
-	f.held = 0
 	return err
 }
 
-func (f *gatheredFile) Sync() error     { return errors.Join(f.flush(), f.File.Sync()) }
-func (f *gatheredFile) SyncData() error { return errors.Join(f.flush(), f.File.SyncData()) }
+func (f *directFile) Sync() error     { return errors.Join(f.flush(), f.File.Sync()) }
+func (f *directFile) SyncData() error { return errors.Join(f.flush(), f.File.SyncData()) }
 
-func (f *gatheredFile) Close() error {
-	err := errors.Join(f.flush(), f.File.Close())
-	writeBuffers.Put(f.buf)
-	f.buf = nil
-	return err
+// SyncTo has no dirty pages to hurry along.
+func (f *directFile) SyncTo(int64) (fullSync bool, _ error) { return false, nil }
+
+func (f *directFile) Close() (err error) {
+	if f.buffer != nil {
+		err = f.flush()
+		directBuffers.Put(f.buffer)
+		f.buffer = nil
+	}
+	return errors.Join(err, f.File.Close())
 }

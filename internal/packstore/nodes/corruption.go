@@ -3,17 +3,11 @@ package nodes
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/sstable/blob"
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"coppice.dev/coppice/internal/packstore"
 )
 
 // noteCorruption is told by Pebble of each read that fails its own checksums. A corrupt blob file
@@ -59,30 +53,4 @@ func (d *Disk) containCorruption(ctx context.Context) {
 			d.scrubSoon()
 		}
 	}
-}
-
-// blobChecker keeps a blob file with a corrupt footer from Pebble 2.1, which panics on opening one.
-type blobChecker struct {
-	vfs.FS
-	disk *Disk
-}
-
-func (fs blobChecker) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := fs.FS.Open(path, options...)
-	if err != nil || !strings.HasSuffix(path, ".blob") {
-		return file, err
-	}
-	readable, err := sstable.NewSimpleReadable(file)
-	if err == nil {
-		_, err = blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
-	}
-	if err == nil {
-		return file, nil
-	}
-	file.Close()
-	if pebble.IsCorruptionError(err) {
-		fs.disk.scrubSoon()
-		err = fmt.Errorf("the footer of %s is corrupt: %w", path, packstore.ErrDamaged)
-	}
-	return nil, err
 }

@@ -14,6 +14,8 @@ import (
 const (
 	memTableBytes   = 32 << 20
 	blockCacheBytes = 64 << 20
+	// fileBytes counts the packs that a table refers to, so Pebble's 2 MiB would make a great many files.
+	fileBytes = 16 << 20
 	// separateFromBytes is the size from which a pack goes to a blob file, which compactions of the
 	// tree leave alone.
 	separateFromBytes = 512
@@ -24,7 +26,7 @@ const (
 func (d *Disk) pebbleOptions(merger *pebble.Merger) *pebble.Options {
 	o := &pebble.Options{
 		FormatMajorVersion:          pebble.FormatValueSeparation,
-		FS:                          blobChecker{vfs.Default, d},
+		FS:                          blobFS{vfs.Default, d},
 		Merger:                      merger,
 		Logger:                      pebbleLog{},
 		EventListener:               &pebble.EventListener{DataCorruption: d.noteCorruption},
@@ -36,10 +38,8 @@ func (d *Disk) pebbleOptions(merger *pebble.Merger) *pebble.Options {
 		L0StopWritesThreshold: 1000,
 		WALMinSyncInterval:    func() time.Duration { return minSyncInterval },
 	}
-	if os.Getenv("TRY_FILES") != "" {
-		for level := range o.TargetFileSizes {
-			o.TargetFileSizes[level] = 16 << 20
-		}
+	for level := range o.TargetFileSizes {
+		o.TargetFileSizes[level] = fileBytes
 	}
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Packs are compressed already, and hints are mostly hashes.

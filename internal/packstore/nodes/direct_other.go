@@ -1,0 +1,7 @@
+//go:build !linux
+
+package nodes
+
+import "errors"
+
+func setDirect(uintptr, bool) error { return errors.ErrUnsupported }
