@@ -1,0 +1,20 @@
+# One link for packfile-uris, served by gateways
+
+Git accepts a linked pack only if it is self-contained, and must be told its checksum beforehand.
+
+**Why one.** Our deltas point backward, so only a prefix of a line with no bases is self-contained. Several links would
+need stored packs that repeat the bases of their deltas. Git also fetches links one at a time, each in a new process, so
+more of them are no faster. The prefix ends at the last pack that is at least a 32nd of it, as later ones are merged too
+often to be worth caching. Git indexes the inline pack first, so that is sent without deltas against the link.
+
+**Why not the bucket's own signed URLs.** A stored pack is not a Git pack: it has no header or checksum, and has an index.
+Linking to the bucket would mean keeping a second copy of history, and reclaiming it. A gateway instead puts the bytes
+together for any range, and a CDN in front of it holds the copy.
+
+**What the link names.** The stored packs, not positions, because compression changes the bytes of a position. So a link
+works on any gateway, with no record read, until its packs are reclaimed. Links made in the same hour are identical.
+
+**The checksum** takes one reading of the prefix. A clone waits two seconds for it and otherwise goes inline, while the
+reading goes on; the result is shared as a hint.
+
+A stock clone of Git's history with `fetch.uriProtocols=http` got 120,132,699 bytes from the link and 49,058 inline.
