@@ -24,7 +24,7 @@ import (
 func TestPromisesHoldOnThreeNodes(t *testing.T) {
 	check(t, faults.Config{
 		Cluster: rig.Config{Nodes: 3, Replicas: 3},
-		Load:    workload.Config{Rate: 20, TrunkRate: 2, Stock: 1},
+		Load:    workload.Config{Rate: 20, TrunkRate: 2, Users: 200, Stock: 1},
 		Faults:  []string{"kill", "pause", "isolate", "lost-replies", "cut-and-wipe", "amnesia", "blackout"},
 		Seed:    1, Grace: time.Second, ReplaceAfter: time.Hour, Patience: 3 * time.Minute,
 	})

@@ -23,12 +23,12 @@ import (
 const repo = "checked"
 
 // UsualLoad is a load that a few cores can carry, along with the cluster.
-var UsualLoad = workload.Config{Rate: 150, TrunkRate: 8, LargeShare: 0.002, Stock: 2}
+var UsualLoad = workload.Config{Rate: 150, TrunkRate: 8, LargeShare: 0.002, Users: 200, Stock: 2}
 
 // Config describes a run on this machine.
 type Config struct {
 	Cluster rig.Config
-	// Load needs only its rates, its share of large files and its number of stock clients.
+	// Load needs only the fields that UsualLoad has.
 	Load workload.Config
 	// Bucket, unless it is nil, is where the cluster keeps bulk history. Its servers fail too.
 	Bucket *seaweed.Engine

@@ -22,7 +22,6 @@ import (
 const (
 	pollInterval = 100 * time.Millisecond
 	dialTimeout  = 3 * time.Second
-	users        = 200
 )
 
 // Config describes a load.
@@ -35,6 +34,8 @@ type Config struct {
 	Rate, TrunkRate float64
 	// LargeShare is the share of commits that write a file of megabytes.
 	LargeShare float64
+	// Users is how many user names there are. With few, every view is full, and every push reads it all.
+	Users int
 	// Stock is how many clients run stock Git.
 	Stock int
 	// Stall is how long a stalling upload pauses. It should exceed the grace period.
@@ -98,7 +99,7 @@ func (l *Load) SetNodes(urls []string) {
 func (l *Load) elsewhere() client { return l.at(oneOf(*l.nodes.Load())) }
 
 func (l *Load) at(n *node) client {
-	return client{Load: l, node: n, user: fmt.Sprintf("%s-%d", l.Name, rand.N(users)), due: time.Now()}
+	return client{Load: l, node: n, user: fmt.Sprintf("%s-%d", l.Name, rand.N(l.Users)), due: time.Now()}
 }
 
 // Prepare fetches trunk, and makes its first commit if need be.
