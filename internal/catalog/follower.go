@@ -100,9 +100,9 @@ func (f *follower) withLeader(ctx context.Context, try func(leader string) error
 				errors.Is(err, errOtherCluster) || errors.Is(err, errNewerFormat) {
 				return err
 			}
-			slog.Info("the root group's leader did not answer", "addr", leader, "error", err)
 			f.mu.Lock()
 			if f.leader == leader && ctx.Err() == nil {
+				slog.Info("looking for the root group's leader", "was", leader, "error", err)
 				f.leader = ""
 			}
 			f.mu.Unlock()
