@@ -101,7 +101,7 @@ func (s *scan) advance(ctx context.Context) (bool, error) {
 			return false, nil
 		}
 		s.req.start, s.req.rev, s.req.slots = s.page.next, s.page.rev, s.slots
-		s.req.limit = max(s.req.limit, min(4*s.req.limit, pageEntries))
+		s.req.limit = min(4*s.req.limit, maxPageEntries)
 		p, err := s.shard.page(ctx, methodScan, s.req.encode())
 		if err != nil && s.partial {
 			return false, nil
