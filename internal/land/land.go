@@ -14,6 +14,7 @@ import (
 	"hash/fnv"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -32,6 +33,11 @@ const (
 	landWithin = time.Minute
 	// maxQueuesTried is how many nodes a change is offered to before its own gateway queues it.
 	maxQueuesTried = 3
+	// A queue that has not answered after queuePatience, and some more for a large change, is passed
+	// over for distrustSpan.
+	queuePatience         = 2 * time.Second
+	slowestBytesPerSecond = 4 << 20
+	distrustSpan          = 10 * time.Second
 	// maxCommits bounds one change.
 	maxCommits = 1000
 )
@@ -82,6 +88,8 @@ type Config struct {
 type Lander struct {
 	config Config
 	queues queues
+	// letDown holds when each node's queue last failed a change, by cluster.NodeID.
+	letDown sync.Map
 }
 
 // New returns a Lander.
@@ -144,10 +152,13 @@ func (l *Lander) send(ctx context.Context, c *change) push.Result {
 		return result
 	}
 	for _, node := range l.queueNodes(c) {
-		if len(message) > rpc.MaxMessageBytes || !l.config.Client.Healthy(node.Addr) {
+		if len(message) > rpc.MaxMessageBytes || !l.trusts(node) {
 			continue
 		}
-		reply, err := l.config.Client.Call(ctx, node.Addr, methodLand, message)
+		patience := queuePatience + time.Duration(len(message))*time.Second/slowestBytesPerSecond
+		brief, cancel := context.WithTimeout(ctx, patience)
+		reply, err := l.config.Client.Call(brief, node.Addr, methodLand, message)
+		cancel()
 		if err == nil {
 			result := decodeResult(reply)
 			if _, refused := errors.AsType[*push.Refusal](result.Err); refused || result.Err == nil {
@@ -156,8 +167,18 @@ func (l *Lander) send(ctx context.Context, c *change) push.Result {
 			err = result.Err
 		}
 		inDoubt = inDoubt || errors.Is(err, rpc.ErrNoReply) || errors.Is(err, refstore.ErrUnknown)
+		if ctx.Err() == nil {
+			l.letDown.Store(node.ID, time.Now())
+		}
 	}
 	return answer(l.enqueue(ctx, c))
+}
+
+// trusts reports whether a node's queue is worth trying. One that answers calls may yet be unable to
+// land anything, as when its own calls get no replies.
+func (l *Lander) trusts(node cluster.Node) bool {
+	when, failed := l.letDown.Load(node.ID)
+	return (!failed || time.Since(when.(time.Time)) > distrustSpan) && l.config.Client.Healthy(node.Addr)
 }
 
 // queueNodes returns the gateways that may queue for a change's branch, in an order that all agree on.
