@@ -3,6 +3,7 @@ package nodes
 import (
 	"context"
 	"slices"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/packstore"
@@ -78,8 +79,12 @@ func (c *Client) askForCopies(ctx context.Context, id cluster.NodeID, m rpc.Meth
 	return decodeCopies(reply)
 }
 
-// ask makes a call about a whole pack, which may take as long as ctx allows.
+// ask makes a call about a whole pack. Its bound keeps a node that answers pings, but whose store
+// hangs, from stalling repair or a check for ever.
 func (c *Client) ask(ctx context.Context, id cluster.NodeID, m rpc.Method, at packstore.Location) error {
+	const slowestBytesPerSecond = 1 << 20
+	ctx, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(at.Size/slowestBytesPerSecond)*time.Second)
+	defer cancel()
 	node, err := c.node(id)
 	if err != nil {
 		return err
