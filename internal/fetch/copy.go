@@ -14,6 +14,8 @@ const (
 	smallSpanEntries = 4096
 	// lookupCost is roughly how many ids can be remembered in the time of one lookup in an index.
 	lookupCost = 4
+	// roughEntryBytes is what a typical entry takes of a pack.
+	roughEntryBytes = 400
 	// Past roomyIDs only small spans are remembered, and past maxIDs the fetch is refused (I7).
 	roomyIDs = 1 << 20
 	maxIDs   = 8 << 20
@@ -71,27 +73,22 @@ func (s *session) planCopy(ctx context.Context) (*plan, error) {
 }
 
 func (c *copier) addSpans(ctx context.Context, spans history.Scope) (*plan, error) {
-	stretches, counts := make([][]stretch, len(spans)), make([]int64, len(spans))
 	var rest int64
-	for i, span := range spans {
-		var err error
-		if stretches[i], counts[i], err = locate(ctx, span); err != nil {
-			return nil, err
-		}
-		rest += counts[i]
+	for _, span := range spans {
+		rest += roughEntries(span)
 	}
-	for i, span := range spans {
-		rest -= counts[i]
-		if err := c.addSpan(ctx, span, stretches[i], counts[i], rest); err != nil {
-			return nil, err
-		}
-	}
-	return c.plan, nil
+	return c.plan, eachSpan(ctx, spans, func(span history.Span) error {
+		rest -= roughEntries(span)
+		return c.addSpan(ctx, span, rest)
+	})
 }
+
+// roughEntries is never zero.
+func roughEntries(span history.Span) int64 { return 1 + roughBytes(span)/roughEntryBytes }
 
 // locate returns where a span is stored, and how many entries it has.
 func locate(ctx context.Context, span history.Span) (stretches []stretch, count int64, err error) {
-	for i := span.Line.PackAt(span.After + 1); i < len(span.Line.Packs) && span.Line.Packs[i].After < span.Last; i++ {
+	for i, end := packsOf(span); i < end; i++ {
 		p, err := span.Line.Pack(ctx, i)
 		if err != nil {
 			return nil, 0, err
@@ -105,8 +102,12 @@ func locate(ctx context.Context, span history.Span) (stretches []stretch, count 
 	return stretches, count, nil
 }
 
-// addSpan plans a span of count entries, which rest more will follow.
-func (c *copier) addSpan(ctx context.Context, span history.Span, stretches []stretch, count, rest int64) error {
+// addSpan plans a span that about rest more entries will follow.
+func (c *copier) addSpan(ctx context.Context, span history.Span, rest int64) error {
+	stretches, count, err := locate(ctx, span)
+	if err != nil {
+		return err
+	}
 	remember := count <= smallSpanEntries || count <= lookupCost*rest && int64(len(c.remembered))+count <= roomyIDs
 	asItLies := c.objects == 0 && c.filter == filter{} && (c.whole || c.thin && len(span.Line.Bases) == 0)
 	if asItLies && rest == 0 {

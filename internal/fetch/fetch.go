@@ -95,6 +95,8 @@ type Request struct {
 	Tags func(context.Context) ([]ledger.Tip, error)
 	// Long is called when planning turns out to take a while, and before it waits for other fetches.
 	Long func(context.Context) error
+	// Flush sends what the writer holds back, for a client that must see it before the answer is complete.
+	Flush func() error
 	// Origin is the scheme and host by which the caller reached the cluster, if it came over HTTP.
 	Origin string
 }

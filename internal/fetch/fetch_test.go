@@ -1,6 +1,7 @@
 package fetch_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"coppice.dev/coppice/internal/fetch"
 	"coppice.dev/coppice/internal/git/object"
@@ -291,6 +294,37 @@ func TestFetchFailsLoudlyOnceItHasBegun(t *testing.T) {
 	if !ok || !strings.Contains(string(told), "tried again") || len(r.pack) == 0 {
 		t.Errorf("after %d bytes the client was told: %v", len(r.pack), err)
 	}
+}
+
+// slow takes a second over every read.
+type slow struct{ packstore.Store }
+
+func (s slow) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	time.Sleep(time.Second)
+	return s.Store.ReadBlocks(ctx, at, first, count)
+}
+
+func TestSlowMirrorIsKeptAliveAndReadsInParallel(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const branches = 400
+		w := newWorld(t, 0)
+		base := w.edit(trunk, "README", 0)
+		for i := range branches {
+			w.commit(fmt.Sprint("refs/heads/b", i), pushtest.Files{"file": fmt.Sprint(i)}, base)
+		}
+		w.reconnect(slow{w.Packs}, w.Hints)
+		var out bytes.Buffer
+		request := w.request(&protocol.FetchRequest{WantRefs: w.refs("refs/"), Done: true})
+		start, keepAlives := time.Now(), 0
+		request.Flush = func() error { keepAlives++; return nil }
+		must(w.fetcher.ServeV2(t.Context(), &out, request))
+		if took := time.Since(start); keepAlives < 4 || took > branches/4*time.Second {
+			t.Errorf("it took %v, with %d keep-alives", took, keepAlives)
+		}
+		if sent := w.newClone().receive(must(readReply(&out)).pack, false); len(sent) != 3*(branches+1) {
+			t.Errorf("sent %d objects", len(sent))
+		}
+	})
 }
 
 func FuzzRequestsNeverPanic(f *testing.F) {

@@ -84,22 +84,18 @@ func (s *session) indexPrivateRoots(ctx context.Context) error {
 	if s.privateRoots != nil {
 		return nil
 	}
-	index := map[object.ID][]history.Span{}
+	index, private := map[object.ID][]history.Span{}, history.Scope{}
 	for _, span := range s.gap.needed {
 		if span.Line.Shared() {
 			index[object.ID{}] = append(index[object.ID{}], span)
-			continue
-		}
-		for at := span.Line.Len(); at > 0; at-- {
-			root, err := span.Line.Root(ctx, at)
-			if err != nil {
-				return err
-			}
-			index[root.ID] = append(index[root.ID], span)
+		} else if span.Last > 0 {
+			private = append(private, span)
 		}
 	}
 	s.privateRoots = index
-	return nil
+	return eachSpan(ctx, private, func(span history.Span) error {
+		return eachRoot(ctx, span, func(root history.Root) { index[root.ID] = append(index[root.ID], span) })
+	})
 }
 
 // worthLooking reports whether a have on some other line could save that many bytes. Such a have

@@ -201,4 +201,3 @@ func (p *picker) omits(ctx context.Context, scope history.Scope, id object.ID, t
 	}
 	return true, nil
 }
-

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"math"
+	"slices"
 
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/history"
@@ -14,8 +15,8 @@ import (
 const (
 	// sequentialBytes is the size of pack past which its blocks would only push others out of memory.
 	sequentialBytes = 32 << 20
-	// unscoutedPieces are dealt with on the spot, so that a small fetch starts no goroutine.
-	unscoutedPieces = 32
+	// Up to fewPieces are dealt with on the spot, so that a small fetch starts no goroutine.
+	fewPieces = 32
 )
 
 // plan is a pack, as the list of where its bytes will come from.
@@ -62,32 +63,57 @@ func (p *plan) write(ctx context.Context, w io.Writer, encoder *encoder) error {
 	if p.objects > math.MaxUint32 {
 		return errTooLarge
 	}
-	out := packfile.NewWriter(w, uint32(p.objects))
-	copied, copying := p.copiedBytes(), ctx
-	if copied > sequentialBytes {
-		copying = packstore.Sequential(ctx)
-	}
-	scouts := scouts{encoder: encoder}
-	defer scouts.recall()
-	scouted := unscoutedPieces
-	for i, piece := range p.pieces {
-		for ; scouted < min(i+scoutingEntries, len(p.pieces)); scouted++ {
-			if e := p.pieces[scouted].encode; e != nil {
-				scouts.send(ctx, e)
-			}
-		}
-		err := ctx.Err()
-		if err == nil && piece.encode != nil {
-			err = encoder.write(ctx, out, piece.encode)
-		} else if err == nil {
-			err = piece.pack.Copy(copying, out, piece.from, piece.to)
-		}
-		if err != nil {
+	s := sender{out: packfile.NewWriter(w, uint32(p.objects)), scouts: scouts{encoder: encoder}}
+	defer s.scouts.recall()
+	copied := p.copiedBytes()
+	s.sequential = copied > sequentialBytes
+	for batch := range slices.Chunk(p.pieces, batchPacks) {
+		if err := s.write(ctx, batch); err != nil {
 			return err
 		}
 	}
 	packsSent.WithLabelValues(p.method).Inc()
 	objectsSent.Add(float64(p.objects))
 	bytesCopied.Add(float64(copied))
-	return out.Close()
+	return s.out.Close()
+}
+
+type sender struct {
+	out        *packfile.Writer
+	scouts     scouts
+	sequential bool
+}
+
+func (s *sender) write(ctx context.Context, batch []piece) error {
+	copying := ctx
+	if s.sequential {
+		copying = packstore.Sequential(ctx)
+	}
+	if len(batch) > fewPieces {
+		if err := readAhead(copying, batch); err != nil {
+			return err
+		}
+		for _, piece := range batch {
+			if piece.encode != nil {
+				s.scouts.send(ctx, piece.encode)
+			}
+		}
+	}
+	for _, piece := range batch {
+		err := ctx.Err()
+		if err == nil && piece.encode != nil {
+			err = s.scouts.write(ctx, s.out, piece.encode)
+		} else if err == nil {
+			err = piece.pack.Copy(copying, s.out, piece.from, piece.to)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, piece := range batch {
+		if piece.pack != nil {
+			piece.pack.Release()
+		}
+	}
+	return nil
 }

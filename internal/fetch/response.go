@@ -38,6 +38,8 @@ type exchange struct {
 	packets *protocol.Writer
 	// band is set while a pack is being sent.
 	band *protocol.Sideband
+	// calling keeps the planner and its keep-alives from calling the gateway at once.
+	calling sync.Mutex
 }
 
 // client notes whether any of the current answer has left.
@@ -52,10 +54,9 @@ func (c *client) Write(p []byte) (int, error) {
 }
 
 func (f *Fetcher) newExchange(w io.Writer, request Request) *exchange {
-	return &exchange{
-		Fetcher: f, request: request, client: client{Writer: w},
-		reader: f.store.NewReader(request.Repo), share: share{budget: f.budget, long: request.Long},
-	}
+	x := &exchange{Fetcher: f, request: request, client: client{Writer: w}, reader: f.store.NewReader(request.Repo)}
+	x.share = share{budget: f.budget, long: x.long}
+	return x
 }
 
 // answer runs write, and tells the client if it fails. If a pack is gone and nothing has left yet,
@@ -81,9 +82,6 @@ func (x *exchange) answer(ctx context.Context, write func(*session) error) (err 
 	}
 	if failure := errors.Join(x.packets.Send(), x.held.Flush()); err == nil {
 		err = failure
-	}
-	if flusher, ok := x.client.Writer.(interface{ Flush() }); ok && !x.served.Sent {
-		flusher.Flush()
 	}
 	return err
 }
@@ -120,23 +118,4 @@ func (x *exchange) fail(err error) {
 		return
 	}
 	x.packets.Error(message)
-}
-
-// sendPack ends the answer with the pack.
-func (x *exchange) sendPack(ctx context.Context, p *plan, framing protocol.Framing) error {
-	if err := x.packets.Send(); err != nil {
-		return err
-	}
-	x.band = protocol.NewSideband(x.held, framing)
-	if x.request.Notice != "" {
-		_ = x.band.Progress(x.request.Notice) // the next write reports any failure
-	}
-	if err := p.write(ctx, x.band, x.encoder); err != nil {
-		return err
-	}
-	if err := x.band.Close(); err != nil {
-		return err
-	}
-	x.served = x.session.served()
-	return nil
 }

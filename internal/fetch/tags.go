@@ -69,24 +69,28 @@ func (s *session) includeTagsOfGap(ctx context.Context) error {
 // goes through the roots or the tags, whichever are fewer.
 func rootsAmong(ctx context.Context, spans history.Scope, tags []ledger.Tip) (set, error) {
 	roots := set{}
-	for _, span := range spans {
+	return roots, eachSpan(ctx, spans, func(span history.Span) error {
 		if int(span.Last-span.After) <= len(tags) {
-			for at := span.Last; at > span.After; at-- {
-				root, err := span.Line.Root(ctx, at)
-				if err != nil {
-					return nil, err
-				}
-				roots.add(root.ID)
-			}
-			continue
+			return eachRoot(ctx, span, func(root history.Root) { roots.add(root.ID) })
 		}
 		for _, tip := range tags {
 			if _, found, err := (history.Scope{span}).FindRoot(ctx, tip.Peeled); err != nil {
-				return nil, err
+				return err
 			} else if found {
 				roots.add(tip.Peeled)
 			}
 		}
+		return nil
+	})
+}
+
+func eachRoot(ctx context.Context, span history.Span, visit func(history.Root)) error {
+	for at := span.Last; at > span.After; at-- {
+		root, err := span.Line.Root(ctx, at)
+		if err != nil {
+			return err
+		}
+		visit(root)
 	}
-	return roots, nil
+	return nil
 }

@@ -28,6 +28,11 @@ func (f *Fetcher) ServeV0(
 		n.boundaryDue = false
 	}
 	for {
+		if !stateless && request.Flush != nil {
+			if err := request.Flush(); err != nil {
+				return Served{}, err
+			}
+		}
 		if err := request.Args.ReadHaves(r); errors.Is(err, io.EOF) {
 			return Served{}, n.answer(ctx, n.writeBoundary)
 		} else if err != nil {
@@ -85,11 +90,7 @@ func (n *negotiation) round(ctx context.Context, s *session) error {
 		n.common = common
 		return nil
 	}
-	p, err := s.plan(ctx)
-	if err != nil {
-		return err
-	}
-	return n.sendPack(ctx, p, s.Args.Capabilities.Framing())
+	return n.sendPack(ctx, s, s.Args.Capabilities.Framing(), func() {})
 }
 
 // acknowledge answers a round in whichever of the three dialects the client chose, and reports

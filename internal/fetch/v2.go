@@ -19,12 +19,7 @@ func (f *Fetcher) ServeV2(ctx context.Context, w io.Writer, request Request) (Se
 			return err
 		}
 		link := f.offerBulk(ctx, s)
-		p, err := s.plan(ctx)
-		if err != nil {
-			return err
-		}
-		x.writeSections(s, link)
-		return x.sendPack(ctx, p, protocol.Sideband64K)
+		return x.sendPack(ctx, s, protocol.Sideband64K, func() { x.writeSections(s, link) })
 	})
 	return x.served, err
 }

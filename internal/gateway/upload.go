@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"io"
 	"net/http"
 
 	"coppice.dev/coppice/internal/admit"
@@ -58,22 +57,13 @@ func (g *Gateway) uploadPackV0(ctx context.Context, x *exchange) error {
 	if err != nil {
 		return err
 	}
-	out := io.Writer(&x.out)
-	if !x.stateless {
-		out = rounds{&x.out}
-	}
-	served, err := g.Fetcher.ServeV0(ctx, out, in, g.fetchRequest(ctx, x, args), x.stateless)
+	served, err := g.Fetcher.ServeV0(ctx, &x.out, in, g.fetchRequest(ctx, x, args), x.stateless)
 	return g.fetched(ctx, x, served, err)
 }
 
-// rounds is the output of a negotiation on one stream, whose client waits for each answer.
-type rounds struct{ *output }
-
-func (r rounds) Flush() { _ = r.flush() } // The next write reports a failure.
-
 func (g *Gateway) fetchRequest(ctx context.Context, x *exchange, args *protocol.FetchRequest) fetch.Request {
 	req := fetch.Request{
-		ID: x.ID, Repo: x.Repo, Args: args, Origin: x.origin,
+		ID: x.ID, Repo: x.Repo, Args: args, Origin: x.origin, Flush: x.out.flush,
 		Listed: func(ctx context.Context) ([]ledger.Tip, error) { return g.Views.Listed(ctx, x.Caller) },
 		Tags:   func(ctx context.Context) ([]ledger.Tip, error) { return g.Views.Tags(ctx, x.Caller), nil },
 		Long: func(ctx context.Context) error {

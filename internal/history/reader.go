@@ -108,6 +108,15 @@ func (l *Line) Pack(ctx context.Context, index int) (p *pack.Reader, err error) 
 	return l.packs[index], err
 }
 
+// Release lets go of the blocks that the line's open packs remember.
+func (l *Line) Release() {
+	for _, p := range l.packs {
+		if p != nil {
+			p.Release()
+		}
+	}
+}
+
 // Root is a root, and the line that it was found on.
 type Root struct {
 	pack.Root

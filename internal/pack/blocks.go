@@ -38,6 +38,9 @@ func (b *blocks) block(ctx context.Context, number int64) ([]byte, error) {
 	return r.data, nil
 }
 
+// Release forgets the blocks that were touched, for a reader that is kept but will be idle.
+func (b *blocks) Release() { clear(b.recent[:]) }
+
 func (b *blocks) check(from, to int64) error {
 	if from < 0 || to < from || to > b.at.Size {
 		return fmt.Errorf("%w: %s has no bytes %d to %d", ErrDamaged, b.at.Name, from, to)
