@@ -28,17 +28,44 @@ of the noise, for 0.4 ms. Twice the pause saved a little more and cost a whole m
 
 On a whole cluster at saturation (three nodes and the generator on one 8-core machine, two runs each, commit 1e1685b),
 64 MiB memtables gave 3.04 and 3.17 ms a push against 3.18 and 3.14, and compacting at 12 sublevels rather than 4
-gave 3.21 (one run). Neither was kept.
+gave 3.21 and 3.25. Neither was kept.
+
+## Writing past the page cache
+
+In that cluster's profile, writing blob files took 12-15% of all CPU, while writing the same bytes to the log took
+under 3%. The log is recycled; a blob file needs fresh pages. We guessed that small writes were to blame, wrongly:
+
+| commit 1438dad | ms a push, saturated | pushes/s | ms a push, 1,000/s | p99 ms, 1,000/s |
+|---|---|---|---|---|
+| as before | 3.45, 3.21 | 1769, 1894 | 4.52, 5.10 | 23, 45 |
+| 16 MiB files, not 2 | 3.08, 3.16 | 2008, 1926 | | |
+| and 1 MiB writes | 3.20, 3.18 | 1894, 1926 | 4.66, 4.74 | 26, 32 |
+| **and `O_DIRECT`** | 2.95, 2.64 | 2034, 2270 | 4.44, 4.44 | 21, 21 |
+
+Two runs each, alternating, on otherwise idle 8-core virtual machines with `GOMAXPROCS=4`:
+
+    coppice bench --cluster ... --users 10000 --fetches 0 --trunk 400 --warmup 12s --duration 18s --clients 128
+
+Blob writes fell to 1% of CPU, and reads rose from 6% to 12%, since a pack that has left the memtable and the caches
+now comes from the disk. Fresh pages are dear in a virtual machine, so bare metal may gain less. The microbenchmark
+on a very busy machine showed the opposite for p99 (125 ms against 51, one run): a disk that is saturated by others
+now delays reads too.
 
 **Not built:** a log of our own for small packs. It would write each byte once rather than twice, but recovery and
 reclaiming would be ours.
+
+## When a pack is gone
+
+At first a pack was gone only if every one of its nodes said so. With one node down, a fetch that had outlasted the
+grace period then failed instead of planning again, as the fault checker showed. A majority's word is now enough,
+once no other copy has answered.
 
 ## What the tests found in Pebble 2.1.7
 
 | Finding | What we do |
 |---|---|
 | `Get` of a corrupt blob returns an empty value and no error. Our scrub passed such a copy. | Check the length, and the error from `Close`. |
-| Opening a blob file with a corrupt footer panics, in any goroutine (found by reading its source). | Check the footer first, in the file system that we give it. |
+| Opening a blob file with a corrupt footer panics (found by reading its source), and so does rewriting one with a corrupt block (found by the fault checker, after we thought that we were done). | Check the footer in the file system that we give it, and the whole file before a rewrite. Turning the corruption into an ordinary read error was not enough: any error in the middle of a rewrite panics. |
 | A corrupt table fails every compaction that meets it. | Excise its range, and let repair refill it. |
 | A merge operator that deletes a key panics a compaction. It crashed every node at once, after two minutes of churn. | A sweep deletes spent hints. |
 | Blob files are considered for rewriting only after a flush or compaction. A quiet node never gave back the space of deleted packs. | No minimum age, and a compaction of the epochs concerned once an eighth is garbage. |

@@ -14,8 +14,9 @@ import (
 // BlockBytes is the unit of checksums, reads and caching.
 const BlockBytes = 32 << 10
 
-// ErrGone means that every place that should hold a pack answered that it does not. A reader that
-// meets it has outlasted the grace period, and plans again from fresh records.
+// ErrGone means that no copy of a pack could be read, and that most of the places that should hold
+// one answered that they do not. A reader that meets it has outlasted the grace period, and plans
+// again from fresh records.
 var ErrGone = errors.New("pack no longer exists")
 
 // ErrDamaged means that a copy of a pack failed its checksums.

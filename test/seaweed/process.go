@@ -86,10 +86,10 @@ func (p *Process) Signal(signal syscall.Signal) error {
 	return p.cmd.Process.Signal(signal)
 }
 
-// An Engine takes a block of ports, below those that the kernel gives to outgoing connections.
+// An Engine takes a block of ports, below those of devcluster and of outgoing connections.
 const (
-	firstPort  = 31000
-	lastPort   = 32700
+	firstPort  = 1100
+	lastPort   = 1980
 	blockPorts = 20
 )
 

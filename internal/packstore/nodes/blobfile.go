@@ -35,11 +35,7 @@ func (fs blobFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) 
 	if err != nil || !strings.HasSuffix(path, blobSuffix) {
 		return file, err
 	}
-	readable, err := sstable.NewSimpleReadable(file)
-	if err == nil {
-		_, err = blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
-	}
-	if err == nil {
+	if _, err = readBlobFooter(file); err == nil {
 		return file, nil
 	}
 	file.Close()
@@ -50,9 +46,22 @@ func (fs blobFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) 
 	return nil, err
 }
 
+func readBlobFooter(file vfs.File) (*blob.FileReader, error) {
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return nil, err
+	}
+	return blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
+}
+
 // Create writes a blob file past the page cache, where the system allows. Most copies of a pack are
 // never read, and finding fresh pages for them cost more than anything else that a pack node did.
 func (fs blobFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == rewriteCategory {
+		if err := fs.disk.checkRewrite(); err != nil {
+			return nil, err
+		}
+	}
 	file, err := fs.FS.Create(path, category)
 	if err != nil || !strings.HasSuffix(path, blobSuffix) || setDirect(file.Fd(), true) != nil {
 		return file, err

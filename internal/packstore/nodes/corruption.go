@@ -10,11 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// noteCorruption is told by Pebble of each read that fails its own checksums. A corrupt blob file
-// needs only a scrub: it goes when the packs in it have been replaced.
+// noteCorruption is told by Pebble of each read of a table that fails its checksums.
 func (d *Disk) noteCorruption(info pebble.DataCorruptionInfo) {
 	if !strings.HasSuffix(info.Path, ".sst") {
-		d.scrubSoon()
 		return
 	}
 	select {

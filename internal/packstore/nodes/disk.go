@@ -36,8 +36,9 @@ type Disk struct {
 	garbage  garbage
 	full     atomic.Bool
 	// corrupt has a table that failed its checksums, and suspect a reason to scrub now.
-	corrupt chan pebble.DataCorruptionInfo
-	suspect chan struct{}
+	corrupt  chan pebble.DataCorruptionInfo
+	suspect  chan struct{}
+	rewrites rewrites
 
 	stop   context.CancelFunc
 	chores sync.WaitGroup

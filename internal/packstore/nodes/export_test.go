@@ -12,7 +12,10 @@ func (d *Disk) Fill() {
 	d.full.Store(true)
 }
 
-func (d *Disk) Scrub(ctx context.Context) error { return d.scrub(ctx, unpaced()) }
+func (d *Disk) Scrub(ctx context.Context) error {
+	_, err := d.scrub(ctx, unpaced())
+	return err
+}
 
 var FormatLine = formatLine
 

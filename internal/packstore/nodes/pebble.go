@@ -25,11 +25,13 @@ const (
 
 func (d *Disk) pebbleOptions(merger *pebble.Merger) *pebble.Options {
 	o := &pebble.Options{
-		FormatMajorVersion:          pebble.FormatValueSeparation,
-		FS:                          blobFS{vfs.Default, d},
-		Merger:                      merger,
-		Logger:                      pebbleLog{},
-		EventListener:               &pebble.EventListener{DataCorruption: d.noteCorruption},
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		FS:                 blobFS{vfs.Default, d},
+		Merger:             merger,
+		Logger:             pebbleLog{},
+		EventListener: &pebble.EventListener{
+			DataCorruption: d.noteCorruption, BlobFileRewriteBegin: d.rewrites.begin,
+		},
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: 4,
 		// Pebble charges its memtables to the cache.
@@ -45,13 +47,17 @@ func (d *Disk) pebbleOptions(merger *pebble.Merger) *pebble.Options {
 	// Packs are compressed already, and hints are mostly hashes.
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		garbage := 0.3
+		if d.rewrites.paused() != "" {
+			garbage = 1 // That is, never rewrite.
+		}
 		return pebble.ValueSeparationPolicy{
 			Enabled:               true,
 			MinimumSize:           separateFromBytes,
 			MaxBlobReferenceDepth: 100,
 			// With a minimum age, a quiet node would never come back to a file that was too young.
 			RewriteMinimumAge:  0,
-			TargetGarbageRatio: 0.3,
+			TargetGarbageRatio: garbage,
 		}
 	}
 	o.Experimental.SpanPolicyFunc = pebble.MakeStaticSpanPolicyFunc(

@@ -104,9 +104,15 @@ func (a answer) check(at packstore.Location, first int64, count int) ([][]byte, 
 	return blocks, blame(a.from, err)
 }
 
+// readFailure takes a majority's word that a pack is gone, since a committed pack is on a majority.
 func readFailure(at packstore.Location, failures []error) error {
-	notGone := func(err error) bool { return !errors.Is(err, packstore.ErrGone) }
-	if len(failures) > 0 && !slices.ContainsFunc(failures, notGone) {
+	gone := 0
+	for _, err := range failures {
+		if errors.Is(err, packstore.ErrGone) {
+			gone++
+		}
+	}
+	if gone > len(at.Nodes)/2 && !errors.Is(errors.Join(failures...), packstore.ErrDamaged) {
 		return fmt.Errorf("%s: %w", at.Name, packstore.ErrGone)
 	}
 	return unavailable(fmt.Sprintf("no copy of pack %s can be read", at.Name), failures)

@@ -23,6 +23,8 @@ const (
 	firstScrubAfter = time.Hour
 	scrubEvery      = 24 * time.Hour
 	scrubRetryAfter = 10 * time.Minute
+	// repairPatience is the wait between scrubs while rewrites are paused.
+	repairPatience = 10 * time.Second
 	// scrubBlocksPerSecond paces a scrub that nobody is waiting for: 16 MiB/s.
 	scrubBlocksPerSecond = 512
 	scrubPageCopies      = 1024
@@ -41,33 +43,46 @@ func (d *Disk) keepScrubbed(ctx context.Context) {
 		case <-next.C:
 		case <-d.suspect:
 		}
-		err := d.scrub(ctx, rate.NewLimiter(scrubBlocksPerSecond, chunkBlocks))
-		if next.Reset(scrubEvery); err != nil && ctx.Err() == nil {
+		paused := d.rewrites.paused() != ""
+		sound, err := d.scrub(ctx, rate.NewLimiter(scrubBlocksPerSecond, chunkBlocks))
+		if err == nil && paused && sound {
+			err = d.resumeRewrites(ctx)
+		}
+		switch {
+		case err != nil && ctx.Err() == nil:
 			slog.Warn("a scrub did not finish", "error", err)
 			next.Reset(scrubRetryAfter)
+		case paused && !sound:
+			next.Reset(repairPatience)
+		default:
+			next.Reset(scrubEvery)
 		}
 	}
 }
 
-// scrub reads every copy and marks the damaged ones. It also sees to bytes that the index lacks.
-func (d *Disk) scrub(ctx context.Context, pace *rate.Limiter) error {
+// scrub reads every copy, marks the damaged ones, and reports whether all the small ones are sound.
+// It also sees to bytes that the index lacks.
+func (d *Disk) scrub(ctx context.Context, pace *rate.Limiter) (sound bool, _ error) {
+	sound = true
 	for slot := range cluster.Slot(cluster.Slots) {
 		for after, more := (packstore.Name{}), true; more; {
 			copies, err := d.list(slot, after, scrubPageCopies)
 			if err != nil {
-				return err
+				return false, err
 			}
 			for _, c := range copies {
-				err := d.verify(ctx, c, pace)
-				if err != nil && !errors.Is(err, packstore.ErrDamaged) && !errors.Is(err, packstore.ErrGone) {
-					return err
+				switch err := d.verify(ctx, c, pace); {
+				case errors.Is(err, packstore.ErrDamaged):
+					sound = sound && !c.small()
+				case err != nil && !errors.Is(err, packstore.ErrGone):
+					return false, err
 				}
 				after = c.Name
 			}
 			more = len(copies) == scrubPageCopies
 		}
 	}
-	return errors.Join(d.listUnlistedFiles(ctx), d.dropUnlistedData())
+	return sound, errors.Join(d.listUnlistedFiles(ctx), d.dropUnlistedData())
 }
 
 func unpaced() *rate.Limiter { return rate.NewLimiter(rate.Inf, 0) }

@@ -126,15 +126,22 @@ func TestAPackDamagedEverywhereInDifferentPlacesIsSaved(t *testing.T) {
 	}
 }
 
-func TestAPackIsNotGoneWhileANodeIsSilent(t *testing.T) {
+func TestAPackIsGoneOnlyIfMostOfItsNodesSaySoAndNoneHasIt(t *testing.T) {
 	c := start(t, "abc", 3)
 	at := putEverywhere(t, c, []byte("x"))
+	read := func() error {
+		_, err := c.Nodes[0].Packs.ReadBlocks(t.Context(), at, 0, 1)
+		return err
+	}
 	c.Nodes[0].Wipe()
-	c.Nodes[1].Wipe()
+	c.Nodes[1].Stop()
 	c.Nodes[2].Stop()
-	_, err := c.Nodes[0].Packs.ReadBlocks(t.Context(), at, 0, 1)
-	if !errors.Is(err, packstore.ErrUnavailable) || errors.Is(err, packstore.ErrGone) {
-		t.Errorf("got %v", err)
+	if err := read(); !errors.Is(err, packstore.ErrUnavailable) || errors.Is(err, packstore.ErrGone) {
+		t.Errorf("with one node empty and two silent: %v", err)
+	}
+	c.Nodes[1].Wipe()
+	if err := read(); !errors.Is(err, packstore.ErrGone) {
+		t.Errorf("with two nodes empty and one silent: %v", err)
 	}
 	c.Nodes[2].Start()
 	storetest.Expect(t, c.Nodes[1].Packs, at, []byte("x"))
@@ -215,4 +222,25 @@ func TestSpaceComesBackOnAQuietNode(t *testing.T) {
 	for _, at := range kept {
 		storetest.Expect(t, c.Packs, at, data)
 	}
+}
+
+func TestSpaceComesBackFromABlobFileWithADamagedPackInIt(t *testing.T) {
+	c, data := start(t, "ab", 2), storetest.Random(small)
+	kept, n := putEverywhere(t, c, data), c.Nodes[0]
+	var doomed []packstore.Location
+	for range 20 {
+		doomed = append(doomed, putEverywhere(t, c, storetest.Random(200<<10)))
+	}
+	flip(t, n, data[100:130])
+	if err := n.Packs.Delete(t.Context(), doomed...); err != nil {
+		t.Fatal(err)
+	}
+	rpctest.Eventually(t, "a rewrite of the file has met the damage", func() bool {
+		copies, _ := n.Packs.Stat(t.Context(), n.ID, kept.Name)
+		return copies[0].Damaged
+	})
+	if err := n.Packs.CopyTo(t.Context(), n.ID, kept); err != nil {
+		t.Fatal(err)
+	}
+	rpctest.Eventually(t, "the file is gone", func() bool { return stored(n) < 1<<20 })
 }
