@@ -119,11 +119,17 @@ func readFailure(at packstore.Location, failures []error) error {
 }
 
 // sources orders a pack's nodes: this one, the healthy, then the rest. Among equals, those that
-// confirmed the pack soonest come first.
+// confirmed the pack soonest come first, as the last may not have a fresh one yet. But every gateway
+// reads trunk's large packs, so for those they take turns.
 func (c *Client) sources(at packstore.Location) []cluster.NodeID {
 	members := c.catalog.State().Nodes
 	var healthy, rest []cluster.NodeID
-	for _, id := range at.Nodes {
+	turn := 0
+	if at.Blocks() > bulkBlocks {
+		turn = int(c.self)
+	}
+	for i := range at.Nodes {
+		id := at.Nodes[(i+turn)%len(at.Nodes)]
 		switch node, known := members[id]; {
 		case id == c.self:
 			healthy = slices.Insert(healthy, 0, id)
