@@ -26,17 +26,28 @@ const (
 // a hot one costs no more than a cold one however many writes Pebble has yet to merge.
 type sets struct {
 	db    *pebble.DB
-	cache *otter.Cache[string, []byte]
+	cache *otter.Cache[string, cachedSet]
 	// One of locks is held to fill the cache, and taken by a write after it is in Pebble. So either
 	// the fill sees the write, or the write sees the fill.
 	locks    [lockStripes]sync.Mutex
 	unsynced atomic.Bool
 }
 
+// cachedSet is a set, and the hints written to it since. Those are merged in by the next read, or once
+// they outweigh it, so that a write costs the same however large the set is.
+type cachedSet struct{ merged, unmerged []byte }
+
+func (c cachedSet) merge() cachedSet {
+	merged, _ := recode(slices.Concat(c.unmerged, c.merged), merge) // Both have decoded before.
+	return cachedSet{merged: merged}
+}
+
 func newSets(db *pebble.DB) *sets {
-	return &sets{db: db, cache: otter.Must(&otter.Options[string, []byte]{
+	return &sets{db: db, cache: otter.Must(&otter.Options[string, cachedSet]{
 		MaximumWeight: cacheBytes,
-		Weigher:       func(key string, set []byte) uint32 { return uint32(len(key) + cap(set) + setOverheadBytes) },
+		Weigher: func(key string, set cachedSet) uint32 {
+			return uint32(len(key) + cap(set.merged) + cap(set.unmerged) + setOverheadBytes)
+		},
 	})}
 }
 
@@ -71,7 +82,10 @@ func (s *sets) add(entries []entry, sync bool) error {
 func (s *sets) updateCached(e entry) {
 	defer s.lock(e.key).Unlock()
 	if cached, ok := s.cache.GetEntryQuietly(string(e.key)); ok {
-		set, _ := recode(slices.Concat(e.hints, cached.Value), merge) // Both have decoded before.
+		set := cached.Value
+		if set.unmerged = append(set.unmerged, e.hints...); len(set.unmerged) > len(set.merged) {
+			set = set.merge()
+		}
 		s.cache.Set(cached.Key, set)
 	}
 }
@@ -96,13 +110,21 @@ func (s *sets) appendHead(dst, key []byte, limit int) ([]byte, error) {
 
 // get remembers an empty view, which is about to be written, but no other set that is empty.
 func (s *sets) get(key []byte) ([]byte, error) {
-	if set, ok := s.cache.GetIfPresent(string(key)); ok {
-		return set, nil
+	if set, ok := s.cache.GetIfPresent(string(key)); ok && len(set.unmerged) == 0 {
+		return set.merged, nil
 	}
 	defer s.lock(key).Unlock()
+	if cached, ok := s.cache.GetEntryQuietly(string(key)); ok {
+		set := cached.Value
+		if len(set.unmerged) > 0 {
+			set = set.merge()
+			s.cache.Set(cached.Key, set)
+		}
+		return set.merged, nil
+	}
 	set, err := s.stored(key)
 	if err == nil && (len(set) > 0 || kindOf(key) == KindView) {
-		s.cache.Set(string(key), set)
+		s.cache.Set(string(key), cachedSet{merged: set})
 	}
 	return set, err
 }
