@@ -93,7 +93,7 @@ func (m *manifest) start(o Options) error {
 	m.Token = node.AdminToken(secret)
 	for i := range l.Nodes {
 		p := l.node(o, binary, i)
-		if err := p.start(); err != nil {
+		if err := p.start(l.Nodes); err != nil {
 			return err
 		}
 		m.Nodes = append(m.Nodes, p)

@@ -8,12 +8,16 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
 	"syscall"
 	"time"
 )
 
 const (
+	// minCores is what a node needs to ride out a burst while others are idle.
+	minCores = 4
+
 	readyPoll = 25 * time.Millisecond
 	// stopTimeout is longer than a node takes to drain.
 	stopTimeout = time.Minute
@@ -35,7 +39,7 @@ type process struct {
 
 func (p *process) logPath() string { return p.Dir + ".log" }
 
-func (p *process) start() error {
+func (p *process) start(nodes int) error {
 	// Otherwise another cluster's node could be taken for this one, in the moment before it fails.
 	listener, err := net.Listen("tcp", strings.TrimPrefix(p.URL, "http://"))
 	if err != nil {
@@ -48,6 +52,11 @@ func (p *process) start() error {
 	}
 	defer log.Close()
 	p.cmd = exec.Command(p.Command[0], p.Command[1:]...)
+	// Nodes that each took the whole machine for their own would spin in search of work, and wake a
+	// thread for each message. One share is left for the clients. The environment comes last, and wins.
+	cores := runtime.GOMAXPROCS(0)
+	share := fmt.Sprint("GOMAXPROCS=", min(cores, max(minCores, cores/(nodes+1))))
+	p.cmd.Env = append([]string{share}, os.Environ()...)
 	p.cmd.Stdout, p.cmd.Stderr, p.cmd.SysProcAttr = log, log, stopsWithParent()
 	if err := p.cmd.Start(); err != nil {
 		return fmt.Errorf("starting %s: %w", p.Name, err)
