@@ -42,11 +42,6 @@ func (p *Pacer) Wait(ctx context.Context, key int) {
 	}
 }
 
-// Busy reports whether an event for key would have to wait.
-func (p *Pacer) Busy(key int) bool {
-	return time.Duration(p.due[key].Load())+p.interval-p.burst > time.Since(p.start)
-}
-
 func (p *Pacer) reserve(key int) time.Duration {
 	cell, now := &p.due[key], time.Since(p.start)
 	for {

@@ -10,8 +10,10 @@ import (
 	"io"
 
 	"coppice.dev/coppice/internal/activity"
+	"coppice.dev/coppice/internal/admit"
 	"coppice.dev/coppice/internal/auth"
 	"coppice.dev/coppice/internal/catalog"
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/fetch"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/land"
@@ -64,7 +66,7 @@ type Gateway struct {
 func New(config Config) *Gateway {
 	return &Gateway{
 		Config: config, tokens: auth.NewChecker(config.Catalog), admission: newAdmission(),
-		races: newRaces(),
+		races: &races{pacer: admit.NewPacer(cluster.Slots, raceInterval, raceBurst, maxRaceDelay)},
 	}
 }
 

@@ -1,12 +1,10 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"time"
 
 	"coppice.dev/coppice/internal/admit"
-	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/push"
 	"coppice.dev/coppice/internal/refstore"
 )
@@ -23,57 +21,29 @@ const (
 	// for another after blindTries. Anyone may have one, if only because there was nothing to push.
 	racerTries = 2
 	blindTries = 4
-	// Every racer downloads every change that lands, which is most of what a race costs. So only
-	// racerFetchSlots of their fetches run at once, unless one has waited maxRaceDelay.
-	racerFetchSlots = 1
 )
 
 type races struct {
 	retries admit.Retries
 	pacer   *admit.Pacer
-	fetches *admit.Lanes[int]
 }
 
-func newRaces() *races {
-	return &races{
-		pacer:   admit.NewPacer(cluster.Slots, raceInterval, raceBurst, maxRaceDelay),
-		fetches: admit.NewLanes[int]("racer_fetch", racerFetchSlots, maxWaiting),
-	}
+// pace goes by the ref's slot, which all the ways of writing its name share.
+func (r *races) pace(ctx context.Context, c *Call, ref string) {
+	r.pacer.Wait(ctx, int(refstore.Key{Repo: c.Repo.ID, Name: ref}.Slot()))
 }
-
-// raceFor names a race by its ref's slot, which all the ways of writing the ref's name share. A client
-// that names no ref is taken to mean trunk.
-func raceFor(c *Call, ref string) int {
-	return int(refstore.Key{Repo: c.Repo.ID, Name: cmp.Or(ref, c.Repo.Trunk)}.Slot())
-}
-
-func (r *races) pace(ctx context.Context, c *Call, ref string) { r.pacer.Wait(ctx, raceFor(c, ref)) }
 
 // beforeListing holds back a caller whose last pushes came to nothing. That is the best place for the
-// wait, as they then start from a fresh tip.
+// wait, as they then start from a fresh tip. If they name no ref, it is taken to be trunk.
 func (r *races) beforeListing(ctx context.Context, c *Call, ref string) {
 	if r.retries.Fruitless(c.caller()) < racerTries {
 		return
 	}
+	if ref == "" {
+		ref = c.Repo.Trunk
+	}
 	r.pace(ctx, c, ref)
 	r.retries.Forgive(c.caller())
-}
-
-// duringFetch makes a racer's fetch take its turn, and returns the function that ends the turn.
-func (r *races) duringFetch(ctx context.Context, c *Call, refs []string) (end func()) {
-	race := raceFor(c, "")
-	if len(refs) == 1 {
-		race = raceFor(c, refs[0])
-	}
-	if !r.pacer.Busy(race) || r.retries.Fruitless(c.caller()) == 0 {
-		return func() {}
-	}
-	ctx, cancel := context.WithTimeout(ctx, maxRaceDelay)
-	defer cancel()
-	if r.fetches.Enter(ctx, race, c.caller(), admit.Begun) != nil {
-		return func() {}
-	}
-	return func() { r.fetches.Leave(race) }
 }
 
 func (r *races) beforeAdvertising(ctx context.Context, c *Call) {

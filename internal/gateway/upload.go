@@ -32,7 +32,6 @@ func (g *Gateway) serveCommand(ctx context.Context, x *exchange) error {
 			return err
 		}
 		x.finishReading()
-		defer g.races.duringFetch(ctx, x.Call, args.WantRefs)()
 		if err := x.turn.work(ctx, admit.Begun); err != nil {
 			return err
 		}
