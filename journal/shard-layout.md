@@ -53,3 +53,23 @@ commit makes an entry a hundred swaps or more. It is 5,000 now.
 
 A compaction reads every key: its pass over the index alone was half of all CPU in a profile of that cluster, and it
 ran every 90 s. It now waits until the database has grown by a third.
+
+With both changes (69fb9a1), 3 million branches peaked at 2.8 GiB on the followers and 3.2 GiB on the leader, and at
+3.4 GiB after a whole listing and a move. That is too near 4 GiB for branches with packs: use three shards or more.
+
+## Failover and moves
+
+All on a machine with a load of 100 on 32 cores, so the times are upper bounds.
+
+- A leader cut off at 3,000 pushes/s, this layer alone, six runs: no call failed, and the longest waits were 350, 420,
+  436, 478, 512 and 676 ms (`go test -run - -bench CutOff -benchtime 9000x -cpu 16 ./internal/refstore/shards`).
+- Three nodes joining a shard of 3 million branches: each move of 128 slots took 35 to 65 s, and paused them for 7 to
+  21 ms. Of 25,947 pushes in one such run none missed; of 8,115 in another one did, and I did not keep the reason.
+- A whole listing of 3 million refs did not end in 60 s. Its pages have since grown fourfold; that is not measured.
+- Beside 500 writers racing one key in the same process, bystanders' p99 went from 21 to 85 ms in one run, and from 159
+  to 185 in another (`-bench Bystanders`). The racers take one place in the log, but nothing here limits their CPU.
+
+A leader whose links are slow is never replaced by Raft, and the fault checker saw 88% of pushes through healthy nodes
+fail for it. Such a leader now falls silent if the others are eight times quicker without it. At first it did so once in
+30 s at most, and was elected again and slowed again within that: 1,257 writes went unanswered. With 5 s, 28 did
+(`faultcheck run --nodes 5 --replicas 5 --seed 24 --faults slow-network --duration 1m`). Waits of 3 s remain usual there.

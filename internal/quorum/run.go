@@ -39,7 +39,7 @@ func (m *Member) run(ctx context.Context, how entry) error {
 
 	chores, endChores := context.WithCancel(ctx)
 	var running sync.WaitGroup
-	for _, chore := range []func(context.Context, *engine){m.serve, m.tend} {
+	for _, chore := range []func(context.Context, *engine){m.serve, m.tend, m.giveWayIfSlow} {
 		running.Go(func() { chore(chores, e) })
 	}
 	err = m.watch(ctx, e)

@@ -57,11 +57,12 @@ func (c *Client) Read(ctx context.Context, queries ...refstore.Query) []refstore
 	for call.send(all, 0); call.pending > 0; call.pending-- {
 		select {
 		case part := <-call.answered:
-			call.collect(part, results)
+			if again := part.collect(results); len(again) > 0 && time.Now().Before(call.deadline) {
+				call.send(again, part.try+1)
+			}
 		case <-ctx.Done():
 			for len(call.answered) > 0 {
-				call.deadline = time.Time{}
-				call.collect(<-call.answered, results)
+				(<-call.answered).collect(results)
 			}
 			for i := range results {
 				if errors.Is(results[i].Err, errUnanswered) {
@@ -116,17 +117,14 @@ func (p *readPart) fail(err error) {
 	p.call.answered <- p
 }
 
-// collect takes a part's results, and sends again the queries that went to the wrong shard.
-func (call *readCall) collect(part *readPart, results []refstore.Result) {
-	var again []int
-	for at, i := range part.indexes {
-		if results[i] = part.results[at]; errors.Is(results[i].Err, errMoved) {
+// collect copies out a part's results, and returns the queries that went to the wrong shard.
+func (p *readPart) collect(results []refstore.Result) (again []int) {
+	for at, i := range p.indexes {
+		if results[i] = p.results[at]; errors.Is(results[i].Err, errMoved) {
 			results[i].Err, again = errBetweenOwners, append(again, i)
 		}
 	}
-	if len(again) > 0 && time.Now().Before(call.deadline) {
-		call.send(again, part.try+1)
-	}
+	return again
 }
 
 // read makes one trip for all the parts, and asks once for what several of them want.

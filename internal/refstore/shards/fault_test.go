@@ -3,9 +3,12 @@ package shards
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
@@ -228,4 +231,30 @@ func TestAMemberWithADamagedValueIsReplacedAndNeverBelieved(t *testing.T) {
 		server := victim.member.Server()
 		return server != nil && server != victim.etcd
 	})
+}
+
+func TestAReaderThatLeavesEarlyKeepsTheAnswersThatCame(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, 3, 1)
+	f := r.fixture()
+	all := f.Fill("b", 20)
+	var queries []refstore.Query
+	for _, e := range all {
+		queries = append(queries, refstore.Query{Key: e.Key})
+	}
+	var readers sync.WaitGroup
+	for range 16 {
+		readers.Go(func() {
+			for range 100 {
+				ctx, cancel := context.WithTimeout(t.Context(), rand.N(3*time.Millisecond))
+				for i, got := range f.Store.Read(ctx, queries...) {
+					if got.Err == nil && got.Version != all[i].Version || got.Err != nil && !errors.Is(got.Err, ctx.Err()) {
+						t.Errorf("%q: version %d, %v", got.Key.Name, got.Version, got.Err)
+					}
+				}
+				cancel()
+			}
+		})
+	}
+	readers.Wait()
 }

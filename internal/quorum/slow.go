@@ -1,0 +1,86 @@
+package quorum
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+// Raft replaces a leader that is silent, but keeps one that is only slow, and every write of the group
+// then takes as long as that leader's worst link. So a leader compares itself with the others.
+const (
+	reachEvery, reachTimeout = 500 * time.Millisecond, 400 * time.Millisecond
+	// A leader gives way if it needs slowReach to hear from a quorum, slowStrikes times running, and the
+	// others need a small part of that.
+	slowReach, slowFactor, slowStrikes = 50 * time.Millisecond, 8, 4
+	// giveWayFor outlasts an election, and giveWayRest bounds the harm if slowness follows the lead.
+	giveWayFor  = 3 * electionTicks * tickMs * time.Millisecond
+	giveWayRest = 5 * time.Second
+)
+
+// giveWayIfSlow runs for as long as the engine does.
+func (m *Member) giveWayIfSlow(ctx context.Context, e *engine) {
+	for sleep(ctx, reachEvery) {
+		if e.leads() && m.outpaced(ctx, e) && e.leads() {
+			m.log.Warn("this leader is slow to hear from its group, and gives way; check this node's network and load")
+			// A hand-over needs two quick round trips, which is what is lacking. Silence needs none.
+			e.PauseSending()
+			sleep(ctx, giveWayFor)
+			e.ResumeSending()
+			sleep(ctx, giveWayRest)
+		}
+	}
+}
+
+// outpaced reports whether this member is slow, and a quorum without it is quick.
+func (m *Member) outpaced(ctx context.Context, e *engine) bool {
+	own := reachTimeout
+	for range slowStrikes {
+		took, _ := m.reach(ctx, 0)
+		if own = min(own, took); own < slowReach {
+			return false
+		}
+	}
+	// The answers come over the slow links too.
+	ctx, cancel := context.WithTimeout(ctx, lastChanceTimeout)
+	defer cancel()
+	self, voters := uint64(e.MemberID()), e.seats().Voters()
+	quick := make(chan bool, len(voters))
+	for _, seat := range voters {
+		go func() {
+			theirs, err := ask[time.Duration](ctx, m.host.client, seat.Addr, m.group, methodReach, self)
+			quick <- err == nil && seat.ID != self && theirs < own/slowFactor
+		}()
+	}
+	for range voters {
+		if <-quick {
+			return true
+		}
+	}
+	return false
+}
+
+// reach is how long this member takes to hear from a quorum that serves, not counting one seat.
+func (m *Member) reach(ctx context.Context, without uint64) (time.Duration, error) {
+	e := m.engine.Load()
+	if e == nil {
+		return 0, errNotRunning
+	}
+	voters, began := e.seats().Voters(), time.Now()
+	missing := voters.quorum()
+	var addrs []string
+	for _, seat := range voters {
+		addrs = append(addrs, seat.Addr)
+	}
+	poll(ctx, m.host.client, m.group, addrs, reachTimeout, func(r Report) bool {
+		votes := slices.ContainsFunc(voters, func(seat Seat) bool { return seat.ID == r.Seat })
+		if votes && r.Seat != without && r.Phase == Serving && !r.Stopping {
+			missing--
+		}
+		return missing == 0
+	})
+	if missing > 0 {
+		return reachTimeout, nil
+	}
+	return time.Since(began), nil
+}
