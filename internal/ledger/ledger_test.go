@@ -88,6 +88,20 @@ func TestALostReplyIsSettledOrCalledUnknown(t *testing.T) {
 	}
 }
 
+func TestAFloorThatRisesAfterALostSwapSettlesItUnlessItCouldHaveComeAndGone(t *testing.T) {
+	const nested = "refs/heads/team/topic"
+	for floor, want := range map[refstore.Fence]error{{Names: 2}: nil, {Packs: 2}: refstore.ErrUnknown} {
+		c := pushtest.NewCluster(t)
+		lossy := &intercepted{c.Refs, nested, func(func() (refstore.Version, error)) (refstore.Version, error) {
+			must(t, c.Refs.Raise(t.Context(), floor))
+			return 0, refstore.ErrUnknown
+		}}
+		if err := move(c.Gateway(lossy, c.Packs), nested, 1); !errors.Is(err, want) {
+			t.Errorf("with the floor at %+v got %v, want %v", floor, err, want)
+		}
+	}
+}
+
 func TestMaintenanceDoesNotFailAPush(t *testing.T) {
 	c, git := pushtest.NewCluster(t), pushtest.NewClient()
 	first := git.Commit(pushtest.Files{"a": "1"})
