@@ -8,6 +8,10 @@ const (
 	freeCacheBytes = 4 << 20
 	maxCacheBytes  = 64 << 20
 
+	// keptBlobBytes is the largest blob that is kept in case a delta needs it. Few do, and inflating
+	// into a reused window is cheaper than into fresh memory.
+	keptBlobBytes = 8 << 10
+
 	itemOverheadBytes = 96
 )
 

@@ -197,11 +197,11 @@ func (s *scanner) readStream(n number, h Header, visit func(chunk []byte) error)
 		}
 		return visit(chunk)
 	}
-	share := int64(maxCacheBytes / 2)
+	share, largest := int64(maxCacheBytes/2), int64(smallObjectBytes)
 	if h.Type == object.TypeBlob {
-		share = freeCacheBytes / 2
+		share, largest = freeCacheBytes/2, keptBlobBytes
 	}
-	if h.Size > smallObjectBytes || !s.cache.hasRoom(h.Size, share) {
+	if h.Size > largest || !s.cache.hasRoom(h.Size, share) {
 		return inflateFrom(s.in, h.Size, nil, charged)
 	}
 	data := make([]byte, h.Size)
