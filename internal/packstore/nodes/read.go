@@ -104,6 +104,9 @@ func (a answer) check(at packstore.Location, first int64, count int) ([][]byte, 
 	return blocks, blame(a.from, err)
 }
 
+// errSomeSilent goes with ErrGone if that rests on a majority alone.
+var errSomeSilent = errors.New("some of its nodes did not answer")
+
 // readFailure takes a majority's word that a pack is gone, since a committed pack is on a majority.
 func readFailure(at packstore.Location, failures []error) error {
 	gone := 0
@@ -112,10 +115,14 @@ func readFailure(at packstore.Location, failures []error) error {
 			gone++
 		}
 	}
-	if gone > len(at.Nodes)/2 && !errors.Is(errors.Join(failures...), packstore.ErrDamaged) {
+	switch {
+	case gone <= len(at.Nodes)/2 || errors.Is(errors.Join(failures...), packstore.ErrDamaged):
+		return unavailable(fmt.Sprintf("no copy of pack %s can be read", at.Name), failures)
+	case gone < len(at.Nodes):
+		return fmt.Errorf("%s: %w (%w)", at.Name, packstore.ErrGone, errSomeSilent)
+	default:
 		return fmt.Errorf("%s: %w", at.Name, packstore.ErrGone)
 	}
-	return unavailable(fmt.Sprintf("no copy of pack %s can be read", at.Name), failures)
 }
 
 // sources orders a pack's nodes: this one, the healthy, then the rest. Among equals, those that

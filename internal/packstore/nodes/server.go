@@ -34,7 +34,12 @@ func Serve(calls *rpc.Server, disk *Disk, peers *Client) {
 	calls.Handle(methodStat, s.stat)
 	calls.Handle(methodDelete, s.delete)
 	rpc.HandleJSON(calls, methodCopy, func(ctx context.Context, at packstore.Location) (struct{}, error) {
-		return struct{}{}, s.copy(ctx, at)
+		err := s.copy(ctx, at)
+		if errors.Is(err, errSomeSilent) {
+			// Repair is wanted just when copies are lost, so here a majority's word is not enough.
+			err = unavailable("no copy of pack "+at.Name.String()+" can be read", []error{errSomeSilent})
+		}
+		return struct{}{}, err
 	})
 	rpc.HandleJSON(calls, methodVerify, func(ctx context.Context, at packstore.Location) (struct{}, error) {
 		return struct{}{}, s.verify(ctx, at)

@@ -62,7 +62,7 @@ func (c *Client) Verify(ctx context.Context, id cluster.NodeID, at packstore.Loc
 }
 
 // CopyTo returns once a node has a sound and durable copy of a pack, under the same name. The node
-// fetches it from at.Nodes, if it needs to.
+// fetches it from at.Nodes, if it needs to. It gives packstore.ErrGone only if every one of those says so.
 func (c *Client) CopyTo(ctx context.Context, id cluster.NodeID, at packstore.Location) error {
 	return c.ask(ctx, id, methodCopy, at)
 }

@@ -143,6 +143,9 @@ func TestAPackIsGoneOnlyIfMostOfItsNodesSaySoAndNoneHasIt(t *testing.T) {
 	if err := read(); !errors.Is(err, packstore.ErrGone) {
 		t.Errorf("with two nodes empty and one silent: %v", err)
 	}
+	if err := c.Nodes[0].Packs.CopyTo(t.Context(), 1, at); err == nil || errors.Is(err, packstore.ErrGone) {
+		t.Errorf("repair was told %v", err)
+	}
 	c.Nodes[2].Start()
 	storetest.Expect(t, c.Nodes[1].Packs, at, []byte("x"))
 }
