@@ -10,7 +10,6 @@ import (
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/history"
-	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/push"
 )
 
@@ -169,39 +168,4 @@ func (b *batch) pack() ([]byte, error) {
 	_, err := w.Write(b.entries)
 	err = errors.Join(err, w.Close())
 	return out.Bytes(), err
-}
-
-// onBranch is a commit that the branch has, as itself or as what the queue made of it.
-type onBranch struct {
-	id object.ID
-	// later orders such commits: it is greater for one that came later.
-	later int64
-	// covers is what is known to have come before it.
-	covers line.Frontier
-}
-
-// find looks for what a pushed commit is on the branch, beyond what its parents cover.
-func (b *batch) find(ctx context.Context, id object.ID, covered line.Frontier) (*onBranch, error) {
-	if became, ok := b.became[id]; ok {
-		return &onBranch{id: became, later: 1 << 62, covers: covered}, nil
-	}
-	scope := b.stored.Beyond(covered)
-	for _, find := range []func(context.Context, object.ID) (history.Root, bool, error){scope.FindRoot, scope.FindLanded} {
-		root, found, err := find(ctx, id)
-		if found {
-			// A base may hold commits that a force-push left behind.
-			found, err = b.start.Reaches(ctx, root)
-		}
-		if err != nil {
-			return nil, err
-		}
-		if found {
-			var later int64
-			for _, m := range root.Needs {
-				later += int64(m.Position)
-			}
-			return &onBranch{id: root.ID, later: later, covers: root.Covers}, nil
-		}
-	}
-	return nil, nil
 }

@@ -190,3 +190,37 @@ func TestASwapOfUnknownOutcomeDoesNotLandAChangeTwice(t *testing.T) {
 	s.land(s.git.Commit(nil, s.first), Rebase) // an empty commit would apply any number of times
 	s.want(3, files{"a": "0", "b": "1"})
 }
+
+func TestACommitThatWasLeftOutIsNotAppliedUnderALaterChange(t *testing.T) {
+	s := newSite(t, files{"a": "0"})
+	s.land(s.git.Commit(files{"a": "1", "b": "1"}, s.first), Rebase)
+	undone := s.git.Commit(files{"a": "0"}, s.git.Commit(files{"a": "1"}, s.first))
+	s.land(undone, Rebase)
+	s.land(s.git.Commit(files{"c": "1"}, undone), Rebase)
+	s.want(4, files{"a": "0", "b": "1", "c": "1"})
+}
+
+func TestAChangeWithTwoMergeBasesDoesNotBringBackADeletedFile(t *testing.T) {
+	for _, colleagues := range []Style{Rebase, Merge} {
+		s := newSite(t, files{"a": "0"})
+		added := s.land(s.git.Commit(files{"secret": "1"}, s.first), Rebase)
+		theirs := s.git.Commit(files{"b": "1"}, s.first)
+		s.land(theirs, colleagues)
+		s.land(s.git.Commit(files{"c": "1"}, s.git.Commit(files{"c": "0"}, added), theirs), Squash)
+		s.want(4, files{"a": "0", "b": "1", "c": "1", "secret": "1"})
+
+		s.land(s.git.Commit(files{"secret": ""}, added), Rebase)
+		for _, style := range []Style{Squash, Merge} {
+			s.try(s.git.Commit(nil, s.git.Commit(files{"d": "1"}, added), theirs), style)
+			s.want(5, files{"a": "0", "b": "1", "c": "1"})
+		}
+	}
+}
+
+func TestAChangeThatMergedTrunkIsComparedWithWhatItMerged(t *testing.T) {
+	s := newSite(t, files{"a": "0"})
+	merged := s.land(s.git.Commit(files{"a": "1"}, s.first), Rebase)
+	s.land(s.git.Commit(files{"a": "2"}, merged), Rebase)
+	s.land(s.git.Commit(nil, merged, s.git.Commit(files{"b": "1"}, s.first)), Squash)
+	s.want(4, files{"a": "2", "b": "1"})
+}

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"coppice.dev/coppice/internal/git/object"
-	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/push"
 )
 
@@ -19,8 +18,8 @@ type landing struct {
 	*batch
 	// todo are the change's commits that have not landed, parents first.
 	todo []commit
-	// base is the latest ancestor of the change that has.
-	base object.ID
+	// bases are the latest ancestors of the change that have. There are several only if it has merges.
+	bases []object.ID
 
 	// These replace the batch's own only if the whole change applies.
 	tip    object.ID
@@ -40,7 +39,7 @@ func (b *batch) add(ctx context.Context, c *change) push.Result {
 		return push.Result{Old: done.id, New: done.id}
 	case b.tip.IsZero():
 		l.keep()
-	case l.base.IsZero():
+	case len(l.bases) == 0:
 		err = &push.Refusal{Reason: push.Conflict, Message: "this change shares no history with " + c.ref}
 	case c.style == Merge:
 		err = l.merge(ctx, c.ref)
@@ -62,48 +61,6 @@ func (b *batch) add(ctx context.Context, c *change) push.Result {
 		}
 	}
 	return result
-}
-
-// sort finds which commits of a change are still to land, and on what they rest. If the change has
-// landed before, it returns what its tip became.
-func (l *landing) sort(ctx context.Context, c *change) (*onBranch, error) {
-	// met holds the commits seen so far: nil for those that are still to land.
-	met := map[object.ID]*onBranch{}
-	var latest int64
-	for _, id := range c.commits {
-		pushed, err := l.commit(ctx, id)
-		if err != nil {
-			return nil, err
-		}
-		var covered line.Frontier
-		for _, parent := range pushed.Parents {
-			if _, ok := met[parent]; !ok {
-				if met[parent], err = l.find(ctx, parent, nil); err != nil {
-					return nil, err
-				}
-				if met[parent] == nil {
-					return nil, &push.Refusal{Reason: push.Conflict, Message: fmt.Sprintf(
-						"this change builds on %s, which was force-pushed off %s; fetch and rebase", parent, c.ref)}
-				}
-			}
-			if on := met[parent]; on != nil && on.id == parent {
-				covered = covered.Join(on.covers)
-			}
-		}
-		if met[id], err = l.find(ctx, id, covered); err != nil {
-			return nil, err
-		}
-		if met[id] != nil {
-			continue
-		}
-		l.todo = append(l.todo, pushed)
-		for _, parent := range pushed.Parents {
-			if on := met[parent]; on != nil && on.later >= latest {
-				l.base, latest = parent, on.later
-			}
-		}
-	}
-	return met[c.tip], nil
 }
 
 func (l *landing) last() commit { return l.todo[len(l.todo)-1] }
@@ -139,7 +96,7 @@ func (l *landing) rebase(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	tree, _, err := l.mergeCommits(ctx, l.base, l.batch.tip, l.last())
+	tree, _, err := l.mergeWhole(ctx)
 	if err == nil && tree != rebased.Tree {
 		err = &push.Refusal{Reason: push.Conflict,
 			Message: "a rebase would lose what this change's merge commits did; push it with -o merge or -o squash"}
@@ -164,7 +121,7 @@ func (l *landing) pick(ctx context.Context, pushed commit) error {
 }
 
 func (l *landing) squash(ctx context.Context) error {
-	tree, changed, err := l.mergeCommits(ctx, l.base, l.tip, l.last())
+	tree, changed, err := l.mergeWhole(ctx)
 	if err != nil {
 		return err
 	}
@@ -183,7 +140,7 @@ func (l *landing) squash(ctx context.Context) error {
 
 func (l *landing) merge(ctx context.Context, ref string) error {
 	tip, last := l.tip, l.last()
-	tree, _, err := l.mergeCommits(ctx, l.base, tip, last)
+	tree, _, err := l.mergeWhole(ctx)
 	if err != nil {
 		return err
 	}
@@ -192,6 +149,23 @@ func (l *landing) merge(ctx context.Context, ref string) error {
 	message := fmt.Sprintf("Merge \"%s\" into %s\n", subject, strings.TrimPrefix(ref, "refs/heads/"))
 	l.tip, err = l.writeCommit(last.with(tree, message, tip, last.id))
 	return err
+}
+
+// mergeWhole is mergeCommits for all of the change, onto the batch's tip. A base that lacks another's
+// commits makes them look like part of the change, which could redo what the branch has since undone.
+// So every base must give the same tree.
+func (l *landing) mergeWhole(ctx context.Context) (tree object.ID, changed bool, err error) {
+	for i, base := range l.bases {
+		before := tree
+		if tree, changed, err = l.mergeCommits(ctx, base, l.batch.tip, l.last()); err != nil {
+			return tree, false, err
+		}
+		if i > 0 && tree != before {
+			return tree, false, &push.Refusal{Reason: push.Conflict,
+				Message: "this change merges work that landed separately and has changed since; pull and push again"}
+		}
+	}
+	return tree, changed, nil
 }
 
 // mergeCommits returns the tree of ours with the change from base to theirs, and whether that
