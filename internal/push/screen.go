@@ -11,6 +11,7 @@ import (
 
 const (
 	headsPrefix = "refs/heads/"
+	tagsPrefix  = "refs/tags/"
 	// QueuePrefix is the namespace of the landing queue, in which no ref can exist.
 	QueuePrefix = "refs/for/"
 
@@ -89,11 +90,17 @@ func (p *push) compare(ctx context.Context, u *update) {
 		u.settle(errFetchFirst)
 	case u.New.IsZero():
 		u.settle(errUnlisted)
+	case strings.HasPrefix(u.Ref, tagsPrefix):
+		u.settle(errUnlistedTag)
 	}
 	// What is left is either up to date, or a push to an unlisted ref that may be a fast-forward.
 }
 
 var errUnlisted = &Refusal{Unlisted, "this ref exists but was not listed to you, so only a fast-forward is accepted; " +
 	"it is listed from now on, so run the same command again"}
+
+// Git moves a tag only with --force, and the wire does not say whether that was given.
+var errUnlistedTag = &Refusal{Unlisted, "this tag already exists, though it was not listed to you; " +
+	"it is listed from now on, so push with --force if you mean to move it"}
 
 func (p *push) author() string { return p.Pusher + ":" + p.User }
