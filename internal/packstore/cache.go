@@ -135,7 +135,6 @@ func (c *Cache) inMemory(id blockID, tier *otter.Cache[blockID, []byte]) []byte 
 	}
 	block, ok := c.passing.GetIfPresent(id)
 	if ok {
-		block = bytes.Clone(block) // It may be a small part of a large buffer.
 		c.hot.Set(id, block)
 	}
 	return block

@@ -3,8 +3,12 @@ package packstore_test
 import (
 	"context"
 	"errors"
+	"runtime"
+	"slices"
 	"sync"
 	"testing"
+	"time"
+	"weak"
 
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/packstore/storetest"
@@ -120,5 +124,31 @@ func TestAHitAllocatesOnlyItsResult(t *testing.T) {
 	at := storetest.Put(t, cache, storetest.Random(100))
 	if n := testing.AllocsPerRun(1000, func() { cache.ReadBlocks(t.Context(), at, 0, 1) }); n > 1 {
 		t.Errorf("a hit makes %v allocations", n)
+	}
+}
+
+// oneBuffer is a Store that reads a run of blocks into one buffer, as pack nodes and buckets do.
+type oneBuffer struct {
+	*packstore.Memory
+	last weak.Pointer[byte]
+}
+
+func (s *oneBuffer) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	blocks, err := s.Memory.ReadBlocks(ctx, at, first, count)
+	buffer := slices.Concat(blocks...)
+	s.last = weak.Make(&buffer[0])
+	return packstore.Split(buffer), err
+}
+
+func TestACachedBlockDoesNotKeepItsNeighboursInMemory(t *testing.T) {
+	store := &oneBuffer{Memory: packstore.NewMemory()}
+	at, cache := storetest.Put(t, store, storetest.Random(32*packstore.BlockBytes)), newCache(t, store, 16<<20, 0)
+	if _, err := cache.ReadBlocks(packstore.Sequential(t.Context()), at, 0, 32); err != nil {
+		t.Fatal(err)
+	}
+	for start := time.Now(); store.last.Value() != nil; runtime.GC() {
+		if time.Since(start) > 10*time.Second {
+			t.Fatal("the cache keeps the whole buffer for as long as it keeps any block of it")
+		}
 	}
 }

@@ -76,8 +76,8 @@ func (c *Cache) board(
 func (c *Cache) fly(ctx context.Context, f *flight, at Location, tier *otter.Cache[blockID, []byte]) {
 	f.blocks, f.err = c.load(ctx, at, f.first, int(f.end-f.first))
 	for i, block := range f.blocks {
-		if tier == c.hot && len(f.blocks) > 1 {
-			block = bytes.Clone(block) // Or one hot block would keep all its neighbours in memory.
+		if len(f.blocks) > 1 {
+			block = bytes.Clone(block) // Or one cached block would keep all its neighbours in memory.
 		}
 		tier.Set(blockID{at.Name, f.first + int64(i)}, block)
 	}
