@@ -3,6 +3,7 @@
 LINTER_VERSION := v2.15.0
 LINTER         := bin/tools/golangci-lint-$(LINTER_VERSION)/golangci-lint
 FUZZTIME       ?= 20s
+PACKAGES_AT_ONCE ?= $(shell echo $$((($$(getconf _NPROCESSORS_ONLN) + 7) / 8)))
 SEED           ?= 1
 
 .PHONY: build test lint format long faults fuzz programs help
@@ -10,9 +11,10 @@ SEED           ?= 1
 build: ## Build bin/coppice.
 	go build -o bin/coppice ./cmd/coppice
 
-# End-to-end tests run a binary that Go's test cache does not know about, hence -count=1.
+# End-to-end tests run a binary that Go's test cache does not know about, hence -count=1. Most packages run
+# whole clusters, many at once, so a package gets eight cores; with fewer, their elections starve.
 test: lint programs ## Lint, then run every test with the race detector.
-	go test -race -count=1 -timeout=60m ./...
+	go build -race ./... && go test -race -count=1 -timeout=60m -p $(PACKAGES_AT_ONCE) ./...
 
 lint: $(LINTER) ## Check formatting, vet, the linters and import layering.
 	$(LINTER) fmt --diff
