@@ -38,6 +38,9 @@ its drain is judged from the records instead.
   was not applied (`ef51597`).
 - Renewing every shared line's hint with the time of day reordered them, and could push trunk's out of the 256 that
   readers look at.
+- Repair counted listed nodes as copies. A pack written with a stand-in lists four, so when one of them left there were
+  still three and nothing to do, and the node never drained. The fault checker found it. A departing node is now dropped
+  once, and only once, three others are known to hold the pack.
 - Two minutes of churn crashed every node at once. Pebble 2.1.7 panics when a merge operator deletes a key that was merged
   over a value, which the first expired removal of a hint did (`c550d94`). No shorter test had got that far.
 

@@ -2,10 +2,13 @@ package maintain
 
 import (
 	"context"
-	"errors"
+	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/ledger"
@@ -13,13 +16,12 @@ import (
 	"coppice.dev/coppice/internal/refstore"
 )
 
-var errStillNeeded = errors.New("a record still lists the node")
-
 // Drains says when repair has finished moving packs off a leaving node. Its disk cannot: a copy
 // stays there until the pack itself goes.
 type Drains struct {
 	refs    refstore.Store
 	catalog cluster.Catalog
+	reports rate.Sometimes
 
 	mu sync.Mutex
 	// leaving holds, for each node, an epoch that began after it was told to leave, and when to look next.
@@ -28,7 +30,10 @@ type Drains struct {
 
 // NewDrains returns a Drains that has been asked about no node.
 func NewDrains(refs refstore.Store, catalog cluster.Catalog) *Drains {
-	return &Drains{refs: refs, catalog: catalog, leaving: map[cluster.NodeID]beginning{}}
+	return &Drains{
+		refs: refs, catalog: catalog, reports: rate.Sometimes{Interval: 10 * time.Second},
+		leaving: map[cluster.NodeID]beginning{},
+	}
 }
 
 // Drained reports whether no line has a pack on a leaving node, and no write under way can give it
@@ -54,12 +59,15 @@ func (d *Drains) Drained(ctx context.Context, node cluster.Node) bool {
 	if err == nil {
 		_, err = surveyAll(ctx, d.refs, d.catalog.State(), func(r *ledger.Record) error {
 			if records++; needs(r, node.ID, next.epoch) {
-				return errStillNeeded
+				return fmt.Errorf("a %s record of %s still needs it", r.Kind, r.Ref())
 			}
 			return nil
 		})
 	}
 	d.leaving[node.ID] = beginning{next.epoch, time.Now().Add(pace{}.rest(records, 1))}
+	if err != nil {
+		d.reports.Do(func() { slog.InfoContext(ctx, "a node is still draining", "node", node.Name, "reason", err) })
+	}
 	return err == nil
 }
 

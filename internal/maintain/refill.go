@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/ledger"
@@ -19,6 +20,9 @@ import (
 func Refill(
 	ctx context.Context, refs refstore.Store, state *cluster.State, disks *nodes.Client, self cluster.NodeID,
 ) (copied int, err error) {
+	// After a pass that saw everything, only its failures are looked for again. Most were merged away
+	// meanwhile, which only the records can tell; and under churn there would always be new ones.
+	var failed *sync.Map
 	for {
 		var lacking findings[packstore.Location]
 		_, err := surveyAll(ctx, refs, state, func(r *ledger.Record) error {
@@ -28,6 +32,11 @@ func Refill(
 			for _, k := range r.Line.Packs {
 				if !slices.Contains(k.Nodes, self) {
 					continue
+				}
+				if failed != nil {
+					if _, again := failed.Load(k.Name); !again {
+						continue
+					}
 				}
 				held, err := disks.Stat(ctx, self, k.Name) // A call to oneself stays in the process.
 				if err != nil {
@@ -39,13 +48,24 @@ func Refill(
 			}
 			return nil
 		})
+		failures := new(sync.Map)
 		got := eachAtMost(ctx, repairsSideBySide, "refill", lacking.items,
-			func(ctx context.Context, at packstore.Location) error { return disks.CopyTo(ctx, self, at) })
-		if copied += got; err != nil || got == lacking.total {
+			func(ctx context.Context, at packstore.Location) error {
+				err := disks.CopyTo(ctx, self, at)
+				if err != nil {
+					failures.Store(at.Name, true)
+				}
+				return err
+			})
+		if copied += got; err != nil || ctx.Err() != nil || got == lacking.total {
 			return copied, cmp.Or(err, ctx.Err())
 		}
-		if got == 0 {
+		whole := lacking.total == len(lacking.items)
+		if got == 0 && (failed != nil || !whole) {
 			return copied, fmt.Errorf("%d packs cannot be had from any node", lacking.total)
+		}
+		if whole {
+			failed = failures
 		}
 	}
 }

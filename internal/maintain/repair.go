@@ -12,38 +12,45 @@ import (
 	"coppice.dev/coppice/internal/packstore"
 )
 
-// repair is a pack that is short of copies.
+// repair is a pack that is short of copies, or that lists a node which is going.
 type repair struct {
 	line lineKey
 	pack line.Pack
-	// lacking nodes should have a sound copy and do not. Departing ones are dead or leaving.
+	// sound counts the copies on nodes that are staying. Lacking nodes should have one and do not.
+	// Departing ones are dead or leaving.
+	sound              int
 	lacking, departing []cluster.NodeID
 }
 
-// checkCopies notes the packs of a line that are short of copies. A node that is merely down is
-// waited for, until the cluster gives it up as dead.
+// checkCopies notes the packs of a line that need repair. A node that is merely down is waited for,
+// until the cluster gives it up as dead.
 func (c *census) checkCopies(key lineKey, l *line.Line) {
 	for _, k := range l.Packs {
 		if k.InBucket() {
 			continue
 		}
-		fix, stock, unheard := repair{line: key, pack: k}, c.inventory.packs[k.Name], 0
+		fix, stock := repair{line: key, pack: k}, c.inventory.packs[k.Name]
 		for _, id := range k.Nodes {
 			switch n := c.state.Nodes[id]; {
 			case n.Roles&cluster.RolePacks == 0 || n.Dead || n.Leaving:
 				fix.departing = append(fix.departing, id)
-			case !c.inventory.heard[id]:
-				unheard++
-			case k.Name.Epoch < c.inventory.epoch && (stock == nil || !slices.Contains(stock.sound, id)):
+			case stock != nil && slices.Contains(stock.sound, id):
+				fix.sound++
+			case c.inventory.heard[id]:
 				fix.lacking = append(fix.lacking, id)
 			}
 		}
-		staying := len(k.Nodes) - len(fix.departing)
-		if staying-unheard-len(fix.lacking) < c.state.Replicas {
+		staying, heard := len(k.Nodes)-len(fix.departing), fix.sound+len(fix.lacking)
+		if k.Name.Epoch >= c.inventory.epoch && heard == len(k.Nodes) && heard >= c.state.Replicas {
+			continue // its copies may have arrived since they were listed
+		}
+		if fix.sound < c.state.Replicas {
 			c.shortPacks++
 		}
 		// Repairs that have nowhere to go must not crowd out the others.
-		if spare := c.homes > staying-unheard; len(fix.lacking) > 0 || spare && staying < c.state.Replicas {
+		canGrow := staying < c.state.Replicas && heard < c.homes
+		canShrink := len(fix.departing) > 0 && heard >= c.state.Replicas
+		if len(fix.lacking) > 0 || canGrow || canShrink {
 			c.repairs.add(fix)
 		}
 	}
@@ -56,7 +63,9 @@ func (w *Worker) repair(ctx context.Context, fix repair) error {
 	var failure error
 	for _, id := range fix.lacking {
 		err := w.Disks.CopyTo(ctx, id, fix.pack.Location)
-		if errors.Is(err, packstore.ErrFull) {
+		if err == nil {
+			fix.sound++
+		} else if errors.Is(err, packstore.ErrFull) {
 			fix.departing = append(fix.departing, id)
 		}
 		failure = errors.Join(failure, err)
@@ -67,29 +76,35 @@ func (w *Worker) repair(ctx context.Context, fix repair) error {
 	return nil
 }
 
-// rehome gives a pack new nodes. A departing node stays listed until another has taken its place.
+// rehome gives a pack new nodes. To be listed is not to have a copy, so departing nodes stay listed
+// until enough others are known to have one.
 func (w *Worker) rehome(ctx context.Context, fix repair) error {
 	replicas, to := w.Catalog.State().Replicas, fix.pack.Location
 	to.Nodes = slices.DeleteFunc(slices.Clone(to.Nodes), func(id cluster.NodeID) bool {
 		return slices.Contains(fix.departing, id)
 	})
-	staying := len(to.Nodes)
-	if staying >= replicas {
-		return nil
-	}
-	failure := errors.New("no pack node can take another copy")
-	for _, id := range w.Disks.Spares(to.Nodes) {
-		if len(to.Nodes) == replicas || slices.Contains(fix.departing, id) {
-			continue
+	var failure error
+	if len(to.Nodes) < replicas {
+		failure = errors.New("no pack node can take another copy")
+		for _, id := range w.Disks.Spares(to.Nodes) {
+			if len(to.Nodes) == replicas || slices.Contains(fix.departing, id) {
+				continue
+			}
+			if failure = w.Disks.CopyTo(ctx, id, fix.pack.Location); failure == nil {
+				to.Nodes, fix.sound = append(to.Nodes, id), fix.sound+1
+			}
 		}
-		if failure = w.Disks.CopyTo(ctx, id, fix.pack.Location); failure == nil {
-			to.Nodes = append(to.Nodes, id)
-		}
 	}
-	if len(to.Nodes) == staying {
-		return failure
+	if fix.sound >= replicas && len(fix.departing) > 0 {
+		return w.relocate(ctx, fix, to)
 	}
-	to.Nodes = append(to.Nodes, fix.departing[:min(len(fix.departing), replicas-len(to.Nodes))]...)
+	if to.Nodes = append(to.Nodes, fix.departing...); len(to.Nodes) > len(fix.pack.Nodes) {
+		return w.relocate(ctx, fix, to)
+	}
+	return failure
+}
+
+func (w *Worker) relocate(ctx context.Context, fix repair, to packstore.Location) error {
 	ctx, cancel := context.WithTimeout(ctx, callPatience)
 	defer cancel()
 	_, err := w.History.Ledger.Relocate(ctx, fix.line.Name, fix.pack, to)

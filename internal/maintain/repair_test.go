@@ -1,6 +1,7 @@
 package maintain
 
 import (
+	"context"
 	"slices"
 	"testing"
 
@@ -148,5 +149,62 @@ func TestFsckFailsOnceNoCopyIsLeft(t *testing.T) {
 	f.nodes.Packs.Delete(t.Context(), lost)
 	if report := f.check(); report.OK || len(report.Failures) != 1 || report.Failures[0].Ref != "refs/heads/topic" {
 		t.Errorf("fsck says %+v", report)
+	}
+}
+
+// A write that was slow lists its stand-in as well as the node that it stood in for.
+func TestALeavingNodeIsDroppedFromAPackThatListsASpareButNotBeforeThatHasACopy(t *testing.T) {
+	f := newFarm(t, "abc")
+	f.nodes.Add("a")
+	for _, r := range f.records() {
+		for _, k := range r.Line.Packs {
+			to := k.Location
+			to.Nodes = append(slices.Clone(to.Nodes), 4)
+			if _, err := f.Store.Ledger.Relocate(t.Context(), r.Line.Name, k, to); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	f.nodes.Nodes[3].Stop()
+	f.change(1, func(n *cluster.Node) { n.Leaving = true })
+	if f.surveyUntil("a survey is over", func() bool { return true }); !f.lists(1) {
+		t.Fatal("a copy was given up for one that may not exist")
+	}
+	f.nodes.Nodes[3].Start()
+	f.surveyUntil("the leaving node is not listed", func() bool { return !f.lists(1) })
+	if report := f.check(); !report.OK || report.ShortPacks > 0 {
+		t.Errorf("fsck says %+v", report)
+	}
+}
+
+// churning merges a new line away, and deletes its packs, just after each survey has seen them.
+type churning struct {
+	*refstore.Memory
+	f *farm
+}
+
+func (s churning) Survey(
+	ctx context.Context, shard cluster.ShardID, kind refstore.Kind, visit func(refstore.Entry) error,
+) (map[cluster.Slot]refstore.Fence, error) {
+	s.f.grow("refs/heads/busy", 2)
+	r := s.f.Record("refs/heads/busy")
+	s.f.nodes.Packs.DeleteOn(ctx, 1, r.Line.Packs[0].Name)
+	floors, err := s.Memory.Survey(ctx, shard, kind, visit)
+	s.f.Store.Merge(ctx, r.Line.Name, r.Line.Packs, s.f.nodes.Packs)
+	s.f.nodes.Packs.Delete(ctx, r.Locations()...)
+	return floors, err
+}
+
+func TestARefillEndsThoughPacksKeepBeingMergedAway(t *testing.T) {
+	f := newFarm(t, "abc")
+	n := f.nodes.Nodes[0]
+	n.Wipe()
+	if copied, err := Refill(t.Context(), churning{f.Refs, f}, f.State(), n.Packs, n.ID); err != nil || copied < 4 {
+		t.Errorf("the refill copied %d packs, and ended in %v", copied, err)
+	}
+
+	f.nodes.Packs.Delete(t.Context(), f.Record(trunk).Locations()...)
+	if _, err := Refill(t.Context(), f.Refs, f.State(), n.Packs, n.ID); err == nil {
+		t.Error("a pack that a record still names was taken for merged away")
 	}
 }
