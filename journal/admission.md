@@ -26,9 +26,10 @@ because each of its 30,000 new users fetches trunk first.
 
 ## Racers
 
-**Wrong guess: delay the loser's refusal.** That was the whole first design. A gateway's counters under 500 racers
-showed 5,146 advertisements and only 1,555 + 1,235 pushes, accepted and stale: most losers never send one, because Git
-sees from the advertisement that it has lost. They went round a thousand times a second, unseen.
+**Wrong guess: delay the loser's refusal.** That was the whole first design. Under 500 racers, on a busy development machine,
+one gateway counted 5,146 advertisements, 1,555 accepted pushes (nearly all the bystanders') and only 1,235 stale ones.
+Most losers never send a push, because Git sees from the advertisement that it has lost, so they went round a thousand
+times a second, unseen.
 
 **Kept: know racers by advertisements that come to nothing, and hold back their next fetch.** They then start from a
 fresh tip, so more of them land too. Six cores, with bystanders at 300 pushes/s, whose p99 was 13-21 ms when quiet:
