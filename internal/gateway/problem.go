@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 
 	"coppice.dev/coppice/internal/admit"
@@ -82,4 +83,13 @@ func problemFrom(err error) *Problem {
 	}
 	return Problemf(http.StatusInternalServerError,
 		"the server failed, and nothing was changed; if this persists, give its operator the request id")
+}
+
+// cutShort blames the client for a message of theirs that ends early. The same error from anywhere
+// else would be a failure of ours.
+func cutShort(err error) error {
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		return Problemf(http.StatusBadRequest, "the request ended early, and nothing was changed")
+	}
+	return err
 }

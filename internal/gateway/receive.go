@@ -20,7 +20,7 @@ const keepAliveInterval = 5 * time.Second
 func (g *Gateway) receivePack(ctx context.Context, x *exchange) error {
 	req, err := protocol.ReadPushRequest(protocol.NewReader(x.in))
 	if err != nil {
-		return x.tellOnSideband(ignoreEOF(err))
+		return x.tellOnSideband(ignoreEOF(cutShort(err)))
 	}
 	if len(req.Updates) == 0 {
 		return nil // Git sends this before a large push, to learn whether it needs a token.

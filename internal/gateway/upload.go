@@ -15,21 +15,21 @@ import (
 func (g *Gateway) serveCommand(ctx context.Context, x *exchange) error {
 	command, err := protocol.ReadCommand(protocol.NewReader(x.in))
 	if err != nil {
-		return err
+		return cutShort(err)
 	}
 	switch command.Name {
 	case "ls-refs":
 		x.op = opListRefs
 		req, err := command.LsRefs()
 		if err != nil {
-			return err
+			return cutShort(err)
 		}
 		x.finishReading()
 		return g.listRefs(ctx, x, req)
 	case "fetch":
 		args, err := command.Fetch()
 		if err != nil {
-			return err
+			return cutShort(err)
 		}
 		x.finishReading()
 		if err := x.turn.work(ctx, admit.Begun); err != nil {
@@ -46,7 +46,7 @@ func (g *Gateway) uploadPackV0(ctx context.Context, x *exchange) error {
 	in := protocol.NewReader(x.in)
 	args, err := protocol.ReadWants(in)
 	if err != nil || len(args.Wants) == 0 {
-		return ignoreEOF(err)
+		return ignoreEOF(cutShort(err))
 	}
 	if x.buffered {
 		err = x.turn.work(ctx, admit.Begun)
