@@ -5,8 +5,6 @@ import (
 	"net/http"
 	"net/http/pprof"
 
-	"github.com/prometheus/client_golang/prometheus/promhttp"
-
 	"coppice.dev/coppice/internal/auth"
 )
 
@@ -58,7 +56,7 @@ func (s *server) routes() []route {
 		{"POST /api/v1/groups/{group}/recover", auth.Admin, document(s.recoverGroup)},
 
 		// Metrics name no repository, ref or user, so a scraper can do with the weakest token.
-		{"GET /metrics", auth.Read, plain(promhttp.Handler())},
+		{"GET /metrics", auth.Read, plain(metricsPage)},
 		{"GET /debug/pprof/{profile}", auth.Admin, profile},
 	}
 }

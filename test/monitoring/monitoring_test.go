@@ -62,4 +62,9 @@ func TestEveryMetricThatIsNamedExists(t *testing.T) {
 	if len(missing) > 0 {
 		t.Errorf("no node has %v", missing)
 	}
+	for sample := range strings.Lines(scrape(t, c)) {
+		if !strings.HasPrefix(sample, "#") && !strings.HasPrefix(sample, "coppice_") {
+			t.Fatalf("a metric's name does not start with coppice_: %s", sample)
+		}
+	}
 }
