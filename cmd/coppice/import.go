@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -16,7 +17,7 @@ import (
 )
 
 func importCommand() *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "import REPO PATH",
 		Short: "Bring in a local Git repository, with all its branches and tags",
 		Long: `Bring in a local Git repository, with all its branches and tags, using the git on this machine.
@@ -25,32 +26,44 @@ REPO is created if need be. If its trunk has no commits and PATH has no branch o
 that HEAD names in PATH becomes trunk. Nothing is forced or deleted. Run the command again to resume
 after an interruption, or to bring in what PATH has gained since.`,
 		Args: cobra.ExactArgs(2),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			ctx, start := cmd.Context(), time.Now()
-			client, err := dial()
-			if err != nil {
-				return err
-			}
-			source, err := importer.Open(ctx, args[1])
-			if err != nil {
-				return err
-			}
-			repo, err := repoToImportInto(ctx, client, args[0], source)
-			if err != nil {
-				return err
-			}
-			url := strings.TrimSuffix(client.URL, "/") + "/" + repo.Name + ".git"
-			target := importer.Target{URL: url, Token: client.Token, Trunk: repo.Trunk}
-			if err := importer.Import(ctx, source, target, cmd.ErrOrStderr()); ctx.Err() != nil {
-				return errors.New("the import was interrupted; run the same command to resume it")
-			} else if err != nil {
-				return fmt.Errorf("%w\nWhat was imported is kept; run the same command to resume", err)
-			}
-			fmt.Fprintf(cmd.OutOrStdout(), "Imported %d refs into %s in %s. Its trunk is %s.\n",
-				len(source.Refs), url, time.Since(start).Round(time.Second/10), repo.Trunk)
-			return nil
-		},
 	}
+	return printing(cmd, func(args []string) (imported, error) { return runImport(cmd, args[0], args[1]) }, showImport)
+}
+
+// imported is what an import did.
+type imported struct {
+	URL     string  `json:"url"`
+	Trunk   string  `json:"trunk"`
+	Refs    int     `json:"refs"`
+	Seconds float64 `json:"seconds"`
+}
+
+func runImport(cmd *cobra.Command, name, path string) (imported, error) {
+	ctx, start := cmd.Context(), time.Now()
+	client, err := dial()
+	if err != nil {
+		return imported{}, err
+	}
+	source, err := importer.Open(ctx, path)
+	if err != nil {
+		return imported{}, err
+	}
+	repo, err := repoToImportInto(ctx, client, name, source)
+	if err != nil {
+		return imported{}, err
+	}
+	url := strings.TrimSuffix(client.URL, "/") + "/" + repo.Name + ".git"
+	target := importer.Target{URL: url, Token: client.Token, Trunk: repo.Trunk}
+	if err := importer.Import(ctx, source, target, cmd.ErrOrStderr()); ctx.Err() != nil {
+		return imported{}, errors.New("the import was interrupted; run the same command to resume it")
+	} else if err != nil {
+		return imported{}, fmt.Errorf("%w\nWhat was imported is kept; run the same command to resume", err)
+	}
+	return imported{URL: url, Trunk: repo.Trunk, Refs: len(source.Refs), Seconds: time.Since(start).Seconds()}, nil
+}
+
+func showImport(w io.Writer, done imported) {
+	fmt.Fprintf(w, "Imported %d refs into %s in %.1fs. Its trunk is %s.\n", done.Refs, done.URL, done.Seconds, done.Trunk)
 }
 
 func repoToImportInto(ctx context.Context, client *api.Client, name string, source *importer.Source) (api.Repo, error) {
