@@ -224,3 +224,23 @@ func TestAChangeThatMergedTrunkIsComparedWithWhatItMerged(t *testing.T) {
 	s.land(s.git.Commit(nil, merged, s.git.Commit(files{"b": "1"}, s.first)), Squash)
 	s.want(4, files{"a": "2", "b": "1"})
 }
+
+func TestALandingIsRememberedWhenItsBranchIsCopiedToANewLine(t *testing.T) {
+	const topic = "refs/heads/topic"
+	s := newSite(t, files{"a": "0"})
+	ahead := s.git.Commit(files{"b": "1"}, s.first)
+	s.Push(topic, ahead, s.git.Pack(ahead, s.first))
+	change := s.git.Commit(files{"c": "1"}, s.first)
+	send := func() push.Result {
+		req := s.Request("refs/for/topic", object.ID{}, change, s.git.Pack(change, s.first))
+		return s.lander.Land(t.Context(), req, Rebase, func() {})
+	}
+	landed := send().New
+	for _, content := range []string{"to be amended", "amended"} {
+		undo := s.git.CommitTree(s.git.Tree(files{"a": content}), landed)
+		s.Push(topic, undo, s.git.Pack(undo, landed))
+	}
+	if again := send(); again.Err != nil || again.Old != landed || again.New != landed {
+		t.Errorf("it landed again: %+v", again)
+	}
+}

@@ -3,6 +3,7 @@ package push
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	"coppice.dev/coppice/internal/git/object"
@@ -138,7 +139,8 @@ func (pl *plan) append(n *node, at, entered line.Position, isTip bool) {
 		n.Covers = n.Covers.With(pl.line.ID, at)
 	}
 	n.Position, n.Needs = at, pl.line.Needs().With(pl.line.ID, at)
-	n.Landed, n.planned = pl.push.Landed[n.ID], true
+	// A root that is copied from another line still stands for what it did there.
+	n.Landed, n.planned = slices.Concat(n.Landed, pl.push.Landed[n.ID]), true
 	pl.roots = append(pl.roots, n)
 }
 
