@@ -22,16 +22,38 @@ Start with "coppice dev". The commands that administer a cluster read COPPICE_UR
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
-		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
-	})
+	root.SetFlagErrorFunc(pointToHelp)
 	root.AddCommand(
 		devCommand(), nodeCommand(), statusCommand(), recoverCommand(), fsckCommand(),
 		repoCommand(), importCommand(), policyCommand(), tokenCommand(), keyCommand(), trustCommand(),
 		refCommand(), explainCommand(), watchCommand(),
 		benchCommand(), versionCommand(),
 	)
+	explainArguments(root)
 	return root
+}
+
+// explainArguments has every command say what it takes, where cobra would only count what it got.
+func explainArguments(cmd *cobra.Command) {
+	if check := cmd.Args; check != nil {
+		cmd.Args = func(cmd *cobra.Command, args []string) error {
+			err := check(cmd, args)
+			if err != nil && !cmd.HasSubCommands() {
+				err = fmt.Errorf("usage: %s", cmd.UseLine())
+			}
+			return pointToHelp(cmd, err)
+		}
+	}
+	for _, child := range cmd.Commands() {
+		explainArguments(child)
+	}
+}
+
+func pointToHelp(cmd *cobra.Command, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
 }
 
 func main() {

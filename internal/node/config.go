@@ -165,6 +165,9 @@ func (c *Config) completeAddresses() error {
 	if err != nil {
 		return badKey("listen", "%w", err)
 	}
+	if _, _, err := net.SplitHostPort(c.SSH); c.SSH != "" && err != nil {
+		return badKey("ssh", "%w", err)
+	}
 	if c.Advertise == "" {
 		if isAnyHost(host) {
 			host, _ = os.Hostname()
@@ -203,10 +206,20 @@ func (c *Config) completeURL() error {
 		}
 		c.PublicURL = scheme + net.JoinHostPort(host, port)
 	}
-	if u, err := url.Parse(c.PublicURL); err != nil || u.Host == "" || u.User != nil {
+	if !isWebURL(c.PublicURL) {
 		return badKey("public-url", "it must look like https://git.example.com")
 	}
+	if c.PackURL != "" && !isWebURL(c.PackURL) {
+		return badKey("pack-url", "it must look like https://cdn.example.com")
+	}
 	return nil
+}
+
+// isWebURL reports whether clients could fetch from text with a path put after it.
+func isWebURL(text string) bool {
+	u, err := url.Parse(text)
+	return err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Host != "" && u.User == nil &&
+		!strings.ContainsAny(text, "?#")
 }
 
 func isAnyHost(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }

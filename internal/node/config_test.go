@@ -78,6 +78,10 @@ func TestABadConfigurationIsRefusedByItsKey(t *testing.T) {
 		"secret-file: /nowhere":             "secret-file",
 		"tls-cert: cert.pem":                "tls-cert",
 		"public-url: git.example.com":       "public-url",
+		"public-url: ssh://git.example.com": "public-url",
+		"pack-url: cdn.example.com":         "pack-url",
+		"pack-url: https://cdn/?key=1":      "pack-url",
+		"ssh: '2222'":                       "ssh",
 		"cache-memory: 0":                   "cache-memory",
 	} {
 		_, err := configure(t, "", file)
