@@ -92,7 +92,9 @@ paths:
     put:
       operationId: moveRef
       summary: Create or move a ref by compare-and-swap, to an object that the repository has (write)
-      description: The rules of a push apply. The answer is 409 if the ref is at neither the old tip nor the new.
+      description: >-
+        The rules of a push apply. The answer is 409 if the ref is at neither the old tip nor the new.
+        A commit that is put to refs/for/BRANCH goes through the landing queue, and the answer is the move of BRANCH.
       requestBody: { $ref: "#/components/requestBodies/Swap" }
       responses:
         "200": { $ref: "#/components/responses/Update" }

@@ -148,7 +148,8 @@ func (s *server) deleteRef(ctx context.Context, r request) (Update, error) {
 }
 
 func (s *server) swap(ctx context.Context, r request, u Update) (Update, error) {
-	return u, s.Gateway.Swap(ctx, r.Call, protocol.Update{Ref: u.Ref, Old: u.Old, New: u.New})
+	made, err := s.Gateway.Swap(ctx, r.Call, protocol.Update{Ref: u.Ref, Old: u.Old, New: u.New})
+	return Update{made.Ref, made.Old, made.New}, err
 }
 
 // restoreRef goes by the ref's holds, which are the truth, and not by its log, which is a hint.

@@ -37,14 +37,18 @@ type change struct {
 }
 
 // Swap moves a ref between objects that the repository has, as a push would and by the same rules.
-func (g *Gateway) Swap(ctx context.Context, c *Call, update protocol.Update) error {
+// It returns the move that was made, which for a change to the landing queue is that of its branch.
+func (g *Gateway) Swap(ctx context.Context, c *Call, update protocol.Update) (protocol.Update, error) {
 	t := turn{gateway: g, call: c}
 	defer t.end()
-	err := g.update(ctx, &t, change{updates: []protocol.Update{update}, exact: true})[0].Err
-	if reasonOf(err) == push.Stale {
-		return Problemf(http.StatusConflict, "%s is not where you expected; read it again", update.Ref)
+	result := g.update(ctx, &t, change{updates: []protocol.Update{update}, exact: true})[0]
+	if reasonOf(result.Err) == push.Stale {
+		return update, Problemf(http.StatusConflict, "%s is not where you expected; read it again", update.Ref)
 	}
-	return err
+	if branch, landing := land.Target(update.Ref); landing {
+		update = protocol.Update{Ref: branch, Old: result.Old, New: result.New}
+	}
+	return update, result.Err
 }
 
 // update applies the updates that the caller may make, and returns a result for every one, in order.
