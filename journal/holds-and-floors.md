@@ -35,8 +35,8 @@ without the ref's name, and the survey for orphans reads a whole shard anyway.
 
 A swap that timed out is sent again as it was, since it can apply only once. If that meets a conflict, the records
 that come back list their last eight moves. Ours among them means applied; the move that we built on, without ours,
-means lost. A creation that was beaten is the one case left unknown: its key may become absent again, and the first
-send may then still apply (`TestALostReplyIsSettledOrCalledUnknown`).
+means lost. We first left a creation that was beaten unknown, since its key may become absent again and the first
+send then apply. The fault checker met that in an ordinary resize, so the creation now bars itself by taking its line's hold.
 
 ## What we got wrong
 

@@ -54,14 +54,14 @@ func TestALostReplyIsSettledOrCalledUnknown(t *testing.T) {
 		others      []byte
 		want        error
 	}{
-		"applied":                       {1, 2, true, nil, nil},
-		"never arrived":                 {1, 2, false, nil, nil},
-		"applied, then overtaken":       {1, 2, true, []byte{3, 4}, nil},
-		"applied, then long overtaken":  {1, 2, true, []byte{3, 4, 5, 6, 7, 8, 9, 10, 11}, nil},
-		"beaten":                        {1, 2, false, []byte{3}, ledger.ErrMoved},
-		"created, then deleted":         {0, 2, true, []byte{0}, nil},
-		"deleted, then created":         {1, 0, true, []byte{3}, nil},
-		"creation beaten, may yet land": {0, 2, false, []byte{3}, refstore.ErrUnknown},
+		"applied":                      {1, 2, true, nil, nil},
+		"never arrived":                {1, 2, false, nil, nil},
+		"applied, then overtaken":      {1, 2, true, []byte{3, 4}, nil},
+		"applied, then long overtaken": {1, 2, true, []byte{3, 4, 5, 6, 7, 8, 9, 10, 11}, nil},
+		"beaten":                       {1, 2, false, []byte{3}, ledger.ErrMoved},
+		"created, then deleted":        {0, 2, true, []byte{0}, nil},
+		"deleted, then created":        {1, 0, true, []byte{3}, nil},
+		"creation beaten":              {0, 2, false, []byte{3}, ledger.ErrMoved},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := pushtest.NewCluster(t)
@@ -99,6 +99,23 @@ func TestAFloorThatRisesAfterALostSwapSettlesItUnlessItCouldHaveComeAndGone(t *t
 		if err := move(c.Gateway(lossy, c.Packs), nested, 1); !errors.Is(err, want) {
 			t.Errorf("with the floor at %+v got %v, want %v", floor, err, want)
 		}
+	}
+}
+
+func TestACreationThatWasRefusedCannotLandLate(t *testing.T) {
+	c := pushtest.NewCluster(t)
+	var late func() (refstore.Version, error)
+	lossy := &intercepted{c.Refs, topic, func(send func() (refstore.Version, error)) (refstore.Version, error) {
+		late = send
+		must(t, move(c, topic, 3))
+		return 0, refstore.ErrUnknown
+	}}
+	if err := move(c.Gateway(lossy, c.Packs), topic, 2); !errors.Is(err, ledger.ErrMoved) {
+		t.Fatal(err)
+	}
+	must(t, move(c, topic, 0))
+	if _, err := late(); err == nil || c.Record(topic).Exists() {
+		t.Error("the first send arrived after the name was free again, and was applied")
 	}
 }
 

@@ -16,9 +16,6 @@ import (
 const (
 	// maxAttempts bounds the transactions that one change may send.
 	maxAttempts = 32
-	// settleWithin bounds how long a move whose outcome is unknown tries to find out.
-	settleWithin  = 5 * time.Second
-	maxSettleRest = 50 * time.Millisecond
 )
 
 var (
@@ -71,7 +68,7 @@ func (l *Ledger) move(ctx context.Context, m Move) (*Record, error) {
 		if err != nil {
 			return nil, err
 		}
-		version, found, err := l.commit(ctx, txn, func(found []*Record) outcome { return m.outcome(op, found) })
+		version, found, err := l.commit(ctx, txn, m, op)
 		var fenced *refstore.FencedError
 		switch {
 		case err == nil && found != nil:
@@ -194,74 +191,6 @@ func asUnavailable(err error) error {
 		return fmt.Errorf("%w: %s", refstore.ErrUnavailable, err.Error())
 	}
 	return err
-}
-
-type outcome int
-
-const (
-	unknown outcome = iota
-	applied
-	lost
-)
-
-// outcome tells, from the records that a move's keys now have, what became of a transaction whose
-// reply was lost.
-func (m Move) outcome(op Op, found []*Record) outcome {
-	result := unknown
-	for _, r := range found {
-		switch {
-		case slices.Contains(r.Ops, op), !m.Tip.IsZero() && r.has(m.Line.Name) && !m.From.has(m.Line.Name):
-			return applied
-		case m.From.Exists() && slices.Contains(r.Ops, m.From.Ops[0]):
-			result = lost // every move since From is listed, and this is not among them
-		}
-	}
-	return result
-}
-
-// commit sends a transaction until its outcome is known. Sending it again is safe, as it can apply
-// only once. If its keys were not as expected it returns their records, with a nil error if judge
-// finds from them that an earlier send was applied.
-func (l *Ledger) commit(
-	ctx context.Context, txn refstore.Txn, judge func([]*Record) outcome,
-) (refstore.Version, []*Record, error) {
-	version, found, err := l.swap(ctx, txn)
-	if !errors.Is(err, refstore.ErrUnknown) {
-		return version, found, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, settleWithin)
-	defer cancel()
-	for rest := time.Millisecond; ctx.Err() == nil; rest = min(2*rest, maxSettleRest) {
-		if version, found, err = l.swap(ctx, txn); err == nil {
-			return version, nil, nil
-		}
-		fenced, isFenced := errors.AsType[*refstore.FencedError](err)
-		if isFenced && !couldRecur(txn, fenced.Floor) {
-			return 0, nil, err // its keys are as it expects, and the floor stops every send of it
-		}
-		if found != nil || isFenced {
-			break
-		}
-		time.Sleep(rest)
-	}
-	switch judge(found) {
-	case applied:
-		return 0, found, nil
-	case lost:
-		// Only a changed version of the first key rules out that an earlier send applies later.
-		if found[0].Version != txn.Steps[0].Expect {
-			return 0, found, err
-		}
-	case unknown:
-	}
-	return 0, nil, fmt.Errorf("%w: sent again: %s", refstore.ErrUnknown, err.Error())
-}
-
-// couldRecur reports whether a transaction's keys could be as it expects even though it was applied.
-// Only absence recurs, and a created line leaves a hold until the pack floor has passed its birth.
-func couldRecur(txn refstore.Txn, floor refstore.Fence) bool {
-	present := func(step refstore.Step) bool { return step.Expect != refstore.Absent }
-	return !slices.ContainsFunc(txn.Steps, present) && txn.Relies.Packs < floor.Packs
 }
 
 // swap sends a transaction once. On a conflict it returns the records that it met.

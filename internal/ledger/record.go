@@ -36,7 +36,8 @@ const (
 	Former
 	// Replaced keeps the packs that a rewrite took out of a line.
 	Replaced
-	// Writing keeps a pack that is taking long to write from being fenced.
+	// Writing keeps a pack that is taking long to write from being fenced. Under the key of a line that
+	// was never published, it keeps the line from being so.
 	Writing
 )
 

@@ -65,9 +65,12 @@ func (p pace) served(r *ledger.Record) bool {
 	return time.Since(r.Time) >= p.grace && (r.Line == nil || !r.Line.Shared())
 }
 
-// unrepeatable reports whether the floor has taken over a Former hold's job of stopping a late
-// duplicate of the transaction that created its line (I5).
+// unrepeatable reports whether the floor has taken over a hold's job of stopping a late send of the
+// transaction that creates a line (I5).
 func unrepeatable(r *ledger.Record, floor refstore.Fence) bool {
+	if r.Kind == ledger.Writing {
+		return !slices.ContainsFunc(r.Packs, func(at packstore.Location) bool { return at.Name.Epoch >= floor.Packs })
+	}
 	return r.Line == nil || r.Line.Born < floor.Packs
 }
 
