@@ -19,7 +19,9 @@ type mirror struct {
 	objects   synth.Objects
 	commits   []*trunkCommit // by first parents, from the oldest that was cloned
 	positions map[object.ID]int
-	checked   map[checkedPack]bool
+	// unpacking is held to decode a pack. Racing writers fetch the same commits, so most that wait
+	// for it then find their entries known.
+	unpacking sync.Mutex
 
 	messages map[string]int // how often each is on trunk
 	landed   []string       // the messages of the changes that were acknowledged, in order
@@ -31,16 +33,10 @@ type trunkCommit struct {
 	pack  func() *synth.Pack
 }
 
-// checkedPack names a fetch of trunk that was found good. Racing writers all get the same few.
-type checkedPack struct {
-	have          int
-	tip, checksum object.ID
-}
-
 func newMirror() *mirror {
 	return &mirror{
 		objects: synth.Objects{}, positions: map[object.ID]int{},
-		checked: map[checkedPack]bool{}, messages: map[string]int{},
+		messages: map[string]int{},
 	}
 }
 
@@ -117,13 +113,13 @@ func (m *mirror) beginRead(have int) func(remote.Fetched) (int, error) {
 
 // absorb checks that a pack holds all that lies between position have and its tip, and keeps it.
 func (m *mirror) absorb(got remote.Fetched, have int) error {
-	checksum, err := synth.Checksum(got.Pack)
-	key := checkedPack{have, got.Tip, checksum}
-	m.mu.RLock()
-	checked := m.checked[key]
-	m.mu.RUnlock()
-	if checked || err != nil {
-		return err
+	if m.recognises(got, have) {
+		return nil
+	}
+	m.unpacking.Lock()
+	defer m.unpacking.Unlock()
+	if m.recognises(got, have) {
+		return nil
 	}
 	objects, err := synth.Unpack(got.Pack, m.find)
 	if err != nil {
@@ -142,8 +138,21 @@ func (m *mirror) absorb(got remote.Fetched, have int) error {
 			}
 		}
 	}
-	m.checked[key] = true
 	return nil
+}
+
+// recognises reports whether a pack holds just what it should, in entries that were decoded before.
+func (m *mirror) recognises(got remote.Fetched, have int) bool {
+	var entries []synth.Entry
+	m.mu.RLock()
+	tip, known := m.positions[got.Tip]
+	for position := have + 1; known && position <= tip; position++ {
+		for _, id := range m.commits[position].added {
+			entries = append(entries, m.objects[id].Entry)
+		}
+	}
+	m.mu.RUnlock()
+	return known && !slices.Contains(entries, synth.Entry{}) && synth.Copies(got.Pack, entries)
 }
 
 // extend gives positions to a commit and those of its first parents that have none.

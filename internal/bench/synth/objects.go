@@ -16,6 +16,8 @@ import (
 type Object struct {
 	Type object.Type
 	Data []byte
+	// Entry is how it was last sent.
+	Entry Entry
 }
 
 // Finder looks up the objects of a clone.
@@ -55,12 +57,14 @@ func Unpack(pack []byte, find Finder) (Objects, error) {
 		return nil, errors.New("the pack holds an object twice")
 	}
 	objects := make(Objects, received.Len())
+	var entry bytes.Buffer
 	for e := range received.All() {
+		entry.Reset()
 		data, err := received.Content(ctx, e)
-		if err != nil {
+		if err = errors.Join(err, received.WriteEntry(&entry, e)); err != nil {
 			return nil, err
 		}
-		objects[e.ID] = Object{e.Type, data}
+		objects[e.ID] = Object{e.Type, data, newEntry(e.ID, entry.Bytes())}
 	}
 	return objects, nil
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha1"
 	"encoding/binary"
-	"errors"
 	"hash/crc32"
 	"slices"
 	"strconv"
@@ -91,8 +90,11 @@ func (p *Pack) add(it item) {
 	default:
 		p.data = packfile.AppendWhole(p.data, it.kind, it.data)
 	}
-	entry := p.data[start:]
-	p.Entries = append(p.Entries, Entry{it.id, uint32(len(entry)), tail(entry), crc32.ChecksumIEEE(entry)})
+	p.Entries = append(p.Entries, newEntry(it.id, p.data[start:]))
+}
+
+func newEntry(id object.ID, sent []byte) Entry {
+	return Entry{id, uint32(len(sent)), tail(sent), crc32.ChecksumIEEE(sent)}
 }
 
 func tail(entry []byte) uint32 { return binary.BigEndian.Uint32(entry[len(entry)-4:]) }
@@ -122,24 +124,15 @@ func Repack(find Finder, ids []object.ID) *Pack {
 	return &p
 }
 
-// Checksum returns the checksum that ends a pack, if it is right.
-func Checksum(pack []byte) (object.ID, error) {
-	if end := len(pack) - object.IDBytes; end >= packHeaderBytes {
-		if sum := sha1.Sum(pack[:end]); bytes.Equal(sum[:], pack[end:]) {
-			return sum, nil
-		}
-	}
-	return object.ID{}, errors.New("the pack's checksum is wrong")
-}
-
 // Copies reports whether a pack is sound and holds just these entries, in any order, byte for byte as
 // they were sent. That proves its contents without inflating anything.
 func Copies(pack []byte, entries []Entry) bool {
 	header := binary.BigEndian.AppendUint32([]byte("PACK\x00\x00\x00\x02"), uint32(len(entries)))
-	if _, err := Checksum(pack); err != nil || !bytes.HasPrefix(pack, header) {
+	end := len(pack) - sha1.Size
+	if end < len(header) || !bytes.HasPrefix(pack, header) || sha1.Sum(pack[:end]) != [sha1.Size]byte(pack[end:]) {
 		return false
 	}
-	rest, unseen := pack[packHeaderBytes:len(pack)-object.IDBytes], slices.Clone(entries)
+	rest, unseen := pack[len(header):end], slices.Clone(entries)
 	for len(unseen) > 0 {
 		i := slices.IndexFunc(unseen, func(e Entry) bool {
 			return int(e.size) <= len(rest) && tail(rest[:e.size]) == e.tail &&
@@ -148,7 +141,8 @@ func Copies(pack []byte, entries []Entry) bool {
 		if i < 0 {
 			return false
 		}
-		rest, unseen = rest[unseen[i].size:], slices.Delete(unseen, i, i+1)
+		rest, unseen[i] = rest[unseen[i].size:], unseen[0]
+		unseen = unseen[1:]
 	}
 	return len(rest) == 0
 }
