@@ -72,9 +72,20 @@ func (v *Views) Pin(c Caller, refs []string) bool {
 	return crowded
 }
 
-// Moved learns of updates that were made. It costs nothing unless they concern refs that everyone
-// is shown.
+// Moved learns of updates that the caller pushed. It costs nothing unless they concern refs that
+// everyone is shown.
 func (v *Views) Moved(ctx context.Context, c Caller, updates []protocol.Update) {
+	v.Rebased(ctx, c, updates)
+	for _, u := range updates {
+		if u.Ref == c.Repo.Trunk && !u.New.IsZero() {
+			v.pushedTrunk(ctx, c, u.New)
+		}
+	}
+}
+
+// Rebased is Moved for commits that the server made. The caller does not own those, and they must
+// not push the commits that it does own out of its view.
+func (v *Views) Rebased(ctx context.Context, c Caller, updates []protocol.Update) {
 	s, now := v.stateOf(c.Repo), time.Now()
 	for _, r := range [...]*roster{&s.recentTags, &s.shared} {
 		var hints []hint.Hint
@@ -93,10 +104,5 @@ func (v *Views) Moved(ctx context.Context, c Caller, updates []protocol.Update) 
 		}
 		cancel()
 		r.current.expire()
-	}
-	for _, u := range updates {
-		if u.Ref == s.Trunk && !u.New.IsZero() {
-			v.pushedTrunk(ctx, c, u.New)
-		}
 	}
 }
