@@ -19,8 +19,6 @@ const (
 	// heapPercent of the machine's memory is where the collector starts to work harder. The rest is
 	// for the databases, which are mapped, and the kernel's cache.
 	heapPercent = 70
-	// maxHugeBytes of the heap may be in huge pages.
-	maxHugeBytes = 4 << 30
 )
 
 var ballast []byte
@@ -48,7 +46,6 @@ func SetUpProcess(cfg *Config) {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		ballast = make([]byte, ballastBytes)
 		if memory := memoryBytes(); memory > 0 {
-			askForHugePages(min(memory/2, maxHugeBytes))
 			debug.SetMemoryLimit(memory/100*heapPercent + int64(len(ballast)))
 		}
 	}
