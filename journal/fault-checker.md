@@ -1,0 +1,42 @@
+# Making the fault checker able to fail, and able to finish
+
+Figures are from a busy 32-core machine, or from virtual machines of 4 and 8 cores.
+
+## Faults that catch a broken build
+
+The first guess was that cutting a node off and then wiping it would catch a build that acknowledges a pack
+once one node has it. It did not: a pack's copies and its swap travel the same links, so whatever lets the swap
+through lets the copies through. They have to be parted by something that only packs mind. `starve` leaves a
+majority too little room for packs but enough for records, and caught that build in its first 14 s.
+
+A single long pause did not catch the build without the fence either. The pause must fall between a push's pack
+and its swap, and the ref must not move meanwhile, or the swap is simply stale. So a tenth of pushes create a
+branch that no one else touches, and `stutter` freezes one node many times. On 9 nodes with a grace of 200 ms,
+that build lost one pack in 14,095 pushes; the real one lost none in 20,902.
+
+## Keeping Porcupine's search small
+
+An outage makes hundreds of reads of a hot ref overlap. Porcupine tries operations in the order they began, so it
+often places a write too early, and then tries every subset of those reads before it takes that back.
+
+| Tried | Result |
+|---|---|
+| Unknown writes may only take effect, or wait for the end | enough for short runs; two refs of a 64,197-operation run were undecided after 2 minutes |
+| Also drop reads that a shorter read implies, and unknown writes that left no trace (6e82724) | that run took 0.8 s, but one of 170,031 operations reached 13 GB |
+| In place of dropping, have the model refuse any step while a read could go first | that one takes 1.7 s, and a run of 2.6 million operations is judged too |
+
+The last is kept. It leaves out no order that matters: an operation that changes nothing and can go now can be
+moved to the front of any order that works. An undecided search counts as a violation.
+
+## Who is calling
+
+On loopback every node has the same address, and traffic between nodes is encrypted, so a proxy cannot see whose
+connection it carries. Network namespaces would tell, but need root. The rig looks the socket up in `/proc`
+instead. Proxies also allow faults that packet filters do not: replies lost while requests arrive, and requests
+that arrive long after their sender gave up.
+
+## Wrong guesses about the load
+
+With 200 user names at 1,500 pushes a second, every view holds its full 128 refs and every advertisement reads
+them all: 26% of a node's CPU went to serving those reads, and nine machines took 800 pushes a second. With
+45,000 names the same machines took 1,060 through much the same faults, so runs on separate machines use that.
