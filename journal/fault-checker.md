@@ -37,6 +37,6 @@ that arrive long after their sender gave up.
 
 ## Wrong guesses about the load
 
-With 200 user names at 1,500 pushes a second, every view holds its full 128 refs and every advertisement reads
-them all: 26% of a node's CPU went to serving those reads, and nine machines took 800 pushes a second. With
-45,000 names the same machines took 1,060 through much the same faults, so runs on separate machines use that.
+With 200 user names at over 1,000 pushes a second, views fill up and every advertisement reads all their refs: in a
+profile of one of three nodes, 26% of the CPU went to serving reads of records. Nine machines took 800 pushes a
+second. With 45,000 names, and a somewhat newer build, they took 1,060, so runs on separate machines use that.
