@@ -49,7 +49,9 @@ async function showActivity() {
   if (samples.push(now) > CHART_POINTS) samples.shift();
   show("rates", ...chart(samples, { pushes: "pushes", fetches: "fetches", refused: "refused" }));
   show("waits", ...chart(samples, { p50: "push_p50", p99: "push_p99" }));
-  show("queue", `${number(now.queued)} waiting, ${number(now.landings * 60)} landing a minute`);
+  // Most single seconds have no landing in them.
+  const landings = samples.reduce((sum, sample) => sum + sample.landings, 0) / samples.length;
+  show("queue", `${number(now.queued)} waiting, ${number(landings * 60)} landing a minute`);
   show("hot", table(["Ref", "Tries/s", "Moves/s"],
     now.hot_refs.map((hot) => [link(hot.repo, hot.ref), number(hot.attempts), number(hot.moves)]), "No one is pushing."));
 }
