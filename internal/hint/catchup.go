@@ -18,9 +18,11 @@ const (
 	checkEvery = 250 * time.Millisecond
 	// compareEvery is how often it does so without one.
 	compareEvery = time.Hour
-	// After a round a node rests restFactor times as long as it worked, up to maxRest.
-	restFactor = 10
-	maxRest    = time.Minute
+	// After a round a node rests restFactor times as long as it took, up to a limit. A round may be long
+	// only because it waited for others, so the limit starts at firstRest, and doubles up to maxRest
+	// for as long as each round leaves work for the next.
+	restFactor         = 10
+	firstRest, maxRest = 500 * time.Millisecond, time.Minute
 
 	shelvesPerCall = 256
 )
@@ -30,7 +32,7 @@ func (s *Server) keepCurrent(ctx context.Context) {
 	var last *placement
 	var compared time.Time
 	var behind bool
-	for rest := time.Duration(0); pause(ctx, rest); {
+	for rest, limit := time.Duration(0), firstRest; pause(ctx, rest); {
 		start, p := time.Now(), s.peers.placer.current()
 		missed := s.missed.Load()
 		for i := range shelf(shelves) {
@@ -45,13 +47,18 @@ func (s *Server) keepCurrent(ctx context.Context) {
 		if routine {
 			compared = start
 		}
-		if routine || missed || behind || p != last {
+		fetch := routine || missed || behind || p != last
+		if fetch {
 			behind = !s.catchUp(ctx, p, routine)
 		}
-		if (s.strays.Swap(false) || p != last) && !s.handOver(ctx, p) {
+		strays := s.strays.Swap(false) || p != last
+		if strays && !s.handOver(ctx, p) {
 			s.strays.Store(true)
 		}
-		last, rest = p, min(checkEvery+restFactor*time.Since(start), maxRest)
+		last, rest = p, min(checkEvery+restFactor*time.Since(start), limit)
+		if limit = min(2*limit, maxRest); !fetch && !strays {
+			limit = firstRest
+		}
 	}
 }
 
