@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"syscall"
 
@@ -34,6 +35,17 @@ func (d *Disk) put(name packstore.Name, size int64, sealed []byte) error {
 	return nil
 }
 
+// replace is put for a small pack whose copy is damaged.
+func (d *Disk) replace(name packstore.Name, size int64, sealed []byte) error {
+	d.changing.Lock()
+	defer d.changing.Unlock()
+	err := d.put(name, size, sealed)
+	if err == nil {
+		d.account(-1, -size)
+	}
+	return err
+}
+
 // read returns sealed blocks that it has checked. The reader knows the pack's size, and so where it
 // would be, which spares a look at the index.
 func (d *Disk) read(want Copy, first int64, count int) ([]byte, error) {
@@ -47,13 +59,29 @@ func (d *Disk) read(want Copy, first int64, count int) ([]byte, error) {
 	} else if c.Size != want.Size {
 		return nil, fmt.Errorf("%s has %d bytes, and not %d", c.Name, c.Size, want.Size)
 	}
-	if sealed, err = d.readBytes(want, first, count); err == nil || !isDamage(err) {
-		return sealed, err
+	return d.readOrMark(want, first, count)
+}
+
+// readOrMark reads once more, and records that the copy needs repair if that fails too. It holds off
+// repairs meanwhile, or the mark could land on the sound copy that has replaced the one it read.
+func (d *Disk) readOrMark(want Copy, first int64, count int) ([]byte, error) {
+	d.changing.Lock()
+	defer d.changing.Unlock()
+	sealed, cause := d.readBytes(want, first, count)
+	if cause == nil || !isDamage(cause) {
+		return sealed, cause
 	}
-	if !d.markDamaged(want.Name, err) {
-		return nil, fmt.Errorf("%s: %w", want.Name, packstore.ErrGone)
+	c, err := d.stat(want.Name)
+	if errors.Is(err, packstore.ErrGone) {
+		return nil, err
 	}
-	return nil, fmt.Errorf("%w: %w", packstore.ErrDamaged, err)
+	if err == nil && !c.Damaged {
+		c.Damaged = true
+		damagedCopies.Inc()
+		slog.Warn("found a damaged copy of a pack; it will be repaired from another",
+			"pack", c.Name, "error", errors.Join(cause, d.db.Set(indexKey(c.Name), c.entry(), pebble.Sync)))
+	}
+	return nil, fmt.Errorf("%w: %w", packstore.ErrDamaged, cause)
 }
 
 func isDamage(err error) bool {

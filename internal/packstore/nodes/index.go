@@ -154,17 +154,3 @@ func (d *Disk) remove(c Copy) error {
 	d.account(-1, -c.Size)
 	return nil
 }
-
-// markDamaged records that a copy needs repair, and reports whether there is still such a copy.
-func (d *Disk) markDamaged(name packstore.Name, cause error) bool {
-	d.changing.Lock()
-	defer d.changing.Unlock()
-	c, err := d.stat(name)
-	if err == nil && !c.Damaged {
-		c.Damaged = true
-		damagedCopies.Inc()
-		slog.Warn("found a damaged copy of a pack; it will be repaired from another",
-			"pack", name, "error", errors.Join(cause, d.db.Set(indexKey(name), c.entry(), pebble.Sync)))
-	}
-	return !errors.Is(err, packstore.ErrGone)
-}

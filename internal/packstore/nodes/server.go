@@ -162,10 +162,10 @@ func (s server) copy(ctx context.Context, at packstore.Location) error {
 	if err != nil {
 		return err
 	}
-	if err = s.disk.put(at.Name, at.Size, sealed); err == nil && errors.Is(held, packstore.ErrDamaged) {
-		s.disk.account(-1, -at.Size)
+	if errors.Is(held, packstore.ErrDamaged) {
+		return s.disk.replace(at.Name, at.Size, sealed)
 	}
-	return err
+	return s.disk.put(at.Name, at.Size, sealed)
 }
 
 func (s server) copyLarge(ctx context.Context, at packstore.Location) error {
