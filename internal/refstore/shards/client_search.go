@@ -16,6 +16,8 @@ const (
 	leaderGrace = 50 * time.Millisecond
 	// followerDelay is how long a stalled call stays with the leader when a follower could take it.
 	followerDelay = 400 * time.Millisecond
+	// lifeTimeout is how long a member that was replaced has to show that it still runs.
+	lifeTimeout = 250 * time.Millisecond
 )
 
 // locate returns the address of a member that can answer, and waits for one if none is known.
@@ -60,6 +62,19 @@ func (s *shard) awaitTakeover(ctx context.Context, addr string) bool {
 		}
 	}
 	return false
+}
+
+// outwait returns once the member at addr has stopped answering, or ctx ends. One that has lost the lead
+// but still runs is about to learn what became of its swaps, and nobody else can always tell.
+func (s *shard) outwait(ctx context.Context, addr string) {
+	for {
+		brief, cancel := context.WithTimeout(ctx, lifeTimeout)
+		_, _, err := s.send(brief, addr, methodWitness, nil)
+		cancel()
+		if err != nil || !sleep(ctx, lifeTimeout) {
+			return
+		}
+	}
 }
 
 // seekLeader looks for a better target in the background.

@@ -75,9 +75,13 @@ func (s *shard) try(ctx context.Context, addr string, m method, body []byte) (*w
 	attempt, abandon := context.WithCancel(ctx)
 	defer abandon()
 	defer time.AfterFunc(m.poll+stallDelay, func() {
-		if s.awaitTakeover(attempt, addr) {
-			abandon()
+		if !s.awaitTakeover(attempt, addr) {
+			return
 		}
+		if m.once {
+			s.outwait(attempt, addr)
+		}
+		abandon()
 	}).Stop()
 	in, leads, err := s.send(attempt, addr, m, body)
 	switch {

@@ -19,11 +19,13 @@ type method struct {
 	witnessed bool
 	// poll is how long a healthy member may hold the call back.
 	poll time.Duration
+	// once calls are not repeated, so to abandon one is to make its outcome unknown.
+	once bool
 }
 
 var (
 	methodRead    = method{name: "refs.read", witnessed: true}
-	methodSwap    = method{name: "refs.swap"}
+	methodSwap    = method{name: "refs.swap", once: true}
 	methodMirror  = method{name: "refs.mirror", witnessed: true}
 	methodWitness = method{name: "refs.witness"}
 	methodScan    = method{name: "refs.scan", bulk: true}

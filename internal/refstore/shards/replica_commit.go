@@ -25,6 +25,8 @@ const (
 	maxShardWriters = 4096
 	// commitTimeout is how long a log entry may take before its outcome is called unknown.
 	commitTimeout = 3 * time.Second
+	// answerGrace lets the answer to an entry that has been applied reach its proposer.
+	answerGrace = 50 * time.Millisecond
 )
 
 // plan is a swap on its way to the log.
@@ -77,8 +79,9 @@ func (r *replica) propose(txn *pb.TxnRequest) (*pb.TxnResponse, error) {
 	if reign == nil || (*reign).Err() != nil || r.etcd.Lead() == raft.None {
 		return nil, fmt.Errorf("%w: it knows no leader", errNotNow)
 	}
-	ctx, cancel := context.WithTimeout(*reign, commitTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), commitTimeout)
 	defer cancel()
+	defer context.AfterFunc(*reign, func() { r.awaitInherited(ctx); cancel() })()
 	done, err := r.etcd.Txn(ctx, txn)
 	switch {
 	case errors.Is(err, raft.ErrProposalDropped):
@@ -89,6 +92,15 @@ func (r *replica) propose(txn *pb.TxnRequest) (*pb.TxnResponse, error) {
 		return nil, fmt.Errorf("%w: %w", refstore.ErrUnknown, err)
 	}
 	return done, nil
+}
+
+// awaitInherited waits, after a reign, for the next leader to commit the entries that it inherited. After
+// a hand-over those are all that were in the log. They come before any read of its own, so a proposal
+// that has not been answered by the end of one is most likely lost.
+func (r *replica) awaitInherited(ctx context.Context) {
+	if r.readIndex(ctx) == nil {
+		sleep(ctx, answerGrace)
+	}
 }
 
 // errOvertaken means that a write of the shard's own lost a race, and wrote nothing.
