@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"time"
 )
@@ -32,32 +33,61 @@ func (m *Member) giveWayIfSlow(ctx context.Context, e *engine) {
 	}
 }
 
-// outpaced reports whether this member is slow, and a quorum without it is quick.
+// outpaced reports whether this member's links are slow, and a quorum without it is quick. It measures
+// itself both before and after the others, or a busy spell that ended in between would look like that.
 func (m *Member) outpaced(ctx context.Context, e *engine) bool {
-	own := reachTimeout
+	before, slow := m.slowness(ctx)
+	if !slow {
+		return false
+	}
+	theirs, quick := m.quickOther(ctx, e, before/slowFactor)
+	if !quick {
+		return false
+	}
+	after, slow := m.slowness(ctx)
+	return slow && theirs < after/slowFactor
+}
+
+// slowness returns this member's best reach of several, and whether its links are to blame for a slow
+// one. They are not if it is short of CPU: that load would follow the lead, and an election add to it.
+func (m *Member) slowness(ctx context.Context) (best time.Duration, slow bool) {
+	best = reachTimeout
+	var waitForCPU time.Duration
 	for range slowStrikes {
 		took, _ := m.reach(ctx, 0)
-		if own = min(own, took); own < slowReach {
-			return false
+		if best = min(best, took); best < slowReach {
+			return best, false
 		}
+		yielded := time.Now()
+		runtime.Gosched()
+		waitForCPU = max(waitForCPU, time.Since(yielded))
 	}
+	return best, waitForCPU < best/slowFactor
+}
+
+// quickOther returns the reach, without this member, of the first other voter whose reach is below limit.
+func (m *Member) quickOther(ctx context.Context, e *engine, limit time.Duration) (_ time.Duration, found bool) {
 	// The answers come over the slow links too.
 	ctx, cancel := context.WithTimeout(ctx, lastChanceTimeout)
 	defer cancel()
-	self, voters := uint64(e.MemberID()), e.seats().Voters()
-	quick := make(chan bool, len(voters))
-	for _, seat := range voters {
+	self := uint64(e.MemberID())
+	others := slices.DeleteFunc(e.seats().Voters(), func(seat Seat) bool { return seat.ID == self })
+	reaches := make(chan time.Duration, len(others))
+	for _, seat := range others {
 		go func() {
 			theirs, err := ask[time.Duration](ctx, m.host.client, seat.Addr, m.group, methodReach, self)
-			quick <- err == nil && seat.ID != self && theirs < own/slowFactor
+			if err != nil {
+				theirs = reachTimeout
+			}
+			reaches <- theirs
 		}()
 	}
-	for range voters {
-		if <-quick {
-			return true
+	for range others {
+		if theirs := <-reaches; theirs < limit {
+			return theirs, true
 		}
 	}
-	return false
+	return 0, false
 }
 
 // reach is how long this member takes to hear from a quorum that serves, not counting one seat.
