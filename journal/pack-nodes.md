@@ -77,3 +77,15 @@ A bit flipped in our own `FORMAT` file looked like a newer version and kept the 
 A write used to try a stand-in after 150 ms, and a read made do with the first answer after 100 ms. On a busy machine
 a read could then miss a hint whose write had been acknowledged, with no node down. Both now give up early only on a
 node that has stopped answering pings, and wait two seconds for one that is merely slow.
+
+After each round of catching up, a node rested ten times as long as the round took, up to a minute. But a round is
+mostly waiting: on a busy machine one took 13 s, and the node then ignored for a minute that it had missed hints.
+Eight copies of `TestStandInsServeDeadOwnersAndHandBack` (`-race`, sharing four cores) failed 7 times. The longest
+rest now starts at half a second and doubles only while work keeps coming, and all eight passed, in 6 to 17 s.
+
+## A repaired copy marked as damaged
+
+A read that failed on a damaged copy marked it only afterwards, by which time repair could have replaced it. The
+sound copy then counted as damaged until it was repaired again, and blob files were not rewritten meanwhile. Forty
+copies of `TestSpaceComesBackFromABlobFileWithADamagedPackInIt` on four cores showed it in 8 runs of 120. The last
+read, the mark and the replacement now share a lock.

@@ -17,6 +17,7 @@ func TestASwapStaysWithAReplacedMemberThatStillAnswers(t *testing.T) {
 	r := newRig(t, 1, 1, 1)
 	f := r.fixture()
 	s, asked := f.Store.(*Client).shard(1), make(chan struct{}, 1)
+	s.target, s.targetLeads = "a new leader", true
 	r.meddleWith(func(ctx context.Context, m rpc.Method, send sender) ([]byte, error) {
 		reply, err := send(t.Context())
 		switch m {
@@ -26,9 +27,6 @@ func TestASwapStaysWithAReplacedMemberThatStillAnswers(t *testing.T) {
 			default:
 			}
 		case methodSwap.name:
-			s.mu.Lock()
-			s.target, s.targetLeads = "a new leader", true
-			s.mu.Unlock()
 			for range 2 {
 				select {
 				case <-asked:
@@ -40,7 +38,7 @@ func TestASwapStaysWithAReplacedMemberThatStillAnswers(t *testing.T) {
 		return reply, err
 	})
 	txn := refstore.Txn{Steps: []refstore.Step{{Key: f.Key("x"), Put: []byte("x")}}}
-	if _, err := f.Store.Swap(t.Context(), txn); err != nil {
+	if _, err := s.try(t.Context(), r.groups[1].Nodes[0].Addr, methodSwap, encodeTxn(txn)); err != nil {
 		t.Error(err)
 	}
 }
