@@ -83,6 +83,9 @@ func (r *run) remove(n *rig.Node, meanwhile func() error) error {
 		})
 	}
 	r.load.SetNodes(urls(staying))
+	if words := n.LastWords(); n.Died() && n.Failed() && !r.excused[n] {
+		r.log.Violation("alive", "%s failed while it was being removed: %s", n, words)
+	}
 	n.Terminate(r.Patience)
 	r.cluster.Drop(n)
 	return r.broke("recovery", err)

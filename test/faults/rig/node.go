@@ -22,7 +22,8 @@ type Node struct {
 	advertised   string
 	peers        []string
 	command, env []string
-	pid          atomic.Int64  // zero while it is down
+	pid          atomic.Int64 // zero while it is down
+	failed       atomic.Bool
 	exited       chan struct{} // nil once it was ended on purpose
 }
 
@@ -53,7 +54,7 @@ func (n *Node) Start() error {
 	n.pid.Store(int64(cmd.Process.Pid))
 	n.exited = exited
 	go func() {
-		_ = cmd.Wait() // being killed is the usual end
+		n.failed.Store(cmd.Wait() != nil)
 		n.pid.Store(0)
 		close(exited)
 	}()
@@ -65,6 +66,9 @@ func (n *Node) Running() bool { return n.pid.Load() != 0 }
 
 // Died reports whether the process has ended though no one ended it.
 func (n *Node) Died() bool { return n.exited != nil && !n.Running() }
+
+// Failed reports whether the process last ended with an error.
+func (n *Node) Failed() bool { return n.failed.Load() }
 
 func (n *Node) signal(signal syscall.Signal) {
 	if pid := n.pid.Load(); pid != 0 {
