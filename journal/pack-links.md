@@ -7,9 +7,9 @@ need stored packs that repeat the bases of their deltas. Git also fetches links 
 more of them are no faster. The prefix ends at the last pack that is at least a 32nd of it, as later ones are merged too
 often to be worth caching. Git indexes the inline pack first, so that is sent without deltas against the link.
 
-**Why not the bucket's own signed URLs.** A stored pack is not a Git pack: it has no header or checksum, and has an index.
-Linking to the bucket would mean keeping a second copy of history, and reclaiming it. A gateway instead puts the bytes
-together for any range, and a CDN in front of it holds the copy.
+**Why gateways first.** A stored pack is not a Git pack: it has no header or checksum, and has an index. So a link to the
+bucket needs a second copy of history there, which is made only where a `Mirror` is set. Otherwise, and until that copy is
+ready, a gateway puts the bytes together for any range, and a CDN in front of it holds the copy.
 
 **What the link names.** The stored packs, not positions, because compression changes the bytes of a position. So a link
 works on any gateway, with no record read, until its packs are reclaimed. Links made in the same hour are identical.
