@@ -29,8 +29,9 @@ import (
 const (
 	objectCacheBytes = 128 << 20
 	refsPerPage      = 1024
-	refsAtOnce       = 16
 	progressEvery    = time.Second
+	// A ref's check is mostly a few waits in a row, which are long on a busy cluster.
+	refsAtOnce = 128
 )
 
 // Disks checks the copies that pack nodes hold. *nodes.Client is one.
