@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/test/faults/record"
@@ -45,6 +46,11 @@ type commit struct {
 	depth        int
 	change       string
 	adds         []addition
+
+	// dropped says that someone has tried to delete or force the ref that the commit was made for, so
+	// that the server may rightly have lost it.
+	madeFor atomic.Pointer[string]
+	dropped atomic.Bool
 }
 
 // addition is an object that a commit adds, with the one that its parent has at the same path.

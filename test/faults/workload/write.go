@@ -51,8 +51,25 @@ func drawMishap() mishap {
 	return none
 }
 
+// mark notes which commits a write brings to its ref, and which of the ref's own it would drop.
+func (w write) mark() {
+	for c := w.new; c != nil && c != w.base; c = c.parent {
+		c.madeFor.Store(&w.ref)
+	}
+	for c := w.old; c != nil && (w.new == nil || !w.new.reaches(c)); c = c.parent {
+		ref := c.madeFor.Load()
+		if ref == nil || *ref == record.Trunk {
+			break
+		}
+		if *ref == w.ref {
+			c.dropped.Store(true)
+		}
+	}
+}
+
 // op starts the record of a write.
 func (w write) op(c client) *record.Op {
+	w.mark()
 	op := c.begin(record.Push, w.ref)
 	op.Old, op.New = w.old.ID(), w.new.ID()
 	if w.ref == queue {
@@ -98,9 +115,8 @@ func (c client) send(ctx context.Context, w write) *record.Op {
 	if w.mishap == cutShort && op.Outcome != record.OK && op.Outcome != record.Stale {
 		op.Outcome = record.Refused // whatever was heard, half a pack can move nothing
 	}
-	if op.Outcome == record.Failed && saysLacking.MatchString(err.Error()) && w.base != nil &&
-		!c.trunk.Load().reaches(w.base) {
-		op.Outcome = record.Refused // it builds on a branch, which may be gone
+	if op.Outcome == record.Failed && saysLacking.MatchString(err.Error()) && w.base != nil && w.base.dropped.Load() {
+		op.Outcome = record.Refused
 	}
 	c.end(op, err)
 	return op
