@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/quorum"
 )
 
 // markDead marks the nodes that have been silent for too long, and clears the mark of any that is
@@ -65,10 +66,27 @@ func (c *controller) release(ctx context.Context) error {
 				continue
 			}
 		}
+		if groups := c.mayNeed(ctx, node); len(groups) > 0 {
+			slog.Info("a leaving node waits for groups that may need its vote", "node", node.Name, "groups", groups)
+			continue
+		}
 		slog.Info("a node has left", "node", node.Name)
 		if err := c.Update(ctx, func(s *cluster.State) error { delete(s.Nodes, node.ID); return nil }); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// mayNeed names the groups that are not known to be rid of a node. The State has only their plans, and
+// a group with no leader waits for every voter that it really has (I8).
+func (c *controller) mayNeed(ctx context.Context, node cluster.Node) []string {
+	groups := groupsOf(c.State())
+	names := make([]string, len(groups))
+	forEach(groups, func(i int, g quorum.Group) {
+		if !c.survey(ctx, g).Excludes(node.Addr) {
+			names[i] = quorum.Name(g)
+		}
+	})
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
 }

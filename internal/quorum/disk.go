@@ -56,18 +56,36 @@ func inspect(dir string) (p Progress, err error) {
 			p, err = Progress{}, fmt.Errorf("%v", cause)
 		}
 	}()
-	if err := errors.Join(p.readLog(dir), p.readDatabase(dir)); err != nil {
+	if err := errors.Join(finishCopy(dir), p.readLog(dir), p.readDatabase(dir)); err != nil {
 		return Progress{}, err
 	}
 	switch {
 	case p.LastIndex == 0:
 		return Progress{}, nil
+	case p.Applied > 0 && len(p.Seats) == 0:
+		// Raft would start with no voters, and end the process at the next change of membership.
+		return Progress{}, errors.New("the database has applied entries, but names no members")
 	case p.Applied > p.LastIndex:
 		// etcd applies an entry that others have committed without waiting to log it, so a crash
 		// can do this. The entries are safe in the database, and etcd skips them when they return.
 		p.Applied = p.LastIndex
 	}
 	return p, nil
+}
+
+// finishCopy puts in place a copy from the leader that the log has accepted. etcd renames it over the
+// database without syncing the folder, and stamps the old database with the copy's index as it closes
+// it. So a power loss can bring back the old one, which etcd would take to be up to date.
+func finishCopy(dir string) error {
+	snapshot, err := lastSnapshot(dir)
+	if err != nil {
+		return fmt.Errorf("finding the last copy: %w", err)
+	}
+	received := filepath.Join(datadir.ToSnapDir(dir), fmt.Sprintf("%016x.snap.db", snapshot.GetIndex()))
+	if err := os.Rename(received, datadir.ToBackendFileName(dir)); !errors.Is(err, os.ErrNotExist) {
+		return cmp.Or(err, syncFolders(datadir.ToSnapDir(dir)))
+	}
+	return nil
 }
 
 func lastSnapshot(dir string) (*walpb.Snapshot, error) {

@@ -152,6 +152,13 @@ func (s Survey) Settled(plan Plan) bool {
 	})
 }
 
+// Excludes reports whether the group has a leader, and that leader has no seat for the node at addr.
+func (s Survey) Excludes(addr string) bool {
+	leader := s.Leader()
+	_, seated := s[leader].Seats.at(addr)
+	return leader != "" && !seated
+}
+
 // Holds reports whether the member in a seat answered, and has a log that belongs to that seat.
 func (s Survey) Holds(seat Seat) bool { return s[seat.Addr].Seat == seat.ID }
 

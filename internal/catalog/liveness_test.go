@@ -1,0 +1,49 @@
+package catalog
+
+import (
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/quorum/quorumtest"
+)
+
+// condemn marks a node as leaving and dead, in one change with another edit.
+func (n *testNode) condemn(name string, edit func(*cluster.State)) {
+	must(0, n.Update(n.t.Context(), func(s *cluster.State) error {
+		node, _ := nodeNamed(s, name)
+		node.Leaving, node.Dead = true, true
+		s.Nodes[node.ID] = node
+		edit(s)
+		return nil
+	}))
+}
+
+// releases runs that step of the controller, and reports whether the node is then forgotten.
+func (n *testNode) releases(name string) bool {
+	err := (&controller{Agent: n.Agent}).release(n.t.Context())
+	_, known := nodeNamed(n.State(), name)
+	return err == nil && !known
+}
+
+func TestALeavingNodeIsKeptWhileItHasASeat(t *testing.T) {
+	nodes := startCluster(t, 4)
+	n, successor := nodes[1], nodes[3]
+	successor.stop()
+	n.condemn("n0", func(s *cluster.State) { s.Root = []string{successor.addr, nodes[1].addr, nodes[2].addr} })
+	if n.releases("n0") {
+		t.Fatal("it was forgotten while it still had a vote")
+	}
+	successor.start()
+	quorumtest.Await(t, "the node to be forgotten", func() bool { return n.releases("n0") })
+}
+
+func TestALeavingNodeIsKeptWhileAGroupHasNoLeader(t *testing.T) {
+	n := startCluster(t, 4)[0]
+	n.condemn("n3", func(s *cluster.State) {
+		self, _ := nodeNamed(s, n.name)
+		s.Shards[1] = cluster.Shard{ID: 1, Members: []cluster.NodeID{self.ID}, Founded: true}
+	})
+	if n.releases("n3") {
+		t.Fatal("it was forgotten while a shard could not say who its members are")
+	}
+}
