@@ -33,6 +33,8 @@ type Move struct {
 	// Tip is zero to delete the ref.
 	Tip, Peeled object.ID
 	Pusher      string
+	// Forced says that Tip does not descend from the tip that it replaces. Only the ref's log cares.
+	Forced bool
 	// Line is From's line or a new one, with the bases that Tip needs, and without Draft's pack.
 	Line *line.Line
 	// Draft, if not nil, is a committed pack of Positions positions to append to Line.

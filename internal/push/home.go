@@ -158,6 +158,7 @@ func (h *homes) decodeGuest(request []byte) (*push, *update, error) {
 func encodeBuilt(move ledger.Move) []byte {
 	var w wire.Writer
 	w.Fixed(move.Peeled[:])
+	w.Bool(move.Forced)
 	move.Line.Encode(&w)
 	w.Uint(uint64(move.Positions))
 	if move.Draft != nil {
@@ -169,6 +170,7 @@ func encodeBuilt(move ledger.Move) []byte {
 func decodeBuilt(reply []byte, key refstore.Key) (move ledger.Move, err error) {
 	r := wire.NewReader(reply)
 	r.Fixed(move.Peeled[:])
+	move.Forced = r.Bool()
 	move.Line = line.Decode(r, key.Repo, key.Slot(), key.Name)
 	if move.Positions = int(r.Uint()); move.Positions > 0 {
 		move.Draft = ledger.Written(line.DecodeLocation(r, key.Repo, key.Slot()))

@@ -29,6 +29,7 @@ type plan struct {
 	line   *line.Line
 	roots  []*node
 	peeled object.ID
+	forced bool
 	// maxBases is the bound that applies to line.
 	maxBases int
 	// asItIs forbids changing the line's bases at all.
@@ -46,7 +47,7 @@ func (p *push) plan(ctx context.Context, s *stored, u *update) (*plan, error) {
 		return nil, refuse(BadName, "a branch must point to a commit, and %s is a %s", tip.ID, tip.Type)
 	}
 	pl := &plan{graph: g, maxBases: maxPrivateBases}
-	if pl.line, err = p.chooseLine(ctx, g, tip, u); err != nil {
+	if pl.line, err = pl.chooseLine(ctx, tip, u); err != nil {
 		return nil, err
 	}
 	trunk := u.Ref == p.Repo.Trunk
@@ -64,20 +65,21 @@ func (p *push) plan(ctx context.Context, s *stored, u *update) (*plan, error) {
 }
 
 // chooseLine returns the ref's own line for a fast-forward, and otherwise a new one.
-func (p *push) chooseLine(ctx context.Context, g *graph, tip *node, u *update) (*line.Line, error) {
+func (pl *plan) chooseLine(ctx context.Context, tip *node, u *update) (*line.Line, error) {
 	if !u.current.Exists() {
 		return line.New(u.Ref), nil
 	}
-	forward, err := g.isFastForward(ctx, tip, u.current)
-	own, rule := u.current.Line, p.Repo.RuleFor(u.Ref)
+	forward, err := pl.isFastForward(ctx, tip, u.current)
+	own, rule := u.current.Line, pl.push.Repo.RuleFor(u.Ref)
 	switch {
 	case err != nil:
 		return nil, err
 	case !forward && u.Old.IsZero():
 		return nil, errUnlisted
 	case !forward && rule.NoForce:
-		return nil, p.refuseByRule(rule, "force-pushing this ref", "--allow-force")
+		return nil, pl.push.refuseByRule(rule, "force-pushing this ref", "--allow-force")
 	case !forward:
+		pl.forced = true
 		return line.New(u.Ref), nil
 	case !own.Shared() && own.Len() > 0 && tip.on != nil && tip.on.Shared():
 		return line.New(u.Ref), nil // it was merged, and a base now holds all that its packs do

@@ -66,6 +66,7 @@ func (p *push) build(ctx context.Context, reader *history.Reader, u *update, b *
 		return err
 	}
 	b.Line, b.Peeled, b.Positions, b.roots = pl.line, pl.peeled, len(pl.roots), pl.roots
+	b.Forced = pl.forced
 	if len(pl.roots) == 0 {
 		b.hintsSaved = p.saveHints(ctx, u, nil)
 		return nil

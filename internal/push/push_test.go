@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/push"
 	. "coppice.dev/coppice/internal/push/pushtest"
 )
@@ -113,6 +114,11 @@ func TestTrunkCopiesWhatItMerges(t *testing.T) {
 
 	// The branch then moves up to trunk, which is a fast-forward that needs no pack.
 	c.Repo.Rules = []cluster.Rule{{Refs: "*", NoForce: true}}
+	c.Store.Ledger.Moved = func(m ledger.Move) {
+		if m.Forced {
+			t.Error("a fast-forward onto a new line is logged as forced")
+		}
+	}
 	if l := c.Push(topic, merge, git.PackOf()).Line; len(l.Packs) != 0 {
 		t.Errorf("the merged branch keeps %d packs", len(l.Packs))
 	}

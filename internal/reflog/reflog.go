@@ -65,8 +65,7 @@ func (l *Log) Note(m ledger.Move) {
 	key := hint.Key{Kind: hint.KindLog, Repo: m.From.Key.Repo, Name: m.From.Ref()}
 	h := hint.Hint{Key: key, Stamp: time.Now()}
 	h.Member = string(binary.BigEndian.AppendUint64(nil, rand.Uint64()))
-	rewritten := m.From.Exists() && !m.Tip.IsZero() && m.Line.ID != m.From.Line.ID
-	h.Value = Entry{Old: m.From.Tip, New: m.Tip, Forced: rewritten, Pusher: m.Pusher}.encode()
+	h.Value = Entry{Old: m.From.Tip, New: m.Tip, Forced: m.Forced, Pusher: m.Pusher}.encode()
 	if m.Line != nil && m.Line.Len() >= pagePositions {
 		page := fmt.Sprintf("%v/%d", m.Line.ID, m.Line.Len()/pagePositions)
 		l.enqueue(hint.Hint{Key: key, Member: page, Stamp: h.Stamp})
