@@ -24,7 +24,8 @@ branch. No push was missed and no answer was wrong.
 | **10,000 branches and users, 3,000 pushes/s** | | | | |
 | Coppice, two runs | | 19.0, 19.7 | 43, 61 | 6.3, 6.3 |
 
-The last row's third run ended before its load began, and its error was not kept.
+The last row's third run ended before its load began, and its error was not kept. A later run of this commit
+ended at the same point, when it refused one of the pushes that make the idle branches.
 
 The four groups, in order; put `SERVER='bench stock'` in front for stock Git:
 

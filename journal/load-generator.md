@@ -33,6 +33,10 @@ At 15,000 fetches a second the first needs nine cores. The second works only whe
 so it falls back on the first, and the report says how often. A commit is a pure function of its seed, so
 the fallback makes the clone's objects again instead of keeping them.
 
+Fetches of trunk were at first decoded every time that their ends differed. Under 500 racing writers, each
+seconds behind, that swamped the generator, and bystanders' p99 read 193 ms. It now remembers entries once it has
+decoded them. The racers still cost it over two cores.
+
 ## What is assumed
 
 - A user starts each task in a copy of trunk that is one commit old, and then really fetches. That fetch
