@@ -96,8 +96,10 @@ func TestAnOperatorWatchesTheClusterAndFindsABranch(t *testing.T) {
 			shows("hot", "refs/for/main"), until(`/[1-9].* landing/.test(document.getElementById("queue").textContent.split(",")[1])`),
 		}},
 		{"a branch has a history and packs", []action{
-			chromedp.SendKeys("#search", "mai"), until(`document.querySelectorAll("#refs button").length == 1`),
-			chromedp.Click("#refs button"), shows("log", "admin:"), until(`document.querySelectorAll("#packs rect").length > 1`),
+			chromedp.SendKeys("#search", "mai"),
+			// It is clicked in the page, as the answer to a later keystroke may replace the button at any moment.
+			until(`(found => found.length == 1 && (found[0].click(), true))(document.querySelectorAll("#refs button"))`),
+			shows("log", "admin:"), until(`document.querySelectorAll("#packs rect").length > 1`),
 		}},
 		{"a dead node shows", []action{
 			chromedp.Func(func(context.Context, *chromedp.Target) error { return c.Nodes[2].Kill() }),
