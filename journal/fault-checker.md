@@ -26,7 +26,9 @@ often places a write too early, and then tries every subset of those reads befor
 | In place of dropping, have the model refuse any step while a read could go first | that one takes 1.7 s, and a run of 2.6 million operations is judged too |
 
 The last is kept. It leaves out no order that matters: an operation that changes nothing and can go now can be
-moved to the front of any order that works. An undecided search counts as a violation.
+moved to the front of any order that works. An undecided search counts as a violation. One family in a run of 3.8
+million operations still was undecided after a minute, for its unknown creations. So the search is now first
+tried without the unknown pushes that no one saw, which decides that family in seconds.
 
 ## Who is calling
 

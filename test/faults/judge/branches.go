@@ -12,6 +12,7 @@ import (
 	"github.com/anishathalye/porcupine"
 	"golang.org/x/sync/errgroup"
 
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/test/faults/record"
 )
 
@@ -99,7 +100,12 @@ func (j *judge) search(f *family) string {
 	if len(f.refs) > maxFamilyRefs {
 		return "refs exist that no one pushed: " + strings.Join(f.refs, " ")
 	}
-	model, history := j.model(f)
+	// Any unknown push may have had no effect, so an order that leaves some out explains the history too.
+	model, history := j.model(f.withoutUnseen())
+	if porcupine.CheckOperationsTimeout(model, history, searchTimeout) == porcupine.Ok {
+		return ""
+	}
+	model, history = j.model(f)
 	switch porcupine.CheckOperationsTimeout(model, history, searchTimeout) {
 	case porcupine.Ok:
 		return ""
@@ -108,6 +114,20 @@ func (j *judge) search(f *family) string {
 	}
 	_, info := porcupine.CheckOperationsVerbose(model, history, searchTimeout)
 	return explain(f, info)
+}
+
+// withoutUnseen leaves out the unknown pushes of commits that no one saw afterwards. They are most of
+// the dead ends in a search, and are hardly ever needed.
+func (f *family) withoutUnseen() *family {
+	seen := map[object.ID]bool{}
+	for _, op := range f.ops {
+		if op.Outcome == record.OK {
+			seen[op.Old], seen[op.New] = true, true
+		}
+	}
+	return &family{f.refs, slices.DeleteFunc(slices.Clone(f.ops), func(op *record.Op) bool {
+		return op.Outcome == record.Unknown && !seen[op.New]
+	})}
 }
 
 // explain shows the end of the longest order that works, and the operations that cannot follow it.
