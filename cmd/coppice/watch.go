@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"coppice.dev/coppice/internal/api"
+	"coppice.dev/coppice/internal/wait"
 )
 
 const reconnectDelay = time.Second
@@ -58,10 +59,7 @@ func (w *watcher) run(ctx context.Context) error {
 			return err
 		}
 		fmt.Fprintln(w.cmd.ErrOrStderr(), "Resuming, after:", err)
-		select {
-		case <-time.After(reconnectDelay):
-		case <-ctx.Done():
-		}
+		wait.For(ctx, reconnectDelay)
 	}
 }
 

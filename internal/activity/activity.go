@@ -54,13 +54,13 @@ type HotRef struct {
 
 // Monitor measures one node, and asks the others.
 type Monitor struct {
-	catalog interface{ State() *cluster.State }
+	catalog cluster.Source
 	client  *rpc.Client
 	meter   meter
 }
 
 // New returns a Monitor, which answers other nodes on server.
-func New(catalog interface{ State() *cluster.State }, client *rpc.Client, server *rpc.Server) *Monitor {
+func New(catalog cluster.Source, client *rpc.Client, server *rpc.Server) *Monitor {
 	m := &Monitor{catalog: catalog, client: client}
 	rpc.HandleJSON(server, methodSample, func(context.Context, struct{}) (sample, error) { return m.meter.sample() })
 	return m

@@ -16,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/bench/remote"
 	"coppice.dev/coppice/internal/bench/report"
 	"coppice.dev/coppice/internal/bench/synth"
+	"coppice.dev/coppice/internal/wait"
 )
 
 // run is the state that the simulated users share.
@@ -52,7 +53,7 @@ func Run(ctx context.Context, config Config) (*report.Result, error) {
 	defer stopWatching()
 	go func() {
 		r.pending.Wait()
-		sleepUntil(ctx, r.end.Add(time.Second/2)) // so that the last measured second is sampled
+		wait.Until(ctx, r.end.Add(time.Second/2)) // so that the last measured second is sampled
 		stopWatching()
 	}()
 	server, generator := r.watch(watching)
@@ -114,7 +115,7 @@ func (r *run) arrivals(ctx context.Context, perSecond float64, operation func(du
 	r.pending.Go(func() {
 		for next := r.start; ; {
 			due := next.Add(time.Duration(rand.ExpFloat64() / perSecond * float64(time.Second)))
-			if !due.Before(r.end) || !sleepUntil(ctx, due) {
+			if !due.Before(r.end) || !wait.Until(ctx, due) {
 				return
 			}
 			r.pending.Go(func() { operation(due) })
@@ -127,7 +128,7 @@ func (r *run) arrivals(ctx context.Context, perSecond float64, operation func(du
 func (r *run) loop(ctx context.Context, period time.Duration, operation func(due time.Time)) {
 	r.pending.Go(func() {
 		next := r.start.Add(rand.N(period + 1))
-		for next.Before(r.end) && sleepUntil(ctx, next) && time.Now().Before(r.end) {
+		for next.Before(r.end) && wait.Until(ctx, next) && time.Now().Before(r.end) {
 			due := time.Now()
 			operation(due)
 			next = due.Add(period)
@@ -138,17 +139,6 @@ func (r *run) loop(ctx context.Context, period time.Duration, operation func(due
 // open starts one Git command, which fell due at the given time.
 func (r *run) open(user, token string, due time.Time) *remote.Session {
 	return remote.Open(r.URLs, rand.N(len(r.URLs)), remote.Caller{User: user, Token: token}, due.Add(r.Timeout))
-}
-
-// sleepUntil reports whether the time came before ctx ended.
-func sleepUntil(ctx context.Context, t time.Time) bool {
-	if wait := time.Until(t); wait > 0 {
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }
 
 func newChange(addOnly bool) synth.Change {

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"coppice.dev/coppice/internal/bench/report"
+	"coppice.dev/coppice/internal/wait"
 )
 
 const (
@@ -27,17 +28,17 @@ func (r *run) watch(ctx context.Context) (server, generator report.Usage) {
 	servers, self := newMeter(r.PIDs), newMeter([]int{os.Getpid()})
 	var disk, diskBefore atomic.Int64
 	go func() { // apart, because a walk can take longer than a second
-		for sleepUntil(ctx, time.Now().Add(diskWalkInterval)) {
+		for wait.Until(ctx, time.Now().Add(diskWalkInterval)) {
 			disk.Store(diskBytes(r.Dirs))
 		}
 	}()
 	go func() {
 		disk.Store(diskBytes(r.Dirs))
-		if sleepUntil(ctx, r.measured) {
+		if wait.Until(ctx, r.measured) {
 			diskBefore.Store(diskBytes(r.Dirs))
 		}
 	}()
-	for now := r.start.Add(time.Second); sleepUntil(ctx, now); now = now.Add(time.Second) {
+	for now := r.start.Add(time.Second); wait.Until(ctx, now); now = now.Add(time.Second) {
 		measured := now.After(r.measured) && !now.After(r.end)
 		self.sample(measured)
 		in := r.record.Tick(now, servers.sample(measured), disk.Load())

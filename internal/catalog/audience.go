@@ -13,7 +13,7 @@ type audience struct {
 	mu        sync.Mutex
 	listeners map[string]listener
 	news      chan struct{} // closed at the next commit
-	waits     map[*wait]struct{}
+	waits     map[*delivery]struct{}
 }
 
 type listener struct {
@@ -23,15 +23,15 @@ type listener struct {
 	lost bool
 }
 
-// wait is a commit that is waiting for nodes to have it.
-type wait struct {
+// delivery is a commit that is waiting for nodes to have it.
+type delivery struct {
 	revision int64
 	missing  map[string]bool
 	done     chan struct{}
 }
 
 func newAudience() audience {
-	return audience{listeners: map[string]listener{}, news: make(chan struct{}), waits: map[*wait]struct{}{}}
+	return audience{listeners: map[string]listener{}, news: make(chan struct{}), waits: map[*delivery]struct{}{}}
 }
 
 // reset forgets what was heard under an earlier leadership.
@@ -67,7 +67,7 @@ func (a *audience) loseLocked(addr string) {
 	}
 }
 
-func (w *wait) excuse(addr string) {
+func (w *delivery) excuse(addr string) {
 	if w.missing[addr] {
 		if delete(w.missing, addr); len(w.missing) == 0 {
 			close(w.done)
@@ -91,7 +91,7 @@ func (a *audience) announce() {
 // await returns when every node in touch has a revision. A node that keeps it waiting is lost, so a
 // frozen node delays one change, not all of them.
 func (a *audience) await(ctx context.Context, state *cluster.State, revision int64) {
-	w := &wait{revision: revision, missing: map[string]bool{}, done: make(chan struct{})}
+	w := &delivery{revision: revision, missing: map[string]bool{}, done: make(chan struct{})}
 	a.mu.Lock()
 	for _, node := range state.Nodes {
 		if l := a.listeners[node.Addr]; !node.Dead && !l.lost && l.revision < revision {

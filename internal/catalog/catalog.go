@@ -18,6 +18,7 @@ import (
 	"coppice.dev/coppice/internal/auth"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/rpc"
+	"coppice.dev/coppice/internal/wait"
 )
 
 const (
@@ -96,7 +97,7 @@ func (c *Catalog) Update(ctx context.Context, edit func(*cluster.State) error) e
 		if !errors.Is(err, errConflict) {
 			return err
 		}
-		sleep(ctx, mathrand.N(pause))
+		wait.For(ctx, mathrand.N(pause))
 	}
 }
 
@@ -191,14 +192,4 @@ func (r *memoryRoot) commit(_ context.Context, p proposal) (change, error) {
 		_, err = r.mirror.apply(at, next)
 	}
 	return next, err
-}
-
-// sleep reports whether the whole time passed.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

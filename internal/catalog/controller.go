@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/quorum"
 	"coppice.dev/coppice/internal/rpc"
+	"coppice.dev/coppice/internal/wait"
 )
 
 const (
@@ -50,7 +51,7 @@ func (a *Agent) Control(ctx context.Context, storage Storage) {
 	for ctx.Err() == nil {
 		member := a.cfg.Host.Member(quorum.Root)
 		if member == nil {
-			sleep(ctx, controlEvery)
+			wait.For(ctx, controlEvery)
 			continue
 		}
 		changed := member.Changed()
@@ -207,7 +208,7 @@ func foundedShards(s *cluster.State) []cluster.ShardID {
 func (c *controller) balance(ctx context.Context) {
 	var balanced []cluster.ShardID
 	var checked time.Time
-	for sleep(ctx, controlEvery) {
+	for wait.For(ctx, controlEvery) {
 		active := foundedShards(c.State())
 		if len(active) < len(c.State().Shards) && len(balanced) == 0 || len(active) == 0 {
 			continue // The first shards are still being founded.
@@ -228,7 +229,7 @@ func (c *controller) balance(ctx context.Context) {
 
 // compact drops etcd's history of the root group, all but what a node may still be copying from.
 func (c *controller) compact(ctx context.Context) {
-	for previous := int64(0); sleep(ctx, compactEvery); {
+	for previous := int64(0); wait.For(ctx, compactEvery); {
 		if s, _, err := c.leader.store(); err == nil {
 			if previous > 0 {
 				_, _ = s.etcd.Compact(ctx, &pb.CompactionRequest{Revision: previous}) // The next will do.

@@ -15,6 +15,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/quorum"
 	"coppice.dev/coppice/internal/rpc"
+	"coppice.dev/coppice/internal/wait"
 )
 
 const (
@@ -68,7 +69,7 @@ func (f *follower) run(ctx context.Context) {
 		err := f.withLeader(poll, func(leader string) error { return f.fetch(poll, leader, true) })
 		if err != nil && poll.Err() == nil {
 			slog.Error("cannot follow the catalog", "error", err)
-			sleep(poll, pollPeriod)
+			wait.For(poll, pollPeriod)
 		}
 		cancel()
 	}
@@ -107,7 +108,7 @@ func (f *follower) withLeader(ctx context.Context, try func(leader string) error
 			}
 			f.mu.Unlock()
 		}
-		if !sleep(ctx, pause) {
+		if !wait.For(ctx, pause) {
 			return ErrUnavailable
 		}
 	}

@@ -78,10 +78,15 @@ type State struct {
 	Repos map[string]*Repo
 }
 
-// Catalog is a node's copy of the root group.
-type Catalog interface {
+// Source is a node's copy of the root group, for those who only read it.
+type Source interface {
 	// State returns the latest copy, without any network call.
 	State() *State
+}
+
+// Catalog is a Source that can also advance the epoch.
+type Catalog interface {
+	Source
 	// AdvanceEpoch returns an epoch that no node knew before the call began.
 	AdvanceEpoch(ctx context.Context) (Epoch, error)
 }

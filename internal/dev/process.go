@@ -12,6 +12,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"coppice.dev/coppice/internal/wait"
 )
 
 const (
@@ -71,9 +73,7 @@ func (p *process) start(nodes int) error {
 
 func (p *process) awaitReady(ctx context.Context) error {
 	for !p.ready(ctx) {
-		select {
-		case <-time.After(readyPoll):
-		case <-ctx.Done():
+		if !wait.For(ctx, readyPoll) {
 			return context.Cause(ctx)
 		}
 	}

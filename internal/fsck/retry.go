@@ -10,6 +10,7 @@ import (
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/wait"
 )
 
 const (
@@ -35,9 +36,7 @@ func (k *check) patiently(ctx context.Context, step func() error) error {
 		if time.Since(began) > outagePatience {
 			k.exhausted.Store(true)
 		}
-		select {
-		case <-time.After(retryEvery):
-		case <-ctx.Done():
+		if !wait.For(ctx, retryEvery) {
 			return ctx.Err()
 		}
 	}

@@ -48,6 +48,14 @@ func (g *Gateway) readBody(x *exchange, r *http.Request, control *http.ResponseC
 	}
 }
 
+// rest returns the unread input: as bytes if those are all in memory, and otherwise as a stream.
+func (x *exchange) rest() ([]byte, io.Reader) {
+	if buf, whole := x.in.(*bytes.Buffer); whole {
+		return buf.Bytes(), nil
+	}
+	return nil, x.in
+}
+
 // maxInflatedBytes bounds a gzipped request. Git compresses only those of fetches.
 const maxInflatedBytes = 64 << 20
 

@@ -30,9 +30,9 @@ type change struct {
 
 	// exact says that a zero old id means "create", whatever the caller was shown.
 	exact bool
-	// pack is nil if none was sent, and slow if it goes at the pace of its client.
-	pack     io.Reader
-	slow     bool
+	// The rest are as in a push.Request.
+	pack     []byte
+	upload   io.Reader
 	received func()
 }
 
@@ -104,7 +104,7 @@ func (ch *change) permit(c *Call, u protocol.Update) error {
 }
 
 func (ch *change) admit(ctx context.Context, t *turn) error {
-	if ch.slow {
+	if ch.upload != nil {
 		return t.upload(ctx)
 	}
 	return t.workOnRef(ctx, ch.updates[0].Ref)
@@ -126,7 +126,7 @@ func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
 	}
 	results := g.Pusher.Push(ctx, push.Request{
 		Repo: c.Repo, Pusher: c.Who.Name, User: c.Who.User, Commands: ch.updates,
-		Pack: ch.pack, Buffered: !ch.slow, Received: ch.received,
+		Pack: ch.pack, Upload: ch.upload, Received: ch.received,
 		CreateOnly: slices.Contains(ch.options, optionCreateOnly),
 		Lenient:    slices.Contains(ch.options, optionLenient) && c.Who.Access == auth.Admin,
 		Strict:     func(ctx context.Context) bool { return ch.exact || g.Views.Strict(ctx, c.Caller, refs) },
@@ -154,7 +154,8 @@ func (g *Gateway) land(ctx context.Context, t *turn, ch change) push.Result {
 		return push.Result{Ref: ch.updates[0].Ref, Err: err}
 	}
 	result := g.Lander.Land(ctx, push.Request{
-		Repo: c.Repo, Pusher: c.Who.Name, User: c.Who.User, Commands: ch.updates, Pack: ch.pack, Received: ch.received,
+		Repo: c.Repo, Pusher: c.Who.Name, User: c.Who.User, Commands: ch.updates,
+		Pack: ch.pack, Upload: ch.upload, Received: ch.received,
 		Nearby: func(ctx context.Context) []string { return g.Views.Nearby(ctx, c.Caller) },
 	}, style, t.end)
 	if result.Err == nil && result.Old != result.New {

@@ -29,7 +29,7 @@ func (g *Gateway) receivePack(ctx context.Context, x *exchange) error {
 	alive := keepAlive{band: band, out: &x.out}
 	ch := change{updates: req.Updates, options: req.Options, atomic: req.Capabilities.Has("atomic")}
 	if req.HasPack() {
-		ch.pack, ch.slow = x.in, !x.buffered
+		ch.pack, ch.upload = x.rest()
 		ch.received = func() {
 			x.finishReading()
 			alive.start()

@@ -10,6 +10,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/rpc"
+	"coppice.dev/coppice/internal/wait"
 	"coppice.dev/coppice/internal/wire"
 )
 
@@ -32,7 +33,7 @@ func (s *Server) keepCurrent(ctx context.Context) {
 	var last *placement
 	var compared time.Time
 	var behind bool
-	for rest, limit := time.Duration(0), firstRest; pause(ctx, rest); {
+	for rest, limit := time.Duration(0), firstRest; wait.For(ctx, rest); {
 		start, p := time.Now(), s.peers.placer.current()
 		missed := s.missed.Load()
 		for i := range shelf(shelves) {

@@ -44,7 +44,7 @@ type debt struct {
 }
 
 // NewClient returns the Client of the node self.
-func NewClient(calls *rpc.Client, catalog Catalog, self cluster.NodeID) *Client {
+func NewClient(calls *rpc.Client, catalog cluster.Source, self cluster.NodeID) *Client {
 	return &Client{calls: calls, placer: placer{catalog: catalog}, self: self}
 }
 

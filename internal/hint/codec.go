@@ -7,7 +7,6 @@ import (
 	"time"
 	"unsafe"
 
-	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/wire"
 )
 
@@ -103,6 +102,3 @@ func decodeEntries(b []byte) ([]entry, error) {
 	}
 	return entries, r.Done()
 }
-
-// Catalog is what this package needs of a node's copy of the root group.
-type Catalog interface{ State() *cluster.State }

@@ -42,7 +42,7 @@ func (p *placement) quorum() int { return max(1, min(p.replicas/2+1, len(p.nodes
 
 // placer keeps a placement in step with the catalog.
 type placer struct {
-	catalog Catalog
+	catalog cluster.Source
 	last    atomic.Pointer[placed]
 }
 

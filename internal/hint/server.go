@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"coppice.dev/coppice/internal/rpc"
+	"coppice.dev/coppice/internal/wait"
 	"coppice.dev/coppice/internal/wire"
 )
 
@@ -49,7 +50,7 @@ func Serve(calls *rpc.Server, db *pebble.DB, peers *Client) *Server {
 	s.chores.Go(func() { s.keepCurrent(ctx) })
 	s.chores.Go(func() { s.keepSweeping(ctx) })
 	s.chores.Go(func() {
-		for pause(ctx, syncEvery) {
+		for wait.For(ctx, syncEvery) {
 			if err := s.sets.sync(); err != nil {
 				slog.Warn("cannot sync hints", "error", err)
 			}
@@ -62,15 +63,6 @@ func Serve(calls *rpc.Server, db *pebble.DB, peers *Client) *Server {
 func (s *Server) Close() {
 	s.stop()
 	s.chores.Wait()
-}
-
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
 
 func (s *Server) put(_ context.Context, req []byte) ([]byte, error) {

@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"slices"
 	"time"
+
+	"coppice.dev/coppice/internal/wait"
 )
 
 const (
@@ -15,7 +17,7 @@ const (
 )
 
 func (s *Server) keepSweeping(ctx context.Context) {
-	for pause(ctx, sweepEvery) {
+	for wait.For(ctx, sweepEvery) {
 		occupied, err := s.sets.occupied()
 		if err != nil {
 			slog.Warn("cannot look for expired hints", "error", err)
@@ -26,7 +28,7 @@ func (s *Server) keepSweeping(ctx context.Context) {
 				slog.Warn("cannot drop expired hints", "error", err)
 				break
 			}
-			if seen > 0 && !pause(ctx, time.Duration(seen)*(time.Second/sweptPerSecond)) {
+			if seen > 0 && !wait.For(ctx, time.Duration(seen)*(time.Second/sweptPerSecond)) {
 				return
 			}
 		}

@@ -60,7 +60,7 @@ func (l *Lander) landBatch(ctx context.Context, reader *history.Reader, tickets 
 	req := push.Request{
 		Repo: repo, Pusher: last.pusher, User: last.user, Landed: b.landed,
 		Commands: []protocol.Update{{Ref: ref, Old: b.start.ID, New: b.tip}},
-		Pack:     bytes.NewReader(pack), Buffered: true,
+		Pack:     pack,
 	}
 	if err = l.config.Pusher.Push(ctx, req)[0].Err; err == nil {
 		swaps.Inc()

@@ -78,7 +78,7 @@ func Target(ref string) (string, bool) {
 type Config struct {
 	Store   *history.Store
 	Pusher  *push.Pusher
-	Catalog interface{ State() *cluster.State }
+	Catalog cluster.Source
 	// Client and Server connect the gateways. Without them, every change queues on this node.
 	Client *rpc.Client
 	Server *rpc.Server

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 
@@ -116,6 +117,18 @@ func TestACreationThatWasRefusedCannotLandLate(t *testing.T) {
 	must(t, move(c, topic, 0))
 	if _, err := late(); err == nil || c.Record(topic).Exists() {
 		t.Error("the first send arrived after the name was free again, and was applied")
+	}
+}
+
+func TestOnlyNewKindsNeedANewFormatAndNewerOnesAreRefused(t *testing.T) {
+	writing, barred := (&ledger.Record{Kind: ledger.Writing}).Encode(), (&ledger.Record{Kind: ledger.Barred}).Encode()
+	if writing[0] != 1 || barred[0] != 2 {
+		t.Errorf("the formats are %d and %d, want 1 and 2", writing[0], barred[0])
+	}
+	barred[0]++
+	_, err := ledger.Decode(refstore.Entry{Version: 1, Value: barred})
+	if err == nil || !strings.Contains(err.Error(), "upgrade") {
+		t.Errorf("a record from the future gave %v", err)
 	}
 }
 

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	format = 1
+	// format is the newest that this program reads. A record is written in the oldest that has its kind.
+	format = 2
 	// HeadBytes is the part of a stored record that a listing needs.
 	HeadBytes = 2 + 2*object.IDBytes
 	// recentOps is how many moves a record remembers, to settle a swap whose reply was lost (I3).
@@ -36,13 +37,21 @@ const (
 	Former
 	// Replaced keeps the packs that a rewrite took out of a line.
 	Replaced
-	// Writing keeps a pack that is taking long to write from being fenced. Under the key of a line that
-	// was never published, it keeps the line from being so.
+	// Writing keeps a pack that is taking long to write from being fenced.
 	Writing
+	// Barred takes the key of a line that was never published, and so keeps it from being published late.
+	Barred
 )
 
 func (k Kind) String() string {
-	return [...]string{"absent", "live", "marker", "former", "replaced", "writing"}[k]
+	return [...]string{"absent", "live", "marker", "former", "replaced", "writing", "barred"}[k]
+}
+
+func (k Kind) format() byte {
+	if k == Barred {
+		return 2
+	}
+	return 1
 }
 
 // Op identifies one move of a ref.
@@ -76,6 +85,8 @@ type Record struct {
 
 	// Packs are those of a Replaced or Writing hold.
 	Packs []packstore.Location
+	// Born is the epoch of the line that a Barred hold stops.
+	Born cluster.Epoch
 }
 
 // Exists reports whether the record is that of a ref.
@@ -99,7 +110,7 @@ func (r *Record) Locations() []packstore.Location {
 // Encode returns the value that Decode reads.
 func (r *Record) Encode() []byte {
 	w := make(wire.Writer, 0, 256)
-	w.Byte(format)
+	w.Byte(r.Kind.format())
 	w.Byte(byte(r.Kind))
 	w.Fixed(r.Tip[:])
 	w.Fixed(r.Peeled[:])
@@ -118,6 +129,8 @@ func (r *Record) Encode() []byte {
 		for _, at := range r.Packs {
 			line.EncodeLocation(&w, at)
 		}
+	case Barred:
+		w.Uint(uint64(r.Born))
 	case Absent, Marker:
 	}
 	return w
@@ -125,11 +138,11 @@ func (r *Record) Encode() []byte {
 
 // decodeHead reads the first HeadBytes of a record.
 func (r *Record) decodeHead(in *wire.Reader) error {
-	if v := in.Byte(); v != format {
-		return fmt.Errorf("the record of %q has format %d and this program reads format %d: upgrade it",
+	if v := in.Byte(); v == 0 || v > format {
+		return fmt.Errorf("the record of %q has format %d and this program reads up to %d: upgrade it",
 			r.Key.Name, v, format)
 	}
-	if r.Kind = Kind(in.Byte()); r.Kind > Writing {
+	if r.Kind = Kind(in.Byte()); r.Kind > Barred {
 		return fmt.Errorf("the record of %q: %w", r.Key.Name, wire.ErrMalformed)
 	}
 	in.Fixed(r.Tip[:])
@@ -162,6 +175,8 @@ func Decode(e refstore.Entry) (*Record, error) {
 		for i := range r.Packs {
 			r.Packs[i] = line.DecodeLocation(in, e.Key.Repo, e.Key.Slot())
 		}
+	case Barred:
+		r.Born = cluster.Epoch(in.Uint())
 	case Absent, Marker:
 	}
 	if err := in.Done(); err != nil {

@@ -24,7 +24,7 @@ func (l *Ledger) MarkRetiring(ctx context.Context, r *Record) (*Record, error) {
 }
 
 // Remove deletes holds or markers of one slot, if all are still as they were read. Before that, the
-// slot's pack floor must have passed the birth of a Former line, and a Marker or a shared line must
+// slot's pack floor must have passed the birth of a Former or Barred line, and a Marker or a shared line must
 // have been retired.
 //
 // Once a Former or Replaced hold is removed, its packs may be deleted. Those of a Writing hold may

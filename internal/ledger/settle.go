@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/wait"
 )
 
 const (
@@ -61,7 +61,7 @@ func (l *Ledger) commit(ctx context.Context, txn refstore.Txn, m Move, op Op) (r
 		if found != nil || isFenced {
 			break
 		}
-		time.Sleep(rest)
+		wait.For(ctx, rest)
 	}
 	switch m.outcome(op, found) {
 	case applied:
@@ -102,7 +102,7 @@ func outdates(found []*Record, txn refstore.Txn) bool {
 // also proves that the line has not come and gone.
 func (l *Ledger) bar(ctx context.Context, txn refstore.Txn, m Move, rival *Record) bool {
 	key, epoch := holdKey(rival.Key.Repo, rival.Key.Name, m.Line.ID), txn.Relies.Packs
-	hold := Record{Key: key, Kind: Writing, Time: time.Now(), Packs: []packstore.Location{{Name: packstore.Name{Epoch: epoch}}}}
+	hold := Record{Key: key, Kind: Barred, Time: time.Now(), Born: epoch}
 	for attempt := 0; epoch != 0 && attempt < maxAttempts && !rival.has(m.Line.Name); attempt++ {
 		steps := []refstore.Step{{Key: rival.Key, Expect: rival.Version}, hold.put()}
 		_, found, err := l.swap(ctx, refstore.Txn{Relies: refstore.Fence{Packs: epoch}, Steps: steps})

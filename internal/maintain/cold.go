@@ -16,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/pack"
 	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/wait"
 )
 
 const (
@@ -98,7 +99,7 @@ func (c *compressor) run(ctx context.Context, k line.Pack) (err error) {
 			return err
 		}
 		if time.Since(rested) > stint {
-			sleep(ctx, stint)
+			wait.For(ctx, stint)
 			rested = time.Now()
 		}
 	}

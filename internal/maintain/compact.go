@@ -8,6 +8,7 @@ import (
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/wait"
 )
 
 // How many lines a worker rewrites at a time, in each lane. They are few so that pushes come first.
@@ -67,7 +68,7 @@ func (w *Worker) tend(ctx context.Context, l *lane, key lineKey) (again bool) {
 	r, err = w.rewrite(ctx, r, c)
 	if note(ctx, l.name, err); err != nil {
 		if l != w.tails && !overtaken(err) {
-			sleep(ctx, w.pace().tick()) // or each push would start it again, for as long as the bucket is down
+			wait.For(ctx, w.pace().tick()) // or each push would start it again, for as long as the bucket is down
 		}
 		return false
 	}

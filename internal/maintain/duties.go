@@ -8,6 +8,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/rpc"
+	"coppice.dev/coppice/internal/wait"
 )
 
 const (
@@ -53,7 +54,7 @@ func (w *Worker) takeDuties(ctx context.Context) {
 				running.Go(func() { w.do(ctx, duty) })
 			}
 		}
-		if !sleep(ctx, rollCall) {
+		if !wait.For(ctx, rollCall) {
 			return
 		}
 	}

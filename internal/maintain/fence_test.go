@@ -105,6 +105,16 @@ func (w slowCommit) Commit() (packstore.Location, error) {
 	return w.Writer.Commit()
 }
 
+func TestABarStaysUntilTheFloorHasPassedItsLine(t *testing.T) {
+	bar, err := ledger.Decode(refstore.Entry{Version: 1, Value: (&ledger.Record{Kind: ledger.Barred, Born: 7}).Encode()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if unrepeatable(bar, refstore.Fence{Packs: 7}) || !unrepeatable(bar, refstore.Fence{Packs: 8}) {
+		t.Errorf("%+v must go when the floor is 8, and not before", bar)
+	}
+}
+
 func TestTrunksCopyIsNotCrowdedOutByOtherSharedLines(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		for i := range ledger.MaxSharedLines + 10 {

@@ -68,8 +68,11 @@ func (p pace) served(r *ledger.Record) bool {
 // unrepeatable reports whether the floor has taken over a hold's job of stopping a late send of the
 // transaction that creates a line (I5).
 func unrepeatable(r *ledger.Record, floor refstore.Fence) bool {
+	if r.Kind == ledger.Barred {
+		return r.Born < floor.Packs
+	}
 	if r.Kind == ledger.Writing {
-		return !slices.ContainsFunc(r.Packs, func(at packstore.Location) bool { return at.Name.Epoch >= floor.Packs })
+		return r.Packs[0].Name.Epoch < floor.Packs
 	}
 	return r.Line == nil || r.Line.Born < floor.Packs
 }

@@ -11,6 +11,7 @@ import (
 
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/wait"
 )
 
 const (
@@ -52,21 +53,10 @@ func (p pace) rest(items, shards int) time.Duration {
 func repeat(ctx context.Context, name string, task func(context.Context) (time.Duration, error)) {
 	for {
 		rest, err := task(ctx)
-		if note(ctx, name, err); !sleep(ctx, rest) {
+		if note(ctx, name, err); !wait.For(ctx, rest) {
 			return
 		}
 	}
-}
-
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d > 0 {
-		select {
-		case <-time.After(d):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }
 
 // each does a small task for every item, and returns how many succeeded.

@@ -1,6 +1,7 @@
 package maintain
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -141,8 +142,8 @@ func TestTenThousandPushesCutOffAtEveryStepAreWhollyOldOrWhollyNew(t *testing.T)
 			req, p := w.Request(ref, old, tip, pack), &process{at: 1 + random.IntN(20), crashes: true}
 			truncated := pack != nil && i%5 == 0
 			if truncated {
-				start := io.LimitReader(req.Pack, random.Int64N(int64(len(pack))))
-				req.Pack, req.Buffered, p.at = io.MultiReader(start, iotest.ErrReader(io.ErrUnexpectedEOF)), false, 0
+				start := io.LimitReader(bytes.NewReader(req.Pack), random.Int64N(int64(len(pack))))
+				req.Upload, req.Pack, p.at = io.MultiReader(start, iotest.ErrReader(io.ErrUnexpectedEOF)), nil, 0
 			}
 			err := w.Gateway(p.refs(w), p.packs(w)).Pusher.Push(t.Context(), req)[0].Err
 

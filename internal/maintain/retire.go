@@ -15,6 +15,7 @@ import (
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/wait"
 )
 
 // retirement reclaims what records in other slots may depend on: shared lines that have lost their
@@ -167,7 +168,7 @@ func (t *retirement) markUnused(ctx context.Context, u *uses) (err error) {
 		}
 	}
 	// Meanwhile gateways read their shared lines again, in the new epoch.
-	if !sleep(ctx, t.pace().trail()) {
+	if !wait.For(ctx, t.pace().trail()) {
 		return ctx.Err()
 	}
 	// A push must be able to borrow trunk even if trunk's shard fails just after this.

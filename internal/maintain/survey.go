@@ -10,6 +10,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/wait"
 )
 
 // minBucketListingEvery keeps a short grace period from running up a bill: listing the bucket takes
@@ -78,7 +79,7 @@ func (s *steward) surveyAndRest(ctx context.Context) (time.Duration, error) {
 		return rest, err
 	}
 	same := func(a, b cluster.Node) bool { return a.ID == b.ID }
-	for end := time.Now().Add(rest); time.Now().Before(end) && sleep(ctx, min(time.Until(end), rollCall)); {
+	for end := time.Now().Add(rest); time.Now().Before(end) && wait.For(ctx, min(time.Until(end), rollCall)); {
 		if !slices.EqualFunc(s.Catalog.State().PackNodes(), since.PackNodes(), same) {
 			break
 		}

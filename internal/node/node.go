@@ -27,6 +27,7 @@ import (
 	"coppice.dev/coppice/internal/reflog"
 	"coppice.dev/coppice/internal/refstore/shards"
 	"coppice.dev/coppice/internal/rpc"
+	"coppice.dev/coppice/internal/wait"
 )
 
 const (
@@ -215,9 +216,7 @@ func (n *node) awaitCatalog(ctx context.Context) error {
 // rolling restart that waits for each node to be ready never costs a group its quorum.
 func (n *node) awaitGroups(ctx context.Context) error {
 	for !hasShards(n.catalog.State()) || len(n.catalog.Behind()) > 0 {
-		select {
-		case <-time.After(readyPoll):
-		case <-ctx.Done():
+		if !wait.For(ctx, readyPoll) {
 			return ctx.Err()
 		}
 	}

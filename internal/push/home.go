@@ -1,7 +1,6 @@
 package push
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"runtime"
@@ -40,7 +39,7 @@ var errNotAtHome = rpc.NewError("the branch's home cannot build this push")
 // one can do is leave an orphan; and if it fails for any reason, the gateway does the work itself.
 type homes struct {
 	pusher  *Pusher
-	catalog interface{ State() *cluster.State }
+	catalog cluster.Source
 	client  *rpc.Client
 	self    string
 	guests  *semaphore.Weighted
@@ -54,7 +53,7 @@ type home struct {
 
 // UseHomes has the Pusher, which is on the node at the address self, share its work with other
 // gateways' Pushers. It must precede the first push.
-func (s *Pusher) UseHomes(catalog interface{ State() *cluster.State }, client *rpc.Client, server *rpc.Server, self string) {
+func (s *Pusher) UseHomes(catalog cluster.Source, client *rpc.Client, server *rpc.Server, self string) {
 	guests := semaphore.NewWeighted(int64(guestsPerCore * runtime.GOMAXPROCS(0)))
 	s.homes = &homes{pusher: s, catalog: catalog, client: client, self: self, guests: guests}
 	server.Handle(methodBuild, s.homes.serve)
@@ -76,9 +75,8 @@ func (h *homes) of(slot cluster.Slot) string {
 
 // try has a screened update built at its home, and swaps it. It may leave the update unsettled.
 func (h *homes) try(ctx context.Context, p *push, u *update) {
-	sent, inMemory := p.Pack.(*bytes.Buffer)
 	// Every gateway keeps a shared line at hand, and a hot one would swamp its home.
-	if h == nil || u.settled || !inMemory || p.Lenient || u.current.Exists() && u.current.Line.Shared() {
+	if h == nil || u.settled || p.Pack == nil || p.Lenient || u.current.Exists() && u.current.Line.Shared() {
 		return
 	}
 	addr := h.of(u.current.Key.Slot())
@@ -89,7 +87,7 @@ func (h *homes) try(ctx context.Context, p *push, u *update) {
 	defer p.saveHints(ctx, u, nil)()
 
 	brief, cancel := context.WithTimeout(ctx, homePatience)
-	reply, err := h.client.Call(brief, addr, methodBuild, encodeGuest(p, u, sent.Bytes()))
+	reply, err := h.client.Call(brief, addr, methodBuild, encodeGuest(p, u))
 	cancel()
 	var move ledger.Move
 	if err == nil {
@@ -126,16 +124,16 @@ func (h *homes) serve(ctx context.Context, request []byte) ([]byte, error) {
 	return encodeBuilt(b.Move), nil
 }
 
-func encodeGuest(p *push, u *update, pack []byte) []byte {
+func encodeGuest(p *push, u *update) []byte {
 	record := u.current.Encode()
-	w := make(wire.Writer, 0, len(pack)+len(record)+256)
+	w := make(wire.Writer, 0, len(p.Pack)+len(record)+256)
 	w.Text(p.Repo.Name)
 	w.Text(u.Ref)
 	w.Fixed(u.Old[:])
 	w.Fixed(u.New[:])
 	w.Uint(uint64(u.current.Version))
 	w.Bytes(record)
-	w.Fixed(pack)
+	w.Fixed(p.Pack)
 	return w
 }
 
@@ -151,7 +149,7 @@ func (h *homes) decodeGuest(request []byte) (*push, *update, error) {
 	key := refstore.Key{Kind: refstore.KindRef, Repo: repo.ID, Name: u.Ref}
 	var err error
 	u.current, err = ledger.Decode(refstore.Entry{Key: key, Version: refstore.Version(r.Uint()), Value: r.Bytes()})
-	p := h.pusher.begin(Request{Repo: repo, Commands: []protocol.Update{u.Update}, Pack: bytes.NewReader(r.Rest())})
+	p := h.pusher.begin(Request{Repo: repo, Commands: []protocol.Update{u.Update}, Pack: r.Rest()})
 	return p, u, errors.Join(err, r.Err())
 }
 

@@ -1,12 +1,10 @@
 package push_test
 
 import (
-	"bytes"
 	"net"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/push"
 	. "coppice.dev/coppice/internal/push/pushtest"
@@ -44,12 +42,6 @@ func connect(t *testing.T, gateway, home *Cluster) (stop func()) {
 	return server.Close
 }
 
-func pushBuffer(t *testing.T, c *Cluster, tip object.ID, pack []byte) error {
-	req := c.Request(topic, c.Record(topic).Tip, tip, nil)
-	req.Pack = bytes.NewBuffer(pack)
-	return c.Pusher.Push(t.Context(), req)[0].Err
-}
-
 func TestAGatewayTouchesNoPackOfAPushThatItsHomeBuilds(t *testing.T) {
 	home, git, tip := start(t)
 	blind := home.Gateway(home.Refs, packstore.NewMemory())
@@ -57,7 +49,7 @@ func TestAGatewayTouchesNoPackOfAPushThatItsHomeBuilds(t *testing.T) {
 	for range 3 {
 		next := edits(git, tip, "src/a", 2)
 		// The gateway cannot read trunk, so a try fails only if the home was too slow to be waited for.
-		for tries := 1; pushBuffer(t, blind, next, git.Pack(next, tip)) != nil; tries++ {
+		for tries := 1; blind.Try(topic, next, git.Pack(next, tip)) != nil; tries++ {
 			if tries == 50 {
 				t.Fatal("the home never built the push")
 			}
@@ -72,9 +64,9 @@ func TestAGatewayBuildsWhatItsHomeCannot(t *testing.T) {
 	gateway := home.Gateway(home.Refs, home.Packs)
 	stop := connect(t, gateway, home)
 	tip := edits(git, first, "src/a", 1)
-	wantRefusal(t, pushBuffer(t, gateway, tip, git.PackOf(tip)), push.Incomplete)
+	wantRefusal(t, gateway.Try(topic, tip, git.PackOf(tip)), push.Incomplete)
 	stop()
-	if err := pushBuffer(t, gateway, tip, git.Pack(tip, first)); err != nil {
+	if err := gateway.Try(topic, tip, git.Pack(tip, first)); err != nil {
 		t.Fatal(err)
 	}
 	home.Check(git, topic)

@@ -1,6 +1,7 @@
 package push
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -29,10 +30,14 @@ func (p *push) receive(ctx context.Context, updates []*update) error {
 	if len(updates) > 1 {
 		p.incoming.placed = map[object.ID]*line.Line{}
 	}
-	if p.Pack == nil {
+	sent := p.Upload
+	if p.Pack != nil {
+		sent = bytes.NewReader(p.Pack)
+	}
+	if sent == nil {
 		return nil
 	}
-	received, err := packfile.Receive(p.Pack, p.config.Limits, p.config.ScratchDir)
+	received, err := packfile.Receive(sent, p.config.Limits, p.config.ScratchDir)
 	if err != nil {
 		return err
 	}

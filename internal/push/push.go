@@ -69,11 +69,11 @@ type Request struct {
 	// Pusher is the name of the caller's token, and User the name that they gave with it.
 	Pusher, User string
 	Commands     []protocol.Update
-	// Pack is nil if none was sent. It is not read unless some ref may need it.
-	Pack io.Reader
-	// Buffered says that all of Pack is in memory, so that reading it cannot hold anyone up.
-	Buffered bool
-	// Received, if not nil, is called when the last of Pack has been read.
+	// Pack is a pack that is all in memory. Upload is one that is still arriving, at its sender's pace,
+	// and is not read unless some ref may need it. Both are nil if no pack was sent.
+	Pack   []byte
+	Upload io.Reader
+	// Received, if not nil, is called when the last of the pack has been read.
 	Received func()
 
 	// CreateOnly refuses refs that exist.
@@ -136,7 +136,7 @@ func (s *Pusher) Push(ctx context.Context, req Request) []Result {
 	}
 
 	watch := startWatch()
-	if len(updates) == 1 && req.Buffered {
+	if len(updates) == 1 && req.Upload == nil {
 		defer p.screenInTurn(ctx, updates[0])()
 		watch.lap(stageScreen)
 		s.homes.try(ctx, p, updates[0])

@@ -1,7 +1,6 @@
 package push_test
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -171,7 +170,7 @@ func TestRefsOfOnePushShareTheirHistory(t *testing.T) {
 	trunk := edits(git, git.Commit(Files{"a": "a"}), "a", 10)
 	side := edits(git, trunk, "b", 2)
 	tag := git.Tag("v1", side)
-	req := push.Request{Repo: c.Repo, Pack: bytes.NewReader(git.Pack(tag)), Commands: []protocol.Update{
+	req := push.Request{Repo: c.Repo, Pack: git.Pack(tag), Commands: []protocol.Update{
 		{Ref: "refs/tags/v1", New: tag}, {Ref: topic, New: side}, {Ref: "refs/heads/a..b", New: side}, {Ref: Trunk, New: trunk},
 	}}
 	results := c.Pusher.Push(t.Context(), req)

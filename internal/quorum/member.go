@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/wait"
 )
 
 // restartPause separates a failed start from the next.
@@ -149,7 +150,7 @@ func (m *Member) live(ctx context.Context) {
 		}
 		if ctx.Err() == nil {
 			m.log.Warn("this member stopped, and will rejoin", "reason", err)
-			sleep(ctx, restartPause)
+			wait.For(ctx, restartPause)
 		}
 	}
 }
@@ -199,14 +200,4 @@ func (m *Member) report() Report {
 		report.Phase, report.Problem, report.Bytes = Serving, "", e.Backend().Size()
 	}
 	return report
-}
-
-// sleep reports whether the whole time passed.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -12,6 +12,7 @@ import (
 	"go.uber.org/zap"
 
 	"coppice.dev/coppice/internal/rpc"
+	"coppice.dev/coppice/internal/wait"
 )
 
 // eraBits is the part of a Raft term that counts elections. A recovery raises the part above, so
@@ -88,7 +89,7 @@ func Recover(ctx context.Context, client *rpc.Client, g Group, addrs []string) (
 // halt sends the member back to the gate, and waits until it is there.
 func (m *Member) halt(ctx context.Context, _ struct{}) (struct{}, error) {
 	m.interrupt(errors.New("an operator is recovering the group"))
-	for sleep(ctx, minGatePause) {
+	for wait.For(ctx, minGatePause) {
 		if m.report().Phase == Waiting {
 			break
 		}
@@ -104,7 +105,7 @@ func (m *Member) refound(ctx context.Context, _ struct{}) (struct{}, error) {
 	case <-time.After(admitTimeout):
 		return struct{}{}, errors.New("the member is no longer at the gate")
 	}
-	for m.Server() == nil && sleep(ctx, minGatePause) {
+	for m.Server() == nil && wait.For(ctx, minGatePause) {
 	}
 	return struct{}{}, ctx.Err()
 }

@@ -6,6 +6,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"coppice.dev/coppice/internal/wait"
 )
 
 const (
@@ -96,7 +98,7 @@ func (m *Member) forgetDisk() {
 
 // serve starts answering once the member has caught up and its data is sound, and keeps checking it.
 func (m *Member) serve(ctx context.Context, e *engine) {
-	for pause := time.Duration(0); sleep(ctx, pause); {
+	for pause := time.Duration(0); wait.For(ctx, pause); {
 		err := m.verify(ctx, e)
 		switch {
 		case errors.Is(err, errDiffers):
@@ -121,7 +123,7 @@ func (m *Member) serve(ctx context.Context, e *engine) {
 // full or the group has dropped it.
 func (m *Member) tend(ctx context.Context, e *engine) {
 	led := time.Now()
-	for sleep(ctx, tendEvery) {
+	for wait.For(ctx, tendEvery) {
 		if err := checkRoom(m.host.dir); err != nil {
 			m.interrupt(err)
 		}

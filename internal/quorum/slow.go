@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"slices"
 	"time"
+
+	"coppice.dev/coppice/internal/wait"
 )
 
 // Raft replaces a leader that is silent, but keeps one that is only slow, and every write of the group
@@ -21,14 +23,14 @@ const (
 
 // giveWayIfSlow runs for as long as the engine does.
 func (m *Member) giveWayIfSlow(ctx context.Context, e *engine) {
-	for sleep(ctx, reachEvery) {
+	for wait.For(ctx, reachEvery) {
 		if e.leads() && m.outpaced(ctx, e) && e.leads() {
 			m.log.Warn("this leader is slow to hear from its group, and gives way; check this node's network and load")
 			// A hand-over needs two quick round trips, which is what is lacking. Silence needs none.
 			e.PauseSending()
-			sleep(ctx, giveWayFor)
+			wait.For(ctx, giveWayFor)
 			e.ResumeSending()
-			sleep(ctx, giveWayRest)
+			wait.For(ctx, giveWayRest)
 		}
 	}
 }

@@ -23,7 +23,7 @@ const (
 // Client is the packstore.Store of a cluster's pack nodes.
 type Client struct {
 	calls   *rpc.Client
-	catalog Catalog
+	catalog cluster.Source
 	self    cluster.NodeID
 
 	layout atomic.Pointer[layout]
@@ -45,7 +45,7 @@ func (l *load) shunned() bool {
 }
 
 // NewClient returns the Client of the node self.
-func NewClient(calls *rpc.Client, catalog Catalog, self cluster.NodeID) *Client {
+func NewClient(calls *rpc.Client, catalog cluster.Source, self cluster.NodeID) *Client {
 	return &Client{calls: calls, catalog: catalog, self: self}
 }
 

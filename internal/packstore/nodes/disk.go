@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"coppice.dev/coppice/internal/wait"
 )
 
 // What a Disk's folder holds.
@@ -81,19 +83,10 @@ func (d *Disk) path(elems ...string) string { return filepath.Join(d.dir, filepa
 
 func (d *Disk) every(ctx context.Context, period time.Duration, chore func()) {
 	d.chores.Go(func() {
-		for pause(ctx, period) == nil {
+		for wait.For(ctx, period) {
 			chore()
 		}
 	})
-}
-
-func pause(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 func syncPath(path string) error {

@@ -7,7 +7,6 @@
 package nodes
 
 import (
-	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/rpc"
 	"coppice.dev/coppice/internal/wire"
@@ -99,6 +98,3 @@ func decodeCopies(b []byte) ([]Copy, error) {
 	}
 	return copies, r.Done()
 }
-
-// Catalog is what this package needs of a node's copy of the root group.
-type Catalog interface{ State() *cluster.State }

@@ -72,11 +72,7 @@ func (c *Cluster) Record(ref string) *ledger.Record {
 
 // Request returns the request that moves one ref.
 func (c *Cluster) Request(ref string, from, to object.ID, pack []byte) push.Request {
-	req := push.Request{Repo: c.Repo, Commands: []protocol.Update{{Ref: ref, Old: from, New: to}}, Buffered: true}
-	if pack != nil {
-		req.Pack = bytes.NewReader(pack)
-	}
-	return req
+	return push.Request{Repo: c.Repo, Commands: []protocol.Update{{Ref: ref, Old: from, New: to}}, Pack: pack}
 }
 
 // Try pushes a ref from wherever it is, and returns the error.

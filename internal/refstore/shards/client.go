@@ -22,13 +22,10 @@ type Caller interface {
 	CallBulk(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error)
 }
 
-// Catalog is a node's copy of the cluster's State.
-type Catalog interface{ State() *cluster.State }
-
 // Client is a refstore.Store and a refstore.Watcher. It runs nothing while nobody is calling it.
 type Client struct {
 	calls   Caller
-	catalog Catalog
+	catalog cluster.Source
 
 	routes atomic.Pointer[routes]
 	// floor is the highest epoch that any shard has reported.
@@ -42,7 +39,7 @@ var _ interface {
 } = (*Client)(nil)
 
 // NewClient returns a client of the shards that the catalog lists.
-func NewClient(calls Caller, catalog Catalog) *Client {
+func NewClient(calls Caller, catalog cluster.Source) *Client {
 	c := &Client{calls: calls, catalog: catalog}
 	c.routes.Store(&routes{state: new(cluster.State)})
 	return c

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/wait"
 )
 
 const (
@@ -79,7 +80,7 @@ func (c *Client) settle(ctx context.Context) (tables map[cluster.ShardID]*table,
 		} else if ownerless > patience {
 			return nil, waited, errors.New("some slots belong to no shard that this node knows")
 		}
-		if !sleep(ctx, balanceInterval*time.Duration(1+len(ids)/8)) {
+		if !wait.For(ctx, balanceInterval*time.Duration(1+len(ids)/8)) {
 			return nil, waited, ctx.Err()
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/wait"
 	"coppice.dev/coppice/internal/wire"
 )
 
@@ -38,7 +39,7 @@ func (c *Client) cover(ctx context.Context, partial bool, ask func(*shard, chan<
 		if whole {
 			return shares, nil
 		}
-		if err == nil && time.Now().Before(deadline) && sleep(ctx, backoff(try+1)) {
+		if err == nil && time.Now().Before(deadline) && wait.For(ctx, backoff(try+1)) {
 			continue
 		}
 		if partial {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"coppice.dev/coppice/internal/wait"
 )
 
 const (
@@ -51,7 +53,7 @@ func (s *shard) awaitTakeover(ctx context.Context, addr string) bool {
 		}
 		if s.target != "" && time.Since(s.searched) < stallDelay {
 			s.mu.Unlock()
-			sleep(ctx, stallDelay/4)
+			wait.For(ctx, stallDelay/4)
 			continue
 		}
 		search := s.startSearch()
@@ -71,7 +73,7 @@ func (s *shard) outwait(ctx context.Context, addr string) {
 		brief, cancel := context.WithTimeout(ctx, lifeTimeout)
 		_, _, err := s.send(brief, addr, methodWitness, nil)
 		cancel()
-		if err != nil || !sleep(ctx, lifeTimeout) {
+		if err != nil || !wait.For(ctx, lifeTimeout) {
 			return
 		}
 	}

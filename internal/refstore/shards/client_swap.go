@@ -8,6 +8,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/wait"
 )
 
 // busyRest is the least that a writer waits before it tries a full queue again.
@@ -37,7 +38,7 @@ func (c *Client) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, 
 		default:
 			return reply.version, reply.err(s.id)
 		}
-		if !sleep(ctx, rest) {
+		if !wait.For(ctx, rest) {
 			return refstore.Absent, outOfTime
 		}
 	}

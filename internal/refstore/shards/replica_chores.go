@@ -8,6 +8,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"coppice.dev/coppice/internal/wait"
 )
 
 const (
@@ -33,7 +35,7 @@ func (r *replica) doChores(reign context.Context) {
 			r.log.Warn("cannot finish moving slots yet", "err", err)
 			lastWarned = time.Now()
 		}
-		sleep(reign, choreRetry)
+		wait.For(reign, choreRetry)
 	}
 }
 

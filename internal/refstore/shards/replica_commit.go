@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/wait"
 )
 
 const (
@@ -99,7 +100,7 @@ func (r *replica) propose(txn *pb.TxnRequest) (*pb.TxnResponse, error) {
 // that has not been answered by the end of one is most likely lost.
 func (r *replica) awaitInherited(ctx context.Context) {
 	if r.readIndex(ctx) == nil {
-		sleep(ctx, answerGrace)
+		wait.For(ctx, answerGrace)
 	}
 }
 

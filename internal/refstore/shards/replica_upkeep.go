@@ -11,6 +11,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
+	"coppice.dev/coppice/internal/wait"
 )
 
 const (
@@ -35,7 +37,7 @@ func (r *replica) keepUp(ctx context.Context) {
 	var past history
 	var turn defragWatch
 	defer forgetGauges(r.id)
-	for sleep(ctx, upkeepInterval) {
+	for wait.For(ctx, upkeepInterval) {
 		var rev, turnRev int64
 		var slots int
 		err := r.look(brief, 0, func(v view) (err error) {

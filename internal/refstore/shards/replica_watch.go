@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"coppice.dev/coppice/internal/wait"
 	"coppice.dev/coppice/internal/wire"
 )
 
@@ -45,7 +46,7 @@ func (r *replica) serveWatch(ctx context.Context, in *wire.Reader, out *wire.Wri
 			reply.write(out)
 			return nil
 		}
-		sleep(ctx, rest)
+		wait.For(ctx, rest)
 	}
 	return errNotNow
 }
