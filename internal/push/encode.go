@@ -111,10 +111,8 @@ func (en *encoder) write(ctx context.Context, a *addition, waiting int) error {
 		err = a.copyTo(ctx, en.out)
 	}
 	*en.known[a.id] = fact{t: a.t, depth: depth}
-	if err != nil {
-		return err
-	}
-	return en.keep(ctx, a, depth)
+	en.keep(a, depth)
+	return err
 }
 
 // depthAsIs reports whether the object's entry can be copied, and how deep it would then be. It can
@@ -204,11 +202,13 @@ func (en *encoder) diff(ctx context.Context, a *addition, data []byte) ([]byte, 
 }
 
 // keep sets aside the trees and blobs of a small push, which are the bases of the next one's deltas.
-func (en *encoder) keep(ctx context.Context, a *addition, depth uint8) error {
-	if en.keptBytes += a.size; !a.sent || a.t == object.TypeCommit || en.keptBytes > maxKeptBytes {
-		return nil
+// One that is not at hand costs as much to inflate now as then, when it may not be wanted.
+func (en *encoder) keep(a *addition, depth uint8) {
+	if !a.sent || a.t == object.TypeCommit || en.keptBytes+a.size > maxKeptBytes {
+		return
 	}
-	data, err := en.content(ctx, a.id)
-	en.kept[a.id] = history.Object{Type: a.t, Data: data, Depth: depth}
-	return err
+	if data, ok := en.push.incoming.pack.AtHand(a.id); ok {
+		en.kept[a.id] = history.Object{Type: a.t, Data: data, Depth: depth}
+		en.keptBytes += a.size
+	}
 }

@@ -118,6 +118,9 @@ func (p *Received) Content(ctx context.Context, e Entry) ([]byte, error) {
 	return p.content(ctx, e.number)
 }
 
+// AtHand returns an object of the pack as Content would, but only if that takes no inflating.
+func (p *Received) AtHand(id object.ID) ([]byte, bool) { return p.cache.get(*p.index.cell(id)) }
+
 // Close frees the pack's memory and its file.
 func (p *Received) Close() error {
 	p.index.release()
