@@ -10,6 +10,10 @@ var (
 		Name: "coppice_rpc_connections",
 		Help: "Connections that this node has open to others.",
 	})
+	callsServed = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "coppice_rpc_calls_total",
+		Help: "Calls that this node has served, its own included.",
+	}, []string{"method"})
 	failedHandshakes = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_rpc_failed_handshakes_total",
 		Help: "Connections to this node that did not prove knowledge of the cluster secret.",

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 )
 
 const (
@@ -23,7 +25,7 @@ const (
 // Server runs the handlers of one node.
 type Server struct {
 	config   *tls.Config
-	handlers sync.Map // Method to Handler
+	handlers sync.Map // Method to *handler
 	divert   atomic.Pointer[func(*tls.Conn)]
 
 	work        chan func()
@@ -49,7 +51,14 @@ func NewServer(creds *Credentials) *Server {
 }
 
 // Handle sets the handler of a method, at any time. Until then calls to it end in ErrNotSent.
-func (s *Server) Handle(m Method, h Handler) { s.handlers.Store(m, h) }
+func (s *Server) Handle(m Method, h Handler) {
+	s.handlers.Store(m, &handler{h, callsServed.WithLabelValues(string(m))})
+}
+
+type handler struct {
+	serve Handler
+	calls prometheus.Counter
+}
 
 // Divert gives away the authenticated connections that speak another protocol, so that etcd can
 // share the port.
@@ -143,7 +152,8 @@ func (s *Server) run(ctx context.Context, m Method, req []byte) frame {
 		return refusal(errClosed)
 	}
 	defer s.running.Done()
-	reply, err := h.(Handler)(ctx, req)
+	h.(*handler).calls.Inc()
+	reply, err := h.(*handler).serve(ctx, req)
 	if err == nil && len(reply) > MaxMessageBytes {
 		err = errTooLarge
 	}
