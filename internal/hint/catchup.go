@@ -189,7 +189,7 @@ func (s *Server) handOverShelf(ctx context.Context, p *placement, on shelf) erro
 			return err
 		}
 		for _, owner := range p.owners(on) {
-			if _, err := s.bulkCall(ctx, owner, methodPut, append([]byte{0}, page...)); err != nil {
+			if _, err := s.bulkCall(ctx, owner, methodPut, append([]byte{0, 1}, page...)); err != nil {
 				return err
 			}
 		}

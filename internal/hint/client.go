@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -12,7 +11,7 @@ import (
 )
 
 const (
-	methodPut     rpc.Method = "hints.put"     // whether the node missed earlier puts, entries
+	methodPut     rpc.Method = "hints.put"     // whether the node missed earlier puts, whether to sync, entries
 	methodGet     rpc.Method = "hints.get"     // limit, key; the reply is whether the node is current, hints
 	methodDigests rpc.Method = "hints.digests" // shelves; the reply is a digest for each
 	methodPage    rpc.Method = "hints.page"    // key; the reply is the entries after it on its shelf
@@ -35,12 +34,6 @@ type Client struct {
 	placer placer
 	self   cluster.NodeID
 	debts  sync.Map // cluster.NodeID to *debt
-}
-
-// debt is what a node has not yet had from this Client.
-type debt struct {
-	backlog atomic.Int64
-	missed  atomic.Bool
 }
 
 // NewClient returns the Client of the node self.

@@ -66,7 +66,7 @@ func awaitSets(t *testing.T, want int, nodes ...*nodestest.Node) {
 	rpctest.Eventually(t, fmt.Sprint("the nodes hold ", want, " sets"), func() bool { return sets(nodes...) == want })
 }
 
-func TestPutMakesOneCallToEachNode(t *testing.T) {
+func TestPutMakesOneCallToEachNodeThatItWaitsFor(t *testing.T) {
 	t.Parallel()
 	var calls atomic.Int64
 	c := nodestest.Start(t, nodestest.Config{Zones: "abc", Replicas: 3})
@@ -76,9 +76,45 @@ func TestPutMakesOneCallToEachNode(t *testing.T) {
 			return nil, nil
 		})
 	}
-	put(t, client(c), many()...)
-	if n := calls.Load(); n < 2 || n > 3 {
-		t.Errorf("made %d calls", n)
+	for urgency, want := range map[hint.Urgency]int64{hint.Safe: 2, hint.Visible: 1, hint.Eventual: 0} {
+		// A put that a busy machine holds up calls more nodes.
+		rpctest.Eventually(t, fmt.Sprint("a put of urgency ", urgency, " makes ", want, " calls"), func() bool {
+			store, h := client(c), hint.Hint{Key: key(0), Member: "m", Urgency: urgency}
+			defer store.Flush(t.Context())
+			calls.Store(0)
+			put(t, store, h, h, h)
+			return calls.Load() == want
+		})
+	}
+}
+
+func TestHintsOfEveryUrgencyReachAllTheirNodes(t *testing.T) {
+	c, hints := start(t, "abcabc", 3), many()
+	time.Sleep(time.Second) // Let the round that follows a start go by.
+	for i := range hints {
+		hints[i].Urgency = hint.Urgency(i % 3)
+	}
+	put(t, client(c), hints...)
+	awaitSets(t, 3*keys, c.Nodes...)
+}
+
+func TestAGlanceSeesASafeHintWhicheverNodeHasDiedSince(t *testing.T) {
+	c := start(t, "abc", 3)
+	for i, n := range c.Nodes {
+		writer, hints := client(c), many()
+		for j := range hints {
+			hints[j].Member, hints[j].Stamp = fmt.Sprint(i), at(i)
+		}
+		put(t, writer, hints...)
+		writer.Flush(t.Context()) // or a hedge on a busy machine might have passed over the second node
+		n.Stop()
+		reader := client(c)
+		for j := range keys {
+			if got, err := reader.Glance(t.Context(), key(j), 1); len(got) != 1 || got[0].Member != fmt.Sprint(i) {
+				t.Fatalf("without node %d, a glance at key %d saw %v, %v", i, j, got, err)
+			}
+		}
+		n.Start()
 	}
 }
 

@@ -37,17 +37,30 @@ type poll struct {
 
 // Get implements Store.
 func (c *Client) Get(ctx context.Context, key Key, limit int) ([]Hint, error) {
-	p, encoded := c.placer.current(), key.encode()
+	p := c.placer.current()
+	return c.get(ctx, key, limit, c.selfFirst(p, shelfOf(key.encode())), p.quorum())
+}
+
+// Glance implements Store.
+func (c *Client) Glance(ctx context.Context, key Key, limit int) ([]Hint, error) {
+	nodes := c.candidates(c.placer.current(), shelfOf(key.encode()))
+	if len(nodes) > 0 && c.debt(nodes[0].ID).missed.Load() {
+		return c.Get(ctx, key, limit) // It has yet to be told that it is behind.
+	}
+	return c.get(ctx, key, limit, nodes, 1)
+}
+
+// get asks nodes in order, until a quorum of them that are current have answered.
+func (c *Client) get(ctx context.Context, key Key, limit int, unasked []cluster.Node, quorum int) ([]Hint, error) {
 	var req wire.Writer
 	req.Len(max(limit, 0))
-	req.Fixed(encoded)
+	req.Fixed(key.encode())
 
-	unasked := c.selfFirst(p, shelfOf(encoded))
 	poll, answers := poll{unheard: slices.Clone(unasked)}, make(chan answer, len(unasked))
 	hedge := time.NewTicker(getHedgeAfter)
 	defer hedge.Stop()
-	for !c.enough(&poll, p.quorum()) {
-		for len(unasked) > 0 && poll.current+len(poll.unheard)-len(unasked) < p.quorum()+poll.waits {
+	for !c.enough(&poll, quorum) {
+		for len(unasked) > 0 && poll.current+len(poll.unheard)-len(unasked) < quorum+poll.waits {
 			id := unasked[0].ID
 			c.calls.Start(unasked[0].Addr, methodGet, req, func(reply []byte, err error) {
 				answers <- answer{id, reply, err}

@@ -32,6 +32,7 @@ func (m *Memory) Put(_ context.Context, hints ...Hint) error {
 	defer m.mu.Unlock()
 	m.counts.Puts++
 	for _, h := range hints {
+		h.Urgency = Safe
 		m.sets[h.Key] = merge(append(m.sets[h.Key], h))
 	}
 	return nil
@@ -43,4 +44,9 @@ func (m *Memory) Get(_ context.Context, key Key, limit int) ([]Hint, error) {
 	defer m.mu.Unlock()
 	m.counts.Gets++
 	return live(m.sets[key], limit, time.Now()), nil
+}
+
+// Glance implements Store.
+func (m *Memory) Glance(ctx context.Context, key Key, limit int) ([]Hint, error) {
+	return m.Get(ctx, key, limit)
 }

@@ -2,38 +2,32 @@ package hint
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/wire"
 )
 
 const (
-	// Every putHedgeAfter, Put tries a further node if one that it awaits looks unhealthy. It is
-	// patient with one that is only slow, because readers will ask that node and not its stand-in.
-	putHedgeAfter = 150 * time.Millisecond
+	// After putHedgeAfter, Put tries all of a hint's owners, and then as often a further node if one
+	// that it awaits looks unhealthy. It is patient with one that is only slow, because readers will
+	// ask that node and not its stand-in.
+	putHedgeAfter = 50 * time.Millisecond
 	standInAfter  = 2 * time.Second
 	// maxPutBytes bounds the hints in one round of calls.
 	maxPutBytes = 1 << 20
-	// maxBacklogBytes bounds the hints that one node may be behind by (I7), counting
-	// putOverheadBytes for each call.
-	maxBacklogBytes  = 16 << 20
-	putOverheadBytes = 8 << 10
 	// A removal is remembered for the grace period, but at least for minRemovalTTL.
 	minRemovalTTL = time.Minute
 )
-
-var errBacklog = errors.New("a node is too far behind")
 
 // item is one hint on its way to its nodes.
 type item struct {
 	entry []byte
 	// untried are the nodes left to try, best first.
-	untried            []cluster.Node
-	pending, confirmed int
+	untried                    []cluster.Node
+	needed, pending, confirmed int
+	sync                       bool
 }
 
 // delivery is one call, with all the items that a round has for one node.
@@ -66,6 +60,10 @@ func (c *Client) newItem(p *placement, h Hint) *item {
 	e := entry{key: h.Key.encode(), hints: appendHints(make([]byte, 0, len(h.Member)+len(h.Value)+32), h)}
 	s := shelfOf(e.key)
 	it := &item{entry: e.appendTo(make([]byte, 0, len(e.key)+len(e.hints)+8)), untried: c.candidates(p, s)}
+	it.needed = [...]int{Safe: p.quorum(), Visible: 1, Eventual: 0}[h.Urgency]
+	// Views do not wait for an fsync: every fetch writes one, and the worst that losing one does is to
+	// make a push try twice.
+	it.sync = h.Urgency == Safe && h.Key.Kind != KindView
 	for _, owner := range p.owners(s) {
 		if !slices.Contains(it.untried[:min(len(it.untried), p.replicas)], owner) {
 			c.debt(owner.ID).missed.Store(true)
@@ -74,16 +72,17 @@ func (c *Client) newItem(p *placement, h Hint) *item {
 	return it
 }
 
-// put sends each item to as many nodes as there are replicas, and to more if those fail or are slow.
-// Calls that are left when every item has its quorum finish in the background.
+// put sends each item to as many nodes as it needs, and to more if those fail or are slow. Calls
+// that are left when it returns finish in the background.
 func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
+	defer c.postpone(p, slices.Clone(items))
 	results := make(chan *delivery, len(items)*len(items[0].untried)) // There is room for every call.
 	hedge := time.NewTicker(putHedgeAfter)
 	defer hedge.Stop()
 	failure := errNoNodes
 	var awaited []*delivery
-	for width, start := p.replicas, time.Now(); ; {
-		items = slices.DeleteFunc(items, func(it *item) bool { return it.confirmed >= p.quorum() })
+	for width, start := 0, time.Now(); ; {
+		items = slices.DeleteFunc(items, func(it *item) bool { return it.confirmed >= it.needed })
 		if len(items) == 0 {
 			return nil
 		}
@@ -91,7 +90,7 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 			awaited = append(awaited, d)
 			c.deliver(d, results)
 		}
-		if slices.ContainsFunc(items, func(it *item) bool { return it.confirmed+it.pending < p.quorum() }) {
+		if slices.ContainsFunc(items, func(it *item) bool { return it.confirmed+it.pending < it.needed }) {
 			return fmt.Errorf("%w: %w", ErrUnavailable, failure)
 		}
 		select {
@@ -105,7 +104,9 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 				return fmt.Errorf("%w: %w", ErrUnavailable, errSlow)
 			}
 			stuck := func(d *delivery) bool { return c.unhealthy(d.node) }
-			if time.Since(start) >= standInAfter || slices.ContainsFunc(awaited, stuck) {
+			if width == 0 {
+				width = p.replicas
+			} else if time.Since(start) >= standInAfter || slices.ContainsFunc(awaited, stuck) {
 				width++
 			}
 		case <-ctx.Done():
@@ -114,11 +115,33 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 	}
 }
 
-// plan returns the calls that bring each item up to width nodes.
+// postpone leaves each item to be sent later to the rest of its nodes.
+func (c *Client) postpone(p *placement, items []*item) {
+	for _, it := range items {
+		rest := max(0, p.replicas-it.confirmed-it.pending)
+		for _, node := range it.untried[:min(rest, len(it.untried))] {
+			c.sendLater(p, node, it.entry)
+		}
+	}
+}
+
+// deliver makes one call.
+func (c *Client) deliver(d *delivery, results chan<- *delivery) {
+	entries, sync := make([]byte, 0, len(d.items)*len(d.items[0].entry)), false
+	for _, it := range d.items {
+		entries, sync = append(entries, it.entry...), sync || it.sync
+	}
+	c.send(d.node, entries, sync, func(err error) {
+		d.err = err
+		results <- d
+	})
+}
+
+// plan returns the calls that bring each item up to the nodes that it needs, and at least to width.
 func plan(items []*item, width int) []*delivery {
 	var deliveries []*delivery
 	for _, it := range items {
-		for ; it.confirmed+it.pending < width && len(it.untried) > 0; it.untried = it.untried[1:] {
+		for ; it.confirmed+it.pending < max(width, it.needed) && len(it.untried) > 0; it.untried = it.untried[1:] {
 			node := it.untried[0]
 			i := slices.IndexFunc(deliveries, func(d *delivery) bool { return d.node.ID == node.ID })
 			if i < 0 {
@@ -137,36 +160,4 @@ func (d *delivery) settle() {
 			it.confirmed++
 		}
 	}
-}
-
-// deliver makes one call. The first to reach a node after a failure tells it to catch up.
-func (c *Client) deliver(d *delivery, results chan<- *delivery) {
-	debt := c.debt(d.node.ID)
-	req := make(wire.Writer, 0, 1+len(d.items)*len(d.items[0].entry))
-	req.Bool(debt.missed.Load() && debt.missed.Swap(false))
-	for _, it := range d.items {
-		req.Fixed(it.entry)
-	}
-	cost := int64(len(req) + putOverheadBytes)
-	done := func(_ []byte, err error) {
-		debt.backlog.Add(-cost)
-		if d.err = err; err != nil {
-			missedPuts.Inc()
-			debt.missed.Store(true)
-		}
-		results <- d
-	}
-	if debt.backlog.Add(cost) > maxBacklogBytes {
-		done(nil, errBacklog)
-		return
-	}
-	c.calls.Start(d.node.Addr, methodPut, req, done)
-}
-
-func (c *Client) debt(id cluster.NodeID) *debt {
-	d, ok := c.debts.Load(id)
-	if !ok {
-		d, _ = c.debts.LoadOrStore(id, new(debt))
-	}
-	return d.(*debt)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,13 +69,12 @@ func (s *Server) put(_ context.Context, req []byte) ([]byte, error) {
 	if r.Bool() {
 		s.missed.Store(true)
 	}
+	sync := r.Bool()
 	entries, err := decodeEntries(r.Rest())
 	if err != nil {
 		return nil, err
 	}
-	// Views alone do not wait for an fsync: every fetch writes one, and the worst that losing one does
-	// is to make a push try twice.
-	err = s.sets.add(entries, slices.ContainsFunc(entries, func(e entry) bool { return kindOf(e.key) != KindView }))
+	err = s.sets.add(entries, sync)
 	p := s.peers.placer.current()
 	for _, e := range entries {
 		if !p.owns(s.peers.self, shelfOf(e.key)) {

@@ -66,6 +66,9 @@ func (s *sets) add(entries []entry, sync bool) error {
 			return err // It would fail every compaction that met it.
 		}
 		_ = batch.Merge(e.key, e.hints, nil) // Only an indexed batch can fail to grow.
+		if kindOf(e.key) == KindView {
+			s.updateCached(e) // If the disk stalls, the writer goes elsewhere, but a Glance still comes here.
+		}
 	}
 	if err := batch.Commit(&pebble.WriteOptions{Sync: sync}); err != nil {
 		return err

@@ -46,15 +46,32 @@ type Hint struct {
 	TTL time.Duration
 	// Removed cancels earlier hints for the member, and is never returned by Get.
 	Removed bool
+	// Urgency is for Put, and is not stored.
+	Urgency Urgency
 }
+
+// Urgency says how far a hint must have got when Put returns. It reaches its other nodes a moment
+// later, with whatever is next sent to them. So a hint costs only the calls that its writer waits for.
+type Urgency byte
+
+const (
+	// Safe hints are on a quorum, so every later read sees them though a minority fails.
+	Safe Urgency = iota
+	// Visible hints are on the node that readers ask first.
+	Visible
+	// Eventual hints are only in the writer's memory.
+	Eventual
+)
 
 // Store is the hints of a whole cluster.
 type Store interface {
-	// Put returns once each hint is on a quorum of its nodes, so that any later Get sees it.
-	// It makes one call per node concerned.
+	// Put returns once each hint has got as far as its Urgency asks. It makes at most one call to a node.
 	Put(ctx context.Context, hints ...Hint) error
 
 	// Get returns at most limit members of a set, latest first. It makes do with one node's answer
 	// if a quorum is slow. A set keeps a bounded number of members, and drops the oldest.
 	Get(ctx context.Context, key Key, limit int) ([]Hint, error)
+
+	// Glance is Get with the answer of one node. It can miss a hint whose writer could not reach that node.
+	Glance(ctx context.Context, key Key, limit int) ([]Hint, error)
 }

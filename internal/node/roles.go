@@ -6,6 +6,7 @@ import (
 	"os"
 	"path"
 	"sync"
+	"time"
 
 	"coppice.dev/coppice/internal/catalog"
 	"coppice.dev/coppice/internal/cluster"
@@ -80,6 +81,11 @@ func (n *node) startPacks(context.Context) error {
 			disk.Close()
 		}
 	}
+	n.onStop(func() {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		n.hints.Flush(ctx)
+	})
 	tiers := packstore.Tiered{Nodes: n.packNodes, Bucket: n.bucket, Direct: n.cfg.BucketDirect}
 	cache, err := packstore.NewCache(tiers, packstore.CacheConfig{
 		MemoryBytes: n.cfg.CacheMemoryMiB << 20 * 2 / 3, // The rest is for objects.

@@ -46,7 +46,7 @@ func (v *Views) serve(ctx context.Context, w *view, commit object.ID, on line.ID
 		h.Member = fetchSlot + strconv.Itoa(int(commit[0])%servedSlots)
 	}
 	h.Stamp = time.Now()
-	return v.change(w, []hint.Hint{h})
+	return v.change(w, []hint.Hint{h}, hint.Visible)
 }
 
 // leastUsedSlot returns the clone slot that already has value, or else a free one, or else the oldest.

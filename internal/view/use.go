@@ -15,9 +15,9 @@ const pinSpan = 10 * time.Second
 
 // Use adds refs to the caller's view. The Change must be saved before the client is answered, so that
 // its next command finds them listed through any gateway.
-func (v *Views) Use(c Caller, refs []string) *Change { return v.use(c, refs, time.Now()) }
+func (v *Views) Use(c Caller, refs []string) *Change { return v.use(c, refs, time.Now(), hint.Safe) }
 
-func (v *Views) use(c Caller, refs []string, stamp time.Time) *Change {
+func (v *Views) use(c Caller, refs []string, stamp time.Time, urgency hint.Urgency) *Change {
 	var w *view
 	var hints []hint.Hint
 	for _, ref := range refs {
@@ -34,7 +34,7 @@ func (v *Views) use(c Caller, refs []string, stamp time.Time) *Change {
 	if len(hints) == 0 {
 		return nil
 	}
-	return v.change(w, hints)
+	return v.change(w, hints, urgency)
 }
 
 // Drop takes a ref that is being deleted out of the caller's view, so that their listings stop asking
@@ -67,7 +67,7 @@ func (v *Views) Pin(c Caller, refs []string) bool {
 	crowded := time.Now().Before(w.crowdedUntil)
 	w.mu.Unlock()
 	if crowded {
-		v.use(c, refs, time.Now().Add(pinSpan)).Save()
+		v.use(c, refs, time.Now().Add(pinSpan), hint.Safe).Save()
 	}
 	return crowded
 }

@@ -81,7 +81,7 @@ func (v *Views) read(ctx context.Context, w *view) (members []hint.Hint, crowded
 
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	stored, err := v.hints.Get(ctx, w.key, maxMembers)
+	stored, err := v.hints.Glance(ctx, w.key, maxMembers)
 	if err != nil {
 		return members, crowded
 	}
@@ -119,11 +119,11 @@ func (w *view) checkCrowd(now time.Time) bool {
 	return now.Before(w.crowdedUntil)
 }
 
-// holds reports whether writing h again would change nothing that matters.
-func (w *view) holds(h hint.Hint) bool {
+// holds reports whether h is near the top of the view already, with a stamp younger than life.
+func (w *view) holds(h hint.Hint, life time.Duration) bool {
 	return h.Stamp.Sub(w.readAt) < copyLife &&
 		slices.ContainsFunc(w.members[:min(len(w.members), baseRefs/2)], func(old hint.Hint) bool {
-			return old.Member == h.Member && slices.Equal(old.Value, h.Value) && h.Stamp.Sub(old.Stamp) < stampLife
+			return old.Member == h.Member && slices.Equal(old.Value, h.Value) && h.Stamp.Sub(old.Stamp) < life
 		})
 }
 
@@ -152,12 +152,21 @@ func (c *Change) Save() {
 }
 
 // change adds hints to the copy of a view, and returns what has to be saved now, if anything.
-func (v *Views) change(w *view, hints []hint.Hint) *Change {
+func (v *Views) change(w *view, hints []hint.Hint, urgency hint.Urgency) *Change {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if !slices.ContainsFunc(hints, func(h hint.Hint) bool { return !w.holds(h) }) {
+	holdsAll := func(life time.Duration) bool {
+		return !slices.ContainsFunc(hints, func(h hint.Hint) bool { return !w.holds(h, life) })
+	}
+	if holdsAll(stampLife) {
 		viewWrites.skipped.Inc()
 		return nil
+	}
+	if holdsAll(viewTTL) && len(w.pending) == 0 {
+		urgency = hint.Eventual // Only the stamps are new.
+	}
+	for i := range hints {
+		hints[i].Urgency = urgency
 	}
 	w.add(hints)
 	batch := append(w.pending[max(0, len(w.pending)-maxMembers):], hints...)
@@ -233,7 +242,7 @@ func (w *view) discard(members []hint.Hint) {
 // the clocks say.
 func (w *view) removal(h hint.Hint) hint.Hint {
 	return hint.Hint{
-		Key: w.key, Member: h.Member, Removed: true,
+		Key: w.key, Member: h.Member, Removed: true, Urgency: hint.Visible,
 		Stamp: h.Stamp.Add(time.Nanosecond), TTL: time.Since(h.Stamp) + tombstoneTTL,
 	}
 }
