@@ -15,7 +15,6 @@ import (
 	"coppice.dev/coppice/internal/auth"
 	"coppice.dev/coppice/internal/gateway/gatewaytest"
 	"coppice.dev/coppice/internal/push/pushtest"
-	"coppice.dev/coppice/internal/reflog"
 	"coppice.dev/coppice/internal/refstore"
 )
 
@@ -43,15 +42,12 @@ type node struct {
 
 func start(t *testing.T, watcher refstore.Watcher) *node {
 	n := &node{Gateway: gatewaytest.New(t, pushtest.NewCluster(t)), t: t, doc: loadDescription(t)}
-	log, refs := reflog.New(n.Cluster.Hints, n.Catalog), n.Cluster.Store.Ledger
-	refs.Moved = log.Note
-	go log.Run(t.Context())
 	if watcher == nil {
 		watcher = n.Cluster.Refs
 	}
 	draining, drain := context.WithCancel(t.Context())
 	n.mux = New(Config{
-		Catalog: n.Catalog, Gateway: n.Gateway.Gateway, Ledger: refs, Log: log, Watcher: watcher, Draining: draining.Done(),
+		Catalog: n.Catalog, Gateway: n.Gateway.Gateway, History: n.Cluster.Store, Watcher: watcher, Draining: draining.Done(),
 	}).(*http.ServeMux)
 	server := httptest.NewServer(n.mux)
 	t.Cleanup(server.Close)

@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/reflog"
 	"coppice.dev/coppice/internal/refstore"
 )
 
@@ -95,7 +96,7 @@ func (s *server) listRefs(ctx context.Context, r request) (Refs, error) {
 		return page, err
 	}
 	asked := refstore.Range{Repo: r.Repo.ID, Prefix: r.query("prefix"), After: r.query("after"), Limit: limit + 1}
-	for tip, err := range s.Ledger.List(ctx, asked) {
+	for tip, err := range s.History.Ledger.List(ctx, asked) {
 		if err != nil {
 			return page, err
 		}
@@ -113,7 +114,7 @@ func (s *server) liveRecord(ctx context.Context, r request) (*ledger.Record, err
 	if err := checkRefName(r.ref()); err != nil {
 		return nil, err
 	}
-	record, err := s.Ledger.Read(ctx, r.Repo.ID, r.ref())
+	record, err := s.History.Ledger.Read(ctx, r.Repo.ID, r.ref())
 	if err == nil && !record.Exists() {
 		err = notFound("there is no ref %s", r.ref())
 	}
@@ -152,7 +153,7 @@ func (s *server) swap(ctx context.Context, r request, u Update) (Update, error) 
 	return Update{made.Ref, made.Old, made.New}, err
 }
 
-// restoreRef goes by the ref's holds, which are the truth, and not by its log, which is a hint.
+// restoreRef goes by the ref's holds, which keep the packs, and not by its log.
 func (s *server) restoreRef(ctx context.Context, r request) (Update, error) {
 	var asked Restore
 	if err := r.decode(&asked); err != nil {
@@ -161,13 +162,13 @@ func (s *server) restoreRef(ctx context.Context, r request) (Update, error) {
 	if err := checkRefName(asked.Ref); err != nil {
 		return Update{}, err
 	}
-	current, err := s.Ledger.Read(ctx, r.Repo.ID, asked.Ref)
+	current, err := s.History.Ledger.Read(ctx, r.Repo.ID, asked.Ref)
 	if err != nil {
 		return Update{}, err
 	}
 	if asked.To.IsZero() {
 		var latest time.Time
-		for hold, err := range s.Ledger.Holds(ctx, r.Repo.ID, asked.Ref) {
+		for hold, err := range s.History.Ledger.Holds(ctx, r.Repo.ID, asked.Ref) {
 			if err != nil {
 				return Update{}, err
 			}
@@ -196,7 +197,7 @@ func (s *server) readLog(ctx context.Context, r request) (Log, error) {
 	if err := checkRefName(r.ref()); err != nil {
 		return log, err
 	}
-	entries, err := s.Log.Read(ctx, r.Repo.ID, r.ref(), before, limit)
+	entries, err := reflog.Read(ctx, s.History, r.Repo, r.ref(), before, limit)
 	for _, e := range entries {
 		log.Entries = append(log.Entries, LogEntry{e.Time.UTC(), e.Old, e.New, e.Forced, e.Pusher})
 	}

@@ -15,8 +15,7 @@ import (
 	"coppice.dev/coppice/internal/catalog"
 	"coppice.dev/coppice/internal/fsck"
 	"coppice.dev/coppice/internal/gateway"
-	"coppice.dev/coppice/internal/ledger"
-	"coppice.dev/coppice/internal/reflog"
+	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/refstore"
 )
 
@@ -32,8 +31,7 @@ type Config struct {
 	Checker *fsck.Checker
 	Cluster Cluster
 	Gateway *gateway.Gateway
-	Ledger  *ledger.Ledger
-	Log     *reflog.Log
+	History *history.Store
 	Watcher refstore.Watcher
 	// Draining is closed when the node begins to stop, which ends every stream of events.
 	Draining <-chan struct{}

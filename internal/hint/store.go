@@ -23,8 +23,8 @@ const (
 	KindView Kind = 'v'
 	// KindListed names the recent tags and shared refs that a large repository lists to everyone.
 	KindListed Kind = 't'
-	// KindLog maps a ref to its past updates.
-	KindLog Kind = 'l'
+	// KindLog maps a ref to the trails of its past updates.
+	KindLog Kind = 'r'
 	// KindChecksum maps a run of packs to the checksum of the Git pack that they make.
 	KindChecksum Kind = 'k'
 )

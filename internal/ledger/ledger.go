@@ -30,9 +30,6 @@ var ErrNoLine = errors.New("no such line")
 
 // Ledger is the refs of every repository, as one node sees them. It is safe for concurrent use.
 type Ledger struct {
-	// Moved, if set before the first move, is told of each that is known to have been applied. It must not wait.
-	Moved func(Move)
-
 	store   refstore.Store
 	hints   hint.Store
 	catalog cluster.Catalog

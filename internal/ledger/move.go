@@ -33,8 +33,8 @@ type Move struct {
 	// Tip is zero to delete the ref.
 	Tip, Peeled object.ID
 	Pusher      string
-	// Forced says that Tip does not descend from the tip that it replaces. Only the ref's log cares.
-	Forced bool
+	// Trail replaces From's.
+	Trail []byte
 	// Line is From's line or a new one, with the bases that Tip needs, and without Draft's pack.
 	Line *line.Line
 	// Draft, if not nil, is a committed pack of Positions positions to append to Line.
@@ -46,14 +46,6 @@ type Move struct {
 // changed the record meanwhile does not get in its way. An error that wraps refstore.ErrUnknown
 // means that the move may have been applied; any other means that it was not, and never will be.
 func (l *Ledger) Move(ctx context.Context, m Move) (*Record, error) {
-	record, err := l.move(ctx, m)
-	if err == nil && l.Moved != nil {
-		l.Moved(m)
-	}
-	return record, err
-}
-
-func (l *Ledger) move(ctx context.Context, m Move) (*Record, error) {
 	op, current := newOp(), m.From
 	// Taking a marker's name raises the floors, which may fence this very move. It must not then be
 	// taken again, or the next attempt is fenced as well.
@@ -121,7 +113,10 @@ func (l *Ledger) prepare(ctx context.Context, m Move, op Op, current *Record) (r
 	if current.Exists() && (m.Tip.IsZero() || m.Line.ID != current.Line.ID) {
 		former := *current
 		former.Key, former.Version, former.Seen = holdKey(repo, ref, current.Line.ID), refstore.Absent, seen
-		former.Kind, former.Time, former.Ops = Former, now, ops
+		former.Kind, former.Time, former.Ops, former.Trail = Former, now, ops, nil
+		if m.Tip.IsZero() {
+			former.Trail = m.Trail
+		}
 		txn.Steps, written = append(txn.Steps, former.put()), append(written, &former)
 	}
 	if m.Tip.IsZero() {
@@ -133,7 +128,7 @@ func (l *Ledger) prepare(ctx context.Context, m Move, op Op, current *Record) (r
 	if err != nil {
 		return txn, nil, err
 	}
-	next.Kind, next.Time, next.Ops = Live, now, ops
+	next.Kind, next.Time, next.Ops, next.Trail = Live, now, ops, m.Trail
 	next.Tip, next.Peeled, next.Pusher, next.Line = m.Tip, m.Peeled, m.Pusher, built
 	txn.Steps[0] = next.put()
 	if !current.Exists() {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"crypto/rand"
 	"fmt"
 	"time"
@@ -14,7 +15,7 @@ import (
 )
 
 const (
-	// format is the newest that this program reads. A record is written in the oldest that has its kind.
+	// format is the newest that this program reads. A record is written in the oldest that can hold it.
 	format = 2
 	// HeadBytes is the part of a stored record that a listing needs.
 	HeadBytes = 2 + 2*object.IDBytes
@@ -47,13 +48,6 @@ func (k Kind) String() string {
 	return [...]string{"absent", "live", "marker", "former", "replaced", "writing", "barred"}[k]
 }
 
-func (k Kind) format() byte {
-	if k == Barred {
-		return 2
-	}
-	return 1
-}
-
 // Op identifies one move of a ref.
 type Op [8]byte
 
@@ -82,6 +76,8 @@ type Record struct {
 	Pusher      string
 	Line        *line.Line
 	Ops         []Op
+	// Trail is the latest of the ref's log, which package reflog reads. A deletion leaves it in its hold.
+	Trail []byte
 
 	// Packs are those of a Replaced or Writing hold.
 	Packs []packstore.Location
@@ -107,10 +103,17 @@ func (r *Record) Locations() []packstore.Location {
 	return packs
 }
 
+func (r *Record) format() byte {
+	if r.Kind == Barred || len(r.Trail) > 0 {
+		return 2
+	}
+	return 1
+}
+
 // Encode returns the value that Decode reads.
 func (r *Record) Encode() []byte {
-	w := make(wire.Writer, 0, 256)
-	w.Byte(r.Kind.format())
+	w := make(wire.Writer, 0, 256+len(r.Trail))
+	w.Byte(r.format())
 	w.Byte(byte(r.Kind))
 	w.Fixed(r.Tip[:])
 	w.Fixed(r.Peeled[:])
@@ -124,6 +127,7 @@ func (r *Record) Encode() []byte {
 			w.Fixed(op[:])
 		}
 		r.Line.Encode(&w)
+		w.Fixed(r.Trail)
 	case Replaced, Writing:
 		w.Len(len(r.Packs))
 		for _, at := range r.Packs {
@@ -170,6 +174,9 @@ func Decode(e refstore.Entry) (*Record, error) {
 			in.Fixed(r.Ops[i][:])
 		}
 		r.Line = line.Decode(in, e.Key.Repo, e.Key.Slot(), r.Ref())
+		if in.More() {
+			r.Trail = bytes.Clone(in.Rest())
+		}
 	case Replaced, Writing:
 		r.Packs = make([]packstore.Location, in.Len())
 		for i := range r.Packs {

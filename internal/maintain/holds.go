@@ -9,13 +9,19 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/reflog"
 	"coppice.dev/coppice/internal/refstore"
 )
 
-// removalsPerBatch is how many transactions share the calls that delete their packs and hints.
-const removalsPerBatch = 256
+const (
+	// removalsPerBatch is how many transactions share the calls that delete their packs and hints.
+	removalsPerBatch = 256
+	// logPatience is how long past its grace a hold waits for its ref's log to be archived.
+	logPatience = 5 * time.Minute
+)
 
 // sweep removes the shard's holds that have served their time. This is how nearly all space comes
 // back, and it reads no refs.
@@ -81,6 +87,7 @@ func unrepeatable(r *ledger.Record, floor refstore.Fence) bool {
 // how many it removed. If it is cut short between the two, the packs are orphans.
 func (w *Worker) reclaim(ctx context.Context, groups [][]*ledger.Record) (count int) {
 	for batch := range slices.Chunk(groups, removalsPerBatch) {
+		batch = w.archiveLogs(ctx, batch)
 		var mu sync.Mutex
 		var removed []*ledger.Record
 		each(ctx, "remove", batch, func(ctx context.Context, group []*ledger.Record) error {
@@ -100,6 +107,28 @@ func (w *Worker) reclaim(ctx context.Context, groups [][]*ledger.Record) (count 
 		}
 	}
 	return count
+}
+
+// archiveLogs saves the logs that the holds of deleted refs carry, and returns the groups that may now
+// be removed. Space matters more than a log, so one that cannot be saved keeps its hold only for a while.
+func (w *Worker) archiveLogs(ctx context.Context, groups [][]*ledger.Record) [][]*ledger.Record {
+	var logs []hint.Hint
+	for _, r := range slices.Concat(groups...) {
+		if len(r.Trail) > 0 {
+			logs = append(logs, reflog.Archive(w.repo(r.Key.Repo), r)...)
+		}
+	}
+	if len(logs) == 0 {
+		return groups
+	}
+	err := w.History.Hints.Put(ctx, logs...)
+	if note(ctx, "archive", err); err == nil {
+		return groups
+	}
+	kept := func(r *ledger.Record) bool {
+		return len(r.Trail) > 0 && time.Since(r.Time) < w.pace().grace+logPatience
+	}
+	return slices.DeleteFunc(groups, func(group []*ledger.Record) bool { return slices.ContainsFunc(group, kept) })
 }
 
 // release deletes the hints and the packs of records that this worker has removed.

@@ -1,8 +1,10 @@
 package maintain
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/push/pushtest"
+	"coppice.dev/coppice/internal/reflog"
 	"coppice.dev/coppice/internal/refstore"
 )
 
@@ -139,12 +142,49 @@ func TestBranchesExpireUnlessTheyArePushedTo(t *testing.T) {
 	})
 }
 
+// failingHints refuses writes while it is down.
+type failingHints struct {
+	hint.Store
+	down atomic.Bool
+}
+
+func (f *failingHints) Put(ctx context.Context, hints ...hint.Hint) error {
+	if f.down.Load() {
+		return hint.ErrUnavailable
+	}
+	return f.Store.Put(ctx, hints...)
+}
+
+func TestTheHoldOfADeletedRefWaitsAWhileForItsLogToBeArchived(t *testing.T) {
+	for outage, want := range map[time.Duration]int{logPatience / 2: 3, 2 * logPatience: 0} {
+		inWorld(t, func(t *testing.T, w *world) {
+			const ref = "refs/heads/topic"
+			w.Repo.LogRetention = time.Hour
+			w.Repo.Rules = []cluster.Rule{{Refs: ref, TTL: time.Second}}
+			w.grow(ref, 2)
+			hints := &failingHints{Store: w.Hints}
+			hints.down.Store(true)
+			w.startWorkerWith(&process{}, hints)
+			time.Sleep(outage)
+			hints.down.Store(false)
+			time.Sleep(ages)
+
+			delete(w.tips, ref)
+			w.expectClean()
+			log, err := reflog.Read(t.Context(), w.Store, w.Repo, ref, time.Now(), 10)
+			if err != nil || len(log) != want || want > 0 && log[0].Pusher != "expiry" {
+				t.Errorf("after an outage of %v the log is %+v, %v", outage, log, err)
+			}
+		})
+	}
+}
+
 func TestExpiryLosesToAPushThatCameAfterItsSurvey(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.grow("refs/heads/topic", 1)
 		surveyed := w.Record("refs/heads/topic")
 		w.grow("refs/heads/topic", 1)
-		if err := New(Config{History: w.Store}).expire(t.Context(), surveyed); !errors.Is(err, ledger.ErrMoved) {
+		if err := New(Config{Catalog: w, History: w.Store}).expire(t.Context(), surveyed); !errors.Is(err, ledger.ErrMoved) {
 			t.Errorf("expiry ended in %v", err)
 		}
 		w.expectSound()

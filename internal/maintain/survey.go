@@ -10,6 +10,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/reflog"
 	"coppice.dev/coppice/internal/wait"
 )
 
@@ -119,6 +120,8 @@ func expired(repo *cluster.Repo, r *ledger.Record) bool {
 func (w *Worker) expire(ctx context.Context, r *ledger.Record) error {
 	ctx, cancel := context.WithTimeout(ctx, callPatience)
 	defer cancel()
-	_, err := w.History.Ledger.Move(ctx, ledger.Move{From: r, Pusher: "expiry"})
+	move := ledger.Move{From: r, Pusher: "expiry"}
+	move.Trail = reflog.Extend(w.repo(r.Key.Repo), move, false, nil)
+	_, err := w.History.Ledger.Move(ctx, move)
 	return err
 }

@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/fsck"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/push/pushtest"
@@ -92,12 +93,16 @@ func (w *world) share(ref string) {
 }
 
 // startWorker runs a worker in a process until the test ends. The world's gateway nudges the first.
-func (w *world) startWorker(p *process) {
+func (w *world) startWorker(p *process) { w.startWorkerWith(p, w.Hints) }
+
+func (w *world) startWorkerWith(p *process, hints hint.Store) {
+	store := w.Gateway(p.refs(w), p.packs(w)).Store
+	store.Hints = hints
 	creds := rpctest.Credentials(w.t)
 	server := rpc.NewServer(creds)
 	calls := rpc.NewClient(creds, "self", server)
 	worker := New(Config{
-		Self: 1, Catalog: w, Calls: calls, Refs: p.refs(w), History: w.Gateway(p.refs(w), p.packs(w)).Store,
+		Self: 1, Catalog: w, Calls: calls, Refs: p.refs(w), History: store,
 		Bucket: p.packs(w), // a pack in memory has no nodes, as if it were in a bucket
 	})
 	ctx, stop := context.WithCancel(context.Background())

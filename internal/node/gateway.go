@@ -51,7 +51,7 @@ func (n *node) startGateway(context.Context) error {
 	handler := api.New(api.Config{
 		Catalog: n.catalog.Catalog, Cluster: n.catalog, Gateway: gate,
 		Checker: fsck.New(n.history, n.packNodes, n.catalog),
-		Ledger:  n.ledger, Log: n.reflog, Watcher: n.refs, Draining: n.front.draining,
+		History: n.history, Watcher: n.refs, Draining: n.front.draining,
 	})
 	handler = console.Handler(handler)
 	if n.cfg.Roles.Has(cluster.RoleGateway) {

@@ -24,7 +24,6 @@ import (
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/packstore/nodes"
 	"coppice.dev/coppice/internal/quorum"
-	"coppice.dev/coppice/internal/reflog"
 	"coppice.dev/coppice/internal/refstore/shards"
 	"coppice.dev/coppice/internal/rpc"
 	"coppice.dev/coppice/internal/wait"
@@ -56,7 +55,6 @@ type node struct {
 	packs     packstore.Store
 	hints     *hint.Client
 	ledger    *ledger.Ledger
-	reflog    *reflog.Log
 	history   *history.Store
 
 	// wiped means that the pack store had to be made afresh.

@@ -18,7 +18,6 @@ import (
 	"coppice.dev/coppice/internal/packstore/nodes"
 	"coppice.dev/coppice/internal/packstore/s3"
 	"coppice.dev/coppice/internal/quorum"
-	"coppice.dev/coppice/internal/reflog"
 	"coppice.dev/coppice/internal/refstore/shards"
 )
 
@@ -111,9 +110,6 @@ func (n *node) diskUsage() *nodes.Usage {
 // startHistory gives the records and packs their meaning.
 func (n *node) startHistory(context.Context) error {
 	n.ledger = ledger.New(n.refs, n.hints, n.catalog)
-	n.reflog = reflog.New(n.hints, n.catalog)
-	n.ledger.Moved = n.reflog.Note
-	n.background(n.reflog.Run)
 	n.history = history.NewStore(n.ledger, n.packs, n.hints, n.cfg.CacheMemoryMiB<<20/3)
 	return nil
 }

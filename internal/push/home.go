@@ -84,21 +84,22 @@ func (h *homes) try(ctx context.Context, p *push, u *update) {
 		return
 	}
 	watch := startWatch()
+	p.saveLog(ctx, u)
 	defer p.saveHints(ctx, u, nil)()
 
 	brief, cancel := context.WithTimeout(ctx, homePatience)
 	reply, err := h.client.Call(brief, addr, methodBuild, encodeGuest(p, u))
 	cancel()
-	var move ledger.Move
+	var b build
 	if err == nil {
-		move, err = decodeBuilt(reply, u.current.Key)
+		b, err = decodeBuilt(reply, u.current.Key)
 	}
 	if err != nil {
 		builtAway.Inc()
 		return
 	}
 	watch.lap(stageHome)
-	_, err = p.swap(ctx, u, move)
+	_, err = p.swap(ctx, u, &b)
 	p.conclude(ctx, u, err)
 }
 
@@ -121,7 +122,7 @@ func (h *homes) serve(ctx context.Context, request []byte) ([]byte, error) {
 	if p.build(ctx, p.store.NewReader(p.Repo), u, &b) != nil {
 		return nil, errNotAtHome
 	}
-	return encodeBuilt(b.Move), nil
+	return encodeBuilt(&b), nil
 }
 
 func encodeGuest(p *push, u *update) []byte {
@@ -153,25 +154,25 @@ func (h *homes) decodeGuest(request []byte) (*push, *update, error) {
 	return p, u, errors.Join(err, r.Err())
 }
 
-func encodeBuilt(move ledger.Move) []byte {
+func encodeBuilt(b *build) []byte {
 	var w wire.Writer
-	w.Fixed(move.Peeled[:])
-	w.Bool(move.Forced)
-	move.Line.Encode(&w)
-	w.Uint(uint64(move.Positions))
-	if move.Draft != nil {
-		line.EncodeLocation(&w, move.Draft.Location())
+	w.Fixed(b.Peeled[:])
+	w.Bool(b.forced)
+	b.Line.Encode(&w)
+	w.Uint(uint64(b.Positions))
+	if b.Draft != nil {
+		line.EncodeLocation(&w, b.Draft.Location())
 	}
 	return w
 }
 
-func decodeBuilt(reply []byte, key refstore.Key) (move ledger.Move, err error) {
+func decodeBuilt(reply []byte, key refstore.Key) (b build, err error) {
 	r := wire.NewReader(reply)
-	r.Fixed(move.Peeled[:])
-	move.Forced = r.Bool()
-	move.Line = line.Decode(r, key.Repo, key.Slot(), key.Name)
-	if move.Positions = int(r.Uint()); move.Positions > 0 {
-		move.Draft = ledger.Written(line.DecodeLocation(r, key.Repo, key.Slot()))
+	r.Fixed(b.Peeled[:])
+	b.forced = r.Bool()
+	b.Line = line.Decode(r, key.Repo, key.Slot(), key.Name)
+	if b.Positions = int(r.Uint()); b.Positions > 0 {
+		b.Draft = ledger.Written(line.DecodeLocation(r, key.Repo, key.Slot()))
 	}
-	return move, r.Done()
+	return b, r.Done()
 }

@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/pack"
+	"coppice.dev/coppice/internal/reflog"
 )
 
 const (
@@ -22,7 +23,8 @@ const (
 // build is a change to one ref that lacks only its swap.
 type build struct {
 	ledger.Move
-	roots []*node
+	forced bool
+	roots  []*node
 	// hintsSaved waits for the hints that were sent along with the pack.
 	hintsSaved func()
 }
@@ -38,6 +40,7 @@ func (b *build) close() {
 
 // publish builds one ref's change on its current record, and swaps that record.
 func (p *push) publish(ctx context.Context, reader *history.Reader, u *update) error {
+	p.saveLog(ctx, u)
 	var b build
 	defer b.close()
 	if u.New.IsZero() {
@@ -45,7 +48,7 @@ func (p *push) publish(ctx context.Context, reader *history.Reader, u *update) e
 	} else if err := p.build(ctx, reader, u, &b); err != nil {
 		return p.unlessMoved(ctx, u, err)
 	}
-	record, err := p.swap(ctx, u, b.Move)
+	record, err := p.swap(ctx, u, &b)
 	if err == nil {
 		for _, root := range b.roots {
 			p.incoming.place(root.ID, record.Line)
@@ -66,7 +69,7 @@ func (p *push) build(ctx context.Context, reader *history.Reader, u *update, b *
 		return err
 	}
 	b.Line, b.Peeled, b.Positions, b.roots = pl.line, pl.peeled, len(pl.roots), pl.roots
-	b.Forced = pl.forced
+	b.forced = pl.forced
 	if len(pl.roots) == 0 {
 		b.hintsSaved = p.saveHints(ctx, u, nil)
 		return nil
@@ -91,15 +94,23 @@ func (p *push) build(ctx context.Context, reader *history.Reader, u *update, b *
 }
 
 // swap is the commit point (I3).
-func (p *push) swap(ctx context.Context, u *update, move ledger.Move) (*ledger.Record, error) {
-	watch := startWatch()
+func (p *push) swap(ctx context.Context, u *update, b *build) (*ledger.Record, error) {
+	watch, move := startWatch(), b.Move
 	move.From, move.Tip, move.Pusher = u.current, u.New, p.author()
+	move.Trail = reflog.Extend(p.Repo, move, b.forced, u.log)
 	record, err := p.store.Ledger.Move(ctx, move)
 	if err == nil && move.Draft != nil {
 		watch.lap(stageSwap)
 		p.store.Tidy(ctx, record)
 	}
 	return record, err
+}
+
+// saveLog archives a long trail while its ref's change is built. A deletion leaves that to its hold.
+func (p *push) saveLog(ctx context.Context, u *update) {
+	if !u.New.IsZero() {
+		u.log = reflog.SaveIfLong(ctx, p.store.Hints, p.Repo, u.current)
+	}
 }
 
 // unlessMoved returns ErrMoved in place of a complaint about missing objects if the ref has moved,

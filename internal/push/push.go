@@ -30,6 +30,7 @@ import (
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/reflog"
 	"coppice.dev/coppice/internal/refstore"
 )
 
@@ -120,6 +121,8 @@ type update struct {
 	protocol.Update
 	// current is the ref's record, as last read.
 	current *ledger.Record
+	// log, if not nil, is the trail of current on its way to the archive.
+	log *reflog.Saving
 	// settled is set once err is final.
 	settled bool
 	err     error

@@ -6,13 +6,14 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
-	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/push"
 	. "coppice.dev/coppice/internal/push/pushtest"
+	"coppice.dev/coppice/internal/reflog"
 )
 
 const topic = "refs/heads/topic"
@@ -113,13 +114,12 @@ func TestTrunkCopiesWhatItMerges(t *testing.T) {
 
 	// The branch then moves up to trunk, which is a fast-forward that needs no pack.
 	c.Repo.Rules = []cluster.Rule{{Refs: "*", NoForce: true}}
-	c.Store.Ledger.Moved = func(m ledger.Move) {
-		if m.Forced {
-			t.Error("a fast-forward onto a new line is logged as forced")
-		}
-	}
+	c.Repo.LogRetention = time.Hour
 	if l := c.Push(topic, merge, git.PackOf()).Line; len(l.Packs) != 0 {
 		t.Errorf("the merged branch keeps %d packs", len(l.Packs))
+	}
+	if log, _ := reflog.Read(t.Context(), c.Store, c.Repo, topic, time.Now().Add(time.Hour), 1); log[0].Forced {
+		t.Error("a fast-forward onto a new line is logged as forced")
 	}
 }
 

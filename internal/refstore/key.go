@@ -45,3 +45,8 @@ func (k Key) Slot() cluster.Slot {
 	sum := crc32.Update(uint32(k.Repo), crc32.IEEETable, []byte(name))
 	return cluster.Slot(uint64(sum) * 0x9e3779b97f4a7c15 >> 32 % cluster.Slots)
 }
+
+// Slot returns the one slot that has all of a range's keys, if its prefix takes in all that is hashed.
+func (r Range) Slot() (slot cluster.Slot, confined bool) {
+	return Key{Repo: r.Repo, Name: r.Prefix}.Slot(), strings.Contains(r.Prefix, "\x00")
+}

@@ -25,24 +25,24 @@ type share struct {
 	slots slotSet
 }
 
-// cover asks every shard, until their answers account for every slot. ask must not block, and must
-// send one share. A slot that moves meanwhile may be in two answers, and either will do, or in none,
-// and then all are asked again.
-func (c *Client) cover(ctx context.Context, partial bool, ask func(*shard, chan<- share)) ([]share, error) {
+// cover asks every shard, until their answers account for every slot of a range. ask must not block,
+// and must send one share. A slot that moves meanwhile may be in two answers, and either will do, or in
+// none, and then all are asked again.
+func (c *Client) cover(ctx context.Context, r refstore.Range, ask func(*shard, chan<- share)) ([]share, error) {
 	limit := patience
-	if partial {
+	if r.Partial {
 		limit = partialPatience
 	}
 	deadline := time.Now().Add(limit)
 	for try := 1; ; try++ {
-		shares, whole, err := c.coverOnce(ctx, partial, deadline, ask)
+		shares, whole, err := c.coverOnce(ctx, r, deadline, ask)
 		if whole {
 			return shares, nil
 		}
 		if err == nil && time.Now().Before(deadline) && wait.For(ctx, backoff(try+1)) {
 			continue
 		}
-		if partial {
+		if r.Partial {
 			return shares, nil
 		}
 		if err == nil {
@@ -53,7 +53,7 @@ func (c *Client) cover(ctx context.Context, partial bool, ask func(*shard, chan<
 }
 
 func (c *Client) coverOnce(
-	ctx context.Context, partial bool, deadline time.Time, ask func(*shard, chan<- share),
+	ctx context.Context, r refstore.Range, deadline time.Time, ask func(*shard, chan<- share),
 ) (shares []share, whole bool, err error) {
 	waiting := map[*shard]bool{}
 	for id := range c.catalog.State().Shards {
@@ -63,10 +63,10 @@ func (c *Client) coverOnce(
 	for s := range waiting {
 		ask(s, answers)
 	}
-	var covered slotSet
+	covered := slotsOutside(r)
 	for len(waiting) > 0 && covered.len() < cluster.Slots {
 		var timeout <-chan time.Time
-		if partial {
+		if r.Partial {
 			timeout = time.After(partialWait(waiting, deadline))
 		}
 		select {
@@ -86,6 +86,18 @@ func (c *Client) coverOnce(
 	return shares, covered.len() == cluster.Slots, err
 }
 
+// slotsOutside returns the slots that can hold no key of a range, whose shards need not be up.
+func slotsOutside(r refstore.Range) (outside slotSet) {
+	if only, confined := r.Slot(); confined {
+		for slot := range cluster.Slot(cluster.Slots) {
+			if slot != only {
+				outside.add(slot)
+			}
+		}
+	}
+	return outside
+}
+
 func partialWait(waiting map[*shard]bool, deadline time.Time) time.Duration {
 	wait := partialGlance
 	for s := range waiting {
@@ -101,7 +113,7 @@ func (c *Client) Raise(ctx context.Context, floor refstore.Fence) error {
 	defer cancel()
 	var body wire.Writer
 	writeFence(&body, floor)
-	_, err := c.cover(ctx, false, func(s *shard, answers chan<- share) { go s.share(ctx, methodRaise, body, answers) })
+	_, err := c.cover(ctx, refstore.Range{}, func(s *shard, answers chan<- share) { go s.share(ctx, methodRaise, body, answers) })
 	c.learn(floor.Highest())
 	return err
 }

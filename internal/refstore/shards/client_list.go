@@ -17,7 +17,7 @@ func (c *Client) List(ctx context.Context, r refstore.Range) iter.Seq2[refstore.
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		req := firstPage(r)
-		shares, err := c.cover(ctx, r.Partial, func(s *shard, answers chan<- share) {
+		shares, err := c.cover(ctx, r, func(s *shard, answers chan<- share) {
 			if mirrored(r) {
 				s.mirror(r).request(answers)
 			} else {

@@ -167,6 +167,9 @@ func TestAShardThatIsDownFailsOnlyItsOwnKeysAndWholeListings(t *testing.T) {
 	partial := f.Range()
 	partial.Partial = true
 	f.Same(f.List(partial), live, 0)
+	oneSlot := f.Range()
+	oneSlot.Prefix = live[0].Key.Name + "\x00"
+	f.Same(f.List(oneSlot), nil, 0)
 	for e, err := range f.Store.List(t.Context(), f.Range()) {
 		if !errors.Is(err, refstore.ErrUnavailable) {
 			t.Fatalf("a whole listing yielded %q, %v", e.Key.Name, err)

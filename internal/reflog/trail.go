@@ -1,0 +1,123 @@
+package reflog
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/wire"
+)
+
+const (
+	format = 1
+
+	// A trail of longMoves is archived beside the next move. At overdueMoves that move waits for it, and
+	// at maxMoves, which takes an outage of the archive, the oldest entry is dropped (I7).
+	longMoves    = 16
+	overdueMoves = 2 * longMoves
+	maxMoves     = 128
+)
+
+// The flags of an encoded entry. Most entries are a fast-forward by whoever made the last.
+const (
+	flagForced byte = 1 << iota
+	flagDeleted
+	flagNewPusher
+)
+
+// kept reports whether a repository keeps a log. One that is nil has been deleted.
+func kept(repo *cluster.Repo) bool { return repo != nil && repo.LogRetention > 0 }
+
+// Extend returns the trail that a move leaves. It carries on From's, unless saving says that those
+// entries are now in the archive. saving may be nil.
+func Extend(repo *cluster.Repo, m ledger.Move, forced bool, saving *Saving) []byte {
+	if !kept(repo) {
+		return nil
+	}
+	entries, _ := decodeTrail(m.From.Trail) // A log that cannot be read must not stop its ref.
+	now := time.Now().Truncate(time.Microsecond)
+	if n := len(entries); n > 0 && !now.After(entries[n-1].Time) {
+		now = entries[n-1].Time.Add(time.Microsecond)
+	}
+	if saving.saved(m.From.Trail, len(entries) >= overdueMoves) {
+		entries = nil
+	} else if len(entries) >= maxMoves {
+		entries = entries[1:]
+		dropped.Inc()
+	}
+	return encodeTrail(append(entries, Entry{now, m.From.Tip, m.Tip, forced, m.Pusher}))
+}
+
+// encodeTrail takes consecutive moves, oldest first, and says nothing twice: about 25 bytes a move.
+func encodeTrail(entries []Entry) []byte {
+	w := make(wire.Writer, 0, 64+32*len(entries))
+	w.Byte(format)
+	w.Len(len(entries))
+	last := Entry{Time: time.UnixMicro(0), New: entries[0].Old}
+	if w.Bool(!last.New.IsZero()); !last.New.IsZero() {
+		w.Fixed(last.New[:])
+	}
+	for _, e := range entries {
+		flags := flagIf(e.Forced, flagForced) | flagIf(e.New.IsZero(), flagDeleted) |
+			flagIf(e.Pusher != last.Pusher, flagNewPusher)
+		w.Byte(flags)
+		w.Int(e.Time.UnixMicro() - last.Time.UnixMicro())
+		if flags&flagDeleted == 0 {
+			w.Fixed(e.New[:])
+		}
+		if flags&flagNewPusher != 0 {
+			w.Text(e.Pusher)
+		}
+		last = e
+	}
+	return w
+}
+
+func flagIf(set bool, flag byte) byte {
+	if set {
+		return flag
+	}
+	return 0
+}
+
+// openTrail reads as far as a trail's number of entries.
+func openTrail(trail []byte) (r *wire.Reader, moves int, _ error) {
+	r = wire.NewReader(trail)
+	if len(trail) == 0 {
+		return r, 0, nil
+	}
+	if v := r.Byte(); v != format {
+		return r, 0, fmt.Errorf("a ref's log has format %d and this program reads format %d: upgrade it", v, format)
+	}
+	return r, r.Len(), r.Err()
+}
+
+func decodeTrail(trail []byte) ([]Entry, error) {
+	r, moves, err := openTrail(trail)
+	if moves == 0 {
+		return nil, err
+	}
+	e := Entry{Time: time.UnixMicro(0)}
+	if r.Bool() {
+		r.Fixed(e.New[:])
+	}
+	entries := slices.Grow([]Entry(nil), moves+1) // with room for the next
+	for range moves {
+		flags := r.Byte()
+		e.Time, e.Forced = time.UnixMicro(e.Time.UnixMicro()+r.Int()), flags&flagForced != 0
+		if e.Old, e.New = e.New, (object.ID{}); flags&flagDeleted == 0 {
+			r.Fixed(e.New[:])
+		}
+		if flags&flagNewPusher != 0 {
+			e.Pusher = r.Text()
+		}
+		entries = append(entries, e)
+	}
+	if err := r.Done(); err != nil {
+		return nil, fmt.Errorf("a ref's log: %w", err)
+	}
+	return entries, nil
+}
