@@ -161,7 +161,7 @@ func TestAWipedNodeRegainsItsShare(t *testing.T) {
 	expectAll(t, client(c))
 }
 
-func TestANodeThatWasCutOffIsToldToCatchUp(t *testing.T) {
+func TestANodeThatWasCutOffCatchesUp(t *testing.T) {
 	c := start(t, "abc", 3)
 	store, cut := client(c), c.Nodes[0]
 	time.Sleep(time.Second) // Let the round that follows a start go by.

@@ -29,7 +29,7 @@ var errBacklog = errors.New("a node is too far behind")
 // debt is what a node has not yet had from this Client.
 type debt struct {
 	backlog atomic.Int64
-	missed  atomic.Bool
+	arrears arrears
 
 	mu sync.Mutex
 	// postponed entries ride with the next call to the node. due is set while there are some.
@@ -69,8 +69,7 @@ func (c *Client) sendLater(p *placement, node cluster.Node, entry []byte) {
 	}
 }
 
-// send starts a call with some entries and all that were postponed, if there are any. The first call
-// to reach a node after a failure tells it to catch up.
+// send starts a call with some entries and all that were postponed, if there are any.
 func (c *Client) send(node cluster.Node, entries []byte, sync bool, done func(error)) {
 	debt := c.debt(node.ID)
 	postponed := debt.takePostponed()
@@ -78,16 +77,19 @@ func (c *Client) send(node cluster.Node, entries []byte, sync bool, done func(er
 		done(nil)
 		return
 	}
-	req := make(wire.Writer, 0, 2+len(postponed)+len(entries))
-	req.Bool(debt.missed.Load() && debt.missed.Swap(false))
-	req.Bool(sync)
+	catchUp := debt.arrears.forgotten.Load() && debt.arrears.forgotten.Swap(false)
+	req := putRequest(catchUp, sync, len(postponed)+len(entries))
+	head := len(req)
 	req.Fixed(postponed)
 	req.Fixed(entries)
 	cost := int64(len(req) + putOverheadBytes)
 	sent := func(_ []byte, err error) {
 		if debt.backlog.Add(-cost); err != nil {
 			missedPuts.Inc()
-			debt.missed.Store(true)
+			if catchUp {
+				debt.arrears.forgotten.Store(true)
+			}
+			c.owe(node, req[head:])
 		}
 		done(err)
 	}
@@ -96,6 +98,14 @@ func (c *Client) send(node cluster.Node, entries []byte, sync bool, done func(er
 		return
 	}
 	c.calls.Start(node.Addr, methodPut, req, sent)
+}
+
+// putRequest begins a call of methodPut, with room for so many bytes of entries.
+func putRequest(catchUp, sync bool, bytes int) wire.Writer {
+	req := make(wire.Writer, 0, 2+bytes)
+	req.Bool(catchUp)
+	req.Bool(sync)
+	return req
 }
 
 // Flush sends what was postponed, and waits for the answers or the end of ctx. A node calls it before

@@ -44,8 +44,8 @@ func (c *Client) Get(ctx context.Context, key Key, limit int) ([]Hint, error) {
 // Glance implements Store.
 func (c *Client) Glance(ctx context.Context, key Key, limit int) ([]Hint, error) {
 	nodes := c.candidates(c.placer.current(), shelfOf(key.encode()))
-	if len(nodes) > 0 && c.debt(nodes[0].ID).missed.Load() {
-		return c.Get(ctx, key, limit) // It has yet to be told that it is behind.
+	if len(nodes) > 0 && c.debt(nodes[0].ID).arrears.inDoubt() {
+		return c.Get(ctx, key, limit)
 	}
 	return c.get(ctx, key, limit, nodes, 1)
 }

@@ -66,7 +66,7 @@ func (c *Client) newItem(p *placement, h Hint) *item {
 	it.sync = h.Urgency == Safe && h.Key.Kind != KindView
 	for _, owner := range p.owners(s) {
 		if !slices.Contains(it.untried[:min(len(it.untried), p.replicas)], owner) {
-			c.debt(owner.ID).missed.Store(true)
+			c.owe(owner, it.entry)
 		}
 	}
 	return it

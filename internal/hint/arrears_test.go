@@ -1,0 +1,94 @@
+package hint_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+
+	"coppice.dev/coppice/internal/hint"
+	"coppice.dev/coppice/internal/packstore/nodes/nodestest"
+	"coppice.dev/coppice/internal/rpc/rpctest"
+)
+
+// listener stands in for a node's hint server, and notes what it is sent.
+type listener struct {
+	deaf, toldToCatchUp, gotLost atomic.Bool
+}
+
+var lost = hint.Hint{Key: key(0), Member: "the lost one"}
+
+func listen(t *testing.T) (c *nodestest.Cluster, listeners [3]*listener, gets *atomic.Int64) {
+	t.Parallel()
+	c, gets = nodestest.Start(t, nodestest.Config{Zones: "abc", Replicas: 3}), new(atomic.Int64)
+	for i, n := range c.Nodes {
+		l := new(listener)
+		listeners[i] = l
+		n.Server.Handle("hints.put", func(_ context.Context, req []byte) ([]byte, error) {
+			if l.deaf.Load() {
+				return nil, errors.New("deaf")
+			}
+			l.toldToCatchUp.CompareAndSwap(false, req[0] != 0)
+			l.gotLost.CompareAndSwap(false, bytes.Contains(req, []byte(lost.Member)))
+			return nil, nil
+		})
+		n.Server.Handle("hints.get", func(context.Context, []byte) ([]byte, error) {
+			gets.Add(1)
+			return []byte{1}, nil // current, and no hints
+		})
+	}
+	return c, listeners, gets
+}
+
+func TestAWriterThatWasCutOffSendsAgainAndHasNoOneCatchUp(t *testing.T) {
+	c, listeners, _ := listen(t)
+	store := client(c)
+	for _, l := range listeners {
+		l.deaf.Store(true)
+	}
+	if err := store.Put(t.Context(), lost); !errors.Is(err, hint.ErrUnavailable) {
+		t.Fatalf("got %v", err)
+	}
+	for _, l := range listeners {
+		l.deaf.Store(false)
+	}
+	put(t, store, many()...)
+	for i, l := range listeners {
+		if rpctest.Eventually(t, "the hint is sent again", l.gotLost.Load); l.toldToCatchUp.Load() {
+			t.Errorf("node %d was told to compare all its shelves", i)
+		}
+	}
+}
+
+func TestANodeThatMissedTooMuchIsToldToCatchUp(t *testing.T) {
+	c, listeners, _ := listen(t)
+	store, hints := client(c), many()
+	for i := range hints {
+		hints[i].Value = make([]byte, 4<<10)
+	}
+	listeners[0].deaf.Store(true)
+	for range 16 {
+		put(t, store, hints...)
+	}
+	store.Flush(t.Context())
+	listeners[0].deaf.Store(false)
+	rpctest.Eventually(t, "the node is told", func() bool {
+		put(t, store, lost)
+		return listeners[0].toldToCatchUp.Load()
+	})
+}
+
+func TestAGlanceDoesNotRestOnANodeThatIsOwedHints(t *testing.T) {
+	c, listeners, gets := listen(t)
+	store := client(c)
+	for _, l := range listeners {
+		l.deaf.Store(true)
+	}
+	_ = store.Put(t.Context(), lost)
+	store.Flush(t.Context())
+	if _, err := store.Glance(t.Context(), lost.Key, 1); err != nil {
+		t.Fatal(err)
+	}
+	rpctest.Eventually(t, "a quorum is asked", func() bool { return gets.Load() >= 2 })
+}
