@@ -17,7 +17,7 @@ func TestCredentialsThenUsersTakeTurns(t *testing.T) {
 	var queue turns
 	callers := map[*waiter]string{}
 	for _, who := range []Caller{{"a", "1"}, {"a", "1"}, {"a", "1"}, {"a", "2"}, {"b", "1"}, {"b", "1"}} {
-		callers[queue.push(who)] = who.Credential + who.User
+		callers[queue.push(who, New)] = who.Credential + who.User
 	}
 	var got []string
 	for w := queue.pop(); w != nil; w = queue.pop() {
@@ -28,6 +28,17 @@ func TestCredentialsThenUsersTakeTurns(t *testing.T) {
 	}
 	if len(queue.root.byName) > 0 {
 		t.Fatal("an empty queue remembers its callers")
+	}
+}
+
+func TestBegunWorkOvertakesOnlyItsOwnCredentialsNewWork(t *testing.T) {
+	var queue turns
+	old, other := queue.push(Caller{"a", "1"}, New), queue.push(Caller{"b", "1"}, New)
+	begun, later := queue.push(Caller{"a", "2"}, Begun), queue.push(Caller{"a", "3"}, Begun)
+	for i, want := range []*waiter{begun, other, later, old, nil} {
+		if queue.pop() != want {
+			t.Fatalf("turn %d went to another", i)
+		}
 	}
 }
 

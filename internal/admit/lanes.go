@@ -32,16 +32,16 @@ type Caller struct {
 }
 
 // Stage says how much is lost if a request is refused.
-type Stage uint8
+type Stage string
 
 // The stages.
 const (
 	// New work is the first request of a push or fetch.
-	New Stage = iota
+	New Stage = "new"
 	// Begun work follows a request that was served.
-	Begun
+	Begun Stage = "begun"
 	// Bulk work is a long transfer, which waits behind others as long.
-	Bulk
+	Bulk Stage = "bulk"
 )
 
 // Lanes lets a fixed number of callers into the lane of each key. An idle lane takes no memory.
@@ -114,7 +114,7 @@ func (l *Lanes[K]) join(key K, who Caller, stage Stage) (*waiter, time.Duration,
 	case time.Now().Before(at.overloadedUntil):
 		patience = overloadPatience
 	}
-	return at.waiting.push(who), patience, nil
+	return at.waiting.push(who, stage), patience, nil
 }
 
 func (l *Lanes[K]) giveUp(key K, w *waiter, why error) error {

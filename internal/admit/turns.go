@@ -2,8 +2,9 @@ package admit
 
 import "container/list"
 
-// turns is a queue in which credentials take turns, then the users of each credential, then each
-// user's requests in order of arrival. Every operation takes constant time.
+// turns is a queue in which credentials take turns. A credential's begun work goes before its new work,
+// so that a backlog waits where it can be refused at no loss. Then its users take turns, and each user's
+// requests go in order of arrival. Every operation takes constant time.
 type turns struct {
 	root flow
 	len  int
@@ -39,11 +40,23 @@ func (f *flow) child(name string) *flow {
 
 func (t *turns) has(who Caller) bool {
 	credential := t.root.byName[who.Credential]
-	return credential != nil && credential.byName[who.User] != nil
+	if credential == nil {
+		return false
+	}
+	for _, stage := range credential.byName {
+		if stage.byName[who.User] != nil {
+			return true
+		}
+	}
+	return false
 }
 
-func (t *turns) push(who Caller) *waiter {
-	w := &waiter{admitted: make(chan struct{}), flow: t.root.child(who.Credential).child(who.User)}
+func (t *turns) push(who Caller, stage Stage) *waiter {
+	staged := t.root.child(who.Credential).child(string(stage))
+	if stage == Begun {
+		staged.parent.order.MoveToFront(staged.place)
+	}
+	w := &waiter{admitted: make(chan struct{}), flow: staged.child(who.User)}
 	w.place = w.flow.order.PushBack(w)
 	t.len++
 	return w
@@ -54,17 +67,19 @@ func (t *turns) pop() *waiter {
 	if t.len == 0 {
 		return nil
 	}
-	user := t.root.rotate().rotate()
+	user := t.root.rotate().first().rotate()
 	w := user.order.Front().Value.(*waiter)
 	t.remove(w)
 	return w
 }
 
 func (f *flow) rotate() *flow {
-	first := f.order.Front()
-	f.order.MoveToBack(first)
-	return first.Value.(*flow)
+	first := f.first()
+	f.order.MoveToBack(first.place)
+	return first
 }
+
+func (f *flow) first() *flow { return f.order.Front().Value.(*flow) }
 
 func (t *turns) remove(w *waiter) {
 	t.len--

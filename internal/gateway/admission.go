@@ -18,8 +18,9 @@ const (
 	slotsPerCore = 16
 	minNodeSlots = 128
 	maxNodeSlots = 512
-	// One shard's requests may take one slot in shardShare, and one ref's may take refSlots.
-	shardShare = 4
+	// One shard's requests may take one slot in shardShare, and one ref's may take refSlots. Any two
+	// shards must be able to fill the node, or an overload would not reach the advertisements.
+	shardShare = 2
 	refSlots   = 4
 
 	uploadSlots       = 256

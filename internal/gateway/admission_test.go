@@ -165,19 +165,24 @@ func TestRacersAreToldToFetchSlowlyAndCostNoWrites(t *testing.T) {
 	})
 }
 
+// splitInTwo puts the slots of one parity on shard 1, and the rest on shard 2.
+func (s *site) splitInTwo(parity cluster.Slot) {
+	s.Catalog.Update(s.t.Context(), func(state *cluster.State) error {
+		state.Shards = map[cluster.ShardID]cluster.Shard{1: {ID: 1}, 2: {ID: 2}}
+		for slot := range state.Owners {
+			state.Owners[slot] = 1 + cluster.ShardID(cluster.Slot(slot)%2^parity)
+		}
+		return nil
+	})
+}
+
 func TestDeadShardTakesOnlyItsShareOfTheNode(t *testing.T) {
 	// Every other slot is on shard 2, which is as good as dead. Trunk is on shard 1.
 	key := func(ref string) refstore.Key { return refstore.Key{Repo: 1, Name: ref} }
 	alive := key(pushtest.Trunk).Slot() % 2
 	withSlowRefs(t, func(k refstore.Key) time.Duration { return time.Duration(k.Slot()%2^alive) * 4 * time.Second },
 		func(t *testing.T, s *site) {
-			s.Catalog.Update(t.Context(), func(state *cluster.State) error {
-				state.Shards = map[cluster.ShardID]cluster.Shard{1: {ID: 1}, 2: {ID: 2}}
-				for slot := range state.Owners {
-					state.Owners[slot] = 1 + cluster.ShardID(cluster.Slot(slot)%2^alive)
-				}
-				return nil
-			})
+			s.splitInTwo(alive)
 			var stuck sync.WaitGroup
 			var bystander string
 			for i := range 1500 {
@@ -219,6 +224,36 @@ func TestOverloadIsRefusedAtTheAdvertisementAndSparesTheModest(t *testing.T) {
 		}
 		if status, text := s.do("greedy", s.writer, advertisePush, nil); status != http.StatusOK {
 			t.Errorf("afterwards: %d %s", status, text)
+		}
+	})
+}
+
+func TestOverloadOfSeveralShardsRefusesNoPushThatWasAdvertisedTo(t *testing.T) {
+	// The most slots that a node has serve 256 of these pushes a second, and 500 come.
+	withSlowRefs(t, func(k refstore.Key) time.Duration {
+		if strings.Contains(k.Name, "topic") {
+			return 2 * time.Second
+		}
+		return 0
+	}, func(t *testing.T, s *site) {
+		s.Catalog.UpdateRepo(t.Context(), "demo", func(r *cluster.Repo) error { r.LargeAfter = 0; return nil })
+		s.splitInTwo(0)
+		var turnedAway, wasted atomic.Int64
+		var crowd sync.WaitGroup
+		for i := range 4000 {
+			user := fmt.Sprint(i)
+			body := s.pushOf("refs/heads/topic-"+user, object.ID{}, "same")
+			crowd.Go(func() {
+				if status, _ := s.do(user, s.writer, advertisePush, nil); status != http.StatusOK {
+					turnedAway.Add(1)
+				} else if s.push(user, s.writer, bytes.NewReader(body)) != "ok" {
+					wasted.Add(1)
+				}
+			})
+			time.Sleep(2 * time.Millisecond)
+		}
+		if crowd.Wait(); turnedAway.Load() == 0 || wasted.Load() > 0 {
+			t.Errorf("%d were refused at the advertisement, and %d after sending a pack", turnedAway.Load(), wasted.Load())
 		}
 	})
 }
