@@ -71,7 +71,11 @@ func TestALeaderStaysThroughABusySpellThatEndsBeforeTheOthersAreAsked(t *testing
 			}
 		})
 	}
-	if s.Nodes[leader].Member.Outpaced(t.Context()) {
-		t.Error("it would give way, though it is as quick as the others again")
-	}
+	// On a busy machine it may blame its CPU, and ask no one.
+	quorumtest.Await(t, "the leader to ask the others", func() bool {
+		if s.Nodes[leader].Member.Outpaced(t.Context()) {
+			t.Error("it would give way, though it is as quick as the others again")
+		}
+		return over.Load()
+	})
 }

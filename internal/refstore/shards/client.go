@@ -20,6 +20,7 @@ const patience = 4 * time.Second
 type Caller interface {
 	Call(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error)
 	CallBulk(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error)
+	Healthy(addr string) bool
 }
 
 // Client is a refstore.Store and a refstore.Watcher. It runs nothing while nobody is calling it.

@@ -67,9 +67,10 @@ func (s *shard) awaitTakeover(ctx context.Context, addr string) bool {
 }
 
 // outwait returns once the member at addr has stopped answering, or ctx ends. One that has lost the lead
-// but still runs is about to learn what became of its swaps, and nobody else can always tell.
+// but still runs is about to learn what became of its swaps, and nobody else can always tell. One that was
+// replaced for its silence has had its time to answer already.
 func (s *shard) outwait(ctx context.Context, addr string) {
-	for {
+	for s.client.calls.Healthy(addr) {
 		brief, cancel := context.WithTimeout(ctx, lifeTimeout)
 		_, _, err := s.send(brief, addr, methodWitness, nil)
 		cancel()

@@ -2,7 +2,10 @@ package shards
 
 import (
 	"context"
+	"errors"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -38,9 +41,40 @@ func TestASwapStaysWithAReplacedMemberThatStillAnswers(t *testing.T) {
 		return reply, err
 	})
 	txn := refstore.Txn{Steps: []refstore.Step{{Key: f.Key("x"), Put: []byte("x")}}}
-	if _, err := s.try(t.Context(), r.groups[1].Nodes[0].Addr, methodSwap, encodeTxn(txn)); err != nil {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, err := s.try(ctx, r.groups[1].Nodes[0].Addr, methodSwap, encodeTxn(txn)); err != nil {
 		t.Error(err)
 	}
+}
+
+// silent is a network on which no node answers, and all are known not to.
+type silent struct {
+	Caller
+	calls atomic.Int64
+}
+
+func (*silent) Healthy(string) bool { return false }
+
+func (s *silent) Call(ctx context.Context, _ string, _ rpc.Method, _ []byte) ([]byte, error) {
+	s.calls.Add(1)
+	<-ctx.Done()
+	return nil, rpc.ErrNoReply
+}
+
+func TestASwapLeavesAReplacedMemberThatIsKnownToBeSilentAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := new(silent)
+		s := NewClient(network, nil).shard(1)
+		s.target, s.targetLeads = "a new leader", true
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		began := time.Now()
+		_, err := s.try(ctx, "the old leader", methodSwap, nil)
+		if took := time.Since(began); !errors.Is(err, rpc.ErrNoReply) || took != stallDelay || network.calls.Load() != 1 {
+			t.Errorf("got %v after %v and %d calls", err, took, network.calls.Load())
+		}
+	})
 }
 
 func TestAnEntryThatOutlivesItsReignIsAnswered(t *testing.T) {

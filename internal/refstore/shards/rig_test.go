@@ -148,9 +148,17 @@ func (l line) CallBulk(ctx context.Context, addr string, m rpc.Method, req []byt
 	return l.pass(ctx, addr, m, func(ctx context.Context) ([]byte, error) { return l.calls.CallBulk(ctx, addr, m, req) })
 }
 
-func (l line) pass(ctx context.Context, addr string, m rpc.Method, send sender) ([]byte, error) {
+func (l line) Healthy(addr string) bool { return !l.crosses(addr) }
+
+// crosses reports whether a call to addr would have to cross the cut.
+func (l line) crosses(addr string) bool {
 	_, to := l.rig.cut.Load(addr)
-	if _, from := l.rig.cut.Load(l.self); to != from {
+	_, from := l.rig.cut.Load(l.self)
+	return to != from
+}
+
+func (l line) pass(ctx context.Context, addr string, m rpc.Method, send sender) ([]byte, error) {
+	if l.crosses(addr) {
 		<-ctx.Done()
 		return nil, fmt.Errorf("%w: %w", rpc.ErrNoReply, ctx.Err())
 	}
