@@ -16,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/fetch"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/home"
 	"coppice.dev/coppice/internal/land"
 	"coppice.dev/coppice/internal/push"
 	"coppice.dev/coppice/internal/view"
@@ -50,6 +51,8 @@ type Config struct {
 	Pusher  *push.Pusher
 	Lander  *land.Lander
 	Fetcher *fetch.Fetcher
+	// Homes, if not nil, shares the work of fetches with other gateways.
+	Homes *home.Homes
 	// Activity, if not nil, is told of each attempt to move a ref.
 	Activity *activity.Monitor
 }
@@ -60,14 +63,17 @@ type Gateway struct {
 	tokens    *auth.Checker
 	admission *admission
 	races     *races
+	visits    visits
 }
 
 // New returns a Gateway.
 func New(config Config) *Gateway {
-	return &Gateway{
+	g := &Gateway{
 		Config: config, tokens: auth.NewChecker(config.Catalog), admission: newAdmission(),
 		races: &races{pacer: admit.NewPacer(cluster.Slots, raceInterval, raceBurst, maxRaceDelay)},
 	}
+	g.Homes.Serve(methodFetch, g.answerGuest)
+	return g
 }
 
 // exchange is a Git request and its answer, as the services see them on any transport.

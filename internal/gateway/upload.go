@@ -35,7 +35,11 @@ func (g *Gateway) serveCommand(ctx context.Context, x *exchange) error {
 		if err := x.turn.work(ctx, admit.Begun); err != nil {
 			return err
 		}
-		served, err := g.Fetcher.ServeV2(ctx, &x.out, g.fetchRequest(ctx, x, args))
+		req := g.fetchRequest(ctx, x, args)
+		if g.fetchAtHome(ctx, x, req) {
+			return nil
+		}
+		served, err := g.Fetcher.ServeV2(ctx, &x.out, req)
 		return g.fetched(ctx, x, served, err)
 	}
 	return Problemf(http.StatusBadRequest, "there is no command %.32q", command.Name)
@@ -64,7 +68,7 @@ func (g *Gateway) fetchRequest(ctx context.Context, x *exchange, args *protocol.
 	req := fetch.Request{
 		ID: x.ID, Repo: x.Repo, Args: args, Origin: x.origin, Flush: x.out.flush,
 		Listed: func(ctx context.Context) ([]ledger.Tip, error) { return g.Views.Listed(ctx, x.Caller) },
-		Tags:   func(ctx context.Context) ([]ledger.Tip, error) { return g.Views.Tags(ctx, x.Caller), nil },
+		Tags:   func(ctx context.Context) ([]ledger.Tip, error) { return g.Views.Tags(ctx, x.Repo), nil },
 		Long: func(ctx context.Context) error {
 			if !x.turn.working {
 				return nil

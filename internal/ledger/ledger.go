@@ -75,6 +75,17 @@ func (l *Ledger) Read(ctx context.Context, repo cluster.RepoID, ref string) (*Re
 	return records[0], errs[0]
 }
 
+// Guess returns a ref's record as this node's own copy of its shard has it, or nil if there is no such
+// copy. It may be stale, and so is good only as the From of a Move.
+func (l *Ledger) Guess(repo cluster.RepoID, ref string) *Record {
+	e, ok := l.store.Peek(refKey(repo, ref))
+	if !ok {
+		return nil
+	}
+	r, _ := Decode(e) // A Read will report what is wrong with it.
+	return r
+}
+
 // ReadAll is Read for several refs, in one trip to each shard. A ref has a record or an error.
 func (l *Ledger) ReadAll(ctx context.Context, repo cluster.RepoID, refs []string) ([]*Record, []error) {
 	return l.read(ctx, 0, refKeys(repo, refs)...)

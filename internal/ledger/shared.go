@@ -43,6 +43,12 @@ func (l *Ledger) remember(r *Record) {
 	})
 }
 
+// KnownShared reports whether this node has lately seen a ref with a shared line.
+func (l *Ledger) KnownShared(repo cluster.RepoID, ref string) bool {
+	c, ok := l.copies.GetEntryQuietly(refKey(repo, ref))
+	return ok && c.Value.record.shared()
+}
+
 // Trunk returns a recent record of a repository's trunk, without waiting long for its shard.
 func (l *Ledger) Trunk(ctx context.Context, repo *cluster.Repo) (*Record, error) {
 	key := refKey(repo.ID, repo.Trunk)

@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -44,14 +45,18 @@ func (n *Nudger) Run(ctx context.Context) {
 	})
 }
 
-// nudge reports whether a worker took the line. All the lines of a slot go to the same one, so that
-// two seldom make the same merge.
+// nudge reports whether a worker took the line. A line always goes to the same one, so that two seldom
+// make the same merge. That is its ref's home if possible, which has its packs.
 func nudge(ctx context.Context, calls *rpc.Client, state *cluster.State, key lineKey) bool {
 	var req wire.Writer
 	req.Uint(uint64(key.repo))
 	req.Fixed(key.ID[:])
 	req.Text(key.Ref)
-	for _, worker := range lineUp(state, uint64(key.slot())) {
+	workers := lineUp(state, uint64(key.slot()))
+	if home, ok := state.Crews().Home(key.slot(), key.Ref); ok && home.Roles.Has(cluster.RoleWorker) {
+		workers = slices.Insert(workers, 0, home)
+	}
+	for _, worker := range workers {
 		if calls.Healthy(worker.Addr) {
 			if _, err := calls.Call(ctx, worker.Addr, methodNudge, req); err == nil {
 				return true

@@ -16,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/fsck"
 	"coppice.dev/coppice/internal/gateway"
 	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/home"
 	"coppice.dev/coppice/internal/land"
 	"coppice.dev/coppice/internal/maintain"
 	"coppice.dev/coppice/internal/push"
@@ -33,12 +34,13 @@ func (n *node) startGateway(context.Context) error {
 	n.history.Nudge = nudger.Nudge
 	n.background(nudger.Run)
 
-	pusher := push.New(n.history, push.Config{Limits: packfile.DefaultLimits, ScratchDir: scratch})
-	pusher.UseHomes(n.catalog, n.client, n.server, n.cfg.Advertise)
+	homes := &home.Homes{Catalog: n.catalog, Ledger: n.ledger, Client: n.client, Server: n.server, Self: n.self}
+	pusher := push.New(n.history, push.Config{Limits: packfile.DefaultLimits, ScratchDir: scratch, Homes: homes})
 	gate := gateway.New(gateway.Config{
 		Catalog: n.catalog.Catalog,
 		Views:   view.New(n.history, n.catalog),
 		Pusher:  pusher,
+		Homes:   homes,
 		Lander: land.New(land.Config{
 			Store: n.history, Pusher: pusher, Catalog: n.catalog, Client: n.client, Server: n.server,
 		}),

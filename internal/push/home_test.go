@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/home"
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/push"
 	. "coppice.dev/coppice/internal/push/pushtest"
@@ -24,7 +25,7 @@ func (g onlyGateway) State() *cluster.State {
 }
 
 // connect makes one gateway the home of another's pushes, and returns the function that stops it.
-func connect(t *testing.T, gateway, home *Cluster) (stop func()) {
+func connect(t *testing.T, gateway, host *Cluster) (stop func()) {
 	credentials, err := rpc.NewCredentials("a secret for this test")
 	if err != nil {
 		t.Fatal(err)
@@ -37,8 +38,12 @@ func connect(t *testing.T, gateway, home *Cluster) (stop func()) {
 	go server.Serve(listener)
 	t.Cleanup(client.Close)
 	t.Cleanup(server.Close)
-	home.Pusher.UseHomes(onlyGateway{home, addr}, client, server, addr)
-	gateway.Pusher.UseHomes(onlyGateway{home, addr}, client, rpc.NewServer(credentials), "")
+	join := func(c *Cluster, self cluster.NodeID, server *rpc.Server) {
+		homes := &home.Homes{Catalog: onlyGateway{host, addr}, Ledger: c.Store.Ledger, Client: client, Server: server, Self: self}
+		c.Pusher = push.New(c.Store, push.Config{ScratchDir: t.TempDir(), Homes: homes})
+	}
+	join(host, 1, server)
+	join(gateway, 2, rpc.NewServer(credentials))
 	return server.Close
 }
 

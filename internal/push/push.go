@@ -2,6 +2,7 @@
 //
 //	screen.go    apply policy, and turn away what is stale before its pack is decoded
 //	turn.go      let one racer at a time go further
+//	guess.go     spare the usual push that read, since its swap will check the record anyway
 //	home.go      hand the next four steps to the node that has the branch's packs at hand
 //	incoming.go  check the pack, and resolve its deltas against stored objects
 //	graph.go     find which of the pushed commits are new, and whether this is a fast-forward
@@ -28,6 +29,7 @@ import (
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/home"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/reflog"
@@ -46,6 +48,8 @@ type Config struct {
 	Limits packfile.Limits
 	// ScratchDir is where large packs wait while they are checked.
 	ScratchDir string
+	// Homes, if not nil, shares the work of building with other gateways.
+	Homes *home.Homes
 }
 
 // Pusher applies pushes. It is safe for concurrent use.
@@ -53,7 +57,6 @@ type Pusher struct {
 	store  *history.Store
 	config Config
 	turns  turns
-	homes  *homes
 }
 
 // New returns a Pusher.
@@ -61,7 +64,9 @@ func New(store *history.Store, config Config) *Pusher {
 	if config.Limits == (packfile.Limits{}) {
 		config.Limits = packfile.DefaultLimits
 	}
-	return &Pusher{store: store, config: config, turns: turns{refs: map[refstore.Key]*turn{}}}
+	s := &Pusher{store: store, config: config, turns: turns{refs: map[refstore.Key]*turn{}}}
+	config.Homes.Serve(methodBuild, s.buildGuest)
+	return s
 }
 
 // Request is one push, from a caller who may write to the refs that it names.
@@ -138,18 +143,14 @@ func (s *Pusher) Push(ctx context.Context, req Request) []Result {
 		updates[i] = &update{Update: command}
 	}
 
-	watch := startWatch()
 	if len(updates) == 1 && req.Upload == nil {
-		defer p.screenInTurn(ctx, updates[0])()
-		watch.lap(stageScreen)
-		s.homes.try(ctx, p, updates[0])
+		defer p.beginAlone(ctx, updates[0])()
 	} else {
 		p.screen(ctx, updates)
-		watch.lap(stageScreen)
 	}
 
 	if open := unsettled(updates); len(open) > 0 {
-		watch = startWatch()
+		watch := startWatch()
 		err := p.receive(ctx, open)
 		watch.lap(stageReceive)
 		if err == nil {

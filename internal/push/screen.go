@@ -21,6 +21,8 @@ const (
 
 // screen reads the record of each ref, and settles the updates that need no more than that.
 func (p *push) screen(ctx context.Context, updates []*update) {
+	watch := startWatch()
+	defer watch.lap(stageScreen)
 	for _, u := range updates {
 		if err := p.permit(u); err != nil {
 			u.settle(err)

@@ -56,6 +56,17 @@ type turn struct {
 	ended   chan struct{}
 }
 
+// takeFree takes the turn at a ref if no one has it.
+func (t *turns) takeFree(key refstore.Key) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.refs[key] != nil {
+		return false
+	}
+	t.refs[key] = &turn{ended: make(chan struct{})}
+	return true
+}
+
 // take takes the turn at a ref, or else returns a channel that is closed when the present one ends.
 func (t *turns) take(key refstore.Key) (ended <-chan struct{}, err error) {
 	t.mu.Lock()

@@ -165,3 +165,6 @@ func (m *Memory) Raise(_ context.Context, floor Fence) error {
 	m.epoch = max(m.epoch, floor.Highest())
 	return nil
 }
+
+// Peek implements Store, as a node with no replica does.
+func (m *Memory) Peek(Key) (Entry, bool) { return Entry{}, false }

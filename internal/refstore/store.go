@@ -24,6 +24,9 @@ type Store interface {
 	// only its own Results.
 	Read(ctx context.Context, queries ...Query) []Result
 
+	// Peek returns some state that a key has had, if this node can tell without asking another.
+	Peek(key Key) (Entry, bool)
+
 	// Swap applies txn or does nothing. It returns the version that the written keys now have, or
 	// a *ConflictError, a *FencedError, ErrUnavailable or ErrBusy (all: certainly not applied), or
 	// ErrUnknown. It never resends a transaction that may have been applied. A transaction that is both

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/ledger"
 )
@@ -150,8 +151,8 @@ func (v *Views) trunkTip(ctx context.Context, s *repoState, tips []ledger.Tip, l
 }
 
 // Tags returns the tags that a repository lists, as they were a moment ago.
-func (v *Views) Tags(ctx context.Context, c Caller) []ledger.Tip {
-	s := v.stateOf(c.Repo)
+func (v *Views) Tags(ctx context.Context, repo *cluster.Repo) []ledger.Tip {
+	s := v.stateOf(repo)
 	if v.isLarge(ctx, s, sizeLife) {
 		return existing(slices.Clone(v.members(ctx, s.ID, &s.recentTags)))
 	}

@@ -25,7 +25,7 @@ var floors = [][]string{
 	{"line"},
 	{"pack"},
 	{"ledger"},
-	{"history"},
+	{"history", "home"},
 	{"view", "reflog"},
 	{"fetch", "push"},
 	{"activity", "land", "maintain", "fsck"},

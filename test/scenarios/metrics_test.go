@@ -12,12 +12,13 @@ import (
 
 func init() { commands["await"] = await }
 
-// await METRIC N waits until a metric, summed over the running nodes of the script's own cluster, is N.
+// await METRIC N waits until a metric, summed over the running nodes of the script's own cluster, is N,
+// or with N+ at least that.
 func await(ts *testscript.TestScript, _ bool, args []string) {
 	if len(args) != 2 {
 		ts.Fatalf("usage: await METRIC N")
 	}
-	want, err := strconv.ParseFloat(args[1], 64)
+	want, err := strconv.ParseFloat(strings.TrimSuffix(args[1], "+"), 64)
 	ts.Check(err)
 	c := worldOf(ts).own()
 	for deadline := time.Now().Add(3 * time.Minute); ; time.Sleep(200 * time.Millisecond) {
@@ -27,7 +28,7 @@ func await(ts *testscript.TestScript, _ bool, args []string) {
 				sum += metric(ts, n.URL, c.Token, args[0])
 			}
 		}
-		if sum == want {
+		if sum == want || sum > want && strings.HasSuffix(args[1], "+") {
 			return
 		}
 		if time.Now().After(deadline) {

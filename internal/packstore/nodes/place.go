@@ -1,6 +1,7 @@
 package nodes
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 
@@ -17,6 +18,30 @@ type layout struct {
 	self *cluster.Node
 	// quorum nodes, in minZones zones, must confirm a pack.
 	quorum, minZones int
+	// byShard holds the layout for the small packs of each shard that this node is a member of.
+	byShard map[cluster.ShardID]*layout
+}
+
+// forSmall keeps a small pack with its record, on the members of its shard. Those are the homes that
+// will read it, and they talk to each other all the time, so that their messages share packets.
+func (l *layout) forSmall(slot cluster.Slot) *layout {
+	return cmp.Or(l.byShard[l.state.Owners[slot]], l)
+}
+
+func (l *layout) addShards(self cluster.NodeID, all []cluster.Node) {
+	// A pack node that is no one's home would get no work that way.
+	if slices.ContainsFunc(all, func(n cluster.Node) bool { return !n.Roles.Has(cluster.RoleGateway) }) {
+		return
+	}
+	l.byShard = map[cluster.ShardID]*layout{}
+	for id, shard := range l.state.Shards {
+		if slices.Contains(shard.Members, self) {
+			stranger := func(n cluster.Node) bool { return !slices.Contains(shard.Members, n.ID) }
+			members := *l
+			members.near, members.far = slices.DeleteFunc(slices.Clone(all), stranger), slices.Concat(l.near, l.far)
+			l.byShard[id] = &members
+		}
+	}
 }
 
 func (c *Client) currentLayout() *layout {
@@ -40,6 +65,7 @@ func (c *Client) currentLayout() *layout {
 	if i := slices.IndexFunc(all, func(n cluster.Node) bool { return n.ID == c.self }); i >= 0 {
 		l.self = &all[i]
 	}
+	l.addShards(c.self, all)
 	c.layout.Store(l)
 	return l
 }

@@ -125,18 +125,13 @@ func readFailure(at packstore.Location, failures []error) error {
 	}
 }
 
-// sources orders a pack's nodes: this one, the healthy, then the rest. Among equals, those that
-// confirmed the pack soonest come first, as the last may not have a fresh one yet. But every gateway
-// reads trunk's large packs, so for those they take turns.
+// sources orders a pack's nodes: this one, the healthy, then the rest. Every gateway reads trunk's
+// packs, so among equals each starts with a different one.
 func (c *Client) sources(at packstore.Location) []cluster.NodeID {
 	members := c.catalog.State().Nodes
 	var healthy, rest []cluster.NodeID
-	turn := 0
-	if at.Blocks() > bulkBlocks {
-		turn = int(c.self)
-	}
 	for i := range at.Nodes {
-		id := at.Nodes[(i+turn)%len(at.Nodes)]
+		id := at.Nodes[(i+int(c.self))%len(at.Nodes)]
 		switch node, known := members[id]; {
 		case id == c.self:
 			healthy = slices.Insert(healthy, 0, id)

@@ -113,7 +113,7 @@ func (w *writer) finish() {
 func (c *Client) put(ctx context.Context, name packstore.Name, data []byte) ([]cluster.NodeID, error) {
 	req := packstore.Seal(request(name, uint64(len(data))), name, 0, data)
 	cost := int64(len(req) + putOverheadBytes)
-	r := replication{client: c, layout: c.currentLayout(), hedgeAfter: putHedgeAfter, limit: callTimeout}
+	r := replication{client: c, layout: c.currentLayout().forSmall(name.Slot), hedgeAfter: putHedgeAfter, limit: callTimeout}
 	r.send = func(node cluster.Node, done func(error)) {
 		load := c.load(node.ID)
 		sent := func(_ []byte, err error) {

@@ -32,6 +32,8 @@ type Client struct {
 	// floor is the highest epoch that any shard has reported.
 	floor  atomic.Uint64
 	shards sync.Map // cluster.ShardID to *shard
+	// relayed paces the gateways that read through this one.
+	relayed pacer
 }
 
 var _ interface {

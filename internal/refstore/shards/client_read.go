@@ -33,6 +33,8 @@ type readCall struct {
 	deadline time.Time
 	answered chan *readPart
 	pending  int
+	// direct is set at a relay.
+	direct bool
 }
 
 // readPart is the queries of a call that go to one shard.
@@ -49,11 +51,15 @@ func (p *readPart) weight() int { return len(p.queries) }
 
 // Read implements refstore.Store.
 func (c *Client) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
+	return c.read(ctx, queries, false)
+}
+
+func (c *Client) read(ctx context.Context, queries []refstore.Query, direct bool) []refstore.Result {
 	results, all := make([]refstore.Result, len(queries)), make([]int, len(queries))
 	for i, q := range queries {
 		results[i].Key, results[i].Err, all[i] = q.Key, errUnanswered, i
 	}
-	call := &readCall{c, queries, time.Now().Add(patience), make(chan *readPart, len(queries)), 0}
+	call := &readCall{c, queries, time.Now().Add(patience), make(chan *readPart, len(queries)), 0, direct}
 	for call.send(all, 0); call.pending > 0; call.pending-- {
 		select {
 		case part := <-call.answered:
@@ -73,6 +79,21 @@ func (c *Client) Read(ctx context.Context, queries ...refstore.Query) []refstore
 		}
 	}
 	return results
+}
+
+// Peek implements refstore.Store.
+func (c *Client) Peek(key refstore.Key) (e refstore.Entry, ok bool) {
+	r := c.shard(c.currentRoutes().owners[key.Slot()]).local.Load()
+	if r == nil {
+		return e, false
+	}
+	err := r.look(brief, 0, func(v view) (err error) {
+		if ok = v.table.slots[key.Slot()].tenure == owned; ok {
+			e, _, err = v.entry(key)
+		}
+		return err
+	})
+	return e, ok && err == nil
 }
 
 // send divides some of the call's queries among their shards.
@@ -101,13 +122,22 @@ func (call *readCall) send(indexes []int, try int) {
 func (p *readPart) enqueue() {
 	s := p.call.client.shard(p.shard)
 	reads := &s.reads
-	// Only the records of shared lines are cached, so only their reads know a version.
-	if s.gap.Load() > 0 && slices.ContainsFunc(p.queries, func(q refstore.Query) bool { return q.Known != refstore.Absent }) {
+	switch {
+	case !ofSharedLine(p.queries):
+	case !p.call.direct && len(s.currentRelays().nodes) > 0:
+		reads = &s.relayed
+	case s.gap.Load() > 0:
 		reads = &s.paced
 	}
 	if !reads.add(p) {
 		p.fail(errTooManyReaders)
 	}
+}
+
+// ofSharedLine relies on this: only the records of shared lines are cached, so only their reads know
+// a version.
+func ofSharedLine(queries []refstore.Query) bool {
+	return slices.ContainsFunc(queries, func(q refstore.Query) bool { return q.Known != refstore.Absent })
 }
 
 func (p *readPart) fail(err error) {
@@ -127,8 +157,10 @@ func (p *readPart) collect(results []refstore.Result) (again []int) {
 	return again
 }
 
-// read makes one trip for all the parts, and asks once for what several of them want.
-func (s *shard) read(parts []*readPart) {
+func (s *shard) read(parts []*readPart) { s.readWith(parts, s.ask) }
+
+// readWith makes one trip for all the parts, and asks once for what several of them want.
+func (s *shard) readWith(parts []*readPart, ask func(time.Time, []refstore.Query) ([]refstore.Result, error)) {
 	queries, deadline := parts[0].queries, parts[0].call.deadline
 	var places map[refstore.Query]int
 	if len(parts) > 1 {
@@ -144,7 +176,7 @@ func (s *shard) read(parts []*readPart) {
 			}
 		}
 	}
-	results, err := s.ask(deadline, queries)
+	results, err := ask(deadline, queries)
 	for _, part := range parts {
 		if err != nil {
 			part.fail(err)

@@ -28,6 +28,9 @@ type shard struct {
 	// While the shard asks for a gap, reads of shared lines go by paced.
 	gap   atomic.Int64
 	paced batcher[*readPart]
+	// While the shard has relays, they go by relayed.
+	relays  atomic.Pointer[relays]
+	relayed batcher[*readPart]
 
 	mu sync.Mutex
 	// target is the address of the member to call, if one is known to answer.
@@ -46,6 +49,9 @@ func newShard(c *Client, id cluster.ShardID) *shard {
 	s := &shard{id: id, client: c, mirrors: map[refstore.Range]*mirror{}}
 	s.reads = batcher[*readPart]{
 		lanes: readLanes, laneGap: readGap, maxWaiting: maxReaders, maxWeight: readKeys, work: s.read,
+	}
+	s.relayed = batcher[*readPart]{
+		lanes: readLanes, laneGap: readGap, maxWaiting: maxReaders, maxWeight: readKeys, work: s.readByRelay,
 	}
 	s.paced = batcher[*readPart]{lanes: 1, maxWaiting: maxReaders, maxWeight: maxReaders, work: s.readAndRest}
 	return s

@@ -6,13 +6,12 @@ import (
 	"time"
 )
 
-// Every advertisement reads trunk. A gateway shares one trip among its waiting requests, but in a large
-// cluster few are waiting at any one gateway, and trunk's leader would get a call for each. So a member
-// that gets too many calls asks the gateways to leave a gap between their reads of shared lines. Those
-// reads then wait a little, and share more; no other read does.
+// Every advertisement reads trunk. A member or a relay that gets too many reads of shared lines asks
+// its callers to leave a gap between them. Those reads then wait a little, and share more trips; no
+// other read does.
 const (
 	// callsPerCore is how many reads a second a member would rather not go over.
-	callsPerCore = 1000
+	callsPerCore = 500
 	paceInterval = 100 * time.Millisecond
 	// A gap shorter than minReadGap is not worth a timer.
 	minReadGap, maxReadGap = time.Millisecond, 40 * time.Millisecond

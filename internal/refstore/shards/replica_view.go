@@ -164,7 +164,9 @@ func (r *replica) serveRead(ctx context.Context, in *wire.Reader, out *wire.Writ
 		mode = lengthy
 	}
 	readBatchKeys.Observe(float64(len(queries)))
-	r.pacer.count(time.Now())
+	if ofSharedLine(queries) {
+		r.pacer.count(time.Now())
+	}
 	return r.lookNow(ctx, mode, func(v view) error {
 		for _, q := range queries {
 			slot := &v.table.slots[q.Key.Slot()]

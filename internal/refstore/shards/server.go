@@ -49,6 +49,7 @@ func NewServer(calls *rpc.Server, client *Client) *Server {
 	} {
 		calls.Handle(m.name, func(ctx context.Context, req []byte) ([]byte, error) { return s.serve(ctx, h, req) })
 	}
+	calls.Handle(methodRelay, client.serveRelay)
 	return s
 }
 

@@ -1,0 +1,50 @@
+package cluster
+
+import (
+	"hash/crc32"
+	"maps"
+	"slices"
+)
+
+// Crews divides the gateways of one State among its shards. A shard's crew are the homes of its refs.
+type Crews struct {
+	State   *State
+	byShard map[ShardID][]Node
+	all     []Node
+}
+
+// Crews gives each shard the gateways among its members, and deals out the others evenly.
+func (s *State) Crews() *Crews {
+	c := &Crews{State: s, byShard: make(map[ShardID][]Node, len(s.Shards)), all: s.Working(RoleGateway)}
+	shards, memberOf := slices.Sorted(maps.Keys(s.Shards)), map[NodeID][]ShardID{}
+	for _, id := range shards {
+		for _, member := range s.Shards[id].Members {
+			memberOf[member] = append(memberOf[member], id)
+		}
+	}
+	dealt := 0
+	for _, node := range c.all {
+		joins := memberOf[node.ID]
+		if joins == nil && len(shards) > 0 {
+			joins = []ShardID{shards[dealt%len(shards)]}
+			dealt++
+		}
+		for _, id := range joins {
+			c.byShard[id] = append(c.byShard[id], node)
+		}
+	}
+	return c
+}
+
+// Home returns the home of a ref in a slot, unless there is no gateway. It goes by the ref's name,
+// since a gateway of a large cluster would have too few slots for its share to be even.
+func (c *Crews) Home(slot Slot, ref string) (Node, bool) {
+	crew := c.byShard[c.State.Owners[slot]]
+	if len(crew) == 0 {
+		crew = c.all
+	}
+	if len(crew) == 0 {
+		return Node{}, false
+	}
+	return crew[mix(uint64(crc32.ChecksumIEEE([]byte(ref))))%uint64(len(crew))], true
+}

@@ -1,0 +1,43 @@
+package cluster
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+)
+
+// spread returns a cluster of gateways, the first of which are the members of some shards.
+func spread(gateways, shards int) *State {
+	s := &State{Nodes: map[NodeID]Node{}, Shards: map[ShardID]Shard{}}
+	for id := range NodeID(gateways) {
+		s.Nodes[id] = Node{ID: id, Roles: RoleGateway}
+	}
+	for id := range ShardID(shards) {
+		first := 3 * NodeID(id)
+		s.Shards[id] = Shard{ID: id, Members: []NodeID{first, first + 1, first + 2}}
+	}
+	for slot := range s.Owners {
+		s.Owners[slot] = ShardID(slot % shards)
+	}
+	return s
+}
+
+func TestEveryGatewayIsHomeToAnEvenShareOfRefs(t *testing.T) {
+	for _, size := range [][2]int{{9, 3}, {180, 60}, {1000, 64}} {
+		const perGateway = 1000
+		s, homes := spread(size[0], size[1]), map[NodeID]int{}
+		crews := s.Crews()
+		for i := range size[0] * perGateway {
+			slot := Slot(i % Slots)
+			home, _ := crews.Home(slot, fmt.Sprint("refs/heads/task-", i))
+			if homes[home.ID]++; size[0] == 3*size[1] && !slices.Contains(s.Shards[s.Owners[slot]].Members, home.ID) {
+				t.Fatalf("of %d gateways, %d is the home of a ref whose record it lacks", size[0], home.ID)
+			}
+		}
+		for id := range s.Nodes {
+			if homes[id] < perGateway*0.8 || homes[id] > perGateway*1.2 {
+				t.Errorf("of %d gateways, %d is home to %d refs, and the mean is %d", size[0], id, homes[id], perGateway)
+			}
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"hash/maphash"
+	"sync/atomic"
+	"time"
+
+	"coppice.dev/coppice/internal/fetch"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/home"
+	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/rpc"
+	"coppice.dev/coppice/internal/wire"
+)
+
+const (
+	methodFetch rpc.Method = "fetch.answer"
+
+	// maxHomeHaves bounds a fetch that goes to a home, and outputBytes its answer.
+	maxHomeHaves = 256
+	// homeFetchRate is about the most fetches of one branch that all gateways together send to its home
+	// in a second. They serve the others themselves, from their caches.
+	homeFetchRate = 1000
+)
+
+// visits holds when a fetch of each branch last went to its home. Branches may share a place.
+type visits [4096]atomic.Int64
+
+var visitSeed = maphash.MakeSeed()
+
+func (v *visits) allow(ref string, gap time.Duration) bool {
+	last, now := &v[maphash.String(visitSeed, ref)%uint64(len(v))], time.Now().UnixNano()
+	if since := time.Duration(now - last.Load()); since >= 0 && since < gap {
+		return false
+	}
+	last.Store(now)
+	return true
+}
+
+// fetchAtHome has a plain fetch of one branch answered by the branch's home, and reports whether it was.
+func (g *Gateway) fetchAtHome(ctx context.Context, x *exchange, req fetch.Request) bool {
+	args := req.Args
+	if len(args.WantRefs) != 1 || len(args.Wants) > 0 || args.Deepens() ||
+		len(args.Haves) == 0 || len(args.Haves)+len(args.Shallows) > maxHomeHaves || args.WantRefs[0] == "HEAD" {
+		return false
+	}
+	addr := g.Homes.Of(x.Repo, args.WantRefs[0])
+	if addr == "" {
+		return false
+	}
+	nodes := time.Duration(len(g.Homes.Catalog.State().Nodes))
+	if !g.visits.allow(args.WantRefs[0], nodes*time.Second/homeFetchRate) {
+		return false
+	}
+	var w wire.Writer
+	home.WriteRepo(&w, x.Repo)
+	w.Text(req.Notice)
+	request := bytes.NewBuffer(w)
+	packets := protocol.NewWriter(request)
+	args.Write(packets)
+	_ = packets.Send() // A buffer takes anything.
+
+	reply, err := g.Homes.Ask(ctx, addr, methodFetch, request.Bytes())
+	if err != nil {
+		return false
+	}
+	_, _ = x.out.Write(reply) // The output keeps its failure.
+	return true
+}
+
+// answerGuest answers another gateway's fetch, if that is quick and the answer short.
+func (g *Gateway) answerGuest(ctx context.Context, request []byte) ([]byte, error) {
+	r := wire.NewReader(request)
+	repo, err := g.Homes.ReadRepo(r)
+	if err != nil {
+		return nil, err
+	}
+	req := fetch.Request{Repo: repo, Notice: r.Text()}
+	command, err := protocol.ReadCommand(protocol.NewReader(bytes.NewReader(r.Rest())))
+	if err == nil {
+		req.Args, err = command.Fetch()
+	}
+	if err != nil {
+		return nil, err
+	}
+	req.Tags = func(ctx context.Context) ([]ledger.Tip, error) { return g.Views.Tags(ctx, repo), nil }
+	// Only the gateway that asked can read the caller's view, or add to it.
+	needsView := false
+	req.Listed = func(context.Context) ([]ledger.Tip, error) { needsView = true; return nil, home.ErrDeclined }
+	req.Long = func(context.Context) error { return home.ErrDeclined }
+	var answer shortAnswer
+	served, err := g.Fetcher.ServeV2(ctx, &answer, req)
+	if needsView || !served.Trunk.IsZero() {
+		return nil, home.ErrDeclined
+	}
+	return answer, err
+}
+
+// shortAnswer takes up to outputBytes.
+type shortAnswer []byte
+
+func (a *shortAnswer) Write(p []byte) (int, error) {
+	if len(*a)+len(p) > outputBytes {
+		return 0, home.ErrDeclined
+	}
+	*a = append(*a, p...)
+	return len(p), nil
+}

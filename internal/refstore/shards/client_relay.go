@@ -1,0 +1,116 @@
+package shards
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/rpc"
+	"coppice.dev/coppice/internal/wire"
+)
+
+// Every advertisement reads trunk, and with many gateways no two share a trip. So in a large cluster
+// they read shared lines through relays, as many as the square root of their number, and each relay
+// makes one trip for all who wait at it. That trip begins after they arrived, so the read is as
+// linearizable as any other (I4).
+const (
+	methodRelay rpc.Method = "refs.relay"
+
+	// minRelayedGateways is the size of cluster from which relays are used.
+	minRelayedGateways = 24
+	// A relay that fails, or takes relayPatience, is passed over for relayRest.
+	relayPatience, relayRest = 200 * time.Millisecond, 2 * time.Second
+)
+
+// relays are those of one shard, in one State.
+type relays struct {
+	state *cluster.State
+	nodes []cluster.Node
+	// failed holds when each last did.
+	failed []atomic.Pointer[time.Time]
+}
+
+func (s *shard) currentRelays() *relays {
+	state := s.client.catalog.State()
+	if r := s.relays.Load(); r != nil && r.state == state {
+		return r
+	}
+	r := &relays{state: state}
+	if gateways := state.Working(cluster.RoleGateway); len(gateways) >= minRelayedGateways {
+		count := int(math.Sqrt(float64(len(gateways))))
+		member := func(n cluster.Node) bool { return slices.Contains(state.Shards[s.id].Members, n.ID) }
+		r.nodes = cluster.Rank(slices.DeleteFunc(gateways, member), uint64(s.id), count)
+		r.failed = make([]atomic.Pointer[time.Time], count)
+	}
+	s.relays.Store(r)
+	return r
+}
+
+// pick returns the place of a relay that has not failed lately, or -1.
+func (r *relays) pick() int {
+	for _, i := range rand.Perm(len(r.nodes)) {
+		if failed := r.failed[i].Load(); failed == nil || time.Since(*failed) > relayRest {
+			return i
+		}
+	}
+	return -1
+}
+
+// readByRelay is read through a relay, or failing that from the shard. It then keeps the next batch
+// waiting for the gap that the relay asks for.
+func (s *shard) readByRelay(parts []*readPart) {
+	began, gap := time.Now(), time.Duration(0)
+	s.readWith(parts, func(deadline time.Time, queries []refstore.Query) (results []refstore.Result, err error) {
+		r := s.currentRelays()
+		if i := r.pick(); i >= 0 {
+			if results, gap, err = s.askRelay(r.nodes[i].Addr, queries); err == nil {
+				return results, nil
+			}
+			r.failed[i].Store(new(time.Now()))
+		}
+		gap = time.Duration(s.gap.Load())
+		return s.ask(deadline, queries)
+	})
+	time.Sleep(gap - time.Since(began))
+}
+
+func (s *shard) askRelay(addr string, queries []refstore.Query) ([]refstore.Result, time.Duration, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), relayPatience)
+	defer cancel()
+	reply, err := s.client.calls.Call(ctx, addr, methodRelay, encodeQueries(queries))
+	if err != nil {
+		return nil, 0, err
+	}
+	in, results := wire.NewReader(reply), make([]refstore.Result, len(queries))
+	h := readHeading(in)
+	s.client.learn(h.epoch)
+	for i, q := range queries {
+		results[i].Entry = readState(in, q.Key)
+	}
+	return results, h.gap, in.Done()
+}
+
+// serveRelay reads for another gateway.
+func (c *Client) serveRelay(ctx context.Context, req []byte) ([]byte, error) {
+	in := wire.NewReader(req)
+	queries := readQueries(in)
+	if err := in.Done(); err != nil {
+		return nil, err
+	}
+	c.relayed.count(time.Now())
+	var out wire.Writer
+	var err error
+	results := c.read(ctx, queries, true)
+	heading{epoch: c.Epoch(), gap: c.relayed.current()}.write(&out)
+	for _, result := range results {
+		writeState(&out, result.Entry)
+		err = errors.Join(err, result.Err)
+	}
+	return out, err
+}
