@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/home"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/line"
+	"coppice.dev/coppice/internal/reflog"
 	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/rpc"
 	"coppice.dev/coppice/internal/wire"
@@ -24,15 +25,13 @@ func (p *push) tryHome(ctx context.Context, addr string, u *update, onto object.
 	reply, err := p.config.Homes.Ask(ctx, addr, methodBuild, encodeGuest(p, u, onto))
 	var b build
 	if err == nil {
-		b, err = decodeBuilt(reply, refstore.Key{Kind: refstore.KindRef, Repo: p.Repo.ID, Name: u.Ref})
+		b, err = decodeBuilt(reply, p, u)
 	}
 	if err != nil {
 		builtAway.Inc()
 		return
 	}
 	watch.lap(stageHome)
-	u.current = b.From
-	p.saveLog(ctx, u)
 	_, err = p.swap(ctx, u, &b)
 	p.conclude(ctx, u, err)
 }
@@ -54,12 +53,13 @@ func (s *Pusher) buildGuest(ctx context.Context, request []byte) ([]byte, error)
 	}
 	watch.lap(stageReceive)
 	defer p.incoming.close()
+	p.saveLog(ctx, u)
 	var b build
 	defer b.close()
 	if err := p.build(ctx, p.store.NewReader(p.Repo), u, &b); err != nil {
 		return nil, err
 	}
-	return encodeBuilt(u.current, &b), nil
+	return encodeBuilt(u, &b), nil
 }
 
 func encodeGuest(p *push, u *update, onto object.ID) []byte {
@@ -86,10 +86,11 @@ func (s *Pusher) decodeGuest(request []byte) (p *push, u *update, onto object.ID
 	return s.begin(Request{Repo: repo, Commands: []protocol.Update{u.Update}, Pack: r.Rest()}), u, onto, r.Err()
 }
 
-func encodeBuilt(from *ledger.Record, b *build) []byte {
+func encodeBuilt(u *update, b *build) []byte {
 	var w wire.Writer
-	w.Uint(uint64(from.Version))
-	w.Bytes(from.Encode())
+	w.Uint(uint64(u.current.Version))
+	w.Bytes(u.current.Encode())
+	w.Bool(u.log.Wait())
 	w.Fixed(b.Peeled[:])
 	w.Bool(b.forced)
 	b.Line.Encode(&w)
@@ -100,14 +101,22 @@ func encodeBuilt(from *ledger.Record, b *build) []byte {
 	return w
 }
 
-func decodeBuilt(reply []byte, key refstore.Key) (b build, err error) {
-	r := wire.NewReader(reply)
-	b.From, err = ledger.Decode(refstore.Entry{Key: key, Version: refstore.Version(r.Uint()), Value: r.Bytes()})
+// decodeBuilt also gives the update the record that the home built on.
+func decodeBuilt(reply []byte, p *push, u *update) (b build, _ error) {
+	r, key := wire.NewReader(reply), refstore.Key{Kind: refstore.KindRef, Repo: p.Repo.ID, Name: u.Ref}
+	from, err := ledger.Decode(refstore.Entry{Key: key, Version: refstore.Version(r.Uint()), Value: r.Bytes()})
+	archived := r.Bool()
 	r.Fixed(b.Peeled[:])
 	b.forced = r.Bool()
 	b.Line = line.Decode(r, key.Repo, key.Slot(), key.Name)
 	if b.Positions = int(r.Uint()); b.Positions > 0 {
 		b.Draft = ledger.Written(line.DecodeLocation(r, key.Repo, key.Slot()))
 	}
-	return b, errors.Join(err, r.Done())
+	if err := errors.Join(err, r.Done()); err != nil {
+		return b, err
+	}
+	if u.current = from; archived {
+		u.log = reflog.Saved(from.Trail)
+	}
+	return b, nil
 }

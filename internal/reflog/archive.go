@@ -90,6 +90,16 @@ func SaveIfLong(ctx context.Context, hints hint.Store, repo *cluster.Repo, r *le
 	return s
 }
 
+// Wait reports, once that is known, whether the trail reached the archive.
+func (s *Saving) Wait() bool { return s != nil && s.saved(s.trail, true) }
+
+// Saved stands for a trail that another node has put in the archive.
+func Saved(trail []byte) *Saving {
+	s := &Saving{trail: trail, done: make(chan struct{})}
+	close(s.done)
+	return s
+}
+
 // saved reports whether a trail is known to be in the archive.
 func (s *Saving) saved(trail []byte, wait bool) bool {
 	if s == nil || !bytes.Equal(s.trail, trail) {
