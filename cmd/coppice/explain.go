@@ -46,7 +46,7 @@ func showExplanation(w io.Writer, e fetch.Explanation) {
 				place = fmt.Sprint("nodes ", p.Nodes)
 			}
 			if p.Entries > 0 {
-				reads = fmt.Sprintf("bytes %d-%d, %d entries", p.From, p.To, p.Entries)
+				reads = fmt.Sprintf("%d bytes, %d entries", p.Bytes, p.Entries)
 			}
 			fmt.Fprintf(w, "  %s\t%d\t%s\t%d-%d\t%s\n", p.Name, p.Size, place, p.First, p.Last, reads)
 		}

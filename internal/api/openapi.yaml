@@ -584,15 +584,14 @@ components:
         packs: { type: array, items: { $ref: "#/components/schemas/ExplainedPack" } }
     ExplainedPack:
       type: object
-      required: [name, size, nodes, first, last, from, to, entries]
+      required: [name, size, nodes, first, last, bytes, entries]
       properties:
         name: { type: string }
         size: { type: integer }
         nodes: { type: array, description: Empty for a pack in the bucket, items: { type: integer } }
         first: { type: integer }
         last: { type: integer }
-        from: { type: integer, description: The first byte that the fetch reads }
-        to: { type: integer }
+        bytes: { type: integer, description: How many the fetch reads }
         entries: { type: integer }
     Log:
       type: object

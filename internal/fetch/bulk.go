@@ -47,7 +47,7 @@ func (b bulk) name() string {
 type bulkReader struct {
 	ctx             context.Context
 	header, trailer []byte
-	stretches       []stretch
+	pieces          []piece
 	size, offset    int64
 	// window holds the bytes from offset on that have been read ahead.
 	window bytes.Buffer
@@ -55,25 +55,27 @@ type bulkReader struct {
 
 func (b bulk) open(ctx context.Context, store packstore.Store) (*bulkReader, error) {
 	r := &bulkReader{ctx: packstore.Sequential(ctx), trailer: b.checksum[:]}
-	var entries int64
+	var all plan
 	for _, at := range b.packs {
 		p, err := pack.Open(ctx, store, at)
 		if err != nil {
 			return nil, err
 		}
-		all, err := p.Extent(ctx, 0, math.MaxUint32)
+		x, err := p.Extent(ctx, 0, math.MaxUint32)
 		if err != nil {
 			return nil, err
 		}
-		r.stretches, r.size, entries = append(r.stretches, stretch{p, all}), r.size+all.End, entries+int64(all.Count)
+		for _, run := range x.Runs() {
+			all.copyRun(p, run)
+		}
 	}
-	if entries > math.MaxUint32 {
+	if all.objects > math.MaxUint32 {
 		return nil, errTooLarge
 	}
 	var header bytes.Buffer
-	packfile.NewWriter(&header, uint32(entries))
-	r.header = header.Bytes()
-	r.size += int64(len(r.header) + len(r.trailer))
+	packfile.NewWriter(&header, uint32(all.objects))
+	r.header, r.pieces = header.Bytes(), all.pieces
+	r.size = all.copiedBytes() + int64(len(r.header)+len(r.trailer))
 	return r, nil
 }
 
@@ -95,11 +97,11 @@ func (r *bulkReader) readAhead() error {
 		return nil
 	}
 	at -= int64(len(r.header))
-	for _, part := range r.stretches {
-		if at < part.End {
-			return part.pack.Copy(r.ctx, &r.window, at, min(at-at%windowBytes+windowBytes, part.End))
+	for _, part := range r.pieces {
+		if at += part.from; at < part.to {
+			return part.pack.Copy(r.ctx, &r.window, at, min(at-at%windowBytes+windowBytes, part.to))
 		}
-		at -= part.End
+		at -= part.to
 	}
 	r.window.Write(r.trailer[min(at, int64(len(r.trailer))):])
 	return nil

@@ -97,7 +97,7 @@ func locate(ctx context.Context, span history.Span) (stretches []stretch, count 
 		if err != nil {
 			return nil, 0, err
 		}
-		stretches, count = append(stretches, stretch{p, x}), count+int64(x.Count)
+		stretches, count = append(stretches, stretch{p, x}), count+int64(x.Count())
 	}
 	return stretches, count, nil
 }
@@ -109,7 +109,9 @@ func (c *copier) addSpan(ctx context.Context, span history.Span, rest int64) err
 		return err
 	}
 	remember := count <= smallSpanEntries || count <= lookupCost*rest && int64(len(c.remembered))+count <= roomyIDs
-	asItLies := c.objects == 0 && c.filter == filter{} && (c.whole || c.thin && len(span.Line.Bases) == 0)
+	// A line so long is never there for the sake of a wanted blob.
+	noBlobs := c.filter == filter{blobs: true} && span.Line.Shared() && count > smallSpanEntries
+	asItLies := c.objects == 0 && (c.filter == filter{} || noBlobs) && (c.whole || c.thin && len(span.Line.Bases) == 0)
 	if asItLies && rest == 0 {
 		remember = false
 	}
@@ -119,8 +121,13 @@ func (c *copier) addSpan(ctx context.Context, span history.Span, rest int64) err
 		}
 	}
 	for _, part := range stretches {
-		if asItLies && !remember {
-			c.copyRun(part.pack, part.Extent)
+		if noBlobs {
+			part.Blobs = pack.Run{}
+		}
+		if asItLies && !remember && (!noBlobs || !part.pack.Mixed()) {
+			for _, run := range part.Runs() {
+				c.copyRun(part.pack, run)
+			}
 			continue
 		}
 		for e, err := range part.pack.Entries(ctx, part.Extent) {

@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"cmp"
 	"context"
 	"io"
 	"runtime"
@@ -29,27 +28,28 @@ type encoding struct {
 	id, base object.ID
 }
 
-func (e *encoding) key() entryKey { return entryKey{e.scope[0].Line.Repo().ID, e.id, e.base} }
+func (e *encoding) key() history.CheckoutKey {
+	return history.CheckoutKey{Repo: e.scope[0].Line.Repo().ID, ID: e.id, Base: e.base}
+}
 
 // encoder makes the entries that cannot be copied, and keeps them for the next client.
 type encoder struct {
-	cache  *checkouts
+	cache  *history.Checkouts
 	memory *semaphore.Weighted
 	// turns make clients that ask for an entry at once wait for one of them to encode it.
 	turns [256]sync.Mutex
 
-	// scouts bounds the goroutines that work ahead of fetches. They read through scoutStore, so that
-	// the old versions which they pass through push out nothing that a push needs.
+	// scouts bounds the goroutines that work ahead of fetches, and read through scoutStore.
 	scouts     *semaphore.Weighted
 	scoutStore *history.Store
 }
 
-func newEncoder(store *history.Store, config Config) *encoder {
+func newEncoder(store *history.Store) *encoder {
 	return &encoder{
-		cache:      newCheckouts(config.ScratchDir, cmp.Or(config.CheckoutBytes, DefaultCheckoutBytes)),
+		cache:      store.Checkouts,
 		memory:     semaphore.NewWeighted(encodingBytes),
 		scouts:     semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0), minScouts))),
-		scoutStore: history.NewStore(store.Ledger, store.Packs, store.Hints, scoutCacheBytes),
+		scoutStore: store.Aside(scoutCacheBytes),
 	}
 }
 
@@ -91,7 +91,7 @@ func (n *encoder) content(ctx context.Context, e *encoding) ([]byte, error) {
 // entry returns the bytes of an entry, in buffer if they fit; or else nil, and a large one to copy.
 func (n *encoder) entry(ctx context.Context, e *encoding, buffer []byte) ([]byte, history.Entry, error) {
 	key := e.key()
-	if entry, cached := n.cache.get(key, buffer); cached {
+	if entry, cached := n.cache.Get(key, buffer); cached {
 		return entry, history.Entry{}, nil
 	}
 	stored, err := findEntry(ctx, e.scope, e.id)
@@ -106,26 +106,20 @@ func (n *encoder) entry(ctx context.Context, e *encoding, buffer []byte) ([]byte
 	turn := &n.turns[e.id[0]]
 	turn.Lock()
 	defer turn.Unlock()
-	entry, cached := n.cache.get(key, buffer)
+	entry, cached := n.cache.Get(key, buffer)
 	if !cached {
 		if entry, err = e.encode(ctx, stored, buffer[:0]); err == nil {
-			n.cache.put(key, entry)
+			n.cache.Put(key, entry)
 		}
 	}
 	return entry, stored, err
 }
 
 func (e *encoding) encode(ctx context.Context, stored history.Entry, dst []byte) ([]byte, error) {
-	if stored.Depth == 0 {
-		entry, err := stored.Pack.Bytes(ctx, stored.Offset, stored.End)
-		return append(dst, entry...), err
+	if stored.Depth > 0 {
+		objectsEncoded.Inc()
 	}
-	objectsEncoded.Inc()
-	o, err := stored.Object(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if !e.base.IsZero() && len(o.Data) <= history.MaxCachedObjectBytes {
+	if stored.Depth > 0 && !e.base.IsZero() && stored.Size <= history.MaxCachedObjectBytes {
 		base, err := findEntry(ctx, e.scope, e.base)
 		if err != nil {
 			return nil, err
@@ -135,10 +129,14 @@ func (e *encoding) encode(ctx context.Context, stored history.Entry, dst []byte)
 			if err != nil {
 				return nil, err
 			}
+			o, err := stored.Object(ctx)
+			if err != nil {
+				return nil, err
+			}
 			if delta := packfile.Diff(old.Data, o.Data); delta != nil {
 				return packfile.AppendDelta(dst, e.base, delta), nil
 			}
 		}
 	}
-	return packfile.AppendWhole(dst, o.Type, o.Data), nil
+	return stored.AppendWhole(ctx, dst)
 }

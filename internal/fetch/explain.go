@@ -37,7 +37,7 @@ type ExplainedLine struct {
 	Packs   []ExplainedPack `json:"packs"`
 }
 
-// ExplainedPack is a pack with the positions First to Last, of which the bytes From to To are read.
+// ExplainedPack is a pack with the positions First to Last, of which some Bytes and Entries are read.
 type ExplainedPack struct {
 	Name string `json:"name"`
 	Size int64  `json:"size"`
@@ -45,8 +45,7 @@ type ExplainedPack struct {
 	Nodes   []cluster.NodeID `json:"nodes"`
 	First   line.Position    `json:"first"`
 	Last    line.Position    `json:"last"`
-	From    int64            `json:"from"`
-	To      int64            `json:"to"`
+	Bytes   int64            `json:"bytes"`
 	Entries uint32           `json:"entries"`
 }
 
@@ -96,7 +95,7 @@ func (s *session) explainLines(ctx context.Context) (lines []ExplainedLine, err 
 			}
 			l.Packs = append(l.Packs, ExplainedPack{
 				Name: k.Name.String(), Size: k.Size, Nodes: append([]cluster.NodeID{}, k.Nodes...),
-				First: k.After + 1, Last: k.Last, From: x.Offset, To: x.End, Entries: x.Count,
+				First: k.After + 1, Last: k.Last, Bytes: x.Bytes(), Entries: x.Count(),
 			})
 		}
 		lines = append(lines, l)

@@ -38,10 +38,6 @@ var CapabilitiesV0 = protocol.Capabilities{
 
 // Config is a Fetcher's settings. The zero Config works.
 type Config struct {
-	// ScratchDir is where checkouts are cached, in files that have no name.
-	ScratchDir string
-	// CheckoutBytes bounds that cache. Zero means DefaultCheckoutBytes.
-	CheckoutBytes int64
 	// Secret, which every gateway shares, signs the links of packfile-uris. Without it none is made.
 	Secret string
 	// PackOrigin is the scheme and host of those links, such as a CDN's. It defaults to each Request's.
@@ -70,10 +66,10 @@ type Fetcher struct {
 	downloads  *semaphore.Weighted
 }
 
-// New returns a Fetcher that reads from store.
+// New returns a Fetcher that reads from store, which must have Checkouts.
 func New(store *history.Store, config Config) *Fetcher {
 	return &Fetcher{
-		store: store, encoder: newEncoder(store, config), budget: newBudget(),
+		store: store, encoder: newEncoder(store), budget: newBudget(),
 		signer: newSigner(config.Secret), packOrigin: strings.TrimSuffix(config.PackOrigin, "/"), mirror: config.Mirror,
 		checksums: otter.Must(&otter.Options[string, checksum]{MaximumSize: maxChecksums}),
 		downloads: semaphore.NewWeighted(maxDownloads),

@@ -39,7 +39,8 @@ func (w *world) longTrunk(commits int) (ids []object.ID) {
 // reconnect goes to a gateway with nothing cached, which has other stores if they are given.
 func (w *world) reconnect(packs packstore.Store, hints hint.Store) {
 	store := history.NewStore(ledger.New(w.Refs, hints, w), packs, hints, 64<<20)
-	w.fetcher = fetch.New(store, fetch.Config{ScratchDir: w.t.TempDir(), Secret: "a secret"})
+	store.Checkouts = history.NewCheckouts(w.t.TempDir(), history.DefaultCheckoutBytes)
+	w.fetcher = fetch.New(store, fetch.Config{Secret: "a secret"})
 }
 
 func noise(bytes int) string {
@@ -78,6 +79,28 @@ func TestCloneOfOneLineReadsNoEntryRows(t *testing.T) {
 	r := must(w.ask(&protocol.FetchRequest{WantRefs: []string{trunk}, Done: true}))
 	if blocks, data := w.Packs.Counts().Blocks-before, len(r.pack)/packstore.BlockBytes; blocks > data+5 {
 		t.Errorf("read %d blocks to send %d", blocks, data)
+	}
+}
+
+func TestCloneWithoutBlobsReadsNoneOfThem(t *testing.T) {
+	w := newWorld(t, 0)
+	tip := w.edit(trunk, "README", 0)
+	for i := range 1500 {
+		if tip = w.author.Commit(pushtest.Files{"file": fmt.Sprint(i, noise(8192+i))}, tip); i%500 == 499 {
+			w.push(trunk, tip, w.tips[trunk], w.tips[trunk])
+		}
+	}
+	w.compact(trunk)
+	w.reconnect(w.Packs, w.Hints)
+	before := w.Packs.Counts().Blocks
+	r := must(w.ask(&protocol.FetchRequest{WantRefs: []string{trunk}, Filter: "blob:none", Done: true}))
+	if blocks, data := w.Packs.Counts().Blocks-before, len(r.pack)/packstore.BlockBytes; blocks > data+5 {
+		t.Errorf("read %d blocks to send %d", blocks, data)
+	}
+	c := w.newClone()
+	c.filter = "blob:none"
+	if sent := c.fetchRefs(trunk); len(sent) != 2*1501 {
+		t.Errorf("sent %d objects, want a commit and a tree for each position", len(sent))
 	}
 }
 
@@ -229,7 +252,8 @@ func TestBoundaryBehindItselfCanBeLifted(t *testing.T) {
 func TestShallowClonesOutliveATinyCache(t *testing.T) {
 	w := newWorld(t, 0)
 	w.longTrunk(30)
-	w.fetcher = fetch.New(w.Store, fetch.Config{ScratchDir: t.TempDir(), CheckoutBytes: 3000})
+	w.Store.Checkouts = history.NewCheckouts(t.TempDir(), 3000)
+	w.fetcher = fetch.New(w.Store, fetch.Config{})
 	for range 3 {
 		w.newClone().fetch(protocol.FetchRequest{WantRefs: []string{trunk}, Depth: 1})
 	}
@@ -245,7 +269,7 @@ func TestLargePlansMakeWayAndGiveBackTheirTurns(t *testing.T) {
 	// More requests than there are turns, whether they are served or their client leaves.
 	for i := range 8 {
 		ctx, leave := context.WithCancel(t.Context())
-		request, madeWay := w.request(&protocol.FetchRequest{WantRefs: []string{trunk}, Filter: "blob:none"}), 0
+		request, madeWay := w.request(&protocol.FetchRequest{WantRefs: []string{trunk}, Filter: "blob:limit=9"}), 0
 		request.Long = func(context.Context) error {
 			if madeWay++; i%2 == 1 {
 				leave()

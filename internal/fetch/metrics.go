@@ -22,10 +22,6 @@ var (
 		Name: "coppice_fetch_encoded_objects_total",
 		Help: "Objects encoded again because a client lacked the base of their stored delta.",
 	})
-	checkoutHits = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "coppice_fetch_checkout_hits_total",
-		Help: "Entries found in the cache of checkouts.",
-	})
 	downloadsServed = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_fetch_downloads_total",
 		Help: "Requests answered for the packs behind packfile-uris.",

@@ -34,7 +34,10 @@ type piece struct {
 	encode   *encoding
 }
 
-func (p *plan) copyRun(from *pack.Reader, x pack.Extent) {
+func (p *plan) copyRun(from *pack.Reader, x pack.Run) {
+	if x.Count == 0 {
+		return
+	}
 	p.objects += int64(x.Count)
 	if n := len(p.pieces); n > 0 && p.pieces[n-1].pack == from && p.pieces[n-1].to == x.Offset {
 		p.pieces[n-1].to = x.End
@@ -44,7 +47,7 @@ func (p *plan) copyRun(from *pack.Reader, x pack.Extent) {
 }
 
 func (p *plan) copyEntry(e history.Entry) {
-	p.copyRun(e.Pack, pack.Extent{Count: 1, Offset: e.Offset, End: e.End})
+	p.copyRun(e.Pack, pack.Run{Count: 1, Offset: e.Offset, End: e.End})
 }
 
 func (p *plan) encode(e encoding) {

@@ -28,7 +28,7 @@ type scouts struct {
 
 // send asks for an entry to be made soon, and never waits.
 func (s *scouts) send(ctx context.Context, e *encoding) {
-	if s.cache.has(e.key()) {
+	if s.cache.Has(e.key()) {
 		return
 	}
 	if s.todo == nil {
@@ -47,7 +47,7 @@ func (s *scouts) send(ctx context.Context, e *encoding) {
 func (s *scouts) run(ctx context.Context, reader *history.Reader) {
 	defer s.scouts.Release(1)
 	for e := range s.todo {
-		if ctx.Err() != nil || s.cache.has(e.key()) {
+		if ctx.Err() != nil || s.cache.Has(e.key()) {
 			continue
 		}
 		own := encoding{id: e.id, base: e.base} // a Reader is for one goroutine

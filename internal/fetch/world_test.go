@@ -36,7 +36,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 		Cluster: pushtest.NewCluster(t), t: t, author: pushtest.NewClient(),
 		tips: map[string]object.ID{}, rand: rand.New(rand.NewPCG(seed, 0)),
 	}
-	w.fetcher = fetch.New(w.Store, fetch.Config{ScratchDir: t.TempDir()})
+	w.fetcher = fetch.New(w.Store, fetch.Config{})
 	return w
 }
 

@@ -49,7 +49,7 @@ func tamper(
 		all, _ := p.Extent(ctx, 0, 1)
 		r, _ := p.Root(ctx, 1)
 		root(&r)
-		out := pack.NewWriter(w, 0)
+		out := pack.NewWriter(w, 0, t.TempDir())
 		out.StartRoot(r)
 		for e := range p.Entries(ctx, all) {
 			stored, _ := p.Bytes(ctx, e.Offset, e.End)

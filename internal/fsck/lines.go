@@ -175,7 +175,7 @@ func (k *check) proveRoot(ctx context.Context, reader *history.Reader, root hist
 			return err
 		}
 	}
-	k.tally.objects.Add(int64(extent.Count))
+	k.tally.objects.Add(int64(extent.Count()))
 	return nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/pack"
 )
 
@@ -24,8 +25,10 @@ const (
 type Object struct {
 	Type object.Type
 	Data []byte
-	// Depth is that of the entry it was read from or written to. Another line's copy may differ.
-	Depth uint8
+	// Depth and Position are those of the entry it was read from or written to. Another line's copy
+	// may differ.
+	Depth    uint8
+	Position line.Position
 }
 
 type objectKey struct {
@@ -80,7 +83,7 @@ func (e Entry) Base(ctx context.Context) (object.ID, error) {
 // FindBase returns the entry of the object that e is a delta against. A line may repeat an object of
 // its bases, even as a delta against e, so only what was written before e will do.
 func (e Entry) FindBase(ctx context.Context, id object.ID) (Entry, error) {
-	base, found, err := Scope{{Line: e.Line, Last: e.Position}}.FindEntry(ctx, id)
+	base, found, err := Scope{{Line: e.Line, Last: e.Position}}.findBase(ctx, e, id)
 	if err != nil || found && (base.Position < e.Position || base.Offset < e.Offset) {
 		return base, err
 	}
@@ -88,63 +91,36 @@ func (e Entry) FindBase(ctx context.Context, id object.ID) (Entry, error) {
 	if err != nil {
 		return Entry{}, err
 	}
-	if base, found, err = scope[1:].FindEntry(ctx, id); err == nil && !found {
+	if base, found, err = scope[1:].findBase(ctx, e, id); err == nil && !found {
 		err = fmt.Errorf("%w: base %s of %s is missing", pack.ErrDamaged, id, e.ID)
 	}
 	return base, err
 }
 
-// Inflate returns the entry's content or delta, and its base if it is a delta.
-func (e Entry) Inflate(ctx context.Context) ([]byte, object.ID, error) {
-	stored, err := e.Pack.Bytes(ctx, e.Offset, e.End)
-	if err != nil {
-		return nil, object.ID{}, err
-	}
-	header, n, err := packfile.ParseHeader(stored)
-	if err == nil {
-		stored, err = packfile.Inflate(stored[n:], header.Size)
-	}
-	if err != nil {
-		return nil, object.ID{}, fmt.Errorf("%w: entry %s: %s", pack.ErrDamaged, e.ID, err.Error())
-	}
-	return stored, header.Base, nil
-}
-
-// Object returns the content of the entry, following its deltas as far as the cache lacks them.
-func (e Entry) Object(ctx context.Context) (Object, error) {
-	reader := e.Line.reader
-	type step struct {
-		pack.Entry
-		delta []byte
-	}
-	var chain []step
-	o, ok := reader.Cached(e.ID)
-	for !ok {
-		data, base, err := e.Inflate(ctx)
-		if err != nil {
-			return Object{}, err
-		}
-		if base.IsZero() {
-			o = Object{Type: e.Type, Data: data}
-			reader.Cache(e.ID, o)
-			break
-		}
-		chain = append(chain, step{e.Entry, data})
-		if o, ok = reader.Cached(base); !ok {
-			if e, err = e.FindBase(ctx, base); err != nil {
-				return Object{}, err
+// findBase looks where the delta says that its base was, before it searches.
+func (s Scope) findBase(ctx context.Context, delta Entry, id object.ID) (Entry, bool, error) {
+	for i, span := range s {
+		if at := delta.BaseAt; at > span.After && at <= span.Last {
+			p, err := span.Line.Pack(ctx, span.Line.PackAt(at))
+			if err != nil {
+				return Entry{}, false, err
+			}
+			if e, found, err := p.FindEntryAt(ctx, id, delta.Type, at); found || err != nil {
+				return Entry{e, span.Line, p}, found, err
 			}
 		}
-	}
-	for i := len(chain) - 1; i >= 0; i-- {
-		data, err := packfile.ApplyDelta(o.Data, chain[i].delta)
-		if err != nil {
-			return Object{}, fmt.Errorf("%w: entry %s: %s", pack.ErrDamaged, chain[i].ID, err.Error())
+		if e, found, err := s[i:i+1].FindEntry(ctx, id); found || err != nil {
+			return e, found, err
 		}
-		o = Object{Type: chain[i].Type, Data: data, Depth: chain[i].Depth}
-		reader.Cache(chain[i].ID, o)
 	}
-	return o, nil
+	return Entry{}, false, nil
+}
+
+// On returns the entry as another Reader would have found it, for use on that Reader's goroutine.
+func (e Entry) On(ctx context.Context, r *Reader) (Entry, error) {
+	l := &Line{Line: e.Line.Line, reader: r, packs: make([]*pack.Reader, len(e.Line.Packs))}
+	p, err := l.Pack(ctx, l.PackAt(e.Position))
+	return Entry{e.Entry, l, p}, err
 }
 
 // Object returns the content of an object that the caller knows the scope to hold. It does not prove

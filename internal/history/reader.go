@@ -25,6 +25,8 @@ type Store struct {
 	Hints  hint.Store
 	// Nudge, if set, tells a worker that a line has packs to merge. It must not block.
 	Nudge func(cluster.RepoID, line.Name)
+	// Checkouts, if set, shortens chains of deltas.
+	Checkouts *Checkouts
 
 	// shortening holds a channel for each merge that Tidy has begun, by its first pack. It is closed at the end.
 	shortening sync.Map
@@ -34,6 +36,14 @@ type Store struct {
 // NewStore returns a Store that keeps up to cacheBytes of inflated objects.
 func NewStore(refs *ledger.Ledger, packs packstore.Store, hints hint.Store, cacheBytes int64) *Store {
 	return &Store{Ledger: refs, Packs: packs, Hints: hints, objects: newObjectCache(cacheBytes)}
+}
+
+// Aside returns a Store with a cache of objects of its own, for work that passes through old versions
+// and must push out none that a push needs.
+func (s *Store) Aside(cacheBytes int64) *Store {
+	aside := NewStore(s.Ledger, s.Packs, s.Hints, cacheBytes)
+	aside.Checkouts = s.Checkouts
+	return aside
 }
 
 // Reader reads one repository for one request, on one goroutine at a time. It opens each line and

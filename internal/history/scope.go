@@ -4,10 +4,21 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/pack"
+	"coppice.dev/coppice/internal/packstore"
+)
+
+const (
+	// parallelSearches is how many packs FindEntries searches at once. For over sweepingIDs it reads
+	// so much of each index that it keeps out of the cache of lookups.
+	parallelSearches = 6
+	sweepingIDs      = 1024
 )
 
 // Span is the positions of a line after After, up to Last.
@@ -83,6 +94,45 @@ func (s Scope) FindEntry(ctx context.Context, id object.ID) (e Entry, found bool
 		return e.Position, ok, err
 	})
 	return e, found, err
+}
+
+// FindEntries looks for many objects, at far less cost than one at a time. It sorts ids, and returns
+// the first copy of each that it finds.
+func (s Scope) FindEntries(ctx context.Context, ids []object.ID) (map[object.ID]Entry, error) {
+	slices.SortFunc(ids, object.ID.Compare)
+	if len(ids) > sweepingIDs {
+		ctx = packstore.Sequential(ctx)
+	}
+	all := map[object.ID]Entry{}
+	for _, span := range slices.Backward(s) {
+		var mu sync.Mutex
+		var searches errgroup.Group
+		searches.SetLimit(parallelSearches)
+		for i, k := range span.Line.Packs {
+			if k.Last <= span.After || k.After >= span.Last {
+				continue
+			}
+			searches.Go(func() error {
+				p, err := span.Line.Pack(ctx, i)
+				if err != nil {
+					return err
+				}
+				found, err := p.FindEntries(ctx, ids)
+				mu.Lock()
+				defer mu.Unlock()
+				for _, e := range found {
+					if e.Position > span.After && e.Position <= span.Last {
+						all[e.ID] = Entry{e, span.Line, p}
+					}
+				}
+				return err
+			})
+		}
+		if err := searches.Wait(); err != nil {
+			return nil, err
+		}
+	}
+	return all, nil
 }
 
 // search tries the packs of each span, newest first, as most lookups are for recent things.

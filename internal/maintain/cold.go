@@ -2,11 +2,9 @@ package maintain
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"coppice.dev/coppice/internal/git/object"
@@ -51,9 +49,18 @@ func (w *Worker) compress(
 	// A cache of its own keeps old objects from pushing out the ones that pushes need.
 	store := history.NewStore(w.History.Ledger, w.History.Packs, w.History.Hints, coldCacheBytes)
 	rewrite := ledger.Rewrite{Line: r.Line.Name, Run: []line.Pack{k}, Cold: true}
-	return w.History.Rewrite(ctx, rewrite, to, func(out io.Writer) error {
-		c := compressor{line: store.NewReader(repo).Open(r.Line), out: pack.NewWriter(out, k.After)}
-		return c.run(packstore.Sequential(ctx), k)
+	return w.History.Rewrite(ctx, rewrite, to, func(out io.Writer) (err error) {
+		c := compressor{line: store.NewReader(repo).Open(r.Line), out: pack.NewWriter(out, k.After, w.ScratchDir)}
+		defer c.out.Discard()
+		ctx := packstore.Sequential(ctx)
+		if c.from, err = c.line.Pack(ctx, c.line.PackAt(k.Last)); err != nil {
+			return err
+		}
+		if c.from.Mixed() {
+			// Its blobs must stay where they are: those of a later pack like it may rest on them.
+			return pack.Merge(ctx, out, []*pack.Reader{c.from})
+		}
+		return c.run(ctx, k)
 	})
 }
 
@@ -61,49 +68,59 @@ type compressor struct {
 	line *history.Line
 	from *pack.Reader
 	out  *pack.Writer
-	// written describes the entries so far, in order. Similar leads from contents to them.
+	// written describes the entries so far, by their numbers in the old pack. Similar leads from contents to them.
 	written []written
 	similar *resemblance
+	rested  time.Time
 }
 
 type written struct {
-	id object.ID
-	// offset is where the entry is in the old pack.
-	offset int64
-	depth  uint8
+	id    object.ID
+	at    line.Position
+	depth uint8
+	// baseAt is where its base is.
+	baseAt line.Position
 	// anchor is the entry that began this one's stretch of its chain, or -1 if that is in another pack.
 	anchor int32
 }
 
-func (c *compressor) run(ctx context.Context, k line.Pack) (err error) {
-	if c.from, err = c.line.Pack(ctx, c.line.PackAt(k.Last)); err != nil {
-		return err
-	}
+func (c *compressor) run(ctx context.Context, k line.Pack) error {
 	all, err := c.from.Extent(ctx, k.After, k.Last)
 	if err != nil {
 		return err
 	}
-	c.similar = newResemblance(int(all.Count))
-	position, rested := k.After, time.Now()
-	for e, err := range c.from.Entries(ctx, all) {
-		if err == nil && e.Position != position {
-			var root pack.Root
-			root, err = c.from.Root(ctx, e.Position)
-			c.out.StartRoot(root)
-			position = e.Position
+	c.written, c.similar, c.rested = make([]written, all.Count()), newResemblance(int(all.Count())), time.Now()
+	for at := k.After + 1; at <= k.Last; at++ {
+		if err := c.writePosition(ctx, at); err != nil {
+			return err
 		}
+	}
+	return c.out.Close()
+}
+
+func (c *compressor) writePosition(ctx context.Context, at line.Position) error {
+	root, err := c.from.Root(ctx, at)
+	if err != nil {
+		return err
+	}
+	c.out.StartRoot(root)
+	x, err := c.from.Extent(ctx, at-1, at)
+	if err != nil {
+		return err
+	}
+	for e, err := range c.from.Entries(ctx, x) {
 		if err == nil {
 			err = c.write(ctx, history.Entry{Entry: e, Line: c.line, Pack: c.from})
 		}
 		if err != nil {
 			return err
 		}
-		if time.Since(rested) > stint {
+		if time.Since(c.rested) > stint {
 			wait.For(ctx, stint)
-			rested = time.Now()
+			c.rested = time.Now()
 		}
 	}
-	return c.out.Close()
+	return nil
 }
 
 // write adds an entry to the new pack, in the smallest form that it finds.
@@ -122,17 +139,17 @@ func (c *compressor) write(ctx context.Context, e history.Entry) error {
 		toBeat := e.End - e.Offset
 		if tooDeep {
 			better = packfile.AppendWhole(nil, e.Type, o.Data)
-			toBeat, as.depth, as.anchor = int64(len(better)), 0, int32(len(c.written))
+			toBeat, as.depth, as.anchor = int64(len(better)), 0, int32(e.Number)
 		}
 		if diffable {
-			if better, err = c.improve(ctx, o, toBeat, better, &as); err != nil {
+			if better, err = c.improve(ctx, int32(e.Number), o, toBeat, better, &as); err != nil {
 				return err
 			}
 		}
 	}
-	c.written = append(c.written, as)
+	c.written[e.Number] = as
 	stored := e.Entry
-	stored.Depth = as.depth
+	stored.Depth, stored.BaseAt = as.depth, as.baseAt
 	c.out.StartEntry(stored)
 	if better == nil {
 		return e.Copy(ctx, c.out)
@@ -143,27 +160,23 @@ func (c *compressor) write(ctx context.Context, e history.Entry) error {
 
 // asItIs describes the entry as it would be if it were copied.
 func (c *compressor) asItIs(ctx context.Context, e history.Entry) (written, error) {
-	as := written{id: e.ID, offset: e.Offset, anchor: int32(len(c.written))}
+	as := written{id: e.ID, at: e.Position, anchor: int32(e.Number)}
 	id, err := e.Base(ctx)
 	if err != nil || id.IsZero() {
 		return as, err
 	}
 	base, err := e.FindBase(ctx, id)
-	as.depth, as.anchor = base.Depth+1, -1
+	as.depth, as.anchor, as.baseAt = base.Depth+1, -1, base.Position
 	if base.Pack == c.from {
-		i, _ := slices.BinarySearchFunc(c.written, base.Offset, func(w written, offset int64) int {
-			return cmp.Compare(w.offset, offset)
-		})
-		as.depth, as.anchor = c.written[i].depth+1, c.written[i].anchor
+		as.depth, as.anchor = c.written[base.Number].depth+1, c.written[base.Number].anchor
 	}
 	return as, err
 }
 
 // improve returns a delta entry well under toBeat bytes, and describes it in as; or else best.
 func (c *compressor) improve(
-	ctx context.Context, o history.Object, toBeat int64, best []byte, as *written,
+	ctx context.Context, self int32, o history.Object, toBeat int64, best []byte, as *written,
 ) ([]byte, error) {
-	self := int32(len(c.written))
 	candidates := c.similar.add(o.Data, self)
 	if toBeat < minColdEntryBytes {
 		return best, nil
@@ -181,7 +194,8 @@ func (c *compressor) improve(
 			return nil, err
 		}
 		if entry != nil && int64(len(entry)) < toBeat*7/8 {
-			best, toBeat, as.depth, as.anchor = entry, int64(len(entry)), c.written[i].depth+1, anchor
+			best, toBeat = entry, int64(len(entry))
+			as.depth, as.anchor, as.baseAt = c.written[i].depth+1, anchor, c.written[i].at
 		}
 	}
 	return best, nil

@@ -52,6 +52,8 @@ type Config struct {
 	Disks   Disks
 	// Bucket is nil if the cluster has none.
 	Bucket Bucket
+	// ScratchDir is for files that have no name.
+	ScratchDir string
 }
 
 // Worker does one node's share of the background work.

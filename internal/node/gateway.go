@@ -2,11 +2,8 @@ package node
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
 	"net"
-	"os"
 
 	"coppice.dev/coppice/internal/activity"
 	"coppice.dev/coppice/internal/api"
@@ -26,16 +23,12 @@ import (
 // startGateway opens the node to clients. Every node serves the API and its metrics; only a gateway
 // serves Git.
 func (n *node) startGateway(context.Context) error {
-	scratch := n.path("scratch")
-	if err := errors.Join(os.RemoveAll(scratch), os.Mkdir(scratch, 0o700)); err != nil {
-		return fmt.Errorf("emptying the scratch folder: %w", err)
-	}
 	nudger := maintain.NewNudger(n.client, n.catalog)
 	n.history.Nudge = nudger.Nudge
 	n.background(nudger.Run)
 
 	homes := &home.Homes{Catalog: n.catalog, Ledger: n.ledger, Client: n.client, Server: n.server, Self: n.self}
-	pusher := push.New(n.history, push.Config{Limits: packfile.DefaultLimits, ScratchDir: scratch, Homes: homes})
+	pusher := push.New(n.history, push.Config{Limits: packfile.DefaultLimits, ScratchDir: n.path(scratchDir), Homes: homes})
 	gate := gateway.New(gateway.Config{
 		Catalog: n.catalog.Catalog,
 		Views:   view.New(n.history, n.catalog),
@@ -45,7 +38,6 @@ func (n *node) startGateway(context.Context) error {
 			Store: n.history, Pusher: pusher, Catalog: n.catalog, Client: n.client, Server: n.server,
 		}),
 		Fetcher: fetch.New(n.history, fetch.Config{
-			ScratchDir: scratch, CheckoutBytes: n.cfg.CheckoutDiskMiB << 20,
 			Secret: n.cfg.Secret, PackOrigin: n.cfg.PackURL, Mirror: n.mirror,
 		}),
 		Activity: activity.New(n.catalog, n.client, n.server),

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path"
@@ -20,6 +21,9 @@ import (
 	"coppice.dev/coppice/internal/quorum"
 	"coppice.dev/coppice/internal/refstore/shards"
 )
+
+// scratchDir is the folder for files that need not outlive the process.
+const scratchDir = "scratch"
 
 // startRefs serves whichever shards the catalog places here. A node that has given up the refs role
 // still does, until others have taken them over.
@@ -109,8 +113,13 @@ func (n *node) diskUsage() *nodes.Usage {
 
 // startHistory gives the records and packs their meaning.
 func (n *node) startHistory(context.Context) error {
+	scratch := n.path(scratchDir)
+	if err := errors.Join(os.RemoveAll(scratch), os.Mkdir(scratch, 0o700)); err != nil {
+		return fmt.Errorf("emptying the scratch folder: %w", err)
+	}
 	n.ledger = ledger.New(n.refs, n.hints, n.catalog)
 	n.history = history.NewStore(n.ledger, n.packs, n.hints, n.cfg.CacheMemoryMiB<<20/3)
+	n.history.Checkouts = history.NewCheckouts(scratch, n.cfg.CheckoutDiskMiB<<20)
 	return nil
 }
 
@@ -118,7 +127,7 @@ func (n *node) startWorker(context.Context) error {
 	if n.cfg.Roles.Has(cluster.RoleWorker) {
 		worker := maintain.New(maintain.Config{
 			Self: n.self, Catalog: n.catalog, Calls: n.client, Refs: n.refs, History: n.history, Disks: n.packNodes,
-			Bucket: n.bucket,
+			Bucket: n.bucket, ScratchDir: n.path(scratchDir),
 		})
 		n.background(func(ctx context.Context) { worker.Run(ctx, n.server) })
 	}

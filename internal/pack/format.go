@@ -1,23 +1,24 @@
 // Package pack is the stored form of a run of positions: Git pack entries, then an index that is
 // read a block at a time and never has to fit in memory.
 //
-//	data       the entries, in position order; each position starts with its root
-//	entries    a row per entry, in the same order: id, offset, position, size, type, depth
-//	positions  a row per position: its first entry, and the offset of its note
+//	blobs      the entries of blobs, in position order
+//	structure  the entries of commits, trees and tags, in position order
+//	entries    a row per entry, in the same order: id, offset, position, size, type, depth, base
+//	positions  a row per position: its first entry of each kind, and the offset of its note
 //	notes      per position: the root's parents, tree and time, and what it needs and covers
 //	root ids   sorted rows of id prefix and position, for roots and for the commits they landed
 //	entry ids  sorted rows of id prefix and entry number
 //	footer     the length of each of the above, and the format
 //
-// Every delta names its base by id, so an entry can be copied anywhere unchanged. Roots have an id
-// table of their own because negotiation looks up many commits that are not there, and theirs is
-// small enough to stay cached.
+// Every delta names its base by id, so an entry can be copied anywhere unchanged. Blobs lie apart so
+// that a partial clone, or a walk of trees, reads none of them. Roots have an id table of their own
+// because negotiation looks up many commits that are not there, and theirs is small enough to stay
+// cached.
 package pack
 
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"math"
 
 	"coppice.dev/coppice/internal/git/object"
@@ -32,12 +33,9 @@ var ErrDamaged = errors.New("stored pack is damaged")
 const MaxDepth = 50
 
 const (
-	format = 1
-
-	entryRowBytes    = 36
-	positionRowBytes = 10
+	entryRowBytes    = 40
+	positionRowBytes = 14
 	idRowBytes       = 12
-	footerBytes      = 33
 )
 
 var be = binary.BigEndian
@@ -51,7 +49,11 @@ type Entry struct {
 	// Depth is the number of deltas between this entry and a whole one.
 	Depth    uint8
 	Position line.Position
-	// The entry is the bytes of the pack from Offset to End.
+	// BaseAt is where the base was, on whichever line held it, when the delta was written. It is a
+	// hint, which spares a search at each step down a chain, and is zero if unknown.
+	BaseAt line.Position
+	// The entry is the one with this Number in its pack, and the bytes from Offset to End.
+	Number      uint32
 	Offset, End int64
 }
 
@@ -59,11 +61,11 @@ func (e Entry) appendRow(b []byte) []byte {
 	b = appendOffset(append(b, e.ID[:]...), e.Offset)
 	b = be.AppendUint32(b, uint32(e.Position))
 	b = be.AppendUint32(b, uint32(min(e.Size, math.MaxUint32)))
-	return append(b, byte(e.Type), e.Depth)
+	return be.AppendUint32(append(b, byte(e.Type), e.Depth), uint32(e.BaseAt))
 }
 
 func parseEntryRow(b []byte) Entry {
-	return Entry{
+	e := Entry{
 		ID:       object.ID(b),
 		Offset:   parseOffset(b[20:]),
 		Position: line.Position(be.Uint32(b[26:])),
@@ -71,6 +73,29 @@ func parseEntryRow(b []byte) Entry {
 		Type:     object.Type(b[34]),
 		Depth:    b[35],
 	}
+	if len(b) == entryRowBytes {
+		e.BaseAt = line.Position(be.Uint32(b[36:]))
+	}
+	return e
+}
+
+// positionRow counts what comes before a position: entries of each kind, and bytes of notes. The root
+// is the position's first entry of structure, or else is a blob.
+type positionRow struct {
+	structure, blobs uint32
+	noteBytes        int64
+}
+
+func (p positionRow) append(b []byte) []byte {
+	return be.AppendUint32(appendOffset(be.AppendUint32(b, p.structure), p.noteBytes), p.blobs)
+}
+
+func parsePositionRow(b []byte) positionRow {
+	p := positionRow{structure: be.Uint32(b), noteBytes: parseOffset(b[4:])}
+	if len(b) == positionRowBytes {
+		p.blobs = be.Uint32(b[10:])
+	}
+	return p
 }
 
 func appendOffset(b []byte, v int64) []byte {
@@ -137,36 +162,3 @@ func (r idRow) append(b []byte) []byte {
 }
 
 func parseIDRow(b []byte) idRow { return idRow{be.Uint64(b), be.Uint32(b[8:])} }
-
-// footer sizes the sections.
-type footer struct {
-	dataBytes, noteBytes        int64
-	entries, positions, rootIDs uint32
-	after                       line.Position
-}
-
-func (f footer) entriesAt() int64   { return f.dataBytes }
-func (f footer) positionsAt() int64 { return f.entriesAt() + int64(f.entries)*entryRowBytes }
-func (f footer) notesAt() int64     { return f.positionsAt() + int64(f.positions)*positionRowBytes }
-func (f footer) rootIDsAt() int64   { return f.notesAt() + f.noteBytes }
-func (f footer) entryIDsAt() int64  { return f.rootIDsAt() + int64(f.rootIDs)*idRowBytes }
-func (f footer) packBytes() int64   { return f.entryIDsAt() + int64(f.entries)*idRowBytes + footerBytes }
-
-func (f footer) append(b []byte) []byte {
-	b = be.AppendUint64(be.AppendUint64(b, uint64(f.dataBytes)), uint64(f.noteBytes))
-	for _, v := range [...]uint32{f.entries, f.positions, f.rootIDs, uint32(f.after)} {
-		b = be.AppendUint32(b, v)
-	}
-	return append(b, format)
-}
-
-func parseFooter(b []byte) (footer, error) {
-	if v := b[footerBytes-1]; v != format {
-		return footer{}, fmt.Errorf("pack has format %d and this program reads format %d: upgrade it", v, format)
-	}
-	return footer{
-		dataBytes: int64(be.Uint64(b)), noteBytes: int64(be.Uint64(b[8:])),
-		entries: be.Uint32(b[16:]), positions: be.Uint32(b[20:]), rootIDs: be.Uint32(b[24:]),
-		after: line.Position(be.Uint32(b[28:])),
-	}, nil
-}

@@ -5,8 +5,11 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
+	"math"
 	"math/rand/v2"
+	"os"
 	"reflect"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -19,19 +22,26 @@ import (
 // position is a root's id and then the ids of its other entries. Each entry's data is its id, twice.
 type position []object.ID
 
+func typeOf(id object.ID) object.Type {
+	if id[19]%2 == 1 {
+		return object.TypeBlob
+	}
+	return object.TypeCommit
+}
+
 func rootOf(p position, at line.Position) Root {
 	return Root{
-		ID: p[0], Type: object.TypeCommit, Position: at, Parents: p[1:], Time: int64(at), Landed: []object.ID{{9, 9, byte(at)}},
+		ID: p[0], Type: typeOf(p[0]), Position: at, Parents: p[1:], Time: int64(at), Landed: []object.ID{{9, 9, byte(at)}},
 		Needs: line.Frontier{{Position: at}}, Covers: line.Frontier{},
 	}
 }
 
 func write(out io.Writer, after line.Position, positions []position) error {
-	w := NewWriter(out, after)
+	w := NewWriter(out, after, "")
 	for i, p := range positions {
 		w.StartRoot(rootOf(p, after+line.Position(i+1)))
 		for _, id := range p {
-			w.StartEntry(Entry{ID: id, Type: object.TypeCommit})
+			w.StartEntry(Entry{ID: id, Type: typeOf(id)})
 			if _, err := w.Write(append(id[:], id[:]...)); err != nil {
 				return err
 			}
@@ -76,6 +86,9 @@ func TestMergedPacksHoldWhatTheirPartsDid(t *testing.T) {
 		for _, part := range rapid.SliceOfN(rapid.SliceOfN(rapid.SliceOfN(id, 1, 30), 1, 30), 1, 5).Draw(t, "packs") {
 			after := len(all)
 			for _, p := range part {
+				if typeOf(p[0]) == object.TypeBlob { // which adds nothing else
+					p = p[:1]
+				}
 				all = append(all, p)
 			}
 			r, err := store(packs, func(w io.Writer) error { return write(w, line.Position(after), all[after:]) })
@@ -85,30 +98,69 @@ func TestMergedPacksHoldWhatTheirPartsDid(t *testing.T) {
 		merged, err := store(packs, func(w io.Writer) error { return Merge(ctx, w, parts) })
 		must(t, err)
 
-		for i, p := range all {
-			at := line.Position(i + 1)
-			if root, _, err := merged.FindRoot(ctx, p[0]); !reflect.DeepEqual(root, rootOf(p, at)) {
-				t.Fatalf("root %d is %+v (%v)", at, root, err)
-			}
-			if root, found, err := merged.FindLanded(ctx, object.ID{9, 9, byte(at)}); !found || root.Position != at {
-				t.Fatalf("what landed at %d is at %d (%v)", at, root.Position, err)
-			}
-			extent, err := merged.Extent(ctx, at-1, at)
-			if err != nil || int(extent.Count) != len(p) || extent.End-extent.Offset != int64(len(p))*40 {
-				t.Fatalf("extent of %d is %+v (%v)", at, extent, err)
-			}
-			for _, id := range p {
-				e, found, err := merged.FindEntry(ctx, id)
-				must(t, err)
-				if data, _ := merged.Bytes(ctx, e.Offset, e.End); !found || e.Position != at || !bytes.Equal(data, append(id[:], id[:]...)) {
-					t.Fatalf("entry of %s is %+v", id, e)
-				}
-			}
-		}
+		wantHolds(t, merged, all)
 		if _, found, err := merged.FindEntry(ctx, id.Draw(t, "absent")); found || err != nil {
 			t.Fatalf("found an id that is not there (%v)", err)
 		}
 	})
+}
+
+func wantHolds(t rapid.TB, merged *Reader, all []position) {
+	ctx := context.Background()
+	for i, p := range all {
+		at := line.Position(i + 1)
+		if root, _, err := merged.FindRoot(ctx, p[0]); !reflect.DeepEqual(root, rootOf(p, at)) {
+			t.Fatalf("root %d is %+v (%v)", at, root, err)
+		}
+		if root, found, err := merged.FindLanded(ctx, object.ID{9, 9, byte(at)}); !found || root.Position != at {
+			t.Fatalf("what landed at %d is at %d (%v)", at, root.Position, err)
+		}
+		extent, err := merged.Extent(ctx, at-1, at)
+		if err != nil || int(extent.Count()) != len(p) || extent.Bytes() != int64(len(p))*40 {
+			t.Fatalf("extent of %d is %+v (%v)", at, extent, err)
+		}
+		for _, id := range p {
+			e, found, err := merged.FindEntry(ctx, id)
+			must(t, err)
+			if data, _ := merged.Bytes(ctx, e.Offset, e.End); !found || e.Position != at || !bytes.Equal(data, append(id[:], id[:]...)) {
+				t.Fatalf("entry of %s is %+v", id, e)
+			}
+			// A blob that lies among the structure is not where its type says.
+			if near, found, err := merged.FindEntryAt(ctx, id, e.Type, at); err != nil || near != e && (found || !merged.Mixed()) {
+				t.Fatalf("at its position, the entry of %s is %+v (%v)", id, near, err)
+			}
+		}
+	}
+	held := slices.Concat(all...)
+	var asked []object.ID
+	for _, id := range held {
+		absent := id
+		absent[10]++
+		asked = append(asked, id, absent)
+	}
+	slices.SortFunc(asked, object.ID.Compare)
+	found, err := merged.FindEntries(ctx, asked)
+	if err != nil || len(found) != len(held) || slices.ContainsFunc(found, func(e Entry) bool { return !slices.Contains(held, e.ID) }) {
+		t.Fatalf("looking for all at once found %d of %d (%v)", len(found), len(held), err)
+	}
+}
+
+func TestAPackOfFormat1IsReadAndMerged(t *testing.T) {
+	all := []position{{{1}, {2, 19: 1}, {3}}, {{4}, {5, 19: 1}}, {{6}, {7, 19: 1}, {8}}}
+	data, err := os.ReadFile("testdata/format1.pack")
+	must(t, err)
+	packs := packstore.NewMemory()
+	old, err := store(packs, func(w io.Writer) error { _, err := w.Write(data); return err })
+	must(t, err)
+	wantHolds(t, old, all[:2])
+	next, err := store(packs, func(w io.Writer) error { return write(w, 2, all[2:]) })
+	must(t, err)
+	merged, err := store(packs, func(w io.Writer) error { return Merge(t.Context(), w, []*Reader{old, next}) })
+	must(t, err)
+	wantHolds(t, merged, all)
+	if next.Mixed() || !merged.Mixed() {
+		t.Error("only a pack with a part of format 1 has blobs among its structure")
+	}
 }
 
 func TestALookupReadsAFewBlocksOfALargeIndex(t *testing.T) {
@@ -136,6 +188,23 @@ func TestALookupReadsAFewBlocksOfALargeIndex(t *testing.T) {
 	}
 }
 
+func TestMoreStructureThanMemoryHoldsComesBackInOrder(t *testing.T) {
+	positions := make([]position, 3*backlogBytes/40)
+	for i := range positions {
+		positions[i] = position{{byte(i >> 16), byte(i >> 8), byte(i)}}
+	}
+	r, err := store(packstore.NewMemory(), func(w io.Writer) error { return write(w, 0, positions) })
+	must(t, err)
+	all, err := r.Extent(t.Context(), 0, math.MaxUint32)
+	must(t, err)
+	for e, err := range r.Entries(t.Context(), all) {
+		must(t, err)
+		if data, _ := r.Bytes(t.Context(), e.Offset, e.End); !bytes.Equal(data, append(e.ID[:], e.ID[:]...)) {
+			t.Fatalf("entry %d holds %x", e.Number, data)
+		}
+	}
+}
+
 func FuzzReader(f *testing.F) {
 	var seed bytes.Buffer
 	must(f, write(&seed, 0, []position{{{1}, {2}}, {{3}}}))
@@ -147,6 +216,7 @@ func FuzzReader(f *testing.F) {
 		}
 		_, _, _ = r.FindRoot(t.Context(), object.ID{3})
 		_, _, _ = r.FindEntry(t.Context(), object.ID{2})
+		_, _, _ = r.FindEntryAt(t.Context(), object.ID{2}, object.TypeCommit, 1)
 		_, _ = r.Extent(t.Context(), 1, 2)
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/line"
 )
 
 // maxTreeDepth is Git's own bound on nested directories.
@@ -22,15 +23,20 @@ type prover struct {
 	// known holds the objects met so far, whether they were there or have been added.
 	known map[object.ID]*fact
 	added []*addition
+	// lookups counts those for objects that were sent, until known has them all.
+	lookups int
 }
 
 // fact is what is known about an object that the line has or is getting.
 type fact struct {
 	t     object.Type
 	depth uint8
+	at    line.Position
 	// pending is set until the object has been written.
 	pending *addition
 }
+
+func factOf(e history.Entry) *fact { return &fact{t: e.Type, depth: e.Depth, at: e.Position} }
 
 // addition is an object to write.
 type addition struct {
@@ -88,7 +94,7 @@ func (pr *prover) annotatedTag(ctx context.Context, root *node) error {
 }
 
 // object sees to it that the line has a tree or a blob, and all that it refers to.
-func (pr *prover) object(ctx context.Context, id object.ID, t object.Type, previous []object.ID, depth int) error {
+func (pr *prover) object(ctx context.Context, id object.ID, t object.Type, previous []object.ID, depth int) (err error) {
 	if slices.Contains(previous, id) {
 		return nil
 	}
@@ -96,7 +102,9 @@ func (pr *prover) object(ctx context.Context, id object.ID, t object.Type, previ
 	// most likely in a base.
 	within := pr.needed
 	if _, sent := pr.push.incoming.find(id); sent {
-		within = within[:1]
+		if within, err = pr.scopeOfSent(ctx); err != nil {
+			return err
+		}
 	}
 	if f, err := pr.held(ctx, within, id); err != nil {
 		return err
@@ -163,7 +171,7 @@ func (pr *prover) held(ctx context.Context, within history.Scope, id object.ID) 
 	if !found {
 		return nil, err
 	}
-	f := &fact{t: e.Type, depth: e.Depth}
+	f := factOf(e)
 	pr.known[id] = f
 	return f, nil
 }

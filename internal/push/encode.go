@@ -8,6 +8,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/pack"
 )
 
@@ -55,6 +56,8 @@ type sink interface {
 type encoder struct {
 	prover
 	out sink
+	// at is the position being written.
+	at line.Position
 	// kept holds the new objects that the next push is likely to need.
 	kept      map[object.ID]history.Object
 	keptBytes int64
@@ -73,6 +76,7 @@ func (pl *plan) encode(ctx context.Context, out sink) (kept map[object.ID]histor
 			return nil, err
 		}
 		en.out.StartRoot(root.Root)
+		en.at = root.Position
 		for _, a := range added {
 			if err := en.write(ctx, a, 0); err != nil {
 				return nil, err
@@ -104,15 +108,32 @@ func (en *encoder) write(ctx context.Context, a *addition, waiting int) error {
 		}
 	}
 
-	en.out.StartEntry(pack.Entry{ID: a.id, Type: a.t, Size: a.size, Depth: depth})
+	en.out.StartEntry(pack.Entry{ID: a.id, Type: a.t, Size: a.size, Depth: depth, BaseAt: en.baseAt(a, depth, entry)})
 	if entry != nil {
 		_, err = en.out.Write(entry)
 	} else {
 		err = a.copyTo(ctx, en.out)
 	}
-	*en.known[a.id] = fact{t: a.t, depth: depth}
+	*en.known[a.id] = fact{t: a.t, depth: depth, at: en.at}
 	en.keep(a, depth)
 	return err
+}
+
+// baseAt returns where the base of an object's entry is, as far as that is known. A new entry, if
+// there is one, rests on the previous version.
+func (en *encoder) baseAt(a *addition, depth uint8, entry []byte) line.Position {
+	if depth == 0 {
+		return 0
+	}
+	base := a.base
+	if entry != nil {
+		base = a.previous[0]
+	}
+	if f := en.known[base]; f != nil {
+		return f.at
+	}
+	o, _ := en.reader.Cached(base)
+	return o.Position
 }
 
 // depthAsIs reports whether the object's entry can be copied, and how deep it would then be. It can
@@ -208,7 +229,7 @@ func (en *encoder) keep(a *addition, depth uint8) {
 		return
 	}
 	if data, ok := en.push.incoming.pack.AtHand(a.id); ok {
-		en.kept[a.id] = history.Object{Type: a.t, Data: data, Depth: depth}
+		en.kept[a.id] = history.Object{Type: a.t, Data: data, Depth: depth, Position: en.at}
 		en.keptBytes += a.size
 	}
 }

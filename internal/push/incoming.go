@@ -46,11 +46,13 @@ func (p *push) receive(ctx context.Context, updates []*update) error {
 	}
 	p.incoming.pack = received
 	bases := &thinBases{push: p, reader: p.store.NewReader(p.Repo), own: updates[0].current.Line}
-	if err := received.Resolve(ctx, bases.get); err != nil {
-		p.incoming.close()
-		return err
+	if err = bases.resolveMany(ctx, received); err == nil {
+		err = received.Resolve(ctx, bases.get)
 	}
-	return nil
+	if err != nil {
+		p.incoming.close()
+	}
+	return err
 }
 
 func (in *incoming) close() {

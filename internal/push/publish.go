@@ -76,7 +76,9 @@ func (p *push) build(ctx context.Context, reader *history.Reader, u *update, b *
 	}
 
 	b.Draft = p.store.Ledger.NewDraft(ctx, p.store.Packs, p.Repo.ID, u.Ref)
-	kept, err := pl.encode(ctx, pack.NewWriter(b.Draft, pl.line.Len()))
+	out := pack.NewWriter(b.Draft, pl.line.Len(), p.config.ScratchDir)
+	defer out.Discard()
+	kept, err := pl.encode(ctx, out)
 	if err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ func New(t testing.TB, c *pushtest.Cluster) *Gateway {
 		Views:   view.New(c.Store, roots),
 		Pusher:  c.Pusher,
 		Lander:  land.New(land.Config{Store: c.Store, Pusher: c.Pusher, Catalog: roots}),
-		Fetcher: fetch.New(c.Store, fetch.Config{ScratchDir: t.TempDir()}),
+		Fetcher: fetch.New(c.Store, fetch.Config{}),
 	})}
 	g.First = g.Client.Commit(pushtest.Files{"README": "hello"})
 	c.Push(pushtest.Trunk, g.First, g.Client.Pack(g.First))

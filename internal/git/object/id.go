@@ -3,6 +3,7 @@
 package object
 
 import (
+	"bytes"
 	"encoding/hex"
 	"fmt"
 )
@@ -25,6 +26,9 @@ func ParseID[S string | []byte](s S) (ID, error) {
 }
 
 func (id ID) String() string { return hex.EncodeToString(id[:]) }
+
+// Compare orders ids as their bytes do.
+func (id ID) Compare(other ID) int { return bytes.Compare(id[:], other[:]) }
 
 // IsZero reports whether id names nothing.
 func (id ID) IsZero() bool { return id == ID{} }

@@ -65,22 +65,32 @@ type resolver struct {
 }
 
 func (r *resolver) resolveInPack(ctx context.Context) error {
+	workers := min(r.inflated/workerBytes, maxWorkers, int64(runtime.GOMAXPROCS(0)))
+	return eachRecord(ctx, 1, r.entries, int(workers), func(ctx context.Context, n number) error {
+		if r.index.at(n).deltaBytes > 0 {
+			return nil
+		}
+		return r.resolveWhole(ctx, n)
+	})
+}
+
+// eachRecord visits the records from first to last, on so many goroutines.
+func eachRecord(ctx context.Context, first, last number, workers int, visit func(context.Context, number) error) error {
 	var claimed atomic.Uint32
+	claimed.Store(uint32(first - 1))
 	work := func(ctx context.Context) error {
-		for n := number(claimed.Add(1)); n <= r.entries; n = number(claimed.Add(1)) {
-			if r.index.at(n).deltaBytes == 0 {
-				if err := r.resolveWhole(ctx, n); err != nil {
-					return err
-				}
+		for n := number(claimed.Add(1)); n <= last; n = number(claimed.Add(1)) {
+			if err := visit(ctx, n); err != nil {
+				return err
 			}
 		}
 		return nil
 	}
-	if r.inflated < 2*workerBytes {
+	if workers < 2 {
 		return work(ctx)
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	for range min(r.inflated/workerBytes, maxWorkers, int64(runtime.GOMAXPROCS(0))) {
+	for range workers {
 		group.Go(func() error { return work(ctx) })
 	}
 	return group.Wait()
@@ -107,18 +117,27 @@ func (r *resolver) resolveThin(ctx context.Context, id object.ID) error {
 		} else if err != nil {
 			return fmt.Errorf("reading the base %v: %w", id, err)
 		}
-		n, err := r.index.add(record{id: id, typ: t, size: int64(len(data))})
+		n, err := r.index.add(record{id: id})
 		if err != nil {
 			return err
 		}
-		if err := r.chargeRebuild(ctx, n); err != nil { // a few bytes can name many large bases
-			return err
-		}
-		r.cache.put(n, data)
-		root := r.family(n, n)
-		root.data = data
-		return r.descend(ctx, root)
+		return r.descendFromOutside(ctx, n, t, data)
 	})
+}
+
+// descendFromOutside resolves what waits for a base that is not in the pack, and has the record n.
+func (r *resolver) descendFromOutside(ctx context.Context, n number, t object.Type, data []byte) error {
+	r.mu.Lock()
+	record := r.index.at(n)
+	record.typ, record.size = t, int64(len(data))
+	root := r.family(n, n)
+	r.mu.Unlock()
+	if err := r.chargeRebuild(ctx, n); err != nil || root.isEmpty() { // a few bytes can name many large bases
+		return err
+	}
+	r.cache.put(n, data)
+	root.data = data
+	return r.descend(ctx, root)
 }
 
 // A family is a base and the deltas that still wait for it.

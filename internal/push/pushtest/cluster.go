@@ -48,6 +48,7 @@ func NewCluster(t testing.TB) *Cluster {
 func (c *Cluster) Gateway(refs refstore.Store, packs packstore.Store) *Cluster {
 	other := *c
 	other.Store = history.NewStore(ledger.New(refs, c.Hints, c), packs, c.Hints, 64<<20)
+	other.Store.Checkouts = history.NewCheckouts(c.t.TempDir(), history.DefaultCheckoutBytes)
 	other.Pusher = push.New(other.Store, push.Config{ScratchDir: c.t.TempDir()})
 	return &other
 }

@@ -1,0 +1,117 @@
+package history
+
+import (
+	"context"
+	"fmt"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/pack"
+)
+
+const (
+	// An object that took longChainDeltas to rebuild is kept whole in Checkouts, so that its later
+	// versions are rebuilt from there. Past maxShortcutBytes, deflating it would cost more than that saves.
+	longChainDeltas  = 4
+	maxShortcutBytes = 256 << 10
+)
+
+// Object returns the content of the entry, following its deltas as far as the caches lack them.
+func (e Entry) Object(ctx context.Context) (Object, error) {
+	o, deltas, err := e.rebuild(ctx)
+	r := e.Line.reader
+	if err == nil && r.Checkouts != nil && deltas >= longChainDeltas && len(o.Data) <= maxShortcutBytes {
+		r.Checkouts.Put(CheckoutKey{Repo: r.Repo.ID, ID: e.ID}, packfile.AppendWhole(nil, o.Type, o.Data))
+	}
+	return o, err
+}
+
+// AppendWhole appends an entry that holds the same object, and is no delta.
+func (e Entry) AppendWhole(ctx context.Context, dst []byte) ([]byte, error) {
+	if e.Depth == 0 {
+		stored, err := e.Pack.Bytes(ctx, e.Offset, e.End)
+		return append(dst, stored...), err
+	}
+	o, _, err := e.rebuild(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return packfile.AppendWhole(dst, o.Type, o.Data), nil
+}
+
+// rebuild returns the entry's object, and how many deltas it had to apply.
+func (e Entry) rebuild(ctx context.Context) (_ Object, deltas int, err error) {
+	r := e.Line.reader
+	if o, ok := r.Cached(e.ID); ok {
+		return o, 0, nil
+	}
+	type step struct {
+		pack.Entry
+		delta []byte
+	}
+	var chain []step
+	data, done := r.checkedOut(e.ID)
+	for at := e; !done; {
+		var base object.ID
+		if data, base, err = at.Inflate(ctx); err != nil || base.IsZero() {
+			break
+		}
+		chain = append(chain, step{at.Entry, data})
+		if data, done = r.atHand(base); !done {
+			if at, err = at.FindBase(ctx, base); err != nil {
+				break
+			}
+		}
+	}
+	for i := len(chain) - 1; i >= 0 && err == nil; i-- {
+		if data, err = packfile.ApplyDelta(data, chain[i].delta); err != nil {
+			err = fmt.Errorf("%w: entry %s: %s", pack.ErrDamaged, chain[i].ID, err.Error())
+		}
+	}
+	if err != nil {
+		return Object{}, 0, err
+	}
+	o := Object{Type: e.Type, Data: data, Depth: e.Depth, Position: e.Position}
+	r.Cache(e.ID, o)
+	return o, len(chain), nil
+}
+
+func (r *Reader) atHand(id object.ID) ([]byte, bool) {
+	if o, ok := r.Cached(id); ok {
+		return o.Data, true
+	}
+	return r.checkedOut(id)
+}
+
+func (r *Reader) checkedOut(id object.ID) ([]byte, bool) {
+	if r.Checkouts == nil {
+		return nil, false
+	}
+	entry, ok := r.Checkouts.Get(CheckoutKey{Repo: r.Repo.ID, ID: id}, nil)
+	if !ok {
+		return nil, false
+	}
+	data, _, err := inflate(entry)
+	return data, err == nil
+}
+
+// Inflate returns the entry's content or delta, and its base if it is a delta.
+func (e Entry) Inflate(ctx context.Context) ([]byte, object.ID, error) {
+	stored, err := e.Pack.Bytes(ctx, e.Offset, e.End)
+	if err != nil {
+		return nil, object.ID{}, err
+	}
+	data, base, err := inflate(stored)
+	if err != nil {
+		return nil, object.ID{}, fmt.Errorf("%w: entry %s: %s", pack.ErrDamaged, e.ID, err.Error())
+	}
+	return data, base, nil
+}
+
+func inflate(entry []byte) (data []byte, base object.ID, err error) {
+	header, n, err := packfile.ParseHeader(entry)
+	if err == nil {
+		data, err = packfile.Inflate(entry[n:], header.Size)
+	}
+	return data, header.Base, err
+}

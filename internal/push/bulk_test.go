@@ -1,0 +1,69 @@
+package push_test
+
+import (
+	"fmt"
+	"testing"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/history"
+	. "coppice.dev/coppice/internal/push/pushtest"
+)
+
+func manyFiles(version func(file int) int) Files {
+	files := Files{}
+	for i := range 1000 {
+		files[fmt.Sprint(i%20, "/", i)] = Text(fmt.Sprint(i, " in version ", version(i)))
+	}
+	return files
+}
+
+// A third of the files go back to what they were, and must not enter the line a second time.
+func TestAPushOfManyObjectsStoresEachOnce(t *testing.T) {
+	c, git, tip := start(t)
+	for _, version := range []func(int) int{
+		func(int) int { return 0 }, func(int) int { return 1 }, func(file int) int { return file % 3 * 2 },
+	} {
+		next := git.Commit(manyFiles(version), tip)
+		c.Gateway(c.Refs, c.Packs).Push(Trunk, next, git.Pack(next, tip))
+		tip = next
+	}
+	c.Check(git, Trunk)
+	open, stored := c.Store.NewReader(c.Repo).Open(c.Record(Trunk).Line), 0
+	for i, k := range open.Packs {
+		p, _ := open.Pack(t.Context(), i)
+		all, _ := p.Extent(t.Context(), k.After, k.Last)
+		stored += int(all.Count())
+	}
+	if want := len(git.Reachable(tip)); stored != want {
+		t.Errorf("the line has %d entries for %d objects", stored, want)
+	}
+}
+
+func TestAChainIsFollowedWithoutSearchingAndOnlyOnce(t *testing.T) {
+	c, git, tip := start(t)
+	const versions, othersBetween = 5, 6
+	var content string
+	for version := range versions {
+		content = Text(version)
+		next := git.Commit(Files{"file": content}, tip)
+		c.Push(Trunk, next, git.Pack(next, tip))
+		for tip = next; c.Record(Trunk).Line.Len()%(othersBetween+1) != 1; tip = next {
+			next = edits(git, tip, "other", 1)
+			c.Push(Trunk, next, git.Pack(next, tip))
+		}
+	}
+	// Each read has a cache of objects of its own, and the same checkouts.
+	cold, l := c.Gateway(c.Refs, c.Packs).Store, c.Record(Trunk).Line
+	reads := func() int {
+		scope := history.Scope{cold.Aside(1 << 20).NewReader(c.Repo).Open(l).Whole()}
+		e, _, _ := scope.FindEntry(t.Context(), git.Add(object.TypeBlob, []byte(content)))
+		before := c.Packs.Counts().Reads
+		if o, err := e.Object(t.Context()); err != nil || string(o.Data) != content || e.Depth != versions-1 {
+			t.Fatalf("read %d bytes at depth %d (%v)", len(o.Data), e.Depth, err)
+		}
+		return c.Packs.Counts().Reads - before
+	}
+	if first, second := reads(), reads(); first != versions-1 || second != 0 {
+		t.Errorf("it read %d packs and then %d, want one for each earlier version and then none", first, second)
+	}
+}
