@@ -3,69 +3,97 @@ package maintain
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
-	"sync"
+	"sync/atomic"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/packstore/nodes"
 	"coppice.dev/coppice/internal/refstore"
 )
 
 // Refill has a pack node that has just started fetch the packs that records expect of it and that it
-// lacks, and returns how many it got. Workers would get to them too; but whoever is about to stop the
-// next node needs to know that it has been done.
-func Refill(
-	ctx context.Context, refs refstore.Store, state *cluster.State, disks *nodes.Client, self cluster.NodeID,
-) (copied int, err error) {
-	// After a pass that saw everything, only its failures are looked for again. Most were merged away
-	// meanwhile, which only the records can tell; and under churn there would always be new ones.
-	var failed *sync.Map
-	for {
-		var lacking findings[packstore.Location]
-		_, err := surveyAll(ctx, refs, state, func(r *ledger.Record) error {
-			if r.Line == nil {
-				return nil
+// lacks. Workers would get to them too; but whoever is about to stop the next node needs to know that
+// it has been done.
+type Refill struct {
+	Self   cluster.NodeID
+	Refs   refstore.Store
+	Ledger *ledger.Ledger
+	Disks  *nodes.Client
+
+	copied atomic.Int64
+}
+
+// Run returns how many packs it fetched. It scans the records once, unless they are too many to
+// remember: what is written after that is sent to this node as to any other.
+func (f *Refill) Run(ctx context.Context, state *cluster.State) (copied int64, err error) {
+	for more := true; more && err == nil; {
+		var short findings[lineKey]
+		_, err = surveyAll(ctx, f.Refs, state, func(r *ledger.Record) error {
+			lacking, err := f.lacking(ctx, r.Line)
+			if len(lacking) > 0 {
+				short.add(lineKey{r.Key.Repo, r.Line.Name})
 			}
-			for _, k := range r.Line.Packs {
-				if !slices.Contains(k.Nodes, self) {
-					continue
-				}
-				if failed != nil {
-					if _, again := failed.Load(k.Name); !again {
-						continue
-					}
-				}
-				held, err := disks.Stat(ctx, self, k.Name) // A call to oneself stays in the process.
-				if err != nil {
-					return err
-				}
-				if len(held) == 0 || held[0].Damaged {
-					lacking.add(k.Location)
-				}
-			}
-			return nil
+			return err
 		})
-		failures := new(sync.Map)
-		got := eachAtMost(ctx, repairsSideBySide, "refill", lacking.items,
-			func(ctx context.Context, at packstore.Location) error {
-				err := disks.CopyTo(ctx, self, at)
-				if err != nil {
-					failures.Store(at.Name, true)
-				}
-				return err
-			})
-		if copied += got; err != nil || ctx.Err() != nil || got == lacking.total {
-			return copied, cmp.Or(err, ctx.Err())
+		// Copies share their fsyncs, and a node that is not ready has nothing better to do.
+		if failed := len(short.items) - each(ctx, "refill", short.items, f.fill); failed > 0 {
+			err = cmp.Or(err, ctx.Err(), fmt.Errorf("%d lines have a pack that no node can give", failed))
 		}
-		whole := lacking.total == len(lacking.items)
-		if got == 0 && (failed != nil || !whole) {
-			return copied, fmt.Errorf("%d packs cannot be had from any node", lacking.total)
+		more = short.total > len(short.items)
+	}
+	return f.copied.Swap(0), err
+}
+
+// lacking returns the packs of a line that list this node, and of which it has no sound copy.
+func (f *Refill) lacking(ctx context.Context, l *line.Line) (lacking []packstore.Location, _ error) {
+	if l == nil {
+		return nil, nil
+	}
+	for _, k := range l.Packs {
+		if !slices.Contains(k.Nodes, f.Self) {
+			continue
 		}
-		if whole {
-			failed = failures
+		held, err := f.Disks.Stat(ctx, f.Self, k.Name) // A call to oneself stays in the process.
+		if err != nil {
+			return nil, err
+		}
+		if len(held) == 0 || held[0].Damaged {
+			lacking = append(lacking, k.Location)
+		}
+	}
+	return lacking, nil
+}
+
+// fill gives this node its share of a line as that is now. A pack that no node has was either reclaimed
+// or lost, and only the record can tell which.
+func (f *Refill) fill(ctx context.Context, key lineKey) error {
+	failures := map[packstore.Name]error{}
+	for {
+		r, err := f.Ledger.Line(ctx, key.repo, key.Name)
+		if errors.Is(err, ledger.ErrNoLine) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		lacking, err := f.lacking(ctx, r.Line)
+		var lost error
+		known := len(failures)
+		for _, at := range lacking {
+			if failure := failures[at.Name]; failure != nil {
+				lost = fmt.Errorf("pack %s of %s: %w", at.Name, key.Ref, failure)
+			} else if failure = f.Disks.CopyTo(ctx, f.Self, at); failure != nil {
+				failures[at.Name] = failure
+			} else {
+				f.copied.Add(1)
+			}
+		}
+		if len(failures) == known {
+			return cmp.Or(err, lost)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package maintain
 
 import (
-	"context"
 	"slices"
 	"testing"
 
@@ -174,37 +173,5 @@ func TestALeavingNodeIsDroppedFromAPackThatListsASpareButNotBeforeThatHasACopy(t
 	f.surveyUntil("the leaving node is not listed", func() bool { return !f.lists(1) })
 	if report := f.check(); !report.OK || report.ShortPacks > 0 {
 		t.Errorf("fsck says %+v", report)
-	}
-}
-
-// churning merges a new line away, and deletes its packs, just after each survey has seen them.
-type churning struct {
-	*refstore.Memory
-	f *farm
-}
-
-func (s churning) Survey(
-	ctx context.Context, shard cluster.ShardID, kind refstore.Kind, visit func(refstore.Entry) error,
-) (map[cluster.Slot]refstore.Fence, error) {
-	s.f.grow("refs/heads/busy", 2)
-	r := s.f.Record("refs/heads/busy")
-	s.f.nodes.Packs.DeleteOn(ctx, 1, r.Line.Packs[0].Name)
-	floors, err := s.Memory.Survey(ctx, shard, kind, visit)
-	s.f.Store.Merge(ctx, r.Line.Name, r.Line.Packs, s.f.nodes.Packs)
-	s.f.nodes.Packs.Delete(ctx, r.Locations()...)
-	return floors, err
-}
-
-func TestARefillEndsThoughPacksKeepBeingMergedAway(t *testing.T) {
-	f := newFarm(t, "abc")
-	n := f.nodes.Nodes[0]
-	n.Wipe()
-	if copied, err := Refill(t.Context(), churning{f.Refs, f}, f.State(), n.Packs, n.ID); err != nil || copied < 4 {
-		t.Errorf("the refill copied %d packs, and ended in %v", copied, err)
-	}
-
-	f.nodes.Packs.Delete(t.Context(), f.Record(trunk).Locations()...)
-	if _, err := Refill(t.Context(), f.Refs, f.State(), n.Packs, n.ID); err == nil {
-		t.Error("a pack that a record still names was taken for merged away")
 	}
 }

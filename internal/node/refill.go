@@ -31,9 +31,10 @@ func (n *node) refill(life context.Context) error {
 		defer cancel()
 		patience = refillPatience
 	}
+	refill := maintain.Refill{Self: n.self, Refs: n.refs, Ledger: n.ledger, Disks: n.packNodes}
 	var failingSince time.Time
 	for ; ; time.Sleep(refillPause) {
-		copied, err := maintain.Refill(ctx, n.refs, n.catalog.State(), n.packNodes, n.self)
+		copied, err := refill.Run(ctx, n.catalog.State())
 		if copied > 0 || failingSince.IsZero() {
 			failingSince = time.Now()
 		}

@@ -1,0 +1,79 @@
+package maintain
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/rpc/rpctest"
+)
+
+// eventful is a store in which something happens just after each survey, and each read of the topic branch.
+type eventful struct {
+	*refstore.Memory
+	surveyed, read func()
+}
+
+func (s eventful) Survey(
+	ctx context.Context, shard cluster.ShardID, kind refstore.Kind, visit func(refstore.Entry) error,
+) (map[cluster.Slot]refstore.Fence, error) {
+	defer s.surveyed()
+	return s.Memory.Survey(ctx, shard, kind, visit)
+}
+
+func (s eventful) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
+	if queries[0].Key.Name == "refs/heads/topic" {
+		defer s.read()
+	}
+	return s.Memory.Read(ctx, queries...)
+}
+
+// refill wipes the first node, and returns its Refill.
+func (f *farm) refill(refs refstore.Store) *Refill {
+	n := f.nodes.Nodes[0]
+	n.Wipe()
+	return &Refill{Self: n.ID, Refs: refs, Ledger: ledger.New(refs, f.Store.Hints, f), Disks: n.Packs}
+}
+
+// mergeAway merges a ref's packs behind the first node's back, and deletes the old ones at once.
+func (f *farm) mergeAway(ref string) {
+	ctx, r := f.t.Context(), f.Record(ref)
+	f.Store.Merge(ctx, r.Line.Name, r.Line.Packs, f.nodes.Packs)
+	f.nodes.Packs.Delete(ctx, r.Locations()...)
+	merged := f.Record(ref).Line.Packs[0].Location
+	rpctest.Eventually(f.t, "the merged pack is on every node", func() bool {
+		return !slices.ContainsFunc(merged.Nodes, func(id cluster.NodeID) bool {
+			return f.nodes.Packs.Verify(ctx, id, merged) != nil
+		})
+	})
+	f.nodes.Packs.DeleteOn(ctx, 1, merged.Name)
+}
+
+func TestARefillScansOnceAndFetchesWhatReplacedAReclaimedPack(t *testing.T) {
+	for _, moment := range []string{"after the scan", "after the record is read"} {
+		t.Run(moment, func(t *testing.T) {
+			f, surveys := newFarm(t, "abc"), 0
+			merge := sync.OnceFunc(func() { f.mergeAway("refs/heads/topic") })
+			refs := eventful{f.Refs, func() { surveys++ }, merge}
+			if moment == "after the scan" {
+				refs.surveyed = func() { surveys++; merge() }
+			}
+			_, err := f.refill(refs).Run(t.Context(), f.State())
+			if report := f.check(); err != nil || surveys != 1 || !report.OK || report.ShortPacks > 0 {
+				t.Errorf("after %d scans the refill ended in %v, and fsck says %+v", surveys, err, report)
+			}
+		})
+	}
+}
+
+func TestARefillDoesNotTakeALostPackForAReclaimedOne(t *testing.T) {
+	f := newFarm(t, "abc")
+	f.nodes.Packs.Delete(t.Context(), f.Record("refs/heads/topic").Line.Packs[0].Location)
+	if copied, err := f.refill(f.Refs).Run(t.Context(), f.State()); err == nil || copied != 3 {
+		t.Errorf("the refill copied %d of the 3 packs that are left, and ended in %v", copied, err)
+	}
+}
