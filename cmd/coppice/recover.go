@@ -24,7 +24,9 @@ Each group starts again from the most up-to-date member that can be reached. Wit
 every group that ` + "`coppice status`" + ` calls stuck. Without --accept-loss, nothing is changed.
 
 Be sure that the missing nodes are off, and not merely out of reach: if they are a working majority
-somewhere else, this makes two clusters.`,
+somewhere else, this makes two clusters.
+
+A recovered shard serves once every other shard has told it which slots have moved.`,
 	}
 	accepted := cmd.Flags().Bool("accept-loss", false, "go ahead, though acknowledged changes may be lost")
 	return printing(cmd, func(names []string) (recovered []api.Recovered, err error) {
@@ -75,7 +77,8 @@ func describeLoss(group catalog.GroupStatus) string {
 			missing = append(missing, member.Node)
 		}
 	}
-	loss := "Branches on this shard may go back to earlier tips, vanish or return, though their pushes were acknowledged."
+	loss := "Branches on this shard may go back to earlier tips, vanish or return, though their pushes were acknowledged. " +
+		"If the disk that is left is an old copy, all the branches that have moved to this shard since may vanish."
 	if group.Name == "root" {
 		loss = "New repositories and tokens may vanish, and revoked tokens and old policies may return."
 	}

@@ -29,20 +29,20 @@ const (
 func (c *Client) Balance(
 	ctx context.Context, active []cluster.ShardID,
 ) (owners [cluster.Slots]cluster.ShardID, moved bool, err error) {
-	tables, waited, err := c.settle(ctx)
+	all, waited, err := c.settle(ctx)
 	if err != nil {
 		return owners, false, err
 	}
-	if t := nextTransfer(tables, active); len(t.Slots) > 0 && !waited {
+	if t := nextTransfer(all, active); len(t.Slots) > 0 && !waited {
 		if _, err := c.shard(t.To).call(ctx, methodReceive, t.encode()); err != nil {
 			return owners, false, err
 		}
-		if tables, _, err = c.settle(ctx); err != nil {
+		if all, _, err = c.settle(ctx); err != nil {
 			return owners, false, err
 		}
 		waited = true
 	}
-	for id, t := range tables {
+	for id, t := range all {
 		for slot, s := range t.slots {
 			if s.tenure == owned {
 				owners[slot] = id
@@ -53,7 +53,7 @@ func (c *Client) Balance(
 }
 
 // settle returns every shard's table, once no move is under way and each slot has one owner.
-func (c *Client) settle(ctx context.Context) (tables map[cluster.ShardID]*table, waited bool, err error) {
+func (c *Client) settle(ctx context.Context) (all tables, waited bool, err error) {
 	for ownerless := time.Duration(0); ; waited = true {
 		ids := slices.Collect(maps.Keys(c.catalog.State().Shards))
 		reports := make([]report, len(ids))
@@ -64,15 +64,15 @@ func (c *Client) settle(ctx context.Context) (tables map[cluster.ShardID]*table,
 		if err := group.Wait(); err != nil {
 			return nil, waited, err
 		}
-		tables = map[cluster.ShardID]*table{}
+		all = tables{}
 		var covered slotSet
 		claims, receiving := 0, false
 		for i, r := range reports {
 			covered.claim(&r.table.owned)
-			tables[ids[i]], claims, receiving = r.table, claims+r.table.owned.len(), receiving || r.receiving
+			all[ids[i]], claims, receiving = r.table, claims+r.table.owned.len(), receiving || r.receiving
 		}
 		if !receiving && claims == cluster.Slots && covered.len() == cluster.Slots {
-			return tables, waited, nil
+			return all, waited, nil
 		}
 		// The reports are of different moments, so one round proves nothing.
 		if ownerless += balanceInterval; receiving {
@@ -88,9 +88,9 @@ func (c *Client) settle(ctx context.Context) (tables map[cluster.ShardID]*table,
 
 // nextTransfer picks slots to go from the shard with most to spare to the one most in want. Larger
 // shards get the odd slots, so that no slot moves needlessly.
-func nextTransfer(tables map[cluster.ShardID]*table, active []cluster.ShardID) transfer {
-	ids := slices.SortedFunc(maps.Keys(tables), func(a, b cluster.ShardID) int {
-		return cmp.Or(tables[b].owned.len()-tables[a].owned.len(), cmp.Compare(a, b))
+func nextTransfer(all tables, active []cluster.ShardID) transfer {
+	ids := slices.SortedFunc(maps.Keys(all), func(a, b cluster.ShardID) int {
+		return cmp.Or(all[b].owned.len()-all[a].owned.len(), cmp.Compare(a, b))
 	})
 	takers := slices.DeleteFunc(slices.Clone(ids), func(id cluster.ShardID) bool { return !slices.Contains(active, id) })
 	if len(takers) == 0 {
@@ -101,12 +101,12 @@ func nextTransfer(tables map[cluster.ShardID]*table, active []cluster.ShardID) t
 		if rank >= 0 {
 			fair = (cluster.Slots + len(takers) - 1 - rank) / len(takers)
 		}
-		return tables[id].owned.len() - fair
+		return all[id].owned.len() - fair
 	}
 	bySurplus := func(a, b cluster.ShardID) int { return surplus(a) - surplus(b) }
 	t := transfer{From: slices.MaxFunc(ids, bySurplus), To: slices.MinFunc(ids, bySurplus), Slots: map[cluster.Slot]uint32{}}
 	count := min(surplus(t.From), -surplus(t.To), moveSlots)
-	for slot, s := range tables[t.From].slots {
+	for slot, s := range all[t.From].slots {
 		if s.tenure == owned && len(t.Slots) < count {
 			t.Slots[cluster.Slot(slot)] = s.generation
 		}

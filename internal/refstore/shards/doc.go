@@ -10,6 +10,6 @@
 // Each shard keeps a table of the slots that it owns, with their floors. Every read, scan and write
 // sees the table and its keys at one revision. The cluster's State only says whom to ask first.
 //
-// The files are in three groups: what both sides share (format, table, move, messages), the
+// The files are in three groups: what both sides share (format, table, move, recovery, messages), the
 // client (client*.go), and what runs beside each etcd member (replica*.go).
 package shards

@@ -21,10 +21,12 @@ type method struct {
 	poll time.Duration
 	// once calls are not repeated, so to abandon one is to make its outcome unknown.
 	once bool
+	// anyEra calls reach even a recovered shard that has yet to learn which slots it owns.
+	anyEra bool
 }
 
 var (
-	methodRead    = method{name: "refs.read", witnessed: true}
+	methodRead    = method{name: "refs.read", witnessed: true, anyEra: true}
 	methodSwap    = method{name: "refs.swap", once: true}
 	methodMirror  = method{name: "refs.mirror", witnessed: true}
 	methodWitness = method{name: "refs.witness"}
@@ -36,7 +38,9 @@ var (
 	methodReceive = method{name: "refs.receive"}
 	methodFollow  = method{name: "refs.follow", bulk: true}
 	methodFreeze  = method{name: "refs.freeze"}
-	methodRelease = method{name: "refs.release"}
+	methodRelease = method{name: "refs.release", poll: everyMemberPatience}
+	methodInquire = method{name: "refs.inquire", anyEra: true}
+	methodClaim   = method{name: "refs.claim", anyEra: true}
 )
 
 var (

@@ -67,7 +67,7 @@ const (
 	// phaseFlip freezes the slots at the source, replays the rest, and takes them over. Only during
 	// this step does anyone wait.
 	phaseFlip phase = "flip"
-	// phaseRelease tells the source that it may purge its copy.
+	// phaseRelease has only to remove the move. Its write marks the slots' arrival in the log.
 	phaseRelease phase = "release"
 )
 

@@ -51,7 +51,10 @@ func (r *replica) workThroughChores(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return r.purge(ctx)
+	if err := r.purge(ctx); err != nil {
+		return err
+	}
+	return r.letGo(ctx)
 }
 
 // awaitChores returns when there may be work. Looking costs no message, so an idle shard stays idle.
@@ -65,7 +68,7 @@ func (r *replica) awaitChores(ctx context.Context) {
 		}
 		err := r.look(brief, 0, func(v view) error {
 			moveRev, err := v.modified(moveKey)
-			found = moveRev != 0 || v.table.with(stale) != slotSet{}
+			found = moveRev != 0 || v.table.with(stale) != slotSet{} || v.table.with(frozen) != slotSet{}
 			return err
 		})
 		found = found || err != nil

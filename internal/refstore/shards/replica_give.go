@@ -42,21 +42,3 @@ func (r *replica) serveFreeze(ctx context.Context, in *wire.Reader, out *wire.Wr
 	}
 	return err
 }
-
-// serveRelease hears that the destination owns the slots, so that the copy here may go.
-func (r *replica) serveRelease(ctx context.Context, in *wire.Reader, _ *wire.Writer) error {
-	t, err := readTransfer(in)
-	if err != nil {
-		return err
-	}
-	defer r.wakeChores()
-	_, err = r.editTable(ctx, func(_ view, e *tableEdit) error {
-		for slot, generation := range t.Slots {
-			if s := &e.slots[slot]; s.tenure == frozen && s.generation == generation && s.peer == t.To {
-				s.tenure = stale
-			}
-		}
-		return nil
-	})
-	return err
-}

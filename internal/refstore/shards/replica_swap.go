@@ -80,9 +80,6 @@ func (r *replica) trySwap(ctx context.Context, req refstore.Txn, doomed bool) (s
 // plan returns the write that carries out a swap, or else the reason to refuse it.
 func (r *replica) plan(req refstore.Txn) (p *plan, refusal swapReply, err error) {
 	err = r.look(brief, 0, func(v view) (err error) {
-		if v.table.era < r.era() {
-			return errUnseeded
-		}
 		p, refusal, err = v.plan(req)
 		return err
 	})

@@ -8,7 +8,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/quorum"
 	"coppice.dev/coppice/internal/wire"
 )
 
@@ -29,24 +28,6 @@ func (r *replica) seed() error {
 	return err
 }
 
-func (r *replica) era() uint64 { return quorum.Era(r.etcd.Term()) }
-
-// enterEra gives every slot a new generation after a recovery. That may have lost the last revisions,
-// and their versions, which gateways still hold, must not come to mean anything else.
-func (r *replica) enterEra(ctx context.Context) error {
-	_, err := r.editTable(ctx, func(_ view, e *tableEdit) error {
-		era := r.era()
-		for i := range e.slots {
-			if s := &e.slots[i]; s.tenure == owned && era > e.era {
-				s.generation += uint32(era - e.era)
-			}
-		}
-		e.era = max(e.era, era)
-		return nil
-	})
-	return err
-}
-
 func putTable(t *table) *pb.RequestOp { return put(tableKey, seal(tableKey, t.encode())) }
 
 // tableEdit is a change to the table, and whatever must be checked and written with it.
@@ -55,6 +36,16 @@ type tableEdit struct {
 	era        uint64
 	conditions []*pb.Compare
 	ops        []*pb.RequestOp
+}
+
+// dropMove ends the shard's move, if it has one. A mover fails at its next write.
+func (e *tableEdit) dropMove() {
+	e.ops = append(e.ops, put(choreKey, nil), remove(moveKey))
+	for slot := range e.slots {
+		if s := &e.slots[slot]; s.tenure == arriving {
+			s.tenure = stale
+		}
+	}
 }
 
 // editTable applies edit to the present table, again if another writer comes first. It returns a

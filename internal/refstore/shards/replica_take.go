@@ -3,7 +3,6 @@ package shards
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -12,20 +11,25 @@ import (
 	"coppice.dev/coppice/internal/wire"
 )
 
-// serveReceive starts a move to this shard, unless one is under way.
 func (r *replica) serveReceive(ctx context.Context, in *wire.Reader, _ *wire.Writer) error {
 	t, err := readTransfer(in)
 	if err != nil {
 		return err
 	}
+	return r.receive(ctx, t)
+}
+
+// receive starts a move to this shard, unless one is under way.
+func (r *replica) receive(ctx context.Context, t transfer) error {
 	defer r.wakeChores()
-	_, err = r.editTable(ctx, func(v view, e *tableEdit) error {
+	_, err := r.editTable(ctx, func(v view, e *tableEdit) error {
 		if rev, err := v.modified(moveKey); rev != 0 || err != nil {
 			return err
 		}
 		for slot, generation := range t.Slots {
-			if s := e.slots[slot]; s.tenure != elsewhere && s.tenure != stale {
-				return fmt.Errorf("shard %d has not let go of slot %d", r.id, slot)
+			s := e.slots[slot]
+			if s.tenure == owned || s.generation > generation || s.tenure == frozen && s.generation == generation {
+				return errSlotsGone
 			}
 			e.slots[slot] = slotState{tenure: arriving, generation: generation, peer: t.From}
 		}
@@ -66,7 +70,7 @@ func (r *replica) advanceMove(ctx context.Context) (bool, error) {
 	case phaseFlip:
 		err = r.flip(ctx, m, source)
 	case phaseRelease:
-		err = r.release(ctx, m, source)
+		err = r.conclude(ctx, m, (*tableEdit).dropMove)
 	default:
 		err = errNewerFormat
 	}
@@ -76,7 +80,7 @@ func (r *replica) advanceMove(ctx context.Context) (bool, error) {
 		m.Phase = phaseClear
 		err = r.record(m)
 	case errors.Is(err, errSlotsGone):
-		err = r.abandon(ctx, m)
+		err = r.conclude(ctx, m, (*tableEdit).dropMove)
 	}
 	return true, err
 }
@@ -140,7 +144,7 @@ func (r *replica) flip(ctx context.Context, m *move, source *shard) error {
 	}
 	m.Phase = phaseRelease
 	err = r.conclude(ctx, m, func(e *tableEdit) {
-		e.ops = append(e.ops, m.put())
+		e.ops = []*pb.RequestOp{put(choreKey, nil), m.put()}
 		for slot, generation := range m.Slots {
 			e.slots[slot] = slotState{tenure: owned, generation: generation + 1, floor: last.table.slots[slot].floor}
 		}
@@ -153,23 +157,6 @@ func (r *replica) flip(ctx context.Context, m *move, source *shard) error {
 	return err
 }
 
-func (r *replica) release(ctx context.Context, m *move, source *shard) error {
-	if _, err := source.call(ctx, methodRelease, m.transfer.encode()); err != nil {
-		return err
-	}
-	return r.conclude(ctx, m, func(e *tableEdit) { e.ops = append(e.ops, remove(moveKey)) })
-}
-
-// abandon ends a move that the source will never freeze for.
-func (r *replica) abandon(ctx context.Context, m *move) error {
-	return r.conclude(ctx, m, func(e *tableEdit) {
-		e.ops = append(e.ops, remove(moveKey))
-		for slot := range m.Slots {
-			e.slots[slot].tenure = stale
-		}
-	})
-}
-
 // conclude edits the table as a write of the move.
 func (r *replica) conclude(ctx context.Context, m *move, edit func(*tableEdit)) error {
 	_, err := r.editTable(ctx, func(v view, e *tableEdit) error {
@@ -177,7 +164,7 @@ func (r *replica) conclude(ctx context.Context, m *move, edit func(*tableEdit)) 
 		if err == nil && rev != m.stored {
 			return errOvertaken
 		}
-		e.conditions, e.ops = []*pb.Compare{unchanged(moveKey, rev)}, []*pb.RequestOp{put(choreKey, nil)}
+		e.conditions = []*pb.Compare{unchanged(moveKey, rev)}
 		edit(e)
 		return err
 	})

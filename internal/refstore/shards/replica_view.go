@@ -159,6 +159,9 @@ func (r *replica) serveRead(ctx context.Context, in *wire.Reader, out *wire.Writ
 	if err := in.Done(); err != nil {
 		return err
 	}
+	if len(queries) > 0 && r.recovering() {
+		return errRecovering
+	}
 	mode := brief
 	if len(queries) > briefKeys {
 		mode = lengthy

@@ -41,7 +41,7 @@ func newRig(t testing.TB, shards, owning, size int) *rig {
 	state := &cluster.State{Epoch: 1, Nodes: map[cluster.NodeID]cluster.Node{}, Shards: map[cluster.ShardID]cluster.Shard{}}
 	for id := cluster.ShardID(1); int(id) <= shards; id++ {
 		r.groups[id] = quorumtest.StartShard(t, quorum.Group(id), cluster.NodeID(10*id), size)
-		shard := cluster.Shard{ID: id}
+		shard := cluster.Shard{ID: id, Founded: true}
 		for _, n := range r.groups[id].Nodes {
 			state.Nodes[n.ID], shard.Members = cluster.Node{ID: n.ID, Addr: n.Addr}, append(shard.Members, n.ID)
 		}

@@ -46,14 +46,16 @@ func NewServer(calls *rpc.Server, client *Client) *Server {
 		methodFollow:  (*replica).serveFollow,
 		methodFreeze:  (*replica).serveFreeze,
 		methodRelease: (*replica).serveRelease,
+		methodInquire: (*replica).serveInquire,
+		methodClaim:   (*replica).serveClaim,
 	} {
-		calls.Handle(m.name, func(ctx context.Context, req []byte) ([]byte, error) { return s.serve(ctx, h, req) })
+		calls.Handle(m.name, func(ctx context.Context, req []byte) ([]byte, error) { return s.serve(ctx, m, h, req) })
 	}
 	calls.Handle(methodRelay, client.serveRelay)
 	return s
 }
 
-func (s *Server) serve(ctx context.Context, h handler, req []byte) ([]byte, error) {
+func (s *Server) serve(ctx context.Context, m method, h handler, req []byte) ([]byte, error) {
 	in := wire.NewReader(req)
 	id := cluster.ShardID(in.Uint())
 	if w := readWitness(in); w != (witness{}) {
@@ -62,6 +64,9 @@ func (s *Server) serve(ctx context.Context, h handler, req []byte) ([]byte, erro
 	r := s.client.shard(id).local.Load()
 	if r == nil {
 		return nil, fmt.Errorf("%w: shard %d is not running here", errNotNow, id)
+	}
+	if !m.anyEra && r.recovering() {
+		return nil, errRecovering
 	}
 	// The heading is known last, and goes in the room left in front of the body.
 	const headingBytes = 24

@@ -11,7 +11,7 @@ import (
 
 // tenure is how a shard stands to one slot. A move takes its source from owned through frozen and
 // stale to elsewhere, and its destination through arriving to owned. The destination owns the slot
-// only after the source has frozen it, and nothing thaws a slot, so there are never two owners.
+// only after the source has frozen it, and only a recovery thaws a slot, so there are never two owners.
 type tenure byte
 
 const (
@@ -21,7 +21,7 @@ const (
 	arriving
 	// owned: it alone reads and writes the slot.
 	owned
-	// frozen: it holds the slot's last state, which only the peer may take.
+	// frozen: it holds the slot's last state, which only the peer may take, until all the peer's members have.
 	frozen
 	// stale: it holds leftovers, to be purged.
 	stale
@@ -35,6 +35,23 @@ type slotState struct {
 	// peer is whom to ask for a slot that is not owned, or zero if the shard has no idea.
 	peer  cluster.ShardID
 	floor refstore.Fence
+}
+
+func (s slotState) write(w *wire.Writer) {
+	w.Byte(byte(s.tenure))
+	w.Uint(uint64(s.generation))
+	w.Uint(uint64(s.peer))
+	writeFence(w, s.floor)
+}
+
+func readSlotState(r *wire.Reader) slotState {
+	return slotState{tenure(r.Byte()), uint32(r.Uint()), cluster.ShardID(r.Uint()), readFence(r)}
+}
+
+// same reports whether two rows differ in their floors at most.
+func (s slotState) same(other slotState) bool {
+	other.floor = s.floor
+	return s == other
 }
 
 // table is a shard's word on every slot. It is one etcd key, so a whole batch of reads or swaps
@@ -55,10 +72,7 @@ type table struct {
 func (t *table) encode() []byte {
 	var w wire.Writer
 	for _, s := range t.slots {
-		w.Byte(byte(s.tenure))
-		w.Uint(uint64(s.generation))
-		w.Uint(uint64(s.peer))
-		writeFence(&w, s.floor)
+		s.write(&w)
 	}
 	if t.era > 0 {
 		w.Uint(t.era)
@@ -79,7 +93,7 @@ func (t *table) sameSlots(other *table) bool {
 func decodeTable(b []byte) (*table, error) {
 	r, t := wire.NewReader(b), new(table)
 	for slot := range t.slots {
-		s := slotState{tenure(r.Byte()), uint32(r.Uint()), cluster.ShardID(r.Uint()), readFence(r)}
+		s := readSlotState(r)
 		t.slots[slot], t.highest = s, max(t.highest, s.floor.Highest())
 	}
 	t.owned = t.with(owned)
