@@ -8,11 +8,14 @@ import (
 // PackNodes returns the nodes that take new packs and hints, in order of id.
 func (s *State) PackNodes() []Node { return s.Working(RolePacks) }
 
+// Works reports whether a node takes new work in a role.
+func (n Node) Works(role Roles) bool { return n.Roles&role != 0 && !n.Leaving && !n.Dead }
+
 // Working returns the nodes that take new work in a role, in order of id.
 func (s *State) Working(role Roles) []Node {
 	var nodes []Node
 	for _, n := range s.Nodes {
-		if n.Roles&role != 0 && !n.Leaving && !n.Dead {
+		if n.Works(role) {
 			nodes = append(nodes, n)
 		}
 	}
@@ -27,17 +30,23 @@ func Rank(nodes []Node, seed uint64, limit int) []Node {
 		node, turn int
 		score      uint64
 	}
-	entries := make([]entry, len(nodes))
-	for i, n := range nodes {
-		entries[i] = entry{node: i, score: mix(mix(seed) + uint64(n.ID))}
+	byScore := func(a, b entry) int { return cmp.Compare(a.score, b.score) }
+	// Only the first few of each zone can be in the result, which spares a large cluster a sort.
+	zones := map[string][]entry{}
+	for i := range nodes {
+		e, best := entry{node: i, score: mix(mix(seed) + uint64(nodes[i].ID))}, zones[nodes[i].Zone]
+		if len(best) < limit || limit > 0 && e.score < best[limit-1].score {
+			at, _ := slices.BinarySearchFunc(best, e, byScore)
+			zones[nodes[i].Zone] = slices.Insert(best[:min(len(best), limit-1)], at, e)
+		}
 	}
-	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.score, b.score) })
-	turns := map[string]int{}
-	for i, e := range entries {
-		entries[i].turn = turns[nodes[e.node].Zone]
-		turns[nodes[e.node].Zone]++
+	var entries []entry
+	for _, best := range zones {
+		for turn, e := range best {
+			entries = append(entries, entry{e.node, turn, e.score})
+		}
 	}
-	slices.SortStableFunc(entries, func(a, b entry) int { return cmp.Compare(a.turn, b.turn) })
+	slices.SortFunc(entries, func(a, b entry) int { return cmp.Or(cmp.Compare(a.turn, b.turn), byScore(a, b)) })
 
 	ranked := make([]Node, min(limit, len(nodes)))
 	for i := range ranked {

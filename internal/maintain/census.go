@@ -18,8 +18,10 @@ type census struct {
 	// unreadable holds the slots that have a record which this program cannot decode.
 	unreadable map[cluster.Slot]error
 
-	// homes counts the pack nodes that answered, and are staying.
+	// homes counts the pack nodes that are staying, but for those that did not answer.
 	homes int
+	// holders are the nodes that lines list.
+	holders map[cluster.NodeID]bool
 
 	records, packs, shortPacks int
 	// bytes counts each pack once, by the kind of record that names it.
@@ -35,19 +37,21 @@ type census struct {
 }
 
 // takeCensus covers as many of the slots as an inventory can hold.
-func (s *steward) takeCensus(ctx context.Context, slots []cluster.Slot, withBucket bool) (c *census, err error) {
+func (s *steward) takeCensus(
+	ctx context.Context, ids []cluster.NodeID, slots []cluster.Slot, withBucket bool,
+) (c *census, err error) {
 	if err := s.looking.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer s.looking.Release(1)
 	c = &census{
-		inventory: s.takeInventory(ctx, slots, withBucket), state: s.Catalog.State(),
-		repos:      map[cluster.RepoID]*cluster.Repo{},
+		inventory: s.takeInventory(ctx, ids, slots, withBucket), state: s.Catalog.State(),
+		repos: map[cluster.RepoID]*cluster.Repo{}, holders: map[cluster.NodeID]bool{},
 		unreadable: map[cluster.Slot]error{}, bytes: map[ledger.Kind]int64{},
 	}
 	c.sample = make([]*ledger.Record, 0, min(hintSample*(1+s.hintsLost), maxFindings))
 	for _, n := range c.state.PackNodes() {
-		if c.inventory.heard[n.ID] {
+		if heard, asked := c.inventory.heard[n.ID]; heard || !asked {
 			c.homes++
 		}
 	}

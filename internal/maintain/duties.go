@@ -24,14 +24,17 @@ const (
 )
 
 // lineUp returns the workers that stand in line for a duty or a slot.
-func lineUp(state *cluster.State, seed uint64) []cluster.Node {
-	var workers []cluster.Node
+func lineUp(workers []cluster.Node, seed uint64) []cluster.Node {
+	return cluster.Rank(workers, seed, candidates)
+}
+
+func workersOf(state *cluster.State) (workers []cluster.Node) {
 	for _, n := range state.Nodes {
 		if n.Roles&cluster.RoleWorker != 0 && !n.Dead {
 			workers = append(workers, n)
 		}
 	}
-	return cluster.Rank(workers, seed, candidates)
+	return workers
 }
 
 // takeDuties does each duty for as long as no worker before this one in line answers.
@@ -71,8 +74,9 @@ func (w *Worker) dutiesNow(ctx context.Context) map[cluster.ShardID]bool {
 		}
 		return answers[n.ID]
 	}
+	workers := workersOf(state)
 	for _, duty := range append(shardsOf(state), wholeCluster) {
-		queue := lineUp(state, uint64(duty))
+		queue := lineUp(workers, uint64(duty))
 		place := slices.IndexFunc(queue, func(n cluster.Node) bool { return n.ID == w.Self })
 		if place >= 0 && !slices.ContainsFunc(queue[:place], atWork) {
 			mine[duty] = true

@@ -2,7 +2,6 @@ package maintain
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 
@@ -23,7 +22,7 @@ const (
 // inventory is what the pack stores held for some slots, shortly before a survey.
 type inventory struct {
 	slots map[cluster.Slot]bool
-	// heard holds the nodes that listed all of those slots.
+	// heard holds the nodes that were asked, and whether each listed all of those slots.
 	heard map[cluster.NodeID]bool
 	// epoch was current when listing began. Packs of it or later may have been on their way.
 	epoch cluster.Epoch
@@ -46,16 +45,16 @@ type stock struct {
 	named bool
 }
 
-// takeInventory lists the first of some slots, until it has as many packs as it may hold.
-func (w *Worker) takeInventory(ctx context.Context, slots []cluster.Slot, withBucket bool) *inventory {
+// takeInventory has some nodes list the first of some slots, until it has as many packs as it may hold.
+func (w *Worker) takeInventory(
+	ctx context.Context, ids []cluster.NodeID, slots []cluster.Slot, withBucket bool,
+) *inventory {
 	inv := &inventory{
 		slots: map[cluster.Slot]bool{}, heard: map[cluster.NodeID]bool{},
 		epoch: w.Refs.Epoch(), packs: map[packstore.Name]*stock{}, unlisted: map[packstore.Name]bool{},
 	}
-	for _, n := range w.Catalog.State().Nodes {
-		if n.Roles&cluster.RolePacks != 0 && !n.Dead {
-			inv.heard[n.ID] = true
-		}
+	for _, id := range ids {
+		inv.heard[id] = true
 	}
 	for slots := range slices.Chunk(slots, slotsPerListing) {
 		if len(inv.packs) >= maxInventoryPacks {
@@ -64,9 +63,10 @@ func (w *Worker) takeInventory(ctx context.Context, slots []cluster.Slot, withBu
 		for _, slot := range slots {
 			inv.slots[slot] = true
 		}
-		each(ctx, "list", slices.Collect(maps.Keys(inv.heard)), func(ctx context.Context, id cluster.NodeID) error {
+		each(ctx, "list", ids, func(ctx context.Context, id cluster.NodeID) error {
 			return w.listNode(ctx, inv, id, slots)
 		})
+		ids = slices.DeleteFunc(slices.Clone(ids), func(id cluster.NodeID) bool { return !inv.heard[id] })
 		if withBucket {
 			listed := eachAtMost(ctx, bucketListings, "list", slots,
 				func(ctx context.Context, slot cluster.Slot) error { return w.listBucket(ctx, inv, slot) })
@@ -82,7 +82,7 @@ func (w *Worker) listNode(ctx context.Context, inv *inventory, id cluster.NodeID
 		page, err := w.Disks.List(ctx, id, slots, after, listingPage)
 		inv.mu.Lock()
 		if err != nil {
-			delete(inv.heard, id)
+			inv.heard[id] = false
 		}
 		for _, c := range page {
 			if s := inv.stock(c.Name, c.Size); c.Damaged {

@@ -52,7 +52,7 @@ func nudge(ctx context.Context, calls *rpc.Client, state *cluster.State, key lin
 	req.Uint(uint64(key.repo))
 	req.Fixed(key.ID[:])
 	req.Text(key.Ref)
-	workers := lineUp(state, uint64(key.slot()))
+	workers := lineUp(workersOf(state), uint64(key.slot()))
 	if home, ok := state.Crews().Home(key.slot(), key.Ref); ok && home.Roles.Has(cluster.RoleWorker) {
 		workers = slices.Insert(workers, 0, home)
 	}

@@ -26,13 +26,13 @@ type repair struct {
 // until the cluster gives it up as dead.
 func (c *census) checkCopies(key lineKey, l *line.Line) {
 	for _, k := range l.Packs {
-		if k.InBucket() {
+		if k.InBucket() || !c.askedAbout(k.Location) {
 			continue
 		}
 		fix, stock := repair{line: key, pack: k}, c.inventory.packs[k.Name]
 		for _, id := range k.Nodes {
 			switch n := c.state.Nodes[id]; {
-			case n.Roles&cluster.RolePacks == 0 || n.Dead || n.Leaving:
+			case !n.Works(cluster.RolePacks):
 				fix.departing = append(fix.departing, id)
 			case stock != nil && slices.Contains(stock.sound, id):
 				fix.sound++

@@ -28,6 +28,9 @@ type steward struct {
 	bucketListed time.Time
 	// hintsLost is how many lines of the last sample had hints missing.
 	hintsLost int
+	// short is whether the last survey found packs short of copies.
+	short bool
+	round round
 }
 
 func newSteward(w *Worker, shard cluster.ShardID) *steward {
@@ -52,8 +55,9 @@ func (s *steward) survey(ctx context.Context) (time.Duration, error) {
 	}
 	var sum totals
 	var failure error
+	ids, holders := s.round.next(state), map[cluster.NodeID]bool{}
 	for len(slots) > 0 {
-		c, err := s.takeCensus(ctx, slots, withBucket)
+		c, err := s.takeCensus(ctx, ids, slots, withBucket)
 		if err != nil {
 			return pace.rest(sum.scanned, s.shards()), err
 		}
@@ -62,30 +66,48 @@ func (s *steward) survey(ctx context.Context) (time.Duration, error) {
 			failure = err
 		}
 		sum.add(c)
+		c.noteHolders(holders)
 		sum.behind = s.act(ctx, c) || sum.behind
 		slots = slots[len(c.inventory.slots):]
 	}
+	first := s.round.holders == nil
+	s.round.holders, s.short = holders, sum.shortPacks > 0
 	s.publish(sum)
-	if sum.behind {
+	switch {
+	case sum.behind:
 		return 0, failure
+	case first: // It has only now learned whom to ask.
+		return pace.tick(), failure
 	}
 	return pace.rest(sum.scanned, s.shards()), failure
 }
 
-// surveyAndRest cuts the rest short if a pack node comes, is given up on or is told to leave.
+// surveyAndRest cuts the rest short if a change in the cluster gives this shard something to repair.
 func (s *steward) surveyAndRest(ctx context.Context) (time.Duration, error) {
 	since := s.Catalog.State()
 	rest, err := s.survey(ctx)
 	if err != nil {
 		return rest, err
 	}
-	same := func(a, b cluster.Node) bool { return a.ID == b.ID }
 	for end := time.Now().Add(rest); time.Now().Before(end) && wait.For(ctx, min(time.Until(end), rollCall)); {
-		if !slices.EqualFunc(s.Catalog.State().PackNodes(), since.PackNodes(), same) {
+		if s.affected(since, s.Catalog.State()) {
 			break
 		}
 	}
 	return 0, nil
+}
+
+// affected reports whether a node that holds the shard's packs has been given up on or told to leave,
+// or one has come that could take copies which had nowhere to go.
+func (s *steward) affected(before, now *cluster.State) bool {
+	for id := range s.round.holders {
+		if before.Nodes[id].Works(cluster.RolePacks) && !now.Nodes[id].Works(cluster.RolePacks) {
+			return true
+		}
+	}
+	return s.short && slices.ContainsFunc(now.PackNodes(), func(n cluster.Node) bool {
+		return !before.Nodes[n.ID].Works(cluster.RolePacks)
+	})
 }
 
 // act does what a census found to do, most urgent first. It reports whether it got on well, and yet

@@ -1,0 +1,74 @@
+package maintain
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/packstore"
+)
+
+// strangersPerSurvey is how many nodes a survey asks that it has no reason to.
+const strangersPerSurvey = 16
+
+// round chooses the pack nodes that a survey asks what they hold. Its cost follows where a shard's packs
+// are, and not the size of the cluster (I7).
+type round struct {
+	// holders had some of the shard's packs at the last survey, or should have had.
+	holders map[cluster.NodeID]bool
+	// last is the stranger that was asked last. Strangers can have only orphans, so they take turns.
+	last cluster.NodeID
+}
+
+func (r *round) next(state *cluster.State) (ids []cluster.NodeID) {
+	var strangers []cluster.NodeID
+	for id, n := range state.Nodes {
+		switch {
+		case !listable(n):
+		case r.holders[id]:
+			ids = append(ids, id)
+		default:
+			strangers = append(strangers, id)
+		}
+	}
+	if len(strangers) == 0 {
+		return ids
+	}
+	// Stewards begin at different places, so that they do not all ask one node at once.
+	if r.last == 0 {
+		r.last = strangers[rand.N(len(strangers))]
+	}
+	slices.Sort(strangers)
+	first, _ := slices.BinarySearch(strangers, r.last+1)
+	for i := range min(len(strangers), strangersPerSurvey) {
+		r.last = strangers[(first+i)%len(strangers)]
+		ids = append(ids, r.last)
+	}
+	return ids
+}
+
+func listable(n cluster.Node) bool { return n.Roles.Has(cluster.RolePacks) && !n.Dead }
+
+// askedAbout notes a pack's nodes as holders, and reports whether the inventory can speak of them all.
+// If not, the pack waits for the next survey.
+func (c *census) askedAbout(at packstore.Location) bool {
+	all := true
+	for _, id := range at.Nodes {
+		c.holders[id] = true
+		if _, asked := c.inventory.heard[id]; !asked && listable(c.state.Nodes[id]) {
+			all = false
+		}
+	}
+	return all
+}
+
+// noteHolders adds the nodes that lines list, and those that have any pack of these slots.
+func (c *census) noteHolders(holders map[cluster.NodeID]bool) {
+	maps.Copy(holders, c.holders)
+	for _, s := range c.inventory.packs {
+		for _, id := range slices.Concat(s.sound, s.damaged) {
+			holders[id] = true
+		}
+	}
+}
