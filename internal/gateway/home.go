@@ -50,8 +50,8 @@ func (g *Gateway) fetchAtHome(ctx context.Context, x *exchange, req fetch.Reques
 	if addr == "" {
 		return false
 	}
-	nodes := time.Duration(len(g.Homes.Catalog.State().Nodes))
-	if !g.visits.allow(args.WantRefs[0], nodes*time.Second/homeFetchRate) {
+	gap := time.Second / homeFetchRate * time.Duration(len(g.Homes.Catalog.State().Nodes))
+	if !g.visits.allow(args.WantRefs[0], gap) {
 		return false
 	}
 	var w wire.Writer
