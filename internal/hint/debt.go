@@ -19,9 +19,9 @@ const (
 
 	// Postponed hints get a call of their own once they are maxPostponedBytes, or have waited
 	// delayPerNode for each node of the cluster. So however large that is, they cost few calls.
-	maxPostponedBytes = 32 << 10
-	delayPerNode      = 10 * time.Millisecond
-	minDelay          = 100 * time.Millisecond
+	maxPostponedBytes  = 32 << 10
+	delayPerNode       = 25 * time.Millisecond
+	minDelay, maxDelay = 250 * time.Millisecond, 5 * time.Second
 )
 
 var errBacklog = errors.New("a node is too far behind")
@@ -59,7 +59,7 @@ func (c *Client) sendLater(p *placement, node cluster.Node, entry []byte) {
 	d := c.debt(node.ID)
 	d.mu.Lock()
 	if d.due == nil {
-		delay := max(minDelay, delayPerNode*time.Duration(len(p.nodes)))
+		delay := min(max(minDelay, delayPerNode*time.Duration(len(p.nodes))), maxDelay)
 		d.due = time.AfterFunc(delay, func() { c.send(node, nil, false, func(error) {}) })
 	}
 	d.postponed = append(d.postponed, entry...)
@@ -112,9 +112,9 @@ func putRequest(catchUp, sync bool, bytes int) wire.Writer {
 // it stops.
 func (c *Client) Flush(ctx context.Context) {
 	nodes := c.placer.catalog.State().Nodes
-	answered := make(chan error, len(nodes))
+	answered := make(chan struct{}, len(nodes))
 	for _, node := range nodes {
-		c.send(node, nil, true, func(err error) { answered <- err })
+		c.send(node, nil, true, func(error) { answered <- struct{}{} })
 	}
 	for range nodes {
 		select {
