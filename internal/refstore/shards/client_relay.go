@@ -23,7 +23,7 @@ const (
 	methodRelay rpc.Method = "refs.relay"
 
 	// minRelayedGateways is the size of cluster from which relays are used.
-	minRelayedGateways = 24
+	minRelayedGateways = 48
 	// A relay that fails, or takes relayPatience, is passed over for relayRest.
 	relayPatience, relayRest = 200 * time.Millisecond, 2 * time.Second
 )
