@@ -1,8 +1,6 @@
 package nodes
 
 import (
-	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -14,46 +12,16 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/packstore/segments"
 )
 
-// put stores a small pack durably. Concurrent puts share an fsync.
-func (d *Disk) put(name packstore.Name, size int64, sealed []byte) error {
-	if size > chunkBytes || int64(len(sealed)) != packstore.SealedSize(size) {
-		return fmt.Errorf("%s is not a small pack of %d bytes", name, size)
-	}
-	if d.full.Load() {
-		return packstore.ErrFull
-	}
-	batch := d.db.NewBatch()
-	defer batch.Close()
-	_ = batch.Set(dataKey(name), sealed, nil) // Only an indexed batch can fail to grow.
-	_ = batch.Set(indexKey(name), Copy{Size: size}.entry(), nil)
-	if err := batch.Commit(pebble.Sync); err != nil {
-		return err
-	}
-	d.account(1, size)
-	return nil
-}
-
-// replace is put for a small pack whose copy is damaged.
-func (d *Disk) replace(name packstore.Name, size int64, sealed []byte) error {
-	d.changing.Lock()
-	defer d.changing.Unlock()
-	err := d.put(name, size, sealed)
-	if err == nil {
-		d.account(-1, -size)
-	}
-	return err
-}
-
-// read returns sealed blocks that it has checked. The reader knows the pack's size, and so where it
-// would be, which spares a look at the index.
+// read returns sealed blocks that it has checked.
 func (d *Disk) read(want Copy, first int64, count int) ([]byte, error) {
 	sealed, err := d.readBytes(want, first, count)
 	if err == nil || !isDamage(err) {
 		return sealed, err
 	}
-	// The same errors come of a copy that is absent, or that came or went while it was read.
+	// The same errors come of a copy that is absent, or that came, went or moved while it was read.
 	if c, err := d.stat(want.Name); err != nil {
 		return nil, err
 	} else if c.Size != want.Size {
@@ -71,29 +39,28 @@ func (d *Disk) readOrMark(want Copy, first int64, count int) ([]byte, error) {
 	if cause == nil || !isDamage(cause) {
 		return sealed, cause
 	}
-	c, err := d.stat(want.Name)
+	e, err := d.lookUp(want.Name)
 	if errors.Is(err, packstore.ErrGone) {
 		return nil, err
 	}
-	if err == nil && !c.Damaged {
-		c.Damaged = true
+	if err == nil && !e.Damaged {
+		e.Damaged = true
 		damagedCopies.Inc()
 		slog.Warn("found a damaged copy of a pack; it will be repaired from another",
-			"pack", c.Name, "error", errors.Join(cause, d.db.Set(indexKey(c.Name), c.entry(), pebble.Sync)))
+			"pack", e.Name, "error", errors.Join(cause, d.setEntry(e, pebble.Sync)))
 	}
 	return nil, fmt.Errorf("%w: %w", packstore.ErrDamaged, cause)
 }
 
 func isDamage(err error) bool {
-	return errors.Is(err, packstore.ErrDamaged) || errors.Is(err, pebble.ErrNotFound) ||
-		pebble.IsCorruptionError(err) ||
+	return errors.Is(err, packstore.ErrDamaged) || pebble.IsCorruptionError(err) ||
 		errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO)
 }
 
 func (d *Disk) readBytes(c Copy, first int64, count int) (sealed []byte, err error) {
 	start, end := sealedSpan(packstore.SealedSize(c.Size), first, count)
 	if c.small() {
-		sealed, err = d.readSmall(c.Name, start, end)
+		sealed, err = d.readSmall(c, start, end)
 	} else {
 		sealed, err = d.readLarge(c.Name, start, end)
 	}
@@ -103,16 +70,16 @@ func (d *Disk) readBytes(c Copy, first int64, count int) (sealed []byte, err err
 	return sealed, err
 }
 
-func (d *Disk) readSmall(name packstore.Name, start, end int64) ([]byte, error) {
-	sealed, closer, err := d.db.Get(dataKey(name))
+func (d *Disk) readSmall(c Copy, start, end int64) ([]byte, error) {
+	e, err := d.lookUp(c.Name)
 	if err != nil {
 		return nil, err
 	}
-	if int64(len(sealed)) < end {
-		// Pebble reports a corrupt blob as an empty value, and gives the reason only on closing.
-		return nil, cmp.Or(closer.Close(), io.EOF)
+	if e.Size != c.Size {
+		return nil, io.EOF
 	}
-	return bytes.Clone(sealed[start:end]), closer.Close()
+	sealed := make([]byte, end-start)
+	return sealed, d.segments.ReadAt(sealed, segments.Place{Segment: e.at.Segment, Offset: e.at.Offset + start})
 }
 
 func (d *Disk) readLarge(name packstore.Name, start, end int64) ([]byte, error) {

@@ -12,42 +12,46 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"coppice.dev/coppice/internal/packstore/segments"
 	"coppice.dev/coppice/internal/wait"
 )
 
 // What a Disk's folder holds.
 const (
-	formatFile = "FORMAT"
-	pebbleDir  = "pebble"  // the index, small packs and hints
-	filesDir   = "files"   // large packs
-	uploadsDir = "uploads" // large packs that are still arriving
-	corruptDir = "corrupt" // the last Pebble that could not be opened
+	formatFile  = "FORMAT"
+	pebbleDir   = "pebble"   // the index and hints
+	segmentsDir = "segments" // small packs
+	filesDir    = "files"    // large packs
+	uploadsDir  = "uploads"  // large packs that are still arriving
+	corruptDir  = "corrupt"  // the last Pebble that could not be opened
 )
 
 // Disk is one node's copies of packs. It looks after itself: it scrubs them, gives the space of
 // deleted ones back, and removes abandoned uploads.
 type Disk struct {
-	dir  string
-	lock *pebble.Lock
-	db   *pebble.DB
+	dir      string
+	lock     *pebble.Lock
+	db       *pebble.DB
+	segments *segments.Log
+	// The segments before salvageUpTo may hold packs that the index has lost.
+	salvageUpTo segments.Place
 
-	// changing is held to replace, mark or delete a copy. A first write needs no lock.
+	// changing is held to replace, mark, move or delete a copy. A first write needs no lock.
 	changing sync.Mutex
 	packs    atomic.Int64
 	bytes    atomic.Int64
-	garbage  garbage
-	full     atomic.Bool
+	// garbage is the bytes of small packs that were deleted since space was last reclaimed.
+	garbage atomic.Int64
+	full    atomic.Bool
 	// corrupt has a table that failed its checksums, and suspect a reason to scrub now.
-	corrupt  chan pebble.DataCorruptionInfo
-	suspect  chan struct{}
-	rewrites rewrites
+	corrupt chan pebble.DataCorruptionInfo
+	suspect chan struct{}
 
 	stop   context.CancelFunc
 	chores sync.WaitGroup
 }
 
-// OpenDisk opens or creates a Disk. Its Pebble is shared with hints, so that one fsync serves both;
-// merger is theirs, or nil.
+// OpenDisk opens or creates a Disk. Its Pebble is shared with hints; merger is theirs, or nil.
 func OpenDisk(dir string, merger *pebble.Merger) (*Disk, error) {
 	d := &Disk{dir: dir, corrupt: make(chan pebble.DataCorruptionInfo, 1), suspect: make(chan struct{}, 1)}
 	if err := d.open(merger); err != nil {
@@ -63,19 +67,20 @@ func OpenDisk(dir string, merger *pebble.Merger) (*Disk, error) {
 	d.chores.Go(func() { d.count(ctx, atOpening) })
 	d.every(ctx, spaceCheckEvery, d.checkSpace)
 	d.every(ctx, uploadIdleLimit/4, func() { d.sweepUploads(uploadIdleLimit) })
-	d.every(ctx, reclaimEvery, func() { d.reclaim(ctx) })
+	d.chores.Go(func() { d.keepReclaimed(ctx) })
 	d.chores.Go(func() { d.keepScrubbed(ctx) })
 	d.chores.Go(func() { d.containCorruption(ctx) })
 	return d, nil
 }
 
-// DB returns the Disk's Pebble. Keys that begin with 'd' or 'p' belong to packs.
+// DB returns the Disk's Pebble. Keys that begin with 'p' or 's' belong to packs.
 func (d *Disk) DB() *pebble.DB { return d.db }
 
 // Close must follow the end of every call to the Disk's server, and of every other use of DB.
 func (d *Disk) Close() error {
 	d.stop()
 	d.chores.Wait()
+	d.segments.Close()
 	return errors.Join(d.db.Close(), d.lock.Close())
 }
 

@@ -12,10 +12,7 @@ func (d *Disk) Fill() {
 	d.full.Store(true)
 }
 
-func (d *Disk) Scrub(ctx context.Context) error {
-	_, err := d.scrub(ctx, unpaced())
-	return err
-}
+func (d *Disk) Scrub(ctx context.Context) error { return d.scrub(ctx, unpaced()) }
 
 var FormatLine = formatLine
 

@@ -2,7 +2,6 @@ package nodes
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,61 +12,70 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/packstore/segments"
 	"coppice.dev/coppice/internal/wire"
 )
 
 // Every copy has an index entry, and exists from the moment that it does. The index is in order of
-// slot, for listing. The bytes of small packs are in order of epoch, so that new writes never
-// overlap old tables, and Pebble has no cause to copy them again.
-const (
-	dataPrefix  = 'd'
-	indexPrefix = 'p'
-)
+// slot, for listing.
+const indexPrefix = 'p'
 
 func indexKey(name packstore.Name) []byte {
 	key := name.Key()
 	return append([]byte{indexPrefix}, key[:]...)
 }
 
-func epochKey(epoch cluster.Epoch) []byte {
-	key := append(make([]byte, 0, 1+8+packstore.NameBytes), dataPrefix)
-	return binary.BigEndian.AppendUint64(key, uint64(epoch))
-}
-
-func dataKey(name packstore.Name) []byte {
-	key := name.Key()
-	return append(epochKey(name.Epoch), key[:]...)
-}
-
-// nameIn returns the name that ends an index key or a data key.
-func nameIn(key []byte) packstore.Name {
-	return packstore.NameOfKey([packstore.NameBytes]byte(key[len(key)-packstore.NameBytes:]))
-}
-
 func (c Copy) small() bool { return c.Size <= chunkBytes }
 
-func (c Copy) entry() []byte {
-	var w wire.Writer
-	w.Uint(uint64(c.Size))
-	w.Bool(c.Damaged)
+// entry is what the index knows of a copy.
+type entry struct {
+	Copy
+	// at is zero for a large pack, which has a file of its own.
+	at segments.Place
+}
+
+func (e entry) encode() []byte {
+	w := make(wire.Writer, 0, 24)
+	w.Uint(uint64(e.Size))
+	w.Bool(e.Damaged)
+	return appendPlace(w, e.at)
+}
+
+func parseEntry(key, value []byte) entry {
+	name, r := packstore.NameOfKey([packstore.NameBytes]byte(key[1:])), wire.NewReader(value)
+	return entry{Copy{Name: name, Size: int64(r.Uint()), Damaged: r.Bool()}, readPlace(r)}
+}
+
+func appendPlace(w wire.Writer, at segments.Place) []byte {
+	w.Uint(at.Segment)
+	w.Uint(uint64(at.Offset))
 	return w
 }
 
-func parseEntry(name packstore.Name, entry []byte) Copy {
-	r := wire.NewReader(entry)
-	return Copy{Name: name, Size: int64(r.Uint()), Damaged: r.Bool()}
+func readPlace(r *wire.Reader) segments.Place {
+	return segments.Place{Segment: r.Uint(), Offset: int64(r.Uint())}
 }
 
-func (d *Disk) stat(name packstore.Name) (Copy, error) {
-	entry, closer, err := d.db.Get(indexKey(name))
+func (d *Disk) setEntry(e entry, sync *pebble.WriteOptions) error {
+	return d.db.Set(indexKey(e.Name), e.encode(), sync)
+}
+
+func (d *Disk) lookUp(name packstore.Name) (entry, error) {
+	key := indexKey(name)
+	value, closer, err := d.db.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		err = packstore.ErrGone
 	}
 	if err != nil {
-		return Copy{}, fmt.Errorf("%s: %w", name, err)
+		return entry{}, fmt.Errorf("%s: %w", name, err)
 	}
 	defer closer.Close()
-	return parseEntry(name, entry), nil
+	return parseEntry(key, value), nil
+}
+
+func (d *Disk) stat(name packstore.Name) (Copy, error) {
+	e, err := d.lookUp(name)
+	return e.Copy, err
 }
 
 // list returns the copies in a slot that come after a name.
@@ -82,7 +90,7 @@ func (d *Disk) list(slot cluster.Slot, after packstore.Name, limit int) ([]Copy,
 	}
 	var copies []Copy
 	for iter.First(); iter.Valid() && len(copies) < limit; iter.Next() {
-		copies = append(copies, parseEntry(nameIn(iter.Key()), iter.Value()))
+		copies = append(copies, parseEntry(iter.Key(), iter.Value()).Copy)
 	}
 	return copies, iter.Close()
 }
@@ -90,20 +98,21 @@ func (d *Disk) list(slot cluster.Slot, after packstore.Name, limit int) ([]Copy,
 // count adds the copies that were there at opening to the running totals.
 func (d *Disk) count(ctx context.Context, atOpening *pebble.Snapshot) {
 	defer atOpening.Close()
-	iter, err := atOpening.NewIter(keysWith(indexPrefix))
-	if err == nil {
-		for iter.First(); iter.Valid() && ctx.Err() == nil; iter.Next() {
-			d.account(1, parseEntry(packstore.Name{}, iter.Value()).Size)
-		}
-		err = iter.Close()
-	}
-	if err != nil {
+	if err := eachEntry(ctx, atOpening, func(e entry) { d.account(1, e.Size) }); err != nil && ctx.Err() == nil {
 		slog.Warn("cannot count the packs on this node", "error", err)
 	}
 }
 
-func keysWith(prefix byte) *pebble.IterOptions {
-	return &pebble.IterOptions{LowerBound: []byte{prefix}, UpperBound: []byte{prefix + 1}}
+// eachEntry visits the whole index, or fails.
+func eachEntry(ctx context.Context, db pebble.Reader, visit func(entry)) error {
+	iter, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{indexPrefix}, UpperBound: []byte{indexPrefix + 1}})
+	if err != nil {
+		return err
+	}
+	for iter.First(); iter.Valid() && ctx.Err() == nil; iter.Next() {
+		visit(parseEntry(iter.Key(), iter.Value()))
+	}
+	return errors.Join(iter.Close(), ctx.Err())
 }
 
 func (d *Disk) account(packs, bytes int64) {
@@ -139,18 +148,14 @@ func (d *Disk) unlist(names []packstore.Name) error {
 }
 
 func (d *Disk) remove(c Copy) error {
-	batch := d.db.NewBatch()
-	defer batch.Close()
-	_ = batch.Delete(indexKey(c.Name), nil) // Only an indexed batch can fail to grow.
-	if c.small() {
-		_ = batch.DeleteSized(dataKey(c.Name), uint32(packstore.SealedSize(c.Size)), nil)
-		d.garbage.add(c)
-	} else if err := os.Remove(d.filePath(c.Name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if !c.small() {
+		if err := os.Remove(d.filePath(c.Name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if err := d.db.Delete(indexKey(c.Name), pebble.NoSync); err != nil {
 		return err
 	}
-	if err := batch.Commit(pebble.NoSync); err != nil {
-		return err
-	}
-	d.account(-1, -c.Size)
+	d.discard(c)
 	return nil
 }

@@ -27,6 +27,10 @@ var (
 		Name: "coppice_pack_damaged_copies_total",
 		Help: "Copies on this node that were found damaged.",
 	})
+	movedBytes = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_pack_moved_bytes_total",
+		Help: "Bytes of small packs that this node wrote again, to free the segments that they were in.",
+	})
 	storedPacks = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "coppice_pack_stored_copies",
 		Help: "Copies of packs on this node.",

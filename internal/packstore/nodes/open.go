@@ -15,7 +15,7 @@ import (
 )
 
 // version numbers all that a Disk's folder holds, hints included.
-const version = 1
+const version = 2
 
 // formatLine has a checksum, so that a flipped bit is not taken for a newer version.
 func formatLine(version int) string {
@@ -24,7 +24,7 @@ func formatLine(version int) string {
 }
 
 func (d *Disk) open(merger *pebble.Merger) (err error) {
-	for _, dir := range []string{filesDir, uploadsDir} {
+	for _, dir := range []string{segmentsDir, filesDir, uploadsDir} {
 		if err := os.MkdirAll(d.path(dir), 0o700); err != nil {
 			return err
 		}
@@ -34,6 +34,11 @@ func (d *Disk) open(merger *pebble.Merger) (err error) {
 	}
 	if err = d.checkFormat(); err == nil {
 		err = d.openPebble(merger)
+	}
+	if err == nil {
+		if err = d.openSegments(); err != nil {
+			d.db.Close()
+		}
 	}
 	if err != nil {
 		d.lock.Close()
@@ -54,13 +59,18 @@ func (d *Disk) checkFormat() error {
 			syncPath(d.path(formatFile)), syncPath(d.dir), syncPath(filepath.Dir(d.dir)),
 		)
 	}
-	if found != version {
+	if found < version {
+		return fmt.Errorf("its format is %d, and this binary knows only %d; empty the folder, on one node at a "+
+			"time, and it will be refilled from the others", found, version)
+	}
+	if found > version {
 		return fmt.Errorf("its format is %d, and this binary knows only %d; upgrade Coppice", found, version)
 	}
 	return nil
 }
 
-// openPebble treats a Pebble that is too damaged to open as a lost disk, which repair can refill.
+// openPebble treats a Pebble that is too damaged to open as lost. Packs are then found again in their
+// files, and other nodes refill the hints.
 func (d *Disk) openPebble(merger *pebble.Merger) error {
 	damaged := func() (bool, error) {
 		var err error
@@ -81,7 +91,7 @@ func (d *Disk) openPebble(merger *pebble.Merger) error {
 	if !again {
 		return err
 	}
-	slog.Error("the pack store is corrupt; starting without its small packs, to be refilled from other nodes",
+	slog.Error("the pack store's index is corrupt; starting with an empty one, and rebuilding it",
 		"kept_in", d.path(corruptDir), "error", err)
 	if err := errors.Join(
 		os.RemoveAll(d.path(corruptDir)), os.Rename(d.path(pebbleDir), d.path(corruptDir)),

@@ -14,7 +14,7 @@ import (
 
 const (
 	// chunkBlocks is the most blocks in one call. A pack of at most one chunk is small: it is written
-	// in one call and kept in Pebble. Any other is streamed to a file.
+	// in one call and appended to a segment. Any other is streamed to a file.
 	chunkBlocks = 32
 	chunkBytes  = chunkBlocks * packstore.BlockBytes
 )

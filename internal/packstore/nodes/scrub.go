@@ -23,8 +23,6 @@ const (
 	firstScrubAfter = time.Hour
 	scrubEvery      = 24 * time.Hour
 	scrubRetryAfter = 10 * time.Minute
-	// repairPatience is the wait between scrubs while rewrites are paused.
-	repairPatience = 10 * time.Second
 	// scrubBlocksPerSecond paces a scrub that nobody is waiting for: 16 MiB/s.
 	scrubBlocksPerSecond = 512
 	scrubPageCopies      = 1024
@@ -43,46 +41,33 @@ func (d *Disk) keepScrubbed(ctx context.Context) {
 		case <-next.C:
 		case <-d.suspect:
 		}
-		paused := d.rewrites.paused() != ""
-		sound, err := d.scrub(ctx, rate.NewLimiter(scrubBlocksPerSecond, chunkBlocks))
-		if err == nil && paused && sound {
-			err = d.resumeRewrites(ctx)
-		}
-		switch {
-		case err != nil && ctx.Err() == nil:
+		err := d.scrub(ctx, rate.NewLimiter(scrubBlocksPerSecond, chunkBlocks))
+		if next.Reset(scrubEvery); err != nil && ctx.Err() == nil {
 			slog.Warn("a scrub did not finish", "error", err)
 			next.Reset(scrubRetryAfter)
-		case paused && !sound:
-			next.Reset(repairPatience)
-		default:
-			next.Reset(scrubEvery)
 		}
 	}
 }
 
-// scrub reads every copy, marks the damaged ones, and reports whether all the small ones are sound.
-// It also sees to bytes that the index lacks.
-func (d *Disk) scrub(ctx context.Context, pace *rate.Limiter) (sound bool, _ error) {
-	sound = true
+// scrub reads every copy, and marks the damaged ones. It also sees to files that the index lacks.
+func (d *Disk) scrub(ctx context.Context, pace *rate.Limiter) error {
 	for slot := range cluster.Slot(cluster.Slots) {
 		for after, more := (packstore.Name{}), true; more; {
 			copies, err := d.list(slot, after, scrubPageCopies)
 			if err != nil {
-				return false, err
+				return err
 			}
 			for _, c := range copies {
-				switch err := d.verify(ctx, c, pace); {
-				case errors.Is(err, packstore.ErrDamaged):
-					sound = sound && !c.small()
-				case err != nil && !errors.Is(err, packstore.ErrGone):
-					return false, err
+				err := d.verify(ctx, c, pace)
+				if err != nil && !errors.Is(err, packstore.ErrDamaged) && !errors.Is(err, packstore.ErrGone) {
+					return err
 				}
 				after = c.Name
 			}
 			more = len(copies) == scrubPageCopies
 		}
 	}
-	return sound, errors.Join(d.listUnlistedFiles(ctx), d.dropUnlistedData())
+	return d.listUnlistedFiles(ctx)
 }
 
 func unpaced() *rate.Limiter { return rate.NewLimiter(rate.Inf, 0) }
@@ -107,11 +92,11 @@ func (d *Disk) verify(ctx context.Context, c Copy, pace *rate.Limiter) error {
 // listUnlistedFiles restores the index entries that a crash came before, or that corruption took. A
 // file is whole before it has its name, and if nothing needs it, workers will delete it.
 func (d *Disk) listUnlistedFiles(ctx context.Context) error {
-	return filepath.WalkDir(d.path(filesDir), func(path string, entry fs.DirEntry, err error) error {
+	return filepath.WalkDir(d.path(filesDir), func(path string, file fs.DirEntry, err error) error {
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
-		name, ok := packstore.ParseName(entry.Name())
+		name, ok := packstore.ParseName(file.Name())
 		if !ok {
 			return nil
 		}
@@ -126,21 +111,9 @@ func (d *Disk) listUnlistedFiles(ctx context.Context) error {
 				return os.Remove(path) // It was cut short.
 			}
 			d.account(1, c.Size)
-			return d.db.Set(indexKey(name), c.entry(), pebble.NoSync)
+			return d.setEntry(entry{Copy: c}, pebble.NoSync)
 		})
 	})
-}
-
-// dropUnlistedData removes the small packs whose index entries went with a corrupt table.
-func (d *Disk) dropUnlistedData() error {
-	iter, err := d.db.NewIter(keysWith(dataPrefix))
-	if err != nil {
-		return err
-	}
-	for iter.First(); iter.Valid() && err == nil; iter.Next() {
-		err = d.ifUnlisted(nameIn(iter.Key()), func() error { return d.db.Delete(iter.Key(), pebble.NoSync) })
-	}
-	return errors.Join(err, iter.Close())
 }
 
 func (d *Disk) ifUnlisted(name packstore.Name, mend func() error) error {

@@ -94,7 +94,7 @@ func (d *Disk) install(u upload, size int64) error {
 	if _, err := d.stat(u.name); err != nil {
 		d.account(1, size)
 	}
-	return d.db.Set(indexKey(u.name), Copy{Size: size}.entry(), pebble.NoSync)
+	return d.setEntry(entry{Copy: Copy{Name: u.name, Size: size}}, pebble.NoSync)
 }
 
 func (d *Disk) abort(u upload) { os.Remove(d.uploadPath(u)) }

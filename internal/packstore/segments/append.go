@@ -1,0 +1,112 @@
+package segments
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+)
+
+const (
+	// segmentBytes is the size from which a segment is finished.
+	segmentBytes = 64 << 20
+	// minSyncInterval gathers the packs of a busy node into fewer fsyncs.
+)
+
+var minSyncInterval = envUs("X_SEG", 500)
+
+func envUs(n string, d int) time.Duration {
+	fmt.Sscan(os.Getenv(n), &d)
+	return time.Duration(d) * time.Microsecond
+}
+
+// A batch is the records that share one write and one fsync. Whoever begins it writes it.
+type batch struct {
+	records []Record
+	written chan struct{}
+	err     error
+}
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Append returns once some records are durable, and the Index has been told of them.
+func (l *Log) Append(records ...Record) error {
+	l.mu.Lock()
+	b, leads := l.next, l.next == nil
+	if leads {
+		b = &batch{written: make(chan struct{})}
+		l.next = b
+	}
+	first := len(b.records)
+	b.records = append(b.records, records...)
+	l.mu.Unlock()
+
+	if leads {
+		l.commit(b)
+	}
+	<-b.written
+	copy(records, b.records[first:])
+	return b.err
+}
+
+func (l *Log) commit(b *batch) {
+	defer close(b.written)
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	time.Sleep(minSyncInterval - time.Since(l.began))
+	l.began = time.Now()
+	l.mu.Lock()
+	l.next = nil
+	l.mu.Unlock()
+
+	if b.err = l.write(b.records); b.err == nil {
+		b.err = l.index(b.records, l.end)
+	}
+	// After a failure nothing is known of the file's end, and a second fsync could wrongly succeed.
+	if b.err != nil || l.end.Offset >= segmentBytes {
+		l.finishSegment()
+	}
+}
+
+func (l *Log) write(records []Record) error {
+	if l.file == nil {
+		if err := l.beginSegment(); err != nil {
+			return fmt.Errorf("beginning a segment: %w", err)
+		}
+	}
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	*buffer = (*buffer)[:0]
+	for i := range records {
+		records[i].At = Place{l.end.Segment, l.end.Offset + int64(len(*buffer)) + headerBytes}
+		*buffer = records[i].appendTo(*buffer)
+	}
+	if direct {
+		*buffer = append(*buffer, make([]byte, -len(*buffer)&4095)...)
+	}
+	if _, err := l.file.Write(*buffer); err != nil {
+		return err
+	}
+	l.end.Offset += int64(len(*buffer))
+	return syncData(l.file)
+}
+
+func (l *Log) beginSegment() (err error) {
+	if l.file, err = os.OpenFile(l.path(l.end.Segment), os.O_WRONLY|os.O_CREATE|os.O_EXCL|flags(), 0o600); err != nil {
+		return err
+	}
+	prepare(l)
+	dir, err := os.Open(l.dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+func (l *Log) finishSegment() {
+	if l.file != nil {
+		l.file.Close() // What it held that matters was synced.
+	}
+	l.file, l.end = nil, Place{Segment: l.end.Segment + 1}
+}
