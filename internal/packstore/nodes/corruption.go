@@ -44,7 +44,8 @@ func (d *Disk) containCorruption(ctx context.Context) {
 			span := pebble.KeyRange{Start: info.Bounds.Start, End: append(slices.Clone(info.Bounds.End.Key), 0)}
 			err := d.db.Excise(ctx, span)
 			if err == nil {
-				last = info.Path
+				// A cut that overlaps recent writes hides nothing from iterators until they are flushed.
+				last, err = info.Path, d.db.Flush()
 			}
 			slog.Error("dropping a corrupt part of the pack store, to be refilled from other nodes",
 				"error", errors.Join(info.Details, err))

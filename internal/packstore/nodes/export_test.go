@@ -5,10 +5,16 @@ import (
 	"time"
 )
 
-// Fill stops the Disk's chores, and has it believe that it is nearly full.
-func (d *Disk) Fill() {
+func (d *Disk) StopChores() {
 	d.stop()
 	d.chores.Wait()
+}
+
+func (d *Disk) Reclaim(ctx context.Context) error { return d.reclaim(ctx) }
+
+// Fill stops the Disk's chores, and has it believe that it is nearly full.
+func (d *Disk) Fill() {
+	d.StopChores()
 	d.full.Store(true)
 }
 

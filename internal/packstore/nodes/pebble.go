@@ -15,13 +15,8 @@ const (
 	blockCacheBytes = 64 << 20
 	// minSyncInterval gathers the hints of a busy node into fewer fsyncs. A push saves its hints while
 	// it waits for two other fsyncs in turn, its pack's and its swap's.
+	minSyncInterval = 2 * time.Millisecond
 )
-
-var minSyncInterval = func() time.Duration {
-	d := 500
-	fmt.Sscan(os.Getenv("X_HINT"), &d)
-	return time.Duration(d) * time.Microsecond
-}()
 
 func (d *Disk) pebbleOptions(merger *pebble.Merger) *pebble.Options {
 	o := &pebble.Options{

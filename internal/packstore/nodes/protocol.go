@@ -8,6 +8,7 @@ package nodes
 
 import (
 	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/packstore/segments"
 	"coppice.dev/coppice/internal/rpc"
 	"coppice.dev/coppice/internal/wire"
 )
@@ -15,8 +16,8 @@ import (
 const (
 	// chunkBlocks is the most blocks in one call. A pack of at most one chunk is small: it is written
 	// in one call and appended to a segment. Any other is streamed to a file.
-	chunkBlocks = 32
-	chunkBytes  = chunkBlocks * packstore.BlockBytes
+	chunkBlocks = chunkBytes / packstore.BlockBytes
+	chunkBytes  = segments.MaxPackBytes
 )
 
 // Each of these requests begins with a pack's name.

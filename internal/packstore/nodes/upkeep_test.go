@@ -40,7 +40,7 @@ func flip(t *testing.T, n *nodestest.Node, needle []byte) {
 }
 
 func TestFlippedBitsAreFoundReadAroundAndRepaired(t *testing.T) {
-	for name, size := range map[string]int{"InABlobFile": small, "InAFile": large} {
+	for name, size := range map[string]int{"InASegment": small, "InAFile": large} {
 		t.Run(name, func(t *testing.T) {
 			c, data := start(t, "abc", 3), storetest.Random(size)
 			at := putEverywhere(t, c, data)
@@ -68,7 +68,9 @@ func TestFlippedBitsAreFoundReadAroundAndRepaired(t *testing.T) {
 func TestACorruptTableIsCutOutSoThatTheNodeGoesOn(t *testing.T) {
 	c, data := start(t, "abc", 3), storetest.Random(100)
 	at, n := putEverywhere(t, c, data), c.Nodes[0]
-	flip(t, n, data[:30])
+	needle := storetest.Random(30)
+	n.Disk.DB().Set([]byte("q"), needle, nil) // It shares a block of a table with the index.
+	flip(t, n, needle)
 	storetest.Expect(t, n.Packs, at, data)
 	rpctest.Eventually(t, "the copy is repaired and the tree compacts", func() bool {
 		return n.Packs.CopyTo(t.Context(), n.ID, at) == nil &&
@@ -78,7 +80,7 @@ func TestACorruptTableIsCutOutSoThatTheNodeGoesOn(t *testing.T) {
 }
 
 func TestANodeRecoversFromABitFlippedInAnyOfItsFiles(t *testing.T) {
-	for _, pattern := range []string{"FORMAT", "*/OPTIONS-*", "*/MANIFEST-*", "*/*.log", "*/*.sst", "*/*.blob"} {
+	for _, pattern := range []string{"FORMAT", "*/OPTIONS-*", "*/MANIFEST-*", "*/*.log", "*/*.sst", "segments/*"} {
 		for _, percent := range []int{0, 50, 99, 100} {
 			t.Run(fmt.Sprint(filepath.Base(pattern), percent), func(t *testing.T) {
 				c := start(t, "ab", 2)
@@ -186,64 +188,4 @@ func TestSparesAreHealthyAndInTheMissingZone(t *testing.T) {
 	if got := c.Packs.Spares([]cluster.NodeID{1, 3}); !slices.Equal(got, []cluster.NodeID{5, 2}) {
 		t.Errorf("got %v", got)
 	}
-}
-
-// stored returns the size of a node's files, apart from Pebble's logs, which are few and reused.
-func stored(n *nodestest.Node) (size int64) {
-	filepath.WalkDir(n.Dir, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() || filepath.Ext(path) == ".log" {
-			return nil
-		}
-		if info, err := entry.Info(); err == nil {
-			size += info.Size()
-		}
-		return nil
-	})
-	return size
-}
-
-func TestSpaceComesBackOnAQuietNode(t *testing.T) {
-	c := start(t, "a", 1)
-	data := storetest.Random(200 << 10)
-	var kept []packstore.Location
-	doomed := []packstore.Location{storetest.Put(t, c.Packs, storetest.Random(large))}
-	for i := range 300 {
-		if at := storetest.Put(t, c.Packs, data); i%10 == 0 {
-			kept = append(kept, at)
-		} else {
-			doomed = append(doomed, at)
-		}
-	}
-	c.Nodes[0].Disk.DB().Flush()
-	if err := c.Packs.Delete(t.Context(), doomed...); err != nil {
-		t.Fatal(err)
-	}
-	live := int64(len(kept) * len(data))
-	rpctest.Eventually(t, "the files are within twice the live bytes", func() bool {
-		return stored(c.Nodes[0]) < 2*live
-	})
-	for _, at := range kept {
-		storetest.Expect(t, c.Packs, at, data)
-	}
-}
-
-func TestSpaceComesBackFromABlobFileWithADamagedPackInIt(t *testing.T) {
-	c, data := start(t, "ab", 2), storetest.Random(small)
-	kept, n := putEverywhere(t, c, data), c.Nodes[0]
-	var doomed []packstore.Location
-	for range 20 {
-		doomed = append(doomed, putEverywhere(t, c, storetest.Random(200<<10)))
-	}
-	flip(t, n, data[100:130])
-	if err := n.Packs.Delete(t.Context(), doomed...); err != nil {
-		t.Fatal(err)
-	}
-	rpctest.Eventually(t, "a rewrite of the file has met the damage", func() bool {
-		copies, _ := n.Packs.Stat(t.Context(), n.ID, kept.Name)
-		return copies[0].Damaged
-	})
-	if err := n.Packs.CopyTo(t.Context(), n.ID, kept); err != nil {
-		t.Fatal(err)
-	}
-	rpctest.Eventually(t, "the file is gone", func() bool { return stored(n) < 1<<20 })
 }

@@ -197,7 +197,7 @@ func TestAnUploadThatWasSweptAwayCannotCommit(t *testing.T) {
 
 func TestANewerFormatIsRefused(t *testing.T) {
 	dir := t.TempDir()
-	os.WriteFile(filepath.Join(dir, "FORMAT"), []byte(nodes.FormatLine(2)), 0o600)
+	os.WriteFile(filepath.Join(dir, "FORMAT"), []byte(nodes.FormatLine(3)), 0o600)
 	if _, err := nodes.OpenDisk(dir, nil); err == nil || !strings.Contains(err.Error(), "upgrade") {
 		t.Errorf("got %v", err)
 	}

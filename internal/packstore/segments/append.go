@@ -12,14 +12,8 @@ const (
 	// segmentBytes is the size from which a segment is finished.
 	segmentBytes = 64 << 20
 	// minSyncInterval gathers the packs of a busy node into fewer fsyncs.
+	minSyncInterval = 500 * time.Microsecond
 )
-
-var minSyncInterval = envUs("X_SEG", 500)
-
-func envUs(n string, d int) time.Duration {
-	fmt.Sscan(os.Getenv(n), &d)
-	return time.Duration(d) * time.Microsecond
-}
 
 // A batch is the records that share one write and one fsync. Whoever begins it writes it.
 type batch struct {
@@ -82,9 +76,6 @@ func (l *Log) write(records []Record) error {
 		records[i].At = Place{l.end.Segment, l.end.Offset + int64(len(*buffer)) + headerBytes}
 		*buffer = records[i].appendTo(*buffer)
 	}
-	if direct {
-		*buffer = append(*buffer, make([]byte, -len(*buffer)&4095)...)
-	}
 	if _, err := l.file.Write(*buffer); err != nil {
 		return err
 	}
@@ -93,10 +84,9 @@ func (l *Log) write(records []Record) error {
 }
 
 func (l *Log) beginSegment() (err error) {
-	if l.file, err = os.OpenFile(l.path(l.end.Segment), os.O_WRONLY|os.O_CREATE|os.O_EXCL|flags(), 0o600); err != nil {
+	if l.file, err = os.OpenFile(l.path(l.end.Segment), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
 		return err
 	}
-	prepare(l)
 	dir, err := os.Open(l.dir)
 	if err != nil {
 		return err
