@@ -21,12 +21,14 @@ type lane struct {
 	index int
 	// A peer that is awaited and says nothing is pinged, then counts as unhealthy, then is dropped.
 	pingAfter, suspectAfter, dropAfter time.Duration
+	// closeAfter is how long a connection is kept unused. Large messages can better afford a handshake.
+	closeAfter time.Duration
 }
 
 var (
-	quickLane = lane{0, 75 * time.Millisecond, 300 * time.Millisecond, 4 * time.Second}
-	bulkLane  = lane{1, 250 * time.Millisecond, 2 * time.Second, 15 * time.Second}
-	idleLane  = lane{2, 10 * time.Second, 15 * time.Second, 15 * time.Second}
+	quickLane = lane{0, 75 * time.Millisecond, 300 * time.Millisecond, 4 * time.Second, 2 * time.Minute}
+	bulkLane  = lane{1, 250 * time.Millisecond, 2 * time.Second, 15 * time.Second, 10 * time.Second}
+	idleLane  = lane{2, 10 * time.Second, 15 * time.Second, 15 * time.Second, 2 * time.Minute}
 )
 
 // Client makes the calls of one node.

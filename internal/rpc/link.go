@@ -11,8 +11,8 @@ import (
 const (
 	// maxQueuedBytes is how much may wait to be written to one connection before senders wait too.
 	maxQueuedBytes = 4 << 20
-	// socketBufferBytes is the most that one system call reads. One may write four times as much.
-	socketBufferBytes = 64 << 10
+	// writeBytes is about the most that one system call writes.
+	writeBytes = 256 << 10
 )
 
 // buffers holds write buffers, so that an idle connection needs none.
@@ -38,7 +38,7 @@ type link struct {
 func newLink(
 	ctx context.Context, conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config,
 ) (*link, error) {
-	s := &socket{Conn: conn, in: bufio.NewReader(conn)}
+	s := &socket{Conn: conn}
 	l := &link{socket: s, tls: side(s, config), wake: make(chan struct{}, 1)}
 	if err := l.tls.HandshakeContext(ctx); err != nil {
 		conn.Close()
@@ -132,21 +132,12 @@ func (l *link) writeQueued() {
 	}
 }
 
-// socket sits under TLS, which left to itself makes a system call for every 16 KiB record.
+// socket sits under TLS, which left to itself makes a system call for every 16 KiB record that it writes.
 type socket struct {
 	net.Conn
-	in *bufio.Reader
 
 	mu   sync.Mutex
 	held *[]byte // nil unless writes are being gathered
-}
-
-// Read starts with a small buffer, which is all that most of a large cluster's connections need.
-func (s *socket) Read(p []byte) (int, error) {
-	if len(p) > s.in.Size() && s.in.Size() < socketBufferBytes && s.in.Buffered() == 0 {
-		s.in = bufio.NewReaderSize(s.Conn, socketBufferBytes)
-	}
-	return s.in.Read(p)
 }
 
 func (s *socket) Write(p []byte) (int, error) {
@@ -155,7 +146,7 @@ func (s *socket) Write(p []byte) (int, error) {
 	if s.held == nil {
 		return s.Conn.Write(p)
 	}
-	if *s.held = append(*s.held, p...); len(*s.held) < 4*socketBufferBytes {
+	if *s.held = append(*s.held, p...); len(*s.held) < writeBytes {
 		return len(p), nil
 	}
 	return len(p), s.flush()

@@ -4,13 +4,13 @@ import "time"
 
 // watch runs on a timer: often while the peer owes an answer, and otherwise to close an idle link.
 func (out *outbound) watch() {
-	if out.closeIfIdle(idleTimeout) {
+	if out.closeIfIdle(out.lane.closeAfter) {
 		return
 	}
 	out.mu.Lock()
 	defer out.mu.Unlock()
 	if out.watching = !out.owedSince.IsZero(); !out.watching {
-		out.watchdog.Reset(idleTimeout)
+		out.watchdog.Reset(out.lane.closeAfter)
 		return
 	}
 	// A link is dropped only for an unanswered ping, so a pause of our own is not blamed on the peer.

@@ -9,10 +9,7 @@ import (
 	"time"
 )
 
-const (
-	dialTimeout = 3 * time.Second
-	idleTimeout = 2 * time.Minute
-)
+const dialTimeout = 3 * time.Second
 
 // outbound is the client's end of a connection, from when it is dialled.
 type outbound struct {
@@ -53,7 +50,7 @@ func (out *outbound) run() {
 		return
 	}
 	out.mu.Lock()
-	out.owedSince, out.watchdog = time.Time{}, time.AfterFunc(idleTimeout, out.watch)
+	out.owedSince, out.watchdog = time.Time{}, time.AfterFunc(out.lane.closeAfter, out.watch)
 	out.mu.Unlock()
 	close(out.ready)
 

@@ -20,7 +20,7 @@ func cpuUsed() time.Duration {
 func BenchmarkCall(b *testing.B) {
 	client, server, port := pair(b)
 	server.Handle("drop", func(context.Context, []byte) ([]byte, error) { return nil, nil })
-	for _, size := range []int{200, 20 << 10} {
+	for _, size := range []int{200, 20 << 10, 1 << 20} {
 		for _, callers := range []int{1, 32} {
 			b.Run(fmt.Sprintf("%dB/%dCallers", size, callers), func(b *testing.B) {
 				req, before := make([]byte, size), cpuUsed()
