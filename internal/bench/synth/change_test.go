@@ -120,3 +120,20 @@ func BenchmarkCheck(b *testing.B) {
 		}
 	})
 }
+
+// BenchmarkReceive is the first pass over a push. It has too many for the processor to learn their branches.
+func BenchmarkReceive(b *testing.B) {
+	work, _ := checkedOut(b)
+	packs := make([]Pack, 256)
+	sealed := make([][]byte, len(packs))
+	for i := range packs {
+		corpus().Commit(work, Change{Seed: uint64(i)}, &packs[i])
+		sealed[i] = packs[i].Seal()
+	}
+	for i := 0; b.Loop(); i++ {
+		p, err := packfile.Receive(bytes.NewReader(sealed[i%len(sealed)]), packfile.DefaultLimits, "")
+		if err != nil || p.Close() != nil {
+			b.Fatal(err)
+		}
+	}
+}

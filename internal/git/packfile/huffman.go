@@ -38,6 +38,11 @@ func (s symbol) read(buffer uint64) int {
 	return s.value() + int(buffer&(1<<s.allBits()-1)>>s.codeBits())
 }
 
+// take returns a literal, and what the bytes written and the bit buffer become with it.
+func (s symbol) take(written int, buffer uint64, count uint) (byte, int, uint64, uint) {
+	return byte(s.value()), written + 1, buffer >> s.allBits(), count - s.allBits()
+}
+
 // fault says what is wrong if a symbol other than a match stops the decoding.
 func (s symbol) fault() error {
 	switch {

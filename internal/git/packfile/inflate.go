@@ -2,9 +2,6 @@ package packfile
 
 import (
 	"bufio"
-	"encoding/binary"
-	"hash"
-	"hash/adler32"
 	"math"
 	"math/bits"
 	"sync"
@@ -60,11 +57,11 @@ type inflater struct {
 	slideAt  int // once written is past this, out must be emptied
 	left     int64
 	visit    func(chunk []byte) error
-	checksum hash.Hash32
+	checksum adler
 	window   []byte
 }
 
-var inflaters = sync.Pool{New: func() any { return &inflater{checksum: adler32.New()} }}
+var inflaters = sync.Pool{New: func() any { return new(inflater) }}
 
 func inflate(from bitReader, size int64, data []byte, visit func(chunk []byte) error) error {
 	z := inflaters.Get().(*inflater)
@@ -76,7 +73,7 @@ func inflate(from bitReader, size int64, data []byte, visit func(chunk []byte) e
 		}
 		z.out, z.slideAt = z.window, windowBytes-maxStepBytes
 	}
-	z.checksum.Reset()
+	z.checksum = 1
 	err := z.readStream()
 	if !z.finish() {
 		err = errTruncated
@@ -106,7 +103,7 @@ func (z *inflater) readStream() error {
 		return errWrongSize
 	}
 	z.align()
-	if bits.ReverseBytes32(uint32(z.take(32))) != z.checksum.Sum32() {
+	if bits.ReverseBytes32(uint32(z.take(32))) != uint32(z.checksum) {
 		return errBadStream
 	}
 	return nil
@@ -167,63 +164,6 @@ func (z *inflater) readSymbols(literals, distances *huffman) error {
 	}
 }
 
-// decode is the hot loop. It runs until the block ends, or it needs more input or more room.
-func (z *inflater) decode(literals, distances *huffman) (ended bool, err error) {
-	src, at, buffer, count := z.src, z.at, z.buffer, z.count
-	out, written, slideAt := z.out, z.written, z.slideAt
-	for at+8 <= len(src) && written <= slideAt {
-		// 56 bits are enough for three literals, or for a length and a distance.
-		buffer |= binary.LittleEndian.Uint64(src[at:]) << (count & 63)
-		at, count = at+int(63-count)>>3, count|56
-		s := literals.table[buffer&tableMask]
-		if s&isLiteral != 0 && written+3 <= len(out) {
-			for range 3 {
-				out[written] = byte(s.value())
-				written, buffer, count = written+1, buffer>>s.allBits(), count-s.allBits()
-				if s = literals.table[buffer&tableMask]; s&isLiteral == 0 {
-					break
-				}
-			}
-			continue
-		}
-		if s == 0 {
-			s = literals.search(buffer)
-		}
-		length := s.read(buffer)
-		buffer, count = buffer>>s.allBits(), count-s.allBits()
-		if s&isMatch == 0 {
-			if ended = s&isEnd != 0; s&isLiteral == 0 || written == len(out) {
-				err = s.fault()
-				break
-			}
-			out[written], written = byte(s.value()), written+1
-			continue
-		}
-		if s = distances.table[buffer&tableMask]; s == 0 {
-			s = distances.search(buffer)
-		}
-		distance := s.read(buffer)
-		buffer, count = buffer>>s.allBits(), count-s.allBits()
-		if s&isMatch == 0 || distance > written {
-			err = errBadStream
-			break
-		}
-		if end := written + length; end > len(out) {
-			err = errWrongSize
-			break
-		} else if length <= 16 && distance >= length && written+16 <= len(out) {
-			*(*[16]byte)(out[written:]) = [16]byte(out[written-distance:]) // the excess is overwritten later
-			written = end
-		} else {
-			for from := written - distance; written < end; { // a match may overlap what it writes
-				written += copy(out[written:end], out[from:written])
-			}
-		}
-	}
-	z.at, z.buffer, z.count, z.written = at, buffer, count, written
-	return ended, err
-}
-
 // show accounts for what has been written since the last call.
 func (z *inflater) show() error {
 	chunk := z.out[z.visited:z.written]
@@ -231,7 +171,7 @@ func (z *inflater) show() error {
 		return errWrongSize
 	}
 	z.visited = z.written
-	_, _ = z.checksum.Write(chunk)
+	z.checksum = z.checksum.update(chunk)
 	if z.visit == nil {
 		return nil
 	}

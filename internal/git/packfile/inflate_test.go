@@ -87,6 +87,16 @@ func TestInflateReadsEveryLevel(t *testing.T) {
 	}
 }
 
+func TestAdlerIsTheStandardOneEvenWhereItsSumsAreLargest(t *testing.T) {
+	for _, data := range [][]byte{bytes.Repeat([]byte{0xff}, 3<<20), noise(3 << 20)} {
+		for _, cut := range []int{0, 1, 127, 128, 129, 5553, 1<<20 + 1} {
+			if got := adler(1).update(data[:cut]).update(data[cut:]); uint32(got) != adler32.Checksum(data) {
+				t.Errorf("cut at %d: got %x", cut, got)
+			}
+		}
+	}
+}
+
 // Git's zlib, not Go's, is what a client has, so it must agree about streams that have been tampered with.
 func TestGitReadsEveryDamagedStreamThatWeAccept(t *testing.T) {
 	var entries [][]byte
