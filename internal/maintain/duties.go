@@ -28,9 +28,28 @@ func lineUp(workers []cluster.Node, seed uint64) []cluster.Node {
 	return cluster.Rank(workers, seed, candidates)
 }
 
+// stewards is lineUp with a shard's members first. They have its small packs, which a sweep reads.
+func stewards(state *cluster.State, workers []cluster.Node, duty cluster.ShardID) []cluster.Node {
+	var queue []cluster.Node
+	for _, id := range state.Shards[duty].Members {
+		if isWorker(state.Nodes[id]) {
+			queue = append(queue, state.Nodes[id])
+		}
+	}
+	queue = lineUp(queue, uint64(duty))
+	for _, n := range lineUp(workers, uint64(duty)) {
+		if len(queue) < candidates && !slices.Contains(queue, n) {
+			queue = append(queue, n)
+		}
+	}
+	return queue
+}
+
+func isWorker(n cluster.Node) bool { return n.Roles.Has(cluster.RoleWorker) && !n.Dead }
+
 func workersOf(state *cluster.State) (workers []cluster.Node) {
 	for _, n := range state.Nodes {
-		if n.Roles&cluster.RoleWorker != 0 && !n.Dead {
+		if isWorker(n) {
 			workers = append(workers, n)
 		}
 	}
@@ -76,7 +95,7 @@ func (w *Worker) dutiesNow(ctx context.Context) map[cluster.ShardID]bool {
 	}
 	workers := workersOf(state)
 	for _, duty := range append(shardsOf(state), wholeCluster) {
-		queue := lineUp(workers, uint64(duty))
+		queue := stewards(state, workers, duty)
 		place := slices.IndexFunc(queue, func(n cluster.Node) bool { return n.ID == w.Self })
 		if place >= 0 && !slices.ContainsFunc(queue[:place], atWork) {
 			mine[duty] = true

@@ -1,0 +1,25 @@
+package maintain
+
+import (
+	"slices"
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster"
+)
+
+func TestAShardsOwnWorkersAreFirstInLineToBeItsSteward(t *testing.T) {
+	state := &cluster.State{
+		Nodes:  map[cluster.NodeID]cluster.Node{3: {ID: 3, Roles: cluster.RoleRefs}},
+		Shards: map[cluster.ShardID]cluster.Shard{1: {Members: []cluster.NodeID{3, 40, 50}}},
+	}
+	for id := cluster.NodeID(4); id < 100; id++ {
+		state.Nodes[id] = cluster.Node{ID: id, Roles: cluster.RoleWorker}
+	}
+	var queue []cluster.NodeID
+	for _, n := range stewards(state, workersOf(state), 1) {
+		queue = append(queue, n.ID)
+	}
+	if len(queue) != candidates || min(queue[0], queue[1]) != 40 || max(queue[0], queue[1]) != 50 || slices.Contains(queue, 3) {
+		t.Errorf("the line is %v", queue)
+	}
+}
