@@ -141,8 +141,9 @@ func (s Scope) search(ctx context.Context, try func(*Line, *pack.Reader) (line.P
 		if span.After >= span.Last {
 			continue
 		}
-		for i := span.Line.PackAt(span.Last); i >= 0 && span.Line.Packs[i].Last > span.After; i-- {
-			p, err := span.Line.Pack(ctx, i)
+		opener := opener{Span: span}
+		for i := span.Line.PackAt(span.Last); span.has(i); i-- {
+			p, err := opener.open(ctx, i)
 			if err != nil {
 				return false, err
 			}
