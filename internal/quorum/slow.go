@@ -12,10 +12,10 @@ import (
 // Raft replaces a leader that is silent, but keeps one that is only slow, and every write of the group
 // then takes as long as that leader's worst link. So a leader compares itself with the others.
 const (
-	reachEvery, reachTimeout = 500 * time.Millisecond, 400 * time.Millisecond
-	// A leader gives way if it needs slowReach to hear from a quorum, slowStrikes times running, and the
+	reachEvery, reachTimeout = 250 * time.Millisecond, 400 * time.Millisecond
+	// A leader gives way if it needs slowReach to hear from a quorum, every time for slowFor, and the
 	// others need a small part of that.
-	slowReach, slowFactor, slowStrikes = 50 * time.Millisecond, 8, 4
+	slowReach, slowFactor, slowFor = 50 * time.Millisecond, 8, 500 * time.Millisecond
 	// giveWayFor outlasts an election, and giveWayRest bounds the harm if slowness follows the lead.
 	giveWayFor  = 3 * electionTicks * tickMs * time.Millisecond
 	giveWayRest = 5 * time.Second
@@ -36,39 +36,33 @@ func (m *Member) giveWayIfSlow(ctx context.Context, e *engine) {
 }
 
 // outpaced reports whether this member's links are slow, and a quorum without it is quick. It measures
-// itself both before and after the others, or a busy spell that ended in between would look like that.
+// itself before, while and after the others do, or a busy spell that ended meanwhile would look like that.
 func (m *Member) outpaced(ctx context.Context, e *engine) bool {
-	before, slow := m.slowness(ctx)
-	if !slow {
+	began := time.Now()
+	best, _ := m.reach(ctx, 0)
+	if best < slowReach {
 		return false
 	}
-	theirs, quick := m.quickOther(ctx, e, before/slowFactor)
-	if !quick {
-		return false
-	}
-	after, slow := m.slowness(ctx)
-	return slow && theirs < after/slowFactor
-}
-
-// slowness returns this member's best reach of several, and whether its links are to blame for a slow
-// one. They are not if it is short of CPU: that load would follow the lead, and an election add to it.
-func (m *Member) slowness(ctx context.Context) (best time.Duration, slow bool) {
-	best = reachTimeout
+	theirs := make(chan time.Duration, 1)
+	go func(limit time.Duration) { theirs <- m.quickOther(ctx, e, limit) }(best / slowFactor)
 	var waitForCPU time.Duration
-	for range slowStrikes {
+	for last := false; !last; {
+		last = len(theirs) > 0 && time.Since(began) >= slowFor
 		took, _ := m.reach(ctx, 0)
-		if best = min(best, took); best < slowReach {
-			return best, false
+		if best = min(best, took); best < slowReach || ctx.Err() != nil {
+			return false
 		}
 		yielded := time.Now()
 		runtime.Gosched()
 		waitForCPU = max(waitForCPU, time.Since(yielded))
 	}
-	return best, waitForCPU < best/slowFactor
+	// A shortage of CPU would follow the lead, and an election add to it.
+	return max(<-theirs, waitForCPU) < best/slowFactor
 }
 
 // quickOther returns the reach, without this member, of the first other voter whose reach is below limit.
-func (m *Member) quickOther(ctx context.Context, e *engine, limit time.Duration) (_ time.Duration, found bool) {
+// If there is none it returns reachTimeout.
+func (m *Member) quickOther(ctx context.Context, e *engine, limit time.Duration) time.Duration {
 	// The answers come over the slow links too.
 	ctx, cancel := context.WithTimeout(ctx, lastChanceTimeout)
 	defer cancel()
@@ -86,10 +80,10 @@ func (m *Member) quickOther(ctx context.Context, e *engine, limit time.Duration)
 	}
 	for range others {
 		if theirs := <-reaches; theirs < limit {
-			return theirs, true
+			return theirs
 		}
 	}
-	return 0, false
+	return reachTimeout
 }
 
 // reach is how long this member takes to hear from a quorum that serves, not counting one seat.

@@ -24,11 +24,19 @@ func (s *story) followers(leader int) (hosts []*quorum.Host) {
 func TestALeaderThatAloneIsSlowGivesWay(t *testing.T) {
 	s := begin(t, 3)
 	slow := s.Leader()
+	var probesBeforeAsking atomic.Int64
 	for _, h := range s.followers(slow) {
-		h.ClaimReach(func() time.Duration { return time.Millisecond })
-		h.DelayReports(slowly)
+		var probes atomic.Int64
+		h.ClaimReach(func() time.Duration {
+			probesBeforeAsking.CompareAndSwap(0, probes.Load())
+			return time.Millisecond
+		})
+		h.DelayReports(func() { probes.Add(1); slowly() })
 	}
 	quorumtest.Await(t, "another leader", func() bool { return s.Leader() != slow })
+	if n := probesBeforeAsking.Load(); n > 3 {
+		t.Errorf("the group waited for %d slow probes before the others were even asked", n)
+	}
 	s.write(3)
 	// It was silent only for a while: the group can now do without another member.
 	s.Stop((slow + 1) % 3)
