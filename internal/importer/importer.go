@@ -17,8 +17,8 @@ const (
 	// A long branch goes in steps of first-parent commits. A step is doubled if the last took under
 	// half of stepTime, and halved if it took over twice that.
 	firstStepCommits = 128
-	maxStepCommits   = 8192
-	stepTime         = 10 * time.Second
+	maxStepCommits   = 32 << 10
+	stepTime         = 20 * time.Second
 
 	// Other refs go in batches, which are split until they bring at most maxBatchCommits.
 	maxBatchRefs    = 512

@@ -93,6 +93,7 @@ func kinds(ctx context.Context, path string) ([]kind, error) {
 	clone := protocol.FetchRequest{WantRefs: refs}
 	return append(all,
 		t.moving("--depth=1", 11, 0, protocol.FetchRequest{Depth: 1}),
+		t.moving("--depth=50", 3, 0, protocol.FetchRequest{Depth: 50}),
 		t.moving("--filter=blob:none", 3, 0, protocol.FetchRequest{Filter: "blob:none"}),
 		kind{"clone", []protocol.FetchRequest{clone, clone, clone}},
 	), err

@@ -24,7 +24,7 @@ import (
 
 // cost is what the runs of one kind cost a server. The first run is kept apart, as it may be cold.
 type cost struct {
-	first time.Duration
+	firstWait, firstCPU time.Duration
 	// The rest are over the other runs.
 	waits     []time.Duration
 	cpu       time.Duration
@@ -48,7 +48,7 @@ func Compare(ctx context.Context, target bench.Target, path, prefix string, out 
 	}
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	defer table.Flush()
-	fmt.Fprintln(table, "FETCH\tSERVER\tCPU\tBYTES\tFIRST WAIT\tMEDIAN WAIT\tPEAK MEMORY")
+	fmt.Fprintln(table, "FETCH\tSERVER\tCPU\tBYTES\tFIRST CPU\tFIRST WAIT\tMEDIAN WAIT\tPEAK MEMORY")
 	for _, k := range slices.DeleteFunc(all, func(k kind) bool { return !strings.HasPrefix(k.name, prefix) }) {
 		ours, err := measure(ctx, cluster{target}, k)
 		if err != nil {
@@ -58,7 +58,7 @@ func Compare(ctx context.Context, target bench.Target, path, prefix string, out 
 		if err != nil {
 			return fmt.Errorf("%s with stock Git: %w", k.name, err)
 		}
-		fmt.Fprintf(table, "%s\tcoppice\t%s\n\tgit\t%s\n\tratio\t%.3f\t%.2f\t\t\t\n", k.name, ours, theirs,
+		fmt.Fprintf(table, "%s\tcoppice\t%s\n\tgit\t%s\n\tratio\t%.3f\t%.2f\t\t\t\t\n", k.name, ours, theirs,
 			ours.cpu.Seconds()/theirs.cpu.Seconds(), float64(ours.packBytes)/float64(theirs.packBytes))
 	}
 	return nil
@@ -67,15 +67,15 @@ func Compare(ctx context.Context, target bench.Target, path, prefix string, out 
 func (c cost) String() string {
 	runs := len(c.waits)
 	ms := func(d time.Duration) string { return fmt.Sprintf("%.2f ms", d.Seconds()*1000) }
-	return fmt.Sprintf("%s\t%d\t%s\t%s\t%d MiB", ms(c.cpu/time.Duration(runs)), c.packBytes/int64(runs),
-		ms(c.first), ms(slices.Sorted(slices.Values(c.waits))[runs/2]), c.memory>>20)
+	return fmt.Sprintf("%s\t%d\t%s\t%s\t%s\t%d MiB", ms(c.cpu/time.Duration(runs)), c.packBytes/int64(runs),
+		ms(c.firstCPU), ms(c.firstWait), ms(slices.Sorted(slices.Values(c.waits))[runs/2]), c.memory>>20)
 }
 
 func measure(ctx context.Context, s server, k kind) (c cost, err error) {
 	if len(k.runs) < 2 {
 		return c, errors.New("the history is too short")
 	}
-	var before time.Duration
+	before, _ := s.usage()
 	for i, run := range k.runs {
 		var request bytes.Buffer
 		w := protocol.NewWriter(&request)
@@ -89,14 +89,15 @@ func measure(ctx context.Context, s server, k kind) (c cost, err error) {
 			return c, err
 		}
 		if i == 0 {
-			c.first = time.Since(start)
-			before, _ = s.usage()
+			c.firstWait = time.Since(start)
+			used, _ := s.usage()
+			c.firstCPU = used - before
 		} else {
 			c.waits, c.packBytes = append(c.waits, time.Since(start)), c.packBytes+packBytes
 		}
 	}
 	c.cpu, c.memory = s.usage()
-	c.cpu -= before
+	c.cpu -= before + c.firstCPU
 	return c, nil
 }
 
