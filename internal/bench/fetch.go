@@ -23,14 +23,15 @@ func (r *run) followPush(b *branch, pushed *commit) {
 			time.Sleep(time.Until(due))
 			s := r.open(fmt.Sprintf("%s-reader-%d", r.name, rand.N(r.Users)), r.ReadToken, due)
 			defer s.Close()
-			err := r.fetchBranch(s, b, pushed.parent)
-			r.record.Ended("fetch/branch", s.Node(), due, err)
+			checking, err := r.fetchBranch(s, b, pushed.parent)
+			r.record.Ended("fetch/branch", s.Node(), due.Add(checking), err)
 		})
 	}
 }
 
 // fetchBranch is `git fetch origin NAME` in a clone that has the branch's base and the commit owned.
-func (r *run) fetchBranch(s *remote.Session, b *branch, owned *commit) error {
+// It returns how long checking the pack took, which is no wait of a user's: it may replay the whole branch.
+func (r *run) fetchBranch(s *remote.Session, b *branch, owned *commit) (checking time.Duration, _ error) {
 	request := remote.Fetch{Branch: b.name, NoTags: r.NoTags}
 	for c := owned; c != nil && len(request.Haves) < remote.MaxHaves-1; c = c.parent {
 		request.Haves = append(request.Haves, c.id())
@@ -41,19 +42,21 @@ func (r *run) fetchBranch(s *remote.Session, b *branch, owned *commit) error {
 	got, err := s.Fetch(request)
 	if _, told := errors.AsType[protocol.RemoteError](err); told && !got.Tip.IsZero() {
 		if _, alive := judge(object.ID{}); alive == nil {
-			return nil // the branch was deleted between the listing and the fetch
+			return 0, nil // the branch was deleted between the listing and the fetch
 		}
 	}
 	if err != nil {
-		return err
+		return 0, err
 	}
 	r.record.Size("listing bytes", got.ListingBytes)
 	tip, err := judge(got.Tip)
 	if err != nil || got.Pack == nil {
-		return err
+		return 0, err
 	}
 	r.record.Size("pack bytes fetched", len(got.Pack))
-	return r.checkPack(got.Pack, b, tip, owned)
+	began := time.Now()
+	err = r.checkPack(got.Pack, b, tip, owned)
+	return time.Since(began), err
 }
 
 // checkPack proves that a pack gives a clone that has owned everything that tip needs.
