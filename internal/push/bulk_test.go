@@ -6,6 +6,7 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/pack"
 	. "coppice.dev/coppice/internal/push/pushtest"
 )
 
@@ -36,6 +37,21 @@ func TestAPushOfManyObjectsStoresEachOnce(t *testing.T) {
 	}
 	if want := len(git.Reachable(tip)); stored != want {
 		t.Errorf("the line has %d entries for %d objects", stored, want)
+	}
+}
+
+// The client sends each older version against the newer, so every delta has to be made again.
+func TestALongPushStoresEachVersionAgainstTheOneBefore(t *testing.T) {
+	c, git, first := start(t)
+	tip := edits(git, first, "src/a", 200)
+	l := c.Push(Trunk, tip, git.Pack(tip, first)).Line
+	c.Check(git, Trunk)
+	p, _ := c.Store.NewReader(c.Repo).Open(l).Pack(t.Context(), 1)
+	all, _ := p.Extent(t.Context(), 1, l.Len())
+	for e := range p.Entries(t.Context(), pack.Extent{Blobs: all.Blobs}) {
+		if depth := uint8((e.Position - 1) % (pack.MaxDepth + 1)); e.Depth != depth || depth > 0 && e.BaseAt != e.Position-1 {
+			t.Fatalf("the version at %d has depth %d, and a base at %d", e.Position, e.Depth, e.BaseAt)
+		}
 	}
 }
 

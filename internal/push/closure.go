@@ -65,18 +65,15 @@ func (pr *prover) prove(ctx context.Context, root *node) (_ []*addition, err err
 }
 
 func (pr *prover) commit(ctx context.Context, root *node) error {
-	var trees []object.ID
 	for _, id := range root.Parents {
-		parent := pr.nodes[id]
-		if err := expectType(id, parent.Type, object.TypeCommit); err != nil {
+		if err := expectType(id, pr.nodes[id].Type, object.TypeCommit); err != nil {
 			return err
 		}
-		trees = append(trees, parent.Tree)
 	}
 	if _, err := pr.add(ctx, root.ID, root.Type, nil); err != nil {
 		return err
 	}
-	return pr.object(ctx, root.Tree, object.TypeTree, trees, 0)
+	return pr.object(ctx, root.Tree, object.TypeTree, pr.parentTrees(root), 0)
 }
 
 func (pr *prover) annotatedTag(ctx context.Context, root *node) error {
@@ -136,11 +133,7 @@ func (pr *prover) entries(ctx context.Context, id object.ID, tree []byte, previo
 		if t == object.TypeCommit {
 			return nil // a submodule's commit is in another repository
 		}
-		previous := make([]object.ID, len(olds))
-		for i, old := range olds {
-			previous[i] = old.ID
-		}
-		if failure = pr.object(ctx, e.ID, t, previous, depth+1); failure == nil && e.IsGitmodules() {
+		if failure = pr.object(ctx, e.ID, t, idsOf(olds), depth+1); failure == nil && e.IsGitmodules() {
 			failure = pr.gitmodules(ctx, e.ID)
 		}
 		return failure
@@ -149,6 +142,14 @@ func (pr *prover) entries(ctx context.Context, id object.ID, tree []byte, previo
 		return failure
 	}
 	return malformed(object.TypeTree, id, fault)
+}
+
+func idsOf(entries []object.TreeEntry) []object.ID {
+	ids := make([]object.ID, len(entries))
+	for i, e := range entries {
+		ids[i] = e.ID
+	}
+	return ids
 }
 
 func (pr *prover) gitmodules(ctx context.Context, id object.ID) error {

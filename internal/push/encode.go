@@ -56,8 +56,9 @@ type sink interface {
 type encoder struct {
 	prover
 	out sink
-	// at is the position being written.
-	at line.Position
+	// at is the position being written, and drafts were made for it.
+	at     line.Position
+	drafts drafts
 	// kept holds the new objects that the next push is likely to need.
 	kept      map[object.ID]history.Object
 	keptBytes int64
@@ -70,13 +71,15 @@ func (pl *plan) encode(ctx context.Context, out sink) (kept map[object.ID]histor
 		out:    out,
 		kept:   map[object.ID]history.Object{},
 	}
+	nextDrafts, stop := pl.draftAhead(ctx)
+	defer stop()
 	for _, root := range pl.roots {
+		en.at, en.drafts = root.Position, nextDrafts()
 		added, err := en.prove(ctx, root)
 		if err != nil {
 			return nil, err
 		}
 		en.out.StartRoot(root.Root)
-		en.at = root.Position
 		for _, a := range added {
 			if err := en.write(ctx, a, 0); err != nil {
 				return nil, err
@@ -182,22 +185,22 @@ func (en *encoder) reencode(ctx context.Context, a *addition, usable bool) ([]by
 	if usable && a.size > maxDiffBytes {
 		return nil, 0, nil
 	}
+	entry, depth, err := en.diff(ctx, a)
+	switch {
+	case err != nil, usable && (entry == nil || int64(len(entry)) >= a.entryBytes):
+		return nil, 0, err
+	case entry != nil:
+		return entry, depth, nil
+	}
 	data, err := en.content(ctx, a.id)
 	if err != nil {
 		return nil, 0, err
 	}
-	entry, depth, err := en.diff(ctx, a, data)
-	switch {
-	case err != nil, usable && (entry == nil || int64(len(entry)) >= a.entryBytes):
-		return nil, 0, err
-	case entry == nil:
-		return packfile.AppendWhole(nil, a.t, data), 0, nil
-	}
-	return entry, depth, nil
+	return packfile.AppendWhole(nil, a.t, data), 0, nil
 }
 
 // diff returns a delta entry against the object's previous version, or nil if that will not do.
-func (en *encoder) diff(ctx context.Context, a *addition, data []byte) ([]byte, uint8, error) {
+func (en *encoder) diff(ctx context.Context, a *addition) ([]byte, uint8, error) {
 	if len(a.previous) == 0 || a.size > maxDiffBytes {
 		return nil, 0, nil
 	}
@@ -206,20 +209,18 @@ func (en *encoder) diff(ctx context.Context, a *addition, data []byte) ([]byte, 
 	if !ok || err != nil {
 		return nil, 0, err
 	}
-	if _, cached := en.reader.Cached(base); !cached {
-		if from, err := en.locate(ctx, base); err != nil || from.size > maxDiffBytes {
-			return nil, 0, err
-		}
+	if entry, drafted := en.drafts[[2]object.ID{a.id, base}]; drafted {
+		return entry, depth, nil
 	}
-	previous, err := en.content(ctx, base)
+	previous, err := en.contentUpTo(ctx, base, maxDiffBytes)
+	if previous == nil || err != nil {
+		return nil, 0, err
+	}
+	data, err := en.content(ctx, a.id)
 	if err != nil {
 		return nil, 0, err
 	}
-	delta := packfile.Diff(previous, data)
-	if delta == nil {
-		return nil, 0, nil
-	}
-	return packfile.AppendDelta(nil, base, delta), depth, nil
+	return deltaEntry(base, previous, data), depth, nil
 }
 
 // keep sets aside the trees and blobs of a small push, which are the bases of the next one's deltas.

@@ -164,6 +164,26 @@ func (s *stored) content(ctx context.Context, id object.ID) ([]byte, error) {
 	return o.Data, err
 }
 
+// contentUpTo is content, but returns nil for an object of over maxBytes that is not at hand.
+func (s *stored) contentUpTo(ctx context.Context, id object.ID, maxBytes int64) ([]byte, error) {
+	if o, ok := s.reader.Cached(id); ok {
+		return o.Data, nil
+	}
+	if e, sent := s.push.incoming.find(id); sent && e.Size > maxBytes {
+		return nil, nil
+	} else if sent {
+		return s.content(ctx, id)
+	}
+	e, found, err := s.findEntry(ctx, id)
+	if !found {
+		return nil, missing(id, err)
+	} else if e.Size > maxBytes {
+		return nil, nil
+	}
+	o, err := s.read(ctx, e)
+	return o.Data, err
+}
+
 // missing is the error for an object that was not found, given the failure that cut the search
 // short, if any.
 func missing(id object.ID, failure error) error {
