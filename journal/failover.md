@@ -1,0 +1,91 @@
+# Failover under load
+
+## Problem
+
+At 3,000 pushes a second, cutting one of nine machines off for 4 s made 1,462 pushes fail as overloaded, and they were
+still failing 16 s after the fault. Killing or freezing the same machine did much less harm.
+
+All figures are from nine virtual machines of 8 cores, with two more for `coppice bench --users 22500 --fetches 0 --trunk 0`,
+which pushed through six. The other three, one shard's members, were cut off in turn for 4 s, 12 s apart. Each node's
+metrics were read twice a second. The network is tunnelled, and the processors vary from one cluster to the next.
+
+## Finding it
+
+With 72 cores at 3,000 a second nothing failed, and the longest wait was 0.9 s. The first report had 48. At 4,200 a
+second, with one slow machine among the nine, the failure came back: 7,111 pushes missed, and waits of 5 to 6.7 s
+lasted to the end of the run, 20 s after the last fault. The metrics showed two things that should not have been there.
+
+**Nodes that had suffered nothing were fetching hints,** up to 5,000 sets a second, for as long as the run went on. A writer
+whose call to a node failed told that node to catch up. A writer that is itself cut off fails with every node, and so told
+them all. Each then compared every shelf, and since shelves change all the time, fetched most of them whole. Until it had, it
+counted for no read, so by the code each advertisement asked all nine nodes in place of two. That is why a cut was worse than a freeze.
+
+**Every refusal came from a shard's lane, and none from the node's.** Three shards' lanes had a quarter of the slots each,
+so together they could not fill the node. Advertisements were served at once, and the pushes that followed them
+stood 5 s in a shard's queue and were refused with their packs sent. The design is to refuse at the advertisement. The
+benchmarks of overload had one shard, for which there is no such lane.
+
+**Wrong guesses.** The 5 s that begun work may wait was the symptom, and is unchanged. The timeouts of a push mostly run
+side by side from the moment of the fault, and only one pair added up (below). Pack stand-ins played no part: the whole run used 30.
+
+## What changed
+
+**A writer sends again what a node missed** (`hint/arrears.go`), so the cost follows the length of the fault and not the
+size of the store. Catching up remains for restarts, and for more than a minute or 8 MiB of arrears. The price is
+that a node no longer knows that it is behind. So each writer that owed it something reads from a quorum until 5 s after it
+has repaid, by when the others have too. Letting the node doubt itself whenever it is repaid was not built: a writer that was
+cut off repays everyone, which is the same fault again.
+
+**A shard may take half of the slots, and begun work goes first.** Both are needed. In
+`TestOverloadOfSeveralShardsRefusesNoPushThatWasAdvertisedTo`, of 4,000 pushes at twice the capacity:
+
+| | refused after sending a pack |
+|---|---|
+| a quarter, begun work first | 2,474 |
+| half, in order of arrival | 1,206 |
+| half, begun work first | 0 |
+
+The priority is within a credential, so no one starves others' advertisements by sending only pushes. Two dead shards
+can now fill a gateway until their calls time out, where it took four.
+
+**A swap leaves a silent leader as soon as there is another.** It used to give the old one a further 250 ms to show that
+it still ran, after an election that only its silence had caused.
+
+Six cuts at 4,200 a second, one run of each build on the same machines, which were quicker than those above:
+
+| | failed | longest wait | sets of hints fetched |
+|---|---|---|---|
+| before (560be18) | 0 | 0.99 s | 95,974 |
+| after (9267d1c) | 0 | 0.93 s | 0 |
+
+So that pair shows that the cause is gone, and not that it cures an overload: these machines had room for it.
+docs/faults.md has the six cases at the target rate.
+
+**Not done: quicker elections.** A leader is replaced in 300 to 600 ms, and that is most of what is left. A shorter timeout
+would have a busy machine depose sound leaders. If two members stand at the same instant the wait doubles, and could pass 1 s.
+
+## A refusal in a rolling restart
+
+With `--bucket-direct`, one push in a rolling restart was refused as overloaded after 5 s. Rolling restarts alone gave no
+refusal, but every node had a stall of 1 to 3 s just after it started. Goroutine dumps at those moments showed all its pushes
+in one place: looking for a delta's base on trunk, and opening trunk's packs from the bucket one after another. Pushes to a
+busy branch queue behind such a one. In seed 45 the restart follows an outage of the bucket, when trunk has most packs.
+
+A search that goes on past a pack that was slow to open now opens the rest at once. Five rolling restarts under the checker's
+usual load, one run each on a busy machine: p99 865 ms and longest 3.2 s before, 303 ms and 1.7 s after. Warming the
+cache before a node is ready was not built, as it would have to guess the repositories, and a node must start with no bucket.
+
+## A slow leader
+
+A leader measured itself four times, asked the others, and measured itself four times more, each as slowly as its links.
+Now it asks after one measurement and goes on measuring meanwhile, for at least 500 ms and until after their answer.
+`faultcheck run --nodes 5 --replicas 5 --seed 24 --faults slow-network --duration 1m`, one run each on a busy machine, counting
+pushes through the other nodes:
+
+| | it gives way after | longest wait, one slow node | unanswered, one slow node | two slow nodes |
+|---|---|---|---|---|
+| before | 2.8 to 3.8 s | 6.8 s | 7 | 5.5 s, 15 unanswered |
+| after | 1.0 to 1.7 s | 2.6 s | 0 | 6.3 s, 6 unanswered |
+
+Two slow members that are quick to each other are no better off: the second hears the silence first, and may win the
+election, and then has to give way in its turn.
