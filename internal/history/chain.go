@@ -11,7 +11,8 @@ import (
 
 const (
 	// An object that took longChainDeltas to rebuild is kept whole in Checkouts, so that its later
-	// versions are rebuilt from there. Past maxShortcutBytes, deflating it would cost more than that saves.
+	// versions are rebuilt from there. Past maxShortcutBytes, deflating it would cost more than that saves,
+	// and so it would on a private line, where few will ask again.
 	longChainDeltas  = 4
 	maxShortcutBytes = 256 << 10
 )
@@ -20,7 +21,8 @@ const (
 func (e Entry) Object(ctx context.Context) (Object, error) {
 	o, deltas, err := e.rebuild(ctx)
 	r := e.Line.reader
-	if err == nil && r.Checkouts != nil && deltas >= longChainDeltas && len(o.Data) <= maxShortcutBytes {
+	worthKeeping := deltas >= longChainDeltas && len(o.Data) <= maxShortcutBytes && e.Line.Shared()
+	if err == nil && r.Checkouts != nil && worthKeeping {
 		r.Checkouts.Put(CheckoutKey{Repo: r.Repo.ID, ID: e.ID}, packfile.AppendWhole(nil, o.Type, o.Data))
 	}
 	return o, err

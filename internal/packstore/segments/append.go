@@ -4,13 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"sync"
 	"time"
 )
 
 const (
 	// segmentBytes is the size from which a segment is finished.
 	segmentBytes = 64 << 20
+	// writeBytes is the most that is gathered for one write.
+	writeBytes = 256 << 10
 	// minSyncInterval gathers the packs of a busy node into fewer fsyncs.
 	minSyncInterval = 500 * time.Microsecond
 )
@@ -21,8 +22,6 @@ type batch struct {
 	written chan struct{}
 	err     error
 }
-
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Append returns once some records are durable, and the Index has been told of them.
 func (l *Log) Append(records ...Record) error {
@@ -69,17 +68,17 @@ func (l *Log) write(records []Record) error {
 			return fmt.Errorf("beginning a segment: %w", err)
 		}
 	}
-	buffer := buffers.Get().(*[]byte)
-	defer buffers.Put(buffer)
-	*buffer = (*buffer)[:0]
 	for i := range records {
-		records[i].At = Place{l.end.Segment, l.end.Offset + int64(len(*buffer)) + headerBytes}
-		*buffer = records[i].appendTo(*buffer)
+		r := &records[i]
+		r.At = Place{l.end.Segment, l.end.Offset + headerBytes}
+		l.end.Offset += Bytes(r.Size)
+		// Flush reports any error.
+		_, _ = l.out.Write(r.appendHeader(l.out.AvailableBuffer()))
+		_, _ = l.out.Write(r.Sealed)
 	}
-	if _, err := l.file.Write(*buffer); err != nil {
+	if err := l.out.Flush(); err != nil {
 		return err
 	}
-	l.end.Offset += int64(len(*buffer))
 	return syncData(l.file)
 }
 
@@ -87,6 +86,7 @@ func (l *Log) beginSegment() (err error) {
 	if l.file, err = os.OpenFile(l.path(l.end.Segment), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
 		return err
 	}
+	l.out.Reset(l.file)
 	dir, err := os.Open(l.dir)
 	if err != nil {
 		return err

@@ -36,11 +36,10 @@ type Record struct {
 // Bytes is the room that the record of a pack takes.
 func Bytes(packSize int64) int64 { return headerBytes + packstore.SealedSize(packSize) }
 
-func (r *Record) appendTo(b []byte) []byte {
+func (r *Record) appendHeader(b []byte) []byte {
 	start, key := len(b), r.Name.Key()
 	b = binary.BigEndian.AppendUint32(append(b, key[:]...), uint32(r.Size))
-	b = binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b[start:]))
-	return append(b, r.Sealed...)
+	return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b[start:]))
 }
 
 // read replaces the record with the next, reusing its memory. Without a sound header there is none.

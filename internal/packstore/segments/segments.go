@@ -6,6 +6,7 @@
 package segments
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -34,8 +35,9 @@ type Index func(records []Record, end Place) error
 
 // Log is a folder of segments, the last of which is appended to. It is safe for concurrent use.
 type Log struct {
-	dir   string
-	index Index
+	dir     string
+	index   Index
+	readers [openSegments]reader
 
 	mu sync.Mutex
 	// next gathers the records that arrive while the batch before is written.
@@ -44,6 +46,7 @@ type Log struct {
 	// writing guards the rest.
 	writing sync.Mutex
 	file    *os.File // nil until the segment has a record
+	out     *bufio.Writer
 	end     Place
 	began   time.Time // the last write
 }
@@ -51,7 +54,8 @@ type Log struct {
 // Open returns the Log in a folder, and the Place where it will go on: in a new segment, beyond both
 // those that exist and indexed. So nothing is ever written after a torn record.
 func Open(dir string, indexed Place, index Index) (*Log, Place, error) {
-	l := &Log{dir: dir, index: index, end: Place{Segment: indexed.Segment + 1}}
+	l := &Log{dir: dir, index: index, out: bufio.NewWriterSize(nil, writeBytes)}
+	l.end.Segment = indexed.Segment + 1
 	all, err := l.list()
 	for _, s := range all {
 		l.end.Segment = max(l.end.Segment, s.Number+1)
@@ -81,17 +85,6 @@ func (l *Log) list() (all []Segment, _ error) {
 	return all, nil
 }
 
-// ReadAt fills p from a Place on. It checks nothing, as sealed blocks check themselves.
-func (l *Log) ReadAt(p []byte, at Place) error {
-	f, err := os.Open(l.path(at.Segment))
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	_, err = f.ReadAt(p, at.Offset)
-	return err
-}
-
 // Finish ends the segment that is being written, and returns all the finished ones in order. The Index
 // has been told of everything in them that Append returned.
 func (l *Log) Finish() ([]Segment, error) {
@@ -105,6 +98,7 @@ func (l *Log) Finish() ([]Segment, error) {
 
 // Remove deletes a finished segment.
 func (l *Log) Remove(segment uint64) error {
+	defer l.readerOf(segment).close() // An open file would keep its space.
 	if err := os.Remove(l.path(segment)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -112,4 +106,9 @@ func (l *Log) Remove(segment uint64) error {
 }
 
 // Close must follow the end of every other call.
-func (l *Log) Close() { l.finishSegment() }
+func (l *Log) Close() {
+	l.finishSegment()
+	for i := range l.readers {
+		l.readers[i].close()
+	}
+}

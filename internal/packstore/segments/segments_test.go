@@ -17,6 +17,8 @@ func record(data []byte) Record {
 	return Record{Name: name, Size: int64(len(data)), Sealed: packstore.Seal(nil, name, 0, data)}
 }
 
+func stored(r Record) []byte { return append(r.appendHeader(nil), r.Sealed...) }
+
 func ignore([]Record, Place) error { return nil }
 
 func open(t testing.TB, dir string, index Index) *Log {
@@ -111,7 +113,7 @@ func TestATornOrDamagedRecordIsNeverReplayed(t *testing.T) {
 	l := open(t, t.TempDir(), ignore)
 	// The middle pack holds what looks like a record.
 	forged := record([]byte("forged"))
-	records := []Record{record([]byte("first")), record(forged.appendTo(nil)), record([]byte("last"))}
+	records := []Record{record([]byte("first")), record(stored(forged)), record([]byte("last"))}
 	l.Append(records...)
 	path := l.path(records[0].At.Segment)
 	whole, _ := os.ReadFile(path)
@@ -155,14 +157,31 @@ func TestANumberIsNotUsedAgainOnceItsSegmentIsRemoved(t *testing.T) {
 	}
 }
 
+func TestSegmentsThatShareAReaderAreToldApartAndARemovedOneIsClosed(t *testing.T) {
+	l := open(t, t.TempDir(), ignore)
+	first := appendAll(t, l, 9)[0]
+	for range openSegments {
+		l.Finish()
+	}
+	second, got := appendAll(t, l, 9)[0], make([]byte, len(first.Sealed))
+	for _, r := range []Record{first, second, first} {
+		if err := l.ReadAt(got, r.At); err != nil || !bytes.Equal(got, r.Sealed) {
+			t.Errorf("at %v: %v", r.At, err)
+		}
+	}
+	if l.Remove(first.At.Segment); !errors.Is(l.ReadAt(got, first.At), os.ErrNotExist) {
+		t.Error("a removed segment is still open")
+	}
+}
+
 func FuzzReplay(f *testing.F) {
 	r := record([]byte("pack"))
-	f.Add(r.appendTo(r.appendTo(nil)))
+	f.Add(slices.Concat(stored(r), stored(r)))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		l := open(t, t.TempDir(), ignore)
 		os.WriteFile(l.path(1), content, 0o600)
 		for _, r := range replay(t, l.dir, Place{}) {
-			if !bytes.HasPrefix(content[r.At.Offset-headerBytes:], r.appendTo(nil)) {
+			if !bytes.HasPrefix(content[r.At.Offset-headerBytes:], stored(r)) {
 				t.Errorf("%v is not in the file", r)
 			}
 		}
