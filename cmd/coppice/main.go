@@ -30,6 +30,7 @@ Start with "coppice dev". The commands that administer a cluster read COPPICE_UR
 		benchCommand(), versionCommand(),
 	)
 	explainArguments(root)
+	completeArguments(root)
 	return root
 }
 

@@ -74,7 +74,7 @@ func nodeTokenCommand() *cobra.Command {
 
 func nodeRemoveCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "remove NAME",
+		Use:   "remove NODE",
 		Short: "Drain a node, and then forget it",
 		Long: `Drain a node, and then forget it.
 
