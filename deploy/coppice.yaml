@@ -9,8 +9,10 @@ advertise: git1:7700
 # Machines that may fail together share a zone.
 zone: a
 
+# For HTTPS. The node must be able to read the key: see SupplementaryGroups in coppice.service.
 # http: :443
 # tls-cert: /etc/coppice/cert.pem
-# tls-key: /run/credentials/coppice.service/tls-key
+# tls-key: /etc/coppice/key.pem
+
 # ssh: :2222
 # bucket: s3://coppice/packs?region=eu-west-1

@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"coppice.dev/coppice/internal/node"
 )
 
 func rootCommand() *cobra.Command {
@@ -19,6 +21,7 @@ func rootCommand() *cobra.Command {
 		Long: `A Git server for one huge repository that thousands push to at once.
 
 Start with "coppice dev". The commands that administer a cluster read COPPICE_URL and COPPICE_TOKEN.`,
+		Version:       node.Version(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}

@@ -5,6 +5,7 @@ rule_files:
   - alerts.yaml
 scrape_configs:
   - job_name: coppice
+    # scheme: https
     authorization:
       credentials_file: coppice.token
     static_configs:

@@ -3,7 +3,9 @@ package api
 import (
 	"bytes"
 	"context"
+	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -46,7 +48,9 @@ func (c *Client) Open(ctx context.Context, method, path string, in any) (io.Read
 	request.Header.Set("Authorization", "Bearer "+c.Token)
 	request.Header.Set("Content-Type", "application/json")
 	response, err := http.DefaultClient.Do(request)
-	if err != nil {
+	if _, private := errors.AsType[x509.UnknownAuthorityError](err); private {
+		return nil, fmt.Errorf("%w; to trust a private authority, set SSL_CERT_FILE to its certificate", err)
+	} else if err != nil {
 		return nil, fmt.Errorf("cannot reach the node: %w", err)
 	}
 	if response.StatusCode == http.StatusOK {
@@ -55,7 +59,8 @@ func (c *Client) Open(ctx context.Context, method, path string, in any) (io.Read
 	defer response.Body.Close()
 	refusal := &Error{Status: response.StatusCode}
 	if json.NewDecoder(io.LimitReader(response.Body, maxBodyBytes)).Decode(refusal) != nil || refusal.Message == "" {
-		return nil, fmt.Errorf("%s answered %q; is that the URL of a node, with no path?", c.URL, response.Status)
+		return nil, fmt.Errorf("%s answered %q; is that the URL of a node, with no path, and https:// if it has a certificate?",
+			c.URL, response.Status)
 	}
 	return nil, refusal
 }

@@ -223,8 +223,9 @@ func (a *Agent) enrol(s *cluster.State) error {
 		case node.Name == self.Name && node.Addr == self.Addr:
 			self.ID, self.Leaving = node.ID, node.Leaving
 		case node.Name == self.Name || node.Addr == self.Addr:
-			return fmt.Errorf("the cluster has a node named %s at %s, and a node keeps its name and address "+
-				"for life; use both, or others and `coppice node remove %[1]s`", node.Name, node.Addr)
+			return fmt.Errorf("the cluster has a node named %s at %s, and a node keeps both for life: "+
+				"if this is that node, set name and advertise to them; if it is another, give it its own; "+
+				"if it replaces that one, first run `coppice node remove %[1]s`", node.Name, node.Addr)
 		}
 	}
 	if a.cachedID != 0 && self.ID != a.cachedID {

@@ -22,7 +22,7 @@ func ParseID[S string | []byte](s S) (ID, error) {
 			return id, nil
 		}
 	}
-	return ID{}, fmt.Errorf("%.64q is not an object id", s)
+	return ID{}, fmt.Errorf("%.64q is not an object id of 40 hexadecimal digits", s)
 }
 
 func (id ID) String() string { return hex.EncodeToString(id[:]) }
