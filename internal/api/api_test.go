@@ -125,6 +125,8 @@ func TestRefsMoveOnlyByCompareAndSwapAndAreLogged(t *testing.T) {
 		n.want(200, token, "PUT", fmt.Sprint(path, i), Swap{New: n.First}, nil)
 	}
 	n.want(403, token, "PUT", "/repos/demo/refs/heads/other", Swap{New: n.First}, nil)
+	n.want(403, token, "PUT", "/repos/demo/refs/for/main", Swap{New: second}, nil)
+	n.want(403, token, "POST", "/repos/demo/restore", Restore{"refs/heads/other", second}, nil)
 	n.want(403, token, "DELETE", "/repos/demo/refs/heads/main?old="+second.String(), nil, nil)
 	n.want(409, token, "PUT", path+"0", Swap{New: second}, nil) // even as a fast-forward in a large repository
 	n.want(422, token, "PUT", path+"0", Swap{n.First, object.ID{1}}, nil)

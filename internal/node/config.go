@@ -1,19 +1,12 @@
 package node
 
 import (
-	"crypto/hkdf"
-	"crypto/sha256"
-	"encoding/base32"
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
-	"net/url"
 	"os"
 	"regexp"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -21,7 +14,6 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/packstore/s3"
-	"coppice.dev/coppice/internal/rpc"
 )
 
 // Config is everything that an operator can set. Each field has one key, which is the name of its
@@ -159,101 +151,3 @@ func (c *Config) checkBucket() error {
 }
 
 func (c *Config) founder() bool { return slices.Contains(c.Peers, c.Advertise) }
-
-func (c *Config) completeAddresses() error {
-	host, port, err := net.SplitHostPort(c.Listen)
-	if err != nil {
-		return badKey("listen", "%w", err)
-	}
-	if _, _, err := net.SplitHostPort(c.SSH); c.SSH != "" && err != nil {
-		return badKey("ssh", "%w", err)
-	}
-	if c.Advertise == "" {
-		if isAnyHost(host) {
-			host, _ = os.Hostname()
-		}
-		c.Advertise = net.JoinHostPort(host, port)
-	}
-	if err := checkReachable("advertise", c.Advertise); err != nil {
-		return err
-	}
-	if len(c.Peers) == 0 {
-		c.Peers = []string{c.Advertise}
-	}
-	for i, peer := range c.Peers {
-		if err := checkReachable("peers", peer); err != nil {
-			return err
-		}
-		if slices.Contains(c.Peers[:i], peer) {
-			return badKey("peers", "%s is listed twice", peer)
-		}
-	}
-	return c.completeURL()
-}
-
-func (c *Config) completeURL() error {
-	host, port, err := net.SplitHostPort(c.HTTP)
-	if err != nil {
-		return badKey("http", "%w", err)
-	}
-	if c.PublicURL == "" {
-		if isAnyHost(host) {
-			host, _, _ = net.SplitHostPort(c.Advertise)
-		}
-		scheme := "http://"
-		if c.TLSCert != "" {
-			scheme = "https://"
-		}
-		c.PublicURL = scheme + net.JoinHostPort(host, port)
-	}
-	if !isWebURL(c.PublicURL) {
-		return badKey("public-url", "it must look like https://git.example.com")
-	}
-	if c.PackURL != "" && !isWebURL(c.PackURL) {
-		return badKey("pack-url", "it must look like https://cdn.example.com")
-	}
-	return nil
-}
-
-// isWebURL reports whether clients could fetch from text with a path put after it.
-func isWebURL(text string) bool {
-	u, err := url.Parse(text)
-	return err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Host != "" && u.User == nil &&
-		!strings.ContainsAny(text, "?#")
-}
-
-func isAnyHost(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }
-
-func checkReachable(key, addr string) error {
-	host, port, err := net.SplitHostPort(addr)
-	if number, _ := strconv.ParseUint(port, 10, 16); err != nil || isAnyHost(host) || number == 0 {
-		return badKey(key, "%q is not an address that another machine can call; it must look like git1:7700", addr)
-	}
-	return nil
-}
-
-// LoadSecret reads the secret from its file, if it has one, and checks it.
-func (c *Config) LoadSecret() error {
-	if c.SecretFile != "" {
-		text, err := os.ReadFile(c.SecretFile)
-		if err != nil {
-			return badKey("secret-file", "%w", err)
-		}
-		c.Secret = strings.TrimSpace(string(text))
-	}
-	if len(c.Secret) < rpc.MinSecretBytes {
-		return badKey("secret-file", "name a file that holds a random secret of at least %d characters, the same on "+
-			"every node, or set COPPICE_SECRET; `openssl rand -hex 32` makes one", rpc.MinSecretBytes)
-	}
-	return nil
-}
-
-// AdminToken returns the token that a cluster is founded with. It follows from the secret, so it
-// needs no safe place of its own, but it does not reveal the secret, and can be revoked like any other.
-func AdminToken(secret string) string {
-	key, err := hkdf.Key(sha256.New, []byte(secret), nil, "coppice first token", 20)
-	if err != nil {
-		panic(err) // Only a length beyond what the hash allows is refused.
-	}
-	return "cop_" + base32.StdEncoding.EncodeToString(key)
-}

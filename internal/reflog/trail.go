@@ -12,6 +12,7 @@ import (
 )
 
 const (
+	// A new format needs a new one of the record too, or an older program would start the trail afresh.
 	format = 1
 
 	// A trail of longMoves is archived beside the next move. At overdueMoves that move waits for it, and

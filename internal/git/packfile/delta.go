@@ -16,12 +16,6 @@ const (
 
 var errBadDelta = invalid("the pack is corrupt: a delta is malformed or does not fit its base")
 
-// DeltaSize returns the size of the object that a delta makes. Its first few bytes are enough.
-func DeltaSize(delta []byte) (resultSize int64, err error) {
-	_, resultSize, _, err = openDelta(delta)
-	return resultSize, err
-}
-
 func openDelta(delta []byte) (baseSize, resultSize int64, instructions []byte, err error) {
 	var sizes [2]int64
 	for i := range sizes {
@@ -34,8 +28,8 @@ func openDelta(delta []byte) (baseSize, resultSize int64, instructions []byte, e
 	return sizes[0], sizes[1], delta, nil
 }
 
-// ApplyDelta returns the object that delta makes of base. A few bytes can make a huge one, so check
-// the DeltaSize of a stranger's delta first.
+// ApplyDelta returns the object that delta makes of base. A few bytes can make a huge one, so a
+// stranger's delta must have come through Receive, which bounds it.
 func ApplyDelta(base, delta []byte) ([]byte, error) {
 	baseSize, resultSize, instructions, err := openDelta(delta)
 	if err != nil || baseSize != int64(len(base)) || len(delta) < minDeltaBytes {

@@ -54,7 +54,7 @@ func FuzzApplyDelta(f *testing.F) {
 	v := versions(2, 100)
 	f.Add(v[0], Diff(v[0], v[1]))
 	f.Fuzz(func(t *testing.T, base, delta []byte) {
-		size, _ := DeltaSize(delta)
+		_, size, _, _ := openDelta(delta)
 		if result, err := ApplyDelta(base, delta); err == nil && int64(len(result)) != size {
 			t.Fatalf("made %d bytes, not %d", len(result), size)
 		}
