@@ -77,6 +77,7 @@ func (m *Member) startEngine(how entry) (e *engine, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
+	hireCourier(server)
 	server.Start()
 	return &engine{EtcdServer: server, raft: RaftNode(server), peers: etcdhttp.NewPeerHandler(cfg.Logger, server)}, nil
 }

@@ -119,9 +119,10 @@ func (r *rig) isolate(id cluster.ShardID, i int) (heal func()) {
 	victim, mends := node.Member.Server(), []func(){func() { r.cut.Delete(node.Addr) }}
 	for _, n := range r.groups[id].Nodes {
 		if other := n.Member.Server(); n != node && other != nil && victim != nil {
-			other.CutPeer(victim.MemberID())
-			victim.CutPeer(other.MemberID())
-			mends = append(mends, func() { other.MendPeer(victim.MemberID()); victim.MendPeer(other.MemberID()) })
+			in, out := quorum.Transport(other), quorum.Transport(victim)
+			in.CutPeer(victim.MemberID())
+			out.CutPeer(other.MemberID())
+			mends = append(mends, func() { in.MendPeer(victim.MemberID()); out.MendPeer(other.MemberID()) })
 		}
 	}
 	return func() {
