@@ -3,7 +3,9 @@ package ledger
 import (
 	"context"
 	"fmt"
+	"iter"
 	"strings"
+	"sync"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -23,17 +25,9 @@ func (e *ClashError) Error() string {
 // creations ask no other shard.
 func (l *Ledger) claimDirectories(ctx context.Context, repo cluster.RepoID, ref string) (cluster.Epoch, error) {
 	var relied cluster.Epoch
-	floor := l.floor.Load().Names
-	for end, slashes := 0, 0; end < len(ref); end++ {
-		if ref[end] != '/' {
-			continue
-		}
-		if slashes++; slashes < 3 {
-			continue
-		}
-		key := refKey(repo, ref[:end])
-		seen, ok := l.markers.GetIfPresent(key)
-		if !ok || seen < floor {
+	for key := range directories(repo, ref) {
+		seen, ok := l.knownMarker(key)
+		if !ok {
 			var err error
 			if seen, err = l.placeMarker(ctx, key, ref); err != nil {
 				return 0, asUnavailable(err)
@@ -44,6 +38,38 @@ func (l *Ledger) claimDirectories(ctx context.Context, repo cluster.RepoID, ref 
 		relied = oldest(relied, seen)
 	}
 	return relied, nil
+}
+
+// ClaimEarly starts what the creation of a ref would otherwise do just before its swap, so that the
+// trips to other shards overlap the building of its pack. It returns the function that waits for them.
+func (l *Ledger) ClaimEarly(ctx context.Context, repo cluster.RepoID, ref string) (wait func()) {
+	var claiming sync.WaitGroup
+	for key := range directories(repo, ref) {
+		if _, ok := l.knownMarker(key); !ok {
+			claiming.Go(func() { _, _ = l.claimDirectories(ctx, repo, ref) }) // The Move will meet any error again.
+			break
+		}
+	}
+	return claiming.Wait
+}
+
+// directories yields the keys of a ref's directories below its namespace, outermost first.
+func directories(repo cluster.RepoID, ref string) iter.Seq[refstore.Key] {
+	return func(yield func(refstore.Key) bool) {
+		for end, slashes := 0, 0; end < len(ref); end++ {
+			if ref[end] != '/' {
+				continue
+			}
+			if slashes++; slashes >= 3 && !yield(refKey(repo, ref[:end])) {
+				return
+			}
+		}
+	}
+}
+
+func (l *Ledger) knownMarker(key refstore.Key) (seen cluster.Epoch, ok bool) {
+	seen, ok = l.markers.GetIfPresent(key)
+	return seen, ok && seen >= l.floor.Load().Names
 }
 
 func (l *Ledger) placeMarker(ctx context.Context, key refstore.Key, forRef string) (cluster.Epoch, error) {

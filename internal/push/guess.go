@@ -22,6 +22,9 @@ func (p *push) beginAlone(ctx context.Context, u *update) (end func()) {
 		}
 		return end
 	}
+	if u.Old.IsZero() {
+		u.claimed = p.store.Ledger.ClaimEarly(ctx, p.Repo.ID, u.Ref)
+	}
 	if home != "" {
 		p.tryHome(ctx, home, u, u.Old)
 	} else if guess := p.store.Ledger.Guess(p.Repo.ID, u.Ref); buildable(guess, u.Old) {

@@ -98,6 +98,9 @@ func (p *push) build(ctx context.Context, reader *history.Reader, u *update, b *
 // swap is the commit point (I3).
 func (p *push) swap(ctx context.Context, u *update, b *build) (*ledger.Record, error) {
 	watch, move := startWatch(), b.Move
+	if u.claimed != nil {
+		u.claimed()
+	}
 	move.From, move.Tip, move.Pusher = u.current, u.New, p.author()
 	move.Trail = reflog.Extend(p.Repo, move, b.forced, u.log)
 	record, err := p.store.Ledger.Move(ctx, move)

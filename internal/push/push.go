@@ -130,6 +130,8 @@ type update struct {
 	current *ledger.Record
 	// log, if not nil, is the trail of current on its way to the archive.
 	log *reflog.Saving
+	// claimed, if not nil, waits for the ref's directories to be claimed.
+	claimed func()
 	// settled is set once err is final.
 	settled bool
 	err     error

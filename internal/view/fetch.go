@@ -117,9 +117,7 @@ func (v *Views) wideTips(
 // boundedTips is what a large repository shows of all its refs, or of its tags.
 func (v *Views) boundedTips(ctx context.Context, c Caller, s *repoState, onlyTags bool) (tips []ledger.Tip, err error) {
 	if !onlyTags {
-		w := v.viewOf(c)
-		members, crowded := v.read(ctx, w)
-		tips, err = v.viewTips(ctx, s, w, members, crowded)
+		tips, _, err = v.viewTips(ctx, s, v.viewOf(c))
 	}
 	return existing(append(tips, v.members(ctx, s.ID, &s.recentTags)...)), err
 }

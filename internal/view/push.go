@@ -1,10 +1,12 @@
 package view
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
 	"slices"
+	"sync"
 	"time"
 
 	"coppice.dev/coppice/internal/git/object"
@@ -32,7 +34,7 @@ type PushListing struct {
 // view, and then one trip to the shards of the refs in it.
 func (v *Views) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 	s, w := v.stateOf(c.Repo), v.viewOf(c)
-	members, crowded := v.read(ctx, w)
+	var members []hint.Hint
 	var tips []ledger.Tip
 	var scope []string
 	if c.Scope != "" {
@@ -45,7 +47,9 @@ func (v *Views) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 		tips, err = v.list(ctx, s, allRefs, true)
 	}
 	if errors.Is(err, errLarge) {
-		tips, err = v.viewTips(ctx, s, w, members, crowded)
+		tips, members, err = v.viewTips(ctx, s, w)
+	} else if err == nil {
+		members, _ = v.read(ctx, w)
 	}
 	if err != nil {
 		return PushListing{}, err
@@ -54,13 +58,22 @@ func (v *Views) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 	return PushListing{Refs: v.merged(ctx, s.ID, tips, scope), Haves: v.haves(ctx, s, members, trunkListed)}, nil
 }
 
-// viewTips reads the shared refs and those of a view, and returns in name order the ones that exist.
-func (v *Views) viewTips(
-	ctx context.Context, s *repoState, w *view, members []hint.Hint, crowded bool,
-) ([]ledger.Tip, error) {
+// viewTips reads the shared refs and those of a view, and returns in name order the ones that exist,
+// and the view's members.
+func (v *Views) viewTips(ctx context.Context, s *repoState, w *view) ([]ledger.Tip, []hint.Hint, error) {
+	shared := v.sharedRefs(ctx, s)
+	// With one shard all the refs share a trip. With more, trunk's is the longest, so it starts first.
+	refs := shared
+	var early sync.WaitGroup
+	var sharedTips []ledger.Tip
+	var sharedErr error
+	if len(v.catalog.State().Shards) > 1 {
+		refs = nil
+		early.Go(func() { sharedTips, sharedErr = v.tips(ctx, s.ID, shared) })
+	}
+	members, crowded := v.read(ctx, w)
 	shown, dropped := listed(members, crowded)
-	refs := v.sharedRefs(ctx, s)
-	shared, bytes := refs, 0
+	bytes := 0
 	for _, ref := range shared {
 		bytes += refLineBytes + len(ref)
 	}
@@ -70,6 +83,8 @@ func (v *Views) viewTips(
 		}
 	}
 	tips, err := v.tips(ctx, s.ID, refs)
+	early.Wait()
+	tips = append(tips, sharedTips...)
 	for _, tip := range tips {
 		if tip.Err != nil {
 			leftOut.Inc()
@@ -81,7 +96,7 @@ func (v *Views) viewTips(
 		}
 	}
 	w.discard(dropped)
-	return existing(tips), err
+	return existing(tips), members, cmp.Or(err, sharedErr)
 }
 
 // Nearby names refs that the caller was shown, and so may have left objects out of a push for.

@@ -36,7 +36,7 @@ func TestRepositoryGrowsLargeAndShrinks(t *testing.T) {
 	})
 }
 
-func TestPushCostsOneReadOfTheViewAndOneOfItsRefs(t *testing.T) {
+func TestPushCostsOneReadOfTheViewAndOneTripToEachShard(t *testing.T) {
 	inWorld(t, 300, func(w *world) {
 		v, alice, mine := w.gateway(), w.user("alice"), []string{"refs/heads/others/7"}
 		w.forPush(v, alice)
@@ -48,7 +48,7 @@ func TestPushCostsOneReadOfTheViewAndOneOfItsRefs(t *testing.T) {
 		if got, want := w.costOf(push), (cost{reads: 1, shards: 1, gets: 1, puts: 1}); got != want {
 			t.Errorf("the first push costs %+v, want %+v", got, want)
 		}
-		if got, want := w.costOf(push), (cost{reads: 1, shards: 2, gets: 1}); got != want {
+		if got, want := w.costOf(push), (cost{reads: 2, shards: 2, gets: 1}); got != want {
 			t.Errorf("the next costs %+v, want %+v", got, want)
 		}
 	})

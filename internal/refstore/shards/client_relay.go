@@ -23,7 +23,7 @@ const (
 	methodRelay rpc.Method = "refs.relay"
 
 	// minRelayedGateways is the size of cluster from which relays are used.
-	minRelayedGateways = 48
+	minRelayedGateways = 24
 	// A relay that fails, or takes relayPatience, is passed over for relayRest.
 	relayPatience, relayRest = 200 * time.Millisecond, 2 * time.Second
 )
@@ -43,7 +43,7 @@ func (s *shard) currentRelays() *relays {
 	}
 	r := &relays{state: state}
 	if gateways := state.Working(cluster.RoleGateway); len(gateways) >= minRelayedGateways {
-		count := int(math.Sqrt(float64(len(gateways))))
+		count := int(math.Ceil(math.Sqrt(float64(len(gateways)))))
 		member := func(n cluster.Node) bool { return slices.Contains(state.Shards[s.id].Members, n.ID) }
 		r.nodes = cluster.Rank(slices.DeleteFunc(gateways, member), uint64(s.id), count)
 		r.failed = make([]atomic.Pointer[time.Time], count)
@@ -103,7 +103,7 @@ func (c *Client) serveRelay(ctx context.Context, req []byte) ([]byte, error) {
 	if err := in.Done(); err != nil {
 		return nil, err
 	}
-	c.relayed.count(time.Now())
+	c.relayed.count(time.Now(), relayCallsPerCore)
 	var out wire.Writer
 	var err error
 	results := c.read(ctx, queries, true)

@@ -10,9 +10,9 @@ import (
 // its callers to leave a gap between them. Those reads then wait a little, and share more trips; no
 // other read does.
 const (
-	// callsPerCore is how many reads a second a member would rather not go over.
-	callsPerCore = 500
-	paceInterval = 100 * time.Millisecond
+	// These are how many reads a second a member, and a relay, would rather not go over.
+	callsPerCore, relayCallsPerCore = 500, 250
+	paceInterval                    = 100 * time.Millisecond
 	// A gap shorter than minReadGap is not worth a timer.
 	minReadGap, maxReadGap = time.Millisecond, 40 * time.Millisecond
 )
@@ -26,7 +26,7 @@ type pacer struct {
 }
 
 // count notes a read.
-func (p *pacer) count(now time.Time) {
+func (p *pacer) count(now time.Time, perCore int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.calls++
@@ -34,7 +34,7 @@ func (p *pacer) count(now time.Time) {
 	if elapsed < paceInterval {
 		return
 	}
-	excess := float64(p.calls) / elapsed.Seconds() / float64(callsPerCore*runtime.GOMAXPROCS(0))
+	excess := float64(p.calls) / elapsed.Seconds() / float64(perCore*runtime.GOMAXPROCS(0))
 	if p.gap = min(time.Duration(float64(max(p.gap, minReadGap))*excess), maxReadGap); p.gap < minReadGap {
 		p.gap = 0
 	}

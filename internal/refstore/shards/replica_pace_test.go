@@ -15,7 +15,7 @@ func TestTheGapBringsReadsDownToTheLimitAndThenGoes(t *testing.T) {
 		for end := now.Add(2 * time.Second); now.Before(end); {
 			between := max(p.current(), roundTrip) / time.Duration(gateways)
 			now, perSecond = now.Add(between), int(time.Second/between)
-			p.count(now)
+			p.count(now, callsPerCore)
 		}
 		return perSecond
 	}

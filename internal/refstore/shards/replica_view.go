@@ -168,7 +168,7 @@ func (r *replica) serveRead(ctx context.Context, in *wire.Reader, out *wire.Writ
 	}
 	readBatchKeys.Observe(float64(len(queries)))
 	if ofSharedLine(queries) {
-		r.pacer.count(time.Now())
+		r.pacer.count(time.Now(), callsPerCore)
 	}
 	return r.lookNow(ctx, mode, func(v view) error {
 		for _, q := range queries {
