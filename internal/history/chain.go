@@ -11,17 +11,17 @@ import (
 
 const (
 	// An object that took longChainDeltas to rebuild is kept whole in Checkouts, so that its later
-	// versions are rebuilt from there. Past maxShortcutBytes, deflating it would cost more than that saves,
-	// and so it would on a private line, where few will ask again.
-	longChainDeltas  = 4
-	maxShortcutBytes = 256 << 10
+	// versions are rebuilt from there. A large one must have taken more, as a step of a chain costs
+	// about as much as deflating stepBytes. On a private line it never pays, since few will ask again.
+	longChainDeltas = 4
+	stepBytes       = 2 << 10
 )
 
 // Object returns the content of the entry, following its deltas as far as the caches lack them.
 func (e Entry) Object(ctx context.Context) (Object, error) {
 	o, deltas, err := e.rebuild(ctx)
 	r := e.Line.reader
-	worthKeeping := deltas >= longChainDeltas && len(o.Data) <= maxShortcutBytes && e.Line.Shared()
+	worthKeeping := deltas >= max(longChainDeltas, len(o.Data)/stepBytes) && e.Line.Shared()
 	if err == nil && r.Checkouts != nil && worthKeeping {
 		r.Checkouts.Put(CheckoutKey{Repo: r.Repo.ID, ID: e.ID}, packfile.AppendWhole(nil, o.Type, o.Data))
 	}
