@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
@@ -65,17 +66,24 @@ func (e Entry) rebuild(ctx context.Context) (_ Object, deltas int, err error) {
 			}
 		}
 	}
-	for i := len(chain) - 1; i >= 0 && err == nil; i-- {
-		if data, err = packfile.ApplyDelta(data, chain[i].delta); err != nil {
-			err = fmt.Errorf("%w: entry %s: %s", pack.ErrDamaged, chain[i].ID, err.Error())
-		}
-	}
 	if err != nil {
 		return Object{}, 0, err
 	}
-	o := Object{Type: e.Type, Data: data, Depth: e.Depth, Position: e.Position}
+	for _, s := range slices.Backward(chain) {
+		if data, err = packfile.ApplyDelta(data, s.delta); err != nil {
+			return Object{}, 0, fmt.Errorf("%w: entry %s: %s", pack.ErrDamaged, s.ID, err.Error())
+		}
+		if s.Type == object.TypeTree && s.ID != e.ID { // a walk comes back to these
+			r.Cache(s.ID, objectOf(s.Entry, data))
+		}
+	}
+	o := objectOf(e.Entry, data)
 	r.Cache(e.ID, o)
 	return o, len(chain), nil
+}
+
+func objectOf(e pack.Entry, data []byte) Object {
+	return Object{Type: e.Type, Data: data, Depth: e.Depth, Position: e.Position}
 }
 
 func (r *Reader) atHand(id object.ID) ([]byte, bool) {
