@@ -7,21 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
-	"strconv"
-	"strings"
 	"syscall"
 )
-
-const (
-	// ballastBytes are allocated and never touched. They cost no memory, and keep the collector from
-	// running many times a second while the real heap is small.
-	ballastBytes = 64 << 20
-	// heapPercent of the machine's memory is where the collector starts to work harder. The rest is
-	// for the databases, which are mapped, and the kernel's cache.
-	heapPercent = 70
-)
-
-var ballast []byte
 
 // version is set by the release build.
 var version string
@@ -44,30 +31,8 @@ func SetUpProcess(cfg *Config) {
 	slog.SetDefault(slog.New(handler))
 
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		ballast = make([]byte, ballastBytes)
-		if memory := memoryBytes(); memory > 0 {
-			debug.SetMemoryLimit(memory/100*heapPercent + int64(len(ballast)))
-		}
+		tuneCollector()
 	}
-}
-
-// memoryBytes returns the smaller of the machine's memory and the container's, or zero if unknown.
-func memoryBytes() int64 {
-	var kib int64
-	text, _ := os.ReadFile("/proc/meminfo")
-	if _, err := fmt.Sscanf(string(text), "MemTotal: %d kB", &kib); err != nil {
-		return 0
-	}
-	memory := kib << 10
-	own, _ := os.ReadFile("/proc/self/cgroup")
-	_, group, _ := strings.Cut(strings.TrimSpace(string(own)), "0::")
-	for _, path := range []string{group + "/memory.max", "/memory.max", "/memory/memory.limit_in_bytes"} {
-		text, _ := os.ReadFile("/sys/fs/cgroup" + path)
-		if limit, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil {
-			memory = min(memory, limit)
-		}
-	}
-	return memory
 }
 
 // LockDir creates a folder, and keeps other processes out of it until the file is closed.
