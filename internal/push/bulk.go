@@ -64,7 +64,7 @@ func (pr *prover) scopeOfSent(ctx context.Context) (history.Scope, error) {
 	}
 	found, err := own.FindEntries(ctx, ids)
 	for id, e := range found {
-		if pr.known[id] == nil {
+		if !pr.known[id].exists() {
 			pr.known[id] = factOf(e)
 		}
 	}

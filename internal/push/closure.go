@@ -21,22 +21,26 @@ type prover struct {
 	// needed is what the present root may rely on: the line as it was, then its bases.
 	needed history.Scope
 	// known holds the objects met so far, whether they were there or have been added.
-	known map[object.ID]*fact
+	known map[object.ID]fact
 	added []*addition
 	// lookups counts those for objects that were sent, until known has them all.
 	lookups int
 }
 
-// fact is what is known about an object that the line has or is getting.
+// fact is what is known about an object that the line has or is getting. A push may have
+// millions, so it is small and has no pointer.
 type fact struct {
 	t     object.Type
 	depth uint8
 	at    line.Position
-	// pending is set until the object has been written.
-	pending *addition
+	// pending is the object's place in added, counting from 1, until it has been written.
+	pending uint32
 }
 
-func factOf(e history.Entry) *fact { return &fact{t: e.Type, depth: e.Depth, at: e.Position} }
+func factOf(e history.Entry) fact { return fact{t: e.Type, depth: e.Depth, at: e.Position} }
+
+// exists is false for the fact about an object that has not been met.
+func (f fact) exists() bool { return f.t != 0 }
 
 // addition is an object to write.
 type addition struct {
@@ -105,7 +109,7 @@ func (pr *prover) object(ctx context.Context, id object.ID, t object.Type, previ
 	}
 	if f, err := pr.held(ctx, within, id); err != nil {
 		return err
-	} else if f != nil {
+	} else if f.exists() {
 		return expectType(id, f.t, t)
 	}
 	tree, err := pr.add(ctx, id, t, previous)
@@ -163,14 +167,14 @@ func (pr *prover) gitmodules(ctx context.Context, id object.ID) error {
 	return malformed(object.TypeBlob, id, object.CheckGitmodules(blob))
 }
 
-// held returns what is known of an object that this push has met or that a scope holds, or nil.
-func (pr *prover) held(ctx context.Context, within history.Scope, id object.ID) (*fact, error) {
-	if f := pr.known[id]; f != nil {
+// held returns what is known of an object that this push has met or that a scope holds.
+func (pr *prover) held(ctx context.Context, within history.Scope, id object.ID) (fact, error) {
+	if f := pr.known[id]; f.exists() {
 		return f, nil
 	}
 	e, found, err := within.FindEntry(ctx, id)
 	if !found {
-		return nil, err
+		return fact{}, err
 	}
 	f := factOf(e)
 	pr.known[id] = f
@@ -188,7 +192,8 @@ func (pr *prover) add(ctx context.Context, id object.ID, t object.Type, previous
 		return nil, err
 	}
 	a := &addition{id: id, previous: previous, origin: from}
-	pr.added, pr.known[id] = append(pr.added, a), &fact{t: t, pending: a}
+	pr.added = append(pr.added, a)
+	pr.known[id] = fact{t: t, pending: uint32(len(pr.added))}
 	if t == object.TypeBlob {
 		return nil, nil
 	}

@@ -67,7 +67,7 @@ type encoder struct {
 // encode proves and writes each root of the plan.
 func (pl *plan) encode(ctx context.Context, out sink) (kept map[object.ID]history.Object, err error) {
 	en := &encoder{
-		prover: prover{plan: pl, open: pl.reader.Draft(pl.line), known: map[object.ID]*fact{}},
+		prover: prover{plan: pl, open: pl.reader.Draft(pl.line), known: map[object.ID]fact{}},
 		out:    out,
 		kept:   map[object.ID]history.Object{},
 	}
@@ -117,7 +117,7 @@ func (en *encoder) write(ctx context.Context, a *addition, waiting int) error {
 	} else {
 		err = a.copyTo(ctx, en.out)
 	}
-	*en.known[a.id] = fact{t: a.t, depth: depth, at: en.at}
+	en.known[a.id] = fact{t: a.t, depth: depth, at: en.at}
 	en.keep(a, depth)
 	return err
 }
@@ -132,7 +132,7 @@ func (en *encoder) baseAt(a *addition, depth uint8, entry []byte) line.Position 
 	if entry != nil {
 		base = a.previous[0]
 	}
-	if f := en.known[base]; f != nil {
+	if f := en.known[base]; f.exists() {
 		return f.at
 	}
 	o, _ := en.reader.Cached(base)
@@ -145,13 +145,14 @@ func (en *encoder) depthAsIs(ctx context.Context, a *addition, waiting int) (uin
 	if a.base.IsZero() {
 		return 0, true, nil
 	}
-	if f := en.known[a.base]; f != nil && f.pending != nil && waiting < pack.MaxDepth && a != en.added[0] {
-		if err := en.write(ctx, f.pending, waiting+1); err != nil {
+	if f := en.known[a.base]; f.pending > 0 && waiting < pack.MaxDepth && a != en.added[0] {
+		if err := en.write(ctx, en.added[f.pending-1], waiting+1); err != nil {
 			return 0, false, err
 		}
 	}
 	// A base that was sent and has not been met belongs to a later commit, or was resent.
-	if _, sent := en.push.incoming.find(a.base); sent && en.known[a.base] == nil && !slices.Contains(a.previous, a.base) {
+	_, sent := en.push.incoming.find(a.base)
+	if sent && !en.known[a.base].exists() && !slices.Contains(a.previous, a.base) {
 		return 0, false, nil
 	}
 	return en.depthOver(ctx, a, a.base)
@@ -160,16 +161,16 @@ func (en *encoder) depthAsIs(ctx context.Context, a *addition, waiting int) (uin
 // depthOver returns the depth of a delta against base, and whether the line may hold one here.
 func (en *encoder) depthOver(ctx context.Context, a *addition, base object.ID) (uint8, bool, error) {
 	// A previous version is known to be on the line, so a cached depth saves looking it up.
-	if en.known[base] == nil && slices.Contains(a.previous, base) {
+	if !en.known[base].exists() && slices.Contains(a.previous, base) {
 		if o, ok := en.reader.Cached(base); ok {
 			return o.Depth + 1, o.Depth < pack.MaxDepth, nil
 		}
 	}
 	f, err := en.held(ctx, en.needed, base)
-	if f == nil {
+	if !f.exists() {
 		return 0, false, err
 	}
-	return f.depth + 1, f.pending == nil && f.depth < pack.MaxDepth, nil
+	return f.depth + 1, f.pending == 0 && f.depth < pack.MaxDepth, nil
 }
 
 // worthDiffing reports whether the previous version may be a better base than the client's choice.
