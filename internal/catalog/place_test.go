@@ -128,3 +128,18 @@ func TestOnlyAnEmptyShardThatWasNeverFoundedIsGivenUp(t *testing.T) {
 		t.Errorf("gave up on %v", got)
 	}
 }
+
+// BenchmarkSteerAThousandNodes is the planning that the root's leader does each second.
+func BenchmarkSteerAThousandNodes(b *testing.B) {
+	s := emptyState()
+	s.Replicas = 3
+	for i := range 1000 {
+		addNode(s, i%3)
+	}
+	settle(b, s)
+	for b.Loop() {
+		for _, g := range groupsOf(s) {
+			newLayout(s).nextMove(g)
+		}
+	}
+}

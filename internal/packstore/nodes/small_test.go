@@ -156,3 +156,23 @@ func TestADamagedPackKeepsItsSegmentUntilItIsRepaired(t *testing.T) {
 	}
 	rpctest.Eventually(t, "the segment is gone", func() bool { return segmentBytes(n) < 1<<20 })
 }
+
+func TestAReadErrorInTheMiddleOfReclaimingCostsOnlyThePacksThatItHits(t *testing.T) {
+	c, data := start(t, "a", 1), storetest.Random(200<<10)
+	n := c.Nodes[0]
+	n.Disk.StopChores()
+	kept := mostlyDeleted(t, c.Packs, data, 40)
+	// The last of the four lies beyond this, and the rest before.
+	paths, _ := filepath.Glob(filepath.Join(n.Dir, "segments", "*"))
+	if err := errors.Join(os.Truncate(paths[0], 25*int64(len(data))), n.Disk.Reclaim(t.Context())); err != nil {
+		t.Fatal(err)
+	}
+	n.Stop()
+	n.Start()
+	for _, at := range kept[:3] {
+		storetest.Expect(t, n.Packs, at, data)
+	}
+	if copies, err := n.Packs.Stat(t.Context(), n.ID, kept[3].Name); err != nil || !copies[0].Damaged {
+		t.Errorf("the unreadable pack is not marked for repair: %v, %v", copies, err)
+	}
+}
