@@ -35,3 +35,23 @@ parent never does.
 We expected a gain on three nodes too, from the warmer cache of objects, and were wrong: there every pack is on the
 gateway's own disk, and the hop costs what it saves. So homes are used only once there are more nodes than replicas.
 Shared lines never go home: every gateway caches them, and trunk would swamp its own.
+
+## Second round: the home is a member of the shard
+
+Counting calls (`coppice_rpc_calls_total`; see [scaling out](scaling-out.md)) showed three faults in the design above.
+
+- **Homes by slot were uneven.** 1,024 slots hashed over 141 gateways is 7 each on average and about 15 at most, and a
+  cluster goes at the pace of its busiest node. The 12 nodes that each writer sent packs to were hashed too. We worked this out
+  and did not measure it apart. Now a shard's members share its branches by name, and keep its small packs.
+- **The gateway read the record only to send it to the home.** A member has a copy. It may be stale, but the swap is
+  conditional, so the home builds on it if it shows the tip that the pusher expects, and returns it with the pack's location. The
+  same goes on three nodes, where the gateway is a member. Screens fell from one a push to one in 15, nearly all deletions.
+- **A fetch read 1.7 packs from afar, one after the other,** and a whole branch reads five. The home now answers a fetch of one
+  branch if the answer is under 128 KiB and needs nothing of the caller's view. Each gateway sends a branch's home only its share of
+  1,000 fetches a second, or a branch that everyone fetches would swamp it.
+
+We also thought of answering a fetch from the record that its listing had just read, which would save one more trip. A proxy may
+carry two commands of one user over two connections, and then the record could be older than the listing. Rejected.
+
+The price of packs that stay with a shard: when a node dies, its small packs are copied again from two nodes and not from
+dozens. In return, two nodes that die together seldom share any.
