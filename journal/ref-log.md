@@ -1,0 +1,62 @@
+# Log a move with the swap that makes it
+
+## Problem
+
+The first ref log queued each move on its gateway, and wrote the queue to hints every 100 ms. Three runs each way
+said that this cost 5% of a push's CPU and 36% of its p99, and we blamed the bursts. It had faults that need no
+measuring, too. A crash lost the last entries, and a move whose outcome was unknown was never logged. And with many
+gateways a burst holds two or three moves, each for other nodes, so that batching saves nothing: up to three calls a push.
+
+## The wrong guess
+
+**The 36% did not repeat.** In six runs each way on a machine of its own, the first log's p99 was 2.5% above that of no
+log, by medians, while runs of the very same thing ranged from 54 to 82 ms, and to 245 when the host was crowded. In four
+pairs side by side it was between 13% below and 5% above. Three runs of 20 s cannot see 5% in a p99, and we had read
+noise. We found no sign that the bursts hurt. The design changed for its other faults.
+
+## Options
+
+- **Longer bursts.** Fewer calls, but more to lose, and a log that lags its ref. Not built.
+- **Write the entry beside the push's other hints.** Those leave before the swap, so refused moves would be logged; and
+  in a large cluster it goes to other nodes than they do. Not built.
+- **Have each shard's steward copy etcd's history.** Exact, and off the push's path. But every record is read again
+  with its predecessor, the steward needs a cursor, and an outage of over three minutes leaves a hole. Not built.
+- **Carry the latest moves in the record.** The swap is a replicated write that is made anyway, and it is the commit
+  point, so the log is exact. It adds about 25 bytes a move to a record, for up to 16 moves. Most branches are deleted
+  before they have that many, and the sweep archives those in batches. Chosen, in `560be18`; `1665698` has the first log.
+
+A push drops the trail only if the copy that it started has finished by the time of its swap, and otherwise leaves that
+to the next. Moves without a pack are too quick for it ever to have, which is why the move after 32 waits.
+
+## Measured
+
+`SERVER='dev --grace 5s' scripts/bench ref-log`, and the same with `RETENTION=0s`. The short grace puts the sweep's
+archiving inside the run.
+
+**In turn**, on 8 cores of a machine that ran nothing else, with the generator; 800 pushes/s keeps them about 80% busy.
+The host was crowded for the first two rounds.
+
+| Log | CPU per push, ms | Median | p99, ms | Median |
+|---|---|---|---|---|
+| first, off | 6.99, 6.77, 7.01, 6.99, 6.94, 7.04 | 6.99 | 245, 82, 78, 54, 55, 63 | 70 |
+| first, on | 6.74, 6.83, 6.97, 6.65, 6.99, 6.83 | 6.83 | 147, 71, 73, 50, 88, 68 | 72 |
+| trails, off | 6.56, 6.67, 6.93, 6.88, 6.47, 6.49 | 6.62 | 76, 57, 65, 78, 52, 46 | 61 |
+| trails, on | 6.50, 6.60, 6.90, 7.02, 6.53, 6.72 | 6.66 | 102, 80, 66, 67, 60, 49 | 66 |
+
+**Side by side**, two clusters at once on the same 10 cores and disk of a busy machine, so that both meet the same noise
+(`--rate 300 --users 500 --warmup 10s --duration 50s`; trails at `4729c42`). This sees what a log adds to its own cluster's
+path and queues. What it takes of the cores and the disk falls on both, and shows only in the CPU. Each is on/off:
+
+| Log | CPU per push, ms | p99, ms |
+|---|---|---|
+| first | 8.91/8.65, 8.16/8.14, 8.45/8.34, 7.80/7.78 | 46.9/48.3, 84.4/97.0, 43.8/42.9, 201/191 |
+| trails | 7.62/7.57, 7.53/7.50, 7.96/7.85, 7.39/7.22, 7.78/7.69, 7.87/7.81 | 38.8/36.2, 33.5/34.8, 28.8/30.0, 83.6/78.7, 27.4/28.8, 36.6/31.8 |
+
+**Calls.** On 12 nodes, 9,000 pushes made 28,145 and 27,596 calls to write hints with the log, and 27,544 and 27,599
+without (`coppice_rpc_calls_total`; `--rate 300 --users 300 --trunk 0 --warmup 0s --duration 30s`). That is under a tenth
+of a call for each push.
+
+## Left
+
+Entries of the first log are not read, and expire by themselves. An idle ref's trail stays in its record after the
+retention, though no reader is shown it.
