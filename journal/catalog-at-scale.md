@@ -49,3 +49,30 @@ median node had 290 sockets.
 **What failed.** 200 pushes a second, spread over all 200 cold gateways, nearly all timed out. The machine was
 saturated and gave the servers 9 cores. A small repository's listing also asks all 64 shards, over connections
 that were yet to be made. We did not separate the causes, so this run says nothing about 200 nodes under load.
+
+## Later: surveys, connections, and 200 nodes under load
+
+The figures are in [docs/performance.md](../docs/performance.md#from-200-nodes-to-1000).
+
+**Whom a survey asks.** It must find copies that are missing, and copies that nothing names.
+
+| Option | |
+|---|---|
+| Every node, as before | 64,000 calls a round at 1,000 nodes. They were paced, so a round took over five minutes; and each join began them all again. |
+| Each node checks its own packs against the records | The same pairs of shards and nodes, from the other end. And a pack's name does not say which record to read. Not built. |
+| A fixed number of nodes at a time | One scan of the records for each batch, and no pack's copies all in view. Not built. |
+| **The nodes that had the shard's packs last time, and 16 others in turn** | Chosen. A node that no record lists can have only orphans, which can wait. |
+
+A pack on a node that was not asked waits one survey more. An idle node of 200 now has 46 sockets, where it had 83.
+
+**Ranking** sorted every node twice, for each of 65 duties every two seconds and for each of 4,096 shelves at every join. It now
+keeps the best few of each zone: 30 µs for 1,000 nodes, from 217 (`go test -bench Rank ./internal/cluster`, busy machine).
+
+**Connections.** We meant to cap peers at a few hundred. But a gateway calls every home and every holder of hints, so most
+pushes would then pay for handshakes, at about 2 ms each. We kept the cap at 1,024 and made connections cheaper. Each end had a 64 KiB
+buffer under TLS, which has one of its own. Without it the two ends hold 114 KiB and not 242 (`go test -bench IdlePeers
+./internal/rpc`). A 20 KiB call cost 123-138 µs against 127-146, and with 32 callers 96-103 against 89-102 (three runs each, busy machine).
+
+**Load.** Our first try failed as the one above had: 500 pushes a second at cold nodes, on ten cores of which idling took four. Most
+errors were the generator's own dials and writes timing out. With twenty cores, a gentle start and the generator given priority,
+300 a second went through with none missed. We changed these together, and did not separate them.

@@ -70,6 +70,9 @@ once no other copy has answered.
 | A merge operator that deletes a key panics a compaction. It crashed every node at once, after two minutes of churn. | A sweep deletes spent hints. |
 | Blob files are considered for rewriting only after a flush or compaction. A quiet node never gave back the space of deleted packs. | No minimum age, and a compaction of the epochs concerned once an eighth is garbage. |
 
+Checking first still left a read error in the middle of a rewrite able to crash the node. That went with the blob files, when
+small packs moved to [segments](segments.md). There such an error marks one copy for repair, and the rest are moved.
+
 A bit flipped in our own `FORMAT` file looked like a newer version and kept the node down; the line now has a checksum.
 
 ## Wrong guesses about hints

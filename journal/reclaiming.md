@@ -25,6 +25,13 @@ The price is that no one may delete a single copy of a live pack. A worker that 
 delete it after a repair had made it count again, and no floor covers that. So a leaving node's disk never empties, and
 its drain is judged from the records instead.
 
+## Refilling an empty disk
+
+A refill listed the packs that it lacked, and copied eight at a time. Under churn some were reclaimed before their turn, and a
+pack that no node has may be reclaimed or lost, so it scanned every record again to learn which. It now lists *lines*, takes 64 at a
+time, and reads each one's record just before copying, and again after a failure. The 37 s that the fault checker once saw, on another
+machine, did not recur here even with the old code, so the tests count scans and not seconds.
+
 ## What we got wrong
 
 - **Eight calls at a time** seemed a fair way to yield to pushes. On an overloaded machine, where a swap took most of a
