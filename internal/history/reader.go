@@ -28,9 +28,6 @@ type Store struct {
 	// Checkouts, if set, shortens chains of deltas.
 	Checkouts *Checkouts
 
-	// Outlines, if set, spares reading small packs to search them.
-	Outlines *Outlines
-
 	// shortening holds a channel for each merge that Tidy has begun, by its first pack. It is closed at the end.
 	shortening sync.Map
 	objects    *otter.Cache[objectKey, Object]
@@ -116,7 +113,7 @@ func (r *Reader) Restart() {
 // Pack opens one of the line's packs.
 func (l *Line) Pack(ctx context.Context, index int) (p *pack.Reader, err error) {
 	if l.packs[index] == nil {
-		l.packs[index], err = l.reader.openPack(ctx, l.Packs[index].Location)
+		l.packs[index], err = pack.Open(ctx, l.reader.Packs, l.Packs[index].Location)
 	}
 	return l.packs[index], err
 }

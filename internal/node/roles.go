@@ -91,7 +91,7 @@ func (n *node) startPacks(context.Context) error {
 	})
 	tiers := packstore.Tiered{Nodes: n.packNodes, Bucket: n.bucket, Direct: n.cfg.BucketDirect}
 	cache, err := packstore.NewCache(tiers, packstore.CacheConfig{
-		MemoryBytes: n.cfg.CacheMemoryMiB << 20 * 5 / 12, // The rest is for objects.
+		MemoryBytes: n.cfg.CacheMemoryMiB << 20 * 2 / 3, // The rest is for objects.
 		Dir:         n.path("cache"), DiskBytes: n.cfg.CacheDiskMiB << 20, Self: n.self,
 	})
 	if err != nil {
@@ -119,7 +119,6 @@ func (n *node) startHistory(context.Context) error {
 	}
 	n.ledger = ledger.New(n.refs, n.hints, n.catalog)
 	n.history = history.NewStore(n.ledger, n.packs, n.hints, n.cfg.CacheMemoryMiB<<20/3)
-	n.history.Outlines = history.NewOutlines(n.cfg.CacheMemoryMiB << 20 / 4)
 	n.history.Checkouts = history.NewCheckouts(scratch, n.cfg.CheckoutDiskMiB<<20)
 	return nil
 }

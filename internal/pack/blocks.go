@@ -21,8 +21,6 @@ type blocks struct {
 		data   []byte
 	}
 	evict int
-	// end is the last bytes of the pack, if they came from its Outline.
-	end []byte
 }
 
 func (b *blocks) block(ctx context.Context, number int64) ([]byte, error) {
@@ -54,9 +52,6 @@ func (b *blocks) check(from, to int64) error {
 func (b *blocks) Bytes(ctx context.Context, from, to int64) ([]byte, error) {
 	if err := b.check(from, to); err != nil || from == to {
 		return nil, err
-	}
-	if endAt := b.at.Size - int64(len(b.end)); from >= endAt {
-		return b.end[from-endAt : to-endAt : to-endAt], nil
 	}
 	if number := from / packstore.BlockBytes; number == (to-1)/packstore.BlockBytes {
 		data, err := b.block(ctx, number)
