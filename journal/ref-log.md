@@ -22,8 +22,8 @@ noise. We found no sign that the bursts hurt. The design changed for its other f
 - **Have each shard's steward copy etcd's history.** Exact, and off the push's path. But every record is read again
   with its predecessor, the steward needs a cursor, and an outage of over three minutes leaves a hole. Not built.
 - **Carry the latest moves in the record.** The swap is a replicated write that is made anyway, and it is the commit
-  point, so the log is exact. It adds about 25 bytes a move to a record, for up to 16 moves. Most branches are deleted
-  before they have that many, and the sweep archives those in batches. Chosen, in `560be18`; `1665698` has the first log.
+  point, so the log is exact. It adds about 25 bytes a move to a record, for up to 16 moves. A branch that is deleted
+  before it has that many is archived by the sweep, in a batch. Chosen, in `560be18`; `1665698` has the first log.
 
 A push drops the trail only if the copy that it started has finished by the time of its swap, and otherwise leaves that
 to the next. Moves without a pack are too quick for it ever to have, which is why the move after 32 waits.
