@@ -217,3 +217,32 @@ func TestEveryWriterOfAHotSetReadsItsOwnWrite(t *testing.T) {
 	c.Nodes[0].Start()
 	expect(t, hint.NewClient(c.Nodes[0].Calls, c, 1), hot, 9, want)
 }
+
+func TestTheWriterOfAViewWaitsForTheNodeThatReadersAsk(t *testing.T) {
+	t.Parallel()
+	c := nodestest.Start(t, nodestest.Config{Zones: "abc", Replicas: 3})
+	var glanced, stored atomic.Uint32
+	for _, n := range c.Nodes {
+		n.Server.Handle("hints.get", func(context.Context, []byte) ([]byte, error) {
+			glanced.CompareAndSwap(0, uint32(n.ID))
+			return []byte{1}, nil
+		})
+		n.Server.Handle("hints.put", func(context.Context, []byte) ([]byte, error) {
+			if uint32(n.ID) == glanced.Load() {
+				time.Sleep(120 * time.Millisecond) // long enough for the others to make a quorum
+				stored.Add(1)
+			}
+			return nil, nil
+		})
+	}
+	store, view := client(c), hint.Key{Kind: hint.KindView, Name: "alice"}
+	// On a busy machine the writer's patience may run out.
+	rpctest.Eventually(t, "a put outlasts the slow node", func() bool {
+		time.Sleep(200 * time.Millisecond)
+		glanced.Store(0)
+		stored.Store(0)
+		store.Glance(t.Context(), view, 1)
+		put(t, store, hint.Hint{Key: view, Member: "m"})
+		return stored.Load() == 1
+	})
+}

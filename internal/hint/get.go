@@ -31,36 +31,47 @@ type poll struct {
 	hints   []Hint
 	// A node that may lack hints, such as one back with an old disk, answers but is not current (I8).
 	answered, current int
-	waits             int
-	failure           error
+	// The answer of the trusted node, if it is current, has settled the poll.
+	trusted cluster.NodeID
+	settled bool
+	waits   int
+	failure error
 }
 
 // Get implements Store.
 func (c *Client) Get(ctx context.Context, key Key, limit int) ([]Hint, error) {
 	p := c.placer.current()
-	return c.get(ctx, key, limit, c.selfFirst(p, shelfOf(key.encode())), p.quorum())
+	return c.get(ctx, key, limit, c.selfFirst(p, shelfOf(key.encode())), p.quorum(), false)
 }
 
 // Glance implements Store.
 func (c *Client) Glance(ctx context.Context, key Key, limit int) ([]Hint, error) {
-	nodes := c.candidates(c.placer.current(), shelfOf(key.encode()))
-	if len(nodes) > 0 && c.debt(nodes[0].ID).arrears.inDoubt() {
-		return c.Get(ctx, key, limit)
-	}
-	return c.get(ctx, key, limit, nodes, 1)
+	p := c.placer.current()
+	nodes := c.candidates(p, shelfOf(key.encode()))
+	return c.get(ctx, key, limit, nodes, p.quorum(), len(nodes) > 0 && !c.debt(nodes[0].ID).arrears.inDoubt())
 }
 
-// get asks nodes in order, until a quorum of them that are current have answered.
-func (c *Client) get(ctx context.Context, key Key, limit int, unasked []cluster.Node, quorum int) ([]Hint, error) {
+// get asks nodes in order, until a quorum of them that are current have answered. If it may
+// trust the first, it asks that one alone for as long as it has hope of it.
+func (c *Client) get(
+	ctx context.Context, key Key, limit int, unasked []cluster.Node, quorum int, trustFirst bool,
+) ([]Hint, error) {
 	var req wire.Writer
 	req.Len(max(limit, 0))
 	req.Fixed(key.encode())
 
 	poll, answers := poll{unheard: slices.Clone(unasked)}, make(chan answer, len(unasked))
+	if trustFirst {
+		poll.trusted = unasked[0].ID
+	}
 	hedge := time.NewTicker(getHedgeAfter)
 	defer hedge.Stop()
-	for !c.enough(&poll, quorum) {
-		for len(unasked) > 0 && poll.current+len(poll.unheard)-len(unasked) < quorum+poll.waits {
+	for alone := trustFirst; !c.enough(&poll, quorum); alone = false {
+		width := quorum + poll.waits
+		if alone {
+			width = 1
+		}
+		for len(unasked) > 0 && poll.current+len(poll.unheard)-len(unasked) < width {
 			id := unasked[0].ID
 			c.calls.Start(unasked[0].Addr, methodGet, req, func(reply []byte, err error) {
 				answers <- answer{id, reply, err}
@@ -100,12 +111,13 @@ func (p *poll) note(a answer) {
 	p.hints = hints
 	if p.answered++; current {
 		p.current++
+		p.settled = p.settled || a.from == p.trusted
 	}
 }
 
 func (c *Client) enough(p *poll, quorum int) bool {
 	switch {
-	case p.current >= quorum || len(p.unheard) == 0:
+	case p.settled || p.current >= quorum || len(p.unheard) == 0:
 		return true
 	case p.answered == 0 || p.answered < quorum && p.waits < waitsForUnhealthy:
 		return false

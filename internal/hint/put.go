@@ -15,6 +15,8 @@ const (
 	// ask that node and not its stand-in.
 	putHedgeAfter = 50 * time.Millisecond
 	standInAfter  = 2 * time.Second
+	// glancePatience is how long the writer of a view waits for the one node that its readers ask.
+	glancePatience = 300 * time.Millisecond
 	// maxPutBytes bounds the hints in one round of calls.
 	maxPutBytes = 1 << 20
 	// A removal is remembered for the grace period, but at least for minRemovalTTL.
@@ -28,6 +30,8 @@ type item struct {
 	untried                    []cluster.Node
 	needed, pending, confirmed int
 	sync                       bool
+	// glanced is the node that a Glance asks, if the hint is read that way.
+	glanced cluster.NodeID
 }
 
 // delivery is one call, with all the items that a round has for one node.
@@ -64,6 +68,9 @@ func (c *Client) newItem(p *placement, h Hint) *item {
 	// Views do not wait for an fsync: every fetch writes one, and the worst that losing one does is to
 	// make a push try twice.
 	it.sync = h.Urgency == Safe && h.Key.Kind != KindView
+	if h.Key.Kind == KindView && len(it.untried) > 0 {
+		it.glanced = it.untried[0].ID
+	}
 	for _, owner := range p.owners(s) {
 		if !slices.Contains(it.untried[:min(len(it.untried), p.replicas)], owner) {
 			c.owe(owner, it.entry)
@@ -82,7 +89,10 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 	failure := errNoNodes
 	var awaited []*delivery
 	for width, start := 0, time.Now(); ; {
-		items = slices.DeleteFunc(items, func(it *item) bool { return it.confirmed >= it.needed })
+		items = slices.DeleteFunc(items, func(it *item) bool {
+			glanced := func(d *delivery) bool { return d.node.ID == it.glanced && !c.unhealthy(d.node) }
+			return it.confirmed >= it.needed && (!slices.ContainsFunc(awaited, glanced) || time.Since(start) >= glancePatience)
+		})
 		if len(items) == 0 {
 			return nil
 		}

@@ -72,6 +72,7 @@ type Store interface {
 	// if a quorum is slow. A set keeps a bounded number of members, and drops the oldest.
 	Get(ctx context.Context, key Key, limit int) ([]Hint, error)
 
-	// Glance is Get with the answer of one node. It can miss a hint whose writer could not reach that node.
+	// Glance is Get, for a view, with the answer of one node if that is quick. It can miss a hint whose
+	// writer could not reach that node.
 	Glance(ctx context.Context, key Key, limit int) ([]Hint, error)
 }
