@@ -39,8 +39,9 @@ func (p *push) beginAlone(ctx context.Context, u *update) (end func()) {
 	return func() { p.turns.end(key) }
 }
 
+// homeOf returns "" for a push that has more to it than a home is told.
 func (p *push) homeOf(u *update) string {
-	if p.Pack == nil || p.Lenient {
+	if p.Pack == nil || p.Lenient || p.Landed != nil {
 		return ""
 	}
 	return p.config.Homes.Of(p.Repo, u.Ref)

@@ -32,6 +32,9 @@ func (p *push) tryHome(ctx context.Context, addr string, u *update, onto object.
 		return
 	}
 	watch.lap(stageHome)
+	if b.forced && p.Repo.RuleFor(u.Ref).NoForce {
+		return // The home's catalog is behind. Building here gives the refusal.
+	}
 	_, err = p.swap(ctx, u, &b)
 	p.conclude(ctx, u, err)
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/home"
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/push"
@@ -75,4 +77,32 @@ func TestAGatewayBuildsWhatItsHomeCannot(t *testing.T) {
 		t.Fatal(err)
 	}
 	home.Check(git, topic)
+}
+
+func TestALandingIsRememberedOnABranchThatHasAHome(t *testing.T) {
+	home, git, first := start(t)
+	gateway := home.Gateway(home.Refs, home.Packs)
+	connect(t, gateway, home)
+	pushed, landed := edits(git, first, "README", 1), edits(git, first, "src/a", 1)
+	req := gateway.Request(topic, zero, landed, git.Pack(landed, first))
+	req.Landed = map[object.ID][]object.ID{landed: {pushed}}
+	if err := gateway.Pusher.Push(t.Context(), req)[0].Err; err != nil {
+		t.Fatal(err)
+	}
+	line := home.Store.NewReader(home.Repo).Open(home.Record(topic).Line)
+	if root, _, err := (history.Scope{line.Whole()}).FindLanded(t.Context(), pushed); root.ID != landed {
+		t.Errorf("the change would land again: found %s, %v", root.ID, err)
+	}
+}
+
+func TestAHomeThatHasNotHeardOfARuleDoesNotLetAPushBreakIt(t *testing.T) {
+	home, git, first := start(t)
+	gateway := home.Gateway(home.Refs, home.Packs)
+	connect(t, gateway, home)
+	tip, rival := edits(git, first, "src/a", 1), edits(git, first, "README", 1)
+	home.Push(topic, tip, git.Pack(tip, first))
+	ruled := *home.Repo
+	ruled.Rules = []cluster.Rule{{Refs: topic, NoForce: true}}
+	gateway.Repo = &ruled
+	wantRefusal(t, gateway.Try(topic, rival, git.Pack(rival, first)), push.Policy)
 }
