@@ -29,7 +29,7 @@ func (d *Disk) scrubSoon() {
 }
 
 // containCorruption cuts corrupt tables out of the tree, where they would fail every compaction and
-// in the end stop all writes. What they held is then missing, and repair brings it back.
+// in the end stop all writes. What they held is then missing, until salvage or repair brings it back.
 func (d *Disk) containCorruption(ctx context.Context) {
 	for last := ""; ; {
 		select {
@@ -41,15 +41,21 @@ func (d *Disk) containCorruption(ctx context.Context) {
 			if info.Path == last {
 				continue
 			}
-			span := pebble.KeyRange{Start: info.Bounds.Start, End: append(slices.Clone(info.Bounds.End.Key), 0)}
-			err := d.db.Excise(ctx, span)
+			err := d.cutOut(ctx, info)
 			if err == nil {
-				// A cut that overlaps recent writes hides nothing from iterators until they are flushed.
-				last, err = info.Path, d.db.Flush()
+				last = info.Path
 			}
 			slog.Error("dropping a corrupt part of the pack store, to be refilled from other nodes",
 				"error", errors.Join(info.Details, err))
 			d.scrubSoon()
 		}
 	}
+}
+
+func (d *Disk) cutOut(ctx context.Context, table pebble.DataCorruptionInfo) error {
+	d.changing.Lock()
+	defer d.changing.Unlock()
+	span := pebble.KeyRange{Start: table.Bounds.Start, End: append(slices.Clone(table.Bounds.End.Key), 0)}
+	// A cut that overlaps recent writes hides nothing from iterators until they are flushed.
+	return errors.Join(d.noteIndexLost(), d.db.Excise(ctx, span), d.db.Flush())
 }

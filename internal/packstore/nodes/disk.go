@@ -24,6 +24,7 @@ const (
 	filesDir    = "files"    // large packs
 	uploadsDir  = "uploads"  // large packs that are still arriving
 	corruptDir  = "corrupt"  // the last Pebble that could not be opened
+	lostFile    = "LOST"     // there until a damaged index has been rebuilt
 )
 
 // Disk is one node's copies of packs. It looks after itself: it scrubs them, gives the space of
@@ -33,8 +34,8 @@ type Disk struct {
 	lock     *pebble.Lock
 	db       *pebble.DB
 	segments *segments.Log
-	// The segments before salvageUpTo may hold packs that the index has lost.
-	salvageUpTo segments.Place
+	// indexLost is set while the segments may hold packs that the index lacks.
+	indexLost atomic.Bool
 
 	// changing is held to replace, mark, move or delete a copy. A first write needs no lock.
 	changing sync.Mutex

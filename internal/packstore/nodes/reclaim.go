@@ -39,8 +39,13 @@ func (d *Disk) discard(c Copy) {
 // keepReclaimed gives back the space of deleted small packs. Its first round is for those that were
 // deleted before the node started.
 func (d *Disk) keepReclaimed(ctx context.Context) {
-	d.salvage(ctx)
-	for due := true; wait.For(ctx, reclaimEvery); {
+	for due := true; ; {
+		if err := d.salvage(ctx); err != nil && ctx.Err() == nil {
+			slog.Warn("cannot look for small packs that the index lacks", "error", err)
+		}
+		if !wait.For(ctx, reclaimEvery) {
+			return
+		}
 		worthwhile := int64(minReclaimBytes)
 		if !d.full.Load() {
 			worthwhile = max(worthwhile, d.bytes.Load()/8)
@@ -122,6 +127,9 @@ func (d *Disk) clear(ctx context.Context, sparse []tally) error {
 	}
 	for _, t := range sparse {
 		emptied, err := d.moveOut(ctx, left[t.Number])
+		if d.indexLost.Load() {
+			return errIndexLost
+		}
 		if err == nil && emptied {
 			// The moves and deletions must be durable first, or a crash would leave entries that name it.
 			if err = d.db.LogData(nil, pebble.Sync); err == nil {

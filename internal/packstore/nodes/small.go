@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -75,7 +75,12 @@ func (d *Disk) openSegments() error {
 		return err
 	}
 	if !known {
-		indexed, d.salvageUpTo = end, end
+		indexed = end
+	}
+	if _, err := os.Stat(d.path(lostFile)); err == nil || !known {
+		if err := d.noteIndexLost(); err != nil {
+			return err
+		}
 	}
 	err = d.segments.Replay(context.Background(), indexed, end, func(r segments.Record) error {
 		return d.setEntry(entryOf(r), pebble.NoSync)
@@ -84,18 +89,4 @@ func (d *Disk) openSegments() error {
 		return err
 	}
 	return d.db.Set(indexedKey, appendPlace(nil, end), pebble.Sync)
-}
-
-// salvage restores the index entries that were lost with a damaged Pebble, which is quicker than
-// repair. Some are of packs that were deleted, and workers delete those again.
-func (d *Disk) salvage(ctx context.Context) {
-	err := d.segments.Replay(ctx, segments.Place{}, d.salvageUpTo, func(r segments.Record) error {
-		return d.ifUnlisted(r.Name, func() error {
-			d.account(1, r.Size)
-			return d.setEntry(entryOf(r), pebble.NoSync)
-		})
-	})
-	if err != nil && !errors.Is(err, context.Canceled) {
-		slog.Warn("cannot look for small packs that the index lacks; they will be repaired", "error", err)
-	}
 }

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/packstore/nodes/nodestest"
 	"coppice.dev/coppice/internal/packstore/storetest"
@@ -175,4 +177,43 @@ func TestAReadErrorInTheMiddleOfReclaimingCostsOnlyThePacksThatItHits(t *testing
 	if copies, err := n.Packs.Stat(t.Context(), n.ID, kept[3].Name); err != nil || !copies[0].Damaged {
 		t.Errorf("the unreadable pack is not marked for repair: %v, %v", copies, err)
 	}
+}
+
+func TestARestartBeforeALostIndexIsRebuiltCostsNoPack(t *testing.T) {
+	c, data := start(t, "a", 1), storetest.Random(200<<10)
+	n := c.Nodes[0]
+	var packs []packstore.Location
+	for range 200 {
+		packs = append(packs, storetest.Put(t, c.Packs, data))
+		n.Disk.Reclaim(t.Context()) // It ends the segment, and a rebuild stops between segments.
+	}
+	n.Stop()
+	os.RemoveAll(filepath.Join(n.Dir, "pebble"))
+	n.Start()
+	n.Disk.StopChores()
+	n.Disk.Reclaim(t.Context())
+	n.Stop()
+	n.Start()
+	last := packs[len(packs)-1]
+	rpctest.Eventually(t, "the last pack is listed", func() bool { return len(holders(t, last, n)) == 1 })
+	for _, at := range packs {
+		storetest.Expect(t, n.Packs, at, data)
+	}
+}
+
+func TestPacksWhoseEntriesWentWithACorruptTableAreFoundInTheSegments(t *testing.T) {
+	c, data := start(t, "a", 1), storetest.Random(100)
+	n, at, needle := c.Nodes[0], storetest.Put(t, c.Packs, data), storetest.Random(30)
+	n.Stop()
+	n.Start()
+	// This ends up in the first block of a table, with the pack's entry and far from the index's own place.
+	n.Disk.DB().Set([]byte("q"), append(needle, storetest.Random(64<<10)...), nil)
+	n.Disk.DB().Compact(t.Context(), []byte("a"), []byte("z"), false)
+	flip(t, n, needle)
+	n.Disk.DB().Get([]byte("q"))
+	rpctest.Eventually(t, "the table is cut out", func() bool {
+		_, _, err := n.Disk.DB().Get([]byte("q"))
+		return errors.Is(err, pebble.ErrNotFound)
+	})
+	rpctest.Eventually(t, "the pack is back", func() bool { return n.Packs.Verify(t.Context(), n.ID, at) == nil })
 }
