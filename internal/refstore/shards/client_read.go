@@ -81,21 +81,6 @@ func (c *Client) read(ctx context.Context, queries []refstore.Query, direct bool
 	return results
 }
 
-// Peek implements refstore.Store.
-func (c *Client) Peek(key refstore.Key) (e refstore.Entry, ok bool) {
-	r := c.shard(c.currentRoutes().owners[key.Slot()]).local.Load()
-	if r == nil {
-		return e, false
-	}
-	err := r.look(brief, 0, func(v view) (err error) {
-		if ok = v.table.slots[key.Slot()].tenure == owned; ok {
-			e, _, err = v.entry(key)
-		}
-		return err
-	})
-	return e, ok && err == nil
-}
-
 // send divides some of the call's queries among their shards.
 func (call *readCall) send(indexes []int, try int) {
 	routes := call.client.currentRoutes()

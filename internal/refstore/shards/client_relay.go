@@ -52,10 +52,11 @@ func (s *shard) currentRelays() *relays {
 	return r
 }
 
-// pick returns the place of a relay that has not failed lately, or -1.
-func (r *relays) pick() int {
+// pickRelay returns the place of one that looks healthy and has not failed lately, or -1.
+func (s *shard) pickRelay(r *relays) int {
 	for _, i := range rand.Perm(len(r.nodes)) {
-		if failed := r.failed[i].Load(); failed == nil || time.Since(*failed) > relayRest {
+		failed := r.failed[i].Load()
+		if (failed == nil || time.Since(*failed) > relayRest) && s.client.calls.Healthy(r.nodes[i].Addr) {
 			return i
 		}
 	}
@@ -68,7 +69,7 @@ func (s *shard) readByRelay(parts []*readPart) {
 	began, gap := time.Now(), time.Duration(0)
 	s.readWith(parts, func(deadline time.Time, queries []refstore.Query) (results []refstore.Result, err error) {
 		r := s.currentRelays()
-		if i := r.pick(); i >= 0 {
+		if i := s.pickRelay(r); i >= 0 {
 			if results, gap, err = s.askRelay(r.nodes[i].Addr, queries); err == nil {
 				return results, nil
 			}

@@ -53,3 +53,17 @@ func TestASharedLineIsReadFreshThroughARelayOrWithoutOne(t *testing.T) {
 		readsLatest()
 	}
 }
+
+func TestARelayThatIsKnownToBeSilentIsNotTried(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 1, 1)
+	r.addGateways(r.groups[2].Nodes[0].Addr)
+	s := r.client().shard(1)
+	if s.pickRelay(s.currentRelays()) < 0 {
+		t.Fatal("no relay was picked")
+	}
+	defer r.isolate(2, 0)()
+	if s.pickRelay(s.currentRelays()) >= 0 {
+		t.Error("a silent relay was picked")
+	}
+}

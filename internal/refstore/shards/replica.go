@@ -32,6 +32,8 @@ type replica struct {
 
 	// table is the latest that any view has decoded.
 	table atomic.Pointer[table]
+	// stuckPeeks counts those that were given up on, and still wait for a view.
+	stuckPeeks atomic.Int32
 
 	// reign ends when the leader is lost, for what was proposed before may then be lost.
 	reign atomic.Pointer[context.Context]
