@@ -20,7 +20,7 @@ func TestAPeekDoesNotWaitForAReplicaWhoseDiskHangs(t *testing.T) {
 	syncing := r.replica(1, 0).etcd.Backend().ReadTx().(sync.Locker)
 	syncing.Lock()
 	seen := make(chan bool, 1)
-	go func() { seen <- sees() || sees() }()
+	go func() { seen <- sees() }()
 	select {
 	case <-seen:
 	case <-time.After(10 * time.Second):
