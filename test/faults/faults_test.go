@@ -40,10 +40,12 @@ func TestEveryFault(t *testing.T) {
 		name            string
 		nodes, replicas int
 		bucket          bool
+		logRate         float64
 		flags           []string
 	}{
 		{name: "three", nodes: 3, replicas: 3},
 		{name: "nine", nodes: 9, replicas: 3},
+		{name: "twenty-four", nodes: 24, replicas: 3, logRate: 20}, // enough for trunk to be read through relays
 		{name: "five-replicas", nodes: 5, replicas: 5},
 		{name: "bucket", nodes: 3, replicas: 3, bucket: true},
 		{name: "direct", nodes: 3, replicas: 3, bucket: true, flags: []string{"--bucket-direct"}},
@@ -54,6 +56,7 @@ func TestEveryFault(t *testing.T) {
 				Load:    faults.UsualLoad,
 				Seed:    seed, Grace: 2 * time.Second, ReplaceAfter: 30 * time.Second, Patience: 30 * time.Second,
 			}
+			config.Load.LogRate = c.logRate
 			if c.bucket {
 				config.Bucket = seaweed.StartReplicated(t)
 			}

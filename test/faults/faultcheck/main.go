@@ -55,6 +55,7 @@ func loadFlags(flags *pflag.FlagSet, c *workload.Config) {
 	usual := faults.UsualLoad
 	flags.Float64Var(&c.Rate, "rate", usual.Rate, "actions a second, of which four in five are pushes")
 	flags.Float64Var(&c.TrunkRate, "trunk-rate", usual.TrunkRate, "changes to trunk a second")
+	flags.Float64Var(&c.LogRate, "log-rate", usual.LogRate, "reads of the ref log a second")
 	flags.Float64Var(&c.LargeShare, "large-share", usual.LargeShare, "the share of commits that write a file of 2 MiB")
 	flags.IntVar(&c.Users, "users", usual.Users, "how many user names there are")
 	flags.IntVar(&c.Stock, "stock", usual.Stock, "how many clients run stock Git")

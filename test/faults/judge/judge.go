@@ -25,6 +25,7 @@ func Violations(r *record.Record) []*record.Violation {
 	j.checkBranches()
 	j.checkTrunk()
 	j.checkRefused()
+	j.checkLogs()
 	j.checkFaults()
 	j.checkEffort()
 	return j.found

@@ -35,6 +35,7 @@ var histories = []struct{ name, want, ops string }{
 	{"one unknown push takes effect twice", "linearizable", `
 		push x - a unknown; read x - a ok; push x a - ok; read x - a ok`},
 	{"a listing comes back short", "linearizable", `push x - a ok; list x - - ok`},
+	{"a log is behind its ref", "linearizable", `push x - a unknown; read x - a ok; log x - - ok`},
 	{"names clash", "linearizable", `push x - a ok; &push x/y - b ok`},
 	{"a name is used again", "", `push x - a ok; push x a - ok; push x/y - b ok`},
 	{"a refused commit is served", "invisible", `push x - a refused; want x - a ok`},
@@ -53,6 +54,33 @@ func TestHistories(t *testing.T) {
 				t.Errorf("the rules broken are %q, want %q", got, h.want)
 			}
 		})
+	}
+}
+
+// A log is the tips that a branch has had. It is read after the same pushes in each case.
+func TestLogs(t *testing.T) {
+	const pushes = `push x - a ok; push x a ab unknown; push x a ac failed; push x ab a ok; push x a ad ok;
+		push x ad - ok; push x - e ok; log x - e ok`
+	for log, want := range map[string]string{
+		"-:a a:ab ab:a a:ad ad:- -:e":           "",
+		"... ad:- -:e":                          "",
+		"ad:- -:e":                              "logged",
+		"-:e":                                   "logged",
+		"-:a a:ab ab:a a:ad -:e":                "logged",
+		"-:a a:ab a:ab ab:a a:ad ad:- -:e":      "logged",
+		"-:a a:ac ac:a a:ab ab:a a:ad ad:- -:e": "logged",
+	} {
+		r := parse(pushes)
+		op := r.Ops[len(r.Ops)-1]
+		moves, cut := strings.CutPrefix(log, "...")
+		op.Cut = cut
+		for move := range strings.FieldsSeq(moves) {
+			from, to, _ := strings.Cut(move, ":")
+			op.Moves = append(op.Moves, record.Move{Old: id(from), New: id(to)})
+		}
+		if got := rules(r); got != want {
+			t.Errorf("by %q the rules broken are %q, want %q", log, got, want)
+		}
 	}
 }
 
@@ -90,12 +118,13 @@ func rules(r *record.Record) string {
 	return strings.Join(slices.Compact(rules), " ")
 }
 
+func id(word string) (id object.ID) {
+	copy(id[:], strings.Trim(word, "-"))
+	return id
+}
+
 func parse(history string) *record.Record {
 	r := &record.Record{}
-	id := func(word string) (id object.ID) {
-		copy(id[:], strings.Trim(word, "-"))
-		return id
-	}
 	var now time.Duration
 	var trunk *record.Op
 	for line := range strings.SplitSeq("push z - z ok; fetch z - z ok; list other - - ok; read main - t ok;"+history, ";") {

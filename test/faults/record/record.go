@@ -24,6 +24,7 @@ const (
 	Fetch Kind = "fetch" // a pack came for Ref at New
 	Want  Kind = "want"  // ask for the commit New by its id
 	List  Kind = "list"  // a complete listing of the prefix Ref showed Refs
+	Log   Kind = "log"   // the log of Ref showed Moves, which end at New
 )
 
 // Outcome is what the client was told.
@@ -47,6 +48,9 @@ type Op struct {
 	Ref        string               `json:",omitzero"`
 	Old, New   object.ID            `json:",omitzero"`
 	Refs       map[string]object.ID `json:",omitzero"`
+	// Moves are a ref's log, oldest first. Cut says that earlier ones were not asked for.
+	Moves []Move `json:",omitzero"`
+	Cut   bool   `json:",omitzero"`
 	// Extras are commits that came in the pack though they were not asked for.
 	Extras  []object.ID `json:",omitzero"`
 	Outcome Outcome
@@ -83,6 +87,9 @@ func (o *Op) String() string {
 	return fmt.Sprintf("%.3f-%.3fs %s %s %.8s..%.8s via %s: %s %s",
 		o.Start.Seconds(), o.End.Seconds(), o.Kind, o.Ref, o.Old, o.New, o.Node, o.Outcome, o.Text)
 }
+
+// Move is an entry of a ref's log.
+type Move struct{ Old, New object.ID }
 
 // Commit is a commit that a client made or fetched. Change is its message, which no other change has.
 type Commit struct {

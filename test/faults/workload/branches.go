@@ -91,3 +91,15 @@ func (bs *branches) any() *family {
 	}
 	return oneOf(bs.all)
 }
+
+// refs returns every name that was dealt out, whether or not it exists.
+func (bs *branches) refs() (refs []string) {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	for _, f := range bs.all {
+		for _, b := range f.branches {
+			refs = append(refs, b.ref)
+		}
+	}
+	return refs
+}

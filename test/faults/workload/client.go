@@ -40,21 +40,28 @@ func (e *statusError) Error() string { return fmt.Sprintf("HTTP %d: %s", e.statu
 
 // request posts a body to a service, or with no body gets its advertisement.
 func (c client) request(ctx context.Context, service string, body io.Reader) (*protocol.Reader, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	method, path := http.MethodPost, service
 	if body == nil {
 		method, path = http.MethodGet, "info/refs?service="+service
 	}
-	request, err := http.NewRequestWithContext(ctx, method, c.node.url+"/"+c.Repo+".git/"+path, body)
+	header := http.Header{"Content-Type": {"application/x-" + service + "-request"}}
+	if service == uploadPack {
+		header.Set("Git-Protocol", "version=2")
+	}
+	reply, err := c.call(ctx, method, "/"+c.Repo+".git/"+path, header, body)
+	return protocol.NewReader(bytes.NewReader(reply)), err
+}
+
+// call makes one HTTP request, and reads the whole answer.
+func (c client) call(ctx context.Context, method, path string, header http.Header, body io.Reader) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, method, c.node.url+path, body)
 	if err != nil {
 		return nil, err
 	}
+	request.Header = header
 	request.SetBasicAuth(c.user, c.Token)
-	request.Header.Set("Content-Type", "application/x-"+service+"-request")
-	if service == uploadPack {
-		request.Header.Set("Git-Protocol", "version=2")
-	}
 	response, err := c.http.Do(request)
 	if err != nil {
 		return nil, err
@@ -64,7 +71,7 @@ func (c client) request(ctx context.Context, service string, body io.Reader) (*p
 	if err == nil && response.StatusCode != http.StatusOK {
 		err = &statusError{response.StatusCode, string(bytes.TrimSpace(reply))}
 	}
-	return protocol.NewReader(bytes.NewReader(reply)), err
+	return reply, err
 }
 
 func encode(write func(*protocol.Writer)) *bytes.Buffer {

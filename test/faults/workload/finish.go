@@ -29,7 +29,7 @@ func (l *Load) noteRefused(id object.ID) {
 }
 
 // Finish reads everything back from a cluster that is whole again: all of trunk, a complete listing,
-// and every branch down to trunk. It also asks for commits that were refused.
+// every branch down to trunk, and every ref's log. It also asks for commits that were refused.
 func (l *Load) Finish(ctx context.Context) {
 	var lost atomic.Int64
 	must := func(what string, try func(client) bool) {
@@ -52,6 +52,12 @@ func (l *Load) Finish(ctx context.Context) {
 				_, ok := c.fetch(ctx, ref, id, delivery{haves: []*commit{l.trunk.Load()}})
 				return ok
 			})
+			return nil
+		})
+	}
+	for _, ref := range append(l.branches.refs(), record.Trunk) {
+		clients.Go(func() error {
+			must("the log of "+ref, func(c client) bool { return c.readLog(ctx, ref, finalLogMoves) })
 			return nil
 		})
 	}

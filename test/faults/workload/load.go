@@ -30,8 +30,9 @@ type Config struct {
 	Token, Repo string
 	// Name sets this recorder's branches apart from those of others, which share only trunk with it.
 	Name string
-	// Rate is in actions a second, of which four in five are pushes. TrunkRate is on top of it.
-	Rate, TrunkRate float64
+	// Rate is in actions a second, of which four in five are pushes. Changes to trunk and reads of
+	// the ref log are on top of it.
+	Rate, TrunkRate, LogRate float64
 	// LargeShare is the share of commits that write a file of megabytes.
 	LargeShare float64
 	// Users is how many user names there are. With few, every view is full, and every push reads it all.
@@ -131,6 +132,7 @@ func (l *Load) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	running.Go(func() { l.pace(ctx, &running, l.Rate, client.act) })
 	running.Go(func() { l.pace(ctx, &running, l.TrunkRate, client.advanceTrunk) })
+	running.Go(func() { l.pace(ctx, &running, l.LogRate, client.audit) })
 	running.Go(func() { l.pollNodes(ctx) })
 	for i := range l.Stock {
 		running.Go(func() { l.runStock(ctx, i) })
