@@ -104,6 +104,21 @@ func TestCloneWithoutBlobsReadsNoneOfThem(t *testing.T) {
 	}
 }
 
+// A blob of a private line cannot be found later by its id, however long the line is.
+func TestCloneWithoutBlobsGetsThoseOfAPrivateLine(t *testing.T) {
+	const files, topic = 5000, "refs/heads/topic"
+	w, many := newWorld(t, 0), pushtest.Files{}
+	for i := range files {
+		many[fmt.Sprint(i%50, "/", i)] = fmt.Sprint(i)
+	}
+	w.commit(topic, many, w.edit(trunk, "README", 0))
+	c := w.newClone()
+	c.filter = "blob:none"
+	if sent := c.fetchRefs(topic); len(sent) < files {
+		t.Errorf("sent %d objects of a line with %d blobs", len(sent), files)
+	}
+}
+
 func TestMirrorOfManyBranchesCostsTheSameForEach(t *testing.T) {
 	perBranch := func(branches int) float64 {
 		w := newWorld(t, 0)

@@ -28,6 +28,11 @@ func TestAPushOfManyObjectsStoresEachOnce(t *testing.T) {
 		c.Gateway(c.Refs, c.Packs).Push(Trunk, next, git.Pack(next, tip))
 		tip = next
 	}
+	// A client that shares no commit with the server sends the old versions too.
+	next := git.Commit(manyFiles(func(int) int { return 1 }), tip)
+	next = git.Commit(manyFiles(func(file int) int { return file % 3 * 3 }), next)
+	c.Gateway(c.Refs, c.Packs).Push(Trunk, next, git.Pack(next))
+	tip = next
 	c.Check(git, Trunk)
 	open, stored := c.Store.NewReader(c.Repo).Open(c.Record(Trunk).Line), 0
 	for i, k := range open.Packs {

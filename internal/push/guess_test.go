@@ -3,6 +3,7 @@ package push_test
 import (
 	"testing"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/push"
 	. "coppice.dev/coppice/internal/push/pushtest"
@@ -67,4 +68,17 @@ func TestAStaleReplicaChangesNoOutcome(t *testing.T) {
 		t.Fatalf("got %v, and the ref is at %s", err, c.Record(topic).Tip)
 	}
 	c.Check(git, topic)
+}
+
+func TestAGuessSparesAPushNoRule(t *testing.T) {
+	c, git, first := start(t)
+	c.Push(topic, first, git.PackOf())
+	gateway, next := stuckNow(t, c), edits(git, first, "README", 1)
+	req := c.Request(topic, first, next, git.Pack(next, first))
+
+	req.CreateOnly = true
+	wantRefusal(t, gateway.Pusher.Push(t.Context(), req)[0].Err, push.Exists)
+	req.CreateOnly = false
+	c.Repo.Rules = []cluster.Rule{{Refs: topic, Pushers: []cluster.Pattern{"release-*"}}}
+	wantRefusal(t, gateway.Pusher.Push(t.Context(), req)[0].Err, push.Policy)
 }

@@ -1,16 +1,20 @@
 package push_test
 
 import (
+	"context"
 	"net"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/home"
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/push"
 	. "coppice.dev/coppice/internal/push/pushtest"
+	"coppice.dev/coppice/internal/reflog"
 	"coppice.dev/coppice/internal/rpc"
 )
 
@@ -105,4 +109,36 @@ func TestAHomeThatHasNotHeardOfARuleDoesNotLetAPushBreakIt(t *testing.T) {
 	ruled.Rules = []cluster.Rule{{Refs: topic, NoForce: true}}
 	gateway.Repo = &ruled
 	wantRefusal(t, gateway.Try(topic, rival, git.Pack(rival, first)), push.Policy)
+}
+
+type unwritable struct{ hint.Store }
+
+func (unwritable) Put(context.Context, ...hint.Hint) error { return hint.ErrUnavailable }
+
+func TestALogThatAHomeCannotArchiveStaysInItsRecord(t *testing.T) {
+	const moves = 20
+	home, git, tip := start(t)
+	home.Repo.LogRetention = time.Hour
+	gateway := home.Gateway(home.Refs, home.Packs)
+	connect(t, gateway, home)
+	home.Store.Hints = unwritable{home.Hints}
+	for range moves {
+		next := edits(git, tip, "src/a", 1)
+		gateway.Push(topic, next, git.Pack(next, tip))
+		tip = next
+	}
+	log, err := reflog.Read(t.Context(), gateway.Store, home.Repo, topic, time.Now().Add(time.Minute), 2*moves)
+	if len(log) != moves {
+		t.Errorf("the log has %d of %d moves: %v", len(log), moves, err)
+	}
+}
+
+func TestAHomeDoesNotBuildInAnotherRepositoryOfTheSameName(t *testing.T) {
+	home, git, _ := start(t)
+	gateway := home.Gateway(home.Refs, home.Packs)
+	connect(t, gateway, home)
+	gateway.Repo = &cluster.Repo{ID: home.Repo.ID + 1, Name: home.Repo.Name, Trunk: Trunk}
+	tip := git.Commit(Files{"unrelated": "history"})
+	gateway.Push(topic, tip, git.Pack(tip))
+	gateway.Check(git, topic)
 }

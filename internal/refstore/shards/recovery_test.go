@@ -238,6 +238,42 @@ func TestARecoveryFromADiskOlderThanAWholeMove(t *testing.T) {
 	}
 }
 
+func TestARecoveredShardServesNothingUntilItHasHeardFromTheOthersAndThenHasTheirFloors(t *testing.T) {
+	m, floor := newMishap(t), refstore.Fence{Packs: 7}
+	restore := m.backUp(source)
+	m.advance(purged)
+	if err := m.client().Raise(t.Context(), floor); err != nil {
+		t.Fatal(err)
+	}
+	var heard atomic.Bool
+	m.meddleWith(func(ctx context.Context, method rpc.Method, send sender) ([]byte, error) {
+		if method == methodInquire.name && !heard.Load() {
+			return nil, rpc.ErrNotSent
+		}
+		return send(ctx)
+	})
+	restore()
+	m.recover()
+
+	// The catalog and the shard's own table both say that it has every slot.
+	m.leader(source)
+	e, client := m.old[0], m.client()
+	if got := client.Read(t.Context(), refstore.Query{Key: e.Key})[0]; got.Err == nil {
+		t.Errorf("it answered a read with %+v", got)
+	}
+	txn := refstore.Txn{Steps: []refstore.Step{{Key: e.Key, Expect: e.Version, Put: []byte("late")}}}
+	if _, err := client.Swap(t.Context(), txn); err == nil {
+		t.Error("it took a swap")
+	}
+
+	heard.Store(true)
+	m.expect(m.old)
+	now, err := client.shard(source).report(t.Context())
+	if err != nil || now.table.slots[cluster.Slots-1].floor != floor {
+		t.Errorf("a slot that it kept has lost its floor: %v", err)
+	}
+}
+
 func TestSlotsFrozenForAMoveThatHasBeenDroppedAreOfferedAgain(t *testing.T) {
 	m := newMishap(t)
 	m.advance(freezing)
