@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"sync"
 
 	"coppice.dev/coppice/internal/git/object"
@@ -17,17 +16,13 @@ import (
 
 // incoming is the pack that came with a push, if one did. The refs of the push share it.
 type incoming struct {
-	pack  *packfile.Received
-	early chan struct{}
+	pack *packfile.Received
 
 	mu sync.Mutex
 	// placed holds the lines on which the refs applied so far found or put roots of the pack. It is
 	// nil if the push has one ref.
 	placed map[object.ID]*line.Line
 }
-
-// overlapCheck waits for a write that began before the check, in place of the pack's own.
-var overlapCheck = os.Getenv("X_OVERLAP") == "check"
 
 // receive reads and checks the pack.
 func (p *push) receive(ctx context.Context, updates []*update) error {
@@ -41,15 +36,6 @@ func (p *push) receive(ctx context.Context, updates []*update) error {
 	}
 	if sent == nil {
 		return nil
-	}
-	if overlapCheck {
-		p.incoming.early = make(chan struct{})
-		go func(done chan struct{}) {
-			defer close(done)
-			w := p.store.Packs.Create(packstore.Uncached(ctx), packstore.NewName(p.Repo.ID, 0, 1<<40))
-			_, _ = w.Write([]byte{0})
-			_, _ = w.Commit()
-		}(p.incoming.early)
 	}
 	received, err := packfile.Receive(sent, p.config.Limits, p.config.ScratchDir)
 	if err != nil {

@@ -88,9 +88,6 @@ func (p *push) build(ctx context.Context, reader *history.Reader, u *update, b *
 	if _, err := b.Draft.Commit(); err != nil {
 		return err
 	}
-	if p.incoming.early != nil {
-		<-p.incoming.early
-	}
 	watch.lap(stageStore)
 	for id, o := range kept {
 		reader.Cache(id, o)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"os"
 	"reflect"
 	"sync"
 	"sync/atomic"
@@ -111,7 +110,6 @@ func (m *Member) engineConfig(how entry) (config.ServerConfig, error) {
 		MaxLearners:   maxLearners,
 
 		SnapshotCatchUpEntries: catchUpEntries,
-		BackendBatchInterval:   trialInterval(),
 		MaxSnapFiles:           2,
 		MaxWALFiles:            2,
 		BackendFreelistType:    bolt.FreelistMapType,
@@ -176,9 +174,4 @@ func (c slogCore) Write(entry zapcore.Entry, fields []zapcore.Field) error {
 	}
 	c.log.Warn("etcd: "+entry.Message, "details", details.Fields)
 	return nil
-}
-
-func trialInterval() time.Duration {
-	d, _ := time.ParseDuration(os.Getenv("X_BOLT"))
-	return d
 }

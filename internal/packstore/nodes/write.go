@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"os"
 	"sync"
 	"time"
 
@@ -25,9 +24,6 @@ var (
 	errSlow     = errors.New("too slow")
 	errFinished = errors.New("the pack was already committed or aborted")
 )
-
-// unsafeTrial does not wait for packs, and so breaks I2. It bounds what any overlap could gain.
-var unsafeTrial = os.Getenv("X_OVERLAP") != ""
 
 var chunks = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
@@ -130,11 +126,5 @@ func (c *Client) put(ctx context.Context, name packstore.Name, data []byte) ([]c
 		}
 		c.calls.Start(node.Addr, methodPut, req, sent)
 	}
-	first := c.extend(r.layout, nil, r.layout.state.Replicas)
-	if unsafeTrial && len(data) > 1 {
-		all := ids(first)
-		go r.run(context.WithoutCancel(ctx), first) //nolint:errcheck
-		return all, nil
-	}
-	return r.run(ctx, first)
+	return r.run(ctx, c.extend(r.layout, nil, r.layout.state.Replicas))
 }

@@ -1,15 +1,12 @@
 package shards
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
@@ -68,7 +65,7 @@ func newReplica(id cluster.ShardID, member Member, etcd *etcdserver.EtcdServer, 
 		lanes: 1, maxWaiting: maxReaders, maxWeight: maxReaders, work: r.askWitnesses,
 	}
 	r.commits = batcher[*plan]{
-		lanes: commitLanes, laneGap: trialGap(), maxWaiting: maxShardWriters, maxWeight: commitBytes, work: r.commit,
+		lanes: commitLanes, laneGap: commitGap, maxWaiting: maxShardWriters, maxWeight: commitBytes, work: r.commit,
 	}
 	return r
 }
@@ -156,9 +153,4 @@ func (r *replica) explain(err error) error {
 		return fmt.Errorf("%w: %w", errNotNow, err)
 	}
 	return err
-}
-
-func trialGap() time.Duration {
-	d, _ := time.ParseDuration(os.Getenv("X_GAP"))
-	return cmp.Or(d, commitGap)
 }
