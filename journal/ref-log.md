@@ -56,6 +56,17 @@ path and queues. What it takes of the cores and the disk falls on both, and show
 without (`coppice_rpc_calls_total`; `--rate 300 --users 300 --trunk 0 --warmup 0s --duration 30s`). That is under a tenth
 of a call for each push.
 
+## What the fault checker found
+
+It holds each ref's log against what the clients were told, and two logs in 45,000 pushes were wrong.
+
+- **One had a creation before the deletion that it followed.** A move is timed before its swap, and an absent key can
+  recur, so a whole life of the ref can fit between a creation's time and its swap. No clock can order that. A trail now
+  names its life, and lives are sorted by their ends, which a deleter times only after it has seen the ref exist.
+- **One lacked an entry.** Its trail was archived on two nodes, in a fault that wipes one of them and freezes the other.
+  The wiped one compared its hints with the third alone and thought that enough, and by our reading a later wipe took the
+  last copy. A test shows the first half of that. A node now asks an absent owner again, and waits for it before it is ready.
+
 ## Left
 
 Entries of the first log are not read, and expire by themselves. An idle ref's trail stays in its record after the

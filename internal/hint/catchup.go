@@ -32,7 +32,7 @@ const (
 func (s *Server) keepCurrent(ctx context.Context) {
 	var last *placement
 	var compared time.Time
-	var behind bool
+	var unheard owners
 	for rest, limit := time.Duration(0), firstRest; wait.For(ctx, rest); {
 		start, p := time.Now(), s.peers.placer.current()
 		missed := s.missed.Load()
@@ -48,9 +48,10 @@ func (s *Server) keepCurrent(ctx context.Context) {
 		if routine {
 			compared = start
 		}
-		fetch := routine || missed || behind || p != last
+		fetch := routine || missed || len(unheard) > 0 || p != last
 		if fetch {
-			behind = !s.catchUp(ctx, p, routine)
+			unheard = s.catchUp(ctx, p, routine, unheard)
+			s.whole.Store(len(unheard) == 0)
 		}
 		strays := s.strays.Swap(false) || p != last
 		if strays && !s.handOver(ctx, p) {
@@ -63,45 +64,52 @@ func (s *Server) keepCurrent(ctx context.Context) {
 	}
 }
 
+// owners holds some of the owners of some shelves.
+type owners map[shelf][]cluster.NodeID
+
 // catchUp fetches what other nodes have on the shelves that this one owns and is not current on, or
-// on all that it owns. It reports whether it is now current on all.
-func (s *Server) catchUp(ctx context.Context, p *placement, all bool) bool {
+// on all that it owns. It returns the owners that it could not hear from, and asks those again when
+// given them: if this node's disk is old, one of them may have the only copy of a hint (I8).
+func (s *Server) catchUp(ctx context.Context, p *placement, all bool, again owners) (unheard owners) {
 	var wanted []shelf
 	byPeer := map[cluster.Node][]shelf{}
 	for i := range shelf(shelves) {
-		if p.owns(s.peers.self, i) && (all || !s.current[i].Load()) {
+		if !p.owns(s.peers.self, i) {
+			continue
+		}
+		behind := all || !s.current[i].Load()
+		if behind {
 			wanted = append(wanted, i)
-			// Past owners and stand-ins may have what no owner has yet.
-			for _, peer := range p.ranking(i) {
+		}
+		// Past owners and stand-ins may have what no owner has yet.
+		for _, peer := range p.ranking(i) {
+			if peer.ID != s.peers.self && (behind || slices.Contains(again[i], peer.ID)) {
 				byPeer[peer] = append(byPeer[peer], i)
 			}
 		}
 	}
-	unheard := map[shelf]int{}
+	unheard = owners{}
 	for peer, shared := range byPeer {
-		if peer.ID == s.peers.self {
-			continue
-		}
 		if err := s.compare(ctx, peer, shared); err != nil {
 			slog.Debug("cannot compare hints", "node", peer.Name, "error", err)
 			for _, i := range shared {
 				if p.owns(peer.ID, i) {
-					unheard[i]++
+					unheard[i] = append(unheard[i], peer.ID)
 				}
 			}
 		}
 	}
-	caughtUp := true
 	for _, i := range wanted {
-		// Every hint is on a quorum, so fewer unheard owners than that cannot be hiding one.
-		if unheard[i] < p.quorum() {
+		// Reads do not wait for a minority.
+		if len(unheard[i]) < p.quorum() {
 			s.current[i].Store(true)
-		} else {
-			caughtUp = false
 		}
 	}
-	return caughtUp
+	return unheard
 }
+
+// Whole reports whether this node has fetched what every other owner of its shelves had.
+func (s *Server) Whole() bool { return s.whole.Load() }
 
 func (s *Server) compare(ctx context.Context, peer cluster.Node, shared []shelf) error {
 	if s.peers.unhealthy(peer) {

@@ -161,6 +161,20 @@ func TestAWipedNodeRegainsItsShare(t *testing.T) {
 	expectAll(t, client(c))
 }
 
+// The wiped node was one of the two that had the hints, so the word of the third proves nothing.
+func TestAWipedNodeGetsWhatOnlyAnAbsentOneHadOnceThatIsBack(t *testing.T) {
+	c := start(t, "abc", 3)
+	wiped, absent, behind := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	behind.Stop()
+	put(t, hint.NewClient(wiped.Calls, c, wiped.ID), many()...) // What it owes the third goes with it.
+	absent.Stop()
+	wiped.Wipe()
+	behind.Start()
+	time.Sleep(2 * time.Second) // Let the rounds that follow a start go by.
+	absent.Start()
+	awaitSets(t, keys, wiped)
+}
+
 func TestANodeThatWasCutOffCatchesUp(t *testing.T) {
 	c := start(t, "abc", 3)
 	store, cut := client(c), c.Nodes[0]

@@ -28,6 +28,7 @@ type Server struct {
 	peers *Client
 	// current marks the shelves that this node owns and has caught up on.
 	current [shelves]atomic.Bool
+	whole   atomic.Bool
 	// missed is set when a writer says that this node went without some hints.
 	missed atomic.Bool
 	// strays is set when this node may hold hints that belong elsewhere.

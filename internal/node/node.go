@@ -54,6 +54,7 @@ type node struct {
 	mirror    fetch.Mirror    // likewise
 	packs     packstore.Store
 	hints     *hint.Client
+	ownHints  *hint.Server
 	ledger    *ledger.Ledger
 	history   *history.Store
 

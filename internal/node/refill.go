@@ -7,6 +7,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/maintain"
+	"coppice.dev/coppice/internal/wait"
 )
 
 const (
@@ -19,7 +20,8 @@ const (
 	refillPause    = 200 * time.Millisecond
 )
 
-// refill gets back the packs that this node should have, so that once it is ready, another's disk can go.
+// refill gets back the packs and hints that this node should have, so that once it is ready, another's
+// disk can go.
 func (n *node) refill(life context.Context) error {
 	if !n.cfg.Roles.Has(cluster.RolePacks) || n.catalog.Newcomer() {
 		return nil
@@ -31,6 +33,7 @@ func (n *node) refill(life context.Context) error {
 		defer cancel()
 		patience = refillPatience
 	}
+	defer n.awaitHints(life, time.Now().Add(patience))
 	refill := maintain.Refill{Self: n.self, Refs: n.refs, Ledger: n.ledger, Disks: n.packNodes}
 	var failingSince time.Time
 	for ; ; time.Sleep(refillPause) {
@@ -48,5 +51,11 @@ func (n *node) refill(life context.Context) error {
 			slog.Info("leaving any packs that this node still lacks to the workers", "reason", err)
 			return nil
 		}
+	}
+}
+
+// awaitHints matters for the ref logs, which nothing else can rebuild.
+func (n *node) awaitHints(ctx context.Context, until time.Time) {
+	for !n.ownHints.Whole() && time.Now().Before(until) && wait.For(ctx, readyPoll) {
 	}
 }

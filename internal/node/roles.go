@@ -78,9 +78,9 @@ func (n *node) startPacks(context.Context) error {
 		}
 		n.disk.Store(disk)
 		nodes.Serve(n.server, disk, n.packNodes)
-		hints := hint.Serve(n.server, disk.DB(), n.hints)
+		n.ownHints = hint.Serve(n.server, disk.DB(), n.hints)
 		n.closeDisk = func() {
-			hints.Close()
+			n.ownHints.Close()
 			disk.Close()
 		}
 	}

@@ -32,21 +32,21 @@ func pageKey(ref hint.Key, page string) hint.Key {
 // Archive returns the hints that put a record's trail in the archive. They may be saved any number of
 // times, by anyone, and replace those of the same trail when it was shorter.
 func Archive(repo *cluster.Repo, r *ledger.Record) []hint.Hint {
-	entries, _ := decodeTrail(r.Trail)
-	if len(entries) == 0 || !kept(repo) {
+	t, _ := decodeTrail(r.Trail)
+	if len(t.entries) == 0 || !kept(repo) {
 		return nil
 	}
-	trail := hint.Hint{
-		Key: archiveKey(repo.ID, r.Ref()), Member: strconv.FormatInt(entries[0].Time.UnixMicro(), 36), Value: r.Trail,
-		Stamp: entries[len(entries)-1].Time, TTL: repo.LogRetention,
+	saved := hint.Hint{
+		Key: archiveKey(repo.ID, r.Ref()), Member: strconv.FormatInt(t.entries[0].Time.UnixMicro(), 36), Value: r.Trail,
+		Stamp: t.entries[len(t.entries)-1].Time, TTL: repo.LogRetention,
 	}
 	if r.Line.Len() < pagePositions {
-		return []hint.Hint{trail}
+		return []hint.Hint{saved}
 	}
-	page := trail
+	page := saved
 	page.Member, page.Value = fmt.Sprintf("%v/%d", r.Line.ID, r.Line.Len()/pagePositions), nil
-	trail.Key = pageKey(page.Key, page.Member)
-	return []hint.Hint{trail, page}
+	saved.Key = pageKey(page.Key, page.Member)
+	return []hint.Hint{saved, page}
 }
 
 // addArchive reads the trails of a set, and of those of its pages that may matter.
@@ -59,7 +59,7 @@ func (s *selection) addArchive(ctx context.Context, hints hint.Store, key hint.K
 			first = members[i+1].Stamp
 		}
 		if m := members[i]; len(m.Value) > 0 {
-			err = s.add(m.Value)
+			_, err = s.add(m.Value)
 		} else if s.wants(first, m.Stamp) {
 			err = s.addArchive(ctx, hints, pageKey(key, m.Member))
 		}

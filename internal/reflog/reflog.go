@@ -8,7 +8,6 @@ package reflog
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -18,7 +17,7 @@ import (
 
 // Entry is one move of a ref.
 type Entry struct {
-	// Time rises with each move, from the ref's creation to its deletion, whatever the clocks say.
+	// Time rises with each move, whatever the clocks say.
 	Time time.Time
 	// Old is zero if the ref was created, and New if it was deleted.
 	Old, New object.ID
@@ -35,16 +34,17 @@ func Read(
 		return nil, nil
 	}
 	found := &selection{after: time.Now().Add(-repo.LogRetention), before: before, limit: limit}
+	found.lives = map[int64][]Entry{}
 	record, err := store.Ledger.Read(ctx, repo.ID, ref)
 	if err == nil {
-		err = found.add(record.Trail)
+		found.present, err = found.add(record.Trail)
 	}
 	if err != nil {
 		return nil, err
 	}
 	for hold, err := range store.Ledger.Holds(ctx, repo.ID, ref) {
 		if err == nil {
-			err = found.add(hold.Trail)
+			_, err = found.add(hold.Trail)
 		}
 		if err != nil {
 			return nil, err
@@ -53,29 +53,5 @@ func Read(
 	if err := found.addArchive(ctx, store.Hints, archiveKey(repo.ID, ref)); err != nil {
 		return nil, err
 	}
-	return found.entries, nil
-}
-
-// selection is the latest entries between two times, each once and latest first.
-type selection struct {
-	after, before time.Time
-	limit         int
-	entries       []Entry
-}
-
-func (s *selection) add(trail []byte) error {
-	entries, err := decodeTrail(trail)
-	for _, e := range entries {
-		i, repeated := slices.BinarySearchFunc(s.entries, e, func(a, b Entry) int { return b.Time.Compare(a.Time) })
-		if !(repeated && s.entries[i] == e) && e.Time.After(s.after) && e.Time.Before(s.before) {
-			s.entries = slices.Insert(s.entries, i, e)
-			s.entries = s.entries[:min(len(s.entries), s.limit)]
-		}
-	}
-	return err
-}
-
-// wants reports whether an entry from some span of time could be among those selected.
-func (s *selection) wants(first, last time.Time) bool {
-	return first.Before(s.before) && (len(s.entries) < s.limit || last.After(s.entries[s.limit-1].Time))
+	return found.latest(), nil
 }

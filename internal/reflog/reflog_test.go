@@ -109,6 +109,35 @@ func TestALogGoesOnAcrossADeletion(t *testing.T) {
 	w.expectLog(w.wanted)
 }
 
+// overtaken is the records as seen by a gateway whose swap is slow to arrive.
+type overtaken struct {
+	refstore.Store
+	meanwhile func()
+}
+
+func (o overtaken) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+	o.meanwhile()
+	return o.Store.Swap(ctx, txn)
+}
+
+func TestACreationIsLoggedAfterALifeOfTheRefThatOvertookIt(t *testing.T) {
+	w := newWorld(t)
+	remove := func() {
+		if err := w.move(w.Cluster, object.ID{}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	slow := w.Gateway(overtaken{w.Refs, func() { w.toggle(20); remove() }}, w.Packs)
+	if err := slow.Pusher.Push(t.Context(), w.Request(topic, object.ID{}, w.tips[1], nil))[0].Err; err != nil {
+		t.Fatal(err)
+	}
+	w.wanted = append(w.wanted, reflog.Entry{New: w.tips[1], Pusher: ":"})
+	w.expectLog(w.wanted)
+	w.toggle(40)
+	remove()
+	w.expectLog(w.wanted)
+}
+
 // dying is the records as seen by a gateway that is cut off for good just after a swap is applied.
 type dying struct {
 	refstore.Store

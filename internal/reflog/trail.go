@@ -29,6 +29,13 @@ const (
 	flagNewPusher
 )
 
+// trail is some consecutive moves, oldest first, in one life of a ref: from a creation to a deletion.
+type trail struct {
+	// born names the life, by the time of its first entry in microseconds.
+	born    int64
+	entries []Entry
+}
+
 // kept reports whether a repository keeps a log. One that is nil has been deleted.
 func kept(repo *cluster.Repo) bool { return repo != nil && repo.LogRetention > 0 }
 
@@ -38,30 +45,34 @@ func Extend(repo *cluster.Repo, m ledger.Move, forced bool, saving *Saving) []by
 	if !kept(repo) {
 		return nil
 	}
-	entries, _ := decodeTrail(m.From.Trail) // A log that cannot be read must not stop its ref.
+	t, _ := decodeTrail(m.From.Trail) // A log that cannot be read must not stop its ref.
 	now := time.Now().Truncate(time.Microsecond)
-	if n := len(entries); n > 0 && !now.After(entries[n-1].Time) {
-		now = entries[n-1].Time.Add(time.Microsecond)
+	if n := len(t.entries); n == 0 {
+		t.born = now.UnixMicro()
+	} else if last := t.entries[n-1].Time; !now.After(last) {
+		now = last.Add(time.Microsecond)
 	}
-	if saving.saved(m.From.Trail, len(entries) >= overdueMoves) {
-		entries = nil
-	} else if len(entries) >= maxMoves {
-		entries = entries[1:]
+	if saving.saved(m.From.Trail, len(t.entries) >= overdueMoves) {
+		t.entries = nil
+	} else if len(t.entries) >= maxMoves {
+		t.entries = t.entries[1:]
 		dropped.Inc()
 	}
-	return encodeTrail(append(entries, Entry{now, m.From.Tip, m.Tip, forced, m.Pusher}))
+	t.entries = append(t.entries, Entry{now, m.From.Tip, m.Tip, forced, m.Pusher})
+	return t.encode()
 }
 
-// encodeTrail takes consecutive moves, oldest first, and says nothing twice: about 25 bytes a move.
-func encodeTrail(entries []Entry) []byte {
-	w := make(wire.Writer, 0, 64+32*len(entries))
+// encode says nothing twice, and takes about 25 bytes a move.
+func (t trail) encode() []byte {
+	w := make(wire.Writer, 0, 64+32*len(t.entries))
 	w.Byte(format)
-	w.Len(len(entries))
-	last := Entry{Time: time.UnixMicro(0), New: entries[0].Old}
+	w.Len(len(t.entries))
+	w.Int(t.born)
+	last := Entry{Time: time.UnixMicro(t.born), New: t.entries[0].Old}
 	if w.Bool(!last.New.IsZero()); !last.New.IsZero() {
 		w.Fixed(last.New[:])
 	}
-	for _, e := range entries {
+	for _, e := range t.entries {
 		flags := flagIf(e.Forced, flagForced) | flagIf(e.New.IsZero(), flagDeleted) |
 			flagIf(e.Pusher != last.Pusher, flagNewPusher)
 		w.Byte(flags)
@@ -85,9 +96,9 @@ func flagIf(set bool, flag byte) byte {
 }
 
 // openTrail reads as far as a trail's number of entries.
-func openTrail(trail []byte) (r *wire.Reader, moves int, _ error) {
-	r = wire.NewReader(trail)
-	if len(trail) == 0 {
+func openTrail(encoded []byte) (r *wire.Reader, moves int, _ error) {
+	r = wire.NewReader(encoded)
+	if len(encoded) == 0 {
 		return r, 0, nil
 	}
 	if v := r.Byte(); v != format {
@@ -96,12 +107,13 @@ func openTrail(trail []byte) (r *wire.Reader, moves int, _ error) {
 	return r, r.Len(), r.Err()
 }
 
-func decodeTrail(trail []byte) ([]Entry, error) {
-	r, moves, err := openTrail(trail)
+func decodeTrail(encoded []byte) (trail, error) {
+	r, moves, err := openTrail(encoded)
 	if moves == 0 {
-		return nil, err
+		return trail{}, err
 	}
-	e := Entry{Time: time.UnixMicro(0)}
+	born := r.Int()
+	e := Entry{Time: time.UnixMicro(born)}
 	if r.Bool() {
 		r.Fixed(e.New[:])
 	}
@@ -118,7 +130,7 @@ func decodeTrail(trail []byte) ([]Entry, error) {
 		entries = append(entries, e)
 	}
 	if err := r.Done(); err != nil {
-		return nil, fmt.Errorf("a ref's log: %w", err)
+		return trail{}, fmt.Errorf("a ref's log: %w", err)
 	}
-	return entries, nil
+	return trail{born, entries}, nil
 }
