@@ -40,6 +40,8 @@ type Cluster struct {
 	Nodes []*Node // without those that were dropped
 	Net   *Network
 
+	census census
+
 	mu  sync.Mutex
 	all []*Node
 }

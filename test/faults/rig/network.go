@@ -27,7 +27,7 @@ const heldPollInterval = 10 * time.Millisecond
 
 // Network is the proxies that stand at the nodes' advertised addresses.
 type Network struct {
-	owner func(net.Conn) *Node
+	owner func(net.Conn, time.Time) *Node
 	rule  atomic.Pointer[Rule]
 
 	mu        sync.Mutex
@@ -39,11 +39,12 @@ type Network struct {
 type link struct {
 	near, far net.Conn
 	acceptor  *Node
+	accepted  time.Time
 	dialler   atomic.Pointer[Node] // looked up when a rule first needs it
 	closed    atomic.Bool
 }
 
-func newNetwork(owner func(net.Conn) *Node) *Network {
+func newNetwork(owner func(net.Conn, time.Time) *Node) *Network {
 	return &Network{owner: owner, links: map[*link]bool{}}
 }
 
@@ -70,7 +71,7 @@ func (w *Network) Reset(nodes ...*Node) {
 
 func (w *Network) dialler(l *link) *Node {
 	if l.dialler.Load() == nil {
-		l.dialler.Store(w.owner(l.near))
+		l.dialler.Store(w.owner(l.near, l.accepted))
 	}
 	return l.dialler.Load()
 }
@@ -83,7 +84,7 @@ func (w *Network) listen(n *Node, advertised, behind string) error {
 	w.listeners = append(w.listeners, listener)
 	go func() {
 		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
-			go w.relay(&link{near: near, acceptor: n}, behind)
+			go w.relay(&link{near: near, acceptor: n, accepted: time.Now()}, behind)
 		}
 	}()
 	return nil

@@ -1,46 +1,67 @@
 package rig
 
 import (
-	"bufio"
 	"fmt"
 	"net"
 	"os"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 )
+
+// census says which node has the near end of each connection. A large cluster has thousands, and all
+// are asked about when a partition begins, so they share one look at /proc.
+type census struct {
+	mu     sync.Mutex
+	taken  time.Time
+	owners map[string]*Node // by the two ends, as /proc/net/tcp spells them
+}
 
 // owner finds the node that dialled a connection, whose traffic is encrypted and whose address is the
 // same as every other node's. The kernel knows its socket, and which process has that open.
-func (c *Cluster) owner(accepted net.Conn) *Node {
-	socket := socketOf(accepted.RemoteAddr().(*net.TCPAddr).Port, accepted.LocalAddr().(*net.TCPAddr).Port)
+func (c *Cluster) owner(accepted net.Conn, at time.Time) *Node {
+	ends := fmt.Sprintf("0100007F:%04X 0100007F:%04X",
+		accepted.RemoteAddr().(*net.TCPAddr).Port, accepted.LocalAddr().(*net.TCPAddr).Port)
+	asked := time.Now()
+	c.census.mu.Lock()
+	defer c.census.mu.Unlock()
+	// An earlier census may know another connection with the same ports, and any may have missed a row.
+	if c.census.taken.Before(at) || c.census.owners[ends] == nil && c.census.taken.Before(asked) {
+		c.census.taken = time.Now()
+		c.census.owners = connections(c.sockets())
+	}
+	return c.census.owners[ends]
+}
+
+// sockets returns the owner of every socket that a node has open, by its inode.
+func (c *Cluster) sockets() map[string]*Node {
 	c.mu.Lock()
 	nodes := slices.Clone(c.all)
 	c.mu.Unlock()
+	owners := map[string]*Node{}
 	for _, n := range nodes {
 		dir := fmt.Sprintf("/proc/%d/fd/", n.pid.Load())
 		files, _ := os.ReadDir(dir) // a node that is down owns nothing
 		for _, file := range files {
-			if target, err := os.Readlink(dir + file.Name()); err == nil && target == socket {
-				return n
+			target, _ := os.Readlink(dir + file.Name()) // it may just have been closed
+			if inode, ok := strings.CutPrefix(target, "socket:["); ok {
+				owners[strings.TrimSuffix(inode, "]")] = n
 			}
 		}
 	}
-	return nil
+	return owners
 }
 
-// socketOf names the socket at the near end of a loopback connection as /proc/PID/fd does.
-func socketOf(nearPort, farPort int) string {
-	const inodeField = 9
-	table, err := os.Open("/proc/net/tcp")
-	if err != nil {
-		return ""
-	}
-	defer table.Close()
-	ends := fmt.Sprintf(":%04X 0100007F:%04X 01 ", nearPort, farPort)
-	for rows := bufio.NewScanner(table); rows.Scan(); {
-		if strings.Contains(rows.Text(), ends) {
-			return "socket:[" + strings.Fields(rows.Text())[inodeField] + "]"
+// connections returns the owners of those sockets that are connected, by their ends.
+func connections(sockets map[string]*Node) map[string]*Node {
+	const near, far, state, inode, established = 1, 2, 3, 9, "01"
+	table, _ := os.ReadFile("/proc/net/tcp") // without it no one is known, and no partition lets anything by
+	owners := map[string]*Node{}
+	for line := range strings.Lines(string(table)) {
+		if row := strings.Fields(line); len(row) > inode && row[state] == established {
+			owners[row[near]+" "+row[far]] = sockets[row[inode]]
 		}
 	}
-	return ""
+	return owners
 }
