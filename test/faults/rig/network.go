@@ -27,7 +27,7 @@ const heldPollInterval = 10 * time.Millisecond
 
 // Network is the proxies that stand at the nodes' advertised addresses.
 type Network struct {
-	owner func(net.Conn, time.Time) *Node
+	owner func(l *link, asked time.Time) *Node
 	rule  atomic.Pointer[Rule]
 
 	mu        sync.Mutex
@@ -44,7 +44,7 @@ type link struct {
 	closed    atomic.Bool
 }
 
-func newNetwork(owner func(net.Conn, time.Time) *Node) *Network {
+func newNetwork(owner func(l *link, asked time.Time) *Node) *Network {
 	return &Network{owner: owner, links: map[*link]bool{}}
 }
 
@@ -62,16 +62,17 @@ func (w *Network) Reset(nodes ...*Node) {
 	w.mu.Lock()
 	links := slices.Collect(maps.Keys(w.links))
 	w.mu.Unlock()
+	asked := time.Now() // one census will do, however many have hung up
 	for _, l := range links {
-		if slices.Contains(nodes, l.acceptor) || slices.Contains(nodes, w.dialler(l)) {
+		if slices.Contains(nodes, l.acceptor) || slices.Contains(nodes, w.dialler(l, asked)) {
 			l.close()
 		}
 	}
 }
 
-func (w *Network) dialler(l *link) *Node {
+func (w *Network) dialler(l *link, asked time.Time) *Node {
 	if l.dialler.Load() == nil {
-		l.dialler.Store(w.owner(l.near, l.accepted))
+		l.dialler.Store(w.owner(l, asked))
 	}
 	return l.dialler.Load()
 }
@@ -124,7 +125,7 @@ func (w *Network) carry(l *link, from, to net.Conn) {
 
 func (w *Network) delay(l *link, reply bool) {
 	for rule := w.rule.Load(); rule != nil && !l.closed.Load(); rule = w.rule.Load() {
-		flow := Flow{From: w.dialler(l), To: l.acceptor}
+		flow := Flow{From: w.dialler(l, time.Now()), To: l.acceptor}
 		if flow.From == nil { // it has hung up, so there is no telling which side it was on
 			time.Sleep(time.Second)
 			continue

@@ -20,14 +20,13 @@ type census struct {
 
 // owner finds the node that dialled a connection, whose traffic is encrypted and whose address is the
 // same as every other node's. The kernel knows its socket, and which process has that open.
-func (c *Cluster) owner(accepted net.Conn, at time.Time) *Node {
+func (c *Cluster) owner(l *link, asked time.Time) *Node {
 	ends := fmt.Sprintf("0100007F:%04X 0100007F:%04X",
-		accepted.RemoteAddr().(*net.TCPAddr).Port, accepted.LocalAddr().(*net.TCPAddr).Port)
-	asked := time.Now()
+		l.near.RemoteAddr().(*net.TCPAddr).Port, l.near.LocalAddr().(*net.TCPAddr).Port)
 	c.census.mu.Lock()
 	defer c.census.mu.Unlock()
 	// An earlier census may know another connection with the same ports, and any may have missed a row.
-	if c.census.taken.Before(at) || c.census.owners[ends] == nil && c.census.taken.Before(asked) {
+	if c.census.taken.Before(l.accepted) || c.census.owners[ends] == nil && c.census.taken.Before(asked) {
 		c.census.taken = time.Now()
 		c.census.owners = connections(c.sockets())
 	}
