@@ -28,3 +28,19 @@ inflating. Deflating stays with the library, since a push seldom needs it.
 **The risk** is accepting a stream that zlib refuses: entries are served as they were pushed, so one such
 entry would break every clone. A fuzzer compares verdicts, output and bytes consumed with Go's zlib, and a
 test flips every bit of 100 streams and gives all that we still accept to stock Git.
+
+## A loop that calls nothing
+
+The decoding loop called `copy` for long matches, so the compiler kept its state on the stack, and the standard Adler-32 took a tenth
+of a check. The usual symbols now have a loop of their own, and the checksum takes eight bytes at a step (`9c709fe`).
+
+| On a busy machine: least, and median | 256 different pushes, of 28 KB on average | Go's sources |
+|---|---|---|
+| before | 385, 419 µs | 538, 633 ms |
+| after | 335, 343 µs | 496, 542 ms |
+| after, with `GOAMD64=v3` | 332, 363 µs | 490, 564 ms |
+
+    go test -run xx -bench Receive -benchtime 256x -count 24 -cpu 1 ./internal/bench/synth
+
+Newer instructions gain nothing, so we did not try assembly either. Collision detection already uses the processor's SHA
+instructions, and is a third of what is left.

@@ -51,8 +51,8 @@ now comes from the disk. Fresh pages are dear in a virtual machine, so bare meta
 on a very busy machine showed the opposite for p99 (125 ms against 51, one run): a disk that is saturated by others
 now delays reads too.
 
-**Not built:** a log of our own for small packs. It would write each byte once rather than twice, but recovery and
-reclaiming would be ours.
+A log of our own for small packs would write each byte once rather than twice, but recovery and reclaiming would be
+ours. We put that off, and [built it later](segments.md); blob files are gone.
 
 ## When a pack is gone
 

@@ -20,6 +20,9 @@ const (
 	// A round reads the whole index twice, so it waits until an eighth of the node's bytes have been
 	// deleted, and minReclaimBytes at least.
 	minReclaimBytes = 1 << 20
+	// A segment goes once no more of it is live than this, which copies at most half of what it frees.
+	// A full node tries harder.
+	sparsePercent, sparseWhenFullPercent = 33, 87
 	// maxMovingPacks bounds the index entries that a round holds at once (I7).
 	maxMovingPacks = 1 << 18
 	// moveBytes are moved to an fsync, which pushes share.
@@ -67,18 +70,18 @@ type tally struct {
 	packs, liveBytes int64
 }
 
-// reclaim removes the segments that are at least half garbage, having moved what is left in them. So it
-// copies no more than it frees, and packs that die together are never copied. A full node tries harder.
+// reclaim removes the segments that are mostly garbage, having moved what is left in them. So packs
+// that die together are never copied.
 func (d *Disk) reclaim(ctx context.Context) error {
 	sparse, err := d.tallySegments(ctx)
 	if err != nil {
 		return err
 	}
-	garbageShare := int64(2)
+	livePercent := int64(sparsePercent)
 	if d.full.Load() {
-		garbageShare = 8
+		livePercent = sparseWhenFullPercent
 	}
-	sparse = slices.DeleteFunc(sparse, func(t tally) bool { return t.Bytes-t.liveBytes < t.Bytes/garbageShare })
+	sparse = slices.DeleteFunc(sparse, func(t tally) bool { return t.liveBytes > t.Bytes*livePercent/100 })
 	slices.SortFunc(sparse, func(a, b tally) int { return cmp.Compare(a.liveBytes, b.liveBytes) })
 	for len(sparse) > 0 {
 		n, packs := 0, int64(0)
