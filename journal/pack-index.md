@@ -26,8 +26,9 @@ The sorted tables hold 8 bytes of id and a row number, and the full id is in the
 A fetch walks rows in that order; a lookup that fails never reads one. Commits have a table of their own:
 negotiation asks about many that are absent, and 10 million of them take 120 MB where all objects take 12 GB.
 
-The index costs 48 bytes an object, against 28 for Git's. The rest pays for position, size and depth, which
-let a fetch apply `blob:limit`, and a push bound a delta chain, without inflating anything.
+The index costs 52 bytes an object, against 28 for Git's. The rest pays for position, size and depth, which
+let a fetch apply `blob:limit`, and a push bound a delta chain, without inflating anything, and for
+where a delta's base was ([large-histories.md](large-histories.md)).
 
 ## Every delta names its base by id
 

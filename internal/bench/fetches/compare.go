@@ -22,13 +22,16 @@ import (
 	"coppice.dev/coppice/internal/git/protocol"
 )
 
+// patience is how long a server goes on being measured for one kind, after its first run.
+const patience = 20 * time.Second
+
 // cost is what the runs of one kind cost a server. The first run is kept apart, as it may be cold.
 type cost struct {
 	firstWait, firstCPU time.Duration
-	// The rest are over the other runs.
+	// The rest are of the other runs, and cpu is their mean.
 	waits     []time.Duration
 	cpu       time.Duration
-	packBytes int64
+	packBytes []int64
 	// memory is the most that any one process had.
 	memory int64
 }
@@ -58,16 +61,25 @@ func Compare(ctx context.Context, target bench.Target, path, prefix string, out 
 		if err != nil {
 			return fmt.Errorf("%s with stock Git: %w", k.name, err)
 		}
+		both := min(len(ours.waits), len(theirs.waits))
+		ours.packBytes, theirs.packBytes = ours.packBytes[:both], theirs.packBytes[:both]
 		fmt.Fprintf(table, "%s\tcoppice\t%s\n\tgit\t%s\n\tratio\t%.3f\t%.2f\t\t\t\t\n", k.name, ours, theirs,
-			ours.cpu.Seconds()/theirs.cpu.Seconds(), float64(ours.packBytes)/float64(theirs.packBytes))
+			ours.cpu.Seconds()/theirs.cpu.Seconds(), float64(ours.meanBytes())/float64(theirs.meanBytes()))
 	}
 	return nil
+}
+
+func (c cost) meanBytes() (sum int64) {
+	for _, n := range c.packBytes {
+		sum += n
+	}
+	return sum / int64(len(c.packBytes))
 }
 
 func (c cost) String() string {
 	runs := len(c.waits)
 	ms := func(d time.Duration) string { return fmt.Sprintf("%.2f ms", d.Seconds()*1000) }
-	return fmt.Sprintf("%s\t%d\t%s\t%s\t%s\t%d MiB", ms(c.cpu/time.Duration(runs)), c.packBytes/int64(runs),
+	return fmt.Sprintf("%s\t%d\t%s\t%s\t%s\t%d MiB", ms(c.cpu), c.meanBytes(),
 		ms(c.firstCPU), ms(c.firstWait), ms(slices.Sorted(slices.Values(c.waits))[runs/2]), c.memory>>20)
 }
 
@@ -75,6 +87,7 @@ func measure(ctx context.Context, s server, k kind) (c cost, err error) {
 	if len(k.runs) < 2 {
 		return c, errors.New("the history is too short")
 	}
+	began := time.Now()
 	before, _ := s.usage()
 	for i, run := range k.runs {
 		var request bytes.Buffer
@@ -93,11 +106,14 @@ func measure(ctx context.Context, s server, k kind) (c cost, err error) {
 			used, _ := s.usage()
 			c.firstCPU = used - before
 		} else {
-			c.waits, c.packBytes = append(c.waits, time.Since(start)), c.packBytes+packBytes
+			c.waits, c.packBytes = append(c.waits, time.Since(start)), append(c.packBytes, packBytes)
+		}
+		if i > 0 && time.Since(began) > patience+c.firstWait {
+			break
 		}
 	}
 	c.cpu, c.memory = s.usage()
-	c.cpu -= before + c.firstCPU
+	c.cpu = (c.cpu - before - c.firstCPU) / time.Duration(len(c.waits))
 	return c, nil
 }
 

@@ -68,7 +68,7 @@ func Generate(ctx context.Context, path string, objects int) error {
 	if _, err := git(ctx, path, "update-ref", "refs/heads/main", tip.String()); err != nil {
 		return err
 	}
-	if _, err := git(ctx, path, "repack", "-adbq"); err != nil {
+	if _, err := git(ctx, path, "-c", "pack.writeReverseIndex=true", "repack", "-adbq"); err != nil {
 		return err
 	}
 	_, err = git(ctx, path, "commit-graph", "write", "--reachable")
