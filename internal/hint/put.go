@@ -89,10 +89,7 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 	failure := errNoNodes
 	var awaited []*delivery
 	for width, start := 0, time.Now(); ; {
-		items = slices.DeleteFunc(items, func(it *item) bool {
-			glanced := func(d *delivery) bool { return d.node.ID == it.glanced && !c.unhealthy(d.node) }
-			return it.confirmed >= it.needed && (!slices.ContainsFunc(awaited, glanced) || time.Since(start) >= glancePatience)
-		})
+		items = slices.DeleteFunc(items, func(it *item) bool { return c.arrived(it, awaited, start) })
 		if len(items) == 0 {
 			return nil
 		}
@@ -123,6 +120,12 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// arrived reports whether an item has got as far as its writer waits for.
+func (c *Client) arrived(it *item, awaited []*delivery, start time.Time) bool {
+	glanced := func(d *delivery) bool { return d.node.ID == it.glanced && !c.unhealthy(d.node) }
+	return it.confirmed >= it.needed && (!slices.ContainsFunc(awaited, glanced) || time.Since(start) >= glancePatience)
 }
 
 // postpone leaves each item to be sent later to the rest of its nodes.

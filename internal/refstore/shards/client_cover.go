@@ -113,7 +113,9 @@ func (c *Client) Raise(ctx context.Context, floor refstore.Fence) error {
 	defer cancel()
 	var body wire.Writer
 	writeFence(&body, floor)
-	_, err := c.cover(ctx, refstore.Range{}, func(s *shard, answers chan<- share) { go s.share(ctx, methodRaise, body, answers) })
+	_, err := c.cover(ctx, refstore.Range{}, func(s *shard, answers chan<- share) {
+		go s.share(ctx, methodRaise, body, answers)
+	})
 	c.learn(floor.Highest())
 	return err
 }

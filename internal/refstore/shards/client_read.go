@@ -59,7 +59,10 @@ func (c *Client) read(ctx context.Context, queries []refstore.Query, direct bool
 	for i, q := range queries {
 		results[i].Key, results[i].Err, all[i] = q.Key, errUnanswered, i
 	}
-	call := &readCall{c, queries, time.Now().Add(patience), make(chan *readPart, len(queries)), 0, direct}
+	call := &readCall{
+		client: c, queries: queries, direct: direct,
+		deadline: time.Now().Add(patience), answered: make(chan *readPart, len(queries)),
+	}
 	for call.send(all, 0); call.pending > 0; call.pending-- {
 		select {
 		case part := <-call.answered:
