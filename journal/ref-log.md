@@ -66,6 +66,8 @@ It holds each ref's log against what the clients were told, and two logs in 45,0
 - **One lacked an entry.** Its trail was archived on two nodes, in a fault that wipes one of them and freezes the other.
   The wiped one compared its hints with the third alone and thought that enough, and by our reading a later wipe took the
   last copy. A test shows the first half of that. A node now asks an absent owner again, and waits for it before it is ready.
+- **On 24 nodes, reads in the middle of that fault had holes,** since a read of hints makes do with whoever answers. A read
+  of a log now fails instead, and a node that has just started counts for none until it has heard from every owner.
 
 ## Left
 

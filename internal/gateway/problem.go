@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/admit"
 	"coppice.dev/coppice/internal/catalog"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/push"
 	"coppice.dev/coppice/internal/refstore"
@@ -77,7 +78,7 @@ func problemFrom(err error) *Problem {
 		return Problemf(http.StatusServiceUnavailable,
 			"the bucket that holds this history cannot be reached, and nothing was changed; try again shortly")
 	case errors.Is(err, refstore.ErrUnavailable), errors.Is(err, packstore.ErrUnavailable),
-		errors.Is(err, context.DeadlineExceeded):
+		errors.Is(err, hint.ErrUnavailable), errors.Is(err, context.DeadlineExceeded):
 		return Problemf(http.StatusServiceUnavailable,
 			"part of the cluster cannot be reached, and nothing was changed; try again shortly")
 	}

@@ -87,8 +87,10 @@ func TestAGlanceDoesNotRestOnANodeThatIsOwedHints(t *testing.T) {
 	}
 	_ = store.Put(t.Context(), lost)
 	store.Flush(t.Context())
-	if _, err := store.Glance(t.Context(), lost.Key, 1); err != nil {
-		t.Fatal(err)
-	}
-	rpctest.Eventually(t, "a quorum is asked", func() bool { return gets.Load() >= 2 })
+	// The Put may have given up before the first node's call failed.
+	rpctest.Eventually(t, "a quorum is asked", func() bool {
+		gets.Store(0)
+		_, err := store.Glance(t.Context(), lost.Key, 1)
+		return err == nil && gets.Load() >= 2
+	})
 }

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/rpc"
 	"coppice.dev/coppice/internal/wait"
@@ -26,6 +28,9 @@ const (
 	firstRest, maxRest = 500 * time.Millisecond, time.Minute
 
 	shelvesPerCall = 256
+	// A node that is starting fetches this many shelves at a time, and any other one.
+	startingFetches = 16
+	wholePoll       = 20 * time.Millisecond
 )
 
 // keepCurrent brings this node the hints that it should have, and rids it of the others.
@@ -43,6 +48,7 @@ func (s *Server) keepCurrent(ctx context.Context) {
 		}
 		if missed {
 			s.missed.Store(false)
+			unheard = nil // Every node is to be asked afresh.
 		}
 		routine := time.Since(compared) >= compareEvery
 		if routine {
@@ -51,25 +57,29 @@ func (s *Server) keepCurrent(ctx context.Context) {
 		fetch := routine || missed || len(unheard) > 0 || p != last
 		if fetch {
 			unheard = s.catchUp(ctx, p, routine, unheard)
-			s.whole.Store(len(unheard) == 0)
+			if len(unheard) == 0 && slices.ContainsFunc(p.nodes, s.isSelf) {
+				s.whole.Store(true)
+			}
 		}
 		strays := s.strays.Swap(false) || p != last
 		if strays && !s.handOver(ctx, p) {
 			s.strays.Store(true)
 		}
 		last, rest = p, min(checkEvery+restFactor*time.Since(start), limit)
-		if limit = min(2*limit, maxRest); !fetch && !strays {
+		// A node that is starting has only absent owners left to ask, which costs little.
+		if limit = min(2*limit, maxRest); !fetch && !strays || !s.whole.Load() && !missed {
 			limit = firstRest
 		}
 	}
 }
 
+func (s *Server) isSelf(n cluster.Node) bool { return n.ID == s.peers.self }
+
 // owners holds some of the owners of some shelves.
 type owners map[shelf][]cluster.NodeID
 
 // catchUp fetches what other nodes have on the shelves that this one owns and is not current on, or
-// on all that it owns. It returns the owners that it could not hear from, and asks those again when
-// given them: if this node's disk is old, one of them may have the only copy of a hint (I8).
+// on all that it owns. It returns the owners that it could not hear from, to be given to it again.
 func (s *Server) catchUp(ctx context.Context, p *placement, all bool, again owners) (unheard owners) {
 	var wanted []shelf
 	byPeer := map[cluster.Node][]shelf{}
@@ -77,13 +87,14 @@ func (s *Server) catchUp(ctx context.Context, p *placement, all bool, again owne
 		if !p.owns(s.peers.self, i) {
 			continue
 		}
-		behind := all || !s.current[i].Load()
+		behind := !s.current[i].Load()
 		if behind {
 			wanted = append(wanted, i)
 		}
+		afresh := all || behind && again[i] == nil
 		// Past owners and stand-ins may have what no owner has yet.
 		for _, peer := range p.ranking(i) {
-			if peer.ID != s.peers.self && (behind || slices.Contains(again[i], peer.ID)) {
+			if !s.isSelf(peer) && (afresh || slices.Contains(again[i], peer.ID)) {
 				byPeer[peer] = append(byPeer[peer], i)
 			}
 		}
@@ -100,16 +111,21 @@ func (s *Server) catchUp(ctx context.Context, p *placement, all bool, again owne
 		}
 	}
 	for _, i := range wanted {
-		// Reads do not wait for a minority.
-		if len(unheard[i]) < p.quorum() {
+		// Every hint is on a quorum, so fewer unheard owners than that cannot be hiding one. But a node that
+		// has just started may have been of that quorum, and have lost its disk since (I8).
+		if len(unheard[i]) == 0 || len(unheard[i]) < p.quorum() && s.whole.Load() {
 			s.current[i].Store(true)
 		}
 	}
 	return unheard
 }
 
-// Whole reports whether this node has fetched what every other owner of its shelves had.
-func (s *Server) Whole() bool { return s.whole.Load() }
+// AwaitWhole returns once this node has what every other owner of its shelves had, or has gone for
+// patience without fetching any of it.
+func (s *Server) AwaitWhole(ctx context.Context, patience time.Duration) {
+	for !s.whole.Load() && time.Since(*s.fetched.Load()) < patience && wait.For(ctx, wholePoll) {
+	}
+}
 
 func (s *Server) compare(ctx context.Context, peer cluster.Node, shared []shelf) error {
 	if s.peers.unhealthy(peer) {
@@ -120,10 +136,15 @@ func (s *Server) compare(ctx context.Context, peer cluster.Node, shared []shelf)
 		if err != nil {
 			return err
 		}
+		fetches, ctx := errgroup.WithContext(ctx)
+		if fetches.SetLimit(1); !s.whole.Load() {
+			fetches.SetLimit(startingFetches)
+		}
 		for _, i := range differing {
-			if err := s.fetch(ctx, peer, i); err != nil {
-				return err
-			}
+			fetches.Go(func() error { return s.fetch(ctx, peer, i) })
+		}
+		if err := fetches.Wait(); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -168,6 +189,7 @@ func (s *Server) fetch(ctx context.Context, peer cluster.Node, on shelf) error {
 			return bytes.Equal(stored, e.hints)
 		})
 		fetchedSets.Add(float64(len(entries)))
+		s.fetched.Store(new(time.Now()))
 		if err := s.sets.add(entries, false); err != nil || len(page) < pageBytes {
 			return err
 		}

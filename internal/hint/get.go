@@ -3,11 +3,13 @@ package hint
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/wait"
 	"coppice.dev/coppice/internal/wire"
 )
 
@@ -18,6 +20,9 @@ const (
 	waitsForUnhealthy = 2
 	waitsForSlow      = 40
 )
+
+// errUnsure is for a ref's log, where to make do would be to give a wrong answer.
+var errUnsure = fmt.Errorf("%w: too few of their nodes are up to date", ErrUnavailable)
 
 type answer struct {
 	from  cluster.NodeID
@@ -40,8 +45,13 @@ type poll struct {
 
 // Get implements Store.
 func (c *Client) Get(ctx context.Context, key Key, limit int) ([]Hint, error) {
-	p := c.placer.current()
-	return c.get(ctx, key, limit, c.selfFirst(p, shelfOf(key.encode())), p.quorum(), false)
+	for began := time.Now(); ; {
+		p := c.placer.current()
+		hints, err := c.get(ctx, key, limit, c.selfFirst(p, shelfOf(key.encode())), p.quorum(), false)
+		if !errors.Is(err, errUnsure) || time.Since(began) >= patience || !wait.For(ctx, checkEvery) {
+			return hints, err
+		}
+	}
 }
 
 // Glance implements Store.
@@ -91,6 +101,9 @@ func (c *Client) get(
 	}
 	if poll.answered == 0 {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, cmp.Or(poll.failure, errNoNodes))
+	}
+	if key.Kind == KindLog && poll.current < quorum {
+		return nil, errUnsure
 	}
 	hints := live(merge(poll.hints), limit, time.Now())
 	for i := range hints {

@@ -28,7 +28,9 @@ type Server struct {
 	peers *Client
 	// current marks the shelves that this node owns and has caught up on.
 	current [shelves]atomic.Bool
+	// whole is set once it has heard from all their other owners, and fetched is when it last got a page.
 	whole   atomic.Bool
+	fetched atomic.Pointer[time.Time]
 	// missed is set when a writer says that this node went without some hints.
 	missed atomic.Bool
 	// strays is set when this node may hold hints that belong elsewhere.
@@ -43,6 +45,7 @@ type Server struct {
 func Serve(calls *rpc.Server, db *pebble.DB, peers *Client) *Server {
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Server{sets: newSets(db), peers: peers, stop: stop}
+	s.fetched.Store(new(time.Now()))
 	calls.Handle(methodPut, s.put)
 	calls.Handle(methodGet, s.get)
 	calls.Handle(methodDigests, s.digests)

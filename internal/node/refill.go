@@ -7,7 +7,6 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/maintain"
-	"coppice.dev/coppice/internal/wait"
 )
 
 const (
@@ -33,7 +32,7 @@ func (n *node) refill(life context.Context) error {
 		defer cancel()
 		patience = refillPatience
 	}
-	defer n.awaitHints(life, time.Now().Add(patience))
+	defer n.ownHints.AwaitWhole(ctx, patience) // Nothing else can rebuild the ref logs.
 	refill := maintain.Refill{Self: n.self, Refs: n.refs, Ledger: n.ledger, Disks: n.packNodes}
 	var failingSince time.Time
 	for ; ; time.Sleep(refillPause) {
@@ -51,11 +50,5 @@ func (n *node) refill(life context.Context) error {
 			slog.Info("leaving any packs that this node still lacks to the workers", "reason", err)
 			return nil
 		}
-	}
-}
-
-// awaitHints matters for the ref logs, which nothing else can rebuild.
-func (n *node) awaitHints(ctx context.Context, until time.Time) {
-	for !n.ownHints.Whole() && time.Now().Before(until) && wait.For(ctx, readyPoll) {
 	}
 }
