@@ -24,7 +24,7 @@ func (e Entry) Object(ctx context.Context) (Object, error) {
 	r := e.Line.reader
 	worthKeeping := deltas >= max(longChainDeltas, len(o.Data)/stepBytes) && e.Line.Shared()
 	if err == nil && r.Checkouts != nil && worthKeeping {
-		r.Checkouts.Put(CheckoutKey{Repo: r.Repo.ID, ID: e.ID}, packfile.AppendWhole(nil, o.Type, o.Data))
+		r.Checkouts.Put(CheckoutKey{Repo: r.Repo.ID, ID: e.ID}, packfile.AppendCompact(nil, o.Type, o.Data))
 	}
 	return o, err
 }
@@ -39,7 +39,7 @@ func (e Entry) AppendWhole(ctx context.Context, dst []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return packfile.AppendWhole(dst, o.Type, o.Data), nil
+	return packfile.AppendCompact(dst, o.Type, o.Data), nil
 }
 
 // rebuild returns the entry's object, and how many deltas it had to apply.

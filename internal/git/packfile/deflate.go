@@ -22,14 +22,24 @@ func (d *deflater) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-var deflaters = sync.Pool{New: func() any {
-	d := new(deflater)
-	d.flate, _ = flate.NewWriter(d, flate.DefaultCompression) // only a bad level fails
-	return d
-}}
+// compactLevel matches Git. The default is twice as fast or more, but leaves
+// text with few repeats over a third larger.
+const compactLevel = 7
+
+var quickDeflaters, compactDeflaters = newDeflaters(flate.DefaultCompression), newDeflaters(compactLevel)
+
+func newDeflaters(level int) *sync.Pool {
+	return &sync.Pool{New: func() any {
+		d := new(deflater)
+		d.flate, _ = flate.NewWriter(d, level) // only a bad level fails
+		return d
+	}}
+}
 
 // Deflate appends data as a zlib stream.
-func Deflate(dst, data []byte) []byte {
+func Deflate(dst, data []byte) []byte { return deflate(quickDeflaters, dst, data) }
+
+func deflate(deflaters *sync.Pool, dst, data []byte) []byte {
 	dst = append(dst, 0x78, 0x9c) // deflate, with a window of 32 KiB
 	if size := byte(len(data)); len(data) < minDeflateBytes {
 		dst = append(append(dst, 1, size, 0, ^size, 0xff), data...) // one final, stored block

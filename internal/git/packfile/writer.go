@@ -21,6 +21,11 @@ func AppendWhole(dst []byte, t object.Type, data []byte) []byte {
 	return Deflate(AppendHeader(dst, Header{Type: t, Size: int64(len(data))}), data)
 }
 
+// AppendCompact is AppendWhole for an entry that will be sent many times, and is worth more work.
+func AppendCompact(dst []byte, t object.Type, data []byte) []byte {
+	return deflate(compactDeflaters, AppendHeader(dst, Header{Type: t, Size: int64(len(data))}), data)
+}
+
 // AppendDelta appends an entry that holds a delta against base.
 func AppendDelta(dst []byte, base object.ID, delta []byte) []byte {
 	return Deflate(AppendHeader(dst, Header{Base: base, Size: int64(len(delta))}), delta)
