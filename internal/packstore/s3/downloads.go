@@ -55,7 +55,7 @@ func (d *Downloads) Link(
 	copy(name.Nonce[:], hash)
 	ctx, cancel := context.WithTimeout(ctx, lookPatience)
 	defer cancel()
-	switch _, err := d.store.get(ctx, d.store.key(name, packSuffix), 0, 1); {
+	switch _, _, err := d.store.get(ctx, d.store.key(name, packSuffix), 0, 1); {
 	case err == nil:
 		link, _ := d.store.presign(ctx, name, linkLife) // The caller has other ways.
 		return link

@@ -46,12 +46,12 @@ func (s *Store) ReadBlocks(
 }
 
 func (s *Store) read(ctx context.Context, at packstore.Location, start, end int64) ([][]byte, error) {
-	got, err := s.get(ctx, s.key(at.Name, packSuffix), start, end)
+	data, metadata, err := s.get(ctx, s.key(at.Name, packSuffix), start, end)
 	if err != nil {
 		return nil, err
 	}
-	sums, _ := base64.StdEncoding.DecodeString(got.metadata[sumsField]) // Bad ones fail below.
-	blocks := packstore.Split(got.data)
+	sums, _ := base64.StdEncoding.DecodeString(metadata[sumsField]) // Bad ones fail below.
+	blocks := packstore.Split(data)
 	for i, block := range blocks {
 		n := start/packstore.BlockBytes + int64(i)
 		page := sumsPage{at.Name, n / pageSums}
@@ -74,37 +74,28 @@ func (s *Store) sumsOf(ctx context.Context, at packstore.Location, page sumsPage
 		return sums, nil
 	}
 	first, end := page.n*pageSums, min((page.n+1)*pageSums, at.Blocks())
-	sums, err := s.get(ctx, s.key(at.Name, sumsSuffix), first*packstore.SumBytes, end*packstore.SumBytes)
+	sums, _, err := s.get(ctx, s.key(at.Name, sumsSuffix), first*packstore.SumBytes, end*packstore.SumBytes)
 	if err == nil {
-		s.sums.Set(page, sums.data)
+		s.sums.Set(page, sums)
 	}
-	return sums.data, err
+	return sums, err
 }
 
-// excerpt is a range of an object.
-type excerpt struct {
-	data     []byte
-	metadata map[string]string
-}
-
-func (s *Store) get(ctx context.Context, key *string, start, end int64) (excerpt, error) {
-	read := func(ctx context.Context) (got excerpt, err error) {
-		err = s.request(ctx, "get", func(ctx context.Context) error {
-			out, err := s.client.GetObject(ctx, &s3.GetObjectInput{
-				Bucket: &s.bucket, Key: key, Range: new(fmt.Sprintf("bytes=%d-%d", start, end-1)),
-			})
-			if err != nil {
-				return err
-			}
-			defer out.Body.Close()
-			got = excerpt{make([]byte, end-start), out.Metadata}
-			_, err = io.ReadFull(out.Body, got.data)
-			return err
+// get reads a range of an object.
+func (s *Store) get(
+	ctx context.Context, key *string, start, end int64,
+) (data []byte, metadata map[string]string, err error) {
+	err = s.request(ctx, "get", func(ctx context.Context) error {
+		out, err := s.client.GetObject(ctx, &s3.GetObjectInput{
+			Bucket: &s.bucket, Key: key, Range: new(fmt.Sprintf("bytes=%d-%d", start, end-1)),
 		})
-		return got, err
-	}
-	if end-start > maxHedgedBytes {
-		return read(ctx)
-	}
-	return hedged(ctx, read)
+		if err != nil {
+			return err
+		}
+		defer out.Body.Close()
+		data, metadata = make([]byte, end-start), out.Metadata
+		_, err = io.ReadFull(out.Body, data)
+		return err
+	})
+	return data, metadata, err
 }
