@@ -75,6 +75,16 @@ A search that goes on past a pack that was slow to open now opens the rest at on
 usual load, one run each on a busy machine: p99 865 ms and longest 3.2 s before, 303 ms and 1.7 s after. Warming the
 cache before a node is ready was not built, as it would have to guess the repositories, and a node must start with no bucket.
 
+That was not all: the whole of seed 45 still failed in one run of two, with 9 pushes refused. Fetches that had begun during
+the outage ended up to 14 s later, all at one moment, with the bucket's error.
+
+**Wrong guess: the bucket sits on old reads.** Reads were made again each second (commit 0a76690, since removed). The next
+run failed too, and a log of every read over 1.5 s had none at that time. The errors that those fetches returned were 10 s old.
+They wanted a commit by id, had failed to read the line that its hint named, and had gone on to the last resort: to
+try every listed line, noting failures and carrying on. Each failure took a second, so they piled up for as long as the outage
+lasted, and when it ended they all read every line. A search now sweeps no lines once the bucket has failed it. In the test
+of 100 branches that is 1 failed read in place of over 100.
+
 ## A slow leader
 
 A leader measured itself four times, asked the others, and measured itself four times more, each as slowly as its links.

@@ -170,7 +170,7 @@ func (s *search) byFirstHints(ctx context.Context, limit int) error {
 func (s *search) onSharedLines(ctx context.Context) error {
 	copies, failure := s.reader.Ledger.SharedLines(ctx, s.Repo.ID)
 	for _, hinted := range copies {
-		if len(s.missing) == 0 {
+		if len(s.missing) == 0 || bucketFailed(failure) {
 			break
 		}
 		record, err := s.reader.Ledger.Line(ctx, s.Repo.ID, hinted.Line.Name)
@@ -211,6 +211,9 @@ func (s *search) amongTips(ctx context.Context) error {
 
 // onListedLines needs no hint, so in a small repository it finds whatever any ref reaches.
 func (s *search) onListedLines(ctx context.Context) error {
+	if bucketFailed(s.failure) {
+		return nil
+	}
 	failure := s.list(ctx)
 	refs := make([]string, 0, min(len(s.listed), maxSweptRecords))
 	for _, ref := range s.listed {
@@ -225,15 +228,22 @@ func (s *search) onListedLines(ctx context.Context) error {
 		if err != nil {
 			failure = err
 		}
-		if len(s.missing) == 0 {
+		if len(s.missing) == 0 || bucketFailed(err) {
 			break
 		}
 	}
 	return failure
 }
 
+// bucketFailed reports whether an error rules out a sweep of many lines. Each would fail in its turn, and
+// the searches that piled up so would swamp the bucket once it was back.
+func bucketFailed(err error) bool { return errors.Is(err, packstore.ErrBucket) }
+
 // inHolds finds a tip that was force-pushed away or deleted since the client was shown it.
 func (s *search) inHolds(ctx context.Context) error {
+	if bucketFailed(s.failure) {
+		return nil
+	}
 	swept := 0
 	for hold, err := range s.reader.Ledger.Holds(ctx, s.Repo.ID, "") {
 		if err == nil {
