@@ -1,12 +1,16 @@
 package rig
 
 import (
+	"errors"
+	"log/slog"
 	"maps"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Flow is one direction of a connection between two nodes.
@@ -23,12 +27,19 @@ type Rule func(Flow) time.Duration
 // however stale, unless the connection is reset first.
 const Held time.Duration = -1
 
-const heldPollInterval = 10 * time.Millisecond
+// heldPollInterval is how often a flow that is held looks whether its connection is still of use.
+const heldPollInterval = time.Second
+
+// reign is a rule, and a channel that is closed when the next one is set.
+type reign struct {
+	rule Rule
+	over chan struct{}
+}
 
 // Network is the proxies that stand at the nodes' advertised addresses.
 type Network struct {
 	owner func(l *link, asked time.Time) *Node
-	rule  atomic.Pointer[Rule]
+	reign atomic.Pointer[reign]
 
 	mu        sync.Mutex
 	listeners []net.Listener
@@ -41,21 +52,18 @@ type link struct {
 	acceptor  *Node
 	accepted  time.Time
 	dialler   atomic.Pointer[Node] // looked up when a rule first needs it
+	answered  atomic.Bool          // the dialler has had a byte
 	closed    atomic.Bool
 }
 
 func newNetwork(owner func(l *link, asked time.Time) *Node) *Network {
-	return &Network{owner: owner, links: map[*link]bool{}}
+	w := &Network{owner: owner, links: map[*link]bool{}}
+	w.reign.Store(&reign{over: make(chan struct{})})
+	return w
 }
 
 // Set replaces the rule. With nil, traffic flows freely.
-func (w *Network) Set(rule Rule) {
-	if rule == nil {
-		w.rule.Store(nil)
-	} else {
-		w.rule.Store(&rule)
-	}
-}
+func (w *Network) Set(rule Rule) { close(w.reign.Swap(&reign{rule, make(chan struct{})}).over) }
 
 // Reset breaks every connection to or from the nodes, and loses what was on its way.
 func (w *Network) Reset(nodes ...*Node) {
@@ -84,7 +92,12 @@ func (w *Network) listen(n *Node, advertised, behind string) error {
 	}
 	w.listeners = append(w.listeners, listener)
 	go func() {
-		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+		for near, err := listener.Accept(); !errors.Is(err, net.ErrClosed); near, err = listener.Accept() {
+			if err != nil {
+				slog.Error("the rig itself is cutting a node off", "node", n, "error", err)
+				time.Sleep(time.Second)
+				continue
+			}
 			go w.relay(&link{near: near, acceptor: n, accepted: time.Now()}, behind)
 		}
 	}()
@@ -115,7 +128,9 @@ func (w *Network) carry(l *link, from, to net.Conn) {
 	buffer := make([]byte, 64<<10)
 	for {
 		n, readErr := from.Read(buffer)
-		w.delay(l, from == l.far)
+		if w.delay(l, from == l.far); from == l.far {
+			l.answered.Store(true)
+		}
 		if _, err := to.Write(buffer[:n]); err != nil || readErr != nil {
 			_ = to.(*net.TCPConn).CloseWrite() // it may be closed already
 			return
@@ -124,21 +139,39 @@ func (w *Network) carry(l *link, from, to net.Conn) {
 }
 
 func (w *Network) delay(l *link, reply bool) {
-	for rule := w.rule.Load(); rule != nil && !l.closed.Load(); rule = w.rule.Load() {
+	for now := w.reign.Load(); now.rule != nil && !l.closed.Load(); now = w.reign.Load() {
 		flow := Flow{From: w.dialler(l, time.Now()), To: l.acceptor}
-		if flow.From == nil { // it has hung up, so there is no telling which side it was on
-			time.Sleep(time.Second)
-			continue
+		if flow.From != nil { // if it has hung up, there is no telling which side it was on
+			if reply {
+				flow = Flow{From: flow.To, To: flow.From, Reply: true}
+			}
+			if delay := now.rule(flow); delay != Held {
+				time.Sleep(delay)
+				return
+			}
 		}
-		if reply {
-			flow = Flow{From: flow.To, To: flow.From, Reply: true}
+		select {
+		case <-now.over:
+		case <-time.After(heldPollInterval):
+			if l.abandoned() {
+				l.close()
+			}
 		}
-		if delay := (*rule)(flow); delay != Held {
-			time.Sleep(delay)
-			return
-		}
-		time.Sleep(heldPollInterval)
 	}
+}
+
+// abandoned reports whether the dialler gave up before it heard anything. TLS lets such a connection
+// carry no request, and a partition of a large cluster makes more of them than a process can hold.
+func (l *link) abandoned() (gone bool) {
+	socket, err := l.near.(*net.TCPConn).SyscallConn()
+	if err != nil || l.answered.Load() {
+		return false
+	}
+	_ = socket.Control(func(fd uintptr) { // it fails only if the link is closed
+		n, _, err := unix.Recvfrom(int(fd), []byte{0}, unix.MSG_PEEK|unix.MSG_DONTWAIT)
+		gone = n == 0 && err == nil
+	})
+	return gone
 }
 
 func (l *link) close() {
