@@ -83,7 +83,8 @@ run failed too, and a log of every read over 1.5 s had none at that time. The er
 They wanted a commit by id, had failed to read the line that its hint named, and had gone on to the last resort: to
 try every listed line, noting failures and carrying on. Each failure took a second, so they piled up for as long as the outage
 lasted, and when it ended they all read every line. A search now sweeps no lines once the bucket has failed it. In the test
-of 100 branches that is 1 failed read in place of over 100.
+of 100 branches that is 1 failed read in place of 101. Seed 45 then passed, in one run on a very busy machine, and the longest wait
+in its rolling restart was 2.0 s. In the three runs before it was 5.1, 6.7 and 8.1 s.
 
 ## A slow leader
 
