@@ -60,6 +60,30 @@ func TestALongPushStoresEachVersionAgainstTheOneBefore(t *testing.T) {
 	}
 }
 
+// An amend starts a new line, which copies the branch's earlier commits.
+func TestAnAmendDoesNotSearchTrunkForWhatItCopies(t *testing.T) {
+	reads := func(commits int) int {
+		c, git, first := start(t)
+		files := Files{}
+		for i := range 30_000 {
+			files[fmt.Sprint(i%200, "/", i)] = fmt.Sprint(i)
+		}
+		large := git.Commit(files, first)
+		c.Push(Trunk, large, git.Pack(large, first))
+		small := git.CommitTree(git.Tree(Files{"own": "0"}), large)
+		c.Push(Trunk, small, git.Pack(small, large))
+		kept := edits(git, small, "own", commits)
+		old, amended := edits(git, kept, "old", 1), edits(git, kept, "amended", 1)
+		c.Push(topic, old, git.Pack(old, small))
+		before := c.Packs.Counts().Reads
+		c.Push(topic, amended, git.Pack(amended, kept))
+		return c.Packs.Counts().Reads - before
+	}
+	if few, many := reads(1), reads(40); many > few+10 {
+		t.Errorf("copying one commit took %d reads, and copying forty %d", few, many)
+	}
+}
+
 func TestAChainIsFollowedWithoutSearchingAndOnlyOnce(t *testing.T) {
 	c, git, tip := start(t)
 	const versions, othersBetween = 5, 6

@@ -20,6 +20,8 @@ type prover struct {
 	open *history.Line
 	// needed is what the present root may rely on: the line as it was, then its bases.
 	needed history.Scope
+	// source is the private line that the present root is copied from, if any.
+	source history.Scope
 	// known holds the objects met so far, whether they were there or have been added.
 	known map[object.ID]fact
 	added []*addition
@@ -56,7 +58,9 @@ func (pr *prover) prove(ctx context.Context, root *node) (_ []*addition, err err
 	if pr.needed, err = pr.open.Within(ctx, root.Needs); err != nil {
 		return nil, err
 	}
-	pr.added = pr.added[:0]
+	if pr.added, pr.source = pr.added[:0], nil; root.on != nil && !root.on.Shared() {
+		pr.source = history.Scope{root.on.Whole()}
+	}
 	switch root.Type {
 	case object.TypeCommit:
 		err = pr.commit(ctx, root)
@@ -95,17 +99,13 @@ func (pr *prover) annotatedTag(ctx context.Context, root *node) error {
 }
 
 // object sees to it that the line has a tree or a blob, and all that it refers to.
-func (pr *prover) object(ctx context.Context, id object.ID, t object.Type, previous []object.ID, depth int) (err error) {
+func (pr *prover) object(ctx context.Context, id object.ID, t object.Type, previous []object.ID, depth int) error {
 	if slices.Contains(previous, id) {
 		return nil
 	}
-	// An object that was sent need only be kept from entering the line twice. One that was not is
-	// most likely in a base.
-	within := pr.needed
-	if _, sent := pr.push.incoming.find(id); sent {
-		if within, err = pr.scopeOfSent(ctx); err != nil {
-			return err
-		}
+	within, err := pr.scopeOf(ctx, id)
+	if err != nil {
+		return err
 	}
 	if f, err := pr.held(ctx, within, id); err != nil {
 		return err
@@ -120,6 +120,19 @@ func (pr *prover) object(ctx context.Context, id object.ID, t object.Type, previ
 		return refuse(BadPack, "tree %s is nested over %d deep", id, maxTreeDepth)
 	}
 	return pr.entries(ctx, id, tree, previous, depth)
+}
+
+// scopeOf returns where an object is looked for before it is added. One that was sent, or that comes with
+// a root which is being copied, need only be kept from entering the line twice; that spares a search
+// of trunk, which in a large repository reads a dozen blocks. Any other is most likely in a base.
+func (pr *prover) scopeOf(ctx context.Context, id object.ID) (history.Scope, error) {
+	if _, sent := pr.push.incoming.find(id); sent {
+		return pr.scopeOfSent(ctx)
+	}
+	if _, copied, err := pr.source.FindEntry(ctx, id); copied || err != nil {
+		return pr.needed[:1], err
+	}
+	return pr.needed, nil
 }
 
 // entries proves those entries of a new tree that differ from its previous versions'.
