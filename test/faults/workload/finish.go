@@ -3,6 +3,8 @@ package workload
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -44,6 +46,16 @@ func (l *Load) Finish(ctx context.Context) {
 		refs, ok = c.list(ctx, l.branches.prefix)
 		return ok
 	})
+	var auditors sync.WaitGroup
+	defer auditors.Wait()
+	names := append(l.branches.refs(), record.Trunk)
+	for share := range slices.Chunk(names, 1+len(names)/finalClients) {
+		auditors.Go(func() {
+			for _, ref := range share {
+				must("the log of "+ref, func(c client) bool { return c.readLog(ctx, ref, finalLogMoves) })
+			}
+		})
+	}
 	var clients errgroup.Group
 	clients.SetLimit(finalClients)
 	for ref, id := range refs {
@@ -52,12 +64,6 @@ func (l *Load) Finish(ctx context.Context) {
 				_, ok := c.fetch(ctx, ref, id, delivery{haves: []*commit{l.trunk.Load()}})
 				return ok
 			})
-			return nil
-		})
-	}
-	for _, ref := range append(l.branches.refs(), record.Trunk) {
-		clients.Go(func() error {
-			must("the log of "+ref, func(c client) bool { return c.readLog(ctx, ref, finalLogMoves) })
 			return nil
 		})
 	}
