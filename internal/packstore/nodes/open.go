@@ -60,8 +60,8 @@ func (d *Disk) checkFormat() error {
 		)
 	}
 	if found < version {
-		return fmt.Errorf("its format is %d, and this binary knows only %d; empty the folder, on one node at a "+
-			"time, and it will be refilled from the others", found, version)
+		return fmt.Errorf("its format is %d, and this binary knows only %d; take each repository out with "+
+			"git clone --mirror under the older binary, and coppice import it into a new cluster", found, version)
 	}
 	if found > version {
 		return fmt.Errorf("its format is %d, and this binary knows only %d; upgrade Coppice", found, version)
