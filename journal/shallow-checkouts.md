@@ -35,7 +35,8 @@ stored later. Bytes sent, before and after b85a14c, which takes the boundary in 
 | `--shallow-since=2025-01-01` | 57.9 MB | 34.6 MB | 28.7 MB |
 
 With nothing cached these cost about twice stock Git's CPU (19 s against 11 s for the second), as each encoded entry
-follows a chain of its own.
+follows a chain of its own. Chains have since become cheaper ([large-histories.md](large-histories.md)), and the
+second is now 14.5 s against 11.8.
 
 **Copying Git exactly copied a bug.** A boundary drawn by date can lie behind itself. Git 2.39 names those commits and
 does not send them, and a later `--unshallow` dies with "error in object: unshallow". Ours did the same until it sent them.
