@@ -23,6 +23,25 @@ func (s *State) Working(role Roles) []Node {
 	return nodes
 }
 
+// MinZones is how many zones a pack must be in, to outlast any minority of them (I2).
+func (s *State) MinZones() int {
+	zones := map[string]bool{}
+	for _, n := range s.PackNodes() {
+		zones[n.Zone] = true
+	}
+	return min(s.Replicas/2+1, (len(zones)+1)/2)
+}
+
+// Zones counts the zones that some nodes are in.
+func (s *State) Zones(ids []NodeID) (count int) {
+	for i, id := range ids {
+		if !slices.ContainsFunc(ids[:i], func(other NodeID) bool { return s.Nodes[other].Zone == s.Nodes[id].Zone }) {
+			count++
+		}
+	}
+	return count
+}
+
 // Rank returns at most limit of the nodes, in an order that the seed decides (rendezvous hashing),
 // with zones taking turns. A node that comes or goes changes few rankings.
 func Rank(nodes []Node, seed uint64, limit int) []Node {

@@ -35,9 +35,13 @@ func (k *check) checkCopies(ctx context.Context, l *line.Line, p *proof) error {
 		p.packs[pack.Name] = true
 		k.tally.packs.Add(1)
 		k.tally.bytes.Add(pack.Size)
-		if want := k.catalog.State().Replicas; !pack.InBucket() && sound < want {
+		state := k.catalog.State()
+		if zones := state.Zones(pack.Nodes); !pack.InBucket() && (sound < state.Replicas || zones < state.MinZones()) {
 			k.tally.shortPacks.Add(1)
-			summary := fmt.Sprintf("pack %s has %d sound copies of %d", pack.Name, sound, want)
+			summary := fmt.Sprintf("pack %s has %d sound copies of %d", pack.Name, sound, state.Replicas)
+			if zones < state.MinZones() {
+				faults = append(faults, fmt.Sprintf("its nodes are in %d zones, and should be in %d", zones, state.MinZones()))
+			}
 			k.tally.warn(l.Ref, strings.Join(append([]string{summary}, faults...), "; "))
 		}
 	}

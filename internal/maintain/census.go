@@ -20,6 +20,8 @@ type census struct {
 
 	// homes counts the pack nodes that are staying, but for those that did not answer.
 	homes int
+	// minZones is how many zones each pack must be in.
+	minZones int
 	// holders are the nodes that lines list.
 	holders map[cluster.NodeID]bool
 
@@ -49,6 +51,7 @@ func (s *steward) takeCensus(
 		repos: map[cluster.RepoID]*cluster.Repo{}, holders: map[cluster.NodeID]bool{},
 		unreadable: map[cluster.Slot]error{}, bytes: map[ledger.Kind]int64{},
 	}
+	c.minZones = c.state.MinZones()
 	c.sample = make([]*ledger.Record, 0, min(hintSample*(1+s.hintsLost), maxFindings))
 	for _, n := range c.state.PackNodes() {
 		if heard, asked := c.inventory.heard[n.ID]; heard || !asked {

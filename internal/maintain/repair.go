@@ -12,14 +12,20 @@ import (
 	"coppice.dev/coppice/internal/packstore"
 )
 
-// repair is a pack that is short of copies, or that lists a node which is going.
+// repair is a pack that is short of copies or of zones, or that lists a node which is going.
 type repair struct {
 	line lineKey
 	pack line.Pack
-	// sound counts the copies on nodes that are staying. Lacking nodes should have one and do not.
-	// Departing ones are dead or leaving.
-	sound              int
-	lacking, departing []cluster.NodeID
+	// Sound nodes have a copy and are staying. Lacking nodes should have one and do not. Departing ones
+	// are dead or leaving.
+	sound, lacking, departing []cluster.NodeID
+}
+
+// staying returns the nodes that the pack lists, but for the departing.
+func (fix repair) staying() []cluster.NodeID {
+	return slices.DeleteFunc(slices.Clone(fix.pack.Nodes), func(id cluster.NodeID) bool {
+		return slices.Contains(fix.departing, id)
+	})
 }
 
 // checkCopies notes the packs of a line that need repair. A node that is merely down is waited for,
@@ -35,20 +41,21 @@ func (c *census) checkCopies(key lineKey, l *line.Line) {
 			case !n.Works(cluster.RolePacks):
 				fix.departing = append(fix.departing, id)
 			case stock != nil && slices.Contains(stock.sound, id):
-				fix.sound++
+				fix.sound = append(fix.sound, id)
 			case c.inventory.heard[id]:
 				fix.lacking = append(fix.lacking, id)
 			}
 		}
-		staying, heard := len(k.Nodes)-len(fix.departing), fix.sound+len(fix.lacking)
+		staying, heard := fix.staying(), len(fix.sound)+len(fix.lacking)
 		if k.Name.Epoch >= c.inventory.epoch && heard == len(k.Nodes) && heard >= c.state.Replicas {
 			continue // its copies may have arrived since they were listed
 		}
-		if fix.sound < c.state.Replicas {
+		narrow := c.state.Zones(staying) < c.minZones
+		if len(fix.sound) < c.state.Replicas || narrow {
 			c.shortPacks++
 		}
 		// Repairs that have nowhere to go must not crowd out the others.
-		canGrow := staying < c.state.Replicas && heard < c.homes
+		canGrow := (len(staying) < c.state.Replicas || narrow) && heard < c.homes
 		canShrink := len(fix.departing) > 0 && heard >= c.state.Replicas
 		if len(fix.lacking) > 0 || canGrow || canShrink {
 			c.repairs.add(fix)
@@ -64,7 +71,7 @@ func (w *Worker) repair(ctx context.Context, fix repair) error {
 	for _, id := range fix.lacking {
 		err := w.Disks.CopyTo(ctx, id, fix.pack.Location)
 		if err == nil {
-			fix.sound++
+			fix.sound = append(fix.sound, id)
 		} else if errors.Is(err, packstore.ErrFull) {
 			fix.departing = append(fix.departing, id)
 		}
@@ -77,25 +84,28 @@ func (w *Worker) repair(ctx context.Context, fix repair) error {
 }
 
 // rehome gives a pack new nodes. To be listed is not to have a copy, so departing nodes stay listed
-// until enough others are known to have one.
+// until enough others, in enough zones, are known to have one. A departing node may well be the only
+// one outside a zone that holds many, since stand-ins are whichever nodes were healthy.
 func (w *Worker) rehome(ctx context.Context, fix repair) error {
-	replicas, to := w.Catalog.State().Replicas, fix.pack.Location
-	to.Nodes = slices.DeleteFunc(slices.Clone(to.Nodes), func(id cluster.NodeID) bool {
-		return slices.Contains(fix.departing, id)
-	})
+	state, to := w.Catalog.State(), fix.pack.Location
+	minZones := state.MinZones()
+	enough := func(ids []cluster.NodeID) bool { return len(ids) >= state.Replicas && state.Zones(ids) >= minZones }
+	to.Nodes = fix.staying()
 	var failure error
-	if len(to.Nodes) < replicas {
+	if !enough(to.Nodes) {
 		failure = errors.New("no pack node can take another copy")
 		for _, id := range w.Disks.Spares(to.Nodes) {
-			if len(to.Nodes) == replicas || slices.Contains(fix.departing, id) {
+			with := append(slices.Clip(to.Nodes), id)
+			helps := len(to.Nodes) < state.Replicas || state.Zones(with) > state.Zones(to.Nodes)
+			if enough(to.Nodes) || !helps || slices.Contains(fix.departing, id) {
 				continue
 			}
 			if failure = w.Disks.CopyTo(ctx, id, fix.pack.Location); failure == nil {
-				to.Nodes, fix.sound = append(to.Nodes, id), fix.sound+1
+				to.Nodes, fix.sound = with, append(fix.sound, id)
 			}
 		}
 	}
-	if fix.sound >= replicas && len(fix.departing) > 0 {
+	if enough(fix.sound) && len(fix.departing) > 0 {
 		return w.relocate(ctx, fix, to)
 	}
 	if to.Nodes = append(to.Nodes, fix.departing...); len(to.Nodes) > len(fix.pack.Nodes) {

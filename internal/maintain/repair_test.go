@@ -7,6 +7,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/fsck"
 	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/packstore/nodes/nodestest"
 	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/rpc/rpctest"
@@ -173,5 +174,40 @@ func TestALeavingNodeIsDroppedFromAPackThatListsASpareButNotBeforeThatHasACopy(t
 	f.surveyUntil("the leaving node is not listed", func() bool { return !f.lists(1) })
 	if report := f.check(); !report.OK || report.ShortPacks > 0 {
 		t.Errorf("fsck says %+v", report)
+	}
+}
+
+// inOneZone reports whether some pack lists only nodes of the first zone.
+func (f *farm) inOneZone() bool {
+	state := f.State()
+	return slices.ContainsFunc(f.records(), func(r *ledger.Record) bool {
+		return r.Line != nil && slices.ContainsFunc(r.Line.Packs, func(k line.Pack) bool { return state.Zones(k.Nodes) == 1 })
+	})
+}
+
+func TestAPackIsNeverLeftInOneZoneOfThree(t *testing.T) {
+	f := newFarm(t, "aaa")
+	f.nodes.Add("bc")
+	f.surveyUntil("every pack has a copy in a second zone", func() bool { return !f.inOneZone() })
+
+	// Those copies' nodes leave while their zones' other nodes are down. Three copies would remain.
+	f.nodes.Add("bc")
+	for _, n := range f.nodes.Nodes[5:] {
+		n.Stop()
+	}
+	for _, n := range f.nodes.Nodes[3:5] {
+		f.change(n.ID, func(n *cluster.Node) { n.Leaving = true })
+	}
+	for range 3 {
+		if f.surveyUntil("a survey is over", func() bool { return true }); f.inOneZone() {
+			t.Fatal("a pack lost its only copy outside one zone")
+		}
+	}
+	for _, n := range f.nodes.Nodes[5:] {
+		n.Start()
+	}
+	f.surveyUntil("the nodes are drained", func() bool { return !f.lists(4) && !f.lists(5) })
+	if f.inOneZone() {
+		t.Error("a pack is in one zone")
 	}
 }

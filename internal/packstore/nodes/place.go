@@ -61,7 +61,7 @@ func (c *Client) currentLayout() *layout {
 	width = min(width, len(ranked))
 
 	l := &layout{state: state, near: ranked[:width], far: ranked[width:], quorum: state.Replicas/2 + 1}
-	l.minZones = min(l.quorum, (zones(all)+1)/2)
+	l.minZones = state.MinZones()
 	if i := slices.IndexFunc(all, func(n cluster.Node) bool { return n.ID == c.self }); i >= 0 {
 		l.self = &all[i]
 	}
