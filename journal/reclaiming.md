@@ -57,3 +57,11 @@ The Spin model has 4.8 million states, and fails without any one of eight safegu
 and then a worker, paused for longer than the grace period at each of its calls. We then broke the code in seven ways. Three
 of those passed every test: no lines floor, deleting the pack of a Writing hold, and not renewing trunk's copy. The pack
 floor or a steward happened to cover for each. They have tests of their own now, in `fence_test.go`.
+
+## Repair counted copies, and not zones
+
+The fault checker lost three acknowledged branches on 24 nodes (`make faults SEED=201 ONLY=twenty-four`). A write goes on adding
+stand-ins until two zones have confirmed it, so with two zones unwell a pack could end with five copies in the third and one outside it.
+When that one's node was removed, repair saw more than enough copies and dropped it. Then the zone was wiped. We infer those steps from
+the logs, where every node that listed the lost packs was in one zone. We had thought of zones as the writer's business alone.
+Now a node that is going stays listed until the others are in enough zones, repair spreads any pack that is not, and `coppice fsck` reports it (`d32e85a`).

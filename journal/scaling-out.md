@@ -3,7 +3,7 @@
 ## Problem
 
 The design has nothing repository-wide on a push's path, so we expected a straight line from 9 machines to 141. We
-got 1,225 pushes/s on 9 and 7,260 on 141 (`docs/performance.md`). These are the causes, in the order that we found them.
+got 1,225 pushes/s on 9 and 7,260 on 141 in a first round. These are the causes, in the order that we found them.
 The machines have two cores, and their network is a tunnel that takes about as much of those cores as Coppice does, so
 each message is dearer than on real hardware, and the number of messages is what counts.
 
@@ -38,8 +38,49 @@ Raft entries and fsyncs are all shared among whatever is waiting for the same pe
 
 What is left is about twenty round trips a push: two for the view, about three for tips and one for the record, each with a
 call from the leader to a follower, one to the home, two for the pack, three to six for hints, and the swap with its Raft
-messages. Ways to cut them, none built:
+messages. Ways to cut them, which the second round took up or bettered:
 
 - Screen a push against the record that its advertisement has just read: two fewer.
 - Keep a user's view, and the hint of a commit, on the nodes that the push already calls: up to six fewer.
 - Take fewer shards than one for every three nodes, so that a view's refs share them.
+
+## Second round: count the messages
+
+We counted calls by method, and TCP segments, with 24 nodes in a network namespace on one machine
+(`coppice bench --users 3000 --queue 400 --rate 400 --fetches 0`). A push was 24 calls, 95 segments and 182 KB. We had guessed that
+reads were the most of it. Hints were.
+
+| Calls per push | Before | What changed | After, at 900 a second |
+|---|---|---|---|
+| writing hints | 7.1 | only the copies that the writer waits for go at once (`a282899`); the ref log moved into the record | 3.1 |
+| reading hints | 2.9 | a view is read from one node | 1.3 |
+| reading records, with witnesses | 6.2 | the push guesses its record ([homes](homes.md)) | 3.7 |
+| reading packs | 1.9 | packs, homes and stewards stay with their shard | 1.2, before stewards did |
+| segments | 95 | and half of Raft's, below | 60 |
+
+The rates differ, and a higher one shares more: at 400 a second the first two changes gave 19 calls and 82 segments.
+
+**One node for a view had a race.** Reader and writer each gave up on that node after 50 ms, and at 6,000 pushes/s one push in
+400,000 was not shown its own branch. Now the writer waits for it, and a reader that moves on takes a quorum (`29f1c4f`).
+
+**Raft's notices of commit** were half of its messages, and each was acknowledged by a segment of its own. Holding them for 10 ms
+(`4b81eed`) took Raft from 7,900 data segments a second to 4,000. We expected less CPU, and saw none on one machine. On 36 machines, one run each, a commit went
+from 10.3 to 7.8 ms and throughput did not move. We keep it for the wait. It needs a field that etcd does not export.
+
+**Relays for trunk,** rejected above, were built after all. By the count of messages pacing alone is cheaper, so we first set them to
+start at 48 gateways. But on 36 machines at a moderate load the leader was asking for its gap all the time, and an advertisement took
+28 ms where its three hops explain 12. They now start at 24. We did not measure the two side by side.
+
+**More clients, not more CPU.** With 16 clients a machine, 36 machines were 60% busy and took about 2,800 pushes/s; with 40 they took 4,004. A push is
+eleven hops in series, at 4 ms each on that day's network. Giving the tunnel priority (`nice 10` for Coppice) gave 3,258, in one run.
+
+## What is left
+
+Coppice's CPU per push is 3.0, 3.5, 4.2 and 6.4 ms on 9, 27, 72 and 213 machines. Calls inside a shard share packets at any size.
+Those from a gateway to a home, a leader or a hint's owner do not, and they are most of what remains.
+
+Under the whole target the tail is set by the fullest machines, and we believe those are the slower ones that lead a shard. Of 134,000 calls a
+second, 57,000 were leaders' reads and their witnesses. A leader that waits 25 ms for a witness turns to ReadIndex, which costs more, and that happened
+1,660 times a second. The typical second's p99 rose from about 80 ms to about 500 over ten minutes. We do not know why; heaps had reached the size at which the
+collector works harder, and ran every 8 s. Next we would let followers answer reads, move leaders to the machines with most room, and
+give the heap more room where there is memory for it.
