@@ -42,3 +42,22 @@ that arrive long after their sender gave up.
 With 200 user names at over 1,000 pushes a second, views fill up and every advertisement reads all their refs: in a
 profile of one of three nodes, 26% of the CPU went to serving reads of records. Nine machines took 800 pushes a
 second. With 45,000 names, and a somewhat newer build, they took 1,060, so runs on separate machines use that.
+
+The last round went back to 200 names, on larger machines: nine of 6 cores took 1,290 a second between faults. Reading
+back 20 minutes of that takes 4 more, so three short runs side by side end sooner than two long ones.
+
+## The ref log
+
+Once the log was promised whole, the judge took it as a chain of moves whose end is a read of the ref. Its first
+run found two bugs, and the next ones three more, none of which touched a tip. Reading logs only at the end misses
+holes that close by themselves, so the 24-node run reads them during the faults too.
+
+## Twenty-four nodes broke the rig first
+
+Two runs reported violations of liveness that were the rig's own. It scanned `/proc` once for each
+of thousands of connections when a partition began, and healthy links waited with the rest: cutting off a zone stopped
+progress for 30 s. With one shared scan the same fault took 5 s. Then proxies stopped accepting for good, most likely
+out of sockets, as dials that had given up piled up behind a partition. They are now dropped if they never got a
+byte, and the checker holds at most about 6,300. Someone else read each change, and found it as strict as before.
+
+The layout earned its cost: it found the one loss of acknowledged pushes, which takes several spare nodes in a zone.
