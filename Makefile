@@ -3,7 +3,7 @@
 LINTER_VERSION := v2.15.0
 LINTER         := bin/tools/golangci-lint-$(LINTER_VERSION)/golangci-lint
 FUZZTIME       ?= 20s
-PACKAGES_AT_ONCE ?= $(shell echo $$((($$(getconf _NPROCESSORS_ONLN) + 7) / 8)))
+PACKAGES_AT_ONCE ?= $(shell echo $$((($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 7) / 8)))
 SEED           ?= 1
 
 .PHONY: build test lint format long faults fuzz programs help
