@@ -443,7 +443,7 @@ components:
               roles: { type: string }
               addr: { type: string }
               url: { type: string }
-              state: { type: string, enum: [ready, starting, unreachable, dead] }
+              state: { type: string, enum: [ready, refilling, starting, unreachable, dead] }
               leaving: { type: boolean }
               version: { type: string }
               disk:

@@ -41,10 +41,11 @@ type Config struct {
 	// Grace and ReplaceAfter, if not zero, become the cluster's.
 	Grace, ReplaceAfter time.Duration
 
-	// Version, Ready and Disk are what this node tells others of itself. Disk may be nil, or return nil.
-	Version string
-	Ready   func() bool
-	Disk    func() *packnodes.Usage
+	// These are what this node tells others of itself. The last two may be nil, and Disk may return nil.
+	Version   string
+	Ready     func() bool
+	Refilling func() bool
+	Disk      func() *packnodes.Usage
 
 	CachePath string
 	Host      *quorum.Host
@@ -89,6 +90,7 @@ func Open(cfg Config) (*Agent, error) {
 	})
 	rpc.HandleJSON(cfg.Server, methodPing, func(context.Context, struct{}) (pong, error) {
 		reply := pong{Ready: cfg.Ready(), Version: cfg.Version, Members: len(cfg.Host.Members())}
+		reply.Refilling = cfg.Refilling != nil && cfg.Refilling()
 		if cfg.Disk != nil {
 			reply.Disk = cfg.Disk()
 		}
@@ -221,6 +223,10 @@ func (a *Agent) enrol(s *cluster.State) error {
 	for _, node := range s.Nodes {
 		switch {
 		case node.Name == self.Name && node.Addr == self.Addr:
+			if node.Roles.Has(cluster.RolePacks) && !self.Roles.Has(cluster.RolePacks) {
+				return fmt.Errorf("%s holds packs, so it cannot give up that role: start it with the role, run "+
+					"`coppice node remove %[1]s`, and once it has left start it again as you wish", node.Name)
+			}
 			self.ID, self.Leaving = node.ID, node.Leaving
 		case node.Name == self.Name || node.Addr == self.Addr:
 			return fmt.Errorf("the cluster has a node named %s at %s, and a node keeps both for life: "+

@@ -62,9 +62,13 @@ func (c *controller) release(ctx context.Context) error {
 			continue
 		}
 		if !node.Dead {
-			if pong := c.ping(ctx, node); pong == nil || pong.Members > 0 || !c.storage.Drained(ctx, node) {
+			if pong := c.ping(ctx, node); pong == nil || pong.Members > 0 {
 				continue
 			}
+		}
+		// A leaving node counts as dead after a few seconds, and may yet come back with a pack's last copy.
+		if !c.storage.Drained(ctx, node) {
+			continue
 		}
 		if groups := c.mayNeed(ctx, node); len(groups) > 0 {
 			slog.Info("a leaving node waits for groups that may need its vote", "node", node.Name, "groups", groups)

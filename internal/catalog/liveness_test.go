@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"context"
+	"strings"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -19,8 +21,11 @@ func (n *testNode) condemn(name string, edit func(*cluster.State)) {
 }
 
 // releases runs that step of the controller, and reports whether the node is then forgotten.
-func (n *testNode) releases(name string) bool {
-	err := (&controller{Agent: n.Agent}).release(n.t.Context())
+func (n *testNode) releases(name string) bool { return n.releasesIf(name, true) }
+
+func (n *testNode) releasesIf(name string, drained bool) bool {
+	storage := Storage{Drained: func(context.Context, cluster.Node) bool { return drained }}
+	err := (&controller{Agent: n.Agent, storage: storage}).release(n.t.Context())
 	_, known := nodeNamed(n.State(), name)
 	return err == nil && !known
 }
@@ -45,5 +50,25 @@ func TestALeavingNodeIsKeptWhileAGroupHasNoLeader(t *testing.T) {
 	})
 	if n.releases("n3") {
 		t.Fatal("it was forgotten while a shard could not say who its members are")
+	}
+}
+
+func TestALeavingNodeThatFallsSilentIsKeptUntilItsPacksAreElsewhere(t *testing.T) {
+	n := startCluster(t, 4)[0]
+	n.condemn("n3", func(*cluster.State) {})
+	quorumtest.Await(t, "the node to be forgotten", func() bool {
+		if n.releasesIf("n3", false) {
+			t.Fatal("it was forgotten while records still listed it")
+		}
+		return n.releases("n3")
+	})
+}
+
+func TestANodeCannotGiveUpItsPacksByRestarting(t *testing.T) {
+	self := cluster.Node{ID: 1, Name: "n1", Addr: "n1:7700", Roles: cluster.AllRoles}
+	state := &cluster.State{Nodes: map[cluster.NodeID]cluster.Node{1: self}}
+	self.Roles = cluster.RoleGateway | cluster.RoleRefs
+	if err := (&Agent{cfg: Config{Self: self}}).enrol(state); err == nil || !strings.Contains(err.Error(), "remove n1") {
+		t.Errorf("it joined with %v", err)
 	}
 }

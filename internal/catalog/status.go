@@ -46,7 +46,7 @@ type Status struct {
 	Advice []string `json:"advice,omitempty"`
 }
 
-// NodeStatus is one node. State is ready, starting, unreachable or dead.
+// NodeStatus is one node. State is ready, refilling, starting, unreachable or dead.
 type NodeStatus struct {
 	ID      cluster.NodeID `json:"id"`
 	Name    string         `json:"name"`
@@ -81,10 +81,11 @@ type MemberStatus struct {
 
 // pong is what a node says of itself.
 type pong struct {
-	Ready   bool
-	Version string
-	Members int
-	Disk    *packnodes.Usage
+	Ready     bool
+	Refilling bool
+	Version   string
+	Members   int
+	Disk      *packnodes.Usage
 }
 
 func (a *Agent) ping(ctx context.Context, node cluster.Node) *pong {
@@ -139,6 +140,8 @@ func nodeStatus(node cluster.Node, pong *pong) NodeStatus {
 		State: "unreachable", Leaving: node.Leaving,
 	}
 	switch {
+	case pong != nil && pong.Ready && pong.Refilling:
+		status.State, status.Version = "refilling", pong.Version
 	case pong != nil && pong.Ready:
 		status.State, status.Version = "ready", pong.Version
 	case pong != nil:
@@ -213,6 +216,10 @@ func advise(state *cluster.State, status Status) (advice []string) {
 		}
 	}
 	for _, node := range status.Nodes {
+		if node.State == "refilling" {
+			advice = append(advice, fmt.Sprintf("%s serves, but may still lack packs, so wipe no other disk yet. "+
+				"If this lasts, its log says why, and `coppice fsck` names any ref that has lost a pack.", node.Name))
+		}
 		if node.full() {
 			advice = append(advice, fmt.Sprintf(
 				"The disk of %s is nearly full, so it takes no new packs. Add space or pack nodes.", node.Name))

@@ -14,26 +14,36 @@ import (
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/packstore/nodes"
 	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/wait"
 )
 
 // Refill has a pack node that has just started fetch the packs that records expect of it and that it
 // lacks. Workers would get to them too; but whoever is about to stop the next node needs to know that
 // it has been done.
 type Refill struct {
-	Self   cluster.NodeID
-	Refs   refstore.Store
-	Ledger *ledger.Ledger
-	Disks  *nodes.Client
+	Self cluster.NodeID
+	// Wiped says that the node came back with an empty disk.
+	Wiped   bool
+	Catalog cluster.Catalog
+	Refs    refstore.Store
+	Ledger  *ledger.Ledger
+	Disks   *nodes.Client
 
 	copied atomic.Int64
+	// floor is zero until the writes that began before the wipe have been fenced.
+	floor cluster.Epoch
 }
 
 // Run returns how many packs it fetched. It scans the records once, unless they are too many to
 // remember: what is written after that is sent to this node as to any other.
-func (f *Refill) Run(ctx context.Context, state *cluster.State) (copied int64, err error) {
+func (f *Refill) Run(ctx context.Context) (copied int64, err error) {
+	unsettled := f.fence(ctx)
 	for more := true; more && err == nil; {
 		var short findings[lineKey]
-		_, err = surveyAll(ctx, f.Refs, state, func(r *ledger.Record) error {
+		_, err = surveyAll(ctx, f.Refs, f.Catalog.State(), func(r *ledger.Record) error {
+			if r.Kind == ledger.Writing && r.Packs[0].Name.Epoch < f.floor {
+				unsettled = fmt.Errorf("a write to %s may be counting on a copy that was wiped", r.Ref())
+			}
 			lacking, err := f.lacking(ctx, r.Line)
 			if len(lacking) > 0 {
 				short.add(lineKey{r.Key.Repo, r.Line.Name})
@@ -46,7 +56,24 @@ func (f *Refill) Run(ctx context.Context, state *cluster.State) (copied int64, e
 		}
 		more = short.total > len(short.items)
 	}
-	return f.copied.Swap(0), err
+	return f.copied.Swap(0), cmp.Or(err, unsettled)
+}
+
+// fence stops the writers that counted a copy on the disk that was wiped, and have yet to swap. Their
+// packs would escape the scan, and be published with fewer copies than a quorum (I2). They write again.
+func (f *Refill) fence(ctx context.Context) error {
+	if !f.Wiped || f.floor != 0 {
+		return nil
+	}
+	epoch, err := f.Catalog.AdvanceEpoch(ctx)
+	if err != nil {
+		return err
+	}
+	wait.For(ctx, 2*ledger.RenewEvery) // A writer that is running has by then swapped, or taken a hold.
+	if err = f.Refs.Raise(ctx, refstore.Fence{Packs: epoch}); err == nil {
+		f.floor = epoch
+	}
+	return err
 }
 
 // lacking returns the packs of a line that list this node, and of which it has no sound copy.

@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"testing"
@@ -36,7 +37,7 @@ func (s eventful) Read(ctx context.Context, queries ...refstore.Query) []refstor
 func (f *farm) refill(refs refstore.Store) *Refill {
 	n := f.nodes.Nodes[0]
 	n.Wipe()
-	return &Refill{Self: n.ID, Refs: refs, Ledger: ledger.New(refs, f.Store.Hints, f), Disks: n.Packs}
+	return &Refill{Self: n.ID, Wiped: true, Catalog: f, Refs: refs, Ledger: ledger.New(refs, f.Store.Hints, f), Disks: n.Packs}
 }
 
 // mergeAway merges a ref's packs behind the first node's back, and deletes the old ones at once.
@@ -62,7 +63,7 @@ func TestARefillScansOnceAndFetchesWhatReplacedAReclaimedPack(t *testing.T) {
 			if moment == "after the scan" {
 				refs.surveyed = func() { surveys++; merge() }
 			}
-			_, err := f.refill(refs).Run(t.Context(), f.State())
+			_, err := f.refill(refs).Run(t.Context())
 			if report := f.check(); err != nil || surveys != 1 || !report.OK || report.ShortPacks > 0 {
 				t.Errorf("after %d scans the refill ended in %v, and fsck says %+v", surveys, err, report)
 			}
@@ -73,7 +74,51 @@ func TestARefillScansOnceAndFetchesWhatReplacedAReclaimedPack(t *testing.T) {
 func TestARefillDoesNotTakeALostPackForAReclaimedOne(t *testing.T) {
 	f := newFarm(t, "abc")
 	f.nodes.Packs.Delete(t.Context(), f.Record("refs/heads/topic").Line.Packs[0].Location)
-	if copied, err := f.refill(f.Refs).Run(t.Context(), f.State()); err == nil || copied != 3 {
+	if copied, err := f.refill(f.Refs).Run(t.Context()); err == nil || copied != 3 {
 		t.Errorf("the refill copied %d of the 3 packs that are left, and ended in %v", copied, err)
+	}
+}
+
+// draft commits a pack for the topic branch, and returns the move that would publish it.
+func (f *farm) draft() ledger.Move {
+	r := f.Record("refs/heads/topic")
+	d := f.Store.Ledger.NewDraft(f.t.Context(), f.nodes.Packs, f.Repo.ID, r.Ref())
+	f.t.Cleanup(d.Close)
+	d.Write([]byte("a pack"))
+	if _, err := d.Commit(); err != nil {
+		f.t.Fatal(err)
+	}
+	return ledger.Move{From: r, Tip: f.root, Line: r.Line, Draft: d, Positions: 1}
+}
+
+func TestAWriterThatWasFrozenThroughAWipeCannotPublishItsPack(t *testing.T) {
+	f := newFarm(t, "abc")
+	move := f.draft()
+	move.Draft.Close() // It takes no hold, as if it were frozen.
+	move.Draft = ledger.Written(move.Draft.Location())
+	refill := f.refill(f.Refs)
+	rpctest.Eventually(t, "the node is refilled", func() bool { _, err := refill.Run(t.Context()); return err == nil })
+	if _, err := f.Store.Ledger.Move(t.Context(), move); !errors.Is(err, ledger.ErrOutdated) {
+		t.Errorf("a swap that counted on the wiped disk ended in %v", err)
+	}
+}
+
+func TestARefillIsNotDoneUntilASlowWriteThatBeganBeforeTheWipeIs(t *testing.T) {
+	f := newFarm(t, "abc")
+	move := f.draft()
+	rpctest.Eventually(t, "the draft has a hold", func() bool {
+		return slices.ContainsFunc(f.records(), func(r *ledger.Record) bool { return r.Kind == ledger.Writing })
+	})
+	refill := f.refill(f.Refs)
+	if _, err := refill.Run(t.Context()); err == nil {
+		t.Fatal("the refill ended without the pack that is about to be published")
+	}
+	rpctest.Eventually(t, "the pack is published", func() bool {
+		_, err := f.Store.Ledger.Move(t.Context(), move)
+		return err == nil
+	})
+	rpctest.Eventually(t, "the node is refilled", func() bool { _, err := refill.Run(t.Context()); return err == nil })
+	if err := f.nodes.Packs.Verify(t.Context(), 1, move.Draft.Location()); err != nil {
+		t.Error(err)
 	}
 }

@@ -87,37 +87,49 @@ func (w *Worker) repair(ctx context.Context, fix repair) error {
 // until enough others, in enough zones, are known to have one. A departing node may well be the only
 // one outside a zone that holds many, since stand-ins are whichever nodes were healthy.
 func (w *Worker) rehome(ctx context.Context, fix repair) error {
-	state, to := w.Catalog.State(), fix.pack.Location
+	state, staying := w.Catalog.State(), fix.staying()
 	minZones := state.MinZones()
 	enough := func(ids []cluster.NodeID) bool { return len(ids) >= state.Replicas && state.Zones(ids) >= minZones }
-	to.Nodes = fix.staying()
+	var added []cluster.NodeID
 	var failure error
-	if !enough(to.Nodes) {
+	if !enough(staying) {
 		failure = errors.New("no pack node can take another copy")
-		for _, id := range w.Disks.Spares(to.Nodes) {
-			with := append(slices.Clip(to.Nodes), id)
-			helps := len(to.Nodes) < state.Replicas || state.Zones(with) > state.Zones(to.Nodes)
-			if enough(to.Nodes) || !helps || slices.Contains(fix.departing, id) {
+		for _, id := range w.Disks.Spares(staying) {
+			with := append(slices.Clip(staying), id)
+			helps := len(staying) < state.Replicas || state.Zones(with) > state.Zones(staying)
+			if enough(staying) || !helps || slices.Contains(fix.departing, id) {
 				continue
 			}
 			if failure = w.Disks.CopyTo(ctx, id, fix.pack.Location); failure == nil {
-				to.Nodes, fix.sound = with, append(fix.sound, id)
+				staying, added = with, append(added, id)
 			}
 		}
 	}
-	if enough(fix.sound) && len(fix.departing) > 0 {
-		return w.relocate(ctx, fix, to)
+	if len(added) > 0 {
+		if failure = w.relocate(ctx, &fix, slices.Concat(staying, fix.departing)); failure != nil {
+			return failure
+		}
 	}
-	if to.Nodes = append(to.Nodes, fix.departing...); len(to.Nodes) > len(fix.pack.Nodes) {
-		return w.relocate(ctx, fix, to)
+	if len(fix.departing) == 0 || !enough(slices.Concat(fix.sound, added)) {
+		return failure
 	}
-	return failure
+	// A node that loses its disk fetches only the packs that list it. So a new copy counts if it is there
+	// after it was listed, and not if it was there before.
+	for _, id := range added {
+		if err := w.Disks.CopyTo(ctx, id, fix.pack.Location); err != nil {
+			return err
+		}
+	}
+	return w.relocate(ctx, &fix, staying)
 }
 
-func (w *Worker) relocate(ctx context.Context, fix repair, to packstore.Location) error {
+// relocate has a pack's record, and the repair, list other nodes.
+func (w *Worker) relocate(ctx context.Context, fix *repair, ids []cluster.NodeID) error {
 	ctx, cancel := context.WithTimeout(ctx, callPatience)
 	defer cancel()
-	_, err := w.History.Ledger.Relocate(ctx, fix.line.Name, fix.pack, to)
+	from := fix.pack
+	fix.pack.Nodes = ids
+	_, err := w.History.Ledger.Relocate(ctx, fix.line.Name, from, fix.pack.Location)
 	return err
 }
 

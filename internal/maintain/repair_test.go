@@ -1,13 +1,16 @@
 package maintain
 
 import (
+	"context"
 	"slices"
+	"sync"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/fsck"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/line"
+	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/packstore/nodes/nodestest"
 	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/rpc/rpctest"
@@ -209,5 +212,35 @@ func TestAPackIsNeverLeftInOneZoneOfThree(t *testing.T) {
 	f.surveyUntil("the nodes are drained", func() bool { return !f.lists(4) && !f.lists(5) })
 	if f.inOneZone() {
 		t.Error("a pack is in one zone")
+	}
+}
+
+// forgetful is disks that each lose the first copy of a pack that they are given, as they would if the
+// worker were frozen while they were wiped and refilled.
+type forgetful struct {
+	Disks
+	given *sync.Map
+}
+
+func (d forgetful) CopyTo(ctx context.Context, id cluster.NodeID, at packstore.Location) error {
+	if err := d.Disks.CopyTo(ctx, id, at); err != nil {
+		return err
+	}
+	if _, before := d.given.LoadOrStore([2]any{id, at.Name}, true); before {
+		return nil
+	}
+	return d.DeleteOn(ctx, id, at.Name)
+}
+
+func TestCopiesThatWereWipedBeforeTheyWereListedDoNotReplaceTheLeavingNodes(t *testing.T) {
+	f := newFarm(t, "abc")
+	f.steward.Disks = forgetful{f.nodes.Packs, new(sync.Map)}
+	f.nodes.Add("abc")
+	for _, n := range f.nodes.Nodes[:3] {
+		f.change(n.ID, func(n *cluster.Node) { n.Leaving = true })
+	}
+	f.surveyUntil("the nodes are drained", func() bool { return !f.lists(1) && !f.lists(2) && !f.lists(3) })
+	if report := f.check(); !report.OK || report.ShortPacks > 0 {
+		t.Errorf("fsck says %+v", report)
 	}
 }

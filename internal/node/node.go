@@ -58,8 +58,9 @@ type node struct {
 	ledger    *ledger.Ledger
 	history   *history.Store
 
-	// wiped means that the pack store had to be made afresh.
-	wiped bool
+	// wiped means that the pack store had to be made afresh, and refilling that it may still lack packs.
+	wiped     bool
+	refilling atomic.Bool
 
 	front  *front
 	joined chan struct{}
@@ -160,7 +161,7 @@ func (n *node) startCatalog(context.Context) (err error) {
 		Self:  cluster.Node{Name: cfg.Name, Zone: cfg.Zone, Roles: cfg.Roles, Addr: cfg.Advertise, URL: cfg.PublicURL},
 		Peers: cfg.Peers, Expect: cfg.Expect, Grace: cfg.Grace, ReplaceAfter: cfg.ReplaceAfter,
 		Admin:   auth.NewToken(AdminToken(cfg.Secret), "admin", auth.Grant{Access: auth.Admin}),
-		Version: Version(), Ready: n.ready.Load, Disk: n.diskUsage,
+		Version: Version(), Ready: n.ready.Load, Refilling: n.refilling.Load, Disk: n.diskUsage,
 		CachePath: n.path("catalog"), Host: n.host, Server: n.server, Client: n.client,
 	})
 	if err == nil {

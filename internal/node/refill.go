@@ -2,28 +2,49 @@ package node
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"log/slog"
+	"os"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/maintain"
+	"coppice.dev/coppice/internal/wait"
 )
 
 const (
-	// refillBudget is how long a node that still has its disk looks for packs that it missed. That
-	// takes a scan of every record, which a large cluster cannot afford at each restart.
+	// refillBudget is how long a node that still has its disk puts off being ready, to look for packs that
+	// it missed. That takes a scan of every record, which a rolling restart of a large cluster cannot wait for.
 	refillBudget = 10 * time.Second
 	// It waits a little for a shard or a node that is down, as when all start at once; longer, if it is empty.
 	refillPatience = 3 * time.Second
 	wipedPatience  = 20 * time.Second
-	refillPause    = 200 * time.Millisecond
+	// Between tries it rests for a quarter of the time that they have been failing, within these bounds.
+	minRefillPause, maxRefillPause = 200 * time.Millisecond, 5 * time.Minute
+
+	// wipedMark is a file that is there from before an empty pack store is made until it has been refilled.
+	wipedMark = "wiped"
 )
 
-// refill gets back the packs and hints that this node should have, so that once it is ready, another's
-// disk can go.
+// noteWiped finds out whether the pack store is empty, or was and has not been refilled since.
+func (n *node) noteWiped() error {
+	if _, err := os.Stat(n.path("packs")); err != nil {
+		// A new pack store syncs this folder.
+		if err := os.WriteFile(n.path(wipedMark), nil, 0o600); err != nil {
+			return err
+		}
+	}
+	_, err := os.Stat(n.path(wipedMark))
+	n.wiped = !errors.Is(err, fs.ErrNotExist)
+	return nil
+}
+
+// refill gets back the packs and hints that this node should have, so that another's disk can go. If the
+// node is ready before it has every pack, it goes on, and the cluster's status says so.
 func (n *node) refill(life context.Context) error {
 	if !n.cfg.Roles.Has(cluster.RolePacks) || n.catalog.Newcomer() {
-		return nil
+		return os.RemoveAll(n.path(wipedMark))
 	}
 	ctx, patience := life, wipedPatience
 	if !n.wiped {
@@ -32,23 +53,41 @@ func (n *node) refill(life context.Context) error {
 		defer cancel()
 		patience = refillPatience
 	}
-	defer n.ownHints.AwaitWhole(ctx, patience) // Nothing else can rebuild the ref logs.
-	refill := maintain.Refill{Self: n.self, Refs: n.refs, Ledger: n.ledger, Disks: n.packNodes}
+	waiting, stopWaiting := context.WithCancel(ctx)
+	n.refilling.Store(true)
+	n.background(func(ctx context.Context) {
+		defer stopWaiting()
+		n.fetchPacks(ctx, patience, stopWaiting)
+	})
+	<-waiting.Done()
+	n.ownHints.AwaitWhole(ctx, patience) // Nothing else can rebuild the ref logs.
+	return life.Err()
+}
+
+// fetchPacks tries until this node lacks no pack. It calls stalled once it has got nowhere for patience.
+func (n *node) fetchPacks(ctx context.Context, patience time.Duration, stalled func()) {
+	refill := maintain.Refill{
+		Self: n.self, Wiped: n.wiped, Catalog: n.catalog, Refs: n.refs, Ledger: n.ledger, Disks: n.packNodes,
+	}
 	var failingSince time.Time
-	for ; ; time.Sleep(refillPause) {
-		copied, err := refill.Run(ctx, n.catalog.State())
+	for pause := time.Duration(0); wait.For(ctx, pause); {
+		copied, err := refill.Run(ctx)
 		if copied > 0 || failingSince.IsZero() {
 			failingSince = time.Now()
 		}
 		if copied > 0 {
 			slog.Info("fetched packs that this node lacked", "count", copied)
 		}
-		if err == nil || life.Err() != nil {
-			return life.Err()
+		if err == nil {
+			_ = os.Remove(n.path(wipedMark)) // A mark that stays costs only a slower start.
+			n.refilling.Store(false)
+			return
 		}
-		if ctx.Err() != nil || time.Since(failingSince) > patience {
-			slog.Info("leaving any packs that this node still lacks to the workers", "reason", err)
-			return nil
+		failing := time.Since(failingSince)
+		if failing > patience && ctx.Err() == nil {
+			slog.Info("this node may still lack packs, and will look again", "reason", err)
+			stalled()
 		}
+		pause = min(max(failing/4, minRefillPause), maxRefillPause)
 	}
 }

@@ -70,8 +70,9 @@ func (n *node) startPacks(context.Context) error {
 	n.packNodes = nodes.NewClient(n.client, n.catalog, n.self)
 	n.hints = hint.NewClient(n.client, n.catalog, n.self)
 	if n.cfg.Roles.Has(cluster.RolePacks) {
-		_, err := os.Stat(n.path("packs"))
-		n.wiped = err != nil
+		if err := n.noteWiped(); err != nil {
+			return fmt.Errorf("making the pack store: %w", err)
+		}
 		disk, err := nodes.OpenDisk(n.path("packs"), hint.Merger)
 		if err != nil {
 			return fmt.Errorf("opening the pack store: %w", err)
