@@ -16,6 +16,9 @@ const keyPrefix = 'h'
 // keyHeadBytes is the length of a key before its name: prefix, shelf, kind and repository.
 const keyHeadBytes = 1 + 2 + 1 + 4
 
+// usualHintBytes is a guess at the length of an encoded hint, by which to make room.
+const usualHintBytes = 56
+
 // encode returns the key as it is stored and sent.
 func (k Key) encode() []byte {
 	key := make([]byte, 0, keyHeadBytes+len(k.Name))

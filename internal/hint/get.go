@@ -32,6 +32,7 @@ type answer struct {
 
 // poll is what one Get has heard so far.
 type poll struct {
+	limit   int
 	unheard []cluster.Node
 	hints   []Hint
 	// A node that may lack hints, such as one back with an old disk, answers but is not current (I8).
@@ -70,7 +71,7 @@ func (c *Client) get(
 	req.Len(max(limit, 0))
 	req.Fixed(key.encode())
 
-	poll, answers := poll{unheard: slices.Clone(unasked)}, make(chan answer, len(unasked))
+	poll, answers := poll{limit: max(limit, 0), unheard: slices.Clone(unasked)}, make(chan answer, len(unasked))
 	if trustFirst {
 		poll.trusted = unasked[0].ID
 	}
@@ -105,7 +106,10 @@ func (c *Client) get(
 	if key.Kind == KindLog && poll.current < quorum {
 		return nil, errUnsure
 	}
-	hints := live(merge(poll.hints), limit, time.Now())
+	if poll.answered > 1 { // One node's answer is a set already.
+		poll.hints = merge(poll.hints)
+	}
+	hints := live(poll.hints, limit, time.Now())
 	for i := range hints {
 		hints[i].Key = key
 	}
@@ -116,7 +120,7 @@ func (p *poll) note(a answer) {
 	p.unheard = slices.DeleteFunc(p.unheard, func(n cluster.Node) bool { return n.ID == a.from })
 	r := wire.NewReader(a.reply)
 	current := r.Bool()
-	hints, err := decodeHints(p.hints, r.Rest())
+	hints, err := decodeHints(slices.Grow(p.hints, min(p.limit+p.limit/8, 2*len(a.reply)/usualHintBytes)), r.Rest())
 	if err = cmp.Or(a.err, err); err != nil {
 		p.failure = err
 		return

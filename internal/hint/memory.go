@@ -2,6 +2,7 @@ package hint
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 )
@@ -43,7 +44,7 @@ func (m *Memory) Get(_ context.Context, key Key, limit int) ([]Hint, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.counts.Gets++
-	return live(m.sets[key], limit, time.Now()), nil
+	return live(slices.Clone(m.sets[key]), limit, time.Now()), nil
 }
 
 // Glance implements Store.

@@ -46,27 +46,29 @@ func merge(hints []Hint) []Hint {
 }
 
 func trim(set []Hint) []Hint {
-	size := 0
-	for i := range set {
-		if size += len(set[i].Member) + len(set[i].Value); i == MaxMembers || size > MaxSetBytes {
+	var room setRoom
+	for i, h := range set {
+		if !room.take(h) {
 			return set[:i]
 		}
 	}
 	return set
 }
 
-// live returns the first members of a set that are neither removed nor expired.
-func live(set []Hint, limit int, now time.Time) []Hint {
-	var hints []Hint
-	for _, h := range set {
-		if len(hints) >= limit {
-			break
-		}
-		if !h.Removed && !h.expired(now) {
-			hints = append(hints, h)
-		}
-	}
-	return hints
+// setRoom is how much of a set's bounds has been used.
+type setRoom struct{ members, bytes int }
+
+func (r *setRoom) take(h Hint) bool {
+	r.members, r.bytes = r.members+1, r.bytes+len(h.Member)+len(h.Value)
+	return r.members <= MaxMembers && r.bytes <= MaxSetBytes
 }
+
+// live keeps, in place, the first members of a set that are alive.
+func live(set []Hint, limit int, now time.Time) []Hint {
+	set = slices.DeleteFunc(set, func(h Hint) bool { return !h.alive(now) })
+	return set[:min(len(set), max(limit, 0))]
+}
+
+func (h Hint) alive(now time.Time) bool { return !h.Removed && !h.expired(now) }
 
 func (h Hint) expired(now time.Time) bool { return h.TTL > 0 && now.Sub(h.Stamp) >= h.TTL }

@@ -28,7 +28,22 @@ func TestNodesAgreeWhateverOrderHintsArriveIn(t *testing.T) {
 		if want := merge(slices.Clone(hints)); !bytes.Equal(appendHints(nil, set...), appendHints(nil, want...)) {
 			t.Fatalf("one by one gives %v, and all at once %v", set, want)
 		}
+		cut := rapid.IntRange(0, len(hints)).Draw(t, "merged")
+		cached := cachedSet{appendHints(nil, merge(slices.Clone(hints[:cut]))...), appendHints(nil, hints[cut:]...)}
+		if got := slices.Collect(cached.all); !bytes.Equal(appendHints(nil, got...), appendHints(nil, set...)) {
+			t.Fatalf("merging in passing gives %v, and one by one %v", got, set)
+		}
 	})
+}
+
+func TestABusyViewDoesNotFillUpWithSpentRemovals(t *testing.T) {
+	long := time.Now().Add(-time.Hour)
+	fresh := Hint{Member: "fresh", Stamp: long, TTL: 2 * time.Hour, Removed: true}
+	spent := Hint{Member: "spent", Stamp: long, TTL: time.Minute, Removed: true}
+	set := cachedSet{appendHints(nil, Hint{Member: "spent"}), appendHints(nil, fresh, spent)}.merge()
+	if got := slices.Collect(set.all); len(got) != 1 || got[0].Member != "fresh" {
+		t.Errorf("the set has %v", got)
+	}
 }
 
 func FuzzDecodeEntries(f *testing.F) {

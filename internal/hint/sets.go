@@ -11,8 +11,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/maypok86/otter/v2"
-
-	"coppice.dev/coppice/internal/wire"
 )
 
 const (
@@ -31,15 +29,6 @@ type sets struct {
 	// the fill sees the write, or the write sees the fill.
 	locks    [lockStripes]sync.Mutex
 	unsynced atomic.Bool
-}
-
-// cachedSet is a set, and the hints written to it since. Those are merged in by the next read, or once
-// they outweigh it, so that a write costs the same however large the set is.
-type cachedSet struct{ merged, unmerged []byte }
-
-func (c cachedSet) merge() cachedSet {
-	merged, _ := recode(slices.Concat(c.unmerged, c.merged), merge) // Both have decoded before.
-	return cachedSet{merged: merged}
 }
 
 func newSets(db *pebble.DB) *sets {
@@ -100,36 +89,42 @@ func (s *sets) appendHead(dst, key []byte, limit int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	dst = slices.Grow(dst, min(len(set), limit*setOverheadBytes))
-	r, now := wire.NewReader(set), time.Now()
-	for limit > 0 && r.More() {
-		h := readHint(r)
-		if dst = appendHints(dst, h); !h.Removed && !h.expired(now) {
+	dst = slices.Grow(dst, min(set.bytes(), limit*usualHintBytes))
+	now := time.Now()
+	for h := range set.all {
+		if limit <= 0 {
+			break
+		}
+		if dst = appendHints(dst, h); h.alive(now) {
 			limit--
 		}
 	}
-	return dst, r.Err()
+	return dst, nil
 }
 
 // get remembers an empty view, which is about to be written, but no other set that is empty.
-func (s *sets) get(key []byte) ([]byte, error) {
-	if set, ok := s.cache.GetIfPresent(string(key)); ok && len(set.unmerged) == 0 {
-		return set.merged, nil
+func (s *sets) get(key []byte) (cachedSet, error) {
+	if set, ok := s.cache.GetIfPresent(string(key)); ok && len(set.unmerged) <= maxUnmergedBytes {
+		return set, nil
 	}
 	defer s.lock(key).Unlock()
 	if cached, ok := s.cache.GetEntryQuietly(string(key)); ok {
 		set := cached.Value
-		if len(set.unmerged) > 0 {
+		if len(set.unmerged) > maxUnmergedBytes {
 			set = set.merge()
 			s.cache.Set(cached.Key, set)
 		}
-		return set.merged, nil
+		return set, nil
 	}
-	set, err := s.stored(key)
-	if err == nil && (len(set) > 0 || kindOf(key) == KindView) {
-		s.cache.Set(string(key), cachedSet{merged: set})
+	stored, err := s.stored(key)
+	if err != nil {
+		return cachedSet{}, err
 	}
-	return set, err
+	merged, err := recode(stored, merge)
+	if err == nil && (len(merged) > 0 || kindOf(key) == KindView) {
+		s.cache.Set(string(key), cachedSet{merged: merged})
+	}
+	return cachedSet{merged: merged}, err
 }
 
 func (s *sets) stored(key []byte) ([]byte, error) {
