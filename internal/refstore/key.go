@@ -3,6 +3,7 @@ package refstore
 import (
 	"hash/crc32"
 	"strings"
+	"unsafe"
 
 	"coppice.dev/coppice/internal/cluster"
 )
@@ -41,8 +42,9 @@ func (k Key) Slot() cluster.Slot {
 			break
 		}
 	}
-	// The multiplication spreads CRCs of similar names, whose differences are linear.
-	sum := crc32.Update(uint32(k.Repo), crc32.IEEETable, []byte(name))
+	// The multiplication spreads CRCs of similar names, whose differences are linear. A copy of the
+	// name would go to the heap.
+	sum := crc32.Update(uint32(k.Repo), crc32.IEEETable, unsafe.Slice(unsafe.StringData(name), len(name)))
 	return cluster.Slot(uint64(sum) * 0x9e3779b97f4a7c15 >> 32 % cluster.Slots)
 }
 

@@ -77,21 +77,24 @@ func (v *Views) viewTips(ctx context.Context, s *repoState, w *view) ([]ledger.T
 	for _, ref := range shared {
 		bytes += refLineBytes + len(ref)
 	}
-	for _, h := range shown {
-		if bytes += refLineBytes + len(h.Member); bytes <= maxListedBytes && !slices.Contains(shared, h.Member) {
-			refs = append(refs, h.Member)
-		}
-	}
+	refs = append(slices.DeleteFunc(shown, func(ref string) bool {
+		bytes += refLineBytes + len(ref)
+		return bytes > maxListedBytes || slices.Contains(shared, ref)
+	}), refs...)
+	slices.Sort(refs) // Names sort faster than tips do.
 	tips, err := v.tips(ctx, s.ID, refs)
 	early.Wait()
 	tips = append(tips, sharedTips...)
+	old, now := members, time.Now()
+	for len(old) > 0 && now.Sub(old[0].Stamp) <= absentLife {
+		old = old[1:]
+	}
 	for _, tip := range tips {
 		if tip.Err != nil {
 			leftOut.Inc()
 		} else if !exists(tip) {
-			at := slices.IndexFunc(shown, func(h hint.Hint) bool { return h.Member == tip.Ref })
-			if at >= 0 && time.Since(shown[at].Stamp) > absentLife {
-				dropped = append(dropped, shown[at])
+			if at := slices.IndexFunc(old, func(h hint.Hint) bool { return h.Member == tip.Ref }); at >= 0 {
+				dropped = append(dropped, old[at])
 			}
 		}
 	}
@@ -103,10 +106,7 @@ func (v *Views) viewTips(ctx context.Context, s *repoState, w *view) ([]ledger.T
 func (v *Views) Nearby(ctx context.Context, c Caller) (refs []string) {
 	s := v.stateOf(c.Repo)
 	members, _ := v.read(ctx, v.viewOf(c))
-	shown, _ := listed(members, false)
-	for _, h := range shown {
-		refs = append(refs, h.Member)
-	}
+	refs, _ = listed(members, false)
 	if v.isLarge(ctx, s, sizeLife) {
 		return append(refs, v.sharedRefs(ctx, s)...)
 	}

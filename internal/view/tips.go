@@ -31,22 +31,23 @@ func (v *Views) tips(ctx context.Context, repo cluster.RepoID, refs []string) ([
 	if len(state.Shards) <= 1 {
 		return v.neededTips(ctx, repo, refs)
 	}
-	tips := make([]ledger.Tip, 0, len(refs))
+	var unread []ledger.Tip
 	refs = slices.DeleteFunc(slices.Clone(refs), func(ref string) bool {
 		_, slow := v.slow.Load(shardOf(state, repo, ref))
 		if slow {
-			tips = append(tips, ledger.Tip{Ref: ref, Err: refstore.ErrUnavailable})
+			unread = append(unread, ledger.Tip{Ref: ref, Err: refstore.ErrUnavailable})
 		}
 		return slow
 	})
 	brief, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	for _, tip := range v.ledger.Tips(brief, repo, refs) {
-		if tips = append(tips, tip); tip.Err != nil && ctx.Err() == nil {
+	tips := v.ledger.Tips(brief, repo, refs)
+	for _, tip := range tips {
+		if tip.Err != nil && ctx.Err() == nil {
 			v.suspect(shardOf(state, repo, tip.Ref), repo, tip.Ref)
 		}
 	}
-	return tips, ctx.Err()
+	return append(tips, unread...), ctx.Err()
 }
 
 // neededTips reads the tips of refs that the caller cannot do without.

@@ -205,16 +205,17 @@ func (v *Views) save(w *view, batch []hint.Hint) {
 }
 
 // listed returns the refs that a view shows, and those that have dropped out of it.
-func listed(members []hint.Hint, crowded bool) (shown, dropped []hint.Hint) {
+func listed(members []hint.Hint, crowded bool) (shown []string, dropped []hint.Hint) {
 	now, limit := time.Now(), maxRefs
 	if crowded {
 		limit = crowdRefs
 	}
+	shown = make([]string, 0, min(len(members), limit)+1) // with room for trunk
 	for _, h := range members {
 		switch {
 		case !strings.HasPrefix(h.Member, allRefs):
 		case len(shown) < baseRefs, len(shown) < limit && now.Sub(h.Stamp) < recentSpan:
-			shown = append(shown, h)
+			shown = append(shown, h.Member)
 		case !crowded:
 			dropped = append(dropped, h)
 		}

@@ -44,7 +44,11 @@ type readPart struct {
 	try     int
 	indexes []int
 	queries []refstore.Query
+
+	// The answer to each query is at its place in results, which the whole batch shares, unless err is set.
 	results []refstore.Result
+	places  []int
+	err     error
 }
 
 func (p *readPart) weight() int { return len(p.queries) }
@@ -95,10 +99,13 @@ func (call *readCall) send(indexes []int, try int) {
 			at, parts = len(parts), append(parts, &readPart{call: call, shard: owner, try: try})
 		}
 		parts[at].indexes = append(parts[at].indexes, i)
-		parts[at].queries = append(parts[at].queries, call.queries[i])
 	}
 	call.pending += len(parts)
 	for _, part := range parts {
+		part.queries = make([]refstore.Query, len(part.indexes))
+		for at, i := range part.indexes {
+			part.queries[at] = call.queries[i]
+		}
 		if rest := backoff(try); rest > 0 {
 			time.AfterFunc(rest, part.enqueue)
 		} else {
@@ -129,16 +136,16 @@ func ofSharedLine(queries []refstore.Query) bool {
 }
 
 func (p *readPart) fail(err error) {
-	for _, q := range p.queries {
-		p.results = append(p.results, refstore.Result{Entry: refstore.Entry{Key: q.Key}, Err: err})
-	}
+	p.err = err
 	p.call.answered <- p
 }
 
 // collect copies out a part's results, and returns the queries that went to the wrong shard.
 func (p *readPart) collect(results []refstore.Result) (again []int) {
 	for at, i := range p.indexes {
-		if results[i] = p.results[at]; errors.Is(results[i].Err, errMoved) {
+		if p.err != nil {
+			results[i].Err = p.err
+		} else if results[i] = p.results[p.places[at]]; errors.Is(results[i].Err, errMoved) {
 			results[i].Err, again = errBetweenOwners, append(again, i)
 		}
 	}
@@ -147,37 +154,51 @@ func (p *readPart) collect(results []refstore.Result) (again []int) {
 
 func (s *shard) read(parts []*readPart) { s.readWith(parts, s.ask) }
 
-// readWith makes one trip for all the parts, and asks once for what several of them want.
+// readWith makes one trip for all the parts.
 func (s *shard) readWith(parts []*readPart, ask func(time.Time, []refstore.Query) ([]refstore.Result, error)) {
-	queries, deadline := parts[0].queries, parts[0].call.deadline
-	var places map[refstore.Query]int
-	if len(parts) > 1 {
-		queries, places = nil, make(map[refstore.Query]int, len(parts)*len(queries))
-		for _, part := range parts {
-			for _, q := range part.queries {
-				if _, asked := places[q]; !asked {
-					places[q], queries = len(queries), append(queries, q)
-				}
-			}
-			if part.call.deadline.After(deadline) {
-				deadline = part.call.deadline
-			}
+	deadline := parts[0].call.deadline
+	for _, part := range parts {
+		if part.call.deadline.After(deadline) {
+			deadline = part.call.deadline
 		}
 	}
+	queries, places := combine(parts)
 	results, err := ask(deadline, queries)
 	for _, part := range parts {
 		if err != nil {
 			part.fail(err)
 			continue
 		}
-		if part.results = results; places != nil {
-			part.results = make([]refstore.Result, len(part.queries))
-			for i, q := range part.queries {
-				part.results[i] = results[places[q]]
-			}
-		}
+		part.results, part.places, places = results, places[:len(part.queries)], places[len(part.queries):]
 		part.call.answered <- part
 	}
+}
+
+// combine returns the queries of a batch, and the place among them of each part's in turn. It asks once
+// for what several parts want, so that a hot key is one key. In a wide part it looks only for shared
+// lines, since any other key costs the shard less to repeat than it costs to look for.
+func combine(parts []*readPart) (queries []refstore.Query, places []int) {
+	total := 0
+	for _, part := range parts {
+		total += len(part.queries)
+	}
+	queries, places = make([]refstore.Query, 0, total), make([]int, 0, total)
+	asked := map[refstore.Query]int{}
+	for _, part := range parts {
+		for _, q := range part.queries {
+			at, repeated := len(queries), false
+			if len(part.queries) < wideKeys || q.Known != refstore.Absent {
+				if earlier, ok := asked[q]; ok {
+					at, repeated = earlier, true
+				}
+				asked[q] = at
+			}
+			if places = append(places, at); !repeated {
+				queries = append(queries, q)
+			}
+		}
+	}
+	return queries, places
 }
 
 // readAndRest is read, and then keeps the next batch waiting for the gap that the shard asks for.

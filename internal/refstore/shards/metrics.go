@@ -37,6 +37,9 @@ var (
 	slowBarriers = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_shard_slow_barriers_total", Help: "Calls that waited for a round of Raft's heartbeats.",
 	})
+	recallMisses = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_shard_recall_misses_total", Help: "Keys of wide reads that had to be looked up in etcd.",
+	})
 	slotsMoved = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_shard_slots_moved_total", Help: "Slots that this node's shard members took over.",
 	})

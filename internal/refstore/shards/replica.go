@@ -42,6 +42,7 @@ type replica struct {
 	// firstWitness belongs to the one lane of confirmations.
 	firstWitness int
 
+	recall  recall
 	pacer   pacer
 	writers keyQueues
 	commits batcher[*plan]

@@ -22,8 +22,8 @@ const (
 	lengthy = mvcc.ConcurrentReadTxMode
 )
 
-// briefKeys is the most keys that a brief view should read.
-const briefKeys = 64
+// answerBytes is a guess at the length of the answer to a query for a head.
+const answerBytes = 56
 
 var errUnseeded = fmt.Errorf("%w: it is still being set up", errNotNow)
 
@@ -153,6 +153,12 @@ func (v view) entry(key refstore.Key) (refstore.Entry, int64, error) {
 	return e, rev, err
 }
 
+// state is entry, for a caller that will not write.
+func (v view) state(key refstore.Key) (refstore.Entry, error) {
+	e, _, err := v.entry(key)
+	return e, err
+}
+
 // serveRead answers queries. With none, it only shows that this member can answer.
 func (r *replica) serveRead(ctx context.Context, in *wire.Reader, out *wire.Writer) error {
 	queries := readQueries(in)
@@ -162,15 +168,19 @@ func (r *replica) serveRead(ctx context.Context, in *wire.Reader, out *wire.Writ
 	if len(queries) > 0 && r.recovering() {
 		return errRecovering
 	}
-	mode := brief
-	if len(queries) > briefKeys {
-		mode = lengthy
+	mode, entry := brief, view.state
+	if len(queries) >= wideKeys {
+		mode, entry = lengthy, r.recall.entry
 	}
 	readBatchKeys.Observe(float64(len(queries)))
 	if ofSharedLine(queries) {
 		r.pacer.count(time.Now(), callsPerCore)
 	}
 	return r.lookNow(ctx, mode, func(v view) error {
+		if mode == lengthy {
+			r.updateRecall(v)
+			*out = slices.Grow(*out, len(queries)*answerBytes)
+		}
 		for _, q := range queries {
 			slot := &v.table.slots[q.Key.Slot()]
 			out.Bool(slot.tenure == owned)
@@ -178,7 +188,7 @@ func (r *replica) serveRead(ctx context.Context, in *wire.Reader, out *wire.Writ
 				out.Uint(uint64(slot.peer))
 				continue
 			}
-			e, _, err := v.entry(q.Key)
+			e, err := entry(v, q.Key)
 			if err != nil {
 				return err
 			}
