@@ -17,8 +17,6 @@ const (
 	manyWants = 4
 	// maxHintLookups bounds the hints that one search reads.
 	maxHintLookups = 4096
-	// maxSweptRecords bounds the refs, and the holds, whose lines are searched as a last resort.
-	maxSweptRecords = 2048
 	// maxSweptLookups bounds the lookups of one step that tries every id on every line.
 	maxSweptLookups = 1 << 22
 )
@@ -166,24 +164,6 @@ func (s *search) byFirstHints(ctx context.Context, limit int) error {
 	})
 }
 
-// onSharedLines reads each line's own record, as the copy in its hint may be too old to hold the id.
-func (s *search) onSharedLines(ctx context.Context) error {
-	copies, failure := s.reader.Ledger.SharedLines(ctx, s.Repo.ID)
-	for _, hinted := range copies {
-		if len(s.missing) == 0 || bucketFailed(failure) {
-			break
-		}
-		record, err := s.reader.Ledger.Line(ctx, s.Repo.ID, hinted.Line.Name)
-		if err == nil {
-			err = s.on(ctx, record)
-		}
-		if err != nil && !errors.Is(err, ledger.ErrNoLine) {
-			failure = err
-		}
-	}
-	return failure
-}
-
 // amongTips finds the ids that are the tips of listed refs, at one read for each.
 func (s *search) amongTips(ctx context.Context) error {
 	failure := s.list(ctx)
@@ -207,56 +187,6 @@ func (s *search) amongTips(ctx context.Context) error {
 		}
 		return want{}, false, nil
 	}))
-}
-
-// onListedLines needs no hint, so in a small repository it finds whatever any ref reaches.
-func (s *search) onListedLines(ctx context.Context) error {
-	if bucketFailed(s.failure) {
-		return nil
-	}
-	failure := s.list(ctx)
-	refs := make([]string, 0, min(len(s.listed), maxSweptRecords))
-	for _, ref := range s.listed {
-		if refs = append(refs, ref); len(refs) == maxSweptRecords {
-			break
-		}
-	}
-	for record, err := range s.records(ctx, refs) {
-		if err == nil {
-			err = s.on(ctx, record)
-		}
-		if err != nil {
-			failure = err
-		}
-		if len(s.missing) == 0 || bucketFailed(err) {
-			break
-		}
-	}
-	return failure
-}
-
-// bucketFailed reports whether an error rules out a sweep of many lines. Each would fail in its turn, and
-// the searches that piled up so would swamp the bucket once it was back.
-func bucketFailed(err error) bool { return errors.Is(err, packstore.ErrBucket) }
-
-// inHolds finds a tip that was force-pushed away or deleted since the client was shown it.
-func (s *search) inHolds(ctx context.Context) error {
-	if bucketFailed(s.failure) {
-		return nil
-	}
-	swept := 0
-	for hold, err := range s.reader.Ledger.Holds(ctx, s.Repo.ID, "") {
-		if err == nil {
-			err = s.on(ctx, hold)
-		}
-		if errors.Is(err, packstore.ErrGone) {
-			continue // it was reclaimed meanwhile
-		}
-		if swept++; err != nil || len(s.missing) == 0 || swept == maxSweptRecords {
-			return err
-		}
-	}
-	return nil
 }
 
 func (s *session) list(ctx context.Context) error {

@@ -45,3 +45,33 @@ func TestASearchByIDSweepsNoLinesWhileTheBucketIsDown(t *testing.T) {
 		}
 	}
 }
+
+func TestASecondSweepReadsNoShortLineAndStillFindsWhatTheyHold(t *testing.T) {
+	w := newWorld(t, 0)
+	base := w.edit(trunk, "README", 0)
+	var buried []object.ID
+	for i := range 40 {
+		ref := fmt.Sprint("refs/heads/b", i)
+		buried = append(buried, w.commit(ref, pushtest.Files{"file": ref}, base))
+		if w.edit(ref, "file", i); i%2 == 0 {
+			w.push(ref, object.ID{})
+		}
+	}
+	w.reconnect(w.Packs, hint.NewMemory())
+	want := func(id object.ID) (reads int, err error) {
+		before := w.Packs.Counts().Reads
+		_, err = w.ask(&protocol.FetchRequest{Wants: []object.ID{id}, Done: true})
+		return w.Packs.Counts().Reads - before, err
+	}
+	first, _ := want(object.ID{1})
+	if again, err := want(object.ID{2}); err == nil || first < 80 || again > 2 {
+		t.Errorf("two searches for nothing made %d and %d reads, and the second ended with %v", first, again, err)
+	}
+	buried = append(buried, w.edit("refs/heads/b1", "file", "after the outline was made"))
+	w.edit("refs/heads/b1", "file", "so that it is no tip")
+	for i, id := range buried {
+		if _, err := want(id); err != nil {
+			t.Errorf("commit %d: %v", i, err)
+		}
+	}
+}

@@ -31,11 +31,14 @@ type Store struct {
 	// shortening holds a channel for each merge that Tidy has begun, by its first pack. It is closed at the end.
 	shortening sync.Map
 	objects    *otter.Cache[objectKey, Object]
+	outlines   *otter.Cache[objectKey, *Outline]
 }
 
 // NewStore returns a Store that keeps up to cacheBytes of inflated objects.
 func NewStore(refs *ledger.Ledger, packs packstore.Store, hints hint.Store, cacheBytes int64) *Store {
-	return &Store{Ledger: refs, Packs: packs, Hints: hints, objects: newObjectCache(cacheBytes)}
+	return &Store{
+		Ledger: refs, Packs: packs, Hints: hints, objects: newObjectCache(cacheBytes), outlines: newOutlineCache(),
+	}
 }
 
 // Aside returns a Store with a cache of objects of its own, for work that passes through old versions

@@ -71,7 +71,7 @@ func refOf(key refstore.Key) string {
 
 // Read returns the current record of a ref, whose Kind says whether the ref exists.
 func (l *Ledger) Read(ctx context.Context, repo cluster.RepoID, ref string) (*Record, error) {
-	records, errs := l.read(ctx, 0, refKey(repo, ref))
+	records, errs := l.read(ctx, refKey(repo, ref))
 	return records[0], errs[0]
 }
 
@@ -88,7 +88,7 @@ func (l *Ledger) Guess(repo cluster.RepoID, ref string) *Record {
 
 // ReadAll is Read for several refs, in one trip to each shard. A ref has a record or an error.
 func (l *Ledger) ReadAll(ctx context.Context, repo cluster.RepoID, refs []string) ([]*Record, []error) {
-	return l.read(ctx, 0, refKeys(repo, refs)...)
+	return l.read(ctx, refKeys(repo, refs)...)
 }
 
 func refKeys(repo cluster.RepoID, refs []string) []refstore.Key {
@@ -99,45 +99,46 @@ func refKeys(repo cluster.RepoID, refs []string) []refstore.Key {
 	return keys
 }
 
-// read reads keys linearizably, and keeps the cached copies fresh on the way. If headBytes is set,
-// the records that are not cached have only their Kind, Tip and Peeled.
-func (l *Ledger) read(ctx context.Context, headBytes int, keys ...refstore.Key) ([]*Record, []error) {
+// read reads keys linearizably.
+func (l *Ledger) read(ctx context.Context, keys ...refstore.Key) ([]*Record, []error) {
 	queries := make([]refstore.Query, len(keys))
 	records, errs := make([]*Record, len(keys)), make([]error, len(keys))
 	for i, key := range keys {
-		queries[i] = refstore.Query{Key: key, HeadBytes: headBytes}
-		if c, ok := l.copies.GetIfPresent(key); ok {
-			records[i], queries[i] = c.record, refstore.Query{Key: key, Known: c.record.Version}
-		}
+		queries[i], records[i] = l.query(key, 0)
 	}
 	seen := l.epoch()
 	for i, result := range l.store.Read(ctx, queries...) {
 		result.Key = keys[i]
-		cached := records[i]
-		switch {
-		case result.Err != nil:
-			records[i], errs[i] = nil, result.Err
-			continue
-		case queries[i].HeadBytes > 0:
-			records[i] = &Record{Key: keys[i], Version: result.Version}
-			if result.Version != refstore.Absent {
-				errs[i] = records[i].decodeHead(wire.NewReader(result.Value))
-			}
-			continue
-		case cached != nil && cached.Version == result.Version:
-			again := *cached
-			records[i] = &again
-		default:
-			if records[i], errs[i] = Decode(result.Entry); errs[i] != nil {
-				continue
-			}
-		}
-		records[i].Seen = seen
-		if cached != nil || records[i].shared() {
-			l.remember(records[i])
-		}
+		records[i], errs[i] = l.record(result, records[i], seen)
 	}
 	return records, errs
+}
+
+// query asks for the head of a key, or for all of it if headBytes is zero. If there is a cached copy it
+// returns that, and asks for whatever it takes to keep it fresh.
+func (l *Ledger) query(key refstore.Key, headBytes int) (refstore.Query, *Record) {
+	if c, ok := l.copies.GetIfPresent(key); ok {
+		return refstore.Query{Key: key, Known: c.record.Version}, c.record
+	}
+	return refstore.Query{Key: key, HeadBytes: headBytes}, nil
+}
+
+// record is the answer to a query for a whole key, which was sent in the epoch seen or later.
+func (l *Ledger) record(result refstore.Result, cached *Record, seen cluster.Epoch) (r *Record, err error) {
+	switch {
+	case result.Err != nil:
+		return nil, result.Err
+	case cached != nil && cached.Version == result.Version:
+		r = new(*cached)
+	default:
+		if r, err = Decode(result.Entry); err != nil {
+			return nil, err
+		}
+	}
+	if r.Seen = seen; cached != nil || r.shared() {
+		l.remember(r)
+	}
+	return r, nil
 }
 
 // Tip is what a listing says about a ref.
@@ -151,12 +152,27 @@ type Tip struct {
 
 // Tips reads the current tips of refs, in one trip to each shard.
 func (l *Ledger) Tips(ctx context.Context, repo cluster.RepoID, refs []string) []Tip {
-	records, errs := l.read(ctx, HeadBytes, refKeys(repo, refs)...)
-	tips := make([]Tip, len(refs))
+	queries, cached := make([]refstore.Query, len(refs)), make([]*Record, len(refs))
 	for i, ref := range refs {
-		if tips[i] = (Tip{Ref: ref, Err: errs[i]}); errs[i] == nil {
-			tips[i].ID, tips[i].Peeled = records[i].Tip, records[i].Peeled
+		queries[i], cached[i] = l.query(refKey(repo, ref), HeadBytes)
+	}
+	tips, seen := make([]Tip, len(refs)), l.epoch()
+	for i, result := range l.store.Read(ctx, queries...) {
+		result.Key = queries[i].Key
+		tip, err := Tip{}, result.Err
+		if cached[i] != nil {
+			var r *Record
+			if r, err = l.record(result, cached[i], seen); err == nil {
+				tip = Tip{ID: r.Tip, Peeled: r.Peeled}
+			}
+		} else if err == nil && result.Version != refstore.Absent {
+			tip, err = DecodeTip(result.Entry)
 		}
+		if err != nil {
+			tip = Tip{Err: err}
+		}
+		tip.Ref = refs[i]
+		tips[i] = tip
 	}
 	return tips
 }
@@ -201,16 +217,30 @@ func (l *Ledger) List(ctx context.Context, r refstore.Range) iter.Seq2[Tip, erro
 
 // Line returns the current record that has a line: its ref's, or the Former one.
 func (l *Ledger) Line(ctx context.Context, repo cluster.RepoID, name line.Name) (*Record, error) {
-	records, errs := l.read(ctx, 0, refKey(repo, name.Ref), holdKey(repo, name.Ref, name.ID))
-	if err := errors.Join(errs...); err != nil {
-		return nil, err
+	records, errs := l.Lines(ctx, repo, []line.Name{name})
+	return records[0], errs[0]
+}
+
+// Lines is Line for several, in one trip to each shard. A line has a record or an error.
+func (l *Ledger) Lines(ctx context.Context, repo cluster.RepoID, names []line.Name) ([]*Record, []error) {
+	keys := make([]refstore.Key, 0, 2*len(names))
+	for _, name := range names {
+		keys = append(keys, refKey(repo, name.Ref), holdKey(repo, name.Ref, name.ID))
 	}
-	for _, r := range records {
-		if r.has(name) {
-			return r, nil
+	pairs, failures := l.read(ctx, keys...)
+	records, errs := make([]*Record, len(names)), make([]error, len(names))
+	for i, name := range names {
+		switch errs[i] = errors.Join(failures[2*i], failures[2*i+1]); {
+		case errs[i] != nil:
+		case pairs[2*i].has(name):
+			records[i] = pairs[2*i]
+		case pairs[2*i+1].has(name):
+			records[i] = pairs[2*i+1]
+		default:
+			errs[i] = ErrNoLine
 		}
 	}
-	return nil, ErrNoLine
+	return records, errs
 }
 
 func (r *Record) has(name line.Name) bool { return r.Line != nil && r.Line.ID == name.ID }
@@ -230,6 +260,38 @@ func (l *Ledger) Holds(ctx context.Context, repo cluster.RepoID, ref string) ite
 				hold, err = Decode(e)
 			}
 			if !yield(hold, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// HeldLine is a line that its ref has left, and the tip that it had then.
+type HeldLine struct {
+	line.Name
+	Tip object.ID
+}
+
+// HeldLines yields the lines among a repository's first holds, up to limit of those. Asking again soon
+// costs only what has changed.
+func (l *Ledger) HeldLines(ctx context.Context, repo cluster.RepoID, limit int) iter.Seq2[HeldLine, error] {
+	// Holds come and go all the time. A shard's copy of twice as many as are needed seldom runs short.
+	r := refstore.Range{Kind: refstore.KindHold, Repo: repo, HeadBytes: HeadBytes, Limit: 2 * limit}
+	return func(yield func(HeldLine, error) bool) {
+		seen := 0
+		for e, err := range l.store.List(ctx, r) {
+			head := Record{Key: e.Key}
+			if err == nil {
+				err = head.decodeHead(wire.NewReader(e.Value))
+			}
+			if err != nil {
+				yield(HeldLine{}, err)
+				return
+			}
+			ref, id, _ := strings.Cut(e.Key.Name, "\x00")
+			held := HeldLine{line.Name{Ref: ref}, head.Tip}
+			copy(held.ID[:], id)
+			if seen++; head.Kind == Former && !yield(held, nil) || seen == limit {
 				return
 			}
 		}
