@@ -7,12 +7,26 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} is down. Its groups may not survive another loss." }
       - alert: CoppiceShardHasNoLeader
-        expr: max by (shard) (coppice_shard_leader) == 0
+        # Members that are down, or wait for each other after a restart, have no such series.
+        expr: max by (shard) (max_over_time(coppice_shard_leader[1d])) unless on (shard) coppice_shard_leader == 1
         for: 30s
         labels: { severity: critical }
         annotations: { summary: "The refs of shard {{ $labels.shard }} cannot be read or moved. Run coppice status." }
+      - alert: CoppiceRootIsOutOfReach
+        expr: time() - coppice_catalog_last_contact_timestamp_seconds > 60
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} hears of no new or revoked token. Run coppice status." }
+      - alert: CoppiceMemberIsNotServing
+        expr: coppice_quorum_members_not_serving > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} is up, but out of one of its groups. Run coppice status." }
       - alert: CoppicePushesFail
-        expr: sum(rate(coppice_push_refs_total{outcome=~"failed|unknown"}[5m])) > 0.01 * sum(rate(coppice_push_refs_total[5m]))
+        # In an outage most pushes fail at the advertisement.
+        expr: >
+          sum(rate(coppice_gateway_requests_total{op=~"advertise_push|push",status=~"5.."}[5m]))
+          > 0.01 * sum(rate(coppice_gateway_requests_total{op="advertise_push",status!="401"}[5m]))
         for: 2m
         labels: { severity: critical }
         annotations: { summary: "Over 1% of pushes fail through no fault of their own. Run coppice status." }

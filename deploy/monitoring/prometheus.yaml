@@ -1,6 +1,7 @@
 # Scrapes a cluster. Any read token will do: coppice token create --repo NAME --read > coppice.token
 global:
   scrape_interval: 15s
+  evaluation_interval: 15s
 rule_files:
   - alerts.yaml
 scrape_configs:
