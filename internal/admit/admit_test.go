@@ -128,3 +128,18 @@ func TestPacerSlowsOnlyACrowd(t *testing.T) {
 		}
 	})
 }
+
+func TestPacerChargesOnlyForWhatItAllows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer, allowed := NewPacer(2, time.Millisecond, 1, 0), 0
+		for range 100 {
+			if pacer.Allow(0, 10) {
+				allowed++
+			}
+			time.Sleep(time.Millisecond)
+		}
+		if allowed != 10 || !pacer.Allow(1, 10) || pacer.Allow(1, 10) {
+			t.Errorf("allowed %d, or keys are not apart", allowed)
+		}
+	})
+}

@@ -42,6 +42,14 @@ func (p *Pacer) Wait(ctx context.Context, key int) {
 	}
 }
 
+// Allow reports whether an event for key is due now. If so, it counts as so many events.
+func (p *Pacer) Allow(key, events int) bool {
+	cell, now := &p.due[key], time.Since(p.start)
+	was := cell.Load()
+	due := max(time.Duration(was), now)
+	return due+p.interval <= now+p.burst && cell.CompareAndSwap(was, int64(due+time.Duration(events)*p.interval))
+}
+
 func (p *Pacer) reserve(key int) time.Duration {
 	cell, now := &p.due[key], time.Since(p.start)
 	for {

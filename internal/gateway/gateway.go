@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"coppice.dev/coppice/internal/activity"
 	"coppice.dev/coppice/internal/admit"
@@ -63,7 +64,8 @@ type Gateway struct {
 	tokens    *auth.Checker
 	admission *admission
 	races     *races
-	visits    visits
+	// visits spaces out the fetches that go to a branch's home.
+	visits *admit.Pacer
 }
 
 // New returns a Gateway.
@@ -71,6 +73,7 @@ func New(config Config) *Gateway {
 	g := &Gateway{
 		Config: config, tokens: auth.NewChecker(config.Catalog), admission: newAdmission(),
 		races: &races{pacer: admit.NewPacer(cluster.Slots, raceInterval, raceBurst, maxRaceDelay)},
+		visits: admit.NewPacer(cluster.Slots, time.Second/homeFetchRate, 1, 0),
 	}
 	g.Homes.Serve(methodFetch, g.answerGuest)
 	return g

@@ -3,14 +3,12 @@ package gateway
 import (
 	"bytes"
 	"context"
-	"hash/maphash"
-	"sync/atomic"
-	"time"
 
 	"coppice.dev/coppice/internal/fetch"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/home"
 	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/rpc"
 	"coppice.dev/coppice/internal/wire"
 )
@@ -25,20 +23,6 @@ const (
 	homeFetchRate = 1000
 )
 
-// visits holds when a fetch of each branch last went to its home. Branches may share a place.
-type visits [4096]atomic.Int64
-
-var visitSeed = maphash.MakeSeed()
-
-func (v *visits) allow(ref string, gap time.Duration) bool {
-	last, now := &v[maphash.String(visitSeed, ref)%uint64(len(v))], time.Now().UnixNano()
-	if since := time.Duration(now - last.Load()); since >= 0 && since < gap {
-		return false
-	}
-	last.Store(now)
-	return true
-}
-
 // fetchAtHome has a plain fetch of one branch answered by the branch's home, and reports whether it was.
 func (g *Gateway) fetchAtHome(ctx context.Context, x *exchange, req fetch.Request) bool {
 	args := req.Args
@@ -50,8 +34,9 @@ func (g *Gateway) fetchAtHome(ctx context.Context, x *exchange, req fetch.Reques
 	if addr == "" {
 		return false
 	}
-	gap := time.Second / homeFetchRate * time.Duration(len(g.Homes.Catalog.State().Nodes))
-	if !g.visits.allow(args.WantRefs[0], gap) {
+	// A visit from here stands for one from every node.
+	slot := refstore.Key{Repo: x.Repo.ID, Name: args.WantRefs[0]}.Slot()
+	if !g.visits.Allow(int(slot), len(g.Homes.Catalog.State().Nodes)) {
 		return false
 	}
 	var w wire.Writer
