@@ -43,10 +43,11 @@ type shard struct {
 	lost    time.Time
 	why     error
 	mirrors map[refstore.Range]*mirror
+	feeds   map[refstore.Range]*feed
 }
 
 func newShard(c *Client, id cluster.ShardID) *shard {
-	s := &shard{id: id, client: c, mirrors: map[refstore.Range]*mirror{}}
+	s := &shard{id: id, client: c, mirrors: map[refstore.Range]*mirror{}, feeds: map[refstore.Range]*feed{}}
 	s.reads = batcher[*readPart]{
 		lanes: readLanes, laneGap: readGap, maxWaiting: maxReaders, maxWeight: readKeys, work: s.read,
 	}

@@ -46,10 +46,12 @@ func decodeCursor(text refstore.Cursor) (cursor, error) {
 // the consumer has taken the last, so a slow consumer holds one reply per shard (I7).
 type watch struct {
 	client  *Client
-	req     watchRequest
+	keys    refstore.Range
 	cursor  cursor
 	polling map[cluster.ShardID]bool
 	polled  chan polled
+	// answered are the shards that have borne out the cursor. Their feeds may serve it from then on.
+	answered map[cluster.ShardID]bool
 	// held are replies that wait for another shard's earlier changes to the same slots.
 	held []polled
 }
@@ -66,12 +68,12 @@ func (c *Client) Watch(ctx context.Context, r refstore.Range, from refstore.Curs
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		w := &watch{
-			client: c, req: watchRequest{span: spanOf(r), headBytes: r.HeadBytes},
-			polling: map[cluster.ShardID]bool{}, polled: make(chan polled),
+			client: c, keys: r, polling: map[cluster.ShardID]bool{}, polled: make(chan polled),
+			answered: map[cluster.ShardID]bool{},
 		}
 		err := w.begin(ctx, from)
 		if err == nil {
-			err = w.run(ctx, func(c refstore.Change) bool { return yield(c, nil) })
+			err = w.run(ctx, from != "", func(c refstore.Change) bool { return yield(c, nil) })
 		}
 		if err != nil {
 			yield(refstore.Change{}, err)
@@ -87,7 +89,7 @@ func (w *watch) begin(ctx context.Context, from refstore.Cursor) (err error) {
 	w.cursor = cursor{}
 	shards := w.client.catalog.State().Shards
 	for id := range shards {
-		go w.poll(ctx, id, 0)
+		go w.poll(ctx, id, 0, false)
 	}
 	for range shards {
 		select {
@@ -95,7 +97,7 @@ func (w *watch) begin(ctx context.Context, from refstore.Cursor) (err error) {
 			if p.err != nil {
 				return p.err
 			}
-			w.cursor[p.shard] = p.reply.next
+			w.cursor[p.shard], w.answered[p.shard] = p.reply.next, true
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -103,13 +105,23 @@ func (w *watch) begin(ctx context.Context, from refstore.Cursor) (err error) {
 	return nil
 }
 
-func (w *watch) poll(ctx context.Context, id cluster.ShardID, from mark) {
-	req, p := w.req, polled{shard: id}
-	req.from = from
-	in, err := w.client.shard(id).call(ctx, methodWatch, req.encode())
-	if p.err = err; err == nil {
-		p.reply = readWatchReply(in)
-		p.err = in.Done()
+// poll returns the changes to a range from a mark on, or with none the mark of the present.
+func (s *shard) poll(ctx context.Context, r refstore.Range, from mark) (*watchReply, error) {
+	in, err := s.call(ctx, methodWatch, watchRequest{spanOf(r), from, r.HeadBytes}.encode())
+	if err != nil {
+		return nil, err
+	}
+	reply := readWatchReply(in)
+	return reply, in.Done()
+}
+
+func (w *watch) poll(ctx context.Context, id cluster.ShardID, from mark, mayShare bool) {
+	s, p := w.client.shard(id), polled{shard: id}
+	if mayShare {
+		p.reply = s.feed(w.keys).poll(ctx, w.keys, from)
+	}
+	if p.reply == nil {
+		p.reply, p.err = s.poll(ctx, w.keys, from)
 	}
 	select {
 	case w.polled <- p:
@@ -117,15 +129,18 @@ func (w *watch) poll(ctx context.Context, id cluster.ShardID, from mark) {
 	}
 }
 
-func (w *watch) run(ctx context.Context, yield func(refstore.Change) bool) error {
-	if !yield(refstore.Change{Cursor: w.cursor.encode()}) {
+// run says that a resumed watch is in place only once a poll is over, so that a cursor which is too
+// old is as a rule refused at the outset.
+func (w *watch) run(ctx context.Context, resumed bool, yield func(refstore.Change) bool) error {
+	opening := refstore.Change{Cursor: w.cursor.encode()}
+	if !resumed && !yield(opening) {
 		return nil
 	}
-	for {
+	for first := true; ; first = false {
 		for id := range w.client.catalog.State().Shards {
 			if !w.polling[id] {
 				w.polling[id] = true
-				go w.poll(ctx, id, max(w.cursor[id], markAt(1, 0)))
+				go w.poll(ctx, id, max(w.cursor[id], markAt(1, 0)), w.answered[id])
 			}
 		}
 		select {
@@ -138,10 +153,13 @@ func (w *watch) run(ctx context.Context, yield func(refstore.Change) bool) error
 			case p.err != nil:
 				return errors.Join(ctx.Err(), p.err)
 			default:
-				w.held = append(w.held, p)
+				w.held, w.answered[p.shard] = append(w.held, p), true
 			}
 		case <-ctx.Done():
 			return ctx.Err()
+		}
+		if resumed && first && !yield(opening) {
+			return nil
 		}
 		if more, err := w.deliver(yield); !more {
 			return err

@@ -248,7 +248,7 @@ func TestACursorFromBeforeACompactionIsTooOld(t *testing.T) {
 	f.Set(f.Key("x"), "missed")
 	r.compact(1)
 	for c, err := range f.Store.Watch(t.Context(), f.Range(), cursor) {
-		if !c.Idle() || err != nil && !errors.Is(err, refstore.ErrTooOld) {
+		if !errors.Is(err, refstore.ErrTooOld) {
 			t.Fatalf("got %+v, %v", c, err)
 		}
 	}
