@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"regexp"
 	"strings"
 	"time"
 )
@@ -62,6 +63,12 @@ func NewSecret() string { return secretPrefix + rand.Text() }
 func LooksSecret(text string) bool {
 	return strings.HasPrefix(text, secretPrefix) || isSigned(text)
 }
+
+// secretInText finds our tokens and signed ones, even if a message has cut them short.
+var secretInText = regexp.MustCompile(secretPrefix + `[A-Z2-7]{8,}|eyJ[\w-]{8,}\.[\w.-]*`)
+
+// Redact removes from text whatever seems to be a token.
+func Redact(text string) string { return secretInText.ReplaceAllLiteralString(text, "[token]") }
 
 // NewToken returns the record that makes secret a valid token.
 func NewToken(secret, name string, grant Grant) Credential {

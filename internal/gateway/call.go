@@ -58,7 +58,8 @@ func (c *Call) Finish(ctx context.Context, err error) *Problem {
 	return problem
 }
 
-// log leaves out the user name, because people put tokens there.
+// log leaves out the user name, because people put tokens there. An error may quote one that was
+// put anywhere else.
 func (c *Call) log(ctx context.Context, level slog.Level, outcome string, err error) {
 	if !slog.Default().Enabled(ctx, level) {
 		return
@@ -68,7 +69,7 @@ func (c *Call) log(ctx context.Context, level slog.Level, outcome string, err er
 		attrs = append(attrs, "repo", c.Repo.Name)
 	}
 	if err != nil {
-		attrs = append(attrs, "err", err)
+		attrs = append(attrs, "err", auth.Redact(err.Error()))
 	}
 	slog.Log(ctx, level, "request "+outcome, attrs...)
 }

@@ -86,6 +86,19 @@ func TestBadCredentialsAreRefusedAndNeverLogged(t *testing.T) {
 	})
 }
 
+func TestTokenInTheWrongPlaceIsNotLogged(t *testing.T) {
+	log := captureLog(t)
+	onSite(t, func(t *testing.T, s *site) {
+		for _, token := range []string{s.writer, "eyJhbGciOiJub25lIn0.eyJpc3MiOiJ4In0.c2lnbmVk"} {
+			ref := "refs/heads/" + token + "..lock"
+			outcome := s.push("me", s.writer, bytes.NewReader(s.pushOf(ref, object.ID{}, "misplaced")))
+			if outcome == "ok" || strings.Contains(log(), token) || !strings.Contains(log(), "refs/heads/[token]") {
+				t.Errorf("got %q, and logged:\n%s", outcome, log())
+			}
+		}
+	})
+}
+
 func TestTokenAsUserNameIsNotRecorded(t *testing.T) {
 	onSite(t, func(t *testing.T, s *site) {
 		for i, password := range []string{"", s.writer} {
