@@ -109,6 +109,7 @@ func document[T any](answer func(context.Context, request) (T, error)) handler {
 	return func(w http.ResponseWriter, r request) error {
 		ctx, cancel := context.WithTimeout(r.http.Context(), callTimeout)
 		defer cancel()
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Time{}) // The answer sets its own.
 		body, err := answer(ctx, r)
 		if err == nil {
 			send(w, http.StatusOK, body)
@@ -120,7 +121,6 @@ func document[T any](answer func(context.Context, request) (T, error)) handler {
 // plain makes a handler of one that knows nothing of callers.
 func plain(h http.Handler) handler {
 	return func(w http.ResponseWriter, r request) error {
-		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(callTimeout))
 		h.ServeHTTP(w, r.http)
 		return nil
 	}

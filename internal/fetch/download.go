@@ -97,6 +97,8 @@ func (f *Fetcher) Download(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer f.downloads.Release(1)
+	control := http.NewResponseController(w)
+	_ = control.SetWriteDeadline(time.Now().Add(downloadStall))
 	content, err := b.open(r.Context(), f.store.Packs)
 	if errors.Is(err, packstore.ErrGone) {
 		http.Error(w, "this pack has been replaced; fetch again", http.StatusGone)
@@ -110,7 +112,7 @@ func (f *Fetcher) Download(w http.ResponseWriter, r *http.Request) {
 	header.Set("ETag", `"`+b.hash()+`"`)
 	header.Set("Cache-Control", fmt.Sprintf("public, immutable, max-age=%d", time.Until(expires)/time.Second))
 	downloadsServed.Inc()
-	http.ServeContent(w, r, "", time.Time{}, pacedContent{content, http.NewResponseController(w)})
+	http.ServeContent(w, r, "", time.Time{}, pacedContent{content, control})
 }
 
 // pacedContent renews the deadline of a response whenever more of it is read, so that a client

@@ -72,6 +72,20 @@ func TestSlowLorisIsCutOffAndHoldsUpNoOne(t *testing.T) {
 	})
 }
 
+func TestStrangerWhoDoesNotReadIsCutOff(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		for _, path := range []string{"/nothing", "/-/packs/forged", advertiseFetch} {
+			conn := s.dial()
+			io.WriteString(conn, "GET "+path+" HTTP/1.1\r\nHost: x\r\n\r\n")
+			time.Sleep(time.Minute)
+			if _, err := conn.Read(make([]byte, 1)); err == nil {
+				t.Errorf("the answer to %s was still waiting", path)
+			}
+			conn.Close()
+		}
+	})
+}
+
 func TestSlowButSteadyUploadLands(t *testing.T) {
 	onSite(t, func(t *testing.T, s *site) {
 		noise := make([]byte, 2<<20)

@@ -88,6 +88,7 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 	}
 
 	control := http.NewResponseController(w)
+	_ = control.SetWriteDeadline(time.Time{}) // Each write sets its own.
 	x := g.newExchange(ctx, call, &pacedWriter{
 		allowance{limit: readStallLimit, setDeadline: control.SetWriteDeadline},
 		func(p []byte) (int, error) {

@@ -19,13 +19,14 @@ const (
 	certificateCheckInterval = time.Second
 )
 
-// NewServer returns a server that no slow client can tie up. Git requests replace its limit on
-// reading a body with one on stalling.
+// NewServer returns a server that no slow client can tie up. A request that may rightly last
+// longer replaces its limits on reading and writing with ones on stalling, once it knows its caller.
 func NewServer(handler http.Handler) *http.Server {
 	return &http.Server{
 		Handler:           handler,
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       httpStallLimit,
+		WriteTimeout:      httpStallLimit,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		HTTP2:             &http.HTTP2Config{WriteByteTimeout: httpStallLimit},
