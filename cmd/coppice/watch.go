@@ -17,6 +17,8 @@ import (
 
 const reconnectDelay = time.Second
 
+var errSilent = errors.New("the node has gone silent")
+
 func watchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "watch REPO [PREFIX]",
@@ -64,6 +66,11 @@ func (w *watcher) run(ctx context.Context) error {
 }
 
 func (w *watcher) follow(ctx context.Context) error {
+	// A node that is frozen or cut off closes nothing.
+	ctx, hangUp := context.WithCancelCause(ctx)
+	defer hangUp(nil)
+	silent := time.AfterFunc(api.SilenceLimit, func() { hangUp(errSilent) })
+	defer silent.Stop()
 	query := url.Values{"prefix": {w.prefix}, "cursor": {w.cursor}}
 	stream, err := w.client.Open(ctx, http.MethodGet, repoPath(w.repo, "/events?"+query.Encode()), nil)
 	if err != nil {
@@ -74,6 +81,7 @@ func (w *watcher) follow(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		silent.Stop() // Printing may block.
 		if w.cursor = event.Cursor; !w.connected {
 			w.connected = true
 			fmt.Fprintln(w.cmd.ErrOrStderr(), "Watching from cursor", w.cursor)
@@ -85,6 +93,7 @@ func (w *watcher) follow(ctx context.Context) error {
 		default:
 			showUpdate(w.cmd.OutOrStdout(), event.Update)
 		}
+		silent.Reset(api.SilenceLimit)
 	}
 	return nil
 }

@@ -22,6 +22,8 @@ const (
 	maxStreams = 1024
 	// heartbeatInterval keeps proxies from closing a quiet stream, and the consumer's cursor young.
 	heartbeatInterval = 5 * time.Second
+	// SilenceLimit is how long a consumer should wait for any event before it resumes elsewhere.
+	SilenceLimit = 3 * heartbeatInterval
 	// maxPendingEvents are read ahead of a consumer. Past that the watch waits, and no push does.
 	maxPendingEvents = 256
 	maxEventBytes    = 1 << 20
@@ -47,6 +49,10 @@ type watched struct {
 }
 
 func (s *server) streamEvents(w http.ResponseWriter, r request) error {
+	prefix, err := r.prefix()
+	if err != nil {
+		return err
+	}
 	if !s.streams.TryAcquire(1) {
 		return gateway.Problemf(http.StatusServiceUnavailable, "this node has too many watchers; try another")
 	}
@@ -54,10 +60,10 @@ func (s *server) streamEvents(w http.ResponseWriter, r request) error {
 	ctx, cancel := context.WithCancel(r.http.Context())
 	defer cancel()
 	changes := make(chan watched, maxPendingEvents)
-	go s.watch(ctx, r, changes)
+	go s.watch(ctx, r, prefix, changes)
 
 	out := eventWriter{w: w, control: http.NewResponseController(w)}
-	err := s.relay(r, changes, &out)
+	err = s.relay(r, changes, &out)
 	if err == nil || !out.begun {
 		return err
 	}
@@ -67,9 +73,9 @@ func (s *server) streamEvents(w http.ResponseWriter, r request) error {
 	return nil
 }
 
-func (s *server) watch(ctx context.Context, r request, changes chan<- watched) {
+func (s *server) watch(ctx context.Context, r request, prefix string, changes chan<- watched) {
 	defer close(changes)
-	asked := refstore.Range{Kind: refstore.KindRef, Repo: r.Repo.ID, Prefix: r.query("prefix"), HeadBytes: ledger.HeadBytes}
+	asked := refstore.Range{Kind: refstore.KindRef, Repo: r.Repo.ID, Prefix: prefix, HeadBytes: ledger.HeadBytes}
 	from := refstore.Cursor(cmp.Or(r.http.Header.Get("Last-Event-ID"), r.query("cursor")))
 	for change, err := range s.Watcher.Watch(ctx, asked, from) {
 		switch {

@@ -39,6 +39,8 @@ func statusOf(err error) int {
 func TestEventsAreFilteredOrderedAndResumable(t *testing.T) {
 	n := start(t, nil)
 	n.want(400, n.admin, "GET", "/repos/demo/events?cursor=nonsense", nil, nil)
+	n.want(400, n.admin, "GET", "/repos/demo/events?prefix=ci/", nil, nil)
+	n.want(400, n.admin, "GET", "/repos/demo/refs?prefix=ci/", nil, nil)
 	var id string
 	token := n.Token(auth.Read, func(c *auth.Credential) { id = c.ID })
 	next := n.watch(token, "prefix=refs/heads/ci/")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"strconv"
+	"strings"
 	"time"
 
 	"coppice.dev/coppice/internal/git/object"
@@ -82,6 +83,15 @@ func (r request) limit() (int, error) {
 	return limit, nil
 }
 
+// prefix refuses one that no ref can have, since its caller would wait in vain.
+func (r request) prefix() (string, error) {
+	prefix := r.query("prefix")
+	if !strings.HasPrefix(prefix, "refs/") && !strings.HasPrefix("refs/", prefix) {
+		return "", invalid("a prefix is of a ref's whole name, such as refs/heads/agents/")
+	}
+	return prefix, nil
+}
+
 func checkRefName(ref string) error {
 	if err := protocol.CheckRefName(ref); err != nil {
 		return invalid("%v", err)
@@ -95,7 +105,11 @@ func (s *server) listRefs(ctx context.Context, r request) (Refs, error) {
 	if err != nil {
 		return page, err
 	}
-	asked := refstore.Range{Repo: r.Repo.ID, Prefix: r.query("prefix"), After: r.query("after"), Limit: limit + 1}
+	prefix, err := r.prefix()
+	if err != nil {
+		return page, err
+	}
+	asked := refstore.Range{Repo: r.Repo.ID, Prefix: prefix, After: r.query("after"), Limit: limit + 1}
 	for tip, err := range s.History.Ledger.List(ctx, asked) {
 		if err != nil {
 			return page, err
