@@ -72,7 +72,7 @@ type Gateway struct {
 func New(config Config) *Gateway {
 	g := &Gateway{
 		Config: config, tokens: auth.NewChecker(config.Catalog), admission: newAdmission(),
-		races: &races{pacer: admit.NewPacer(cluster.Slots, raceInterval, raceBurst, maxRaceDelay)},
+		races:  &races{pacer: admit.NewPacer(cluster.Slots, raceInterval, raceBurst, maxRaceDelay)},
 		visits: admit.NewPacer(cluster.Slots, time.Second/homeFetchRate, 1, 0),
 	}
 	g.Homes.Serve(methodFetch, g.answerGuest)
