@@ -69,7 +69,36 @@ It holds each ref's log against what the clients were told, and two logs in 45,0
 - **On 24 nodes, reads in the middle of that fault had holes,** since a read of hints makes do with whoever answers. A read
   of a log now fails instead, and a node that has just started counts for none until it has heard from every owner.
 
+## A log is not a hint
+
+Later, one life of one ref vanished in a run of 40,000 pushes (`make faults SEED=201 ONLY=nine`), and the same command then passed.
+Nothing was logged about it. We worked out who owned the ref's shelf at each step of that run, and one story fits:
+
+1. The sweep archived the trail on the first two owners, n12 and n4. The copy for n10 waited in the writer's memory, to ride with a
+   later call. n4 was one of the shard's members, and was killed within a second of when the hold fell due.
+2. n12 was removed, and was gone 8 s later. Removal waited for packs and groups but not for hints, which were handed over a shelf
+   and an fsync at a time. Its successor fetched as slowly, and could rest for up to a minute between rounds.
+3. n4 was wiped 10 s after that, with `status` healthy.
+
+We had put something irreplaceable in a store whose every shortcut was excused by "a hint can be rebuilt". Reading it again
+with that in mind gave five more ways to lose or hide an entry. Stand-ins could make a quorum within one zone. A writer with an old catalog
+could count a node that was on its way out. A new owner never asked leaving nodes, nor, if many joined at once, the old owners. A corrupt
+table was cut out of Pebble without a word to the hints. And the sweep of expired sets could delete one just as it was added to.
+
+| Option | |
+|---|---|
+| Make the archive packs, named by a record | Repair, draining and `fsck` would cover it for nothing. But every deleted ref would keep a record for the retention, in etcd, which is what cannot fit. Not built. |
+| Compare shelves every few seconds | A digest reads the whole shelf, and blind merges cannot keep one up to date. Not built. |
+| Wait for all three owners | One slow disk would hold up every 32nd push to a ref. Not built. |
+| Send to all three, wait for two owners, and let removal and `status` wait for the copying | Chosen. It adds one call for each archived trail or batch. |
+
+`internal/hint/logs_test.go` has a test for each way but the last, whose window is microseconds.
+
 ## Left
 
 Entries of the first log are not read, and expire by themselves. An idle ref's trail stays in its record after the
 retention, though no reader is shown it.
+
+A leaving node that is silent for 10 s is no longer asked for its logs. If a majority of the old nodes are being removed, and lose power
+before they have handed them over, reads lack those entries until they return. Their packs keep them from being forgotten meanwhile, unless
+the cluster has `--bucket-direct`.

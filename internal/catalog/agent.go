@@ -89,7 +89,8 @@ func Open(cfg Config) (*Agent, error) {
 		return m.State().Root, nil
 	})
 	rpc.HandleJSON(cfg.Server, methodPing, func(context.Context, struct{}) (pong, error) {
-		reply := pong{Ready: cfg.Ready(), Version: cfg.Version, Members: len(cfg.Host.Members())}
+		self, _ := a.Self() // first, so that what a leaving node says of its refill takes that into account
+		reply := pong{Ready: cfg.Ready(), Leaving: self.Leaving, Version: cfg.Version, Members: len(cfg.Host.Members())}
 		reply.Refilling = cfg.Refilling != nil && cfg.Refilling()
 		if cfg.Disk != nil {
 			reply.Disk = cfg.Disk()

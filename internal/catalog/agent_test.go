@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,6 +27,7 @@ type testNode struct {
 	name, addr, dir string
 	peers           []string
 	stop            func()
+	refilling       atomic.Bool
 }
 
 func must[T any](value T, err error) T {
@@ -66,7 +68,7 @@ func (n *testNode) serve(listener net.Listener) {
 	host := must(quorum.NewHost(n.dir, n.addr, creds, server, client))
 	n.Agent = must(Open(Config{
 		Self: cluster.Node{Name: n.name, Addr: n.addr, Roles: cluster.RoleRefs}, Peers: n.peers,
-		Admin: token("admin"), Ready: func() bool { return true },
+		Admin: token("admin"), Ready: func() bool { return true }, Refilling: n.refilling.Load,
 		CachePath: filepath.Join(n.dir, "catalog"), Host: host, Server: server, Client: client,
 	}))
 	ctx, cancel := context.WithCancel(context.Background())

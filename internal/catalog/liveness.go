@@ -61,10 +61,8 @@ func (c *controller) release(ctx context.Context) error {
 		if !node.Leaving || newLayout(state).load[node.ID] > 0 {
 			continue
 		}
-		if !node.Dead {
-			if pong := c.ping(ctx, node); pong == nil || pong.Members > 0 {
-				continue
-			}
+		if !node.Dead && !c.ping(ctx, node).emptied() {
+			continue
 		}
 		// A leaving node counts as dead after a few seconds, and may yet come back with a pack's last copy.
 		if !c.storage.Drained(ctx, node) {

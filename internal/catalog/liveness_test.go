@@ -42,6 +42,18 @@ func TestALeavingNodeIsKeptWhileItHasASeat(t *testing.T) {
 	quorumtest.Await(t, "the node to be forgotten", func() bool { return n.releases("n0") })
 }
 
+func TestALeavingNodeIsKeptUntilItHasHandedOnItsLogs(t *testing.T) {
+	nodes := startCluster(t, 4)
+	n, leaving := nodes[0], nodes[3]
+	leaving.refilling.Store(true)
+	must(0, n.Remove(t.Context(), leaving.name))
+	if n.releases(leaving.name) {
+		t.Fatal("it was forgotten with logs on its disk")
+	}
+	leaving.refilling.Store(false)
+	quorumtest.Await(t, "the node to be forgotten", func() bool { return n.releases(leaving.name) })
+}
+
 func TestALeavingNodeIsKeptWhileAGroupHasNoLeader(t *testing.T) {
 	n := startCluster(t, 4)[0]
 	n.condemn("n3", func(s *cluster.State) {

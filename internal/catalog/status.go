@@ -83,10 +83,14 @@ type MemberStatus struct {
 type pong struct {
 	Ready     bool
 	Refilling bool
+	Leaving   bool
 	Version   string
 	Members   int
 	Disk      *packnodes.Usage
 }
+
+// emptied reports whether a leaving node is in no group, and has handed on its ref logs.
+func (p *pong) emptied() bool { return p != nil && p.Leaving && !p.Refilling && p.Members == 0 }
 
 func (a *Agent) ping(ctx context.Context, node cluster.Node) *pong {
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
@@ -217,8 +221,8 @@ func advise(state *cluster.State, status Status) (advice []string) {
 	}
 	for _, node := range status.Nodes {
 		if node.State == "refilling" {
-			advice = append(advice, fmt.Sprintf("%s serves, but may still lack packs, so wipe no other disk yet. "+
-				"If this lasts, its log says why, and `coppice fsck` names any ref that has lost a pack.", node.Name))
+			advice = append(advice, fmt.Sprintf("%s serves, but is still copying packs or ref logs, so wipe no other "+
+				"disk yet. If this lasts with every node up, `coppice fsck` names any ref that has lost a pack.", node.Name))
 		}
 		if node.full() {
 			advice = append(advice, fmt.Sprintf(

@@ -32,6 +32,16 @@ func (s *State) MinZones() int {
 	return min(s.Replicas/2+1, (len(zones)+1)/2)
 }
 
+// CountZones counts the zones that some nodes are in.
+func CountZones(nodes []Node) (count int) {
+	for i, n := range nodes {
+		if !slices.ContainsFunc(nodes[:i], func(m Node) bool { return m.Zone == n.Zone }) {
+			count++
+		}
+	}
+	return count
+}
+
 // Zones counts the zones that some nodes are in.
 func (s *State) Zones(ids []NodeID) (count int) {
 	for i, id := range ids {

@@ -1,123 +1,128 @@
 package hint
 
 import (
-	"bytes"
 	"context"
-	"encoding/binary"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/rpc"
 	"coppice.dev/coppice/internal/wait"
-	"coppice.dev/coppice/internal/wire"
 )
 
 const (
-	// checkEvery is how often a node looks for a reason to compare its shelves with their other owners'.
+	// checkEvery is how often a node looks for a reason to compare its shelves with others'.
 	checkEvery = 250 * time.Millisecond
 	// compareEvery is how often it does so without one.
 	compareEvery = time.Hour
 	// After a round a node rests restFactor times as long as it took, up to a limit. A round may be long
 	// only because it waited for others, so the limit starts at firstRest, and doubles up to maxRest
-	// for as long as each round leaves work for the next.
+	// for as long as each round leaves work for the next. A change of nodes cuts any rest short.
 	restFactor         = 10
 	firstRest, maxRest = 500 * time.Millisecond, time.Minute
 
-	shelvesPerCall = 256
-	// A node that is starting fetches this many shelves at a time, and any other one.
-	startingFetches = 16
-	wholePoll       = 20 * time.Millisecond
+	wholePoll = 20 * time.Millisecond
 )
+
+// unheard holds, for some of the shelves that a node owns, the nodes that it has yet to compare them with.
+type unheard map[shelf][]cluster.Node
 
 // keepCurrent brings this node the hints that it should have, and rids it of the others.
 func (s *Server) keepCurrent(ctx context.Context) {
 	var last *placement
-	var compared time.Time
-	var unheard owners
-	for rest, limit := time.Duration(0), firstRest; wait.For(ctx, rest); {
+	var compared, rested time.Time
+	left, limit := unheard{}, firstRest
+	for pause := time.Duration(0); wait.For(ctx, pause); pause = checkEvery {
 		start, p := time.Now(), s.peers.placer.current()
-		missed := s.missed.Load()
-		for i := range shelf(shelves) {
-			if missed || p != last && !p.owns(s.peers.self, i) {
-				s.current[i].Store(false)
-			}
+		if s.damaged.Swap(false) {
+			s.whole.Store(false)
+			s.settled.Store(nil)
+			s.missed.Store(true)
+		} else if p == last && start.Before(rested) {
+			continue
 		}
-		if missed {
-			s.missed.Store(false)
-			unheard = nil // Every node is to be asked afresh.
-		}
-		routine := time.Since(compared) >= compareEvery
+		missed, routine := s.missed.Load(), start.Sub(compared) >= compareEvery
 		if routine {
 			compared = start
 		}
-		fetch := routine || missed || len(unheard) > 0 || p != last
-		if fetch {
-			unheard = s.catchUp(ctx, p, routine, unheard)
-			if len(unheard) == 0 && slices.ContainsFunc(p.nodes, s.isSelf) {
-				s.whole.Store(true)
-			}
+		if missed || routine || p != last {
+			s.review(p, left, missed, routine)
 		}
 		strays := s.strays.Swap(false) || p != last
+		// A node that is not settled has mostly absent nodes left to try, which costs little.
+		if limit = min(2*limit, maxRest); len(left) == 0 && !strays || !s.Settled() && !missed {
+			limit = firstRest
+		}
+		s.catchUp(ctx, p, left)
 		if strays && !s.handOver(ctx, p) {
 			s.strays.Store(true)
+		} else if len(left) == 0 {
+			s.settled.Store(p)
 		}
-		last, rest = p, min(checkEvery+restFactor*time.Since(start), limit)
-		// A node that is starting has only absent owners left to ask, which costs little.
-		if limit = min(2*limit, maxRest); !fetch && !strays || !s.whole.Load() && !missed {
-			limit = firstRest
+		last, rested = p, time.Now().Add(min(restFactor*time.Since(start), limit))
+	}
+}
+
+// review decides whom this node must hear from, for each shelf that it may be behind on, or for all.
+func (s *Server) review(p *placement, left unheard, missed, all bool) {
+	if missed {
+		for i := range s.current {
+			s.current[i].Store(false)
+		}
+		s.missed.Store(false)
+	}
+	for i := range shelf(shelves) {
+		if !p.owns(s.peers.self, i) {
+			s.current[i].Store(false)
+			delete(left, i)
+		} else if all || left[i] != nil || !s.current[i].Load() {
+			left[i] = slices.DeleteFunc(p.holders(i), s.isSelf)
 		}
 	}
 }
 
 func (s *Server) isSelf(n cluster.Node) bool { return n.ID == s.peers.self }
 
-// owners holds some of the owners of some shelves.
-type owners map[shelf][]cluster.NodeID
-
-// catchUp fetches what other nodes have on the shelves that this one owns and is not current on, or
-// on all that it owns. It returns the owners that it could not hear from, to be given to it again.
-func (s *Server) catchUp(ctx context.Context, p *placement, all bool, again owners) (unheard owners) {
-	var wanted []shelf
-	byPeer := map[cluster.Node][]shelf{}
-	for i := range shelf(shelves) {
-		if !p.owns(s.peers.self, i) {
-			continue
-		}
-		behind := !s.current[i].Load()
-		if behind {
-			wanted = append(wanted, i)
-		}
-		afresh := all || behind && again[i] == nil
-		// Past owners and stand-ins may have what no owner has yet.
-		for _, peer := range p.ranking(i) {
-			if !s.isSelf(peer) && (afresh || slices.Contains(again[i], peer.ID)) {
-				byPeer[peer] = append(byPeer[peer], i)
-			}
-		}
-	}
-	unheard = owners{}
-	for peer, shared := range byPeer {
-		if err := s.compare(ctx, peer, shared); err != nil {
-			slog.Debug("cannot compare hints", "node", peer.Name, "error", err)
-			for _, i := range shared {
-				if p.owns(peer.ID, i) {
-					unheard[i] = append(unheard[i], peer.ID)
+// catchUp fetches what the unheard nodes have, and strikes off those that answer. It asks the owners
+// last, since hints travel to them from the others.
+func (s *Server) catchUp(ctx context.Context, p *placement, left unheard) {
+	for _, owners := range []bool{false, true} {
+		byPeer := map[cluster.Node][]shelf{}
+		for _, i := range slices.Sorted(maps.Keys(left)) {
+			for _, peer := range left[i] {
+				if p.owns(peer.ID, i) == owners {
+					byPeer[peer] = append(byPeer[peer], i)
 				}
 			}
 		}
-	}
-	for _, i := range wanted {
-		// Every hint is on a quorum, so fewer unheard owners than that cannot be hiding one. But a node that
-		// has just started may have been of that quorum, and have lost its disk since (I8).
-		if len(unheard[i]) == 0 || len(unheard[i]) < p.quorum() && s.whole.Load() {
-			s.current[i].Store(true)
+		for peer, shared := range byPeer {
+			if err := s.compare(ctx, peer, shared); err != nil {
+				slog.Debug("cannot compare hints", "node", peer.Name, "error", err)
+				continue
+			}
+			for _, i := range shared {
+				left[i] = slices.DeleteFunc(left[i], func(n cluster.Node) bool { return n.ID == peer.ID })
+			}
 		}
 	}
-	return unheard
+	whole := slices.ContainsFunc(p.nodes, s.isSelf)
+	for i, nodes := range left {
+		// Every log is on a quorum, so nodes that make none cannot be hiding one. But a node that has just
+		// started may have been of that quorum, and have lost its disk since (I8).
+		owner := func(n cluster.Node) bool { return p.owns(n.ID, i) }
+		if p.couldBeQuorum(nodes) || !s.whole.Load() && slices.ContainsFunc(nodes, owner) {
+			whole = false
+		} else {
+			s.current[i].Store(true)
+		}
+		if len(nodes) == 0 {
+			delete(left, i)
+		}
+	}
+	if whole {
+		s.whole.Store(true)
+	}
 }
 
 // AwaitWhole returns once this node has what every other owner of its shelves had, or has gone for
@@ -127,115 +132,14 @@ func (s *Server) AwaitWhole(ctx context.Context, patience time.Duration) {
 	}
 }
 
-func (s *Server) compare(ctx context.Context, peer cluster.Node, shared []shelf) error {
-	if s.peers.unhealthy(peer) {
-		return ErrUnavailable
-	}
-	for shared := range slices.Chunk(shared, shelvesPerCall) {
-		differing, err := s.differing(ctx, peer, shared)
-		if err != nil {
-			return err
-		}
-		fetches, ctx := errgroup.WithContext(ctx)
-		if fetches.SetLimit(1); !s.whole.Load() {
-			fetches.SetLimit(startingFetches)
-		}
-		for _, i := range differing {
-			fetches.Go(func() error { return s.fetch(ctx, peer, i) })
-		}
-		if err := fetches.Wait(); err != nil {
-			return err
-		}
-	}
-	return nil
+// Settled reports whether this node has, since it started and since the pack nodes last changed, fetched all
+// that others had of its shelves and handed on the rest. Until every node has, some log may be short of a copy.
+func (s *Server) Settled() bool {
+	return s.settled.Load() == s.peers.placer.current() && !s.damaged.Load()
 }
 
-// differing returns those of some shelves on which a peer may have what this node lacks.
-func (s *Server) differing(ctx context.Context, peer cluster.Node, shared []shelf) (differing []shelf, _ error) {
-	var req wire.Writer
-	for _, i := range shared {
-		req.Uint(uint64(i))
-	}
-	reply, err := s.bulkCall(ctx, peer, methodDigests, req)
-	if err != nil {
-		return nil, err
-	}
-	theirs := make([]uint64, len(shared))
-	if _, err := binary.Decode(reply, binary.BigEndian, theirs); err != nil || slices.Max(theirs) == 0 {
-		return nil, err
-	}
-	ours, err := s.sets.digests(shared)
-	for n := range ours {
-		if theirs[n] != 0 && theirs[n] != ours[n] {
-			differing = append(differing, shared[n])
-		}
-	}
-	return differing, err
-}
-
-func (s *Server) fetch(ctx context.Context, peer cluster.Node, on shelf) error {
-	for after := on.firstKey(); ; {
-		page, err := s.bulkCall(ctx, peer, methodPage, after)
-		if err != nil {
-			return err
-		}
-		entries, err := decodeEntries(page)
-		if err != nil || len(entries) == 0 {
-			return err
-		}
-		after = entries[len(entries)-1].key
-		entries = slices.DeleteFunc(entries, func(e entry) bool {
-			stored, _ := s.sets.stored(e.key)
-			return bytes.Equal(stored, e.hints)
-		})
-		fetchedSets.Add(float64(len(entries)))
-		s.fetched.Store(new(time.Now()))
-		if err := s.sets.add(entries, false); err != nil || len(page) < pageBytes {
-			return err
-		}
-	}
-}
-
-// handOver gives the owners of other shelves what this node has on them, and then forgets it. It
-// reports whether nothing is left.
-func (s *Server) handOver(ctx context.Context, p *placement) bool {
-	occupied, err := s.sets.occupied()
-	clean := err == nil
-	for _, i := range occupied {
-		if len(p.nodes) == 0 || p.owns(s.peers.self, i) {
-			continue
-		}
-		if slices.ContainsFunc(p.owners(i), s.peers.unhealthy) || s.handOverShelf(ctx, p, i) != nil {
-			clean = false
-		}
-	}
-	return clean
-}
-
-func (s *Server) handOverShelf(ctx context.Context, p *placement, on shelf) error {
-	for after := on.firstKey(); ; {
-		page, err := s.page(ctx, after)
-		if err != nil || len(page) == 0 {
-			return err
-		}
-		for _, owner := range p.owners(on) {
-			if _, err := s.bulkCall(ctx, owner, methodPut, append([]byte{0, 1}, page...)); err != nil {
-				return err
-			}
-		}
-		entries, err := decodeEntries(page)
-		if err != nil {
-			return err
-		}
-		if err := s.sets.drop(entries); err != nil {
-			return err
-		}
-		after = entries[len(entries)-1].key
-	}
-}
-
-func (s *Server) bulkCall(ctx context.Context, peer cluster.Node, m rpc.Method, req []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, time.Minute)
-	defer cancel()
-	return s.peers.calls.CallBulk(ctx, peer.Addr, m, req)
+// Distrust has this node catch up as after a start, for when its disk has lost some of what it held.
+func (s *Server) Distrust() {
+	s.missed.Store(true)
+	s.damaged.Store(true)
 }

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	methodPut     rpc.Method = "hints.put"     // whether the node missed earlier puts, whether to sync, entries
+	methodPut     rpc.Method = "hints.put"     // see putRequest and putOutcome
 	methodGet     rpc.Method = "hints.get"     // limit, key; the reply is whether the node is current, hints
 	methodDigests rpc.Method = "hints.digests" // shelves; the reply is a digest for each
 	methodPage    rpc.Method = "hints.page"    // key; the reply is the entries after it on its shelf
@@ -24,8 +24,9 @@ const patience = 5 * time.Second
 var ErrUnavailable = errors.New("hints are unavailable")
 
 var (
-	errNoNodes = errors.New("there are no pack nodes")
-	errSlow    = errors.New("their nodes are too slow")
+	errNoNodes   = errors.New("there are no pack nodes")
+	errMisplaced = errors.New("a node does not own a shelf that it was thought to")
+	errSlow      = errors.New("their nodes are too slow")
 )
 
 // Client is the Store of a cluster's pack nodes.

@@ -83,7 +83,7 @@ func (c *Client) send(node cluster.Node, entries []byte, sync bool, done func(er
 	req.Fixed(postponed)
 	req.Fixed(entries)
 	cost := int64(len(req) + putOverheadBytes)
-	sent := func(_ []byte, err error) {
+	sent := func(reply []byte, err error) {
 		if debt.backlog.Add(-cost); err != nil {
 			missedPuts.Inc()
 			if catchUp {
@@ -91,7 +91,7 @@ func (c *Client) send(node cluster.Node, entries []byte, sync bool, done func(er
 			}
 			c.owe(node, req[head:])
 		}
-		done(err)
+		done(putOutcome(reply, err))
 	}
 	if debt.backlog.Add(cost) > maxBacklogBytes {
 		sent(nil, errBacklog)
@@ -100,12 +100,22 @@ func (c *Client) send(node cluster.Node, entries []byte, sync bool, done func(er
 	c.calls.Start(node.Addr, methodPut, req, sent)
 }
 
-// putRequest begins a call of methodPut, with room for so many bytes of entries.
+// putRequest begins a call of methodPut, with room for so many bytes of entries. catchUp tells the node
+// that it has missed earlier ones.
 func putRequest(catchUp, sync bool, bytes int) wire.Writer {
 	req := make(wire.Writer, 0, 2+bytes)
 	req.Bool(catchUp)
 	req.Bool(sync)
 	return req
+}
+
+// putOutcome reads a reply to methodPut. One that is not empty says that the node has kept the entries, but
+// is not to be counted on for some that are irreplaceable.
+func putOutcome(reply []byte, err error) error {
+	if err == nil && len(reply) > 0 {
+		return errMisplaced
+	}
+	return err
 }
 
 // Flush sends what was postponed, and waits for the answers or the end of ctx. A node calls it before

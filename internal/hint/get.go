@@ -103,7 +103,7 @@ func (c *Client) get(
 	if poll.answered == 0 {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, cmp.Or(poll.failure, errNoNodes))
 	}
-	if key.Kind == KindLog && poll.current < quorum {
+	if key.Kind.irreplaceable() && poll.current < quorum {
 		return nil, errUnsure
 	}
 	if poll.answered > 1 { // One node's answer is a set already.

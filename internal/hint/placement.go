@@ -1,6 +1,7 @@
 package hint
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 
@@ -14,9 +15,25 @@ const shelves = 4096
 
 // placement says where each shelf belongs, for as long as the pack nodes stay the same.
 type placement struct {
-	nodes    []cluster.Node
-	replicas int
-	rankings [shelves]atomic.Pointer[[]cluster.Node]
+	// nodes are in the order that they joined. leaving ones own nothing, and may still hold anything.
+	nodes, leaving     []cluster.Node
+	replicas, minZones int
+	rankings           [shelves]atomic.Pointer[[]cluster.Node]
+}
+
+func newPlacement(state *cluster.State) *placement {
+	p := &placement{nodes: state.PackNodes(), replicas: state.Replicas, minZones: state.MinZones()}
+	for _, n := range state.Nodes {
+		if n.Roles.Has(cluster.RolePacks) && n.Leaving && !n.Dead {
+			p.leaving = append(p.leaving, n)
+		}
+	}
+	slices.SortFunc(p.leaving, func(a, b cluster.Node) int { return cmp.Compare(a.ID, b.ID) })
+	return p
+}
+
+func (p *placement) equal(other *placement) bool {
+	return p.replicas == other.replicas && slices.Equal(p.nodes, other.nodes) && slices.Equal(p.leaving, other.leaving)
 }
 
 // ranking returns a shelf's owners, and after them the nodes that stand in for those.
@@ -38,7 +55,26 @@ func (p *placement) owns(id cluster.NodeID, s shelf) bool {
 	return slices.ContainsFunc(p.owners(s), func(n cluster.Node) bool { return n.ID == id })
 }
 
+// holders returns the nodes that may have hints of a shelf: its owners and their stand-ins, the nodes that
+// owned it before later ones joined, and those that are leaving.
+func (p *placement) holders(s shelf) []cluster.Node {
+	holders := slices.Concat(p.ranking(s), p.leaving)
+	var owners []cluster.Node
+	for _, joined := range p.nodes {
+		owners = cluster.Rank(append(owners, joined), uint64(s), p.replicas)
+		if slices.Contains(owners, joined) && !slices.Contains(holders, joined) {
+			holders = append(holders, joined)
+		}
+	}
+	return holders
+}
+
 func (p *placement) quorum() int { return max(1, min(p.replicas/2+1, len(p.nodes))) }
+
+// couldBeQuorum reports whether some nodes may be all that a write reached.
+func (p *placement) couldBeQuorum(nodes []cluster.Node) bool {
+	return len(nodes) >= p.quorum() && cluster.CountZones(nodes) >= p.minZones
+}
 
 // placer keeps a placement in step with the catalog.
 type placer struct {
@@ -52,16 +88,17 @@ type placed struct {
 }
 
 func (p *placer) current() *placement {
-	state, last := p.catalog.State(), p.last.Load()
+	last := p.last.Load()
+	state := p.catalog.State()
 	if last != nil && last.state == state {
 		return last.placement
 	}
-	next, nodes := &placed{state: state}, state.PackNodes()
-	if last != nil && last.placement.replicas == state.Replicas && slices.Equal(last.placement.nodes, nodes) {
+	next := &placed{state, newPlacement(state)}
+	if last != nil && last.placement.equal(next.placement) {
 		next.placement = last.placement
-	} else {
-		next.placement = &placement{nodes: nodes, replicas: state.Replicas}
 	}
-	p.last.Store(next)
+	if !p.last.CompareAndSwap(last, next) {
+		return p.current() // Placements are told apart by address, so all callers must get the same.
+	}
 	return next.placement
 }

@@ -2,6 +2,7 @@ package hint
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -29,7 +30,7 @@ type item struct {
 	// untried are the nodes left to try, best first.
 	untried                    []cluster.Node
 	needed, pending, confirmed int
-	sync                       bool
+	sync, irreplaceable        bool
 	// glanced is the node that a Glance asks, if the hint is read that way.
 	glanced cluster.NodeID
 }
@@ -65,14 +66,23 @@ func (c *Client) newItem(p *placement, h Hint) *item {
 	s := shelfOf(e.key)
 	it := &item{entry: e.appendTo(make([]byte, 0, len(e.key)+len(e.hints)+8)), untried: c.candidates(p, s)}
 	it.needed = [...]int{Safe: p.quorum(), Visible: 1, Eventual: 0}[h.Urgency]
-	// Views do not wait for an fsync: every fetch writes one, and the worst that losing one does is to
-	// make a push try twice.
-	it.sync = h.Urgency == Safe && h.Key.Kind != KindView
-	if h.Key.Kind == KindView && len(it.untried) > 0 {
+	it.sync = h.Urgency == Safe && !h.Key.Kind.fleeting()
+	if h.Key.Kind.fleeting() && len(it.untried) > 0 {
 		it.glanced = it.untried[0].ID
 	}
+	chosen := it.untried[:min(len(it.untried), p.replicas)]
+	if it.irreplaceable = e.irreplaceable(); it.irreplaceable {
+		// Stand-ins do not count, but a copy with them is of use if the owners never come back.
+		for _, node := range chosen {
+			if !p.owns(node.ID, s) {
+				c.sendLater(p, node, it.entry)
+			}
+		}
+		it.untried = p.owners(s)
+		return it
+	}
 	for _, owner := range p.owners(s) {
-		if !slices.Contains(it.untried[:min(len(it.untried), p.replicas)], owner) {
+		if !slices.Contains(chosen, owner) {
 			c.owe(owner, it.entry)
 		}
 	}
@@ -151,10 +161,12 @@ func (c *Client) deliver(d *delivery, results chan<- *delivery) {
 }
 
 // plan returns the calls that bring each item up to the nodes that it needs, and at least to width.
+// One that is irreplaceable goes to all.
 func plan(items []*item, width int) []*delivery {
 	var deliveries []*delivery
 	for _, it := range items {
-		for ; it.confirmed+it.pending < max(width, it.needed) && len(it.untried) > 0; it.untried = it.untried[1:] {
+		short := func() bool { return it.irreplaceable || it.confirmed+it.pending < max(width, it.needed) }
+		for ; len(it.untried) > 0 && short(); it.untried = it.untried[1:] {
 			node := it.untried[0]
 			i := slices.IndexFunc(deliveries, func(d *delivery) bool { return d.node.ID == node.ID })
 			if i < 0 {
@@ -169,7 +181,7 @@ func plan(items []*item, width int) []*delivery {
 
 func (d *delivery) settle() {
 	for _, it := range d.items {
-		if it.pending--; d.err == nil {
+		if it.pending--; d.err == nil || errors.Is(d.err, errMisplaced) && !it.irreplaceable {
 			it.confirmed++
 		}
 	}

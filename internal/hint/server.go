@@ -31,8 +31,10 @@ type Server struct {
 	// whole is set once it has heard from all their other owners, and fetched is when it last got a page.
 	whole   atomic.Bool
 	fetched atomic.Pointer[time.Time]
-	// missed is set when a writer says that this node went without some hints.
-	missed atomic.Bool
+	// settled is the last placement under which it had nothing left to fetch or to hand on.
+	settled atomic.Pointer[placement]
+	// missed is set when this node is known to lack some hints, and damaged if it once had them.
+	missed, damaged atomic.Bool
 	// strays is set when this node may hold hints that belong elsewhere.
 	strays atomic.Bool
 
@@ -54,6 +56,9 @@ func Serve(calls *rpc.Server, db *pebble.DB, peers *Client) *Server {
 	s.chores.Go(func() { s.keepSweeping(ctx) })
 	s.chores.Go(func() {
 		for wait.For(ctx, syncEvery) {
+			if !s.sets.unsynced.Swap(false) {
+				continue
+			}
 			if err := s.sets.sync(); err != nil {
 				slog.Warn("cannot sync hints", "error", err)
 			}
@@ -79,11 +84,16 @@ func (s *Server) put(_ context.Context, req []byte) ([]byte, error) {
 		return nil, err
 	}
 	err = s.sets.add(entries, sync)
-	p := s.peers.placer.current()
+	// The placement is read last, so that a node which vouches for a hint has it when it hands it on.
+	p, misplaced := s.peers.placer.current(), false
 	for _, e := range entries {
 		if !p.owns(s.peers.self, shelfOf(e.key)) {
 			s.strays.Store(true)
+			misplaced = misplaced || e.irreplaceable()
 		}
+	}
+	if misplaced {
+		return []byte{1}, err
 	}
 	return nil, err
 }

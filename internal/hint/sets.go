@@ -27,7 +27,9 @@ type sets struct {
 	cache *otter.Cache[string, cachedSet]
 	// One of locks is held to fill the cache, and taken by a write after it is in Pebble. So either
 	// the fill sees the write, or the write sees the fill.
-	locks    [lockStripes]sync.Mutex
+	locks [lockStripes]sync.Mutex
+	// dropping keeps an irreplaceable hint from arriving between the last look at its set and the delete.
+	dropping sync.RWMutex
 	unsynced atomic.Bool
 }
 
@@ -48,6 +50,10 @@ func (s *sets) lock(key []byte) *sync.Mutex {
 
 // add merges entries into their sets. If it is not told to sync them, they are synced soon.
 func (s *sets) add(entries []entry, sync bool) error {
+	if slices.ContainsFunc(entries, entry.irreplaceable) {
+		s.dropping.RLock()
+		defer s.dropping.RUnlock()
+	}
 	batch := s.db.NewBatch()
 	defer batch.Close()
 	for _, e := range entries {
@@ -55,7 +61,7 @@ func (s *sets) add(entries []entry, sync bool) error {
 			return err // It would fail every compaction that met it.
 		}
 		_ = batch.Merge(e.key, e.hints, nil) // Only an indexed batch can fail to grow.
-		if kindOf(e.key) == KindView {
+		if kindOf(e.key).fleeting() {
 			s.updateCached(e) // If the disk stalls, the writer goes elsewhere, but a Glance still comes here.
 		}
 	}
@@ -121,7 +127,7 @@ func (s *sets) get(key []byte) (cachedSet, error) {
 		return cachedSet{}, err
 	}
 	merged, err := recode(stored, merge)
-	if err == nil && (len(merged) > 0 || kindOf(key) == KindView) {
+	if err == nil && (len(merged) > 0 || kindOf(key).fleeting()) {
 		s.cache.Set(string(key), cachedSet{merged: merged})
 	}
 	return cachedSet{merged: merged}, err
@@ -190,6 +196,10 @@ func (s *sets) occupied() (occupied []shelf, _ error) {
 
 // drop forgets sets that are spent or that other nodes now hold, unless they have changed.
 func (s *sets) drop(entries []entry) error {
+	if slices.ContainsFunc(entries, entry.irreplaceable) {
+		s.dropping.Lock()
+		defer s.dropping.Unlock()
+	}
 	for _, e := range entries {
 		mu := s.lock(e.key)
 		stored, err := s.stored(e.key)
@@ -204,9 +214,4 @@ func (s *sets) drop(entries []entry) error {
 	return nil
 }
 
-func (s *sets) sync() error {
-	if !s.unsynced.Swap(false) {
-		return nil
-	}
-	return s.db.LogData(nil, pebble.Sync)
-}
+func (s *sets) sync() error { return s.db.LogData(nil, pebble.Sync) }

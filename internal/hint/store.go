@@ -1,6 +1,9 @@
 // Package hint keeps facts that speed things up and decide nothing: losing one costs time or a
 // retry, never a wrong answer. Each key holds a set of members, ordered by when they were last
 // added, on a few pack nodes chosen by hashing the key.
+//
+// The refs' logs are kept here too, and nothing can rebuild those. So they are held to what packs
+// are: each survives any minority, and is back at a quorum once every Server is Settled.
 package hint
 
 import (
@@ -28,6 +31,14 @@ const (
 	// KindChecksum maps a run of packs to the checksum of the Git pack that they make.
 	KindChecksum Kind = 'k'
 )
+
+// irreplaceable hints go to all their owners at once. Only a quorum of those will do, to write or to read
+// them: owners are spread over the zones, and a quorum of them meets every other, as stand-ins need not.
+func (k Kind) irreplaceable() bool { return k == KindLog }
+
+// fleeting hints are read from one node, and wait for no fsync. Every fetch writes one, and the worst
+// that losing one does is to make a push try twice.
+func (k Kind) fleeting() bool { return k == KindView }
 
 // Key names a set.
 type Key struct {

@@ -54,7 +54,7 @@ type node struct {
 	mirror    fetch.Mirror    // likewise
 	packs     packstore.Store
 	hints     *hint.Client
-	ownHints  *hint.Server
+	ownHints  atomic.Pointer[hint.Server]
 	ledger    *ledger.Ledger
 	history   *history.Store
 
@@ -161,7 +161,7 @@ func (n *node) startCatalog(context.Context) (err error) {
 		Self:  cluster.Node{Name: cfg.Name, Zone: cfg.Zone, Roles: cfg.Roles, Addr: cfg.Advertise, URL: cfg.PublicURL},
 		Peers: cfg.Peers, Expect: cfg.Expect, Grace: cfg.Grace, ReplaceAfter: cfg.ReplaceAfter,
 		Admin:   auth.NewToken(AdminToken(cfg.Secret), "admin", auth.Grant{Access: auth.Admin}),
-		Version: Version(), Ready: n.ready.Load, Refilling: n.refilling.Load, Disk: n.diskUsage,
+		Version: Version(), Ready: n.ready.Load, Refilling: n.stillRefilling, Disk: n.diskUsage,
 		CachePath: n.path("catalog"), Host: n.host, Server: n.server, Client: n.client,
 	})
 	if err == nil {

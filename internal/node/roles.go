@@ -79,9 +79,11 @@ func (n *node) startPacks(context.Context) error {
 		}
 		n.disk.Store(disk)
 		nodes.Serve(n.server, disk, n.packNodes)
-		n.ownHints = hint.Serve(n.server, disk.DB(), n.hints)
+		hints := hint.Serve(n.server, disk.DB(), n.hints)
+		n.ownHints.Store(hints)
+		disk.OnCut(hints.Distrust)
 		n.closeDisk = func() {
-			n.ownHints.Close()
+			hints.Close()
 			disk.Close()
 		}
 	}

@@ -47,6 +47,7 @@ type Disk struct {
 	// corrupt has a table that failed its checksums, and suspect a reason to scrub now.
 	corrupt chan pebble.DataCorruptionInfo
 	suspect chan struct{}
+	onCut   atomic.Pointer[func()]
 
 	stop   context.CancelFunc
 	chores sync.WaitGroup

@@ -72,16 +72,7 @@ func (c *Client) currentLayout() *layout {
 
 // durable reports whether a pack on these nodes survives a minority of its nodes, or of all zones.
 func (l *layout) durable(confirmed []cluster.Node) bool {
-	return len(confirmed) >= l.quorum && zones(confirmed) >= l.minZones
-}
-
-func zones(nodes []cluster.Node) (count int) {
-	for i, n := range nodes {
-		if !slices.ContainsFunc(nodes[:i], func(m cluster.Node) bool { return m.Zone == n.Zone }) {
-			count++
-		}
-	}
-	return count
+	return len(confirmed) >= l.quorum && cluster.CountZones(confirmed) >= l.minZones
 }
 
 // next returns the best node to add to those taken: a healthy one, in the zone that has fewest of
