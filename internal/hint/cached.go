@@ -50,11 +50,13 @@ func (c cachedSet) all(yield func(Hint) bool) {
 	}
 }
 
-// merge drops expired removals, as a compaction does. A busy view would fill up with them.
-func (c cachedSet) merge() cachedSet {
+// merge drops expired removals, as a compaction does, and from a view all removals. A busy view has
+// several times as many of those as of members, and the worst that comes of forgetting one is that a
+// late write lists its ref again, until the next listing discards it.
+func (c cachedSet) merge(kind Kind) cachedSet {
 	merged, now, room := make([]byte, 0, c.bytes()), time.Now(), setRoom{}
 	for h := range c.all {
-		if h.Removed && h.expired(now) {
+		if h.Removed && (kind == KindView || h.expired(now)) {
 			continue
 		}
 		if !room.take(h) {

@@ -17,7 +17,7 @@ const keyPrefix = 'h'
 const keyHeadBytes = 1 + 2 + 1 + 4
 
 // usualHintBytes is a guess at the length of an encoded hint, by which to make room.
-const usualHintBytes = 56
+const usualHintBytes = 64
 
 // encode returns the key as it is stored and sent.
 func (k Key) encode() []byte {

@@ -36,13 +36,16 @@ func TestNodesAgreeWhateverOrderHintsArriveIn(t *testing.T) {
 	})
 }
 
-func TestABusyViewDoesNotFillUpWithSpentRemovals(t *testing.T) {
+func TestACachedSetDropsOnlyTheRemovalsThatItCanSpare(t *testing.T) {
 	long := time.Now().Add(-time.Hour)
 	fresh := Hint{Member: "fresh", Stamp: long, TTL: 2 * time.Hour, Removed: true}
 	spent := Hint{Member: "spent", Stamp: long, TTL: time.Minute, Removed: true}
-	set := cachedSet{appendHints(nil, Hint{Member: "spent"}), appendHints(nil, fresh, spent)}.merge()
+	set := cachedSet{appendHints(nil, Hint{Member: "spent"}), appendHints(nil, fresh, spent)}.merge(KindRoot)
 	if got := slices.Collect(set.all); len(got) != 1 || got[0].Member != "fresh" {
 		t.Errorf("the set has %v", got)
+	}
+	if view := set.merge(KindView); view.bytes() > 0 {
+		t.Errorf("a view has %v", slices.Collect(view.all))
 	}
 }
 

@@ -82,7 +82,7 @@ func (s *sets) updateCached(e entry) {
 	if cached, ok := s.cache.GetEntryQuietly(string(e.key)); ok {
 		set := cached.Value
 		if set.unmerged = append(set.unmerged, e.hints...); len(set.unmerged) > len(set.merged) {
-			set = set.merge()
+			set = set.merge(kindOf(e.key))
 		}
 		s.cache.Set(cached.Key, set)
 	}
@@ -117,7 +117,7 @@ func (s *sets) get(key []byte) (cachedSet, error) {
 	if cached, ok := s.cache.GetEntryQuietly(string(key)); ok {
 		set := cached.Value
 		if len(set.unmerged) > maxUnmergedBytes {
-			set = set.merge()
+			set = set.merge(kindOf(key))
 			s.cache.Set(cached.Key, set)
 		}
 		return set, nil
