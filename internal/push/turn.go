@@ -60,23 +60,27 @@ type turn struct {
 func (t *turns) takeFree(key refstore.Key) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.refs[key] != nil {
-		return false
+	return t.claim(key)
+}
+
+// claim is takeFree, for a caller who has the lock.
+func (t *turns) claim(key refstore.Key) bool {
+	free := t.refs[key] == nil
+	if free {
+		t.refs[key] = &turn{ended: make(chan struct{})}
 	}
-	t.refs[key] = &turn{ended: make(chan struct{})}
-	return true
+	return free
 }
 
 // take takes the turn at a ref, or else returns a channel that is closed when the present one ends.
 func (t *turns) take(key refstore.Key) (ended <-chan struct{}, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	current := t.refs[key]
-	switch {
-	case current == nil:
-		t.refs[key] = &turn{ended: make(chan struct{})}
+	if t.claim(key) {
 		return nil, nil
-	case current.waiters == maxTurnWaiters:
+	}
+	current := t.refs[key]
+	if current.waiters == maxTurnWaiters {
 		return nil, errBusy
 	}
 	current.waiters++
