@@ -47,7 +47,7 @@ func (p *push) receive(ctx context.Context, updates []*update) error {
 	p.incoming.pack = received
 	bases := &thinBases{push: p, reader: p.store.NewReader(p.Repo), own: updates[0].current.Line}
 	if err = bases.resolveMany(ctx, received); err == nil {
-		err = received.Resolve(ctx, bases.get)
+		err = received.Resolve(ctx, bases.within(linesAtHand), bases.within(parentsLines), bases.within(allLines))
 	}
 	if err != nil {
 		p.incoming.close()
@@ -98,31 +98,44 @@ type thinBases struct {
 	// stored is opened at the first base that is not cached.
 	stored     *stored
 	discovered bool
+	// restarted is set once the lines at hand have been dropped, so that nothing is near any more.
+	restarted bool
 }
 
-func (t *thinBases) get(ctx context.Context, id object.ID) (object.Type, []byte, error) {
-	if o, ok := t.reader.Cached(id); ok {
-		return o.Type, o.Data, nil
+// reach is how far to look for a base. One that is not near may yet come out of the pack itself.
+type reach int
+
+const (
+	linesAtHand reach = iota
+	parentsLines
+	allLines
+)
+
+func (t *thinBases) within(r reach) packfile.BaseFunc {
+	return func(ctx context.Context, id object.ID) (object.Type, []byte, error) {
+		if o, ok := t.reader.Cached(id); ok {
+			return o.Type, o.Data, nil
+		}
+		o, err := t.read(ctx, id, r)
+		if errors.Is(err, packfile.ErrNoBase) && t.discoverParents(ctx, r) {
+			o, err = t.read(ctx, id, r)
+		}
+		return o.Type, o.Data, err
 	}
-	o, err := t.read(ctx, id)
-	if errors.Is(err, packfile.ErrNoBase) && t.discoverParents(ctx) {
-		o, err = t.read(ctx, id)
-	}
-	return o.Type, o.Data, err
 }
 
-func (t *thinBases) read(ctx context.Context, id object.ID) (o history.Object, err error) {
+func (t *thinBases) read(ctx context.Context, id object.ID, r reach) (o history.Object, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if o, err = t.lookUp(ctx, id); errors.Is(err, packstore.ErrGone) {
+	if o, err = t.lookUp(ctx, id, r); errors.Is(err, packstore.ErrGone) {
 		t.reader.Restart()
-		t.stored, t.own, t.discovered = nil, nil, false
-		o, err = t.lookUp(ctx, id)
+		t.stored, t.own, t.discovered, t.restarted = nil, nil, false, true
+		o, err = t.lookUp(ctx, id, r)
 	}
 	return o, err
 }
 
-func (t *thinBases) lookUp(ctx context.Context, id object.ID) (history.Object, error) {
+func (t *thinBases) lookUp(ctx context.Context, id object.ID, r reach) (history.Object, error) {
 	if t.stored == nil {
 		stored, err := t.push.openStored(ctx, t.reader, t.own)
 		if err != nil {
@@ -131,7 +144,7 @@ func (t *thinBases) lookUp(ctx context.Context, id object.ID) (history.Object, e
 		t.stored = stored
 	}
 	e, found, err := t.stored.scope.FindEntry(ctx, id)
-	if !found && err == nil && t.discovered {
+	if !found && err == nil && t.discovered && (r == allLines || t.restarted) {
 		e, found, err = t.stored.findEntry(ctx, id)
 	}
 	if err != nil {
@@ -144,10 +157,10 @@ func (t *thinBases) lookUp(ctx context.Context, id object.ID) (history.Object, e
 }
 
 // discoverParents opens the lines of the commits that the pack builds on, as a base that is on
-// neither trunk nor the ref's own line comes from one of those. It reports false if it did so before.
-func (t *thinBases) discoverParents(ctx context.Context) bool {
+// neither trunk nor the ref's own line comes from one of those. It reports whether it did so now.
+func (t *thinBases) discoverParents(ctx context.Context, r reach) bool {
 	t.mu.Lock()
-	done := t.discovered
+	done := t.discovered || r < parentsLines && !t.restarted
 	t.mu.Unlock()
 	if done {
 		return false

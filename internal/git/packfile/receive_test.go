@@ -115,6 +115,25 @@ func TestABaseIsAskedForAgainOnceMoreIsKnown(t *testing.T) {
 	}
 }
 
+func TestAFurtherSourceIsAskedOnlyForWhatThePackCannotSupply(t *testing.T) {
+	v := versions(5, 100)
+	pack := packOf(deltaEntry(v[1], v[2]), deltaEntry(v[0], v[1]), deltaEntry(v[3], v[4]))
+	p, err := Receive(bytes.NewReader(pack), DefaultLimits, "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer p.Close()
+	err = p.Resolve(t.Context(), blobs(v[0]).base, func(ctx context.Context, id object.ID) (object.Type, []byte, error) {
+		if id == blobID(v[1]) {
+			t.Error("it was asked for a base that is in the pack")
+		}
+		return blobs(v[0], v[3]).base(ctx, id)
+	})
+	if err != nil || p.Len() != 3 {
+		t.Errorf("resolved %d objects: %v", p.Len(), err)
+	}
+}
+
 func chain(texts [][]byte) [][]byte {
 	entries := [][]byte{whole(texts[0])}
 	for i := range texts[1:] {

@@ -32,20 +32,21 @@ const (
 
 // Resolve names every delta: first those that the pack explains by itself, then the thin ones, for
 // which it calls base, one call at a time and in the order of the pack. A base that is missing is asked
-// for again after others have been found, unless the pack has produced it meanwhile.
-func (p *Received) Resolve(ctx context.Context, base BaseFunc) error {
-	p.base = base
+// for again after others have been found, unless the pack has produced it meanwhile. Only for what is
+// missing even then does it turn to the further BaseFuncs, each of which must find all that the last did.
+func (p *Received) Resolve(ctx context.Context, base BaseFunc, further ...BaseFunc) error {
 	r := resolver{Received: p}
-	if err := r.resolveInPack(ctx); err != nil {
-		return err
+	p.base = base
+	err := r.resolveInPack(ctx)
+	if err == nil {
+		err = r.resolveAllThin(ctx)
 	}
-	for pass, before := 0, -1; len(p.waiting) > 0 && p.index.objects != before && pass < maxThinPasses; pass++ {
-		before = p.index.objects
-		for _, id := range p.awaited {
-			if err := r.resolveThin(ctx, id); err != nil {
-				return err
-			}
-		}
+	for ; err == nil && len(p.waiting) > 0 && len(further) > 0; further = further[1:] {
+		p.base = further[0]
+		err = r.resolveAllThin(ctx)
+	}
+	if err != nil {
+		return err
 	}
 	for _, id := range p.awaited {
 		if p.waiting[id] != 0 {
@@ -104,6 +105,18 @@ func (r *resolver) resolveWhole(ctx context.Context, n number) error {
 		return nil
 	}
 	return withRoomFor(ctx, max(r.largest, r.index.at(n).size), func() error { return r.descend(ctx, root) })
+}
+
+func (r *resolver) resolveAllThin(ctx context.Context) error {
+	for pass, before := 0, -1; len(r.waiting) > 0 && r.index.objects != before && pass < maxThinPasses; pass++ {
+		before = r.index.objects
+		for _, id := range r.awaited {
+			if err := r.resolveThin(ctx, id); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (r *resolver) resolveThin(ctx context.Context, id object.ID) error {
