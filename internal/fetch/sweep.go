@@ -6,7 +6,7 @@ import (
 	"iter"
 	"slices"
 
-	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/packstore"
@@ -18,9 +18,8 @@ import (
 // maxSweptRecords bounds the refs, and the holds, whose lines are searched as a last resort.
 const maxSweptRecords = 2048
 
-// ruledOut reports whether an outline shows that a tip reaches nothing that is missing.
-func (s *search) ruledOut(tip object.ID) bool {
-	o := s.reader.Outline(tip)
+// ruledOut reports whether an outline shows that its tip reaches nothing that is missing.
+func (s *search) ruledOut(o *history.Outline) bool {
 	if o == nil || s.lookups > maxSweptLookups {
 		return false
 	}
@@ -38,9 +37,10 @@ func (s *search) ruledOut(tip object.ID) bool {
 // sweep searches the lines of records, and returns the last failure.
 func (s *search) sweep(ctx context.Context, records iter.Seq2[*ledger.Record, error]) (failure error) {
 	for record, err := range records {
-		if err == nil && record.Line != nil && !s.ruledOut(record.Tip) {
-			if err = s.on(ctx, record); err == nil && len(s.missing) > 0 && s.lookups <= maxSweptLookups {
-				s.reader.Sketch(ctx, record)
+		if err == nil && record.Line != nil && s.lookups <= maxSweptLookups {
+			var o *history.Outline
+			if o, err = s.reader.Outline(ctx, record); err == nil && !s.ruledOut(o) {
+				err = s.on(ctx, record)
 			}
 		}
 		// A hold may have been reclaimed meanwhile.
@@ -91,7 +91,7 @@ func (s *search) onListedLines(ctx context.Context) error {
 	failure := s.list(ctx)
 	var refs []string
 	for tip, ref := range s.listed {
-		if len(refs) < maxSweptRecords && !s.ruledOut(tip) {
+		if len(refs) < maxSweptRecords && !s.ruledOut(s.reader.KnownOutline(line.Name{Ref: ref}, tip)) {
 			refs = append(refs, ref)
 		}
 	}
@@ -108,7 +108,7 @@ func (s *search) inHolds(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if !s.ruledOut(held.Tip) {
+		if !s.ruledOut(s.reader.KnownOutline(held.Name, held.Tip)) {
 			names = append(names, held.Name)
 		}
 	}

@@ -7,24 +7,25 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/line"
-	"coppice.dev/coppice/internal/pack"
 )
 
 const (
 	// maxOutlined is the most objects in a line that has an outline.
 	maxOutlined = 2048
 	// outlinesBytes bounds those of a node, counting outlineBytes for each besides its lists (I7).
-	outlinesBytes, outlineBytes = 8 << 20, 192
+	outlinesBytes, outlineBytes = 16 << 20, 256
 )
 
 // Outline rules objects out of a line without opening its packs. A search for what does not exist goes
-// through thousands of short lines, and the next goes through the same ones. An outline is kept under
-// a tip, and all that the tip reaches is in the outlined line or in its bases (I1). Neither can change, so
-// it is never stale. It cannot show that an object is there: only a record can (I4).
+// through thousands of short lines, and the next goes through the same ones. All that a tip reaches is
+// in the outlined line or in its bases (I1), and lines only grow, so an outline is right about its tip for
+// ever. It cannot show that an object is there: only a record can (I4).
 type Outline struct {
+	tip object.ID
 	// Mark is the end of the line, as it was at that tip.
 	line.Mark
 	Shared bool
@@ -33,11 +34,17 @@ type Outline struct {
 	prefixes []uint32
 }
 
-func newOutlineCache() *otter.Cache[objectKey, *Outline] {
-	return otter.Must(&otter.Options[objectKey, *Outline]{
+// outlineKey names a ref's former line, or with a zero id whichever it has now.
+type outlineKey struct {
+	repo cluster.RepoID
+	line.Name
+}
+
+func newOutlineCache() *otter.Cache[outlineKey, *Outline] {
+	return otter.Must(&otter.Options[outlineKey, *Outline]{
 		MaximumWeight: outlinesBytes,
-		Weigher: func(_ objectKey, o *Outline) uint32 {
-			return uint32(outlineBytes + 4*cap(o.prefixes) + 16*len(o.Bases))
+		Weigher: func(key outlineKey, o *Outline) uint32 {
+			return uint32(outlineBytes + len(key.Ref) + 4*cap(o.prefixes) + 16*len(o.Bases))
 		},
 	})
 }
@@ -50,40 +57,64 @@ func (o *Outline) MayHold(id object.ID) bool {
 	return found
 }
 
-// Outline returns the outline of a line that has had this tip, or nil if this node has none.
-func (r *Reader) Outline(tip object.ID) *Outline {
-	o, _ := r.outlines.GetIfPresent(objectKey{r.Repo.ID, tip})
-	return o
+// KnownOutline returns the outline of a line at a tip, if this node has it. A ref's present line is
+// named by the ref alone.
+func (r *Reader) KnownOutline(name line.Name, tip object.ID) *Outline {
+	if o, ok := r.outlines.GetIfPresent(outlineKey{r.Repo.ID, name}); ok && o.tip == tip {
+		return o
+	}
+	return nil
 }
 
-// Sketch makes the outline of a record's line, if that is short and can be read.
-func (r *Reader) Sketch(ctx context.Context, record *ledger.Record) {
-	l := record.Line
-	if l == nil || l.Len() > maxOutlined {
-		return
+// Outline returns the outline of a record's line, or nil if that is too long. It reads only what has been
+// added since the ref's last one.
+func (r *Reader) Outline(ctx context.Context, record *ledger.Record) (*Outline, error) {
+	l, present := record.Line, line.Name{Ref: record.Ref()}
+	name := l.Name
+	if record.Exists() {
+		name = present
 	}
-	open, extents, objects := r.Draft(l), make([]pack.Extent, len(l.Packs)), uint32(0)
-	for i, k := range l.Packs {
-		p, err := open.Pack(ctx, i)
-		if err == nil {
-			extents[i], err = p.Extent(ctx, k.After, k.Last)
-		}
-		if objects += extents[i].Count(); err != nil || objects > maxOutlined {
-			return
-		}
+	if o := r.KnownOutline(name, record.Tip); o != nil || l.Len() > maxOutlined {
+		return o, nil
 	}
-	o := &Outline{Mark: line.Mark{Line: l.ID, Position: l.Len()}, Shared: l.Shared(), prefixes: make([]uint32, 0, objects)}
+	o := &Outline{tip: record.Tip, Mark: line.Mark{Line: l.ID, Position: l.Len()}, Shared: l.Shared()}
 	for _, base := range l.Bases {
 		o.Bases = append(o.Bases, line.Mark{Line: base.ID, Position: base.Position})
 	}
-	for i, p := range open.packs {
-		for e, err := range p.Entries(ctx, extents[i]) {
+	added := Span{Line: r.Open(l), Last: l.Len()}
+	if last, ok := r.outlines.GetIfPresent(outlineKey{r.Repo.ID, present}); ok &&
+		last.Line == l.ID && last.Position <= l.Len() {
+		added.After, o.prefixes = last.Position, slices.Clip(last.prefixes)
+	}
+	if whole, err := o.add(ctx, added); !whole {
+		return nil, err
+	}
+	r.outlines.Set(outlineKey{r.Repo.ID, name}, o)
+	return o, nil
+}
+
+// add takes in the objects of a span, unless they are too many.
+func (o *Outline) add(ctx context.Context, span Span) (whole bool, _ error) {
+	if span.After == span.Last {
+		return true, nil
+	}
+	opener := opener{Span: span}
+	for i := span.Line.PackAt(span.Last); span.has(i); i-- {
+		p, err := opener.open(ctx, i)
+		if err != nil {
+			return false, err
+		}
+		extent, err := p.Extent(ctx, span.After, span.Last)
+		if err != nil || len(o.prefixes)+int(extent.Count()) > maxOutlined {
+			return false, err
+		}
+		for e, err := range p.Entries(ctx, extent) {
 			if err != nil {
-				return
+				return false, err
 			}
 			o.prefixes = append(o.prefixes, prefixOf(e.ID))
 		}
 	}
 	slices.Sort(o.prefixes)
-	r.outlines.Set(objectKey{r.Repo.ID, record.Tip}, o)
+	return true, nil
 }

@@ -30,7 +30,7 @@ var (
 	methodSwap    = method{name: "refs.swap", once: true}
 	methodMirror  = method{name: "refs.mirror", witnessed: true}
 	methodWitness = method{name: "refs.witness"}
-	methodScan    = method{name: "refs.scan", bulk: true}
+	methodScan    = method{name: "refs.scan", bulk: true, witnessed: true}
 	methodWatch   = method{name: "refs.watch", bulk: true, poll: watchPoll}
 	methodRaise   = method{name: "refs.raise"}
 	methodReport  = method{name: "refs.report"}
