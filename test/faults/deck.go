@@ -35,9 +35,12 @@ func faults() (all []fault) {
 	)
 }
 
+// byNameOnly are the faults that need a cluster of their own, and so are in no deck unless they are named.
+var byNameOnly = []fault{{name: "outages", play: (*run).outages}}
+
 // Names lists the faults that Config.Faults may name.
 func Names() (names []string) {
-	for _, f := range faults() {
+	for _, f := range slices.Concat(faults(), byNameOnly) {
 		names = append(names, f.name)
 	}
 	return names
@@ -52,6 +55,7 @@ func (r *run) deck() (deck []fault, err error) {
 	if len(r.Faults) == 0 {
 		return all, nil
 	}
+	all = append(all, byNameOnly...)
 	for _, name := range r.Faults {
 		i := slices.IndexFunc(all, func(f fault) bool { return f.name == name })
 		if i < 0 {

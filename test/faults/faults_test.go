@@ -42,6 +42,8 @@ func TestEveryFault(t *testing.T) {
 		bucket          bool
 		logRate         float64
 		flags           []string
+		only            []string
+		replaceAfter    time.Duration
 	}{
 		{name: "three", nodes: 3, replicas: 3},
 		{name: "nine", nodes: 9, replicas: 3},
@@ -49,12 +51,14 @@ func TestEveryFault(t *testing.T) {
 		{name: "five-replicas", nodes: 5, replicas: 5},
 		{name: "bucket", nodes: 3, replicas: 3, bucket: true},
 		{name: "direct", nodes: 3, replicas: 3, bucket: true, flags: []string{"--bucket-direct"}},
+		{name: "outages", nodes: 9, replicas: 3, only: []string{"outages"}, replaceAfter: time.Hour},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			config := faults.Config{
 				Cluster: rig.Config{Nodes: c.nodes, Replicas: c.replicas, Flags: c.flags, Disks: os.Geteuid() == 0},
 				Load:    faults.UsualLoad,
-				Seed:    seed, Grace: 2 * time.Second, ReplaceAfter: 30 * time.Second, Patience: 30 * time.Second,
+				Faults:  c.only, ReplaceAfter: cmp.Or(c.replaceAfter, 30*time.Second),
+				Seed: seed, Grace: 2 * time.Second, Patience: 30 * time.Second,
 			}
 			config.Load.LogRate = c.logRate
 			if c.bucket {
