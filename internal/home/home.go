@@ -66,10 +66,12 @@ func (h *Homes) Of(repo *cluster.Repo, ref string) string {
 	return node.Addr
 }
 
-// Ask calls a home, and does not wait long for it.
+// Ask calls a home, and does not wait long for it, nor at all once it has fallen silent.
 func (h *Homes) Ask(ctx context.Context, addr string, m rpc.Method, request []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	ctx, stop := rpc.WhileHealthy(ctx, h.Client.Healthy, addr)
+	defer stop()
 	return h.Client.Call(ctx, addr, m, request)
 }
 

@@ -3,6 +3,7 @@ package quorum
 import (
 	"reflect"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -19,6 +20,8 @@ const noticeDelay = 10 * time.Millisecond
 // Raft is correct however its messages are delayed or lost.
 type courier struct {
 	rafthttp.Transporter
+	// answered is set whenever this member answers a leader.
+	answered atomic.Bool
 
 	mu sync.Mutex
 	// held has the notice that waits for each follower. timer is running if any does.
@@ -44,9 +47,11 @@ func (c *courier) Pause() { c.Transporter.(rafthttp.Pausable).Pause() }
 func (c *courier) Resume() { c.Transporter.(rafthttp.Pausable).Resume() }
 
 // hireCourier must come before the server starts.
-func hireCourier(server *etcdserver.EtcdServer) {
+func hireCourier(server *etcdserver.EtcdServer) *courier {
 	transport := transportOf(server)
-	*transport = &courier{Transporter: *transport, held: map[uint64]*raftpb.Message{}}
+	c := &courier{Transporter: *transport, held: map[uint64]*raftpb.Message{}}
+	*transport = c
+	return c
 }
 
 // Send implements rafthttp.Transporter.
@@ -55,6 +60,8 @@ func (c *courier) Send(messages []*raftpb.Message) {
 	defer c.mu.Unlock()
 	for i, m := range messages {
 		switch {
+		case m.GetType() == raftpb.MsgAppResp || m.GetType() == raftpb.MsgHeartbeatResp:
+			c.answered.Store(true)
 		case m.GetType() != raftpb.MsgApp:
 		case len(m.Entries) > 0:
 			delete(c.held, m.GetTo())

@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	// A silent leader is replaced after 300 to 600 ms.
+	// Raft replaces a silent leader after 300 to 600 ms. One that answers no call goes sooner: see vigil.go.
 	tickMs        = 50
 	electionTicks = 6
 
@@ -45,8 +45,9 @@ func init() { wal.SegmentSizeBytes = walSegmentBytes }
 // engine is one run of etcd, from the gate to its stop.
 type engine struct {
 	*etcdserver.EtcdServer
-	raft  raft.Node
-	peers http.Handler
+	raft    raft.Node
+	courier *courier
+	peers   http.Handler
 
 	// inUse is held by long reads, which end once stopping is set.
 	inUse    sync.RWMutex
@@ -66,7 +67,7 @@ func (m *Member) startEngine(how entry) (e *engine, err error) {
 	// etcd panics over files that it cannot make sense of.
 	defer func() {
 		if cause := recover(); cause != nil {
-			err = fmt.Errorf("starting etcd: %v", cause)
+			e, err = nil, fmt.Errorf("starting etcd: %v", cause)
 		}
 	}()
 	cfg, err := m.engineConfig(how)
@@ -77,9 +78,10 @@ func (m *Member) startEngine(how entry) (e *engine, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
-	hireCourier(server)
+	e = &engine{EtcdServer: server, raft: RaftNode(server), courier: hireCourier(server)}
 	server.Start()
-	return &engine{EtcdServer: server, raft: RaftNode(server), peers: etcdhttp.NewPeerHandler(cfg.Logger, server)}, nil
+	e.peers = etcdhttp.NewPeerHandler(cfg.Logger, server)
+	return e, nil
 }
 
 func (m *Member) engineConfig(how entry) (config.ServerConfig, error) {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	dto "github.com/prometheus/client_model/go"
+
 	"coppice.dev/coppice/internal/rpc"
 )
 
@@ -22,4 +24,17 @@ func (h *Host) ClaimReach(reach func() time.Duration) {
 	handle(h, h.server, methodReach, func(*Member, context.Context, uint64) (time.Duration, error) {
 		return reach(), nil
 	})
+}
+
+// Stand has a follower act as if its leader were gone.
+func (m *Member) Stand(ctx context.Context) {
+	e := m.engine.Load()
+	m.stand(ctx, e, e.Lead())
+}
+
+// Suspicions counts those of all members in the process.
+func Suspicions() int {
+	var m dto.Metric
+	suspicions.Write(&m)
+	return int(m.GetCounter().GetValue())
 }

@@ -18,6 +18,10 @@ var (
 		Name: "coppice_quorum_damaged_total",
 		Help: "Times that one of this node's members found its data damaged.",
 	})
+	suspicions = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_quorum_silent_leaders_total",
+		Help: "Times that one of this node's members has found its leader silent, and called for an election.",
+	})
 	leaderChanges = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_quorum_leader_changes_total",
 		Help: "New leaders seen by this node's members.",

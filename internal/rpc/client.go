@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"coppice.dev/coppice/internal/wait"
 )
 
 const (
@@ -13,6 +15,8 @@ const (
 	maxPeers = 1024
 	// bulkBytes is the size from which a request takes the bulk lane unasked.
 	bulkBytes = 256 << 10
+	// healthPoll is how often WhileHealthy looks, once a call has been slow.
+	healthPoll = 10 * time.Millisecond
 )
 
 // lane is a class of traffic. Each has a connection of its own, made on first use, because bytes
@@ -26,7 +30,7 @@ type lane struct {
 }
 
 var (
-	quickLane = lane{0, 75 * time.Millisecond, 300 * time.Millisecond, 4 * time.Second, 2 * time.Minute}
+	quickLane = lane{0, 50 * time.Millisecond, 150 * time.Millisecond, 4 * time.Second, 2 * time.Minute}
 	bulkLane  = lane{1, 250 * time.Millisecond, 2 * time.Second, 15 * time.Second, 10 * time.Second}
 	idleLane  = lane{2, 10 * time.Second, 15 * time.Second, 15 * time.Second, 2 * time.Minute}
 )
@@ -108,6 +112,18 @@ func (c *Client) Healthy(addr string) bool {
 	p := c.peers[addr]
 	c.mu.RUnlock()
 	return p == nil || p.healthy()
+}
+
+// WhileHealthy returns a context that also ends when a node stops being Healthy, for a call to it that
+// the caller can do without.
+func WhileHealthy(ctx context.Context, healthy func(addr string) bool, addr string) (context.Context, func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	watch := time.AfterFunc(quickLane.pingAfter, func() {
+		for healthy(addr) && wait.For(ctx, healthPoll) {
+		}
+		cancel()
+	})
+	return ctx, func() { watch.Stop(); cancel() }
 }
 
 func (c *Client) isSelf(addr string) bool { return c.local != nil && addr == c.self }

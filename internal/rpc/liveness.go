@@ -15,7 +15,10 @@ func (out *outbound) watch() {
 	}
 	// A link is dropped only for an unanswered ping, so a pause of our own is not blamed on the peer.
 	switch silence := time.Since(out.owedSince); {
-	case !out.pinged && silence >= out.lane.pingAfter:
+	case silence < out.lane.pingAfter:
+		out.watchdog.Reset(out.lane.pingAfter - silence)
+		return
+	case !out.pinged:
 		out.pinged, out.owedSince = true, time.Now().Add(-out.lane.pingAfter)
 		out.link.offer(frame{kind: framePing})
 	case silence >= out.lane.dropAfter:
@@ -39,7 +42,9 @@ func (out *outbound) suspect() bool {
 	}
 	out.mu.Lock()
 	defer out.mu.Unlock()
-	return !out.owedSince.IsZero() && time.Since(out.owedSince) >= out.lane.suspectAfter
+	// A peer is not blamed before it has been pinged, unless it has yet to shake hands.
+	asked := out.pinged || !out.dialed()
+	return asked && !out.owedSince.IsZero() && time.Since(out.owedSince) >= out.lane.suspectAfter
 }
 
 func (out *outbound) dialed() bool {

@@ -288,3 +288,24 @@ func TestJSONCalls(t *testing.T) {
 		t.Errorf("got %d, %v", n, err)
 	}
 }
+
+func TestACallThatCanBeDoneWithoutLeavesAFrozenPeerAndWaitsForASlowOne(t *testing.T) {
+	t.Parallel()
+	client, server, port := pair(t)
+	server.Handle("slow", func(context.Context, []byte) ([]byte, error) {
+		time.Sleep(500 * time.Millisecond)
+		return nil, nil
+	})
+	call := func() error {
+		ctx, stop := rpc.WhileHealthy(t.Context(), client.Healthy, port.Addr)
+		defer stop()
+		_, err := client.Call(ctx, port.Addr, "slow", nil)
+		return err
+	}
+	rpctest.Eventually(t, "a slow call is answered", func() bool { return call() == nil })
+	port.Freeze()
+	defer port.Thaw()
+	if err := call(); !errors.Is(err, context.Canceled) {
+		t.Errorf("a call to a frozen peer gave %v", err)
+	}
+}

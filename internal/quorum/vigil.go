@@ -1,0 +1,95 @@
+package quorum
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"coppice.dev/coppice/internal/rpc"
+	"coppice.dev/coppice/internal/wait"
+)
+
+// Raft must be slow to replace a leader, as heartbeats wait behind its fsyncs, and it then waits a random time
+// more, lest two members stand at once. But a call needs no disk. So a follower that hears nothing calls its
+// leader, and if that is in vain it forgets the leader, and stands in its turn. Raft's pre-vote still decides:
+// a member that hears the leader refuses, so nothing happens unless a majority have found it gone.
+//
+// Time is counted in looks, so that a pause of this process is not blamed on the leader.
+const (
+	lookEvery = 20 * time.Millisecond
+	// A leader is called after quietLooks, which outlast a heartbeat, and has answerLooks to answer.
+	quietLooks, answerLooks = 4, 4
+	// Each member stands turnLooks after the one before it, in case that one is down or behind.
+	turnLooks = 2
+	// After standLooks a member leaves the election to Raft's own timer.
+	standLooks = 15
+)
+
+// keepVigil runs for as long as the engine does.
+func (m *Member) keepVigil(ctx context.Context, e *engine) {
+	for quiet := 0; wait.For(ctx, lookEvery); {
+		leader := e.Lead()
+		if quiet++; e.courier.answered.Swap(false) || leader == raft.None || e.leads() {
+			quiet = 0
+		}
+		if quiet == quietLooks {
+			if quiet = 0; m.isGone(ctx, e, leader) {
+				m.stand(ctx, e, leader)
+			}
+		}
+	}
+}
+
+// isGone reports whether a leader neither answers a call nor is heard from meanwhile.
+func (m *Member) isGone(ctx context.Context, e *engine, leader uint64) bool {
+	seats := e.seats()
+	i := slices.IndexFunc(seats, func(seat Seat) bool { return seat.ID == leader })
+	if i < 0 {
+		return false
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	failure := make(chan error, 1)
+	go func() {
+		_, err := rpc.CallJSON[Report](ctx, m.host.client, seats[i].Addr, methodReport, m.group)
+		failure <- err
+	}()
+	for looks := 0; looks < answerLooks; {
+		select {
+		case err := <-failure:
+			if err == nil {
+				return false
+			}
+			looks = answerLooks
+		case <-time.After(lookEvery):
+			looks++
+		}
+	}
+	return ctx.Err() == nil && !e.courier.answered.Load() && e.Lead() == leader
+}
+
+// stand asks for votes, from this member's turn until an election begins or the leader is heard again.
+func (m *Member) stand(ctx context.Context, e *engine, leader uint64) {
+	suspicions.Inc()
+	turn := 0
+	for _, seat := range e.seats().Voters() {
+		if seat.ID != leader && seat.ID < uint64(e.MemberID()) {
+			turn += turnLooks
+		}
+	}
+	term := e.raft.Status().GetTerm()
+	_ = e.raft.ForgetLeader(ctx) // These calls fail only when the engine stops.
+	for look := range standLooks {
+		if now := e.raft.Status(); now.GetTerm() != term || now.Lead != raft.None {
+			return
+		}
+		if look >= turn {
+			_ = e.raft.Campaign(ctx)
+		}
+		if !wait.For(ctx, lookEvery) {
+			return
+		}
+	}
+}
