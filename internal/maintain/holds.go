@@ -40,7 +40,7 @@ func (s *steward) sweep(ctx context.Context) (time.Duration, error) {
 		return pace.tick(), err
 	}
 	bySlot := map[cluster.Slot][]*ledger.Record{}
-	for _, r := range due.items {
+	for _, r := range s.spareCopies(ctx, due.items) {
 		if slot := r.Key.Slot(); unrepeatable(r, floors[slot]) {
 			bySlot[slot] = append(bySlot[slot], r)
 		}

@@ -3,11 +3,60 @@ package maintain
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/line"
+	"coppice.dev/coppice/internal/packstore"
 )
+
+// copyPatience is how long past its grace a hold waits for a copy that names its packs to be renewed.
+const copyPatience = 5 * time.Minute
+
+// spareCopies renews the copies of shared lines that name a pack of some holds, and returns the holds
+// that may now be removed. A copy is all there is while its line's shard is down, and a merge does not
+// always replace it: the merger's hint may be lost, or lose to one that a fast clock stamped.
+func (w *Worker) spareCopies(ctx context.Context, holds []*ledger.Record) []*ledger.Record {
+	doomed, repos := map[packstore.Name]bool{}, map[cluster.RepoID]bool{}
+	for _, r := range holds {
+		if r.Kind == ledger.Replaced {
+			repos[r.Key.Repo] = true
+			for _, at := range r.Packs {
+				doomed[at.Name] = true
+			}
+		}
+	}
+	spared := each(ctx, "hint", slices.Collect(maps.Keys(repos)), func(ctx context.Context, repo cluster.RepoID) error {
+		return w.renewCopiesOf(ctx, repo, doomed)
+	})
+	if spared == len(repos) {
+		return holds
+	}
+	return slices.DeleteFunc(holds, func(r *ledger.Record) bool {
+		return r.Kind == ledger.Replaced && time.Since(r.Time) < w.pace().grace+copyPatience
+	})
+}
+
+// renewCopiesOf renews those of a repository's copies that name any of some packs.
+func (w *Worker) renewCopiesOf(ctx context.Context, repo cluster.RepoID, packs map[packstore.Name]bool) error {
+	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	defer cancel()
+	copies, err := w.History.Ledger.SharedLines(ctx, repo)
+	var stale []lineKey
+	for _, r := range copies {
+		if slices.ContainsFunc(r.Line.Packs, func(k line.Pack) bool { return packs[k.Name] }) {
+			stale = append(stale, lineKey{repo, r.Line.Name})
+		}
+	}
+	if !w.renewCopies(ctx, stale) {
+		return errors.New("replaced packs are kept while a copy that names them cannot be renewed")
+	}
+	return err
+}
 
 // renewCopies renews the hints that let pushes borrow shared lines while their shards are down, and
 // reports whether it renewed them all.

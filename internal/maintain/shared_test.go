@@ -1,0 +1,76 @@
+package maintain
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/hint"
+	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/push/pushtest"
+)
+
+// readOnly is hints that cannot be written.
+type readOnly struct{ hint.Store }
+
+func (readOnly) Put(context.Context, ...hint.Hint) error { return hint.ErrUnavailable }
+
+func (w *world) storeWith(hints hint.Store) *history.Store {
+	return history.NewStore(ledger.New(w.Refs, hints, w), w.Packs, hints, 1<<20)
+}
+
+// mergeTrunk merges all of trunk's packs, and returns one that it replaced.
+func (w *world) mergeTrunk(hints hint.Store) packstore.Location {
+	w.t.Helper()
+	l := w.Record(trunk).Line
+	if _, err := w.storeWith(hints).Merge(w.t.Context(), l.Name, l.Packs, w.Packs); err != nil {
+		w.t.Fatal(err)
+	}
+	return l.Packs[0].Location
+}
+
+// sweepsAway sweeps with no survey, as in a cluster so large that those are far apart.
+func (w *world) sweepsAway(at packstore.Location, hints hint.Store) bool {
+	w.t.Helper()
+	worker := New(Config{Catalog: w, Refs: w.Refs, History: w.storeWith(hints)})
+	if _, err := newSteward(worker, 1).sweep(w.t.Context()); err != nil {
+		w.t.Fatal(err)
+	}
+	_, err := w.Packs.ReadBlocks(w.t.Context(), at, 0, 1)
+	return err != nil
+}
+
+func (w *world) branchWithoutTrunksShard() {
+	w.t.Helper()
+	tip := w.client.Commit(pushtest.Files{"new": "file"}, w.root)
+	w.Gateway(shardDown{w.Refs, trunk}, w.Packs).Push("refs/heads/topic", tip, w.client.Pack(tip, w.root))
+}
+
+func TestACopyOfTrunkFromAFastClockDoesNotOutliveItsPacks(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		early := ledger.SharedHint(w.Record(trunk))
+		early.Stamp = early.Stamp.Add(3 * time.Hour)
+		w.Hints.Put(t.Context(), early)
+		w.grow(trunk, 2)
+		replaced := w.mergeTrunk(w.Hints)
+		if time.Sleep(grace); !w.sweepsAway(replaced, w.Hints) {
+			t.Error("a replaced pack is kept past its grace")
+		}
+		w.branchWithoutTrunksShard()
+	})
+}
+
+func TestPacksWaitAWhileForACopyThatCannotBeRenewed(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.grow(trunk, 2)
+		replaced := w.mergeTrunk(readOnly{w.Hints})
+		time.Sleep(grace)
+		w.sweepsAway(replaced, readOnly{w.Hints})
+		w.branchWithoutTrunksShard()
+		if time.Sleep(copyPatience); !w.sweepsAway(replaced, readOnly{w.Hints}) {
+			t.Error("a replaced pack is kept for as long as hints are down")
+		}
+	})
+}
