@@ -1,9 +1,11 @@
 package land
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"sync"
 	"testing"
@@ -75,6 +77,31 @@ func (s *site) want(commits int, content files) {
 	if log := s.log(); len(log) != commits || log[0].Tree != s.git.Tree(content) {
 		s.t.Errorf("trunk has %d commits, want %d; the right files: %t", len(log), commits, log[0].Tree == s.git.Tree(content))
 	}
+}
+
+// stall is a part of an upload that brings no bytes, while something else happens.
+type stall func()
+
+func (s stall) Read([]byte) (int, error) {
+	s()
+	return 0, io.EOF
+}
+
+func TestAChangeWhoseUploadOutlastsTrunksPacksLands(t *testing.T) {
+	s := newSite(t, files{"a": "a"})
+	req := s.request(s.git.Commit(files{"b": "b"}, s.first))
+	reclaim := func() {
+		trunk := s.Record(pushtest.Trunk)
+		if _, err := s.Store.Merge(t.Context(), trunk.Line.Name, trunk.Line.Packs, s.Packs); err != nil {
+			t.Error(err)
+		}
+		s.Packs.Delete(t.Context(), trunk.Locations()...)
+	}
+	req.Pack, req.Upload = nil, io.MultiReader(stall(reclaim), bytes.NewReader(req.Pack))
+	if err := s.lander.Land(t.Context(), req, Rebase, func() {}).Err; err != nil {
+		t.Fatal(err)
+	}
+	s.want(2, files{"a": "a", "b": "b"})
 }
 
 func TestStaleChangesAllLandInFewSwaps(t *testing.T) {

@@ -7,8 +7,10 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/pack"
+	"coppice.dev/coppice/internal/packstore"
 )
 
 // maxExtractBytes bounds a change that is held in memory on its way to the landing queue.
@@ -27,8 +29,8 @@ func (s *Pusher) Extract(ctx context.Context, req Request) ([]object.ID, []byte,
 	}
 	defer p.incoming.close()
 
-	var out entries
-	if err := p.extract(ctx, u, &out); err != nil {
+	out, err := p.extractAfresh(ctx, u)
+	if err != nil {
 		return nil, nil, refuseInvalid(err)
 	}
 	var framed bytes.Buffer
@@ -38,8 +40,24 @@ func (s *Pusher) Extract(ctx context.Context, req Request) ([]object.ID, []byte,
 	return out.roots, framed.Bytes(), err
 }
 
-func (p *push) extract(ctx context.Context, u *update, out sink) error {
-	s, err := p.openStored(ctx, p.store.NewReader(p.Repo), u.current.Line)
+// extractAfresh starts again from fresh records if a pack is gone, as an upload may outlast the grace period.
+func (p *push) extractAfresh(ctx context.Context, u *update) (*entries, error) {
+	reader := p.store.NewReader(p.Repo)
+	for builds := 1; ; builds++ {
+		out := &entries{}
+		err := p.extract(ctx, reader, u, out)
+		if !errors.Is(err, packstore.ErrGone) || builds == maxBuilds {
+			return out, err
+		}
+		reader.Restart()
+		if u.current, err = p.store.Ledger.Read(ctx, p.Repo.ID, u.Ref); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (p *push) extract(ctx context.Context, reader *history.Reader, u *update, out sink) error {
+	s, err := p.openStored(ctx, reader, u.current.Line)
 	if err != nil {
 		return err
 	}
