@@ -8,14 +8,14 @@ import (
 
 // Crews divides the gateways of one State among its shards. A shard's crew are the homes of its refs.
 type Crews struct {
-	State   *State
+	state   *State
 	byShard map[ShardID][]Node
 	all     []Node
 }
 
 // Crews gives each shard the gateways among its members, and deals out the others evenly.
 func (s *State) Crews() *Crews {
-	c := &Crews{State: s, byShard: make(map[ShardID][]Node, len(s.Shards)), all: s.Working(RoleGateway)}
+	c := &Crews{state: s, byShard: make(map[ShardID][]Node, len(s.Shards)), all: s.Working(RoleGateway)}
 	shards, memberOf := slices.Sorted(maps.Keys(s.Shards)), map[NodeID][]ShardID{}
 	for _, id := range shards {
 		for _, member := range s.Shards[id].Members {
@@ -39,7 +39,7 @@ func (s *State) Crews() *Crews {
 // Home returns the home of a ref in a slot, unless there is no gateway. It goes by the ref's name,
 // since a gateway of a large cluster would have too few slots for its share to be even.
 func (c *Crews) Home(slot Slot, ref string) (Node, bool) {
-	crew := c.byShard[c.State.Owners[slot]]
+	crew := c.byShard[c.state.Owners[slot]]
 	if len(crew) == 0 {
 		crew = c.all
 	}

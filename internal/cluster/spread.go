@@ -33,19 +33,16 @@ func (s *State) MinZones() int {
 }
 
 // CountZones counts the zones that some nodes are in.
-func CountZones(nodes []Node) (count int) {
-	for i, n := range nodes {
-		if !slices.ContainsFunc(nodes[:i], func(m Node) bool { return m.Zone == n.Zone }) {
-			count++
-		}
-	}
-	return count
+func CountZones(nodes []Node) int { return zonesOf(nodes, func(n Node) string { return n.Zone }) }
+
+// Zones is CountZones for nodes that are known by id.
+func (s *State) Zones(ids []NodeID) int {
+	return zonesOf(ids, func(id NodeID) string { return s.Nodes[id].Zone })
 }
 
-// Zones counts the zones that some nodes are in.
-func (s *State) Zones(ids []NodeID) (count int) {
-	for i, id := range ids {
-		if !slices.ContainsFunc(ids[:i], func(other NodeID) bool { return s.Nodes[other].Zone == s.Nodes[id].Zone }) {
+func zonesOf[T any](nodes []T, zone func(T) string) (count int) {
+	for i, n := range nodes {
+		if !slices.ContainsFunc(nodes[:i], func(earlier T) bool { return zone(earlier) == zone(n) }) {
 			count++
 		}
 	}

@@ -9,7 +9,6 @@ package home
 import (
 	"context"
 	"runtime"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -40,7 +39,7 @@ type Homes struct {
 	Server  *rpc.Server
 	Self    cluster.NodeID
 
-	crews atomic.Pointer[cluster.Crews]
+	crews cluster.Memo[*cluster.Crews]
 }
 
 // Of returns the address of a ref's home, or "" if this node had better do the work.
@@ -54,11 +53,7 @@ func (h *Homes) Of(repo *cluster.Repo, ref string) string {
 	if len(state.Nodes) <= state.Replicas {
 		return ""
 	}
-	crews := h.crews.Load()
-	if crews == nil || crews.State != state {
-		crews = state.Crews()
-		h.crews.Store(crews)
-	}
+	crews := h.crews.Of(state, (*cluster.State).Crews)
 	node, ok := crews.Home(refstore.Key{Repo: repo.ID, Name: ref}.Slot(), ref)
 	if !ok || node.ID == h.Self || !h.Client.Healthy(node.Addr) {
 		return ""

@@ -25,6 +25,7 @@ type Nudger struct {
 	calls   *rpc.Client
 	catalog cluster.Catalog
 	unsent  *queue
+	staff   cluster.Memo[staff]
 }
 
 // NewNudger returns a Nudger that sends nothing until Run.
@@ -40,20 +41,28 @@ func (n *Nudger) Run(ctx context.Context) {
 	n.unsent.serve(ctx, nudgeSenders, func(key lineKey) bool {
 		ctx, cancel := context.WithTimeout(ctx, nudgePatience)
 		defer cancel()
-		nudge(ctx, n.calls, n.catalog.State(), key)
+		n.staff.Of(n.catalog.State(), staffOf).nudge(ctx, n.calls, key)
 		return false
 	})
 }
 
+// staff is whom there is to nudge, in one State.
+type staff struct {
+	workers []cluster.Node
+	crews   *cluster.Crews
+}
+
+func staffOf(state *cluster.State) staff { return staff{workersOf(state), state.Crews()} }
+
 // nudge reports whether a worker took the line. A line always goes to the same one, so that two seldom
 // make the same merge. That is its ref's home if possible, which has its packs.
-func nudge(ctx context.Context, calls *rpc.Client, state *cluster.State, key lineKey) bool {
+func (s staff) nudge(ctx context.Context, calls *rpc.Client, key lineKey) bool {
 	var req wire.Writer
 	req.Uint(uint64(key.repo))
 	req.Fixed(key.ID[:])
 	req.Text(key.Ref)
-	workers := lineUp(workersOf(state), uint64(key.slot()))
-	if home, ok := state.Crews().Home(key.slot(), key.Ref); ok && home.Roles.Has(cluster.RoleWorker) {
+	workers := lineUp(s.workers, uint64(key.slot()))
+	if home, ok := s.crews.Home(key.slot(), key.Ref); ok && home.Roles.Has(cluster.RoleWorker) {
 		workers = slices.Insert(workers, 0, home)
 	}
 	for _, worker := range workers {

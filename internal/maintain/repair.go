@@ -88,7 +88,7 @@ func (w *Worker) repair(ctx context.Context, fix repair) error {
 // one outside a zone that holds many, since stand-ins are whichever nodes were healthy.
 func (w *Worker) rehome(ctx context.Context, fix repair) error {
 	state, staying := w.Catalog.State(), fix.staying()
-	minZones := state.MinZones()
+	minZones := w.minZones.Of(state, (*cluster.State).MinZones)
 	enough := func(ids []cluster.NodeID) bool { return len(ids) >= state.Replicas && state.Zones(ids) >= minZones }
 	var added []cluster.NodeID
 	var failure error

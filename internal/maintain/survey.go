@@ -31,6 +31,7 @@ type steward struct {
 	// short is whether the last survey found packs short of copies.
 	short bool
 	round round
+	staff cluster.Memo[staff]
 }
 
 func newSteward(w *Worker, shard cluster.ShardID) *steward {
@@ -119,7 +120,7 @@ func (s *steward) act(ctx context.Context, c *census) (behind bool) {
 	each(ctx, "nudge", c.untidy.items, func(ctx context.Context, key lineKey) error {
 		ctx, cancel := context.WithTimeout(ctx, nudgePatience)
 		defer cancel()
-		if !nudge(ctx, s.Calls, c.state, key) {
+		if !s.staff.Of(c.state, staffOf).nudge(ctx, s.Calls, key) {
 			return errors.New("no worker took a line that has packs to merge")
 		}
 		return nil

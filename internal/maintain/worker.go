@@ -61,6 +61,7 @@ type Worker struct {
 	Config
 	// Lines wait in a lane for each kind of rewrite, so that slow ones never hold up quick ones.
 	tails, heads, settling *lane
+	minZones               cluster.Memo[int]
 }
 
 // New returns a Worker that does nothing until Run.
