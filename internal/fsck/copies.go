@@ -19,32 +19,49 @@ const blocksPerRead = 32
 
 var errSilent = errors.New("does not answer")
 
-// checkCopies checks the packs that a proof has yet to reach.
+// checkCopies checks the packs that a proof has yet to reach, side by side.
 func (k *check) checkCopies(ctx context.Context, l *line.Line, p *proof) error {
-	for _, pack := range l.Packs[l.PackAt(p.upTo+1):] {
-		if p.packs[pack.Name] {
-			continue
-		}
-		sound, faults := k.verify(ctx, pack.Location)
-		if sound == 0 {
-			// It is in the bucket, or the good blocks of damaged copies may still add up to a whole.
-			if err := k.readBack(ctx, pack.Location); err != nil {
-				return fmt.Errorf("pack %s cannot be read: %w", pack.Name, err)
-			}
-		}
-		p.packs[pack.Name] = true
-		k.tally.packs.Add(1)
-		k.tally.bytes.Add(pack.Size)
-		state := k.catalog.State()
-		if zones := state.Zones(pack.Nodes); !pack.InBucket() && (sound < state.Replicas || zones < state.MinZones()) {
-			k.tally.shortPacks.Add(1)
-			summary := fmt.Sprintf("pack %s has %d sound copies of %d", pack.Name, sound, state.Replicas)
-			if zones < state.MinZones() {
-				faults = append(faults, fmt.Sprintf("its nodes are in %d zones, and should be in %d", zones, state.MinZones()))
-			}
-			k.tally.warn(l.Ref, strings.Join(append([]string{summary}, faults...), "; "))
+	packs := l.Packs[l.PackAt(p.upTo+1):]
+	errs := make([]error, len(packs))
+	var checking sync.WaitGroup
+	for i, pack := range packs {
+		if !p.packs[pack.Name] {
+			k.reading <- struct{}{}
+			checking.Go(func() {
+				defer func() { <-k.reading }()
+				errs[i] = k.checkPack(ctx, l.Ref, pack.Location)
+			})
 		}
 	}
+	checking.Wait()
+	for i, pack := range packs {
+		p.packs[pack.Name] = errs[i] == nil
+	}
+	return cmp.Or(errs...)
+}
+
+// checkPack leaves a small pack in the cache, so that its proof keeps no core waiting for it.
+func (k *check) checkPack(ctx context.Context, ref string, at packstore.Location) error {
+	sound, faults := k.verify(ctx, at)
+	// With no sound copy it is in the bucket, or the good blocks of damaged ones may still add up to a whole.
+	if sound == 0 || at.Blocks() <= blocksPerRead {
+		if err := k.readBack(ctx, at); err != nil {
+			return fmt.Errorf("pack %s cannot be read: %w", at.Name, err)
+		}
+	}
+	k.tally.packs.Add(1)
+	k.tally.bytes.Add(at.Size)
+	state := k.catalog.State()
+	zones, minZones := state.Zones(at.Nodes), k.minZones.Of(state, (*cluster.State).MinZones)
+	if at.InBucket() || sound >= state.Replicas && zones >= minZones {
+		return nil
+	}
+	if zones < minZones {
+		faults = append(faults, fmt.Sprintf("its nodes are in %d zones, and should be in %d", zones, minZones))
+	}
+	summary := fmt.Sprintf("pack %s has %d sound copies of %d", at.Name, sound, state.Replicas)
+	k.tally.shortPacks.Add(1)
+	k.tally.warn(ref, strings.Join(append([]string{summary}, faults...), "; "))
 	return nil
 }
 
@@ -85,7 +102,7 @@ func (k *check) verifyOn(ctx context.Context, id cluster.NodeID, at packstore.Lo
 }
 
 func (k *check) readBack(ctx context.Context, at packstore.Location) error {
-	ctx = packstore.Uncached(ctx)
+	ctx = packstore.Afresh(ctx)
 	for first := int64(0); first < at.Blocks(); first += blocksPerRead {
 		if _, err := k.history.Packs.ReadBlocks(ctx, at, first, int(min(blocksPerRead, at.Blocks()-first))); err != nil {
 			return err

@@ -32,6 +32,8 @@ const (
 	progressEvery    = time.Second
 	// A ref's check is mostly a few waits in a row, which are long on a busy cluster.
 	refsAtOnce = 128
+	// packsAtOnce leaves pushes half of the connections to a bucket.
+	packsAtOnce = 128
 )
 
 // Disks checks the copies that pack nodes hold. *nodes.Client is one.
@@ -60,20 +62,24 @@ type check struct {
 	tally   tally
 	// proofs holds a *proof for each shared line, and silent each node that has failed to answer.
 	proofs, silent sync.Map
-	// hashing bounds the cores that the check takes from pushes.
-	hashing chan struct{}
+	// hashing bounds the cores that the check takes from pushes, and reading the packs that it waits for.
+	hashing, reading chan struct{}
+	minZones         cluster.Memo[int]
 	// exhausted is set once an outage has outlasted the check's patience.
 	exhausted atomic.Bool
 }
 
-// Check returns what it found in a repository. Meanwhile it calls progress about once a second.
-func (c *Checker) Check(ctx context.Context, repo *cluster.Repo, progress func(Report)) Report {
-	k := &check{
+func (c *Checker) begin(repo *cluster.Repo) *check {
+	return &check{
 		Checker: c, repo: repo,
 		history: history.NewStore(c.store.Ledger, c.store.Packs, c.store.Hints, objectCacheBytes),
-		hashing: make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2),
+		hashing: make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2), reading: make(chan struct{}, packsAtOnce),
 	}
-	done := make(chan struct{})
+}
+
+// Check returns what it found in a repository. Meanwhile it calls progress about once a second.
+func (c *Checker) Check(ctx context.Context, repo *cluster.Repo, progress func(Report)) Report {
+	k, done := c.begin(repo), make(chan struct{})
 	go func() {
 		defer close(done)
 		if err := k.run(ctx); err != nil {

@@ -120,8 +120,7 @@ func TestAPackThatIsMergedAwayDuringACheckIsNoFailure(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.Packs.Delete(t.Context(), stale.Locations()...)
-	k := &check{Checker: New(c.Store, nil, c), repo: c.Repo, history: c.Store, hashing: make(chan struct{}, 1)}
-	if err := k.proveRef(t.Context(), stale); err != nil {
+	if err := New(c.Store, nil, c).begin(c.Repo).proveRef(t.Context(), stale); err != nil {
 		t.Error(err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,6 +25,9 @@ type proof struct {
 	upTo  line.Position
 	packs map[packstore.Name]bool
 	err   error
+	// sound is the last upTo that had no error. Borrowers of that much do not wait for the lock, which on
+	// a busy trunk is always held for some longer proof.
+	sound atomic.Uint64
 }
 
 func (k *check) proofOf(id line.ID) *proof {
@@ -79,6 +83,9 @@ func (k *check) proveBases(ctx context.Context, r *ledger.Record) error {
 
 func (k *check) proveBase(ctx context.Context, base line.Base) error {
 	p := k.proofOf(base.ID)
+	if p.sound.Load() >= uint64(base.Position) {
+		return nil
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.upTo >= base.Position || p.err != nil {
@@ -120,7 +127,9 @@ func (k *check) extend(ctx context.Context, p *proof, r *ledger.Record) error {
 			return k.proveStretch(ctx, r, after, min(after+stretchPositions, r.Line.Len()))
 		})
 	}
-	p.upTo, p.err = r.Line.Len(), stretches.Wait()
+	if p.upTo, p.err = r.Line.Len(), stretches.Wait(); p.err == nil {
+		p.sound.Store(uint64(p.upTo))
+	}
 	return p.err
 }
 

@@ -1,0 +1,84 @@
+package fsck
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/push/pushtest"
+)
+
+// trip is how long a read of the bucket takes, on the fake clock of package synctest.
+const trip = time.Minute
+
+type farBucket struct{ *packstore.Memory }
+
+func (b farBucket) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	time.Sleep(trip)
+	return b.Memory.ReadBlocks(ctx, at, first, count)
+}
+
+// behindCache returns a gateway that reads the cluster's packs from a store, through a cache.
+func behindCache(t *testing.T, c *pushtest.Cluster, store packstore.Store) *pushtest.Cluster {
+	cache, err := packstore.NewCache(store, packstore.CacheConfig{MemoryBytes: 64 << 20})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c.Gateway(c.Refs, cache)
+}
+
+// grow pushes commits to a ref, each in a pack of its own, and returns the last.
+func grow(c *pushtest.Cluster, client *pushtest.Client, ref string, tip object.ID, commits int) object.ID {
+	for i := range commits {
+		next := client.Commit(pushtest.Files{"file": pushtest.Text(fmt.Sprint(ref, i))}, tip)
+		c.Push(ref, next, client.Pack(next, tip))
+		tip = next
+	}
+	return tip
+}
+
+func TestThePacksOfALineAreReadOnceAndSideBySide(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, client := pushtest.NewCluster(t), pushtest.NewClient()
+		root := client.Commit(pushtest.Files{"file": "first"})
+		c.Push(pushtest.Trunk, root, client.Pack(root))
+		grow(c, client, pushtest.Trunk, root, 20)
+		before, began := c.Packs.Counts(), time.Now()
+		report := run(t, behindCache(t, c, farBucket{c.Packs}))
+		reads, trips := c.Packs.Counts().Reads-before.Reads, time.Since(began)/trip
+		if !report.OK || report.Packs != 21 || reads != 21 || trips != 1 {
+			t.Errorf("%d reads, %d in a row, and the report is %+v", reads, trips, report)
+		}
+	})
+}
+
+func TestAPackThatOnlyTheCacheHasIsAFailure(t *testing.T) {
+	c := sample(t)
+	gateway := behindCache(t, c, c.Packs)
+	if report := run(t, gateway); !report.OK {
+		t.Fatalf("the report is %+v", report)
+	}
+	c.Packs.Delete(t.Context(), c.Record(topic).Locations()...)
+	if report := run(t, gateway); report.OK || !strings.Contains(report.Failures[0].Message, "cannot be read") {
+		t.Errorf("the report is %+v", report)
+	}
+}
+
+func TestABorrowerDoesNotWaitForTheProofOfLaterTrunkCommits(t *testing.T) {
+	c := sample(t)
+	k := New(c.Store, nil, c).begin(c.Repo)
+	if err := k.proveRef(t.Context(), c.Record(pushtest.Trunk)); err != nil {
+		t.Fatal(err)
+	}
+	extending := k.proofOf(c.Record(pushtest.Trunk).Line.ID)
+	extending.mu.Lock()
+	defer extending.mu.Unlock()
+	if err := k.proveRef(t.Context(), c.Record(topic)); err != nil {
+		t.Error(err)
+	}
+}
