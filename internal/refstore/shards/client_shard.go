@@ -28,7 +28,8 @@ type shard struct {
 	// While the shard asks for a gap, reads of shared lines go by paced.
 	gap   atomic.Int64
 	paced batcher[*readPart]
-	// While the shard has relays, they go by relayed.
+	// While the shard has relays, they go by relayed. The two are apart because a relay's own trip must
+	// never queue behind one that waits for another relay.
 	relays  atomic.Pointer[relays]
 	relayed batcher[*readPart]
 
