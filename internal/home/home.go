@@ -21,8 +21,9 @@ import (
 )
 
 const (
-	// patience is how long a gateway waits for a home before it does the work itself.
-	patience = 400 * time.Millisecond
+	// patience is how long a gateway waits for a home before it does the work itself: less, if the home
+	// has fallen silent.
+	patience, silentPatience = 400 * time.Millisecond, 100 * time.Millisecond
 	// A node works on this many of other gateways' requests at once, for each core. It hands back the rest.
 	guestsPerCore = 32
 )
@@ -61,11 +62,11 @@ func (h *Homes) Of(repo *cluster.Repo, ref string) string {
 	return node.Addr
 }
 
-// Ask calls a home, and does not wait long for it, nor at all once it has fallen silent.
+// Ask calls a home, and does not wait long for it.
 func (h *Homes) Ask(ctx context.Context, addr string, m rpc.Method, request []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	ctx, stop := rpc.WhileHealthy(ctx, h.Client.Healthy, addr)
+	ctx, stop := rpc.WhileHealthy(ctx, h.Client.Healthy, addr, silentPatience)
 	defer stop()
 	return h.Client.Call(ctx, addr, m, request)
 }

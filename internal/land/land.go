@@ -34,8 +34,9 @@ const (
 	// maxQueuesTried is how many nodes a change is offered to before its own gateway queues it.
 	maxQueuesTried = 3
 	// A queue that has not answered after queuePatience, and some more for a large change, is passed
-	// over for distrustSpan.
+	// over for distrustSpan. One whose node answers nothing at all gets only silentPatience.
 	queuePatience         = 2 * time.Second
+	silentPatience        = 400 * time.Millisecond
 	slowestBytesPerSecond = 4 << 20
 	distrustSpan          = 10 * time.Second
 	// maxCommits bounds one change.
@@ -155,10 +156,7 @@ func (l *Lander) send(ctx context.Context, c *change) push.Result {
 		if len(message) > rpc.MaxMessageBytes || !l.trusts(node) {
 			continue
 		}
-		patience := queuePatience + time.Duration(len(message))*time.Second/slowestBytesPerSecond
-		brief, cancel := context.WithTimeout(ctx, patience)
-		reply, err := l.config.Client.Call(brief, node.Addr, methodLand, message)
-		cancel()
+		reply, err := l.offer(ctx, node, message)
 		if err == nil {
 			result := decodeResult(reply)
 			if _, refused := errors.AsType[*push.Refusal](result.Err); refused || result.Err == nil {
@@ -172,6 +170,16 @@ func (l *Lander) send(ctx context.Context, c *change) push.Result {
 		}
 	}
 	return answer(l.enqueue(ctx, c))
+}
+
+// offer sends a change to one queue.
+func (l *Lander) offer(ctx context.Context, node cluster.Node, message []byte) ([]byte, error) {
+	transfer := time.Duration(len(message)) * time.Second / slowestBytesPerSecond
+	ctx, cancel := context.WithTimeout(ctx, queuePatience+transfer)
+	defer cancel()
+	ctx, stop := rpc.WhileHealthy(ctx, l.config.Client.Healthy, node.Addr, silentPatience+transfer)
+	defer stop()
+	return l.config.Client.Call(ctx, node.Addr, methodLand, message)
 }
 
 // trusts reports whether a node's queue is worth trying. One that answers calls may yet be unable to

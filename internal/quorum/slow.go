@@ -12,7 +12,9 @@ import (
 // Raft replaces a leader that is silent, but keeps one that is only slow, and every write of the group
 // then takes as long as that leader's worst link. So a leader compares itself with the others.
 const (
-	reachEvery, reachTimeout = 250 * time.Millisecond, 400 * time.Millisecond
+	reachEvery, reachTimeout = 250 * time.Millisecond, 200 * time.Millisecond
+	// unreached is what a measurement that timed out counts as.
+	unreached = 2 * reachTimeout
 	// A leader gives way if it needs slowReach to hear from a quorum, every time for slowFor, and the
 	// others need a small part of that.
 	slowReach, slowFactor, slowFor = 50 * time.Millisecond, 8, 500 * time.Millisecond
@@ -61,7 +63,7 @@ func (m *Member) outpaced(ctx context.Context, e *engine) bool {
 }
 
 // quickOther returns the reach, without this member, of the first other voter whose reach is below limit.
-// If there is none it returns reachTimeout.
+// If there is none it returns unreached.
 func (m *Member) quickOther(ctx context.Context, e *engine, limit time.Duration) time.Duration {
 	// The answers come over the slow links too.
 	ctx, cancel := context.WithTimeout(ctx, lastChanceTimeout)
@@ -73,7 +75,7 @@ func (m *Member) quickOther(ctx context.Context, e *engine, limit time.Duration)
 		go func() {
 			theirs, err := ask[time.Duration](ctx, m.host.client, seat.Addr, m.group, methodReach, self)
 			if err != nil {
-				theirs = reachTimeout
+				theirs = unreached
 			}
 			reaches <- theirs
 		}()
@@ -83,7 +85,7 @@ func (m *Member) quickOther(ctx context.Context, e *engine, limit time.Duration)
 			return theirs
 		}
 	}
-	return reachTimeout
+	return unreached
 }
 
 // reach is how long this member takes to hear from a quorum that serves, not counting one seat.
@@ -106,7 +108,7 @@ func (m *Member) reach(ctx context.Context, without uint64) (time.Duration, erro
 		return missing == 0
 	})
 	if missing > 0 {
-		return reachTimeout, nil
+		return unreached, nil
 	}
 	return time.Since(began), nil
 }

@@ -15,7 +15,7 @@ const (
 	maxPeers = 1024
 	// bulkBytes is the size from which a request takes the bulk lane unasked.
 	bulkBytes = 256 << 10
-	// healthPoll is how often WhileHealthy looks, once a call has been slow.
+	// healthPoll is how often WhileHealthy looks.
 	healthPoll = 10 * time.Millisecond
 )
 
@@ -114,11 +114,13 @@ func (c *Client) Healthy(addr string) bool {
 	return p == nil || p.healthy()
 }
 
-// WhileHealthy returns a context that also ends when a node stops being Healthy, for a call to it that
-// the caller can do without.
-func WhileHealthy(ctx context.Context, healthy func(addr string) bool, addr string) (context.Context, func()) {
+// WhileHealthy returns a context for a call that its caller can do without. After a grace, it ends as
+// soon as the node at addr is not Healthy.
+func WhileHealthy(
+	ctx context.Context, healthy func(addr string) bool, addr string, grace time.Duration,
+) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
-	watch := time.AfterFunc(quickLane.pingAfter, func() {
+	watch := time.AfterFunc(grace, func() {
 		for healthy(addr) && wait.For(ctx, healthPoll) {
 		}
 		cancel()

@@ -297,7 +297,7 @@ func TestACallThatCanBeDoneWithoutLeavesAFrozenPeerAndWaitsForASlowOne(t *testin
 		return nil, nil
 	})
 	call := func() error {
-		ctx, stop := rpc.WhileHealthy(t.Context(), client.Healthy, port.Addr)
+		ctx, stop := rpc.WhileHealthy(t.Context(), client.Healthy, port.Addr, 0)
 		defer stop()
 		_, err := client.Call(ctx, port.Addr, "slow", nil)
 		return err

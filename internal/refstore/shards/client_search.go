@@ -71,7 +71,7 @@ func (s *shard) awaitTakeover(ctx context.Context, addr string) bool {
 // but still runs is about to learn what became of its swaps, and nobody else can always tell. One that was
 // replaced for its silence has had its time to answer already.
 func (s *shard) outwait(ctx context.Context, addr string) {
-	ctx, stop := rpc.WhileHealthy(ctx, s.client.calls.Healthy, addr)
+	ctx, stop := rpc.WhileHealthy(ctx, s.client.calls.Healthy, addr, 0)
 	defer stop()
 	for s.client.calls.Healthy(addr) {
 		brief, cancel := context.WithTimeout(ctx, lifeTimeout)
