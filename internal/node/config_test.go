@@ -72,6 +72,7 @@ func TestABadConfigurationIsRefusedByItsKey(t *testing.T) {
 		"name: a b":                         "name",
 		"listen: '7700'":                    "listen",
 		"advertise: 0.0.0.0:7700":           "advertise",
+		"peers: {a: b}":                     "peers",
 		"peers: [a]":                        "peers",
 		"peers: [a:1, a:1]":                 "peers",
 		"advertise: a:1\npeers: [a:1, b:1]": "peers",

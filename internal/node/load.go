@@ -49,8 +49,10 @@ func loadFile(flags *pflag.FlagSet, path string) error {
 		switch flag := flags.Lookup(key); {
 		case flag == nil || key == "config" || key == "help":
 			return badKey(key, "no such key; `coppice node --help` lists them")
+		case value.nested:
+			return badKey(key, "give one value, or a list of them")
 		case !flag.Changed:
-			if err := flags.Set(key, string(value)); err != nil {
+			if err := flags.Set(key, value.text); err != nil {
 				return badKey(key, "%w", err)
 			}
 		}
@@ -59,14 +61,18 @@ func loadFile(flags *pflag.FlagSet, path string) error {
 }
 
 // setting is a value in the file, as it would be written on the command line.
-type setting string
+type setting struct {
+	text   string
+	nested bool
+}
 
-// UnmarshalYAML takes a list or a single value.
+// UnmarshalYAML takes a list or a single value, and leaves any other to be refused by its key.
 func (s *setting) UnmarshalYAML(decode func(any) error) error {
 	var list []string
-	if decode(&list) != nil {
-		return decode((*string)(s))
+	if decode(&list) == nil {
+		s.text = strings.Join(list, ",")
+	} else {
+		s.nested = decode(&s.text) != nil
 	}
-	*s = setting(strings.Join(list, ","))
 	return nil
 }

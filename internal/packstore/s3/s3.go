@@ -64,7 +64,11 @@ func ParseAddress(s string) (Address, error) {
 		return Address{}, errors.New("a bucket's address may be logged, so it takes no keys; " +
 			"set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	}
-	query := u.Query()
+	// An endpoint that was dropped for its spelling would send the packs to Amazon.
+	query, err := url.ParseQuery(u.RawQuery)
+	if err != nil {
+		return Address{}, errors.New("a bucket's options cannot be read; " + form)
+	}
 	a := Address{u.Host, strings.Trim(u.Path, "/"), query.Get("endpoint"), query.Get("region")}
 	for option := range query {
 		if option != "endpoint" && option != "region" {

@@ -219,7 +219,10 @@ func TestParseAddress(t *testing.T) {
 	if got != (s3.Address{Bucket: "b", Prefix: "some/prefix", Endpoint: "http://h:1", Region: "r"}) {
 		t.Errorf("got %+v, %v", got, err)
 	}
-	for _, bad := range []string{"b", "s3:///p", "s3://key:hunter2@b", "s3://b?endpoint=h:1", "s3://b?secret=hunter2"} {
+	for _, bad := range []string{
+		"b", "s3:///p", "s3://key:hunter2@b", "s3://b?endpoint=h:1", "s3://b?secret=hunter2",
+		"s3://b?endpoint=http://h:1;region=r",
+	} {
 		if _, err := s3.ParseAddress(bad); err == nil || strings.Contains(err.Error(), "hunter2") {
 			t.Errorf("%s gave %v", bad, err)
 		}
