@@ -14,9 +14,6 @@ import (
 	"coppice.dev/coppice/internal/packstore"
 )
 
-// blocksPerRead is how much of a pack is read back at a time.
-const blocksPerRead = 32
-
 var errSilent = errors.New("does not answer")
 
 // checkCopies checks the packs that a proof has yet to reach, side by side.
@@ -40,12 +37,12 @@ func (k *check) checkCopies(ctx context.Context, l *line.Line, p *proof) error {
 	return cmp.Or(errs...)
 }
 
-// checkPack leaves a small pack in the cache, so that its proof keeps no core waiting for it.
+// checkPack checks each copy of a pack, and leaves a small one at hand for its proof.
 func (k *check) checkPack(ctx context.Context, ref string, at packstore.Location) error {
 	sound, faults := k.verify(ctx, at)
 	// With no sound copy it is in the bucket, or the good blocks of damaged ones may still add up to a whole.
-	if sound == 0 || at.Blocks() <= blocksPerRead {
-		if err := k.readBack(ctx, at); err != nil {
+	if sound == 0 || at.Size <= maxFreshPackBytes {
+		if err := k.packs.readBack(ctx, at); err != nil {
 			return fmt.Errorf("pack %s cannot be read: %w", at.Name, err)
 		}
 	}
@@ -99,14 +96,4 @@ func (k *check) verifyOn(ctx context.Context, id cluster.NodeID, at packstore.Lo
 		k.silent.Store(id, time.Now()) // so that a hung node does not hold up every pack
 	}
 	return errSilent
-}
-
-func (k *check) readBack(ctx context.Context, at packstore.Location) error {
-	ctx = packstore.Afresh(ctx)
-	for first := int64(0); first < at.Blocks(); first += blocksPerRead {
-		if _, err := k.history.Packs.ReadBlocks(ctx, at, first, int(min(blocksPerRead, at.Blocks()-first))); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -58,6 +58,7 @@ func New(store *history.Store, disks Disks, catalog cluster.Catalog) *Checker {
 type check struct {
 	*Checker
 	repo    *cluster.Repo
+	packs   *fresh
 	history *history.Store
 	tally   tally
 	// proofs holds a *proof for each shared line, and silent each node that has failed to answer.
@@ -70,9 +71,10 @@ type check struct {
 }
 
 func (c *Checker) begin(repo *cluster.Repo) *check {
+	packs := newFresh(c.store.Packs)
 	return &check{
-		Checker: c, repo: repo,
-		history: history.NewStore(c.store.Ledger, c.store.Packs, c.store.Hints, objectCacheBytes),
+		Checker: c, repo: repo, packs: packs,
+		history: history.NewStore(c.store.Ledger, packs, c.store.Hints, objectCacheBytes),
 		hashing: make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2), reading: make(chan struct{}, packsAtOnce),
 	}
 }

@@ -23,15 +23,6 @@ func (b farBucket) ReadBlocks(ctx context.Context, at packstore.Location, first 
 	return b.Memory.ReadBlocks(ctx, at, first, count)
 }
 
-// behindCache returns a gateway that reads the cluster's packs from a store, through a cache.
-func behindCache(t *testing.T, c *pushtest.Cluster, store packstore.Store) *pushtest.Cluster {
-	cache, err := packstore.NewCache(store, packstore.CacheConfig{MemoryBytes: 64 << 20})
-	if err != nil {
-		t.Fatal(err)
-	}
-	return c.Gateway(c.Refs, cache)
-}
-
 // grow pushes commits to a ref, each in a pack of its own, and returns the last.
 func grow(c *pushtest.Cluster, client *pushtest.Client, ref string, tip object.ID, commits int) object.ID {
 	for i := range commits {
@@ -49,7 +40,7 @@ func TestThePacksOfALineAreReadOnceAndSideBySide(t *testing.T) {
 		c.Push(pushtest.Trunk, root, client.Pack(root))
 		grow(c, client, pushtest.Trunk, root, 20)
 		before, began := c.Packs.Counts(), time.Now()
-		report := run(t, behindCache(t, c, farBucket{c.Packs}))
+		report := run(t, c.Gateway(c.Refs, farBucket{c.Packs}))
 		reads, trips := c.Packs.Counts().Reads-before.Reads, time.Since(began)/trip
 		if !report.OK || report.Packs != 21 || reads != 21 || trips != 1 {
 			t.Errorf("%d reads, %d in a row, and the report is %+v", reads, trips, report)
@@ -59,12 +50,16 @@ func TestThePacksOfALineAreReadOnceAndSideBySide(t *testing.T) {
 
 func TestAPackThatOnlyTheCacheHasIsAFailure(t *testing.T) {
 	c := sample(t)
-	gateway := behindCache(t, c, c.Packs)
-	if report := run(t, gateway); !report.OK {
-		t.Fatalf("the report is %+v", report)
+	cache, err := packstore.NewCache(c.Packs, packstore.CacheConfig{MemoryBytes: 64 << 20})
+	if err != nil {
+		t.Fatal(err)
 	}
-	c.Packs.Delete(t.Context(), c.Record(topic).Locations()...)
-	if report := run(t, gateway); report.OK || !strings.Contains(report.Failures[0].Message, "cannot be read") {
+	at := c.Record(topic).Locations()[0]
+	if _, err := cache.ReadBlocks(t.Context(), at, 0, int(at.Blocks())); err != nil {
+		t.Fatal(err)
+	}
+	c.Packs.Delete(t.Context(), at)
+	if report := run(t, c.Gateway(c.Refs, cache)); report.OK || !strings.Contains(report.Failures[0].Message, "cannot be read") {
 		t.Errorf("the report is %+v", report)
 	}
 }

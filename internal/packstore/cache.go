@@ -80,7 +80,6 @@ type readMode int
 const (
 	modeSequential readMode = iota + 1
 	modeUncached
-	modeAfresh
 )
 
 type readModeKey struct{}
@@ -98,20 +97,11 @@ func Uncached(ctx context.Context) context.Context {
 	return context.WithValue(ctx, readModeKey{}, modeUncached)
 }
 
-// Afresh marks reads that must come from storage itself, of blocks that are about to be read again.
-func Afresh(ctx context.Context) context.Context {
-	return context.WithValue(ctx, readModeKey{}, modeAfresh)
-}
-
 // ReadBlocks implements Store.
 func (c *Cache) ReadBlocks(ctx context.Context, at Location, first int64, count int) ([][]byte, error) {
 	mode, _ := ctx.Value(readModeKey{}).(readMode)
-	if mode == modeUncached || mode == modeAfresh {
-		blocks, err := c.store.ReadBlocks(ctx, at, first, count)
-		if mode == modeAfresh {
-			keep(c.passing, at.Name, first, blocks)
-		}
-		return blocks, err
+	if mode == modeUncached {
+		return c.store.ReadBlocks(ctx, at, first, count)
 	}
 	if _, _, err := at.Span(first, count); err != nil {
 		return nil, err

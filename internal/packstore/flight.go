@@ -75,22 +75,18 @@ func (c *Cache) board(
 
 func (c *Cache) fly(ctx context.Context, f *flight, at Location, tier *otter.Cache[blockID, []byte]) {
 	f.blocks, f.err = c.load(ctx, at, f.first, int(f.end-f.first))
-	keep(tier, at.Name, f.first, f.blocks)
+	for i, block := range f.blocks {
+		if len(f.blocks) > 1 {
+			block = bytes.Clone(block) // Or one cached block would keep all its neighbours in memory.
+		}
+		tier.Set(blockID{at.Name, f.first + int64(i)}, block)
+	}
 	c.mu.Lock()
 	for n := f.first; n < f.end; n++ {
 		delete(c.flights, blockID{at.Name, n})
 	}
 	c.mu.Unlock()
 	close(f.done)
-}
-
-func keep(tier *otter.Cache[blockID, []byte], name Name, first int64, blocks [][]byte) {
-	for i, block := range blocks {
-		if len(blocks) > 1 {
-			block = bytes.Clone(block) // Or one cached block would keep all its neighbours in memory.
-		}
-		tier.Set(blockID{name, first + int64(i)}, block)
-	}
 }
 
 // load takes blocks from the disk as far as it has them, and the rest from the store in one read.
