@@ -38,6 +38,7 @@ Attacking a running cluster found these, each of which now has a test:
 - A token given in place of a ref or a repository was quoted by the error, and so logged.
 - `coppice watch` waited for ever on a frozen node. A cursor that was too old got status 200 and then an `end` event,
   so a browser's `EventSource` would have retried without end. The test's stand-in for the shards had hidden that.
+- Each forged CI token, which anyone can send, had the node read its issuer's keys again.
 - A bucket's option that could not be parsed was dropped, endpoint and all.
 
 ## SHA-1 collisions

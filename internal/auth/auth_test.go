@@ -152,6 +152,13 @@ func TestSignedTokensAreMappedToPermissions(t *testing.T) {
 			}
 		}
 	}
+	forged, before, began := sign(forger, "coppice", "repo:acme/app", time.Hour), calls.Load(), time.Now()
+	for range 2 * issuerBurst {
+		checker.Check(t.Context(), "job", forged)
+	}
+	if made := calls.Load() - before; made > issuerBurst+int64(time.Since(began)/issuerInterval) {
+		t.Errorf("a forger had us call the issuer %d times in %v", made, time.Since(began))
+	}
 	delete(keys, record.ID)
 	if _, err := checker.Check(t.Context(), "job", good); err == nil {
 		t.Error("a token outlived its trust")

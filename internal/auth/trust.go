@@ -14,6 +14,7 @@ import (
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/maypok86/otter/v2"
+	"golang.org/x/time/rate"
 
 	"coppice.dev/coppice/internal/cluster"
 )
@@ -23,6 +24,8 @@ const (
 	maxIssuers          = 256
 	maxVerifiedTokens   = 16 << 10
 	issuerTimeout       = 5 * time.Second
+	// After issuerBurst calls, an issuer gets one in each issuerInterval.
+	issuerBurst, issuerInterval = 4, time.Second
 )
 
 // Trust accepts the short-lived tokens that an OpenID Connect issuer, such as a CI system, signs.
@@ -179,11 +182,23 @@ func (c *Checker) verify(ctx context.Context, issuer, token string) (time.Time, 
 }
 
 func discover(ctx context.Context, issuer string) (*oidc.IDTokenVerifier, error) {
-	ctx = oidc.ClientContext(context.WithoutCancel(ctx), &http.Client{Timeout: issuerTimeout})
+	paced := pacedTransport{rate.NewLimiter(rate.Every(issuerInterval), issuerBurst)}
+	ctx = oidc.ClientContext(context.WithoutCancel(ctx), &http.Client{Timeout: issuerTimeout, Transport: paced})
 	provider, err := oidc.NewProvider(ctx, issuer)
 	if err != nil {
 		return nil, err
 	}
 	// The audience has already selected the Trust.
 	return provider.Verifier(&oidc.Config{SkipClientIDCheck: true}), nil
+}
+
+// pacedTransport spaces out the calls to an issuer. Every forged token has its keys read again, so
+// a stranger could otherwise get us banned there. Those who wait share one call.
+type pacedTransport struct{ limiter *rate.Limiter }
+
+func (t pacedTransport) RoundTrip(r *http.Request) (*http.Response, error) {
+	if err := t.limiter.Wait(r.Context()); err != nil {
+		return nil, err
+	}
+	return http.DefaultTransport.RoundTrip(r)
 }
