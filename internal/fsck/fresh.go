@@ -10,6 +10,8 @@ import (
 const (
 	// freshBytes is how much of what it has read back a check keeps, from packs of up to maxFreshPackBytes.
 	freshBytes, maxFreshPackBytes = 64 << 20, 8 << 20
+	// packOverheadBytes is more than it takes to remember a pack, which may be only a few hundred bytes.
+	packOverheadBytes = 2 << 10
 	// blocksPerRead is how much of a pack is read back at a time.
 	blocksPerRead = 32
 )
@@ -64,9 +66,10 @@ func (f *fresh) readBack(ctx context.Context, at packstore.Location) error {
 func (f *fresh) keep(at packstore.Location, blocks [][]byte) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.blocks[at.Name], f.order, f.bytes = blocks, append(f.order, at), f.bytes+at.Size
+	f.blocks[at.Name], f.order = blocks, append(f.order, at)
+	f.bytes += at.Size + packOverheadBytes
 	for ; f.bytes > freshBytes; f.order = f.order[1:] {
 		delete(f.blocks, f.order[0].Name)
-		f.bytes -= f.order[0].Size
+		f.bytes -= f.order[0].Size + packOverheadBytes
 	}
 }
