@@ -24,9 +24,8 @@ const patience = 5 * time.Second
 var ErrUnavailable = errors.New("hints are unavailable")
 
 var (
-	errNoNodes   = errors.New("there are no pack nodes")
-	errMisplaced = errors.New("a node does not own a shelf that it was thought to")
-	errSlow      = errors.New("their nodes are too slow")
+	errNoNodes = errors.New("there are no pack nodes")
+	errSlow    = errors.New("their nodes are too slow")
 )
 
 // Client is the Store of a cluster's pack nodes.

@@ -84,6 +84,13 @@ func recode(encoded []byte, edit func([]Hint) []Hint) (result []byte, _ error) {
 	return result, err
 }
 
+func readShelves(encoded []byte) (list []shelf) {
+	for r := wire.NewReader(encoded); r.More(); {
+		list = append(list, shelf(r.Uint()%shelves))
+	}
+	return list
+}
+
 // entry is some of one set's hints, encoded.
 type entry struct{ key, hints []byte }
 

@@ -109,11 +109,16 @@ func putRequest(catchUp, sync bool, bytes int) wire.Writer {
 	return req
 }
 
-// putOutcome reads a reply to methodPut. One that is not empty says that the node has kept the entries, but
-// is not to be counted on for some that are irreplaceable.
+// misplacedError names the shelves on which a node has kept irreplaceable hints, but is not to be counted on
+// for them. The rest of the call stands: a stand-in's copies travel with the hints that it owns.
+type misplacedError []shelf
+
+func (misplacedError) Error() string { return "a node does not own a shelf that it was thought to" }
+
+// putOutcome reads a reply to methodPut, which is the shelves of a misplacedError, and mostly empty.
 func putOutcome(reply []byte, err error) error {
 	if err == nil && len(reply) > 0 {
-		return errMisplaced
+		return misplacedError(readShelves(reply))
 	}
 	return err
 }

@@ -168,3 +168,14 @@ func TestANodeRefetchesWhatWasCutOutOfItsDisk(t *testing.T) {
 		t.Fatalf("it settled with %d sets", sets(n))
 	}
 }
+
+// A stand-in's copies ride in the same calls as the logs that it owns, and must not spoil its word on those.
+func TestLogsAreWrittenWhileAZoneIsDown(t *testing.T) {
+	a := startArchive(t, "abcabc")
+	a.Nodes[0].Stop()
+	a.Nodes[3].Stop()
+	store := client(a.Cluster)
+	for range 3 { // The first shows the writer who is down.
+		put(t, store, logs()...)
+	}
+}

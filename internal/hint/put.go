@@ -27,6 +27,7 @@ const (
 // item is one hint on its way to its nodes.
 type item struct {
 	entry []byte
+	shelf shelf
 	// untried are the nodes left to try, best first.
 	untried                    []cluster.Node
 	needed, pending, confirmed int
@@ -64,7 +65,8 @@ func (c *Client) newItem(p *placement, h Hint) *item {
 	}
 	e := entry{key: h.Key.encode(), hints: appendHints(make([]byte, 0, len(h.Member)+len(h.Value)+32), h)}
 	s := shelfOf(e.key)
-	it := &item{entry: e.appendTo(make([]byte, 0, len(e.key)+len(e.hints)+8)), untried: c.candidates(p, s)}
+	it := &item{shelf: s, untried: c.candidates(p, s)}
+	it.entry = e.appendTo(make([]byte, 0, len(e.key)+len(e.hints)+8))
 	it.needed = [...]int{Safe: p.quorum(), Visible: 1, Eventual: 0}[h.Urgency]
 	it.sync = h.Urgency == Safe && !h.Key.Kind.fleeting()
 	if h.Key.Kind.fleeting() && len(it.untried) > 0 {
@@ -93,7 +95,7 @@ func (c *Client) newItem(p *placement, h Hint) *item {
 // that are left when it returns finish in the background.
 func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 	defer c.postpone(p, slices.Clone(items))
-	results := make(chan *delivery, len(items)*len(items[0].untried)) // There is room for every call.
+	results := make(chan *delivery, len(items)*len(p.ranking(0))) // There is room for every call.
 	hedge := time.NewTicker(putHedgeAfter)
 	defer hedge.Stop()
 	failure := errNoNodes
@@ -180,8 +182,9 @@ func plan(items []*item, width int) []*delivery {
 }
 
 func (d *delivery) settle() {
+	misplaced, kept := errors.AsType[misplacedError](d.err)
 	for _, it := range d.items {
-		if it.pending--; d.err == nil || errors.Is(d.err, errMisplaced) && !it.irreplaceable {
+		if it.pending--; d.err == nil || kept && !(it.irreplaceable && slices.Contains(misplaced, it.shelf)) {
 			it.confirmed++
 		}
 	}

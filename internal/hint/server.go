@@ -85,17 +85,16 @@ func (s *Server) put(_ context.Context, req []byte) ([]byte, error) {
 	}
 	err = s.sets.add(entries, sync)
 	// The placement is read last, so that a node which vouches for a hint has it when it hands it on.
-	p, misplaced := s.peers.placer.current(), false
+	p := s.peers.placer.current()
+	var misplaced wire.Writer
 	for _, e := range entries {
-		if !p.owns(s.peers.self, shelfOf(e.key)) {
-			s.strays.Store(true)
-			misplaced = misplaced || e.irreplaceable()
+		if on := shelfOf(e.key); !p.owns(s.peers.self, on) {
+			if s.strays.Store(true); e.irreplaceable() {
+				misplaced.Uint(uint64(on))
+			}
 		}
 	}
-	if misplaced {
-		return []byte{1}, err
-	}
-	return nil, err
+	return misplaced, err
 }
 
 func (s *Server) get(_ context.Context, req []byte) ([]byte, error) {
@@ -110,11 +109,7 @@ func (s *Server) get(_ context.Context, req []byte) ([]byte, error) {
 }
 
 func (s *Server) digests(_ context.Context, req []byte) ([]byte, error) {
-	var asked []shelf
-	for r := wire.NewReader(req); r.More(); {
-		asked = append(asked, shelf(r.Uint()%shelves))
-	}
-	digests, err := s.sets.digests(asked)
+	digests, err := s.sets.digests(readShelves(req))
 	if err != nil {
 		return nil, err
 	}
