@@ -94,6 +94,10 @@ table was cut out of Pebble without a word to the hints. And the sweep of expire
 
 `internal/hint/logs_test.go` has a test for each way but the last, whose window is microseconds.
 
+The first version of this had a fault of its own, found by reading. A node answered "not mine" for a whole call, and a stand-in's spare copies
+ride with the logs that it does own. So in a cluster of more nodes than replicas, no large batch could be archived while a node was down.
+The answer now names the shelves. `churn_test.go` draws joins, removals and wipes at random, and writes while a node is down.
+
 ## Left
 
 Entries of the first log are not read, and expire by themselves. An idle ref's trail stays in its record after the

@@ -70,14 +70,14 @@ func (a *archive) dismiss(nodes ...*nodestest.Node) {
 	})
 }
 
-// requireWhole lets a read fail, and be tried again, but never come back short.
-func (a *archive) requireWhole() {
+// requireEntries lets a read fail, and be tried again, but never come back short.
+func (a *archive) requireEntries(each int) {
 	a.t.Helper()
 	store := client(a.Cluster)
 	for _, log := range logs() {
 		rpctest.Eventually(a.t, "a log can be read", func() bool {
 			got, err := store.Get(a.t.Context(), log.Key, 9)
-			if err == nil && len(got) != 1 {
+			if err == nil && len(got) != each {
 				a.t.Fatalf("log %s was read as %v", log.Key.Name, got)
 			}
 			return err == nil
@@ -135,7 +135,7 @@ func TestALeavingNodeSettlesOnlyOnceEveryOwnerHasItsLogs(t *testing.T) {
 	absent := a.Nodes[5]
 	absent.Stop()
 	a.dismiss(old...)
-	a.requireWhole()
+	a.requireEntries(1)
 	if a.server(old[2]).Settled() {
 		t.Fatal("it settled while its successor was away")
 	}
@@ -154,7 +154,7 @@ func TestLogsAreReadWholeWhenManyNodesJoinAtOnce(t *testing.T) {
 		a.server(n).Close()
 	}
 	a.Add("abcabcabcabcabcabcabcabc")
-	a.requireWhole()
+	a.requireEntries(1)
 }
 
 func TestANodeRefetchesWhatWasCutOutOfItsDisk(t *testing.T) {
