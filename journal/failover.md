@@ -61,7 +61,7 @@ Six cuts at 4,200 a second, one run of each build on the same machines, which we
 So that pair shows that the cause is gone, and not that it cures an overload: these machines had room for it.
 docs/faults.md has the six cases at the target rate.
 
-**Not done: quicker elections.** A leader is replaced in 300 to 600 ms, and that is most of what is left. A shorter timeout
+**Not done then: quicker elections** ([now done](#halving-the-wait))**.** A leader is replaced in 300 to 600 ms, and that is most of what is left. A shorter timeout
 would have a busy machine depose sound leaders. If two members stand at the same instant the wait doubles, and could pass 1 s.
 
 ## A refusal in a rolling restart
@@ -100,3 +100,37 @@ pushes through the other nodes:
 
 Two slow members that are quick to each other are no better off: the second hears the silence first, and may win the
 election, and then has to give way in its turn.
+
+## Halving the wait
+
+The target was met with little to spare, so `scripts/bench failover` was written to repeat the six cases on one machine. It gave
+what the virtual machines had: 0.5 to 1.0 s for a leader, and 0.5 to 0.7 s for a frozen or cut-off pack node. By the code, two waits make up most of that.
+
+**A leader costs an election,** 300 to 600 ms. Halving Raft's timer was not built: heartbeats wait behind the leader's fsyncs, so
+a slow disk would depose it, and the random half of the wait would stay. A call needs no disk. So a follower calls a leader that has been quiet for 80 ms,
+and after 80 ms more tells Raft to forget it (`quorum/vigil.go`). Members then stand 40 ms apart, in order of id, in place of
+at random. One follower's mistake costs a refused pre-vote. In 35 s at 1,500 pushes a second, on 10 cores with a load average of 135,
+the three gateways' members suspected no leader, nor did they in any run at 3,000.
+
+**A pack node costs its home's 400 ms,** after a view's 50 to 100. Pack writes never waited, since two of three confirm. A gateway now leaves
+a home as soon as that is unhealthy, which is after 150 ms and not 300 to 375. To keep that from being a false alarm, a peer is not blamed
+before it has been pinged; it used to be blamed for a pause of the caller's own. A landing queue is left in the same way, but after 400 ms,
+since to leave one makes a later refusal "unknown".
+
+docs/faults.md has the figures: the worst of 24 faults is 0.51 s. What is left is the election's 160 to 220 ms, and working off what arrived meanwhile.
+
+**A wrong guess of the benchmark's.** It first dropped every packet of the victim's ports, and one cut cost 3.2 s, which is when TCP tries again. Linux gives
+one port to several connections, so it probably cut a client off too. It now drops pairs of ports, and that has not recurred.
+
+**Slow members.** The same `slow-network` command as above, counting landings too, one run each on a busy machine:
+
+| | longest wait, one slow node | two slow nodes | unanswered |
+|---|---|---|---|
+| before | 6.1 s (a landing) | 4.0 s | 1 |
+| with the vigil | 2.8 s | 4.1 s (a landing) | 2 |
+| and landings that leave a silent queue, and 200 ms to a measurement of reach, not 400 | 1.9 s | 2.4 s | 0 |
+| the same, with a measurement that times out counting as 400 ms | 1.9 s | 2.2 s | 1 |
+
+The vigil should also keep a second slow member from winning, as its call to the first is answered, and it waits for Raft's timer. But that
+did not happen in the run before either, so it is not shown. Followers could find a slow leader sooner than it finds itself; they cannot depose it,
+since each late heartbeat makes them loyal again, short of forcing an election with no pre-vote. That was not built.

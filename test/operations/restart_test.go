@@ -185,25 +185,29 @@ func TestEveryDiskIsReplacedInTurn(t *testing.T) {
 // A node that cannot find out in time which packs it lacks is ready without them.
 func TestTheClusterIsNotHealthyUntilANodeWithAnOldDiskHasItsPacks(t *testing.T) {
 	s := open(t, "--nodes=6")
-	n := s.Nodes[3]
+	// The first shard will be frozen, which stops a scan before it comes to the second.
+	groups := s.awaitStatus("health", healthy).Groups
+	members := func(shard int) []*devcluster.Node {
+		return slices.DeleteFunc(s.others(s.Nodes[0]), func(n *devcluster.Node) bool {
+			return !holdsMember(catalog.Status{Groups: groups[shard : shard+1]}, n)
+		})
+	}
+	frozen, n := members(1), members(2)[0]
 	s.must(n.Kill())
 	restore := s.backUp(n)
 	s.restart(n)
 	s.startWriters()()
 
-	// It cannot scan the other shard, of which only the node that answers for the status may run.
-	groups := s.awaitStatus("health", healthy).Groups
-	other := catalog.Status{Groups: groups[1:2]}
-	if holdsMember(other, n) {
-		other.Groups = groups[2:]
-	}
-	frozen := slices.DeleteFunc(s.others(s.Nodes[0]), func(m *devcluster.Node) bool { return !holdsMember(other, m) })
 	s.must(n.Kill())
 	restore()
 	s.each(frozen, func(n *devcluster.Node) error { return n.Signal(syscall.SIGSTOP) })
 	s.restart(n)
-	s.awaitStatus("it to be refilling", func(status catalog.Status) bool { return status.Nodes[3].State == "refilling" })
+	s.awaitStatus("it to be refilling", func(status catalog.Status) bool {
+		return status.Nodes[slices.Index(s.Nodes, n)].State == "refilling"
+	})
 	s.each(frozen, func(n *devcluster.Node) error { return n.Signal(syscall.SIGCONT) })
 	s.awaitStatus("health", healthy)
-	s.checkBranches()
+	if out := s.coppice("fsck", devcluster.Repo); strings.Contains(out, n.Name) {
+		t.Errorf("the cluster is healthy, and fsck says:\n%s", out)
+	}
 }
