@@ -106,3 +106,6 @@ retention, though no reader is shown it.
 A leaving node that is silent for 10 s is no longer asked for its logs. If a majority of the old nodes are being removed, and lose power
 before they have handed them over, reads lack those entries until they return. Their packs keep them from being forgotten meanwhile, unless
 the cluster has `--bucket-direct`.
+
+Once an owner has been replaced as dead, its successor trusts whichever other owner answers. If the second is down as well, and
+the third had missed a write, a read comes back short, and does not fail, until one of the two returns.

@@ -28,18 +28,28 @@ const (
 // unheard holds, for some of the shelves that a node owns, the nodes that it has yet to compare them with.
 type unheard map[shelf][]cluster.Node
 
+// rest spaces out a node's rounds.
+type rest struct {
+	limit time.Duration
+	until time.Time
+}
+
+// after begins the rest that follows a round.
+func (r *rest) after(start time.Time, backOff bool) {
+	if r.limit = min(2*r.limit, maxRest); !backOff {
+		r.limit = firstRest
+	}
+	r.until = time.Now().Add(min(restFactor*time.Since(start), r.limit))
+}
+
 // keepCurrent brings this node the hints that it should have, and rids it of the others.
 func (s *Server) keepCurrent(ctx context.Context) {
 	var last *placement
-	var compared, rested time.Time
-	left, limit := unheard{}, firstRest
+	var compared time.Time
+	left, resting := unheard{}, rest{limit: firstRest}
 	for pause := time.Duration(0); wait.For(ctx, pause); pause = checkEvery {
 		start, p := time.Now(), s.peers.placer.current()
-		if s.damaged.Swap(false) {
-			s.whole.Store(false)
-			s.settled.Store(nil)
-			s.missed.Store(true)
-		} else if p == last && start.Before(rested) {
+		if !s.startOver() && p == last && start.Before(resting.until) {
 			continue
 		}
 		missed, routine := s.missed.Load(), start.Sub(compared) >= compareEvery
@@ -51,17 +61,29 @@ func (s *Server) keepCurrent(ctx context.Context) {
 		}
 		strays := s.strays.Swap(false) || p != last
 		// A node that is not settled has mostly absent nodes left to try, which costs little.
-		if limit = min(2*limit, maxRest); len(left) == 0 && !strays || !s.Settled() && !missed {
-			limit = firstRest
-		}
+		backOff := (len(left) > 0 || strays) && (s.Settled() || missed)
 		s.catchUp(ctx, p, left)
 		if strays && !s.handOver(ctx, p) {
 			s.strays.Store(true)
 		} else if len(left) == 0 {
 			s.settled.Store(p)
 		}
-		last, rested = p, time.Now().Add(min(restFactor*time.Since(start), limit))
+		last = p
+		resting.after(start, backOff)
 	}
+}
+
+// startOver forgets what this node had caught up on, if its disk has been damaged. It is done between
+// rounds, so that one which was under way cannot undo it.
+func (s *Server) startOver() bool {
+	if !s.damaged.Load() {
+		return false
+	}
+	s.settled.Store(nil)
+	s.damaged.Store(false)
+	s.whole.Store(false)
+	s.missed.Store(true)
+	return true
 }
 
 // review decides whom this node must hear from, for each shelf that it may be behind on, or for all.

@@ -22,7 +22,9 @@ const (
 	pageBytes = 128 << 10
 )
 
-// Server keeps a pack node's share of the hints.
+// Server keeps a pack node's share of the hints. It has three degrees of being up to date. Readers count
+// on a shelf that is current; the node is ready once it is whole; and another node may lose its disk, or
+// this one leave, once it is settled.
 type Server struct {
 	sets  *sets
 	peers *Client
@@ -104,7 +106,8 @@ func (s *Server) get(_ context.Context, req []byte) ([]byte, error) {
 		return nil, wire.ErrMalformed
 	}
 	var reply wire.Writer
-	reply.Bool(s.current[shelfOf(key)].Load() && !s.missed.Load())
+	on := shelfOf(key)
+	reply.Bool(s.current[on].Load() && !s.missed.Load() && s.peers.placer.current().owns(s.peers.self, on))
 	return s.sets.appendHead(reply, key, int(limit))
 }
 

@@ -51,23 +51,24 @@ func (m *Member) isGone(ctx context.Context, e *engine, leader uint64) bool {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	failure := make(chan error, 1)
+	outcome := make(chan error, 1)
 	go func() {
 		_, err := rpc.CallJSON[Report](ctx, m.host.client, seats[i].Addr, methodReport, m.group)
-		failure <- err
+		outcome <- err
 	}()
-	for looks := 0; looks < answerLooks; {
+	return !succeeds(outcome) && ctx.Err() == nil && !e.courier.answered.Load() && e.Lead() == leader
+}
+
+// succeeds reports whether a call ends well within answerLooks.
+func succeeds(outcome <-chan error) bool {
+	for range answerLooks {
 		select {
-		case err := <-failure:
-			if err == nil {
-				return false
-			}
-			looks = answerLooks
+		case err := <-outcome:
+			return err == nil
 		case <-time.After(lookEvery):
-			looks++
 		}
 	}
-	return ctx.Err() == nil && !e.courier.answered.Load() && e.Lead() == leader
+	return false
 }
 
 // stand asks for votes, from this member's turn until an election begins or the leader is heard again.
