@@ -41,6 +41,24 @@ Attacking a running cluster found these, each of which now has a test:
 - Each forged CI token, which anyone can send, had the node read its issuer's keys again.
 - A bucket's option that could not be parsed was dropped, endpoint and all.
 
+## A push that hung over HTTP/2
+
+The suite's first runs on two cores hung once, in a stock push of 3 MiB. The server was idle. Git 2.39 was inside
+curl 7.88's read callback, which had been called again after the end of the body, and it waited there for a child that
+waited for the answer. That deadlock is known to Git. It seems to need the last few bytes of a body to wait for
+HTTP/2's window. These are of 72 stock pushes each, six at a time, against a gateway in a test with the race detector:
+
+| Server, or client | Push | Hung |
+|---|---|---|
+| net/http's window of 1 MiB, read 4 KiB at a time | 3 MiB | 15 |
+| the same, without the new limit on writing, which was the first suspect | 3 MiB | 18 |
+| the same, over HTTP/1.1, or with `http.postBuffer` above the push's size | 3 MiB | 0, 0 |
+| a window of 16 MiB | 3 MiB | 0 |
+| **a window of 4 MiB, read 256 KiB at a time** | 3, 8, 16 MiB | 0, 0, 1 |
+
+A wider window only moves the limit, and each of a node's 256 uploads may fill its own. Preferring HTTP/1.1 would end it,
+but Git always offers both, so it could then never use HTTP/2. The user guide gives the remedy.
+
 ## SHA-1 collisions
 
 The published collisions are of files. A Git object is hashed after a header, which spoils them, so no push of public

@@ -10,6 +10,10 @@ import (
 	"github.com/klauspost/compress/gzip"
 )
 
+// uploadReadBytes is the step by which an HTTP/2 window opens again. See uploadWindowBytes: the
+// smaller the steps, the likelier the deadlock.
+const uploadReadBytes = 256 << 10
+
 var bodyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // readBody gives an exchange its input. A short body is read now, before the request takes its turn,
@@ -31,7 +35,7 @@ func (g *Gateway) readBody(x *exchange, r *http.Request, control *http.ResponseC
 			return err
 		}
 	} else {
-		x.in = bufio.NewReader(body)
+		x.in = bufio.NewReaderSize(body, uploadReadBytes)
 	}
 	switch encoding := r.Header.Get("Content-Encoding"); encoding {
 	case "", "identity":

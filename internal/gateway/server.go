@@ -15,6 +15,9 @@ const (
 	// idleTimeout spans a client's pause between the advertisement and its push.
 	idleTimeout    = 2 * time.Minute
 	maxHeaderBytes = 32 << 10
+	// uploadWindowBytes is how far an HTTP/2 client may send ahead. Git with some versions of curl can
+	// deadlock if the end of a push has to wait for the window, so it is as wide as memory allows.
+	uploadWindowBytes = 4 << 20
 
 	certificateCheckInterval = time.Second
 )
@@ -29,8 +32,12 @@ func NewServer(handler http.Handler) *http.Server {
 		WriteTimeout:      httpStallLimit,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
-		HTTP2:             &http.HTTP2Config{WriteByteTimeout: httpStallLimit},
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+		HTTP2: &http.HTTP2Config{
+			WriteByteTimeout:              httpStallLimit,
+			MaxReceiveBufferPerConnection: uploadWindowBytes - 1, // net/http takes no more
+			MaxReceiveBufferPerStream:     uploadWindowBytes - 1,
+		},
 	}
 }
 
