@@ -50,6 +50,12 @@ A disk is discarded in one place only: just after a quorum has committed without
   "empty". Found by reasoning. A node now also says whether it knows the group to have run.
 - **Ready did not mean safe.** Wiping followers in quick succession, each time waiting for `/readyz`, lost a pack
   of trunk: the groups had caught up, but repair had not come round. A node now fetches its packs first.
+- **The gate took a stopped member for a silent one.** In a crash loop behind a network that held its messages up, a member was
+  admitted by a new leader that knew nothing of it, and took a fresh disk. By our reading of the logs, an acknowledgement from its last life then
+  arrived: the next heartbeat told it to commit 25,869 entries of an empty log, and Raft panicked (`make faults SEED=402 ONLY=bucket`).
+  Had the disk been old and not empty, it might have committed entries that no leader kept. Raft's messages do not say which life
+  they are from, so the follower now believes a heartbeat only as far as it has acknowledged in this run and term. If it must
+  refuse an append below what the leader says that it holds, it goes back to the gate, which moves the lead.
 - **"Stuck" on a slow machine.** At a load of 100, members took over a second to answer, and `status` asked for an
   operator. It now looks again for four seconds.
 

@@ -20,6 +20,7 @@ const noticeDelay = 10 * time.Millisecond
 // Raft is correct however its messages are delayed or lost.
 type courier struct {
 	rafthttp.Transporter
+	guard *echoGuard
 	// answered is set whenever this member answers a leader.
 	answered atomic.Bool
 
@@ -47,9 +48,10 @@ func (c *courier) Pause() { c.Transporter.(rafthttp.Pausable).Pause() }
 func (c *courier) Resume() { c.Transporter.(rafthttp.Pausable).Resume() }
 
 // hireCourier must come before the server starts.
-func hireCourier(server *etcdserver.EtcdServer) *courier {
+func hireCourier(server *etcdserver.EtcdServer, interrupt func(error)) *courier {
 	transport := transportOf(server)
 	c := &courier{Transporter: *transport, held: map[uint64]*raftpb.Message{}}
+	c.guard = postGuard(server, c.Transporter.(*rafthttp.Transport), interrupt)
 	*transport = c
 	return c
 }
@@ -60,7 +62,10 @@ func (c *courier) Send(messages []*raftpb.Message) {
 	defer c.mu.Unlock()
 	for i, m := range messages {
 		switch {
-		case m.GetType() == raftpb.MsgAppResp || m.GetType() == raftpb.MsgHeartbeatResp:
+		case m.GetType() == raftpb.MsgAppResp:
+			c.guard.noteAnswer(m)
+			c.answered.Store(true)
+		case m.GetType() == raftpb.MsgHeartbeatResp:
 			c.answered.Store(true)
 		case m.GetType() != raftpb.MsgApp:
 		case len(m.Entries) > 0:

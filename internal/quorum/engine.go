@@ -78,7 +78,7 @@ func (m *Member) startEngine(how entry) (e *engine, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
-	e = &engine{EtcdServer: server, raft: RaftNode(server), courier: hireCourier(server)}
+	e = &engine{EtcdServer: server, raft: RaftNode(server), courier: hireCourier(server, m.interrupt)}
 	server.Start()
 	e.peers = etcdhttp.NewPeerHandler(cfg.Logger, server)
 	return e, nil

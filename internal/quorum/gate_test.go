@@ -10,6 +10,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"coppice.dev/coppice/internal/quorum"
 	"coppice.dev/coppice/internal/quorum/quorumtest"
@@ -288,5 +289,31 @@ func TestAPollFindsTheMembersThatItWasNotToldOf(t *testing.T) {
 	s := begin(t, 3)
 	quorumtest.Await(t, "three reports", func() bool {
 		return len(quorum.Poll(t.Context(), s.Nodes[0].Client, s.ID, []string{s.Nodes[0].Addr})) == 3
+	})
+}
+
+func TestAnAcknowledgementFromALostDiskArrivesAfterTheAdmission(t *testing.T) {
+	s := begin(t, 3)
+	i := (s.Leader() + 1) % 3
+	behind := s.Nodes[i].Member.Server()
+	behind.PauseSending()
+	s.write(3)
+	quorumtest.Await(t, "a leader to believe it", func() bool {
+		leader := quorum.RaftNode(s.Nodes[s.Leader()].Member.Server())
+		status, from := leader.Status(), uint64(behind.MemberID())
+		leader.Step(t.Context(), &raftpb.Message{
+			Type: raftpb.MsgAppResp.Enum(), From: &from, To: &status.ID, Term: status.Term, Index: status.Commit,
+		})
+		return leader.Status().Progress[from].Match == status.GetCommit()
+	})
+	behind.ResumeSending()
+	s.write(3)
+	quorumtest.Await(t, "the member to catch up", func() bool {
+		server := s.Nodes[i].Member.Server()
+		if server == nil {
+			return false
+		}
+		found, err := server.Range(t.Context(), &pb.RangeRequest{Key: key(s.acked - 1), Serializable: true})
+		return err == nil && len(found.Kvs) == 1
 	})
 }
