@@ -52,6 +52,17 @@ path and queues. What it takes of the cores and the disk falls on both, and show
 | first | 8.91/8.65, 8.16/8.14, 8.45/8.34, 7.80/7.78 | 46.9/48.3, 84.4/97.0, 43.8/42.9, 201/191 |
 | trails | 7.62/7.57, 7.53/7.50, 7.96/7.85, 7.39/7.22, 7.78/7.69, 7.87/7.81 | 38.8/36.2, 33.5/34.8, 28.8/30.0, 83.6/78.7, 27.4/28.8, 36.6/31.8 |
 
+**With room to spare.** The runs in turn put the p99 8.6% higher, but on cores that were 80% busy, where it swings by half. So we
+repeated them on all 32 cores, for longer (`--rate 1000 --warmup 10s --duration 45s`), after the changes below. The last two
+rows are `scripts/bench watched` and its own control. Most of the slowest runs were those whose cores waited longest for the host.
+
+| | CPU per push, ms | Median | p99, ms | Median |
+|---|---|---|---|---|
+| off | 6.49, 6.19, 6.45, 6.17, 6.08, 6.04, 6.46, 7.05, 6.49, 6.87 | 6.46 | 26.9, 24.3, 24.8, 31.8, 24.1, 20.5, 26.6, 32.1, 25.6, 37.7 | 26.1 |
+| on | 6.62, 6.19, 6.51, 6.55, 6.00, 6.25, 6.98, 6.60, 6.91, 6.79 | 6.58 | 27.1, 23.6, 26.3, 25.8, 22.9, 26.3, 37.3, 30.9, 42.1, 38.8 | 26.7 |
+| off | 6.26, 6.45, 6.27, 6.47, 6.39, 6.42, 6.55, 6.48, 6.38, 6.70 | 6.44 | 23.9, 24.3, 23.6, 25.3, 27.4, 27.4, 30.9, 27.4, 29.4, 48.3 | 27.4 |
+| on, and watched | 6.36, 6.60, 6.68, 6.46, 6.76, 6.72, 6.37, 6.39, 6.76, 6.85 | 6.64 | 25.8, 24.1, 25.6, 25.8, 27.4, 23.6, 26.9, 30.3, 52.4, 35.2 | 26.4 |
+
 **Calls.** On 12 nodes, 9,000 pushes made 28,145 and 27,596 calls to write hints with the log, and 27,544 and 27,599
 without (`coppice_rpc_calls_total`; `--rate 300 --users 300 --trunk 0 --warmup 0s --duration 30s`). That is under a tenth
 of a call for each push.

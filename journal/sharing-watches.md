@@ -27,6 +27,6 @@ A lone watcher costs a little more, since the feed brings the whole repository's
 
 CPU per push first seemed to rise by a quarter with 100 watchers. Those runs followed each other on one cluster, and a last
 run with no watcher cost more still. On fresh clusters it went from 3.4 to 5.3 ms with no pattern, as the machine was crowded
-(a load average of 50 on 32 cores), and p99 was worse. Hence the profiles; the effect on p99 was not measured.
+(a load average of 50 on 32 cores), and p99 was worse. Hence the profiles; p99 was measured later, with [the ref log's](ref-log.md#measured).
 
 Sharing at the shard's leader was considered, and not built. It would leave a call and a barrier for each watcher's poll.
