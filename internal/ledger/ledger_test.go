@@ -89,6 +89,26 @@ func TestALostReplyIsSettledOrCalledUnknown(t *testing.T) {
 	}
 }
 
+// A fast-forward's swap names only the ref's own key, which a deletion leaves empty.
+func TestALostFastForwardIsSettledThoughItsRefIsDeleted(t *testing.T) {
+	for sent, want := range map[bool]error{true: nil, false: ledger.ErrMoved} {
+		c := pushtest.NewCluster(t)
+		must(t, move(c, topic, 1))
+		lossy := &intercepted{c.Refs, topic, func(send func() (refstore.Version, error)) (refstore.Version, error) {
+			if sent {
+				_, _ = send()
+			}
+			must(t, move(c, topic, 0))
+			return 0, refstore.ErrUnknown
+		}}
+		from := c.Record(topic)
+		forward := ledger.Move{From: from, Tip: object.ID{2}, Line: from.Line}
+		if _, err := c.Gateway(lossy, c.Packs).Store.Ledger.Move(t.Context(), forward); !errors.Is(err, want) {
+			t.Errorf("with the first send applied = %v, got %v, want %v", sent, err, want)
+		}
+	}
+}
+
 func TestAFloorThatRisesAfterALostSwapSettlesItUnlessItCouldHaveComeAndGone(t *testing.T) {
 	const nested = "refs/heads/team/topic"
 	for floor, want := range map[refstore.Fence]error{{Names: 2}: nil, {Packs: 2}: refstore.ErrUnknown} {

@@ -40,6 +40,20 @@ func (m Move) outcome(op Op, found []*Record) outcome {
 	return result
 }
 
+// outcome is the move's, with the help of one more record if need be. Once a ref has been deleted, its
+// last moves are listed only in the hold of its line.
+func (l *Ledger) outcome(ctx context.Context, m Move, op Op, found []*Record) outcome {
+	result := m.outcome(op, found)
+	if result != unknown || found == nil || !m.From.Exists() {
+		return result
+	}
+	hold, errs := l.read(ctx, holdKey(m.From.Key.Repo, m.From.Key.Name, m.From.Line.ID))
+	if errs[0] != nil {
+		return unknown
+	}
+	return m.outcome(op, hold)
+}
+
 // commit sends a move's transaction until its outcome is known. Sending it again is safe, as it can
 // apply only once. If its keys were not as expected it returns their records, with a nil error if
 // they show that an earlier send was applied.
@@ -63,7 +77,7 @@ func (l *Ledger) commit(ctx context.Context, txn refstore.Txn, m Move, op Op) (r
 		}
 		wait.For(ctx, rest)
 	}
-	switch m.outcome(op, found) {
+	switch l.outcome(ctx, m, op, found) {
 	case applied:
 		return 0, found, nil
 	case lost:
