@@ -184,9 +184,7 @@ func TestWhatARecoveryLosesIsNeverTakenForWhatFollows(t *testing.T) {
 	listing := f.Range()
 	listing.HeadBytes, listing.Limit = 8, 8
 	kept, survivor := f.Set(f.Key("x"), "kept"), (g.Leader()+1)%3
-	if err := r.replica(1, survivor).barrier(t.Context()); err != nil {
-		t.Fatal(err)
-	}
+	quorumtest.Await(t, "a follower to catch up", func() bool { return r.replica(1, survivor).barrier(t.Context()) == nil })
 	g.Stop(survivor)
 	f.Set(f.Key("y"), "lost")
 	lost := f.Set(kept.Key, "lost")
