@@ -8,12 +8,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/quorum"
 	"coppice.dev/coppice/internal/quorum/quorumtest"
 	"coppice.dev/coppice/internal/refstore/storetest"
 	"coppice.dev/coppice/internal/rpc"
+	"coppice.dev/coppice/internal/wait"
 )
 
 // rig is real shards on real sockets, with a catalog of its own and a way to meddle with calls.
@@ -158,10 +160,13 @@ func (l line) crosses(addr string) bool {
 	return to != from
 }
 
+// pass holds a call up for as long as the cut lasts. As over TCP, it then arrives late: a connection
+// cannot lose one call and carry the next.
 func (l line) pass(ctx context.Context, addr string, m rpc.Method, send sender) ([]byte, error) {
-	if l.crosses(addr) {
-		<-ctx.Done()
-		return nil, fmt.Errorf("%w: %w", rpc.ErrNoReply, ctx.Err())
+	for l.crosses(addr) {
+		if !wait.For(ctx, 5*time.Millisecond) {
+			return nil, fmt.Errorf("%w: %w", rpc.ErrNoReply, ctx.Err())
+		}
 	}
 	if meddle := l.rig.meddle.Load(); meddle != nil {
 		return (*meddle)(ctx, m, send)
