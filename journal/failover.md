@@ -134,3 +134,12 @@ one port to several connections, so it probably cut a client off too. It now dro
 The vigil should also keep a second slow member from winning, as its call to the first is answered, and it waits for Raft's timer. But that
 did not happen in the run before either, so it is not shown. Followers could find a slow leader sooner than it finds itself; they cannot depose it,
 since each late heartbeat makes them loyal again, short of forcing an election with no pre-vote. That was not built.
+
+## A stall that was the test's
+
+On two cores, `TestMovesSurviveACrashAtEveryStep` failed with "did not answer in time", and we suspected the quicker elections. But it
+failed as often before them: 4 runs of 77, against 8 of 141. The test's network lost a call for good and carried later ones, which TCP cannot do.
+If the cut healed before anyone took over, that call waited out its 4 s. With held calls delivered late, 203 runs of 203 passed.
+
+Something like it can still happen between lanes. A scan or a large read whose own connection stalls, while the quick one to the same leader
+works, is not sent again, and fails after 4 s. No test covers that.
