@@ -24,3 +24,7 @@ every restart need the root group, and make slow pushes write their packs again 
 
 **Degraded while any pack is short.** A write that one node missed has a quorum and no more until the next survey. It still
 survives any one minority, and a refill restores what a wipe took. So the status leaves that to the metric.
+
+**One copy counted twice.** If a refill and a survey send a node the same small pack at once, both find it missing and both store it.
+The index keeps one, but `coppice_pack_stored_copies` and the bytes beside it stay too high until the node restarts. Nothing is decided by them.
+By our reading that is why the `upkeep` scenario once counted 11 copies for 9, on two cores. `server.copy` should take one pack at a time by name.
