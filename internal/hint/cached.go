@@ -56,7 +56,7 @@ func (c cachedSet) all(yield func(Hint) bool) {
 func (c cachedSet) merge(kind Kind) cachedSet {
 	merged, now, room := make([]byte, 0, c.bytes()), time.Now(), setRoom{}
 	for h := range c.all {
-		if h.Removed && (kind == KindView || h.expired(now)) {
+		if h.Removed && (kind.fleeting() || h.expired(now)) {
 			continue
 		}
 		if !room.take(h) {

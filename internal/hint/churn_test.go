@@ -36,7 +36,7 @@ func TestLogsOutliveJoinsRemovalsAndWipesInAnyOrder(t *testing.T) {
 		var leaver *nodestest.Node
 		if len(nodes) > 3 && random.IntN(2) == 0 {
 			leaver = pick()
-			a.dismiss(leaver)
+			dismiss(a.Cluster, leaver)
 		} else {
 			a.Add(string("abc"[random.IntN(3)]))
 			nodes = append(nodes, a.Nodes[len(a.Nodes)-1])

@@ -41,6 +41,16 @@ func many() (hints []hint.Hint) {
 	return hints
 }
 
+func dismiss(c *nodestest.Cluster, nodes ...*nodestest.Node) {
+	c.Update(func(state *cluster.State) {
+		for _, n := range nodes {
+			node := state.Nodes[n.ID]
+			node.Leaving = true
+			state.Nodes[n.ID] = node
+		}
+	})
+}
+
 // expectAll retries, because Get makes do with one answer whenever the machine is busy.
 func expectAll(t *testing.T, store hint.Store) {
 	t.Helper()
@@ -200,13 +210,7 @@ func TestHintsFollowAWhollyNewMembership(t *testing.T) {
 	put(t, client(c), many()...)
 	c.Add("abc")
 	expectAll(t, client(c))
-	c.Update(func(state *cluster.State) {
-		for _, old := range c.Nodes[:3] {
-			node := state.Nodes[old.ID]
-			node.Leaving = true
-			state.Nodes[old.ID] = node
-		}
-	})
+	dismiss(c, c.Nodes[:3]...)
 	awaitSets(t, 0, c.Nodes[:3]...)
 	awaitSets(t, 3*keys, c.Nodes[3:]...)
 	expectAll(t, client(c))

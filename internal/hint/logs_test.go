@@ -60,16 +60,6 @@ func (a *archive) awaitSettled(nodes ...*nodestest.Node) {
 	}
 }
 
-func (a *archive) dismiss(nodes ...*nodestest.Node) {
-	a.Update(func(state *cluster.State) {
-		for _, n := range nodes {
-			node := state.Nodes[n.ID]
-			node.Leaving = true
-			state.Nodes[n.ID] = node
-		}
-	})
-}
-
 // requireEntries lets a read fail, and be tried again, but never come back short.
 func (a *archive) requireEntries(each int) {
 	a.t.Helper()
@@ -121,7 +111,7 @@ func TestFormerOwnersMakeNoQuorumForALog(t *testing.T) {
 	a := startArchive(t, "abc")
 	outdated := hint.NewClient(a.Calls, frozenCatalog{a.State()}, 0)
 	a.Add("abc")
-	a.dismiss(a.Nodes[:2]...)
+	dismiss(a.Cluster, a.Nodes[:2]...)
 	if err := outdated.Put(t.Context(), logs()[0]); !errors.Is(err, hint.ErrUnavailable) {
 		t.Errorf("a writer that had not heard of the change got %v", err)
 	}
@@ -134,7 +124,7 @@ func TestALeavingNodeSettlesOnlyOnceEveryOwnerHasItsLogs(t *testing.T) {
 	a.awaitSettled(a.Nodes...)
 	absent := a.Nodes[5]
 	absent.Stop()
-	a.dismiss(old...)
+	dismiss(a.Cluster, old...)
 	a.requireEntries(1)
 	if a.server(old[2]).Settled() {
 		t.Fatal("it settled while its successor was away")
