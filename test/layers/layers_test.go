@@ -12,7 +12,8 @@ const internal = "coppice.dev/coppice/internal/"
 
 // floors lists the folders of internal/, lowest first. A folder's subfolders belong to it.
 var floors = [][]string{
-	{"wire", "wait"},
+	{"wire", "wait", "limit", "admit"},
+	{"budget"},
 	{"git"},
 	{"rpc", "bench", "importer"}, // the last two are clients, and know nothing of the server
 	{"cluster"},
@@ -20,7 +21,7 @@ var floors = [][]string{
 	{"refstore"},
 	{"packstore"},
 	{"hint"},
-	{"auth", "admit"},
+	{"auth"},
 	{"catalog"},
 	{"line"},
 	{"pack"},

@@ -1,0 +1,17 @@
+package budget
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var (
+	spent = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "coppice_budget_spent_total",
+		Help: "Times that work was stopped by its request's budget, by the part that was spent.",
+	}, []string{"part"})
+	slices = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_budget_slices_total",
+		Help: "Slices of work that long requests were given, each of about 15 ms.",
+	})
+)

@@ -1,0 +1,168 @@
+package budget
+
+import (
+	"context"
+	"hash/maphash"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"coppice.dev/coppice/internal/admit"
+)
+
+// Long work is scheduled cooperatively. After its first slice a request queues for each further one, and
+// credentials take turns, as do the users of each. Slices run on three quarters of the cores, so that
+// short requests always find one idle. While a node has several callers, one credential's slices get a
+// quarter of the cores.
+//
+// A turn is a lease. It lapses by itself, so a request that waits for its client or for a disk keeps
+// no one else waiting.
+const (
+	firstSliceBytes = 16 << 20
+	sliceBytes      = 4 << 20
+	turnLease       = 30 * time.Millisecond
+	// companyMemory is how long a node counts as shared after requests from two credentials.
+	companyMemory = 2 * time.Second
+
+	maxWaiting = 4096
+)
+
+// Memory is shared out as rooms. A request that holds over freeBytes needs one of a few large rooms, and
+// over largeBytes the one huge room too. Rooms are entered in one order, so requests cannot deadlock.
+const (
+	freeBytes  = 4 << 20
+	largeBytes = 48 << 20
+	hugeBytes  = 400 << 20
+
+	largeRooms = 8
+)
+
+// node is what the requests of this process share.
+var node = newShares(runtime.GOMAXPROCS(0))
+
+type shares struct {
+	cores, credentialCores *admit.Lanes[string]
+	// rooms are in the order of entering.
+	rooms []room
+
+	start time.Time
+	seed  maphash.Seed
+	// latest is a hash of the latest request's credential, and sharedUntil is a time since start.
+	latest      atomic.Uint64
+	sharedUntil atomic.Int64
+}
+
+// room is what a request must be in while it holds more than overBytes.
+type room struct {
+	overBytes     int64
+	lanes         *admit.Lanes[string]
+	perCredential bool
+}
+
+func newShares(cores int) *shares {
+	return &shares{
+		cores:           admit.NewLanes[string]("core", max(1, cores*3/4), maxWaiting),
+		credentialCores: admit.NewLanes[string]("credential_core", max(1, cores/4), maxWaiting),
+		rooms: []room{
+			{freeBytes, admit.NewLanes[string]("credential_large_room", largeRooms/2, maxWaiting), true},
+			{freeBytes, admit.NewLanes[string]("large_room", largeRooms, maxWaiting), false},
+			{largeBytes, admit.NewLanes[string]("huge_room", 1, maxWaiting), false},
+		},
+		start: time.Now(), seed: maphash.MakeSeed(),
+	}
+}
+
+// note records that a credential has begun a request.
+func (s *shares) note(credential string) {
+	if hash := maphash.String(s.seed, credential); s.latest.Swap(hash) != hash {
+		s.sharedUntil.Store(int64(time.Since(s.start) + companyMemory))
+	}
+}
+
+// hasCompany reports whether a credential is not the only one that is using the node.
+func (s *shares) hasCompany() bool { return time.Since(s.start) < time.Duration(s.sharedUntil.Load()) }
+
+// enterCore waits for a turn. The function that it returns ends the turn, and may be called again.
+func (s *shares) enterCore(ctx context.Context, who admit.Caller) (func(), error) {
+	s.note(who.Credential)
+	leaveShare := func() {}
+	if s.hasCompany() {
+		if err := s.credentialCores.Enter(ctx, who.Credential, who, admit.Bulk); err != nil {
+			return nil, err
+		}
+		leaveShare = func() { s.credentialCores.Leave(who.Credential) }
+	}
+	if err := s.cores.Enter(ctx, "", who, admit.Bulk); err != nil {
+		leaveShare()
+		return nil, err
+	}
+	leave := sync.OnceFunc(func() {
+		s.cores.Leave("")
+		leaveShare()
+	})
+	time.AfterFunc(turnLease, leave)
+	return leave, nil
+}
+
+// nextTurn returns when the request may bring its work up to the given amount.
+func (b *Budget) nextTurn(ctx context.Context, worked int64) (err error) {
+	b.working.Lock()
+	defer b.working.Unlock()
+	if worked <= b.sliceEnd.Load() {
+		return nil // Another goroutine of the request has waited for it.
+	}
+	b.endTurn()
+	if err := b.beforeTurn(ctx); err != nil {
+		return err
+	}
+	if b.leaveCore, err = node.enterCore(ctx, b.Caller); err != nil {
+		return err
+	}
+	slices.Inc()
+	b.sliceEnd.Store(b.worked.Load() + sliceBytes)
+	return nil
+}
+
+func (b *Budget) beforeTurn(ctx context.Context) error {
+	if b.BeforeTurn == nil {
+		return nil
+	}
+	return b.BeforeTurn(ctx)
+}
+
+func (b *Budget) endTurn() {
+	if b.leaveCore != nil {
+		b.leaveCore()
+		b.leaveCore = nil
+	}
+}
+
+// enterRooms returns when the request may hold so many bytes.
+func (b *Budget) enterRooms(ctx context.Context, bytes int64) error {
+	for ; b.rooms < len(node.rooms) && bytes > node.rooms[b.rooms].overBytes; b.rooms++ {
+		if err := b.beforeTurn(ctx); err != nil {
+			return err
+		}
+		next := node.rooms[b.rooms]
+		if err := next.lanes.Enter(ctx, next.key(b.Caller), b.Caller, admit.Bulk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// leaveRooms leaves those that the request no longer needs.
+func (b *Budget) leaveRooms() {
+	for ; b.rooms > 0 && b.held <= node.rooms[b.rooms-1].overBytes; b.rooms-- {
+		last := node.rooms[b.rooms-1]
+		last.lanes.Leave(last.key(b.Caller))
+	}
+}
+
+func (r room) key(who admit.Caller) string {
+	if r.perCredential {
+		return who.Credential
+	}
+	return ""
+}
