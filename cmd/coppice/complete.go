@@ -26,6 +26,7 @@ type lister func(cmd *cobra.Command, args []string, typed string) []string
 // listers are keyed by what a command's usage line calls the argument.
 var listers = map[string]lister{
 	"REPO": repoNames, "REF": refNames, "PREFIX": refNames, "NODE": nodeNames, "ID|NAME": credentialNames,
+	"SETTING": settingNames,
 }
 
 // completeArguments has shells complete the arguments of every command, going by its usage line.
@@ -92,6 +93,14 @@ func nodeNames(cmd *cobra.Command, _ []string, _ string) (names []string) {
 	status, _ := getStatus(cmd)
 	for _, node := range status.Nodes {
 		names = append(names, node.Name)
+	}
+	return names
+}
+
+func settingNames(cmd *cobra.Command, _ []string, _ string) (names []string) {
+	all, _ := getSettings(cmd)
+	for _, setting := range all.Settings {
+		names = append(names, setting.Name)
 	}
 	return names
 }

@@ -10,8 +10,9 @@ import (
 
 func devCommand() *cobra.Command {
 	var options dev.Options
+	var cfg node.Config
 	shared := pflag.NewFlagSet("", pflag.ContinueOnError)
-	new(node.Config).SharedFlags(shared)
+	cfg.SharedFlags(shared)
 	cmd := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a whole cluster on this machine",
@@ -27,6 +28,7 @@ the cluster has all its data.`,
 					options.NodeFlags = append(options.NodeFlags, "--"+flag.Name+"="+flag.Value.String())
 				}
 			})
+			options.Settings = cfg.Settings()
 			return dev.Run(cmd.Context(), options, cmd.OutOrStdout())
 		},
 	}

@@ -27,7 +27,7 @@ Start with "coppice dev". The commands that administer a cluster read COPPICE_UR
 	}
 	root.SetFlagErrorFunc(pointToHelp)
 	root.AddCommand(
-		devCommand(), nodeCommand(), statusCommand(), recoverCommand(), fsckCommand(),
+		devCommand(), nodeCommand(), statusCommand(), settingsCommand(), recoverCommand(), fsckCommand(),
 		repoCommand(), importCommand(), policyCommand(), tokenCommand(), keyCommand(), trustCommand(),
 		refCommand(), explainCommand(), watchCommand(),
 		benchCommand(), versionCommand(),

@@ -159,3 +159,16 @@ func TestRefsMoveOnlyByCompareAndSwapAndAreLogged(t *testing.T) {
 		t.Errorf("the log is %+v", log)
 	}
 }
+
+func TestSettingsAreCheckedAndShown(t *testing.T) {
+	n := start(t, nil)
+	n.want(200, n.admin, "PUT", "/settings/trust-disks", NewValue{"true"}, nil)
+	n.want(400, n.admin, "PUT", "/settings/trust-disks", NewValue{"perhaps"}, nil)
+	n.want(400, n.admin, "PUT", "/settings/grace", NewValue{"0s"}, nil)
+	n.want(400, n.admin, "PUT", "/settings/bucket", NewValue{""}, nil)
+	n.want(404, n.admin, "PUT", "/settings/colour", NewValue{"green"}, nil)
+	n.want(200, n.admin, "GET", "/settings", nil, nil)
+	if !n.Catalog.State().TrustDisks {
+		t.Error("the setting is not in the catalog")
+	}
+}

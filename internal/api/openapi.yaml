@@ -250,6 +250,25 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Status" }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/settings:
+    get:
+      operationId: listSettings
+      summary: List the settings of the whole cluster (admin)
+      responses:
+        "200": { description: The settings, content: { application/json: { schema: { $ref: "#/components/schemas/Settings" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/settings/{name}:
+    parameters:
+      - { name: name, in: path, required: true, example: grace, schema: { type: string } }
+    put:
+      operationId: changeSetting
+      summary: Change a setting on every node (admin)
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, required: [value], properties: { value: { type: string } } } } }
+      responses:
+        "200": { description: The setting, content: { application/json: { schema: { $ref: "#/components/schemas/Setting" } } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/activity:
     get:
       operationId: activity
@@ -538,6 +557,18 @@ components:
       properties:
         refs: { type: array, items: { $ref: "#/components/schemas/Ref" } }
         next: { type: string, description: Set if there are more }
+    Settings:
+      type: object
+      required: [settings]
+      properties:
+        settings: { type: array, items: { $ref: "#/components/schemas/Setting" } }
+    Setting:
+      type: object
+      required: [name, value, help]
+      properties:
+        name: { type: string }
+        value: { type: string }
+        help: { type: string }
     Swap:
       type: object
       required: [new]

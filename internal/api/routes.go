@@ -51,6 +51,8 @@ func (s *server) routes() []route {
 		{"DELETE /api/v1/trusts/{id}", auth.Admin, s.revokeCredential(auth.KindTrust)},
 
 		{"GET /api/v1/status", auth.Admin, document(s.status)},
+		{"GET /api/v1/settings", auth.Admin, document(s.listSettings)},
+		{"PUT /api/v1/settings/{name}", auth.Admin, document(s.changeSetting)},
 		{"GET /api/v1/activity", auth.Admin, document(s.activity)},
 		{"DELETE /api/v1/nodes/{node}", auth.Admin, document(s.removeNode)},
 		{"POST /api/v1/groups/{group}/recover", auth.Admin, document(s.recoverGroup)},

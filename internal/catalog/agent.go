@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -19,12 +18,6 @@ import (
 	"coppice.dev/coppice/internal/rpc"
 )
 
-// The settings of a new cluster, where its founders give none.
-const (
-	DefaultGrace        = time.Hour
-	DefaultReplaceAfter = 10 * time.Minute
-)
-
 // ErrRemoved means that the cluster has let this node go.
 var ErrRemoved = errors.New("this node has been removed from the cluster")
 
@@ -38,8 +31,7 @@ type Config struct {
 	// second is the first credential.
 	Expect int
 	Admin  auth.Credential
-	// Grace and ReplaceAfter, if not zero, become the cluster's.
-	Grace, ReplaceAfter time.Duration
+	Flags  Flags
 
 	// These are what this node tells others of itself. The last two may be nil, and Disk may return nil.
 	Version   string
@@ -91,6 +83,7 @@ func Open(cfg Config) (*Agent, error) {
 	rpc.HandleJSON(cfg.Server, methodPing, func(context.Context, struct{}) (pong, error) {
 		self, _ := a.Self() // first, so that what a leaving node says of its refill takes that into account
 		reply := pong{Ready: cfg.Ready(), Leaving: self.Leaving, Version: cfg.Version, Members: len(cfg.Host.Members())}
+		reply.Flags = cfg.Flags
 		reply.Refilling = cfg.Refilling != nil && cfg.Refilling()
 		if cfg.Disk != nil {
 			reply.Disk = cfg.Disk()
@@ -204,15 +197,21 @@ func (a *Agent) Join(ctx context.Context) error {
 			return err
 		}
 	}
-	return a.Update(ctx, a.enrol)
+	if err := a.Update(ctx, a.enrol); err != nil {
+		return err
+	}
+	return a.reconcileFlags(ctx)
 }
 
 func (a *Agent) found(ctx context.Context) error {
-	state := &cluster.State{
-		ID: rand.Text(), Replicas: len(a.cfg.Peers), Root: a.cfg.Peers, Expect: a.cfg.Expect,
-		Grace: DefaultGrace, ReplaceAfter: DefaultReplaceAfter,
+	settings, err := a.cfg.Flags.founding()
+	if err != nil {
+		return err
 	}
-	_, err := a.propose(ctx, proposal{Edits: true, Rows: append(stateRows(state), credentialRow(a.cfg.Admin))})
+	state := &cluster.State{
+		ID: rand.Text(), Replicas: len(a.cfg.Peers), Root: a.cfg.Peers, Expect: a.cfg.Expect, Settings: settings,
+	}
+	_, err = a.propose(ctx, proposal{Edits: true, Rows: append(stateRows(state), credentialRow(a.cfg.Admin))})
 	if errors.Is(err, errConflict) {
 		return nil // Another founder was first.
 	}
@@ -244,7 +243,6 @@ func (a *Agent) enrol(s *cluster.State) error {
 		a.newID.Store(uint32(self.ID))
 	}
 	s.Nodes[self.ID] = self
-	s.Grace, s.ReplaceAfter = cmp.Or(a.cfg.Grace, s.Grace), cmp.Or(a.cfg.ReplaceAfter, s.ReplaceAfter)
 	return nil
 }
 

@@ -87,6 +87,7 @@ type pong struct {
 	Version   string
 	Members   int
 	Disk      *packnodes.Usage
+	Flags     Flags `json:",omitempty"`
 }
 
 // emptied reports whether a leaving node is in no group, and has handed on its ref logs.
@@ -124,6 +125,9 @@ func (a *Agent) Status(ctx context.Context) Status {
 	for i, pong := range <-pinged {
 		node := nodeStatus(nodes[i], pong)
 		status.Nodes = append(status.Nodes, node)
+		if pong != nil {
+			status.Advice = append(status.Advice, pong.Flags.disagreements(node.Name, state.Settings)...)
+		}
 		if node.State != "ready" || node.full() {
 			status.Health = Degraded
 		}
@@ -134,7 +138,7 @@ func (a *Agent) Status(ctx context.Context) Status {
 	if len(state.Shards) == 0 {
 		status.Health = worse(status.Health, Down)
 	}
-	status.Advice = advise(state, status)
+	status.Advice = append(advise(state, status), status.Advice...)
 	return status
 }
 

@@ -3,10 +3,7 @@
 // its own copy, so that a push never waits for the root.
 package cluster
 
-import (
-	"context"
-	"time"
-)
+import "context"
 
 // NodeID names a node. It is small because every reference to a pack lists some, and never reused.
 type NodeID uint32
@@ -55,11 +52,8 @@ type State struct {
 	Revision int64
 	// Replicas is the size of every replica group: 3 or 5, or 1 for a lone node.
 	Replicas int
-	// Grace is how long superseded packs stay readable.
-	Grace time.Duration
-	// ReplaceAfter is how long a node may be silent before it is Dead.
-	ReplaceAfter time.Duration
-	Epoch        Epoch
+	Settings
+	Epoch Epoch
 
 	// Root is the addresses of the nodes that should hold the root group.
 	Root []string

@@ -54,7 +54,7 @@ func Run(ctx context.Context, o Options, out io.Writer) (err error) {
 	}
 	deaths := m.watch()
 	slow := time.AfterFunc(slowStart, func() { fmt.Fprintf(out, "Still starting. The logs are %s/n*.log\n", o.Dir) })
-	err = m.prepare(ctx, deaths)
+	err = m.prepare(ctx, o.Settings, deaths)
 	slow.Stop()
 	if err == nil {
 		err = writeJSON(path, m)
@@ -114,7 +114,7 @@ func (m *manifest) watch() <-chan *process {
 }
 
 // prepare waits until pushes can be served, and fails if a node dies first.
-func (m *manifest) prepare(ctx context.Context, deaths <-chan *process) error {
+func (m *manifest) prepare(ctx context.Context, settings map[string]string, deaths <-chan *process) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	done := make(chan error, 1)
@@ -123,7 +123,7 @@ func (m *manifest) prepare(ctx context.Context, deaths <-chan *process) error {
 		for _, p := range m.Nodes {
 			err = cmp.Or(err, p.awaitReady(ctx))
 		}
-		done <- cmp.Or(err, m.createDemo(ctx))
+		done <- cmp.Or(err, m.furnish(ctx, settings))
 	}()
 	select {
 	case err := <-done:
@@ -133,9 +133,15 @@ func (m *manifest) prepare(ctx context.Context, deaths <-chan *process) error {
 	}
 }
 
-func (m *manifest) createDemo(ctx context.Context) error {
+// furnish applies the settings, and creates the repository to try things on.
+func (m *manifest) furnish(ctx context.Context, settings map[string]string) error {
 	defer http.DefaultClient.CloseIdleConnections() // An open one would prolong the node's drain.
 	client := api.Client{URL: m.Nodes[0].URL, Token: m.Token}
+	for name, value := range settings {
+		if err := client.Do(ctx, http.MethodPut, "/settings/"+name, api.NewValue{Value: value}, &struct{}{}); err != nil {
+			return fmt.Errorf("setting %s: %w", name, err)
+		}
+	}
 	err := client.Do(ctx, http.MethodPost, "/repos", api.Repo{Name: demoRepo}, &api.Repo{})
 	if refusal, ok := errors.AsType[*api.Error](err); err == nil || ok && refusal.Status == http.StatusConflict {
 		return nil

@@ -25,6 +25,8 @@ type Options struct {
 	Dir                   string
 	// NodeFlags are added to every node's command.
 	NodeFlags []string
+	// Settings become the cluster's, by name, even if it was founded with others.
+	Settings map[string]string
 }
 
 // layout is what must not be forgotten between runs. It and the secret are kept beside the nodes'

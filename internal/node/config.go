@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"regexp"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"coppice.dev/coppice/internal/catalog"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/packstore/s3"
@@ -85,9 +87,9 @@ func (c *Config) SharedFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&c.BucketLinks, "bucket-links", false,
 		"send clients that take packfile-uris to presigned URLs of the bucket, which they must be able to reach")
 	flags.DurationVar(&c.Grace, "grace", 0,
-		"set how long the cluster keeps packs that nothing names (at first 1h)")
+		"when founding, how long the cluster keeps packs that nothing names (default 1h); see \"coppice settings\"")
 	flags.DurationVar(&c.ReplaceAfter, "replace-after", 0,
-		"set how long the cluster waits before it replaces a silent node (at first 10m)")
+		"when founding, how long the cluster waits before it replaces a silent node (default 10m)")
 	flags.DurationVar(&c.Drain, "drain", 3*time.Second,
 		"how long a stopping node still takes requests, if clients are connected")
 	flags.Int64Var(&c.CacheMemoryMiB, "cache-memory", 192, "`MiB` of memory for caching packs and objects")
@@ -99,6 +101,13 @@ func (c *Config) SharedFlags(flags *pflag.FlagSet) {
 	flags.TextVar(&c.LogLevel, "log-level", slog.LevelInfo,
 		"the lowest `level` to log: debug, info, warn or error")
 	flags.BoolVar(&c.LogJSON, "log-json", false, "log in JSON")
+}
+
+// Settings returns the keys that were given, of those that belong to the whole cluster.
+func (c *Config) Settings() catalog.Flags {
+	given := catalog.Flags{"grace": c.Grace.String(), "replace-after": c.ReplaceAfter.String(), "bucket": c.Bucket}
+	maps.DeleteFunc(given, func(_, value string) bool { return value == "" || value == "0s" })
+	return given
 }
 
 // badKey is the form of every complaint about the configuration.

@@ -159,7 +159,7 @@ func (n *node) startCatalog(context.Context) (err error) {
 	n.onStop(n.host.Close)
 	n.catalog, err = catalog.Open(catalog.Config{
 		Self:  cluster.Node{Name: cfg.Name, Zone: cfg.Zone, Roles: cfg.Roles, Addr: cfg.Advertise, URL: cfg.PublicURL},
-		Peers: cfg.Peers, Expect: cfg.Expect, Grace: cfg.Grace, ReplaceAfter: cfg.ReplaceAfter,
+		Peers: cfg.Peers, Expect: cfg.Expect, Flags: cfg.Settings(),
 		Admin:   auth.NewToken(AdminToken(cfg.Secret), "admin", auth.Grant{Access: auth.Admin}),
 		Version: Version(), Ready: n.ready.Load, Refilling: n.stillRefilling, Disk: n.diskUsage,
 		CachePath: n.path("catalog"), Host: n.host, Server: n.server, Client: n.client,

@@ -1,0 +1,38 @@
+package api
+
+import (
+	"context"
+	"errors"
+
+	"coppice.dev/coppice/internal/catalog"
+)
+
+// Settings is every setting of the whole cluster.
+type Settings struct {
+	Settings []catalog.Setting `json:"settings"`
+}
+
+// NewValue is what a setting is to become.
+type NewValue struct {
+	Value string `json:"value"`
+}
+
+func (s *server) listSettings(context.Context, request) (Settings, error) {
+	return Settings{s.Catalog.Settings()}, nil
+}
+
+func (s *server) changeSetting(ctx context.Context, r request) (catalog.Setting, error) {
+	var asked NewValue
+	if err := r.decode(&asked); err != nil {
+		return catalog.Setting{}, err
+	}
+	name := r.http.PathValue("name")
+	setting, err := s.Catalog.Set(ctx, name, asked.Value)
+	switch {
+	case errors.Is(err, catalog.ErrNotFound):
+		err = notFound("there is no setting %.100q; `coppice settings` lists them", name)
+	case errors.Is(err, catalog.ErrInvalid):
+		err = invalid("%.300v", err)
+	}
+	return setting, err
+}
