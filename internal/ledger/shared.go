@@ -57,10 +57,10 @@ func (l *Ledger) Trunk(ctx context.Context, repo *cluster.Repo) (*Record, error)
 		func(ctx context.Context) (*Record, error) { return l.Read(ctx, repo.ID, repo.Trunk) })
 }
 
-// Base returns a recent record of the line that a base is on, long enough to hold the base, without
-// waiting long for its shard.
+// Base returns a recent record of the line that a base is on, without waiting long for its shard. A
+// copy will do only if it is new enough to have the base's positions and the line's rank.
 func (l *Ledger) Base(ctx context.Context, repo cluster.RepoID, base line.Base) (*Record, error) {
-	return l.recentLine(ctx, repo, base.Name, func(r *Record) bool { return r.Line.Len() >= base.Position })
+	return l.recentLine(ctx, repo, base.Name, func(r *Record) bool { return r.shared() && r.Line.Len() >= base.Position })
 }
 
 func (l *Ledger) recentLine(

@@ -127,9 +127,11 @@ func (l *Line) Share() *Line {
 }
 
 // Borrow returns the line with the bases that it takes to rely on needs, which is a frontier over
-// the shared line from and its bases. It reports false if the ranks forbid that.
+// the shared line from and its bases. It reports false if that could make a cycle.
 func (l *Line) Borrow(from *Line, needs Frontier) (*Line, bool) {
-	if !from.Shared() || l.Shared() && from.Rank >= l.Rank {
+	// If from rests on l, then l has been given a lower rank, whatever this copy of it says.
+	_, restsOnThis := from.Base(l.ID)
+	if !from.Shared() || restsOnThis || l.Shared() && from.Rank >= l.Rank {
 		return nil, false
 	}
 	next := *l

@@ -8,18 +8,21 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/line"
 )
 
-const (
-	// A push copies up to this much of another ref's private line. Beyond it, it shares the line.
-	maxCopyBytes     = 4 << 20
-	maxCopyPositions = 256
+var (
+	// A push copies up to maxCopyBytes from other refs' private lines, for all its refs together, and shares
+	// the lines beyond that. A copy of up to freeCopyBytes costs less than sharing, and is not counted.
+	maxCopyBytes     = limit.Of[int64](1<<20, 2<<10)
+	freeCopyBytes    = limit.Of[int64](16<<10, 1<<10)
+	maxCopyPositions = limit.Of[line.Position](256, 3)
 
 	// A line that has this many bases copies instead of taking more. The bound on shared lines is
 	// lower, so that a branch can always borrow a few of them, bases and all.
-	maxPrivateBases = 24
-	maxSharedBases  = 7
+	maxPrivateBases = limit.Of(24, 5)
+	maxSharedBases  = limit.Of(7, 3)
 )
 
 // plan is where a change goes: the line, and the roots to append to it.
@@ -34,6 +37,8 @@ type plan struct {
 	maxBases int
 	// asItIs forbids changing the line's bases at all.
 	asItIs bool
+	// copying holds how much of each private line the plan has chosen to copy from.
+	copying line.Frontier
 }
 
 // plan works out the change that moves a ref to its new tip, or refuses it.
@@ -157,8 +162,7 @@ func (pl *plan) rely(ctx context.Context, n *node) (bool, error) {
 	}
 	from := n.on.Line
 	if !from.Shared() {
-		small := n.Position <= maxCopyPositions && from.Bytes(n.Position) <= maxCopyBytes
-		if small || pl.borrowing(from.Share(), n) == nil {
+		if pl.affordsCopy(from, n.Position) || pl.borrowing(from.Share(), n) == nil {
 			return false, nil
 		}
 		record, err := pl.reader.Ledger.Share(ctx, pl.push.Repo.ID, from.Name)
@@ -175,6 +179,23 @@ func (pl *plan) rely(ctx context.Context, n *node) (bool, error) {
 		pl.line = borrowing
 	}
 	return borrowing != nil, nil
+}
+
+// affordsCopy reports whether a prefix of a private line is small enough to copy from, and counts it if so.
+func (pl *plan) affordsCopy(from *line.Line, upTo line.Position) bool {
+	counted := pl.copying.At(from.ID)
+	if upTo <= counted {
+		return true
+	}
+	bytes := from.Bytes(upTo)
+	if upTo > maxCopyPositions || bytes > maxCopyBytes {
+		return false
+	}
+	if bytes > freeCopyBytes && pl.push.copiedBytes.Add(bytes-from.Bytes(counted)) > maxCopyBytes {
+		return false
+	}
+	pl.copying = pl.copying.With(from.ID, upTo)
+	return true
 }
 
 // borrowing returns the line with the bases that a root of another needs, or nil if it may not have them.

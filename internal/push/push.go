@@ -22,6 +22,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -117,6 +118,8 @@ type push struct {
 	config   *Config
 	turns    *turns
 	incoming *incoming
+	// copiedBytes counts what its refs have set out to copy from private lines.
+	copiedBytes atomic.Int64
 }
 
 func (s *Pusher) begin(req Request) *push {
@@ -182,12 +185,18 @@ func unsettled(updates []*update) []*update {
 }
 
 // applyAll applies several refs so that history which they share is stored once: trunk goes first,
-// then one at a time the refs that bring new commits, then the rest at once. Deletions go before
-// all of these, so that one push can replace x/y with x.
+// then one at a time the refs that bring new commits, then one ref for each other tip, then the rest.
+// Deletions go before all of these, so that one push can replace x/y with x.
 func (p *push) applyAll(ctx context.Context, updates []*update) {
 	if len(updates) == 1 {
 		p.apply(ctx, updates[0])
 		return
+	}
+	begun := map[object.ID]bool{}
+	firstAtItsTip := func(u *update) bool {
+		first := !begun[u.New]
+		begun[u.New] = true
+		return first
 	}
 	phases := []struct {
 		selects  func(u *update) bool
@@ -197,6 +206,7 @@ func (p *push) applyAll(ctx context.Context, updates []*update) {
 		{func(u *update) bool { return u.Ref == p.Repo.Trunk }, false},
 		{func(u *update) bool { return strings.HasPrefix(u.Ref, headsPrefix) && p.incoming.brings(u.New) }, false},
 		{func(u *update) bool { return p.incoming.brings(u.New) }, false},
+		{firstAtItsTip, true},
 		{func(*update) bool { return true }, true},
 	}
 	for _, phase := range phases {
