@@ -186,7 +186,7 @@ func (s *server) restoreRef(ctx context.Context, r request) (Update, error) {
 			if err != nil {
 				return Update{}, err
 			}
-			if hold.Kind == ledger.Former && hold.Time.After(latest) {
+			if hold.Discarded && hold.Time.After(latest) {
 				asked.To, latest = hold.Tip, hold.Time
 			}
 		}

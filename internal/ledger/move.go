@@ -33,6 +33,8 @@ type Move struct {
 	// Tip is zero to delete the ref.
 	Tip, Peeled object.ID
 	Pusher      string
+	// Forced says that Tip does not descend from From's.
+	Forced bool
 	// Trail replaces From's.
 	Trail []byte
 	// Line is From's line or a new one, with the bases that Tip needs, and without Draft's pack.
@@ -114,6 +116,7 @@ func (l *Ledger) prepare(ctx context.Context, m Move, op Op, current *Record) (r
 		former := *current
 		former.Key, former.Version, former.Seen = holdKey(repo, ref, current.Line.ID), refstore.Absent, seen
 		former.Kind, former.Time, former.Ops, former.Trail = Former, now, ops, nil
+		former.Discarded = m.Forced || m.Tip.IsZero()
 		if m.Tip.IsZero() {
 			former.Trail = m.Trail
 		}

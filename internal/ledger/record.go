@@ -34,7 +34,7 @@ const (
 	Live
 	// Marker says that refs may exist below this name, so that none may have the name itself.
 	Marker
-	// Former is a ref as it was when it was deleted or force-pushed, with the line that it had.
+	// Former is a ref as it was when it left a line, with that line.
 	Former
 	// Replaced keeps the packs that a rewrite took out of a line.
 	Replaced
@@ -76,6 +76,8 @@ type Record struct {
 	Pusher      string
 	Line        *line.Line
 	Ops         []Op
+	// Discarded says that a Former line was force-pushed away or deleted. A fast-forward may leave a line too.
+	Discarded bool
 	// Trail is the latest of the ref's log, which package reflog reads. A deletion leaves it in its hold.
 	Trail []byte
 
@@ -122,6 +124,7 @@ func (r *Record) Encode() []byte {
 	switch r.Kind {
 	case Live, Former:
 		w.Text(r.Pusher)
+		w.Bool(r.Discarded)
 		w.Len(len(r.Ops))
 		for _, op := range r.Ops {
 			w.Fixed(op[:])
@@ -168,7 +171,7 @@ func Decode(e refstore.Entry) (*Record, error) {
 	r.Time = time.UnixMilli(in.Int())
 	switch r.Kind {
 	case Live, Former:
-		r.Pusher = in.Text()
+		r.Pusher, r.Discarded = in.Text(), in.Bool()
 		r.Ops = make([]Op, in.Len())
 		for i := range r.Ops {
 			in.Fixed(r.Ops[i][:])

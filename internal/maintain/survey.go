@@ -144,7 +144,7 @@ func (w *Worker) expire(ctx context.Context, r *ledger.Record) error {
 	ctx, cancel := context.WithTimeout(ctx, callPatience)
 	defer cancel()
 	move := ledger.Move{From: r, Pusher: "expiry"}
-	move.Trail = reflog.Extend(w.repo(r.Key.Repo), move, false, nil)
+	move.Trail = reflog.Extend(w.repo(r.Key.Repo), move, nil)
 	_, err := w.History.Ledger.Move(ctx, move)
 	return err
 }

@@ -21,7 +21,8 @@ const methodBuild rpc.Method = "push.build"
 // leave the update unsettled.
 func (p *push) tryHome(ctx context.Context, addr string, u *update, onto object.ID) {
 	watch := startWatch()
-	defer p.saveHints(ctx, u, nil)()
+	viewSaved := p.saveHints(ctx, u, nil)
+	defer func() { _ = viewSaved() }() // With no plan it does not fail.
 	reply, err := p.config.Homes.Ask(ctx, addr, methodBuild, encodeGuest(p, u, onto))
 	var b build
 	if err == nil {
@@ -32,7 +33,7 @@ func (p *push) tryHome(ctx context.Context, addr string, u *update, onto object.
 		return
 	}
 	watch.lap(stageHome)
-	if b.forced && p.Repo.RuleFor(u.Ref).NoForce {
+	if b.Forced && p.Repo.RuleFor(u.Ref).NoForce {
 		return // The home's catalog is behind. Building here gives the refusal.
 	}
 	_, err = p.swap(ctx, u, &b)
@@ -95,7 +96,7 @@ func encodeBuilt(u *update, b *build) []byte {
 	w.Bytes(u.current.Encode())
 	w.Bool(u.log.Wait())
 	w.Fixed(b.Peeled[:])
-	w.Bool(b.forced)
+	w.Bool(b.Forced)
 	b.Line.Encode(&w)
 	w.Uint(uint64(b.Positions))
 	if b.Draft != nil {
@@ -110,7 +111,7 @@ func decodeBuilt(reply []byte, p *push, u *update) (b build, _ error) {
 	from, err := ledger.Decode(refstore.Entry{Key: key, Version: refstore.Version(r.Uint()), Value: r.Bytes()})
 	archived := r.Bool()
 	r.Fixed(b.Peeled[:])
-	b.forced = r.Bool()
+	b.Forced = r.Bool()
 	b.Line = line.Decode(r, key.Repo, key.Slot(), key.Name)
 	if b.Positions = int(r.Uint()); b.Positions > 0 {
 		b.Draft = ledger.Written(line.DecodeLocation(r, key.Repo, key.Slot()))

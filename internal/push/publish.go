@@ -4,8 +4,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/history"
@@ -14,24 +15,20 @@ import (
 	"coppice.dev/coppice/internal/reflog"
 )
 
-const (
-	// hintBatch hints are saved at a time, and a push waits hintPatience for each batch.
-	hintBatch    = 1024
-	hintPatience = 500 * time.Millisecond
-)
+// viewPatience is how long a push waits for hints that it can do without.
+const viewPatience = 500 * time.Millisecond
 
 // build is a change to one ref that lacks only its swap.
 type build struct {
 	ledger.Move
-	forced bool
-	roots  []*node
+	roots []*node
 	// hintsSaved waits for the hints that were sent along with the pack.
-	hintsSaved func()
+	hintsSaved func() error
 }
 
 func (b *build) close() {
 	if b.hintsSaved != nil {
-		b.hintsSaved()
+		_ = b.hintsSaved() // The build has waited for those that matter.
 	}
 	if b.Draft != nil {
 		b.Draft.Close()
@@ -57,7 +54,7 @@ func (p *push) publish(ctx context.Context, reader *history.Reader, u *update) e
 	return err
 }
 
-// build plans a change, and makes its pack durable (I2).
+// build plans a change, and makes its pack and its index entries durable (I2).
 func (p *push) build(ctx context.Context, reader *history.Reader, u *update, b *build) error {
 	watch := startWatch()
 	s, err := p.openStored(ctx, reader, u.current.Line)
@@ -69,7 +66,7 @@ func (p *push) build(ctx context.Context, reader *history.Reader, u *update, b *
 		return err
 	}
 	b.Line, b.Peeled, b.Positions, b.roots = pl.line, pl.peeled, len(pl.roots), pl.roots
-	b.forced = pl.forced
+	b.Forced = pl.forced
 	if len(pl.roots) == 0 {
 		b.hintsSaved = p.saveHints(ctx, u, nil)
 		return nil
@@ -88,6 +85,10 @@ func (p *push) build(ctx context.Context, reader *history.Reader, u *update, b *
 	if _, err := b.Draft.Commit(); err != nil {
 		return err
 	}
+	// A fetch by id finds a commit through its entry in the index.
+	if err := b.hintsSaved(); err != nil {
+		return err
+	}
 	watch.lap(stageStore)
 	for id, o := range kept {
 		reader.Cache(id, o)
@@ -102,7 +103,7 @@ func (p *push) swap(ctx context.Context, u *update, b *build) (*ledger.Record, e
 		u.claimed()
 	}
 	move.From, move.Tip, move.Pusher = u.current, u.New, p.author()
-	move.Trail = reflog.Extend(p.Repo, move, b.forced, u.log)
+	move.Trail = reflog.Extend(p.Repo, move, u.log)
 	record, err := p.store.Ledger.Move(ctx, move)
 	if err == nil && move.Draft != nil {
 		watch.lap(stageSwap)
@@ -129,32 +130,34 @@ func (p *push) unlessMoved(ctx context.Context, u *update, err error) error {
 	return err
 }
 
-// saveHints starts saving the hints of a change, so that they overlap its pack and its swap, and
-// returns the function that waits for them. A push does not fail for want of hints.
-func (p *push) saveHints(ctx context.Context, u *update, pl *plan) (wait func()) {
+// saveHints starts saving the hints of a change, so that they overlap its pack, and returns the function
+// that waits for them. Among them are the index entries of the plan's commits, if there is a plan.
+func (p *push) saveHints(ctx context.Context, u *update, pl *plan) (wait func() error) {
 	var hints []hint.Hint
 	if p.Hints != nil {
 		hints = p.Hints(u.Ref)
 	}
-	if pl != nil && u.Ref != p.Repo.Trunk {
+	indexed := pl != nil && u.Ref != p.Repo.Trunk
+	if indexed {
 		now := time.Now()
 		for _, root := range pl.roots {
 			hints = append(hints, history.RootHint(p.Repo.ID, root.ID, pl.line.Name, now))
 		}
 	}
 	if len(hints) == 0 {
-		return func() {}
+		return func() error { return nil }
 	}
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		for batch := range slices.Chunk(hints, hintBatch) {
-			ctx, cancel := context.WithTimeout(ctx, hintPatience)
-			if err := p.store.Hints.Put(ctx, batch...); err != nil {
-				slog.DebugContext(ctx, "hints of a push were not saved", "ref", u.Ref, "error", err)
-			}
-			cancel()
+	var saving errgroup.Group
+	saving.Go(func() error {
+		if indexed {
+			return p.store.Hints.Put(ctx, hints...)
 		}
-	}()
-	return func() { <-done }
+		ctx, cancel := context.WithTimeout(ctx, viewPatience)
+		defer cancel()
+		if err := p.store.Hints.Put(ctx, hints...); err != nil {
+			slog.DebugContext(ctx, "the view of a push was not saved", "ref", u.Ref, "error", err)
+		}
+		return nil
+	})
+	return saving.Wait
 }

@@ -185,7 +185,7 @@ func TestTrunkKeepsMoreMovesThanOneSetOfHintsCouldAndReadsFewOfThem(t *testing.T
 			r.Tip, r.Line.Packs = tip(i), []line.Pack{{Last: line.Position(i)}}
 			saving := reflog.SaveIfLong(t.Context(), w.Hints, w.Repo, r)
 			time.Sleep(time.Millisecond)
-			r.Trail = reflog.Extend(w.Repo, ledger.Move{From: r, Tip: tip(i + 1), Pusher: "ci:alice"}, false, saving)
+			r.Trail = reflog.Extend(w.Repo, ledger.Move{From: r, Tip: tip(i + 1), Pusher: "ci:alice"}, saving)
 		}
 		if puts := w.Hints.Counts().Puts - before.Puts; puts > moves/16 {
 			t.Errorf("%d moves took %d writes", moves, puts)

@@ -41,7 +41,7 @@ func kept(repo *cluster.Repo) bool { return repo != nil && repo.LogRetention > 0
 
 // Extend returns the trail that a move leaves. It carries on From's, unless saving says that those
 // entries are now in the archive. saving may be nil.
-func Extend(repo *cluster.Repo, m ledger.Move, forced bool, saving *Saving) []byte {
+func Extend(repo *cluster.Repo, m ledger.Move, saving *Saving) []byte {
 	if !kept(repo) {
 		return nil
 	}
@@ -58,7 +58,7 @@ func Extend(repo *cluster.Repo, m ledger.Move, forced bool, saving *Saving) []by
 		t.entries = t.entries[1:]
 		dropped.Inc()
 	}
-	t.entries = append(t.entries, Entry{now, m.From.Tip, m.Tip, forced, m.Pusher})
+	t.entries = append(t.entries, Entry{now, m.From.Tip, m.Tip, m.Forced, m.Pusher})
 	return t.encode()
 }
 
