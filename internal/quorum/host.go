@@ -48,7 +48,7 @@ func NewHost(dir, addr string, creds *rpc.Credentials, server *rpc.Server, clien
 		return nil, fmt.Errorf("writing credentials for etcd: %w", err)
 	}
 	h := &Host{dir: dir, addr: addr, client: client, server: server, certs: certs, members: map[Group]*Member{}}
-	h.peers = servePeers(server, h.peerHandler)
+	h.peers = servePeers(server, addr, h.peerHandler)
 	handle(h, server, methodAdmit, (*Member).admit)
 	handle(h, server, methodDigest, (*Member).digestNow)
 	handle(h, server, methodHalt, (*Member).halt)

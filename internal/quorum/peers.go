@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
+	"coppice.dev/coppice/internal/panics"
 	"coppice.dev/coppice/internal/rpc"
 )
 
@@ -21,18 +22,23 @@ type peerServer struct {
 
 // servePeers routes each request by its connection's server name. A nil handler means that the
 // member is at the gate, and must not be heard from.
-func servePeers(server *rpc.Server, handlerFor func(serverName string) http.Handler) *peerServer {
+func servePeers(server *rpc.Server, addr string, handlerFor func(serverName string) http.Handler) *peerServer {
 	p := &peerServer{conns: make(chan net.Conn), closed: make(chan struct{})}
 	p.http = http.Server{
 		ReadHeaderTimeout: rafthttp.DefaultConnReadTimeout,
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if handler := handlerFor(r.TLS.ServerName); handler != nil {
-				handler.ServeHTTP(impatientWriter{w, http.NewResponseController(w)}, r)
-				return
+			switch handler := handlerFor(r.TLS.ServerName); {
+			case r.Host != addr:
+				// Hanging up makes the caller look its address up again.
+				w.Header().Set("Connection", "close")
+				http.Error(w, rpc.ErrMisdirected.Error(), http.StatusMisdirectedRequest)
+			case handler == nil:
+				http.Error(w, errNotRunning.Error(), http.StatusServiceUnavailable)
+			default:
+				serveGuarded(handler, impatientWriter{w, http.NewResponseController(w)}, r)
 			}
-			http.Error(w, errNotRunning.Error(), http.StatusServiceUnavailable)
 		}),
 	}
 	server.Divert(func(conn *tls.Conn) {
@@ -44,6 +50,13 @@ func servePeers(server *rpc.Server, handlerFor func(serverName string) http.Hand
 	})
 	go p.http.Serve(p) //nolint:errcheck // It ends only when closed.
 	return p
+}
+
+// serveGuarded reports a panic loudly, and breaks the connection so that the peer cannot take it for success.
+func serveGuarded(handler http.Handler, w http.ResponseWriter, r *http.Request) {
+	if panics.Guard(func() error { handler.ServeHTTP(w, r); return nil }) != nil {
+		panic(http.ErrAbortHandler)
+	}
 }
 
 // impatientWriter gives up on a peer that has stopped reading. Otherwise one dead stream would keep

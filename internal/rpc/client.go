@@ -3,9 +3,12 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"coppice.dev/coppice/internal/wait"
 )
@@ -17,6 +20,8 @@ const (
 	bulkBytes = 256 << 10
 	// healthPoll is how often WhileHealthy looks.
 	healthPoll = 10 * time.Millisecond
+	// warnEvery is how often the log repeats that an address leads to the wrong node.
+	warnEvery = 30 * time.Second
 )
 
 // lane is a class of traffic. Each has a connection of its own, made on first use, because bytes
@@ -37,6 +42,7 @@ var (
 
 // Client makes the calls of one node.
 type Client struct {
+	creds  *Credentials
 	config *tls.Config
 	self   string
 	local  *Server
@@ -53,7 +59,7 @@ type Client struct {
 // NewClient returns a Client that hands calls for the address self straight to local. A process
 // that serves nothing passes "" and nil.
 func NewClient(creds *Credentials, self string, local *Server) *Client {
-	c := &Client{config: linkConfig(creds), self: self, local: local, peers: map[string]*peer{}}
+	c := &Client{creds: creds, config: linkConfig(creds), self: self, local: local, peers: map[string]*peer{}}
 	c.open, c.shut = context.WithCancel(context.Background())
 	return c
 }
@@ -99,8 +105,10 @@ func outcome(addr string, reply frame) ([]byte, error) {
 		return nil, decodeError(reply.body)
 	case frameRefused:
 		return nil, notSent(addr, decodeError(reply.body))
-	default:
+	case frameReply:
 		return reply.body, nil
+	default:
+		return nil, noReply(addr, errors.New(string(reply.body)))
 	}
 }
 
@@ -143,7 +151,7 @@ func (c *Client) peer(addr string) *peer {
 		if len(c.peers) >= maxPeers {
 			c.dropIdlest()
 		}
-		p = &peer{client: c, addr: addr}
+		p = &peer{client: c, addr: addr, warning: rate.Sometimes{Interval: warnEvery}}
 		c.peers[addr] = p
 	}
 	return p

@@ -12,27 +12,34 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"net/url"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 )
 
-// ServerName is the name in every node's certificate. A certificate proves knowledge of the
-// cluster's secret, and says nothing about addresses.
+// ServerName is the host name in every node's certificate. The rest of one is the node's Identity.
 const ServerName = "node.coppice.internal"
 
 // MinSecretBytes is the length of the shortest secret. Anyone who can connect sees a public key
 // derived from the secret and can test guesses against it, so the secret must be random.
 const MinSecretBytes = 16
 
-// Credentials prove to other nodes that this one knows the cluster's secret.
+// Credentials prove to other nodes that this one knows the cluster's secret, and say who it is.
 type Credentials struct {
-	authority *x509.Certificate
-	node      tls.Certificate
+	authority             *x509.Certificate
+	authorityKey, nodeKey ed25519.PrivateKey
+	current               atomic.Pointer[certified]
 }
 
-// NewCredentials derives an authority and a node's certificate from the secret. Every node derives
-// the same ones, and they are valid whatever the clock says.
+type certified struct {
+	Identity
+	certificate tls.Certificate
+}
+
+// NewCredentials derives an authority from the secret. Every node derives the same one, and signs its
+// own certificate, which is valid whatever the clock says. Until Assume, that names no node.
 func NewCredentials(secret string) (*Credentials, error) {
 	if len(secret) < MinSecretBytes {
 		return nil, fmt.Errorf("the cluster secret needs at least %d characters; "+
@@ -50,16 +57,28 @@ func NewCredentials(secret string) (*Credentials, error) {
 	if authority, err = sign(authority, authority, authorityKey, authorityKey); err != nil {
 		return nil, err
 	}
+	c := &Credentials{authority: authority, authorityKey: authorityKey, nodeKey: nodeKey}
+	return c, c.Assume(Identity{})
+}
+
+// Assume makes every later connection prove this identity.
+func (c *Credentials) Assume(id Identity) error {
 	node := template(2, ServerName)
-	node.DNSNames, node.KeyUsage = []string{ServerName, "*." + ServerName}, x509.KeyUsageDigitalSignature
+	node.DNSNames, node.URIs = []string{ServerName, "*." + ServerName}, []*url.URL{id.uri()}
+	node.KeyUsage = x509.KeyUsageDigitalSignature
 	node.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
-	if node, err = sign(node, authority, nodeKey, authorityKey); err != nil {
-		return nil, err
+	node, err := sign(node, c.authority, c.nodeKey, c.authorityKey)
+	if err != nil {
+		return err
 	}
-	return &Credentials{
-		authority: authority,
-		node:      tls.Certificate{Certificate: [][]byte{node.Raw}, PrivateKey: nodeKey, Leaf: node},
-	}, nil
+	c.current.Store(&certified{id, tls.Certificate{Certificate: [][]byte{node.Raw}, PrivateKey: c.nodeKey, Leaf: node}})
+	return nil
+}
+
+func (c *Credentials) cluster() string { return c.current.Load().Cluster }
+
+func (c *Credentials) certificate() (*tls.Certificate, error) {
+	return &c.current.Load().certificate, nil
 }
 
 func template(serial int64, name string) *x509.Certificate {
@@ -80,27 +99,29 @@ func sign(cert, parent *x509.Certificate, key, parentKey ed25519.PrivateKey) (*x
 	return x509.ParseCertificate(der)
 }
 
-// TLSConfig returns a new configuration, for dialling or listening, that accepts only this cluster.
+// TLSConfig returns a new configuration, for dialling or listening, that accepts only holders of the secret.
 func (c *Credentials) TLSConfig() *tls.Config {
 	pool := x509.NewCertPool()
 	pool.AddCert(c.authority)
 	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{c.node},
-		ServerName:   ServerName,
-		RootCAs:      pool,
-		ClientCAs:    pool,
-		ClientAuth:   tls.RequireAndVerifyClientCert,
+		MinVersion: tls.VersionTLS13,
+		ServerName: ServerName,
+		RootCAs:    pool,
+		ClientCAs:  pool,
+		ClientAuth: tls.RequireAndVerifyClientCert,
+
+		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.certificate() },
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.certificate() },
 	}
 }
 
 // Files are the paths of credentials in PEM form.
 type Files struct{ CA, Cert, Key string }
 
-// WriteFiles puts the credentials in dir, for etcd, which takes them no other way. Whoever uses
-// them must expect ServerName, and must not check a client's address against its certificate.
+// WriteFiles puts the credentials in dir, for etcd, which takes them no other way. etcd cannot
+// check who answers, so for its connections the server does: see Server.Divert.
 func (c *Credentials) WriteFiles(dir string) (Files, error) {
-	key, err := x509.MarshalPKCS8PrivateKey(c.node.PrivateKey)
+	key, err := x509.MarshalPKCS8PrivateKey(c.nodeKey)
 	if err != nil {
 		return Files{}, fmt.Errorf("encoding the node's key: %w", err)
 	}
@@ -112,7 +133,7 @@ func (c *Credentials) WriteFiles(dir string) (Files, error) {
 	return files, errors.Join(
 		os.MkdirAll(dir, 0o700),
 		writePEM(files.CA, "CERTIFICATE", c.authority.Raw),
-		writePEM(files.Cert, "CERTIFICATE", c.node.Leaf.Raw),
+		writePEM(files.Cert, "CERTIFICATE", c.current.Load().certificate.Leaf.Raw),
 		writePEM(files.Key, "PRIVATE KEY", key),
 	)
 }

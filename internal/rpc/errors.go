@@ -12,7 +12,7 @@ import (
 var (
 	// ErrNotSent means that the handler did not run and never will, so trying elsewhere is safe.
 	ErrNotSent = errors.New("call not delivered")
-	// ErrNoReply means that the handler may have run, or may yet.
+	// ErrNoReply means that the handler may have run, or may yet. One that panicked may have run in part.
 	ErrNoReply = errors.New("no reply")
 
 	errClosed   = errors.New("shutting down")

@@ -22,7 +22,8 @@ const (
 	frameFailed  // the handler returned an error
 	frameRefused // the handler was not run
 	framePong
-	frameErrand // a call that is never cancelled
+	frameErrand   // a call that is never cancelled
+	framePanicked // the handler stopped part of the way through
 )
 
 // frame is one message on a connection. Only a call has a method and a timeout, which is a duration

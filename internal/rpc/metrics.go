@@ -18,6 +18,10 @@ var (
 		Name: "coppice_rpc_failed_handshakes_total",
 		Help: "Connections to this node that did not prove knowledge of the cluster secret.",
 	})
+	misdirected = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_rpc_misdirected_total",
+		Help: "Connections that were dropped because the other end was not the node or the cluster that was meant.",
+	})
 	busyRefusals = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_rpc_busy_refusals_total",
 		Help: "Calls refused because their sender had too much work in flight here.",

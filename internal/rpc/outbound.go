@@ -1,9 +1,11 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
+	"log/slog"
 	"net"
 	"sync"
 	"time"
@@ -72,14 +74,35 @@ func (out *outbound) run() {
 	}
 }
 
+// connect returns a link to the node that was meant. The address is looked up afresh each time, and a
+// link to the wrong node is never kept, so calls go through as soon as the address is right.
 func (out *outbound) connect() (*link, error) {
-	ctx, cancel := context.WithTimeout(out.peer.client.open, dialTimeout)
-	defer cancel()
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", out.peer.addr)
+	client, addr := out.peer.client, out.peer.addr
+	l, err := client.shakeHands(client.open, addr)
 	if err != nil {
 		return nil, err
 	}
-	return newLink(ctx, conn, tls.Client, out.peer.client.config)
+	theirs := identityOf(l.tls)
+	err = cmp.Or(theirs.checkAddr(addr), theirs.checkCluster(client.creds.cluster()))
+	if err == nil {
+		return l, nil
+	}
+	l.close(err)
+	if errors.Is(err, ErrMisdirected) {
+		misdirected.Inc()
+		out.peer.warning.Do(func() { slog.Error("cannot call a node", "addr", addr, "error", err) })
+	}
+	return nil, err
+}
+
+func (c *Client) shakeHands(ctx context.Context, addr string) (*link, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	return newLink(ctx, conn, tls.Client, c.config)
 }
 
 func (out *outbound) receive() error {

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // redialEvery is how often a peer that is down is tried again, for as long as anyone asks about it.
@@ -15,7 +17,8 @@ type peer struct {
 	client *Client
 	addr   string
 	// down is set when a connection fails, and cleared when one is made.
-	down atomic.Bool
+	down    atomic.Bool
+	warning rate.Sometimes
 
 	mu     sync.Mutex
 	lanes  [3]*outbound

@@ -1,4 +1,5 @@
 // Package rpc carries calls between nodes, by address, over mutual TLS keyed by one cluster secret.
+// Every connection proves the cluster and the node that its caller meant: see Identity.
 //
 // A call runs at most once. It ends in one of four ways that the caller can tell apart (I3): a
 // reply, the handler's own error, ErrNotSent or ErrNoReply. Connections are lazy, capped and shared,

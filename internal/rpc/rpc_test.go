@@ -254,7 +254,8 @@ func TestStrangersAreTurnedAway(t *testing.T) {
 	if !errors.Is(err, rpc.ErrNotSent) {
 		t.Errorf("a node of another cluster got %v", err)
 	}
-	for _, certificates := range [][]tls.Certificate{nil, other.TLSConfig().Certificates} {
+	foreign, _ := other.TLSConfig().GetCertificate(nil)
+	for _, certificates := range [][]tls.Certificate{nil, {*foreign}} {
 		conn, err := tls.Dial("tcp", port.Addr, &tls.Config{InsecureSkipVerify: true, Certificates: certificates})
 		if err != nil {
 			continue

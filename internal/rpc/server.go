@@ -12,6 +12,9 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"coppice.dev/coppice/internal/panics"
 )
 
 const (
@@ -24,6 +27,8 @@ const (
 
 // Server runs the handlers of one node.
 type Server struct {
+	creds    *Credentials
+	warning  rate.Sometimes
 	config   *tls.Config
 	handlers sync.Map // Method to *handler
 	divert   atomic.Pointer[func(*tls.Conn)]
@@ -41,6 +46,8 @@ type Server struct {
 // NewServer returns a Server with no handlers.
 func NewServer(creds *Credentials) *Server {
 	s := &Server{
+		creds:       creds,
+		warning:     rate.Sometimes{Interval: warnEvery},
 		config:      linkConfig(creds),
 		work:        make(chan func()),
 		idleWorkers: make(chan struct{}, maxIdleWorkers),
@@ -60,8 +67,13 @@ type handler struct {
 	calls prometheus.Counter
 }
 
+func (h *handler) guarded(ctx context.Context, req []byte) (reply []byte, err error) {
+	defer panics.Catch(&err)
+	return h.serve(ctx, req)
+}
+
 // Divert gives away the authenticated connections that speak another protocol, so that etcd can
-// share the port.
+// share the port. Their callers are of this cluster, but may have meant another of its nodes.
 func (s *Server) Divert(to func(*tls.Conn)) { s.divert.Store(&to) }
 
 // Serve answers calls that arrive on l. It returns nil after Close, and closes l.
@@ -122,6 +134,10 @@ func (s *Server) serveConn(conn net.Conn) {
 		failedHandshakes.Inc()
 		return
 	}
+	if caller := identityOf(l.tls); caller.Cluster != s.creds.cluster() {
+		s.turnAway(l, caller)
+		return
+	}
 	if l.tls.ConnectionState().NegotiatedProtocol != protocol {
 		s.giveAway(l)
 		return
@@ -129,6 +145,18 @@ func (s *Server) serveConn(conn net.Conn) {
 	defer context.AfterFunc(s.open, func() { l.close(errClosed) })()
 	in := &inbound{server: s, link: l, cancels: map[uint64]context.CancelFunc{}}
 	l.close(in.serve())
+}
+
+// turnAway hangs up on a node of another cluster. One that has no cluster yet came only to Identify.
+func (s *Server) turnAway(l *link, caller Identity) {
+	l.close(errClosed)
+	if own := s.creds.cluster(); own != "" && caller.Cluster != "" {
+		misdirected.Inc()
+		s.warning.Do(func() {
+			slog.Error("a node of another cluster calls this one; check the peers and addresses of both",
+				"caller", caller.Addr, "its_cluster", caller.Cluster, "this_cluster", own)
+		})
+	}
 }
 
 func (s *Server) giveAway(l *link) {
@@ -153,7 +181,10 @@ func (s *Server) run(ctx context.Context, m Method, req []byte) frame {
 	}
 	defer s.running.Done()
 	h.(*handler).calls.Inc()
-	reply, err := h.(*handler).serve(ctx, req)
+	reply, err := h.(*handler).guarded(ctx, req)
+	if errors.Is(err, panics.ErrPanic) {
+		return frame{kind: framePanicked, body: []byte(err.Error())}
+	}
 	if err == nil && len(reply) > MaxMessageBytes {
 		err = errTooLarge
 	}

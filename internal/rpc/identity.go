@@ -1,0 +1,72 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/url"
+	"strconv"
+)
+
+// ErrMisdirected means that an address led to another node, or another cluster, than the caller meant.
+var ErrMisdirected = errors.New("the address leads to the wrong node")
+
+// Identity is what a node's certificate says of it. Both ends compare identities as soon as TLS has
+// shaken hands, so the check costs no round trip, and no byte of a call reaches the wrong node.
+type Identity struct {
+	// Cluster is empty while a node with a new folder is finding out which cluster is its own.
+	Cluster string
+	// Founding means that, as far as this node knows, the cluster's root group has yet to run.
+	Founding bool
+	// Addr is the advertised address, which names a node for life. A server that claims none, as in a
+	// test, answers at any.
+	Addr string
+}
+
+// uri is how a certificate carries an identity. A reader ignores the keys that it does not know, so a
+// later version can add some and still share a cluster with this one.
+func (id Identity) uri() *url.URL {
+	fields := url.Values{"cluster": {id.Cluster}, "founding": {strconv.FormatBool(id.Founding)}, "addr": {id.Addr}}
+	return &url.URL{Scheme: "coppice", Host: ServerName, RawQuery: fields.Encode()}
+}
+
+// identityOf returns who is at the other end of an authenticated connection.
+func identityOf(conn *tls.Conn) Identity {
+	uris := conn.ConnectionState().PeerCertificates[0].URIs
+	if len(uris) == 0 {
+		return Identity{}
+	}
+	fields := uris[0].Query()
+	return Identity{Cluster: fields.Get("cluster"), Founding: fields.Get("founding") == "true", Addr: fields.Get("addr")}
+}
+
+// checkAddr refuses a node that is not the one that advertises addr.
+func (id Identity) checkAddr(addr string) error {
+	if id.Addr != "" && id.Addr != addr {
+		return fmt.Errorf("%w: the one that advertises %s", ErrMisdirected, id.Addr)
+	}
+	return nil
+}
+
+// checkCluster refuses a node that is not of this cluster.
+func (id Identity) checkCluster(cluster string) error {
+	switch id.Cluster {
+	case cluster:
+		return nil
+	case "":
+		return errors.New("the node there has yet to find its cluster")
+	}
+	return fmt.Errorf("%w: one of cluster %s", ErrMisdirected, id.Cluster)
+}
+
+// Identify shakes hands with the node that advertises addr, whatever its cluster, and says who that is.
+func (c *Client) Identify(ctx context.Context, addr string) (Identity, error) {
+	l, err := c.shakeHands(ctx, addr)
+	if err != nil {
+		return Identity{}, err
+	}
+	defer l.close(errClosed)
+	theirs := identityOf(l.tls)
+	return theirs, theirs.checkAddr(addr)
+}
