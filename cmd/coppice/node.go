@@ -39,7 +39,7 @@ The same command founds a cluster, joins one, and brings a node back whatever be
 		},
 	}
 	configFlags(cmd, &cfg)
-	cmd.AddCommand(nodeTokenCommand(), nodeRemoveCommand())
+	cmd.AddCommand(nodeTokenCommand(), nodeRemoveCommand(), nodeAdmitCommand())
 	return cmd
 }
 
@@ -86,5 +86,22 @@ itself when nothing needs it. A node that is down is replaced at once.`,
 		return call[api.Leaving](cmd, http.MethodDelete, "/nodes/"+url.PathEscape(args[0]), nil)
 	}, func(w io.Writer, leaving api.Leaving) {
 		fmt.Fprintf(w, "%s is leaving. `coppice status` lists it until it has been drained.\n", leaving.Node)
+	})
+}
+
+func nodeAdmitCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "admit NODE",
+		Short: "Let a node that was removed join again",
+		Long: `Let a node that was removed join again.
+
+A removed node exits whenever it is started under the same name and address, so that a supervisor
+cannot bring it back. After this, it joins as a new node.`,
+		Args: cobra.ExactArgs(1),
+	}
+	return printing(cmd, func(args []string) (api.Admitted, error) {
+		return call[api.Admitted](cmd, http.MethodPost, "/nodes/"+url.PathEscape(args[0])+"/admit", nil)
+	}, func(w io.Writer, admitted api.Admitted) {
+		fmt.Fprintf(w, "%s may join again. Start it.\n", admitted.Node)
 	})
 }

@@ -12,11 +12,17 @@ import (
 type Cluster interface {
 	Status(ctx context.Context) catalog.Status
 	Remove(ctx context.Context, node string) error
+	Admit(ctx context.Context, node string) error
 	Recover(ctx context.Context, group string) (survivor string, err error)
 }
 
 // Leaving is a node that has begun to drain.
 type Leaving struct {
+	Node string `json:"node"`
+}
+
+// Admitted is a removed node that may join again.
+type Admitted struct {
 	Node string `json:"node"`
 }
 
@@ -37,6 +43,15 @@ func (s *server) removeNode(ctx context.Context, r request) (Leaving, error) {
 		return Leaving{}, notFound("there is no node %.100q; `coppice status` lists them", name)
 	}
 	return Leaving{name}, err
+}
+
+func (s *server) admitNode(ctx context.Context, r request) (Admitted, error) {
+	name := r.http.PathValue("node")
+	err := s.Cluster.Admit(ctx, name)
+	if errors.Is(err, catalog.ErrNotFound) {
+		return Admitted{}, notFound("no node named %.100q is being kept out; a new node needs no admission", name)
+	}
+	return Admitted{name}, err
 }
 
 func (s *server) recoverGroup(ctx context.Context, r request) (Recovered, error) {

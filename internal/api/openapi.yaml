@@ -285,6 +285,17 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Leaving" }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/nodes/{node}/admit:
+    parameters:
+      - { name: node, in: path, required: true, schema: { type: string } }
+    post:
+      operationId: admitNode
+      summary: Let a node that was removed join again, as a new one (admin)
+      responses:
+        "200":
+          description: The node may be started
+          content: { application/json: { schema: { type: object, properties: { node: { type: string } } } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/groups/{group}/recover:
     parameters:
       - { name: group, in: path, required: true, description: root or shard-N, schema: { type: string } }

@@ -55,6 +55,7 @@ func (s *server) routes() []route {
 		{"PUT /api/v1/settings/{name}", auth.Admin, document(s.changeSetting)},
 		{"GET /api/v1/activity", auth.Admin, document(s.activity)},
 		{"DELETE /api/v1/nodes/{node}", auth.Admin, document(s.removeNode)},
+		{"POST /api/v1/nodes/{node}/admit", auth.Admin, document(s.admitNode)},
 		{"POST /api/v1/groups/{group}/recover", auth.Admin, document(s.recoverGroup)},
 
 		// Metrics name no repository, ref or user, so a scraper can do with the weakest token.

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
@@ -25,6 +24,9 @@ var ErrRemoved = errors.New("this node has been removed from the cluster")
 type Config struct {
 	// Self describes this node, all but its ID.
 	Self cluster.Node
+	// Cluster is the id that this node's connections prove. Founding means that its root group has yet to run.
+	Cluster  string
+	Founding bool
 	// Peers are addresses to find the cluster at. If they include this node's, they are its founders.
 	Peers []string
 	// Expect and Admin are used only to found the cluster: see cluster.State for the first; the
@@ -150,8 +152,7 @@ func (a *Agent) plan(state *cluster.State, g quorum.Group) quorum.Plan {
 			plan.Peers = append(plan.Peers, quorum.Peer{ID: id, Addr: state.Nodes[id].Addr})
 		}
 	case state.ID == "":
-		// A founder that lost its disk gets here too. The others' answers keep it from founding.
-		plan.MayFound = true
+		plan.MayFound = a.cfg.Founding // A founder that lost its disk gets here too.
 		for _, addr := range a.cfg.Peers {
 			plan.Peers = append(plan.Peers, quorum.Peer{Addr: addr})
 		}
@@ -164,7 +165,12 @@ func (a *Agent) plan(state *cluster.State, g quorum.Group) quorum.Plan {
 }
 
 // Self returns this node as the copy has it, or false if it is not there.
-func (a *Agent) Self() (cluster.Node, bool) { return nodeNamed(a.State(), a.cfg.Self.Name) }
+func (a *Agent) Self() (cluster.Node, bool) {
+	if node, ok := nodeNamed(a.State(), a.cfg.Self.Name); ok && node.Addr == a.cfg.Self.Addr {
+		return node, true
+	}
+	return cluster.Node{}, false
+}
 
 // Newcomer reports whether this node was never in the cluster before this process started.
 func (a *Agent) Newcomer() bool {
@@ -209,7 +215,7 @@ func (a *Agent) found(ctx context.Context) error {
 		return err
 	}
 	state := &cluster.State{
-		ID: rand.Text(), Replicas: len(a.cfg.Peers), Root: a.cfg.Peers, Expect: a.cfg.Expect, Settings: settings,
+		ID: a.cfg.Cluster, Replicas: len(a.cfg.Peers), Root: a.cfg.Peers, Expect: a.cfg.Expect, Settings: settings,
 	}
 	_, err = a.propose(ctx, proposal{Edits: true, Rows: append(stateRows(state), credentialRow(a.cfg.Admin))})
 	if errors.Is(err, errConflict) {
@@ -220,12 +226,15 @@ func (a *Agent) found(ctx context.Context) error {
 
 func (a *Agent) enrol(s *cluster.State) error {
 	self := a.cfg.Self
+	if slices.Contains(s.Removed, cluster.Tombstone{Name: self.Name, Addr: self.Addr}) {
+		return ErrRemoved
+	}
 	for _, node := range s.Nodes {
 		switch {
 		case node.Name == self.Name && node.Addr == self.Addr:
 			if node.Roles.Has(cluster.RolePacks) && !self.Roles.Has(cluster.RolePacks) {
 				return fmt.Errorf("%s holds packs, so it cannot give up that role: start it with the role, run "+
-					"`coppice node remove %[1]s`, and once it has left start it again as you wish", node.Name)
+					"`coppice node remove %[1]s`, and once it has left, `coppice node admit %[1]s`", node.Name)
 			}
 			self.ID, self.Leaving = node.ID, node.Leaving
 		case node.Name == self.Name || node.Addr == self.Addr:

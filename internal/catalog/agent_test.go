@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
@@ -68,6 +69,7 @@ func (n *testNode) serve(listener net.Listener) {
 	host := must(quorum.NewHost(n.dir, n.addr, creds, server, client))
 	n.Agent = must(Open(Config{
 		Self: cluster.Node{Name: n.name, Addr: n.addr, Roles: cluster.RoleRefs}, Peers: n.peers,
+		Cluster: rand.Text(), Founding: true,
 		Admin: token("admin"), Ready: func() bool { return true }, Refilling: n.refilling.Load,
 		CachePath: filepath.Join(n.dir, "catalog"), Host: host, Server: server, Client: client,
 	}))

@@ -10,6 +10,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+
+	"coppice.dev/coppice/internal/cluster"
 )
 
 // cacheSlackBytes is how much the changes in a cache may outweigh its first line before it is rewritten.
@@ -21,6 +23,13 @@ type cache struct {
 	path string
 	file *os.File // nil if the next write must be a whole one
 	room int      // the bytes that may still be appended
+}
+
+// Cached returns the State in the cache at path, which is empty if there is none.
+func Cached(path string) (*cluster.State, error) {
+	m := newMirror()
+	err := (&cache{path: path}).load(m)
+	return m.State(), err
 }
 
 func (c *cache) load(m *mirror) error {

@@ -28,7 +28,7 @@ const (
 )
 
 var errOtherCluster = errors.New("the root group belongs to another cluster than this node's data does; " +
-	"check its peers, or empty its folder to join afresh")
+	"check its peers and its folder")
 
 // follower keeps a mirror up to date from the root group's leader, and sends it proposals.
 type follower struct {

@@ -73,7 +73,7 @@ func (c *controller) release(ctx context.Context) error {
 			continue
 		}
 		slog.Info("a node has left", "node", node.Name)
-		if err := c.Update(ctx, func(s *cluster.State) error { delete(s.Nodes, node.ID); return nil }); err != nil {
+		if err := c.Update(ctx, func(s *cluster.State) error { forget(s, node); return nil }); err != nil {
 			return err
 		}
 	}

@@ -36,6 +36,9 @@ type Node struct {
 	Dead    bool
 }
 
+// Tombstone is a node that has been removed, and may not join again until it is admitted.
+type Tombstone struct{ Name, Addr string }
+
 // Shard is one etcd group of ref records.
 type Shard struct {
 	ID      ShardID
@@ -63,6 +66,8 @@ type State struct {
 	LastNode  NodeID
 	LastShard ShardID
 	LastRepo  RepoID
+	// Removed is oldest first.
+	Removed []Tombstone `json:",omitempty"`
 
 	Nodes  map[NodeID]Node
 	Shards map[ShardID]Shard

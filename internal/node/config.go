@@ -160,3 +160,7 @@ func (c *Config) checkBucket() error {
 }
 
 func (c *Config) founder() bool { return slices.Contains(c.Peers, c.Advertise) }
+
+func (c *Config) otherPeers() []string {
+	return slices.DeleteFunc(slices.Clone(c.Peers), func(addr string) bool { return addr == c.Advertise })
+}

@@ -36,10 +36,14 @@ const (
 	readyPoll    = 10 * time.Millisecond
 )
 
+// catalogFile holds the cached copy of the catalog.
+const catalogFile = "catalog"
+
 // node is the parts of a process. Each is set by the step of Run that starts it.
 type node struct {
-	cfg  *Config
-	self cluster.NodeID
+	cfg      *Config
+	self     cluster.NodeID
+	identity identity
 
 	creds   *rpc.Credentials
 	server  *rpc.Server
@@ -79,7 +83,7 @@ func Run(ctx context.Context, cfg *Config) error {
 	n.fail = fail
 	defer n.stop()
 	for _, step := range []func(context.Context) error{
-		n.lock, n.listen, n.connect, n.startCatalog, n.startRefs, n.join,
+		n.lock, n.checkFolder, n.listen, n.connect, n.identify, n.startCatalog, n.startRefs, n.join,
 		n.openBucket, n.startPacks, n.startHistory, n.startController, n.startWorker,
 		n.awaitCatalog, n.startGateway, n.awaitGroups, n.refill, n.serve,
 	} {
@@ -90,7 +94,8 @@ func Run(ctx context.Context, cfg *Config) error {
 	}
 	switch err := context.Cause(life); {
 	case errors.Is(err, catalog.ErrRemoved):
-		slog.Info("this node has been removed from the cluster; its folder can be deleted")
+		slog.Info("this node has been removed from the cluster, and stays out of it unless an administrator runs " +
+			"`coppice node admit " + cfg.Name + "`")
 	case ctx.Err() == nil:
 		return err
 	}
@@ -134,6 +139,9 @@ func (n *node) connect(context.Context) (err error) {
 	if n.creds, err = rpc.NewCredentials(n.cfg.Secret); err != nil {
 		return badKey("secret-file", "%w", err)
 	}
+	if err := n.assume(n.identity); err != nil {
+		return err
+	}
 	listener, err := net.Listen("tcp", n.cfg.Listen)
 	if err != nil {
 		return badKey("listen", "%w", err)
@@ -158,11 +166,12 @@ func (n *node) startCatalog(context.Context) (err error) {
 	}
 	n.onStop(n.host.Close)
 	n.catalog, err = catalog.Open(catalog.Config{
-		Self:  cluster.Node{Name: cfg.Name, Zone: cfg.Zone, Roles: cfg.Roles, Addr: cfg.Advertise, URL: cfg.PublicURL},
+		Self:    cluster.Node{Name: cfg.Name, Zone: cfg.Zone, Roles: cfg.Roles, Addr: cfg.Advertise, URL: cfg.PublicURL},
+		Cluster: n.identity.Cluster, Founding: n.identity.Founding,
 		Peers: cfg.Peers, Expect: cfg.Expect, Flags: cfg.Settings(),
 		Admin:   auth.NewToken(AdminToken(cfg.Secret), "admin", auth.Grant{Access: auth.Admin}),
 		Version: Version(), Ready: n.ready.Load, Refilling: n.stillRefilling, Disk: n.diskUsage,
-		CachePath: n.path("catalog"), Host: n.host, Server: n.server, Client: n.client,
+		CachePath: n.path(catalogFile), Host: n.host, Server: n.server, Client: n.client,
 	})
 	if err == nil {
 		n.background(n.catalog.Run)
@@ -191,7 +200,7 @@ func (n *node) join(ctx context.Context) error {
 		changed := n.catalog.Changed()
 		if self, ok := n.catalog.Self(); ok {
 			n.self = self.ID
-			return nil
+			return n.assume(identity{Cluster: n.identity.Cluster, Name: self.Name, Addr: self.Addr})
 		}
 		select {
 		case <-changed:

@@ -1,0 +1,213 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"coppice.dev/coppice/internal/catalog"
+	"coppice.dev/coppice/internal/rpc"
+	"coppice.dev/coppice/internal/wait"
+)
+
+const (
+	identityFile = "identity"
+	// identityCopies is how often that file repeats its one line, so that it outlives flipped bits.
+	identityCopies = 16
+
+	identifyTimeout                    = time.Second
+	minIdentifyPause, maxIdentifyPause = 10 * time.Millisecond, 500 * time.Millisecond
+)
+
+// identity says whose a folder is. The cluster is recorded before anything else is stored there, and
+// the node once the cluster has accepted its name and address.
+type identity struct {
+	Cluster string
+	// Founding lasts until the node has joined. Without it, empty disks never found a root group.
+	Founding   bool   `json:",omitempty"`
+	Name, Addr string `json:",omitempty"`
+}
+
+// checkFolder refuses another node's folder, before anything in it is opened.
+func (n *node) checkFolder(context.Context) (err error) {
+	if n.identity, err = readIdentity(n.path(identityFile)); err != nil {
+		return badKey("dir", "%w", err)
+	}
+	if own := n.identity; own.Name != "" && (own.Name != n.cfg.Name || own.Addr != n.cfg.Advertise) {
+		return badKey("dir", "%s belongs to node %s at %s, and has not been touched: a node keeps its name and "+
+			"address for life, so set name and advertise to those, or give %s another folder",
+			n.cfg.Dir, own.Name, own.Addr, n.cfg.Name)
+	}
+	return nil
+}
+
+// identify finds out which cluster this node is of. Until then it makes no call and answers none.
+func (n *node) identify(ctx context.Context) error {
+	cached, err := catalog.Cached(n.path(catalogFile))
+	if err != nil {
+		return err
+	}
+	own := n.identity
+	if own.Cluster == "" {
+		own.Cluster = cached.ID
+	}
+	known := func(addr string) bool {
+		for _, node := range cached.Nodes {
+			if node.Addr == addr {
+				return true
+			}
+		}
+		return slices.Contains(cached.Root, addr)
+	}
+	switch {
+	case own.Cluster == "":
+		own, err = n.awaitCluster(ctx)
+	case !slices.ContainsFunc(n.cfg.otherPeers(), known):
+		err = n.checkPeers(ctx, own.Cluster)
+	}
+	if err != nil {
+		return err
+	}
+	return n.assume(own)
+}
+
+// checkPeers refuses to run one cluster's folder when the peers that were asked for are all of another.
+func (n *node) checkPeers(ctx context.Context, own string) error {
+	answers, _ := n.askPeers(ctx)
+	if counts := countClusters(answers); len(counts) > 0 && counts[own] == 0 {
+		return badKey("peers", "they are of cluster %s, but %s holds the data of cluster %s: correct them, or to "+
+			"join theirs, move that folder aside", slices.Min(slices.Collect(maps.Keys(counts))), n.cfg.Dir, own)
+	}
+	return nil
+}
+
+func (n *node) awaitCluster(ctx context.Context) (identity, error) {
+	sometimes := rate.Sometimes{Interval: 5 * time.Second}
+	for pause := time.Duration(0); wait.For(ctx, pause); pause = min(pause+minIdentifyPause, maxIdentifyPause) {
+		answers, failures := n.askPeers(ctx)
+		found, err := chooseCluster(n.cfg, answers)
+		if err == nil {
+			return found, nil
+		}
+		sometimes.Do(func() {
+			slog.Info("waiting to learn which cluster this node is of", "reason", errors.Join(err, failures),
+				"peers", n.cfg.Peers, "advertise", n.cfg.Advertise, "founder", n.cfg.founder())
+		})
+	}
+	return identity{}, ctx.Err()
+}
+
+// chooseCluster returns the cluster that most of the peers are of. If every founder says that it has
+// none, then the founder with the lowest address names a new one, and the others learn it from there.
+func chooseCluster(cfg *Config, answers []rpc.Identity) (identity, error) {
+	counts := countClusters(answers)
+	ranked := slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return counts[b] - counts[a] })
+	switch {
+	case len(ranked) > 1 && counts[ranked[0]] == counts[ranked[1]]:
+		return identity{}, fmt.Errorf("the peers are of different clusters: %+v", answers)
+	case len(ranked) > 0:
+		founded := func(peer rpc.Identity) bool { return peer.Cluster == ranked[0] && !peer.Founding }
+		return identity{Cluster: ranked[0], Founding: !slices.ContainsFunc(answers, founded)}, nil
+	case cfg.Advertise == slices.Min(cfg.Peers) && len(answers) == len(cfg.otherPeers()):
+		return identity{Cluster: rand.Text(), Founding: true}, nil
+	}
+	return identity{}, errors.New("no peer that answers has a cluster yet")
+}
+
+func countClusters(peers []rpc.Identity) map[string]int {
+	counts := map[string]int{}
+	for _, peer := range peers {
+		counts[peer.Cluster]++
+	}
+	delete(counts, "")
+	return counts
+}
+
+// askPeers returns the identities of the peers that answer, and why the others did not.
+func (n *node) askPeers(ctx context.Context) (answers []rpc.Identity, failures error) {
+	ctx, cancel := context.WithTimeout(ctx, identifyTimeout)
+	defer cancel()
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, addr := range n.cfg.otherPeers() {
+		asking.Go(func() {
+			answer, err := n.client.Identify(ctx, addr)
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				failures = errors.Join(failures, fmt.Errorf("%s: %w", addr, err))
+			} else {
+				answers = append(answers, answer)
+			}
+		})
+	}
+	asking.Wait()
+	return answers, failures
+}
+
+// assume records an identity in the folder, and only then proves it to other nodes.
+func (n *node) assume(own identity) error {
+	if own != n.identity {
+		if err := writeIdentity(n.path(identityFile), own); err != nil {
+			return fmt.Errorf("recording the node's identity: %w", err)
+		}
+		n.identity = own
+	}
+	return n.creds.Assume(rpc.Identity{Cluster: own.Cluster, Founding: own.Founding, Addr: n.cfg.Advertise})
+}
+
+func identityLine(body []byte) []byte {
+	return fmt.Appendf(nil, "%08x %s\n", crc32.ChecksumIEEE(body), body)
+}
+
+// readIdentity returns the first copy that is intact, or the zero identity if none is.
+func readIdentity(path string) (own identity, err error) {
+	text, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return own, err
+	}
+	for line := range bytes.Lines(text) {
+		if _, body, _ := bytes.Cut(bytes.TrimSpace(line), []byte(" ")); bytes.Equal(line, identityLine(body)) {
+			err = json.Unmarshal(body, &own)
+			return own, err
+		}
+	}
+	return own, nil
+}
+
+func writeIdentity(path string, own identity) error {
+	body, err := json.Marshal(own)
+	if err != nil {
+		return err
+	}
+	fresh := path + ".new"
+	if err := os.WriteFile(fresh, bytes.Repeat(identityLine(body), identityCopies), 0o600); err != nil {
+		return err
+	}
+	if err := syncPath(fresh); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(fresh, path), syncPath(filepath.Dir(path)))
+}
+
+func syncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}

@@ -1,0 +1,59 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"coppice.dev/coppice/internal/rpc"
+)
+
+func TestANewFolderLearnsItsClusterFromItsPeers(t *testing.T) {
+	const waits, names = "waits", "names a new one"
+	var blank rpc.Identity
+	ours, theirs := rpc.Identity{Cluster: "ours"}, rpc.Identity{Cluster: "theirs"}
+	unborn := rpc.Identity{Cluster: "ours", Founding: true}
+	for _, c := range []struct {
+		self     string
+		answers  []rpc.Identity
+		want     string
+		founding bool
+	}{
+		{"a", []rpc.Identity{blank, blank}, names, true},
+		{"a", []rpc.Identity{blank}, waits, false},
+		{"b", []rpc.Identity{blank, blank}, waits, false},
+		{"joiner", []rpc.Identity{blank, blank, blank}, waits, false},
+		{"b", []rpc.Identity{unborn, blank}, "ours", true},
+		{"a", []rpc.Identity{ours, blank}, "ours", false},
+		{"a", []rpc.Identity{ours, unborn}, "ours", false},
+		{"a", []rpc.Identity{ours, theirs}, waits, false},
+		{"joiner", []rpc.Identity{theirs, ours, ours}, "ours", false},
+	} {
+		own, err := chooseCluster(&Config{Advertise: c.self, Peers: []string{"c", "a", "b"}}, c.answers)
+		got := own.Cluster
+		if err != nil {
+			got = waits
+		} else if got != "ours" && got != "theirs" {
+			got = names
+		}
+		if got != c.want || own.Founding != c.founding {
+			t.Errorf("%s, hearing %+v: %s, founding %v", c.self, c.answers, got, own.Founding)
+		}
+	}
+}
+
+func TestAnIdentityOutlivesAFlippedBit(t *testing.T) {
+	path, own := filepath.Join(t.TempDir(), identityFile), identity{Cluster: "ours", Name: "n1", Addr: "git1:7700"}
+	if err := writeIdentity(path, own); err != nil {
+		t.Fatal(err)
+	}
+	text, _ := os.ReadFile(path)
+	for i := range 2 * len(text) / identityCopies {
+		text[i] ^= 1
+		os.WriteFile(path, text, 0o600)
+		if got, err := readIdentity(path); got != own {
+			t.Fatalf("with byte %d changed, it read as %+v (%v)", i, got, err)
+		}
+		text[i] ^= 1
+	}
+}

@@ -1,0 +1,181 @@
+package operations
+
+import (
+	"context"
+	"io"
+	"io/fs"
+	"maps"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"coppice.dev/coppice/internal/catalog"
+	"coppice.dev/coppice/internal/quorum/quorumtest"
+	"coppice.dev/coppice/test/devcluster"
+)
+
+func flagOf(n *devcluster.Node, name string) string {
+	return n.Command[slices.Index(n.Command, name)+1]
+}
+
+// spareAddr returns an address that nothing listens on.
+func (s *site) spareAddr() string {
+	listener := quorumtest.Listen(s.t)
+	defer listener.Close()
+	return listener.Addr().String()
+}
+
+// runToExit runs a node's command, which must end by itself, and returns what it printed.
+func (s *site) runToExit(n *devcluster.Node, flags ...string) (string, error) {
+	s.t.Helper()
+	ctx, cancel := context.WithTimeout(s.t.Context(), patience)
+	defer cancel()
+	out, err := exec.CommandContext(ctx, n.Command[0], slices.Concat(n.Command[1:], flags)...).CombinedOutput()
+	if ctx.Err() != nil {
+		s.t.Fatalf("%s went on running:\n%s", n.Name, out)
+	}
+	return string(out), err
+}
+
+func (s *site) contents(dir string) map[string]string {
+	files := map[string]string{}
+	s.must(filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		text, err := os.ReadFile(path)
+		files[path] = string(text)
+		return err
+	}))
+	return files
+}
+
+func anyStatus(catalog.Status) bool { return true }
+
+func TestAWipedNodeWithNoPeersIsKeptApart(t *testing.T) {
+	s := open(t)
+	stray := s.Nodes[2]
+	s.sendTo(s.others(stray)...)
+	stop := s.startWriters()
+	s.must(stray.Kill())
+	s.must(os.RemoveAll(stray.Dir))
+	command, peers := stray.Command, slices.Index(stray.Command, "--peers")
+	stray.Command = append(slices.Delete(slices.Clone(command), peers, peers+2), "--expect=1")
+	s.restart(stray)
+	s.awaitProgress()
+	if status := s.awaitStatus("an answer", anyStatus); status.Nodes[2].State != "unreachable" {
+		t.Errorf("a node of another cluster is taken for %s, and %s", stray.Name, status.Nodes[2].State)
+	}
+
+	// The operator puts the flag back, but the folder is now another cluster's.
+	s.must(stray.Kill())
+	stray.Command = command
+	if out, err := s.runToExit(stray); err == nil || !strings.Contains(out, "move that folder aside") {
+		t.Fatalf("on another cluster's folder, the node ended with %v:\n%s", err, out)
+	}
+	s.must(os.Rename(stray.Dir, stray.Dir+".aside"))
+	s.restart(stray)
+	s.awaitStatus("health", healthy)
+	stop()
+}
+
+// forward stands for a DNS name: a connection to addr goes where target says, and stays there.
+func (s *site) forward(addr string, target *atomic.Pointer[string]) {
+	listener, err := net.Listen("tcp", addr)
+	s.must(err)
+	s.t.Cleanup(func() { listener.Close() })
+	pipe := func(to, from net.Conn) {
+		io.Copy(to, from)
+		to.Close()
+	}
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			far, err := net.Dial("tcp", *target.Load())
+			if err != nil {
+				near.Close()
+				continue
+			}
+			go pipe(near, far)
+			go pipe(far, near)
+		}
+	}()
+}
+
+func TestAddressesThatLeadToTheWrongMemberForAWhile(t *testing.T) {
+	s := open(t)
+	s.sendTo(s.Nodes[0])
+	stop := s.startWriters()
+	moved, places := s.Nodes[1:], []string{s.spareAddr(), s.spareAddr()}
+	var targets [2]atomic.Pointer[string]
+	s.cutPower(moved...)
+	for i, n := range moved {
+		addr := flagOf(n, "--listen")
+		n.Command = append(n.Command, "--advertise", addr, "--listen", places[i])
+		targets[i].Store(&places[i])
+		s.forward(addr, &targets[i])
+	}
+
+	// The name of a dead member leads to a live one, whose disk must not count twice.
+	s.restart(moved...)
+	s.awaitStatus("health", healthy)
+	targets[1].Store(&places[0])
+	s.must(moved[1].Kill())
+	s.awaitProgress()
+	if status := s.awaitStatus("an answer", anyStatus); status.Nodes[2].State != "unreachable" || healthy(status) {
+		t.Errorf("a dead node is %s, and the cluster %s", status.Nodes[2].State, status.Health)
+	}
+
+	// Then each name leads to the other node, until both are put right.
+	targets[0].Store(&places[1])
+	s.must(moved[0].Kill())
+	s.each(moved, (*devcluster.Node).Restart)
+	s.awaitStatus("the groups to be stuck", func(status catalog.Status) bool { return status.Health == catalog.Stuck })
+	for i := range moved {
+		targets[i].Store(&places[i])
+	}
+	s.awaitStatus("health", healthy)
+	stop()
+}
+
+func TestACopyOfAFolderIsNotTouchedUnderAnotherIdentity(t *testing.T) {
+	s := open(t)
+	n := s.Nodes[2]
+	s.must(n.Stop())
+	before := s.contents(n.Dir)
+	for _, flags := range [][]string{{"--listen", s.spareAddr()}, {"--name", "other"}} {
+		if out, err := s.runToExit(n, flags...); err == nil || !strings.Contains(out, "belongs to node "+n.Name) {
+			t.Errorf("with %v, the node ended with %v:\n%s", flags, err, out)
+		}
+		if !maps.Equal(before, s.contents(n.Dir)) {
+			t.Fatalf("with %v, the node changed its folder", flags)
+		}
+	}
+	s.restart(n)
+}
+
+func TestARemovedNodeStaysOutUntilItIsAdmitted(t *testing.T) {
+	s := open(t, "--nodes=4", "--grace=2s")
+	n := s.Nodes[3]
+	s.must(n.Stop())
+	rollBack := s.backUp(n)
+	s.restart(n)
+	s.coppice("node", "remove", n.Name)
+	s.await("the node to stop by itself", func() bool { return n.Signal(0) != nil })
+	for _, folder := range []func(){func() {}, rollBack, func() {}, func() { s.must(os.RemoveAll(n.Dir)) }} {
+		folder()
+		if out, err := s.runToExit(n); err != nil || !strings.Contains(out, "coppice node admit") {
+			t.Fatalf("the removed node ended with %v:\n%s", err, out)
+		}
+	}
+	if status := s.awaitStatus("an answer", anyStatus); len(status.Nodes) != 3 {
+		t.Fatalf("the nodes are %+v", status.Nodes)
+	}
+	s.coppice("node", "admit", n.Name)
+	s.restart(n)
+	s.awaitStatus("four nodes", func(status catalog.Status) bool { return healthy(status) && len(status.Nodes) == 4 })
+}
