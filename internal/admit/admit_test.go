@@ -48,10 +48,10 @@ func TestAFullQueueKeepsRoomForNewcomers(t *testing.T) {
 		var refusals atomic.Int64
 		var all sync.WaitGroup
 		work := func(user string) error {
-			err := lanes.Enter(t.Context(), "", Caller{User: user}, Begun)
+			leave, err := lanes.Enter(t.Context(), "", Caller{User: user}, Begun)
 			if err == nil {
 				time.Sleep(time.Millisecond)
-				lanes.Leave("")
+				leave()
 			}
 			return err
 		}
@@ -74,6 +74,36 @@ func TestAFullQueueKeepsRoomForNewcomers(t *testing.T) {
 	})
 }
 
+func TestAHogKeepsNoOneElseWaiting(t *testing.T) {
+	const slots = 64
+	lanes := NewLanes[string]("test", slots, 0) // With no queue, whoever would wait is refused.
+	var leaves []func()
+	fill := func(who func(i int) Caller) (entered int) {
+		for ; ; entered++ {
+			leave, err := lanes.Enter(t.Context(), "", who(entered), New)
+			if err != nil {
+				return entered
+			}
+			leaves = append(leaves, leave)
+		}
+	}
+	hog := fill(func(int) Caller { return Caller{"shared", "hog"} })
+	aliases := fill(func(i int) Caller { return Caller{"shared", fmt.Sprint(i)} })
+	others := fill(func(i int) Caller { return Caller{fmt.Sprint(i), ""} })
+	if hog != slots || aliases != slots/8 || others != slots/8 {
+		t.Errorf("the hog got %d slots, other users of its credential %d, and other credentials %d", hog, aliases, others)
+	}
+	for _, leave := range leaves {
+		leave()
+	}
+	if len(lanes.lanes) > 0 {
+		t.Error("an idle lane is remembered")
+	}
+	if crowd := fill(func(i int) Caller { return Caller{fmt.Sprint(i), ""} }); crowd != slots {
+		t.Errorf("a crowd with no hog in it got %d slots", crowd)
+	}
+}
+
 // offer sends requests at a rate for a time, each taking 10 ms, and reports on those served.
 func offer(t *testing.T, lanes *Lanes[int], perSecond int, span time.Duration) (served int, slowest time.Duration) {
 	var mu sync.Mutex
@@ -81,12 +111,13 @@ func offer(t *testing.T, lanes *Lanes[int], perSecond int, span time.Duration) (
 	for i := range perSecond * int(span/time.Second) {
 		all.Go(func() {
 			start := time.Now()
-			if lanes.Enter(t.Context(), 0, Caller{User: fmt.Sprint(i)}, New) != nil {
+			leave, err := lanes.Enter(t.Context(), 0, Caller{User: fmt.Sprint(i)}, New)
+			if err != nil {
 				return
 			}
 			waited := time.Since(start)
 			time.Sleep(10 * time.Millisecond)
-			lanes.Leave(0)
+			leave()
 			mu.Lock()
 			defer mu.Unlock()
 			served++

@@ -56,6 +56,7 @@ type Lanes[K comparable] struct {
 
 type lane struct {
 	running         int
+	shares          shares
 	waiting         turns
 	overloadedUntil time.Time
 }
@@ -66,12 +67,19 @@ func NewLanes[K comparable](name string, slots, maxWaiting int) *Lanes[K] {
 	return &Lanes[K]{slots: slots, maxWaiting: maxWaiting, metrics: metricsFor(name), lanes: map[K]*lane{}}
 }
 
-// Enter waits for the caller's turn. Unless it fails, the caller must Leave.
-func (l *Lanes[K]) Enter(ctx context.Context, key K, who Caller, stage Stage) error {
-	w, patience, err := l.join(key, who, stage)
-	if w == nil {
-		return err
+// Enter waits for the caller's turn. Unless it fails, the caller must call leave, once.
+func (l *Lanes[K]) Enter(ctx context.Context, key K, who Caller, stage Stage) (leave func(), err error) {
+	w, patience, reserved, err := l.join(key, who, stage)
+	if w != nil {
+		err = l.await(ctx, key, w, patience)
 	}
+	if err != nil {
+		return nil, err
+	}
+	return func() { l.leave(key, who, reserved) }, nil
+}
+
+func (l *Lanes[K]) await(ctx context.Context, key K, w *waiter, patience time.Duration) error {
 	l.metrics.waiting.Inc()
 	defer l.metrics.waiting.Dec()
 	timer := time.NewTimer(patience)
@@ -86,8 +94,8 @@ func (l *Lanes[K]) Enter(ctx context.Context, key K, who Caller, stage Stage) er
 	}
 }
 
-// join admits the caller, refuses them, or returns their place in the queue.
-func (l *Lanes[K]) join(key K, who Caller, stage Stage) (*waiter, time.Duration, error) {
+// join admits the caller to a slot or to the reserve, refuses them, or returns their place in the queue.
+func (l *Lanes[K]) join(key K, who Caller, stage Stage) (_ *waiter, patience time.Duration, reserved bool, _ error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	at := l.lanes[key]
@@ -97,15 +105,19 @@ func (l *Lanes[K]) join(key K, who Caller, stage Stage) (*waiter, time.Duration,
 	}
 	if at.running < l.slots {
 		at.running++
-		return nil, 0, nil
+		at.shares.add(who, +1, l.slots)
+		return nil, 0, false, nil
+	}
+	if at.shares.takeReserve(who, l.slots) {
+		return nil, 0, true, nil
 	}
 	// Half of the queue is kept for callers who have no one in it.
 	if n := at.waiting.len; n >= l.maxWaiting || n >= l.maxWaiting/2 && at.waiting.has(who) {
 		at.overloadedUntil = time.Now().Add(overloadMemory)
 		l.metrics.refused.Inc()
-		return nil, 0, ErrOverloaded
+		return nil, 0, false, ErrOverloaded
 	}
-	patience := newPatience
+	patience = newPatience
 	switch {
 	case stage == Begun:
 		patience = begunPatience
@@ -114,7 +126,7 @@ func (l *Lanes[K]) join(key K, who Caller, stage Stage) (*waiter, time.Duration,
 	case time.Now().Before(at.overloadedUntil):
 		patience = overloadPatience
 	}
-	return at.waiting.push(who, stage), patience, nil
+	return at.waiting.push(who, stage), patience, false, nil
 }
 
 func (l *Lanes[K]) giveUp(key K, w *waiter, why error) error {
@@ -134,14 +146,23 @@ func (l *Lanes[K]) giveUp(key K, w *waiter, why error) error {
 	return why
 }
 
-// Leave hands the caller's slot to whoever is next.
-func (l *Lanes[K]) Leave(key K) {
+// leave hands the caller's slot to whoever is next.
+func (l *Lanes[K]) leave(key K, who Caller, reserved bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	at := l.lanes[key]
-	if next := at.waiting.pop(); next != nil {
-		close(next.admitted)
-	} else if at.running--; at.running == 0 {
+	if reserved {
+		at.shares.reserved--
+	} else {
+		at.shares.add(who, -1, l.slots)
+		at.running--
+		if next := at.waiting.pop(); next != nil {
+			at.running++
+			at.shares.add(next.who, +1, l.slots)
+			close(next.admitted)
+		}
+	}
+	if at.running+at.shares.reserved == 0 {
 		delete(l.lanes, key)
 	}
 }

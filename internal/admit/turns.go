@@ -20,6 +20,7 @@ type flow struct {
 }
 
 type waiter struct {
+	who      Caller
 	admitted chan struct{}
 	flow     *flow
 	place    *list.Element // in flow.order
@@ -56,7 +57,7 @@ func (t *turns) push(who Caller, stage Stage) *waiter {
 	if stage == Begun {
 		staged.parent.order.MoveToFront(staged.place)
 	}
-	w := &waiter{admitted: make(chan struct{}), flow: staged.child(who.User)}
+	w := &waiter{who: who, admitted: make(chan struct{}), flow: staged.child(who.User)}
 	w.place = w.flow.order.PushBack(w)
 	t.len++
 	return w

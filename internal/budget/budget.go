@@ -42,7 +42,7 @@ type Limits struct {
 // The budgets. Memory allows for a delta, its base and its result, of the largest size that a push may have.
 var (
 	// Push allows one object of that size to be stored whole, though it came as a small delta.
-	Push = Limits{WorkBytes: 2 << 30, MemoryBytes: hugeBytes, WrittenBytes: 160 << 20, WorkRatio: 2048, WrittenRatio: 256}
+	Push = Limits{WorkBytes: 4 << 30, MemoryBytes: hugeBytes, WrittenBytes: 160 << 20, WorkRatio: 2048, WrittenRatio: 256}
 	// Fetch allows every tree of a huge checkout to be rebuilt before the first byte is sent.
 	Fetch = Limits{WorkBytes: 64 << 30, MemoryBytes: hugeBytes, WorkRatio: 2048}
 	// Admin is for imports and repairs. They take turns like any other request, but may go on for as long as they need.
@@ -75,8 +75,10 @@ type Budget struct {
 	working, holding sync.Mutex
 	leaveCore        func()
 	held             int64
-	// rooms counts the rooms that the request is in.
-	rooms int
+	// rooms has the function that leaves each room that the request is in.
+	rooms []func()
+	// passing lets the request's goroutines do one large While at a time.
+	passing sync.Mutex
 }
 
 type key struct{}
@@ -85,7 +87,9 @@ type key struct{}
 func Start(ctx context.Context, req Request) (context.Context, *Budget) {
 	b := &Budget{Request: req}
 	b.sliceEnd.Store(firstSliceBytes)
-	node.note(req.Caller.Credential)
+	if req.Caller.Credential != "" {
+		node.note(req.Caller.Credential)
+	}
 	return context.WithValue(ctx, key{}, b), b
 }
 
@@ -100,9 +104,6 @@ func (b *Budget) End() {
 	b.leaveRooms()
 	b.holding.Unlock()
 }
-
-// Written returns how many bytes the request has stored.
-func (b *Budget) Written() int64 { return b.written.Load() }
 
 func from(ctx context.Context) *Budget {
 	if b, _ := ctx.Value(key{}).(*Budget); b != nil && !b.ended.Load() {
@@ -152,6 +153,9 @@ func Hold[N int | int64](ctx context.Context, bytes N) error {
 	}
 	b.holding.Lock()
 	defer b.holding.Unlock()
+	if b.ended.Load() {
+		return nil
+	}
 	if b.held+int64(bytes) > b.MemoryBytes {
 		return spend("memory", fmt.Sprintf("it needs over %d MiB of memory at once", b.MemoryBytes>>20))
 	}
@@ -171,6 +175,20 @@ func Release[N int | int64](ctx context.Context, bytes N) {
 		b.held -= int64(bytes)
 		b.leaveRooms()
 	}
+}
+
+// While holds memory for as long as work runs. Where several goroutines of one request do so, the large
+// ones wait for each other, since together they might pass the limit. Work must not call While.
+func While(ctx context.Context, bytes int64, work func() error) error {
+	if b := from(ctx); b != nil && bytes > freeBytes {
+		b.passing.Lock()
+		defer b.passing.Unlock()
+	}
+	if err := Hold(ctx, bytes); err != nil {
+		return err
+	}
+	defer Release(ctx, bytes)
+	return work()
 }
 
 func spend(part, why string) error {

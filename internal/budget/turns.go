@@ -29,13 +29,15 @@ const (
 )
 
 // Memory is shared out as rooms. A request that holds over freeBytes needs one of a few large rooms, and
-// over largeBytes the one huge room too. Rooms are entered in one order, so requests cannot deadlock.
+// over largeBytes a huge room too. One credential may have half of each kind. Rooms are entered in one
+// order, so requests cannot deadlock.
 const (
 	freeBytes  = 4 << 20
 	largeBytes = 48 << 20
-	hugeBytes  = 400 << 20
+	hugeBytes  = 448 << 20
 
 	largeRooms = 8
+	hugeRooms  = 2
 )
 
 // node is what the requests of this process share.
@@ -67,7 +69,8 @@ func newShares(cores int) *shares {
 		rooms: []room{
 			{freeBytes, admit.NewLanes[string]("credential_large_room", largeRooms/2, maxWaiting), true},
 			{freeBytes, admit.NewLanes[string]("large_room", largeRooms, maxWaiting), false},
-			{largeBytes, admit.NewLanes[string]("huge_room", 1, maxWaiting), false},
+			{largeBytes, admit.NewLanes[string]("credential_huge_room", hugeRooms/2, maxWaiting), true},
+			{largeBytes, admit.NewLanes[string]("huge_room", hugeRooms, maxWaiting), false},
 		},
 		start: time.Now(), seed: maphash.MakeSeed(),
 	}
@@ -84,21 +87,21 @@ func (s *shares) note(credential string) {
 func (s *shares) hasCompany() bool { return time.Since(s.start) < time.Duration(s.sharedUntil.Load()) }
 
 // enterCore waits for a turn. The function that it returns ends the turn, and may be called again.
-func (s *shares) enterCore(ctx context.Context, who admit.Caller) (func(), error) {
+func (s *shares) enterCore(ctx context.Context, who admit.Caller) (_ func(), err error) {
 	s.note(who.Credential)
 	leaveShare := func() {}
 	if s.hasCompany() {
-		if err := s.credentialCores.Enter(ctx, who.Credential, who, admit.Bulk); err != nil {
+		if leaveShare, err = s.credentialCores.Enter(ctx, who.Credential, who, admit.Bulk); err != nil {
 			return nil, err
 		}
-		leaveShare = func() { s.credentialCores.Leave(who.Credential) }
 	}
-	if err := s.cores.Enter(ctx, "", who, admit.Bulk); err != nil {
+	leaveCore, err := s.cores.Enter(ctx, "", who, admit.Bulk)
+	if err != nil {
 		leaveShare()
 		return nil, err
 	}
 	leave := sync.OnceFunc(func() {
-		s.cores.Leave("")
+		leaveCore()
 		leaveShare()
 	})
 	time.AfterFunc(turnLease, leave)
@@ -140,23 +143,27 @@ func (b *Budget) endTurn() {
 
 // enterRooms returns when the request may hold so many bytes.
 func (b *Budget) enterRooms(ctx context.Context, bytes int64) error {
-	for ; b.rooms < len(node.rooms) && bytes > node.rooms[b.rooms].overBytes; b.rooms++ {
+	for _, next := range node.rooms[len(b.rooms):] {
+		if bytes <= next.overBytes {
+			break
+		}
 		if err := b.beforeTurn(ctx); err != nil {
 			return err
 		}
-		next := node.rooms[b.rooms]
-		if err := next.lanes.Enter(ctx, next.key(b.Caller), b.Caller, admit.Bulk); err != nil {
+		leave, err := next.lanes.Enter(ctx, next.key(b.Caller), b.Caller, admit.Bulk)
+		if err != nil {
 			return err
 		}
+		b.rooms = append(b.rooms, leave)
 	}
 	return nil
 }
 
 // leaveRooms leaves those that the request no longer needs.
 func (b *Budget) leaveRooms() {
-	for ; b.rooms > 0 && b.held <= node.rooms[b.rooms-1].overBytes; b.rooms-- {
-		last := node.rooms[b.rooms-1]
-		last.lanes.Leave(last.key(b.Caller))
+	for last := len(b.rooms) - 1; last >= 0 && b.held <= node.rooms[last].overBytes; last-- {
+		b.rooms[last]()
+		b.rooms = b.rooms[:last]
 	}
 }
 

@@ -68,6 +68,9 @@ type Rule struct {
 	TTL time.Duration `json:"ttl,omitempty"`
 }
 
+// Protects reports whether the rule restricts how a ref may move, or who may move it.
+func (r Rule) Protects() bool { return r.NoForce || r.NoDelete || r.QueueOnly || len(r.Pushers) > 0 }
+
 // RuleFor returns the rule that governs ref.
 func (r *Repo) RuleFor(ref string) Rule {
 	for _, rule := range r.Rules {

@@ -2,11 +2,16 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"runtime"
+	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
 	"coppice.dev/coppice/internal/admit"
+	"coppice.dev/coppice/internal/auth"
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/refstore"
 )
@@ -26,6 +31,7 @@ const (
 	uploadSlots       = 256
 	callerUploadSlots = 64
 	downloadSlots     = 512
+	apiSlots          = 64
 
 	maxWaiting    = 8192
 	maxRefWaiting = 1024
@@ -38,6 +44,21 @@ const (
 	bufferBudgetBytes = 128 << 20
 )
 
+// Admit runs the work of a call to the API, in a lane of its own and on a budget. An administrator
+// is never kept waiting, since they may be coming to end an overload.
+func (g *Gateway) Admit(ctx context.Context, c *Call, work func(context.Context) error) error {
+	t := turn{gateway: g, call: c}
+	defer t.end()
+	if c.Who.Access != auth.Admin {
+		if err := enter(ctx, &t, g.admission.api, struct{}{}, admit.Begun); err != nil {
+			return err
+		}
+	}
+	ctx, spent := t.startBudget(ctx, budget.Fetch)
+	defer spent.End()
+	return work(ctx)
+}
+
 // anyShard is the lane of listings that need shards other than a named ref's.
 const anyShard cluster.ShardID = 0
 
@@ -46,7 +67,7 @@ type admission struct {
 	shards        *admit.Lanes[cluster.ShardID]
 	callerUploads *admit.Lanes[admit.Caller]
 
-	node, uploads, downloads *admit.Lanes[struct{}]
+	node, uploads, downloads, api *admit.Lanes[struct{}]
 
 	buffers *semaphore.Weighted
 }
@@ -60,6 +81,7 @@ func newAdmission() *admission {
 		callerUploads: admit.NewLanes[admit.Caller]("caller_upload", callerUploadSlots, maxWaiting),
 		uploads:       admit.NewLanes[struct{}]("upload", uploadSlots, maxWaiting),
 		downloads:     admit.NewLanes[struct{}]("download", downloadSlots, maxWaiting),
+		api:           admit.NewLanes[struct{}]("api", apiSlots, maxWaiting),
 		buffers:       semaphore.NewWeighted(bufferBudgetBytes),
 	}
 }
@@ -68,23 +90,43 @@ func newAdmission() *admission {
 type turn struct {
 	gateway *Gateway
 	call    *Call
-	leaves  []func()
 	// working is set while it holds one of the node's slots.
-	working bool
+	working atomic.Bool
+
+	// mu guards leaves, since any goroutine that works for the request may find that it is long.
+	mu     sync.Mutex
+	leaves []func()
 }
 
 func enter[K comparable](ctx context.Context, t *turn, lanes *admit.Lanes[K], key K, stage admit.Stage) error {
-	err := lanes.Enter(ctx, key, t.call.caller(), stage)
+	leave, err := lanes.Enter(ctx, key, t.call.caller(), stage)
 	if err == nil {
-		t.leaves = append(t.leaves, func() { lanes.Leave(key) })
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.leaves = append(t.leaves, leave)
 	}
 	return err
+}
+
+// startBudget gives the request its budget. Whenever that has it wait, the request is long.
+func (t *turn) startBudget(ctx context.Context, limits budget.Limits) (context.Context, *budget.Budget) {
+	if t.call.Who.Access == auth.Admin {
+		limits = budget.Admin
+	}
+	beforeTurn := func(ctx context.Context) error {
+		// Revoking a credential ends its work. Expiry does not, or a short token could never finish a clone.
+		if err := auth.Recheck(t.gateway.Catalog, t.call.Who); errors.Is(err, auth.ErrUnrecognised) {
+			return unauthorized(err)
+		}
+		return t.lengthen(ctx)
+	}
+	return budget.Start(ctx, budget.Request{Caller: t.call.caller(), Limits: limits, BeforeTurn: beforeTurn})
 }
 
 // work takes one of the node's slots.
 func (t *turn) work(ctx context.Context, stage admit.Stage) error {
 	err := enter(ctx, t, t.gateway.admission.node, struct{}{}, stage)
-	t.working = err == nil
+	t.working.Store(err == nil)
 	return err
 }
 
@@ -128,9 +170,20 @@ func (t *turn) download(ctx context.Context) error {
 	return enter(ctx, t, t.gateway.admission.downloads, struct{}{}, admit.Bulk)
 }
 
+// lengthen moves a request that has turned out to be long from its slot, if it has one, to the long transfers.
+func (t *turn) lengthen(ctx context.Context) error {
+	if !t.working.Swap(false) {
+		return nil
+	}
+	return t.download(ctx)
+}
+
 func (t *turn) end() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.working.Store(false)
 	for _, leave := range t.leaves {
 		leave()
 	}
-	t.leaves, t.working = t.leaves[:0], false
+	t.leaves = t.leaves[:0]
 }

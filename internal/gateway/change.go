@@ -8,9 +8,11 @@ import (
 	"strings"
 
 	"coppice.dev/coppice/internal/auth"
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/land"
+	"coppice.dev/coppice/internal/panics"
 	"coppice.dev/coppice/internal/push"
 	"coppice.dev/coppice/internal/view"
 )
@@ -41,6 +43,8 @@ type change struct {
 func (g *Gateway) Swap(ctx context.Context, c *Call, update protocol.Update) (protocol.Update, error) {
 	t := turn{gateway: g, call: c}
 	defer t.end()
+	ctx, spent := t.startBudget(ctx, budget.Push)
+	defer spent.End()
 	result := g.update(ctx, &t, change{updates: []protocol.Update{update}, exact: true})[0]
 	if reasonOf(result.Err) == push.Stale {
 		return update, Problemf(http.StatusConflict, "%s is not where you expected; read it again", update.Ref)
@@ -53,37 +57,61 @@ func (g *Gateway) Swap(ctx context.Context, c *Call, update protocol.Update) (pr
 
 // update applies the updates that the caller may make, and returns a result for every one, in order.
 func (g *Gateway) update(ctx context.Context, t *turn, ch change) []push.Result {
-	results := make([]push.Result, len(ch.updates))
-	var allowed []protocol.Update
+	c, results := t.call, make([]push.Result, len(ch.updates))
 	for i, u := range ch.updates {
-		if results[i] = (push.Result{Ref: u.Ref, Err: ch.permit(t.call, u)}); results[i].Err == nil {
-			allowed = append(allowed, u)
-		}
+		results[i] = push.Result{Ref: u.Ref, Err: ch.permit(c, u)}
 	}
-	if len(allowed) == 0 {
-		return results
-	}
-	ch.updates = allowed
-	var applied []push.Result
-	err := ch.admit(ctx, t)
-	if _, landing := land.Target(allowed[0].Ref); err == nil && landing {
-		applied = []push.Result{g.land(ctx, t, ch)}
-	} else if err == nil {
-		applied = g.apply(ctx, t.call, ch)
-	}
-	for i := range results {
-		switch {
-		case results[i].Err != nil:
-		case err != nil:
+	permitted := unrefused(results)
+	err := panics.Guard(func() error { return g.updatePermitted(ctx, t, ch, results) })
+	for _, i := range permitted {
+		if err != nil {
 			results[i].Err = err
-		default:
-			results[i], applied = applied[0], applied[1:]
 		}
 		if g.Activity != nil {
-			g.Activity.Note(t.call.Repo.Name, results[i].Ref, results[i].Err == nil)
+			g.Activity.Note(c.Repo.Name, results[i].Ref, results[i].Err == nil)
 		}
 	}
 	return results
+}
+
+// updatePermitted fills in the results that hold no refusal yet. An error stands for all of them.
+func (g *Gateway) updatePermitted(ctx context.Context, t *turn, ch change, results []push.Result) error {
+	open := unrefused(results)
+	if len(open) == 0 {
+		return nil
+	}
+	if err := ch.admit(ctx, t, results[open[0]].Ref); err != nil {
+		return err
+	}
+	if t.call.Who.Access != auth.Admin {
+		g.Pusher.RefuseReserved(ctx, t.call.Repo, results)
+		if open = unrefused(results); len(open) == 0 {
+			return nil
+		}
+	}
+	all := ch.updates
+	ch.updates = make([]protocol.Update, len(open))
+	for k, i := range open {
+		ch.updates[k] = all[i]
+	}
+	if _, landing := land.Target(ch.updates[0].Ref); landing {
+		results[0] = g.land(ctx, t, ch)
+		return nil
+	}
+	for k, result := range g.apply(ctx, t.call, ch) {
+		results[open[k]] = result
+	}
+	return nil
+}
+
+// unrefused returns the indexes of the results that have no error.
+func unrefused(results []push.Result) (indexes []int) {
+	for i, result := range results {
+		if result.Err == nil {
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes
 }
 
 func (ch *change) permit(c *Call, u protocol.Update) error {
@@ -103,11 +131,11 @@ func (ch *change) permit(c *Call, u protocol.Update) error {
 	return nil
 }
 
-func (ch *change) admit(ctx context.Context, t *turn) error {
+func (ch *change) admit(ctx context.Context, t *turn, ref string) error {
 	if ch.upload != nil {
 		return t.upload(ctx)
 	}
-	return t.workOnRef(ctx, ch.updates[0].Ref)
+	return t.workOnRef(ctx, ref)
 }
 
 // apply hands updates to package push, and keeps the caller's view in step. A ref joins the view

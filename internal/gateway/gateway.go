@@ -13,12 +13,14 @@ import (
 	"coppice.dev/coppice/internal/activity"
 	"coppice.dev/coppice/internal/admit"
 	"coppice.dev/coppice/internal/auth"
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/catalog"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/fetch"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/home"
 	"coppice.dev/coppice/internal/land"
+	"coppice.dev/coppice/internal/panics"
 	"coppice.dev/coppice/internal/push"
 	"coppice.dev/coppice/internal/view"
 )
@@ -102,6 +104,19 @@ func (g *Gateway) newExchange(ctx context.Context, call *Call, client io.Writer)
 	x := &exchange{Call: call, turn: turn{gateway: g, call: call}}
 	x.out = output{ctx: ctx, turn: &x.turn, client: client}
 	return x
+}
+
+// run does the work of an exchange, on its budget. A bug in that work fails this request alone.
+func (x *exchange) run(ctx context.Context, work func(context.Context) error) (err error) {
+	defer panics.Catch(&err)
+	limits := budget.Fetch
+	if x.op == opPush {
+		limits = budget.Push
+	}
+	ctx, spent := x.turn.startBudget(ctx, limits)
+	defer spent.End()
+	x.out.ctx = ctx
+	return work(ctx)
 }
 
 // yield gives up what others may be waiting for.

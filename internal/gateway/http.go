@@ -105,7 +105,7 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 	header["Cache-Control"], header["X-Request-Id"] = noCache, []string{call.ID}
 	header["Content-Type"] = contentTypes[route.kind()]
 
-	err = g.exchangeHTTP(ctx, x, r, route, control)
+	err = x.run(ctx, func(ctx context.Context) error { return g.exchangeHTTP(ctx, x, r, route, control) })
 	x.yield()
 	if problem := call.Finish(ctx, err); problem != nil {
 		if route.advertisement && x.out.retract() {

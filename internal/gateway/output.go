@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 	"sync"
+
+	"coppice.dev/coppice/internal/budget"
 )
 
 // outputBytes is the largest answer that is sent in one piece, once its request has left its slot.
@@ -45,8 +47,8 @@ func (o *output) Write(p []byte) (int, error) {
 
 // flush sends what is held, for a client that must see it before the answer is complete.
 func (o *output) flush() error {
-	if o.err == nil && o.turn.working {
-		o.err = o.turn.download(o.ctx)
+	if o.err == nil {
+		o.err = o.turn.lengthen(o.ctx)
 	}
 	return o.send()
 }
@@ -56,6 +58,7 @@ func (o *output) send() error {
 	if o.err == nil && o.len > 0 {
 		o.begun = true
 		_, o.err = o.client.Write(o.buf[:o.len])
+		budget.Earn(o.ctx, o.len)
 	}
 	o.len = 0
 	return o.err

@@ -9,10 +9,12 @@ import (
 	"net/http"
 
 	"coppice.dev/coppice/internal/admit"
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/catalog"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/panics"
 	"coppice.dev/coppice/internal/push"
 	"coppice.dev/coppice/internal/refstore"
 )
@@ -63,6 +65,11 @@ func problemFrom(err error) *Problem {
 	switch {
 	case errors.Is(err, refstore.ErrUnknown):
 		return errUnknown
+	case errors.Is(err, panics.ErrPanic):
+		return Problemf(http.StatusInternalServerError,
+			"outcome unknown: the server met a bug; it is safe to try again, and please give its operator the request id")
+	case errors.Is(err, budget.ErrSpent):
+		return Problemf(http.StatusUnprocessableEntity, "%v; nothing was changed, so try it in smaller parts", err)
 	case errors.Is(err, catalog.ErrUnavailable):
 		return Problemf(http.StatusGatewayTimeout, "outcome unknown: %v", catalog.ErrUnavailable)
 	case errors.Is(err, protocol.ErrMalformed):

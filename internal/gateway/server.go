@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"coppice.dev/coppice/internal/panics"
 )
 
 const (
@@ -26,7 +28,7 @@ const (
 // longer replaces its limits on reading and writing with ones on stalling, once it knows its caller.
 func NewServer(handler http.Handler) *http.Server {
 	return &http.Server{
-		Handler:           handler,
+		Handler:           loud(handler),
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       httpStallLimit,
 		WriteTimeout:      httpStallLimit,
@@ -39,6 +41,19 @@ func NewServer(handler http.Handler) *http.Server {
 			MaxReceiveBufferPerStream:     uploadWindowBytes - 1,
 		},
 	}
+}
+
+// loud reports a panic that nothing else has caught, which net/http would log among its complaints about clients.
+func loud(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		err := panics.Guard(func() error {
+			handler.ServeHTTP(w, r)
+			return nil
+		})
+		if err != nil {
+			panic(http.ErrAbortHandler) // It drops the connection, so that half an answer cannot pass for a whole one.
+		}
+	})
 }
 
 // LoadTLS serves the certificate in these files, and takes up a new one soon after they change.

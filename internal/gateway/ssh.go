@@ -14,6 +14,7 @@ import (
 	"golang.org/x/crypto/ssh"
 
 	"coppice.dev/coppice/internal/auth"
+	"coppice.dev/coppice/internal/panics"
 )
 
 const (
@@ -93,6 +94,7 @@ func (s *SSHServer) Shutdown(ctx context.Context) {
 }
 
 func (s *SSHServer) serveConnection(raw net.Conn) {
+	defer panics.Catch(nil)
 	ctx, hangUp := context.WithCancel(s.open)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { _ = raw.Close() })

@@ -11,6 +11,7 @@ import (
 
 	"coppice.dev/coppice/internal/auth"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/panics"
 )
 
 // sshStallLimit is long because an SSH client runs its hooks, and builds its pack, while we wait.
@@ -29,6 +30,7 @@ type session struct {
 }
 
 func (s *SSHServer) serveSession(ctx context.Context, conn *ssh.ServerConn, offer ssh.NewChannel, hangUp func()) {
+	defer panics.Catch(nil)
 	channel, requests, err := offer.Accept()
 	if err != nil {
 		return
@@ -143,7 +145,7 @@ func (c *session) exchange(ctx context.Context, op string, serve func(context.Co
 		err = c.locate(call, c.repo, access)
 	}
 	if err == nil {
-		err = serve(ctx, x)
+		err = x.run(ctx, func(ctx context.Context) error { return serve(ctx, x) })
 	} else if op == opPush {
 		err = x.tellOnSideband(err)
 	}

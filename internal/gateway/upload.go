@@ -69,12 +69,7 @@ func (g *Gateway) fetchRequest(ctx context.Context, x *exchange, args *protocol.
 		ID: x.ID, Repo: x.Repo, Args: args, Origin: x.origin, Flush: x.out.flush,
 		Listed: func(ctx context.Context) ([]ledger.Tip, error) { return g.Views.Listed(ctx, x.Caller) },
 		Tags:   func(ctx context.Context) ([]ledger.Tip, error) { return g.Views.Tags(ctx, x.Repo), nil },
-		Long: func(ctx context.Context) error {
-			if !x.turn.working {
-				return nil
-			}
-			return x.turn.download(ctx)
-		},
+		Long:   x.turn.lengthen,
 	}
 	// A clone is told even if no one seems to be watching.
 	clone := len(args.Haves) == 0 && len(args.WantRefs) > 0

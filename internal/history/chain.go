@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/pack"
@@ -16,6 +17,9 @@ const (
 	// about as much as deflating stepBytes. On a private line it never pays, since few will ask again.
 	longChainDeltas = 4
 	stepBytes       = 2 << 10
+
+	// copiesPerInflation is how many bytes a delta copies for the work of inflating one.
+	copiesPerInflation = 4
 )
 
 // Object returns the content of the entry, following its deltas as far as the caches lack them.
@@ -43,11 +47,23 @@ func (e Entry) AppendWhole(ctx context.Context, dst []byte) ([]byte, error) {
 }
 
 // rebuild returns the entry's object, and how many deltas it had to apply.
-func (e Entry) rebuild(ctx context.Context) (_ Object, deltas int, err error) {
-	r := e.Line.reader
-	if o, ok := r.Cached(e.ID); ok {
-		return o, 0, nil
+func (e Entry) rebuild(ctx context.Context) (o Object, deltas int, err error) {
+	if o, ok := e.Line.reader.Cached(e.ID); ok {
+		return o, 0, budget.Work(ctx, len(o.Data)/copiesPerInflation)
 	}
+	err = budget.While(ctx, 2*e.Size, func() error { // the object, and either its base or its stored bytes
+		o, deltas, err = e.followChain(ctx)
+		return err
+	})
+	return o, deltas, err
+}
+
+// followChain is rebuild for an object that is not cached.
+func (e Entry) followChain(ctx context.Context) (_ Object, deltas int, err error) {
+	r := e.Line.reader
+	// held is the memory that the chain needs beyond what its caller allowed for.
+	var held, deltaBytes int64
+	defer func() { budget.Release(ctx, held) }()
 	type step struct {
 		pack.Entry
 		delta []byte
@@ -55,10 +71,17 @@ func (e Entry) rebuild(ctx context.Context) (_ Object, deltas int, err error) {
 	var chain []step
 	data, done := r.checkedOut(e.ID)
 	for at := e; !done; {
+		if more := deltaBytes + 2*(at.Size-e.Size) - held; more > 0 {
+			if err = budget.Hold(ctx, more); err != nil {
+				break
+			}
+			held += more
+		}
 		var base object.ID
 		if data, base, err = at.Inflate(ctx); err != nil || base.IsZero() {
 			break
 		}
+		deltaBytes += int64(len(data))
 		chain = append(chain, step{at.Entry, data})
 		if data, done = r.atHand(base); !done {
 			if at, err = at.FindBase(ctx, base); err != nil {
@@ -70,6 +93,9 @@ func (e Entry) rebuild(ctx context.Context) (_ Object, deltas int, err error) {
 		return Object{}, 0, err
 	}
 	for _, s := range slices.Backward(chain) {
+		if err := budget.Work(ctx, s.Size/copiesPerInflation); err != nil {
+			return Object{}, 0, err
+		}
 		if data, err = packfile.ApplyDelta(data, s.delta); err != nil {
 			return Object{}, 0, fmt.Errorf("%w: entry %s: %s", pack.ErrDamaged, s.ID, err.Error())
 		}
@@ -109,6 +135,10 @@ func (r *Reader) checkedOut(id object.ID) ([]byte, bool) {
 func (e Entry) Inflate(ctx context.Context) ([]byte, object.ID, error) {
 	stored, err := e.Pack.Bytes(ctx, e.Offset, e.End)
 	if err != nil {
+		return nil, object.ID{}, err
+	}
+	header, _, _ := packfile.ParseHeader(stored) // If it is damaged, inflate says so.
+	if err := budget.Work(ctx, header.Size+budget.StepBytes); err != nil {
 		return nil, object.ID{}, err
 	}
 	data, base, err := inflate(stored)

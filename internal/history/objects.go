@@ -7,6 +7,7 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
@@ -128,7 +129,7 @@ func (e Entry) On(ctx context.Context, r *Reader) (Entry, error) {
 func (s Scope) Object(ctx context.Context, id object.ID) (Object, error) {
 	if len(s) > 0 {
 		if o, ok := s[0].Line.reader.Cached(id); ok {
-			return o, nil
+			return o, budget.Work(ctx, len(o.Data)/copiesPerInflation+budget.StepBytes)
 		}
 	}
 	e, found, err := s.FindEntry(ctx, id)

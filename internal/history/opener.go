@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/pack"
+	"coppice.dev/coppice/internal/panics"
 )
 
 // coldOpen is how long it takes, at the least, to open a pack of the bucket that no cache has.
@@ -30,7 +31,10 @@ func (o *opener) open(ctx context.Context, index int) (*pack.Reader, error) {
 	if o.cold {
 		var opening sync.WaitGroup
 		for i := index - 1; o.has(i); i-- {
-			opening.Go(func() { _, _ = l.Pack(ctx, i) }) // The search meets a failure again, if it gets so far.
+			opening.Go(func() {
+				defer panics.Catch(nil)
+				_, _ = l.Pack(ctx, i) // The search meets a failure again, if it gets so far.
+			})
 		}
 		defer opening.Wait()
 	}

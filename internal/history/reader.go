@@ -10,6 +10,7 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/ledger"
@@ -141,6 +142,9 @@ func (r Root) Mark() line.Mark { return line.Mark{Line: r.Line.ID, Position: r.P
 
 // Root returns the root at a position from 1 to Len.
 func (l *Line) Root(ctx context.Context, at line.Position) (Root, error) {
+	if err := budget.Work(ctx, budget.StepBytes); err != nil {
+		return Root{}, err
+	}
 	p, err := l.Pack(ctx, l.PackAt(at))
 	if err != nil {
 		return Root{}, err

@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/pack"
 	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/panics"
 	"coppice.dev/coppice/internal/refstore"
 )
 
@@ -77,6 +78,7 @@ func (s *Store) Tidy(ctx context.Context, r *ledger.Record) {
 	done, begun := s.shortening.LoadOrStore(run[0].Name, make(chan struct{}))
 	if !begun {
 		go func() {
+			defer panics.Catch(nil)
 			defer close(done.(chan struct{}))
 			defer s.shortening.Delete(run[0].Name)
 			s.shorten(context.WithoutCancel(ctx), r.Line.Name, run)

@@ -8,10 +8,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/pack"
 	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/panics"
 )
 
 const (
@@ -112,7 +114,11 @@ func (s Scope) FindEntries(ctx context.Context, ids []object.ID) (map[object.ID]
 			if k.Last <= span.After || k.After >= span.Last {
 				continue
 			}
-			searches.Go(func() error {
+			searches.Go(func() (err error) {
+				defer panics.Catch(&err)
+				if err := budget.Work(ctx, len(ids)*object.IDBytes+budget.StepBytes); err != nil {
+					return err
+				}
 				p, err := span.Line.Pack(ctx, i)
 				if err != nil {
 					return err
@@ -143,6 +149,9 @@ func (s Scope) search(ctx context.Context, try func(*Line, *pack.Reader) (line.P
 		}
 		opener := opener{Span: span}
 		for i := span.Line.PackAt(span.Last); span.has(i); i-- {
+			if err := budget.Work(ctx, budget.StepBytes); err != nil {
+				return false, err
+			}
 			p, err := opener.open(ctx, i)
 			if err != nil {
 				return false, err

@@ -4,13 +4,14 @@ import (
 	"context"
 	"slices"
 
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/line"
 )
 
-// maxTreeDepth is Git's own bound on nested directories.
-const maxTreeDepth = 2048
+// entryWorkBytes is the work of comparing an entry with one tree.
+const entryWorkBytes = 128
 
 // prover finds the objects that each new root adds to a line, and so proves the line closed (I1).
 // What a root's parents have at the same path is known to be there, so it reads only the trees that
@@ -27,6 +28,11 @@ type prover struct {
 	added []*addition
 	// lookups counts those for objects that were sent, until known has them all.
 	lookups int
+
+	// root is the one being proved. It is checked strictly unless it is old, or the push is lenient.
+	root      object.ID
+	strict    bool
+	checkouts checkouts
 }
 
 // fact is what is known about an object that the line has or is getting. A push may have
@@ -61,13 +67,14 @@ func (pr *prover) prove(ctx context.Context, root *node) (_ []*addition, err err
 	if pr.added, pr.source = pr.added[:0], nil; root.on != nil && !root.on.Shared() {
 		pr.source = history.Scope{root.on.Whole()}
 	}
+	pr.root, pr.strict = root.ID, root.on == nil && !pr.push.Lenient
 	switch root.Type {
 	case object.TypeCommit:
 		err = pr.commit(ctx, root)
 	case object.TypeTag:
 		err = pr.annotatedTag(ctx, root)
 	case object.TypeTree, object.TypeBlob:
-		err = pr.object(ctx, root.ID, root.Type, nil, 0)
+		err = pr.object(ctx, root.ID, root.Type, nil, place{})
 	}
 	return pr.added, err
 }
@@ -78,10 +85,10 @@ func (pr *prover) commit(ctx context.Context, root *node) error {
 			return err
 		}
 	}
-	if _, err := pr.add(ctx, root.ID, root.Type, nil); err != nil {
+	if err := pr.addRoot(ctx, root); err != nil {
 		return err
 	}
-	return pr.object(ctx, root.Tree, object.TypeTree, pr.parentTrees(root), 0)
+	return pr.object(ctx, root.Tree, object.TypeTree, pr.parentTrees(root), place{})
 }
 
 func (pr *prover) annotatedTag(ctx context.Context, root *node) error {
@@ -89,17 +96,17 @@ func (pr *prover) annotatedTag(ctx context.Context, root *node) error {
 	if err != nil {
 		return err
 	}
-	if _, err := pr.add(ctx, root.ID, root.Type, nil); err != nil {
+	if err := pr.addRoot(ctx, root); err != nil {
 		return err
 	}
 	if len(root.Parents) > 0 {
 		return expectType(tag.Target, pr.nodes[tag.Target].Type, tag.Type)
 	}
-	return pr.object(ctx, tag.Target, tag.Type, nil, 0)
+	return pr.object(ctx, tag.Target, tag.Type, nil, place{})
 }
 
 // object sees to it that the line has a tree or a blob, and all that it refers to.
-func (pr *prover) object(ctx context.Context, id object.ID, t object.Type, previous []object.ID, depth int) error {
+func (pr *prover) object(ctx context.Context, id object.ID, t object.Type, previous []object.ID, at place) error {
 	if slices.Contains(previous, id) {
 		return nil
 	}
@@ -107,19 +114,20 @@ func (pr *prover) object(ctx context.Context, id object.ID, t object.Type, previ
 	if err != nil {
 		return err
 	}
-	if f, err := pr.held(ctx, within, id); err != nil {
+	f, err := pr.held(ctx, within, id)
+	switch {
+	case err != nil:
 		return err
-	} else if f.exists() {
+	case f.t == object.TypeTree && t == object.TypeTree && pr.strict:
+		return pr.graft(ctx, id, previous, at)
+	case f.exists():
 		return expectType(id, f.t, t)
 	}
-	tree, err := pr.add(ctx, id, t, previous)
+	a, err := pr.add(ctx, id, t, previous)
 	if err != nil || t != object.TypeTree {
 		return err
 	}
-	if depth == maxTreeDepth {
-		return refuse(BadPack, "tree %s is nested over %d deep", id, maxTreeDepth)
-	}
-	return pr.entries(ctx, id, tree, previous, depth)
+	return pr.entries(ctx, a, at)
 }
 
 // scopeOf returns where an object is looked for before it is added. One that was sent, or that comes with
@@ -136,22 +144,50 @@ func (pr *prover) scopeOf(ctx context.Context, id object.ID) (history.Scope, err
 }
 
 // entries proves those entries of a new tree that differ from its previous versions'.
-func (pr *prover) entries(ctx context.Context, id object.ID, tree []byte, previous []object.ID, depth int) error {
-	parents := make([][]byte, len(previous))
-	for i, id := range previous {
-		var err error
-		if parents[i], err = pr.content(ctx, id); err != nil {
+func (pr *prover) entries(ctx context.Context, a *addition, at place) error {
+	if at.depth == maxTreeDepth {
+		return errTooDeep(a.id)
+	}
+	check := func(tree []byte) error { return pr.check(ctx, a, tree) }
+	return pr.compare(ctx, a.id, a.previous, check, func(e object.TreeEntry, olds []object.TreeEntry) error {
+		if t := e.Mode.Type(); t != object.TypeCommit { // A submodule's commit is in another repository.
+			if err := pr.object(ctx, e.ID, t, idsOf(olds), at.below(e.Name)); err != nil {
+				return err
+			}
+		}
+		if !pr.strict {
+			return nil
+		}
+		return pr.checkEntry(ctx, a.id, e, at.below(e.Name))
+	})
+}
+
+// compare shows check a tree, unless check is nil, and then visits the entries that its previous versions lack.
+func (pr *prover) compare(
+	ctx context.Context, id object.ID, previous []object.ID,
+	check func(tree []byte) error, visit func(e object.TreeEntry, olds []object.TreeEntry) error,
+) error {
+	trees, held := make([][]byte, 0, 1+len(previous)), 0
+	defer func() { budget.Release(ctx, held) }()
+	for _, next := range append([]object.ID{id}, previous...) {
+		tree, err := pr.hold(ctx, next)
+		if err != nil {
+			return err
+		}
+		trees, held = append(trees, tree), held+len(tree)
+	}
+	if err := budget.Work(ctx, held+budget.StepBytes); err != nil {
+		return err
+	}
+	if check != nil {
+		if err := check(trees[0]); err != nil {
 			return err
 		}
 	}
 	var failure error
-	fault := object.Added(tree, parents, func(e object.TreeEntry, olds []object.TreeEntry) error {
-		t := e.Mode.Type()
-		if t == object.TypeCommit {
-			return nil // a submodule's commit is in another repository
-		}
-		if failure = pr.object(ctx, e.ID, t, idsOf(olds), depth+1); failure == nil && e.IsGitmodules() {
-			failure = pr.gitmodules(ctx, e.ID)
+	fault := object.Added(trees[0], trees[1:], func(e object.TreeEntry, olds []object.TreeEntry) error {
+		if failure = budget.Work(ctx, len(trees)*entryWorkBytes); failure == nil {
+			failure = visit(e, olds)
 		}
 		return failure
 	})
@@ -161,23 +197,23 @@ func (pr *prover) entries(ctx context.Context, id object.ID, tree []byte, previo
 	return malformed(object.TypeTree, id, fault)
 }
 
+// idsOf returns the distinct ids of some entries.
 func idsOf(entries []object.TreeEntry) []object.ID {
-	ids := make([]object.ID, len(entries))
-	for i, e := range entries {
-		ids[i] = e.ID
+	ids := make([]object.ID, 0, len(entries))
+	for _, e := range entries {
+		if !slices.Contains(ids, e.ID) {
+			ids = append(ids, e.ID)
+		}
 	}
 	return ids
 }
 
-func (pr *prover) gitmodules(ctx context.Context, id object.ID) error {
-	if pr.push.Lenient {
+// check refuses a new object that a strict client would.
+func (pr *prover) check(ctx context.Context, a *addition, data []byte) error {
+	if !a.sent || !pr.strict {
 		return nil
 	}
-	blob, err := pr.content(ctx, id)
-	if err != nil {
-		return err
-	}
-	return malformed(object.TypeBlob, id, object.CheckGitmodules(blob))
+	return pr.unlessStored(ctx, a.id, malformed(a.t, a.id, object.Check(a.t, data)))
 }
 
 // held returns what is known of an object that this push has met or that a scope holds.
@@ -194,9 +230,21 @@ func (pr *prover) held(ctx context.Context, within history.Scope, id object.ID) 
 	return f, nil
 }
 
-// add notes an object for writing, checks it if it is new to the repository, and returns its
-// content unless it is a blob.
-func (pr *prover) add(ctx context.Context, id object.ID, t object.Type, previous []object.ID) ([]byte, error) {
+// addRoot notes a commit or a tag for writing, and checks it.
+func (pr *prover) addRoot(ctx context.Context, root *node) error {
+	a, err := pr.add(ctx, root.ID, root.Type, nil)
+	if err != nil || !pr.strict {
+		return err
+	}
+	data, err := pr.content(ctx, root.ID)
+	if err != nil {
+		return err
+	}
+	return pr.check(ctx, a, data)
+}
+
+// add notes an object for writing.
+func (pr *prover) add(ctx context.Context, id object.ID, t object.Type, previous []object.ID) (*addition, error) {
 	from, err := pr.locate(ctx, id)
 	if err != nil {
 		return nil, err
@@ -207,14 +255,7 @@ func (pr *prover) add(ctx context.Context, id object.ID, t object.Type, previous
 	a := &addition{id: id, previous: previous, origin: from}
 	pr.added = append(pr.added, a)
 	pr.known[id] = fact{t: t, pending: uint32(len(pr.added))}
-	if t == object.TypeBlob {
-		return nil, nil
-	}
-	data, err := pr.content(ctx, id)
-	if err != nil || !from.sent || pr.push.Lenient {
-		return data, err
-	}
-	return data, malformed(t, id, object.Check(t, data))
+	return a, nil
 }
 
 func expectType(id object.ID, got, want object.Type) error {

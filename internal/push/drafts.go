@@ -7,6 +7,7 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/panics"
 )
 
 const (
@@ -42,6 +43,7 @@ func (pl *plan) draftAhead(ctx context.Context) (next func() drafts, stop func()
 		done[first] = make(chan drafts, draftedRoots/drafters)
 		running.Go(func() {
 			defer close(done[first])
+			defer panics.Catch(nil)
 			s, err := pl.push.openStored(ctx, pl.push.store.NewReader(pl.push.Repo), pl.own)
 			for i := first; i < len(pl.roots) && err == nil; i += drafters {
 				d := drafter{stored: s, made: drafts{}}
@@ -60,7 +62,9 @@ func (pl *plan) draftAhead(ctx context.Context) (next func() drafts, stop func()
 
 func (pl *plan) parentTrees(root *node) (trees []object.ID) {
 	for _, id := range root.Parents {
-		trees = append(trees, pl.nodes[id].Tree)
+		if tree := pl.nodes[id].Tree; !slices.Contains(trees, tree) {
+			trees = append(trees, tree)
+		}
 	}
 	return trees
 }

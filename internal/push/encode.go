@@ -1,10 +1,12 @@
 package push
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"slices"
 
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/history"
@@ -112,13 +114,21 @@ func (en *encoder) write(ctx context.Context, a *addition, waiting int) error {
 	}
 
 	en.out.StartEntry(pack.Entry{ID: a.id, Type: a.t, Size: a.size, Depth: depth, BaseAt: en.baseAt(a, depth, entry)})
-	if entry != nil {
-		_, err = en.out.Write(entry)
-	} else {
-		err = a.copyTo(ctx, en.out)
-	}
+	err = en.store(ctx, a, entry)
 	en.known[a.id] = fact{t: a.t, depth: depth, at: en.at}
 	en.keep(a, depth)
+	return err
+}
+
+// store writes a new entry for an object or, if that is nil, the one that the object came in.
+func (en *encoder) store(ctx context.Context, a *addition, entry []byte) error {
+	if err := budget.Write(ctx, cmp.Or(int64(len(entry)), a.entryBytes)); err != nil {
+		return err
+	}
+	if entry == nil {
+		return a.copyTo(ctx, en.out)
+	}
+	_, err := en.out.Write(entry)
 	return err
 }
 
@@ -185,6 +195,14 @@ func (en *encoder) worthDiffing(a *addition) bool {
 func (en *encoder) reencode(ctx context.Context, a *addition, usable bool) ([]byte, uint8, error) {
 	if usable && a.size > maxDiffBytes {
 		return nil, 0, nil
+	}
+	held := a.size + min(a.size, maxDiffBytes) // the object, and its previous version
+	if err := budget.Hold(ctx, held); err != nil {
+		return nil, 0, err
+	}
+	defer budget.Release(ctx, held)
+	if err := budget.Work(ctx, a.size); err != nil {
+		return nil, 0, err
 	}
 	entry, depth, err := en.diff(ctx, a)
 	switch {

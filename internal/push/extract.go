@@ -20,6 +20,7 @@ const maxExtractBytes = 100 << 20
 // commits that the ref lacks, parents first, and a thin pack of what they add to it.
 func (s *Pusher) Extract(ctx context.Context, req Request) ([]object.ID, []byte, error) {
 	p, u := s.begin(req), &update{Update: req.Commands[0]}
+	defer p.close()
 	var err error
 	if u.current, err = s.store.Ledger.Read(ctx, req.Repo.ID, u.Ref); err != nil {
 		return nil, nil, err
@@ -27,7 +28,6 @@ func (s *Pusher) Extract(ctx context.Context, req Request) ([]object.ID, []byte,
 	if err := p.receive(ctx, []*update{u}); err != nil {
 		return nil, nil, refuseInvalid(err)
 	}
-	defer p.incoming.close()
 
 	out, err := p.extractAfresh(ctx, u)
 	if err != nil {

@@ -3,12 +3,16 @@ package push
 import (
 	"context"
 
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/pack"
 )
+
+// maxParents bounds what every later walk pays for one commit. The widest merge in Linux has 66.
+const maxParents = 256
 
 // node is a root that the new tip reaches.
 type node struct {
@@ -61,6 +65,9 @@ func (g *graph) node(ctx context.Context, id object.ID) (*node, error) {
 
 // load reads a root from the pack, and reports true, or else from a line.
 func (g *graph) load(ctx context.Context, id object.ID) (n *node, sent bool, err error) {
+	if err := budget.Work(ctx, budget.StepBytes); err != nil {
+		return nil, false, err
+	}
 	in := g.push.incoming
 	if placed := in.placeOf(id); placed != nil {
 		if err := g.add(ctx, placed); err != nil {
@@ -100,6 +107,9 @@ func (g *graph) parse(ctx context.Context, id object.ID, t object.Type) (*node, 
 		commit, err := object.ParseCommit(data)
 		if err != nil {
 			return nil, malformed(t, id, err)
+		}
+		if len(commit.Parents) > maxParents {
+			return nil, refuse(BadPack, "commit %s has %d parents, and the limit is %d", id, len(commit.Parents), maxParents)
 		}
 		n.Tree, n.Parents, n.Time = commit.Tree, commit.Parents, commit.Time
 	}

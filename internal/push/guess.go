@@ -9,19 +9,21 @@ import (
 )
 
 // beginAlone takes a small push of one ref through its screen, its turn and its home. It leaves the update
-// either settled or with a record to build on, and returns the function that ends the turn.
+// either settled or with a record to build on.
 //
 // The usual push is not stale and has no rival, and its swap will prove that (I3). So it builds on
 // whatever copy of the record is at hand, here or at its home. A copy that disagrees with the push
 // decides nothing: only a screen, which reads the record linearizably, refuses a push or calls it done.
-func (p *push) beginAlone(ctx context.Context, u *update) (end func()) {
+func (p *push) beginAlone(ctx context.Context, u *update) {
 	key, home := refstore.Key{Repo: p.Repo.ID, Name: u.Ref}, p.homeOf(u)
 	if !p.hopeful(u) || !p.turns.takeFree(key) {
-		if end = p.screenInTurn(ctx, u); !u.settled && home != "" {
+		p.screenInTurn(ctx, u)
+		if !u.settled && home != "" {
 			p.tryHome(ctx, home, u, u.current.Tip)
 		}
-		return end
+		return
 	}
+	p.turnAt = &key
 	if u.Old.IsZero() {
 		u.claimed = p.store.Ledger.ClaimEarly(ctx, p.Repo.ID, u.Ref)
 	}
@@ -36,7 +38,6 @@ func (p *push) beginAlone(ctx context.Context, u *update) (end func()) {
 			p.tryHome(ctx, home, u, u.current.Tip)
 		}
 	}
-	return func() { p.turns.end(key) }
 }
 
 // homeOf returns "" for a push that has more to it than a home is told.

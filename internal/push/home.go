@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/home"
@@ -46,6 +47,10 @@ func (s *Pusher) buildGuest(ctx context.Context, request []byte) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
+	defer p.close()
+	// Work that turns out to be long goes back to the gateway, which knows whose it is.
+	ctx, spent := budget.Start(ctx, budget.Request{Limits: budget.Light})
+	defer spent.End()
 	if u.current = p.store.Ledger.Guess(p.Repo.ID, u.Ref); !buildable(u.current, onto) {
 		if u.current, err = p.store.Ledger.Read(ctx, p.Repo.ID, u.Ref); !buildable(u.current, onto) {
 			return nil, errors.Join(home.ErrDeclined, err)
@@ -56,7 +61,6 @@ func (s *Pusher) buildGuest(ctx context.Context, request []byte) ([]byte, error)
 		return nil, err
 	}
 	watch.lap(stageReceive)
-	defer p.incoming.close()
 	p.saveLog(ctx, u)
 	var b build
 	defer b.close()

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/history"
@@ -37,7 +39,9 @@ func (p *push) receive(ctx context.Context, updates []*update) error {
 	if sent == nil {
 		return nil
 	}
-	received, err := packfile.Receive(sent, p.config.Limits, p.config.ScratchDir)
+	limits, metered := p.config.Limits, &meteredPack{ctx, sent}
+	limits.Meter = metered
+	received, err := packfile.Receive(metered, limits, p.config.ScratchDir)
 	if err != nil {
 		return err
 	}
@@ -45,18 +49,39 @@ func (p *push) receive(ctx context.Context, updates []*update) error {
 		p.Received()
 	}
 	p.incoming.pack = received
+
+	// Large deltas wait for memory in order of arrival. Holding some first lets credentials take turns.
+	if err := budget.Hold(ctx, received.Largest()); err != nil {
+		return err
+	}
+	defer budget.Release(ctx, received.Largest())
 	bases := &thinBases{push: p, reader: p.store.NewReader(p.Repo), own: updates[0].current.Line}
-	if err = bases.resolveMany(ctx, received); err == nil {
-		err = received.Resolve(ctx, bases.within(linesAtHand), bases.within(parentsLines), bases.within(allLines))
+	if err := bases.resolveMany(ctx, received); err != nil {
+		return err
 	}
-	if err != nil {
-		p.incoming.close()
-	}
-	return err
+	return received.Resolve(ctx, bases.within(linesAtHand), bases.within(parentsLines), bases.within(allLines))
 }
 
-func (in *incoming) close() {
-	if in.pack != nil {
+// meteredPack adds to a request's budget as its pack arrives, and draws on it as the pack is decoded.
+type meteredPack struct {
+	ctx  context.Context
+	sent io.Reader
+}
+
+func (m *meteredPack) Read(p []byte) (int, error) {
+	n, err := m.sent.Read(p)
+	budget.Earn(m.ctx, n)
+	return n, err
+}
+
+func (m *meteredPack) Work(bytes int64) error { return budget.Work(m.ctx, bytes) }
+
+// close ends the push's turn and frees its pack, as far as it has either.
+func (p *push) close() {
+	if p.turnAt != nil {
+		p.turns.end(*p.turnAt)
+	}
+	if in := p.incoming; in != nil && in.pack != nil {
 		_ = in.pack.Close() // it was only read
 	}
 }

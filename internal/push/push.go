@@ -8,6 +8,7 @@
 //	graph.go     find which of the pushed commits are new, and whether this is a fast-forward
 //	plan.go      choose the line, and give each new commit its position, needs and covers
 //	closure.go   prove that each new commit is complete, at a cost set by the change (I1)
+//	checkout.go  refuse a new commit that Git would refuse, or could not check out
 //	encode.go    write what is new and reachable as one pack, copying entries where it can
 //	publish.go   make the pack durable (I2), then swap the record (I3)
 //
@@ -35,6 +36,7 @@ import (
 	"coppice.dev/coppice/internal/home"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/panics"
 	"coppice.dev/coppice/internal/reflog"
 	"coppice.dev/coppice/internal/refstore"
 )
@@ -118,6 +120,8 @@ type push struct {
 	config   *Config
 	turns    *turns
 	incoming *incoming
+	// turnAt is the ref whose turn the push has, if it has taken one.
+	turnAt *refstore.Key
 	// copiedBytes counts what its refs have set out to copy from private lines.
 	copiedBytes atomic.Int64
 }
@@ -145,13 +149,14 @@ func (u *update) settle(err error) { u.settled, u.err = true, err }
 // Push applies each command on its own, and returns a Result for each, in order.
 func (s *Pusher) Push(ctx context.Context, req Request) []Result {
 	p := s.begin(req)
+	defer p.close()
 	updates := make([]*update, len(req.Commands))
 	for i, command := range req.Commands {
 		updates[i] = &update{Update: command}
 	}
 
 	if len(updates) == 1 && req.Upload == nil {
-		defer p.beginAlone(ctx, updates[0])()
+		p.beginAlone(ctx, updates[0])
 	} else {
 		p.screen(ctx, updates)
 	}
@@ -162,7 +167,6 @@ func (s *Pusher) Push(ctx context.Context, req Request) []Result {
 		watch.lap(stageReceive)
 		if err == nil {
 			p.applyAll(ctx, open)
-			p.incoming.close()
 		}
 		for _, u := range unsettled(open) {
 			u.settle(err)
@@ -230,7 +234,7 @@ func (p *push) applyAll(ctx context.Context, updates []*update) {
 func (p *push) apply(ctx context.Context, u *update) {
 	reader := p.store.NewReader(p.Repo)
 	for builds := 1; !u.settled; builds++ {
-		err := p.publish(ctx, reader, u)
+		err := panics.Guard(func() error { return p.publish(ctx, reader, u) })
 		if errors.Is(err, packstore.ErrGone) || errors.Is(err, ledger.ErrOutdated) {
 			reader.Restart()
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/line"
@@ -147,21 +148,43 @@ func (s *stored) read(ctx context.Context, e history.Entry) (history.Object, err
 	return e.Object(ctx)
 }
 
-// content returns any object that the push sent or builds on.
+// content returns any object that the push sent or builds on, for a caller who soon lets go of it.
 func (s *stored) content(ctx context.Context, id object.ID) ([]byte, error) {
+	data, err := s.hold(ctx, id)
+	budget.Release(ctx, len(data))
+	return data, err
+}
+
+// hold is content for a caller who keeps the object, and will release its length from the budget.
+func (s *stored) hold(ctx context.Context, id object.ID) ([]byte, error) {
 	in := s.push.incoming
 	if e, ok := in.find(id); ok {
-		return in.pack.Content(ctx, e)
+		return holding(ctx, e.Size, func() ([]byte, error) { return in.pack.Content(ctx, e) })
 	}
 	if o, ok := s.reader.Cached(id); ok {
-		return o.Data, nil
+		return holding(ctx, int64(len(o.Data)), func() ([]byte, error) { return o.Data, nil })
 	}
 	e, found, err := s.findEntry(ctx, id)
 	if !found {
 		return nil, missing(id, err)
 	}
-	o, err := s.read(ctx, e)
-	return o.Data, err
+	return holding(ctx, e.Size, func() ([]byte, error) {
+		o, err := s.read(ctx, e)
+		return o.Data, err
+	})
+}
+
+// holding waits for room before it reads an object.
+func holding(ctx context.Context, size int64, read func() ([]byte, error)) ([]byte, error) {
+	if err := budget.Hold(ctx, size); err != nil {
+		return nil, err
+	}
+	data, err := read()
+	if err != nil {
+		budget.Release(ctx, size)
+		return nil, err
+	}
+	return data, nil
 }
 
 // contentUpTo is content, but returns nil for an object of over maxBytes that is not at hand.

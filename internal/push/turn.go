@@ -14,21 +14,22 @@ const maxTurnWaiters = 512
 
 // screenInTurn screens an update, and lets one push at a time on this gateway go further with its
 // ref. So of many racers only one decodes and stores its pack; the others wake to find that they
-// are stale. It returns the function that ends the turn.
-func (p *push) screenInTurn(ctx context.Context, u *update) (end func()) {
+// are stale. The turn lasts until the push is closed.
+func (p *push) screenInTurn(ctx context.Context, u *update) {
 	key := refstore.Key{Repo: p.Repo.ID, Name: u.Ref}
 	ends := &p.turns.ends[key.Slot()]
 	for {
 		before := ends.Load()
 		if p.screen(ctx, []*update{u}); u.settled {
-			return func() {}
+			return
 		}
 		ended, err := p.turns.take(key)
 		if ended == nil && err == nil {
+			p.turnAt = &key
 			if ends.Load() != before { // a winner may have come and gone since the record was read
 				p.screen(ctx, []*update{u})
 			}
-			return func() { p.turns.end(key) }
+			return
 		}
 		if err == nil {
 			select {
@@ -39,7 +40,7 @@ func (p *push) screenInTurn(ctx context.Context, u *update) (end func()) {
 			}
 		}
 		u.settle(err)
-		return func() {}
+		return
 	}
 }
 

@@ -6,8 +6,9 @@ import (
 	"fmt"
 )
 
-// The checks here are those of "git fsck" that protect a client. What it finds merely odd passes,
-// because real histories are full of it: zero-padded modes, impossible dates, missing addresses.
+// The checks here are those of "git fsck --strict", which a client with transfer.fsckObjects applies to
+// all that it fetches. One object that fails them breaks such clones for as long as it is reachable.
+// Old histories hold many, so the parsers ask for less.
 
 // maxNameBytes is the longest name in a tree that recent versions of Git accept.
 const maxNameBytes = 4096
@@ -22,14 +23,30 @@ func CheckCommit(data []byte) error {
 		return errors.New("the commit has no author")
 	case c.Committer == nil:
 		return errors.New("the commit has no committer")
+	case c.extraAuthors:
+		return errors.New("the commit has several authors")
+	case bytes.IndexByte(data, 0) >= 0:
+		return errors.New("the commit has a NUL byte")
+	}
+	if err := checkSignature(c.Author); err != nil {
+		return fmt.Errorf("the commit's author line %w", err)
+	}
+	if err := checkSignature(c.Committer); err != nil {
+		return fmt.Errorf("the commit's committer line %w", err)
 	}
 	return checkFields(TypeCommit, data)
 }
 
 // CheckTag reports why a tag must not be served, if there is a reason.
 func CheckTag(data []byte) error {
-	if _, err := ParseTag(data); err != nil {
+	tag, err := ParseTag(data)
+	if err != nil {
 		return err
+	}
+	if tag.hasTagger { // The first tags had none, and Git lets that pass.
+		if err := checkSignature([]byte(tag.tagger)); err != nil {
+			return fmt.Errorf("the tag's tagger line %w", err)
+		}
 	}
 	return checkFields(TypeTag, data)
 }
@@ -47,7 +64,7 @@ func checkFields(t Type, data []byte) error {
 }
 
 // CheckTree reports why a tree must not be served, if there is a reason. The caller must also pass
-// the blob of each entry that IsGitmodules to CheckGitmodules.
+// the blob of each entry that IsGitmodules or IsGitattributes to CheckSpecialFile.
 func CheckTree(data []byte) error {
 	var previous TreeEntry
 	// The file "a" and the subtree "a" need not be neighbours: "a.c" sorts between them. So keep
@@ -57,6 +74,9 @@ func CheckTree(data []byte) error {
 		e, rest, err := NextEntry(data)
 		if err != nil {
 			return err
+		}
+		if data[0] == '0' {
+			return fmt.Errorf("the tree's entry %.100q has a zero-padded mode", e.Name)
 		}
 		if fault := e.fault(); fault != "" {
 			return fmt.Errorf("the tree's entry %.100q %s", e.Name, fault)
@@ -95,8 +115,37 @@ func (e *TreeEntry) fault() string {
 		return "would be checked out as .git"
 	case e.Mode.kind() != ModeFile.kind() && e.IsGitmodules():
 		return "would be checked out as .gitmodules, which must be a regular file"
+	case e.Mode.Type() != TypeBlob && e.IsGitattributes():
+		return "would be checked out as .gitattributes, which must be a file"
 	}
 	return ""
+}
+
+// The bounds that Git puts on .gitattributes. Here the first holds for .gitmodules too.
+const (
+	maxSpecialFileBytes    = 100 << 20
+	maxAttributesLineBytes = 2047
+)
+
+// CheckSpecialFile reports why a blob must not be served under the name that an entry gives it, if there is a reason.
+func CheckSpecialFile(e TreeEntry, blob []byte) error {
+	if len(blob) > maxSpecialFileBytes {
+		return fmt.Errorf("%.100q is over %d MiB", e.Name, maxSpecialFileBytes>>20)
+	}
+	if e.IsGitmodules() {
+		if err := CheckGitmodules(blob); err != nil {
+			return err
+		}
+	}
+	if e.IsGitattributes() {
+		text, _, _ := bytes.Cut(blob, []byte{0}) // Git reads no further.
+		for line := range bytes.SplitSeq(text, []byte("\n")) {
+			if len(line) > maxAttributesLineBytes {
+				return fmt.Errorf(".gitattributes has a line of over %d bytes", maxAttributesLineBytes)
+			}
+		}
+	}
+	return nil
 }
 
 // Check reports why an object of any type must not be served, if there is a reason.

@@ -3,6 +3,7 @@ package object
 import (
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -16,11 +17,8 @@ const (
 	tagStart    = "object " + someID + "\ntype commit\n"
 )
 
-// oddities are the complaints of "git fsck" that do not protect a client.
-var oddities = []string{
-	"zeroPaddedFilemode", "badFilemode", "badDate", "zeroPaddedDate", "badTimezone", "missingEmail",
-	"multipleAuthors", "missingTaggerEntry", "nulInCommit", "gitmodulesParse", "gitmodulesMissing",
-}
+// oddities are the complaints of "git fsck" about other objects, which the cases leave out.
+var oddities = []string{"gitmodulesMissing", "gitattributesMissing"}
 
 // fsck stores objects, and returns what stock Git holds against each. It leaves out the oddities.
 func fsck(t *testing.T, cases []checkCase) map[ID]string {
@@ -71,8 +69,8 @@ func checkCases() (cases []checkCase) {
 			cases = append(cases, checkCase{typ, []byte(text), refused})
 		}
 	}
-	add(TypeCommit, false, commitStart+signatures+"\nmessage", commitStart+signatures,
-		commitStart+signatures+"\nNUL\x00", commitStart+"author A <a@b> 1 +0000\n"+signatures+"\n",
+	add(TypeCommit, false, commitStart+signatures+"\nmessage", commitStart+signatures)
+	add(TypeCommit, true, commitStart+signatures+"\nNUL\x00", commitStart+"author A <a@b> 1 +0000\n"+signatures+"\n",
 		commitStart+"author A <a@b> 01 +0000\ncommitter C\n\n", commitStart+"author A <a> 1 +1\ncommitter C\n")
 	add(TypeCommit, true, signatures, commitStart+"\n", commitStart+"parent 12\n"+signatures+"\n",
 		commitStart+"author A <a@b> 1 +0000\n\n", commitStart+signatures+"x \x00\n\n", commitStart+signatures+"x")
@@ -80,7 +78,8 @@ func checkCases() (cases []checkCase) {
 	add(TypeTag, true, tagStart+"\nno name", "object "+someID+"\ntype thing\ntag v1\n\n", tagStart+"tag \x00\n\n")
 
 	entry := func(modeAndName string) string { return modeAndName + "\x00" + strings.Repeat("\x22", IDBytes) }
-	add(TypeTree, false, "", entry("040000 padded"), entry("100664 a"), entry("160000 module"),
+	add(TypeTree, true, entry("040000 padded"), entry("0100644 padded"))
+	add(TypeTree, false, "", entry("100664 a"), entry("160000 module"),
 		entry("100644 a.c")+entry("40000 a"), entry("120000 link"))
 	add(TypeTree, true, entry("100644 b")+entry("100644 a"), entry("100644 a")+entry("120000 a"),
 		entry("120000 a")+entry("100644 a.c")+entry("40000 a"), "100644 a\x00"+string(make([]byte, IDBytes)))
@@ -121,6 +120,51 @@ func scramble(random *rand.Rand, most int, pieces ...string) (text string) {
 		text += pieces[random.IntN(len(pieces))]
 	}
 	return text
+}
+
+func TestRandomSignaturesAreJudgedAsFsckJudgesThem(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	or := func(sound string, pieces ...string) string {
+		if random.IntN(4) > 0 {
+			return sound
+		}
+		return scramble(random, 2, pieces...)
+	}
+	var cases []checkCase
+	for range 1000 {
+		line := or("A ", "", " ", "A", "<", ">") + or("<a@b>", "<", ">", "<>", "a", "") + or(" ", "", " ", "x") +
+			or("17", "0", "1", "-", "", "9223372036854775807", "9223372036854775808") + or(" ", "", " ") +
+			or("+0100", "+", "-", "01", "+01", "x", " ", "-0000")
+		cases = append(cases,
+			checkCase{typ: TypeCommit, data: []byte(commitStart + "author A <a@b> 1 +0000\ncommitter " + line + "\n\n")},
+			checkCase{typ: TypeTag, data: []byte(tagStart + "tag v1\ntagger " + line + "\n\n")})
+	}
+	complaints := fsck(t, cases)
+	for _, c := range cases {
+		// Versions of Git differ on a date that starts with a sign or a space, so we refuse it.
+		disputed := regexp.MustCompile(`> [-+ ]`).Match(c.data) && complaints[c.id()] == ""
+		if err := check(c); (err != nil) != (complaints[c.id()] != "") && !disputed {
+			t.Errorf("%q: we say %v, Git says %q", c.data, err, complaints[c.id()])
+		}
+	}
+}
+
+func TestGitattributesAreJudgedAsFsckJudgesThem(t *testing.T) {
+	var cases []checkCase
+	var entries []TreeEntry
+	for i, name := range []string{".gitattributes", ".GITATTRIBUTES .", "gitatt~1", "gi7d29~1", "gitatt~5", "other"} {
+		for _, text := range []string{strings.Repeat("x", 2047), strings.Repeat("x", 2048), "\x00" + strings.Repeat("x", 2048)} {
+			blob := checkCase{typ: TypeBlob, data: fmt.Append(nil, i, "\n", text, "\n")}
+			entry := TreeEntry{ModeFile, []byte(name), blob.id()}
+			cases, entries = append(cases, blob, checkCase{typ: TypeTree, data: treeOf(entry)}), append(entries, entry)
+		}
+	}
+	complaints := fsck(t, cases)
+	for i, e := range entries {
+		if err := CheckSpecialFile(e, cases[2*i].data); (err != nil) != (complaints[e.ID] != "") {
+			t.Errorf("%s, %d bytes: we say %v, Git says %q", e.Name, len(cases[2*i].data), err, complaints[e.ID])
+		}
+	}
 }
 
 func TestRandomNamesAreJudgedAsFsckJudgesThem(t *testing.T) {

@@ -15,6 +15,8 @@ type Commit struct {
 	// Author and Committer read "Name <address> seconds zone". They are nil if absent.
 	Author, Committer []byte
 	Message           []byte
+
+	extraAuthors bool
 }
 
 // ParseCommit reads any commit that Git can read. CheckCommit asks for more.
@@ -37,6 +39,7 @@ func ParseCommit(data []byte) (Commit, error) {
 	c.Author, rest, _ = cutField(rest, "author ")
 	for more := true; more; { // some old converters wrote several authors
 		_, rest, more = cutField(rest, "author ")
+		c.extraAuthors = c.extraAuthors || more
 	}
 	c.Committer, rest, _ = cutField(rest, "committer ")
 	c.Time = signatureTime(c.Committer)

@@ -8,15 +8,21 @@ import (
 // HFS+ and NTFS each let many names mean one file. A name is judged by what it means on either.
 
 // IsGitmodules reports whether some file system would check the entry out as .gitmodules.
-func (e TreeEntry) IsGitmodules() bool {
-	if isPlain(e.Name) {
+func (e TreeEntry) IsGitmodules() bool { return spells(e.Name, ".gitmodules", "gi7eba") }
+
+// IsGitattributes reports whether some file system would check the entry out as .gitattributes.
+func (e TreeEntry) IsGitattributes() bool { return spells(e.Name, ".gitattributes", "gi7d29") }
+
+// spells reports whether name can mean a special one, whose aliases on NTFS start as hashed does.
+func spells(name []byte, special, hashed string) bool {
+	if isPlain(name) {
 		return false
 	}
-	if spellsOnHFS(e.Name, ".gitmodules") {
+	if spellsOnHFS(name, special) {
 		return true
 	}
-	for part := range bytes.SplitSeq(e.Name, []byte(`\`)) {
-		if spellsGitmodulesOnNTFS(trimForNTFS(part)) {
+	for part := range bytes.SplitSeq(name, []byte(`\`)) {
+		if spellsOnNTFS(trimForNTFS(part), special, hashed) {
 			return true
 		}
 	}
@@ -55,18 +61,17 @@ func trimForNTFS(name []byte) []byte {
 	return bytes.TrimRight(name, ". ")
 }
 
-// spellsGitmodulesOnNTFS knows the long name and its eight-letter aliases: GITMOD~1 to GITMOD~4, and
+// spellsOnNTFS knows the long name and its eight-letter aliases: such as GITMOD~1 to GITMOD~4, and
 // after those a prefix of the name's hash and a number.
-func spellsGitmodulesOnNTFS(name []byte) bool {
-	const hashed = "gi7eba"
+func spellsOnNTFS(name []byte, special, hashed string) bool {
 	stem, number, found := bytes.Cut(name, []byte("~"))
 	if !found || len(name) != 8 || len(stem) > len(hashed) {
-		return equalFold(name, ".gitmodules")
+		return equalFold(name, special)
 	}
 	if number[0] == '0' || len(bytes.TrimLeft(number, "0123456789")) > 0 {
 		return false
 	}
-	return equalFold(stem, hashed[:len(stem)]) || equalFold(stem, "gitmod") && number[0] <= '4'
+	return equalFold(stem, hashed[:len(stem)]) || equalFold(stem, special[1:7]) && number[0] <= '4'
 }
 
 // spellsOnHFS reports whether name is special but for case and invisible characters. As in Git,

@@ -8,6 +8,9 @@ type Tag struct {
 	// Type is what the tag claims its target to be.
 	Type Type
 	Name string
+
+	tagger    string
+	hasTagger bool
 }
 
 // ParseTag reads any tag that Git can read. CheckTag asks for more.
@@ -22,9 +25,10 @@ func ParseTag(data []byte) (Tag, error) {
 	if !ok {
 		return Tag{}, errors.New("the tag does not give a known type for its target")
 	}
-	name, _, ok := cutField(rest, "tag ")
+	name, rest, ok := cutField(rest, "tag ")
 	if !ok {
 		return Tag{}, errors.New("the tag has no name")
 	}
-	return Tag{Target: target, Type: t, Name: string(name)}, nil
+	tagger, _, hasTagger := cutField(rest, "tagger ")
+	return Tag{Target: target, Type: t, Name: string(name), tagger: string(tagger), hasTagger: hasTagger}, nil
 }

@@ -76,8 +76,12 @@ func (p *Received) inflateDelta(n number) ([]byte, error) {
 
 func (p *Received) chargeRebuild(ctx context.Context, n number) error {
 	r := p.index.at(n)
-	if p.rebuilt.Add(max(r.size+int64(r.deltaBytes), minStepBytes))/rebuildFactor > p.limits.allowance(p.end) {
+	bytes := max(r.size+int64(r.deltaBytes), minStepBytes)
+	if p.rebuilt.Add(bytes)/rebuildFactor > p.limits.allowance(p.end) {
 		return errBomb
+	}
+	if err := p.limits.work(bytes); err != nil {
+		return err
 	}
 	return ctx.Err()
 }

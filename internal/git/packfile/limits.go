@@ -19,6 +19,20 @@ type Limits struct {
 	// each byte of the pack. So a sender pays for the work that it causes.
 	InflatedBytes int64
 	InflatedRatio int64
+	// Meter, if not nil, is told of work before it is done, in bytes inflated or made by a delta.
+	Meter Meter
+}
+
+// A Meter may delay work, or end it with an error. It must be safe for concurrent use.
+type Meter interface {
+	Work(bytes int64) error
+}
+
+func (l *Limits) work(bytes int64) error {
+	if l.Meter == nil {
+		return nil
+	}
+	return l.Meter.Work(bytes)
 }
 
 // DefaultLimits admit any ordinary push, and the whole history of all but the largest projects.

@@ -195,6 +195,9 @@ func (s *scanner) readStream(n number, h Header, visit func(chunk []byte) error)
 		if err := s.charge(int64(len(chunk))); err != nil {
 			return err
 		}
+		if err := s.limits.work(int64(len(chunk))); err != nil {
+			return err
+		}
 		return visit(chunk)
 	}
 	share, largest := int64(maxCacheBytes/2), int64(smallObjectBytes)

@@ -52,6 +52,9 @@ func (p *Received) Len() int { return p.index.objects }
 // Size returns the length of the pack as it was sent.
 func (p *Received) Size() int64 { return p.end + object.IDBytes }
 
+// Largest returns the size of the largest delta, base of a delta, or result of one.
+func (p *Received) Largest() int64 { return p.largest }
+
 // Find returns the entry of an object.
 func (p *Received) Find(id object.ID) (Entry, bool) {
 	if n := *p.index.cell(id); n != 0 {

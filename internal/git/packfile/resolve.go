@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/panics"
 )
 
 // BaseFunc returns an object from outside the pack, or an error that wraps ErrNoBase. It may call Find,
@@ -92,7 +93,10 @@ func eachRecord(ctx context.Context, first, last number, workers int, visit func
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for range workers {
-		group.Go(func() error { return work(ctx) })
+		group.Go(func() (err error) {
+			defer panics.Catch(&err)
+			return work(ctx)
+		})
 	}
 	return group.Wait()
 }
@@ -212,6 +216,9 @@ func (r *resolver) descend(ctx context.Context, root family) (err error) {
 
 // apply resolves the delta n, of the given family, and returns the family that it heads in turn.
 func (r *resolver) apply(n number, of *family) (next family, err error) {
+	if err := r.limits.work(max(r.index.at(n).size, minStepBytes)); err != nil {
+		return family{}, err
+	}
 	delta, cached := r.cache.take(n)
 	if !cached {
 		if delta, err = r.inflateDelta(n); err != nil {

@@ -1,0 +1,30 @@
+package object
+
+import (
+	"bytes"
+	"errors"
+	"strconv"
+)
+
+// checkSignature requires "Name <address> seconds +hhmm", exactly as "git fsck" does.
+func checkSignature(line []byte) error {
+	open := bytes.IndexAny(line, "<>")
+	if open < 1 || line[open] != '<' || line[open-1] != ' ' {
+		return errors.New("does not start with a name, a space and an <address>")
+	}
+	rest := line[open+1:]
+	end := bytes.IndexAny(rest, "<>")
+	if end < 0 || rest[end] != '>' {
+		return errors.New("has a malformed address")
+	}
+	date, spaced := bytes.CutPrefix(rest[end+1:], []byte(" "))
+	seconds, zone, _ := bytes.Cut(date, []byte(" "))
+	_, err := strconv.ParseUint(string(seconds), 10, 63)
+	if !spaced || err != nil || seconds[0] == '0' && len(seconds) > 1 {
+		return errors.New("has a malformed date")
+	}
+	if len(zone) != 5 || zone[0] != '+' && zone[0] != '-' || len(bytes.Trim(zone[1:], "0123456789")) > 0 {
+		return errors.New("has a malformed time zone")
+	}
+	return nil
+}
