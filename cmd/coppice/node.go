@@ -5,6 +5,9 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -34,12 +37,15 @@ The same command founds a cluster, joins one, and brings a node back whatever be
 			if err := cfg.Complete(); err != nil {
 				return err
 			}
+			signals := make(chan os.Signal, 2)
+			signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
+			cfg.Hurried = func() bool { return len(signals) == cap(signals) }
 			node.SetUpProcess(&cfg)
 			return node.Run(cmd.Context(), &cfg)
 		},
 	}
 	configFlags(cmd, &cfg)
-	cmd.AddCommand(nodeTokenCommand(), nodeRemoveCommand(), nodeAdmitCommand())
+	cmd.AddCommand(nodeTokenCommand(), nodeRemoveCommand(), nodeAdmitCommand(), nodeCanStopCommand())
 	return cmd
 }
 
@@ -79,13 +85,40 @@ func nodeRemoveCommand() *cobra.Command {
 		Long: `Drain a node, and then forget it.
 
 Its shards and packs move to other nodes while it goes on serving. Leave it running: it stops by
-itself when nothing needs it. A node that is down is replaced at once.`,
+itself when nothing needs it. A node that is down is replaced at once. The removal is refused if
+too few nodes would be left, and can be called off until the node has gone.`,
 		Args: cobra.ExactArgs(1),
 	}
+	cancel := cmd.Flags().Bool("cancel", false, "call off the node's removal")
 	return printing(cmd, func(args []string) (api.Leaving, error) {
-		return call[api.Leaving](cmd, http.MethodDelete, "/nodes/"+url.PathEscape(args[0]), nil)
-	}, func(w io.Writer, leaving api.Leaving) {
-		fmt.Fprintf(w, "%s is leaving. `coppice status` lists it until it has been drained.\n", leaving.Node)
+		if *cancel {
+			return call[api.Leaving](cmd, http.MethodPost, nodePath(args[0], "/keep"), nil)
+		}
+		return call[api.Leaving](cmd, http.MethodDelete, nodePath(args[0], ""), nil)
+	}, func(w io.Writer, answer api.Leaving) {
+		if answer.Leaving {
+			fmt.Fprintf(w, "%s is leaving. `coppice status` lists it until it has been drained.\n", answer.Node)
+		} else {
+			fmt.Fprintf(w, "%s is staying.\n", answer.Node)
+		}
+	})
+}
+
+func nodeCanStopCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "can-stop NODE",
+		Short: "Check whether a node may be stopped now",
+		Long: `Check whether a node may be stopped now.
+
+It succeeds if all that works now would work without the node, and nothing would be lost if the node
+never came back. Otherwise it fails, and says why. It reserves nothing: ask about one node at a time.`,
+		Example: "  until coppice node can-stop git2; do sleep 5; done && ssh git2 systemctl restart coppice",
+		Args:    cobra.ExactArgs(1),
+	}
+	return printing(cmd, func(args []string) (api.Stoppable, error) {
+		return call[api.Stoppable](cmd, http.MethodGet, nodePath(args[0], "/can-stop"), nil)
+	}, func(w io.Writer, answer api.Stoppable) {
+		fmt.Fprintf(w, "%s may be stopped now.\n", answer.Node)
 	})
 }
 
@@ -100,8 +133,10 @@ cannot bring it back. After this, it joins as a new node.`,
 		Args: cobra.ExactArgs(1),
 	}
 	return printing(cmd, func(args []string) (api.Admitted, error) {
-		return call[api.Admitted](cmd, http.MethodPost, "/nodes/"+url.PathEscape(args[0])+"/admit", nil)
+		return call[api.Admitted](cmd, http.MethodPost, nodePath(args[0], "/admit"), nil)
 	}, func(w io.Writer, admitted api.Admitted) {
 		fmt.Fprintf(w, "%s may join again. Start it.\n", admitted.Node)
 	})
 }
+
+func nodePath(name, rest string) string { return "/nodes/" + url.PathEscape(name) + rest }

@@ -20,7 +20,10 @@ func statusCommand() *cobra.Command {
 
 The node at COPPICE_URL asks all the others, so this works with no quorum. A group is healthy,
 degraded (it works, but is short of a member), down (it will resume by itself) or stuck (it waits
-for members to return, or for ` + "`coppice recover`" + `).`,
+for members to return, or for ` + "`coppice recover`" + `).
+
+The cluster is healthy once it has been shown that a minority of its nodes, or of its zones, may go
+now. After any change of nodes it is repairing, until every pack has been checked or copied.`,
 		Args: cobra.NoArgs,
 	}
 	return printing(cmd, func([]string) (catalog.Status, error) { return getStatus(cmd) }, showStatus)

@@ -12,12 +12,20 @@ import (
 type Cluster interface {
 	Status(ctx context.Context) catalog.Status
 	Remove(ctx context.Context, node string) error
+	Keep(ctx context.Context, node string) error
+	CanStop(ctx context.Context, node string) error
 	Admit(ctx context.Context, node string) error
 	Recover(ctx context.Context, group string) (survivor string, err error)
 }
 
-// Leaving is a node that has begun to drain.
+// Leaving says whether a node is being drained.
 type Leaving struct {
+	Node    string `json:"node"`
+	Leaving bool   `json:"leaving"`
+}
+
+// Stoppable is a node that may be stopped now.
+type Stoppable struct {
 	Node string `json:"node"`
 }
 
@@ -38,11 +46,27 @@ func (s *server) status(ctx context.Context, _ request) (catalog.Status, error) 
 
 func (s *server) removeNode(ctx context.Context, r request) (Leaving, error) {
 	name := r.http.PathValue("node")
-	err := s.Cluster.Remove(ctx, name)
-	if errors.Is(err, catalog.ErrNotFound) {
-		return Leaving{}, notFound("there is no node %.100q; `coppice status` lists them", name)
+	return Leaving{name, true}, nodeProblem(name, s.Cluster.Remove(ctx, name))
+}
+
+func (s *server) keepNode(ctx context.Context, r request) (Leaving, error) {
+	name := r.http.PathValue("node")
+	return Leaving{name, false}, nodeProblem(name, s.Cluster.Keep(ctx, name))
+}
+
+func (s *server) canStopNode(ctx context.Context, r request) (Stoppable, error) {
+	name := r.http.PathValue("node")
+	return Stoppable{name}, nodeProblem(name, s.Cluster.CanStop(ctx, name))
+}
+
+func nodeProblem(name string, err error) error {
+	if refusal, ok := errors.AsType[catalog.Refusal](err); ok {
+		return conflict("%v", refusal)
 	}
-	return Leaving{name}, err
+	if errors.Is(err, catalog.ErrNotFound) {
+		return notFound("there is no node %.100q; `coppice status` lists them", name)
+	}
+	return err
 }
 
 func (s *server) admitNode(ctx context.Context, r request) (Admitted, error) {

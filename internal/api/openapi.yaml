@@ -281,7 +281,7 @@ paths:
       - { name: node, in: path, required: true, schema: { type: string } }
     delete:
       operationId: removeNode
-      summary: Begin to drain a node (admin). It is forgotten once nothing needs it.
+      summary: Begin to drain a node (admin). It is forgotten once nothing needs it. With no spare node, the answer is 409.
       responses:
         "200": { $ref: "#/components/responses/Leaving" }
         default: { $ref: "#/components/responses/Error" }
@@ -295,6 +295,24 @@ paths:
         "200":
           description: The node may be started
           content: { application/json: { schema: { type: object, properties: { node: { type: string } } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/nodes/{node}/keep:
+    parameters:
+      - { name: node, in: path, required: true, schema: { type: string } }
+    post:
+      operationId: keepNode
+      summary: Call off the removal of a node (admin)
+      responses:
+        "200": { $ref: "#/components/responses/Leaving" }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/nodes/{node}/can-stop:
+    parameters:
+      - { name: node, in: path, required: true, schema: { type: string } }
+    get:
+      operationId: canStopNode
+      summary: Check whether a node may be stopped now (admin). If not, the answer is 409, with the reasons.
+      responses:
+        "200": { description: It may, content: { application/json: { schema: { type: object, properties: { node: { type: string } } } } } }
         default: { $ref: "#/components/responses/Error" }
   /api/v1/groups/{group}/recover:
     parameters:
@@ -356,8 +374,8 @@ components:
       description: The cluster
       content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } }
     Leaving:
-      description: The node that is leaving
-      content: { application/json: { schema: { type: object, properties: { node: { type: string } } } } }
+      description: Whether the node is leaving
+      content: { application/json: { schema: { type: object, properties: { node: { type: string }, leaving: { type: boolean } } } } }
     Recovered:
       description: The group, and the node whose copy it now runs from
       content:
@@ -454,13 +472,21 @@ components:
     Findings:
       type: array
       items: { type: object, properties: { ref: { type: string }, message: { type: string } } }
-    Health: { type: string, enum: [healthy, degraded, down, stuck] }
+    Health: { type: string, enum: [healthy, repairing, degraded, down, stuck] }
     Status:
       type: object
       properties:
         health: { $ref: "#/components/schemas/Health" }
         replicas: { type: integer }
         epoch: { type: integer }
+        repair:
+          type: object
+          description: Set until every pack has been shown to have enough copies
+          properties:
+            slots_done: { type: integer }
+            slots: { type: integer }
+            packs: { type: integer }
+            short_packs: { type: integer }
         advice: { type: array, items: { type: string } }
         nodes:
           type: array
@@ -473,7 +499,8 @@ components:
               roles: { type: string }
               addr: { type: string }
               url: { type: string }
-              state: { type: string, enum: [ready, refilling, starting, unreachable, dead] }
+              state: { type: string, enum: [ready, refilling, starting, stopping, cut off, unreachable, dead] }
+              problem: { type: string }
               leaving: { type: boolean }
               version: { type: string }
               disk:
@@ -501,6 +528,7 @@ components:
                   properties:
                     node: { type: string }
                     state: { type: string, enum: [inspecting, waiting, entering, catching up, serving, unreachable] }
+                    voter: { type: boolean }
                     has_data: { type: boolean }
                     problem: { type: string }
     ID: { type: string, pattern: "^[0-9a-f]{40}$", description: An object id. Forty zeros name nothing. }

@@ -56,6 +56,8 @@ func (s *server) routes() []route {
 		{"GET /api/v1/activity", auth.Admin, document(s.activity)},
 		{"DELETE /api/v1/nodes/{node}", auth.Admin, document(s.removeNode)},
 		{"POST /api/v1/nodes/{node}/admit", auth.Admin, document(s.admitNode)},
+		{"POST /api/v1/nodes/{node}/keep", auth.Admin, document(s.keepNode)},
+		{"GET /api/v1/nodes/{node}/can-stop", auth.Admin, document(s.canStopNode)},
 		{"POST /api/v1/groups/{group}/recover", auth.Admin, document(s.recoverGroup)},
 
 		// Metrics name no repository, ref or user, so a scraper can do with the weakest token.

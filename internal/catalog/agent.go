@@ -35,10 +35,12 @@ type Config struct {
 	Admin  auth.Credential
 	Flags  Flags
 
-	// These are what this node tells others of itself. The last two may be nil, and Disk may return nil.
+	// These are what this node tells others of itself. All after Ready may be nil, and Disk may return nil.
 	Version   string
 	Ready     func() bool
 	Refilling func() bool
+	Stopping  func() bool
+	Progress  func() cluster.AuditProgress
 	Disk      func() *packnodes.Usage
 
 	CachePath string
@@ -54,8 +56,11 @@ type Agent struct {
 	cfg      Config
 	follower *follower
 	leader   *leader
+	reach    *reach
 	// cachedID is who this node was when it last ran, or zero.
 	cachedID cluster.NodeID
+	// cachedAudit is the last that it knew of then.
+	cachedAudit int64
 	// newID is the last ID that this node proposed for itself.
 	newID atomic.Uint32
 }
@@ -73,6 +78,9 @@ func Open(cfg Config) (*Agent, error) {
 		Catalog: &Catalog{mirror: m, root: f}, cfg: cfg, follower: f,
 		leader: &leader{host: cfg.Host, mirror: m, audience: newAudience()},
 	}
+	a.reach = newReach(a)
+	f.uncalled = a.reach.uncalled.Load
+	a.cachedAudit = a.State().Audit.Since
 	cached, _ := a.Self()
 	a.cachedID = cached.ID
 	cfg.Host.Follow(func(g quorum.Group) quorum.Plan { return a.plan(a.State(), g) })
@@ -82,16 +90,7 @@ func Open(cfg Config) (*Agent, error) {
 	rpc.HandleJSON(cfg.Server, methodLocate, func(context.Context, struct{}) ([]string, error) {
 		return m.State().Root, nil
 	})
-	rpc.HandleJSON(cfg.Server, methodPing, func(context.Context, struct{}) (pong, error) {
-		self, _ := a.Self() // first, so that what a leaving node says of its refill takes that into account
-		reply := pong{Ready: cfg.Ready(), Leaving: self.Leaving, Version: cfg.Version, Members: len(cfg.Host.Members())}
-		reply.Flags = cfg.Flags
-		reply.Refilling = cfg.Refilling != nil && cfg.Refilling()
-		if cfg.Disk != nil {
-			reply.Disk = cfg.Disk()
-		}
-		return reply, nil
-	})
+	rpc.HandleJSON(cfg.Server, methodPing, a.pong)
 	return a, nil
 }
 
@@ -99,6 +98,7 @@ func Open(cfg Config) (*Agent, error) {
 func (a *Agent) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	running.Go(func() { a.follower.run(ctx) })
+	running.Go(func() { a.reach.watch(ctx) })
 	a.host(ctx, func(*cluster.State) []quorum.Group { return []quorum.Group{quorum.Root} }, nil)
 	running.Wait()
 	a.follower.applying.Lock()
@@ -252,6 +252,9 @@ func (a *Agent) enrol(s *cluster.State) error {
 		a.newID.Store(uint32(self.ID))
 	}
 	s.Nodes[self.ID] = self
+	if a.cachedID != 0 && a.cachedAudit != s.Audit.Since {
+		s.BeginAudit() // Its copy was old, and it may have placed packs by that.
+	}
 	return nil
 }
 

@@ -42,10 +42,15 @@ func (a *audience) reset() {
 }
 
 // hear notes that a node has a revision, and returns what is closed at the next commit.
-func (a *audience) hear(addr string, revision int64) <-chan struct{} {
+// One that cannot be called is as good as silent.
+func (a *audience) hear(addr string, revision int64, uncalled bool) <-chan struct{} {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.listeners[addr] = listener{heard: time.Now(), revision: revision}
+	heard := time.Now()
+	if uncalled {
+		heard = a.listeners[addr].heard
+	}
+	a.listeners[addr] = listener{heard: heard, revision: revision}
 	for w := range a.waits {
 		if revision >= w.revision {
 			w.excuse(addr)

@@ -39,6 +39,13 @@ var (
 	errConflict = rpc.NewError("the catalog changed meanwhile")
 )
 
+// Refusal is why an operator's request would do harm, in words meant for the operator.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
+
+func refusef(format string, args ...any) error { return Refusal(fmt.Sprintf(format, args...)) }
+
 // Catalog is one node's copy, and the way to change the original.
 type Catalog struct {
 	*mirror
@@ -78,7 +85,8 @@ func (c *Catalog) Sync(ctx context.Context) error {
 }
 
 // Update changes the State. It gives edit a private copy of the latest, and calls it again if
-// someone else got in first. The epoch and the revision are not edit's to change.
+// someone else got in first. The epoch and the revision are not edit's to change. A change of
+// topology begins a new cluster.Audit.
 func (c *Catalog) Update(ctx context.Context, edit func(*cluster.State) error) error {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()

@@ -33,6 +33,8 @@ type Storage struct {
 	Balance func(context.Context, []cluster.ShardID) (owners [cluster.Slots]cluster.ShardID, moved bool, err error)
 	// Drained reports whether a leaving node's packs have all been moved.
 	Drained func(context.Context, cluster.Node) bool
+	// Fence keeps packs from before an epoch from being named, unless a hold names them already.
+	Fence func(context.Context, cluster.Epoch) error
 }
 
 // controller keeps the cluster in shape during one spell of leading the root group. It only edits
@@ -60,7 +62,7 @@ func (a *Agent) Control(ctx context.Context, storage Storage) {
 		if member.Leads() {
 			a.leader.audience.reset()
 			c := &controller{Agent: a, storage: storage, since: time.Now(), answered: map[cluster.NodeID]time.Time{}}
-			for _, job := range []func(context.Context){c.nudgeAll, c.steer, c.balance, c.compact} {
+			for _, job := range []func(context.Context){c.nudgeAll, c.steer, c.balance, c.fenceAudits, c.compact} {
 				running.Go(func() { job(spell) })
 			}
 		}
@@ -121,12 +123,16 @@ func (c *controller) steer(ctx context.Context) {
 
 func (c *controller) addShards(ctx context.Context) error {
 	l := newLayout(c.State())
-	// A shard is founded by all its members, so it must not be placed on a node that has just died.
-	if !l.wantsShard() || slices.Contains(c.pingAll(ctx, l.fit), nil) {
+	if !l.wantsShard() {
+		return nil
+	}
+	// A shard is founded by all its members, so it must not be placed on a node that cannot be called.
+	answering := c.answering(ctx, l.fit)
+	if len(l.state.Shards) == 0 && len(l.state.Nodes)-len(l.fit)+len(answering) < l.state.Expect {
 		return nil
 	}
 	return c.Update(ctx, func(s *cluster.State) error {
-		newLayout(s).addShards()
+		newLayout(s).only(func(id cluster.NodeID) bool { return answering[id] }).addShards()
 		return nil
 	})
 }
@@ -172,21 +178,24 @@ func (c *controller) markFounded(ctx context.Context) error {
 // moveMembers replaces at most one member of each group. A live member is moved only while the
 // group is whole, and a dead one only while the group has a leader to admit its successor.
 func (c *controller) moveMembers(ctx context.Context) error {
+	silent := map[cluster.NodeID]bool{}
+	heard := func(id cluster.NodeID) bool { return !silent[id] }
 	for _, g := range groupsOf(c.State()) {
 		state := c.State()
-		next, ok := newLayout(state).nextMove(g)
+		next, ok := newLayout(state).only(heard).nextMove(g)
+		for ok && c.ping(ctx, next.to) == nil {
+			silent[next.to.ID] = true
+			next, ok = newLayout(state).only(heard).nextMove(g)
+		}
 		if !ok {
 			continue
 		}
 		survey := c.survey(ctx, g)
-		if c.ping(ctx, next.to) == nil {
-			continue // It will answer, or be marked dead.
-		}
 		if survey.Leader() == "" || !next.from.Dead && !survey.Settled(c.plan(state, g)) {
 			continue
 		}
 		err := c.Update(ctx, func(s *cluster.State) error {
-			l := newLayout(s)
+			l := newLayout(s).only(heard)
 			if again, _ := l.nextMove(g); again == next {
 				slog.Info("moving a member", "group", quorum.Name(g), "from", next.from.Name, "to", next.to.Name)
 				l.apply(next)

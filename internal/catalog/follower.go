@@ -36,6 +36,8 @@ type follower struct {
 	seeds  []string
 	client *rpc.Client
 	mirror *mirror
+	// uncalled reports whether peers have failed to call this node.
+	uncalled func() bool
 
 	applying sync.Mutex // keeps the cache in the mirror's order
 	cache    cache
@@ -152,7 +154,7 @@ func (f *follower) searchThrough(ctx context.Context, informers []string) string
 func (f *follower) fetch(ctx context.Context, leader string, wait bool) error {
 	for {
 		from := f.mirror.position()
-		got, err := f.ask(ctx, leader, question{Addr: f.addr, From: from, Wait: wait})
+		got, err := f.ask(ctx, leader, question{Addr: f.addr, From: from, Wait: wait, Uncalled: f.uncalled()})
 		for err == nil && got.Rest != nil {
 			var more answer
 			more, err = f.ask(ctx, leader, question{Rest: got.Rest})

@@ -31,6 +31,8 @@ type question struct {
 	From head
 	// Wait holds the question until there is a change. Otherwise the answer is linearizable.
 	Wait bool `json:",omitempty"`
+	// Uncalled means that the node knows that its peers cannot call it.
+	Uncalled bool `json:",omitempty"`
 	// Rest asks for more of a whole copy.
 	Rest *cursor `json:",omitempty"`
 }
@@ -113,7 +115,7 @@ func (l *leader) follow(ctx context.Context, q question) (answer, error) {
 		return answer{change{Rows: rows}, rest}, err
 	}
 	if q.Wait {
-		deposed, news := member.Changed(), l.audience.hear(q.Addr, q.From.Revision)
+		deposed, news := member.Changed(), l.audience.hear(q.Addr, q.From.Revision, q.Uncalled)
 		if at, _, err := s.head(ctx, false); err == nil && at == q.From {
 			select {
 			case <-news:

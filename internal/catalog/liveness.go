@@ -11,7 +11,7 @@ import (
 )
 
 // markDead marks the nodes that have been silent for too long, and clears the mark of any that is
-// back. Only a node that has stopped polling is pinged. The clock decides cost here, never
+// back. A node is pinged only before its mark changes. The clock decides cost here, never
 // correctness: a live node that is marked dead just has its copies made again.
 func (c *controller) markDead(ctx context.Context) error {
 	state := c.State()
@@ -27,16 +27,18 @@ func (c *controller) markDead(ctx context.Context) error {
 		}
 		switch silence := time.Since(heard(node)); {
 		case node.Dead && silence < min(patience, pollPeriod):
-			verdicts[node.ID] = false
+			suspects = append(suspects, node)
 		case !node.Dead && min(silence, time.Since(c.since)) > patience:
 			suspects = append(suspects, node)
 		}
 	}
 	for i, pong := range c.pingAll(ctx, suspects) {
-		if pong == nil {
-			verdicts[suspects[i].ID] = true
-		} else {
-			c.answered[suspects[i].ID] = time.Now()
+		node, dead := suspects[i], pong == nil
+		if !dead {
+			c.answered[node.ID] = time.Now()
+		}
+		if dead != node.Dead {
+			verdicts[node.ID] = dead
 		}
 	}
 	if len(verdicts) == 0 {
@@ -72,8 +74,14 @@ func (c *controller) release(ctx context.Context) error {
 			slog.Info("a leaving node waits for groups that may need its vote", "node", node.Name, "groups", groups)
 			continue
 		}
-		slog.Info("a node has left", "node", node.Name)
-		if err := c.Update(ctx, func(s *cluster.State) error { forget(s, node); return nil }); err != nil {
+		err := c.Update(ctx, func(s *cluster.State) error {
+			if s.Nodes[node.ID].Leaving && s.Audit.Since == state.Audit.Since { // Or the removal may have been called off.
+				slog.Info("a node has left", "node", node.Name)
+				forget(s, node)
+			}
+			return nil
+		})
+		if err != nil {
 			return err
 		}
 	}

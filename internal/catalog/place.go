@@ -47,6 +47,12 @@ func newLayout(s *cluster.State) *layout {
 	return l
 }
 
+// only narrows the nodes that may take a member.
+func (l *layout) only(keep func(cluster.NodeID) bool) *layout {
+	l.fit = slices.DeleteFunc(l.fit, func(node cluster.Node) bool { return !keep(node.ID) })
+	return l
+}
+
 func groupsOf(s *cluster.State) []quorum.Group {
 	return append([]quorum.Group{quorum.Root}, shardIDs(s)...)
 }
@@ -94,6 +100,16 @@ func (l *layout) best(members []cluster.Node) (best cluster.Node, ok bool) {
 	return best, ok
 }
 
+// choose returns the members that a new group would have.
+func (l *layout) choose() (members []cluster.Node) {
+	for range l.state.Replicas {
+		if node, ok := l.best(members); ok {
+			members = append(members, node)
+		}
+	}
+	return members
+}
+
 func (l *layout) wantsShard() bool {
 	s := l.state
 	if len(l.fit) < s.Replicas || len(s.Shards) == 0 && len(s.Nodes) < s.Expect {
@@ -109,10 +125,8 @@ func (l *layout) addShards() {
 	for l.wantsShard() {
 		s.LastShard++
 		shard := cluster.Shard{ID: s.LastShard}
-		var members []cluster.Node
-		for range s.Replicas {
-			node, _ := l.best(members)
-			members, shard.Members = append(members, node), append(shard.Members, node.ID)
+		for _, node := range l.choose() {
+			shard.Members = append(shard.Members, node.ID)
 			l.load[node.ID] += weight(shard.ID)
 		}
 		s.Shards[shard.ID] = shard

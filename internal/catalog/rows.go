@@ -110,6 +110,9 @@ func editRows(base *cluster.State, edit func(*cluster.State) error) ([]row, erro
 	if err := edit(draft); err != nil {
 		return nil, err
 	}
+	if !draft.SameTopology(base) {
+		draft.BeginAudit()
+	}
 	gone := make(map[string][]byte, len(before))
 	for _, r := range before {
 		gone[r.Key] = r.Value

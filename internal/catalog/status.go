@@ -21,7 +21,10 @@ type Health string
 
 // The kinds of health, from best to worst.
 const (
+	// Healthy can lose a minority of its nodes, or of its zones, at this moment.
 	Healthy Health = "healthy"
+	// Repairing has all that it needs to be healthy, and is copying or checking.
+	Repairing Health = "repairing"
 	// Degraded works, but can stand fewer failures than it should.
 	Degraded Health = "degraded"
 	// Down has no leader now, and has all that it needs to elect one.
@@ -31,7 +34,7 @@ const (
 )
 
 func worse(a, b Health) Health {
-	order := []Health{Healthy, Degraded, Down, Stuck}
+	order := []Health{Healthy, Repairing, Degraded, Down, Stuck}
 	return order[max(slices.Index(order, a), slices.Index(order, b))]
 }
 
@@ -42,11 +45,20 @@ type Status struct {
 	Epoch    cluster.Epoch `json:"epoch"`
 	Nodes    []NodeStatus  `json:"nodes"`
 	Groups   []GroupStatus `json:"groups"`
+	// Repair is set until every pack has been shown to have enough copies.
+	Repair *Repair `json:"repair,omitempty"`
 	// Advice is what an operator should know or do, a sentence or two each.
 	Advice []string `json:"advice,omitempty"`
 }
 
-// NodeStatus is one node. State is ready, refilling, starting, unreachable or dead.
+// Repair is how far a cluster.Audit has got.
+type Repair struct {
+	SlotsDone int `json:"slots_done"`
+	Slots     int `json:"slots"`
+	cluster.AuditProgress
+}
+
+// NodeStatus is one node. State is ready, refilling, starting, stopping, cut off, unreachable or dead.
 type NodeStatus struct {
 	ID      cluster.NodeID `json:"id"`
 	Name    string         `json:"name"`
@@ -57,6 +69,8 @@ type NodeStatus struct {
 	State   string         `json:"state"`
 	Leaving bool           `json:"leaving,omitempty"`
 	Version string         `json:"version,omitempty"`
+	// Problem is why it is cut off.
+	Problem string `json:"problem,omitempty"`
 	// Disk is set for a pack node that answered.
 	Disk *packnodes.Usage `json:"disk,omitempty"`
 }
@@ -75,19 +89,61 @@ type GroupStatus struct {
 type MemberStatus struct {
 	Node    string `json:"node"`
 	State   string `json:"state"`
+	Voter   bool   `json:"voter"`
 	HasData bool   `json:"has_data"`
 	Problem string `json:"problem,omitempty"`
+}
+
+func (m MemberStatus) serves() bool { return m.State == string(quorum.Serving) }
+
+func (g GroupStatus) voters() []MemberStatus {
+	return slices.DeleteFunc(slices.Clone(g.Members), func(m MemberStatus) bool { return !m.Voter })
+}
+
+// spareVoters counts the serving voters beyond a quorum.
+func (g GroupStatus) spareVoters() int {
+	voters := g.voters()
+	majority := len(voters)/2 + 1
+	return len(slices.DeleteFunc(voters, func(m MemberStatus) bool { return !m.serves() })) - majority
 }
 
 // pong is what a node says of itself.
 type pong struct {
 	Ready     bool
 	Refilling bool
+	Stopping  bool
 	Leaving   bool
-	Version   string
-	Members   int
-	Disk      *packnodes.Usage
-	Flags     Flags `json:",omitempty"`
+	// Trouble is why a node that has caught up is not ready.
+	Trouble string `json:",omitempty"`
+	// Audit is the latest that it knows of, and Progress its share of that.
+	Audit    int64
+	Progress cluster.AuditProgress
+	Version  string
+	Members  int
+	Disk     *packnodes.Usage
+	Flags    Flags `json:",omitempty"`
+}
+
+func (a *Agent) ready() bool { return a.cfg.Ready() && a.Trouble() == "" }
+
+func (a *Agent) pong(context.Context, struct{}) (pong, error) {
+	cfg, state := a.cfg, a.State() // first, so that what the node says of its refill takes that into account
+	self, _ := nodeNamed(state, cfg.Self.Name)
+	reply := pong{
+		Ready: a.ready(), Leaving: self.Leaving, Audit: state.Audit.Since,
+		Version: cfg.Version, Members: len(cfg.Host.Members()), Flags: cfg.Flags,
+		Refilling: cfg.Refilling != nil && cfg.Refilling(), Stopping: cfg.Stopping != nil && cfg.Stopping(),
+	}
+	if cfg.Ready() {
+		reply.Trouble = a.Trouble()
+	}
+	if cfg.Progress != nil {
+		reply.Progress = cfg.Progress()
+	}
+	if cfg.Disk != nil {
+		reply.Disk = cfg.Disk()
+	}
+	return reply, nil
 }
 
 // emptied reports whether a leaving node is in no group, and has handed on its ref logs.
@@ -106,6 +162,17 @@ func (a *Agent) pingAll(ctx context.Context, nodes []cluster.Node) []*pong {
 	return pongs
 }
 
+// answering returns the set of those nodes that answer a ping.
+func (a *Agent) answering(ctx context.Context, nodes []cluster.Node) map[cluster.NodeID]bool {
+	set := map[cluster.NodeID]bool{}
+	for i, pong := range a.pingAll(ctx, nodes) {
+		if pong != nil {
+			set[nodes[i].ID] = true
+		}
+	}
+	return set
+}
+
 func sortedNodes(s *cluster.State) []cluster.Node {
 	return slices.SortedFunc(maps.Values(s.Nodes), func(a, b cluster.Node) int {
 		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name)) // n9 before n10
@@ -113,33 +180,46 @@ func sortedNodes(s *cluster.State) []cluster.Node {
 }
 
 // Status asks every node and group how it is. It needs no quorum anywhere.
-func (a *Agent) Status(ctx context.Context) Status {
-	state := a.State()
-	status := Status{Health: Healthy, Replicas: state.Replicas, Epoch: state.Epoch}
+func (a *Agent) Status(ctx context.Context) Status { return a.status(ctx, a.State()) }
+
+func (a *Agent) status(ctx context.Context, state *cluster.State) Status {
+	status := Status{Replicas: state.Replicas, Epoch: state.Epoch}
 	nodes, groups := sortedNodes(state), groupsOf(state)
 	pinged := make(chan []*pong, 1)
 	go func() { pinged <- a.pingAll(ctx, nodes) }()
 	status.Groups = make([]GroupStatus, len(groups))
 	forEach(groups, func(i int, g quorum.Group) { status.Groups[i] = a.groupStatus(ctx, state, g) })
 
-	for i, pong := range <-pinged {
-		node := nodeStatus(nodes[i], pong)
-		status.Nodes = append(status.Nodes, node)
+	pongs := <-pinged
+	for i, pong := range pongs {
+		status.Nodes = append(status.Nodes, nodeStatus(nodes[i], pong))
 		if pong != nil {
-			status.Advice = append(status.Advice, pong.Flags.disagreements(node.Name, state.Settings)...)
-		}
-		if node.State != "ready" || node.full() {
-			status.Health = Degraded
+			status.Advice = append(status.Advice, pong.Flags.disagreements(nodes[i].Name, state.Settings)...)
 		}
 	}
-	for _, group := range status.Groups {
-		status.Health = worse(status.Health, group.Health)
-	}
-	if len(state.Shards) == 0 {
-		status.Health = worse(status.Health, Down)
-	}
+	status.Repair = repairStatus(state.Audit, pongs)
 	status.Advice = append(advise(state, status), status.Advice...)
+	status.judge(state)
 	return status
+}
+
+// repairStatus is nil if the audit is done, and is the one that every node knows: this node's copy may be old.
+func repairStatus(audit cluster.Audit, pongs []*pong) *Repair {
+	repair := &Repair{SlotsDone: cluster.Slots - audit.Pending.Len(), Slots: cluster.Slots}
+	for _, pong := range pongs {
+		if pong == nil {
+			continue
+		}
+		if pong.Audit != audit.Since {
+			repair.SlotsDone = 0
+		}
+		repair.Packs += pong.Progress.Packs
+		repair.Short += pong.Progress.Short
+	}
+	if repair.SlotsDone == repair.Slots {
+		return nil
+	}
+	return repair
 }
 
 func nodeStatus(node cluster.Node, pong *pong) NodeStatus {
@@ -152,6 +232,10 @@ func nodeStatus(node cluster.Node, pong *pong) NodeStatus {
 		status.State, status.Version = "refilling", pong.Version
 	case pong != nil && pong.Ready:
 		status.State, status.Version = "ready", pong.Version
+	case pong != nil && pong.Stopping:
+		status.State, status.Version = "stopping", pong.Version
+	case pong != nil && pong.Trouble != "":
+		status.State, status.Version, status.Problem = "cut off", pong.Version, pong.Trouble
 	case pong != nil:
 		status.State, status.Version = "starting", pong.Version
 	case node.Dead:
@@ -162,6 +246,8 @@ func nodeStatus(node cluster.Node, pong *pong) NodeStatus {
 	}
 	return status
 }
+
+func (n NodeStatus) serves() bool { return n.State == "ready" || n.State == "refilling" }
 
 func (n NodeStatus) full() bool { return n.Disk != nil && n.Disk.Full }
 
@@ -190,6 +276,7 @@ func (a *Agent) groupStatus(ctx context.Context, state *cluster.State, g quorum.
 		report := survey[addr]
 		status.Members = append(status.Members, MemberStatus{
 			Node: nameAt(state, addr), State: cmp.Or(string(report.Phase), "unreachable"),
+			Voter:   slices.ContainsFunc(survey.Seats().Voters(), func(seat quorum.Seat) bool { return seat.Addr == addr }),
 			HasData: report.Seat != 0, Problem: report.Problem,
 		})
 	}

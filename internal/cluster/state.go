@@ -73,6 +73,7 @@ type State struct {
 	Shards map[ShardID]Shard
 	// Owners says where to ask for each slot. The shard itself has the last word.
 	Owners [Slots]ShardID
+	Audit  Audit
 
 	Repos map[string]*Repo
 }

@@ -135,7 +135,6 @@ func (m *manifest) prepare(ctx context.Context, settings map[string]string, deat
 
 // furnish applies the settings, and creates the repository to try things on.
 func (m *manifest) furnish(ctx context.Context, settings map[string]string) error {
-	defer http.DefaultClient.CloseIdleConnections() // An open one would prolong the node's drain.
 	client := api.Client{URL: m.Nodes[0].URL, Token: m.Token}
 	for name, value := range settings {
 		if err := client.Do(ctx, http.MethodPut, "/settings/"+name, api.NewValue{Value: value}, &struct{}{}); err != nil {

@@ -102,8 +102,9 @@ func (p *process) obituary() error {
 }
 
 func (p *process) stop() {
-	// The node may have exited already, or been paused.
+	// The node may have exited already, or been paused. The second signal skips its drain, as all stop together.
 	_ = p.cmd.Process.Signal(syscall.SIGTERM)
+	_ = p.cmd.Process.Signal(syscall.SIGINT)
 	_ = p.cmd.Process.Signal(syscall.SIGCONT)
 	select {
 	case <-p.exited:

@@ -29,6 +29,8 @@ type census struct {
 	// bytes counts each pack once, by the kind of record that names it.
 	bytes map[ledger.Kind]int64
 
+	evidence evidence
+
 	repairs findings[repair]
 	expired findings[*ledger.Record]
 	untidy  findings[lineKey]
@@ -52,6 +54,7 @@ func (s *steward) takeCensus(
 		unreadable: map[cluster.Slot]error{}, bytes: map[ledger.Kind]int64{},
 	}
 	c.minZones = c.state.MinZones()
+	c.evidence.copies = min(c.state.Replicas, max(1, len(c.state.PackNodes())))
 	c.sample = make([]*ledger.Record, 0, min(hintSample*(1+s.hintsLost), maxFindings))
 	for _, n := range c.state.PackNodes() {
 		if heard, asked := c.inventory.heard[n.ID]; heard || !asked {
@@ -86,6 +89,9 @@ func (s *steward) examine(c *census, e refstore.Entry) {
 		} else if c.inventory.withBucket {
 			c.inventory.unlisted[at.Name] = true
 		}
+	}
+	if r.Kind == ledger.Writing {
+		c.weigh(r.Packs[0].Name, nil)
 	}
 	if r.Line == nil {
 		return

@@ -119,6 +119,8 @@ func (w *Worker) do(ctx context.Context, duty cluster.ShardID) {
 	} else {
 		s := newSteward(w, duty)
 		defer s.forgetMetrics()
+		w.stewards.Store(s, nil)
+		defer w.stewards.Delete(s)
 		running.Go(func() { repeat(ctx, "sweep", s.sweep) })
 		running.Go(func() { repeat(ctx, "survey", s.surveyAndRest) })
 	}

@@ -50,9 +50,10 @@ var (
 
 // totals sums the passes of one survey.
 type totals struct {
-	scanned, packs, shortPacks, untidy int
-	bytes                              [ledger.Writing]int64
-	behind                             bool
+	scanned, packs, shortPacks, untidy, repaired int
+	bytes                                        [ledger.Writing]int64
+	// behind means that it got on well, and yet had to leave some work; auditing, that an audit still waits for it.
+	behind, auditing bool
 }
 
 func (t *totals) add(c *census) {

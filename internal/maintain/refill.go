@@ -14,7 +14,6 @@ import (
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/packstore/nodes"
 	"coppice.dev/coppice/internal/refstore"
-	"coppice.dev/coppice/internal/wait"
 )
 
 // Refill has a pack node that has just started fetch the packs that records expect of it and that it
@@ -69,8 +68,7 @@ func (f *Refill) fence(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	wait.For(ctx, 2*ledger.RenewEvery) // A writer that is running has by then swapped, or taken a hold.
-	if err = f.Refs.Raise(ctx, refstore.Fence{Packs: epoch}); err == nil {
+	if err = FenceWriters(ctx, f.Refs, epoch); err == nil {
 		f.floor = epoch
 	}
 	return err

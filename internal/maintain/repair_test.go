@@ -21,12 +21,15 @@ type farm struct {
 	*world
 	nodes   *nodestest.Cluster
 	steward *steward
+
+	mu    sync.Mutex
+	audit cluster.Audit
 }
 
 func newFarm(t *testing.T, zones string) *farm {
 	f := &farm{world: emptyWorld(t), nodes: nodestest.Start(t, nodestest.Config{Zones: zones, Replicas: 3})}
 	f.Cluster = f.Gateway(f.Refs, f.nodes.Packs)
-	f.steward = newSteward(New(Config{Catalog: f, Refs: f.Refs, History: f.Store, Disks: f.nodes.Packs}), 1)
+	f.steward = newSteward(New(Config{Catalog: f, Edit: f.edit, Refs: f.Refs, History: f.Store, Disks: f.nodes.Packs}), 1)
 	f.root = f.commit(trunk)
 	f.grow("refs/heads/topic", 3)
 	rpctest.Eventually(t, "every copy is written", func() bool { return f.check().ShortPacks == 0 })
@@ -36,6 +39,9 @@ func newFarm(t *testing.T, zones string) *farm {
 func (f *farm) State() *cluster.State {
 	state := f.world.State()
 	state.Replicas, state.Nodes = 3, f.nodes.State().Nodes
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	state.Audit = f.audit
 	return state
 }
 

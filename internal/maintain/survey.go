@@ -29,9 +29,10 @@ type steward struct {
 	// hintsLost is how many lines of the last sample had hints missing.
 	hintsLost int
 	// short is whether the last survey found packs short of copies.
-	short bool
-	round round
-	staff cluster.Memo[staff]
+	short    bool
+	round    round
+	progress progress
+	staff    cluster.Memo[staff]
 }
 
 func newSteward(w *Worker, shard cluster.ShardID) *steward {
@@ -40,16 +41,20 @@ func newSteward(w *Worker, shard cluster.ShardID) *steward {
 
 func (s *steward) shards() int { return len(shardsOf(s.Catalog.State())) }
 
-// survey compares a shard's records with what the pack stores hold, and puts right all that no push
-// and no hold points to.
-func (s *steward) survey(ctx context.Context) (time.Duration, error) {
-	state, pace := s.Catalog.State(), s.pace()
-	var slots []cluster.Slot
+func (s *steward) slots(state *cluster.State) (slots []cluster.Slot) {
 	for slot, owner := range state.Owners {
 		if owner == s.shard {
 			slots = append(slots, cluster.Slot(slot))
 		}
 	}
+	return slots
+}
+
+// survey compares a shard's records with what the pack stores hold, and puts right all that no push
+// and no hold points to.
+func (s *steward) survey(ctx context.Context) (time.Duration, error) {
+	state, pace := s.Catalog.State(), s.pace()
+	slots := s.slots(state)
 	withBucket := s.Bucket != nil && time.Since(s.bucketListed) >= max(pace.grace, minBucketListingEvery)
 	if withBucket {
 		s.bucketListed = time.Now()
@@ -57,7 +62,7 @@ func (s *steward) survey(ctx context.Context) (time.Duration, error) {
 	var sum totals
 	var failure error
 	ids, holders := s.round.next(state), map[cluster.NodeID]bool{}
-	for len(slots) > 0 {
+	for pass := 0; len(slots) > 0; pass++ {
 		c, err := s.takeCensus(ctx, ids, slots, withBucket)
 		if err != nil {
 			return pace.rest(sum.scanned, s.shards()), err
@@ -68,7 +73,9 @@ func (s *steward) survey(ctx context.Context) (time.Duration, error) {
 		}
 		sum.add(c)
 		c.noteHolders(holders)
-		sum.behind = s.act(ctx, c) || sum.behind
+		s.progress.add(c.evidence.AuditProgress, pass == 0)
+		sum.auditing = s.attest(ctx, c) || sum.auditing
+		s.act(ctx, c, &sum)
 		slots = slots[len(c.inventory.slots):]
 	}
 	first := s.round.holders == nil
@@ -77,23 +84,33 @@ func (s *steward) survey(ctx context.Context) (time.Duration, error) {
 	switch {
 	case sum.behind:
 		return 0, failure
+	case sum.auditing && (first || sum.repaired > 0):
+		return auditPause, failure
+	case sum.auditing:
+		return pace.eager().rest(sum.scanned, s.shards()), failure
 	case first: // It has only now learned whom to ask.
 		return pace.tick(), failure
 	}
 	return pace.rest(sum.scanned, s.shards()), failure
 }
 
-// surveyAndRest cuts the rest short if a change in the cluster gives this shard something to repair.
+// surveyAndRest cuts the rest short if a change in the cluster gives this shard something to repair or prove.
 func (s *steward) surveyAndRest(ctx context.Context) (time.Duration, error) {
 	since := s.Catalog.State()
 	rest, err := s.survey(ctx)
 	if err != nil {
+		if !since.Audit.Done() {
+			rest = min(rest, rollCall)
+		}
 		return rest, err
 	}
-	for end := time.Now().Add(rest); time.Now().Before(end) && wait.For(ctx, min(time.Until(end), rollCall)); {
-		if s.affected(since, s.Catalog.State()) {
+	seen := since
+	for end := time.Now().Add(rest); time.Now().Before(end) && wait.For(ctx, min(time.Until(end), auditPause)); {
+		now := s.Catalog.State()
+		if now != seen && (s.affected(since, now) || s.auditCalls(since, now)) {
 			break
 		}
+		seen = now
 	}
 	return 0, nil
 }
@@ -111,10 +128,9 @@ func (s *steward) affected(before, now *cluster.State) bool {
 	})
 }
 
-// act does what a census found to do, most urgent first. It reports whether it got on well, and yet
-// had to leave some.
-func (s *steward) act(ctx context.Context, c *census) (behind bool) {
-	repaired := eachAtMost(ctx, repairsSideBySide, "repair", c.repairs.items, s.repair)
+// act does what a census found to do, most urgent first.
+func (s *steward) act(ctx context.Context, c *census, sum *totals) {
+	repaired := eachAtMost(ctx, repairsSideBySide, "repair", c.repairs.items, s.repairAndReport)
 	s.deleteOrphans(ctx, c.inventory, c.floors)
 	deleted := each(ctx, "expire", c.expired.items, s.expire)
 	each(ctx, "nudge", c.untidy.items, func(ctx context.Context, key lineKey) error {
@@ -127,7 +143,8 @@ func (s *steward) act(ctx context.Context, c *census) (behind bool) {
 	})
 	s.renewCopies(ctx, c.shared.items)
 	s.hintsLost = s.rebuildHints(ctx, c)
-	return repaired > maxFindings/2 || deleted > maxFindings/2
+	sum.repaired += repaired
+	sum.behind = sum.behind || repaired > maxFindings/2 || deleted > maxFindings/2
 }
 
 // expired reports whether a ref has outlived its rule's time to live.

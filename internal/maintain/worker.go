@@ -45,8 +45,10 @@ type Bucket interface {
 type Config struct {
 	Self    cluster.NodeID
 	Catalog cluster.Catalog
-	Calls   *rpc.Client
-	Refs    refstore.Store
+	// Edit changes the catalog, to record what an audit has shown.
+	Edit  func(context.Context, func(*cluster.State) error) error
+	Calls *rpc.Client
+	Refs  refstore.Store
 	// History's pack store must read and delete packs wherever they are.
 	History *history.Store
 	Disks   Disks
@@ -62,6 +64,8 @@ type Worker struct {
 	// Lines wait in a lane for each kind of rewrite, so that slow ones never hold up quick ones.
 	tails, heads, settling *lane
 	minZones               cluster.Memo[int]
+	// stewards is the set of those at work here.
+	stewards sync.Map
 }
 
 // New returns a Worker that does nothing until Run.

@@ -48,6 +48,9 @@ type Config struct {
 	CheckoutDiskMiB     int64
 	LogLevel            slog.Level
 	LogJSON             bool
+
+	// Hurried is no key. It reports whether the operator has asked twice for the node to stop.
+	Hurried func() bool
 }
 
 // Flags defines the keys that tell one node from another.
@@ -91,7 +94,7 @@ func (c *Config) SharedFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.ReplaceAfter, "replace-after", 0,
 		"when founding, how long the cluster waits before it replaces a silent node (default 10m)")
 	flags.DurationVar(&c.Drain, "drain", 3*time.Second,
-		"how long a stopping node still takes requests, if clients are connected")
+		"how long a stopping node still takes requests; a second signal cuts that short")
 	flags.Int64Var(&c.CacheMemoryMiB, "cache-memory", 192, "`MiB` of memory for caching packs and objects")
 	flags.Int64Var(&c.CacheDiskMiB, "cache-disk", 2048, "`MiB` of disk for caching packs that are kept elsewhere")
 	flags.Int64Var(&c.CheckoutDiskMiB, "checkout-disk", history.DefaultCheckoutBytes>>20,

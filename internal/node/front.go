@@ -14,34 +14,21 @@ import (
 	"coppice.dev/coppice/internal/gateway"
 )
 
-const (
-	// minDrain lets a client that has just seen this node ready get its connection in.
-	minDrain = 300 * time.Millisecond
-	// finishTimeout is how long the requests in flight have to finish, after the drain.
-	finishTimeout = 30 * time.Second
-)
+// finishTimeout is how long the requests in flight have to finish, after the drain.
+const finishTimeout = 30 * time.Second
 
 // front is the port that clients call. It answers health checks from the start, and all else once
 // the node has been wired.
 type front struct {
-	server      *http.Server
-	handler     atomic.Pointer[http.Handler]
-	connections atomic.Int64
-	ssh         *gateway.SSHServer // or nil
-	draining    chan struct{}
+	server   *http.Server
+	handler  atomic.Pointer[http.Handler]
+	ssh      *gateway.SSHServer // or nil
+	draining chan struct{}
 }
 
 func (n *node) listen(context.Context) error {
 	f := &front{draining: make(chan struct{})}
 	f.server = gateway.NewServer(http.HandlerFunc(n.route))
-	f.server.ConnState = func(_ net.Conn, state http.ConnState) {
-		switch state {
-		case http.StateNew:
-			f.connections.Add(1)
-		case http.StateClosed, http.StateHijacked:
-			f.connections.Add(-1)
-		}
-	}
 	serve := f.server.Serve
 	if n.cfg.TLSCert != "" {
 		var err error
@@ -70,9 +57,9 @@ func (n *node) listen(context.Context) error {
 func (n *node) route(w http.ResponseWriter, r *http.Request) {
 	switch handler := n.front.handler.Load(); {
 	case r.URL.Path == "/healthz":
-		answerCheck(w, true)
+		answerCheck(w, "")
 	case r.URL.Path == "/readyz":
-		answerCheck(w, n.ready.Load())
+		answerCheck(w, n.unready())
 	case handler == nil:
 		w.Header().Set("Retry-After", "1")
 		http.Error(w, "this node is starting; try again, or try another", http.StatusServiceUnavailable)
@@ -81,17 +68,37 @@ func (n *node) route(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func answerCheck(w http.ResponseWriter, ok bool) {
-	w.Header().Set("Connection", "close") // A checker's connection must not prolong a drain.
-	if !ok {
-		http.Error(w, "not ready", http.StatusServiceUnavailable)
+// unready says why the node should be sent no clients, or nothing if it is ready.
+func (n *node) unready() string {
+	switch {
+	case n.front.stopping():
+		return "it is stopping"
+	case !n.ready.Load():
+		return "it is catching up"
+	}
+	return n.catalog.Trouble()
+}
+
+func answerCheck(w http.ResponseWriter, trouble string) {
+	if trouble != "" {
+		http.Error(w, "not ready: "+trouble, http.StatusServiceUnavailable)
 		return
 	}
 	fmt.Fprintln(w, "ok")
 }
 
+func (f *front) stopping() bool {
+	select {
+	case <-f.draining:
+		return true
+	default:
+		return false
+	}
+}
+
 // drain is the first thing done to stop. The node says that it is not ready, and gives up leading,
-// but serves on for a while: a push is several requests, and a balancer takes time to notice.
+// but serves on for a while: a push is several requests, and a balancer takes time to notice. That no
+// client is connected proves nothing, since each Git command makes a new connection.
 func (n *node) drain() {
 	slog.Info("draining")
 	began := time.Now()
@@ -105,7 +112,7 @@ func (n *node) drain() {
 		handingOver.Go(func() { member.StepDown(ctx) })
 	}
 	handingOver.Wait()
-	for wasReady && time.Since(began) < n.cfg.Drain && (time.Since(began) < minDrain || n.front.connections.Load() > 0) {
+	for wasReady && time.Since(began) < n.cfg.Drain && !n.cfg.Hurried() {
 		time.Sleep(readyPoll)
 	}
 	var finishing sync.WaitGroup

@@ -61,6 +61,7 @@ type node struct {
 	ownHints  atomic.Pointer[hint.Server]
 	ledger    *ledger.Ledger
 	history   *history.Store
+	worker    atomic.Pointer[maintain.Worker]
 
 	// wiped means that the pack store had to be made afresh, and refilling that it may still lack packs.
 	wiped     bool
@@ -171,6 +172,7 @@ func (n *node) startCatalog(context.Context) (err error) {
 		Peers: cfg.Peers, Expect: cfg.Expect, Flags: cfg.Settings(),
 		Admin:   auth.NewToken(AdminToken(cfg.Secret), "admin", auth.Grant{Access: auth.Admin}),
 		Version: Version(), Ready: n.ready.Load, Refilling: n.stillRefilling, Disk: n.diskUsage,
+		Stopping: n.front.stopping, Progress: n.auditProgress,
 		CachePath: n.path(catalogFile), Host: n.host, Server: n.server, Client: n.client,
 	})
 	if err == nil {

@@ -129,17 +129,28 @@ func (n *node) startHistory(context.Context) error {
 func (n *node) startWorker(context.Context) error {
 	if n.cfg.Roles.Has(cluster.RoleWorker) {
 		worker := maintain.New(maintain.Config{
-			Self: n.self, Catalog: n.catalog, Calls: n.client, Refs: n.refs, History: n.history, Disks: n.packNodes,
-			Bucket: n.bucket, ScratchDir: n.path(scratchDir),
+			Self: n.self, Catalog: n.catalog, Edit: n.catalog.Update, Calls: n.client, Refs: n.refs, History: n.history,
+			Disks: n.packNodes, Bucket: n.bucket, ScratchDir: n.path(scratchDir),
 		})
+		n.worker.Store(worker)
 		n.background(func(ctx context.Context) { worker.Run(ctx, n.server) })
 	}
 	return nil
 }
 
+func (n *node) auditProgress() cluster.AuditProgress {
+	if worker := n.worker.Load(); worker != nil {
+		return worker.AuditProgress()
+	}
+	return cluster.AuditProgress{}
+}
+
 // startController stands by to control the cluster, should this node come to lead the root group.
 func (n *node) startController(context.Context) error {
-	storage := catalog.Storage{Balance: n.refs.Balance, Drained: maintain.NewDrains(n.refs, n.catalog).Drained}
+	storage := catalog.Storage{
+		Balance: n.refs.Balance, Drained: maintain.NewDrains(n.refs, n.catalog).Drained,
+		Fence: func(ctx context.Context, epoch cluster.Epoch) error { return maintain.FenceWriters(ctx, n.refs, epoch) },
+	}
 	n.background(func(ctx context.Context) { n.catalog.Control(ctx, storage) })
 	return nil
 }

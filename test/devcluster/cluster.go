@@ -150,8 +150,9 @@ func (c *Cluster) report(t testing.TB) {
 	}
 }
 
-// AddNode starts one more node, as an operator would on a new machine. It does not wait for it.
-func (c *Cluster) AddNode() (*Node, error) {
+// AddNode starts one more node, as an operator would on a new machine, with any extra flags. It does
+// not wait for it.
+func (c *Cluster) AddNode(flags ...string) (*Node, error) {
 	i := len(c.Nodes)
 	name := fmt.Sprint("n", i+1)
 	http := fmt.Sprint("127.0.0.1:", c.port+i)
@@ -159,6 +160,7 @@ func (c *Cluster) AddNode() (*Node, error) {
 	// Of a flag that is given twice, the last counts.
 	n.Command = append(slices.Clone(c.Nodes[i%3].Command), "--name", name, "--dir", n.Dir,
 		"--http", http, "--listen", fmt.Sprint("127.0.0.1:", c.port+blockPorts/2+i), "--ssh=")
+	n.Command = append(n.Command, flags...)
 	c.Nodes = append(c.Nodes, n)
 	return n, n.Restart()
 }

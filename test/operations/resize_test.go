@@ -3,6 +3,7 @@ package operations
 import (
 	"os"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -79,4 +80,23 @@ func TestANewShardIsNotPlacedOnANodeThatHasJustDied(t *testing.T) {
 	}
 	s.restart(s.Nodes[4])
 	s.awaitStatus("two shards", func(status catalog.Status) bool { return healthy(status) && len(status.Groups) == 3 })
+}
+
+func TestARemovalNeedsASpareNodeAndCanBeCalledOff(t *testing.T) {
+	s := open(t)
+	s.requireRefusal("add a node first", "node", "remove", "n2")
+
+	// The spare is frozen, so that the removal cannot end by itself.
+	spare := s.add()
+	stop := s.startWriters()
+	s.coppice("node", "remove", "n2")
+	s.must(spare.Signal(syscall.SIGSTOP))
+	s.requireRefusal("add a node first", "node", "remove", "n3")
+	s.coppice("node", "remove", "--cancel", "n2")
+	s.must(spare.Signal(syscall.SIGCONT))
+	status := s.awaitStatus("health", healthy)
+	if len(status.Nodes) != 4 || status.Nodes[1].Leaving {
+		t.Errorf("the nodes are %+v", status.Nodes)
+	}
+	stop()
 }

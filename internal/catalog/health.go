@@ -1,0 +1,185 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"coppice.dev/coppice/internal/cluster"
+)
+
+// judge sets the health of the whole from what its nodes and groups said. Healthy means that a minority of
+// nodes, or of zones, may go now. Each check below is one part of that.
+func (s *Status) judge(state *cluster.State) {
+	s.Health = Healthy
+	for _, group := range s.Groups {
+		s.Health = worse(s.Health, group.Health)
+	}
+	if len(state.Shards) == 0 {
+		s.Health = worse(s.Health, Down)
+		return
+	}
+	s.checkNodes()
+	s.checkPacks(state)
+	s.checkZones(state)
+	s.warnOfLastQuorums(state)
+	s.warnOfZones(state)
+}
+
+// note gives some advice, and makes the health no better than it allows.
+func (s *Status) note(health Health, format string, args ...any) {
+	s.Health = worse(s.Health, health)
+	s.Advice = append(s.Advice, fmt.Sprintf(format, args...))
+}
+
+func (s *Status) checkNodes() {
+	for _, node := range s.Nodes {
+		switch {
+		case node.Problem != "":
+			s.note(Degraded, "%s is not ready: %s.", node.Name, node.Problem)
+		case !node.serves() || node.full():
+			s.Health = worse(s.Health, Degraded)
+		case node.State == "refilling":
+			s.Health = worse(s.Health, Repairing)
+		}
+	}
+}
+
+func (s *Status) checkPacks(state *cluster.State) {
+	if count := len(state.PackNodes()); count < state.Replicas {
+		s.note(Degraded, "Each pack should be on %d nodes, and only %d take packs. Add a node with the packs role.",
+			state.Replicas, count)
+	}
+	if s.Repair == nil {
+		return
+	}
+	s.note(Repairing, "Repairing: packs have been shown to have enough copies in %d of %d slots. Of the %d packs that were "+
+		"last looked at, %d are short. Stop no node until this ends. If it stalls with every node up, `coppice fsck` "+
+		"names any ref that has lost a pack.", s.Repair.SlotsDone, s.Repair.Slots, s.Repair.Packs, s.Repair.Short)
+	if !slices.ContainsFunc(sortedNodes(state), func(n cluster.Node) bool { return n.Roles.Has(cluster.RoleWorker) && !n.Dead }) {
+		s.note(Repairing, "No node has the worker role, so nothing checks or repairs packs. Add one.")
+	}
+}
+
+// zoneSizes counts the nodes of each zone.
+type zoneSizes map[string]int
+
+func zonesOf(nodes []cluster.Node) zoneSizes {
+	zones := zoneSizes{}
+	for _, node := range nodes {
+		zones[node.Zone]++
+	}
+	return zones
+}
+
+// keepQuorum reports whether a majority of the nodes is left after the loss of any so many zones.
+func (z zoneSizes) keepQuorum(lost int) bool {
+	var all, left int
+	for i, size := range slices.Sorted(maps.Values(z)) {
+		all += size
+		if i < len(z)-lost {
+			left += size
+		}
+	}
+	return left > all/2
+}
+
+// storingNodes returns the nodes that the promise about zones rests on.
+func storingNodes(state *cluster.State) []cluster.Node {
+	return state.Working(cluster.RoleRefs | cluster.RolePacks)
+}
+
+// checkZones requires the packs, and each group's actual voters, to outlast a minority of the zones.
+func (s *Status) checkZones(state *cluster.State) {
+	zones := len(zonesOf(storingNodes(state)))
+	minority := min(state.Replicas/2, (zones-1)/2)
+	if state.MinZones() <= minority {
+		s.note(Degraded, "Packs would not outlast the loss of a minority of the %d zones. "+
+			"Give each zone a node with the packs role.", zones)
+	}
+	var crowded []string
+	for _, group := range s.Groups {
+		var voters []cluster.Node
+		for _, member := range group.voters() {
+			node, _ := nodeNamed(state, member.Node)
+			voters = append(voters, node)
+		}
+		if group.Leader != "" && !zonesOf(voters).keepQuorum(minority) {
+			crowded = append(crowded, group.Name)
+		}
+	}
+	switch {
+	case len(crowded) == 0:
+	case zonesOf(newLayout(state).choose()).keepQuorum(minority):
+		s.note(Repairing, "The members of %s are being spread over the zones.", list(crowded, "and"))
+	default:
+		s.note(Degraded, "The members of %s cannot be spread so as to outlast the loss of a minority of the %d zones. "+
+			"Add nodes with the refs role to the smaller zones.", list(crowded, "and"), zones)
+	}
+}
+
+// warnOfZones is about labels that break no promise, but are unlikely to give what the operator meant.
+func (s *Status) warnOfZones(state *cluster.State) {
+	nodes := storingNodes(state)
+	zones := zonesOf(nodes)
+	if len(zones) < 2 || state.Replicas == 1 {
+		return
+	}
+	if unlabelled := zones[""]; unlabelled > 0 {
+		s.note(Healthy, "No zone is given for %d of the %d nodes that store data, and those count as one zone. "+
+			"Give every node a zone, or none.", unlabelled, len(nodes))
+	}
+	if len(zones) == 2 {
+		s.note(Healthy, "The nodes are in only two zones, so the loss of one zone can stop the cluster and lose "+
+			"pushes. It takes three to outlast that.")
+	}
+	names := slices.SortedFunc(maps.Keys(zones), func(a, b string) int {
+		return cmp.Or(cmp.Compare(zones[a], zones[b]), cmp.Compare(a, b))
+	})
+	if small, large := names[0], names[len(names)-1]; len(zones) <= state.Replicas && zones[large] > 2*zones[small] {
+		s.note(Healthy, "Zone %q has %d of the nodes and zone %q has %d, yet each zone holds a member of every group "+
+			"and a copy of most packs. The smaller will fill up and slow down first.", small, zones[small], large, zones[large])
+	}
+}
+
+// warnOfLastQuorums says beforehand what I8 costs: a group that loses its quorum waits for every voter.
+func (s *Status) warnOfLastQuorums(state *cluster.State) {
+	var groups, needed, absent []string
+	for _, group := range s.Groups {
+		if group.Leader == "" || state.Replicas == 1 || group.spareVoters() != 0 {
+			continue
+		}
+		groups = append(groups, group.Name)
+		for _, member := range group.voters() {
+			if member.serves() {
+				needed = append(needed, member.Node)
+			} else {
+				absent = append(absent, member.Node)
+			}
+		}
+	}
+	if len(groups) == 0 {
+		return
+	}
+	distinct := func(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }
+	until := "even after the restart, until every member is back or you run `coppice recover`"
+	if state.TrustDisks {
+		until = "until a majority is back with intact disks"
+	}
+	s.note(Degraded, "Do not stop or restart %s before the return or replacement of %s. That would stop %s, %s.",
+		list(distinct(needed), "or"), list(distinct(absent), "and"), list(groups, "and"), until)
+}
+
+// list writes names as a sentence would, and only counts those past the first few.
+func list(names []string, conjunction string) string {
+	const most = 12
+	if len(names) > most {
+		names = append(names[:most-1:most-1], fmt.Sprint(len(names)-most+1, " others"))
+	}
+	if len(names) < 2 {
+		return strings.Join(names, "")
+	}
+	return strings.Join(names[:len(names)-1], ", ") + " " + conjunction + " " + names[len(names)-1]
+}

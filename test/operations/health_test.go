@@ -1,0 +1,85 @@
+package operations
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"coppice.dev/coppice/internal/catalog"
+	"coppice.dev/coppice/test/devcluster"
+)
+
+// add starts one more node, and waits until it is ready.
+func (s *site) add(flags ...string) *devcluster.Node {
+	s.t.Helper()
+	n, err := s.AddNode(flags...)
+	s.must(err)
+	s.await(n.Name+" to be ready", n.Ready)
+	return n
+}
+
+// requireRefusal requires a command to fail, with some words in its reason.
+func (s *site) requireRefusal(words string, args ...string) {
+	s.t.Helper()
+	if out, err := s.Coppice(args...); err == nil || !strings.Contains(err.Error(), words) {
+		s.t.Fatalf("%v should be refused with %q, and gave %q, %v", args, words, out, err)
+	}
+}
+
+// The writers push throughout, so some of their packs are placed before the zones are added, and named after.
+func TestAZoneMayGoTheMomentThatTheClusterIsHealthy(t *testing.T) {
+	s := open(t, "--drain=0s")
+	founders := s.Nodes
+	for _, n := range founders[1:] {
+		s.restartWith(n, "--zone=z1")
+	}
+	stop := s.startWriters()
+	added := []*devcluster.Node{s.add("--zone=z2")}
+	s.awaitStatus("a warning", advises("only two zones"))
+	added = append(added, s.add("--zone=z3"))
+	s.awaitStatus("health", healthy)
+	s.cutPower(founders...)
+	s.each(founders, func(n *devcluster.Node) error { return os.RemoveAll(n.Dir) })
+	s.sendTo(added...)
+	stop()
+}
+
+func TestStatusSaysHowFarRepairHasGot(t *testing.T) {
+	s := open(t, "--drain=0s")
+	s.startWriters()()
+	// With no worker, nothing checks or copies a pack.
+	for _, n := range s.Nodes {
+		s.restartWith(n, "--roles=gateway,refs,packs")
+	}
+	s.add("--roles=gateway,refs,packs")
+	s.awaitStatus("it to be repairing", func(status catalog.Status) bool {
+		return status.Health == "repairing" && advises("No node has the worker role")(status)
+	})
+	if out := s.coppice("status"); !strings.Contains(out, "0 of 1024 slots") {
+		t.Errorf("status does not say how far it has got:\n%s", out)
+	}
+	s.requireRefusal("have not yet been shown", "node", "can-stop", "n2")
+	s.add("--roles=worker")
+	s.awaitStatus("health", healthy)
+}
+
+func TestASecondNodeMayNotBeStopped(t *testing.T) {
+	s := open(t)
+	s.awaitStatus("health", healthy)
+	s.coppice("node", "can-stop", "n2")
+	s.requireRefusal("there is no node", "node", "can-stop", "n4")
+
+	s.must(s.Nodes[2].Kill())
+	s.requireRefusal("shard-1 would lose its quorum", "node", "can-stop", "n2")
+	s.awaitStatus("a warning", advises("Do not stop or restart n1 or n2"))
+	s.await("leave to stop the node that is down", func() bool {
+		_, err := s.Coppice("node", "can-stop", "n3")
+		return err == nil
+	})
+
+	// What is left can serve nothing.
+	s.must(s.Nodes[1].Kill())
+	s.await("the last node not to be ready", func() bool { return !s.Nodes[0].Ready() })
+	s.restart(s.Nodes[1:]...)
+	s.await("it to be ready again", s.Nodes[0].Ready)
+}
