@@ -158,6 +158,7 @@ func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
 		CreateOnly: slices.Contains(ch.options, optionCreateOnly),
 		Lenient:    slices.Contains(ch.options, optionLenient) && c.Who.Access == auth.Admin,
 		Strict:     func(ctx context.Context) bool { return ch.exact || g.Views.Strict(ctx, c.Caller, refs) },
+		Scope:      c.Scope,
 		Nearby:     func(ctx context.Context) []string { return g.Views.Nearby(ctx, c.Caller) },
 		Hints:      func(string) []hint.Hint { return used.Take() },
 	})
@@ -184,6 +185,7 @@ func (g *Gateway) land(ctx context.Context, t *turn, ch change) push.Result {
 	result := g.Lander.Land(ctx, push.Request{
 		Repo: c.Repo, Pusher: c.Who.Name, User: c.Who.User, Commands: ch.updates,
 		Pack: ch.pack, Upload: ch.upload, Received: ch.received,
+		Scope:  c.Scope,
 		Nearby: func(ctx context.Context) []string { return g.Views.Nearby(ctx, c.Caller) },
 	}, style, t.end)
 	if result.Err == nil && result.Old != result.New {

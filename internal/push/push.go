@@ -99,6 +99,8 @@ type Request struct {
 	Strict func(context.Context) bool
 	// Nearby, if not nil, names refs that the caller was shown, and so may have left objects out for.
 	Nearby func(context.Context) []string
+	// Scope, if set, is a prefix below which the caller was shown every ref. They may be very many.
+	Scope string
 	// Hints, if not nil, gives hints to save along with the change to a ref.
 	Hints func(ref string) []hint.Hint
 }

@@ -133,6 +133,10 @@ func (s *stored) findEntry(ctx context.Context, id object.ID) (history.Entry, bo
 	if !found && err == nil && s.widen(ctx) {
 		e, found, err = s.scope.FindEntry(ctx, id)
 	}
+	if !found && err == nil && s.push.Scope != "" {
+		s.note(s.addHolder(ctx, id))
+		e, found, err = s.scope.FindEntry(ctx, id)
+	}
 	if !found && err == nil {
 		err = s.failure
 	}
