@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/line"
 )
@@ -62,6 +63,9 @@ func (a *ancestry) reaches(ctx context.Context, root history.Root) (bool, error)
 		}
 		a.pending = a.pending[:len(a.pending)-1]
 		parents, err := newest.ParentRoots(ctx)
+		if err == nil {
+			err = budget.Work(ctx, (1+len(parents))*budget.StepBytes)
+		}
 		if err != nil {
 			return false, err
 		}

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/panics"
 )
 
 // A mirror reads a few small packs for each of its refs. It reads a batch of them at once, so as not to
@@ -14,6 +15,8 @@ import (
 const (
 	batchPacks    = 256
 	parallelReads = 16
+	// recordsPerRead bounds one read of the ref store.
+	recordsPerRead = 512
 )
 
 // packsOf returns the indexes in its line of the packs that a span touches.
@@ -47,7 +50,8 @@ func openPacks(ctx context.Context, spans history.Scope) error {
 	reads.SetLimit(parallelReads)
 	for _, span := range spans {
 		for i, end := packsOf(span); i < end; i++ {
-			reads.Go(func() error {
+			reads.Go(func() (err error) {
+				defer panics.Catch(&err)
 				p, err := span.Line.Pack(ctx, i)
 				if err == nil {
 					_, err = p.Extent(ctx, span.After, span.Last)
@@ -73,8 +77,9 @@ func readAhead(ctx context.Context, batch []piece) error {
 	var reads errgroup.Group
 	reads.SetLimit(parallelReads)
 	for _, p := range firsts {
-		reads.Go(func() error {
-			_, err := p.pack.Bytes(ctx, p.from, p.from+1)
+		reads.Go(func() (err error) {
+			defer panics.Catch(&err)
+			_, err = p.pack.Bytes(ctx, p.from, p.from+1)
 			return err
 		})
 	}

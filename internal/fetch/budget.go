@@ -2,73 +2,81 @@ package fetch
 
 import (
 	"context"
+	"errors"
 
-	"golang.org/x/sync/semaphore"
+	"coppice.dev/coppice/internal/admit"
+	"coppice.dev/coppice/internal/budget"
 )
 
 const (
-	// A plan is long once it has dealt with longPlanItems commits or entries, and large at
-	// largePlanItems. Only maxLargePlanners large ones are made at a time.
-	longPlanItems    = 512
+	// An answer is long once it has taken longSteps, such as lookups in an index. A call to another node
+	// counts as stepsPerCall, and cheapPerStep items of a listing as one.
+	longSteps    = 512
+	stepsPerCall = 8
+	cheapPerStep = 64
+
+	// A plan is large once it has dealt with largePlanItems commits or entries. Only maxLargePlanners
+	// large ones are made at a time, which bounds their memory (I7).
 	largePlanItems   = 32 << 10
 	maxLargePlanners = 2
 
-	// The large plans that are being sent take planBytes in all, at about pieceBytes for each piece.
-	planBytes  = 256 << 20
-	pieceBytes = 96
+	// maxWaiting is more than the long fetches that a gateway admits.
+	maxWaiting = 4096
 )
 
-// budget bounds the memory of all plans together, however many clients ask for a huge one (I7).
-type budget struct{ planners, memory *semaphore.Weighted }
-
-func newBudget() budget {
-	return budget{semaphore.NewWeighted(maxLargePlanners), semaphore.NewWeighted(planBytes)}
-}
-
-// share is what one answer has taken of the budget. A small fetch takes nothing.
+// share is what one answer has taken of its node. A small fetch takes nothing. None of it is held while
+// the client is waited for: release comes first.
 type share struct {
-	budget
+	planners *admit.Lanes[struct{}]
+	caller   admit.Caller
 	long     func(context.Context) error
-	items    int
-	planning bool
-	bytes    int64
+
+	steps  int
+	isLong bool
+	// refused is why long failed, after which nothing may go on.
+	refused error
+	items   int
+	// leavePlanners is set while the answer is one of them.
+	leavePlanners func()
 }
 
-// spend counts one more item of planning, and may wait for other plans to be finished.
-func (s *share) spend(ctx context.Context) error {
-	switch s.items++; {
-	case s.items == longPlanItems && s.long != nil:
-		return s.long(ctx)
-	case s.items == largePlanItems:
-		err := s.planners.Acquire(ctx, 1)
-		s.planning = err == nil
-		return err
-	case s.items%longPlanItems == 0:
-		return ctx.Err()
+// work draws some steps from the request's budget.
+func (s *share) work(ctx context.Context, steps int) error {
+	if s.steps += steps; s.steps >= longSteps {
+		if err := s.beLong(ctx); err != nil {
+			return err
+		}
 	}
-	return nil
+	return budget.Work(ctx, steps*budget.StepBytes)
 }
 
-// keep waits for room to keep a plan while its client reads, and lets the next one be made.
-func (s *share) keep(ctx context.Context, p *plan) error {
-	if !s.planning {
+// beLong makes way for short requests.
+func (s *share) beLong(ctx context.Context) error {
+	if !s.isLong && s.long != nil {
+		s.isLong, s.refused = true, s.long(ctx)
+	}
+	return s.refused
+}
+
+// spend is one step that adds an item to a plan, and may wait for other plans to be finished.
+func (s *share) spend(ctx context.Context) error {
+	if err := s.work(ctx, 1); err != nil {
+		return err
+	}
+	if s.items++; s.items != largePlanItems {
 		return nil
 	}
-	bytes := min(int64(len(p.pieces))*pieceBytes, planBytes)
-	if err := s.memory.Acquire(ctx, bytes); err != nil {
-		return err
+	err := admit.ErrOverloaded
+	for errors.Is(err, admit.ErrOverloaded) { // The first checkout of a huge tree takes minutes.
+		s.leavePlanners, err = s.planners.Enter(ctx, struct{}{}, s.caller, admit.Bulk)
 	}
-	s.planners.Release(1)
-	s.planning, s.bytes = false, bytes
-	return nil
+	return err
 }
 
+// release lets the next large plan be made.
 func (s *share) release() {
-	if s.planning {
-		s.planners.Release(1)
+	if s.leavePlanners != nil {
+		s.leavePlanners()
 	}
-	if s.bytes > 0 {
-		s.memory.Release(s.bytes)
-	}
-	s.items, s.planning, s.bytes = 0, false, 0
+	s.items, s.leavePlanners = 0, nil
 }

@@ -75,7 +75,7 @@ func (b bulk) open(ctx context.Context, store packstore.Store) (*bulkReader, err
 	var header bytes.Buffer
 	packfile.NewWriter(&header, uint32(all.objects))
 	r.header, r.pieces = header.Bytes(), all.pieces
-	r.size = all.copiedBytes() + int64(len(r.header)+len(r.trailer))
+	r.size = all.copiedBytes + int64(len(r.header)+len(r.trailer))
 	return r, nil
 }
 

@@ -5,7 +5,6 @@ import (
 	"compress/zlib"
 	"crypto/sha1"
 	"encoding/binary"
-	"fmt"
 	"io"
 	"maps"
 	"slices"
@@ -69,7 +68,7 @@ func readReply(from io.Reader) (r reply, err error) {
 	}
 }
 
-// fetch asks for refs or ids, checks that it then has all that they reach, and returns what was sent.
+// fetch asks for ids, checks that it then has all that they reach, and returns what was sent.
 func (c *clone) fetch(args protocol.FetchRequest) []object.ID {
 	c.t.Helper()
 	args.Haves, args.Done, args.Filter, args.ThinPack = c.tips, true, c.filter, !c.thick
@@ -87,13 +86,7 @@ func (c *clone) fetch(args protocol.FetchRequest) []object.ID {
 		}
 	}
 	sent := c.receive(r.pack, args.ThinPack)
-	wants := slices.Clone(args.Wants)
-	for i, ref := range args.WantRefs {
-		wants = append(wants, c.world.tips[ref])
-		if got, want := r.sections["wanted-refs"][i], fmt.Sprint(c.world.tips[ref], " ", ref); got != want {
-			c.t.Fatalf("told %q, want %q", got, want)
-		}
-	}
+	wants := args.Wants
 	for _, id := range wants {
 		if c.author.Object(id).Type == object.TypeCommit {
 			c.tips = append([]object.ID{id}, c.tips...)
@@ -107,7 +100,7 @@ func (c *clone) fetch(args protocol.FetchRequest) []object.ID {
 
 func (c *clone) fetchRefs(refs ...string) []object.ID {
 	c.t.Helper()
-	return c.fetch(protocol.FetchRequest{WantRefs: refs})
+	return c.fetch(protocol.FetchRequest{Wants: c.listed(refs...)})
 }
 
 // receive takes in a pack, if it upholds I6.

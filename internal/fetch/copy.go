@@ -5,20 +5,25 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/pack"
 )
 
 const (
-	// smallSpanEntries is the size up to which a span's ids are always remembered.
-	smallSpanEntries = 4096
 	// lookupCost is roughly how many ids can be remembered in the time of one lookup in an index.
 	lookupCost = 4
 	// roughEntryBytes is what a typical entry takes of a pack.
 	roughEntryBytes = 400
-	// Past roomyIDs only small spans are remembered, and past maxIDs the fetch is refused (I7).
-	roomyIDs = 1 << 20
-	maxIDs   = 8 << 20
+	// Past maxIDs remembered ids the fetch is refused (I7).
+	maxIDs = 8 << 20
+)
+
+var (
+	// smallSpanEntries is the size up to which a span's ids are always remembered.
+	smallSpanEntries = limit.Of[int64](4096, 8)
+	// Past roomyIDs only small spans are remembered.
+	roomyIDs = limit.Of[int64](1<<20, 64)
 )
 
 var errTooLarge = refuse("this fetch is too large to plan at once; ask for fewer refs or a smaller depth at a time")
@@ -33,6 +38,8 @@ type copier struct {
 	share  *share
 	gap    *gap
 	filter filter
+	// rootsOnly are the private lines whose trees the client can ask for later.
+	rootsOnly map[line.ID]bool
 	// wanted are spared by the filter, for a ref may point straight at a tree or blob.
 	wanted set
 	// thin says that deltas may lean on what is covered. whole says that nothing is.
@@ -69,7 +76,14 @@ func (s *session) planCopy(ctx context.Context) (*plan, error) {
 			c.wanted.add(w.id)
 		}
 	}
-	return c.addSpans(ctx, s.gap.spans())
+	spans := s.gap.spans()
+	if s.filter.trees {
+		var err error
+		if c.rootsOnly, err = s.indexTrees(ctx, spans); err != nil {
+			return nil, err
+		}
+	}
+	return c.addSpans(ctx, spans)
 }
 
 func (c *copier) addSpans(ctx context.Context, spans history.Scope) (*plan, error) {
@@ -167,10 +181,11 @@ func (c *copier) index(id line.ID) {
 }
 
 func (c *copier) addEntry(ctx context.Context, e history.Entry, remember bool) error {
-	if c.filter.omits(e) && !c.wanted.has(e.ID) || c.remembered.has(e.ID) {
+	excluded := c.filter.excludes(e.Type, e.Size)
+	omitted := c.filter.omits(e) || excluded && c.rootsOnly[e.Line.ID]
+	if omitted && !c.wanted.has(e.ID) || c.remembered.has(e.ID) {
 		return nil
 	}
-	excluded := c.filter.excludes(e.Type, e.Size)
 	if !excluded { // else the indexed lines may hold it and not have sent it
 		if _, repeat, err := c.indexed.FindEntry(ctx, e.ID); repeat || err != nil {
 			return err

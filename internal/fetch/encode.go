@@ -11,15 +11,15 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/limit"
 )
 
-const (
-	// maxCachedEntryBytes is the size past which an entry that is stored whole is copied from its pack
-	// each time, since the lookup is then the least of the cost.
-	maxCachedEntryBytes = 256 << 10
-	// encodingBytes bounds the objects that all fetches together are encoding (I7).
-	encodingBytes = 128 << 20
-)
+// encodingBytes bounds the objects that all fetches together are encoding (I7).
+const encodingBytes = 128 << 20
+
+// maxCachedEntryBytes is the size past which an entry that is stored whole is copied from its pack
+// each time, since the lookup is then the least of the cost.
+var maxCachedEntryBytes = limit.Of[int64](256<<10, 256)
 
 // encoding is an object whose stored entry is of no use to the client, or has not been looked up.
 type encoding struct {
@@ -64,7 +64,7 @@ func (n *encoder) write(ctx context.Context, w io.Writer, e *encoding) error {
 	if entry == nil {
 		return stored.Copy(ctx, w)
 	}
-	if _, err = w.Write(entry); cap(entry) <= maxCachedEntryBytes {
+	if _, err = w.Write(entry); int64(cap(entry)) <= maxCachedEntryBytes {
 		*buffer = entry
 		entryBuffers.Put(buffer)
 	}

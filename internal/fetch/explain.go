@@ -53,8 +53,7 @@ type ExplainedPack struct {
 func (f *Fetcher) Explain(
 	ctx context.Context, repo *cluster.Repo, record *ledger.Record, haves []object.ID,
 ) (Explanation, error) {
-	request, share := Request{Repo: repo, Args: &protocol.FetchRequest{ThinPack: true}}, &share{budget: f.budget}
-	defer share.release()
+	request, share := Request{Repo: repo, Args: &protocol.FetchRequest{ThinPack: true}}, &share{planners: f.planners}
 	s, err := f.open(ctx, request, f.store.NewReader(repo), share)
 	if err == nil {
 		err = s.addWant(ctx, s.wantTip(record))
@@ -70,9 +69,10 @@ func (f *Fetcher) Explain(
 	if err != nil {
 		return Explanation{}, err
 	}
+	defer p.close()
 	e := Explanation{
 		Ref: record.Ref(), Tip: record.Tip, Version: uint64(record.Version), Pusher: record.Pusher,
-		Time: record.Time.UTC(), Common: append([]object.ID{}, common...), Objects: p.objects, Bytes: p.copiedBytes(),
+		Time: record.Time.UTC(), Common: append([]object.ID{}, common...), Objects: p.objects, Bytes: p.copiedBytes,
 	}
 	e.Lines, err = s.explainLines(ctx)
 	return e, err

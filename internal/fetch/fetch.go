@@ -1,7 +1,7 @@
 // Package fetch answers Git's requests for objects from the entries that pushes stored. Every pack
 // that it sends is closed, holds each object once, and puts bases before their deltas (I6).
 //
-// A fetch resolves its wants to lines (wants.go), learns what the client has (haves.go), and makes a
+// A fetch finds the lines that hold its wants (search.go), learns what the client has (haves.go), and makes a
 // plan in one of two ways. As a rule it copies the spans of lines that lie between the two, and
 // inflates nothing (copy.go). A shallow client owns no prefix of any line, so its objects are picked by
 // a walk (shallow.go, walk.go, pick.go). Neither way searches for deltas. A client that asks may
@@ -12,22 +12,26 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"iter"
 	"strings"
 
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"coppice.dev/coppice/internal/admit"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/line"
 )
 
-// CapabilityV2 is the line with which version 2 offers the fetch command.
-const CapabilityV2 = "fetch=shallow wait-for-done filter ref-in-want packfile-uris"
+// CapabilityV2 is the line with which version 2 offers the fetch command. It leaves out ref-in-want:
+// git clone would ask for refs by name and then use the ids that it was listed, whatever it was sent.
+const CapabilityV2 = "fetch=shallow wait-for-done filter packfile-uris"
 
 // CapabilitiesV0 are what version 0 offers for a fetch.
 var CapabilitiesV0 = protocol.Capabilities{
@@ -44,6 +48,8 @@ type Config struct {
 	PackOrigin string
 	// Mirror, if set, is asked first for a link of its own.
 	Mirror Mirror
+	// ScratchDir takes large plans while they are sent. It defaults to the system's.
+	ScratchDir string
 }
 
 // Mirror serves copies of downloads in place of the gateways. *s3.Downloads is one.
@@ -54,9 +60,13 @@ type Mirror interface {
 
 // Fetcher serves fetches of every repository. It is safe for concurrent use.
 type Fetcher struct {
-	store   *history.Store
-	encoder *encoder
-	budget  budget
+	store      *history.Store
+	encoder    *encoder
+	scratchDir string
+
+	planners, sweeps *admit.Lanes[struct{}]
+	named            recent[tipKey, string]
+	cursors          recent[cursorKey, cursor]
 
 	signer     signer
 	packOrigin string
@@ -69,8 +79,12 @@ type Fetcher struct {
 // New returns a Fetcher that reads from store, which must have Checkouts.
 func New(store *history.Store, config Config) *Fetcher {
 	return &Fetcher{
-		store: store, encoder: newEncoder(store), budget: newBudget(),
-		signer: newSigner(config.Secret), packOrigin: strings.TrimSuffix(config.PackOrigin, "/"), mirror: config.Mirror,
+		store: store, encoder: newEncoder(store), scratchDir: config.ScratchDir,
+		planners: admit.NewLanes[struct{}]("large_plan", maxLargePlanners, maxWaiting),
+		sweeps:   admit.NewLanes[struct{}]("search", maxSweeps, maxWaiting),
+		named:    recent[tipKey, string]{life: namedLife, size: maxNamed},
+		cursors:  recent[cursorKey, cursor]{life: cursorLife, size: maxCursors},
+		signer:   newSigner(config.Secret), packOrigin: strings.TrimSuffix(config.PackOrigin, "/"), mirror: config.Mirror,
 		checksums: otter.Must(&otter.Options[string, checksum]{MaximumSize: maxChecksums}),
 		downloads: semaphore.NewWeighted(maxDownloads),
 	}
@@ -82,14 +96,16 @@ type Request struct {
 	ID   string
 	Repo *cluster.Repo
 	Args *protocol.FetchRequest
+	// Caller takes turns with others at what a node does little of at once.
+	Caller admit.Caller
 	// Notice is shown in the user's terminal before the pack.
 	Notice string
-	// Listed returns the tips that the caller would be shown. It is asked only when cheaper ways to
-	// find a commit have failed.
-	Listed func(context.Context) ([]ledger.Tip, error)
+	// Listed yields every ref that the caller's URL lists. It is asked when many ids are wanted, or when
+	// cheaper ways to find one have failed.
+	Listed func(context.Context) iter.Seq2[ledger.Tip, error]
 	// Tags returns the tags that the caller would be shown. They may be stale.
 	Tags func(context.Context) ([]ledger.Tip, error)
-	// Long is called when planning turns out to take a while, and before it waits for other fetches.
+	// Long is called when the answer turns out to take a while, and before it waits for other fetches.
 	Long func(context.Context) error
 	// Flush sends what the writer holds back, for a client that must see it before the answer is complete.
 	Flush func() error
@@ -120,30 +136,30 @@ func refuse(format string, args ...any) error {
 // session is what has been worked out about a Request from one reading of the records.
 type session struct {
 	Request
+	fetcher *Fetcher
 	reader  *history.Reader
-	encoder *encoder
 	share   *share
 	filter  filter
 	// thin says that deltas may lean on what the client has.
 	thin bool
 
 	wants []want
-	// refs are the tips of Args.WantRefs, in that order.
-	refs []object.ID
-	gap  gap
+	gap   gap
 	// haves are the commits that the client offered and that were found.
 	haves []history.Root
 	// boundary is set if the client is shallow, or asks to be.
 	boundary *boundary
 
-	// listed and privateRoots are filled in at their first use.
-	listed       map[object.ID]string
+	// privateRoots is filled in at its first use.
 	privateRoots map[object.ID][]history.Span
+	// unindexed are entries on their way to the index.
+	unindexed []hint.Hint
 }
 
 // open resolves a request's wants and its shallow boundary.
 func (f *Fetcher) open(ctx context.Context, request Request, reader *history.Reader, share *share) (*session, error) {
-	s := &session{Request: request, reader: reader, encoder: f.encoder, share: share, gap: newGap()}
+	defer share.release()
+	s := &session{Request: request, fetcher: f, reader: reader, share: share, gap: newGap()}
 	s.thin = s.Args.ThinPack
 	var err error
 	if s.filter, err = parseFilter(s.Args.Filter); err != nil {
@@ -158,17 +174,21 @@ func (f *Fetcher) open(ctx context.Context, request Request, reader *history.Rea
 	return s, err
 }
 
-// plan decides what the pack will hold.
+// plan decides what the pack will hold. Unless it fails, the caller must close the plan.
 func (s *session) plan(ctx context.Context) (p *plan, err error) {
+	defer s.share.release()
 	if s.needsWalk() {
 		p, err = s.planWalk(ctx)
 	} else {
 		p, err = s.planCopy(ctx)
 	}
+	if err == nil {
+		err = s.flushIndex(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return p, s.share.keep(ctx, p)
+	return p, p.spillIfLarge(s.fetcher.scratchDir)
 }
 
 func (s *session) served() Served {

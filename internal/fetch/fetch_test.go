@@ -76,7 +76,7 @@ func TestCloneOfOneLineReadsNoEntryRows(t *testing.T) {
 	w := newWorld(t, 0)
 	w.longTrunk(3000)
 	before := w.Packs.Counts().Blocks
-	r := must(w.ask(&protocol.FetchRequest{WantRefs: []string{trunk}, Done: true}))
+	r := must(w.ask(&protocol.FetchRequest{Wants: w.listed(trunk), Done: true}))
 	if blocks, data := w.Packs.Counts().Blocks-before, len(r.pack)/packstore.BlockBytes; blocks > data+5 {
 		t.Errorf("read %d blocks to send %d", blocks, data)
 	}
@@ -93,7 +93,7 @@ func TestCloneWithoutBlobsReadsNoneOfThem(t *testing.T) {
 	w.compact(trunk)
 	w.reconnect(w.Packs, w.Hints)
 	before := w.Packs.Counts().Blocks
-	r := must(w.ask(&protocol.FetchRequest{WantRefs: []string{trunk}, Filter: "blob:none", Done: true}))
+	r := must(w.ask(&protocol.FetchRequest{Wants: w.listed(trunk), Filter: "blob:none", Done: true}))
 	if blocks, data := w.Packs.Counts().Blocks-before, len(r.pack)/packstore.BlockBytes; blocks > data+5 {
 		t.Errorf("read %d blocks to send %d", blocks, data)
 	}
@@ -196,7 +196,7 @@ func TestTagsOfSentCommitsAreIncluded(t *testing.T) {
 	for _, depth := range []int{0, 1} {
 		c := w.newClone()
 		c.fetch(protocol.FetchRequest{Wants: commits[2:3], Depth: depth})
-		sent := c.fetch(protocol.FetchRequest{WantRefs: []string{trunk}, IncludeTag: true})
+		sent := c.fetch(protocol.FetchRequest{Wants: w.listed(trunk), IncludeTag: true})
 		if !slices.Contains(sent, fresh) || slices.Contains(sent, old) {
 			t.Errorf("at depth %d, the wrong tags came", depth)
 		}
@@ -220,10 +220,10 @@ func TestNegotiationGoesOnUntilSomethingIsCommon(t *testing.T) {
 	for i := range 16 {
 		haves = append(haves, w.author.Commit(pushtest.Files{"local": "1"}, haves[i]))
 	}
-	if r := must(w.ask(&protocol.FetchRequest{WantRefs: []string{trunk}, Haves: haves[1:]})); r.pack != nil {
+	if r := must(w.ask(&protocol.FetchRequest{Wants: w.listed(trunk), Haves: haves[1:]})); r.pack != nil {
 		t.Error("the whole history was sent after one round of unknown commits")
 	}
-	if r := must(w.ask(&protocol.FetchRequest{WantRefs: []string{trunk}, Haves: haves})); r.pack == nil {
+	if r := must(w.ask(&protocol.FetchRequest{Wants: w.listed(trunk), Haves: haves})); r.pack == nil {
 		t.Error("another round was asked for")
 	}
 }
@@ -241,7 +241,7 @@ func TestNextShallowCloneReadsOnlyWhatChanged(t *testing.T) {
 	w.reconnect(w.Packs, w.Hints)
 	cloneReads := func() int {
 		before := w.Packs.Counts().Reads
-		w.newClone().fetch(protocol.FetchRequest{WantRefs: []string{trunk}, Depth: 1})
+		w.newClone().fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: 1})
 		return w.Packs.Counts().Reads - before
 	}
 	first := cloneReads()
@@ -257,11 +257,11 @@ func TestBoundaryBehindItselfCanBeLifted(t *testing.T) {
 	side := w.author.Commit(pushtest.Files{"side": "1"}, old)
 	w.push(trunk, w.author.Commit(nil, old, side), old)
 	c, since := w.newClone(), must(object.ParseCommit(w.author.Object(side).Data)).Time
-	c.fetch(protocol.FetchRequest{WantRefs: []string{trunk}, DeepenSince: since})
+	c.fetch(protocol.FetchRequest{Wants: w.listed(trunk), DeepenSince: since})
 	if !c.shallow[side] || !c.shallow[w.tips[trunk]] {
 		t.Fatalf("the boundary is %v", c.shallow)
 	}
-	c.fetch(protocol.FetchRequest{WantRefs: []string{trunk}, Depth: protocol.InfiniteDepth})
+	c.fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: protocol.InfiniteDepth})
 }
 
 func TestShallowClonesOutliveATinyCache(t *testing.T) {
@@ -270,7 +270,7 @@ func TestShallowClonesOutliveATinyCache(t *testing.T) {
 	w.Store.Checkouts = history.NewCheckouts(t.TempDir(), 3000)
 	w.fetcher = fetch.New(w.Store, fetch.Config{})
 	for range 3 {
-		w.newClone().fetch(protocol.FetchRequest{WantRefs: []string{trunk}, Depth: 1})
+		w.newClone().fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: 1})
 	}
 }
 
@@ -284,7 +284,7 @@ func TestLargePlansMakeWayAndGiveBackTheirTurns(t *testing.T) {
 	// More requests than there are turns, whether they are served or their client leaves.
 	for i := range 8 {
 		ctx, leave := context.WithCancel(t.Context())
-		request, madeWay := w.request(&protocol.FetchRequest{WantRefs: []string{trunk}, Filter: "blob:limit=9"}), 0
+		request, madeWay := w.request(&protocol.FetchRequest{Wants: w.listed(trunk), Filter: "blob:limit=9"}), 0
 		request.Long = func(context.Context) error {
 			if madeWay++; i%2 == 1 {
 				leave()
@@ -328,7 +328,7 @@ func TestFetchFailsLoudlyOnceItHasBegun(t *testing.T) {
 	w := newWorld(t, 0)
 	w.commit(trunk, pushtest.Files{"large": noise(3 << 20)})
 	w.reconnect(vanishing{w.Packs, 50}, w.Hints)
-	r, err := w.ask(&protocol.FetchRequest{WantRefs: []string{trunk}, Done: true})
+	r, err := w.ask(&protocol.FetchRequest{Wants: w.listed(trunk), Done: true})
 	told, ok := errors.AsType[protocol.RemoteError](err)
 	if !ok || !strings.Contains(string(told), "tried again") || len(r.pack) == 0 {
 		t.Errorf("after %d bytes the client was told: %v", len(r.pack), err)
@@ -353,7 +353,7 @@ func TestSlowMirrorIsKeptAliveAndReadsInParallel(t *testing.T) {
 		}
 		w.reconnect(slow{w.Packs}, w.Hints)
 		var out bytes.Buffer
-		request := w.request(&protocol.FetchRequest{WantRefs: w.refs("refs/"), Done: true})
+		request := w.request(&protocol.FetchRequest{Wants: w.listed(w.refs("refs/")...), Done: true})
 		start, keepAlives := time.Now(), 0
 		request.Flush = func() error { keepAlives++; return nil }
 		must(w.fetcher.ServeV2(t.Context(), &out, request))
@@ -373,7 +373,7 @@ func FuzzRequestsNeverPanic(f *testing.F) {
 		w := newWorld(t, 0)
 		commits := w.longTrunk(3)
 		_, _ = w.fetcher.ServeV2(t.Context(), io.Discard, w.request(&protocol.FetchRequest{
-			WantRefs: []string{trunk, ref}, Shallows: commits[2:3], Haves: commits[2:3], Filter: filter,
+			Wants: w.listed(trunk), DeepenNot: strings.Fields(ref), Shallows: commits[2:3], Haves: commits[2:3], Filter: filter,
 			Depth: max(depth, 0), DeepenSince: since, DeepenRelative: relative,
 		}))
 	})

@@ -81,5 +81,5 @@ func (f filter) excludes(t object.Type, size int64) bool {
 }
 
 // omits reports whether an entry stays out of the pack. Only a shared line can be found from the
-// bare id of a blob, and outlives its ref, so what private lines hold is always sent.
+// bare id of a blob, and outlives its ref, so what private lines hold is sent. For trees see index.go.
 func (f filter) omits(e history.Entry) bool { return e.Line.Shared() && f.excludes(e.Type, e.Size) }

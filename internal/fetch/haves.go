@@ -7,6 +7,7 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/limit"
 )
 
 const (
@@ -14,9 +15,6 @@ const (
 	maxHaves = 1 << 14
 	// firstRoundHaves is how many haves Git sends at first. A client that sends fewer has no more.
 	firstRoundHaves = 16
-	// manyLines is the number of wanted lines past which the private ones are indexed in memory,
-	// and not each asked about each have.
-	manyLines = 32
 
 	// What it is worth to send this much less: another round, a few hints, and a listing.
 	roundWorthBytes   = 32 << 10
@@ -26,12 +24,19 @@ const (
 	maxHaveHints = 16
 )
 
+// manyLines is the number of wanted lines past which the private ones are indexed in memory,
+// and not each asked about each have.
+var manyLines = limit.Of(32, 2)
+
 // offer takes in a round of haves, and returns those worth acknowledging. One that an earlier one
 // reaches is not: the client works that out for itself.
 func (s *session) offer(ctx context.Context, ids []object.ID) ([]object.ID, error) {
 	var common, unknown []object.ID
 	for _, id := range ids[:min(len(ids), maxHaves)] {
 		before := len(s.haves)
+		if err := s.share.work(ctx, 1); err != nil {
+			return nil, err
+		}
 		if err := s.matchHave(ctx, id); err != nil {
 			return nil, err
 		}
@@ -114,13 +119,13 @@ func (s *session) worthLooking(bytes int64) bool {
 // lookFurther looks for haves off the wanted lines. It must: a client that owns the tip of a listed
 // branch offers that tip and none of its ancestors, so the tip may be its only word on trunk.
 func (s *session) lookFurther(ctx context.Context, unknown, common []object.ID) ([]object.ID, error) {
-	search := s.newSearch(unknown, func(w want) error {
+	search := s.newSearch(unknown, func(w want) (bool, error) {
 		root, err := w.root(ctx)
 		if err == nil && (len(s.Args.Shallows) > 0 || s.gap.covered[root.Line.ID] < root.Position) {
 			s.addHave(root)
 			common = append(common, root.ID)
 		}
-		return err
+		return true, err
 	})
 	ifWorth := func(bytes int64, step step) step {
 		return func(ctx context.Context) error {
@@ -130,7 +135,9 @@ func (s *session) lookFurther(ctx context.Context, unknown, common []object.ID) 
 			return step(ctx)
 		}
 	}
-	hints := func(ctx context.Context) error { return search.byFirstHints(ctx, maxHaveHints) }
+	hints := func(ctx context.Context) error {
+		return search.inIndexOf(ctx, search.remaining()[:min(len(search.missing), maxHaveHints)])
+	}
 	err := search.run(ctx, search.onTrunk, ifWorth(hintsWorthBytes, hints),
 		ifWorth(listingWorthBytes, search.onLatestTrunk), ifWorth(listingWorthBytes, search.amongTips))
 	return common, err

@@ -26,6 +26,10 @@ var (
 		Name: "coppice_fetch_downloads_total",
 		Help: "Requests answered for the packs behind packfile-uris.",
 	})
+	sweepsBegun = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_fetch_sweeps_total",
+		Help: "Searches of a whole repository, for a wanted id that was neither listed nor in the index.",
+	})
 	replans = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_fetch_replans_total",
 		Help: "Fetches planned again because a pack had been merged away.",

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/pack"
@@ -35,9 +37,22 @@ type picker struct {
 	share  *share
 	filter filter
 	thin   bool
-	fates  map[object.ID]fate
-	picks  []pick
-	scouts scouts
+	// indexTree lets the client ask later for the tree of a commit on a private line.
+	indexTree func(context.Context, history.Root) error
+	fates     map[object.ID]fate
+	picks     []pick
+	// pending is the stack of the walk of a tree, which may be nested to any depth.
+	pending []child
+	scouts  scouts
+}
+
+// child is a tree or blob that the walk has yet to look at.
+type child struct {
+	id object.ID
+	t  object.Type
+	// olds stand at its path in the trees that the client will have. With checkout set there are no such trees.
+	olds     []object.ID
+	checkout bool
 }
 
 // pick is an object to send, and what stood at its path before.
@@ -49,8 +64,8 @@ type pick struct {
 
 func (s *session) newPicker() *picker {
 	return &picker{
-		plan: &plan{method: "walk"}, share: s.share, filter: s.filter, thin: s.thin,
-		fates: map[object.ID]fate{}, scouts: scouts{encoder: s.encoder},
+		plan: &plan{method: "walk"}, share: s.share, filter: s.filter, thin: s.thin, indexTree: s.indexTree,
+		fates: map[object.ID]fate{}, scouts: scouts{encoder: s.fetcher.encoder},
 	}
 }
 
@@ -85,13 +100,16 @@ func (p *picker) pickWanted(ctx context.Context, scope history.Scope, id object.
 		return err
 	}
 	if e.Type == object.TypeTree {
-		return p.pickChildren(ctx, scope, o.Data, nil, true)
+		if err := p.pushChildren(ctx, scope, o.Data, nil, true); err != nil {
+			return err
+		}
+		return p.pickPending(ctx, scope)
 	}
 	tag, err := object.ParseTag(o.Data)
-	if err == nil && (tag.Type == object.TypeTree || tag.Type == object.TypeBlob) {
-		return p.pickWanted(ctx, scope, tag.Target) // any other target is a root, and is walked to
+	if err != nil || tag.Type != object.TypeTree && tag.Type != object.TypeBlob {
+		return err // Any other target is a root, and is walked to.
 	}
-	return err
+	return p.pickWanted(ctx, scope, tag.Target) // It is no tag, so this ends there.
 }
 
 // pickCommit picks a commit, and what its tree adds to trees that the client will have.
@@ -101,12 +119,27 @@ func (p *picker) pickCommit(ctx context.Context, scope history.Scope, root histo
 		return err
 	}
 	p.add(e, scope, object.ID{})
-	return p.pickContent(ctx, scope, root.Tree, object.TypeTree, olds, len(olds) == 0)
+	if p.filter.trees && !root.Line.Shared() {
+		return p.indexTree(ctx, root)
+	}
+	p.pending = append(p.pending, child{root.Tree, object.TypeTree, olds, len(olds) == 0})
+	return p.pickPending(ctx, scope)
 }
 
-func (p *picker) pickContent(
-	ctx context.Context, scope history.Scope, id object.ID, t object.Type, olds []object.ID, checkout bool,
-) error {
+// pickPending walks depth first until the stack is empty.
+func (p *picker) pickPending(ctx context.Context, scope history.Scope) error {
+	for len(p.pending) > 0 {
+		next := p.pending[len(p.pending)-1]
+		p.pending = p.pending[:len(p.pending)-1]
+		if err := p.pickChild(ctx, scope, next); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *picker) pickChild(ctx context.Context, scope history.Scope, c child) error {
+	id, t, olds := c.id, c.t, c.olds
 	for _, old := range olds {
 		if p.fates[old] == unmet {
 			p.fates[old] = owned
@@ -115,17 +148,11 @@ func (p *picker) pickContent(
 	if p.fates[id] != unmet {
 		return nil
 	}
-	if len(p.fates) > maxPicks {
-		return errLongWalk
-	}
-	if err := p.share.spend(ctx); err != nil {
-		return err
-	}
 	if omit, err := p.omits(ctx, scope, id, t); omit || err != nil {
 		p.fates[id] = omitted
 		return err
 	}
-	if checkout {
+	if c.checkout {
 		return p.pickForCheckout(ctx, encoding{scope: scope, id: id}, t)
 	}
 	e, err := findEntry(ctx, scope, id)
@@ -139,7 +166,7 @@ func (p *picker) pickContent(
 	if err != nil {
 		return err
 	}
-	return p.pickChildren(ctx, scope, tree.Data, olds, false)
+	return p.pushChildren(ctx, scope, tree.Data, olds, false)
 }
 
 func (p *picker) pickForCheckout(ctx context.Context, e encoding, t object.Type) error {
@@ -148,6 +175,9 @@ func (p *picker) pickForCheckout(ctx context.Context, e encoding, t object.Type)
 		return nil
 	}
 	tree, err := p.scouts.content(ctx, &e)
+	if err == nil {
+		err = budget.Work(ctx, len(tree))
+	}
 	for rest := tree; len(rest) > 0 && err == nil && !p.filter.trees; {
 		var child object.TreeEntry
 		if child, rest, err = object.NextEntry(rest); err == nil && child.Mode.Type() == object.TypeTree {
@@ -157,10 +187,11 @@ func (p *picker) pickForCheckout(ctx context.Context, e encoding, t object.Type)
 	if err != nil {
 		return err
 	}
-	return p.pickChildren(ctx, e.scope, tree, nil, true)
+	return p.pushChildren(ctx, e.scope, tree, nil, true)
 }
 
-func (p *picker) pickChildren(
+// pushChildren stacks what a tree adds to some old ones, with its first entry on top.
+func (p *picker) pushChildren(
 	ctx context.Context, scope history.Scope, tree []byte, olds []object.ID, checkout bool,
 ) error {
 	oldTrees := make([][]byte, len(olds))
@@ -171,16 +202,26 @@ func (p *picker) pickChildren(
 		}
 		oldTrees[i] = old.Data
 	}
-	return object.Added(tree, oldTrees, func(e object.TreeEntry, oldEntries []object.TreeEntry) error {
+	first := len(p.pending)
+	err := object.Added(tree, oldTrees, func(e object.TreeEntry, oldEntries []object.TreeEntry) error {
 		if e.Mode.Type() == object.TypeCommit {
 			return nil // a submodule
+		}
+		if p.fates[e.ID] != unmet && len(oldEntries) == 0 {
+			return nil
+		}
+		if len(p.fates)+len(p.pending) > maxPicks {
+			return errLongWalk
 		}
 		olds := make([]object.ID, len(oldEntries))
 		for i, old := range oldEntries {
 			olds[i] = old.ID
 		}
-		return p.pickContent(ctx, scope, e.ID, e.Mode.Type(), olds, checkout)
+		p.pending = append(p.pending, child{e.ID, e.Mode.Type(), olds, checkout})
+		return p.share.spend(ctx)
 	})
+	slices.Reverse(p.pending[first:])
+	return err
 }
 
 // omits is filter.omits, without a lookup in the shared lines unless the size matters.

@@ -4,27 +4,29 @@ import (
 	"context"
 	"io"
 	"math"
-	"slices"
 
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/pack"
 	"coppice.dev/coppice/internal/packstore"
 )
 
-const (
+var (
 	// sequentialBytes is the size of pack past which its blocks would only push others out of memory.
-	sequentialBytes = 32 << 20
+	sequentialBytes = limit.Of[int64](32<<20, 8<<10)
 	// Up to fewPieces are dealt with on the spot, so that a small fetch starts no goroutine.
-	fewPieces = 32
+	fewPieces = limit.Of(32, 2)
 )
 
 // plan is a pack, as the list of where its bytes will come from.
 type plan struct {
 	// method labels the metrics.
-	method  string
-	objects int64
-	pieces  []piece
+	method               string
+	objects, copiedBytes int64
+	// The pieces are in one of these.
+	pieces []piece
+	spill  *spill
 }
 
 // piece is a run of stored entries, or else one object to encode.
@@ -39,6 +41,7 @@ func (p *plan) copyRun(from *pack.Reader, x pack.Run) {
 		return
 	}
 	p.objects += int64(x.Count)
+	p.copiedBytes += x.End - x.Offset
 	if n := len(p.pieces); n > 0 && p.pieces[n-1].pack == from && p.pieces[n-1].to == x.Offset {
 		p.pieces[n-1].to = x.End
 		return
@@ -55,29 +58,24 @@ func (p *plan) encode(e encoding) {
 	p.pieces = append(p.pieces, piece{encode: &e})
 }
 
-func (p *plan) copiedBytes() (n int64) {
-	for _, piece := range p.pieces {
-		n += piece.to - piece.from
-	}
-	return n
-}
-
 func (p *plan) write(ctx context.Context, w io.Writer, encoder *encoder) error {
 	if p.objects > math.MaxUint32 {
 		return errTooLarge
 	}
 	s := sender{out: packfile.NewWriter(w, uint32(p.objects)), scouts: scouts{encoder: encoder}}
 	defer s.scouts.recall()
-	copied := p.copiedBytes()
-	s.sequential = copied > sequentialBytes
-	for batch := range slices.Chunk(p.pieces, batchPacks) {
-		if err := s.write(ctx, batch); err != nil {
+	s.sequential = p.copiedBytes > sequentialBytes
+	for batch, err := range p.batches() {
+		if err == nil {
+			err = s.write(ctx, batch)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	packsSent.WithLabelValues(p.method).Inc()
 	objectsSent.Add(float64(p.objects))
-	bytesCopied.Add(float64(copied))
+	bytesCopied.Add(float64(p.copiedBytes))
 	return s.out.Close()
 }
 

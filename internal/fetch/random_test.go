@@ -39,7 +39,7 @@ func (w *world) randomClone() *clone {
 		c.filter = pick(w, []string{"blob:none", "tree:0", fmt.Sprint("blob:limit=", sizeLimit)})
 	}
 	if w.rand.IntN(3) == 0 {
-		c.fetch(protocol.FetchRequest{WantRefs: []string{trunk}, Depth: 1 + w.rand.IntN(3)})
+		c.fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: 1 + w.rand.IntN(3)})
 	}
 	return c
 }
@@ -54,7 +54,7 @@ func (c *clone) fetchAtRandom() {
 		case 1:
 			args.Wants = append(args.Wants, w.someCommit())
 		default:
-			args.WantRefs = append(args.WantRefs, ref)
+			args.Wants = append(args.Wants, w.listed(ref)...)
 		}
 	}
 	if len(c.shallow) > 0 {

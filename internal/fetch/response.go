@@ -8,6 +8,7 @@ import (
 	"io"
 	"sync"
 
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/packstore"
@@ -55,7 +56,6 @@ func (c *client) Write(p []byte) (int, error) {
 
 func (f *Fetcher) newExchange(w io.Writer, request Request) *exchange {
 	x := &exchange{Fetcher: f, request: request, client: client{Writer: w}, reader: f.store.NewReader(request.Repo)}
-	x.share = share{budget: f.budget, long: x.long}
 	return x
 }
 
@@ -63,6 +63,7 @@ func (f *Fetcher) newExchange(w io.Writer, request Request) *exchange {
 // it starts again from fresh records (I5).
 func (x *exchange) answer(ctx context.Context, write func(*session) error) (err error) {
 	x.held, x.client.begun = heldBuffers.Get().(*bufio.Writer), false
+	x.share = share{planners: x.planners, caller: x.request.Caller, long: x.long}
 	defer func() {
 		x.held.Reset(nil)
 		heldBuffers.Put(x.held)
@@ -87,7 +88,6 @@ func (x *exchange) answer(ctx context.Context, write func(*session) error) (err 
 }
 
 func (x *exchange) attempt(ctx context.Context, write func(*session) error) (err error) {
-	defer x.share.release()
 	x.takeBack()
 	if x.session == nil {
 		if x.session, err = x.open(ctx, x.request, x.reader, &x.share); err != nil {
@@ -104,7 +104,8 @@ func (x *exchange) takeBack() {
 
 func (x *exchange) fail(err error) {
 	message := err.Error()
-	if refusal := new(Refusal); !errors.As(err, &refusal) && !errors.Is(err, protocol.ErrMalformed) {
+	if refusal := new(Refusal); !errors.As(err, &refusal) &&
+		!errors.Is(err, protocol.ErrMalformed) && !errors.Is(err, budget.ErrSpent) {
 		message = fmt.Sprintf("the fetch failed, and can be tried again: %s", message)
 	}
 	if x.request.ID != "" {

@@ -3,8 +3,10 @@ package fetch
 import (
 	"context"
 	"sync"
+	"time"
 
 	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/panics"
 )
 
 const (
@@ -13,6 +15,8 @@ const (
 	scoutCacheBytes = 16 << 20
 	// scoutingEntries is how far ahead of a fetch its scouts may be.
 	scoutingEntries = 512
+	// scoutIdle is how long a scout waits for work. Its fetch may be waiting for a client, and others need it.
+	scoutIdle = 20 * time.Millisecond
 )
 
 // scouts encode entries into the cache before one fetch comes to them. The first checkout that a
@@ -21,7 +25,9 @@ const (
 type scouts struct {
 	*encoder
 	// todo is made at the first entry that is not cached.
-	todo    chan *encoding
+	todo chan *encoding
+	// ctx is the scouts', and stop ends it.
+	ctx     context.Context
 	stop    context.CancelFunc
 	running sync.WaitGroup
 }
@@ -33,21 +39,30 @@ func (s *scouts) send(ctx context.Context, e *encoding) {
 	}
 	if s.todo == nil {
 		s.todo = make(chan *encoding, scoutingEntries)
-		ctx, s.stop = context.WithCancel(ctx)
-		for s.scouts.TryAcquire(1) {
-			s.running.Go(func() { s.run(ctx, s.scoutStore.NewReader(e.scope[0].Line.Repo())) })
-		}
+		s.ctx, s.stop = context.WithCancel(ctx)
 	}
 	select {
 	case s.todo <- e:
 	default:
 	}
+	if s.scouts.TryAcquire(1) {
+		s.running.Go(func() { s.run(s.ctx, s.scoutStore.NewReader(e.scope[0].Line.Repo())) })
+	}
 }
 
 func (s *scouts) run(ctx context.Context, reader *history.Reader) {
+	defer panics.Catch(nil)
 	defer s.scouts.Release(1)
-	for e := range s.todo {
-		if ctx.Err() != nil || s.cache.Has(e.key()) {
+	for {
+		var e *encoding
+		select {
+		case e = <-s.todo:
+		case <-time.After(scoutIdle):
+		}
+		if e == nil || ctx.Err() != nil {
+			return
+		}
+		if s.cache.Has(e.key()) {
 			continue
 		}
 		own := encoding{id: e.id, base: e.base} // a Reader is for one goroutine

@@ -3,207 +3,376 @@ package fetch
 import (
 	"context"
 	"errors"
+	"fmt"
+	"iter"
+	"maps"
 	"slices"
 
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/packstore"
 )
 
-const (
-	// manyWants is the number of bare ids past which they are more likely tips than not.
-	manyWants = 4
-	// maxHintLookups bounds the hints that one search reads.
-	maxHintLookups = 4096
-	// maxSweptLookups bounds the lookups of one step that tries every id on every line.
-	maxSweptLookups = 1 << 22
-)
+// Up to fewIDs are looked for one by one. More are likely to be the tips of a listing, or a checkout.
+var fewIDs = limit.Of(4, 2)
 
-// search finds objects that the client named only by id. Its steps go from cheap to dear, and each
-// looks for what the ones before it missed. Whatever they find is named by a record (I4).
+// search finds objects by id, which is all that Git says of what it wants, has or is shallow at.
+//
+// A search is a list of steps, from cheap to dear, each of which looks for what is still missing. A step
+// only guesses which records to read, and so may pass over an object or fail. What it finds is named by
+// a record (I4). That an object does not exist is shown by no step, but by everywhere (sweep.go).
 type search struct {
 	*session
-	missing []object.ID
-	found   func(want) error
+	missing set
+	// order holds the missing ids as the client gave them, and some that have since been found.
+	order []object.ID
+	// accept is offered each object that is found. If it declines, the search goes on to other copies.
+	accept func(want) (bool, error)
 	// content says that trees and blobs will do.
 	content bool
-	// failure is the last error of a step. It matters only if no later step made up for it.
+	// failure is the last error that left part of a step undone.
 	failure error
 	// searched holds how much of each line has been tried.
 	searched map[line.ID]line.Position
-	lookups  int
 }
 
+// A step returns an error only if the request cannot go on. It passes every error through tolerate.
 type step = func(context.Context) error
 
-func (s *session) newSearch(ids []object.ID, found func(want) error) *search {
-	missing := slices.Clone(ids)
-	if len(missing) > 1 {
-		seen := make(set, len(missing))
-		missing = slices.DeleteFunc(missing, func(id object.ID) bool { return !seen.add(id) })
-	}
-	return &search{session: s, missing: missing, found: found, searched: map[line.ID]line.Position{}}
+func (s *session) newSearch(ids []object.ID, accept func(want) (bool, error)) *search {
+	missing := make(set, len(ids))
+	order := slices.DeleteFunc(slices.Clone(ids), func(id object.ID) bool { return !missing.add(id) })
+	return &search{session: s, missing: missing, order: order, accept: accept, searched: map[line.ID]line.Position{}}
 }
 
-func (s *search) stepsForWants() []step {
-	switch {
-	case s.Args.Filter != "" && len(s.Args.Haves) == 0 && s.Args.Done: // most likely a lazy fetch
-		return []step{s.onTrunk, s.onLatestTrunk, s.onSharedLines, s.amongTips, s.byHints, s.onListedLines, s.inHolds}
-	case len(s.missing) > manyWants:
-		return []step{s.amongTips, s.onTrunk, s.onLatestTrunk, s.byHints, s.onSharedLines, s.onListedLines, s.inHolds}
-	default:
-		return []step{s.onTrunk, s.byHints, s.onLatestTrunk, s.amongTips, s.onSharedLines, s.onListedLines, s.inHolds}
-	}
-}
-
-// run takes steps until nothing is missing. It fails only if the request cannot go on.
+// run takes steps until nothing is missing.
 func (s *search) run(ctx context.Context, steps ...step) error {
 	for _, step := range steps {
 		if len(s.missing) == 0 {
 			break
 		}
-		if err := step(ctx); errors.Is(err, packstore.ErrGone) || err != nil && ctx.Err() != nil {
+		if err := step(ctx); err != nil {
 			return err
-		} else if err != nil {
-			s.failure = err
 		}
 	}
 	return nil
 }
 
-// try offers each missing id to find, and stops at its first error.
-func (s *search) try(find func(object.ID) (want, bool, error)) (err error) {
-	s.missing = slices.DeleteFunc(s.missing, func(id object.ID) (found bool) {
-		var w want
-		if err == nil {
-			w, found, err = find(id)
-		}
-		if found && err == nil {
-			err = s.found(w)
-		}
-		return found && err == nil
-	})
+// tolerate notes an error and returns nil, if another line or step may yet make up for it.
+func (s *search) tolerate(ctx context.Context, err error) error {
+	if err == nil || ctx.Err() != nil || s.share.refused != nil ||
+		errors.Is(err, packstore.ErrGone) || errors.Is(err, budget.ErrSpent) {
+		return err
+	}
+	if !s.bucketFailed() {
+		s.failure = err
+	}
+	return nil
+}
+
+// remaining returns the missing ids. The slice stays as it is when some are found.
+func (s *search) remaining() []object.ID {
+	if len(s.order) > len(s.missing) {
+		s.order = slices.DeleteFunc(slices.Clone(s.order), func(id object.ID) bool { return !s.missing.has(id) })
+	}
+	return s.order
+}
+
+func (s *search) found(w want) error {
+	accepted, err := s.accept(w)
+	if accepted && err == nil {
+		delete(s.missing, w.id)
+	}
 	return err
 }
 
-func wantRoot(root history.Root) want {
-	content := root.Type == object.TypeTree || root.Type == object.TypeBlob
-	return want{id: root.ID, line: root.Line, needs: root.Needs, content: content}
+// onNamedRefs reads the refs that this node has just listed by name. It is all that a small fetch needs.
+func (s *search) onNamedRefs(ctx context.Context) error {
+	var refs []string
+	for _, id := range s.remaining() {
+		if ref := s.fetcher.ListedAs(s.Repo, id); ref != "" {
+			refs = append(refs, ref)
+		}
+	}
+	return s.onRefs(ctx, refs)
 }
 
-// on searches a record's line and its bases.
-func (s *search) on(ctx context.Context, record *ledger.Record) error {
-	if record.Line == nil || len(s.missing) == 0 || s.lookups > maxSweptLookups {
-		return nil
+// amongTips lists the refs as the client did, and reads those whose tips are missing.
+func (s *search) amongTips(ctx context.Context) error {
+	var refs []string
+	unnamed := maps.Clone(s.missing)
+	for tip, err := range s.listing(ctx) {
+		if err := s.tolerate(ctx, err); err != nil {
+			return err
+		}
+		if unnamed.has(tip.ID) {
+			refs = append(refs, tip.Ref)
+			delete(unnamed, tip.ID)
+		}
+		if len(unnamed) == 0 {
+			break
+		}
 	}
-	scope, err := s.reader.Open(record.Line).Closure(ctx)
-	if err != nil {
-		return err
-	}
-	return s.in(ctx, scope)
+	return s.onRefs(ctx, refs)
 }
 
-func (s *search) in(ctx context.Context, scope history.Scope) error {
-	for i, span := range scope {
-		scope[i].After = s.searched[span.Line.ID]
+// onRefs searches refs whose tips were missing ids. It opens no pack of one that has not moved since.
+func (s *search) onRefs(ctx context.Context, refs []string) error {
+	var moved []*ledger.Record
+	for record, err := range s.records(ctx, refs) {
+		if err == nil && s.isMissingTip(record) {
+			err = s.found(s.wantTip(record))
+		} else if err == nil {
+			moved = append(moved, record)
+		}
+		if err := s.tolerate(ctx, err); err != nil {
+			return err
+		}
 	}
-	s.lookups += len(s.missing) * len(scope)
-	if err := s.try(func(id object.ID) (want, bool, error) { return s.within(ctx, scope, id) }); err != nil {
-		return err
-	}
-	for _, span := range scope {
-		s.searched[span.Line.ID] = max(span.After, span.Last)
-	}
-	return nil
+	return s.onLines(ctx, moved, s.on)
 }
 
-func (s *search) within(ctx context.Context, scope history.Scope, id object.ID) (want, bool, error) {
-	root, found, err := scope.FindRoot(ctx, id)
-	if found || err != nil || !s.content {
-		return wantRoot(root), found, err
-	}
-	e, found, err := scope.FindEntry(ctx, id)
-	if !found {
-		return want{}, false, err
-	}
-	root, err = e.Line.Root(ctx, e.Position)
-	return want{id: id, line: e.Line, needs: root.Needs, content: true}, true, err
+func (s *search) isMissingTip(record *ledger.Record) bool {
+	return record.Exists() && s.missing.has(record.Tip)
 }
 
 func (s *search) onWantedLines(ctx context.Context) error {
-	return s.in(ctx, slices.Clone(s.gap.needed))
+	spans := slices.DeleteFunc(slices.Clone(s.gap.needed), func(span history.Span) bool { return span.Last == 0 })
+	return s.tolerate(ctx, eachSpan(ctx, spans, func(span history.Span) error { return s.in(ctx, span) }))
 }
 
 func (s *search) onTrunk(ctx context.Context) error {
 	record, err := s.reader.Ledger.Trunk(ctx, s.Repo)
-	if err != nil {
-		return err
+	if err == nil {
+		err = s.on(ctx, record)
 	}
-	return s.on(ctx, record)
+	return s.tolerate(ctx, err)
 }
 
 func (s *search) onLatestTrunk(ctx context.Context) error {
-	record, err := s.reader.Ledger.Read(ctx, s.Repo.ID, s.Repo.Trunk)
-	if err != nil {
-		return err
-	}
-	return s.on(ctx, record)
+	return s.onRefs(ctx, []string{s.Repo.Trunk})
 }
 
-func (s *search) byHints(ctx context.Context) error { return s.byFirstHints(ctx, maxHintLookups) }
-
-func (s *search) byFirstHints(ctx context.Context, limit int) error {
-	return s.try(func(id object.ID) (want, bool, error) {
-		if limit--; limit < 0 {
-			return want{}, false, nil
+// onLines has try search the line of each record, until nothing is missing.
+func (s *search) onLines(
+	ctx context.Context, records []*ledger.Record, try func(context.Context, *ledger.Record) error,
+) error {
+	records = slices.DeleteFunc(records, func(r *ledger.Record) bool { return r == nil || r.Line == nil })
+	for batch := range slices.Chunk(records, batchPacks) {
+		many := len(batch) > parallelReads && len(s.missing) > 0
+		if many {
+			s.prefetch(ctx, batch)
 		}
-		root, found, err := s.reader.Discover(ctx, id)
-		return wantRoot(root), found, err
-	})
-}
-
-// amongTips finds the ids that are the tips of listed refs, at one read for each.
-func (s *search) amongTips(ctx context.Context) error {
-	failure := s.list(ctx)
-	var refs []string
-	for _, id := range s.missing {
-		if ref, ok := s.listed[id]; ok {
-			refs = append(refs, ref)
-		}
-	}
-	tips := make(map[object.ID]*ledger.Record, len(refs))
-	for record, err := range s.records(ctx, refs) {
-		if err != nil {
-			failure = err
-		} else if record.Exists() {
-			tips[record.Tip] = record
-		}
-	}
-	return errors.Join(failure, s.try(func(id object.ID) (want, bool, error) {
-		if record := tips[id]; record != nil {
-			return s.wantTip(record), true, nil
-		}
-		return want{}, false, nil
-	}))
-}
-
-func (s *session) list(ctx context.Context) error {
-	if s.listed != nil || s.Listed == nil {
-		return nil
-	}
-	tips, err := s.Listed(ctx)
-	if err != nil {
-		return err
-	}
-	s.listed = make(map[object.ID]string, len(tips))
-	for _, tip := range tips {
-		if !tip.ID.IsZero() {
-			s.listed[tip.ID] = s.unalias(tip.Ref)
+		for _, record := range batch {
+			if len(s.missing) == 0 {
+				return nil
+			}
+			err := s.share.work(ctx, 1)
+			if err == nil {
+				err = try(ctx, record)
+			}
+			if err := s.tolerate(ctx, s.unlessReclaimed(ctx, record, err)); err != nil {
+				return err
+			}
+			if many {
+				s.reader.Open(record.Line).Release()
+			}
 		}
 	}
 	return nil
+}
+
+// prefetch opens the packs of many lines at once. The search meets any error again.
+func (s *search) prefetch(ctx context.Context, records []*ledger.Record) {
+	var spans history.Scope
+	for _, record := range records {
+		if s.searched[record.Line.ID] < record.Line.Len() {
+			spans = append(spans, s.reader.Open(record.Line).Whole())
+		}
+	}
+	_ = openPacks(ctx, spans)
+}
+
+// unlessReclaimed drops the error of a hold whose grace period ended while it was being searched.
+func (s *search) unlessReclaimed(ctx context.Context, record *ledger.Record, err error) error {
+	if errors.Is(err, packstore.ErrGone) && !record.Exists() {
+		if _, now := s.reader.Ledger.Line(ctx, s.Repo.ID, record.Line.Name); errors.Is(now, ledger.ErrNoLine) {
+			return nil
+		}
+	}
+	return err
+}
+
+// on searches a record's line and its bases.
+func (s *search) on(ctx context.Context, record *ledger.Record) error {
+	if s.isMissingTip(record) {
+		if err := s.found(s.wantTip(record)); err != nil {
+			return err
+		}
+	}
+	if record.Line == nil || len(s.missing) == 0 {
+		return nil
+	}
+	scope, err := s.reader.Open(record.Line).Closure(ctx)
+	for i := 0; i < len(scope) && err == nil; i++ {
+		err = s.in(ctx, scope[i])
+	}
+	return err
+}
+
+// in searches as much of a span as is new. It goes through the span or the missing ids, whichever is
+// shorter, so thousands of ids on thousands of lines cost their sum and not their product.
+func (s *search) in(ctx context.Context, span history.Span) error {
+	if span.After = s.searched[span.Line.ID]; span.After >= span.Last || len(s.missing) == 0 {
+		return nil
+	}
+	find := s.findRoots
+	if s.content {
+		find = s.findEntries
+	}
+	wants, err := find(ctx, span)
+	for i := 0; i < len(wants) && err == nil; i++ {
+		err = s.found(wants[i])
+	}
+	if err == nil {
+		s.searched[span.Line.ID] = span.Last
+	}
+	return err
+}
+
+func (s *search) findRoots(ctx context.Context, span history.Span) (wants []want, _ error) {
+	visit := func(root history.Root) {
+		if s.missing.has(root.ID) {
+			wants = append(wants, want{id: root.ID, line: root.Line, needs: root.Needs})
+		}
+	}
+	roots := int(span.Last - span.After)
+	if err := s.share.work(ctx, min(roots, len(s.missing))); err != nil {
+		return nil, err
+	}
+	if roots <= len(s.missing) {
+		err := eachRoot(ctx, span, visit)
+		return wants, err
+	}
+	for _, id := range s.remaining() {
+		if root, found, err := (history.Scope{span}).FindRoot(ctx, id); err != nil {
+			return nil, err
+		} else if found {
+			visit(root)
+		}
+	}
+	return wants, nil
+}
+
+func (s *search) findEntries(ctx context.Context, span history.Span) (wants []want, _ error) {
+	if err := s.share.work(ctx, min(int(roughEntries(span)), len(s.missing))); err != nil {
+		return nil, err
+	}
+	for e, err := range entriesAmong(ctx, span, len(s.missing), s.remaining) {
+		if err != nil {
+			return nil, err
+		}
+		if !s.missing.has(e.ID) {
+			continue
+		}
+		root, err := e.Line.Root(ctx, e.Position)
+		if err != nil {
+			return nil, err
+		}
+		wants = append(wants, want{id: e.ID, line: e.Line, needs: root.Needs, content: e.ID != root.ID})
+	}
+	return wants, nil
+}
+
+// entriesAmong yields entries of a span that include those of some ids: all of them, if that is cheaper
+// than count lookups.
+func entriesAmong(
+	ctx context.Context, span history.Span, count int, ids func() []object.ID,
+) iter.Seq2[history.Entry, error] {
+	if roughEntries(span) <= lookupCost*int64(count) {
+		return allEntries(ctx, span)
+	}
+	return func(yield func(history.Entry, error) bool) {
+		scope := history.Scope{span}
+		if count <= fewIDs {
+			for _, id := range ids() {
+				if e, found, err := scope.FindEntry(ctx, id); (found || err != nil) && !yield(e, err) {
+					return
+				}
+			}
+			return
+		}
+		sorted := slices.Clone(ids())
+		entries, err := scope.FindEntries(ctx, sorted)
+		if err != nil {
+			yield(history.Entry{}, err)
+			return
+		}
+		for _, id := range slices.Compact(sorted) {
+			if e, found := entries[id]; found && !yield(e, nil) {
+				return
+			}
+		}
+	}
+}
+
+func allEntries(ctx context.Context, span history.Span) iter.Seq2[history.Entry, error] {
+	return func(yield func(history.Entry, error) bool) {
+		stretches, _, err := locate(ctx, span)
+		if err != nil {
+			yield(history.Entry{}, err)
+		}
+		for _, part := range stretches {
+			for e, err := range part.pack.Entries(ctx, part.Extent) {
+				if !yield(history.Entry{Entry: e, Line: span.Line, Pack: part.pack}, err) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// listing yields the tips that the caller's URL lists. An error ends it.
+func (s *session) listing(ctx context.Context) iter.Seq2[ledger.Tip, error] {
+	return func(yield func(ledger.Tip, error) bool) {
+		if s.Listed == nil {
+			return
+		}
+		count := 0
+		for tip, err := range s.Listed(ctx) {
+			if count++; err == nil && count%cheapPerStep == 0 {
+				err = s.share.work(ctx, 1)
+			}
+			if !yield(tip, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// records yields the current record of each ref, or the error in reading it.
+func (s *session) records(ctx context.Context, refs []string) iter.Seq2[*ledger.Record, error] {
+	return func(yield func(*ledger.Record, error) bool) {
+		for batch := range slices.Chunk(refs, recordsPerRead) {
+			if err := s.share.work(ctx, len(batch)); err != nil {
+				yield(nil, err)
+				return
+			}
+			records, errs := s.reader.Ledger.ReadAll(ctx, s.Repo.ID, batch)
+			for i, record := range records {
+				if errs[i] != nil {
+					errs[i] = fmt.Errorf("reading %s: %w", batch[i], errs[i])
+				}
+				if !yield(record, errs[i]) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // set is a set of objects.

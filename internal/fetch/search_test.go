@@ -3,14 +3,18 @@ package fetch_test
 import (
 	"context"
 	"fmt"
+	"iter"
+	"strings"
 	"sync/atomic"
 	"testing"
 
+	"coppice.dev/coppice/internal/fetch"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/push/pushtest"
+	"coppice.dev/coppice/internal/refstore"
 )
 
 // bucketDown fails to read every pack but one, which stands for those that are cached.
@@ -73,5 +77,93 @@ func TestASecondSweepReadsNoShortLineAndStillFindsWhatTheyHold(t *testing.T) {
 		if _, err := want(id); err != nil {
 			t.Errorf("commit %d: %v", i, err)
 		}
+	}
+}
+
+func TestASweepThatIsCutShortSaysSoAndTheNextGoesOn(t *testing.T) {
+	fetch.SetSweptKeys(t, 10)
+	w := newWorld(t, 0)
+	base := w.edit(trunk, "README", 0)
+	var tips []object.ID
+	for i := range 30 {
+		tips = append(tips, w.commit(fmt.Sprintf("%s%02d", agents, i), pushtest.Files{"file": fmt.Sprint(i)}, base))
+	}
+	w.push(agents+"00", object.ID{})
+	w.reconnect(w.Packs, hint.NewMemory())
+	insist := func(wants ...object.ID) (tries int, err error) {
+		for tries = 1; tries < 20; tries++ {
+			_, err = w.ask(&protocol.FetchRequest{Wants: wants, Done: true})
+			if err == nil || !strings.Contains(err.Error(), "try again to search further") {
+				break
+			}
+		}
+		return tries, err
+	}
+	// One is found at the first try, one at the second, and the one in a hold at the fourth.
+	if tries, err := insist(tips[5], tips[15], tips[0]); tries != 4 || err != nil {
+		t.Errorf("try %d ended with %v", tries, err)
+	}
+	for range 2 {
+		if tries, err := insist(object.ID{1}); tries != 4 || !strings.Contains(fmt.Sprint(err), "not our ref") {
+			t.Errorf("try %d for what does not exist ended with %v", tries, err)
+		}
+	}
+}
+
+// partlyDown is a ref store that cannot read the keys of one ref, or cannot list one kind of key.
+type partlyDown struct {
+	refstore.Store
+	ref  string
+	kind refstore.Kind
+}
+
+func (d partlyDown) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
+	results := d.Store.Read(ctx, queries...)
+	for i, query := range queries {
+		if query.Key.Name == d.ref {
+			results[i] = refstore.Result{Err: refstore.ErrUnavailable}
+		}
+	}
+	return results
+}
+
+func (d partlyDown) List(ctx context.Context, r refstore.Range) iter.Seq2[refstore.Entry, error] {
+	if d.ref == "" && r.Kind == d.kind {
+		return func(yield func(refstore.Entry, error) bool) { yield(refstore.Entry{}, refstore.ErrUnavailable) }
+	}
+	return d.Store.List(ctx, r)
+}
+
+func TestNotOurRefIsNeverSaidWhileAStoreIsSilent(t *testing.T) {
+	w := newWorld(t, 0)
+	base := w.edit(trunk, "README", 0)
+	w.commit(agents+"down", pushtest.Files{"file": "down"}, base)
+	sound := w.commit(agents+"sound", pushtest.Files{"file": "sound"}, base)
+	for _, refs := range []partlyDown{
+		{Store: w.Refs, ref: agents + "down"}, {Store: w.Refs, kind: refstore.KindRef}, {Store: w.Refs, kind: refstore.KindHold},
+	} {
+		w.fetcher = fetch.New(w.Gateway(refs, w.Packs).Store, fetch.Config{})
+		_, err := w.ask(&protocol.FetchRequest{Wants: []object.ID{{1}}, Done: true})
+		if told := fmt.Sprint(err); !strings.Contains(told, "tried again") || !strings.Contains(told, "did not answer") {
+			t.Errorf("the client was told: %s", told)
+		}
+		w.newClone().fetch(protocol.FetchRequest{Wants: []object.ID{sound}})
+	}
+}
+
+func TestMadeUpIDsCostTheIndexABoundedNumberOfLookups(t *testing.T) {
+	w := newWorld(t, 0)
+	tip := w.edit(trunk, "README", 0)
+	ids := make([]object.ID, 5000)
+	for i := range ids {
+		ids[i] = object.ID{1, byte(i), byte(i >> 8)}
+	}
+	before := w.Hints.Counts().Gets
+	if _, err := w.ask(&protocol.FetchRequest{Wants: ids, Done: true}); !strings.Contains(fmt.Sprint(err), "not our ref") {
+		t.Errorf("the client was told: %v", err)
+	}
+	must(w.ask(&protocol.FetchRequest{Wants: []object.ID{tip}, Shallows: ids, Depth: protocol.InfiniteDepth, Done: true}))
+	if gets := w.Hints.Counts().Gets - before; gets > 600 {
+		t.Errorf("it took %d lookups", gets)
 	}
 }

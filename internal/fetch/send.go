@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/panics"
 )
 
 // keepAliveEvery is how long a client goes without a byte while its pack is planned. Proxies and
@@ -26,10 +27,12 @@ func (x *exchange) sendPack(ctx context.Context, s *session, framing protocol.Fr
 		_ = x.band.KeepAlive()
 		_ = x.flush()
 	})
+	defer stop() // in case of a panic
 	p, err := s.plan(ctx)
 	if stop(); err != nil {
 		return err
 	}
+	defer p.close()
 	begin()
 	if err := p.write(ctx, x.band, x.encoder); err != nil {
 		return err
@@ -47,6 +50,7 @@ func (x *exchange) every(period time.Duration, do func()) (stop func()) {
 	defer x.calling.Unlock()
 	var timer *time.Timer
 	timer = time.AfterFunc(period, func() {
+		defer panics.Catch(nil)
 		x.calling.Lock()
 		defer x.calling.Unlock()
 		if timer != nil {
@@ -54,12 +58,12 @@ func (x *exchange) every(period time.Duration, do func()) (stop func()) {
 			timer.Reset(period)
 		}
 	})
-	return func() {
+	return sync.OnceFunc(func() {
 		x.calling.Lock()
 		defer x.calling.Unlock()
 		timer.Stop()
 		timer = nil
-	}
+	})
 }
 
 // flush sends all that is held back, here or by the gateway.

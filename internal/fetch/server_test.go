@@ -63,8 +63,8 @@ func (w *world) serveStream() string {
 
 func (w *world) listing(ctx context.Context) []protocol.Ref {
 	refs := []protocol.Ref{{Name: "HEAD", ID: w.Record(trunk).Tip, Target: trunk}}
-	for _, tip := range must(w.request(nil).Listed(ctx)) {
-		refs = append(refs, protocol.Ref{Name: tip.Ref, ID: tip.ID, Peeled: tip.Peeled})
+	for tip, err := range w.request(nil).Listed(ctx) {
+		refs = append(refs, protocol.Ref{Name: must(tip, err).Ref, ID: tip.ID, Peeled: tip.Peeled})
 	}
 	return refs
 }

@@ -2,10 +2,15 @@ package fetch
 
 import (
 	"context"
+	"errors"
+	"slices"
 
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/line"
 )
 
 // maxWalkedCommits bounds the commits that one walk holds in memory (I7).
@@ -59,10 +64,13 @@ func (s *session) findBoundary(ctx context.Context) (*boundary, error) {
 		return nil, refuse("a depth cannot be combined with --shallow-since or --shallow-exclude")
 	case args.Depth == protocol.InfiniteDepth:
 		var err error
-		b.lifted, err = s.shallowRoots(ctx)
+		b.lifted, err = s.shallowRoots(ctx, func(history.Root) (bool, error) { return true, nil })
 		return b, err
 	case args.Depth > 0 && args.DeepenRelative:
-		starts, err := s.shallowRoots(ctx)
+		// The client may own all that lies behind the boundary of a branch that is gone. A new boundary
+		// drawn from there would cut its other branches short.
+		live := liveness{session: s, held: map[line.ID]bool{}}
+		starts, err := s.shallowRoots(ctx, func(root history.Root) (bool, error) { return live.reaches(ctx, root) })
 		if err != nil {
 			return nil, err
 		}
@@ -164,6 +172,9 @@ func (s *session) wantedCommits(ctx context.Context) (commits []history.Root, er
 		if w.content {
 			continue
 		}
+		if err := s.share.work(ctx, 1); err != nil {
+			return nil, err
+		}
 		root, err := w.root(ctx)
 		if err == nil {
 			root, err = peel(ctx, root)
@@ -182,6 +193,9 @@ func (s *session) wantedCommits(ctx context.Context) (commits []history.Root, er
 func peel(ctx context.Context, root history.Root) (history.Root, error) {
 	for root.Type == object.TypeTag && len(root.Parents) > 0 {
 		targets, err := root.ParentRoots(ctx)
+		if err == nil {
+			err = budget.Work(ctx, budget.StepBytes)
+		}
 		if err != nil {
 			return history.Root{}, err
 		}
@@ -190,46 +204,125 @@ func peel(ctx context.Context, root history.Root) (history.Root, error) {
 	return root, nil
 }
 
-// shallowRoots finds the client's boundary. A commit that no record names any more stays as it is.
-func (s *session) shallowRoots(ctx context.Context) (roots []history.Root, err error) {
-	search := s.newSearch(s.Args.Shallows, func(w want) error {
+// shallowRoots finds the commits of the client's boundary that may move. Any other stays as it is, which
+// is never wrong, so this search has no last resort.
+func (s *session) shallowRoots(
+	ctx context.Context, mayMove func(history.Root) (bool, error),
+) (roots []history.Root, err error) {
+	search := s.newSearch(s.Args.Shallows, func(w want) (bool, error) {
 		root, err := w.root(ctx)
-		if err == nil && root.Type == object.TypeCommit {
+		if err != nil || root.Type != object.TypeCommit {
+			return true, err
+		}
+		moves, err := mayMove(root)
+		if moves && err == nil {
 			roots = append(roots, root)
 		}
-		return err
+		return moves, err
 	})
-	steps := append([]step{search.onWantedLines}, search.stepsForWants()...)
-	if err := search.run(ctx, steps...); err != nil {
-		return nil, err
+	err = search.run(ctx, search.onWantedLines, search.onTrunk, search.inIndex, search.onLatestTrunk,
+		search.amongTips, search.onSharedLines, search.onListedLines)
+	if err == nil && len(search.missing) > 0 && search.failure != nil {
+		err = search.unanswered()
 	}
-	if len(search.missing) > 0 {
-		return roots, search.failure
+	return roots, err
+}
+
+// liveness tells the commits that a ref reaches from those that only a hold keeps.
+type liveness struct {
+	*session
+	// held says of each line that was asked about whether its ref has left it.
+	held           map[line.ID]bool
+	wanted, listed *ancestry
+}
+
+func (l *liveness) reaches(ctx context.Context, root history.Root) (bool, error) {
+	if l.wanted == nil {
+		tips, err := l.wantedCommits(ctx)
+		if err != nil {
+			return false, err
+		}
+		l.wanted = newAncestry(tips, nil)
+	}
+	if reached, err := l.wanted.reaches(ctx, root); reached || err != nil {
+		return reached, err
+	}
+	if _, known := l.held[root.Line.ID]; !known {
+		record, err := l.reader.Ledger.Line(ctx, l.Repo.ID, root.Line.Name)
+		if err != nil && !errors.Is(err, ledger.ErrNoLine) {
+			return false, err
+		}
+		l.held[root.Line.ID] = err != nil || !record.Exists()
+	}
+	// A ref reaches all of its own line, and of another's only if that is shared.
+	if held := l.held[root.Line.ID]; !held || !root.Line.Shared() {
+		return !held, nil
+	}
+	if l.listed == nil {
+		tips, err := l.listedRoots(ctx)
+		if err != nil {
+			return false, err
+		}
+		l.listed = newAncestry(tips, nil)
+	}
+	return l.listed.reaches(ctx, root)
+}
+
+func (s *session) listedRoots(ctx context.Context) ([]history.Root, error) {
+	var refs []string
+	for tip, err := range s.listing(ctx) {
+		if err != nil {
+			return nil, err
+		}
+		if refs = append(refs, tip.Ref); len(refs) == sweptKeys {
+			break
+		}
+	}
+	var roots []history.Root
+	for record, err := range s.records(ctx, refs) {
+		if err != nil {
+			return nil, err
+		}
+		if record.Exists() {
+			root, err := s.reader.TipRoot(ctx, record)
+			if err != nil {
+				return nil, err
+			}
+			roots = append(roots, root)
+		}
 	}
 	return roots, nil
 }
 
 // excludedHistory resolves the names of --shallow-exclude, which come as the user typed them.
 func (s *session) excludedHistory(ctx context.Context) (*ancestry, error) {
-	var tips []history.Root
-	for _, name := range s.Args.DeepenNot {
-		forms := []string{s.unalias(name), "refs/" + name, "refs/tags/" + name, "refs/heads/" + name}
-		before := len(tips)
-		for record, err := range s.records(ctx, forms) {
-			if err != nil {
-				return nil, err
-			}
-			if record.Exists() {
-				root, err := s.wantTip(record).root(ctx)
-				if err != nil {
-					return nil, err
-				}
-				tips = append(tips, root)
-			}
+	names := slices.Compact(slices.Sorted(slices.Values(s.Args.DeepenNot)))
+	var forms []string
+	for _, name := range names {
+		if name == "HEAD" {
+			name = s.Repo.Trunk
 		}
-		if len(tips) != before+1 {
+		forms = append(forms, name, "refs/"+name, "refs/tags/"+name, "refs/heads/"+name)
+	}
+	var records []*ledger.Record
+	for record, err := range s.records(ctx, forms) {
+		if err != nil {
+			return nil, err
+		}
+		records = append(records, record)
+	}
+	var tips []history.Root
+	for i, name := range names {
+		each := len(forms) / len(names)
+		meant := slices.DeleteFunc(records[i*each:][:each], func(r *ledger.Record) bool { return !r.Exists() })
+		if len(meant) != 1 {
 			return nil, refuse("--shallow-exclude needs the name of exactly one branch or tag, and %.200q is not", name)
 		}
+		root, err := s.reader.TipRoot(ctx, meant[0])
+		if err != nil {
+			return nil, err
+		}
+		tips = append(tips, root)
 	}
 	return newAncestry(tips, nil), nil
 }

@@ -44,9 +44,6 @@ func (tw *twins) mirror() {
 	}
 	for ref, tip := range tw.tips {
 		fmt.Fprintln(&updates, "update", ref, tip)
-		if !tw.copied[tip] { // Coppice's holds keep old tips, and --deepen sees them
-			fmt.Fprintf(&updates, "update refs/held/%s %[1]s\n", tip)
-		}
 		for _, id := range tw.author.Reachable(tip) {
 			if !tw.copied[id] {
 				tw.copied[id], fresh = true, append(fresh, id)

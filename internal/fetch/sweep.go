@@ -2,30 +2,228 @@ package fetch
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
+	"time"
 
+	"coppice.dev/coppice/internal/admit"
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/refstore"
 )
 
 // A search's last steps sweep many lines, and all of them if what is wanted does not exist. So they
 // leave an outline of each line, by which later searches pass over it without reading anything.
 
-// maxSweptRecords bounds the refs, and the holds, whose lines are searched as a last resort.
-const maxSweptRecords = 2048
+const (
+	// maxOutlinedIDs is the number of missing ids past which a line is cheaper to read than to rule out.
+	maxOutlinedIDs = 256
+	// A node runs maxSweeps of whole repositories at once, and remembers where the unfinished ones stopped.
+	maxSweeps  = 2
+	maxCursors = 1024
+	cursorLife = 10 * time.Minute
+)
+
+// sweptKeys is how many refs and holds one request sweeps (I7).
+var sweptKeys = 1 << 15
+
+// onSharedLines reads each line's own record, as the copy in its hint may be too old to hold the id.
+func (s *search) onSharedLines(ctx context.Context) error {
+	names, err := s.reader.Ledger.SharedNames(ctx, s.Repo.ID)
+	if err := s.tolerate(ctx, err); err != nil {
+		return err
+	}
+	for batch := range inGrowingBatches(slices.Values(names)) {
+		if err := s.onNamedLines(ctx, batch, s.onOutlined); err != nil || s.sweepIsOver() {
+			return err
+		}
+	}
+	return nil
+}
+
+// onListedLines searches the lines of the refs that the client was shown, unless its URL lists too many.
+func (s *search) onListedLines(ctx context.Context) error {
+	return s.sweep(ctx, func(yield func(ledger.Head, error) bool) {
+		left := sweptKeys
+		for tip, err := range s.listing(ctx) {
+			if left--; left < 0 || !yield(ledger.Head{Name: line.Name{Ref: tip.Ref}, Tip: tip.ID}, err) {
+				return
+			}
+		}
+	})
+}
+
+// cursor is a place among all the records of a repository: its refs, and then its holds. A line only ever
+// moves from the one to the other, so a sweep in that order misses none.
+type cursor struct {
+	inHolds bool
+	after   string
+}
+
+// cursorKey names a search by what it has still to find.
+type cursorKey struct {
+	repo    cluster.RepoID
+	missing [sha256.Size]byte
+}
+
+func (s *search) cursorKey() cursorKey {
+	hash := sha256.New()
+	for _, id := range slices.SortedFunc(slices.Values(s.remaining()), object.ID.Compare) {
+		hash.Write(id[:])
+	}
+	return cursorKey{s.Repo.ID, [sha256.Size]byte(hash.Sum(nil))}
+}
+
+// everywhere is the last resort of a search for wants. It sweeps every record and relies on no hint, so
+// it alone may say "not our ref". If a store fails it says that instead. If the repository is too large
+// for one request it says so, and the next request for the same ids goes on from there.
+func (s *search) everywhere(ctx context.Context) error {
+	if s.bucketFailed() {
+		return s.unanswered()
+	}
+	if err := s.share.beLong(ctx); err != nil {
+		return err
+	}
+	leave, err := s.fetcher.sweeps.Enter(ctx, struct{}{}, s.Caller, admit.Bulk)
+	if err != nil {
+		return fmt.Errorf("waiting to search the whole repository for %s: %w", s.remaining()[0], err)
+	}
+	defer leave()
+
+	sweepsBegun.Inc()
+	at, finished := s.fetcher.cursors.get(s.cursorKey()), false
+	s.failure = nil // Whatever an earlier step missed is tried again.
+	s.indexWhatIsFound(ctx)
+	if err := s.sweep(ctx, s.heads(ctx, &at, &finished)); err != nil {
+		return err
+	}
+	_ = s.flushIndex(ctx) // Without the entries, the next search sweeps again.
+	switch {
+	case len(s.missing) == 0:
+		return nil
+	case s.failure != nil:
+		return s.unanswered()
+	case finished:
+		s.fetcher.cursors.put(s.cursorKey(), cursor{})
+		return refuse("not our ref %s: no branch or tag of this repository holds that object", s.remaining()[0])
+	}
+	s.fetcher.cursors.put(s.cursorKey(), at)
+	return refuse("%s is not in the index of commits, and this repository is too large to search in one request: "+
+		"check the id, fetch its branch by name, or try again to search further", s.remaining()[0])
+}
+
+func (s *search) unanswered() error {
+	return fmt.Errorf("a store did not answer the search for %s: %w", s.remaining()[0], s.failure)
+}
+
+// indexWhatIsFound mends the index, with one entry for each line that turns out to hold missing objects.
+func (s *search) indexWhatIsFound(ctx context.Context) {
+	accept, indexed := s.accept, map[line.ID]bool{}
+	s.accept = func(w want) (bool, error) {
+		if !indexed[w.line.ID] {
+			indexed[w.line.ID] = true
+			_ = s.index(ctx, history.RootHint(s.Repo.ID, w.id, w.line.Name, time.Now())) // It only saves a sweep.
+		}
+		return accept(w)
+	}
+}
+
+// heads yields up to sweptKeys heads from a cursor, which it advances. It sets finished after the last of all.
+func (s *search) heads(ctx context.Context, at *cursor, finished *bool) iter.Seq2[ledger.Head, error] {
+	return func(yield func(ledger.Head, error) bool) {
+		for left := sweptKeys; !*finished; {
+			kind := refstore.KindRef
+			if at.inHolds {
+				kind = refstore.KindHold
+			}
+			for head, err := range s.reader.Ledger.Heads(ctx, s.Repo.ID, kind, at.after) {
+				if left--; err == nil && left%cheapPerStep == 0 {
+					err = s.share.work(ctx, 1)
+				}
+				if left < 0 || !yield(head, err) || err != nil {
+					return
+				}
+				at.after = head.Key
+			}
+			*finished, *at = at.inHolds, cursor{inHolds: true}
+		}
+	}
+}
+
+// sweep searches the lines of the heads that no outline rules out.
+func (s *search) sweep(ctx context.Context, heads iter.Seq2[ledger.Head, error]) error {
+	if s.sweepIsOver() {
+		return nil
+	}
+	var listing error
+	doubtful := func(yield func(line.Name) bool) {
+		for head, err := range heads {
+			if listing = err; err != nil {
+				return
+			}
+			if !head.Tip.IsZero() && !s.ruledOut(s.reader.KnownOutline(head.Name, head.Tip)) && !yield(head.Name) {
+				return
+			}
+		}
+	}
+	for batch := range inGrowingBatches(doubtful) {
+		if err := s.onHeads(ctx, batch); err != nil || s.sweepIsOver() {
+			return err
+		}
+	}
+	return s.tolerate(ctx, listing)
+}
+
+// onHeads searches the lines that some holds keep, and the present lines of some refs.
+func (s *search) onHeads(ctx context.Context, names []line.Name) error {
+	var refs []string
+	var held []line.Name
+	for _, name := range names {
+		if name.ID == (line.ID{}) {
+			refs = append(refs, name.Ref)
+		} else {
+			held = append(held, name)
+		}
+	}
+	var records []*ledger.Record
+	for record, err := range s.records(ctx, refs) {
+		if err := s.tolerate(ctx, err); err != nil {
+			return err
+		}
+		records = append(records, record)
+	}
+	if err := s.onLines(ctx, records, s.onOutlined); err != nil || len(held) == 0 {
+		return err
+	}
+	return s.onNamedLines(ctx, held, s.onOutlined)
+}
+
+// onOutlined is on, and leaves an outline.
+func (s *search) onOutlined(ctx context.Context, record *ledger.Record) error {
+	if s.bucketFailed() {
+		return nil
+	}
+	o, err := s.reader.Outline(ctx, record)
+	if err != nil || s.ruledOut(o) {
+		return err
+	}
+	return s.on(ctx, record)
+}
 
 // ruledOut reports whether an outline shows that its tip reaches nothing that is missing.
 func (s *search) ruledOut(o *history.Outline) bool {
-	if o == nil || s.lookups > maxSweptLookups {
+	if o == nil || len(s.missing) > maxOutlinedIDs {
 		return false
 	}
-	s.lookups += len(s.missing)
 	unsearched := func(base line.Mark) bool { return s.searched[base.Line] < base.Position }
-	if slices.ContainsFunc(o.Bases, unsearched) || slices.ContainsFunc(s.missing, o.MayHold) {
+	if slices.ContainsFunc(o.Bases, unsearched) || slices.ContainsFunc(s.remaining(), o.MayHold) {
 		return false
 	}
 	if o.Shared {
@@ -34,83 +232,8 @@ func (s *search) ruledOut(o *history.Outline) bool {
 	return true
 }
 
-// sweep searches the lines of records, and returns the last failure.
-func (s *search) sweep(ctx context.Context, records iter.Seq2[*ledger.Record, error]) (failure error) {
-	for record, err := range records {
-		if err == nil && record.Line != nil && s.lookups <= maxSweptLookups {
-			var o *history.Outline
-			if o, err = s.reader.Outline(ctx, record); err == nil && !s.ruledOut(o) {
-				err = s.on(ctx, record)
-			}
-		}
-		// A hold may have been reclaimed meanwhile.
-		reclaimed := errors.Is(err, packstore.ErrGone) && record != nil && record.Kind == ledger.Former
-		if err != nil && !reclaimed {
-			failure = err
-		}
-		if len(s.missing) == 0 || bucketFailed(err) {
-			break
-		}
-	}
-	return failure
-}
+func (s *search) sweepIsOver() bool { return len(s.missing) == 0 || s.bucketFailed() }
 
-// bucketFailed reports whether an error rules out a sweep of many lines. Each would fail in its turn, and
-// the searches that piled up so would swamp the bucket once it was back.
-func bucketFailed(err error) bool { return errors.Is(err, packstore.ErrBucket) }
-
-// lines yields the current record of each line that still has one, or the error in reading it.
-func (s *search) lines(ctx context.Context, names []line.Name) iter.Seq2[*ledger.Record, error] {
-	return func(yield func(*ledger.Record, error) bool) {
-		for batch := range slices.Chunk(names, recordsPerRead/2) {
-			records, errs := s.reader.Ledger.Lines(ctx, s.Repo.ID, batch)
-			for i, record := range records {
-				if !errors.Is(errs[i], ledger.ErrNoLine) && !yield(record, errs[i]) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// onSharedLines reads each line's own record, as the copy in its hint may be too old to hold the id.
-func (s *search) onSharedLines(ctx context.Context) error {
-	copies, failure := s.reader.Ledger.SharedLines(ctx, s.Repo.ID)
-	names := make([]line.Name, len(copies))
-	for i, hinted := range copies {
-		names[i] = hinted.Line.Name
-	}
-	return errors.Join(failure, s.sweep(ctx, s.lines(ctx, names)))
-}
-
-// onListedLines needs no hint, so in a small repository it finds whatever any ref reaches.
-func (s *search) onListedLines(ctx context.Context) error {
-	if bucketFailed(s.failure) {
-		return nil
-	}
-	failure := s.list(ctx)
-	var refs []string
-	for tip, ref := range s.listed {
-		if len(refs) < maxSweptRecords && !s.ruledOut(s.reader.KnownOutline(line.Name{Ref: ref}, tip)) {
-			refs = append(refs, ref)
-		}
-	}
-	return errors.Join(failure, s.sweep(ctx, s.records(ctx, refs)))
-}
-
-// inHolds finds a tip that was force-pushed away or deleted since the client was shown it.
-func (s *search) inHolds(ctx context.Context) error {
-	if bucketFailed(s.failure) {
-		return nil
-	}
-	var names []line.Name
-	for held, err := range s.reader.Ledger.HeldLines(ctx, s.Repo.ID, maxSweptRecords) {
-		if err != nil {
-			return err
-		}
-		if !s.ruledOut(s.reader.KnownOutline(held.Name, held.Tip)) {
-			names = append(names, held.Name)
-		}
-	}
-	return s.sweep(ctx, s.lines(ctx, names))
-}
+// bucketFailed rules out a sweep of many lines. Each would fail in its turn, and the searches that piled
+// up so would swamp the bucket once it was back.
+func (s *search) bucketFailed() bool { return errors.Is(s.failure, packstore.ErrBucket) }

@@ -2,40 +2,39 @@ package fetch
 
 import (
 	"context"
+	"slices"
+	"sync"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/ledger"
 )
 
-// unwantedTags returns the listed annotated tags that the client did not ask for, if it would take
-// them. A client fetches for itself any tag that it misses, so a failure here costs only time.
-func (s *session) unwantedTags(ctx context.Context) []ledger.Tip {
+// offeredTags returns the listed tags, if the client would take them. They are shared, and may be
+// thousands. A client fetches for itself any tag that it misses, so a failure here costs only time.
+func (s *session) offeredTags(ctx context.Context) []ledger.Tip {
 	if !s.Args.IncludeTag || s.Tags == nil {
 		return nil
 	}
 	listed, _ := s.Tags(ctx)
-	if len(listed) == 0 {
+	if !slices.ContainsFunc(listed, func(tip ledger.Tip) bool { return !tip.Peeled.IsZero() }) {
 		return nil
 	}
-	wanted := make(set, len(s.wants))
-	for _, w := range s.wants {
-		wanted.add(w.id)
-	}
-	var tags []ledger.Tip
-	for _, tip := range listed {
-		if !tip.Peeled.IsZero() && !wanted.has(tip.ID) {
-			tags = append(tags, tip)
-		}
-	}
-	return tags
+	return listed
 }
 
-// tagsOf returns the tags that point at what is being sent.
+// tagsOf returns the annotated tags that point at what is being sent, and that the client did not ask for.
 func (s *session) tagsOf(ctx context.Context, tags []ledger.Tip, sent func(object.ID) bool) (wants []want) {
+	wanted := sync.OnceValue(func() set {
+		ids := make(set, len(s.wants))
+		for _, w := range s.wants {
+			ids.add(w.id)
+		}
+		return ids
+	})
 	var refs []string
 	for _, tip := range tags {
-		if sent(tip.Peeled) {
+		if sent(tip.Peeled) && !wanted().has(tip.ID) {
 			refs = append(refs, tip.Ref)
 		}
 	}
@@ -49,11 +48,11 @@ func (s *session) tagsOf(ctx context.Context, tags []ledger.Tip, sent func(objec
 
 // includeTagsOfGap widens the gap by the tags of the commits in it.
 func (s *session) includeTagsOfGap(ctx context.Context) error {
-	tags := s.unwantedTags(ctx)
+	tags := s.offeredTags(ctx)
 	if len(tags) == 0 {
 		return nil
 	}
-	sent, err := rootsAmong(ctx, s.gap.spans(), tags)
+	sent, err := s.sentAmong(ctx, tags)
 	if err != nil {
 		return err
 	}
@@ -65,19 +64,23 @@ func (s *session) includeTagsOfGap(ctx context.Context) error {
 	return nil
 }
 
-// rootsAmong returns roots of the spans that include all that the tags point at. For each span it
-// goes through the roots or the tags, whichever are fewer.
-func rootsAmong(ctx context.Context, spans history.Scope, tags []ledger.Tip) (set, error) {
-	roots := set{}
-	return roots, eachSpan(ctx, spans, func(span history.Span) error {
-		if int(span.Last-span.After) <= len(tags) {
-			return eachRoot(ctx, span, func(root history.Root) { roots.add(root.ID) })
-		}
+// sentAmong returns objects that will be sent, which include all such that the tags point at. A tag may
+// point at a tree or a blob.
+func (s *session) sentAmong(ctx context.Context, tags []ledger.Tip) (set, error) {
+	sent := set{}
+	targets := sync.OnceValue(func() (ids []object.ID) {
 		for _, tip := range tags {
-			if _, found, err := (history.Scope{span}).FindRoot(ctx, tip.Peeled); err != nil {
+			ids = append(ids, tip.Peeled)
+		}
+		return ids
+	})
+	return sent, eachSpan(ctx, s.gap.spans(), func(span history.Span) error {
+		for e, err := range entriesAmong(ctx, span, len(tags), targets) {
+			if err != nil {
 				return err
-			} else if found {
-				roots.add(tip.Peeled)
+			}
+			if !s.filter.excludes(e.Type, e.Size) {
+				sent.add(e.ID)
 			}
 		}
 		return nil

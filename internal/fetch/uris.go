@@ -11,6 +11,7 @@ import (
 
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/line"
+	"coppice.dev/coppice/internal/panics"
 )
 
 const (
@@ -86,7 +87,11 @@ func (f *Fetcher) checksumOf(ctx context.Context, b bulk) (checksum, bool) {
 		return sum, true
 	}
 	result := f.summing.DoChan(key, func() (any, error) {
-		sum, err := f.learnChecksum(context.WithoutCancel(ctx), b)
+		var sum checksum
+		err := panics.Guard(func() (err error) {
+			sum, err = f.learnChecksum(context.WithoutCancel(ctx), b)
+			return err
+		})
 		if err == nil {
 			f.checksums.Set(key, sum)
 		}

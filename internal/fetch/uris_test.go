@@ -18,7 +18,7 @@ import (
 // askForLink clones trunk as a client that takes packfile-uris.
 func (w *world) askForLink() (hash, link string, inline []byte) {
 	request := w.request(&protocol.FetchRequest{
-		WantRefs: []string{trunk}, Done: true, ThinPack: true, URIProtocols: []string{"https"},
+		Wants: w.listed(trunk), Done: true, ThinPack: true, URIProtocols: []string{"https"},
 	})
 	request.Origin = "https://git.example.com"
 	var out bytes.Buffer

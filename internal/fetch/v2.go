@@ -57,13 +57,6 @@ func (x *exchange) writeSections(s *session, link string) {
 		s.boundary.write(x.packets)
 		x.packets.Delim()
 	}
-	if len(s.refs) > 0 {
-		x.packets.Line("wanted-refs")
-		for i, tip := range s.refs {
-			x.packets.Line(tip.String(), " ", s.Args.WantRefs[i])
-		}
-		x.packets.Delim()
-	}
 	if link != "" {
 		x.packets.Line("packfile-uris")
 		x.packets.Line(link)

@@ -78,7 +78,7 @@ func (s *session) walk(ctx context.Context) (*plan, error) {
 			return nil, err
 		}
 	}
-	for _, tag := range s.tagsOf(ctx, s.unwantedTags(ctx), w.isPicked) {
+	for _, tag := range s.tagsOf(ctx, s.offeredTags(ctx), w.isPicked) {
 		if err := w.visitWant(ctx, tag); err != nil {
 			return nil, err
 		}

@@ -3,8 +3,6 @@ package fetch
 import (
 	"context"
 	"fmt"
-	"iter"
-	"slices"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/history"
@@ -12,16 +10,13 @@ import (
 	"coppice.dev/coppice/internal/line"
 )
 
-// recordsPerRead bounds one read of the ref store.
-const recordsPerRead = 512
-
 // want is an object that the client asked for, and where it is.
 type want struct {
 	id   object.ID
 	line *history.Line
 	// needs holds all that the object reaches.
 	needs line.Frontier
-	// content says that it is a tree or blob that was asked for by id, as a partial clone does.
+	// content says that it is a tree or blob inside some root, such as a partial clone asks for.
 	content bool
 }
 
@@ -45,74 +40,32 @@ func (w want) root(ctx context.Context) (history.Root, error) {
 }
 
 func (s *session) addWant(ctx context.Context, w want) error {
-	s.wants = append(s.wants, w)
-	return s.gap.need(ctx, w.line, w.needs)
+	err := s.gap.need(ctx, w.line, w.needs)
+	if err == nil {
+		s.wants = append(s.wants, w)
+	}
+	return err
 }
 
+// resolveWants finds every wanted object. The client wants the ids that it was listed, and gets those
+// even if their refs have moved or gone since. The listing was the linearizable read (I4).
 func (s *session) resolveWants(ctx context.Context) error {
-	if err := s.resolveRefs(ctx); err != nil || len(s.Args.Wants) == 0 {
-		return err
-	}
-	search := s.newSearch(s.Args.Wants, func(w want) error { return s.addWant(ctx, w) })
+	search := s.newSearch(s.Args.Wants, func(w want) (bool, error) { return true, s.addWant(ctx, w) })
 	search.content = true
 	if err := search.run(ctx, search.stepsForWants()...); err != nil || len(search.missing) == 0 {
 		return err
 	}
-	if search.failure != nil {
-		return search.failure // it may well exist
-	}
-	return refuse("not our ref %s: no branch or tag of this repository holds that object", search.missing[0])
+	return search.everywhere(ctx)
 }
 
-// resolveRefs reads the refs that are wanted by name. Each is served as it is now (I4), whatever the
-// client was shown.
-func (s *session) resolveRefs(ctx context.Context) error {
-	tips := make(map[string]object.ID, len(s.Args.WantRefs))
-	names := make([]string, 0, len(s.Args.WantRefs))
-	for _, name := range s.Args.WantRefs {
-		name = s.unalias(name)
-		if _, twice := tips[name]; !twice {
-			tips[name], names = object.ID{}, append(names, name)
-		}
-	}
-	for record, err := range s.records(ctx, names) {
-		if err != nil {
-			return err
-		}
-		if !record.Exists() {
-			return refuse("unknown ref %.200s: it may just have been deleted, so fetch again", record.Ref())
-		}
-		tips[record.Ref()] = record.Tip
-		if err := s.addWant(ctx, s.wantTip(record)); err != nil {
-			return err
-		}
-	}
-	for _, name := range s.Args.WantRefs {
-		s.refs = append(s.refs, tips[s.unalias(name)])
-	}
-	return nil
-}
-
-func (s *session) unalias(name string) string {
-	if name == "HEAD" {
-		return s.Repo.Trunk
-	}
-	return name
-}
-
-// records yields the current record of each ref, or the error in reading it.
-func (s *session) records(ctx context.Context, refs []string) iter.Seq2[*ledger.Record, error] {
-	return func(yield func(*ledger.Record, error) bool) {
-		for batch := range slices.Chunk(refs, recordsPerRead) {
-			records, errs := s.reader.Ledger.ReadAll(ctx, s.Repo.ID, batch)
-			for i, record := range records {
-				if errs[i] != nil {
-					errs[i] = fmt.Errorf("reading %s: %w", batch[i], errs[i])
-				}
-				if !yield(record, errs[i]) {
-					return
-				}
-			}
-		}
+// stepsForWants orders the steps by what the request looks like. Any order gives the same answer.
+func (s *search) stepsForWants() []step {
+	switch {
+	case len(s.missing) <= fewIDs:
+		return []step{s.onNamedRefs, s.onTrunk, s.inIndex, s.onLatestTrunk, s.onSharedLines, s.amongTips, s.onListedLines}
+	case s.Args.Filter != "" && len(s.Args.Haves) == 0: // most likely the files of a checkout
+		return []step{s.onTrunk, s.onLatestTrunk, s.amongTips, s.onSharedLines, s.inIndex, s.onListedLines}
+	default:
+		return []step{s.onNamedRefs, s.amongTips, s.onTrunk, s.onLatestTrunk, s.inIndex, s.onSharedLines, s.onListedLines}
 	}
 }

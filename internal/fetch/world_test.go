@@ -3,6 +3,7 @@ package fetch_test
 import (
 	"context"
 	"fmt"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -41,18 +42,34 @@ func newWorld(t *testing.T, seed uint64) *world {
 }
 
 func (w *world) request(args *protocol.FetchRequest) fetch.Request {
-	list := func(prefix string) func(context.Context) ([]ledger.Tip, error) {
-		return func(ctx context.Context) (tips []ledger.Tip, _ error) {
+	list := func(ctx context.Context, prefix string) iter.Seq2[ledger.Tip, error] {
+		return func(yield func(ledger.Tip, error) bool) {
 			for tip, err := range w.Store.Ledger.List(ctx, refstore.Range{Repo: w.Repo.ID, Prefix: prefix}) {
-				if err != nil {
-					return nil, err
+				if !strings.HasPrefix(tip.Ref, agents) && !yield(tip, err) {
+					return
 				}
-				tips = append(tips, tip)
 			}
-			return tips, nil
 		}
 	}
-	return fetch.Request{Repo: w.Repo, Args: args, Listed: list("refs/"), Tags: list("refs/tags/")}
+	return fetch.Request{
+		Repo: w.Repo, Args: args,
+		Listed: func(ctx context.Context) iter.Seq2[ledger.Tip, error] { return list(ctx, "refs/") },
+		Tags: func(ctx context.Context) (tags []ledger.Tip, _ error) {
+			for tip, err := range list(ctx, "refs/tags/") {
+				tags = append(tags, must(tip, err))
+			}
+			return tags, nil
+		},
+	}
+}
+
+// listed returns the tips of refs, as a listing by name through the gateway does.
+func (w *world) listed(refs ...string) (tips []object.ID) {
+	for _, ref := range refs {
+		w.fetcher.NoteListed(w.Repo, ledger.Tip{Ref: ref, ID: w.tips[ref]})
+		tips = append(tips, w.tips[ref])
+	}
+	return tips
 }
 
 // push moves a ref with a thin pack that leans on haves.
@@ -105,6 +122,15 @@ func (w *world) compact(ref string) []line.Pack {
 	must(draft.Commit())
 	must(worker.Rewrite(ctx, ledger.Rewrite{Line: l.Name, Run: l.Packs}, draft))
 	return l.Packs
+}
+
+// reclaim removes the holds of a ref, as the end of their grace period does.
+func (w *world) reclaim(ref string) {
+	for hold, err := range w.Store.Ledger.Holds(w.t.Context(), w.Repo.ID, ref) {
+		step := refstore.Step{Key: must(hold, err).Key, Expect: hold.Version, Delete: true}
+		must(w.Refs.Swap(w.t.Context(), refstore.Txn{Steps: []refstore.Step{step}}))
+		w.Store.Ledger.Forget(w.Repo.ID, hold.Line.Name)
+	}
 }
 
 func must[T any](v T, err error) T {

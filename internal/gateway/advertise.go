@@ -93,6 +93,10 @@ func (g *Gateway) listRefs(ctx context.Context, x *exchange, req *protocol.LsRef
 	return send(w, err)
 }
 
+// maxNotedPrefixes bounds a listing whose named refs are remembered for the fetch that follows. Git sends
+// six prefixes for each name.
+const maxNotedPrefixes = 64
+
 // list writes what a fetcher is shown, HEAD first.
 func (g *Gateway) list(
 	ctx context.Context, x *exchange, w *protocol.Writer, prefixes []string, write func(protocol.Ref),
@@ -109,7 +113,12 @@ func (g *Gateway) list(
 	if listing.Head != nil {
 		write(protocol.Ref{Name: "HEAD", ID: listing.Head.ID, Target: listing.Head.Ref})
 	}
-	return eachRef(w, listing.Refs, write)
+	return eachRef(w, listing.Refs, func(ref protocol.Ref) {
+		if len(prefixes) <= maxNotedPrefixes && slices.Contains(prefixes, ref.Name) {
+			g.Fetcher.NoteListed(x.Repo, ledger.Tip{Ref: ref.Name, ID: ref.ID})
+		}
+		write(ref)
+	})
 }
 
 func eachRef(w *protocol.Writer, tips iter.Seq2[ledger.Tip, error], write func(protocol.Ref)) error {

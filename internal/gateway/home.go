@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"iter"
 
 	"coppice.dev/coppice/internal/fetch"
 	"coppice.dev/coppice/internal/git/protocol"
@@ -23,24 +24,29 @@ const (
 	homeFetchRate = 1000
 )
 
-// fetchAtHome has a plain fetch of one branch answered by the branch's home, and reports whether it was.
+// fetchAtHome has a plain fetch of a branch that this node has just listed answered by
+// the branch's home, and reports whether it was.
 func (g *Gateway) fetchAtHome(ctx context.Context, x *exchange, req fetch.Request) bool {
 	args := req.Args
-	if len(args.WantRefs) != 1 || len(args.Wants) > 0 || args.Deepens() ||
-		len(args.Haves) == 0 || len(args.Haves)+len(args.Shallows) > maxHomeHaves || args.WantRefs[0] == "HEAD" {
+	if len(args.Wants) != 1 || args.Deepens() || len(args.Haves) == 0 || len(args.Haves)+len(args.Shallows) > maxHomeHaves {
 		return false
 	}
-	addr := g.Homes.Of(x.Repo, args.WantRefs[0])
+	ref := g.Fetcher.ListedAs(x.Repo, args.Wants[0])
+	if ref == "" {
+		return false
+	}
+	addr := g.Homes.Of(x.Repo, ref)
 	if addr == "" {
 		return false
 	}
 	// A visit from here stands for one from every node.
-	slot := refstore.Key{Repo: x.Repo.ID, Name: args.WantRefs[0]}.Slot()
+	slot := refstore.Key{Repo: x.Repo.ID, Name: ref}.Slot()
 	if !g.visits.Allow(int(slot), len(g.Homes.Catalog.State().Nodes)) {
 		return false
 	}
 	var w wire.Writer
 	home.WriteRepo(&w, x.Repo)
+	w.Text(ref)
 	w.Text(req.Notice)
 	request := bytes.NewBuffer(w)
 	packets := protocol.NewWriter(request)
@@ -62,6 +68,7 @@ func (g *Gateway) answerGuest(ctx context.Context, request []byte) ([]byte, erro
 	if err != nil {
 		return nil, err
 	}
+	ref := r.Text()
 	req := fetch.Request{Repo: repo, Notice: r.Text()}
 	command, err := protocol.ReadCommand(protocol.NewReader(bytes.NewReader(r.Rest())))
 	if err == nil {
@@ -70,10 +77,16 @@ func (g *Gateway) answerGuest(ctx context.Context, request []byte) ([]byte, erro
 	if err != nil {
 		return nil, err
 	}
+	for _, id := range req.Args.Wants {
+		g.Fetcher.NoteListed(repo, ledger.Tip{Ref: ref, ID: id})
+	}
 	req.Tags = func(ctx context.Context) ([]ledger.Tip, error) { return g.Views.Tags(ctx, repo), nil }
 	// Only the gateway that asked can read the caller's view, or add to it.
 	needsView := false
-	req.Listed = func(context.Context) ([]ledger.Tip, error) { needsView = true; return nil, home.ErrDeclined }
+	req.Listed = func(context.Context) iter.Seq2[ledger.Tip, error] {
+		needsView = true
+		return func(yield func(ledger.Tip, error) bool) { yield(ledger.Tip{}, home.ErrDeclined) }
+	}
 	req.Long = func(context.Context) error { return home.ErrDeclined }
 	var answer shortAnswer
 	served, err := g.Fetcher.ServeV2(ctx, &answer, req)

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"iter"
 	"net/http"
 
 	"coppice.dev/coppice/internal/admit"
@@ -66,13 +67,13 @@ func (g *Gateway) uploadPackV0(ctx context.Context, x *exchange) error {
 
 func (g *Gateway) fetchRequest(ctx context.Context, x *exchange, args *protocol.FetchRequest) fetch.Request {
 	req := fetch.Request{
-		ID: x.ID, Repo: x.Repo, Args: args, Origin: x.origin, Flush: x.out.flush,
-		Listed: func(ctx context.Context) ([]ledger.Tip, error) { return g.Views.Listed(ctx, x.Caller) },
+		ID: x.ID, Repo: x.Repo, Args: args, Caller: x.caller(), Origin: x.origin, Flush: x.out.flush,
+		Listed: func(ctx context.Context) iter.Seq2[ledger.Tip, error] { return g.Views.Listed(ctx, x.Caller) },
 		Tags:   func(ctx context.Context) ([]ledger.Tip, error) { return g.Views.Tags(ctx, x.Repo), nil },
 		Long:   x.turn.lengthen,
 	}
 	// A clone is told even if no one seems to be watching.
-	clone := len(args.Haves) == 0 && len(args.WantRefs) > 0
+	clone := len(args.Haves) == 0 && args.Filter == "" && len(args.Wants) > 0
 	if (clone || !args.NoProgress) && x.Scope == "" && g.Views.Large(ctx, x.Repo) {
 		req.Notice = "This repository is large, so only shared branches and your own are listed. " +
 			"Fetch any other by name, or add /~/PREFIX to the URL to list those under PREFIX.\n"

@@ -20,6 +20,8 @@ type Kind byte
 const (
 	// KindRoot maps the id of a commit or tag to lines that hold it.
 	KindRoot Kind = 'c'
+	// KindTree maps the id of a root tree that a treeless clone was not sent to commits that have it.
+	KindTree Kind = 'e'
 	// KindShared lists a repository's shared lines, each with a recent copy of its record.
 	KindShared Kind = 's'
 	// KindView maps a user to the refs and trunk commits that they lately used.

@@ -12,8 +12,8 @@ import (
 	"coppice.dev/coppice/internal/line"
 )
 
-// maxHintedLines is how many of the lines that hints name for one root are tried.
-const maxHintedLines = 16
+// linesPerRead bounds one read of the ref store.
+const linesPerRead = 256
 
 // RootHint says that a line holds a root. Roots on trunk need none, as every reader looks there.
 func RootHint(repo cluster.RepoID, id object.ID, on line.Name, now time.Time) hint.Hint {
@@ -30,22 +30,37 @@ func HintedLine(h hint.Hint) (name line.Name) {
 	return name
 }
 
-// Discover looks for a root on the lines that hints name for it. A hint is written before its push
-// is decided, so it counts for nothing until the line's record and index bear it out (I4).
+// IndexedLines returns every line that hints name for a root, the latest first. A hint is written before
+// its push is decided, so it counts for nothing until the line's record and index bear it out (I4).
+// Unlike the Reader's other methods, it is safe for concurrent use.
+func (r *Reader) IndexedLines(ctx context.Context, id object.ID) ([]line.Name, error) {
+	hints, err := r.Hints.Get(ctx, rootKey(r.Repo.ID, id), hint.MaxMembers)
+	names := make([]line.Name, len(hints))
+	for i, h := range hints {
+		names[i] = HintedLine(h)
+	}
+	return names, err
+}
+
+// Discover looks for a root on its IndexedLines.
 func (r *Reader) Discover(ctx context.Context, id object.ID) (Root, bool, error) {
-	hints, failure := r.Hints.Get(ctx, rootKey(r.Repo.ID, id), maxHintedLines)
-	for _, h := range hints {
-		record, err := r.Ledger.Line(ctx, r.Repo.ID, HintedLine(h))
-		if err == nil {
-			var root Root
-			var found bool
-			if root, found, err = (Scope{r.Open(record.Line).Whole()}).FindRoot(ctx, id); found {
-				return root, true, nil
+	names, failure := r.IndexedLines(ctx, id)
+	for size := 1; len(names) > 0; size = linesPerRead { // The first nearly always holds it.
+		size = min(size, len(names))
+		records, errs := r.Ledger.Lines(ctx, r.Repo.ID, names[:size])
+		for i, err := range errs {
+			if err == nil {
+				var root Root
+				var found bool
+				if root, found, err = (Scope{r.Open(records[i].Line).Whole()}).FindRoot(ctx, id); found {
+					return root, true, nil
+				}
+			}
+			if err != nil && !errors.Is(err, ledger.ErrNoLine) {
+				failure = err
 			}
 		}
-		if err != nil && !errors.Is(err, ledger.ErrNoLine) {
-			failure = err
-		}
+		names = names[size:]
 	}
 	return Root{}, false, failure
 }

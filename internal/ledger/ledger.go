@@ -266,33 +266,38 @@ func (l *Ledger) Holds(ctx context.Context, repo cluster.RepoID, ref string) ite
 	}
 }
 
-// HeldLine is a line that its ref has left, and the tip that it had then.
-type HeldLine struct {
+// Head is what a listing says of the line under a key.
+type Head struct {
+	// Key is the name of the key, after which a listing can go on.
+	Key string
+	// Name has a zero ID for a ref's present line.
 	line.Name
+	// Tip is zero if the key has no line.
 	Tip object.ID
 }
 
-// HeldLines yields the lines among a repository's first holds, up to limit of those. Asking again soon
-// costs only what has changed.
-func (l *Ledger) HeldLines(ctx context.Context, repo cluster.RepoID, limit int) iter.Seq2[HeldLine, error] {
-	// Holds come and go all the time. A shard's copy of twice as many as are needed seldom runs short.
-	r := refstore.Range{Kind: refstore.KindHold, Repo: repo, HeadBytes: HeadBytes, Limit: 2 * limit}
-	return func(yield func(HeldLine, error) bool) {
-		seen := 0
-		for e, err := range l.store.List(ctx, r) {
-			head := Record{Key: e.Key}
-			if err == nil {
-				err = head.decodeHead(wire.NewReader(e.Value))
-			}
-			if err != nil {
-				yield(HeldLine{}, err)
-				return
-			}
-			ref, id, _ := strings.Cut(e.Key.Name, "\x00")
-			held := HeldLine{line.Name{Ref: ref}, head.Tip}
-			copy(held.ID[:], id)
-			if seen++; head.Kind == Former && !yield(held, nil) || seen == limit {
-				return
+// Heads yields the head of every key of a kind that sorts after a name. Asking again soon for the first
+// few thousand costs only what has changed.
+func (l *Ledger) Heads(
+	ctx context.Context, repo cluster.RepoID, kind refstore.Kind, after string,
+) iter.Seq2[Head, error] {
+	const pageKeys = 4096
+	return func(yield func(Head, error) bool) {
+		r := refstore.Range{Kind: kind, Repo: repo, After: after, HeadBytes: HeadBytes, Limit: pageKeys}
+		for keys := pageKeys; keys == pageKeys; {
+			keys = 0
+			for e, err := range l.store.List(ctx, r) {
+				var tip Tip
+				if err == nil {
+					tip, err = DecodeTip(e)
+				}
+				ref, id, _ := strings.Cut(e.Key.Name, "\x00")
+				head := Head{Key: e.Key.Name, Name: line.Name{Ref: ref}, Tip: tip.ID}
+				copy(head.ID[:], id)
+				if !yield(head, err) || err != nil {
+					return
+				}
+				keys, r.After = keys+1, e.Key.Name
 			}
 		}
 	}

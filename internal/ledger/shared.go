@@ -122,7 +122,21 @@ func (l *Ledger) Forget(repo cluster.RepoID, name line.Name) {
 // SharedLines returns copies of the records of a repository's most recently used shared lines. They
 // come from hints, so they may be old, and some may be missing.
 func (l *Ledger) SharedLines(ctx context.Context, repo cluster.RepoID) ([]*Record, error) {
-	hints, err := l.hints.Get(ctx, hint.Key{Kind: hint.KindShared, Repo: repo}, MaxSharedLines)
+	return l.sharedLines(ctx, repo, MaxSharedLines)
+}
+
+// SharedNames names every shared line that the hints know of, the most recently used first.
+func (l *Ledger) SharedNames(ctx context.Context, repo cluster.RepoID) ([]line.Name, error) {
+	records, err := l.sharedLines(ctx, repo, hint.MaxMembers)
+	names := make([]line.Name, len(records))
+	for i, r := range records {
+		names[i] = r.Line.Name
+	}
+	return names, err
+}
+
+func (l *Ledger) sharedLines(ctx context.Context, repo cluster.RepoID, limit int) ([]*Record, error) {
+	hints, err := l.hints.Get(ctx, hint.Key{Kind: hint.KindShared, Repo: repo}, limit)
 	var records []*Record
 	for _, h := range hints {
 		in := wire.NewReader(h.Value)

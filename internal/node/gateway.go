@@ -38,7 +38,7 @@ func (n *node) startGateway(context.Context) error {
 			Store: n.history, Pusher: pusher, Catalog: n.catalog, Client: n.client, Server: n.server,
 		}),
 		Fetcher: fetch.New(n.history, fetch.Config{
-			Secret: n.cfg.Secret, PackOrigin: n.cfg.PackURL, Mirror: n.mirror,
+			Secret: n.cfg.Secret, PackOrigin: n.cfg.PackURL, Mirror: n.mirror, ScratchDir: n.path(scratchDir),
 		}),
 		Activity: activity.New(n.catalog, n.client, n.server),
 	})

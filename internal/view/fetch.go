@@ -159,7 +159,11 @@ func (v *Views) Tags(ctx context.Context, repo *cluster.Repo) []ledger.Tip {
 	})
 }
 
-// Listed returns what the caller is shown of all refs, leaving aside the scope of their URL.
-func (v *Views) Listed(ctx context.Context, c Caller) ([]ledger.Tip, error) {
-	return v.wideTips(ctx, c, v.stateOf(c.Repo), []string{allRefs}, false)
+// Listed yields every ref that the caller's URL lists, its scope included.
+func (v *Views) Listed(ctx context.Context, c Caller) iter.Seq2[ledger.Tip, error] {
+	listing, err := v.ForFetch(ctx, c, nil)
+	if err != nil {
+		return func(yield func(ledger.Tip, error) bool) { yield(ledger.Tip{}, err) }
+	}
+	return listing.Refs
 }

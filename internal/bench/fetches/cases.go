@@ -89,8 +89,8 @@ func kinds(ctx context.Context, path string) ([]kind, error) {
 		}
 		all = append(all, t.moving(fmt.Sprint(size.commits, " behind"), size.runs, steps, protocol.FetchRequest{}))
 	}
-	refs, err := git(ctx, path, "for-each-ref", "--format=%(refname)", "refs/heads", "refs/tags")
-	clone := protocol.FetchRequest{WantRefs: refs}
+	tips, err := gitIDs(ctx, path, "for-each-ref", "--format=%(objectname)", "refs/heads", "refs/tags")
+	clone := protocol.FetchRequest{Wants: tips}
 	return append(all,
 		t.moving("--depth=1", 11, 0, protocol.FetchRequest{Depth: 1}),
 		t.moving("--depth=50", 3, 0, protocol.FetchRequest{Depth: 50}),

@@ -1,7 +1,6 @@
 package remote
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -48,17 +47,12 @@ func (s *Session) Fetch(f Fetch) (got Fetched, err error) {
 		return got, err
 	}
 	request := protocol.FetchRequest{
-		Haves: f.Haves, Done: len(f.Haves) == 0, Capabilities: fetchCapabilities,
+		Wants: []object.ID{got.Tip}, Haves: f.Haves, Done: len(f.Haves) == 0, Capabilities: fetchCapabilities,
 		ThinPack: true, OfsDelta: true, NoProgress: true, IncludeTag: !f.NoTags,
 	}
 	features, _ := server.Capabilities.Value("fetch")
 	if strings.Contains(features, "shallow") {
 		request.Depth = f.Depth
-	}
-	if strings.Contains(features, "ref-in-want") {
-		request.WantRefs = []string{"refs/heads/" + f.Branch}
-	} else {
-		request.Wants = []object.ID{got.Tip}
 	}
 	if err = s.negotiate(&request, &got); err == nil && got.Pack == nil && !request.Done {
 		request.Done = true
@@ -106,24 +100,17 @@ func (s *Session) negotiate(request *protocol.FetchRequest, got *Fetched) error 
 		if err != nil {
 			return err
 		}
-		visit := func([]byte) error { return nil }
 		switch string(title) {
 		case "packfile":
 			s.pack.Reset()
 			_, err := s.pack.ReadFrom(protocol.NewSidebandReader(r, io.Discard))
 			got.Pack = s.pack.Bytes()
 			return err
-		case "wanted-refs": // the branch may have moved since it was listed
-			visit = func(line []byte) (err error) {
-				id, _, _ := bytes.Cut(line, []byte(" "))
-				got.Tip, err = object.ParseID(id)
-				return err
-			}
 		case "acknowledgments", "shallow-info":
 		default:
 			return fmt.Errorf("the server sent the unasked section %.40q", title)
 		}
-		if end, err = r.Section(visit); err != nil {
+		if end, err = r.Section(func([]byte) error { return nil }); err != nil {
 			return err
 		}
 	}

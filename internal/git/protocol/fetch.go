@@ -10,8 +10,8 @@ import (
 const (
 	// maxFetchBytes allows a clone to want some three million refs by id, which takes 60 MiB to hold.
 	maxFetchBytes = 160 << 20
-	// maxFetchTextBytes bounds the arguments that are held as text, such as the names of refs.
-	maxFetchTextBytes = 32 << 20
+	// maxExclusions bounds the names of --shallow-exclude, each of which takes several reads to resolve.
+	maxExclusions = 256
 
 	// InfiniteDepth is the Depth of "git fetch --unshallow".
 	InfiniteDepth = 1<<31 - 1
@@ -19,8 +19,7 @@ const (
 
 // FetchRequest is a request for objects, in either version.
 type FetchRequest struct {
-	Wants    []object.ID
-	WantRefs []string
+	Wants []object.ID
 	// Haves are those of this round of the negotiation, and Done says that it is the last.
 	Haves []object.ID
 	Done  bool
@@ -45,8 +44,6 @@ type FetchRequest struct {
 
 	// Capabilities hold the agent and, in version 0, the choice of sideband and of acknowledgments.
 	Capabilities Capabilities
-
-	textBytes int
 }
 
 // Deepens reports whether the request asks for a new shallow boundary.
@@ -71,8 +68,6 @@ func (f *FetchRequest) addArgument(line []byte) (err error) {
 		return appendID(&f.Haves, value)
 	case "shallow":
 		return appendID(&f.Shallows, value)
-	case "want-ref":
-		f.WantRefs = append(f.WantRefs, string(value))
 	case "deepen":
 		if f.Depth, err = strconv.Atoi(string(value)); err != nil || f.Depth <= 0 || f.Depth > InfiniteDepth {
 			return malformed("%.20q is not a depth", value)
@@ -82,6 +77,9 @@ func (f *FetchRequest) addArgument(line []byte) (err error) {
 			return malformed("%.20q is not a time", value)
 		}
 	case "deepen-not":
+		if len(f.DeepenNot) == maxExclusions {
+			return malformed("the fetch excludes too many refs; give --shallow-exclude at most %d", maxExclusions)
+		}
 		f.DeepenNot = append(f.DeepenNot, string(value))
 	case "filter":
 		f.Filter = string(value)
@@ -91,10 +89,6 @@ func (f *FetchRequest) addArgument(line []byte) (err error) {
 		if !f.setFlag(string(line)) {
 			return malformed("fetch has no argument %.100q", line)
 		}
-	}
-	const stringBytes = 16
-	if f.textBytes += stringBytes + len(line); f.textBytes > maxFetchTextBytes {
-		return malformed("the fetch names too many refs; ask for fewer at a time")
 	}
 	return nil
 }
@@ -126,9 +120,6 @@ func (f *FetchRequest) setFlag(name string) (known bool) {
 func (f *FetchRequest) Write(w *Writer) {
 	writeCommand(w, "fetch", f.Capabilities)
 	writeIDs(w, "want", f.Wants)
-	for _, name := range f.WantRefs {
-		w.Line("want-ref ", name)
-	}
 	writeIDs(w, "shallow", f.Shallows)
 	if f.Depth > 0 {
 		w.Line("deepen ", strconv.Itoa(f.Depth))

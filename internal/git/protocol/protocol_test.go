@@ -15,7 +15,7 @@ import (
 var (
 	someIDs   = []object.ID{{1}, {2}}
 	someFetch = &FetchRequest{
-		Wants: someIDs, WantRefs: []string{"refs/heads/a"}, Haves: someIDs[1:], Shallows: someIDs[:1],
+		Wants: someIDs, Haves: someIDs[1:], Shallows: someIDs[:1],
 		Depth: 3, DeepenSince: 4, DeepenNot: []string{"v1"}, Filter: "tree:0",
 		URIProtocols: []string{"http", "https"}, Done: true,
 		DeepenRelative: true, ThinPack: true, IncludeTag: true, Capabilities: Capabilities{"agent=test"},
@@ -31,11 +31,7 @@ func readFetch(r *Reader) (*FetchRequest, error) {
 	if err != nil {
 		return nil, err
 	}
-	f, err := command.Fetch()
-	if err == nil {
-		f.textBytes = 0
-	}
-	return f, err
+	return command.Fetch()
 }
 
 func TestRequestsSurviveTheRoundTrip(t *testing.T) {
@@ -94,8 +90,8 @@ func TestBadRequestsAreMalformed(t *testing.T) {
 		fetch + line("deepen -1"): "not a depth",
 		fetch + line("surprise"):  "no argument",
 		fetch + "0001":            "delimiter",
-		fetch + strings.Repeat(line("want-ref "+strings.Repeat("a", 60_000)), 600): "too many refs",
-		strings.Repeat("0004", 20_000):                                             "over 64 KiB",
+		fetch + strings.Repeat(line("deepen-not v1"), 50_000): "too many refs",
+		strings.Repeat("0004", 20_000):                        "over 64 KiB",
 	} {
 		_, err := readFetch(decode([]byte(request)))
 		if !errors.Is(err, ErrMalformed) || !strings.Contains(err.Error(), reason) {

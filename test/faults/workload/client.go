@@ -145,8 +145,8 @@ func (c client) lsRefs(ctx context.Context, prefix string) (map[string]object.ID
 	return refs, err
 }
 
-// download runs a fetch of one round. It returns the tip too, if that was asked for by name.
-func (c client) download(ctx context.Context, request *protocol.FetchRequest) (tip object.ID, pack []byte, err error) {
+// download runs a fetch of one round, and returns its pack.
+func (c client) download(ctx context.Context, request *protocol.FetchRequest) ([]byte, error) {
 	request.Done, request.ThinPack, request.OfsDelta, request.NoProgress = true, true, true, true
 	reply, err := c.request(ctx, uploadPack, encode(request.Write))
 	for err == nil {
@@ -154,17 +154,10 @@ func (c client) download(ctx context.Context, request *protocol.FetchRequest) (t
 		if _, title, err = reply.Line(); err != nil {
 			break
 		}
-		section := string(title)
-		if section == "packfile" {
-			pack, err = io.ReadAll(protocol.NewSidebandReader(reply, io.Discard))
-			break
+		if string(title) == "packfile" {
+			return io.ReadAll(protocol.NewSidebandReader(reply, io.Discard))
 		}
-		_, err = reply.Section(func(line []byte) (err error) {
-			if id, _, _ := bytes.Cut(line, []byte(" ")); section == "wanted-refs" {
-				tip, err = object.ParseID(id)
-			}
-			return err
-		})
+		_, err = reply.Section(func([]byte) error { return nil })
 	}
-	return tip, pack, err
+	return nil, err
 }

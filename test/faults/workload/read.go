@@ -1,13 +1,17 @@
 package workload
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/test/faults/record"
 )
+
+var errNoRef = errors.New("there is no such ref")
 
 // read asks where a ref is. Zero means that there is no such ref.
 func (c client) read(ctx context.Context, ref string) (tip object.ID, ok bool) {
@@ -27,10 +31,16 @@ func (c client) list(ctx context.Context, prefix string) (refs map[string]object
 
 // fetch gets a ref by name, or the commit want by id if ref is empty, and checks the pack.
 func (c client) fetch(ctx context.Context, ref string, want object.ID, d delivery) (tip *commit, ok bool) {
-	op, request := c.begin(record.Fetch, ref), protocol.FetchRequest{WantRefs: []string{ref}}
+	op := c.begin(record.Fetch, ref)
 	if ref == "" {
-		op.Kind, op.New, request = record.Want, want, protocol.FetchRequest{Wants: []object.ID{want}}
+		op.Kind, op.New = record.Want, want
+	} else { // Git lists the name, and then wants the id.
+		refs, err := c.lsRefs(ctx, ref)
+		if want = refs[ref]; want.IsZero() {
+			return nil, c.end(op, cmp.Or(err, errNoRef))
+		}
 	}
+	request := protocol.FetchRequest{Wants: []object.ID{want}}
 	if d.shallow {
 		request.Depth = 1 + rand.N(3)
 	}
@@ -38,13 +48,10 @@ func (c client) fetch(ctx context.Context, ref string, want object.ID, d deliver
 		request.Haves = append(request.Haves, have.id)
 	}
 	var err error
-	if d.tip, d.pack, err = c.download(ctx, &request); err != nil {
+	if d.pack, err = c.download(ctx, &request); err != nil {
 		return nil, c.end(op, err)
 	}
-	if ref != "" {
-		op.New = d.tip
-	}
-	d.tip = op.New
+	op.New, d.tip = want, want
 	op.Extras, err = c.graph.receive(d, c.Dir)
 	c.end(op, nil)
 	if err != nil {
