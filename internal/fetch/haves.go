@@ -73,7 +73,7 @@ func (s *session) matchHave(ctx context.Context, id object.ID) error {
 				continue
 			}
 		}
-		span.Last = span.Line.Len()
+		span.Last = max(span.Last, span.Line.Visible())
 		if root, found, err := (history.Scope{span}).FindRoot(ctx, id); err != nil {
 			return err
 		} else if found {

@@ -44,12 +44,15 @@ func (k *check) proveRef(ctx context.Context, r *ledger.Record) error {
 		p = k.proofOf(r.Line.ID)
 	}
 	p.mu.Lock()
-	err := k.extend(ctx, p, r)
+	err := k.extend(ctx, p, r, 0)
 	p.mu.Unlock()
 	if err != nil {
 		return err
 	}
 	return k.onLine(ctx, r, func(_ *history.Reader, open *history.Line) error {
+		if !within(r.Line.Needs(), open.Needs()) {
+			return errReclaimed
+		}
 		scope, err := closedScope(ctx, open, r.Line.Needs())
 		if err != nil {
 			return err
@@ -69,10 +72,11 @@ func (k *check) proveBases(ctx context.Context, r *ledger.Record) error {
 		}
 		err := k.proveBase(ctx, base)
 		if errors.Is(err, ledger.ErrNoLine) || errors.Is(err, errReclaimed) {
-			if _, err := k.line(ctx, r.Line.Name); errors.Is(err, ledger.ErrNoLine) {
+			now, failure := k.line(ctx, r.Line.Name)
+			if errors.Is(failure, ledger.ErrNoLine) || failure == nil && now.Line.Needs().At(base.ID) < base.Position {
 				return errReclaimed
 			}
-			err = errors.New("that line no longer exists")
+			err = errors.New("that line no longer exists, or is too short")
 		}
 		if err != nil {
 			return fmt.Errorf("its base on %s: %w", base.Ref, err)
@@ -91,23 +95,29 @@ func (k *check) proveBase(ctx context.Context, base line.Base) error {
 	if p.upTo >= base.Position || p.err != nil {
 		return p.err
 	}
-	r, err := k.line(ctx, base.Name)
-	switch {
-	case err != nil:
-		return err
-	case r.Line.Rank != base.Rank || r.Line.Len() < base.Position:
-		return fmt.Errorf("that line has rank %d and %d positions, and should have rank %d and at least %d",
-			r.Line.Rank, r.Line.Len(), base.Rank, base.Position)
+	for {
+		r, err := k.line(ctx, base.Name)
+		switch {
+		case err != nil:
+			return err
+		case r.Line.Rank != base.Rank:
+			return fmt.Errorf("that line has rank %d, and should have rank %d", r.Line.Rank, base.Rank)
+		case r.Line.Len() < base.Position:
+			return ledger.ErrNoLine
+		}
+		if err = k.proveBases(ctx, r); err == nil {
+			return k.extend(ctx, p, r, base.Position)
+		} else if !errors.Is(err, errReclaimed) { // or else the line has just been cut, and needs less
+			return err
+		}
 	}
-	if err := k.proveBases(ctx, r); err != nil {
-		return err
-	}
-	return k.extend(ctx, p, r)
 }
 
-// extend carries a proof, which the caller has locked, to the end of a record's line.
-func (k *check) extend(ctx context.Context, p *proof, r *ledger.Record) error {
-	if p.err != nil || p.upTo >= r.Line.Len() {
+// extend carries a proof, which the caller has locked, to the end of a record's line. It leaves out what
+// is hidden, or comes to be, unless that is borrowed.
+func (k *check) extend(ctx context.Context, p *proof, r *ledger.Record, borrowed line.Position) error {
+	end := max(r.Line.Visible(), borrowed)
+	if p.err != nil || p.upTo >= end {
 		return p.err
 	}
 	if p.packs == nil {
@@ -120,23 +130,24 @@ func (k *check) extend(ctx context.Context, p *proof, r *ledger.Record) error {
 		return p.err
 	}
 	stretches, ctx := errgroup.WithContext(ctx)
-	for after := p.upTo; after < r.Line.Len() && ctx.Err() == nil; after += stretchPositions {
+	for after := p.upTo; after < end && ctx.Err() == nil; after += stretchPositions {
 		k.hashing <- struct{}{}
 		stretches.Go(func() error {
 			defer func() { <-k.hashing }()
-			return k.proveStretch(ctx, r, after, min(after+stretchPositions, r.Line.Len()))
+			return k.proveStretch(ctx, r, after, min(after+stretchPositions, end), borrowed)
 		})
 	}
-	if p.upTo, p.err = r.Line.Len(), stretches.Wait(); p.err == nil {
+	if p.upTo, p.err = end, stretches.Wait(); p.err == nil {
 		p.sound.Store(uint64(p.upTo))
 	}
 	return p.err
 }
 
-func (k *check) proveStretch(ctx context.Context, r *ledger.Record, after, last line.Position) error {
+func (k *check) proveStretch(ctx context.Context, r *ledger.Record, after, last, borrowed line.Position) error {
 	return k.onLine(ctx, r, func(reader *history.Reader, open *history.Line) error {
+		last = min(last, max(open.Visible(), borrowed), open.Len())
 		var before line.Frontier
-		if after > 0 {
+		if after > 0 && after < last {
 			root, err := open.Root(ctx, after)
 			if err != nil {
 				return err
@@ -160,7 +171,7 @@ func (k *check) proveStretch(ctx context.Context, r *ledger.Record, after, last 
 // proveRoot proves one position, given what the one before it needs.
 func (k *check) proveRoot(ctx context.Context, reader *history.Reader, root history.Root, before line.Frontier) error {
 	if root.Needs.At(root.Line.ID) != root.Position || !within(before, root.Needs) ||
-		!within(root.Needs, root.Line.Needs()) {
+		root.Position <= root.Line.Visible() && !within(root.Needs, root.Line.Needs()) {
 		return fmt.Errorf("what %s needs does not fit its line", root.ID)
 	}
 	scope, err := closedScope(ctx, root.Line, root.Needs)

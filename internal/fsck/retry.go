@@ -43,7 +43,7 @@ func (k *check) patiently(ctx context.Context, step func() error) error {
 }
 
 // onLine does a step on a record's line. A check outlasts the grace period, so if a pack cannot be
-// read it starts again from fresh records. The line may then be longer, but its positions never change.
+// read it starts again from fresh records. The line may then end elsewhere, but its positions never change.
 func (k *check) onLine(ctx context.Context, r *ledger.Record, step func(*history.Reader, *history.Line) error) error {
 	reader, fresh := k.history.NewReader(k.repo), true
 	attempt := func() error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/maypok86/otter/v2"
 
@@ -30,6 +31,8 @@ type Object struct {
 	// may differ.
 	Depth    uint8
 	Position line.Position
+	// Vouched is when a push last stored the object or found it on a line. It is zero if none has.
+	Vouched time.Time
 }
 
 type objectKey struct {
@@ -88,7 +91,7 @@ func (e Entry) FindBase(ctx context.Context, id object.ID) (Entry, error) {
 	if err != nil || found && (base.Position < e.Position || base.Offset < e.Offset) {
 		return base, err
 	}
-	scope, err := e.Line.Closure(ctx)
+	scope, err := e.needed(ctx)
 	if err != nil {
 		return Entry{}, err
 	}
@@ -96,6 +99,18 @@ func (e Entry) FindBase(ctx context.Context, id object.ID) (Entry, error) {
 		err = fmt.Errorf("%w: base %s of %s is missing", pack.ErrDamaged, id, e.ID)
 	}
 	return base, err
+}
+
+// needed returns a scope that includes all that the entry may rest on.
+func (e Entry) needed(ctx context.Context) (Scope, error) {
+	if e.Position <= e.Line.Visible() {
+		return e.Line.Closure(ctx)
+	}
+	root, err := e.Line.Root(ctx, e.Position) // a slow writer borrowed it just as it was hidden
+	if err != nil {
+		return nil, err
+	}
+	return root.Closure(ctx)
 }
 
 // findBase looks where the delta says that its base was, before it searches.

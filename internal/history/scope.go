@@ -29,8 +29,8 @@ type Span struct {
 	After, Last line.Position
 }
 
-// Whole is all of the line, without its bases.
-func (l *Line) Whole() Span { return Span{Line: l, Last: l.Len()} }
+// Whole is all of the line that is not hidden, without its bases.
+func (l *Line) Whole() Span { return Span{Line: l, Last: l.Visible()} }
 
 // Scope is some spans to search, in order.
 type Scope []Span

@@ -9,6 +9,7 @@ import (
 	"iter"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/maypok86/otter/v2"
 
@@ -55,6 +56,9 @@ func New(store refstore.Store, hints hint.Store, catalog cluster.Catalog) *Ledge
 
 // epoch is never zero, which in a Fence means "relied on nothing".
 func (l *Ledger) epoch() cluster.Epoch { return max(l.store.Epoch(), 1) }
+
+// Grace is how long history that no ref reaches is kept.
+func (l *Ledger) Grace() time.Duration { return l.catalog.State().Grace }
 
 func refKey(repo cluster.RepoID, ref string) refstore.Key {
 	return refstore.Key{Kind: refstore.KindRef, Repo: repo, Name: ref}

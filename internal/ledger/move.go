@@ -132,6 +132,9 @@ func (l *Ledger) prepare(ctx context.Context, m Move, op Op, current *Record) (r
 		return txn, nil, err
 	}
 	next.Kind, next.Time, next.Ops, next.Trail = Live, now, ops, m.Trail
+	if m.Tip == current.Tip {
+		next.Time = current.Time // only its line is new
+	}
 	next.Tip, next.Peeled, next.Pusher, next.Line = m.Tip, m.Peeled, m.Pusher, built
 	txn.Steps[0] = next.put()
 	if !current.Exists() {
@@ -160,11 +163,11 @@ func (l *Ledger) buildLine(ctx context.Context, m Move, current *Record, txn *re
 	}
 	for _, base := range built.Bases {
 		if current.Exists() {
-			if _, named := current.Line.Base(base.ID); named {
+			if named, _ := current.Line.Base(base.ID); named.Position >= base.Position {
 				continue
 			}
 		}
-		seen, err := l.borrow(ctx, current.Key.Repo, base.Name)
+		seen, err := l.borrow(ctx, current.Key.Repo, base)
 		if errors.Is(err, ErrNoLine) {
 			return nil, ErrOutdated
 		} else if err != nil {

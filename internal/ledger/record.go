@@ -64,7 +64,8 @@ type Record struct {
 	Seen cluster.Epoch
 
 	Kind Kind
-	// Retiring is set on a Marker or a shared Former line that nothing new may depend on.
+	// Retiring is set on a Marker that nothing new may depend on, and on a Former line whose hidden part
+	// has yet to be fenced.
 	Retiring bool
 	// Time is when the ref last moved, or when the hold was made or renewed. It paces expiry and
 	// the grace period, and decides nothing else.

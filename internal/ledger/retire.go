@@ -3,24 +3,56 @@ package ledger
 import (
 	"context"
 
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/refstore"
 )
 
-// MarkRetiring is the first step in reclaiming a Marker or a shared Former line: no writer that sees
-// the mark depends on the record without taking the mark off. The caller then advances the epoch,
-// raises the floors to it, looks for dependants, and calls Remove with the record returned here.
+// MarkRetiring is the first step in reclaiming a Marker: no writer that sees the mark depends on the
+// record without taking the mark off. The caller then advances the epoch, raises the floors to it,
+// looks for dependants, and calls Remove with the record returned here.
 func (l *Ledger) MarkRetiring(ctx context.Context, r *Record) (*Record, error) {
 	if r.Retiring {
 		return r, nil
 	}
 	marked := *r
 	marked.Retiring = true
-	version, _, err := l.swap(ctx, refstore.Txn{Steps: []refstore.Step{marked.put()}})
+	return l.replace(ctx, marked)
+}
+
+// Hide is MarkRetiring for all of a Former line but needs, which is those of one of its roots, or nothing.
+// No writer that sees the mark borrows what it hides, and none takes it off. The ref can no longer be
+// restored, so the hold loses its tip. The last step is Cut, or Remove if nothing is left.
+func (l *Ledger) Hide(ctx context.Context, r *Record, needs line.Frontier) (*Record, error) {
+	marked := *r
+	marked.Retiring, marked.Line, marked.Tip, marked.Peeled = true, r.Line.Hide(needs), object.ID{}, object.ID{}
+	return l.replace(ctx, marked)
+}
+
+// Cut makes a line's mark final, if the record is still as Hide left it. The packs that are wholly
+// hidden go into a Replaced hold.
+func (l *Ledger) Cut(ctx context.Context, marked *Record) error {
+	next := *marked
+	var dropped []line.Pack
+	next.Line, dropped = marked.Line.Cut()
+	next.Retiring = false
+	var holds []refstore.Step
+	if len(dropped) > 0 {
+		holds = append(holds, replacedHold(marked.Key.Repo, marked.Ref(), dropped))
+	}
+	_, err := l.replace(ctx, next, holds...)
+	return err
+}
+
+// replace swaps the record that was read for r, once.
+func (l *Ledger) replace(ctx context.Context, r Record, more ...refstore.Step) (_ *Record, err error) {
+	r.Seen = l.epoch()
+	r.Version, _, err = l.swap(ctx, refstore.Txn{Steps: append([]refstore.Step{r.put()}, more...)})
 	if err != nil {
 		return nil, err
 	}
-	marked.Version = version
-	return &marked, nil
+	l.publish(ctx, &r)
+	return &r, nil
 }
 
 // Remove deletes holds or markers of one slot, if all are still as they were read. Before that, the

@@ -19,6 +19,8 @@ type Rewrite struct {
 	Run []line.Pack
 	// Cold says that the new pack was compressed for keeps.
 	Cold bool
+	// TrimAfter, if not zero, is where the line has been cut, and where the new pack ends.
+	TrimAfter line.Position
 }
 
 // Rewrite puts a committed draft in place of a run of a line's packs, which go into a Replaced hold.
@@ -34,17 +36,29 @@ func (l *Ledger) Rewrite(ctx context.Context, rewrite Rewrite, draft *Draft) (*R
 		if !ok {
 			return nil, ErrOutdated
 		}
-		hold := Record{Key: holdKey(repo, name.Ref, line.NewID()), Kind: Replaced, Time: time.Now()}
-		for _, k := range r.Line.Packs[r.Line.PackAt(run[0].Last):][:len(run)] {
-			hold.Packs = append(hold.Packs, k.Location)
+		if rewrite.TrimAfter != 0 {
+			if r.Retiring || r.Line.Visible() != rewrite.TrimAfter {
+				return nil, ErrOutdated
+			}
+			next = next.Trim()
 		}
+		hold := replacedHold(repo, name.Ref, r.Line.Packs[r.Line.PackAt(run[0].Last):][:len(run)])
 		if r.Line = next; rewrite.Cold {
 			next.Cold = max(next.Cold, run[len(run)-1].Last)
 		}
-		txn := &refstore.Txn{Steps: []refstore.Step{hold.put()}}
+		txn := &refstore.Txn{Steps: []refstore.Step{hold}}
 		draft.guard(txn)
 		return txn, nil
 	})
+}
+
+// replacedHold is the step that keeps packs which a line is losing, for the sake of slow readers.
+func replacedHold(repo cluster.RepoID, ref string, packs []line.Pack) refstore.Step {
+	hold := Record{Key: holdKey(repo, ref, line.NewID()), Kind: Replaced, Time: time.Now()}
+	for _, k := range packs {
+		hold.Packs = append(hold.Packs, k.Location)
+	}
+	return hold.put()
 }
 
 // Relocate records where the copies of a pack of a line now are.

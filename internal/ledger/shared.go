@@ -17,7 +17,7 @@ import (
 
 const (
 	// copyLife is how long a copy of a shared line's record is used before it is read again. An old
-	// copy is never wrong, as lines only grow; it may name packs that have since been merged away.
+	// copy is never wrong about a position; it may name packs that have since been merged or cut away.
 	copyLife = time.Second
 	// copyPatience is how long anyone waits for another ref's shard when a copy would do.
 	copyPatience = 50 * time.Millisecond
@@ -60,7 +60,12 @@ func (l *Ledger) Trunk(ctx context.Context, repo *cluster.Repo) (*Record, error)
 // Base returns a recent record of the line that a base is on, without waiting long for its shard. A
 // copy will do only if it is new enough to have the base's positions and the line's rank.
 func (l *Ledger) Base(ctx context.Context, repo cluster.RepoID, base line.Base) (*Record, error) {
-	return l.recentLine(ctx, repo, base.Name, func(r *Record) bool { return r.shared() && r.Line.Len() >= base.Position })
+	holds := func(r *Record) bool { return r.shared() && r.Line.Len() >= base.Position }
+	r, err := l.recentLine(ctx, repo, base.Name, holds)
+	if err == nil && !holds(r) {
+		return nil, ErrNoLine // it has been cut
+	}
+	return r, err
 }
 
 func (l *Ledger) recentLine(
@@ -189,24 +194,26 @@ func (l *Ledger) publish(ctx context.Context, records ...*Record) {
 // Share opens a line to borrowers, if it is not open already, and returns its record.
 func (l *Ledger) Share(ctx context.Context, repo cluster.RepoID, name line.Name) (*Record, error) {
 	r, err := l.amendLine(ctx, repo, name, nil, func(r *Record) (*refstore.Txn, error) {
-		if r.shared() && !r.Retiring {
+		if r.shared() {
 			return nil, nil
 		}
-		r.Line, r.Retiring = r.Line.Share(), false
+		r.Line = r.Line.Share()
 		return &refstore.Txn{}, nil
 	})
 	return r, asUnavailable(err)
 }
 
-// borrow returns an epoch in which a line was open to borrowers.
-func (l *Ledger) borrow(ctx context.Context, repo cluster.RepoID, name line.Name) (cluster.Epoch, error) {
+// borrow returns an epoch in which a base was open to borrowers. All of a ref's line is, even what
+// the copy at hand is too old to have.
+func (l *Ledger) borrow(ctx context.Context, repo cluster.RepoID, base line.Base) (cluster.Epoch, error) {
 	floor := l.floor.Load().Lines
-	r, err := l.recentLine(ctx, repo, name, func(r *Record) bool { return r.Seen >= floor && !r.Retiring })
-	if err == nil && r.Retiring {
-		r, err = l.Share(ctx, repo, name)
-	}
+	open := func(r *Record) bool { return r.Exists() || r.Line.Visible() >= base.Position }
+	r, err := l.recentLine(ctx, repo, base.Name, func(r *Record) bool { return r.Seen >= floor && open(r) })
 	if err != nil {
 		return 0, err
+	}
+	if !open(r) {
+		return 0, ErrNoLine
 	}
 	return r.Seen, nil
 }

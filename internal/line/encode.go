@@ -13,12 +13,14 @@ func (l *Line) Encode(w *wire.Writer) {
 	w.Uint(uint64(l.Born))
 	w.Uint(uint64(l.Rank))
 	w.Uint(uint64(l.Cold))
+	w.Uint(uint64(l.Hidden))
 	w.Len(len(l.Bases))
 	for _, b := range l.Bases {
 		w.Text(b.Ref)
 		w.Fixed(b.ID[:])
 		w.Uint(uint64(b.Rank))
 		w.Uint(uint64(b.Position))
+		w.Uint(uint64(b.Position - b.Covered))
 	}
 	w.Len(len(l.Packs))
 	for _, k := range l.Packs {
@@ -33,13 +35,14 @@ func Decode(r *wire.Reader, repo cluster.RepoID, slot cluster.Slot, ref string) 
 	r.Fixed(l.ID[:])
 	l.Born = cluster.Epoch(r.Uint())
 	l.Rank = Rank(r.Uint())
-	l.Cold = Position(r.Uint())
+	l.Cold, l.Hidden = Position(r.Uint()), Position(r.Uint())
 	l.Bases = make([]Base, r.Len())
 	for i := range l.Bases {
 		b := &l.Bases[i]
 		b.Ref = r.Text()
 		r.Fixed(b.ID[:])
 		b.Rank, b.Position = Rank(r.Uint()), Position(r.Uint())
+		b.Covered = b.Position - Position(r.Uint())
 	}
 	l.Packs = make([]Pack, r.Len())
 	var after Position

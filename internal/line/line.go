@@ -44,6 +44,9 @@ type Base struct {
 	Name
 	Rank     Rank
 	Position Position
+	// Covered is how much of the base the borrower's tip is known to reach. The rest may hold side
+	// branches that it does not, and is called surplus.
+	Covered Position
 }
 
 // Pack holds the positions of a line after After, up to Last.
@@ -65,6 +68,8 @@ type Line struct {
 	Packs []Pack
 	// Cold is the position up to which the entries have been compressed for keeps.
 	Cold Position
+	// Hidden counts the last positions, which no ref reaches any more and which are on their way out.
+	Hidden Position
 }
 
 // New returns an empty, private line for a ref.
@@ -94,11 +99,19 @@ func (l *Line) Bytes(p Position) (n int64) {
 	return n
 }
 
-// Needs is the whole line and its bases.
+// Needs is the line and its bases, less what is hidden.
 func (l *Line) Needs() Frontier {
 	f := make(Frontier, 0, len(l.Bases)+1)
 	for _, b := range l.Bases {
 		f = append(f, Mark{b.ID, b.Position})
+	}
+	return f.With(l.ID, l.Visible())
+}
+
+// Covers is what the tip of the line's ref is known to reach.
+func (l *Line) Covers() (f Frontier) {
+	for _, b := range l.Bases {
+		f = f.With(b.ID, b.Covered)
 	}
 	return f.With(l.ID, l.Len())
 }
@@ -126,9 +139,9 @@ func (l *Line) Share() *Line {
 	return &next
 }
 
-// Borrow returns the line with the bases that it takes to rely on needs, which is a frontier over
-// the shared line from and its bases. It reports false if that could make a cycle.
-func (l *Line) Borrow(from *Line, needs Frontier) (*Line, bool) {
+// Borrow returns the line with the bases that it takes to reach a root of the shared line from, given
+// what that root needs and covers. It reports false if that could make a cycle.
+func (l *Line) Borrow(from *Line, needs, covers Frontier) (*Line, bool) {
 	// If from rests on l, then l has been given a lower rank, whatever this copy of it says.
 	_, restsOnThis := from.Base(l.ID)
 	if !from.Shared() || restsOnThis || l.Shared() && from.Rank >= l.Rank {
@@ -138,14 +151,15 @@ func (l *Line) Borrow(from *Line, needs Frontier) (*Line, bool) {
 	next.Bases = slices.Clone(l.Bases)
 	for _, m := range needs {
 		if i := slices.IndexFunc(next.Bases, func(b Base) bool { return b.ID == m.Line }); i >= 0 {
-			next.Bases[i].Position = max(next.Bases[i].Position, m.Position)
+			base := &next.Bases[i]
+			base.Position, base.Covered = max(base.Position, m.Position), max(base.Covered, covers.At(m.Line))
 			continue
 		}
 		base, ok := from.Base(m.Line)
 		if !ok {
 			base = Base{Name: from.Name, Rank: from.Rank}
 		}
-		base.Position = m.Position
+		base.Position, base.Covered = m.Position, covers.At(m.Line)
 		next.Bases = append(next.Bases, base)
 	}
 	slices.SortStableFunc(next.Bases, func(a, b Base) int { return cmp.Compare(b.Rank, a.Rank) })

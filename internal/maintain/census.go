@@ -108,7 +108,7 @@ func (s *steward) examine(c *census, e refstore.Entry) {
 	if s.hasChores(r) {
 		c.untidy.add(key)
 	}
-	if lasting(r) && r.Line.Len() > 0 {
+	if lasting(r) && r.Line.Len() > 0 && r.Line.Hidden == 0 {
 		if c.lines++; len(c.sample) < cap(c.sample) {
 			c.sample = append(c.sample, r)
 		} else if i := rand.IntN(c.lines); i < len(c.sample) {

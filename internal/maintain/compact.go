@@ -22,8 +22,9 @@ const (
 type chore struct {
 	run []line.Pack
 	to  packstore.Store
-	// compress says that run is one pack to compress for keeps. Otherwise its entries are copied.
-	compress bool
+	// compress says that run is one pack to compress for keeps, and trim that it is the one in which the
+	// line was cut. Otherwise its entries are copied.
+	compress, trim bool
 }
 
 // lane is the lines that wait for one kind of chore.
@@ -90,6 +91,9 @@ func (w *Worker) rewrite(ctx context.Context, r *ledger.Record, c chore) (*ledge
 	if c.compress {
 		return w.compress(ctx, r, c.run[0], c.to)
 	}
+	if c.trim {
+		return w.trim(ctx, r, c)
+	}
 	return w.History.Merge(ctx, r.Line.Name, c.run, c.to)
 }
 
@@ -98,6 +102,13 @@ func (w *Worker) tailChore(r *ledger.Record) chore {
 }
 
 func (w *Worker) headChore(r *ledger.Record) chore {
+	if l := r.Line; l.Hidden > 0 {
+		c := chore{run: l.Packs[len(l.Packs)-1:], to: w.History.Packs, trim: true}
+		if c.run[0].InBucket() {
+			c.to = w.archive()
+		}
+		return c
+	}
 	return chore{run: r.Line.HeadMerge(), to: w.archive()}
 }
 
@@ -105,7 +116,7 @@ func (w *Worker) headChore(r *ledger.Record) chore {
 // shared line, oldest pack first. It moves to the bucket each pack of a head, and a tail as a whole.
 func (w *Worker) settleChore(r *ledger.Record) chore {
 	l, grace := r.Line, w.pace().grace
-	if l.HeadMerge() != nil {
+	if l.Hidden > 0 || l.HeadMerge() != nil {
 		return chore{} // which would overtake this
 	}
 	for i, k := range l.Head() {

@@ -58,7 +58,7 @@ func TestABorrowerWithAnOldCopyOfAReclaimedLineIsFenced(t *testing.T) {
 		p := &process{at: 2, matters: func(call string) bool { return call == "read" }}
 		paused := w.Gateway(p.refs(w), w.Packs).Store.Ledger
 		w.grow(fix, 1)
-		borrowing, _ := w.Record(fix).Line.Borrow(shared, shared.Needs())
+		borrowing, _ := w.Record(fix).Line.Borrow(shared, shared.Needs(), shared.Covers())
 		_, err := paused.Move(t.Context(), ledger.Move{From: w.Record(fix), Tip: tip, Line: borrowing})
 		if !errors.Is(err, ledger.ErrOutdated) {
 			t.Errorf("borrowing ended in %v", err)

@@ -13,18 +13,17 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/ledger"
-	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/wait"
 )
 
 // retirement reclaims what records in other slots may depend on: shared lines that have lost their
-// ref, and directory markers. A round scans every shard once. It removes what the last round marked,
-// if the scan bears that out, and marks the next batch.
+// ref (cut.go), and directory markers. A round scans every shard once. It removes what the last round
+// marked, if the scan bears that out, and marks the next batch.
 type retirement struct {
 	*Worker
-	// unused were so in the last round. Only what stays unused is marked, as a directory is often
-	// empty for a moment between one branch and the next.
+	// unused are the markers that were so in the last round. Only one that stays unused is marked, as a
+	// directory is often empty for a moment between one branch and the next.
 	unused map[refstore.Key]bool
 	// marked were seen to be retiring before epoch began.
 	marked []*ledger.Record
@@ -35,10 +34,10 @@ type retirement struct {
 type uses struct {
 	records int
 	floors  map[cluster.Slot]refstore.Fence
-	// borrowed lines are a base of some line. Directories, kept as hashes, have a ref below them.
-	borrowed    map[line.ID]bool
+	lineUses
+	// directories, kept as hashes, have a ref below them.
 	directories map[uint64]bool
-	// shared is every shared line; idle is the markers and Former shared lines that are past their grace.
+	// shared is every shared line; idle is the markers and Former lines that are past their grace.
 	shared []lineKey
 	idle   []*ledger.Record
 }
@@ -53,20 +52,22 @@ func directoryHash(repo cluster.RepoID, name string) uint64 {
 func (t *retirement) round(ctx context.Context) (time.Duration, error) {
 	pace := t.pace()
 	u, err := t.scan(ctx)
-	// Each raise of these floors costs every gateway a refused swap, so rounds are far apart.
-	rest := max(pace.rest(u.records, 1), pace.grace/2)
+	// History must be hidden within two grace periods: a round to rebuild, one period, and a round to mark.
+	rest := max(pace.rest(u.records, 1), pace.grace/4)
 	if err != nil {
 		return rest, err
 	}
+	scanned := time.Now()
 	t.removeMarked(ctx, u)
-	return rest, t.markUnused(ctx, u)
+	err = errors.Join(t.rebuildStranded(ctx, u), t.markUnused(ctx, u))
+	return rest - time.Since(scanned), err
 }
 
 func (t *retirement) scan(ctx context.Context) (u *uses, err error) {
-	u = &uses{borrowed: map[line.ID]bool{}, directories: map[uint64]bool{}}
+	u = &uses{lineUses: newLineUses(), directories: map[uint64]bool{}}
 	state := t.Catalog.State()
 	u.floors, err = surveyAll(ctx, t.Refs, state, func(r *ledger.Record) error {
-		u.add(r, state.Grace)
+		u.add(r, pace{state.Grace})
 		return nil
 	})
 	return u, err
@@ -97,12 +98,11 @@ func surveyAll(
 	return all, nil
 }
 
-func (u *uses) add(r *ledger.Record, grace time.Duration) {
+func (u *uses) add(r *ledger.Record, pace pace) {
 	u.records++
+	age := time.Since(r.Time)
 	if r.Line != nil {
-		for _, base := range r.Line.Bases {
-			u.borrowed[base.ID] = true
-		}
+		u.addLine(r, age >= pace.grace)
 	}
 	shared := r.Line != nil && r.Line.Shared()
 	if shared {
@@ -114,40 +114,49 @@ func (u *uses) add(r *ledger.Record, grace time.Duration) {
 			name = name[:strings.LastIndexByte(name, '/')]
 			u.directories[directoryHash(r.Key.Repo, name)] = true
 		}
-	case (shared || r.Kind == ledger.Marker) && time.Since(r.Time) >= grace:
+	case (shared || r.Kind == ledger.Marker) && age >= pace.grace:
 		u.idle = append(u.idle, r)
+	case r.Kind == ledger.Former && age >= pace.grace+pace.tick() && !r.Retiring:
+		u.idle = append(u.idle, r) // a sweep should have removed it by now, so it is hidden meanwhile
 	}
 }
 
+// include reports whether something uses a marker, or the hidden part of a line.
 func (u *uses) include(r *ledger.Record) bool {
 	if r.Kind == ledger.Marker {
 		return u.directories[directoryHash(r.Key.Repo, r.Key.Name)]
 	}
-	return u.borrowed[r.Line.ID]
+	return u.borrowed[r.Line.ID] > r.Line.Visible()
 }
 
-// removeMarked removes the marked records that nothing uses. A writer that saw one before it was
-// marked is stopped by the floors that the scan itself saw, and one that saw it since has taken the
-// mark off, which makes the removal fail (I5).
+// removeMarked removes or cuts the marked records that nothing uses. A writer that saw one before it was
+// marked is stopped by the floors that the scan itself saw. One that saw it since has left a line's
+// hidden part alone, or has taken a marker's mark off, which makes the removal fail (I5).
 func (t *retirement) removeMarked(ctx context.Context, u *uses) {
 	linesFenced, namesFenced := true, true
 	for _, floor := range u.floors {
 		linesFenced, namesFenced = linesFenced && floor.Lines >= t.epoch, namesFenced && floor.Names >= t.epoch
 	}
 	var groups [][]*ledger.Record
+	var cuts []*ledger.Record
 	removing := map[refstore.Key]bool{}
 	for _, r := range t.marked {
 		fenced := namesFenced
 		if r.Kind != ledger.Marker {
 			fenced = linesFenced
 		}
-		if fenced && !u.include(r) && unrepeatable(r, u.floors[r.Key.Slot()]) {
+		switch {
+		case !fenced || u.include(r):
+		case r.Line != nil && r.Line.Visible() > 0:
+			cuts, removing[r.Key] = append(cuts, r), true
+		case unrepeatable(r, u.floors[r.Key.Slot()]):
 			groups, removing[r.Key] = append(groups, []*ledger.Record{r}), true
 		}
 	}
 	t.marked = nil
 	u.idle = slices.DeleteFunc(u.idle, func(r *ledger.Record) bool { return removing[r.Key] })
 	t.reclaim(ctx, groups)
+	each(ctx, "cut", cuts, t.cut)
 }
 
 // markUnused marks the next batch, and fences the writers that have not seen the marks.
@@ -168,7 +177,7 @@ func (t *retirement) markUnused(ctx context.Context, u *uses) (err error) {
 		}
 	}
 	// Meanwhile gateways read their shared lines again, in the new epoch.
-	if !wait.For(ctx, t.pace().trail()) {
+	if !wait.For(ctx, t.pace().tick()) {
 		return ctx.Err()
 	}
 	// A push must be able to borrow trunk even if trunk's shard fails just after this.
@@ -186,19 +195,28 @@ func (t *retirement) mark(ctx context.Context, u *uses) (marked []*ledger.Record
 	before := t.unused
 	t.unused = map[refstore.Key]bool{}
 	for _, r := range u.idle {
-		if u.include(r) {
-			continue
-		}
-		if t.unused[r.Key] = true; before[r.Key] {
-			unused.add(r)
+		if r.Kind != ledger.Marker {
+			if _, due := u.keeps(r); due {
+				unused.add(r)
+			}
+		} else if !u.include(r) {
+			if t.unused[r.Key] = true; before[r.Key] {
+				unused.add(r)
+			}
 		}
 	}
 	var mu sync.Mutex
 	each(ctx, "mark", unused.items, func(ctx context.Context, r *ledger.Record) error {
 		ctx, cancel := context.WithTimeout(ctx, callPatience)
 		defer cancel()
-		r, err := t.History.Ledger.MarkRetiring(ctx, r)
-		if err == nil {
+		var err error
+		if r.Kind == ledger.Marker {
+			r, err = t.History.Ledger.MarkRetiring(ctx, r)
+		} else {
+			upTo, _ := u.keeps(r)
+			r, err = t.hide(ctx, r, upTo)
+		}
+		if err == nil && (r.Line == nil || r.Line.Shared()) { // a private line needs no fence
 			mu.Lock()
 			defer mu.Unlock()
 			marked = append(marked, r)

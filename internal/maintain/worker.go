@@ -21,6 +21,7 @@ import (
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/packstore/nodes"
+	"coppice.dev/coppice/internal/push"
 	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/rpc"
 )
@@ -63,14 +64,18 @@ type Worker struct {
 	Config
 	// Lines wait in a lane for each kind of rewrite, so that slow ones never hold up quick ones.
 	tails, heads, settling *lane
-	minZones               cluster.Memo[int]
 	// stewards is the set of those at work here.
 	stewards sync.Map
+	// rebuilding holds the lines of refs that pusher is to give new ones.
+	rebuilding *queue
+	pusher     *push.Pusher
+	minZones   cluster.Memo[int]
 }
 
 // New returns a Worker that does nothing until Run.
 func New(config Config) *Worker {
-	w := &Worker{Config: config}
+	w := &Worker{Config: config, rebuilding: newQueue("rebuild")}
+	w.pusher = push.New(config.History, push.Config{ScratchDir: config.ScratchDir})
 	w.tails = newLane("tail", tailMergers, w.tailChore)
 	w.heads = newLane("head", headMergers, w.headChore)
 	w.settling = newLane("settle", settlers, w.settleChore)
@@ -85,6 +90,7 @@ func (w *Worker) Run(ctx context.Context, server *rpc.Server) {
 	for _, l := range w.lanes() {
 		running.Go(func() { l.serve(ctx, l.width, func(key lineKey) bool { return w.tend(ctx, l, key) }) })
 	}
+	running.Go(func() { w.rebuilding.serve(ctx, rebuilders, func(key lineKey) bool { return w.rebuild(ctx, key) }) })
 	w.takeDuties(ctx)
 	running.Wait()
 }

@@ -13,7 +13,6 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/ledger"
-	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/push/pushtest"
 	"coppice.dev/coppice/internal/rpc"
 	"coppice.dev/coppice/internal/rpc/rpctest"
@@ -152,12 +151,13 @@ func (w *world) expectSound() {
 func (w *world) expectClean() {
 	w.t.Helper()
 	records, needed := w.records(), 0
-	u := uses{borrowed: map[line.ID]bool{}, directories: map[uint64]bool{}}
+	u := uses{lineUses: newLineUses(), directories: map[uint64]bool{}}
 	for _, r := range records {
-		u.add(r, grace)
+		u.add(r, pace{grace})
 	}
 	for _, r := range records {
-		kept := r.Exists() || (r.Kind == ledger.Marker || r.Kind == ledger.Former) && u.include(r)
+		kept := r.Exists() || r.Kind == ledger.Marker && u.include(r) ||
+			r.Kind == ledger.Former && r.Line.Len() > 0 && u.borrowed[r.Line.ID] == r.Line.Len()
 		if needed += len(r.Locations()); !kept {
 			w.t.Fatalf("a %s record of %s was not reclaimed", r.Kind, r.Ref())
 		}

@@ -99,8 +99,12 @@ func (m *merger) rows(ctx context.Context, r *Reader, first, stop uint32, moved 
 }
 
 func (m *merger) positions(ctx context.Context, r *Reader, before footer) error {
-	start := before.totals()
-	for i := range line.Position(r.positions) {
+	return m.positionRows(ctx, r, r.positions, before.totals())
+}
+
+// positionRows writes those of a pack's first positions, which now come after start.
+func (m *merger) positionRows(ctx context.Context, r *Reader, count uint32, start positionRow) error {
+	for i := range line.Position(count) {
 		row, err := r.upTo(ctx, r.after+i)
 		if err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"slices"
+	"time"
 
 	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/git/object"
@@ -249,7 +250,7 @@ func (en *encoder) keep(a *addition, depth uint8) {
 		return
 	}
 	if data, ok := en.push.incoming.pack.AtHand(a.id); ok {
-		en.kept[a.id] = history.Object{Type: a.t, Data: data, Depth: depth, Position: en.at}
+		en.kept[a.id] = history.Object{Type: a.t, Data: data, Depth: depth, Position: en.at, Vouched: time.Now()}
 		en.keptBytes += a.size
 	}
 }

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
+	"time"
 
 	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/git/object"
@@ -24,6 +26,8 @@ type incoming struct {
 	// placed holds the lines on which the refs applied so far found or put roots of the pack. It is
 	// nil if the push has one ref.
 	placed map[object.ID]*line.Line
+	// left is the lines that those refs have left, which may hold objects that the client did not send.
+	left []line.Name
 }
 
 // receive reads and checks the pack.
@@ -113,6 +117,21 @@ func (in *incoming) place(id object.ID, on *line.Line) {
 	}
 }
 
+// leave notes a line that a ref of the push is about to leave.
+func (in *incoming) leave(name line.Name) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if len(in.left) < maxStoredLines {
+		in.left = append(in.left, name)
+	}
+}
+
+func (in *incoming) linesLeft() []line.Name {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return slices.Clip(in.left)
+}
+
 // thinBases finds the stored objects that a thin pack's deltas refer to.
 type thinBases struct {
 	push   *push
@@ -138,7 +157,8 @@ const (
 
 func (t *thinBases) within(r reach) packfile.BaseFunc {
 	return func(ctx context.Context, id object.ID) (object.Type, []byte, error) {
-		if o, ok := t.reader.Cached(id); ok {
+		// The cache also has objects that no ref reaches any more, which a delta would give out.
+		if o, ok := t.reader.Cached(id); ok && time.Since(o.Vouched) < t.reader.Ledger.Grace()/4 {
 			return o.Type, o.Data, nil
 		}
 		o, err := t.read(ctx, id, r)
@@ -178,7 +198,12 @@ func (t *thinBases) lookUp(ctx context.Context, id object.ID, r reach) (history.
 	if !found {
 		return history.Object{}, fmt.Errorf("%w: %s", packfile.ErrNoBase, id)
 	}
-	return t.stored.read(ctx, e)
+	o, err := t.stored.read(ctx, e)
+	if err == nil {
+		o.Vouched = time.Now()
+		t.reader.Cache(id, o)
+	}
+	return o, err
 }
 
 // discoverParents opens the lines of the commits that the pack builds on, as a base that is on

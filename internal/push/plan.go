@@ -2,27 +2,11 @@ package push
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
 
 	"coppice.dev/coppice/internal/git/object"
-	"coppice.dev/coppice/internal/ledger"
-	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/line"
-)
-
-var (
-	// A push copies up to maxCopyBytes from other refs' private lines, for all its refs together, and shares
-	// the lines beyond that. A copy of up to freeCopyBytes costs less than sharing, and is not counted.
-	maxCopyBytes     = limit.Of[int64](1<<20, 2<<10)
-	freeCopyBytes    = limit.Of[int64](16<<10, 1<<10)
-	maxCopyPositions = limit.Of[line.Position](256, 3)
-
-	// A line that has this many bases copies instead of taking more. The bound on shared lines is
-	// lower, so that a branch can always borrow a few of them, bases and all.
-	maxPrivateBases = limit.Of(24, 5)
-	maxSharedBases  = limit.Of(7, 3)
 )
 
 // plan is where a change goes: the line, and the roots to append to it.
@@ -33,12 +17,14 @@ type plan struct {
 	roots  []*node
 	peeled object.ID
 	forced bool
-	// maxBases is the bound that applies to line.
-	maxBases int
+	// trunk says that line is trunk's, and so shared from birth.
+	trunk bool
 	// asItIs forbids changing the line's bases at all.
 	asItIs bool
 	// copying holds how much of each private line the plan has chosen to copy from.
 	copying line.Frontier
+	// refused holds the lines that could not be borrowed for their surplus.
+	refused []line.ID
 }
 
 // plan works out the change that moves a ref to its new tip, or refuses it.
@@ -51,18 +37,14 @@ func (p *push) plan(ctx context.Context, s *stored, u *update) (*plan, error) {
 	if tip.Type != object.TypeCommit && strings.HasPrefix(u.Ref, headsPrefix) {
 		return nil, refuse(BadName, "a branch must point to a commit, and %s is a %s", tip.ID, tip.Type)
 	}
-	pl := &plan{graph: g, maxBases: maxPrivateBases}
+	pl := &plan{graph: g, trunk: u.Ref == p.Repo.Trunk}
 	if pl.line, err = pl.chooseLine(ctx, tip, u); err != nil {
 		return nil, err
-	}
-	trunk := u.Ref == p.Repo.Trunk
-	if trunk || pl.line.Shared() {
-		pl.maxBases = maxSharedBases
 	}
 	if err := pl.order(ctx, tip); err != nil {
 		return nil, err
 	}
-	if trunk {
+	if pl.trunk {
 		pl.line = pl.line.Share()
 	}
 	pl.peeled, err = g.peel(ctx, tip)
@@ -71,7 +53,7 @@ func (p *push) plan(ctx context.Context, s *stored, u *update) (*plan, error) {
 
 // chooseLine returns the ref's own line for a fast-forward, and otherwise a new one.
 func (pl *plan) chooseLine(ctx context.Context, tip *node, u *update) (*line.Line, error) {
-	if !u.current.Exists() {
+	if !u.current.Exists() || u.current.Tip == u.New { // the second is a Rebuild
 		return line.New(u.Ref), nil
 	}
 	forward, err := pl.isFastForward(ctx, tip, u.current)
@@ -142,6 +124,9 @@ func (pl *plan) append(n *node, at, entered line.Position, isTip bool) {
 	for _, id := range n.Parents {
 		n.Covers = n.Covers.Join(pl.nodes[id].Covers)
 	}
+	if isTip {
+		n.Covers = n.Covers.Join(pl.line.Covers())
+	}
 	if isTip || n.Covers.At(pl.line.ID) >= entered {
 		n.Covers = n.Covers.With(pl.line.ID, at)
 	}
@@ -149,60 +134,4 @@ func (pl *plan) append(n *node, at, entered line.Position, isTip bool) {
 	// A root that is copied from another line still stands for what it did there.
 	n.Landed, n.planned = slices.Concat(n.Landed, pl.push.Landed[n.ID]), true
 	pl.roots = append(pl.roots, n)
-}
-
-// rely reports whether the line can do without a copy of a root, because it has the root already or
-// has now taken a base that does.
-func (pl *plan) rely(ctx context.Context, n *node) (bool, error) {
-	if n.on == nil || n.on.ID == pl.line.ID {
-		return n.on != nil, nil
-	}
-	if pl.asItIs {
-		return pl.line.Needs().Includes(line.Mark{Line: n.on.ID, Position: n.Position}), nil
-	}
-	from := n.on.Line
-	if !from.Shared() {
-		if pl.affordsCopy(from, n.Position) || pl.borrowing(from.Share(), n) == nil {
-			return false, nil
-		}
-		record, err := pl.reader.Ledger.Share(ctx, pl.push.Repo.ID, from.Name)
-		if errors.Is(err, ledger.ErrNoLine) {
-			err = ledger.ErrOutdated
-		}
-		if err != nil {
-			return false, err
-		}
-		from = pl.reader.Open(record.Line).Line
-	}
-	borrowing := pl.borrowing(from, n)
-	if borrowing != nil {
-		pl.line = borrowing
-	}
-	return borrowing != nil, nil
-}
-
-// affordsCopy reports whether a prefix of a private line is small enough to copy from, and counts it if so.
-func (pl *plan) affordsCopy(from *line.Line, upTo line.Position) bool {
-	counted := pl.copying.At(from.ID)
-	if upTo <= counted {
-		return true
-	}
-	bytes := from.Bytes(upTo)
-	if upTo > maxCopyPositions || bytes > maxCopyBytes {
-		return false
-	}
-	if bytes > freeCopyBytes && pl.push.copiedBytes.Add(bytes-from.Bytes(counted)) > maxCopyBytes {
-		return false
-	}
-	pl.copying = pl.copying.With(from.ID, upTo)
-	return true
-}
-
-// borrowing returns the line with the bases that a root of another needs, or nil if it may not have them.
-func (pl *plan) borrowing(from *line.Line, n *node) *line.Line {
-	next, ok := pl.line.Borrow(from, n.Needs)
-	if !ok || len(next.Bases) > max(pl.maxBases, len(pl.line.Bases)) {
-		return nil
-	}
-	return next
 }

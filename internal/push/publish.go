@@ -45,6 +45,9 @@ func (p *push) publish(ctx context.Context, reader *history.Reader, u *update) e
 	} else if err := p.build(ctx, reader, u, &b); err != nil {
 		return p.unlessMoved(ctx, u, err)
 	}
+	if u.current.Exists() && (b.Line == nil || b.Line.ID != u.current.Line.ID) {
+		p.incoming.leave(u.current.Line.Name)
+	}
 	record, err := p.swap(ctx, u, &b)
 	if err == nil {
 		for _, root := range b.roots {

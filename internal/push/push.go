@@ -12,7 +12,8 @@
 //	encode.go    write what is new and reachable as one pack, copying entries where it can
 //	publish.go   make the pack durable (I2), then swap the record (I3)
 //
-// A push of many objects takes the same steps, with help from bulk.go and drafts.go.
+// borrow.go decides, for the plan, between borrowing a stored commit and copying it. A push of many objects
+// takes the same steps, with help from bulk.go and drafts.go.
 //
 // Nothing is visible before the last step, so a push that stops anywhere changes nothing.
 package push

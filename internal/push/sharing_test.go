@@ -108,3 +108,12 @@ func TestManyRefsAtOneObjectDoNotEachStoreIt(t *testing.T) {
 		}
 	}
 }
+
+func TestARefMayUseAFileFromOneThatTheSamePushDeletes(t *testing.T) {
+	c, git, first := start(t)
+	old := git.Commit(Files{"picked": "a file"}, first)
+	c.Push(topic, old, git.Pack(old, first))
+	picked := git.Commit(Files{"picked": "a file", "more": "work"}, first)
+	pushAll(t, c, git.Pack(picked, first, old), protocol.Update{Ref: topic}, protocol.Update{Ref: topic + "2", New: picked})
+	c.Check(git, topic+"2")
+}

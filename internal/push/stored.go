@@ -8,6 +8,7 @@ import (
 	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/line"
 )
 
@@ -56,6 +57,7 @@ func (s *stored) add(ctx context.Context, l *line.Line) error {
 	}
 	for _, span := range closure {
 		whole := span.Line.Whole()
+		whole.Last = max(whole.Last, span.Last) // what is borrowed is there to build on, even if hidden
 		if s.own != nil && span.Line.ID == s.own.ID {
 			// Whatever follows the record that the push was screened against is not the ref's yet.
 			whole.Last = s.own.Len()
@@ -63,7 +65,7 @@ func (s *stored) add(ctx context.Context, l *line.Line) error {
 		i := slices.IndexFunc(s.scope, func(have history.Span) bool { return have.Line.ID == whole.Line.ID })
 		switch {
 		case i >= 0:
-			s.scope[i] = whole
+			s.scope[i] = history.Span{Line: whole.Line, Last: min(max(whole.Last, s.scope[i].Last), whole.Line.Len())}
 		case whole.Line.Shared():
 			s.scope = slices.Insert(s.scope, min(1, len(s.scope)), whole)
 		default:
@@ -74,8 +76,8 @@ func (s *stored) add(ctx context.Context, l *line.Line) error {
 }
 
 // widen takes in every other line that the caller may have left objects out for: trunk as it is
-// now, the refs that they were shown or are pushing, and the shared lines. It reports false if it
-// did so before.
+// now, the refs that they were shown or are pushing, as those are and as they were before this push,
+// and the shared lines. It reports false if it did so before.
 func (s *stored) widen(ctx context.Context) bool {
 	if s.widened {
 		return false
@@ -91,6 +93,11 @@ func (s *stored) widen(ctx context.Context) bool {
 	}
 	records, errs := p.store.Ledger.ReadAll(ctx, p.Repo.ID, refs)
 	s.note(errors.Join(errs...))
+	if left := p.incoming.linesLeft(); len(left) > 0 {
+		held, errs := p.store.Ledger.Lines(ctx, p.Repo.ID, left)
+		records = append(records, held...)
+		s.note(errors.Join(slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, ledger.ErrNoLine) })...))
+	}
 	shared, _ := p.store.Ledger.SharedLines(ctx, p.Repo.ID) // only hints
 	for _, hinted := range shared {
 		if record, err := p.store.Ledger.Base(ctx, p.Repo.ID, line.Base{Name: hinted.Line.Name}); err == nil {

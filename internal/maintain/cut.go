@@ -1,0 +1,193 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/line"
+	"coppice.dev/coppice/internal/pack"
+	"coppice.dev/coppice/internal/packstore"
+)
+
+// This file reclaims history that no ref reaches, from lines that have lost their ref.
+//
+// A base is a prefix, and side branches interleave in it, so it may end with *surplus*: positions that
+// the borrower's tip does not reach. That is harmless while some other ref reaches them. Once none
+// does, the borrower is rebuilt, and copies the few commits that it wanted from among them:
+//
+//	old trunk   a  b  c  s  m      m merges the side commit s, whose parent is a
+//	topic       <-------->         borrows up to s, and reaches only a and s
+//	rebuilt     <>  + a copy of s
+//
+// Then all that refs borrow is reachable, and what is unreachable is a suffix of each line. Those are
+// hidden, fenced and cut (line/cut.go). No position is ever taken from the middle of a line, so no
+// delta loses its base, and the cost is one pack however long the line is.
+
+// rebuilders is how many refs a worker rebuilds at a time. They are few so that one ref's copies
+// are there for the next to borrow.
+const rebuilders = 2
+
+// prefixes is a line.Frontier over many lines.
+type prefixes map[line.ID]line.Position
+
+func (p prefixes) extend(id line.ID, to line.Position) {
+	if to > p[id] {
+		p[id] = to
+	}
+}
+
+// lineUses is what a scan found of the use of each shared line.
+type lineUses struct {
+	// borrowed is by any record. Kept is by refs, and by holds from which a ref can still be restored.
+	borrowed, kept prefixes
+	// reached is known to be reachable from a ref. Carried is the end of some ref's surplus.
+	reached, carried prefixes
+}
+
+func newLineUses() lineUses { return lineUses{prefixes{}, prefixes{}, prefixes{}, prefixes{}} }
+
+func (u lineUses) addLine(r *ledger.Record, expired bool) {
+	if r.Exists() && r.Line.Shared() {
+		u.reached[r.Line.ID] = math.MaxUint32
+	}
+	for _, base := range r.Line.Bases {
+		u.borrowed.extend(base.ID, base.Position)
+		if r.Exists() || !expired {
+			u.kept.extend(base.ID, base.Position)
+		}
+		if r.Exists() {
+			u.reached.extend(base.ID, base.Covered)
+		}
+		if r.Exists() && base.Covered < base.Position {
+			u.carried.extend(base.ID, base.Position)
+		}
+	}
+}
+
+// anyStranded reports whether some ref's surplus may be reachable from no ref.
+func (u lineUses) anyStranded() bool {
+	for id, carried := range u.carried {
+		if carried > u.reached[id] {
+			return true
+		}
+	}
+	return false
+}
+
+// rebuildStranded has those refs rebuilt. Remembering every ref that has surplus would take too much
+// memory, so this scans again, which is seldom needed.
+func (t *retirement) rebuildStranded(ctx context.Context, u *uses) error {
+	if !u.anyStranded() {
+		return nil
+	}
+	stranded := func(b line.Base) bool { return b.Position > max(b.Covered, u.reached[b.ID]) }
+	var refs findings[*ledger.Record]
+	_, err := surveyAll(ctx, t.Refs, t.Catalog.State(), func(r *ledger.Record) error {
+		if r.Exists() && slices.ContainsFunc(r.Line.Bases, stranded) {
+			refs.add(r)
+		}
+		return nil
+	})
+	// Lenders go before their borrowers. Private is rank 0, so it wraps round to come last.
+	slices.SortFunc(refs.items, func(a, b *ledger.Record) int { return cmp.Compare(a.Line.Rank-1, b.Line.Rank-1) })
+	for _, r := range refs.items {
+		t.rebuilding.add(lineKey{r.Key.Repo, r.Line.Name})
+	}
+	return err
+}
+
+// rebuild gives a ref a new line, unless it has left this one. It reports whether a push got in its way.
+func (w *Worker) rebuild(ctx context.Context, key lineKey) (again bool) {
+	brief, cancel := context.WithTimeout(ctx, callPatience)
+	r, err := w.History.Ledger.Line(brief, key.repo, key.Name)
+	cancel()
+	if repo := w.repo(key.repo); err == nil && repo != nil && r.Exists() {
+		err = w.pusher.Rebuild(ctx, repo, r)
+	}
+	note(ctx, "rebuild", err)
+	return errors.Is(err, ledger.ErrMoved)
+}
+
+// keeps returns how much of an expired line should be visible, and whether it takes a mark to make it
+// so. A mark is eased if a slow writer got its base in before the fence; a cut is final.
+func (u lineUses) keeps(r *ledger.Record) (upTo line.Position, due bool) {
+	l := r.Line
+	if r.Retiring {
+		return min(u.kept[l.ID], l.Len()), true
+	}
+	unkept := func(m line.Mark) bool { return m.Position > u.kept[m.Line] }
+	return min(u.kept[l.ID], l.Visible()), u.kept[l.ID] == 0 || slices.ContainsFunc(l.Needs(), unkept)
+}
+
+// hide marks a line as retiring, with all after a position hidden.
+func (w *Worker) hide(ctx context.Context, r *ledger.Record, after line.Position) (*ledger.Record, error) {
+	if r.Retiring && r.Line.Visible() == after {
+		return r, nil
+	}
+	var needs line.Frontier
+	if after > 0 {
+		open, err := w.open(r)
+		if err != nil {
+			return nil, err
+		}
+		root, err := open.Root(ctx, after)
+		if err != nil {
+			return nil, err
+		}
+		needs = root.Needs
+	}
+	return w.History.Ledger.Hide(ctx, r, needs)
+}
+
+func (w *Worker) open(r *ledger.Record) (*history.Line, error) {
+	repo := w.repo(r.Key.Repo)
+	if repo == nil {
+		return nil, ledger.ErrOutdated
+	}
+	return w.History.NewReader(repo).Open(r.Line), nil
+}
+
+// cut drops what a mark hid, which the fence has shown that no one borrows, and the hints that lead there.
+func (w *Worker) cut(ctx context.Context, r *ledger.Record) error {
+	brief, cancel := context.WithTimeout(ctx, callPatience)
+	defer cancel()
+	if err := w.History.Ledger.Cut(brief, r); err != nil {
+		return err
+	}
+	w.heads.add(lineKey{r.Key.Repo, r.Line.Name})
+	open, err := w.open(r)
+	if err != nil {
+		return err
+	}
+	batch, now := hintBatch{store: w.History.Hints}, time.Now()
+	for at := r.Line.Visible() + 1; at <= r.Line.Len(); at++ {
+		root, err := open.Root(packstore.Uncached(ctx), at)
+		if err == nil {
+			err = batch.add(ctx, removal(history.RootHint(r.Key.Repo, root.ID, r.Line.Name, now), now))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return batch.flush(ctx)
+}
+
+// trim replaces the last pack of a line that has been cut with one that holds nothing hidden.
+func (w *Worker) trim(ctx context.Context, r *ledger.Record, c chore) (*ledger.Record, error) {
+	rewrite := ledger.Rewrite{Line: r.Line.Name, Run: c.run, TrimAfter: r.Line.Visible()}
+	return w.History.Rewrite(ctx, rewrite, c.to, func(out io.Writer) error {
+		ctx := packstore.Uncached(ctx)
+		p, err := pack.Open(ctx, w.History.Packs, c.run[0].Location)
+		if err != nil {
+			return err
+		}
+		return p.WritePrefix(ctx, out, rewrite.TrimAfter)
+	})
+}

@@ -1,0 +1,289 @@
+package maintain
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"math"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/fetch"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/line"
+	"coppice.dev/coppice/internal/pack"
+	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/push/pushtest"
+)
+
+type idSet map[object.ID]bool
+
+// point moves a ref to a commit that the cluster has.
+func (w *world) point(ref string, tip object.ID) {
+	w.t.Helper()
+	w.Push(ref, tip, nil)
+	w.tips[ref] = tip
+}
+
+// addEntries adds the objects of a pack, up to a position.
+func (w *world) addEntries(ids idSet, at packstore.Location, last line.Position) {
+	w.t.Helper()
+	p, err := pack.Open(w.t.Context(), w.Packs, at)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	x, err := p.Extent(w.t.Context(), 0, last)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	for e, err := range p.Entries(w.t.Context(), x) {
+		if err != nil {
+			w.t.Fatal(err)
+		}
+		ids[e.ID] = true
+	}
+}
+
+// cloned returns what a clone of a ref is sent, which is all that its record needs.
+func (w *world) cloned(ref string) idSet {
+	w.t.Helper()
+	scope, err := w.Store.NewReader(w.Repo).Open(w.Record(ref).Line).Closure(w.t.Context())
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	ids := idSet{}
+	for _, span := range scope {
+		for _, k := range span.Line.Packs {
+			if k.After < span.Last {
+				w.addEntries(ids, k.Location, span.Last)
+			}
+		}
+	}
+	return ids
+}
+
+// stored returns the objects of every line, leaving out the packs that only wait to be deleted.
+func (w *world) stored() idSet {
+	ids := idSet{}
+	for _, r := range w.records() {
+		if r.Exists() || r.Kind == ledger.Former {
+			for _, at := range r.Locations() {
+				w.addEntries(ids, at, math.MaxUint32)
+			}
+		}
+	}
+	return ids
+}
+
+func (w *world) reachable() idSet {
+	ids := idSet{}
+	for _, tip := range w.tips {
+		for _, id := range w.client.Reachable(tip) {
+			ids[id] = true
+		}
+	}
+	return ids
+}
+
+// expectOnlyReachableStored fails unless lines hold exactly what refs reach.
+func (w *world) expectOnlyReachableStored() {
+	w.t.Helper()
+	w.expectSound()
+	reachable := w.reachable()
+	for id := range w.stored() {
+		if !reachable[id] {
+			w.t.Fatalf("%s %s is still stored", w.client.Object(id).Type, id)
+		}
+	}
+}
+
+// leak tries each way of getting at an object, and names the first that works.
+func (w *world) leak(id object.ID) string {
+	request := fetch.Request{Repo: w.Repo, Args: &protocol.FetchRequest{Wants: []object.ID{id}, Done: true}}
+	if _, err := fetch.New(w.Store, fetch.Config{}).ServeV2(w.t.Context(), io.Discard, request); err == nil {
+		return "a fetch by id"
+	}
+	if w.Try("refs/tags/leak", id, nil) == nil {
+		return "a ref that points at it"
+	}
+	if o := w.client.Object(id); o.Type == object.TypeBlob {
+		longer := append(bytes.Clone(o.Data), '!')
+		if delta := packfile.Diff(o.Data, longer); delta != nil {
+			var thin bytes.Buffer
+			out := packfile.NewWriter(&thin, 1)
+			out.Write(packfile.AppendDelta(nil, id, delta))
+			out.Close()
+			if w.Try("refs/tags/leak", w.client.Add(object.TypeBlob, longer), thin.Bytes()) == nil {
+				return "a thin delta"
+			}
+		}
+	}
+	return ""
+}
+
+func (w *world) expectNoLeak(ids ...object.ID) {
+	w.t.Helper()
+	for _, id := range ids {
+		if way := w.leak(id); way != "" {
+			w.t.Fatalf("%s gave out %s %s", way, w.client.Object(id).Type, id)
+		}
+	}
+}
+
+// commitSecret pushes a commit with a file that no other has, and returns both.
+func (w *world) commitSecret(ref string, parent object.ID) (commit, blob object.ID) {
+	secret := pushtest.Text(fmt.Sprint("a secret after ", parent))
+	commit = w.client.Commit(pushtest.Files{"secret": secret}, parent)
+	w.Push(ref, commit, w.client.Pack(commit, parent))
+	w.tips[ref] = commit
+	return commit, w.client.Add(object.TypeBlob, []byte(secret))
+}
+
+func TestWhatIsForcedOffTrunkGoesInTwoGracePeriodsForTheCostOfOnePack(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.grow(trunk, 2)
+		old := w.Record(trunk).Line.Packs
+		kept := w.grow(trunk, 1)
+		first, firstBlob := w.commitSecret(trunk, kept)
+		if _, err := w.Store.Merge(t.Context(), w.Record(trunk).Line.Name, w.Record(trunk).Line.Packs[3:], w.Packs); err != nil {
+			t.Fatal(err)
+		}
+		second, secondBlob := w.commitSecret(trunk, first)
+		w.startWorker(&process{})
+		w.point(trunk, kept)
+
+		time.Sleep(grace - time.Millisecond)
+		w.point(trunk, second) // as a restore does
+		w.point(trunk, kept)
+		time.Sleep(2 * grace)
+		w.expectNoLeak(first, firstBlob, second, secondBlob)
+		w.expectOnlyReachableStored()
+		if hinted := w.hinted(second); hinted > 0 {
+			t.Errorf("%d hints lead to what was cut", hinted)
+		}
+
+		time.Sleep(ages)
+		w.expectClean()
+		for _, k := range old {
+			if _, err := w.Packs.ReadBlocks(t.Context(), k.Location, 0, 1); err != nil {
+				t.Errorf("a pack before the cut was rewritten: %v", err)
+			}
+		}
+	})
+}
+
+// mergeSideBranch leaves trunk with a secret, then a side commit that does not have it, then their merge.
+func (w *world) mergeSideBranch() (side, dropped, droppedBlob object.ID) {
+	dropped, droppedBlob = w.commitSecret(trunk, w.root)
+	side = w.client.Commit(pushtest.Files{"side": pushtest.Text("work")}, w.root)
+	merge := w.client.Commit(nil, dropped, side)
+	w.Push(trunk, merge, w.client.Pack(merge, dropped))
+	return side, dropped, droppedBlob
+}
+
+func TestTrunkForcedToASideBranchDropsTheRestAtOnce(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		side, dropped, blob := w.mergeSideBranch()
+		w.point(trunk, side)
+		if sent := w.cloned(trunk); sent[dropped] || sent[blob] {
+			t.Error("a clone is sent what was dropped")
+		}
+		w.expectSound()
+	})
+}
+
+func TestRefsThatAreStrandedOnASideBranchCopyItOnceAndLetTheRestGo(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		const refs, sideCommits = 20, 300
+		dropped, blob := w.commitSecret(trunk, w.root)
+		side := w.root
+		for i := range sideCommits {
+			side = w.client.Commit(pushtest.Files{"side": fmt.Sprint(i)}, side)
+		}
+		merge := w.client.Commit(nil, dropped, side)
+		w.Push(trunk, merge, w.client.Pack(merge, dropped))
+		for i := range refs {
+			w.point(fmt.Sprint("refs/tags/", i), side)
+		}
+		before := w.Record("refs/tags/0")
+		if before.Line.Len() > 0 {
+			t.Error("a tag copied what trunk has")
+		}
+		w.startWorker(&process{})
+		time.Sleep(time.Second)
+		w.point(trunk, w.root)
+
+		time.Sleep(2 * grace)
+		w.expectNoLeak(dropped, blob, merge)
+		w.expectOnlyReachableStored()
+		var positions line.Position
+		for i := range refs {
+			positions += w.Record(fmt.Sprint("refs/tags/", i)).Line.Len()
+		}
+		if positions > rebuilders*sideCommits {
+			t.Errorf("the tags hold %d positions", positions)
+		}
+		if after := w.Record("refs/tags/0"); !after.Time.Equal(before.Time) || after.Pusher != before.Pusher {
+			t.Errorf("a rebuild passed for a move: %+v", after)
+		}
+	})
+}
+
+func TestADeletedStackGoesInTwoGracePeriods(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		tip := w.root
+		for i := range 28 {
+			tip = w.commit(fmt.Sprint("refs/heads/stack", i), tip)
+			w.share(fmt.Sprint("refs/heads/stack", i))
+		}
+		w.startWorker(&process{})
+		time.Sleep(ages)
+		for i := range 28 {
+			w.remove(fmt.Sprint("refs/heads/stack", i))
+		}
+		time.Sleep(2 * grace)
+		w.expectSound()
+		w.expectClean()
+	})
+}
+
+// A push that borrows just as a line is marked is not stopped by the floors, which rise later.
+func TestWhatIsBorrowedAsItIsHiddenIsKeptAndShownAgain(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		const release, fix = "refs/heads/release", "refs/heads/fix"
+		tip := w.grow(release, 3)
+		w.share(release)
+		w.remove(release)
+		time.Sleep(grace)
+
+		var hold *ledger.Record
+		for hold = range w.Store.Ledger.Holds(t.Context(), w.Repo.ID, release) {
+		}
+		slow := w.Gateway(w.Refs, w.Packs)
+		slow.Store.Ledger.Line(t.Context(), w.Repo.ID, hold.Line.Name)
+		if _, err := w.Store.Ledger.Hide(t.Context(), hold, nil); err != nil {
+			t.Fatal(err)
+		}
+		borrowing, _ := line.New(fix).Borrow(hold.Line, hold.Line.Needs(), hold.Line.Covers())
+		move := ledger.Move{From: w.Record(fix), Tip: tip, Line: borrowing}
+		if _, err := w.Store.Ledger.Move(t.Context(), move); err != ledger.ErrOutdated {
+			t.Fatalf("a writer that has seen the mark got %v", err)
+		}
+		if _, err := slow.Store.Ledger.Move(t.Context(), move); err != nil {
+			t.Fatal(err)
+		}
+		w.tips[fix] = tip
+		w.expectSound()
+		w.commit(fix, tip)
+
+		w.startWorker(&process{})
+		time.Sleep(ages)
+		w.expectOnlyReachableStored()
+		if w.leak(tip) != "a fetch by id" {
+			t.Error("a commit that a ref reaches stayed hidden")
+		}
+	})
+}
