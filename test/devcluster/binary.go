@@ -38,8 +38,13 @@ var binary = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	defer file.Close()
+	overlay, err := writeClockOverlay(dir)
+	if err != nil {
+		return "", err
+	}
 	path := filepath.Join(dir, "coppice")
-	if out, err := exec.Command("go", "build", "-C", root, race, "-o", path, "./cmd/coppice").CombinedOutput(); err != nil {
+	build := exec.Command("go", "build", "-C", root, race, "-overlay", overlay, "-o", path, "./cmd/coppice")
+	if out, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building coppice: %w\n%s", err, out)
 	}
 	return path, nil

@@ -15,6 +15,8 @@ type Node struct {
 	PID     int      `json:"pid"` // zero while the node is down
 	Dir     string   `json:"dir"`
 	Command []string `json:"command"`
+	// ClockOffset is how wrong the node's wall clock is, from its next Restart on.
+	ClockOffset time.Duration `json:"-"`
 
 	scratch string
 }
@@ -47,7 +49,7 @@ func (n *Node) end(signal syscall.Signal) error {
 // Restart runs the command of a node that is down. It does not wait, because a node may need others
 // to return before it is ready.
 func (n *Node) Restart() error {
-	p, err := spawn(n.scratch, n.Name, n.Command)
+	p, err := spawn(n.scratch, n.Name, n.Command, ClockEnv(n.ClockOffset))
 	if err == nil {
 		n.PID = p.Pid
 	}

@@ -18,7 +18,7 @@ type process struct {
 }
 
 // spawn starts a command whose output and race reports go to the scratch folder.
-func spawn(scratch, name string, command []string) (*process, error) {
+func spawn(scratch, name string, command []string, env ...string) (*process, error) {
 	log, err := os.OpenFile(filepath.Join(scratch, name+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
@@ -26,6 +26,7 @@ func spawn(scratch, name string, command []string) (*process, error) {
 	defer log.Close()
 	cmd := exec.Command(command[0], command[1:]...)
 	cmd.Env = append(os.Environ(), "GORACE=log_path="+filepath.Join(scratch, "race"))
+	cmd.Env = append(cmd.Env, env...)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	endWithParent(cmd.SysProcAttr)

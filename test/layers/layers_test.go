@@ -17,7 +17,7 @@ var floors = [][]string{
 	{"git"},
 	{"rpc", "bench", "importer"}, // the last two are clients, and know nothing of the server
 	{"cluster"},
-	{"quorum"},
+	{"quorum", "clock"},
 	{"refstore"},
 	{"packstore"},
 	{"hint"},

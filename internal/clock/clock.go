@@ -1,0 +1,81 @@
+// Package clock is cluster time: the time of day as several nodes agree on it, so that no single wrong
+// clock can delete anything. Whatever is stored is stamped with Now, and aged with Since. Timeouts and
+// rests need neither, as they use Go's monotonic clock.
+//
+// Each node compares its wall clock with those of two others and takes the median, as NTP does. Between
+// comparisons it counts on with its monotonic clock. With one other node to ask, a disagreement cannot be
+// decided, so the time is an interval, as in TrueTime: Now is its late end and Since measures to its early
+// end. Whichever of the two is right, nothing seems older than it is.
+//
+//	own    second  third       Now        Since measures to
+//	12:00  12:00   15 days on  12:00      12:00
+//	12:00  09:00   (down)      12:00      09:00
+//
+// That leaves a machine whose clocks both stood still, such as a suspended guest. So an agreement carries the
+// epoch in which it was made, and shards refuse a stamp from one that is below their floor (I5).
+//
+// The state is the process's, like the clock that it stands in for. A process that runs no Keeper, such as
+// a test, gets its wall clock.
+package clock
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+)
+
+// keeper is the process's Keeper, or nil.
+var keeper atomic.Pointer[Keeper]
+
+// Now is the time to stamp things with. It is not before the true time.
+func Now() time.Time {
+	if k := keeper.Load(); k != nil {
+		_, latest := k.agreed.Load().bounds()
+		return latest
+	}
+	return time.Now()
+}
+
+// Earliest is a time that has certainly come. Until this node has heard another's clock, it is the zero time.
+func Earliest() time.Time {
+	if k := keeper.Load(); k != nil {
+		earliest, _ := k.agreed.Load().bounds()
+		return earliest
+	}
+	return time.Now()
+}
+
+// Since is how old a stamp is at the least. It may be negative.
+func Since(stamp time.Time) time.Duration { return Earliest().Sub(stamp) }
+
+// Stamp is Now for a write that a floor guards. It also returns the epoch that the write relies on, and
+// first compares clocks again if that would be below floor.
+func Stamp(ctx context.Context, floor cluster.Epoch) (time.Time, cluster.Epoch, error) {
+	k := keeper.Load()
+	if k == nil {
+		return time.Now(), 0, nil
+	}
+	a, err := k.agreeIn(ctx, max(floor, 1))
+	_, latest := a.bounds()
+	return latest, a.epoch, err
+}
+
+// agreement is the result of one comparison. The zero agreement is that of a node which has made none.
+type agreement struct {
+	// at is when it was made, by this node's clocks. The true time was then between early and late after that.
+	at          time.Time
+	early, late time.Duration
+	// epoch was known before the comparison began.
+	epoch cluster.Epoch
+}
+
+func (a *agreement) bounds() (earliest, latest time.Time) {
+	if a.epoch == 0 {
+		return time.Time{}, time.Now().Round(0)
+	}
+	// Round drops the monotonic reading, which means nothing beside a stamp from another node.
+	now := a.at.Round(0).Add(time.Since(a.at))
+	return now.Add(a.early), now.Add(a.late)
+}
