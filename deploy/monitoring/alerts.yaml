@@ -54,6 +54,11 @@ groups:
         for: 30m
         labels: { severity: warning }
         annotations: { summary: "Pushes are having to merge packs themselves. Add workers." }
+      - alert: CoppiceClockIsWrong
+        expr: coppice_clock_error_seconds > 5
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "The clock of {{ $labels.instance }} disagrees with the others'. One is outvoted; mend it before a second." }
       - alert: CoppiceDiskFillsUp
         expr: predict_linear(coppice_pack_disk_free_bytes[1h], 6 * 3600) < 0
         for: 30m

@@ -166,12 +166,17 @@ func (s *server) revokeCredential(kind auth.Kind) handler {
 		}
 		switch {
 		case len(found) == 0:
-			return Credential{}, notFound("no %s has that id or name; `coppice %[1]s list` shows them", kind)
+			// This may be a second try at a revocation that was saved and not enforced.
+			missing := notFound("no %s has that id or name; `coppice %[1]s list` shows them", kind)
+			return Credential{}, cmp.Or(s.enforce(ctx), missing)
 		case len(found) > 1:
 			return Credential{}, conflict("%d %ss have that name; give an id", len(found), kind)
 		case found[0].Access == auth.Admin && otherAdmins == 0:
 			return Credential{}, conflict("no lasting admin token would be left; create another first")
 		}
-		return s.present(found[0]), s.Catalog.DeleteCredential(ctx, found[0].ID)
+		if err := s.Catalog.DeleteCredential(ctx, found[0].ID); err != nil {
+			return Credential{}, err
+		}
+		return s.present(found[0]), s.enforce(ctx)
 	})
 }

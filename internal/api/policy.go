@@ -4,10 +4,12 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/gateway"
 )
 
 // These bound the policy that every push consults, and the listing of a small repository (I7).
@@ -121,5 +123,22 @@ func (s *server) replacePolicy(ctx context.Context, r request) (stored Policy, e
 		stored = policyOf(repo)
 		return nil
 	})
-	return stored, err
+	if err != nil {
+		return Policy{}, err
+	}
+	return stored, s.enforce(ctx)
+}
+
+// enforce binds every node to the catalog as this one has it, so that a restriction is acknowledged only once no
+// node can ignore it. One that has not heard, because it is paused or cut off, is stopped by the shards.
+func (s *server) enforce(ctx context.Context) error {
+	err := s.Catalog.Sync(ctx)
+	if err == nil {
+		err = s.History.Ledger.Enforce(ctx, s.Catalog.State().Revision)
+	}
+	if err != nil {
+		return gateway.Problemf(http.StatusServiceUnavailable, "the change is saved, and every node in touch obeys it, "+
+			"but a node that is paused or cut off may not until this is run again with every shard up: %v", err)
+	}
+	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/ledger"
@@ -204,7 +205,7 @@ func (s *server) readLog(ctx context.Context, r request) (Log, error) {
 	if err != nil {
 		return log, err
 	}
-	before := time.Now().Add(day) // Another gateway's clock may be ahead.
+	before := clock.Now().AddDate(100, 0, 0)
 	if text := r.query("before"); text != "" && before.UnmarshalText([]byte(text)) != nil {
 		return log, invalid("before must be a time such as 2027-01-31T12:00:00Z")
 	}

@@ -4,6 +4,7 @@ import (
 	_ "embed"
 	"net/http"
 	"net/http/pprof"
+	"strings"
 
 	"coppice.dev/coppice/internal/auth"
 )
@@ -13,6 +14,13 @@ type route struct {
 	pattern string
 	access  auth.Access
 	handle  handler
+}
+
+// editsCatalog reports whether a route is an administrator's change. A check and a recovery are left
+// out, as they must work without the root group.
+func (r route) editsCatalog() bool {
+	exempt := strings.HasSuffix(r.pattern, "/fsck") || strings.HasSuffix(r.pattern, "/recover")
+	return r.access == auth.Admin && !strings.HasPrefix(r.pattern, "GET ") && !exempt
 }
 
 // public is the access of a route that needs no token.

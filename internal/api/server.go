@@ -74,6 +74,9 @@ func (s *server) serve(route route, w http.ResponseWriter, httpRequest *http.Req
 	w.Header().Set("X-Request-Id", r.ID)
 	w.Header().Set("Cache-Control", "no-store")
 	err := s.admit(r, route.access)
+	if err == nil && route.editsCatalog() {
+		err = s.admitAfresh(r)
+	}
 	if err == nil {
 		err = route.handle(w, r)
 	}
@@ -102,6 +105,14 @@ func (s *server) admit(r request, access auth.Access) error {
 			access, r.Who.Access)
 	}
 	return nil
+}
+
+// admitAfresh asks the root group whether the caller's credential stands, as this node may have missed its revocation.
+func (s *server) admitAfresh(r request) error {
+	if err := s.Catalog.Sync(r.http.Context()); err != nil {
+		return err
+	}
+	return s.Gateway.Recheck(r.Call)
 }
 
 // document makes a handler of a function that returns one JSON document.

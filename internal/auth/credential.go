@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"strings"
 	"time"
+
+	"coppice.dev/coppice/internal/clock"
 )
 
 // Kind says how a credential is proved.
@@ -76,7 +78,7 @@ func NewToken(secret, name string, grant Grant) Credential {
 }
 
 func newCredential(kind Kind, presented, name string, grant Grant) Credential {
-	return Credential{ID: digest(kind, presented), Kind: kind, Name: name, Grant: grant, Created: time.Now().UTC()}
+	return Credential{ID: digest(kind, presented), Kind: kind, Name: name, Grant: grant, Created: clock.Now().UTC()}
 }
 
 // CheckToken returns the identity that a token proves.
@@ -87,7 +89,7 @@ func CheckToken(ring Keyring, user, secret string) (Identity, error) {
 // Recheck reports whether the credential behind an identity still stands. Whatever outlasts a
 // request, such as an SSH connection or a stream of events, calls it again and again.
 func Recheck(ring Keyring, who Identity) error {
-	if !who.Expires.IsZero() && time.Now().After(who.Expires) {
+	if !who.Expires.IsZero() && clock.Now().After(who.Expires) {
 		return ErrExpired
 	}
 	_, err := ring.Credential(who.ID).identify(who.User)
@@ -106,7 +108,7 @@ func (c *Credential) identify(user string) (Identity, error) {
 	switch {
 	case c == nil:
 		return Identity{}, ErrUnrecognised
-	case !c.Expires.IsZero() && time.Now().After(c.Expires):
+	case !c.Expires.IsZero() && clock.Now().After(c.Expires):
 		return Identity{}, ErrExpired
 	}
 	return Identity{ID: c.ID, Name: c.Name, User: user, Grant: c.Grant, Expires: c.Expires}, nil

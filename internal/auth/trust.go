@@ -16,6 +16,7 @@ import (
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/time/rate"
 
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
 )
 
@@ -130,7 +131,7 @@ func (c *Checker) Check(ctx context.Context, user, token string) (Identity, erro
 		}
 		c.verified.Set(key, known)
 	}
-	if time.Now().After(known.expires) {
+	if clock.Now().After(known.expires) {
 		return Identity{}, ErrExpired
 	}
 	if err := record.Trust.accepts(known.claims); err != nil {
@@ -189,7 +190,7 @@ func discover(ctx context.Context, issuer string) (*oidc.IDTokenVerifier, error)
 		return nil, err
 	}
 	// The audience has already selected the Trust.
-	return provider.Verifier(&oidc.Config{SkipClientIDCheck: true}), nil
+	return provider.Verifier(&oidc.Config{SkipClientIDCheck: true, Now: clock.Now}), nil
 }
 
 // pacedTransport spaces out the calls to an issuer. Every forged token has its keys read again, so

@@ -7,6 +7,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -82,6 +83,18 @@ func (c *Catalog) Sync(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 	return c.root.sync(ctx)
+}
+
+// Reach returns a State whose revision is at least the one given. It makes a call only if this copy is behind.
+func (c *Catalog) Reach(ctx context.Context, revision int64) (*cluster.State, error) {
+	if state := c.State(); state.Revision >= revision {
+		return state, nil
+	}
+	err := c.Sync(ctx)
+	if state := c.State(); state.Revision >= revision {
+		return state, nil
+	}
+	return nil, cmp.Or(err, ErrUnavailable)
 }
 
 // Update changes the State. It gives edit a private copy of the latest, and calls it again if

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/packstore"
@@ -87,7 +88,7 @@ func (s signer) check(path string) (b bulk, expires time.Time, ok bool) {
 // Download answers a GET or HEAD of a link that a fetch gave out, in whole or by ranges.
 func (f *Fetcher) Download(w http.ResponseWriter, r *http.Request) {
 	b, expires, ok := f.signer.check(r.URL.Path)
-	if !ok || time.Now().After(expires) {
+	if !ok || clock.Now().After(expires) {
 		http.Error(w, "this link is wrong or has expired; fetch again", http.StatusForbidden)
 		return
 	}
@@ -110,7 +111,7 @@ func (f *Fetcher) Download(w http.ResponseWriter, r *http.Request) {
 	header := w.Header()
 	header.Set("Content-Type", "application/x-git-packed-objects")
 	header.Set("ETag", `"`+b.hash()+`"`)
-	header.Set("Cache-Control", fmt.Sprintf("public, immutable, max-age=%d", time.Until(expires)/time.Second))
+	header.Set("Cache-Control", fmt.Sprintf("public, immutable, max-age=%d", expires.Sub(clock.Now())/time.Second))
 	downloadsServed.Inc()
 	http.ServeContent(w, r, "", time.Time{}, pacedContent{content, control})
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/panics"
@@ -53,7 +54,7 @@ func (f *Fetcher) offerBulk(ctx context.Context, s *session) string {
 	}
 	s.gap.cover(line.Frontier{{Line: spans[0].Line.ID, Position: packs[len(packs)-1].Last}})
 	s.thin = false
-	return b.hash() + " " + cmp.Or(f.mirrorLink(ctx, s, b), origin+f.signer.link(b, time.Now()))
+	return b.hash() + " " + cmp.Or(f.mirrorLink(ctx, s, b), origin+f.signer.link(b, clock.Now()))
 }
 
 func (f *Fetcher) mirrorLink(ctx context.Context, s *session, b bulk) string {
@@ -121,6 +122,6 @@ func (f *Fetcher) learnChecksum(ctx context.Context, b bulk) (checksum, error) {
 		return checksum{}, err
 	}
 	sum := hash.Sum(nil)
-	_ = f.store.Hints.Put(ctx, hint.Hint{Key: key, Value: sum, Stamp: time.Now(), TTL: checksumLife}) // only a hint
+	_ = f.store.Hints.Put(ctx, hint.Hint{Key: key, Value: sum, Stamp: clock.Now(), TTL: checksumLife}) // only a hint
 	return checksum(sum), nil
 }

@@ -14,6 +14,7 @@ import (
 
 	"coppice.dev/coppice/internal/admit"
 	"coppice.dev/coppice/internal/auth"
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/push"
 	"coppice.dev/coppice/internal/view"
 )
@@ -118,6 +119,16 @@ func userName(given string) string {
 
 // Recheck fails once the call's credential has expired or been revoked.
 func (g *Gateway) Recheck(c *Call) error { return unauthorized(auth.Recheck(g.Catalog, c.Who)) }
+
+// recheckAt is Recheck by a catalog that has reached a revision, which it returns.
+func (g *Gateway) recheckAt(ctx context.Context, c *Call, revision int64) (*cluster.State, error) {
+	state, err := g.Catalog.Reach(ctx, revision)
+	if err != nil {
+		return nil, Problemf(http.StatusServiceUnavailable,
+			"this node has yet to hear of a change of policy, and nothing was changed; try again shortly")
+	}
+	return state, g.Recheck(c) // Credentials are never older than a state that was read before them.
+}
 
 func unauthorized(err error) error {
 	switch {

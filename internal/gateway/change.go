@@ -9,6 +9,7 @@ import (
 
 	"coppice.dev/coppice/internal/auth"
 	"coppice.dev/coppice/internal/budget"
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/land"
@@ -160,6 +161,7 @@ func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
 		Strict:     func(ctx context.Context) bool { return ch.exact || g.Views.Strict(ctx, c.Caller, refs) },
 		Scope:      c.Scope,
 		Nearby:     func(ctx context.Context) []string { return g.Views.Nearby(ctx, c.Caller) },
+		Recheck:    func(ctx context.Context, floor int64) (*cluster.State, error) { return g.recheckAt(ctx, c, floor) },
 		Hints:      func(string) []hint.Hint { return used.Take() },
 	})
 	if used.Save(); dropped && results[0].Err != nil {

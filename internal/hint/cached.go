@@ -1,8 +1,7 @@
 package hint
 
 import (
-	"time"
-
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/wire"
 )
 
@@ -54,7 +53,7 @@ func (c cachedSet) all(yield func(Hint) bool) {
 // several times as many of those as of members, and the worst that comes of forgetting one is that a
 // late write lists its ref again, until the next listing discards it.
 func (c cachedSet) merge(kind Kind) cachedSet {
-	merged, now, room := make([]byte, 0, c.bytes()), time.Now(), setRoom{}
+	merged, now, room := make([]byte, 0, c.bytes()), clock.Earliest(), setRoom{}
 	for h := range c.all {
 		if h.Removed && (kind.fleeting() || h.expired(now)) {
 			continue

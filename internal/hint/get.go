@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/wait"
 	"coppice.dev/coppice/internal/wire"
@@ -109,7 +110,7 @@ func (c *Client) get(
 	if poll.answered > 1 { // One node's answer is a set already.
 		poll.hints = merge(poll.hints)
 	}
-	hints := live(poll.hints, limit, time.Now())
+	hints := live(poll.hints, limit, clock.Earliest())
 	for i := range hints {
 		hints[i].Key = key
 	}

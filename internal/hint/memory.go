@@ -4,7 +4,8 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
+
+	"coppice.dev/coppice/internal/clock"
 )
 
 // Memory is a Store for tests, which counts what it is asked to do.
@@ -44,7 +45,7 @@ func (m *Memory) Get(_ context.Context, key Key, limit int) ([]Hint, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.counts.Gets++
-	return live(slices.Clone(m.sets[key]), limit, time.Now()), nil
+	return live(slices.Clone(m.sets[key]), limit, clock.Earliest()), nil
 }
 
 // Glance implements Store.

@@ -4,9 +4,10 @@ import (
 	"bytes"
 	"io"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"coppice.dev/coppice/internal/clock"
 )
 
 // Merger must be the merge operator of a Server's Pebble. It lets a hint be written without reading
@@ -31,7 +32,7 @@ func (m *setMerger) MergeNewer(value []byte) error {
 
 func (m *setMerger) Finish(includesBase bool) ([]byte, io.Closer, error) {
 	encoded, err := recode(m.encoded, func(hints []Hint) []Hint {
-		set, now := merge(hints), time.Now()
+		set, now := merge(hints), clock.Earliest()
 		// Until the whole set is in view, an expired hint may still be hiding an earlier one.
 		return slices.DeleteFunc(set, func(h Hint) bool { return includesBase && h.expired(now) })
 	})

@@ -6,11 +6,12 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/maypok86/otter/v2"
+
+	"coppice.dev/coppice/internal/clock"
 )
 
 const (
@@ -96,7 +97,7 @@ func (s *sets) appendHead(dst, key []byte, limit int) ([]byte, error) {
 		return nil, err
 	}
 	dst = slices.Grow(dst, min(set.bytes(), limit*usualHintBytes))
-	now := time.Now()
+	now := clock.Earliest()
 	for h := range set.all {
 		if limit <= 0 {
 			break

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/wait"
 )
 
@@ -38,7 +39,7 @@ func (s *Server) keepSweeping(ctx context.Context) {
 // sweep drops the sets of a shelf in which every hint has expired, and returns how many it looked at.
 // Compactions trim a set only while it is still being written to.
 func (s *sets) sweep(on shelf) (seen int, _ error) {
-	now := time.Now()
+	now := clock.Earliest()
 	var spent []entry
 	var set []Hint
 	err := s.scan(on.firstKey(), func(e entry) bool {

@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"time"
 
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/git/object"
 )
 
@@ -47,7 +47,7 @@ func (c commit) with(tree object.ID, message string, parents ...object.ID) []byt
 		switch name {
 		case "tree", "parent", "gpgsig", "gpgsig-sha256", "mergetag":
 		case "committer":
-			data = fmt.Appendf(data, "%s %d +0000\n", header[:strings.LastIndexByte(header, '>')+1], time.Now().Unix())
+			data = fmt.Appendf(data, "%s %d +0000\n", header[:strings.LastIndexByte(header, '>')+1], clock.Now().Unix())
 		default:
 			data = append(append(data, header...), '\n')
 		}

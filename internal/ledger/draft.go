@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/refstore"
@@ -43,7 +44,7 @@ func Written(at packstore.Location) *Draft { return &Draft{at: at} }
 func (d *Draft) Location() packstore.Location { return d.at }
 
 func (l *Ledger) renew(ctx context.Context, d *Draft, name packstore.Name, key refstore.Key) {
-	hold := Record{Key: key, Kind: Writing, Time: time.Now(), Packs: []packstore.Location{{Name: name}}}
+	hold := Record{Key: key, Kind: Writing, Time: clock.Now(), Packs: []packstore.Location{{Name: name}}}
 	d.mu.Lock()
 	if d.hold != nil {
 		hold.Version = d.hold.Version

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/line"
@@ -42,6 +43,9 @@ type Move struct {
 	// Draft, if not nil, is a committed pack of Positions positions to append to Line.
 	Draft     *Draft
 	Positions int
+	// Permit, if not nil, is asked before each transaction. It checks the move against a catalog that is at least
+	// as new as floor, and returns that catalog's revision.
+	Permit func(ctx context.Context, floor int64) (revision int64, _ error)
 }
 
 // Move applies a move if the ref's tip is still From's, and returns the new record. Maintenance that
@@ -106,7 +110,14 @@ func sameMoves(a, b *Record) bool {
 // writes, the ref's own first.
 func (l *Ledger) prepare(ctx context.Context, m Move, op Op, current *Record) (refstore.Txn, []*Record, error) {
 	var txn refstore.Txn
-	repo, ref, now, seen := current.Key.Repo, current.Key.Name, time.Now(), l.epoch()
+	now, err := l.stamp(ctx, &txn)
+	if err == nil && m.Permit != nil {
+		txn.Relies.Policy, err = m.Permit(ctx, l.floor.Load().Policy)
+	}
+	if err != nil {
+		return txn, nil, err
+	}
+	repo, ref, seen := current.Key.Repo, current.Key.Name, l.epoch()
 	ops := append([]Op{op}, current.Ops[:min(len(current.Ops), recentOps-1)]...)
 	next := &Record{Key: current.Key, Version: current.Version, Seen: seen}
 	written := []*Record{next}
@@ -116,7 +127,7 @@ func (l *Ledger) prepare(ctx context.Context, m Move, op Op, current *Record) (r
 		former := *current
 		former.Key, former.Version, former.Seen = holdKey(repo, ref, current.Line.ID), refstore.Absent, seen
 		former.Kind, former.Time, former.Ops, former.Trail = Former, now, ops, nil
-		former.Discarded = m.Forced || m.Tip.IsZero()
+		former.Discarded = m.Tip.IsZero() || m.Forced && m.Tip != current.Tip
 		if m.Tip.IsZero() {
 			former.Trail = m.Trail
 		}
@@ -144,6 +155,21 @@ func (l *Ledger) prepare(ctx context.Context, m Move, op Op, current *Record) (r
 		txn.Relies.Names, err = l.claimDirectories(ctx, repo, ref)
 	}
 	return txn, written, err
+}
+
+// stamp returns the time for records that will be aged, and notes in txn what that relies on.
+func (l *Ledger) stamp(ctx context.Context, txn *refstore.Txn) (now time.Time, err error) {
+	now, txn.Relies.Clock, err = clock.Stamp(ctx, l.floor.Load().Clock)
+	if err != nil {
+		return now, fmt.Errorf("%w: %w", refstore.ErrUnavailable, err)
+	}
+	return now, nil
+}
+
+// Enforce returns once no move can be applied that a catalog older than revision permitted, however long
+// its sender has been paused or cut off.
+func (l *Ledger) Enforce(ctx context.Context, revision int64) error {
+	return l.store.Raise(ctx, refstore.Fence{Policy: revision})
 }
 
 // buildLine returns the line that a move leaves the ref with, and notes in txn what it relies on.

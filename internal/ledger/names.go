@@ -6,8 +6,8 @@ import (
 	"iter"
 	"strings"
 	"sync"
-	"time"
 
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/refstore"
 )
@@ -83,7 +83,7 @@ func (l *Ledger) placeMarker(ctx context.Context, key refstore.Key, forRef strin
 		case current.Kind == Marker && !current.Retiring:
 			return current.Seen, nil
 		}
-		marker := Record{Key: key, Version: current.Version, Kind: Marker, Time: time.Now()}
+		marker := Record{Key: key, Version: current.Version, Kind: Marker, Time: clock.Now()}
 		if _, _, err = l.swap(ctx, refstore.Txn{Steps: []refstore.Step{marker.put()}}); !retryable(err) {
 			return current.Seen, err
 		}

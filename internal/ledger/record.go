@@ -67,8 +67,8 @@ type Record struct {
 	// Retiring is set on a Marker that nothing new may depend on, and on a Former line whose hidden part
 	// has yet to be fenced.
 	Retiring bool
-	// Time is when the ref last moved, or when the hold was made or renewed. It paces expiry and
-	// the grace period, and decides nothing else.
+	// Time is the cluster time at which the ref last moved, or the hold was made or renewed. It paces expiry
+	// and the grace period, and decides nothing else.
 	Time time.Time
 
 	// The rest of a Live or Former record. Peeled is set if Tip is an annotated tag. Everything in

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/packstore"
@@ -54,7 +54,7 @@ func (l *Ledger) Rewrite(ctx context.Context, rewrite Rewrite, draft *Draft) (*R
 
 // replacedHold is the step that keeps packs which a line is losing, for the sake of slow readers.
 func replacedHold(repo cluster.RepoID, ref string, packs []line.Pack) refstore.Step {
-	hold := Record{Key: holdKey(repo, ref, line.NewID()), Kind: Replaced, Time: time.Now()}
+	hold := Record{Key: holdKey(repo, ref, line.NewID()), Kind: Replaced, Time: clock.Now()}
 	for _, k := range packs {
 		hold.Packs = append(hold.Packs, k.Location)
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/wait"
 )
@@ -116,7 +117,7 @@ func outdates(found []*Record, txn refstore.Txn) bool {
 // also proves that the line has not come and gone.
 func (l *Ledger) bar(ctx context.Context, txn refstore.Txn, m Move, rival *Record) bool {
 	key, epoch := holdKey(rival.Key.Repo, rival.Key.Name, m.Line.ID), txn.Relies.Packs
-	hold := Record{Key: key, Kind: Barred, Time: time.Now(), Born: epoch}
+	hold := Record{Key: key, Kind: Barred, Time: clock.Now(), Born: epoch}
 	for attempt := 0; epoch != 0 && attempt < maxAttempts && !rival.has(m.Line.Name); attempt++ {
 		steps := []refstore.Step{{Key: rival.Key, Expect: rival.Version}, hold.put()}
 		_, found, err := l.swap(ctx, refstore.Txn{Relies: refstore.Fence{Packs: epoch}, Steps: steps})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/line"
@@ -166,7 +167,7 @@ func SharedHint(r *Record) hint.Hint {
 	w.Fixed(r.Encode())
 	return hint.Hint{
 		Key:    hint.Key{Kind: hint.KindShared, Repo: r.Key.Repo},
-		Member: string(r.Line.ID[:]), Value: w, Stamp: time.Now(),
+		Member: string(r.Line.ID[:]), Value: w, Stamp: clock.Now(),
 	}
 }
 

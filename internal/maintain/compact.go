@@ -3,8 +3,8 @@ package maintain
 import (
 	"context"
 	"slices"
-	"time"
 
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/packstore"
@@ -129,7 +129,7 @@ func (w *Worker) settleChore(r *ledger.Record) chore {
 		}
 		return chore{run: l.Packs[i : i+1], to: w.archive(), compress: compress}
 	}
-	if tail := l.Tail(); w.Bucket != nil && time.Since(r.Time) >= grace {
+	if tail := l.Tail(); w.Bucket != nil && clock.Since(r.Time) >= grace {
 		if first := slices.IndexFunc(tail, func(k line.Pack) bool { return !k.InBucket() }); first >= 0 {
 			return chore{run: tail[first:], to: w.Bucket}
 		}

@@ -7,8 +7,8 @@ import (
 	"io"
 	"math"
 	"slices"
-	"time"
 
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/line"
@@ -166,7 +166,7 @@ func (w *Worker) cut(ctx context.Context, r *ledger.Record) error {
 	if err != nil {
 		return err
 	}
-	batch, now := hintBatch{store: w.History.Hints}, time.Now()
+	batch, now := hintBatch{store: w.History.Hints}, clock.Now()
 	for at := r.Line.Visible() + 1; at <= r.Line.Len(); at++ {
 		root, err := open.Root(packstore.Uncached(ctx), at)
 		if err == nil {

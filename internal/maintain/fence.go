@@ -8,7 +8,7 @@ import (
 	"coppice.dev/coppice/internal/refstore"
 )
 
-// fence advances the epoch, and raises the pack floors behind it.
+// fence advances the epoch, and raises the pack and clock floors behind it.
 type fence struct {
 	*Worker
 	// begun holds the epochs that the floors have yet to reach, oldest first.
@@ -39,7 +39,7 @@ func (f *fence) advance(ctx context.Context) (time.Duration, error) {
 	if floor == 0 {
 		return pace.tick(), nil
 	}
-	return pace.tick(), f.Refs.Raise(ctx, refstore.Fence{Packs: floor})
+	return pace.tick(), f.Refs.Raise(ctx, refstore.Fence{Packs: floor, Clock: floor})
 }
 
 // age is roughly how long ago an epoch was current.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/hint"
@@ -85,7 +86,7 @@ func (w *Worker) eachRoot(ctx context.Context, packs []packstore.Location, visit
 
 // dropHints removes the hints that lead to lines which have been reclaimed.
 func (w *Worker) dropHints(ctx context.Context, removed []*ledger.Record) error {
-	batch, now := hintBatch{store: w.History.Hints}, time.Now()
+	batch, now := hintBatch{store: w.History.Hints}, clock.Now()
 	lines := slices.DeleteFunc(slices.Clone(removed), func(r *ledger.Record) bool { return r.Line == nil })
 	each(ctx, "hint", lines, func(ctx context.Context, r *ledger.Record) error {
 		var err error
@@ -161,7 +162,7 @@ func (w *Worker) rebuildHints(ctx context.Context, c *census) int {
 		}
 		lost.Add(1)
 		rebuiltHints.Inc()
-		batch, now := hintBatch{store: w.History.Hints}, time.Now()
+		batch, now := hintBatch{store: w.History.Hints}, clock.Now()
 		err := w.eachRoot(ctx, r.Locations(), func(id object.ID) error {
 			return batch.add(ctx, history.RootHint(repo.ID, id, r.Line.Name, now))
 		})

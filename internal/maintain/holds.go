@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/ledger"
@@ -66,9 +67,9 @@ func (s *steward) sweep(ctx context.Context) (time.Duration, error) {
 // served reports whether a hold has been kept for long enough. Shared lines are left to retirement.
 func (p pace) served(r *ledger.Record) bool {
 	if r.Kind == ledger.Writing {
-		return time.Since(r.Time) >= p.trail()
+		return clock.Since(r.Time) >= p.trail()
 	}
-	return time.Since(r.Time) >= p.grace && (r.Line == nil || !r.Line.Shared())
+	return clock.Since(r.Time) >= p.grace && (r.Line == nil || !r.Line.Shared())
 }
 
 // unrepeatable reports whether the floor has taken over a hold's job of stopping a late send of the
@@ -126,7 +127,7 @@ func (w *Worker) archiveLogs(ctx context.Context, groups [][]*ledger.Record) [][
 		return groups
 	}
 	kept := func(r *ledger.Record) bool {
-		return len(r.Trail) > 0 && time.Since(r.Time) < w.pace().grace+logPatience
+		return len(r.Trail) > 0 && clock.Since(r.Time) < w.pace().grace+logPatience
 	}
 	return slices.DeleteFunc(groups, func(group []*ledger.Record) bool { return slices.ContainsFunc(group, kept) })
 }

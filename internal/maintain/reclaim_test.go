@@ -184,8 +184,25 @@ func TestExpiryLosesToAPushThatCameAfterItsSurvey(t *testing.T) {
 		w.grow("refs/heads/topic", 1)
 		surveyed := w.Record("refs/heads/topic")
 		w.grow("refs/heads/topic", 1)
+		w.Repo.Rules = []cluster.Rule{{Refs: "refs/heads/topic", TTL: time.Second}}
+		time.Sleep(time.Second)
 		if err := New(Config{Catalog: w, History: w.Store}).expire(t.Context(), surveyed); !errors.Is(err, ledger.ErrMoved) {
 			t.Errorf("expiry ended in %v", err)
+		}
+		w.expectSound()
+	})
+}
+
+func TestAWorkerExpiresNothingByARuleThatHasBeenChanged(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.grow("refs/heads/topic", 1)
+		w.Repo.Rules = []cluster.Rule{{Refs: "refs/heads/topic", TTL: time.Second}}
+		time.Sleep(time.Second)
+		if err := w.Store.Ledger.Enforce(t.Context(), w.State().Revision+1); err != nil {
+			t.Fatal(err)
+		}
+		if err := New(Config{Catalog: w, History: w.Store}).expire(t.Context(), w.Record("refs/heads/topic")); err == nil {
+			t.Error("a worker that had not heard of the change deleted the ref")
 		}
 		w.expectSound()
 	})

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/refstore"
@@ -100,7 +101,7 @@ func surveyAll(
 
 func (u *uses) add(r *ledger.Record, pace pace) {
 	u.records++
-	age := time.Since(r.Time)
+	age := clock.Since(r.Time)
 	if r.Line != nil {
 		u.addLine(r, age >= pace.grace)
 	}

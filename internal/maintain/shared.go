@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/ledger"
@@ -37,7 +38,7 @@ func (w *Worker) spareCopies(ctx context.Context, holds []*ledger.Record) []*led
 		return holds
 	}
 	return slices.DeleteFunc(holds, func(r *ledger.Record) bool {
-		return r.Kind == ledger.Replaced && time.Since(r.Time) < w.pace().grace+copyPatience
+		return r.Kind == ledger.Replaced && clock.Since(r.Time) < w.pace().grace+copyPatience
 	})
 }
 
@@ -64,7 +65,7 @@ func (w *Worker) renewCopiesOf(ctx context.Context, repo cluster.RepoID, packs m
 // Readers see only the latest few, so renewing must not change their order, except to put trunk first.
 // Each is stamped with a time before its record was read, so it loses to the hint of any later change.
 func (w *Worker) renewCopies(ctx context.Context, lines []lineKey) bool {
-	began, stamps, asked := time.Now(), map[string]time.Time{}, map[hint.Key]bool{}
+	began, stamps, asked := clock.Now(), map[string]time.Time{}, map[hint.Key]bool{}
 	for _, key := range lines {
 		set := hint.Key{Kind: hint.KindShared, Repo: key.repo}
 		if asked[set] {

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/reflog"
@@ -153,7 +154,7 @@ func expired(repo *cluster.Repo, r *ledger.Record) bool {
 		return false
 	}
 	rule := repo.RuleFor(r.Ref())
-	return rule.TTL > 0 && !rule.NoDelete && time.Since(r.Time) >= rule.TTL
+	return rule.TTL > 0 && !rule.NoDelete && clock.Since(r.Time) >= rule.TTL
 }
 
 // expire deletes a ref as a push would, so that it loses to any push since the record was read.
@@ -161,6 +162,13 @@ func (w *Worker) expire(ctx context.Context, r *ledger.Record) error {
 	ctx, cancel := context.WithTimeout(ctx, callPatience)
 	defer cancel()
 	move := ledger.Move{From: r, Pusher: "expiry"}
+	move.Permit = func(_ context.Context, floor int64) (int64, error) {
+		revision := w.Catalog.State().Revision // first, so that the rules are no older
+		if repo := w.repo(r.Key.Repo); revision < floor || repo == nil || !expired(repo, r) {
+			return 0, ledger.ErrOutdated
+		}
+		return revision, nil
+	}
 	move.Trail = reflog.Extend(w.repo(r.Key.Repo), move, nil)
 	_, err := w.History.Ledger.Move(ctx, move)
 	return err

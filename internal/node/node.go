@@ -15,6 +15,7 @@ import (
 
 	"coppice.dev/coppice/internal/auth"
 	"coppice.dev/coppice/internal/catalog"
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/fetch"
 	"coppice.dev/coppice/internal/hint"
@@ -84,7 +85,7 @@ func Run(ctx context.Context, cfg *Config) error {
 	n.fail = fail
 	defer n.stop()
 	for _, step := range []func(context.Context) error{
-		n.lock, n.checkFolder, n.listen, n.connect, n.identify, n.startCatalog, n.startRefs, n.join,
+		n.lock, n.checkFolder, n.listen, n.connect, n.identify, n.startCatalog, n.startClock, n.startRefs, n.join,
 		n.openBucket, n.startPacks, n.startHistory, n.startController, n.startWorker,
 		n.awaitCatalog, n.startGateway, n.awaitGroups, n.refill, n.serve,
 	} {
@@ -179,6 +180,11 @@ func (n *node) startCatalog(context.Context) (err error) {
 		n.background(n.catalog.Run)
 	}
 	return err
+}
+
+func (n *node) startClock(context.Context) error {
+	n.background(clock.Start(n.cfg.Advertise, n.catalog, n.client, n.server).Run)
+	return nil
 }
 
 // join finds out which node this is. One that has a cached catalog knows, and joins in the background.

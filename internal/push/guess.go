@@ -51,7 +51,7 @@ func (p *push) homeOf(u *update) string {
 // hopeful reports whether a screen would let an update through, if the ref is where its pusher saw it.
 // Racers for a shared line are seldom right about that, and must lose before they cost anything.
 func (p *push) hopeful(u *update) bool {
-	return u.Old != u.New && (!p.CreateOnly || u.Old.IsZero()) && p.permit(u) == nil &&
+	return u.Old != u.New && (!p.CreateOnly || u.Old.IsZero()) && p.permit(p.Repo, u) == nil &&
 		u.Ref != p.Repo.Trunk && !p.store.Ledger.KnownShared(p.Repo.ID, u.Ref)
 }
 

@@ -64,7 +64,7 @@ func (pl *plan) chooseLine(ctx context.Context, tip *node, u *update) (*line.Lin
 	case !forward && u.Old.IsZero():
 		return nil, errUnlisted
 	case !forward && rule.NoForce:
-		return nil, pl.push.refuseByRule(rule, "force-pushing this ref", "--allow-force")
+		return nil, pl.push.refuseForce(rule)
 	case !forward:
 		pl.forced = true
 		return line.New(u.Ref), nil

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/ledger"
@@ -107,6 +108,9 @@ func (p *push) swap(ctx context.Context, u *update, b *build) (*ledger.Record, e
 	}
 	move.From, move.Tip, move.Pusher = u.current, u.New, p.author()
 	move.Trail = reflog.Extend(p.Repo, move, u.log)
+	if p.Recheck != nil {
+		move.Permit = func(ctx context.Context, floor int64) (int64, error) { return p.permitAgain(ctx, u, b.Forced, floor) }
+	}
 	record, err := p.store.Ledger.Move(ctx, move)
 	if err == nil && move.Draft != nil {
 		watch.lap(stageSwap)
@@ -142,7 +146,7 @@ func (p *push) saveHints(ctx context.Context, u *update, pl *plan) (wait func() 
 	}
 	indexed := pl != nil && u.Ref != p.Repo.Trunk
 	if indexed {
-		now := time.Now()
+		now := clock.Now()
 		for _, root := range pl.roots {
 			hints = append(hints, history.RootHint(p.Repo.ID, root.ID, pl.line.Name, now))
 		}

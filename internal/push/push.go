@@ -102,6 +102,9 @@ type Request struct {
 	Nearby func(context.Context) []string
 	// Scope, if set, is a prefix below which the caller was shown every ref. They may be very many.
 	Scope string
+	// Recheck, if not nil, is called before each swap. It returns a state of the catalog that is at least at
+	// revision floor, or fails if the caller's credential no longer stands in it.
+	Recheck func(ctx context.Context, floor int64) (*cluster.State, error)
 	// Hints, if not nil, gives hints to save along with the change to a ref.
 	Hints func(ref string) []hint.Hint
 }

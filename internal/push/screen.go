@@ -24,7 +24,7 @@ func (p *push) screen(ctx context.Context, updates []*update) {
 	watch := startWatch()
 	defer watch.lap(stageScreen)
 	for _, u := range updates {
-		if err := p.permit(u); err != nil {
+		if err := p.permit(p.Repo, u); err != nil {
 			u.settle(err)
 		}
 	}
@@ -45,11 +45,11 @@ func (p *push) screen(ctx context.Context, updates []*update) {
 }
 
 // permit applies the rules that do not depend on the ref's state.
-func (p *push) permit(u *update) error {
+func (p *push) permit(repo *cluster.Repo, u *update) error {
 	if err := protocol.CheckRefName(u.Ref); err != nil {
 		return refuse(BadName, "%v", err)
 	}
-	switch rule := p.Repo.RuleFor(u.Ref); {
+	switch rule := repo.RuleFor(u.Ref); {
 	case strings.HasPrefix(u.Ref, QueuePrefix):
 		return refuse(BadName, "%s is the landing queue, and holds no refs", QueuePrefix)
 	case p.Landed != nil:
@@ -60,7 +60,31 @@ func (p *push) permit(u *update) error {
 	case rule.NoDelete && u.New.IsZero():
 		return p.refuseByRule(rule, "deleting this ref", "--allow-delete")
 	}
-	return MayPush(p.Repo, u.Ref, p.Pusher)
+	return MayPush(repo, u.Ref, p.Pusher)
+}
+
+// permitAgain is the last word on a built change. It goes by the catalog as it is now, and returns that
+// catalog's revision, which the shard refuses if the rules have been changed since.
+func (p *push) permitAgain(ctx context.Context, u *update, forced bool, floor int64) (revision int64, _ error) {
+	state, err := p.Recheck(ctx, floor)
+	if err != nil {
+		return 0, err
+	}
+	repo := state.Repos[p.Repo.Name]
+	if repo == nil || repo.ID != p.Repo.ID {
+		return 0, refuse(Policy, "the repository no longer exists")
+	}
+	if repo == p.Repo {
+		return state.Revision, nil // These rules have been applied.
+	}
+	if rule := repo.RuleFor(u.Ref); forced && rule.NoForce {
+		return 0, p.refuseForce(rule)
+	}
+	return state.Revision, p.permit(repo, u)
+}
+
+func (p *push) refuseForce(rule cluster.Rule) error {
+	return p.refuseByRule(rule, "force-pushing this ref", "--allow-force")
 }
 
 // MayPush refuses a token that a repository's rules do not let move a ref.

@@ -10,6 +10,7 @@ import (
 	"context"
 	"time"
 
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/history"
@@ -33,7 +34,7 @@ func Read(
 	if !kept(repo) {
 		return nil, nil
 	}
-	found := &selection{after: time.Now().Add(-repo.LogRetention), before: before, limit: limit}
+	found := &selection{after: clock.Earliest().Add(-repo.LogRetention), before: before, limit: limit}
 	found.lives = map[int64][]Entry{}
 	record, err := store.Ledger.Read(ctx, repo.ID, ref)
 	if err == nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/ledger"
@@ -46,7 +47,7 @@ func Extend(repo *cluster.Repo, m ledger.Move, saving *Saving) []byte {
 		return nil
 	}
 	t, _ := decodeTrail(m.From.Trail) // A log that cannot be read must not stop its ref.
-	now := time.Now().Truncate(time.Microsecond)
+	now := clock.Now().Truncate(time.Microsecond)
 	if n := len(t.entries); n == 0 {
 		t.born = now.UnixMicro()
 	} else if last := t.entries[n-1].Time; !now.After(last) {

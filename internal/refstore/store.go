@@ -105,7 +105,7 @@ type Step struct {
 	Delete bool
 }
 
-// Fence holds an epoch for each kind of thing that can be reclaimed under a writer (I5). A slot has
+// Fence holds an epoch for each kind of thing that can go stale under a writer (I5). A slot has
 // one as its floor, and refuses a transaction that relies on anything older.
 type Fence struct {
 	// Packs concerns the epoch in the name of a pack that no record names yet.
@@ -114,13 +114,19 @@ type Fence struct {
 	Lines cluster.Epoch
 	// Names concerns the epoch in which a directory marker was last seen to stand.
 	Names cluster.Epoch
+	// Clock concerns the epoch in which the clock that stamped a record was last compared with others.
+	Clock cluster.Epoch
+	// Policy is no epoch, but the revision of the catalog whose rules and credentials allowed the write.
+	Policy int64
 }
 
 // Admits reports whether a floor lets through a transaction that relies on these epochs.
 func (floor Fence) Admits(relies Fence) bool {
-	admits := func(floor, relied cluster.Epoch) bool { return relied == 0 || relied >= floor }
-	return admits(floor.Packs, relies.Packs) && admits(floor.Lines, relies.Lines) && admits(floor.Names, relies.Names)
+	return admits(floor.Packs, relies.Packs) && admits(floor.Lines, relies.Lines) && admits(floor.Names, relies.Names) &&
+		admits(floor.Clock, relies.Clock) && admits(floor.Policy, relies.Policy)
 }
+
+func admits[T cluster.Epoch | int64](floor, relied T) bool { return relied == 0 || relied >= floor }
 
 var (
 	// ErrUnknown means that a swap may have been applied, or may yet be.

@@ -53,11 +53,16 @@ func (t Txn) Size() int {
 
 // Max returns the higher of each pair of epochs.
 func (floor Fence) Max(other Fence) Fence {
-	return Fence{max(floor.Packs, other.Packs), max(floor.Lines, other.Lines), max(floor.Names, other.Names)}
+	return Fence{
+		max(floor.Packs, other.Packs), max(floor.Lines, other.Lines), max(floor.Names, other.Names),
+		max(floor.Clock, other.Clock), max(floor.Policy, other.Policy),
+	}
 }
 
-// Highest returns the highest of the three epochs.
-func (floor Fence) Highest() cluster.Epoch { return max(floor.Packs, floor.Lines, floor.Names) }
+// Highest returns the highest of the epochs.
+func (floor Fence) Highest() cluster.Epoch {
+	return max(floor.Packs, floor.Lines, floor.Names, floor.Clock)
+}
 
 // Compare orders keys by kind, repository and name.
 func (k Key) Compare(other Key) int {

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"iter"
 	"slices"
-	"time"
 
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/ledger"
@@ -34,7 +34,7 @@ func (v *Views) ForFetch(ctx context.Context, c Caller, prefixes []string) (Fetc
 			refs = append(refs, tip.Ref)
 		}
 	}
-	v.use(c, refs, time.Now(), hint.Visible).Save()
+	v.use(c, refs, clock.Now(), hint.Visible).Save()
 
 	// A client that named what it needs can do without the rest, so another ref's shard cannot stop it.
 	lenient := len(named) > 0

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/history"
@@ -45,7 +46,7 @@ func (v *Views) serve(ctx context.Context, w *view, commit object.ID, on line.ID
 		// Fetches are many, so they choose a slot without reading the view.
 		h.Member = fetchSlot + strconv.Itoa(int(commit[0])%servedSlots)
 	}
-	h.Stamp = time.Now()
+	h.Stamp = clock.Now()
 	return v.change(w, []hint.Hint{h}, hint.Visible)
 }
 

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/ledger"
@@ -85,7 +86,7 @@ func (v *Views) viewTips(ctx context.Context, s *repoState, w *view) ([]ledger.T
 	tips, err := v.tips(ctx, s.ID, refs)
 	early.Wait()
 	tips = append(tips, sharedTips...)
-	old, now := members, time.Now()
+	old, now := members, clock.Now()
 	for len(old) > 0 && now.Sub(old[0].Stamp) <= absentLife {
 		old = old[1:]
 	}

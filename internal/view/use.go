@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/hint"
 )
@@ -15,7 +16,7 @@ const pinSpan = 10 * time.Second
 
 // Use adds refs to the caller's view. The Change must be saved before the client is answered, so that
 // its next command finds them listed through any gateway.
-func (v *Views) Use(c Caller, refs []string) *Change { return v.use(c, refs, time.Now(), hint.Safe) }
+func (v *Views) Use(c Caller, refs []string) *Change { return v.use(c, refs, clock.Now(), hint.Safe) }
 
 func (v *Views) use(c Caller, refs []string, stamp time.Time, urgency hint.Urgency) *Change {
 	var w *view
@@ -67,7 +68,7 @@ func (v *Views) Pin(c Caller, refs []string) bool {
 	crowded := time.Now().Before(w.crowdedUntil)
 	w.mu.Unlock()
 	if crowded {
-		v.use(c, refs, time.Now().Add(pinSpan), hint.Safe).Save()
+		v.use(c, refs, clock.Now().Add(pinSpan), hint.Safe).Save()
 	}
 	return crowded
 }
@@ -86,7 +87,7 @@ func (v *Views) Moved(ctx context.Context, c Caller, updates []protocol.Update) 
 // Rebased is Moved for commits that the server made. The caller does not own those, and they must
 // not push the commits that it does own out of its view.
 func (v *Views) Rebased(ctx context.Context, c Caller, updates []protocol.Update) {
-	s, now := v.stateOf(c.Repo), time.Now()
+	s, now := v.stateOf(c.Repo), clock.Now()
 	for _, r := range [...]*roster{&s.recentTags, &s.shared} {
 		var hints []hint.Hint
 		for _, u := range slices.Backward(updates) {

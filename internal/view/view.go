@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/auth"
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/hint"
 )
 
@@ -206,7 +207,7 @@ func (v *Views) save(w *view, batch []hint.Hint) {
 
 // listed returns the refs that a view shows, and those that have dropped out of it.
 func listed(members []hint.Hint, crowded bool) (shown []string, dropped []hint.Hint) {
-	now, limit := time.Now(), maxRefs
+	now, limit := clock.Now(), maxRefs
 	if crowded {
 		limit = crowdRefs
 	}
@@ -244,6 +245,6 @@ func (w *view) discard(members []hint.Hint) {
 func (w *view) removal(h hint.Hint) hint.Hint {
 	return hint.Hint{
 		Key: w.key, Member: h.Member, Removed: true, Urgency: hint.Visible,
-		Stamp: h.Stamp.Add(time.Nanosecond), TTL: time.Since(h.Stamp) + tombstoneTTL,
+		Stamp: h.Stamp.Add(time.Nanosecond), TTL: clock.Now().Sub(h.Stamp) + tombstoneTTL,
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/packstore"
 )
@@ -43,7 +44,7 @@ func OpenDownloads(ctx context.Context, a Address) (*Downloads, error) {
 }
 
 func period(t time.Time) cluster.Epoch {
-	return cluster.Epoch(t.Unix() / int64(downloadPeriod/time.Second))
+	return cluster.Epoch(max(t.Unix(), 0) / int64(downloadPeriod/time.Second))
 }
 
 // Link returns a presigned URL for the content that has a hash, if the bucket has it. If not, it
@@ -51,7 +52,7 @@ func period(t time.Time) cluster.Epoch {
 func (d *Downloads) Link(
 	ctx context.Context, repo cluster.RepoID, hash []byte, open func(context.Context) (io.Reader, error),
 ) string {
-	name := packstore.Name{Repo: repo, Epoch: period(time.Now())}
+	name := packstore.Name{Repo: repo, Epoch: period(clock.Now())}
 	copy(name.Nonce[:], hash)
 	ctx, cancel := context.WithTimeout(ctx, lookPatience)
 	defer cancel()
@@ -79,8 +80,8 @@ func (d *Downloads) Run(ctx context.Context) {
 			return
 		case wanted := <-d.wanted:
 			err = d.make(ctx, wanted)
-		case now := <-prune.C:
-			err = d.prune(ctx, now)
+		case <-prune.C:
+			err = d.prune(ctx, clock.Earliest())
 		}
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("cannot keep downloads in the bucket, so gateways will serve them", "error", err)

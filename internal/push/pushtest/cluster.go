@@ -55,7 +55,7 @@ func (c *Cluster) Gateway(refs refstore.Store, packs packstore.Store) *Cluster {
 
 // State makes the Cluster a cluster.Catalog.
 func (c *Cluster) State() *cluster.State {
-	return &cluster.State{Epoch: c.Refs.Epoch(), Repos: map[string]*cluster.Repo{c.Repo.Name: c.Repo}}
+	return &cluster.State{Revision: 1, Epoch: c.Refs.Epoch(), Repos: map[string]*cluster.Repo{c.Repo.Name: c.Repo}}
 }
 
 // AdvanceEpoch makes the Cluster a cluster.Catalog.

@@ -222,8 +222,8 @@ func malformedSwaps(f Fixture) {
 }
 
 func floorsFence(f Fixture) {
-	floor := refstore.Fence{Packs: 5, Lines: 6, Names: 7}
-	for _, raise := range []refstore.Fence{{Packs: 5, Lines: 2}, {Lines: 6, Names: 7}} {
+	floor := refstore.Fence{Packs: 5, Lines: 6, Names: 7, Clock: 3, Policy: 20}
+	for _, raise := range []refstore.Fence{{Packs: 5, Lines: 2, Policy: 20}, {Lines: 6, Names: 7, Clock: 3}} {
 		if err := f.Store.Raise(f.Context(), raise); err != nil {
 			f.Fatal(err)
 		}
@@ -231,11 +231,12 @@ func floorsFence(f Fixture) {
 	if epoch := f.Store.Epoch(); epoch < 7 {
 		f.Errorf("the epoch is %d, below a floor", epoch)
 	}
-	for i, relies := range slices.Repeat([]refstore.Fence{{Packs: 4}, {Lines: 5}, {Packs: 9, Names: 6}, {}, floor}, 4) {
+	cases := []refstore.Fence{{Packs: 4}, {Lines: 5}, {Packs: 9, Names: 6}, {Clock: 2}, {Policy: 19}, {}, floor}
+	for i, relies := range slices.Repeat(cases, 4) {
 		step := refstore.Step{Key: f.Key(fmt.Sprint(i)), Put: []byte("x")}
 		_, err := f.Store.Swap(f.Context(), refstore.Txn{Relies: relies, Steps: []refstore.Step{step}})
 		fenced, refused := errors.AsType[*refstore.FencedError](err)
-		if want := i%5 < 3; refused != want || refused && (fenced.Floor != floor || f.Get(step.Key).Value != nil) {
+		if want := i%len(cases) < 5; refused != want || refused && (fenced.Floor != floor || f.Get(step.Key).Value != nil) {
 			f.Errorf("relying on %+v: %v", relies, err)
 		}
 	}
