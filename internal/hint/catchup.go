@@ -59,6 +59,7 @@ func (s *Server) keepCurrent(ctx context.Context) {
 		if missed || routine || p != last {
 			s.review(p, left, missed, routine)
 		}
+		late := s.late.Load()
 		strays := s.strays.Swap(false) || p != last
 		// A node that is not settled has mostly absent nodes left to try, which costs little.
 		backOff := (len(left) > 0 || strays) && (s.Settled() || missed)
@@ -67,6 +68,7 @@ func (s *Server) keepCurrent(ctx context.Context) {
 			s.strays.Store(true)
 		} else if len(left) == 0 {
 			s.settled.Store(p)
+			s.handed.Store(late)
 		}
 		last = p
 		resting.after(start, backOff)
@@ -157,7 +159,7 @@ func (s *Server) AwaitWhole(ctx context.Context, patience time.Duration) {
 // Settled reports whether this node has, since it started and since the pack nodes last changed, fetched all
 // that others had of its shelves and handed on the rest. Until every node has, some log may be short of a copy.
 func (s *Server) Settled() bool {
-	return s.settled.Load() == s.peers.placer.current() && !s.damaged.Load()
+	return s.settled.Load() == s.peers.placer.current() && !s.damaged.Load() && s.handed.Load() == s.late.Load()
 }
 
 // Distrust has this node catch up as after a start, for when its disk has lost some of what it held.

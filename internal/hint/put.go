@@ -32,8 +32,21 @@ type item struct {
 	untried                    []cluster.Node
 	needed, pending, confirmed int
 	sync, irreplaceable        bool
+	// zones are those of the confirmations that count, and minZones how many there must be.
+	zones    []string
+	minZones int
 	// glanced is the node that a Glance asks, if the hint is read that way.
 	glanced cluster.NodeID
+}
+
+// confirm counts a node's copy, unless that would let a quorum be made in too few zones.
+func (it *item) confirm(node cluster.Node) {
+	if len(it.zones) < it.minZones && !slices.Contains(it.zones, node.Zone) {
+		it.zones = append(it.zones, node.Zone)
+	} else if missing := it.minZones - len(it.zones); missing > 0 && it.confirmed+missing >= it.needed {
+		return
+	}
+	it.confirmed++
 }
 
 // delivery is one call, with all the items that a round has for one node.
@@ -69,6 +82,9 @@ func (c *Client) newItem(p *placement, h Hint) *item {
 	it.entry = e.appendTo(make([]byte, 0, len(e.key)+len(e.hints)+8))
 	it.needed = [...]int{Safe: p.quorum(), Visible: 1, Eventual: 0}[h.Urgency]
 	it.sync = h.Urgency == Safe && !h.Key.Kind.fleeting()
+	if it.sync {
+		it.minZones = p.minZones
+	}
 	if h.Key.Kind.fleeting() && len(it.untried) > 0 {
 		it.glanced = it.untried[0].ID
 	}
@@ -185,7 +201,7 @@ func (d *delivery) settle() {
 	misplaced, kept := errors.AsType[misplacedError](d.err)
 	for _, it := range d.items {
 		if it.pending--; d.err == nil || kept && !(it.irreplaceable && slices.Contains(misplaced, it.shelf)) {
-			it.confirmed++
+			it.confirm(d.node)
 		}
 	}
 }

@@ -39,6 +39,9 @@ type Server struct {
 	missed, damaged atomic.Bool
 	// strays is set when this node may hold hints that belong elsewhere.
 	strays atomic.Bool
+	// late counts the puts of durable strays during a cluster.Audit, and handed those that have been handed on.
+	// Their writers may not have known of the change of topology, and so have put them all in one zone.
+	late, handed atomic.Int64
 
 	stop   context.CancelFunc
 	chores sync.WaitGroup
@@ -89,12 +92,17 @@ func (s *Server) put(_ context.Context, req []byte) ([]byte, error) {
 	// The placement is read last, so that a node which vouches for a hint has it when it hands it on.
 	p := s.peers.placer.current()
 	var misplaced wire.Writer
+	stray := false
 	for _, e := range entries {
 		if on := shelfOf(e.key); !p.owns(s.peers.self, on) {
+			stray = true
 			if s.strays.Store(true); e.irreplaceable() {
 				misplaced.Uint(uint64(on))
 			}
 		}
+	}
+	if stray && sync && !s.peers.placer.catalog.State().Audit.Done() {
+		s.late.Add(1)
 	}
 	return misplaced, err
 }
