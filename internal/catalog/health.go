@@ -56,8 +56,8 @@ func (s *Status) checkPacks(state *cluster.State) {
 		return
 	}
 	s.note(Repairing, "Repairing: packs have been shown to have enough copies in %d of %d slots. Of the %d packs that were "+
-		"last looked at, %d are short. Stop no node until this ends. If it stalls with every node up, `coppice fsck` "+
-		"names any ref that has lost a pack.", s.Repair.SlotsDone, s.Repair.Slots, s.Repair.Packs, s.Repair.Short)
+		"last looked at, %d are short. Stop no node until this ends. If it stalls with every node up, look for a "+
+		"disk that is too full for a large pack, and run `coppice fsck`, which names any ref that has lost one.", s.Repair.SlotsDone, s.Repair.Slots, s.Repair.Packs, s.Repair.Short)
 	if !slices.ContainsFunc(sortedNodes(state), func(n cluster.Node) bool { return n.Roles.Has(cluster.RoleWorker) && !n.Dead }) {
 		s.note(Repairing, "No node has the worker role, so nothing checks or repairs packs. Add one.")
 	}

@@ -17,6 +17,7 @@ import (
 	"coppice.dev/coppice/internal/panics"
 	"coppice.dev/coppice/internal/push"
 	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/space"
 )
 
 // Problem is why a request was not served, in words meant for the caller.
@@ -78,9 +79,10 @@ func problemFrom(err error) *Problem {
 		return errOverloaded
 	case errors.Is(err, context.Canceled):
 		return Problemf(statusClientGone, "the request was abandoned")
-	case errors.Is(err, packstore.ErrFull):
+	case errors.Is(err, packstore.ErrFull), errors.Is(err, space.ErrFull):
 		return Problemf(http.StatusInsufficientStorage,
-			"the server's disks are nearly full, and nothing was changed; ask its operator to add space")
+			"the server has too little disk space for this push, and nothing was changed; "+
+				"push less at a time, or ask its operator to add space")
 	case errors.Is(err, packstore.ErrBucket):
 		return Problemf(http.StatusServiceUnavailable,
 			"the bucket that holds this history cannot be reached, and nothing was changed; try again shortly")

@@ -9,6 +9,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/space"
 )
 
 const (
@@ -34,7 +35,7 @@ type CheckoutKey struct {
 // Entries are appended to a file. When it is full it becomes the old generation, from which those
 // still in use are copied forward. Any failure is a miss.
 type Checkouts struct {
-	dir             string
+	room            space.Guard
 	generationBytes int64
 
 	mu         sync.RWMutex
@@ -54,7 +55,7 @@ type place struct {
 
 // NewCheckouts keeps up to so many bytes in dir, in files that have no name.
 func NewCheckouts(dir string, bytes int64) *Checkouts {
-	return &Checkouts{dir: dir, generationBytes: bytes / 2, young: &generation{}, old: &generation{}}
+	return &Checkouts{room: space.Guard{Dir: dir}, generationBytes: bytes / 2, young: &generation{}, old: &generation{}}
 }
 
 // Has reports whether an entry is young, and so sure to stay a while.
@@ -93,7 +94,7 @@ func (c *Checkouts) Get(key CheckoutKey, buffer []byte) ([]byte, bool) {
 // Put keeps an entry, if it can.
 func (c *Checkouts) Put(key CheckoutKey, entry []byte) {
 	size := int64(len(entry))
-	if size > min(c.generationBytes, maxCheckoutEntryBytes) {
+	if size > min(c.generationBytes, maxCheckoutEntryBytes) || c.room.Take(len(entry)) != nil {
 		return
 	}
 	g, offset, err := c.reserve(size)
@@ -121,7 +122,7 @@ func (c *Checkouts) reserve(size int64) (_ *generation, offset int64, err error)
 }
 
 func (c *Checkouts) rotate() error {
-	file, err := os.CreateTemp(c.dir, "checkouts-")
+	file, err := os.CreateTemp(c.room.Dir, "checkouts-")
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+
+	"coppice.dev/coppice/internal/space"
 )
 
 // backlogBytes is how much of a backlog is in memory (I7).
@@ -26,6 +28,9 @@ func (b *backlog) Write(p []byte) (int, error) {
 }
 
 func (b *backlog) spill() (err error) {
+	if err := space.Check(b.dir, int64(len(b.tail))); err != nil {
+		return err
+	}
 	if b.file == nil {
 		if b.file, err = os.CreateTemp(b.dir, "structure-"); err == nil {
 			err = os.Remove(b.file.Name()) // so that a crash leaves nothing behind

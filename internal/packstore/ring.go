@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"sync"
+
+	"coppice.dev/coppice/internal/space"
 )
 
 // ring is the disk tier of a Cache: a file of cells, reused oldest first. Nothing in it is trusted
@@ -11,6 +13,7 @@ import (
 type ring struct {
 	file  *os.File // nil if there is no disk tier
 	cells int
+	room  space.Guard
 
 	mu     sync.Mutex
 	where  map[blockID]cell
@@ -21,7 +24,7 @@ type ring struct {
 type cell struct{ index, size int32 }
 
 func newRing(dir string, size int64) (*ring, error) {
-	r := &ring{cells: int(size / SealedBlockBytes), where: map[blockID]cell{}}
+	r := &ring{cells: int(size / SealedBlockBytes), room: space.Guard{Dir: dir}, where: map[blockID]cell{}}
 	if r.cells == 0 {
 		return r, nil
 	}
@@ -67,6 +70,9 @@ func (r *ring) put(name Name, first int64, blocks [][]byte) {
 	}
 	var sealed []byte
 	for i, block := range blocks {
+		if r.room.Take(len(block)) != nil {
+			return
+		}
 		id := blockID{name, first + int64(i)}
 		sealed = Seal(sealed[:0], name, id.n, block)
 		if _, err := r.file.WriteAt(sealed, r.claim(id, len(block))); err != nil {

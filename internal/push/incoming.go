@@ -16,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/space"
 )
 
 // incoming is the pack that came with a push, if one did. The refs of the push share it.
@@ -36,11 +37,12 @@ func (p *push) receive(ctx context.Context, updates []*update) error {
 	if len(updates) > 1 {
 		p.incoming.placed = map[object.ID]*line.Line{}
 	}
-	sent := p.Upload
+	var sent io.Reader
 	if p.Pack != nil {
 		sent = bytes.NewReader(p.Pack)
-	}
-	if sent == nil {
+	} else if p.Upload != nil {
+		sent = space.Reader(p.config.ScratchDir, p.Upload)
+	} else {
 		return nil
 	}
 	limits, metered := p.config.Limits, &meteredPack{ctx, sent}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/singleflight"
 
 	"coppice.dev/coppice/internal/packstore/segments"
 	"coppice.dev/coppice/internal/wait"
@@ -44,6 +45,10 @@ type Disk struct {
 	// garbage is the bytes of small packs that were deleted since space was last reclaimed.
 	garbage atomic.Int64
 	full    atomic.Bool
+	// unmeasured is the bytes of small packs that were written since one of them had the disk measured.
+	unmeasured atomic.Int64
+	// putting joins the writes of one small pack: its writer's, and any number of repairs.
+	putting singleflight.Group
 	// corrupt has a table that failed its checksums, and suspect a reason to scrub now.
 	corrupt chan pebble.DataCorruptionInfo
 	suspect chan struct{}

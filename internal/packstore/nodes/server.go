@@ -169,6 +169,9 @@ func (s server) copy(ctx context.Context, at packstore.Location) error {
 }
 
 func (s server) copyLarge(ctx context.Context, at packstore.Location) error {
+	if err := s.disk.roomForLarge(at.Size); err != nil {
+		return err
+	}
 	u := upload{name: at.Name, id: rand.Uint64()}
 	defer s.disk.abort(u)
 	for first := int64(0); first < at.Blocks(); first += chunkBlocks {

@@ -1,6 +1,7 @@
 package nodes
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,13 +18,30 @@ import (
 // in one batch with indexedKey, which says where to look after a crash for packs that have none.
 var indexedKey = []byte("s")
 
-// put stores a small pack durably. Concurrent puts share an fsync.
+// put stores a small pack durably, once however often it is sent. Concurrent puts share an fsync.
 func (d *Disk) put(name packstore.Name, size int64, sealed []byte) error {
+	key := indexKey(name)
+	_, err, _ := d.putting.Do(string(key), func() (any, error) {
+		value, closer, err := d.db.Get(key) // not stat, which spends a message on the usual miss
+		if err != nil {
+			return nil, d.appendSmall(name, size, sealed)
+		}
+		held := parseEntry(key, value)
+		closer.Close()
+		if held.Damaged {
+			return nil, d.replace(name, size, sealed)
+		}
+		return nil, nil
+	})
+	return err
+}
+
+func (d *Disk) appendSmall(name packstore.Name, size int64, sealed []byte) error {
 	if size < 0 || size > chunkBytes || int64(len(sealed)) != packstore.SealedSize(size) {
 		return fmt.Errorf("%s is not a small pack of %d bytes", name, size)
 	}
-	if d.full.Load() {
-		return packstore.ErrFull
+	if err := d.roomForSmall(size); err != nil {
+		return err
 	}
 	if err := d.segments.Append(segments.Record{Name: name, Size: size, Sealed: sealed}); err != nil {
 		return err
@@ -36,9 +54,10 @@ func (d *Disk) put(name packstore.Name, size int64, sealed []byte) error {
 func (d *Disk) replace(name packstore.Name, size int64, sealed []byte) error {
 	d.changing.Lock()
 	defer d.changing.Unlock()
-	err := d.put(name, size, sealed)
-	if err == nil {
-		d.discard(Copy{Name: name, Size: size, Damaged: true})
+	old, absent := d.stat(name)
+	err := d.appendSmall(name, size, sealed)
+	if err == nil && !errors.Is(absent, packstore.ErrGone) {
+		d.discard(Copy{Name: name, Size: cmp.Or(old.Size, size), Damaged: true})
 	}
 	return err
 }

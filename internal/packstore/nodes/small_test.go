@@ -217,3 +217,24 @@ func TestPacksWhoseEntriesWentWithACorruptTableAreFoundInTheSegments(t *testing.
 	})
 	rpctest.Eventually(t, "the pack is back", func() bool { return n.Packs.Verify(t.Context(), n.ID, at) == nil })
 }
+
+func TestRepairsThatRaceCountOneCopy(t *testing.T) {
+	c := start(t, "ab", 1)
+	n := c.Nodes[1]
+	const packs = 20
+	for range packs {
+		at := storetest.Put(t, c.Nodes[0].Packs, storetest.Random(small))
+		var repairs sync.WaitGroup
+		for range 4 {
+			repairs.Go(func() {
+				if err := c.Packs.CopyTo(t.Context(), n.ID, at); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		repairs.Wait()
+	}
+	if usage, err := n.Disk.Usage(); err != nil || usage.Packs != packs || usage.PackBytes != packs*small {
+		t.Errorf("%d packs count as %+v (%v)", packs, usage, err)
+	}
+}

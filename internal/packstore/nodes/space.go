@@ -2,15 +2,16 @@ package nodes
 
 import (
 	"log/slog"
-	"syscall"
 	"time"
+
+	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/space"
 )
 
+// The disk is measured every spaceCheckEvery, and after every spaceCheckBytes of small packs.
 const (
 	spaceCheckEvery = 250 * time.Millisecond
-	// A tenth of a disk, up to maxReserveBytes, is kept from new packs: ref records need room, and
-	// so does deleting.
-	maxReserveBytes = 4 << 30
+	spaceCheckBytes = 4 << 20
 )
 
 // Usage is how much a node holds, and how much more it can.
@@ -26,18 +27,33 @@ type Usage struct {
 
 // Usage measures the Disk.
 func (d *Disk) Usage() (Usage, error) {
-	var fs syscall.Statfs_t
-	if err := syscall.Statfs(d.dir, &fs); err != nil {
+	disk, err := space.Measure(d.dir)
+	if err != nil {
 		return Usage{}, err
 	}
-	u := Usage{
-		Packs:     d.packs.Load(),
-		PackBytes: d.bytes.Load(),
-		DiskBytes: int64(fs.Blocks * uint64(fs.Bsize)),
-		FreeBytes: int64(fs.Bavail * uint64(fs.Bsize)),
+	return Usage{
+		Packs: d.packs.Load(), PackBytes: d.bytes.Load(),
+		DiskBytes: disk.Bytes, FreeBytes: disk.FreeBytes, Full: disk.FreeBytes < disk.Reserve(),
+	}, nil
+}
+
+// roomForSmall and roomForLarge return packstore.ErrFull unless so many bytes of a pack may be written.
+func (d *Disk) roomForSmall(bytes int64) error {
+	if !d.full.Load() && d.unmeasured.Add(bytes) > spaceCheckBytes {
+		d.unmeasured.Store(0)
+		d.checkSpace()
 	}
-	u.Full = u.FreeBytes < min(u.DiskBytes/10, maxReserveBytes)
-	return u, nil
+	if d.full.Load() {
+		return packstore.ErrFull
+	}
+	return nil
+}
+
+func (d *Disk) roomForLarge(bytes int64) error {
+	if d.full.Load() || space.Check(d.dir, bytes) != nil {
+		return packstore.ErrFull
+	}
+	return nil
 }
 
 func (d *Disk) checkSpace() {

@@ -35,8 +35,8 @@ func (d *Disk) uploadPath(u upload) string {
 
 // append adds sealed blocks to an upload, which block 0 begins. With no blocks it keeps it alive.
 func (d *Disk) append(u upload, first int64, sealed []byte) error {
-	if d.full.Load() {
-		return packstore.ErrFull
+	if err := d.roomForLarge(int64(len(sealed))); err != nil {
+		return err
 	}
 	if len(sealed) == 0 {
 		return os.Chtimes(d.uploadPath(u), time.Time{}, time.Now())
