@@ -40,9 +40,10 @@ func newDiffer(distinctLines int) *differ {
 
 func (d *differ) exhausted() bool { return d.steps > maxSteps }
 
-func (d *differ) hunks(oldLines, newLines []line) (hunks []hunk) {
+// hunks compares two texts with one of the differ's algorithms: histogram or shortestEdit.
+func (d *differ) hunks(algorithm func(a, b text), oldLines, newLines []line) (hunks []hunk) {
 	a, b := newText(oldLines), newText(newLines)
-	if d.histogram(a, b); d.exhausted() {
+	if algorithm(a, b); d.exhausted() {
 		return nil
 	}
 	d.settle(a, b)

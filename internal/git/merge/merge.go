@@ -1,129 +1,232 @@
-// Package merge merges two edits of a text line by line, as "git rebase" does by default: it aligns
-// lines as Git's histogram diff does, so it finds the same conflicts and otherwise the same result.
-// Its time and memory are bounded (I7), and what would pass the bounds counts as a conflict.
+// Package merge is Git's three-way merge: the "ort" strategy, with its default settings. It promises
+// the tree that Git would make, or a conflict. Where Git's answer depends on its version, its
+// configuration or the order of its hash tables, the answer here is a conflict too.
+//
+//	merge.go       merge path by path, and note the paths at which a rename would matter
+//	rename.go      decide what those renames mean for the merge
+//	pairing.go     find renames, by pairing deleted files with added ones
+//	similarity.go  score such a pair
+//	attributes.go  ask .gitattributes whether a file may be merged as text
+//	text.go        merge one file's lines, with the diffs of histogram.go and myers.go
+//	patch.go       tell whether two commits make the same change, as a rebase must
+//
+// The package does no I/O but through Objects, and reports all its work there.
 package merge
 
 import (
-	"bytes"
+	"context"
 	"slices"
 	"strings"
+
+	"coppice.dev/coppice/internal/git/object"
 )
 
+// Objects is where a merge reads and writes. Any error ends the merge.
+type Objects interface {
+	// Size returns the length of a blob, without reading it.
+	Size(ctx context.Context, id object.ID) (int64, error)
+	Read(ctx context.Context, id object.ID) ([]byte, error)
+	// Write makes an object. Previous is the version that it replaces, which may be zero.
+	Write(ctx context.Context, t object.Type, data []byte, previous Version) (object.ID, error)
+	// Work is told of all work other than reading and writing, as the bytes that could be hashed meanwhile.
+	Work(ctx context.Context, bytes int) error
+}
+
+// Version is an object and its content.
+type Version struct {
+	ID   object.ID
+	Data []byte
+}
+
+// Conflict is a path that could not be merged.
+type Conflict struct {
+	Path string
+	// Why is empty if the two sides simply changed the path in ways that do not agree.
+	Why string
+}
+
+// The sides of a merge, as indexes.
 const (
-	// MaxBytes bounds the size of each text.
-	MaxBytes = 8 << 20
-	// MaxLines bounds the lines of each text.
-	MaxLines = 1 << 18
-
-	// maxSteps bounds the lines compared in one merge, to some tenths of a second.
-	maxSteps = 1 << 26
-	// sniffBytes is how far Git looks for the NUL that marks a file as binary.
-	sniffBytes = 8000
+	sideBase = iota
+	sideOurs
+	sideTheirs
 )
 
-// Text returns base with both ours' and theirs' changes, and may alias either. It is not ok if they
-// conflict, or if both changed a text that is binary or too large.
-func Text(base, ours, theirs []byte) (merged []byte, ok bool) {
+func opposite(side int) int { return sideOurs + sideTheirs - side }
+
+// Trees returns ours with the changes from base to theirs, or else the conflicts. The zero id stands
+// for an empty tree.
+//
+// The usual merge reads only the trees that both sides changed. It looks for renames only if a side
+// removed something that the other touched, and then merges a second time with the renames in place.
+func Trees(ctx context.Context, objects Objects, base, ours, theirs object.ID) (object.ID, []Conflict, error) {
+	m := &treeMerge{objects: objects, roots: [3]object.ID{base, ours, theirs}, attributes: newAttributes(objects, ours)}
+	tree, err := m.folder(ctx, "", m.roots)
+	if err == nil && len(m.removals) > 0 {
+		removals := m.removals
+		m.conflicts, m.removals = nil, nil
+		if err = m.followRenames(ctx, removals); err == nil {
+			tree, err = m.folder(ctx, "", m.roots)
+		}
+	}
 	switch {
-	case bytes.Equal(base, theirs) || bytes.Equal(ours, theirs):
-		return ours, true
-	case bytes.Equal(base, ours):
-		return theirs, true
-	case !mergeable(base) || !mergeable(ours) || !mergeable(theirs):
-		return nil, false
+	case err != nil:
+		return object.ID{}, nil, err
+	case len(m.conflicts) > 0:
+		slices.SortStableFunc(m.conflicts, func(a, b Conflict) int { return strings.Compare(a.Path, b.Path) })
+		return object.ID{}, slices.CompactFunc(m.conflicts, func(a, b Conflict) bool { return a.Path == b.Path }), nil
+	case tree.IsZero():
+		tree, err = objects.Write(ctx, object.TypeTree, []byte{}, Version{})
 	}
-	var d dictionary
-	original := d.split(base)
-	us, them := side{lines: d.split(ours)}, side{lines: d.split(theirs)}
-	differ := newDiffer(len(d.texts))
-	us.hunks, them.hunks = differ.hunks(original, us.lines), differ.hunks(original, them.lines)
-	if differ.exhausted() {
-		return nil, false
-	}
-	lines, ok := combine(original, us, them)
-	if !ok {
-		return nil, false
-	}
-	return d.join(lines), true
+	return tree, nil, err
 }
 
-func mergeable(text []byte) bool {
-	return len(text) <= MaxBytes && bytes.Count(text, []byte("\n")) <= MaxLines &&
-		bytes.IndexByte(text[:min(len(text), sniffBytes)], 0) < 0
+type treeMerge struct {
+	objects    Objects
+	roots      [3]object.ID
+	attributes *attributes
+
+	conflicts []Conflict
+	removals  []removal
+	// renamed replaces what the sides have at the two ends of each rename. It also has a key, ending in
+	// a slash, for each folder on the way there.
+	renamed map[string][3]entry
 }
 
-// A side is one edit of the base, and how far the merge has come in it.
-type side struct {
-	lines []line
-	hunks []hunk // not yet merged
-	shift int    // how many more lines than the base it has before them
+// A removal is a path of the base that a side lacks, and that the other side touched. If the first side
+// renamed it, a merge path by path is wrong.
+type removal struct {
+	// path is a file that the other side changed or removed, or else a folder, ending in a slash, in which
+	// the other side made a file.
+	path  string
+	sides [3]entry
 }
 
-// absorb takes the next hunk if it overlaps or touches the lines of the base that end at *end.
-func (s *side) absorb(end *int) bool {
-	if len(s.hunks) == 0 || s.hunks[0].old.start > *end {
-		return false
+func (m *treeMerge) conflict(path, why string) {
+	m.conflicts = append(m.conflicts, Conflict{path, why})
+}
+
+// trivial merges values of which at most one side changed, or both alike.
+func trivial[T comparable](sides [3]T) (merged T, ok bool) {
+	switch {
+	case sides[sideBase] == sides[sideTheirs], sides[sideOurs] == sides[sideTheirs]:
+		return sides[sideOurs], true
+	case sides[sideBase] == sides[sideOurs]:
+		return sides[sideTheirs], true
 	}
-	h := s.hunks[0]
-	s.hunks, s.shift, *end = s.hunks[1:], h.new.end-h.old.end, max(*end, h.old.end)
-	return true
+	return sides[sideOurs], false
 }
 
-// combine gathers hunks that touch into regions. A region conflicts if both sides changed it, and not
-// to the same lines.
-func combine(base []line, us, them side) (merged []line, ok bool) {
-	done := 0
-	for len(us.hunks)+len(them.hunks) > 0 {
-		start := len(base)
-		for _, s := range []side{us, them} {
-			if len(s.hunks) > 0 {
-				start = min(start, s.hunks[0].old.start)
+// folder returns the merged tree, or zero if it is empty. The path is empty or ends in a slash.
+func (m *treeMerge) folder(ctx context.Context, path string, ids [3]object.ID) (object.ID, error) {
+	// Two sides that changed a folder alike must still be compared: each may have moved its files elsewhere.
+	if _, renamed := m.renamed[path]; !renamed && slices.Contains(ids[sideOurs:], ids[sideBase]) {
+		id, _ := trivial(ids)
+		return id, nil
+	}
+	trees, err := readTrees(ctx, m.objects, path, ids)
+	if err != nil {
+		return object.ID{}, err
+	}
+	merged := make([]byte, 0, len(trees[sideOurs]))
+	// A file and a folder of one name are merged apart, and conflict only if both remain.
+	files := map[string]bool{}
+	gainedFile := false
+	err = align(trees, &merged, func(name string, sides [3]entry) (err error) {
+		if err := m.objects.Work(ctx, pathBytes+len(path)); err != nil {
+			return err
+		}
+		var e entry
+		if folder, isFolder := strings.CutSuffix(name, "/"); isFolder {
+			e.mode = object.ModeTree
+			e.id, err = m.folder(ctx, path+name, idsOf(sides))
+			if name = folder; e.exists() && files[name] {
+				m.conflict(path+name, "a file on one side and a folder on the other")
 			}
+		} else {
+			e, err = m.file(ctx, path+name, sides)
+			files[name] = e.exists()
+			gainedFile = gainedFile || !sides[sideBase].exists()
 		}
-		end, usBefore, themBefore := start, us, them
-		for more := true; more; {
-			more = us.absorb(&end) || them.absorb(&end)
+		if e.exists() {
+			merged = object.AppendEntry(merged, object.TreeEntry{Mode: e.mode, Name: []byte(name), ID: e.id})
 		}
-		ours := us.lines[start+usBefore.shift : end+us.shift]
-		theirs := them.lines[start+themBefore.shift : end+them.shift]
-		if len(us.hunks) == len(usBefore.hunks) {
-			ours = theirs
-		} else if len(them.hunks) < len(themBefore.hunks) && !slices.Equal(ours, theirs) {
-			return nil, false
-		}
-		merged, done = append(append(merged, base[done:start]...), ours...), end
+		return err
+	})
+	if gainedFile && !ids[sideBase].IsZero() && (ids[sideOurs].IsZero() || ids[sideTheirs].IsZero()) {
+		m.removals = append(m.removals, removal{path, [3]entry{{id: ids[0]}, {id: ids[1]}, {id: ids[2]}}})
 	}
-	return append(merged, base[done:]...), true
+	if err != nil || len(merged) == 0 {
+		return object.ID{}, err
+	}
+	return m.objects.Write(ctx, object.TypeTree, merged, Version{ids[sideOurs], trees[sideOurs]})
 }
 
-// A line stands for its text, newline included, so that lines compare as numbers.
-type line int32
-
-type dictionary struct {
-	lines map[string]line
-	texts []string
+// file merges a file's mode and content. After a conflict it returns one of the sides.
+func (m *treeMerge) file(ctx context.Context, path string, sides [3]entry) (entry, error) {
+	if renamed, ok := m.renamed[path]; ok {
+		sides = renamed
+	}
+	base, ours, theirs := sides[sideBase], sides[sideOurs], sides[sideTheirs]
+	if base != ours && base != theirs && base.exists() && !(ours.exists() && theirs.exists()) {
+		m.removals = append(m.removals, removal{path, sides})
+	}
+	if e, ok := trivial(sides); ok {
+		return e, nil
+	}
+	mode, ok := trivial([3]object.Mode{base.mode, ours.mode, theirs.mode})
+	if !ok || !ours.regular() || !theirs.regular() { // Links and submodules are not merged.
+		m.conflict(path, "")
+		return ours, nil
+	}
+	id, ok := trivial(idsOf(sides))
+	if ok {
+		return entry{mode, id}, nil
+	}
+	if !base.regular() {
+		sides[sideBase] = entry{}
+	}
+	id, err := m.text(ctx, path, idsOf(sides))
+	return entry{mode, id}, err
 }
 
-func (d *dictionary) split(text []byte) []line {
-	lines := make([]line, 0, 1+bytes.Count(text, []byte("\n")))
-	if d.lines == nil {
-		d.lines = make(map[string]line, cap(lines))
+// text merges three blobs that all differ. After a conflict it returns ours.
+func (m *treeMerge) text(ctx context.Context, path string, ids [3]object.ID) (object.ID, error) {
+	ours := ids[sideOurs]
+	switch driver, err := m.attributes.get(ctx, path, attributeMerge); {
+	case err != nil:
+		return ours, err
+	case driver == unset || driver == "binary":
+		m.conflict(path, ".gitattributes forbids merging it")
+		return ours, nil
+	case !slices.Contains([]string{unspecified, set, "text", "union"}, driver):
+		m.conflict(path, ".gitattributes names a merge driver, which only you can run")
+		return ours, nil
 	}
-	for text := range strings.Lines(string(text)) {
-		l, known := d.lines[text]
-		if !known {
-			l = line(len(d.texts))
-			d.lines[text], d.texts = l, append(d.texts, text)
+	var texts [3][]byte
+	for side, id := range ids {
+		text, ok, err := readBlob(ctx, m.objects, id)
+		if texts[side] = text; !ok {
+			m.conflict(path, "too large to merge here")
+			return ours, err
 		}
-		lines = append(lines, l)
 	}
-	return lines
+	merged, steps, ok := mergeLines(texts[sideBase], texts[sideOurs], texts[sideTheirs])
+	if err := m.objects.Work(ctx, steps); err != nil || !ok {
+		m.conflict(path, "")
+		return ours, err
+	}
+	return m.objects.Write(ctx, object.TypeBlob, merged, Version{ours, texts[sideOurs]})
 }
 
-func (d *dictionary) join(lines []line) []byte {
-	text := []byte{}
-	for _, l := range lines {
-		text = append(text, d.texts[l]...)
+// readBlob is not ok if it fails, or if the blob is over MaxBytes. The zero id is an empty blob.
+func readBlob(ctx context.Context, objects Objects, id object.ID) (data []byte, ok bool, err error) {
+	if id.IsZero() {
+		return nil, true, nil
 	}
-	return text
+	if size, err := objects.Size(ctx, id); err != nil || size > MaxBytes {
+		return nil, false, err
+	}
+	data, err = objects.Read(ctx, id)
+	return data, err == nil, err
 }

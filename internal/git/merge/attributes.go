@@ -1,0 +1,260 @@
+package merge
+
+import (
+	"context"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"coppice.dev/coppice/internal/git/object"
+)
+
+// The attributes that bear on a merge.
+const (
+	attributeMerge = "merge"
+	attributeDiff  = "diff"
+)
+
+// The states of an attribute that has no value. No value can contain a space.
+const (
+	unspecified = ""
+	set         = " set"
+	unset       = " unset"
+)
+
+const (
+	// Git ignores longer lines.
+	maxAttributeLineBytes = 2047
+	// compileRatio is the work of turning a byte of a pattern into a matcher.
+	compileRatio = 256
+	blanks       = " \t\r\n"
+)
+
+// attributes reads the .gitattributes files of a tree, as gitattributes(5) describes them. Git reads
+// those of the work tree, which during a merge or a rebase holds "ours".
+type attributes struct {
+	objects Objects
+	root    object.ID
+	folders map[string]*folderRules
+	macros  map[string][]string
+}
+
+type folderRules struct {
+	tree  []byte
+	rules []*rule
+}
+
+// A rule is one line of a .gitattributes file.
+type rule struct {
+	pattern     string
+	assignments []string
+	// matcher is compiled at the first use.
+	matcher *regexp.Regexp
+}
+
+func newAttributes(objects Objects, root object.ID) *attributes {
+	return &attributes{objects: objects, root: root}
+}
+
+// binary reports whether Git's diff treats a file as binary.
+func (a *attributes) binary(ctx context.Context, path string, data []byte) (bool, error) {
+	state, err := a.get(ctx, path, attributeDiff)
+	return state == unset || state != set && binary(data), err
+}
+
+// get returns the state or the value of one attribute of a file. The innermost folder has the first word,
+// and in each the last line.
+func (a *attributes) get(ctx context.Context, path, name string) (string, error) {
+	above := slices.Collect(folders(path))
+	var parent *folderRules
+	for _, folder := range above {
+		var err error
+		if parent, err = a.open(ctx, parent, folder); err != nil {
+			return unspecified, err
+		}
+	}
+	states := map[string]string{}
+	for _, folder := range slices.Backward(above) {
+		for _, r := range slices.Backward(a.folders[folder].rules) {
+			work := len(r.pattern) * len(path)
+			if r.matcher == nil {
+				work += len(r.pattern) * compileRatio
+				r.matcher = compilePattern(r.pattern)
+			}
+			if r.matcher.MatchString(bytesAsRunes(path[len(folder):])) {
+				work += pathBytes * a.assign(states, r.assignments)
+			}
+			if err := a.objects.Work(ctx, work); err != nil {
+				return unspecified, err
+			}
+		}
+	}
+	return states[name], nil
+}
+
+// assign gives a state to each attribute that has none yet, expands the macros that it sets, and returns
+// how many assignments it read.
+func (a *attributes) assign(states map[string]string, assignments []string) (count int) {
+	for stack := slices.Clone(assignments); len(stack) > 0; count++ {
+		name, state, hasValue := strings.Cut(stack[len(stack)-1], "=")
+		stack = stack[:len(stack)-1]
+		switch {
+		case strings.HasPrefix(name, "-"):
+			name, state = name[1:], unset
+		case strings.HasPrefix(name, "!"):
+			name, state = name[1:], unspecified
+		case !hasValue:
+			state = set
+		}
+		if _, decided := states[name]; !decided {
+			if states[name] = state; state == set {
+				stack = append(stack, a.macros[name]...)
+			}
+		}
+	}
+	return count
+}
+
+// open reads the rules of a folder, given those of the folder above it, if there is one.
+func (a *attributes) open(ctx context.Context, parent *folderRules, folder string) (*folderRules, error) {
+	if a.folders == nil {
+		a.folders, a.macros = map[string]*folderRules{}, map[string][]string{"binary": {"-diff", "-merge", "-text"}}
+	}
+	if f := a.folders[folder]; f != nil {
+		return f, a.objects.Work(ctx, len(folder))
+	}
+	id := a.root
+	if parent != nil {
+		if err := a.objects.Work(ctx, len(parent.tree)); err != nil {
+			return nil, err
+		}
+		id = lookUp(parent.tree, baseName(strings.TrimSuffix(folder, "/")), object.TypeTree).id
+	}
+	trees, err := readTrees(ctx, a.objects, folder, [3]object.ID{id})
+	f := &folderRules{tree: trees[0]}
+	if file := lookUp(f.tree, ".gitattributes", object.TypeBlob); file.regular() {
+		var text []byte
+		text, err = a.objects.Read(ctx, file.id)
+		if err == nil {
+			err = a.objects.Work(ctx, 16*len(text))
+		}
+		if err == nil {
+			f.rules = a.parse(string(text), parent == nil)
+		}
+	}
+	a.folders[folder] = f
+	return f, err
+}
+
+func lookUp(tree []byte, name string, t object.Type) entry {
+	for {
+		e, rest, err := object.NextEntry(tree)
+		if tree = rest; err != nil {
+			return entry{}
+		}
+		if string(e.Name) == name && e.Mode.Type() == t {
+			return entry{canonical(e.Mode), e.ID}
+		}
+	}
+}
+
+var validAssignment = regexp.MustCompile(`^[-!]?[\w.][-\w.]*(=|$)`)
+
+// parse returns the rules of a file. Only the top folder's may define macros.
+func (a *attributes) parse(text string, top bool) (rules []*rule) {
+	for line := range strings.SplitSeq(strings.TrimPrefix(text, "\ufeff"), "\n") {
+		pattern, rest := cutPattern(strings.TrimLeft(line, blanks))
+		assignments := strings.FieldsFunc(rest, func(c rune) bool { return strings.ContainsRune(blanks, c) })
+		macro, isMacro := strings.CutPrefix(pattern, "[attr]")
+		switch {
+		case pattern == "" || pattern[0] == '!' || len(line) > maxAttributeLineBytes:
+		case slices.ContainsFunc(assignments, func(s string) bool { return !validAssignment.MatchString(s) }):
+		case !isMacro || macro == "":
+			rules = append(rules, &rule{pattern: pattern, assignments: assignments})
+		case top:
+			a.macros[macro] = assignments
+		}
+	}
+	return rules
+}
+
+// cutPattern takes the first word of a line, which may be quoted. A comment has none.
+func cutPattern(line string) (pattern, rest string) {
+	if quoted, err := strconv.QuotedPrefix(line); err == nil && line[0] == '"' {
+		pattern, _ = strconv.Unquote(quoted)
+		return pattern, line[len(quoted):]
+	}
+	end := strings.IndexAny(line, blanks)
+	if end < 0 || line[0] == '#' {
+		return "", ""
+	}
+	return line[:end], line[end:]
+}
+
+var (
+	patternPiece   = regexp.MustCompile(`(?s)\*+/?|\[[!^]?\]?(\[:[a-z]+:\]|\\.|[^]\\])*\]|\\.|.`)
+	setPiece       = regexp.MustCompile(`(?s)\[:[a-z]+:\]|\\.|.`)
+	matchesNothing = regexp.MustCompile(`.^`)
+)
+
+// compilePattern returns a matcher of paths from the pattern's own folder. Being a regular expression,
+// it takes linear time however many stars the pattern has. A malformed pattern matches nothing.
+func compilePattern(pattern string) *regexp.Regexp {
+	var expression strings.Builder
+	expression.WriteString(`(?s)^`)
+	if !strings.Contains(pattern, "/") {
+		expression.WriteString(`(.*/)?`)
+	}
+	pieces := patternPiece.FindAllString(bytesAsRunes(strings.TrimPrefix(pattern, "/")), -1)
+	for i, piece := range pieces {
+		globstar := strings.HasPrefix(piece, "**") && (i == 0 || strings.HasSuffix(pieces[i-1], "/"))
+		switch {
+		case globstar && strings.HasSuffix(piece, "/"):
+			piece = `(.*/)?`
+		case globstar && i == len(pieces)-1:
+			piece = `.*`
+		case piece[0] == '*':
+			piece = `[^/]*` + strings.TrimLeft(piece, "*")
+		case piece == "?":
+			piece = `[^/]`
+		case piece == "[" || piece == `\`:
+			return matchesNothing
+		case piece[0] == '[':
+			piece = compileSet(piece[1 : len(piece)-1])
+		default:
+			piece = regexp.QuoteMeta(strings.TrimPrefix(piece, `\`))
+		}
+		expression.WriteString(piece)
+	}
+	if matcher, err := regexp.Compile(expression.String() + "$"); err == nil {
+		return matcher
+	}
+	return matchesNothing
+}
+
+// compileSet translates what is between a pattern's brackets.
+func compileSet(members string) string {
+	opening, closing := "[", "]"
+	if strings.HasPrefix(members, "!") || strings.HasPrefix(members, "^") {
+		opening, members = "[^/", members[1:]
+	}
+	if strings.HasPrefix(members, "-") {
+		members = `\` + members
+	}
+	return opening + setPiece.ReplaceAllStringFunc(members, func(piece string) string {
+		if piece == "-" || piece == `\-` || strings.HasPrefix(piece, "[:") {
+			return piece
+		}
+		return regexp.QuoteMeta(strings.TrimPrefix(piece, `\`))
+	}) + closing
+}
+
+// bytesAsRunes makes a character of each byte, since Git matches bytes and package regexp matches UTF-8.
+func bytesAsRunes(s string) string {
+	runes := make([]rune, len(s))
+	for i := range len(s) {
+		runes[i] = rune(s[i])
+	}
+	return string(runes)
+}

@@ -1,0 +1,128 @@
+package merge
+
+import (
+	"context"
+	"strings"
+)
+
+// Why a rename conflicts.
+const (
+	whyFolderMoved  = "one side moved this folder, and the other made a file in it"
+	whyDeleted      = "renamed on one side and deleted on the other"
+	whyRenamedTwice = "renamed differently on each side"
+	whyTaken        = "renamed to a name that the other side uses too"
+	whyAmbiguous    = "removed on one side, and it is not clear which file it became"
+)
+
+// sideRenames is what one side did with the removals that matter.
+type sideRenames struct {
+	// added holds every file that the side added, by path.
+	added map[string]entry
+	// targets holds where each file went, for those that were renamed. It is ambiguous if that is not clear.
+	targets map[string]string
+}
+
+// ambiguous is no path.
+const ambiguous = "/"
+
+// followRenames finds out which removals were renames. It then notes a conflict, or moves the versions
+// of the base and of the other side to the new name, so that the next merge finds all three there.
+func (m *treeMerge) followRenames(ctx context.Context, removals []removal) error {
+	var renames [3]sideRenames
+	for side := sideOurs; side <= sideTheirs; side++ {
+		var err error
+		if renames[side], err = m.findRenames(ctx, side, removals); err != nil {
+			return err
+		}
+	}
+	m.renamed = map[string][3]entry{}
+	for _, r := range removals {
+		side := sideOurs
+		if renames[side].targets[r.path] == "" {
+			side = sideTheirs
+		}
+		other := opposite(side)
+		target, otherTarget := renames[side].targets[r.path], renames[other].targets[r.path]
+		moved := r.sides
+		if moved[side] = renames[side].added[target]; otherTarget != "" {
+			moved[other] = renames[other].added[otherTarget]
+		}
+		switch {
+		case target == "":
+		case target == ambiguous || otherTarget == ambiguous:
+			m.conflict(r.path, whyAmbiguous)
+		case otherTarget != "" && otherTarget != target:
+			m.conflict(r.path, whyRenamedTwice)
+		case !moved[other].exists():
+			m.conflict(r.path, whyDeleted)
+		case otherTarget == "" && renames[other].added[target].exists():
+			m.conflict(r.path, whyTaken)
+		case moved[other].regular() != moved[side].regular():
+			m.conflict(r.path, "")
+		default:
+			if _, taken := m.renamed[target]; taken {
+				m.conflict(r.path, whyTaken)
+			}
+			m.place(r.path, [3]entry{})
+			m.place(target, moved)
+		}
+	}
+	return nil
+}
+
+func (m *treeMerge) place(path string, sides [3]entry) {
+	m.renamed[path] = sides
+	for folder := range folders(path) {
+		m.renamed[folder] = [3]entry{}
+	}
+}
+
+// findRenames compares one side with the base, if any of the removals are that side's.
+//
+// A folder has moved if it is gone and a file of it was renamed. Git would suggest a new place for what
+// the other side made there, and by default calls that a conflict.
+func (m *treeMerge) findRenames(ctx context.Context, side int, removals []removal) (sideRenames, error) {
+	found := sideRenames{added: map[string]entry{}, targets: map[string]string{}}
+	removed := map[string]bool{}
+	for _, r := range removals {
+		if !r.sides[side].exists() {
+			removed[r.path] = true
+		}
+	}
+	if len(removed) == 0 {
+		return found, nil
+	}
+	removedFolder := func(path string) (innermost string) {
+		for folder := range folders(path) {
+			if removed[folder] {
+				innermost = folder
+			}
+		}
+		return innermost
+	}
+
+	p := pairing{objects: m.objects, attributes: m.attributes}
+	for c, err := range changes(ctx, m.objects, m.roots[sideBase], m.roots[side]) {
+		if err == nil {
+			err = m.objects.Work(ctx, len(c.path)*strings.Count(c.path, "/"))
+		}
+		switch {
+		case err != nil:
+			return found, err
+		case !c.old.exists():
+			found.added[c.path] = c.new
+			p.targets = append(p.targets, &candidate{path: c.path, entry: c.new})
+		case !c.new.exists():
+			matters := removed[c.path] || removedFolder(c.path) != ""
+			p.sources = append(p.sources, &candidate{path: c.path, entry: c.old, matters: matters})
+		}
+	}
+	var err error
+	found.targets, err = p.pair(ctx)
+	for source := range found.targets {
+		if folder := removedFolder(source); folder != "" {
+			m.conflict(folder, whyFolderMoved)
+		}
+	}
+	return found, err
+}

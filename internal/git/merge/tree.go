@@ -1,0 +1,166 @@
+package merge
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"iter"
+	"strings"
+
+	"coppice.dev/coppice/internal/git/object"
+)
+
+// pathBytes is the work of handling one path at which trees differ, besides the length of the path.
+const pathBytes = 256
+
+// entry is what one tree has at a name. The zero entry is nothing.
+type entry struct {
+	mode object.Mode
+	id   object.ID
+}
+
+func (e entry) exists() bool { return !e.id.IsZero() }
+
+func (e entry) regular() bool { return e.mode == object.ModeFile || e.mode == object.ModeExecutable }
+
+func idsOf(sides [3]entry) [3]object.ID { return [3]object.ID{sides[0].id, sides[1].id, sides[2].id} }
+
+// canonical returns the mode that Git reads an entry's as. Old trees hold others, such as 0o100664.
+func canonical(mode object.Mode) object.Mode {
+	switch {
+	case mode.Type() == object.TypeTree:
+		return object.ModeTree
+	case mode.Type() == object.TypeCommit:
+		return object.ModeSubmodule
+	case mode.IsSymlink():
+		return object.ModeSymlink
+	case mode&0o100 != 0:
+		return object.ModeExecutable
+	}
+	return object.ModeFile
+}
+
+// readTrees reads the versions of the folder at a path. The zero id is an empty tree.
+func readTrees(ctx context.Context, objects Objects, path string, ids [3]object.ID) (trees [3][]byte, err error) {
+	// Each level is charged for its whole path, so no budget reaches a depth that would overflow the stack.
+	err = objects.Work(ctx, len(path))
+	for side, id := range ids {
+		if err == nil && side > 0 && id == ids[side-1] {
+			trees[side] = trees[side-1]
+		} else if err == nil && !id.IsZero() {
+			trees[side], err = objects.Read(ctx, id)
+		}
+	}
+	return trees, err
+}
+
+// align walks three trees in step, and calls differ, in Git's order, for each name at which they are not
+// byte for byte alike. The name of a folder ends in a slash. The other entries are appended to shared,
+// unless that is nil. They are nearly all of a wide folder, and cost no allocation.
+func align(trees [3][]byte, shared *[]byte, differ func(name string, sides [3]entry) error) error {
+	for len(trees[0])+len(trees[1])+len(trees[2]) > 0 {
+		if e, rest, err := object.NextEntry(trees[0]); err == nil {
+			raw := trees[0][:len(trees[0])-len(rest)]
+			if bytes.HasPrefix(trees[1], raw) && bytes.HasPrefix(trees[2], raw) {
+				trees = [3][]byte{rest, trees[1][len(raw):], trees[2][len(raw):]}
+				switch mode := canonical(e.Mode); {
+				case shared == nil:
+				case mode == e.Mode && raw[0] != '0':
+					*shared = append(*shared, raw...)
+				default:
+					*shared = object.AppendEntry(*shared, object.TreeEntry{Mode: mode, Name: e.Name, ID: e.ID})
+				}
+				continue
+			}
+		}
+		name, sides, err := takeFirst(&trees)
+		if err == nil {
+			err = differ(name, sides)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// takeFirst takes the first name of any of the trees from each that has it.
+func takeFirst(trees *[3][]byte) (first string, sides [3]entry, err error) {
+	var names [3]string
+	var rests [3][]byte
+	for side, tree := range trees {
+		if len(tree) == 0 {
+			continue
+		}
+		var e object.TreeEntry
+		if e, rests[side], err = object.NextEntry(tree); err != nil {
+			return "", sides, err
+		}
+		names[side], sides[side] = string(e.Name), entry{canonical(e.Mode), e.ID}
+		if sides[side].mode == object.ModeTree {
+			names[side] += "/"
+		}
+		if first == "" || names[side] < first {
+			first = names[side]
+		}
+	}
+	for side, name := range names {
+		if name == first {
+			trees[side] = rests[side]
+		} else {
+			sides[side] = entry{}
+		}
+	}
+	return first, sides, nil
+}
+
+// A change is a file that differs between two trees.
+type change struct {
+	path     string
+	old, new entry
+}
+
+var errStopped = errors.New("the caller wants no more")
+
+// changes yields the files that differ between two trees, in Git's order. An error comes last.
+func changes(ctx context.Context, objects Objects, from, to object.ID) iter.Seq2[change, error] {
+	return func(yield func(change, error) bool) {
+		var walk func(path string, from, to object.ID) error
+		walk = func(path string, from, to object.ID) error {
+			if from == to {
+				return nil
+			}
+			trees, err := readTrees(ctx, objects, path, [3]object.ID{from, to, to})
+			if err != nil {
+				return err
+			}
+			return align(trees, nil, func(name string, sides [3]entry) error {
+				switch err := objects.Work(ctx, pathBytes+len(path)); {
+				case err != nil || sides[0] == sides[1]:
+					return err
+				case strings.HasSuffix(name, "/"):
+					return walk(path+name, sides[0].id, sides[1].id)
+				case !yield(change{path + name, sides[0], sides[1]}, nil):
+					return errStopped
+				}
+				return nil
+			})
+		}
+		if err := walk("", from, to); err != nil && !errors.Is(err, errStopped) {
+			yield(change{}, err)
+		}
+	}
+}
+
+// folders yields the folders above a path, outermost first: for "a/b/c", they are "", "a/" and "a/b/".
+func folders(path string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for end := range len(path) {
+			if (end == 0 || path[end-1] == '/') && !yield(path[:end]) {
+				return
+			}
+		}
+	}
+}
+
+func baseName(path string) string { return path[strings.LastIndexByte(path, '/')+1:] }
