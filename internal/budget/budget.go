@@ -105,6 +105,14 @@ func (b *Budget) End() {
 	b.holding.Unlock()
 }
 
+// CallerOf returns whose budget a context has, for another node to start one of its own with.
+func CallerOf(ctx context.Context) admit.Caller {
+	if b := from(ctx); b != nil {
+		return b.Caller
+	}
+	return admit.Caller{}
+}
+
 func from(ctx context.Context) *Budget {
 	if b, _ := ctx.Value(key{}).(*Budget); b != nil && !b.ended.Load() {
 		return b

@@ -18,7 +18,7 @@ import (
 	"coppice.dev/coppice/internal/view"
 )
 
-// The push options that mean something here. Others are ignored, as by a stock server with no hooks.
+// The options of a plain push.
 const (
 	optionCreateOnly = "create-only"
 	// optionLenient, from an admin, accepts the malformed objects of old histories.
@@ -120,6 +120,9 @@ func (ch *change) permit(c *Call, u protocol.Update) error {
 	if landing {
 		u.Ref = push.QueuePrefix + strings.TrimPrefix(target, "refs/heads/") // It has two spellings.
 	}
+	if err := ch.checkOptions(landing); err != nil {
+		return err
+	}
 	switch {
 	case landing && len(ch.updates) > 1:
 		return Problemf(http.StatusUnprocessableEntity, "a change for the landing queue must be pushed on its own")
@@ -128,6 +131,21 @@ func (ch *change) permit(c *Call, u protocol.Update) error {
 			"several refs cannot be updated atomically, so nothing was changed; push without --atomic")
 	case !c.Who.MayChange(c.Repo.ID, u.Ref):
 		return Problemf(http.StatusForbidden, "your token or key may change only the refs that match %v", c.Who.Refs)
+	}
+	return nil
+}
+
+// checkOptions refuses an option that would be ignored. It may be a slip, or a "dry-run" that is not one.
+func (ch *change) checkOptions(landing bool) error {
+	known, what := []string{optionCreateOnly, optionLenient}, "a push to a ref"
+	if landing {
+		known, what = []string{land.OptionMerge, land.OptionSquash}, "a push to the landing queue"
+	}
+	for _, option := range ch.options {
+		if !slices.Contains(known, option) {
+			return Problemf(http.StatusUnprocessableEntity, "unknown push option %.64q, so nothing was changed; %s takes -o %s",
+				option, what, strings.Join(known, " or -o "))
+		}
 	}
 	return nil
 }

@@ -18,8 +18,11 @@ type commit struct {
 }
 
 func (b *batch) commit(ctx context.Context, id object.ID) (commit, error) {
-	data, err := b.read(ctx, id)
-	if err != nil || id.IsZero() {
+	if id.IsZero() {
+		return commit{}, nil
+	}
+	data, err := b.Read(ctx, id)
+	if err != nil {
 		return commit{}, err
 	}
 	c := commit{id: id}
@@ -28,8 +31,12 @@ func (b *batch) commit(ctx context.Context, id object.ID) (commit, error) {
 	return c, err
 }
 
-func (b *batch) writeCommit(data []byte) (object.ID, error) {
-	return b.write(object.TypeCommit, data, object.ID{}, nil)
+// firstParent is zero if the commit has none.
+func (c commit) firstParent() object.ID {
+	if len(c.Parents) == 0 {
+		return object.ID{}
+	}
+	return c.Parents[0]
 }
 
 // with returns a copy of the commit, committed now, with another tree, message and parents. The

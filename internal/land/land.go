@@ -5,6 +5,15 @@
 // Having one queue only avoids races. What makes landing safe is that each batch is an ordinary push,
 // whose pack records the pushed commits that it landed; so a change that is sent again, to any
 // queue, is recognised and never lands twice.
+//
+//	land.go       check a change, and send it to its queue
+//	queue.go      gather changes into batches, and answer each change
+//	allowance.go  bound what one change can cost the others
+//	batch.go      stack a batch's changes on the branch, in memory (objects.go), and push them
+//	sort.go       find which commits of a change are still to land
+//	rebase.go     make the commits that Git's rebase, merge or squash would
+//	upstream.go   find the patches that the branch has taken already
+//	bases.go      make one merge base out of several
 package land
 
 import (
@@ -17,6 +26,8 @@ import (
 	"sync"
 	"time"
 
+	"coppice.dev/coppice/internal/admit"
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
@@ -56,9 +67,15 @@ const (
 	Squash
 )
 
+// The push options that choose a style.
+const (
+	OptionMerge  = "merge"
+	OptionSquash = "squash"
+)
+
 // StyleOf returns the style that a push's options ask for.
 func StyleOf(options []string) (Style, error) {
-	switch merge, squash := slices.Contains(options, "merge"), slices.Contains(options, "squash"); {
+	switch merge, squash := slices.Contains(options, OptionMerge), slices.Contains(options, OptionSquash); {
 	case merge && squash:
 		return 0, &push.Refusal{Reason: push.Policy, Message: "give -o merge or -o squash, and not both"}
 	case merge:
@@ -87,15 +104,16 @@ type Config struct {
 
 // Lander sends changes to their queues, and runs the queues that fall to this node.
 type Lander struct {
-	config Config
-	queues queues
+	config  Config
+	queues  queues
+	patches *patchCache
 	// letDown holds when each node's queue last failed a change, by cluster.NodeID.
 	letDown sync.Map
 }
 
 // New returns a Lander.
 func New(config Config) *Lander {
-	l := &Lander{config: config, queues: queues{byRef: map[refstore.Key]*queue{}}}
+	l := &Lander{config: config, queues: queues{byRef: map[refstore.Key]*queue{}}, patches: newPatchCache()}
 	if config.Server != nil {
 		config.Server.Handle(methodLand, l.serve)
 	}
@@ -110,6 +128,7 @@ func (l *Lander) Land(ctx context.Context, req push.Request, style Style, checke
 	start := time.Now()
 	target, _ := Target(req.Commands[0].Ref)
 	c := &change{repo: req.Repo, ref: target, style: style, pusher: req.Pusher, user: req.User, tip: req.Commands[0].New}
+	c.caller = budget.CallerOf(ctx)
 	result := push.Result{Err: l.check(ctx, req, c)}
 	if checked(); result.Err == nil {
 		ctx, cancel := context.WithTimeout(ctx, landWithin)
@@ -143,39 +162,55 @@ func (l *Lander) check(ctx context.Context, req push.Request, c *change) (err er
 	return err
 }
 
-// send offers a change to the queues of its branch in turn, until one answers.
+// send offers a change to the queues, and once more if it turns out to be large.
 func (l *Lander) send(ctx context.Context, c *change) push.Result {
-	message, inDoubt := c.encode(), false
-	answer := func(result push.Result) push.Result {
-		if inDoubt && result.Err != nil { // a queue that went silent may still land it
-			result.Err = fmt.Errorf("%w: %s", refstore.ErrUnknown, result.Err.Error())
+	result, mayLand := l.offerInTurn(ctx, c)
+	if reasonOf(result.Err) == reasonLarge {
+		// The request pays for what the queue spent, and so waits its turn and has its credential checked.
+		if result.Err = budget.Work(ctx, usualAllowance.workBytes); result.Err == nil {
+			large, before := *c, mayLand // A queue may still be reading c.
+			large.large = true
+			result, mayLand = l.offerInTurn(ctx, &large)
+			mayLand = mayLand || before
 		}
-		return result
+	}
+	if mayLand && result.Err != nil {
+		result.Err = fmt.Errorf("%w: %s", refstore.ErrUnknown, result.Err.Error())
+	}
+	return result
+}
+
+// offerInTurn offers a change to the queues of its branch until one lands or refuses it. It also reports
+// whether a queue went silent, and so may still land it.
+func (l *Lander) offerInTurn(ctx context.Context, c *change) (_ push.Result, mayLand bool) {
+	message, patience := c.encode(), queuePatience
+	if c.large {
+		patience = landWithin
 	}
 	for _, node := range l.queueNodes(c) {
 		if len(message) > rpc.MaxMessageBytes || !l.trusts(node) {
 			continue
 		}
-		reply, err := l.offer(ctx, node, message)
+		reply, err := l.offer(ctx, node, message, patience)
 		if err == nil {
 			result := decodeResult(reply)
-			if _, refused := errors.AsType[*push.Refusal](result.Err); refused || result.Err == nil {
-				return answer(result)
+			if err = result.Err; err == nil || reasonOf(err) != "" {
+				return result, mayLand
 			}
-			err = result.Err
 		}
-		inDoubt = inDoubt || errors.Is(err, rpc.ErrNoReply) || errors.Is(err, refstore.ErrUnknown)
-		if ctx.Err() == nil {
-			l.letDown.Store(node.ID, time.Now())
+		mayLand = mayLand || errors.Is(err, rpc.ErrNoReply) || inDoubt(err)
+		if ctx.Err() != nil {
+			return push.Result{Err: err}, mayLand
 		}
+		l.letDown.Store(node.ID, time.Now())
 	}
-	return answer(l.enqueue(ctx, c))
+	return l.enqueue(ctx, c), mayLand
 }
 
 // offer sends a change to one queue.
-func (l *Lander) offer(ctx context.Context, node cluster.Node, message []byte) ([]byte, error) {
+func (l *Lander) offer(ctx context.Context, node cluster.Node, message []byte, patience time.Duration) ([]byte, error) {
 	transfer := time.Duration(len(message)) * time.Second / slowestBytesPerSecond
-	ctx, cancel := context.WithTimeout(ctx, queuePatience+transfer)
+	ctx, cancel := context.WithTimeout(ctx, patience+transfer)
 	defer cancel()
 	ctx, stop := rpc.WhileHealthy(ctx, l.config.Client.Healthy, node.Addr, silentPatience+transfer)
 	defer stop()
@@ -213,8 +248,12 @@ type change struct {
 	ref          string
 	style        Style
 	pusher, user string
-	tip          object.ID
+	// caller is whose share of the node the merge takes.
+	caller admit.Caller
+	tip    object.ID
 	// commits are those that the branch lacked, parents first, and pack is what they add to it.
 	commits []object.ID
 	pack    []byte
+	// large is set once the change has spent the usual allowance.
+	large bool
 }

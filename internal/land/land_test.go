@@ -55,9 +55,11 @@ func (s *site) land(tip object.ID, style Style) object.ID {
 }
 
 // log returns trunk's first-parent history, newest first.
-func (s *site) log() (commits []commit) {
+func (s *site) log() []commit { return s.logOf(pushtest.Trunk) }
+
+func (s *site) logOf(ref string) (commits []commit) {
 	s.t.Helper()
-	b, err := openBatch(s.t.Context(), s.Store.NewReader(s.Repo), pushtest.Trunk)
+	b, err := s.lander.openBatch(s.t.Context(), s.Store.NewReader(s.Repo), ref)
 	for id := b.tip; err == nil; {
 		var c commit
 		c, err = b.commit(s.t.Context(), id)
@@ -237,9 +239,9 @@ func TestAChangeWithTwoMergeBasesDoesNotBringBackADeletedFile(t *testing.T) {
 		s.want(4, files{"a": "0", "b": "1", "c": "1", "secret": "1"})
 
 		s.land(s.git.Commit(files{"secret": ""}, added), Rebase)
-		for _, style := range []Style{Squash, Merge} {
-			s.try(s.git.Commit(nil, s.git.Commit(files{"d": "1"}, added), theirs), style)
-			s.want(5, files{"a": "0", "b": "1", "c": "1"})
+		for i, style := range []Style{Squash, Merge} {
+			s.land(s.git.Commit(nil, s.git.Commit(files{"d": "1"}, added), theirs), style)
+			s.want(6+i, files{"a": "0", "b": "1", "c": "1", "d": "1"})
 		}
 	}
 }

@@ -17,6 +17,9 @@ func (c *change) encode() []byte {
 		w.Text(text)
 	}
 	w.Byte(byte(c.style))
+	w.Text(c.caller.Credential)
+	w.Text(c.caller.User)
+	w.Bool(c.large)
 	w.Fixed(c.tip[:])
 	w.Len(len(c.commits))
 	for _, id := range c.commits {
@@ -33,6 +36,7 @@ func decodeChange(message []byte, state *cluster.State) (*change, error) {
 	if c.repo == nil {
 		return nil, fmt.Errorf("this node has not heard of the repository %q", repo)
 	}
+	c.caller.Credential, c.caller.User, c.large = r.Text(), r.Text(), r.Bool()
 	r.Fixed(c.tip[:])
 	c.commits = make([]object.ID, r.Len())
 	for i := range c.commits {

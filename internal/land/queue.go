@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/panics"
 	"coppice.dev/coppice/internal/push"
 	"coppice.dev/coppice/internal/refstore"
 )
@@ -20,7 +20,7 @@ const (
 	// One swap lands this many changes, and stops taking more at this many bytes.
 	maxBatchChanges = 64
 	maxBatchBytes   = 8 << 20
-	// maxFailures is how often a batch is tried again after the stores have failed it.
+	// maxFailures is how often a change is tried again after the stores have failed it.
 	maxFailures = 3
 )
 
@@ -33,27 +33,40 @@ type queues struct {
 	changes, bytes int
 }
 
-type queue struct{ waiting []*ticket }
+type queue struct {
+	usual, large []*ticket
+	// largeIsNext is set after a usual batch.
+	largeIsNext bool
+}
 
 // ticket is a change's place in a queue.
 type ticket struct {
 	*change
-	// abandoned is closed when its sender stops waiting.
-	abandoned <-chan struct{}
-	result    push.Result
-	done      chan struct{}
+	// ctx is done when its sender stops waiting, which ends the work on it.
+	ctx    context.Context
+	result push.Result
+	done   chan struct{}
+
+	failures int
+	// inDoubt is set once a swap that would land it has had an unknown outcome.
+	inDoubt bool
 }
 
 // enqueue waits for a change to land through this node's queue.
 func (l *Lander) enqueue(ctx context.Context, c *change) push.Result {
-	t := &ticket{change: c, abandoned: ctx.Done(), done: make(chan struct{})}
+	if c.large {
+		if err := l.try(ctx, c); err != nil {
+			return push.Result{Err: err}
+		}
+	}
+	t := &ticket{change: c, ctx: ctx, done: make(chan struct{})}
 	key := refstore.Key{Repo: c.repo.ID, Name: c.ref}
 	first, err := l.queues.join(key, t)
 	if err != nil {
 		return push.Result{Err: err}
 	}
 	if first {
-		go l.drain(context.WithoutCancel(ctx), key)
+		go l.drain(key)
 	}
 	select {
 	case <-t.done:
@@ -72,9 +85,21 @@ func (qs *queues) join(key refstore.Key, t *ticket) (first bool, err error) {
 	if first = qs.byRef[key] == nil; first {
 		qs.byRef[key] = &queue{}
 	}
-	qs.byRef[key].waiting = append(qs.byRef[key].waiting, t)
+	if q := qs.byRef[key]; t.large {
+		q.large = append(q.large, t)
+	} else {
+		q.usual = append(q.usual, t)
+	}
 	qs.count(t, +1)
 	return first, nil
+}
+
+// leave gives a ticket's result to its sender.
+func (qs *queues) leave(t *ticket) {
+	qs.mu.Lock()
+	defer qs.mu.Unlock()
+	qs.count(t, -1)
+	close(t.done)
 }
 
 func (qs *queues) count(t *ticket, sign int) {
@@ -83,88 +108,102 @@ func (qs *queues) count(t *ticket, sign int) {
 	queued.Add(float64(sign))
 }
 
-// next lets go of the last batch and takes the next. When there is none, the queue ends.
-func (qs *queues) next(key refstore.Key, last []*ticket) []*ticket {
+// next takes the next batch. When there is none, the queue ends.
+func (qs *queues) next(key refstore.Key) []*ticket {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
-	for _, t := range last {
-		qs.count(t, -1)
-		close(t.done)
-	}
 	q := qs.byRef[key]
+	from, most := &q.usual, maxBatchChanges
+	if len(q.usual) == 0 || q.largeIsNext && len(q.large) > 0 {
+		from, most = &q.large, 1
+	}
+	q.largeIsNext = from == &q.usual
 	n := 0
-	for bytes := 0; n < min(len(q.waiting), maxBatchChanges) && bytes < maxBatchBytes; n++ {
-		bytes += len(q.waiting[n].pack)
+	for bytes := 0; n < min(len(*from), most) && bytes < maxBatchBytes; n++ {
+		bytes += len((*from)[n].pack)
 	}
 	if n == 0 {
 		delete(qs.byRef, key)
 	}
-	batch := slices.Clone(q.waiting[:n])
-	q.waiting = slices.Delete(q.waiting, 0, n)
+	batch := slices.Clone((*from)[:n])
+	*from = slices.Delete(*from, 0, n)
 	return batch
 }
 
-func (l *Lander) drain(ctx context.Context, key refstore.Key) {
-	for batch := l.queues.next(key, nil); len(batch) > 0; batch = l.queues.next(key, batch) {
-		ctx, cancel := context.WithTimeout(ctx, landWithin)
-		l.settle(ctx, batch)
-		cancel()
+func (l *Lander) drain(key refstore.Key) {
+	for batch := l.queues.next(key); len(batch) > 0; batch = l.queues.next(key) {
+		l.settle(batch)
 	}
 }
 
-// settle gives each ticket its result. It builds the batch again as long as plain pushes move the
-// branch first, and a few times after a failure. That also settles a swap whose outcome was unknown:
-// either it landed, and its changes are recognised, or the next swap rules it out.
-func (l *Lander) settle(ctx context.Context, tickets []*ticket) {
-	inDoubt, failures := false, 0
-	for {
-		waiting := slices.DeleteFunc(slices.Clone(tickets), (*ticket).giveUp)
-		if len(waiting) == 0 {
-			return
+// settle answers each ticket. It builds the batch again as long as plain pushes move the branch first, and
+// a few times after a failure. That also settles a swap whose outcome was unknown: either it landed, and
+// its changes are recognised, or the next swap rules it out.
+func (l *Lander) settle(tickets []*ticket) {
+	for len(tickets) > 0 {
+		taken := len(tickets)
+		for _, t := range tickets {
+			t.result = push.Result{}
 		}
-		reader := l.config.Store.NewReader(waiting[0].repo)
-		err := l.landBatch(ctx, reader, waiting)
-		if err == nil && !inDoubt {
-			return
-		}
-		inDoubt = inDoubt || errors.Is(err, refstore.ErrUnknown)
-		refusal, refused := errors.AsType[*push.Refusal](err)
-		switch {
-		case err == nil:
-		case ctx.Err() != nil:
-		case refused && (refusal.Reason == push.Stale || refusal.Reason == push.Busy):
-			continue
-		case refused && len(waiting) > 1 && !inDoubt:
-			for _, t := range waiting { // some merge made a harmful object: find whose
-				l.settle(ctx, []*ticket{t})
-			}
-			return
-		case !refused && failures < maxFailures:
-			if failures++; errors.Is(err, packstore.ErrGone) {
-				reader.Restart()
-			}
-			time.Sleep(time.Duration(failures) * 10 * time.Millisecond)
-			continue
-		}
-		for _, t := range waiting {
-			if err != nil {
-				t.result = push.Result{Err: err}
-			}
-			if inDoubt && t.result.Err != nil {
-				t.result.Err = fmt.Errorf("%w: %s", refstore.ErrUnknown, t.result.Err.Error())
+		err := panics.Guard(func() (err error) {
+			taken, err = l.landBatch(tickets)
+			return err
+		})
+		batch, rest := tickets[:taken], tickets[taken:]
+
+		// If the push was refused or keeps failing, one change may be to blame. Each then goes alone.
+		suspect := err != nil && !lostRace(err) && !inDoubt(err) && (reasonOf(err) != "" || batch[0].failures > 0)
+		var again []*ticket
+		for _, t := range batch {
+			switch {
+			case suspect && len(batch) > 1:
+				l.settle([]*ticket{t})
+			case t.conclude(err):
+				l.queues.leave(t)
+			default:
+				again = append(again, t)
 			}
 		}
-		return
+		if len(again) > 0 && !lostRace(err) {
+			time.Sleep(time.Duration(again[0].failures) * 10 * time.Millisecond)
+		}
+		tickets = append(again, rest...)
 	}
 }
 
-// giveUp reports whether no one waits for the change any more.
-func (t *ticket) giveUp() bool {
-	select {
-	case <-t.abandoned:
-		t.result = push.Result{Err: refstore.ErrUnknown}
+// conclude reports whether a ticket's result is final, given what became of its batch.
+func (t *ticket) conclude(batchErr error) bool {
+	// A conflict may have been with a change that did not land after all. A cost is the change's own.
+	if batchErr != nil && !errors.Is(t.result.Err, t.allowance().spent) {
+		t.result, t.inDoubt = push.Result{Err: batchErr}, t.inDoubt || inDoubt(batchErr)
+	}
+	switch err := t.result.Err; {
+	case err == nil:
 		return true
-	default:
+	case t.ctx.Err() != nil:
+		t.inDoubt = true
+	case lostRace(err):
+		return false
+	case reasonOf(err) == "" && t.failures < maxFailures:
+		t.failures++
 		return false
 	}
+	if t.inDoubt {
+		t.result.Err = fmt.Errorf("%w: %s", refstore.ErrUnknown, t.result.Err.Error())
+	}
+	return true
+}
+
+func lostRace(err error) bool { return reasonOf(err) == push.Stale || reasonOf(err) == push.Busy }
+
+func inDoubt(err error) bool {
+	return errors.Is(err, refstore.ErrUnknown) || errors.Is(err, panics.ErrPanic)
+}
+
+// reasonOf is empty unless err is a refusal.
+func reasonOf(err error) push.Reason {
+	if refusal, refused := errors.AsType[*push.Refusal](err); refused {
+		return refusal.Reason
+	}
+	return ""
 }

@@ -3,42 +3,50 @@ package land
 import (
 	"context"
 	"fmt"
-	"maps"
+	"strconv"
 	"strings"
 
+	"coppice.dev/coppice/internal/git/merge"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/push"
 )
 
-// maxPathsNamed is how many conflicting paths a refusal lists.
-const maxPathsNamed = 20
+// A refusal names this many conflicts, and this much of each one's path.
+const (
+	maxConflictsNamed = 20
+	maxPathBytes      = 512
+)
 
 // landing is one change being added to a batch.
 type landing struct {
 	*batch
+	// met is what the change's commits and their parents are on the branch.
+	met sightings
 	// todo are the change's commits that have not landed, parents first.
 	todo []commit
 	// bases are the latest ancestors of the change that have. There are several only if it has merges.
 	bases []object.ID
 
-	// These replace the batch's own only if the whole change applies.
-	tip    object.ID
-	became map[object.ID]object.ID
+	// These join the batch's own only if the whole change applies.
+	tip     object.ID
+	commits []object.ID
+	became  map[object.ID]object.ID
 }
 
-// add stacks a change on the batch, or leaves the batch's tip alone and says why not.
-func (b *batch) add(ctx context.Context, c *change) push.Result {
-	if err := b.receive(ctx, c); err != nil {
-		return push.Result{Err: err}
+// add stacks a change on the batch, and returns the tips before and after. If it returns an error, or equal
+// tips, it has changed nothing of the batch but its objects.
+func (b *batch) add(ctx context.Context, c *change) (before, after object.ID, err error) {
+	if err := b.receive(ctx, c.pack); err != nil {
+		return before, after, err
 	}
 	l := &landing{batch: b, tip: b.tip, became: map[object.ID]object.ID{}}
 	done, err := l.sort(ctx, c)
 	switch {
 	case err != nil:
 	case done != nil:
-		return push.Result{Old: done.id, New: done.id}
+		return done.id, done.id, nil
 	case b.tip.IsZero():
-		l.keep()
+		l.keep(l.todo...)
 	case len(l.bases) == 0:
 		err = &push.Refusal{Reason: push.Conflict, Message: "this change shares no history with " + c.ref}
 	case c.style == Merge:
@@ -48,40 +56,54 @@ func (b *batch) add(ctx context.Context, c *change) push.Result {
 	default:
 		err = l.rebase(ctx)
 	}
-	if err != nil {
-		return push.Result{Err: err}
+	if before = b.tip; err != nil || l.tip == before {
+		return before, before, err
 	}
 
-	result := push.Result{Old: b.tip, New: l.tip}
-	b.tip = l.tip
-	maps.Copy(b.became, l.became)
+	b.tip, b.commits = l.tip, append(b.commits, l.commits...)
+	b.steps = append(b.steps, push.Step{Tip: l.tip, Pusher: c.pusher, User: c.user})
 	for _, pushed := range l.todo {
-		if became := l.became[pushed.id]; became != pushed.id {
-			b.landed[became] = append(b.landed[became], pushed.id)
+		// Only a commit of this change can stand for another.
+		if became, ok := l.became[pushed.id]; ok && became != before {
+			if b.became[pushed.id] = became; became != pushed.id {
+				b.landed[became] = append(b.landed[became], pushed.id)
+			}
 		}
 	}
-	return result
+	return before, b.tip, nil
 }
 
 func (l *landing) last() commit { return l.todo[len(l.todo)-1] }
 
-// keep lands the commits as they are.
-func (l *landing) keep() {
-	for _, pushed := range l.todo {
-		l.tip, l.became[pushed.id] = pushed.id, pushed.id
+// keep lands commits as they are.
+func (l *landing) keep(commits ...commit) {
+	for _, pushed := range commits {
+		l.tip, l.commits, l.became[pushed.id] = pushed.id, append(l.commits, pushed.id), pushed.id
 	}
 }
 
-// rebase lands a copy of each commit. Like Git's rebase it leaves out merges, and commits whose
-// change the branch already has.
+// advance makes a commit, and moves the tip to it.
+func (l *landing) advance(ctx context.Context, data []byte) (err error) {
+	l.tip, err = l.Write(ctx, object.TypeCommit, data, merge.Version{})
+	l.commits = append(l.commits, l.tip)
+	return err
+}
+
+// rebase lands a copy of each commit. Like Git's rebase it leaves out merges, commits whose patch the
+// branch has taken, and commits that turn out to change nothing.
 func (l *landing) rebase(ctx context.Context) error {
+	taken, err := l.alreadyTaken(ctx)
+	if err != nil {
+		return err
+	}
 	merges := false
 	for _, pushed := range l.todo {
 		switch {
 		case len(pushed.Parents) > 1:
 			merges = true
-		case len(pushed.Parents) == 1 && pushed.Parents[0] == l.tip:
-			l.tip = pushed.id
+		case taken[pushed.id]:
+		case pushed.firstParent() == l.tip:
+			l.keep(pushed)
 		default:
 			if err := l.pick(ctx, pushed); err != nil {
 				return err
@@ -105,36 +127,34 @@ func (l *landing) rebase(ctx context.Context) error {
 }
 
 func (l *landing) pick(ctx context.Context, pushed commit) error {
-	var base object.ID
-	if len(pushed.Parents) > 0 {
-		base = pushed.Parents[0]
-	}
-	parent, err := l.commit(ctx, base)
+	parent, err := l.commit(ctx, pushed.firstParent())
 	if err != nil {
 		return err
 	}
-	tree, changed, err := l.mergeCommits(ctx, base, l.tip, pushed)
-	if err == nil && (changed || pushed.Tree == parent.Tree) {
-		l.tip, err = l.writeCommit(pushed.with(tree, pushed.message, l.tip))
+	onto, err := l.commit(ctx, l.tip)
+	if err != nil {
+		return err
 	}
-	return err
+	tree, err := l.mergeTrees(ctx, parent.Tree, onto.Tree, pushed.Tree)
+	if err != nil || tree == onto.Tree && pushed.Tree != parent.Tree {
+		return err
+	}
+	return l.advance(ctx, pushed.with(tree, pushed.message, l.tip))
 }
 
+// squash lands one commit, which stands for the change's tip alone. The commits before the tip have not
+// landed, since the tip may undo them.
 func (l *landing) squash(ctx context.Context) error {
 	tree, changed, err := l.mergeWhole(ctx)
-	if err != nil {
+	if err != nil || !changed {
 		return err
 	}
-	if changed {
-		messages := make([]string, len(l.todo))
-		for i, pushed := range l.todo {
-			messages[i] = strings.TrimRight(pushed.message, "\n") + "\n"
-		}
-		l.tip, err = l.writeCommit(l.todo[0].with(tree, strings.Join(messages, "\n"), l.tip))
+	messages := make([]string, len(l.todo))
+	for i, pushed := range l.todo {
+		messages[i] = strings.TrimRight(pushed.message, "\n") + "\n"
 	}
-	for _, pushed := range l.todo {
-		l.became[pushed.id] = l.tip
-	}
+	err = l.advance(ctx, l.todo[0].with(tree, strings.Join(messages, "\n"), l.tip))
+	l.became[l.last().id] = l.tip
 	return err
 }
 
@@ -144,49 +164,52 @@ func (l *landing) merge(ctx context.Context, ref string) error {
 	if err != nil {
 		return err
 	}
-	l.keep()
+	l.keep(l.todo...)
 	subject, _, _ := strings.Cut(last.message, "\n")
 	message := fmt.Sprintf("Merge \"%s\" into %s\n", subject, strings.TrimPrefix(ref, "refs/heads/"))
-	l.tip, err = l.writeCommit(last.with(tree, message, tip, last.id))
-	return err
+	return l.advance(ctx, last.with(tree, message, tip, last.id))
 }
 
-// mergeWhole is mergeCommits for all of the change, onto the batch's tip. A base that lacks another's
-// commits makes them look like part of the change, which could redo what the branch has since undone.
-// So every base must give the same tree.
+// mergeWhole returns the tree of the batch's tip with all of the change merged in, and whether that changed it.
 func (l *landing) mergeWhole(ctx context.Context) (tree object.ID, changed bool, err error) {
-	for i, base := range l.bases {
-		before := tree
-		if tree, changed, err = l.mergeCommits(ctx, base, l.batch.tip, l.last()); err != nil {
-			return tree, false, err
-		}
-		if i > 0 && tree != before {
-			return tree, false, &push.Refusal{Reason: push.Conflict,
-				Message: "this change merges work that landed separately and has changed since; pull and push again"}
-		}
+	onto, err := l.commit(ctx, l.batch.tip)
+	if err != nil {
+		return tree, false, err
 	}
-	return tree, changed, nil
+	base, err := l.baseTree(ctx, l.bases, onto.Tree)
+	if err != nil {
+		return tree, false, err
+	}
+	tree, err = l.mergeTrees(ctx, base, onto.Tree, l.last().Tree)
+	return tree, tree != onto.Tree, err
 }
 
-// mergeCommits returns the tree of ours with the change from base to theirs, and whether that
-// differs from the tree of ours.
-func (l *landing) mergeCommits(ctx context.Context, base, ours object.ID, theirs commit) (object.ID, bool, error) {
-	b, err := l.commit(ctx, base)
-	if err != nil {
-		return object.ID{}, false, err
+// mergeTrees returns ours with the change from base to theirs, or a refusal that names the conflicts.
+func (b *batch) mergeTrees(ctx context.Context, base, ours, theirs object.ID) (object.ID, error) {
+	tree, conflicts, err := merge.Trees(ctx, b, base, ours, theirs, ours)
+	if len(conflicts) == 0 {
+		return tree, err
 	}
-	o, err := l.commit(ctx, ours)
-	if err != nil {
-		return object.ID{}, false, err
-	}
-	m := treeMerge{batch: l.batch}
-	tree, err := m.root(ctx, b.Tree, o.Tree, theirs.Tree)
-	if err == nil && len(m.conflicts) > 0 {
-		paths := strings.Join(m.conflicts[:min(len(m.conflicts), maxPathsNamed)], ", ")
-		if more := len(m.conflicts) - maxPathsNamed; more > 0 {
-			paths += fmt.Sprintf(" and %d more", more)
+	named := make([]string, min(len(conflicts), maxConflictsNamed))
+	for i, c := range conflicts[:len(named)] {
+		if named[i] = printable(c.Path); c.Why != "" {
+			named[i] += " (" + c.Why + ")"
 		}
-		err = &push.Refusal{Reason: push.Conflict, Message: "conflict in " + paths + "; fetch, rebase and push again"}
 	}
-	return tree, tree != o.Tree, err
+	list := strings.Join(named, ", ")
+	if more := len(conflicts) - len(named); more > 0 {
+		list += fmt.Sprintf(" and %d more", more)
+	}
+	return tree, &push.Refusal{Reason: push.Conflict, Message: "conflict in " + list + "; fetch, rebase and push again"}
+}
+
+// printable shortens and quotes a path that could upset a terminal or a line of the protocol.
+func printable(path string) string {
+	if len(path) > maxPathBytes {
+		path = "..." + path[len(path)-maxPathBytes:]
+	}
+	if quoted := strconv.Quote(path); len(quoted) != len(path)+2 {
+		return quoted
+	}
+	return path
 }

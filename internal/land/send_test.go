@@ -18,7 +18,7 @@ func TestAChangeLeavesAFrozenQueueBeforeItsPatienceIsOver(t *testing.T) {
 	go server.Serve(port.Listen())
 	port.Freeze()
 	defer port.Thaw()
-	_, err := New(Config{Client: client}).offer(t.Context(), cluster.Node{Addr: port.Addr}, nil)
+	_, err := New(Config{Client: client}).offer(t.Context(), cluster.Node{Addr: port.Addr}, nil, queuePatience)
 	if !errors.Is(err, context.Canceled) {
 		t.Errorf("the call ended in %v", err)
 	}

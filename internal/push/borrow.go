@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/line"
@@ -37,7 +38,7 @@ func (pl *plan) rely(ctx context.Context, n *node) (bool, error) {
 		return n.on != nil, nil
 	}
 	if pl.asItIs {
-		return pl.line.Needs().Includes(line.Mark{Line: n.on.ID, Position: n.Position}), nil
+		return pl.reaches(ctx, history.Root{Root: n.Root, Line: n.on})
 	}
 	borrowed, err := pl.borrow(ctx, n)
 	if errors.Is(err, errSurplus) {

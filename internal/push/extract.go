@@ -64,6 +64,8 @@ func (p *push) extract(ctx context.Context, reader *history.Reader, u *update, o
 	pl := &plan{graph: &graph{stored: s, nodes: map[object.ID]*node{}}, line: u.current.Line, asItIs: true}
 	if !u.current.Exists() {
 		pl.line = line.New(u.Ref)
+	} else if pl.start, err = reader.TipRoot(ctx, u.current); err != nil {
+		return err
 	}
 	tip, err := pl.node(ctx, u.New)
 	if err != nil {
@@ -77,6 +79,18 @@ func (p *push) extract(ctx context.Context, reader *history.Reader, u *update, o
 	}
 	_, err = pl.encode(ctx, out)
 	return err
+}
+
+// reaches reports whether a root of another line is in the ref's history. It is not enough that the ref
+// borrows it: a prefix of a line also holds commits that were merged only later.
+func (pl *plan) reaches(ctx context.Context, root history.Root) (bool, error) {
+	if !pl.line.Needs().Includes(root.Mark()) {
+		return false, nil
+	}
+	if pl.start.Covers.Includes(root.Mark()) {
+		return true, nil
+	}
+	return pl.start.Reaches(ctx, root)
 }
 
 // entries is a sink that keeps entries in memory, with no index.

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/line"
 )
 
@@ -21,6 +22,8 @@ type plan struct {
 	trunk bool
 	// asItIs forbids changing the line's bases at all.
 	asItIs bool
+	// start is the ref's tip, if asItIs is set and the ref exists.
+	start history.Root
 	// copying holds how much of each private line the plan has chosen to copy from.
 	copying line.Frontier
 	// refused holds the lines that could not be borrowed for their surplus.

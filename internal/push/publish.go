@@ -107,7 +107,7 @@ func (p *push) swap(ctx context.Context, u *update, b *build) (*ledger.Record, e
 		u.claimed()
 	}
 	move.From, move.Tip, move.Pusher = u.current, u.New, p.author()
-	move.Trail = reflog.Extend(p.Repo, move, u.log)
+	move.Trail = reflog.Extend(p.Repo, move, u.log, p.via()...)
 	if p.Recheck != nil {
 		move.Permit = func(ctx context.Context, floor int64) (int64, error) { return p.permitAgain(ctx, u, b.Forced, floor) }
 	}
@@ -117,6 +117,14 @@ func (p *push) swap(ctx context.Context, u *update, b *build) (*ledger.Record, e
 		p.store.Tidy(ctx, record)
 	}
 	return record, err
+}
+
+// via returns the log's entries for the request's steps.
+func (p *push) via() (entries []reflog.Entry) {
+	for _, step := range p.Steps {
+		entries = append(entries, reflog.Entry{New: step.Tip, Pusher: author(step.Pusher, step.User)})
+	}
+	return entries
 }
 
 // saveLog archives a long trail while its ref's change is built. A deletion leaves that to its hold.

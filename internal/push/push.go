@@ -94,6 +94,8 @@ type Request struct {
 	Lenient bool
 	// Landed is set by the landing queue, and maps each commit that it made to those that were pushed.
 	Landed map[object.ID][]object.ID
+	// Steps is set by the landing queue too, to the changes that come before Pusher's own.
+	Steps []Step
 
 	// Strict reports whether the caller was shown every ref, so that a zero old id means "create".
 	// If it is nil they were.
@@ -107,6 +109,12 @@ type Request struct {
 	Recheck func(ctx context.Context, floor int64) (*cluster.State, error)
 	// Hints, if not nil, gives hints to save along with the change to a ref.
 	Hints func(ref string) []hint.Hint
+}
+
+// A Step is one change of several that land together. The ref's log shows it as a move of its own.
+type Step struct {
+	Tip          object.ID
+	Pusher, User string
 }
 
 // Result is what became of one ref.

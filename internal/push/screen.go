@@ -129,4 +129,6 @@ var errUnlisted = &Refusal{Unlisted, "this ref exists but was not listed to you,
 var errUnlistedTag = &Refusal{Unlisted, "this tag already exists, though it was not listed to you; " +
 	"it is listed from now on, so push with --force if you mean to move it"}
 
-func (p *push) author() string { return p.Pusher + ":" + p.User }
+func (p *push) author() string { return author(p.Pusher, p.User) }
+
+func author(token, user string) string { return token + ":" + user }

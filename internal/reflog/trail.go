@@ -41,8 +41,9 @@ type trail struct {
 func kept(repo *cluster.Repo) bool { return repo != nil && repo.LogRetention > 0 }
 
 // Extend returns the trail that a move leaves. It carries on From's, unless saving says that those
-// entries are now in the archive. saving may be nil.
-func Extend(repo *cluster.Repo, m ledger.Move, saving *Saving) []byte {
+// entries are now in the archive. saving may be nil. If the move lands several changes, via has the
+// New and the Pusher of each but the last, and each gets an entry.
+func Extend(repo *cluster.Repo, m ledger.Move, saving *Saving, via ...Entry) []byte {
 	if !kept(repo) {
 		return nil
 	}
@@ -55,11 +56,17 @@ func Extend(repo *cluster.Repo, m ledger.Move, saving *Saving) []byte {
 	}
 	if saving.saved(m.From.Trail, len(t.entries) >= overdueMoves) {
 		t.entries = nil
-	} else if len(t.entries) >= maxMoves {
-		t.entries = t.entries[1:]
-		dropped.Inc()
 	}
-	t.entries = append(t.entries, Entry{now, m.From.Tip, m.Tip, m.Forced, m.Pusher})
+	old := m.From.Tip
+	for _, e := range via {
+		t.entries = append(t.entries, Entry{now, old, e.New, false, e.Pusher})
+		old, now = e.New, now.Add(time.Microsecond)
+	}
+	t.entries = append(t.entries, Entry{now, old, m.Tip, m.Forced, m.Pusher})
+	if excess := len(t.entries) - maxMoves; excess > 0 {
+		t.entries = t.entries[excess:]
+		dropped.Add(float64(excess))
+	}
 	return t.encode()
 }
 

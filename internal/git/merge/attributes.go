@@ -31,8 +31,8 @@ const (
 	blanks       = " \t\r\n"
 )
 
-// attributes reads the .gitattributes files of a tree, as gitattributes(5) describes them. Git reads
-// those of the work tree, which during a merge or a rebase holds "ours".
+// attributes reads the .gitattributes files of a tree, as gitattributes(5) describes them. It
+// reads nothing until it is asked.
 type attributes struct {
 	objects Objects
 	root    object.ID

@@ -55,12 +55,13 @@ const (
 func opposite(side int) int { return sideOurs + sideTheirs - side }
 
 // Trees returns ours with the changes from base to theirs, or else the conflicts. The zero id stands
-// for an empty tree.
+// for an empty tree. The .gitattributes files are those of checkedOut, which as a rule is ours.
 //
 // The usual merge reads only the trees that both sides changed. It looks for renames only if a side
 // removed something that the other touched, and then merges a second time with the renames in place.
-func Trees(ctx context.Context, objects Objects, base, ours, theirs object.ID) (object.ID, []Conflict, error) {
-	m := &treeMerge{objects: objects, roots: [3]object.ID{base, ours, theirs}, attributes: newAttributes(objects, ours)}
+func Trees(ctx context.Context, objects Objects, base, ours, theirs, checkedOut object.ID) (object.ID, []Conflict, error) {
+	m := &treeMerge{objects: objects, roots: [3]object.ID{base, ours, theirs}}
+	m.attributes = newAttributes(objects, checkedOut)
 	tree, err := m.folder(ctx, "", m.roots)
 	if err == nil && len(m.removals) > 0 {
 		removals := m.removals

@@ -39,9 +39,10 @@ func Footprint(ctx context.Context, objects Objects, from, to object.ID) (uint64
 	return hash.Sum64(), nil
 }
 
-// Patch returns the id of the change between two trees. The .gitattributes of a third say which files are binary.
-func Patch(ctx context.Context, objects Objects, from, to, attributesFrom object.ID) (PatchID, error) {
-	hash, attributes := sha256.New(), newAttributes(objects, attributesFrom)
+// Patch returns the id of the change between two trees. The .gitattributes files of checkedOut, which
+// may be zero, have a say in which files are binary.
+func Patch(ctx context.Context, objects Objects, from, to, checkedOut object.ID) (PatchID, error) {
+	hash, attributes := sha256.New(), newAttributes(objects, checkedOut)
 	for c, err := range changes(ctx, objects, from, to) {
 		if err == nil {
 			c.writeHeader(hash)

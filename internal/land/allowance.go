@@ -1,0 +1,109 @@
+package land
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"coppice.dev/coppice/internal/budget"
+	"coppice.dev/coppice/internal/limit"
+	"coppice.dev/coppice/internal/panics"
+	"coppice.dev/coppice/internal/push"
+)
+
+// A queue is serial, so whatever one change costs there, all those behind it wait for. Each change
+// therefore has a budget of its own, and at first a small one. A change that spends it is sent back, and
+// comes again marked as large. A large change is first tried outside the queue, where it delays no one.
+// That turns away bombs and conflicts, and fills the caches. It then gets a batch to itself, and large
+// batches alternate with usual ones.
+var (
+	usualAllowance = allowance{limit.Of[int64](64<<20, 256<<10), time.Second, errLarge}
+	trialAllowance = allowance{1 << 30, landWithin, errTooCostly}
+	largeAllowance = allowance{384 << 20, 10 * time.Second, errTooCostly}
+)
+
+// An allowance is what a change may spend on being merged once.
+type allowance struct {
+	workBytes int64
+	// timeout starts when the change first has to wait for a turn. The usual change never does.
+	timeout time.Duration
+	// spent is the answer to a change that needs more.
+	spent error
+}
+
+// reasonLarge passes between nodes, and is never shown to a client.
+const reasonLarge push.Reason = "large"
+
+var (
+	errLarge     = &push.Refusal{Reason: reasonLarge, Message: "this change must be sent again as a large one"}
+	errTooCostly = &push.Refusal{Reason: push.BadPack, Message: "merging this change costs more than the landing queue " +
+		"allows; rebase it yourself and push again, or land it in parts"}
+)
+
+func (c *change) allowance() allowance {
+	if c.large {
+		return largeAllowance
+	}
+	return usualAllowance
+}
+
+// addWithin is add, on a budget of the change's own. Whatever goes wrong, the batch is as it was.
+func (b *batch) addWithin(ctx context.Context, c *change, a allowance) (result push.Result) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	startTimeout := sync.OnceFunc(func() {
+		timer := time.AfterFunc(a.timeout, func() { cancel(budget.ErrSpent) })
+		context.AfterFunc(ctx, func() { timer.Stop() })
+	})
+	ctx, spending := budget.Start(ctx, budget.Request{
+		Caller:     c.caller,
+		Limits:     budget.Limits{WorkBytes: a.workBytes, MemoryBytes: budget.Push.MemoryBytes},
+		BeforeTurn: func(context.Context) error { startTimeout(); return nil },
+	})
+	defer spending.End()
+
+	rollBack, before := b.savepoint(), b.tip
+	err := panics.Guard(func() (err error) {
+		result.Old, result.New, err = b.add(ctx, c)
+		return err
+	})
+	if b.tip == before {
+		rollBack()
+	}
+	switch {
+	case err == nil:
+		return result
+	case errors.Is(err, budget.ErrSpent), errors.Is(context.Cause(ctx), budget.ErrSpent):
+		err = a.spent
+	}
+	return push.Result{Err: err}
+}
+
+// pushWithin pushes a batch, which proves its commits complete and fit to check out. That too is bounded:
+// by the allowance of one of its changes, and a multiple of its size.
+func (l *Lander) pushWithin(ctx context.Context, req push.Request, madeBytes int, a allowance) error {
+	const ratio = 16
+	limits := budget.Push
+	limits.WorkBytes, limits.WorkRatio = a.workBytes+ratio*int64(madeBytes), ratio
+	ctx, spending := budget.Start(ctx, budget.Request{Limits: limits})
+	defer spending.End()
+	err := l.config.Pusher.Push(ctx, req)[0].Err
+	if errors.Is(err, budget.ErrSpent) {
+		return a.spent
+	}
+	return err
+}
+
+// try merges a change onto its branch, outside the queue, and keeps nothing but the refusal if there is one.
+func (l *Lander) try(ctx context.Context, c *change) error {
+	b, err := l.openBatch(ctx, l.config.Store.NewReader(c.repo), c.ref)
+	if err == nil {
+		defer b.close()
+		err = b.addWithin(ctx, c, trialAllowance).Err
+	}
+	if reasonOf(err) == "" {
+		return nil // The queue knows how to try again after a failure.
+	}
+	return err
+}
