@@ -273,3 +273,40 @@ func TestALandingIsRememberedWhenItsBranchIsCopiedToANewLine(t *testing.T) {
 		t.Errorf("it landed again: %+v", again)
 	}
 }
+
+func TestAChangeLandsOnABranchThatBorrowsItsParentWithoutReachingIt(t *testing.T) {
+	s := newSite(t, files{"a": "0"})
+	s.Repo.Rules = nil
+	aside, topic := s.git.Commit(files{"b": "1"}, s.first), s.git.Commit(files{"c": "1"}, s.first)
+	both := s.git.Commit(nil, aside, topic)
+	s.Push(pushtest.Trunk, both, s.git.Pack(both, s.first))
+	s.Push("refs/heads/topic", topic, nil)
+	change := s.git.Commit(files{"d": "1"}, aside)
+	req := s.Request("refs/for/topic", object.ID{}, change, s.git.Pack(change, both))
+	if err := s.lander.Land(t.Context(), req, Merge, func() {}).Err; err != nil {
+		t.Fatal(err)
+	}
+	if got := s.logOf("refs/heads/topic")[0].Tree; got != s.git.Tree(files{"a": "0", "b": "1", "c": "1", "d": "1"}) {
+		t.Errorf("landed the tree %s", got)
+	}
+}
+
+func TestAMergedTreeIsWrittenWithTodaysModes(t *testing.T) {
+	s := newSite(t, files{"a": "0"})
+	s.Repo.Rules = nil
+	blob, folder := s.git.Add(object.TypeBlob, []byte("0")), s.git.Tree(files{"f": "0"})
+	old := func(extra string, parent object.ID) object.ID {
+		data := fmt.Appendf(nil, "100664 a\x00%s040000 d\x00%s100644 %s\x00%[1]s", blob[:], folder[:], extra)
+		return s.git.CommitTree(s.git.Add(object.TypeTree, data, blob, folder), parent)
+	}
+	base := old("x", s.first)
+	for ref, tip := range map[string]object.ID{pushtest.Trunk: old("y", base), "refs/heads/old": old("y", old("x", base))} {
+		req := s.Request(ref, s.Record(ref).Tip, tip, s.git.Pack(tip, s.first))
+		req.Lenient = true
+		if err := s.Pusher.Push(t.Context(), req)[0].Err; err != nil {
+			t.Fatal(err)
+		}
+	}
+	s.land(s.Record("refs/heads/old").Tip, Merge)
+	s.want(4, files{"a": "0", "d/f": "0", "y": "0"})
+}
