@@ -31,6 +31,8 @@ type Counts struct {
 	// Reads is the number of calls, and Keys the number of queries in them.
 	Reads, Keys  int
 	Swaps, Lists int
+	// Listed is the number of entries that lists have yielded, and Changes that of calls for changes.
+	Listed, Changes int
 }
 
 // NewMemory returns an empty store in epoch 1.
@@ -118,9 +120,13 @@ func (m *Memory) List(_ context.Context, r Range) iter.Seq2[Entry, error] {
 		m.mu.Lock()
 		m.counts.Lists++
 		entries := m.sorted(r.Contains)
+		if r.Limit > 0 {
+			entries = entries[:min(len(entries), r.Limit)]
+		}
+		m.counts.Listed += len(entries)
 		m.mu.Unlock()
-		for i, entry := range entries {
-			if !yield(entry.Head(r.HeadBytes), nil) || i+1 == r.Limit {
+		for _, entry := range entries {
+			if !yield(entry.Head(r.HeadBytes), nil) {
 				return
 			}
 		}

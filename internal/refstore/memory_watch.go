@@ -18,6 +18,26 @@ func (m *Memory) record(before, after Entry) {
 	m.changed = make(chan struct{})
 }
 
+// Changes implements Store.
+func (m *Memory) Changes(_ context.Context, r Range, since Checkpoint) (changes []Entry, _ Checkpoint, _ error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.counts.Changes++
+	seen, ok := since.(int)
+	if !ok {
+		return nil, m.changes, nil
+	}
+	if m.changes-seen > len(m.history) {
+		return nil, nil, ErrTooOld
+	}
+	for _, c := range m.history[len(m.history)-(m.changes-seen):] {
+		if r.Contains(c.Key) {
+			changes = append(changes, c.Head(r.HeadBytes))
+		}
+	}
+	return changes, m.changes, nil
+}
+
 // Watch implements Watcher.
 func (m *Memory) Watch(ctx context.Context, r Range, from Cursor) iter.Seq2[Change, error] {
 	return func(yield func(Change, error) bool) {

@@ -37,6 +37,14 @@ type Store interface {
 	// slot, and yields an error rather than come back short, unless the range is Partial.
 	List(ctx context.Context, r Range) iter.Seq2[Entry, error]
 
+	// Changes returns what has been swapped in a range since a checkpoint, up to every swap that was
+	// acknowledged before the call, and the next checkpoint. One key's entries are in order, and that of
+	// a deletion is Absent. It takes one trip to every shard, and fails with ErrTooOld if the changes
+	// are many or gone. The range's Limit and Partial do not apply.
+	//
+	// To keep a copy of a range, get a first checkpoint by passing nil, and then List the range.
+	Changes(ctx context.Context, r Range, since Checkpoint) ([]Entry, Checkpoint, error)
+
 	// Survey visits every entry of a kind, in any repository, that a shard held at one moment, and
 	// returns the floors of the slots that it owned at that moment. It yields to other traffic.
 	Survey(ctx context.Context, shard cluster.ShardID, kind Kind, visit func(Entry) error) (map[cluster.Slot]Fence, error)
@@ -44,6 +52,9 @@ type Store interface {
 	// Raise lifts the floors of every slot to at least floor, or fails having lifted some.
 	Raise(ctx context.Context, floor Fence) error
 }
+
+// Checkpoint is a moment in the history of every shard. It is opaque, and good only on its own node.
+type Checkpoint any
 
 // Version identifies one state of a key. Absent is the state of a key that does not exist; no other
 // version recurs, even when the slot moves. A later state of a key has a greater version.
@@ -81,6 +92,9 @@ type Range struct {
 	Repo   cluster.RepoID
 	Prefix string
 	After  string
+	// Except, if set, leaves names out. A scan seeks past them, so it costs the same however many
+	// keys they have. It is a pointer so that ranges can be compared.
+	Except *Intervals
 	// HeadBytes, if set, cuts each value to that length.
 	HeadBytes int
 	// Limit, if set, is the most entries the caller will take.

@@ -71,7 +71,8 @@ func (k Key) Compare(other Key) int {
 
 // Contains reports whether the key is in the range.
 func (r Range) Contains(k Key) bool {
-	return k.Kind == r.Kind && k.Repo == r.Repo && strings.HasPrefix(k.Name, r.Prefix) && k.Name > r.After
+	return k.Kind == r.Kind && k.Repo == r.Repo && strings.HasPrefix(k.Name, r.Prefix) && k.Name > r.After &&
+		(r.Except == nil || !r.Except.Contains(k.Name))
 }
 
 // Head returns the entry with its value cut to n bytes, or whole if n is zero.

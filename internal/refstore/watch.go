@@ -10,7 +10,7 @@ import (
 type Watcher interface {
 	// Watch yields each change to the keys of a range once, and those of one key in order, until ctx
 	// ends or it yields an error. It goes on from a cursor that a Watch of the same range yielded on any
-	// node, or with an empty one from now. The range's HeadBytes applies; Limit and Partial do not.
+	// node, or with an empty one from now. The range's HeadBytes applies; Except, Limit and Partial do not.
 	//
 	// The first Change is Idle, and comes once the watch is in place. To keep a copy of a range, wait
 	// for that, List the range, and then apply the changes.

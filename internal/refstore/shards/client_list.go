@@ -42,6 +42,12 @@ func firstPage(r refstore.Range) scanRequest {
 	if r.Limit > 0 {
 		req.limit = min(r.Limit, maxPageEntries)
 	}
+	if r.Except != nil {
+		key := string(encodeKey(refstore.Key{Kind: r.Kind, Repo: r.Repo}))
+		for _, names := range *r.Except {
+			req.except = append(req.except, refstore.Interval{Start: key + names.Start, End: key + names.End})
+		}
+	}
 	return req
 }
 

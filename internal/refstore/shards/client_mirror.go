@@ -27,7 +27,7 @@ type mirrorWaiter chan<- share
 func (mirrorWaiter) weight() int { return 1 }
 
 func mirrored(r refstore.Range) bool {
-	return r.After == "" && r.HeadBytes > 0 && r.Limit > 0 && r.Limit <= maxPageEntries
+	return r.After == "" && r.Except == nil && r.HeadBytes > 0 && r.Limit > 0 && r.Limit <= maxPageEntries
 }
 
 func (s *shard) mirror(r refstore.Range) *mirror {

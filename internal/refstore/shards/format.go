@@ -65,11 +65,7 @@ func spanOfKind(kind refstore.Kind) span {
 func spanOf(r refstore.Range) span {
 	prefix := encodeKey(refstore.Key{Kind: r.Kind, Repo: r.Repo, Name: r.Prefix})
 	start := encodeKey(refstore.Key{Kind: r.Kind, Repo: r.Repo, Name: max(r.Prefix, r.After+"\x00")})
-	for prefix[len(prefix)-1] == 0xff {
-		prefix = prefix[:len(prefix)-1]
-	}
-	prefix[len(prefix)-1]++
-	return span{start, prefix}
+	return span{start, []byte(refstore.Below(string(prefix)).End)}
 }
 
 func (s span) contains(key []byte) bool {

@@ -29,6 +29,7 @@ var (
 	methodRead    = method{name: "refs.read", witnessed: true, anyEra: true}
 	methodSwap    = method{name: "refs.swap", once: true}
 	methodMirror  = method{name: "refs.mirror", witnessed: true}
+	methodChanges = method{name: "refs.changes", witnessed: true}
 	methodWitness = method{name: "refs.witness"}
 	methodScan    = method{name: "refs.scan", bulk: true, witnessed: true}
 	methodWatch   = method{name: "refs.watch", bulk: true, poll: watchPoll}

@@ -16,6 +16,8 @@ const (
 // scanRequest asks for a page of entries, or for the changes to some.
 type scanRequest struct {
 	span
+	// except leaves out some keys of the span. It is in etcd's keys, not in names.
+	except refstore.Intervals
 	// rev is the revision to read at, or zero for the present.
 	rev int64
 	// since is a revision whose entries the caller already has, and era that of their page.
@@ -37,13 +39,43 @@ func (s *scanRequest) encode() []byte {
 	w.Fixed(s.slots[:])
 	w.Len(s.headBytes)
 	w.Len(s.limit)
+	w.Len(len(s.except))
+	for _, keys := range s.except {
+		w.Text(keys.Start)
+		w.Text(keys.End)
+	}
 	return w
+}
+
+func (s *scanRequest) contains(key []byte) bool {
+	return s.span.contains(key) && !s.except.Contains(string(key))
+}
+
+// spans yields what is left of the span between its exceptions, in order.
+func (s *scanRequest) spans(yield func(span) bool) {
+	start := s.start
+	for _, skipped := range s.except.From(string(start)) {
+		if skipped.Start >= string(s.end) {
+			break
+		}
+		if string(start) < skipped.Start && !yield(span{start, []byte(skipped.Start)}) {
+			return
+		}
+		start = []byte(skipped.End)
+	}
+	if string(start) < string(s.end) {
+		yield(span{start, s.end})
+	}
 }
 
 func readScanRequest(r *wire.Reader) *scanRequest {
 	s := &scanRequest{span: span{r.Bytes(), r.Bytes()}, rev: r.Int(), since: r.Int(), era: r.Uint()}
 	r.Fixed(s.slots[:])
 	s.headBytes, s.limit = int(r.Uint()), int(min(max(r.Uint(), 1), maxPageEntries))
+	s.except = make(refstore.Intervals, r.Len())
+	for i := range s.except {
+		s.except[i] = refstore.Interval{Start: r.Text(), End: r.Text()}
+	}
 	return s
 }
 

@@ -3,7 +3,10 @@ package shards
 import (
 	"context"
 	"fmt"
+	"iter"
 	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/wire"
@@ -19,7 +22,7 @@ func (v view) scan(req *scanRequest) (*page, error) {
 	// Values come cheaper with their keys, unless most of the keys are not wanted.
 	withValues := 2*p.slots.len() > v.table.owned.len()
 	seen, bytes := 0, 0
-	for found, err := range v.walk(req.span, withValues) {
+	for found, err := range v.walkAll(req.spans, withValues) {
 		if err != nil {
 			return nil, err
 		}
@@ -44,6 +47,19 @@ func (v view) scan(req *scanRequest) (*page, error) {
 		p.entries, bytes = append(p.entries, e), bytes+len(key.Name)+len(e.Value)
 	}
 	return p, nil
+}
+
+// walkAll is walk for one span after another.
+func (v view) walkAll(spans iter.Seq[span], withValues bool) iter.Seq2[*mvccpb.KeyValue, error] {
+	return func(yield func(*mvccpb.KeyValue, error) bool) {
+		for s := range spans {
+			for found, err := range v.walk(s, withValues) {
+				if !yield(found, err) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // serveScan reads a page at the present revision, or one more page at an earlier one.
@@ -98,12 +114,9 @@ func (r *replica) serveMirror(ctx context.Context, in *wire.Reader, out *wire.Wr
 		return err
 	}
 	return r.lookNow(ctx, lengthy, func(v view) error {
-		recent := max(v.table.moved, v.rev-logWindow) <= req.since && req.since <= v.rev
-		if recent && req.era == v.table.era && copied.slots == v.table.owned {
-			if p, err := r.changes(v, &copied); err == nil && !p.behind {
-				p.write(out)
-				return nil
-			}
+		if p, ok := r.allChanges(v, copied, logWindow); ok {
+			p.write(out)
+			return nil
 		}
 		req.slots = slotSet{}
 		p, err := v.scan(req)
@@ -112,6 +125,46 @@ func (r *replica) serveMirror(ctx context.Context, in *wire.Reader, out *wire.Wr
 		}
 		return err
 	})
+}
+
+// maxCatchUpRevisions is how far behind a checkpoint may be. Past that, to read the log would cost
+// more than to scan ten thousand keys.
+const maxCatchUpRevisions = 32 * logWindow
+
+// serveChanges sends what has changed since the caller's checkpoint, or else only where the shard stands.
+func (r *replica) serveChanges(ctx context.Context, in *wire.Reader, out *wire.Writer) error {
+	req := readScanRequest(in)
+	if err := in.Done(); err != nil {
+		return err
+	}
+	return r.lookNow(ctx, lengthy, func(v view) error {
+		p, ok := r.allChanges(v, *req, maxCatchUpRevisions)
+		if !ok {
+			p = &page{rev: v.rev, era: v.table.era, slots: v.table.owned}
+		}
+		p.write(out)
+		return nil
+	})
+}
+
+// allChanges reads the swaps from req.since up to the view, if they are few, are within some revisions,
+// and no slot has come or gone meanwhile.
+func (r *replica) allChanges(v view, req scanRequest, revisions int64) (all *page, ok bool) {
+	recent := max(v.table.moved, v.rev-revisions) <= req.since && req.since <= v.rev
+	if !recent || req.era != v.table.era || req.slots != v.table.owned {
+		return nil, false
+	}
+	for entries := []refstore.Entry(nil); len(entries) <= maxPageEntries; req.since = all.rev {
+		var err error
+		if all, err = r.changes(v, &req); err != nil {
+			return nil, false // The scan that follows will meet the error, if it is the shard's.
+		}
+		if entries = append(entries, all.entries...); !all.behind {
+			all.entries = entries
+			return all, true
+		}
+	}
+	return nil, false
 }
 
 // changes reads a page of the swaps made after req.since.

@@ -36,6 +36,7 @@ func NewServer(calls *rpc.Server, client *Client) *Server {
 		methodRead:    (*replica).serveRead,
 		methodSwap:    (*replica).serveSwap,
 		methodMirror:  (*replica).serveMirror,
+		methodChanges: (*replica).serveChanges,
 		methodWitness: (*replica).serveWitness,
 		methodScan:    (*replica).serveScan,
 		methodWatch:   (*replica).serveWatch,

@@ -33,6 +33,7 @@ func Run(t *testing.T, store Store, shards ...cluster.ShardID) {
 		{"MalformedSwapsAreRefused", malformedSwaps},
 		{"ListsAreOrderedAndBounded", listsAreOrdered},
 		{"ARepeatedListFollowsEveryChange", repeatedList},
+		{"ChangesKeepACopy", changesKeepACopy},
 		{"SurveysAccountForEverySlot", func(f Fixture) { surveys(f, shards) }},
 		{"AWatchResumesFromAnyCursor", watchResumes},
 		{"FloorsFenceOldEpochs", floorsFence},

@@ -28,6 +28,13 @@ func listsAreOrdered(f Fixture) {
 		{refstore.Range{Prefix: "refs/heads/b/", After: "refs/heads/a"}, b},
 		{refstore.Range{Prefix: "refs/heads/a/", After: "refs/heads/b"}, nil},
 		{refstore.Range{Prefix: "\xff"}, nil},
+		{refstore.Range{Except: &refstore.Intervals{refstore.Below("refs/heads/a/")}}, b},
+		{
+			refstore.Range{Prefix: "refs/heads/a/", Except: &refstore.Intervals{
+				{End: a[1].Key.Name}, {Start: a[1100].Key.Name, End: a[2000].Key.Name}, refstore.Below("refs/heads/b/"),
+			}},
+			slices.Concat(a[1:1100], a[2000:]),
+		},
 		{refstore.Range{Limit: 7}, a[:7]},
 		{refstore.Range{Limit: 1001, HeadBytes: 3}, a[:1001]},
 	} {
@@ -53,6 +60,28 @@ func repeatedList(f Fixture) {
 		}
 		want := slices.SortedFunc(maps.Values(model), byKey)
 		f.Same(f.List(r), want[:min(len(want), r.Limit)], r.HeadBytes)
+	}
+}
+
+func changesKeepACopy(f Fixture) {
+	r, kept := f.Range(), map[refstore.Key]refstore.Entry{}
+	r.HeadBytes, r.Except = 6, &refstore.Intervals{refstore.Below("refs/heads/2"), refstore.Below("refs/heads/4")}
+	random := rand.New(rand.NewPCG(3, 4))
+	var at refstore.Checkpoint
+	for round := range 40 {
+		changes, next, err := f.Store.Changes(f.Context(), r, at)
+		if at = next; err != nil {
+			f.Fatal(err)
+		}
+		for _, e := range changes {
+			if kept[e.Key] = e; e.Version == refstore.Absent {
+				delete(kept, e.Key)
+			}
+		}
+		f.Same(slices.SortedFunc(maps.Values(kept), byKey), f.List(r), 0)
+		for range random.IntN(6) {
+			f.Set(f.Key(fmt.Sprint(random.IntN(6))), []string{"", fmt.Sprintf("%d rounds in", round)}[random.IntN(2)])
+		}
 	}
 }
 
