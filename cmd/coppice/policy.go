@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -77,22 +78,43 @@ func policyUnsetCommand() *cobra.Command {
 
 func policyConfigCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "config REPO",
-		Short:   "Choose what a repository lists and logs",
-		Example: "  coppice policy config demo --shared 'release/*,develop' --large-after 2000 --log-retention 30d",
+		Use:   "config REPO",
+		Short: "Choose what a repository lists and logs",
+		Long: "Choose what a repository lists and logs. A fetch is shown every ref, except under unlisted prefixes,\n" +
+			"where it is shown the caller's own. The longest prefix of a name decides, and trunk is always listed.\n" +
+			"A prefix that does not start with refs/ names branches.",
+		Example: "  coppice policy config demo --unlist agents/,refs/tags/build- --list release/ --log-retention 30d",
 		Args:    cobra.ExactArgs(1),
 	}
-	shared := cmd.Flags().StringSlice("shared", nil, "list refs that match these `globs` to everyone")
-	largeAfter := cmd.Flags().Int("large-after", 0, "stop listing every ref once there are more than this")
+	flags := cmd.Flags()
+	unlist := flags.StringSlice("unlist", nil, "stop listing the refs with these `prefixes`")
+	list := flags.StringSlice("list", nil, "always list the refs with these `prefixes`, however many")
+	forget := flags.StringSlice("forget", nil, "treat these `prefixes` like any other again")
+	limit := flags.Int("list-limit", 0, "unlist the crowd that takes the listing past this many refs")
 	var retention api.Duration
-	cmd.Flags().Var(&retention, "log-retention", "keep each update in its ref's log this long (0: keep no log)")
-	cmd.MarkFlagsOneRequired("shared", "large-after", "log-retention")
-	return editingPolicy(cmd, func(policy *api.Policy, _ []string) error {
-		setIfGiven(cmd, "shared", &policy.Shared, refPatterns(*shared))
-		setIfGiven(cmd, "large-after", &policy.LargeAfter, *largeAfter)
+	flags.Var(&retention, "log-retention", "keep each update in its ref's log this long (0: keep no log)")
+	cmd.MarkFlagsOneRequired("unlist", "list", "forget", "list-limit", "log-retention")
+	return editingPolicy(cmd, func(policy *api.Policy, args []string) error {
+		for _, typed := range *forget {
+			if !policy.Listing.Forget(refPrefix(typed)) {
+				return fmt.Errorf("the policy does not name %s; `coppice policy show %s` lists its prefixes", refPrefix(typed), args[0])
+			}
+		}
+		for _, typed := range *unlist {
+			policy.Listing.Unlist(cluster.Unlisted{Prefix: refPrefix(typed)})
+		}
+		for _, typed := range *list {
+			policy.Listing.ListAlways(refPrefix(typed))
+		}
+		setIfGiven(cmd, "list-limit", &policy.Listing.Limit, *limit)
 		setIfGiven(cmd, "log-retention", &policy.LogRetention, retention)
 		return nil
 	})
+}
+
+// refPrefix reads a prefix as people type it, which may be as a pattern.
+func refPrefix(typed string) string {
+	return string(auth.RefPattern(strings.TrimSuffix(typed, "*")))
 }
 
 // editingPolicy completes a command that changes the policy of the repository in its first argument.
@@ -127,7 +149,19 @@ func showPolicy(w io.Writer, policy api.Policy) {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", rule.Refs, verdict[rule.NoForce], verdict[rule.NoDelete],
 			verdict[rule.QueueOnly], cmp.Or(joinPatterns(rule.Pushers), "anyone"), ttl)
 	}
-	fmt.Fprintf(w, "\nLarge after:\t%d refs\n", policy.LargeAfter)
-	fmt.Fprintf(w, "Shared refs:\t%s\n", cmp.Or(joinPatterns(policy.Shared), "trunk alone"))
+	if len(policy.Listing.Always)+len(policy.Listing.Unlisted) > 0 {
+		fmt.Fprintln(w, "\nPREFIX\tLISTED\tBECAUSE OF")
+	}
+	for _, prefix := range policy.Listing.Always {
+		fmt.Fprintf(w, "%s\talways\tan administrator\n", prefix)
+	}
+	for _, u := range policy.Listing.Unlisted {
+		listed := "unlisted"
+		if len(u.Except) > 0 {
+			listed = fmt.Sprintf("unlisted, but for %d", len(u.Except))
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\n", u.Prefix, listed, cmp.Or(u.Reason, "an administrator"))
+	}
+	fmt.Fprintf(w, "\nList limit:\t%d refs\n", policy.Listing.Limit)
 	fmt.Fprintf(w, "Log retention:\t%v\n", policy.LogRetention)
 }

@@ -116,7 +116,7 @@ func TestPolicyIsReplacedByCompareAndSwap(t *testing.T) {
 
 func TestRefsMoveOnlyByCompareAndSwapAndAreLogged(t *testing.T) {
 	n := start(t, nil)
-	n.Catalog.UpdateRepo(t.Context(), "demo", func(r *cluster.Repo) error { r.LargeAfter, r.LogRetention = 1, day; return nil })
+	n.Catalog.UpdateRepo(t.Context(), "demo", func(r *cluster.Repo) error { r.Listing.Limit, r.LogRetention = 1, day; return nil })
 	second := n.Client.Commit(pushtest.Files{"a": "b"}, n.First)
 	n.Cluster.Push(pushtest.Trunk, second, n.Client.Pack(second, n.First))
 	token := n.Token(auth.Write, func(c *auth.Credential) { c.Refs = []cluster.Pattern{"refs/heads/t/*"} })

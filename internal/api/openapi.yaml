@@ -560,16 +560,33 @@ components:
         repos: { type: array, items: { $ref: "#/components/schemas/Repo" } }
     Policy:
       type: object
-      required: [large_after]
+      required: [listing]
       properties:
         version: { type: string, description: Send it back to replace only the policy that you read }
         rules:
           type: array
           description: The first whose pattern matches a ref governs it.
           items: { $ref: "#/components/schemas/Rule" }
-        shared: { $ref: "#/components/schemas/Patterns" }
-        large_after: { type: integer, description: The number of refs past which listings are bounded }
+        listing: { $ref: "#/components/schemas/Listing" }
         log_retention: { $ref: "#/components/schemas/Duration" }
+    Listing:
+      type: object
+      description: A fetch is shown every ref but those under unlisted prefixes. The longest prefix of a name decides.
+      required: [limit]
+      properties:
+        limit: { type: integer, description: The number of listed refs past which a crowd is unlisted }
+        always:
+          type: array
+          description: Prefixes under which nothing is unlisted automatically
+          items: { type: string, example: refs/tags/v }
+        unlisted: { type: array, items: { $ref: "#/components/schemas/Unlisted" } }
+    Unlisted:
+      type: object
+      required: [prefix]
+      properties:
+        prefix: { type: string, example: refs/heads/agents/ }
+        reason: { type: string, description: The crowd for which Coppice unlisted it. Absent if an administrator did. }
+        except: { type: array, description: Refs that stay listed, items: { type: string } }
     Rule:
       type: object
       required: [refs]

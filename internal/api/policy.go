@@ -3,21 +3,19 @@ package api
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/gateway"
 )
 
-// These bound the policy that every push consults, and the listing of a small repository (I7).
-const (
-	maxRules          = 256
-	maxSharedPatterns = 16
-	maxLargeAfter     = 100_000
-)
+// maxRules bounds the policy that every push consults (I7).
+const maxRules = 256
 
 // Policy is all that an administrator may change about a repository.
 type Policy struct {
@@ -26,10 +24,8 @@ type Policy struct {
 	Version string `json:"version,omitempty"`
 	// Rules are tried in order; the first whose pattern matches a ref governs it.
 	Rules []Rule `json:"rules"`
-	// Shared are the refs, besides trunk, that a large repository lists to everyone.
-	Shared []cluster.Pattern `json:"shared"`
-	// LargeAfter is the number of refs past which listings are bounded.
-	LargeAfter int `json:"large_after"`
+	// Listing says which refs a fetch is shown.
+	Listing cluster.Listing `json:"listing"`
 	// LogRetention is how long a ref's log keeps each update. Zero keeps no log.
 	LogRetention Duration `json:"log_retention"`
 }
@@ -57,19 +53,19 @@ func (p *Policy) RuleFor(refs cluster.Pattern) *Rule {
 func policyOf(repo *cluster.Repo) Policy {
 	p := Policy{
 		Rules:        []Rule{},
-		Shared:       append([]cluster.Pattern{}, repo.Shared...),
-		LargeAfter:   repo.LargeAfter,
+		Listing:      repo.Listing,
 		LogRetention: Duration(repo.LogRetention),
 	}
 	for _, rule := range repo.Rules {
 		p.Rules = append(p.Rules, Rule{rule, Duration(rule.TTL)})
 	}
-	p.Version = fmt.Sprintf("%.8x", sha256.Sum256(fmt.Appendf(nil, "%#v", p)))
+	text, _ := json.Marshal(p) // Nothing in a Policy can fail to encode.
+	p.Version = fmt.Sprintf("%.8x", sha256.Sum256(text))
 	return p
 }
 
 func (p *Policy) applyTo(repo *cluster.Repo) {
-	repo.Shared, repo.LargeAfter, repo.LogRetention = p.Shared, p.LargeAfter, time.Duration(p.LogRetention)
+	repo.Listing, repo.LogRetention = p.Listing, time.Duration(p.LogRetention)
 	repo.Rules = nil
 	for _, rule := range p.Rules {
 		rule.Rule.TTL = time.Duration(rule.TTL)
@@ -78,19 +74,42 @@ func (p *Policy) applyTo(repo *cluster.Repo) {
 }
 
 func (p *Policy) validate() error {
-	switch {
-	case len(p.Rules) > maxRules:
+	if len(p.Rules) > maxRules {
 		return invalid("a repository may have at most %d rules", maxRules)
-	case len(p.Shared) > maxSharedPatterns:
-		return invalid("a repository may have at most %d patterns of shared refs", maxSharedPatterns)
-	case p.LargeAfter < 1 || p.LargeAfter > maxLargeAfter:
-		return invalid("large_after must be between 1 and %d", maxLargeAfter)
 	}
-	patterns := slices.Clone(p.Shared)
+	if err := checkListing(&p.Listing); err != nil {
+		return err
+	}
+	var patterns []cluster.Pattern
 	for _, rule := range p.Rules {
 		patterns = append(patterns, rule.Refs)
 	}
 	return checkPatterns(patterns)
+}
+
+// checkListing also puts the unlisted prefixes in order.
+func checkListing(l *cluster.Listing) error {
+	if l.Limit < 1 || l.Limit > cluster.MaxListingLimit {
+		return invalid("the limit of a listing must be between 1 and %d", cluster.MaxListingLimit)
+	}
+	if l.Bytes() > cluster.MaxListingBytes {
+		return invalid("the prefixes and exceptions of a listing may take at most %d bytes", cluster.MaxListingBytes)
+	}
+	slices.SortFunc(l.Unlisted, func(a, b cluster.Unlisted) int { return strings.Compare(a.Prefix, b.Prefix) })
+	prefixes := slices.Clone(l.Always)
+	for _, u := range l.Unlisted {
+		prefixes = append(prefixes, u.Prefix)
+	}
+	slices.Sort(prefixes)
+	for i, prefix := range prefixes {
+		if !strings.HasPrefix(prefix, "refs/") || strings.Contains(prefix, "*") {
+			return invalid("%.100q starts no ref: write prefixes in full and with no *, such as refs/heads/agents/", prefix)
+		}
+		if i > 0 && prefix == prefixes[i-1] {
+			return invalid("the listing names %.100q twice", prefix)
+		}
+	}
+	return nil
 }
 
 // checkPatterns refuses a pattern that could match no ref, since its author meant something else.

@@ -16,10 +16,8 @@ type Repo struct {
 	Name string `json:"name"`
 	// Trunk is the full name of the ref that HEAD points to.
 	Trunk string `json:"trunk"`
-	// Shared are the refs, besides trunk, that a large repository lists to everyone.
-	Shared []Pattern `json:"shared,omitempty"`
-	// LargeAfter is the number of refs past which listings are bounded.
-	LargeAfter int `json:"large_after"`
+	// Listing says which refs a fetch is shown.
+	Listing Listing `json:"listing"`
 	// Rules are tried in order; the first whose pattern matches a ref governs it.
 	Rules []Rule `json:"rules,omitempty"`
 	// LogRetention is how long a ref's log keeps each update. Zero keeps no log.
@@ -28,7 +26,7 @@ type Repo struct {
 
 // The settings of a new repository.
 const (
-	DefaultLargeAfter   = 1000
+	DefaultListingLimit = 10_000
 	DefaultLogRetention = 7 * 24 * time.Hour
 )
 
@@ -38,7 +36,7 @@ func NewRepo(name string) Repo {
 	return Repo{
 		Name:         name,
 		Trunk:        trunk,
-		LargeAfter:   DefaultLargeAfter,
+		Listing:      Listing{Limit: DefaultListingLimit},
 		LogRetention: DefaultLogRetention,
 		Rules:        []Rule{{Refs: trunk, NoForce: true, NoDelete: true}},
 	}

@@ -216,7 +216,7 @@ func TestDeadShardTakesOnlyItsShareOfTheNode(t *testing.T) {
 
 func TestOverloadIsRefusedAtTheAdvertisementAndSparesTheModest(t *testing.T) {
 	withSlowRefs(t, func(refstore.Key) time.Duration { return time.Second }, func(t *testing.T, s *site) {
-		s.Catalog.UpdateRepo(t.Context(), "demo", func(r *cluster.Repo) error { r.LargeAfter = 0; return nil })
+		s.Catalog.UpdateRepo(t.Context(), "demo", func(r *cluster.Repo) error { r.Listing.Limit = 0; return nil })
 		var refused atomic.Int64
 		var flood sync.WaitGroup
 		for range 2000 {
@@ -250,7 +250,7 @@ func TestOverloadOfSeveralShardsRefusesNoPushThatWasAdvertisedTo(t *testing.T) {
 		}
 		return 0
 	}, func(t *testing.T, s *site) {
-		s.Catalog.UpdateRepo(t.Context(), "demo", func(r *cluster.Repo) error { r.LargeAfter = 0; return nil })
+		s.Catalog.UpdateRepo(t.Context(), "demo", func(r *cluster.Repo) error { r.Listing.Limit = 0; return nil })
 		s.splitInTwo(0)
 		var turnedAway, wasted atomic.Int64
 		var crowd sync.WaitGroup

@@ -1,14 +1,17 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
-	"iter"
 	"slices"
+	"strings"
 
 	"coppice.dev/coppice/internal/admit"
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/fetch"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/view"
 )
 
@@ -19,6 +22,9 @@ var (
 		"push-options",
 	}, commonCapabilities...)
 	fetchCapabilitiesV2 = append(protocol.Capabilities{"ls-refs=unborn", fetch.CapabilityV2}, commonCapabilities...)
+
+	// minCompressedRefs is the shortest listing that is worth a client's while to inflate.
+	minCompressedRefs = limit.Of(128, 1)
 )
 
 // advertise writes the first message of a service.
@@ -61,9 +67,13 @@ func (g *Gateway) advertisePush(ctx context.Context, x *exchange, w *protocol.Wr
 		return err
 	}
 	advertiser := protocol.NewAdvertiser(w, pushCapabilities)
-	err = eachRef(w, listing.Refs, func(ref protocol.Ref) { advertiser.Ref(protocol.Ref{Name: ref.Name, ID: ref.ID}) })
-	if err != nil {
-		return err
+	for tip, err := range listing.Refs {
+		if err != nil {
+			return err
+		}
+		if advertiser.Ref(protocol.Ref{Name: tip.Ref, ID: tip.ID}); w.Err() != nil {
+			return w.Err()
+		}
 	}
 	for _, commit := range listing.Haves {
 		advertiser.Have(commit)
@@ -76,7 +86,7 @@ func (g *Gateway) advertisePush(ctx context.Context, x *exchange, w *protocol.Wr
 func (g *Gateway) advertiseFetch(ctx context.Context, x *exchange, w *protocol.Writer) error {
 	capabilities := slices.Concat(fetch.CapabilitiesV0, commonCapabilities, []string{"symref=HEAD:" + x.Repo.Trunk})
 	advertiser := protocol.NewAdvertiser(w, capabilities)
-	if err := g.list(ctx, x, w, nil, advertiser.Ref); err != nil {
+	if err := g.list(ctx, x, w, nil, formV0, advertiser.Ref); err != nil {
 		return err
 	}
 	advertiser.End()
@@ -86,7 +96,11 @@ func (g *Gateway) advertiseFetch(ctx context.Context, x *exchange, w *protocol.W
 // listRefs answers the command "ls-refs".
 func (g *Gateway) listRefs(ctx context.Context, x *exchange, req *protocol.LsRefsRequest) error {
 	w := protocol.NewWriter(&x.out)
-	err := g.list(ctx, x, w, req.Prefixes, func(ref protocol.Ref) { req.WriteRef(w, ref) })
+	form := formV2
+	if req.Peel {
+		form = formV2Peeled
+	}
+	err := g.list(ctx, x, w, req.Prefixes, form, func(ref protocol.Ref) { req.WriteRef(w, ref) })
 	if err == nil {
 		w.Flush()
 	}
@@ -97,38 +111,107 @@ func (g *Gateway) listRefs(ctx context.Context, x *exchange, req *protocol.LsRef
 // six prefixes for each name.
 const maxNotedPrefixes = 64
 
-// list writes what a fetcher is shown, HEAD first.
+// list writes what a fetcher is shown, HEAD first. Most of it has been encoded before, in the form that
+// write gives it.
 func (g *Gateway) list(
-	ctx context.Context, x *exchange, w *protocol.Writer, prefixes []string, write func(protocol.Ref),
+	ctx context.Context, x *exchange, w *protocol.Writer, prefixes []string, form form, write func(protocol.Ref),
 ) error {
 	named := view.NamedRef(prefixes)
 	g.races.beforeListing(ctx, x.Call, named)
 	if err := x.turn.workOnShard(ctx, named, admit.New); err != nil {
 		return err
 	}
-	listing, err := g.Views.ForFetch(ctx, x.Caller, prefixes)
+	listing, err := g.Views.ForFetch(ctx, x.Caller, prefixes, x.turn.lengthen)
 	if err != nil {
 		return err
+	}
+	if listing.SharedRefs >= minCompressedRefs {
+		x.out.compress()
 	}
 	if listing.Head != nil {
 		write(protocol.Ref{Name: "HEAD", ID: listing.Head.ID, Target: listing.Head.Ref})
 	}
-	return eachRef(w, listing.Refs, func(ref protocol.Ref) {
-		if len(prefixes) <= maxNotedPrefixes && slices.Contains(prefixes, ref.Name) {
-			g.Fetcher.NoteListed(x.Repo, ledger.Tip{Ref: ref.Name, ID: ref.ID})
+	// The first line of version 0 carries the capabilities.
+	first := form == formV0 && (listing.Head == nil || listing.Head.ID.IsZero())
+	for run, err := range listing.Runs {
+		switch {
+		case err != nil:
+		case run.Shared() && !first:
+			err = form.writeShared(w, &x.out, run)
+		default:
+			writeTips(run.Tips, write)
+			first, err = false, w.Err()
 		}
-		write(ref)
-	})
-}
-
-func eachRef(w *protocol.Writer, tips iter.Seq2[ledger.Tip, error], write func(protocol.Ref)) error {
-	for tip, err := range tips {
 		if err != nil {
 			return err
 		}
-		if write(protocol.Ref{Name: tip.Ref, ID: tip.ID, Peeled: tip.Peeled}); w.Err() != nil {
-			return w.Err()
-		}
+		g.noteNamed(x.Repo, prefixes, run)
 	}
 	return nil
+}
+
+func (g *Gateway) noteNamed(repo *cluster.Repo, prefixes []string, run view.Run) {
+	if len(prefixes) > maxNotedPrefixes {
+		return
+	}
+	for _, prefix := range prefixes {
+		if tip, ok := run.Find(prefix); ok {
+			g.Fetcher.NoteListed(repo, tip)
+		}
+	}
+}
+
+func writeTips(tips []ledger.Tip, write func(protocol.Ref)) {
+	for _, tip := range tips {
+		write(protocol.Ref{Name: tip.Ref, ID: tip.ID, Peeled: tip.Peeled})
+	}
+}
+
+// form is one of the ways in which refs are written. A run is kept in each, both plain and compressed.
+type form int
+
+const (
+	formV0 form = iota
+	formV2
+	formV2Peeled
+	forms
+)
+
+func (f form) writeShared(w *protocol.Writer, out *output, run view.Run) error {
+	if err := w.Send(); err != nil {
+		return err
+	}
+	plain := run.Encoded(int(f), func() []byte { return f.encode(run.Tips) })
+	return out.splice(plain, func() []byte {
+		return run.Encoded(int(forms+f), func() []byte { return deflate(plain) })
+	})
+}
+
+func (f form) encode(tips []ledger.Tip) []byte {
+	var encoded bytes.Buffer
+	w := protocol.NewWriter(&encoded)
+	if f == formV0 {
+		writeTips(tips, protocol.ResumeAdvertiser(w).Ref)
+	} else {
+		req := protocol.LsRefsRequest{Peel: f == formV2Peeled}
+		writeTips(tips, func(ref protocol.Ref) { req.WriteRef(w, ref) })
+	}
+	_ = w.Send() // A Buffer cannot fail, and every name fits in a packet.
+	return bytes.Clone(encoded.Bytes())
+}
+
+// unlistedNotice tells a user which refs they were not shown, or is empty.
+func unlistedNotice(listing *cluster.Listing) string {
+	const maxNamed = 3
+	var prefixes []string
+	for _, u := range listing.Unlisted[:min(len(listing.Unlisted), maxNamed)] {
+		prefixes = append(prefixes, strings.TrimPrefix(u.Prefix, "refs/heads/")+"*")
+	}
+	if len(prefixes) == 0 {
+		return ""
+	} else if len(listing.Unlisted) > maxNamed {
+		prefixes = append(prefixes, "and others")
+	}
+	return "Of " + strings.Join(prefixes, ", ") + ", only your own refs are listed. " +
+		"Fetch any other by name, or add /~/PREFIX to the URL to list those under PREFIX.\n"
 }

@@ -163,6 +163,8 @@ func (g *Gateway) locate(c *Call, path string, access auth.Access) error {
 	switch prefix, narrowed := strings.CutPrefix(rest, "~/"); {
 	case rest == "~" || rest == "~/":
 		c.Scope = "refs/"
+	case narrowed && strings.HasPrefix(prefix, "refs/"):
+		c.Scope = prefix
 	case narrowed:
 		c.Scope = "refs/heads/" + prefix
 	case rest != "":

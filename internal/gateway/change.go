@@ -208,12 +208,9 @@ func (g *Gateway) land(ctx context.Context, t *turn, ch change) push.Result {
 		Scope:  c.Scope,
 		Nearby: func(ctx context.Context) []string { return g.Views.Nearby(ctx, c.Caller) },
 	}, style, t.end)
-	if result.Err == nil && result.Old != result.New {
-		learn := g.Views.Rebased
-		if result.New == ch.updates[0].New {
-			learn = g.Views.Moved
-		}
-		learn(ctx, c.Caller, []protocol.Update{{Ref: result.Ref, Old: result.Old, New: result.New}})
+	// The caller does not own a commit that the queue made, so that must not count as served to them.
+	if result.Err == nil && result.Old != result.New && result.New == ch.updates[0].New {
+		g.Views.Moved(ctx, c.Caller, []protocol.Update{{Ref: result.Ref, Old: result.Old, New: result.New}})
 	}
 	result.Ref = ch.updates[0].Ref
 	return result

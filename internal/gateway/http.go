@@ -104,6 +104,9 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 	header := w.Header()
 	header["Cache-Control"], header["X-Request-Id"] = noCache, []string{call.ID}
 	header["Content-Type"] = contentTypes[route.kind()]
+	if route.service == serviceFetch && acceptsGzip(r) {
+		x.out.header = header
+	}
 
 	err = x.run(ctx, func(ctx context.Context) error { return g.exchangeHTTP(ctx, x, r, route, control) })
 	x.yield()
@@ -116,6 +119,7 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 		x.finishReading()
 		x.tell(problem)
 	}
+	x.out.end()
 	if !x.out.begun {
 		header["Content-Length"] = []string{strconv.Itoa(len(x.out.held()))}
 	}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"io"
+	"net/http"
 	"sync"
 
 	"coppice.dev/coppice/internal/budget"
@@ -21,6 +22,10 @@ type output struct {
 	// client takes the answer. It sends whatever it is given at once.
 	client io.Writer
 
+	// header is that of an HTTP answer whose client accepts gzip, and gzip is set if the answer is so encoded.
+	header http.Header
+	gzip   *gzipStream
+
 	buf *[outputBytes]byte
 	len int
 	// begun is set once any of the answer has gone.
@@ -29,6 +34,19 @@ type output struct {
 }
 
 func (o *output) Write(p []byte) (int, error) {
+	if o.gzip != nil {
+		o.store(p)
+	} else {
+		o.put(p)
+	}
+	if o.err != nil {
+		return 0, o.err
+	}
+	return len(p), nil
+}
+
+// put adds bytes to the answer as they are. It leaves its failure in o.err.
+func (o *output) put(p []byte) {
 	if o.buf == nil {
 		o.buf = outputBuffers.Get().(*[outputBytes]byte)
 	}
@@ -39,10 +57,6 @@ func (o *output) Write(p []byte) (int, error) {
 		n := copy(o.buf[o.len:], rest)
 		o.len, rest = o.len+n, rest[n:]
 	}
-	if o.err != nil {
-		return 0, o.err
-	}
-	return len(p), nil
 }
 
 // flush sends what is held, for a client that must see it before the answer is complete.
@@ -75,7 +89,8 @@ func (o *output) held() []byte {
 // retract forgets an answer of which nothing has gone, and reports whether it could.
 func (o *output) retract() bool {
 	if !o.begun {
-		o.len, o.err = 0, nil
+		o.len, o.err, o.gzip = 0, nil, nil
+		o.header.Del("Content-Encoding")
 	}
 	return !o.begun
 }

@@ -18,6 +18,7 @@ import (
 	"coppice.dev/coppice/internal/push"
 	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/space"
+	"coppice.dev/coppice/internal/view"
 )
 
 // Problem is why a request was not served, in words meant for the caller.
@@ -77,6 +78,12 @@ func problemFrom(err error) *Problem {
 		return Problemf(http.StatusBadRequest, "%v", err)
 	case errors.Is(err, admit.ErrOverloaded), errors.Is(err, refstore.ErrBusy):
 		return errOverloaded
+	case errors.Is(err, view.ErrTooMany):
+		return Problemf(http.StatusConflict, "%v: an administrator must unlist some with `coppice policy config REPO "+
+			"--unlist PREFIX`; until then, fetch by name with --no-tags, or add /~ to the URL", view.ErrTooMany)
+	case errors.Is(err, view.ErrIncomplete) && errors.Is(err, refstore.ErrUnavailable):
+		return Problemf(http.StatusServiceUnavailable, "part of the cluster cannot be reached, so %v; "+
+			"try again shortly, or fetch by name with --no-tags", view.ErrIncomplete)
 	case errors.Is(err, context.Canceled):
 		return Problemf(statusClientGone, "the request was abandoned")
 	case errors.Is(err, packstore.ErrFull), errors.Is(err, space.ErrFull):

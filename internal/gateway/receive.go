@@ -69,7 +69,7 @@ func (g *Gateway) report(
 		}
 	}
 	if len(unlisted) > 0 {
-		advice := "This repository is large, so it lists only the branches that you lately pushed or fetched by name.\n"
+		advice := "Among many refs, a push is shown only those that you lately pushed or fetched by name.\n"
 		if g.Views.Pin(x.Caller, unlisted) {
 			advice += "Too many clients share your user name for that to work well: give each its own.\n"
 		}

@@ -74,9 +74,8 @@ func (g *Gateway) fetchRequest(ctx context.Context, x *exchange, args *protocol.
 	}
 	// A clone is told even if no one seems to be watching.
 	clone := len(args.Haves) == 0 && args.Filter == "" && len(args.Wants) > 0
-	if (clone || !args.NoProgress) && x.Scope == "" && g.Views.Large(ctx, x.Repo) {
-		req.Notice = "This repository is large, so only shared branches and your own are listed. " +
-			"Fetch any other by name, or add /~/PREFIX to the URL to list those under PREFIX.\n"
+	if (clone || !args.NoProgress) && x.Scope == "" {
+		req.Notice = unlistedNotice(&x.Repo.Listing)
 	}
 	return req
 }

@@ -26,8 +26,6 @@ const (
 	KindShared Kind = 's'
 	// KindView maps a user to the refs and trunk commits that they lately used.
 	KindView Kind = 'v'
-	// KindListed names the recent tags and shared refs that a large repository lists to everyone.
-	KindListed Kind = 't'
 	// KindLog maps a ref to the trails of its past updates.
 	KindLog Kind = 'r'
 	// KindChecksum maps a run of packs to the checksum of the Git pack that they make.

@@ -75,7 +75,7 @@ func contract(t *testing.T, store hint.Store) {
 		expect(t, store, key, 9, "removed= kept=")
 	})
 	t.Run("ASetDropsItsOldestMembers", func(t *testing.T) {
-		key := hint.Key{Kind: hint.KindListed, Name: t.Name()}
+		key := hint.Key{Kind: hint.KindView, Name: t.Name()}
 		var hints []hint.Hint
 		for i := range hint.MaxMembers + 5 {
 			hints = append(hints, hint.Hint{Key: key, Member: fmt.Sprint(i), Stamp: at(i)})

@@ -219,6 +219,36 @@ func (l *Ledger) List(ctx context.Context, r refstore.Range) iter.Seq2[Tip, erro
 	}
 }
 
+// Records is List for whole records.
+func (l *Ledger) Records(ctx context.Context, r refstore.Range) iter.Seq2[*Record, error] {
+	r.Kind = refstore.KindRef
+	return func(yield func(*Record, error) bool) {
+		for record, err := range l.decoded(ctx, r) {
+			if (err != nil || record.Exists()) && !yield(record, err) {
+				return
+			}
+		}
+	}
+}
+
+// Changes returns the tips that the refs of a range have been given since a checkpoint, as
+// refstore.Store's Changes does. The ID of a deleted ref is zero.
+func (l *Ledger) Changes(
+	ctx context.Context, r refstore.Range, since refstore.Checkpoint,
+) ([]Tip, refstore.Checkpoint, error) {
+	r.Kind, r.HeadBytes = refstore.KindRef, HeadBytes
+	entries, next, err := l.store.Changes(ctx, r, since)
+	tips := make([]Tip, len(entries))
+	for i, e := range entries {
+		if tips[i].Ref = e.Key.Name; e.Version != refstore.Absent {
+			if tips[i], err = DecodeTip(e); err != nil {
+				break
+			}
+		}
+	}
+	return tips, next, err
+}
+
 // Line returns the current record that has a line: its ref's, or the Former one.
 func (l *Ledger) Line(ctx context.Context, repo cluster.RepoID, name line.Name) (*Record, error) {
 	records, errs := l.Lines(ctx, repo, []line.Name{name})
@@ -257,13 +287,17 @@ func (l *Ledger) Holds(ctx context.Context, repo cluster.RepoID, ref string) ite
 	if ref != "" {
 		r.Prefix = ref + "\x00"
 	}
+	return l.decoded(ctx, r)
+}
+
+func (l *Ledger) decoded(ctx context.Context, r refstore.Range) iter.Seq2[*Record, error] {
 	return func(yield func(*Record, error) bool) {
 		for e, err := range l.store.List(ctx, r) {
-			var hold *Record
+			var record *Record
 			if err == nil {
-				hold, err = Decode(e)
+				record, err = Decode(e)
 			}
-			if !yield(hold, err) || err != nil {
+			if !yield(record, err) || err != nil {
 				return
 			}
 		}

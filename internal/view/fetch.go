@@ -2,9 +2,9 @@ package view
 
 import (
 	"context"
-	"errors"
 	"iter"
 	"slices"
+	"time"
 
 	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
@@ -12,49 +12,91 @@ import (
 	"coppice.dev/coppice/internal/ledger"
 )
 
+const (
+	// A request that has waited longWait for a refresh is waiting for a shard that is in trouble.
+	longWait = 25 * time.Millisecond
+	// tagsLife is how old the tags may be that a fetch includes unasked.
+	tagsLife = time.Second
+)
+
 // FetchListing is what a fetcher is shown.
 type FetchListing struct {
 	// Head is trunk, if HEAD was asked for and could be read. Its ID is zero if trunk is unborn.
 	Head *ledger.Tip
-	// Refs are in name order. They end with an error if a complete listing could not be finished.
-	Refs iter.Seq2[ledger.Tip, error]
+	// Runs are in name order. They end with an error if a complete listing could not be finished.
+	Runs iter.Seq2[Run, error]
+	// SharedRefs is about how many refs are in shared runs.
+	SharedRefs int
 }
 
 // ForFetch answers a request for the refs with some prefixes, or for all if there are none. The refs
-// that it asks for by name join the caller's view.
-func (v *Views) ForFetch(ctx context.Context, c Caller, prefixes []string) (FetchListing, error) {
+// that it asks for by name join the caller's view. If it has to wait long it first calls long, if set.
+func (v *Views) ForFetch(
+	ctx context.Context, c Caller, prefixes []string, long func(context.Context) error,
+) (FetchListing, error) {
 	s, q := v.stateOf(c.Repo), parseQuery(prefixes, c.Scope)
-	named, err := v.namedTips(ctx, s, &q)
-	if err != nil {
-		return FetchListing{}, err
-	}
-	var refs []string
-	for _, tip := range named {
-		if exists(tip) {
-			refs = append(refs, tip.Ref)
+	if slices.Equal(q.wide, []string{tags}) {
+		switch alone := len(q.names)+len(q.complete) == 0; {
+		case alone && s.hidesAny(tags): // No routine command asks for tags and nothing else.
+			q.wide, q.complete = nil, q.wide
+		case s.hidesAll(tags):
+			q.wide = nil
 		}
 	}
-	v.use(c, refs, clock.Now(), hint.Visible).Save()
-
-	// A client that named what it needs can do without the rest, so another ref's shard cannot stop it.
-	lenient := len(named) > 0
-	wide, err := v.wideTips(ctx, c, s, q.wide, lenient)
+	var refresh *refresh
+	if len(q.wide) > 0 {
+		refresh = v.refresh(s) // Its trip overlaps the reads below.
+	}
+	tips, err := v.namedTips(ctx, s, &q)
 	if err != nil {
 		return FetchListing{}, err
 	}
-	tips := wide
-	if len(named) > 0 {
-		tips = existing(append(named, wide...)) // A listed tag may be stale, and a named one is not.
+	tips = existing(tips)
+	named := make([]string, len(tips))
+	for i, tip := range tips {
+		named[i] = tip.Ref
 	}
-	listing := FetchListing{Refs: v.merged(ctx, s.ID, tips, q.complete)}
-	if q.head || !lenient && slices.Contains(q.wide, branches) {
-		// Without trunk, a plain clone or fetch would succeed and get nothing that it came for.
-		listing.Head, err = v.trunkTip(ctx, s, tips, lenient)
+	v.use(c, named, clock.Now(), hint.Visible).Save()
+
+	var listed *listing
+	var runs []Run
+	if refresh != nil {
+		own, err := v.ownTips(ctx, c, s, q.wide)
+		if err == nil {
+			listed, err = refresh.waitLong(ctx, long)
+		}
+		if v.outgrown(ctx, s, listed, err) {
+			return v.ForFetch(ctx, c, prefixes, long)
+		} else if err != nil {
+			return FetchListing{}, err
+		}
+		runs = listed.runs(q.wide...)
+		tips = slices.DeleteFunc(existing(append(tips, own...)), func(tip ledger.Tip) bool {
+			return hasAnyPrefix(tip.Ref, q.wide) && !s.unlisted.Contains(tip.Ref)
+		})
 	}
-	if !q.head {
-		listing.Head = nil
+	answer := FetchListing{Runs: v.merged(ctx, s.ID, interleave(runs, tips), q.complete)}
+	for _, run := range runs {
+		answer.SharedRefs += len(run.Tips)
 	}
-	return listing, err
+	if q.head {
+		// A client that named what it needs can do without HEAD, so trunk's shard cannot stop it.
+		answer.Head, err = v.trunkTip(ctx, s, tips, listed, len(q.names) > 0)
+	}
+	return answer, err
+}
+
+func (f *refresh) waitLong(ctx context.Context, long func(context.Context) error) (*listing, error) {
+	select {
+	case <-f.done:
+	case <-time.After(longWait):
+		if long != nil {
+			if err := long(ctx); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return f.wait(ctx)
 }
 
 // namedTips returns the refs that a query asks for exactly, whether or not they exist.
@@ -88,54 +130,27 @@ func (v *Views) namedTips(ctx context.Context, s *repoState, q *query) ([]ledger
 	return found, nil
 }
 
-// wideTips answers the prefixes that routine commands send, in name order.
-func (v *Views) wideTips(
-	ctx context.Context, c Caller, s *repoState, prefixes []string, lenient bool,
-) ([]ledger.Tip, error) {
-	if len(prefixes) == 0 {
+// ownTips reads the refs of the caller's view that have one of some prefixes, and are unlisted. A
+// request that is not for all branches does without them, since nearly every fetch asks for the tags.
+func (v *Views) ownTips(ctx context.Context, c Caller, s *repoState, prefixes []string) ([]ledger.Tip, error) {
+	if !hasAnyPrefix(branches, prefixes) || !slices.ContainsFunc(prefixes, s.hidesAny) {
 		return nil, nil
 	}
-	onlyTags := len(prefixes) == 1 && prefixes[0] == tags
-	var tips []ledger.Tip
-	err := errLarge
-	if !v.isLarge(ctx, s, sizeLife) {
-		if onlyTags {
-			tips, err = v.list(ctx, s, tags, lenient)
-		} else {
-			tips, err = v.list(ctx, s, allRefs, false)
-		}
-		if err == nil {
-			s.smallTags.set(below(tips, []string{tags}))
-		}
+	refs, _ := listed(v.read(ctx, v.viewOf(c)))
+	refs = slices.DeleteFunc(refs, func(ref string) bool { return !hasAnyPrefix(ref, prefixes) || !s.unlisted.Contains(ref) })
+	if len(refs) == 0 {
+		return nil, nil
 	}
-	if errors.Is(err, errLarge) {
-		tips, err = v.boundedTips(ctx, c, s, onlyTags)
-	}
-	return below(tips, prefixes), err
+	return v.neededTips(ctx, s.ID, refs)
 }
 
-// boundedTips is what a large repository shows of all its refs, or of its tags.
-func (v *Views) boundedTips(ctx context.Context, c Caller, s *repoState, onlyTags bool) (tips []ledger.Tip, err error) {
-	if !onlyTags {
-		tips, _, err = v.viewTips(ctx, s, v.viewOf(c))
-	}
-	return existing(append(tips, v.members(ctx, s.ID, &s.recentTags)...)), err
-}
-
-// below returns a copy of the tips that have one of the prefixes.
-func below(tips []ledger.Tip, prefixes []string) (kept []ledger.Tip) {
-	for _, tip := range tips {
-		if hasAnyPrefix(tip.Ref, prefixes) {
-			kept = append(kept, tip)
-		}
-	}
-	return kept
-}
-
-// trunkTip finds trunk among tips, so that HEAD agrees with it, or else reads it.
-func (v *Views) trunkTip(ctx context.Context, s *repoState, tips []ledger.Tip, lenient bool) (*ledger.Tip, error) {
-	if at := slices.IndexFunc(tips, func(tip ledger.Tip) bool { return tip.Ref == s.Trunk }); at >= 0 {
+// trunkTip finds trunk among what is being shown, so that HEAD agrees with it, or else reads it.
+func (v *Views) trunkTip(ctx context.Context, s *repoState, tips []ledger.Tip, l *listing, lenient bool) (*ledger.Tip, error) {
+	if at, found := search(tips, s.Trunk); found {
 		return &tips[at], nil
+	}
+	if l != nil {
+		return new(l.tip(s.Trunk)), nil
 	}
 	read := v.neededTips
 	if lenient {
@@ -148,22 +163,22 @@ func (v *Views) trunkTip(ctx context.Context, s *repoState, tips []ledger.Tip, l
 	return &tips[0], nil
 }
 
-// Tags returns the tags that a repository lists, as they were a moment ago.
+// Tags returns the annotated tags that a repository lists, as they were a moment ago. Callers share them.
 func (v *Views) Tags(ctx context.Context, repo *cluster.Repo) []ledger.Tip {
 	s := v.stateOf(repo)
-	if v.isLarge(ctx, s, sizeLife) {
-		return existing(slices.Clone(v.members(ctx, s.ID, &s.recentTags)))
-	}
-	return s.smallTags.get(ctx, strictLife, func(ctx context.Context, _ []ledger.Tip) ([]ledger.Tip, error) {
-		return v.list(ctx, s, tags, true)
+	return s.tags.get(ctx, tagsLife, func(ctx context.Context, old []ledger.Tip) ([]ledger.Tip, error) {
+		_, err := v.refresh(s).wait(ctx) // If it succeeds, it sets the tags itself.
+		return old, err
 	})
 }
 
-// Listed yields every ref that the caller's URL lists, its scope included.
+// Listed yields all that the caller's URL lists, in name order.
 func (v *Views) Listed(ctx context.Context, c Caller) iter.Seq2[ledger.Tip, error] {
-	listing, err := v.ForFetch(ctx, c, nil)
-	if err != nil {
-		return func(yield func(ledger.Tip, error) bool) { yield(ledger.Tip{}, err) }
-	}
-	return listing.Refs
+	return tipsOf(func(yield func(Run, error) bool) {
+		if listing, err := v.ForFetch(ctx, c, nil, nil); err != nil {
+			yield(Run{}, err)
+		} else {
+			listing.Runs(yield)
+		}
+	})
 }

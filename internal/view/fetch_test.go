@@ -2,13 +2,18 @@ package view
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"coppice.dev/coppice/internal/auth"
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
-	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/refstore"
 )
 
 func TestFetchByNameAsksOneShardAndJoinsTheView(t *testing.T) {
@@ -24,7 +29,7 @@ func TestFetchByNameAsksOneShardAndJoinsTheView(t *testing.T) {
 
 		w.wantFetch(v, alice, byName("others/3", tags), "others/3")
 		got := w.costOf(func() { w.wantFetch(v, alice, byName("others/4", tags), "others/4") })
-		if want := (cost{reads: 1, shards: 1, puts: 1}); got != want {
+		if want := (cost{reads: 1, shards: 1, refreshes: 1, puts: 1}); got != want {
 			t.Errorf("with tags it costs %+v, want %+v", got, want)
 		}
 	})
@@ -40,7 +45,7 @@ func TestWhatEachCommandIsShown(t *testing.T) {
 			want           string
 		}{
 			{"clone", "", []string{head, branches, tags}, "HEAD main refs/tags/v1"},
-			{"ls-remote", "", nil, "HEAD main refs/tags/v1"},
+			{"ls-remote", "", nil, "HEAD main refs/notes/commits refs/tags/v1"},
 			{"clone -b", "", byName("team/a", branches, tags, head), "HEAD main team/a refs/tags/v1"},
 			{"pull", "", []string{branches, "refs/heads/others/1", tags}, "main others/1 refs/tags/v1"},
 			{"fetch of a tag", "", byName("v1"), "refs/tags/v1"},
@@ -52,7 +57,7 @@ func TestWhatEachCommandIsShown(t *testing.T) {
 			{"fetch of * and team*", "", []string{branches, "refs/heads/team"}, "main team/a team/b teamwork"},
 			{"fetch of notes", "", []string{"refs/notes/"}, "refs/notes/commits"},
 			{"clone of /~/team/", "refs/heads/team/", []string{head, branches, tags}, "HEAD main team/a team/b refs/tags/v1"},
-			{"ls-remote of /~/m", "refs/heads/m", nil, "HEAD main refs/tags/v1"},
+			{"ls-remote of /~/m", "refs/heads/m", nil, "HEAD main refs/notes/commits refs/tags/v1"},
 			{"fetch by name from /~", allRefs, byName("team/a"), "team/a"},
 		} {
 			caller := w.user(fmt.Sprint(i))
@@ -87,49 +92,127 @@ func TestCompleteListingsFailRatherThanComeShort(t *testing.T) {
 func TestOutageStopsOnlyFetchesThatNeedItsShard(t *testing.T) {
 	for _, others := range []int{3, 30} {
 		inWorld(t, others, func(w *world) {
-			w.fail(trunk)
 			v, alice := w.gateway(), w.user("alice")
-			w.wantFetch(v, alice, byName("others/1", tags, head), "others/1")
-			for _, needsTrunk := range [][]string{byName("main", tags), {head, branches, tags}, {branches, tags}} {
-				if got, err := w.forFetch(v, alice, needsTrunk...); err == nil {
-					t.Errorf("%v came back as %v", needsTrunk, got)
+			w.forFetch(v, alice) // A copy from before the outage must not be served during it.
+			w.fail(trunk)
+			w.wantFetch(v, alice, byName("others/1", head), "others/1")
+			for _, needsShard := range [][]string{
+				byName("main"), byName("others/1", tags), {head, branches, tags}, {branches, "refs/heads/others/2"}, {tags},
+			} {
+				if got, err := w.forFetch(v, alice, needsShard...); err == nil {
+					t.Errorf("%v came back as %v", needsShard, got)
 				}
 			}
-			if others > w.Repo.LargeAfter {
-				w.wantFetch(v, alice, []string{branches, "refs/heads/others/2", tags}, "others/1", "others/2")
-			}
+			w.setPolicy(func(l *cluster.Listing) { l.Unlist(cluster.Unlisted{Prefix: tags}) })
+			w.wantFetch(v, alice, byName("others/1", tags), "others/1")
 		})
 	}
 }
 
-func TestLatestTagsAreListed(t *testing.T) {
-	inWorld(t, 30, func(w *world) {
-		here, there, alice := w.gateway(), w.gateway(), w.user("alice")
-		for i := range 2 * maxListedTags {
-			w.create(fmt.Sprint("refs/tags/imported-", i))
-		}
-		check := func(tag string, want bool) {
-			t.Helper()
-			for _, v := range []*Views{here, there} {
-				got, _ := w.forFetch(v, alice, tags)
-				if slices.Contains(got, tag) != want || len(got) > maxListedTags || len(got) < maxListedTags-1 {
-					t.Errorf("%d tags are listed, and %s is among them: %v", len(got), tag, !want)
+func TestUnlistedTagsAreListedWhenAskedFor(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		const v1, build = "refs/tags/v1", "refs/tags/build-1"
+		w.create(v1, build)
+		w.setPolicy(func(l *cluster.Listing) {
+			l.Unlist(cluster.Unlisted{Prefix: tags})
+			l.ListAlways("refs/tags/v")
+		})
+		v, reader := w.gateway(), w.user("ci")
+		reader.Who.Access = auth.Read
+		w.wantFetch(v, reader, []string{branches, tags}, "main", "others/0", v1)
+		w.wantFetch(v, reader, byName("main", tags), "main", v1)
+		w.wantFetch(v, reader, []string{tags}, build, v1)
+		w.wantFetch(v, reader, []string{tags, head}, head, build, v1)
+		w.wantFetch(v, reader, []string{"refs/tags/build-", tags}, build, v1)
+		w.wantFetch(v, reader, byName("build-1", tags), build, v1)
+		reader.Scope = "refs/tags/bu"
+		w.wantFetch(v, reader, []string{branches, tags}, "main", "others/0", build, v1)
+	})
+}
+
+// Each answer is compared with what the store holds, through a gateway that has followed every change.
+func TestListingFollowsEveryChange(t *testing.T) {
+	defer func(usual int) { chunkRefs = usual }(chunkRefs)
+	chunkRefs = 4
+	inWorld(t, 0, func(w *world) {
+		w.grow(2)
+		w.setPolicy(func(l *cluster.Listing) {
+			l.Limit = 1000
+			l.Unlist(cluster.Unlisted{Prefix: "refs/heads/b", Except: []string{"refs/heads/b17"}})
+			l.ListAlways("refs/heads/b2")
+		})
+		v, alice, random := w.gateway(), w.user("alice"), rand.New(rand.NewPCG(1, 2))
+		mine := "refs/heads/b33"
+		v.Use(alice, []string{mine}).Save()
+		for round := range 300 {
+			for range random.IntN(6) {
+				ref := []string{"refs/heads/a", "refs/heads/b", "refs/heads/z", "refs/notes/", tags}[random.IntN(5)]
+				ref += fmt.Sprint(10 + random.IntN(30))
+				if deletes := round/50%2 == 1; deletes || random.IntN(8) == 0 {
+					w.Push(ref, object.ID{}, nil)
+				} else {
+					w.Push(ref, w.commits[random.IntN(3)], nil)
 				}
-				time.Sleep(2 * rosterLife)
+			}
+			alice.Scope = []string{"", "refs/heads/a2", "refs/heads/b1"}[round%3]
+			var want, got []ledger.Tip
+			for tip := range w.Store.Ledger.List(w.t.Context(), refstore.Range{Repo: w.Repo.ID}) {
+				hidden := strings.HasPrefix(tip.Ref, "refs/heads/b") && !strings.HasPrefix(tip.Ref, "refs/heads/b2")
+				if !hidden || tip.Ref == "refs/heads/b17" || tip.Ref == mine || round%3 > 0 && strings.HasPrefix(tip.Ref, alice.Scope) {
+					want = append(want, tip)
+				}
+			}
+			for tip := range v.Listed(w.t.Context(), alice) {
+				got = append(got, tip)
+			}
+			if !slices.Equal(got, want) {
+				t.Fatalf("round %d lists\n%v, not\n%v", round, got, want)
 			}
 		}
-		check("refs/tags/imported-0", true)
-		here.Moved(w.t.Context(), alice, w.create("refs/tags/v2"))
-		check("refs/tags/v2", true)
-		w.forFetch(there, alice, tags)
-		w.Push("refs/tags/v2", object.ID{}, nil)
-		if got, _ := w.forFetch(there, alice, byName("v2", tags)...); slices.Contains(got, "refs/tags/v2") {
-			t.Error("a deleted tag was found by name")
+	})
+}
+
+func TestRequestsShareARefreshButNeverOneThatBeganBeforeThem(t *testing.T) {
+	inWorld(t, 300, func(w *world) {
+		v, reader := w.gateway(), w.user("ci")
+		reader.Who.Access = auth.Read
+		w.wantFetch(v, reader, []string{branches, tags}, "main")
+		listed := w.Refs.Counts().Listed
+		got := w.costOf(func() {
+			var requests sync.WaitGroup
+			requests.Go(func() { w.wantFetch(v, reader, []string{branches, tags}, "main") })
+			time.Sleep(tripTime / 2)
+			w.create("refs/tags/v1", "refs/heads/others/more")
+			for range 100 {
+				requests.Go(func() { w.wantFetch(v, reader, []string{branches, tags}, "main", "refs/tags/v1") })
+			}
+			requests.Wait()
+		})
+		if got.refreshes != 2 || got.lists > 0 || listed > 1 {
+			t.Errorf("101 fetches cost %+v, after a scan of %d refs", got, listed)
 		}
-		time.Sleep(2 * rosterLife)
-		here.Moved(w.t.Context(), alice, []protocol.Update{{Ref: "refs/tags/v2", Old: w.commits[0]}})
-		check("refs/tags/v2", false)
-		w.wantFetch(there, alice, byName("imported-99"), "refs/tags/imported-99")
+	})
+}
+
+func TestOnlyTheRunThatChangedIsEncodedAgain(t *testing.T) {
+	inWorld(t, 0, func(w *world) {
+		w.setPolicy(func(l *cluster.Listing) { l.Limit = 10 * chunkRefs })
+		for i := range 4 * chunkRefs {
+			w.create(fmt.Sprint("refs/heads/people/", i))
+		}
+		v := w.gateway()
+		encoded := func() (refs int) {
+			listing, _ := v.ForFetch(w.t.Context(), w.user("alice"), nil, nil)
+			for run := range listing.Runs {
+				run.Encoded(0, func() []byte { refs += len(run.Tips); return nil })
+			}
+			return refs
+		}
+		first, again := encoded(), encoded()
+		w.grow(1)
+		if moved := encoded(); first != 4*chunkRefs+1 || again != 0 || moved == 0 || moved > chunkRefs {
+			t.Errorf("encoded %d refs, then %d, and %d after a push", first, again, moved)
+		}
 	})
 }
 

@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"coppice.dev/coppice/internal/panics"
 )
 
 // memo is a value that may be a little old, and is loaded again in the background.
@@ -46,7 +48,11 @@ func (m *memo[T]) reload(loading chan struct{}, generation int, old T, load func
 	defer time.AfterFunc(patience, release).Stop()
 	ctx, cancel := detached(readTimeout)
 	defer cancel()
-	value, err := load(ctx, old)
+	var value T
+	err := panics.Guard(func() (err error) {
+		value, err = load(ctx, old)
+		return err
+	})
 	if err != nil {
 		slog.Debug("a listing goes on with what it knew before", "err", err)
 		value = old

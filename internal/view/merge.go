@@ -12,9 +12,11 @@ import (
 	"coppice.dev/coppice/internal/refstore"
 )
 
+func byRef(a, b ledger.Tip) int { return strings.Compare(a.Ref, b.Ref) }
+
 // existing keeps, in place and in name order, the first tip of each ref if that ref exists.
 func existing(tips []ledger.Tip) []ledger.Tip {
-	slices.SortStableFunc(tips, func(a, b ledger.Tip) int { return strings.Compare(a.Ref, b.Ref) })
+	slices.SortStableFunc(tips, byRef)
 	tips = slices.CompactFunc(tips, func(a, b ledger.Tip) bool { return a.Ref == b.Ref })
 	return slices.DeleteFunc(tips, func(tip ledger.Tip) bool { return !exists(tip) })
 }
@@ -23,36 +25,90 @@ func hasAnyPrefix(name string, prefixes []string) bool {
 	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 
-// merged yields, in name order and each once, some sorted tips and every ref below the prefixes.
+// interleave puts sorted tips between runs. None of them may fall within a run.
+func interleave(runs []Run, tips []ledger.Tip) []Run {
+	if len(tips) == 0 {
+		return runs
+	}
+	all := make([]Run, 0, len(runs)+2)
+	for _, run := range runs {
+		if n, _ := search(tips, run.Tips[0].Ref); n > 0 {
+			all, tips = append(all, Run{Tips: tips[:n]}), tips[n:]
+		}
+		all = append(all, run)
+	}
+	if len(tips) > 0 {
+		all = append(all, Run{Tips: tips})
+	}
+	return all
+}
+
+// split divides runs into what is before a name, and the rest.
+func split(runs []Run, name string) (before, rest []Run) {
+	for i, run := range runs {
+		switch n, _ := search(run.Tips, name); n {
+		case len(run.Tips):
+		case 0:
+			return runs[:i], runs[i:]
+		default:
+			return append(runs[:i:i], Run{Tips: run.Tips[:n]}), append([]Run{{Tips: run.Tips[n:]}}, runs[i+1:]...)
+		}
+	}
+	return runs, nil
+}
+
+// merged yields, in name order and each once, the refs of some runs and every ref below the prefixes.
 // Those are streamed from every shard, and end with an error rather than come back short.
-func (v *Views) merged(
-	ctx context.Context, repo cluster.RepoID, tips []ledger.Tip, prefixes []string,
-) iter.Seq2[ledger.Tip, error] {
+func (v *Views) merged(ctx context.Context, repo cluster.RepoID, runs []Run, prefixes []string) iter.Seq2[Run, error] {
 	slices.Sort(prefixes)
-	return func(yield func(ledger.Tip, error) bool) {
-		rest := tips
-		for i, prefix := range prefixes {
-			if hasAnyPrefix(prefix, prefixes[:i]) {
+	return func(yield func(Run, error) bool) {
+		yieldAll := func(runs []Run) bool {
+			return !slices.ContainsFunc(runs, func(run Run) bool { return !yield(run, nil) })
+		}
+		rest, done := runs, refstore.Interval{}
+		for _, prefix := range prefixes {
+			if done.Contains(prefix) {
 				continue
 			}
-			for ; len(rest) > 0 && (rest[0].Ref < prefix || strings.HasPrefix(rest[0].Ref, prefix)); rest = rest[1:] {
-				if rest[0].Ref < prefix && !yield(rest[0], nil) {
-					return
-				}
-			}
-			completeListings.Inc()
-			for tip, err := range v.ledger.List(ctx, refstore.Range{Repo: repo, Prefix: prefix}) {
-				if err != nil {
-					err = fmt.Errorf("listing %s: %w", prefix, err)
-				}
-				if !yield(tip, err) || err != nil {
-					return
-				}
-			}
-		}
-		for _, tip := range rest {
-			if !yield(tip, nil) {
+			before, from := split(rest, prefix)
+			if !yieldAll(before) || !v.stream(ctx, repo, prefix, yield) {
 				return
+			}
+			done = refstore.Below(prefix)
+			_, rest = split(from, done.End)
+		}
+		yieldAll(rest)
+	}
+}
+
+// stream yields every ref below a prefix, and reports whether to go on. It uses one Run's memory again.
+func (v *Views) stream(ctx context.Context, repo cluster.RepoID, prefix string, yield func(Run, error) bool) bool {
+	completeListings.Inc()
+	one := make([]ledger.Tip, 1)
+	for tip, err := range v.ledger.List(ctx, refstore.Range{Repo: repo, Prefix: prefix}) {
+		if err != nil {
+			yield(Run{}, fmt.Errorf("listing %s: %w", prefix, err))
+			return false
+		}
+		if one[0] = tip; !yield(Run{Tips: one}, nil) {
+			return false
+		}
+	}
+	return true
+}
+
+// tipsOf yields the tips of runs.
+func tipsOf(runs iter.Seq2[Run, error]) iter.Seq2[ledger.Tip, error] {
+	return func(yield func(ledger.Tip, error) bool) {
+		for run, err := range runs {
+			if err != nil {
+				yield(ledger.Tip{}, err)
+				return
+			}
+			for _, tip := range run.Tips {
+				if !yield(tip, nil) {
+					return
+				}
 			}
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/panics"
 )
 
 const (
@@ -45,47 +46,50 @@ func (v *Views) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 	if c.Scope == allRefs {
 		err = nil
 	} else if !v.isLarge(ctx, s, sizeLife) {
-		tips, err = v.list(ctx, s, allRefs, true)
+		tips, err = v.allTips(ctx, s, true)
 	}
 	if errors.Is(err, errLarge) {
 		tips, members, err = v.viewTips(ctx, s, w)
 	} else if err == nil {
 		members, _ = v.read(ctx, w)
+		tips = slices.DeleteFunc(tips, func(tip ledger.Tip) bool {
+			return s.unlisted.Contains(tip.Ref) && !slices.ContainsFunc(members, func(h hint.Hint) bool { return h.Member == tip.Ref })
+		})
 	}
 	if err != nil {
 		return PushListing{}, err
 	}
 	trunkListed := slices.ContainsFunc(tips, func(tip ledger.Tip) bool { return tip.Ref == s.Trunk })
-	return PushListing{Refs: v.merged(ctx, s.ID, tips, scope), Haves: v.haves(ctx, s, members, trunkListed)}, nil
+	refs := tipsOf(v.merged(ctx, s.ID, interleave(nil, tips), scope))
+	return PushListing{Refs: refs, Haves: v.haves(ctx, s, members, trunkListed)}, nil
 }
 
-// viewTips reads the shared refs and those of a view, and returns in name order the ones that exist,
-// and the view's members.
+// viewTips reads trunk and the refs of a view, and returns in name order the ones that exist, and the
+// view's members.
 func (v *Views) viewTips(ctx context.Context, s *repoState, w *view) ([]ledger.Tip, []hint.Hint, error) {
-	shared := v.sharedRefs(ctx, s)
 	// With one shard all the refs share a trip. With more, trunk's is the longest, so it starts first.
-	refs := shared
+	refs := []string{s.Trunk}
 	var early sync.WaitGroup
-	var sharedTips []ledger.Tip
-	var sharedErr error
+	var trunk []ledger.Tip
+	var trunkErr error
 	if len(v.catalog.State().Shards) > 1 {
 		refs = nil
-		early.Go(func() { sharedTips, sharedErr = v.tips(ctx, s.ID, shared) })
+		early.Go(func() {
+			defer panics.Catch(&trunkErr)
+			trunk, trunkErr = v.tips(ctx, s.ID, []string{s.Trunk})
+		})
 	}
 	members, crowded := v.read(ctx, w)
 	shown, dropped := listed(members, crowded)
-	bytes := 0
-	for _, ref := range shared {
-		bytes += refLineBytes + len(ref)
-	}
+	bytes := refLineBytes + len(s.Trunk)
 	refs = append(slices.DeleteFunc(shown, func(ref string) bool {
 		bytes += refLineBytes + len(ref)
-		return bytes > maxListedBytes || slices.Contains(shared, ref)
+		return bytes > maxListedBytes || ref == s.Trunk
 	}), refs...)
 	slices.Sort(refs) // Names sort faster than tips do.
 	tips, err := v.tips(ctx, s.ID, refs)
 	early.Wait()
-	tips = append(tips, sharedTips...)
+	tips = append(tips, trunk...)
 	old, now := members, clock.Now()
 	for len(old) > 0 && now.Sub(old[0].Stamp) <= absentLife {
 		old = old[1:]
@@ -100,7 +104,7 @@ func (v *Views) viewTips(ctx context.Context, s *repoState, w *view) ([]ledger.T
 		}
 	}
 	w.discard(dropped)
-	return existing(tips), members, cmp.Or(err, sharedErr)
+	return existing(tips), members, cmp.Or(err, trunkErr)
 }
 
 // Nearby names refs that the caller was shown, and so may have left objects out of a push for.
@@ -109,9 +113,9 @@ func (v *Views) Nearby(ctx context.Context, c Caller) (refs []string) {
 	members, _ := v.read(ctx, v.viewOf(c))
 	refs, _ = listed(members, false)
 	if v.isLarge(ctx, s, sizeLife) {
-		return append(refs, v.sharedRefs(ctx, s)...)
+		return append(refs, s.Trunk)
 	}
-	tips, _ := v.list(ctx, s, allRefs, true) // The push will say what it could not find.
+	tips, _ := v.allTips(ctx, s, true) // The push will say what it could not find.
 	for _, tip := range tips {
 		refs = append(refs, tip.Ref)
 	}

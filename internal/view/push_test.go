@@ -87,7 +87,7 @@ func TestAdvertisementIsBoundedWhateverTheNames(t *testing.T) {
 	inWorld(t, 0, func(w *world) {
 		var refs []string
 		for i := range maxRefs {
-			refs = append(refs, fmt.Sprint(branches, i, strings.Repeat("x", 1000)))
+			refs = append(refs, fmt.Sprint(branches, i, strings.Repeat("x", 240), "/", strings.Repeat("y", 240)))
 		}
 		w.create(refs...)
 		v := w.gateway()
@@ -100,15 +100,16 @@ func TestAdvertisementIsBoundedWhateverTheNames(t *testing.T) {
 	})
 }
 
-func TestSharedRefsAreShownToAll(t *testing.T) {
-	inWorld(t, 30, func(w *world) {
-		w.create("refs/heads/release/1", "refs/heads/develop")
-		w.Repo.Shared = []cluster.Pattern{"refs/heads/release/*", "refs/heads/develop"}
-		here, there := w.gateway(), w.gateway()
-		w.wantPush(there, w.user("bob"), "develop", "main", "release/1")
-		here.Moved(w.t.Context(), w.user("alice"), w.create("refs/heads/release/2"))
-		time.Sleep(2 * rosterLife)
-		w.wantPush(there, w.user("bob"), "develop", "main", "release/1", "release/2")
+func TestSmallRepositoryShowsAPushItsListedRefsAndTheView(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		w.create("refs/heads/agents/1", "refs/heads/agents/2")
+		w.setPolicy(func(l *cluster.Listing) { l.Unlist(cluster.Unlisted{Prefix: "refs/heads/agents/"}) })
+		v, alice := w.gateway(), w.user("alice")
+		v.Use(alice, []string{"refs/heads/agents/2"}).Save()
+		w.wantPush(v, alice, "agents/2", "main", "others/0", "others/1")
+		if !v.Strict(w.t.Context(), alice, []string{"refs/heads/others/0"}) || v.Strict(w.t.Context(), alice, []string{"refs/heads/agents/1"}) {
+			t.Error("a push must be strict for the refs that everyone is shown, and only for those")
+		}
 	})
 }
 

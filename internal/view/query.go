@@ -21,7 +21,7 @@ type query struct {
 	// upstreams came beside all branches, as a current branch's upstream does. One that is not a ref
 	// may be the start of a glob.
 	upstreams []string
-	// wide prefixes are sent by routine commands, so a large repository answers them in part.
+	// wide prefixes are sent by routine commands, and are answered with the listed refs and the view.
 	wide []string
 	// complete prefixes are answered in full.
 	complete []string

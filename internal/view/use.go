@@ -2,7 +2,6 @@ package view
 
 import (
 	"context"
-	"log/slog"
 	"slices"
 	"time"
 
@@ -73,37 +72,14 @@ func (v *Views) Pin(c Caller, refs []string) bool {
 	return crowded
 }
 
-// Moved learns of updates that the caller pushed. It costs nothing unless they concern refs that
-// everyone is shown.
+// Moved learns of updates that the caller pushed.
 func (v *Views) Moved(ctx context.Context, c Caller, updates []protocol.Update) {
-	v.Rebased(ctx, c, updates)
+	if slices.ContainsFunc(updates, func(u protocol.Update) bool { return u.Old.IsZero() }) {
+		v.created(ctx, v.stateOf(c.Repo), updates)
+	}
 	for _, u := range updates {
 		if u.Ref == c.Repo.Trunk && !u.New.IsZero() {
 			v.pushedTrunk(ctx, c, u.New)
 		}
-	}
-}
-
-// Rebased is Moved for commits that the server made. The caller does not own those, and they must
-// not push the commits that it does own out of its view.
-func (v *Views) Rebased(ctx context.Context, c Caller, updates []protocol.Update) {
-	s, now := v.stateOf(c.Repo), clock.Now()
-	for _, r := range [...]*roster{&s.recentTags, &s.shared} {
-		var hints []hint.Hint
-		for _, u := range slices.Backward(updates) {
-			if r.matches(u.Ref) && len(hints) < r.limit {
-				hints = append(hints, hint.Hint{Key: r.key(s.ID), Member: u.Ref, Stamp: now, Removed: u.New.IsZero()})
-			}
-		}
-		if len(hints) == 0 {
-			continue
-		}
-		hints = append(hints, hint.Hint{Key: r.key(s.ID), Member: changedMember, Stamp: now.Add(time.Nanosecond)})
-		brief, cancel := context.WithTimeout(ctx, patience)
-		if err := v.hints.Put(brief, hints...); err != nil {
-			slog.DebugContext(ctx, "a tag or shared ref was not noted", "err", err)
-		}
-		cancel()
-		r.current.expire()
 	}
 }

@@ -1,14 +1,17 @@
-// Package view decides what a caller is shown. A small repository lists every ref. A large one lists
-// its shared refs, its recent tags, and the caller's view: the refs that they lately pushed or fetched
-// by name. So no listing costs more with more branches, unless it asked for them all (I7).
+// Package view decides what a caller is shown.
 //
-// Which refs to show is a hint, and may be a moment old. A branch's tip never is: it is read for the
-// request that shows it (I4), or left out.
+// A fetch is shown every ref, except under the prefixes that a repository's policy unlists. There it is
+// shown the caller's view: the refs that they lately pushed or fetched by name. Each node keeps the listed
+// refs, encoded, and brings them up to date by their changes. When they outgrow their limit, the crowd
+// that took them there is unlisted. A push is shown trunk and the view, or the listed refs if the
+// repository is small. So no listing costs more with more unlisted refs, unless it asked for them (I7).
+//
+// A view is a hint, and may be a moment old. A tip never is: it is read for the request that shows it
+// (I4). A fetch's listing is whole or fails, while a push's leaves out what it cannot read.
 package view
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,7 +30,9 @@ const (
 	tags     = "refs/tags/"
 	allRefs  = "refs/"
 
-	maxCachedRepos = 4096
+	// A node keeps listings of so many refs in all, counting repoWeightRefs more for each repository (I7).
+	maxCachedRefs  = 2 << 20
+	repoWeightRefs = 512
 
 	// readTimeout bounds a read that a request cannot do without.
 	readTimeout = 10 * time.Second
@@ -41,12 +46,21 @@ type Caller struct {
 	Scope string
 }
 
+// Catalog is where policies are kept. *catalog.Catalog is one.
+type Catalog interface {
+	cluster.Source
+	UpdateRepo(ctx context.Context, name string, edit func(*cluster.Repo) error) error
+	Credentials() []*auth.Credential
+}
+
 // Views answers for every repository. It is safe for concurrent use.
 type Views struct {
 	history *history.Store
 	ledger  *ledger.Ledger
 	hints   hint.Store
-	catalog cluster.Catalog
+	catalog Catalog
+	// minCeiling is minCeilingRefs, except in tests.
+	minCeiling int
 
 	repos  *otter.Cache[cluster.RepoID, *repoState]
 	copies copies
@@ -55,43 +69,70 @@ type Views struct {
 }
 
 // New returns Views over a cluster's stores.
-func New(store *history.Store, catalog cluster.Catalog) *Views {
+func New(store *history.Store, catalog Catalog) *Views {
 	return &Views{
-		history: store, ledger: store.Ledger, hints: store.Hints, catalog: catalog,
-		repos: otter.Must(&otter.Options[cluster.RepoID, *repoState]{MaximumSize: maxCachedRepos}),
+		history: store, ledger: store.Ledger, hints: store.Hints, catalog: catalog, minCeiling: minCeilingRefs,
+		repos: otter.Must(&otter.Options[cluster.RepoID, *repoState]{
+			MaximumWeight: maxCachedRefs,
+			Weigher:       func(_ cluster.RepoID, s *repoState) uint32 { return uint32(repoWeightRefs + s.listedRefs.Load()) },
+		}),
 	}
 }
 
-// repoState is what a gateway remembers about a repository, for as long as its settings stay the same.
+// repoState is what a gateway remembers about a repository, for as long as it lists the same refs.
 type repoState struct {
 	*cluster.Repo
+	*coverage
+	// ceiling is the most refs that the listing may have.
+	ceiling int
+	// same is the catalog's latest copy of the repository that is known to have this coverage.
+	same atomic.Pointer[cluster.Repo]
+
+	refresher refresher
+	reviews   reviews
+	// listedRefs is the length of the last listing, and uncounted how many refs this node has added since.
+	listedRefs, uncounted atomic.Int64
+	tags                  memo[[]ledger.Tip]
 
 	large     memo[bool]
 	lastCount atomic.Int64
-	smallTags memo[[]ledger.Tip]
-
-	recentTags, shared roster
-	ladder             memo[ladder]
+	ladder    memo[ladder]
 }
 
+// governs reports whether the state was made for a repository's present policy.
+func (s *repoState) governs(repo *cluster.Repo) bool {
+	return s.ID == repo.ID && s.Trunk == repo.Trunk && s.Listing.Equal(&repo.Listing)
+}
+
+// stateOf goes by the latest policy, so that a request which began under an earlier one cannot bring that back.
 func (v *Views) stateOf(repo *cluster.Repo) *repoState {
-	current := func(s *repoState) bool {
-		return s.Trunk == repo.Trunk && s.LargeAfter == repo.LargeAfter && slices.Equal(s.Shared, repo.Shared)
-	}
-	if s, ok := v.repos.GetIfPresent(repo.ID); ok && current(s) {
+	repo = v.latest(repo)
+	if s, ok := v.repos.GetIfPresent(repo.ID); ok && s.same.Load() == repo {
 		return s
 	}
 	s, _ := v.repos.Compute(repo.ID, func(old *repoState, found bool) (*repoState, otter.ComputeOp) {
-		if found && current(old) {
+		if found && old.governs(repo) {
 			return old, otter.CancelOp
 		}
-		return &repoState{
-			Repo:       repo,
-			recentTags: roster{name: "tags", patterns: []cluster.Pattern{tags + "*"}, limit: maxListedTags},
-			shared:     roster{name: "shared", patterns: repo.Shared, limit: maxSharedRefs},
-		}, otter.WriteOp
+		ceiling := max(ceilingFactor*repo.Listing.Limit, v.minCeiling)
+		return &repoState{Repo: repo, coverage: coverageOf(repo), ceiling: ceiling}, otter.WriteOp
 	})
+	s.same.Store(repo)
 	return s
+}
+
+func (v *Views) latest(repo *cluster.Repo) *cluster.Repo {
+	if latest := v.catalog.State().Repos[repo.Name]; latest != nil && latest.ID == repo.ID {
+		return latest
+	}
+	return repo
+}
+
+// setListedRefs notes the length of a listing, and has the cache weigh it again if that has changed much.
+func (v *Views) setListedRefs(s *repoState, refs int64) {
+	if before := s.listedRefs.Swap(refs); before/repoWeightRefs != refs/repoWeightRefs {
+		v.repos.ComputeIfPresent(s.ID, func(kept *repoState) (*repoState, otter.ComputeOp) { return kept, otter.WriteOp })
+	}
 }
 
 // detached is the context of work that several requests share, or that outlives its request.

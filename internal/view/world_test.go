@@ -29,25 +29,31 @@ type world struct {
 	client *pushtest.Client
 	state  *cluster.State
 	// commits are trunk's, oldest first.
-	commits []object.ID
+	commits     []object.ID
+	credentials []*auth.Credential
 
 	mu    sync.Mutex
 	down  cluster.ShardID
 	asked map[cluster.ShardID]bool
 }
 
-// inWorld runs a test on a repository with one commit and some branches, which is large past 20 refs.
-func inWorld(t *testing.T, branches int, test func(w *world)) {
+// inWorld runs a test on a repository with one commit and some branches. Past 20 of those, it is too
+// large to show to a push, and lists only trunk and its tags.
+func inWorld(t *testing.T, others int, test func(w *world)) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{Cluster: pushtest.NewCluster(t), t: t, client: pushtest.NewClient()}
-		w.Repo.LargeAfter, w.asked = 20, map[cluster.ShardID]bool{}
+		w.Repo.Listing.Limit, w.asked = 20, map[cluster.ShardID]bool{}
+		if others > w.Repo.Listing.Limit {
+			w.Repo.Listing.Unlist(cluster.Unlisted{Prefix: branches})
+		}
 		w.state = &cluster.State{Shards: map[cluster.ShardID]cluster.Shard{}}
 		for slot := range w.state.Owners {
 			id := cluster.ShardID(1 + slot%64)
 			w.state.Owners[slot], w.state.Shards[id] = id, cluster.Shard{ID: id}
 		}
+		w.state.Repos = map[string]*cluster.Repo{w.Repo.Name: w.Repo}
 		w.grow(1)
-		for i := range branches {
+		for i := range others {
 			w.create(fmt.Sprintf("refs/heads/others/%d", i))
 		}
 		test(w)
@@ -56,7 +62,30 @@ func inWorld(t *testing.T, branches int, test func(w *world)) {
 	})
 }
 
-func (w *world) State() *cluster.State { return w.state }
+func (w *world) State() *cluster.State {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.state
+}
+
+func (w *world) UpdateRepo(_ context.Context, name string, edit func(*cluster.Repo) error) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	state, repo := *w.state, *w.state.Repos[name]
+	err := edit(&repo)
+	if state.Repos = map[string]*cluster.Repo{name: &repo}; err == nil {
+		w.state = &state
+	}
+	return err
+}
+
+func (w *world) Credentials() []*auth.Credential { return w.credentials }
+
+func (w *world) policy() cluster.Listing { return w.State().Repos[w.Repo.Name].Listing }
+
+func (w *world) setPolicy(edit func(*cluster.Listing)) {
+	w.UpdateRepo(w.t.Context(), w.Repo.Name, func(repo *cluster.Repo) error { edit(&repo.Listing); return nil })
+}
 
 func (w *world) gateway() *Views {
 	return New(w.Gateway(shardedStore{w.Refs, w}, w.Packs).Store, w)
@@ -101,7 +130,7 @@ func (w *world) reaches(key refstore.Key) bool {
 	return w.state.Owners[key.Slot()] != w.down
 }
 
-type cost struct{ reads, shards, lists, gets, puts int }
+type cost struct{ reads, shards, lists, refreshes, gets, puts int }
 
 func (w *world) costOf(work func()) cost {
 	synctest.Wait()
@@ -111,6 +140,7 @@ func (w *world) costOf(work func()) cost {
 	synctest.Wait()
 	return cost{
 		w.Refs.Counts().Reads - refs.Reads, len(w.asked), w.Refs.Counts().Lists - refs.Lists,
+		w.Refs.Counts().Changes - refs.Changes,
 		w.Hints.Counts().Gets - hints.Gets, w.Hints.Counts().Puts - hints.Puts,
 	}
 }
@@ -148,6 +178,22 @@ func (s shardedStore) List(ctx context.Context, r refstore.Range) iter.Seq2[refs
 	}
 }
 
+func (s shardedStore) Changes(
+	ctx context.Context, r refstore.Range, since refstore.Checkpoint,
+) ([]refstore.Entry, refstore.Checkpoint, error) {
+	changes, next, err := s.Store.Changes(ctx, r, since)
+	time.Sleep(tripTime)
+	s.w.mu.Lock()
+	defer s.w.mu.Unlock()
+	if s.w.down != 0 {
+		return nil, nil, refstore.ErrUnavailable
+	}
+	return changes, next, err
+}
+
+// tripTime is how long the answer to a call for changes takes to come back.
+const tripTime = time.Millisecond
+
 func names(tips iter.Seq2[ledger.Tip, error]) (refs []string, _ error) {
 	for tip, err := range tips {
 		if err != nil {
@@ -171,11 +217,11 @@ func (w *world) forPush(v *Views, c Caller) (refs []string, haves []object.ID) {
 }
 
 func (w *world) forFetch(v *Views, c Caller, prefixes ...string) ([]string, error) {
-	listing, err := v.ForFetch(w.t.Context(), c, prefixes)
+	listing, err := v.ForFetch(w.t.Context(), c, prefixes, nil)
 	if err != nil {
 		return nil, err
 	}
-	refs, err := names(listing.Refs)
+	refs, err := names(tipsOf(listing.Runs))
 	if listing.Head != nil {
 		refs = append([]string{head}, refs...)
 	}

@@ -128,8 +128,8 @@ func (r *run) prepare() error {
 		return err
 	}
 	// A repository that is large lists less, and takes some pushes that a small one refuses.
-	largeAfter := fmt.Sprint("--large-after=", []int{20, 1000}[r.Seed%2])
-	for _, command := range [][]string{{"repo", "create", repo}, {"policy", "config", repo, largeAfter}} {
+	listing := [][]string{{"--list-limit=20", "--unlist=refs/"}, {"--list-limit=10000"}}[r.Seed%2]
+	for _, command := range [][]string{{"repo", "create", repo}, append([]string{"policy", "config", repo}, listing...)} {
 		if _, err := r.cluster.Coppice(r.ctx, r.cluster.Nodes[0], command...); err != nil {
 			return err
 		}

@@ -94,7 +94,7 @@ func TestAMirrorOfThousandsOfUnlistedBranchesSurvivesTheirChanges(t *testing.T) 
 		branches = 12_000
 	}
 	c := devcluster.Start(t)
-	if _, err := c.Coppice("policy", "config", devcluster.Repo, "--large-after", "1"); err != nil {
+	if _, err := c.Coppice("policy", "config", devcluster.Repo, "--list-limit=1", "--unlist=refs/"); err != nil {
 		t.Fatal(err)
 	}
 	author, origin := gittest.New(t), c.GitURL(0, "author", devcluster.Repo)

@@ -75,6 +75,14 @@ async function showRefs() {
   if (page.next) $("refs").append(element("p", {}, "Type more to narrow the list."));
 }
 
+async function showUnlisted() {
+  const repo = $("repo").value;
+  const { unlisted = [] } = (await api(`repos/${repo}/policy`)).listing;
+  if (repo !== $("repo").value) return;
+  const named = unlisted.map(({ prefix, reason }) => `${short(prefix)}* (${reason ?? "by an administrator"})`);
+  show("unlisted", named.length ? `Unlisted to fetches: ${named.join(", ")}` : "Fetches list every ref.");
+}
+
 async function showRef() {
   const asked = chosen;
   const path = asked.ref.split("/").map(encodeURIComponent).join("/");
@@ -122,6 +130,7 @@ async function start() {
   $("repo").onchange = $("search").oninput = () => attempt(showRefs);
   attempt(showRefs);
   repeat(showRef, 2000);
+  repeat(showUnlisted, 2000);
 }
 
 $("sign-in").onsubmit = (event) => {

@@ -45,6 +45,9 @@ func NewAdvertiser(w *Writer, capabilities Capabilities) *Advertiser {
 	return &Advertiser{w: w, capabilities: capabilities}
 }
 
+// ResumeAdvertiser writes refs for the middle of an advertisement.
+func ResumeAdvertiser(w *Writer) *Advertiser { return &Advertiser{w: w, started: true} }
+
 // Ref lists a ref, unless it is unborn. For a push, leave Peeled zero.
 func (a *Advertiser) Ref(ref Ref) {
 	if ref.ID.IsZero() {

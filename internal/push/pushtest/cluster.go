@@ -37,7 +37,7 @@ type Cluster struct {
 func NewCluster(t testing.TB) *Cluster {
 	c := &Cluster{
 		Refs: refstore.NewMemory(), Packs: packstore.NewMemory(), Hints: hint.NewMemory(),
-		Repo: &cluster.Repo{ID: 1, Name: "demo", Trunk: Trunk, LargeAfter: cluster.DefaultLargeAfter},
+		Repo: &cluster.Repo{ID: 1, Name: "demo", Trunk: Trunk, Listing: cluster.NewRepo("").Listing},
 		t:    t,
 	}
 	return c.Gateway(c.Refs, c.Packs)
