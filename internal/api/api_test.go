@@ -63,6 +63,19 @@ func TestEveryRouteRefusesTooLittleAccess(t *testing.T) {
 	}
 }
 
+func TestAFormCannotUseARememberedPassword(t *testing.T) {
+	n := start(t, nil)
+	for contentType, want := range map[string]int{"text/plain": 415, "": 415, "application/json": 200} {
+		request := httptest.NewRequest("POST", "/api/v1/tokens", strings.NewReader(`{"access":"admin"}`))
+		request.SetBasicAuth("me", n.admin)
+		request.Header.Set("Content-Type", contentType)
+		answer := httptest.NewRecorder()
+		if n.mux.ServeHTTP(answer, request); answer.Code != want {
+			t.Errorf("%q: got %d, want %d", contentType, answer.Code, want)
+		}
+	}
+}
+
 func TestCredentialsAreCreatedListedAndRevoked(t *testing.T) {
 	n := start(t, nil)
 	n.want(200, n.admin, "POST", "/repos", Repo{Name: "app", Trunk: "refs/heads/master"}, nil)
@@ -95,8 +108,10 @@ func TestCredentialsAreCreatedListedAndRevoked(t *testing.T) {
 	asked.Trust = &auth.Trust{Issuer: "https://ci.example.com", Audience: "coppice"}
 	n.want(400, n.admin, "POST", "/trusts", asked, nil)
 	asked.Trust.Claims = map[string]cluster.Pattern{"sub": "app"}
+	n.want(409, n.admin, "POST", "/trusts", asked, nil) // The key has that name.
+	asked.Name = "builds"
 	n.want(200, n.admin, "POST", "/trusts", asked, nil)
-	n.want(200, n.admin, "DELETE", "/trusts/ci", nil, nil)
+	n.want(200, n.admin, "DELETE", "/trusts/builds", nil, nil)
 }
 
 func TestPolicyIsReplacedByCompareAndSwap(t *testing.T) {

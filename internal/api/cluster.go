@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"coppice.dev/coppice/internal/audit"
 	"coppice.dev/coppice/internal/catalog"
 	"coppice.dev/coppice/internal/quorum"
 )
@@ -87,5 +88,6 @@ func (s *server) recoverGroup(ctx context.Context, r request) (Recovered, error)
 	case errors.Is(err, quorum.ErrNotStuck), errors.Is(err, quorum.ErrNoSurvivor):
 		return Recovered{}, conflict("%v", err)
 	}
+	audit.Record(ctx, "recover", "group", group, err, "survivor", survivor)
 	return Recovered{group, survivor}, err
 }

@@ -3,25 +3,27 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
 	"unicode"
 
 	"coppice.dev/coppice/internal/auth"
+	"coppice.dev/coppice/internal/catalog"
 	"coppice.dev/coppice/internal/cluster"
 )
 
 const (
-	// shortIDBytes is how much of a credential's ID is shown: enough to tell millions apart.
-	shortIDBytes = 16
-	maxNameBytes = 100
-	maxPatterns  = 64
+	// idBytesInName is how much of its ID names a credential that was given no name.
+	idBytesInName = 12
+	maxNameBytes  = 100
+	maxPatterns   = 64
 )
 
 // Permission is what a credential allows.
 type Permission struct {
-	// Name is what rules and logs call the credential. Several may share one.
+	// Name is what rules and logs call the credential. No other may have it.
 	Name   string            `json:"name,omitempty"`
 	Access auth.Access       `json:"access"`
 	Repo   string            `json:"repo,omitempty"`
@@ -55,7 +57,7 @@ type Credentials struct {
 
 func (s *server) present(c *auth.Credential) Credential {
 	shown := Credential{
-		ID:         c.ID[:shortIDBytes],
+		ID:         auth.ShortID(c.ID),
 		Permission: Permission{Name: c.Name, Access: c.Access, Refs: c.Refs},
 		Created:    c.Created, Expires: c.Expires, PublicKey: c.PublicKey, Trust: c.Trust,
 	}
@@ -103,7 +105,10 @@ func (s *server) createCredential(kind auth.Kind) handler {
 		}
 		created := s.present(&record)
 		created.Token = secret
-		return created, s.Catalog.PutCredential(ctx, record)
+		if err = s.Catalog.AddCredential(ctx, record); errors.Is(err, catalog.ErrExists) {
+			err = conflict("%v, and rules go by names; choose another with --name, or revoke that one first", err)
+		}
+		return created, err
 	})
 }
 
@@ -136,7 +141,7 @@ func (asked *NewCredential) record(kind auth.Kind, grant auth.Grant) (c auth.Cre
 	if err != nil {
 		return c, "", err
 	}
-	c.Name = cmp.Or(c.Name, string(kind)+"-"+c.ID[:shortIDBytes/2])
+	c.Name = cmp.Or(c.Name, string(kind)+"-"+c.ID[:idBytesInName])
 	if asked.TTL > 0 {
 		c.Expires = c.Created.Add(time.Duration(asked.TTL))
 	}
@@ -148,7 +153,7 @@ func (s *server) checkNew(c *auth.Credential) error {
 		return invalid("a name is at most %d printable characters", maxNameBytes)
 	}
 	if old := s.Catalog.Credential(c.ID); old != nil {
-		return conflict("that %s is already in use as %s; revoke %s first", c.Kind, old.Name, old.ID[:shortIDBytes])
+		return conflict("that %s is already in use as %s; revoke %s first", c.Kind, old.Name, auth.ShortID(old.ID))
 	}
 	return nil
 }
@@ -158,7 +163,7 @@ func (s *server) revokeCredential(kind auth.Kind) handler {
 		var found []*auth.Credential
 		otherAdmins := 0
 		for _, c := range s.Catalog.Credentials() {
-			if id := r.http.PathValue("id"); c.Kind == kind && (c.ID[:shortIDBytes] == id || c.Name == id) {
+			if id := r.http.PathValue("id"); c.Kind == kind && (auth.ShortID(c.ID) == id || c.Name == id) {
 				found = append(found, c)
 			} else if c.Kind == auth.KindToken && c.Access == auth.Admin && c.Expires.IsZero() {
 				otherAdmins++

@@ -13,8 +13,10 @@ import (
 	"strings"
 	"time"
 
+	"coppice.dev/coppice/internal/admit"
 	"coppice.dev/coppice/internal/gateway"
 	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/panics"
 	"coppice.dev/coppice/internal/refstore"
 )
 
@@ -53,10 +55,11 @@ func (s *server) streamEvents(w http.ResponseWriter, r request) error {
 	if err != nil {
 		return err
 	}
-	if !s.streams.TryAcquire(1) {
+	leave, err := s.streams.Enter(r.http.Context(), struct{}{}, admit.Caller{Credential: r.Who.ID, User: r.Who.User}, admit.New)
+	if err != nil {
 		return gateway.Problemf(http.StatusServiceUnavailable, "this node has too many watchers; try another")
 	}
-	defer s.streams.Release(1)
+	defer leave()
 	ctx, cancel := context.WithCancel(r.http.Context())
 	defer cancel()
 	changes := make(chan watched, maxPendingEvents)
@@ -75,6 +78,7 @@ func (s *server) streamEvents(w http.ResponseWriter, r request) error {
 
 func (s *server) watch(ctx context.Context, r request, prefix string, changes chan<- watched) {
 	defer close(changes)
+	defer panics.Catch(nil)
 	asked := refstore.Range{Kind: refstore.KindRef, Repo: r.Repo.ID, Prefix: prefix, HeadBytes: ledger.HeadBytes}
 	from := refstore.Cursor(cmp.Or(r.http.Header.Get("Last-Event-ID"), r.query("cursor")))
 	for change, err := range s.Watcher.Watch(ctx, asked, from) {

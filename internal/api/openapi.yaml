@@ -250,6 +250,35 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Status" }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/quotas:
+    get:
+      operationId: listQuotas
+      summary: List the quotas, in the order that they are tried (admin)
+      responses:
+        "200":
+          description: The quotas
+          content:
+            application/json:
+              schema: { type: object, required: [quotas], properties: { quotas: { type: array, items: { $ref: "#/components/schemas/Quota" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/quotas/{credentials}:
+    parameters:
+      - { name: credentials, in: path, required: true, example: agent-*, description: A pattern for names, schema: { type: string } }
+    put:
+      operationId: setQuota
+      summary: Limit each credential whose name matches (admin)
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Quota" } } }
+      responses:
+        "200": { description: The quota, content: { application/json: { schema: { $ref: "#/components/schemas/Quota" } } } }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: removeQuota
+      summary: Remove a quota (admin)
+      responses:
+        "200": { description: The quota, content: { application/json: { schema: { $ref: "#/components/schemas/Quota" } } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/settings:
     get:
       operationId: listSettings
@@ -618,6 +647,14 @@ components:
       required: [settings]
       properties:
         settings: { type: array, items: { $ref: "#/components/schemas/Setting" } }
+    Quota:
+      type: object
+      description: A limit that is left out, or zero, is off.
+      properties:
+        credentials: { type: string }
+        pushes_per_second: { type: number }
+        bytes_per_day: { type: integer }
+        refs_per_day: { type: integer }
     Setting:
       type: object
       required: [name, value, help]

@@ -58,6 +58,10 @@ func (s *server) routes() []route {
 		{"POST /api/v1/trusts", auth.Admin, s.createCredential(auth.KindTrust)},
 		{"DELETE /api/v1/trusts/{id}", auth.Admin, s.revokeCredential(auth.KindTrust)},
 
+		{"GET /api/v1/quotas", auth.Admin, document(s.listQuotas)},
+		{"PUT /api/v1/quotas/{credentials}", auth.Admin, document(s.setQuota)},
+		{"DELETE /api/v1/quotas/{credentials}", auth.Admin, document(s.removeQuota)},
+
 		{"GET /api/v1/status", auth.Admin, document(s.status)},
 		{"GET /api/v1/settings", auth.Admin, document(s.listSettings)},
 		{"PUT /api/v1/settings/{name}", auth.Admin, document(s.changeSetting)},

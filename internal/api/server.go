@@ -6,16 +6,18 @@ import (
 	"context"
 	"encoding/json"
 	"log/slog"
+	"mime"
 	"net/http"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
+	"coppice.dev/coppice/internal/admit"
+	"coppice.dev/coppice/internal/audit"
 	"coppice.dev/coppice/internal/auth"
 	"coppice.dev/coppice/internal/catalog"
 	"coppice.dev/coppice/internal/fsck"
 	"coppice.dev/coppice/internal/gateway"
 	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/panics"
 	"coppice.dev/coppice/internal/refstore"
 )
 
@@ -39,12 +41,12 @@ type Config struct {
 
 type server struct {
 	Config
-	streams *semaphore.Weighted
+	streams *admit.Lanes[struct{}]
 }
 
 // New returns the handler of every route.
 func New(config Config) http.Handler {
-	s, mux := &server{config, semaphore.NewWeighted(maxStreams)}, http.NewServeMux()
+	s, mux := &server{config, admit.NewLanes[struct{}]("stream", maxStreams, 0)}, http.NewServeMux()
 	for _, route := range s.routes() {
 		mux.HandleFunc(route.pattern, func(w http.ResponseWriter, r *http.Request) { s.serve(route, w, r) })
 	}
@@ -54,7 +56,8 @@ func New(config Config) http.Handler {
 // request is a call whose caller is known to have the route's access.
 type request struct {
 	*gateway.Call
-	http *http.Request
+	http    *http.Request
+	gateway *gateway.Gateway
 }
 
 // handler writes an answer, unless it fails before it has begun to.
@@ -70,7 +73,7 @@ type Error struct {
 func (e *Error) Error() string { return e.Message + " (request " + e.RequestID + ")" }
 
 func (s *server) serve(route route, w http.ResponseWriter, httpRequest *http.Request) {
-	r := request{gateway.NewCall("api", httpRequest.RemoteAddr), httpRequest}
+	r := request{gateway.NewCall("api", httpRequest.RemoteAddr), httpRequest, s.Gateway}
 	w.Header().Set("X-Request-Id", r.ID)
 	w.Header().Set("Cache-Control", "no-store")
 	err := s.admit(r, route.access)
@@ -78,7 +81,8 @@ func (s *server) serve(route route, w http.ResponseWriter, httpRequest *http.Req
 		err = s.admitAfresh(r)
 	}
 	if err == nil {
-		err = route.handle(w, r)
+		r.http = r.http.WithContext(audit.WithActor(r.http.Context(), r.Actor()))
+		err = panics.Guard(func() error { return route.handle(w, r) })
 	}
 	problem := r.Finish(r.http.Context(), err)
 	if problem == nil {
@@ -96,6 +100,12 @@ func (s *server) admit(r request, access auth.Access) error {
 	}
 	if err := s.Gateway.Authenticate(r.Call, r.http); err != nil {
 		return err
+	}
+	// A browser adds a password that it remembers to any site's form, but no form can claim to be JSON.
+	mediaType, _, _ := mime.ParseMediaType(r.http.Header.Get("Content-Type"))
+	if _, _, basic := r.http.BasicAuth(); basic && r.http.Method == http.MethodPost && mediaType != "application/json" {
+		return gateway.Problemf(http.StatusUnsupportedMediaType,
+			"send the token as Authorization: Bearer TOKEN, or the body as Content-Type: application/json")
 	}
 	if name := r.http.PathValue("repo"); name != "" {
 		return s.Gateway.Authorize(r.Call, name, access)
@@ -121,7 +131,11 @@ func document[T any](answer func(context.Context, request) (T, error)) handler {
 		ctx, cancel := context.WithTimeout(r.http.Context(), callTimeout)
 		defer cancel()
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Time{}) // The answer sets its own.
-		body, err := answer(ctx, r)
+		var body T
+		err := r.gateway.Admit(ctx, r.Call, func(ctx context.Context) (err error) {
+			body, err = answer(ctx, r)
+			return err
+		})
 		if err == nil {
 			send(w, http.StatusOK, body)
 		}

@@ -131,7 +131,7 @@ func TestSignedTokensAreMappedToPermissions(t *testing.T) {
 		t.Fatalf("an untrusted issuer: %v, after %d calls to it", err, calls.Load())
 	}
 	keys.add(record)
-	if who, err := checker.Check(t.Context(), "job", good); err != nil || !who.Allows(3, Write) {
+	if who, err := checker.Check(t.Context(), "job", good); err != nil || !who.Allows(3, Write) || who.Person() != "repo:acme/app" {
 		t.Fatalf("got %+v, %v", who, err)
 	}
 	before := calls.Load()

@@ -61,16 +61,19 @@ const secretPrefix = "cop_"
 // NewSecret returns a token that no one can guess.
 func NewSecret() string { return secretPrefix + rand.Text() }
 
-// LooksSecret reports whether text, which should not be a token, seems to be one.
-func LooksSecret(text string) bool {
-	return strings.HasPrefix(text, secretPrefix) || isSigned(text)
-}
-
 // secretInText finds our tokens and signed ones, even if a message has cut them short.
 var secretInText = regexp.MustCompile(secretPrefix + `[A-Z2-7]{8,}|eyJ[\w-]{8,}\.[\w.-]*`)
 
+// Redacted is what Redact leaves in place of a token.
+const Redacted = "[token]"
+
 // Redact removes from text whatever seems to be a token.
-func Redact(text string) string { return secretInText.ReplaceAllLiteralString(text, "[token]") }
+func Redact(text string) string {
+	if !strings.Contains(text, secretPrefix) && !strings.Contains(text, "eyJ") {
+		return text
+	}
+	return secretInText.ReplaceAllLiteralString(text, Redacted)
+}
 
 // NewToken returns the record that makes secret a valid token.
 func NewToken(secret, name string, grant Grant) Credential {
@@ -104,11 +107,17 @@ func digest(kind Kind, presented string) string {
 	return hex.EncodeToString(sum[:])
 }
 
+// ShortID returns as much of a credential's ID as is shown: enough to tell millions apart.
+func ShortID(id string) string { return id[:min(len(id), 16)] }
+
+// Expired reports whether the credential is past its time.
+func (c *Credential) Expired() bool { return !c.Expires.IsZero() && clock.Now().After(c.Expires) }
+
 func (c *Credential) identify(user string) (Identity, error) {
 	switch {
 	case c == nil:
 		return Identity{}, ErrUnrecognised
-	case !c.Expires.IsZero() && clock.Now().After(c.Expires):
+	case c.Expired():
 		return Identity{}, ErrExpired
 	}
 	return Identity{ID: c.ID, Name: c.Name, User: user, Grant: c.Grant, Expires: c.Expires}, nil

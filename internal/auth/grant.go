@@ -4,6 +4,7 @@
 package auth
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -111,15 +112,20 @@ type Identity struct {
 	Name string
 	// User is whatever the client gave as its user name. It selects a view and proves nothing.
 	User string
+	// Subject is who the issuer of a signed token says that its holder is.
+	Subject string
 	Grant
 	// Expires, if set, is when the proof runs out.
 	Expires time.Time
 }
 
+// Person is the best name that there is for the holder of the credential: a verified one, if there is one.
+func (who Identity) Person() string { return cmp.Or(who.Subject, who.User) }
+
 // String names the caller in logs.
 func (who Identity) String() string {
-	if who.User == "" {
+	if who.Person() == "" {
 		return who.Name
 	}
-	return who.User + "@" + who.Name
+	return who.Person() + "@" + who.Name
 }

@@ -137,6 +137,7 @@ func (c *Checker) Check(ctx context.Context, user, token string) (Identity, erro
 	if err := record.Trust.accepts(known.claims); err != nil {
 		return Identity{}, err
 	}
+	who.Subject, _ = known.claims["sub"].(string)
 	who.Expires = known.expires
 	return who, nil
 }

@@ -27,6 +27,9 @@ const (
 	changeTimeout    = 10 * time.Second
 	minConflictPause = 5 * time.Millisecond
 	maxConflictPause = time.Second
+
+	// epochSpacing is the least time from one advance of the epoch to the next that a client causes.
+	epochSpacing = 2 * time.Second
 )
 
 var (
@@ -53,6 +56,8 @@ type Catalog struct {
 	root root
 	// editing makes this node's updates take turns, which spares them conflicts with each other.
 	editing sync.Mutex
+	// advancing lets one call of NextEpoch at a time advance the epoch, for all that are waiting.
+	advancing sync.Mutex
 }
 
 // root is where the truth is kept.
@@ -133,7 +138,13 @@ func (c *Catalog) propose(ctx context.Context, p proposal) (change, error) {
 	if !p.Edits {
 		p.Base = c.State().Revision
 	}
+	entries := c.auditEntries(p.Rows)
 	made, err := c.root.commit(ctx, p)
+	if !errors.Is(err, errConflict) {
+		for _, entry := range entries {
+			entry.record(ctx, err)
+		}
+	}
 	if err == nil && c.State().Revision < made.Revision {
 		_ = c.root.sync(ctx) // The change is made, and will arrive here whether or not this fails.
 	}
@@ -144,6 +155,25 @@ func (c *Catalog) propose(ctx context.Context, p proposal) (change, error) {
 func (c *Catalog) AdvanceEpoch(ctx context.Context) (cluster.Epoch, error) {
 	made, err := c.propose(ctx, proposal{Advance: true})
 	return made.Epoch, err
+}
+
+// NextEpoch implements cluster.Catalog. Any advance that follows the call's start will do, whoever made it.
+func (c *Catalog) NextEpoch(ctx context.Context) (cluster.Epoch, error) {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	if err := c.root.sync(ctx); err != nil {
+		return 0, err
+	}
+	known := c.State().Epoch
+	if rest := epochSpacing - c.sinceAdvance(); rest > 0 {
+		wait.For(ctx, rest+mathrand.N(epochSpacing/4)) // At random, so that the first node to wake advances for all.
+	}
+	c.advancing.Lock()
+	defer c.advancing.Unlock()
+	if epoch := c.State().Epoch; epoch > known {
+		return epoch, nil
+	}
+	return c.AdvanceEpoch(ctx)
 }
 
 // CreateRepo gives the repository an id and stores it, or fails with ErrExists.
@@ -176,6 +206,31 @@ func (c *Catalog) UpdateRepo(ctx context.Context, name string, edit func(*cluste
 func (c *Catalog) PutCredential(ctx context.Context, credential auth.Credential) error {
 	_, err := c.propose(ctx, proposal{Rows: []row{credentialRow(credential)}})
 	return err
+}
+
+// AddCredential stores a new credential, or fails with ErrExists if another has its name. Rules and
+// quotas go by names. Two that are added at once both look again afterwards, so at most one stays.
+func (c *Catalog) AddCredential(ctx context.Context, credential auth.Credential) error {
+	taken := func() error {
+		if other := c.named(credential.Name, credential.ID); other != nil {
+			return fmt.Errorf("a %s named %s %w", other.Kind, other.Name, ErrExists)
+		}
+		return nil
+	}
+	if err := taken(); err != nil {
+		return err
+	}
+	if err := c.PutCredential(ctx, credential); err != nil {
+		return err
+	}
+	err := c.Sync(ctx)
+	if err == nil {
+		err = taken()
+	}
+	if err != nil {
+		return cmp.Or(c.DeleteCredential(context.WithoutCancel(ctx), credential.ID), err)
+	}
+	return nil
 }
 
 // DeleteCredential revokes a credential. It is no error if there is none.

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"coppice.dev/coppice/internal/auth"
 	"coppice.dev/coppice/internal/cluster"
@@ -25,6 +26,8 @@ type mirror struct {
 	head        head
 	credentials map[string]*auth.Credential
 	changed     chan struct{}
+	// advanced is when this node saw the epoch rise.
+	advanced time.Time
 }
 
 func newMirror() *mirror {
@@ -59,6 +62,24 @@ func (m *mirror) Credentials() []*auth.Credential {
 		return cmp.Or(a.Created.Compare(b.Created), cmp.Compare(a.ID, b.ID))
 	})
 	return all
+}
+
+// named returns a credential that has a name, and has not expired, other than the one with a given ID.
+func (m *mirror) named(name, exceptID string) *auth.Credential {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	for _, c := range m.credentials {
+		if c.Name == name && c.ID != exceptID && !c.Expired() {
+			return c
+		}
+	}
+	return nil
+}
+
+func (m *mirror) sinceAdvance() time.Duration {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return time.Since(m.advanced)
 }
 
 func (m *mirror) position() head {
@@ -98,6 +119,9 @@ func (m *mirror) apply(from head, c change) (applied bool, err error) {
 		if m.credentials[id] = credential; credential == nil {
 			delete(m.credentials, id)
 		}
+	}
+	if c.Epoch != m.head.Epoch {
+		m.advanced = time.Now()
 	}
 	m.head = c.head
 	m.state.Store(state)

@@ -66,6 +66,8 @@ type State struct {
 	LastNode  NodeID
 	LastShard ShardID
 	LastRepo  RepoID
+	// Quotas are tried in order.
+	Quotas []Quota `json:",omitempty"`
 	// Removed is oldest first.
 	Removed []Tombstone `json:",omitempty"`
 
@@ -89,4 +91,7 @@ type Catalog interface {
 	Source
 	// AdvanceEpoch returns an epoch that no node knew before the call began.
 	AdvanceEpoch(ctx context.Context) (Epoch, error)
+	// NextEpoch is AdvanceEpoch for work that a client can ask for. It may wait, so that however many
+	// ask, the epoch rises slowly.
+	NextEpoch(ctx context.Context) (Epoch, error)
 }

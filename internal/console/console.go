@@ -16,14 +16,16 @@ var files embed.FS
 func Handler(rest http.Handler) http.Handler {
 	static := http.FileServerFS(files)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch {
-		case r.URL.Path == "/":
-			w.Header().Set("Content-Security-Policy", "default-src 'self'; form-action 'none'; frame-ancestors 'none'")
-			http.ServeFileFS(w, r, files, "static/index.html")
-		case strings.HasPrefix(r.URL.Path, "/static/"):
-			static.ServeHTTP(w, r)
-		default:
+		if r.URL.Path != "/" && !strings.HasPrefix(r.URL.Path, "/static/") {
 			rest.ServeHTTP(w, r)
+			return
+		}
+		w.Header().Set("Content-Security-Policy", "default-src 'self'; form-action 'none'; frame-ancestors 'none'")
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		if r.URL.Path == "/" {
+			http.ServeFileFS(w, r, files, "static/index.html")
+		} else {
+			static.ServeHTTP(w, r)
 		}
 	})
 }

@@ -12,7 +12,10 @@ import (
 	"time"
 	"unicode"
 
+	"golang.org/x/time/rate"
+
 	"coppice.dev/coppice/internal/admit"
+	"coppice.dev/coppice/internal/audit"
 	"coppice.dev/coppice/internal/auth"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/push"
@@ -52,11 +55,41 @@ func (c *Call) Finish(ctx context.Context, err error) *Problem {
 		// Stock Git opens every command without a token, and logging an overload or a race would add to it.
 		c.log(ctx, slog.LevelDebug, "refused", err)
 	case problem.Status < http.StatusInternalServerError:
-		c.log(ctx, slog.LevelInfo, "refused", err)
+		c.log(ctx, c.refusalLog().level(slog.LevelInfo), "refused", err)
 	default:
-		c.log(ctx, slog.LevelWarn, "failed", err)
+		c.log(ctx, failureLog.level(slog.LevelWarn), "failed", err)
 	}
 	return problem
+}
+
+// pacedLog bounds the lines that clients can put in the log (I7). Those past the bound become debug lines,
+// and the metrics count every request all the same.
+type pacedLog struct{ *rate.Limiter }
+
+// Strangers have a bound of their own, so that they cannot drown out what happens to others.
+var (
+	strangerLog = pacedLog{rate.NewLimiter(1, 20)}
+	refusalLog  = pacedLog{rate.NewLimiter(10, 200)}
+	failureLog  = pacedLog{rate.NewLimiter(50, 1000)}
+)
+
+func (l pacedLog) level(wanted slog.Level) slog.Level {
+	if l.Allow() {
+		return wanted
+	}
+	return slog.LevelDebug
+}
+
+func (c *Call) refusalLog() pacedLog {
+	if c.Who.ID == "" {
+		return strangerLog
+	}
+	return refusalLog
+}
+
+// Actor names the caller in the audit log.
+func (c *Call) Actor() audit.Actor {
+	return audit.Actor{Name: c.Who.Name, Credential: auth.ShortID(c.Who.ID), Subject: c.Who.Subject, From: c.from, Request: c.ID}
 }
 
 // log leaves out the user name, because people put tokens there. An error may quote one that was
@@ -86,6 +119,8 @@ const maxUserBytes = 128
 var errNoToken = Problemf(http.StatusUnauthorized,
 	"a token is needed: give it as the password, with any user name, or as a bearer token")
 
+var crossOrigin http.CrossOriginProtection
+
 // Authenticate learns who makes an HTTP request.
 func (g *Gateway) Authenticate(c *Call, r *http.Request) (err error) {
 	user, token, basic := r.BasicAuth()
@@ -97,16 +132,17 @@ func (g *Gateway) Authenticate(c *Call, r *http.Request) (err error) {
 	if token == "" {
 		return errNoToken
 	}
-	if user == token {
-		user = ""
+	if basic && crossOrigin.Check(r) != nil {
+		return Problemf(http.StatusForbidden, "another site's page may not use a password that the browser remembers")
 	}
 	c.Who, err = g.tokens.Check(r.Context(), userName(user), token)
+	c.Who.Subject = userName(c.Who.Subject)
 	return unauthorized(err)
 }
 
 // userName makes what a client gave fit to be kept in a ref's log, and shown on a terminal.
 func userName(given string) string {
-	if auth.LooksSecret(given) {
+	if given = auth.Redact(given); given == auth.Redacted {
 		return ""
 	}
 	return strings.Map(func(r rune) rune {

@@ -15,6 +15,7 @@ import (
 	"coppice.dev/coppice/internal/land"
 	"coppice.dev/coppice/internal/panics"
 	"coppice.dev/coppice/internal/push"
+	"coppice.dev/coppice/internal/quota"
 	"coppice.dev/coppice/internal/view"
 )
 
@@ -81,6 +82,10 @@ func (g *Gateway) updatePermitted(ctx context.Context, t *turn, ch change, resul
 	if len(open) == 0 {
 		return nil
 	}
+	account := g.Quotas.Account(t.call.Who)
+	if err := ch.charge(account); err != nil {
+		return err
+	}
 	if err := ch.admit(ctx, t, results[open[0]].Ref); err != nil {
 		return err
 	}
@@ -99,7 +104,13 @@ func (g *Gateway) updatePermitted(ctx context.Context, t *turn, ch change, resul
 		results[0] = g.land(ctx, t, ch)
 		return nil
 	}
-	for k, result := range g.apply(ctx, t.call, ch) {
+	asked := ch.creations()
+	if err := account.Take(quota.Refs, asked); err != nil {
+		return err
+	}
+	applied := g.apply(ctx, t.call, ch)
+	_ = account.Take(quota.Refs, created(applied)-asked) // It gives back what was not used, and cannot fail.
+	for k, result := range applied {
 		results[open[k]] = result
 	}
 	return nil
@@ -172,7 +183,7 @@ func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
 		used = g.Views.Use(c.Caller, refs)
 	}
 	results := g.Pusher.Push(ctx, push.Request{
-		Repo: c.Repo, Pusher: c.Who.Name, User: c.Who.User, Commands: ch.updates,
+		Repo: c.Repo, Pusher: c.Who.Name, User: c.Who.Person(), Commands: ch.updates,
 		Pack: ch.pack, Upload: ch.upload, Received: ch.received,
 		CreateOnly: slices.Contains(ch.options, optionCreateOnly),
 		Lenient:    slices.Contains(ch.options, optionLenient) && c.Who.Access == auth.Admin,
@@ -203,7 +214,7 @@ func (g *Gateway) land(ctx context.Context, t *turn, ch change) push.Result {
 		return push.Result{Ref: ch.updates[0].Ref, Err: err}
 	}
 	result := g.Lander.Land(ctx, push.Request{
-		Repo: c.Repo, Pusher: c.Who.Name, User: c.Who.User, Commands: ch.updates,
+		Repo: c.Repo, Pusher: c.Who.Name, User: c.Who.Person(), Commands: ch.updates,
 		Pack: ch.pack, Upload: ch.upload, Received: ch.received,
 		Scope:  c.Scope,
 		Nearby: func(ctx context.Context) []string { return g.Views.Nearby(ctx, c.Caller) },

@@ -22,6 +22,7 @@ import (
 	"coppice.dev/coppice/internal/land"
 	"coppice.dev/coppice/internal/panics"
 	"coppice.dev/coppice/internal/push"
+	"coppice.dev/coppice/internal/quota"
 	"coppice.dev/coppice/internal/view"
 )
 
@@ -54,6 +55,7 @@ type Config struct {
 	Pusher  *push.Pusher
 	Lander  *land.Lander
 	Fetcher *fetch.Fetcher
+	Quotas  *quota.Meter
 	// Homes, if not nil, shares the work of fetches with other gateways.
 	Homes *home.Homes
 	// Activity, if not nil, is told of each attempt to move a ref.

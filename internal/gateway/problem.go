@@ -16,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/panics"
 	"coppice.dev/coppice/internal/push"
+	"coppice.dev/coppice/internal/quota"
 	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/space"
 	"coppice.dev/coppice/internal/view"
@@ -63,6 +64,9 @@ func problemFrom(err error) *Problem {
 	}
 	if refusal, ok := errors.AsType[*push.Refusal](err); ok {
 		return &Problem{cmp.Or(refusalStatuses[refusal.Reason], http.StatusUnprocessableEntity), refusal.Message}
+	}
+	if exceeded, ok := errors.AsType[*quota.Exceeded](err); ok {
+		return &Problem{http.StatusTooManyRequests, exceeded.Error()}
 	}
 	switch {
 	case errors.Is(err, refstore.ErrUnknown):

@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"bytes"
 	"compress/gzip"
+	"context"
 	"encoding/base64"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,6 +23,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/push/pushtest"
+	"coppice.dev/coppice/internal/refstore"
 )
 
 // captureLog returns a reader of all that is logged, at any level, until the test ends.
@@ -107,6 +110,74 @@ func TestTokenAsUserNameIsNotRecorded(t *testing.T) {
 			if pusher := s.Cluster.Record(ref).Pusher; outcome != "ok" || pusher != "write:" {
 				t.Errorf("got %q, recorded as by %q", outcome, pusher)
 			}
+		}
+	})
+}
+
+func TestTokenInsideAUserNameIsNotRecorded(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		outcome := s.push("ci-"+s.writer+"@host", s.writer, bytes.NewReader(s.pushOf("refs/heads/x", object.ID{}, "x")))
+		if pusher := s.Cluster.Record("refs/heads/x").Pusher; outcome != "ok" || pusher != "write:ci-[token]@host" {
+			t.Errorf("got %q, recorded as by %q", outcome, pusher)
+		}
+	})
+}
+
+func TestAStrangerCannotFillTheLog(t *testing.T) {
+	log := captureLog(t)
+	onSite(t, func(t *testing.T, s *site) {
+		for range 500 {
+			s.do("eve", auth.NewSecret(), advertiseFetch, nil)
+		}
+		if lines := strings.Count(log(), `level=INFO msg="request refused"`); lines > 20 {
+			t.Errorf("500 bad tokens wrote %d lines", lines)
+		}
+	})
+}
+
+func TestAnotherSiteCannotPushWithARememberedPassword(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		body := bytes.NewReader(s.pushOf("refs/heads/x", object.ID{}, "x"))
+		status, _ := s.do("me", s.writer, receivePack, body, "Origin", "https://evil.example", "Content-Type", "text/plain")
+		if status != http.StatusForbidden || s.Cluster.Record("refs/heads/x").Exists() {
+			t.Errorf("got %d", status)
+		}
+	})
+}
+
+// buggyRefs panics at the first swap after it is armed.
+type buggyRefs struct {
+	refstore.Store
+	armed *atomic.Bool
+}
+
+func (b buggyRefs) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+	if b.armed.Swap(false) {
+		panic("a bug")
+	}
+	return b.Store.Swap(ctx, txn)
+}
+
+func TestAPanicFailsOneRequestLoudly(t *testing.T) {
+	log := captureLog(t)
+	var armed atomic.Bool
+	onSiteOf(t, func(c *pushtest.Cluster) *pushtest.Cluster {
+		return c.Gateway(buggyRefs{c.Refs, &armed}, c.Packs)
+	}, func(t *testing.T, s *site) {
+		for _, ref := range []string{"refs/heads/x", "refs/for/main"} {
+			armed.Store(true)
+			body := s.pushOf(ref, object.ID{}, ref)
+			// A change for the queue is offered again, since it cannot land twice.
+			outcome := s.push("me", s.writer, bytes.NewReader(body))
+			if !strings.Contains(outcome, "outcome unknown") && (outcome != "ok" || ref != "refs/for/main") {
+				t.Errorf("%s: got %q", ref, outcome)
+			}
+			if outcome := s.push("me", s.writer, bytes.NewReader(body)); outcome != "ok" {
+				t.Errorf("%s: the next push got %q", ref, outcome)
+			}
+		}
+		if strings.Count(log(), "level=ERROR") != 2 || !strings.Contains(log(), "buggyRefs.Swap") {
+			t.Errorf("the log lacks the stacks:\n%s", log())
 		}
 	})
 }

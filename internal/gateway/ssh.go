@@ -101,7 +101,7 @@ func (s *SSHServer) serveConnection(raw net.Conn) {
 	_ = raw.SetDeadline(time.Now().Add(headerTimeout)) // It fails only if the handshake will.
 	conn, channels, requests, err := ssh.NewServerConn(raw, &s.config)
 	if err != nil {
-		slog.Info("an SSH client was refused", "from", raw.RemoteAddr().String(), "err", err)
+		slog.Log(ctx, strangerLog.level(slog.LevelInfo), "an SSH client was refused", "from", raw.RemoteAddr().String(), "err", err)
 		return
 	}
 	_ = raw.SetDeadline(time.Time{})

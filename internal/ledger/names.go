@@ -103,7 +103,7 @@ func (l *Ledger) takeName(ctx context.Context, marker *Record) (*Record, error) 
 	} else if err != nil {
 		return nil, err
 	}
-	epoch, err := l.catalog.AdvanceEpoch(ctx)
+	epoch, err := l.catalog.NextEpoch(ctx)
 	if err == nil {
 		err = l.store.Raise(ctx, refstore.Fence{Names: epoch})
 	}

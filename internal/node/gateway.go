@@ -17,6 +17,7 @@ import (
 	"coppice.dev/coppice/internal/land"
 	"coppice.dev/coppice/internal/maintain"
 	"coppice.dev/coppice/internal/push"
+	"coppice.dev/coppice/internal/quota"
 	"coppice.dev/coppice/internal/view"
 )
 
@@ -29,7 +30,11 @@ func (n *node) startGateway(context.Context) error {
 
 	homes := &home.Homes{Catalog: n.catalog, Ledger: n.ledger, Client: n.client, Server: n.server, Self: n.self}
 	pusher := push.New(n.history, push.Config{Limits: packfile.DefaultLimits, ScratchDir: n.path(scratchDir), Homes: homes})
+	quotas := quota.NewMeter(n.catalog)
+	quotas.Serve(n.server)
+	n.background(func(ctx context.Context) { quotas.Run(ctx, n.client) })
 	gate := gateway.New(gateway.Config{
+		Quotas:  quotas,
 		Catalog: n.catalog.Catalog,
 		Views:   view.New(n.history, n.catalog),
 		Pusher:  pusher,

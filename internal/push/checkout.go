@@ -135,7 +135,7 @@ func (pr *prover) addPaths(ctx context.Context, added shape) error {
 }
 
 func errTooDeep(id object.ID) error {
-	return refuse(BadPack, "tree %s is nested over %d deep", id, maxTreeDepth)
+	return refuse(BadPack, "tree %s is nested over %d deep, so it cannot be checked out", id, maxTreeDepth)
 }
 
 // unlessStored returns the fault of an object, unless the repository has that object or the present root

@@ -141,13 +141,28 @@ func (c *Cluster) report(t testing.TB) {
 	if !t.Failed() {
 		return
 	}
-	for _, pattern := range []string{"*.log", "cluster/*.log", "cluster/*/*.log"} {
-		logs, _ := filepath.Glob(filepath.Join(c.scratch, pattern))
-		for _, path := range logs {
-			text, _ := os.ReadFile(path)
-			t.Logf("%s ends:\n%s", path, text[max(0, len(text)-tailBytes):])
-		}
+	for _, path := range c.logFiles() {
+		text, _ := os.ReadFile(path)
+		t.Logf("%s ends:\n%s", path, text[max(0, len(text)-tailBytes):])
 	}
+}
+
+// Logs returns all that the cluster's processes have logged.
+func (c *Cluster) Logs() string {
+	var all []byte
+	for _, path := range c.logFiles() {
+		text, _ := os.ReadFile(path) // A node may have been wiped meanwhile.
+		all = append(all, text...)
+	}
+	return string(all)
+}
+
+func (c *Cluster) logFiles() (paths []string) {
+	for _, pattern := range []string{"*.log", "cluster/*.log", "cluster/*/*.log"} {
+		found, _ := filepath.Glob(filepath.Join(c.scratch, pattern))
+		paths = append(paths, found...)
+	}
+	return paths
 }
 
 // AddNode starts one more node, as an operator would on a new machine, with any extra flags. It does

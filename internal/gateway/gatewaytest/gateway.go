@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/land"
 	"coppice.dev/coppice/internal/push/pushtest"
+	"coppice.dev/coppice/internal/quota"
 	"coppice.dev/coppice/internal/view"
 )
 
@@ -29,6 +30,7 @@ func New(t testing.TB, c *pushtest.Cluster) *Gateway {
 	roots := catalog.NewMemory(*c.State())
 	g := &Gateway{Cluster: c, Client: pushtest.NewClient(), t: t, Gateway: gateway.New(gateway.Config{
 		Catalog: roots,
+		Quotas:  quota.NewMeter(roots),
 		Views:   view.New(c.Store, roots),
 		Pusher:  c.Pusher,
 		Lander:  land.New(land.Config{Store: c.Store, Pusher: c.Pusher, Catalog: roots}),

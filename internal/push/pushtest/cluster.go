@@ -61,6 +61,9 @@ func (c *Cluster) State() *cluster.State {
 // AdvanceEpoch makes the Cluster a cluster.Catalog.
 func (c *Cluster) AdvanceEpoch(context.Context) (cluster.Epoch, error) { return c.Refs.Advance(), nil }
 
+// NextEpoch makes the Cluster a cluster.Catalog.
+func (c *Cluster) NextEpoch(ctx context.Context) (cluster.Epoch, error) { return c.AdvanceEpoch(ctx) }
+
 // Record returns the current record of a ref.
 func (c *Cluster) Record(ref string) *ledger.Record {
 	c.t.Helper()
