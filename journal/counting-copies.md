@@ -27,4 +27,5 @@ survives any one minority, and a refill restores what a wipe took. So the status
 
 **One copy counted twice.** If a refill and a survey send a node the same small pack at once, both find it missing and both store it.
 The index keeps one, but `coppice_pack_stored_copies` and the bytes beside it stay too high until the node restarts. Nothing is decided by them.
-By our reading that is why the `upkeep` scenario once counted 11 copies for 9, on two cores. `server.copy` should take one pack at a time by name.
+By our reading that is why the `upkeep` scenario once counted 11 copies for 9, on two cores. Four repairs at once of each of 20 packs later counted 80 copies.
+A node now joins the writes of one name, and looks in its index first, which also covers a late write that follows a repair.

@@ -45,6 +45,16 @@ groups:
         for: 1h
         labels: { severity: warning }
         annotations: { summary: "Repair is not keeping up, or has no spare node to copy to." }
+      - alert: CoppiceRepairIsNotDone
+        expr: max(coppice_catalog_unaudited_slots) > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations: { summary: "Some packs may not outlast the loss of a node or zone. Run coppice status." }
+      - alert: CoppiceNodeIsCutOff
+        expr: coppice_catalog_cut_off == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} reaches no shard, or its peers cannot call it. Its /readyz says which." }
       - alert: CoppiceDamagedCopies
         expr: increase(coppice_pack_damaged_copies_total[1h]) > 0
         labels: { severity: warning }

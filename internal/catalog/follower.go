@@ -200,7 +200,9 @@ func (f *follower) apply(from head, c change) (bool, error) {
 	applied, err := f.mirror.apply(from, c)
 	if applied {
 		if len(c.Rows) > 0 {
-			deadNodes.Set(countDead(f.mirror.State()))
+			state := f.mirror.State()
+			deadNodes.Set(countDead(state))
+			pendingSlots.Set(float64(state.Audit.Pending.Len()))
 		}
 		if err := f.cache.record(f.mirror, c); err != nil {
 			slog.Warn("cannot cache the catalog on disk", "error", err)

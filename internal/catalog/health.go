@@ -55,9 +55,13 @@ func (s *Status) checkPacks(state *cluster.State) {
 	if s.Repair == nil {
 		return
 	}
-	s.note(Repairing, "Repairing: packs have been shown to have enough copies in %d of %d slots. Of the %d packs that were "+
-		"last looked at, %d are short. Stop no node until this ends. If it stalls with every node up, look for a "+
-		"disk that is too full for a large pack, and run `coppice fsck`, which names any ref that has lost one.", s.Repair.SlotsDone, s.Repair.Slots, s.Repair.Packs, s.Repair.Short)
+	var short string
+	if s.Repair.Packs > 0 {
+		short = fmt.Sprintf(", and %d of the %d packs that were last looked at are short", s.Repair.Short, s.Repair.Packs)
+	}
+	s.note(Repairing, "Repairing: %d of %d slots have been shown to have enough copies of every pack%s. Stop no node "+
+		"until this ends. If it stalls with every node up, look for a disk that is too full for a large pack, and run "+
+		"`coppice fsck`, which names any ref that has lost one.", s.Repair.SlotsDone, s.Repair.Slots, short)
 	if !slices.ContainsFunc(sortedNodes(state), func(n cluster.Node) bool { return n.Roles.Has(cluster.RoleWorker) && !n.Dead }) {
 		s.note(Repairing, "No node has the worker role, so nothing checks or repairs packs. Add one.")
 	}

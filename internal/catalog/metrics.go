@@ -14,6 +14,14 @@ var (
 		Name: "coppice_catalog_dead_nodes",
 		Help: "Nodes that have been silent for so long that they are being replaced.",
 	})
+	pendingSlots = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "coppice_catalog_unaudited_slots",
+		Help: "Slots whose packs have not been shown to have enough copies since the nodes last changed.",
+	})
+	cutOff = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "coppice_catalog_cut_off",
+		Help: "1 if this node reaches no shard, or its peers cannot call it.",
+	})
 	questions = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_catalog_questions_total",
 		Help: "Requests for changes that this node took while it led the root group.",

@@ -58,6 +58,7 @@ func (r *reach) watch(ctx context.Context) {
 		if trouble == "" {
 			failingSince, pause = time.Time{}, reachEvery
 			r.trouble.Store(&trouble)
+			cutOff.Set(0)
 			continue
 		}
 		if failingSince.IsZero() {
@@ -65,7 +66,11 @@ func (r *reach) watch(ctx context.Context) {
 		}
 		failing := time.Since(failingSince)
 		pause = min(max(failing/10, minReachPause), maxReachPause)
-		if failing > reachPatience && ctx.Err() == nil && *r.trouble.Swap(&trouble) != trouble {
+		if failing < reachPatience || ctx.Err() != nil {
+			continue
+		}
+		cutOff.Set(1)
+		if before := r.trouble.Swap(&trouble); *before != trouble {
 			slog.Warn("this node is not ready", "reason", trouble)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"coppice.dev/coppice/internal/cluster"
 )
@@ -19,7 +20,7 @@ func (a *Agent) CanStop(ctx context.Context, name string) error {
 	}
 	status := a.status(ctx, state)
 	if reasons := status.objections(state, node); len(reasons) > 0 {
-		return refusef("do not stop %s now: %s", name, list(reasons, "and"))
+		return refusef("do not stop %s now: %s", name, strings.Join(reasons, "; "))
 	}
 	return nil
 }

@@ -38,7 +38,7 @@ var complaints = rate.Sometimes{Interval: 5 * time.Second}
 type pace struct{ grace time.Duration }
 
 // eager is the pace of work that an operator is waiting for.
-func (pace) eager() pace { return pace{} }
+var eager = pace{}
 
 // tick is how often the epoch advances, and holds are swept.
 func (p pace) tick() time.Duration { return min(max(p.grace/4, time.Second), 30*time.Second) }

@@ -88,7 +88,7 @@ func (s *steward) survey(ctx context.Context) (time.Duration, error) {
 	case sum.auditing && (first || sum.repaired > 0):
 		return auditPause, failure
 	case sum.auditing:
-		return pace.eager().rest(sum.scanned, s.shards()), failure
+		return eager.rest(sum.scanned, s.shards()), failure
 	case first: // It has only now learned whom to ask.
 		return pace.tick(), failure
 	}
