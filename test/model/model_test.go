@@ -1,4 +1,5 @@
-// Package model checks the fence with Spin, over every interleaving of a few writers and workers.
+// Package model checks two protocols over every interleaving of a small case: the fence, with Spin, and
+// the start-up gate, with a search of its own.
 package model
 
 import (

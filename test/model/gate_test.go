@@ -1,0 +1,391 @@
+package model
+
+import (
+	"maps"
+	"math/bits"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// This file is the start-up gate of internal/quorum, with the designs that it was chosen from. A survey
+// is one step. Recovery by an operator, and messages that outlive their sender's disk, are left out.
+
+// b is the one member that can be given a new seat.
+const b = 1
+
+// design is one way to build the gate, and the size of the case in which it is searched.
+type design struct {
+	// One rule protects a member that has passed the gate and has yet to catch up, or else none does.
+	watermark bool // it acts as if it had the term and the log that the gate saw
+	deaf      bool // it ignores those outside the membership that the gate saw
+	newSeat   bool // an empty or discarded disk loses its seat, and gets another as a learner
+
+	// Each of these leaves out a part of the watermark's design.
+	noBarrier, noTerm, noLog, noOwnVote, majorityWillDo bool
+	// trust lets a disk that is not empty start at once. With forgetsEmptiness, so does one that is half refilled.
+	trust, forgetsEmptiness bool
+
+	voters                  int
+	terms, entries, crashes uint8
+	wipes, rollbacks        bool
+	// sturdy members never crash.
+	sturdy seats
+	// discards lets a leader give B a fresh copy though its disk is intact, as after two crashes in a row.
+	discards bool
+	// replaces has the last voter replaced by a spare. Members in missed are cut off while that happens,
+	// which lets the search start after it.
+	replaces bool
+	missed   seats
+	// deposed has the first of those believe that it still leads, in the term before the replacement.
+	deposed bool
+}
+
+// gateState is what the gate adds to a member.
+type gateState struct {
+	stopped, empty, incomplete bool
+	// barrier is the position of the write that a leader has proposed since the member stopped.
+	barrier position
+	// These are set by the rule that protects it. goal is what it must apply to count as caught up.
+	markTerm uint8
+	markLog  position
+	ignores  seats
+	goal     uint8
+}
+
+// tidy drops what no longer restrains a member, so that worlds which differ only in that are one.
+func (m *member) tidy() {
+	if m.applied >= m.goal && !m.stopped {
+		m.goal, m.ignores, m.incomplete = 0, 0, false
+	}
+	if m.term >= m.markTerm {
+		m.markTerm = 0
+	}
+	if m.log.end() >= m.markLog {
+		m.markLog = 0
+	}
+}
+
+// The seats after the voters' are the spare, and a new seat for B.
+func (d *design) spare() seats     { return 1 << d.voters }
+func (d *design) successor() seats { return d.spare() << 1 }
+func (d *design) leaver() seats    { return d.spare() >> 1 }
+
+func (d *design) seats() int {
+	switch {
+	case d.newSeat:
+		return d.voters + 2
+	case d.replaces:
+		return d.voters + 1
+	}
+	return d.voters
+}
+
+func (d *design) start() (w world) {
+	term := uint8(1)
+	if d.deposed {
+		term++
+		w.members[bits.TrailingZeros8(uint8(d.missed))].leads = true
+	}
+	if d.missed != 0 {
+		w.committed = w.committed.with(entry{term, d.spare()}).with(entry{term, d.leaver()})
+	}
+	for i := range d.seats() {
+		m := &w.members[i]
+		m.term, m.stopped = 1, d.successor().has(i)
+		if !d.missed.has(i) && !m.stopped {
+			m.term, m.log, m.applied = term, w.committed, w.committed.length
+		}
+	}
+	w.members[0].leads = true
+	return w
+}
+
+// nextChange returns the vote that a leader should give or take next, if any.
+func (d *design) nextChange(w *world, leader *member) seats {
+	done := leader.log.toggled()
+	switch {
+	case d.replaces && done&d.spare() == 0:
+		return d.spare()
+	case d.replaces && done&d.leaver() == 0:
+		return d.leaver()
+	case d.newSeat && w.members[b].empty && !done.has(b):
+		return 1 << b
+	case d.newSeat && done.has(b) && done&d.successor() == 0 && w.members[d.voters+1].log == leader.log:
+		return d.successor()
+	}
+	return 0
+}
+
+func (w *world) linked(i, j int) bool {
+	a, b := &w.members[i], &w.members[j]
+	return !a.stopped && !b.stopped && !a.ignores.has(j) && !b.ignores.has(i)
+}
+
+func (d *design) mayFollow(m *member, term uint8) bool { return d.noTerm || term >= m.markTerm }
+
+func (d *design) mayVote(m *member, forItself bool, term uint8, log position) bool {
+	return forItself && d.noOwnVote || (d.noTerm || term > m.markTerm) && (d.noLog || log >= m.markLog)
+}
+
+func (d *design) steps(w *world, visit func(step)) {
+	yield := func(s step) {
+		for i := range d.seats() {
+			s.members[i].tidy()
+		}
+		if s.crashes == d.crashes {
+			s.badDisks = 0
+		}
+		visit(s)
+	}
+	for i := range d.seats() {
+		if m := &w.members[i]; m.stopped {
+			d.admit(w, i, yield)
+			d.resume(w, i, yield)
+			continue
+		} else if m.leads {
+			d.lead(w, i, yield)
+		}
+		d.campaign(w, i, yield)
+		d.crash(w, i, yield)
+	}
+}
+
+// crash stops a member. One disk in a run may also be wiped, or put back to any state that it has had.
+func (d *design) crash(w *world, i int, yield func(step)) {
+	if w.crashes == d.crashes || d.sturdy.has(i) {
+		return
+	}
+	next, before := *w, w.members[i]
+	m := &next.members[i]
+	next.crashes++
+	m.follow(m.term)
+	m.gateState = gateState{stopped: true, empty: m.empty, incomplete: m.incomplete && !d.forgetsEmptiness}
+	yield(step{next, "crashes%.0d", i, 0})
+	if next.badDisks++; next.badDisks > 1 {
+		return
+	}
+	for length := uint8(0); d.rollbacks && length <= before.log.length; length++ {
+		m.log = before.log.prefix(length)
+		// A disk that holds a change of membership knew all the entries before that to be committed.
+		var known uint8
+		for index, e := range m.log.entries[:length] {
+			if e.toggles != 0 {
+				known = uint8(index)
+			}
+		}
+		for m.applied = min(known, before.applied); m.applied <= min(length, before.applied); m.applied++ {
+			m.term = m.log.lastTerm()
+			yield(step{next, "crashes, and its disk goes back to %d entries", i, int(length)})
+		}
+	}
+	if d.wipes {
+		m.discard()
+		yield(step{next, "crashes, and its disk is wiped%.0d", i, 0})
+	}
+}
+
+func (m *member) discard() {
+	*m = member{gateState: gateState{stopped: true, empty: true, incomplete: true}}
+}
+
+// pass lets member i through the gate, which saw this membership, term and log.
+func (d *design) pass(w *world, i int, voters seats, term uint8, log position) {
+	m := &w.members[i]
+	m.stopped, m.barrier = false, 0
+	if d.watermark {
+		m.markTerm, m.markLog = term, log
+	}
+	if d.deaf {
+		m.ignores = ^voters
+	}
+	if d.deaf || d.trust {
+		m.goal = w.committed.length
+	}
+	m.incomplete = m.incomplete && d.trust
+}
+
+// admit is the way through the gate when there is a leader.
+func (d *design) admit(w *world, i int, yield func(step)) {
+	m := &w.members[i]
+	for j := range d.seats() {
+		leader, next := &w.members[j], *w
+		voters := d.votersOf(leader)
+		switch {
+		case !leader.leads:
+		case d.successor().has(i):
+			if !voters.has(b) {
+				d.pass(&next, i, voters, 0, 0)
+				yield(step{next, "starts as a learner%.0d", i, 0})
+			}
+		case !voters.has(i) || d.newSeat && m.empty:
+		case m.barrier == 0 && !d.noBarrier:
+			if leader.log.length < d.entries {
+				next.members[j].log = leader.log.with(entry{term: leader.term})
+				next.members[i].barrier = next.members[j].log.end()
+				yield(step{next, "asks the leader of term %d for admission", i, int(leader.term)})
+			}
+		case d.noBarrier || uint8(m.barrier>>4) == leader.term && uint8(m.barrier&15) <= leader.applied:
+			if d.discards && i == b && !m.empty {
+				discarded := *w
+				discarded.members[i].discard()
+				yield(step{discarded, "discards an intact disk%.0d", i, 0})
+			}
+			if d.votersOf(m) != voters {
+				next.members[i].discard()
+			}
+			if !d.newSeat || !next.members[i].empty {
+				next.members[j].match[i] = 0
+				d.pass(&next, i, voters, leader.term, leader.log.prefix(leader.applied).end())
+			}
+			yield(step{next, "is admitted in term %d", i, int(leader.term)})
+		}
+	}
+}
+
+// resume is the way through the gate when none of those who answer leads.
+func (d *design) resume(w *world, i int, yield func(step)) {
+	m := &w.members[i]
+	if m.empty || d.successor().has(i) {
+		return
+	}
+	if d.trust && !m.incomplete {
+		next := *w
+		d.pass(&next, i, 0, 0, 0)
+		yield(step{next, "is trusted%.0d", i, 0})
+		return
+	}
+	var leaderless seats
+	for j := range d.seats() {
+		if !w.members[j].leads {
+			leaderless |= 1 << j
+		}
+	}
+	for heard := leaderless; heard != 0; heard = (heard - 1) & leaderless {
+		latest := m
+		for j := range d.seats() {
+			if heard.has(j) && w.members[j].applied > latest.applied {
+				latest = &w.members[j]
+			}
+		}
+		voters := d.votersOf(latest)
+		enough := voters&^heard == 0 || d.majorityWillDo && heard.decides(voters)
+		if !heard.has(i) || !voters.has(i) || !enough {
+			continue
+		}
+		var term uint8
+		var best position
+		var ahead int
+		for j := range d.seats() {
+			if other := &w.members[j]; (voters & heard).has(j) && !other.empty {
+				term, best = max(term, other.term), max(best, other.log.end())
+				outranks := other.log.end() > m.log.end() || other.log.end() == m.log.end() && j < i
+				if j != i && (!other.stopped || outranks) {
+					ahead++
+				}
+			}
+		}
+		// With no watermark, only a quorum may start, so that no one is elected without the best log's vote.
+		if d.watermark || ahead < voters.quorum() {
+			next := *w
+			d.pass(&next, i, voters, term, best)
+			yield(step{next, "starts with no leader, having heard the set %06b", i, int(heard)})
+		}
+	}
+}
+
+// The cases. The last voter is the one that is replaced.
+var (
+	three = design{voters: 3, terms: 2, entries: 2, crashes: 1, wipes: true, rollbacks: true}
+	// A member that has been replaced does not know it.
+	former = design{voters: 3, terms: 2, entries: 3, crashes: 1, wipes: true, rollbacks: true, replaces: true, missed: 0b100}
+	// Nor does one of the five that remain.
+	five = design{voters: 5, terms: 2, entries: 3, crashes: 1, wipes: true, replaces: true, missed: 0b11000, sturdy: ^seats(1 << b)}
+)
+
+// with returns a design with some changes.
+func (d design) with(changes ...func(*design)) design {
+	for _, change := range changes {
+		change(&d)
+	}
+	return d
+}
+
+func watermark(d *design) { d.watermark = true }
+func deaf(d *design)      { d.deaf = true }
+func newSeat(d *design)   { d.newSeat, d.entries = true, maxEntries }
+func deposed(d *design)   { d.deposed = true }
+func trusting(d *design)  { d.trust, d.rollbacks, d.crashes, d.sturdy = true, false, 2, ^seats(1<<b) }
+
+// discarding has B's intact disk discarded, and the disk of A or B rolled back.
+func discarding(d *design) { d.discards, d.wipes, d.crashes, d.sturdy = true, false, 2, ^seats(0b11) }
+
+func isLong() bool { return os.Getenv("COPPICE_LONG") != "" }
+
+func losesAnEntry(w *world) bool { return w.broken }
+
+func TestTheGateHolds(t *testing.T) {
+	designs := map[string]design{
+		"three voters":     three.with(watermark),
+		"a former member":  former.with(watermark),
+		"a deposed leader": five.with(watermark, deposed),
+		"trusted disks":    former.with(watermark, trusting),
+	}
+	if isLong() {
+		maps.Copy(designs, map[string]design{
+			"five voters":          five.with(watermark),
+			"two crashes":          three.with(watermark, func(d *design) { d.terms, d.entries, d.crashes = 3, 3, 2 }),
+			"during a replacement": former.with(watermark, func(d *design) { d.missed = 0 }),
+			"a discarded disk":     former.with(watermark, discarding, func(d *design) { d.entries = 4 }),
+
+			// The other designs are safe too, in the easiest case.
+			"deafness":   former.with(deaf),
+			"a new seat": former.with(newSeat, func(d *design) { d.sturdy = ^seats(1 << b) }),
+		})
+	}
+	for name, d := range designs {
+		t.Run(name, func(t *testing.T) {
+			worlds, story := d.search(losesAnEntry)
+			if t.Log(worlds, "states"); story != nil {
+				t.Errorf("a committed entry is lost:\n%s", strings.Join(story, "\n"))
+			}
+		})
+	}
+}
+
+func TestTheGateDoesNotStayShut(t *testing.T) {
+	d := three.with(watermark, func(d *design) { d.crashes = 2 }) // badDisks is kept while a crash remains
+	_, story := d.search(func(w *world) bool {
+		stopped := slices.ContainsFunc(w.members[:d.voters], func(m member) bool { return m.stopped })
+		return w.badDisks == 1 && !stopped && w.committed.lastTerm() > 1
+	})
+	if story == nil {
+		t.Error("with a bad disk, the members never all run and commit in a later term")
+	}
+}
+
+func TestOtherGatesLoseWrites(t *testing.T) {
+	designs := map[string]design{
+		"no rule at all":           former,
+		"no barrier":               three.with(watermark, func(d *design) { d.noBarrier = true }),
+		"no term in the watermark": five.with(watermark, deposed, func(d *design) { d.noTerm = true }),
+		"no log in the watermark":  three.with(watermark, func(d *design) { d.noLog = true }),
+		"a free vote for itself":   three.with(watermark, func(d *design) { d.noOwnVote = true }),
+		"a majority of reports":    three.with(watermark, func(d *design) { d.majorityWillDo = true }),
+		"trust in an old disk":     three.with(watermark, func(d *design) { d.trust = true }),
+		"trust in half a copy":     former.with(watermark, trusting, func(d *design) { d.forgetsEmptiness = true }),
+		"deafness and five voters": five.with(deaf, deposed),
+	}
+	if isLong() {
+		designs["a new seat and a discarded disk"] = former.with(newSeat, discarding, func(d *design) { d.entries = 4 })
+	}
+	for name, d := range designs {
+		t.Run(name, func(t *testing.T) {
+			worlds, story := d.search(losesAnEntry)
+			if t.Logf("after %d states:\n%s", worlds, strings.Join(story, "\n")); story == nil {
+				t.Error("the model does not notice the flaw")
+			}
+		})
+	}
+}

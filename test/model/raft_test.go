@@ -1,0 +1,239 @@
+package model
+
+import (
+	"fmt"
+	"hash/maphash"
+	"math/bits"
+	"slices"
+)
+
+// This file is Raft as etcd has it, with changes of membership that take effect when they are applied.
+// An election is one step. Any member may be paused or cut off for any time, since no step is ever forced.
+// What happens to a member that crashes is in gate_test.go.
+
+const maxSeats, maxEntries = 6, 5
+
+// seats is a set of members. A is the first leader.
+type seats uint8
+
+func (s seats) has(i int) bool        { return s>>i&1 == 1 }
+func (s seats) count() int            { return bits.OnesCount8(uint8(s)) }
+func (s seats) quorum() int           { return s.count()/2 + 1 }
+func (s seats) decides(of seats) bool { return (s & of).count() >= of.quorum() }
+
+// entry is a write, or a change that adds or removes the voter in toggles.
+type entry struct {
+	term    uint8
+	toggles seats
+}
+
+type raftLog struct {
+	length  uint8
+	entries [maxEntries]entry
+}
+
+// position orders logs as Raft's votes do: by last term, and then by length.
+type position uint8
+
+func (l raftLog) lastTerm() uint8 {
+	if l.length == 0 {
+		return 1
+	}
+	return l.entries[l.length-1].term
+}
+
+func (l raftLog) end() position { return position(l.lastTerm()<<4 | l.length) }
+
+func (l raftLog) prefix(length uint8) raftLog {
+	clear(l.entries[length:])
+	l.length = length
+	return l
+}
+
+func (l raftLog) with(e entry) raftLog {
+	l.entries[l.length] = e
+	l.length++
+	return l
+}
+
+// toggled returns the seats whose vote the log has given or taken.
+func (l raftLog) toggled() (s seats) {
+	for _, e := range l.entries[:l.length] {
+		s ^= e.toggles
+	}
+	return s
+}
+
+type member struct {
+	log           raftLog
+	term, applied uint8
+	leads         bool
+	match         [maxSeats]uint8
+	gateState
+}
+
+func (m *member) follow(term uint8) { m.term, m.leads, m.match = term, false, [maxSeats]uint8{} }
+
+type world struct {
+	members   [maxSeats]member
+	committed raftLog
+	// broken is set when two members have applied different entries at one index.
+	broken            bool
+	crashes, badDisks uint8
+}
+
+// step is a move to another world, and the words for it.
+type step struct {
+	world
+	format   string
+	who, how int
+}
+
+func (s step) String() string { return fmt.Sprintf("%c "+s.format, 'A'+s.who, s.how) }
+
+func (d *design) votersOf(m *member) seats {
+	return seats(1<<d.voters-1) ^ m.log.prefix(m.applied).toggled()
+}
+
+func (w *world) apply(i int, upTo uint8) {
+	m := &w.members[i]
+	for ; m.applied < upTo; m.applied++ {
+		if e := m.log.entries[m.applied]; m.applied == w.committed.length {
+			w.committed = w.committed.with(e)
+		} else if w.committed.entries[m.applied] != e {
+			w.broken = true
+		}
+	}
+}
+
+// campaign elects member i in each later term, by each quorum that would vote for it.
+func (d *design) campaign(w *world, i int, yield func(step)) {
+	m := &w.members[i]
+	voters := d.votersOf(m)
+	if m.leads || m.empty || !voters.has(i) {
+		return
+	}
+	for term := m.term + 1; term <= d.terms; term++ {
+		var willing seats
+		for j := range maxSeats {
+			voter := &w.members[j]
+			if voters.has(j) && w.linked(i, j) && voter.term < term && voter.log.end() <= m.log.end() &&
+				d.mayVote(voter, i == j, term, m.log.end()) {
+				willing |= 1 << j
+			}
+		}
+		for votes := willing; votes != 0; votes = (votes - 1) & willing {
+			if !votes.has(i) || votes.count() != voters.quorum() {
+				continue
+			}
+			next := *w
+			for j := range maxSeats {
+				if votes.has(j) {
+					next.members[j].follow(term)
+				}
+			}
+			next.members[i].leads = true
+			yield(step{next, "is elected by the set %06b", i, int(votes)})
+		}
+	}
+}
+
+// lead has leader i propose, replicate and commit.
+func (d *design) lead(w *world, i int, yield func(step)) {
+	m := &w.members[i]
+	if m.log.length < d.entries {
+		propose := func(toggles seats, words string) {
+			next := *w
+			next.members[i].log = m.log.with(entry{m.term, toggles})
+			yield(step{next, words, i, int(toggles)})
+		}
+		propose(0, "proposes a write%.0d")
+		// Raft allows one change at a time, once the leader has committed in its term.
+		change := d.nextChange(w, m)
+		if change != 0 && !change.has(i) && m.applied == m.log.length && m.log.lastTerm() == m.term {
+			propose(change, "proposes to give or take the vote of the set %06b")
+		}
+	}
+	for j := range d.seats() {
+		if j != i && w.linked(i, j) && w.members[j].term <= m.term && d.mayFollow(&w.members[j], m.term) {
+			d.replicate(w, i, j, yield)
+		}
+	}
+	if slices.ContainsFunc(w.members[:d.seats()], func(m member) bool { return m.stopped }) { // else it shows nothing
+		next := *w
+		next.members[i].follow(m.term)
+		yield(step{next, "steps down in term %d", i, int(m.term)})
+	}
+}
+
+// commit has leader i apply what a quorum holds. It forgets the acknowledgements that can no longer count.
+func (d *design) commit(w *world, i int) {
+	m := &w.members[i]
+	for index := m.applied + 1; index <= m.log.length; index++ {
+		holders := seats(1) << i
+		for j, match := range m.match {
+			if match >= index {
+				holders |= 1 << j
+			}
+		}
+		if m.log.entries[index-1].term == m.term && holders.decides(d.votersOf(m)) {
+			w.apply(i, index)
+		}
+	}
+	for j, match := range m.match {
+		if match <= m.applied || m.log.entries[match-1].term != m.term {
+			m.match[j] = 0
+		}
+	}
+}
+
+// replicate gives follower j each prefix of the log of leader i that is not shorter than what they share.
+func (d *design) replicate(w *world, i, j int, yield func(step)) {
+	leader, follower := &w.members[i], &w.members[j]
+	var shared uint8
+	for shared < min(leader.log.length, follower.log.length) && leader.log.entries[shared] == follower.log.entries[shared] {
+		shared++
+	}
+	for length := shared; length <= leader.log.length; length++ {
+		next := *w
+		to := &next.members[j]
+		to.follow(leader.term)
+		to.empty, next.members[i].match[j] = false, max(length, leader.match[j])
+		if length > shared {
+			to.log, next.broken = leader.log.prefix(length), shared < to.applied
+		}
+		next.apply(j, min(length, leader.applied))
+		d.commit(&next, i)
+		yield(step{next, "takes a leader's log up to entry %d", j, int(length)})
+	}
+}
+
+// search visits every world that a design can reach, nearest first. It returns how many there are, and
+// the shortest way to one that the caller is looking for, if there is any.
+func (d *design) search(sought func(*world) bool) (worlds int, story []string) {
+	seed := maphash.MakeSeed()
+	queue, parents, seen := []world{d.start()}, []int{0}, map[uint64]bool{}
+	for at := 0; at < len(queue); at++ {
+		if sought(&queue[at]) {
+			for ; at > 0; at = parents[at] {
+				story = slices.Insert(story, 0, d.describe(&queue[parents[at]], queue[at]))
+			}
+			return len(queue), story
+		}
+		d.steps(&queue[at], func(s step) {
+			if hash := maphash.Comparable(seed, s.world); !seen[hash] {
+				seen[hash], queue, parents = true, append(queue, s.world), append(parents, at)
+			}
+		})
+	}
+	return len(queue), nil
+}
+
+func (d *design) describe(from *world, to world) (words string) {
+	d.steps(from, func(s step) {
+		if s.world == to {
+			words = s.String()
+		}
+	})
+	return words
+}
