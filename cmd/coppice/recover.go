@@ -23,6 +23,9 @@ func recoverCommand() *cobra.Command {
 Each group starts again from the most up-to-date member that can be reached. With no GROUP, that is
 every group that ` + "`coppice status`" + ` calls stuck. Without --accept-loss, nothing is changed.
 
+It first says what each group can lose. That is nothing if a majority of its members answer with their
+data, unless one of their disks was put back from an older copy.
+
 Be sure that the missing nodes are off, and not merely out of reach: if they are a working majority
 somewhere else, this makes two clusters.
 
@@ -70,17 +73,30 @@ func stuckGroups(cmd *cobra.Command, names []string) ([]catalog.GroupStatus, err
 	return stuck, nil
 }
 
+// describeLoss says what the recovery of a group can lose.
 func describeLoss(group catalog.GroupStatus) string {
-	var missing []string
+	var present, missing []string
 	for _, member := range group.Members {
-		if !member.HasData {
+		if member.HasData {
+			present = append(present, member.Node)
+		} else {
 			missing = append(missing, member.Node)
 		}
 	}
-	loss := "Branches on this shard may go back to earlier tips, vanish or return, though their pushes were acknowledged. " +
-		"If the disk that is left is an old copy, all the branches that have moved to this shard since may vanish."
+	here, gone := strings.Join(present, " and "), strings.Join(missing, " and ")
+	loss := "Branches on this shard may go back to earlier tips, vanish or return, and packs that only those nodes " +
+		"held are gone. If the disk that is left is an old copy, all the branches that have moved to this shard " +
+		"since may vanish."
 	if group.Name == "root" {
 		loss = "New repositories and tokens may vanish, and revoked tokens and old policies may return."
 	}
-	return fmt.Sprintf("%s will lose any change that only %s had. %s", group.Name, strings.Join(missing, " and "), loss)
+	switch {
+	case len(present) == 0:
+		return group.Name + " cannot be recovered: no member that answers has its data. Bring one back, or restore a backup."
+	case group.MajorityHasData:
+		return fmt.Sprintf("%s will lose nothing: %s are a majority, and between them have every acknowledged change. "+
+			"That is so unless one of their disks was put back from an older copy, which Coppice cannot tell.",
+			group.Name, here)
+	}
+	return fmt.Sprintf("%s may lose acknowledged changes: any that only %s had. %s", group.Name, gone, loss)
 }

@@ -549,6 +549,7 @@ components:
               health: { $ref: "#/components/schemas/Health" }
               leader: { type: string }
               slots: { type: integer }
+              majority_has_data: { type: boolean, description: "If so, a recovery loses nothing unless a disk was rolled back" }
               bytes: { type: integer }
               members:
                 type: array

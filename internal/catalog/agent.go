@@ -143,7 +143,7 @@ func (a *Agent) belongs(state *cluster.State, g quorum.Group) bool {
 }
 
 func (a *Agent) plan(state *cluster.State, g quorum.Group) quorum.Plan {
-	plan := quorum.Plan{Revision: state.Revision}
+	plan := quorum.Plan{Revision: state.Revision, TrustDisks: state.TrustDisks}
 	switch {
 	case g != quorum.Root:
 		shard := state.Shards[g]

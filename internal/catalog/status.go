@@ -83,6 +83,8 @@ type GroupStatus struct {
 	Slots   int            `json:"slots"`
 	Bytes   int64          `json:"bytes"`
 	Members []MemberStatus `json:"members"`
+	// MajorityHasData means that a recovery would lose nothing, unless a disk has been rolled back.
+	MajorityHasData bool `json:"majority_has_data"`
 }
 
 // MemberStatus is one member of a group. State is a quorum.Phase, or unreachable.
@@ -256,6 +258,7 @@ func (a *Agent) groupStatus(ctx context.Context, state *cluster.State, g quorum.
 	survey := quorum.Examine(ctx, a.cfg.Client, g, plan.Addrs())
 	leader := survey.Leader()
 	status := GroupStatus{Name: quorum.Name(g), Leader: nameAt(state, leader), Bytes: survey[leader].Bytes}
+	status.MajorityHasData = survey.MajorityHolds()
 	switch {
 	case survey.Settled(plan):
 		status.Health = Healthy

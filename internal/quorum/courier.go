@@ -21,6 +21,7 @@ const noticeDelay = 10 * time.Millisecond
 type courier struct {
 	rafthttp.Transporter
 	guard *echoGuard
+	mark  watermark
 	// answered is set whenever this member answers a leader.
 	answered atomic.Bool
 
@@ -48,10 +49,10 @@ func (c *courier) Pause() { c.Transporter.(rafthttp.Pausable).Pause() }
 func (c *courier) Resume() { c.Transporter.(rafthttp.Pausable).Resume() }
 
 // hireCourier must come before the server starts.
-func hireCourier(server *etcdserver.EtcdServer, interrupt func(error)) *courier {
+func hireCourier(server *etcdserver.EtcdServer, mark watermark, interrupt func(error)) *courier {
 	transport := transportOf(server)
-	c := &courier{Transporter: *transport, held: map[uint64]*raftpb.Message{}}
-	c.guard = postGuard(server, c.Transporter.(*rafthttp.Transport), interrupt)
+	c := &courier{Transporter: *transport, mark: mark, held: map[uint64]*raftpb.Message{}}
+	c.guard = postGuard(server, c.Transporter.(*rafthttp.Transport), mark, interrupt)
 	*transport = c
 	return c
 }
@@ -62,6 +63,8 @@ func (c *courier) Send(messages []*raftpb.Message) {
 	defer c.mu.Unlock()
 	for i, m := range messages {
 		switch {
+		case c.mark.forbids(m):
+			continue
 		case m.GetType() == raftpb.MsgAppResp:
 			c.guard.noteAnswer(m)
 			c.answered.Store(true)

@@ -31,15 +31,18 @@ const minFreeBytes = 3 * walSegmentBytes
 
 var errDiskFull = errors.New("the disk is full")
 
-// Progress is how far a member has got. It is zero for a member with no usable disk.
+// Progress is how far a member has got. Seat is zero for a member with no usable disk.
 type Progress struct {
 	Seat uint64
 	Term uint64
-	// LastTerm and LastIndex are of the last entry in the log. They are known only at the gate.
-	LastTerm, LastIndex uint64
-	// Seats is the membership as of entry Applied.
-	Applied uint64
-	Seats   Seats
+	Last position
+	Membership
+}
+
+// Membership is a group's seats as of entry Applied, in the history of one era.
+type Membership struct {
+	Era, Applied uint64
+	Seats        Seats
 }
 
 func (p Progress) empty() bool { return p.Seat == 0 }
@@ -60,15 +63,15 @@ func inspect(dir string) (p Progress, err error) {
 		return Progress{}, err
 	}
 	switch {
-	case p.LastIndex == 0:
+	case p.Last.Index == 0:
 		return Progress{}, nil
 	case p.Applied > 0 && len(p.Seats) == 0:
 		// Raft would start with no voters, and end the process at the next change of membership.
 		return Progress{}, errors.New("the database has applied entries, but names no members")
-	case p.Applied > p.LastIndex:
+	case p.Applied > p.Last.Index:
 		// etcd applies an entry that others have committed without waiting to log it, so a crash
 		// can do this. The entries are safe in the database, and etcd skips them when they return.
-		p.Applied = p.LastIndex
+		p.Applied = p.Last.Index
 	}
 	return p, nil
 }
@@ -111,13 +114,13 @@ func (p *Progress) readLog(dir string) error {
 	if err = errors.Join(err, proto.Unmarshal(header, &owner)); err != nil {
 		return fmt.Errorf("reading the log: %w", err)
 	}
-	p.Seat, p.Term = owner.GetNodeID(), state.GetTerm()
-	p.LastTerm, p.LastIndex = snapshot.GetTerm(), snapshot.GetIndex()
+	p.Seat, p.Term, p.Era = owner.GetNodeID(), state.GetTerm(), Era(state.GetTerm())
+	p.Last = position{snapshot.GetTerm(), snapshot.GetIndex()}
 	if len(entries) > 0 {
 		last := entries[len(entries)-1]
-		p.LastTerm, p.LastIndex = last.GetTerm(), last.GetIndex()
+		p.Last = position{last.GetTerm(), last.GetIndex()}
 	}
-	if state.GetCommit() > p.LastIndex {
+	if state.GetCommit() > p.Last.Index {
 		return errors.New("the log ends before its last commit")
 	}
 	return nil
@@ -192,18 +195,6 @@ func syncFolders(dir string) error {
 func isUnproven(dir string) bool {
 	_, err := os.Stat(unprovenMark(dir))
 	return err == nil
-}
-
-// discard removes a member's data in one step, as a crash sees it.
-func discard(dir string) error {
-	trash := dir + ".discarded"
-	if err := os.RemoveAll(trash); err != nil {
-		return err
-	}
-	if err := os.Rename(dir, trash); err != nil && !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	return os.RemoveAll(trash)
 }
 
 func checkRoom(dir string) error {

@@ -17,8 +17,10 @@ var errEcho = errors.New("the leader believes that it has entries which it has l
 // admission's own write has. But Raft takes a heartbeat's word for what its log holds, and panics if the
 // log is shorter, and the leader never sends those entries again. So the guard lets a heartbeat commit only what
 // this run has acknowledged, and sends the member back to the gate if the leader stays mistaken (I8).
+// Since every message passes it, it also drops those that the watermark forbids.
 type echoGuard struct {
 	rafthttp.Raft
+	mark      watermark
 	interrupt func(error)
 
 	mu sync.Mutex
@@ -28,8 +30,10 @@ type echoGuard struct {
 
 // postGuard must come before the server starts. The transport has begun to dial, and passes what it
 // hears to whatever it had then, so it is made to begin again.
-func postGuard(server *etcdserver.EtcdServer, transport *rafthttp.Transport, interrupt func(error)) *echoGuard {
-	g := &echoGuard{Raft: transport.Raft, interrupt: interrupt}
+func postGuard(
+	server *etcdserver.EtcdServer, transport *rafthttp.Transport, mark watermark, interrupt func(error),
+) *echoGuard {
+	g := &echoGuard{Raft: transport.Raft, mark: mark, interrupt: interrupt}
 	transport.RemoveAllPeers()
 	transport.Raft = g
 	for _, member := range server.Cluster().Members() {
@@ -42,6 +46,9 @@ func postGuard(server *etcdserver.EtcdServer, transport *rafthttp.Transport, int
 
 // Process implements rafthttp.Raft.
 func (g *echoGuard) Process(ctx context.Context, m *raftpb.Message) error {
+	if g.mark.forbids(m) {
+		return nil
+	}
 	if m.GetType() == raftpb.MsgHeartbeat {
 		m.Commit = new(g.mayCommit(m))
 	}

@@ -61,6 +61,7 @@ type entry struct {
 	found bool
 	// alone makes the member the whole group, at an operator's command.
 	alone bool
+	mark  watermark
 }
 
 func (m *Member) startEngine(how entry) (e *engine, err error) {
@@ -78,10 +79,22 @@ func (m *Member) startEngine(how entry) (e *engine, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
-	e = &engine{EtcdServer: server, raft: RaftNode(server), courier: hireCourier(server, m.interrupt)}
+	e = &engine{EtcdServer: server, raft: RaftNode(server), courier: hireCourier(server, how.mark, m.interrupt)}
 	server.Start()
-	e.peers = etcdhttp.NewPeerHandler(cfg.Logger, server)
+	e.peers = e.listingOnlyAsLeader(etcdhttp.NewPeerHandler(cfg.Logger, server))
 	return e, nil
+}
+
+// listingOnlyAsLeader keeps a follower from listing the members. etcd has one that joins believe the first
+// list that it gets, so a follower that is behind could keep it out for ever.
+func (e *engine) listingOnlyAsLeader(peers http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/members" && !e.leads() {
+			http.Error(w, errNotLeader.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		peers.ServeHTTP(w, r)
+	})
 }
 
 func (m *Member) engineConfig(how entry) (config.ServerConfig, error) {
@@ -136,6 +149,18 @@ func RaftNode(server *etcdserver.EtcdServer) raft.Node {
 	return *(*raft.Node)(field.Addr().UnsafePointer())
 }
 
+// lastEntry reaches for the log, which etcd adds to after its fsync and before its acknowledgement.
+func (e *engine) lastEntry() position {
+	field := reflect.ValueOf(e.EtcdServer).Elem().FieldByName("r").FieldByName("raftStorage")
+	log := *(**raft.MemoryStorage)(field.Addr().UnsafePointer())
+	for {
+		index, _ := log.LastIndex()                   // It never fails.
+		if term, err := log.Term(index); err == nil { // It does if the log has just been cut.
+			return position{term, index}
+		}
+	}
+}
+
 func (e *engine) stop() {
 	e.stopping.Store(true)
 	e.inUse.Lock()
@@ -145,6 +170,10 @@ func (e *engine) stop() {
 func (e *engine) leads() bool { return e.Leader() == e.MemberID() }
 
 func (e *engine) seats() Seats { return seatsOf(e.Cluster().Members()) }
+
+func (e *engine) membership() Membership {
+	return Membership{Era(e.raft.Status().GetTerm()), e.AppliedIndex(), e.seats()}
+}
 
 func seatsOf(members []*membership.Member) Seats {
 	seats := make(Seats, len(members))

@@ -38,3 +38,12 @@ func Suspicions() int {
 	suspicions.Write(&m)
 	return int(m.GetCounter().GetValue())
 }
+
+const MethodReport = methodReport
+
+// RefuseDigests keeps other members from comparing their data with that of the Host's.
+func (h *Host) RefuseDigests() {
+	handle(h, h.server, methodDigest, func(*Member, context.Context, int64) (digest, error) {
+		return digest{}, errNotRunning
+	})
+}

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"coppice.dev/coppice/internal/wait"
 )
 
 const (
@@ -20,37 +22,35 @@ const (
 var (
 	errRemoved = errors.New("this node is no longer in the group")
 	errLost    = errors.New("too few members have the group's data")
-	errTurn    = errors.New("waiting for the members with the latest logs to elect a leader")
+	errTurn    = errors.New("waiting for the members that have the group's data to elect a leader")
 )
 
 // pass waits until it is safe for this member to take part in Raft, whatever its disk has forgotten
-// (I8). There are three ways through.
+// (I8). There are three ways through, and the first two end in a watermark, which the member then
+// obeys as if it were its own term and log. test/model searches them.
 //
 // If the group has a leader, that leader admits the member: it commits a write without it, which
-// leaves every earlier write on a quorum of the others.
+// leaves every earlier write on a quorum of the others. The watermark is that write.
 //
 // If not, some acknowledged write may be on one sound disk only, and that may be any disk. So the
-// member waits to hear from every voter. Then exactly a quorum start, the most up to date among
-// them, so that no one can be elected without that member's vote. The rest are admitted later.
+// member waits to hear from every voter, and the watermark is the best of them. An operator who
+// trusts disks spares an intact member that wait.
 //
 // If no member has ever been in an election, and the plan allows it, they found the group.
 func (m *Member) pass(ctx context.Context) (entry, error) {
 	m.inspectDisk()
-	for pause := minGatePause; ; pause = min(pause*5/4, maxGatePause) {
+	for pause := time.Duration(0); wait.For(ctx, pause); pause = min(max(pause*5/4, minGatePause), maxGatePause) {
+		if m.refounding.Swap(false) {
+			m.setPhase(Entering, nil)
+			return entry{alone: true}, beginEra(m.dir)
+		}
 		how, err := m.tryGate(ctx)
 		if err == nil || errors.Is(err, errRemoved) {
 			return how, err
 		}
 		m.setPhase(Waiting, err)
-		select {
-		case <-time.After(pause):
-		case <-m.refounding:
-			m.setPhase(Entering, nil)
-			return entry{alone: true}, beginEra(m.dir)
-		case <-ctx.Done():
-			return entry{}, ctx.Err()
-		}
 	}
+	return entry{}, ctx.Err()
 }
 
 func (m *Member) inspectDisk() {
@@ -65,103 +65,99 @@ func (m *Member) inspectDisk() {
 		damaged.Inc()
 		progress = Progress{}
 	}
-	m.atGate = Report{Phase: Waiting, Progress: progress, Damaged: err != nil}
+	known, refilling := readRefill(m.dir)
+	if known.Applied > progress.Applied {
+		progress.Membership = known
+	}
+	m.atGate = Report{Phase: Waiting, Progress: progress, Damaged: err != nil, Refilling: refilling}
 }
 
-func (m *Member) tryGate(ctx context.Context) (entry, error) {
+func (m *Member) tryGate(ctx context.Context) (how entry, err error) {
 	if err := checkRoom(m.host.dir); err != nil {
 		return entry{}, err
 	}
 	plan, self := m.plan(), m.host.addr
-	survey := poll(ctx, m.host.client, m.group, append(plan.Addrs(), self), reportTimeout, leads)
-	if leader := survey.Leader(); leader != "" {
-		return m.askAdmission(ctx, leader)
-	}
-	founding := survey.unborn() && survey.absent(plan.Addrs()) == nil && plan.has(self)
+	survey := m.survey(ctx)
+	founding := survey.unborn() && survey.absent(plan.Addrs()) == nil && plan.has(self) && plan.MayFound
 	switch {
-	case founding && plan.MayFound && !survey[self].empty():
+	case survey.Leader() != "":
+		return m.askAdmission(ctx, survey.Leader())
+	case founding && survey[self].empty():
+		how, err = entry{addrs: plan.Addrs(), found: true}, discard(m.dir)
+	case founding:
 		// This member was stopped while founding the group.
-	case founding && plan.MayFound:
-		m.setPhase(Entering, nil)
-		return entry{addrs: plan.Addrs(), found: true}, discard(m.dir)
 	case survey.unborn():
-		return entry{}, cmp.Or(survey.absent(plan.Addrs()), errLost)
+		err = cmp.Or(survey.absent(plan.Addrs()), errLost)
+	case plan.TrustDisks && !survey[self].Refilling && survey.isHolder(self):
+		// It starts as in plain Raft.
 	default:
-		if err := survey.mayResume(self); err != nil {
-			return entry{}, err
+		// The first survey shows that no leader is left to count what this disk once acknowledged.
+		// So the second, unlike the first, sees every write that did.
+		if err = survey.mayResume(self); err == nil {
+			survey = m.survey(ctx)
+			how.mark, err = survey.watermark(), survey.mayResume(self)
 		}
 	}
-	m.setPhase(Entering, nil)
-	return entry{}, nil
+	if err == nil {
+		m.setPhase(Entering, nil)
+	}
+	return how, err
 }
 
-// askAdmission asks the leader. The member counts as started from before it asks, because the answer
-// may be acted on any time later, by when others may be choosing who starts without a leader.
+// survey ends at once if it finds a leader.
+func (m *Member) survey(ctx context.Context) Survey {
+	return poll(ctx, m.host.client, m.group, append(m.plan().Addrs(), m.host.addr), reportTimeout, leads)
+}
+
 func (m *Member) askAdmission(ctx context.Context, leader string) (entry, error) {
-	own := m.setPhase(Entering, nil).Progress
-	if isUnproven(m.dir) {
-		own = Progress{}
-	}
+	own := m.setPhase(Entering, nil)
 	ctx, cancel := context.WithTimeout(ctx, admitTimeout)
 	defer cancel()
-	verdict, err := ask[admission](ctx, m.host.client, leader, m.group, methodAdmit, applicant{m.host.addr, own})
+	request := applicant{Addr: m.host.addr, Progress: own.Progress, Doubtful: own.Refilling || isUnproven(m.dir)}
+	verdict, err := ask[admission](ctx, m.host.client, leader, m.group, methodAdmit, request)
 	switch {
 	case err != nil:
 		return entry{}, fmt.Errorf("asking the leader for admission: %w", err)
-	case verdict.Addrs == nil && m.plan().has(m.host.addr):
+	case verdict.Seats == nil && m.plan().has(m.host.addr):
 		return entry{}, errors.New("the leader does not expect this node yet")
-	case verdict.Addrs == nil:
-		return entry{}, errRemoved
+	case verdict.Seats == nil:
+		endRefill(m.dir)
+		return entry{}, errors.Join(errRemoved, m.clear(own, verdict.Redundant))
 	case verdict.KeepDisk:
-		return entry{}, nil
+		return entry{mark: verdict.Mark}, nil
 	}
-	// This is the only place where a member's data is dropped: a quorum has just shown that it has it all.
 	m.log.Info("taking a fresh copy of the group's data")
-	if err := discard(m.dir); err != nil {
+	if err := beginRefill(m.dir, verdict.Membership); err != nil {
+		return entry{}, err
+	}
+	if err := m.clear(own, verdict.Redundant); err != nil {
 		return entry{}, err
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.distrusted, m.atGate = false, Report{Phase: Entering}
-	return entry{addrs: verdict.Addrs}, nil
+	m.distrusted = false
+	m.atGate = Report{Phase: Entering, Progress: Progress{Membership: verdict.Membership}, Refilling: true}
+	return entry{addrs: verdict.Seats.addrs(), mark: verdict.Mark}, nil
 }
 
 // unborn reports whether no node that answered knows of an election. Founding is term 1.
 func (s Survey) unborn() bool {
 	for _, report := range s {
-		if report.Term > 1 || report.Damaged || report.Founded {
+		if report.Term > 1 || report.Refilling || report.Damaged || report.Founded {
 			return false
 		}
 	}
 	return true
 }
 
-// mayResume says whether a member of a group with no leader is among the quorum that starts first.
-//
-// Members decide for themselves, from surveys taken at different moments. That is safe: of any
-// quorum that lacked the best log, the last in rank would have counted all the others, and the
-// holder of that log too.
+// mayResume says whether a member may start with no leader to admit it.
 func (s Survey) mayResume(self string) error {
-	voters := s.Seats().Voters()
-	addrs := make([]string, len(voters))
-	ahead, holding := 0, 0
-	for i, seat := range voters {
-		addrs[i] = seat.Addr
-		if s.Holds(seat) {
-			holding++
-		}
-		started := s[seat.Addr].Phase != Waiting
-		if seat.Addr != self && (started || s.Holds(seat) && s.outranks(seat.Addr, self)) {
-			ahead++
-		}
-	}
-	if err := s.absent(addrs); err != nil {
+	switch err := s.absent(s.Seats().Voters().addrs()); {
+	case err != nil:
 		return err
-	}
-	if holding < voters.quorum() {
+	case !s.MajorityHolds():
 		return errLost
-	}
-	if seat, ok := voters.at(self); !ok || !s.Holds(seat) || ahead >= voters.quorum() {
+	case s.Leader() != "" || !s.isHolder(self):
 		return errTurn
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -14,6 +15,7 @@ import (
 
 	"coppice.dev/coppice/internal/quorum"
 	"coppice.dev/coppice/internal/quorum/quorumtest"
+	"coppice.dev/coppice/internal/rpc"
 )
 
 // story is a group, and the writes that it has acknowledged.
@@ -254,7 +256,7 @@ func TestAMemberIsReplaced(t *testing.T) {
 				s.Launch(old)
 			}
 			<-s.Nodes[old].Member.Done()
-			if s.Nodes[old].Host.Stores(s.ID) {
+			if s.Nodes[old].Host.Stores(s.ID) || s.aside(old) != nil {
 				t.Error("the member that left kept its data")
 			}
 			s.Stop((old + 1) % 3)
@@ -283,6 +285,90 @@ func TestAnOperatorRecoversFromOneSurvivor(t *testing.T) {
 	s.staysDown(1, 2)
 	s.Launch(0)
 	s.check(0, 1, 2)
+	if len(s.aside(0)) != 0 || len(s.aside(1)) != 1 || len(s.aside(2)) != 1 {
+		t.Errorf("the lost members may have had the last copy of a write, and kept %v and %v", s.aside(1), s.aside(2))
+	}
+}
+
+// aside returns the databases that a node has set aside.
+func (s *story) aside(i int) []string {
+	paths, _ := filepath.Glob(filepath.Join(s.Nodes[i].Dir, "aside/*/member/snap/db"))
+	return paths
+}
+
+func TestTrustedDisksResumeWithAMajority(t *testing.T) {
+	s := begin(t, 3)
+	s.TrustDisks()
+	s.Stop(0)
+	s.write(5)
+	s.Restart(1)
+	s.write(5)
+	s.stop(1, 2)
+	s.launch(1, 2)
+	s.check(1, 2)
+
+	// An empty disk is trusted with nothing.
+	s.stop(1, 2)
+	s.wipe(1)
+	s.launch(0, 1)
+	s.staysDown(1)
+	s.Launch(2)
+	s.check(0, 1, 2)
+}
+
+func TestHalfACopyIsNotTrusted(t *testing.T) {
+	s := begin(t, 3)
+	s.TrustDisks()
+	// With no one to compare its data with, a member that is given a fresh copy never finishes.
+	for _, i := range []int{0, 2} {
+		s.Nodes[i].Host.RefuseDigests()
+	}
+	s.Stop(1)
+	s.wipe(1)
+	s.Launch(1)
+	quorumtest.Await(t, "some of a copy", func() bool {
+		report := s.survey(1)[s.Nodes[1].Addr]
+		return report.Phase == quorum.CatchingUp && report.Last.Index > 0
+	})
+	s.stop(1, 0, 2)
+	s.launch(1, 2)
+	s.staysDown(1)
+	s.Launch(0)
+	s.check(0, 1, 2)
+}
+
+func TestMembersWhoseWatermarkHasGoneReturnToTheGate(t *testing.T) {
+	s := begin(t, 3)
+	seat := s.survey(2)[s.Nodes[2].Addr].Seat
+	s.stop(0, 1, 2)
+	s.Launch(1)
+	claimed := s.atGate(0)
+	// Node 2 is heard to have a better log than the others, and is never heard again.
+	claimed.Seat = seat
+	claimed.Last.Term += 10
+	silence := s.impersonate(2, claimed)
+	quorumtest.Await(t, "two members to start", func() bool {
+		survey := s.survey(0)
+		return survey[s.Nodes[0].Addr].Phase == quorum.CatchingUp && survey[s.Nodes[1].Addr].Phase == quorum.CatchingUp
+	})
+	silence()
+	quorumtest.Await(t, "the group to be seen as stuck", func() bool { return s.survey(0).Stuck() })
+	s.Launch(2)
+	s.check(0, 1, 2)
+}
+
+// impersonate answers for a stopped node with one report, until silence is called.
+func (s *story) impersonate(i int, report quorum.Report) (silence func()) {
+	creds, err := rpc.NewCredentials(quorumtest.Secret)
+	s.must(err)
+	listener, err := net.Listen("tcp", s.Nodes[i].Addr)
+	s.must(err)
+	server := rpc.NewServer(creds)
+	rpc.HandleJSON(server, quorum.MethodReport, func(context.Context, quorum.Group) (quorum.Report, error) {
+		return report, nil
+	})
+	go server.Serve(listener)
+	return server.Close
 }
 
 func TestAPollFindsTheMembersThatItWasNotToldOf(t *testing.T) {

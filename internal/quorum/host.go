@@ -19,7 +19,6 @@ const (
 	methodReport  rpc.Method = "quorum.report"
 	methodAdmit   rpc.Method = "quorum.admit"
 	methodDigest  rpc.Method = "quorum.digest"
-	methodHalt    rpc.Method = "quorum.halt"
 	methodReach   rpc.Method = "quorum.reach"
 	methodRefound rpc.Method = "quorum.refound"
 )
@@ -51,7 +50,6 @@ func NewHost(dir, addr string, creds *rpc.Credentials, server *rpc.Server, clien
 	h.peers = servePeers(server, addr, h.peerHandler)
 	handle(h, server, methodAdmit, (*Member).admit)
 	handle(h, server, methodDigest, (*Member).digestNow)
-	handle(h, server, methodHalt, (*Member).halt)
 	handle(h, server, methodReach, (*Member).reach)
 	handle(h, server, methodRefound, (*Member).refound)
 	return h, nil

@@ -12,6 +12,8 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/raft/v3/tracker"
+
+	"coppice.dev/coppice/internal/wait"
 )
 
 const (
@@ -29,12 +31,17 @@ var errNotLeader = errors.New("that member no longer leads")
 type applicant struct {
 	Addr string
 	Progress
+	// Doubtful means that its last run never got as far as to match another member.
+	Doubtful bool
 }
 
-// admission is a leader's answer. Addrs is the membership, or nil if the applicant has no seat.
+// admission is a leader's answer. It has no Seats if the applicant has none.
 type admission struct {
-	Addrs    []string
+	Membership
+	Mark     watermark
 	KeepDisk bool
+	// Redundant means that the group has all that was ever committed on the applicant's disk.
+	Redundant bool
 }
 
 // admit makes it safe for a stopped member to start, whatever it has forgotten.
@@ -44,33 +51,44 @@ func (m *Member) admit(ctx context.Context, a applicant) (admission, error) {
 		return admission{}, errNotLeader
 	}
 	// The applicant is stopped, so this commits only once a quorum of the others has the whole log.
-	if _, err := e.Put(ctx, &pb.PutRequest{Key: []byte(barrierKey)}); err != nil {
+	if err := e.commitBarrier(ctx); err != nil {
 		return admission{}, fmt.Errorf("committing without the applicant: %w", err)
 	}
+	wasMember := e.Cluster().Member(types.ID(a.Seat)) != nil || e.IsIDRemoved(a.Seat)
+	redundant := wasMember && a.Era == Era(e.Term())
 	if _, seated := e.seats().at(a.Addr); !seated {
 		if plan := m.plan(); !plan.has(a.Addr) || !e.adopt(ctx, plan) {
-			return admission{}, nil
+			return admission{Redundant: redundant}, nil
 		}
 		if err := e.addLearner(ctx, a.Addr); err != nil {
 			return admission{}, err
 		}
 	}
-	seats, status := e.seats(), e.raft.Status()
-	seat, _ := seats.at(a.Addr)
+	members, status := e.membership(), e.raft.Status()
+	seat, _ := members.Seats.at(a.Addr)
 	progress, tracked := status.Progress[seat.ID]
 	if !tracked {
 		return admission{}, errNotLeader
 	}
-	// A disk that remembers another membership could form a quorum with members long gone.
-	keep := a.Seat == seat.ID && Era(a.Term) == Era(status.GetTerm()) && slices.Equal(a.Seats, seats)
-	if progress.Match > 0 && (!keep || a.LastTerm != status.GetTerm() || a.LastIndex < progress.Match) {
+	term := status.GetTerm()
+	keep := !a.Doubtful && a.Seat == seat.ID && a.Era == members.Era && slices.Equal(a.Seats, members.Seats)
+	if progress.Match > 0 && (!keep || a.Last.Term != term || a.Last.Index < progress.Match) {
 		return admission{}, m.forgetProgress(ctx, e, seat)
 	}
-	verdict := admission{KeepDisk: keep}
-	for _, seat := range seats {
-		verdict.Addrs = append(verdict.Addrs, seat.Addr)
-	}
-	return verdict, nil
+	return admission{members, watermark{term, position{term, status.GetCommit()}}, keep, redundant}, nil
+}
+
+// commitBarrier gives up when this member stops leading, as it will if it needs the applicant for a quorum.
+func (e *engine) commitBarrier(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for e.leads() && wait.For(ctx, minGatePause) {
+		}
+		cancel()
+	}()
+	_, err := e.Put(ctx, &pb.PutRequest{Key: []byte(barrierKey)})
+	return err
 }
 
 // forgetProgress makes the group forget what a member acknowledged and has since lost. Raft would

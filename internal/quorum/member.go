@@ -30,11 +30,12 @@ type Member struct {
 	serving atomic.Pointer[engine] // while it may answer
 	leader  atomic.Pointer[knownLeader]
 	leaving atomic.Bool
+	// refounding asks the gate to start this member as the whole group.
+	refounding atomic.Bool
 
 	cancel     context.CancelFunc
 	done       chan struct{}
 	interrupts chan error
-	refounding chan struct{}
 
 	mu         sync.Mutex
 	changed    chan struct{}
@@ -54,7 +55,7 @@ func startMember(h *Host, g Group) *Member {
 		log:    slog.With("group", Name(g)),
 		cancel: cancel, done: make(chan struct{}), changed: make(chan struct{}),
 		atGate:     Report{Phase: Inspecting},
-		interrupts: make(chan error, 1), refounding: make(chan struct{}),
+		interrupts: make(chan error, 1),
 	}
 	go m.live(ctx)
 	return m
@@ -142,7 +143,7 @@ func (m *Member) live(ctx context.Context) {
 	for ctx.Err() == nil {
 		how, err := m.pass(ctx)
 		if errors.Is(err, errRemoved) {
-			m.log.Info("this node has left the group", "error", discard(m.dir))
+			m.log.Info("this node has left the group", "reason", err)
 			return
 		}
 		if err == nil {
@@ -193,7 +194,7 @@ func (m *Member) report() Report {
 	report = Report{
 		Phase: CatchingUp, Problem: report.Problem, Leads: e.leads(), Stopping: m.leaving.Load(),
 		Progress: Progress{
-			Seat: uint64(e.MemberID()), Term: e.raft.Status().GetTerm(), Applied: e.AppliedIndex(), Seats: e.seats(),
+			Seat: uint64(e.MemberID()), Term: e.raft.Status().GetTerm(), Last: e.lastEntry(), Membership: e.membership(),
 		},
 	}
 	if m.serving.Load() == e {

@@ -1,10 +1,10 @@
 // Package quorum runs a node's members of replicated groups, each an embedded etcd server.
 //
 // Raft assumes that a disk remembers what it acknowledged. This package drops that assumption for
-// any minority of a group (I8): a member whose disk is old, empty or damaged does not vote until a
-// quorum without it holds every acknowledged write, and does not answer until it has caught up and
-// its data matches another member's. A member cannot tell that its own disk is old, so every start
-// goes through the same gate; see gate.go.
+// any minority of a group (I8): a member whose disk is old, empty or damaged votes for no one who lacks
+// an acknowledged write, and does not answer until it has caught up and its data matches another
+// member's. A member cannot tell that its own disk is old, so every start goes through the same gate;
+// see gate.go and watermark.go.
 //
 // Keys that begin with a NUL byte belong to this package. Compacting history is left to the caller.
 package quorum
@@ -43,6 +43,8 @@ type Plan struct {
 	Revision int64
 	// MayFound lets the peers create the group, if every one of them says that it never ran.
 	MayFound bool
+	// TrustDisks lets an intact member start with no leader, without hearing from every voter.
+	TrustDisks bool
 }
 
 func (p Plan) has(addr string) bool {
@@ -75,6 +77,14 @@ func (s Seats) at(addr string) (Seat, bool) {
 		return Seat{}, false
 	}
 	return s[i], true
+}
+
+func (s Seats) addrs() []string {
+	addrs := make([]string, len(s))
+	for i, seat := range s {
+		addrs[i] = seat.Addr
+	}
+	return addrs
 }
 
 // Voters returns the seats that count towards a quorum.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
+	"slices"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -26,7 +26,7 @@ func Era(term uint64) uint64 { return term >> eraBits }
 var ErrNoSurvivor = errors.New("no reachable member has the group's data; restore it from a backup")
 
 // ErrNotStuck means that a group is running, or has all that it needs to resume.
-var ErrNotStuck = errors.New("the group is not stuck, so there is nothing to recover")
+var ErrNotStuck = rpc.NewError("the group is not stuck, so there is nothing to recover")
 
 // Stuck reports whether the group cannot resume unless members that are absent come back, or an
 // operator recovers it.
@@ -37,7 +37,7 @@ func (s Survey) Stuck() bool {
 		}
 	}
 	voters := s.Seats().Voters()
-	var answered, running, holding int
+	var answered, running int
 	for _, seat := range voters {
 		report, ok := s[seat.Addr]
 		if ok {
@@ -46,11 +46,8 @@ func (s Survey) Stuck() bool {
 		if report.running() || report.Phase == Entering {
 			running++
 		}
-		if s.Holds(seat) {
-			holding++
-		}
 	}
-	return running < voters.quorum() && (answered < len(voters) || holding < voters.quorum())
+	return running < voters.quorum() && (answered < len(voters) || !s.MajorityHolds())
 }
 
 // Recover restarts a stuck group from the most up-to-date member that can be reached, and returns
@@ -58,52 +55,32 @@ func (s Survey) Stuck() bool {
 // of the plan then join it afresh.
 func Recover(ctx context.Context, client *rpc.Client, g Group, addrs []string) (string, error) {
 	survey := Examine(ctx, client, g, addrs)
-	if !survey.Stuck() {
-		return "", ErrNotStuck
-	}
-	// Only a stopped member can say where its log ends. None can start again, the group being stuck.
-	for addr, report := range survey {
-		if report.running() {
-			if _, err := ask[struct{}](ctx, client, addr, g, methodHalt, struct{}{}); err != nil {
-				return "", fmt.Errorf("stopping the member on %s: %w", addr, err)
-			}
-		}
-	}
-	survey = Examine(ctx, client, g, addrs)
-	best := ""
-	for _, seat := range survey.Seats().Voters() {
-		if survey.Holds(seat) && (best == "" || survey.outranks(seat.Addr, best)) {
-			best = seat.Addr
-		}
-	}
+	holders := survey.holders()
 	switch {
 	case !survey.Stuck():
 		return "", ErrNotStuck
-	case best == "":
+	case len(holders) == 0:
 		return "", ErrNoSurvivor
 	}
-	_, err := ask[struct{}](ctx, client, best, g, methodRefound, struct{}{})
-	return best, err
+	// Of equal logs this takes the first, so that two operators at once choose the same.
+	best := slices.MaxFunc(holders, func(a, b Seat) int { return survey[a.Addr].Last.compare(survey[b.Addr].Last) })
+	_, err := ask[struct{}](ctx, client, best.Addr, g, methodRefound, struct{}{})
+	return best.Addr, err
 }
 
-// halt sends the member back to the gate, and waits until it is there.
-func (m *Member) halt(ctx context.Context, _ struct{}) (struct{}, error) {
-	m.interrupt(errors.New("an operator is recovering the group"))
-	for wait.For(ctx, minGatePause) {
-		if m.report().Phase == Waiting {
-			break
-		}
-	}
-	return struct{}{}, ctx.Err()
-}
-
-// refound has a member at the gate start as the whole group, and waits until it serves.
+// refound has the member start again as the whole group, and waits until it serves.
 func (m *Member) refound(ctx context.Context, _ struct{}) (struct{}, error) {
-	select {
-	case m.refounding <- struct{}{}:
-		m.log.Warn("an operator is restarting the group from this member alone")
-	case <-time.After(admitTimeout):
-		return struct{}{}, errors.New("the member is no longer at the gate")
+	m.log.Warn("an operator is restarting the group from this member alone")
+	m.refounding.Store(true)
+	defer m.refounding.Store(false)
+	for m.refounding.Load() && wait.For(ctx, minGatePause) {
+		switch e := m.engine.Load(); {
+		case e == nil || !m.refounding.Load():
+		case e.Lead() != 0:
+			return struct{}{}, ErrNotStuck
+		default:
+			m.interrupt(errors.New("an operator is recovering the group"))
+		}
 	}
 	for m.Server() == nil && wait.For(ctx, minGatePause) {
 	}
@@ -130,5 +107,5 @@ func beginEra(dir string) error {
 	if _, _, _, err := log.ReadAll(); err != nil {
 		return fmt.Errorf("reading the log: %w", err)
 	}
-	return log.Save(&raftpb.HardState{Term: new((Era(p.Term) + 1) << eraBits), Commit: &p.LastIndex}, nil)
+	return log.Save(&raftpb.HardState{Term: new((Era(p.Term) + 1) << eraBits), Commit: &p.Last.Index}, nil)
 }

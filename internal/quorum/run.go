@@ -110,6 +110,7 @@ func (m *Member) serve(ctx context.Context, e *engine) {
 			pause = min(pause+catchUpPause, maxGatePause)
 		default:
 			_ = os.Remove(unprovenMark(m.dir)) // A mark that stays costs only a copy.
+			endRefill(m.dir)
 			m.serving.Store(e)
 			notServing.Dec()
 			m.notify()
@@ -146,11 +147,12 @@ func (m *Member) tend(ctx context.Context, e *engine) {
 	}
 }
 
-// isStray reports whether the group has a leader that does not count this member. etcd notices that
-// only if it can still reach one of the members it used to know.
+// isStray reports whether the group has a leader that does not count this member, which etcd notices only
+// if it can still reach one of the members it used to know. It is also so if those whom the watermark was
+// taken from are gone, since the member could then vote for no one.
 func (m *Member) isStray(ctx context.Context, e *engine) bool {
-	survey := Poll(ctx, m.host.client, m.group, m.plan().Addrs())
+	survey := Poll(ctx, m.host.client, m.group, append(m.plan().Addrs(), m.host.addr))
 	leader := survey.Leader()
 	seat, _ := survey[leader].Seats.at(m.host.addr)
-	return leader != "" && seat.ID != uint64(e.MemberID())
+	return leader != "" && seat.ID != uint64(e.MemberID()) || !survey.watermark().reaches(e.courier.mark)
 }

@@ -3,7 +3,6 @@ package quorum
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -44,6 +43,8 @@ type Report struct {
 	Founded bool `json:",omitempty"`
 	// Damaged means that the member has files, but cannot use them.
 	Damaged bool `json:",omitempty"`
+	// Refilling means that it is at the gate with part of a fresh copy at most.
+	Refilling bool `json:",omitempty"`
 	// Problem is what keeps it from serving.
 	Problem string `json:",omitempty"`
 	// Bytes is the size of its database.
@@ -135,13 +136,16 @@ func (s Survey) Leader() string {
 }
 
 // Seats returns the latest membership that any member knows.
-func (s Survey) Seats() Seats {
-	if len(s) == 0 {
-		return nil
+func (s Survey) Seats() Seats { return s.membership().Seats }
+
+func (s Survey) membership() (latest Membership) {
+	for _, report := range s {
+		if cmp.Or(cmp.Compare(report.Era, latest.Era), cmp.Compare(report.Applied, latest.Applied),
+			cmp.Compare(len(report.Seats), len(latest.Seats))) > 0 {
+			latest = report.Membership
+		}
 	}
-	return slices.MaxFunc(slices.Collect(maps.Values(s)), func(a, b Report) int {
-		return cmp.Or(cmp.Compare(Era(a.Term), Era(b.Term)), cmp.Compare(a.Applied, b.Applied))
-	}).Seats
+	return latest
 }
 
 // Settled reports whether the group's members are exactly those planned, and all vote and serve.
@@ -159,15 +163,25 @@ func (s Survey) Excludes(addr string) bool {
 	return leader != "" && !seated
 }
 
-// Holds reports whether the member in a seat answered, and has a log that belongs to that seat.
-func (s Survey) Holds(seat Seat) bool { return s[seat.Addr].Seat == seat.ID }
-
-// outranks reports whether a's log is more up to date than b's, as Raft judges that. Ties are broken
-// the same way everywhere.
-func (s Survey) outranks(a, b string) bool {
-	return cmp.Or(
-		cmp.Compare(s[a].LastTerm, s[b].LastTerm),
-		cmp.Compare(s[a].LastIndex, s[b].LastIndex),
-		cmp.Compare(b, a),
-	) > 0
+// Holds reports whether the member in a seat answered, and has a log that belongs to that seat. An old
+// log in which the member is the only voter does not count: it needs no message to elect itself, so no
+// watermark could stop it.
+func (s Survey) Holds(seat Seat) bool {
+	report := s[seat.Addr]
+	outgrown := len(report.Seats.Voters()) == 1 && report.Last.Index < s.membership().Applied
+	return report.Seat == seat.ID && !outgrown
 }
+
+// holders returns the voters that hold their seats.
+func (s Survey) holders() Seats {
+	return slices.DeleteFunc(s.Seats().Voters(), func(seat Seat) bool { return !s.Holds(seat) })
+}
+
+func (s Survey) isHolder(addr string) bool {
+	_, ok := s.holders().at(addr)
+	return ok
+}
+
+// MajorityHolds reports whether a majority of the voters answered with their logs. If none of those has been
+// rolled back, the best of them has every acknowledged write.
+func (s Survey) MajorityHolds() bool { return len(s.holders()) >= s.Seats().quorum() }

@@ -23,7 +23,7 @@ type design struct {
 	newSeat   bool // an empty or discarded disk loses its seat, and gets another as a learner
 
 	// Each of these leaves out a part of the watermark's design.
-	noBarrier, noTerm, noLog, noOwnVote, majorityWillDo bool
+	noBarrier, noTerm, noLog, noOwnVote, majorityWillDo, noNote bool
 	// trust lets a disk that is not empty start at once. With forgetsEmptiness, so does one that is half refilled.
 	trust, forgetsEmptiness bool
 
@@ -45,6 +45,8 @@ type design struct {
 // gateState is what the gate adds to a member.
 type gateState struct {
 	stopped, empty, incomplete bool
+	// noted is how much of the committed log the membership in its refill note reflects.
+	noted uint8
 	// barrier is the position of the write that a leader has proposed since the member stopped.
 	barrier position
 	// These are set by the rule that protects it. goal is what it must apply to count as caught up.
@@ -58,6 +60,9 @@ type gateState struct {
 func (m *member) tidy() {
 	if m.applied >= m.goal && !m.stopped {
 		m.goal, m.ignores, m.incomplete = 0, 0, false
+	}
+	if m.applied >= m.noted {
+		m.noted = 0
 	}
 	if m.term >= m.markTerm {
 		m.markTerm = 0
@@ -161,13 +166,13 @@ func (d *design) crash(w *world, i int, yield func(step)) {
 	m := &next.members[i]
 	next.crashes++
 	m.follow(m.term)
-	m.gateState = gateState{stopped: true, empty: m.empty, incomplete: m.incomplete && !d.forgetsEmptiness}
+	m.gateState = gateState{stopped: true, empty: m.empty, incomplete: m.incomplete && !d.forgetsEmptiness, noted: m.noted}
 	yield(step{next, "crashes%.0d", i, 0})
 	if next.badDisks++; next.badDisks > 1 {
 		return
 	}
 	for length := uint8(0); d.rollbacks && length <= before.log.length; length++ {
-		m.log = before.log.prefix(length)
+		m.log, m.noted = before.log.prefix(length), 0
 		// A disk that holds a change of membership knew all the entries before that to be committed.
 		var known uint8
 		for index, e := range m.log.entries[:length] {
@@ -188,6 +193,14 @@ func (d *design) crash(w *world, i int, yield func(step)) {
 
 func (m *member) discard() {
 	*m = member{gateState: gateState{stopped: true, empty: true, incomplete: true}}
+}
+
+// clear empties a disk at a leader's word.
+func (d *design) clear(m, leader *member) {
+	m.discard()
+	if !d.noNote {
+		m.noted = leader.applied
+	}
 }
 
 // pass lets member i through the gate, which saw this membership, term and log.
@@ -229,11 +242,11 @@ func (d *design) admit(w *world, i int, yield func(step)) {
 		case d.noBarrier || uint8(m.barrier>>4) == leader.term && uint8(m.barrier&15) <= leader.applied:
 			if d.discards && i == b && !m.empty {
 				discarded := *w
-				discarded.members[i].discard()
+				d.clear(&discarded.members[i], leader)
 				yield(step{discarded, "discards an intact disk%.0d", i, 0})
 			}
 			if d.votersOf(m) != voters {
-				next.members[i].discard()
+				d.clear(&next.members[i], leader)
 			}
 			if !d.newSeat || !next.members[i].empty {
 				next.members[j].match[i] = 0
@@ -263,13 +276,13 @@ func (d *design) resume(w *world, i int, yield func(step)) {
 		}
 	}
 	for heard := leaderless; heard != 0; heard = (heard - 1) & leaderless {
-		latest := m
+		latest := member{log: w.committed}
 		for j := range d.seats() {
-			if heard.has(j) && w.members[j].applied > latest.applied {
-				latest = &w.members[j]
+			if heard.has(j) {
+				latest.applied = max(latest.applied, w.members[j].applied, w.members[j].noted)
 			}
 		}
-		voters := d.votersOf(latest)
+		voters := d.votersOf(&latest)
 		enough := voters&^heard == 0 || d.majorityWillDo && heard.decides(voters)
 		if !heard.has(i) || !voters.has(i) || !enough {
 			continue
@@ -336,7 +349,7 @@ func TestTheGateHolds(t *testing.T) {
 		maps.Copy(designs, map[string]design{
 			"five voters":          five.with(watermark),
 			"two crashes":          three.with(watermark, func(d *design) { d.terms, d.entries, d.crashes = 3, 3, 2 }),
-			"during a replacement": former.with(watermark, func(d *design) { d.missed = 0 }),
+			"during a replacement": former.with(watermark, func(d *design) { d.missed, d.sturdy = 0, 0b1100 }),
 			"a discarded disk":     former.with(watermark, discarding, func(d *design) { d.entries = 4 }),
 
 			// The other designs are safe too, in the easiest case.
@@ -378,6 +391,7 @@ func TestOtherGatesLoseWrites(t *testing.T) {
 		"deafness and five voters": five.with(deaf, deposed),
 	}
 	if isLong() {
+		designs["no refill note"] = former.with(watermark, discarding, func(d *design) { d.noNote = true })
 		designs["a new seat and a discarded disk"] = former.with(newSeat, discarding, func(d *design) { d.entries = 4 })
 	}
 	for name, d := range designs {

@@ -134,7 +134,7 @@ func TestAddressesThatLeadToTheWrongMemberForAWhile(t *testing.T) {
 	targets[0].Store(&places[1])
 	s.must(moved[0].Kill())
 	s.each(moved, (*devcluster.Node).Restart)
-	s.awaitStatus("the groups to be stuck", func(status catalog.Status) bool { return status.Health == catalog.Stuck })
+	s.awaitStatus("the groups to be stuck", stuck)
 	for i := range moved {
 		targets[i].Store(&places[i])
 	}

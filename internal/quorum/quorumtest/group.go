@@ -98,13 +98,21 @@ func (g *Group) Plan() quorum.Plan {
 	return g.plan
 }
 
+// TrustDisks is the operator's setting of that name.
+func (g *Group) TrustDisks() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.plan.TrustDisks = true
+}
+
 // Replace starts a new node in the place of node i, and returns its index.
 func (g *Group) Replace(i int) int {
 	listener := g.addNode(g.Nodes[len(g.Nodes)-1].ID + 1)
 	n := g.Nodes[len(g.Nodes)-1]
 	g.mu.Lock()
 	peers := slices.DeleteFunc(slices.Clone(g.plan.Peers), func(p quorum.Peer) bool { return p.ID == g.Nodes[i].ID })
-	g.plan = quorum.Plan{Peers: append(peers, quorum.Peer{ID: n.ID, Addr: n.Addr}), Revision: g.plan.Revision + 1}
+	g.plan.Peers = append(peers, quorum.Peer{ID: n.ID, Addr: n.Addr})
+	g.plan.Revision++
 	g.mu.Unlock()
 	g.launch(n, listener)
 	return len(g.Nodes) - 1

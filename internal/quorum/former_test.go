@@ -1,0 +1,89 @@
+package quorum_test
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+
+	"coppice.dev/coppice/internal/quorum"
+	"coppice.dev/coppice/internal/quorum/quorumtest"
+)
+
+// The largest minority is cut off, and one of it is replaced without knowing. Then B loses its disk, is
+// admitted, and hears only from that minority. With B's vote they would be a quorum of the old membership.
+// Of five, the candidate may be a member still, so it would not do for B to ignore former members.
+func TestAWipedMemberDoesNotElectThoseWhoMissedAReplacement(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{3, 5} {
+		t.Run(fmt.Sprint(size, " voters"), func(t *testing.T) {
+			s := begin(t, size)
+			leader := s.Leader()
+			b := (leader + 1) % size
+			var stale, current []*etcdserver.EtcdServer
+			for i := range size {
+				s.AwaitServing(i)
+				n := s.Nodes[(b+1+i)%size]
+				if i < size/2 {
+					stale = append(stale, n.Member.Server())
+					n.Client.Close()
+				} else {
+					current = append(current, n.Member.Server())
+				}
+			}
+			for _, outside := range stale {
+				for _, inside := range current {
+					quorum.Transport(inside).CutPeer(outside.MemberID())
+					quorum.Transport(outside).RemovePeer(inside.MemberID())
+				}
+			}
+			d := s.Replace((b + 1) % size)
+			s.AwaitServing(d)
+			current = append(current, s.Nodes[d].Member.Server())
+			newcomer := quorum.Transport(current[len(current)-1])
+			for _, outside := range stale {
+				newcomer.CutPeer(outside.MemberID())
+				defer newcomer.MendPeer(outside.MemberID()) // etcd cannot stop a newcomer while it is cut
+			}
+			quorumtest.Await(t, "the replacement", func() bool {
+				return !slices.ContainsFunc(current, func(server *etcdserver.EtcdServer) bool {
+					return server.Cluster().Member(stale[0].MemberID()) != nil
+				})
+			})
+			s.write(3)
+
+			wiped := s.Nodes[b].Member.Server()
+			s.Stop(b)
+			s.wipe(b)
+			current = slices.DeleteFunc(current, func(server *etcdserver.EtcdServer) bool { return server == wiped })
+			for _, inside := range current {
+				quorum.Transport(inside).CutPeer(wiped.MemberID())
+			}
+			mend := sync.OnceFunc(func() {
+				for _, inside := range current {
+					quorum.Transport(inside).MendPeer(wiped.MemberID())
+				}
+			})
+			defer mend()
+			s.Launch(b)
+			quorumtest.Await(t, "the admission", func() bool {
+				return s.survey(b)[s.Nodes[b].Addr].Phase == quorum.CatchingUp
+			})
+			for _, outside := range stale {
+				quorum.Transport(outside).AddPeer(wiped.MemberID(), []string{"https://" + s.Nodes[b].Addr})
+			}
+			for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+				for _, outside := range stale {
+					if outside.Leader() == outside.MemberID() {
+						t.Fatal("a member that lacks acknowledged writes was elected")
+					}
+				}
+			}
+			mend()
+			s.check(b)
+		})
+	}
+}
