@@ -50,7 +50,8 @@ func violated(t *testing.T, model string, defines ...string) bool {
 
 func TestTheFenceHoldsAndNeedsEachOfItsParts(t *testing.T) {
 	for model, safeguards := range map[string][]string{
-		"reclaim.pml": {"PACK_FLOOR", "LINE_FLOOR", "UNMARKING", "HOLD_CHECK", "SPARING_WRITING", "BIRTH_CHECK"},
+		"reclaim.pml": {"PACK_FLOOR", "LINE_FLOOR", "HIDING", "HOLD_CHECK", "SPARING_WRITING", "BIRTH_CHECK"},
+		"cut.pml":     {"LINE_FLOOR", "HIDING", "LENGTH_CHECK", "VERSION_CHECK", "TRIM_CHECK"},
 		"names.pml":   {"NAME_FLOOR", "UNMARKING"},
 	} {
 		t.Run(model, func(t *testing.T) {

@@ -3,7 +3,7 @@
  *
  * Two refs live in two slots. The first has a shared line, which is pushed to, merged and deleted.
  * The second is created on top of that line, and deleted. Meanwhile workers sweep holds, delete
- * orphans and retire the shared line.
+ * orphans and retire the shared line. Here it goes whole; cut.pml has the case where a part is kept.
  *
  * Each d_step is one transaction or one read of one slot. Spin tries every interleaving of them, so
  * any process may be paused for ever between any two steps, which is also what a crash is. There is
@@ -132,15 +132,13 @@ proctype compact() {
 proctype borrow() {
 	byte seen;
 	d_step {
+#ifdef WITHOUT_HIDING
 		slot[OWNER].kind != absent ->
-		write(TOPIC);
-		seen = epoch;
-#ifndef WITHOUT_UNMARKING
-		if
-		:: slot[OWNER].retiring -> slot[OWNER].retiring = false; slot[OWNER].version++
-		:: else
-		fi
+#else
+		slot[OWNER].kind != absent && !slot[OWNER].retiring ->
 #endif
+		write(TOPIC);
+		seen = epoch
 	}
 	do
 	:: d_step {
