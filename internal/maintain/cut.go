@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/pack"
 	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/panics"
 )
 
 // This file reclaims history that no ref reaches, from lines that have lost their ref.
@@ -109,7 +110,7 @@ func (w *Worker) rebuild(ctx context.Context, key lineKey) (again bool) {
 	r, err := w.History.Ledger.Line(brief, key.repo, key.Name)
 	cancel()
 	if repo := w.repo(key.repo); err == nil && repo != nil && r.Exists() {
-		err = w.pusher.Rebuild(ctx, repo, r)
+		err = panics.Guard(func() error { return w.pusher.Rebuild(ctx, repo, r) })
 	}
 	note(ctx, "rebuild", err)
 	return errors.Is(err, ledger.ErrMoved)

@@ -55,7 +55,10 @@ func (w *world) cloned(ref string) idSet {
 		w.t.Fatal(err)
 	}
 	ids := idSet{}
-	for _, span := range scope {
+	for i, span := range scope {
+		if i > 0 && !span.Line.Shared() {
+			w.t.Fatalf("the base of %s on %s has no rank", ref, span.Line.Ref)
+		}
 		for _, k := range span.Line.Packs {
 			if k.After < span.Last {
 				w.addEntries(ids, k.Location, span.Last)
@@ -221,7 +224,10 @@ func TestRefsThatAreStrandedOnASideBranchCopyItOnceAndLetTheRestGo(t *testing.T)
 		w.expectOnlyReachableStored()
 		var positions line.Position
 		for i := range refs {
-			positions += w.Record(fmt.Sprint("refs/tags/", i)).Line.Len()
+			l := w.Record(fmt.Sprint("refs/tags/", i)).Line
+			if positions += l.Len(); l.Len() > 0 && !l.Shared() {
+				t.Error("blobs that a partial clone did without are now on a private line")
+			}
 		}
 		if positions > rebuilders*sideCommits {
 			t.Errorf("the tags hold %d positions", positions)

@@ -47,6 +47,13 @@ func TestAGatewayPausedAtAnyStepCannotPublishWhatWasReclaimed(t *testing.T) {
 			w.remove(release)
 			return tip
 		},
+		"BorrowingMoreOfADeletedLine": func(w *world) object.ID {
+			first, tip := w.grow(release, 1), w.grow(release, 1)
+			w.share(release)
+			w.point(topic, first)
+			w.remove(release)
+			return tip
+		},
 		"CopyingFromADeletedLine": func(w *world) object.ID {
 			tip := w.grow(release, 2)
 			w.remove(release)

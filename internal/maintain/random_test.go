@@ -212,6 +212,7 @@ func (h *randomHistory) push(pack []byte, updates ...protocol.Update) {
 			delete(h.tips, u.Ref)
 		} else {
 			h.Check(h.client, u.Ref)
+			h.cloned(u.Ref) // which goes by the first gateway's copies of records
 		}
 	}
 	was := h.live

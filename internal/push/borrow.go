@@ -22,10 +22,10 @@ var (
 	// lower, so that a branch can always borrow a few of them, bases and all.
 	maxPrivateBases = limit.Of(24, 5)
 	maxSharedBases  = limit.Of(7, 3)
-	// A shared line goes past its bound, by up to spareSharedBases, rather than copy from a line of
-	// hugeLineBytes. Otherwise the eighth force-push of trunk would copy all since the seventh.
-	spareSharedBases = limit.Of(13, 1)
-	hugeLineBytes    = limit.Of[int64](64<<20, 8<<10)
+	// A line goes past its bound, by up to spareBases, rather than copy from one of hugeLineBytes.
+	// Otherwise the eighth force-push of trunk would copy all since the seventh.
+	spareBases    = limit.Of(57, 2)
+	hugeLineBytes = limit.Of[int64](64<<20, 8<<10)
 )
 
 // errSurplus says that a root can be borrowed only along with history that the line must not carry.
@@ -117,7 +117,7 @@ func (pl *plan) affordsCopy(from *line.Line, upTo line.Position) bool {
 // borrowing returns the line with the bases that a root of another needs, or nil if it may not have them.
 func (pl *plan) borrowing(ctx context.Context, from *line.Line, n *node) (*line.Line, error) {
 	next, ok := pl.line.Borrow(from, n.Needs, n.Covers)
-	if !ok || len(next.Bases) > max(pl.maxBases(from.Bytes(n.Position)), len(pl.line.Bases)) {
+	if !ok || len(next.Bases) > max(pl.maxBases(from, n.Position), len(pl.line.Bases)) {
 		return nil, nil
 	}
 	for _, base := range next.Bases {
@@ -142,15 +142,16 @@ func (pl *plan) borrowing(ctx context.Context, from *line.Line, n *node) (*line.
 	return next, nil
 }
 
-// maxBases is the line's bound, when the alternative is to copy from so many bytes.
-func (pl *plan) maxBases(bytes int64) int {
-	switch {
-	case !pl.trunk && !pl.line.Shared():
-		return maxPrivateBases
-	case bytes >= hugeLineBytes:
-		return maxSharedBases + spareSharedBases
+// maxBases is the line's bound, when the alternative is to copy from a prefix of another.
+func (pl *plan) maxBases(from *line.Line, upTo line.Position) int {
+	bound, spare := maxSharedBases, from.Bytes(upTo) >= hugeLineBytes
+	if !pl.trunk && !pl.line.Shared() {
+		bound, spare = maxPrivateBases, spare || from.Ref == pl.push.Repo.Trunk // whatever bases trunk has
 	}
-	return maxSharedBases
+	if spare {
+		return bound + spareBases
+	}
+	return bound
 }
 
 // mayCarry reports whether the line may take a base that has surplus, which it may if another ref reaches

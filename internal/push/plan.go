@@ -47,7 +47,9 @@ func (p *push) plan(ctx context.Context, s *stored, u *update) (*plan, error) {
 	if err := pl.order(ctx, tip); err != nil {
 		return nil, err
 	}
-	if pl.trunk {
+	// A partial clone may have done without what a shared line holds, and can ask only a shared line for it.
+	fromShared := func(n *node) bool { return n.on != nil && n.on.Shared() }
+	if pl.trunk || slices.ContainsFunc(pl.roots, fromShared) {
 		pl.line = pl.line.Share()
 	}
 	pl.peeled, err = g.peel(ctx, tip)

@@ -117,3 +117,20 @@ func TestARefMayUseAFileFromOneThatTheSamePushDeletes(t *testing.T) {
 	pushAll(t, c, git.Pack(picked, first, old), protocol.Update{Ref: topic}, protocol.Update{Ref: topic + "2", New: picked})
 	c.Check(git, topic+"2")
 }
+
+func TestDroppingACommitNeverCopiesAHugeTrunk(t *testing.T) {
+	c, git, tip := start(t)
+	growAndDrop := func(change Files) *line.Line {
+		kept := git.Commit(change, tip)
+		dropped := git.CommitTree(git.Tree(Files{"dropped": "file"}), kept)
+		c.Push(Trunk, dropped, git.Pack(dropped, tip))
+		tip = kept
+		return c.Push(Trunk, kept, nil).Line
+	}
+	for i := range 10 { // more often than trunk may have bases
+		growAndDrop(Files{"small": Text(i)})
+	}
+	if l := growAndDrop(Files{"huge": noise(1, 64<<20)}); l.Len() > 0 {
+		t.Errorf("trunk copied %d bytes", line.Size(l.Packs))
+	}
+}

@@ -1,0 +1,62 @@
+# Dropped history is cut from the end of a line, and never from its middle
+
+## Problem
+
+A force-push starts a line that borrows the old one, and a line was reclaimed only when no one borrowed any of it. So a
+secret that was forced off trunk stayed stored, and fetchable by id, for ever. If trunk was forced to a side branch that it
+had merged, the base held the dropped commits too, and every clone was sent them. A deleted stack went one line at a time,
+since each hold kept its bases. `maintain/cut_test.go` showed all three before the change.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning.
+
+| Option | Why not, or what it costs |
+|---|---|
+| Take dead positions out of the middle of a line | A line holds each object once, so later positions, and other lines, may use a dead position's objects and rest deltas on them. Finding those means walking and rewriting everything after the first hole, in every borrower. |
+| Check reachability when serving | Puts a walk on the path of a clone, and frees nothing. |
+| Never borrow surplus | The simplest invariant. But every tag or branch on a merged side branch would copy that branch, though nothing had been dropped. |
+| **Allow surplus while another ref reaches it, and rebuild the borrower when none does** | One more number in each base, and a second scan in the rounds that find such a borrower. |
+
+A rebuild is a push to the tip that the ref already has, so it took no new way of writing packs. Trunk never takes surplus:
+it is too large to rebuild, and its clones are then exact at once.
+
+## Hiding comes before the fence
+
+Deletion needs a mark, a raised floor and another scan. Being served must stop sooner than that, so the mark itself hides.
+Before, a writer that met a mark took it off. That would now give the objects out again to anyone who knew an id, so a
+writer leaves the hidden part alone, and only a scan that finds a slow borrower eases the mark.
+
+A record that already had a base used to skip the fence for it. With cuts that is unsafe if the base grows, which
+`test/model/cut.pml` shows when that check is taken away.
+
+Rounds went from two to four a grace period, and the wait before the floors rise from a trail to a tick. The worst case is a
+round to rebuild, a grace period for the hold that the rebuild leaves, and a round to hide.
+
+| In memory, with a grace of 12 s | Before | After |
+|---|---|---|
+| Grace periods until the packs of a deleted stack of 28 shared lines are gone | 60.5 | 1.26 |
+
+## The object cache
+
+A thin delta took its base from the node's cache of objects, which knows nothing of lines. Looking every base up would add a
+search to the usual push. Noting the line and position beside the object is not enough, since a push caches its objects
+before its swap, and another push may take that position. So an object stands in for a quarter of a grace period after a push
+last stored it or found it on a line.
+
+## Copying
+
+150 refs at a commit of 4 MB, in one push, stored 600 MB before replication, because each copied the line. A push now has one
+allowance of 1 MiB for all its refs, and shares the line beyond that. The first ref at each tip goes before the others.
+
+## What the random test found
+
+`maintain/random_test.go` passed 1,000 seeds with the usual limits and 1,000 with tiny ones, after one fix. A ref could not
+use a file that only a ref deleted or forced earlier in the same push had held, although the client had rightly left it out.
+
+## Left as it is
+
+- Each force-push of trunk adds a base. From the eighth, a line under 64 MiB is copied instead. After 64 bases a line of
+  any size is, so a force-push then copies all that trunk has gained since the last base.
+- A rebuild starts again if a push moves its ref first, so a large branch that is never idle keeps its surplus.
+- Many annotated tags of one blob each store it.
