@@ -64,6 +64,10 @@ groups:
         for: 30m
         labels: { severity: warning }
         annotations: { summary: "Pushes are having to merge packs themselves. Add workers." }
+      - alert: CoppiceMetABug
+        expr: increase(coppice_panics_total[15m]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "A request panicked on {{ $labels.instance }}. Its log has the stack; please report it." }
       - alert: CoppiceClockIsWrong
         expr: coppice_clock_error_seconds > 5
         for: 5m

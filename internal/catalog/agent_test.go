@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -134,6 +135,22 @@ func TestConcurrentUpdatesLoseNothing(t *testing.T) {
 	must(0, nodes[0].Sync(t.Context()))
 	if repos := len(nodes[0].State().Repos); len(ids) != 20 || len(epochs) != 20 || winners != 1 || repos != 21 {
 		t.Errorf("%d ids, %d epochs, %d winners and %d repositories", len(ids), len(epochs), winners, repos)
+	}
+}
+
+func TestOfCredentialsAddedAtOnceUnderOneNameAtMostOneStays(t *testing.T) {
+	nodes := startCluster(t, 3)
+	var added atomic.Int64
+	forEach(nodes, func(i int, n *testNode) {
+		c := token(fmt.Sprint("id-", i))
+		c.Name = "ci"
+		if n.AddCredential(t.Context(), c) == nil {
+			added.Add(1)
+		}
+	})
+	kept := slices.DeleteFunc(nodes[0].Credentials(), func(c *auth.Credential) bool { return c.Name != "ci" })
+	if len(kept) > 1 || len(kept) != int(added.Load()) {
+		t.Errorf("%d were added, and %d kept", added.Load(), len(kept))
 	}
 }
 

@@ -65,7 +65,24 @@ func (p *push) receive(ctx context.Context, updates []*update) error {
 	if err := bases.resolveMany(ctx, received); err != nil {
 		return err
 	}
-	return received.Resolve(ctx, bases.within(linesAtHand), bases.within(parentsLines), bases.within(allLines))
+	err = received.Resolve(ctx, bases.within(linesAtHand), bases.within(parentsLines), bases.within(allLines))
+	if err != nil {
+		return err
+	}
+	return budget.Hold(ctx, planningBytes(received)) // until the request ends
+}
+
+// planningBytes is about how much memory it takes to plan and encode a pack.
+func planningBytes(sent *packfile.Received) (bytes int) {
+	const commitBytes, otherBytes = 512, 96
+	for e := range sent.All() {
+		if e.Type == object.TypeCommit {
+			bytes += commitBytes
+		} else {
+			bytes += otherBytes
+		}
+	}
+	return bytes
 }
 
 // meteredPack adds to a request's budget as its pack arrives, and draws on it as the pack is decoded.
