@@ -64,6 +64,10 @@ func refKey(repo cluster.RepoID, ref string) refstore.Key {
 	return refstore.Key{Kind: refstore.KindRef, Repo: repo, Name: ref}
 }
 
+func markerKey(repo cluster.RepoID, directory string) refstore.Key {
+	return refstore.Key{Kind: refstore.KindMarker, Repo: repo, Name: directory}
+}
+
 func holdKey(repo cluster.RepoID, ref string, id [12]byte) refstore.Key {
 	return refstore.Key{Kind: refstore.KindHold, Repo: repo, Name: ref + "\x00" + string(id[:])}
 }
@@ -181,7 +185,7 @@ func (l *Ledger) Tips(ctx context.Context, repo cluster.RepoID, refs []string) [
 	return tips
 }
 
-// DecodeTip reads at least HeadBytes of what is stored under a ref's key. A marker has a zero ID.
+// DecodeTip reads at least HeadBytes of what is stored under a ref's key.
 func DecodeTip(e refstore.Entry) (Tip, error) {
 	r := Record{Key: e.Key}
 	err := r.decodeHead(wire.NewReader(e.Value))
@@ -192,27 +196,12 @@ func DecodeTip(e refstore.Entry) (Tip, error) {
 func (l *Ledger) List(ctx context.Context, r refstore.Range) iter.Seq2[Tip, error] {
 	r.Kind, r.HeadBytes = refstore.KindRef, HeadBytes
 	return func(yield func(Tip, error) bool) {
-		// Markers count against the store's limit and not against the caller's, so a range that
-		// was cut short by them is taken up again.
-		for r, refs := r, 0; ; {
-			entries := 0
-			for e, err := range l.store.List(ctx, r) {
-				var tip Tip
-				if err == nil {
-					tip, err = DecodeTip(e)
-				}
-				if err != nil {
-					yield(Tip{}, err)
-					return
-				}
-				if entries, r.After = entries+1, tip.Ref; tip.ID.IsZero() {
-					continue
-				}
-				if refs++; !yield(tip, nil) || refs == r.Limit {
-					return
-				}
+		for e, err := range l.store.List(ctx, r) {
+			var tip Tip
+			if err == nil {
+				tip, err = DecodeTip(e)
 			}
-			if r.Limit == 0 || entries < r.Limit {
+			if !yield(tip, err) || err != nil {
 				return
 			}
 		}
@@ -222,13 +211,7 @@ func (l *Ledger) List(ctx context.Context, r refstore.Range) iter.Seq2[Tip, erro
 // Records is List for whole records.
 func (l *Ledger) Records(ctx context.Context, r refstore.Range) iter.Seq2[*Record, error] {
 	r.Kind = refstore.KindRef
-	return func(yield func(*Record, error) bool) {
-		for record, err := range l.decoded(ctx, r) {
-			if (err != nil || record.Exists()) && !yield(record, err) {
-				return
-			}
-		}
-	}
+	return l.decoded(ctx, r)
 }
 
 // Changes returns the tips that the refs of a range have been given since a checkpoint, as

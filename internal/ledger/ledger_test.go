@@ -244,18 +244,21 @@ func TestCreatingARefUnderCachedMarkersAsksOneShard(t *testing.T) {
 	}
 }
 
-func TestListingsCountRefsAndNotMarkers(t *testing.T) {
+func TestListingsScanNoMarkers(t *testing.T) {
 	c := pushtest.NewCluster(t)
-	for i := range 5 {
-		must(t, move(c, fmt.Sprintf("refs/heads/%d/a/b", i), 1))
+	for i := range 20 {
+		must(t, move(c, fmt.Sprintf("refs/heads/%d/a/b/c/d", i), 1))
+		if i >= 5 {
+			must(t, move(c, fmt.Sprintf("refs/heads/%d/a/b/c/d", i), 0))
+		}
 	}
-	listed := 0
-	for _, err := range c.Store.Ledger.List(t.Context(), refstore.Range{Repo: c.Repo.ID, Limit: 4}) {
+	before, listed := c.Refs.Counts().Listed, 0
+	for _, err := range c.Store.Ledger.List(t.Context(), refstore.Range{Repo: c.Repo.ID, Limit: 6}) {
 		must(t, err)
 		listed++
 	}
-	if listed != 4 {
-		t.Errorf("listed %d refs", listed)
+	if scanned := c.Refs.Counts().Listed - before; listed != 5 || scanned != 5 {
+		t.Errorf("listed %d refs, and scanned %d keys", listed, scanned)
 	}
 }
 

@@ -53,18 +53,20 @@ type Move struct {
 // means that the move may have been applied; any other means that it was not, and never will be.
 func (l *Ledger) Move(ctx context.Context, m Move) (*Record, error) {
 	op, current := newOp(), m.From
+	// A creation supposes that its name is no directory, until a conflict shows it a marker.
+	marker := &Record{Key: markerKey(current.Key.Repo, current.Key.Name)}
 	// Taking a marker's name raises the floors, which may fence this very move. It must not then be
 	// taken again, or the next attempt is fenced as well.
 	var taken refstore.Version
 	for range maxAttempts {
-		if current.Kind == Marker && current.Version != taken {
+		if marker.Kind == Marker && marker.Version != taken {
 			var err error
-			if current, err = l.takeName(ctx, current); err != nil {
+			if marker, err = l.takeName(ctx, marker); err != nil {
 				return nil, err
 			}
-			taken = current.Version
+			taken = marker.Version
 		}
-		txn, written, err := l.prepare(ctx, m, op, current)
+		txn, written, err := l.prepare(ctx, m, op, current, marker)
 		if err != nil {
 			return nil, err
 		}
@@ -90,6 +92,9 @@ func (l *Ledger) Move(ctx context.Context, m Move) (*Record, error) {
 			if current = found[0]; !sameMoves(current, m.From) {
 				return nil, ErrMoved
 			}
+			if last := found[len(found)-1]; last.Key == marker.Key {
+				marker = last
+			}
 			m.Draft.observe(found)
 		default:
 			return nil, err
@@ -108,7 +113,7 @@ func sameMoves(a, b *Record) bool {
 
 // prepare builds the transaction that applies a move to the current record, and the records that it
 // writes, the ref's own first.
-func (l *Ledger) prepare(ctx context.Context, m Move, op Op, current *Record) (refstore.Txn, []*Record, error) {
+func (l *Ledger) prepare(ctx context.Context, m Move, op Op, current, marker *Record) (refstore.Txn, []*Record, error) {
 	var txn refstore.Txn
 	now, err := l.stamp(ctx, &txn)
 	if err == nil && m.Permit != nil {
@@ -152,6 +157,7 @@ func (l *Ledger) prepare(ctx context.Context, m Move, op Op, current *Record) (r
 		// An absent key can recur, so a late duplicate of this transaction could bring a deleted ref
 		// back with packs that are being reclaimed. The line's hold stops it, until the floor does.
 		txn.Steps = append(txn.Steps, refstore.Step{Key: holdKey(repo, ref, built.ID)})
+		txn.Steps = append(txn.Steps, refstore.Step{Key: marker.Key, Expect: marker.Version, Delete: marker.Kind == Marker})
 		txn.Relies.Names, err = l.claimDirectories(ctx, repo, ref)
 	}
 	return txn, written, err

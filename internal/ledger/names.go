@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"strings"
@@ -53,14 +54,14 @@ func (l *Ledger) ClaimEarly(ctx context.Context, repo cluster.RepoID, ref string
 	return claiming.Wait
 }
 
-// directories yields the keys of a ref's directories below its namespace, outermost first.
+// directories yields the keys of the markers of a ref's directories below its namespace, outermost first.
 func directories(repo cluster.RepoID, ref string) iter.Seq[refstore.Key] {
 	return func(yield func(refstore.Key) bool) {
 		for end, slashes := 0, 0; end < len(ref); end++ {
 			if ref[end] != '/' {
 				continue
 			}
-			if slashes++; slashes >= 3 && !yield(refKey(repo, ref[:end])) {
+			if slashes++; slashes >= 3 && !yield(markerKey(repo, ref[:end])) {
 				return
 			}
 		}
@@ -74,24 +75,26 @@ func (l *Ledger) knownMarker(key refstore.Key) (seen cluster.Epoch, ok bool) {
 
 func (l *Ledger) placeMarker(ctx context.Context, key refstore.Key, forRef string) (cluster.Epoch, error) {
 	for range maxAttempts {
-		current, err := l.Read(ctx, key.Repo, key.Name)
-		switch {
+		ref := refKey(key.Repo, key.Name)
+		records, errs := l.read(ctx, key, ref)
+		current := records[0]
+		switch err := errors.Join(errs...); {
 		case err != nil:
 			return 0, err
-		case current.Exists():
+		case records[1].Exists():
 			return 0, &ClashError{Ref: forRef, With: key.Name}
 		case current.Kind == Marker && !current.Retiring:
 			return current.Seen, nil
 		}
 		marker := Record{Key: key, Version: current.Version, Kind: Marker, Time: clock.Now()}
-		if _, _, err = l.swap(ctx, refstore.Txn{Steps: []refstore.Step{marker.put()}}); !retryable(err) {
+		if _, _, err := l.swap(ctx, refstore.Txn{Steps: []refstore.Step{marker.put(), {Key: ref}}}); !retryable(err) {
 			return current.Seen, err
 		}
 	}
 	return 0, refstore.ErrBusy
 }
 
-// takeName retires a marker so that a ref can have its name, and returns the record to swap against.
+// takeName retires a marker so that a ref can have its name, and returns the record that the creation must remove.
 // This is the one step of any push that needs the root group and every shard.
 func (l *Ledger) takeName(ctx context.Context, marker *Record) (*Record, error) {
 	if err := l.CheckEmpty(ctx, marker); err != nil {
@@ -116,7 +119,7 @@ func (l *Ledger) takeName(ctx context.Context, marker *Record) (*Record, error) 
 
 // CheckEmpty asks every shard for a ref below a marker, and returns a *ClashError if there is one.
 func (l *Ledger) CheckEmpty(ctx context.Context, marker *Record) error {
-	for tip, err := range l.List(ctx, refstore.Range{Repo: marker.Key.Repo, Prefix: marker.Key.Name + "/", Limit: 64}) {
+	for tip, err := range l.List(ctx, refstore.Range{Repo: marker.Key.Repo, Prefix: marker.Key.Name + "/", Limit: 1}) {
 		if err != nil {
 			return err
 		}

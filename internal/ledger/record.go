@@ -26,7 +26,7 @@ const (
 // Kind says what a record stands for.
 type Kind byte
 
-// The kinds of record. The first three are under a ref's own key; the others are holds.
+// The kinds of record. Those after Marker are holds.
 const (
 	// Absent is no record at all.
 	Absent Kind = iota

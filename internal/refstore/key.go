@@ -15,8 +15,11 @@ type Kind byte
 const (
 	// AnyKind has a Survey visit every kind.
 	AnyKind Kind = 0
-	// KindRef keys are named by a full ref name, and hold its record or a directory marker.
+	// KindRef keys are named by a full ref name, and hold its record.
 	KindRef Kind = 'r'
+	// KindMarker keys are named by a directory of refs. They are apart from the refs so that no listing
+	// has to pass over them, and each shares a slot with the ref of the same name.
+	KindMarker Kind = 'm'
 	// KindHold keys are named by a full ref name, a NUL and a suffix. They keep packs that the
 	// ref's record does not name.
 	KindHold Kind = 'h'

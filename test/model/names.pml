@@ -10,7 +10,10 @@
 
 mtype = { absent, live, marker };
 
-/* The key of x, the key of x/y, and the names floor of the slot of x/y. */
+/*
+ * The ref and the marker of x are one variable, since a transaction that writes either checks the other.
+ * Then the key of x/y, and the names floor of its slot.
+ */
 mtype x = absent;
 bool retiring;
 byte version;

@@ -185,7 +185,7 @@ func TestGitsFetchesReadAlikeInBothVersions(t *testing.T) {
 func TestRefNamesAreJudgedAsGitJudgesThem(t *testing.T) {
 	git := gittest.New(t)
 	for _, name := range []string{
-		"a", "a/b", "é", "@", "a@b", "-a", "a.b", "a./b", "a.locks", "{a}", "\xff", "",
+		"a", "a/b", "é", "@", "a@b", "-a", "a.b", "a./b", "a.locks", "{a}", "",
 		"a/", "/a", "a//b", ".a", "a/.b", "a.", "a..b", "a.lock", "a.lock/b", "a@{b",
 		"a b", "a\tb", "a\x7f", "a~", "a^", "a:", "a?", "a*", "a[", `a\b`,
 	} {
@@ -194,7 +194,12 @@ func TestRefNamesAreJudgedAsGitJudgesThem(t *testing.T) {
 			t.Errorf("%q: we say %v, and Git says %v", name, err, stock)
 		}
 	}
-	for _, name := range []string{"HEAD", "heads/a", "refs/a", "refs/heads/" + strings.Repeat("a", MaxRefNameBytes)} {
+	for _, name := range []string{
+		"HEAD", "heads/a", "refs/a",
+		// Git takes these, though not every client can store them.
+		"refs/heads/\xff", "refs/heads/" + strings.Repeat("a", maxRefPartBytes+1),
+		"refs/heads" + strings.Repeat("/a", maxRefParts-1), "refs/heads" + strings.Repeat("/"+strings.Repeat("a", 200), 3),
+	} {
 		if CheckRefName(name) == nil {
 			t.Errorf("%.20q was accepted", name)
 		}

@@ -73,7 +73,7 @@ func (p *PushRequest) addLine(line []byte) (err error) {
 	if u.New, err = parseID(newDigits); err != nil {
 		return err
 	}
-	if len(name) == 0 || len(name) > 2*MaxRefNameBytes { // a refusal must be able to repeat the name
+	if len(name) == 0 || len(name) > 4*MaxRefNameBytes { // a refusal must be able to repeat the name
 		return malformed("a ref name has from 1 to %d bytes", MaxRefNameBytes)
 	}
 	p.Updates = append(p.Updates, u)
