@@ -74,6 +74,8 @@ type author struct {
 	*rand.Rand
 	git   *pushtest.Client
 	edits []edit
+	// shuffling authors have many files that are alike, and mostly move them.
+	shuffling bool
 }
 
 func oneOf[T any](a *author, choices ...T) T { return choices[a.IntN(len(choices))] }
@@ -125,7 +127,7 @@ func (a *author) create(c checkout) edit {
 		f.lines[0] = "\x00" + f.lines[0]
 	case kind == 3:
 		f.lines = append(f.lines, "a last line that is long enough to count, with no newline")
-	case kind < 8 && len(c) > 0:
+	case (kind < 8 || a.shuffling) && len(c) > 0:
 		if like := c[oneOf(a, slices.Sorted(maps.Keys(c))...)]; like.mode != object.ModeSymlink {
 			f.lines = slices.Concat(like.lines, a.lines(a.IntN(4)))
 		}
@@ -183,7 +185,11 @@ func (a *author) edit(c checkout) edit {
 	}
 	name := oneOf(a, names...)
 	f := c[name]
-	switch kind := a.IntN(32); {
+	kind := a.IntN(32)
+	if a.shuffling && a.IntN(2) == 0 {
+		kind = a.IntN(17)
+	}
+	switch {
 	case kind < 4 || len(f.lines) == 0 && kind > 16:
 		return a.create(c)
 	case kind < 6:
@@ -215,7 +221,11 @@ func (a *author) edit(c checkout) edit {
 // history returns a branch and a change to land on it.
 func (a *author) history() (branch, change object.ID) {
 	var root version
-	for range 3 + a.IntN(6) {
+	files := 3 + a.IntN(6)
+	if a.shuffling = a.IntN(4) == 0; a.shuffling {
+		files += 8
+	}
+	for range files {
 		root = a.with(root, a.create(a.checkout(root)))
 	}
 	if a.IntN(4) == 0 {
@@ -262,6 +272,7 @@ func (a *author) history() (branch, change object.ID) {
 func stockLanding(stock *gittest.Repo, style Style, branch, change string) string {
 	defer func() {
 		_ = os.RemoveAll(stock.Dir + "/.git/rebase-merge")
+		_ = os.Remove(stock.Dir + "/.git/index.lock") // A few tangles of renames crash Git.
 		stock.Run("reset", "--quiet", "--hard")
 	}()
 	start, command := branch, []string{"merge", "--no-ff", "--no-edit", change}

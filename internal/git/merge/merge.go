@@ -91,7 +91,13 @@ type treeMerge struct {
 	removals  []removal
 	// renamed replaces what the sides have at the two ends of each rename. It also has a key, ending in
 	// a slash, for each folder on the way there.
-	renamed map[string][3]entry
+	renamed map[string]renamedFile
+}
+
+type renamedFile struct {
+	sides [3]entry
+	// byBoth is set if both sides made the same rename.
+	byBoth bool
 }
 
 // A removal is a path of the base that a side lacks, and that the other side touched. If the first side
@@ -166,7 +172,10 @@ func (m *treeMerge) folder(ctx context.Context, path string, ids [3]object.ID) (
 // file merges a file's mode and content. After a conflict it returns one of the sides.
 func (m *treeMerge) file(ctx context.Context, path string, sides [3]entry) (entry, error) {
 	if renamed, ok := m.renamed[path]; ok {
-		sides = renamed
+		if sides[sideOurs].exists() && sides[sideTheirs].exists() && !renamed.byBoth {
+			m.conflict(path, whyTaken)
+		}
+		sides = renamed.sides
 	}
 	base, ours, theirs := sides[sideBase], sides[sideOurs], sides[sideTheirs]
 	if base != ours && base != theirs && base.exists() && !(ours.exists() && theirs.exists()) {

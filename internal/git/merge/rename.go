@@ -10,7 +10,7 @@ const (
 	whyFolderMoved  = "one side moved this folder, and the other made a file in it"
 	whyDeleted      = "renamed on one side and deleted on the other"
 	whyRenamedTwice = "renamed differently on each side"
-	whyTaken        = "renamed to a name that the other side uses too"
+	whyTaken        = "one side renamed a file to this name, and the other side uses it too"
 	whyAmbiguous    = "removed on one side, and it is not clear which file it became"
 )
 
@@ -19,7 +19,7 @@ type sideRenames struct {
 	// added holds every file that the side added, by path.
 	added map[string]entry
 	// targets holds where each file went, for those that were renamed. It is ambiguous if that is not clear.
-	targets map[string]string
+	targets renames
 }
 
 // ambiguous is no path.
@@ -28,24 +28,24 @@ const ambiguous = "/"
 // followRenames finds out which removals were renames. It then notes a conflict, or moves the versions
 // of the base and of the other side to the new name, so that the next merge finds all three there.
 func (m *treeMerge) followRenames(ctx context.Context, removals []removal) error {
-	var renames [3]sideRenames
+	var found [3]sideRenames
 	for side := sideOurs; side <= sideTheirs; side++ {
 		var err error
-		if renames[side], err = m.findRenames(ctx, side, removals); err != nil {
+		if found[side], err = m.findRenames(ctx, side, removals); err != nil {
 			return err
 		}
 	}
-	m.renamed = map[string][3]entry{}
+	m.renamed = map[string]renamedFile{}
 	for _, r := range removals {
 		side := sideOurs
-		if renames[side].targets[r.path] == "" {
+		if found[side].targets[r.path] == "" {
 			side = sideTheirs
 		}
 		other := opposite(side)
-		target, otherTarget := renames[side].targets[r.path], renames[other].targets[r.path]
+		target, otherTarget := found[side].targets[r.path], found[other].targets[r.path]
 		moved := r.sides
-		if moved[side] = renames[side].added[target]; otherTarget != "" {
-			moved[other] = renames[other].added[otherTarget]
+		if moved[side] = found[side].added[target]; otherTarget != "" {
+			moved[other] = found[other].added[otherTarget]
 		}
 		switch {
 		case target == "":
@@ -55,25 +55,20 @@ func (m *treeMerge) followRenames(ctx context.Context, removals []removal) error
 			m.conflict(r.path, whyRenamedTwice)
 		case !moved[other].exists():
 			m.conflict(r.path, whyDeleted)
-		case otherTarget == "" && renames[other].added[target].exists():
-			m.conflict(r.path, whyTaken)
 		case moved[other].regular() != moved[side].regular():
 			m.conflict(r.path, "")
 		default:
-			if _, taken := m.renamed[target]; taken {
-				m.conflict(r.path, whyTaken)
-			}
-			m.place(r.path, [3]entry{})
-			m.place(target, moved)
+			m.place(r.path, renamedFile{})
+			m.place(target, renamedFile{moved, otherTarget == target})
 		}
 	}
 	return nil
 }
 
-func (m *treeMerge) place(path string, sides [3]entry) {
-	m.renamed[path] = sides
+func (m *treeMerge) place(path string, file renamedFile) {
+	m.renamed[path] = file
 	for folder := range folders(path) {
-		m.renamed[folder] = [3]entry{}
+		m.renamed[folder] = renamedFile{}
 	}
 }
 
@@ -82,7 +77,7 @@ func (m *treeMerge) place(path string, sides [3]entry) {
 // A folder has moved if it is gone and a file of it was renamed. Git would suggest a new place for what
 // the other side made there, and by default calls that a conflict.
 func (m *treeMerge) findRenames(ctx context.Context, side int, removals []removal) (sideRenames, error) {
-	found := sideRenames{added: map[string]entry{}, targets: map[string]string{}}
+	found := sideRenames{added: map[string]entry{}, targets: renames{}}
 	removed := map[string]bool{}
 	for _, r := range removals {
 		if !r.sides[side].exists() {
