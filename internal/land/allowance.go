@@ -3,7 +3,7 @@ package land
 import (
 	"context"
 	"errors"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"coppice.dev/coppice/internal/budget"
@@ -17,10 +17,13 @@ import (
 // comes again marked as large. A large change is first tried outside the queue, where it delays no one.
 // That turns away bombs and conflicts, and fills the caches. It then gets a batch to itself, and large
 // batches alternate with usual ones.
+//
+// Many costly changes would still add up. So once a credential has had one refused, all its changes are
+// tried outside the queue first, for suspicionSpan.
 var (
-	usualAllowance = allowance{limit.Of[int64](64<<20, 256<<10), time.Second, errLarge}
-	trialAllowance = allowance{1 << 30, landWithin, errTooCostly}
-	largeAllowance = allowance{384 << 20, 10 * time.Second, errTooCostly}
+	usualAllowance  = allowance{limit.Of[int64](64<<20, 256<<10), time.Second, errLarge}
+	warmUpAllowance = allowance{1 << 30, 20 * time.Second, errTooCostly}
+	largeAllowance  = allowance{384 << 20, 10 * time.Second, errTooCostly}
 )
 
 // An allowance is what a change may spend on being merged once.
@@ -32,11 +35,17 @@ type allowance struct {
 	spent error
 }
 
-// reasonLarge passes between nodes, and is never shown to a client.
-const reasonLarge push.Reason = "large"
+const suspicionSpan = time.Minute
+
+// These reasons are never shown to a client.
+const (
+	reasonLarge    push.Reason = "large"
+	reasonTryFirst push.Reason = "try_first"
+)
 
 var (
 	errLarge     = &push.Refusal{Reason: reasonLarge, Message: "this change must be sent again as a large one"}
+	errTryFirst  = &push.Refusal{Reason: reasonTryFirst, Message: "this change must be tried outside the queue"}
 	errTooCostly = &push.Refusal{Reason: push.BadPack, Message: "merging this change costs more than the landing queue " +
 		"allows; rebase it yourself and push again, or land it in parts"}
 )
@@ -48,18 +57,23 @@ func (c *change) allowance() allowance {
 	return usualAllowance
 }
 
-// addWithin is add, on a budget of the change's own. Whatever goes wrong, the batch is as it was.
-func (b *batch) addWithin(ctx context.Context, c *change, a allowance) (result push.Result) {
+// addWithin is add, on a budget of the change's own. Whatever goes wrong, the batch is as it was. A change is
+// costly if it had to wait for a turn, or spent its allowance.
+func (b *batch) addWithin(ctx context.Context, c *change, a allowance) (result push.Result, costly bool) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	startTimeout := sync.OnceFunc(func() {
-		timer := time.AfterFunc(a.timeout, func() { cancel(budget.ErrSpent) })
-		context.AfterFunc(ctx, func() { timer.Stop() })
-	})
+	var waited atomic.Bool
+	startTimeout := func(context.Context) error {
+		if !waited.Swap(true) {
+			timer := time.AfterFunc(a.timeout, func() { cancel(budget.ErrSpent) })
+			context.AfterFunc(ctx, func() { timer.Stop() })
+		}
+		return nil
+	}
 	ctx, spending := budget.Start(ctx, budget.Request{
 		Caller:     c.caller,
 		Limits:     budget.Limits{WorkBytes: a.workBytes, MemoryBytes: budget.Push.MemoryBytes},
-		BeforeTurn: func(context.Context) error { startTimeout(); return nil },
+		BeforeTurn: startTimeout,
 	})
 	defer spending.End()
 
@@ -73,11 +87,11 @@ func (b *batch) addWithin(ctx context.Context, c *change, a allowance) (result p
 	}
 	switch {
 	case err == nil:
-		return result
+		return result, waited.Load()
 	case errors.Is(err, budget.ErrSpent), errors.Is(context.Cause(ctx), budget.ErrSpent):
-		err = a.spent
+		return push.Result{Err: a.spent}, true
 	}
-	return push.Result{Err: err}
+	return push.Result{Err: err}, waited.Load()
 }
 
 // pushWithin pushes a batch, which proves its commits complete and fit to check out. That too is bounded:
@@ -95,15 +109,40 @@ func (l *Lander) pushWithin(ctx context.Context, req push.Request, madeBytes int
 	return err
 }
 
+// addTicket adds a change to a batch in the queue, unless it should have been tried outside first.
+func (l *Lander) addTicket(b *batch, t *ticket) push.Result {
+	if !t.tried && l.suspects(t.change) {
+		return push.Result{Err: errTryFirst}
+	}
+	result, costly := b.addWithin(t.ctx, t.change, t.allowance())
+	if costly && result.Err != nil {
+		l.wasteful.Set(t.caller.Credential, struct{}{})
+	}
+	return result
+}
+
+// suspects reports whether a change's credential has lately wasted a queue's time.
+func (l *Lander) suspects(c *change) bool {
+	_, wasteful := l.wasteful.GetIfPresent(c.caller.Credential)
+	return wasteful
+}
+
 // try merges a change onto its branch, outside the queue, and keeps nothing but the refusal if there is one.
 func (l *Lander) try(ctx context.Context, c *change) error {
-	b, err := l.openBatch(ctx, l.config.Store.NewReader(c.repo), c.ref)
-	if err == nil {
-		defer b.close()
-		err = b.addWithin(ctx, c, trialAllowance).Err
+	allowances := []allowance{usualAllowance}
+	if c.large {
+		allowances = []allowance{warmUpAllowance, largeAllowance}
 	}
-	if reasonOf(err) == "" {
-		return nil // The queue knows how to try again after a failure.
+	for _, a := range allowances {
+		b, err := l.openBatch(ctx, l.config.Store.NewReader(c.repo), c.ref)
+		if err == nil {
+			result, _ := b.addWithin(ctx, c, a)
+			b.close()
+			err = result.Err
+		}
+		if reasonOf(err) != "" { // The queue knows how to try again after a mere failure.
+			return err
+		}
 	}
-	return err
+	return nil
 }

@@ -55,7 +55,7 @@ func (l *Lander) landBatch(tickets []*ticket) (taken int, err error) {
 	var failures error
 	for ; taken < len(tickets) && b.madeBytes < maxMadeBytes; taken++ {
 		t := tickets[taken]
-		t.result = b.addWithin(t.ctx, t.change, t.allowance())
+		t.result = l.addTicket(b, t)
 		failures = errors.Join(failures, t.result.Err)
 	}
 	_ = restartIfGone(failures) // Each ticket has its own.

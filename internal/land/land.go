@@ -26,6 +26,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/maypok86/otter/v2"
+
 	"coppice.dev/coppice/internal/admit"
 	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/cluster"
@@ -109,11 +111,16 @@ type Lander struct {
 	patches *patchCache
 	// letDown holds when each node's queue last failed a change, by cluster.NodeID.
 	letDown sync.Map
+	// wasteful holds the credentials that lately had a costly change refused in a queue.
+	wasteful *otter.Cache[string, struct{}]
 }
 
 // New returns a Lander.
 func New(config Config) *Lander {
 	l := &Lander{config: config, queues: queues{byRef: map[refstore.Key]*queue{}}, patches: newPatchCache()}
+	l.wasteful = otter.Must(&otter.Options[string, struct{}]{
+		MaximumSize: maxQueuedChanges, ExpiryCalculator: otter.ExpiryWriting[string, struct{}](suspicionSpan),
+	})
 	if config.Server != nil {
 		config.Server.Handle(methodLand, l.serve)
 	}

@@ -47,6 +47,8 @@ type ticket struct {
 	result push.Result
 	done   chan struct{}
 
+	// tried is set if the change has been merged outside the queue.
+	tried    bool
 	failures int
 	// inDoubt is set once a swap that would land it has had an unknown outcome.
 	inDoubt bool
@@ -54,12 +56,20 @@ type ticket struct {
 
 // enqueue waits for a change to land through this node's queue.
 func (l *Lander) enqueue(ctx context.Context, c *change) push.Result {
-	if c.large {
-		if err := l.try(ctx, c); err != nil {
-			return push.Result{Err: err}
+	if !c.large && !l.suspects(c) {
+		if result := l.await(ctx, c, false); reasonOf(result.Err) != reasonTryFirst {
+			return result
 		}
 	}
-	t := &ticket{change: c, ctx: ctx, done: make(chan struct{})}
+	if err := l.try(ctx, c); err != nil {
+		return push.Result{Err: err}
+	}
+	return l.await(ctx, c, true)
+}
+
+// await joins the queue, and returns the ticket's result.
+func (l *Lander) await(ctx context.Context, c *change, tried bool) push.Result {
+	t := &ticket{change: c, ctx: ctx, tried: tried, done: make(chan struct{})}
 	key := refstore.Key{Repo: c.repo.ID, Name: c.ref}
 	first, err := l.queues.join(key, t)
 	if err != nil {

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"coppice.dev/coppice/internal/admit"
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/push"
 	"coppice.dev/coppice/internal/push/pushtest"
@@ -52,7 +54,9 @@ func (s *site) together(requests ...push.Request) []push.Result {
 	var clients sync.WaitGroup
 	for i, req := range requests {
 		req.Pusher, req.User = fmt.Sprint(i-1), "u"
-		clients.Go(func() { results[i] = s.lander.Land(s.t.Context(), req, Rebase, func() {}) })
+		ctx, spending := budget.Start(s.t.Context(), budget.Request{Caller: admit.Caller{Credential: req.Pusher}, Limits: budget.Push})
+		defer spending.End()
+		clients.Go(func() { results[i] = s.lander.Land(ctx, req, Rebase, func() {}) })
 		for s.awaitQueued(i + 1); !gate.reached.Load(); {
 			time.Sleep(time.Millisecond)
 		}
@@ -128,9 +132,9 @@ func armed(t *testing.T) (*site, push.Request) {
 
 // shrink makes the allowances a fraction of what they are, so that spending them is quick.
 func shrink(t *testing.T) {
-	for _, a := range []*allowance{&usualAllowance, &trialAllowance, &largeAllowance} {
+	for _, a := range []*allowance{&usualAllowance, &warmUpAllowance, &largeAllowance} {
 		was := *a
-		a.workBytes /= 16
+		a.workBytes, a.timeout = a.workBytes/16, time.Hour
 		t.Cleanup(func() { *a = was })
 	}
 }
@@ -142,6 +146,18 @@ func TestAnExponentialMergeIsRefusedAndTheRestOfItsBatchLands(t *testing.T) {
 	if results[0].Err != nil || !errors.Is(results[1].Err, errTooCostly) || results[2].Old != results[0].New {
 		t.Errorf("got %+v", results)
 	}
+}
+
+func TestACredentialsSecondBombNeverEntersTheQueue(t *testing.T) {
+	shrink(t)
+	s, bomb := armed(t)
+	s.lander.Land(t.Context(), bomb, Rebase, func() {})
+	s.lander.queues.changes = maxQueuedChanges
+	if err := s.lander.Land(t.Context(), bomb, Rebase, func() {}).Err; !errors.Is(err, errTooCostly) {
+		t.Errorf("got %v", err)
+	}
+	s.lander.queues.changes = 0
+	s.land(s.git.Commit(files{"b": "1"}, s.first), Rebase)
 }
 
 func TestAMergeEndsWhenItsSenderLeaves(t *testing.T) {
