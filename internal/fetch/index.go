@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/history"
@@ -156,7 +157,7 @@ func treeKey(s *session, tree object.ID) hint.Key {
 
 // indexTree lets the client ask later for the tree of a commit on a private line.
 func (s *session) indexTree(ctx context.Context, commit history.Root) error {
-	return s.index(ctx, hint.Hint{Key: treeKey(s, commit.Tree), Member: string(commit.ID[:]), Stamp: time.Now()})
+	return s.index(ctx, hint.Hint{Key: treeKey(s, commit.Tree), Member: string(commit.ID[:]), Stamp: clock.Now()})
 }
 
 // indexTrees is indexTree for the commits of the private lines among some spans. It returns the lines

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/admit"
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/history"
@@ -129,7 +130,7 @@ func (s *search) indexWhatIsFound(ctx context.Context) {
 	s.accept = func(w want) (bool, error) {
 		if !indexed[w.line.ID] {
 			indexed[w.line.ID] = true
-			_ = s.index(ctx, history.RootHint(s.Repo.ID, w.id, w.line.Name, time.Now())) // It only saves a sweep.
+			_ = s.index(ctx, history.RootHint(s.Repo.ID, w.id, w.line.Name, clock.Now())) // It only saves a sweep.
 		}
 		return accept(w)
 	}

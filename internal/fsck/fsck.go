@@ -8,6 +8,7 @@
 package fsck
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -125,9 +126,34 @@ func (k *check) run(ctx context.Context) error {
 			after = tip.Ref
 		}
 		if len(page) < refsPerPage {
-			return ctx.Err()
+			return k.checkArchives(ctx)
 		}
 	}
+}
+
+// checkArchives checks the copies of the packs that hold the ref log.
+func (k *check) checkArchives(ctx context.Context) error {
+	var archives []*ledger.Record
+	err := k.patiently(ctx, func() error {
+		archives = nil
+		for r, err := range k.history.Ledger.Archives(ctx, k.repo.ID) {
+			if err != nil {
+				return err
+			}
+			if r.Kind == ledger.Archive && len(r.Line.Packs) > 0 {
+				archives = append(archives, r)
+			}
+		}
+		return nil
+	})
+	for _, r := range archives {
+		checked := &proof{packs: map[packstore.Name]bool{}}
+		err := k.onLine(ctx, r, func(_ *history.Reader, open *history.Line) error { return k.checkCopies(ctx, open.Line, checked) })
+		if err != nil && !errors.Is(err, errReclaimed) && ctx.Err() == nil {
+			k.tally.fail(r.Ref(), fmt.Errorf("the ref log: %w", err))
+		}
+	}
+	return cmp.Or(err, ctx.Err())
 }
 
 func (k *check) page(ctx context.Context, after string) (page []ledger.Tip, err error) {

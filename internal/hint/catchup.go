@@ -132,7 +132,7 @@ func (s *Server) catchUp(ctx context.Context, p *placement, left unheard) {
 	}
 	whole := slices.ContainsFunc(p.nodes, s.isSelf)
 	for i, nodes := range left {
-		// Every log is on a quorum, so nodes that make none cannot be hiding one. But a node that has just
+		// Every index entry is on a quorum, so nodes that make none cannot be hiding one. But a node that has just
 		// started may have been of that quorum, and have lost its disk since (I8).
 		owner := func(n cluster.Node) bool { return p.owns(n.ID, i) }
 		if p.couldBeQuorum(nodes) || !s.whole.Load() && slices.ContainsFunc(nodes, owner) {
@@ -157,7 +157,7 @@ func (s *Server) AwaitWhole(ctx context.Context, patience time.Duration) {
 }
 
 // Settled reports whether this node has, since it started and since the pack nodes last changed, fetched all
-// that others had of its shelves and handed on the rest. Until every node has, some log may be short of a copy.
+// that others had of its shelves and handed on the rest. Until every node has, some hint may be short of a copy.
 func (s *Server) Settled() bool {
 	return s.settled.Load() == s.peers.placer.current() && !s.damaged.Load() && s.handed.Load() == s.late.Load()
 }

@@ -14,22 +14,22 @@ import (
 
 // Each round writes while a node is down, from another that restarts and so forgets what it owes. Then a
 // node joins or leaves, and once all have settled one is wiped.
-func TestLogsOutliveJoinsRemovalsAndWipesInAnyOrder(t *testing.T) {
+func TestEntriesOutliveJoinsRemovalsAndWipesInAnyOrder(t *testing.T) {
 	const rounds = 6
 	seed := rand.Uint64()
 	t.Log("seed", seed)
-	a, random := startArchive(t, "abca"), rand.New(rand.NewPCG(seed, 0))
+	a, random := startIndex(t, "abca"), rand.New(rand.NewPCG(seed, 0))
 	nodes := slices.Clone(a.Nodes)
 	pick := func() *nodestest.Node { return nodes[random.IntN(len(nodes))] }
 	for round := range rounds {
 		random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-		down, source, entries := nodes[0], nodes[1], logs()
+		down, source, entries := nodes[0], nodes[1], many()
 		for i := range entries {
 			entries[i].Member = fmt.Sprint(round)
 		}
 		down.Stop()
 		writer := hint.NewClient(source.Calls, a, source.ID)
-		rpctest.Eventually(t, "logs are written", func() bool { return writer.Put(t.Context(), entries...) == nil })
+		rpctest.Eventually(t, "entries are written", func() bool { return writer.Put(t.Context(), entries...) == nil })
 		source.Stop()
 		source.Start()
 

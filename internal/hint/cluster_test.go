@@ -176,17 +176,13 @@ func TestAWipedNodeGetsWhatOnlyAnAbsentOneHadOnceThatIsBack(t *testing.T) {
 	c := start(t, "abc", 3)
 	wiped, absent, behind := c.Nodes[0], c.Nodes[1], c.Nodes[2]
 	behind.Stop()
-	log := hint.Hint{Key: hint.Key{Kind: hint.KindLog, Name: "ref"}, Member: "m", Stamp: origin}
-	put(t, hint.NewClient(wiped.Calls, c, wiped.ID), append(many(), log)...) // What it owes the third goes with it.
+	put(t, hint.NewClient(wiped.Calls, c, wiped.ID), many()...) // What it owes the third goes with it.
 	absent.Stop()
 	wiped.Wipe()
 	behind.Start()
 	time.Sleep(2 * time.Second) // Let the rounds that follow a start go by.
-	if got, err := client(c).Get(t.Context(), log.Key, 1); !errors.Is(err, hint.ErrUnavailable) {
-		t.Errorf("a log was read without it: %v, %v", got, err)
-	}
 	absent.Start()
-	awaitSets(t, keys+1, wiped)
+	awaitSets(t, keys, wiped)
 }
 
 func TestANodeThatWasCutOffCatchesUp(t *testing.T) {

@@ -94,8 +94,6 @@ func readShelves(encoded []byte) (list []shelf) {
 // entry is some of one set's hints, encoded.
 type entry struct{ key, hints []byte }
 
-func (e entry) irreplaceable() bool { return kindOf(e.key).irreplaceable() }
-
 func (e entry) appendTo(w wire.Writer) wire.Writer {
 	w.Bytes(e.key)
 	w.Bytes(e.hints)

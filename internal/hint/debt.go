@@ -83,7 +83,7 @@ func (c *Client) send(node cluster.Node, entries []byte, sync bool, done func(er
 	req.Fixed(postponed)
 	req.Fixed(entries)
 	cost := int64(len(req) + putOverheadBytes)
-	sent := func(reply []byte, err error) {
+	sent := func(_ []byte, err error) {
 		if debt.backlog.Add(-cost); err != nil {
 			missedPuts.Inc()
 			if catchUp {
@@ -91,7 +91,7 @@ func (c *Client) send(node cluster.Node, entries []byte, sync bool, done func(er
 			}
 			c.owe(node, req[head:])
 		}
-		done(putOutcome(reply, err))
+		done(err)
 	}
 	if debt.backlog.Add(cost) > maxBacklogBytes {
 		sent(nil, errBacklog)
@@ -107,20 +107,6 @@ func putRequest(catchUp, sync bool, bytes int) wire.Writer {
 	req.Bool(catchUp)
 	req.Bool(sync)
 	return req
-}
-
-// misplacedError names the shelves on which a node has kept irreplaceable hints, but is not to be counted on
-// for them. The rest of the call stands: a stand-in's copies travel with the hints that it owns.
-type misplacedError []shelf
-
-func (misplacedError) Error() string { return "a node does not own a shelf that it was thought to" }
-
-// putOutcome reads a reply to methodPut, which is the shelves of a misplacedError, and mostly empty.
-func putOutcome(reply []byte, err error) error {
-	if err == nil && len(reply) > 0 {
-		return misplacedError(readShelves(reply))
-	}
-	return err
 }
 
 // Flush sends what was postponed, and waits for the answers or the end of ctx. A node calls it before

@@ -3,14 +3,12 @@ package hint
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/wait"
 	"coppice.dev/coppice/internal/wire"
 )
 
@@ -21,9 +19,6 @@ const (
 	waitsForUnhealthy = 2
 	waitsForSlow      = 40
 )
-
-// errUnsure is for a ref's log, where to make do would be to give a wrong answer.
-var errUnsure = fmt.Errorf("%w: too few of their nodes are up to date", ErrUnavailable)
 
 type answer struct {
 	from  cluster.NodeID
@@ -47,13 +42,8 @@ type poll struct {
 
 // Get implements Store.
 func (c *Client) Get(ctx context.Context, key Key, limit int) ([]Hint, error) {
-	for began := time.Now(); ; {
-		p := c.placer.current()
-		hints, err := c.get(ctx, key, limit, c.selfFirst(p, shelfOf(key.encode())), p.quorum(), false)
-		if !errors.Is(err, errUnsure) || time.Since(began) >= patience || !wait.For(ctx, checkEvery) {
-			return hints, err
-		}
-	}
+	p := c.placer.current()
+	return c.get(ctx, key, limit, c.selfFirst(p, shelfOf(key.encode())), p.quorum(), false)
 }
 
 // Glance implements Store.
@@ -104,8 +94,9 @@ func (c *Client) get(
 	if poll.answered == 0 {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, cmp.Or(poll.failure, errNoNodes))
 	}
-	if key.Kind.irreplaceable() && poll.current < quorum {
-		return nil, errUnsure
+	if key.Kind == KindRoot && poll.current == 0 && len(poll.hints) == 0 {
+		// A fetch by id would take this for proof that no ref has the commit.
+		return nil, fmt.Errorf("%w: all their nodes are still catching up", ErrUnavailable)
 	}
 	if poll.answered > 1 { // One node's answer is a set already.
 		poll.hints = merge(poll.hints)

@@ -2,7 +2,6 @@ package hint
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -27,11 +26,10 @@ const (
 // item is one hint on its way to its nodes.
 type item struct {
 	entry []byte
-	shelf shelf
 	// untried are the nodes left to try, best first.
 	untried                    []cluster.Node
 	needed, pending, confirmed int
-	sync, irreplaceable        bool
+	sync        bool
 	// zones are those of the confirmations that count, and minZones how many there must be.
 	zones    []string
 	minZones int
@@ -78,7 +76,7 @@ func (c *Client) newItem(p *placement, h Hint) *item {
 	}
 	e := entry{key: h.Key.encode(), hints: appendHints(make([]byte, 0, len(h.Member)+len(h.Value)+32), h)}
 	s := shelfOf(e.key)
-	it := &item{shelf: s, untried: c.candidates(p, s)}
+	it := &item{untried: c.candidates(p, s)}
 	it.entry = e.appendTo(make([]byte, 0, len(e.key)+len(e.hints)+8))
 	it.needed = [...]int{Safe: p.quorum(), Visible: 1, Eventual: 0}[h.Urgency]
 	it.sync = h.Urgency == Safe && !h.Key.Kind.fleeting()
@@ -89,16 +87,6 @@ func (c *Client) newItem(p *placement, h Hint) *item {
 		it.glanced = it.untried[0].ID
 	}
 	chosen := it.untried[:min(len(it.untried), p.replicas)]
-	if it.irreplaceable = e.irreplaceable(); it.irreplaceable {
-		// Stand-ins do not count, but a copy with them is of use if the owners never come back.
-		for _, node := range chosen {
-			if !p.owns(node.ID, s) {
-				c.sendLater(p, node, it.entry)
-			}
-		}
-		it.untried = p.owners(s)
-		return it
-	}
 	for _, owner := range p.owners(s) {
 		if !slices.Contains(chosen, owner) {
 			c.owe(owner, it.entry)
@@ -179,12 +167,10 @@ func (c *Client) deliver(d *delivery, results chan<- *delivery) {
 }
 
 // plan returns the calls that bring each item up to the nodes that it needs, and at least to width.
-// One that is irreplaceable goes to all.
 func plan(items []*item, width int) []*delivery {
 	var deliveries []*delivery
 	for _, it := range items {
-		short := func() bool { return it.irreplaceable || it.confirmed+it.pending < max(width, it.needed) }
-		for ; len(it.untried) > 0 && short(); it.untried = it.untried[1:] {
+		for ; len(it.untried) > 0 && it.confirmed+it.pending < max(width, it.needed); it.untried = it.untried[1:] {
 			node := it.untried[0]
 			i := slices.IndexFunc(deliveries, func(d *delivery) bool { return d.node.ID == node.ID })
 			if i < 0 {
@@ -198,9 +184,9 @@ func plan(items []*item, width int) []*delivery {
 }
 
 func (d *delivery) settle() {
-	misplaced, kept := errors.AsType[misplacedError](d.err)
 	for _, it := range d.items {
-		if it.pending--; d.err == nil || kept && !(it.irreplaceable && slices.Contains(misplaced, it.shelf)) {
+		it.pending--
+		if d.err == nil {
 			it.confirm(d.node)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -89,22 +90,15 @@ func (s *Server) put(_ context.Context, req []byte) ([]byte, error) {
 		return nil, err
 	}
 	err = s.sets.add(entries, sync)
-	// The placement is read last, so that a node which vouches for a hint has it when it hands it on.
+	// The placement is read last, so that a hint which arrives as its shelf leaves is handed on.
 	p := s.peers.placer.current()
-	var misplaced wire.Writer
-	stray := false
-	for _, e := range entries {
-		if on := shelfOf(e.key); !p.owns(s.peers.self, on) {
-			stray = true
-			if s.strays.Store(true); e.irreplaceable() {
-				misplaced.Uint(uint64(on))
-			}
+	if slices.ContainsFunc(entries, func(e entry) bool { return !p.owns(s.peers.self, shelfOf(e.key)) }) {
+		s.strays.Store(true)
+		if sync && !s.peers.placer.catalog.State().Audit.Done() {
+			s.late.Add(1)
 		}
 	}
-	if stray && sync && !s.peers.placer.catalog.State().Audit.Done() {
-		s.late.Add(1)
-	}
-	return misplaced, err
+	return nil, err
 }
 
 func (s *Server) get(_ context.Context, req []byte) ([]byte, error) {

@@ -28,9 +28,7 @@ type sets struct {
 	cache *otter.Cache[string, cachedSet]
 	// One of locks is held to fill the cache, and taken by a write after it is in Pebble. So either
 	// the fill sees the write, or the write sees the fill.
-	locks [lockStripes]sync.Mutex
-	// dropping keeps an irreplaceable hint from arriving between the last look at its set and the delete.
-	dropping sync.RWMutex
+	locks    [lockStripes]sync.Mutex
 	unsynced atomic.Bool
 }
 
@@ -51,10 +49,6 @@ func (s *sets) lock(key []byte) *sync.Mutex {
 
 // add merges entries into their sets. If it is not told to sync them, they are synced soon.
 func (s *sets) add(entries []entry, sync bool) error {
-	if slices.ContainsFunc(entries, entry.irreplaceable) {
-		s.dropping.RLock()
-		defer s.dropping.RUnlock()
-	}
 	batch := s.db.NewBatch()
 	defer batch.Close()
 	for _, e := range entries {
@@ -197,10 +191,6 @@ func (s *sets) occupied() (occupied []shelf, _ error) {
 
 // drop forgets sets that are spent or that other nodes now hold, unless they have changed.
 func (s *sets) drop(entries []entry) error {
-	if slices.ContainsFunc(entries, entry.irreplaceable) {
-		s.dropping.Lock()
-		defer s.dropping.Unlock()
-	}
 	for _, e := range entries {
 		mu := s.lock(e.key)
 		stored, err := s.stored(e.key)

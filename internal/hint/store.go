@@ -2,8 +2,9 @@
 // retry, never a wrong answer. Each key holds a set of members, ordered by when they were last
 // added, on a few pack nodes chosen by hashing the key.
 //
-// The refs' logs are kept here too, and nothing can rebuild those. So they are held to what packs
-// are: each survives any minority, and is back at a quorum once every Server is Settled.
+// It is a Dynamo-style store: rendezvous hashing, sloppy quorums, hinted handoff and anti-entropy. All
+// that it holds can be rebuilt from records and packs. That is slow for the index of commits, on which a
+// fetch by id relies, so a push waits for its entries, and a node leaves only once it is Settled.
 package hint
 
 import (
@@ -26,15 +27,9 @@ const (
 	KindShared Kind = 's'
 	// KindView maps a user to the refs and trunk commits that they lately used.
 	KindView Kind = 'v'
-	// KindLog maps a ref to the trails of its past updates.
-	KindLog Kind = 'r'
 	// KindChecksum maps a run of packs to the checksum of the Git pack that they make.
 	KindChecksum Kind = 'k'
 )
-
-// irreplaceable hints go to all their owners at once. Only a quorum of those will do, to write or to read
-// them: owners are spread over the zones, and a quorum of them meets every other, as stand-ins need not.
-func (k Kind) irreplaceable() bool { return k == KindLog }
 
 // fleeting hints are read from one node, and wait for no fsync. Every fetch writes one, and the worst
 // that losing one does is to make a push try twice.
@@ -80,7 +75,7 @@ type Store interface {
 	Put(ctx context.Context, hints ...Hint) error
 
 	// Get returns at most limit members of a set, latest first. It makes do with one node's answer
-	// if a quorum is slow, except for a log. A set keeps a bounded number of members, and drops the oldest.
+	// if a quorum is slow. A set keeps a bounded number of members, and drops the oldest.
 	Get(ctx context.Context, key Key, limit int) ([]Hint, error)
 
 	// Glance is Get, for a view, with the answer of one node if that is quick. It can miss a hint whose

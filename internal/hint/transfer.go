@@ -124,7 +124,7 @@ func (s *Server) handOverShelf(ctx context.Context, p *placement, on shelf) erro
 		}
 		req := append(putRequest(false, true, len(page)), page...)
 		for _, owner := range p.owners(on) {
-			if err := putOutcome(s.bulkCall(ctx, owner, methodPut, req)); err != nil {
+			if _, err := s.bulkCall(ctx, owner, methodPut, req); err != nil {
 				return err
 			}
 		}

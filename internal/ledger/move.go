@@ -36,8 +36,9 @@ type Move struct {
 	Pusher      string
 	// Forced says that Tip does not descend from From's.
 	Forced bool
-	// Trail replaces From's.
-	Trail []byte
+	// Log, if not nil, enters the move in the ref's log. It returns the trail that the record is to carry, and
+	// any that is to go into a Trail hold.
+	Log func(now time.Time) (carried, held []byte)
 	// Line is From's line or a new one, with the bases that Tip needs, and without Draft's pack.
 	Line *line.Line
 	// Draft, if not nil, is a committed pack of Positions positions to append to Line.
@@ -133,10 +134,14 @@ func (l *Ledger) prepare(ctx context.Context, m Move, op Op, current, marker *Re
 		former.Key, former.Version, former.Seen = holdKey(repo, ref, current.Line.ID), refstore.Absent, seen
 		former.Kind, former.Time, former.Ops, former.Trail = Former, now, ops, nil
 		former.Discarded = m.Tip.IsZero() || m.Forced && m.Tip != current.Tip
-		if m.Tip.IsZero() {
-			former.Trail = m.Trail
-		}
 		txn.Steps, written = append(txn.Steps, former.put()), append(written, &former)
+	}
+	trail := current.Trail
+	if m.Log != nil {
+		hold := Record{Key: holdKey(repo, ref, line.NewID()), Kind: Trail, Time: now}
+		if trail, hold.Trail = m.Log(now); hold.Trail != nil {
+			txn.Steps = append(txn.Steps, hold.put())
+		}
 	}
 	if m.Tip.IsZero() {
 		return txn, written, nil
@@ -147,7 +152,7 @@ func (l *Ledger) prepare(ctx context.Context, m Move, op Op, current, marker *Re
 	if err != nil {
 		return txn, nil, err
 	}
-	next.Kind, next.Time, next.Ops, next.Trail = Live, now, ops, m.Trail
+	next.Kind, next.Time, next.Ops, next.Trail = Live, now, ops, trail
 	if m.Tip == current.Tip {
 		next.Time = current.Time // only its line is new
 	}

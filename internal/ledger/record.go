@@ -42,10 +42,15 @@ const (
 	Writing
 	// Barred takes the key of a line that was never published, and so keeps it from being published late.
 	Barred
+	// Trail keeps entries that have left a ref's record, until a worker archives them.
+	Trail
+	// Archive keeps the older entries of the logs of all a repository's refs in its slot. Its Line lists packs
+	// that are package reflog's, and hold no Git objects.
+	Archive
 )
 
 func (k Kind) String() string {
-	return [...]string{"absent", "live", "marker", "former", "replaced", "writing", "barred"}[k]
+	return [...]string{"absent", "live", "marker", "former", "replaced", "writing", "barred", "trail", "archive"}[k]
 }
 
 // Op identifies one move of a ref.
@@ -79,7 +84,7 @@ type Record struct {
 	Ops         []Op
 	// Discarded says that a Former line was force-pushed away or deleted. A fast-forward may leave a line too.
 	Discarded bool
-	// Trail is the latest of the ref's log, which package reflog reads. A deletion leaves it in its hold.
+	// Trail is the part of the ref log that a Live, Trail or Archive record carries. Package reflog reads it.
 	Trail []byte
 
 	// Packs are those of a Replaced or Writing hold.
@@ -107,7 +112,7 @@ func (r *Record) Locations() []packstore.Location {
 }
 
 func (r *Record) format() byte {
-	if r.Kind == Barred || len(r.Trail) > 0 {
+	if r.Kind >= Barred || len(r.Trail) > 0 {
 		return 2
 	}
 	return 1
@@ -137,6 +142,11 @@ func (r *Record) Encode() []byte {
 		for _, at := range r.Packs {
 			line.EncodeLocation(&w, at)
 		}
+	case Archive:
+		r.Line.Encode(&w)
+		w.Fixed(r.Trail)
+	case Trail:
+		w.Fixed(r.Trail)
 	case Barred:
 		w.Uint(uint64(r.Born))
 	case Absent, Marker:
@@ -150,7 +160,7 @@ func (r *Record) decodeHead(in *wire.Reader) error {
 		return fmt.Errorf("the record of %q has format %d and this program reads up to %d: upgrade it",
 			r.Key.Name, v, format)
 	}
-	if r.Kind = Kind(in.Byte()); r.Kind > Barred {
+	if r.Kind = Kind(in.Byte()); r.Kind > Archive {
 		return fmt.Errorf("the record of %q: %w", r.Key.Name, wire.ErrMalformed)
 	}
 	in.Fixed(r.Tip[:])
@@ -186,6 +196,11 @@ func Decode(e refstore.Entry) (*Record, error) {
 		for i := range r.Packs {
 			r.Packs[i] = line.DecodeLocation(in, e.Key.Repo, e.Key.Slot())
 		}
+	case Archive:
+		r.Line = line.Decode(in, e.Key.Repo, e.Key.Slot(), r.Ref())
+		r.Trail = bytes.Clone(in.Rest())
+	case Trail:
+		r.Trail = bytes.Clone(in.Rest())
 	case Barred:
 		r.Born = cluster.Epoch(in.Uint())
 	case Absent, Marker:

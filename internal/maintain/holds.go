@@ -10,29 +10,28 @@ import (
 
 	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/packstore"
-	"coppice.dev/coppice/internal/reflog"
 	"coppice.dev/coppice/internal/refstore"
 )
 
-const (
-	// removalsPerBatch is how many transactions share the calls that delete their packs and hints.
-	removalsPerBatch = 256
-	// logPatience is how long past its grace a hold waits for its ref's log to be archived.
-	logPatience = 5 * time.Minute
-)
+// removalsPerBatch is how many transactions share the calls that delete their packs and hints.
+const removalsPerBatch = 256
 
-// sweep removes the shard's holds that have served their time. This is how nearly all space comes
-// back, and it reads no refs.
+// sweep removes the shard's holds that have served their time, and archives those of the ref log. This
+// is how nearly all space comes back, and it reads no refs.
 func (s *steward) sweep(ctx context.Context) (time.Duration, error) {
 	pace, began, holds := s.pace(), time.Now(), 0
 	var due findings[*ledger.Record]
+	logs := newLogWork(s.Catalog.State())
 	floors, err := s.Refs.Survey(ctx, s.shard, refstore.KindHold, func(e refstore.Entry) error {
-		holds++
 		// A hold that cannot be read is left alone here, and reported by the survey.
-		if r, err := ledger.Decode(e); err == nil && pace.served(r) {
+		r, err := ledger.Decode(e)
+		if err == nil && logs.take(r) {
+			return nil
+		}
+		holds++
+		if err == nil && pace.served(r) {
 			due.add(r)
 		}
 		return nil
@@ -58,7 +57,9 @@ func (s *steward) sweep(ctx context.Context) (time.Duration, error) {
 	removed := s.reclaim(ctx, groups)
 	s.looking.Release(1)
 	s.gauge("holds_due", due.total-removed)
-	if removed > maxFindings/2 {
+	archived := s.tendLogs(ctx, logs)
+	s.gauge("trails", logs.trails.total-archived)
+	if max(removed, archived) > maxFindings/2 {
 		return 0, nil
 	}
 	return pace.rest(holds-removed, s.shards()) - time.Since(began), nil
@@ -88,7 +89,6 @@ func unrepeatable(r *ledger.Record, floor refstore.Fence) bool {
 // how many it removed. If it is cut short between the two, the packs are orphans.
 func (w *Worker) reclaim(ctx context.Context, groups [][]*ledger.Record) (count int) {
 	for batch := range slices.Chunk(groups, removalsPerBatch) {
-		batch = w.archiveLogs(ctx, batch)
 		var mu sync.Mutex
 		var removed []*ledger.Record
 		each(ctx, "remove", batch, func(ctx context.Context, group []*ledger.Record) error {
@@ -108,28 +108,6 @@ func (w *Worker) reclaim(ctx context.Context, groups [][]*ledger.Record) (count 
 		}
 	}
 	return count
-}
-
-// archiveLogs saves the logs that the holds of deleted refs carry, and returns the groups that may now
-// be removed. Space matters more than a log, so one that cannot be saved keeps its hold only for a while.
-func (w *Worker) archiveLogs(ctx context.Context, groups [][]*ledger.Record) [][]*ledger.Record {
-	var logs []hint.Hint
-	for _, r := range slices.Concat(groups...) {
-		if len(r.Trail) > 0 {
-			logs = append(logs, reflog.Archive(w.repo(r.Key.Repo), r)...)
-		}
-	}
-	if len(logs) == 0 {
-		return groups
-	}
-	err := w.History.Hints.Put(ctx, logs...)
-	if note(ctx, "archive", err); err == nil {
-		return groups
-	}
-	kept := func(r *ledger.Record) bool {
-		return len(r.Trail) > 0 && clock.Since(r.Time) < w.pace().grace+logPatience
-	}
-	return slices.DeleteFunc(groups, func(group []*ledger.Record) bool { return slices.ContainsFunc(group, kept) })
 }
 
 // release deletes the hints and the packs of records that this worker has removed.

@@ -40,7 +40,7 @@ var (
 	})
 	found = promauto.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "coppice_maintenance_found",
-		Help: "What the last scan of a shard found: holds, holds_due, packs, packs_short of copies, lines_untidy.",
+		Help: "What the last scan of a shard found: holds, holds_due, trails, packs, packs_short of copies, lines_untidy.",
 	}, []string{"shard", "what"})
 	namedBytes = promauto.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "coppice_maintenance_named_bytes",
@@ -51,7 +51,7 @@ var (
 // totals sums the passes of one survey.
 type totals struct {
 	scanned, packs, shortPacks, untidy, repaired int
-	bytes                                        [ledger.Writing]int64
+	bytes                                        [ledger.Archive + 1]int64
 	// behind means that it got on well, and yet had to leave some work; auditing, that an audit still waits for it.
 	behind, auditing bool
 }
@@ -75,7 +75,7 @@ func (s *steward) publish(t totals) {
 	s.gauge("packs", t.packs)
 	s.gauge("packs_short", t.shortPacks)
 	s.gauge("lines_untidy", t.untidy)
-	for _, kind := range [...]ledger.Kind{ledger.Live, ledger.Former, ledger.Replaced} {
+	for _, kind := range [...]ledger.Kind{ledger.Live, ledger.Former, ledger.Replaced, ledger.Archive} {
 		namedBytes.WithLabelValues(s.label(), kind.String()).Set(float64(t.bytes[kind]))
 	}
 }

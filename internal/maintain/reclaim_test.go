@@ -1,10 +1,9 @@
 package maintain
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -142,41 +141,31 @@ func TestBranchesExpireUnlessTheyArePushedTo(t *testing.T) {
 	})
 }
 
-// failingHints refuses writes while it is down.
-type failingHints struct {
-	hint.Store
-	down atomic.Bool
-}
+func TestALogIsArchivedInPacksThatNeedNoHintsAndGoWithItsRetention(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		const ref, moves = "refs/heads/topic", 150
+		w.Repo.LogRetention = 8 * ages
+		w.Repo.Rules = []cluster.Rule{{Refs: ref, TTL: time.Second}}
+		w.grow(ref, moves)
+		w.startWorker(&process{})
+		time.Sleep(ages)
 
-func (f *failingHints) Put(ctx context.Context, hints ...hint.Hint) error {
-	if f.down.Load() {
-		return hint.ErrUnavailable
-	}
-	return f.Store.Put(ctx, hints...)
-}
+		delete(w.tips, ref)
+		store := w.Gateway(w.Refs, w.Packs).Store
+		store.Hints = hint.NewMemory()
+		log, err := reflog.Read(t.Context(), store, w.Repo, ref, time.Now(), 2*moves)
+		if err != nil || len(log) != moves+1 || log[0].Pusher != "expiry" {
+			t.Fatalf("with every hint lost, the log has %d entries: %v", len(log), err)
+		}
+		w.expectSound()
 
-func TestTheHoldOfADeletedRefWaitsAWhileForItsLogToBeArchived(t *testing.T) {
-	for outage, want := range map[time.Duration]int{logPatience / 2: 3, 2 * logPatience: 0} {
-		inWorld(t, func(t *testing.T, w *world) {
-			const ref = "refs/heads/topic"
-			w.Repo.LogRetention = time.Hour
-			w.Repo.Rules = []cluster.Rule{{Refs: ref, TTL: time.Second}}
-			w.grow(ref, 2)
-			hints := &failingHints{Store: w.Hints}
-			hints.down.Store(true)
-			w.startWorkerWith(&process{}, hints)
-			time.Sleep(outage)
-			hints.down.Store(false)
-			time.Sleep(ages)
-
-			delete(w.tips, ref)
-			w.expectClean()
-			log, err := reflog.Read(t.Context(), w.Store, w.Repo, ref, time.Now(), 10)
-			if err != nil || len(log) != want || want > 0 && log[0].Pusher != "expiry" {
-				t.Errorf("after an outage of %v the log is %+v, %v", outage, log, err)
-			}
-		})
-	}
+		archive := w.records()[slices.IndexFunc(w.records(), func(r *ledger.Record) bool { return !r.Exists() })]
+		if len(w.records()) != 2 || len(archive.Locations()) == 0 {
+			t.Fatalf("of %d records, a %s one names %d packs", len(w.records()), archive.Kind, len(archive.Locations()))
+		}
+		time.Sleep(w.Repo.LogRetention + ages)
+		w.expectClean()
+	})
 }
 
 func TestExpiryLosesToAPushThatCameAfterItsSurvey(t *testing.T) {

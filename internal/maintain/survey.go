@@ -169,7 +169,7 @@ func (w *Worker) expire(ctx context.Context, r *ledger.Record) error {
 		}
 		return revision, nil
 	}
-	move.Trail = reflog.Extend(w.repo(r.Key.Repo), move, nil)
+	move.Log = reflog.Of(w.repo(r.Key.Repo), move)
 	_, err := w.History.Ledger.Move(ctx, move)
 	return err
 }

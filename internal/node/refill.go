@@ -60,11 +60,11 @@ func (n *node) refill(life context.Context) error {
 		n.fetchPacks(ctx, patience, stopWaiting)
 	})
 	<-waiting.Done()
-	n.ownHints.Load().AwaitWhole(ctx, patience) // Nothing else can rebuild the ref logs.
+	n.ownHints.Load().AwaitWhole(ctx, patience) // The index of commits is slow to rebuild.
 	return life.Err()
 }
 
-// stillRefilling reports whether this node may have packs to fetch, or ref logs to fetch or to hand on.
+// stillRefilling reports whether this node may have packs to fetch, or hints to fetch or to hand on.
 func (n *node) stillRefilling() bool {
 	hints := n.ownHints.Load()
 	return n.refilling.Load() || n.cfg.Roles.Has(cluster.RolePacks) && (hints == nil || !hints.Settled())

@@ -10,7 +10,6 @@ import (
 	"coppice.dev/coppice/internal/home"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/line"
-	"coppice.dev/coppice/internal/reflog"
 	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/rpc"
 	"coppice.dev/coppice/internal/wire"
@@ -61,7 +60,6 @@ func (s *Pusher) buildGuest(ctx context.Context, request []byte) ([]byte, error)
 		return nil, err
 	}
 	watch.lap(stageReceive)
-	p.saveLog(ctx, u)
 	var b build
 	defer b.close()
 	if err := p.build(ctx, p.store.NewReader(p.Repo), u, &b); err != nil {
@@ -98,7 +96,6 @@ func encodeBuilt(u *update, b *build) []byte {
 	var w wire.Writer
 	w.Uint(uint64(u.current.Version))
 	w.Bytes(u.current.Encode())
-	w.Bool(u.log.Wait())
 	w.Fixed(b.Peeled[:])
 	w.Bool(b.Forced)
 	b.Line.Encode(&w)
@@ -113,7 +110,6 @@ func encodeBuilt(u *update, b *build) []byte {
 func decodeBuilt(reply []byte, p *push, u *update) (b build, _ error) {
 	r, key := wire.NewReader(reply), refstore.Key{Kind: refstore.KindRef, Repo: p.Repo.ID, Name: u.Ref}
 	from, err := ledger.Decode(refstore.Entry{Key: key, Version: refstore.Version(r.Uint()), Value: r.Bytes()})
-	archived := r.Bool()
 	r.Fixed(b.Peeled[:])
 	b.Forced = r.Bool()
 	b.Line = line.Decode(r, key.Repo, key.Slot(), key.Name)
@@ -123,8 +119,6 @@ func decodeBuilt(reply []byte, p *push, u *update) (b build, _ error) {
 	if err := errors.Join(err, r.Done()); err != nil {
 		return b, err
 	}
-	if u.current = from; archived {
-		u.log = reflog.Saved(from.Trail)
-	}
+	u.current = from
 	return b, nil
 }

@@ -1,14 +1,12 @@
 package push_test
 
 import (
-	"context"
 	"net"
 	"testing"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
-	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/home"
 	"coppice.dev/coppice/internal/packstore"
@@ -111,17 +109,12 @@ func TestAHomeThatHasNotHeardOfARuleDoesNotLetAPushBreakIt(t *testing.T) {
 	wantRefusal(t, gateway.Try(topic, rival, git.Pack(rival, first)), push.Policy)
 }
 
-type unwritable struct{ hint.Store }
-
-func (unwritable) Put(context.Context, ...hint.Hint) error { return hint.ErrUnavailable }
-
-func TestALogThatAHomeCannotArchiveStaysInItsRecord(t *testing.T) {
+func TestMovesThatAHomeBuildsAreLogged(t *testing.T) {
 	const moves = 20
 	home, git, tip := start(t)
 	home.Repo.LogRetention = time.Hour
 	gateway := home.Gateway(home.Refs, home.Packs)
 	connect(t, gateway, home)
-	home.Store.Hints = unwritable{home.Hints}
 	for range moves {
 		next := edits(git, tip, "src/a", 1)
 		gateway.Push(topic, next, git.Pack(next, tip))

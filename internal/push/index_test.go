@@ -1,12 +1,17 @@
 package push_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/push/pushtest"
 )
+
+type unwritable struct{ hint.Store }
+
+func (unwritable) Put(context.Context, ...hint.Hint) error { return hint.ErrUnavailable }
 
 // A fetch by id finds a commit through its index entry, so a commit without one must not be published.
 func TestAPushFailsUnlessItsCommitsAreInTheIndex(t *testing.T) {

@@ -38,7 +38,6 @@ func (b *build) close() {
 
 // publish builds one ref's change on its current record, and swaps that record.
 func (p *push) publish(ctx context.Context, reader *history.Reader, u *update) error {
-	p.saveLog(ctx, u)
 	var b build
 	defer b.close()
 	if u.New.IsZero() {
@@ -107,7 +106,7 @@ func (p *push) swap(ctx context.Context, u *update, b *build) (*ledger.Record, e
 		u.claimed()
 	}
 	move.From, move.Tip, move.Pusher = u.current, u.New, p.author()
-	move.Trail = reflog.Extend(p.Repo, move, u.log, p.via()...)
+	move.Log = reflog.Of(p.Repo, move, p.via()...)
 	if p.Recheck != nil {
 		move.Permit = func(ctx context.Context, floor int64) (int64, error) { return p.permitAgain(ctx, u, b.Forced, floor) }
 	}
@@ -125,13 +124,6 @@ func (p *push) via() (entries []reflog.Entry) {
 		entries = append(entries, reflog.Entry{New: step.Tip, Pusher: author(step.Pusher, step.User)})
 	}
 	return entries
-}
-
-// saveLog archives a long trail while its ref's change is built. A deletion leaves that to its hold.
-func (p *push) saveLog(ctx context.Context, u *update) {
-	if !u.New.IsZero() {
-		u.log = reflog.SaveIfLong(ctx, p.store.Hints, p.Repo, u.current)
-	}
 }
 
 // unlessMoved returns ErrMoved in place of a complaint about missing objects if the ref has moved,

@@ -38,7 +38,6 @@ import (
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/panics"
-	"coppice.dev/coppice/internal/reflog"
 	"coppice.dev/coppice/internal/refstore"
 )
 
@@ -149,8 +148,6 @@ type update struct {
 	protocol.Update
 	// current is the ref's record, as last read.
 	current *ledger.Record
-	// log, if not nil, is the trail of current on its way to the archive.
-	log *reflog.Saving
 	// claimed, if not nil, waits for the ref's directories to be claimed.
 	claimed func()
 	// settled is set once err is final.

@@ -22,7 +22,7 @@ func (s *Pusher) Rebuild(ctx context.Context, repo *cluster.Repo, r *ledger.Reco
 	if err := p.build(ctx, p.store.NewReader(repo), u, &b); err != nil {
 		return err
 	}
-	b.From, b.Tip, b.Pusher, b.Trail = r, r.Tip, r.Pusher, r.Trail
+	b.From, b.Tip, b.Pusher = r, r.Tip, r.Pusher
 	_, err := p.store.Ledger.Move(ctx, b.Move)
 	return err
 }

@@ -1,117 +1,162 @@
 package reflog
 
 import (
-	"bytes"
 	"context"
-	"fmt"
-	"strconv"
+	"slices"
 	"time"
 
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/hint"
+	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/limit"
+	"coppice.dev/coppice/internal/line"
+)
+
+// An archive holds the trails of all a repository's refs in one slot. It is a small log-structured merge tree:
+// the latest trails are in its record, and the rest in packs that are sorted by ref.
+//
+//	record:  [ 4 MiB ] [ 4 MiB ] [ 900 KiB ] [ 70 KiB ] [ 3 KiB ]  up to 2 KiB of trails
+//	          oldest, the first to expire                newest
+//
+// The packs are listed as a line, so they are repaired, drained, refilled and counted as any others are. A
+// position of that line is a second of cluster time: no entry of a pack is later than its last position.
+
+var (
+	// maxInlineBytes is how much an archive's record carries before it is written out as a pack.
+	maxInlineBytes = limit.Of(2<<10, 128)
+	// maxMergedBytes is the size past which packs are not merged.
+	maxMergedBytes = limit.Of[int64](4<<20, 8<<10)
 )
 
 const (
-	// A set of hints is bounded, and trunk would fill one in hours. So the trails of a long line go
-	// into pages of pagePositions positions, and the ref's own set names the pages.
-	pagePositions = 4096
-
-	savePatience = 500 * time.Millisecond
+	// A new pack takes in each pack before it that is at most mergeRatio times as large.
+	mergeRatio = 2
+	// A pack expires whole, so only entries from one period are merged. The retention has this many.
+	periods = 8
 )
 
-func archiveKey(repo cluster.RepoID, ref string) hint.Key {
-	return hint.Key{Kind: hint.KindLog, Repo: repo, Name: ref}
+func endOf(k line.Pack) time.Time { return time.Unix(int64(k.Last), 0) }
+
+func samePeriod(repo *cluster.Repo, a, b time.Time) bool {
+	period := max(repo.LogRetention/periods, time.Second)
+	return a.Truncate(period).Equal(b.Truncate(period))
 }
 
-func pageKey(ref hint.Key, page string) hint.Key {
-	ref.Name += "\x00" + page
-	return ref
-}
-
-// Archive returns the hints that put a record's trail in the archive. They may be saved any number of
-// times, by anyone, and replace those of the same trail when it was shorter.
-func Archive(repo *cluster.Repo, r *ledger.Record) []hint.Hint {
-	t, _ := decodeTrail(r.Trail)
-	if len(t.entries) == 0 || !kept(repo) {
-		return nil
+// Archive moves up to ledger.MaxArchived Trail holds of one slot into its archive. If it fails, the holds
+// stay, and are read where they are. Any number of workers may try at once.
+func Archive(ctx context.Context, store *history.Store, repo *cluster.Repo, holds []*ledger.Record) error {
+	from, err := store.Ledger.Archive(ctx, repo.ID, holds[0].Key.Slot())
+	if err != nil {
+		return err
 	}
-	saved := hint.Hint{
-		Key: archiveKey(repo.ID, r.Ref()), Member: strconv.FormatInt(t.entries[0].Time.UnixMicro(), 36), Value: r.Trail,
-		Stamp: t.entries[len(t.entries)-1].Time, TTL: repo.LogRetention,
-	}
-	if r.Line.Len() < pagePositions {
-		return []hint.Hint{saved}
-	}
-	page := saved
-	page.Member, page.Value = fmt.Sprintf("%v/%d", r.Line.ID, r.Line.Len()/pagePositions), nil
-	saved.Key = pageKey(page.Key, page.Member)
-	return []hint.Hint{saved, page}
-}
-
-// addArchive reads the trails of a set, and of those of its pages that may matter.
-func (s *selection) addArchive(ctx context.Context, hints hint.Store, key hint.Key) error {
-	members, err := hints.Get(ctx, key, hint.MaxMembers)
-	for i := 0; i < len(members) && err == nil; i++ {
-		// A page is stamped with its latest entry, and adds nothing older than the member after it.
-		var first time.Time
-		if i+1 < len(members) {
-			first = members[i+1].Stamp
+	to := *from
+	to.Trail = slices.Clip(to.Trail)
+	for _, hold := range holds {
+		to.Trail = row{hold.Ref(), hold.Trail}.appendTo(to.Trail)
+		if hold.Time.After(to.Time) {
+			to.Time = hold.Time
 		}
-		if m := members[i]; len(m.Value) > 0 {
-			_, err = s.add(m.Value)
-		} else if s.wants(first, m.Stamp) {
-			err = s.addArchive(ctx, hints, pageKey(key, m.Member))
+	}
+	change := ledger.Archiving{From: from, To: &to, Trails: holds}
+	if len(to.Trail) > maxInlineBytes || len(from.Trail) > 0 && !samePeriod(repo, from.Time, to.Time) {
+		change.Draft = store.Ledger.NewDraft(ctx, store.Packs, repo.ID, from.Ref())
+		defer change.Draft.Close()
+		if err := flush(ctx, store, repo, &to, change.Draft); err != nil {
+			return err
+		}
+	}
+	return store.Ledger.SwapArchive(ctx, change)
+}
+
+// flush moves the trails that an archive's record carries into a pack, along with those of its smallest packs.
+func flush(ctx context.Context, store *history.Store, repo *cluster.Repo, r *ledger.Record, draft *ledger.Draft) error {
+	rows, packs := r.Trail, r.Line.Packs
+	for len(packs) > 0 {
+		last, size := packs[len(packs)-1], int64(len(rows))
+		if last.Size > mergeRatio*size || last.Size+size > maxMergedBytes || !samePeriod(repo, endOf(last), r.Time) {
+			break
+		}
+		older, err := readRows(ctx, store.Packs, last.Location)
+		if err != nil {
+			break // A pack that cannot be read must not keep later entries out.
+		}
+		rows, packs = append(older, rows...), packs[:len(packs)-1]
+	}
+	if err := writePack(draft, rows); err != nil {
+		return err
+	}
+	at, err := draft.Commit()
+	if err != nil {
+		return err
+	}
+	kept := *r.Line
+	kept.Packs = packs
+	end := max(line.Position(r.Time.Unix()+1), kept.Len()+1)
+	r.Line, r.Trail = kept.Append(at, int(end-kept.Len())), nil
+	return nil
+}
+
+// Expiring reports whether an archive has entries that Expire would drop.
+func Expiring(repo *cluster.Repo, archive *ledger.Record) bool {
+	oldest := archive.Time
+	if len(archive.Line.Packs) > 0 {
+		oldest = endOf(archive.Line.Packs[0])
+	}
+	return clock.Since(oldest) >= repo.LogRetention
+}
+
+// Expire drops the parts of an archive that are wholly past the retention. revision is that of the catalog
+// that repo came from.
+func Expire(ctx context.Context, l *ledger.Ledger, repo *cluster.Repo, revision int64, from *ledger.Record) error {
+	to := *from
+	to.Line = &line.Line{Name: from.Line.Name}
+	for _, k := range from.Line.Packs {
+		if clock.Since(endOf(k)) < repo.LogRetention {
+			to.Line = to.Line.Append(k.Location, int(k.Last-to.Line.Len()))
+		}
+	}
+	if clock.Since(from.Time) >= repo.LogRetention {
+		to.Trail = nil
+	}
+	return l.SwapArchive(ctx, ledger.Archiving{From: from, To: &to, Policy: revision})
+}
+
+// addArchive reads a ref's trails from its archive, latest first, for as long as they may matter.
+func (s *selection) addArchive(ctx context.Context, store *history.Store, archive *ledger.Record, ref string) error {
+	if err := s.addRows(archive.Trail, ref); err != nil {
+		return err
+	}
+	for _, k := range slices.Backward(archive.Line.Packs) {
+		if !s.wants(time.Time{}, endOf(k)) {
+			break
+		}
+		blocks, err := readIndex(ctx, store.Packs, k.Location)
+		if err != nil {
+			return err
+		}
+		for _, b := range slices.Backward(blocks) {
+			if ref < b.firstRef || ref > b.lastRef || !s.wants(b.earliest, b.latest) {
+				continue
+			}
+			rows, err := readRange(ctx, store.Packs, k.Location, b.start, b.end)
+			if err == nil {
+				err = s.addRows(rows, ref)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *selection) addRows(encoded []byte, ref string) error {
+	rows, err := decodeRows(encoded)
+	for _, r := range slices.Backward(rows) {
+		if r.ref == ref && err == nil {
+			_, err = s.add(r.trail)
 		}
 	}
 	return err
-}
-
-// Saving is a trail on its way to the archive.
-type Saving struct {
-	trail []byte
-	done  chan struct{}
-	err   error
-}
-
-// SaveIfLong starts to archive the trail of a ref that is about to move, so that the move may leave it
-// behind. It returns nil, as it mostly does, if the trail is short.
-func SaveIfLong(ctx context.Context, hints hint.Store, repo *cluster.Repo, r *ledger.Record) *Saving {
-	if _, moves, _ := openTrail(r.Trail); moves < longMoves {
-		return nil
-	}
-	s := &Saving{trail: r.Trail, done: make(chan struct{})}
-	go func() {
-		defer close(s.done)
-		ctx, cancel := context.WithTimeout(ctx, savePatience)
-		defer cancel()
-		s.err = hints.Put(ctx, Archive(repo, r)...)
-	}()
-	return s
-}
-
-// Wait reports, once that is known, whether the trail reached the archive.
-func (s *Saving) Wait() bool { return s != nil && s.saved(s.trail, true) }
-
-// Saved stands for a trail that another node has put in the archive.
-func Saved(trail []byte) *Saving {
-	s := &Saving{trail: trail, done: make(chan struct{})}
-	close(s.done)
-	return s
-}
-
-// saved reports whether a trail is known to be in the archive.
-func (s *Saving) saved(trail []byte, wait bool) bool {
-	if s == nil || !bytes.Equal(s.trail, trail) {
-		return false
-	}
-	if wait {
-		<-s.done
-	}
-	select {
-	case <-s.done:
-		return s.err == nil
-	default:
-		return false
-	}
 }

@@ -1,9 +1,12 @@
 // Package reflog keeps who moved each ref, when, and from what.
 //
 // A move is logged by the swap that makes it, in its record's trail. So it costs no message, and is in
-// the log exactly if it was applied, whatever became of the gateway (I3). Records have no room for a
-// long history, so a trail goes on to the archive, which is made of hints: when it has grown long, and
-// when the hold of a deleted ref is removed. It leaves the record only once it is there.
+// the log exactly if it was applied, whatever became of the gateway (I3). A ref's record has no room
+// for a long history, so an entry travels, and each step is one transaction within one slot:
+//
+//	the ref's record  --a later move-->  a Trail hold  --a sweep-->  the slot's archive  --its retention-->  gone
+//
+// So an entry is always in a record, or in a pack that a record names, and is as safe as a push.
 package reflog
 
 import (
@@ -51,7 +54,11 @@ func Read(
 			return nil, err
 		}
 	}
-	if err := found.addArchive(ctx, store.Hints, archiveKey(repo.ID, ref)); err != nil {
+	archive, err := store.Ledger.Archive(ctx, repo.ID, record.Key.Slot())
+	if err == nil {
+		err = found.addArchive(ctx, store, archive, ref)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return found.latest(), nil

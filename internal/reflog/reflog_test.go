@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/git/object"
-	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/line"
+	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/push/pushtest"
 	"coppice.dev/coppice/internal/reflog"
 	"coppice.dev/coppice/internal/refstore"
@@ -78,18 +78,41 @@ func (w *world) expectLog(want []reflog.Entry) {
 	}
 }
 
-func TestEveryMoveIsLoggedAtOnceAndFewCostAWrite(t *testing.T) {
+// archive does what a sweep does for a ref's Trail holds, and returns the ref's archive.
+func (w *world) archive(ref string) *ledger.Record {
+	var trails []*ledger.Record
+	for hold, _ := range w.Store.Ledger.Holds(w.t.Context(), w.Repo.ID, ref) {
+		if hold.Kind == ledger.Trail {
+			trails = append(trails, hold)
+		}
+	}
+	for batch := range slices.Chunk(trails, ledger.MaxArchived) {
+		if err := reflog.Archive(w.t.Context(), w.Store, w.Repo, batch); err != nil {
+			w.t.Log(err)
+		}
+	}
+	archive, err := w.Store.Ledger.Archive(w.t.Context(), w.Repo.ID, w.Record(ref).Key.Slot())
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	return archive
+}
+
+func TestEveryMoveIsLoggedAtOnceWhereverItsEntryHasGot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { // The clock stands still, and the order holds all the same.
 		w := newWorld(t)
-		before := w.Hints.Counts().Puts
-		if w.toggle(16); w.Hints.Counts().Puts != before {
-			t.Error("the log of a short-lived branch cost a write")
-		}
-		for range 100 {
+		hints := w.Hints.Counts().Puts
+		for i := range 200 {
 			w.toggle(1)
+			if i%25 == 0 {
+				w.archive(topic)
+			}
 			w.expectLog(w.wanted)
 		}
-		if size := len(w.Record(topic).Trail); size > 1200 {
+		if w.Hints.Counts().Puts != hints || len(w.archive(topic).Line.Packs) == 0 {
+			t.Error("the log went to hints, or never to a pack")
+		}
+		if size := len(w.Record(topic).Trail); size > 600 {
 			t.Errorf("the record carries %d bytes of log", size)
 		}
 		if time.Sleep(time.Hour + time.Second); len(w.log(topic, 1)) > 0 {
@@ -161,47 +184,90 @@ func TestAMoveIsLoggedThoughItsGatewayNeverLearnsOfIt(t *testing.T) {
 	w.expectLog(append(w.wanted, reflog.Entry{Old: w.tips[0], New: w.tips[1], Pusher: ":"}))
 }
 
-type unwritable struct{ hint.Store }
-
-func (unwritable) Put(context.Context, ...hint.Hint) error { return hint.ErrUnavailable }
-
-func TestARecordKeepsWhatTheArchiveCannotTakeUpToABound(t *testing.T) {
-	w := newWorld(t)
-	w.Store.Hints = unwritable{w.Hints}
-	w.toggle(140)
-	w.Store.Hints = w.Hints
-	w.toggle(1)
-	w.expectLog(w.wanted[140-128:])
+// watchedPacks counts the blocks that are read, and can lose every pack or take none.
+type watchedPacks struct {
+	packstore.Store
+	down bool
+	read int
 }
 
-func TestTrunkKeepsMoreMovesThanOneSetOfHintsCouldAndReadsFewOfThem(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const moves = 17 * hint.MaxMembers
-		w, ref := newWorld(t), "refs/heads/busy"
-		r := &ledger.Record{Key: refstore.Key{Repo: w.Repo.ID, Name: ref}, Line: line.New(ref)}
-		tip := func(i int) object.ID { return object.ID{byte(i >> 16), byte(i >> 8), byte(i)} }
-		before := w.Hints.Counts()
-		for i := range moves {
-			r.Tip, r.Line.Packs = tip(i), []line.Pack{{Last: line.Position(i)}}
-			saving := reflog.SaveIfLong(t.Context(), w.Hints, w.Repo, r)
-			time.Sleep(time.Millisecond)
-			r.Trail = reflog.Extend(w.Repo, ledger.Move{From: r, Tip: tip(i + 1), Pusher: "ci:alice"}, saving)
-		}
-		if puts := w.Hints.Counts().Puts - before.Puts; puts > moves/16 {
-			t.Errorf("%d moves took %d writes", moves, puts)
-		}
-		w.Hints.Put(t.Context(), reflog.Archive(w.Repo, r)...)
+func (p *watchedPacks) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	if p.down {
+		return nil, packstore.ErrUnavailable
+	}
+	p.read += count
+	return p.Store.ReadBlocks(ctx, at, first, count)
+}
 
-		middle := time.Now().Add(-moves / 2 * time.Millisecond)
-		reflog.Read(t.Context(), w.Store, w.Repo, ref, middle, 100)
-		if gets := w.Hints.Counts().Gets - before.Gets; gets > 3 {
-			t.Errorf("a page of the log took %d reads", gets)
+func (p *watchedPacks) Create(ctx context.Context, name packstore.Name) packstore.Writer {
+	if p.down {
+		return failingWriter{p.Store.Create(ctx, name)}
+	}
+	return p.Store.Create(ctx, name)
+}
+
+type failingWriter struct{ packstore.Writer }
+
+func (failingWriter) Commit() (packstore.Location, error) {
+	return packstore.Location{}, packstore.ErrUnavailable
+}
+
+func TestAnOutageOfPacksLosesNoEntryAndShortensNoRead(t *testing.T) {
+	w := newWorld(t)
+	packs := &watchedPacks{Store: w.Packs}
+	w.toggle(300)
+	packs.down = true
+	archiver := *w
+	archiver.Cluster = w.Gateway(w.Refs, packs)
+	archiver.archive(topic)
+	w.expectLog(w.wanted)
+
+	w.archive(topic)
+	w.expectLog(w.wanted)
+	if log, err := reflog.Read(t.Context(), archiver.Store, w.Repo, topic, time.Now().Add(time.Hour), 1000); err == nil {
+		t.Errorf("without its packs the log was read as %d entries", len(log))
+	}
+}
+
+func TestALongLogIsFewPacksOfWhichAPageReadsLittleAndTheOldestExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const moves, ref = 40_000, "refs/heads/busy"
+		w := newWorld(t)
+		tip := func(i int) object.ID { return object.ID{byte(i >> 16), byte(i >> 8), byte(i)} }
+		r, own := w.Record(ref), line.New(ref)
+		for i := range moves {
+			move := ledger.Move{From: r, Tip: tip(i + 1), Pusher: "ci:alice", Line: own}
+			move.Log = reflog.Of(w.Repo, move)
+			var err error
+			if r, err = w.Store.Ledger.Move(t.Context(), move); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(50 * time.Millisecond)
+			if i%200 == 0 {
+				w.archive(ref)
+			}
+		}
+		archive, packs := w.archive(ref), &watchedPacks{Store: w.Packs}
+		middle := time.Now().Add(-moves / 2 * 50 * time.Millisecond)
+		page, err := reflog.Read(t.Context(), w.Gateway(w.Refs, packs).Store, w.Repo, ref, middle, 100)
+		t.Logf("%d packs of %d bytes; a page read %d blocks", len(archive.Line.Packs), line.Size(archive.Line.Packs), packs.read)
+		if len(page) != 100 || len(archive.Line.Packs) > 24 || packs.read > 2*len(archive.Line.Packs)+4 {
+			t.Errorf("the page has %d entries: %v", len(page), err)
 		}
 		log := w.log(ref, 1000)
 		for i, e := range log {
 			if len(log) != moves || e.Old != tip(i) || e.New != tip(i+1) {
 				t.Fatalf("entry %d of %d is %+v", i, len(log), e)
 			}
+		}
+
+		time.Sleep(w.Repo.LogRetention - time.Since(middle))
+		kept := len(w.log(ref, 1000))
+		if err := reflog.Expire(t.Context(), w.Store.Ledger, w.Repo, 1, archive); err != nil {
+			t.Fatal(err)
+		}
+		if left := w.archive(ref); len(left.Line.Packs) >= len(archive.Line.Packs) || len(w.log(ref, 1000)) != kept {
+			t.Errorf("expiry left %d packs, and %d of %d entries", len(left.Line.Packs), len(w.log(ref, 1000)), kept)
 		}
 	})
 }

@@ -42,7 +42,7 @@ func (s *selection) wants(first, last time.Time) bool {
 		to, _ := search(life, last)
 		later += max(0, to-from)
 	}
-	return first.Before(s.before) && later < s.limit
+	return first.Before(s.before) && last.After(s.after) && later < s.limit
 }
 
 // latest returns the selected entries. A creation is timed before its swap, and the ref may come and go

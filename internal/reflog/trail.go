@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/ledger"
@@ -16,11 +15,8 @@ const (
 	// A new format needs a new one of the record too, or an older program would start the trail afresh.
 	format = 1
 
-	// A trail of longMoves is archived beside the next move. At overdueMoves that move waits for it, and
-	// at maxMoves, which takes an outage of the archive, the oldest entry is dropped (I7).
-	longMoves    = 16
-	overdueMoves = 2 * longMoves
-	maxMoves     = 128
+	// Once a record carries maxCarriedMoves, the next move sends them to a hold (I7).
+	maxCarriedMoves = 16
 )
 
 // The flags of an encoded entry. Most entries are a fast-forward by whoever made the last.
@@ -40,34 +36,35 @@ type trail struct {
 // kept reports whether a repository keeps a log. One that is nil has been deleted.
 func kept(repo *cluster.Repo) bool { return repo != nil && repo.LogRetention > 0 }
 
-// Extend returns the trail that a move leaves. It carries on From's, unless saving says that those
-// entries are now in the archive. saving may be nil. If the move lands several changes, via has the
-// New and the Pusher of each but the last, and each gets an entry.
-func Extend(repo *cluster.Repo, m ledger.Move, saving *Saving, via ...Entry) []byte {
-	if !kept(repo) {
-		return nil
+// Of returns the Log of a move whose other fields are set. A deletion, or a move of a ref whose trail is
+// full, leaves that trail in a hold. If the move lands several changes, via has the New and the Pusher of
+// each but the last, and each gets an entry.
+func Of(repo *cluster.Repo, m ledger.Move, via ...Entry) func(now time.Time) (carried, held []byte) {
+	return func(now time.Time) (carried, held []byte) {
+		if !kept(repo) {
+			return nil, nil
+		}
+		t, _ := decodeTrail(m.From.Trail) // A log that cannot be read must not stop its ref.
+		now = now.Truncate(time.Microsecond)
+		if n := len(t.entries); n == 0 {
+			t.born = now.UnixMicro()
+		} else if last := t.entries[n-1].Time; !now.After(last) {
+			now = last.Add(time.Microsecond)
+		}
+		if len(t.entries) >= maxCarriedMoves && !m.Tip.IsZero() {
+			held, t.entries = m.From.Trail, nil
+		}
+		old := m.From.Tip
+		for _, e := range via {
+			t.entries = append(t.entries, Entry{now, old, e.New, false, e.Pusher})
+			old, now = e.New, now.Add(time.Microsecond)
+		}
+		t.entries = append(t.entries, Entry{now, old, m.Tip, m.Forced, m.Pusher})
+		if m.Tip.IsZero() {
+			return nil, t.encode()
+		}
+		return t.encode(), held
 	}
-	t, _ := decodeTrail(m.From.Trail) // A log that cannot be read must not stop its ref.
-	now := clock.Now().Truncate(time.Microsecond)
-	if n := len(t.entries); n == 0 {
-		t.born = now.UnixMicro()
-	} else if last := t.entries[n-1].Time; !now.After(last) {
-		now = last.Add(time.Microsecond)
-	}
-	if saving.saved(m.From.Trail, len(t.entries) >= overdueMoves) {
-		t.entries = nil
-	}
-	old := m.From.Tip
-	for _, e := range via {
-		t.entries = append(t.entries, Entry{now, old, e.New, false, e.Pusher})
-		old, now = e.New, now.Add(time.Microsecond)
-	}
-	t.entries = append(t.entries, Entry{now, old, m.Tip, m.Forced, m.Pusher})
-	if excess := len(t.entries) - maxMoves; excess > 0 {
-		t.entries = t.entries[excess:]
-		dropped.Add(float64(excess))
-	}
-	return t.encode()
 }
 
 // encode says nothing twice, and takes about 25 bytes a move.
@@ -103,22 +100,17 @@ func flagIf(set bool, flag byte) byte {
 	return 0
 }
 
-// openTrail reads as far as a trail's number of entries.
-func openTrail(encoded []byte) (r *wire.Reader, moves int, _ error) {
-	r = wire.NewReader(encoded)
-	if len(encoded) == 0 {
-		return r, 0, nil
-	}
-	if v := r.Byte(); v != format {
-		return r, 0, fmt.Errorf("a ref's log has format %d and this program reads format %d: upgrade it", v, format)
-	}
-	return r, r.Len(), r.Err()
-}
-
 func decodeTrail(encoded []byte) (trail, error) {
-	r, moves, err := openTrail(encoded)
+	if len(encoded) == 0 {
+		return trail{}, nil
+	}
+	r := wire.NewReader(encoded)
+	if v := r.Byte(); v != format {
+		return trail{}, fmt.Errorf("a ref's log has format %d and this program reads format %d: upgrade it", v, format)
+	}
+	moves := r.Len()
 	if moves == 0 {
-		return trail{}, err
+		return trail{}, r.Err()
 	}
 	born := r.Int()
 	e := Entry{Time: time.UnixMicro(born)}

@@ -1,0 +1,75 @@
+package maintain
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/reflog"
+)
+
+// logWork is what a sweep found to do for the ref log.
+type logWork struct {
+	state *cluster.State
+	repos map[cluster.RepoID]*cluster.Repo
+	// trails wait to be archived, and expiring are the archives that have entries past their retention.
+	trails, expiring findings[*ledger.Record]
+}
+
+func newLogWork(state *cluster.State) *logWork {
+	work := &logWork{state: state, repos: map[cluster.RepoID]*cluster.Repo{}}
+	for _, repo := range state.Repos {
+		work.repos[repo.ID] = repo
+	}
+	return work
+}
+
+// take reports whether a hold is part of the ref log, and notes what it needs.
+func (work *logWork) take(r *ledger.Record) bool {
+	switch repo := work.repos[r.Key.Repo]; {
+	case r.Kind != ledger.Trail && r.Kind != ledger.Archive:
+		return false
+	case repo == nil: // This node has yet to hear of it.
+	case r.Kind == ledger.Trail:
+		work.trails.add(r)
+	case reflog.Expiring(repo, r):
+		work.expiring.add(r)
+	}
+	return true
+}
+
+// tendLogs expires archives and fills them, and returns how many trails it archived.
+func (w *Worker) tendLogs(ctx context.Context, work *logWork) int {
+	each(ctx, "archive", work.expiring.items, func(ctx context.Context, r *ledger.Record) error {
+		ctx, cancel := context.WithTimeout(ctx, callPatience)
+		defer cancel()
+		return reflog.Expire(ctx, w.History.Ledger, work.repos[r.Key.Repo], work.state.Revision, r)
+	})
+	type archive struct {
+		repo cluster.RepoID
+		slot cluster.Slot
+	}
+	byArchive := map[archive][]*ledger.Record{}
+	for _, r := range work.trails.items {
+		key := archive{r.Key.Repo, r.Key.Slot()}
+		byArchive[key] = append(byArchive[key], r)
+	}
+	var archived atomic.Int64
+	// One patience covers them all, so that a hung pack node does not hold up the sweep. The next goes on.
+	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	defer cancel()
+	each(ctx, "archive", slices.Collect(maps.Values(byArchive)), func(ctx context.Context, trails []*ledger.Record) error {
+		slices.SortFunc(trails, func(a, b *ledger.Record) int { return a.Time.Compare(b.Time) })
+		for batch := range slices.Chunk(trails, ledger.MaxArchived) {
+			if err := reflog.Archive(ctx, w.History, work.repos[batch[0].Key.Repo], batch); err != nil {
+				return err
+			}
+			archived.Add(int64(len(batch)))
+		}
+		return nil
+	})
+	return int(archived.Load())
+}
