@@ -90,8 +90,8 @@ func (f *feed) latest() ([]fedReply, <-chan struct{}) {
 }
 
 // poll answers as the shard would, or returns nil if it cannot.
-func (f *feed) poll(ctx context.Context, r refstore.Range, from mark) *watchReply {
-	reply, timeout := &watchReply{next: from}, time.NewTimer(feedLinger)
+func (f *feed) poll(ctx context.Context, r refstore.Range, from place) *watchReply {
+	reply, timeout := &watchReply{era: from.era, next: from.mark}, time.NewTimer(feedLinger)
 	defer timeout.Stop()
 	for {
 		replies, grown := f.latest()
@@ -99,7 +99,10 @@ func (f *feed) poll(ctx context.Context, r refstore.Range, from mark) *watchRepl
 			return nil
 		}
 		for _, fed := range replies {
-			if fed.next > reply.next && reply.extend(fed, r, from) {
+			if fed.era != from.era {
+				return nil
+			}
+			if fed.next > reply.next && reply.extend(fed, r, from.mark) {
 				return reply
 			}
 		}

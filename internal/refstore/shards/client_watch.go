@@ -14,15 +14,22 @@ import (
 	"coppice.dev/coppice/internal/wire"
 )
 
-// cursor is the next mark to read in each shard's log. A shard that it lacks is read from its birth.
-type cursor map[cluster.ShardID]mark
+// cursor is the next place to read in each shard's log. A shard that it lacks is read from its birth.
+type cursor map[cluster.ShardID]place
+
+// place is a mark in the log of one era. A recovery may lose the end of a log, and gives its marks out again.
+type place struct {
+	era  uint64
+	mark mark
+}
 
 func (c cursor) encode() refstore.Cursor {
 	w := wire.Writer{format}
 	w.Len(len(c))
 	for _, id := range slices.Sorted(maps.Keys(c)) {
 		w.Uint(uint64(id))
-		w.Uint(uint64(c[id]))
+		w.Uint(c[id].era)
+		w.Uint(uint64(c[id].mark))
 	}
 	return refstore.Cursor(base64.RawURLEncoding.EncodeToString(w))
 }
@@ -34,7 +41,7 @@ func decodeCursor(text refstore.Cursor) (cursor, error) {
 		return nil, refstore.ErrBadCursor
 	}
 	for range r.Len() {
-		c[cluster.ShardID(r.Uint())] = max(mark(r.Uint()), markAt(1, 0))
+		c[cluster.ShardID(r.Uint())] = place{r.Uint(), max(mark(r.Uint()), markAt(1, 0))}
 	}
 	if r.Done() != nil {
 		return nil, refstore.ErrBadCursor
@@ -89,7 +96,7 @@ func (w *watch) begin(ctx context.Context, from refstore.Cursor) (err error) {
 	w.cursor = cursor{}
 	shards := w.client.catalog.State().Shards
 	for id := range shards {
-		go w.poll(ctx, id, 0, false)
+		go w.poll(ctx, id, place{}, false)
 	}
 	for range shards {
 		select {
@@ -97,7 +104,7 @@ func (w *watch) begin(ctx context.Context, from refstore.Cursor) (err error) {
 			if p.err != nil {
 				return p.err
 			}
-			w.cursor[p.shard], w.answered[p.shard] = p.reply.next, true
+			w.cursor[p.shard], w.answered[p.shard] = place{p.reply.era, p.reply.next}, true
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -115,13 +122,13 @@ func (s *shard) poll(ctx context.Context, r refstore.Range, from mark) (*watchRe
 	return reply, in.Done()
 }
 
-func (w *watch) poll(ctx context.Context, id cluster.ShardID, from mark, mayShare bool) {
+func (w *watch) poll(ctx context.Context, id cluster.ShardID, from place, mayShare bool) {
 	s, p := w.client.shard(id), polled{shard: id}
 	if mayShare {
 		p.reply = s.feed(w.keys).poll(ctx, w.keys, from)
 	}
 	if p.reply == nil {
-		p.reply, p.err = s.poll(ctx, w.keys, from)
+		p.reply, p.err = s.poll(ctx, w.keys, from.mark)
 	}
 	select {
 	case w.polled <- p:
@@ -140,7 +147,7 @@ func (w *watch) run(ctx context.Context, resumed bool, yield func(refstore.Chang
 		for id := range w.client.catalog.State().Shards {
 			if !w.polling[id] {
 				w.polling[id] = true
-				go w.poll(ctx, id, max(w.cursor[id], markAt(1, 0)), w.answered[id])
+				go w.poll(ctx, id, place{w.cursor[id].era, max(w.cursor[id].mark, markAt(1, 0))}, w.answered[id])
 			}
 		}
 		select {
@@ -152,6 +159,8 @@ func (w *watch) run(ctx context.Context, resumed bool, yield func(refstore.Chang
 				w.polling[p.shard] = false
 			case p.err != nil:
 				return errors.Join(ctx.Err(), p.err)
+			case p.reply.era != w.cursor[p.shard].era:
+				return fmt.Errorf("%w: shard %d has been recovered since", refstore.ErrTooOld, p.shard)
 			default:
 				w.held, w.answered[p.shard] = append(w.held, p), true
 			}
@@ -171,20 +180,20 @@ func (w *watch) run(ctx context.Context, resumed bool, yield func(refstore.Chang
 func (w *watch) deliver(yield func(refstore.Change) bool) (bool, error) {
 	for i := 0; i < len(w.held); i++ {
 		id, reply := w.held[i].shard, w.held[i].reply
-		if w.cursor[reply.source] < reply.sourceMark {
+		if w.cursor[reply.source].mark < reply.sourceMark {
 			if _, exists := w.client.catalog.State().Shards[reply.source]; !exists && !w.polling[reply.source] {
 				return false, fmt.Errorf("%w: shard %d has been retired since", refstore.ErrTooOld, reply.source)
 			}
 			continue
 		}
 		for _, e := range reply.events {
-			w.cursor[id] = e.next
+			w.cursor[id] = place{reply.era, e.next}
 			if !yield(refstore.Change{Entry: e.after, Before: e.before, Cursor: w.cursor.encode()}) {
 				return false, nil
 			}
 		}
-		advanced := w.cursor[id] != reply.next && len(reply.events) == 0
-		w.cursor[id], w.polling[id] = reply.next, false
+		advanced := w.cursor[id].mark != reply.next && len(reply.events) == 0
+		w.cursor[id], w.polling[id] = place{reply.era, reply.next}, false
 		if advanced && !yield(refstore.Change{Cursor: w.cursor.encode()}) {
 			return false, nil
 		}

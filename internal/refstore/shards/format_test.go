@@ -26,7 +26,7 @@ func TestEveryFlippedBitOfAValueIsCaught(t *testing.T) {
 }
 
 func FuzzCursor(f *testing.F) {
-	f.Add(string(cursor{1: markAt(5, 2), 7: markAt(1, 0)}.encode()))
+	f.Add(string(cursor{1: {0, markAt(5, 2)}, 7: {1, markAt(1, 0)}}.encode()))
 	f.Fuzz(func(t *testing.T, text string) {
 		c, err := decodeCursor(refstore.Cursor(text))
 		if err != nil {

@@ -168,6 +168,8 @@ type event struct {
 type watchReply struct {
 	events []event
 	next   mark
+	// era is that of the log that the marks are in.
+	era uint64
 	// If source is set, slots arrived from that shard before the first event, and its log must be
 	// read up to sourceMark first.
 	source     cluster.ShardID
@@ -185,6 +187,7 @@ func (p *watchReply) write(w *wire.Writer) {
 	w.Uint(uint64(p.next))
 	w.Uint(uint64(p.source))
 	w.Uint(uint64(p.sourceMark))
+	w.Uint(p.era)
 }
 
 func readWatchReply(r *wire.Reader) *watchReply {
@@ -194,5 +197,6 @@ func readWatchReply(r *wire.Reader) *watchReply {
 		p.events[i] = event{readState(r, key), readState(r, key), mark(r.Uint())}
 	}
 	p.next, p.source, p.sourceMark = mark(r.Uint()), cluster.ShardID(r.Uint()), mark(r.Uint())
+	p.era = r.Uint()
 	return p
 }

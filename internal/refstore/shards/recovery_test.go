@@ -2,6 +2,7 @@ package shards
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -190,6 +191,33 @@ func TestARecoveryAtAnyStageOfAMoveLeavesEachSlotOneOwnerAndAllItsRefs(t *testin
 				m.recover()
 				m.expect(m.old)
 			})
+		}
+	}
+}
+
+// The recovered log gives the lost revisions out again, so the cursor's place exists, and means something else.
+func TestACursorFromBeforeARecoveryIsTooOld(t *testing.T) {
+	m := newMishap(t)
+	m.leaveBehind(source)
+	m.scribble()
+	stale := m.Now()
+	m.recover()
+	m.Store = m.client()
+	quorumtest.Await(m.T, "the shard to serve", func() bool {
+		return m.Store.Read(m.Context(), refstore.Query{Key: m.old[0].Key})[0].Err == nil
+	})
+	fresh := m.Now()
+	m.scribble()
+	m.scribble()
+	for from, want := range map[refstore.Cursor]error{stale: refstore.ErrTooOld, fresh: nil} {
+		for c, err := range m.Store.Watch(m.Context(), m.Range(), from) {
+			if err == nil && c.Idle() {
+				continue
+			}
+			if !errors.Is(err, want) {
+				t.Errorf("a cursor gave %q, %v, and should give %v", c.Key.Name, err, want)
+			}
+			break
 		}
 	}
 }

@@ -32,6 +32,7 @@ func (r *replica) serveWatch(ctx context.Context, in *wire.Reader, out *wire.Wri
 			if req.from.rev() > v.rev+1 {
 				return errCompacted // it is from a history that a recovery has lost
 			}
+			reply.era = v.table.era
 			if ready {
 				reply.next = markAt(v.rev+1, 0)
 			} else if ready, err = r.readEvents(v, req, reply); reply.next.rev() <= v.rev {
