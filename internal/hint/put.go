@@ -29,7 +29,7 @@ type item struct {
 	// untried are the nodes left to try, best first.
 	untried                    []cluster.Node
 	needed, pending, confirmed int
-	sync        bool
+	sync                       bool
 	// zones are those of the confirmations that count, and minZones how many there must be.
 	zones    []string
 	minZones int

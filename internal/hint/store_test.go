@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/hint"
+	"coppice.dev/coppice/internal/packstore/nodes/nodestest"
+	"coppice.dev/coppice/internal/rpc/rpctest"
 )
 
 var origin = time.Now().Add(-time.Hour)
@@ -46,8 +48,20 @@ func expect(t *testing.T, store hint.Store, key hint.Key, limit int, want string
 func TestMemoryKeepsTheContract(t *testing.T) { contract(t, hint.NewMemory()) }
 
 func TestClientKeepsTheContract(t *testing.T) {
-	t.Run("OneNode", func(t *testing.T) { contract(t, client(start(t, "a", 1))) })
-	t.Run("FiveNodes", func(t *testing.T) { contract(t, client(start(t, "aabbc", 3))) })
+	t.Run("OneNode", func(t *testing.T) { contract(t, caughtUp(t, start(t, "a", 1))) })
+	t.Run("FiveNodes", func(t *testing.T) { contract(t, caughtUp(t, start(t, "aabbc", 3))) })
+}
+
+// caughtUp returns a client once the new nodes vouch for having no entry.
+func caughtUp(t *testing.T, c *nodestest.Cluster) hint.Store {
+	store := client(c)
+	for i := range keys {
+		rpctest.Eventually(t, "the index answers", func() bool {
+			_, err := store.Get(t.Context(), key(i), 1)
+			return err == nil
+		})
+	}
+	return store
 }
 
 func contract(t *testing.T, store hint.Store) {
