@@ -164,12 +164,14 @@ func (a *Agent) pingAll(ctx context.Context, nodes []cluster.Node) []*pong {
 	return pongs
 }
 
-// answering returns the set of those nodes that answer a ping.
+// answering returns the set of those nodes that answer a ping, or a second one.
 func (a *Agent) answering(ctx context.Context, nodes []cluster.Node) map[cluster.NodeID]bool {
+	answered := make([]bool, len(nodes))
+	forEach(nodes, func(i int, node cluster.Node) { answered[i] = a.ping(ctx, node) != nil || a.ping(ctx, node) != nil })
 	set := map[cluster.NodeID]bool{}
-	for i, pong := range a.pingAll(ctx, nodes) {
-		if pong != nil {
-			set[nodes[i].ID] = true
+	for i, node := range nodes {
+		if answered[i] {
+			set[node.ID] = true
 		}
 	}
 	return set
