@@ -2,6 +2,8 @@
 
 LINTER_VERSION := v2.15.0
 LINTER         := bin/tools/golangci-lint-$(LINTER_VERSION)/golangci-lint
+ISOMORPHIC_GIT_VERSION := 1.47.2
+PYTHON         := $(firstword $(wildcard /usr/bin/python3) python3)
 FUZZTIME       ?= 20s
 PACKAGES_AT_ONCE ?= $(shell echo $$((($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 7) / 8)))
 SEED           ?= 1
@@ -41,8 +43,13 @@ help: ## List these targets.
 $(LINTER):
 	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINTER_VERSION)
 
-# Spin checks the model in test/model, libgit2 is a client in test/clients, and Chromium shows the console in test/console.
+# Spin checks the model in test/model, Chromium shows the console in test/console, and the rest are clients in test/clients.
 programs:
 	scripts/need spin spin
 	echo '#include <git2.h>' | cc -E - >/dev/null 2>&1 || scripts/need libgit2-dev
+	scripts/need jgit-cli jgit
+	scripts/need python3-dulwich dulwich
+	for module in pip setuptools wheel; do $(PYTHON) -c "import $$module" 2>/dev/null || scripts/need python3-$$module; done
+	scripts/need npm npm
+	[ -d bin/tools/node_modules/isomorphic-git ] || npm install --silent --no-save --prefix bin/tools isomorphic-git@$(ISOMORPHIC_GIT_VERSION)
 	scripts/need chromium chromium google-chrome

@@ -1,4 +1,5 @@
-// Package clients checks that Git's other implementations can clone, fetch and push.
+// Package clients checks that Git's other implementations can clone, fetch and push, and that the tools
+// which read a listing get the right answers from a crowded repository.
 package clients
 
 import (
@@ -13,13 +14,27 @@ import (
 	"coppice.dev/coppice/test/devcluster"
 )
 
-func run(t *testing.T, dir string, command ...string) {
+func run(t *testing.T, dir string, command ...string) string {
 	t.Helper()
 	cmd := exec.CommandContext(t.Context(), command[0], command[1:]...)
-	cmd.Dir = dir
-	if out, err := cmd.CombinedOutput(); err != nil {
+	cmd.Dir, cmd.Env = dir, append(os.Environ(), "GIT_CONFIG_NOSYSTEM=1", "GIT_CONFIG_GLOBAL="+os.DevNull)
+	out, err := cmd.CombinedOutput()
+	if err != nil {
 		t.Fatalf("%s: %v\n%s", strings.Join(command, " "), err, out)
 	}
+	return string(out)
+}
+
+func buildGoGit(t *testing.T) string {
+	program := filepath.Join(t.TempDir(), "gogit")
+	run(t, "testdata/gogit", "go", "build", "-buildvcs=false", "-o", program, ".")
+	return program
+}
+
+func buildLibgit2(t *testing.T) string {
+	program := filepath.Join(t.TempDir(), "libgit2")
+	run(t, "testdata", "cc", "-o", program, "libgit2.c", "-lgit2")
+	return program
 }
 
 // edit commits a small change to a long file, which makes a delta.
@@ -32,19 +47,14 @@ func TestOtherClientsCloneFetchAndPush(t *testing.T) {
 	cluster := devcluster.Start(t)
 	for _, c := range []struct {
 		name    string
-		build   func(t *testing.T, program string)
+		build   func(*testing.T) string
 		shallow bool
 	}{
-		{"go-git", func(t *testing.T, program string) {
-			run(t, "testdata/gogit", "go", "build", "-buildvcs=false", "-o", program, ".")
-		}, true},
-		{"libgit2", func(t *testing.T, program string) {
-			run(t, "testdata", "cc", "-o", program, "libgit2.c", "-lgit2")
-		}, false},
+		{"go-git", buildGoGit, true},
+		{"libgit2", buildLibgit2, false},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			program := filepath.Join(t.TempDir(), c.name)
-			c.build(t, program)
+			program := c.build(t)
 			if _, err := cluster.Coppice("repo", "create", c.name); err != nil {
 				t.Fatal(err)
 			}
