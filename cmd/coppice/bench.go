@@ -55,6 +55,7 @@ func loadFlags(cmd *cobra.Command, c *bench.Config) {
 	f.Float64Var(&c.Keep, "keep", c.Keep, "the fraction of those branches that are not deleted")
 	f.Float64Var(&c.Fetches, "fetches", c.Fetches, "fetches of a branch, by name, after each push to it")
 	f.BoolVar(&c.NoTags, "no-tags", false, "fetch with --no-tags")
+	f.Float64Var(&c.Polls, "polls", 0, "plain fetches a second, of all branches and tags, that find nothing new")
 	f.Float64Var(&c.TrunkRate, "trunk", c.TrunkRate, "changes a minute to trunk, by fetch, rebase and push")
 	f.Float64Var(&c.QueueRate, "queue", 0, "changes a minute to refs/for/main, from stale clones")
 	f.IntVar(&c.Racers, "racers", 0, "writers that race for trunk without pause")

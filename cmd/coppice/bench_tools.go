@@ -30,6 +30,7 @@ func benchPopulateCommand() *cobra.Command {
 	cmd.Flags().IntVar(&p.Tags, "tags", 0, "tags to create")
 	cmd.Flags().IntVar(&p.From, "from", 0, "number them from here, to add to an earlier population")
 	cmd.Flags().BoolVar(&p.Commits, "commits", false, "give each branch a commit of its own")
+	cmd.Flags().BoolVar(&p.People, "people", false, "make people's branches and release tags, not agents' and builds'")
 	cmd.RunE = func(cmd *cobra.Command, urls []string) error {
 		if err := aim(urls); err != nil {
 			return err

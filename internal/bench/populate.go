@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -11,8 +12,9 @@ import (
 )
 
 const (
-	refsPerPush      = 500
-	branchesPerAgent = 64
+	refsPerPush       = 500
+	branchesPerAgent  = 64
+	branchesPerPerson = 5
 )
 
 // Population is a number of idle refs.
@@ -20,6 +22,8 @@ type Population struct {
 	Branches, Tags int
 	From           int  // the number of the first of each, so that a repository can be grown in steps
 	Commits        bool // each branch gets a commit of its own, instead of pointing at trunk
+	// People makes them people's branches and annotated release tags, each with a commit of its own.
+	People bool
 }
 
 // Populate creates refs, many to a push. Half the branches are nested as agents/AGENT/TASK, and half
@@ -43,8 +47,11 @@ func Populate(ctx context.Context, config Config, p Population) error {
 		var updates []protocol.Update
 		for i := batch * refsPerPush; i < min(total, (batch+1)*refsPerPush); i++ {
 			update := protocol.Update{Ref: p.name(i), New: work.Head()}
-			if p.Commits && i < p.Branches {
+			if p.People || p.Commits && i < p.Branches {
 				update.New = synth.EmptyCommit(work, newChange(true), &pack)
+			}
+			if tag, ok := strings.CutPrefix(update.Ref, "refs/tags/"); ok && p.People {
+				update.New = synth.Tag(tag, update.New, newChange(true), &pack)
 			}
 			updates = append(updates, update)
 		}
@@ -62,6 +69,10 @@ func Populate(ctx context.Context, config Config, p Population) error {
 func (p Population) name(i int) string {
 	n := p.From + i
 	switch {
+	case p.People && i >= p.Branches:
+		return fmt.Sprintf("refs/tags/v%d.%d.0", (n-p.Branches)/100, (n-p.Branches)%100)
+	case p.People:
+		return fmt.Sprintf("refs/heads/people/person-%d/topic-%d", n/branchesPerPerson, n)
 	case i >= p.Branches:
 		return fmt.Sprintf("refs/tags/build-%07d", n-p.Branches)
 	case n%2 == 0:

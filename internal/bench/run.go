@@ -92,6 +92,7 @@ func (r *run) startLoad(ctx context.Context) {
 	if r.Clients == 0 {
 		r.arrivals(ctx, r.Rate, r.push)
 	}
+	r.arrivals(ctx, r.Polls, r.poll)
 	r.arrivals(ctx, r.TrunkRate/60, r.pushToTrunk)
 	r.arrivals(ctx, r.QueueRate/60, r.pushToQueue)
 	for range r.Clients {

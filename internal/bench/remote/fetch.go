@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -62,6 +63,22 @@ func (s *Session) Fetch(f Fetch) (got Fetched, err error) {
 		err = errors.New("the server sent no pack")
 	}
 	return got, err
+}
+
+// Poll asks for what a plain `git fetch` does on a branch with an upstream, and counts the refs listed.
+// It does not parse them, which would cost the generator more than they cost the server.
+func (s *Session) Poll(upstream string) (refs int, err error) {
+	if _, err := s.request(uploadPack); err != nil {
+		return 0, err
+	}
+	request := protocol.LsRefsRequest{
+		Symrefs: true, Peel: true, Unborn: true, Prefixes: []string{"refs/heads/", upstream, "refs/tags/"},
+	}
+	reply, err := s.request(uploadPack, encode(func(w *protocol.Writer) { request.Write(w, fetchCapabilities) }))
+	if err == nil && (!bytes.HasSuffix(reply, []byte("\n0000")) || !bytes.Contains(reply, []byte(" "+upstream+"\n"))) {
+		err = fmt.Errorf("the listing is cut short, or lacks %s: it ends %q", upstream, reply[max(0, len(reply)-200):])
+	}
+	return bytes.Count(reply, []byte("\n")), err
 }
 
 // list asks for every ref that the branch's name could mean, as Git does.

@@ -132,6 +132,14 @@ func EmptyCommit(w Work, change Change, pack *Pack) object.ID {
 	return it.id
 }
 
+// Tag adds an annotated tag of a commit to a pack.
+func Tag(name string, target object.ID, change Change, pack *Pack) object.ID {
+	it := whole(object.TypeTag, fmt.Appendf(nil,
+		"object %s\ntype commit\ntag %s\ntagger Agent <agent@example.com> %d +0000\n\nA release\n", target, name, change.Unix))
+	pack.add(it)
+	return it.id
+}
+
 func commit(tree, parent object.ID, change Change) item {
 	text := fmt.Appendf(nil, "tree %s\n", tree)
 	if !parent.IsZero() {
