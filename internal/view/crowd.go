@@ -18,9 +18,9 @@ import (
 // listing to the brim, and let the next release tag cross it. To hide the wrong refs makes a mirror delete
 // them, and to hide none only makes a listing long. So a crowd must convict itself, in one of two ways.
 //
-//   - One credential made it. That credential has refs past the limit, in order of time, and a good part
-//     of those that led up to it. Only its own refs are hidden. The prefix is within its patterns, and is
-//     chosen to hold nobody else's refs; any that it must hold stay listed as exceptions.
+//   - One credential made it. With the refs in order of time, that credential has more than the smallest
+//     crowd among those past nine tenths of the limit. Only its own refs are hidden. The prefix is within
+//     its patterns, and is chosen to hold nobody else's refs; any that it must hold stay listed as exceptions.
 //   - Many credentials made it. One prefix is over the limit by itself, whatever else is listed, and no
 //     few of them could have made it so.
 
@@ -91,8 +91,8 @@ func (c *census) crowdsOfFew(byTime []countedRef) []crowd {
 	inAll, inRecent, inExcess := countByMaker(byTime), countByMaker(recent), countByMaker(byTime[c.limit:])
 	suspects, flagrant, lately := crowd{makers: []string{}}, false, 0
 	for _, maker := range slices.Sorted(maps.Keys(inAll)) {
-		if maker != "" && (inAll[maker] > c.limit || inExcess[maker] > 0 && inRecent[maker] > least/2) {
-			suspects.makers, lately = append(suspects.makers, maker), lately+max(inRecent[maker], least/2)
+		if maker != "" && (inAll[maker] > c.limit || inRecent[maker] > least) {
+			suspects.makers, lately = append(suspects.makers, maker), lately+max(inRecent[maker], min(least, inAll[maker]))
 			flagrant = flagrant || inAll[maker] > c.limit+least || inExcess[maker] >= least
 		}
 	}

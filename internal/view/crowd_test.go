@@ -70,7 +70,10 @@ func TestWhichCrowdIsUnlisted(t *testing.T) {
 		"9,999 and one more":            {[]batch{imported.times(9999), agents.times(2)}, ""},
 		"the same, by many":             {[]batch{people.times(9999), {"mallory", "people/mallory/%[1]d", 900}}, ""},
 		"filled for a release to cross": {[]batch{people, releases, agents.times(3000), {"releaser", "refs/tags/v2", 1}}, ""},
-		"filled for people to cross":    {[]batch{people, agents.times(5000), {"person-%[1]d", "people/%[1]d/new", 100}}, ""},
+		"topped up for an import to cross": {
+			[]batch{imported.times(9600), agents.times(400), {"admin", "people/more-%[1]d", 400}}, "",
+		},
+		"filled for people to cross": {[]batch{people, agents.times(5000), {"person-%[1]d", "people/%[1]d/new", 100}}, ""},
 		"filled inside their prefix": {
 			[]batch{people, {"mallory", "people/mallory/%[1]d", 5000}, {"person-%[1]d", "people/%[1]d/new", 100}}, "",
 		},
