@@ -36,7 +36,7 @@ through three gateways make at most 30 reads and 30 writes of it.
 election, and each one left out is a force-push refused. So a listing waits out an election; a shard that outlasts
 that is not asked again until a background probe hears from it, and costs listings nothing meanwhile.
 
-**Tags are listed from a copy.** Reading 64 tags for each fetch would reach most shards. Each gateway keeps their tips,
+**Tags were listed from a copy,** until [listings](listings.md) replaced that. Reading 64 tags for each fetch would reach most shards. Each gateway keeps their tips,
 looks four times a second for a stamp that says a tag was pushed, and reads them again only then or after 5 s. A tag
 that is asked for by name is always read. Branches are never listed from a copy.
 
