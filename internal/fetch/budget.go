@@ -63,8 +63,16 @@ func (s *share) spend(ctx context.Context) error {
 	if err := s.work(ctx, 1); err != nil {
 		return err
 	}
-	if s.items++; s.items != largePlanItems {
+	if s.items++; s.items < largePlanItems {
 		return nil
+	}
+	return s.beLarge(ctx)
+}
+
+// beLarge waits until the answer is one of the few that may take much memory.
+func (s *share) beLarge(ctx context.Context) error {
+	if err := s.beLong(ctx); err != nil || s.leavePlanners != nil {
+		return err
 	}
 	err := admit.ErrOverloaded
 	for errors.Is(err, admit.ErrOverloaded) { // The first checkout of a huge tree takes minutes.

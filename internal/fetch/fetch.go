@@ -165,6 +165,11 @@ func (f *Fetcher) open(ctx context.Context, request Request, reader *history.Rea
 	if s.filter, err = parseFilter(s.Args.Filter); err != nil {
 		return nil, err
 	}
+	if len(s.Args.Wants)+len(s.Args.Shallows) >= largePlanItems {
+		if err := share.beLarge(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if err := s.resolveWants(ctx); err != nil {
 		return nil, err
 	}
