@@ -190,7 +190,7 @@ func (s *search) onLines(
 func (s *search) prefetch(ctx context.Context, records []*ledger.Record) {
 	var spans history.Scope
 	for _, record := range records {
-		if s.searched[record.Line.ID] < record.Line.Len() {
+		if s.searched[record.Line.ID] < record.Line.Visible() {
 			spans = append(spans, s.reader.Open(record.Line).Whole())
 		}
 	}

@@ -61,11 +61,14 @@ func (s *search) onListedLines(ctx context.Context) error {
 	})
 }
 
-// cursor is a place among all the records of a repository: its refs, and then its holds. A line only ever
-// moves from the one to the other, so a sweep in that order misses none.
+// sweptKinds are all the records that have lines. A line only ever moves from a ref to a hold, so a sweep
+// that is done with the refs before it lists the holds misses none.
+var sweptKinds = [...]refstore.Kind{refstore.KindRef, refstore.KindHold}
+
+// cursor is a place in a sweep: an index into sweptKinds, and the name of the last key that was searched.
 type cursor struct {
-	inHolds bool
-	after   string
+	kind  int
+	after string
 }
 
 // cursorKey names a search by what it has still to find.
@@ -99,11 +102,13 @@ func (s *search) everywhere(ctx context.Context) error {
 	defer leave()
 
 	sweepsBegun.Inc()
-	at, finished := s.fetcher.cursors.get(s.cursorKey()), false
+	at := s.fetcher.cursors.get(s.cursorKey())
 	s.failure = nil // Whatever an earlier step missed is tried again.
 	s.indexWhatIsFound(ctx)
-	if err := s.sweep(ctx, s.heads(ctx, &at, &finished)); err != nil {
-		return err
+	for left := sweptKeys; at.kind < len(sweptKinds) && left > 0 && len(s.missing) > 0 && s.failure == nil; {
+		if err := s.sweep(ctx, s.heads(ctx, &at, &left)); err != nil {
+			return err
+		}
 	}
 	_ = s.flushIndex(ctx) // Without the entries, the next search sweeps again.
 	switch {
@@ -111,7 +116,7 @@ func (s *search) everywhere(ctx context.Context) error {
 		return nil
 	case s.failure != nil:
 		return s.unanswered()
-	case finished:
+	case at.kind == len(sweptKinds):
 		s.fetcher.cursors.put(s.cursorKey(), cursor{})
 		return refuse("not our ref %s: no branch or tag of this repository holds that object", s.remaining()[0])
 	}
@@ -136,25 +141,19 @@ func (s *search) indexWhatIsFound(ctx context.Context) {
 	}
 }
 
-// heads yields up to sweptKeys heads from a cursor, which it advances. It sets finished after the last of all.
-func (s *search) heads(ctx context.Context, at *cursor, finished *bool) iter.Seq2[ledger.Head, error] {
+// heads yields the rest of a cursor's kind of key, or as many as are left to this request. It advances the cursor.
+func (s *search) heads(ctx context.Context, at *cursor, left *int) iter.Seq2[ledger.Head, error] {
 	return func(yield func(ledger.Head, error) bool) {
-		for left := sweptKeys; !*finished; {
-			kind := refstore.KindRef
-			if at.inHolds {
-				kind = refstore.KindHold
+		for head, err := range s.reader.Ledger.Heads(ctx, s.Repo.ID, sweptKinds[at.kind], at.after) {
+			if *left--; err == nil && *left%cheapPerStep == 0 {
+				err = s.share.work(ctx, 1)
 			}
-			for head, err := range s.reader.Ledger.Heads(ctx, s.Repo.ID, kind, at.after) {
-				if left--; err == nil && left%cheapPerStep == 0 {
-					err = s.share.work(ctx, 1)
-				}
-				if left < 0 || !yield(head, err) || err != nil {
-					return
-				}
-				at.after = head.Key
+			if *left < 0 || !yield(head, err) || err != nil {
+				return
 			}
-			*finished, *at = at.inHolds, cursor{inHolds: true}
+			at.after = head.Key
 		}
+		*at = cursor{kind: at.kind + 1}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"iter"
 
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/fetch"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/home"
@@ -63,6 +64,8 @@ func (g *Gateway) fetchAtHome(ctx context.Context, x *exchange, req fetch.Reques
 
 // answerGuest answers another gateway's fetch, if that is quick and the answer short.
 func (g *Gateway) answerGuest(ctx context.Context, request []byte) ([]byte, error) {
+	ctx, spent := budget.Start(ctx, budget.Request{Limits: budget.Light})
+	defer spent.End()
 	r := wire.NewReader(request)
 	repo, err := g.Homes.ReadRepo(r)
 	if err != nil {

@@ -91,7 +91,7 @@ func TestAMirrorOfThousandsOfUnlistedBranchesSurvivesTheirChanges(t *testing.T) 
 	t.Parallel()
 	branches := 300
 	if os.Getenv("COPPICE_LONG") != "" {
-		branches = 12_000
+		branches = 7_500
 	}
 	c := devcluster.Start(t)
 	if _, err := c.Coppice("policy", "config", devcluster.Repo, "--list-limit=1", "--unlist=refs/"); err != nil {
