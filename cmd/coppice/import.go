@@ -24,7 +24,8 @@ func importCommand() *cobra.Command {
 
 REPO is created if need be. If its trunk has no commits and PATH has no branch of that name, the branch
 that HEAD names in PATH becomes trunk. Nothing is forced or deleted. Run the command again to resume
-after an interruption, or to bring in what PATH has gained since.`,
+after an interruption, or to bring in what PATH has gained since. Packs that are known to be lost are
+mended first, as by ` + "`coppice mend`" + `.`,
 		Args: cobra.ExactArgs(2),
 	}
 	return printing(cmd, func(args []string) (imported, error) { return runImport(cmd, args[0], args[1]) }, showImport)
@@ -50,6 +51,11 @@ func runImport(cmd *cobra.Command, name, path string) (imported, error) {
 	}
 	repo, err := repoToImportInto(ctx, client, name, source)
 	if err != nil {
+		return imported{}, err
+	}
+	// The refs of a damaged repository are "already there", so pushing them would mend nothing.
+	_, err = mendLost(cmd, client, name, source)
+	if refusal, refused := errors.AsType[*api.Error](err); err != nil && (!refused || refusal.Status != http.StatusForbidden) {
 		return imported{}, err
 	}
 	url := strings.TrimSuffix(client.URL, "/") + "/" + repo.Name + ".git"

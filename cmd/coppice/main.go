@@ -29,7 +29,7 @@ Start with "coppice dev". The commands that administer a cluster read COPPICE_UR
 	root.AddCommand(
 		devCommand(), nodeCommand(), statusCommand(), settingsCommand(), recoverCommand(), fsckCommand(),
 		repoCommand(), importCommand(), policyCommand(), tokenCommand(), keyCommand(), trustCommand(), quotaCommand(),
-		refCommand(), explainCommand(), watchCommand(),
+		mendCommand(), bucketCommand(), refCommand(), explainCommand(), watchCommand(),
 		benchCommand(), versionCommand(),
 	)
 	explainArguments(root)

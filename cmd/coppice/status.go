@@ -37,6 +37,12 @@ func showStatus(w io.Writer, status catalog.Status) {
 	fmt.Fprintf(w, "The cluster is %s. Nodes: %d. Shards: %d. Replicas: %d.\n",
 		status.Health, len(status.Nodes), len(status.Groups)-1, status.Replicas)
 
+	if b := status.Bucket; b != nil && len(b.Problems) == 0 {
+		fmt.Fprintf(w, "The bucket %s is in order.\n", b.Address)
+	} else if b != nil {
+		fmt.Fprintf(w, "The bucket %s is out of order for %d nodes.\n", b.Address, len(b.Problems))
+	}
+
 	fmt.Fprintln(w, "\nNODE\tSTATE\tZONE\tROLES\tPACK GiB\tFREE GiB\tURL\tVERSION")
 	for _, node := range status.Nodes {
 		if node.Leaving {

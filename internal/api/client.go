@@ -33,20 +33,25 @@ func (c *Client) Do(ctx context.Context, method, path string, in, out any) error
 	return nil
 }
 
-// Open is Do for an answer that is a stream.
+// Open is Do for an answer that is a stream. If in is an io.Reader, it is sent as it is.
 func (c *Client) Open(ctx context.Context, method, path string, in any) (io.ReadCloser, error) {
-	var body bytes.Buffer
-	if in != nil {
-		if err := json.NewEncoder(&body).Encode(in); err != nil {
-			return nil, err
+	body, isStream := in.(io.Reader)
+	contentType := "application/octet-stream"
+	if !isStream {
+		var text bytes.Buffer
+		if in != nil {
+			if err := json.NewEncoder(&text).Encode(in); err != nil {
+				return nil, err
+			}
 		}
+		body, contentType = &text, "application/json"
 	}
-	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.URL, "/")+"/api/v1"+path, &body)
+	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.URL, "/")+"/api/v1"+path, body)
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+c.Token)
-	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("Content-Type", contentType)
 	response, err := http.DefaultClient.Do(request)
 	if _, private := errors.AsType[x509.UnknownAuthorityError](err); private {
 		return nil, fmt.Errorf("%w; to trust a private authority, set SSL_CERT_FILE to its certificate", err)

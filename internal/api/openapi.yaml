@@ -176,6 +176,54 @@ paths:
           description: A line of JSON about once a second. The last is `done`, and is the verdict.
           content: { application/x-ndjson: { schema: { $ref: "#/components/schemas/Check" } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/repos/{repo}/lost:
+    parameters: [{ $ref: "#/components/parameters/repo" }]
+    get:
+      operationId: listLost
+      summary: List the lines that are known to have lost packs, in the order in which to mend them (admin)
+      responses:
+        "200":
+          description: The lines. A `former` one has been left by its ref.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  lines:
+                    type: array
+                    items:
+                      type: object
+                      properties: { ref: { type: string }, line: { type: string }, former: { type: boolean } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/repos/{repo}/lost/{line}/refs/{ref}:
+    parameters:
+      - { $ref: "#/components/parameters/repo" }
+      - { name: line, in: path, required: true, schema: { type: string } }
+      - { $ref: "#/components/parameters/ref" }
+    get:
+      operationId: readWanted
+      summary: Learn what to send to mend the first run of lost packs of a line (admin)
+      responses:
+        "200":
+          description: Send all that `wants` reach, less what `haves` do. `extras` are more wants, which may be left out.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  wants: { type: array, items: { type: string } }
+                  extras: { type: array, items: { type: string } }
+                  haves: { type: array, items: { type: string } }
+        default: { $ref: "#/components/responses/Error" }
+    put:
+      operationId: mendLine
+      summary: Rebuild that run from a Git pack that is not thin (admin)
+      requestBody: { content: { application/octet-stream: { schema: { type: string } } } }
+      responses:
+        "200":
+          description: Whether the line has another such run.
+          content: { application/json: { schema: { type: object, properties: { more: { type: boolean } } } } }
+        default: { $ref: "#/components/responses/Error" }
 
   /api/v1/tokens:
     get:
@@ -353,6 +401,13 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Recovered" }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/bucket/adopt:
+    post:
+      operationId: adoptBucket
+      summary: Use the bucket as it is (admin). Packs there that the cluster does not know will be deleted.
+      responses:
+        "200": { description: The bucket is in use again, content: { application/json: { schema: { type: object } } } }
+        default: { $ref: "#/components/responses/Error" }
 
   /metrics:
     get:
@@ -497,6 +552,7 @@ components:
         packs: { type: integer }
         bytes: { type: integer }
         short_packs: { type: integer, description: "Readable, but with fewer sound copies than they should have" }
+        lost_packs: { type: integer, description: "With no sound copy, and to be mended from a clone" }
         failures: { $ref: "#/components/schemas/Findings" }
         warnings: { $ref: "#/components/schemas/Findings" }
     Findings:
@@ -517,6 +573,15 @@ components:
             slots: { type: integer }
             packs: { type: integer }
             short_packs: { type: integer }
+        lost_packs: { type: integer }
+        bucket:
+          type: object
+          properties:
+            address: { type: string }
+            problems:
+              type: object
+              description: Why each of these nodes will not write to the bucket, or delete from it
+              additionalProperties: { type: string }
         advice: { type: array, items: { type: string } }
         nodes:
           type: array

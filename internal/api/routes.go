@@ -47,6 +47,9 @@ func (s *server) routes() []route {
 		{"POST /api/v1/repos/{repo}/restore", auth.Write, document(s.restoreRef)},
 		{"GET /api/v1/repos/{repo}/events", auth.Read, s.streamEvents},
 		{"POST /api/v1/repos/{repo}/fsck", auth.Admin, s.checkRepo},
+		{"GET /api/v1/repos/{repo}/lost", auth.Admin, untimed(s.listLost)},
+		{"GET /api/v1/repos/{repo}/lost/{line}/refs/{ref...}", auth.Admin, untimed(s.readWanted)},
+		{"PUT /api/v1/repos/{repo}/lost/{line}/refs/{ref...}", auth.Admin, untimed(s.mendLine)},
 
 		{"GET /api/v1/tokens", auth.Admin, s.listCredentials(auth.KindToken)},
 		{"POST /api/v1/tokens", auth.Admin, s.createCredential(auth.KindToken)},
@@ -71,6 +74,7 @@ func (s *server) routes() []route {
 		{"POST /api/v1/nodes/{node}/keep", auth.Admin, document(s.keepNode)},
 		{"GET /api/v1/nodes/{node}/can-stop", auth.Admin, document(s.canStopNode)},
 		{"POST /api/v1/groups/{group}/recover", auth.Admin, document(s.recoverGroup)},
+		{"POST /api/v1/bucket/adopt", auth.Admin, document(s.adoptBucket)},
 
 		// Metrics name no repository, ref or user, so a scraper can do with the weakest token.
 		{"GET /metrics", auth.Read, plain(metricsPage)},

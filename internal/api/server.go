@@ -17,6 +17,7 @@ import (
 	"coppice.dev/coppice/internal/fsck"
 	"coppice.dev/coppice/internal/gateway"
 	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/mend"
 	"coppice.dev/coppice/internal/panics"
 	"coppice.dev/coppice/internal/refstore"
 )
@@ -31,6 +32,8 @@ const (
 type Config struct {
 	Catalog *catalog.Catalog
 	Checker *fsck.Checker
+	Mender  *mend.Mender
+	Bucket  Bucket
 	Cluster Cluster
 	Gateway *gateway.Gateway
 	History *history.Store

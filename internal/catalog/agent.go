@@ -42,6 +42,7 @@ type Config struct {
 	Stopping  func() bool
 	Progress  func() cluster.AuditProgress
 	Disk      func() *packnodes.Usage
+	Store     func() StoreReport
 
 	CachePath string
 	Host      *quorum.Host

@@ -97,6 +97,11 @@ func (c *Catalog) Set(ctx context.Context, name, value string) (Setting, error) 
 		return Setting{}, fmt.Errorf("setting %s %w", name, ErrNotFound)
 	}
 	row := settingTable[i]
+	if name == "bucket" {
+		if err := s3.CheckMove(ctx, c.State(), value); err != nil {
+			return Setting{}, fmt.Errorf("%w for %s: %s", ErrInvalid, name, err.Error())
+		}
+	}
 	err := c.Update(ctx, func(s *cluster.State) error {
 		err := row.set(&s.Settings, value)
 		if err == nil {

@@ -47,6 +47,9 @@ type Status struct {
 	Groups   []GroupStatus `json:"groups"`
 	// Repair is set until every pack has been shown to have enough copies.
 	Repair *Repair `json:"repair,omitempty"`
+	// Bucket is set if the cluster has one. LostPacks have no sound copy left.
+	Bucket    *BucketStatus `json:"bucket,omitempty"`
+	LostPacks int           `json:"lost_packs"`
 	// Advice is what an operator should know or do, a sentence or two each.
 	Advice []string `json:"advice,omitempty"`
 }
@@ -123,6 +126,7 @@ type pong struct {
 	Version  string
 	Members  int
 	Disk     *packnodes.Usage
+	Store    StoreReport
 	Flags    Flags `json:",omitempty"`
 }
 
@@ -141,6 +145,9 @@ func (a *Agent) pong(context.Context, struct{}) (pong, error) {
 	}
 	if cfg.Progress != nil {
 		reply.Progress = cfg.Progress()
+	}
+	if cfg.Store != nil {
+		reply.Store = cfg.Store()
 	}
 	if cfg.Disk != nil {
 		reply.Disk = cfg.Disk()
@@ -204,6 +211,7 @@ func (a *Agent) status(ctx context.Context, state *cluster.State) Status {
 	status.Repair = repairStatus(state.Audit, pongs)
 	status.Advice = append(advise(state, status), status.Advice...)
 	status.judge(state)
+	status.addStores(state, nodes, pongs)
 	return status
 }
 

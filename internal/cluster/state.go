@@ -58,6 +58,10 @@ type State struct {
 	Settings
 	Epoch Epoch
 
+	// BucketSerial is at least the serial number of the marker in the bucket, unless the cluster was restored
+	// from older folders. It is zero until the bucket is first used.
+	BucketSerial uint64
+
 	// Root is the addresses of the nodes that should hold the root group.
 	Root []string
 	// Expect is the number of nodes to wait for before the first shards are placed.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/packstore"
 )
@@ -26,7 +27,7 @@ func (k *check) checkCopies(ctx context.Context, l *line.Line, p *proof) error {
 			k.reading <- struct{}{}
 			checking.Go(func() {
 				defer func() { <-k.reading }()
-				errs[i] = k.checkPack(ctx, l.Ref, pack.Location)
+				errs[i] = k.checkPack(ctx, l.Name, pack)
 			})
 		}
 	}
@@ -38,13 +39,22 @@ func (k *check) checkCopies(ctx context.Context, l *line.Line, p *proof) error {
 }
 
 // checkPack checks each copy of a pack, and leaves a small one at hand for its proof.
-func (k *check) checkPack(ctx context.Context, ref string, at packstore.Location) error {
+func (k *check) checkPack(ctx context.Context, name line.Name, pack line.Pack) error {
+	ref, at := name.Ref, pack.Location
 	sound, faults := k.verify(ctx, at)
 	// With no sound copy it is in the bucket, or the good blocks of damaged ones may still add up to a whole.
+	var outcome error
 	if sound == 0 || at.Size <= maxFreshPackBytes {
-		if err := k.packs.readBack(ctx, at); err != nil {
-			return fmt.Errorf("pack %s cannot be read: %w", at.Name, err)
-		}
+		outcome = k.packs.readBack(ctx, at)
+	}
+	switch lost, err := k.store.NoteReadBack(ctx, name, pack, outcome); {
+	case lost:
+		k.tally.lostPacks.Add(1)
+		return fmt.Errorf("pack %s is lost, and cannot be read: %s", at.Name, outcome.Error())
+	case errors.Is(err, ledger.ErrOutdated), errors.Is(err, ledger.ErrNoLine):
+		return fmt.Errorf("pack %s has moved: %w", at.Name, packstore.ErrGone)
+	case err != nil:
+		return fmt.Errorf("pack %s cannot be read: %w", at.Name, err)
 	}
 	k.tally.packs.Add(1)
 	k.tally.bytes.Add(at.Size)

@@ -12,8 +12,6 @@ const (
 	freshBytes, maxFreshPackBytes = 64 << 20, 8 << 20
 	// packOverheadBytes is more than it takes to remember a pack, which may be only a few hundred bytes.
 	packOverheadBytes = 2 << 10
-	// blocksPerRead is how much of a pack is read back at a time.
-	blocksPerRead = 32
 )
 
 // fresh is a Store that keeps the packs last read back, for the proofs that follow at once. A proof holds
@@ -46,21 +44,16 @@ func (f *fresh) ReadBlocks(ctx context.Context, at packstore.Location, first int
 
 // readBack reads all of a pack from storage itself.
 func (f *fresh) readBack(ctx context.Context, at packstore.Location) error {
-	ctx = packstore.Uncached(ctx)
 	var kept [][]byte
-	for first := int64(0); first < at.Blocks(); first += blocksPerRead {
-		blocks, err := f.Store.ReadBlocks(ctx, at, first, int(min(blocksPerRead, at.Blocks()-first)))
-		if err != nil {
-			return err
-		}
+	err := packstore.ReadBack(ctx, f.Store, at, func(blocks [][]byte) {
 		if at.Size <= maxFreshPackBytes {
 			kept = append(kept, blocks...)
 		}
-	}
-	if kept != nil {
+	})
+	if err == nil && kept != nil {
 		f.keep(at, kept)
 	}
-	return nil
+	return err
 }
 
 func (f *fresh) keep(at packstore.Location, blocks [][]byte) {

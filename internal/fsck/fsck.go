@@ -1,5 +1,5 @@
-// Package fsck proves a repository sound while it is in use. It changes nothing, and takes nothing
-// from the gateway's cache of objects.
+// Package fsck proves a repository sound while it is in use. It changes nothing but the marks on lost
+// packs, and takes nothing from the gateway's cache of objects.
 //
 // Each line is proved once, however many refs rest on it: every entry is inflated and hashed, and
 // every object that it links to is found within what its root needs. A tip is then closed (I1) if it
@@ -87,6 +87,9 @@ func (c *Checker) Check(ctx context.Context, repo *cluster.Repo, progress func(R
 		defer close(done)
 		if err := k.run(ctx); err != nil {
 			k.tally.fail("", fmt.Errorf("the check did not finish: %w", err))
+		}
+		if k.tally.lostPacks.Load() > 0 {
+			k.history.Ledger.AwaitCopies(ctx) // From now on, no push that rests on them is acknowledged.
 		}
 	}()
 	for {

@@ -30,8 +30,9 @@ type proof struct {
 	sound atomic.Uint64
 }
 
-func (k *check) proofOf(id line.ID) *proof {
-	p, _ := k.proofs.LoadOrStore(id, &proof{})
+// proofOf takes the id of a line, or the name of a lost pack for the part of its line that comes before.
+func (k *check) proofOf(key any) *proof {
+	p, _ := k.proofs.LoadOrStore(key, &proof{})
 	return p.(*proof)
 }
 
@@ -71,6 +72,9 @@ func (k *check) proveBases(ctx context.Context, r *ledger.Record) error {
 			return fmt.Errorf("its base on %s is not of a lower rank", base.Ref)
 		}
 		err := k.proveBase(ctx, base)
+		if err != nil && k.provePrefix(ctx, base) {
+			continue
+		}
 		if errors.Is(err, ledger.ErrNoLine) || errors.Is(err, errReclaimed) {
 			now, failure := k.line(ctx, r.Line.Name)
 			if errors.Is(failure, ledger.ErrNoLine) || failure == nil && now.Line.Needs().At(base.ID) < base.Position {
@@ -111,6 +115,22 @@ func (k *check) proveBase(ctx context.Context, base line.Base) error {
 			return err
 		}
 	}
+}
+
+// provePrefix reports whether a base is sound, though a later part of its line is lost.
+func (k *check) provePrefix(ctx context.Context, base line.Base) bool {
+	r, err := k.line(ctx, base.Name)
+	if err != nil || r.Line.FirstLost() == nil || r.Line.Intact(base.Position) != nil || k.proveBases(ctx, r) != nil {
+		return false
+	}
+	lost, prefix := r.Line.FirstLost()[0], *r
+	prefix.Line = new(*r.Line)
+	prefix.Line.Packs = r.Line.Packs[:r.Line.PackAt(lost.Last)]
+	prefix.Line.Hidden = lost.After - min(lost.After, r.Line.Visible())
+	p := k.proofOf(lost.Name)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return k.extend(ctx, p, &prefix, base.Position) == nil
 }
 
 // extend carries a proof, which the caller has locked, to the end of a record's line. It leaves out what

@@ -20,6 +20,8 @@ type Report struct {
 	// Bytes counts each pack once. ShortPacks are readable, but have fewer sound copies than they should.
 	Bytes      int64 `json:"bytes"`
 	ShortPacks int64 `json:"short_packs"`
+	// LostPacks have no sound copy, and must be mended from a clone.
+	LostPacks int64 `json:"lost_packs"`
 
 	// Failures are history that is wrong or cannot be read. Warnings are what repair will see to.
 	Failures []Finding `json:"failures"`
@@ -34,7 +36,7 @@ type Finding struct {
 
 // tally is a Report in the making.
 type tally struct {
-	refs, objects, packs, bytes, shortPacks, failures atomic.Int64
+	refs, objects, packs, bytes, shortPacks, lostPacks, failures atomic.Int64
 
 	mu             sync.Mutex
 	failed, warned []Finding
@@ -63,7 +65,7 @@ func (t *tally) report(done bool) Report {
 	return Report{
 		Done: done, OK: done && len(t.failed) == 0,
 		Refs: t.refs.Load(), Objects: t.objects.Load(), Packs: t.packs.Load(),
-		Bytes: t.bytes.Load(), ShortPacks: t.shortPacks.Load(),
+		Bytes: t.bytes.Load(), ShortPacks: t.shortPacks.Load(), LostPacks: t.lostPacks.Load(),
 		Failures: append([]Finding{}, t.failed...), Warnings: append([]Finding{}, t.warned...),
 	}
 }

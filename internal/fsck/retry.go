@@ -29,7 +29,7 @@ func (k *check) patiently(ctx context.Context, step func() error) error {
 	for began := time.Now(); ; {
 		err := step()
 		outage := errors.Is(err, refstore.ErrUnavailable) || errors.Is(err, refstore.ErrBusy) ||
-			errors.Is(err, packstore.ErrUnavailable) && !errors.Is(err, packstore.ErrDamaged)
+			errors.Is(err, packstore.ErrUnavailable) && !errors.Is(err, packstore.ErrDamaged) && !packstore.NoCopy(err)
 		if !outage || k.exhausted.Load() {
 			return err
 		}

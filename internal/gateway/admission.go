@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/auth"
 	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/refstore"
 )
 
@@ -31,6 +32,7 @@ const (
 	uploadSlots       = 256
 	callerUploadSlots = 64
 	downloadSlots     = 512
+	bucketSlots       = 512
 	apiSlots          = 64
 
 	maxWaiting    = 8192
@@ -67,7 +69,7 @@ type admission struct {
 	shards        *admit.Lanes[cluster.ShardID]
 	callerUploads *admit.Lanes[admit.Caller]
 
-	node, uploads, downloads, api *admit.Lanes[struct{}]
+	node, uploads, downloads, bucket, api *admit.Lanes[struct{}]
 
 	buffers *semaphore.Weighted
 }
@@ -81,6 +83,7 @@ func newAdmission() *admission {
 		callerUploads: admit.NewLanes[admit.Caller]("caller_upload", callerUploadSlots, maxWaiting),
 		uploads:       admit.NewLanes[struct{}]("upload", uploadSlots, maxWaiting),
 		downloads:     admit.NewLanes[struct{}]("download", downloadSlots, maxWaiting),
+		bucket:        admit.NewLanes[struct{}]("bucket", bucketSlots, maxWaiting),
 		api:           admit.NewLanes[struct{}]("api", apiSlots, maxWaiting),
 		buffers:       semaphore.NewWeighted(bufferBudgetBytes),
 	}
@@ -120,6 +123,7 @@ func (t *turn) startBudget(ctx context.Context, limits budget.Limits) (context.C
 		}
 		return t.lengthen(ctx)
 	}
+	ctx = packstore.OnSlowBucket(ctx, t.awaitBucket)
 	return budget.Start(ctx, budget.Request{Caller: t.call.caller(), Limits: limits, BeforeTurn: beforeTurn})
 }
 
@@ -176,6 +180,16 @@ func (t *turn) lengthen(ctx context.Context) error {
 		return nil
 	}
 	return t.download(ctx)
+}
+
+// awaitBucket moves a request that the bucket keeps waiting from its slot, if it has one, to a lane for such.
+// So a bucket that hangs delays only those who need it.
+func (t *turn) awaitBucket(ctx context.Context) error {
+	if !t.working.Swap(false) {
+		return nil
+	}
+	t.end()
+	return enter(ctx, t, t.gateway.admission.bucket, struct{}{}, admit.Begun)
 }
 
 func (t *turn) end() {

@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/catalog"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/hint"
+	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/panics"
 	"coppice.dev/coppice/internal/push"
@@ -90,6 +91,9 @@ func problemFrom(err error) *Problem {
 			"try again shortly, or fetch by name with --no-tags", view.ErrIncomplete)
 	case errors.Is(err, context.Canceled):
 		return Problemf(statusClientGone, "the request was abandoned")
+	case errors.Is(err, line.ErrLost), packstore.NoCopy(err) && !errors.Is(err, packstore.ErrGone):
+		return Problemf(http.StatusInternalServerError, "%v, and nothing was changed; keep your clone, and ask "+
+			"the operator to run `coppice fsck` and `coppice mend`", line.ErrLost)
 	case errors.Is(err, packstore.ErrFull), errors.Is(err, space.ErrFull):
 		return Problemf(http.StatusInsufficientStorage,
 			"the server has too little disk space for this push, and nothing was changed; "+

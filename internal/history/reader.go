@@ -54,8 +54,10 @@ func (s *Store) Aside(cacheBytes int64) *Store {
 // pack once.
 type Reader struct {
 	*Store
-	Repo  *cluster.Repo
-	lines map[line.ID]*Line
+	Repo *cluster.Repo
+	// SkipLost has searches pass over the packs that are known to be lost, as if they held nothing.
+	SkipLost bool
+	lines    map[line.ID]*Line
 }
 
 // NewReader returns a Reader of a repository.
@@ -118,6 +120,9 @@ func (r *Reader) Restart() {
 func (l *Line) Pack(ctx context.Context, index int) (p *pack.Reader, err error) {
 	if l.packs[index] == nil {
 		l.packs[index], err = pack.Open(ctx, l.reader.Packs, l.Packs[index].Location)
+	}
+	if err != nil && l.Packs[index].Lost {
+		return nil, l.Intact(l.Packs[index].Last)
 	}
 	return l.packs[index], err
 }

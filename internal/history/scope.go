@@ -111,7 +111,7 @@ func (s Scope) FindEntries(ctx context.Context, ids []object.ID) (map[object.ID]
 		var searches errgroup.Group
 		searches.SetLimit(parallelSearches)
 		for i, k := range span.Line.Packs {
-			if k.Last <= span.After || k.After >= span.Last {
+			if k.Last <= span.After || k.After >= span.Last || span.Line.skips(i) {
 				continue
 			}
 			searches.Go(func() (err error) {
@@ -149,6 +149,9 @@ func (s Scope) search(ctx context.Context, try func(*Line, *pack.Reader) (line.P
 		}
 		opener := opener{Span: span}
 		for i := span.Line.PackAt(span.Last); span.has(i); i-- {
+			if span.Line.skips(i) {
+				continue
+			}
 			if err := budget.Work(ctx, budget.StepBytes); err != nil {
 				return false, err
 			}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"strings"
@@ -49,17 +50,23 @@ func Open(ctx context.Context, path string) (*Source, error) {
 
 // git runs a command in the repository, and returns the lines that it printed.
 func (s *Source) git(ctx context.Context, env []string, input string, args ...string) ([]string, error) {
-	var out, complaint bytes.Buffer
+	var out bytes.Buffer
+	err := s.run(ctx, env, input, &out, args...)
+	return strings.FieldsFunc(out.String(), func(c rune) bool { return c == '\n' }), err
+}
+
+func (s *Source) run(ctx context.Context, env []string, input string, out io.Writer, args ...string) error {
+	var complaint bytes.Buffer
 	cmd := exec.CommandContext(ctx, "git", append([]string{"-C", s.path}, args...)...)
 	// History goes in as it is stored, and not as replacements would have it.
 	cmd.Env = append(append(os.Environ(), "GIT_NO_REPLACE_OBJECTS=1", "GIT_TERMINAL_PROMPT=0"), env...)
-	cmd.Stdin, cmd.Stdout, cmd.Stderr = strings.NewReader(input), &out, &complaint
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = strings.NewReader(input), out, &complaint
 	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, time.Second
 	err := cmd.Run()
 	if _, exited := errors.AsType[*exec.ExitError](err); exited {
 		err = fmt.Errorf("git %s: %s", args[0], strings.TrimSpace(complaint.String()))
 	}
-	return strings.FieldsFunc(out.String(), func(c rune) bool { return c == '\n' }), err
+	return err
 }
 
 // revList lists what tips reach and stops do not. A stop that the repository lacks is ignored.

@@ -287,6 +287,33 @@ func (l *Ledger) decoded(ctx context.Context, r refstore.Range) iter.Seq2[*Recor
 	}
 }
 
+// recordsPerPage is how many records Scan reads at a time.
+const recordsPerPage = 1024
+
+// Scan yields every ref of a repository, and then every hold. The caller may take its time over each.
+func (l *Ledger) Scan(ctx context.Context, repo cluster.RepoID) iter.Seq2[*Record, error] {
+	return func(yield func(*Record, error) bool) {
+		for _, kind := range [...]refstore.Kind{refstore.KindRef, refstore.KindHold} {
+			for r, more := (refstore.Range{Kind: kind, Repo: repo, Limit: recordsPerPage}), true; more; {
+				var page []refstore.Entry
+				for e, err := range l.store.List(ctx, r) {
+					if err != nil {
+						yield(nil, err)
+						return
+					}
+					page, r.After = append(page, e), e.Key.Name
+				}
+				for _, e := range page {
+					if record, err := Decode(e); !yield(record, err) || err != nil {
+						return
+					}
+				}
+				more = len(page) == r.Limit
+			}
+		}
+	}
+}
+
 // Head is what a listing says of the line under a key.
 type Head struct {
 	// Key is the name of the key, after which a listing can go on.

@@ -188,6 +188,9 @@ func (l *Ledger) buildLine(ctx context.Context, m Move, current *Record, txn *re
 	built := *m.Line
 	switch {
 	case current.has(built.Name):
+		if err := current.Line.Intact(current.Line.Len()); err != nil {
+			return nil, err
+		}
 		if current.Line.Shared() && current.Line.Rank != built.Rank && !slices.Equal(current.Line.Bases, built.Bases) {
 			return nil, ErrOutdated // it became shared, and may not be free to take these bases
 		}

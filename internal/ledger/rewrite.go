@@ -10,6 +10,7 @@ import (
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/wait"
 )
 
 // Rewrite stores some positions of a line anew.
@@ -77,6 +78,30 @@ func (l *Ledger) Relocate(ctx context.Context, name line.Name, k line.Pack, to p
 		return &refstore.Txn{}, nil
 	})
 }
+
+// SetLost records whether a pack of a line is lost. It fails with ErrOutdated if the pack has left the line,
+// or its copies have moved.
+func (l *Ledger) SetLost(ctx context.Context, name line.Name, k line.Pack, lost bool) error {
+	_, err := l.amendLine(ctx, k.Name.Repo, name, nil, func(r *Record) (*refstore.Txn, error) {
+		i := slices.IndexFunc(r.Line.Packs, func(now line.Pack) bool {
+			return now.Name == k.Name && slices.Equal(now.Nodes, k.Nodes)
+		})
+		switch {
+		case i < 0:
+			return nil, ErrOutdated
+		case r.Line.Packs[i].Lost == lost:
+			return nil, nil
+		}
+		r.Line = new(*r.Line)
+		r.Line.Packs = slices.Clone(r.Line.Packs)
+		r.Line.Packs[i].Lost = lost
+		return &refstore.Txn{}, nil
+	})
+	return err
+}
+
+// AwaitCopies waits until every node that can reach a shared line's shard goes by what is now written there.
+func (l *Ledger) AwaitCopies(ctx context.Context) { wait.For(ctx, copyLife) }
 
 // amendLine changes the record that has a line, wherever the line is by then. The change edits a
 // copy of the record and returns the rest of the transaction, or nil if there is nothing to do. It

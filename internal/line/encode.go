@@ -26,6 +26,7 @@ func (l *Line) Encode(w *wire.Writer) {
 	for _, k := range l.Packs {
 		w.Uint(uint64(k.Last - k.After))
 		EncodeLocation(w, k.Location)
+		w.Bool(k.Lost)
 	}
 }
 
@@ -48,7 +49,7 @@ func Decode(r *wire.Reader, repo cluster.RepoID, slot cluster.Slot, ref string) 
 	var after Position
 	for i := range l.Packs {
 		last := after + Position(r.Uint())
-		l.Packs[i] = Pack{DecodeLocation(r, repo, slot), after, last}
+		l.Packs[i] = Pack{DecodeLocation(r, repo, slot), after, last, r.Bool()}
 		after = last
 	}
 	return l

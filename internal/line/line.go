@@ -53,6 +53,8 @@ type Base struct {
 type Pack struct {
 	packstore.Location
 	After, Last Position
+	// Lost is set while no sound copy of the pack is to be had.
+	Lost bool
 }
 
 // Line is an append-only log of roots, parents first, each with the objects that it adds. It holds
@@ -169,7 +171,7 @@ func (l *Line) Borrow(from *Line, needs, covers Frontier) (*Line, bool) {
 // Append returns the line with one more pack, of that many positions.
 func (l *Line) Append(at packstore.Location, positions int) *Line {
 	next := *l
-	next.Packs = append(slices.Clip(l.Packs), Pack{at, l.Len(), l.Len() + Position(positions)})
+	next.Packs = append(slices.Clip(l.Packs), Pack{Location: at, After: l.Len(), Last: l.Len() + Position(positions)})
 	return &next
 }
 
@@ -182,6 +184,7 @@ func (l *Line) Replace(run []Pack, with packstore.Location) (*Line, bool) {
 		return nil, false
 	}
 	next := *l
-	next.Packs = slices.Concat(l.Packs[:i], []Pack{{with, run[0].After, run[len(run)-1].Last}}, l.Packs[i+len(run):])
+	merged := Pack{Location: with, After: run[0].After, Last: run[len(run)-1].Last}
+	next.Packs = slices.Concat(l.Packs[:i], []Pack{merged}, l.Packs[i+len(run):])
 	return &next, true
 }

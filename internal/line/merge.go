@@ -72,13 +72,16 @@ func (b budget) choose(packs []Pack) (best []Pack) {
 }
 
 // Overflow returns nil unless the line is near MaxPacks, and then a run to merge. It is of the tail
-// if that is long enough to be worth it, so that it seldom takes long.
+// if that is long enough to be worth it, so that it seldom takes long. It leaves out the bucket's packs and
+// lost ones if it can, so that the line stays bounded whatever has become of those.
 func (l *Line) Overflow() []Pack {
 	if len(l.Packs) < overflowPacks {
 		return nil
 	}
-	if tail := l.Tail(); len(tail) >= growth {
-		return noBudget.choose(tail)
+	for _, part := range [][]Pack{l.Newest(true).Tail(), l.Newest(true).Packs, l.Newest(false).Tail()} {
+		if len(part) >= growth {
+			return noBudget.choose(part)
+		}
 	}
 	return noBudget.choose(l.Head())
 }

@@ -3,9 +3,11 @@ package maintain
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/refstore"
 )
 
@@ -25,31 +27,34 @@ type census struct {
 	// holders are the nodes that lines list.
 	holders map[cluster.NodeID]bool
 
-	records, packs, shortPacks int
+	records, packs, shortPacks, lostPacks int
 	// bytes counts each pack once, by the kind of record that names it.
 	bytes map[ledger.Kind]int64
 
 	evidence evidence
 
 	repairs findings[repair]
-	expired findings[*ledger.Record]
-	untidy  findings[lineKey]
-	shared  findings[lineKey]
+	// suspects may be lost, or may be lost no longer.
+	suspects findings[linePack]
+	expired  findings[*ledger.Record]
+	untidy   findings[lineKey]
+	shared   findings[lineKey]
 	// sample is a few of the lines, each as likely as any other, whose hints will be checked.
 	sample []*ledger.Record
 	lines  int
 }
 
-// takeCensus covers as many of the slots as an inventory can hold.
+// takeCensus covers as many of the slots as an inventory can hold. It passes examineLine each record that
+// has a line.
 func (s *steward) takeCensus(
-	ctx context.Context, ids []cluster.NodeID, slots []cluster.Slot, withBucket bool,
+	ctx context.Context, ids []cluster.NodeID, slots []cluster.Slot, examineLine func(*census, *ledger.Record),
 ) (c *census, err error) {
 	if err := s.looking.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer s.looking.Release(1)
 	c = &census{
-		inventory: s.takeInventory(ctx, ids, slots, withBucket), state: s.Catalog.State(),
+		inventory: s.takeInventory(ctx, ids, slots, s.inBucket), state: s.Catalog.State(),
 		repos: map[cluster.RepoID]*cluster.Repo{}, holders: map[cluster.NodeID]bool{},
 		unreadable: map[cluster.Slot]error{}, bytes: map[ledger.Kind]int64{},
 	}
@@ -65,21 +70,33 @@ func (s *steward) takeCensus(
 		c.repos[repo.ID] = repo
 	}
 	c.floors, err = s.Refs.Survey(ctx, s.shard, refstore.AnyKind, func(e refstore.Entry) error {
-		s.examine(c, e)
+		if r := c.examine(e); r != nil && r.Line != nil {
+			examineLine(c, r)
+		}
 		return nil
 	})
 	return c, err
 }
 
-// examine does no I/O, because the shard holds its moment open meanwhile.
-func (s *steward) examine(c *census, e refstore.Entry) {
+// spareUnreadable keeps the packs of each slot that has an unreadable record, which may name any of them.
+func (c *census) spareUnreadable() (failure error) {
+	for slot, err := range c.unreadable {
+		delete(c.floors, slot)
+		failure = err
+	}
+	return failure
+}
+
+// examine notes the packs that a record names, and returns it if it belongs to the census. It does no I/O,
+// because the shard holds its moment open meanwhile.
+func (c *census) examine(e refstore.Entry) *ledger.Record {
 	if c.records++; !c.inventory.slots[e.Key.Slot()] {
-		return
+		return nil
 	}
 	r, err := ledger.Decode(e)
 	if err != nil {
 		c.unreadable[e.Key.Slot()] = err
-		return
+		return nil
 	}
 	for _, at := range r.Locations() {
 		c.packs++
@@ -93,11 +110,13 @@ func (s *steward) examine(c *census, e refstore.Entry) {
 	if r.Kind == ledger.Writing {
 		c.weigh(r.Packs[0].Name, nil)
 	}
-	if r.Line == nil {
-		return
-	}
+	return r
+}
+
+func (s *steward) examineLine(c *census, r *ledger.Record) {
 	key := lineKey{r.Key.Repo, r.Line.Name}
 	c.checkCopies(key, r.Line)
+	c.checkLost(r.Line)
 	if repo := c.repos[key.repo]; repo != nil && expired(repo, r) {
 		c.expired.add(r)
 		return
@@ -113,6 +132,24 @@ func (s *steward) examine(c *census, e refstore.Entry) {
 			c.sample = append(c.sample, r)
 		} else if i := rand.IntN(c.lines); i < len(c.sample) {
 			c.sample[i] = r
+		}
+	}
+}
+
+// checkLost counts a line's lost packs, and suspects those of which no pack node has a sound copy.
+func (c *census) checkLost(l *line.Line) {
+	for _, k := range l.Packs {
+		if k.Lost {
+			c.lostPacks++
+		}
+		stock := c.inventory.packs[k.Name]
+		unheard := slices.ContainsFunc(k.Nodes, func(id cluster.NodeID) bool {
+			return listable(c.state.Nodes[id]) && !c.inventory.heard[id]
+		})
+		found := stock != nil && len(stock.sound) > 0
+		missing := !found && !unheard && k.Name.Epoch < c.inventory.epoch
+		if !k.InBucket() && (k.Lost && found || !k.Lost && missing) {
+			c.suspects.add(linePack{l.Name, k})
 		}
 	}
 }

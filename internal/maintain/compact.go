@@ -97,8 +97,13 @@ func (w *Worker) rewrite(ctx context.Context, r *ledger.Record, c chore) (*ledge
 	return w.History.Merge(ctx, r.Line.Name, c.run, c.to)
 }
 
+// mergeable leaves out the packs that cannot be read, so that the newer ones are still merged.
+func (w *Worker) mergeable(l *line.Line) *line.Line {
+	return l.Newest(w.Bucket != nil && !w.bucketWorks())
+}
+
 func (w *Worker) tailChore(r *ledger.Record) chore {
-	return chore{run: r.Line.TailMerge(), to: w.History.Packs}
+	return chore{run: w.mergeable(r.Line).TailMerge(), to: w.History.Packs}
 }
 
 func (w *Worker) headChore(r *ledger.Record) chore {
@@ -109,19 +114,19 @@ func (w *Worker) headChore(r *ledger.Record) chore {
 		}
 		return c
 	}
-	return chore{run: r.Line.HeadMerge(), to: w.archive()}
+	return chore{run: w.mergeable(r.Line).HeadMerge(), to: w.archive()}
 }
 
 // settleChore deals with what has stayed as it is for a grace period. It compresses the head of a
 // shared line, oldest pack first. It moves to the bucket each pack of a head, and a tail as a whole.
 func (w *Worker) settleChore(r *ledger.Record) chore {
-	l, grace := r.Line, w.pace().grace
+	l, grace := w.mergeable(r.Line), w.pace().grace
 	if l.Hidden > 0 || l.HeadMerge() != nil {
 		return chore{} // which would overtake this
 	}
 	for i, k := range l.Head() {
 		compress := l.Shared() && k.Last > l.Cold && k.Size <= maxColdPackBytes
-		if !compress && (w.Bucket == nil || k.InBucket()) {
+		if !compress && (!w.bucketWorks() || k.InBucket()) {
 			continue
 		}
 		if w.age(k.Name.Epoch) < grace {
@@ -129,7 +134,7 @@ func (w *Worker) settleChore(r *ledger.Record) chore {
 		}
 		return chore{run: l.Packs[i : i+1], to: w.archive(), compress: compress}
 	}
-	if tail := l.Tail(); w.Bucket != nil && clock.Since(r.Time) >= grace {
+	if tail := l.Tail(); w.bucketWorks() && clock.Since(r.Time) >= grace {
 		if first := slices.IndexFunc(tail, func(k line.Pack) bool { return !k.InBucket() }); first >= 0 {
 			return chore{run: tail[first:], to: w.Bucket}
 		}
@@ -139,7 +144,7 @@ func (w *Worker) settleChore(r *ledger.Record) chore {
 
 // archive is where bulk history goes.
 func (w *Worker) archive() packstore.Store {
-	if w.Bucket != nil {
+	if w.bucketWorks() {
 		return w.Bucket
 	}
 	return w.History.Packs

@@ -116,6 +116,7 @@ func (w *Worker) do(ctx context.Context, duty cluster.ShardID) {
 	if duty == wholeCluster {
 		running.Go(func() { repeat(ctx, "fence", (&fence{Worker: w}).advance) })
 		running.Go(func() { repeat(ctx, "retire", (&retirement{Worker: w}).round) })
+		running.Go(func() { repeat(ctx, "marker", w.renewMarker) })
 	} else {
 		s := newSteward(w, duty)
 		defer s.forgetMetrics()
@@ -123,6 +124,9 @@ func (w *Worker) do(ctx context.Context, duty cluster.ShardID) {
 		defer w.stewards.Delete(s)
 		running.Go(func() { repeat(ctx, "sweep", s.sweep) })
 		running.Go(func() { repeat(ctx, "survey", s.surveyAndRest) })
+		b := newBucketSteward(s)
+		running.Go(func() { repeat(ctx, "sweep", b.sweepBucket) })
+		running.Go(func() { repeat(ctx, "survey", b.surveyBucket) })
 	}
 	running.Wait()
 }

@@ -31,7 +31,7 @@ func (s *steward) sweep(ctx context.Context) (time.Duration, error) {
 			return nil
 		}
 		holds++
-		if err == nil && pace.served(r) {
+		if err == nil && pace.served(r) && s.needsBucket(r) == s.inBucket {
 			due.add(r)
 		}
 		return nil
@@ -50,15 +50,22 @@ func (s *steward) sweep(ctx context.Context) (time.Duration, error) {
 		groups = slices.AppendSeq(groups, slices.Chunk(group, refstore.MaxSteps))
 	}
 	s.gauge("holds", holds)
-	s.gauge("holds_due", due.total)
+	backlog := "holds_due"
+	if s.inBucket {
+		backlog = "bucket_holds_due"
+	}
+	s.gauge(backlog, due.total)
 	if err := s.looking.Acquire(ctx, 1); err != nil {
 		return 0, err
 	}
 	removed := s.reclaim(ctx, groups)
 	s.looking.Release(1)
-	s.gauge("holds_due", due.total-removed)
-	archived := s.tendLogs(ctx, logs)
-	s.gauge("trails", logs.trails.total-archived)
+	s.gauge(backlog, due.total-removed)
+	archived := 0
+	if !s.inBucket {
+		archived = s.tendLogs(ctx, logs)
+		s.gauge("trails", logs.trails.total-archived)
+	}
 	if max(removed, archived) > maxFindings/2 {
 		return 0, nil
 	}

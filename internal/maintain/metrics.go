@@ -40,7 +40,8 @@ var (
 	})
 	found = promauto.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "coppice_maintenance_found",
-		Help: "What the last scan of a shard found: holds, holds_due, trails, packs, packs_short of copies, lines_untidy.",
+		Help: "What the last scan of a shard found: holds, holds_due, trails, packs, packs_short of copies, " +
+			"packs_lost, lines_untidy, bucket_holds_due.",
 	}, []string{"shard", "what"})
 	namedBytes = promauto.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "coppice_maintenance_named_bytes",
@@ -50,8 +51,8 @@ var (
 
 // totals sums the passes of one survey.
 type totals struct {
-	scanned, packs, shortPacks, untidy, repaired int
-	bytes                                        [ledger.Archive + 1]int64
+	scanned, packs, shortPacks, lostPacks, untidy, repaired int
+	bytes                                                   [ledger.Archive + 1]int64
 	// behind means that it got on well, and yet had to leave some work; auditing, that an audit still waits for it.
 	behind, auditing bool
 }
@@ -61,6 +62,7 @@ func (t *totals) add(c *census) {
 		scannedPerHint*(len(c.sample)+len(c.shared.items))
 	t.packs += c.packs
 	t.shortPacks += c.shortPacks
+	t.lostPacks += c.lostPacks
 	t.untidy += c.untidy.total
 	for kind := range t.bytes {
 		t.bytes[kind] += c.bytes[ledger.Kind(kind)]
@@ -74,6 +76,8 @@ func (s *steward) gauge(what string, n int) { found.WithLabelValues(s.label(), w
 func (s *steward) publish(t totals) {
 	s.gauge("packs", t.packs)
 	s.gauge("packs_short", t.shortPacks)
+	s.gauge("packs_lost", t.lostPacks)
+	s.lost.Store(s.shard, t.lostPacks)
 	s.gauge("lines_untidy", t.untidy)
 	for _, kind := range [...]ledger.Kind{ledger.Live, ledger.Former, ledger.Replaced, ledger.Archive} {
 		namedBytes.WithLabelValues(s.label(), kind.String()).Set(float64(t.bytes[kind]))
@@ -82,6 +86,7 @@ func (s *steward) publish(t totals) {
 
 // forgetMetrics leaves the shard to the worker that takes it over, so that sums over nodes hold.
 func (s *steward) forgetMetrics() {
+	s.lost.Delete(s.shard)
 	found.DeletePartialMatch(prometheus.Labels{"shard": s.label()})
 	namedBytes.DeletePartialMatch(prometheus.Labels{"shard": s.label()})
 }

@@ -134,3 +134,6 @@ func (w processWriter) Commit() (at packstore.Location, err error) {
 func (processPacks) AbortStale(context.Context, func(packstore.Name) bool) (int, error) {
 	return 0, nil
 }
+
+func (processPacks) Problem() error              { return nil }
+func (processPacks) Renew(context.Context) error { return nil }

@@ -15,18 +15,15 @@ import (
 	"coppice.dev/coppice/internal/wait"
 )
 
-// minBucketListingEvery keeps a short grace period from running up a bill: listing the bucket takes
-// a request for every slot.
-const minBucketListingEvery = 30 * time.Second
-
 // steward looks after one shard.
 type steward struct {
 	*Worker
 	shard cluster.ShardID
 	// looking keeps a sweep from removing holds in the middle of a survey, which would take their
 	// packs for orphans and delete them a second time.
-	looking      *semaphore.Weighted
-	bucketListed time.Time
+	looking *semaphore.Weighted
+	// inBucket is set for the part of a bucketSteward.
+	inBucket bool
 	// hintsLost is how many lines of the last sample had hints missing.
 	hintsLost int
 	// short is whether the last survey found packs short of copies.
@@ -51,27 +48,20 @@ func (s *steward) slots(state *cluster.State) (slots []cluster.Slot) {
 	return slots
 }
 
-// survey compares a shard's records with what the pack stores hold, and puts right all that no push
+// survey compares a shard's records with what the pack nodes hold, and puts right all that no push
 // and no hold points to.
 func (s *steward) survey(ctx context.Context) (time.Duration, error) {
 	state, pace := s.Catalog.State(), s.pace()
 	slots := s.slots(state)
-	withBucket := s.Bucket != nil && time.Since(s.bucketListed) >= max(pace.grace, minBucketListingEvery)
-	if withBucket {
-		s.bucketListed = time.Now()
-	}
 	var sum totals
 	var failure error
 	ids, holders := s.round.next(state), map[cluster.NodeID]bool{}
 	for pass := 0; len(slots) > 0; pass++ {
-		c, err := s.takeCensus(ctx, ids, slots, withBucket)
+		c, err := s.takeCensus(ctx, ids, slots, s.examineLine)
 		if err != nil {
 			return pace.rest(sum.scanned, s.shards()), err
 		}
-		for slot, err := range c.unreadable {
-			delete(c.floors, slot) // that record may name any pack of its slot
-			failure = err
-		}
+		failure = errors.Join(failure, c.spareUnreadable())
 		sum.add(c)
 		c.noteHolders(holders)
 		s.progress.add(c.evidence.AuditProgress, pass == 0)
@@ -133,6 +123,7 @@ func (s *steward) affected(before, now *cluster.State) bool {
 func (s *steward) act(ctx context.Context, c *census, sum *totals) {
 	repaired := eachAtMost(ctx, repairsSideBySide, "repair", c.repairs.items, s.repairAndReport)
 	s.deleteOrphans(ctx, c.inventory, c.floors)
+	eachAtMost(ctx, readBacksSideBySide, "scrub", c.suspects.items, s.readBack)
 	deleted := each(ctx, "expire", c.expired.items, s.expire)
 	each(ctx, "nudge", c.untidy.items, func(ctx context.Context, key lineKey) error {
 		ctx, cancel := context.WithTimeout(ctx, nudgePatience)

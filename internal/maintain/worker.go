@@ -35,11 +35,14 @@ type Disks interface {
 	Spares(holders []cluster.NodeID) []cluster.NodeID
 }
 
-// Bucket is where aged packs go. *s3.Store is one.
+// Bucket is where aged packs go. *s3.Bucket is one.
 type Bucket interface {
 	packstore.Store
 	List(ctx context.Context, slot cluster.Slot, after packstore.Name, limit int) ([]packstore.Location, error)
 	AbortStale(ctx context.Context, stale func(packstore.Name) bool) (aborted int, err error)
+	// Problem returns why packs cannot go there just now. Renew raises the serial number of its marker.
+	Problem() error
+	Renew(ctx context.Context) error
 }
 
 // Config is what a Worker works on.
@@ -53,7 +56,7 @@ type Config struct {
 	// History's pack store must read and delete packs wherever they are.
 	History *history.Store
 	Disks   Disks
-	// Bucket is nil if the cluster has none.
+	// Bucket may be nil.
 	Bucket Bucket
 	// ScratchDir is for files that have no name.
 	ScratchDir string
@@ -66,6 +69,8 @@ type Worker struct {
 	tails, heads, settling *lane
 	// stewards is the set of those at work here.
 	stewards sync.Map
+	// lost holds, for each shard that this worker is steward of, how many packs are lost.
+	lost sync.Map
 	// rebuilding holds the lines of refs that pusher is to give new ones.
 	rebuilding *queue
 	pusher     *push.Pusher
@@ -93,6 +98,14 @@ func (w *Worker) Run(ctx context.Context, server *rpc.Server) {
 	running.Go(func() { w.rebuilding.serve(ctx, rebuilders, func(key lineKey) bool { return w.rebuild(ctx, key) }) })
 	w.takeDuties(ctx)
 	running.Wait()
+}
+
+// LostPacks returns how many packs are known to be lost, in the shards that this worker looks after.
+func (w *Worker) LostPacks() (n int) {
+	for _, packs := range w.lost.Range {
+		n += packs.(int)
+	}
+	return n
 }
 
 func (w *Worker) pace() pace { return pace{w.Catalog.State().Grace} }

@@ -37,9 +37,8 @@ type Config struct {
 	SSH             string
 	PackURL         string
 
-	Bucket       string
-	BucketDirect bool
-	BucketLinks  bool
+	Bucket      string
+	BucketLinks bool
 
 	Grace, ReplaceAfter time.Duration
 	Drain               time.Duration
@@ -84,9 +83,8 @@ func (c *Config) Flags(flags *pflag.FlagSet) {
 
 // SharedFlags defines the keys that are usually the same on every node. `coppice dev` passes them on.
 func (c *Config) SharedFlags(flags *pflag.FlagSet) {
-	flags.StringVar(&c.Bucket, "bucket", "", "keep compacted and aged packs at this `address`: "+
+	flags.StringVar(&c.Bucket, "bucket", "", "when founding, keep merged and aged packs at this `address`: "+
 		"s3://BUCKET[/PREFIX][?endpoint=URL][&region=NAME]; keys come from the usual AWS variables and files")
-	flags.BoolVar(&c.BucketDirect, "bucket-direct", false, "send every new pack straight to the bucket")
 	flags.BoolVar(&c.BucketLinks, "bucket-links", false,
 		"send clients that take packfile-uris to presigned URLs of the bucket, which they must be able to reach")
 	flags.DurationVar(&c.Grace, "grace", 0,
@@ -153,9 +151,6 @@ func (c *Config) Complete() error {
 }
 
 func (c *Config) checkBucket() error {
-	if c.Bucket == "" && (c.BucketDirect || c.BucketLinks) {
-		return badKey("bucket", "bucket-direct and bucket-links need it")
-	}
 	if _, err := s3.ParseAddress(c.Bucket); c.Bucket != "" && err != nil {
 		return badKey("bucket", "%w", err)
 	}

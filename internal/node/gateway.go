@@ -16,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/home"
 	"coppice.dev/coppice/internal/land"
 	"coppice.dev/coppice/internal/maintain"
+	"coppice.dev/coppice/internal/mend"
 	"coppice.dev/coppice/internal/push"
 	"coppice.dev/coppice/internal/quota"
 	"coppice.dev/coppice/internal/view"
@@ -50,6 +51,7 @@ func (n *node) startGateway(context.Context) error {
 	handler := api.New(api.Config{
 		Catalog: n.catalog.Catalog, Cluster: n.catalog, Gateway: gate,
 		Checker: fsck.New(n.history, n.packNodes, n.catalog),
+		Mender:  mend.New(n.history, n.path(scratchDir)), Bucket: n.bucket.Load(),
 		History: n.history, Watcher: n.refs, Draining: n.front.draining,
 	})
 	handler = console.Handler(handler)

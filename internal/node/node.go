@@ -24,6 +24,7 @@ import (
 	"coppice.dev/coppice/internal/maintain"
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/packstore/nodes"
+	"coppice.dev/coppice/internal/packstore/s3"
 	"coppice.dev/coppice/internal/quorum"
 	"coppice.dev/coppice/internal/refstore/shards"
 	"coppice.dev/coppice/internal/rpc"
@@ -55,8 +56,8 @@ type node struct {
 	refs      *shards.Client
 	disk      atomic.Pointer[nodes.Disk]
 	packNodes *nodes.Client
-	bucket    maintain.Bucket // nil if there is none
-	mirror    fetch.Mirror    // likewise
+	bucket    atomic.Pointer[s3.Bucket]
+	mirror    fetch.Mirror // nil if there is none
 	packs     packstore.Store
 	hints     *hint.Client
 	ownHints  atomic.Pointer[hint.Server]
@@ -173,7 +174,7 @@ func (n *node) startCatalog(context.Context) (err error) {
 		Peers: cfg.Peers, Expect: cfg.Expect, Flags: cfg.Settings(),
 		Admin:   auth.NewToken(AdminToken(cfg.Secret), "admin", auth.Grant{Access: auth.Admin}),
 		Version: Version(), Ready: n.ready.Load, Refilling: n.stillRefilling, Disk: n.diskUsage,
-		Stopping: n.front.stopping, Progress: n.auditProgress,
+		Stopping: n.front.stopping, Progress: n.auditProgress, Store: n.storeReport,
 		CachePath: n.path(catalogFile), Host: n.host, Server: n.server, Client: n.client,
 	})
 	if err == nil {

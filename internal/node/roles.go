@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path"
 	"sync"
 	"time"
 
@@ -40,29 +39,30 @@ func (n *node) startRefs(context.Context) error {
 	return nil
 }
 
-// openBucket keeps to a folder named for the cluster. Workers delete whatever their own records do
-// not name, so two clusters that were given one address must never see each other's packs.
-func (n *node) openBucket(ctx context.Context) error {
-	if n.cfg.Bucket == "" {
-		return nil
-	}
-	address, err := s3.ParseAddress(n.cfg.Bucket)
-	if err == nil {
-		address.Prefix = path.Join(address.Prefix, n.catalog.State().ID)
-		n.bucket, err = s3.Open(ctx, address)
-	}
-	if err != nil {
-		return badKey("bucket", "%w", err)
-	}
+// openBucket follows the cluster's setting, which may be empty now and be set later.
+func (n *node) openBucket(context.Context) error {
+	bucket := s3.NewBucket(n.catalog)
+	n.bucket.Store(bucket)
+	n.background(bucket.Run)
 	if n.cfg.BucketLinks {
-		downloads, err := s3.OpenDownloads(ctx, address)
-		if err != nil {
-			return badKey("bucket", "%w", err)
-		}
+		downloads := s3.NewDownloads(bucket)
 		n.mirror = downloads
 		n.background(downloads.Run)
 	}
 	return nil
+}
+
+// storeReport is this node's part of what the cluster's status says of the bucket and of lost packs.
+func (n *node) storeReport() (report catalog.StoreReport) {
+	if bucket := n.bucket.Load(); bucket != nil {
+		if err := bucket.Problem(); err != nil && !errors.Is(err, s3.ErrNone) {
+			report.BucketProblem = err.Error()
+		}
+	}
+	if worker := n.worker.Load(); worker != nil {
+		report.LostPacks = worker.LostPacks()
+	}
+	return report
 }
 
 // startPacks reaches the cluster's packs and hints, and keeps a share of them on a pack node.
@@ -92,7 +92,7 @@ func (n *node) startPacks(context.Context) error {
 		defer cancel()
 		n.hints.Flush(ctx)
 	})
-	tiers := packstore.Tiered{Nodes: n.packNodes, Bucket: n.bucket, Direct: n.cfg.BucketDirect}
+	tiers := packstore.Tiered{Nodes: n.packNodes, Bucket: n.bucket.Load()}
 	cache, err := packstore.NewCache(tiers, packstore.CacheConfig{
 		MemoryBytes: n.cfg.CacheMemoryMiB << 20 * 2 / 3, // The rest is for objects.
 		Dir:         n.path("cache"), DiskBytes: n.cfg.CacheDiskMiB << 20, Self: n.self,
@@ -130,7 +130,7 @@ func (n *node) startWorker(context.Context) error {
 	if n.cfg.Roles.Has(cluster.RoleWorker) {
 		worker := maintain.New(maintain.Config{
 			Self: n.self, Catalog: n.catalog, Edit: n.catalog.Update, Calls: n.client, Refs: n.refs, History: n.history,
-			Disks: n.packNodes, Bucket: n.bucket, ScratchDir: n.path(scratchDir),
+			Disks: n.packNodes, Bucket: n.bucket.Load(), ScratchDir: n.path(scratchDir),
 		})
 		n.worker.Store(worker)
 		n.background(func(ctx context.Context) { worker.Run(ctx, n.server) })

@@ -1,6 +1,7 @@
 package packstore
 
 import (
+	"context"
 	"fmt"
 	"slices"
 )
@@ -20,4 +21,20 @@ func (at Location) Span(first int64, count int) (start, end int64, err error) {
 func Split(data []byte) [][]byte {
 	blocks := make([][]byte, 0, (len(data)+BlockBytes-1)/BlockBytes)
 	return slices.AppendSeq(blocks, slices.Chunk(data, BlockBytes))
+}
+
+// readBackBlocks is how much of a pack ReadBack asks for at a time.
+const readBackBlocks = 32
+
+// ReadBack reads all of a pack from storage itself, which checks it, and passes the blocks to visit.
+func ReadBack(ctx context.Context, store Store, at Location, visit func(blocks [][]byte)) error {
+	ctx = Uncached(ctx)
+	for first := int64(0); first < at.Blocks(); first += readBackBlocks {
+		blocks, err := store.ReadBlocks(ctx, at, first, int(min(readBackBlocks, at.Blocks()-first)))
+		if err != nil {
+			return err
+		}
+		visit(blocks)
+	}
+	return nil
 }

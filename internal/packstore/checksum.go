@@ -50,3 +50,8 @@ func Unseal(name Name, first int64, sealed []byte) ([][]byte, error) {
 
 // SealedSize returns how long size bytes are once sealed.
 func SealedSize(size int64) int64 { return size + (size+BlockBytes-1)/BlockBytes*SumBytes }
+
+// UnsealedSize undoes SealedSize.
+func UnsealedSize(sealed int64) int64 {
+	return sealed - (sealed+SealedBlockBytes-1)/SealedBlockBytes*SumBytes
+}

@@ -32,13 +32,8 @@ func (c *Cache) fill(
 		if f == nil {
 			continue
 		}
-		select {
-		case <-f.done:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		if f.err != nil {
-			return f.err
+		if err := f.await(ctx, at); err != nil {
+			return err
 		}
 		blocks[i] = f.blocks[first+int64(i)-f.first]
 	}

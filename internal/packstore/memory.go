@@ -82,7 +82,7 @@ func (m *Memory) ReadBlocks(ctx context.Context, at Location, first int64, count
 	m.counts.Blocks += count
 	data, ok := m.packs[at.Name]
 	if !ok {
-		return nil, fmt.Errorf("%s: %w", at.Name, ErrGone)
+		return nil, &NoCopyError{at.Name, fmt.Errorf("%s: %w", at.Name, ErrGone)}
 	}
 	return Split(data[start:end]), nil
 }

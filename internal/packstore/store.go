@@ -22,6 +22,23 @@ var ErrGone = errors.New("pack no longer exists")
 // ErrDamaged means that a copy of a pack failed its checksums.
 var ErrDamaged = errors.New("copy of pack is damaged")
 
+// NoCopyError is a read that failed with no place left to ask. If a record still names the pack after that,
+// it is lost.
+type NoCopyError struct {
+	Name Name
+	// Cause wraps ErrGone, ErrDamaged or ErrUnavailable.
+	Cause error
+}
+
+func (e *NoCopyError) Error() string { return e.Cause.Error() }
+func (e *NoCopyError) Unwrap() error { return e.Cause }
+
+// NoCopy reports whether err is a NoCopyError.
+func NoCopy(err error) bool {
+	_, is := errors.AsType[*NoCopyError](err)
+	return is
+}
+
 // ErrUnavailable means that too few of the places that keep packs are working. Trying later may help.
 var ErrUnavailable = errors.New("pack storage is unavailable")
 

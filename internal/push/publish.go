@@ -1,6 +1,7 @@
 package push
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -66,6 +67,11 @@ func (p *push) build(ctx context.Context, reader *history.Reader, u *update, b *
 	}
 	pl, err := p.plan(ctx, s, u)
 	if err != nil {
+		return err
+	}
+	// No one could clone a ref that rests on a lost pack, so no push may be told that it is saved.
+	restsOn, err := reader.Draft(pl.line).Closure(ctx)
+	if err := cmp.Or(err, restsOn.Intact()); err != nil {
 		return err
 	}
 	b.Line, b.Peeled, b.Positions, b.roots = pl.line, pl.peeled, len(pl.roots), pl.roots

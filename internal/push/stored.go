@@ -32,6 +32,7 @@ type stored struct {
 
 func (p *push) openStored(ctx context.Context, reader *history.Reader, own *line.Line) (*stored, error) {
 	s := &stored{push: p, reader: reader, own: own}
+	reader.SkipLost = true // or one lost pack of trunk would fail every push
 	if own != nil {
 		if err := s.add(ctx, own); err != nil {
 			return nil, err
@@ -58,6 +59,7 @@ func (s *stored) add(ctx context.Context, l *line.Line) error {
 	for _, span := range closure {
 		whole := span.Line.Whole()
 		whole.Last = max(whole.Last, span.Last) // what is borrowed is there to build on, even if hidden
+		s.note(span.Line.Intact(whole.Last))
 		if s.own != nil && span.Line.ID == s.own.ID {
 			// Whatever follows the record that the push was screened against is not the ref's yet.
 			whole.Last = s.own.Len()

@@ -41,7 +41,6 @@ func TestEveryFault(t *testing.T) {
 		nodes, replicas int
 		bucket          bool
 		logRate         float64
-		flags           []string
 		only            []string
 		replaceAfter    time.Duration
 	}{
@@ -50,12 +49,11 @@ func TestEveryFault(t *testing.T) {
 		{name: "twenty-four", nodes: 24, replicas: 3, logRate: 20}, // enough for trunk to be read through relays
 		{name: "five-replicas", nodes: 5, replicas: 5},
 		{name: "bucket", nodes: 3, replicas: 3, bucket: true},
-		{name: "direct", nodes: 3, replicas: 3, bucket: true, flags: []string{"--bucket-direct"}},
 		{name: "outages", nodes: 9, replicas: 3, only: []string{"outages"}, replaceAfter: time.Hour},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			config := faults.Config{
-				Cluster: rig.Config{Nodes: c.nodes, Replicas: c.replicas, Flags: c.flags, Disks: os.Geteuid() == 0},
+				Cluster: rig.Config{Nodes: c.nodes, Replicas: c.replicas, Disks: os.Geteuid() == 0},
 				Load:    faults.UsualLoad,
 				Faults:  c.only, ReplaceAfter: cmp.Or(c.replaceAfter, 30*time.Second),
 				Seed: seed, Grace: 2 * time.Second, Patience: 30 * time.Second,

@@ -29,7 +29,7 @@ var floors = [][]string{
 	{"history", "home"},
 	{"view", "reflog"},
 	{"fetch", "push"},
-	{"activity", "land", "maintain", "fsck"},
+	{"activity", "land", "maintain", "fsck", "mend"},
 	{"gateway"},
 	{"api", "console"},
 	{"node"},

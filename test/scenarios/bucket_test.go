@@ -1,6 +1,12 @@
 package scenarios
 
 import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -8,40 +14,111 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"coppice.dev/coppice/internal/rpc/rpctest"
+	"coppice.dev/coppice/test/lyingbucket"
 	"coppice.dev/coppice/test/seaweed"
 )
 
-func init() { commands["bucket"] = bucket }
+func init() {
+	commands["bucket"] = bucket
+	commands["folders"] = folders
+	commands["until"] = until
+}
 
-// bucket start|kill|restart runs a SeaweedFS at $BUCKET. bucket await N waits until N of its folders have packs.
+// bucket is described in testdata/README.md.
 func bucket(ts *testscript.TestScript, _ bool, args []string) {
 	w := worldOf(ts)
 	switch args[0] {
 	case "start":
 		w.bucket = seaweed.Start(w.t)
-		ts.Setenv("BUCKET", w.bucket.Address())
+		w.liar = lyingbucket.Start(w.t, w.bucket.Endpoint)
+		ts.Setenv("BUCKET", strings.Replace(w.bucket.Address(), w.bucket.Endpoint, w.liar.Endpoint, 1))
+		ts.Setenv("MISTYPED", strings.Replace(ts.Getenv("BUCKET"), "?", "-mistyped?", 1))
 	case "kill":
 		w.bucket.Gateway.Kill()
 	case "restart":
 		ts.Check(w.bucket.Gateway.Restart())
-		rpctest.Eventually(w.t, "the bucket answers", func() bool { return foldersIn(w) > 0 })
+		rpctest.Eventually(w.t, "the bucket answers", func() bool { return len(keysIn(w, "")) > 0 })
 	case "await":
 		rpctest.Eventually(w.t, "the bucket holds packs", func() bool { return strconv.Itoa(foldersIn(w)) == args[1] })
+	case "will":
+		w.liar.Set(lyingbucket.Fault(args[1]))
+	case "struck":
+		rpctest.Eventually(w.t, "the bucket has misbehaved", func() bool { return w.liar.Struck() > 0 })
+	case "corrupt":
+		for _, key := range keysIn(w, ".pack") {
+			ts.Check(corrupt(w, key))
+		}
+	case "lose":
+		for _, key := range keysIn(w, args[1]) {
+			_, err := w.bucket.Client().DeleteObject(w.t.Context(), &s3.DeleteObjectInput{Bucket: new(seaweed.Bucket), Key: &key})
+			ts.Check(err)
+		}
 	default:
-		ts.Fatalf("usage: bucket start|kill|restart|await N")
+		ts.Fatalf("usage: bucket start|kill|restart|await N|will FAULT|struck|corrupt|lose SUFFIX")
 	}
 }
 
-func foldersIn(w *world) int {
+func keysIn(w *world, suffix string) (keys []string) {
 	out, err := w.bucket.Client().ListObjectsV2(w.t.Context(), &s3.ListObjectsV2Input{Bucket: new(seaweed.Bucket)})
 	if err != nil {
-		return 0
+		return nil
 	}
-	folders := map[string]bool{}
 	for _, object := range out.Contents {
-		if folder, _, _ := strings.Cut(*object.Key, "/v1/"); strings.HasSuffix(*object.Key, ".pack") {
-			folders[folder] = true
+		if strings.HasSuffix(*object.Key, suffix) {
+			keys = append(keys, *object.Key)
 		}
 	}
+	return keys
+}
+
+func foldersIn(w *world) int {
+	folders := map[string]bool{}
+	for _, key := range keysIn(w, ".pack") {
+		folder, _, _ := strings.Cut(key, "/v1/")
+		folders[folder] = true
+	}
 	return len(folders)
+}
+
+// corrupt flips a bit of an object.
+func corrupt(w *world, key string) error {
+	ctx, client := w.t.Context(), w.bucket.Client()
+	out, err := client.GetObject(ctx, &s3.GetObjectInput{Bucket: new(seaweed.Bucket), Key: &key})
+	if err != nil {
+		return err
+	}
+	defer out.Body.Close()
+	data, err := io.ReadAll(out.Body)
+	if err != nil {
+		return err
+	}
+	data[len(data)/2] ^= 1
+	_, err = client.PutObject(ctx, &s3.PutObjectInput{Bucket: new(seaweed.Bucket), Key: &key, Body: bytes.NewReader(data)})
+	return err
+}
+
+// folders save|restore|lose-packs acts on the folder of every node of a stopped cluster.
+func folders(ts *testscript.TestScript, _ bool, args []string) {
+	for _, n := range worldOf(ts).own().Nodes {
+		saved := ts.MkAbs(filepath.Join(ts.Getenv("WORK"), "saved-"+n.Name))
+		switch args[0] {
+		case "save":
+			ts.Check(exec.Command("cp", "-a", n.Dir, saved).Run())
+		case "restore":
+			ts.Check(errors.Join(os.RemoveAll(n.Dir), exec.Command("cp", "-a", saved, n.Dir).Run()))
+		case "lose-packs":
+			ts.Check(os.RemoveAll(filepath.Join(n.Dir, "packs")))
+		default:
+			ts.Fatalf("usage: folders save|restore|lose-packs")
+		}
+	}
+}
+
+// until WORDS ARGS... runs coppice with some arguments until it prints those words.
+func until(ts *testscript.TestScript, _ bool, args []string) {
+	w := worldOf(ts)
+	rpctest.Eventually(w.t, strings.Join(args, " "), func() bool {
+		out, _ := w.cluster.Coppice(args[1:]...)
+		return strings.Contains(out, args[0])
+	})
 }

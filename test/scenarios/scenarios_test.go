@@ -15,6 +15,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"coppice.dev/coppice/test/devcluster"
+	"coppice.dev/coppice/test/lyingbucket"
 	"coppice.dev/coppice/test/seaweed"
 )
 
@@ -32,6 +33,7 @@ type world struct {
 	repo    string
 	stalled chan struct{}
 	bucket  *seaweed.Engine
+	liar    *lyingbucket.Proxy
 }
 
 type worldKey struct{}

@@ -18,12 +18,12 @@ import (
 // includes SeaweedFS's. The grace period is short, so that packs age within the run.
 func TestLongTiers(t *testing.T) {
 	long(t)
-	for _, tiers := range []string{"Nodes", "NodesAndBucket", "Bucket"} {
+	for _, tiers := range []string{"Nodes", "NodesAndBucket"} {
 		t.Run(tiers, func(t *testing.T) {
 			flags, pids := []string{"--grace=10s"}, []int{}
 			if tiers != "Nodes" {
 				e := seaweed.StartReplicated(t)
-				flags = append(flags, "--bucket="+e.Address(), "--bucket-direct="+strconv.FormatBool(tiers == "Bucket"))
+				flags = append(flags, "--bucket="+e.Address())
 				for _, p := range slices.Concat(e.Masters, e.Volumes, []*seaweed.Process{e.Filer, e.Gateway}) {
 					pids = append(pids, p.PID())
 				}

@@ -43,6 +43,8 @@ func (c *Client) readChunk(
 	timer := time.NewTimer(readHedgeAfter)
 	defer timer.Stop()
 	var failures []error
+	// hope is whether some node that failed may yet turn out to have the blocks.
+	hope := false
 	for asked := 0; len(failures) < len(sources); {
 		if asked < len(sources) {
 			c.startRead(sources[asked], req, count, answers)
@@ -58,7 +60,7 @@ func (c *Client) readChunk(
 				return a.sealed, blocks, nil
 			}
 			readFailovers.Inc()
-			failures = append(failures, err)
+			failures, hope = append(failures, err), hope || a.mayHave(err)
 		case <-timer.C:
 			if timer.Reset(readHedgeAfter); asked == len(sources) {
 				return nil, nil, readFailure(at, append(failures, errSlow))
@@ -67,7 +69,17 @@ func (c *Client) readChunk(
 			return nil, nil, ctx.Err()
 		}
 	}
-	return nil, nil, readFailure(at, failures)
+	if hope {
+		return nil, nil, readFailure(at, failures)
+	}
+	return nil, nil, &packstore.NoCopyError{Name: at.Name, Cause: readFailure(at, failures)}
+}
+
+// mayHave reports whether a node whose answer failed has neither said that it has no sound copy, nor been
+// given up on.
+func (a answer) mayHave(failure error) bool {
+	givenUp := a.from.ID == 0 || a.from.Dead
+	return !givenUp && !errors.Is(failure, packstore.ErrGone) && !errors.Is(failure, packstore.ErrDamaged)
 }
 
 type answer struct {

@@ -27,7 +27,7 @@ const (
 // itself. No record names them: each is made when it is wanted, and losing one fails only the clones
 // that were sent to it.
 type Downloads struct {
-	store  *Store
+	bucket *Bucket
 	wanted chan download
 }
 
@@ -36,11 +36,19 @@ type download struct {
 	open func(context.Context) (io.Reader, error)
 }
 
-// OpenDownloads uses a folder beside the packs at an address, where no worker looks.
-func OpenDownloads(ctx context.Context, a Address) (*Downloads, error) {
-	a.Prefix = path.Join(a.Prefix, "downloads")
-	store, err := Open(ctx, a)
-	return &Downloads{store: store, wanted: make(chan download)}, err
+// NewDownloads returns the Downloads of a bucket.
+func NewDownloads(bucket *Bucket) *Downloads {
+	return &Downloads{bucket: bucket, wanted: make(chan download)}
+}
+
+// open returns a folder beside the packs, where no worker looks.
+func (d *Downloads) open() (*Store, error) {
+	packs, err := d.bucket.writable()
+	if err != nil {
+		return nil, err
+	}
+	prefix := path.Join(packs.prefix, "..", "downloads", format) + "/"
+	return &Store{client: packs.client, bucket: packs.bucket, prefix: prefix, plain: true}, nil
 }
 
 func period(t time.Time) cluster.Epoch {
@@ -52,13 +60,17 @@ func period(t time.Time) cluster.Epoch {
 func (d *Downloads) Link(
 	ctx context.Context, repo cluster.RepoID, hash []byte, open func(context.Context) (io.Reader, error),
 ) string {
+	store, err := d.open()
+	if err != nil {
+		return ""
+	}
 	name := packstore.Name{Repo: repo, Epoch: period(clock.Now())}
 	copy(name.Nonce[:], hash)
 	ctx, cancel := context.WithTimeout(ctx, lookPatience)
 	defer cancel()
-	switch _, _, err := d.store.get(ctx, d.store.key(name, packSuffix), 0, 1); {
+	switch err := store.get(ctx, store.key(name), 0, make([]byte, 1)); {
 	case err == nil:
-		link, _ := d.store.presign(ctx, name, linkLife) // The caller has other ways.
+		link, _ := store.presign(ctx, name, linkLife) // The caller has other ways.
 		return link
 	case errors.Is(err, packstore.ErrGone):
 		select {
@@ -90,11 +102,15 @@ func (d *Downloads) Run(ctx context.Context) {
 }
 
 func (d *Downloads) make(ctx context.Context, wanted download) error {
+	store, err := d.open()
+	if err != nil {
+		return err
+	}
 	content, err := wanted.open(ctx)
 	if err != nil {
 		return err
 	}
-	w := d.store.Create(ctx, wanted.name)
+	w := store.Create(ctx, wanted.name)
 	defer w.Abort()
 	if _, err = io.Copy(w, content); err == nil {
 		_, err = w.Commit()
@@ -103,19 +119,23 @@ func (d *Downloads) make(ctx context.Context, wanted download) error {
 }
 
 func (d *Downloads) prune(ctx context.Context, now time.Time) error {
+	store, err := d.open()
+	if err != nil {
+		return err
+	}
 	stale := func(name packstore.Name) bool { return name.Epoch+1 < period(now) }
 	for after := (packstore.Name{}); ; {
-		page, err := d.store.List(ctx, 0, after, maxKeys)
+		page, err := store.List(ctx, 0, after, maxKeys)
 		if err != nil {
 			return err
 		}
 		if len(page) == 0 {
-			_, err = d.store.AbortStale(ctx, stale)
+			_, err = store.AbortStale(ctx, stale)
 			return err
 		}
 		after = page[len(page)-1].Name
 		page = slices.DeleteFunc(page, func(at packstore.Location) bool { return !stale(at.Name) })
-		if err := d.store.Delete(ctx, page...); err != nil {
+		if err := store.Delete(ctx, page...); err != nil {
 			return err
 		}
 	}

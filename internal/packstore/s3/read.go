@@ -2,11 +2,10 @@ package s3
 
 import (
 	"context"
-	"encoding/base64"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
@@ -14,17 +13,11 @@ import (
 )
 
 const (
-	// pageSums checksums of a long pack are fetched at a time, which is enough for 128 MiB of it.
-	pageSums        = 4096
-	cachedSumsPages = 1024
 	// readAttempts is how often a read is tried if its checksums fail. The engine may have another copy.
 	readAttempts = 2
+	// A download that is cut short is resumed up to maxResumes times, unless maxBarrenResumes bring no byte.
+	maxResumes, maxBarrenResumes = 32, 3
 )
-
-type sumsPage struct {
-	name packstore.Name
-	n    int64
-}
 
 // ReadBlocks implements packstore.Store, as a rule with one request.
 func (s *Store) ReadBlocks(
@@ -34,68 +27,65 @@ func (s *Store) ReadBlocks(
 	if err != nil || count == 0 {
 		return nil, err
 	}
+	sealed := make([]byte, packstore.SealedSize(end-start))
 	for range readAttempts {
-		if blocks, err = s.read(ctx, at, start, end); !errors.Is(err, packstore.ErrDamaged) {
+		if err = s.get(ctx, s.key(at.Name), packstore.SealedSize(start), sealed); err == nil {
+			blocks, err = packstore.Unseal(at.Name, first, sealed)
+		}
+		if !errors.Is(err, packstore.ErrDamaged) {
 			break
 		}
 	}
-	if err != nil {
+	switch {
+	case errors.Is(err, packstore.ErrGone), errors.Is(err, packstore.ErrDamaged):
+		return nil, &packstore.NoCopyError{Name: at.Name, Cause: fmt.Errorf("%s in bucket %s: %w", at.Name, s.bucket, err)}
+	case err != nil:
 		return nil, fmt.Errorf("%s: %w", at.Name, err)
 	}
 	return blocks, nil
 }
 
-func (s *Store) read(ctx context.Context, at packstore.Location, start, end int64) ([][]byte, error) {
-	data, metadata, err := s.get(ctx, s.key(at.Name, packSuffix), start, end)
-	if err != nil {
-		return nil, err
-	}
-	sums, _ := base64.StdEncoding.DecodeString(metadata[sumsField]) // Bad ones fail below.
-	blocks := packstore.Split(data)
-	for i, block := range blocks {
-		n := start/packstore.BlockBytes + int64(i)
-		page := sumsPage{at.Name, n / pageSums}
-		if at.Size > partBytes {
-			if sums, err = s.sumsOf(ctx, at, page); err != nil {
-				return nil, err
+// get fills data from an offset of an object. If the answer is cut short, it asks for the rest.
+func (s *Store) get(ctx context.Context, key *string, offset int64, data []byte) error {
+	return s.request(ctx, "get", func(ctx context.Context) error {
+		for resumes, barren := 0, 0; ; resumes++ {
+			n, answered, err := s.getOnce(ctx, key, offset, data)
+			if n == 0 {
+				barren++
 			}
+			if err == nil || !answered || resumes == maxResumes || barren == maxBarrenResumes {
+				return err
+			}
+			offset, data = offset+int64(n), data[n:]
+			requests.WithLabelValues("resume").Inc()
 		}
-		sum := sums[min(len(sums), int(n%pageSums)*packstore.SumBytes):]
-		if len(sum) < packstore.SumBytes || binary.BigEndian.Uint32(sum) != packstore.Sum(at.Name, n, block) {
-			s.sums.Invalidate(page)
-			return nil, fmt.Errorf("block %d in bucket %s: %w", n, s.bucket, packstore.ErrDamaged)
-		}
-	}
-	return blocks, nil
-}
-
-func (s *Store) sumsOf(ctx context.Context, at packstore.Location, page sumsPage) ([]byte, error) {
-	if sums, ok := s.sums.GetIfPresent(page); ok {
-		return sums, nil
-	}
-	first, end := page.n*pageSums, min((page.n+1)*pageSums, at.Blocks())
-	sums, _, err := s.get(ctx, s.key(at.Name, sumsSuffix), first*packstore.SumBytes, end*packstore.SumBytes)
-	if err == nil {
-		s.sums.Set(page, sums)
-	}
-	return sums, err
-}
-
-// get reads a range of an object.
-func (s *Store) get(
-	ctx context.Context, key *string, start, end int64,
-) (data []byte, metadata map[string]string, err error) {
-	err = s.request(ctx, "get", func(ctx context.Context) error {
-		out, err := s.client.GetObject(ctx, &s3.GetObjectInput{
-			Bucket: &s.bucket, Key: key, Range: new(fmt.Sprintf("bytes=%d-%d", start, end-1)),
-		})
-		if err != nil {
-			return err
-		}
-		defer out.Body.Close()
-		data, metadata = make([]byte, end-start), out.Metadata
-		_, err = io.ReadFull(out.Body, data)
-		return err
 	})
-	return data, metadata, err
 }
+
+// getOnce returns how much of data it filled, and whether the engine had begun a sound answer.
+func (s *Store) getOnce(ctx context.Context, key *string, offset int64, data []byte) (n int, answered bool, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	end := offset + int64(len(data))
+	out, err := s.client.GetObject(ctx, &s3.GetObjectInput{
+		Bucket: &s.bucket, Key: key, Range: new(fmt.Sprintf("bytes=%d-%d", offset, end-1)),
+	})
+	if errorCode(err) == "InvalidRange" {
+		return 0, false, errTooShort
+	} else if err != nil {
+		return 0, false, err
+	}
+	defer out.Body.Close()
+	var from, to, size int64
+	if out.ContentRange != nil {
+		if _, err := fmt.Sscanf(*out.ContentRange, "bytes %d-%d/%d", &from, &to, &size); err == nil && size < end {
+			return 0, false, errTooShort
+		}
+	}
+	stalled := time.AfterFunc(answerTimeout, cancel)
+	defer stalled.Stop()
+	n, err = io.ReadFull(out.Body, data)
+	return n, true, err
+}
+
+var errTooShort = fmt.Errorf("the object is too short: %w", packstore.ErrDamaged)

@@ -1,8 +1,10 @@
 // Package s3 keeps packs in a bucket of any S3-compatible engine.
 //
-// An object holds exactly the bytes of its pack, so that a client can be sent there to download it.
-// The checksums of its blocks are kept beside them: in the object's metadata if it is one part long,
-// and otherwise in a second object, which is written first.
+// An object is its pack sealed as on a node's disk, each block followed by its checksum. So its bytes
+// alone are enough to check it, and any tool may copy a bucket. The engine is not believed: an upload
+// counts only once it has been read back.
+//
+// A Store is one address. A Bucket is the cluster's Store, guarded by a marker.
 package s3
 
 import (
@@ -23,7 +25,6 @@ import (
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/maypok86/otter/v2"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/packstore"
@@ -33,9 +34,6 @@ const (
 	// format is the first part of every key below the prefix.
 	format     = "v1"
 	packSuffix = ".pack"
-	sumsSuffix = ".sums"
-	// sumsField is the metadata that holds a short pack's checksums.
-	sumsField = "coppice-sums"
 
 	// An attempt fails once the bucket has been silent for answerTimeout, and a request with all its
 	// attempts after requestTimeout.
@@ -86,7 +84,8 @@ type Store struct {
 	client *s3.Client
 	bucket string
 	prefix string
-	sums   *otter.Cache[sumsPage, []byte]
+	// plain objects have no checksums among their bytes, since Git downloads them.
+	plain bool
 }
 
 // Open makes no request, so that a node can start while its bucket is down. Keys come from wherever
@@ -115,27 +114,23 @@ func Open(ctx context.Context, a Address) (*Store, error) {
 			r.Backoff, r.RateLimiter = retry.NewExponentialJitterBackoff(maxBackoff), ratelimit.None
 		})
 	})
-	return &Store{
-		client: client, bucket: a.Bucket, prefix: path.Join(a.Prefix, format) + "/",
-		sums: otter.Must(&otter.Options[sumsPage, []byte]{MaximumSize: cachedSumsPages}),
-	}, nil
+	return &Store{client: client, bucket: a.Bucket, prefix: path.Join(a.Prefix, format) + "/"}, nil
 }
 
 func (s *Store) slotPrefix(slot cluster.Slot) string { return fmt.Sprintf("%s%04d/", s.prefix, slot) }
 
 // key sorts as packstore.Name.Key does.
-func (s *Store) key(name packstore.Name, suffix string) *string {
-	return new(fmt.Sprintf("%s%08x-%016x-%x%s", s.slotPrefix(name.Slot), name.Repo, name.Epoch, name.Nonce, suffix))
+func (s *Store) key(name packstore.Name) *string {
+	return new(fmt.Sprintf("%s%08x-%016x-%x%s", s.slotPrefix(name.Slot), name.Repo, name.Epoch, name.Nonce, packSuffix))
 }
 
 // parseKey undoes key.
 func (s *Store) parseKey(key string) (name packstore.Name, ok bool) {
 	var nonce []byte
-	suffix := path.Ext(key)
-	_, err := fmt.Sscanf(strings.TrimSuffix(strings.TrimPrefix(key, s.prefix), suffix),
+	_, err := fmt.Sscanf(strings.TrimSuffix(strings.TrimPrefix(key, s.prefix), packSuffix),
 		"%d/%x-%x-%x", &name.Slot, &name.Repo, &name.Epoch, &nonce)
 	copy(name.Nonce[:], nonce)
-	return name, err == nil && (suffix == packSuffix || suffix == sumsSuffix) && *s.key(name, suffix) == key
+	return name, err == nil && *s.key(name) == key
 }
 
 // request runs one operation, and sorts out its failure. Only the engine's word that a key does not
@@ -146,15 +141,24 @@ func (s *Store) request(ctx context.Context, operation string, run func(context.
 	requests.WithLabelValues(operation).Inc()
 	err := run(bounded)
 	switch {
-	case err == nil:
-		return nil
+	case err == nil, errors.Is(err, packstore.ErrDamaged):
+		return err
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case errorCode(err) == "NoSuchKey":
 		return packstore.ErrGone
 	}
 	failures.Inc()
-	return fmt.Errorf("%w: %w (bucket %s: %s)", packstore.ErrUnavailable, packstore.ErrBucket, s.bucket, err.Error())
+	return unavailable(fmt.Errorf("bucket %s: %s", s.bucket, err.Error()))
+}
+
+// failure is a packstore.ErrBucket that says only its cause.
+type failure struct{ error }
+
+func unavailable(cause error) error { return failure{cause} }
+
+func (f failure) Unwrap() []error {
+	return []error{packstore.ErrUnavailable, packstore.ErrBucket, f.error}
 }
 
 func errorCode(err error) string {
@@ -165,10 +169,10 @@ func errorCode(err error) string {
 	return ""
 }
 
-// presign returns a URL from which anyone can download exactly the bytes of a pack, for a while.
+// presign returns a URL from which anyone can download an object, for a while.
 func (s *Store) presign(ctx context.Context, name packstore.Name, ttl time.Duration) (string, error) {
 	signed, err := s3.NewPresignClient(s.client).PresignGetObject(ctx,
-		&s3.GetObjectInput{Bucket: &s.bucket, Key: s.key(name, packSuffix)}, s3.WithPresignExpires(ttl))
+		&s3.GetObjectInput{Bucket: &s.bucket, Key: s.key(name)}, s3.WithPresignExpires(ttl))
 	if err != nil {
 		return "", fmt.Errorf("signing a URL for %s: %w", name, err)
 	}

@@ -20,6 +20,7 @@ import (
 	"coppice.dev/coppice/internal/packstore/s3"
 	"coppice.dev/coppice/internal/packstore/storetest"
 	"coppice.dev/coppice/internal/rpc/rpctest"
+	"coppice.dev/coppice/test/lyingbucket"
 	"coppice.dev/coppice/test/seaweed"
 )
 
@@ -56,7 +57,11 @@ func TestSeaweedFS(t *testing.T) {
 	for name, check := range map[string]func(*testing.T, *seaweed.Engine, *s3.Store){
 		"Contract":                         func(t *testing.T, _ *seaweed.Engine, s *s3.Store) { storetest.Run(t, s) },
 		"ListingPagesThroughOneSlot":       listingPagesThroughOneSlot,
-		"StrandedChecksumsAreListed":       strandedChecksumsAreListed,
+		"ARestoredClusterDeletesNothing":   aRestoredClusterDeletesNothing,
+		"AWrongAddressIsNotAnEmptyBucket":  aWrongAddressIsNotAnEmptyBucket,
+		"AnObjectsBytesAreEnough":          anObjectsBytesAreEnough,
+		"AnUploadThatIsNotKeptFails":       anUploadThatIsNotKeptFails,
+		"ABodyCutShortIsResumed":           aBodyCutShortIsResumed,
 		"ADownloadIsMadeSignedAndPruned":   aDownloadIsMadeSignedAndPruned,
 		"ChangedBytesAreNeverReturned":     changedBytesAreNeverReturned,
 		"AnAbortedUploadCannotBeCommitted": anAbortedUploadCannotBeCommitted,
@@ -89,24 +94,61 @@ func listingPagesThroughOneSlot(t *testing.T, engine *seaweed.Engine, store *s3.
 	}
 }
 
-func strandedChecksumsAreListed(t *testing.T, engine *seaweed.Engine, store *s3.Store) {
-	at := storetest.Put(t, store, make([]byte, long))
-	engine.Client().DeleteObject(t.Context(),
-		&sdk.DeleteObjectInput{Bucket: new(seaweed.Bucket), Key: &keys(t, engine)[0]})
-	listed, err := store.List(t.Context(), at.Name.Slot, packstore.Name{}, 10)
-	if len(listed) != 1 || listed[0].Name != at.Name {
-		t.Fatalf("got %v, %v", listed, err)
-	}
-	if err := store.Delete(t.Context(), listed...); err != nil || len(keys(t, engine)) > 0 {
-		t.Errorf("%v are left: %v", keys(t, engine), err)
-	}
-}
-
-func aDownloadIsMadeSignedAndPruned(t *testing.T, engine *seaweed.Engine, store *s3.Store) {
-	downloads, err := s3.OpenDownloads(t.Context(), addressOf(t, engine))
+// rewrite replaces an object with what edit makes of its bytes, and keeps none of its metadata.
+func rewrite(t *testing.T, engine *seaweed.Engine, key string, edit func([]byte) []byte) {
+	client, bucket := engine.Client(), new(seaweed.Bucket)
+	out, err := client.GetObject(t.Context(), &sdk.GetObjectInput{Bucket: bucket, Key: &key})
 	if err != nil {
 		t.Fatal(err)
 	}
+	defer out.Body.Close()
+	data, _ := io.ReadAll(out.Body)
+	put := &sdk.PutObjectInput{Bucket: bucket, Key: &key, Body: bytes.NewReader(edit(data))}
+	if _, err := client.PutObject(t.Context(), put); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func anObjectsBytesAreEnough(t *testing.T, engine *seaweed.Engine, store *s3.Store) {
+	data := storetest.Random(100_000)
+	at := storetest.Put(t, store, data)
+	rewrite(t, engine, keys(t, engine)[0], bytes.Clone)
+	storetest.Expect(t, store, at, data)
+}
+
+func openThroughLiar(t *testing.T, engine *seaweed.Engine) (*s3.Store, *lyingbucket.Proxy) {
+	liar := lyingbucket.Start(t, engine.Endpoint)
+	return open(t, &seaweed.Engine{Endpoint: liar.Endpoint}), liar
+}
+
+func anUploadThatIsNotKeptFails(t *testing.T, engine *seaweed.Engine, _ *s3.Store) {
+	store, liar := openThroughLiar(t, engine)
+	for _, fault := range []lyingbucket.Fault{lyingbucket.Drop, lyingbucket.Flip} {
+		for _, size := range []int{100, long} {
+			liar.Set(fault)
+			_, err := storetest.TryPut(t.Context(), store, packstore.NewName(1, 7, 1), make([]byte, size))
+			if !errors.Is(err, packstore.ErrBucket) || liar.Struck() != 1 {
+				t.Errorf("%s, %d bytes: after %d lies, got %v", fault, size, liar.Struck(), err)
+			}
+		}
+	}
+}
+
+func aBodyCutShortIsResumed(t *testing.T, engine *seaweed.Engine, _ *s3.Store) {
+	store, liar := openThroughLiar(t, engine)
+	data := storetest.Random(1 << 20)
+	at := storetest.Put(t, store, data)
+	liar.Set(lyingbucket.Cut)
+	storetest.Expect(t, store, at, data)
+	if liar.Struck() == 0 {
+		t.Error("no body was cut")
+	}
+}
+
+func aDownloadIsMadeSignedAndPruned(t *testing.T, engine *seaweed.Engine, _ *s3.Store) {
+	store := runBucket(t, newCatalog(t, engine))
+	downloads := s3.NewDownloads(store)
+	awaitProblem(t, store, "")
 	go downloads.Run(t.Context())
 	data, signed := storetest.Random(long), ""
 	rpctest.Eventually(t, "the download is made", func() bool {
@@ -130,29 +172,29 @@ func aDownloadIsMadeSignedAndPruned(t *testing.T, engine *seaweed.Engine, store 
 		}
 	}
 	rpctest.Eventually(t, "the download is pruned", func() bool {
-		return s3.Prune(downloads, t.Context(), time.Now().Add(48*time.Hour)) == nil && len(keys(t, engine)) == 0
+		return s3.Prune(downloads, t.Context(), time.Now().Add(48*time.Hour)) == nil && len(keys(t, engine)) == 1 // the marker
 	})
 }
 
 func changedBytesAreNeverReturned(t *testing.T, engine *seaweed.Engine, store *s3.Store) {
-	client, bucket := engine.Client(), new(seaweed.Bucket)
+	const second = packstore.SealedBlockBytes
 	for _, size := range []int{100_000, long} {
-		data := storetest.Random(size)
-		at, key := storetest.Put(t, store, data), &keys(t, engine)[0]
-		head, err := client.HeadObject(t.Context(), &sdk.HeadObjectInput{Bucket: bucket, Key: key})
-		if err != nil {
-			t.Fatal(err)
+		for how, edit := range map[string]func([]byte) []byte{
+			"flipped":   func(data []byte) []byte { data[second] ^= 1; return data },
+			"truncated": func(data []byte) []byte { return data[:second] },
+		} {
+			at := storetest.Put(t, store, storetest.Random(size))
+			rewrite(t, engine, keys(t, engine)[0], edit)
+			if _, err := store.ReadBlocks(t.Context(), at, 0, 1); err != nil {
+				t.Errorf("the good block of %d bytes, %s: %v", size, how, err)
+			}
+			for first := range int64(2) {
+				if _, err := store.ReadBlocks(t.Context(), at, first, 2); !errors.Is(err, packstore.ErrDamaged) {
+					t.Errorf("the bad block of %d bytes, %s: %v", size, how, err)
+				}
+			}
+			store.Delete(t.Context(), at)
 		}
-		data[packstore.BlockBytes] ^= 1
-		client.PutObject(t.Context(),
-			&sdk.PutObjectInput{Bucket: bucket, Key: key, Body: bytes.NewReader(data), Metadata: head.Metadata})
-		if _, err := store.ReadBlocks(t.Context(), at, 0, 1); err != nil {
-			t.Errorf("the good block of %d bytes: %v", size, err)
-		}
-		if _, err := store.ReadBlocks(t.Context(), at, 0, 2); !errors.Is(err, packstore.ErrDamaged) {
-			t.Errorf("the bad block of %d bytes: %v", size, err)
-		}
-		store.Delete(t.Context(), at)
 	}
 }
 
@@ -188,11 +230,10 @@ func TestTiersOverAReplicatedEngineThatFails(t *testing.T) {
 		Nodes:  nodestest.Start(t, nodestest.Config{Zones: "abc", Replicas: 3}).Packs,
 		Bucket: open(t, engine),
 	}
-	direct := packstore.Tiered{Nodes: tiered.Nodes, Bucket: tiered.Bucket, Direct: true}
-	t.Run("Contract", func(t *testing.T) { storetest.Run(t, direct) })
+	t.Run("Contract", func(t *testing.T) { storetest.Run(t, tiered.Bucket) })
 
 	data := storetest.Random(long)
-	aged := storetest.Put(t, direct, data)
+	aged := storetest.Put(t, tiered.Bucket, data)
 	readable := func() bool {
 		_, err := tiered.ReadBlocks(t.Context(), aged, 0, int(aged.Blocks()))
 		return err == nil

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -18,15 +17,14 @@ import (
 const maxKeys = 1000
 
 // List returns at most limit of the packs in a slot, in order of repository, epoch and nonce, from
-// after a name; the zero name is before all. Fewer than limit means that there are no more. Checksums
-// that a failed write left behind are listed as a pack of size 0, so that they are deleted too.
+// after a name; the zero name is before all. Fewer than limit means that there are no more.
 func (s *Store) List(
 	ctx context.Context, slot cluster.Slot, after packstore.Name, limit int,
 ) ([]packstore.Location, error) {
 	after.Slot = slot
 	pages := s3.NewListObjectsV2Paginator(s.client, &s3.ListObjectsV2Input{
-		Bucket: &s.bucket, Prefix: new(s.slotPrefix(slot)), StartAfter: s.key(after, sumsSuffix),
-		MaxKeys: new(int32(min(2*limit, maxKeys))),
+		Bucket: &s.bucket, Prefix: new(s.slotPrefix(slot)), StartAfter: s.key(after),
+		MaxKeys: new(int32(min(limit, maxKeys))),
 	})
 	var packs []packstore.Location
 	for len(packs) < limit && pages.HasMorePages() {
@@ -45,12 +43,8 @@ func (s *Store) List(
 
 func (s *Store) appendPacks(packs []packstore.Location, objects []types.Object) []packstore.Location {
 	for _, object := range objects {
-		switch name, ok := s.parseKey(*object.Key); {
-		case !ok: // Someone else's, and so never ours to delete.
-		case strings.HasSuffix(*object.Key, packSuffix):
-			packs = append(packs, packstore.Location{Name: name, Size: aws.ToInt64(object.Size)})
-		case len(packs) == 0 || packs[len(packs)-1].Name != name:
-			packs = append(packs, packstore.Location{Name: name})
+		if name, ok := s.parseKey(*object.Key); ok { // Any other is someone else's, and never ours to delete.
+			packs = append(packs, packstore.Location{Name: name, Size: packstore.UnsealedSize(aws.ToInt64(object.Size))})
 		}
 	}
 	return packs
@@ -60,10 +54,7 @@ func (s *Store) appendPacks(packs []packstore.Location, objects []types.Object) 
 func (s *Store) Delete(ctx context.Context, packs ...packstore.Location) error {
 	var objects []types.ObjectIdentifier
 	for _, at := range packs {
-		objects = append(objects, types.ObjectIdentifier{Key: s.key(at.Name, packSuffix)})
-		if at.Size == 0 || at.Size > partBytes {
-			objects = append(objects, types.ObjectIdentifier{Key: s.key(at.Name, sumsSuffix)})
-		}
+		objects = append(objects, types.ObjectIdentifier{Key: s.key(at.Name)})
 	}
 	for objects := range slices.Chunk(objects, maxKeys) {
 		if err := s.request(ctx, "delete", func(ctx context.Context) error {

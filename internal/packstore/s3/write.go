@@ -2,14 +2,11 @@ package s3
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/md5"
 	"encoding/base64"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -18,7 +15,7 @@ import (
 )
 
 const (
-	// partBytes is the size of a part. The checksums of one fit in the 2 KiB that metadata may take.
+	// partBytes is how much of a pack one part holds.
 	partBytes = 8 << 20
 	// maxParts is S3's limit, and allows a pack of 78 GiB.
 	maxParts = 10_000
@@ -33,15 +30,21 @@ type writer struct {
 	store  *Store
 	name   packstore.Name
 
-	size        int64
-	sums        []byte
-	part, spare []byte
-	err         error
+	size   int64
+	part   []byte
+	stored []storedPart
+	err    error
 
 	// These belong to the part being sent until it reports on sent.
 	sent     chan error
 	uploadID *string
 	parts    []types.CompletedPart
+}
+
+// storedPart is what reading a part back must give.
+type storedPart struct {
+	bytes int
+	sum   [md5.Size]byte
 }
 
 // Create implements packstore.Store.
@@ -64,23 +67,27 @@ func (w *writer) Write(p []byte) (written int, _ error) {
 	return written, w.err
 }
 
-func (w *writer) addSums() {
-	for block := range slices.Chunk(w.part, packstore.BlockBytes) {
-		n := int64(len(w.sums) / packstore.SumBytes)
-		w.sums = binary.BigEndian.AppendUint32(w.sums, packstore.Sum(w.name, n, block))
+// seal returns the part that has been filled, as it is to be stored, and begins the next.
+func (w *writer) seal() []byte {
+	var stored []byte
+	if w.store.plain {
+		stored = bytes.Clone(w.part)
+	} else {
+		stored = packstore.Seal(nil, w.name, (w.size-int64(len(w.part)))/packstore.BlockBytes, w.part)
 	}
+	w.part, w.stored = w.part[:0], append(w.stored, storedPart{len(stored), md5.Sum(stored)})
+	return stored
 }
 
 func (w *writer) startPart() error {
-	w.addSums()
 	if err := w.awaitPart(); err != nil {
 		return err
 	}
 	if len(w.parts) == maxParts {
 		return fmt.Errorf("a pack in a bucket cannot exceed %d bytes", int64(maxParts)*partBytes)
 	}
-	part, sent := w.part, make(chan error, 1)
-	w.part, w.spare, w.sent = w.spare[:0], part, sent
+	part, sent := w.seal(), make(chan error, 1)
+	w.sent = sent
 	go func() { sent <- w.sendPart(part) }()
 	return nil
 }
@@ -93,7 +100,7 @@ func (w *writer) awaitPart() (err error) {
 }
 
 func (w *writer) sendPart(part []byte) error {
-	s, key := w.store, w.store.key(w.name, packSuffix)
+	s, key := w.store, w.store.key(w.name)
 	if w.uploadID == nil {
 		if err := s.request(w.ctx, "begin", func(ctx context.Context) error {
 			out, err := s.client.CreateMultipartUpload(ctx,
@@ -123,6 +130,9 @@ func (w *writer) Commit() (packstore.Location, error) {
 	if w.err == nil {
 		w.fail(w.finish())
 	}
+	if w.err == nil {
+		w.fail(w.readBack())
+	}
 	if w.err != nil {
 		return packstore.Location{}, w.err
 	}
@@ -132,15 +142,14 @@ func (w *writer) Commit() (packstore.Location, error) {
 }
 
 func (w *writer) finish() error {
-	s, key := w.store, w.store.key(w.name, packSuffix)
+	s, key := w.store, w.store.key(w.name)
 	if w.size <= partBytes {
-		w.addSums()
-		return s.put(w.ctx, key, w.part, map[string]string{sumsField: base64.StdEncoding.EncodeToString(w.sums)})
+		return s.put(w.ctx, key, w.seal())
 	}
 	if err := w.startPart(); err != nil {
 		return err
 	}
-	if err := cmp.Or(s.put(w.ctx, s.key(w.name, sumsSuffix), w.sums, nil), w.awaitPart()); err != nil {
+	if err := w.awaitPart(); err != nil {
 		return err
 	}
 	return s.request(w.ctx, "complete", func(ctx context.Context) error {
@@ -150,6 +159,33 @@ func (w *writer) finish() error {
 		})
 		return err
 	})
+}
+
+// readBack fails unless the bucket gives back what it was sent. Its caller is about to let the other copies
+// go. A bad object is deleted here, since a plain one has nothing else to show that it is bad.
+func (w *writer) readBack() error {
+	var offset int64
+	data := make([]byte, w.stored[0].bytes)
+	for _, part := range w.stored {
+		if part.bytes == 0 {
+			continue
+		}
+		data = data[:part.bytes]
+		err := w.store.get(w.ctx, w.store.key(w.name), offset, data)
+		if err == nil && md5.Sum(data) != part.sum {
+			err = packstore.ErrDamaged
+		}
+		if errors.Is(err, packstore.ErrGone) || errors.Is(err, packstore.ErrDamaged) {
+			badWrites.Inc()
+			err = unavailable(fmt.Errorf("bucket %s acknowledged %s and did not keep it: %s",
+				w.store.bucket, w.name, err.Error()))
+		}
+		if err != nil {
+			return errors.Join(err, w.store.Delete(w.ctx, packstore.Location{Name: w.name}))
+		}
+		offset += int64(part.bytes)
+	}
+	return nil
 }
 
 func (w *writer) Abort() { w.fail(errFinished) }
@@ -164,14 +200,14 @@ func (w *writer) fail(err error) {
 	_ = w.awaitPart()
 	if w.uploadID != nil {
 		// If this fails, AbortStale will see to it.
-		go w.store.abort(context.Background(), w.store.key(w.name, packSuffix), w.uploadID) //nolint:errcheck
+		go w.store.abort(context.Background(), w.store.key(w.name), w.uploadID) //nolint:errcheck
 	}
 }
 
-func (s *Store) put(ctx context.Context, key *string, body []byte, metadata map[string]string) error {
+func (s *Store) put(ctx context.Context, key *string, body []byte) error {
 	return s.request(ctx, "put", func(ctx context.Context) error {
 		_, err := s.client.PutObject(ctx, &s3.PutObjectInput{
-			Bucket: &s.bucket, Key: key, Metadata: metadata,
+			Bucket: &s.bucket, Key: key,
 			Body: bytes.NewReader(body), ContentMD5: contentMD5(body),
 		})
 		return err

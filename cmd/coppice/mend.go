@@ -1,0 +1,90 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+
+	"github.com/spf13/cobra"
+
+	"coppice.dev/coppice/internal/api"
+	"coppice.dev/coppice/internal/fsck"
+	"coppice.dev/coppice/internal/importer"
+)
+
+func mendCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "mend REPO PATH",
+		Short: "Rebuild lost packs from a local clone",
+		Long: `Rebuild lost packs from a local clone, using the git on this machine.
+
+Only the commits that were lost are sent. No ref moves, so the clone need not be up to date, and need not
+have the branches that merely rest on them. If no one clone has all that was lost, run this with each.
+It ends by checking the repository as ` + "`coppice fsck`" + ` does, and fails unless that passes.`,
+		Args: cobra.ExactArgs(2),
+	}
+	return printing(cmd, func(args []string) (fsck.Report, error) { return runMend(cmd, args[0], args[1]) }, showReport)
+}
+
+func runMend(cmd *cobra.Command, repo, path string) (report fsck.Report, _ error) {
+	client, err := dial()
+	if err != nil {
+		return report, err
+	}
+	source, err := importer.Open(cmd.Context(), path)
+	if err != nil {
+		return report, err
+	}
+	// A check cannot see past a lost pack to the lines that borrow it, so the two take turns.
+	for checked := false; ; checked = true {
+		mended, err := mendLost(cmd, client, repo, source)
+		if checked && mended == 0 {
+			showReport(cmd.ErrOrStderr(), report)
+			return report, errors.Join(err, fmt.Errorf("%s is still damaged; try another clone, or give up what "+
+				"is lost by deleting those refs or force-pushing them", repo))
+		}
+		if report, err = followCheck(cmd, repo); err != nil || report.OK {
+			return report, err
+		}
+	}
+}
+
+// mendLost mends what it can of the lines that are known to have lost packs, and returns how many those were.
+func mendLost(cmd *cobra.Command, client *api.Client, repo string, source *importer.Source) (mended int, failure error) {
+	var lost api.Lost
+	if err := client.Do(cmd.Context(), http.MethodGet, repoPath(repo, "/lost"), nil, &lost); err != nil {
+		return 0, err
+	}
+	for _, l := range lost.Lines {
+		path := repoPath(repo, "/lost/"+l.Line+"/"+(&url.URL{Path: l.Ref}).EscapedPath())
+		switch err := mendLine(cmd.Context(), client, path, source); {
+		case err == nil:
+			mended++
+			fmt.Fprintf(cmd.ErrOrStderr(), "mended the history of %s\n", l.Ref)
+		case l.Former: // It matters only if a ref borrows it, and a check will then say so.
+			fmt.Fprintf(cmd.ErrOrStderr(), "an earlier history of %s: %v\n", l.Ref, err)
+		default:
+			failure = errors.Join(failure, fmt.Errorf("%s: %w", l.Ref, err))
+		}
+	}
+	return mended, failure
+}
+
+func mendLine(ctx context.Context, client *api.Client, path string, source *importer.Source) error {
+	for done := (api.Mended{More: true}); done.More; {
+		var wanted api.Wanted
+		if err := client.Do(ctx, http.MethodGet, path, nil, &wanted); err != nil {
+			return err
+		}
+		err := source.Pack(ctx, wanted.Wants, wanted.Extras, wanted.Haves, func(pack io.Reader) error {
+			return client.Do(ctx, http.MethodPut, path, pack, &done)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

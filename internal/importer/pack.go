@@ -1,0 +1,47 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+)
+
+// Pack gives send a pack of all that wants and extras reach, and haves do not. The repository must have the
+// wants. Any other that it lacks is ignored.
+func (s *Source) Pack(ctx context.Context, wants, extras, haves []string, send func(io.Reader) error) error {
+	var asked, input strings.Builder
+	for _, id := range slices.Concat(wants, extras, haves) {
+		fmt.Fprintln(&asked, id)
+	}
+	answers, err := s.git(ctx, nil, asked.String(), "cat-file", "--batch-check=%(objectname)")
+	if err != nil {
+		return err
+	}
+	for i, answer := range answers {
+		switch id, missing := strings.CutSuffix(answer, " missing"); {
+		case missing && i < len(wants):
+			return fmt.Errorf("%s does not have %s, which was lost", s.path, id)
+		case missing:
+		case i < len(wants)+len(extras):
+			fmt.Fprintln(&input, id)
+		default:
+			fmt.Fprintln(&input, "^"+id)
+		}
+	}
+	pack, out := io.Pipe()
+	packed := make(chan error, 1)
+	go func() {
+		err := s.run(ctx, nil, input.String(), out, "pack-objects", "--revs", "--stdout", "--delta-base-offset", "--quiet")
+		out.CloseWithError(err)
+		packed <- err
+	}()
+	err = send(pack)
+	pack.Close()
+	if packErr := <-packed; err != nil {
+		return errors.Join(err, packErr)
+	}
+	return nil
+}

@@ -1,0 +1,46 @@
+package line
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// ErrLost means that some history is in a pack of which no sound copy is left.
+var ErrLost = errors.New("the server has lost part of this history")
+
+// Intact fails with ErrLost if the prefix up to p has a pack that is known to be lost.
+func (l *Line) Intact(p Position) error {
+	for _, k := range l.Packs {
+		if k.Lost && k.After < p {
+			return fmt.Errorf("%w: pack %s of %s", ErrLost, k.Name, l.Ref)
+		}
+	}
+	return nil
+}
+
+// FirstLost returns the line's first run of lost packs, or nil.
+func (l *Line) FirstLost() []Pack {
+	first := slices.IndexFunc(l.Packs, func(k Pack) bool { return k.Lost })
+	if first < 0 {
+		return nil
+	}
+	end := first + 1
+	for end < len(l.Packs) && l.Packs[end].Lost {
+		end++
+	}
+	return l.Packs[first:end]
+}
+
+// Newest returns the line with only the packs after the last that is lost, or in the bucket if that is to be
+// avoided too. It is good for choosing a merge that can be done, and for nothing else.
+func (l *Line) Newest(avoidBucket bool) *Line {
+	for i, k := range slices.Backward(l.Packs) {
+		if k.Lost || avoidBucket && k.InBucket() {
+			newest := *l
+			newest.Packs = l.Packs[i+1:]
+			return &newest
+		}
+	}
+	return l
+}

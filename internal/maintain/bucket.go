@@ -1,0 +1,135 @@
+package maintain
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/line"
+	"coppice.dev/coppice/internal/packstore"
+)
+
+const (
+	// minBucketListingEvery keeps a short grace period from running up a bill: listing the bucket takes
+	// a request for every slot.
+	minBucketListingEvery = 30 * time.Second
+
+	// A shard's packs in the bucket fall into scrubSlices, and a survey reads one slice back. At the usual
+	// grace period that is all of them in a week. It reads more if they come to under minScrubBytes.
+	scrubSlices   = 7 * 24
+	minScrubBytes = 64 << 20
+	// scrubRequestBytes is what it counts as to read a pack at all.
+	scrubRequestBytes   = 64 << 10
+	readBacksSideBySide = 4
+)
+
+// bucketWorks reports whether packs may go to the bucket, or be deleted from it, just now.
+func (w *Worker) bucketWorks() bool { return w.Bucket != nil && w.Bucket.Problem() == nil }
+
+// renewMarker lets a cluster that is restored from older folders tell that the bucket has moved on.
+func (w *Worker) renewMarker(ctx context.Context) (time.Duration, error) {
+	if !w.bucketWorks() {
+		return time.Second, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	defer cancel()
+	return w.pace().tick(), w.Bucket.Renew(ctx)
+}
+
+// bucketSteward looks after what one shard has in the bucket. It shares no loop and no lock with the shard's
+// steward, so a slow bucket does not hold up reclaiming or repair on the nodes.
+type bucketSteward struct {
+	*steward
+	// The next scrub takes width slices, from slice first.
+	first, width uint32
+}
+
+func newBucketSteward(s *steward) *bucketSteward {
+	b := &bucketSteward{steward: newSteward(s.Worker, s.shard), first: rand.Uint32N(scrubSlices), width: scrubSlices}
+	b.inBucket = true
+	return b
+}
+
+// needsBucket reports whether reclaiming a hold would call the bucket.
+func (w *Worker) needsBucket(r *ledger.Record) bool {
+	return w.Bucket != nil && r.Kind != ledger.Writing && slices.ContainsFunc(r.Locations(), packstore.Location.InBucket)
+}
+
+func (b *bucketSteward) sweepBucket(ctx context.Context) (time.Duration, error) {
+	if !b.bucketWorks() {
+		return time.Second, nil
+	}
+	return b.sweep(ctx)
+}
+
+// surveyBucket compares the bucket's listing with the records. It deletes orphans, and reads back the packs
+// that are not listed as they should be, and some of the others.
+func (b *bucketSteward) surveyBucket(ctx context.Context) (time.Duration, error) {
+	if !b.bucketWorks() {
+		return time.Second, nil
+	}
+	var scanned int
+	var bytes int64
+	var scrub []linePack
+	var failure error
+	for slots := b.slots(b.Catalog.State()); len(slots) > 0; {
+		c, err := b.takeCensus(ctx, nil, slots, func(c *census, r *ledger.Record) {
+			for _, k := range r.Line.Packs {
+				if !k.InBucket() {
+					continue
+				}
+				bytes += k.Size + scrubRequestBytes
+				found := linePack{r.Line.Name, k}
+				if k.Lost || c.inventory.lacksInBucket(k.Location) {
+					c.suspects.add(found)
+				} else if b.scrubs(k.Name) && len(scrub) < maxFindings {
+					scrub = append(scrub, found)
+				}
+			}
+		})
+		if err != nil {
+			return b.pace().rest(scanned, b.shards()), err
+		}
+		failure = errors.Join(failure, c.spareUnreadable())
+		b.deleteOrphans(ctx, c.inventory, c.floors)
+		eachAtMost(ctx, readBacksSideBySide, "scrub", c.suspects.items, b.readBack)
+		scanned, slots = scanned+c.records+c.inventory.copies, slots[len(c.inventory.slots):]
+	}
+
+	width := uint32(min(max(minScrubBytes*scrubSlices/max(bytes, 1), 1), scrubSlices))
+	b.width = min(b.width, width)
+	scrub = slices.DeleteFunc(scrub, func(p linePack) bool { return !b.scrubs(p.pack.Name) })
+	eachAtMost(ctx, readBacksSideBySide, "scrub", scrub, b.readBack)
+	b.first, b.width = (b.first+b.width)%scrubSlices, width
+	return max(b.pace().grace, minBucketListingEvery, b.pace().rest(scanned, b.shards())), failure
+}
+
+func (b *bucketSteward) scrubs(name packstore.Name) bool {
+	slice := binary.BigEndian.Uint32(name.Nonce[:]) % scrubSlices
+	return (slice+scrubSlices-b.first)%scrubSlices < b.width
+}
+
+// lacksInBucket reports whether the bucket should have listed a pack, and did not at its right size.
+func (inv *inventory) lacksInBucket(at packstore.Location) bool {
+	stock := inv.packs[at.Name]
+	return inv.withBucket && at.Name.Epoch < inv.epoch && (stock == nil || stock.size != at.Size)
+}
+
+// linePack is a pack, and the line that names it.
+type linePack struct {
+	line line.Name
+	pack line.Pack
+}
+
+// readBack reads a pack back, and has its record say whether it is lost.
+func (w *Worker) readBack(ctx context.Context, p linePack) error {
+	err := packstore.ReadBack(ctx, w.History.Packs, p.pack.Location, func([][]byte) {})
+	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	defer cancel()
+	_, err = w.History.NoteReadBack(ctx, p.line, p.pack, err)
+	return err
+}

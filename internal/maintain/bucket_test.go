@@ -1,0 +1,163 @@
+package maintain
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/line"
+	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/push/pushtest"
+	"coppice.dev/coppice/internal/rpc"
+	"coppice.dev/coppice/internal/rpc/rpctest"
+	"coppice.dev/coppice/internal/wait"
+)
+
+// onNode is packs in memory that say they are on a pack node.
+type onNode struct{ *packstore.Memory }
+
+func (n onNode) Create(ctx context.Context, name packstore.Name) packstore.Writer {
+	return nodeWriter{n.Memory.Create(ctx, name)}
+}
+
+type nodeWriter struct{ packstore.Writer }
+
+func (w nodeWriter) Commit() (packstore.Location, error) {
+	at, err := w.Writer.Commit()
+	at.Nodes = []cluster.NodeID{1}
+	return at, err
+}
+
+// noDisks is for a survey of a cluster that has no pack node to ask.
+type noDisks struct{ Disks }
+
+func (noDisks) Spares([]cluster.NodeID) []cluster.NodeID { return nil }
+
+// badBucket is packs in memory that can be made slow to list and delete, or made to refuse everything.
+type badBucket struct {
+	processPacks
+	slow, refusing atomic.Bool
+}
+
+func (b *badBucket) Problem() error {
+	if b.refusing.Load() {
+		return packstore.ErrBucket
+	}
+	return nil
+}
+
+func (b *badBucket) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	if err := b.Problem(); err != nil {
+		return nil, err
+	}
+	return b.Memory.ReadBlocks(ctx, at, first, count)
+}
+
+func (b *badBucket) List(ctx context.Context, slot cluster.Slot, after packstore.Name, limit int) ([]packstore.Location, error) {
+	if b.slow.Load() {
+		wait.For(ctx, callPatience/2)
+	}
+	return b.Memory.List(ctx, slot, after, limit)
+}
+
+// tieredWorld has a trunk whose first few commits have aged into the bucket.
+type tieredWorld struct {
+	*world
+	nodes  onNode
+	bucket *badBucket
+	// stopWorker leaves merging to the pushes.
+	stopWorker func()
+}
+
+func inTieredWorld(t *testing.T, test func(w tieredWorld)) {
+	synctest.Test(t, func(t *testing.T) {
+		w := tieredWorld{world: emptyWorld(t), nodes: onNode{packstore.NewMemory()}}
+		w.bucket = &badBucket{processPacks: (&process{}).packs(w.world)}
+		cache, err := packstore.NewCache(packstore.Tiered{Nodes: w.nodes, Bucket: w.bucket}, packstore.CacheConfig{MemoryBytes: 64 << 20})
+		if err != nil {
+			t.Fatal(err)
+		}
+		w.Cluster = w.Gateway(w.Refs, cache)
+		creds := rpctest.Credentials(t)
+		server := rpc.NewServer(creds)
+		calls := rpc.NewClient(creds, "self", server)
+		worker := New(Config{
+			Self: 1, Catalog: w.world, Calls: calls, Refs: w.Refs, History: w.Store, Disks: noDisks{}, Bucket: w.bucket,
+		})
+		ctx, stop := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		running.Go(func() { worker.Run(ctx, server) })
+		w.stopWorker = func() { stop(); running.Wait() }
+		defer server.Close()
+		defer calls.Close()
+		defer w.stopWorker()
+
+		w.root = w.commit(trunk)
+		time.Sleep(ages)
+		if !w.Record(trunk).Line.Packs[0].InBucket() {
+			t.Fatal("trunk has not moved to the bucket")
+		}
+		test(w)
+	})
+}
+
+func TestASlowBucketDoesNotHoldUpReclaimingOnTheNodes(t *testing.T) {
+	t.Parallel()
+	inTieredWorld(t, func(w tieredWorld) {
+		w.bucket.slow.Store(true)
+		time.Sleep(2 * minBucketListingEvery)
+		w.grow("refs/heads/topic", 1)
+		w.remove("refs/heads/topic")
+		time.Sleep(ages)
+		if left := w.nodes.Names(); len(left) > 0 {
+			t.Errorf("%v are still on the nodes", left)
+		}
+	})
+}
+
+func TestALineStaysShortWhileTheBucketRefuses(t *testing.T) {
+	t.Parallel()
+	for _, workers := range []bool{true, false} {
+		inTieredWorld(t, func(w tieredWorld) {
+			w.grow(trunk, 1) // which leaves what later pushes need in the cache
+			w.bucket.refusing.Store(true)
+			most := 24
+			if !workers {
+				w.stopWorker()
+				most = line.MaxPacks
+			}
+			for range 2 * line.MaxPacks {
+				w.grow(trunk, 1)
+				time.Sleep(time.Second)
+				if packs := len(w.Record(trunk).Line.Packs); packs > most {
+					t.Fatalf("trunk has %d packs; workers: %v", packs, workers)
+				}
+			}
+		})
+	}
+}
+
+func TestASurveyNoticesALostPackAndItsReturn(t *testing.T) {
+	t.Parallel()
+	inTieredWorld(t, func(w tieredWorld) {
+		at := w.Record(trunk).Line.Packs[0].Location
+		blocks, _ := w.bucket.ReadBlocks(t.Context(), at, 0, int(at.Blocks()))
+		w.bucket.Delete(t.Context(), at)
+		time.Sleep(ages)
+		tip := w.client.Commit(pushtest.Files{"more": "text"}, w.root)
+		if err := w.Try(trunk, tip, w.client.Pack(tip)); err == nil || w.Record(trunk).Line.FirstLost() == nil {
+			t.Fatalf("the loss went unnoticed, and a push gave %v", err)
+		}
+
+		again := w.bucket.Memory.Create(t.Context(), at.Name)
+		again.Write(slices.Concat(blocks...))
+		again.Commit()
+		time.Sleep(ages)
+		w.Push(trunk, tip, w.client.Pack(tip))
+	})
+}

@@ -1,0 +1,38 @@
+package packstore
+
+import (
+	"context"
+	"time"
+)
+
+// slowBucketRead is how long a read of the bucket takes before its caller is told.
+const slowBucketRead = 100 * time.Millisecond
+
+type slowBucketKey struct{}
+
+// OnSlowBucket has a Cache call f whenever the bucket keeps a read of ctx waiting, so that a request can give
+// up what others need. If f fails, so does the read. It may be called from several goroutines at once.
+func OnSlowBucket(ctx context.Context, f func(context.Context) error) context.Context {
+	return context.WithValue(ctx, slowBucketKey{}, f)
+}
+
+// await waits for a flight to land.
+func (f *flight) await(ctx context.Context, at Location) error {
+	var slow <-chan time.Time
+	onSlow, _ := ctx.Value(slowBucketKey{}).(func(context.Context) error)
+	if onSlow != nil && at.InBucket() {
+		slow = time.After(slowBucketRead)
+	}
+	for {
+		select {
+		case <-f.done:
+			return f.err
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-slow:
+			if err := onSlow(ctx); err != nil {
+				return err
+			}
+		}
+	}
+}
