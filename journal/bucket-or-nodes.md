@@ -18,11 +18,13 @@ would cost more time and none of our CPU. No push failed in any run.
     COPPICE_LONG=1 go test -v -run LongTiers ./test/scenarios
 
 **Chosen:** pack nodes always take the push. With `--bucket`, workers move merged and aged packs there, which took a
-seventh of the puts even with so short a grace period. `--bucket-direct`
-is there for those who will pay in latency to keep no packs on their own disks.
+seventh of the puts even with so short a grace period.
+
+**Removed since:** the last row, `--bucket-direct`, which commit 644e086 still has. It acknowledged a push on the bucket's
+word alone. To be safe against a bucket that lies, each push would have had to read its pack back as well, in a mode that was
+already eight to twelve times slower than pack nodes alone and that nothing in the interface needs.
 
 The lists are a fixed cost, of one for each slot in each survey, and not a cost of pushes.
 
-**Checksums** are outside the object, so that a presigned URL gives exactly the bytes that were written. For a pack of
-up to 8 MiB they ride in its metadata and come back with every range, so a write or a read is one request. A stored
-pack is not a Git pack, though, so `--bucket-links` keeps a second copy of what clones download, for a day or two.
+**Checksums** were at first outside the object, and are now inside it: see [distrusting-the-bucket.md](distrusting-the-bucket.md).
+A stored pack is not a Git pack, so `--bucket-links` keeps a second copy of what clones download, for a day or two.

@@ -55,6 +55,19 @@ groups:
         for: 2m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} reaches no shard, or its peers cannot call it. Its /readyz says which." }
+      - alert: CoppicePacksLost
+        expr: sum(coppice_maintenance_found{what="packs_lost"}) > 0
+        labels: { severity: critical }
+        annotations: { summary: "Some history has no sound copy, and pushes on it are refused. Run coppice fsck, then coppice mend." }
+      - alert: CoppiceBucketUnusable
+        expr: coppice_bucket_unusable == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} will not write to the bucket, and may not read it. Run coppice status." }
+      - alert: CoppiceBucketLosesWrites
+        expr: increase(coppice_bucket_bad_writes_total[1h]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "The bucket acknowledged an upload and did not keep it. The nodes kept their copies; check the engine." }
       - alert: CoppiceDamagedCopies
         expr: increase(coppice_pack_damaged_copies_total[1h]) > 0
         labels: { severity: warning }

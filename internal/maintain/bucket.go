@@ -79,7 +79,7 @@ func (b *bucketSteward) surveyBucket(ctx context.Context) (time.Duration, error)
 	for slots := b.slots(b.Catalog.State()); len(slots) > 0; {
 		c, err := b.takeCensus(ctx, nil, slots, func(c *census, r *ledger.Record) {
 			for _, k := range r.Line.Packs {
-				if !k.InBucket() {
+				if !k.InBucket() || !lasting(r) {
 					continue
 				}
 				bytes += k.Size + scrubRequestBytes

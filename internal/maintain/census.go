@@ -116,7 +116,9 @@ func (c *census) examine(e refstore.Entry) *ledger.Record {
 func (s *steward) examineLine(c *census, r *ledger.Record) {
 	key := lineKey{r.Key.Repo, r.Line.Name}
 	c.checkCopies(key, r.Line)
-	c.checkLost(r.Line)
+	if lasting(r) {
+		c.checkLost(r.Line)
+	}
 	if repo := c.repos[key.repo]; repo != nil && expired(repo, r) {
 		c.expired.add(r)
 		return

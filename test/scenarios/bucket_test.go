@@ -48,13 +48,8 @@ func bucket(ts *testscript.TestScript, _ bool, args []string) {
 		for _, key := range keysIn(w, ".pack") {
 			ts.Check(corrupt(w, key))
 		}
-	case "lose":
-		for _, key := range keysIn(w, args[1]) {
-			_, err := w.bucket.Client().DeleteObject(w.t.Context(), &s3.DeleteObjectInput{Bucket: new(seaweed.Bucket), Key: &key})
-			ts.Check(err)
-		}
 	default:
-		ts.Fatalf("usage: bucket start|kill|restart|await N|will FAULT|struck|corrupt|lose SUFFIX")
+		ts.Fatalf("usage: bucket start|kill|restart|await N|will FAULT|struck|corrupt")
 	}
 }
 
