@@ -113,7 +113,7 @@ func (w *world) mend() error {
 	for !w.check().OK {
 		lines, err := mender.Damaged(ctx, w.Repo)
 		if len(lines) == 0 {
-			return fmt.Errorf("nothing is known to be lost (%v), and fsck says %+v", err, w.check().Failures)
+			return errors.Join(err, fmt.Errorf("nothing is known to be lost, and fsck says %+v", w.check().Failures))
 		}
 		wanted, err := mender.Wanted(ctx, w.Repo, lines[0].Line.Name)
 		if err != nil {
