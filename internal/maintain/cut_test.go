@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -275,7 +276,7 @@ func TestWhatIsBorrowedAsItIsHiddenIsKeptAndShownAgain(t *testing.T) {
 		}
 		borrowing, _ := line.New(fix).Borrow(hold.Line, hold.Line.Needs(), hold.Line.Covers())
 		move := ledger.Move{From: w.Record(fix), Tip: tip, Line: borrowing}
-		if _, err := w.Store.Ledger.Move(t.Context(), move); err != ledger.ErrOutdated {
+		if _, err := w.Store.Ledger.Move(t.Context(), move); !errors.Is(err, ledger.ErrOutdated) {
 			t.Fatalf("a writer that has seen the mark got %v", err)
 		}
 		if _, err := slow.Store.Ledger.Move(t.Context(), move); err != nil {

@@ -20,7 +20,14 @@ import (
 	"coppice.dev/coppice/internal/push/pushtest"
 )
 
-var histories = flag.Uint64("histories", 8, "how many random histories to try")
+var histories = flag.Uint64("histories", defaultHistories(), "how many random histories to try")
+
+func defaultHistories() uint64 {
+	if os.Getenv("COPPICE_LONG") != "" {
+		return 200
+	}
+	return 3
+}
 
 // Pushes of every shape go through two gateways while a worker reclaims. Every ref stays closed, a
 // dropped tip can be restored for a grace period, nothing is given out two periods after it was dropped,
