@@ -37,6 +37,11 @@ round to rebuild, a grace period for the hold that the rebuild leaves, and a rou
 |---|---|---|
 | Grace periods until the packs of a deleted stack of 28 shared lines are gone | 60.5 | 1.26 |
 
+At first the packs beyond a cut waited in a hold for one more grace period, and a line went on being compressed after it
+lost its ref. On three nodes with a grace of 4 s, a dropped file of 50 MB then took 191 MB of each disk before it went, after
+12 to 14 s. Those packs are now deleted with the cut, and such a line is not compressed for two grace periods.
+The same file then never took more than its size, and went after about 7 s.
+
 ## The object cache
 
 A thin delta took its base from the node's cache of objects, which knows nothing of lines. Looking every base up would add a

@@ -29,25 +29,22 @@ func (l *Ledger) Hide(ctx context.Context, r *Record, needs line.Frontier) (*Rec
 	return l.replace(ctx, marked)
 }
 
-// Cut makes a line's mark final, if the record is still as Hide left it. The packs that are wholly
-// hidden go into a Replaced hold.
-func (l *Ledger) Cut(ctx context.Context, marked *Record) error {
+// Cut makes a line's mark final, if the record is still as Hide left it. It returns the packs that were
+// wholly hidden, which may now be deleted.
+func (l *Ledger) Cut(ctx context.Context, marked *Record) (dropped []line.Pack, err error) {
 	next := *marked
-	var dropped []line.Pack
 	next.Line, dropped = marked.Line.Cut()
 	next.Retiring = false
-	var holds []refstore.Step
-	if len(dropped) > 0 {
-		holds = append(holds, replacedHold(marked.Key.Repo, marked.Ref(), dropped))
+	if _, err := l.replace(ctx, next); err != nil {
+		return nil, err
 	}
-	_, err := l.replace(ctx, next, holds...)
-	return err
+	return dropped, nil
 }
 
 // replace swaps the record that was read for r, once.
-func (l *Ledger) replace(ctx context.Context, r Record, more ...refstore.Step) (_ *Record, err error) {
+func (l *Ledger) replace(ctx context.Context, r Record) (_ *Record, err error) {
 	r.Seen = l.epoch()
-	r.Version, _, err = l.swap(ctx, refstore.Txn{Steps: append([]refstore.Step{r.put()}, more...)})
+	r.Version, _, err = l.swap(ctx, refstore.Txn{Steps: []refstore.Step{r.put()}})
 	if err != nil {
 		return nil, err
 	}

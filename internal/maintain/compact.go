@@ -124,6 +124,9 @@ func (w *Worker) settleChore(r *ledger.Record) chore {
 	if l.Hidden > 0 || l.HeadMerge() != nil {
 		return chore{} // which would overtake this
 	}
+	if !r.Exists() && clock.Since(r.Time) < 2*grace {
+		return chore{} // It may be about to be cut, and the packs that this replaced would outlast that.
+	}
 	for i, k := range l.Head() {
 		compress := l.Shared() && k.Last > l.Cold && k.Size <= maxColdPackBytes
 		if !compress && (!w.bucketWorks() || k.InBucket()) {

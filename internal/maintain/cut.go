@@ -155,14 +155,26 @@ func (w *Worker) open(r *ledger.Record) (*history.Line, error) {
 	return w.History.NewReader(repo).Open(r.Line), nil
 }
 
-// cut drops what a mark hid, which the fence has shown that no one borrows, and the hints that lead there.
+// cut drops what a mark hid, which the fence has shown that no one borrows.
 func (w *Worker) cut(ctx context.Context, r *ledger.Record) error {
 	brief, cancel := context.WithTimeout(ctx, callPatience)
 	defer cancel()
-	if err := w.History.Ledger.Cut(brief, r); err != nil {
+	dropped, err := w.History.Ledger.Cut(brief, r)
+	if err != nil {
 		return err
 	}
 	w.heads.add(lineKey{r.Key.Repo, r.Line.Name})
+	packs := make([]packstore.Location, len(dropped))
+	for i, k := range dropped {
+		packs[i] = k.Location
+	}
+	reclaimedBytes.WithLabelValues("hold").Add(float64(line.Size(dropped)))
+	hintErr := w.dropHiddenHints(ctx, r) // first, as it reads the packs
+	return errors.Join(hintErr, w.History.Packs.Delete(ctx, packs...))
+}
+
+// dropHiddenHints removes the hints that lead to the hidden part of a line.
+func (w *Worker) dropHiddenHints(ctx context.Context, r *ledger.Record) error {
 	open, err := w.open(r)
 	if err != nil {
 		return err

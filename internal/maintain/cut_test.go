@@ -156,6 +156,7 @@ func TestWhatIsForcedOffTrunkGoesInTwoGracePeriodsForTheCostOfOnePack(t *testing
 			t.Fatal(err)
 		}
 		second, secondBlob := w.commitSecret(trunk, first)
+		last := w.Record(trunk).Line.Packs[4]
 		w.startWorker(&process{})
 		w.point(trunk, kept)
 
@@ -165,6 +166,9 @@ func TestWhatIsForcedOffTrunkGoesInTwoGracePeriodsForTheCostOfOnePack(t *testing
 		time.Sleep(2 * grace)
 		w.expectNoLeak(first, firstBlob, second, secondBlob)
 		w.expectOnlyReachableStored()
+		if _, err := w.Packs.ReadBlocks(t.Context(), last.Location, 0, 1); err == nil {
+			t.Error("a pack beyond the cut is still stored")
+		}
 		if hinted := w.hinted(second); hinted > 0 {
 			t.Errorf("%d hints lead to what was cut", hinted)
 		}

@@ -6,7 +6,7 @@
 // change is one conditional write (I3), and a pack is deleted only on evidence that stays true for
 // ever (I5):
 //
-//   - this worker removed the Former or Replaced hold that named it (holds.go), or
+//   - this worker removed the Former or Replaced hold that named it (holds.go), or cut it off a line (cut.go), or
 //   - one survey saw that its epoch was below its slot's floor and that nothing named it (orphans.go).
 //
 // Clocks say when to look, and never what is safe.
