@@ -18,6 +18,7 @@ import (
 	"coppice.dev/coppice/internal/pack"
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/push/pushtest"
+	"coppice.dev/coppice/internal/reflog"
 )
 
 type idSet map[object.ID]bool
@@ -206,6 +207,7 @@ func TestTrunkForcedToASideBranchDropsTheRestAtOnce(t *testing.T) {
 func TestRefsThatAreStrandedOnASideBranchCopyItOnceAndLetTheRestGo(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		const refs, sideCommits = 20, 300
+		w.Repo.LogRetention = time.Hour
 		dropped, blob := w.commitSecret(trunk, w.root)
 		side := w.root
 		for i := range sideCommits {
@@ -239,6 +241,9 @@ func TestRefsThatAreStrandedOnASideBranchCopyItOnceAndLetTheRestGo(t *testing.T)
 		}
 		if after := w.Record("refs/tags/0"); !after.Time.Equal(before.Time) || after.Pusher != before.Pusher {
 			t.Errorf("a rebuild passed for a move: %+v", after)
+		}
+		if log, err := reflog.Read(t.Context(), w.Store, w.Repo, "refs/tags/0", time.Now(), 10); len(log) != 1 {
+			t.Errorf("after a rebuild the log is %+v, %v", log, err)
 		}
 	})
 }
