@@ -4,6 +4,8 @@
 holder of a write was down, voted, and the write was lost. With the leader up, it panicked instead. A member
 cannot tell from its own disk that it is old, so whatever we do must be done at every start, and be cheap.
 
+The rule below for a group with no leader has since been replaced: see [gate-watermark.md](gate-watermark.md).
+
 ## With a leader
 
 The leader commits a write without the member, and then the member may start. One thing remains: the leader

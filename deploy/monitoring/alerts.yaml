@@ -100,3 +100,8 @@ groups:
         for: 15m
         labels: { severity: warning }
         annotations: { summary: "Shard {{ $labels.shard }} is half full, and creates no refs at three quarters. Add nodes." }
+      - alert: CoppiceAddressLeadsToWrongNode
+        expr: increase(coppice_rpc_misdirected_total[2m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} calls, or is called by, the wrong node or cluster. Its log says which." }

@@ -206,6 +206,9 @@ func (a *Agent) status(ctx context.Context, state *cluster.State) Status {
 		status.Nodes = append(status.Nodes, nodeStatus(nodes[i], pong))
 		if pong != nil {
 			status.Advice = append(status.Advice, pong.Flags.disagreements(nodes[i].Name, state.Settings)...)
+		} else if err := a.cfg.Client.Misdirection(nodes[i].Addr); err != nil {
+			status.Advice = append(status.Advice, fmt.Sprintf("%s cannot be called at %s, since %v. "+
+				"Check its DNS or proxy, and the peers of the node that answers.", nodes[i].Name, nodes[i].Addr, err))
 		}
 	}
 	status.Repair = repairStatus(state.Audit, pongs)

@@ -55,6 +55,18 @@ func (n *node) checkFolder(context.Context) (err error) {
 	return nil
 }
 
+// checkAddress refuses to start a second copy of a running node, whose votes and copies of packs would count
+// as the first's. This process does not listen yet, so whatever answers at its address is another.
+func (n *node) checkAddress(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, identifyTimeout)
+	defer cancel()
+	other, err := n.client.Identify(ctx, n.cfg.Advertise)
+	if own := n.identity.Cluster; err == nil && (own == "" || own == other.Cluster) {
+		return badKey("advertise", "a node already runs at %s; stop that one first", n.cfg.Advertise)
+	}
+	return nil
+}
+
 // identify finds out which cluster this node is of. Until then it makes no call and answers none.
 func (n *node) identify(ctx context.Context) error {
 	cached, err := catalog.Cached(n.path(catalogFile))

@@ -138,22 +138,25 @@ func (n *node) lock(context.Context) error {
 }
 
 // connect opens the port that other nodes call.
-func (n *node) connect(context.Context) (err error) {
+func (n *node) connect(ctx context.Context) (err error) {
 	if n.creds, err = rpc.NewCredentials(n.cfg.Secret); err != nil {
 		return badKey("secret-file", "%w", err)
 	}
 	if err := n.assume(n.identity); err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", n.cfg.Listen)
-	if err != nil {
-		return badKey("listen", "%w", err)
-	}
 	n.server = rpc.NewServer(n.creds)
 	n.client = rpc.NewClient(n.creds, n.cfg.Advertise, n.server)
 	n.onStop(n.client.Close)
 	n.onStop(func() { n.closeDisk() })
 	n.onStop(n.server.Close)
+	if err := n.checkAddress(ctx); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", n.cfg.Listen)
+	if err != nil {
+		return badKey("listen", "%w", err)
+	}
 	go func() {
 		if err := n.server.Serve(listener); err != nil {
 			n.fail(fmt.Errorf("serving other nodes: %w", err))

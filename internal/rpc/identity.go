@@ -60,6 +60,17 @@ func (id Identity) checkCluster(cluster string) error {
 	return fmt.Errorf("%w: one of cluster %s", ErrMisdirected, id.Cluster)
 }
 
+// Misdirection returns an error that wraps ErrMisdirected if that is how the last dial of addr ended.
+func (c *Client) Misdirection(addr string) error {
+	p := c.peer(addr)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if out := p.lanes[quickLane.index]; out != nil && out.dialed() && errors.Is(out.dialErr, ErrMisdirected) {
+		return out.dialErr
+	}
+	return nil
+}
+
 // Identify shakes hands with the node that advertises addr, whatever its cluster, and says who that is.
 func (c *Client) Identify(ctx context.Context, addr string) (Identity, error) {
 	l, err := c.shakeHands(ctx, addr)

@@ -126,7 +126,10 @@ func TestAddressesThatLeadToTheWrongMemberForAWhile(t *testing.T) {
 	targets[1].Store(&places[0])
 	s.must(moved[1].Kill())
 	s.awaitProgress()
-	if status := s.awaitStatus("an answer", anyStatus); status.Nodes[2].State != "unreachable" || healthy(status) {
+	status := s.awaitStatus("word of the wrong address", func(status catalog.Status) bool {
+		return strings.Contains(strings.Join(status.Advice, " "), "leads to the wrong node")
+	})
+	if status.Nodes[2].State != "unreachable" || healthy(status) {
 		t.Errorf("a dead node is %s, and the cluster %s", status.Nodes[2].State, status.Health)
 	}
 
@@ -155,7 +158,17 @@ func TestACopyOfAFolderIsNotTouchedUnderAnotherIdentity(t *testing.T) {
 			t.Fatalf("with %v, the node changed its folder", flags)
 		}
 	}
+
+	// Under the right identity, it must still wait for the original to stop.
+	twin := s.t.TempDir()
+	s.must(os.CopyFS(twin, os.DirFS(n.Dir)))
 	s.restart(n)
+	before = s.contents(twin)
+	out, err := s.runToExit(n, "--dir", twin, "--advertise", flagOf(n, "--listen"),
+		"--listen", s.spareAddr(), "--http", s.spareAddr(), "--ssh=")
+	if err == nil || !strings.Contains(out, "already runs") || !maps.Equal(before, s.contents(twin)) {
+		t.Errorf("beside the original, the copy ended with %v:\n%s", err, out)
+	}
 }
 
 func TestARemovedNodeStaysOutUntilItIsAdmitted(t *testing.T) {
