@@ -45,6 +45,14 @@ type Membership struct {
 	Seats        Seats
 }
 
+// latest returns whichever of two memberships is the later. Before any entry, one with seats is.
+func latest(a, b Membership) Membership {
+	if cmp.Or(cmp.Compare(a.Era, b.Era), cmp.Compare(a.Applied, b.Applied), cmp.Compare(len(a.Seats), len(b.Seats))) < 0 {
+		return b
+	}
+	return a
+}
+
 func (p Progress) empty() bool { return p.Seat == 0 }
 
 // inspect reads all of a stopped member's files. An error means that they cannot be trusted.

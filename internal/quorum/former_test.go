@@ -72,6 +72,9 @@ func TestAWipedMemberDoesNotElectThoseWhoMissedAReplacement(t *testing.T) {
 			quorumtest.Await(t, "the admission", func() bool {
 				return s.survey(b)[s.Nodes[b].Addr].Phase == quorum.CatchingUp
 			})
+			if known := s.survey(b)[s.Nodes[b].Addr].Membership; known.Applied == 0 {
+				t.Errorf("a survey would prefer any former member's membership to B's, %+v", known)
+			}
 			for _, outside := range stale {
 				quorum.Transport(outside).AddPeer(wiped.MemberID(), []string{"https://" + s.Nodes[b].Addr})
 			}

@@ -66,9 +66,7 @@ func (m *Member) inspectDisk() {
 		progress = Progress{}
 	}
 	known, refilling := readRefill(m.dir)
-	if known.Applied > progress.Applied {
-		progress.Membership = known
-	}
+	progress.Membership = latest(progress.Membership, known)
 	m.atGate = Report{Phase: Waiting, Progress: progress, Damaged: err != nil, Refilling: refilling}
 }
 

@@ -55,7 +55,7 @@ func (m *Member) admit(ctx context.Context, a applicant) (admission, error) {
 		return admission{}, fmt.Errorf("committing without the applicant: %w", err)
 	}
 	wasMember := e.Cluster().Member(types.ID(a.Seat)) != nil || e.IsIDRemoved(a.Seat)
-	redundant := wasMember && a.Era == Era(e.Term())
+	redundant := wasMember && Era(a.Term) == Era(e.Term())
 	if _, seated := e.seats().at(a.Addr); !seated {
 		if plan := m.plan(); !plan.has(a.Addr) || !e.adopt(ctx, plan) {
 			return admission{Redundant: redundant}, nil

@@ -194,7 +194,8 @@ func (m *Member) report() Report {
 	report = Report{
 		Phase: CatchingUp, Problem: report.Problem, Leads: e.leads(), Stopping: m.leaving.Load(),
 		Progress: Progress{
-			Seat: uint64(e.MemberID()), Term: e.raft.Status().GetTerm(), Last: e.lastEntry(), Membership: e.membership(),
+			Seat: uint64(e.MemberID()), Term: e.raft.Status().GetTerm(), Last: e.lastEntry(),
+			Membership: latest(e.membership(), report.Membership), // It may have yet to apply what the gate knew.
 		},
 	}
 	if m.serving.Load() == e {

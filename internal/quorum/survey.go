@@ -1,7 +1,6 @@
 package quorum
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -138,14 +137,11 @@ func (s Survey) Leader() string {
 // Seats returns the latest membership that any member knows.
 func (s Survey) Seats() Seats { return s.membership().Seats }
 
-func (s Survey) membership() (latest Membership) {
+func (s Survey) membership() (known Membership) {
 	for _, report := range s {
-		if cmp.Or(cmp.Compare(report.Era, latest.Era), cmp.Compare(report.Applied, latest.Applied),
-			cmp.Compare(len(report.Seats), len(latest.Seats))) > 0 {
-			latest = report.Membership
-		}
+		known = latest(known, report.Membership)
 	}
-	return latest
+	return known
 }
 
 // Settled reports whether the group's members are exactly those planned, and all vote and serve.
