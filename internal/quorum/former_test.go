@@ -3,15 +3,23 @@ package quorum_test
 import (
 	"fmt"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
 	"coppice.dev/coppice/internal/quorum"
 	"coppice.dev/coppice/internal/quorum/quorumtest"
 )
+
+// link pauses or resumes one member's traffic with another. etcd's CutPeer panics if a member that once
+// joined is stopped while it is cut.
+func link(from, to *etcdserver.EtcdServer, do func(rafthttp.Pausable)) {
+	if peer, ok := quorum.Transport(from).Get(to.MemberID()).(rafthttp.Pausable); ok {
+		do(peer)
+	}
+}
 
 // The largest minority is cut off, and one of it is replaced without knowing. Then B loses its disk, is
 // admitted, and hears only from that minority. With B's vote they would be a quorum of the old membership.
@@ -36,17 +44,15 @@ func TestAWipedMemberDoesNotElectThoseWhoMissedAReplacement(t *testing.T) {
 			}
 			for _, outside := range stale {
 				for _, inside := range current {
-					quorum.Transport(inside).CutPeer(outside.MemberID())
+					link(inside, outside, rafthttp.Pausable.Pause)
 					quorum.Transport(outside).RemovePeer(inside.MemberID())
 				}
 			}
 			d := s.Replace((b + 1) % size)
 			s.AwaitServing(d)
 			current = append(current, s.Nodes[d].Member.Server())
-			newcomer := quorum.Transport(current[len(current)-1])
 			for _, outside := range stale {
-				newcomer.CutPeer(outside.MemberID())
-				defer newcomer.MendPeer(outside.MemberID()) // etcd cannot stop a newcomer while it is cut
+				link(current[len(current)-1], outside, rafthttp.Pausable.Pause)
 			}
 			quorumtest.Await(t, "the replacement", func() bool {
 				return !slices.ContainsFunc(current, func(server *etcdserver.EtcdServer) bool {
@@ -60,14 +66,8 @@ func TestAWipedMemberDoesNotElectThoseWhoMissedAReplacement(t *testing.T) {
 			s.wipe(b)
 			current = slices.DeleteFunc(current, func(server *etcdserver.EtcdServer) bool { return server == wiped })
 			for _, inside := range current {
-				quorum.Transport(inside).CutPeer(wiped.MemberID())
+				link(inside, wiped, rafthttp.Pausable.Pause)
 			}
-			mend := sync.OnceFunc(func() {
-				for _, inside := range current {
-					quorum.Transport(inside).MendPeer(wiped.MemberID())
-				}
-			})
-			defer mend()
 			s.Launch(b)
 			quorumtest.Await(t, "the admission", func() bool {
 				return s.survey(b)[s.Nodes[b].Addr].Phase == quorum.CatchingUp
@@ -85,7 +85,9 @@ func TestAWipedMemberDoesNotElectThoseWhoMissedAReplacement(t *testing.T) {
 					}
 				}
 			}
-			mend()
+			for _, inside := range current {
+				link(inside, wiped, rafthttp.Pausable.Resume)
+			}
 			s.check(b)
 		})
 	}

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
@@ -52,11 +53,28 @@ func servePeers(server *rpc.Server, addr string, handlerFor func(serverName stri
 	return p
 }
 
-// serveGuarded reports a panic loudly, and breaks the connection so that the peer cannot take it for success.
+// serveGuarded reports a bug loudly, and breaks the connection so that the peer cannot take it for success.
 func serveGuarded(handler http.Handler, w http.ResponseWriter, r *http.Request) {
-	if panics.Guard(func() error { handler.ServeHTTP(w, r); return nil }) != nil {
+	if panics.Guard(func() error { return serveEtcd(handler, w, r) }) != nil {
 		panic(http.ErrAbortHandler)
 	}
+}
+
+// serveEtcd returns the errors that etcd panics with on purpose, to hang up on a message that it refuses.
+func serveEtcd(handler http.Handler, w http.ResponseWriter, r *http.Request) (refusal error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case runtime.Error:
+			panic(cause)
+		case error:
+			refusal = cause
+		default:
+			panic(cause)
+		}
+	}()
+	handler.ServeHTTP(w, r)
+	return nil
 }
 
 // impatientWriter gives up on a peer that has stopped reading. Otherwise one dead stream would keep
