@@ -30,6 +30,7 @@ format: $(LINTER) ## Format the code.
 long: ## Run the scenarios that need minutes and gigabytes.
 	COPPICE_LONG=1 go test -count=1 -timeout=60m -v -run=Long ./test/...
 	COPPICE_LONG=1 go test -count=1 -run=RandomHistories ./internal/maintain
+	COPPICE_LONG=1 go test -count=1 -timeout=60m -v ./internal/land
 
 faults: ## Play every fault from SEED, in every configuration or just in ONLY. See docs/faults.md.
 	COPPICE_FAULT_SEED=$(SEED) go test -count=1 -timeout=3h -v -run='EveryFault/$(ONLY)' ./test/faults

@@ -17,4 +17,5 @@ times; and where a hunk that could stand in several places is put.
 
 **Known differences.** Where the fall back takes more than about 500 edits, Git approximates and we do not.
 A merge of over 8 MiB, 262,144 lines or 2^26 steps (0.3 s in the test) is reported as a conflict, which only
-sends the author to rebase by hand. Attributes such as `merge=union` are not read.
+sends the author to rebase by hand. The development head of Git, in August 2026, merged 5 of the fixed seed's 3,000 that 2.39.5 and
+Coppice call conflicts. Renames and attributes are in `tree-merge.md`.

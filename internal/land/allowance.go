@@ -116,15 +116,15 @@ func (l *Lander) addTicket(b *batch, t *ticket) push.Result {
 	}
 	result, costly := b.addWithin(t.ctx, t.change, t.allowance())
 	if costly && result.Err != nil {
-		l.wasteful.Set(t.caller.Credential, struct{}{})
+		l.wasteful.Set(t.caller.Credential, time.Now())
 	}
 	return result
 }
 
 // suspects reports whether a change's credential has lately wasted a queue's time.
 func (l *Lander) suspects(c *change) bool {
-	_, wasteful := l.wasteful.GetIfPresent(c.caller.Credential)
-	return wasteful
+	when, wasteful := l.wasteful.GetIfPresent(c.caller.Credential)
+	return wasteful && time.Since(when) < suspicionSpan
 }
 
 // try merges a change onto its branch, outside the queue, and keeps nothing but the refusal if there is one.

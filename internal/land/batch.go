@@ -101,8 +101,9 @@ func whileAnyWaits(tickets []*ticket) (context.Context, func()) {
 
 func (l *Lander) openBatch(ctx context.Context, reader *history.Reader, ref string) (*batch, error) {
 	b := &batch{
-		objects: objects{reader: reader, made: map[object.ID][]byte{}}, patches: l.patches,
-		landed: map[object.ID][]object.ID{}, became: map[object.ID]object.ID{},
+		objects: objects{reader: reader, wide: map[object.ID]history.Object{}, made: map[object.ID][]byte{}},
+		patches: l.patches,
+		landed:  map[object.ID][]object.ID{}, became: map[object.ID]object.ID{},
 	}
 	record, err := reader.Ledger.Read(ctx, reader.Repo.ID, ref)
 	switch {

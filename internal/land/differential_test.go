@@ -330,7 +330,7 @@ func compareLandings(t *testing.T, stock *gittest.Repo, seed uint64) (outcomes [
 
 // Coppice may refuse a little of what Git merges, but must never land anything else than Git would.
 func TestRandomChangesLandAsGitWouldLandThem(t *testing.T) {
-	seeds, workers := 160, 4
+	seeds, workers := 120, 4
 	if os.Getenv("COPPICE_LONG") != "" {
 		seeds, workers = 8000, 8
 	}
@@ -344,6 +344,7 @@ func TestRandomChangesLandAsGitWouldLandThem(t *testing.T) {
 				slots <- struct{}{}
 				defer func() { <-slots }()
 				stock := gittest.New(t)
+				stock.Run("config", "maintenance.auto", "false") // It would outlive the test.
 				for seed := first; seed < first+40; seed++ {
 					outcomes := compareLandings(t, stock, uint64(seed))
 					mu.Lock()

@@ -111,16 +111,14 @@ type Lander struct {
 	patches *patchCache
 	// letDown holds when each node's queue last failed a change, by cluster.NodeID.
 	letDown sync.Map
-	// wasteful holds the credentials that lately had a costly change refused in a queue.
-	wasteful *otter.Cache[string, struct{}]
+	// wasteful holds when each credential last had a costly change refused in a queue.
+	wasteful *otter.Cache[string, time.Time]
 }
 
 // New returns a Lander.
 func New(config Config) *Lander {
 	l := &Lander{config: config, queues: queues{byRef: map[refstore.Key]*queue{}}, patches: newPatchCache()}
-	l.wasteful = otter.Must(&otter.Options[string, struct{}]{
-		MaximumSize: maxQueuedChanges, ExpiryCalculator: otter.ExpiryWriting[string, struct{}](suspicionSpan),
-	})
+	l.wasteful = otter.Must(&otter.Options[string, time.Time]{MaximumSize: maxQueuedChanges})
 	if config.Server != nil {
 		config.Server.Handle(methodLand, l.serve)
 	}

@@ -20,11 +20,18 @@ const (
 	writeRatio = 2
 )
 
+// A batch remembers this many wide trees, each of up to this size.
+const (
+	maxWideTrees = 8
+	maxWideBytes = 8 << 20
+)
+
 // objects is what a branch holds and, in memory on top of that, what some changes brought and what their
 // merges made. It is a merge.Objects, and charges all that it does to the budget in the context.
 type objects struct {
 	reader *history.Reader
 	stored history.Scope
+	wide   map[object.ID]history.Object
 	packs  []*packfile.Received
 	payer  payer
 
@@ -73,7 +80,7 @@ func (o *objects) receive(ctx context.Context, thin []byte) error {
 	}
 	o.packs = append(o.packs, received)
 	return received.Resolve(ctx, func(ctx context.Context, id object.ID) (object.Type, []byte, error) {
-		base, err := o.stored.Object(ctx, id)
+		base, err := o.readStored(ctx, id)
 		return base.Type, base.Data, err
 	})
 }
@@ -107,13 +114,29 @@ func (o *objects) Read(ctx context.Context, id object.ID) (data []byte, err erro
 		data, err = p.Content(ctx, e)
 	} else {
 		var stored history.Object
-		stored, err = o.stored.Object(ctx, id)
+		stored, err = o.readStored(ctx, id)
 		data = stored.Data
 	}
 	if err != nil {
 		return nil, err
 	}
 	return data, budget.Work(ctx, budget.StepBytes+len(data)) // Whoever reads an object goes through it.
+}
+
+// readStored remembers the last few trees that are too wide for the node's cache, since a batch's changes
+// mostly read the same ones.
+func (o *objects) readStored(ctx context.Context, id object.ID) (history.Object, error) {
+	if tree, ok := o.wide[id]; ok {
+		return tree, nil
+	}
+	stored, err := o.stored.Object(ctx, id)
+	if size := len(stored.Data); stored.Type == object.TypeTree && size > history.MaxCachedObjectBytes && size <= maxWideBytes {
+		if len(o.wide) == maxWideTrees {
+			clear(o.wide)
+		}
+		o.wide[id] = stored
+	}
+	return stored, err
 }
 
 func (o *objects) received(id object.ID) (*packfile.Received, packfile.Entry, bool) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -186,6 +187,9 @@ func TestALargeChangeLandsAfterTheRestOfItsBatch(t *testing.T) {
 }
 
 func TestAnOversizedTreeFailsNoOtherChange(t *testing.T) {
+	if os.Getenv("COPPICE_LONG") == "" {
+		t.Skip("set COPPICE_LONG=1: a tree of 33 MiB is slow under the race detector")
+	}
 	s := newSite(t, files{"a": "0"})
 	blob, wide := s.git.Add(object.TypeBlob, []byte("0")), []byte(nil)
 	for i := 0; len(wide) <= 33<<20; i++ {

@@ -56,6 +56,9 @@ func (b *batch) add(ctx context.Context, c *change) (before, after object.ID, er
 	default:
 		err = l.rebase(ctx)
 	}
+	for i := 0; i < len(l.commits) && err == nil; i++ {
+		_, err = b.patchOf(ctx, l.commits[i]) // Later changes will need it, and the trees are at hand now.
+	}
 	if before = b.tip; err != nil || l.tip == before {
 		return before, before, err
 	}

@@ -88,6 +88,15 @@ func TestAnEmptyFileAndABinaryOneThatBothSidesAddedConflict(t *testing.T) {
 	}
 }
 
+func TestARenameOntoANameThatTheOtherSideAddedConflicts(t *testing.T) {
+	m := newMemory()
+	base, theirs := m.folder("", m.file("a", "old")).ID, m.folder("", m.file("b", "old")).ID
+	ours := m.folder("", m.file("a", "edited"), m.file("b", "another")).ID
+	if _, conflicts, _ := Trees(t.Context(), m, base, ours, theirs, ours); len(conflicts) != 1 || conflicts[0].Why != whyTaken {
+		t.Errorf("got %v", conflicts)
+	}
+}
+
 func TestSimilarityIsGits(t *testing.T) {
 	git, random := gittest.New(t), rand.New(rand.NewPCG(1, 2))
 	for _, count := range []int{20, 300, 60_000} { // The last has many chunks that collide.

@@ -20,18 +20,9 @@ const (
 	sniffBytes = 8000
 )
 
-// Text returns base with both ours' and theirs' changes. It aligns lines as Git's
-// histogram diff does, so it finds the same conflicts and otherwise the same result. It is not ok if the
-// changes conflict, or if both changed a text that is binary or would pass the bounds above (I7).
-func Text(base, ours, theirs []byte) (merged []byte, ok bool) {
-	if merged, ok := trivial([3]string{string(base), string(ours), string(theirs)}); ok {
-		return []byte(merged), true
-	}
-	merged, _, ok = mergeLines(base, ours, theirs)
-	return merged, ok
-}
-
-// mergeLines is Text for three versions that differ. It also returns how many lines it compared.
+// mergeLines returns base with both ours' and theirs' changes, and how many lines it compared. It aligns
+// lines as Git's histogram diff does, so it finds the same conflicts and otherwise the same result. It is
+// not ok if the changes conflict, or if a text is binary or would pass the bounds above (I7).
 func mergeLines(base, ours, theirs []byte) (merged []byte, steps int, ok bool) {
 	if !mergeable(base) || !mergeable(ours) || !mergeable(theirs) {
 		return nil, 0, false

@@ -13,6 +13,15 @@ import (
 	"coppice.dev/coppice/internal/git/gittest"
 )
 
+// mergeText merges three contents as treeMerge.file does three regular files.
+func mergeText(base, ours, theirs []byte) ([]byte, bool) {
+	if merged, ok := trivial([3]string{string(base), string(ours), string(theirs)}); ok {
+		return []byte(merged), true
+	}
+	merged, _, ok := mergeLines(base, ours, theirs)
+	return merged, ok
+}
+
 func TestText(t *testing.T) {
 	const conflict = "conflict"
 	for name, c := range map[string]struct{ base, ours, theirs, want string }{
@@ -24,7 +33,7 @@ func TestText(t *testing.T) {
 		"binary":                 {"a\n\x00\nc\n", "A\n\x00\nc\n", "a\n\x00\nC\n", conflict},
 		"binary, changed by one": {"\x00", "\x00", "\x00\x01", "\x00\x01"},
 	} {
-		merged, ok := Text([]byte(c.base), []byte(c.ours), []byte(c.theirs))
+		merged, ok := mergeText([]byte(c.base), []byte(c.ours), []byte(c.theirs))
 		if !ok {
 			merged = []byte(conflict)
 		}
@@ -103,7 +112,7 @@ func TestRandomEditsMergeAsGitMergesThem(t *testing.T) {
 	for i, texts := range files {
 		want, _ := os.ReadFile(filepath.Join(git.Dir, fmt.Sprint(i)))
 		wantOK := !strings.Contains("\n"+conflicts, fmt.Sprintf("\n%d\n", i))
-		if merged, ok := Text(texts[0], texts[1], texts[2]); ok != wantOK || ok && !bytes.Equal(merged, want) {
+		if merged, ok := mergeText(texts[0], texts[1], texts[2]); ok != wantOK || ok && !bytes.Equal(merged, want) {
 			t.Errorf("%.200q: got %.200q, %v; want %.200q, %v", texts, merged, ok, want, wantOK)
 		} else if ok {
 			clean++
@@ -118,7 +127,7 @@ func TestAMergeThatWouldTakeTooLongIsAConflict(t *testing.T) {
 	a := author{rand.New(rand.NewPCG(1, 2)), 2}
 	const head, tail = "head\nfixed\n", "fixed\ntail\n"
 	before, after := strings.Join(a.write(MaxLines/2), ""), strings.Join(a.write(MaxLines/2), "")
-	if _, ok := Text([]byte(head+before+tail), []byte(head+after+tail), []byte("HEAD"+head+before+tail)); ok {
+	if _, ok := mergeText([]byte(head+before+tail), []byte(head+after+tail), []byte("HEAD"+head+before+tail)); ok {
 		t.Error("the bound on steps did not apply")
 	}
 }
@@ -129,8 +138,8 @@ func FuzzText(f *testing.F) {
 	f.Fuzz(func(t *testing.T, base, ours, theirs []byte) {
 		asLines := func(text []byte) []byte { return bytes.Join(bytes.Split(text, nil), []byte("\n")) }
 		base, ours, theirs = asLines(base), asLines(ours), asLines(theirs)
-		merged, ok := Text(base, ours, theirs)
-		if swapped, swappedOK := Text(base, theirs, ours); ok != swappedOK || !bytes.Equal(merged, swapped) {
+		merged, ok := mergeText(base, ours, theirs)
+		if swapped, swappedOK := mergeText(base, theirs, ours); ok != swappedOK || !bytes.Equal(merged, swapped) {
 			t.Fatalf("got %q, %v one way, and %q, %v the other", merged, ok, swapped, swappedOK)
 		}
 	})
