@@ -41,7 +41,7 @@ reclaimed.
 ## Copy or borrow
 
 Copying from another line and taking from the pushed pack are one code path (`push.origin`), so a stacked
-branch costs no special case. A line is shared on demand, once a push would copy over 4 MiB or 256
+branch costs no special case. A line is shared on demand, once a push would copy over 1 MiB (at first 4: see `cutting-lines.md`) or 256
 positions of it. Sharing every line that grows past a size would have spared that extra write, but retiring
 a shared line takes a scan of all slots, and most large branches are never built on.
 
