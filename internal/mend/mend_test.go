@@ -172,11 +172,15 @@ func (w *world) expectSound() {
 
 func TestAnyRunOfAnyLineIsMendedInPlace(t *testing.T) {
 	t.Parallel()
-	seeds := uint64(30)
+	count := uint64(30)
 	if os.Getenv("COPPICE_LONG") != "" {
-		seeds = 3000
+		count = 3000
 	}
-	for seed := range seeds {
+	seeds := []uint64{189, 351} // Few histories have a loan that comes too late, and these do.
+	for seed := range count {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
