@@ -43,6 +43,9 @@ A wrong verdict deletes refs from mirrors, and no verdict only makes listings lo
 means doing nothing. That is why a crowd of many credentials must pass the limit by itself: until then, 3,000 branches of
 as many agents look exactly like 5,000 of as many people.
 
+That rule still unlisted the releases of an import of 9,000 branches and 2,000 tags, because tags are pushed last. So
+tags that are plain version numbers are spared, until one credential has more of them than the limit.
+
 A prefix alone cannot protect bystanders, since a token for `a*` can surround `alice/x` with `alice/x1`, `alice/x2` and
 so on. So a rule may carry exceptions, by exact name. They are the last resort, because every refresh carries them.
 

@@ -3,6 +3,7 @@ package view
 import (
 	"cmp"
 	"maps"
+	"regexp"
 	"slices"
 	"sort"
 	"strings"
@@ -23,6 +24,9 @@ import (
 //     its patterns, and is chosen to hold nobody else's refs; any that it must hold stay listed as exceptions.
 //   - Many credentials made it. One prefix is over the limit by itself, whatever else is listed, and no
 //     few of them could have made it so.
+//
+// Tags such as v1.2.3 are what tools choose versions by, and the last thing that an import pushes. They are
+// part of no crowd, unless one credential's are over the limit by themselves.
 
 const (
 	// separators end the words of a name.
@@ -32,6 +36,8 @@ const (
 	// From maxNarrowPrefixes in a policy on, crowds are unlisted by the widest prefix that will do.
 	maxNarrowPrefixes = 1024
 )
+
+var releaseTag = regexp.MustCompile(`^refs/tags/v?\d+(\.\d+)+$`)
 
 // smallestCrowd is the fewest refs that are worth a prefix of their own.
 func smallestCrowd(limit int) int { return max(limit/10, 2) }
@@ -59,10 +65,16 @@ type crowd struct {
 	prefix string
 	makers []string
 	refs   int
+	// releases says that their release tags are part of it.
+	releases bool
+}
+
+func (ref countedRef) isRelease() bool {
+	return strings.HasPrefix(ref.name, tags) && releaseTag.MatchString(ref.name)
 }
 
 func (c crowd) includes(ref countedRef) bool {
-	return ref.maker != "" && (c.makers == nil || slices.Contains(c.makers, ref.maker))
+	return ref.maker != "" && (c.makers == nil || slices.Contains(c.makers, ref.maker)) && (c.releases || !ref.isRelease())
 }
 
 // crowds returns what to unlist, which may be nothing.
@@ -76,26 +88,40 @@ func (c *census) crowds() []crowd {
 	return c.crowdOfMany(byTime)
 }
 
-func countByMaker(refs []countedRef) map[string]int {
-	counts := map[string]int{}
+func countByMaker(refs []countedRef, counts func(countedRef) bool) map[string]int {
+	byMaker := map[string]int{}
 	for _, ref := range refs {
-		counts[ref.maker]++
+		if ref.maker != "" && counts(ref) {
+			byMaker[ref.maker]++
+		}
 	}
-	return counts
+	return byMaker
 }
 
-// crowdsOfFew finds the crowds of the credentials that took the listing past its limit.
-func (c *census) crowdsOfFew(byTime []countedRef) []crowd {
-	least := smallestCrowd(c.limit)
-	recent := byTime[max(c.limit-least, 0):]
-	inAll, inRecent, inExcess := countByMaker(byTime), countByMaker(recent), countByMaker(byTime[c.limit:])
-	suspects, flagrant, lately := crowd{makers: []string{}}, false, 0
+// suspects returns the credentials that took the listing past its limit, and how many of their refs are
+// recent. They are flagrant if they have taken it far past.
+func (c *census) suspects(byTime []countedRef) (suspects crowd, lately int, flagrant bool) {
+	least, releases := smallestCrowd(c.limit), countByMaker(byTime, countedRef.isRelease)
+	from := func(rank int) map[string]int {
+		return countByMaker(byTime[max(rank, 0):], func(ref countedRef) bool {
+			return releases[ref.maker] > c.limit || !ref.isRelease()
+		})
+	}
+	inAll, inRecent, inExcess := from(0), from(c.limit-least), from(c.limit)
 	for _, maker := range slices.Sorted(maps.Keys(inAll)) {
-		if maker != "" && (inAll[maker] > c.limit || inRecent[maker] > least) {
-			suspects.makers, lately = append(suspects.makers, maker), lately+max(inRecent[maker], min(least, inAll[maker]))
+		if inAll[maker] > c.limit || inRecent[maker] > least {
+			suspects.makers = append(suspects.makers, maker)
+			suspects.releases = suspects.releases || releases[maker] > c.limit
+			lately += max(inRecent[maker], min(least, inAll[maker]))
 			flagrant = flagrant || inAll[maker] > c.limit+least || inExcess[maker] >= least
 		}
 	}
+	return suspects, lately, flagrant
+}
+
+// crowdsOfFew finds the crowds of the suspects, around their latest refs.
+func (c *census) crowdsOfFew(byTime []countedRef) []crowd {
+	suspects, lately, flagrant := c.suspects(byTime)
 	if lately == 0 {
 		return nil
 	}
@@ -115,7 +141,7 @@ func (c *census) crowdsOfFew(byTime []countedRef) []crowd {
 		return own.tighten(append([]string{ref.name[:n]}, words(ref.name, n)...))
 	})
 	switch {
-	case len(narrow) > 0 && c.prefixes < maxNarrowPrefixes && narrow[0].refs >= least:
+	case len(narrow) > 0 && c.prefixes < maxNarrowPrefixes && narrow[0].refs >= smallestCrowd(c.limit):
 		return c.enough(narrow)
 	case !flagrant:
 		return nil // Scattered names may well be people's, and get the benefit of the doubt for a while.

@@ -53,19 +53,20 @@ func TestWhichCrowdIsUnlisted(t *testing.T) {
 		history []batch
 		want    string
 	}{
-		"not the largest prefix":      {[]batch{people, releases, agents}, "agents/"},
-		"all by one credential":       {[]batch{imported, {"admin", releases.format, 2000}, {"admin", "codex/%[3]x", 3001}}, "codex/"},
-		"many small crowds":           {[]batch{people, releases, {"agents", "agents/%[2]d/%[1]d", 3001}}, "agents/"},
-		"within the token's pattern":  {[]batch{people, {"seven", "agents/7/%[1]d", 6000}}, "agents/7/"},
-		"inside the people's prefix":  {[]batch{people, {"mallory", "people/mallory/%[1]d", 6000}}, "people/mallory/"},
-		"the same, with no pattern":   {[]batch{people, {"any", "people/x/%[1]d", 60000}}, "people/x/"},
-		"among tags":                  {[]batch{people, releases, {"ci", "refs/tags/build-%[1]d", 3001}}, "refs/tags/build-"},
-		"among release tags":          {[]batch{people, releases, {"ci", "refs/tags/v1.0.0-nightly.%[1]d", 3001}}, "refs/tags/v1.0.0-"},
-		"beside the maker's own work": {[]batch{{"admin", "feature/login-%[1]d", 50}, {"admin", "feature/bot-%[1]d", 10000}}, "feature/bot-"},
-		"no separator":                {[]batch{{"alice", "alice/%[1]d", 5}, {"a", "auto%[1]d", 10000}}, "auto"},
-		"beside alice":                {[]batch{{"alice", "alice/%[1]d", 5}, {"a", "a%05[1]d", 10000}}, "a0"},
-		"two crowds at once":          {[]batch{people, {"agents", agents.format, 9000}, {"codex", "codex/%[1]d", 8000}}, "agents/ codex/"},
-		"a token for each agent":      {[]batch{people, releases, {"agent-%[2]d", "agents/%[2]d/%[1]d", 10400}}, "agents/"},
+		"not the largest prefix":           {[]batch{people, releases, agents}, "agents/"},
+		"all by one credential":            {[]batch{imported, {"admin", releases.format, 2000}, {"admin", "codex/%[3]x", 3001}}, "codex/"},
+		"many small crowds":                {[]batch{people, releases, {"agents", "agents/%[2]d/%[1]d", 3001}}, "agents/"},
+		"within the token's pattern":       {[]batch{people, {"seven", "agents/7/%[1]d", 6000}}, "agents/7/"},
+		"inside the people's prefix":       {[]batch{people, {"mallory", "people/mallory/%[1]d", 6000}}, "people/mallory/"},
+		"the same, with no pattern":        {[]batch{people, {"any", "people/x/%[1]d", 60000}}, "people/x/"},
+		"among tags":                       {[]batch{people, releases, {"ci", "refs/tags/build-%[1]d", 3001}}, "refs/tags/build-"},
+		"among release tags":               {[]batch{people, releases, {"ci", "refs/tags/v1.0.0-nightly.%[1]d", 3001}}, "refs/tags/v1.0.0-"},
+		"beside the maker's own work":      {[]batch{{"admin", "feature/login-%[1]d", 50}, {"admin", "feature/bot-%[1]d", 10000}}, "feature/bot-"},
+		"no separator":                     {[]batch{{"alice", "alice/%[1]d", 5}, {"a", "auto%[1]d", 10000}}, "auto"},
+		"beside alice":                     {[]batch{{"alice", "alice/%[1]d", 5}, {"a", "a%05[1]d", 10000}}, "a0"},
+		"a crowd that looks like releases": {[]batch{releases, {"ci", "refs/tags/v7.0.%[1]d", 10001}}, "refs/tags/v7."},
+		"two crowds at once":               {[]batch{people, {"agents", agents.format, 9000}, {"codex", "codex/%[1]d", 8000}}, "agents/ codex/"},
+		"a token for each agent":           {[]batch{people, releases, {"agent-%[2]d", "agents/%[2]d/%[1]d", 10400}}, "agents/"},
 
 		"9,999 and one more":            {[]batch{imported.times(9999), agents.times(2)}, ""},
 		"the same, by many":             {[]batch{people.times(9999), {"mallory", "people/mallory/%[1]d", 900}}, ""},
@@ -77,7 +78,8 @@ func TestWhichCrowdIsUnlisted(t *testing.T) {
 		"filled inside their prefix": {
 			[]batch{people, {"mallory", "people/mallory/%[1]d", 5000}, {"person-%[1]d", "people/%[1]d/new", 100}}, "",
 		},
-		"scattered, and just over": {[]batch{{"admin", "%[3]x/topic", 10001}}, ""},
+		"an import that ends with its releases": {[]batch{imported.times(9000), {"admin", releases.format, 2000}}, ""},
+		"scattered, and just over":              {[]batch{{"admin", "%[3]x/topic", 10001}}, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
