@@ -58,6 +58,9 @@ func TestAnOperatorWatchesTheClusterAndFindsABranch(t *testing.T) {
 	if out, err := c.Coppice("bench", "populate", "--branches=10", "--files=200"); err != nil {
 		t.Fatal(out, err)
 	}
+	if out, err := c.Coppice("policy", "config", devcluster.Repo, "--unlist=bots/"); err != nil {
+		t.Fatal(out, err)
+	}
 	load.Go(func() {
 		for loading.Err() == nil {
 			_, _ = c.Coppice("bench", "--cluster", filepath.Join(c.Dir(), "cluster.json"),
@@ -95,6 +98,7 @@ func TestAnOperatorWatchesTheClusterAndFindsABranch(t *testing.T) {
 			until(`parseFloat(document.querySelector("#waits b")?.textContent) > 0`),
 			shows("hot", "refs/for/main"), until(`/[1-9].* landing/.test(document.getElementById("queue").textContent.split(",")[1])`),
 		}},
+		{"unlisted prefixes are named", []action{shows("unlisted", "bots/* (by an administrator)")}},
 		{"a branch has a history and packs", []action{
 			chromedp.SendKeys("#search", "mai"),
 			// It is clicked in the page, as the answer to a later keystroke may replace the button at any moment.
