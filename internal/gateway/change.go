@@ -216,8 +216,9 @@ func (g *Gateway) land(ctx context.Context, t *turn, ch change) push.Result {
 	result := g.Lander.Land(ctx, push.Request{
 		Repo: c.Repo, Pusher: c.Who.Name, User: c.Who.Person(), Commands: ch.updates,
 		Pack: ch.pack, Upload: ch.upload, Received: ch.received,
-		Scope:  c.Scope,
-		Nearby: func(ctx context.Context) []string { return g.Views.Nearby(ctx, c.Caller) },
+		Scope:   c.Scope,
+		Nearby:  func(ctx context.Context) []string { return g.Views.Nearby(ctx, c.Caller) },
+		Recheck: func(ctx context.Context, floor int64) (*cluster.State, error) { return g.recheckAt(ctx, c, floor) },
 	}, style, t.end)
 	// The caller does not own a commit that the queue made, so that must not count as served to them.
 	if result.Err == nil && result.Old != result.New && result.New == ch.updates[0].New {

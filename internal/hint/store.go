@@ -25,6 +25,8 @@ const (
 	KindTree Kind = 'e'
 	// KindShared lists a repository's shared lines, each with a recent copy of its record.
 	KindShared Kind = 's'
+	// KindMarker maps a directory of refs to an epoch in which its marker was seen to stand.
+	KindMarker Kind = 'm'
 	// KindView maps a user to the refs and trunk commits that they lately used.
 	KindView Kind = 'v'
 	// KindChecksum maps a run of packs to the checksum of the Git pack that they make.

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/push"
+	"coppice.dev/coppice/internal/refstore"
 )
 
 // maxMadeBytes is how much its merges may have made before a batch takes no more changes.
@@ -73,10 +75,39 @@ func (l *Lander) landBatch(tickets []*ticket) (taken int, err error) {
 		Commands: []protocol.Update{{Ref: ref, Old: b.start.ID, New: b.tip}},
 		Pack:     pack,
 	}
+	if l.config.Policy != nil {
+		req.Recheck = func(ctx context.Context, floor int64) (*cluster.State, error) {
+			return l.recheck(ctx, floor, tickets[:taken])
+		}
+	}
 	if err = l.pushWithin(ctx, req, b.madeBytes, tickets[0].allowance()); err == nil {
 		swaps.Inc()
 	}
 	return taken, err
+}
+
+// recheck refuses a batch if the sender of any change in it may no longer push. Its changes then go one by one.
+func (l *Lander) recheck(ctx context.Context, floor int64, tickets []*ticket) (*cluster.State, error) {
+	for _, t := range tickets {
+		floor = max(floor, t.revision)
+	}
+	state, err := l.config.Policy.Reach(ctx, floor)
+	if err != nil {
+		return nil, fmt.Errorf("%w: this node has yet to hear of a change of policy", refstore.ErrUnavailable)
+	}
+	for _, t := range tickets {
+		repo := state.Repos[t.repo.Name]
+		if t.result.Err != nil || repo == nil { // The push refuses a repository that is gone.
+			continue
+		}
+		if l.config.Policy.Credential(t.caller.Credential) == nil {
+			return nil, &push.Refusal{Reason: push.Policy, Message: "your token or key was revoked while the change waited"}
+		}
+		if err := push.MayPush(repo, t.ref, t.pusher); err != nil {
+			return nil, err
+		}
+	}
+	return state, nil
 }
 
 // whileAnyWaits returns a context that is done once all the tickets' are. It has no one's budget.

@@ -29,6 +29,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"coppice.dev/coppice/internal/admit"
+	"coppice.dev/coppice/internal/auth"
 	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
@@ -99,9 +100,17 @@ type Config struct {
 	Store   *history.Store
 	Pusher  *push.Pusher
 	Catalog cluster.Source
+	// Policy, if not nil, has the last word on each change, just before the swap that lands it.
+	Policy Policy
 	// Client and Server connect the gateways. Without them, every change queues on this node.
 	Client *rpc.Client
 	Server *rpc.Server
+}
+
+// Policy is a node's copy of the rules and credentials. *catalog.Catalog is one.
+type Policy interface {
+	auth.Keyring
+	Reach(ctx context.Context, revision int64) (*cluster.State, error)
 }
 
 // Lander sends changes to their queues, and runs the queues that fall to this node.
@@ -155,6 +164,13 @@ func (l *Lander) check(ctx context.Context, req push.Request, c *change) (err er
 	}
 	if err := push.MayPush(c.repo, c.ref, c.pusher); err != nil {
 		return err
+	}
+	if req.Recheck != nil {
+		state, err := req.Recheck(ctx, 0)
+		if err != nil {
+			return err
+		}
+		c.revision = state.Revision
 	}
 	req.Commands = []protocol.Update{{Ref: c.ref, New: c.tip}}
 	if c.commits, c.pack, err = l.config.Pusher.Extract(ctx, req); err == nil && len(c.commits) > maxCommits {
@@ -256,6 +272,8 @@ type change struct {
 	// caller is whose share of the node the merge takes.
 	caller admit.Caller
 	tip    object.ID
+	// revision is that of a catalog which had the caller's credential.
+	revision int64
 	// commits are those that the branch lacked, parents first, and pack is what they add to it.
 	commits []object.ID
 	pack    []byte

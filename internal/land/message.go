@@ -20,6 +20,7 @@ func (c *change) encode() []byte {
 	w.Text(c.caller.Credential)
 	w.Text(c.caller.User)
 	w.Bool(c.large)
+	w.Int(c.revision)
 	w.Fixed(c.tip[:])
 	w.Len(len(c.commits))
 	for _, id := range c.commits {
@@ -36,7 +37,7 @@ func decodeChange(message []byte, state *cluster.State) (*change, error) {
 	if c.repo == nil {
 		return nil, fmt.Errorf("this node has not heard of the repository %q", repo)
 	}
-	c.caller.Credential, c.caller.User, c.large = r.Text(), r.Text(), r.Bool()
+	c.caller.Credential, c.caller.User, c.large, c.revision = r.Text(), r.Text(), r.Bool(), r.Int()
 	r.Fixed(c.tip[:])
 	c.commits = make([]object.ID, r.Len())
 	for i := range c.commits {

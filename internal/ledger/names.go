@@ -1,16 +1,27 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
 	"strings"
 	"sync"
+	"time"
 
 	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/wire"
+)
+
+const (
+	// markerPatience is how long a creation waits for a directory's shard before it looks for a copy.
+	markerPatience = 250 * time.Millisecond
+	// MarkerCopyLife is how long the copy of a marker is kept, unless it is renewed.
+	MarkerCopyLife = 7 * 24 * time.Hour
 )
 
 // ClashError reports that a ref cannot be created because another's name is a directory of its own,
@@ -30,7 +41,7 @@ func (l *Ledger) claimDirectories(ctx context.Context, repo cluster.RepoID, ref 
 		seen, ok := l.knownMarker(key)
 		if !ok {
 			var err error
-			if seen, err = l.placeMarker(ctx, key, ref); err != nil {
+			if seen, err = l.claimDirectory(ctx, key, ref); err != nil {
 				return 0, asUnavailable(err)
 			}
 			key.Name = strings.Clone(key.Name)
@@ -71,6 +82,53 @@ func directories(repo cluster.RepoID, ref string) iter.Seq[refstore.Key] {
 func (l *Ledger) knownMarker(key refstore.Key) (seen cluster.Epoch, ok bool) {
 	seen, ok = l.markers.GetIfPresent(key)
 	return seen, ok && seen >= l.floor.Load().Names
+}
+
+// claimDirectory returns an epoch in which a directory's marker stood. If the marker's shard is slow or down,
+// a copy in the hints will do, since the floor judges a copy as it does this node's own cache.
+//
+// A directory that is new has no copy, and needs its shard: nothing else knows whether a ref has that name.
+func (l *Ledger) claimDirectory(ctx context.Context, key refstore.Key, forRef string) (cluster.Epoch, error) {
+	brief, cancel := context.WithTimeout(ctx, markerPatience)
+	seen, err := l.placeMarker(brief, key, forRef)
+	cancel()
+	if _, clash := errors.AsType[*ClashError](err); err != nil && !clash {
+		copies, _ := l.hints.Get(ctx, markerHint(key, 0).Key, 1) // Without hints there is still the shard.
+		if len(copies) > 0 {
+			if seen := cluster.Epoch(wire.NewReader(copies[0].Value).Uint()); seen >= max(l.floor.Load().Names, 1) {
+				return seen, nil
+			}
+		}
+		seen, err = l.placeMarker(ctx, key, forRef)
+	}
+	if err == nil {
+		copied := markerHint(key, seen)
+		copied.Urgency = hint.Eventual // It rides with a later call.
+		_ = l.hints.Put(ctx, copied)
+	}
+	return seen, err
+}
+
+func markerHint(key refstore.Key, seen cluster.Epoch) hint.Hint {
+	var value wire.Writer
+	value.Uint(uint64(seen))
+	return hint.Hint{
+		Key: hint.Key{Kind: hint.KindMarker, Repo: key.Repo, Name: key.Name}, Value: value,
+		Stamp: clock.Now(), TTL: MarkerCopyLife,
+	}
+}
+
+// RenewMarkers reads markers again and copies those that stand, so that the copies outlast a rise of the
+// floor to any epoch that this node knows.
+func (l *Ledger) RenewMarkers(ctx context.Context, keys []refstore.Key) error {
+	records, errs := l.read(ctx, keys...)
+	var copies []hint.Hint
+	for i, r := range records {
+		if errs[i] == nil && r.Kind == Marker && !r.Retiring {
+			copies = append(copies, markerHint(r.Key, r.Seen))
+		}
+	}
+	return cmp.Or(l.hints.Put(ctx, copies...), cmp.Or(errs...))
 }
 
 func (l *Ledger) placeMarker(ctx context.Context, key refstore.Key, forRef string) (cluster.Epoch, error) {

@@ -29,6 +29,9 @@ type retirement struct {
 	// marked were seen to be retiring before epoch began.
 	marked []*ledger.Record
 	epoch  cluster.Epoch
+	// copiedIn and copiedAt say when the markers were last copied to hints.
+	copiedIn cluster.Epoch
+	copiedAt time.Time
 }
 
 // uses is what a scan of every slot found.
@@ -39,8 +42,9 @@ type uses struct {
 	// directories, kept as hashes, have a ref below them.
 	directories map[uint64]bool
 	// shared is every shared line; idle is the markers and Former lines that are past their grace.
-	shared []lineKey
-	idle   []*ledger.Record
+	shared  []lineKey
+	idle    []*ledger.Record
+	markers findings[refstore.Key]
 }
 
 var directorySeed = maphash.MakeSeed()
@@ -60,6 +64,9 @@ func (t *retirement) round(ctx context.Context) (time.Duration, error) {
 	}
 	scanned := time.Now()
 	t.removeMarked(ctx, u)
+	if t.copiesAreStale(u) {
+		t.copyMarkers(ctx, u)
+	}
 	err = errors.Join(t.rebuildStranded(ctx, u), t.markUnused(ctx, u))
 	return rest - time.Since(scanned), err
 }
@@ -108,6 +115,9 @@ func (u *uses) add(r *ledger.Record, pace pace) {
 	shared := r.Line != nil && r.Line.Shared()
 	if shared {
 		u.shared = append(u.shared, lineKey{r.Key.Repo, r.Line.Name})
+	}
+	if r.Kind == ledger.Marker {
+		u.markers.add(r.Key)
 	}
 	switch {
 	case r.Exists():
@@ -185,10 +195,36 @@ func (t *retirement) markUnused(ctx context.Context, u *uses) (err error) {
 	if floor.Lines > 0 && !t.renewCopies(ctx, u.shared) {
 		return errors.New("shared lines are not retired while a copy of one cannot be renewed")
 	}
+	if floor.Names > 0 {
+		t.copyMarkers(ctx, u)
+	}
 	ctx, cancel := context.WithTimeout(ctx, callPatience)
 	defer cancel()
 	t.marked = marked
 	return t.Refs.Raise(ctx, floor)
+}
+
+// copiesAreStale reports whether the copies of markers are getting old, or a push has raised the floor past them.
+func (t *retirement) copiesAreStale(u *uses) bool {
+	for _, floor := range u.floors {
+		if floor.Names > t.copiedIn {
+			return true
+		}
+	}
+	return time.Since(t.copiedAt) > ledger.MarkerCopyLife/4
+}
+
+// copyMarkers renews the hints that let a ref be created in a directory while that directory's shard is down.
+func (t *retirement) copyMarkers(ctx context.Context, u *uses) {
+	epoch, batches := t.Refs.Epoch(), slices.Collect(slices.Chunk(u.markers.items, hintsPerPut))
+	copied := eachAtMost(ctx, 1, "hint", batches, func(ctx context.Context, keys []refstore.Key) error {
+		ctx, cancel := context.WithTimeout(ctx, callPatience)
+		defer cancel()
+		return t.History.Ledger.RenewMarkers(ctx, keys)
+	})
+	if copied == len(batches) {
+		t.copiedIn, t.copiedAt = epoch, time.Now()
+	}
 }
 
 func (t *retirement) mark(ctx context.Context, u *uses) (marked []*ledger.Record) {

@@ -41,7 +41,7 @@ func (n *node) startGateway(context.Context) error {
 		Pusher:  pusher,
 		Homes:   homes,
 		Lander: land.New(land.Config{
-			Store: n.history, Pusher: pusher, Catalog: n.catalog, Client: n.client, Server: n.server,
+			Store: n.history, Pusher: pusher, Catalog: n.catalog, Policy: n.catalog, Client: n.client, Server: n.server,
 		}),
 		Fetcher: fetch.New(n.history, fetch.Config{
 			Secret: n.cfg.Secret, PackOrigin: n.cfg.PackURL, Mirror: n.mirror, ScratchDir: n.path(scratchDir),
