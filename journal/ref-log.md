@@ -1,5 +1,7 @@
 # Log a move with the swap that makes it
 
+The archive has since moved from hints to packs: see [log-archive.md](log-archive.md).
+
 ## Problem
 
 The first ref log queued each move on its gateway, and wrote the queue to hints every 100 ms. Three runs each way

@@ -79,7 +79,7 @@ type proposal struct {
 	Edits bool `json:",omitempty"`
 	// Advance raises the epoch. No one waits for that to spread.
 	Advance bool `json:",omitempty"`
-	// Leap is added to the revision and the epoch, after a recovery that may have set them back.
+	// Leap raises the revision and the epoch, after a recovery that may have set them back.
 	Leap int64 `json:",omitempty"`
 }
 

@@ -48,13 +48,17 @@ type change struct {
 	Rows  []row `json:",omitempty"`
 }
 
+// revisionsPerLeap puts a recovered catalog above the shards' floors of policy, however old its survivor was.
+// Below them, no node would serve.
+const revisionsPerLeap = 1 << 20
+
 // next returns the change that a proposal makes at this head.
 func (h head) next(p proposal) (change, error) {
 	if p.Edits && (h.Edited > p.Base || h.Revision < p.Base) {
 		return change{}, errConflict
 	}
 	h.Format, h.Stamp = format, p.Stamp
-	h.Revision += 1 + p.Leap
+	h.Revision += 1 + p.Leap*revisionsPerLeap
 	h.Epoch = max(h.Epoch, 1) + cluster.Epoch(p.Leap)
 	if p.Advance {
 		h.Epoch++

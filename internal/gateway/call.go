@@ -156,12 +156,14 @@ func userName(given string) string {
 // Recheck fails once the call's credential has expired or been revoked.
 func (g *Gateway) Recheck(c *Call) error { return unauthorized(auth.Recheck(g.Catalog, c.Who)) }
 
+var errBehind = Problemf(http.StatusServiceUnavailable,
+	"this node has yet to hear of a change of policy, and nothing was changed; try again shortly")
+
 // recheckAt is Recheck by a catalog that has reached a revision, which it returns.
 func (g *Gateway) recheckAt(ctx context.Context, c *Call, revision int64) (*cluster.State, error) {
 	state, err := g.Catalog.Reach(ctx, revision)
 	if err != nil {
-		return nil, Problemf(http.StatusServiceUnavailable,
-			"this node has yet to hear of a change of policy, and nothing was changed; try again shortly")
+		return nil, errBehind
 	}
 	return state, g.Recheck(c) // Credentials are never older than a state that was read before them.
 }
@@ -178,8 +180,11 @@ func unauthorized(err error) error {
 
 // Authorize gives the call its repository, if its credential allows that access.
 func (g *Gateway) Authorize(c *Call, name string, access auth.Access) error {
-	repo := g.Catalog.State().Repos[name]
+	state := g.Catalog.State()
+	repo := state.Repos[name]
 	switch {
+	case g.PolicyFloor != nil && state.Revision < g.PolicyFloor():
+		return errBehind
 	case repo == nil && c.Who.Access == auth.Admin:
 		return Problemf(http.StatusNotFound, "there is no such repository; `coppice repo create NAME` makes one")
 	case repo == nil || !c.Who.Allows(repo.ID, auth.Read):

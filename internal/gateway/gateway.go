@@ -56,6 +56,8 @@ type Config struct {
 	Lander  *land.Lander
 	Fetcher *fetch.Fetcher
 	Quotas  *quota.Meter
+	// PolicyFloor, if not nil, is the oldest revision of the catalog that the shards are known to accept.
+	PolicyFloor func() int64
 	// Homes, if not nil, shares the work of fetches with other gateways.
 	Homes *home.Homes
 	// Activity, if not nil, is told of each attempt to move a ref.

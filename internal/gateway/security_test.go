@@ -19,6 +19,7 @@ import (
 
 	"coppice.dev/coppice/internal/auth"
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/gateway"
 	"coppice.dev/coppice/internal/gateway/gatewaytest"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
@@ -262,4 +263,16 @@ func FuzzRequest(f *testing.F) {
 			t.Errorf("bad input passed for a failure of the server: %q", answer.Body)
 		}
 	})
+}
+
+func TestANodeThatKnowsItHasMissedARevocationServesNoOne(t *testing.T) {
+	g := gatewaytest.New(t, pushtest.NewCluster(t))
+	call := gateway.NewCall("test", "")
+	call.Who.Access = auth.Admin
+	for missed, refused := range []bool{false, true} {
+		g.PolicyFloor = func() int64 { return g.Catalog.State().Revision + int64(missed) }
+		if err := g.Authorize(call, g.Cluster.Repo.Name, auth.Read); (err != nil) != refused {
+			t.Errorf("%d revisions behind the shards, a read got %v", missed, err)
+		}
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/line"
+	"coppice.dev/coppice/internal/packstore"
 )
 
 // linesPerRead bounds one read of the ref store.
@@ -19,6 +20,10 @@ const linesPerRead = 256
 func RootHint(repo cluster.RepoID, id object.ID, on line.Name, now time.Time) hint.Hint {
 	return hint.Hint{Key: rootKey(repo, id), Member: string(on.ID[:]) + on.Ref, Stamp: now}
 }
+
+// WrittenWith is the value of the RootHints that a push writes beside a pack. If the pack is never published,
+// it tells them from those of another try.
+func WrittenWith(pack packstore.Name) []byte { return pack.Nonce[:4] }
 
 func rootKey(repo cluster.RepoID, id object.ID) hint.Key {
 	return hint.Key{Kind: hint.KindRoot, Repo: repo, Name: string(id[:])}

@@ -1,6 +1,7 @@
 package maintain
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -112,16 +113,15 @@ func (w *Worker) dropStrayHints(ctx context.Context, orphan packstore.Location) 
 	err := w.eachRoot(ctx, []packstore.Location{orphan}, func(id object.ID) error {
 		hints, err := w.rootHints(ctx, repo.ID, id)
 		for _, h := range hints {
-			key := lineKey{repo.ID, history.HintedLine(h)}
-			// A young hint may be that of a second try, which is still under way.
-			if key.slot() != orphan.Name.Slot || time.Since(h.Stamp) < w.pace().trail()/2 {
+			// Another may be that of a second try, which is still under way.
+			if !bytes.Equal(h.Value, history.WrittenWith(orphan.Name)) {
 				continue
 			}
-			if holds, err := lineHolds(ctx, reader, key.Name, id); err != nil {
+			if holds, err := lineHolds(ctx, reader, history.HintedLine(h), id); err != nil {
 				return err
 			} else if !holds {
 				// The removal is only just later, so that it loses to any push that writes the hint anew.
-				if err := batch.add(ctx, removal(h, h.Stamp.Add(time.Millisecond))); err != nil {
+				if err := batch.add(ctx, removal(h, h.Stamp.Add(time.Nanosecond))); err != nil {
 					return err
 				}
 			}

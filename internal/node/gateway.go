@@ -35,11 +35,12 @@ func (n *node) startGateway(context.Context) error {
 	quotas.Serve(n.server)
 	n.background(func(ctx context.Context) { quotas.Run(ctx, n.client) })
 	gate := gateway.New(gateway.Config{
-		Quotas:  quotas,
-		Catalog: n.catalog.Catalog,
-		Views:   view.New(n.history, n.catalog),
-		Pusher:  pusher,
-		Homes:   homes,
+		Quotas:      quotas,
+		Catalog:     n.catalog.Catalog,
+		Views:       view.New(n.history, n.catalog),
+		Pusher:      pusher,
+		PolicyFloor: n.refs.PolicyFloor,
+		Homes:       homes,
 		Lander: land.New(land.Config{
 			Store: n.history, Pusher: pusher, Catalog: n.catalog, Policy: n.catalog, Client: n.client, Server: n.server,
 		}),

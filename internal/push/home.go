@@ -22,7 +22,7 @@ const methodBuild rpc.Method = "push.build"
 func (p *push) tryHome(ctx context.Context, addr string, u *update, onto object.ID) {
 	watch := startWatch()
 	viewSaved := p.saveHints(ctx, u, nil)
-	defer func() { _ = viewSaved() }() // With no plan it does not fail.
+	defer func() { _ = viewSaved() }() // With no build it does not fail.
 	reply, err := p.config.Homes.Ask(ctx, addr, methodBuild, encodeGuest(p, u, onto))
 	var b build
 	if err == nil {

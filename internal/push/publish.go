@@ -90,7 +90,7 @@ func (p *push) build(ctx context.Context, reader *history.Reader, u *update, b *
 	}
 	watch.lap(stageCheck)
 
-	b.hintsSaved = p.saveHints(ctx, u, pl)
+	b.hintsSaved = p.saveHints(ctx, u, b)
 	if _, err := b.Draft.Commit(); err != nil {
 		return err
 	}
@@ -144,17 +144,19 @@ func (p *push) unlessMoved(ctx context.Context, u *update, err error) error {
 }
 
 // saveHints starts saving the hints of a change, so that they overlap its pack, and returns the function
-// that waits for them. Among them are the index entries of the plan's commits, if there is a plan.
-func (p *push) saveHints(ctx context.Context, u *update, pl *plan) (wait func() error) {
+// that waits for them. Among them are the index entries of the build's commits, if a build is given.
+func (p *push) saveHints(ctx context.Context, u *update, b *build) (wait func() error) {
 	var hints []hint.Hint
 	if p.Hints != nil {
 		hints = p.Hints(u.Ref)
 	}
-	indexed := pl != nil && u.Ref != p.Repo.Trunk
+	indexed := b != nil && u.Ref != p.Repo.Trunk
 	if indexed {
-		now := clock.Now()
-		for _, root := range pl.roots {
-			hints = append(hints, history.RootHint(p.Repo.ID, root.ID, pl.line.Name, now))
+		now, writtenWith := clock.Now(), history.WrittenWith(b.Draft.Location().Name)
+		for _, root := range b.roots {
+			entry := history.RootHint(p.Repo.ID, root.ID, b.Line.Name, now)
+			entry.Value = writtenWith
+			hints = append(hints, entry)
 		}
 	}
 	if len(hints) == 0 {

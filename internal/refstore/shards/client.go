@@ -29,9 +29,9 @@ type Client struct {
 	catalog cluster.Source
 
 	routes atomic.Pointer[routes]
-	// floor is the highest epoch that any shard has reported.
-	floor  atomic.Uint64
-	shards sync.Map // cluster.ShardID to *shard
+	// floor is the highest epoch that any shard has reported, and policy the highest floor of policy.
+	floor, policy atomic.Uint64
+	shards        sync.Map // cluster.ShardID to *shard
 	// relayed paces the gateways that read through this one.
 	relayed pacer
 }
@@ -54,9 +54,18 @@ func (c *Client) Epoch() cluster.Epoch {
 }
 
 // learn notes an epoch that is, or is about to be, a floor.
-func (c *Client) learn(epoch cluster.Epoch) {
-	for old := c.floor.Load(); old < uint64(epoch) && !c.floor.CompareAndSwap(old, uint64(epoch)); {
-		old = c.floor.Load()
+// PolicyFloor is a revision of the catalog that a shard has been told to enforce. A node whose copy is older
+// has missed a change of rules or a revocation.
+func (c *Client) PolicyFloor() int64 { return int64(c.policy.Load()) }
+
+func (c *Client) learn(epoch cluster.Epoch, policy int64) {
+	raise(&c.floor, uint64(epoch))
+	raise(&c.policy, uint64(policy))
+}
+
+func raise(highest *atomic.Uint64, to uint64) {
+	for old := highest.Load(); old < to && !highest.CompareAndSwap(old, to); {
+		old = highest.Load()
 	}
 }
 

@@ -116,7 +116,7 @@ func (c *Client) Raise(ctx context.Context, floor refstore.Fence) error {
 	_, err := c.cover(ctx, refstore.Range{}, func(s *shard, answers chan<- share) {
 		go s.share(ctx, methodRaise, body, answers)
 	})
-	c.learn(floor.Highest())
+	c.learn(floor.Highest(), floor.Policy)
 	return err
 }
 

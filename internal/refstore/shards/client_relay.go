@@ -90,7 +90,7 @@ func (s *shard) askRelay(addr string, queries []refstore.Query) ([]refstore.Resu
 	}
 	in, results := wire.NewReader(reply), make([]refstore.Result, len(queries))
 	h := readHeading(in)
-	s.client.learn(h.epoch)
+	s.client.learn(h.epoch, h.policy)
 	for i, q := range queries {
 		results[i].Entry = readState(in, q.Key)
 	}
@@ -108,7 +108,7 @@ func (c *Client) serveRelay(ctx context.Context, req []byte) ([]byte, error) {
 	var out wire.Writer
 	var err error
 	results := c.read(ctx, queries, true)
-	heading{epoch: c.Epoch(), gap: c.relayed.current()}.write(&out)
+	heading{epoch: c.Epoch(), policy: c.PolicyFloor(), gap: c.relayed.current()}.write(&out)
 	for _, result := range results {
 		writeState(&out, result.Entry)
 		err = errors.Join(err, result.Err)

@@ -120,7 +120,7 @@ func (s *shard) send(ctx context.Context, addr string, m method, body []byte) (*
 	}
 	in := wire.NewReader(reply)
 	h := readHeading(in)
-	s.client.learn(h.epoch)
+	s.client.learn(h.epoch, h.policy)
 	s.gap.Store(int64(h.gap))
 	return in, h.leads, in.Err()
 }

@@ -56,6 +56,8 @@ type heading struct {
 	leads bool
 	// epoch is the shard's highest floor.
 	epoch cluster.Epoch
+	// policy is its highest floor of policy.
+	policy int64
 	// gap is the time that it asks for between one node's reads of shared lines.
 	gap time.Duration
 }
@@ -63,11 +65,12 @@ type heading struct {
 func (h heading) write(w *wire.Writer) {
 	w.Bool(h.leads)
 	w.Uint(uint64(h.epoch))
+	w.Int(h.policy)
 	w.Int(int64(h.gap))
 }
 
 func readHeading(r *wire.Reader) heading {
-	return heading{r.Bool(), cluster.Epoch(r.Uint()), time.Duration(r.Int())}
+	return heading{r.Bool(), cluster.Epoch(r.Uint()), r.Int(), time.Duration(r.Int())}
 }
 
 func writeFence(w *wire.Writer, f refstore.Fence) {

@@ -139,7 +139,7 @@ func (r *replica) leads() bool { return r.etcd.Leader() == r.etcd.MemberID() }
 func (r *replica) heading() heading {
 	h := heading{leads: r.leads(), gap: r.pacer.current()}
 	if t := r.table.Load(); t != nil {
-		h.epoch = t.highest
+		h.epoch, h.policy = t.highest.Highest(), t.highest.Policy
 	}
 	return h
 }

@@ -70,7 +70,7 @@ func (s *Server) serve(ctx context.Context, m method, h handler, req []byte) ([]
 		return nil, errRecovering
 	}
 	// The heading is known last, and goes in the room left in front of the body.
-	const headingBytes = 24
+	const headingBytes = 32
 	out := make(wire.Writer, headingBytes, 2*headingBytes+len(req)%4096)
 	if err := h(r, ctx, in, &out); err != nil {
 		return nil, r.explain(err)

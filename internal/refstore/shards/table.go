@@ -64,7 +64,7 @@ type table struct {
 	// rev is the revision that wrote it, and the rest is derived from slots.
 	rev     int64
 	owned   slotSet
-	highest cluster.Epoch
+	highest refstore.Fence
 	// moved is a revision since which no slot has come or gone.
 	moved int64
 }
@@ -94,7 +94,7 @@ func decodeTable(b []byte) (*table, error) {
 	r, t := wire.NewReader(b), new(table)
 	for slot := range t.slots {
 		s := readSlotState(r)
-		t.slots[slot], t.highest = s, max(t.highest, s.floor.Highest())
+		t.slots[slot], t.highest = s, t.highest.Max(s.floor)
 	}
 	t.owned = t.with(owned)
 	t.era, _ = binary.Uvarint(r.Rest())
