@@ -35,4 +35,5 @@ the same index. What went is the second kind of quorum, the reply that named mis
 
 ## Left
 
-The archive's packs stay on the nodes, and do not move to a bucket. A read that cannot reach a pack fails.
+The archive's packs stay on the nodes, and do not move to a bucket. A read that cannot reach a pack fails. A pack that has
+lost every copy cannot be mended, and is reported as lost until it expires.

@@ -109,13 +109,13 @@ func Expiring(repo *cluster.Repo, archive *ledger.Record) bool {
 // Expire drops the parts of an archive that are wholly past the retention. revision is that of the catalog
 // that repo came from.
 func Expire(ctx context.Context, l *ledger.Ledger, repo *cluster.Repo, revision int64, from *ledger.Record) error {
-	to := *from
-	to.Line = &line.Line{Name: from.Line.Name}
-	for _, k := range from.Line.Packs {
-		if clock.Since(endOf(k)) < repo.LogRetention {
-			to.Line = to.Line.Append(k.Location, int(k.Last-to.Line.Len()))
-		}
+	to, kept := *from, *from.Line
+	expired := func(k line.Pack) bool { return clock.Since(endOf(k)) >= repo.LogRetention }
+	kept.Packs = slices.DeleteFunc(slices.Clone(kept.Packs), expired)
+	if len(kept.Packs) > 0 {
+		kept.Packs[0].After = 0
 	}
+	to.Line = &kept
 	if clock.Since(from.Time) >= repo.LogRetention {
 		to.Trail = nil
 	}

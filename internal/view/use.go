@@ -47,7 +47,7 @@ func (v *Views) Drop(c Caller, ref string) *Change {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	at := slices.IndexFunc(w.members, func(h hint.Hint) bool { return h.Member == ref })
-	if at < 0 || time.Now().Before(w.crowdedUntil) {
+	if at < 0 || clock.Now().Before(w.crowdedUntil) {
 		return nil // A later listing will find it absent, and discard it.
 	}
 	change := &Change{views: v, view: w}
@@ -64,7 +64,7 @@ func (v *Views) Pin(c Caller, refs []string) bool {
 		return false
 	}
 	w.mu.Lock()
-	crowded := time.Now().Before(w.crowdedUntil)
+	crowded := clock.Now().Before(w.crowdedUntil)
 	w.mu.Unlock()
 	if crowded {
 		v.use(c, refs, clock.Now().Add(pinSpan), hint.Safe).Save()

@@ -70,7 +70,7 @@ func (v *Views) read(ctx context.Context, w *view) (members []hint.Hint, crowded
 		return nil, false
 	}
 	w.mu.Lock()
-	now := time.Now()
+	now := clock.Now()
 	if members, crowded = w.members, now.Before(w.crowdedUntil); crowded && now.Sub(w.readAt) < crowdInterval {
 		w.mu.Unlock()
 		return members, true
@@ -171,7 +171,7 @@ func (v *Views) change(w *view, hints []hint.Hint, urgency hint.Urgency) *Change
 	}
 	w.add(hints)
 	batch := append(w.pending[max(0, len(w.pending)-maxMembers):], hints...)
-	if w.checkCrowd(time.Now()) {
+	if w.checkCrowd(clock.Now()) {
 		viewWrites.deferred.Inc()
 		if w.pending = batch; !w.flushing {
 			w.flushing = true
