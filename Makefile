@@ -7,6 +7,7 @@ PYTHON         := $(firstword $(wildcard /usr/bin/python3) python3)
 FUZZTIME       ?= 20s
 PACKAGES_AT_ONCE ?= $(shell echo $$((($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 7) / 8)))
 SEED           ?= 1
+ONLY           ?= twenty-four nine five-replicas bucket three usual-limits trust-disks outages lying-bucket one-zone
 
 .PHONY: build test lint format long faults fuzz programs help
 
@@ -32,8 +33,11 @@ long: ## Run the scenarios that need minutes and gigabytes.
 	COPPICE_LONG=1 go test -count=1 -run=RandomHistories ./internal/maintain
 	COPPICE_LONG=1 go test -count=1 -timeout=60m -v ./internal/land
 
-faults: ## Play every fault from SEED, in every configuration or just in ONLY. See docs/faults.md.
-	COPPICE_FAULT_SEED=$(SEED) go test -count=1 -timeout=3h -v -run='EveryFault/$(ONLY)' ./test/faults
+faults: $(ONLY:%=faults-%) ## Play every fault from SEED, in every configuration or those in ONLY; side by side with -j. See docs/faults.md.
+
+faults-%:
+	COPPICE_FAULT_SEED=$(SEED) go test -count=1 -timeout=3h -v -run='EveryFault/^$*$$' ./test/faults | \
+		awk '{ print; fflush() } /--- PASS: TestEveryFault\// { passed = 1 } END { exit !passed }'
 
 fuzz: ## Run every fuzz test for FUZZTIME each.
 	scripts/fuzz $(FUZZTIME)
@@ -48,6 +52,7 @@ $(LINTER):
 # Spin checks the model in test/model, Chromium shows the console in test/console, and the rest are clients in test/clients.
 programs:
 	scripts/need spin spin
+	scripts/need openssh-client ssh-keygen
 	echo '#include <git2.h>' | cc -E - >/dev/null 2>&1 || scripts/need libgit2-dev
 	scripts/need jgit-cli jgit
 	scripts/need python3-dulwich dulwich

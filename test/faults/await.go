@@ -98,6 +98,13 @@ func (r *run) awaitMajority(victims []*rig.Node) error {
 // awaitRepair waits until `coppice fsck` finds every copy in place. Until then, harming another disk
 // would be a fault of the majority.
 func (r *run) awaitRepair() error {
+	if err := r.awaitRepairOf(repo); err != nil {
+		return err
+	}
+	return r.awaitRepairOf(rewrittenRepo)
+}
+
+func (r *run) awaitRepairOf(repo string) error {
 	var report struct {
 		Done, OK           bool
 		ShortPacks         int `json:"short_packs"`

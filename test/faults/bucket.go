@@ -2,17 +2,19 @@ package faults
 
 import (
 	"errors"
+	"fmt"
 	"syscall"
 
 	"coppice.dev/coppice/test/faults/record"
+	"coppice.dev/coppice/test/lyingbucket"
 	"coppice.dev/coppice/test/seaweed"
 )
 
 var bucketFaults = []fault{
-	{name: "bucket-volume", play: func(r *run) error { return r.killInBucket("volume server", r.Bucket.Volumes) }},
-	{name: "bucket-master", play: func(r *run) error { return r.killInBucket("master", r.Bucket.Masters) }},
-	{name: "bucket-down", play: (*run).loseBucket},
-	{name: "bucket-frozen", play: (*run).freezeBucket},
+	{name: "bucket-volume", needs: bucket, play: func(r *run) error { return r.killInBucket("volume server", r.Bucket.Volumes) }},
+	{name: "bucket-master", needs: bucket, play: func(r *run) error { return r.killInBucket("master", r.Bucket.Masters) }},
+	{name: "bucket-down", needs: bucket, play: (*run).loseBucket},
+	{name: "bucket-frozen", needs: bucket, play: (*run).freezeBucket},
 }
 
 // killInBucket kills one of the bucket's three servers of a kind, which it can do without.
@@ -47,4 +49,39 @@ func (r *run) freezeBucket() error {
 		r.linger()
 		return errors.Join(err, r.Bucket.Gateway.Signal(syscall.SIGCONT))
 	})
+}
+
+// lies lists the faults of a bucket that misbehaves.
+func lies() (all []fault) {
+	for _, lie := range []lyingbucket.Fault{
+		lyingbucket.Drop, lyingbucket.Flip, lyingbucket.Cut, lyingbucket.Hang, lyingbucket.Slow, lyingbucket.Refuse,
+	} {
+		all = append(all, fault{"bucket-" + string(lie), func(r *run) error { return r.lie(lie) }, lyingBucket})
+	}
+	return all
+}
+
+// lie has the bucket misbehave for some grace periods, in which the nodes' copies of what it was sent
+// would be deleted. A bucket that answers at once, however falsely, may stop nothing.
+func (r *run) lie(lie lyingbucket.Fault) error {
+	err := r.span(record.Fault{Name: fmt.Sprint("bucket will ", lie)}, nil, func() error {
+		r.Liar.Set(lie)
+		defer r.Liar.Set(lyingbucket.Honest)
+		r.linger()
+		r.linger()
+		err := r.await(r.Patience, func() error {
+			if r.Liar.Struck() == 0 {
+				return errors.New("the fault proves nothing, for it has struck no request")
+			}
+			return nil
+		})
+		if err != nil || lie != lyingbucket.Drop && lie != lyingbucket.Flip && lie != lyingbucket.Cut {
+			return err
+		}
+		return r.awaitMajority(nil)
+	})
+	if err != nil {
+		return err
+	}
+	return r.mend()
 }

@@ -9,22 +9,30 @@ import (
 type fault struct {
 	name string
 	play func(*run) error
-	// needsDisks says that nodes must have file systems of their own.
-	needsDisks bool
+	// needs says which runs can play it. If it is nil, all can.
+	needs func(Config) bool
 }
+
+func ownDisks(c Config) bool       { return c.Cluster.Disks }
+func trustedDisks(c Config) bool   { return c.TrustDisks }
+func untrustedDisks(c Config) bool { return !c.TrustDisks }
+func bucket(c Config) bool         { return c.Bucket != nil }
+func lyingBucket(c Config) bool    { return c.Liar != nil }
+
+func (c Config) has(needs func(Config) bool) bool { return needs == nil || needs(c) }
 
 // faults lists every fault: each harm to a minority alone, two harms together, and the scenarios.
 func faults() (all []fault) {
-	for _, h := range slices.Concat(networkHarms, machineHarms) {
-		all = append(all, fault{h.name, func(r *run) error { return r.harmMinority(h) }, h.needsDisks})
+	for _, h := range slices.Concat(networkHarms, machineHarms, slips) {
+		all = append(all, fault{h.name, func(r *run) error { return r.harmMinority(h) }, h.needs})
 	}
-	return append(all,
+	return append(slices.Concat(all, bucketFaults, lies()),
 		fault{name: "combined", play: (*run).combine},
 		fault{name: "cut-and-wipe", play: func(r *run) error { return r.harmMinority(isolate, emptyDisk) }},
 		fault{name: "one-link", play: (*run).cutOneLink},
 		fault{name: "amnesia", play: (*run).amnesia},
 		fault{name: "wipe-in-turn", play: (*run).wipeInTurn},
-		fault{name: "starve", play: (*run).starve, needsDisks: true},
+		fault{name: "starve", play: (*run).starve, needs: ownDisks},
 		fault{name: "stutter", play: (*run).stutter},
 		fault{name: "majority", play: (*run).loseMajority},
 		fault{name: "blackout", play: (*run).blackout},
@@ -32,6 +40,12 @@ func faults() (all []fault) {
 		fault{name: "resize", play: func(r *run) error { return r.resize(false) }},
 		fault{name: "resize-crash", play: func(r *run) error { return r.resize(true) }},
 		fault{name: "replace", play: (*run).replace},
+		fault{name: "former-member", play: (*run).formerMember},
+		fault{name: "supervisor", play: (*run).supervise},
+		fault{name: "wrong-zone", play: (*run).mislabel},
+		fault{name: "wrong-clock", play: (*run).skewClocks},
+		fault{name: "forbid", play: (*run).forbid},
+		fault{name: "two-down", play: (*run).twoDown, needs: trustedDisks},
 	)
 }
 
@@ -48,10 +62,7 @@ func Names() (names []string) {
 
 // deck returns the faults of a run. One that is named twice is played twice as often.
 func (r *run) deck() (deck []fault, err error) {
-	all := slices.DeleteFunc(faults(), func(f fault) bool { return f.needsDisks && !r.Cluster.Disks })
-	if r.Bucket != nil {
-		all = append(all, bucketFaults...)
-	}
+	all := slices.DeleteFunc(faults(), func(f fault) bool { return !r.has(f.needs) })
 	if len(r.Faults) == 0 {
 		return all, nil
 	}
@@ -59,7 +70,7 @@ func (r *run) deck() (deck []fault, err error) {
 	for _, name := range r.Faults {
 		i := slices.IndexFunc(all, func(f fault) bool { return f.name == name })
 		if i < 0 {
-			return nil, fmt.Errorf("%q is no fault, or needs nodes with disks of their own", name)
+			return nil, fmt.Errorf("%q is no fault, or needs what this run does not have", name)
 		}
 		deck = append(deck, all[i])
 	}

@@ -16,6 +16,7 @@ import (
 	"coppice.dev/coppice/test/faults"
 	"coppice.dev/coppice/test/faults/rig"
 	"coppice.dev/coppice/test/faults/workload"
+	"coppice.dev/coppice/test/lyingbucket"
 	"coppice.dev/coppice/test/seaweed"
 )
 
@@ -23,10 +24,12 @@ import (
 // patience is long, and it leaves out the faults that need root or that allow no push to fail.
 func TestPromisesHoldOnThreeNodes(t *testing.T) {
 	check(t, faults.Config{
-		Cluster: rig.Config{Nodes: 3, Replicas: 3},
-		Load:    workload.Config{Rate: 20, TrunkRate: 2, Users: 200, Stock: 1},
-		Faults:  []string{"kill", "pause", "isolate", "lost-replies", "cut-and-wipe", "amnesia", "blackout"},
-		Seed:    1, Grace: time.Second, ReplaceAfter: time.Hour, Patience: 3 * time.Minute,
+		Cluster: rig.Config{Nodes: 3, Replicas: 3, Env: []string{faults.TinyLimits}},
+		Load:    workload.Config{Rate: 20, TrunkRate: 2, LogRate: 1, Users: 200, Stock: 2},
+		Faults: []string{
+			"kill", "pause", "isolate", "lost-replies", "cut-and-wipe", "amnesia", "blackout", "wrong-node", "no-peers", "forbid",
+		},
+		Seed: 1, Grace: time.Second, ReplaceAfter: time.Hour, Patience: 3 * time.Minute,
 	})
 }
 
@@ -39,28 +42,43 @@ func TestEveryFault(t *testing.T) {
 	for _, c := range []struct {
 		name            string
 		nodes, replicas int
-		bucket          bool
-		logRate         float64
-		only            []string
-		replaceAfter    time.Duration
+		// usualLimits is for a few, since tiny limits leave the paths for small inputs less trodden.
+		usualLimits, oneZone, trustDisks, bucket, liar bool
+
+		logRate      float64
+		only         []string
+		replaceAfter time.Duration
 	}{
 		{name: "three", nodes: 3, replicas: 3},
+		{name: "usual-limits", nodes: 3, replicas: 3, usualLimits: true},
 		{name: "nine", nodes: 9, replicas: 3},
-		{name: "twenty-four", nodes: 24, replicas: 3, logRate: 20}, // enough for trunk to be read through relays
+		// That is enough for trunk to be read through relays.
+		{name: "twenty-four", nodes: 24, replicas: 3, logRate: 20, usualLimits: true},
 		{name: "five-replicas", nodes: 5, replicas: 5},
+		{name: "trust-disks", nodes: 3, replicas: 3, trustDisks: true},
 		{name: "bucket", nodes: 3, replicas: 3, bucket: true},
+		{name: "lying-bucket", nodes: 3, replicas: 3, bucket: true, liar: true, only: []string{
+			"bucket-drop", "bucket-flip", "bucket-cut", "bucket-hang", "bucket-slow", "bucket-refuse", "wrong-flags", "blackout",
+		}},
+		{name: "one-zone", nodes: 3, replicas: 3, oneZone: true, only: []string{"wrong-zone", "wipe-in-turn"}},
 		{name: "outages", nodes: 9, replicas: 3, only: []string{"outages"}, replaceAfter: time.Hour},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			config := faults.Config{
-				Cluster: rig.Config{Nodes: c.nodes, Replicas: c.replicas, Disks: os.Geteuid() == 0},
-				Load:    faults.UsualLoad,
-				Faults:  c.only, ReplaceAfter: cmp.Or(c.replaceAfter, 30*time.Second),
+				Cluster: rig.Config{Nodes: c.nodes, Replicas: c.replicas, OneZone: c.oneZone, Disks: os.Geteuid() == 0},
+				Load:    faults.UsualLoad, TrustDisks: c.trustDisks,
+				Faults: c.only, ReplaceAfter: cmp.Or(c.replaceAfter, 30*time.Second),
 				Seed: seed, Grace: 2 * time.Second, Patience: 30 * time.Second,
 			}
-			config.Load.LogRate = c.logRate
+			config.Load.LogRate = cmp.Or(c.logRate, config.Load.LogRate)
+			if !c.usualLimits {
+				config.Cluster.Env = []string{faults.TinyLimits}
+			}
 			if c.bucket {
 				config.Bucket = seaweed.StartReplicated(t)
+			}
+			if c.liar {
+				config.Liar = lyingbucket.Start(t, config.Bucket.Endpoint)
 			}
 			if check(t, config); !c.bucket {
 				return

@@ -13,16 +13,16 @@ var (
 	emptyDisk = harm{name: "empty-disk", destroys: true, begin: (*run).emptyDisks}
 
 	machineHarms = []harm{
-		{name: "kill", begin: (*run).kill},
+		{name: "kill", absent: true, begin: (*run).kill},
 		{name: "pause", begin: (*run).pause},
 		{name: "crash-loop", begin: (*run).crashLoop},
 		emptyDisk,
-		{name: "old-disk", destroys: true, begin: (*run).oldDisks},
+		{name: "old-disk", destroys: true, needs: untrustedDisks, begin: (*run).oldDisks},
 		{name: "flipped-bits", destroys: true, begin: (*run).flipBits},
-		{name: "power-loss", needsDisks: true, begin: (*run).losePower},
-		{name: "slow-disk", needsDisks: true, begin: (*run).slowDisks},
-		{name: "stalled-disk", needsDisks: true, begin: (*run).stallDisks},
-		{name: "full-disk", needsDisks: true, begin: (*run).fillDisks},
+		{name: "power-loss", needs: ownDisks, begin: (*run).losePower},
+		{name: "slow-disk", needs: ownDisks, begin: (*run).slowDisks},
+		{name: "stalled-disk", needs: ownDisks, begin: (*run).stallDisks},
+		{name: "full-disk", needs: ownDisks, begin: (*run).fillDisks},
 	}
 )
 

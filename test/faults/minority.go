@@ -15,8 +15,10 @@ import (
 type harm struct {
 	name  string
 	begin func(r *run, victims []*rig.Node) (end func() error, err error)
-	// cutsOff says that the victims can reach no majority, and destroys that they lose data.
-	cutsOff, destroys, needsDisks bool
+	needs func(Config) bool
+	// cutsOff says that the victims can reach no majority, destroys that they lose data, and absent
+	// that they are not running as members, whoever answers for them.
+	cutsOff, destroys, absent bool
 }
 
 // minority draws some nodes that no group has a majority in: a node or a whole zone, or with five
@@ -89,7 +91,10 @@ func (r *run) harmMinority(harms ...harm) (err error) {
 				}
 			}
 			defer r.linger()
-			return r.awaitMajority(victims)
+			if err := r.awaitMajority(victims); err != nil || !harms[0].absent {
+				return err
+			}
+			return r.checkMissed(victims)
 		})
 	}
 	for _, end := range slices.Backward(ends) {
@@ -99,6 +104,19 @@ func (r *run) harmMinority(harms ...harm) (err error) {
 		err = r.mend()
 	}
 	return err
+}
+
+// checkMissed fails if `coppice status` takes nodes that are gone for ready.
+func (r *run) checkMissed(gone []*rig.Node) error {
+	return r.broke("healthy", r.await(r.Patience, func() error {
+		status, err := r.cluster.Status(r.ctx, r.others(gone)[0])
+		for _, n := range gone {
+			if slices.Contains(status.Nodes, rig.NodeStatus{Name: n.Name, State: "ready"}) {
+				return fmt.Errorf("%s is gone, and the status is %+v", n, status)
+			}
+		}
+		return err
+	}))
 }
 
 // mend waits until all that was destroyed has been copied again.
@@ -111,7 +129,7 @@ func (r *run) mend() error {
 
 // combine harms a minority's network and then its machines.
 func (r *run) combine() error {
-	harms := slices.DeleteFunc(slices.Clone(machineHarms), func(h harm) bool { return h.needsDisks && !r.Cluster.Disks })
+	harms := slices.DeleteFunc(slices.Clone(machineHarms), func(h harm) bool { return !r.has(h.needs) })
 	return r.harmMinority(networkHarms[r.random.IntN(len(networkHarms))], harms[r.random.IntN(len(harms))])
 }
 

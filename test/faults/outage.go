@@ -16,7 +16,7 @@ const probeRefs = 48
 // one does, so just one of the outages may stop it. The root group goes down with any shard that shares
 // its nodes, and may stop nothing more. No node may be replaced meanwhile, so ReplaceAfter must be long.
 func (r *run) outages() error {
-	probes, err := r.load.NewProbes(r.ctx, probeRefs)
+	probes, err := r.load.NewProbes(r.ctx, fmt.Sprint("outages", r.played), probeRefs)
 	if err != nil {
 		return r.broke("progress", err)
 	}
@@ -59,13 +59,15 @@ func (r *run) outages() error {
 	return nil
 }
 
+// among returns those of some nodes that are members of a group.
+func among(g rig.Group, nodes []*rig.Node) []*rig.Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *rig.Node) bool {
+		return !slices.Contains(g.Members, rig.Member{Node: n.Name})
+	})
+}
+
 // majorityOf draws a bare majority of a shard's members, which must be a majority of no other shard.
 func (r *run) majorityOf(shard rig.Group, shards []rig.Group) ([]*rig.Node, error) {
-	among := func(g rig.Group, nodes []*rig.Node) []*rig.Node {
-		return slices.DeleteFunc(slices.Clone(nodes), func(n *rig.Node) bool {
-			return !slices.Contains(g.Members, rig.Member{Node: n.Name})
-		})
-	}
 	victims, majority := among(shard, r.cluster.Nodes), r.Cluster.Replicas/2+1
 	r.random.Shuffle(len(victims), func(i, j int) { victims[i], victims[j] = victims[j], victims[i] })
 	victims = victims[:majority]

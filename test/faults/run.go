@@ -10,20 +10,32 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
+	"sync"
 	"time"
 
 	"coppice.dev/coppice/test/faults/judge"
 	"coppice.dev/coppice/test/faults/record"
 	"coppice.dev/coppice/test/faults/rig"
 	"coppice.dev/coppice/test/faults/workload"
+	"coppice.dev/coppice/test/lyingbucket"
 	"coppice.dev/coppice/test/seaweed"
 )
 
-const repo = "checked"
+// A run has two repositories. The trunk of the first only grows, and is landed on. That of the second is
+// force-pushed. Each has a recorder, whose name its refs bear.
+const (
+	repo, recorder = "checked", "local"
+	rewrittenRepo  = "rewritten"
+)
+
+// TinyLimits is the variable that makes a node take, with small inputs, the paths that large ones do.
+const TinyLimits = "COPPICE_TINY_LIMITS=1"
 
 // UsualLoad is a load that a few cores can carry, along with the cluster.
-var UsualLoad = workload.Config{Rate: 150, TrunkRate: 8, LargeShare: 0.002, Users: 200, Stock: 2}
+var UsualLoad = workload.Config{Rate: 150, TrunkRate: 8, LogRate: 5, LargeShare: 0.002, Users: 200, Stock: 3}
 
 // Config describes a run on this machine.
 type Config struct {
@@ -32,7 +44,11 @@ type Config struct {
 	Load workload.Config
 	// Bucket, unless it is nil, is where the cluster keeps bulk history. Its servers fail too.
 	Bucket *seaweed.Engine
-	Seed   uint64
+	// Liar, unless it is nil, stands between the cluster and Bucket.
+	Liar *lyingbucket.Proxy
+	// TrustDisks turns on the setting of that name. No disk is then rolled back.
+	TrustDisks bool
+	Seed       uint64
 	// Faults names the faults to draw from. If it is empty, they are all that can be had.
 	Faults []string
 	// Each fault is drawn once before any is drawn again. With no Duration, that is the whole run.
@@ -49,8 +65,10 @@ type run struct {
 	ctx     context.Context
 	random  *rand.Rand
 	cluster *rig.Cluster
-	load    *workload.Load
-	log     *record.Writer
+	// load works on repo, and rewriter on rewrittenRepo.
+	load, rewriter *workload.Load
+	played         int // how many faults are over
+	log            *record.Writer
 	// excused nodes have a disk so bad that they may stop.
 	excused map[*rig.Node]bool
 }
@@ -73,7 +91,7 @@ func Run(ctx context.Context, config Config) ([]*record.Violation, error) {
 	r.Cluster.Flags = append(r.Cluster.Flags, "--grace="+r.Grace.String(), "--replace-after="+r.ReplaceAfter.String(),
 		"--cache-memory=16", "--cache-disk=64") // a large cache would hide a lost pack
 	if r.Bucket != nil {
-		r.Cluster.Flags = append(r.Cluster.Flags, "--bucket="+r.Bucket.Address())
+		r.Cluster.Flags = append(r.Cluster.Flags, "--bucket="+r.bucketAddress())
 	}
 	if r.cluster, err = rig.Start(r.Cluster); err != nil {
 		return nil, errors.Join(err, r.log.Close())
@@ -85,6 +103,13 @@ func Run(ctx context.Context, config Config) ([]*record.Violation, error) {
 		return nil, err
 	}
 	return Judge(r.Out, path)
+}
+
+func (c Config) bucketAddress() string {
+	if c.Liar == nil {
+		return c.Bucket.Address()
+	}
+	return strings.Replace(c.Bucket.Address(), c.Bucket.Endpoint, c.Liar.Endpoint, 1)
 }
 
 // Judge reads a record, prints its summary and returns its violations.
@@ -103,11 +128,9 @@ func (r *run) play(deck []fault) error {
 		return err
 	}
 	loading, stop := context.WithCancel(r.ctx)
-	stopped := make(chan struct{})
-	go func() {
-		defer close(stopped)
-		r.load.Run(loading)
-	}()
+	var loads sync.WaitGroup
+	loads.Go(func() { r.load.Run(loading) })
+	loads.Go(func() { r.rewriter.Run(loading) })
 	err := r.deal(deck)
 	stop()
 	if err != nil { // whatever went wrong, see what survived it
@@ -116,7 +139,7 @@ func (r *run) play(deck []fault) error {
 			n.Resume()
 		}
 	}
-	<-stopped
+	loads.Wait()
 	if err != nil && !errors.Is(err, errBroken) {
 		return err
 	}
@@ -127,25 +150,53 @@ func (r *run) prepare() error {
 	if err := r.awaitHealth(); err != nil {
 		return err
 	}
+	key := filepath.Join(r.Cluster.Dir, "key")
+	if out, err := exec.Command("ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", key).CombinedOutput(); err != nil {
+		return fmt.Errorf("ssh-keygen: %w: %s", err, out)
+	}
 	// A repository that is large lists less, and takes some pushes that a small one refuses.
-	listing := [][]string{{"--list-limit=20", "--unlist=refs/"}, {"--list-limit=10000"}}[r.Seed%2]
-	for _, command := range [][]string{{"repo", "create", repo}, append([]string{"policy", "config", repo}, listing...)} {
+	large, listing := r.Seed%2 == 0, []string{"--list=refs/"}
+	if large {
+		listing = []string{"--list-limit=20", "--unlist=refs/", "--list=refs/tags/"}
+	}
+	trunk := workload.RewrittenTrunk(rewrittenRepo)
+	commands := [][]string{
+		{"repo", "create", repo},
+		append([]string{"policy", "config", repo}, listing...),
+		{"key", "add", key + ".pub", "--repo", repo, "--write"},
+		{"repo", "create", rewrittenRepo, "--trunk", trunk},
+		{"policy", "config", rewrittenRepo, "--list=refs/"},
+		{"policy", "set", rewrittenRepo, trunk, "--allow-force"},
+	}
+	if r.TrustDisks {
+		commands = append(commands, []string{"settings", "set", "trust-disks", "true"})
+	}
+	for _, command := range commands {
 		if _, err := r.cluster.Coppice(r.ctx, r.cluster.Nodes[0], command...); err != nil {
 			return err
 		}
 	}
 	c := r.Load
-	c.URLs, c.Token, c.Repo, c.Name = urls(r.cluster.Nodes), r.cluster.Token, repo, "local"
-	c.Stall, c.Patience, c.Dir, c.Log = 3*r.Grace, r.Patience, r.Cluster.Dir, r.log
-	r.load = workload.New(c)
-	return r.load.Prepare(r.ctx)
+	c.URLs, c.Token, c.Dir, c.Log = urls(r.cluster.Nodes), r.cluster.Token, r.Cluster.Dir, r.log
+	c.Grace, c.Stall, c.Patience = r.Grace, 3*r.Grace, r.Patience
+	rewriting := c
+	c.Repo, c.Name, c.Unlisted, c.SSH, c.SSHKey = repo, recorder, large, rig.SSH, key
+	rewriting.Repo, rewriting.Name, rewriting.Rewrites = rewrittenRepo, rewrittenRepo, true
+	rewriting.Rate, rewriting.TrunkRate, rewriting.LogRate, rewriting.Stock = c.Rate/10, min(c.TrunkRate, 2), c.LogRate/10, min(c.Stock, 1)
+	r.load, r.rewriter = workload.New(c), workload.New(rewriting)
+	return errors.Join(r.load.Prepare(r.ctx), r.rewriter.Prepare(r.ctx))
 }
 
 // deal plays the faults in an order that the seed decides, and lets the cluster recover after each.
 func (r *run) deal(deck []fault) error {
 	err := r.recover()
+	if err == nil && r.Cluster.OneZone {
+		r.random = r.reseed(-1)
+		r.say("spread")
+		err = r.spread()
+	}
 	for played := 0; err == nil; played++ {
-		if r.Duration == 0 && played == len(deck) || r.Duration > 0 && r.log.Now() > r.Duration {
+		if r.played = played; r.Duration == 0 && played == len(deck) || r.Duration > 0 && r.log.Now() > r.Duration {
 			break
 		}
 		if played%len(deck) == 0 {
@@ -177,8 +228,17 @@ func (r *run) finish() error {
 	if err := r.awaitHealth(); err != nil {
 		return err
 	}
-	r.load.Finish(r.ctx)
+	var loads sync.WaitGroup
+	loads.Go(func() { r.load.Finish(r.ctx) })
+	loads.Go(func() { r.rewriter.Finish(r.ctx) })
+	loads.Wait()
 	return r.awaitRepair()
+}
+
+// sendTo changes the nodes that clients go to.
+func (r *run) sendTo(nodes []*rig.Node) {
+	r.load.SetNodes(urls(nodes))
+	r.rewriter.SetNodes(urls(nodes))
 }
 
 func (r *run) say(format string, args ...any) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"coppice.dev/coppice/test/faults/record"
@@ -26,7 +27,7 @@ func (r *run) zones() (zones [][]*rig.Node) {
 func (r *run) amnesia() error {
 	zones, half := r.zones(), r.Cluster.Replicas/2
 	forgetful, behind, witnesses := zones[0], slices.Concat(zones[1:1+half]...), slices.Concat(zones[1+half:]...)
-	old := r.random.IntN(3) > 0
+	old := r.random.IntN(3) > 0 && !r.TrustDisks
 	err := r.span(record.Fault{Name: fmt.Sprint("amnesia of ", forgetful)}, r.cluster.Nodes, func() error {
 		if old {
 			if err := errors.Join(r.backUp(forgetful), r.awaitHealth()); err != nil {
@@ -151,5 +152,50 @@ func (r *run) stutter() error {
 			time.Sleep(time.Duration(r.random.Int64N(int64(100 * time.Millisecond))))
 		}
 		return nil
+	})
+}
+
+// twoDown is what trust-disks buys: with a minority of zones dead, one more loses power and returns,
+// and the cluster resumes without the dead.
+func (r *run) twoDown() error {
+	zones, half := r.zones(), r.Cluster.Replicas/2
+	dead, restarted := slices.Concat(zones[:half]...), zones[half]
+	err := r.span(record.Fault{Name: fmt.Sprint("restart of ", restarted, " without")}, dead, func() error {
+		if err := errors.Join(r.crash(dead...), r.awaitMajority(dead)); err != nil {
+			return err
+		}
+		if err := errors.Join(r.crash(restarted...), starter(restarted)()); err != nil {
+			return err
+		}
+		return r.awaitMajority(dead)
+	})
+	return errors.Join(err, starter(dead)())
+}
+
+// forbid freezes a node, or cuts it off, and has a rule against force-pushes and deletions acknowledged
+// meanwhile. Requests that break the rule then wait for the node, and race the news when it returns.
+func (r *run) forbid() error {
+	const branches = 16
+	group := fmt.Sprint("kept", r.played)
+	probes, err := r.load.NewProbes(r.ctx, group, branches)
+	if err != nil {
+		return r.broke("progress", err)
+	}
+	victim := r.minority()[:1]
+	rest := r.others(victim)
+	return r.span(record.Fault{Name: "forbid"}, victim, func() error {
+		hide := []func(*run, []*rig.Node) (func() error, error){(*run).pause, (*run).pause, isolate.begin}[r.random.IntN(3)]
+		end, _ := hide(r, victim) // none of them fails
+		err := r.await(r.Patience, func() error {
+			_, err := r.cluster.Coppice(r.ctx, rest[0], "policy", "set", repo, recorder+"/"+group+"/*", "--no-force", "--no-delete")
+			return err
+		})
+		var attack sync.WaitGroup
+		defer attack.Wait()
+		if err == nil {
+			attack.Go(func() { probes.Attack(r.ctx, urls(slices.Concat(victim, victim, victim, rest[len(rest)-1:]))) })
+			r.blink()
+		}
+		return errors.Join(r.broke("progress", err), end())
 	})
 }

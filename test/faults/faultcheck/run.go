@@ -15,6 +15,7 @@ import (
 
 func runCommand() *cobra.Command {
 	var c faults.Config
+	var tiny bool
 	cmd := &cobra.Command{
 		Use:   "run",
 		Short: "Run a cluster on this machine under load and faults, and judge it",
@@ -30,6 +31,9 @@ func runCommand() *cobra.Command {
 			if c.Cluster.Dir, err = os.MkdirTemp(c.Cluster.Dir, fmt.Sprintf("faults-%d-", c.Seed)); err != nil {
 				return err
 			}
+			if tiny {
+				c.Cluster.Env = []string{faults.TinyLimits}
+			}
 			c.Out = cmd.OutOrStdout()
 			fmt.Fprintln(c.Out, "the record and the logs are in", c.Cluster.Dir)
 			if err := verdict(faults.Run(cmd.Context(), c)); err != nil {
@@ -41,10 +45,13 @@ func runCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&c.Cluster.Binary, "binary", "", "the coppice binary to check (default: built from this module)")
 	flags.StringVar(&c.Cluster.Dir, "dir", os.TempDir(), "the folder in which the run makes its own")
-	flags.IntVar(&c.Cluster.Port, "port", 1100, "the first of 100 ports, below those given to outgoing connections")
+	flags.IntVar(&c.Cluster.Port, "port", 1100, "the first of 200 ports, below those given to outgoing connections")
 	flags.IntVar(&c.Cluster.Nodes, "nodes", 3, "how many nodes to start with")
 	flags.IntVar(&c.Cluster.Replicas, "replicas", 3, "3 or 5, which is also the number of zones")
 	flags.BoolVar(&c.Cluster.Disks, "disks", os.Geteuid() == 0, "give each node its own file system, which needs root")
+	flags.BoolVar(&c.Cluster.OneZone, "one-zone", false, "found the cluster in one zone, then add the others and lose the first")
+	flags.BoolVar(&c.TrustDisks, "trust-disks", false, "turn that setting on, and roll no disk back")
+	flags.BoolVar(&tiny, "tiny", false, "run the nodes with tiny size limits")
 	flags.StringArrayVar(&c.Cluster.Flags, "node-flag", nil, "a flag for every node")
 	flags.Uint64Var(&c.Seed, "seed", 1, "decides the faults, their order, victims and lengths")
 	flags.StringSliceVar(&c.Faults, "faults", nil, "the faults to draw from (default: all)")

@@ -13,7 +13,9 @@ import (
 type judge struct {
 	*record.Record
 	commits map[object.ID]*record.Commit
-	found   []*record.Violation
+	// generations puts every commit above its parents.
+	generations map[object.ID]int
+	found       []*record.Violation
 }
 
 // Violations returns every broken promise in a record.
@@ -21,6 +23,10 @@ func Violations(r *record.Record) []*record.Violation {
 	j := &judge{Record: r, commits: map[object.ID]*record.Commit{}, found: slices.Clone(r.Violations)}
 	for _, c := range r.Commits {
 		j.commits[c.ID] = c
+	}
+	j.generations = make(map[object.ID]int, len(j.commits))
+	for _, c := range r.Commits {
+		j.number(c.ID)
 	}
 	j.checkBranches()
 	j.checkTrunk()
@@ -35,18 +41,39 @@ func (j *judge) report(rule, format string, args ...any) {
 	j.found = append(j.found, &record.Violation{Rule: rule, Text: fmt.Sprintf(format, args...)})
 }
 
-func (j *judge) parent(id object.ID) object.ID {
-	if c := j.commits[id]; c != nil {
-		return c.Parent
+func (j *judge) parents(id object.ID) []object.ID {
+	if c := j.commits[id]; c != nil && !c.Parent.IsZero() {
+		return append([]object.ID{c.Parent}, c.Merged...)
 	}
-	return object.ID{}
+	return nil
+}
+
+// number gives a commit and its ancestors their generations.
+func (j *judge) number(id object.ID) int {
+	if j.generations[id] == 0 {
+		var highest int
+		for _, parent := range j.parents(id) {
+			highest = max(highest, j.number(parent))
+		}
+		j.generations[id] = highest + 1
+	}
+	return j.generations[id]
+}
+
+// walk adds to seen a commit and its ancestors, down to a generation.
+func (j *judge) walk(id object.ID, lowest int, seen map[object.ID]bool) {
+	if !seen[id] && j.generations[id] >= lowest {
+		seen[id] = true
+		for _, parent := range j.parents(id) {
+			j.walk(parent, lowest, seen)
+		}
+	}
 }
 
 func (j *judge) reaches(id, ancestor object.ID) bool {
-	for !id.IsZero() && id != ancestor {
-		id = j.parent(id)
-	}
-	return id == ancestor
+	seen := map[object.ID]bool{}
+	j.walk(id, j.generations[ancestor], seen)
+	return seen[ancestor]
 }
 
 // mayApply reports whether a write is allowed to have taken effect.
@@ -55,11 +82,7 @@ func mayApply(op *record.Op) bool { return op.Outcome == record.OK || op.Outcome
 // checkRefused proves that no pack held a commit whose every push was turned down (promise 6).
 func (j *judge) checkRefused() {
 	allowed, refused := map[object.ID]bool{}, map[object.ID]*record.Op{}
-	allow := func(id object.ID) {
-		for ; !id.IsZero() && !allowed[id]; id = j.parent(id) {
-			allowed[id] = true
-		}
-	}
+	allow := func(id object.ID) { j.walk(id, 0, allowed) }
 	for _, op := range j.Ops {
 		switch {
 		case op.Writes() && mayApply(op):

@@ -16,7 +16,7 @@ import (
 //	KIND REF OLD NEW OUTCOME
 //
 // A commit is a word whose parent is that word less its last letter, and whose change is that letter.
-// "-" is no commit. The last read of main is the final one.
+// "a+b" is a merge of a and b. "-" is no commit. The last read of main is the final one.
 var histories = []struct{ name, want, ops string }{
 	{"pushes and reads in order", "", `
 		push x - a ok; read x - a ok; push x a ab ok; push x a ac stale; push x ab - ok; read x - - ok`},
@@ -26,6 +26,9 @@ var histories = []struct{ name, want, ops string }{
 	{"a replay finds the ref where it wanted", "", `push x - a unknown; read x - a ok; push x - a ok`},
 	{"a client that was not shown a branch extends it", "", `push x - a ok; push x - ab ok`},
 	{"a client that was not shown a branch overwrites it", "linearizable", `push x - a ok; push x - b ok`},
+	{"a client that was not shown a branch merges it", "", `push x - a ok; push x - b+a ok`},
+	{"a client that was not shown a branch merges others", "linearizable", `push x - a ok; push x - b+c ok`},
+	{"a refused commit is merged by another push", "", `push x - a refused; push y - b+a ok; want x - a ok`},
 	{"a stale read", "linearizable", `push x - a ok; push x a ab ok; read x - a ok`},
 	{"a stale read beside a fresh one", "linearizable", `push x - a ok; push x a ab ok; read x - a ok; &read x - ab ok`},
 	{"a branch goes back", "linearizable", `push x - a ok; push x a ab unknown; read x - ab ok; read x - a ok`},
@@ -143,6 +146,10 @@ func parse(history string) *record.Record {
 			}
 		}
 		for _, word := range f[2:4] {
+			if first, second, merges := strings.Cut(word, "+"); merges {
+				r.Commits = append(r.Commits, &record.Commit{ID: id(word), Parent: id(first), Merged: []object.ID{id(second)}})
+				continue
+			}
 			for ; word != "" && word != "-"; word = word[:len(word)-1] {
 				last := len(word) - 1
 				r.Commits = append(r.Commits, &record.Commit{ID: id(word), Parent: id(word[:last]), Change: word[last:]})

@@ -38,9 +38,9 @@ func (j *judge) apply(f *family, t tips, op *record.Op) (bool, tips) {
 }
 
 // fastForwardsUnseen is the one exception to compare-and-swap: a client that was not shown a branch
-// sends no old id, and may then only extend it.
+// sends no old id, and may then only extend it. Tags have no such exception.
 func (j *judge) fastForwardsUnseen(op *record.Op, tip object.ID) bool {
-	return op.Old.IsZero() && !op.CreateOnly && j.reaches(op.New, tip)
+	return op.Old.IsZero() && !op.CreateOnly && !strings.HasPrefix(op.Ref, "refs/tags/") && j.reaches(op.New, tip)
 }
 
 // An outage makes hundreds of operations overlap, and a plain search would try every subset of them.

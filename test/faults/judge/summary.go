@@ -29,7 +29,7 @@ func Summarize(w io.Writer, r *record.Record, violations []*record.Violation) {
 		}
 	}
 	var all tally
-	var packs, stock int
+	var packs, stock, ssh int
 	for _, op := range r.Ops {
 		all.add(op)
 		if op.Outcome == record.OK && (op.Kind == record.Fetch || op.Kind == record.Want) {
@@ -38,9 +38,12 @@ func Summarize(w io.Writer, r *record.Record, violations []*record.Violation) {
 		if op.Outcome == record.OK && op.Stock {
 			stock++
 		}
+		if op.Outcome == record.OK && op.SSH {
+			ssh++
+		}
 	}
-	fmt.Fprintf(w, "began %s; %d operations, %d by stock Git; %d packs checked\n",
-		r.Began.Format("15:04:05.000"), len(r.Ops), stock, packs)
+	fmt.Fprintf(w, "began %s; %d operations, %d by stock Git, %d over SSH; %d packs checked\n",
+		r.Began.Format("15:04:05.000"), len(r.Ops), stock, ssh, packs)
 	fmt.Fprintf(w, "writes to ready nodes: %d unanswered; waits p50 %v, p99 %v, longest %v; longest time with no ack %v\n",
 		all.unanswered, all.wait(0.5), all.wait(0.99), all.wait(1), all.silence.Round(time.Millisecond))
 	fmt.Fprintf(w, "%d pushes acknowledged in %.0f s (%.0f/s), %d faults, %d violations %v\n",

@@ -65,6 +65,7 @@ type Op struct {
 	CreateOnly bool `json:",omitzero"`
 	Repeat     bool `json:",omitzero"`
 	Stock      bool `json:",omitzero"`
+	SSH        bool `json:",omitzero"`
 	// Final marks the reads that were made after the last write.
 	Final bool `json:",omitzero"`
 }
@@ -91,9 +92,11 @@ func (o *Op) String() string {
 // Move is an entry of a ref's log.
 type Move struct{ Old, New object.ID }
 
-// Commit is a commit that a client made or fetched. Change is its message, which no other change has.
+// Commit is a commit that a client made or fetched, or a tag, whose Parent is its target. Change is its
+// message, which no other change has. A merge by the landing queue has the Change of what it merged.
 type Commit struct {
 	ID, Parent object.ID
+	Merged     []object.ID `json:",omitzero"` // the other parents
 	Change     string
 }
 

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,15 +19,20 @@ import (
 	"time"
 )
 
-// A node takes three ports: for clients, for its proxy, and behind its proxy.
-const portsPerNode = 3
+// A node takes four ports: for HTTP, for its proxy, behind its proxy, and for SSH.
+const portsPerNode = 4
+
+// MaxNodes is how many nodes a cluster may ever start. The ports after theirs are its stranger's.
+const MaxNodes = 45
 
 // Config describes a cluster.
 type Config struct {
 	Binary, Dir string
-	Port        int // the first of a hundred
+	Port        int // the first of two hundred
 	// Nodes are dealt out to as many zones as there are Replicas.
 	Nodes, Replicas int
+	// OneZone puts them all in the first zone instead.
+	OneZone bool
 	// Disks gives each node a file system that can fill, stall and lose power. It needs root.
 	Disks bool
 	// Flags and Env are given to every node.
@@ -48,15 +54,34 @@ type Cluster struct {
 
 // Start founds a cluster. It does not wait for the nodes to be ready.
 func Start(config Config) (*Cluster, error) {
+	config.Env = append(slices.Concat(os.Environ(), config.Env), "COPPICE_SECRET="+rand.Text(), "GORACE=halt_on_error=1")
+	return found(config)
+}
+
+// StartStranger founds another cluster with the same secret, whose nodes have the founders' names.
+func (c *Cluster) StartStranger() (*Cluster, error) {
+	config := c.Config
+	config.Nodes, config.Port, config.Disks, config.Flags = c.Replicas, c.Port+MaxNodes*portsPerNode, false, nil
+	var err error
+	if config.Dir, err = os.MkdirTemp(c.Dir, "stranger-"); err != nil {
+		return nil, err
+	}
+	return found(config)
+}
+
+func found(config Config) (*Cluster, error) {
 	c := &Cluster{Config: config}
-	c.Env = append(slices.Concat(os.Environ(), c.Env), "COPPICE_SECRET="+rand.Text(), "GORACE=halt_on_error=1")
 	c.Net = newNetwork(c.owner)
 	var err error
 	if c.Token, err = c.Coppice(context.Background(), nil, "node", "token"); err != nil {
 		return nil, err
 	}
 	for i := range c.Config.Nodes {
-		if _, err := c.Add(Zone(i % c.Replicas)); err != nil {
+		zone := Zone(i % c.Replicas)
+		if c.OneZone {
+			zone = Zone(0)
+		}
+		if _, err := c.Add(zone); err != nil {
 			return nil, errors.Join(err, c.Close())
 		}
 	}
@@ -65,6 +90,12 @@ func Start(config Config) (*Cluster, error) {
 
 func (c *Cluster) address(node, which int) string {
 	return fmt.Sprintf("127.0.0.1:%d", c.Port+node*portsPerNode+which)
+}
+
+// SSH returns the SSH address of the node at a URL.
+func SSH(url string) string {
+	address := netip.MustParseAddrPort(strings.TrimPrefix(url, "http://"))
+	return netip.AddrPortFrom(address.Addr(), address.Port()+3).String()
 }
 
 // Zone names a zone, counting from zero.
@@ -79,29 +110,29 @@ func (c *Cluster) Add(zone string) (*Node, error) {
 	n := &Node{Name: fmt.Sprint("n", i+1), Zone: zone, URL: "http://" + c.address(i, 0), env: c.Env}
 	n.Log = filepath.Join(c.Dir, n.Name+".log")
 	n.Disk = &Disk{root: filepath.Join(c.Dir, n.Name)}
-	n.advertised = c.address(i, 1)
+	n.advertised, n.behind = c.address(i, 1), c.address(i, 2)
 	n.command = append([]string{
 		c.Binary, "node", "--name", n.Name, "--zone", n.Zone, "--dir", n.Disk.Dir(),
-		"--http", c.address(i, 0), "--advertise", n.advertised, "--listen", c.address(i, 2),
+		"--http", c.address(i, 0), "--advertise", n.advertised, "--listen", n.behind, "--ssh", SSH(n.URL),
 		"--expect", fmt.Sprint(c.Config.Nodes),
 	}, c.Flags...)
 	for founder := range c.Replicas {
 		n.peers = append(n.peers, c.address(founder, 1))
 	}
 	if i >= c.Config.Nodes {
-		c.introduce(n)
+		c.Introduce(n)
 	}
 	c.mu.Lock()
 	c.all, c.Nodes = append(c.all, n), append(c.Nodes, n)
 	c.mu.Unlock()
-	if err := errors.Join(n.Disk.create(c.Disks), c.Net.listen(n, n.advertised, c.address(i, 2))); err != nil {
+	if err := errors.Join(n.Disk.create(c.Disks), c.Net.listen(n)); err != nil {
 		return nil, err
 	}
 	return n, n.Start()
 }
 
-// introduce gives a node the others as its peers, for when it next starts.
-func (c *Cluster) introduce(n *Node) {
+// Introduce gives a node the others as its peers, for when it next starts.
+func (c *Cluster) Introduce(n *Node) {
 	n.peers = nil
 	for _, other := range c.Nodes {
 		if other != n {
@@ -110,13 +141,18 @@ func (c *Cluster) introduce(n *Node) {
 	}
 }
 
-// Drop ends a node for good. As an operator must, it takes the node out of the others' --peers.
+// Drop ends a node for good.
 func (c *Cluster) Drop(n *Node) {
 	n.Kill()
+	c.Disown(n)
+}
+
+// Disown takes a node out of Nodes and, as an operator must, out of the others' --peers.
+func (c *Cluster) Disown(n *Node) {
 	c.Nodes = slices.DeleteFunc(slices.Clone(c.Nodes), func(other *Node) bool { return other == n })
 	for _, other := range c.Nodes {
 		if slices.Contains(other.peers, n.advertised) {
-			c.introduce(other)
+			c.Introduce(other)
 		}
 	}
 }
@@ -150,6 +186,7 @@ func (c *Cluster) Coppice(ctx context.Context, through *Node, args ...string) (s
 // Status is the part of `coppice status --json` that the checker reads.
 type Status struct {
 	Health string
+	Advice []string
 	Nodes  []NodeStatus
 	Groups []Group
 }

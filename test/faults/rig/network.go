@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"maps"
@@ -85,8 +86,12 @@ func (w *Network) dialler(l *link, asked time.Time) *Node {
 	return l.dialler.Load()
 }
 
-func (w *Network) listen(n *Node, advertised, behind string) error {
-	listener, err := net.Listen("tcp", advertised)
+// Misdirect makes a node's address lead to another node, of any cluster, or with nil to itself again.
+// As with a DNS name, connections that are open stay where they went.
+func (w *Network) Misdirect(n, to *Node) { n.impostor.Store(to) }
+
+func (w *Network) listen(n *Node) error {
+	listener, err := net.Listen("tcp", n.advertised)
 	if err != nil {
 		return err
 	}
@@ -98,7 +103,7 @@ func (w *Network) listen(n *Node, advertised, behind string) error {
 				time.Sleep(time.Second)
 				continue
 			}
-			go w.relay(&link{near: near, acceptor: n, accepted: time.Now()}, behind)
+			go w.relay(&link{near: near, acceptor: n, accepted: time.Now()}, cmp.Or(n.impostor.Load(), n).behind)
 		}
 	}()
 	return nil

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -18,13 +19,22 @@ type Node struct {
 	Disk            *Disk
 	// Deaths gains the node's last words whenever it is started after stopping by itself.
 	Deaths []string
+	// Slip is what the node is started with by mistake, until it is cleared.
+	Slip Slip
 
-	advertised   string
-	peers        []string
-	command, env []string
-	pid          atomic.Int64 // zero while it is down
-	failed       atomic.Bool
-	exited       chan struct{} // nil once it was ended on purpose
+	advertised, behind string
+	impostor           atomic.Pointer[Node] // who answers at advertised, unless it is nil
+	peers              []string
+	command, env       []string
+	pid                atomic.Int64 // zero while it is down
+	failed             atomic.Bool
+	exited             chan struct{} // nil once it was ended on purpose
+}
+
+// Slip is a mistake in how a node is started.
+type Slip struct {
+	Flags, Env []string
+	NoPeers    bool
 }
 
 func (n *Node) String() string { return n.Name }
@@ -44,8 +54,10 @@ func (n *Node) Start() error {
 	defer log.Close()
 	fmt.Fprintf(log, "--- started at %s\n", time.Now().Format(time.StampMilli))
 	cmd := exec.Command(n.command[0], n.command[1:]...)
-	cmd.Args = append(cmd.Args, "--peers", strings.Join(n.peers, ","))
-	cmd.Env, cmd.Stdout, cmd.Stderr = n.env, log, log
+	if cmd.Args = append(cmd.Args, n.Slip.Flags...); !n.Slip.NoPeers {
+		cmd.Args = append(cmd.Args, "--peers", strings.Join(n.peers, ","))
+	}
+	cmd.Env, cmd.Stdout, cmd.Stderr = slices.Concat(n.env, n.Slip.Env), log, log
 	cmd.SysProcAttr = childAttributes()
 	if err := cmd.Start(); err != nil {
 		return err

@@ -1,9 +1,12 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 
 	"coppice.dev/coppice/test/faults/record"
 )
@@ -24,6 +27,20 @@ func (c client) act(ctx context.Context) {
 	}
 }
 
+// actRarely does one of the things that users do less often.
+func (c client) actRarely(ctx context.Context) {
+	switch draw := rand.Float64(); {
+	case draw < 0.5:
+		c.pushSeveral(ctx)
+	case draw < 0.8:
+		c.push(ctx, c.tags.pick())
+	case draw < 0.9:
+		c.fetchBranch(ctx, oneOf(c.tags.any().branches))
+	default:
+		c.poll(ctx)
+	}
+}
+
 // push moves a branch in some way, and often looks at once through another node.
 func (c client) push(ctx context.Context, b *branch) {
 	shown, err := c.advertised(ctx, b.ref)
@@ -34,24 +51,65 @@ func (c client) push(ctx context.Context, b *branch) {
 	if !shown.IsZero() {
 		b.tip.Store(c.graph.commit(shown))
 	}
-	w := c.plan(b)
-	w.mishap = drawMishap()
-	op := c.deliver(ctx, w)
-	if op.Outcome == record.OK {
-		b.tip.Store(w.new)
+	c.pushAndLook(ctx, []*branch{b}, []write{c.plan(b)})
+}
+
+// pushSeveral moves a few refs in one POST. Some are stacked on the one before, or are put at its tip.
+func (c client) pushSeveral(ctx context.Context) {
+	var branches []*branch
+	var writes []write
+	var below write // the last that moves a branch to a commit
+	for range 2 + rand.N(3) {
+		b := oneOf([]func() *branch{c.branches.pick, c.branches.pick, c.branches.fresh, c.tags.pick})()
+		if slices.Contains(branches, b) {
+			continue
+		}
+		w := c.plan(b)
+		if below.new != nil && !b.steady && chance(0.6) {
+			if w.base, w.merged, w.new = below.base, below.merged, below.new; chance(0.8) {
+				w.new = c.work(w.new)
+			}
+		}
+		if w.new == w.old {
+			continue
+		}
+		if w.option = ""; w.new != nil && !w.new.tag {
+			below = w
+		}
+		branches, writes = append(branches, b), append(writes, w)
 	}
-	if op.Outcome != record.OK || chance(0.3) {
-		c.elsewhere().fetchBranch(ctx, b)
+	if len(writes) > 0 {
+		c.pushAndLook(ctx, branches, writes)
 	}
 }
 
-// plan chooses between creating, extending, forcing and deleting a branch.
+func (c client) pushAndLook(ctx context.Context, branches []*branch, writes []write) {
+	writes[0].mishap = drawMishap()
+	ops := c.deliver(ctx, writes...)
+	for i, op := range ops {
+		if op.Outcome == record.OK {
+			branches[i].tip.Store(writes[i].new)
+		}
+	}
+	for i, op := range ops {
+		if op.Outcome != record.OK || chance(0.3) {
+			c.elsewhere().fetchBranch(ctx, branches[i])
+		}
+	}
+}
+
+// plan chooses between creating, extending, merging into, forcing and deleting a branch.
 func (l *Load) plan(b *branch) write {
+	if strings.HasPrefix(b.ref, tagPrefix) {
+		return l.planTag(b)
+	}
 	tip := b.tip.Load()
 	w := write{ref: b.ref, old: tip, base: tip}
 	switch draw := rand.Float64(); {
 	case tip == nil:
-		w.base, w.createOnly = l.start(), chance(0.3)
+		if w.base = l.start(); chance(0.3) {
+			w.option = createOnly
+		}
 		if chance(0.1) {
 			w.new = w.base // with an empty pack
 			return w
@@ -70,8 +128,31 @@ func (l *Load) plan(b *branch) write {
 		w.base = tip.back(1 + rand.N(3))
 	}
 	w.new = l.work(w.base)
+	if chance(0.08) {
+		w.merged = oneOf([]func() *commit{l.start, l.otherTip})()
+		w.new = l.mergeInAnyOrder(w.new, w.merged)
+	}
 	return w
 }
+
+// planTag deletes a tag, or points it at an old commit or a new one, through up to two tag objects.
+func (l *Load) planTag(b *branch) write {
+	w := write{ref: b.ref, old: b.tip.Load()}
+	if w.old != nil && chance(0.3) {
+		return w
+	}
+	w.base = oneOf([]func() *commit{l.start, l.otherTip})()
+	if w.new = w.base; chance(0.3) {
+		w.new = l.work(w.base)
+	}
+	for depth := 0; depth < 2 && (chance(0.5) || w.new == w.old); depth++ {
+		w.new = l.annotate(w.new)
+	}
+	return w
+}
+
+// otherTip picks the tip of a branch, which may be deleted at any moment, or else that of trunk.
+func (l *Load) otherTip() *commit { return cmp.Or(l.branches.pick().tip.Load(), l.trunk.Load()) }
 
 // start picks a commit to branch from: a recent one of trunk, or the tip of another branch, which may
 // be deleted at any moment.
@@ -84,20 +165,22 @@ func (l *Load) start() *commit {
 	return l.trunk.Load().back(rand.N(5))
 }
 
-// deliver sends a write. Like Git, it repeats one whose reply was lost, and returns the last attempt.
-func (c client) deliver(ctx context.Context, w write) *record.Op {
-	op := c.send(ctx, w)
-	if op.Outcome == record.Unknown && chance(0.6) || op.Outcome == record.OK && chance(0.02) {
-		w.mishap, w.repeat = none, true
-		return c.elsewhere().send(ctx, w)
+// deliver sends a POST. Like Git, it repeats one whose reply was lost, and returns the last attempt.
+func (c client) deliver(ctx context.Context, writes ...write) []*record.Op {
+	ops := c.sendAll(ctx, writes)
+	if first := ops[0].Outcome; first == record.Unknown && chance(0.6) || first == record.OK && chance(0.02) {
+		writes[0].mishap, writes[0].repeat = none, true
+		return c.elsewhere().sendAll(ctx, writes)
 	}
-	if op.Outcome != record.OK && op.Outcome != record.Unknown && w.new != nil && w.new != w.base {
-		c.noteRefused(w.new.id)
-		if chance(0.2) {
-			c.elsewhere().pry(ctx, w.new.id)
+	for i, w := range writes {
+		if outcome := ops[i].Outcome; outcome != record.OK && outcome != record.Unknown && w.new != nil && w.new != w.base {
+			c.noteRefused(w.new.id)
+			if chance(0.2) {
+				c.elsewhere().pry(ctx, w.new.id)
+			}
 		}
 	}
-	return op
+	return ops
 }
 
 // trunkChange edits one of a thousand files, so that a few changes truly conflict.
@@ -119,6 +202,41 @@ func (c client) advanceTrunk(ctx context.Context) {
 		w.mishap = loseReply
 	}
 	w.new = c.trunkChange(w.base)
+	if w.ref == queue && chance(0.15) {
+		w.option = byMerge
+	} else if w.ref != queue && chance(0.3) {
+		w.merged = c.otherTip()
+		w.new = c.merge(w.new, w.merged)
+	}
 	c.deliver(ctx, w)
 	c.elsewhere().fetchTrunk(ctx, c.trunk.Load().back(rand.N(3)))
+}
+
+// rewriteTrunk extends trunk, merges a branch into it or it into a branch, or forces it: back, or to a
+// side branch that it had merged. Then it fetches trunk, now and then as a fresh clone does.
+func (c client) rewriteTrunk(ctx context.Context) {
+	tip := c.trunk.Load()
+	w := write{ref: c.trunkRef, old: tip, base: tip, mishap: drawMishap()}
+	switch draw := rand.Float64(); {
+	case draw < 0.1:
+		w.base = tip.back(1 + rand.N(6))
+		w.new = c.trunkChange(w.base)
+	case draw < 0.15 && tip.parent != nil:
+		w.base = tip.back(1 + rand.N(6))
+		w.new = w.base
+	case draw < 0.25 && tip.lastMerge != nil:
+		w.base = oneOf(tip.lastMerge.merged)
+		w.new = w.base
+	case draw < 0.6:
+		w.merged = c.otherTip()
+		w.new = c.mergeInAnyOrder(c.trunkChange(tip), w.merged)
+	default:
+		w.new = c.trunkChange(tip)
+	}
+	c.deliver(ctx, w)
+	if chance(0.1) {
+		c.elsewhere().fetchTrunk(ctx)
+	} else {
+		c.elsewhere().fetchTrunk(ctx, tip.back(rand.N(3)))
+	}
 }

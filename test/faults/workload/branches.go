@@ -8,6 +8,9 @@ import (
 )
 
 const (
+	branchPrefix = "refs/heads/"
+	tagPrefix    = "refs/tags/"
+
 	// Names are refs/heads/RECORDER/GROUP/FAMILY, and a listing asks for one group.
 	familiesPerGroup = 16
 	hotFamilies      = 6
@@ -25,14 +28,14 @@ type family struct {
 }
 
 type branch struct {
-	ref string
+	ref, group string
 	// steady branches only grow, so their lines get long enough to be compacted and borrowed.
 	steady bool
 	// tip is the latest that any client saw, and nil if it saw no ref.
 	tip atomic.Pointer[commit]
 }
 
-// branches deals out the refs that clients work on.
+// branches deals out the branches that clients work on, or the tags.
 type branches struct {
 	prefix string
 
@@ -69,14 +72,25 @@ func (bs *branches) fresh() *branch {
 	return bs.found(false).branches[0]
 }
 
+// apart is like fresh, but puts the branch in a group that is named, and so may have rules of its own.
+func (bs *branches) apart(group string) *branch {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	return bs.foundIn(group, false).branches[0]
+}
+
 func (bs *branches) found(clashing bool) *family {
-	f := &family{group: fmt.Sprintf("%sg%d/", bs.prefix, len(bs.all)/familiesPerGroup)}
+	return bs.foundIn(fmt.Sprint("g", len(bs.all)/familiesPerGroup), clashing)
+}
+
+func (bs *branches) foundIn(group string, clashing bool) *family {
+	f := &family{group: bs.prefix + group + "/"}
 	suffixes := []string{""}
 	if clashing {
 		suffixes = []string{"", "/a", "/a/b", "/c"}
 	}
 	for _, suffix := range suffixes {
-		f.branches = append(f.branches, &branch{ref: fmt.Sprintf("%sf%d%s", f.group, len(bs.all), suffix)})
+		f.branches = append(f.branches, &branch{group: f.group, ref: fmt.Sprintf("%sf%d%s", f.group, len(bs.all), suffix)})
 	}
 	bs.all = append(bs.all, f)
 	return f

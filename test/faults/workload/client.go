@@ -28,6 +28,8 @@ type client struct {
 	user  string
 	due   time.Time
 	final bool
+	// sticky says that all the requests of one fetch must go to the same node.
+	sticky bool
 }
 
 // statusError is an answer other than 200.
@@ -131,8 +133,8 @@ func (c client) advertised(ctx context.Context, ref string) (object.ID, error) {
 	return op.New, nil
 }
 
-func (c client) lsRefs(ctx context.Context, prefix string) (map[string]object.ID, error) {
-	request := protocol.LsRefsRequest{Prefixes: []string{prefix}}
+func (c client) lsRefs(ctx context.Context, prefixes ...string) (map[string]object.ID, error) {
+	request := protocol.LsRefsRequest{Prefixes: prefixes}
 	reply, err := c.request(ctx, uploadPack, encode(func(w *protocol.Writer) { request.Write(w, nil) }))
 	if err != nil {
 		return nil, err

@@ -98,6 +98,9 @@ func (it *item) links(shallow bool) (ids []object.ID) {
 		if ids = append(ids, c.Tree); !shallow {
 			ids = append(ids, c.Parents...)
 		}
+	case object.TypeTag:
+		tag, _ := object.ParseTag(it.head)
+		ids = append(ids, tag.Target)
 	case object.TypeTree:
 		for _, e := range it.entries() {
 			ids = append(ids, e.ID)

@@ -2,15 +2,16 @@ package workload
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"coppice.dev/coppice/internal/git/object"
-	"coppice.dev/coppice/test/faults/record"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 	refusedSample = 2000
 	// maxLost is how many unreadable refs are enough to stop waiting for the rest.
 	maxLost = 8
+	// droppedSample is how many of the commits that no ref reaches are asked for.
+	droppedSample = 64
 )
 
 func (l *Load) noteRefused(id object.ID) {
@@ -31,7 +34,7 @@ func (l *Load) noteRefused(id object.ID) {
 }
 
 // Finish reads everything back from a cluster that is whole again: all of trunk, a complete listing,
-// every branch down to trunk, and every ref's log. It also asks for commits that were refused.
+// every ref down to trunk, and every ref's log. It also asks for commits that were refused or dropped.
 func (l *Load) Finish(ctx context.Context) {
 	var lost atomic.Int64
 	must := func(what string, try func(client) bool) {
@@ -40,15 +43,18 @@ func (l *Load) Finish(ctx context.Context) {
 			l.Log.Violation("saved", "%s could not be read in %v", what, l.Patience)
 		}
 	}
-	must(record.Trunk, func(c client) bool { return c.fetchTrunk(ctx) })
-	var refs map[string]object.ID
-	must("the complete listing", func(c client) (ok bool) {
-		refs, ok = c.list(ctx, l.branches.prefix)
-		return ok
-	})
+	must(l.trunkRef, func(c client) bool { return c.fetchTrunk(ctx) })
+	refs := map[string]object.ID{}
+	for _, prefix := range []string{l.branches.prefix, l.tags.prefix} {
+		must("the listing of "+prefix, func(c client) bool {
+			listed, ok := c.list(ctx, prefix)
+			maps.Copy(refs, listed)
+			return ok
+		})
+	}
 	var auditors sync.WaitGroup
 	defer auditors.Wait()
-	names := append(l.branches.refs(), record.Trunk)
+	names := slices.Concat(l.branches.refs(), l.tags.refs(), []string{l.trunkRef})
 	for share := range slices.Chunk(names, 1+len(names)/finalClients) {
 		auditors.Go(func() {
 			for _, ref := range share {
@@ -76,5 +82,36 @@ func (l *Load) Finish(ctx context.Context) {
 	_ = clients.Wait() // none of them fails
 	if l.Stock > 0 {
 		must("a mirror by stock Git", func(c client) bool { return c.mirror(ctx) })
+	}
+	if l.Grace > 0 && lost.Load() == 0 {
+		l.awaitDropped(ctx, refs)
+	}
+}
+
+// awaitDropped waits until commits that were deleted or forced away, and that no ref reaches in the end,
+// are no longer given out by id.
+func (l *Load) awaitDropped(ctx context.Context, refs map[string]object.ID) {
+	reached := map[*commit]bool{}
+	for _, id := range append(slices.Collect(maps.Values(refs)), l.trunk.Load().id) {
+		l.graph.commit(id).walk(reached, func(*commit) bool { return false }, func(*commit) {})
+	}
+	l.graph.mu.RLock()
+	commits := slices.Collect(maps.Values(l.graph.commits)) // in no order
+	l.graph.mu.RUnlock()
+	dropped := slices.DeleteFunc(commits, func(c *commit) bool { return reached[c] || !c.dropped.Load() })
+	time.Sleep(2 * l.Grace)
+	var running sync.WaitGroup
+	defer running.Wait()
+	for _, gone := range dropped[:min(len(dropped), droppedSample)] {
+		running.Go(func() {
+			var served bool
+			l.insist(ctx, func(c client) bool {
+				_, served = c.fetch(ctx, "", gone.id, delivery{haves: []*commit{l.trunk.Load()}})
+				return !served
+			})
+			if served {
+				l.Log.Violation("dropped", "no ref reaches %s, and it is still given out after %v", gone.id, 2*l.Grace+l.Patience)
+			}
+		})
 	}
 }

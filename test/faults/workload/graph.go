@@ -27,7 +27,7 @@ type item struct {
 	head       []byte
 	noiseSeed  byte
 	noiseBytes int
-	addedBy    []*commit // those that hold it though their parents do not
+	addedBy    []*commit // those that hold it though their first parents do not
 }
 
 func (it *item) content() []byte {
@@ -39,13 +39,18 @@ func (it *item) content() []byte {
 	return data
 }
 
-// commit is a commit with one parent at most, all of whose history is in the graph.
+// commit is a commit all of whose history is in the graph, or a tag, whose parent is its target.
 type commit struct {
-	id, tree     object.ID
-	parent, skip *commit // skip leads further back, so that any ancestor is O(log n) steps away
-	depth        int
-	change       string
-	adds         []addition
+	id, tree object.ID
+	tag      bool
+	// These follow first parents. skip leads further back, so that any ancestor is O(log n) steps away.
+	parent, skip, lastMerge *commit
+	depth                   int
+
+	merged     []*commit // the other parents
+	generation int       // above that of every parent
+	change     string
+	adds       []addition
 
 	// dropped says that someone has tried to delete or force the ref that the commit was made for, so
 	// that the server may rightly have lost it.
@@ -53,7 +58,7 @@ type commit struct {
 	dropped atomic.Bool
 }
 
-// addition is an object that a commit adds, with the one that its parent has at the same path.
+// addition is an object that a commit adds, with the one that its first parent has at the same path.
 type addition struct{ id, replaces object.ID }
 
 // ID is the commit's id, or zero for no commit.
@@ -64,7 +69,14 @@ func (c *commit) ID() object.ID {
 	return c.id
 }
 
-// back returns the ancestor n steps back, or the root if that is nearer.
+func (c *commit) parents() []*commit {
+	if c.parent == nil {
+		return nil
+	}
+	return append([]*commit{c.parent}, c.merged...)
+}
+
+// back returns the first parent n steps back, or the root if that is nearer.
 func (c *commit) back(n int) *commit {
 	for depth := max(0, c.depth-n); c.depth > depth; {
 		if c.skip.depth >= depth {
@@ -76,7 +88,43 @@ func (c *commit) back(n int) *commit {
 	return c
 }
 
-func (c *commit) reaches(ancestor *commit) bool { return c.back(c.depth-ancestor.depth) == ancestor }
+// follows reports whether first parents alone lead to ancestor.
+func (c *commit) follows(ancestor *commit) bool { return c.back(c.depth-ancestor.depth) == ancestor }
+
+func (c *commit) reaches(ancestor *commit) bool {
+	return c.follows(ancestor) || c.merges(ancestor, map[*commit]bool{})
+}
+
+// merges reports whether a merge that is not yet seen brings ancestor into c's history.
+func (c *commit) merges(ancestor *commit, seen map[*commit]bool) bool {
+	for m := c.lastMerge; m != nil && m.generation > ancestor.generation && !seen[m]; m = m.parent.lastMerge {
+		seen[m] = true
+		for _, side := range m.merged {
+			if side.follows(ancestor) || side.merges(ancestor, seen) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// walk visits a commit and its ancestors once each, parents first. It stops short of any that is skipped.
+func (c *commit) walk(seen map[*commit]bool, skip func(*commit) bool, visit func(*commit)) {
+	if c == nil || seen[c] {
+		return
+	}
+	if seen[c] = true; skip(c) {
+		return
+	}
+	for _, parent := range c.parents() {
+		parent.walk(seen, skip, visit)
+	}
+	visit(c)
+}
+
+func anyReaches(tips []*commit, ancestor *commit) bool {
+	return slices.ContainsFunc(tips, func(tip *commit) bool { return tip != nil && tip.reaches(ancestor) })
+}
 
 func (g *graph) commit(id object.ID) *commit {
 	g.mu.RLock()
@@ -105,9 +153,12 @@ func (g *graph) owns(haves []*commit, id object.ID) bool {
 	g.mu.RLock()
 	defer g.mu.RUnlock()
 	it := g.objects[id]
-	return it != nil && slices.ContainsFunc(haves, func(have *commit) bool {
-		return slices.ContainsFunc(it.addedBy, have.reaches)
-	})
+	by := func(leads func(have, adder *commit) bool) bool {
+		return slices.ContainsFunc(haves, func(have *commit) bool {
+			return have != nil && slices.ContainsFunc(it.addedBy, func(adder *commit) bool { return leads(have, adder) })
+		})
+	}
+	return it != nil && (by((*commit).follows) || by((*commit).reaches)) // the first is quick, and usually enough
 }
 
 // adopt links a commit into the graph, which must already hold all the objects that it reaches.
@@ -121,8 +172,13 @@ func (g *graph) link(id object.ID) *commit {
 	if c := g.commits[id]; c != nil {
 		return c
 	}
-	parsed, _ := object.ParseCommit(g.objects[id].head) // it was made here, or parsed when it came
-	c := &commit{id: id, tree: parsed.Tree, adds: []addition{{id: id}}}
+	it := g.objects[id]
+	parsed, _ := object.ParseCommit(it.head) // it was made here, or parsed when it came
+	if it.typ == object.TypeTag {
+		tag, _ := object.ParseTag(it.head)
+		parsed = object.Commit{Tree: g.link(tag.Target).tree, Parents: []object.ID{tag.Target}, Message: []byte(tag.Name)}
+	}
+	c := &commit{id: id, tree: parsed.Tree, tag: it.typ == object.TypeTag, adds: []addition{{id: id}}}
 	c.change, _, _ = strings.Cut(string(parsed.Message), "\n")
 	c.skip = c
 	var before object.ID
@@ -132,6 +188,18 @@ func (g *graph) link(id object.ID) *commit {
 		if p.depth-p.skip.depth == p.skip.depth-p.skip.skip.depth {
 			c.skip = p.skip.skip
 		}
+		c.lastMerge, c.generation = p.lastMerge, p.generation+1
+	}
+	var merged []object.ID
+	if len(parsed.Parents) > 1 {
+		c.lastMerge, merged = c, parsed.Parents[1:]
+		for _, id := range merged {
+			side := g.link(id)
+			c.merged, c.generation = append(c.merged, side), max(c.generation, side.generation+1)
+		}
+		if !strings.HasSuffix(string(parsed.Message), clientsMark) {
+			c.change = c.merged[0].change
+		}
 	}
 	g.compare(c, c.tree, before)
 	for _, added := range c.adds {
@@ -139,7 +207,7 @@ func (g *graph) link(id object.ID) *commit {
 		it.addedBy = append(it.addedBy, c)
 	}
 	g.commits[id] = c
-	g.log.Commit(&record.Commit{ID: id, Parent: c.parent.ID(), Change: c.change})
+	g.log.Commit(&record.Commit{ID: id, Parent: c.parent.ID(), Merged: merged, Change: c.change})
 	return c
 }
 

@@ -30,8 +30,12 @@ type Config struct {
 	Token, Repo string
 	// Name sets this recorder's branches apart from those of others, which share only trunk with it.
 	Name string
-	// Rate is in actions a second, of which four in five are pushes. Changes to trunk and reads of
-	// the ref log are on top of it.
+	// Rewrites says that the repository's trunk is RewrittenTrunk, and is this recorder's to force-push.
+	Rewrites bool
+	// Unlisted says that the repository's policy unlists branches. Tags must be listed.
+	Unlisted bool
+	// Rate is in actions a second, of which four in five are pushes. Changes to trunk, reads of the ref
+	// log, and a tenth as many rarer actions are on top of it.
 	Rate, TrunkRate, LogRate float64
 	// LargeShare is the share of commits that write a file of megabytes.
 	LargeShare float64
@@ -39,6 +43,12 @@ type Config struct {
 	Users int
 	// Stock is how many clients run stock Git.
 	Stock int
+	// SSH, unless it is nil, gives the SSH address of the node at a URL. Every second stock client then
+	// uses that, with the private key in the file SSHKey.
+	SSH    func(url string) string
+	SSHKey string
+	// Grace is the cluster's grace period, or zero if that is not known.
+	Grace time.Duration
 	// Stall is how long a stalling upload pauses. It should exceed the grace period.
 	Stall time.Duration
 	// Patience bounds each wait for a cluster that ought to be working.
@@ -50,13 +60,14 @@ type Config struct {
 // Load is a set of clients. Call Prepare, Run and Finish in that order.
 type Load struct {
 	Config
-	http     http.Client
-	graph    *graph
-	branches *branches
-	trunk    atomic.Pointer[commit] // the newest that was fetched
-	changes  atomic.Int64
-	nodes    atomic.Pointer[[]*node]
-	watch    atomic.Pointer[progress]
+	http           http.Client
+	graph          *graph
+	branches, tags *branches
+	trunkRef       string
+	trunk          atomic.Pointer[commit] // the newest that was fetched
+	changes        atomic.Int64
+	nodes          atomic.Pointer[[]*node]
+	watch          atomic.Pointer[progress]
 
 	mu      sync.Mutex
 	refused []object.ID // a sample
@@ -72,6 +83,9 @@ type node struct {
 // NodeName is what a record calls the node at a URL.
 func NodeName(url string) string { return url[strings.Index(url, "//")+2:] }
 
+// RewrittenTrunk names the trunk of a recorder that rewrites it. To the judge it is one more branch.
+func RewrittenTrunk(recorder string) string { return recorder + "/trunk/main" }
+
 // New makes the clients.
 func New(config Config) *Load {
 	l := &Load{Config: config}
@@ -80,7 +94,11 @@ func New(config Config) *Load {
 		IdleConnTimeout: 5 * time.Second,
 	}
 	l.graph = &graph{log: l.Log, objects: map[object.ID]*item{}, commits: map[object.ID]*commit{}}
-	l.branches = &branches{prefix: "refs/heads/" + l.Name + "/", active: make([]*family, 4*hotFamilies+int(l.Rate))}
+	l.branches = &branches{prefix: branchPrefix + l.Name + "/", active: make([]*family, 4*hotFamilies+int(l.Rate))}
+	l.tags = &branches{prefix: tagPrefix + l.Name + "/", active: make([]*family, 4*hotFamilies)}
+	if l.trunkRef = record.Trunk; l.Rewrites {
+		l.trunkRef = branchPrefix + RewrittenTrunk(l.Name)
+	}
 	l.nodes.Store(&[]*node{})
 	l.SetNodes(l.URLs)
 	return l
@@ -95,6 +113,9 @@ func (l *Load) SetNodes(urls []string) {
 	l.nodes.Store(&nodes)
 }
 
+// Trunk returns the newest tip of trunk that was fetched.
+func (l *Load) Trunk() object.ID { return l.trunk.Load().id }
+
 // elsewhere returns a user at any node. Nodes that are not ready get their share too: they may refuse,
 // but may not give a wrong answer.
 func (l *Load) elsewhere() client { return l.at(oneOf(*l.nodes.Load())) }
@@ -106,8 +127,8 @@ func (l *Load) at(n *node) client {
 // Prepare fetches trunk, and makes its first commit if need be.
 func (l *Load) Prepare(ctx context.Context) error {
 	ok := l.insist(ctx, func(c client) bool {
-		if tip, ok := c.read(ctx, record.Trunk); ok && tip.IsZero() {
-			c.send(ctx, write{ref: record.Trunk, new: l.trunkChange(nil)})
+		if tip, ok := c.read(ctx, l.trunkRef); ok && tip.IsZero() {
+			c.send(ctx, write{ref: l.trunkRef, new: l.trunkChange(nil)})
 		}
 		return c.fetchTrunk(ctx) && l.trunk.Load() != nil
 	})
@@ -131,7 +152,12 @@ func (l *Load) insist(ctx context.Context, try func(client) bool) bool {
 func (l *Load) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	running.Go(func() { l.pace(ctx, &running, l.Rate, client.act) })
-	running.Go(func() { l.pace(ctx, &running, l.TrunkRate, client.advanceTrunk) })
+	running.Go(func() { l.pace(ctx, &running, l.Rate/10, client.actRarely) })
+	moveTrunk := client.advanceTrunk
+	if l.Rewrites {
+		moveTrunk = client.rewriteTrunk
+	}
+	running.Go(func() { l.pace(ctx, &running, l.TrunkRate, moveTrunk) })
 	running.Go(func() { l.pace(ctx, &running, l.LogRate, client.audit) })
 	running.Go(func() { l.pollNodes(ctx) })
 	for i := range l.Stock {

@@ -37,7 +37,7 @@ func (c client) readLog(ctx context.Context, ref string, limit int) bool {
 func (c client) audit(ctx context.Context) {
 	ref := c.branches.pick().ref
 	if chance(0.1) {
-		ref = record.Trunk
+		ref = c.trunkRef
 	} else if chance(0.3) {
 		ref = oneOf(c.branches.any().branches).ref
 	}

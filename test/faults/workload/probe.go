@@ -19,15 +19,17 @@ type Probes struct {
 	branches []*branch
 }
 
-// NewProbes creates some branches off trunk, in a cluster that is whole.
-func (l *Load) NewProbes(ctx context.Context, count int) (*Probes, error) {
+// NewProbes creates some branches off trunk, in a cluster that is whole. Their names start with
+// RECORDER/GROUP/.
+func (l *Load) NewProbes(ctx context.Context, group string, count int) (*Probes, error) {
 	p := &Probes{load: l}
 	for range count {
-		b, trunk := l.branches.fresh(), l.trunk.Load()
-		w := write{ref: b.ref, base: trunk, new: l.work(trunk)}
+		b, trunk := l.branches.apart(group), l.trunk.Load()
+		w := write{ref: b.ref, base: trunk, new: l.edit(trunk)}
 		if !l.insist(ctx, func(c client) bool { return c.send(ctx, w).Outcome == record.OK }) {
 			return nil, fmt.Errorf("%s could not be created in %v", b.ref, l.Patience)
 		}
+		b.tip.Store(w.new)
 		p.branches = append(p.branches, b)
 	}
 	return p, nil
@@ -53,9 +55,28 @@ func (p *Probes) Try(ctx context.Context, urls []string) map[string]bool {
 	return worked
 }
 
+// Attack tries to rewind or delete every probe through the nodes at urls, once a rule against both has been
+// acknowledged. Then it reads them, which shows the judge any attempt that took effect unannounced.
+func (p *Probes) Attack(ctx context.Context, urls []string) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	for i, b := range p.branches {
+		running.Go(func() {
+			tip := b.tip.Load()
+			w := write{ref: b.ref, old: tip, base: tip.back(1), forbidden: true}
+			if chance(0.7) {
+				w.new = p.load.edit(w.base)
+			}
+			p.load.at(p.load.nodeAt(urls[i%len(urls)])).send(ctx, w)
+			p.load.elsewhere().read(ctx, b.ref)
+		})
+	}
+}
+
 // probe does a user's round on a branch: it fetches it by name, pushes on top, and has stock Git fetch
 // the result. It does not use read, whose lone prefix is a listing, and so needs every shard.
 func (c client) probe(ctx context.Context, b *branch) bool {
+	c.sticky = true
 	tip, ok := c.fetch(ctx, b.ref, object.ID{}, delivery{haves: []*commit{c.trunk.Load()}})
 	if !ok || tip == nil {
 		return false
@@ -66,7 +87,7 @@ func (c client) probe(ctx context.Context, b *branch) bool {
 	if c.send(ctx, write{ref: b.ref, old: tip, base: tip, new: c.work(tip)}).Outcome != record.OK {
 		return false
 	}
-	s := stock{c, filepath.Join(c.Dir, "probe-"+path.Base(b.ref))}
+	s := stock{client: c, dir: filepath.Join(c.Dir, "probe-"+path.Base(b.ref))}
 	defer os.RemoveAll(s.dir)
 	if s.init(ctx) != nil {
 		return false

@@ -1,17 +1,19 @@
 package workload
 
 import (
-	"cmp"
 	"context"
-	"errors"
+	"maps"
 	"math/rand/v2"
+	"regexp"
+	"strings"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/test/faults/record"
 )
 
-var errNoRef = errors.New("there is no such ref")
+// saysNoObject matches the answer that the repository does not have what was wanted.
+var saysNoObject = regexp.MustCompile(`not our ref`)
 
 // read asks where a ref is. Zero means that there is no such ref.
 func (c client) read(ctx context.Context, ref string) (tip object.ID, ok bool) {
@@ -29,15 +31,69 @@ func (c client) list(ctx context.Context, prefix string) (refs map[string]object
 	return refs, c.end(op, err)
 }
 
-// fetch gets a ref by name, or the commit want by id if ref is empty, and checks the pack.
+// poll asks for the listing of a plain `git fetch`, which nodes keep a copy of. Of that it records a few
+// groups that are in use. Where the listing need not be whole, what it shows must still be fresh.
+func (c client) poll(ctx context.Context) {
+	begun := c.begin(record.List, "")
+	refs, err := c.lsRefs(ctx, "HEAD", branchPrefix, tagPrefix)
+	if err != nil {
+		c.end(begun, err)
+		return
+	}
+	show := func(ref string) {
+		op := *begun
+		op.Kind, op.Ref, op.New = record.Read, ref, refs[ref]
+		c.end(&op, nil)
+	}
+	show(c.trunkRef)
+	groups := []string{c.tags.pick().group}
+	if !c.Unlisted {
+		groups = append(groups, c.branches.pick().group, c.branches.pick().group, c.branches.any().group)
+	} else {
+		for ref := range refs {
+			if strings.HasPrefix(ref, c.branches.prefix) {
+				show(ref)
+			}
+		}
+	}
+	for _, group := range groups {
+		op := *begun
+		op.Ref, op.Refs = group, maps.Clone(refs)
+		maps.DeleteFunc(op.Refs, func(ref string, _ object.ID) bool { return !strings.HasPrefix(ref, group) })
+		c.end(&op, nil)
+	}
+}
+
+// resolve asks for one ref in the words of `git fetch --no-tags origin REF`. Unlike read, that needs only
+// the ref's own shard. It is recorded by itself, so that it is judged whatever becomes of the fetch.
+func (c client) resolve(ctx context.Context, ref string) (tip object.ID, ok bool) {
+	op := c.begin(record.Read, ref)
+	refs, err := c.lsRefs(ctx, ref, "refs/"+ref, tagPrefix+ref, branchPrefix+ref, "refs/remotes/"+ref, "refs/remotes/"+ref+"/HEAD")
+	op.New = refs[ref]
+	return op.New, c.end(op, err)
+}
+
+// checkServed holds a fetch that failed against the promise that a client gets what it was listed,
+// whatever has become of the ref since, for as long as the grace period.
+func (c client) checkServed(op *record.Op, err error) {
+	if c.Log.Now()-op.Start < c.Grace && saysNoObject.MatchString(err.Error()) {
+		c.Log.Violation("listed", "%s was listed since %.3fs, and yet %s says: %v", op.Ref, op.Start.Seconds(), c.node.name, err)
+	}
+}
+
+// fetch gets a ref by name, or the commit want by id if ref is empty, and checks the pack. As behind a
+// balancer, the node that lists the name may not be the one that is asked for the id.
 func (c client) fetch(ctx context.Context, ref string, want object.ID, d delivery) (tip *commit, ok bool) {
 	op := c.begin(record.Fetch, ref)
 	if ref == "" {
 		op.Kind, op.New = record.Want, want
-	} else { // Git lists the name, and then wants the id.
-		refs, err := c.lsRefs(ctx, ref)
-		if want = refs[ref]; want.IsZero() {
-			return nil, c.end(op, cmp.Or(err, errNoRef))
+	} else {
+		lister := c
+		if !c.sticky && chance(0.3) {
+			lister.node = c.elsewhere().node
+		}
+		if want, ok = lister.resolve(ctx, ref); !ok || want.IsZero() {
+			return nil, false
 		}
 	}
 	request := protocol.FetchRequest{Wants: []object.ID{want}}
@@ -49,6 +105,9 @@ func (c client) fetch(ctx context.Context, ref string, want object.ID, d deliver
 	}
 	var err error
 	if d.pack, err = c.download(ctx, &request); err != nil {
+		if ref != "" {
+			c.checkServed(op, err)
+		}
 		return nil, c.end(op, err)
 	}
 	op.New, d.tip = want, want
@@ -63,7 +122,7 @@ func (c client) fetch(ctx context.Context, ref string, want object.ID, d deliver
 // fetchBranch is `git fetch` by a clone that has trunk, and perhaps an earlier state of the branch.
 func (c client) fetchBranch(ctx context.Context, b *branch) {
 	d := delivery{haves: []*commit{c.trunk.Load()}}
-	if earlier := b.tip.Load(); earlier != nil && chance(0.8) {
+	if earlier := b.tip.Load(); earlier != nil && !earlier.tag && chance(0.8) {
 		d.haves = append(d.haves, earlier.back(1+rand.N(4)))
 	}
 	id, ok := c.read(ctx, b.ref)
@@ -84,10 +143,10 @@ func (c client) fetchBranch(ctx context.Context, b *branch) {
 
 // fetchTrunk brings the newest trunk into the graph.
 func (c client) fetchTrunk(ctx context.Context, haves ...*commit) bool {
-	tip, ok := c.fetch(ctx, record.Trunk, object.ID{}, delivery{haves: haves})
+	tip, ok := c.fetch(ctx, c.trunkRef, object.ID{}, delivery{haves: haves})
 	for tip != nil {
 		known := c.trunk.Load()
-		if known != nil && known.depth >= tip.depth || c.trunk.CompareAndSwap(known, tip) {
+		if known != nil && !c.Rewrites && known.depth >= tip.depth || c.trunk.CompareAndSwap(known, tip) {
 			break
 		}
 	}

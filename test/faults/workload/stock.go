@@ -24,9 +24,10 @@ var (
 	// saysCorrupt matches what Git prints of a whole response that is wrong, and not of a broken one.
 	saysCorrupt = regexp.MustCompile(`did not send all necessary|did not receive expected|fsck error|` +
 		`unresolved delta|appears twice|pack is corrupted|pack has bad object|already resolved`)
-	saysAbsent   = regexp.MustCompile(`couldn't find remote ref`)
-	traceLine    = regexp.MustCompile(`(?m)^[0-9:.]+ http\.c:.*\n`)
-	saysPost     = regexp.MustCompile(`Send header: POST `)
+	saysAbsent = regexp.MustCompile(`couldn't find remote ref`)
+	traceLine  = regexp.MustCompile(`(?m)^[0-9:.]+ (http|pkt-line)\.c:.*\n`)
+	// saysPost matches an update on its way: a POST, or over SSH the command.
+	saysPost     = regexp.MustCompile(`Send header: POST |push> [0-9a-f]{40} `)
 	saysAccepted = regexp.MustCompile(`(?m)^[ +*-]\t`)
 	saysRejected = regexp.MustCompile(`(?m)^!\t.*\[(?:remote )?rejected\] \((.*)\)$`)
 )
@@ -34,14 +35,15 @@ var (
 // stock is a client that runs Git in a bare repository.
 type stock struct {
 	client
-	dir string
+	dir     string
+	overSSH bool
 }
 
 func (l *Load) runStock(ctx context.Context, index int) {
 	dir := filepath.Join(l.Dir, fmt.Sprintf("stock-%s-%d", l.Name, index))
 	defer os.RemoveAll(dir)
 	for uses := 0; ctx.Err() == nil; uses++ {
-		s := stock{l.elsewhere(), dir}
+		s := stock{client: l.elsewhere(), dir: dir, overSSH: l.SSH != nil && index%2 == 1}
 		s.user = filepath.Base(dir)
 		if uses%cloneUses == 0 {
 			if err := s.init(ctx); err != nil && ctx.Err() == nil {
@@ -69,7 +71,12 @@ func (s stock) git(ctx context.Context, input []byte, args ...string) (stdout, s
 		"-c", "http.lowSpeedLimit=1", "-c", fmt.Sprint("http.lowSpeedTime=", requestTimeout.Seconds()),
 	}, args...)...)
 	cmd.Env = []string{"PATH=" + os.Getenv("PATH"), "GIT_DIR=" + s.dir, "GIT_CONFIG_NOSYSTEM=1", "GIT_TERMINAL_PROMPT=0"}
-	if args[0] == "push" {
+	cmd.Env = append(cmd.Env, fmt.Sprintf("GIT_SSH_COMMAND=ssh -F none -i '%s' -o BatchMode=yes -o LogLevel=ERROR "+
+		"-o StrictHostKeyChecking=no -o UserKnownHostsFile=/dev/null -o ConnectTimeout=%.0f -o ServerAliveInterval=%.0f",
+		s.SSHKey, requestTimeout.Seconds(), requestTimeout.Seconds()))
+	if args[0] == "push" && s.overSSH {
+		cmd.Env = append(cmd.Env, "GIT_TRACE_PACKET=1")
+	} else if args[0] == "push" {
 		cmd.Env = append(cmd.Env, "GIT_TRACE_CURL=1", "GIT_TRACE_CURL_NO_DATA=1")
 	}
 	var out, messages strings.Builder
@@ -84,13 +91,16 @@ func (s stock) git(ctx context.Context, input []byte, args ...string) (stdout, s
 }
 
 func (s stock) url() string {
+	if s.overSSH {
+		return "ssh://" + s.user + "@" + s.SSH(s.node.url) + "/" + s.Repo + ".git"
+	}
 	return strings.Replace(s.node.url, "//", "//"+s.user+":"+s.Token+"@", 1) + "/" + s.Repo + ".git"
 }
 
 // act fetches a branch and trunk, and then pushes the branch, deletes it, or lands a change.
 func (s stock) act(ctx context.Context) {
 	b := s.branches.pick()
-	trunk, ok := s.pull(ctx, record.Trunk, "refs/heads/main")
+	trunk, ok := s.pull(ctx, s.trunkRef, "refs/heads/main")
 	if !ok || trunk == nil {
 		return
 	}
@@ -100,15 +110,17 @@ func (s stock) act(ctx context.Context) {
 	}
 	w := write{ref: b.ref, old: tip, base: tip}
 	switch {
-	case chance(0.15) && s.TrunkRate > 0:
+	case chance(0.15) && s.TrunkRate > 0 && !s.Rewrites:
 		w = write{ref: queue, base: trunk, new: s.trunkChange(trunk)}
 	case tip == nil, !b.steady && chance(0.15):
 		w.base, w.new = trunk, s.work(trunk)
+	case chance(0.1):
+		w.merged, w.new = trunk, s.mergeInAnyOrder(s.work(tip), trunk)
 	case b.steady || chance(0.85):
 		w.new = s.work(tip)
 	}
 	if w.new != nil {
-		if _, _, err := s.git(ctx, s.graph.pack(w.base, w.new), "unpack-objects"); err != nil {
+		if _, _, err := s.git(ctx, s.graph.pack(w.haves(), w.new), "unpack-objects"); err != nil {
 			s.Log.Violation("closed", "stock Git lacks part of %s, which it has fetched: %v", w.base.id, err)
 			return
 		}
@@ -120,7 +132,7 @@ func (s stock) act(ctx context.Context) {
 // pull fetches a ref. It returns the tip if the graph has it.
 func (s stock) pull(ctx context.Context, ref, local string) (tip *commit, ok bool) {
 	op := s.begin(record.Fetch, ref)
-	op.Stock = true
+	op.Stock, op.SSH = true, s.overSSH
 	_, messages, err := s.git(ctx, nil, "fetch", "--no-tags", s.url(), "+"+ref+":"+local)
 	if saysAbsent.MatchString(messages) {
 		op.Kind = record.Read
@@ -129,7 +141,9 @@ func (s stock) pull(ctx context.Context, ref, local string) (tip *commit, ok boo
 	if saysCorrupt.MatchString(messages) {
 		s.Log.Violation("closed", "stock Git fetching %s via %s: %v", ref, s.node.name, err)
 	}
-	if err == nil {
+	if err != nil {
+		s.checkServed(op, err)
+	} else {
 		var id string
 		if id, _, err = s.git(ctx, nil, "rev-parse", local); err == nil {
 			op.New, err = object.ParseID(strings.TrimSpace(id))
@@ -138,7 +152,7 @@ func (s stock) pull(ctx context.Context, ref, local string) (tip *commit, ok boo
 	if !s.end(op, err) {
 		return nil, false
 	}
-	if ref == record.Trunk && s.graph.commit(op.New) == nil {
+	if ref == s.trunkRef && s.graph.commit(op.New) == nil {
 		s.fetchTrunk(ctx, s.trunk.Load())
 	}
 	tip = s.graph.commit(op.New)
@@ -155,8 +169,9 @@ func (s stock) push(ctx context.Context, w write) {
 		lease = w.old.id.String()
 	}
 	s.due = time.Now()
+	s.mark(w, &w.ref)
 	op := w.op(s.client)
-	op.Stock = true
+	op.Stock, op.SSH = true, s.overSSH
 	out, trace, err := s.git(ctx, nil, "push", "--porcelain", "--force-with-lease="+w.ref+":"+lease, s.url(), from+":"+w.ref)
 	posts := len(saysPost.FindAllString(trace, -1))
 	if posts > 1 { // Git may have replayed the POST, and shown only the second answer
@@ -171,18 +186,21 @@ func (s stock) push(ctx context.Context, w write) {
 		op.Outcome = record.Failed
 	case rejected != nil:
 		op.Outcome, err = interpret(rejected[1]), errors.New(rejected[1])
+		if op.Outcome == record.Failed && saysLacking.MatchString(rejected[1]) && s.Rewrites && anyDropped(w.haves()) {
+			op.Outcome = record.Refused
+		}
 	case err != nil || !saysAccepted.MatchString(out):
 		op.Outcome = record.Unknown
 	}
 	s.end(op, err)
 }
 
-// mirror has stock Git fetch and check trunk and all of this recorder's branches.
+// mirror has stock Git fetch and check trunk and all of this recorder's refs.
 func (c client) mirror(ctx context.Context) bool {
-	s := stock{c, filepath.Join(c.Dir, "mirror-"+c.Name)}
+	s := stock{client: c, dir: filepath.Join(c.Dir, "mirror-"+c.Name)}
 	defer os.RemoveAll(s.dir)
 	op := c.begin(record.List, c.branches.prefix)
-	op.Stock, op.Refs = true, map[string]object.ID{}
+	op.Stock = true
 	if err := os.RemoveAll(s.dir); err != nil {
 		return c.end(op, err)
 	}
@@ -193,10 +211,17 @@ func (c client) mirror(ctx context.Context) bool {
 	if err != nil {
 		return c.end(op, err)
 	}
-	listing, _, err := s.git(ctx, nil, "for-each-ref", "--format=%(refname) %(objectname)", op.Ref)
-	for line := range strings.Lines(listing) {
-		ref, id, _ := strings.Cut(strings.TrimSpace(line), " ")
-		op.Refs[ref], _ = object.ParseID(id) // a zero id would not get past the judge
+	for _, prefix := range []string{c.branches.prefix, c.tags.prefix} {
+		op := *op
+		op.Ref, op.Refs = prefix, map[string]object.ID{}
+		listing, _, err := s.git(ctx, nil, "for-each-ref", "--format=%(refname) %(objectname)", prefix)
+		for line := range strings.Lines(listing) {
+			ref, id, _ := strings.Cut(strings.TrimSpace(line), " ")
+			op.Refs[ref], _ = object.ParseID(id) // a zero id would not get past the judge
+		}
+		if !c.end(&op, err) {
+			return false
+		}
 	}
-	return c.end(op, err)
+	return true
 }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"regexp"
+	"slices"
 	"time"
 
 	"coppice.dev/coppice/internal/git/protocol"
@@ -19,15 +20,31 @@ import (
 // queue is where a change is pushed to land it.
 const queue = "refs/for/main"
 
-// write is one POST that moves a ref or lands a change.
+// write moves a ref or lands a change.
 type write struct {
-	ref        string
-	old, new   *commit
-	base       *commit // what the server is taken to have
-	createOnly bool
-	repeat     bool
-	mishap     mishap
+	ref      string
+	old, new *commit
+	// The server is taken to have base and merged. Either may be nil.
+	base, merged *commit
+	// forbidden says that a rule has been acknowledged that the write breaks.
+	forbidden bool
+
+	// These hold for a whole POST, and are taken from its first write.
+	option string
+	repeat bool
+	mishap mishap
 }
+
+// The push options that clients use.
+const (
+	createOnly = "create-only"
+	byMerge    = "merge"
+)
+
+// severalRefs is what a commit was made for if it was pushed along with other refs.
+var severalRefs = "several refs"
+
+func (w write) haves() []*commit { return []*commit{w.base, w.merged} }
 
 // mishap is something that a client does to its own request.
 type mishap int
@@ -51,55 +68,72 @@ func drawMishap() mishap {
 	return none
 }
 
-// mark notes which commits a write brings to its ref, and which of the ref's own it would drop.
-func (w write) mark() {
-	for c := w.new; c != nil && c != w.base; c = c.parent {
-		c.madeFor.Store(&w.ref)
-	}
-	for c := w.old; c != nil && (w.new == nil || !w.new.reaches(c)); c = c.parent {
+// mark notes which commits a write brings to the ref that it is made for, and which of the ref's own it
+// would drop. All that trunk reaches is trunk's own.
+func (l *Load) mark(w write, madeFor *string) {
+	w.new.walk(map[*commit]bool{}, func(c *commit) bool { return anyReaches(w.haves(), c) }, func(c *commit) {
+		c.madeFor.Store(madeFor)
+	})
+	stays := func(c *commit) bool {
 		ref := c.madeFor.Load()
-		if ref == nil || *ref == record.Trunk {
-			break
-		}
-		if *ref == w.ref {
+		return w.new != nil && w.new.reaches(c) || w.ref != l.trunkRef && (ref == nil || *ref == l.trunkRef)
+	}
+	w.old.walk(map[*commit]bool{}, stays, func(c *commit) {
+		if ref := c.madeFor.Load(); w.ref == l.trunkRef || *ref == w.ref || *ref == severalRefs {
 			c.dropped.Store(true)
 		}
-	}
+	})
+}
+
+func anyDropped(commits []*commit) bool {
+	return slices.ContainsFunc(commits, func(c *commit) bool { return c != nil && c.dropped.Load() })
 }
 
 // op starts the record of a write.
 func (w write) op(c client) *record.Op {
-	w.mark()
 	op := c.begin(record.Push, w.ref)
 	op.Old, op.New = w.old.ID(), w.new.ID()
 	if w.ref == queue {
 		op = c.begin(record.Land, record.Trunk)
 		op.Old = w.new.id
 	}
-	op.CreateOnly, op.Repeat, op.Tampered = w.createOnly, w.repeat, w.mishap != none
+	op.CreateOnly, op.Repeat, op.Tampered = w.option == createOnly, w.repeat, w.mishap != none
 	return op
 }
 
 // send makes one attempt at a write, and records it.
-func (c client) send(ctx context.Context, w write) *record.Op {
-	request := protocol.PushRequest{
-		Updates:      []protocol.Update{{Ref: w.ref, Old: w.old.ID(), New: w.new.ID()}},
-		Capabilities: protocol.Capabilities{"report-status-v2", "side-band-64k", "quiet"},
+func (c client) send(ctx context.Context, w write) *record.Op { return c.sendAll(ctx, []write{w})[0] }
+
+// sendAll makes one attempt at some writes, in one POST, and records each.
+func (c client) sendAll(ctx context.Context, writes []write) (ops []*record.Op) {
+	first := writes[0]
+	request := protocol.PushRequest{Capabilities: protocol.Capabilities{"report-status-v2", "side-band-64k", "quiet"}}
+	if first.option != "" {
+		request.Capabilities, request.Options = append(request.Capabilities, "push-options"), []string{first.option}
 	}
-	if w.createOnly {
-		request.Capabilities, request.Options = append(request.Capabilities, "push-options"), []string{"create-only"}
+	var haves, tips []*commit
+	for _, w := range writes {
+		request.Updates = append(request.Updates, protocol.Update{Ref: w.ref, Old: w.old.ID(), New: w.new.ID()})
+		if w.new != nil {
+			haves, tips = append(haves, w.haves()...), append(tips, w.new)
+		}
+		if len(writes) > 1 {
+			c.mark(w, &severalRefs)
+		} else {
+			c.mark(w, &w.ref)
+		}
 	}
 	message := encode(request.Write)
 	commandBytes := message.Len()
-	if w.new != nil {
-		message.Write(c.graph.pack(w.base, w.new))
-	} else if w.mishap != loseReply {
-		w.mishap = none // there is no pack to spoil
+	if request.HasPack() {
+		message.Write(c.graph.pack(haves, tips...))
+	} else if first.mishap != loseReply {
+		first.mishap = none // there is no pack to spoil
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var body io.Reader = message
-	switch w.mishap {
+	switch first.mishap {
 	case cutShort:
 		message.Truncate(commandBytes + rand.N(message.Len()-commandBytes))
 	case stall:
@@ -110,22 +144,39 @@ func (c client) send(ctx context.Context, w write) *record.Op {
 			time.AfterFunc(rand.N(4*time.Millisecond), cancel)
 		}})
 	}
-	op := w.op(c)
-	err := c.post(ctx, op, body)
-	if w.mishap == cutShort && op.Outcome != record.OK && op.Outcome != record.Stale {
-		op.Outcome = record.Refused // whatever was heard, half a pack can move nothing
+	for _, w := range writes {
+		w.option, w.repeat, w.mishap = first.option, first.repeat, first.mishap
+		ops = append(ops, w.op(c))
 	}
-	if op.Outcome == record.Failed && saysLacking.MatchString(err.Error()) && w.base != nil && w.base.dropped.Load() {
-		op.Outcome = record.Refused
+	report, failure := c.post(ctx, body)
+	for i, op := range ops {
+		w := writes[i]
+		err := settle(op, w.ref, report, failure)
+		switch {
+		case op.Outcome == record.OK && w.forbidden:
+			c.Log.Violation("forbidden", "a rule against it had been acknowledged, and yet %v", op)
+		case op.Outcome == record.OK, op.Outcome == record.Stale:
+		case w.forbidden, first.mishap == cutShort && w.new != nil:
+			op.Outcome = record.Refused // whatever was heard, neither this nor half a pack can move anything
+		case op.Outcome == record.Failed && saysLacking.MatchString(err.Error()) && anyDropped(haves):
+			op.Outcome = record.Refused
+		}
+		c.end(op, err)
 	}
-	c.end(op, err)
-	return op
+	return ops
 }
 
-// post sends a push, and gives op its outcome.
-func (c client) post(ctx context.Context, op *record.Op, body io.Reader) error {
-	op.Outcome = record.Unknown
+func (c client) post(ctx context.Context, body io.Reader) (*protocol.Report, error) {
 	reply, err := c.request(ctx, receivePack, body)
+	if err != nil {
+		return nil, err
+	}
+	return protocol.ReadReport(protocol.NewReader(protocol.NewSidebandReader(reply, io.Discard)))
+}
+
+// settle gives the update of one ref its outcome, from the report on its POST or the lack of one.
+func settle(op *record.Op, ref string, report *protocol.Report, err error) error {
+	op.Outcome = record.Unknown
 	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
 		op.Outcome = record.Failed
 	}
@@ -135,14 +186,11 @@ func (c client) post(ctx context.Context, op *record.Op, body io.Reader) error {
 	if err != nil {
 		return err
 	}
-	report, err := protocol.ReadReport(protocol.NewReader(protocol.NewSidebandReader(reply, io.Discard)))
-	if err != nil {
-		return err
-	}
-	if len(report.Results) != 1 {
+	i := slices.IndexFunc(report.Results, func(result protocol.Result) bool { return result.Ref == ref })
+	if i < 0 {
 		return errors.New("the report does not name the ref: " + report.UnpackError)
 	}
-	result := report.Results[0]
+	result := report.Results[i]
 	if result.Reason != "" {
 		op.Outcome = interpret(result.Reason)
 		return errors.New(result.Reason + " " + report.UnpackError)
