@@ -36,8 +36,7 @@ long: ## Run the scenarios that need minutes and gigabytes.
 faults: $(ONLY:%=faults-%) ## Play every fault from SEED, in every configuration or those in ONLY; side by side with -j. See docs/faults.md.
 
 faults-%:
-	COPPICE_FAULT_SEED=$(SEED) go test -count=1 -timeout=3h -v -run='EveryFault/^$*$$' ./test/faults | \
-		awk '{ print; fflush() } /--- PASS: TestEveryFault\// { passed = 1 } END { exit !passed }'
+	COPPICE_FAULT_SEED=$(SEED) go test -count=1 -timeout=3h -v -run='EveryFault/^$*$$' ./test/faults
 
 fuzz: ## Run every fuzz test for FUZZTIME each.
 	scripts/fuzz $(FUZZTIME)

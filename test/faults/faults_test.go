@@ -39,6 +39,12 @@ func TestEveryFault(t *testing.T) {
 	if err != nil {
 		t.Skip("run `make faults`")
 	}
+	var played bool
+	defer func() {
+		if !played {
+			t.Error("no configuration has that name")
+		}
+	}()
 	for _, c := range []struct {
 		name            string
 		nodes, replicas int
@@ -64,6 +70,7 @@ func TestEveryFault(t *testing.T) {
 		{name: "outages", nodes: 9, replicas: 3, only: []string{"outages"}, replaceAfter: time.Hour},
 	} {
 		t.Run(c.name, func(t *testing.T) {
+			played = true
 			config := faults.Config{
 				Cluster: rig.Config{Nodes: c.nodes, Replicas: c.replicas, OneZone: c.oneZone, Disks: os.Geteuid() == 0},
 				Load:    faults.UsualLoad, TrustDisks: c.trustDisks,

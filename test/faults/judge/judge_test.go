@@ -44,6 +44,8 @@ var histories = []struct{ name, want, ops string }{
 	{"a refused commit is served", "invisible", `push x - a refused; want x - a ok`},
 	{"changes land, one of them repeated", "", `
 		land main ta ta ok; land main tb - unknown; land main tb tab ok; read main - tab ok`},
+	{"a repeat names a commit that is not on trunk", "saved", `
+		land main tb tab ok; read main - tab ok; land main tb tb ok; read main - tab ok`},
 	{"a landed change is lost", "saved", `land main ta ta ok; land main tb tb ok; read main - tb ok`},
 	{"a change lands twice", "once", `land main ta - unknown; land main tb tab ok; read main - taba ok`},
 	{"a refused change lands", "invisible", `land main tb - refused; read main - tb ok`},

@@ -13,6 +13,7 @@ import (
 type trunk struct {
 	positions map[object.ID]int // from 1; zero is an empty trunk
 	changes   map[string]int
+	merged    map[object.ID]bool // the second parents of those positions
 }
 
 // sighting is an operation that showed trunk to have reached a position.
@@ -41,7 +42,9 @@ func (j *judge) checkTrunk() {
 			}
 			attempts[pushed.Change] = append(attempts[pushed.Change], op)
 			if at, landed := t.changes[pushed.Change]; op.Kind == record.Land {
-				position, present = at, landed && (op.New.IsZero() || at == position)
+				// A change that was merged is on trunk as it was pushed, so its repeat may name that commit.
+				asPushed := op.Repeat && op.New == op.Old && t.merged[op.Old]
+				position, present = at, landed && (op.New.IsZero() || at == position || asPushed)
 			}
 		}
 		switch {
@@ -72,12 +75,15 @@ func (j *judge) finalTrunk() (t trunk, ok bool) {
 		commits = append(commits, c)
 	}
 	slices.Reverse(commits)
-	t = trunk{positions: map[object.ID]int{{}: 0}, changes: map[string]int{}}
+	t = trunk{positions: map[object.ID]int{{}: 0}, changes: map[string]int{}, merged: map[object.ID]bool{}}
 	for i, c := range commits {
 		if first := t.changes[c.Change]; first > 0 {
 			j.report("once", "%s landed as %s and again as %s", c.Change, commits[first-1].ID, c.ID)
 		}
 		t.positions[c.ID], t.changes[c.Change] = i+1, i+1
+		for _, id := range c.Merged {
+			t.merged[id] = true
+		}
 	}
 	return t, true
 }
