@@ -81,7 +81,7 @@ func (w *world) expectLog(want []reflog.Entry) {
 // archive does what a sweep does for a ref's Trail holds, and returns the ref's archive.
 func (w *world) archive(ref string) *ledger.Record {
 	var trails []*ledger.Record
-	for hold, _ := range w.Store.Ledger.Holds(w.t.Context(), w.Repo.ID, ref) {
+	for hold := range w.Store.Ledger.Holds(w.t.Context(), w.Repo.ID, ref) {
 		if hold.Kind == ledger.Trail {
 			trails = append(trails, hold)
 		}

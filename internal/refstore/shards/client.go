@@ -53,11 +53,11 @@ func (c *Client) Epoch() cluster.Epoch {
 	return max(c.catalog.State().Epoch, cluster.Epoch(c.floor.Load()))
 }
 
-// learn notes an epoch that is, or is about to be, a floor.
 // PolicyFloor is a revision of the catalog that a shard has been told to enforce. A node whose copy is older
 // has missed a change of rules or a revocation.
 func (c *Client) PolicyFloor() int64 { return int64(c.policy.Load()) }
 
+// learn notes an epoch and a revision that are, or are about to be, floors.
 func (c *Client) learn(epoch cluster.Epoch, policy int64) {
 	raise(&c.floor, uint64(epoch))
 	raise(&c.policy, uint64(policy))
