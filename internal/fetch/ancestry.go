@@ -7,11 +7,12 @@ import (
 
 	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/line"
 )
 
 // maxCopySources is how many of the commits left to walk have their lines searched for a copy.
-const maxCopySources = 64
+var maxCopySources = limit.Of(64, 2)
 
 // ancestry is the history of some commits, cut off at others. It is walked newest first, and only as
 // far back as it is asked about.

@@ -11,7 +11,7 @@ import (
 
 // maxSentDepth is the length of chain past which no new delta is made, as the client pays for
 // a chain whenever it reads.
-const maxSentDepth = 2 * pack.MaxDepth
+var maxSentDepth = 2 * int(pack.MaxDepth)
 
 // arranger turns picks into a plan. It copies every entry whose base the client will have, and has
 // each of the others encoded against what stood at its path before.

@@ -7,17 +7,16 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/panics"
 )
 
 // A mirror reads a few small packs for each of its refs. It reads a batch of them at once, so as not to
 // wait for each in turn, and lets their blocks go before the next, so as not to hold them all (I7).
-const (
-	batchPacks    = 256
-	parallelReads = 16
-	// recordsPerRead bounds one read of the ref store.
-	recordsPerRead = 512
-)
+var batchPacks, parallelReads = limit.Of(256, 3), limit.Of(16, 2)
+
+// recordsPerRead bounds one read of the ref store.
+var recordsPerRead = limit.Of(512, 3)
 
 // packsOf returns the indexes in its line of the packs that a span touches.
 func packsOf(span history.Span) (first, end int) {

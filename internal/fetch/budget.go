@@ -6,6 +6,7 @@ import (
 
 	"coppice.dev/coppice/internal/admit"
 	"coppice.dev/coppice/internal/budget"
+	"coppice.dev/coppice/internal/limit"
 )
 
 const (
@@ -15,14 +16,15 @@ const (
 	stepsPerCall = 8
 	cheapPerStep = 64
 
-	// A plan is large once it has dealt with largePlanItems commits or entries. Only maxLargePlanners
-	// large ones are made at a time, which bounds their memory (I7).
-	largePlanItems   = 32 << 10
+	// maxLargePlanners is how many large plans are made at a time, which bounds their memory (I7).
 	maxLargePlanners = 2
 
 	// maxWaiting is more than the long fetches that a gateway admits.
 	maxWaiting = 4096
 )
+
+// A plan is large once it has dealt with largePlanItems commits or entries.
+var largePlanItems = limit.Of(32<<10, 32)
 
 // share is what one answer has taken of its node. A small fetch takes nothing. None of it is held while
 // the client is waited for: release comes first.

@@ -10,13 +10,14 @@ import (
 	"math"
 
 	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/pack"
 	"coppice.dev/coppice/internal/packstore"
 )
 
 // windowBytes is how much of a bulk is read at a time.
-const windowBytes = 1 << 20
+var windowBytes = limit.Of[int64](1<<20, 1<<10)
 
 // bulk is the first packs of a line that has no bases, as one Git pack: a header, their entries, and
 // a checksum. It is never stored, and as packs are immutable it is the same wherever it is put together.

@@ -16,12 +16,15 @@ const (
 	// firstRoundHaves is how many haves Git sends at first. A client that sends fewer has no more.
 	firstRoundHaves = 16
 
-	// What it is worth to send this much less: another round, a few hints, and a listing.
-	roundWorthBytes   = 32 << 10
-	hintsWorthBytes   = 64 << 10
-	listingWorthBytes = 1 << 20
 	// maxHaveHints is how many haves of one round are looked up in the hints.
 	maxHaveHints = 16
+)
+
+var (
+	// What it is worth to send this much less: another round, a few hints, and a listing.
+	roundWorthBytes   = limit.Of[int64](32<<10, 512)
+	hintsWorthBytes   = limit.Of[int64](64<<10, 1<<10)
+	listingWorthBytes = limit.Of[int64](1<<20, 8<<10)
 )
 
 // manyLines is the number of wanted lines past which the private ones are indexed in memory,

@@ -14,17 +14,19 @@ import (
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/panics"
 )
 
-const (
+// entryLife is how long the index keeps an entry that a fetch wrote. Nothing else removes those.
+const entryLife = 180 * 24 * time.Hour
+
+var (
 	// maxIndexMisses is how many ids the index may lack before a search stops asking it. Later steps
 	// find what it would have, and a request for thousands of made-up ids costs it no more than this.
-	maxIndexMisses = 256
-	// entryLife is how long the index keeps an entry that a fetch wrote. Nothing else removes those.
-	entryLife     = 180 * 24 * time.Hour
-	entriesPerPut = 1024
+	maxIndexMisses = limit.Of(256, 3)
+	entriesPerPut  = limit.Of(1024, 3)
 )
 
 // inIndex searches the lines that the index names, in batches.

@@ -11,16 +11,16 @@ import (
 	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/packstore"
 )
 
-const (
-	// heldBytes is how much of an answer is held back. Until more is written it can be taken back,
-	// and a small answer costs one write.
-	heldBytes = 64 << 10
-	// maxAttempts is how often an answer is planned, if packs keep being merged away under it.
-	maxAttempts = 3
-)
+// maxAttempts is how often an answer is planned, if packs keep being merged away under it.
+const maxAttempts = 3
+
+// heldBytes is how much of an answer is held back. Until more is written it can be taken back,
+// and a small answer costs one write.
+var heldBytes = limit.Of(64<<10, 4<<10)
 
 var heldBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, heldBytes) }}
 

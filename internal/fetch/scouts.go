@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/panics"
 )
 
@@ -13,11 +14,12 @@ const (
 	// minScouts is how many scouts even one core has, since they mostly wait for blocks.
 	minScouts       = 4
 	scoutCacheBytes = 16 << 20
-	// scoutingEntries is how far ahead of a fetch its scouts may be.
-	scoutingEntries = 512
 	// scoutIdle is how long a scout waits for work. Its fetch may be waiting for a client, and others need it.
 	scoutIdle = 20 * time.Millisecond
 )
+
+// scoutingEntries is how far ahead of a fetch its scouts may be.
+var scoutingEntries = limit.Of(512, 4)
 
 // scouts encode entries into the cache before one fetch comes to them. The first checkout that a
 // gateway serves follows a chain of deltas for every file, and would otherwise wait for each block

@@ -15,6 +15,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/refstore"
@@ -24,13 +25,14 @@ import (
 // leave an outline of each line, by which later searches pass over it without reading anything.
 
 const (
-	// maxOutlinedIDs is the number of missing ids past which a line is cheaper to read than to rule out.
-	maxOutlinedIDs = 256
 	// A node runs maxSweeps of whole repositories at once, and remembers where the unfinished ones stopped.
 	maxSweeps  = 2
 	maxCursors = 1024
 	cursorLife = 10 * time.Minute
 )
+
+// maxOutlinedIDs is the number of missing ids past which a line is cheaper to read than to rule out.
+var maxOutlinedIDs = limit.Of(256, 2)
 
 // sweptKeys is how many refs and holds one request sweeps (I7).
 var sweptKeys = 1 << 15

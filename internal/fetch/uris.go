@@ -11,21 +11,21 @@ import (
 
 	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/hint"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/panics"
 )
 
 const (
-	// A bulk ends with the last pack that is at least minBulkPackBytes, and one part in bulkShare of
-	// the whole. Later packs change too often to be worth caching.
-	minBulkPackBytes = 1 << 20
-	bulkShare        = 32
-
 	// checksumPatience is how long a clone waits for the checksum of a bulk that is new.
 	checksumPatience = 2 * time.Second
 	checksumLife     = 7 * 24 * time.Hour
 	maxChecksums     = 256
 )
+
+// A bulk ends with the last pack that is at least minBulkPackBytes, and one part in bulkShare of
+// the whole. Later packs change too often to be worth caching.
+var minBulkPackBytes, bulkShare = limit.Of[int64](1<<20, 4<<10), int64(32)
 
 type checksum = [sha1.Size]byte
 

@@ -8,15 +8,15 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/limit"
 )
 
-const (
-	// maxShallowWalkCommits is the length of walk past which a shallow client that asked for no new
-	// boundary is sent whole lines instead. That happens when an old branch is merged.
-	maxShallowWalkCommits = 1 << 14
-	// maxReferences is how many of the client's commits a commit with no parents is compared with.
-	maxReferences = 2
-)
+// maxReferences is how many of the client's commits a commit with no parents is compared with.
+const maxReferences = 2
+
+// maxShallowWalkCommits is the length of walk past which a shallow client that asked for no new
+// boundary is sent whole lines instead. That happens when an old branch is merged.
+var maxShallowWalkCommits = limit.Of(1<<14, 4)
 
 var errLongWalk = errors.New("the walk is too long")
 

@@ -23,19 +23,21 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/refstore"
 )
 
 const (
 	objectCacheBytes = 128 << 20
-	refsPerPage      = 1024
 	progressEvery    = time.Second
 	// A ref's check is mostly a few waits in a row, which are long on a busy cluster.
 	refsAtOnce = 128
 	// packsAtOnce leaves pushes half of the connections to a bucket.
 	packsAtOnce = 128
 )
+
+var refsPerPage = limit.Of(1024, 3)
 
 // Disks checks the copies that pack nodes hold. *nodes.Client is one.
 type Disks interface {

@@ -12,12 +12,13 @@ import (
 
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/packstore"
 )
 
 // stretchPositions is how many positions of a long line one goroutine proves at a time.
-const stretchPositions = 2048
+var stretchPositions = limit.Of[line.Position](2048, 4)
 
 // proof is how far a line has been proved, and which of its packs have had their copies checked.
 type proof struct {

@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/auth"
 	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/refstore"
 )
@@ -42,9 +43,11 @@ const (
 	// That is the most that Git sends without chunking. The smallest cost little more than their
 	// connections, and do not count, so that slow clients cannot use up what they need.
 	freeBufferedBytes = 64 << 10
-	maxBufferedBytes  = 1 << 20
 	bufferBudgetBytes = 128 << 20
 )
+
+// maxBufferedBytes is the size of the largest request that is read whole before it gets a slot.
+var maxBufferedBytes = limit.Of[int64](1<<20, 4<<10)
 
 // Admit runs the work of a call to the API, in a lane of its own and on a budget. An administrator
 // is never kept waiting, since they may be coming to end an overload.

@@ -10,6 +10,7 @@ import (
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/home"
 	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/rpc"
 	"coppice.dev/coppice/internal/wire"
@@ -18,12 +19,13 @@ import (
 const (
 	methodFetch rpc.Method = "fetch.answer"
 
-	// maxHomeHaves bounds a fetch that goes to a home, and outputBytes its answer.
-	maxHomeHaves = 256
 	// homeFetchRate is about the most fetches of one branch that all gateways together send to its home
 	// in a second. They serve the others themselves, from their caches.
 	homeFetchRate = 1000
 )
+
+// maxHomeHaves bounds a fetch that goes to a home, and outputBytes its answer.
+var maxHomeHaves = limit.Of(256, 8)
 
 // fetchAtHome has a plain fetch of a branch that this node has just listed answered by
 // the branch's home, and reports whether it was.

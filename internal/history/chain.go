@@ -8,19 +8,22 @@ import (
 	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/pack"
 )
 
 const (
-	// An object that took longChainDeltas to rebuild is kept whole in Checkouts, so that its later
-	// versions are rebuilt from there. A large one must have taken more, as a step of a chain costs
-	// about as much as deflating stepBytes. On a private line it never pays, since few will ask again.
-	longChainDeltas = 4
-	stepBytes       = 2 << 10
+	// stepBytes is how much can be deflated for the cost of one step of a chain.
+	stepBytes = 2 << 10
 
 	// copiesPerInflation is how many bytes a delta copies for the work of inflating one.
 	copiesPerInflation = 4
 )
+
+// An object that took longChainDeltas to rebuild is kept whole in Checkouts, so that its later
+// versions are rebuilt from there. A large one must have taken more. On a private line it never
+// pays, since few will ask again.
+var longChainDeltas = limit.Of(4, 2)
 
 // Object returns the content of the entry, following its deltas as far as the caches lack them.
 func (e Entry) Object(ctx context.Context) (Object, error) {

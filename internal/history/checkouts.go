@@ -9,16 +9,18 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/space"
 )
 
 const (
 	// DefaultCheckoutBytes is the disk that Checkouts are given, unless told otherwise.
-	DefaultCheckoutBytes = 4 << 30
-	// maxGenerationEntries bounds the memory of the cache, at about 100 bytes each (I7).
-	maxGenerationEntries  = 3 << 19
+	DefaultCheckoutBytes  = 4 << 30
 	maxCheckoutEntryBytes = 128 << 20
 )
+
+// maxGenerationEntries bounds the memory of the cache, at about 100 bytes each (I7).
+var maxGenerationEntries = limit.Of(3<<19, 64)
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 

@@ -9,12 +9,13 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/packstore"
 )
 
 // linesPerRead bounds one read of the ref store.
-const linesPerRead = 256
+var linesPerRead = limit.Of(256, 2)
 
 // RootHint says that a line holds a root. Roots on trunk need none, as every reader looks there.
 func RootHint(repo cluster.RepoID, id object.ID, on line.Name, now time.Time) hint.Hint {

@@ -12,16 +12,16 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/pack"
 )
 
-const (
-	// MaxCachedObjectBytes is the size of the largest object that is kept inflated.
-	MaxCachedObjectBytes = 2 << 20
-	// cacheOverheadBytes is what the cache spends on each object besides its content.
-	cacheOverheadBytes = 160
-)
+// cacheOverheadBytes is what the cache spends on each object besides its content.
+const cacheOverheadBytes = 160
+
+// MaxCachedObjectBytes is the size of the largest object that is kept inflated.
+var MaxCachedObjectBytes = limit.Of[int64](2<<20, 1<<10)
 
 // Object is the content of a stored object, which no one may change.
 type Object struct {
@@ -54,7 +54,7 @@ func (r *Reader) Cached(id object.ID) (Object, bool) {
 
 // Cache keeps an object that has been checked and stored, for the next push to build on.
 func (r *Reader) Cache(id object.ID, o Object) {
-	if len(o.Data) <= MaxCachedObjectBytes {
+	if int64(len(o.Data)) <= MaxCachedObjectBytes {
 		r.objects.Set(objectKey{r.Repo.ID, id}, o)
 	}
 }

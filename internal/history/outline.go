@@ -10,15 +10,15 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/line"
 )
 
-const (
-	// maxOutlined is the most objects in a line that has an outline.
-	maxOutlined = 2048
-	// outlinesBytes bounds those of a node, counting outlineBytes for each besides its lists (I7).
-	outlinesBytes, outlineBytes = 16 << 20, 256
-)
+// outlinesBytes bounds those of a node, counting outlineBytes for each besides its lists (I7).
+const outlinesBytes, outlineBytes = 16 << 20, 256
+
+// maxOutlined is the most objects in a line that has an outline.
+var maxOutlined = limit.Of(2048, 16)
 
 // Outline rules objects out of a line without opening its packs. A search for what does not exist goes
 // through thousands of short lines, and the next goes through the same ones. All that a tip reaches is
@@ -74,7 +74,7 @@ func (r *Reader) Outline(ctx context.Context, record *ledger.Record) (*Outline, 
 	if record.Exists() {
 		name = present
 	}
-	if o := r.KnownOutline(name, record.Tip); o != nil || l.Len() > maxOutlined {
+	if o := r.KnownOutline(name, record.Tip); o != nil || int(l.Len()) > maxOutlined {
 		return o, nil
 	}
 	o := &Outline{tip: record.Tip, Mark: line.Mark{Line: l.ID, Position: l.Len()}, Shared: l.Shared()}

@@ -10,18 +10,18 @@ import (
 
 	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/pack"
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/panics"
 )
 
-const (
-	// parallelSearches is how many packs FindEntries searches at once. For over sweepingIDs it reads
-	// so much of each index that it keeps out of the cache of lookups.
-	parallelSearches = 6
-	sweepingIDs      = 1024
-)
+// parallelSearches is how many packs FindEntries searches at once.
+const parallelSearches = 6
+
+// For over sweepingIDs, FindEntries reads so much of each index that it keeps out of the cache of lookups.
+var sweepingIDs = limit.Of(1024, 4)
 
 // Span is the positions of a line after After, up to Last.
 type Span struct {

@@ -130,7 +130,7 @@ func (o *objects) readStored(ctx context.Context, id object.ID) (history.Object,
 		return tree, nil
 	}
 	stored, err := o.stored.Object(ctx, id)
-	if size := len(stored.Data); stored.Type == object.TypeTree && size > history.MaxCachedObjectBytes && size <= maxWideBytes {
+	if size := len(stored.Data); stored.Type == object.TypeTree && int64(size) > history.MaxCachedObjectBytes && size <= maxWideBytes {
 		if len(o.wide) == maxWideTrees {
 			clear(o.wide)
 		}

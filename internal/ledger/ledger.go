@@ -16,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/hint"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/wire"
@@ -288,7 +289,7 @@ func (l *Ledger) decoded(ctx context.Context, r refstore.Range) iter.Seq2[*Recor
 }
 
 // recordsPerPage is how many records Scan reads at a time.
-const recordsPerPage = 1024
+var recordsPerPage = limit.Of(1024, 7)
 
 // Scan yields every ref of a repository, and then every hold. The caller may take its time over each.
 func (l *Ledger) Scan(ctx context.Context, repo cluster.RepoID) iter.Seq2[*Record, error] {

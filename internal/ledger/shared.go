@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/hint"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/wire"
@@ -24,9 +25,10 @@ const (
 	copyPatience = 50 * time.Millisecond
 	// publishPatience is how long a writer waits for the hint of its shared line.
 	publishPatience = 250 * time.Millisecond
-	// MaxSharedLines is how many of a repository's shared lines SharedLines returns.
-	MaxSharedLines = 256
 )
+
+// MaxSharedLines is how many of a repository's shared lines SharedLines returns.
+var MaxSharedLines = limit.Of(256, 3)
 
 // recent is a copy of a record, and when it was last checked.
 type recent struct {

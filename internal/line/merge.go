@@ -1,11 +1,11 @@
 package line
 
+import "coppice.dev/coppice/internal/limit"
+
 // A line's packs are a head, which ends with its last large pack, and a tail of small ones. The two
 // are merged apart, so that a merge that takes minutes neither delays nor collides with the quick
 // ones that keep up with pushes.
 const (
-	// LargePackBytes is the size from which a pack belongs to the head.
-	LargePackBytes = 4 << 20
 	// MaxPacks bounds a line, and so its record (I7). Pushes uphold it when workers do not.
 	MaxPacks = 64
 
@@ -20,6 +20,9 @@ const (
 	// overflowPacks leaves room under MaxPacks for a tail to grow while a head is merged.
 	overflowPacks = MaxPacks - growth - 2
 )
+
+// LargePackBytes is the size from which a pack belongs to the head.
+var LargePackBytes = limit.Of[int64](4<<20, 8<<10)
 
 // budget is how many packs a part of a line may have. Uneven sizes can leave no run that grows
 // enough, so from easy packs on less growth will do, and at full any will.

@@ -15,7 +15,7 @@ var pushSizes = map[string]func(i int, random *rand.Rand) float64{
 	"Typical":   func(_ int, r *rand.Rand) float64 { return (20 << 10) * math.Exp(0.8*r.NormFloat64()) },
 	"Wild":      func(_ int, r *rand.Rand) float64 { return min((20<<10)*math.Exp(2.5*r.NormFloat64()), 1<<30) },
 	"Shrinking": func(i int, _ *rand.Rand) float64 { return (16 << 20) * math.Pow(0.7, float64(i%32)) },
-	"Lumpy":     func(i int, _ *rand.Rand) float64 { return float64(300 + max(0, i%50-48)*LargePackBytes) },
+	"Lumpy":     func(i int, _ *rand.Rand) float64 { return float64(300 + int64(max(0, i%50-48))*LargePackBytes) },
 }
 
 // simulate pushes to a line, and makes at once each merge that is due. It returns the most packs that

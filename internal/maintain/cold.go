@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/pack"
 	"coppice.dev/coppice/internal/packstore"
@@ -21,15 +22,18 @@ const (
 	// maxColdPackBytes bounds the pack that is compressed, as about 150 bytes are held for each entry.
 	maxColdPackBytes = 1 << 30
 	coldCacheBytes   = 64 << 20
-	// Entries smaller than minColdEntryBytes have too little to gain, and objects larger than
-	// maxColdObjectBytes cost too much to compare.
-	minColdEntryBytes  = 128
-	maxColdObjectBytes = 8 << 20
-	// maxAnchorDepth leaves room for a chain after each anchor.
-	maxAnchorDepth = pack.MaxDepth * 3 / 5
+	// Entries smaller than minColdEntryBytes have too little to gain.
+	minColdEntryBytes = 128
 
 	// Compression rests for as long as it has worked, each time that it has worked for a stint.
 	stint = 20 * time.Millisecond
+)
+
+var (
+	// Objects larger than maxColdObjectBytes cost too much to compare.
+	maxColdObjectBytes = limit.Of[int64](8<<20, 16<<10)
+	// maxAnchorDepth leaves room for a chain after each anchor.
+	maxAnchorDepth = pack.MaxDepth * 3 / 5
 )
 
 // compress rewrites one pack with better deltas. A push compares each object only with its previous

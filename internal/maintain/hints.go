@@ -16,19 +16,21 @@ import (
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/pack"
 	"coppice.dev/coppice/internal/packstore"
 )
 
 const (
-	hintsPerPut = 1024
 	// hintSample is how many lines have their hints checked by a survey. For each that has lost some,
 	// the next survey checks as many more.
 	hintSample = 32
 	// hintsPerRoot is how many of the lines that hints name for one root are looked at.
 	hintsPerRoot = 64
 )
+
+var hintsPerPut = limit.Of(1024, 3)
 
 // hintBatch gathers hints from several goroutines into few calls.
 type hintBatch struct {

@@ -11,12 +11,13 @@ import (
 	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/refstore"
 )
 
 // removalsPerBatch is how many transactions share the calls that delete their packs and hints.
-const removalsPerBatch = 256
+var removalsPerBatch = limit.Of(256, 2)
 
 // sweep removes the shard's holds that have served their time, and archives those of the ref log. This
 // is how nearly all space comes back, and it reads no refs.

@@ -5,11 +5,12 @@ import (
 	"io"
 	"os"
 
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/space"
 )
 
 // backlogBytes is how much of a backlog is in memory (I7).
-const backlogBytes = 1 << 20
+var backlogBytes = limit.Of(1<<20, 256)
 
 // backlog is bytes that wait to be written: the newest in memory, and any others in a file.
 type backlog struct {

@@ -22,6 +22,7 @@ import (
 	"math"
 
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/wire"
 )
@@ -30,7 +31,7 @@ import (
 var ErrDamaged = errors.New("stored pack is damaged")
 
 // MaxDepth bounds the chain of deltas that a writer may put an entry at the end of.
-const MaxDepth = 50
+var MaxDepth = limit.Of[uint8](50, 4)
 
 const (
 	entryRowBytes    = 40

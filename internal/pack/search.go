@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/line"
 )
 
@@ -50,7 +51,7 @@ func (r *Reader) FindEntries(ctx context.Context, ids []object.ID) (found []Entr
 }
 
 // maxScannedEntries is how many rows are read more cheaply than an id is searched for.
-const maxScannedEntries = 256
+var maxScannedEntries = limit.Of[uint32](256, 4)
 
 // FindEntryAt is FindEntry for an object whose type is known, and whose position is. If either is
 // wrong it may not be found.

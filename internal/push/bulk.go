@@ -6,16 +6,16 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/limit"
 )
 
 // A small push looks objects up one at a time. On a line whose index is larger than the cache that is
 // a read of every pack for every object, so a push of many looks them all up at once.
-const (
-	// manyObjects is the number of lookups from which that pays.
-	manyObjects = 256
-	// bulkCacheBytes is for the bases of one such push.
-	bulkCacheBytes = 4 << 20
-)
+// manyObjects is the number of lookups from which that pays.
+var manyObjects = limit.Of(256, 4)
+
+// bulkCacheBytes is for the bases of one such push.
+const bulkCacheBytes = 4 << 20
 
 // resolveMany resolves, on several cores, the deltas of a pack that has many thin ones. It is only a
 // head start: a base that it cannot find or read is left for get.

@@ -6,6 +6,7 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/pack"
 	. "coppice.dev/coppice/internal/push/pushtest"
 )
@@ -54,7 +55,7 @@ func TestALongPushStoresEachVersionAgainstTheOneBefore(t *testing.T) {
 	p, _ := c.Store.NewReader(c.Repo).Open(l).Pack(t.Context(), 1)
 	all, _ := p.Extent(t.Context(), 1, l.Len())
 	for e := range p.Entries(t.Context(), pack.Extent{Blobs: all.Blobs}) {
-		if depth := uint8((e.Position - 1) % (pack.MaxDepth + 1)); e.Depth != depth || depth > 0 && e.BaseAt != e.Position-1 {
+		if depth := uint8((e.Position - 1) % line.Position(pack.MaxDepth+1)); e.Depth != depth || depth > 0 && e.BaseAt != e.Position-1 {
 			t.Fatalf("the version at %d has depth %d, and a base at %d", e.Position, e.Depth, e.BaseAt)
 		}
 	}

@@ -7,16 +7,21 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/panics"
 )
 
+// A large push has drafters, which stay at most draftedRoots ahead of it.
 const (
-	// A push of manyRoots has drafters, which stay at most draftedRoots ahead of it.
-	manyRoots    = 64
 	drafters     = 4
 	draftedRoots = 32
+)
+
+var (
+	// manyRoots is the size from which a push has drafters.
+	manyRoots = limit.Of(64, 3)
 	// maxDraftBytes bounds the objects that are compared for one root, all together.
-	maxDraftBytes = 4 << 20
+	maxDraftBytes = limit.Of[int64](4<<20, 8<<10)
 )
 
 // drafts are delta entries, or nil where a delta will not do, by object and base.

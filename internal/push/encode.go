@@ -11,15 +11,16 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/pack"
 )
 
-const (
+var (
 	// maxDiffBytes is the size of the largest object that a push makes a new delta for.
-	maxDiffBytes = 16 << 20
+	maxDiffBytes = limit.Of[int64](16<<20, 16<<10)
 	// maxKeptBytes is how much of a push is kept inflated for the next one to build on.
-	maxKeptBytes = 8 << 20
+	maxKeptBytes = limit.Of[int64](8<<20, 2<<10)
 )
 
 // origin is an object's entry in the pushed pack or on another line.
@@ -156,7 +157,7 @@ func (en *encoder) depthAsIs(ctx context.Context, a *addition, waiting int) (uin
 	if a.base.IsZero() {
 		return 0, true, nil
 	}
-	if f := en.known[a.base]; f.pending > 0 && waiting < pack.MaxDepth && a != en.added[0] {
+	if f := en.known[a.base]; f.pending > 0 && waiting < int(pack.MaxDepth) && a != en.added[0] {
 		if err := en.write(ctx, en.added[f.pending-1], waiting+1); err != nil {
 			return 0, false, err
 		}

@@ -5,16 +5,16 @@ import (
 
 	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/refstore"
 )
 
-const (
-	// refsPerRead bounds one read of the ref store.
-	refsPerRead = 256
-	// refWorkBytes is what it costs to read a ref's record and open its packs.
-	refWorkBytes = 32 * budget.StepBytes
-)
+// refWorkBytes is what it costs to read a ref's record and open its packs.
+const refWorkBytes = 32 * budget.StepBytes
+
+// refsPerRead bounds one read of the ref store.
+var refsPerRead = limit.Of(256, 2)
 
 // addHolder takes in the line of a ref below the push's Scope that holds an object, if one does. A shallow
 // client leaves out whatever is in the tree of any tip that it was shown.

@@ -7,6 +7,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/limit"
 )
 
 const (
@@ -14,10 +15,10 @@ const (
 	tagsPrefix  = "refs/tags/"
 	// QueuePrefix is the namespace of the landing queue, in which no ref can exist.
 	QueuePrefix = "refs/for/"
-
-	// screenBatchRefs is how many records are read at a time.
-	screenBatchRefs = 1024
 )
+
+// screenBatchRefs is how many records are read at a time.
+var screenBatchRefs = limit.Of(1024, 2)
 
 // screen reads the record of each ref, and settles the updates that need no more than that.
 func (p *push) screen(ctx context.Context, updates []*update) {

@@ -8,16 +8,15 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/wire"
 )
 
-const (
-	// A new format needs a new one of the record too, or an older program would start the trail afresh.
-	format = 1
+// A new format needs a new one of the record too, or an older program would start the trail afresh.
+const format = 1
 
-	// Once a record carries maxCarriedMoves, the next move sends them to a hold (I7).
-	maxCarriedMoves = 16
-)
+// Once a record carries maxCarriedMoves, the next move sends them to a hold (I7).
+var maxCarriedMoves = limit.Of(16, 3)
 
 // The flags of an encoded entry. Most entries are a fast-forward by whoever made the last.
 const (

@@ -1,6 +1,10 @@
 package packfile
 
-import "sync"
+import (
+	"sync"
+
+	"coppice.dev/coppice/internal/limit"
+)
 
 const (
 	// Each pack has freeCacheBytes for the asking. It takes more from the shared budget, up to
@@ -8,12 +12,12 @@ const (
 	freeCacheBytes = 4 << 20
 	maxCacheBytes  = 64 << 20
 
-	// keptBlobBytes is the largest blob that is kept in case a delta needs it. Few do, and inflating
-	// into a reused window is cheaper than into fresh memory.
-	keptBlobBytes = 8 << 10
-
 	itemOverheadBytes = 96
 )
+
+// keptBlobBytes is the largest blob that is kept in case a delta needs it. Few do, and inflating
+// into a reused window is cheaper than into fresh memory.
+var keptBlobBytes = limit.Of[int64](8<<10, 512)
 
 // A cache holds inflated entries, and drops the least recently used. An item is the object if its
 // record is resolved, and the delta if not.

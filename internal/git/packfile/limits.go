@@ -6,6 +6,8 @@ import (
 	"runtime"
 
 	"golang.org/x/sync/semaphore"
+
+	"coppice.dev/coppice/internal/limit"
 )
 
 // Limits bound what one pack may cost.
@@ -71,10 +73,10 @@ const (
 	cacheBudgetBytes = 96 << 20
 	// workBudgetBytes is for applying deltas to large objects. A push waits for its turn.
 	workBudgetBytes = 192 << 20
-
-	// smallObjectBytes is the largest object that is worked on outside the budgets.
-	smallObjectBytes = 1 << 20
 )
+
+// smallObjectBytes is the largest object that is worked on outside the budgets.
+var smallObjectBytes = limit.Of[int64](1<<20, 2<<10)
 
 var (
 	indexBudget = semaphore.NewWeighted(indexBudgetBytes)

@@ -200,7 +200,7 @@ func (s *scanner) readStream(n number, h Header, visit func(chunk []byte) error)
 		}
 		return visit(chunk)
 	}
-	share, largest := int64(maxCacheBytes/2), int64(smallObjectBytes)
+	share, largest := int64(maxCacheBytes/2), smallObjectBytes
 	if h.Type == object.TypeBlob {
 		share, largest = freeCacheBytes/2, keptBlobBytes
 	}

@@ -150,7 +150,7 @@ func TestADeepChainResolves(t *testing.T) {
 func TestLargePushesShareTheBudgetsAndGiveThemBack(t *testing.T) {
 	var texts, entries [][]byte
 	for family := range 4 {
-		v := versions(8, smallObjectBytes+family)
+		v := versions(8, int(smallObjectBytes)+family)
 		texts, entries = append(texts, v...), append(entries, chain(v)...)
 	}
 	many := versions(2*pageRecords, 100)

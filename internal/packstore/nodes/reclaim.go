@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/packstore/segments"
 	"coppice.dev/coppice/internal/wait"
@@ -17,9 +18,6 @@ import (
 
 const (
 	reclaimEvery = 5 * time.Second
-	// A round reads the whole index twice, so it waits until an eighth of the node's bytes have been
-	// deleted, and minReclaimBytes at least.
-	minReclaimBytes = 1 << 20
 	// A segment goes once no more of it is live than this, which copies at most half of what it frees.
 	// A full node tries harder.
 	sparsePercent, sparseWhenFullPercent = 33, 87
@@ -28,6 +26,10 @@ const (
 	// moveBytes are moved to an fsync, which pushes share.
 	moveBytes = 512 << 10
 )
+
+// A round reads the whole index twice, so it waits until an eighth of the node's bytes have been
+// deleted, and minReclaimBytes at least.
+var minReclaimBytes = limit.Of[int64](1<<20, 16<<10)
 
 // discard accounts for a copy that is no longer in the index.
 func (d *Disk) discard(c Copy) {
@@ -49,7 +51,7 @@ func (d *Disk) keepReclaimed(ctx context.Context) {
 		if !wait.For(ctx, reclaimEvery) {
 			return
 		}
-		worthwhile := int64(minReclaimBytes)
+		worthwhile := minReclaimBytes
 		if !d.full.Load() {
 			worthwhile = max(worthwhile, d.bytes.Load()/8)
 		}

@@ -5,16 +5,19 @@ import (
 	"fmt"
 	"os"
 	"time"
+
+	"coppice.dev/coppice/internal/limit"
 )
 
 const (
-	// segmentBytes is the size from which a segment is finished.
-	segmentBytes = 64 << 20
 	// writeBytes is the most that is gathered for one write.
 	writeBytes = 256 << 10
 	// minSyncInterval gathers the packs of a busy node into fewer fsyncs.
 	minSyncInterval = 500 * time.Microsecond
 )
+
+// segmentBytes is the size from which a segment is finished.
+var segmentBytes = limit.Of[int64](64<<20, 256<<10)
 
 // A batch is the records that share one write and one fsync. Whoever begins it writes it.
 type batch struct {
