@@ -83,7 +83,32 @@ func (s *session) planCopy(ctx context.Context) (*plan, error) {
 			return nil, err
 		}
 	}
-	return c.addSpans(ctx, spans)
+	if _, err := c.addSpans(ctx, spans); err != nil {
+		return nil, err
+	}
+	return c.plan, c.addFilteredWants(ctx, s.wants)
+}
+
+// addFilteredWants adds the wanted trees and blobs that the spans left out. A partial clone may lack one
+// although its haves cover it.
+func (c *copier) addFilteredWants(ctx context.Context, wants []want) error {
+	for _, w := range wants {
+		if !w.content || c.remembered.has(w.id) {
+			continue
+		}
+		scope, err := w.scope(ctx)
+		if err != nil {
+			return err
+		}
+		e, err := findEntry(ctx, scope, w.id)
+		if err != nil {
+			return err
+		}
+		if c.filter.excludes(e.Type, e.Size) {
+			c.encode(encoding{scope: scope, id: w.id})
+		}
+	}
+	return nil
 }
 
 func (c *copier) addSpans(ctx context.Context, spans history.Scope) (*plan, error) {
@@ -123,7 +148,7 @@ func (c *copier) addSpan(ctx context.Context, span history.Span, rest int64) err
 		return err
 	}
 	remember := count <= smallSpanEntries || count <= lookupCost*rest && int64(len(c.remembered))+count <= roomyIDs
-	// A line so long is never there for the sake of a wanted blob.
+	// A blob that is wanted from so long a line is left to addFilteredWants.
 	noBlobs := c.filter == filter{blobs: true} && span.Line.Shared() && count > smallSpanEntries
 	asItLies := c.objects == 0 && (c.filter == filter{} || noBlobs) && (c.whole || c.thin && len(span.Line.Bases) == 0)
 	if asItLies && rest == 0 {

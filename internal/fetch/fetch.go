@@ -103,8 +103,8 @@ type Request struct {
 	// Listed yields every ref that the caller's URL lists. It is asked when many ids are wanted, or when
 	// cheaper ways to find one have failed.
 	Listed func(context.Context) iter.Seq2[ledger.Tip, error]
-	// Tags returns the tags that the caller would be shown. They may be stale.
-	Tags func(context.Context) ([]ledger.Tip, error)
+	// Tags returns the tags that the caller would be shown. Unless current, they may be stale.
+	Tags func(ctx context.Context, current bool) ([]ledger.Tip, error)
 	// Long is called when the answer turns out to take a while, and before it waits for other fetches.
 	Long func(context.Context) error
 	// Flush sends what the writer holds back, for a client that must see it before the answer is complete.

@@ -10,21 +10,27 @@ import (
 	"coppice.dev/coppice/internal/ledger"
 )
 
-// offeredTags returns the listed tags, if the client would take them. They are shared, and may be
-// thousands. A client fetches for itself any tag that it misses, so a failure here costs only time.
-func (s *session) offeredTags(ctx context.Context) []ledger.Tip {
+// mayBeClone reports whether the client may be cloning. A fetch goes back for any tag that it was not sent,
+// so there a stale list of tags or a failed read costs only time. A clone of one branch silently does without.
+func (s *session) mayBeClone() bool { return len(s.Args.Haves) == 0 }
+
+// offeredTags returns the listed tags, if the client would take them. They are shared, and may be thousands.
+func (s *session) offeredTags(ctx context.Context) ([]ledger.Tip, error) {
 	if !s.Args.IncludeTag || s.Tags == nil {
-		return nil
+		return nil, nil
 	}
-	listed, _ := s.Tags(ctx)
+	listed, err := s.Tags(ctx, s.mayBeClone())
+	if err != nil && s.mayBeClone() {
+		return nil, err
+	}
 	if !slices.ContainsFunc(listed, func(tip ledger.Tip) bool { return !tip.Peeled.IsZero() }) {
-		return nil
+		return nil, nil
 	}
-	return listed
+	return listed, nil
 }
 
 // tagsOf returns the annotated tags that point at what is being sent, and that the client did not ask for.
-func (s *session) tagsOf(ctx context.Context, tags []ledger.Tip, sent func(object.ID) bool) (wants []want) {
+func (s *session) tagsOf(ctx context.Context, tags []ledger.Tip, sent func(object.ID) bool) (wants []want, _ error) {
 	wanted := sync.OnceValue(func() set {
 		ids := make(set, len(s.wants))
 		for _, w := range s.wants {
@@ -39,25 +45,50 @@ func (s *session) tagsOf(ctx context.Context, tags []ledger.Tip, sent func(objec
 		}
 	}
 	for record, err := range s.records(ctx, refs) {
+		if err != nil && s.mayBeClone() {
+			return nil, err
+		}
 		if err == nil && record.Exists() && !record.Peeled.IsZero() && sent(record.Peeled) {
 			wants = append(wants, s.wantTip(record))
 		}
 	}
-	return wants
+	return wants, nil
 }
 
 // includeTagsOfGap widens the gap by the tags of the commits in it.
 func (s *session) includeTagsOfGap(ctx context.Context) error {
-	tags := s.offeredTags(ctx)
+	tags, err := s.offeredTags(ctx)
 	if len(tags) == 0 {
-		return nil
+		return err
 	}
 	sent, err := s.sentAmong(ctx, tags)
 	if err != nil {
 		return err
 	}
-	for _, w := range s.tagsOf(ctx, tags, sent.has) {
+	wants, err := s.tagsOf(ctx, tags, sent.has)
+	if err != nil {
+		return err
+	}
+	for _, w := range wants {
 		if err := s.gap.need(ctx, w.line, w.needs); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// includeTagsOfWalk adds to a walk the tags of what it has picked.
+func (s *session) includeTagsOfWalk(ctx context.Context, w *walker) error {
+	tags, err := s.offeredTags(ctx)
+	if err != nil {
+		return err
+	}
+	wants, err := s.tagsOf(ctx, tags, w.isPicked)
+	if err != nil {
+		return err
+	}
+	for _, tag := range wants {
+		if err := w.visitWant(ctx, tag); err != nil {
 			return err
 		}
 	}

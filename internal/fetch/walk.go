@@ -14,8 +14,9 @@ import (
 // maxReferences is how many of the client's commits a commit with no parents is compared with.
 const maxReferences = 2
 
-// maxShallowWalkCommits is the length of walk past which a shallow client that asked for no new
-// boundary is sent whole lines instead. That happens when an old branch is merged.
+// maxShallowWalkCommits is the length of walk past which a client that asked for no new boundary is sent
+// whole lines instead. That happens to a shallow client when an old branch is merged, and to a clone that
+// wants a ref which points straight at a tree or blob.
 var maxShallowWalkCommits = limit.Of(1<<14, 4)
 
 var errLongWalk = errors.New("the walk is too long")
@@ -45,7 +46,8 @@ func (s *session) planWalk(ctx context.Context) (*plan, error) {
 	if !errors.Is(err, errLongWalk) {
 		return p, err
 	}
-	if s.Args.Deepens() || slices.ContainsFunc(s.wants, func(w want) bool { return w.content }) {
+	// Whole lines are no answer to a depth, or to a partial clone that asks for files alone.
+	if s.Args.Deepens() || !slices.ContainsFunc(s.wants, func(w want) bool { return !w.content }) {
 		return nil, errTooLarge
 	}
 	return s.planCopy(ctx)
@@ -78,10 +80,8 @@ func (s *session) walk(ctx context.Context) (*plan, error) {
 			return nil, err
 		}
 	}
-	for _, tag := range s.tagsOf(ctx, s.offeredTags(ctx), w.isPicked) {
-		if err := w.visitWant(ctx, tag); err != nil {
-			return nil, err
-		}
+	if err := s.includeTagsOfWalk(ctx, w); err != nil {
+		return nil, err
 	}
 	return w.arrange(ctx)
 }

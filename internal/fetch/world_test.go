@@ -54,7 +54,7 @@ func (w *world) request(args *protocol.FetchRequest) fetch.Request {
 	return fetch.Request{
 		Repo: w.Repo, Args: args,
 		Listed: func(ctx context.Context) iter.Seq2[ledger.Tip, error] { return list(ctx, "refs/") },
-		Tags: func(ctx context.Context) (tags []ledger.Tip, _ error) {
+		Tags: func(ctx context.Context, _ bool) (tags []ledger.Tip, _ error) {
 			for tip, err := range list(ctx, "refs/tags/") {
 				tags = append(tags, must(tip, err))
 			}

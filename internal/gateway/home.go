@@ -85,7 +85,7 @@ func (g *Gateway) answerGuest(ctx context.Context, request []byte) ([]byte, erro
 	for _, id := range req.Args.Wants {
 		g.Fetcher.NoteListed(repo, ledger.Tip{Ref: ref, ID: id})
 	}
-	req.Tags = func(ctx context.Context) ([]ledger.Tip, error) { return g.Views.Tags(ctx, repo), nil }
+	req.Tags = func(ctx context.Context, _ bool) ([]ledger.Tip, error) { return g.Views.Tags(ctx, repo), nil }
 	// Only the gateway that asked can read the caller's view, or add to it.
 	needsView := false
 	req.Listed = func(context.Context) iter.Seq2[ledger.Tip, error] {

@@ -69,8 +69,13 @@ func (g *Gateway) fetchRequest(ctx context.Context, x *exchange, args *protocol.
 	req := fetch.Request{
 		ID: x.ID, Repo: x.Repo, Args: args, Caller: x.caller(), Origin: x.origin, Flush: x.out.flush,
 		Listed: func(ctx context.Context) iter.Seq2[ledger.Tip, error] { return g.Views.Listed(ctx, x.Caller) },
-		Tags:   func(ctx context.Context) ([]ledger.Tip, error) { return g.Views.Tags(ctx, x.Repo), nil },
-		Long:   x.turn.lengthen,
+		Tags: func(ctx context.Context, current bool) ([]ledger.Tip, error) {
+			if current {
+				return g.Views.CurrentTags(ctx, x.Repo)
+			}
+			return g.Views.Tags(ctx, x.Repo), nil
+		},
+		Long: x.turn.lengthen,
 	}
 	// A clone is told even if no one seems to be watching.
 	clone := len(args.Haves) == 0 && args.Filter == "" && len(args.Wants) > 0

@@ -172,6 +172,15 @@ func (v *Views) Tags(ctx context.Context, repo *cluster.Repo) []ledger.Tip {
 	})
 }
 
+// CurrentTags is Tags as of now, at the cost of a refresh.
+func (v *Views) CurrentTags(ctx context.Context, repo *cluster.Repo) ([]ledger.Tip, error) {
+	listing, err := v.refresh(v.stateOf(repo)).wait(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return listing.annotated, nil
+}
+
 // Listed yields all that the caller's URL lists, in name order.
 func (v *Views) Listed(ctx context.Context, c Caller) iter.Seq2[ledger.Tip, error] {
 	return tipsOf(func(yield func(Run, error) bool) {
