@@ -16,8 +16,8 @@ import (
 // readBytes is how far the reader of a spool may be behind it.
 const readBytes = 32 << 10
 
-// memoryBytes is the size of the largest pack that never touches the disk.
-var memoryBytes = limit.Of(1<<20, 4<<10)
+// memoryBytes is the size of the largest pack that never touches the disk. It is at least readBytes.
+var memoryBytes = limit.Of(1<<20, readBytes)
 
 // A spool keeps and checksums the bytes that are read through it. The newest stay in memory, where the
 // trailer can be told from the entries once the last of those has been read.
