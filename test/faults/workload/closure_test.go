@@ -74,3 +74,26 @@ func literal(baseBytes int, target []byte) []byte {
 	}
 	return delta
 }
+
+// Every check of a pack rests on reaches, which takes short cuts. A plain walk must agree with it.
+func TestReachesThroughMerges(t *testing.T) {
+	log, err := record.Create(filepath.Join(t.TempDir(), "record.gz"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer log.Close()
+	l := New(Config{Log: log})
+	tips := []*commit{l.edit(nil)}
+	for range 40 {
+		tips = append(tips, l.mergeSides(oneOf(tips)), l.mergeInAnyOrder(l.work(oneOf(tips)), oneOf(tips)))
+	}
+	for _, tip := range append(tips, l.annotate(l.annotate(oneOf(tips)))) {
+		walked := map[*commit]bool{}
+		tip.walk(walked, func(*commit) bool { return false }, func(*commit) {})
+		for _, other := range l.graph.commits {
+			if tip.reaches(other) != walked[other] {
+				t.Fatalf("a walk from %s finds %s: %v; reaches says otherwise", tip.id, other.id, walked[other])
+			}
+		}
+	}
+}

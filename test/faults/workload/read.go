@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"regexp"
 	"strings"
+	"time"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
@@ -94,6 +95,9 @@ func (c client) fetch(ctx context.Context, ref string, want object.ID, d deliver
 		}
 		if want, ok = lister.resolve(ctx, ref); !ok || want.IsZero() {
 			return nil, false
+		}
+		if !c.final && chance(0.1) { // a slow client, under whom the ref may move or go
+			time.Sleep(time.Duration(rand.Float64() * float64(c.Grace/2)))
 		}
 	}
 	request := protocol.FetchRequest{Wants: []object.ID{want}}
