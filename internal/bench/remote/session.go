@@ -25,7 +25,7 @@ const (
 	// postBufferBytes is the size above which Git probes the server, and then sends in chunks.
 	postBufferBytes = 1<<20 - 64<<10
 	readBufferBytes = 32 << 10
-	maxPooledBytes  = 256 << 10
+	maxPooledBytes  = 4 << 20 // holds a listing of 10,000 refs
 	dialTimeout     = 2 * time.Second
 )
 
