@@ -23,7 +23,7 @@ Only the last was built. The others were rejected by reasoning.
 ## Pushes in flight
 
 A scan alone proves nothing: a push that placed its pack before the change can swap after the scan. The pack floor already stops
-late writers, so the audit raises it.
+late writers, so the redundancy check raises it.
 
 The first idea was to advance the epoch in the same write that changes the topology, so that a pack's name would tell which
 topology placed it. That is wrong. A node also learns epochs from the floors that refuse it, so one that is cut off from the root
@@ -57,8 +57,8 @@ the 48 MiB at which members step out. Package `space` now has all of these stop 
 ## Not done
 
 - Damage that no scrub or read has found yet is not known to `status`. A survey that cannot repair a pack below its write quorum
-  does begin an audit.
+  does begin a redundancy check.
 - A node that was removed as dead, but runs on, reaches the shards and cannot reach the root group, places packs by its old
   topology. The next survey repairs those, and `status` does not wait for it.
-- An audit costs a survey of every shard, and each change of nodes begins another. Its time in a large cluster was not measured.
+- A redundancy check costs a survey of every shard, and each change of nodes begins another. Its time in a large cluster was not measured.
 - `can-stop` takes no lock. Two orchestrators that ask at once can both be told yes.

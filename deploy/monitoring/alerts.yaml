@@ -46,7 +46,7 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "Repair is not keeping up, or has no spare node to copy to." }
       - alert: CoppiceRepairIsNotDone
-        expr: max(coppice_catalog_unaudited_slots) > 0
+        expr: max(coppice_catalog_unchecked_slots) > 0
         for: 1h
         labels: { severity: warning }
         annotations: { summary: "Some packs may not outlast the loss of a node or zone. Run coppice status." }

@@ -40,7 +40,7 @@ type Config struct {
 	Ready     func() bool
 	Refilling func() bool
 	Stopping  func() bool
-	Progress  func() cluster.AuditProgress
+	Progress  func() cluster.CheckProgress
 	Disk      func() *packnodes.Usage
 	Store     func() StoreReport
 
@@ -60,8 +60,8 @@ type Agent struct {
 	reach    *reach
 	// cachedID is who this node was when it last ran, or zero.
 	cachedID cluster.NodeID
-	// cachedAudit is the last that it knew of then.
-	cachedAudit int64
+	// cachedCheck is the last redundancy check that it knew of then.
+	cachedCheck int64
 	// newID is the last ID that this node proposed for itself.
 	newID atomic.Uint32
 }
@@ -81,7 +81,7 @@ func Open(cfg Config) (*Agent, error) {
 	}
 	a.reach = newReach(a)
 	f.uncalled = a.reach.uncalled.Load
-	a.cachedAudit = a.State().Audit.Since
+	a.cachedCheck = a.State().Redundancy.Since
 	cached, _ := a.Self()
 	a.cachedID = cached.ID
 	cfg.Host.Follow(func(g quorum.Group) quorum.Plan { return a.plan(a.State(), g) })
@@ -253,8 +253,8 @@ func (a *Agent) enrol(s *cluster.State) error {
 		a.newID.Store(uint32(self.ID))
 	}
 	s.Nodes[self.ID] = self
-	if a.cachedID != 0 && a.cachedAudit != s.Audit.Since {
-		s.BeginAudit() // Its copy was old, and it may have placed packs by that.
+	if a.cachedID != 0 && a.cachedCheck != s.Redundancy.Since {
+		s.BeginRedundancyCheck() // Its copy was old, and it may have placed packs by that.
 	}
 	return nil
 }

@@ -104,7 +104,7 @@ func (c *Catalog) Reach(ctx context.Context, revision int64) (*cluster.State, er
 
 // Update changes the State. It gives edit a private copy of the latest, and calls it again if
 // someone else got in first. The epoch and the revision are not edit's to change. A change of
-// topology begins a new cluster.Audit.
+// topology begins a new cluster.RedundancyCheck.
 func (c *Catalog) Update(ctx context.Context, edit func(*cluster.State) error) error {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()

@@ -62,7 +62,7 @@ func (a *Agent) Control(ctx context.Context, storage Storage) {
 		if member.Leads() {
 			a.leader.audience.reset()
 			c := &controller{Agent: a, storage: storage, since: time.Now(), answered: map[cluster.NodeID]time.Time{}}
-			for _, job := range []func(context.Context){c.nudgeAll, c.steer, c.balance, c.fenceAudits, c.compact} {
+			for _, job := range []func(context.Context){c.nudgeAll, c.steer, c.balance, c.fenceChecks, c.compact} {
 				running.Go(func() { job(spell) })
 			}
 		}

@@ -202,7 +202,7 @@ func (f *follower) apply(from head, c change) (bool, error) {
 		if len(c.Rows) > 0 {
 			state := f.mirror.State()
 			deadNodes.Set(countDead(state))
-			pendingSlots.Set(float64(state.Audit.Pending.Len()))
+			pendingSlots.Set(float64(state.Redundancy.Pending.Len()))
 		}
 		if err := f.cache.record(f.mirror, c); err != nil {
 			slog.Warn("cannot cache the catalog on disk", "error", err)

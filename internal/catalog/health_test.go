@@ -106,7 +106,7 @@ func TestANodeMayBeStoppedOnlyAsPartOfAMinority(t *testing.T) {
 	}
 }
 
-func TestAnAuditIsNotFencedWhileANodeMayPlacePacksByAnOlderTopology(t *testing.T) {
+func TestARedundancyCheckIsNotFencedWhileANodeMayPlacePacksByAnOlderTopology(t *testing.T) {
 	nodes := startCluster(t, 4)
 	n, outdated := nodes[0], nodes[3]
 	outdated.stop()
@@ -117,11 +117,11 @@ func TestAnAuditIsNotFencedWhileANodeMayPlacePacksByAnOlderTopology(t *testing.T
 	}))
 	c := &controller{Agent: n.Agent, storage: Storage{Fence: func(context.Context, cluster.Epoch) error { return nil }}}
 	fenced := func() bool {
-		audit := n.State().Audit
-		return c.fenceAudit(t.Context(), &audit) == nil && n.State().Audit.Fence != 0
+		check := n.State().Redundancy
+		return c.fenceCheck(t.Context(), &check) == nil && n.State().Redundancy.Fence != 0
 	}
-	if n.State().Audit.Done() || fenced() {
-		t.Fatalf("with a node yet to hear of a new zone, the audit is %+v", n.State().Audit)
+	if n.State().Redundancy.Done() || fenced() {
+		t.Fatalf("with a node yet to hear of a new zone, the redundancy check is %+v", n.State().Redundancy)
 	}
 	outdated.start()
 	quorumtest.Await(t, "the fence", fenced)

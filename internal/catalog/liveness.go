@@ -75,7 +75,8 @@ func (c *controller) release(ctx context.Context) error {
 			continue
 		}
 		err := c.Update(ctx, func(s *cluster.State) error {
-			if s.Nodes[node.ID].Leaving && s.Audit.Since == state.Audit.Since { // Or the removal may have been called off.
+			// If another check has begun, the removal may have been called off.
+			if s.Nodes[node.ID].Leaving && s.Redundancy.Since == state.Redundancy.Since {
 				slog.Info("a node has left", "node", node.Name)
 				forget(s, node)
 			}

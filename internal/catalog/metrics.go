@@ -15,7 +15,7 @@ var (
 		Help: "Nodes that have been silent for so long that they are being replaced.",
 	})
 	pendingSlots = promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "coppice_catalog_unaudited_slots",
+		Name: "coppice_catalog_unchecked_slots",
 		Help: "Slots whose packs have not been shown to have enough copies since the nodes last changed.",
 	})
 	cutOff = promauto.NewGauge(prometheus.GaugeOpts{

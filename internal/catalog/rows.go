@@ -115,7 +115,7 @@ func editRows(base *cluster.State, edit func(*cluster.State) error) ([]row, erro
 		return nil, err
 	}
 	if !draft.SameTopology(base) {
-		draft.BeginAudit()
+		draft.BeginRedundancyCheck()
 	}
 	gone := make(map[string][]byte, len(before))
 	for _, r := range before {

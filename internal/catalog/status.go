@@ -54,11 +54,11 @@ type Status struct {
 	Advice []string `json:"advice,omitempty"`
 }
 
-// Repair is how far a cluster.Audit has got.
+// Repair is how far a cluster.RedundancyCheck has got.
 type Repair struct {
 	SlotsDone int `json:"slots_done"`
 	Slots     int `json:"slots"`
-	cluster.AuditProgress
+	cluster.CheckProgress
 }
 
 // NodeStatus is one node. State is ready, refilling, starting, stopping, cut off, unreachable or dead.
@@ -120,14 +120,14 @@ type pong struct {
 	Leaving   bool
 	// Trouble is why a node that has caught up is not ready.
 	Trouble string `json:",omitempty"`
-	// Audit is the latest that it knows of, and Progress its share of that.
-	Audit    int64
-	Progress cluster.AuditProgress
-	Version  string
-	Members  int
-	Disk     *packnodes.Usage
-	Store    StoreReport
-	Flags    Flags `json:",omitempty"`
+	// Redundancy is the latest check that it knows of, and Progress its share of that.
+	Redundancy int64
+	Progress   cluster.CheckProgress
+	Version    string
+	Members    int
+	Disk       *packnodes.Usage
+	Store      StoreReport
+	Flags      Flags `json:",omitempty"`
 }
 
 func (a *Agent) ready() bool { return a.cfg.Ready() && a.Trouble() == "" }
@@ -136,7 +136,7 @@ func (a *Agent) pong(context.Context, struct{}) (pong, error) {
 	cfg, state := a.cfg, a.State() // first, so that what the node says of its refill takes that into account
 	self, _ := nodeNamed(state, cfg.Self.Name)
 	reply := pong{
-		Ready: a.ready(), Leaving: self.Leaving, Audit: state.Audit.Since,
+		Ready: a.ready(), Leaving: self.Leaving, Redundancy: state.Redundancy.Since,
 		Version: cfg.Version, Members: len(cfg.Host.Members()), Flags: cfg.Flags,
 		Refilling: cfg.Refilling != nil && cfg.Refilling(), Stopping: cfg.Stopping != nil && cfg.Stopping(),
 	}
@@ -211,21 +211,21 @@ func (a *Agent) status(ctx context.Context, state *cluster.State) Status {
 				"Check its DNS or proxy, and the peers of the node that answers.", nodes[i].Name, nodes[i].Addr, err))
 		}
 	}
-	status.Repair = repairStatus(state.Audit, pongs)
+	status.Repair = repairStatus(state.Redundancy, pongs)
 	status.Advice = append(advise(state, status), status.Advice...)
 	status.judge(state)
 	status.addStores(state, nodes, pongs)
 	return status
 }
 
-// repairStatus is nil if the audit is done, and is the one that every node knows: this node's copy may be old.
-func repairStatus(audit cluster.Audit, pongs []*pong) *Repair {
-	repair := &Repair{SlotsDone: cluster.Slots - audit.Pending.Len(), Slots: cluster.Slots}
+// repairStatus is nil if the check is done, and is the one that every node knows: this node's copy may be old.
+func repairStatus(check cluster.RedundancyCheck, pongs []*pong) *Repair {
+	repair := &Repair{SlotsDone: cluster.Slots - check.Pending.Len(), Slots: cluster.Slots}
 	for _, pong := range pongs {
 		if pong == nil {
 			continue
 		}
-		if pong.Audit != audit.Since {
+		if pong.Redundancy != check.Since {
 			repair.SlotsDone = 0
 		}
 		repair.Packs += pong.Progress.Packs

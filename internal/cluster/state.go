@@ -78,8 +78,8 @@ type State struct {
 	Nodes  map[NodeID]Node
 	Shards map[ShardID]Shard
 	// Owners says where to ask for each slot. The shard itself has the last word.
-	Owners [Slots]ShardID
-	Audit  Audit
+	Owners     [Slots]ShardID
+	Redundancy RedundancyCheck
 
 	Repos map[string]*Repo
 }

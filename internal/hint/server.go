@@ -40,7 +40,7 @@ type Server struct {
 	missed, damaged atomic.Bool
 	// strays is set when this node may hold hints that belong elsewhere.
 	strays atomic.Bool
-	// late counts the puts of durable strays during a cluster.Audit, and handed those that have been handed on.
+	// late counts the puts of durable strays during a redundancy check, and handed those that were handed on.
 	// Their writers may not have known of the change of topology, and so have put them all in one zone.
 	late, handed atomic.Int64
 
@@ -94,7 +94,7 @@ func (s *Server) put(_ context.Context, req []byte) ([]byte, error) {
 	p := s.peers.placer.current()
 	if slices.ContainsFunc(entries, func(e entry) bool { return !p.owns(s.peers.self, shelfOf(e.key)) }) {
 		s.strays.Store(true)
-		if sync && !s.peers.placer.catalog.State().Audit.Done() {
+		if sync && !s.peers.placer.catalog.State().Redundancy.Done() {
 			s.late.Add(1)
 		}
 	}

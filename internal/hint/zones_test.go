@@ -47,7 +47,7 @@ func TestNodesAreNotSettledUntilTheHintsOfAnOlderTopologyAreSpread(t *testing.T)
 	}
 	outdated := hint.NewClient(c.Calls, outdatedCatalog{c.State()}, 0)
 	c.Add("bc")
-	c.Update(func(s *cluster.State) { s.Audit.Pending.Add(0) })
+	c.Update(func(s *cluster.State) { s.Redundancy.Pending.Add(0) })
 	rpctest.Eventually(t, "the nodes settle", settled)
 
 	put(t, outdated, many()...)

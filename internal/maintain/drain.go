@@ -26,8 +26,8 @@ type Drains struct {
 	mu sync.Mutex
 	// leaving holds, for each node, an epoch that began after it was told to leave, and when to look next.
 	leaving map[cluster.NodeID]beginning
-	// audit is the one that leaving is good for. A removal that is called off, and made again, begins another.
-	audit int64
+	// check is the redundancy check that leaving is good for. A removal that is called off and made again begins another.
+	check int64
 }
 
 // NewDrains returns a Drains that has been asked about no node.
@@ -46,8 +46,8 @@ func (d *Drains) Drained(ctx context.Context, node cluster.Node) bool {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if audit := d.catalog.State().Audit.Since; audit != d.audit {
-		d.audit = audit
+	if check := d.catalog.State().Redundancy.Since; check != d.check {
+		d.check = check
 		clear(d.leaving)
 	}
 	next, known := d.leaving[node.ID]

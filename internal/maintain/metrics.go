@@ -53,8 +53,8 @@ var (
 type totals struct {
 	scanned, packs, shortPacks, lostPacks, untidy, repaired int
 	bytes                                                   [ledger.Archive + 1]int64
-	// behind means that it got on well, and yet had to leave some work; auditing, that an audit still waits for it.
-	behind, auditing bool
+	// behind means that it got on well, yet had to leave some work; checking, that a redundancy check waits for it.
+	behind, checking bool
 }
 
 func (t *totals) add(c *census) {

@@ -19,8 +19,8 @@ type repair struct {
 	// Sound nodes have a copy and are staying. Lacking nodes should have one and do not. Departing ones
 	// are dead or leaving.
 	sound, lacking, departing []cluster.NodeID
-	// audited means that the audit is waiting for this repair.
-	audited bool
+	// awaited means that the redundancy check is waiting for this repair.
+	awaited bool
 }
 
 // staying returns the nodes that the pack lists, but for the departing.
@@ -52,7 +52,7 @@ func (c *census) checkCopies(key lineKey, l *line.Line) {
 				fix.lacking = append(fix.lacking, id)
 			}
 		}
-		fix.audited = c.weigh(k.Name, fix.sound)
+		fix.awaited = c.weigh(k.Name, fix.sound)
 		staying, heard := fix.staying(), len(fix.sound)+len(fix.lacking)
 		if k.Name.Epoch >= c.inventory.epoch && heard == len(k.Nodes) && heard >= c.state.Replicas {
 			continue // its copies may have arrived since they were listed

@@ -22,8 +22,8 @@ type farm struct {
 	nodes   *nodestest.Cluster
 	steward *steward
 
-	mu    sync.Mutex
-	audit cluster.Audit
+	mu         sync.Mutex
+	redundancy cluster.RedundancyCheck
 }
 
 func newFarm(t *testing.T, zones string) *farm {
@@ -41,7 +41,7 @@ func (f *farm) State() *cluster.State {
 	state.Replicas, state.Nodes = 3, f.nodes.State().Nodes
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	state.Audit = f.audit
+	state.Redundancy = f.redundancy
 	return state
 }
 

@@ -64,8 +64,8 @@ func (s *steward) survey(ctx context.Context) (time.Duration, error) {
 		failure = errors.Join(failure, c.spareUnreadable())
 		sum.add(c)
 		c.noteHolders(holders)
-		s.progress.add(c.evidence.AuditProgress, pass == 0)
-		sum.auditing = s.attest(ctx, c) || sum.auditing
+		s.progress.add(c.evidence.CheckProgress, pass == 0)
+		sum.checking = s.attest(ctx, c) || sum.checking
 		s.act(ctx, c, &sum)
 		slots = slots[len(c.inventory.slots):]
 	}
@@ -75,9 +75,9 @@ func (s *steward) survey(ctx context.Context) (time.Duration, error) {
 	switch {
 	case sum.behind:
 		return 0, failure
-	case sum.auditing && (first || sum.repaired > 0):
-		return auditPause, failure
-	case sum.auditing:
+	case sum.checking && (first || sum.repaired > 0):
+		return checkPause, failure
+	case sum.checking:
 		return eager.rest(sum.scanned, s.shards()), failure
 	case first: // It has only now learned whom to ask.
 		return pace.tick(), failure
@@ -90,15 +90,15 @@ func (s *steward) surveyAndRest(ctx context.Context) (time.Duration, error) {
 	since := s.Catalog.State()
 	rest, err := s.survey(ctx)
 	if err != nil {
-		if !since.Audit.Done() {
+		if !since.Redundancy.Done() {
 			rest = min(rest, rollCall)
 		}
 		return rest, err
 	}
 	seen := since
-	for end := time.Now().Add(rest); time.Now().Before(end) && wait.For(ctx, min(time.Until(end), auditPause)); {
+	for end := time.Now().Add(rest); time.Now().Before(end) && wait.For(ctx, min(time.Until(end), checkPause)); {
 		now := s.Catalog.State()
-		if now != seen && (s.affected(since, now) || s.auditCalls(since, now)) {
+		if now != seen && (s.affected(since, now) || s.checkWaits(since, now)) {
 			break
 		}
 		seen = now

@@ -49,7 +49,7 @@ type Bucket interface {
 type Config struct {
 	Self    cluster.NodeID
 	Catalog cluster.Catalog
-	// Edit changes the catalog, to record what an audit has shown.
+	// Edit changes the catalog, to record what a redundancy check has shown.
 	Edit  func(context.Context, func(*cluster.State) error) error
 	Calls *rpc.Client
 	Refs  refstore.Store

@@ -177,7 +177,7 @@ func (n *node) startCatalog(context.Context) (err error) {
 		Peers: cfg.Peers, Expect: cfg.Expect, Flags: cfg.Settings(),
 		Admin:   auth.NewToken(AdminToken(cfg.Secret), "admin", auth.Grant{Access: auth.Admin}),
 		Version: Version(), Ready: n.ready.Load, Refilling: n.stillRefilling, Disk: n.diskUsage,
-		Stopping: n.front.stopping, Progress: n.auditProgress, Store: n.storeReport,
+		Stopping: n.front.stopping, Progress: n.checkProgress, Store: n.storeReport,
 		CachePath: n.path(catalogFile), Host: n.host, Server: n.server, Client: n.client,
 	})
 	if err == nil {

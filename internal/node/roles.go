@@ -138,11 +138,11 @@ func (n *node) startWorker(context.Context) error {
 	return nil
 }
 
-func (n *node) auditProgress() cluster.AuditProgress {
+func (n *node) checkProgress() cluster.CheckProgress {
 	if worker := n.worker.Load(); worker != nil {
-		return worker.AuditProgress()
+		return worker.CheckProgress()
 	}
-	return cluster.AuditProgress{}
+	return cluster.CheckProgress{}
 }
 
 // startController stands by to control the cluster, should this node come to lead the root group.

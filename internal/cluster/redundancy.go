@@ -5,9 +5,9 @@ import (
 	"math/bits"
 )
 
-// Audit is the proof, finished or under way, that every pack is placed as the present topology
+// RedundancyCheck is the proof, finished or under way, that every pack is placed as the present topology
 // requires. A pack has enough copies in enough zones when it is written (I2), but only by the nodes
-// that its writer knew. So each change of topology begins a new Audit, in three steps:
+// that its writer knew. So each change of topology begins a new check, in three steps:
 //
 //  1. The controller waits until every node knows of the change, and then advances the epoch. Packs of
 //     that epoch and later are placed under the new topology.
@@ -16,9 +16,9 @@ import (
 //  3. Each shard's steward repairs the earlier packs. It strikes a slot off Pending when one survey
 //     finds no such hold there, and every such pack on enough nodes in enough zones.
 //
-// The zero Audit is finished, as befits a cluster that has no packs.
-type Audit struct {
-	// Since tells one Audit from another. It is the revision from which this one began.
+// The zero RedundancyCheck is finished, as befits a cluster that has no packs.
+type RedundancyCheck struct {
+	// Since tells one check from another. It is the revision from which this one began.
 	Since int64
 	// Fence is zero until step 2 is over.
 	Fence   Epoch
@@ -26,16 +26,16 @@ type Audit struct {
 }
 
 // Done reports whether the proof is complete.
-func (a Audit) Done() bool { return a.Pending == SlotSet{} }
+func (c RedundancyCheck) Done() bool { return c.Pending == SlotSet{} }
 
-// BeginAudit discards what has been shown. It is for a State that is being edited.
-func (s *State) BeginAudit() {
+// BeginRedundancyCheck discards what has been shown. It is for a State that is being edited.
+func (s *State) BeginRedundancyCheck() {
 	if len(s.Shards) == 0 {
 		return
 	}
-	s.Audit = Audit{Since: s.Revision}
+	s.Redundancy = RedundancyCheck{Since: s.Revision}
 	for slot := range Slot(Slots) {
-		s.Audit.Pending.Add(slot)
+		s.Redundancy.Pending.Add(slot)
 	}
 }
 
@@ -46,8 +46,8 @@ func (s *State) SameTopology(other *State) bool {
 	})
 }
 
-// AuditProgress is what stewards last saw of the packs that an Audit is about.
-type AuditProgress struct {
+// CheckProgress is what stewards last saw of the packs that a RedundancyCheck is about.
+type CheckProgress struct {
 	Packs int64 `json:"packs"`
 	// Short packs have yet to be shown to have enough copies.
 	Short int64 `json:"short_packs"`

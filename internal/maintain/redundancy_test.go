@@ -1,0 +1,90 @@
+package maintain
+
+import (
+	"context"
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/rpc/rpctest"
+)
+
+// edit is the farm's catalog, of which only the redundancy check can change.
+func (f *farm) edit(_ context.Context, edit func(*cluster.State) error) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	state := &cluster.State{Revision: f.redundancy.Since + 1, Redundancy: f.redundancy, Shards: map[cluster.ShardID]cluster.Shard{1: {}}}
+	err := edit(state)
+	f.redundancy = state.Redundancy
+	return err
+}
+
+// beginCheck does the controller's part.
+func (f *farm) beginCheck() {
+	f.edit(f.t.Context(), func(s *cluster.State) error {
+		s.BeginRedundancyCheck()
+		s.Redundancy.Fence = f.Refs.Advance()
+		return f.Refs.Raise(f.t.Context(), refstore.Fence{Packs: s.Redundancy.Fence})
+	})
+}
+
+func (f *farm) checked() bool { return f.State().Redundancy.Done() }
+
+func (f *farm) expectCheckToWait(why string) {
+	f.t.Helper()
+	for range 3 {
+		if f.surveyUntil("a survey is over", func() bool { return true }); f.checked() {
+			f.t.Fatal("the redundancy check ended, though " + why)
+		}
+	}
+}
+
+func TestARedundancyCheckEndsOnlyWhenEveryPackIsInEnoughZones(t *testing.T) {
+	f := newFarm(t, "aaa")
+	f.nodes.Add("bc")
+	for _, n := range f.nodes.Nodes[3:] {
+		n.Stop()
+	}
+	f.beginCheck()
+	f.expectCheckToWait("the new zones have no copies")
+	f.steward.stewards.Store(f.steward, nil)
+	if got := f.steward.CheckProgress(); got != (cluster.CheckProgress{Packs: 4, Short: 4}) {
+		t.Errorf("the progress is %+v", got)
+	}
+	for _, n := range f.nodes.Nodes[3:] {
+		n.Start()
+	}
+	if f.surveyUntil("the redundancy check is done", f.checked); f.inOneZone() {
+		t.Error("a pack is in one zone")
+	}
+}
+
+func TestARedundancyCheckWaitsForASlowWriteThatBeganBeforeIt(t *testing.T) {
+	f := newFarm(t, "aaa")
+	ctx, stall := context.WithCancel(t.Context())
+	draft := f.Store.Ledger.NewDraft(ctx, f.nodes.Packs, f.Repo.ID, "refs/heads/slow")
+	defer draft.Close()
+	defer stall()
+	rpctest.Eventually(t, "the write takes a hold", func() bool {
+		for hold := range f.Store.Ledger.Holds(t.Context(), f.Repo.ID, "refs/heads/slow") {
+			return hold.Kind == ledger.Writing
+		}
+		return false
+	})
+	f.nodes.Add("bc")
+	f.beginCheck()
+	f.surveyUntil("the other packs are spread", func() bool { return !f.inOneZone() })
+	f.expectCheckToWait("a pack of the old topology may yet be named")
+	if check := f.State().Redundancy; check.Pending.Len() != 1 {
+		t.Errorf("%d slots are pending", check.Pending.Len())
+	}
+}
+
+func TestAPackThatCannotBeRepairedDisprovesTheRedundancyCheck(t *testing.T) {
+	f := newFarm(t, "abc")
+	f.nodes.Packs.Delete(t.Context(), f.Record("refs/heads/topic").Line.Packs[1].Location)
+	f.surveyUntil("a redundancy check begins", func() bool { return !f.checked() })
+	f.beginCheck()
+	f.expectCheckToWait("a pack is lost")
+}
