@@ -42,8 +42,8 @@ func (j *judge) checkTrunk() {
 			}
 			attempts[pushed.Change] = append(attempts[pushed.Change], op)
 			if at, landed := t.changes[pushed.Change]; op.Kind == record.Land {
-				// A change that was merged is on trunk as it was pushed, so its repeat may name that commit.
-				asPushed := op.Repeat && op.New == op.Old && t.merged[op.Old]
+				// A change that was merged is on trunk as it was pushed, so its reply may name that commit.
+				asPushed := op.New == op.Old && t.merged[op.Old]
 				position, present = at, landed && (op.New.IsZero() || at == position || asPushed)
 			}
 		}

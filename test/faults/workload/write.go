@@ -153,15 +153,15 @@ func (c client) sendAll(ctx context.Context, writes []write) (ops []*record.Op) 
 		w := writes[i]
 		err := settle(op, w.ref, report, failure)
 		switch {
-		case op.Outcome == record.OK && w.forbidden:
-			c.Log.Violation("forbidden", "a rule against it had been acknowledged, and yet %v", op)
 		case op.Outcome == record.OK, op.Outcome == record.Stale:
 		case w.forbidden, first.mishap == cutShort && w.new != nil:
 			op.Outcome = record.Refused // whatever was heard, neither this nor half a pack can move anything
 		case op.Outcome == record.Failed && saysLacking.MatchString(err.Error()) && anyDropped(haves):
 			op.Outcome = record.Refused
 		}
-		c.end(op, err)
+		if c.end(op, err) && w.forbidden {
+			c.Log.Violation("forbidden", "a rule against it had been acknowledged, and yet %v", op)
+		}
 	}
 	return ops
 }
