@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
 )
 
 const (
@@ -106,8 +107,11 @@ func (l *Load) awaitDropped(ctx context.Context, refs map[string]object.ID) {
 		running.Go(func() {
 			var served bool
 			l.insist(ctx, func(c client) bool {
-				_, served = c.fetch(ctx, "", gone.id, delivery{haves: []*commit{l.trunk.Load()}})
-				return !served
+				request := protocol.FetchRequest{Wants: []object.ID{gone.id}, Haves: []object.ID{l.Trunk()}}
+				_, err := c.download(ctx, &request)
+				refused := err != nil && saysNoObject.MatchString(err.Error())
+				served = err == nil || served && !refused // any other failure says nothing
+				return refused
 			})
 			if served {
 				l.Log.Violation("dropped", "no ref reaches %s, and it is still given out after %v", gone.id, 2*l.Grace+l.Patience)
