@@ -46,6 +46,13 @@ as many agents look exactly like 5,000 of as many people.
 That rule still unlisted the releases of an import of 9,000 branches and 2,000 tags, because tags are pushed last. So
 tags that are plain version numbers are spared, until one credential has more of them than the limit.
 
+Crowds of a few tokens were tried last, on nine nodes, and showed two faults.
+
+| Tried | What happened | Now |
+|---|---|---|
+| 20 tokens, 600 branches each under `agents/` | all 12,000 stayed listed, as the rule wanted eight credentials past the limit | the prefix must be over the limit without any one credential |
+| a token makes 9,000 hashes under `agents/`, and its successor 21,000 | 23 prefixes of about 10 refs each were unlisted, and 29,855 refs stayed listed | tokens with the same patterns make one crowd, and narrow prefixes must hold half of the latest refs |
+
 A prefix alone cannot protect bystanders, since a token for `a*` can surround `alice/x` with `alice/x1`, `alice/x2` and
 so on. So a rule may carry exceptions, by exact name. They are the last resort, because every refresh carries them.
 

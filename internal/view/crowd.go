@@ -22,8 +22,9 @@ import (
 //   - One credential made it. With the refs in order of time, that credential has more than the smallest
 //     crowd among those past nine tenths of the limit. Only its own refs are hidden. The prefix is within
 //     its patterns, and is chosen to hold nobody else's refs; any that it must hold stay listed as exceptions.
-//   - Many credentials made it. One prefix is over the limit by itself, whatever else is listed, and no
-//     few of them could have made it so.
+//     A credential that is confined to the same patterns, and has a crowd's worth of refs too, counts as the same.
+//   - Many credentials made it. One prefix is over the limit by itself, whatever else is listed, and would
+//     be without any one of them.
 //
 // Tags such as v1.2.3 are what tools choose versions by, and the last thing that an import pushes. They are
 // part of no crowd, unless one credential's are over the limit by themselves.
@@ -31,8 +32,6 @@ import (
 const (
 	// separators end the words of a name.
 	separators = "/-_."
-	// manyMakers is how many credentials must each take a prefix further past the limit.
-	manyMakers = 8
 	// From maxNarrowPrefixes in a policy on, crowds are unlisted by the widest prefix that will do.
 	maxNarrowPrefixes = 1024
 )
@@ -82,10 +81,10 @@ func (c *census) crowds() []crowd {
 	byTime := slices.SortedStableFunc(slices.Values(c.refs), func(a, b countedRef) int {
 		return cmp.Or(a.time.Compare(b.time), cmp.Compare(a.version, b.version))
 	})
-	if found := c.crowdsOfFew(byTime); found != nil {
+	if found := c.crowdOfMany(byTime); found != nil {
 		return found
 	}
-	return c.crowdOfMany(byTime)
+	return c.crowdsOfFew(byTime)
 }
 
 func countByMaker(refs []countedRef, counts func(countedRef) bool) map[string]int {
@@ -116,7 +115,30 @@ func (c *census) suspects(byTime []countedRef) (suspects crowd, lately int, flag
 			flagrant = flagrant || inAll[maker] > c.limit+least || inExcess[maker] >= least
 		}
 	}
+	for _, maker := range slices.Sorted(maps.Keys(inAll)) {
+		isPeer := func(suspect string) bool { return c.arePeers(maker, suspect) }
+		if inAll[maker] >= least && !slices.Contains(suspects.makers, maker) && slices.ContainsFunc(suspects.makers, isPeer) {
+			suspects.makers = append(suspects.makers, maker)
+		}
+	}
 	return suspects, lately, flagrant
+}
+
+// arePeers reports whether two credentials are confined to the same prefixes, as a token and its successor are.
+func (c *census) arePeers(a, b string) bool {
+	wide := func(pattern cluster.Pattern) bool { return isWide(literal(pattern)) }
+	return len(c.patterns[a]) > 0 && slices.Equal(c.patterns[a], c.patterns[b]) && !slices.ContainsFunc(c.patterns[a], wide)
+}
+
+// isWide reports whether a prefix holds all branches or all tags.
+func isWide(prefix string) bool {
+	return strings.HasPrefix(branches, prefix) || strings.HasPrefix(tags, prefix)
+}
+
+// literal returns what all the names that match a pattern start with.
+func literal(pattern cluster.Pattern) string {
+	prefix, _, _ := strings.Cut(string(pattern), "*")
+	return prefix
 }
 
 // crowdsOfFew finds the crowds of the suspects, around their latest refs.
@@ -145,10 +167,17 @@ func (c *census) crowdsOfFew(byTime []countedRef) []crowd {
 		return c.enough(narrow)
 	case !flagrant:
 		return nil // Scattered names may well be people's, and get the benefit of the doubt for a while.
-	case len(narrow) > 0 && c.prefixes+len(narrow) <= maxNarrowPrefixes:
+	case c.prefixes+len(narrow) <= maxNarrowPrefixes && 2*refsIn(narrow) >= lately:
 		return narrow
 	}
 	return wide
+}
+
+func refsIn(crowds []crowd) (refs int) {
+	for _, found := range crowds {
+		refs += found.refs
+	}
+	return refs
 }
 
 // candidates returns the prefixes that choose gives for some refs, largest first. None is within another.
@@ -181,13 +210,12 @@ func (c *census) enough(crowds []crowd) []crowd {
 // all branches or all tags, nor wider than the pattern by which its maker could push it.
 func (c *census) shortest(ref countedRef) int {
 	n := len(allRefs)
-	for n < len(ref.name) && (strings.HasPrefix(branches, ref.name[:n]) || strings.HasPrefix(tags, ref.name[:n]) ||
-		!utf8.RuneStart(ref.name[n])) {
+	for n < len(ref.name) && (isWide(ref.name[:n]) || !utf8.RuneStart(ref.name[n])) {
 		n++
 	}
 	for _, pattern := range c.patterns[ref.maker] {
-		if literal, _, _ := strings.Cut(string(pattern), "*"); pattern.Match(ref.name) {
-			n = max(n, len(literal))
+		if pattern.Match(ref.name) {
+			n = max(n, len(literal(pattern)))
 		}
 	}
 	return n
@@ -271,7 +299,7 @@ func (c *census) crowdOfMany(byTime []countedRef) []crowd {
 			if refs, _ := all.under(prefix); ref.maker == "" || refs <= c.limit || tried[prefix] {
 				break
 			}
-			if tried[prefix] = true; c.manyOverfill(byTime, prefix) {
+			if tried[prefix] = true; c.manyOverfill(prefix) {
 				return []crowd{{prefix: all.tighten(prefixes[i:])}}
 			}
 		}
@@ -279,20 +307,15 @@ func (c *census) crowdOfMany(byTime []countedRef) []crowd {
 	return nil
 }
 
-// manyOverfill reports whether many credentials have refs past the limit in a listing of one prefix
-// alone, in which none of them counts for more than the smallest crowd.
-func (c *census) manyOverfill(byTime []countedRef, prefix string) bool {
-	counts, past, total := map[string]int{}, map[string]bool{}, 0
-	for _, ref := range byTime {
-		if ref.maker == "" || !strings.HasPrefix(ref.name, prefix) || counts[ref.maker] == smallestCrowd(c.limit) {
-			continue
-		}
-		counts[ref.maker]++
-		if total++; total > c.limit {
-			past[ref.maker] = true
-		}
+// manyOverfill reports whether a prefix would be over the limit without any one credential's refs, though
+// none counted for more than the smallest crowd.
+func (c *census) manyOverfill(prefix string) bool {
+	total, largest := 0, 0
+	for _, refs := range countByMaker(c.refs, func(ref countedRef) bool { return strings.HasPrefix(ref.name, prefix) }) {
+		refs = min(refs, smallestCrowd(c.limit))
+		total, largest = total+refs, max(largest, refs)
 	}
-	return len(past) >= manyMakers
+	return total-largest > c.limit
 }
 
 // tally counts the refs of some kind under any prefix, in logarithmic time.

@@ -18,7 +18,7 @@ import (
 )
 
 // batch is some refs that are pushed one after another. In both formats, the first argument is the
-// ref's number, the second a fiftieth of that, and the third a hash of it.
+// ref's number, the second a fiftieth of that, the third a hash of it, and the fourth a thousandth.
 type batch struct {
 	maker, format string
 	refs          int
@@ -29,7 +29,7 @@ func (b batch) ref(i int) countedRef {
 		if !strings.Contains(format, "%") {
 			return format
 		}
-		return fmt.Sprintf(format, i, i/50, sha1.Sum(fmt.Append(nil, i)))
+		return fmt.Sprintf(format, i, i/50, sha1.Sum(fmt.Append(nil, i)), i/1000)
 	}
 	return countedRef{name: string(auth.RefPattern(expand(b.format))), maker: expand(b.maker)}
 }
@@ -41,7 +41,7 @@ var (
 	// tokens have patterns, and all other credentials have none.
 	tokens = map[string][]cluster.Pattern{
 		"agents": {"refs/heads/agents/*"}, "a": {"refs/heads/a*"}, "seven": {"refs/heads/agents/7/*"},
-		"mallory": {"refs/heads/people/mallory/*"}, "ci": {"refs/tags/*"},
+		"rotated": {"refs/heads/agents/*"}, "mallory": {"refs/heads/people/mallory/*"}, "ci": {"refs/tags/*"},
 	}
 )
 
@@ -67,6 +67,9 @@ func TestWhichCrowdIsUnlisted(t *testing.T) {
 		"a crowd that looks like releases": {[]batch{releases, {"ci", "refs/tags/v7.0.%[1]d", 10001}}, "refs/tags/v7."},
 		"two crowds at once":               {[]batch{people, {"agents", agents.format, 9000}, {"codex", "codex/%[1]d", 8000}}, "agents/ codex/"},
 		"a token for each agent":           {[]batch{people, releases, {"agent-%[2]d", "agents/%[2]d/%[1]d", 10400}}, "agents/"},
+		"a few tokens, one after another":  {[]batch{people, releases, {"agent-%[4]d", "agents/%[4]d/%[1]d", 12000}}, "agents/"},
+		"mixed in with another's":          {[]batch{{"admin", "agents/%[3]x", 4000}, people, {"agents", "agents/%[3]x1", 2000}}, "agents/"},
+		"a token after many":               {[]batch{{"agent-%[2]d", "agents/%[3]x", 10200}, {"agents", "agents/x-%[1]d", 2000}}, "agents/"},
 
 		"9,999 and one more":            {[]batch{imported.times(9999), agents.times(2)}, ""},
 		"the same, by many":             {[]batch{people.times(9999), {"mallory", "people/mallory/%[1]d", 900}}, ""},
@@ -105,6 +108,14 @@ func censusOf(history []batch) *census {
 	}
 	slices.SortFunc(c.refs, func(a, b countedRef) int { return strings.Compare(a.name, b.name) })
 	return c
+}
+
+// Exceptions for all the old token's refs would keep the listing at its limit, if the policy had room for them.
+func TestTokensThatShareAPatternMakeOneCrowd(t *testing.T) {
+	crowds := censusOf([]batch{{"rotated", "agents/%[3]x", 9000}, {"agents", "agents/%[3]x1", 1100}}).crowds()
+	if len(crowds) != 1 || crowds[0].prefix != "refs/heads/agents/" || len(crowds[0].makers) != 2 {
+		t.Errorf("unlisted %+v", crowds)
+	}
 }
 
 func TestFlatNamesAreUnlistedByTheirFirstLetters(t *testing.T) {
