@@ -21,6 +21,11 @@ Only the last was built. The others were rejected by reasoning.
 A rebuild is a push to the tip that the ref already has, so it took no new way of writing packs. Trunk never takes surplus:
 it is too large to rebuild, and its clones are then exact at once.
 
+A rebuild loses to any push that moves the ref first, so a branch that was never idle kept its surplus for ever
+(`TestAStrandedBranchThatIsNeverIdleLetsTheRestGo`). To hold the pushes back would need a lock that outlives a crash. Instead
+a worker that has lost marks the record, and each push then builds a new line, as a force-push does. Whoever wins the swap has
+done the work. The price is one slow push, which copies what the branch has gained since it took the surplus.
+
 ## Hiding comes before the fence
 
 Deletion needs a mark, a raised floor and another scan. Being served must stop sooner than that, so the mark itself hides.
@@ -63,5 +68,4 @@ use a file that only a ref deleted or forced earlier in the same push had held, 
 
 - Each force-push of trunk adds a base. From the eighth, a line under 64 MiB is copied instead. After 64 bases a line of
   any size is, so a force-push then copies all that trunk has gained since the last base.
-- A rebuild starts again if a push moves its ref first, so a large branch that is never idle keeps its surplus.
 - Many annotated tags of one blob each store it.

@@ -133,7 +133,7 @@ func (l *Ledger) prepare(ctx context.Context, m Move, op Op, current, marker *Re
 		former := *current
 		former.Key, former.Version, former.Seen = holdKey(repo, ref, current.Line.ID), refstore.Absent, seen
 		former.Kind, former.Time, former.Ops, former.Trail = Former, now, ops, nil
-		former.Discarded = m.Tip.IsZero() || m.Forced && m.Tip != current.Tip
+		former.Discarded, former.Retiring = m.Tip.IsZero() || m.Forced && m.Tip != current.Tip, false
 		txn.Steps, written = append(txn.Steps, former.put()), append(written, &former)
 	}
 	trail := current.Trail
@@ -157,6 +157,7 @@ func (l *Ledger) prepare(ctx context.Context, m Move, op Op, current, marker *Re
 		next.Time = current.Time // only its line is new
 	}
 	next.Tip, next.Peeled, next.Pusher, next.Line = m.Tip, m.Peeled, m.Pusher, built
+	next.Retiring = current.Retiring && current.has(built.Name)
 	txn.Steps[0] = next.put()
 	if !current.Exists() {
 		// An absent key can recur, so a late duplicate of this transaction could bring a deleted ref

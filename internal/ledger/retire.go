@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/refstore"
@@ -18,6 +19,18 @@ func (l *Ledger) MarkRetiring(ctx context.Context, r *Record) (*Record, error) {
 	marked := *r
 	marked.Retiring = true
 	return l.replace(ctx, marked)
+}
+
+// AskToLeave asks the next move of a ref to start a new line, unless the ref has left this one already.
+func (l *Ledger) AskToLeave(ctx context.Context, repo cluster.RepoID, name line.Name) error {
+	_, err := l.amendLine(ctx, repo, name, nil, func(r *Record) (*refstore.Txn, error) {
+		if !r.Exists() || r.Retiring {
+			return nil, nil
+		}
+		r.Retiring = true
+		return &refstore.Txn{}, nil
+	})
+	return err
 }
 
 // Hide is MarkRetiring for all of a Former line but needs, which is those of one of its roots, or nothing.

@@ -105,6 +105,7 @@ func (t *retirement) rebuildStranded(ctx context.Context, u *uses) error {
 }
 
 // rebuild gives a ref a new line, unless it has left this one. It reports whether a push got in its way.
+// That could go on for ever, so the pushes are then asked to do the same work, and whoever wins has done it.
 func (w *Worker) rebuild(ctx context.Context, key lineKey) (again bool) {
 	brief, cancel := context.WithTimeout(ctx, callPatience)
 	r, err := w.History.Ledger.Line(brief, key.repo, key.Name)
@@ -112,8 +113,13 @@ func (w *Worker) rebuild(ctx context.Context, key lineKey) (again bool) {
 	if repo := w.repo(key.repo); err == nil && repo != nil && r.Exists() {
 		err = panics.Guard(func() error { return w.pusher.Rebuild(ctx, repo, r) })
 	}
+	if again = errors.Is(err, ledger.ErrMoved); again {
+		brief, cancel := context.WithTimeout(ctx, callPatience)
+		defer cancel()
+		err = w.History.Ledger.AskToLeave(brief, key.repo, key.Name)
+	}
 	note(ctx, "rebuild", err)
-	return errors.Is(err, ledger.ErrMoved)
+	return again
 }
 
 // keeps returns how much of an expired line should be visible, and whether it takes a mark to make it

@@ -248,6 +248,28 @@ func TestRefsThatAreStrandedOnASideBranchCopyItOnceAndLetTheRestGo(t *testing.T)
 	})
 }
 
+func TestAStrandedBranchThatIsNeverIdleLetsTheRestGo(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		const busy = "refs/heads/busy"
+		side, dropped, blob := w.mergeSideBranch()
+		w.commit(busy, side)
+		w.startWorker(&process{commitTakes: grace / 12})
+		w.point(trunk, w.root)
+		for range 2 * 24 {
+			w.grow(busy, 1)
+			time.Sleep(grace / 24)
+		}
+		w.expectNoLeak(dropped, blob)
+		w.expectSound()
+		if w.Record(busy).Retiring {
+			t.Error("every push to the branch would rebuild it")
+		}
+		time.Sleep(ages)
+		w.expectOnlyReachableStored()
+		w.expectClean()
+	})
+}
+
 func TestADeletedStackGoesInTwoGracePeriods(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		tip := w.root

@@ -22,6 +22,8 @@ type process struct {
 	crashes bool
 	// matters, if set, picks the calls that count.
 	matters func(call string) bool
+	// commitTakes is how long each pack takes to store.
+	commitTakes time.Duration
 
 	mu      sync.Mutex
 	steps   int
@@ -126,6 +128,7 @@ type processWriter struct {
 }
 
 func (w processWriter) Commit() (at packstore.Location, err error) {
+	time.Sleep(w.p.commitTakes)
 	err = w.p.call("commit", func(context.Context) error { at, err = w.Writer.Commit(); return err })
 	return at, err
 }

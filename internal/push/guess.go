@@ -57,5 +57,5 @@ func (p *push) hopeful(u *update) bool {
 
 // buildable reports whether a record, which may be nil, has a tip and needs no more thought.
 func buildable(r *ledger.Record, tip object.ID) bool {
-	return r != nil && r.Tip == tip && (r.Kind == ledger.Absent || r.Exists() && !r.Line.Shared())
+	return r != nil && r.Tip == tip && (r.Kind == ledger.Absent || r.Exists() && !r.Line.Shared() && !r.Retiring)
 }
