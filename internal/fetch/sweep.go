@@ -97,7 +97,9 @@ func (s *search) everywhere(ctx context.Context) error {
 	if err := s.share.beLong(ctx); err != nil {
 		return err
 	}
-	leave, err := s.fetcher.sweeps.Enter(ctx, struct{}{}, s.Caller, admit.Bulk)
+	// Sweeps that arrive faster than they end are shed. Nearly all are for an id that does not exist, and
+	// would otherwise wait until their clients gave up.
+	leave, err := s.fetcher.sweeps.Enter(ctx, struct{}{}, s.Caller, admit.Begun)
 	if err != nil {
 		return fmt.Errorf("waiting to search the whole repository for %s: %w", s.remaining()[0], err)
 	}

@@ -130,8 +130,8 @@ func (w *Worker) dropStrayHints(ctx context.Context, orphan packstore.Location) 
 		}
 		return err
 	})
-	if errors.Is(err, packstore.ErrGone) {
-		err = nil // its hold was swept after it was listed
+	if errors.Is(err, packstore.ErrGone) || errors.Is(err, pack.ErrFormat) {
+		err = nil // Its hold was swept after it was listed, or it is a piece of the ref log, which has no hints.
 	}
 	return errors.Join(err, batch.flush(ctx))
 }

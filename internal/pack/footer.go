@@ -81,7 +81,7 @@ func parseFooter(b []byte, size int64) (footer, error) {
 	case oldFormat:
 		f.mixed, b = true, old
 	default:
-		return f, fmt.Errorf("pack has format %d and this program reads format %d: upgrade it", f.format, format)
+		return f, fmt.Errorf("%w: it has format %d and this program reads format %d: upgrade it", ErrFormat, f.format, format)
 	}
 	if f.footerAt()+int64(len(b)) != size || f.blobs > f.entries {
 		return f, fmt.Errorf("%w: its footer does not match its size", ErrDamaged)

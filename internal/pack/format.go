@@ -30,6 +30,9 @@ import (
 // ErrDamaged reports a pack whose blocks passed their checksums but make no sense.
 var ErrDamaged = errors.New("stored pack is damaged")
 
+// ErrFormat reports a pack that is newer than this program, or that holds something other than history.
+var ErrFormat = errors.New("stored pack cannot be read")
+
 // MaxDepth bounds the chain of deltas that a writer may put an entry at the end of.
 var MaxDepth = limit.Of[uint8](50, 4)
 
