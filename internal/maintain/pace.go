@@ -25,8 +25,9 @@ const (
 	// repeated without a rest.
 	maxFindings = 50_000
 	// sideBySide is how many small tasks of one scan are under way at a time. They mostly wait, and
-	// they must keep up with pushes even when every call is slow. Repairs copy whole packs.
-	sideBySide, repairsSideBySide = 64, 8
+	// they must keep up with pushes even when every call is slow. The repair of a large pack mostly copies.
+	sideBySide, largeRepairsSideBySide = 64, 8
+	largeRepairBytes                   = 1 << 20
 	// callPatience bounds a step that should be quick, so that a hung node stalls no loop.
 	callPatience = 10 * time.Second
 )

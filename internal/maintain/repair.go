@@ -70,6 +70,20 @@ func (c *census) checkCopies(key lineKey, l *line.Line) {
 	}
 }
 
+// repairAll returns how many of the repairs succeeded.
+func (s *steward) repairAll(ctx context.Context, fixes []repair) int {
+	var small, large []repair
+	for _, fix := range fixes {
+		if fix.pack.Size < largeRepairBytes {
+			small = append(small, fix)
+		} else {
+			large = append(large, fix)
+		}
+	}
+	repaired := each(ctx, "repair", small, s.repairAndReport)
+	return repaired + eachAtMost(ctx, largeRepairsSideBySide, "repair", large, s.repairAndReport)
+}
+
 // repair copies a pack under its own name. It deletes nothing: a copy that a record has stopped
 // listing may be listed again by the time a paused worker's deletion arrives, so it stays until the
 // pack itself goes.

@@ -121,7 +121,7 @@ func (s *steward) affected(before, now *cluster.State) bool {
 
 // act does what a census found to do, most urgent first.
 func (s *steward) act(ctx context.Context, c *census, sum *totals) {
-	repaired := eachAtMost(ctx, repairsSideBySide, "repair", c.repairs.items, s.repairAndReport)
+	repaired := s.repairAll(ctx, c.repairs.items)
 	s.deleteOrphans(ctx, c.inventory, c.floors)
 	eachAtMost(ctx, readBacksSideBySide, "scrub", c.suspects.items, s.readBack)
 	deleted := each(ctx, "expire", c.expired.items, s.expire)
