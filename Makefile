@@ -9,7 +9,7 @@ PACKAGES_AT_ONCE ?= $(shell echo $$((($$(nproc 2>/dev/null || getconf _NPROCESSO
 SEED           ?= 1
 ONLY           ?= twenty-four nine five-replicas bucket three usual-limits trust-disks outages lying-bucket one-zone
 
-.PHONY: build test lint format long faults fuzz programs help
+.PHONY: build test lint format long faults differential fuzz programs help
 
 build: ## Build bin/coppice.
 	go build -o bin/coppice ./cmd/coppice
@@ -37,6 +37,9 @@ faults: $(ONLY:%=faults-%) ## Play every fault from SEED, in every configuration
 
 faults-%:
 	COPPICE_FAULT_SEED=$(SEED) go test -count=1 -timeout=3h -v -run='EveryFault/^$*$$' ./test/faults
+
+differential: ## Play long random games from SEED against Coppice and stock Git. See docs/faults.md.
+	COPPICE_DIFFERENTIAL_SEED=$(SEED) go test -count=1 -timeout=3h -v -run='RandomGames/$(ONLY)' ./test/differential
 
 fuzz: ## Run every fuzz test for FUZZTIME each.
 	scripts/fuzz $(FUZZTIME)

@@ -1,0 +1,132 @@
+// Package differential plays the same random Git commands against a Coppice cluster and against Git's own
+// server, and fails at the first difference that a user could see.
+//
+// A game has one repository on each server, and several clones. Each clone is a pair of twins, one for each
+// server. Every step runs in both twins, with the same dates, so they make the same commits and must stay alike.
+//
+//	generate_test.go   draws steps from a seed
+//	step_test.go       the language of steps, which is also that of transcripts
+//	game_test.go       plays a step on both sides
+//	compare_test.go    what must be alike afterwards
+//	stock_test.go      where Git's own server is wrong, and Coppice need not follow
+//	land_test.go       compares the landing queue with git rebase and git merge
+//	dropped_test.go    checks that what no ref reaches is no longer given out
+//	side_test.go       the two servers, each behind a proxy that can run a push in the middle of a command
+//
+// See docs/faults.md for how to run it at length, and how to replay a failure.
+package differential
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/limit"
+	"coppice.dev/coppice/test/devcluster"
+)
+
+// grace is short, so that packs are merged, cut and reclaimed under the clones' feet.
+const grace = 3 * time.Second
+
+type configuration struct {
+	name  string
+	nodes int
+	tiny  bool
+}
+
+// With more nodes than replicas, a gateway forwards work to the node that has the branch.
+var configurations = []configuration{
+	{"tiny-3", 3, true},
+	{"usual-3", 3, false},
+	{"tiny-6", 6, true},
+	{"usual-6", 6, false},
+}
+
+func (c configuration) start(t *testing.T) *devcluster.Cluster {
+	t.Setenv(limit.TinyVariable, map[bool]string{true: "1"}[c.tiny])
+	return devcluster.Start(t, fmt.Sprint("--nodes=", c.nodes), "--grace="+grace.String())
+}
+
+// TestRandomGames plays a few short games, or many long ones from COPPICE_DIFFERENTIAL_SEED.
+func TestRandomGames(t *testing.T) {
+	seed, games, moves, chosen := uint64(0), 4, 30, configurations[1:3]
+	if text := os.Getenv("COPPICE_DIFFERENTIAL_SEED"); text != "" {
+		var err error
+		if seed, err = strconv.ParseUint(text, 10, 32); err != nil {
+			t.Fatal(err)
+		}
+		games, moves, chosen = 8, 250, configurations
+	}
+	total := &tally{counts: map[string]int{}}
+	for i, c := range chosen {
+		t.Run(c.name, func(t *testing.T) {
+			cluster := c.start(t)
+			for n := range games {
+				seed := seed*1000 + uint64(i*100+n)
+				t.Run(fmt.Sprint(seed), func(t *testing.T) {
+					t.Parallel()
+					newGenerator(newGame(t, cluster, seed, total), seed, c.tiny).play(moves)
+				})
+			}
+		})
+	}
+	t.Log("played", total)
+}
+
+// TestTranscripts replays the games in testdata, each of which once failed, or else the file that
+// COPPICE_DIFFERENTIAL_REPLAY names.
+func TestTranscripts(t *testing.T) {
+	paths, _ := filepath.Glob("testdata/*.txt") // The pattern is well formed.
+	chosen := configurations[:1]
+	if path := os.Getenv("COPPICE_DIFFERENTIAL_REPLAY"); path != "" {
+		paths, chosen = []string{path}, configurations
+	}
+	for _, c := range chosen {
+		t.Run(c.name, func(t *testing.T) {
+			cluster := c.start(t)
+			for i, path := range paths {
+				t.Run(filepath.Base(path), func(t *testing.T) {
+					t.Parallel()
+					text, err := os.ReadFile(path)
+					if err != nil {
+						t.Fatal(err)
+					}
+					g := newGame(t, cluster, uint64(i), &tally{counts: map[string]int{}})
+					for line := range strings.Lines(string(text)) {
+						if line = strings.TrimSpace(line); line != "" && line[0] != '#' {
+							g.play(line)
+						}
+					}
+					g.finish()
+				})
+			}
+		})
+	}
+}
+
+// tally counts what was played, and each difference that was excused.
+type tally struct {
+	mu     sync.Mutex
+	counts map[string]int
+}
+
+func (t *tally) add(what string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.counts[what]++
+}
+
+func (t *tally) String() string {
+	var text strings.Builder
+	for _, what := range slices.Sorted(maps.Keys(t.counts)) {
+		fmt.Fprintf(&text, "\n%7d %s", t.counts[what], what)
+	}
+	return text.String()
+}

@@ -1,0 +1,149 @@
+package differential
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/test/devcluster"
+)
+
+// game is one repository on both servers, with its clones.
+type game struct {
+	t              *testing.T
+	cluster        *devcluster.Cluster
+	repo           string
+	coppice, stock *side
+	tally          *tally
+	transcript     []string
+
+	// reached is what the server's refs reach. dropped is what they once reached, and may still be given out.
+	reached, dropped set
+	// landed are the commits that the queue has taken.
+	landed set
+}
+
+// pair is one thing on each side.
+type pair[T any] struct{ coppice, stock T }
+
+func both[T any](g *game, do func(*side) T) (p pair[T]) {
+	var wg sync.WaitGroup
+	wg.Go(func() { p.coppice = do(g.coppice) })
+	p.stock = do(g.stock)
+	wg.Wait()
+	return p
+}
+
+func newGame(t *testing.T, cluster *devcluster.Cluster, seed uint64, total *tally) *game {
+	g := &game{t: t, cluster: cluster, repo: fmt.Sprint("game", seed), tally: total, dropped: set{}, landed: set{}}
+	g.coppice, g.stock = newCoppiceSide(t, cluster, g.repo, seed), newStockSide(t)
+	return g
+}
+
+// play runs one step on both sides, compares them, and reports whether the step succeeded.
+func (g *game) play(line string) bool {
+	g.transcript = append(g.transcript, line)
+	switch s := parseStep(line); s.verb {
+	case "git":
+		return g.playGit(s)
+	case "write", "edit":
+		g.coppice.changeFile(s)
+		g.stock.changeFile(s)
+	case "land":
+		return g.land(s.clone, s.args[0], s.args[1])
+	case "probe":
+		g.probe(uint64(s.number(0)))
+	case "reclaim":
+		g.awaitReclaim()
+	default:
+		g.failf("no such step")
+	}
+	return true
+}
+
+func (g *game) playGit(s step) bool {
+	command, began := s.command(), time.Now()
+	fetches := command == "clone" || command == "fetch"
+	var owned, shallow set
+	if command == "fetch" {
+		owned, shallow = g.storedObjects(s.clone), setOf(g.coppice.gitFile(s.clone, "shallow"))
+	}
+	var rivals pair[result]
+	results := both(g, func(on *side) result {
+		if s.rival != nil {
+			outcome := map[*side]*result{g.coppice: &rivals.coppice, g.stock: &rivals.stock}[on]
+			done := make(chan result, 1)
+			rival := func() { done <- on.runGit(*s.rival, began) }
+			on.rival.Store(&rival)
+			defer func() {
+				on.runRival() // The command may have needed no pack.
+				*outcome = <-done
+			}()
+		}
+		return on.runGit(s, began)
+	})
+	g.tally.add("git " + command)
+
+	if s.rival != nil {
+		g.tally.add("git push, racing a " + command)
+		// What a push drops is kept for a grace period, and no longer, for those who had been shown it.
+		if results.stock.ok() && !results.coppice.ok() && time.Since(began) > grace {
+			g.tally.add("excused: a raced command outlasted the grace period")
+			g.t.Skipf("too slow to go on: %v", results.coppice)
+		}
+		g.compareResults(*s.rival, rivals)
+	}
+	if command == "push" && s.rival != nil && results.coppice.rejections() < results.stock.rejections() {
+		// Coppice accepts an update that has already been made, so that a repeat is harmless. The listings will
+		// show whether that is all that it did.
+		g.tally.add("excused: two racing pushes made the same update")
+	} else if !fetches {
+		g.compareResults(s, results)
+	}
+	if command == "push" || s.rival != nil {
+		g.compareServers()
+	}
+	if fetches {
+		g.compareFetches(s, owned, shallow, results)
+	}
+	return results.stock.ok()
+}
+
+// finish checks what is too slow to check at every step.
+func (g *game) finish() {
+	g.play("server reclaim")
+	g.play("last git clone --mirror -c transfer.fsckObjects=true server: .")
+	if _, err := g.cluster.Coppice("fsck", g.repo); err != nil {
+		g.failf("%v", err)
+	}
+}
+
+// ask runs a command that is no step of the game, and that must succeed.
+func (g *game) ask(on *side, clone string, args ...string) string {
+	r := on.git(clone, time.Now(), args...)
+	if !r.ok() {
+		g.failf("git %s, in %s: %v", strings.Join(args, " "), clone, r)
+	}
+	return strings.TrimSpace(r.stdout)
+}
+
+// failf ends the game, and leaves its transcript in a file.
+func (g *game) failf(format string, args ...any) {
+	g.t.Helper()
+	g.t.Errorf("step %d, %q: %s", len(g.transcript), g.transcript[len(g.transcript)-1], fmt.Sprintf(format, args...))
+	dir, err := os.MkdirTemp("", "coppice-"+g.repo+"-")
+	if err != nil {
+		g.t.Fatal(err)
+	}
+	text := fmt.Sprintf("# %s\n%s\n", g.t.Name(), strings.Join(g.transcript, "\n"))
+	if err := os.WriteFile(dir+"/transcript.txt", []byte(text), 0o644); err != nil {
+		g.t.Fatal(err)
+	}
+	_ = os.Rename(g.coppice.dir, dir+"/coppice") // The clones are a courtesy.
+	_ = os.Rename(g.stock.dir, dir+"/stock")
+	g.t.Fatalf("the clones are in %s. To replay:\nCOPPICE_DIFFERENTIAL_REPLAY=%[1]s/transcript.txt "+
+		"go test ./test/differential -run Transcripts/%s", dir, strings.Split(g.t.Name(), "/")[1])
+}

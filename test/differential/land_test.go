@@ -1,0 +1,112 @@
+package differential
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+// referee is a folder on the stock side that borrows the stock server's objects, and rebases or merges there.
+const referee = "referee"
+
+// refusals are the changes that Git would merge and Coppice may refuse, as docs/users.md lists them.
+var refusals = []string{
+	"a rebase would lose what this change's merge commits did",
+	"shares no history with",
+	"several merge bases, which conflict",
+	"it is not clear which file it became",
+	"one side moved this folder, and the other made a file in it",
+}
+
+// land pushes a clone's HEAD to Coppice's queue, and compares the outcome with Git's own rebase or merge. The
+// commits that landed have dates of their own, so they are then copied to the stock server.
+func (g *game) land(clone, style, branch string) bool {
+	ref := "refs/heads/" + branch
+	before, change := g.ask(g.stock, stockRepo, "rev-parse", ref), g.ask(g.stock, clone, "rev-parse", "HEAD")
+	// To the stock server this is a ref like any other. It only carries the objects there.
+	g.ask(g.stock, clone, "push", "origin", "HEAD:refs/for/"+branch)
+	g.ask(g.stock, stockRepo, "update-ref", "-d", "refs/for/"+branch)
+	verdict := g.landWithGit(style, before, change)
+
+	push := []string{"push", "origin", "HEAD:refs/for/" + branch}
+	if style != "rebase" {
+		push = append(push, "-o", style)
+	}
+	outcome := g.coppice.git(clone, time.Now(), push...)
+	if outcome.ok() {
+		g.ask(g.coppice, clone, push...) // A repeat must change nothing.
+	}
+	g.ask(g.stock, referee, "fetch", "--no-tags", g.coppice.url(referee), "+"+ref+":refs/landed")
+	g.ask(g.stock, referee, "push", "../"+stockRepo, "refs/landed:"+ref)
+	g.compareServers()
+
+	commits := setOf(g.ask(g.stock, referee, "rev-list", before+".."+change))
+	switch {
+	case len(commits.without(g.landed)) < len(commits):
+		// Unlike Git, the queue remembers what it has landed.
+		g.tally.add("landings of commits that had landed before, not compared")
+	case !outcome.ok() && g.ask(g.stock, referee, "rev-parse", "refs/landed") != before:
+		g.failf("a refused change moved the branch: %v", outcome)
+	case !outcome.ok() && !verdict.ok() && isRefusal(outcome, append(refusals, "conflict")):
+		g.tally.add("landings refused as Git would")
+	case !outcome.ok() && isRefusal(outcome, refusals):
+		g.tally.add("excused: a landing refused for a documented reason")
+	case !outcome.ok() || !verdict.ok():
+		g.failf("the landing ended differently\nwith Coppice: %v\nwith git %s: %v", outcome, style, verdict)
+	default:
+		g.tally.add("landings by " + style)
+		g.compareLanded(style, before, change)
+	}
+	if outcome.ok() {
+		maps.Copy(g.landed, commits)
+	}
+	return outcome.ok()
+}
+
+func isRefusal(r result, reasons []string) bool {
+	for _, reason := range reasons {
+		if strings.Contains(r.stderr, reason) {
+			return true
+		}
+	}
+	return false
+}
+
+// landWithGit leaves the referee's HEAD at what Git makes of a change.
+func (g *game) landWithGit(style, onto, change string) result {
+	if !g.exists(referee) {
+		g.ask(g.stock, referee, "init")
+		alternates := filepath.Join(g.stock.dir, referee, ".git/objects/info/alternates")
+		if err := os.WriteFile(alternates, []byte("../../../"+stockRepo+"/objects\n"), 0o644); err != nil {
+			g.t.Fatal(err)
+		}
+	}
+	git := func(args ...string) result { return g.stock.git(referee, time.Now(), args...) }
+	git("rebase", "--quit")
+	g.ask(g.stock, referee, "checkout", "--force", "--detach", onto)
+	g.ask(g.stock, referee, "clean", "-dfx")
+	if style == "rebase" {
+		return git("rebase", onto, change)
+	}
+	// A squash has the tree of a merge.
+	return git("merge", "--no-ff", change)
+}
+
+// compareLanded compares the commits that the queue and the referee have put on a branch.
+func (g *game) compareLanded(style, before, change string) {
+	describe := func(tip string) string {
+		switch {
+		case style == "merge":
+			return g.ask(g.stock, referee, "log", "-1", "--format=%T %P", tip)
+		case style == "squash" || g.ask(g.stock, referee, "rev-list", "--merges", before+".."+change) != "":
+			// The sides of a merge may be rebased in either order.
+			return g.ask(g.stock, referee, "log", "-1", "--format=%T", tip)
+		}
+		return g.ask(g.stock, referee, "log", "--format=%T %an %at %s", before+".."+tip)
+	}
+	if coppice, git := describe("refs/landed"), describe("HEAD"); coppice != git {
+		g.failf("the queue landed\n%s\nand git %s makes\n%s", coppice, style, git)
+	}
+}

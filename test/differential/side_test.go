@@ -1,0 +1,194 @@
+package differential
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"fmt"
+	"io"
+	"log"
+	"math/rand/v2"
+	"net/http"
+	"net/http/cgi"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/test/devcluster"
+)
+
+// patience bounds every wait. It is generous because tests share two cores with the race detector.
+const patience = 3 * time.Minute
+
+// settings are those of every Git in the test, the stock server's included.
+const settings = `
+[init]
+	defaultBranch = main
+[user]
+	name = Someone
+	email = someone@example.com
+[core]
+	fsync = none
+	compression = 1
+[gc]
+	auto = 0
+[maintenance]
+	auto = false
+[fetch]
+	recurseSubmodules = false
+[advice]
+	detachedHead = false
+	nestedTag = false
+[uploadpack]
+	allowFilter = true
+	allowAnySHA1InWant = true
+[receive]
+	autogc = false
+	advertisePushOptions = true
+[http]
+	receivepack = true
+`
+
+// side is one server, with one twin of every clone. Its clones know the server by the URL "server:".
+type side struct {
+	dir   string
+	proxy *httptest.Server
+	// rival runs once, just before the next request that asks for a pack or brings one.
+	rival atomic.Pointer[func()]
+}
+
+// newSide puts a proxy before a server. The first part of a request's path is the name of the clone that sent it.
+func newSide(t *testing.T, serve func(s *side, clone string, w http.ResponseWriter, r *http.Request)) *side {
+	s := &side{dir: t.TempDir()}
+	if err := os.WriteFile(filepath.Join(s.dir, "gitconfig"), []byte(settings), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	s.proxy = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, err := io.ReadAll(r.Body)
+		if err != nil {
+			return
+		}
+		if movesPack(r, body) {
+			s.runRival()
+		}
+		clone, rest, _ := strings.Cut(r.URL.Path[1:], "/")
+		r.URL.Path = "/" + rest
+		r.Body, r.ContentLength, r.TransferEncoding = io.NopCloser(bytes.NewReader(body)), int64(len(body)), nil
+		serve(s, clone, w, r)
+	}))
+	t.Cleanup(s.proxy.Close)
+	return s
+}
+
+func (s *side) runRival() {
+	if rival := s.rival.Swap(nil); rival != nil {
+		(*rival)()
+	}
+}
+
+func movesPack(r *http.Request, body []byte) bool {
+	if unzipped, err := gzip.NewReader(bytes.NewReader(body)); err == nil {
+		body, _ = io.ReadAll(unzipped) // The server will complain.
+	}
+	return strings.HasSuffix(r.URL.Path, "/git-receive-pack") || bytes.Contains(body, []byte("want "))
+}
+
+// newCoppiceSide creates a repository, and sends each request for it to a node drawn at random.
+func newCoppiceSide(t *testing.T, cluster *devcluster.Cluster, repo string, seed uint64) *side {
+	var token string
+	for _, command := range []string{"repo create %s", "policy set %s main --allow-force", "token create --repo %s --write"} {
+		var err error
+		if token, err = cluster.Coppice(strings.Fields(fmt.Sprintf(command, repo))...); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var mu sync.Mutex
+	random := rand.New(rand.NewPCG(seed, 0))
+	// A connection that a node has just closed as idle would fail a request that Git never sees fail.
+	transport := &http.Transport{DisableKeepAlives: true}
+	return newSide(t, func(_ *side, clone string, w http.ResponseWriter, r *http.Request) {
+		mu.Lock()
+		node := cluster.Nodes[random.IntN(len(cluster.Nodes))]
+		mu.Unlock()
+		target, _ := url.Parse(node.URL + "/" + repo + ".git") // The node is listening there.
+		r.SetBasicAuth(clone, token)
+		proxy := httputil.NewSingleHostReverseProxy(target)
+		proxy.Transport, proxy.ErrorLog = transport, log.New(io.Discard, "", 0)
+		proxy.ServeHTTP(w, r)
+	})
+}
+
+// stockRepo is the folder of the stock server's repository, among that side's clones.
+const stockRepo = "server.git"
+
+func newStockSide(t *testing.T) *side {
+	git, err := exec.LookPath("git")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := newSide(t, func(s *side, _ string, w http.ResponseWriter, r *http.Request) {
+		r.URL.Path = "/" + stockRepo + r.URL.Path
+		backend := cgi.Handler{
+			Path: git, Args: []string{"http-backend"}, Dir: s.dir, Stderr: io.Discard, Logger: log.New(io.Discard, "", 0),
+			Env: append(s.env(), "GIT_PROJECT_ROOT="+s.dir, "GIT_HTTP_EXPORT_ALL=1"),
+		}
+		backend.ServeHTTP(w, r)
+	})
+	if r := s.git(".", time.Now(), "init", "--bare", stockRepo); !r.ok() {
+		t.Fatal(r)
+	}
+	return s
+}
+
+func (s *side) env() []string {
+	return []string{
+		"PATH=" + os.Getenv("PATH"), "HOME=" + s.dir, "LC_ALL=C", "GIT_EDITOR=true", "GIT_TERMINAL_PROMPT=0",
+		"GIT_CONFIG_NOSYSTEM=1", "GIT_CONFIG_GLOBAL=" + filepath.Join(s.dir, "gitconfig"),
+		"GIT_CEILING_DIRECTORIES=" + s.dir,
+	}
+}
+
+func (s *side) url(clone string) string { return s.proxy.URL + "/" + clone }
+
+// result is how a command ended.
+type result struct {
+	code           int
+	stdout, stderr string
+}
+
+func (r result) ok() bool { return r.code == 0 }
+
+// rejections counts the refs that a push or a fetch did not update.
+func (r result) rejections() int { return strings.Count(r.stderr, "rejected]") }
+
+func (r result) String() string {
+	return fmt.Sprintf("exit %d\n%.2000s%.3000s", r.code, r.stdout, r.stderr)
+}
+
+// git runs Git in a clone's folder, which is made if need be. Commits and tags get the given date.
+func (s *side) git(clone string, date time.Time, args ...string) result {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	var stdout, stderr strings.Builder
+	cmd := exec.CommandContext(ctx, "git", args...)
+	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.WaitDelay = filepath.Join(s.dir, clone), &stdout, &stderr, patience
+	stamp := fmt.Sprint(date.Unix(), " +0000")
+	cmd.Env = append(s.env(), "GIT_AUTHOR_DATE="+stamp, "GIT_COMMITTER_DATE="+stamp, "GIT_CONFIG_COUNT=1",
+		"GIT_CONFIG_KEY_0=url."+s.url(clone)+".insteadOf", "GIT_CONFIG_VALUE_0=server:")
+	err := os.MkdirAll(cmd.Dir, 0o755)
+	if err == nil {
+		err = cmd.Run()
+	}
+	if cmd.ProcessState == nil {
+		return result{code: -1, stderr: err.Error()}
+	}
+	return result{cmd.ProcessState.ExitCode(), stdout.String(), stderr.String()}
+}

@@ -1,0 +1,53 @@
+package differential
+
+import (
+	"fmt"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// excuse says why a fetch may have left the twins unlike, where that is the doing of Git's own server. Coppice's twin
+// must still have succeeded and passed fsck. It had the given shallow commits before.
+func (g *game) excuse(s step, before set, r pair[result]) string {
+	if !r.coppice.ok() && r.coppice.code != r.stock.code {
+		return ""
+	}
+	shallow := both(g, func(on *side) set { return setOf(on.gitFile(s.clone, "shallow")) })
+	onlyCoppice, onlyStock := shallow.coppice.without(shallow.stock), shallow.stock.without(shallow.coppice)
+	isReached := func(id string) bool { return g.reached[id] }
+	switch {
+	case strings.Contains(r.stock.stderr, "error in object: unshallow") && r.coppice.ok():
+		return "unshallowed a commit that the client lacks"
+	case strings.Contains(r.stock.stderr, "did not send all necessary objects") && r.coppice.ok() && g.isPartial(s.clone):
+		// It takes a partial clone to own every file of the commits that it has.
+		return "withheld a tagged file from a partial clone"
+	case len(onlyCoppice)+len(onlyStock) == 0:
+	case s.has("--unshallow") && len(onlyStock) == 0 && !slices.ContainsFunc(onlyCoppice, isReached):
+		return "sent history that no ref reaches, which Coppice had reclaimed"
+	case s.has("--deepen") && g.liftedAll(before, shallow.coppice):
+		if deepensFromWants() {
+			return "counted --deepen from the nearest shallow commit alone"
+		}
+		// It deepens only what its refs reach at that instant, and not what it has just listed.
+		if s.rival != nil && slices.ContainsFunc(onlyStock, func(id string) bool { return g.dropped[id] }) {
+			return "did not deepen a branch that moved after the listing"
+		}
+	}
+	return ""
+}
+
+// liftedAll reports whether a clone has gone past each of its old shallow commits that the server's refs reach.
+func (g *game) liftedAll(before, after set) bool {
+	return !slices.ContainsFunc(before.without(nil), func(id string) bool { return g.reached[id] && after[id] })
+}
+
+// deepensFromWants reports whether Git's server adds --deepen to the depth of the nearest shallow commit, as it does
+// from 2.54. Before that it counted from each shallow commit, as Git's manual says and as Coppice does.
+var deepensFromWants = sync.OnceValue(func() bool {
+	var major, minor int
+	version, _ := exec.Command("git", "version").Output() // Every step would fail too.
+	_, _ = fmt.Sscanf(string(version), "git version %d.%d", &major, &minor)
+	return major > 2 || minor >= 54
+})
