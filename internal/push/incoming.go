@@ -122,6 +122,27 @@ func (in *incoming) brings(id object.ID) bool {
 	return ok && e.Type == object.TypeCommit && in.placeOf(id) == nil
 }
 
+// parents returns the commits that the pack builds on and does not hold.
+func (in *incoming) parents(ctx context.Context) (parents []object.ID) {
+	if in.pack == nil {
+		return nil
+	}
+	for e := range in.pack.All() {
+		if e.Type != object.TypeCommit {
+			continue
+		}
+		// What is wrong with a commit is reported when the push comes to use it.
+		data, _ := in.pack.Content(ctx, e)
+		commit, _ := object.ParseCommit(data)
+		for _, id := range commit.Parents {
+			if _, ok := in.find(id); !ok && len(parents) < maxStoredLines {
+				parents = append(parents, id)
+			}
+		}
+	}
+	return parents
+}
+
 func (in *incoming) placeOf(id object.ID) *line.Line {
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -205,7 +226,7 @@ func (t *thinBases) lookUp(ctx context.Context, id object.ID, r reach) (history.
 		if err != nil {
 			return history.Object{}, err
 		}
-		t.stored = stored
+		t.stored, stored.hasParents = stored, true // That is left to discoverParents, which may read the pack.
 	}
 	e, found, err := t.stored.scope.FindEntry(ctx, id)
 	if !found && err == nil && t.discovered && (r == allLines || t.restarted) {
@@ -234,21 +255,7 @@ func (t *thinBases) discoverParents(ctx context.Context, r reach) bool {
 	if done {
 		return false
 	}
-	in := t.push.incoming
-	var parents []object.ID
-	for e := range in.pack.All() {
-		if e.Type != object.TypeCommit {
-			continue
-		}
-		// What is wrong with a commit is reported when the push comes to use it.
-		data, _ := in.pack.Content(ctx, e)
-		commit, _ := object.ParseCommit(data)
-		for _, id := range commit.Parents {
-			if _, ok := in.find(id); !ok && len(parents) < maxStoredLines {
-				parents = append(parents, id)
-			}
-		}
-	}
+	parents := t.push.incoming.parents(ctx)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.discovered = true

@@ -25,7 +25,7 @@ type stored struct {
 	scope history.Scope
 	own   *line.Line
 
-	widened bool
+	widened, hasParents bool
 	// failure is why some line could not be opened. It matters only if something is missing.
 	failure error
 }
@@ -114,6 +114,20 @@ func (s *stored) widen(ctx context.Context) bool {
 	return true
 }
 
+// addParents takes in the lines of all the commits that the pack builds on. Git leaves out whatever those
+// hold, even where it is another ref of the push that needs it. It reports false if it did so before.
+func (s *stored) addParents(ctx context.Context) bool {
+	if s.hasParents {
+		return false
+	}
+	s.hasParents = true
+	for _, id := range s.push.incoming.parents(ctx) {
+		_, _, err := s.findRoot(ctx, id)
+		s.note(err)
+	}
+	return true
+}
+
 // findRoot looks for a commit or tag: on the lines at hand, then where hints say, then widely.
 func (s *stored) findRoot(ctx context.Context, id object.ID) (history.Root, bool, error) {
 	root, found, err := s.scope.FindRoot(ctx, id)
@@ -140,6 +154,9 @@ func (s *stored) findRoot(ctx context.Context, id object.ID) (history.Root, bool
 func (s *stored) findEntry(ctx context.Context, id object.ID) (history.Entry, bool, error) {
 	e, found, err := s.scope.FindEntry(ctx, id)
 	if !found && err == nil && s.widen(ctx) {
+		e, found, err = s.scope.FindEntry(ctx, id)
+	}
+	if !found && err == nil && s.addParents(ctx) {
 		e, found, err = s.scope.FindEntry(ctx, id)
 	}
 	if !found && err == nil && s.push.Scope != "" {

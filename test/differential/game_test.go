@@ -56,6 +56,11 @@ func (g *game) play(line string) bool {
 		return g.land(s.clone, s.args[0], s.args[1])
 	case "probe":
 		g.probe(uint64(s.number(0)))
+	case "unlist":
+		g.coppice.listsAll.Store(true)
+		if _, err := g.cluster.Coppice("policy", "config", g.repo, "--unlist", s.args[0]); err != nil {
+			g.failf("%v", err)
+		}
 	case "reclaim":
 		g.awaitReclaim()
 	default:
@@ -71,6 +76,7 @@ func (g *game) playGit(s step) bool {
 	if command == "fetch" {
 		owned, shallow = g.storedObjects(s.clone), setOf(g.coppice.gitFile(s.clone, "shallow"))
 	}
+	s = g.resolve(s)
 	var rivals pair[result]
 	results := both(g, func(on *side) result {
 		if s.rival != nil {

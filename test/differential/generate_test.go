@@ -22,6 +22,7 @@ var (
 		{"blobless", "--filter=blob:none"},
 		{"treeless", "--filter=tree:0"},
 		{"limited", "--filter=blob:limit=1k --single-branch"},
+		{"thin", "--filter=tree:0 --depth=2"},
 		{"sparse", "--filter=blob:none --depth=3 --no-single-branch"},
 	}
 	// Few names, so that they are deleted and used again. The last two exclude each other.
@@ -44,6 +45,9 @@ func newGenerator(g *game, seed uint64, tiny bool) *generator {
 }
 
 func (g *generator) play(moves int) {
+	if g.oneIn(4) {
+		g.do("server unlist stack/,x,refs/tags/rel/")
+	}
 	g.do("alice git clone server: .")
 	for range 8 {
 		g.do("alice write %s %d %d", g.newPath(), g.Uint32(), 1000)
@@ -85,7 +89,17 @@ func (g *generator) oneOf(choices ...string) string { return pick(g, choices) }
 func (g *generator) oneIn(n int) bool { return g.IntN(n) == 0 }
 
 // git begins a command that talks to the server, in either version of the protocol.
-func (g *generator) git() string { return g.oneOf("git", "git", "git -c protocol.version=0") }
+func (g *generator) git() string {
+	command := g.oneOf("git", "git", "git -c protocol.version=0")
+	if g.oneIn(6) {
+		command += " -c fetch.negotiationAlgorithm=" + g.oneOf("skipping", "noop")
+	}
+	return command
+}
+
+func (g *generator) push() string {
+	return g.oneOf("push", "push", "push", "push --no-thin", "-c push.negotiate=true push", "push --force-with-lease")
+}
 
 func (g *generator) look(clone string, args ...string) []string {
 	return strings.Fields(g.stock.git(clone, time.Now(), args...).stdout)
@@ -156,6 +170,9 @@ func (g *generator) changeFiles(clone string) {
 			g.do("%s git mv -k %s %s", clone, file, path.Join(path.Dir(pick(g, files)), fmt.Sprint("r", g.IntN(12))))
 		case n < 37:
 			g.do("%s git mv -k %s moved%d", clone, path.Dir(file), g.IntN(4))
+		case n < 38:
+			g.do("%s git update-index --add --cacheinfo %s", clone, "160000,"+strings.Repeat(g.oneOf("1", "2"), 40)+",module")
+			g.do("%s git checkout-index --all --force", clone)
 		default:
 			g.do("%s git rm -qf --ignore-unmatch %s", clone, file)
 		}
@@ -206,7 +223,7 @@ func (g *generator) preparePush(clone string) string {
 			taken[key], refspecs = true, append(refspecs, source+":"+ref)
 		}
 	}
-	return fmt.Sprintf("%s git push %s origin %s", clone, g.oneOf("", "", "", "--no-thin"), strings.Join(refspecs, " "))
+	return fmt.Sprintf("%s git %s origin %s", clone, g.push(), strings.Join(refspecs, " "))
 }
 
 // prepareUpdate returns the halves of one refspec. If it makes an object, it leaves that in the local ref given.
@@ -295,7 +312,8 @@ func (g *generator) clone(name, options string) {
 }
 
 func (g *generator) cloneOnce() {
-	g.clone("once", g.oneOf(pick(g, readers)[1], fmt.Sprint("--depth=", 1+g.IntN(6)), "--bare", "--shallow-exclude="+g.branch()))
+	g.clone("once", g.oneOf(pick(g, readers)[1], fmt.Sprint("--depth=", 1+g.IntN(6)), "--bare",
+		"--shallow-exclude="+g.branch(), "--filter="+g.oneOf("tree:1", "tree:2", "combine:tree:3+blob:limit=500")))
 }
 
 // reader returns one of the readers, which it now and then clones afresh.
@@ -320,9 +338,13 @@ func (g *generator) read() {
 			fmt.Sprint("--deepen=", depth), fmt.Sprint("--deepen=", depth),
 			g.oneOf("--unshallow", "--shallow-exclude="+g.branch(), "--shallow-since=date:"+g.near(clone, "HEAD")))
 	}
+	if clone == "single" && g.oneIn(15) {
+		options += " " + g.oneOf("--depth=2", "--filter=blob:none", "--refetch")
+	}
 	what := ""
 	if branch := g.branch(); clone != "mirror" && g.oneIn(3) {
-		what = g.oneOf(fmt.Sprintf("+%s:refs/remotes/origin/%[1]s", branch), branch, "tag "+pick(g, tagNames))
+		what = g.oneOf(fmt.Sprintf("+%s:refs/remotes/origin/%[1]s", branch), branch, "tag "+pick(g, tagNames),
+			"id:"+g.near(stockRepo, "refs/heads/"+branch)+":refs/remotes/origin/pinned")
 	}
 	g.sometimesRaced("%s %s fetch %s origin %s", clone, g.git(), options, what)
 
@@ -367,5 +389,5 @@ func (g *generator) contribute() {
 		g.do("%s land %s %s", clone, g.oneOf("rebase", "merge", "squash"), branch)
 		return
 	}
-	g.do("%s git push origin %s", clone, g.oneOf("HEAD:refs/heads/"+branch, "+HEAD:refs/heads/"+pick(g, branchNames)))
+	g.do("%s git %s origin %s", clone, g.push(), g.oneOf("HEAD:refs/heads/"+branch, "+HEAD:refs/heads/"+pick(g, branchNames)))
 }

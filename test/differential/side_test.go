@@ -61,6 +61,8 @@ const settings = `
 type side struct {
 	dir   string
 	proxy *httptest.Server
+	// listsAll has the proxy use the URL that lists every ref.
+	listsAll atomic.Bool
 	// rival runs once, just before the next request that asks for a pack or brings one.
 	rival atomic.Pointer[func()]
 }
@@ -114,11 +116,14 @@ func newCoppiceSide(t *testing.T, cluster *devcluster.Cluster, repo string, seed
 	random := rand.New(rand.NewPCG(seed, 0))
 	// A connection that a node has just closed as idle would fail a request that Git never sees fail.
 	transport := &http.Transport{DisableKeepAlives: true}
-	return newSide(t, func(_ *side, clone string, w http.ResponseWriter, r *http.Request) {
+	return newSide(t, func(s *side, clone string, w http.ResponseWriter, r *http.Request) {
 		mu.Lock()
 		node := cluster.Nodes[random.IntN(len(cluster.Nodes))]
 		mu.Unlock()
 		target, _ := url.Parse(node.URL + "/" + repo + ".git") // The node is listening there.
+		if s.listsAll.Load() {
+			target.Path += "/~"
+		}
 		r.SetBasicAuth(clone, token)
 		proxy := httputil.NewSingleHostReverseProxy(target)
 		proxy.Transport, proxy.ErrorLog = transport, log.New(io.Discard, "", 0)

@@ -20,6 +20,7 @@ import (
 //	CLONE edit PATH SEED          change one line of a file, or add one
 //	CLONE land STYLE BRANCH       push HEAD to refs/for/BRANCH, as a rebase, a merge or a squash
 //	server probe SEED             ask by id for some objects that refs reach
+//	server unlist PREFIXES        unlist some refs, and from now on use the URL that lists them all the same
 //	server reclaim                wait until nothing that was dropped is given out
 type step struct {
 	clone, verb string
@@ -57,20 +58,30 @@ func (s step) number(i int) int {
 	return n
 }
 
-// runGit runs a step of Git on one side. An argument that ends in "=date:REV" gets the date of that commit.
+// resolve replaces "=date:REV" by the date of a commit in the clone, and "id:REV:" by the id of one on the server.
+func (g *game) resolve(st step) step {
+	look := func(clone, format, rev string) string {
+		return strings.TrimSpace(g.stock.git(clone, time.Now(), "log", "-1", "--format="+format, rev, "--").stdout)
+	}
+	st.args = slices.Clone(st.args)
+	for i, arg := range st.args {
+		if option, rev, ok := strings.Cut(arg, "=date:"); ok {
+			st.args[i] = option + "=" + look(st.clone, "%cI", rev)
+		} else if refspec, ok := strings.CutPrefix(arg, "id:"); ok {
+			rev, ref, _ := strings.Cut(refspec, ":")
+			st.args[i] = "+" + look(stockRepo, "%H", rev) + ":" + ref
+		}
+	}
+	return st
+}
+
 func (s *side) runGit(st step, date time.Time) result {
 	if st.command() == "clone" {
 		if err := os.RemoveAll(filepath.Join(s.dir, st.clone)); err != nil {
 			return result{code: -1, stderr: err.Error()}
 		}
 	}
-	args := slices.Clone(st.args)
-	for i, arg := range args {
-		if option, rev, ok := strings.Cut(arg, "=date:"); ok {
-			args[i] = option + "=" + strings.TrimSpace(s.git(st.clone, date, "log", "-1", "--format=%cI", rev, "--").stdout)
-		}
-	}
-	return s.git(st.clone, date, args...)
+	return s.git(st.clone, date, st.args...)
 }
 
 // changeFile writes or edits a file. It does nothing where a file is in the way of a folder, or the reverse.

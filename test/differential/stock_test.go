@@ -20,7 +20,8 @@ func (g *game) excuse(s step, before set, r pair[result]) string {
 	switch {
 	case strings.Contains(r.stock.stderr, "error in object: unshallow") && r.coppice.ok():
 		return "unshallowed a commit that the client lacks"
-	case strings.Contains(r.stock.stderr, "did not send all necessary objects") && r.coppice.ok() && g.isPartial(s.clone):
+	case strings.Contains(r.stock.stderr, "did not send all necessary objects") && r.coppice.ok() &&
+		strings.Contains(g.coppice.gitFile(s.clone, "config"), "promisor"):
 		// It takes a partial clone to own every file of the commits that it has.
 		return "withheld a tagged file from a partial clone"
 	case len(onlyCoppice)+len(onlyStock) == 0:
