@@ -147,7 +147,30 @@ func (s *stored) findRoot(ctx context.Context, id object.ID) (history.Root, bool
 			return root, found, err
 		}
 	}
-	return history.Root{}, false, s.failure
+	return s.findOnFormerTrunks(ctx, id)
+}
+
+// findOnFormerTrunks searches the lines that trunk has been forced off. Their roots are not in the index,
+// and they may have dropped out of the most recent shared lines.
+func (s *stored) findOnFormerTrunks(ctx context.Context, id object.ID) (history.Root, bool, error) {
+	repo := s.push.Repo
+	names, err := s.reader.Ledger.SharedNames(ctx, repo.ID)
+	s.note(err)
+	names = slices.DeleteFunc(names, func(name line.Name) bool { return name.Ref != repo.Trunk })
+	records, errs := s.reader.Ledger.Lines(ctx, repo.ID, names)
+	for i, err := range errs {
+		if err == nil {
+			err = s.add(ctx, records[i].Line)
+		}
+		if !errors.Is(err, ledger.ErrNoLine) {
+			s.note(err)
+		}
+	}
+	root, found, err := s.scope.FindRoot(ctx, id)
+	if !found && err == nil {
+		err = s.failure
+	}
+	return root, found, err
 }
 
 // findEntry looks for any object: on the lines at hand, then widely.
