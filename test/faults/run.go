@@ -225,7 +225,8 @@ func (r *run) finish() error {
 			return err
 		}
 	}
-	if err := r.awaitHealth(); err != nil {
+	// A cluster that has lost a pack is never healthy, and it is the reading that shows what was lost.
+	if err := r.awaitHealth(); err != nil && !errors.Is(err, errBroken) {
 		return err
 	}
 	var loads sync.WaitGroup
