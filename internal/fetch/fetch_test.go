@@ -213,6 +213,17 @@ func TestPushNegotiationFindsCommitsOnAnyBranch(t *testing.T) {
 	}
 }
 
+func TestPushNegotiationPassesOverWhatOnlyAHoldKeeps(t *testing.T) {
+	w := newWorld(t, 0)
+	base := w.edit(trunk, "README", 0)
+	dropped := w.commit(topic, pushtest.Files{"mine": "1"}, base)
+	w.commit(topic, pushtest.Files{"mine": "2"}, base)
+	r := must(w.ask(&protocol.FetchRequest{Haves: []object.ID{dropped, base}, WaitForDone: true}))
+	if got := r.sections["acknowledgments"]; !slices.Equal(got, []string{"ACK " + base.String()}) {
+		t.Errorf("the answer was %q", got)
+	}
+}
+
 func TestNegotiationGoesOnUntilSomethingIsCommon(t *testing.T) {
 	w := newWorld(t, 0)
 	haves := []object.ID{w.commit(trunk, pushtest.Files{"large": noise(100 << 10)})}

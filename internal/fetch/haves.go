@@ -124,11 +124,18 @@ func (s *session) worthLooking(bytes int64) bool {
 func (s *session) lookFurther(ctx context.Context, unknown, common []object.ID) ([]object.ID, error) {
 	search := s.newSearch(unknown, func(w want) (bool, error) {
 		root, err := w.root(ctx)
-		if err == nil && (len(s.Args.Shallows) > 0 || s.gap.covered[root.Line.ID] < root.Position) {
-			s.addHave(root)
-			common = append(common, root.ID)
+		if err != nil || len(s.Args.Shallows) == 0 && s.gap.covered[root.Line.ID] >= root.Position {
+			return true, err
 		}
-		return true, err
+		// A push leaves out what is acknowledged to it, and a hold may be reclaimed before that push arrives.
+		if len(s.wants) == 0 {
+			if held, err := s.isHeld(ctx, w.line); held || err != nil {
+				return false, err
+			}
+		}
+		s.addHave(root)
+		common = append(common, root.ID)
+		return true, nil
 	})
 	ifWorth := func(bytes int64, step step) step {
 		return func(ctx context.Context) error {

@@ -248,11 +248,11 @@ func (l *liveness) reaches(ctx context.Context, root history.Root) (bool, error)
 		return reached, err
 	}
 	if _, known := l.held[root.Line.ID]; !known {
-		record, err := l.reader.Ledger.Line(ctx, l.Repo.ID, root.Line.Name)
-		if err != nil && !errors.Is(err, ledger.ErrNoLine) {
+		held, err := l.isHeld(ctx, root.Line)
+		if err != nil {
 			return false, err
 		}
-		l.held[root.Line.ID] = err != nil || !record.Exists()
+		l.held[root.Line.ID] = held
 	}
 	// A ref reaches all of its own line, and of another's only if that is shared.
 	if held := l.held[root.Line.ID]; !held || !root.Line.Shared() {
@@ -266,6 +266,15 @@ func (l *liveness) reaches(ctx context.Context, root history.Root) (bool, error)
 		l.listed = newAncestry(tips, nil)
 	}
 	return l.listed.reaches(ctx, root)
+}
+
+// isHeld reports whether a line's ref has left it.
+func (s *session) isHeld(ctx context.Context, l *history.Line) (bool, error) {
+	record, err := s.reader.Ledger.Line(ctx, s.Repo.ID, l.Name)
+	if errors.Is(err, ledger.ErrNoLine) {
+		return true, nil
+	}
+	return err == nil && !record.Exists(), err
 }
 
 func (s *session) listedRoots(ctx context.Context) ([]history.Root, error) {

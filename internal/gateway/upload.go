@@ -71,7 +71,7 @@ func (g *Gateway) fetchRequest(ctx context.Context, x *exchange, args *protocol.
 		Listed: func(ctx context.Context) iter.Seq2[ledger.Tip, error] { return g.Views.Listed(ctx, x.Caller) },
 		Tags: func(ctx context.Context, current bool) ([]ledger.Tip, error) {
 			if current {
-				return g.Views.CurrentTags(ctx, x.Repo)
+				return g.Views.CurrentTags(ctx, x.Caller)
 			}
 			return g.Views.Tags(ctx, x.Repo), nil
 		},

@@ -4,12 +4,15 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/refstore"
 )
 
 const (
@@ -172,13 +175,32 @@ func (v *Views) Tags(ctx context.Context, repo *cluster.Repo) []ledger.Tip {
 	})
 }
 
-// CurrentTags is Tags as of now, at the cost of a refresh.
-func (v *Views) CurrentTags(ctx context.Context, repo *cluster.Repo) ([]ledger.Tip, error) {
-	listing, err := v.refresh(v.stateOf(repo)).wait(ctx)
+// CurrentTags is Tags as of now, at the cost of a refresh, and with the unlisted tags that the caller's URL lists.
+func (v *Views) CurrentTags(ctx context.Context, c Caller) ([]ledger.Tip, error) {
+	s := v.stateOf(c.Repo)
+	listing, err := v.refresh(s).wait(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return listing.annotated, nil
+	annotated, prefix := slices.Clip(listing.annotated), c.Scope
+	if prefix != "" && strings.HasPrefix(tags, prefix) {
+		prefix = tags
+	}
+	if !strings.HasPrefix(prefix, tags) || !s.hidesAny(prefix) {
+		return annotated, nil
+	}
+	for tip, err := range v.ledger.List(ctx, refstore.Range{Repo: s.ID, Prefix: prefix}) {
+		if err == nil {
+			err = budget.Work(ctx, len(tip.Ref))
+		}
+		if err != nil {
+			return nil, err
+		}
+		if !tip.Peeled.IsZero() && s.unlisted.Contains(tip.Ref) {
+			annotated = append(annotated, tip)
+		}
+	}
+	return annotated, nil
 }
 
 // Listed yields all that the caller's URL lists, in name order.
