@@ -1,5 +1,7 @@
 package admit
 
+import "context"
+
 // Taking turns is not enough against a caller whose requests are slow to finish: once they hold every slot,
 // the others wait for one of those requests to end. So a wide lane keeps a reserve, which opens while one
 // caller, the hog, holds over half of its slots, and only to the others. A hog may fill an idle node, and
@@ -66,4 +68,29 @@ func (s *shares) takeReserve(who Caller, laneSlots int) bool {
 	}
 	s.reserved++
 	return true
+}
+
+// A Share is a lane for long work that is too narrow for a reserve. Instead, one credential may hold only some of its slots.
+type Share struct{ all, each *Lanes[string] }
+
+// NewShare returns a Share whose metrics are labelled name and credential_name.
+func NewShare(name string, slots, credentialSlots, maxWaiting int) *Share {
+	return &Share{NewLanes[string](name, slots, maxWaiting), NewLanes[string]("credential_"+name, credentialSlots, maxWaiting)}
+}
+
+// Enter waits for the caller's turn. Unless it fails, the caller must call leave, once.
+func (s *Share) Enter(ctx context.Context, who Caller) (leave func(), _ error) {
+	leaveOwn, err := s.each.Enter(ctx, who.Credential, who, Bulk)
+	if err != nil {
+		return nil, err
+	}
+	leaveAll, err := s.all.Enter(ctx, "", who, Bulk)
+	if err != nil {
+		leaveOwn()
+		return nil, err
+	}
+	return func() {
+		leaveAll()
+		leaveOwn()
+	}, nil
 }

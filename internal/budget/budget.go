@@ -6,14 +6,15 @@
 // or writes objects draws on it:
 //
 //	Work    bytes inflated, hashed or compared; a lookup or a step of a walk counts as StepBytes
-//	Hold    bytes kept in memory, until Release
+//	Hold    bytes in memory while they are worked on, until Release
+//	Keep    bytes in memory until the request ends, however long it waits for its client or a queue
 //	Write   bytes stored
 //
 // Each call fails once its part is spent or the context is done, which ends the work. Bytes that the
 // client sends or reads Earn more, so an import or a clone of any size pays its own way.
 //
 // A budget also shares the node. The usual request ends within its first slice of work and holds little,
-// and so it meets no one. Any other takes turns with the rest of its kind: see turns.go.
+// and so it meets no one. Any other takes turns with the rest of its kind: see turns.go and rooms.go.
 //
 // A context with no budget, such as that of background work, is bounded only by its being done.
 package budget
@@ -31,6 +32,9 @@ import (
 
 // StepBytes is the work of a step that handles few bytes, such as a lookup in an index.
 const StepBytes = 1 << 10
+
+// ReadBytes is the work of reading one ref, among many, from its shard.
+const ReadBytes = 8 * StepBytes
 
 // Limits are the size of a budget. A core does about 300 MiB of work in a second.
 type Limits struct {
@@ -71,12 +75,10 @@ type Budget struct {
 	sliceEnd atomic.Int64
 	ended    atomic.Bool
 
-	// working guards the turn on a core, and holding the rest.
-	working, holding sync.Mutex
-	leaveCore        func()
-	held             int64
-	// rooms has the function that leaves each room that the request is in.
-	rooms []func()
+	// working guards the turn on a core.
+	working    sync.Mutex
+	leaveCore  func()
+	held, kept account
 	// passing lets the request's goroutines do one large While at a time.
 	passing sync.Mutex
 }
@@ -86,6 +88,7 @@ type key struct{}
 // Start gives a request its budget, in place of any that ctx has. The caller must End it.
 func Start(ctx context.Context, req Request) (context.Context, *Budget) {
 	b := &Budget{Request: req}
+	b.held.rooms, b.kept.rooms = node.heldRooms, node.keptRooms
 	b.sliceEnd.Store(firstSliceBytes)
 	if req.Caller.Credential != "" {
 		node.note(req.Caller.Credential)
@@ -99,10 +102,8 @@ func (b *Budget) End() {
 	b.working.Lock()
 	b.endTurn()
 	b.working.Unlock()
-	b.holding.Lock()
-	b.held = 0
-	b.leaveRooms()
-	b.holding.Unlock()
+	b.held.give(math.MaxInt64)
+	b.kept.give(math.MaxInt64)
 }
 
 // CallerOf returns whose budget a context has, for another node to start one of its own with.
@@ -159,30 +160,42 @@ func Hold[N int | int64](ctx context.Context, bytes N) error {
 	if err := ctx.Err(); err != nil || b == nil {
 		return err
 	}
-	b.holding.Lock()
-	defer b.holding.Unlock()
-	if b.ended.Load() {
-		return nil
-	}
-	if b.held+int64(bytes) > b.MemoryBytes {
-		return spend("memory", fmt.Sprintf("it needs over %d MiB of memory at once", b.MemoryBytes>>20))
-	}
-	if err := b.enterRooms(ctx, b.held+int64(bytes)); err != nil {
-		b.leaveRooms()
-		return err
-	}
-	b.held += int64(bytes)
-	return nil
+	return b.take(ctx, &b.held, int64(bytes))
 }
 
 // Release undoes a Hold.
 func Release[N int | int64](ctx context.Context, bytes N) {
 	if b := from(ctx); b != nil {
-		b.holding.Lock()
-		defer b.holding.Unlock()
-		b.held -= int64(bytes)
-		b.leaveRooms()
+		b.held.give(int64(bytes))
 	}
+}
+
+// Keep is Hold for memory that the request has until it ends. The caller may wait for the client meanwhile.
+func Keep[N int | int64](ctx context.Context, bytes N) error {
+	b := from(ctx)
+	if err := ctx.Err(); err != nil || b == nil {
+		return err
+	}
+	return b.take(ctx, &b.kept, int64(bytes))
+}
+
+// KeepOnDisk is Keep for a temporary file.
+func KeepOnDisk[N int | int64](ctx context.Context, bytes N) error {
+	const diskPerMemory = 16
+	return Keep(ctx, bytes/diskPerMemory)
+}
+
+// Load waits for room before it calls read, which may use so many bytes. Unless it fails, the caller must
+// Release the length of the result.
+func Load(ctx context.Context, bytes int64, read func() ([]byte, error)) (data []byte, err error) {
+	if err := Hold(ctx, bytes); err != nil {
+		return nil, err
+	}
+	if data, err = read(); err != nil {
+		data = nil
+	}
+	Release(ctx, bytes-int64(len(data)))
+	return data, err
 }
 
 // While holds memory for as long as work runs. Where several goroutines of one request do so, the large

@@ -28,25 +28,12 @@ const (
 	maxWaiting = 4096
 )
 
-// Memory is shared out as rooms. A request that holds over freeBytes needs one of a few large rooms, and
-// over largeBytes a huge room too. One credential may have half of each kind. Rooms are entered in one
-// order, so requests cannot deadlock.
-const (
-	freeBytes  = 4 << 20
-	largeBytes = 48 << 20
-	hugeBytes  = 448 << 20
-
-	largeRooms = 8
-	hugeRooms  = 2
-)
-
 // node is what the requests of this process share.
 var node = newShares(runtime.GOMAXPROCS(0))
 
 type shares struct {
 	cores, credentialCores *admit.Lanes[string]
-	// rooms are in the order of entering.
-	rooms []room
+	heldRooms, keptRooms   []room
 
 	start time.Time
 	seed  maphash.Seed
@@ -55,22 +42,13 @@ type shares struct {
 	sharedUntil atomic.Int64
 }
 
-// room is what a request must be in while it holds more than overBytes.
-type room struct {
-	overBytes     int64
-	lanes         *admit.Lanes[string]
-	perCredential bool
-}
-
 func newShares(cores int) *shares {
 	return &shares{
 		cores:           admit.NewLanes[string]("core", max(1, cores*3/4), maxWaiting),
 		credentialCores: admit.NewLanes[string]("credential_core", max(1, cores/4), maxWaiting),
-		rooms: []room{
-			{freeBytes, admit.NewLanes[string]("credential_large_room", largeRooms/2, maxWaiting), true},
-			{freeBytes, admit.NewLanes[string]("large_room", largeRooms, maxWaiting), false},
-			{largeBytes, admit.NewLanes[string]("credential_huge_room", hugeRooms/2, maxWaiting), true},
-			{largeBytes, admit.NewLanes[string]("huge_room", hugeRooms, maxWaiting), false},
+		heldRooms:       []room{newRoom("large_room", freeBytes, largeRooms), newRoom("huge_room", largeBytes, hugeRooms)},
+		keptRooms: []room{
+			newRoom("large_kept_room", freeKeptBytes, largeKeptRooms), newRoom("huge_kept_room", largeKeptBytes, hugeKeptRooms),
 		},
 		start: time.Now(), seed: maphash.MakeSeed(),
 	}
@@ -139,37 +117,4 @@ func (b *Budget) endTurn() {
 		b.leaveCore()
 		b.leaveCore = nil
 	}
-}
-
-// enterRooms returns when the request may hold so many bytes.
-func (b *Budget) enterRooms(ctx context.Context, bytes int64) error {
-	for _, next := range node.rooms[len(b.rooms):] {
-		if bytes <= next.overBytes {
-			break
-		}
-		if err := b.beforeTurn(ctx); err != nil {
-			return err
-		}
-		leave, err := next.lanes.Enter(ctx, next.key(b.Caller), b.Caller, admit.Bulk)
-		if err != nil {
-			return err
-		}
-		b.rooms = append(b.rooms, leave)
-	}
-	return nil
-}
-
-// leaveRooms leaves those that the request no longer needs.
-func (b *Budget) leaveRooms() {
-	for last := len(b.rooms) - 1; last >= 0 && b.held <= node.rooms[last].overBytes; last-- {
-		b.rooms[last]()
-		b.rooms = b.rooms[:last]
-	}
-}
-
-func (r room) key(who admit.Caller) string {
-	if r.perCredential {
-		return who.Credential
-	}
-	return ""
 }

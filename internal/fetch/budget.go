@@ -16,8 +16,9 @@ const (
 	stepsPerCall = 8
 	cheapPerStep = 64
 
-	// maxLargePlanners is how many large plans are made at a time, which bounds their memory (I7).
-	maxLargePlanners = 2
+	// maxLargePlanners is how many large plans are made at a time, which bounds their memory (I7). One credential
+	// leaves a place for the others.
+	maxLargePlanners = 3
 
 	// maxWaiting is more than the long fetches that a gateway admits.
 	maxWaiting = 4096
@@ -29,7 +30,7 @@ var largePlanItems = limit.Of(32<<10, 32)
 // share is what one answer has taken of its node. A small fetch takes nothing. None of it is held while
 // the client is waited for: release comes first.
 type share struct {
-	planners *admit.Lanes[struct{}]
+	planners *admit.Share
 	caller   admit.Caller
 	long     func(context.Context) error
 
@@ -71,6 +72,9 @@ func (s *share) spend(ctx context.Context) error {
 	return s.beLarge(ctx)
 }
 
+// aboutToWait reports whether spend would wait for other plans.
+func (s *share) aboutToWait() bool { return s.items+1 >= largePlanItems && s.leavePlanners == nil }
+
 // beLarge waits until the answer is one of the few that may take much memory.
 func (s *share) beLarge(ctx context.Context) error {
 	if err := s.beLong(ctx); err != nil || s.leavePlanners != nil {
@@ -78,7 +82,7 @@ func (s *share) beLarge(ctx context.Context) error {
 	}
 	err := admit.ErrOverloaded
 	for errors.Is(err, admit.ErrOverloaded) { // The first checkout of a huge tree takes minutes.
-		s.leavePlanners, err = s.planners.Enter(ctx, struct{}{}, s.caller, admit.Bulk)
+		s.leavePlanners, err = s.planners.Enter(ctx, s.caller)
 	}
 	return err
 }

@@ -100,7 +100,7 @@ func (c *copier) addFilteredWants(ctx context.Context, wants []want) error {
 		if err != nil {
 			return err
 		}
-		e, err := findEntry(ctx, scope, w.id)
+		e, err := scope.Entry(ctx, w.id)
 		if err != nil {
 			return err
 		}

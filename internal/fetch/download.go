@@ -7,10 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"time"
 
+	"coppice.dev/coppice/internal/admit"
 	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/line"
@@ -92,12 +94,15 @@ func (f *Fetcher) Download(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this link is wrong or has expired; fetch again", http.StatusForbidden)
 		return
 	}
-	if !f.downloads.TryAcquire(1) {
+	// A link names no credential, so clients get their shares by address.
+	host, _, _ := net.SplitHostPort(r.RemoteAddr)
+	leave, err := f.downloads.Enter(r.Context(), struct{}{}, admit.Caller{Credential: host}, admit.New)
+	if err != nil {
 		w.Header().Set("Retry-After", "10")
 		http.Error(w, "this node is serving too many downloads; fetch again", http.StatusServiceUnavailable)
 		return
 	}
-	defer f.downloads.Release(1)
+	defer leave()
 	control := http.NewResponseController(w)
 	_ = control.SetWriteDeadline(time.Now().Add(downloadStall))
 	content, err := b.open(r.Context(), f.store.Packs)

@@ -5,17 +5,22 @@ import (
 	"io"
 	"runtime"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/limit"
 )
 
-// encodingBytes bounds the objects that all fetches together are encoding (I7).
-const encodingBytes = 128 << 20
+// turnPatience is how long a fetch waits for another to encode an entry. That one may be waiting for its own turn on a core.
+const turnPatience = 20 * time.Millisecond
+
+// smallObjectBytes is the size of the largest object that a fetch has in memory while it waits for its client.
+var smallObjectBytes = limit.Of[int64](1<<20, 1<<10)
 
 // maxCachedEntryBytes is the size past which an entry that is stored whole is copied from its pack
 // each time, since the lookup is then the least of the cost.
@@ -34,85 +39,126 @@ func (e *encoding) key() history.CheckoutKey {
 
 // encoder makes the entries that cannot be copied, and keeps them for the next client.
 type encoder struct {
-	cache  *history.Checkouts
-	memory *semaphore.Weighted
+	cache      *history.Checkouts
+	scratchDir string
 	// turns make clients that ask for an entry at once wait for one of them to encode it.
-	turns [256]sync.Mutex
+	turns [256]chan struct{}
 
 	// scouts bounds the goroutines that work ahead of fetches, and read through scoutStore.
 	scouts     *semaphore.Weighted
 	scoutStore *history.Store
 }
 
-func newEncoder(store *history.Store) *encoder {
-	return &encoder{
+func newEncoder(store *history.Store, scratchDir string) *encoder {
+	n := &encoder{
 		cache:      store.Checkouts,
-		memory:     semaphore.NewWeighted(encodingBytes),
+		scratchDir: scratchDir,
 		scouts:     semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0), minScouts))),
 		scoutStore: store.Aside(scoutCacheBytes),
 	}
+	for i := range n.turns {
+		n.turns[i] = make(chan struct{}, 1)
+	}
+	return n
 }
 
 var entryBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-func (n *encoder) write(ctx context.Context, w io.Writer, e *encoding) error {
+func (s *sender) writeEncoded(ctx context.Context, e *encoding) error {
 	buffer := entryBuffers.Get().(*[]byte)
-	entry, stored, err := n.entry(ctx, e, *buffer)
-	if err != nil {
+	entry, stored, err := s.scouts.entry(ctx, e, *buffer)
+	switch {
+	case err != nil:
 		return err
+	case entry == nil && stored.Depth == 0:
+		return stored.Copy(ctx, s.out)
+	case entry == nil:
+		return s.writeLarge(ctx, e, stored)
 	}
-	if entry == nil {
-		return stored.Copy(ctx, w)
-	}
-	if _, err = w.Write(entry); int64(cap(entry)) <= maxCachedEntryBytes {
+	if _, err = s.out.Write(entry); int64(cap(entry)) <= maxCachedEntryBytes {
 		*buffer = entry
 		entryBuffers.Put(buffer)
 	}
 	return err
 }
 
-// content returns an object that is to be sent whole.
-func (n *encoder) content(ctx context.Context, e *encoding) ([]byte, error) {
+// writeLarge sends an entry from a file, so that a client that stalls keeps no memory from others.
+func (s *sender) writeLarge(ctx context.Context, e *encoding, stored history.Entry) error {
+	if err := budget.KeepOnDisk(ctx, max(0, stored.Size-s.fileBytes)); err != nil {
+		return err
+	}
+	s.fileBytes = max(s.fileBytes, stored.Size)
+	file, err := namelessFile(s.scouts.scratchDir)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := s.scouts.encodeInto(ctx, file, e, stored); err != nil {
+		return err
+	}
+	_, err = io.Copy(s.out, file)
+	return err
+}
+
+func (n *encoder) encodeInto(ctx context.Context, file io.WriterAt, e *encoding, stored history.Entry) error {
+	if err := budget.Hold(ctx, stored.Size); err != nil {
+		return err
+	}
+	defer budget.Release(ctx, stored.Size)
+	entry, err := n.cachedOrEncoded(ctx, e, stored, nil)
+	if err == nil {
+		err = budget.Work(ctx, len(entry))
+	}
+	if err == nil {
+		_, err = file.WriteAt(entry, 0)
+	}
+	return err
+}
+
+// load returns an object that is to be sent whole. The caller releases its length from the budget.
+func (n *encoder) load(ctx context.Context, e *encoding) ([]byte, error) {
 	entry, stored, err := n.entry(ctx, e, nil)
 	if err != nil {
 		return nil, err
 	}
 	if entry == nil {
-		o, err := stored.Object(ctx)
-		return o.Data, err
+		return stored.Load(ctx)
 	}
 	header, length, err := packfile.ParseHeader(entry)
 	if err != nil {
 		return nil, err
 	}
-	return packfile.Inflate(entry[length:], header.Size)
+	return budget.Load(ctx, header.Size, func() ([]byte, error) { return packfile.Inflate(entry[length:], header.Size) })
 }
 
-// entry returns the bytes of an entry, in buffer if they fit; or else nil, and a large one to copy.
+// entry returns the bytes of a small entry, in buffer if they fit; or else nil, and where a large one is stored.
 func (n *encoder) entry(ctx context.Context, e *encoding, buffer []byte) ([]byte, history.Entry, error) {
-	key := e.key()
-	if entry, cached := n.cache.Get(key, buffer); cached {
+	if entry, cached := n.cache.GetUpTo(e.key(), buffer, smallObjectBytes); cached {
 		return entry, history.Entry{}, nil
 	}
-	stored, err := findEntry(ctx, e.scope, e.id)
-	if err != nil || stored.Depth == 0 && stored.End-stored.Offset > maxCachedEntryBytes {
+	stored, err := e.scope.Entry(ctx, e.id)
+	if err != nil || stored.Depth == 0 && stored.End-stored.Offset > maxCachedEntryBytes ||
+		stored.Depth > 0 && stored.Size > smallObjectBytes {
 		return nil, stored, err
 	}
-	weight := min(stored.Size, encodingBytes)
-	if err := n.memory.Acquire(ctx, weight); err != nil {
-		return nil, stored, err
+	select {
+	case n.turns[e.id[0]] <- struct{}{}:
+		defer func() { <-n.turns[e.id[0]] }()
+	case <-time.After(turnPatience):
 	}
-	defer n.memory.Release(weight)
-	turn := &n.turns[e.id[0]]
-	turn.Lock()
-	defer turn.Unlock()
-	entry, cached := n.cache.Get(key, buffer)
-	if !cached {
-		if entry, err = e.encode(ctx, stored, buffer[:0]); err == nil {
-			n.cache.Put(key, entry)
-		}
-	}
+	entry, err := n.cachedOrEncoded(ctx, e, stored, buffer)
 	return entry, stored, err
+}
+
+func (n *encoder) cachedOrEncoded(ctx context.Context, e *encoding, stored history.Entry, buffer []byte) ([]byte, error) {
+	if entry, cached := n.cache.Get(e.key(), buffer); cached {
+		return entry, nil
+	}
+	entry, err := e.encode(ctx, stored, buffer[:0])
+	if err == nil {
+		n.cache.Put(e.key(), entry)
+	}
+	return entry, err
 }
 
 func (e *encoding) encode(ctx context.Context, stored history.Entry, dst []byte) ([]byte, error) {
@@ -120,7 +166,7 @@ func (e *encoding) encode(ctx context.Context, stored history.Entry, dst []byte)
 		objectsEncoded.Inc()
 	}
 	if stored.Depth > 0 && !e.base.IsZero() && stored.Size <= history.MaxCachedObjectBytes {
-		base, err := findEntry(ctx, e.scope, e.base)
+		base, err := e.scope.Entry(ctx, e.base)
 		if err != nil {
 			return nil, err
 		}

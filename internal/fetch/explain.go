@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
@@ -53,7 +54,8 @@ type ExplainedPack struct {
 func (f *Fetcher) Explain(
 	ctx context.Context, repo *cluster.Repo, record *ledger.Record, haves []object.ID,
 ) (Explanation, error) {
-	request, share := Request{Repo: repo, Args: &protocol.FetchRequest{ThinPack: true}}, &share{planners: f.planners}
+	request := Request{Repo: repo, Args: &protocol.FetchRequest{ThinPack: true}, Caller: budget.CallerOf(ctx)}
+	share := &share{planners: f.planners, caller: request.Caller}
 	s, err := f.open(ctx, request, f.store.NewReader(repo), share)
 	if err == nil {
 		err = s.addWant(ctx, s.wantTip(record))

@@ -16,7 +16,6 @@ import (
 	"strings"
 
 	"github.com/maypok86/otter/v2"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"coppice.dev/coppice/internal/admit"
@@ -48,7 +47,7 @@ type Config struct {
 	PackOrigin string
 	// Mirror, if set, is asked first for a link of its own.
 	Mirror Mirror
-	// ScratchDir takes large plans while they are sent. It defaults to the system's.
+	// ScratchDir takes large plans and entries while they are sent. It defaults to the system's.
 	ScratchDir string
 }
 
@@ -64,29 +63,30 @@ type Fetcher struct {
 	encoder    *encoder
 	scratchDir string
 
-	planners, sweeps *admit.Lanes[struct{}]
-	named            recent[tipKey, string]
-	cursors          recent[cursorKey, cursor]
+	planners *admit.Share
+	sweeps   *admit.Lanes[struct{}]
+	named    recent[tipKey, string]
+	cursors  recent[cursorKey, cursor]
 
 	signer     signer
 	packOrigin string
 	mirror     Mirror
 	checksums  *otter.Cache[string, checksum]
 	summing    singleflight.Group
-	downloads  *semaphore.Weighted
+	downloads  *admit.Lanes[struct{}]
 }
 
 // New returns a Fetcher that reads from store, which must have Checkouts.
 func New(store *history.Store, config Config) *Fetcher {
 	return &Fetcher{
-		store: store, encoder: newEncoder(store), scratchDir: config.ScratchDir,
-		planners: admit.NewLanes[struct{}]("large_plan", maxLargePlanners, maxWaiting),
+		store: store, encoder: newEncoder(store, config.ScratchDir), scratchDir: config.ScratchDir,
+		planners: admit.NewShare("large_plan", maxLargePlanners, maxLargePlanners-1, maxWaiting),
 		sweeps:   admit.NewLanes[struct{}]("search", maxSweeps, maxWaiting),
 		named:    recent[tipKey, string]{life: namedLife, size: maxNamed},
 		cursors:  recent[cursorKey, cursor]{life: cursorLife, size: maxCursors},
 		signer:   newSigner(config.Secret), packOrigin: strings.TrimSuffix(config.PackOrigin, "/"), mirror: config.Mirror,
 		checksums: otter.Must(&otter.Options[string, checksum]{MaximumSize: maxChecksums}),
-		downloads: semaphore.NewWeighted(maxDownloads),
+		downloads: admit.NewLanes[struct{}]("pack_url", maxDownloads, 0),
 	}
 }
 
@@ -193,7 +193,7 @@ func (s *session) plan(ctx context.Context) (p *plan, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return p, p.spillIfLarge(s.fetcher.scratchDir)
+	return p, p.spillIfLarge(ctx, s.fetcher.scratchDir)
 }
 
 func (s *session) served() Served {

@@ -2,6 +2,7 @@ package fetch_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"runtime"
@@ -11,6 +12,7 @@ import (
 	"sync"
 	"testing"
 
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/hint"
@@ -236,5 +238,44 @@ func TestDeepTreesNeedNoDeepStack(t *testing.T) {
 	}()
 	if err := <-done; err != nil {
 		t.Error(err)
+	}
+}
+
+func TestStalledReadersKeepNoLargeFileInMemory(t *testing.T) {
+	const fileBytes, readers = 4 << 20, 4
+	w, text := newWorld(t, 0), noise(fileBytes)
+	tip := w.commit(trunk, pushtest.Files{"large": text + "2"}, w.commit(trunk, pushtest.Files{"large": text + "1"}))
+	clone := protocol.FetchRequest{Wants: []object.ID{tip}, Depth: 1, Done: true}
+	w.newClone().fetch(clone)
+
+	ctx, resume := context.WithCancel(t.Context())
+	var waiting, running sync.WaitGroup
+	defer running.Wait()
+	defer resume()
+	before := liveHeapBytes()
+	for range readers {
+		waiting.Add(1)
+		client := stalled{arrived: sync.OnceFunc(waiting.Done), resume: ctx.Done()}
+		running.Go(func() { _, _ = w.fetcher.ServeV2(ctx, client, w.request(&clone)) })
+	}
+	waiting.Wait()
+	if each := (liveHeapBytes() - before) / readers; each > fileBytes/4 {
+		t.Errorf("each stalled reader keeps %d bytes", each)
+	}
+}
+
+func TestTreesThatAreComparedCountAsMemory(t *testing.T) {
+	w, files := newWorld(t, 0), pushtest.Files{}
+	for i := range 1000 {
+		files[fmt.Sprintf("%072d", i)] = "text" // 100 bytes of its tree
+	}
+	old := w.commit(trunk, files)
+	fetch := protocol.FetchRequest{Wants: []object.ID{w.commit(trunk, pushtest.Files{"new": "text"}, old)}, Haves: []object.ID{old}, Depth: 2, Done: true}
+	for memory, want := range map[int64]error{150_000: budget.ErrSpent, 500_000: nil} {
+		ctx, spent := budget.Start(t.Context(), budget.Request{Limits: budget.Limits{WorkBytes: 1 << 30, MemoryBytes: memory}})
+		if _, err := w.fetcher.ServeV2(ctx, io.Discard, w.request(&fetch)); !errors.Is(err, want) {
+			t.Errorf("with %d bytes, got %v", memory, err)
+		}
+		spent.End()
 	}
 }

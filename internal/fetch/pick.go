@@ -3,13 +3,12 @@ package fetch
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"errors"
 	"slices"
 
 	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/history"
-	"coppice.dev/coppice/internal/pack"
 )
 
 // maxPicks bounds the objects that one walk holds in memory, at about 200 bytes each (I7).
@@ -71,14 +70,6 @@ func (s *session) newPicker() *picker {
 
 func (p *picker) isPicked(id object.ID) bool { return p.fates[id] >= picked }
 
-func findEntry(ctx context.Context, scope history.Scope, id object.ID) (history.Entry, error) {
-	e, found, err := scope.FindEntry(ctx, id)
-	if err == nil && !found {
-		err = fmt.Errorf("%w: object %s is missing", pack.ErrDamaged, id)
-	}
-	return e, err
-}
-
 func (p *picker) add(e history.Entry, scope history.Scope, old object.ID) {
 	p.fates[e.ID], p.picks = picked, append(p.picks, pick{e, scope, old})
 }
@@ -88,22 +79,22 @@ func (p *picker) pickWanted(ctx context.Context, scope history.Scope, id object.
 	if p.isPicked(id) {
 		return nil
 	}
-	e, err := findEntry(ctx, scope, id)
+	e, err := scope.Entry(ctx, id)
 	if err != nil {
 		return err
 	}
 	if p.add(e, scope, object.ID{}); e.Type == object.TypeBlob {
 		return nil
 	}
-	o, err := e.Object(ctx)
-	if err != nil {
-		return err
-	}
 	if e.Type == object.TypeTree {
-		if err := p.pushChildren(ctx, scope, o.Data, nil, true); err != nil {
+		if err := p.pushChildren(ctx, scope, e.Load, nil, true); err != nil {
 			return err
 		}
 		return p.pickPending(ctx, scope)
+	}
+	o, err := e.Object(ctx)
+	if err != nil {
+		return err
 	}
 	tag, err := object.ParseTag(o.Data)
 	if err != nil || tag.Type != object.TypeTree && tag.Type != object.TypeBlob {
@@ -114,7 +105,7 @@ func (p *picker) pickWanted(ctx context.Context, scope history.Scope, id object.
 
 // pickCommit picks a commit, and what its tree adds to trees that the client will have.
 func (p *picker) pickCommit(ctx context.Context, scope history.Scope, root history.Root, olds []object.ID) error {
-	e, err := findEntry(ctx, history.Scope{{Line: root.Line, After: root.Position - 1, Last: root.Position}}, root.ID)
+	e, err := history.Scope{{Line: root.Line, After: root.Position - 1, Last: root.Position}}.Entry(ctx, root.ID)
 	if err != nil {
 		return err
 	}
@@ -155,18 +146,14 @@ func (p *picker) pickChild(ctx context.Context, scope history.Scope, c child) er
 	if c.checkout {
 		return p.pickForCheckout(ctx, encoding{scope: scope, id: id}, t)
 	}
-	e, err := findEntry(ctx, scope, id)
+	e, err := scope.Entry(ctx, id)
 	if err != nil {
 		return err
 	}
 	if p.add(e, scope, cmp.Or(olds...)); t == object.TypeBlob {
 		return nil
 	}
-	tree, err := e.Object(ctx)
-	if err != nil {
-		return err
-	}
-	return p.pushChildren(ctx, scope, tree.Data, olds, false)
+	return p.pushChildren(ctx, scope, e.Load, olds, false)
 }
 
 func (p *picker) pickForCheckout(ctx context.Context, e encoding, t object.Type) error {
@@ -174,36 +161,54 @@ func (p *picker) pickForCheckout(ctx context.Context, e encoding, t object.Type)
 	if p.encode(e); t == object.TypeBlob {
 		return nil
 	}
-	tree, err := p.scouts.content(ctx, &e)
-	if err == nil {
-		err = budget.Work(ctx, len(tree))
+	first := len(p.pending)
+	load := func(ctx context.Context) ([]byte, error) { return p.scouts.load(ctx, &e) }
+	if err := p.pushChildren(ctx, e.scope, load, nil, true); err != nil || p.filter.trees {
+		return err
 	}
-	for rest := tree; len(rest) > 0 && err == nil && !p.filter.trees; {
-		var child object.TreeEntry
-		if child, rest, err = object.NextEntry(rest); err == nil && child.Mode.Type() == object.TypeTree {
-			p.scouts.send(ctx, &encoding{scope: e.scope, id: child.ID})
+	for _, c := range slices.Backward(p.pending[first:]) {
+		if c.t == object.TypeTree {
+			p.scouts.send(ctx, &encoding{scope: e.scope, id: c.id})
 		}
+	}
+	return nil
+}
+
+// A loader returns a tree, whose length the caller releases from the budget.
+type loader = func(context.Context) ([]byte, error)
+
+var errMustWait = errors.New("the plan has become large")
+
+// pushChildren stacks what a tree adds to some old ones, with its first entry on top. It lets go of the
+// trees while it waits to be a large plan, since the plans ahead of it may need their memory.
+func (p *picker) pushChildren(ctx context.Context, scope history.Scope, load loader, olds []object.ID, checkout bool) error {
+	first := len(p.pending)
+	err := p.pushAdded(ctx, scope, load, olds, checkout)
+	if errors.Is(err, errMustWait) {
+		p.pending = p.pending[:first]
+		if err = p.share.beLarge(ctx); err == nil {
+			err = p.pushAdded(ctx, scope, load, olds, checkout)
+		}
+	}
+	slices.Reverse(p.pending[first:])
+	return err
+}
+
+func (p *picker) pushAdded(ctx context.Context, scope history.Scope, load loader, olds []object.ID, checkout bool) error {
+	tree, err := load(ctx)
+	held, oldTrees := len(tree), make([][]byte, len(olds))
+	defer func() { budget.Release(ctx, held) }()
+	for i := 0; i < len(olds) && err == nil; i++ {
+		oldTrees[i], err = scope.Load(ctx, olds[i])
+		held += len(oldTrees[i])
+	}
+	if err == nil {
+		err = budget.Work(ctx, held)
 	}
 	if err != nil {
 		return err
 	}
-	return p.pushChildren(ctx, e.scope, tree, nil, true)
-}
-
-// pushChildren stacks what a tree adds to some old ones, with its first entry on top.
-func (p *picker) pushChildren(
-	ctx context.Context, scope history.Scope, tree []byte, olds []object.ID, checkout bool,
-) error {
-	oldTrees := make([][]byte, len(olds))
-	for i, id := range olds {
-		old, err := scope.Object(ctx, id)
-		if err != nil {
-			return err
-		}
-		oldTrees[i] = old.Data
-	}
-	first := len(p.pending)
-	err := object.Added(tree, oldTrees, func(e object.TreeEntry, oldEntries []object.TreeEntry) error {
+	return object.Added(tree, oldTrees, func(e object.TreeEntry, oldEntries []object.TreeEntry) error {
 		if e.Mode.Type() == object.TypeCommit {
 			return nil // a submodule
 		}
@@ -213,6 +218,9 @@ func (p *picker) pushChildren(
 		if len(p.fates)+len(p.pending) > maxPicks {
 			return errLongWalk
 		}
+		if p.share.aboutToWait() {
+			return errMustWait
+		}
 		olds := make([]object.ID, len(oldEntries))
 		for i, old := range oldEntries {
 			olds[i] = old.ID
@@ -220,8 +228,6 @@ func (p *picker) pushChildren(
 		p.pending = append(p.pending, child{e.ID, e.Mode.Type(), olds, checkout})
 		return p.share.spend(ctx)
 	})
-	slices.Reverse(p.pending[first:])
-	return err
 }
 
 // omits is filter.omits, without a lookup in the shared lines unless the size matters.
@@ -230,7 +236,7 @@ func (p *picker) omits(ctx context.Context, scope history.Scope, id object.ID, t
 		return false, nil
 	}
 	if !p.filter.excludes(t, 0) {
-		e, err := findEntry(ctx, scope, id)
+		e, err := scope.Entry(ctx, id)
 		return err == nil && p.filter.omits(e), err
 	}
 	for _, span := range scope {

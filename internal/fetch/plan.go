@@ -83,6 +83,8 @@ type sender struct {
 	out        *packfile.Writer
 	scouts     scouts
 	sequential bool
+	// fileBytes is the size of the largest object that has gone through a file.
+	fileBytes int64
 }
 
 func (s *sender) write(ctx context.Context, batch []piece) error {
@@ -103,7 +105,7 @@ func (s *sender) write(ctx context.Context, batch []piece) error {
 	for _, piece := range batch {
 		err := ctx.Err()
 		if err == nil && piece.encode != nil {
-			err = s.scouts.write(ctx, s.out, piece.encode)
+			err = s.writeEncoded(ctx, piece.encode)
 		} else if err == nil {
 			err = piece.pack.Copy(copying, s.out, piece.from, piece.to)
 		}

@@ -1,12 +1,14 @@
 package fetch
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"iter"
 	"os"
 	"slices"
 
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/line"
@@ -46,20 +48,35 @@ func (t *table[T]) number(value T) uint64 {
 }
 
 // spillIfLarge moves the pieces to a file in dir. Unless it fails, the caller must close the plan.
-func (p *plan) spillIfLarge(dir string) error {
+func (p *plan) spillIfLarge(ctx context.Context, dir string) error {
 	if len(p.pieces) <= maxKeptPieces {
 		return nil
 	}
-	file, err := os.CreateTemp(dir, "plan-")
+	const pieceBytes = 64
+	if err := budget.KeepOnDisk(ctx, pieceBytes*len(p.pieces)); err != nil {
+		return err
+	}
+	file, err := namelessFile(dir)
 	if err != nil {
 		return err
 	}
 	s := &spill{file: file}
-	if err := errors.Join(os.Remove(file.Name()), s.write(p.pieces)); err != nil {
+	if err := s.write(p.pieces); err != nil {
 		return errors.Join(err, file.Close())
 	}
 	p.spill, p.pieces = s, nil
 	return nil
+}
+
+func namelessFile(dir string) (*os.File, error) {
+	file, err := os.CreateTemp(dir, "fetch-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }
 
 func (p *plan) close() {

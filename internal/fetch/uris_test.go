@@ -2,6 +2,7 @@ package fetch_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -85,6 +86,33 @@ func TestLinksAreSharedSignedAndExpire(t *testing.T) {
 		}
 		if time.Sleep(2 * time.Hour); w.download(link, "").Code != http.StatusForbidden {
 			t.Error("the link has not expired")
+		}
+	})
+}
+
+// stalledResponse takes a download at the pace of a client that has stalled.
+type stalledResponse struct {
+	*httptest.ResponseRecorder
+	ctx context.Context
+}
+
+func (r stalledResponse) Write([]byte) (int, error) {
+	<-r.ctx.Done()
+	return 0, r.ctx.Err()
+}
+
+func TestOneAddressCannotTakeEveryDownload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := linkedWorld(t)
+		_, link, _ := w.askForLink()
+		for range 200 {
+			request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, link, nil)
+			request.RemoteAddr = "192.0.2.66:1"
+			go w.fetcher.Download(stalledResponse{httptest.NewRecorder(), t.Context()}, request)
+		}
+		synctest.Wait()
+		if code := w.download(link, "").Code; code != http.StatusOK {
+			t.Errorf("another's download was answered with %d", code)
 		}
 	})
 }

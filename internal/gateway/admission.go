@@ -3,9 +3,11 @@ package gateway
 import (
 	"context"
 	"errors"
+	"net"
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -16,6 +18,7 @@ import (
 	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/wait"
 )
 
 // A short request, whose client cannot keep us waiting, works in one of the node's slots. On its way
@@ -25,16 +28,19 @@ const (
 	slotsPerCore = 16
 	minNodeSlots = 128
 	maxNodeSlots = 512
-	// One shard's requests may take one slot in shardShare, and one ref's may take refSlots. Any two
-	// shards must be able to fill the node, or an overload would not reach the advertisements.
-	shardShare = 2
-	refSlots   = 4
+	// One shard's requests may take shardSixteenths of the slots, and one ref's may take refSlots. Any two shards
+	// must overfill the node: only pushes that wait for its slots make an overload reach the advertisements.
+	shardSixteenths = 9
+	refSlots        = 4
 
 	uploadSlots       = 256
 	callerUploadSlots = 64
 	downloadSlots     = 512
 	bucketSlots       = 512
 	apiSlots          = 64
+
+	// recheckInterval is how long a request may outlive its client or its credential.
+	recheckInterval = 250 * time.Millisecond
 
 	maxWaiting    = 8192
 	maxRefWaiting = 1024
@@ -59,9 +65,9 @@ func (g *Gateway) Admit(ctx context.Context, c *Call, work func(context.Context)
 			return err
 		}
 	}
-	ctx, spent := t.startBudget(ctx, budget.Fetch)
-	defer spent.End()
-	return work(ctx)
+	ctx, end := t.startBudget(ctx, budget.Fetch)
+	defer end()
+	return explain(ctx, work(ctx))
 }
 
 // anyShard is the lane of listings that need shards other than a named ref's.
@@ -81,7 +87,7 @@ func newAdmission() *admission {
 	slots := min(max(slotsPerCore*runtime.GOMAXPROCS(0), minNodeSlots), maxNodeSlots)
 	return &admission{
 		refs:          admit.NewLanes[refstore.Key]("ref", refSlots, maxRefWaiting),
-		shards:        admit.NewLanes[cluster.ShardID]("shard", slots/shardShare, maxWaiting),
+		shards:        admit.NewLanes[cluster.ShardID]("shard", slots*shardSixteenths/16, maxWaiting),
 		node:          admit.NewLanes[struct{}]("node", slots, maxWaiting),
 		callerUploads: admit.NewLanes[admit.Caller]("caller_upload", callerUploadSlots, maxWaiting),
 		uploads:       admit.NewLanes[struct{}]("upload", uploadSlots, maxWaiting),
@@ -115,19 +121,40 @@ func enter[K comparable](ctx context.Context, t *turn, lanes *admit.Lanes[K], ke
 }
 
 // startBudget gives the request its budget. Whenever that has it wait, the request is long.
-func (t *turn) startBudget(ctx context.Context, limits budget.Limits) (context.Context, *budget.Budget) {
+func (t *turn) startBudget(ctx context.Context, limits budget.Limits) (_ context.Context, end func()) {
 	if t.call.Who.Access == auth.Admin {
 		limits = budget.Admin
 	}
-	beforeTurn := func(ctx context.Context) error {
-		// Revoking a credential ends its work. Expiry does not, or a short token could never finish a clone.
-		if err := auth.Recheck(t.gateway.Catalog, t.call.Who); errors.Is(err, auth.ErrUnrecognised) {
-			return unauthorized(err)
-		}
-		return t.lengthen(ctx)
+	ctx, cancel := context.WithCancelCause(packstore.OnSlowBucket(ctx, t.awaitBucket))
+	watch := time.AfterFunc(recheckInterval, func() { t.watch(ctx, cancel) })
+	metered, spent := budget.Start(ctx, budget.Request{Caller: t.call.caller(), Limits: limits, BeforeTurn: t.lengthen})
+	return metered, func() {
+		watch.Stop()
+		spent.End()
+		cancel(nil)
 	}
-	ctx = packstore.OnSlowBucket(ctx, t.awaitBucket)
-	return budget.Start(ctx, budget.Request{Caller: t.call.caller(), Limits: limits, BeforeTurn: beforeTurn})
+}
+
+// watch ends a request's work, on every node, once its credential is revoked. Expiry does not, or a short
+// token could never finish a clone. It also looks for a client that has left, which net/http notices only
+// after the last of the body has been read.
+func (t *turn) watch(ctx context.Context, cancel context.CancelCauseFunc) {
+	conn, _ := ctx.Value(connKey{}).(net.Conn)
+	for ok := true; ok; ok = wait.For(ctx, recheckInterval) {
+		if err := auth.Recheck(t.gateway.Catalog, t.call.Who); errors.Is(err, auth.ErrUnrecognised) {
+			cancel(unauthorized(err))
+		} else if hasHungUp(conn) {
+			cancel(nil)
+		}
+	}
+}
+
+// explain returns why a request was cancelled, if that is what ended its work.
+func explain(ctx context.Context, err error) error {
+	if errors.Is(err, context.Canceled) && !errors.Is(err, refstore.ErrUnknown) && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
 }
 
 // work takes one of the node's slots.

@@ -3,11 +3,15 @@ package gateway
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"io"
 	"net/http"
 	"sync"
 
 	"github.com/klauspost/compress/gzip"
+
+	"coppice.dev/coppice/internal/budget"
+	"coppice.dev/coppice/internal/git/protocol"
 )
 
 // uploadReadBytes is the step by which an HTTP/2 window opens again. See uploadWindowBytes: the
@@ -50,6 +54,45 @@ func (g *Gateway) readBody(x *exchange, r *http.Request, control *http.ResponseC
 	default:
 		return Problemf(http.StatusUnsupportedMediaType, "a request cannot be encoded as %.32q", encoding)
 	}
+}
+
+// A request takes about so many bytes of memory for each byte of its lines, until it is answered.
+const (
+	memoryPerIDByte   = 1
+	memoryPerNameByte = 8
+)
+
+// lines reads what a request says before any pack, on its budget. A few gzipped bytes can make millions of
+// lines, and a client can keep them in memory by never sending the last.
+type lines struct {
+	ctx           context.Context
+	in            io.Reader
+	memoryPerByte int
+	// unpaid counts the bytes since the budget was last drawn on.
+	unpaid int
+}
+
+func (x *exchange) lines(ctx context.Context, memoryPerByte int) *lines {
+	return &lines{ctx: ctx, in: x.in, memoryPerByte: memoryPerByte}
+}
+
+func (l *lines) packets() *protocol.Reader { return protocol.NewReader(l) }
+
+func (l *lines) Read(p []byte) (int, error) {
+	const stepBytes, workPerByte = 32 << 10, 8
+	if l.unpaid >= stepBytes {
+		budget.Earn(l.ctx, l.unpaid)
+		if err := budget.Work(l.ctx, l.unpaid*workPerByte); err != nil {
+			return 0, err
+		}
+		if err := budget.Keep(l.ctx, l.unpaid*l.memoryPerByte); err != nil {
+			return 0, err
+		}
+		l.unpaid = 0
+	}
+	n, err := l.in.Read(p)
+	l.unpaid += n
+	return n, err
 }
 
 // rest returns the unread input: as bytes if those are all in memory, and otherwise as a stream.

@@ -45,8 +45,8 @@ type change struct {
 func (g *Gateway) Swap(ctx context.Context, c *Call, update protocol.Update) (protocol.Update, error) {
 	t := turn{gateway: g, call: c}
 	defer t.end()
-	ctx, spent := t.startBudget(ctx, budget.Push)
-	defer spent.End()
+	ctx, end := t.startBudget(ctx, budget.Push)
+	defer end()
 	result := g.update(ctx, &t, change{updates: []protocol.Update{update}, exact: true})[0]
 	if reasonOf(result.Err) == push.Stale {
 		return update, Problemf(http.StatusConflict, "%s is not where you expected; read it again", update.Ref)
@@ -69,6 +69,7 @@ func (g *Gateway) update(ctx context.Context, t *turn, ch change) []push.Result 
 		if err != nil {
 			results[i].Err = err
 		}
+		results[i].Err = explain(ctx, results[i].Err)
 		if g.Activity != nil {
 			g.Activity.Note(c.Repo.Name, results[i].Ref, results[i].Err == nil)
 		}

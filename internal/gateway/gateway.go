@@ -92,6 +92,8 @@ type exchange struct {
 	// in is what the client sends. If buffered is set it is all in memory, and cannot keep us waiting.
 	in       io.Reader
 	buffered bool
+	// encoded is set if in is larger than what the client sent.
+	encoded bool
 	// releaseInput, if set, gives back the memory of a buffered request.
 	releaseInput func()
 	out          output
@@ -116,11 +118,14 @@ func (x *exchange) run(ctx context.Context, work func(context.Context) error) (e
 	limits := budget.Fetch
 	if x.op == opPush {
 		limits = budget.Push
+		if x.encoded { // It would earn a thousand times what it had sent.
+			limits.WorkRatio, limits.WrittenRatio = 0, 0
+		}
 	}
-	ctx, spent := x.turn.startBudget(ctx, limits)
-	defer spent.End()
+	ctx, end := x.turn.startBudget(ctx, limits)
+	defer end()
 	x.out.ctx = ctx
-	return work(ctx)
+	return explain(ctx, work(ctx))
 }
 
 // yield gives up what others may be waiting for.

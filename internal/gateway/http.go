@@ -101,6 +101,7 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 	})
 	defer x.close()
 	x.stateless, x.origin = true, originOf(r)
+	x.encoded = strings.HasSuffix(r.Header.Get("Content-Encoding"), "gzip")
 	header := w.Header()
 	header["Cache-Control"], header["X-Request-Id"] = noCache, []string{call.ID}
 	header["Content-Type"] = contentTypes[route.kind()]

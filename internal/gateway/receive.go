@@ -18,7 +18,7 @@ const keepAliveInterval = 5 * time.Second
 
 // receivePack serves a push, after its advertisement.
 func (g *Gateway) receivePack(ctx context.Context, x *exchange) error {
-	req, err := protocol.ReadPushRequest(protocol.NewReader(x.in))
+	req, err := protocol.ReadPushRequest(x.lines(ctx, memoryPerNameByte).packets())
 	if err != nil {
 		return x.tellOnSideband(ignoreEOF(cutShort(err)))
 	}

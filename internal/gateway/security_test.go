@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"crypto/rand"
 	"encoding/base64"
 	"fmt"
 	"io"
@@ -15,9 +16,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"coppice.dev/coppice/internal/auth"
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/gateway"
 	"coppice.dev/coppice/internal/gateway/gatewaytest"
@@ -275,4 +278,61 @@ func TestANodeThatKnowsItHasMissedARevocationServesNoOne(t *testing.T) {
 			t.Errorf("%d revisions behind the shards, a read got %v", missed, err)
 		}
 	}
+}
+
+// stuckRefs never finishes a swap, and notes when one is given up.
+type stuckRefs struct {
+	refstore.Store
+	armed, abandoned *atomic.Bool
+}
+
+func (s stuckRefs) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+	if !s.armed.Load() {
+		return s.Store.Swap(ctx, txn)
+	}
+	<-ctx.Done()
+	s.abandoned.Store(true)
+	return 0, ctx.Err()
+}
+
+func TestRevocationEndsWorkInTheLandingQueue(t *testing.T) {
+	var armed, abandoned atomic.Bool
+	onSiteOf(t, func(c *pushtest.Cluster) *pushtest.Cluster {
+		return c.Gateway(stuckRefs{c.Refs, &armed, &abandoned}, c.Packs)
+	}, func(t *testing.T, s *site) {
+		var id string
+		token := s.Token(auth.Write, func(c *auth.Credential) { id = c.ID })
+		armed.Store(true)
+		outcome := make(chan string)
+		go func() { outcome <- s.push("bot", token, bytes.NewReader(s.pushOf("refs/for/main", object.ID{}, "x"))) }()
+		synctest.Wait()
+		s.Catalog.DeleteCredential(t.Context(), id)
+		if time.Sleep(time.Second); !abandoned.Load() {
+			t.Error("the work outlived its token by a second")
+		}
+		if got := <-outcome; !strings.Contains(got, "outcome unknown") {
+			t.Errorf("got %q", got)
+		}
+	})
+}
+
+func TestAGzippedPushEarnsNothingByWhatItInflatesTo(t *testing.T) {
+	was := budget.Push
+	budget.Push.WrittenBytes = 10 << 10
+	defer func() { budget.Push = was }()
+	onSite(t, func(t *testing.T, s *site) {
+		noise := make([]byte, 20<<10)
+		rand.Read(noise)
+		plain := s.pushOf("refs/heads/x", object.ID{}, string(noise))
+		var body bytes.Buffer
+		z := gzip.NewWriter(&body)
+		z.Write(plain)
+		z.Close()
+		if _, text := s.do("", s.writer, receivePack, &body, "Content-Encoding", "gzip"); !strings.Contains(text, "far more than it sent") {
+			t.Errorf("gzipped, it got %q", text)
+		}
+		if outcome := s.push("", s.writer, bytes.NewReader(plain)); outcome != "ok" {
+			t.Errorf("plain, it got %q", outcome)
+		}
+	})
 }

@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"sync"
 	"time"
@@ -24,10 +26,16 @@ const (
 	certificateCheckInterval = time.Second
 )
 
+// connKey finds an HTTP request's connection in its context.
+type connKey struct{}
+
 // NewServer returns a server that no slow client can tie up. A request that may rightly last
 // longer replaces its limits on reading and writing with ones on stalling, once it knows its caller.
 func NewServer(handler http.Handler) *http.Server {
 	return &http.Server{
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return context.WithValue(ctx, connKey{}, conn)
+		},
 		Handler:           loud(handler),
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       httpStallLimit,

@@ -14,13 +14,14 @@ import (
 
 // serveCommand serves one command of version 2. It returns io.EOF if the client has no more to ask.
 func (g *Gateway) serveCommand(ctx context.Context, x *exchange) error {
-	command, err := protocol.ReadCommand(protocol.NewReader(x.in))
+	in := x.lines(ctx, memoryPerIDByte)
+	command, err := protocol.ReadCommand(in.packets())
 	if err != nil {
 		return cutShort(err)
 	}
 	switch command.Name {
 	case "ls-refs":
-		x.op = opListRefs
+		x.op, in.memoryPerByte = opListRefs, memoryPerNameByte
 		req, err := command.LsRefs()
 		if err != nil {
 			return cutShort(err)
@@ -48,7 +49,7 @@ func (g *Gateway) serveCommand(ctx context.Context, x *exchange) error {
 
 // uploadPackV0 serves a fetch in version 0, whose negotiation package fetch reads for itself.
 func (g *Gateway) uploadPackV0(ctx context.Context, x *exchange) error {
-	in := protocol.NewReader(x.in)
+	in := x.lines(ctx, memoryPerIDByte).packets()
 	args, err := protocol.ReadWants(in)
 	if err != nil || len(args.Wants) == 0 {
 		return ignoreEOF(cutShort(err))

@@ -70,6 +70,11 @@ func (c *Checkouts) Has(key CheckoutKey) bool {
 
 // Get reads an entry into buffer, or into a larger one.
 func (c *Checkouts) Get(key CheckoutKey, buffer []byte) ([]byte, bool) {
+	return c.GetUpTo(key, buffer, maxCheckoutEntryBytes)
+}
+
+// GetUpTo is Get, but misses an entry of over maxBytes.
+func (c *Checkouts) GetUpTo(key CheckoutKey, buffer []byte, maxBytes int64) ([]byte, bool) {
 	c.mu.RLock()
 	from := c.young
 	at, young := from.entries[key]
@@ -79,7 +84,7 @@ func (c *Checkouts) Get(key CheckoutKey, buffer []byte) ([]byte, bool) {
 		at, ok = from.entries[key]
 	}
 	c.mu.RUnlock()
-	if !ok {
+	if !ok || int64(at.length) > maxBytes {
 		return nil, false
 	}
 	entry := slices.Grow(buffer[:0], int(at.length))[:at.length]

@@ -147,12 +147,42 @@ func (s Scope) Object(ctx context.Context, id object.ID) (Object, error) {
 			return o, budget.Work(ctx, len(o.Data)/copiesPerInflation+budget.StepBytes)
 		}
 	}
-	e, found, err := s.FindEntry(ctx, id)
+	e, err := s.Entry(ctx, id)
 	if err != nil {
 		return Object{}, err
 	}
-	if !found {
-		return Object{}, fmt.Errorf("%w: object %s is missing", pack.ErrDamaged, id)
-	}
 	return e.Object(ctx)
+}
+
+// Entry returns the entry of an object that the caller knows the scope to hold.
+func (s Scope) Entry(ctx context.Context, id object.ID) (Entry, error) {
+	e, found, err := s.FindEntry(ctx, id)
+	if err == nil && !found {
+		err = fmt.Errorf("%w: object %s is missing", pack.ErrDamaged, id)
+	}
+	return e, err
+}
+
+// Load is Object for a caller who works on the content for a while, and then releases its length from the budget.
+func (s Scope) Load(ctx context.Context, id object.ID) ([]byte, error) {
+	if len(s) > 0 {
+		if o, ok := s[0].Line.reader.Cached(id); ok {
+			return budget.Load(ctx, int64(len(o.Data)), func() ([]byte, error) {
+				return o.Data, budget.Work(ctx, len(o.Data)/copiesPerInflation+budget.StepBytes)
+			})
+		}
+	}
+	e, err := s.Entry(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return e.Load(ctx)
+}
+
+// Load is Object for a caller who works on the content for a while, and then releases its length from the budget.
+func (e Entry) Load(ctx context.Context) ([]byte, error) {
+	return budget.Load(ctx, e.Size, func() ([]byte, error) {
+		o, err := e.Object(ctx)
+		return o.Data, err
+	})
 }

@@ -126,7 +126,8 @@ type Lander struct {
 
 // New returns a Lander.
 func New(config Config) *Lander {
-	l := &Lander{config: config, queues: queues{byRef: map[refstore.Key]*queue{}}, patches: newPatchCache()}
+	l := &Lander{config: config, patches: newPatchCache()}
+	l.queues.byRef, l.queues.byCredential = map[refstore.Key]*queue{}, map[string]load{}
 	l.wasteful = otter.Must(&otter.Options[string, time.Time]{MaximumSize: maxQueuedChanges})
 	if config.Server != nil {
 		config.Server.Handle(methodLand, l.serve)

@@ -4,14 +4,12 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 
 	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/git/merge"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/history"
-	"coppice.dev/coppice/internal/pack"
 )
 
 // The work of making an object: it is hashed, compared with the one that it replaces, and deflated.
@@ -46,6 +44,7 @@ type objects struct {
 type payer struct{ ctx context.Context }
 
 func (p *payer) Work(bytes int64) error { return budget.Work(p.ctx, bytes) }
+func (p *payer) Keep(bytes int64) error { return budget.Hold(p.ctx, bytes) }
 
 // savepoint returns a function that discards whatever has been received or made since.
 func (o *objects) savepoint() (rollBack func()) {
@@ -79,8 +78,12 @@ func (o *objects) receive(ctx context.Context, thin []byte) error {
 		return err
 	}
 	o.packs = append(o.packs, received)
+	if err := budget.Hold(ctx, received.ResolveBytes()); err != nil {
+		return err
+	}
+	defer budget.Release(ctx, received.ResolveBytes())
 	return received.Resolve(ctx, func(ctx context.Context, id object.ID) (object.Type, []byte, error) {
-		base, err := o.readStored(ctx, id)
+		base, err := o.readStored(ctx, id, false)
 		return base.Type, base.Data, err
 	})
 }
@@ -100,21 +103,19 @@ func (o *objects) Size(ctx context.Context, id object.ID) (int64, error) {
 	if cached, ok := o.reader.Cached(id); ok {
 		return int64(len(cached.Data)), nil
 	}
-	e, found, err := o.stored.FindEntry(ctx, id)
-	if !found && err == nil {
-		err = fmt.Errorf("%w: object %s is missing", pack.ErrDamaged, id)
-	}
+	e, err := o.stored.Entry(ctx, id)
 	return e.Size, err
 }
 
+// Read holds what it has to inflate until the change's budget ends, since a merge keeps the trees above the one in hand.
 func (o *objects) Read(ctx context.Context, id object.ID) (data []byte, err error) {
 	if made, ok := o.made[id]; ok {
 		data = made
 	} else if p, e, ok := o.received(id); ok {
-		data, err = p.Content(ctx, e)
+		data, err = budget.Load(ctx, p.ContentBytes(e), func() ([]byte, error) { return p.Content(ctx, e) })
 	} else {
 		var stored history.Object
-		stored, err = o.readStored(ctx, id)
+		stored, err = o.readStored(ctx, id, true)
 		data = stored.Data
 	}
 	if err != nil {
@@ -125,11 +126,21 @@ func (o *objects) Read(ctx context.Context, id object.ID) (data []byte, err erro
 
 // readStored remembers the last few trees that are too wide for the node's cache, since a batch's changes
 // mostly read the same ones.
-func (o *objects) readStored(ctx context.Context, id object.ID) (history.Object, error) {
+func (o *objects) readStored(ctx context.Context, id object.ID, hold bool) (history.Object, error) {
 	if tree, ok := o.wide[id]; ok {
 		return tree, nil
 	}
-	stored, err := o.stored.Object(ctx, id)
+	if cached, ok := o.reader.Cached(id); ok {
+		return cached, nil
+	}
+	e, err := o.stored.Entry(ctx, id)
+	if err == nil && hold {
+		err = budget.Hold(ctx, e.Size)
+	}
+	if err != nil {
+		return history.Object{}, err
+	}
+	stored, err := e.Object(ctx)
 	if size := len(stored.Data); stored.Type == object.TypeTree && int64(size) > history.MaxCachedObjectBytes && size <= maxWideBytes {
 		if len(o.wide) == maxWideTrees {
 			clear(o.wide)

@@ -17,6 +17,8 @@ const (
 	// A node queues this many changes, and this many bytes of them, for all branches together.
 	maxQueuedChanges = 4096
 	maxQueuedBytes   = 256 << 20
+	// Past that it takes half as much again, from credentials that have under one part in reserveShare of it.
+	reserveShare = 8
 	// One swap lands this many changes, and stops taking more at this many bytes.
 	maxBatchChanges = 64
 	maxBatchBytes   = 8 << 20
@@ -28,9 +30,22 @@ var errQueueFull = &push.Refusal{Reason: push.Busy, Message: "the landing queue 
 
 // queues holds the branches for which changes wait on this node. Each has a goroutine while it does.
 type queues struct {
-	mu             sync.Mutex
-	byRef          map[refstore.Key]*queue
-	changes, bytes int
+	mu    sync.Mutex
+	byRef map[refstore.Key]*queue
+	load
+	byCredential map[string]load
+}
+
+// load is what some changes take of the queues.
+type load struct{ changes, bytes int }
+
+func (l load) with(t *ticket, sign int) load {
+	return load{l.changes + sign, l.bytes + sign*len(t.pack)}
+}
+
+// within reports whether a load is at most a fraction of the limits.
+func (l load) within(numerator, denominator int) bool {
+	return l.changes <= maxQueuedChanges*numerator/denominator && l.bytes <= maxQueuedBytes*numerator/denominator
 }
 
 type queue struct {
@@ -89,7 +104,8 @@ func (l *Lander) await(ctx context.Context, c *change, tried bool) push.Result {
 func (qs *queues) join(key refstore.Key, t *ticket) (first bool, err error) {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
-	if qs.changes == maxQueuedChanges || qs.bytes+len(t.pack) > maxQueuedBytes {
+	all, own := qs.with(t, +1), qs.byCredential[t.caller.Credential]
+	if reserved := all.within(3, 2) && own.within(1, reserveShare); !all.within(1, 1) && !reserved {
 		return false, errQueueFull
 	}
 	if first = qs.byRef[key] == nil; first {
@@ -113,8 +129,12 @@ func (qs *queues) leave(t *ticket) {
 }
 
 func (qs *queues) count(t *ticket, sign int) {
-	qs.changes += sign
-	qs.bytes += sign * len(t.pack)
+	qs.load = qs.with(t, sign)
+	if own := qs.byCredential[t.caller.Credential].with(t, sign); own.changes > 0 {
+		qs.byCredential[t.caller.Credential] = own
+	} else {
+		delete(qs.byCredential, t.caller.Credential)
+	}
 	queued.Add(float64(sign))
 }
 

@@ -153,7 +153,7 @@ func TestACredentialsSecondBombNeverEntersTheQueue(t *testing.T) {
 	shrink(t)
 	s, bomb := armed(t)
 	s.lander.Land(t.Context(), bomb, Rebase, func() {})
-	s.lander.queues.changes = maxQueuedChanges
+	s.lander.queues.changes = 2 * maxQueuedChanges
 	if err := s.lander.Land(t.Context(), bomb, Rebase, func() {}).Err; !errors.Is(err, errTooCostly) {
 		t.Errorf("got %v", err)
 	}
@@ -209,5 +209,19 @@ func TestAMergeThatMakesAHarmfulFileFailsAlone(t *testing.T) {
 	results := s.together(s.request(joined), s.request(harmful), s.request(s.git.Commit(files{"b": "1"}, s.first)))
 	if results[0].Err != nil || reasonOf(results[1].Err) != push.BadPack || results[2].Err != nil {
 		t.Errorf("got %+v", results)
+	}
+}
+
+func TestOneCredentialCannotFillTheQueuesForOthers(t *testing.T) {
+	qs := &New(Config{}).queues
+	join := func(credential string) error {
+		c := &change{caller: admit.Caller{Credential: credential}, pack: make([]byte, 1)}
+		_, err := qs.join(refstore.Key{Name: credential}, &ticket{change: c})
+		return err
+	}
+	for join("hog") == nil {
+	}
+	if err := join("other"); err != nil || qs.changes != maxQueuedChanges+1 {
+		t.Errorf("with %d queued, another's change got %v", qs.changes, err)
 	}
 }

@@ -62,7 +62,8 @@ func (pr *prover) checkEntry(ctx context.Context, tree object.ID, e object.TreeE
 			fault = refuse(BadPack, "the link %.100q has a target that is empty or too long to be checked out", e.Name)
 		}
 	case e.Mode.Type() == object.TypeBlob && (e.IsGitmodules() || e.IsGitattributes()):
-		blob, err := pr.content(ctx, e.ID)
+		blob, err := pr.hold(ctx, e.ID)
+		defer budget.Release(ctx, len(blob))
 		if err == nil {
 			err = budget.Work(ctx, len(blob))
 		}

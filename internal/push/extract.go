@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/history"
@@ -44,7 +45,7 @@ func (s *Pusher) Extract(ctx context.Context, req Request) ([]object.ID, []byte,
 func (p *push) extractAfresh(ctx context.Context, u *update) (*entries, error) {
 	reader := p.store.NewReader(p.Repo)
 	for builds := 1; ; builds++ {
-		out := &entries{}
+		out := &entries{ctx: ctx}
 		err := p.extract(ctx, reader, u, out)
 		if !errors.Is(err, packstore.ErrGone) || builds == maxBuilds {
 			return out, err
@@ -95,6 +96,7 @@ func (pl *plan) reaches(ctx context.Context, root history.Root) (bool, error) {
 
 // entries is a sink that keeps entries in memory, with no index.
 type entries struct {
+	ctx   context.Context
 	roots []object.ID
 	count uint32
 	data  []byte
@@ -108,6 +110,10 @@ func (e *entries) Write(p []byte) (int, error) {
 	if len(e.data)+len(p) > maxExtractBytes {
 		return 0, refuse(BadPack, "the landing queue takes changes of up to %d MiB; land this one in parts",
 			maxExtractBytes>>20)
+	}
+	const copies = 3 // here, as a pack, and in the message to the queue
+	if err := budget.Keep(e.ctx, copies*len(p)); err != nil {
+		return 0, err
 	}
 	e.data = append(e.data, p...)
 	return len(p), nil

@@ -122,7 +122,10 @@ func (g *graph) tag(ctx context.Context, id object.ID) (object.Tag, error) {
 		return object.Tag{}, err
 	}
 	tag, err := object.ParseTag(data)
-	return tag, malformed(object.TypeTag, id, err)
+	if err != nil {
+		return tag, malformed(object.TypeTag, id, err)
+	}
+	return tag, budget.Work(ctx, budget.StepBytes+len(data))
 }
 
 func malformed(t object.Type, id object.ID, fault error) error {

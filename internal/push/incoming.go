@@ -56,11 +56,10 @@ func (p *push) receive(ctx context.Context, updates []*update) error {
 	}
 	p.incoming.pack = received
 
-	// Large deltas wait for memory in order of arrival. Holding some first lets credentials take turns.
-	if err := budget.Hold(ctx, received.Largest()); err != nil {
+	if err := budget.Hold(ctx, received.ResolveBytes()); err != nil {
 		return err
 	}
-	defer budget.Release(ctx, received.Largest())
+	defer budget.Release(ctx, received.ResolveBytes())
 	bases := &thinBases{push: p, reader: p.store.NewReader(p.Repo), own: updates[0].current.Line}
 	if err := bases.resolveMany(ctx, received); err != nil {
 		return err
@@ -98,6 +97,7 @@ func (m *meteredPack) Read(p []byte) (int, error) {
 }
 
 func (m *meteredPack) Work(bytes int64) error { return budget.Work(m.ctx, bytes) }
+func (m *meteredPack) Keep(bytes int64) error { return budget.Keep(m.ctx, bytes) }
 
 // close ends the push's turn and frees its pack, as far as it has either.
 func (p *push) close() {
@@ -116,6 +116,11 @@ func (in *incoming) find(id object.ID) (packfile.Entry, bool) {
 	return in.pack.Find(id)
 }
 
+// hold returns an object of the pack, whose length the caller must release from the budget.
+func (in *incoming) hold(ctx context.Context, e packfile.Entry) ([]byte, error) {
+	return budget.Load(ctx, in.pack.ContentBytes(e), func() ([]byte, error) { return in.pack.Content(ctx, e) })
+}
+
 // brings reports whether id is a commit of the pack that no ref has stored yet.
 func (in *incoming) brings(id object.ID) bool {
 	e, ok := in.find(id)
@@ -132,8 +137,9 @@ func (in *incoming) parents(ctx context.Context) (parents []object.ID) {
 			continue
 		}
 		// What is wrong with a commit is reported when the push comes to use it.
-		data, _ := in.pack.Content(ctx, e)
+		data, _ := in.hold(ctx, e)
 		commit, _ := object.ParseCommit(data)
+		budget.Release(ctx, len(data))
 		for _, id := range commit.Parents {
 			if _, ok := in.find(id); !ok && len(parents) < maxStoredLines {
 				parents = append(parents, id)

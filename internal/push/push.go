@@ -28,6 +28,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
@@ -44,6 +45,8 @@ import (
 const (
 	// maxParallelRefs is how many refs of one push are applied at once.
 	maxParallelRefs = 32
+	// swapWorkBytes is what it costs the cluster to change one ref.
+	swapWorkBytes = 128 * budget.StepBytes
 	// maxBuilds is how often one ref's change is built again because something moved under it.
 	maxBuilds = 8
 )
@@ -243,6 +246,9 @@ func (p *push) applyAll(ctx context.Context, updates []*update) {
 // apply settles one ref. If the ref or what the change rests on moves meanwhile, it starts again
 // from fresh records, which is also how a loser learns that it is stale.
 func (p *push) apply(ctx context.Context, u *update) {
+	if err := budget.Work(ctx, swapWorkBytes); err != nil {
+		u.settle(err)
+	}
 	reader := p.store.NewReader(p.Repo)
 	for builds := 1; !u.settled; builds++ {
 		err := panics.Guard(func() error { return p.publish(ctx, reader, u) })

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/limit"
@@ -33,6 +34,12 @@ func (p *push) screen(ctx context.Context, updates []*update) {
 		refs := make([]string, len(batch))
 		for i, u := range batch {
 			refs[i] = u.Ref
+		}
+		if err := budget.Work(ctx, len(refs)*budget.ReadBytes); err != nil {
+			for _, u := range batch {
+				u.settle(err)
+			}
+			continue
 		}
 		records, errs := p.store.Ledger.ReadAll(ctx, p.Repo.ID, refs)
 		for i, u := range batch {

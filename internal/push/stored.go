@@ -212,32 +212,19 @@ func (s *stored) content(ctx context.Context, id object.ID) ([]byte, error) {
 func (s *stored) hold(ctx context.Context, id object.ID) ([]byte, error) {
 	in := s.push.incoming
 	if e, ok := in.find(id); ok {
-		return holding(ctx, e.Size, func() ([]byte, error) { return in.pack.Content(ctx, e) })
+		return in.hold(ctx, e)
 	}
 	if o, ok := s.reader.Cached(id); ok {
-		return holding(ctx, int64(len(o.Data)), func() ([]byte, error) { return o.Data, nil })
+		return budget.Load(ctx, int64(len(o.Data)), func() ([]byte, error) { return o.Data, nil })
 	}
 	e, found, err := s.findEntry(ctx, id)
 	if !found {
 		return nil, missing(id, err)
 	}
-	return holding(ctx, e.Size, func() ([]byte, error) {
+	return budget.Load(ctx, e.Size, func() ([]byte, error) {
 		o, err := s.read(ctx, e)
 		return o.Data, err
 	})
-}
-
-// holding waits for room before it reads an object.
-func holding(ctx context.Context, size int64, read func() ([]byte, error)) ([]byte, error) {
-	if err := budget.Hold(ctx, size); err != nil {
-		return nil, err
-	}
-	data, err := read()
-	if err != nil {
-		budget.Release(ctx, size)
-		return nil, err
-	}
-	return data, nil
 }
 
 // contentUpTo is content, but returns nil for an object of over maxBytes that is not at hand.

@@ -20,6 +20,8 @@ const (
 	longWait = 25 * time.Millisecond
 	// tagsLife is how old the tags may be that a fetch includes unasked.
 	tagsLife = time.Second
+	// namesPerRead bounds what one request adds to a batch that others wait for.
+	namesPerRead = 1024
 )
 
 // FetchListing is what a fetcher is shown.
@@ -104,6 +106,7 @@ func (f *refresh) waitLong(ctx context.Context, long func(context.Context) error
 
 // namedTips returns the refs that a query asks for exactly, whether or not they exist.
 func (v *Views) namedTips(ctx context.Context, s *repoState, q *query) ([]ledger.Tip, error) {
+	slices.Sort(q.upstreams)
 	refs := slices.Clone(q.upstreams)
 	fallbacks := map[string][]string{}
 	for _, name := range q.names {
@@ -114,15 +117,19 @@ func (v *Views) namedTips(ctx context.Context, s *repoState, q *query) ([]ledger
 	}
 	var found []ledger.Tip
 	for len(refs) > 0 {
-		tips, err := v.neededTips(ctx, s.ID, refs)
+		batch := refs[:min(len(refs), namesPerRead)]
+		if err := budget.Work(ctx, len(batch)*budget.ReadBytes); err != nil {
+			return nil, err
+		}
+		tips, err := v.neededTips(ctx, s.ID, batch)
 		if err != nil {
 			return nil, err
 		}
-		refs, found = nil, append(found, tips...)
+		refs, found = refs[len(batch):], append(found, tips...)
 		for _, tip := range tips {
-			switch {
+			switch _, upstream := slices.BinarySearch(q.upstreams, tip.Ref); {
 			case exists(tip):
-			case slices.Contains(q.upstreams, tip.Ref):
+			case upstream:
 				q.complete = append(q.complete, tip.Ref)
 			default:
 				refs = append(refs, fallbacks[tip.Ref]...)

@@ -6,11 +6,11 @@
 package attacks
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/git/object"
-	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/push/pushtest"
 	"coppice.dev/coppice/test/devcluster"
@@ -47,6 +46,23 @@ var attacks = []attack{
 	{"stalled-readers", 27, stalledReaders},
 	{"many-refs", 6, manyRefs},
 	{"reused-folders", 12, reusedFolders},
+}
+
+// longAttacks do harm only at full scale, so the test runs them only with COPPICE_LONG set.
+var longAttacks = []attack{
+	{"endless-wants", 300, endlessWants},
+	{"endless-updates", 300, endlessUpdates},
+	{"endless-packs", 60, endlessPacks},
+	{"made-up-ids", 240, madeUpIDs},
+	{"many-prefixes", 240, manyPrefixes},
+	{"stalled-on-large-files", 150, stalledOnLargeFiles},
+	{"wide-merges", 150, wideMerges},
+	{"stored-landings", 90, storedLandings},
+	{"wide-landings", 150, wideLandings},
+	{"huge-messages", 150, hugeMessages},
+	{"tag-chains", 24, tagChains},
+	{"mass-pushes", 150, massPushes},
+	{"large-deltas", 390, largeDeltas},
 }
 
 // exponentialMerge lands one tree that doubles at each of many levels on another. The deepest are refused as they
@@ -107,17 +123,7 @@ func toNewRefs(s *site, commit object.ID, pack []byte) func(context.Context, int
 
 // deltaBomb sends a few kilobytes of deltas, which yield as much as a pack of that size may.
 func deltaBomb(s *site, scale int) func(context.Context, int) {
-	base := make([]byte, 1<<20)
-	id, _ := object.Hash(object.TypeBlob, base)
-	var pack bytes.Buffer
-	deltas := 30 * scale
-	w := packfile.NewWriter(&pack, uint32(1+deltas))
-	w.Write(packfile.AppendWhole(nil, object.TypeBlob, base))
-	for i := range deltas {
-		w.Write(packfile.AppendDelta(nil, id, packfile.Diff(base, fmt.Append(base, i))))
-	}
-	w.Close()
-	return toNewRefs(s, object.ID{1}, pack.Bytes())
+	return toNewRefs(s, object.ID{1}, deltasOn(make([]byte, 1<<20), 30*scale))
 }
 
 // deepNames creates and deletes refs that each bring as many new folders as a name may have.
@@ -226,8 +232,11 @@ func (a attack) stage(t testing.TB, c *devcluster.Cluster, scale int) (b *bystan
 }
 
 func TestBystandersPushBesideEveryAttack(t *testing.T) {
-	c := devcluster.Start(t)
-	for _, a := range attacks {
+	c, chosen := devcluster.Start(t), attacks
+	if os.Getenv("COPPICE_LONG") != "" {
+		chosen = slices.Concat(attacks, longAttacks)
+	}
+	for _, a := range chosen {
 		t.Run(a.name, func(t *testing.T) {
 			b, launch := a.stage(t, c, 1)
 			ctx, leave := context.WithCancel(t.Context())

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -13,18 +14,20 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"coppice.dev/coppice/internal/wait"
 	"coppice.dev/coppice/test/devcluster"
 )
 
 const (
-	phase = 10 * time.Second
+	phase        = 10 * time.Second
+	maxNodeBytes = 2 << 30
 	// The nodes count as idle once they use less than idleCores between them for an idleWindow.
 	idleCores, idleWindow = 0.75, 200 * time.Millisecond
 )
 
 // BenchmarkAttacks measures a bystander alone and then beside each attack, on a fresh cluster each time.
 func BenchmarkAttacks(b *testing.B) {
-	for _, a := range attacks {
+	for _, a := range slices.Concat(attacks, longAttacks) {
 		b.Run(a.name, func(b *testing.B) {
 			c := devcluster.Start(b)
 			bystander, launch := a.stage(b, c, fullScale)
@@ -42,6 +45,14 @@ func BenchmarkAttacks(b *testing.B) {
 			go func() {
 				defer leave()
 				attacked <- p99()
+			}()
+			go func() {
+				for wait.For(ctx, idleWindow) {
+					if _, peak := usage(c); peak > maxNodeBytes {
+						b.Errorf("a node has %d MiB", peak>>20)
+						leave() // before it takes the machine
+					}
+				}
 			}()
 			launch(ctx, new(atomic.Int64))
 			b.ReportMetric(awaitIdle(c).Seconds(), "s-to-stop")

@@ -61,12 +61,17 @@ func (s *site) as(permission ...string) *site {
 
 // post starts a request at a node. The caller closes the answer.
 func (s *site) post(ctx context.Context, node int, service string, body []byte) (io.ReadCloser, error) {
+	return s.send(ctx, node, service, bytes.NewReader(body), "identity")
+}
+
+func (s *site) send(ctx context.Context, node int, service string, body io.Reader, encoding string) (io.ReadCloser, error) {
 	url := s.cluster.Nodes[node%len(s.cluster.Nodes)].URL + "/" + s.repo + ".git/" + service
 	method := http.MethodPost
-	if body == nil {
+	if strings.HasPrefix(service, "info/") {
 		method = http.MethodGet
 	}
-	request, _ := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+	request, _ := http.NewRequestWithContext(ctx, method, url, body)
+	request.Header.Set("Content-Encoding", encoding)
 	request.SetBasicAuth("user", s.token)
 	request.Header.Set("Git-Protocol", "version=2")
 	request.Close = true

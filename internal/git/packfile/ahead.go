@@ -27,13 +27,11 @@ func (p *Received) ResolveAhead(ctx context.Context, base BaseFunc) error {
 			return err
 		}
 	}
-	return eachRecord(ctx, first, p.index.records, aheadWorkers, func(ctx context.Context, n number) error {
-		return withRoomFor(ctx, p.largest, func() error {
-			t, data, err := base(ctx, p.index.at(n).id)
-			if err != nil {
-				return ctx.Err()
-			}
-			return r.descendFromOutside(ctx, n, t, data)
-		})
+	return eachRecord(ctx, first, p.index.records, p.workers(aheadWorkers), func(ctx context.Context, n number) error {
+		t, data, err := base(ctx, p.index.at(n).id)
+		if err != nil {
+			return ctx.Err()
+		}
+		return r.descendFromOutside(ctx, n, t, data)
 	})
 }

@@ -1,7 +1,6 @@
 package packfile
 
 import (
-	"context"
 	"errors"
 	"runtime"
 
@@ -28,6 +27,8 @@ type Limits struct {
 // A Meter may delay work, or end it with an error. It must be safe for concurrent use.
 type Meter interface {
 	Work(bytes int64) error
+	// Keep is told of memory that the pack takes as it arrives, and has until it is closed.
+	Keep(bytes int64) error
 }
 
 func (l *Limits) work(bytes int64) error {
@@ -63,7 +64,7 @@ func (l *Limits) checkDelta(sizes ...int64) error {
 // ErrBusy reports that other large pushes have taken the memory that this one needs.
 var ErrBusy = errors.New("the server is busy with other large pushes; try again in a few minutes")
 
-// Large pushes share three budgets for the whole process (I7). A small push touches none of them, so
+// Large pushes share two budgets for the whole process (I7). A small push touches none of them, so
 // it never waits behind a large one.
 const (
 	// indexBudgetBytes is for the records of entries. A push that does not fit fails with ErrBusy: if
@@ -71,17 +72,17 @@ const (
 	indexBudgetBytes = 1 << 30
 	// cacheBudgetBytes is for inflated objects. A push that gets no more makes do with what it has.
 	cacheBudgetBytes = 96 << 20
-	// workBudgetBytes is for applying deltas to large objects. A push waits for its turn.
-	workBudgetBytes = 192 << 20
+
+	// maxWorkBytes bounds the objects that one pack's workers have in hand, unless a single delta needs more.
+	maxWorkBytes = 128 << 20
 )
 
-// smallObjectBytes is the largest object that is worked on outside the budgets.
+// smallObjectBytes is the largest object whose memory is of no account.
 var smallObjectBytes = limit.Of[int64](1<<20, 2<<10)
 
 var (
 	indexBudget = semaphore.NewWeighted(indexBudgetBytes)
 	cacheBudget = semaphore.NewWeighted(cacheBudgetBytes)
-	workBudget  = semaphore.NewWeighted(workBudgetBytes)
 )
 
 // collectBefore collects garbage before a huge object is built. Left alone, the collector would let dead
@@ -91,16 +92,4 @@ func collectBefore(objectBytes int64) {
 	if objectBytes >= hugeObjectBytes {
 		runtime.GC()
 	}
-}
-
-// withRoomFor runs work once there is room for a base, a delta and a result of the given size.
-func withRoomFor(ctx context.Context, objectBytes int64, work func() error) error {
-	if objectBytes > smallObjectBytes {
-		room := min(3*objectBytes, workBudgetBytes)
-		if err := workBudget.Acquire(ctx, room); err != nil {
-			return err
-		}
-		defer workBudget.Release(room)
-	}
-	return work()
 }

@@ -91,6 +91,11 @@ func (s *scanner) readEntry() error {
 		return err
 	}
 	r.headerBytes = uint8(s.position() - r.offset)
+	if s.limits.Meter != nil && s.index.records%pageRecords == pageRecords-1 {
+		if err := s.limits.Meter.Keep(pageBytes); err != nil {
+			return err
+		}
+	}
 	n, err := s.index.add(r)
 	if err != nil {
 		return err

@@ -170,13 +170,11 @@ func TestLargePushesShareTheBudgetsAndGiveThemBack(t *testing.T) {
 		}
 		readers.Wait()
 	})
-	if !indexBudget.TryAcquire(indexBudgetBytes) || !cacheBudget.TryAcquire(cacheBudgetBytes) ||
-		!workBudget.TryAcquire(workBudgetBytes) {
+	if !indexBudget.TryAcquire(indexBudgetBytes) || !cacheBudget.TryAcquire(cacheBudgetBytes) {
 		t.Fatal("a budget has leaked")
 	}
 	defer indexBudget.Release(indexBudgetBytes)
 	defer cacheBudget.Release(cacheBudgetBytes)
-	defer workBudget.Release(workBudgetBytes)
 	if _, err := receive(t, pack, DefaultLimits, nil); !errors.Is(err, ErrBusy) {
 		t.Errorf("with every budget spent, a large push gets %v", err)
 	}

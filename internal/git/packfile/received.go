@@ -52,8 +52,33 @@ func (p *Received) Len() int { return p.index.objects }
 // Size returns the length of the pack as it was sent.
 func (p *Received) Size() int64 { return p.end + object.IDBytes }
 
-// Largest returns the size of the largest delta, base of a delta, or result of one.
-func (p *Received) Largest() int64 { return p.largest }
+// ResolveBytes returns about how much memory Resolve and ResolveAhead need.
+func (p *Received) ResolveBytes() int64 {
+	if p.largest <= smallObjectBytes {
+		return p.largest
+	}
+	return min(p.deltaWorkBytes()*max(1, min(p.inflated/workerBytes, maxWorkers)), maxWorkBytes)
+}
+
+// deltaWorkBytes allows for a base, a delta and a result.
+func (p *Received) deltaWorkBytes() int64 { return 3 * p.largest }
+
+// workers returns how many of the wanted goroutines can apply deltas within ResolveBytes.
+func (p *Received) workers(wanted int64) int {
+	if p.largest > smallObjectBytes {
+		wanted = min(wanted, p.ResolveBytes()/p.deltaWorkBytes())
+	}
+	return int(wanted)
+}
+
+// ContentBytes returns the size of the largest object that Content may have in hand on its way to an entry's.
+func (p *Received) ContentBytes(e Entry) int64 {
+	most := e.Size
+	for n := e.number; n != 0 && p.largest > smallObjectBytes && most < p.largest; n = p.index.at(n).base {
+		most = max(most, p.index.at(n).size)
+	}
+	return most
+}
 
 // Find returns the entry of an object.
 func (p *Received) Find(id object.ID) (Entry, bool) {

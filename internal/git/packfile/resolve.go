@@ -68,7 +68,7 @@ type resolver struct {
 
 func (r *resolver) resolveInPack(ctx context.Context) error {
 	workers := min(r.inflated/workerBytes, maxWorkers, int64(runtime.GOMAXPROCS(0)))
-	return eachRecord(ctx, 1, r.entries, int(workers), func(ctx context.Context, n number) error {
+	return eachRecord(ctx, 1, r.entries, r.workers(workers), func(ctx context.Context, n number) error {
 		if r.index.at(n).deltaBytes > 0 {
 			return nil
 		}
@@ -108,7 +108,10 @@ func (r *resolver) resolveWhole(ctx context.Context, n number) error {
 	if root.isEmpty() {
 		return nil
 	}
-	return withRoomFor(ctx, max(r.largest, r.index.at(n).size), func() error { return r.descend(ctx, root) })
+	if r.index.at(n).size > r.largest { // The deltas have understated their base.
+		return errBadDelta
+	}
+	return r.descend(ctx, root)
 }
 
 func (r *resolver) resolveAllThin(ctx context.Context) error {
@@ -127,19 +130,17 @@ func (r *resolver) resolveThin(ctx context.Context, id object.ID) error {
 	if r.waiting[id] == 0 || r.base == nil {
 		return nil
 	}
-	return withRoomFor(ctx, r.largest, func() error {
-		t, data, err := r.base(ctx, id)
-		if errors.Is(err, ErrNoBase) {
-			return nil
-		} else if err != nil {
-			return fmt.Errorf("reading the base %v: %w", id, err)
-		}
-		n, err := r.index.add(record{id: id})
-		if err != nil {
-			return err
-		}
-		return r.descendFromOutside(ctx, n, t, data)
-	})
+	t, data, err := r.base(ctx, id)
+	if errors.Is(err, ErrNoBase) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("reading the base %v: %w", id, err)
+	}
+	n, err := r.index.add(record{id: id})
+	if err != nil {
+		return err
+	}
+	return r.descendFromOutside(ctx, n, t, data)
 }
 
 // descendFromOutside resolves what waits for a base that is not in the pack, and has the record n.

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package gateway
+
+import "net"
+
+// hasHungUp cannot tell here, so a client is missed only once all that it sent has been read.
+func hasHungUp(net.Conn) bool { return false }
