@@ -13,6 +13,7 @@ of it is built.
 Large pushes share three budgets, which differ in what happens when one is spent. For records, the push is
 refused as busy: waiting could deadlock two half-read pushes, and reserving by the pack's stated count would
 let twelve bytes lock everyone out. For the cache, it makes do. For large deltas, it waits its turn.
+That third budget has since given way to [rooms](kept-memory.md).
 
 | Pack | Time | Peak resident |
 |---|---|---|

@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/hint"
+	"coppice.dev/coppice/internal/panics"
 	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/wire"
 )
@@ -58,7 +59,10 @@ func (l *Ledger) ClaimEarly(ctx context.Context, repo cluster.RepoID, ref string
 	var claiming sync.WaitGroup
 	for key := range directories(repo, ref) {
 		if _, ok := l.knownMarker(key); !ok {
-			claiming.Go(func() { _, _ = l.claimDirectories(ctx, repo, ref) }) // The Move will meet any error again.
+			claiming.Go(func() {
+				defer panics.Catch(nil)
+				_, _ = l.claimDirectories(ctx, repo, ref) // The Move will meet any error again.
+			})
 			break
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/pack"
+	"coppice.dev/coppice/internal/panics"
 	"coppice.dev/coppice/internal/reflog"
 )
 
@@ -163,7 +164,8 @@ func (p *push) saveHints(ctx context.Context, u *update, b *build) (wait func() 
 		return func() error { return nil }
 	}
 	var saving errgroup.Group
-	saving.Go(func() error {
+	saving.Go(func() (err error) {
+		defer panics.Catch(&err)
 		if indexed {
 			return p.store.Hints.Put(ctx, hints...)
 		}

@@ -216,6 +216,7 @@ func (v *Views) created(ctx context.Context, s *repoState, updates []protocol.Up
 	}
 	s.uncounted.Add(-uncounted)
 	recount := func(ctx context.Context) {
+		defer panics.Catch(nil)
 		l, err := v.refresh(s).wait(ctx)
 		v.outgrown(ctx, s, l, err)
 	}
