@@ -84,3 +84,10 @@ second, 57,000 were leaders' reads and their witnesses. A leader that waits 25 m
 1,660 times a second. The typical second's p99 rose from about 80 ms to about 500 over ten minutes. We do not know why; heaps had reached the size at which the
 collector works harder, and ran every 8 s. Next we would let followers answer reads, move leaders to the machines with most room, and
 give the heap more room where there is memory for it.
+
+## Moving a group of one
+
+A move swaps one member for another in the plan, and the newcomer finds the group through the members that stay. With one replica none
+stays. So a second node, merely added to a cluster of one, left the root group stuck for good, with its data sound on the first. This
+was found by accident, in a test that wanted a cheap cluster. A group of one now moves in two steps: the plan has both nodes until both
+vote, and then the newcomer alone. A list of outgoing members in the catalog would also have done, but every client of a shard would have had to read it.

@@ -183,11 +183,11 @@ func (c *controller) moveMembers(ctx context.Context) error {
 	for _, g := range groupsOf(c.State()) {
 		state := c.State()
 		next, ok := newLayout(state).only(heard).nextMove(g)
-		for ok && c.ping(ctx, next.to) == nil {
+		for ok && heard(next.to.ID) && c.ping(ctx, next.to) == nil {
 			silent[next.to.ID] = true
 			next, ok = newLayout(state).only(heard).nextMove(g)
 		}
-		if !ok {
+		if !ok || !heard(next.to.ID) {
 			continue
 		}
 		survey := c.survey(ctx, g)

@@ -70,7 +70,7 @@ func membersOf(s *cluster.State, g quorum.Group) (members []cluster.Node) {
 			members = append(members, node)
 		}
 	}
-	slices.SortFunc(members, func(a, b cluster.Node) int { return cmp.Compare(a.ID, b.ID) })
+	slices.SortFunc(members, func(a, b cluster.Node) int { return slices.Index(s.Root, a.Addr) - slices.Index(s.Root, b.Addr) })
 	return members
 }
 
@@ -146,7 +146,8 @@ func stillborn(s *cluster.State) []cluster.ShardID {
 	})
 }
 
-// move is the replacement of one member of a group.
+// move is the replacement of one member of a group. A group of one is moved in two: its successor is first
+// planned beside it, or neither the successor nor any client would know where the data is.
 type move struct {
 	group    quorum.Group
 	from, to cluster.Node
@@ -156,8 +157,13 @@ type move struct {
 // then one that may not stay, then one whose replacement spreads the zones or the load better.
 func (l *layout) nextMove(g quorum.Group) (chosen move, ok bool) {
 	members, urgency := membersOf(l.state, g), 0
-	if len(members) < l.state.Replicas {
+	switch {
+	case len(members) < l.state.Replicas:
 		return move{}, false
+	case len(members) > l.state.Replicas && members[1].Dead:
+		return move{g, members[1], members[0]}, true // The successor is given up.
+	case len(members) > l.state.Replicas:
+		return move{g, members[0], members[1]}, true
 	}
 	for i, from := range members {
 		rest := slices.Delete(slices.Clone(members), i, i+1)
@@ -187,13 +193,25 @@ func (l *layout) urgency(m move, rest []cluster.Node) int {
 	return 0
 }
 
+// apply edits the State, after which the layout is out of date.
 func (l *layout) apply(m move) {
-	l.load[m.from.ID] -= weight(m.group)
-	l.load[m.to.ID] += weight(m.group)
 	if m.group == quorum.Root {
-		l.state.Root[slices.Index(l.state.Root, m.from.Addr)] = m.to.Addr
+		l.state.Root = succeed(l.state.Root, m.from.Addr, m.to.Addr)
 		return
 	}
-	members := l.state.Shards[m.group].Members
-	members[slices.Index(members, m.from.ID)] = m.to.ID
+	shard := l.state.Shards[m.group]
+	shard.Members = succeed(shard.Members, m.from.ID, m.to.ID)
+	l.state.Shards[m.group] = shard
+}
+
+// succeed returns a group's members after one move.
+func succeed[T comparable](members []T, from, to T) []T {
+	switch {
+	case len(members) == 1:
+		return []T{from, to}
+	case slices.Contains(members, to):
+		return []T{to}
+	}
+	members[slices.Index(members, from)] = to
+	return members
 }

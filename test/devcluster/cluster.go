@@ -173,7 +173,7 @@ func (c *Cluster) AddNode(flags ...string) (*Node, error) {
 	http := fmt.Sprint("127.0.0.1:", c.port+i)
 	n := &Node{Name: name, URL: "http://" + http, Dir: filepath.Join(c.Dir(), name), scratch: c.scratch}
 	// Of a flag that is given twice, the last counts.
-	n.Command = append(slices.Clone(c.Nodes[i%3].Command), "--name", name, "--dir", n.Dir,
+	n.Command = append(slices.Clone(c.Nodes[i%min(i, 3)].Command), "--name", name, "--dir", n.Dir,
 		"--http", http, "--listen", fmt.Sprint("127.0.0.1:", c.port+blockPorts/2+i), "--ssh=")
 	n.Command = append(n.Command, flags...)
 	c.Nodes = append(c.Nodes, n)

@@ -100,3 +100,19 @@ func TestARemovalNeedsASpareNodeAndCanBeCalledOff(t *testing.T) {
 	}
 	stop()
 }
+
+func TestAClusterOfOneMovesToAnotherMachine(t *testing.T) {
+	s := open(t, "--nodes=1", "--replicas=1")
+	stop := s.startWriters()
+	first, second := s.Nodes[0], s.add()
+	s.awaitStatus("the groups to be shared", func(status catalog.Status) bool {
+		return healthy(status) && holdsMember(status, second)
+	})
+	s.sendTo(second)
+	s.coppice("node", "remove", first.Name)
+	s.await("the first node to leave", func() bool { return first.Signal(0) != nil })
+	s.must(os.RemoveAll(first.Dir))
+	s.Nodes = s.Nodes[1:]
+	s.awaitStatus("health", healthy)
+	stop()
+}
