@@ -130,7 +130,7 @@ func (w *Worker) dropStrayHints(ctx context.Context, orphan packstore.Location) 
 		}
 		return err
 	})
-	if errors.Is(err, packstore.ErrGone) || errors.Is(err, pack.ErrFormat) {
+	if errors.Is(err, packstore.ErrGone) || errors.Is(err, pack.ErrFormat) || errors.Is(err, pack.ErrDamaged) {
 		err = nil // Its hold was swept after it was listed, or it is a piece of the ref log, which has no hints.
 	}
 	return errors.Join(err, batch.flush(ctx))

@@ -1,12 +1,15 @@
 package maintain
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"testing"
 	"time"
 
 	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/packstore/storetest"
 	"coppice.dev/coppice/internal/push/pushtest"
 	"coppice.dev/coppice/internal/refstore"
 )
@@ -46,6 +49,21 @@ func TestClearingUpAfterAFailedPushSparesTheIndexEntryOfASlowSecondTry(t *testin
 		pushed := w.Gateway(second, w.Packs).Push(ref, tip, w.client.Pack(tip, old))
 		if lines, _ := w.Store.NewReader(w.Repo).IndexedLines(t.Context(), tip); !slices.Contains(lines, pushed.Line.Name) {
 			t.Error("an acknowledged commit is not in the index")
+		}
+	})
+}
+
+// The ref log's packs hold no objects, and an orphan's name does not say what kind it is.
+func TestAnOrphanThatIsNoGitPackHasNoHintsToDrop(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		for _, size := range []int{10, 500} {
+			at, err := storetest.TryPut(t.Context(), w.Packs, packstore.NewName(w.Repo.ID, 1, 1), bytes.Repeat([]byte("4"), size))
+			if err == nil {
+				err = New(Config{Catalog: w, History: w.Store}).dropStrayHints(t.Context(), at)
+			}
+			if err != nil {
+				t.Error(err)
+			}
 		}
 	})
 }
