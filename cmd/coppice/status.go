@@ -40,7 +40,7 @@ func showStatus(w io.Writer, status catalog.Status) {
 	if b := status.Bucket; b != nil && len(b.Problems) == 0 {
 		fmt.Fprintf(w, "The bucket %s is in order.\n", b.Address)
 	} else if b != nil {
-		fmt.Fprintf(w, "The bucket %s is out of order for %d nodes.\n", b.Address, len(b.Problems))
+		fmt.Fprintf(w, "The bucket %s is out of order for %d of the nodes.\n", b.Address, len(b.Problems))
 	}
 
 	fmt.Fprintln(w, "\nNODE\tSTATE\tZONE\tROLES\tPACK GiB\tFREE GiB\tURL\tVERSION")

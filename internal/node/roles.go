@@ -57,6 +57,8 @@ func (n *node) storeReport() (report catalog.StoreReport) {
 	if bucket := n.bucket.Load(); bucket != nil {
 		if err := bucket.Problem(); err != nil && !errors.Is(err, s3.ErrNone) {
 			report.BucketProblem = err.Error()
+		} else if err := bucket.BadWrite(); err != nil {
+			report.BucketProblem = err.Error()
 		}
 	}
 	if worker := n.worker.Load(); worker != nil {

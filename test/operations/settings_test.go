@@ -40,6 +40,9 @@ func TestFlagsGiveOnlyTheFoundingSettings(t *testing.T) {
 	s.requireSetting("grace", "2h0m0s")
 	s.requireSetting("bucket", "")
 
+	// A bucket cannot be taken away again, so an address that leads nowhere is refused.
+	s.requireRefusal("invalid value for bucket", "settings", "set", "bucket", bucket)
+
 	// A cluster that has no bucket takes the one that all its nodes name.
 	s.restartWith(s.Nodes[0], "--bucket="+bucket)
 	s.restartWith(s.Nodes[2], "--bucket="+bucket)

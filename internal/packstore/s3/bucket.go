@@ -18,6 +18,8 @@ const (
 	// no more requests than a small one.
 	checkEvery, checkEveryPerNode = 2 * time.Second, 20 * time.Millisecond
 	checkTimeout                  = 5 * time.Second
+	// badWriteMemory ends the report of a bad upload on a node that has nothing more to upload.
+	badWriteMemory = 10 * time.Minute
 )
 
 // ErrNone means that the cluster has no bucket.
@@ -90,6 +92,19 @@ func (b *Bucket) writable() (*Store, error) {
 func (b *Bucket) Problem() error {
 	_, err := b.writable()
 	return err
+}
+
+// BadWrite returns how the bucket spoilt this node's last upload, if it did so lately. Writing goes on all
+// the same, since only a sound upload can show that the bucket has been mended.
+func (b *Bucket) BadWrite() error {
+	store, err := b.open()
+	if err != nil {
+		return nil //nolint:nilerr // That is a Problem.
+	}
+	if last := store.badWrite.Load(); last != nil && time.Since(last.at) < badWriteMemory {
+		return last.err
+	}
+	return nil
 }
 
 // Run keeps checking the marker until ctx ends.

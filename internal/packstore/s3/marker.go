@@ -116,9 +116,10 @@ func (b *Bucket) Adopt(ctx context.Context) error {
 	return cmp.Or(err, b.Problem())
 }
 
-// CheckMove refuses a new address for a cluster's bucket, unless the bucket has been copied there.
+// CheckMove refuses a new address for a cluster's bucket unless a bucket answers there, and has a copy of the
+// cluster's if that is in use.
 func CheckMove(ctx context.Context, state *cluster.State, address string) error {
-	if state.BucketSerial == 0 || address == state.Bucket {
+	if address == state.Bucket {
 		return nil
 	}
 	store, err := openFor(ctx, state, address)
@@ -126,9 +127,12 @@ func CheckMove(ctx context.Context, state *cluster.State, address string) error 
 		return err
 	}
 	_, err = store.readMarker(ctx, state)
-	if errors.Is(err, errUnmarked) {
-		return fmt.Errorf("the cluster's packs are at %s, and no copy of its folder %s is at the new address",
-			state.Bucket, state.ID)
+	switch {
+	case !errors.Is(err, errUnmarked):
+		return err
+	case state.BucketSerial == 0:
+		return nil
 	}
-	return err
+	return fmt.Errorf("the cluster's packs are at %s, and no copy of its folder %s is at the new address",
+		state.Bucket, state.ID)
 }

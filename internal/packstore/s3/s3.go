@@ -17,6 +17,7 @@ import (
 	"net/url"
 	"path"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -86,6 +87,13 @@ type Store struct {
 	prefix string
 	// plain objects have no checksums among their bytes, since Git downloads them.
 	plain bool
+	// badWrite is the last upload that was read back, if the bucket had not kept it.
+	badWrite atomic.Pointer[badWrite]
+}
+
+type badWrite struct {
+	at  time.Time
+	err error
 }
 
 // Open makes no request, so that a node can start while its bucket is down. Keys come from wherever

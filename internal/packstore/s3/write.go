@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -179,12 +180,14 @@ func (w *writer) readBack() error {
 			badWrites.Inc()
 			err = unavailable(fmt.Errorf("bucket %s acknowledged %s and did not keep it: %s",
 				w.store.bucket, w.name, err.Error()))
+			w.store.badWrite.Store(&badWrite{time.Now(), err})
 		}
 		if err != nil {
 			return errors.Join(err, w.store.Delete(w.ctx, packstore.Location{Name: w.name}))
 		}
 		offset += int64(part.bytes)
 	}
+	w.store.badWrite.Store(nil)
 	return nil
 }
 
