@@ -45,6 +45,14 @@ started, and all 58 branches cloned after the first zone was killed at once. One
 A node is unready if it reaches **no** shard's leader. If any one shard were enough to fail the check, its loss would take every
 node out of the load balancer. For the same reason one bad link does not count once a node has been ready.
 
+Following the guide by hand found two more nodes that were ready and of no use. With every pack node killed, three gateways stayed
+ready, and 50 pushes failed. And a node that was removed while cut off from the root group asked its peers to call it back;
+they did not know it, gave no verdict, and no verdict counted as success. So a gateway must reach one pack node, and a node is
+unready while it cannot follow the root group and a peer that can has a newer catalog. An outage of the root group meets neither test.
+
+Two orchestrators that asked `can-stop` at once were both told yes. A reservation on every question would make a script that only
+looks block the rest, so it is asked for: `--reserve`. There is one at a time, which is slower than it need be for a whole zone.
+
 The drain used to end at the first instant with no connection open. Each Git command makes a new connection, so that instant comes
 at once. Now the whole drain is served, and a second signal cuts it short, which is how `coppice dev` stops.
 
@@ -58,7 +66,8 @@ the 48 MiB at which members step out. Package `space` now has all of these stop 
 
 - Damage that no scrub or read has found yet is not known to `status`. A survey that cannot repair a pack below its write quorum
   does begin a redundancy check.
-- A node that was removed as dead, but runs on, reaches the shards and cannot reach the root group, places packs by its old
-  topology. The next survey repairs those, and `status` does not wait for it.
+- A node that was removed, but runs on and cannot reach the root group, stops being ready and does not exit. It still serves
+  reads to a client that calls it directly, by the tokens that it last knew.
 - A redundancy check costs a survey of every shard, and each change of nodes begins another. Its time in a large cluster was not measured.
-- `can-stop` takes no lock. Two orchestrators that ask at once can both be told yes.
+- A node that lost its disk and was started without `peers` is a ready cluster of one. The others keep away from it, but a
+  load balancer does not. From inside, it cannot be told from a new cluster at an address that an old one still calls.

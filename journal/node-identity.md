@@ -47,3 +47,11 @@ A wiped node has only its name and address, so the catalog keeps those as a tomb
 a replacement that takes the name at a new address, which no supervisor does by accident.
 
 Not covered: a copy of a node, started under the same name and address while the original is paused or cut off.
+
+## Peers that are spelt differently
+
+At first every address in `peers` had to be the one that its node advertises. A wiped node given `localhost` for `127.0.0.1`, or a
+peer's own port in place of its proxy's, then waited for ever, and `/readyz` said only that it was catching up. But `peers` names no
+node in particular: it says where to ask. So a node that is no founder believes such aliases, if no exact address answers and most of its
+list are aliases. One is not enough, as a dead peer's address may lead into another cluster. Founders stay strict, since their list
+becomes the root group's membership. A list of two or four that includes the node itself is refused only if no cluster is found there.

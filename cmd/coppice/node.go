@@ -111,11 +111,18 @@ func nodeCanStopCommand() *cobra.Command {
 		Long: `Check whether a node may be stopped now.
 
 It succeeds if all that works now would work without the node, and nothing would be lost if the node
-never came back. Otherwise it fails, and says why. It reserves nothing: ask about one node at a time.`,
+never came back. Otherwise it fails, and says why.
+
+If two people or programs may ask at once, give --reserve. A yes then makes the answer no for every other
+node, until this one has started again or the time is up.`,
 		Example: "  until coppice node can-stop git2; do sleep 5; done && ssh git2 systemctl restart coppice",
 		Args:    cobra.ExactArgs(1),
 	}
+	reserve := cmd.Flags().Duration("reserve", 0, "keep other nodes from being stopped for at most this `long`")
 	return printing(cmd, func(args []string) (api.Stoppable, error) {
+		if *reserve != 0 {
+			return call[api.Stoppable](cmd, http.MethodPost, nodePath(args[0], "/can-stop"), api.Reservation{For: api.Duration(*reserve)})
+		}
 		return call[api.Stoppable](cmd, http.MethodGet, nodePath(args[0], "/can-stop"), nil)
 	}, func(w io.Writer, answer api.Stoppable) {
 		fmt.Fprintf(w, "%s may be stopped now.\n", answer.Node)

@@ -54,7 +54,7 @@ groups:
         expr: coppice_catalog_cut_off == 1
         for: 2m
         labels: { severity: warning }
-        annotations: { summary: "{{ $labels.instance }} reaches no shard, or its peers cannot call it. Its /readyz says which." }
+        annotations: { summary: "{{ $labels.instance }} is cut off from part of the cluster. Its /readyz says from which." }
       - alert: CoppicePacksLost
         expr: sum(coppice_maintenance_found{what="packs_lost"}) > 0
         labels: { severity: critical }

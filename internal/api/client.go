@@ -63,9 +63,13 @@ func (c *Client) Open(ctx context.Context, method, path string, in any) (io.Read
 	}
 	defer response.Body.Close()
 	refusal := &Error{Status: response.StatusCode}
-	if json.NewDecoder(io.LimitReader(response.Body, maxBodyBytes)).Decode(refusal) != nil || refusal.Message == "" {
-		return nil, fmt.Errorf("%s answered %q; is that the URL of a node, with no path, and https:// if it has a certificate?",
-			c.URL, response.Status)
+	text, _ := io.ReadAll(io.LimitReader(response.Body, maxBodyBytes))
+	switch {
+	case json.Unmarshal(text, refusal) == nil && refusal.Message != "":
+		return nil, refusal
+	case response.StatusCode == http.StatusServiceUnavailable: // from a node that is starting, or a load balancer
+		return nil, fmt.Errorf("%s is unavailable: %.1000q", c.URL, bytes.TrimSpace(text))
 	}
-	return nil, refusal
+	return nil, fmt.Errorf("%s answered %q; is that the URL of a node, with no path, and https:// if it has a certificate?",
+		c.URL, response.Status)
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"time"
 
 	"coppice.dev/coppice/internal/audit"
 	"coppice.dev/coppice/internal/catalog"
@@ -15,6 +16,7 @@ type Cluster interface {
 	Remove(ctx context.Context, node string) error
 	Keep(ctx context.Context, node string) error
 	CanStop(ctx context.Context, node string) error
+	Reserve(ctx context.Context, node string, while time.Duration) error
 	Admit(ctx context.Context, node string) error
 	Recover(ctx context.Context, group string) (survivor string, err error)
 }
@@ -28,6 +30,11 @@ type Leaving struct {
 // Stoppable is a node that may be stopped now.
 type Stoppable struct {
 	Node string `json:"node"`
+}
+
+// Reservation asks for the sole right to stop a node.
+type Reservation struct {
+	For Duration `json:"for"`
 }
 
 // Admitted is a removed node that may join again.
@@ -58,6 +65,18 @@ func (s *server) keepNode(ctx context.Context, r request) (Leaving, error) {
 func (s *server) canStopNode(ctx context.Context, r request) (Stoppable, error) {
 	name := r.http.PathValue("node")
 	return Stoppable{name}, nodeProblem(name, s.Cluster.CanStop(ctx, name))
+}
+
+func (s *server) reserveNode(ctx context.Context, r request) (Stoppable, error) {
+	var asked Reservation
+	if err := r.decode(&asked); err != nil {
+		return Stoppable{}, err
+	}
+	if asked.For <= 0 {
+		return Stoppable{}, invalid(`say how long the reservation may last, such as {"for": "10m"}`)
+	}
+	name := r.http.PathValue("node")
+	return Stoppable{name}, nodeProblem(name, s.Cluster.Reserve(ctx, name, time.Duration(asked.For)))
 }
 
 func nodeProblem(name string, err error) error {

@@ -392,6 +392,15 @@ paths:
       responses:
         "200": { description: It may, content: { application/json: { schema: { type: object, properties: { node: { type: string } } } } } }
         default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: reserveNode
+      summary: The same check (admin). If it passes, no other node's does until this one has started again, or the time is up.
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, required: [for], properties: { for: { $ref: "#/components/schemas/Duration" } } } } }
+      responses:
+        "200": { description: It may, content: { application/json: { schema: { type: object, properties: { node: { type: string } } } } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/groups/{group}/recover:
     parameters:
       - { name: group, in: path, required: true, description: root or shard-N, schema: { type: string } }

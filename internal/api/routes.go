@@ -73,6 +73,7 @@ func (s *server) routes() []route {
 		{"POST /api/v1/nodes/{node}/admit", auth.Admin, document(s.admitNode)},
 		{"POST /api/v1/nodes/{node}/keep", auth.Admin, document(s.keepNode)},
 		{"GET /api/v1/nodes/{node}/can-stop", auth.Admin, document(s.canStopNode)},
+		{"POST /api/v1/nodes/{node}/can-stop", auth.Admin, document(s.reserveNode)},
 		{"POST /api/v1/groups/{group}/recover", auth.Admin, document(s.recoverGroup)},
 		{"POST /api/v1/bucket/adopt", auth.Admin, document(s.adoptBucket)},
 

@@ -253,6 +253,7 @@ func (a *Agent) enrol(s *cluster.State) error {
 		a.newID.Store(uint32(self.ID))
 	}
 	s.Nodes[self.ID] = self
+	endReservation(s, self.ID)
 	if a.cachedID != 0 && a.cachedCheck != s.Redundancy.Since {
 		s.BeginRedundancyCheck() // Its copy was old, and it may have placed packs by that.
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -38,6 +40,9 @@ type follower struct {
 	mirror *mirror
 	// uncalled reports whether peers have failed to call this node.
 	uncalled func() bool
+
+	// following means that the leader answered when it was last asked for news.
+	following atomic.Bool
 
 	applying sync.Mutex // keeps the cache in the mirror's order
 	cache    cache
@@ -122,7 +127,7 @@ func (f *follower) search(ctx context.Context) string {
 	state := f.mirror.State()
 	leader := quorum.FindLeader(ctx, f.client, quorum.Root, append(slices.Clone(state.Root), f.seeds...))
 	if leader == "" {
-		informers := []string{f.seeds[rand.N(len(f.seeds))]}
+		informers := []string{f.advertised(ctx, f.seeds[rand.N(len(f.seeds))])}
 		nodes := slices.Collect(maps.Values(state.Nodes))
 		for range min(strangersAsked, len(nodes)) {
 			informers = append(informers, nodes[rand.N(len(nodes))].Addr)
@@ -135,6 +140,17 @@ func (f *follower) search(ctx context.Context) string {
 		f.leader = leader
 	}
 	return f.leader
+}
+
+// advertised returns the address at which to call a seed, which an operator may have spelt in another way.
+func (f *follower) advertised(ctx context.Context, seed string) string {
+	if f.client.Misdirection(seed) == nil {
+		return seed
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxSearchPause)
+	defer cancel()
+	found, _ := f.client.Identify(ctx, seed)
+	return cmp.Or(found.Addr, seed)
 }
 
 func (f *follower) searchThrough(ctx context.Context, informers []string) string {
@@ -178,6 +194,7 @@ func (f *follower) ask(ctx context.Context, leader string, q question) (got answ
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	body, err := call(ctx, leader, methodFollow, encode(q))
+	f.following.Store(err == nil)
 	if err == nil {
 		lastContact.SetToCurrentTime()
 		err = json.Unmarshal(body, &got)

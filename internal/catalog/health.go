@@ -110,7 +110,8 @@ func (s *Status) checkZones(state *cluster.State) {
 			node, _ := nodeNamed(state, member.Node)
 			voters = append(voters, node)
 		}
-		if group.Leader != "" && !zonesOf(voters).keepQuorum(minority) {
+		// A group that is short of voters, as after a recovery, is degraded already.
+		if group.Leader != "" && len(voters) >= state.Replicas && !zonesOf(voters).keepQuorum(minority) {
 			crowded = append(crowded, group.Name)
 		}
 	}
@@ -156,8 +157,8 @@ func (s *Status) warnOfLastQuorums(state *cluster.State) {
 			continue
 		}
 		groups = append(groups, group.Name)
-		for _, member := range group.voters() {
-			if member.serves() {
+		for _, member := range group.Members {
+			if member.Voter && member.serves() {
 				needed = append(needed, member.Node)
 			} else {
 				absent = append(absent, member.Node)

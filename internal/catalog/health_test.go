@@ -146,3 +146,39 @@ func TestAStartingNodeWaitsForEveryReadyPeerToFindItsNewAddress(t *testing.T) {
 	answer(callBackResult{Ready: true})
 	quorumtest.Await(t, "another peer to call", func() bool { return unable() == nil })
 }
+
+func TestAGroupWithNoVoterToSpareAndNoneAbsentIsDescribedInFull(t *testing.T) {
+	state := zoned(3, "abc")
+	status := found(state, "n3")
+	for _, group := range status.Groups {
+		i := slices.IndexFunc(group.Members, func(m MemberStatus) bool { return m.Node == "n3" })
+		group.Members[i].Voter = false // as after a recovery
+	}
+	status.Advice = nil
+	status.judge(state)
+	if advice := strings.Join(status.Advice, " "); !strings.Contains(advice, "replacement of n3.") || strings.Contains(advice, "spread") {
+		t.Errorf("the advice is %q", advice)
+	}
+}
+
+func TestANodeThatMissesItsOwnRemovalIsNotReady(t *testing.T) {
+	nodes := startCluster(t, 4)
+	removed := nodes[3]
+	self, _ := removed.Self()
+	for _, n := range nodes[:3] {
+		rpc.HandleJSON(n.cfg.Server, methodFollow, func(ctx context.Context, q question) (answer, error) {
+			if got, err := n.leader.follow(ctx, q); q.Addr != removed.addr {
+				return got, err
+			}
+			return answer{}, ErrUnavailable
+		})
+	}
+	remove := func(s *cluster.State) error {
+		forget(s, self)
+		return nil
+	}
+	must(0, nodes[0].PutCredential(t.Context(), token("ends the polls under way")))
+	must(0, nodes[0].Update(t.Context(), remove))
+	watch := &reach{Agent: removed.Agent}
+	quorumtest.Await(t, "it to notice", func() bool { return strings.Contains(watch.check(t.Context()), "root group") })
+}

@@ -20,7 +20,7 @@ var (
 	})
 	cutOff = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "coppice_catalog_cut_off",
-		Help: "1 if this node reaches no shard, or its peers cannot call it.",
+		Help: "1 if this node is cut off from the shards, the pack nodes or the catalog, or its peers cannot call it.",
 	})
 	questions = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_catalog_questions_total",

@@ -23,12 +23,13 @@ const (
 	minReachPause, maxReachPause = 20 * time.Millisecond, time.Second
 	// reachPatience is how long checks must fail before the node says so. An election takes far less.
 	reachPatience = 3 * time.Second
-	// strangersCallingBack is how many nodes are asked to call back, besides those that share a group (I7).
-	strangersCallingBack = 16
+	// strangersAskedAtOnce is how many nodes a check calls, besides those that share a group (I7).
+	strangersAskedAtOnce = 16
 )
 
-// reach is a node's watch on whether it is of any use: it must reach some shard, and its peers must reach
-// it. One shard is enough, or the loss of one would take every node out of the load balancer.
+// reach is a node's watch on whether it is of any use: it must keep up with the catalog if its peers can,
+// it must reach some shard and some pack node, and its peers must reach it. One shard or pack node is enough,
+// or the loss of one would take every node out of the load balancer.
 type reach struct {
 	*Agent
 	// trouble is why the node is of no use, or empty.
@@ -36,9 +37,9 @@ type reach struct {
 	// uncalled means that peers have tried to call the node, and failed.
 	uncalled atomic.Bool
 
-	// shard and peer gave the last good answers, and are asked first. They are zero before there was one.
-	shard cluster.ShardID
-	peer  cluster.NodeID
+	// These gave the last good answers, and are asked first. They are zero before there was one.
+	shard          cluster.ShardID
+	packNode, peer cluster.NodeID
 }
 
 func newReach(a *Agent) *reach {
@@ -79,8 +80,13 @@ func (r *reach) watch(ctx context.Context) {
 func (r *reach) check(ctx context.Context) (trouble string) {
 	self, joined := r.Self()
 	state := r.State()
-	if !joined || !r.reachesShard(ctx, state) {
+	switch {
+	case joined && r.leftBehind(ctx, state, self):
+		return "it cannot follow the root group, though its peers can; it may have been removed"
+	case !joined || !r.reachesShard(ctx, state):
 		return "it reaches no shard that has a leader"
+	case self.Roles.Has(cluster.RoleGateway) && !r.reachesPacks(ctx, state, self):
+		return "it reaches no pack node"
 	}
 	unable := r.cannotCall(ctx, state, self)
 	r.uncalled.Store(len(unable) > 0)
@@ -88,6 +94,32 @@ func (r *reach) check(ctx context.Context) (trouble string) {
 		return fmt.Sprintf("%s cannot call it at %s; check its advertise address, DNS and firewall", list(unable, "and"), self.Addr)
 	}
 	return ""
+}
+
+// leftBehind reports whether the catalog is moving on without this node, which then hears of no revoked token,
+// and has its pushes refused once the floors rise. While the root group is down, no node is left behind.
+func (r *reach) leftBehind(ctx context.Context, state *cluster.State, self cluster.Node) bool {
+	ahead := func(p *pong) bool { return p != nil && p.Following > state.Revision }
+	return !r.follower.following.Load() && slices.ContainsFunc(r.pingAll(ctx, peersOf(state, self)), ahead)
+}
+
+// reachesPacks also holds while the cluster has no pack node: those may be started after the gateways.
+func (r *reach) reachesPacks(ctx context.Context, state *cluster.State, self cluster.Node) bool {
+	if self.Roles.Has(cluster.RolePacks) {
+		return true
+	}
+	if last, ok := state.Nodes[r.packNode]; ok && r.ping(ctx, last) != nil {
+		return true
+	}
+	nodes := slices.DeleteFunc(sortedNodes(state), func(n cluster.Node) bool { return !n.Roles.Has(cluster.RolePacks) })
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	for i, pong := range r.pingAll(ctx, nodes[:min(len(nodes), strangersAskedAtOnce)]) {
+		if pong != nil {
+			r.packNode = nodes[i].ID
+			return true
+		}
+	}
+	return len(nodes) == 0
 }
 
 func (r *reach) reachesShard(ctx context.Context, state *cluster.State) bool {
@@ -181,6 +213,6 @@ func peersOf(state *cluster.State, self cluster.Node) []cluster.Node {
 		if !mates[node.ID] {
 			strangers++
 		}
-		return !mates[node.ID] && strangers > strangersCallingBack
+		return !mates[node.ID] && strangers > strangersAskedAtOnce
 	})
 }

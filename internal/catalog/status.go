@@ -120,6 +120,8 @@ type pong struct {
 	Leaving   bool
 	// Trouble is why a node that has caught up is not ready.
 	Trouble string `json:",omitempty"`
+	// Following is the revision of its catalog, or zero if it is not hearing from the root group.
+	Following int64
 	// Redundancy is the latest check that it knows of, and Progress its share of that.
 	Redundancy int64
 	Progress   cluster.CheckProgress
@@ -139,6 +141,9 @@ func (a *Agent) pong(context.Context, struct{}) (pong, error) {
 		Ready: a.ready(), Leaving: self.Leaving, Redundancy: state.Redundancy.Since,
 		Version: cfg.Version, Members: len(cfg.Host.Members()), Flags: cfg.Flags,
 		Refilling: cfg.Refilling != nil && cfg.Refilling(), Stopping: cfg.Stopping != nil && cfg.Stopping(),
+	}
+	if a.follower.following.Load() {
+		reply.Following = state.Revision
 	}
 	if cfg.Ready() {
 		reply.Trouble = a.Trouble()

@@ -5,24 +5,75 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
+	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
 )
 
 // CanStop returns nil if every push and fetch that works now would work with a node stopped, and nothing
-// would be lost if it never came back. Otherwise it returns a Refusal. It reserves nothing, so ask about one
-// node at a time, and stop that one before asking about the next.
+// would be lost if it never came back. Otherwise it returns a Refusal. Callers that do not take turns use Reserve.
 func (a *Agent) CanStop(ctx context.Context, name string) error {
 	state := a.State()
 	node, ok := nodeNamed(state, name)
 	if !ok {
 		return fmt.Errorf("node %s %w", name, ErrNotFound)
 	}
+	if err := reservedForAnother(state, node); err != nil {
+		return err
+	}
 	status := a.status(ctx, state)
 	if reasons := status.objections(state, node); len(reasons) > 0 {
 		return refusef("do not stop %s now: %s", name, strings.Join(reasons, "; "))
 	}
 	return nil
+}
+
+// Reserve is CanStop that, if it succeeds, refuses every other node until this one has started again, or
+// for at most a while.
+func (a *Agent) Reserve(ctx context.Context, name string, while time.Duration) error {
+	// Asking first keeps a caller that is waiting its turn from writing to the catalog.
+	if err := a.CanStop(ctx, name); err != nil {
+		return err
+	}
+	claim := cluster.Reservation{Until: clock.Now().Add(while)}
+	err := a.Update(ctx, func(s *cluster.State) error {
+		node, _ := nodeNamed(s, name)
+		if err := reservedForAnother(s, node); err != nil {
+			return err
+		}
+		claim.Node = node.ID
+		s.Reserved = claim
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	// The first answer may be from before another node was reserved, stopped and started.
+	if err = a.CanStop(ctx, name); err != nil {
+		_ = a.Update(ctx, func(s *cluster.State) error { // If this fails, the reservation runs out.
+			if s.Reserved.Until.Equal(claim.Until) {
+				endReservation(s, claim.Node)
+			}
+			return nil
+		})
+	}
+	return err
+}
+
+func reservedForAnother(s *cluster.State, node cluster.Node) error {
+	other, ok := s.Nodes[s.Reserved.Node]
+	if left := -clock.Since(s.Reserved.Until); ok && other.ID != node.ID && left > 0 {
+		return refusef("do not stop %s now: %s is reserved to be stopped, until it has started again or %v has passed",
+			node.Name, other.Name, left.Round(time.Second))
+	}
+	return nil
+}
+
+func endReservation(s *cluster.State, node cluster.NodeID) {
+	if s.Reserved.Node == node {
+		s.Reserved = cluster.Reservation{}
+	}
 }
 
 // objections says what would go wrong without a node.

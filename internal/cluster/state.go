@@ -3,7 +3,10 @@
 // its own copy, so that a push never waits for the root.
 package cluster
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // NodeID names a node. It is small because every reference to a pack lists some, and never reused.
 type NodeID uint32
@@ -39,6 +42,12 @@ type Node struct {
 // Tombstone is a node that has been removed, and may not join again until it is admitted.
 type Tombstone struct{ Name, Addr string }
 
+// Reservation is an operator's claim to stop one node. It lasts until the node has started again, or Until.
+type Reservation struct {
+	Node  NodeID
+	Until time.Time
+}
+
 // Shard is one etcd group of ref records.
 type Shard struct {
 	ID      ShardID
@@ -73,7 +82,8 @@ type State struct {
 	// Quotas are tried in order.
 	Quotas []Quota `json:",omitempty"`
 	// Removed is oldest first.
-	Removed []Tombstone `json:",omitempty"`
+	Removed  []Tombstone `json:",omitempty"`
+	Reserved Reservation `json:",omitzero"`
 
 	Nodes  map[NodeID]Node
 	Shards map[ShardID]Shard

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -113,8 +114,22 @@ func (m *manifest) watch() <-chan *process {
 	return deaths
 }
 
-// prepare waits until pushes can be served, and fails if a node dies first.
+// prepare waits until pushes can be served, and fails if a node dies first. It does without a node that
+// exits with success, as one does that has been removed from the cluster.
 func (m *manifest) prepare(ctx context.Context, settings map[string]string, deaths <-chan *process) error {
+	for {
+		dead, err := m.tryPrepare(ctx, settings, deaths)
+		if dead == nil {
+			return err
+		}
+		if !dead.cmd.ProcessState.Success() || len(m.Nodes) == 1 {
+			return dead.obituary()
+		}
+		m.Nodes = slices.DeleteFunc(m.Nodes, func(p *process) bool { return p == dead })
+	}
+}
+
+func (m *manifest) tryPrepare(ctx context.Context, settings map[string]string, deaths <-chan *process) (*process, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	done := make(chan error, 1)
@@ -127,9 +142,11 @@ func (m *manifest) prepare(ctx context.Context, settings map[string]string, deat
 	}()
 	select {
 	case err := <-done:
-		return err
+		return nil, err
 	case p := <-deaths:
-		return p.obituary()
+		cancel()
+		<-done
+		return p, nil
 	}
 }
 

@@ -130,9 +130,6 @@ func (c *Config) Complete() error {
 		return badKey("roles", "choose at least one of %s", cluster.AllRoles)
 	case c.Dir == "":
 		return badKey("dir", "name a folder for this node's data")
-	case c.founder() && !slices.Contains([]int{1, 3, 5}, len(c.Peers)):
-		return badKey("peers", "the list includes this node, so it names the founders, and must have 1, 3 or 5 "+
-			"addresses: one for each replica; other nodes join by listing the founders")
 	case c.founder() && !c.Roles.Has(cluster.RoleRefs):
 		return badKey("roles", "a founder needs the refs role")
 	case (c.TLSCert == "") != (c.TLSKey == ""):
@@ -157,7 +154,20 @@ func (c *Config) checkBucket() error {
 	return nil
 }
 
-func (c *Config) founder() bool { return slices.Contains(c.Peers, c.Advertise) }
+func (c *Config) listsItself() bool { return slices.Contains(c.Peers, c.Advertise) }
+
+// founder reports whether the peers could found a cluster, with this node as one of them.
+func (c *Config) founder() bool {
+	return c.listsItself() && slices.Contains([]int{1, 3, 5}, len(c.Peers))
+}
+
+// seeds are the addresses at which to find the cluster. They include this node's only if it is a founder.
+func (c *Config) seeds() []string {
+	if c.founder() {
+		return c.Peers
+	}
+	return c.otherPeers()
+}
 
 func (c *Config) otherPeers() []string {
 	return slices.DeleteFunc(slices.Clone(c.Peers), func(addr string) bool { return addr == c.Advertise })

@@ -75,7 +75,6 @@ func TestABadConfigurationIsRefusedByItsKey(t *testing.T) {
 		"peers: {a: b}":                     "peers",
 		"peers: [a]":                        "peers",
 		"peers: [a:1, a:1]":                 "peers",
-		"advertise: a:1\npeers: [a:1, b:1]": "peers",
 		"secret-file: /nowhere":             "secret-file",
 		"tls-cert: cert.pem":                "tls-cert",
 		"public-url: git.example.com":       "public-url",

@@ -24,10 +24,17 @@ type front struct {
 	handler  atomic.Pointer[http.Handler]
 	ssh      *gateway.SSHServer // or nil
 	draining chan struct{}
+	// awaited is why a node that is starting is not ready yet.
+	awaited atomic.Pointer[string]
 }
+
+const catchingUp = "it is catching up"
+
+func (f *front) await(reason string) { f.awaited.Store(&reason) }
 
 func (n *node) listen(context.Context) error {
 	f := &front{draining: make(chan struct{})}
+	f.await(catchingUp)
 	f.server = gateway.NewServer(http.HandlerFunc(n.route))
 	serve := f.server.Serve
 	if n.cfg.TLSCert != "" {
@@ -62,7 +69,7 @@ func (n *node) route(w http.ResponseWriter, r *http.Request) {
 		answerCheck(w, n.unready())
 	case handler == nil:
 		w.Header().Set("Retry-After", "1")
-		http.Error(w, "this node is starting; try again, or try another", http.StatusServiceUnavailable)
+		http.Error(w, "this node is starting, so try again or try another; "+n.unready(), http.StatusServiceUnavailable)
 	default:
 		(*handler).ServeHTTP(w, r)
 	}
@@ -74,7 +81,7 @@ func (n *node) unready() string {
 	case n.front.stopping():
 		return "it is stopping"
 	case !n.ready.Load():
-		return "it is catching up"
+		return *n.front.awaited.Load()
 	}
 	return n.catalog.Trouble()
 }

@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -99,8 +100,7 @@ func (n *node) identify(ctx context.Context) error {
 
 // checkPeers refuses to run one cluster's folder when the peers that were asked for are all of another.
 func (n *node) checkPeers(ctx context.Context, own string) error {
-	answers, _ := n.askPeers(ctx)
-	if counts := countClusters(answers); len(counts) > 0 && counts[own] == 0 {
+	if counts := countClusters(n.askPeers(ctx).answers); len(counts) > 0 && counts[own] == 0 {
 		return badKey("peers", "they are of cluster %s, but %s holds the data of cluster %s: correct them, or to "+
 			"join theirs, move that folder aside", slices.Min(slices.Collect(maps.Keys(counts))), n.cfg.Dir, own)
 	}
@@ -110,13 +110,20 @@ func (n *node) checkPeers(ctx context.Context, own string) error {
 func (n *node) awaitCluster(ctx context.Context) (identity, error) {
 	sometimes := rate.Sometimes{Interval: 5 * time.Second}
 	for pause := time.Duration(0); wait.For(ctx, pause); pause = min(pause+minIdentifyPause, maxIdentifyPause) {
-		answers, failures := n.askPeers(ctx)
-		found, err := chooseCluster(n.cfg, answers)
+		poll := n.askPeers(ctx)
+		found, err := chooseCluster(n.cfg, poll.credible(n.cfg))
 		if err == nil {
+			n.front.await(catchingUp)
 			return found, nil
 		}
+		if n.cfg.listsItself() && !n.cfg.founder() {
+			return identity{}, badKey("peers", "%w, and to found one the list must have 1, 3 or 5 addresses: one for "+
+				"each replica; other nodes join by listing the founders", err)
+		}
+		reason := strings.Join(append([]string{err.Error()}, poll.failures...), "; ")
+		n.front.await("it is looking for its cluster: " + reason)
 		sometimes.Do(func() {
-			slog.Info("waiting to learn which cluster this node is of", "reason", errors.Join(err, failures),
+			slog.Info("waiting to learn which cluster this node is of", "reason", reason,
 				"peers", n.cfg.Peers, "advertise", n.cfg.Advertise, "founder", n.cfg.founder())
 		})
 	}
@@ -134,7 +141,7 @@ func chooseCluster(cfg *Config, answers []rpc.Identity) (identity, error) {
 	case len(ranked) > 0:
 		founded := func(peer rpc.Identity) bool { return peer.Cluster == ranked[0] && !peer.Founding }
 		return identity{Cluster: ranked[0], Founding: !slices.ContainsFunc(answers, founded)}, nil
-	case cfg.Advertise == slices.Min(cfg.Peers) && len(answers) == len(cfg.otherPeers()):
+	case cfg.founder() && cfg.Advertise == slices.Min(cfg.Peers) && len(answers) == len(cfg.otherPeers()):
 		return identity{Cluster: rand.Text(), Founding: true}, nil
 	}
 	return identity{}, errors.New("no peer that answers has a cluster yet")
@@ -149,8 +156,23 @@ func countClusters(peers []rpc.Identity) map[string]int {
 	return counts
 }
 
-// askPeers returns the identities of the peers that answer, and why the others did not.
-func (n *node) askPeers(ctx context.Context) (answers []rpc.Identity, failures error) {
+// peerPoll is who answered at the peers' addresses.
+type peerPoll struct {
+	// answers are from nodes that advertise the address that was called, and aliases from nodes that do not.
+	answers, aliases []rpc.Identity
+	failures         []string
+}
+
+// credible returns the answers to go by. One alias may be a stale address that leads into another cluster,
+// but if most of a joiner's list are aliases, then that is how its operator spells them.
+func (p peerPoll) credible(cfg *Config) []rpc.Identity {
+	if len(p.answers) == 0 && !cfg.founder() && len(p.aliases) > len(cfg.otherPeers())/2 {
+		return p.aliases
+	}
+	return p.answers
+}
+
+func (n *node) askPeers(ctx context.Context) (poll peerPoll) {
 	ctx, cancel := context.WithTimeout(ctx, identifyTimeout)
 	defer cancel()
 	var mu sync.Mutex
@@ -160,15 +182,19 @@ func (n *node) askPeers(ctx context.Context) (answers []rpc.Identity, failures e
 			answer, err := n.client.Identify(ctx, addr)
 			mu.Lock()
 			defer mu.Unlock()
-			if err != nil {
-				failures = errors.Join(failures, fmt.Errorf("%s: %w", addr, err))
-			} else {
-				answers = append(answers, answer)
+			switch {
+			case err == nil:
+				poll.answers = append(poll.answers, answer)
+			case errors.Is(err, rpc.ErrMisdirected):
+				poll.aliases = append(poll.aliases, answer)
+				poll.failures = append(poll.failures, fmt.Sprintf("the node at %s advertises %s", addr, answer.Addr))
+			default:
+				poll.failures = append(poll.failures, fmt.Sprintf("%s: %v", addr, err))
 			}
 		})
 	}
 	asking.Wait()
-	return answers, failures
+	return poll
 }
 
 // assume records an identity in the folder, and only then proves it to other nodes.

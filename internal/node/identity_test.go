@@ -42,6 +42,13 @@ func TestANewFolderLearnsItsClusterFromItsPeers(t *testing.T) {
 	}
 }
 
+func TestOneStaleAddressDoesNotChooseTheCluster(t *testing.T) {
+	joiner, alias := &Config{Advertise: "d", Peers: []string{"a", "b", "c"}}, rpc.Identity{Cluster: "theirs"}
+	if got := (peerPoll{aliases: []rpc.Identity{alias}}).credible(joiner); len(got) > 0 {
+		t.Errorf("with two peers silent, it goes by %v", got)
+	}
+}
+
 func TestAnIdentityOutlivesAFlippedBit(t *testing.T) {
 	path, own := filepath.Join(t.TempDir(), identityFile), identity{Cluster: "ours", Name: "n1", Addr: "git1:7700"}
 	if err := writeIdentity(path, own); err != nil {

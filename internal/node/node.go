@@ -174,7 +174,7 @@ func (n *node) startCatalog(context.Context) (err error) {
 	n.catalog, err = catalog.Open(catalog.Config{
 		Self:    cluster.Node{Name: cfg.Name, Zone: cfg.Zone, Roles: cfg.Roles, Addr: cfg.Advertise, URL: cfg.PublicURL},
 		Cluster: n.identity.Cluster, Founding: n.identity.Founding,
-		Peers: cfg.Peers, Expect: cfg.Expect, Flags: cfg.Settings(),
+		Peers: cfg.seeds(), Expect: cfg.Expect, Flags: cfg.Settings(),
 		Admin:   auth.NewToken(AdminToken(cfg.Secret), "admin", auth.Grant{Access: auth.Admin}),
 		Version: Version(), Ready: n.ready.Load, Refilling: n.stillRefilling, Disk: n.diskUsage,
 		Stopping: n.front.stopping, Progress: n.checkProgress, Store: n.storeReport,
@@ -197,12 +197,14 @@ func (n *node) join(ctx context.Context) error {
 		for ctx.Err() == nil {
 			switch err := n.catalog.Join(ctx); {
 			case err == nil:
+				n.front.await(catchingUp)
 				close(n.joined)
 				return
 			case !errors.Is(err, catalog.ErrUnavailable):
 				n.fail(err)
 				return
 			}
+			n.front.await("it is waiting for the root group")
 			slog.Info("waiting for the root group", "peers", n.cfg.Peers,
 				"advertise", n.cfg.Advertise, "founder", n.cfg.founder())
 			time.Sleep(joinPause)

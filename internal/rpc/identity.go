@@ -71,7 +71,8 @@ func (c *Client) Misdirection(addr string) error {
 	return nil
 }
 
-// Identify shakes hands with the node that advertises addr, whatever its cluster, and says who that is.
+// Identify shakes hands with the node at addr, whatever its cluster, and says who that is. If the node
+// advertises another address, Identify returns ErrMisdirected beside its identity.
 func (c *Client) Identify(ctx context.Context, addr string) (Identity, error) {
 	l, err := c.shakeHands(ctx, addr)
 	if err != nil {

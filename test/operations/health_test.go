@@ -2,7 +2,9 @@ package operations
 
 import (
 	"os"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"coppice.dev/coppice/internal/catalog"
@@ -82,4 +84,34 @@ func TestASecondNodeMayNotBeStopped(t *testing.T) {
 	s.await("the last node not to be ready", func() bool { return !s.Nodes[0].Ready() })
 	s.restart(s.Nodes[1:]...)
 	s.await("it to be ready again", s.Nodes[0].Ready)
+}
+
+func TestOfTwoOrchestratorsOnlyOneMayStopANode(t *testing.T) {
+	s := open(t)
+	s.awaitStatus("health", healthy)
+	allowed := make([]bool, len(s.Nodes))
+	var asking sync.WaitGroup
+	for i, n := range s.Nodes {
+		asking.Go(func() {
+			_, err := s.Coppice("node", "can-stop", n.Name, "--reserve=1h")
+			allowed[i] = err == nil
+		})
+	}
+	asking.Wait()
+	i := slices.Index(allowed, true)
+	if i < 0 || slices.Contains(allowed[i+1:], true) {
+		t.Fatalf("the answers were %v", allowed)
+	}
+	first, next := s.Nodes[i], s.others(s.Nodes[i])[0]
+	s.requireRefusal(first.Name+" is reserved", "node", "can-stop", next.Name)
+
+	mayStop := func(n *devcluster.Node, reserve string) {
+		s.await(n.Name+"'s turn", func() bool {
+			_, err := s.Coppice("node", "can-stop", n.Name, reserve)
+			return err == nil
+		})
+	}
+	s.restartWith(first)
+	mayStop(next, "--reserve=1s")
+	mayStop(first, "--reserve=1s") // The other orchestrator never came back.
 }

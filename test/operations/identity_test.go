@@ -188,7 +188,52 @@ func TestARemovedNodeStaysOutUntilItIsAdmitted(t *testing.T) {
 	if status := s.awaitStatus("an answer", anyStatus); len(status.Nodes) != 3 {
 		t.Fatalf("the nodes are %+v", status.Nodes)
 	}
+	s.must(s.Stop())
+	s.must(s.Resume()) // `coppice dev` does without it.
 	s.coppice("node", "admit", n.Name)
 	s.restart(n)
 	s.awaitStatus("four nodes", func(status catalog.Status) bool { return healthy(status) && len(status.Nodes) == 4 })
+}
+
+func TestAWipedNodeFindsItsClusterThroughAnyLiveNodes(t *testing.T) {
+	s := open(t)
+	n := s.Nodes[2]
+	s.sendTo(s.others(n)...)
+	stop := s.startWriters()
+	command, peers := n.Command, slices.Index(n.Command, "--peers")+1
+	withPeers := func(list string) {
+		s.must(os.RemoveAll(n.Dir))
+		n.Command = slices.Clone(command)
+		n.Command[peers] = list
+	}
+
+	// Two addresses cannot found a cluster.
+	s.must(n.Kill())
+	withPeers(flagOf(n, "--listen") + "," + s.spareAddr())
+	if out, err := s.runToExit(n); err == nil || !strings.Contains(out, "1, 3 or 5") {
+		t.Errorf("as one of two founders, the node ended with %v:\n%s", err, out)
+	}
+
+	for _, list := range []string{
+		strings.ReplaceAll(command[peers], "127.0.0.1", "localhost"),
+		flagOf(n, "--listen") + "," + flagOf(s.Nodes[0], "--listen"),
+	} {
+		withPeers(list)
+		s.restart(n)
+		s.awaitStatus("health", healthy)
+		s.must(n.Kill())
+	}
+	s.restart(n)
+	stop()
+}
+
+func TestANodeThatCannotFindItsClusterSaysWhy(t *testing.T) {
+	s := open(t, "--nodes=1", "--replicas=1")
+	n, nowhere := s.Nodes[0], s.spareAddr()
+	s.must(n.Stop())
+	s.must(os.RemoveAll(n.Dir))
+	n.Command[slices.Index(n.Command, "--peers")+1] = nowhere
+	s.must(n.Restart())
+	s.await("/readyz to name the peer", func() bool { return strings.Contains(readyz(n), nowhere) })
+	s.requireRefusal(nowhere, "status")
 }

@@ -1,11 +1,16 @@
 package operations
 
 import (
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"coppice.dev/coppice/internal/catalog"
+	"coppice.dev/coppice/test/devcluster"
 )
 
 func TestANodeThatNoPeerCanCallIsNotReadyAndHoldsNothingUp(t *testing.T) {
@@ -44,4 +49,59 @@ func TestAStoppingNodeTakesPushesForItsWholeDrain(t *testing.T) {
 	s.startWriters()()
 	s.awaitStatus("it to be shown as stopping", func(status catalog.Status) bool { return status.Nodes[1].State == "stopping" })
 	s.must(n.Stop()) // A second signal ends the drain.
+}
+
+// readyz returns what a node says of its readiness, or nothing if it does not answer.
+func readyz(n *devcluster.Node) string {
+	response, err := http.Get(n.URL + "/readyz")
+	if err != nil {
+		return ""
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(response.Body)
+	return string(text)
+}
+
+func TestAGatewayThatReachesNoPackNodeIsNotReady(t *testing.T) {
+	s := open(t, "--nodes=1", "--replicas=1")
+	first, gateway, packs := s.Nodes[0], s.add("--roles=gateway"), s.add("--roles=packs")
+	s.add("--roles=refs,worker")
+	s.coppice("node", "remove", first.Name)
+	s.await("the first node to leave", func() bool { return first.Signal(0) != nil })
+	s.must(packs.Kill())
+	s.await("the gateway to notice", func() bool { return strings.Contains(readyz(gateway), "no pack node") })
+	s.restart(packs)
+	s.await("the gateway to be ready", gateway.Ready)
+}
+
+// Each node's name leads to its old address until some time after it has started, as with a slow DNS.
+func TestARollingRestartOntoNewAddressesFailsNoPush(t *testing.T) {
+	s := open(t, "--drain=1s")
+	targets := make([]atomic.Pointer[string], len(s.Nodes))
+	s.each(s.Nodes, (*devcluster.Node).Stop)
+	for i, n := range s.Nodes {
+		name, place := flagOf(n, "--listen"), s.spareAddr()
+		n.Command = append(n.Command, "--advertise", name, "--listen", place)
+		targets[i].Store(&place)
+		s.forward(name, &targets[i])
+	}
+	s.restart(s.Nodes...)
+	s.awaitStatus("health", healthy)
+
+	stop := s.startWriters()
+	for i, n := range s.Nodes {
+		s.sendTo(s.others(n)...)
+		s.awaitProgress()
+		s.must(n.Stop())
+		place := s.spareAddr()
+		n.Command = append(n.Command, "--listen", place)
+		s.must(n.Restart())
+		time.AfterFunc(2*time.Second, func() { targets[i].Store(&place) })
+		s.await(n.Name+" to be ready", n.Ready)
+		if *targets[i].Load() != place {
+			t.Errorf("%s was ready before its peers could call it", n.Name)
+		}
+	}
+	stop()
+	s.requireNoFailure()
 }
