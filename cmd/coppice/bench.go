@@ -36,7 +36,8 @@ func benchCommand() *cobra.Command {
 		}
 		return printResult(cmd, result, *asJSON)
 	}
-	cmd.AddCommand(benchPopulateCommand(), benchMergeCommand(), benchStockCommand(), benchFetchesCommand(), benchHistoryCommand())
+	cmd.AddCommand(benchPopulateCommand(), benchMergeCommand(), benchStockCommand(),
+		benchFetchesCommand(), benchHistoryCommand(), benchMonorepoCommand())
 	return cmd
 }
 

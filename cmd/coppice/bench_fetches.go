@@ -28,16 +28,3 @@ func benchFetchesCommand() *cobra.Command {
 	}
 	return cmd
 }
-
-func benchHistoryCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "history PATH",
-		Short: "Generate a large bare repository, to import and to fetch from",
-		Args:  cobra.ExactArgs(1),
-	}
-	objects := cmd.Flags().Int("objects", 1_000_000, "how many objects it has, at about 730 bytes each")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return fetches.Generate(cmd.Context(), args[0], *objects)
-	}
-	return cmd
-}

@@ -26,6 +26,7 @@ func Stock(dir, token string) (http.Handler, error) {
 		{"-C", repo, "config", "receive.fsckObjects", "true"},
 		{"-C", repo, "config", "core.fsync", "committed,reference"},
 		{"-C", repo, "config", "receive.autogc", "false"},
+		{"-C", repo, "config", "uploadpack.allowFilter", "true"},
 	} {
 		if out, err := exec.Command(git, args...).CombinedOutput(); err != nil {
 			return nil, fmt.Errorf("git %v: %w: %s", args, err, out)

@@ -49,6 +49,25 @@ func (r *run) watch(ctx context.Context) (server, generator report.Usage) {
 	return servers.usage, self.usage
 }
 
+// Usage returns the CPU that a target's processes and their finished children have used so far, and
+// the most memory that one of the processes has had.
+func (t Target) Usage() (cpu time.Duration, memory int64) {
+	for _, pid := range t.PIDs {
+		process, err := procfs.NewProc(pid)
+		if err != nil {
+			continue
+		}
+		stat, _ := process.Stat()
+		status, _ := process.NewStatus()
+		cpu, memory = cpu+time.Duration(cpuSeconds(stat)*float64(time.Second)), max(memory, int64(status.VmHWM))
+	}
+	return cpu, memory
+}
+
+func cpuSeconds(stat procfs.ProcStat) float64 {
+	return stat.CPUTime() + float64(stat.CUTime+stat.CSTime)/clockTicksPerSecond
+}
+
 // meter follows some processes through /proc. One that dies keeps the CPU that it was last seen with.
 type meter struct {
 	cpuSeconds map[int]float64
@@ -75,7 +94,7 @@ func (m *meter) sample(measured bool) (memory int64) {
 		if err != nil {
 			continue
 		}
-		m.cpuSeconds[pid] = stat.CPUTime() + float64(stat.CUTime+stat.CSTime)/clockTicksPerSecond
+		m.cpuSeconds[pid] = cpuSeconds(stat)
 		if measured {
 			m.usage.CPUSeconds += m.cpuSeconds[pid] - before
 		}

@@ -16,8 +16,6 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"coppice.dev/coppice/internal/bench"
 	"coppice.dev/coppice/internal/git/protocol"
 )
@@ -152,18 +150,7 @@ func (c cluster) fetch(ctx context.Context, body []byte) (int64, error) {
 	return drain(response.Body)
 }
 
-func (c cluster) usage() (cpu time.Duration, memory int64) {
-	for _, pid := range c.PIDs {
-		process, err := procfs.NewProc(pid)
-		if err != nil {
-			continue
-		}
-		stat, _ := process.Stat()
-		status, _ := process.NewStatus()
-		cpu, memory = cpu+time.Duration(stat.CPUTime()*float64(time.Second)), max(memory, int64(status.VmHWM))
-	}
-	return cpu, memory
-}
+func (c cluster) usage() (time.Duration, int64) { return c.Usage() }
 
 // stock is spared HTTP. Its memory includes the pages of the packs that it maps.
 type stock struct {

@@ -24,7 +24,8 @@ type Fetch struct {
 	Branch string // without refs/heads/
 	Haves  []object.ID
 	NoTags bool
-	Depth  int // ignored if the server cannot make shallow clones
+	Depth  int    // ignored if the server cannot make shallow clones
+	Filter string // such as blob:none
 }
 
 // Fetched is what a fetch brought.
@@ -49,7 +50,7 @@ func (s *Session) Fetch(f Fetch) (got Fetched, err error) {
 	}
 	request := protocol.FetchRequest{
 		Wants: []object.ID{got.Tip}, Haves: f.Haves, Done: len(f.Haves) == 0, Capabilities: fetchCapabilities,
-		ThinPack: true, OfsDelta: true, NoProgress: true, IncludeTag: !f.NoTags,
+		ThinPack: true, OfsDelta: true, NoProgress: true, IncludeTag: !f.NoTags, Filter: f.Filter,
 	}
 	features, _ := server.Capabilities.Value("fetch")
 	if strings.Contains(features, "shallow") {
