@@ -29,6 +29,9 @@ import (
 	"sync"
 )
 
+// stockPort is where stock Git listens, counting from the first port: past those of `coppice dev`.
+const stockPort = 900
+
 // singlePushes is how many of the newest commits arrive one to a push. The rest are imported.
 const singlePushes = 30
 
@@ -76,7 +79,7 @@ func Compare(ctx context.Context, c Config) (result Result, err error) {
 		return result, err
 	}
 	ours := newServer(coppiceName, dir, c.Port, append([]string{cmp.Or(c.Binary, self)}, c.Server...))
-	theirs := newServer(stockName, dir, c.Port+999, []string{self, "bench", "stock"})
+	theirs := newServer(stockName, dir, c.Port+stockPort, []string{self, "bench", "stock"})
 	var ourErr, theirErr error
 	var replays sync.WaitGroup
 	replays.Go(func() { ourErr = replay(ctx, ours, h, scenarios, c.Progress) })
