@@ -33,13 +33,17 @@ type Config struct {
 	Racers    int     // writers that race for trunk without pause
 
 	GitClients int // stock git processes, each pushing and fetching once a second
+
+	Starts float64 // sparse clones a second, by stock git
+	Pulls  float64 // pulls a second in such clones
+	Behind int     // how many commits those lack when the run starts, on average
 }
 
 // Defaults returns a light load that a laptop, or stock Git, can bear.
 func Defaults() Config {
 	return Config{
 		Progress: io.Discard, Warmup: 3 * time.Second, Duration: 20 * time.Second, Timeout: 10 * time.Second,
-		Files: 20_000, Rate: 100, Users: 400, Skew: 3, Force: 0.1, Finish: 0.1, Fetches: 1, TrunkRate: 60,
+		Files: 20_000, Rate: 100, Users: 400, Skew: 3, Force: 0.1, Finish: 0.1, Fetches: 1, TrunkRate: 60, Behind: 4000,
 	}
 }
 
@@ -51,6 +55,8 @@ func (c *Config) check() error {
 		return errors.New("the duration and the warm-up must be whole seconds")
 	case c.Users < max(1, c.Clients):
 		return errors.New("there must be at least one user, and one for each client")
+	case c.Pulls > 0 && c.Behind < 1:
+		return errors.New("clones that pull must be at least one commit behind")
 	case c.Skew < 1:
 		return errors.New("the skew must be at least 1, which spreads pushes evenly")
 	case min(c.Force, c.Finish, c.Keep) < 0 || max(c.Force+c.Finish, c.Keep) > 1:

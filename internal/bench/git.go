@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/url"
 	"os"
@@ -93,13 +94,18 @@ func (r *run) gitURL(user string) string {
 	return u.String()
 }
 
-// git runs stock Git with no configuration, and returns what it printed.
 func git(ctx context.Context, dir string, stdin []byte, args ...string) ([]byte, error) {
+	return Git(ctx, dir, nil, bytes.NewReader(stdin), args...)
+}
+
+// Git runs stock Git with no configuration and some more environment, and returns what it printed.
+func Git(ctx context.Context, dir string, env []string, stdin io.Reader, args ...string) ([]byte, error) {
 	var stderr bytes.Buffer
 	// The clones all reach Git's threshold for repacking at once, and would bring the generator to a halt.
 	cmd := exec.CommandContext(ctx, "git", append([]string{"-c", "gc.auto=0"}, args...)...)
-	cmd.Dir, cmd.Stdin, cmd.Stderr, cmd.WaitDelay = dir, bytes.NewReader(stdin), &stderr, time.Second
+	cmd.Dir, cmd.Stdin, cmd.Stderr, cmd.WaitDelay = dir, stdin, &stderr, 5*time.Second
 	cmd.Env = append(os.Environ(), "GIT_CONFIG_GLOBAL="+os.DevNull, "GIT_CONFIG_NOSYSTEM=1", "GIT_TERMINAL_PROMPT=0")
+	cmd.Env = append(cmd.Env, env...)
 	out, err := cmd.Output()
 	if err != nil {
 		return nil, fmt.Errorf("git %s: %w: %.300q", args[0], err, bytes.TrimSpace(stderr.Bytes()))

@@ -10,6 +10,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"sync"
 	"time"
 
@@ -29,6 +30,7 @@ type run struct {
 
 	users, landers *crowd
 	gits           *gitFolder
+	sandboxes      *sandboxes
 
 	start, measured, end time.Time
 	record               *report.Recorder
@@ -46,6 +48,12 @@ func Run(ctx context.Context, config Config) (*report.Result, error) {
 		return nil, err
 	}
 	defer r.gits.remove()
+	if r.Starts > 0 || r.Pulls > 0 {
+		if r.sandboxes, err = r.prepareSandboxes(ctx); err != nil {
+			return nil, fmt.Errorf("making stale sparse clones: %w", err)
+		}
+		defer os.RemoveAll(r.sandboxes.path)
+	}
 
 	r.schedule()
 	r.startLoad(ctx)
@@ -93,6 +101,8 @@ func (r *run) startLoad(ctx context.Context) {
 		r.arrivals(ctx, r.Rate, r.push)
 	}
 	r.arrivals(ctx, r.Polls, r.poll)
+	r.arrivals(ctx, r.Starts, func(due time.Time) { r.inSandbox(ctx, "sparse start", due, r.startSparse) })
+	r.arrivals(ctx, r.Pulls, func(due time.Time) { r.inSandbox(ctx, "sparse pull", due, r.pullSparse) })
 	r.arrivals(ctx, r.TrunkRate/60, r.pushToTrunk)
 	r.arrivals(ctx, r.QueueRate/60, r.pushToQueue)
 	for range r.Clients {

@@ -81,6 +81,15 @@ func TestStockGitAcceptsEverythingAndIsFoundHonest(t *testing.T) {
 	mustGit(t, repo, "fsck", "--full", "--strict")
 }
 
+func TestSandboxesStartAndPull(t *testing.T) {
+	c, _ := serveStock(t, honestly)
+	c.Rate, c.Starts, c.Pulls = 0, 5, 5
+	result := mustRun(t, c)
+	if len(result.Errors) > 0 || result.Series["sparse start"] == nil || result.Series["sparse pull"] == nil {
+		t.Errorf("the run went badly:\n%v", result)
+	}
+}
+
 func TestLostPushIsAWrongAnswer(t *testing.T) {
 	topic := regexp.MustCompile(`refs/heads/(agents|codex)/[^\x00]*`)
 	c, _ := serveStock(t, func(stock http.Handler, w http.ResponseWriter, r *http.Request, body []byte) {
@@ -97,14 +106,13 @@ func TestLostPushIsAWrongAnswer(t *testing.T) {
 }
 
 func TestPackThatLacksObjectsIsAWrongAnswer(t *testing.T) {
-	c, repo := serveStock(t, func(stock http.Handler, w http.ResponseWriter, r *http.Request, body []byte) {
+	c, _ := serveStock(t, func(stock http.Handler, w http.ResponseWriter, r *http.Request, body []byte) {
 		if user, _, _ := r.BasicAuth(); strings.Contains(user, "reader") && bytes.Contains(body, []byte("command=fetch")) {
 			body = bytes.Replace(body, []byte("000ethin-pack\n"), []byte("0015filter blob:none\n"), 1)
 			r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 		}
 		stock.ServeHTTP(w, r)
 	})
-	mustGit(t, repo, "config", "uploadpack.allowFilter", "true")
 	if result := mustRun(t, c); result.Wrong == 0 || !strings.Contains(result.String(), "lacks") {
 		t.Errorf("no one noticed:\n%v", result)
 	}

@@ -6,11 +6,11 @@ package fetches
 import (
 	"context"
 	"fmt"
-	"os/exec"
 	"sort"
 	"strconv"
 	"strings"
 
+	"coppice.dev/coppice/internal/bench"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 )
@@ -28,14 +28,8 @@ type trunk struct {
 }
 
 func git(ctx context.Context, dir string, args ...string) ([]string, error) {
-	var complaint strings.Builder
-	cmd := exec.CommandContext(ctx, "git", args...)
-	cmd.Dir, cmd.Stderr = dir, &complaint
-	out, err := cmd.Output()
-	if err != nil {
-		return nil, fmt.Errorf("git %s: %w: %s", args[0], err, &complaint)
-	}
-	return strings.Fields(string(out)), nil
+	out, err := bench.Git(ctx, dir, nil, nil, args...)
+	return strings.Fields(string(out)), err
 }
 
 func gitIDs(ctx context.Context, dir string, args ...string) ([]object.ID, error) {

@@ -1,15 +1,13 @@
 package monorepo
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"io"
-	"os"
-	"os/exec"
 	"strconv"
 	"strings"
-	"time"
+
+	"coppice.dev/coppice/internal/bench"
 )
 
 const (
@@ -29,16 +27,8 @@ func (r repository) run(ctx context.Context, args ...string) error {
 }
 
 func (r repository) output(ctx context.Context, stdin io.Reader, args ...string) (string, error) {
-	var stderr bytes.Buffer
-	cmd := exec.CommandContext(ctx, "git", append([]string{"-c", "gc.auto=0"}, args...)...)
-	cmd.Dir, cmd.Stdin, cmd.Stderr, cmd.WaitDelay = r.dir, stdin, &stderr, time.Minute
-	cmd.Env = append(os.Environ(), "GIT_CONFIG_GLOBAL="+os.DevNull, "GIT_CONFIG_NOSYSTEM=1", "GIT_TERMINAL_PROMPT=0")
-	cmd.Env = append(cmd.Env, r.env...)
-	out, err := cmd.Output()
-	if err != nil {
-		return "", fmt.Errorf("git %s: %w: %.500q", args[0], err, bytes.TrimSpace(stderr.Bytes()))
-	}
-	return strings.TrimSpace(string(out)), nil
+	out, err := bench.Git(ctx, r.dir, r.env, stdin, args...)
+	return string(out), err
 }
 
 // count returns the number of commits in a range of revisions.

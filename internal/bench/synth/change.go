@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"path"
 	"slices"
 
 	"coppice.dev/coppice/internal/git/object"
@@ -42,6 +43,15 @@ type folder struct {
 
 // Head is the commit that is checked out.
 func (w Work) Head() object.ID { return w.head }
+
+// Folder is the path of the folder that is being changed. It is "." for the root.
+func (w Work) Folder() string {
+	folder := "."
+	for _, f := range w.path {
+		folder = path.Join(folder, string(f.name))
+	}
+	return folder
+}
 
 // Checkout starts work on a commit of any repository, in a folder that the seed chooses.
 func Checkout(find Finder, commit object.ID, seed uint64) (Work, error) {
