@@ -30,7 +30,7 @@ Git its best first, with ` + "`git repack -adfb`" + ` and a commit graph. PATH i
 	var c monorepo.Config
 	f, shape := cmd.Flags(), shapeFlags(cmd)
 	only := f.String("only", "", "play only the cases whose name matches this `regexp`")
-	server := f.String("server", "dev --grace 10s", "the `command` that runs the cluster")
+	server := f.String("server", "dev", "the `command` that runs the cluster; its --grace must outlast the longest fetch")
 	f.StringVar(&c.Binary, "binary", "", "the coppice `program` to measure (default: this one)")
 	f.StringVar(&c.Dir, "dir", os.TempDir(), "the `folder` under which servers and clients keep their data meanwhile")
 	f.IntVar(&c.Port, "port", 7400, "the first of the 1,000 `ports` that the servers may use")

@@ -2,6 +2,7 @@ package clients
 
 import (
 	"encoding/json"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
@@ -24,7 +25,8 @@ func TestAgentsInATinyMonorepo(t *testing.T) {
 	cmd := exec.Command(binary, "bench", "monorepo", filepath.Join(dir, "tiny.git"), "--scale=0.001", "--json",
 		"--dir", dir, "--port", strconv.Itoa(devcluster.ReservePorts(t)), "--server=dev --nodes 1",
 		"--only=fetch|pull|start|^depth-1 clone|^depth-1 push.*(the token|negotiate)|landing")
-	cmd.Stderr = &log
+	// It starts dozens of commands, and the race detector would have each sleep for a second.
+	cmd.Env, cmd.Stderr = append(os.Environ(), "GORACE=atexit_sleep_ms=0 halt_on_error=1"), &log
 	out, err := cmd.Output()
 	var result monorepo.Result
 	if err == nil {
