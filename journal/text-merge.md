@@ -17,5 +17,9 @@ times; and where a hunk that could stand in several places is put.
 
 **Known differences.** Where the fall back takes more than about 500 edits, Git approximates and we do not.
 A merge of over 8 MiB, 262,144 lines or 2^26 steps (0.3 s in the test) is reported as a conflict, which only
-sends the author to rebase by hand. The development head of Git, in August 2026, merged 5 of the fixed seed's 3,000 that 2.39.5 and
-Coppice call conflicts. Renames and attributes are in `tree-merge.md`.
+sends the author to rebase by hand. Renames and attributes are in `tree-merge.md`.
+
+**Git disagrees with itself.** Since March 2026 (`e417277ae9`) its histogram diff compares a hunk again after sliding it. Git 2.55
+merges 5 of the fixed seed's 3,000 that 2.39.5 and Coppice call conflicts. Of 30,000 it also refused 4 that they merge, and merged
+1 differently. Coppice keeps to the older rule. The test tells the two kinds of Git apart by one such text. It asks for exact
+agreement with the older, and lets Coppice refuse 1 in 300 that the newer merges.

@@ -92,6 +92,12 @@ func TestRandomEditsMergeAsGitMergesThem(t *testing.T) {
 	for i := range files {
 		files[i] = author{random, []int{2, 4, 12, 1000}[i%4]}.versions()
 	}
+	// Newer versions of Git compare a hunk again once they have slid it, and so merge a few texts that older
+	// ones call conflicts. This last text tells which kind is the oracle.
+	files = append(files, [3][]byte{
+		[]byte("0\n0\n0\n0\n0\n0\n"), []byte("0\n0\n1\n0\n0\n0\n"),
+		[]byte("0\n10\n5\n1\n4\n1\n14\n2\n5\n5\n0\n0\n0\n0\n0\n1"),
+	})
 	var stream bytes.Buffer
 	for version, branch := range []string{"base", "ours", "theirs"} {
 		fmt.Fprintf(&stream, "commit refs/heads/%s\ncommitter C <c@example.com> 0 +0000\ndata 0\n", branch)
@@ -108,13 +114,19 @@ func TestRandomEditsMergeAsGitMergesThem(t *testing.T) {
 	tree, conflicts, _ := strings.Cut(string(out), "\n")
 	git.Run("read-tree", "--reset", "-u", tree)
 
-	clean := 0
+	gitMerges := func(i int) bool { return !strings.Contains("\n"+conflicts, fmt.Sprintf("\n%d\n", i)) }
+	clean, mayRefuse := 0, 0
+	if gitMerges(len(files) - 1) {
+		mayRefuse = len(files) / 300
+	}
 	for i, texts := range files {
 		want, _ := os.ReadFile(filepath.Join(git.Dir, fmt.Sprint(i)))
-		wantOK := !strings.Contains("\n"+conflicts, fmt.Sprintf("\n%d\n", i))
-		if merged, ok := mergeText(texts[0], texts[1], texts[2]); ok != wantOK || ok && !bytes.Equal(merged, want) {
-			t.Errorf("%.200q: got %.200q, %v; want %.200q, %v", texts, merged, ok, want, wantOK)
-		} else if ok {
+		switch merged, ok := mergeText(texts[0], texts[1], texts[2]); {
+		case !ok && gitMerges(i) && mayRefuse > 0:
+			mayRefuse--
+		case ok != gitMerges(i) || ok && !bytes.Equal(merged, want):
+			t.Errorf("%.200q: got %.200q, %v; want %.200q, %v", texts, merged, ok, want, gitMerges(i))
+		case ok:
 			clean++
 		}
 	}
