@@ -3,6 +3,7 @@ package view
 import (
 	"cmp"
 	"maps"
+	"path"
 	"regexp"
 	"slices"
 	"sort"
@@ -150,8 +151,8 @@ func (c *census) crowdsOfFew(byTime []countedRef) []crowd {
 	latest := slices.DeleteFunc(slices.Clone(byTime), func(ref countedRef) bool { return !suspects.includes(ref) })
 	latest = latest[len(latest)-lately:]
 
-	own, shape := c.tally(suspects.includes), commonestShape(latest)
-	alike := c.tally(func(ref countedRef) bool { return suspects.includes(ref) && shapeOf(ref.name) == shape })
+	own, resembles := c.tally(suspects.includes), likenessTo(latest)
+	alike := c.tally(func(ref countedRef) bool { return suspects.includes(ref) && resembles(ref.name) })
 	narrow := c.candidates(latest, suspects, own, func(ref countedRef) string {
 		return cmp.Or(c.byWord(ref, own), c.byLetter(ref, alike))
 	})
@@ -246,7 +247,7 @@ func (c *census) byWord(ref countedRef, own tally) string {
 }
 
 // byLetter is byWord for names with no word in common. It returns the shortest prefix that holds only
-// names of the crowd's shape, and then whatever else those all start with, short of a number.
+// names like the crowd's, and then whatever else those all start with, short of a number.
 func (c *census) byLetter(ref countedRef, alike tally) string {
 	for end := c.shortest(ref); end < len(ref.name); end++ {
 		refs, others := alike.under(ref.name[:end])
@@ -277,15 +278,21 @@ func shapeOf(name string) string {
 	}, name)
 }
 
-func commonestShape(refs []countedRef) (commonest string) {
-	counts := map[string]int{}
+// likenessTo returns a test for names that look like most of some refs'. They have the commonest shape, and
+// end in a part with no letter that is rare there, which tells 3fa9c2 from develop.
+func likenessTo(refs []countedRef) func(name string) bool {
+	shapes, commonest, letters := map[string]int{}, "", map[rune]int{}
 	for _, ref := range refs {
 		shape := shapeOf(ref.name)
-		if counts[shape]++; counts[shape] > counts[commonest] {
+		if shapes[shape]++; shapes[shape] > shapes[commonest] {
 			commonest = shape
 		}
+		for _, r := range path.Base(ref.name) {
+			letters[r]++
+		}
 	}
-	return commonest
+	rare := func(r rune) bool { return letters[r] <= len(refs)/1000 }
+	return func(name string) bool { return shapeOf(name) == commonest && !strings.ContainsFunc(path.Base(name), rare) }
 }
 
 // crowdOfMany finds a prefix of whole words that is over the limit by itself.

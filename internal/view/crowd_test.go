@@ -120,12 +120,12 @@ func TestTokensThatShareAPatternMakeOneCrowd(t *testing.T) {
 
 func TestFlatNamesAreUnlistedByTheirFirstLetters(t *testing.T) {
 	for _, maker := range []string{"admin", "another"} {
-		honest := []batch{{"admin", "alice/%[1]d", 9}, {"admin", "fix-%[1]d", 9}, {"admin", "dave/%[1]d", 9}, releases}
+		honest := []batch{{"admin", "alice/%[1]d", 9}, {"admin", "fix-%[1]d", 9}, {"admin", "dave/%[1]d", 9}, {"admin", "develop", 1}, releases}
 		c := censusOf(append(honest, batch{maker, "%[3]x", 9000}))
 		crowds, left := c.crowds(), 0
 		for _, ref := range c.refs {
 			hidden := slices.ContainsFunc(crowds, func(c crowd) bool { return strings.HasPrefix(ref.name, c.prefix) })
-			if flat := shapeOf(ref.name) == "//"; flat && !hidden {
+			if flat := len(ref.name) == len(branches)+2*sha1.Size; flat && !hidden {
 				left++
 			} else if !flat && hidden {
 				t.Fatalf("%s is unlisted", ref.name)
