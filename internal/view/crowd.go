@@ -35,6 +35,8 @@ const (
 	separators = "/-_."
 	// From maxNarrowPrefixes in a policy on, crowds are unlisted by the widest prefix that will do.
 	maxNarrowPrefixes = 1024
+	// maxNarrowBytes keeps that many narrow prefixes from filling a policy, which would leave no room for a wide one.
+	maxNarrowBytes = 128
 )
 
 var releaseTag = regexp.MustCompile(`^refs/tags/v?\d+(\.\d+)+$`)
@@ -224,7 +226,7 @@ func (c *census) shortest(ref countedRef) int {
 
 // words returns the prefixes of a ref that end with a separator, from a length on, shortest first.
 func words(name string, from int) (prefixes []string) {
-	for end := from; end < len(name); end++ {
+	for end := from; end < min(len(name), max(maxNarrowBytes, from+1)); end++ {
 		if strings.IndexByte(separators, name[end-1]) >= 0 {
 			prefixes = append(prefixes, name[:end])
 		}
@@ -249,7 +251,8 @@ func (c *census) byWord(ref countedRef, own tally) string {
 // byLetter is byWord for names with no word in common. It returns the shortest prefix that holds only
 // names like the crowd's, and then whatever else those all start with, short of a number.
 func (c *census) byLetter(ref countedRef, alike tally) string {
-	for end := c.shortest(ref); end < len(ref.name); end++ {
+	longest := min(len(ref.name), maxNarrowBytes)
+	for end := c.shortest(ref); end < longest; end++ {
 		refs, others := alike.under(ref.name[:end])
 		if refs < max(c.limit/1000, 2) {
 			break
@@ -257,7 +260,7 @@ func (c *census) byLetter(ref countedRef, alike tally) string {
 		if others > 0 || !utf8.RuneStart(ref.name[end]) {
 			continue
 		}
-		for end < len(ref.name) && ref.name[end] < utf8.RuneSelf && (ref.name[end] < '0' || ref.name[end] > '9') {
+		for end < longest && ref.name[end] < utf8.RuneSelf && (ref.name[end] < '0' || ref.name[end] > '9') {
 			if still, _ := alike.under(ref.name[:end+1]); still < refs {
 				break
 			}
@@ -292,7 +295,9 @@ func likenessTo(refs []countedRef) func(name string) bool {
 		}
 	}
 	rare := func(r rune) bool { return letters[r] <= len(refs)/1000 }
-	return func(name string) bool { return shapeOf(name) == commonest && !strings.ContainsFunc(path.Base(name), rare) }
+	return func(name string) bool {
+		return shapeOf(name) == commonest && !strings.ContainsFunc(path.Base(name), rare)
+	}
 }
 
 // crowdOfMany finds a prefix of whole words that is over the limit by itself.

@@ -70,6 +70,9 @@ func TestWhichCrowdIsUnlisted(t *testing.T) {
 		"a few tokens, one after another":  {[]batch{people, releases, {"agent-%[4]d", "agents/%[4]d/%[1]d", 12000}}, "agents/"},
 		"mixed in with another's":          {[]batch{{"admin", "agents/%[3]x", 4000}, people, {"agents", "agents/%[3]x1", 2000}}, "agents/"},
 		"a token after many":               {[]batch{{"agent-%[2]d", "agents/%[3]x", 10200}, {"agents", "agents/x-%[1]d", 2000}}, "agents/"},
+		"names meant to fill the policy": {
+			[]batch{agents.times(1), {"agents", "agents/" + strings.Repeat("x", 240) + "/%[1]d", 10000}}, "agents/",
+		},
 
 		"9,999 and one more":            {[]batch{imported.times(9999), agents.times(2)}, ""},
 		"the same, by many":             {[]batch{people.times(9999), {"mallory", "people/mallory/%[1]d", 900}}, ""},
