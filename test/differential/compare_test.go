@@ -117,14 +117,24 @@ func (g *game) compareTwins(s step, r pair[result]) {
 	}
 }
 
-// fsck checks Coppice's twin. Git's own pruning can leave origin/HEAD naming no branch, which is no fault.
+// fsck checks Coppice's twin. Git harms a clone by itself in two ways. Its pruning can leave origin/HEAD naming no
+// branch, and it follows a tag of the empty tree without fetching that tree, in which case both twins lack it.
 func (g *game) fsck(clone string) {
-	r := g.coppice.git(clone, time.Now(), "fsck", "--no-dangling")
+	const noEmptyTree = "missing tree 4b825dc642cb6eb9a060e54bf8d69288fbee4904"
+	fsck := func(on *side) result { return on.git(clone, time.Now(), "fsck", "--no-dangling") }
+	r := fsck(g.coppice)
 	for line := range strings.Lines(r.stdout + r.stderr) {
-		if !r.ok() && !strings.Contains(line, "origin/HEAD: invalid sha1 pointer") && !strings.HasPrefix(line, "notice:") {
+		if r.ok() || mentions(line, "notice:", "origin/HEAD: invalid sha1 pointer") {
+			continue
+		}
+		if !mentions(line, noEmptyTree) || !mentions(fsck(g.stock).stdout, noEmptyTree) {
 			g.failf("git fsck: %v", r)
 		}
 	}
+}
+
+func mentions(text string, phrases ...string) bool {
+	return slices.ContainsFunc(phrases, func(phrase string) bool { return strings.Contains(text, phrase) })
 }
 
 // refsOf lists the twins' refs, having first removed the tags that only one twin had reason to follow.

@@ -8,7 +8,7 @@
 //	step_test.go       the language of steps, which is also that of transcripts
 //	game_test.go       plays a step on both sides
 //	compare_test.go    what must be alike afterwards
-//	stock_test.go      where Git's own server is wrong, and Coppice need not follow
+//	stock_test.go      where Git itself is wrong, and Coppice need not follow
 //	land_test.go       compares the landing queue with git rebase and git merge
 //	dropped_test.go    checks that what no ref reaches is no longer given out
 //	side_test.go       the two servers, each behind a proxy that can run a push in the middle of a command

@@ -19,6 +19,8 @@ type game struct {
 	coppice, stock *side
 	tally          *tally
 	transcript     []string
+	// skew is how wrong the clock is that dates commits.
+	skew time.Duration
 
 	// reached is what the server's refs reach. dropped is what they once reached, and may still be given out.
 	reached, dropped set
@@ -56,6 +58,8 @@ func (g *game) play(line string) bool {
 		return g.land(s.clone, s.args[0], s.args[1])
 	case "probe":
 		g.probe(uint64(s.number(0)))
+	case "clock":
+		g.skew = time.Duration(s.number(0)) * time.Second
 	case "unlist":
 		g.coppice.listsAll.Store(true)
 		if _, err := g.cluster.Coppice("policy", "config", g.repo, "--unlist", s.args[0]); err != nil {
@@ -89,7 +93,7 @@ func (g *game) playGit(s step) bool {
 				*outcome = <-done
 			}()
 		}
-		return on.runGit(s, began)
+		return on.runGit(s, began.Add(g.skew))
 	})
 	g.tally.add("git " + command)
 

@@ -72,6 +72,9 @@ func (g *generator) play(moves int) {
 	} {
 		deck = append(deck, slices.Repeat([]func(){m.move}, m.weight)...)
 	}
+	if g.oneIn(2) { // Dates are then no guide to ancestry.
+		deck = append(deck, slices.Repeat([]func(){func() { g.do("clones clock %d", g.IntN(2000)-1000) }}, 8)...)
+	}
 	for range moves {
 		pick(g, deck)()
 	}

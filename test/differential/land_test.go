@@ -4,7 +4,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 )
 
@@ -49,9 +48,9 @@ func (g *game) land(clone, style, branch string) bool {
 		g.tally.add("landings of commits that had landed before, not compared")
 	case !outcome.ok() && g.ask(g.stock, referee, "rev-parse", "refs/landed") != before:
 		g.failf("a refused change moved the branch: %v", outcome)
-	case !outcome.ok() && !verdict.ok() && isRefusal(outcome, append(refusals, "conflict")):
+	case !outcome.ok() && !verdict.ok() && mentions(outcome.stderr, "conflict"):
 		g.tally.add("landings refused as Git would")
-	case !outcome.ok() && isRefusal(outcome, refusals):
+	case !outcome.ok() && mentions(outcome.stderr, refusals...):
 		g.tally.add("excused: a landing refused for a documented reason")
 	case !outcome.ok() || !verdict.ok():
 		g.failf("the landing ended differently\nwith Coppice: %v\nwith git %s: %v", outcome, style, verdict)
@@ -63,15 +62,6 @@ func (g *game) land(clone, style, branch string) bool {
 		maps.Copy(g.landed, commits)
 	}
 	return outcome.ok()
-}
-
-func isRefusal(r result, reasons []string) bool {
-	for _, reason := range reasons {
-		if strings.Contains(r.stderr, reason) {
-			return true
-		}
-	}
-	return false
 }
 
 // landWithGit leaves the referee's HEAD at what Git makes of a change.

@@ -19,6 +19,7 @@ import (
 //	CLONE write PATH SEED BYTES   write a file of random lines
 //	CLONE edit PATH SEED          change one line of a file, or add one
 //	CLONE land STYLE BRANCH       push HEAD to refs/for/BRANCH, as a rebase, a merge or a squash
+//	clones clock SECONDS          date commits so far from now
 //	server probe SEED             ask by id for some objects that refs reach
 //	server unlist PREFIXES        unlist some refs, and from now on use the URL that lists them all the same
 //	server reclaim                wait until nothing that was dropped is given out

@@ -8,9 +8,14 @@ import (
 	"sync"
 )
 
-// excuse says why a fetch may have left the twins unlike, where that is the doing of Git's own server. Coppice's twin
-// must still have succeeded and passed fsck. It had the given shallow commits before.
+// excuse says why a fetch may have left the twins unlike, where that is Git's own doing. Coppice's twin has
+// passed fsck, and had the given shallow commits before.
 func (g *game) excuse(s step, before set, r pair[result]) string {
+	// This is the client's own assertion, when it goes back for a tag after deepening. Either server may leave it
+	// a tag to go back for.
+	if strings.Contains(r.coppice.stderr+r.stock.stderr, "BUG: negotiator/skipping.c") && g.isShallow(s.clone) {
+		return "crashed in its skipping negotiator"
+	}
 	if !r.coppice.ok() && r.coppice.code != r.stock.code {
 		return ""
 	}
@@ -30,6 +35,10 @@ func (g *game) excuse(s step, before set, r pair[result]) string {
 	case s.has("--deepen") && g.liftedAll(before, shallow.coppice):
 		if deepensFromWants() {
 			return "counted --deepen from the nearest shallow commit alone"
+		}
+		// Its test of what the refs reach goes by dates.
+		if g.skew != 0 && !g.liftedAll(before, shallow.stock) {
+			return "did not deepen a commit that is dated after its descendants"
 		}
 		// It deepens only what its refs reach at that instant, and not what it has just listed.
 		if s.rival != nil && slices.ContainsFunc(onlyStock, func(id string) bool { return g.dropped[id] }) {
