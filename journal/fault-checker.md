@@ -61,3 +61,16 @@ out of sockets, as dials that had given up piled up behind a partition. They are
 byte, and the checker holds at most about 6,300. Someone else read each change, and found it as strict as before.
 
 The layout earned its cost: it found the one loss of acknowledged pushes, which takes several spare nodes in a zone.
+
+## Real histories, and a trunk that is forced
+
+Plain Git crashed a node while the checker passed, since its commits had one parent and its lines never grew large enough
+to be shared. It now makes merges, tags and stacks, and runs the nodes with tiny limits. Trunk is judged by its final
+history, which needs no search but only works if it grows. So a forced trunk has a repository of its own, at a low rate,
+and is judged as any branch is. The price is that nothing lands on a trunk that is forced.
+
+The first judge of `-o merge` was wrong twice. It expected every reply to name the merge commit, and the queue names the
+pushed commit when it finds that merged already: on a repeat, and also on a first attempt. Both commits are on trunk, at one position.
+
+When fetching by name became a listing and a fetch by id, the checker at first listed a lone prefix, and not the names that
+Git sends. It also dropped the listing from the record if the download then failed. Both are mended.

@@ -76,7 +76,9 @@ func (l *Load) Finish(ctx context.Context) {
 	}
 	for _, id := range l.refused {
 		clients.Go(func() error {
-			l.elsewhere().pry(ctx, id)
+			if lost.Load() == 0 { // each miss is a search of the repository, and the run has failed already
+				l.elsewhere().pry(ctx, id)
+			}
 			return nil
 		})
 	}
