@@ -56,6 +56,7 @@ func loadFlags(cmd *cobra.Command, c *bench.Config) {
 	f.Float64Var(&c.Keep, "keep", c.Keep, "the fraction of those branches that are not deleted")
 	f.Float64Var(&c.Fetches, "fetches", c.Fetches, "fetches of a branch, by name, after each push to it")
 	f.BoolVar(&c.NoTags, "no-tags", false, "fetch with --no-tags")
+	f.Float64Var(&c.Scatter, "scatter", 0, "the fraction of those fetches that send each request to another node")
 	f.Float64Var(&c.Polls, "polls", 0, "plain fetches a second, of all branches and tags, that find nothing new")
 	f.Float64Var(&c.TrunkRate, "trunk", c.TrunkRate, "changes a minute to trunk, by fetch, rebase and push")
 	f.Float64Var(&c.QueueRate, "queue", 0, "changes a minute to refs/for/main, from stale clones")

@@ -26,6 +26,7 @@ type Config struct {
 
 	Fetches float64 // after each push, of its branch, by name
 	NoTags  bool
+	Scatter float64 // the fraction of those fetches whose requests each reach another node
 	Polls   float64 // plain fetches a second that find nothing new
 
 	TrunkRate float64 // changes a minute that reach trunk by fetch, rebase and push

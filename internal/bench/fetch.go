@@ -23,16 +23,20 @@ func (r *run) followPush(b *branch, pushed *commit) {
 			time.Sleep(time.Until(due))
 			s := r.open(fmt.Sprintf("%s-reader-%d", r.name, rand.N(r.Users)), r.ReadToken, due)
 			defer s.Close()
-			checking, err := r.fetchBranch(s, b, pushed.parent)
-			r.record.Ended("fetch/branch", s.Node(), due.Add(checking), err)
+			series, scattered := "fetch/branch", rand.Float64() < r.Scatter
+			if scattered {
+				series = "fetch/scattered"
+			}
+			checking, err := r.fetchBranch(s, b, pushed.parent, scattered)
+			r.record.Ended(series, s.Node(), due.Add(checking), err)
 		})
 	}
 }
 
 // fetchBranch is `git fetch origin NAME` in a clone that has the branch's base and the commit owned.
 // It returns how long checking the pack took, which is no wait of a user's: it may replay the whole branch.
-func (r *run) fetchBranch(s *remote.Session, b *branch, owned *commit) (checking time.Duration, _ error) {
-	request := remote.Fetch{Branch: b.name, NoTags: r.NoTags}
+func (r *run) fetchBranch(s *remote.Session, b *branch, owned *commit, scattered bool) (checking time.Duration, _ error) {
+	request := remote.Fetch{Branch: b.name, NoTags: r.NoTags, Scattered: scattered}
 	for c := owned; c != nil && len(request.Haves) < remote.MaxHaves-1; c = c.parent {
 		request.Haves = append(request.Haves, c.id())
 	}

@@ -93,7 +93,7 @@ func (r *run) audit(ctx context.Context) {
 		if u := &r.users.users[i]; u.branch != nil {
 			s := r.open(u.name, r.Token, time.Now())
 			defer s.Close()
-			if _, err := r.fetchBranch(s, u.branch, u.branch.tip); err != nil {
+			if _, err := r.fetchBranch(s, u.branch, u.branch.tip, false); err != nil {
 				r.record.Failed(during, err)
 			}
 		}

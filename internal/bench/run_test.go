@@ -118,12 +118,57 @@ func TestPackThatLacksObjectsIsAWrongAnswer(t *testing.T) {
 	}
 }
 
+func TestScatteredFetchChangesNodesAfterItsListing(t *testing.T) {
+	var mu sync.Mutex
+	listedAt, fetches := map[string]string{}, 0
+	c, _ := serveStock(t, func(stock http.Handler, w http.ResponseWriter, r *http.Request, body []byte) {
+		user, _, _ := r.BasicAuth()
+		mu.Lock()
+		switch {
+		case !strings.Contains(user, "reader"):
+		case bytes.Contains(body, []byte("command=ls-refs")):
+			listedAt[user] = r.Host
+		case bytes.Contains(body, []byte("command=fetch")):
+			fetches++
+			if listedAt[user] == r.Host {
+				t.Errorf("%s listed and fetched at %s", user, r.Host)
+			}
+		}
+		mu.Unlock()
+		stock.ServeHTTP(w, r)
+	})
+	c.Scatter = 1
+	if err := c.AddURL(strings.Replace(c.URLs[0].String(), "127.0.0.1", "localhost", 1)); err != nil {
+		t.Fatal(err)
+	}
+	r, err := newRun(c)
+	if err == nil {
+		err = r.prepare(t.Context())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.push(time.Now())
+	r.pending.Wait()
+	mu.Lock()
+	defer mu.Unlock()
+	if errs := r.record.Result().Errors; fetches != 1 || len(errs) > 0 {
+		t.Errorf("one push led to %d fetches, and these errors: %v", fetches, errs)
+	}
+}
+
 func TestRequestsAreThoseOfStockGit(t *testing.T) {
-	words := regexp.MustCompile(`ls-refs|fetch|ref-prefix|want|have|done|report-status-v2`)
+	for _, offered := range []string{"false", "true"} {
+		t.Run("ref-in-want="+offered, func(t *testing.T) { compareRequests(t, offered) })
+	}
+}
+
+func compareRequests(t *testing.T, refInWant string) {
+	words := regexp.MustCompile(`ls-refs|fetch|ref-prefix|want-ref|want|have|done|report-status-v2`)
 	var mu sync.Mutex
 	var connections [][]string
 	var last string
-	c, _ := serveStock(t, func(stock http.Handler, w http.ResponseWriter, r *http.Request, body []byte) {
+	c, repo := serveStock(t, func(stock http.Handler, w http.ResponseWriter, r *http.Request, body []byte) {
 		mu.Lock()
 		if r.RemoteAddr != last {
 			connections, last = append(connections, nil), r.RemoteAddr
@@ -134,6 +179,7 @@ func TestRequestsAreThoseOfStockGit(t *testing.T) {
 		mu.Unlock()
 		stock.ServeHTTP(w, r)
 	})
+	mustGit(t, repo, "config", "uploadpack.allowRefInWant", refInWant)
 	r, err := newRun(c)
 	if err == nil {
 		err = r.cloneTrunk()

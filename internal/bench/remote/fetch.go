@@ -26,6 +26,8 @@ type Fetch struct {
 	NoTags bool
 	Depth  int    // ignored if the server cannot make shallow clones
 	Filter string // such as blob:none
+	// Scattered sends each request to another node, as a balancer that is not sticky would.
+	Scattered bool
 }
 
 // Fetched is what a fetch brought.
@@ -37,6 +39,7 @@ type Fetched struct {
 
 // Fetch lists the branch over protocol version 2, and gets it unless it is up to date.
 func (s *Session) Fetch(f Fetch) (got Fetched, err error) {
+	s.scattered = f.Scattered
 	reply, err := s.request(uploadPack)
 	if err != nil {
 		return got, err
@@ -56,9 +59,16 @@ func (s *Session) Fetch(f Fetch) (got Fetched, err error) {
 	if strings.Contains(features, "shallow") {
 		request.Depth = f.Depth
 	}
-	if err = s.negotiate(&request, &got); err == nil && got.Pack == nil && !request.Done {
+	round := func() error {
+		message := encode(request.Write)
+		if strings.Contains(features, "ref-in-want") {
+			message = wantByName(message, request.Wants[0], "refs/heads/"+f.Branch)
+		}
+		return s.negotiate(message, &got)
+	}
+	if err = round(); err == nil && got.Pack == nil && !request.Done {
 		request.Done = true
-		err = s.negotiate(&request, &got)
+		err = round()
 	}
 	if err == nil && got.Pack == nil {
 		err = errors.New("the server sent no pack")
@@ -106,9 +116,17 @@ func (s *Session) list(f Fetch) (got Fetched, err error) {
 	return got, err
 }
 
+// wantByName makes a request name the ref in place of its tip, as Git does if a server offers that.
+// Coppice no longer does, so package protocol has no word for it.
+func wantByName(request []byte, tip object.ID, ref string) []byte {
+	byID := encode(func(w *protocol.Writer) { w.IDLine("want", tip) })
+	byName := encode(func(w *protocol.Writer) { w.Line("want-ref ", ref) })
+	return bytes.Replace(request, byID, byName, 1)
+}
+
 // negotiate runs one round, which brings a pack if the server is ready.
-func (s *Session) negotiate(request *protocol.FetchRequest, got *Fetched) error {
-	reply, err := s.request(uploadPack, encode(request.Write))
+func (s *Session) negotiate(request []byte, got *Fetched) error {
+	reply, err := s.request(uploadPack, request)
 	if err != nil {
 		return err
 	}
@@ -118,17 +136,24 @@ func (s *Session) negotiate(request *protocol.FetchRequest, got *Fetched) error 
 		if err != nil {
 			return err
 		}
+		visit := func([]byte) error { return nil }
 		switch string(title) {
 		case "packfile":
 			s.pack.Reset()
 			_, err := s.pack.ReadFrom(protocol.NewSidebandReader(r, io.Discard))
 			got.Pack = s.pack.Bytes()
 			return err
+		case "wanted-refs": // the branch may have moved since it was listed
+			visit = func(line []byte) (err error) {
+				id, _, _ := bytes.Cut(line, []byte(" "))
+				got.Tip, err = object.ParseID(id)
+				return err
+			}
 		case "acknowledgments", "shallow-info":
 		default:
 			return fmt.Errorf("the server sent the unasked section %.40q", title)
 		}
-		if end, err = r.Section(func([]byte) error { return nil }); err != nil {
+		if end, err = r.Section(visit); err != nil {
 			return err
 		}
 	}

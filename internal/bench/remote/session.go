@@ -9,6 +9,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
@@ -38,6 +39,8 @@ type Session struct {
 	at       int
 	caller   Caller
 	deadline time.Time
+	// scattered moves the session to another node before each request that has a body.
+	scattered bool
 
 	authorization  string // empty until the server has asked
 	conn           net.Conn
@@ -53,7 +56,8 @@ var sessions = sync.Pool{New: func() any { return &Session{reader: bufio.NewRead
 // addresses, it goes on to the next only if it cannot connect.
 func Open(urls []*url.URL, first int, caller Caller, deadline time.Time) *Session {
 	s := sessions.Get().(*Session)
-	s.urls, s.at, s.caller, s.deadline, s.authorization = urls, first, caller, deadline, ""
+	s.urls, s.at, s.caller, s.deadline = urls, first, caller, deadline
+	s.authorization, s.scattered = "", false
 	return s
 }
 
@@ -99,6 +103,10 @@ func (s *Session) dial() (err error) {
 
 // request sends a POST with the given body to a service, or with no body gets its advertisement.
 func (s *Session) request(service string, body ...[]byte) ([]byte, error) {
+	if others := len(s.urls) - 1; s.scattered && body != nil && others > 0 {
+		s.hangUp()
+		s.at = (s.at + 1 + rand.N(others)) % len(s.urls)
+	}
 	status, reply, err := s.exchange(service, body)
 	if err == nil && status == http.StatusUnauthorized && s.authorization == "" {
 		s.authorization = base64.StdEncoding.EncodeToString([]byte(s.caller.User + ":" + s.caller.Token))
