@@ -39,19 +39,29 @@ func await(ts *testscript.TestScript, _ bool, args []string) {
 
 // metric sums the series of one node that start with a prefix.
 func metric(ts *testscript.TestScript, url, token, prefix string) (sum float64) {
-	request, err := http.NewRequest(http.MethodGet, url+"/metrics", nil)
+	body, err := scrape(url, token)
 	ts.Check(err)
-	request.Header.Set("Authorization", "Bearer "+token)
-	response, err := http.DefaultClient.Do(request)
-	ts.Check(err)
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	ts.Check(err)
-	for row := range strings.Lines(string(body)) {
+	for row := range strings.Lines(body) {
 		if fields := strings.Fields(row); strings.HasPrefix(row, prefix) {
 			value, _ := strconv.ParseFloat(fields[len(fields)-1], 64)
 			sum += value
 		}
 	}
 	return sum
+}
+
+// scrape returns the metrics of one node.
+func scrape(url, token string) (string, error) {
+	request, err := http.NewRequest(http.MethodGet, url+"/metrics", nil)
+	if err != nil {
+		return "", err
+	}
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	return string(body), err
 }

@@ -1,0 +1,160 @@
+package scenarios
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/catalog"
+	"coppice.dev/coppice/internal/git/gittest"
+	"coppice.dev/coppice/test/devcluster"
+)
+
+// calls counts calls between nodes by method. A node's calls to itself count, and Raft's messages do not.
+type calls map[string]int
+
+// TestCallsOfAPushAndAFetch pins what the two usual commands cost, in a repository whose branches are
+// unlisted. Lower these counts when a change saves a call, and raise one only on purpose.
+func TestCallsOfAPushAndAFetch(t *testing.T) {
+	t.Parallel()
+	for _, want := range []struct {
+		nodes       int // of four, one is no member of the shard, and the client uses that one
+		push, fetch calls
+	}{
+		{
+			nodes: 3,
+			push:  calls{"hints.get": 1, "refs.mirror": 1, "packs.put": 3, "hints.put": 3, "refs.swap": 1},
+			fetch: calls{"refs.read": 2, "refs.changes": 1, "hints.put": 3},
+		},
+		{
+			nodes: 4,
+			push: calls{
+				"hints.get": 1, "refs.mirror": 1, "refs.witness": 1, "push.build": 1, "packs.put": 3, "hints.put": 3, "refs.swap": 1,
+			},
+			fetch: calls{"refs.read": 2, "refs.changes": 1, "refs.witness": 2, "fetch.answer": 1, "hints.put": 3},
+		},
+	} {
+		t.Run(fmt.Sprint(want.nodes, " nodes"), func(t *testing.T) {
+			t.Parallel()
+			c := devcluster.Start(t, fmt.Sprint("--nodes=", want.nodes))
+			if _, err := c.Coppice("policy", "config", devcluster.Repo, "--unlist", "agents/"); err != nil {
+				t.Fatal(err)
+			}
+			gateway := furthestFromShard(t, c)
+			author, reader := gittest.New(t), gittest.New(t)
+			commits := 0
+			commit := func() {
+				commits++
+				author.Write("count", fmt.Append(nil, commits))
+				author.Commit()
+			}
+			var branch string
+			push := func() { author.Run("push", c.GitURL(gateway, "author", devcluster.Repo), "HEAD:refs/heads/"+branch) }
+			fetch := func(user string) {
+				reader.Run("fetch", c.GitURL(gateway, user, devcluster.Repo), "+"+branch+":latest")
+			}
+			branch = "main"
+			commit()
+			push()
+
+			// Each try has a branch of its own, so that no branch grows long enough to be compacted.
+			prepare := func() {
+				branch = fmt.Sprint("agents/task-", commits)
+				author.Run("checkout", "--detach", "main")
+				commit()
+				push()
+				fetch("reader")
+				commit()
+			}
+			expectCalls(t, c, "a push", want.push, prepare, push)
+			// As with CI, the user who fetches has not seen the branch before.
+			expectCalls(t, c, "a fetch", want.fetch, func() { prepare(); push() }, func() { fetch(fmt.Sprint("ci-", commits)) })
+		})
+	}
+}
+
+// furthestFromShard returns a node that is no member of the only shard, or failing that a follower.
+func furthestFromShard(t *testing.T, c *devcluster.Cluster) int {
+	var status catalog.Status
+	out, err := c.Coppice("status", "--json")
+	if err == nil {
+		err = json.Unmarshal([]byte(out), &status)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	shard := status.Groups[len(status.Groups)-1]
+	outsider := slices.IndexFunc(c.Nodes, func(n *devcluster.Node) bool {
+		return !slices.ContainsFunc(shard.Members, func(m catalog.MemberStatus) bool { return m.Node == n.Name })
+	})
+	if outsider >= 0 {
+		return outsider
+	}
+	return slices.IndexFunc(c.Nodes, func(n *devcluster.Node) bool { return n.Name != shard.Leader })
+}
+
+// expectCalls repeats a command until it has made exactly the wanted calls several times. In any one try,
+// maintenance or a hedge may add a call, and on a busy machine one may arrive late. But a command
+// that always makes one more, or one fewer, does not pass.
+func expectCalls(t *testing.T, c *devcluster.Cluster, what string, want calls, prepare, command func()) {
+	const matchesNeeded, maxTries = 2, 60
+	t.Helper()
+	seen := map[string]int{}
+	for range maxTries {
+		prepare()
+		// The index postpones its last copies by a quarter of a second, so its calls are awaited for longer.
+		// To wait as long for the rest would let in the reads that nodes make every second.
+		const brief, long = 10 * time.Millisecond, 350 * time.Millisecond
+		before := callsServed(t, c, long)
+		command()
+		made := callsServed(t, c, brief)
+		made["hints.put"] = callsServed(t, c, long)["hints.put"]
+		for method := range made {
+			if made[method] -= before[method]; made[method] == 0 {
+				delete(made, method)
+			}
+		}
+		seen[fmt.Sprint(made)]++
+		if seen[fmt.Sprint(want)] == matchesNeeded {
+			return
+		}
+	}
+	t.Errorf("%s should make the calls %v", what, want)
+	for made, tries := range seen {
+		t.Logf("%2d tries made %s", tries, made)
+	}
+}
+
+var (
+	callsRow = regexp.MustCompile(`coppice_rpc_calls_total{method="(.*)"} (\d+)`)
+	// periodic matches the methods that nodes call by the clock, with or without clients.
+	periodic = regexp.MustCompile(`^(catalog\.(follow|ping|callback)|clock\.read|maintain\.ping|hints\.digests|\w+\.report|refs\.stats)$`)
+)
+
+// callsServed returns the cluster's totals once they have not risen for a while, since a command is
+// answered before the last replica has its writes.
+func callsServed(t *testing.T, c *devcluster.Cluster, quiet time.Duration) calls {
+	for last := (calls{}); ; time.Sleep(quiet) {
+		sum := calls{}
+		for _, n := range c.Nodes {
+			metrics, err := scrape(n.URL, c.Token)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, row := range callsRow.FindAllStringSubmatch(metrics, -1) {
+				if count, _ := strconv.Atoi(row[2]); !periodic.MatchString(row[1]) {
+					sum[row[1]] += count
+				}
+			}
+		}
+		if maps.Equal(sum, last) {
+			return sum
+		}
+		last = sum
+	}
+}
