@@ -3,7 +3,6 @@ package scenarios
 import (
 	"encoding/json"
 	"fmt"
-	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -109,7 +108,7 @@ func expectCalls(t *testing.T, c *devcluster.Cluster, what string, want calls, p
 		prepare()
 		// The index postpones its last copies by a quarter of a second, so its calls are awaited for longer.
 		// To wait as long for the rest would let in the reads that nodes make every second.
-		const brief, long = 10 * time.Millisecond, 350 * time.Millisecond
+		const brief, long = 20 * time.Millisecond, 350 * time.Millisecond
 		before := callsServed(t, c, long)
 		command()
 		made := callsServed(t, c, brief)
@@ -136,25 +135,21 @@ var (
 	periodic = regexp.MustCompile(`^(catalog\.(follow|ping|callback)|clock\.read|maintain\.ping|hints\.digests|\w+\.report|refs\.stats)$`)
 )
 
-// callsServed returns the cluster's totals once they have not risen for a while, since a command is
-// answered before the last replica has its writes.
-func callsServed(t *testing.T, c *devcluster.Cluster, quiet time.Duration) calls {
-	for last := (calls{}); ; time.Sleep(quiet) {
-		sum := calls{}
-		for _, n := range c.Nodes {
-			metrics, err := scrape(n.URL, c.Token)
-			if err != nil {
-				t.Fatal(err)
-			}
-			for _, row := range callsRow.FindAllStringSubmatch(metrics, -1) {
-				if count, _ := strconv.Atoi(row[2]); !periodic.MatchString(row[1]) {
-					sum[row[1]] += count
-				}
+// callsServed returns the cluster's totals after a pause, since a command is answered before the last
+// replica has its writes. A pause that proves too short only spoils that try.
+func callsServed(t *testing.T, c *devcluster.Cluster, pause time.Duration) calls {
+	time.Sleep(pause)
+	sum := calls{}
+	for _, n := range c.Nodes {
+		metrics, err := scrape(n.URL, c.Token)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, row := range callsRow.FindAllStringSubmatch(metrics, -1) {
+			if count, _ := strconv.Atoi(row[2]); !periodic.MatchString(row[1]) {
+				sum[row[1]] += count
 			}
 		}
-		if maps.Equal(sum, last) {
-			return sum
-		}
-		last = sum
 	}
+	return sum
 }
