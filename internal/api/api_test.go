@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"regexp"
 	"slices"
@@ -66,7 +67,7 @@ func TestEveryRouteRefusesTooLittleAccess(t *testing.T) {
 func TestAFormCannotUseARememberedPassword(t *testing.T) {
 	n := start(t, nil)
 	for contentType, want := range map[string]int{"text/plain": 415, "": 415, "application/json": 200} {
-		request := httptest.NewRequest("POST", "/api/v1/tokens", strings.NewReader(`{"access":"admin"}`))
+		request := httptest.NewRequest(http.MethodPost, "/api/v1/tokens", strings.NewReader(`{"access":"admin"}`))
 		request.SetBasicAuth("me", n.admin)
 		request.Header.Set("Content-Type", contentType)
 		answer := httptest.NewRecorder()

@@ -179,7 +179,11 @@ func (a *Agent) pingAll(ctx context.Context, nodes []cluster.Node) []*pong {
 // answering returns the set of those nodes that answer a ping, or a second one.
 func (a *Agent) answering(ctx context.Context, nodes []cluster.Node) map[cluster.NodeID]bool {
 	answered := make([]bool, len(nodes))
-	forEach(nodes, func(i int, node cluster.Node) { answered[i] = a.ping(ctx, node) != nil || a.ping(ctx, node) != nil })
+	forEach(nodes, func(i int, node cluster.Node) {
+		for try := 0; try < 2 && !answered[i]; try++ {
+			answered[i] = a.ping(ctx, node) != nil
+		}
+	})
 	set := map[cluster.NodeID]bool{}
 	for i, node := range nodes {
 		if answered[i] {

@@ -145,7 +145,7 @@ func (m *manifest) tryPrepare(ctx context.Context, settings map[string]string, d
 		return nil, err
 	case p := <-deaths:
 		cancel()
-		<-done
+		<-done //nolint:errcheck // It was cancelled, and must only stop reading the list of nodes.
 		return p, nil
 	}
 }
