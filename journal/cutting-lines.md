@@ -23,8 +23,9 @@ it is too large to rebuild, and its clones are then exact at once.
 
 A rebuild loses to any push that moves the ref first, so a branch that was never idle kept its surplus for ever
 (`TestAStrandedBranchThatIsNeverIdleLetsTheRestGo`). To hold the pushes back would need a lock that outlives a crash. Instead
-a worker that has lost marks the record, and each push then builds a new line, as a force-push does. Whoever wins the swap has
-done the work. The price is one slow push, which copies what the branch has gained since it took the surplus.
+a worker that has lost marks the record, and a push that meets the mark does the rebuild before its own work. Whoever wins the
+swap has done it. The price is one slow push, which copies what the branch has gained since it took the surplus. At first the copy
+was part of that push, and so of its budget, which a large branch would have spent.
 
 ## Hiding comes before the fence
 

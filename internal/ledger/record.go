@@ -70,7 +70,7 @@ type Record struct {
 
 	Kind Kind
 	// Retiring is set on a Marker that nothing new may depend on, and on a Former line whose hidden part
-	// has yet to be fenced. On a Live record it asks the next move to start a new line.
+	// has yet to be fenced. On a Live record it asks a push to rebuild the ref before it moves it.
 	Retiring bool
 	// Time is the cluster time at which the ref last moved, or the hold was made or renewed. It paces expiry
 	// and the grace period, and decides nothing else.

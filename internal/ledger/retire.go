@@ -21,7 +21,7 @@ func (l *Ledger) MarkRetiring(ctx context.Context, r *Record) (*Record, error) {
 	return l.replace(ctx, marked)
 }
 
-// AskToLeave asks the next move of a ref to start a new line, unless the ref has left this one already.
+// AskToLeave asks the next push to give a ref a new line, unless the ref has left this one already.
 func (l *Ledger) AskToLeave(ctx context.Context, repo cluster.RepoID, name line.Name) error {
 	_, err := l.amendLine(ctx, repo, name, nil, func(r *Record) (*refstore.Txn, error) {
 		if !r.Exists() || r.Retiring {

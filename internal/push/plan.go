@@ -73,8 +73,6 @@ func (pl *plan) chooseLine(ctx context.Context, tip *node, u *update) (*line.Lin
 	case !forward:
 		pl.forced = true
 		return line.New(u.Ref), nil
-	case u.current.Retiring:
-		return line.New(u.Ref), nil // pushes have kept a worker from rebuilding it, so this one does
 	case !own.Shared() && own.Len() > 0 && tip.on != nil && tip.on.Shared():
 		return line.New(u.Ref), nil // it was merged, and a base now holds all that its packs do
 	}

@@ -40,6 +40,9 @@ func (b *build) close() {
 
 // publish builds one ref's change on its current record, and swaps that record.
 func (p *push) publish(ctx context.Context, reader *history.Reader, u *update) error {
+	if u.current.Retiring && !u.New.IsZero() && p.helpRebuild(ctx, u.current) {
+		return ledger.ErrMoved
+	}
 	var b build
 	defer b.close()
 	if u.New.IsZero() {

@@ -2,6 +2,7 @@ package push
 
 import (
 	"context"
+	"errors"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/protocol"
@@ -14,15 +15,30 @@ import (
 // The ref has not moved, so its log, its pusher and its time stay as they are. If a push gets there
 // first, Rebuild returns ledger.ErrMoved.
 func (s *Pusher) Rebuild(ctx context.Context, repo *cluster.Repo, r *ledger.Record) error {
-	p := s.begin(Request{Repo: repo})
-	p.incoming = &incoming{}
+	return s.begin(Request{Repo: repo}).rebuild(ctx, r)
+}
+
+// rebuild is a push of its own, with no pack, to the same repository as p.
+func (p *push) rebuild(ctx context.Context, r *ledger.Record) error {
+	p = &push{Request: Request{Repo: p.Repo}, store: p.store, config: p.config, incoming: &incoming{}}
 	u := &update{Update: protocol.Update{Ref: r.Ref(), Old: r.Tip, New: r.Tip}, current: r}
 	var b build
 	defer b.close()
-	if err := p.build(ctx, p.store.NewReader(repo), u, &b); err != nil {
+	if err := p.build(ctx, p.store.NewReader(p.Repo), u, &b); err != nil {
 		return err
 	}
 	b.From, b.Tip, b.Pusher = r, r.Tip, r.Pusher
 	_, err := p.store.Ledger.Move(ctx, b.Move)
 	return err
+}
+
+// helpRebuild does what a worker could not, because pushes kept moving the ref, and reports whether the record
+// has changed. The copy is no part of the push, so it draws on no budget, and its failure fails nothing.
+func (p *push) helpRebuild(ctx context.Context, r *ledger.Record) bool {
+	apart, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	stop := context.AfterFunc(ctx, cancel)
+	defer stop()
+	err := p.rebuild(apart, r)
+	return err == nil || errors.Is(err, ledger.ErrMoved)
 }

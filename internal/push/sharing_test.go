@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/line"
@@ -133,4 +134,30 @@ func TestDroppingACommitNeverCopiesAHugeTrunk(t *testing.T) {
 	if l := growAndDrop(Files{"huge": noise(1, 64<<20)}); l.Len() > 0 {
 		t.Errorf("trunk copied %d bytes", line.Size(l.Packs))
 	}
+}
+
+func TestAPushIsNotChargedForTheRebuildThatItIsAskedFor(t *testing.T) {
+	const topic = "refs/heads/topic"
+	c, git, first := start(t)
+	secret, side := git.Commit(Files{"secret": "s"}, first), git.Commit(Files{"side": noise(1, 2<<20)}, first)
+	merge := git.Commit(nil, secret, side)
+	c.Push(Trunk, merge, git.Pack(merge, first))
+	stranded := c.Push(topic, side, git.PackOf()).Line
+	c.Push(Trunk, first, git.PackOf())
+	if err := c.Store.Ledger.AskToLeave(t.Context(), c.Repo.ID, stranded.Name); err != nil {
+		t.Fatal(err)
+	}
+
+	small := budget.Push
+	small.WrittenBytes = 1 << 20
+	ctx, spending := budget.Start(t.Context(), budget.Request{Limits: small})
+	defer spending.End()
+	next := git.Commit(Files{"more": "work"}, side)
+	if err := c.Pusher.Push(ctx, c.Request(topic, side, next, git.Pack(next, side)))[0].Err; err != nil {
+		t.Fatal(err)
+	}
+	if r := c.Record(topic); r.Line.ID == stranded.ID || r.Retiring {
+		t.Errorf("the branch was not rebuilt: %+v", r)
+	}
+	c.Check(git, topic)
 }
