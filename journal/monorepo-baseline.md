@@ -67,7 +67,7 @@ There a shallow fetch brings nearly all history from either server, since merges
   the rate of landings among them, mean little.
 - **The failure came from the run's settings.** That fetch took 14.5 s, and a pack that it was reading had been reclaimed, which
   a grace of 10 s allows. The default is now the cluster's own hour. With that, and 10,000 files under the same 55,000 commits,
-  the case passes, and still sends all history: 69 MB against 23. `644e086` sends the same objects there in all five fetches and pulls.
+  the case passes, and still sends all history: 69 MB against 23. `644e086` sends as many objects there in all five fetches and pulls.
 - There was one copy of everything, to spare the disk, so pushes cost less than with three.
 - CPU is charged only while a request is open, in ticks of 10 ms. Idle nodes would otherwise be charged for the minute that
   a client may spend on an answer. Work that follows an answer is missed. Stock Git is charged for HTTP too.
@@ -80,7 +80,7 @@ There a shallow fetch brings nearly all history from either server, since merges
 
 ## What we got wrong
 
-The last 30 commits were first pushed from a repository with bitmaps, and Git then makes no thin deltas. A blobless fetch of ten
+The last 30 commits were first pushed from a repository with bitmaps, where Git makes poor thin packs. A blobless fetch of ten
 commits needed no lazy fetch, and the worst row of the table looked fine. They are now pushed with `push.useBitmaps=false`.
 
 ## Not yet measured
