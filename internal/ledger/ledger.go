@@ -40,6 +40,8 @@ type Ledger struct {
 	copies *otter.Cache[refstore.Key, *recent]
 	// markers holds the epoch in which each marker was last seen to stand.
 	markers *otter.Cache[refstore.Key, cluster.Epoch]
+	// brokenSeals holds, for each repository whose tags this node has lately moved, when it saw that they could be.
+	brokenSeals *otter.Cache[cluster.RepoID, brokenSeal]
 	// floor is the last one that refused a transaction. What is cached from below it is read again.
 	floor atomic.Pointer[refstore.Fence]
 }
@@ -48,8 +50,9 @@ type Ledger struct {
 func New(store refstore.Store, hints hint.Store, catalog cluster.Catalog) *Ledger {
 	l := &Ledger{
 		store: store, hints: hints, catalog: catalog,
-		copies:  otter.Must(&otter.Options[refstore.Key, *recent]{MaximumSize: maxCachedCopies}),
-		markers: otter.Must(&otter.Options[refstore.Key, cluster.Epoch]{MaximumSize: maxCachedMarkers}),
+		copies:      otter.Must(&otter.Options[refstore.Key, *recent]{MaximumSize: maxCachedCopies}),
+		markers:     otter.Must(&otter.Options[refstore.Key, cluster.Epoch]{MaximumSize: maxCachedMarkers}),
+		brokenSeals: otter.Must(&otter.Options[cluster.RepoID, brokenSeal]{MaximumSize: maxCachedCopies}),
 	}
 	l.floor.Store(&refstore.Fence{})
 	return l

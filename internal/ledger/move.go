@@ -117,6 +117,9 @@ func sameMoves(a, b *Record) bool {
 func (l *Ledger) prepare(ctx context.Context, m Move, op Op, current, marker *Record) (refstore.Txn, []*Record, error) {
 	var txn refstore.Txn
 	now, err := l.stamp(ctx, &txn)
+	if err == nil {
+		txn.Relies.Tags, err = l.unseal(ctx, current.Key)
+	}
 	if err == nil && m.Permit != nil {
 		txn.Relies.Policy, err = m.Permit(ctx, l.floor.Load().Policy)
 	}

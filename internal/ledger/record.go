@@ -26,7 +26,7 @@ const (
 // Kind says what a record stands for.
 type Kind byte
 
-// The kinds of record. Those after Marker are holds.
+// The kinds of record. Those from Former to Archive are holds.
 const (
 	// Absent is no record at all.
 	Absent Kind = iota
@@ -47,10 +47,13 @@ const (
 	// Archive keeps the older entries of the logs of all a repository's refs in its slot. Its Line lists packs
 	// that are package reflog's, and hold no Git objects.
 	Archive
+	// Sealed says that no tag of the repository can move, and Unsealed that some may: see seal.go.
+	Sealed
+	Unsealed
 )
 
 func (k Kind) String() string {
-	return [...]string{"absent", "live", "marker", "former", "replaced", "writing", "barred", "trail", "archive"}[k]
+	return [...]string{"absent", "live", "marker", "former", "replaced", "writing", "barred", "trail", "archive", "sealed", "unsealed"}[k]
 }
 
 // Op identifies one move of a ref.
@@ -69,7 +72,7 @@ type Record struct {
 	Seen cluster.Epoch
 
 	Kind Kind
-	// Retiring is set on a Marker that nothing new may depend on, and on a Former line whose hidden part
+	// Retiring is set on a Marker or a broken seal that nothing new may depend on, and on a Former line whose hidden part
 	// has yet to be fenced. On a Live record it asks a push to rebuild the ref before it moves it.
 	Retiring bool
 	// Time is the cluster time at which the ref last moved, or the hold was made or renewed. It paces expiry
@@ -149,7 +152,7 @@ func (r *Record) Encode() []byte {
 		w.Fixed(r.Trail)
 	case Barred:
 		w.Uint(uint64(r.Born))
-	case Absent, Marker:
+	case Absent, Marker, Sealed, Unsealed:
 	}
 	return w
 }
@@ -160,7 +163,7 @@ func (r *Record) decodeHead(in *wire.Reader) error {
 		return fmt.Errorf("the record of %q has format %d and this program reads up to %d: upgrade it",
 			r.Key.Name, v, format)
 	}
-	if r.Kind = Kind(in.Byte()); r.Kind > Archive {
+	if r.Kind = Kind(in.Byte()); r.Kind > Unsealed {
 		return fmt.Errorf("the record of %q: %w", r.Key.Name, wire.ErrMalformed)
 	}
 	in.Fixed(r.Tip[:])
@@ -203,7 +206,7 @@ func Decode(e refstore.Entry) (*Record, error) {
 		r.Trail = bytes.Clone(in.Rest())
 	case Barred:
 		r.Born = cluster.Epoch(in.Uint())
-	case Absent, Marker:
+	case Absent, Marker, Sealed, Unsealed:
 	}
 	if err := in.Done(); err != nil {
 		return nil, fmt.Errorf("the record of %q: %w", e.Key.Name, err)

@@ -20,6 +20,8 @@ const (
 	// KindMarker keys are named by a directory of refs. They are apart from the refs so that no listing
 	// has to pass over them, and each shares a slot with the ref of the same name.
 	KindMarker Kind = 'm'
+	// KindSeal keys say whether a repository's tags may be changing. Each repository has one.
+	KindSeal Kind = 's'
 	// KindHold keys are named by a full ref name, a NUL and a suffix. They keep packs that the
 	// ref's record does not name.
 	KindHold Kind = 'h'

@@ -130,6 +130,8 @@ type Fence struct {
 	Names cluster.Epoch
 	// Clock concerns the epoch in which the clock that stamped a record was last compared with others.
 	Clock cluster.Epoch
+	// Tags concerns the epoch in which the seal on a repository's tags was last seen to be broken.
+	Tags cluster.Epoch
 	// Policy is no epoch, but the revision of the catalog whose rules and credentials allowed the write.
 	Policy int64
 }
@@ -137,7 +139,7 @@ type Fence struct {
 // Admits reports whether a floor lets through a transaction that relies on these epochs.
 func (floor Fence) Admits(relies Fence) bool {
 	return admits(floor.Packs, relies.Packs) && admits(floor.Lines, relies.Lines) && admits(floor.Names, relies.Names) &&
-		admits(floor.Clock, relies.Clock) && admits(floor.Policy, relies.Policy)
+		admits(floor.Clock, relies.Clock) && admits(floor.Tags, relies.Tags) && admits(floor.Policy, relies.Policy)
 }
 
 func admits[T cluster.Epoch | int64](floor, relied T) bool { return relied == 0 || relied >= floor }

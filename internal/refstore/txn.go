@@ -55,13 +55,13 @@ func (t Txn) Size() int {
 func (floor Fence) Max(other Fence) Fence {
 	return Fence{
 		max(floor.Packs, other.Packs), max(floor.Lines, other.Lines), max(floor.Names, other.Names),
-		max(floor.Clock, other.Clock), max(floor.Policy, other.Policy),
+		max(floor.Clock, other.Clock), max(floor.Tags, other.Tags), max(floor.Policy, other.Policy),
 	}
 }
 
 // Highest returns the highest of the epochs.
 func (floor Fence) Highest() cluster.Epoch {
-	return max(floor.Packs, floor.Lines, floor.Names, floor.Clock)
+	return max(floor.Packs, floor.Lines, floor.Names, floor.Clock, floor.Tags)
 }
 
 // Compare orders keys by kind, repository and name.

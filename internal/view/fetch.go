@@ -48,9 +48,11 @@ func (v *Views) ForFetch(
 			q.wide = nil
 		}
 	}
-	var refresh *refresh
-	if len(q.wide) > 0 {
-		refresh = v.refresh(s) // Its trip overlaps the reads below.
+	var refresh *refresh // Its trip overlaps the reads below.
+	if slices.Equal(q.wide, []string{tags}) {
+		refresh = v.refreshTags(s)
+	} else if len(q.wide) > 0 {
+		refresh = v.refresh(s)
 	}
 	tips, err := v.namedTips(ctx, s, &q)
 	if err != nil {
@@ -63,9 +65,9 @@ func (v *Views) ForFetch(
 	}
 	v.use(c, named, clock.Now(), hint.Visible).Save()
 
-	var listed *listing
 	var runs []Run
 	if refresh != nil {
+		var listed *listing
 		own, err := v.ownTips(ctx, c, s, q.wide)
 		if err == nil {
 			listed, err = refresh.waitLong(ctx, long)
@@ -86,7 +88,7 @@ func (v *Views) ForFetch(
 	}
 	if q.head {
 		// A client that named what it needs can do without HEAD, so trunk's shard cannot stop it.
-		answer.Head, err = v.trunkTip(ctx, s, tips, listed, len(q.names) > 0)
+		answer.Head, err = v.trunkTip(ctx, s, tips, refresh, len(q.names) > 0)
 	}
 	return answer, err
 }
@@ -155,12 +157,12 @@ func (v *Views) ownTips(ctx context.Context, c Caller, s *repoState, prefixes []
 }
 
 // trunkTip finds trunk among what is being shown, so that HEAD agrees with it, or else reads it.
-func (v *Views) trunkTip(ctx context.Context, s *repoState, tips []ledger.Tip, l *listing, lenient bool) (*ledger.Tip, error) {
+func (v *Views) trunkTip(ctx context.Context, s *repoState, tips []ledger.Tip, done *refresh, lenient bool) (*ledger.Tip, error) {
 	if at, found := search(tips, s.Trunk); found {
 		return &tips[at], nil
 	}
-	if l != nil {
-		return new(l.tip(s.Trunk)), nil
+	if done != nil {
+		return new(done.trunk), nil
 	}
 	read := v.neededTips
 	if lenient {
@@ -177,15 +179,18 @@ func (v *Views) trunkTip(ctx context.Context, s *repoState, tips []ledger.Tip, l
 func (v *Views) Tags(ctx context.Context, repo *cluster.Repo) []ledger.Tip {
 	s := v.stateOf(repo)
 	return s.tags.get(ctx, tagsLife, func(ctx context.Context, old []ledger.Tip) ([]ledger.Tip, error) {
-		_, err := v.refresh(s).wait(ctx) // If it succeeds, it sets the tags itself.
-		return old, err
+		listing, err := v.refreshTags(s).wait(ctx)
+		if err != nil {
+			return old, err
+		}
+		return listing.annotated, nil
 	})
 }
 
 // CurrentTags is Tags as of now, at the cost of a refresh, and with the unlisted tags that the caller's URL lists.
 func (v *Views) CurrentTags(ctx context.Context, c Caller) ([]ledger.Tip, error) {
 	s := v.stateOf(c.Repo)
-	listing, err := v.refresh(s).wait(ctx)
+	listing, err := v.refreshTags(s).wait(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -27,6 +27,8 @@ var (
 	ErrIncomplete = errors.New("the refs cannot be listed in full")
 )
 
+func incomplete(cause error) error { return fmt.Errorf("%w: %w", ErrIncomplete, cause) }
+
 // refresher keeps a node's copy of one repository's listing. The copy is never served as it stands:
 // each request waits for a refresh that began after it arrived, which makes its answer linearizable
 // (I4). All who arrive while one refresh is under way share the next.
@@ -44,6 +46,7 @@ type refresher struct {
 type refresh struct {
 	done    chan struct{}
 	listing *listing
+	trunk   ledger.Tip
 	err     error
 }
 
@@ -67,6 +70,7 @@ func (v *Views) runRefreshes(s *repoState) {
 		refreshes.Inc()
 		if f.err = panics.Guard(func() error { return v.catchUp(s) }); f.err == nil {
 			f.listing = s.refresher.listing
+			f.trunk = f.listing.tip(s.Trunk)
 			v.setListedRefs(s, int64(f.listing.refs))
 			s.tags.set(f.listing.annotated)
 		}
@@ -104,7 +108,7 @@ func (v *Views) catchUp(s *repoState) error {
 	if errors.Is(err, refstore.ErrTooOld) {
 		return v.scan(ctx, s)
 	} else if err != nil {
-		return fmt.Errorf("%w: %w", ErrIncomplete, err)
+		return incomplete(err)
 	}
 	r.listing, r.checkpoint = r.listing.with(s.coverage, changes), checkpoint
 	if r.listing.refs > s.ceiling {
@@ -123,12 +127,12 @@ func (v *Views) scan(ctx context.Context, s *repoState) error {
 	scans.Inc()
 	_, checkpoint, err := v.ledger.Changes(ctx, s.listedRange(allRefs), nil)
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrIncomplete, err)
+		return incomplete(err)
 	}
 	var tips []ledger.Tip
 	for tip, err := range v.ledger.List(ctx, s.listedRange(allRefs)) {
 		if err != nil {
-			return fmt.Errorf("%w: %w", ErrIncomplete, err)
+			return incomplete(err)
 		}
 		if tips = append(tips, tip); len(tips) > s.ceiling {
 			return r.overflow()

@@ -89,6 +89,7 @@ type repoState struct {
 	same atomic.Pointer[cluster.Repo]
 
 	refresher refresher
+	sealed    sealedTags
 	reviews   reviews
 	// listedRefs is the length of the last listing, and uncounted how many refs this node has added since.
 	listedRefs, uncounted atomic.Int64

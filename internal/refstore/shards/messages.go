@@ -78,12 +78,13 @@ func writeFence(w *wire.Writer, f refstore.Fence) {
 	w.Uint(uint64(f.Lines))
 	w.Uint(uint64(f.Names))
 	w.Uint(uint64(f.Clock))
+	w.Uint(uint64(f.Tags))
 	w.Int(f.Policy)
 }
 
 func readFence(r *wire.Reader) refstore.Fence {
 	epoch := func() cluster.Epoch { return cluster.Epoch(r.Uint()) }
-	return refstore.Fence{Packs: epoch(), Lines: epoch(), Names: epoch(), Clock: epoch(), Policy: r.Int()}
+	return refstore.Fence{Packs: epoch(), Lines: epoch(), Names: epoch(), Clock: epoch(), Tags: epoch(), Policy: r.Int()}
 }
 
 func writeKey(w *wire.Writer, k refstore.Key) {

@@ -223,8 +223,8 @@ func malformedSwaps(f Fixture) {
 }
 
 func floorsFence(f Fixture) {
-	floor := refstore.Fence{Packs: 5, Lines: 6, Names: 7, Clock: 3, Policy: 20}
-	for _, raise := range []refstore.Fence{{Packs: 5, Lines: 2, Policy: 20}, {Lines: 6, Names: 7, Clock: 3}} {
+	floor := refstore.Fence{Packs: 5, Lines: 6, Names: 7, Clock: 3, Tags: 4, Policy: 20}
+	for _, raise := range []refstore.Fence{{Packs: 5, Lines: 2, Policy: 20}, {Lines: 6, Names: 7, Clock: 3, Tags: 4}} {
 		if err := f.Store.Raise(f.Context(), raise); err != nil {
 			f.Fatal(err)
 		}
@@ -232,7 +232,7 @@ func floorsFence(f Fixture) {
 	if epoch := f.Store.Epoch(); epoch < 7 {
 		f.Errorf("the epoch is %d, below a floor", epoch)
 	}
-	cases := []refstore.Fence{{Packs: 4}, {Lines: 5}, {Packs: 9, Names: 6}, {Clock: 2}, {Policy: 19}, {}, floor}
+	cases := []refstore.Fence{{Packs: 4}, {Lines: 5}, {Packs: 9, Names: 6}, {Clock: 2}, {Tags: 3}, {Policy: 19}, {}, floor}
 	for i, relies := range slices.Repeat(cases, 4) {
 		step := refstore.Step{Key: f.Key(fmt.Sprint(i)), Put: []byte("x")}
 		_, err := f.Store.Swap(f.Context(), refstore.Txn{Relies: relies, Steps: []refstore.Step{step}})
