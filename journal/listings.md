@@ -27,6 +27,20 @@ ends on a byte, so chunks laid end to end are one gzip member, and a request add
 origin x`, so it now needs every shard, where it used to need one. To leave out a dead shard's tags would delete them from
 mirrors. `--no-tags`, or unlisting `refs/tags/`, brings the old behaviour back.
 
+**That price was higher than we had seen.** On one shard a refresh is one call. On 27 nodes, with nine shards, it took a default
+fetch from 5.8 round trips to 8.9, and a push from 8.9 to 11.4 ([counting trips](counting-trips.md)). It also grows as nodes times shards.
+
+| Option | |
+|---|---|
+| Put all of a repository's tags in one slot | A fetch of `x` must look for the tag `x`, so even `--no-tags` would need that shard, and a crowd of tags would fill it. Not built. |
+| Raise a counter after each tag's swap | Between the swap and the counter, one node can show the tag and then another not (promise 2). Not built. |
+| List the writers under way in one record | Thousands would contend for it, and one that crashes needs a fence all the same. Not built. |
+| **A seal, fenced as a marker is** | A writer reads it once, and writes it only to break it. Chosen. |
+
+Without its floor, `TestNoSealHidesATagFromAWriterThatWasPaused` fails 40 times of 40. A default fetch by name now needs the shard of
+`main` besides its own, and every shard once in ten seconds on each node, and for a few seconds after any tag has moved. A push of a tag
+needs the shard of `main` too. A repository whose tags never rest for 3 s gains little.
+
 ## Choosing the crowd
 
 These were reasoned through, and each counter-example is a case of `TestWhichCrowdIsUnlisted`.

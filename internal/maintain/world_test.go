@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/push/pushtest"
+	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/rpc"
 	"coppice.dev/coppice/internal/rpc/rpctest"
 )
@@ -156,7 +157,7 @@ func (w *world) expectClean() {
 		u.add(r, pace{grace})
 	}
 	for _, r := range records {
-		kept := r.Exists() || r.Kind == ledger.Marker && u.include(r) ||
+		kept := r.Exists() || r.Key.Kind == refstore.KindSeal || r.Kind == ledger.Marker && u.include(r) ||
 			r.Kind == ledger.Former && r.Line.Len() > 0 && u.borrowed[r.Line.ID] == r.Line.Len()
 		if needed += len(r.Locations()); !kept {
 			w.t.Fatalf("a %s record of %s was not reclaimed", r.Kind, r.Ref())

@@ -29,7 +29,7 @@ func TestFetchByNameAsksOneShardAndJoinsTheView(t *testing.T) {
 
 		w.wantFetch(v, alice, byName("others/3", tags), "others/3")
 		got := w.costOf(func() { w.wantFetch(v, alice, byName("others/4", tags), "others/4") })
-		if want := (cost{reads: 1, shards: 1, refreshes: 1, puts: 1}); got != want {
+		if want := (cost{reads: 2, shards: 2, puts: 1}); got != want {
 			t.Errorf("with tags it costs %+v, want %+v", got, want)
 		}
 	})

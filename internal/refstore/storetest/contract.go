@@ -237,7 +237,7 @@ func floorsFence(f Fixture) {
 		step := refstore.Step{Key: f.Key(fmt.Sprint(i)), Put: []byte("x")}
 		_, err := f.Store.Swap(f.Context(), refstore.Txn{Relies: relies, Steps: []refstore.Step{step}})
 		fenced, refused := errors.AsType[*refstore.FencedError](err)
-		if want := i%len(cases) < 5; refused != want || refused && (fenced.Floor != floor || f.Get(step.Key).Value != nil) {
+		if want := i%len(cases) < 6; refused != want || refused && (fenced.Floor != floor || f.Get(step.Key).Value != nil) {
 			f.Errorf("relying on %+v: %v", relies, err)
 		}
 	}
