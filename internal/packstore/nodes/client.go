@@ -18,6 +18,8 @@ const (
 	callTimeout = 10 * time.Second
 	// A node that is full, or that was slow to write, is chosen last for a while.
 	shunFor = 2 * time.Second
+	// deleteGrace is how long a deletion waits for a node that falls silent meanwhile.
+	deleteGrace = time.Second
 )
 
 // Client is the packstore.Store of a cluster's pack nodes.
@@ -98,7 +100,7 @@ func (c *Client) Delete(ctx context.Context, packs ...packstore.Location) error 
 	}
 	results := make(chan error, len(byNode))
 	for id, names := range byNode {
-		go func() { results <- c.DeleteOn(ctx, id, names...) }()
+		go func() { results <- c.deleteUnlessAway(ctx, id, names) }()
 	}
 	var failures error
 	for range byNode {
@@ -107,4 +109,26 @@ func (c *Client) Delete(ctx context.Context, packs ...packstore.Location) error 
 		}
 	}
 	return errors.Join(failures, ctx.Err())
+}
+
+// deleteUnlessAway asks a node to delete, and waits for its answer only while it seems to be up. A sweep
+// deletes one batch after another, so to wait out every call would stop it. What a node misses is an orphan.
+func (c *Client) deleteUnlessAway(ctx context.Context, id cluster.NodeID, names []packstore.Name) error {
+	node, err := c.node(id)
+	if err != nil {
+		return err
+	}
+	done := make(chan error, 1)
+	go func() { done <- c.DeleteOn(context.WithoutCancel(ctx), id, names...) }()
+	if !c.calls.Healthy(node.Addr) {
+		return nil
+	}
+	waiting, stop := rpc.WhileHealthy(ctx, c.calls.Healthy, node.Addr, deleteGrace)
+	defer stop()
+	select {
+	case err := <-done:
+		return err
+	case <-waiting.Done():
+		return nil
+	}
 }

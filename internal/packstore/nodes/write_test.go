@@ -1,12 +1,14 @@
 package nodes_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/packstore"
@@ -200,5 +202,23 @@ func TestANewerFormatIsRefused(t *testing.T) {
 	os.WriteFile(filepath.Join(dir, "FORMAT"), []byte(nodes.FormatLine(3)), 0o600)
 	if _, err := nodes.OpenDisk(dir, nil); err == nil || !strings.Contains(err.Error(), "upgrade") {
 		t.Errorf("got %v", err)
+	}
+}
+
+// Each of these deletions once waited seconds for the frozen node, which stopped a sweep for as long as it was away.
+func TestDeletionsDoNotWaitForAFrozenNode(t *testing.T) {
+	c := start(t, "abc", 3)
+	var packs []packstore.Location
+	for range 40 {
+		packs = append(packs, putEverywhere(t, c, storetest.Random(small)))
+	}
+	c.Nodes[2].Freeze()
+	ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second)
+	defer cancel()
+	for i, at := range packs {
+		if err := c.Packs.Delete(ctx, at); err != nil {
+			t.Fatalf("deletion %d: %v", i, err)
+		}
+		rpctest.Eventually(t, "the others delete it", func() bool { return len(holders(t, at, c.Nodes[:2]...)) == 0 })
 	}
 }
