@@ -7,7 +7,9 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"net/http"
+	"net/netip"
 	"strings"
 	"time"
 	"unicode"
@@ -38,7 +40,21 @@ type Call struct {
 func NewCall(op, from string) *Call {
 	var id [8]byte
 	binary.BigEndian.PutUint64(id[:], rand.Uint64())
-	return &Call{ID: hex.EncodeToString(id[:]), op: op, from: from, start: time.Now()}
+	host, _, _ := net.SplitHostPort(from) // Without it, only a hint is lost.
+	return &Call{ID: hex.EncodeToString(id[:]), Caller: view.Caller{Address: host}, op: op, from: from, start: time.Now()}
+}
+
+// noteForwarded takes the client's address from the nearest proxy, if there is one. A client can forge that,
+// so it is used for hints alone, and is never logged.
+func (c *Call) noteForwarded(header http.Header) {
+	values := header["X-Forwarded-For"]
+	if len(values) == 0 {
+		return
+	}
+	hops := values[len(values)-1]
+	if addr, err := netip.ParseAddr(strings.TrimSpace(hops[strings.LastIndexByte(hops, ',')+1:])); err == nil {
+		c.Address = addr.WithZone("").String()
+	}
 }
 
 // Finish records how the call ended, and returns what to tell the caller if that was badly.

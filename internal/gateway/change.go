@@ -38,6 +38,7 @@ type change struct {
 	pack     []byte
 	upload   io.Reader
 	received func()
+	resent   func(objects int)
 }
 
 // Swap moves a ref between objects that the repository has, as a push would and by the same rules.
@@ -185,7 +186,7 @@ func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
 	}
 	results := g.Pusher.Push(ctx, push.Request{
 		Repo: c.Repo, Pusher: c.Who.Name, User: c.Who.Person(), Commands: ch.updates,
-		Pack: ch.pack, Upload: ch.upload, Received: ch.received,
+		Pack: ch.pack, Upload: ch.upload, Received: ch.received, Resent: ch.resent,
 		CreateOnly: slices.Contains(ch.options, optionCreateOnly),
 		Lenient:    slices.Contains(ch.options, optionLenient) && c.Who.Access == auth.Admin,
 		Strict:     func(ctx context.Context) bool { return ch.exact || g.Views.Strict(ctx, c.Caller, refs) },
@@ -216,7 +217,7 @@ func (g *Gateway) land(ctx context.Context, t *turn, ch change) push.Result {
 	}
 	result := g.Lander.Land(ctx, push.Request{
 		Repo: c.Repo, Pusher: c.Who.Name, User: c.Who.Person(), Commands: ch.updates,
-		Pack: ch.pack, Upload: ch.upload, Received: ch.received,
+		Pack: ch.pack, Upload: ch.upload, Received: ch.received, Resent: ch.resent,
 		Scope:   c.Scope,
 		Nearby:  func(ctx context.Context) []string { return g.Views.Nearby(ctx, c.Caller) },
 		Recheck: func(ctx context.Context, floor int64) (*cluster.State, error) { return g.recheckAt(ctx, c, floor) },

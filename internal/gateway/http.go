@@ -72,6 +72,7 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 	ctx := r.Context()
 	op, access := route.op()
 	call := NewCall(op, r.RemoteAddr)
+	call.noteForwarded(r.Header)
 	err := g.Authenticate(call, r)
 	if err == nil {
 		err = g.locate(call, route.repo, access)

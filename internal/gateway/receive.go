@@ -13,8 +13,14 @@ import (
 	"coppice.dev/coppice/internal/push"
 )
 
-// keepAliveInterval is well within what proxies allow a silent connection.
-const keepAliveInterval = 5 * time.Second
+const (
+	// keepAliveInterval is well within what proxies allow a silent connection.
+	keepAliveInterval = 5 * time.Second
+
+	// manyResent is how many needless objects earn a push resentAdvice.
+	manyResent   = 100
+	resentAdvice = "Git sent %d objects that were already here. To avoid that, run: git config push.negotiate true\n"
+)
 
 // receivePack serves a push, after its advertisement.
 func (g *Gateway) receivePack(ctx context.Context, x *exchange) error {
@@ -35,10 +41,15 @@ func (g *Gateway) receivePack(ctx context.Context, x *exchange) error {
 			alive.start()
 		}
 	}
+	resent := 0
+	ch.resent = func(objects int) { resent = objects }
 	results := g.update(ctx, &x.turn, ch)
 	alive.stop()
 	x.finishReading()
 	x.yield()
+	if resent >= manyResent {
+		_ = band.Progress(fmt.Sprintf(resentAdvice, resent)) // Close reports a failure.
+	}
 
 	g.races.afterPush(ctx, x.Call, results[0])
 	x.told = true

@@ -35,7 +35,7 @@ func listen(t *testing.T) (c *nodestest.Cluster, listeners [3]*listener, gets *a
 		})
 		n.Server.Handle("hints.get", func(context.Context, []byte) ([]byte, error) {
 			gets.Add(1)
-			return []byte{1}, nil // current, and no hints
+			return []byte{1, 0}, nil // current, and no hints
 		})
 	}
 	return c, listeners, gets

@@ -58,7 +58,7 @@ func (c cachedSet) merge(kind Kind) cachedSet {
 		if h.Removed && (kind.fleeting() || h.expired(now)) {
 			continue
 		}
-		if !room.take(h) {
+		if !room.take(h) || room.members > kind.maxMembers() {
 			break
 		}
 		merged = appendHints(merged, h)

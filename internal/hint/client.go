@@ -12,7 +12,7 @@ import (
 
 const (
 	methodPut     rpc.Method = "hints.put"     // see putRequest
-	methodGet     rpc.Method = "hints.get"     // limit, key; the reply is whether the node is current, hints
+	methodGet     rpc.Method = "hints.get"     // limit, keys; the reply is whether the node is current, each key's hints
 	methodDigests rpc.Method = "hints.digests" // shelves; the reply is a digest for each
 	methodPage    rpc.Method = "hints.page"    // key; the reply is the entries after it on its shelf
 )

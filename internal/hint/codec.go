@@ -3,6 +3,7 @@ package hint
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"strings"
 	"sync"
 	"time"
 	"unsafe"
@@ -24,7 +25,11 @@ func (k Key) encode() []byte {
 	key := make([]byte, 0, keyHeadBytes+len(k.Name))
 	key = append(key, keyPrefix, 0, 0, byte(k.Kind))
 	key = append(binary.BigEndian.AppendUint32(key, uint32(k.Repo)), k.Name...)
-	binary.BigEndian.PutUint16(key[1:], uint16(crc32.ChecksumIEEE(key[3:])%shelves))
+	hashed := key[3:]
+	if tagBytes := strings.Index(k.Name, TagEnd); tagBytes >= 0 && k.Kind.fleeting() {
+		hashed = key[4 : keyHeadBytes+tagBytes]
+	}
+	binary.BigEndian.PutUint16(key[1:], uint16(crc32.ChecksumIEEE(hashed)%shelves))
 	return key
 }
 

@@ -30,7 +30,8 @@ type answer struct {
 type poll struct {
 	limit   int
 	unheard []cluster.Node
-	hints   []Hint
+	// sets has what was heard of each key.
+	sets [][]Hint
 	// A node that may lack hints, such as one back with an old disk, answers but is not current (I8).
 	answered, current int
 	// The answer of the trusted node, if it is current, has settled the poll.
@@ -43,26 +44,30 @@ type poll struct {
 // Get implements Store.
 func (c *Client) Get(ctx context.Context, key Key, limit int) ([]Hint, error) {
 	p := c.placer.current()
-	return c.get(ctx, key, limit, c.selfFirst(p, shelfOf(key.encode())), p.quorum(), false)
+	return c.get(ctx, []Key{key}, limit, c.selfFirst(p, shelfOf(key.encode())), p.quorum(), false)
 }
 
 // Glance implements Store.
-func (c *Client) Glance(ctx context.Context, key Key, limit int) ([]Hint, error) {
+func (c *Client) Glance(ctx context.Context, key Key, limit int, others ...Key) ([]Hint, error) {
 	p := c.placer.current()
 	nodes := c.candidates(p, shelfOf(key.encode()))
-	return c.get(ctx, key, limit, nodes, p.quorum(), len(nodes) > 0 && !c.debt(nodes[0].ID).arrears.inDoubt())
+	keys := append([]Key{key}, others...)
+	return c.get(ctx, keys, limit, nodes, p.quorum(), len(nodes) > 0 && !c.debt(nodes[0].ID).arrears.inDoubt())
 }
 
 // get asks nodes in order, until a quorum of them that are current have answered. If it may
 // trust the first, it asks that one alone for as long as it has hope of it.
 func (c *Client) get(
-	ctx context.Context, key Key, limit int, unasked []cluster.Node, quorum int, trustFirst bool,
+	ctx context.Context, keys []Key, limit int, unasked []cluster.Node, quorum int, trustFirst bool,
 ) ([]Hint, error) {
 	var req wire.Writer
 	req.Len(max(limit, 0))
-	req.Fixed(key.encode())
+	for _, key := range keys {
+		req.Bytes(key.encode())
+	}
 
-	poll, answers := poll{limit: max(limit, 0), unheard: slices.Clone(unasked)}, make(chan answer, len(unasked))
+	poll := poll{limit: max(limit, 0), unheard: slices.Clone(unasked), sets: make([][]Hint, len(keys))}
+	answers := make(chan answer, len(unasked))
 	if trustFirst {
 		poll.trusted = unasked[0].ID
 	}
@@ -94,30 +99,45 @@ func (c *Client) get(
 	if poll.answered == 0 {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, cmp.Or(poll.failure, errNoNodes))
 	}
-	if key.Kind == KindRoot && poll.current == 0 && len(poll.hints) == 0 {
+	if keys[0].Kind == KindRoot && poll.current == 0 && len(poll.sets[0]) == 0 {
 		// A fetch by id would take this for proof that no ref has the commit.
 		return nil, fmt.Errorf("%w: all their nodes are still catching up", ErrUnavailable)
 	}
-	if poll.answered > 1 { // One node's answer is a set already.
-		poll.hints = merge(poll.hints)
+	return poll.members(keys), nil
+}
+
+// members returns the live members of each set in turn.
+func (p *poll) members(keys []Key) (all []Hint) {
+	for i, set := range p.sets {
+		if p.answered > 1 { // One node's answer is a set already.
+			set = merge(set)
+		}
+		set = live(set, min(p.limit, keys[i].Kind.maxMembers()), clock.Earliest())
+		for j := range set {
+			set[j].Key = keys[i]
+		}
+		if i == 0 {
+			all = set
+		} else {
+			all = append(all, set...)
+		}
 	}
-	hints := live(poll.hints, limit, clock.Earliest())
-	for i := range hints {
-		hints[i].Key = key
-	}
-	return hints, nil
+	return all
 }
 
 func (p *poll) note(a answer) {
 	p.unheard = slices.DeleteFunc(p.unheard, func(n cluster.Node) bool { return n.ID == a.from })
-	r := wire.NewReader(a.reply)
+	r, sets, err := wire.NewReader(a.reply), slices.Clone(p.sets), a.err
 	current := r.Bool()
-	hints, err := decodeHints(slices.Grow(p.hints, min(p.limit+p.limit/8, 2*len(a.reply)/usualHintBytes)), r.Rest())
-	if err = cmp.Or(a.err, err); err != nil {
+	for i := 0; i < len(sets) && err == nil; i++ {
+		encoded := r.Bytes()
+		sets[i], err = decodeHints(slices.Grow(sets[i], min(p.limit+p.limit/8, 2*len(encoded)/usualHintBytes)), encoded)
+	}
+	if err = cmp.Or(err, r.Done()); err != nil {
 		p.failure = err
 		return
 	}
-	p.hints = hints
+	p.sets = sets
 	if p.answered++; current {
 		p.current++
 		p.settled = p.settled || a.from == p.trusted

@@ -35,20 +35,24 @@ func (m *Memory) Put(_ context.Context, hints ...Hint) error {
 	m.counts.Puts++
 	for _, h := range hints {
 		h.Urgency = Safe
-		m.sets[h.Key] = merge(append(m.sets[h.Key], h))
+		set := merge(append(m.sets[h.Key], h))
+		m.sets[h.Key] = set[:min(len(set), h.Key.Kind.maxMembers())]
 	}
 	return nil
 }
 
 // Get implements Store.
-func (m *Memory) Get(_ context.Context, key Key, limit int) ([]Hint, error) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.counts.Gets++
-	return live(slices.Clone(m.sets[key]), limit, clock.Earliest()), nil
+func (m *Memory) Get(ctx context.Context, key Key, limit int) ([]Hint, error) {
+	return m.Glance(ctx, key, limit)
 }
 
 // Glance implements Store.
-func (m *Memory) Glance(ctx context.Context, key Key, limit int) ([]Hint, error) {
-	return m.Get(ctx, key, limit)
+func (m *Memory) Glance(_ context.Context, key Key, limit int, others ...Key) (hints []Hint, _ error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.counts.Gets++
+	for _, key := range append([]Key{key}, others...) {
+		hints = append(hints, live(slices.Clone(m.sets[key]), min(limit, key.Kind.maxMembers()), clock.Earliest())...)
+	}
+	return hints, nil
 }

@@ -103,14 +103,23 @@ func (s *Server) put(_ context.Context, req []byte) ([]byte, error) {
 
 func (s *Server) get(_ context.Context, req []byte) ([]byte, error) {
 	r := wire.NewReader(req)
-	limit, key := min(r.Uint(), MaxMembers), r.Rest()
-	if !validKey(key) {
-		return nil, wire.ErrMalformed
-	}
+	limit := int(min(r.Uint(), MaxMembers))
 	var reply wire.Writer
-	on := shelfOf(key)
-	reply.Bool(s.current[on].Load() && !s.missed.Load() && s.peers.placer.current().owns(s.peers.self, on))
-	return s.sets.appendHead(reply, key, int(limit))
+	for r.More() {
+		key := r.Bytes()
+		if !validKey(key) {
+			return nil, wire.ErrMalformed
+		}
+		if on := shelfOf(key); reply == nil { // The other keys are on the same shelf.
+			reply.Bool(s.current[on].Load() && !s.missed.Load() && s.peers.placer.current().owns(s.peers.self, on))
+		}
+		head, err := s.sets.appendHead(nil, key, min(limit, kindOf(key).maxMembers()))
+		if err != nil {
+			return nil, err
+		}
+		reply.Bytes(head)
+	}
+	return reply, r.Done()
 }
 
 func (s *Server) digests(_ context.Context, req []byte) ([]byte, error) {

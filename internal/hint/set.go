@@ -11,6 +11,8 @@ import (
 const (
 	MaxMembers  = 4096
 	MaxSetBytes = 8 << 20
+	// MaxServed is the most members in a set of KindServed, which gains some with every renewed token.
+	MaxServed = 128
 )
 
 // latestFirst orders hints. It breaks every tie, so that all nodes agree on a winner.

@@ -29,13 +29,27 @@ const (
 	KindMarker Kind = 'm'
 	// KindView maps a user to the refs and trunk commits that they lately used.
 	KindView Kind = 'v'
+	// KindServed maps a user name to the trunk commits that were lately served under it, to any credential.
+	KindServed Kind = 'u'
 	// KindChecksum maps a run of packs to the checksum of the Git pack that they make.
 	KindChecksum Kind = 'k'
 )
 
 // fleeting hints are read from one node, and wait for no fsync. Every fetch writes one, and the worst
 // that losing one does is to make a push try twice.
-func (k Kind) fleeting() bool { return k == KindView }
+func (k Kind) fleeting() bool { return k == KindView || k == KindServed }
+
+// maxMembers bounds a set of this kind.
+func (k Kind) maxMembers() int {
+	if k == KindServed {
+		return MaxServed
+	}
+	return MaxMembers
+}
+
+// TagEnd ends the hash tag with which the name of a fleeting set may begin. As in Redis Cluster, only the tag
+// is hashed, so the sets that share one are on the same nodes, and one call reads or writes them all.
+const TagEnd = "\x00"
 
 // Key names a set.
 type Key struct {
@@ -80,7 +94,7 @@ type Store interface {
 	// if a quorum is slow. A set keeps a bounded number of members, and drops the oldest.
 	Get(ctx context.Context, key Key, limit int) ([]Hint, error)
 
-	// Glance is Get, for a view, with the answer of one node if that is quick. It can miss a hint whose
-	// writer could not reach that node.
-	Glance(ctx context.Context, key Key, limit int) ([]Hint, error)
+	// Glance is Get, for fleeting sets that share a hash tag, with the answer of one node if that is quick.
+	// It can miss a hint whose writer could not reach that node. The members of each set follow the last's.
+	Glance(ctx context.Context, key Key, limit int, others ...Key) ([]Hint, error)
 }

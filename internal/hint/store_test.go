@@ -88,6 +88,21 @@ func contract(t *testing.T, store hint.Store) {
 		put(t, store, hint.Hint{Key: key, Member: "removed", Stamp: now.Add(time.Second)})
 		expect(t, store, key, 9, "removed= kept=")
 	})
+	t.Run("AGlanceReadsSetsThatShareATag", func(t *testing.T) {
+		for user := range 20 {
+			served := hint.Key{Kind: hint.KindServed, Name: fmt.Sprint(user, hint.TagEnd)}
+			view := hint.Key{Kind: hint.KindView, Name: served.Name + "token"}
+			hints := []hint.Hint{{Key: view, Member: "ref", Stamp: at(0), Urgency: hint.Visible}}
+			for i := range hint.MaxServed + 5 {
+				hints = append(hints, hint.Hint{Key: served, Member: fmt.Sprint(i), Stamp: at(i), Urgency: hint.Visible})
+			}
+			put(t, store, hints...)
+			got, err := store.Glance(t.Context(), view, hint.MaxMembers, served)
+			if len(got) != 1+hint.MaxServed || got[0].Key != view || got[1].Key != served || got[len(got)-1].Member != "5" {
+				t.Fatalf("got %d members, %v", len(got), err)
+			}
+		}
+	})
 	t.Run("ASetDropsItsOldestMembers", func(t *testing.T) {
 		key := hint.Key{Kind: hint.KindView, Name: t.Name()}
 		var hints []hint.Hint

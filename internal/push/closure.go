@@ -30,8 +30,10 @@ type prover struct {
 	lookups int
 
 	// root is the one being proved. It is checked strictly unless it is old, or the push is lenient.
-	root      object.ID
-	strict    bool
+	root   object.ID
+	strict bool
+	// fresh says that no line has the root yet.
+	fresh     bool
 	checkouts checkouts
 }
 
@@ -67,7 +69,8 @@ func (pr *prover) prove(ctx context.Context, root *node) (_ []*addition, err err
 	if pr.added, pr.source = pr.added[:0], nil; root.on != nil && !root.on.Shared() {
 		pr.source = history.Scope{root.on.Whole()}
 	}
-	pr.root, pr.strict = root.ID, root.on == nil && !pr.push.Lenient
+	pr.root, pr.fresh = root.ID, root.on == nil
+	pr.strict = pr.fresh && !pr.push.Lenient
 	switch root.Type {
 	case object.TypeCommit:
 		err = pr.commit(ctx, root)
@@ -253,6 +256,9 @@ func (pr *prover) add(ctx context.Context, id object.ID, t object.Type, previous
 		return nil, err
 	}
 	a := &addition{id: id, previous: previous, origin: from}
+	if from.sent && pr.fresh {
+		pr.push.unneeded.Add(-1)
+	}
 	pr.added = append(pr.added, a)
 	pr.known[id] = fact{t: t, pending: uint32(len(pr.added))}
 	return a, nil

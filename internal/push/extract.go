@@ -34,6 +34,7 @@ func (s *Pusher) Extract(ctx context.Context, req Request) ([]object.ID, []byte,
 	if err != nil {
 		return nil, nil, refuseInvalid(err)
 	}
+	p.reportResent()
 	var framed bytes.Buffer
 	w := packfile.NewWriter(&framed, out.count)
 	_, err = w.Write(out.data)

@@ -65,7 +65,7 @@ func (s *Pusher) buildGuest(ctx context.Context, request []byte) ([]byte, error)
 	if err := p.build(ctx, p.store.NewReader(p.Repo), u, &b); err != nil {
 		return nil, err
 	}
-	return encodeBuilt(u, &b), nil
+	return encodeBuilt(p, u, &b), nil
 }
 
 func encodeGuest(p *push, u *update, onto object.ID) []byte {
@@ -92,12 +92,13 @@ func (s *Pusher) decodeGuest(request []byte) (p *push, u *update, onto object.ID
 	return s.begin(Request{Repo: repo, Commands: []protocol.Update{u.Update}, Pack: r.Rest()}), u, onto, r.Err()
 }
 
-func encodeBuilt(u *update, b *build) []byte {
+func encodeBuilt(p *push, u *update, b *build) []byte {
 	var w wire.Writer
 	w.Uint(uint64(u.current.Version))
 	w.Bytes(u.current.Encode())
 	w.Fixed(b.Peeled[:])
 	w.Bool(b.Forced)
+	w.Int(p.unneeded.Load())
 	b.Line.Encode(&w)
 	w.Uint(uint64(b.Positions))
 	if b.Draft != nil {
@@ -112,6 +113,7 @@ func decodeBuilt(reply []byte, p *push, u *update) (b build, _ error) {
 	from, err := ledger.Decode(refstore.Entry{Key: key, Version: refstore.Version(r.Uint()), Value: r.Bytes()})
 	r.Fixed(b.Peeled[:])
 	b.Forced = r.Bool()
+	p.unneeded.Store(r.Int())
 	b.Line = line.Decode(r, key.Repo, key.Slot(), key.Name)
 	if b.Positions = int(r.Uint()); b.Positions > 0 {
 		b.Draft = ledger.Written(line.DecodeLocation(r, key.Repo, key.Slot()))

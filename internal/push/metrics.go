@@ -28,6 +28,11 @@ var (
 		Help: "Pushes that their branch's home did not build, being down, busy or unable to, so that the gateway did.",
 	})
 
+	resentObjects = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_push_resent_objects_total",
+		Help: "Objects that accepted pushes sent needlessly, because their clients could not tell what was stored.",
+	})
+
 	outcomes = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "coppice_push_refs_total",
 		Help: "Refs pushed, by outcome: ok, failed, unknown, or the reason for a refusal.",

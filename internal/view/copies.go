@@ -18,7 +18,7 @@ type copies struct {
 	turned   time.Time
 }
 
-func (c *copies) of(key hint.Key) *view {
+func (c *copies) of(key, named hint.Key) *view {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if w := c.new[key]; w != nil {
@@ -26,7 +26,7 @@ func (c *copies) of(key hint.Key) *view {
 	}
 	w := c.old[key]
 	if w == nil {
-		w = &view{key: key}
+		w = &view{key: key, named: named}
 	}
 	if len(c.new) == maxNewCopies || time.Since(c.turned) > copyLife {
 		c.new, c.old, c.turned = make(map[hint.Key]*view, len(c.new)), c.new, time.Now()

@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// maxListedBytes keeps a push advertisement under 64 KiB, however long its names are.
-	maxListedBytes = 56 << 10
+	// maxListedBytes keeps a push advertisement under 64 KiB, with maxHaves, however long its names are.
+	maxListedBytes = 46 << 10
 	refLineBytes   = 46
 	// absentLife is how long a view keeps a ref that does not exist, as its push may still be under way.
 	absentLife = time.Minute
@@ -35,8 +35,7 @@ type PushListing struct {
 // ForPush returns the advertisement for a push. In a large repository it costs one read of the
 // view, and then one trip to the shards of the refs in it.
 func (v *Views) ForPush(ctx context.Context, c Caller) (PushListing, error) {
-	s, w := v.stateOf(c.Repo), v.viewOf(c)
-	var members []hint.Hint
+	s, seen := v.stateOf(c.Repo), &recollection{views: v, caller: c, view: v.viewOf(c)}
 	var tips []ledger.Tip
 	var scope []string
 	if c.Scope != "" {
@@ -46,12 +45,13 @@ func (v *Views) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 	if c.Scope == allRefs {
 		err = nil
 	} else if !v.isLarge(ctx, s, sizeLife) {
+		seen.read(ctx)
 		tips, err = v.allTips(ctx, s, true)
 	}
 	if errors.Is(err, errLarge) {
-		tips, members, err = v.viewTips(ctx, s, w)
+		tips, err = v.viewTips(ctx, s, seen)
 	} else if err == nil {
-		members, _ = v.read(ctx, w)
+		members, _ := seen.read(ctx)
 		tips = slices.DeleteFunc(tips, func(tip ledger.Tip) bool {
 			return s.unlisted.Contains(tip.Ref) && !slices.ContainsFunc(members, func(h hint.Hint) bool { return h.Member == tip.Ref })
 		})
@@ -61,12 +61,11 @@ func (v *Views) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 	}
 	trunkListed := slices.ContainsFunc(tips, func(tip ledger.Tip) bool { return tip.Ref == s.Trunk })
 	refs := tipsOf(v.merged(ctx, s.ID, interleave(nil, tips), scope))
-	return PushListing{Refs: refs, Haves: v.haves(ctx, s, members, trunkListed)}, nil
+	return PushListing{Refs: refs, Haves: v.haves(ctx, s, seen, trunkListed)}, nil
 }
 
-// viewTips reads trunk and the refs of a view, and returns in name order the ones that exist, and the
-// view's members.
-func (v *Views) viewTips(ctx context.Context, s *repoState, w *view) ([]ledger.Tip, []hint.Hint, error) {
+// viewTips reads trunk and the refs of a view, and returns in name order the ones that exist.
+func (v *Views) viewTips(ctx context.Context, s *repoState, seen *recollection) ([]ledger.Tip, error) {
 	// With one shard all the refs share a trip. With more, trunk's is the longest, so it starts first.
 	refs := []string{s.Trunk}
 	var early sync.WaitGroup
@@ -79,7 +78,7 @@ func (v *Views) viewTips(ctx context.Context, s *repoState, w *view) ([]ledger.T
 			trunk, trunkErr = v.tips(ctx, s.ID, []string{s.Trunk})
 		})
 	}
-	members, crowded := v.read(ctx, w)
+	members, crowded := seen.read(ctx)
 	shown, dropped := listed(members, crowded)
 	bytes := refLineBytes + len(s.Trunk)
 	refs = append(slices.DeleteFunc(shown, func(ref string) bool {
@@ -103,8 +102,8 @@ func (v *Views) viewTips(ctx context.Context, s *repoState, w *view) ([]ledger.T
 			}
 		}
 	}
-	w.discard(dropped)
-	return existing(tips), members, cmp.Or(err, trunkErr)
+	seen.view.discard(dropped)
+	return existing(tips), cmp.Or(err, trunkErr)
 }
 
 // Nearby names refs that the caller was shown, and so may have left objects out of a push for.

@@ -93,7 +93,7 @@ func TestAdvertisementIsBoundedWhateverTheNames(t *testing.T) {
 		v := w.gateway()
 		v.Use(w.user("alice"), refs).Save()
 		shown, _ := w.forPush(v, w.user("alice"))
-		bytes := (1+2*servedSlots+maxRungs)*51 + len(shown)*(refLineBytes+len(branches)) + len(strings.Join(shown, ""))
+		bytes := maxHaves*51 + len(shown)*(refLineBytes+len(branches)) + len(strings.Join(shown, ""))
 		if bytes > 63<<10 || len(shown) < baseRefs {
 			t.Errorf("%d refs take %d bytes", len(shown), bytes)
 		}
@@ -218,7 +218,6 @@ func TestReadOnlyTokenKeepsNoView(t *testing.T) {
 		reader.Who.Access = auth.Read
 		got := w.costOf(func() {
 			w.wantFetch(v, reader, byName("others/1"), "others/1")
-			v.Served(w.t.Context(), reader, w.commits[0], w.Record(trunk).Line.ID, true)
 		})
 		if got.gets+got.puts > 0 {
 			t.Errorf("it cost %+v", got)

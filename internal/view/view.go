@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -43,11 +44,15 @@ const (
 // the trunk commits that the caller was served.
 type view struct {
 	key hint.Key
+	// named is the set of what was served under the caller's user name, which is read along with the view.
+	named hint.Key
 
 	mu sync.Mutex
-	// members are latest first. The slice is replaced, never changed.
-	members []hint.Hint
-	readAt  time.Time
+	// members are latest first, and so are served, the members of named. The slices are replaced, never changed.
+	members, served []hint.Hint
+	readAt          time.Time
+	// lastServed is the last hint that this gateway wrote to named.
+	lastServed hint.Hint
 	// pending goes out with the next write.
 	pending      []hint.Hint
 	flushing     bool
@@ -59,9 +64,17 @@ func (v *Views) viewOf(c Caller) *view {
 	if !c.Who.Allows(c.Repo.ID, auth.Write) {
 		return nil
 	}
+	return v.copyOf(c)
+}
+
+// copyOf is viewOf for any caller. The view's hash tag is the user name. Callers who give none have nothing in
+// common, and are tagged by their credentials so that they do not all fall to one node.
+func (v *Views) copyOf(c Caller) *view {
 	const idBytes = 16
-	key := hint.Key{Kind: hint.KindView, Repo: c.Repo.ID, Name: c.Who.ID[:min(len(c.Who.ID), idBytes)] + c.Who.User}
-	return v.copies.of(key)
+	credential := c.Who.ID[:min(len(c.Who.ID), idBytes)]
+	name := cmp.Or(c.Who.User, "\n"+credential) + hint.TagEnd + credential // No user name has a control character.
+	named := hint.Key{Kind: hint.KindServed, Repo: c.Repo.ID, Name: name[:len(name)-len(credential)]}
+	return v.copies.of(hint.Key{Kind: hint.KindView, Repo: c.Repo.ID, Name: name}, named)
 }
 
 // read returns the view's members as they are now, and whether it is crowded.
@@ -82,13 +95,18 @@ func (v *Views) read(ctx context.Context, w *view) (members []hint.Hint, crowded
 
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	stored, err := v.hints.Glance(ctx, w.key, maxMembers)
+	stored, err := v.hints.Glance(ctx, w.key, maxMembers, w.named)
 	if err != nil {
 		return members, crowded
 	}
+	own := 0
+	for own < len(stored) && stored[own].Key.Kind == hint.KindView {
+		own++
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.members, w.readAt = stored, now; crowded {
+	w.members, w.served, w.readAt = stored[:own:own], stored[own:], now
+	if crowded {
 		w.add(slices.DeleteFunc(slices.Clone(w.pending), func(h hint.Hint) bool { return h.Removed }))
 	}
 	crowded = w.checkCrowd(now)
@@ -101,6 +119,9 @@ func (w *view) add(hints []hint.Hint) {
 		return slices.ContainsFunc(hints, func(h hint.Hint) bool { return h.Member == old.Member })
 	})
 	for _, h := range hints {
+		if h.Key != w.key {
+			continue
+		}
 		at, _ := slices.BinarySearchFunc(members, h, func(a, b hint.Hint) int { return b.Stamp.Compare(a.Stamp) })
 		members = slices.Insert(members, at, h)
 	}
@@ -152,12 +173,13 @@ func (c *Change) Save() {
 	}
 }
 
-// change adds hints to the copy of a view, and returns what has to be saved now, if anything.
+// change adds hints to the copy of a view, and returns what has to be saved now, if anything. Hints for
+// other sets are saved, put off or skipped along with the view's own.
 func (v *Views) change(w *view, hints []hint.Hint, urgency hint.Urgency) *Change {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	holdsAll := func(life time.Duration) bool {
-		return !slices.ContainsFunc(hints, func(h hint.Hint) bool { return !w.holds(h, life) })
+		return !slices.ContainsFunc(hints, func(h hint.Hint) bool { return h.Key == w.key && !w.holds(h, life) })
 	}
 	if holdsAll(stampLife) {
 		viewWrites.skipped.Inc()

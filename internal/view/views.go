@@ -44,6 +44,8 @@ type Caller struct {
 	Who  auth.Identity
 	// Scope, if set, is a prefix below which the URL asks for every ref.
 	Scope string
+	// Address is the client's host, if that is known. Like the user name, it selects hints and proves nothing.
+	Address string
 }
 
 // Catalog is where policies are kept. *catalog.Catalog is one.
@@ -97,7 +99,8 @@ type repoState struct {
 
 	large     memo[bool]
 	lastCount atomic.Int64
-	ladder    memo[ladder]
+	// denseLadder is built only for callers who share a user name.
+	ladder, denseLadder memo[ladder]
 }
 
 // governs reports whether the state was made for a repository's present policy.
