@@ -40,7 +40,7 @@ var (
 	// ErrUnavailable means that the root group did not answer. A change may still have been made.
 	ErrUnavailable = errors.New("the root group is unavailable; see `coppice status`")
 
-	errConflict = rpc.NewError("the catalog changed meanwhile")
+	errConflict = rpc.NewError("catalog.conflict", "the catalog changed meanwhile")
 )
 
 // Refusal is why an operator's request would do harm, in words meant for the operator.

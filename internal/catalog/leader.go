@@ -23,7 +23,7 @@ const (
 	spreadTimeout = time.Second
 )
 
-var errNotLeader = rpc.NewError("that node does not lead the root group")
+var errNotLeader = rpc.NewError("catalog.not_leader", "that node does not lead the root group")
 
 // question asks the leader what has changed.
 type question struct {

@@ -16,7 +16,7 @@ import (
 	"coppice.dev/coppice/internal/rpc"
 )
 
-var errNewerFormat = rpc.NewError("the catalog was written by a newer Coppice; upgrade this node")
+var errNewerFormat = rpc.NewError("catalog.newer_format", "the catalog was written by a newer Coppice; upgrade this node")
 
 // mirror is a node's copy in memory.
 type mirror struct {

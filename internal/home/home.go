@@ -30,7 +30,7 @@ const (
 
 // ErrDeclined is all that a home says of work that it did not do. The gateway, which knows what its
 // caller was shown, finds the reason for itself.
-var ErrDeclined = rpc.NewError("the branch's home did not take this request")
+var ErrDeclined = rpc.NewError("home.declined", "the branch's home did not take this request")
 
 // Homes is one node's dealings with the homes of branches, itself among them. A nil Homes has none.
 type Homes struct {

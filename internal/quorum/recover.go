@@ -26,7 +26,7 @@ func Era(term uint64) uint64 { return term >> eraBits }
 var ErrNoSurvivor = errors.New("no reachable member has the group's data; restore it from a backup")
 
 // ErrNotStuck means that a group is running, or has all that it needs to resume.
-var ErrNotStuck = rpc.NewError("the group is not stuck, so there is nothing to recover")
+var ErrNotStuck = rpc.NewError("quorum.not_stuck", "the group is not stuck, so there is nothing to recover")
 
 // Stuck reports whether the group cannot resume unless members that are absent come back, or an
 // operator recovers it.

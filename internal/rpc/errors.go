@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"sync"
 
-	"coppice.dev/coppice/internal/wire"
+	"coppice.dev/coppice/internal/message"
 )
 
 var (
@@ -29,57 +29,75 @@ func noReply(addr string, cause error) error {
 	return fmt.Errorf("%w from %s: %w", ErrNoReply, addr, cause)
 }
 
-// sentinels maps the text of each registered error to the error.
+// Code is the name by which an error travels between nodes, such as "packs.gone". The error's text may
+// be reworded, but its code is never changed or reused.
+//
+// A code is a promise, such as "nothing was written", and holds whatever other codes come with it. A
+// node ignores codes that it does not know. That is safe, because a HandlerError with no code promises
+// nothing: the handler ran, and may have done any part of its work (I3).
+type Code string
+
+// sentinels maps each registered Code to its error.
 var sentinels sync.Map
 
-func init() { RegisterErrors(context.Canceled, context.DeadlineExceeded, wire.ErrMalformed) }
+func init() {
+	RegisterError("canceled", context.Canceled)
+	RegisterError("deadline_exceeded", context.DeadlineExceeded)
+	RegisterError("malformed", message.ErrMalformed)
+}
 
-// RegisterErrors makes errors.Is find these errors in what a handler returned. They are told apart
-// by their text.
-func RegisterErrors(errs ...error) {
-	for _, err := range errs {
-		sentinels.Store(err.Error(), err)
+// RegisterError makes errors.Is find err in what a handler returned.
+func RegisterError(code Code, err error) {
+	if _, taken := sentinels.LoadOrStore(code, err); taken {
+		panic("two errors have the code " + code)
 	}
 }
 
 // NewError returns a new error that is already registered.
-func NewError(text string) error {
+func NewError(code Code, text string) error {
 	err := errors.New(text)
-	RegisterErrors(err)
+	RegisterError(code, err)
 	return err
 }
 
 // HandlerError is what a handler returned. It is never ErrNotSent or ErrNoReply, even if the
 // handler met one of those on a call of its own.
 type HandlerError struct {
-	text      string
-	sentinels []error
+	text  string
+	codes []Code
+}
+
+func (e *HandlerError) fields(c *message.Codec) {
+	message.Text(c, 1, &e.text)
+	message.List(c, 2, &e.codes, func(code *Code, c *message.Codec) { message.Text(c, 1, code) })
 }
 
 func (e *HandlerError) Error() string { return e.text }
 
-// Unwrap returns the registered errors that the original wrapped.
-func (e *HandlerError) Unwrap() []error { return e.sentinels }
+// Unwrap returns the errors that the original wrapped, and that are registered on both nodes.
+func (e *HandlerError) Unwrap() (known []error) {
+	for _, code := range e.codes {
+		if sentinel, ok := sentinels.Load(code); ok {
+			known = append(known, sentinel.(error))
+		}
+	}
+	return known
+}
 
 func encodeError(err error) []byte {
-	var w wire.Writer
-	w.Text(err.Error())
-	sentinels.Range(func(text, sentinel any) bool {
+	sent := HandlerError{text: err.Error()}
+	for code, sentinel := range sentinels.Range {
 		if errors.Is(err, sentinel.(error)) {
-			w.Text(text.(string))
+			sent.codes = append(sent.codes, code.(Code))
 		}
-		return true
-	})
-	return w
+	}
+	return message.Encode(sent.fields)
 }
 
 func decodeError(b []byte) error {
-	r := wire.NewReader(b)
-	err := &HandlerError{text: r.Text()}
-	for text := r.Text(); text != ""; text = r.Text() {
-		if sentinel, ok := sentinels.Load(text); ok {
-			err.sentinels = append(err.sentinels, sentinel.(error))
-		}
+	var received HandlerError
+	if err := message.Decode(b, received.fields); err != nil {
+		return &HandlerError{text: "its error cannot be read: " + err.Error()}
 	}
-	return err
+	return &received
 }

@@ -6,11 +6,11 @@ import (
 	"io"
 	"time"
 
-	"coppice.dev/coppice/internal/wire"
+	"coppice.dev/coppice/internal/message"
 )
 
 // protocol is negotiated in the TLS handshake, and versions the frames.
-const protocol = "coppice/1"
+const protocol = "coppice/2"
 
 type frameKind byte
 
@@ -26,8 +26,8 @@ const (
 	framePanicked // the handler stopped part of the way through
 )
 
-// frame is one message on a connection. Only a call has a method and a timeout, which is a duration
-// so that clocks need not agree.
+// frame is one message on a connection, after its length in four bytes. Only a call has a method and a
+// timeout, which is a duration so that clocks need not agree.
 type frame struct {
 	kind    frameKind
 	id      uint64
@@ -38,15 +38,19 @@ type frame struct {
 
 const maxFrameBytes = MaxMessageBytes + 1<<10
 
+func (f *frame) fields(c *message.Codec) {
+	message.Int(c, 1, &f.kind)
+	message.Int(c, 2, &f.id)
+	message.Int(c, 3, &f.timeout)
+	message.Text(c, 4, &f.method)
+	message.Bytes(c, 5, &f.body)
+}
+
 func (f frame) appendTo(buf []byte) []byte {
-	w := wire.Writer(append(buf, 0, 0, 0, 0))
-	w.Byte(byte(f.kind))
-	w.Uint(f.id)
-	w.Int(int64(f.timeout))
-	w.Text(string(f.method))
-	w.Fixed(f.body)
-	binary.BigEndian.PutUint32(w[len(buf):], uint32(len(w)-len(buf)-4))
-	return w
+	start := len(buf)
+	buf = message.Append(append(buf, 0, 0, 0, 0), f.fields)
+	binary.BigEndian.PutUint32(buf[start:], uint32(len(buf)-start-4))
+	return buf
 }
 
 func readFrame(in *bufio.Reader) (frame, error) {
@@ -62,13 +66,7 @@ func readFrame(in *bufio.Reader) (frame, error) {
 	if _, err := io.ReadFull(in, buf); err != nil {
 		return frame{}, err
 	}
-	r := wire.NewReader(buf[4:])
-	f := frame{
-		kind:    frameKind(r.Byte()),
-		id:      r.Uint(),
-		timeout: time.Duration(r.Int()),
-		method:  Method(r.Bytes()),
-		body:    r.Rest(),
-	}
-	return f, r.Err()
+	var f frame
+	err = message.Decode(buf[4:], f.fields)
+	return f, err
 }

@@ -16,6 +16,9 @@ func FuzzReadFrame(f *testing.F) {
 			return
 		}
 		decodeError(first.body)
+		if len(first.body) == 0 {
+			first.body = nil // An empty field is not sent.
+		}
 		again, err := readFrame(bufio.NewReader(bytes.NewReader(first.appendTo(nil))))
 		if err != nil || !reflect.DeepEqual(first, again) {
 			t.Fatalf("%+v came back as %+v, %v", first, again, err)

@@ -15,7 +15,7 @@ import (
 	"coppice.dev/coppice/internal/rpc/rpctest"
 )
 
-var errSample = rpc.NewError("a sample error")
+var errSample = rpc.NewError("sample", "a sample error")
 
 func echo(_ context.Context, req []byte) ([]byte, error) { return req, nil }
 

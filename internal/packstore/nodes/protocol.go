@@ -39,7 +39,10 @@ const (
 )
 
 func init() {
-	rpc.RegisterErrors(packstore.ErrGone, packstore.ErrDamaged, packstore.ErrUnavailable, packstore.ErrFull)
+	rpc.RegisterError("packs.gone", packstore.ErrGone)
+	rpc.RegisterError("packs.damaged", packstore.ErrDamaged)
+	rpc.RegisterError("packs.unavailable", packstore.ErrUnavailable)
+	rpc.RegisterError("packs.full", packstore.ErrFull)
 }
 
 // Copy is one node's copy of a pack.

@@ -46,9 +46,9 @@ var (
 
 var (
 	// errNotNow means that this member cannot answer and has changed nothing. Another may.
-	errNotNow = rpc.NewError("this member cannot answer for its shard")
+	errNotNow = rpc.NewError("refs.not_now", "this member cannot answer for its shard")
 	// errCompacted means that the history asked for is gone.
-	errCompacted = rpc.NewError("the shard has dropped that part of its history")
+	errCompacted = rpc.NewError("refs.compacted", "the shard has dropped that part of its history")
 )
 
 // heading is what a member says of itself in every reply.

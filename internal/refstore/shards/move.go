@@ -11,7 +11,7 @@ import (
 )
 
 // errSlotsGone means that a move can never succeed, because one of its slots has gone another way.
-var errSlotsGone = rpc.NewError("the slots have moved elsewhere")
+var errSlotsGone = rpc.NewError("refs.slots_gone", "the slots have moved elsewhere")
 
 // transfer names a batch of slots, each with its generation at the source. A generation has one
 // owner, once, so a late message about a transfer can affect no other.
