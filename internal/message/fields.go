@@ -13,7 +13,7 @@ type integer interface {
 // Int is an int64, a uint64 or an enum. A value that T cannot hold is malformed.
 func Int[T integer](c *Codec, n Number, v *T) {
 	if !c.decoding && *v != 0 {
-		c.out = protowire.AppendVarint(protowire.AppendTag(c.out, n, protowire.VarintType), uint64(*v))
+		c.out = appendField(c.out, n, protowire.VarintType, uint64(*v))
 	}
 	if c.at(n, protowire.VarintType) {
 		if *v = T(c.in.varint); uint64(*v) != c.in.varint {
@@ -26,7 +26,7 @@ func Int[T integer](c *Codec, n Number, v *T) {
 // Bool is a bool.
 func Bool(c *Codec, n Number, v *bool) {
 	if !c.decoding && *v {
-		c.out = append(protowire.AppendTag(c.out, n, protowire.VarintType), 1)
+		c.out = appendField(c.out, n, protowire.VarintType, 1)
 	}
 	if c.at(n, protowire.VarintType) {
 		*v = c.in.varint != 0
@@ -86,7 +86,9 @@ func Embed(c *Codec, n Number, fields Fields) {
 		var room [10]byte
 		length := protowire.AppendVarint(room[:0], uint64(len(c.out)-start))
 		c.out[start-1] = length[0]
-		c.out = slices.Insert(c.out, start, length[1:]...)
+		if len(length) > 1 {
+			c.out = slices.Insert(c.out, start, length[1:]...)
+		}
 	}
 	if c.at(n, protowire.BytesType) {
 		rest := c.in.rest

@@ -59,7 +59,15 @@ func Append(dst []byte, fields Fields) []byte {
 
 // AppendHeader begins a field of so many bytes, for a caller that will append them in place.
 func AppendHeader(dst []byte, n Number, size int) []byte {
-	return protowire.AppendVarint(protowire.AppendTag(dst, n, protowire.BytesType), uint64(size))
+	return appendField(dst, n, protowire.BytesType, uint64(size))
+}
+
+// appendField appends a tag, and a value or a length.
+func appendField(dst []byte, n Number, kind protowire.Type, v uint64) []byte {
+	if tag := protowire.EncodeTag(n, kind); tag|v < 0x80 {
+		return append(dst, byte(tag), byte(v))
+	}
+	return protowire.AppendVarint(protowire.AppendTag(dst, n, kind), v)
 }
 
 // Decode sets the fields that b has, and leaves the others alone.
@@ -113,6 +121,18 @@ func (in *cursor) next() bool {
 	if len(in.rest) == 0 {
 		in.number = 0
 		return true
+	}
+	// Most fields have a tag of one byte, and a value or length of one more. That path calls nothing.
+	if b := in.rest; len(b) >= 2 && b[0] >= 1<<3 && b[0]|b[1] < 0x80 {
+		in.number, in.kind = Number(b[0]>>3), protowire.Type(b[0]&7)
+		switch end := 2 + int(b[1]); {
+		case in.kind == protowire.VarintType:
+			in.varint, in.rest = uint64(b[1]), b[2:]
+			return true
+		case in.kind == protowire.BytesType && end <= len(b):
+			in.bytes, in.rest = b[2:end:end], b[end:]
+			return true
+		}
 	}
 	var size int
 	if in.number, in.kind, size = protowire.ConsumeTag(in.rest); size < 0 {
