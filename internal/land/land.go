@@ -219,8 +219,10 @@ func (l *Lander) offerInTurn(ctx context.Context, c *change) (_ push.Result, may
 			if err = result.Err; err == nil || reasonOf(err) != "" {
 				return result, mayLand
 			}
+			mayLand = mayLand || inDoubt(err)
+		} else if !errors.Is(err, rpc.ErrNotSent) {
+			mayLand = true // Only a result can say that a queue which got the change did not land it.
 		}
-		mayLand = mayLand || errors.Is(err, rpc.ErrNoReply) || inDoubt(err)
 		if ctx.Err() != nil {
 			return push.Result{Err: err}, mayLand
 		}
@@ -259,7 +261,7 @@ func (l *Lander) queueNodes(c *change) []cluster.Node {
 func (l *Lander) serve(ctx context.Context, message []byte) ([]byte, error) {
 	c, err := decodeChange(message, l.config.Catalog.State())
 	if err != nil {
-		return nil, err
+		return encodeResult(push.Result{Err: err}), nil
 	}
 	return encodeResult(l.enqueue(ctx, c)), nil
 }
