@@ -11,9 +11,9 @@ import (
 	"coppice.dev/coppice/internal/home"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/limit"
+	"coppice.dev/coppice/internal/message"
 	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/rpc"
-	"coppice.dev/coppice/internal/wire"
 )
 
 const (
@@ -26,6 +26,19 @@ const (
 
 // maxHomeHaves bounds a fetch that goes to a home, and outputBytes its answer.
 var maxHomeHaves = limit.Of(256, 8)
+
+// fetchRequest asks a home to answer a fetch command, which is in Git's own protocol.
+type fetchRequest struct {
+	branch  home.Branch
+	notice  string
+	command []byte
+}
+
+func (r *fetchRequest) fields(c *message.Codec) {
+	message.Embed(c, 1, r.branch.Fields)
+	message.Text(c, 2, &r.notice)
+	message.Bytes(c, 3, &r.command)
+}
 
 // fetchAtHome has a plain fetch of a branch that this node has just listed answered by
 // the branch's home, and reports whether it was.
@@ -47,20 +60,18 @@ func (g *Gateway) fetchAtHome(ctx context.Context, x *exchange, req fetch.Reques
 	if !g.visits.Allow(int(slot), len(g.Homes.Catalog.State().Nodes)) {
 		return false
 	}
-	var w wire.Writer
-	home.WriteRepo(&w, x.Repo)
-	w.Text(ref)
-	w.Text(req.Notice)
-	request := bytes.NewBuffer(w)
-	packets := protocol.NewWriter(request)
+	var command bytes.Buffer
+	packets := protocol.NewWriter(&command)
 	args.Write(packets)
 	_ = packets.Send() // A buffer takes anything.
 
-	reply, err := g.Homes.Ask(ctx, addr, methodFetch, request.Bytes())
-	if err != nil {
+	request := fetchRequest{home.BranchOf(x.Repo, ref), req.Notice, command.Bytes()}
+	reply, err := g.Homes.Ask(ctx, addr, methodFetch, message.Encode(request.fields))
+	var answer shortAnswer
+	if err != nil || message.Decode(reply, answer.fields) != nil {
 		return false
 	}
-	_, _ = x.out.Write(reply) // The output keeps its failure.
+	_, _ = x.out.Write(answer) // The output keeps its failure.
 	return true
 }
 
@@ -68,14 +79,16 @@ func (g *Gateway) fetchAtHome(ctx context.Context, x *exchange, req fetch.Reques
 func (g *Gateway) answerGuest(ctx context.Context, request []byte) ([]byte, error) {
 	ctx, spent := budget.Start(ctx, budget.Request{Limits: budget.Light})
 	defer spent.End()
-	r := wire.NewReader(request)
-	repo, err := g.Homes.ReadRepo(r)
+	var asked fetchRequest
+	if err := message.Decode(request, asked.fields); err != nil {
+		return nil, err
+	}
+	repo, err := g.Homes.Repo(asked.branch)
 	if err != nil {
 		return nil, err
 	}
-	ref := r.Text()
-	req := fetch.Request{Repo: repo, Notice: r.Text()}
-	command, err := protocol.ReadCommand(protocol.NewReader(bytes.NewReader(r.Rest())))
+	req := fetch.Request{Repo: repo, Notice: asked.notice}
+	command, err := protocol.ReadCommand(protocol.NewReader(bytes.NewReader(asked.command)))
 	if err == nil {
 		req.Args, err = command.Fetch()
 	}
@@ -83,7 +96,7 @@ func (g *Gateway) answerGuest(ctx context.Context, request []byte) ([]byte, erro
 		return nil, err
 	}
 	for _, id := range req.Args.Wants {
-		g.Fetcher.NoteListed(repo, ledger.Tip{Ref: ref, ID: id})
+		g.Fetcher.NoteListed(repo, ledger.Tip{Ref: asked.branch.Ref, ID: id})
 	}
 	req.Tags = func(ctx context.Context, _ bool) ([]ledger.Tip, error) { return g.Views.Tags(ctx, repo), nil }
 	// Only the gateway that asked can read the caller's view, or add to it.
@@ -98,11 +111,13 @@ func (g *Gateway) answerGuest(ctx context.Context, request []byte) ([]byte, erro
 	if needsView || !served.Trunk.IsZero() {
 		return nil, home.ErrDeclined
 	}
-	return answer, err
+	return message.Encode(answer.fields), err
 }
 
 // shortAnswer takes up to outputBytes.
 type shortAnswer []byte
+
+func (a *shortAnswer) fields(c *message.Codec) { message.Bytes(c, 1, (*[]byte)(a)) }
 
 func (a *shortAnswer) Write(p []byte) (int, error) {
 	if len(*a)+len(p) > outputBytes {

@@ -15,9 +15,9 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/message"
 	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/rpc"
-	"coppice.dev/coppice/internal/wire"
 )
 
 const (
@@ -90,16 +90,27 @@ func (h *Homes) Serve(m rpc.Method, work rpc.Handler) {
 	})
 }
 
-// WriteRepo begins a request with its repository.
-func WriteRepo(w *wire.Writer, repo *cluster.Repo) {
-	w.Text(repo.Name)
-	w.Uint(uint64(repo.ID))
+// Branch is what a request to a home is about.
+type Branch struct {
+	repoName string
+	repoID   cluster.RepoID
+	Ref      string
 }
 
-// ReadRepo returns the repository of a request, unless this node knows another by its name, or none.
-func (h *Homes) ReadRepo(r *wire.Reader) (*cluster.Repo, error) {
-	repo := h.Catalog.State().Repos[r.Text()]
-	if repo == nil || uint64(repo.ID) != r.Uint() {
+// BranchOf names a ref for a request.
+func BranchOf(repo *cluster.Repo, ref string) Branch { return Branch{repo.Name, repo.ID, ref} }
+
+// Fields is the schema of a Branch.
+func (b *Branch) Fields(c *message.Codec) {
+	message.Text(c, 1, &b.repoName)
+	message.Int(c, 2, &b.repoID)
+	message.Text(c, 3, &b.Ref)
+}
+
+// Repo returns the repository of a branch, unless this node knows another by its name, or none.
+func (h *Homes) Repo(b Branch) (*cluster.Repo, error) {
+	repo := h.Catalog.State().Repos[b.repoName]
+	if repo == nil || repo.ID != b.repoID {
 		return nil, ErrDeclined
 	}
 	return repo, nil

@@ -7,9 +7,9 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/line"
+	"coppice.dev/coppice/internal/message"
 	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/rpc"
-	"coppice.dev/coppice/internal/wire"
 )
 
 const (
@@ -57,10 +57,7 @@ func staffOf(state *cluster.State) staff { return staff{workersOf(state), state.
 // nudge reports whether a worker took the line. A line always goes to the same one, so that two seldom
 // make the same merge. That is its ref's home if possible, which has its packs.
 func (s staff) nudge(ctx context.Context, calls *rpc.Client, key lineKey) bool {
-	var req wire.Writer
-	req.Uint(uint64(key.repo))
-	req.Fixed(key.ID[:])
-	req.Text(key.Ref)
+	req := message.Encode(key.fields)
 	workers := lineUp(s.workers, uint64(key.slot()))
 	if home, ok := s.crews.Home(key.slot(), key.Ref); ok && home.Roles.Has(cluster.RoleWorker) {
 		workers = slices.Insert(workers, 0, home)
@@ -75,14 +72,17 @@ func (s staff) nudge(ctx context.Context, calls *rpc.Client, key lineKey) bool {
 	return false
 }
 
+func (key *lineKey) fields(c *message.Codec) {
+	message.Int(c, 1, &key.repo)
+	message.Fixed(c, 2, key.ID[:])
+	message.Text(c, 3, &key.Ref)
+}
+
 func (key lineKey) slot() cluster.Slot { return refstore.Key{Repo: key.repo, Name: key.Ref}.Slot() }
 
 func (w *Worker) nudged(_ context.Context, req []byte) ([]byte, error) {
-	in := wire.NewReader(req)
-	key := lineKey{repo: cluster.RepoID(in.Uint())}
-	in.Fixed(key.ID[:])
-	key.Ref = in.Text()
-	if err := in.Done(); err != nil {
+	var key lineKey
+	if err := message.Decode(req, key.fields); err != nil {
 		return nil, err
 	}
 	w.tails.add(key)

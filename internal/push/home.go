@@ -10,6 +10,7 @@ import (
 	"coppice.dev/coppice/internal/home"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/line"
+	"coppice.dev/coppice/internal/message"
 	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/rpc"
 	"coppice.dev/coppice/internal/wire"
@@ -68,59 +69,87 @@ func (s *Pusher) buildGuest(ctx context.Context, request []byte) ([]byte, error)
 	return encodeBuilt(p, u, &b), nil
 }
 
+// buildRequest asks a home to build an update, on a record whose tip is onto.
+type buildRequest struct {
+	branch         home.Branch
+	old, new, onto object.ID
+	pack           []byte
+}
+
+func (r *buildRequest) fields(c *message.Codec) {
+	message.Embed(c, 1, r.branch.Fields)
+	message.Fixed(c, 2, r.old[:])
+	message.Fixed(c, 3, r.new[:])
+	message.Fixed(c, 4, r.onto[:])
+	message.Bytes(c, 5, &r.pack)
+}
+
 func encodeGuest(p *push, u *update, onto object.ID) []byte {
-	w := make(wire.Writer, 0, len(p.Pack)+len(u.Ref)+256)
-	home.WriteRepo(&w, p.Repo)
-	w.Text(u.Ref)
-	w.Fixed(u.Old[:])
-	w.Fixed(u.New[:])
-	w.Fixed(onto[:])
-	w.Fixed(p.Pack)
-	return w
+	req := buildRequest{home.BranchOf(p.Repo, u.Ref), u.Old, u.New, onto, p.Pack}
+	return message.Append(make([]byte, 0, len(p.Pack)+len(u.Ref)+256), req.fields)
 }
 
 func (s *Pusher) decodeGuest(request []byte) (p *push, u *update, onto object.ID, err error) {
-	r := wire.NewReader(request)
-	repo, err := s.config.Homes.ReadRepo(r)
+	var req buildRequest
+	if err := message.Decode(request, req.fields); err != nil {
+		return nil, nil, onto, err
+	}
+	repo, err := s.config.Homes.Repo(req.branch)
 	if err != nil {
 		return nil, nil, onto, err
 	}
-	u = &update{Update: protocol.Update{Ref: r.Text()}}
-	r.Fixed(u.Old[:])
-	r.Fixed(u.New[:])
-	r.Fixed(onto[:])
-	return s.begin(Request{Repo: repo, Commands: []protocol.Update{u.Update}, Pack: r.Rest()}), u, onto, r.Err()
+	u = &update{Update: protocol.Update{Ref: req.branch.Ref, Old: req.old, New: req.new}}
+	return s.begin(Request{Repo: repo, Commands: []protocol.Update{u.Update}, Pack: req.pack}), u, req.onto, nil
+}
+
+// buildReply is a build, and the record that the home built on. The record, the line and the location
+// of the new pack are in their stored forms.
+type buildReply struct {
+	from           refstore.Entry
+	build          *build
+	line, location []byte
+	unneeded       int64
+}
+
+func (r *buildReply) fields(c *message.Codec) {
+	message.Int(c, 1, &r.from.Version)
+	message.Bytes(c, 2, &r.from.Value)
+	message.Fixed(c, 3, r.build.Peeled[:])
+	message.Bool(c, 4, &r.build.Forced)
+	message.Int(c, 5, &r.build.Positions)
+	message.Bytes(c, 6, &r.line)
+	message.Bytes(c, 7, &r.location)
+	message.Int(c, 8, &r.unneeded)
 }
 
 func encodeBuilt(p *push, u *update, b *build) []byte {
-	var w wire.Writer
-	w.Uint(uint64(u.current.Version))
-	w.Bytes(u.current.Encode())
-	w.Fixed(b.Peeled[:])
-	w.Bool(b.Forced)
-	w.Int(p.unneeded.Load())
-	b.Line.Encode(&w)
-	w.Uint(uint64(b.Positions))
+	var storedLine, location wire.Writer
+	b.Line.Encode(&storedLine)
 	if b.Draft != nil {
-		line.EncodeLocation(&w, b.Draft.Location())
+		line.EncodeLocation(&location, b.Draft.Location())
 	}
-	return w
+	from := refstore.Entry{Version: u.current.Version, Value: u.current.Encode()}
+	reply := buildReply{from, b, storedLine, location, p.unneeded.Load()}
+	return message.Append(make([]byte, 0, len(from.Value)+len(storedLine)+128), reply.fields)
 }
 
 // decodeBuilt also gives the update the record that the home built on.
-func decodeBuilt(reply []byte, p *push, u *update) (b build, _ error) {
-	r, key := wire.NewReader(reply), refstore.Key{Kind: refstore.KindRef, Repo: p.Repo.ID, Name: u.Ref}
-	from, err := ledger.Decode(refstore.Entry{Key: key, Version: refstore.Version(r.Uint()), Value: r.Bytes()})
-	r.Fixed(b.Peeled[:])
-	b.Forced = r.Bool()
-	p.unneeded.Store(r.Int())
-	b.Line = line.Decode(r, key.Repo, key.Slot(), key.Name)
-	if b.Positions = int(r.Uint()); b.Positions > 0 {
-		b.Draft = ledger.Written(line.DecodeLocation(r, key.Repo, key.Slot()))
+func decodeBuilt(body []byte, p *push, u *update) (b build, _ error) {
+	key := refstore.Key{Kind: refstore.KindRef, Repo: p.Repo.ID, Name: u.Ref}
+	reply := buildReply{from: refstore.Entry{Key: key}, build: &b}
+	if err := message.Decode(body, reply.fields); err != nil {
+		return b, err
 	}
-	if err := errors.Join(err, r.Done()); err != nil {
+	from, err := ledger.Decode(reply.from)
+	storedLine, location := wire.NewReader(reply.line), wire.NewReader(reply.location)
+	b.Line = line.Decode(storedLine, key.Repo, key.Slot(), key.Name)
+	if b.Positions > 0 {
+		b.Draft = ledger.Written(line.DecodeLocation(location, key.Repo, key.Slot()))
+	}
+	if err := errors.Join(err, storedLine.Done(), location.Done()); err != nil {
 		return b, err
 	}
 	u.current = from
+	p.unneeded.Store(reply.unneeded)
 	return b, nil
 }
