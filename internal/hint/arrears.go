@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/wire"
 )
 
 // A node that is told to catch up compares all its shelves, and counts for no read until it has. That is
@@ -73,16 +72,16 @@ func (c *Client) accepts(ctx context.Context, node cluster.Node, req []byte) boo
 }
 
 // nextCall takes the oldest entries as a request. It returns nil, and ends the repaying, if there are none.
-func (a *arrears) nextCall() wire.Writer {
+func (a *arrears) nextCall() []byte {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if len(a.entries) == 0 {
 		a.entries, a.repaying, a.repaid = nil, false, time.Now()
 		return nil
 	}
-	req := putRequest(false, false, pageBytes)
+	req := putRequest{}.encode(pageBytes)
 	for ; len(a.entries) > 0 && len(req) < pageBytes; a.entries = a.entries[1:] {
-		req.Fixed(a.entries[0])
+		req = append(req, a.entries[0]...)
 		a.bytes -= len(a.entries[0])
 	}
 	return req

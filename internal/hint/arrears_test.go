@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"coppice.dev/coppice/internal/hint"
+	"coppice.dev/coppice/internal/message"
 	"coppice.dev/coppice/internal/packstore/nodes/nodestest"
 	"coppice.dev/coppice/internal/rpc/rpctest"
 )
@@ -29,13 +30,20 @@ func listen(t *testing.T) (c *nodestest.Cluster, listeners [3]*listener, gets *a
 			if l.deaf.Load() {
 				return nil, errors.New("deaf")
 			}
-			l.toldToCatchUp.CompareAndSwap(false, req[0] != 0)
+			var catchUp bool
+			if err := message.Decode(req, func(c *message.Codec) { message.Bool(c, 1, &catchUp) }); err != nil {
+				t.Error(err)
+			}
+			l.toldToCatchUp.CompareAndSwap(false, catchUp)
 			l.gotLost.CompareAndSwap(false, bytes.Contains(req, []byte(lost.Member)))
 			return nil, nil
 		})
 		n.Server.Handle("hints.get", func(context.Context, []byte) ([]byte, error) {
 			gets.Add(1)
-			return []byte{1, 0}, nil // current, and no hints
+			return message.Encode(func(c *message.Codec) {
+				message.Bool(c, 1, new(true))                // current
+				message.Embed(c, 2, func(*message.Codec) {}) // one empty set
+			}), nil
 		})
 	}
 	return c, listeners, gets

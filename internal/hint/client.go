@@ -10,13 +10,6 @@ import (
 	"coppice.dev/coppice/internal/rpc"
 )
 
-const (
-	methodPut     rpc.Method = "hints.put"     // see putRequest
-	methodGet     rpc.Method = "hints.get"     // limit, keys; the reply is whether the node is current, each key's hints
-	methodDigests rpc.Method = "hints.digests" // shelves; the reply is a digest for each
-	methodPage    rpc.Method = "hints.page"    // key; the reply is the entries after it on its shelf
-)
-
 // patience bounds the wait for nodes that answer pings but whose disks hang.
 const patience = 5 * time.Second
 

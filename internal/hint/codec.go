@@ -89,31 +89,5 @@ func recode(encoded []byte, edit func([]Hint) []Hint) (result []byte, _ error) {
 	return result, err
 }
 
-func readShelves(encoded []byte) (list []shelf) {
-	for r := wire.NewReader(encoded); r.More(); {
-		list = append(list, shelf(r.Uint()%shelves))
-	}
-	return list
-}
-
 // entry is some of one set's hints, encoded.
 type entry struct{ key, hints []byte }
-
-func (e entry) appendTo(w wire.Writer) wire.Writer {
-	w.Bytes(e.key)
-	w.Bytes(e.hints)
-	return w
-}
-
-func decodeEntries(b []byte) ([]entry, error) {
-	var entries []entry
-	r := wire.NewReader(b)
-	for r.More() {
-		e := entry{key: r.Bytes(), hints: r.Bytes()}
-		if !validKey(e.key) {
-			return nil, wire.ErrMalformed
-		}
-		entries = append(entries, e)
-	}
-	return entries, r.Done()
-}

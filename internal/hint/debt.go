@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/wire"
 )
 
 const (
@@ -78,10 +77,9 @@ func (c *Client) send(node cluster.Node, entries []byte, sync bool, done func(er
 		return
 	}
 	catchUp := debt.arrears.forgotten.Load() && debt.arrears.forgotten.Swap(false)
-	req := putRequest(catchUp, sync, len(postponed)+len(entries))
+	req := putRequest{catchUp: catchUp, sync: sync}.encode(len(postponed) + len(entries))
 	head := len(req)
-	req.Fixed(postponed)
-	req.Fixed(entries)
+	req = append(append(req, postponed...), entries...)
 	cost := int64(len(req) + putOverheadBytes)
 	sent := func(_ []byte, err error) {
 		if debt.backlog.Add(-cost); err != nil {
@@ -98,15 +96,6 @@ func (c *Client) send(node cluster.Node, entries []byte, sync bool, done func(er
 		return
 	}
 	c.calls.Start(node.Addr, methodPut, req, sent)
-}
-
-// putRequest begins a call of methodPut, with room for so many bytes of entries. catchUp tells the node
-// that it has missed earlier ones.
-func putRequest(catchUp, sync bool, bytes int) wire.Writer {
-	req := make(wire.Writer, 0, 2+bytes)
-	req.Bool(catchUp)
-	req.Bool(sync)
-	return req
 }
 
 // Flush sends what was postponed, and waits for the answers or the end of ctx. A node calls it before

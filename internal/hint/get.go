@@ -9,7 +9,7 @@ import (
 
 	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/wire"
+	"coppice.dev/coppice/internal/message"
 )
 
 const (
@@ -60,11 +60,11 @@ func (c *Client) Glance(ctx context.Context, key Key, limit int, others ...Key) 
 func (c *Client) get(
 	ctx context.Context, keys []Key, limit int, unasked []cluster.Node, quorum int, trustFirst bool,
 ) ([]Hint, error) {
-	var req wire.Writer
-	req.Len(max(limit, 0))
+	asked := getRequest{limit: uint64(max(limit, 0))}
 	for _, key := range keys {
-		req.Bytes(key.encode())
+		asked.keys = append(asked.keys, key.encode())
 	}
+	req := message.Encode(asked.fields)
 
 	poll := poll{limit: max(limit, 0), unheard: slices.Clone(unasked), sets: make([][]Hint, len(keys))}
 	answers := make(chan answer, len(unasked))
@@ -127,18 +127,22 @@ func (p *poll) members(keys []Key) (all []Hint) {
 
 func (p *poll) note(a answer) {
 	p.unheard = slices.DeleteFunc(p.unheard, func(n cluster.Node) bool { return n.ID == a.from })
-	r, sets, err := wire.NewReader(a.reply), slices.Clone(p.sets), a.err
-	current := r.Bool()
+	var reply getReply
+	err := cmp.Or(a.err, message.Decode(a.reply, reply.fields))
+	if err == nil && len(reply.sets) != len(p.sets) {
+		err = message.ErrMalformed
+	}
+	sets := slices.Clone(p.sets)
 	for i := 0; i < len(sets) && err == nil; i++ {
-		encoded := r.Bytes()
+		encoded := reply.sets[i]
 		sets[i], err = decodeHints(slices.Grow(sets[i], min(p.limit+p.limit/8, 2*len(encoded)/usualHintBytes)), encoded)
 	}
-	if err = cmp.Or(err, r.Done()); err != nil {
+	if err != nil {
 		p.failure = err
 		return
 	}
 	p.sets = sets
-	if p.answered++; current {
+	if p.answered++; reply.current {
 		p.current++
 		p.settled = p.settled || a.from == p.trusted
 	}

@@ -77,7 +77,7 @@ func (c *Client) newItem(p *placement, h Hint) *item {
 	e := entry{key: h.Key.encode(), hints: appendHints(make([]byte, 0, len(h.Member)+len(h.Value)+32), h)}
 	s := shelfOf(e.key)
 	it := &item{untried: c.candidates(p, s)}
-	it.entry = e.appendTo(make([]byte, 0, len(e.key)+len(e.hints)+8))
+	it.entry = putRequest{entries: []entry{e}}.encode(len(e.key) + len(e.hints) + 8)
 	it.needed = [...]int{Safe: p.quorum(), Visible: 1, Eventual: 0}[h.Urgency]
 	it.sync = h.Urgency == Safe && !h.Key.Kind.fleeting()
 	if it.sync {

@@ -2,7 +2,6 @@ package hint
 
 import (
 	"context"
-	"encoding/binary"
 	"log/slog"
 	"slices"
 	"sync"
@@ -11,9 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"coppice.dev/coppice/internal/message"
 	"coppice.dev/coppice/internal/rpc"
 	"coppice.dev/coppice/internal/wait"
-	"coppice.dev/coppice/internal/wire"
 )
 
 const (
@@ -79,65 +78,75 @@ func (s *Server) Close() {
 	s.chores.Wait()
 }
 
-func (s *Server) put(_ context.Context, req []byte) ([]byte, error) {
-	r := wire.NewReader(req)
-	if r.Bool() {
-		s.missed.Store(true)
-	}
-	sync := r.Bool()
-	entries, err := decodeEntries(r.Rest())
-	if err != nil {
+func (s *Server) put(_ context.Context, body []byte) ([]byte, error) {
+	var req putRequest
+	if err := decodeEntries(body, req.fields, &req.entries); err != nil {
 		return nil, err
 	}
-	err = s.sets.add(entries, sync)
+	if req.catchUp {
+		s.missed.Store(true)
+	}
+	err := s.sets.add(req.entries, req.sync)
 	// The placement is read last, so that a hint which arrives as its shelf leaves is handed on.
 	p := s.peers.placer.current()
-	if slices.ContainsFunc(entries, func(e entry) bool { return !p.owns(s.peers.self, shelfOf(e.key)) }) {
+	if slices.ContainsFunc(req.entries, func(e entry) bool { return !p.owns(s.peers.self, shelfOf(e.key)) }) {
 		s.strays.Store(true)
-		if sync && !s.peers.placer.catalog.State().Redundancy.Done() {
+		if req.sync && !s.peers.placer.catalog.State().Redundancy.Done() {
 			s.late.Add(1)
 		}
 	}
 	return nil, err
 }
 
-func (s *Server) get(_ context.Context, req []byte) ([]byte, error) {
-	r := wire.NewReader(req)
-	limit := int(min(r.Uint(), MaxMembers))
-	var reply wire.Writer
-	for r.More() {
-		key := r.Bytes()
+func (s *Server) get(_ context.Context, body []byte) ([]byte, error) {
+	var req getRequest
+	if message.Decode(body, req.fields) != nil {
+		return nil, message.ErrMalformed
+	}
+	var reply getReply
+	for i, key := range req.keys {
 		if !validKey(key) {
-			return nil, wire.ErrMalformed
+			return nil, message.ErrMalformed
 		}
-		if on := shelfOf(key); reply == nil { // The other keys are on the same shelf.
-			reply.Bool(s.current[on].Load() && !s.missed.Load() && s.peers.placer.current().owns(s.peers.self, on))
+		if on := shelfOf(key); i == 0 { // The other keys are on the same shelf.
+			reply.current = s.current[on].Load() && !s.missed.Load() && s.peers.placer.current().owns(s.peers.self, on)
 		}
-		head, err := s.sets.appendHead(nil, key, min(limit, kindOf(key).maxMembers()))
+		head, err := s.sets.appendHead(nil, key, min(int(min(req.limit, MaxMembers)), kindOf(key).maxMembers()))
 		if err != nil {
 			return nil, err
 		}
-		reply.Bytes(head)
+		reply.sets = append(reply.sets, head)
 	}
-	return reply, r.Done()
+	return message.Encode(reply.fields), nil
 }
 
-func (s *Server) digests(_ context.Context, req []byte) ([]byte, error) {
-	digests, err := s.sets.digests(readShelves(req))
-	if err != nil {
-		return nil, err
+func (s *Server) digests(_ context.Context, body []byte) (_ []byte, err error) {
+	var asked shelfList
+	if message.Decode(body, asked.fields) != nil || slices.ContainsFunc(asked, func(i shelf) bool { return i >= shelves }) {
+		return nil, message.ErrMalformed
 	}
-	return binary.Append(nil, binary.BigEndian, digests)
+	var reply digestList
+	reply, err = s.sets.digests(asked)
+	return message.Encode(reply.fields), err
 }
 
-func (s *Server) page(_ context.Context, after []byte) ([]byte, error) {
-	if len(after) < len(shelf(0).firstKey()) || after[0] != keyPrefix || shelfOf(after) >= shelves {
-		return nil, wire.ErrMalformed
+func (s *Server) page(_ context.Context, body []byte) ([]byte, error) {
+	var req pageRequest
+	err := message.Decode(body, req.fields)
+	if err != nil || len(req.after) < len(shelf(0).firstKey()) || req.after[0] != keyPrefix || shelfOf(req.after) >= shelves {
+		return nil, message.ErrMalformed
 	}
-	var page wire.Writer
-	err := s.sets.scan(after, func(e entry) bool {
-		page = e.appendTo(page)
-		return len(page) < pageBytes
+	p, err := s.readPage(req.after)
+	return message.Encode(p.fields), err
+}
+
+func (s *Server) readPage(after []byte) (p page, err error) {
+	size := 0
+	err = s.sets.scan(after, func(e entry) bool {
+		p.entries = append(p.entries, entry{slices.Clone(e.key), slices.Clone(e.hints)})
+		size += len(e.key) + len(e.hints)
+		p.more = size >= pageBytes
+		return !p.more
 	})
-	return page, err
+	return p, err
 }

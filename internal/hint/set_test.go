@@ -50,10 +50,11 @@ func TestACachedSetDropsOnlyTheRemovalsThatItCanSpare(t *testing.T) {
 }
 
 func FuzzDecodeEntries(f *testing.F) {
-	f.Add([]byte(entry{key: Key{Name: "k"}.encode(), hints: appendHints(nil, Hint{Member: "m"})}.appendTo(nil)))
+	f.Add(putRequest{entries: []entry{{Key{Name: "k"}.encode(), appendHints(nil, Hint{Member: "m"})}}}.encode(0))
 	f.Fuzz(func(_ *testing.T, input []byte) {
-		entries, _ := decodeEntries(input)
-		for _, e := range entries {
+		var req putRequest
+		decodeEntries(input, req.fields, &req.entries)
+		for _, e := range req.entries {
 			hints, _ := decodeHints(nil, e.hints)
 			live(merge(hints), 1, time.Now())
 		}

@@ -3,15 +3,14 @@ package hint
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/message"
 	"coppice.dev/coppice/internal/rpc"
-	"coppice.dev/coppice/internal/wire"
 )
 
 const (
@@ -51,18 +50,17 @@ func (s *Server) compare(ctx context.Context, peer cluster.Node, shared []shelf)
 }
 
 // differing returns those of some shelves on which a peer may have what this node lacks.
-func (s *Server) differing(ctx context.Context, peer cluster.Node, shared []shelf) (differing []shelf, _ error) {
-	var req wire.Writer
-	for _, i := range shared {
-		req.Uint(uint64(i))
-	}
-	reply, err := s.bulkCall(ctx, peer, methodDigests, req)
+func (s *Server) differing(ctx context.Context, peer cluster.Node, shared shelfList) (differing []shelf, _ error) {
+	reply, err := s.bulkCall(ctx, peer, methodDigests, message.Encode(shared.fields))
 	if err != nil {
 		return nil, err
 	}
-	theirs := make([]uint64, len(shared))
-	if _, err := binary.Decode(reply, binary.BigEndian, theirs); err != nil || slices.Max(theirs) == 0 {
-		return nil, err
+	var theirs digestList
+	if message.Decode(reply, theirs.fields) != nil || len(theirs) != len(shared) {
+		return nil, message.ErrMalformed
+	}
+	if slices.Max(theirs) == 0 {
+		return nil, nil
 	}
 	ours, err := s.sets.digests(shared)
 	for n := range ours {
@@ -75,22 +73,22 @@ func (s *Server) differing(ctx context.Context, peer cluster.Node, shared []shel
 
 func (s *Server) fetch(ctx context.Context, peer cluster.Node, on shelf) error {
 	for after := on.firstKey(); ; {
-		page, err := s.bulkCall(ctx, peer, methodPage, after)
+		reply, err := s.bulkCall(ctx, peer, methodPage, message.Encode((&pageRequest{after}).fields))
 		if err != nil {
 			return err
 		}
-		entries, err := decodeEntries(page)
-		if err != nil || len(entries) == 0 {
+		var p page
+		if err := decodeEntries(reply, p.fields, &p.entries); err != nil || len(p.entries) == 0 {
 			return err
 		}
-		after = entries[len(entries)-1].key
-		entries = slices.DeleteFunc(entries, func(e entry) bool {
+		after = p.entries[len(p.entries)-1].key
+		entries := slices.DeleteFunc(p.entries, func(e entry) bool {
 			stored, _ := s.sets.stored(e.key)
 			return bytes.Equal(stored, e.hints)
 		})
 		fetchedSets.Add(float64(len(entries)))
 		s.fetched.Store(new(time.Now()))
-		if err := s.sets.add(entries, false); err != nil || len(page) < pageBytes {
+		if err := s.sets.add(entries, false); err != nil || !p.more {
 			return err
 		}
 	}
@@ -118,24 +116,20 @@ func (s *Server) handOver(ctx context.Context, p *placement) bool {
 
 func (s *Server) handOverShelf(ctx context.Context, p *placement, on shelf) error {
 	for after := on.firstKey(); ; {
-		page, err := s.page(ctx, after)
-		if err != nil || len(page) == 0 {
+		page, err := s.readPage(after)
+		if err != nil || len(page.entries) == 0 {
 			return err
 		}
-		req := append(putRequest(false, true, len(page)), page...)
+		req := putRequest{sync: true, entries: page.entries}.encode(0)
 		for _, owner := range p.owners(on) {
 			if _, err := s.bulkCall(ctx, owner, methodPut, req); err != nil {
 				return err
 			}
 		}
-		entries, err := decodeEntries(page)
-		if err != nil {
+		if err := s.sets.drop(page.entries); err != nil {
 			return err
 		}
-		if err := s.sets.drop(entries); err != nil {
-			return err
-		}
-		after = entries[len(entries)-1].key
+		after = page.entries[len(page.entries)-1].key
 	}
 }
 
