@@ -15,9 +15,9 @@ import (
 	"coppice.dev/coppice/internal/packstore/segments"
 )
 
-// read returns sealed blocks that it has checked.
-func (d *Disk) read(want Copy, first int64, count int) ([]byte, error) {
-	sealed, err := d.readBytes(want, first, count)
+// read returns head, followed by sealed blocks that it has checked.
+func (d *Disk) read(head []byte, want Copy, first int64, count int) ([]byte, error) {
+	sealed, err := d.readBytes(head, want, first, count)
 	if err == nil || !isDamage(err) {
 		return sealed, err
 	}
@@ -27,15 +27,15 @@ func (d *Disk) read(want Copy, first int64, count int) ([]byte, error) {
 	} else if c.Size != want.Size {
 		return nil, fmt.Errorf("%s has %d bytes, and not %d", c.Name, c.Size, want.Size)
 	}
-	return d.readOrMark(want, first, count)
+	return d.readOrMark(head, want, first, count)
 }
 
 // readOrMark reads once more, and records that the copy needs repair if that fails too. It holds off
 // repairs meanwhile, or the mark could land on the sound copy that has replaced the one it read.
-func (d *Disk) readOrMark(want Copy, first int64, count int) ([]byte, error) {
+func (d *Disk) readOrMark(head []byte, want Copy, first int64, count int) ([]byte, error) {
 	d.changing.Lock()
 	defer d.changing.Unlock()
-	sealed, cause := d.readBytes(want, first, count)
+	sealed, cause := d.readBytes(head, want, first, count)
 	if cause == nil || !isDamage(cause) {
 		return sealed, cause
 	}
@@ -57,40 +57,40 @@ func isDamage(err error) bool {
 		errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO)
 }
 
-func (d *Disk) readBytes(c Copy, first int64, count int) (sealed []byte, err error) {
+func (d *Disk) readBytes(head []byte, c Copy, first int64, count int) (_ []byte, err error) {
 	start, end := sealedSpan(packstore.SealedSize(c.Size), first, count)
+	whole := make([]byte, len(head)+int(end-start))
+	sealed := whole[copy(whole, head):]
 	if c.small() {
-		sealed, err = d.readSmall(c, start, end)
+		err = d.readSmall(sealed, c, start)
 	} else {
-		sealed, err = d.readLarge(c.Name, start, end)
+		err = d.readLarge(sealed, c.Name, start)
 	}
 	if err == nil {
 		_, err = packstore.Unseal(c.Name, first, sealed)
 	}
-	return sealed, err
+	return whole, err
 }
 
-func (d *Disk) readSmall(c Copy, start, end int64) ([]byte, error) {
+func (d *Disk) readSmall(sealed []byte, c Copy, start int64) error {
 	e, err := d.lookUp(c.Name)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if e.Size != c.Size {
-		return nil, io.EOF
+		return io.EOF
 	}
-	sealed := make([]byte, end-start)
-	return sealed, d.segments.ReadAt(sealed, segments.Place{Segment: e.at.Segment, Offset: e.at.Offset + start})
+	return d.segments.ReadAt(sealed, segments.Place{Segment: e.at.Segment, Offset: e.at.Offset + start})
 }
 
-func (d *Disk) readLarge(name packstore.Name, start, end int64) ([]byte, error) {
+func (d *Disk) readLarge(sealed []byte, name packstore.Name, start int64) error {
 	f, err := os.Open(d.filePath(name))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer f.Close()
-	sealed := make([]byte, end-start)
 	_, err = f.ReadAt(sealed, start)
-	return sealed, err
+	return err
 }
 
 func sealedSpan(sealedSize, first int64, count int) (start, end int64) {

@@ -7,10 +7,11 @@
 package nodes
 
 import (
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/message"
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/packstore/segments"
 	"coppice.dev/coppice/internal/rpc"
-	"coppice.dev/coppice/internal/wire"
 )
 
 const (
@@ -20,16 +21,15 @@ const (
 	chunkBytes  = segments.MaxPackBytes
 )
 
-// Each of these requests begins with a pack's name.
 const (
-	methodPut    rpc.Method = "packs.put"    // size, sealed blocks
-	methodAppend rpc.Method = "packs.append" // upload, first block, sealed blocks
-	methodFinish rpc.Method = "packs.finish" // upload, size
-	methodAbort  rpc.Method = "packs.abort"  // upload
-	methodRead   rpc.Method = "packs.read"   // size, first block, count; the reply is sealed blocks
-	methodList   rpc.Method = "packs.list"   // limit, slots; the reply is copies
-	methodStat   rpc.Method = "packs.stat"   // more names; the reply is copies
-	methodDelete rpc.Method = "packs.delete" // more names
+	methodPut    rpc.Method = "packs.put"    // request: size, sealed
+	methodAppend rpc.Method = "packs.append" // request: upload, first, sealed
+	methodFinish rpc.Method = "packs.finish" // request: upload, size
+	methodAbort  rpc.Method = "packs.abort"  // request: upload
+	methodRead   rpc.Method = "packs.read"   // request: size, first, count; readReply
+	methodList   rpc.Method = "packs.list"   // listRequest; copyList
+	methodStat   rpc.Method = "packs.stat"   // nameList; copyList
+	methodDelete rpc.Method = "packs.delete" // nameList
 )
 
 // These are rare, and take a Location as JSON.
@@ -53,52 +53,72 @@ type Copy struct {
 	Damaged bool
 }
 
-func request(name packstore.Name, numbers ...uint64) wire.Writer {
-	key := name.Key()
-	w := append(make(wire.Writer, 0, 2*len(key)), key[:]...)
-	for _, n := range numbers {
-		w.Uint(n)
-	}
-	return w
+// request is about the blocks of one pack. Each method reads the name, and the fields listed beside it.
+type request struct {
+	name   packstore.Name
+	upload uint64
+	size   int64
+	first  int64
+	count  uint64
+	sealed []byte
 }
 
-func readName(r *wire.Reader) packstore.Name {
-	var key [packstore.NameBytes]byte
-	r.Fixed(key[:])
-	return packstore.NameOfKey(key)
+// sealedField is the number of the blocks in a request and in a readReply. They are large, so their
+// senders make them in place.
+const sealedField = 15
+
+func (r *request) fields(c *message.Codec) {
+	message.Nested(c, 1, &r.name, nameFields)
+	message.Int(c, 2, &r.upload)
+	message.Int(c, 3, &r.size)
+	message.Int(c, 4, &r.first)
+	message.Int(c, 5, &r.count)
+	message.Bytes(c, sealedField, &r.sealed)
 }
 
-func encodeNames(names []packstore.Name) []byte {
-	var w wire.Writer
-	for _, name := range names {
-		w.Fixed(request(name))
-	}
-	return w
+func (r request) encode() []byte { return message.Encode(r.fields) }
+
+// encodeSealing returns the request with data as its blocks.
+func (r request) encodeSealing(data []byte) []byte {
+	head := message.AppendHeader(r.encode(), sealedField, int(packstore.SealedSize(int64(len(data)))))
+	return packstore.Seal(head, r.name, r.first, data)
 }
 
-func decodeNames(b []byte) ([]packstore.Name, error) {
-	r, names := wire.NewReader(b), make([]packstore.Name, len(b)/packstore.NameBytes)
-	for i := range names {
-		names[i] = readName(r)
-	}
-	return names, r.Done()
+type readReply struct{ sealed []byte }
+
+func (r *readReply) fields(c *message.Codec) { message.Bytes(c, sealedField, &r.sealed) }
+
+func nameFields(name *packstore.Name, c *message.Codec) {
+	message.Int(c, 1, &name.Repo)
+	message.Int(c, 2, &name.Slot)
+	message.Int(c, 3, &name.Epoch)
+	message.Fixed(c, 4, name.Nonce[:])
 }
 
-func encodeCopies(copies []Copy) []byte {
-	var w wire.Writer
-	w.Len(len(copies))
-	for _, c := range copies {
-		w.Fixed(request(c.Name, uint64(c.Size)))
-		w.Bool(c.Damaged)
-	}
-	return w
+type listRequest struct {
+	after packstore.Name
+	limit uint64
+	slots []cluster.Slot
 }
 
-func decodeCopies(b []byte) ([]Copy, error) {
-	r := wire.NewReader(b)
-	copies := make([]Copy, r.Len())
-	for i := range copies {
-		copies[i] = Copy{Name: readName(r), Size: int64(r.Uint()), Damaged: r.Bool()}
-	}
-	return copies, r.Done()
+func (r *listRequest) fields(c *message.Codec) {
+	message.Nested(c, 1, &r.after, nameFields)
+	message.Int(c, 2, &r.limit)
+	message.List(c, 3, &r.slots, func(slot *cluster.Slot, c *message.Codec) { message.Int(c, 1, slot) })
+}
+
+type nameList []packstore.Name
+
+func (l *nameList) fields(c *message.Codec) { message.List(c, 1, (*[]packstore.Name)(l), nameFields) }
+
+func (l nameList) encode() []byte { return message.Encode(l.fields) }
+
+type copyList []Copy
+
+func (l *copyList) fields(c *message.Codec) {
+	message.List(c, 1, (*[]Copy)(l), func(held *Copy, c *message.Codec) {
+		message.Nested(c, 1, &held.Name, nameFields)
+		message.Int(c, 2, &held.Size)
+		message.Bool(c, 3, &held.Damaged)
+	})
 }

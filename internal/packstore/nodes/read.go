@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/message"
 	"coppice.dev/coppice/internal/packstore"
 )
 
@@ -38,7 +39,7 @@ func (c *Client) ReadBlocks(ctx context.Context, at packstore.Location, first in
 func (c *Client) readChunk(
 	ctx context.Context, at packstore.Location, first int64, count int,
 ) ([]byte, [][]byte, error) {
-	sources, req := c.sources(at), request(at.Name, uint64(at.Size), uint64(first), uint64(count))
+	sources, req := c.sources(at), request{name: at.Name, size: at.Size, first: first, count: uint64(count)}.encode()
 	answers := make(chan answer, len(sources))
 	timer := time.NewTimer(readHedgeAfter)
 	defer timer.Stop()
@@ -90,7 +91,13 @@ type answer struct {
 
 func (c *Client) startRead(id cluster.NodeID, req []byte, count int, answers chan<- answer) {
 	node, err := c.node(id)
-	done := func(sealed []byte, err error) { answers <- answer{node, sealed, blame(node, err)} }
+	done := func(body []byte, err error) {
+		var reply readReply
+		if err == nil {
+			err = message.Decode(body, reply.fields)
+		}
+		answers <- answer{node, reply.sealed, blame(node, err)}
+	}
 	switch {
 	case err != nil:
 		answers <- answer{err: err}

@@ -156,7 +156,7 @@ func (d *Disk) moveOut(ctx context.Context, entries []entry) (emptied bool, _ er
 	var from []segments.Place
 	emptied, bytes := true, 0
 	for i, e := range entries {
-		sealed, err := d.read(e.Copy, 0, chunkBlocks)
+		sealed, err := d.read(nil, e.Copy, 0, chunkBlocks)
 		switch {
 		case err == nil:
 			moving = append(moving, segments.Record{Name: e.Name, Size: e.Size, Sealed: sealed, Moved: true})

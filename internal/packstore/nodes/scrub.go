@@ -82,7 +82,7 @@ func (d *Disk) verify(ctx context.Context, c Copy, pace *rate.Limiter) error {
 		if err := pace.WaitN(ctx, count); err != nil {
 			return err
 		}
-		if _, err := d.read(c, first, count); err != nil {
+		if _, err := d.read(nil, c, first, count); err != nil {
 			return err
 		}
 	}

@@ -3,12 +3,13 @@ package nodes
 import (
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/message"
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/rpc"
-	"coppice.dev/coppice/internal/wire"
 )
 
 // maxListCopies bounds one page of a listing, and the names in one call.
@@ -25,11 +26,11 @@ type server struct {
 // Serve answers calls about the packs on disk. It fetches copies from other nodes through peers.
 func Serve(calls *rpc.Server, disk *Disk, peers *Client) {
 	s := server{disk: disk, peers: peers}
-	calls.Handle(methodPut, s.put)
-	calls.Handle(methodAppend, s.append)
-	calls.Handle(methodFinish, s.finish)
-	calls.Handle(methodAbort, s.abort)
-	calls.Handle(methodRead, s.read)
+	calls.Handle(methodPut, decoded(s.put))
+	calls.Handle(methodAppend, decoded(s.append))
+	calls.Handle(methodFinish, decoded(s.finish))
+	calls.Handle(methodAbort, decoded(s.abort))
+	calls.Handle(methodRead, decoded(s.read))
 	calls.Handle(methodList, s.list)
 	calls.Handle(methodStat, s.stat)
 	calls.Handle(methodDelete, s.delete)
@@ -46,57 +47,53 @@ func Serve(calls *rpc.Server, disk *Disk, peers *Client) {
 	})
 }
 
-func (s server) put(_ context.Context, req []byte) ([]byte, error) {
-	r := wire.NewReader(req)
-	name, size, sealed := readName(r), int64(r.Uint()), r.Rest()
-	if err := r.Done(); err != nil {
+// decoded makes a handler of a function that serves a request.
+func decoded(serve func(request) ([]byte, error)) rpc.Handler {
+	return func(_ context.Context, body []byte) ([]byte, error) {
+		var req request
+		if err := message.Decode(body, req.fields); err != nil {
+			return nil, err
+		}
+		if req.size < 0 || req.size > maxPackBytes || req.first < 0 || req.first > math.MaxUint32 {
+			return nil, message.ErrMalformed
+		}
+		return serve(req)
+	}
+}
+
+func (s server) put(req request) ([]byte, error) {
+	return nil, s.disk.put(req.name, req.size, req.sealed)
+}
+
+func (s server) append(req request) ([]byte, error) {
+	return nil, s.disk.append(upload{name: req.name, id: req.upload}, req.first, req.sealed)
+}
+
+func (s server) finish(req request) ([]byte, error) {
+	return nil, s.disk.finish(upload{name: req.name, id: req.upload}, req.size)
+}
+
+func (s server) abort(req request) ([]byte, error) {
+	s.disk.abort(upload{name: req.name, id: req.upload})
+	return nil, nil
+}
+
+func (s server) read(req request) ([]byte, error) {
+	count := int(min(req.count, chunkBlocks))
+	start, end := sealedSpan(packstore.SealedSize(req.size), req.first, count)
+	head := message.AppendHeader(nil, sealedField, int(end-start))
+	return s.disk.read(head, Copy{Name: req.name, Size: req.size}, req.first, count)
+}
+
+func (s server) list(_ context.Context, body []byte) ([]byte, error) {
+	var req listRequest
+	if err := message.Decode(body, req.fields); err != nil {
 		return nil, err
 	}
-	return nil, s.disk.put(name, size, sealed)
-}
-
-func readUpload(r *wire.Reader) upload { return upload{name: readName(r), id: r.Uint()} }
-
-func (s server) append(_ context.Context, req []byte) ([]byte, error) {
-	r := wire.NewReader(req)
-	u, first, sealed := readUpload(r), int64(r.Uint()), r.Rest()
-	if err := r.Done(); err != nil {
-		return nil, err
-	}
-	return nil, s.disk.append(u, first, sealed)
-}
-
-func (s server) finish(_ context.Context, req []byte) ([]byte, error) {
-	r := wire.NewReader(req)
-	u, size := readUpload(r), int64(r.Uint())
-	if err := r.Done(); err != nil {
-		return nil, err
-	}
-	return nil, s.disk.finish(u, size)
-}
-
-func (s server) abort(_ context.Context, req []byte) ([]byte, error) {
-	r := wire.NewReader(req)
-	s.disk.abort(readUpload(r))
-	return nil, r.Done()
-}
-
-func (s server) read(_ context.Context, req []byte) ([]byte, error) {
-	r := wire.NewReader(req)
-	want := Copy{Name: readName(r), Size: int64(min(r.Uint(), maxPackBytes))}
-	first, count := uint32(r.Uint()), min(r.Uint(), chunkBlocks)
-	if err := r.Done(); err != nil {
-		return nil, err
-	}
-	return s.disk.read(want, int64(first), int(count))
-}
-
-func (s server) list(_ context.Context, req []byte) ([]byte, error) {
-	r := wire.NewReader(req)
-	after, limit := readName(r), int(min(r.Uint(), maxListCopies))
-	var copies []Copy
-	for range r.Len() {
-		slot, from := cluster.Slot(r.Uint()%cluster.Slots), packstore.Name{}
+	after, limit := req.after, int(min(req.limit, maxListCopies))
+	var copies copyList
+	for _, slot := range req.slots {
+		slot, from := slot%cluster.Slots, packstore.Name{}
 		if slot < after.Slot || len(copies) == limit {
 			continue
 		}
@@ -109,15 +106,15 @@ func (s server) list(_ context.Context, req []byte) ([]byte, error) {
 		}
 		copies = append(copies, page...)
 	}
-	return encodeCopies(copies), r.Done()
+	return message.Encode(copies.fields), nil
 }
 
 func (s server) stat(_ context.Context, req []byte) ([]byte, error) {
-	names, err := decodeNames(req)
-	if err != nil {
+	var names nameList
+	if err := message.Decode(req, names.fields); err != nil {
 		return nil, err
 	}
-	var copies []Copy
+	var copies copyList
 	for _, name := range names {
 		if c, err := s.disk.stat(name); err == nil {
 			copies = append(copies, c)
@@ -125,12 +122,12 @@ func (s server) stat(_ context.Context, req []byte) ([]byte, error) {
 			return nil, err
 		}
 	}
-	return encodeCopies(copies), nil
+	return message.Encode(copies.fields), nil
 }
 
 func (s server) delete(_ context.Context, req []byte) ([]byte, error) {
-	names, err := decodeNames(req)
-	if err != nil {
+	var names nameList
+	if err := message.Decode(req, names.fields); err != nil {
 		return nil, err
 	}
 	return nil, s.disk.delete(names)

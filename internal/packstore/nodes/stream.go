@@ -59,7 +59,7 @@ func (c *Client) newStream(ctx context.Context, name packstore.Name) *stream {
 			close(f.done)
 			if f.err != nil {
 				// If this fails too, the node sweeps the upload away by itself.
-				_, _ = c.call(context.Background(), node, methodAbort, request(name, s.upload.id))
+				_, _ = c.call(context.Background(), node, methodAbort, request{name: name, upload: s.upload.id}.encode())
 			}
 		}()
 	}
@@ -68,12 +68,12 @@ func (c *Client) newStream(ctx context.Context, name packstore.Name) *stream {
 
 func (s *stream) pump(ctx context.Context, f *feed) error {
 	for {
-		req := request(s.upload.name, s.upload.id, 0) // An append of nothing keeps the upload alive.
+		req := request{name: s.upload.name, upload: s.upload.id}.encode() // An append of nothing keeps the upload alive.
 		select {
 		case chunk, more := <-f.chunks:
 			if !more {
 				_, err := s.client.call(ctx, f.node, methodFinish,
-					request(s.upload.name, s.upload.id, uint64(s.size)))
+					request{name: s.upload.name, upload: s.upload.id, size: s.size}.encode())
 				return err
 			}
 			req = chunk
@@ -89,8 +89,7 @@ func (s *stream) pump(ctx context.Context, f *feed) error {
 
 // send hands a chunk to every node that is still keeping up.
 func (s *stream) send(ctx context.Context, chunk []byte) error {
-	name := s.upload.name
-	req := packstore.Seal(request(name, s.upload.id, uint64(s.blocks)), name, s.blocks, chunk)
+	req := request{name: s.upload.name, upload: s.upload.id, first: s.blocks}.encodeSealing(chunk)
 	s.blocks += chunkBlocks
 	for _, f := range s.feeds {
 		s.offer(f, req)

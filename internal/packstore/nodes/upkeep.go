@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/message"
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/rpc"
 )
@@ -18,11 +19,8 @@ func (c *Client) List(
 	var copies []Copy
 	for len(copies) < limit {
 		want := min(limit-len(copies), maxListCopies)
-		req := request(after, uint64(want), uint64(len(slots)))
-		for _, slot := range slots {
-			req.Uint(uint64(slot))
-		}
-		page, err := c.askForCopies(ctx, id, methodList, req)
+		req := listRequest{after, uint64(want), slots}
+		page, err := c.askForCopies(ctx, id, methodList, message.Encode(req.fields))
 		if copies = append(copies, page...); err != nil || len(page) < want {
 			return copies, err
 		}
@@ -35,7 +33,7 @@ func (c *Client) List(
 func (c *Client) Stat(ctx context.Context, id cluster.NodeID, names ...packstore.Name) ([]Copy, error) {
 	var copies []Copy
 	for names := range slices.Chunk(names, maxListCopies) {
-		page, err := c.askForCopies(ctx, id, methodStat, encodeNames(names))
+		page, err := c.askForCopies(ctx, id, methodStat, nameList(names).encode())
 		if err != nil {
 			return nil, err
 		}
@@ -50,7 +48,7 @@ func (c *Client) DeleteOn(ctx context.Context, id cluster.NodeID, names ...packs
 	node, err := c.node(id)
 	for names := range slices.Chunk(names, namesPerCall) {
 		if err == nil {
-			_, err = c.call(ctx, node, methodDelete, encodeNames(names))
+			_, err = c.call(ctx, node, methodDelete, nameList(names).encode())
 		}
 	}
 	return err
@@ -76,7 +74,9 @@ func (c *Client) askForCopies(ctx context.Context, id cluster.NodeID, m rpc.Meth
 	if err != nil {
 		return nil, err
 	}
-	return decodeCopies(reply)
+	var copies copyList
+	err = message.Decode(reply, copies.fields)
+	return copies, err
 }
 
 // ask makes a call about a whole pack. Its bound keeps a node that answers pings, but whose store

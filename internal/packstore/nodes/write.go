@@ -111,7 +111,7 @@ func (w *writer) finish() {
 
 // put writes a small pack with one call to each node.
 func (c *Client) put(ctx context.Context, name packstore.Name, data []byte) ([]cluster.NodeID, error) {
-	req := packstore.Seal(request(name, uint64(len(data))), name, 0, data)
+	req := request{name: name, size: int64(len(data))}.encodeSealing(data)
 	cost := int64(len(req) + putOverheadBytes)
 	r := replication{client: c, layout: c.currentLayout().forSmall(name.Slot), hedgeAfter: putHedgeAfter, limit: callTimeout}
 	r.send = func(node cluster.Node, done func(error)) {
