@@ -34,7 +34,7 @@ func (c *Client) Balance(
 		return owners, false, err
 	}
 	if t := nextTransfer(all, active); len(t.Slots) > 0 && !waited {
-		if _, err := c.shard(t.To).call(ctx, methodReceive, t.encode()); err != nil {
+		if err := c.shard(t.To).call(ctx, methodReceive, t.encode(), ignored); err != nil {
 			return owners, false, err
 		}
 		if all, _, err = c.settle(ctx); err != nil {

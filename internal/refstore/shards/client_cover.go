@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/message"
 	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/wait"
-	"coppice.dev/coppice/internal/wire"
 )
 
 // A partial listing waits out an election, but hardly waits for a shard that has been down for longer.
@@ -111,8 +111,7 @@ func partialWait(waiting map[*shard]bool, deadline time.Time) time.Duration {
 func (c *Client) Raise(ctx context.Context, floor refstore.Fence) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var body wire.Writer
-	writeFence(&body, floor)
+	body := message.Encode((&raiseRequest{floor}).fields)
 	_, err := c.cover(ctx, refstore.Range{}, func(s *shard, answers chan<- share) {
 		go s.share(ctx, methodRaise, body, answers)
 	})

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"coppice.dev/coppice/internal/refstore"
-	"coppice.dev/coppice/internal/wire"
 )
 
 // maxMirrors bounds the listings that a node keeps of one shard (I7).
@@ -61,9 +60,8 @@ func (m *mirror) refresh(waiters []mirrorWaiter) {
 	if m.page.more() && len(m.page.entries) < m.req.limit/2 {
 		m.req.since = 0
 	}
-	body := wire.Writer(m.req.encode())
-	body.Bytes(m.page.next)
-	p, err := m.shard.page(context.Background(), methodMirror, body)
+	m.req.copyEnd = m.page.next
+	p, err := m.shard.page(context.Background(), methodMirror, m.req.encode())
 	if err == nil {
 		if p.delta {
 			p.entries, p.next = patch(m.page.entries, p.entries), m.page.next

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/message"
 	"coppice.dev/coppice/internal/refstore"
 )
 
@@ -211,18 +212,26 @@ func (s *shard) readAndRest(parts []*readPart) {
 func (s *shard) ask(deadline time.Time, queries []refstore.Query) ([]refstore.Result, error) {
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
-	in, err := s.call(ctx, methodRead, encodeQueries(queries))
-	if err != nil {
+	var reply readReply
+	if err := s.call(ctx, methodRead, encodeQueries(queries), reply.fields); err != nil {
 		return nil, err
 	}
+	return s.results(queries, reply)
+}
+
+// results pairs queries with their answers, and notes where slots have moved to.
+func (s *shard) results(queries []refstore.Query, reply readReply) ([]refstore.Result, error) {
+	if len(reply) != len(queries) {
+		return nil, message.ErrMalformed
+	}
 	results := make([]refstore.Result, len(queries))
-	for i, q := range queries {
-		if in.Bool() {
-			results[i].Entry = readState(in, q.Key)
-		} else {
-			results[i].Key, results[i].Err = q.Key, errMoved
-			s.client.redirect(q.Key.Slot(), cluster.ShardID(in.Uint()))
+	for i, answer := range reply {
+		results[i].Entry = answer.entry
+		results[i].Key = queries[i].Key
+		if !answer.owned {
+			results[i].Err = errMoved
+			s.client.redirect(queries[i].Key.Slot(), answer.peer)
 		}
 	}
-	return results, in.Done()
+	return results, nil
 }

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/message"
 	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/rpc"
-	"coppice.dev/coppice/internal/wire"
 )
 
 // Every advertisement reads trunk, and with many gateways no two share a trip. So in a large cluster
@@ -84,34 +84,35 @@ func (s *shard) readByRelay(parts []*readPart) {
 func (s *shard) askRelay(addr string, queries []refstore.Query) ([]refstore.Result, time.Duration, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), relayPatience)
 	defer cancel()
-	reply, err := s.client.calls.Call(ctx, addr, methodRelay, encodeQueries(queries))
+	encoded, err := s.client.calls.Call(ctx, addr, methodRelay, encodeQueries(queries))
 	if err != nil {
 		return nil, 0, err
 	}
-	in, results := wire.NewReader(reply), make([]refstore.Result, len(queries))
-	h := readHeading(in)
-	s.client.learn(h.epoch, h.policy)
-	for i, q := range queries {
-		results[i].Entry = readState(in, q.Key)
+	var reply readReply
+	h, err := response(encoded).decode(reply.fields)
+	if err != nil {
+		return nil, 0, err
 	}
-	return results, h.gap, in.Done()
+	s.client.learn(h.epoch, h.policy)
+	results, err := s.results(queries, reply)
+	return results, h.gap, err
 }
 
 // serveRelay reads for another gateway.
 func (c *Client) serveRelay(ctx context.Context, req []byte) ([]byte, error) {
-	in := wire.NewReader(req)
-	queries := readQueries(in)
-	if err := in.Done(); err != nil {
+	var queries readRequest
+	err := message.Decode(req, queries.fields)
+	if err != nil {
 		return nil, err
 	}
 	c.relayed.count(time.Now(), relayCallsPerCore)
-	var out wire.Writer
-	var err error
-	results := c.read(ctx, queries, true)
-	heading{epoch: c.Epoch(), policy: c.PolicyFloor(), gap: c.relayed.current()}.write(&out)
-	for _, result := range results {
-		writeState(&out, result.Entry)
+	reply := make(readReply, len(queries))
+	for i, result := range c.read(ctx, queries, true) {
+		reply[i] = readAnswer{owned: true, entry: result.Entry}
 		err = errors.Join(err, result.Err)
 	}
+	var out response
+	out.setBody(reply.fields)
+	out.setHeading(heading{epoch: c.Epoch(), policy: c.PolicyFloor(), gap: c.relayed.current()})
 	return out, err
 }

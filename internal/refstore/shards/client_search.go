@@ -75,7 +75,7 @@ func (s *shard) outwait(ctx context.Context, addr string) {
 	defer stop()
 	for s.client.calls.Healthy(addr) {
 		brief, cancel := context.WithTimeout(ctx, lifeTimeout)
-		_, _, err := s.send(brief, addr, methodWitness, nil)
+		_, err := s.send(brief, addr, methodWitness, nil, ignored)
 		cancel()
 		if err != nil || !wait.For(ctx, lifeTimeout) {
 			return
@@ -164,7 +164,7 @@ func (s *shard) probe() finding {
 	for _, id := range members {
 		go func() {
 			addr := state.Nodes[id].Addr
-			_, leads, err := s.send(ctx, addr, methodRead, encodeQueries(nil))
+			leads, err := s.send(ctx, addr, methodRead, encodeQueries(nil), ignored)
 			findings <- finding{addr, leads, err}
 		}()
 	}

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/message"
 	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/rpc"
-	"coppice.dev/coppice/internal/wire"
 )
 
 // stallDelay is how long a call may go unanswered before the other members are asked whether they can
@@ -59,18 +59,18 @@ func newShard(c *Client, id cluster.ShardID) *shard {
 	return s
 }
 
-// call repeats an idempotent call until some member answers it.
-func (s *shard) call(ctx context.Context, m method, body []byte) (*wire.Reader, error) {
+// call repeats an idempotent call until some member answers it, and decodes the answer into reply.
+func (s *shard) call(ctx context.Context, m method, body []byte, reply message.Fields) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for {
 		addr, err := s.locate(ctx)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		in, err := s.try(ctx, addr, m, body)
+		err = s.try(ctx, addr, m, body, reply)
 		if err == nil || !undone(err) && !errors.Is(err, rpc.ErrNoReply) {
-			return in, err
+			return err
 		}
 	}
 }
@@ -79,7 +79,7 @@ func (s *shard) call(ctx context.Context, m method, body []byte) (*wire.Reader, 
 func undone(err error) bool { return errors.Is(err, rpc.ErrNotSent) || errors.Is(err, errNotNow) }
 
 // try makes a call once. It gives up on the member as soon as another is found to have taken over.
-func (s *shard) try(ctx context.Context, addr string, m method, body []byte) (*wire.Reader, error) {
+func (s *shard) try(ctx context.Context, addr string, m method, body []byte, reply message.Fields) error {
 	attempt, abandon := context.WithCancel(ctx)
 	defer abandon()
 	defer time.AfterFunc(m.poll+stallDelay, func() {
@@ -91,55 +91,56 @@ func (s *shard) try(ctx context.Context, addr string, m method, body []byte) (*w
 		}
 		abandon()
 	}).Stop()
-	in, leads, err := s.send(attempt, addr, m, body)
+	leads, err := s.send(attempt, addr, m, body, reply)
 	switch {
 	case err == nil && !leads:
 		s.seekLeader()
 	case ctx.Err() == nil && (undone(err) || errors.Is(err, rpc.ErrNoReply)):
 		s.drop(addr, err)
 	}
-	return in, err
+	return err
 }
 
-func (s *shard) send(ctx context.Context, addr string, m method, body []byte) (*wire.Reader, bool, error) {
-	req := make(wire.Writer, 0, len(body)+24)
-	req.Uint(uint64(s.id))
-	var word witness
+func (s *shard) send(ctx context.Context, addr string, m method, body []byte, reply message.Fields) (leads bool, _ error) {
+	req := request{shard: s.id, body: body}
 	if r := s.local.Load(); m.witnessed && r != nil && !r.leads() {
-		word = r.testify()
+		req.witness = r.testify()
 	}
-	word.write(&req)
-	req.Fixed(body)
 	call := s.client.calls.Call
 	if m.bulk {
 		call = s.client.calls.CallBulk
 	}
-	reply, err := call(ctx, addr, m.name, req)
+	encoded, err := call(ctx, addr, m.name, message.Append(make([]byte, 0, len(body)+32), req.fields))
 	if err != nil {
-		return nil, false, err
+		return false, err
 	}
-	in := wire.NewReader(reply)
-	h := readHeading(in)
+	h, err := response(encoded).decode(reply)
+	if err != nil {
+		return false, err
+	}
 	s.client.learn(h.epoch, h.policy)
 	s.gap.Store(int64(h.gap))
-	return in, h.leads, in.Err()
+	return h.leads, nil
 }
 
 func (s *shard) page(ctx context.Context, m method, body []byte) (*page, error) {
-	in, err := s.call(ctx, m, body)
-	if err != nil {
+	p := new(page)
+	if err := s.call(ctx, m, body, p.fields); err != nil {
 		return nil, err
 	}
-	p := readPage(in)
-	return p, in.Done()
+	return p, nil
 }
 
 func (s *shard) report(ctx context.Context) (report, error) {
-	in, err := s.call(ctx, methodReport, nil)
-	if err != nil {
-		return report{}, err
+	return s.askForReport(ctx, methodReport, nil)
+}
+
+func (s *shard) askForReport(ctx context.Context, m method, body []byte) (_ report, err error) {
+	var reply reportReply
+	if err = s.call(ctx, m, body, reply.fields); err == nil {
+		reply.table, err = decodeTable(reply.stored)
 	}
-	return decodeReport(in)
+	return reply.report, err
 }
 
 // unanswered is the error for a call whose caller has stopped waiting.

@@ -51,13 +51,10 @@ func (s *shard) swap(ctx context.Context, body []byte) (swapReply, error) {
 		if err != nil {
 			return swapReply{}, err
 		}
-		in, err := s.try(ctx, addr, methodSwap, body)
+		var reply swapReply
+		err = s.try(ctx, addr, methodSwap, body, reply.fields)
 		if undone(err) {
 			continue
-		}
-		var reply swapReply
-		if err == nil {
-			reply, err = readSwapReply(in), in.Done()
 		}
 		if err != nil {
 			return reply, fmt.Errorf("%w: shard %d: %w", refstore.ErrUnknown, s.id, err)

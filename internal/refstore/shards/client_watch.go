@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/message"
 	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/wire"
 )
@@ -114,12 +115,14 @@ func (w *watch) begin(ctx context.Context, from refstore.Cursor) (err error) {
 
 // poll returns the changes to a range from a mark on, or with none the mark of the present.
 func (s *shard) poll(ctx context.Context, r refstore.Range, from mark) (*watchReply, error) {
-	in, err := s.call(ctx, methodWatch, watchRequest{spanOf(r), from, r.HeadBytes}.encode())
-	if err != nil {
+	req, reply := watchRequest{spanOf(r), from, r.HeadBytes}, new(watchReply)
+	if err := s.call(ctx, methodWatch, message.Encode(req.fields), reply.fields); err != nil {
 		return nil, err
 	}
-	reply := readWatchReply(in)
-	return reply, in.Done()
+	for i := range reply.events {
+		reply.events[i].before.Key = reply.events[i].after.Key
+	}
+	return reply, nil
 }
 
 func (w *watch) poll(ctx context.Context, id cluster.ShardID, from place, mayShare bool) {

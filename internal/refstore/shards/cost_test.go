@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"coppice.dev/coppice/internal/message"
 	"coppice.dev/coppice/internal/quorum/quorumtest"
 	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/rpc"
@@ -60,8 +61,11 @@ func TestWaitingReadsShareALaterTripAndNeverAnEarlierOne(t *testing.T) {
 	var held, asked atomic.Int32
 	release := make(chan struct{})
 	client.calls = heldReplies{client.calls, func(req []byte) {
-		if len(req) > 4 {
-			asked.Add(int32(req[3]))
+		var envelope request
+		var queries readRequest
+		message.Decode(req, envelope.fields)
+		if message.Decode(envelope.body, queries.fields) == nil && len(queries) > 0 {
+			asked.Add(int32(len(queries)))
 			held.Add(1)
 			<-release
 		}

@@ -223,7 +223,7 @@ func TestAMemberWithADamagedValueIsReplacedAndNeverBelieved(t *testing.T) {
 	mvcc.WriteView(victim.etcd.KV()).Put(encodeKey(want.Key), stored, 0)
 
 	query := encodeQueries([]refstore.Query{{Key: want.Key}})
-	_, _, err := r.client().shard(1).send(t.Context(), r.groups[1].Nodes[at].Addr, methodRead, query)
+	_, err := r.client().shard(1).send(t.Context(), r.groups[1].Nodes[at].Addr, methodRead, query, ignored)
 	if !errors.Is(err, errNotNow) {
 		t.Errorf("the damaged member answered: %v", err)
 	}

@@ -43,7 +43,7 @@ func TestASwapStaysWithAReplacedMemberThatStillAnswers(t *testing.T) {
 	txn := refstore.Txn{Steps: []refstore.Step{{Key: f.Key("x"), Put: []byte("x")}}}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	if _, err := s.try(ctx, r.groups[1].Nodes[0].Addr, methodSwap, encodeTxn(txn)); err != nil {
+	if err := s.try(ctx, r.groups[1].Nodes[0].Addr, methodSwap, encodeTxn(txn), ignored); err != nil {
 		t.Error(err)
 	}
 }
@@ -70,7 +70,7 @@ func TestASwapLeavesAReplacedMemberThatIsKnownToBeSilentAtOnce(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		began := time.Now()
-		_, err := s.try(ctx, "the old leader", methodSwap, nil)
+		err := s.try(ctx, "the old leader", methodSwap, nil, ignored)
 		if took := time.Since(began); !errors.Is(err, rpc.ErrNoReply) || took != stallDelay || network.calls.Load() != 1 {
 			t.Errorf("got %v after %v and %d calls", err, took, network.calls.Load())
 		}

@@ -4,13 +4,12 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/message"
 	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/rpc"
-	"coppice.dev/coppice/internal/wire"
 )
 
-// method is a kind of call to a shard. A request is the shard's id, a witness and a body; a reply is a
-// heading and a body.
+// method is a kind of call to a shard. Its own messages are the bodies of a request and a reply.
 type method struct {
 	name rpc.Method
 	// bulk replies may be large, and must not delay small ones.
@@ -62,120 +61,132 @@ type heading struct {
 	gap time.Duration
 }
 
-func (h heading) write(w *wire.Writer) {
-	w.Bool(h.leads)
-	w.Uint(uint64(h.epoch))
-	w.Int(h.policy)
-	w.Int(int64(h.gap))
+func (h *heading) fields(c *message.Codec) {
+	message.Bool(c, 1, &h.leads)
+	message.Int(c, 2, &h.epoch)
+	message.Int(c, 3, &h.policy)
+	message.Int(c, 4, &h.gap)
 }
 
-func readHeading(r *wire.Reader) heading {
-	return heading{r.Bool(), cluster.Epoch(r.Uint()), r.Int(), time.Duration(r.Int())}
+// request is the envelope of every call to a shard.
+type request struct {
+	shard   cluster.ShardID
+	witness witness
+	body    []byte
 }
 
-func writeFence(w *wire.Writer, f refstore.Fence) {
-	w.Uint(uint64(f.Packs))
-	w.Uint(uint64(f.Lines))
-	w.Uint(uint64(f.Names))
-	w.Uint(uint64(f.Clock))
-	w.Uint(uint64(f.Tags))
-	w.Int(f.Policy)
+func (r *request) fields(c *message.Codec) {
+	message.Int(c, 1, &r.shard)
+	message.Embed(c, 2, r.witness.fields)
+	message.Bytes(c, 3, &r.body)
 }
 
-func readFence(r *wire.Reader) refstore.Fence {
-	epoch := func() cluster.Epoch { return cluster.Epoch(r.Uint()) }
-	return refstore.Fence{Packs: epoch(), Lines: epoch(), Names: epoch(), Clock: epoch(), Tags: epoch(), Policy: r.Int()}
+// response is the envelope of every reply, encoded. The body goes in as soon as it is known, while the
+// view that it was read from is open, and the heading goes in last.
+type response []byte
+
+func (r *response) setBody(body message.Fields) { r.add(1, body) }
+func (r *response) setHeading(h heading)        { r.add(2, h.fields) }
+func (r *response) add(n message.Number, fields message.Fields) {
+	*r = message.Append(*r, func(c *message.Codec) { message.Embed(c, n, fields) })
 }
 
-func writeKey(w *wire.Writer, k refstore.Key) {
-	w.Byte(byte(k.Kind))
-	w.Uint(uint64(k.Repo))
-	w.Text(k.Name)
+func (r response) decode(body message.Fields) (h heading, err error) {
+	err = message.Decode(r, func(c *message.Codec) {
+		message.Embed(c, 1, body)
+		message.Embed(c, 2, h.fields)
+	})
+	return h, err
 }
 
-func readKey(r *wire.Reader) refstore.Key {
-	return refstore.Key{Kind: refstore.Kind(r.Byte()), Repo: cluster.RepoID(r.Uint()), Name: r.Text()}
+// ignored is the schema of a body that the caller has no use for.
+func ignored(*message.Codec) {}
+
+func fenceFields(f *refstore.Fence, c *message.Codec) {
+	message.Int(c, 1, &f.Packs)
+	message.Int(c, 2, &f.Lines)
+	message.Int(c, 3, &f.Names)
+	message.Int(c, 4, &f.Clock)
+	message.Int(c, 5, &f.Policy)
+	message.Int(c, 6, &f.Tags)
 }
 
-// writeState writes an entry without its key.
-func writeState(w *wire.Writer, e refstore.Entry) {
-	w.Uint(uint64(e.Version))
-	w.Bytes(e.Value)
+func keyFields(k *refstore.Key, c *message.Codec) {
+	message.Int(c, 1, &k.Kind)
+	message.Int(c, 2, &k.Repo)
+	message.Text(c, 3, &k.Name)
 }
 
-func readState(r *wire.Reader, key refstore.Key) refstore.Entry {
-	e := refstore.Entry{Key: key, Version: refstore.Version(r.Uint()), Value: r.Bytes()}
-	if len(e.Value) == 0 {
-		e.Value = nil
-	}
-	return e
+// stateFields is an entry without its key.
+func stateFields(e *refstore.Entry, c *message.Codec) {
+	message.Int(c, 2, &e.Version)
+	message.Bytes(c, 3, &e.Value)
 }
 
-func writeEntries(w *wire.Writer, entries []refstore.Entry) {
-	w.Len(len(entries))
-	for _, e := range entries {
-		writeKey(w, e.Key)
-		writeState(w, e)
-	}
+func entryFields(e *refstore.Entry, c *message.Codec) {
+	message.Nested(c, 1, &e.Key, keyFields)
+	stateFields(e, c)
 }
 
-func readEntries(r *wire.Reader) []refstore.Entry {
-	entries := make([]refstore.Entry, r.Len())
-	for i := range entries {
-		entries[i] = readState(r, readKey(r))
-	}
-	return entries
+type readRequest []refstore.Query
+
+func (r *readRequest) fields(c *message.Codec) {
+	message.List(c, 1, (*[]refstore.Query)(r), func(q *refstore.Query, c *message.Codec) {
+		message.Nested(c, 1, &q.Key, keyFields)
+		message.Int(c, 2, &q.HeadBytes)
+		message.Int(c, 3, &q.Known)
+	})
 }
 
-// A read's request is its queries. Its reply has, for each, whether the shard owns the slot, and
-// then the key's state or the shard to ask instead.
-func encodeQueries(queries []refstore.Query) []byte {
-	w := make(wire.Writer, 0, 64*len(queries)+1)
-	w.Len(len(queries))
-	for _, q := range queries {
-		writeKey(&w, q.Key)
-		w.Len(q.HeadBytes)
-		w.Uint(uint64(q.Known))
-	}
-	return w
+func encodeQueries(queries readRequest) []byte {
+	return message.Append(make([]byte, 0, 64*len(queries)), queries.fields)
 }
 
-func readQueries(r *wire.Reader) []refstore.Query {
-	queries := make([]refstore.Query, r.Len())
-	for i := range queries {
-		queries[i] = refstore.Query{Key: readKey(r), HeadBytes: int(r.Uint()), Known: refstore.Version(r.Uint())}
-	}
-	return queries
+// readReply has an answer for each query.
+type readReply []readAnswer
+
+// readAnswer is a key's state if the shard owns its slot, and otherwise the shard to ask instead.
+type readAnswer struct {
+	owned bool
+	entry refstore.Entry
+	peer  cluster.ShardID
+}
+
+func (r *readReply) fields(c *message.Codec) {
+	message.List(c, 1, (*[]readAnswer)(r), func(a *readAnswer, c *message.Codec) {
+		message.Bool(c, 1, &a.owned)
+		stateFields(&a.entry, c)
+		message.Int(c, 4, &a.peer)
+	})
+}
+
+type swapRequest struct{ refstore.Txn }
+
+func (r *swapRequest) fields(c *message.Codec) {
+	message.Nested(c, 1, &r.Relies, fenceFields)
+	message.List(c, 2, &r.Steps, func(step *refstore.Step, c *message.Codec) {
+		message.Nested(c, 1, &step.Key, keyFields)
+		message.Int(c, 2, &step.Expect)
+		message.Bool(c, 3, &step.Delete)
+		message.OptionalBytes(c, 4, &step.Put)
+	})
 }
 
 func encodeTxn(txn refstore.Txn) []byte {
-	w := make(wire.Writer, 0, txn.Size()+32*len(txn.Steps)+32)
-	writeFence(&w, txn.Relies)
-	w.Len(len(txn.Steps))
-	for _, step := range txn.Steps {
-		writeKey(&w, step.Key)
-		w.Uint(uint64(step.Expect))
-		w.Bool(step.Delete)
-		w.Bool(step.Put != nil)
-		if step.Put != nil {
-			w.Bytes(step.Put)
-		}
-	}
-	return w
+	return message.Append(make([]byte, 0, txn.Size()+32*len(txn.Steps)+32), (&swapRequest{txn}).fields)
 }
 
-func readTxn(r *wire.Reader) refstore.Txn {
-	txn := refstore.Txn{Relies: readFence(r), Steps: make([]refstore.Step, r.Len())}
-	for i := range txn.Steps {
-		txn.Steps[i] = refstore.Step{Key: readKey(r), Expect: refstore.Version(r.Uint()), Delete: r.Bool()}
-		if r.Bool() {
-			txn.Steps[i].Put = r.Bytes()
-		}
-	}
-	return txn
-}
+type raiseRequest struct{ floor refstore.Fence }
 
-// verdict is how a swap ended. Only applied and unknown may have written anything.
+func (r *raiseRequest) fields(c *message.Codec) { message.Nested(c, 1, &r.floor, fenceFields) }
+
+// inquireRequest names the recovered shard that asks.
+type inquireRequest struct{ recovered cluster.ShardID }
+
+func (r *inquireRequest) fields(c *message.Codec) { message.Int(c, 1, &r.recovered) }
+
+// verdict is how a swap ended. Only applied and unknown may have written anything. A caller takes any
+// value that it has not heard of for unknown.
 type verdict byte
 
 const (
@@ -204,16 +215,10 @@ type swapReply struct {
 	peer    cluster.ShardID
 }
 
-func (s swapReply) write(w *wire.Writer) {
-	w.Byte(byte(s.verdict))
-	w.Uint(uint64(s.version))
-	writeEntries(w, s.current)
-	writeFence(w, s.floor)
-	w.Uint(uint64(s.peer))
-}
-
-func readSwapReply(r *wire.Reader) swapReply {
-	return swapReply{
-		verdict(r.Byte()), refstore.Version(r.Uint()), readEntries(r), readFence(r), cluster.ShardID(r.Uint()),
-	}
+func (s *swapReply) fields(c *message.Codec) {
+	message.Int(c, 1, &s.verdict)
+	message.Int(c, 2, &s.version)
+	message.List(c, 3, &s.current, entryFields)
+	message.Nested(c, 4, &s.floor, fenceFields)
+	message.Int(c, 5, &s.peer)
 }

@@ -2,8 +2,8 @@ package shards
 
 import (
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/message"
 	"coppice.dev/coppice/internal/refstore"
-	"coppice.dev/coppice/internal/wire"
 )
 
 // Bounds on one page of a scan (I7).
@@ -27,25 +27,27 @@ type scanRequest struct {
 	slots     slotSet
 	headBytes int
 	limit     int
+	// copyEnd is where the copy of a caller of methodMirror ends, if before the span does.
+	copyEnd []byte
 }
 
-func (s *scanRequest) encode() []byte {
-	var w wire.Writer
-	w.Bytes(s.start)
-	w.Bytes(s.end)
-	w.Int(s.rev)
-	w.Int(s.since)
-	w.Uint(s.era)
-	w.Fixed(s.slots[:])
-	w.Len(s.headBytes)
-	w.Len(s.limit)
-	w.Len(len(s.except))
-	for _, keys := range s.except {
-		w.Text(keys.Start)
-		w.Text(keys.End)
-	}
-	return w
+func (s *scanRequest) fields(c *message.Codec) {
+	message.Bytes(c, 1, &s.start)
+	message.Bytes(c, 2, &s.end)
+	message.Int(c, 3, &s.rev)
+	message.Int(c, 4, &s.since)
+	message.Int(c, 5, &s.era)
+	message.Fixed(c, 6, s.slots[:])
+	message.Int(c, 7, &s.headBytes)
+	message.Int(c, 8, &s.limit)
+	message.List(c, 9, (*[]refstore.Interval)(&s.except), func(keys *refstore.Interval, c *message.Codec) {
+		message.Text(c, 1, &keys.Start)
+		message.Text(c, 2, &keys.End)
+	})
+	message.Bytes(c, 10, &s.copyEnd)
 }
+
+func (s *scanRequest) encode() []byte { return message.Encode(s.fields) }
 
 func (s *scanRequest) contains(key []byte) bool {
 	return s.span.contains(key) && !s.except.Contains(string(key))
@@ -68,15 +70,11 @@ func (s *scanRequest) spans(yield func(span) bool) {
 	}
 }
 
-func readScanRequest(r *wire.Reader) *scanRequest {
-	s := &scanRequest{span: span{r.Bytes(), r.Bytes()}, rev: r.Int(), since: r.Int(), era: r.Uint()}
-	r.Fixed(s.slots[:])
-	s.headBytes, s.limit = int(r.Uint()), int(min(max(r.Uint(), 1), maxPageEntries))
-	s.except = make(refstore.Intervals, r.Len())
-	for i := range s.except {
-		s.except[i] = refstore.Interval{Start: r.Text(), End: r.Text()}
-	}
-	return s
+func decodeScanRequest(body []byte) (*scanRequest, error) {
+	s := new(scanRequest)
+	err := message.Decode(body, s.fields)
+	s.limit = min(max(s.limit, 1), maxPageEntries)
+	return s, err
 }
 
 // page is entries of some slots at one revision, in key order. It is immutable once shared.
@@ -92,21 +90,14 @@ type page struct {
 	delta, behind bool
 }
 
-func (p *page) write(w *wire.Writer) {
-	w.Int(p.rev)
-	w.Uint(p.era)
-	w.Fixed(p.slots[:])
-	writeEntries(w, p.entries)
-	w.Bytes(p.next)
-	w.Bool(p.delta)
-	w.Bool(p.behind)
-}
-
-func readPage(r *wire.Reader) *page {
-	p := &page{rev: r.Int(), era: r.Uint()}
-	r.Fixed(p.slots[:])
-	p.entries, p.next, p.delta, p.behind = readEntries(r), r.Bytes(), r.Bool(), r.Bool()
-	return p
+func (p *page) fields(c *message.Codec) {
+	message.Int(c, 1, &p.rev)
+	message.Int(c, 2, &p.era)
+	message.Fixed(c, 3, p.slots[:])
+	message.List(c, 4, &p.entries, entryFields)
+	message.Bytes(c, 5, &p.next)
+	message.Bool(c, 6, &p.delta)
+	message.Bool(c, 7, &p.behind)
 }
 
 func (p *page) more() bool { return len(p.next) > 0 }
@@ -118,16 +109,18 @@ type report struct {
 	receiving bool
 }
 
-func (p report) write(w *wire.Writer) {
-	w.Int(p.rev)
-	w.Bool(p.receiving)
-	w.Bytes(p.table.encode())
+// reportReply is a report, with its table in the stored form.
+type reportReply struct {
+	report
+	stored []byte
 }
 
-func decodeReport(r *wire.Reader) (p report, err error) {
-	p.rev, p.receiving = r.Int(), r.Bool()
-	p.table, err = decodeTable(r.Bytes())
-	return p, err
+func (p report) reply() *reportReply { return &reportReply{p, p.table.encode()} }
+
+func (p *reportReply) fields(c *message.Codec) {
+	message.Int(c, 1, &p.rev)
+	message.Bool(c, 2, &p.receiving)
+	message.Bytes(c, 3, &p.stored)
 }
 
 // mark is a place in a shard's log: a revision above the number of a change within it.
@@ -145,17 +138,11 @@ type watchRequest struct {
 	headBytes int
 }
 
-func (q watchRequest) encode() []byte {
-	var w wire.Writer
-	w.Bytes(q.start)
-	w.Bytes(q.end)
-	w.Uint(uint64(q.from))
-	w.Len(q.headBytes)
-	return w
-}
-
-func readWatchRequest(r *wire.Reader) watchRequest {
-	return watchRequest{span{r.Bytes(), r.Bytes()}, mark(r.Uint()), int(r.Uint())}
+func (q *watchRequest) fields(c *message.Codec) {
+	message.Bytes(c, 1, &q.start)
+	message.Bytes(c, 2, &q.end)
+	message.Int(c, 3, &q.from)
+	message.Int(c, 4, &q.headBytes)
 }
 
 // event is a change, and the mark that follows it.
@@ -176,27 +163,14 @@ type watchReply struct {
 	sourceMark mark
 }
 
-func (p *watchReply) write(w *wire.Writer) {
-	w.Len(len(p.events))
-	for _, e := range p.events {
-		writeKey(w, e.after.Key)
-		writeState(w, e.before)
-		writeState(w, e.after)
-		w.Uint(uint64(e.next))
-	}
-	w.Uint(uint64(p.next))
-	w.Uint(uint64(p.source))
-	w.Uint(uint64(p.sourceMark))
-	w.Uint(p.era)
-}
-
-func readWatchReply(r *wire.Reader) *watchReply {
-	p := &watchReply{events: make([]event, r.Len())}
-	for i := range p.events {
-		key := readKey(r)
-		p.events[i] = event{readState(r, key), readState(r, key), mark(r.Uint())}
-	}
-	p.next, p.source, p.sourceMark = mark(r.Uint()), cluster.ShardID(r.Uint()), mark(r.Uint())
-	p.era = r.Uint()
-	return p
+func (p *watchReply) fields(c *message.Codec) {
+	message.List(c, 1, &p.events, func(e *event, c *message.Codec) {
+		message.Nested(c, 1, &e.before, stateFields) // Its key is that of after.
+		message.Nested(c, 2, &e.after, entryFields)
+		message.Int(c, 3, &e.next)
+	})
+	message.Int(c, 2, &p.next)
+	message.Int(c, 3, &p.era)
+	message.Int(c, 4, &p.source)
+	message.Int(c, 5, &p.sourceMark)
 }

@@ -6,8 +6,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/message"
 	"coppice.dev/coppice/internal/rpc"
-	"coppice.dev/coppice/internal/wire"
 )
 
 // errSlotsGone means that a move can never succeed, because one of its slots has gone another way.
@@ -25,11 +25,11 @@ func (t transfer) encode() []byte {
 	return b
 }
 
-func readTransfer(in *wire.Reader) (t transfer, err error) {
-	err = json.Unmarshal(in.Rest(), &t)
+func decodeTransfer(body []byte) (t transfer, err error) {
+	err = json.Unmarshal(body, &t)
 	for slot := range t.Slots {
 		if slot >= cluster.Slots {
-			return t, wire.ErrMalformed
+			return t, message.ErrMalformed
 		}
 	}
 	return t, err

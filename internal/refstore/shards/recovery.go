@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/wire"
+	"coppice.dev/coppice/internal/message"
 )
 
 // recoveryLeap is more generations than the lost ends of some shards' logs could have given a slot.
@@ -115,22 +115,39 @@ func (c claim) apply(e *tableEdit) error {
 	return nil
 }
 
-func (c claim) encode() []byte {
-	var w wire.Writer
-	c.as.write(&w)
-	w.Len(len(c.rows))
-	for slot, s := range c.rows {
-		w.Uint(uint64(slot))
-		s.write(&w)
-	}
-	return w
+// claimRequest is a claim, with its rows in a list.
+type claimRequest struct {
+	as   slotState
+	rows []claimedRow
 }
 
-func readClaim(r *wire.Reader) claim {
-	c := claim{as: readSlotState(r), rows: map[cluster.Slot]slotState{}}
-	for range r.Len() {
-		slot := cluster.Slot(r.Uint() % cluster.Slots)
-		c.rows[slot] = readSlotState(r)
+type claimedRow struct {
+	slot  cluster.Slot
+	state slotState
+}
+
+func (r *claimRequest) fields(c *message.Codec) {
+	message.Embed(c, 1, r.as.fields)
+	message.List(c, 2, &r.rows, func(row *claimedRow, c *message.Codec) {
+		message.Int(c, 1, &row.slot)
+		message.Embed(c, 2, row.state.fields)
+	})
+}
+
+func (c claim) encode() []byte {
+	req := claimRequest{as: c.as}
+	for slot, s := range c.rows {
+		req.rows = append(req.rows, claimedRow{slot, s})
 	}
-	return c
+	return message.Encode(req.fields)
+}
+
+func decodeClaim(body []byte) (claim, error) {
+	var req claimRequest
+	err := message.Decode(body, req.fields)
+	c := claim{as: req.as, rows: map[cluster.Slot]slotState{}}
+	for _, row := range req.rows {
+		c.rows[row.slot%cluster.Slots] = row.state
+	}
+	return c, err
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/message"
 	"coppice.dev/coppice/internal/quorum"
 	"coppice.dev/coppice/internal/quorum/quorumtest"
 	"coppice.dev/coppice/internal/refstore"
@@ -73,7 +74,7 @@ func (m *mishap) advance(to stage) {
 		for slot := range cluster.Slot(cluster.Slots / 2) {
 			t.Slots[slot] = 0
 		}
-		if _, err := m.client().shard(destination).call(m.Context(), methodReceive, t.encode()); err != nil {
+		if err := m.client().shard(destination).call(m.Context(), methodReceive, t.encode(), ignored); err != nil {
 			m.Fatal(err)
 		}
 	}
@@ -305,7 +306,7 @@ func TestARecoveredShardServesNothingUntilItHasHeardFromTheOthersAndThenHasTheir
 func TestSlotsFrozenForAMoveThatHasBeenDroppedAreOfferedAgain(t *testing.T) {
 	m := newMishap(t)
 	m.advance(freezing)
-	if _, err := m.client().shard(destination).call(t.Context(), methodInquire, []byte{byte(source)}); err != nil {
+	if err := m.client().shard(destination).call(t.Context(), methodInquire, message.Encode((&inquireRequest{source}).fields), ignored); err != nil {
 		t.Fatal(err)
 	}
 	m.allowed.Store(int32(purged))

@@ -12,7 +12,7 @@ import (
 	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 	"go.etcd.io/raft/v3"
 
-	"coppice.dev/coppice/internal/wire"
+	"coppice.dev/coppice/internal/message"
 )
 
 // A barrier proves that a member has every write that was acknowledged before a call began (I4).
@@ -38,12 +38,10 @@ const (
 // witness is a member's word that it was in a term. The zero witness says nothing.
 type witness struct{ member, term uint64 }
 
-func (w witness) write(out *wire.Writer) {
-	out.Uint(w.member)
-	out.Uint(w.term)
+func (w *witness) fields(c *message.Codec) {
+	message.Int(c, 1, &w.member)
+	message.Int(c, 2, &w.term)
 }
-
-func readWitness(in *wire.Reader) witness { return witness{in.Uint(), in.Uint()} }
 
 // witnessKey finds in a call's context the witness that came with it.
 type witnessKey struct{}
@@ -58,8 +56,9 @@ func (r *replica) testify() witness {
 	return witness{status.ID, status.GetTerm()}
 }
 
-func (r *replica) serveWitness(_ context.Context, _ *wire.Reader, out *wire.Writer) error {
-	r.testify().write(out)
+func (r *replica) serveWitness(_ context.Context, _ []byte, out *response) error {
+	word := r.testify()
+	out.setBody(word.fields)
 	return nil
 }
 
@@ -129,8 +128,9 @@ func (r *replica) askWitnesses(waiting []confirmation) {
 		if follower == nil {
 			continue
 		}
-		if in, _, err := r.client.shard(r.id).send(ctx, follower.Name, methodWitness, nil); err == nil {
-			witnesses[i] = readWitness(in)
+		var word witness
+		if _, err := r.client.shard(r.id).send(ctx, follower.Name, methodWitness, nil, word.fields); err == nil {
+			witnesses[i] = word
 		}
 	}
 	index, ok := r.confirm(status, witnesses...)

@@ -2,29 +2,27 @@ package shards
 
 import (
 	"context"
-
-	"coppice.dev/coppice/internal/wire"
 )
 
 // serveFollow sends a destination the swaps made since its copy.
-func (r *replica) serveFollow(ctx context.Context, in *wire.Reader, out *wire.Writer) error {
-	req := readScanRequest(in)
-	if err := in.Done(); err != nil {
+func (r *replica) serveFollow(ctx context.Context, in []byte, out *response) error {
+	req, err := decodeScanRequest(in)
+	if err != nil {
 		return err
 	}
 	r.pins.hold(req.since)
 	return r.lookNow(ctx, lengthy, func(v view) error {
 		p, err := r.changes(v, req)
 		if err == nil {
-			p.write(out)
+			out.setBody(p.fields)
 		}
 		return err
 	})
 }
 
 // serveFreeze stops serving all the slots of a transfer, or none, and reports their last floors.
-func (r *replica) serveFreeze(ctx context.Context, in *wire.Reader, out *wire.Writer) error {
-	t, err := readTransfer(in)
+func (r *replica) serveFreeze(ctx context.Context, in []byte, out *response) error {
+	t, err := decodeTransfer(in)
 	if err != nil {
 		return err
 	}
@@ -38,7 +36,7 @@ func (r *replica) serveFreeze(ctx context.Context, in *wire.Reader, out *wire.Wr
 		return nil
 	})
 	if err == nil {
-		last.write(out)
+		out.setBody(last.reply().fields)
 	}
 	return err
 }

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/message"
 	"coppice.dev/coppice/internal/quorum"
-	"coppice.dev/coppice/internal/wire"
 )
 
 var errRecovering = fmt.Errorf("%w: it was recovered, and must first hear from every other shard", errNotNow)
@@ -41,7 +41,7 @@ func (r *replica) enterEra(ctx context.Context) error {
 		if id == r.id {
 			continue
 		}
-		if _, err := r.client.shard(id).call(ctx, methodClaim, c.encode()); err != nil {
+		if err := r.client.shard(id).call(ctx, methodClaim, c.encode(), ignored); err != nil {
 			return err
 		}
 	}
@@ -76,19 +76,14 @@ func (s *slotState) yield(heir cluster.ShardID, generation uint32) {
 
 // inquireUntilStill asks until two rounds agree, which shows that they are of one moment.
 func (r *replica) inquireUntilStill(ctx context.Context) (tables, error) {
-	var req wire.Writer
-	req.Uint(uint64(r.id))
+	req := message.Encode((&inquireRequest{r.id}).fields)
 	for last := tables(nil); ; {
 		now := tables{}
 		for id, shard := range r.client.catalog.State().Shards {
 			if id == r.id || !shard.Founded {
 				continue
 			}
-			in, err := r.client.shard(id).call(ctx, methodInquire, req)
-			if err != nil {
-				return nil, err
-			}
-			theirs, err := decodeReport(in)
+			theirs, err := r.client.shard(id).askForReport(ctx, methodInquire, req)
 			if err != nil {
 				return nil, err
 			}
@@ -106,28 +101,28 @@ func (r *replica) inquireUntilStill(ctx context.Context) (tables, error) {
 
 // serveInquire gives a recovered shard this one's table. A move from that shard ends first, since it
 // may rest on a freeze that has been forgotten.
-func (r *replica) serveInquire(ctx context.Context, in *wire.Reader, out *wire.Writer) error {
-	recovered := cluster.ShardID(in.Uint())
-	if err := in.Done(); err != nil {
+func (r *replica) serveInquire(ctx context.Context, in []byte, out *response) error {
+	var req inquireRequest
+	if err := message.Decode(in, req.fields); err != nil {
 		return err
 	}
 	now, err := r.editTable(ctx, func(_ view, e *tableEdit) error {
-		if slices.ContainsFunc(e.slots[:], func(s slotState) bool { return s.tenure == arriving && s.peer == recovered }) {
+		if slices.ContainsFunc(e.slots[:], func(s slotState) bool { return s.tenure == arriving && s.peer == req.recovered }) {
 			e.dropMove()
 		}
 		return nil
 	})
 	if err == nil {
-		now.write(out)
+		out.setBody(now.reply().fields)
 	}
 	return err
 }
 
-func (r *replica) serveClaim(ctx context.Context, in *wire.Reader, _ *wire.Writer) error {
-	c := readClaim(in)
-	if err := in.Done(); err != nil {
+func (r *replica) serveClaim(ctx context.Context, in []byte, _ *response) error {
+	c, err := decodeClaim(in)
+	if err != nil {
 		return err
 	}
-	_, err := r.editTable(ctx, func(_ view, e *tableEdit) error { return c.apply(e) })
+	_, err = r.editTable(ctx, func(_ view, e *tableEdit) error { return c.apply(e) })
 	return err
 }

@@ -10,7 +10,6 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/wait"
-	"coppice.dev/coppice/internal/wire"
 )
 
 const (
@@ -45,13 +44,10 @@ func (r *replica) letGo(ctx context.Context) (failure error) {
 }
 
 func (r *replica) release(ctx context.Context, t transfer) error {
-	in, err := r.client.shard(t.To).call(ctx, methodRelease, t.encode())
-	if err != nil {
-		return err
-	}
 	var safe slotSet
-	if in.Fixed(safe[:]); in.Done() != nil || safe == (slotSet{}) {
-		return in.Done()
+	err := r.client.shard(t.To).call(ctx, methodRelease, t.encode(), safe.fields)
+	if err != nil || safe == (slotSet{}) {
+		return err
 	}
 	defer r.wakeChores()
 	_, err = r.editTable(ctx, func(_ view, e *tableEdit) error {
@@ -67,8 +63,8 @@ func (r *replica) release(ctx context.Context, t transfer) error {
 
 // serveRelease tells a source which of the slots that it froze have been taken by every member here. If
 // some are not taken and no move is under way, as after a recovery, it begins one.
-func (r *replica) serveRelease(ctx context.Context, in *wire.Reader, out *wire.Writer) error {
-	t, err := readTransfer(in)
+func (r *replica) serveRelease(ctx context.Context, in []byte, out *response) error {
+	t, err := decodeTransfer(in)
 	if err != nil {
 		return err
 	}
@@ -88,7 +84,7 @@ func (r *replica) serveRelease(ctx context.Context, in *wire.Reader, out *wire.W
 	if err != nil || !r.awaitEveryMember(ctx) {
 		taken = slotSet{}
 	}
-	out.Fixed(taken[:])
+	out.setBody(taken.fields)
 	return err
 }
 

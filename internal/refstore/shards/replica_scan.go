@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"coppice.dev/coppice/internal/refstore"
-	"coppice.dev/coppice/internal/wire"
 )
 
 // scan reads a page of a span. It looks at no more than req.limit keys, so a page may be empty and
@@ -63,9 +62,9 @@ func (v view) walkAll(spans iter.Seq[span], withValues bool) iter.Seq2[*mvccpb.K
 }
 
 // serveScan reads a page at the present revision, or one more page at an earlier one.
-func (r *replica) serveScan(ctx context.Context, in *wire.Reader, out *wire.Writer) error {
-	req := readScanRequest(in)
-	if err := in.Done(); err != nil {
+func (r *replica) serveScan(ctx context.Context, in []byte, out *response) error {
+	req, err := decodeScanRequest(in)
+	if err != nil {
 		return err
 	}
 	// An earlier revision needs this too, for it may have come from a member that was further on.
@@ -83,7 +82,7 @@ func (r *replica) serveScan(ctx context.Context, in *wire.Reader, out *wire.Writ
 	return r.look(lengthy, req.rev, func(v view) error {
 		p, err := v.scan(req)
 		if err == nil {
-			p.write(out)
+			out.setBody(p.fields)
 		}
 		return err
 	})
@@ -104,24 +103,24 @@ func (r *replica) takeScanTurn(ctx context.Context) (done func(), err error) {
 
 // serveMirror brings the caller's copy of a first page up to date. It sends only the changes if they
 // are few and no slot has come or gone, and otherwise the page.
-func (r *replica) serveMirror(ctx context.Context, in *wire.Reader, out *wire.Writer) error {
-	req := readScanRequest(in)
-	copied := *req
-	if end := in.Bytes(); len(end) > 0 {
-		copied.end = end
-	}
-	if err := in.Done(); err != nil {
+func (r *replica) serveMirror(ctx context.Context, in []byte, out *response) error {
+	req, err := decodeScanRequest(in)
+	if err != nil {
 		return err
+	}
+	copied := *req
+	if len(req.copyEnd) > 0 {
+		copied.end = req.copyEnd
 	}
 	return r.lookNow(ctx, lengthy, func(v view) error {
 		if p, ok := r.allChanges(v, copied, logWindow); ok {
-			p.write(out)
+			out.setBody(p.fields)
 			return nil
 		}
 		req.slots = slotSet{}
 		p, err := v.scan(req)
 		if err == nil {
-			p.write(out)
+			out.setBody(p.fields)
 		}
 		return err
 	})
@@ -132,9 +131,9 @@ func (r *replica) serveMirror(ctx context.Context, in *wire.Reader, out *wire.Wr
 const maxCatchUpRevisions = 32 * logWindow
 
 // serveChanges sends what has changed since the caller's checkpoint, or else only where the shard stands.
-func (r *replica) serveChanges(ctx context.Context, in *wire.Reader, out *wire.Writer) error {
-	req := readScanRequest(in)
-	if err := in.Done(); err != nil {
+func (r *replica) serveChanges(ctx context.Context, in []byte, out *response) error {
+	req, err := decodeScanRequest(in)
+	if err != nil {
 		return err
 	}
 	return r.lookNow(ctx, lengthy, func(v view) error {
@@ -142,7 +141,7 @@ func (r *replica) serveChanges(ctx context.Context, in *wire.Reader, out *wire.W
 		if !ok {
 			p = &page{rev: v.rev, era: v.table.era, slots: v.table.owned}
 		}
-		p.write(out)
+		out.setBody(p.fields)
 		return nil
 	})
 }

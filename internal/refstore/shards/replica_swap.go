@@ -2,26 +2,28 @@ package shards
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"coppice.dev/coppice/internal/message"
 	"coppice.dev/coppice/internal/refstore"
-	"coppice.dev/coppice/internal/wire"
 )
 
-func (r *replica) serveSwap(ctx context.Context, in *wire.Reader, out *wire.Writer) error {
-	req := readTxn(in)
-	if err := errors.Join(in.Done(), req.Check()); err != nil {
+func (r *replica) serveSwap(ctx context.Context, in []byte, out *response) error {
+	var req swapRequest
+	if err := message.Decode(in, req.fields); err != nil {
 		return err
 	}
-	reply, err := r.swap(ctx, req)
+	if err := req.Check(); err != nil {
+		return err
+	}
+	reply, err := r.swap(ctx, req.Txn)
 	if err != nil {
 		return err
 	}
 	swaps[reply.verdict].Inc()
-	reply.write(out)
+	out.setBody(reply.fields)
 	return nil
 }
 

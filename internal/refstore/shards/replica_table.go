@@ -8,7 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/wire"
+	"coppice.dev/coppice/internal/message"
 )
 
 // seed gives a new shard its table. The first shards of a cluster own what State says. State names a
@@ -76,29 +76,29 @@ func (r *replica) editTable(ctx context.Context, edit func(view, *tableEdit) err
 
 // serveRaise lifts the floors of the owned slots. Those of a frozen one are final, and the caller
 // lifts them at its next owner.
-func (r *replica) serveRaise(ctx context.Context, in *wire.Reader, out *wire.Writer) error {
-	floor := readFence(in)
-	if err := in.Done(); err != nil {
+func (r *replica) serveRaise(ctx context.Context, in []byte, out *response) error {
+	var req raiseRequest
+	if err := message.Decode(in, req.fields); err != nil {
 		return err
 	}
 	raised, err := r.editTable(ctx, func(_ view, e *tableEdit) error {
 		for i := range e.slots {
 			if s := &e.slots[i]; s.tenure == owned {
-				s.floor = s.floor.Max(floor)
+				s.floor = s.floor.Max(req.floor)
 			}
 		}
 		return nil
 	})
 	if err == nil {
-		(&page{rev: raised.rev, slots: raised.table.with(owned)}).write(out)
+		out.setBody((&page{rev: raised.rev, slots: raised.table.with(owned)}).fields)
 	}
 	return err
 }
 
-func (r *replica) serveReport(ctx context.Context, _ *wire.Reader, out *wire.Writer) error {
+func (r *replica) serveReport(ctx context.Context, _ []byte, out *response) error {
 	return r.lookNow(ctx, lengthy, func(v view) error {
 		moveRev, err := v.modified(moveKey)
-		report{rev: v.rev, table: v.table, receiving: moveRev != 0}.write(out)
+		out.setBody(report{rev: v.rev, table: v.table, receiving: moveRev != 0}.reply().fields)
 		return err
 	})
 }

@@ -8,11 +8,10 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"coppice.dev/coppice/internal/refstore"
-	"coppice.dev/coppice/internal/wire"
 )
 
-func (r *replica) serveReceive(ctx context.Context, in *wire.Reader, _ *wire.Writer) error {
-	t, err := readTransfer(in)
+func (r *replica) serveReceive(ctx context.Context, in []byte, _ *response) error {
+	t, err := decodeTransfer(in)
 	if err != nil {
 		return err
 	}
@@ -131,11 +130,7 @@ func (r *replica) follow(ctx context.Context, m *move, source *shard) error {
 
 func (r *replica) flip(ctx context.Context, m *move, source *shard) error {
 	began := time.Now()
-	in, err := source.call(ctx, methodFreeze, m.transfer.encode())
-	if err != nil {
-		return err
-	}
-	last, err := decodeReport(in)
+	last, err := source.askForReport(ctx, methodFreeze, m.transfer.encode())
 	for err == nil && m.Rev < last.rev {
 		err = r.follow(ctx, m, source)
 	}

@@ -11,8 +11,8 @@ import (
 	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
+	"coppice.dev/coppice/internal/message"
 	"coppice.dev/coppice/internal/refstore"
-	"coppice.dev/coppice/internal/wire"
 )
 
 // A brief view holds up etcd's writes while it lasts. A lengthy one does not, and pays for that by
@@ -160,9 +160,9 @@ func (v view) state(key refstore.Key) (refstore.Entry, error) {
 }
 
 // serveRead answers queries. With none, it only shows that this member can answer.
-func (r *replica) serveRead(ctx context.Context, in *wire.Reader, out *wire.Writer) error {
-	queries := readQueries(in)
-	if err := in.Done(); err != nil {
+func (r *replica) serveRead(ctx context.Context, in []byte, out *response) error {
+	var queries readRequest
+	if err := message.Decode(in, queries.fields); err != nil {
 		return err
 	}
 	if len(queries) > 0 && r.recovering() {
@@ -181,19 +181,19 @@ func (r *replica) serveRead(ctx context.Context, in *wire.Reader, out *wire.Writ
 			r.updateRecall(v)
 			*out = slices.Grow(*out, len(queries)*answerBytes)
 		}
-		for _, q := range queries {
-			slot := &v.table.slots[q.Key.Slot()]
-			out.Bool(slot.tenure == owned)
-			if slot.tenure != owned {
-				out.Uint(uint64(slot.peer))
+		reply := make(readReply, len(queries))
+		for i, q := range queries {
+			if slot := &v.table.slots[q.Key.Slot()]; slot.tenure != owned {
+				reply[i].peer = slot.peer
 				continue
 			}
 			e, err := entry(v, q.Key)
 			if err != nil {
 				return err
 			}
-			writeState(out, q.Answer(e))
+			reply[i] = readAnswer{owned: true, entry: q.Answer(e)}
 		}
+		out.setBody(reply.fields)
 		return nil
 	})
 }

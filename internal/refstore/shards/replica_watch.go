@@ -5,8 +5,8 @@ import (
 	"context"
 	"time"
 
+	"coppice.dev/coppice/internal/message"
 	"coppice.dev/coppice/internal/wait"
-	"coppice.dev/coppice/internal/wire"
 )
 
 const (
@@ -16,9 +16,9 @@ const (
 	watchInterval = 20 * time.Millisecond
 )
 
-func (r *replica) serveWatch(ctx context.Context, in *wire.Reader, out *wire.Writer) error {
-	req := readWatchRequest(in)
-	if err := in.Done(); err != nil {
+func (r *replica) serveWatch(ctx context.Context, in []byte, out *response) error {
+	var req watchRequest
+	if err := message.Decode(in, req.fields); err != nil {
 		return err
 	}
 	// Without this, a member that is cut off would pass for a quiet one.
@@ -44,7 +44,7 @@ func (r *replica) serveWatch(ctx context.Context, in *wire.Reader, out *wire.Wri
 			return err
 		}
 		if ready || time.Now().After(deadline) {
-			reply.write(out)
+			out.setBody(reply.fields)
 			return nil
 		}
 		wait.For(ctx, rest)

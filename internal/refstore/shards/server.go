@@ -7,8 +7,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/message"
 	"coppice.dev/coppice/internal/rpc"
-	"coppice.dev/coppice/internal/wire"
 )
 
 // Member is one node's seat in a shard's etcd group. Package quorum provides it.
@@ -26,8 +26,8 @@ type Member interface {
 // Server answers for the shards that one node hosts.
 type Server struct{ client *Client }
 
-// handler reads a request's body from in, and appends the reply's to out.
-type handler func(r *replica, ctx context.Context, in *wire.Reader, out *wire.Writer) error
+// handler takes the body of a request, and gives out that of the reply.
+type handler func(r *replica, ctx context.Context, in []byte, out *response) error
 
 // NewServer registers the handlers. The client must be the node's own.
 func NewServer(calls *rpc.Server, client *Client) *Server {
@@ -56,29 +56,26 @@ func NewServer(calls *rpc.Server, client *Client) *Server {
 	return s
 }
 
-func (s *Server) serve(ctx context.Context, m method, h handler, req []byte) ([]byte, error) {
-	in := wire.NewReader(req)
-	id := cluster.ShardID(in.Uint())
-	if w := readWitness(in); w != (witness{}) {
-		ctx = context.WithValue(ctx, witnessKey{}, w)
+func (s *Server) serve(ctx context.Context, m method, h handler, encoded []byte) ([]byte, error) {
+	var req request
+	if err := message.Decode(encoded, req.fields); err != nil {
+		return nil, err
 	}
-	r := s.client.shard(id).local.Load()
+	if req.witness != (witness{}) {
+		ctx = context.WithValue(ctx, witnessKey{}, req.witness)
+	}
+	r := s.client.shard(req.shard).local.Load()
 	if r == nil {
-		return nil, fmt.Errorf("%w: shard %d is not running here", errNotNow, id)
+		return nil, fmt.Errorf("%w: shard %d is not running here", errNotNow, req.shard)
 	}
 	if !m.anyEra && r.recovering() {
 		return nil, errRecovering
 	}
-	// The heading is known last, and goes in the room left in front of the body.
-	const headingBytes = 32
-	out := make(wire.Writer, headingBytes, 2*headingBytes+len(req)%4096)
-	if err := h(r, ctx, in, &out); err != nil {
+	out := make(response, 0, 64+len(encoded)%4096)
+	if err := h(r, ctx, req.body, &out); err != nil {
 		return nil, r.explain(err)
 	}
-	head := make(wire.Writer, 0, headingBytes)
-	r.heading().write(&head)
-	out = out[headingBytes-len(head):]
-	copy(out, head)
+	out.setHeading(r.heading())
 	return out, nil
 }
 

@@ -2,14 +2,13 @@ package shards
 
 import (
 	"context"
-	"encoding/json"
 	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/wire"
+	"coppice.dev/coppice/internal/message"
 )
 
 // Stats describes a shard, as one member that has a quorum sees it.
@@ -29,16 +28,25 @@ type Stats struct {
 	Full bool `json:"full"`
 }
 
-// Stats asks a shard about itself.
-func (c *Client) Stats(ctx context.Context, id cluster.ShardID) (stats Stats, err error) {
-	in, err := c.shard(id).call(ctx, methodStats, nil)
-	if err != nil {
-		return stats, err
-	}
-	return stats, json.Unmarshal(in.Rest(), &stats)
+func (s *Stats) fields(c *message.Codec) {
+	message.Int(c, 1, &s.Leader)
+	message.Int(c, 2, &s.Slots)
+	message.Int(c, 3, &s.Arriving)
+	message.Int(c, 4, &s.Keys)
+	message.Int(c, 5, &s.Revision)
+	message.Int(c, 6, &s.UsedBytes)
+	message.Int(c, 7, &s.FileBytes)
+	message.Int(c, 8, &s.QuotaBytes)
+	message.Bool(c, 9, &s.Full)
 }
 
-func (r *replica) serveStats(ctx context.Context, _ *wire.Reader, out *wire.Writer) error {
+// Stats asks a shard about itself.
+func (c *Client) Stats(ctx context.Context, id cluster.ShardID) (stats Stats, err error) {
+	err = c.shard(id).call(ctx, methodStats, nil, stats.fields)
+	return stats, err
+}
+
+func (r *replica) serveStats(ctx context.Context, _ []byte, out *response) error {
 	backend := r.etcd.Backend()
 	stats := Stats{
 		Leader: r.member.Leader(), Full: r.full.Load(),
@@ -53,9 +61,8 @@ func (r *replica) serveStats(ctx context.Context, _ *wire.Reader, out *wire.Writ
 		return err
 	}
 	stats.Keys = r.countKeys()
-	body, err := json.Marshal(stats)
-	out.Fixed(body)
-	return err
+	out.setBody(stats.fields)
+	return nil
 }
 
 // census is the last count of a shard's keys.

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/message"
 	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/wire"
 )
@@ -46,6 +47,28 @@ func (s slotState) write(w *wire.Writer) {
 
 func readSlotState(r *wire.Reader) slotState {
 	return slotState{tenure(r.Byte()), uint32(r.Uint()), cluster.ShardID(r.Uint()), readFence(r)}
+}
+
+func writeFence(w *wire.Writer, f refstore.Fence) {
+	w.Uint(uint64(f.Packs))
+	w.Uint(uint64(f.Lines))
+	w.Uint(uint64(f.Names))
+	w.Uint(uint64(f.Clock))
+	w.Uint(uint64(f.Tags))
+	w.Int(f.Policy)
+}
+
+func readFence(r *wire.Reader) refstore.Fence {
+	epoch := func() cluster.Epoch { return cluster.Epoch(r.Uint()) }
+	return refstore.Fence{Packs: epoch(), Lines: epoch(), Names: epoch(), Clock: epoch(), Tags: epoch(), Policy: r.Int()}
+}
+
+// fields is a row as it is sent. The functions above are for a row as it is stored.
+func (s *slotState) fields(c *message.Codec) {
+	message.Int(c, 1, &s.tenure)
+	message.Int(c, 2, &s.generation)
+	message.Int(c, 3, &s.peer)
+	message.Nested(c, 4, &s.floor, fenceFields)
 }
 
 // same reports whether two rows differ in their floors at most.
@@ -117,6 +140,8 @@ type slotSet [cluster.Slots / 8]byte
 
 func (s *slotSet) add(slot cluster.Slot)      { s[slot/8] |= 1 << (slot % 8) }
 func (s *slotSet) has(slot cluster.Slot) bool { return s[slot/8]&(1<<(slot%8)) != 0 }
+
+func (s *slotSet) fields(c *message.Codec) { message.Fixed(c, 1, s[:]) }
 
 func (s *slotSet) len() int {
 	n := 0
