@@ -10,6 +10,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"reflect"
 )
 
 // MaxMessageBytes bounds a request and a reply.
@@ -22,32 +23,46 @@ type Method string
 // it, and must not change its reply afterwards: on a call to oneself, both are shared.
 type Handler func(ctx context.Context, req []byte) ([]byte, error)
 
-// HandleJSON registers a handler for a rare call, whose messages are JSON.
+// asObject wraps anything but a struct in one, since only an object can gain a field. To add a field to
+// such a message, make it a struct, and name the old content Value.
+func asObject(v any) any {
+	t := reflect.TypeOf(v)
+	for t != nil && t.Kind() == reflect.Pointer {
+		t = t.Elem()
+	}
+	if t != nil && t.Kind() == reflect.Struct {
+		return v
+	}
+	return &struct{ Value any }{v}
+}
+
+// HandleJSON registers a handler for a rare call, whose messages are JSON. The names of their fields are
+// the schema, and change by the rules of package message.
 func HandleJSON[Req, Reply any](s *Server, m Method, h func(context.Context, Req) (Reply, error)) {
 	s.Handle(m, func(ctx context.Context, body []byte) ([]byte, error) {
 		var req Req
-		if err := json.Unmarshal(body, &req); err != nil {
+		if err := json.Unmarshal(body, asObject(&req)); err != nil {
 			return nil, fmt.Errorf("decoding a request for %s: %w", m, err)
 		}
 		reply, err := h(ctx, req)
 		if err != nil {
 			return nil, err
 		}
-		return json.Marshal(reply)
+		return json.Marshal(asObject(&reply))
 	})
 }
 
 // CallJSON calls a method that was registered with HandleJSON.
 func CallJSON[Reply any](ctx context.Context, c *Client, addr string, m Method, req any) (Reply, error) {
 	var reply Reply
-	body, err := json.Marshal(req)
+	body, err := json.Marshal(asObject(req))
 	if err != nil {
 		return reply, notSent(addr, err)
 	}
 	if body, err = c.Call(ctx, addr, m, body); err != nil {
 		return reply, err
 	}
-	if err := json.Unmarshal(body, &reply); err != nil {
+	if err := json.Unmarshal(body, asObject(&reply)); err != nil {
 		return reply, noReply(addr, err)
 	}
 	return reply, nil
