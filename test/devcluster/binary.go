@@ -1,6 +1,8 @@
 package devcluster
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -19,15 +21,20 @@ var binary = sync.OnceValues(func() (string, error) {
 	if path := os.Getenv("COPPICE_BINARY"); path != "" {
 		return filepath.Abs(path)
 	}
+	return build("test", nil)
+})
+
+// build links coppice in a folder of bin. An edit may replace more files than those of the clock.
+func build(folder string, edit func(root string, files overlay) error) (string, error) {
 	module, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("finding the module: %w", err)
 	}
 	root := filepath.Dir(strings.TrimSpace(string(module)))
-	dir, race := filepath.Join(root, "bin", "test"), "-race=false"
+	dir, race := filepath.Join(root, "bin", folder), "-race=false"
 	if info, ok := debug.ReadBuildInfo(); ok &&
 		slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		dir, race = filepath.Join(root, "bin", "test-race"), "-race"
+		dir, race = filepath.Join(root, "bin", folder+"-race"), "-race"
 	}
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return "", err
@@ -38,14 +45,52 @@ var binary = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	defer file.Close()
-	overlay, err := writeClockOverlay(dir)
+	files := overlay{}
+	if err = addClockOffset(files); err == nil && edit != nil {
+		err = edit(root, files)
+	}
+	if err != nil {
+		return "", err
+	}
+	index, err := files.write(dir)
 	if err != nil {
 		return "", err
 	}
 	path := filepath.Join(dir, "coppice")
-	build := exec.Command("go", "build", "-C", root, race, "-overlay", overlay, "-o", path, "./cmd/coppice")
-	if out, err := build.CombinedOutput(); err != nil {
+	cmd := exec.Command("go", "build", "-C", root, race, "-overlay", index, "-o", path, "./cmd/coppice")
+	if out, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building coppice: %w\n%s", err, out)
 	}
 	return path, nil
-})
+}
+
+// overlay maps the paths of source files to the text that a build sees in their place.
+type overlay map[string]string
+
+// replace edits a file, which must contain the old text.
+func (o overlay) replace(path, old, replacement string) error {
+	if _, ok := o[path]; !ok {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		o[path] = string(text)
+	}
+	if !strings.Contains(o[path], old) {
+		return fmt.Errorf("%s no longer contains %q; adapt test/devcluster", path, old)
+	}
+	o[path] = strings.ReplaceAll(o[path], old, replacement)
+	return nil
+}
+
+// write puts the files in dir, and returns the argument for go build -overlay.
+func (o overlay) write(dir string) (index string, err error) {
+	replace := map[string]string{}
+	for path, text := range o {
+		replace[path] = filepath.Join(dir, filepath.Base(filepath.Dir(path))+"-"+filepath.Base(path)+".overlay")
+		err = errors.Join(err, os.WriteFile(replace[path], []byte(text), 0o644))
+	}
+	listing, _ := json.Marshal(map[string]any{"Replace": replace}) // These are strings.
+	index = filepath.Join(dir, "overlay.json")
+	return index, errors.Join(err, os.WriteFile(index, listing, 0o644))
+}

@@ -23,18 +23,22 @@ func TestARollingRestartFailsNoPush(t *testing.T) {
 	s := open(t)
 	stop := s.startWriters()
 	for _, n := range slices.Concat(s.Nodes, s.Nodes) {
-		// The balancer goes on sending to the node until it says that it is not ready.
-		stopped := make(chan error)
-		go func() { stopped <- n.Stop() }()
-		s.await(n.Name+" to drain", func() bool { return !n.Ready() })
-		s.sendTo(s.others(n)...)
-		s.must(<-stopped)
-		s.restart(n)
-		s.sendTo(s.Nodes...)
-		s.awaitProgress()
+		s.drainAndRestart(n)
 	}
 	stop()
 	s.requireNoFailure()
+}
+
+func (s *site) drainAndRestart(n *devcluster.Node) {
+	// The balancer goes on sending to the node until it says that it is not ready.
+	stopped := make(chan error)
+	go func() { stopped <- n.Stop() }()
+	s.await(n.Name+" to drain", func() bool { return !n.Ready() })
+	s.sendTo(s.others(n)...)
+	s.must(<-stopped)
+	s.restart(n)
+	s.sendTo(s.Nodes...)
+	s.awaitProgress()
 }
 
 // Each round kills any number of nodes, and gives up to a minority an old disk or none. The writers
