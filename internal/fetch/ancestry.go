@@ -11,7 +11,8 @@ import (
 	"coppice.dev/coppice/internal/line"
 )
 
-// maxCopySources is how many of the commits left to walk have their lines searched for a copy.
+// maxCopySources is how many of the commits left to walk have their lines searched for a copy,
+// where a miss only sends a client what it already has.
 var maxCopySources = limit.Of(64, 2)
 
 // ancestry is the history of some commits, cut off at others. It is walked newest first, and only as
@@ -23,6 +24,8 @@ type ancestry struct {
 	known   set
 	// pending are known, and their parents not yet. The newest is last.
 	pending []history.Root
+	// rough lets it miss a commit that was copied between lines.
+	rough bool
 }
 
 func newAncestry(tips []history.Root, cut set) *ancestry {
@@ -80,8 +83,15 @@ func (a *ancestry) reaches(ctx context.Context, root history.Root) (bool, error)
 // reachesCopy looks for the commit on the lines of what is left to walk.
 func (a *ancestry) reachesCopy(ctx context.Context, root history.Root) (bool, error) {
 	tried := map[line.ID]bool{root.Line.ID: true}
-	for _, from := range slices.Backward(a.pending[max(len(a.pending)-maxCopySources, 0):]) {
+	sources := a.pending
+	if a.rough {
+		sources = sources[max(len(sources)-maxCopySources, 0):]
+	}
+	for _, from := range slices.Backward(sources) {
 		scope, err := from.Closure(ctx)
+		if err == nil {
+			err = budget.Work(ctx, len(scope))
+		}
 		if err != nil {
 			return false, err
 		}

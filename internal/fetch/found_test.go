@@ -279,3 +279,23 @@ func TestTreesThatAreComparedCountAsMemory(t *testing.T) {
 		spent.End()
 	}
 }
+
+// The excluded branch reaches a copy of the commit, through the oldest of many parents.
+func TestShallowExcludeSeesACopyBehindAWideMerge(t *testing.T) {
+	w := newWorld(t, 0)
+	const early, late, merged = "refs/heads/early", "refs/heads/late", "refs/heads/merged"
+	w.edit(trunk, "README", 0)
+	copied := w.edit(topic, "file", 0)
+	edge := w.edit(topic, "file", 1)
+	parents := []object.ID{w.commit(early, pushtest.Files{"early": "1"}, copied)}
+	w.share(early)
+	for i := range 70 {
+		parents = append(parents, w.edit(late, "late", i))
+	}
+	w.share(late)
+	w.commit(merged, pushtest.Files{"merged": "1"}, parents...)
+	r := must(w.ask(&protocol.FetchRequest{Wants: w.listed(topic), DeepenNot: []string{merged}, Done: true}))
+	if got := r.sections["shallow-info"]; !slices.Equal(got, []string{"shallow " + edge.String()}) {
+		t.Errorf("the boundary is %q", got)
+	}
+}

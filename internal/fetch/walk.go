@@ -100,6 +100,7 @@ func (s *session) newWalker(b *boundary) *walker {
 	// The rest of the old boundary is not owned for sure: Git may list there commits that it lacks.
 	owned := slices.Concat(s.haves, b.lifted)
 	w.owned = newAncestry(owned, b.before)
+	w.owned.rough = true
 	for _, root := range slices.Concat(b.lifted, s.haves) {
 		if root.Type == object.TypeCommit && len(w.references) < maxReferences {
 			w.references = append(w.references, root)

@@ -7,12 +7,15 @@ import (
 	"sync"
 
 	"coppice.dev/coppice/internal/budget"
+	"coppice.dev/coppice/internal/limit"
 )
 
 // outputBytes is the largest answer that is sent in one piece, once its request has left its slot.
-const outputBytes = 128 << 10
+var outputBytes = limit.Of(maxOutputBytes, 8<<10)
 
-var outputBuffers = sync.Pool{New: func() any { return new([outputBytes]byte) }}
+const maxOutputBytes = 128 << 10
+
+var outputBuffers = sync.Pool{New: func() any { return new([maxOutputBytes]byte) }}
 
 // output holds an answer back while it is short. So a short answer costs one write and can still be
 // replaced by an error, and no request waits for its client while it has one of the node's slots.
@@ -26,7 +29,7 @@ type output struct {
 	header http.Header
 	gzip   *gzipStream
 
-	buf *[outputBytes]byte
+	buf *[maxOutputBytes]byte
 	len int
 	// begun is set once any of the answer has gone.
 	begun bool
@@ -48,13 +51,13 @@ func (o *output) Write(p []byte) (int, error) {
 // put adds bytes to the answer as they are. It leaves its failure in o.err.
 func (o *output) put(p []byte) {
 	if o.buf == nil {
-		o.buf = outputBuffers.Get().(*[outputBytes]byte)
+		o.buf = outputBuffers.Get().(*[maxOutputBytes]byte)
 	}
 	for rest := p; len(rest) > 0 && o.err == nil; {
 		if o.len == outputBytes {
 			_ = o.flush() // It leaves its failure in o.err.
 		}
-		n := copy(o.buf[o.len:], rest)
+		n := copy(o.buf[o.len:outputBytes], rest)
 		o.len, rest = o.len+n, rest[n:]
 	}
 }

@@ -1,9 +1,9 @@
 package differential
 
 import (
-	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -41,9 +41,12 @@ func (g *game) land(clone, style, branch string) bool {
 	g.ask(g.stock, referee, "push", "../"+stockRepo, "refs/landed:"+ref)
 	g.compareServers()
 
-	commits := setOf(g.ask(g.stock, referee, "rev-list", before+".."+change))
+	list := func(args ...string) set { return setOf(g.ask(g.stock, referee, append([]string{"rev-list"}, args...)...)) }
+	commits := list(change).without(list(before))
 	switch {
-	case len(commits.without(g.landed)) < len(commits):
+	case style == "rebase" && len(list("--right-only", before+"..."+change)) != len(commits):
+		g.tally.add("excused: wrong dates made git rebase pick commits that the branch has")
+	case slices.ContainsFunc(commits, func(id string) bool { return g.landed[id] }):
 		// Unlike Git, the queue remembers what it has landed.
 		g.tally.add("landings of commits that had landed before, not compared")
 	case !outcome.ok() && g.ask(g.stock, referee, "rev-parse", "refs/landed") != before:
@@ -58,8 +61,8 @@ func (g *game) land(clone, style, branch string) bool {
 		g.tally.add("landings by " + style)
 		g.compareLanded(style, before, change)
 	}
-	if outcome.ok() {
-		maps.Copy(g.landed, commits)
+	for _, id := range commits {
+		g.landed[id] = g.landed[id] || outcome.ok()
 	}
 	return outcome.ok()
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 )
 
 // excuse says why a fetch may have left the twins unlike, where that is Git's own doing. Coppice's twin has
@@ -16,10 +17,13 @@ func (g *game) excuse(s step, before set, r pair[result]) string {
 	if strings.Contains(r.coppice.stderr+r.stock.stderr, "BUG: negotiator/skipping.c") && g.isShallow(s.clone) {
 		return "crashed in its skipping negotiator"
 	}
+	shallow := both(g, func(on *side) set { return setOf(on.gitFile(s.clone, "shallow")) })
+	if g.skew != 0 && s.has("--shallow-exclude") && g.excludedByDate(s, before, shallow, r) {
+		return "misjudged --shallow-exclude because of wrong dates"
+	}
 	if !r.coppice.ok() && r.coppice.code != r.stock.code {
 		return ""
 	}
-	shallow := both(g, func(on *side) set { return setOf(on.gitFile(s.clone, "shallow")) })
 	onlyCoppice, onlyStock := shallow.coppice.without(shallow.stock), shallow.stock.without(shallow.coppice)
 	isReached := func(id string) bool { return g.reached[id] }
 	switch {
@@ -46,6 +50,32 @@ func (g *game) excuse(s step, before set, r pair[result]) string {
 		}
 	}
 	return ""
+}
+
+// excludedByDate reports whether stock Git, whose walk stops by dates, took an excluded commit for one to send, and
+// Coppice did not. The true boundary is the commits that are not excluded and have a parent that is.
+func (g *game) excludedByDate(s step, before set, after pair[set], r pair[result]) bool {
+	ask := func(args ...string) string { return g.stock.git(stockRepo, time.Now(), args...).stdout }
+	_, branch, _ := strings.Cut(strings.Join(s.args, " "), "--shallow-exclude=")
+	excluded := setOf(ask("rev-list", "refs/heads/"+strings.Fields(branch)[0]))
+	isExcluded := func(id string) bool { return excluded[id] }
+	isEdge := func(id string) bool {
+		return !excluded[id] && slices.ContainsFunc(strings.Fields(ask("rev-parse", id+"^@")), isExcluded)
+	}
+	isTrue := func(after set) bool {
+		return !slices.ContainsFunc(after.without(before), func(id string) bool { return !isEdge(id) }) &&
+			!slices.ContainsFunc(before.without(after), func(id string) bool { return excluded[id] || isEdge(id) })
+	}
+	if !mentions(r.coppice.stderr, "no commits selected") {
+		return r.coppice.code == r.stock.code && isTrue(after.coppice) && !isTrue(after.stock)
+	}
+	// Coppice is right if all that stock Git fetched is excluded.
+	for line := range strings.Lines(g.stock.gitFile(s.clone, "FETCH_HEAD")) {
+		if id := strings.TrimSpace(ask("rev-parse", "-q", "--verify", line[:40]+"^{commit}")); id != "" && !excluded[id] {
+			return false
+		}
+	}
+	return r.stock.code != r.coppice.code && (s.command() == "fetch" || !isTrue(after.stock))
 }
 
 // liftedAll reports whether a clone has gone past each of its old shallow commits that the server's refs reach.
