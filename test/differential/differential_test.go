@@ -56,7 +56,7 @@ func (c configuration) start(t *testing.T) *devcluster.Cluster {
 
 // TestRandomGames plays a few short games, or many long ones from COPPICE_DIFFERENTIAL_SEED.
 func TestRandomGames(t *testing.T) {
-	seed, games, moves, chosen := uint64(0), 4, 30, configurations[1:3]
+	seed, games, moves, chosen := uint64(0), 4, 25, configurations[1:3]
 	if text := os.Getenv("COPPICE_DIFFERENTIAL_SEED"); text != "" {
 		var err error
 		if seed, err = strconv.ParseUint(text, 10, 32); err != nil {

@@ -41,7 +41,9 @@ func (g *game) land(clone, style, branch string) bool {
 	g.ask(g.stock, referee, "push", "../"+stockRepo, "refs/landed:"+ref)
 	g.compareServers()
 
-	list := func(args ...string) set { return setOf(g.ask(g.stock, referee, append([]string{"rev-list"}, args...)...)) }
+	list := func(args ...string) set {
+		return setOf(g.ask(g.stock, referee, append([]string{"rev-list"}, args...)...))
+	}
 	commits := list(change).without(list(before))
 	switch {
 	case style == "rebase" && len(list("--right-only", before+"..."+change)) != len(commits):

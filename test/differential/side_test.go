@@ -40,6 +40,8 @@ const settings = `
 	compression = 1
 [gc]
 	auto = 0
+	# Git leaves one behind when a clone becomes shallow, and fsck then calls it wrong.
+	writeCommitGraph = false
 [maintenance]
 	auto = false
 [fetch]

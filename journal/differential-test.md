@@ -1,0 +1,71 @@
+# Comparing with Git's own server
+
+## The problem
+
+The fault checker passed while ordinary Git, with no fault at all, could crash a node or get the wrong history. Its
+histories were simple, and most of the sizes at which Coppice changes its method were beyond its reach.
+
+## The choice
+
+Git's own server is the specification, so `test/differential` asks it. Every step runs in two twin clones with the same
+dates, which makes their ids equal and lets plain text be compared. `internal/limit` shrinks about 70 sizes, so that a
+history of a hundred commits takes the paths of a large one.
+
+- **Races are placed, not hoped for.** A proxy before each server runs a rival's push just before the request that moves a
+  pack. So both servers meet the same race. Coppice's proxy also sends each request to a random node.
+- **A landing is judged, then copied.** The queue dates its own commits, so they cannot equal those of `git rebase`. Their
+  trees are compared, and the queue's commits are then pushed to the stock server.
+- **Reclaim is awaited, not timed.** The test waits until every dropped object is refused by id, and after that no fetch
+  may bring one. It does not check that this took only two grace periods.
+
+## That it can fail
+
+On 644e086, all 16 long games failed, one through a fault of the test and the rest like this:
+
+| Games | Failure |
+|---|---|
+| 5 | a clone of one branch had the wrong tags |
+| 5 | the queue landed a rename conflict, or refused what Git merges |
+| 3 | a dropped object was still given out after three minutes |
+| 2 | `--deepen` drew another boundary |
+
+## What it found
+
+These were all still there after the defects known by hand had been fixed.
+
+| Defect | Cause | Test |
+|---|---|---|
+| `clone --depth=1` or `--single-branch` silently lacked a tag made in the last second, or an unlisted tag that its `/~` URL listed | The pack's tags came from a cached list, on the belief that Git goes back for any that it misses. A fetch does; a clone does not. A request with no haves now waits for a refresh | `fresh-tag.txt` |
+| One lightweight tag of a file or folder could make a clone of over 16,384 commits fail as "too large" | Such a want forced a walk, which had no way back to copying. Seen with tiny limits | `tag-of-file.txt` |
+| A valid push of several refs was refused as missing objects | Git leaves out what the parents of any of its commits hold, and each ref looked only at its own parents. It showed when that parent's branch had just been deleted | `borrowed-by-another-ref.txt` |
+| `push.negotiate` was told that the server had a commit which only a hold kept | The hold could be reclaimed before the push came. Found by reading, while tracing the last row | `TestPushNegotiationPassesOverWhatOnlyAHoldKeeps` |
+| `--shallow-exclude` sent excluded history | The search for a copy of a commit stopped after 64 sources, which is right only where a miss costs bytes. Seen with tiny limits | `TestShallowExcludeSeesACopyBehindAWideMerge` |
+
+One tiny value was itself wrong, and made a push panic: a spool must keep more in memory than its reader may hold.
+
+## Where the twins may differ
+
+Each of these is recognised narrowly and counted. Coppice's twin must still pass `git fsck`.
+
+| Difference | Who is right |
+|---|---|
+| "error in object: unshallow" | Coppice |
+| Git's server withholds a tagged file or folder from a partial clone | Coppice |
+| With wrong dates, Git misjudges `--deepen`, `--shallow-exclude`, or which commits to rebase | Coppice. The first two are checked against the graph; such a landing is not compared |
+| Git does not deepen a branch that moved after the listing | Coppice |
+| From 2.54, Git's server adds `--deepen` to the depth of the nearest shallow commit | Both. Coppice counts from each, as before, and the test checks that it passed them all |
+| `--unshallow` of history that no ref reaches | Both. Coppice has reclaimed it |
+| A tag follows an object that was sent unasked | Both |
+| Two racing pushes make the same update, and Coppice accepts the second | Both |
+| The queue refuses for a reason that the guide lists, or remembers commits that it has landed | Both |
+| Git crashes on an assertion of its own | Neither |
+
+## How much has run
+
+RESULTS
+
+## Not covered
+
+SSH, a bucket, pack links, and repositories of over 1,000 refs. A push from a shallow clone is never raced. These sizes
+have no tiny value: the 1 MiB from which a pack is streamed to a file, since it decides the layout on disk; the bound of
+64 packs on a line; and the pages and batches of the ref store and the index.
