@@ -62,7 +62,21 @@ Each of these is recognised narrowly and counted. Coppice's twin must still pass
 
 ## How much has run
 
-RESULTS
+Seeds 1 to 12 of `make differential`, each in one to three configurations and some in part, while the test and the server were being
+corrected. So this includes the games that ended at the failures above. Each command ran on both sides.
+
+| | Git 2.39.5 | Git 2.55 (development) |
+|---|---|---|
+| Games | 116 | 34 |
+| Git commands, without those that compare | 162,119 | 60,136 |
+| of which clones, fetches and pushes | 2,581, 17,396 and 9,115 | 983, 6,365 and 3,346 |
+| Further pushes, racing one of those | 3,803 | 1,407 |
+| Landings | 2,500 | 928 |
+| Dropped objects refused by id | 52,560 | 21,917 |
+| Reachable objects fetched by id | 13,110 | 4,155 |
+
+Most games had tiny limits, since one with the usual limits writes hundreds of megabytes. The short run took 64 s with the race detector
+on a busy machine of 32 cores, and 135 s on two of them. It has since been cut from 30 moves a game to 25.
 
 ## Not covered
 

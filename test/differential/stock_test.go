@@ -67,7 +67,9 @@ func (g *game) excludedByDate(s step, before set, after pair[set], r pair[result
 			!slices.ContainsFunc(before.without(after), func(id string) bool { return excluded[id] || isEdge(id) })
 	}
 	if !mentions(r.coppice.stderr, "no commits selected") {
-		return r.coppice.code == r.stock.code && isTrue(after.coppice) && !isTrue(after.stock)
+		owned := setOf(g.stock.git(s.clone, time.Now(), "rev-list", "--all").stdout)
+		overshot := slices.ContainsFunc(after.coppice.without(after.stock), func(id string) bool { return owned[id] && isEdge(id) })
+		return r.coppice.code == r.stock.code && isTrue(after.coppice) && (overshot || !isTrue(after.stock))
 	}
 	// Coppice is right if all that stock Git fetched is excluded.
 	for line := range strings.Lines(g.stock.gitFile(s.clone, "FETCH_HEAD")) {
