@@ -38,6 +38,9 @@ type search struct {
 	failure error
 	// searched holds how much of each line has been tried.
 	searched map[line.ID]line.Position
+	// opened counts the lines that its sweeps have read. LeaveSweeps is set once it has had to join the others.
+	opened      int
+	leaveSweeps func()
 }
 
 // A step returns an error only if the request cannot go on. It passes every error through tolerate.

@@ -29,6 +29,8 @@ const (
 	maxSweeps  = 2
 	maxCursors = 1024
 	cursorLife = 10 * time.Minute
+	// A search for wants counts as such a sweep once it has opened freeLines on the off chance.
+	freeLines = 128
 )
 
 // maxOutlinedIDs is the number of missing ids past which a line is cheaper to read than to rule out.
@@ -94,17 +96,9 @@ func (s *search) everywhere(ctx context.Context) error {
 	if s.bucketFailed() {
 		return s.unanswered()
 	}
-	if err := s.share.beLong(ctx); err != nil {
+	if err := s.joinSweeps(ctx); err != nil {
 		return err
 	}
-	// Sweeps that arrive faster than they end are shed. Nearly all are for an id that does not exist, and
-	// would otherwise wait until their clients gave up.
-	leave, err := s.fetcher.sweeps.Enter(ctx, struct{}{}, s.Caller, admit.Begun)
-	if err != nil {
-		return fmt.Errorf("waiting to search the whole repository for %s: %w", s.remaining()[0], err)
-	}
-	defer leave()
-
 	sweepsBegun.Inc()
 	at := s.fetcher.cursors.get(s.cursorKey())
 	s.failure = nil // Whatever an earlier step missed is tried again.
@@ -127,6 +121,24 @@ func (s *search) everywhere(ctx context.Context) error {
 	s.fetcher.cursors.put(s.cursorKey(), at)
 	return refuse("%s is not in the index of commits, and this repository is too large to search in one request: "+
 		"check the id, fetch its branch by name, or try again to search further", s.remaining()[0])
+}
+
+// joinSweeps makes the search one of the few on this node that may read many lines. Those that arrive faster
+// than they end are shed. Nearly all are for an id that does not exist, and would otherwise take every core.
+func (s *search) joinSweeps(ctx context.Context) (err error) {
+	if err := s.share.beLong(ctx); err != nil || s.leaveSweeps != nil {
+		return err
+	}
+	if s.leaveSweeps, err = s.fetcher.sweeps.Enter(ctx, struct{}{}, s.Caller, admit.Begun); err != nil {
+		s.share.refused = fmt.Errorf("waiting to search the whole repository for %s: %w", s.remaining()[0], err)
+	}
+	return s.share.refused
+}
+
+func (s *search) close() {
+	if s.leaveSweeps != nil {
+		s.leaveSweeps()
+	}
 }
 
 func (s *search) unanswered() error {
@@ -213,6 +225,11 @@ func (s *search) onHeads(ctx context.Context, names []line.Name) error {
 func (s *search) onOutlined(ctx context.Context, record *ledger.Record) error {
 	if s.bucketFailed() {
 		return nil
+	}
+	if s.opened++; s.content && s.opened > freeLines {
+		if err := s.joinSweeps(ctx); err != nil {
+			return err
+		}
 	}
 	o, err := s.reader.Outline(ctx, record)
 	if err != nil || s.ruledOut(o) {

@@ -51,6 +51,7 @@ func (s *session) addWant(ctx context.Context, w want) error {
 // even if their refs have moved or gone since. The listing was the linearizable read (I4).
 func (s *session) resolveWants(ctx context.Context) error {
 	search := s.newSearch(s.Args.Wants, func(w want) (bool, error) { return true, s.addWant(ctx, w) })
+	defer search.close()
 	search.content = true
 	if err := search.run(ctx, search.stepsForWants()...); err != nil || len(search.missing) == 0 {
 		return err

@@ -4,7 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/ledger"
@@ -70,18 +74,29 @@ func (c *census) checkCopies(key lineKey, l *line.Line) {
 	}
 }
 
-// repairAll returns how many of the repairs succeeded.
+// repairAll returns how many of the repairs succeeded. Those of one line go one after another, since
+// each swaps the line's record, and side by side they would only make each other try again.
 func (s *steward) repairAll(ctx context.Context, fixes []repair) int {
-	var small, large []repair
+	byLine := map[lineKey][]repair{}
 	for _, fix := range fixes {
-		if fix.pack.Size < largeRepairBytes {
-			small = append(small, fix)
-		} else {
-			large = append(large, fix)
-		}
+		byLine[fix.line] = append(byLine[fix.line], fix)
 	}
-	repaired := each(ctx, "repair", small, s.repairAndReport)
-	return repaired + eachAtMost(ctx, largeRepairsSideBySide, "repair", large, s.repairAndReport)
+	var repaired atomic.Int64
+	large := semaphore.NewWeighted(largeRepairsSideBySide)
+	repairOne := func(ctx context.Context, fix repair) error {
+		if fix.pack.Size >= largeRepairBytes {
+			if err := large.Acquire(ctx, 1); err != nil {
+				return err
+			}
+			defer large.Release(1)
+		}
+		return s.repairAndReport(ctx, fix)
+	}
+	each(ctx, "repair_line", slices.Collect(maps.Values(byLine)), func(ctx context.Context, ofLine []repair) error {
+		repaired.Add(int64(eachAtMost(ctx, 1, "repair", ofLine, repairOne)))
+		return nil
+	})
+	return int(repaired.Load())
 }
 
 // repair copies a pack under its own name. It deletes nothing: a copy that a record has stopped
