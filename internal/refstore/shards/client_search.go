@@ -1,6 +1,7 @@
 package shards
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -21,20 +22,30 @@ const (
 	followerDelay = 400 * time.Millisecond
 	// lifeTimeout is how long a member that was replaced has to show that it still runs.
 	lifeTimeout = 250 * time.Millisecond
+	// outageTimeout is how long a call waits for a shard whose searches have all failed for longer than
+	// patience. It is a circuit breaker: a request may ask a shard several times, and holds a slot meanwhile.
+	outageTimeout = 250 * time.Millisecond
 )
 
 // locate returns the address of a member that can answer, and waits for one if none is known.
 func (s *shard) locate(ctx context.Context) (string, error) {
+	var broken <-chan time.Time
 	for ctx.Err() == nil {
 		s.mu.Lock()
 		if addr := s.target; addr != "" {
 			s.mu.Unlock()
 			return addr, nil
 		}
+		if broken == nil && !s.failing.IsZero() && time.Since(s.failing) > patience {
+			broken = time.After(outageTimeout)
+		}
+		s.wanted = time.Now()
 		search := s.startSearch()
 		s.mu.Unlock()
 		select {
 		case <-search:
+		case <-broken:
+			return "", s.unavailable(ctx)
 		case <-ctx.Done():
 		}
 	}
@@ -131,6 +142,13 @@ func (s *shard) startSearch() <-chan struct{} {
 		searches.WithLabelValues(found.kind()).Inc()
 		close(s.search)
 		s.search = nil
+		// While calls are failing early, the searches go on without a gap, so that none misses the shard's return.
+		if found.err == nil || time.Since(s.wanted) > patience {
+			s.failing = time.Time{}
+		} else {
+			s.failing = cmp.Or(s.failing, began)
+			s.startSearch()
+		}
 	})
 	return s.search
 }

@@ -41,10 +41,12 @@ type shard struct {
 	search   chan struct{}
 	searched time.Time
 	// lost is when a search first failed, if the last one did, and why is that one's reason.
-	lost    time.Time
-	why     error
-	mirrors map[refstore.Range]*mirror
-	feeds   map[refstore.Range]*feed
+	lost time.Time
+	why  error
+	// failing is when an unbroken run of failed searches began, and wanted is when a call last waited for one.
+	failing, wanted time.Time
+	mirrors         map[refstore.Range]*mirror
+	feeds           map[refstore.Range]*feed
 }
 
 func newShard(c *Client, id cluster.ShardID) *shard {
