@@ -32,6 +32,13 @@ Three nodes on one heavily loaded machine, 7,501 branches of one commit each, ca
 A small fetch of a branch reads one record, as before, and one of trunk now reads none. If the fetch reaches another node
 than its listing did, it also asks the index, and is not sent to the branch's home.
 
+## Many ids that do not exist
+
+The fault checker asks for refused commits four times a second. With tiny limits few lines have an outline, and on eight cores those
+searches made 62,000 reads of packs a second. Removals then took over 90 s, and `fsck` did not finish. We first shed sweeps that waited 5 s,
+which missed the steps before the sweep, and left most such requests with no answer. Now a search that has opened 128 lines counts as a
+sweep, and those that find another under way share the next, which rests for as long as it took.
+
 ## Treeless clones
 
 A `tree:0` clone was sent a topic's own trees, since nothing could find them later. Git then held the root tree, and

@@ -65,6 +65,7 @@ type Fetcher struct {
 
 	planners *admit.Share
 	sweeps   *admit.Lanes[struct{}]
+	shared   sharedSweeps
 	named    recent[tipKey, string]
 	cursors  recent[cursorKey, cursor]
 
@@ -82,6 +83,7 @@ func New(store *history.Store, config Config) *Fetcher {
 		store: store, encoder: newEncoder(store, config.ScratchDir), scratchDir: config.ScratchDir,
 		planners: admit.NewShare("large_plan", maxLargePlanners, maxLargePlanners-1, maxWaiting),
 		sweeps:   admit.NewLanes[struct{}]("search", maxSweeps, maxWaiting),
+		shared:   sharedSweeps{running: make(chan struct{}, 1), next: map[cluster.RepoID]*sharedSweep{}},
 		named:    recent[tipKey, string]{life: namedLife, size: maxNamed},
 		cursors:  recent[cursorKey, cursor]{life: cursorLife, size: maxCursors},
 		signer:   newSigner(config.Secret), packOrigin: strings.TrimSuffix(config.PackOrigin, "/"), mirror: config.Mirror,

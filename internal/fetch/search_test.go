@@ -3,10 +3,14 @@ package fetch_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"iter"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"coppice.dev/coppice/internal/fetch"
 	"coppice.dev/coppice/internal/git/object"
@@ -166,4 +170,41 @@ func TestMadeUpIDsCostTheIndexABoundedNumberOfLookups(t *testing.T) {
 	if gets := w.Hints.Counts().Gets - before; gets > 600 {
 		t.Errorf("it took %d lookups", gets)
 	}
+}
+
+func TestSearchesForWhatDoesNotExistShareTheirSweeps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0)
+		base := w.commit(trunk, pushtest.Files{"README": "0"})
+		hidden := w.commit(agents+"1", pushtest.Files{"secret": "not in the index"}, base)
+		blob, _ := object.Hash(object.TypeBlob, []byte("not in the index"))
+		w.fetcher = fetch.New(w.Gateway(slowLists{w.Refs}, w.Packs).Store, fetch.Config{})
+		before := w.Refs.Counts().Lists
+		var all sync.WaitGroup
+		for i := range 100 {
+			all.Go(func() {
+				time.Sleep(time.Duration(i) * time.Millisecond)
+				request := w.request(&protocol.FetchRequest{Wants: []object.ID{{1, byte(i)}}, Done: true})
+				if request.Listed = nil; i == 50 {
+					request.Args.Wants = []object.ID{blob}
+				}
+				_, err := w.fetcher.ServeV2(t.Context(), io.Discard, request)
+				if refused := strings.Contains(fmt.Sprint(err), "not our ref"); i == 50 && err != nil || i != 50 && !refused {
+					t.Errorf("request %d, beside %s: %v", i, hidden, err)
+				}
+			})
+		}
+		all.Wait()
+		if lists := w.Refs.Counts().Lists - before; lists > 8 {
+			t.Errorf("100 searches made %d listings", lists)
+		}
+		time.Sleep(time.Minute) // The last sweep has its rest.
+	})
+}
+
+type slowLists struct{ refstore.Store }
+
+func (s slowLists) List(ctx context.Context, r refstore.Range) iter.Seq2[refstore.Entry, error] {
+	time.Sleep(100 * time.Millisecond)
+	return s.Store.List(ctx, r)
 }

@@ -103,10 +103,8 @@ func (s *search) everywhere(ctx context.Context) error {
 	at := s.fetcher.cursors.get(s.cursorKey())
 	s.failure = nil // Whatever an earlier step missed is tried again.
 	s.indexWhatIsFound(ctx)
-	for left := sweptKeys; at.kind < len(sweptKinds) && left > 0 && len(s.missing) > 0 && s.failure == nil; {
-		if err := s.sweep(ctx, s.heads(ctx, &at, &left)); err != nil {
-			return err
-		}
+	if err := s.sweepFrom(ctx, &at); err != nil {
+		return err
 	}
 	_ = s.flushIndex(ctx) // Without the entries, the next search sweeps again.
 	switch {
@@ -116,23 +114,47 @@ func (s *search) everywhere(ctx context.Context) error {
 		return s.unanswered()
 	case at.kind == len(sweptKinds):
 		s.fetcher.cursors.put(s.cursorKey(), cursor{})
-		return refuse("not our ref %s: no branch or tag of this repository holds that object", s.remaining()[0])
+		return errNotOurRef(s.remaining()[0])
 	}
 	s.fetcher.cursors.put(s.cursorKey(), at)
 	return refuse("%s is not in the index of commits, and this repository is too large to search in one request: "+
 		"check the id, fetch its branch by name, or try again to search further", s.remaining()[0])
 }
 
+func errNotOurRef(id object.ID) error {
+	return refuse("not our ref %s: no branch or tag of this repository holds that object", id)
+}
+
+// sweepFrom advances a cursor until nothing is missing, a store fails, or it has passed as many keys as it may.
+func (s *search) sweepFrom(ctx context.Context, at *cursor) error {
+	for left := sweptKeys; at.kind < len(sweptKinds) && left > 0 && len(s.missing) > 0 && s.failure == nil; {
+		if err := s.sweep(ctx, s.heads(ctx, at, &left)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // joinSweeps makes the search one of the few on this node that may read many lines. Those that arrive faster
 // than they end are shed. Nearly all are for an id that does not exist, and would otherwise take every core.
-func (s *search) joinSweeps(ctx context.Context) (err error) {
+func (s *search) joinSweeps(ctx context.Context) error {
 	if err := s.share.beLong(ctx); err != nil || s.leaveSweeps != nil {
 		return err
 	}
-	if s.leaveSweeps, err = s.fetcher.sweeps.Enter(ctx, struct{}{}, s.Caller, admit.Begun); err != nil {
-		s.share.refused = fmt.Errorf("waiting to search the whole repository for %s: %w", s.remaining()[0], err)
+	if s.share.refused = s.askSharedSweep(ctx); s.share.refused != nil {
+		return s.share.refused
 	}
-	return s.share.refused
+	leave, err := s.fetcher.sweeps.Enter(ctx, struct{}{}, s.Caller, admit.Begun)
+	if err != nil {
+		s.share.refused = fmt.Errorf("waiting to search the whole repository for %s: %w", s.remaining()[0], err)
+		return s.share.refused
+	}
+	s.fetcher.shared.active.Add(1)
+	s.leaveSweeps = func() {
+		s.fetcher.shared.active.Add(-1)
+		leave()
+	}
+	return nil
 }
 
 func (s *search) close() {
