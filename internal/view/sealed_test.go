@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/refstore"
 )
 
@@ -49,12 +50,19 @@ func TestSealedTagsAreListedWithoutAskingTheirShards(t *testing.T) {
 	})
 }
 
-// dawdler pauses before some swaps, for longer than it takes to seal.
+// dawdler pauses before some swaps, for longer than it takes to seal. It loses some swaps of the seal, and
+// the replies to others.
 type dawdler struct{ refstore.Store }
 
 func (d dawdler) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
 	if rand.IntN(3) == 0 {
 		time.Sleep(rand.N(3 * sealAfter))
+	}
+	if txn.Steps[0].Key.Kind == refstore.KindSeal && rand.IntN(4) == 0 {
+		if rand.IntN(2) == 0 {
+			_, _ = d.Store.Swap(ctx, txn)
+		}
+		return 0, refstore.ErrUnknown
 	}
 	return d.Store.Swap(ctx, txn)
 }
@@ -82,6 +90,16 @@ func TestNoSealHidesATagFromAWriterThatWasPaused(t *testing.T) {
 					for _, v := range readers {
 						if !slices.Contains(w.listedTags(v), tag) {
 							t.Errorf("%s was acknowledged, and is not listed", tag)
+						}
+					}
+					if k%3 > 0 {
+						continue
+					}
+					time.Sleep(rand.N(3 * sealAfter))
+					writer.Push(tag, object.ID{}, nil)
+					for _, v := range readers {
+						if slices.Contains(w.listedTags(v), tag) {
+							t.Errorf("%s was deleted, and is still listed", tag)
 						}
 					}
 				}
