@@ -181,6 +181,9 @@ func TestAWipedNodeGetsWhatOnlyAnAbsentOneHadOnceThatIsBack(t *testing.T) {
 	wiped.Wipe()
 	behind.Start()
 	time.Sleep(2 * time.Second) // Let the rounds that follow a start go by.
+	if got, err := client(c).Get(t.Context(), key(0), 1); !errors.Is(err, hint.ErrUnavailable) {
+		t.Errorf("an entry was read without it: %v, %v", got, err)
+	}
 	absent.Start()
 	awaitSets(t, keys, wiped)
 }
