@@ -62,8 +62,12 @@ func (g *game) compareServers() {
 		g.failf("the servers list different refs:%s", diff)
 	}
 	maps.Copy(g.dropped, g.reached)
-	g.reached = setOf(g.ask(g.stock, stockRepo, "rev-list", "--objects", "--no-object-names", "--all"))
+	g.reached = g.reachedNow()
 	maps.DeleteFunc(g.dropped, func(id string, _ bool) bool { return g.reached[id] })
+}
+
+func (g *game) reachedNow() set {
+	return setOf(g.ask(g.stock, stockRepo, "rev-list", "--objects", "--no-object-names", "--all"))
 }
 
 // gitFile reads a file of a clone's Git folder. One that is absent is empty.

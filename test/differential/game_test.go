@@ -3,6 +3,7 @@ package differential
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -81,6 +82,10 @@ func (g *game) playGit(s step) bool {
 		owned, shallow = g.storedObjects(s.clone), setOf(g.coppice.gitFile(s.clone, "shallow"))
 	}
 	s = g.resolve(s)
+	var updates map[string]string
+	if command == "push" && s.rival != nil {
+		updates = g.updatesOf(s)
+	}
 	var rivals pair[result]
 	results := both(g, func(on *side) result {
 		if s.rival != nil {
@@ -100,15 +105,14 @@ func (g *game) playGit(s step) bool {
 	if s.rival != nil {
 		g.tally.add("git push, racing a " + command)
 		// What a push drops is kept for a grace period, and no longer, for those who had been shown it.
-		if results.stock.ok() && !results.coppice.ok() && time.Since(began) > grace {
+		if results.stock.ok() && !results.coppice.ok() && time.Since(began) > grace && g.justDropped() {
 			g.tally.add("excused: a raced command outlasted the grace period")
 			g.t.Skipf("too slow to go on: %v", results.coppice)
 		}
 		g.compareResults(*s.rival, rivals)
 	}
 	if command == "push" && s.rival != nil && results.coppice.rejections() < results.stock.rejections() {
-		// Coppice accepts an update that has already been made, so that a repeat is harmless. The listings will
-		// show whether that is all that it did.
+		g.checkAlreadyMade(updates, results)
 		g.tally.add("excused: two racing pushes made the same update")
 	} else if !fetches {
 		g.compareResults(s, results)
@@ -120,6 +124,37 @@ func (g *game) playGit(s step) bool {
 		g.compareFetches(s, owned, shallow, results)
 	}
 	return results.stock.ok()
+}
+
+// justDropped reports whether the last step left some object with no ref that reaches it.
+func (g *game) justDropped() bool { return len(g.reached.without(g.reachedNow())) > 0 }
+
+// updatesOf returns the id that a push is about to give each ref, which is empty for a deletion.
+func (g *game) updatesOf(s step) map[string]string {
+	updates := map[string]string{}
+	for _, refspec := range s.args[slices.Index(s.args, "origin")+1:] {
+		if at := strings.LastIndex(refspec, ":"); at >= 0 {
+			updates[refspec[at+1:]] = g.idOf(s.clone, strings.TrimPrefix(refspec[:at], "+"))
+		}
+	}
+	return updates
+}
+
+func (g *game) idOf(clone, rev string) string {
+	return g.stock.git(clone, time.Now(), "rev-parse", "-q", "--verify", rev).stdout
+}
+
+// checkAlreadyMade checks a push of which Coppice rejected less than stock Git. Coppice accepts an update that has
+// already been made, so that a repeat is harmless. Each ref that it accepted must then be where the push put it.
+func (g *game) checkAlreadyMade(updates map[string]string, r pair[result]) {
+	if r.coppice.code != min(r.coppice.rejections(), 1) {
+		g.failf("the push failed\nwith Coppice: %v\nwith stock Git: %v", r.coppice, r.stock)
+	}
+	for ref, id := range updates {
+		if r.stock.rejected(ref) && !r.coppice.rejected(ref) && g.idOf(stockRepo, ref) != id {
+			g.failf("an update of %s was accepted and not made\nwith Coppice: %v\nwith stock Git: %v", ref, r.coppice, r.stock)
+		}
+	}
 }
 
 // finish checks what is too slow to check at every step.

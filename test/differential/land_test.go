@@ -35,7 +35,11 @@ func (g *game) land(clone, style, branch string) bool {
 	}
 	outcome := g.coppice.git(clone, time.Now(), push...)
 	if outcome.ok() {
-		g.ask(g.coppice, clone, push...) // A repeat must change nothing.
+		first := g.ask(g.coppice, clone, "ls-remote", "origin", ref)
+		g.ask(g.coppice, clone, push...)
+		if again := g.ask(g.coppice, clone, "ls-remote", "origin", ref); again != first {
+			g.failf("a repeat moved the branch from %s to %s", first, again)
+		}
 	}
 	g.ask(g.stock, referee, "fetch", "--no-tags", g.coppice.url(referee), "+"+ref+":refs/landed")
 	g.ask(g.stock, referee, "push", "../"+stockRepo, "refs/landed:"+ref)
@@ -46,13 +50,15 @@ func (g *game) land(clone, style, branch string) bool {
 	}
 	commits := list(change).without(list(before))
 	switch {
+	case !outcome.ok() && g.ask(g.stock, referee, "rev-parse", "refs/landed") != before:
+		g.failf("a refused change moved the branch: %v", outcome)
+	case !outcome.ok() && (outcome.rejections() == 0 || mentions(outcome.stderr, "outcome unknown")):
+		g.failf("the landing failed, and was not refused: %v", outcome)
 	case style == "rebase" && len(list("--right-only", before+"..."+change)) != len(commits):
 		g.tally.add("excused: wrong dates made git rebase pick commits that the branch has")
 	case slices.ContainsFunc(commits, func(id string) bool { return g.landed[id] }):
 		// Unlike Git, the queue remembers what it has landed.
 		g.tally.add("landings of commits that had landed before, not compared")
-	case !outcome.ok() && g.ask(g.stock, referee, "rev-parse", "refs/landed") != before:
-		g.failf("a refused change moved the branch: %v", outcome)
 	case !outcome.ok() && !verdict.ok() && mentions(outcome.stderr, "conflict"):
 		g.tally.add("landings refused as Git would")
 	case !outcome.ok() && mentions(outcome.stderr, refusals...):

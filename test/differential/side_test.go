@@ -16,6 +16,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -175,6 +176,12 @@ func (r result) ok() bool { return r.code == 0 }
 
 // rejections counts the refs that a push or a fetch did not update.
 func (r result) rejections() int { return strings.Count(r.stderr, "rejected]") }
+
+// rejected reports whether a push rejected a ref, which Git names as briefly as it can.
+func (r result) rejected(ref string) bool {
+	name := strings.TrimPrefix(strings.TrimPrefix(ref, "refs/heads/"), "refs/tags/")
+	return regexp.MustCompile(`rejected\] +(\S+ -> )?` + regexp.QuoteMeta(name) + ` \(`).MatchString(r.stderr)
+}
 
 func (r result) String() string {
 	return fmt.Sprintf("exit %d\n%.2000s%.3000s", r.code, r.stdout, r.stderr)
