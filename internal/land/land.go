@@ -53,6 +53,9 @@ const (
 	silentPatience        = 400 * time.Millisecond
 	slowestBytesPerSecond = 4 << 20
 	distrustSpan          = 10 * time.Second
+	// latePatience is how long a refusal waits for the queues that were passed over, which may yet land
+	// the change.
+	latePatience = 10 * time.Second
 	// maxCommits bounds one change.
 	maxCommits = 1000
 )
@@ -205,6 +208,24 @@ func (l *Lander) send(ctx context.Context, c *change) push.Result {
 // offerInTurn offers a change to the queues of its branch until one lands or refuses it. It also reports
 // whether a queue went silent, and so may still land it.
 func (l *Lander) offerInTurn(ctx context.Context, c *change) (_ push.Result, mayLand bool) {
+	ctx, withdraw := context.WithCancel(ctx)
+	defer withdraw()
+	result, passedOver := l.firstVerdict(ctx, c)
+	if result.Err == nil {
+		return result, false
+	}
+	defer time.AfterFunc(latePatience, withdraw).Stop()
+	for _, o := range passedOver {
+		if <-o.done; o.result.Err == nil {
+			return o.result, false
+		}
+		mayLand = mayLand || inDoubt(o.result.Err)
+	}
+	return result, mayLand
+}
+
+// firstVerdict returns the first landing or refusal, and the offers before it, which may still be open.
+func (l *Lander) firstVerdict(ctx context.Context, c *change) (_ push.Result, passedOver []*offer) {
 	message, patience := c.encode(), queuePatience
 	if c.large {
 		patience = landWithin
@@ -213,30 +234,46 @@ func (l *Lander) offerInTurn(ctx context.Context, c *change) (_ push.Result, may
 		if len(message) > rpc.MaxMessageBytes || !l.trusts(node) {
 			continue
 		}
-		reply, err := l.offer(ctx, node, message, patience)
-		if err == nil {
-			result := decodeResult(reply)
-			if err = result.Err; err == nil || reasonOf(err) != "" {
-				return result, mayLand
+		o := l.offer(ctx, node, message)
+		select {
+		case <-o.done:
+			if err := o.result.Err; err == nil || reasonOf(err) != "" || ctx.Err() != nil {
+				return o.result, passedOver
 			}
+		case <-time.After(patience + transferTime(message)):
 		}
-		mayLand = mayLand || errors.Is(err, rpc.ErrNoReply) || inDoubt(err)
-		if ctx.Err() != nil {
-			return push.Result{Err: err}, mayLand
-		}
+		passedOver = append(passedOver, o)
 		l.letDown.Store(node.ID, time.Now())
 	}
-	return l.enqueue(ctx, c), mayLand
+	return l.enqueue(ctx, c), passedOver
 }
 
-// offer sends a change to one queue.
-func (l *Lander) offer(ctx context.Context, node cluster.Node, message []byte, patience time.Duration) ([]byte, error) {
-	transfer := time.Duration(len(message)) * time.Second / slowestBytesPerSecond
-	ctx, cancel := context.WithTimeout(ctx, patience+transfer)
-	defer cancel()
-	ctx, stop := rpc.WhileHealthy(ctx, l.config.Client.Healthy, node.Addr, silentPatience+transfer)
-	defer stop()
-	return l.config.Client.Call(ctx, node.Addr, methodLand, message)
+// offer is a change that was sent to one queue. Its result is set once done is closed.
+type offer struct {
+	done   chan struct{}
+	result push.Result
+}
+
+func (l *Lander) offer(ctx context.Context, node cluster.Node, message []byte) *offer {
+	o := &offer{done: make(chan struct{})}
+	go func() {
+		defer close(o.done)
+		ctx, stop := rpc.WhileHealthy(ctx, l.config.Client.Healthy, node.Addr, silentPatience+transferTime(message))
+		defer stop()
+		switch reply, err := l.config.Client.Call(ctx, node.Addr, methodLand, message); {
+		case err == nil:
+			o.result = decodeResult(reply)
+		case errors.Is(err, rpc.ErrNotSent):
+			o.result.Err = err
+		default: // Only a result can say that a queue which got the change did not land it.
+			o.result.Err = fmt.Errorf("%w: %w", refstore.ErrUnknown, err)
+		}
+	}()
+	return o
+}
+
+func transferTime(message []byte) time.Duration {
+	return time.Duration(len(message)) * time.Second / slowestBytesPerSecond
 }
 
 // trusts reports whether a node's queue is worth trying. One that answers calls may yet be unable to
@@ -259,7 +296,7 @@ func (l *Lander) queueNodes(c *change) []cluster.Node {
 func (l *Lander) serve(ctx context.Context, message []byte) ([]byte, error) {
 	c, err := decodeChange(message, l.config.Catalog.State())
 	if err != nil {
-		return nil, err
+		return encodeResult(push.Result{Err: err}), nil
 	}
 	return encodeResult(l.enqueue(ctx, c)), nil
 }

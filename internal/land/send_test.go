@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/push"
 	"coppice.dev/coppice/internal/rpc"
 	"coppice.dev/coppice/internal/rpc/rpctest"
 )
@@ -18,8 +20,35 @@ func TestAChangeLeavesAFrozenQueueBeforeItsPatienceIsOver(t *testing.T) {
 	go server.Serve(port.Listen())
 	port.Freeze()
 	defer port.Thaw()
-	_, err := New(Config{Client: client}).offer(t.Context(), cluster.Node{Addr: port.Addr}, nil, queuePatience)
-	if !errors.Is(err, context.Canceled) {
-		t.Errorf("the call ended in %v", err)
+	ctx, cancel := context.WithTimeout(t.Context(), queuePatience)
+	defer cancel()
+	o := New(Config{Client: client}).offer(ctx, cluster.Node{Addr: port.Addr}, nil)
+	if <-o.done; !errors.Is(o.result.Err, context.Canceled) {
+		t.Errorf("the call ended in %v", o.result.Err)
+	}
+}
+
+// oneGateway is a catalog with a single gateway, at this address.
+type oneGateway string
+
+func (addr oneGateway) State() *cluster.State {
+	return &cluster.State{Nodes: map[cluster.NodeID]cluster.Node{1: {ID: 1, Roles: cluster.RoleGateway, Addr: string(addr)}}}
+}
+
+func TestASlowQueueIsHeardBeforeAConflictIsReported(t *testing.T) {
+	s := newSite(t, files{"a": "0"})
+	s.land(s.git.Commit(files{"a": "1"}, s.first), Rebase)
+	creds, port := rpctest.Credentials(t), rpctest.NewPort(t)
+	server, client := rpc.NewServer(creds), rpc.NewClient(creds, "", nil)
+	defer server.Close()
+	defer client.Close()
+	server.Handle(methodLand, func(context.Context, []byte) ([]byte, error) {
+		time.Sleep(queuePatience + time.Second)
+		return encodeResult(push.Result{Err: &push.Refusal{Reason: push.Conflict, Message: "conflict in a"}}), nil
+	})
+	go server.Serve(port.Listen())
+	s.lander = New(Config{Store: s.Store, Pusher: s.Pusher, Catalog: oneGateway(port.Addr), Client: client})
+	if err := s.try(s.git.Commit(files{"a": "2"}, s.first), Rebase).Err; reasonOf(err) != push.Conflict {
+		t.Errorf("got %v", err)
 	}
 }
