@@ -29,6 +29,8 @@ const (
 	maxSweeps  = 2
 	maxCursors = 1024
 	cursorLife = 10 * time.Minute
+	// A search for wants counts as such a sweep once it has opened freeLines on the off chance.
+	freeLines = 128
 )
 
 // maxOutlinedIDs is the number of missing ids past which a line is cheaper to read than to rule out.
@@ -94,25 +96,15 @@ func (s *search) everywhere(ctx context.Context) error {
 	if s.bucketFailed() {
 		return s.unanswered()
 	}
-	if err := s.share.beLong(ctx); err != nil {
+	if err := s.joinSweeps(ctx); err != nil {
 		return err
 	}
-	// Sweeps that arrive faster than they end are shed. Nearly all are for an id that does not exist, and
-	// would otherwise wait until their clients gave up.
-	leave, err := s.fetcher.sweeps.Enter(ctx, struct{}{}, s.Caller, admit.Begun)
-	if err != nil {
-		return fmt.Errorf("waiting to search the whole repository for %s: %w", s.remaining()[0], err)
-	}
-	defer leave()
-
 	sweepsBegun.Inc()
 	at := s.fetcher.cursors.get(s.cursorKey())
 	s.failure = nil // Whatever an earlier step missed is tried again.
 	s.indexWhatIsFound(ctx)
-	for left := sweptKeys; at.kind < len(sweptKinds) && left > 0 && len(s.missing) > 0 && s.failure == nil; {
-		if err := s.sweep(ctx, s.heads(ctx, &at, &left)); err != nil {
-			return err
-		}
+	if err := s.sweepFrom(ctx, &at); err != nil {
+		return err
 	}
 	_ = s.flushIndex(ctx) // Without the entries, the next search sweeps again.
 	switch {
@@ -122,11 +114,53 @@ func (s *search) everywhere(ctx context.Context) error {
 		return s.unanswered()
 	case at.kind == len(sweptKinds):
 		s.fetcher.cursors.put(s.cursorKey(), cursor{})
-		return refuse("not our ref %s: no branch or tag of this repository holds that object", s.remaining()[0])
+		return errNotOurRef(s.remaining()[0])
 	}
 	s.fetcher.cursors.put(s.cursorKey(), at)
 	return refuse("%s is not in the index of commits, and this repository is too large to search in one request: "+
 		"check the id, fetch its branch by name, or try again to search further", s.remaining()[0])
+}
+
+func errNotOurRef(id object.ID) error {
+	return refuse("not our ref %s: no branch or tag of this repository holds that object", id)
+}
+
+// sweepFrom advances a cursor until nothing is missing, a store fails, or it has passed as many keys as it may.
+func (s *search) sweepFrom(ctx context.Context, at *cursor) error {
+	for left := sweptKeys; at.kind < len(sweptKinds) && left > 0 && len(s.missing) > 0 && s.failure == nil; {
+		if err := s.sweep(ctx, s.heads(ctx, at, &left)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// joinSweeps makes the search one of the few on this node that may read many lines. Those that arrive faster
+// than they end are shed. Nearly all are for an id that does not exist, and would otherwise take every core.
+func (s *search) joinSweeps(ctx context.Context) error {
+	if err := s.share.beLong(ctx); err != nil || s.leaveSweeps != nil {
+		return err
+	}
+	if s.share.refused = s.askSharedSweep(ctx); s.share.refused != nil {
+		return s.share.refused
+	}
+	leave, err := s.fetcher.sweeps.Enter(ctx, struct{}{}, s.Caller, admit.Begun)
+	if err != nil {
+		s.share.refused = fmt.Errorf("waiting to search the whole repository for %s: %w", s.remaining()[0], err)
+		return s.share.refused
+	}
+	s.fetcher.shared.active.Add(1)
+	s.leaveSweeps = func() {
+		s.fetcher.shared.active.Add(-1)
+		leave()
+	}
+	return nil
+}
+
+func (s *search) close() {
+	if s.leaveSweeps != nil {
+		s.leaveSweeps()
+	}
 }
 
 func (s *search) unanswered() error {
@@ -213,6 +247,11 @@ func (s *search) onHeads(ctx context.Context, names []line.Name) error {
 func (s *search) onOutlined(ctx context.Context, record *ledger.Record) error {
 	if s.bucketFailed() {
 		return nil
+	}
+	if s.opened++; s.content && s.opened > freeLines {
+		if err := s.joinSweeps(ctx); err != nil {
+			return err
+		}
 	}
 	o, err := s.reader.Outline(ctx, record)
 	if err != nil || s.ruledOut(o) {

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/push"
 	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/rpc"
 	"coppice.dev/coppice/internal/rpc/rpctest"
@@ -19,33 +21,49 @@ func TestAChangeLeavesAFrozenQueueBeforeItsPatienceIsOver(t *testing.T) {
 	go server.Serve(port.Listen())
 	port.Freeze()
 	defer port.Thaw()
-	_, err := New(Config{Client: client}).offer(t.Context(), cluster.Node{Addr: port.Addr}, nil, queuePatience)
-	if !errors.Is(err, context.Canceled) {
-		t.Errorf("the call ended in %v", err)
+	ctx, cancel := context.WithTimeout(t.Context(), queuePatience)
+	defer cancel()
+	o := New(Config{Client: client}).offer(ctx, cluster.Node{Addr: port.Addr}, nil)
+	if <-o.done; !errors.Is(o.result.Err, context.Canceled) {
+		t.Errorf("the call ended in %v", o.result.Err)
 	}
 }
 
-type fixedCatalog struct {
-	cluster.Source
-	state *cluster.State
+// oneGateway is a catalog with a single gateway, at this address.
+type oneGateway string
+
+func (addr oneGateway) State() *cluster.State {
+	return &cluster.State{Nodes: map[cluster.NodeID]cluster.Node{1: {ID: 1, Roles: cluster.RoleGateway, Addr: string(addr)}}}
 }
 
-func (c fixedCatalog) State() *cluster.State { return c.state }
-
-func TestAQueueThatFailsWithAnUnknownErrorMayHaveLandedTheChange(t *testing.T) {
+// conflictAfter returns the error of a change that goes to one queue and then conflicts in its own node's.
+func conflictAfter(t *testing.T, queue rpc.Handler) error {
 	creds, port := rpctest.Credentials(t), rpctest.NewPort(t)
 	server, client := rpc.NewServer(creds), rpc.NewClient(creds, "", nil)
 	defer server.Close()
 	defer client.Close()
+	server.Handle(methodLand, queue)
 	go server.Serve(port.Listen())
-	server.Handle(methodLand, func(context.Context, []byte) ([]byte, error) { return nil, errors.New("news") })
 
-	s := newSite(t, files{"a": "a"})
-	s.land(s.git.Commit(files{"a": "theirs"}, s.first), Rebase)
-	state := &cluster.State{Nodes: map[cluster.NodeID]cluster.Node{1: {ID: 1, Addr: port.Addr, Roles: cluster.RoleGateway}}}
-	s.lander = New(Config{Store: s.Store, Pusher: s.Pusher, Client: client, Catalog: fixedCatalog{state: state}})
-	// This node's own queue, which is tried next, finds a conflict.
-	if err := s.try(s.git.Commit(files{"a": "ours"}, s.first), Rebase).Err; !errors.Is(err, refstore.ErrUnknown) {
-		t.Errorf("the client was told: %v", err)
+	s := newSite(t, files{"a": "0"})
+	s.land(s.git.Commit(files{"a": "1"}, s.first), Rebase)
+	s.lander = New(Config{Store: s.Store, Pusher: s.Pusher, Catalog: oneGateway(port.Addr), Client: client})
+	return s.try(s.git.Commit(files{"a": "2"}, s.first), Rebase).Err
+}
+
+func TestASlowQueueIsHeardBeforeAConflictIsReported(t *testing.T) {
+	err := conflictAfter(t, func(context.Context, []byte) ([]byte, error) {
+		time.Sleep(queuePatience + time.Second)
+		return encodeResult(push.Result{Err: &push.Refusal{Reason: push.Conflict, Message: "conflict in a"}}), nil
+	})
+	if reasonOf(err) != push.Conflict {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAQueueThatFailsWithAnUnknownErrorMayHaveLandedTheChange(t *testing.T) {
+	err := conflictAfter(t, func(context.Context, []byte) ([]byte, error) { return nil, errors.New("news") })
+	if !errors.Is(err, refstore.ErrUnknown) {
+		t.Errorf("got %v", err)
 	}
 }
