@@ -67,10 +67,6 @@ func (e Entry) followChain(ctx context.Context) (_ Object, deltas int, err error
 	// held is the memory that the chain needs beyond what its caller allowed for.
 	var held, deltaBytes int64
 	defer func() { budget.Release(ctx, held) }()
-	type step struct {
-		pack.Entry
-		delta []byte
-	}
 	var chain []step
 	data, done := r.checkedOut(e.ID)
 	for at := e; !done; {
@@ -82,6 +78,9 @@ func (e Entry) followChain(ctx context.Context) (_ Object, deltas int, err error
 		}
 		var base object.ID
 		if data, base, err = at.Inflate(ctx); err != nil || base.IsZero() {
+			if err == nil && len(chain) > 0 && isWideTree(at.Type, at.Size) { // Its other versions rest on it too.
+				r.Cache(at.ID, objectOf(at.Entry, data))
+			}
 			break
 		}
 		deltaBytes += int64(len(data))
@@ -92,23 +91,56 @@ func (e Entry) followChain(ctx context.Context) (_ Object, deltas int, err error
 			}
 		}
 	}
+	if slices.Reverse(chain); err == nil && len(chain) > 1 && isWideTree(e.Type, e.Size) {
+		data, err = e.composeChain(ctx, data, chain)
+	} else if err == nil {
+		data, err = e.applyChain(ctx, data, chain)
+	}
 	if err != nil {
 		return Object{}, 0, err
-	}
-	for _, s := range slices.Backward(chain) {
-		if err := budget.Work(ctx, s.Size/copiesPerInflation); err != nil {
-			return Object{}, 0, err
-		}
-		if data, err = packfile.ApplyDelta(data, s.delta); err != nil {
-			return Object{}, 0, fmt.Errorf("%w: entry %s: %s", pack.ErrDamaged, s.ID, err.Error())
-		}
-		if s.Type == object.TypeTree && s.ID != e.ID { // a walk comes back to these
-			r.Cache(s.ID, objectOf(s.Entry, data))
-		}
 	}
 	o := objectOf(e.Entry, data)
 	r.Cache(e.ID, o)
 	return o, len(chain), nil
+}
+
+// step is one delta of a chain.
+type step struct {
+	pack.Entry
+	delta []byte
+}
+
+// applyChain makes each version on the way from a base to the entry.
+func (e Entry) applyChain(ctx context.Context, data []byte, chain []step) (_ []byte, err error) {
+	for _, s := range chain {
+		if err := budget.Work(ctx, s.Size/copiesPerInflation); err != nil {
+			return nil, err
+		}
+		if data, err = packfile.ApplyDelta(data, s.delta); err != nil {
+			return nil, fmt.Errorf("%w: entry %s: %s", pack.ErrDamaged, s.ID, err.Error())
+		}
+		if s.Type == object.TypeTree && s.ID != e.ID { // a walk comes back to these
+			e.Line.reader.Cache(s.ID, objectOf(s.Entry, data))
+		}
+	}
+	return data, nil
+}
+
+// composeChain makes only the last version, since the cache has no room for the others.
+func (e Entry) composeChain(ctx context.Context, base []byte, chain []step) ([]byte, error) {
+	deltas := make([][]byte, len(chain))
+	for i, s := range chain {
+		deltas[i] = s.delta
+	}
+	var spent error
+	data, err := packfile.ApplyChain(base, deltas, func(bytes int64) error {
+		spent = budget.Work(ctx, bytes/copiesPerInflation)
+		return spent
+	})
+	if err != nil && spent == nil {
+		return nil, fmt.Errorf("%w: the deltas of %s: %s", pack.ErrDamaged, e.ID, err.Error())
+	}
+	return data, err
 }
 
 func objectOf(e pack.Entry, data []byte) Object {

@@ -6,8 +6,6 @@ import (
 	"io"
 	"time"
 
-	"github.com/maypok86/otter/v2"
-
 	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
@@ -20,7 +18,7 @@ import (
 // cacheOverheadBytes is what the cache spends on each object besides its content.
 const cacheOverheadBytes = 160
 
-// MaxCachedObjectBytes is the size of the largest object that is kept inflated.
+// MaxCachedObjectBytes is the size of the largest object that is kept inflated, but for a few wide trees.
 var MaxCachedObjectBytes = limit.Of[int64](2<<20, 1<<10)
 
 // Object is the content of a stored object, which no one may change.
@@ -40,23 +38,14 @@ type objectKey struct {
 	id   object.ID
 }
 
-func newObjectCache(bytes int64) *otter.Cache[objectKey, Object] {
-	return otter.Must(&otter.Options[objectKey, Object]{
-		MaximumWeight: uint64(bytes),
-		Weigher:       func(_ objectKey, o Object) uint32 { return uint32(cap(o.Data)) + cacheOverheadBytes },
-	})
-}
-
 // Cached returns an object if it is at hand. That says nothing of which lines hold it.
 func (r *Reader) Cached(id object.ID) (Object, bool) {
-	return r.objects.GetIfPresent(objectKey{r.Repo.ID, id})
+	return r.objects.get(objectKey{r.Repo.ID, id})
 }
 
 // Cache keeps an object that has been checked and stored, for the next push to build on.
 func (r *Reader) Cache(id object.ID, o Object) {
-	if int64(len(o.Data)) <= MaxCachedObjectBytes {
-		r.objects.Set(objectKey{r.Repo.ID, id}, o)
-	}
+	r.objects.put(objectKey{r.Repo.ID, id}, o)
 }
 
 // Entry is a stored entry, and where it was found.

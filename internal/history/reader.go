@@ -31,7 +31,7 @@ type Store struct {
 
 	// shortening holds a channel for each merge that Tidy has begun, by its first pack. It is closed at the end.
 	shortening sync.Map
-	objects    *otter.Cache[objectKey, Object]
+	objects    *objectCache
 	outlines   *otter.Cache[outlineKey, *Outline]
 }
 

@@ -73,7 +73,7 @@ func (l *Lander) landBatch(tickets []*ticket) (taken int, err error) {
 	req := push.Request{
 		Repo: repo, Pusher: last.Pusher, User: last.User, Steps: b.steps[:len(b.steps)-1], Landed: b.landed,
 		Commands: []protocol.Update{{Ref: ref, Old: b.start.ID, New: b.tip}},
-		Pack:     pack,
+		Pack:     pack, Known: b.wideTrees(),
 	}
 	if l.config.Policy != nil {
 		req.Recheck = func(ctx context.Context, floor int64) (*cluster.State, error) {
@@ -132,7 +132,7 @@ func whileAnyWaits(tickets []*ticket) (context.Context, func()) {
 
 func (l *Lander) openBatch(ctx context.Context, reader *history.Reader, ref string) (*batch, error) {
 	b := &batch{
-		objects: objects{reader: reader, wide: map[object.ID]history.Object{}, made: map[object.ID][]byte{}},
+		objects: objects{reader: reader, made: map[object.ID][]byte{}},
 		patches: l.patches,
 		landed:  map[object.ID][]object.ID{}, became: map[object.ID]object.ID{},
 	}

@@ -10,6 +10,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/limit"
 )
 
 // The work of making an object: it is hashed, compared with the one that it replaces, and deflated.
@@ -18,18 +19,14 @@ const (
 	writeRatio = 2
 )
 
-// A batch remembers this many wide trees, each of up to this size.
-const (
-	maxWideTrees = 8
-	maxWideBytes = 8 << 20
-)
+// minKnownBytes is the size from which comparing a tree with a few others costs less than hashing it.
+var minKnownBytes = limit.Of(64<<10, 64)
 
 // objects is what a branch holds and, in memory on top of that, what some changes brought and what their
 // merges made. It is a merge.Objects, and charges all that it does to the budget in the context.
 type objects struct {
 	reader *history.Reader
 	stored history.Scope
-	wide   map[object.ID]history.Object
 	packs  []*packfile.Received
 	payer  payer
 
@@ -37,6 +34,7 @@ type objects struct {
 	// order lists the keys of made, and entries is those objects as a pack holds them.
 	order     []object.ID
 	entries   []byte
+	madeTrees []object.ID
 	madeBytes int
 }
 
@@ -124,12 +122,8 @@ func (o *objects) Read(ctx context.Context, id object.ID) (data []byte, err erro
 	return data, budget.Work(ctx, budget.StepBytes+len(data)) // Whoever reads an object goes through it.
 }
 
-// readStored remembers the last few trees that are too wide for the node's cache, since a batch's changes
-// mostly read the same ones.
+// readStored may hold what it inflates, as Read does.
 func (o *objects) readStored(ctx context.Context, id object.ID, hold bool) (history.Object, error) {
-	if tree, ok := o.wide[id]; ok {
-		return tree, nil
-	}
 	if cached, ok := o.reader.Cached(id); ok {
 		return cached, nil
 	}
@@ -140,14 +134,7 @@ func (o *objects) readStored(ctx context.Context, id object.ID, hold bool) (hist
 	if err != nil {
 		return history.Object{}, err
 	}
-	stored, err := e.Object(ctx)
-	if size := len(stored.Data); stored.Type == object.TypeTree && int64(size) > history.MaxCachedObjectBytes && size <= maxWideBytes {
-		if len(o.wide) == maxWideTrees {
-			clear(o.wide)
-		}
-		o.wide[id] = stored
-	}
-	return stored, err
+	return e.Object(ctx)
 }
 
 func (o *objects) received(id object.ID) (*packfile.Received, packfile.Entry, bool) {
@@ -175,12 +162,35 @@ func (o *objects) Write(ctx context.Context, t object.Type, data []byte, previou
 		return object.ID{}, err
 	}
 	o.made[id], o.order, o.madeBytes = data, append(o.order, id), o.madeBytes+len(data)
+	if t == object.TypeTree {
+		o.madeTrees = append(o.madeTrees, id)
+	}
 	if delta := packfile.Diff(previous.Data, data); delta != nil && !previous.ID.IsZero() {
 		o.entries = packfile.AppendDelta(o.entries, previous.ID, delta)
 	} else {
 		o.entries = packfile.AppendWhole(o.entries, t, data)
 	}
 	return id, nil
+}
+
+// wideTrees returns the large trees that have been received or made, which the push need not hash again.
+func (o *objects) wideTrees() (known []packfile.Known) {
+	add := func(id object.ID, data []byte) {
+		if len(data) >= minKnownBytes {
+			known = append(known, packfile.Known{ID: id, Type: object.TypeTree, Data: data})
+		}
+	}
+	for _, id := range o.madeTrees {
+		add(id, o.made[id])
+	}
+	for _, p := range o.packs {
+		for e := range p.All() {
+			if data, ok := p.AtHand(e.ID); ok && e.Type == object.TypeTree {
+				add(e.ID, data)
+			}
+		}
+	}
+	return known
 }
 
 // pack returns every object that has been received or made. A push keeps those that its tip reaches.

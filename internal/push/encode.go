@@ -187,9 +187,10 @@ func (en *encoder) depthOver(ctx context.Context, a *addition, base object.ID) (
 
 // worthDiffing reports whether the previous version may be a better base than the client's choice.
 // A client that pushes several commits sends the newest version first and the others against it, so
-// it never tried that pair.
+// it never tried that pair. Nor may one that has bitmaps, and a wide tree is too large to keep whole for that.
 func (en *encoder) worthDiffing(a *addition) bool {
-	return len(en.roots) > 1 && a.sent && len(a.previous) > 0 && !slices.Contains(a.previous, a.base)
+	wholeAndWide := a.t == object.TypeTree && a.base.IsZero() && a.size > history.MaxCachedObjectBytes
+	return (len(en.roots) > 1 || wholeAndWide) && a.sent && len(a.previous) > 0 && !slices.Contains(a.previous, a.base)
 }
 
 // reencode returns a new entry for an object and its depth: a delta against its previous version,
@@ -247,7 +248,15 @@ func (en *encoder) diff(ctx context.Context, a *addition) ([]byte, uint8, error)
 // keep sets aside the trees and blobs of a small push, which are the bases of the next one's deltas.
 // One that is not at hand costs as much to inflate now as then, when it may not be wanted.
 func (en *encoder) keep(a *addition, depth uint8) {
-	if !a.sent || a.t == object.TypeCommit || en.keptBytes+a.size > maxKeptBytes {
+	if !a.sent || a.t == object.TypeCommit {
+		return
+	}
+	// The next push builds on the last version, which must not be crowded out by those before it.
+	if len(a.previous) > 0 && (a.size > history.MaxCachedObjectBytes || en.keptBytes+a.size > maxKeptBytes) {
+		en.keptBytes -= int64(len(en.kept[a.previous[0]].Data))
+		delete(en.kept, a.previous[0])
+	}
+	if en.keptBytes+a.size > maxKeptBytes {
 		return
 	}
 	if data, ok := en.push.incoming.pack.AtHand(a.id); ok {

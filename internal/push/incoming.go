@@ -55,6 +55,7 @@ func (p *push) receive(ctx context.Context, updates []*update) error {
 		p.Received()
 	}
 	p.incoming.pack = received
+	received.Expect(p.Known)
 	p.unneeded.Store(int64(received.Len()))
 
 	if err := budget.Hold(ctx, received.ResolveBytes()); err != nil {

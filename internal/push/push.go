@@ -98,6 +98,8 @@ type Request struct {
 	Landed map[object.ID][]object.ID
 	// Steps is set by the landing queue too, to the changes that come before Pusher's own.
 	Steps []Step
+	// Known is the landing queue's as well: objects of Pack that it has hashed already.
+	Known []packfile.Known
 
 	// Strict reports whether the caller was shown every ref, so that a zero old id means "create".
 	// If it is nil they were.

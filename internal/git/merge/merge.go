@@ -135,7 +135,7 @@ func (m *treeMerge) folder(ctx context.Context, path string, ids [3]object.ID) (
 	if err != nil {
 		return object.ID{}, err
 	}
-	merged := make([]byte, 0, len(trees[sideOurs]))
+	merged := make([]byte, 0, len(trees[sideOurs])+max(0, len(trees[sideTheirs])-len(trees[sideBase])))
 	// A file and a folder of one name are merged apart, and conflict only if both remain.
 	files := map[string]bool{}
 	gainedFile := false

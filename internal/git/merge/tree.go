@@ -58,20 +58,11 @@ func readTrees(ctx context.Context, objects Objects, path string, ids [3]object.
 // byte for byte alike. The name of a folder ends in a slash. The other entries are appended to shared,
 // unless that is nil. They are nearly all of a wide folder, and cost no allocation.
 func align(trees [3][]byte, shared *[]byte, differ func(name string, sides [3]entry) error) error {
-	for len(trees[0])+len(trees[1])+len(trees[2]) > 0 {
-		if e, rest, err := object.NextEntry(trees[0]); err == nil {
-			raw := trees[0][:len(trees[0])-len(rest)]
-			if bytes.HasPrefix(trees[1], raw) && bytes.HasPrefix(trees[2], raw) {
-				trees = [3][]byte{rest, trees[1][len(raw):], trees[2][len(raw):]}
-				switch mode := canonical(e.Mode); {
-				case shared == nil:
-				case mode == e.Mode && raw[0] != '0':
-					*shared = append(*shared, raw...)
-				default:
-					*shared = object.AppendEntry(*shared, object.TreeEntry{Mode: mode, Name: e.Name, ID: e.ID})
-				}
-				continue
-			}
+	for {
+		taken := takeAlike(commonPrefix(trees), shared)
+		trees = [3][]byte{trees[0][taken:], trees[1][taken:], trees[2][taken:]}
+		if len(trees[0])+len(trees[1])+len(trees[2]) == 0 {
+			return nil
 		}
 		name, sides, err := takeFirst(&trees)
 		if err == nil {
@@ -81,7 +72,63 @@ func align(trees [3][]byte, shared *[]byte, differ func(name string, sides [3]en
 			return err
 		}
 	}
-	return nil
+}
+
+// commonPrefix compares all three at once. Two at a time, it would pass over what two share again for each
+// entry in which the third differs.
+func commonPrefix(trees [3][]byte) []byte {
+	a, b, c := trees[0], trees[1], trees[2]
+	n, limit := 0, min(len(a), len(b), len(c))
+	for _, stride := range [...]int{1024, 32, 1} {
+		for n+stride <= limit && bytes.Equal(a[n:n+stride], b[n:n+stride]) && bytes.Equal(a[n:n+stride], c[n:n+stride]) {
+			n += stride
+		}
+	}
+	return a[:n]
+}
+
+// takeAlike appends the whole entries with which some bytes begin to shared, unless that is nil, and returns
+// their length. Their modes are made canonical.
+func takeAlike(alike []byte, shared *[]byte) (taken int) {
+	for {
+		usual := usualEntries(alike[taken:])
+		if shared != nil {
+			*shared = append(*shared, alike[taken:taken+usual]...)
+		}
+		taken += usual
+		e, rest, err := object.NextEntry(alike[taken:])
+		if err != nil {
+			return taken
+		}
+		if shared != nil {
+			*shared = object.AppendEntry(*shared, object.TreeEntry{Mode: canonical(e.Mode), Name: e.Name, ID: e.ID})
+		}
+		taken = len(alike) - len(rest)
+	}
+}
+
+// usualEntries returns the length of the plain files and folders with which a tree begins. It parses none.
+func usualEntries(tree []byte) (length int) {
+	const file, folder = "100644 ", "40000 "
+	for {
+		rest, nameAt := tree[length:], 0
+		switch {
+		case len(rest) <= len(file):
+			return length
+		case string(rest[:len(file)]) == file:
+			nameAt = len(file)
+		case string(rest[:len(folder)]) == folder:
+			nameAt = len(folder)
+		default:
+			return length
+		}
+		nameBytes := bytes.IndexByte(rest[nameAt:], 0)
+		size := nameAt + nameBytes + 1 + object.IDBytes
+		if nameBytes <= 0 || size > len(rest) {
+			return length
+		}
+		length += size
+	}
 }
 
 // takeFirst takes the first name of any of the trees from each that has it.

@@ -58,30 +58,48 @@ func ApplyDelta(base, delta []byte) ([]byte, error) {
 
 // nextPiece returns the bytes that the first instruction yields, or nil if it is malformed.
 func nextPiece(base, instructions []byte) (piece, rest []byte) {
+	in, rest := nextInstruction(instructions)
+	switch {
+	case !in.fits(int64(len(base))):
+		return nil, nil
+	case in.insert != nil:
+		return in.insert, rest
+	}
+	return base[in.offset : in.offset+in.length], rest
+}
+
+// An instruction either inserts some bytes, or copies a range of the base. The zero instruction is malformed.
+type instruction struct {
+	insert         []byte
+	offset, length int64
+}
+
+func (in instruction) fits(baseSize int64) bool {
+	return in.insert != nil || in.length > 0 && in.offset+in.length <= baseSize
+}
+
+func nextInstruction(instructions []byte) (_ instruction, rest []byte) {
 	op, rest := instructions[0], instructions[1:]
 	if op&copyBit == 0 {
 		if op == 0 || int(op) > len(rest) {
-			return nil, nil
+			return instruction{}, nil
 		}
-		return rest[:op], rest[op:]
+		return instruction{insert: rest[:op]}, rest[op:]
 	}
-	var fields uint64 // four bytes of offset, then three of length
+	var fields int64 // four bytes of offset, then three of length
 	for i := range 7 {
 		if op&(1<<i) != 0 {
 			if len(rest) == 0 {
-				return nil, nil
+				return instruction{}, nil
 			}
-			fields, rest = fields|uint64(rest[0])<<(8*i), rest[1:]
+			fields, rest = fields|int64(rest[0])<<(8*i), rest[1:]
 		}
 	}
-	offset, length := fields&0xffffffff, fields>>32
-	if length == 0 {
-		length = maxCopyBytes
+	in := instruction{offset: fields & 0xffffffff, length: fields >> 32}
+	if in.length == 0 {
+		in.length = maxCopyBytes
 	}
-	if offset+length > uint64(len(base)) {
-		return nil, nil
-	}
-	return base[offset : offset+length], rest
+	return in, rest
 }
 
 func appendCopy(delta []byte, offset, length int) []byte {

@@ -1,6 +1,7 @@
 package packfile
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"iter"
@@ -24,6 +25,8 @@ type Received struct {
 	awaited []object.ID
 	largest int64 // of the deltas, their bases and their results
 	base    BaseFunc
+	// known is by size.
+	known map[int][]Known
 
 	inflated int64        // by the first pass, counting the results of deltas in advance
 	rebuilt  atomic.Int64 // since then, because the cache was too small
@@ -44,6 +47,37 @@ type Entry struct {
 	Depth int
 
 	number number
+}
+
+// Known is an object whose id the caller has worked out from its content.
+type Known struct {
+	ID   object.ID
+	Type object.Type
+	Data []byte
+}
+
+// Expect spares Resolve the hashing of any delta's result that equals one of these, byte for byte.
+func (p *Received) Expect(objects []Known) {
+	const maxOfOneSize = 64 // so that the comparisons have a bound
+	if len(objects) > 0 {
+		p.known = map[int][]Known{}
+	}
+	for _, o := range objects {
+		if alike := p.known[len(o.Data)]; len(alike) < maxOfOneSize {
+			p.known[len(o.Data)] = append(alike, o)
+		}
+	}
+}
+
+// name returns the id of an object, and the copy of its content to keep.
+func (p *Received) name(t object.Type, data []byte) (object.ID, []byte, error) {
+	for _, o := range p.known[len(data)] {
+		if o.Type == t && bytes.Equal(o.Data, data) {
+			return o.ID, o.Data, nil
+		}
+	}
+	id, err := object.Hash(t, data)
+	return id, data, err
 }
 
 // Len returns the number of distinct objects.

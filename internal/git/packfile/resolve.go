@@ -232,7 +232,7 @@ func (r *resolver) apply(n number, of *family) (next family, err error) {
 		return family{}, err
 	}
 	base := r.index.at(of.base)
-	id, err := object.Hash(base.typ, data)
+	id, data, err := r.name(base.typ, data)
 	if err != nil {
 		return family{}, invalid("%v", err)
 	}
