@@ -58,7 +58,7 @@ The last two have 14 and 16 merge bases, and were refused for their cost.
 | 100 changes to a folder of 50,000 entries | 107 ms | 53 ms |
 
 The second was 202 ms at first. Trees that wide are not cached, and finding the changed paths read each of them again.
-Now that is done while the batch has them, and a batch remembers the few that it reads.
+Now that is done while the batch has them, and a batch remembered the few that it read, until [they were cached](wide-folders.md).
 
 **Known differences.** A change that builds on commits which the queue has landed adds only its own. Git 2.39 lets the stars
 of an attribute pattern such as `a**/b` match slashes, against its manual, and we follow the manual. Patches to files over

@@ -111,7 +111,8 @@ func takeAlike(alike []byte, shared *[]byte) (taken int) {
 func usualEntries(tree []byte) (length int) {
 	const file, folder = "100644 ", "40000 "
 	for {
-		rest, nameAt := tree[length:], 0
+		rest := tree[length:]
+		var nameAt int
 		switch {
 		case len(rest) <= len(file):
 			return length
