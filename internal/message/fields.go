@@ -16,7 +16,8 @@ func Int[T integer](c *Codec, n Number, v *T) {
 		c.out = appendField(c.out, n, protowire.VarintType, uint64(*v))
 	}
 	if c.at(n, protowire.VarintType) {
-		if *v = T(c.in.varint); uint64(*v) != c.in.varint {
+		*v = T(c.in.varint)
+		if uint64(*v) != c.in.varint {
 			c.fail()
 		}
 		c.advance()
@@ -69,7 +70,8 @@ func Fixed(c *Codec, n Number, v []byte) {
 		c.out = append(AppendHeader(c.out, n, len(v)), v...)
 	}
 	if c.at(n, protowire.BytesType) {
-		if copy(v, c.in.bytes); len(v) != len(c.in.bytes) {
+		copy(v, c.in.bytes)
+		if len(v) != len(c.in.bytes) {
 			c.fail()
 		}
 		c.advance()

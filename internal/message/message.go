@@ -23,6 +23,7 @@ package message
 import (
 	"errors"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -44,6 +45,13 @@ type Codec struct {
 	in               cursor
 }
 
+var codecs = sync.Pool{New: func() any { return new(Codec) }}
+
+func (c *Codec) release() {
+	*c = Codec{}
+	codecs.Put(c)
+}
+
 // usualBytes is room for most messages. A large payload should be the last field, so that it is copied once.
 const usualBytes = 128
 
@@ -52,8 +60,10 @@ func Encode(fields Fields) []byte { return Append(make([]byte, 0, usualBytes), f
 
 // Append adds fields to a message. Two messages, joined, are one message with the fields of both.
 func Append(dst []byte, fields Fields) []byte {
-	c := Codec{out: dst}
-	fields(&c)
+	c := codecs.Get().(*Codec)
+	defer c.release()
+	c.out = dst
+	fields(c)
 	return c.out
 }
 
@@ -72,8 +82,11 @@ func appendField(dst []byte, n Number, kind protowire.Type, v uint64) []byte {
 
 // Decode sets the fields that b has, and leaves the others alone.
 func Decode(b []byte, fields Fields) error {
-	c := Codec{decoding: true}
-	if c.decode(b, fields); c.failed {
+	c := codecs.Get().(*Codec)
+	defer c.release()
+	c.decoding = true
+	c.decode(b, fields)
+	if c.failed {
 		return ErrMalformed
 	}
 	return nil

@@ -25,7 +25,7 @@ func makeNewer(root string, files overlay) (err error) {
 	// These are field 1000, a number, and field 1001, bytes.
 	const unknown = `"\xc0\x3e\x07\xca\x3e\x03new"...`
 	for _, edit := range []struct{ file, old, replacement string }{
-		{"message/message.go", "\tfields(&c)\n", "\tfields(&c)\n\tc.out = append(c.out, " + unknown + ")\n"},
+		{"message/message.go", "\tfields(c)\n", "\tfields(c)\n\tc.out = append(c.out, " + unknown + ")\n"},
 		{"message/message.go", "return appendField(dst, ", "return appendField(append(dst, " + unknown + "), "},
 		{"message/fields.go", "\t\tfields(c)\n", "\t\tfields(c)\n\t\tc.out = append(c.out, " + unknown + ")\n"},
 		{"rpc/rpc.go", "json.Marshal(", "newerJSON("},
