@@ -58,7 +58,7 @@ func (a *arranger) place(ctx context.Context, id object.ID, waiting int) error {
 		return err
 	}
 	if base.IsZero() || a.canLeanOn(base, e.Type) {
-		a.copyEntry(e.Entry)
+		a.copyEntry(e.Entry, base)
 		a.depths[i] = a.depthOver(base)
 		return nil
 	}

@@ -26,6 +26,8 @@ type clone struct {
 	filter string
 	// thick says that it cannot take thin packs.
 	thick bool
+	// noOffsets says that it cannot take deltas that name their bases by offset.
+	noOffsets bool
 }
 
 func (w *world) newClone() *clone { return &clone{world: w, owns: ids{}, shallow: ids{}} }
@@ -72,6 +74,7 @@ func readReply(from io.Reader) (r reply, err error) {
 func (c *clone) fetch(args protocol.FetchRequest) []object.ID {
 	c.t.Helper()
 	args.Haves, args.Done, args.Filter, args.ThinPack = c.tips, true, c.filter, !c.thick
+	args.OfsDelta = !c.noOffsets
 	args.Shallows = slices.SortedFunc(maps.Keys(c.shallow), func(a, b object.ID) int { return bytes.Compare(a[:], b[:]) })
 	r, err := c.ask(&args)
 	if err != nil {
@@ -111,7 +114,9 @@ func (c *clone) receive(pack []byte, thin bool) (sent []object.ID) {
 		c.t.Fatal("the pack has the wrong checksum")
 	}
 	inPack, leanedOn, rest := ids{}, ids{}, body[12:]
+	startingAt, isThin, lazy := map[int64]object.ID{}, false, false
 	for range binary.BigEndian.Uint32(body[8:]) {
+		start := int64(len(body) - len(rest))
 		header, n, err := packfile.ParseHeader(rest)
 		if err != nil {
 			c.t.Fatal(err)
@@ -119,7 +124,14 @@ func (c *clone) receive(pack []byte, thin bool) (sent []object.ID) {
 		stream := bytes.NewReader(rest[n:])
 		data, t := must(io.ReadAll(must(zlib.NewReader(stream)))), header.Type
 		rest = rest[len(rest)-stream.Len():]
+		if header.Distance > 0 {
+			if header.Base = startingAt[start-header.Distance]; c.noOffsets {
+				c.t.Fatal("a delta names its base by offset")
+			}
+		}
 		if t == 0 {
+			isThin = isThin || !inPack[header.Base]
+			lazy = lazy || header.Distance == 0 && !c.owns[header.Base]
 			if leanedOn[header.Base] = true; !inPack[header.Base] && (!thin || !c.owns[header.Base]) {
 				c.t.Fatalf("a delta leans on %s, which the client cannot use", header.Base)
 			}
@@ -131,6 +143,10 @@ func (c *clone) receive(pack []byte, thin bool) (sent []object.ID) {
 			c.t.Fatalf("%s %s came twice, after a delta against it, or from nowhere", t, id)
 		}
 		inPack[id], sent = true, append(sent, id)
+		startingAt[start] = id
+	}
+	if isThin && lazy && c.filter != "" {
+		c.t.Fatal("a thin pack names a base that the partial clone lacks, so Git would fetch it lazily")
 	}
 	if len(rest) > 0 {
 		c.t.Fatalf("%d bytes follow the last entry", len(rest))

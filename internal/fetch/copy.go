@@ -68,8 +68,11 @@ func (s *session) planCopy(ctx context.Context) (*plan, error) {
 	if err := s.includeTagsOfGap(ctx); err != nil {
 		return nil, err
 	}
-	c := copier{plan: &plan{method: "copy"}, share: s.share, gap: &s.gap, filter: s.filter, remembered: set{}}
+	c := copier{plan: s.newPlan("copy"), share: s.share, gap: &s.gap, filter: s.filter, remembered: set{}}
 	c.thin, c.whole = s.thin, len(s.gap.covered) == 0
+	if c.whole {
+		c.numbers = nil // The pack will not be thin.
+	}
 	if s.filter != (filter{}) {
 		c.wanted = make(set, len(s.wants))
 		for _, w := range s.wants {
@@ -150,7 +153,8 @@ func (c *copier) addSpan(ctx context.Context, span history.Span, rest int64) err
 	remember := count <= smallSpanEntries || count <= lookupCost*rest && int64(len(c.remembered))+count <= roomyIDs
 	// A blob that is wanted from so long a line is left to addFilteredWants.
 	noBlobs := c.filter == filter{blobs: true} && span.Line.Shared() && count > smallSpanEntries
-	asItLies := c.objects == 0 && (c.filter == filter{} || noBlobs) && (c.whole || c.thin && len(span.Line.Bases) == 0)
+	asItLies := c.objects == 0 && c.numbers == nil && (c.filter == filter{} || noBlobs) &&
+		(c.whole || c.thin && len(span.Line.Bases) == 0)
 	if asItLies && rest == 0 {
 		remember = false
 	}
@@ -206,6 +210,9 @@ func (c *copier) index(id line.ID) {
 }
 
 func (c *copier) addEntry(ctx context.Context, e history.Entry, remember bool) error {
+	if len(c.numbers) > maxNumberedPieces {
+		return errManyOffsets
+	}
 	excluded := c.filter.excludes(e.Type, e.Size)
 	omitted := c.filter.omits(e) || excluded && c.rootsOnly[e.Line.ID]
 	if omitted && !c.wanted.has(e.ID) || c.remembered.has(e.ID) {
@@ -230,16 +237,16 @@ func (c *copier) addEntry(ctx context.Context, e history.Entry, remember bool) e
 	if remember && !base.IsZero() {
 		c.remembered.add(base)
 	}
-	c.copyEntry(e)
+	c.copyEntry(e, base)
 	return nil
 }
 
 // baseOf reports whether the client can use an entry as it is stored. It reads the id of the entry's
-// base only if that is in doubt, or must be remembered.
+// base only if that is in doubt, or must be remembered or numbered.
 func (c *copier) baseOf(ctx context.Context, e history.Entry, remember bool) (object.ID, bool, error) {
 	// A delta has the type of its base, so only a limit on size can part an entry that passes from it.
 	filtered := c.filter.concerns(e.Type)
-	if e.Depth == 0 || !filtered && (c.whole || c.thin && !remember) {
+	if e.Depth == 0 || !filtered && (c.whole || c.thin && !remember && c.numbers == nil) {
 		return object.ID{}, true, nil
 	}
 	id, err := e.Base(ctx)

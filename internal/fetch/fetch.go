@@ -4,12 +4,14 @@
 // A fetch finds the lines that hold its wants (search.go), learns what the client has (haves.go), and makes a
 // plan in one of two ways. As a rule it copies the spans of lines that lie between the two, and
 // inflates nothing (copy.go). A shallow client owns no prefix of any line, so its objects are picked by
-// a walk (shallow.go, walk.go, pick.go). Neither way searches for deltas. A client that asks may
+// a walk (shallow.go, walk.go, pick.go). Neither way searches for deltas. A partial clone has
+// some deltas' headers rewritten (offsets.go). A client that asks may
 // download the old part of a clone from a link instead (uris.go).
 package fetch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -160,7 +162,7 @@ type session struct {
 func (f *Fetcher) open(ctx context.Context, request Request, reader *history.Reader, share *share) (*session, error) {
 	defer share.release()
 	s := &session{Request: request, fetcher: f, reader: reader, share: share, gap: newGap()}
-	s.thin = s.Args.ThinPack
+	s.thin = s.Args.ThinPack && (s.Args.Filter == "" || s.Args.OfsDelta) // see offsets.go
 	var err error
 	if s.filter, err = parseFilter(s.Args.Filter); err != nil {
 		return nil, err
@@ -182,18 +184,28 @@ func (f *Fetcher) open(ctx context.Context, request Request, reader *history.Rea
 // plan decides what the pack will hold. Unless it fails, the caller must close the plan.
 func (s *session) plan(ctx context.Context) (p *plan, err error) {
 	defer s.share.release()
-	if s.needsWalk() {
-		p, err = s.planWalk(ctx)
-	} else {
-		p, err = s.planCopy(ctx)
+	p, err = s.choosePieces(ctx)
+	if errors.Is(err, errManyOffsets) {
+		s.thin = false
+		p, err = s.choosePieces(ctx)
 	}
 	if err == nil {
 		err = s.flushIndex(ctx)
+	}
+	if err == nil {
+		err = p.dropNumbers(ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return p, p.spillIfLarge(ctx, s.fetcher.scratchDir)
+}
+
+func (s *session) choosePieces(ctx context.Context) (*plan, error) {
+	if s.needsWalk() {
+		return s.planWalk(ctx)
+	}
+	return s.planCopy(ctx)
 }
 
 func (s *session) served() Served {

@@ -63,7 +63,7 @@ type pick struct {
 
 func (s *session) newPicker() *picker {
 	return &picker{
-		plan: &plan{method: "walk"}, share: s.share, filter: s.filter, thin: s.thin, indexTree: s.indexTree,
+		plan: s.newPlan("walk"), share: s.share, filter: s.filter, thin: s.thin, indexTree: s.indexTree,
 		fates: map[object.ID]fate{}, scouts: scouts{encoder: s.fetcher.encoder},
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/limit"
@@ -27,6 +28,10 @@ type plan struct {
 	// The pieces are in one of these.
 	pieces []piece
 	spill  *spill
+	// numbers holds each object's piece, from 1, if deltas are to name their bases by offset (offsets.go).
+	// Once the plan is made, only numbered is left to say so.
+	numbers  map[object.ID]uint32
+	numbered bool
 }
 
 // piece is a run of stored entries, or else one object to encode.
@@ -34,6 +39,8 @@ type piece struct {
 	pack     *pack.Reader
 	from, to int64
 	encode   *encoding
+	// base, unless it is zero, is the number of the piece that this one entry is a delta against.
+	base uint32
 }
 
 func (p *plan) copyRun(from *pack.Reader, x pack.Run) {
@@ -49,21 +56,37 @@ func (p *plan) copyRun(from *pack.Reader, x pack.Run) {
 	p.pieces = append(p.pieces, piece{pack: from, from: x.Offset, to: x.End})
 }
 
-func (p *plan) copyEntry(e history.Entry) {
-	p.copyRun(e.Pack, pack.Run{Count: 1, Offset: e.Offset, End: e.End})
+// copyEntry needs the entry's base only if the pieces are numbered.
+func (p *plan) copyEntry(e history.Entry, base object.ID) {
+	if p.numbers == nil {
+		p.copyRun(e.Pack, pack.Run{Count: 1, Offset: e.Offset, End: e.End})
+		return
+	}
+	p.objects++
+	p.copiedBytes += e.End - e.Offset
+	p.addNumbered(piece{pack: e.Pack, from: e.Offset, to: e.End}, e.ID, base)
 }
 
 func (p *plan) encode(e encoding) {
 	p.objects++
-	p.pieces = append(p.pieces, piece{encode: &e})
+	if p.numbers == nil {
+		p.pieces = append(p.pieces, piece{encode: &e})
+		return
+	}
+	p.addNumbered(piece{encode: &e}, e.id, e.base)
 }
 
 func (p *plan) write(ctx context.Context, w io.Writer, encoder *encoder) error {
 	if p.objects > math.MaxUint32 {
 		return errTooLarge
 	}
-	s := sender{out: packfile.NewWriter(w, uint32(p.objects)), scouts: scouts{encoder: encoder}}
+	out := packfile.NewWriter(w, uint32(p.objects))
+	s := sender{out: out, scouts: scouts{encoder: encoder}}
 	defer s.scouts.recall()
+	if p.numbered {
+		s.offsets = &offsetWriter{out: out, starts: make([]int64, 0, p.objects)}
+		s.out = s.offsets
+	}
 	s.sequential = p.copiedBytes > sequentialBytes
 	for batch, err := range p.batches() {
 		if err == nil {
@@ -76,11 +99,13 @@ func (p *plan) write(ctx context.Context, w io.Writer, encoder *encoder) error {
 	packsSent.WithLabelValues(p.method).Inc()
 	objectsSent.Add(float64(p.objects))
 	bytesCopied.Add(float64(p.copiedBytes))
-	return s.out.Close()
+	return out.Close()
 }
 
 type sender struct {
-	out        *packfile.Writer
+	out io.Writer
+	// offsets is out, if the pieces are numbered.
+	offsets    *offsetWriter
 	scouts     scouts
 	sequential bool
 	// fileBytes is the size of the largest object that has gone through a file.
@@ -103,6 +128,9 @@ func (s *sender) write(ctx context.Context, batch []piece) error {
 		}
 	}
 	for _, piece := range batch {
+		if s.offsets != nil {
+			s.offsets.start(piece)
+		}
 		err := ctx.Err()
 		if err == nil && piece.encode != nil {
 			err = s.writeEncoded(ctx, piece.encode)

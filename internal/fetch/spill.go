@@ -106,12 +106,13 @@ func (p *plan) batches() iter.Seq2[[]piece, error] {
 	}
 }
 
-// write gives each piece the number of spans in its scope first, which is zero for a run of entries.
+// write gives each piece its base, and then the number of spans in its scope, which is zero for a run of entries.
 func (s *spill) write(pieces []piece) error {
 	var w wire.Writer
 	for batch := range slices.Chunk(pieces, batchPacks) {
 		w = w[:0]
 		for _, p := range batch {
+			w.Uint(uint64(p.base))
 			if p.encode == nil {
 				w.Len(0)
 				w.Uint(s.packs.number(p.pack))
@@ -143,9 +144,10 @@ func (s *spill) read(offset int64, size int) ([]piece, error) {
 	}
 	r, batch := wire.NewReader(data), make([]piece, 0, batchPacks)
 	for r.More() {
+		base := uint32(r.Uint())
 		e := &encoding{scope: make(history.Scope, r.Len())}
 		if len(e.scope) == 0 {
-			batch = append(batch, piece{pack: s.packs.values[r.Uint()], from: r.Int(), to: r.Int()})
+			batch = append(batch, piece{pack: s.packs.values[r.Uint()], from: r.Int(), to: r.Int(), base: base})
 			continue
 		}
 		for i := range e.scope {
@@ -154,7 +156,7 @@ func (s *spill) read(offset int64, size int) ([]piece, error) {
 		}
 		r.Fixed(e.id[:])
 		r.Fixed(e.base[:])
-		batch = append(batch, piece{encode: e})
+		batch = append(batch, piece{encode: e, base: base})
 	}
 	return batch, r.Done()
 }
