@@ -4,11 +4,16 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"coppice.dev/coppice/internal/git/gittest"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/push/pushtest"
 )
 
@@ -76,5 +81,87 @@ func TestFetchInAPartialCloneCausesNoLazyFetch(t *testing.T) {
 				t.Errorf("sent %d objects, and Git's own server %d", ours.objects, theirs.objects)
 			}
 		})
+	}
+}
+
+func TestShallowFetchOfARenamedFolderSendsOnlyWhatIsNew(t *testing.T) {
+	w := newWorld(t, 0)
+	tw, files := w.monorepo("--depth=1")
+	for _, move := range []struct {
+		from, to, edit string
+		objects        int
+	}{
+		{from: "src/", to: "lib/", objects: 2},
+		{from: "lib/folder-1/", to: "other/place/", objects: 4},
+		{from: "lib/folder-0/", to: "lib/renamed/", edit: "lib/renamed/part-0/file-0", objects: 6},
+	} {
+		change := pushtest.Files{}
+		for path, content := range files {
+			if rest, moved := strings.CutPrefix(path, move.from); moved && content != "" {
+				change[path], change[move.to+rest] = "", content
+			}
+		}
+		if move.edit != "" {
+			change[move.edit] += "more"
+		}
+		maps.Copy(files, change)
+		w.commit(trunk, change, w.tips[trunk])
+		tw.mirror()
+		if ours, _ := tw.measureFetch(); ours.objects != move.objects {
+			t.Errorf("%+v: sent %d objects", move, ours.objects)
+		}
+	}
+}
+
+// The line holds each object once, so the old version is in no position that the client is sent.
+func TestShallowFetchOfARevertBringsWhatLiesBehindTheBoundary(t *testing.T) {
+	w := newWorld(t, 0)
+	tw, files := w.monorepo("--depth=1")
+	w.commit(trunk, pushtest.Files{monorepoPath(0): noise(500) + "0", monorepoPath(1): files[monorepoPath(1)] + "2"}, w.tips[trunk])
+	tw.mirror()
+	if ours, theirs := tw.measureFetch(); ours.objects != theirs.objects {
+		t.Errorf("sent %d objects, and Git's own server %d", ours.objects, theirs.objects)
+	}
+}
+
+func TestShallowFetchFromFarBehindSendsNoOldHistory(t *testing.T) {
+	if os.Getenv(limit.TinyVariable) != "" {
+		t.Skip("a tiny walk gives way to whole lines")
+	}
+	const behind = 17_000
+	w := newWorld(t, 0)
+	w.longTrunk(10)
+	c, old := w.newClone(), w.tips[trunk]
+	c.fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: 1})
+	tip, tree := old, must(object.ParseCommit(w.author.Object(old).Data)).Tree
+	for range behind {
+		tip = w.author.CommitTree(tree, tip)
+	}
+	w.push(trunk, tip, old)
+	if sent := c.fetchRefs(trunk); len(sent) != behind {
+		t.Errorf("sent %d objects for %d commits that change nothing", len(sent), behind)
+	}
+}
+
+func TestShallowFetchOfNewWorkInflatesNothing(t *testing.T) {
+	w := newWorld(t, 0)
+	w.edit(trunk, "README", 0)
+	version := func(n int) pushtest.Files { return pushtest.Files{"src/file": noise(400) + fmt.Sprint(n)} }
+	w.commit(trunk, version(0), w.tips[trunk])
+	c := w.newClone()
+	c.fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: 1})
+	for i := range 3 {
+		w.commit(trunk, version(i+1), w.tips[trunk])
+	}
+	w.compact(trunk)
+	store := w.reconnect(w.Packs, w.Hints)
+	sent := c.fetchRefs(trunk)
+	if len(sent) != 3*4 {
+		t.Errorf("sent %d objects, want a commit, two trees and a blob for each push", len(sent))
+	}
+	for _, id := range w.author.Reachable(w.tips[trunk]) {
+		if o, inflated := store.NewReader(w.Repo).Cached(id); inflated {
+			t.Errorf("%s %s was inflated", o.Type, id)
+		}
 	}
 }

@@ -4,9 +4,9 @@
 // A fetch finds the lines that hold its wants (search.go), learns what the client has (haves.go), and makes a
 // plan in one of two ways. As a rule it copies the spans of lines that lie between the two, and
 // inflates nothing (copy.go). A shallow client owns no prefix of any line, so its objects are picked by
-// a walk (shallow.go, walk.go, pick.go). Neither way searches for deltas. A partial clone has
-// some deltas' headers rewritten (offsets.go). A client that asks may
-// download the old part of a clone from a link instead (uris.go).
+// a walk (shallow.go, walk.go, pick.go), which reads no tree of most commits (position.go). Neither way
+// searches for deltas. A partial clone has some deltas' headers rewritten (offsets.go). A client that asks
+// may download the old part of a clone from a link instead (uris.go).
 package fetch
 
 import (

@@ -37,10 +37,11 @@ func (w *world) longTrunk(commits int) (ids []object.ID) {
 }
 
 // reconnect goes to a gateway with nothing cached, which has other stores if they are given.
-func (w *world) reconnect(packs packstore.Store, hints hint.Store) {
+func (w *world) reconnect(packs packstore.Store, hints hint.Store) *history.Store {
 	store := history.NewStore(ledger.New(w.Refs, hints, w), packs, hints, 64<<20)
 	store.Checkouts = history.NewCheckouts(w.t.TempDir(), history.DefaultCheckoutBytes)
 	w.fetcher = fetch.New(store, fetch.Config{Secret: "a secret"})
+	return store
 }
 
 func noise(bytes int) string {

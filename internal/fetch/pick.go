@@ -42,7 +42,9 @@ type picker struct {
 	picks     []pick
 	// pending is the stack of the walk of a tree, which may be nested to any depth.
 	pending []child
-	scouts  scouts
+	// removals are those of the commit whose tree is being walked.
+	removals removals
+	scouts   scouts
 }
 
 // child is a tree or blob that the walk has yet to look at.
@@ -69,6 +71,13 @@ func (s *session) newPicker() *picker {
 }
 
 func (p *picker) isPicked(id object.ID) bool { return p.fates[id] >= picked }
+
+// own notes an object of a tree that the client will have. Unless it has been met, the client has it now.
+func (p *picker) own(id object.ID) {
+	if p.fates[id] == unmet {
+		p.fates[id] = owned
+	}
+}
 
 func (p *picker) add(e history.Entry, scope history.Scope, old object.ID) {
 	p.fates[e.ID], p.picks = picked, append(p.picks, pick{e, scope, old})
@@ -103,8 +112,8 @@ func (p *picker) pickWanted(ctx context.Context, scope history.Scope, id object.
 	return p.pickWanted(ctx, scope, tag.Target) // It is no tag, so this ends there.
 }
 
-// pickCommit picks a commit, and what its tree adds to trees that the client will have.
-func (p *picker) pickCommit(ctx context.Context, scope history.Scope, root history.Root, olds []object.ID) error {
+// pickCommit picks a commit, and what its tree adds to those of others that the client will have.
+func (p *picker) pickCommit(ctx context.Context, scope history.Scope, root history.Root, others []history.Root) error {
 	e, err := history.Scope{{Line: root.Line, After: root.Position - 1, Last: root.Position}}.Entry(ctx, root.ID)
 	if err != nil {
 		return err
@@ -113,6 +122,17 @@ func (p *picker) pickCommit(ctx context.Context, scope history.Scope, root histo
 	if p.filter.trees && !root.Line.Shared() {
 		return p.indexTree(ctx, root)
 	}
+	areParents := slices.EqualFunc(others, root.Parents, func(r history.Root, id object.ID) bool { return r.ID == id })
+	if areParents && len(others) > 0 {
+		if done, err := p.pickPosition(ctx, scope, root); done || err != nil {
+			return err
+		}
+	}
+	olds := make([]object.ID, len(others))
+	for i, other := range others {
+		olds[i] = other.Tree
+	}
+	p.removals = newRemovals(root, others)
 	p.pending = append(p.pending, child{root.Tree, object.TypeTree, olds, len(olds) == 0})
 	return p.pickPending(ctx, scope)
 }
@@ -132,9 +152,7 @@ func (p *picker) pickPending(ctx context.Context, scope history.Scope) error {
 func (p *picker) pickChild(ctx context.Context, scope history.Scope, c child) error {
 	id, t, olds := c.id, c.t, c.olds
 	for _, old := range olds {
-		if p.fates[old] == unmet {
-			p.fates[old] = owned
-		}
+		p.own(old)
 	}
 	if p.fates[id] != unmet {
 		return nil
@@ -148,6 +166,9 @@ func (p *picker) pickChild(ctx context.Context, scope history.Scope, c child) er
 	}
 	e, err := scope.Entry(ctx, id)
 	if err != nil {
+		return err
+	}
+	if moved, err := p.wasMoved(ctx, scope, e); moved || err != nil {
 		return err
 	}
 	if p.add(e, scope, cmp.Or(olds...)); t == object.TypeBlob {

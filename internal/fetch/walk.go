@@ -14,10 +14,10 @@ import (
 // maxReferences is how many of the client's commits a commit with no parents is compared with.
 const maxReferences = 2
 
-// maxShallowWalkCommits is the length of walk past which a client that asked for no new boundary is sent
-// whole lines instead. That happens to a shallow client when an old branch is merged, and to a clone that
-// wants a ref which points straight at a tree or blob.
-var maxShallowWalkCommits = limit.Of(1<<14, 4)
+// These are the lengths of walk past which a client that asked for no new boundary is sent whole lines instead.
+// For a shallow client those are all of history, so its walk is as long as memory allows. A full clone walks
+// only because it wants a ref that points straight at a tree or blob, and loses nothing.
+var maxShallowWalkCommits, maxFullWalkCommits = limit.Of(maxWalkedCommits, 8), limit.Of(1<<14, 4)
 
 var errLongWalk = errors.New("the walk is too long")
 
@@ -88,7 +88,9 @@ func (s *session) walk(ctx context.Context) (*plan, error) {
 
 func (s *session) newWalker(b *boundary) *walker {
 	w := &walker{picker: s.newPicker(), cut: set{}, visited: set{}, limit: maxWalkedCommits}
-	if !s.Args.Deepens() {
+	if s.boundary == nil {
+		w.limit = maxFullWalkCommits
+	} else if !s.Args.Deepens() {
 		w.limit = maxShallowWalkCommits
 	}
 	for id := range b.before {
@@ -190,9 +192,5 @@ func (w *walker) pickRoot(ctx context.Context, root history.Root, parents []hist
 			scope = append(scope, more...)
 		}
 	}
-	trees := make([]object.ID, len(parents))
-	for i, parent := range parents {
-		trees[i] = parent.Tree
-	}
-	return w.pickCommit(ctx, scope, root, trees)
+	return w.pickCommit(ctx, scope, root, parents)
 }

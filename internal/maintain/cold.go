@@ -153,7 +153,7 @@ func (c *compressor) write(ctx context.Context, e history.Entry) error {
 	}
 	c.written[e.Number] = as
 	stored := e.Entry
-	stored.Depth, stored.BaseAt = as.depth, as.baseAt
+	stored.Depth, stored.BaseAt, stored.OnPrevious = as.depth, as.baseAt, e.OnPrevious && better == nil
 	c.out.StartEntry(stored)
 	if better == nil {
 		return e.Copy(ctx, c.out)

@@ -40,6 +40,9 @@ const (
 	entryRowBytes    = 40
 	positionRowBytes = 14
 	idRowBytes       = 12
+
+	// onPreviousBit shares a byte with an entry's type.
+	onPreviousBit = 0x80
 )
 
 var be = binary.BigEndian
@@ -56,6 +59,8 @@ type Entry struct {
 	// BaseAt is where the base was, on whichever line held it, when the delta was written. It is a
 	// hint, which spares a search at each step down a chain, and is zero if unknown.
 	BaseAt line.Position
+	// OnPrevious promises that the base is at the entry's own path in a parent of the position's commit.
+	OnPrevious bool
 	// The entry is the one with this Number in its pack, and the bytes from Offset to End.
 	Number      uint32
 	Offset, End int64
@@ -65,17 +70,22 @@ func (e Entry) appendRow(b []byte) []byte {
 	b = appendOffset(append(b, e.ID[:]...), e.Offset)
 	b = be.AppendUint32(b, uint32(e.Position))
 	b = be.AppendUint32(b, uint32(min(e.Size, math.MaxUint32)))
-	return be.AppendUint32(append(b, byte(e.Type), e.Depth), uint32(e.BaseAt))
+	kind := byte(e.Type)
+	if e.OnPrevious {
+		kind |= onPreviousBit
+	}
+	return be.AppendUint32(append(b, kind, e.Depth), uint32(e.BaseAt))
 }
 
 func parseEntryRow(b []byte) Entry {
 	e := Entry{
-		ID:       object.ID(b),
-		Offset:   parseOffset(b[20:]),
-		Position: line.Position(be.Uint32(b[26:])),
-		Size:     int64(be.Uint32(b[30:])),
-		Type:     object.Type(b[34]),
-		Depth:    b[35],
+		ID:         object.ID(b),
+		Offset:     parseOffset(b[20:]),
+		Position:   line.Position(be.Uint32(b[26:])),
+		Size:       int64(be.Uint32(b[30:])),
+		Type:       object.Type(b[34] &^ onPreviousBit),
+		Depth:      b[35],
+		OnPrevious: b[34]&onPreviousBit != 0,
 	}
 	if len(b) == entryRowBytes {
 		e.BaseAt = line.Position(be.Uint32(b[36:]))
@@ -124,6 +134,9 @@ type Root struct {
 	Needs, Covers line.Frontier
 	// Landed holds the pushed commits that the landing queue turned into this one.
 	Landed []object.ID
+	// Complete promises that the position holds all that the commit's tree adds to its parents' trees, and
+	// nothing else besides the commit.
+	Complete bool
 }
 
 func (r Root) encodeNote(w *wire.Writer) {
@@ -137,6 +150,9 @@ func (r Root) encodeNote(w *wire.Writer) {
 	}
 	r.Needs.Encode(w)
 	r.Covers.Encode(w)
+	if r.Complete {
+		w.Bool(true)
+	}
 }
 
 func (r *Root) decodeNote(note []byte) error {
@@ -150,6 +166,7 @@ func (r *Root) decodeNote(note []byte) error {
 		}
 	}
 	r.Needs, r.Covers = line.DecodeFrontier(in), line.DecodeFrontier(in)
+	r.Complete = in.More() && in.Bool()
 	return in.Done()
 }
 

@@ -26,6 +26,8 @@ type prover struct {
 	// known holds the objects met so far, whether they were there or have been added.
 	known map[object.ID]fact
 	added []*addition
+	// reused says that the present root has, at a new path, an object that it does not add.
+	reused bool
 	// lookups counts those for objects that were sent, until known has them all.
 	lookups int
 
@@ -71,6 +73,7 @@ func (pr *prover) prove(ctx context.Context, root *node) (_ []*addition, err err
 	}
 	pr.root, pr.fresh = root.ID, root.on == nil
 	pr.strict = pr.fresh && !pr.push.Lenient
+	pr.reused = false
 	switch root.Type {
 	case object.TypeCommit:
 		err = pr.commit(ctx, root)
@@ -118,6 +121,7 @@ func (pr *prover) object(ctx context.Context, id object.ID, t object.Type, previ
 		return err
 	}
 	f, err := pr.held(ctx, within, id)
+	pr.reused = pr.reused || f.exists() && f.pending == 0
 	switch {
 	case err != nil:
 		return err

@@ -83,7 +83,9 @@ func (pl *plan) encode(ctx context.Context, out sink) (kept map[object.ID]histor
 		if err != nil {
 			return nil, err
 		}
-		en.out.StartRoot(root.Root)
+		note := root.Root
+		note.Complete = root.Type == object.TypeCommit && !en.reused
+		en.out.StartRoot(note)
 		for _, a := range added {
 			if err := en.write(ctx, a, 0); err != nil {
 				return nil, err
@@ -115,7 +117,15 @@ func (en *encoder) write(ctx context.Context, a *addition, waiting int) error {
 		}
 	}
 
-	en.out.StartEntry(pack.Entry{ID: a.id, Type: a.t, Size: a.size, Depth: depth, BaseAt: en.baseAt(a, depth, entry)})
+	row := pack.Entry{ID: a.id, Type: a.t, Size: a.size, Depth: depth}
+	if depth > 0 {
+		base := a.base
+		if entry != nil {
+			base = a.previous[0] // A new entry rests on the previous version.
+		}
+		row.BaseAt, row.OnPrevious = en.positionOf(base), slices.Contains(a.previous, base)
+	}
+	en.out.StartEntry(row)
 	err = en.store(ctx, a, entry)
 	en.known[a.id] = fact{t: a.t, depth: depth, at: en.at}
 	en.keep(a, depth)
@@ -134,16 +144,8 @@ func (en *encoder) store(ctx context.Context, a *addition, entry []byte) error {
 	return err
 }
 
-// baseAt returns where the base of an object's entry is, as far as that is known. A new entry, if
-// there is one, rests on the previous version.
-func (en *encoder) baseAt(a *addition, depth uint8, entry []byte) line.Position {
-	if depth == 0 {
-		return 0
-	}
-	base := a.base
-	if entry != nil {
-		base = a.previous[0]
-	}
+// positionOf returns where the base of a delta is, as far as that is known.
+func (en *encoder) positionOf(base object.ID) line.Position {
 	if f := en.known[base]; f.exists() {
 		return f.at
 	}

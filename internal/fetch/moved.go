@@ -1,0 +1,96 @@
+package fetch
+
+import (
+	"context"
+
+	"coppice.dev/coppice/internal/budget"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/history"
+)
+
+// removals finds what one commit has moved. A file or folder that is new at its path, and older than the
+// commit's parents, has most likely left another path. So the comparison is run backward, breadth first and
+// only until that object turns up. A commit that moves nothing pays nothing.
+type removals struct {
+	parents []history.Root
+	// queue holds the comparisons that are left, and queued their old trees.
+	queue  []removal
+	queued set
+}
+
+// removal is a tree of a parent, and the tree that now has its path, if any does.
+type removal struct{ old, now object.ID }
+
+func newRemovals(commit history.Root, parents []history.Root) removals {
+	r := removals{parents: parents, queued: set{}}
+	for _, parent := range parents {
+		r.push(removal{parent.Tree, commit.Tree})
+	}
+	return r
+}
+
+func (r *removals) push(next removal) {
+	if r.queued.add(next.old) {
+		r.queue = append(r.queue, next)
+	}
+}
+
+// mayInclude reports whether an entry is old enough to be in a parent's tree.
+func (r *removals) mayInclude(e history.Entry) bool {
+	for _, parent := range r.parents {
+		if e.Position <= parent.Needs.At(e.Line.ID) {
+			return true
+		}
+	}
+	return false
+}
+
+// wasMoved reports whether the client will have an object from another path. It gives up before it
+// could make the walk too long.
+func (p *picker) wasMoved(ctx context.Context, scope history.Scope, e history.Entry) (bool, error) {
+	r := &p.removals
+	for r.mayInclude(e) && p.fates[e.ID] == unmet && len(r.queue) > 0 && len(p.fates) < maxPicks/2 {
+		next := r.queue[0]
+		r.queue = r.queue[1:]
+		count, err := p.ownRemoved(ctx, scope, next)
+		for ; count > 0 && err == nil; count-- {
+			err = p.share.spend(ctx) // It may wait, so the trees have been let go.
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	return p.fates[e.ID] == owned, nil
+}
+
+// ownRemoved notes that the client will have the entries which a tree has lost, and counts them.
+func (p *picker) ownRemoved(ctx context.Context, scope history.Scope, r removal) (count int, _ error) {
+	old, err := scope.Load(ctx, r.old)
+	var now []byte
+	if err == nil && !r.now.IsZero() {
+		now, err = scope.Load(ctx, r.now)
+	}
+	defer budget.Release(ctx, len(old)+len(now))
+	if err == nil {
+		err = budget.Work(ctx, len(old)+len(now))
+	}
+	if err != nil {
+		return 0, err
+	}
+	err = object.Added(old, [][]byte{now}, func(e object.TreeEntry, nows []object.TreeEntry) error {
+		if e.Mode.Type() == object.TypeCommit || len(p.fates) >= maxPicks/2 {
+			return nil
+		}
+		count++
+		p.own(e.ID)
+		if e.Mode.Type() == object.TypeTree {
+			next := removal{old: e.ID}
+			if len(nows) > 0 {
+				next.now = nows[0].ID
+			}
+			p.removals.push(next)
+		}
+		return nil
+	})
+	return count, err
+}
