@@ -30,7 +30,7 @@ func (w *world) pushWhole(change pushtest.Files) {
 	w.Push(trunk, w.tips[trunk], w.client.Pack(w.tips[trunk], old, old))
 }
 
-// depths checks the recorded depth of every entry of a line, and returns the greatest.
+// depths checks the recorded depth and base of every entry of a line, and returns the greatest.
 func (w *world) depths(l *line.Line) (deepest uint8) {
 	ctx, open := w.t.Context(), w.Store.NewReader(w.Repo).Open(l)
 	depths := map[object.ID]uint8{}
@@ -42,10 +42,19 @@ func (w *world) depths(l *line.Line) (deepest uint8) {
 			if below, earlier := depths[base]; !base.IsZero() && (!earlier || e.Depth != below+1) {
 				w.t.Fatalf("%+v rests on an entry of depth %d", e, below)
 			}
+			if e.OnPrevious && !w.parentHas(open, e.Position, base) {
+				w.t.Fatalf("%+v is said to rest on its previous version, and does not", e)
+			}
 			depths[e.ID], deepest = e.Depth, max(deepest, e.Depth)
 		}
 	}
 	return deepest
+}
+
+// parentHas reports whether an object is in the tree of the commit before a position.
+func (w *world) parentHas(l *history.Line, at line.Position, id object.ID) bool {
+	parent, err := l.Root(w.t.Context(), at-1)
+	return err == nil && slices.Contains(w.client.Reachable(parent.Tree), id)
 }
 
 func TestColdHistoryIsCompressedOnce(t *testing.T) {
