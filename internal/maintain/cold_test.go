@@ -67,6 +67,13 @@ func TestColdHistoryIsCompressedOnce(t *testing.T) {
 			file[random.IntN(len(file))] = noise(random, 1)[0]
 			w.pushWhole(pushtest.Files{fmt.Sprint("name", i/20-1): "", fmt.Sprint("name", i/20): strings.Join(file, "")})
 		}
+		// The last version of this one comes as a delta against the second, and is more like the first.
+		first := noise(random, 200)
+		for _, lines := range [][]string{first, slices.Concat(first[:150], noise(random, 50)), first[1:]} {
+			old := w.tips[trunk]
+			w.tips[trunk] = w.client.Commit(pushtest.Files{"undone": strings.Join(lines, "")}, old)
+			w.Push(trunk, w.tips[trunk], w.client.Pack(w.tips[trunk], old))
+		}
 		w.pushWhole(pushtest.Files{"large": strings.Join(noise(random, 280_000), "")})
 		w.grow("refs/heads/topic", 1)
 		w.commit("refs/heads/topic", w.tips[trunk])
