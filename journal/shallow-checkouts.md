@@ -50,3 +50,4 @@ server showed the difference at once.
 Nothing below its boundary, so its later fetches are walks too: a new commit may bring back a file from before the
 boundary, or be stored as a delta against one. The walk costs what changed. If an old branch is merged and the walk
 passes 16,384 commits, whole lines are sent instead, which is a superset and needs no memory.
+That limit proved [too low, and most of the walk needless](partial-and-shallow-pulls.md).
