@@ -30,7 +30,7 @@ func (w *world) pushWhole(change pushtest.Files) {
 	w.Push(trunk, w.tips[trunk], w.client.Pack(w.tips[trunk], old, old))
 }
 
-// depths checks the recorded depth of every entry of a line, and returns the greatest.
+// depths checks the recorded depth and base of every entry of a line, and returns the greatest.
 func (w *world) depths(l *line.Line) (deepest uint8) {
 	ctx, open := w.t.Context(), w.Store.NewReader(w.Repo).Open(l)
 	depths := map[object.ID]uint8{}
@@ -42,10 +42,19 @@ func (w *world) depths(l *line.Line) (deepest uint8) {
 			if below, earlier := depths[base]; !base.IsZero() && (!earlier || e.Depth != below+1) {
 				w.t.Fatalf("%+v rests on an entry of depth %d", e, below)
 			}
+			if e.OnPrevious && !w.parentHas(open, e.Position, base) {
+				w.t.Fatalf("%+v is said to rest on its previous version, and does not", e)
+			}
 			depths[e.ID], deepest = e.Depth, max(deepest, e.Depth)
 		}
 	}
 	return deepest
+}
+
+// parentHas reports whether an object is in the tree of the commit before a position.
+func (w *world) parentHas(l *history.Line, at line.Position, id object.ID) bool {
+	parent, err := l.Root(w.t.Context(), at-1)
+	return err == nil && slices.Contains(w.client.Reachable(parent.Tree), id)
 }
 
 func TestColdHistoryIsCompressedOnce(t *testing.T) {
@@ -57,6 +66,13 @@ func TestColdHistoryIsCompressedOnce(t *testing.T) {
 		for i := range 3 * pack.MaxDepth {
 			file[random.IntN(len(file))] = noise(random, 1)[0]
 			w.pushWhole(pushtest.Files{fmt.Sprint("name", i/20-1): "", fmt.Sprint("name", i/20): strings.Join(file, "")})
+		}
+		// The last version of this one comes as a delta against the second, and is more like the first.
+		first := noise(random, 200)
+		for _, lines := range [][]string{first, slices.Concat(first[:150], noise(random, 50)), first[1:]} {
+			old := w.tips[trunk]
+			w.tips[trunk] = w.client.Commit(pushtest.Files{"undone": strings.Join(lines, "")}, old)
+			w.Push(trunk, w.tips[trunk], w.client.Pack(w.tips[trunk], old))
 		}
 		w.pushWhole(pushtest.Files{"large": strings.Join(noise(random, 280_000), "")})
 		w.grow("refs/heads/topic", 1)

@@ -83,7 +83,9 @@ func (pl *plan) encode(ctx context.Context, out sink) (kept map[object.ID]histor
 		if err != nil {
 			return nil, err
 		}
-		en.out.StartRoot(root.Root)
+		note := root.Root
+		note.Complete = root.Type == object.TypeCommit && !en.reused
+		en.out.StartRoot(note)
 		for _, a := range added {
 			if err := en.write(ctx, a, 0); err != nil {
 				return nil, err
@@ -115,7 +117,15 @@ func (en *encoder) write(ctx context.Context, a *addition, waiting int) error {
 		}
 	}
 
-	en.out.StartEntry(pack.Entry{ID: a.id, Type: a.t, Size: a.size, Depth: depth, BaseAt: en.baseAt(a, depth, entry)})
+	row := pack.Entry{ID: a.id, Type: a.t, Size: a.size, Depth: depth}
+	if depth > 0 {
+		base := a.base
+		if entry != nil {
+			base = a.previous[0] // A new entry rests on the previous version.
+		}
+		row.BaseAt, row.OnPrevious = en.positionOf(base), slices.Contains(a.previous, base)
+	}
+	en.out.StartEntry(row)
 	err = en.store(ctx, a, entry)
 	en.known[a.id] = fact{t: a.t, depth: depth, at: en.at}
 	en.keep(a, depth)
@@ -134,16 +144,8 @@ func (en *encoder) store(ctx context.Context, a *addition, entry []byte) error {
 	return err
 }
 
-// baseAt returns where the base of an object's entry is, as far as that is known. A new entry, if
-// there is one, rests on the previous version.
-func (en *encoder) baseAt(a *addition, depth uint8, entry []byte) line.Position {
-	if depth == 0 {
-		return 0
-	}
-	base := a.base
-	if entry != nil {
-		base = a.previous[0]
-	}
+// positionOf returns where the base of a delta is, as far as that is known.
+func (en *encoder) positionOf(base object.ID) line.Position {
 	if f := en.known[base]; f.exists() {
 		return f.at
 	}
@@ -187,9 +189,10 @@ func (en *encoder) depthOver(ctx context.Context, a *addition, base object.ID) (
 
 // worthDiffing reports whether the previous version may be a better base than the client's choice.
 // A client that pushes several commits sends the newest version first and the others against it, so
-// it never tried that pair.
+// it never tried that pair. Nor may one that has bitmaps, and a wide tree is too large to keep whole for that.
 func (en *encoder) worthDiffing(a *addition) bool {
-	return len(en.roots) > 1 && a.sent && len(a.previous) > 0 && !slices.Contains(a.previous, a.base)
+	wholeAndWide := a.t == object.TypeTree && a.base.IsZero() && a.size > history.MaxCachedObjectBytes
+	return (len(en.roots) > 1 || wholeAndWide) && a.sent && len(a.previous) > 0 && !slices.Contains(a.previous, a.base)
 }
 
 // reencode returns a new entry for an object and its depth: a delta against its previous version,
@@ -247,7 +250,15 @@ func (en *encoder) diff(ctx context.Context, a *addition) ([]byte, uint8, error)
 // keep sets aside the trees and blobs of a small push, which are the bases of the next one's deltas.
 // One that is not at hand costs as much to inflate now as then, when it may not be wanted.
 func (en *encoder) keep(a *addition, depth uint8) {
-	if !a.sent || a.t == object.TypeCommit || en.keptBytes+a.size > maxKeptBytes {
+	if !a.sent || a.t == object.TypeCommit {
+		return
+	}
+	// The next push builds on the last version, which must not be crowded out by those before it.
+	if len(a.previous) > 0 && (a.size > history.MaxCachedObjectBytes || en.keptBytes+a.size > maxKeptBytes) {
+		en.keptBytes -= int64(len(en.kept[a.previous[0]].Data))
+		delete(en.kept, a.previous[0])
+	}
+	if en.keptBytes+a.size > maxKeptBytes {
 		return
 	}
 	if data, ok := en.push.incoming.pack.AtHand(a.id); ok {
