@@ -8,38 +8,45 @@ import (
 )
 
 const (
-	// freshBytes is how much of what it has read back a check keeps, from packs of up to maxFreshPackBytes.
+	// freshBytes is how much of what it has read a check keeps. Of what it reads back, it keeps only packs
+	// of up to maxFreshPackBytes.
 	freshBytes, maxFreshPackBytes = 64 << 20, 8 << 20
-	// packOverheadBytes is more than it takes to remember a pack, which may be only a few hundred bytes.
-	packOverheadBytes = 2 << 10
+	// blockOverheadBytes is more than it takes to remember a block, which may be only a few hundred bytes.
+	blockOverheadBytes = 256
 )
 
-// fresh is a Store that keeps the packs last read back, for the proofs that follow at once. A proof holds
-// one of a few cores, so its waits would set the pace of the whole check. The gateway's cache will not do:
-// once full, it turns away what has been read only once.
+// fresh is a Store that keeps the blocks last used: those just read back, for the proofs that follow at
+// once, and those of trunk, which every proof searches. A proof holds one of a few cores, so its waits would
+// set the pace of the whole check. The gateway's cache will not do: once full, it turns away what has been
+// read only once.
 type fresh struct {
 	packstore.Store
 
-	mu     sync.RWMutex
-	blocks map[packstore.Name][][]byte
-	// order has the oldest first, and bytes is their size.
-	order []packstore.Location
-	bytes int64
+	mu sync.Mutex
+	// When young holds half of freshBytes it takes the place of old. A block that is used becomes young.
+	young, old map[blockKey][]byte
+	youngBytes int
+}
+
+type blockKey struct {
+	pack  packstore.Name
+	index int64
 }
 
 func newFresh(store packstore.Store) *fresh {
-	return &fresh{Store: store, blocks: map[packstore.Name][][]byte{}}
+	return &fresh{Store: store, young: map[blockKey][]byte{}}
 }
 
 // ReadBlocks implements packstore.Store.
 func (f *fresh) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
-	f.mu.RLock()
-	blocks, ok := f.blocks[at.Name]
-	f.mu.RUnlock()
-	if _, _, err := at.Span(first, count); !ok || err != nil {
-		return f.Store.ReadBlocks(ctx, at, first, count)
+	if blocks := f.kept(at.Name, first, count); blocks != nil {
+		return blocks, nil
 	}
-	return blocks[first:][:count], nil
+	blocks, err := f.Store.ReadBlocks(ctx, at, first, count)
+	if err == nil {
+		f.keep(at.Name, first, blocks)
+	}
+	return blocks, err
 }
 
 // readBack reads all of a pack from storage itself.
@@ -50,19 +57,42 @@ func (f *fresh) readBack(ctx context.Context, at packstore.Location) error {
 			kept = append(kept, blocks...)
 		}
 	})
-	if err == nil && kept != nil {
-		f.keep(at, kept)
+	if err == nil {
+		f.keep(at.Name, 0, kept)
 	}
 	return err
 }
 
-func (f *fresh) keep(at packstore.Location, blocks [][]byte) {
+// kept returns nil unless it has all the blocks.
+func (f *fresh) kept(pack packstore.Name, first int64, count int) (blocks [][]byte) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.blocks[at.Name], f.order = blocks, append(f.order, at)
-	f.bytes += at.Size + packOverheadBytes
-	for ; f.bytes > freshBytes; f.order = f.order[1:] {
-		delete(f.blocks, f.order[0].Name)
-		f.bytes -= f.order[0].Size + packOverheadBytes
+	for i := range int64(count) {
+		key := blockKey{pack, first + i}
+		block, ok := f.young[key]
+		if !ok {
+			if block, ok = f.old[key]; !ok {
+				return nil
+			}
+			f.add(key, block)
+		}
+		blocks = append(blocks, block)
 	}
+	return blocks
+}
+
+func (f *fresh) keep(pack packstore.Name, first int64, blocks [][]byte) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for i, block := range blocks {
+		f.add(blockKey{pack, first + int64(i)}, block)
+	}
+}
+
+func (f *fresh) add(key blockKey, block []byte) {
+	if f.youngBytes > freshBytes/2 {
+		f.young, f.old, f.youngBytes = map[blockKey][]byte{}, f.young, 0
+	}
+	f.young[key] = block
+	f.youngBytes += len(block) + blockOverheadBytes
 }

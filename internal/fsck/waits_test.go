@@ -77,3 +77,26 @@ func TestABorrowerDoesNotWaitForTheProofOfLaterTrunkCommits(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestBranchesDoNotEachWaitForPacksThatTrunkGainedDuringTheCheck(t *testing.T) {
+	c, client := pushtest.NewCluster(t), pushtest.NewClient()
+	root := client.Commit(pushtest.Files{"file": "first"})
+	c.Push(pushtest.Trunk, root, client.Pack(root))
+	const branches = 20
+	for i := range branches {
+		grow(c, client, fmt.Sprint("refs/heads/topic", i), root, 1)
+	}
+	// Trunk counts as proved, but its pack has not been read, as when it is the result of a later merge.
+	k := New(c.Store, nil, c).begin(c.Repo)
+	trunk := c.Record(pushtest.Trunk).Line
+	k.proofOf(trunk.ID).sound.Store(uint64(trunk.Len()))
+	before := c.Packs.Counts().Reads
+	for i := range branches {
+		if err := k.proveRef(t.Context(), c.Record(fmt.Sprint("refs/heads/topic", i))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if reads := c.Packs.Counts().Reads - before; reads != branches+1 {
+		t.Errorf("%d reads for %d packs", reads, branches+1)
+	}
+}
