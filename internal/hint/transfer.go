@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
+	"iter"
 	"slices"
 	"time"
 
@@ -15,18 +17,22 @@ import (
 )
 
 const (
-	shelvesPerCall = 256
+	// shelvesPerCall is small so that two nodes take their digests at nearly the same moment. A shelf that is
+	// written between the two is fetched in vain.
+	shelvesPerCall = 16
 	// A node that is not settled moves this many shelves at a time, and any other one.
 	urgentTransfers = 16
 )
 
-// transfer moves some shelves, and stops at the first failure.
-func (s *Server) transfer(ctx context.Context, on []shelf, move func(context.Context, shelf) error) error {
+var errStartOver = errors.New("this node's disk has lost hints again")
+
+// transfer moves some shelves, or groups of them, and stops at the first failure.
+func transfer[T any](ctx context.Context, s *Server, on iter.Seq[T], move func(context.Context, T) error) error {
 	moves, ctx := errgroup.WithContext(ctx)
 	if moves.SetLimit(1); !s.Settled() {
 		moves.SetLimit(urgentTransfers)
 	}
-	for _, i := range on {
+	for i := range on {
 		moves.Go(func() error { return move(ctx, i) })
 	}
 	return moves.Wait()
@@ -37,15 +43,18 @@ func (s *Server) compare(ctx context.Context, peer cluster.Node, shared []shelf)
 	if s.peers.unhealthy(peer) {
 		return ErrUnavailable
 	}
-	for shared := range slices.Chunk(shared, shelvesPerCall) {
-		differing, err := s.differing(ctx, peer, shared)
-		if err != nil {
-			return err
+	err := transfer(ctx, s, slices.Chunk(shared, shelvesPerCall), func(ctx context.Context, some []shelf) error {
+		if s.damaged.Load() {
+			return errStartOver
 		}
-		err = s.transfer(ctx, differing, func(ctx context.Context, i shelf) error { return s.fetch(ctx, peer, i) })
-		if err != nil {
-			return err
+		differing, err := s.differing(ctx, peer, some)
+		for i := 0; i < len(differing) && err == nil; i++ {
+			err = s.fetch(ctx, peer, differing[i])
 		}
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	return s.sets.sync()
 }
@@ -112,7 +121,9 @@ func (s *Server) handOver(ctx context.Context, p *placement) bool {
 			others = append(others, i)
 		}
 	}
-	err = s.transfer(ctx, others, func(ctx context.Context, i shelf) error { return s.handOverShelf(ctx, p, i) })
+	err = transfer(ctx, s, slices.Values(others), func(ctx context.Context, i shelf) error {
+		return s.handOverShelf(ctx, p, i)
+	})
 	return clean && err == nil
 }
 
