@@ -121,7 +121,11 @@ func (s *steward) affected(before, now *cluster.State) bool {
 
 // act does what a census found to do, most urgent first.
 func (s *steward) act(ctx context.Context, c *census, sum *totals) {
+	awaited := s.progress.short.Load()
 	repaired := s.repairAll(ctx, c.repairs.items)
+	if sum.repaired += repaired; s.progress.short.Load() < awaited {
+		return // The cluster is not healthy until the next survey has seen those copies, and the rest can wait.
+	}
 	s.deleteOrphans(ctx, c.inventory, c.floors)
 	eachAtMost(ctx, readBacksSideBySide, "scrub", c.suspects.items, s.readBack)
 	deleted := each(ctx, "expire", c.expired.items, s.expire)
@@ -135,7 +139,6 @@ func (s *steward) act(ctx context.Context, c *census, sum *totals) {
 	})
 	s.renewCopies(ctx, c.shared.items)
 	s.hintsLost = s.rebuildHints(ctx, c)
-	sum.repaired += repaired
 	sum.behind = sum.behind || repaired > maxFindings/2 || deleted > maxFindings/2
 }
 
