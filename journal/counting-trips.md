@@ -54,3 +54,18 @@ and have not shown it.
 
 **A fetch across nodes lost one trip on 3 nodes, and three on 27,** even with `--no-tags`. Since [fetching by id](fetching-by-id.md)
 (`f9deb5a`), a node that did not list the branch must ask the index for it, and does not use its home.
+
+## After the seal
+
+[Sealing the tags](listings.md) lets a default fetch by name ask two shards and not all. One run at `3fa55c2`, on a quiet machine of
+32 cores, where the proxy added 20.2 ms. The other rows are from above, where it added up to 7% more. There were no listed tags.
+
+    NODES=27 SECONDS_EACH=10 scripts/bench trips
+
+| Trips in series, 27 nodes | A push | A fetch, on one connection | A fetch across nodes |
+|---|---|---|---|
+| `644e086` | 8.9 | 5.8 | 5.7 |
+| Complete listings | 11.4 | 8.9 | 13.1 |
+| With the seal | 8.3 | 6.0 | **9.2** |
+
+A push, and a fetch on one connection, are about back where they were. A fetch across nodes still pays for fetching by id.
