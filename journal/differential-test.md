@@ -75,6 +75,10 @@ corrected. So this includes the games that ended at the failures above. Each com
 | Dropped objects refused by id | 52,560 | 21,917 |
 | Reachable objects fetched by id | 13,110 | 4,155 |
 
+Seed 11 then ran whole on 1cba6a3: 32 games and 55,838 commands. Three games stopped at a shallow boundary, and none was Coppice's
+error. In two, wrong dates misled stock Git: it cloned all of an excluded tag, and it deepened less than a search of the graph says that
+it should. In the third, a tag followed a commit that had been sent unasked, and `--depth` made that a boundary. The test now knows all three.
+
 Most games had tiny limits, since one with the usual limits writes hundreds of megabytes. The short run took 64 s with the race detector
 on a busy machine of 32 cores, and 135 s on two of them. It has since been cut from 30 moves a game to 25.
 

@@ -2,6 +2,7 @@ package differential
 
 import (
 	"fmt"
+	"maps"
 	"os/exec"
 	"slices"
 	"strings"
@@ -36,12 +37,14 @@ func (g *game) excuse(s step, before set, r pair[result]) string {
 	case len(onlyCoppice)+len(onlyStock) == 0:
 	case s.has("--unshallow") && len(onlyStock) == 0 && !slices.ContainsFunc(onlyCoppice, isReached):
 		return "sent history that no ref reaches, which Coppice had reclaimed"
+	case s.has("--depth") && len(onlyStock) == 0 && g.followedTagsTo(s.clone, onlyCoppice):
+		return "followed no tag to a commit that only Coppice had sent, and so made it no boundary"
 	case s.has("--deepen") && g.liftedAll(before, shallow.coppice):
 		if deepensFromWants() {
 			return "counted --deepen from the nearest shallow commit alone"
 		}
 		// Its test of what the refs reach goes by dates.
-		if g.skew != 0 && !g.liftedAll(before, shallow.stock) {
+		if g.skew != 0 && (!g.liftedAll(before, shallow.stock) || maps.Equal(shallow.coppice, g.deepened(s, before))) {
 			return "did not deepen a commit that is dated after its descendants"
 		}
 		// It deepens only what its refs reach at that instant, and not what it has just listed.
@@ -72,6 +75,12 @@ func (g *game) excludedByDate(s step, before set, after pair[set], r pair[result
 		return r.coppice.code == r.stock.code && isTrue(after.coppice) && (overshot || !isTrue(after.stock))
 	}
 	// Coppice is right if all that stock Git fetched is excluded.
+	if s.command() == "clone" && r.stock.ok() {
+		tips := strings.Fields(g.stock.git(s.clone, time.Now(), "rev-list", "--no-walk", "--all").stdout)
+		if len(tips) > 0 && !slices.ContainsFunc(tips, func(id string) bool { return !excluded[id] }) {
+			return true
+		}
+	}
 	for line := range strings.Lines(g.stock.gitFile(s.clone, "FETCH_HEAD")) {
 		if id := strings.TrimSpace(ask("rev-parse", "-q", "--verify", line[:40]+"^{commit}")); id != "" && !excluded[id] {
 			return false
@@ -83,6 +92,39 @@ func (g *game) excludedByDate(s step, before set, after pair[set], r pair[result
 // liftedAll reports whether a clone has gone past each of its old shallow commits that the server's refs reach.
 func (g *game) liftedAll(before, after set) bool {
 	return !slices.ContainsFunc(before.without(nil), func(id string) bool { return g.reached[id] && after[id] })
+}
+
+// deepened returns the true boundary after a --deepen, which counts from each shallow commit that a ref reaches.
+func (g *game) deepened(s step, before set) set {
+	var depth int
+	_, rest, _ := strings.Cut(strings.Join(s.args, " "), "--deepen=")
+	_, _ = fmt.Sscan(rest, &depth) // With none, the boundary is not the twin's.
+	after, seen := maps.Clone(before), set{}
+	level := slices.DeleteFunc(before.without(nil), func(id string) bool { return !g.reached[id] })
+	for ; len(level) > 0; depth-- {
+		var next []string
+		for _, id := range level {
+			if seen[id] {
+				continue
+			}
+			if seen[id], after[id] = true, true; depth > 0 {
+				delete(after, id)
+				next = append(next, strings.Fields(g.ask(g.stock, stockRepo, "rev-parse", id+"^@"))...)
+			}
+		}
+		level = next
+	}
+	return after
+}
+
+// followedTagsTo reports whether each commit is out of the stock twin's reach, and has a tag in Coppice's twin
+// that was not asked for.
+func (g *game) followedTagsTo(clone string, commits []string) bool {
+	reached := setOf(g.stock.git(clone, time.Now(), "rev-list", "--all").stdout)
+	return !slices.ContainsFunc(commits, func(id string) bool {
+		tags := strings.Fields(g.ask(g.coppice, clone, "for-each-ref", "--format=%(refname)", "--points-at="+id, "refs/tags"))
+		return reached[id] || !slices.ContainsFunc(tags, func(tag string) bool { return !g.askedFor(clone, tag) })
+	})
 }
 
 // deepensFromWants reports whether Git's server adds --deepen to the depth of the nearest shallow commit, as it does
