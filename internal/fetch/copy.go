@@ -24,6 +24,9 @@ var (
 	smallSpanEntries = limit.Of[int64](4096, 8)
 	// Past roomyIDs only small spans are remembered.
 	roomyIDs = limit.Of[int64](1<<20, 64)
+	// Every later entry is looked up in each line that is not remembered, so past this many the ids get
+	// up to half of maxIDs.
+	fewIndexedLines = limit.Of(16, 3)
 )
 
 var errTooLarge = refuse("this fetch is too large to plan at once; ask for fewer refs or a smaller depth at a time")
@@ -150,7 +153,11 @@ func (c *copier) addSpan(ctx context.Context, span history.Span, rest int64) err
 	if err != nil {
 		return err
 	}
-	remember := count <= smallSpanEntries || count <= lookupCost*rest && int64(len(c.remembered))+count <= roomyIDs
+	room := roomyIDs
+	if len(c.indexed) >= fewIndexedLines {
+		room = maxIDs / 2
+	}
+	remember := count <= smallSpanEntries || count <= lookupCost*rest && int64(len(c.remembered))+count <= room
 	// A blob that is wanted from so long a line is left to addFilteredWants.
 	noBlobs := c.filter == filter{blobs: true} && span.Line.Shared() && count > smallSpanEntries
 	asItLies := c.objects == 0 && c.numbers == nil && (c.filter == filter{} || noBlobs) &&
