@@ -367,7 +367,13 @@ func TestSlowMirrorIsKeptAliveAndReadsInParallel(t *testing.T) {
 		var out bytes.Buffer
 		request := w.request(&protocol.FetchRequest{Wants: w.listed(w.refs("refs/")...), Done: true})
 		start, keepAlives := time.Now(), 0
-		request.Flush = func() error { keepAlives++; return nil }
+		request.Flush = func() error {
+			// Each is five bytes, and the least that http.lowSpeedLimit can ask for is one a second.
+			if keepAlives++; float64(5*keepAlives) <= time.Since(start).Seconds() {
+				t.Errorf("only %d keep-alives in %v", keepAlives, time.Since(start))
+			}
+			return nil
+		}
 		must(w.fetcher.ServeV2(t.Context(), &out, request))
 		if took := time.Since(start); keepAlives < 4 || took > branches/4*time.Second {
 			t.Errorf("it took %v, with %d keep-alives", took, keepAlives)

@@ -9,9 +9,9 @@ import (
 	"coppice.dev/coppice/internal/panics"
 )
 
-// keepAliveEvery is how long a client goes without a byte while its pack is planned. Proxies and
-// http.lowSpeedTime end a transfer that is silent for much longer.
-const keepAliveEvery = 5 * time.Second
+// keepAliveEvery is how long a client goes without a byte while its pack is planned. Proxies end a
+// silent transfer, and Git with http.lowSpeedLimit=1 ends one that averages under a byte a second.
+const keepAliveEvery = 2 * time.Second
 
 // sendPack ends the answer with what preface writes, and then the pack.
 func (x *exchange) sendPack(ctx context.Context, s *session, framing protocol.Framing, preface func()) error {
