@@ -93,7 +93,7 @@ func (g *game) compareFetches(s step, owned, shallow set, r pair[result]) {
 		g.checkDelivered(s.clone, owned)
 		g.fsck(s.clone)
 	}
-	if why := g.excuse(s, shallow, r); why != "" {
+	if why := g.excuse(s, owned, shallow, r); why != "" {
 		g.tally.add("excused: stock Git " + why)
 		g.discard(s.clone)
 		return
@@ -101,6 +101,14 @@ func (g *game) compareFetches(s step, owned, shallow set, r pair[result]) {
 	g.compareResults(s, r)
 	if g.exists(s.clone) {
 		g.compareTwins(s, r)
+	}
+}
+
+// compareRefs checks what must be alike even where the shallow commits may differ.
+func (g *game) compareRefs(s step, r pair[result]) {
+	g.compareResults(s, r)
+	if diff := difference(g.refsOf(s.clone)); diff != "" {
+		g.failf("the twins differ in their refs:%s\nwith Coppice: %v\nwith stock Git: %v", diff, r.coppice, r.stock)
 	}
 }
 

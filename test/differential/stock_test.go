@@ -12,7 +12,7 @@ import (
 
 // excuse says why a fetch may have left the twins unlike, where that is Git's own doing. Coppice's twin has
 // passed fsck, and had the given shallow commits before.
-func (g *game) excuse(s step, before set, r pair[result]) string {
+func (g *game) excuse(s step, owned, before set, r pair[result]) string {
 	// This is the client's own assertion, when it goes back for a tag after deepening. Either server may leave it
 	// a tag to go back for.
 	if strings.Contains(r.coppice.stderr+r.stock.stderr, "BUG: negotiator/skipping.c") && g.isShallow(s.clone) {
@@ -37,7 +37,8 @@ func (g *game) excuse(s step, before set, r pair[result]) string {
 	case len(onlyCoppice)+len(onlyStock) == 0:
 	case s.has("--unshallow") && len(onlyStock) == 0 && !slices.ContainsFunc(onlyCoppice, isReached):
 		return "sent history that no ref reaches, which Coppice had reclaimed"
-	case s.has("--depth") && len(onlyStock) == 0 && g.followedTagsTo(s.clone, onlyCoppice):
+	case s.has("--depth=1") && len(onlyStock) == 0 && g.followedTagsTo(s.clone, owned, onlyCoppice):
+		g.compareRefs(s, r)
 		return "followed no tag to a commit that only Coppice had sent, and so made it no boundary"
 	case s.has("--deepen") && g.liftedAll(before, shallow.coppice):
 		if deepensFromWants() {
@@ -45,6 +46,7 @@ func (g *game) excuse(s step, before set, r pair[result]) string {
 		}
 		// Its test of what the refs reach goes by dates.
 		if g.skew != 0 && (!g.liftedAll(before, shallow.stock) || maps.Equal(shallow.coppice, g.deepened(s, before))) {
+			g.compareRefs(s, r)
 			return "did not deepen a commit that is dated after its descendants"
 		}
 		// It deepens only what its refs reach at that instant, and not what it has just listed.
@@ -77,9 +79,7 @@ func (g *game) excludedByDate(s step, before set, after pair[set], r pair[result
 	// Coppice is right if all that stock Git fetched is excluded.
 	if s.command() == "clone" && r.stock.ok() {
 		tips := strings.Fields(g.stock.git(s.clone, time.Now(), "rev-list", "--no-walk", "--all").stdout)
-		if len(tips) > 0 && !slices.ContainsFunc(tips, func(id string) bool { return !excluded[id] }) {
-			return true
-		}
+		return len(tips) > 0 && !slices.ContainsFunc(tips, func(id string) bool { return !excluded[id] })
 	}
 	for line := range strings.Lines(g.stock.gitFile(s.clone, "FETCH_HEAD")) {
 		if id := strings.TrimSpace(ask("rev-parse", "-q", "--verify", line[:40]+"^{commit}")); id != "" && !excluded[id] {
@@ -119,11 +119,11 @@ func (g *game) deepened(s step, before set) set {
 
 // followedTagsTo reports whether each commit is out of the stock twin's reach, and has a tag in Coppice's twin
 // that was not asked for.
-func (g *game) followedTagsTo(clone string, commits []string) bool {
+func (g *game) followedTagsTo(clone string, owned set, commits []string) bool {
 	reached := setOf(g.stock.git(clone, time.Now(), "rev-list", "--all").stdout)
 	return !slices.ContainsFunc(commits, func(id string) bool {
 		tags := strings.Fields(g.ask(g.coppice, clone, "for-each-ref", "--format=%(refname)", "--points-at="+id, "refs/tags"))
-		return reached[id] || !slices.ContainsFunc(tags, func(tag string) bool { return !g.askedFor(clone, tag) })
+		return !owned[id] || reached[id] || !slices.ContainsFunc(tags, func(tag string) bool { return !g.askedFor(clone, tag) })
 	})
 }
 
