@@ -74,3 +74,25 @@ pushed commit when it finds that merged already: on a repeat, and also on a firs
 
 When fetching by name became a listing and a fetch by id, the checker at first listed a lone prefix, and not the names that
 Git sends. It also dropped the listing from the record if the download then failed. Both are mended.
+
+## What a whole deck found, once limits were tiny
+
+A whole deck now takes a quarter of an hour, and leaves 15,000 to 20,000 refs. Each configuration had a machine of eight cores, which its
+nodes and clients kept full. No check of safety failed. What failed was time, late in each run, in work that grows with the repository.
+
+| What was late | Cause | Change |
+|---|---|---|
+| Removing a node, 102 s | Repairs went eight at a time | Small ones go 64 at a time, each line's in turn |
+| Removing a node that was cut off, 98 s | Deletions waited for it | They pass over a silent node |
+| Refs of live shards, while another was down | Each call to the dead shard took its whole patience | After an unbroken outage such calls fail early |
+| `fsck`, over 90 s | Each id that does not exist swept every line, at 62,000 reads a second in all | Searches share a sweep, which then rests |
+| `fsck` again, at 140 refs a second | Its own cache kept only what it had read back, so each proof read trunk's newer packs while it held a core | The cache keeps what is used: 21 reads for 60 in the test |
+| A node with a damaged disk, unsettled after 30 s | By reading: digests of 256 shelves at a time differed because of the writes between them, and a second damage waited for a whole round | Groups of 16, and a round that stops |
+| "Healthy" after two joins, by 4 packs of 34,643 | By the log: a survey's chores took 10 s, before the next could see its repairs | The chores wait |
+| A mirror, silent for 60 s | Dumps showed each entry being looked up in every line that was too long to remember. Besides, five bytes every 5 s is just under `http.lowSpeedLimit=1` | Ids are remembered once 16 lines are searched, and keep-alives come every 2 s |
+
+One more was a landing's "outcome unknown: conflict". A queue that took 2 s had been abandoned, so the next one's refusal proved nothing.
+The first offer now stays open, and a refusal waits for it.
+
+The shared sweep bounds the load, and not the wait. To be told that an id does not exist takes about 7 s among 16,000 refs with tiny limits,
+and the 2,000 such questions of the read-back take ten minutes.

@@ -21,6 +21,8 @@ The gateway's cache looked like the answer in the run whose repository had 44 Mi
 that a full cache turns away what has been read only once; the dumps showed proofs missing the packs just read. A queue of the check's own has no
 such opinion, and pushes nothing out of the cache. What bounds the check now is 128 reads of the bucket at once.
 
+That queue was later found to lose trunk's packs, and [became a cache of what is used](fault-checker.md#what-a-whole-deck-found-once-limits-were-tiny).
+
 We did not try giving up the core during a read. That would also help with packs of over 8 MiB, which are still read
 twice, but would keep the second read of every small one.
 
