@@ -37,7 +37,10 @@ const (
 	packsAtOnce = 128
 )
 
-var refsPerPage = limit.Of(1024, 3)
+// Each page of refs is twice the last, since one with fewer than refsAtOnce leaves the check waiting for the next.
+const maxRefsPerPage = 1024
+
+var firstRefsPerPage = limit.Of(refsAtOnce, 3)
 
 // Disks checks the copies that pack nodes hold. *nodes.Client is one.
 type Disks interface {
@@ -115,8 +118,8 @@ func (k *check) run(ctx context.Context) error {
 	refs.SetLimit(refsAtOnce)
 	defer refs.Wait() //nolint:errcheck // each ref's failure is in the tally
 	var names clashes
-	for after := ""; ; {
-		page, err := k.page(ctx, after)
+	for after, size := "", firstRefsPerPage; ; size = min(2*size, maxRefsPerPage) {
+		page, err := k.page(ctx, after, size)
 		if err != nil {
 			return err
 		}
@@ -130,7 +133,7 @@ func (k *check) run(ctx context.Context) error {
 			refs.Go(func() error { k.checkRef(ctx, tip.Ref); return nil })
 			after = tip.Ref
 		}
-		if len(page) < refsPerPage {
+		if len(page) < size {
 			return k.checkArchives(ctx)
 		}
 	}
@@ -161,10 +164,10 @@ func (k *check) checkArchives(ctx context.Context) error {
 	return cmp.Or(err, ctx.Err())
 }
 
-func (k *check) page(ctx context.Context, after string) (page []ledger.Tip, err error) {
+func (k *check) page(ctx context.Context, after string, size int) (page []ledger.Tip, err error) {
 	err = k.patiently(ctx, func() error {
 		page = nil
-		for tip, err := range k.history.Ledger.List(ctx, refstore.Range{Repo: k.repo.ID, After: after, Limit: refsPerPage}) {
+		for tip, err := range k.history.Ledger.List(ctx, refstore.Range{Repo: k.repo.ID, After: after, Limit: size}) {
 			if err != nil {
 				return err
 			}
