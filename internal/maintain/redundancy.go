@@ -51,8 +51,8 @@ func (c *census) weigh(name packstore.Name, sound []cluster.NodeID) (short bool)
 	return short
 }
 
-// attest strikes off the slots that a census found in order, and reports whether it left any.
-func (s *steward) attest(ctx context.Context, c *census) (left bool) {
+// attest strikes off the slots that a census found in order, and reports whether it struck off and left any.
+func (s *steward) attest(ctx context.Context, c *census) (struck, left bool) {
 	check := c.state.Redundancy
 	var shown []cluster.Slot
 	for slot := range c.inventory.slots {
@@ -66,7 +66,7 @@ func (s *steward) attest(ctx context.Context, c *census) (left bool) {
 		}
 	}
 	if len(shown) == 0 {
-		return left
+		return false, left
 	}
 	err := s.Edit(ctx, func(state *cluster.State) error {
 		if state.Redundancy.Since == check.Since {
@@ -77,7 +77,7 @@ func (s *steward) attest(ctx context.Context, c *census) (left bool) {
 		return nil
 	})
 	note(ctx, "redundancy", err)
-	return left || err != nil
+	return err == nil, left || err != nil
 }
 
 // checkWaits reports whether a redundancy check has come to want this shard's word since an earlier State.

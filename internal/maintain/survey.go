@@ -55,6 +55,7 @@ func (s *steward) survey(ctx context.Context) (time.Duration, error) {
 	slots := s.slots(state)
 	var sum totals
 	var failure error
+	var hurry bool
 	ids, holders := s.round.next(state), map[cluster.NodeID]bool{}
 	for pass := 0; len(slots) > 0; pass++ {
 		c, err := s.takeCensus(ctx, ids, slots, s.examineLine)
@@ -65,8 +66,17 @@ func (s *steward) survey(ctx context.Context) (time.Duration, error) {
 		sum.add(c)
 		c.noteHolders(holders)
 		s.progress.add(c.evidence.CheckProgress, pass == 0)
-		sum.checking = s.attest(ctx, c) || sum.checking
-		s.act(ctx, c, &sum)
+		struck, left := s.attest(ctx, c)
+		awaited := s.progress.short.Load()
+		repaired := s.repairAll(ctx, c.repairs.items)
+		sum.checking, sum.repaired = sum.checking || left, sum.repaired+repaired
+		// While a redundancy check is getting somewhere, the cluster's health waits for the next survey.
+		if left && struck || s.progress.short.Load() < awaited {
+			hurry = true
+		} else {
+			sum.behind = s.doChores(ctx, c) > maxFindings/2 || sum.behind
+		}
+		sum.behind = sum.behind || repaired > maxFindings/2
 		slots = slots[len(c.inventory.slots):]
 	}
 	first := s.round.holders == nil
@@ -75,7 +85,7 @@ func (s *steward) survey(ctx context.Context) (time.Duration, error) {
 	switch {
 	case sum.behind:
 		return 0, failure
-	case sum.checking && (first || sum.repaired > 0):
+	case hurry, sum.checking && (first || sum.repaired > 0):
 		return checkPause, failure
 	case sum.checking:
 		return eager.rest(sum.scanned, s.shards()), failure
@@ -119,13 +129,8 @@ func (s *steward) affected(before, now *cluster.State) bool {
 	})
 }
 
-// act does what a census found to do, most urgent first.
-func (s *steward) act(ctx context.Context, c *census, sum *totals) {
-	awaited := s.progress.short.Load()
-	repaired := s.repairAll(ctx, c.repairs.items)
-	if sum.repaired += repaired; s.progress.short.Load() < awaited {
-		return // The cluster is not healthy until the next survey has seen those copies, and the rest can wait.
-	}
+// doChores does what a census found to do besides repairs, and returns how many refs expired.
+func (s *steward) doChores(ctx context.Context, c *census) int {
 	s.deleteOrphans(ctx, c.inventory, c.floors)
 	eachAtMost(ctx, readBacksSideBySide, "scrub", c.suspects.items, s.readBack)
 	deleted := each(ctx, "expire", c.expired.items, s.expire)
@@ -139,7 +144,7 @@ func (s *steward) act(ctx context.Context, c *census, sum *totals) {
 	})
 	s.renewCopies(ctx, c.shared.items)
 	s.hintsLost = s.rebuildHints(ctx, c)
-	sum.behind = sum.behind || repaired > maxFindings/2 || deleted > maxFindings/2
+	return deleted
 }
 
 // expired reports whether a ref has outlived its rule's time to live.
