@@ -86,9 +86,9 @@ nodes and clients kept full. No check of safety failed. What failed was time, la
 | Removing a node that was cut off, 98 s | Deletions waited for it | They pass over a silent node |
 | Refs of live shards, while another was down | Each call to the dead shard took its whole patience | After an unbroken outage such calls fail early |
 | `fsck`, over 90 s | Each id that does not exist swept every line, at 62,000 reads a second in all | Searches share a sweep, which then rests |
-| `fsck` again, at 140 refs a second | Its own cache kept only what it had read back, so each proof read trunk's newer packs while it held a core | The cache keeps what is used: 21 reads for 60 in the test |
+| `fsck` again, at 140 refs a second | We first blamed its cache, which let each proof read trunk's newer packs again. Mending that (21 reads for 60 in its test) changed nothing. Dumps then showed three refs in flight: tiny limits listed three to a page | Each page is twice the last |
 | A node with a damaged disk, unsettled after 30 s | By reading: digests of 256 shelves at a time differed because of the writes between them, and a second damage waited for a whole round | Groups of 16, and a round that stops |
-| "Healthy" after two joins, by 4 packs of 34,643 | By the log: a survey's chores took 10 s, before the next could see its repairs | The chores wait |
+| "Healthy" after two joins, by 4 packs of 34,643 | By the log: a survey's chores took 10 s, before the next could see its repairs | The chores wait while slots are being struck off. Waiting only after a repair was not enough |
 | A mirror, silent for 60 s | Dumps showed each entry being looked up in every line that was too long to remember. Besides, five bytes every 5 s is just under `http.lowSpeedLimit=1` | Ids are remembered once 16 lines are searched, and keep-alives come every 2 s |
 
 One more was a landing's "outcome unknown: conflict". A queue that took 2 s had been abandoned, so the next one's refusal proved nothing.
