@@ -1,6 +1,7 @@
 package fsck
 
 import (
+	"bytes"
 	"context"
 	"sync"
 
@@ -74,7 +75,7 @@ func (f *fresh) kept(pack packstore.Name, first int64, count int) (blocks [][]by
 			if block, ok = f.old[key]; !ok {
 				return nil
 			}
-			f.add(key, block)
+			f.add(key, bytes.Clone(block)) // or it would keep all that was read with it
 		}
 		blocks = append(blocks, block)
 	}

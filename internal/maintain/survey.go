@@ -15,6 +15,9 @@ import (
 	"coppice.dev/coppice/internal/wait"
 )
 
+// maxHurriedSurveys keeps a redundancy check that only seems to get somewhere from putting off chores for ever.
+const maxHurriedSurveys = 25
+
 // steward looks after one shard.
 type steward struct {
 	*Worker
@@ -26,6 +29,8 @@ type steward struct {
 	inBucket bool
 	// hintsLost is how many lines of the last sample had hints missing.
 	hintsLost int
+	// hurried is how many surveys in a row have put off their chores.
+	hurried int
 	// short is whether the last survey found packs short of copies.
 	short    bool
 	round    round
@@ -69,15 +74,19 @@ func (s *steward) survey(ctx context.Context) (time.Duration, error) {
 		struck, left := s.attest(ctx, c)
 		awaited := s.progress.short.Load()
 		repaired := s.repairAll(ctx, c.repairs.items)
+		eachAtMost(ctx, readBacksSideBySide, "scrub", c.suspects.items, s.readBack)
 		sum.checking, sum.repaired = sum.checking || left, sum.repaired+repaired
 		// While a redundancy check is getting somewhere, the cluster's health waits for the next survey.
-		if left && struck || s.progress.short.Load() < awaited {
+		if s.hurried < maxHurriedSurveys && (left && struck || s.progress.short.Load() < awaited) {
 			hurry = true
 		} else {
 			sum.behind = s.doChores(ctx, c) > maxFindings/2 || sum.behind
 		}
 		sum.behind = sum.behind || repaired > maxFindings/2
 		slots = slots[len(c.inventory.slots):]
+	}
+	if s.hurried++; !hurry {
+		s.hurried = 0
 	}
 	first := s.round.holders == nil
 	s.round.holders, s.short = holders, sum.shortPacks > 0
@@ -132,7 +141,6 @@ func (s *steward) affected(before, now *cluster.State) bool {
 // doChores does what a census found to do besides repairs, and returns how many refs expired.
 func (s *steward) doChores(ctx context.Context, c *census) int {
 	s.deleteOrphans(ctx, c.inventory, c.floors)
-	eachAtMost(ctx, readBacksSideBySide, "scrub", c.suspects.items, s.readBack)
 	deleted := each(ctx, "expire", c.expired.items, s.expire)
 	each(ctx, "nudge", c.untidy.items, func(ctx context.Context, key lineKey) error {
 		ctx, cancel := context.WithTimeout(ctx, nudgePatience)
