@@ -17,6 +17,8 @@ import (
 type Probes struct {
 	load     *Load
 	branches []*branch
+	// created holds each one's first commit. Its tip will not do: a reader who began earlier may set that to nil.
+	created []*commit
 }
 
 // NewProbes creates some branches off trunk, in a cluster that is whole. Their names start with
@@ -30,7 +32,7 @@ func (l *Load) NewProbes(ctx context.Context, group string, count int) (*Probes,
 			return nil, fmt.Errorf("%s could not be created in %v", b.ref, l.Patience)
 		}
 		b.tip.Store(w.new)
-		p.branches = append(p.branches, b)
+		p.branches, p.created = append(p.branches, b), append(p.created, w.new)
 	}
 	return p, nil
 }
@@ -62,7 +64,7 @@ func (p *Probes) Attack(ctx context.Context, urls []string) {
 	defer running.Wait()
 	for i, b := range p.branches {
 		running.Go(func() {
-			tip := b.tip.Load()
+			tip := p.created[i]
 			w := write{ref: b.ref, old: tip, base: tip.back(1), forbidden: true}
 			if chance(0.7) {
 				w.new = p.load.edit(w.base)
