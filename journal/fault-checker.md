@@ -78,7 +78,7 @@ Git sends. It also dropped the listing from the record if the download then fail
 ## What a whole deck found, once limits were tiny
 
 A whole deck now takes a quarter of an hour, and leaves 15,000 to 20,000 refs. Each configuration had a machine of eight cores, which its
-nodes and clients kept full. No check of safety failed. What failed was time, late in each run, in work that grows with the repository.
+nodes and clients kept full. No run that was judged had lost anything. What failed was time, late in each run, in work that grows with the repository.
 
 | What was late | Cause | Change |
 |---|---|---|
@@ -90,6 +90,8 @@ nodes and clients kept full. No check of safety failed. What failed was time, la
 | A node with a damaged disk, unsettled after 30 s | By reading: digests of 256 shelves at a time differed because of the writes between them, and a second damage waited for a whole round | Groups of 16, and a round that stops |
 | "Healthy" after two joins, by 4 packs of 34,643 | By the log: a survey's chores took 10 s, before the next could see its repairs | The chores wait while slots are being struck off. Waiting only after a repair was not enough |
 | A mirror, silent for 60 s | Dumps showed each entry being looked up in every line that was too long to remember. Besides, five bytes every 5 s is just under `http.lowSpeedLimit=1` | Ids are remembered once 16 lines are searched, and keep-alives come every 2 s |
+
+These were [not enough](../docs/faults.md#the-latest-runs) for three configurations. Putting off chores may be what delayed an expiry in one.
 
 One more was a landing's "outcome unknown: conflict". A queue that took 2 s had been abandoned, so the next one's refusal proved nothing.
 The first offer now stays open, and a refusal waits for it.
