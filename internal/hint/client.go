@@ -2,6 +2,7 @@ package hint
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +16,9 @@ const patience = 5 * time.Second
 
 // ErrUnavailable means that too few of a key's nodes, or of their stand-ins, are working.
 var ErrUnavailable = errors.New("hints are unavailable")
+
+// ErrIncomplete comes with a set that may lack members, since too few of its nodes answered and had caught up.
+var ErrIncomplete = fmt.Errorf("%w: too few of their nodes are up to date", ErrUnavailable)
 
 var (
 	errNoNodes = errors.New("there are no pack nodes")

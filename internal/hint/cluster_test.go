@@ -155,6 +155,9 @@ func TestAMinorityTakesNoHintsButStillAnswers(t *testing.T) {
 	c.Nodes[0].Stop()
 	c.Nodes[1].Freeze()
 	expect(t, store, key(0), 9, "m=")
+	if _, err := store.Get(t.Context(), key(0), 9); !errors.Is(err, hint.ErrIncomplete) {
+		t.Errorf("one node's answer passed for the whole set: %v", err)
+	}
 	if err := store.Put(t.Context(), many()...); !errors.Is(err, hint.ErrUnavailable) {
 		t.Errorf("got %v", err)
 	}

@@ -99,9 +99,9 @@ func (c *Client) get(
 	if poll.answered == 0 {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, cmp.Or(poll.failure, errNoNodes))
 	}
-	if keys[0].Kind == KindRoot && poll.current == 0 && len(poll.sets[0]) == 0 {
-		// A fetch by id would take this for proof that no ref has the commit.
-		return nil, fmt.Errorf("%w: all their nodes are still catching up", ErrUnavailable)
+	if keys[0].Kind == KindRoot && poll.current < quorum {
+		// A push would take a missing entry for proof that no ref has the commit.
+		return poll.members(keys), ErrIncomplete
 	}
 	return poll.members(keys), nil
 }

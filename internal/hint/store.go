@@ -91,7 +91,8 @@ type Store interface {
 	Put(ctx context.Context, hints ...Hint) error
 
 	// Get returns at most limit members of a set, latest first. It makes do with one node's answer
-	// if a quorum is slow. A set keeps a bounded number of members, and drops the oldest.
+	// if a quorum is slow, and for KindRoot it then returns ErrIncomplete too. A set keeps a bounded
+	// number of members, and drops the oldest.
 	Get(ctx context.Context, key Key, limit int) ([]Hint, error)
 
 	// Glance is Get, for fleeting sets that share a hash tag, with the answer of one node if that is quick.

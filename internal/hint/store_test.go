@@ -1,6 +1,7 @@
 package hint_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -26,7 +27,7 @@ func put(t *testing.T, store hint.Store, hints ...hint.Hint) {
 func get(t *testing.T, store hint.Store, key hint.Key, limit int) string {
 	t.Helper()
 	hints, err := store.Get(t.Context(), key, limit)
-	if err != nil {
+	if err != nil && !errors.Is(err, hint.ErrIncomplete) {
 		t.Fatal(err)
 	}
 	var members []string

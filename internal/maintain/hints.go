@@ -137,7 +137,11 @@ func (w *Worker) dropStrayHints(ctx context.Context, orphan packstore.Location) 
 }
 
 func (w *Worker) rootHints(ctx context.Context, repo cluster.RepoID, id object.ID) ([]hint.Hint, error) {
-	return w.History.Hints.Get(ctx, history.RootHint(repo, id, line.Name{}, time.Time{}).Key, hintsPerRoot)
+	hints, err := w.History.Hints.Get(ctx, history.RootHint(repo, id, line.Name{}, time.Time{}).Key, hintsPerRoot)
+	if len(hints) > 0 && errors.Is(err, hint.ErrIncomplete) {
+		err = nil // At worst an entry is written again, or a stray one stays.
+	}
+	return hints, err
 }
 
 func lineHolds(ctx context.Context, reader *history.Reader, name line.Name, root object.ID) (bool, error) {
