@@ -54,8 +54,9 @@ func TestAPushThatIsLargerThanADiskLeavesItsNodeInItsGroups(t *testing.T) {
 	s.startWriters()()
 	s.requireNoFailure()
 	s.awaitStatus("health", healthy)
+	// Repair may say that the large pack finds no room here, but the node must never have called itself full.
 	if log, _ := os.ReadFile(filepath.Join(s.Dir(), "..", small.Name+".log")); len(log) == 0 ||
-		strings.Contains(string(log), "disk is full") || strings.Contains(string(log), "nearly full") {
+		strings.Contains(string(log), "disk is full") || strings.Contains(string(log), "the disk is nearly full") {
 		t.Errorf("its log is:\n%s", log)
 	}
 }
