@@ -5,44 +5,63 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"strconv"
 	"strings"
-	"time"
 )
 
+// The collector's room is what may be allocated between two collections. Go makes it equal to the live heap, but a
+// collection's cost is not in the live bytes: it is in the scanned ones, which hold pointers. A shard's index of a
+// million refs is all pointers, and a large push has almost none. So the room follows the scanned bytes, which keeps
+// the collector's share of the CPU level as a shard grows, and does not let a large push double a node's size.
 const (
-	// ballastBytes are allocated and never touched. They cost no memory, and keep the collector from
-	// running many times a second while the real heap is small.
-	ballastBytes = 64 << 20
-	// Left alone, the collector lets as much lie dead as is live. Past roomyHeapBytes it allows half
-	// that, so a node with a large push in hand stays under 2 GiB and never collects over twice as often.
-	roomyHeapBytes = 1600 << 20
-	// heapPercent of the machine's memory is where the collector works as hard as it must. The rest is
-	// for the databases, which are mapped, and the kernel's cache.
-	heapPercent = 70
+	// The room is wantedRoomRatio times the scanned bytes while that keeps the heap under usualHeapBytes,
+	// and neededRoomRatio times beyond it.
+	wantedRoomRatio = 10
+	neededRoomRatio = 4
+	usualHeapBytes  = 1536 << 20
 
-	heapCheckEvery = time.Second
+	minRoomBytes = 64 << 20
+	maxRoomBytes = 1536 << 20
+	// maxRoomPercent and maxHeapPercent are shares of the machine's memory. The rest is for the databases,
+	// which are mapped, and for the kernel's cache.
+	maxRoomPercent = 25
+	maxHeapPercent = 70
 )
 
-var ballast []byte
-
-// tuneCollector keeps the collector's limit in step with the live heap, for as long as the process runs.
+// tuneCollector sets the collector's room after each collection, for as long as the process runs.
 func tuneCollector() {
-	ballast = make([]byte, ballastBytes)
-	machine := cmp.Or(memoryBytes(), math.MaxInt64)
-	go func() {
-		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-		for tick := time.Tick(heapCheckEvery); ; <-tick {
-			metrics.Read(live)
-			debug.SetMemoryLimit(heapLimit(int64(live[0].Value.Uint64()), machine))
-		}
-	}()
+	memory := cmp.Or(memoryBytes(), math.MaxInt64)
+	debug.SetMemoryLimit(memory / 100 * maxHeapPercent)
+	afterEachCollection(func() {
+		roots := runtimeBytes("/gc/scan/stack:bytes") + runtimeBytes("/gc/scan/globals:bytes")
+		live := roots + runtimeBytes("/gc/heap/live:bytes")
+		scanned := min(roots+runtimeBytes("/gc/scan/heap:bytes"), live) // It counts what has been allocated since.
+		debug.SetGCPercent(int(100 * heapRoom(live, scanned, memory) / live))
+	})
 }
 
-func heapLimit(live, machine int64) int64 {
-	return min(max(roomyHeapBytes, live+live/2), machine/100*heapPercent) + int64(len(ballast))
+func heapRoom(live, scanned, memory int64) int64 {
+	wanted := min(wantedRoomRatio*scanned, usualHeapBytes-live)
+	needed := max(neededRoomRatio*scanned, live/4)
+	room := min(max(wanted, needed), maxRoomBytes, memory/100*maxRoomPercent)
+	return max(room, minRoomBytes)
+}
+
+// afterEachCollection calls f when an object that nothing refers to is collected, and then makes another.
+func afterEachCollection(f func()) {
+	runtime.AddCleanup(new(*byte), func(f func()) {
+		f()
+		afterEachCollection(f)
+	}, f)
+}
+
+func runtimeBytes(name string) int64 {
+	sample := []metrics.Sample{{Name: name}}
+	metrics.Read(sample)
+	return int64(sample[0].Value.Uint64())
 }
 
 // memoryBytes returns the smaller of the machine's memory and the container's, or zero if unknown.

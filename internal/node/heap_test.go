@@ -1,0 +1,41 @@
+package node
+
+import (
+	"runtime"
+	"testing"
+)
+
+func TestTheCollectorsRoomFollowsScannedBytesWithinTheMachinesMemory(t *testing.T) {
+	for _, c := range []struct {
+		node                        string
+		live, scanned, memory, room int64 // MiB
+	}{
+		{"idle, among hundreds on one machine", 10, 4, 128 << 10, 64},
+		{"busy, with few refs", 300, 50, 16 << 10, 500},
+		{"with large pushes in hand, under 2 GiB", 1400, 60, 128 << 10, 350},
+		{"with a million refs, under 4 GiB", 1200, 500, 32 << 10, 1536},
+		{"the same on a small machine", 1200, 500, 4000, 1000},
+	} {
+		if room := heapRoom(c.live<<20, c.scanned<<20, c.memory<<20) >> 20; room != c.room {
+			t.Errorf("a node %s has %d MiB of room, not %d", c.node, room, c.room)
+		}
+	}
+}
+
+func TestEveryCollectionIsNoticed(*testing.T) {
+	noticed := make(chan struct{}, 1)
+	afterEachCollection(func() {
+		select {
+		case noticed <- struct{}{}:
+		default:
+		}
+	})
+	for seen := 0; seen < 3; {
+		runtime.GC()
+		select {
+		case <-noticed:
+			seen++
+		default:
+		}
+	}
+}
