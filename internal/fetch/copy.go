@@ -174,7 +174,7 @@ func (c *copier) addSpan(ctx context.Context, span history.Span, rest int64) err
 		if noBlobs {
 			part.Blobs = pack.Run{}
 		}
-		if asItLies && !remember && (!noBlobs || !part.pack.Mixed()) {
+		if asItLies && !remember {
 			for _, run := range part.Runs() {
 				c.copyRun(part.pack, run)
 			}

@@ -60,10 +60,6 @@ func (w *Worker) compress(
 		if c.from, err = c.line.Pack(ctx, c.line.PackAt(k.Last)); err != nil {
 			return err
 		}
-		if c.from.Mixed() {
-			// Its blobs must stay where they are: those of a later pack like it may rest on them.
-			return pack.Merge(ctx, out, []*pack.Reader{c.from})
-		}
 		return c.run(ctx, k)
 	})
 }

@@ -7,47 +7,25 @@ import (
 )
 
 const (
-	format      = 2
-	footerBytes = 46
-
-	// Format 1 is still read. It kept blobs among the structure, and so had a shorter footer and
-	// shorter rows.
-	oldFormat      = 1
-	oldFooterBytes = 33
-	oldRowSavings  = 4
+	// format is a pack's last byte. It must change whenever a byte of the pack gets a new meaning.
+	format      = 3
+	footerBytes = 45
 )
 
 // footer sizes the sections.
 type footer struct {
-	format byte
 	// dataBytes and entries include blobBytes and blobs.
 	dataBytes, blobBytes, noteBytes    int64
 	entries, blobs, positions, rootIDs uint32
 	after                              line.Position
-	mixed                              bool
 }
 
-// Mixed reports whether the structure may have blobs among it, as it does in a pack of format 1 and
-// in any that was merged from one.
-func (f *footer) Mixed() bool { return f.mixed }
-
-func (f *footer) rowBytes(now int64) int64 {
-	if f.format == oldFormat {
-		return now - oldRowSavings
-	}
-	return now
-}
-
-func (f *footer) entriesAt() int64 { return f.dataBytes }
-func (f *footer) positionsAt() int64 {
-	return f.entriesAt() + int64(f.entries)*f.rowBytes(entryRowBytes)
-}
-func (f *footer) notesAt() int64 {
-	return f.positionsAt() + int64(f.positions)*f.rowBytes(positionRowBytes)
-}
-func (f *footer) rootIDsAt() int64  { return f.notesAt() + f.noteBytes }
-func (f *footer) entryIDsAt() int64 { return f.rootIDsAt() + int64(f.rootIDs)*idRowBytes }
-func (f *footer) footerAt() int64   { return f.entryIDsAt() + int64(f.entries)*idRowBytes }
+func (f *footer) entriesAt() int64   { return f.dataBytes }
+func (f *footer) positionsAt() int64 { return f.entriesAt() + int64(f.entries)*entryRowBytes }
+func (f *footer) notesAt() int64     { return f.positionsAt() + int64(f.positions)*positionRowBytes }
+func (f *footer) rootIDsAt() int64   { return f.notesAt() + f.noteBytes }
+func (f *footer) entryIDsAt() int64  { return f.rootIDsAt() + int64(f.rootIDs)*idRowBytes }
+func (f *footer) footerAt() int64    { return f.entryIDsAt() + int64(f.entries)*idRowBytes }
 
 // totals is the row that would follow the last position's.
 func (f *footer) totals() positionRow {
@@ -55,13 +33,10 @@ func (f *footer) totals() positionRow {
 }
 
 func (f *footer) append(b []byte) []byte {
-	var mixed byte
-	if f.mixed {
-		mixed = 1
+	for _, v := range [...]int64{f.dataBytes, f.blobBytes, f.noteBytes} {
+		b = be.AppendUint64(b, uint64(v))
 	}
-	b = be.AppendUint32(be.AppendUint64(append(b, mixed), uint64(f.blobBytes)), f.blobs)
-	b = be.AppendUint64(be.AppendUint64(b, uint64(f.dataBytes)), uint64(f.noteBytes))
-	for _, v := range [...]uint32{f.entries, f.positions, f.rootIDs, uint32(f.after)} {
+	for _, v := range [...]uint32{f.entries, f.blobs, f.positions, f.rootIDs, uint32(f.after)} {
 		b = be.AppendUint32(b, v)
 	}
 	return append(b, format)
@@ -69,21 +44,15 @@ func (f *footer) append(b []byte) []byte {
 
 // parseFooter takes the last footerBytes of a pack of some size.
 func parseFooter(b []byte, size int64) (footer, error) {
-	old := b[footerBytes-oldFooterBytes:]
+	if has := b[footerBytes-1]; has != format {
+		return footer{}, fmt.Errorf("%w: it has format %d and this program reads format %d: upgrade it", ErrFormat, has, format)
+	}
 	f := footer{
-		format: b[footerBytes-1], dataBytes: int64(be.Uint64(old)), noteBytes: int64(be.Uint64(old[8:])),
-		entries: be.Uint32(old[16:]), positions: be.Uint32(old[20:]), rootIDs: be.Uint32(old[24:]),
-		after: line.Position(be.Uint32(old[28:])),
+		dataBytes: int64(be.Uint64(b)), blobBytes: int64(be.Uint64(b[8:])), noteBytes: int64(be.Uint64(b[16:])),
+		entries: be.Uint32(b[24:]), blobs: be.Uint32(b[28:]), positions: be.Uint32(b[32:]), rootIDs: be.Uint32(b[36:]),
+		after: line.Position(be.Uint32(b[40:])),
 	}
-	switch f.format {
-	case format:
-		f.mixed, f.blobBytes, f.blobs = b[0] != 0, int64(be.Uint64(b[1:])), be.Uint32(b[9:])
-	case oldFormat:
-		f.mixed, b = true, old
-	default:
-		return f, fmt.Errorf("%w: it has format %d and this program reads format %d: upgrade it", ErrFormat, f.format, format)
-	}
-	if f.footerAt()+int64(len(b)) != size || f.blobs > f.entries {
+	if f.footerAt()+footerBytes != size || f.blobs > f.entries {
 		return f, fmt.Errorf("%w: its footer does not match its size", ErrDamaged)
 	}
 	return f, nil

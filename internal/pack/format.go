@@ -78,7 +78,7 @@ func (e Entry) appendRow(b []byte) []byte {
 }
 
 func parseEntryRow(b []byte) Entry {
-	e := Entry{
+	return Entry{
 		ID:         object.ID(b),
 		Offset:     parseOffset(b[20:]),
 		Position:   line.Position(be.Uint32(b[26:])),
@@ -86,11 +86,8 @@ func parseEntryRow(b []byte) Entry {
 		Type:       object.Type(b[34] &^ onPreviousBit),
 		Depth:      b[35],
 		OnPrevious: b[34]&onPreviousBit != 0,
+		BaseAt:     line.Position(be.Uint32(b[36:])),
 	}
-	if len(b) == entryRowBytes {
-		e.BaseAt = line.Position(be.Uint32(b[36:]))
-	}
-	return e
 }
 
 // positionRow counts what comes before a position: entries of each kind, and bytes of notes. The root
@@ -105,11 +102,7 @@ func (p positionRow) append(b []byte) []byte {
 }
 
 func parsePositionRow(b []byte) positionRow {
-	p := positionRow{structure: be.Uint32(b), noteBytes: parseOffset(b[4:])}
-	if len(b) == positionRowBytes {
-		p.blobs = be.Uint32(b[10:])
-	}
-	return p
+	return positionRow{structure: be.Uint32(b), noteBytes: parseOffset(b[4:]), blobs: be.Uint32(b[10:])}
 }
 
 func appendOffset(b []byte, v int64) []byte {
@@ -150,9 +143,7 @@ func (r Root) encodeNote(w *wire.Writer) {
 	}
 	r.Needs.Encode(w)
 	r.Covers.Encode(w)
-	if r.Complete {
-		w.Bool(true)
-	}
+	w.Bool(r.Complete)
 }
 
 func (r *Root) decodeNote(note []byte) error {
@@ -166,7 +157,7 @@ func (r *Root) decodeNote(note []byte) error {
 		}
 	}
 	r.Needs, r.Covers = line.DecodeFrontier(in), line.DecodeFrontier(in)
-	r.Complete = in.More() && in.Bool()
+	r.Complete = in.Bool()
 	return in.Done()
 }
 

@@ -30,7 +30,6 @@ func Merge(ctx context.Context, out io.Writer, packs []*Reader) error {
 		total.blobs += r.blobs
 		total.positions += r.positions
 		total.rootIDs += r.rootIDs
-		total.mixed = total.mixed || r.mixed
 	}
 	for _, section := range []func(context.Context, *Reader, footer) error{
 		m.blobs, m.structure, m.blobRows, m.structureRows, m.positions, m.notes,

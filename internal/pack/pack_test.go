@@ -3,11 +3,13 @@ package pack
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"io"
 	"math"
 	"math/rand/v2"
-	"os"
 	"reflect"
 	"slices"
 	"testing"
@@ -32,7 +34,7 @@ func typeOf(id object.ID) object.Type {
 func rootOf(p position, at line.Position) Root {
 	return Root{
 		ID: p[0], Type: typeOf(p[0]), Position: at, Parents: p[1:], Time: int64(at), Landed: []object.ID{{9, 9, byte(at)}},
-		Needs: line.Frontier{{Position: at}}, Covers: line.Frontier{},
+		Needs: line.Frontier{{Position: at}}, Covers: line.Frontier{}, Complete: at%2 == 0,
 	}
 }
 
@@ -41,7 +43,7 @@ func write(out io.Writer, after line.Position, positions []position) error {
 	for i, p := range positions {
 		w.StartRoot(rootOf(p, after+line.Position(i+1)))
 		for _, id := range p {
-			w.StartEntry(Entry{ID: id, Type: typeOf(id)})
+			w.StartEntry(Entry{ID: id, Type: typeOf(id), OnPrevious: id[0]%2 == 0})
 			if _, err := w.Write(append(id[:], id[:]...)); err != nil {
 				return err
 			}
@@ -125,8 +127,7 @@ func wantHolds(t rapid.TB, merged *Reader, all []position) {
 			if data, _ := merged.Bytes(ctx, e.Offset, e.End); !found || e.Position != at || !bytes.Equal(data, append(id[:], id[:]...)) {
 				t.Fatalf("entry of %s is %+v", id, e)
 			}
-			// A blob that lies among the structure is not where its type says.
-			if near, found, err := merged.FindEntryAt(ctx, id, e.Type, at); err != nil || near != e && (found || !merged.Mixed()) {
+			if near, found, err := merged.FindEntryAt(ctx, id, e.Type, at); err != nil || !found || near != e {
 				t.Fatalf("at its position, the entry of %s is %+v (%v)", id, near, err)
 			}
 		}
@@ -145,21 +146,17 @@ func wantHolds(t rapid.TB, merged *Reader, all []position) {
 	}
 }
 
-func TestAPackOfFormat1IsReadAndMerged(t *testing.T) {
-	all := []position{{{1}, {2, 19: 1}, {3}}, {{4}, {5, 19: 1}}, {{6}, {7, 19: 1}, {8}}}
-	data, err := os.ReadFile("testdata/format1.pack")
-	must(t, err)
-	packs := packstore.NewMemory()
-	old, err := store(packs, func(w io.Writer) error { _, err := w.Write(data); return err })
-	must(t, err)
-	wantHolds(t, old, all[:2])
-	next, err := store(packs, func(w io.Writer) error { return write(w, 2, all[2:]) })
-	must(t, err)
-	merged, err := store(packs, func(w io.Writer) error { return Merge(t.Context(), w, []*Reader{old, next}) })
-	must(t, err)
-	wantHolds(t, merged, all)
-	if next.Mixed() || !merged.Mixed() {
-		t.Error("only a pack with a part of format 1 has blobs among its structure")
+func TestTheLayoutChangesOnlyWithTheFormatNumber(t *testing.T) {
+	var sample bytes.Buffer
+	must(t, write(&sample, 0, []position{{{1}, {2, 19: 1}, {3}}, {{4}, {5, 19: 1}}}))
+	data := sample.Bytes()
+	sums := map[byte]string{3: "14bd01332caa282f"}
+	if sum := fmt.Sprintf("%.8x", sha256.Sum256(data)); sum != sums[format] {
+		t.Errorf("a pack of format %d hashes to %s, not %s: give the new layout a new number", format, sum, sums[format])
+	}
+	data[len(data)-1]++
+	if _, err := store(packstore.NewMemory(), func(w io.Writer) error { _, err := w.Write(data); return err }); !errors.Is(err, ErrFormat) {
+		t.Errorf("opening a pack of the next format: %v", err)
 	}
 }
 

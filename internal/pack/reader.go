@@ -81,7 +81,7 @@ func (r *Reader) upTo(ctx context.Context, p line.Position) (positionRow, error)
 	if uint32(p-r.after) >= r.positions {
 		return r.totals(), nil
 	}
-	row, err := r.rows(ctx, r.positionsAt(), r.rowBytes(positionRowBytes), uint32(p-r.after), 1)
+	row, err := r.rows(ctx, r.positionsAt(), positionRowBytes, uint32(p-r.after), 1)
 	if err != nil {
 		return positionRow{}, err
 	}
@@ -133,14 +133,13 @@ func (r *Reader) entry(ctx context.Context, number uint32) (Entry, error) {
 	if number >= r.entries {
 		return Entry{}, fmt.Errorf("%w: %s has no entry %d", ErrDamaged, r.at.Name, number)
 	}
-	rowBytes := r.rowBytes(entryRowBytes)
-	rows, err := r.rows(ctx, r.entriesAt(), rowBytes, number, min(2, r.entries-number))
+	rows, err := r.rows(ctx, r.entriesAt(), entryRowBytes, number, min(2, r.entries-number))
 	if err != nil {
 		return Entry{}, err
 	}
-	e := parseEntryRow(rows[:rowBytes])
-	if e.Number, e.End = number, r.dataBytes; int64(len(rows)) > rowBytes {
-		e.End = parseOffset(rows[rowBytes+object.IDBytes:])
+	e := parseEntryRow(rows)
+	if e.Number, e.End = number, r.dataBytes; len(rows) > entryRowBytes {
+		e.End = parseOffset(rows[entryRowBytes+object.IDBytes:])
 	}
 	return e, nil
 }
