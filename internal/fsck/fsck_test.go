@@ -104,6 +104,48 @@ func TestWrongHistoryFailsThoughItsChecksumsAreRight(t *testing.T) {
 	}
 }
 
+// A shallow fetch trusts two flags of the index, and would leave its client short of an object.
+func TestAWrongFlagInTheIndexFails(t *testing.T) {
+	text := pushtest.Text(1)
+	leftToTrunk := func(e *pack.Entry, stored []byte) []byte {
+		if e.Type != object.TypeBlob {
+			return stored
+		}
+		return nil
+	}
+	onOldFile := func(e *pack.Entry, stored []byte) []byte {
+		if e.Type != object.TypeBlob {
+			return stored
+		}
+		base, _ := object.Hash(object.TypeBlob, []byte(text))
+		e.Depth, e.OnPrevious = 1, true
+		return packfile.AppendDelta(nil, base, packfile.Diff([]byte(text), []byte(text+"more")))
+	}
+	for name, damage := range map[string]struct {
+		newFile string
+		entry   func(*pack.Entry, []byte) []byte
+		says    string
+	}{
+		"Complete":   {text, leftToTrunk, "is complete"},
+		"OnPrevious": {text + "more", onOldFile, "its previous version"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, client := pushtest.NewCluster(t), pushtest.NewClient()
+			old := client.Commit(pushtest.Files{"a": "now"}, client.Commit(pushtest.Files{"a": text}))
+			c.Push(pushtest.Trunk, old, client.Pack(old))
+			tip := client.Commit(pushtest.Files{"b": damage.newFile}, old)
+			c.Push(topic, tip, client.Pack(tip, old))
+			if report := run(t, c); !report.OK {
+				t.Fatalf("before the damage, the report is %+v", report)
+			}
+			tamper(t, c, topic, func(r *pack.Root) { r.Complete = true }, damage.entry)
+			if report := run(t, c); len(report.Failures) != 1 || !strings.Contains(report.Failures[0].Message, damage.says) {
+				t.Errorf("the report is %+v", report)
+			}
+		})
+	}
+}
+
 func TestALostBaseFailsItsBorrowers(t *testing.T) {
 	c := sample(t)
 	trunk := c.Record(pushtest.Trunk)

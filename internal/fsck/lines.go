@@ -208,6 +208,7 @@ func (k *check) proveRoot(ctx context.Context, reader *history.Reader, root hist
 		return err
 	}
 	w := walker{reader: reader, root: root, scope: scope}
+	onPrevious := 0
 	for e, err := range p.Entries(ctx, extent) {
 		if err == nil {
 			err = w.prove(ctx, history.Entry{Entry: e, Line: root.Line, Pack: p})
@@ -215,9 +216,12 @@ func (k *check) proveRoot(ctx context.Context, reader *history.Reader, root hist
 		if err != nil {
 			return err
 		}
+		if e.OnPrevious {
+			onPrevious++
+		}
 	}
 	k.tally.objects.Add(int64(extent.Count()))
-	return nil
+	return w.proveFlags(ctx, p, int(extent.Count()), onPrevious)
 }
 
 // closedScope returns what a frontier holds, and fails unless the frontier includes all that it needs.
