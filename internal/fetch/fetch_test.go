@@ -258,7 +258,7 @@ func TestNextShallowCloneReadsOnlyWhatChanged(t *testing.T) {
 	}
 	first := cloneReads()
 	w.edit(trunk, "README", 0)
-	if next := cloneReads(); next > first/4 {
+	if next := cloneReads(); usualLimits && next > first/4 {
 		t.Errorf("the first clone made %d reads, and the next %d", first, next)
 	}
 }
@@ -375,7 +375,7 @@ func TestSlowMirrorIsKeptAliveAndReadsInParallel(t *testing.T) {
 			return nil
 		}
 		must(w.fetcher.ServeV2(t.Context(), &out, request))
-		if took := time.Since(start); keepAlives < 4 || took > branches/4*time.Second {
+		if took := time.Since(start); keepAlives < 4 || usualLimits && took > branches/4*time.Second {
 			t.Errorf("it took %v, with %d keep-alives", took, keepAlives)
 		}
 		if sent := w.newClone().receive(must(readReply(&out)).pack, false); len(sent) != 3*(branches+1) {

@@ -51,7 +51,7 @@ func TestThousandsOfUnlistedTipsAreFoundInTheIndex(t *testing.T) {
 	}
 	before := w.Refs.Counts()
 	w.newClone().fetch(protocol.FetchRequest{Wants: tips})
-	if now := w.Refs.Counts(); now.Lists-before.Lists > 1 || now.Reads-before.Reads > len(tips)/32 {
+	if now := w.Refs.Counts(); now.Lists-before.Lists > 1 || usualLimits && now.Reads-before.Reads > len(tips)/32 {
 		t.Errorf("it took %d listings and %d reads", now.Lists-before.Lists, now.Reads-before.Reads)
 	}
 }

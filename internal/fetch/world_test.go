@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/pack"
 	"coppice.dev/coppice/internal/push/pushtest"
@@ -21,6 +22,9 @@ import (
 )
 
 const trunk = pushtest.Trunk
+
+// usualLimits is false if batches and caches are tiny. Answers are then checked, but not what those would save.
+var usualLimits = limit.Of(true, false)
 
 // world is a cluster in memory, the people who push to it, and a gateway to fetch through.
 type world struct {
