@@ -64,7 +64,7 @@ func (c *Client) repay(node cluster.Node, a *arrears) {
 }
 
 func (c *Client) accepts(ctx context.Context, node cluster.Node, req []byte) bool {
-	if c.unhealthy(node) {
+	if c.down(node) {
 		return false
 	}
 	_, err := c.calls.Call(ctx, node.Addr, methodPut, req)

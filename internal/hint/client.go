@@ -31,6 +31,8 @@ type Client struct {
 	placer placer
 	self   cluster.NodeID
 	debts  sync.Map // cluster.NodeID to *debt
+
+	gets, puts rpc.Timing
 }
 
 // NewClient returns the Client of the node self.
@@ -40,20 +42,25 @@ func NewClient(calls *rpc.Client, catalog cluster.Source, self cluster.NodeID) *
 
 // candidates returns the nodes for a shelf in the order that readers and writers both try them: the
 // healthy before the rest. So the two meet, even among stand-ins.
-func (c *Client) candidates(p *placement, s shelf) []cluster.Node {
+func (c *Client) candidates(p *placement, s shelf) []cluster.Node { return ranked(p, s, c.unhealthy) }
+
+// ranked returns the nodes for a shelf, with some of them put last.
+func ranked(p *placement, s shelf, last func(cluster.Node) bool) []cluster.Node {
 	ranking := p.ranking(s)
-	if !slices.ContainsFunc(p.owners(s), c.unhealthy) {
+	if !slices.ContainsFunc(p.owners(s), last) {
 		return ranking
 	}
-	var healthy, rest []cluster.Node
+	var first, rest []cluster.Node
 	for _, node := range ranking {
-		if c.unhealthy(node) {
+		if last(node) {
 			rest = append(rest, node)
 		} else {
-			healthy = append(healthy, node)
+			first = append(first, node)
 		}
 	}
-	return append(healthy, rest...)
+	return append(first, rest...)
 }
 
 func (c *Client) unhealthy(node cluster.Node) bool { return !c.calls.Healthy(node.Addr) }
+
+func (c *Client) down(node cluster.Node) bool { return !c.calls.Alive(node.Addr) }

@@ -13,11 +13,8 @@ import (
 )
 
 const (
-	// getHedgeAfter is how long Get waits before asking a further node. After so many such waits it
-	// makes do without the nodes that look unhealthy, and then without those that are only slow.
-	getHedgeAfter     = 50 * time.Millisecond
-	waitsForUnhealthy = 2
-	waitsForSlow      = 40
+	// Get makes do without the nodes that are down after downPatience, and without any after slowPatience.
+	downPatience, slowPatience = 100 * time.Millisecond, 2 * time.Second
 )
 
 type answer struct {
@@ -37,7 +34,8 @@ type poll struct {
 	// The answer of the trusted node, if it is current, has settled the poll.
 	trusted cluster.NodeID
 	settled bool
-	waits   int
+	began   time.Time
+	hedges  int
 	failure error
 }
 
@@ -50,7 +48,8 @@ func (c *Client) Get(ctx context.Context, key Key, limit int) ([]Hint, error) {
 // Glance implements Store.
 func (c *Client) Glance(ctx context.Context, key Key, limit int, others ...Key) ([]Hint, error) {
 	p := c.placer.current()
-	nodes := c.candidates(p, shelfOf(key.encode()))
+	// A slow owner is still asked first, since a writer that finds it healthy has written there alone.
+	nodes := ranked(p, shelfOf(key.encode()), c.down)
 	keys := append([]Key{key}, others...)
 	return c.get(ctx, keys, limit, nodes, p.quorum(), len(nodes) > 0 && !c.debt(nodes[0].ID).arrears.inDoubt())
 }
@@ -66,15 +65,15 @@ func (c *Client) get(
 	}
 	req := message.Encode(asked.fields)
 
-	poll := poll{limit: max(limit, 0), unheard: slices.Clone(unasked), sets: make([][]Hint, len(keys))}
+	poll := poll{limit: max(limit, 0), unheard: slices.Clone(unasked), sets: make([][]Hint, len(keys)), began: time.Now()}
 	answers := make(chan answer, len(unasked))
 	if trustFirst {
 		poll.trusted = unasked[0].ID
 	}
-	hedge := time.NewTicker(getHedgeAfter)
+	hedge := time.NewTicker(c.gets.HedgeAfter())
 	defer hedge.Stop()
 	for alone := trustFirst; !c.enough(&poll, quorum); alone = false {
-		width := quorum + poll.waits
+		width := quorum + poll.hedges
 		if alone {
 			width = 1
 		}
@@ -89,13 +88,14 @@ func (c *Client) get(
 		case a := <-answers:
 			poll.note(a)
 		case <-hedge.C:
-			if poll.waits++; poll.waits > int(patience/getHedgeAfter) {
+			if poll.hedges++; time.Since(poll.began) > patience {
 				return nil, fmt.Errorf("%w: %w", ErrUnavailable, errSlow)
 			}
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	}
+	c.gets.Observe(time.Since(poll.began))
 	if poll.answered == 0 {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, cmp.Or(poll.failure, errNoNodes))
 	}
@@ -152,11 +152,11 @@ func (c *Client) enough(p *poll, quorum int) bool {
 	switch {
 	case p.settled || p.current >= quorum || len(p.unheard) == 0:
 		return true
-	case p.answered == 0 || p.answered < quorum && p.waits < waitsForUnhealthy:
+	case p.answered == 0 || p.answered < quorum && time.Since(p.began) < downPatience:
 		return false
 	}
-	healthy := func(n cluster.Node) bool { return !c.unhealthy(n) }
-	return p.waits >= waitsForSlow || !slices.ContainsFunc(p.unheard, healthy)
+	alive := func(n cluster.Node) bool { return !c.down(n) }
+	return time.Since(p.began) >= slowPatience || !slices.ContainsFunc(p.unheard, alive)
 }
 
 // selfFirst is candidates, with this node ahead of the other owners.

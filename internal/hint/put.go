@@ -10,11 +10,10 @@ import (
 )
 
 const (
-	// After putHedgeAfter, Put tries all of a hint's owners, and then as often a further node if one
-	// that it awaits looks unhealthy. It is patient with one that is only slow, because readers will
+	// When it is overdue, Put tries all of a hint's owners, and then as often a further node if one
+	// that it awaits looks unhealthy. It is patient with a healthy one, because readers will
 	// ask that node and not its stand-in.
-	putHedgeAfter = 50 * time.Millisecond
-	standInAfter  = 2 * time.Second
+	standInAfter = 2 * time.Second
 	// glancePatience is how long the writer of a view waits for the one node that its readers ask.
 	glancePatience = 300 * time.Millisecond
 	// maxPutBytes bounds the hints in one round of calls.
@@ -100,13 +99,14 @@ func (c *Client) newItem(p *placement, h Hint) *item {
 func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 	defer c.postpone(p, slices.Clone(items))
 	results := make(chan *delivery, len(items)*len(p.ranking(0))) // There is room for every call.
-	hedge := time.NewTicker(putHedgeAfter)
+	hedge := time.NewTicker(c.puts.HedgeAfter())
 	defer hedge.Stop()
 	failure := errNoNodes
 	var awaited []*delivery
 	for width, start := 0, time.Now(); ; {
 		items = slices.DeleteFunc(items, func(it *item) bool { return c.arrived(it, awaited, start) })
 		if len(items) == 0 {
+			c.puts.Observe(time.Since(start))
 			return nil
 		}
 		for _, d := range plan(items, width) {

@@ -39,7 +39,7 @@ func transfer[T any](ctx context.Context, s *Server, on iter.Seq[T], move func(c
 
 // compare gives this node, durably, all that a peer has on some shelves.
 func (s *Server) compare(ctx context.Context, peer cluster.Node, shared []shelf) error {
-	if s.peers.unhealthy(peer) {
+	if s.peers.down(peer) {
 		return ErrUnavailable
 	}
 	err := transfer(ctx, s, slices.Chunk(shared, shelvesPerCall), func(ctx context.Context, some []shelf) error {
@@ -113,7 +113,7 @@ func (s *Server) handOver(ctx context.Context, p *placement) bool {
 		if p.owns(s.peers.self, i) {
 			continue
 		}
-		if len(p.nodes) == 0 || slices.ContainsFunc(p.owners(i), s.peers.unhealthy) {
+		if len(p.nodes) == 0 || slices.ContainsFunc(p.owners(i), s.peers.down) {
 			clean = false
 		} else {
 			others = append(others, i)

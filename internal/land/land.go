@@ -258,7 +258,7 @@ func (l *Lander) offer(ctx context.Context, node cluster.Node, message []byte) *
 	o := &offer{done: make(chan struct{})}
 	go func() {
 		defer close(o.done)
-		ctx, stop := rpc.WhileHealthy(ctx, l.config.Client.Healthy, node.Addr, silentPatience+transferTime(message))
+		ctx, stop := rpc.WhileHealthy(ctx, l.config.Client.Alive, node.Addr, silentPatience+transferTime(message))
 		defer stop()
 		switch reply, err := l.config.Client.Call(ctx, node.Addr, methodLand, message); {
 		case err == nil:

@@ -63,7 +63,7 @@ func (s staff) nudge(ctx context.Context, calls *rpc.Client, key lineKey) bool {
 		workers = slices.Insert(workers, 0, home)
 	}
 	for _, worker := range workers {
-		if calls.Healthy(worker.Addr) {
+		if calls.Alive(worker.Addr) {
 			if _, err := calls.Call(ctx, worker.Addr, methodNudge, req); err == nil {
 				return true
 			}

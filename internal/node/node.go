@@ -150,6 +150,7 @@ func (n *node) connect(ctx context.Context) (err error) {
 	n.onStop(n.client.Close)
 	n.onStop(func() { n.closeDisk() })
 	n.onStop(n.server.Close)
+	n.background(n.timeDisk)
 	if err := n.checkAddress(ctx); err != nil {
 		return err
 	}

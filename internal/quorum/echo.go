@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
@@ -22,6 +23,8 @@ type echoGuard struct {
 	rafthttp.Raft
 	mark      watermark
 	interrupt func(error)
+	// ignored is the seat of a leader that is being replaced for its slowness.
+	ignored atomic.Uint64
 
 	mu sync.Mutex
 	// In the latest term, this run has acknowledged up to acked, and the leader has said that it holds claimed.
@@ -46,7 +49,7 @@ func postGuard(
 
 // Process implements rafthttp.Raft.
 func (g *echoGuard) Process(ctx context.Context, m *raftpb.Message) error {
-	if g.mark.forbids(m) {
+	if g.mark.forbids(m) || m.GetFrom() == g.ignored.Load() {
 		return nil
 	}
 	if m.GetType() == raftpb.MsgHeartbeat {

@@ -2,14 +2,22 @@ package quorum
 
 import (
 	"context"
-	"time"
 
 	dto "github.com/prometheus/client_model/go"
 
 	"coppice.dev/coppice/internal/rpc"
 )
 
-func (m *Member) Outpaced(ctx context.Context) bool { return m.outpaced(ctx, m.engine.Load()) }
+func (m *Member) MajorityFindsSlow(ctx context.Context, leader uint64) bool {
+	e := m.engine.Load()
+	return m.majorityFindsSlow(ctx, e, e.seats().Voters(), leader)
+}
+
+// Heir returns the address of the member that this one would hand the lead to.
+func (m *Member) Heir(ctx context.Context) string {
+	heir, _ := m.chooseHeir(ctx, m.engine.Load())
+	return heir.Addr
+}
 
 // DelayReports has the Host call wait before each report.
 func (h *Host) DelayReports(wait func()) {
@@ -19,11 +27,9 @@ func (h *Host) DelayReports(wait func()) {
 	})
 }
 
-// ClaimReach has the Host's members say what their reach is, instead of measuring it.
-func (h *Host) ClaimReach(reach func() time.Duration) {
-	handle(h, h.server, methodReach, func(*Member, context.Context, uint64) (time.Duration, error) {
-		return reach(), nil
-	})
+// ClaimSlow has the Host's members say which seats are slow, instead of judging.
+func (h *Host) ClaimSlow(seats func() []uint64) {
+	handle(h, h.server, methodSlow, func(*Member, context.Context, struct{}) ([]uint64, error) { return seats(), nil })
 }
 
 // Stand has a follower act as if its leader were gone.

@@ -19,7 +19,7 @@ const (
 	methodReport  rpc.Method = "quorum.report"
 	methodAdmit   rpc.Method = "quorum.admit"
 	methodDigest  rpc.Method = "quorum.digest"
-	methodReach   rpc.Method = "quorum.reach"
+	methodSlow    rpc.Method = "quorum.slow"
 	methodRefound rpc.Method = "quorum.refound"
 )
 
@@ -50,7 +50,7 @@ func NewHost(dir, addr string, creds *rpc.Credentials, server *rpc.Server, clien
 	h.peers = servePeers(server, addr, h.peerHandler)
 	handle(h, server, methodAdmit, (*Member).admit)
 	handle(h, server, methodDigest, (*Member).digestNow)
-	handle(h, server, methodReach, (*Member).reach)
+	handle(h, server, methodSlow, (*Member).slowVoters)
 	handle(h, server, methodRefound, (*Member).refound)
 	return h, nil
 }

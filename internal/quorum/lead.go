@@ -196,22 +196,27 @@ func (m *Member) handOver(ctx context.Context, e *engine) error {
 	return nil
 }
 
-// chooseHeir returns the first voter to say that it serves and is staying, or else any that runs.
+// chooseHeir returns the first voter to say that it serves and is staying, or else any that runs. One that
+// is slow is chosen only for want of another.
 func (m *Member) chooseHeir(ctx context.Context, e *engine) (heir Seat, isIdeal bool) {
 	plan := m.plan()
 	voters := slices.DeleteFunc(e.seats().Voters(), func(seat Seat) bool { return seat.Addr == m.host.addr })
+	slow := m.slowAmong(voters)
 	ideal := func(r Report) bool {
 		return r.Phase == Serving && !r.Stopping &&
 			slices.ContainsFunc(voters, func(seat Seat) bool { return seat.ID == r.Seat && plan.has(seat.Addr) })
 	}
-	survey := poll(ctx, m.host.client, m.group, []string{m.host.addr}, reportTimeout, ideal)
+	best := func(r Report) bool { return ideal(r) && !slices.Contains(slow, r.Seat) }
+	survey := poll(ctx, m.host.client, m.group, []string{m.host.addr}, reportTimeout, best)
 	for _, seat := range voters {
 		switch report := survey[seat.Addr]; {
-		case ideal(report):
+		case best(report):
 			return seat, true
-		case report.running() && !report.Stopping:
+		case ideal(report):
+			heir, isIdeal = seat, true
+		case report.running() && !report.Stopping && !isIdeal:
 			heir = seat
 		}
 	}
-	return heir, false
+	return heir, isIdeal
 }

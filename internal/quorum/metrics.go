@@ -22,6 +22,10 @@ var (
 		Name: "coppice_quorum_silent_leaders_total",
 		Help: "Times that one of this node's members has found its leader silent, and called for an election.",
 	})
+	slowLeaders = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_quorum_slow_leaders_total",
+		Help: "Times that one of this node's members has agreed that its leader is slow, and called for an election.",
+	})
 	leaderChanges = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_quorum_leader_changes_total",
 		Help: "New leaders seen by this node's members.",

@@ -41,7 +41,7 @@ func (m *Member) run(ctx context.Context, how entry) error {
 
 	chores, endChores := context.WithCancel(ctx)
 	var running sync.WaitGroup
-	for _, chore := range []func(context.Context, *engine){m.serve, m.tend, m.keepVigil, m.giveWayIfSlow} {
+	for _, chore := range []func(context.Context, *engine){m.serve, m.tend, m.keepVigil, m.replaceSlowLeaders} {
 		running.Go(func() { chore(chores, e) })
 	}
 	err = m.watch(ctx, e)

@@ -2,113 +2,97 @@ package quorum
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"time"
+
+	"go.etcd.io/raft/v3"
 
 	"coppice.dev/coppice/internal/wait"
 )
 
-// Raft replaces a leader that is silent, but keeps one that is only slow, and every write of the group
-// then takes as long as that leader's worst link. So a leader compares itself with the others.
+// Raft replaces a leader that is silent, but keeps one that is only slow, and every write of the group then
+// goes at that leader's pace. A hand-over would need the leader's disk, cores and links, which are what is
+// lacking. So the followers replace it. If a majority of the voters judge the leader slow (see package rpc) and
+// each other healthy, they drop its messages and stand, as if it had fallen silent. Raft allows any
+// message to be lost, so a wrong judgement costs an election and no more.
+//
+// The old leader does not get the lead back while it is slow: Raft's pre-vote keeps it from unseating its
+// successor, and chooseHeir passes it over. Nor can it help to replace that successor, so if slowness
+// follows the lead, elections are as far apart as its probations are long.
 const (
-	reachEvery, reachTimeout = 250 * time.Millisecond, 200 * time.Millisecond
-	// unreached is what a measurement that timed out counts as.
-	unreached = 2 * reachTimeout
-	// A leader gives way if it needs slowReach to hear from a quorum, every time for slowFor, and the
-	// others need a small part of that.
-	slowReach, slowFactor, slowFor = 50 * time.Millisecond, 8, 500 * time.Millisecond
-	// giveWayFor outlasts an election, and giveWayRest bounds the harm if slowness follows the lead.
-	giveWayFor  = 3 * electionTicks * tickMs * time.Millisecond
-	giveWayRest = 5 * time.Second
+	judgeEvery = 3 * lookEvery
+	// Voters are probed until probeFor after the last commit. An idle group loses nothing by a slow leader.
+	probeFor = time.Second
 )
 
-// giveWayIfSlow runs for as long as the engine does.
-func (m *Member) giveWayIfSlow(ctx context.Context, e *engine) {
-	for wait.For(ctx, reachEvery) {
-		if e.leads() && m.outpaced(ctx, e) && e.leads() {
-			m.log.Warn("this leader is slow to hear from its group, and gives way; check this node's network and load")
-			// A hand-over needs two quick round trips, which is what is lacking. Silence needs none.
-			e.PauseSending()
-			wait.For(ctx, giveWayFor)
-			e.ResumeSending()
-			wait.For(ctx, giveWayRest)
+// replaceSlowLeaders runs for as long as the engine does.
+func (m *Member) replaceSlowLeaders(ctx context.Context, e *engine) {
+	var committed uint64
+	var committedAt time.Time
+	for wait.For(ctx, judgeEvery) {
+		if index := e.CommittedIndex(); index != committed {
+			committed, committedAt = index, time.Now()
+		}
+		leader := e.Lead()
+		if leader == raft.None || e.leads() || time.Since(committedAt) > probeFor {
+			continue
+		}
+		voters := e.seats().Voters()
+		for _, seat := range voters {
+			m.host.client.Probe(seat.Addr)
+		}
+		if m.majorityFindsSlow(ctx, e, voters, leader) && e.Lead() == leader {
+			m.log.Warn("the leader is slow, and is being replaced; check that node's disk, load and network")
+			slowLeaders.Inc()
+			e.courier.guard.ignored.Store(leader)
+			m.stand(ctx, e, leader)
+			e.courier.guard.ignored.Store(raft.None)
 		}
 	}
 }
 
-// outpaced reports whether this member's links are slow, and a quorum without it is quick. It measures
-// itself before, while and after the others do, or a busy spell that ended meanwhile would look like that.
-func (m *Member) outpaced(ctx context.Context, e *engine) bool {
-	began := time.Now()
-	best, _ := m.reach(ctx, 0)
-	if best < slowReach {
+// majorityFindsSlow reports whether this member and enough others judge the leader slow, and each other not.
+func (m *Member) majorityFindsSlow(ctx context.Context, e *engine, voters Seats, leader uint64) bool {
+	self, ours := uint64(e.MemberID()), m.slowAmong(voters)
+	if !slices.Contains(ours, leader) || slices.Contains(ours, self) {
 		return false
 	}
-	theirs := make(chan time.Duration, 1)
-	go func(limit time.Duration) { theirs <- m.quickOther(ctx, e, limit) }(best / slowFactor)
-	var waitForCPU time.Duration
-	for last := false; !last; {
-		last = len(theirs) > 0 && time.Since(began) >= slowFor
-		took, _ := m.reach(ctx, 0)
-		if best = min(best, took); best < slowReach || ctx.Err() != nil {
-			return false
-		}
-		yielded := time.Now()
-		runtime.Gosched()
-		waitForCPU = max(waitForCPU, time.Since(yielded))
-	}
-	// A shortage of CPU would follow the lead, and an election add to it.
-	return max(<-theirs, waitForCPU) < best/slowFactor
-}
-
-// quickOther returns the reach, without this member, of the first other voter whose reach is below limit.
-// If there is none it returns unreached.
-func (m *Member) quickOther(ctx context.Context, e *engine, limit time.Duration) time.Duration {
-	// The answers come over the slow links too.
-	ctx, cancel := context.WithTimeout(ctx, lastChanceTimeout)
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	self := uint64(e.MemberID())
-	others := slices.DeleteFunc(e.seats().Voters(), func(seat Seat) bool { return seat.ID == self })
-	reaches := make(chan time.Duration, len(others))
+	others := slices.DeleteFunc(slices.Clone(voters), func(seat Seat) bool { return slices.Contains(ours, seat.ID) })
+	agrees := make(chan bool, len(others))
 	for _, seat := range others {
 		go func() {
-			theirs, err := ask[time.Duration](ctx, m.host.client, seat.Addr, m.group, methodReach, self)
-			if err != nil {
-				theirs = unreached
-			}
-			reaches <- theirs
+			theirs, _ := ask[[]uint64](ctx, m.host.client, seat.Addr, m.group, methodSlow, struct{}{})
+			agrees <- slices.Contains(theirs, leader) && !slices.Contains(theirs, self) && !slices.Contains(theirs, seat.ID)
 		}()
 	}
-	for range others {
-		if theirs := <-reaches; theirs < limit {
-			return theirs
-		}
-	}
-	return unreached
-}
-
-// reach is how long this member takes to hear from a quorum that serves, not counting one seat.
-func (m *Member) reach(ctx context.Context, without uint64) (time.Duration, error) {
-	e := m.engine.Load()
-	if e == nil {
-		return 0, errNotRunning
-	}
-	voters, began := e.seats().Voters(), time.Now()
 	missing := voters.quorum()
-	var addrs []string
-	for _, seat := range voters {
-		addrs = append(addrs, seat.Addr)
-	}
-	poll(ctx, m.host.client, m.group, addrs, reachTimeout, func(r Report) bool {
-		votes := slices.ContainsFunc(voters, func(seat Seat) bool { return seat.ID == r.Seat })
-		if votes && r.Seat != without && r.Phase == Serving && !r.Stopping {
+	for range others {
+		if <-agrees {
 			missing--
 		}
-		return missing == 0
-	})
-	if missing > 0 {
-		return unreached, nil
+		if missing == 0 {
+			return true
+		}
 	}
-	return time.Since(began), nil
+	return false
+}
+
+// slowVoters returns the seats that this member judges slow. One that could not lead has no say.
+func (m *Member) slowVoters(context.Context, struct{}) ([]uint64, error) {
+	e := m.serving.Load()
+	if e == nil || m.leaving.Load() {
+		return nil, errNotRunning
+	}
+	return m.slowAmong(e.seats().Voters()), nil
+}
+
+func (m *Member) slowAmong(seats Seats) (slow []uint64) {
+	for _, seat := range seats {
+		if m.host.client.Slow(seat.Addr) {
+			slow = append(slow, seat.ID)
+		}
+	}
+	return slow
 }

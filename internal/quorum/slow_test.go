@@ -1,89 +1,85 @@
 package quorum_test
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"coppice.dev/coppice/internal/quorum"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"coppice.dev/coppice/internal/quorum/quorumtest"
 )
 
-func slowly() { time.Sleep(400 * time.Millisecond) }
+// hangDisk has a node say that its disk has been syncing since now, until the test ends.
+func hangDisk(t *testing.T, n *quorumtest.Node) {
+	go n.RPC.TimeDisk(func() { <-t.Context().Done() })
+}
 
-// followers returns the hosts of all nodes but one.
-func (s *story) followers(leader int) (hosts []*quorum.Host) {
-	for i, n := range s.Nodes {
-		if i != leader {
-			hosts = append(hosts, n.Host)
+// commitUntil keeps a group busy until something holds.
+func commitUntil(t *testing.T, g *quorumtest.Group, what string, holds func() bool) {
+	t.Helper()
+	quorumtest.Await(t, what, func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		defer cancel()
+		if server := g.Nodes[g.Leader()].Member.Server(); server != nil {
+			server.Put(ctx, &pb.PutRequest{Key: []byte("busy")})
 		}
-	}
-	return hosts
-}
-
-func TestALeaderThatAloneIsSlowGivesWay(t *testing.T) {
-	s := begin(t, 3)
-	slow := s.Leader()
-	var probesBeforeAsking atomic.Int64
-	for _, h := range s.followers(slow) {
-		var probes atomic.Int64
-		h.ClaimReach(func() time.Duration {
-			probesBeforeAsking.CompareAndSwap(0, probes.Load())
-			return time.Millisecond
-		})
-		h.DelayReports(func() { probes.Add(1); slowly() })
-	}
-	quorumtest.Await(t, "another leader", func() bool { return s.Leader() != slow })
-	if n := probesBeforeAsking.Load(); n > 3 {
-		t.Errorf("the group waited for %d slow probes before the others were even asked", n)
-	}
-	s.write(3)
-	// It was silent only for a while: the group can now do without another member.
-	s.Stop((slow + 1) % 3)
-	s.write(3)
-}
-
-func TestALeaderStaysWhenEveryoneIsSlow(t *testing.T) {
-	s := begin(t, 3)
-	for _, n := range s.Nodes {
-		n.Host.DelayReports(slowly)
-	}
-	if s.Nodes[s.Leader()].Member.Outpaced(t.Context()) {
-		t.Error("it would give way to members that are no quicker")
-	}
-}
-
-func TestALeaderStaysWhenNoQuorumCanDoWithoutIt(t *testing.T) {
-	s := begin(t, 3)
-	s.Stop((s.Leader() + 1) % 3)
-	leader := s.Leader()
-	for _, h := range s.followers(leader) {
-		if h != nil {
-			h.DelayReports(slowly)
-		}
-	}
-	if s.Nodes[leader].Member.Outpaced(t.Context()) {
-		t.Error("it would give way, and leave the group without a leader")
-	}
-}
-
-func TestALeaderStaysThroughABusySpellThatEndsBeforeTheOthersAreAsked(t *testing.T) {
-	s := begin(t, 3)
-	leader := s.Leader()
-	var over atomic.Bool
-	for _, h := range s.followers(leader) {
-		h.ClaimReach(func() time.Duration { over.Store(true); return 45 * time.Millisecond })
-		h.DelayReports(func() {
-			if !over.Load() {
-				slowly()
-			}
-		})
-	}
-	// On a busy machine it may blame its CPU, and ask no one.
-	quorumtest.Await(t, "the leader to ask the others", func() bool {
-		if s.Nodes[leader].Member.Outpaced(t.Context()) {
-			t.Error("it would give way, though it is as quick as the others again")
-		}
-		return over.Load()
+		return holds()
 	})
+}
+
+func TestASlowLeaderIsReplacedAndIsNotHandedTheLeadAgain(t *testing.T) {
+	g := quorumtest.Start(t, 3)
+	slow := g.Leader()
+	hangDisk(t, g.Nodes[slow])
+	commitUntil(t, g, "another leader", func() bool { return g.Leader() != slow })
+
+	aQuietMoment(t, "the heir was the healthy member, time after time", func() bool {
+		var leader int
+		commitUntil(t, g, "a leader that knows who is slow", func() bool {
+			leader = g.Leader()
+			n := g.Nodes[leader]
+			for _, peer := range g.Nodes {
+				n.Client.Probe(peer.Addr)
+			}
+			return leader != slow && n.Client.Slow(g.Nodes[slow].Addr) && n.Client.Healthy(g.Nodes[3-leader-slow].Addr)
+		})
+		for range 20 {
+			if g.Nodes[leader].Member.Heir(t.Context()) == g.Nodes[slow].Addr {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+func TestALeaderStaysUnlessAHealthyMajorityFindsItSlow(t *testing.T) {
+	g := quorumtest.Start(t, 3)
+	slow := g.Leader()
+	judge, other := g.Nodes[(slow+1)%3], g.Nodes[(slow+2)%3]
+	seat := func(n *quorumtest.Node) uint64 { return uint64(n.Member.Server().MemberID()) }
+	leader := seat(g.Nodes[slow])
+	var verdict atomic.Pointer[[]uint64]
+	verdict.Store(new([]uint64))
+	other.Host.ClaimSlow(func() []uint64 { return *verdict.Load() })
+	hangDisk(t, g.Nodes[slow])
+
+	agreed := func(theirs ...uint64) bool {
+		verdict.Store(&theirs)
+		for _, peer := range g.Nodes {
+			judge.Client.Probe(peer.Addr)
+		}
+		return judge.Member.MajorityFindsSlow(t.Context(), leader)
+	}
+	quorumtest.Await(t, "two members to agree", func() bool { return agreed(leader) })
+	for why, theirs := range map[string][]uint64{
+		"the other follower finds it healthy":    nil,
+		"the other follower is slow itself":      {leader, seat(other)},
+		"the other follower finds this one slow": {leader, seat(judge)},
+	} {
+		if agreed(theirs...) {
+			t.Error("the leader would be replaced, though", why)
+		}
+	}
 }

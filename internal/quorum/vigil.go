@@ -36,6 +36,7 @@ func (m *Member) keepVigil(ctx context.Context, e *engine) {
 		}
 		if quiet == quietLooks {
 			if quiet = 0; m.isGone(ctx, e, leader) {
+				suspicions.Inc()
 				m.stand(ctx, e, leader)
 			}
 		}
@@ -73,7 +74,6 @@ func succeeds(outcome <-chan error) bool {
 
 // stand asks for votes, from this member's turn until an election begins or the leader is heard again.
 func (m *Member) stand(ctx context.Context, e *engine, leader uint64) {
-	suspicions.Inc()
 	turn := 0
 	for _, seat := range e.seats().Voters() {
 		if seat.ID != leader && seat.ID < uint64(e.MemberID()) {

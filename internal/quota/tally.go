@@ -58,7 +58,7 @@ func (m *Meter) tallyAddr(client *rpc.Client) (addr string) {
 		}
 	}
 	for _, node := range cluster.Rank(gateways, 0, tallyCandidates) {
-		if addr = node.Addr; client.Healthy(addr) {
+		if addr = node.Addr; client.Alive(addr) {
 			break
 		}
 	}

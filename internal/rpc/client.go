@@ -28,7 +28,7 @@ const (
 // that are already in a socket's buffer cannot be overtaken.
 type lane struct {
 	index int
-	// A peer that is awaited and says nothing is pinged, then counts as unhealthy, then is dropped.
+	// A peer that is awaited and says nothing is pinged, then counts as down, then is dropped.
 	pingAfter, suspectAfter, dropAfter time.Duration
 	// closeAfter is how long a connection is kept unused. Large messages can better afford a handshake.
 	closeAfter time.Duration
@@ -54,6 +54,10 @@ type Client struct {
 
 	mu    sync.RWMutex
 	peers map[string]*peer
+
+	// roundBegan is when the health round that is open did, and own is the judgement of this node.
+	roundBegan atomic.Int64
+	own        record
 }
 
 // NewClient returns a Client that hands calls for the address self straight to local. A process
@@ -112,18 +116,8 @@ func outcome(addr string, reply frame) ([]byte, error) {
 	}
 }
 
-// Healthy reports whether the node at addr is worth trying first, from recent calls alone; one that
-// was never called is. Asking about an unhealthy node has it tried again in the background. This is
-// advice: a busy machine can make a live node look unhealthy for a moment.
-func (c *Client) Healthy(addr string) bool {
-	c.mu.RLock()
-	p := c.peers[addr]
-	c.mu.RUnlock()
-	return p == nil || p.healthy()
-}
-
 // WhileHealthy returns a context for a call that its caller can do without. After a grace, it ends as
-// soon as the node at addr is not Healthy.
+// soon as the node at addr fails a test, which is Healthy or Alive.
 func WhileHealthy(
 	ctx context.Context, healthy func(addr string) bool, addr string, grace time.Duration,
 ) (context.Context, context.CancelFunc) {
@@ -138,10 +132,15 @@ func WhileHealthy(
 
 func (c *Client) isSelf(addr string) bool { return c.local != nil && addr == c.self }
 
-func (c *Client) peer(addr string) *peer {
+// known returns nil for a peer that has not been called.
+func (c *Client) known(addr string) *peer {
 	c.mu.RLock()
-	p := c.peers[addr]
-	c.mu.RUnlock()
+	defer c.mu.RUnlock()
+	return c.peers[addr]
+}
+
+func (c *Client) peer(addr string) *peer {
+	p := c.known(addr)
 	if p != nil {
 		return p
 	}

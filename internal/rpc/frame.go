@@ -34,6 +34,10 @@ type frame struct {
 	timeout time.Duration
 	method  Method
 	body    []byte
+	// An answer says how long its handler ran, and how long its node's disk takes to sync: see health.go.
+	worked, diskLag time.Duration
+	// sent is the caller's time in a ping, and comes back in the pong.
+	sent time.Duration
 }
 
 const maxFrameBytes = MaxMessageBytes + 1<<10
@@ -44,6 +48,9 @@ func (f *frame) fields(c *message.Codec) {
 	message.Int(c, 3, &f.timeout)
 	message.Text(c, 4, &f.method)
 	message.Bytes(c, 5, &f.body)
+	message.Int(c, 6, &f.worked)
+	message.Int(c, 7, &f.diskLag)
+	message.Int(c, 8, &f.sent)
 }
 
 func (f frame) appendTo(buf []byte) []byte {

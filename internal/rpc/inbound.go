@@ -44,7 +44,7 @@ func (in *inbound) serve() error {
 		case frameCancel:
 			in.cancel(f.id)
 		case framePing:
-			in.link.offer(frame{kind: framePong})
+			in.link.offer(frame{kind: framePong, sent: f.sent, diskLag: in.server.disk.lag()})
 		default:
 			return fmt.Errorf("unexpected frame of kind %d", f.kind)
 		}
@@ -64,8 +64,9 @@ func (in *inbound) start(call frame) bool {
 	in.cancels[call.id] = cancel
 
 	in.server.spawn(func() {
+		began := uptime()
 		reply := in.server.run(ctx, call.method, call.body)
-		reply.id = call.id
+		reply.id, reply.worked, reply.diskLag = call.id, uptime()-began, in.server.disk.lag()
 		_ = in.link.send(in.link.dead, reply) // On a dead link, the caller has its answer already.
 		cancel()
 		in.mu.Lock()

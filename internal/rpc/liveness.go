@@ -20,7 +20,7 @@ func (out *outbound) watch() {
 		return
 	case !out.pinged:
 		out.pinged, out.owedSince = true, time.Now().Add(-out.lane.pingAfter)
-		out.link.offer(frame{kind: framePing})
+		out.ping()
 	case silence >= out.lane.dropAfter:
 		out.link.close(errSilent)
 		return
@@ -31,7 +31,7 @@ func (out *outbound) watch() {
 // ping asks for a sign of life, if the link is up.
 func (out *outbound) ping() {
 	if out.connected() {
-		out.link.offer(frame{kind: framePing})
+		out.link.offer(frame{kind: framePing, sent: uptime()})
 	}
 }
 

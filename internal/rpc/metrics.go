@@ -10,6 +10,10 @@ var (
 		Name: "coppice_rpc_connections",
 		Help: "Connections that this node has open to others.",
 	})
+	slowPeers = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "coppice_rpc_slow_peers",
+		Help: "Nodes that lag behind this node's other peers, by their disks, load or network, and are asked last.",
+	})
 	callsServed = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "coppice_rpc_calls_total",
 		Help: "Calls that this node has served, its own included.",

@@ -24,7 +24,7 @@ type outbound struct {
 
 	mu      sync.Mutex
 	lastID  uint64
-	waiting map[uint64]func([]byte, error)
+	waiting map[uint64]awaited
 	used    time.Time
 	// owedSince is when the peer's present silence began to count, or zero if it owes no answer.
 	// A call that gave up leaves the debt, so that short timeouts still find a frozen peer.
@@ -34,11 +34,17 @@ type outbound struct {
 	watchdog  *time.Timer
 }
 
+// awaited is a call that has no answer yet.
+type awaited struct {
+	done func([]byte, error)
+	sent time.Duration
+}
+
 func dial(p *peer, lane lane) *outbound {
 	now := time.Now()
 	out := &outbound{
 		peer: p, lane: lane, ready: make(chan struct{}),
-		waiting: map[uint64]func([]byte, error){}, used: now, owedSince: now,
+		waiting: map[uint64]awaited{}, used: now, owedSince: now,
 	}
 	go out.run()
 	return out
@@ -67,10 +73,10 @@ func (out *outbound) run() {
 	out.link.close(err)
 	out.mu.Lock()
 	waiting := out.waiting
-	out.waiting = map[uint64]func([]byte, error){}
+	out.waiting = map[uint64]awaited{}
 	out.mu.Unlock()
-	for _, done := range waiting {
-		done(nil, noReply(out.peer.addr, context.Cause(out.link.dead)))
+	for _, call := range waiting {
+		call.done(nil, noReply(out.peer.addr, context.Cause(out.link.dead)))
 	}
 }
 
@@ -112,17 +118,22 @@ func (out *outbound) receive() error {
 			return err
 		}
 		out.mu.Lock()
-		done := out.waiting[f.id]
+		call, found := out.waiting[f.id]
 		delete(out.waiting, f.id)
 		out.owedSince, out.pinged = time.Time{}, false
 		if len(out.waiting) > 0 {
 			out.owedSince = time.Now()
 		}
 		out.mu.Unlock()
-		if done != nil {
-			done(outcome(out.peer.addr, f))
+		if found {
+			call.done(outcome(out.peer.addr, f))
 		} else if f.kind == framePong {
 			out.peer.down.Store(false)
+			call.sent = f.sent
+		}
+		// On the other lanes, a wait may be behind large messages.
+		if call.sent != 0 && out.lane == quickLane {
+			out.peer.observe(uptime() - call.sent - f.worked + f.diskLag)
 		}
 	}
 }
@@ -166,7 +177,7 @@ func (out *outbound) expect(done func([]byte, error)) uint64 {
 	out.mu.Lock()
 	defer out.mu.Unlock()
 	out.lastID++
-	out.waiting[out.lastID] = done
+	out.waiting[out.lastID] = awaited{done, uptime()}
 	out.used = time.Now()
 	if out.owedSince.IsZero() {
 		out.owedSince = out.used

@@ -18,6 +18,7 @@ type peer struct {
 	addr   string
 	// down is set when a connection fails, and cleared when one is made.
 	down    atomic.Bool
+	health  record
 	warning rate.Sometimes
 
 	mu     sync.Mutex
@@ -39,7 +40,7 @@ func (p *peer) connectionLocked(lane lane) *outbound {
 	return p.lanes[lane.index]
 }
 
-func (p *peer) healthy() bool {
+func (p *peer) alive() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.down.Load() {

@@ -1,9 +1,12 @@
 package rpc_test
 
 import (
+	"context"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/rpc"
 	"coppice.dev/coppice/internal/rpc/rpctest"
@@ -47,4 +50,33 @@ func BenchmarkIdlePeers(b *testing.B) {
 		b.ReportMetric(float64(cpuUsed()-cpu)/1000/peers, "cpu-µs/peer")
 		b.ReportMetric((held()-memory)/1024/peers, "KiB/peer")
 	}
+}
+
+func TestASlowDiskMakesAPeerSlowButLongWorkDoesNot(t *testing.T) {
+	client, _, sound := pair(t)
+	working, ailing := rpctest.NewPort(t), rpctest.NewPort(t)
+	serve(t, working).Handle("echo", func(context.Context, []byte) ([]byte, error) {
+		time.Sleep(300 * time.Millisecond)
+		return nil, nil
+	})
+	sick, mended := serve(t, ailing), make(chan struct{})
+	go func() {
+		sick.TimeDisk(func() { <-mended })
+		sick.TimeDisk(func() {})
+	}()
+	var longJobs atomic.Int64
+	callAll := func() {
+		client.Start(sound.Addr, "echo", nil, func([]byte, error) {})
+		client.Start(working.Addr, "echo", nil, func([]byte, error) { longJobs.Add(1) })
+	}
+	rpctest.Eventually(t, "the one with the slow disk alone is slow", func() bool {
+		callAll()
+		client.Probe(ailing.Addr)
+		return longJobs.Load() > 60 && client.Slow(ailing.Addr) && client.Alive(ailing.Addr) && client.Healthy(working.Addr)
+	})
+	close(mended)
+	rpctest.Eventually(t, "it has recovered, with no call to it", func() bool {
+		callAll()
+		return client.Healthy(ailing.Addr)
+	})
 }

@@ -3,7 +3,7 @@
 //
 // A call runs at most once. It ends in one of four ways that the caller can tell apart (I3): a
 // reply, the handler's own error, ErrNotSent or ErrNoReply. Connections are lazy, capped and shared,
-// and a peer is pinged only while someone is waiting for it (I7).
+// and a peer is pinged only while someone is waiting for it or asking about it (I7). See health.go.
 package rpc
 
 import (

@@ -16,7 +16,7 @@ import (
 const (
 	// callTimeout bounds a call to a node that answers pings but whose disk hangs.
 	callTimeout = 10 * time.Second
-	// A node that is full, or that was slow to write, is chosen last for a while.
+	// A node that is full is chosen last for a while.
 	shunFor = 2 * time.Second
 	// deleteGrace is how long a deletion waits for a node that falls silent meanwhile.
 	deleteGrace = time.Second
@@ -30,6 +30,8 @@ type Client struct {
 
 	layout atomic.Pointer[layout]
 	loads  sync.Map // cluster.NodeID to *load
+
+	puts, smallReads, largeReads rpc.Timing
 }
 
 // load is what a Client has lately asked of a node, and how that went.
@@ -120,10 +122,10 @@ func (c *Client) deleteUnlessAway(ctx context.Context, id cluster.NodeID, names 
 	}
 	done := make(chan error, 1)
 	go func() { done <- c.DeleteOn(context.WithoutCancel(ctx), id, names...) }()
-	if !c.calls.Healthy(node.Addr) {
+	if !c.calls.Alive(node.Addr) {
 		return nil
 	}
-	waiting, stop := rpc.WhileHealthy(ctx, c.calls.Healthy, node.Addr, deleteGrace)
+	waiting, stop := rpc.WhileHealthy(ctx, c.calls.Alive, node.Addr, deleteGrace)
 	defer stop()
 	select {
 	case err := <-done:

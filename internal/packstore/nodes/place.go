@@ -139,7 +139,8 @@ func (c *Client) Spares(holders []cluster.NodeID) []cluster.NodeID {
 		}
 	}
 	spares := c.extend(&l, held, len(held)+l.state.Replicas)[len(held):]
-	return ids(slices.DeleteFunc(spares, func(n cluster.Node) bool { return !c.willing(n) }))
+	unable := func(n cluster.Node) bool { return !c.calls.Alive(n.Addr) || c.load(n.ID).shunned() }
+	return ids(slices.DeleteFunc(spares, unable))
 }
 
 func ids(nodes []cluster.Node) []cluster.NodeID {

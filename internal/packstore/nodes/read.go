@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// readHedgeAfter is how long a read waits for one copy before asking for the next as well.
-	readHedgeAfter = 50 * time.Millisecond
 	// bulkBlocks is the size from which a read keeps out of the way of small calls.
 	bulkBlocks = 8
 )
@@ -41,7 +39,11 @@ func (c *Client) readChunk(
 ) ([]byte, [][]byte, error) {
 	sources, req := c.sources(at), request{name: at.Name, size: at.Size, first: first, count: uint64(count)}.encode()
 	answers := make(chan answer, len(sources))
-	timer := time.NewTimer(readHedgeAfter)
+	timing, began := &c.smallReads, time.Now()
+	if count >= bulkBlocks {
+		timing = &c.largeReads
+	}
+	timer := time.NewTimer(timing.HedgeAfter())
 	defer timer.Stop()
 	var failures []error
 	// hope is whether some node that failed may yet turn out to have the blocks.
@@ -58,12 +60,13 @@ func (c *Client) readChunk(
 		case a := <-answers:
 			blocks, err := a.check(at, first, count)
 			if err == nil {
+				timing.Observe(time.Since(began))
 				return a.sealed, blocks, nil
 			}
 			readFailovers.Inc()
 			failures, hope = append(failures, err), hope || a.mayHave(err)
 		case <-timer.C:
-			if timer.Reset(readHedgeAfter); asked == len(sources) {
+			if timer.Reset(timing.HedgeAfter()); asked == len(sources) {
 				return nil, nil, readFailure(at, append(failures, errSlow))
 			}
 		case <-ctx.Done():

@@ -52,9 +52,6 @@ func (r *replication) run(ctx context.Context, first []cluster.Node) ([]cluster.
 			if r.limit > 0 && time.Since(start) >= r.limit {
 				return nil, r.failure()
 			}
-			for _, node := range r.pending {
-				r.client.load(node.ID).shun()
-			}
 			r.tryAnother()
 		case <-ctx.Done():
 			return nil, ctx.Err()

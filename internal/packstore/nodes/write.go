@@ -17,7 +17,6 @@ const (
 	maxBacklogBytes = 32 << 20
 	// putOverheadBytes is added to the size of each, which bounds their number too.
 	putOverheadBytes = 8 << 10
-	putHedgeAfter    = 150 * time.Millisecond
 )
 
 var (
@@ -85,6 +84,7 @@ func (w *writer) Commit() (packstore.Location, error) {
 		at.Nodes, err = w.stream.commit(w.ctx, w.size)
 	} else {
 		at.Nodes, err = w.client.put(w.ctx, w.name, w.chunk.Bytes())
+		w.client.puts.Observe(time.Since(start))
 	}
 	commitSeconds.Observe(time.Since(start).Seconds())
 	w.finish()
@@ -113,7 +113,7 @@ func (w *writer) finish() {
 func (c *Client) put(ctx context.Context, name packstore.Name, data []byte) ([]cluster.NodeID, error) {
 	req := request{name: name, size: int64(len(data))}.encodeSealing(data)
 	cost := int64(len(req) + putOverheadBytes)
-	r := replication{client: c, layout: c.currentLayout().forSmall(name.Slot), hedgeAfter: putHedgeAfter, limit: callTimeout}
+	r := replication{client: c, layout: c.currentLayout().forSmall(name.Slot), hedgeAfter: c.puts.HedgeAfter(), limit: callTimeout}
 	r.send = func(node cluster.Node, done func(error)) {
 		load := c.load(node.ID)
 		sent := func(_ []byte, err error) {

@@ -1,0 +1,150 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const ms = time.Millisecond
+
+// panel is a node that hears from its peers by the round, with no network.
+type panel struct {
+	*Client
+	now time.Duration
+}
+
+func newPanel() *panel {
+	return &panel{Client: &Client{self: "self", local: new(Server), peers: map[string]*peer{}}}
+}
+
+// rounds has peer i lag by lags[i] for n rounds, or say nothing if that is zero. It returns who is then slow.
+func (p *panel) rounds(n int, lags ...time.Duration) (slow []int) {
+	for range n {
+		for i, lag := range lags {
+			if lag > 0 {
+				p.peer(fmt.Sprint(i)).health.add(lag)
+			}
+		}
+		p.now += healthRound
+		p.endRound(p.now)
+	}
+	for i := range lags {
+		if p.peer(fmt.Sprint(i)).health.slow.Load() {
+			slow = append(slow, i)
+		}
+	}
+	return slow
+}
+
+func TestOnlyAPeerThatLagsBehindTheOthersIsSlow(t *testing.T) {
+	for name, c := range map[string]struct {
+		lags []time.Duration
+		want []int
+	}{
+		"one of two":             {[]time.Duration{2 * ms, 42 * ms}, []int{1}},
+		"a minority":             {[]time.Duration{50 * ms, 2 * ms, 3 * ms, 900 * ms, 1 * ms}, []int{0, 3}},
+		"all, so it is our own":  {[]time.Duration{42 * ms, 45 * ms, 41 * ms}, nil},
+		"far zones":              {[]time.Duration{1 * ms, 60 * ms, 70 * ms, 65 * ms}, nil},
+		"by too little to count": {[]time.Duration{ms / 10, 10 * ms}, nil},
+		"with none to compare":   {[]time.Duration{0, 500 * ms}, nil},
+	} {
+		if got := newPanel().rounds(lateRounds, c.lags...); !slices.Equal(got, c.want) {
+			t.Errorf("%s: %v are slow, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestOnePauseIsNotSlownessButLostPacketsAre(t *testing.T) {
+	p := newPanel()
+	stall := func() []int {
+		p.rounds(2, ms, 0)
+		p.rounds(1, ms, 200*ms)
+		return p.rounds(2, ms, ms)
+	}
+	for range 5 {
+		if stall() != nil {
+			t.Fatal("a peer is slow for a pause now and then")
+		}
+		p.rounds(16, ms, ms)
+	}
+	stall()
+	stall()
+	if stall() == nil {
+		t.Error("a peer that stalls twice a second is not slow")
+	}
+}
+
+func TestProbationNeedsAnswersAndDoublesAfterARelapse(t *testing.T) {
+	p := newPanel()
+	for _, want := range []time.Duration{minProbation, 2 * minProbation, 4 * minProbation} {
+		p.rounds(lateRounds, ms, time.Second)
+		if p.rounds(100, ms, 0, ms) == nil {
+			t.Fatal("a peer recovered by saying nothing")
+		}
+		began := p.now
+		for p.rounds(1, ms, ms) != nil {
+		}
+		if p.now-began != want {
+			t.Errorf("the probation took %v, want %v", p.now-began, want)
+		}
+	}
+}
+
+func TestANodeKnowsThatItsOwnDiskIsSlow(t *testing.T) {
+	p := newPanel()
+	p.local.disk.last.Store(int64(100 * ms))
+	if p.rounds(lateRounds, 90*ms, 110*ms); !p.Healthy("self") {
+		t.Error("it is slow, with a disk like the others'")
+	}
+	if p.rounds(lateRounds, ms, ms); p.Healthy("self") || !p.Alive("self") {
+		t.Error("it is not slow")
+	}
+}
+
+func TestHedgesAreFewAtAnySpeed(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, mean := range []time.Duration{8 * ms, 40 * ms} {
+		var timing Timing
+		hedged := 0
+		for i := range 20_000 {
+			took := time.Duration(random.ExpFloat64() * float64(mean))
+			if i >= 10_000 && took > timing.HedgeAfter() {
+				hedged++
+			}
+			timing.Observe(took)
+		}
+		if hedged < 50 || hedged > 500 {
+			t.Errorf("of 10,000 calls that take %v, %d were hedged", mean, hedged)
+		}
+	}
+}
+
+func TestHedgeTriesTheNextWhenOneFailsOrIsOverdue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var timing Timing
+		began, overdue, failure := time.Now(), timing.HedgeAfter(), errors.New("failed")
+		got, err := Hedge(t.Context(), &timing, 4, func(ctx context.Context, i int) (int, error) {
+			switch i {
+			case 0:
+				<-ctx.Done()
+				return i, ctx.Err()
+			case 1:
+				return i, failure
+			}
+			return i, nil
+		})
+		if got != 2 || err != nil || time.Since(began) != overdue {
+			t.Errorf("got %d, %v after %v", got, err, time.Since(began))
+		}
+		_, err = Hedge(t.Context(), &timing, 2, func(context.Context, int) (int, error) { return 0, failure })
+		if !errors.Is(err, failure) {
+			t.Errorf("when all failed: %v", err)
+		}
+	})
+}
