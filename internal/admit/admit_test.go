@@ -1,14 +1,18 @@
 package admit
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"coppice.dev/coppice/internal/wait"
 )
 
 // These tests run on synctest's clock, so their times are exact and take no time.
@@ -173,4 +177,102 @@ func TestPacerChargesOnlyForWhatItAllows(t *testing.T) {
 			t.Errorf("allowed %d, or keys are not apart", allowed)
 		}
 	})
+}
+
+// crowd sends requests at a rate for 10 s, each of which holds its slot for a time, and counts the refused.
+func crowd(t *testing.T, lanes *Lanes[int], stage Stage, perSecond int, hold time.Duration) (refused int64) {
+	var refusals atomic.Int64
+	var all sync.WaitGroup
+	for i := range 10 * perSecond {
+		all.Go(func() {
+			if leave, err := lanes.Enter(t.Context(), 0, Caller{Credential: fmt.Sprint(stage, i)}, stage); err != nil {
+				refusals.Add(1)
+			} else {
+				time.Sleep(hold)
+				leave()
+			}
+		})
+		time.Sleep(time.Second / time.Duration(perSecond))
+	}
+	all.Wait()
+	return refusals.Load()
+}
+
+func TestALaneWidensForASlowNetworkAlone(t *testing.T) {
+	for _, c := range []struct {
+		name      string
+		busy      bool
+		perSecond int
+		hold      time.Duration
+		refuses   bool
+	}{
+		{"a slow network", false, 250, 100 * time.Millisecond, false},
+		{"busy cores", true, 250, 100 * time.Millisecond, true},
+		{"a queue at another node", false, 25, time.Second, true},
+		{"more than the widest", false, 500, 100 * time.Millisecond, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			coresBusy.Store(c.busy)
+			defer coresBusy.Store(false)
+			refused := crowd(t, NewWideningLanes[int]("test", 8, 32, 4096), New, c.perSecond, c.hold)
+			if (refused > 0) != c.refuses {
+				t.Errorf("with %s, %d were refused", c.name, refused)
+			}
+		})
+	}
+}
+
+func TestPushesGoBeforeFetchesButDoNotStarveThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lanes := NewLanes[int]("test", 2, 4096) // 200 a second
+		both := func(pushRate, fetchRate int) (pushesRefused, fetchesRefused int64) {
+			var fetchers sync.WaitGroup
+			fetchers.Go(func() { fetchesRefused = crowd(t, lanes, NewFetch, fetchRate, 10*time.Millisecond) })
+			pushesRefused = crowd(t, lanes, New, pushRate, 10*time.Millisecond)
+			fetchers.Wait()
+			return pushesRefused, fetchesRefused
+		}
+		if pushes, fetches := both(160, 400); pushes > 0 || fetches == 0 {
+			t.Errorf("among too many fetches, %d pushes and %d fetches were refused", pushes, fetches)
+		}
+		if pushes, fetches := both(400, 20); pushes == 0 || fetches > 0 {
+			t.Errorf("among too many pushes, %d pushes and %d fetches were refused", pushes, fetches)
+		}
+	})
+}
+
+func TestBackgroundWorkYieldsOnlyToBusyCoresAndNotForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer coresBusy.Store(false)
+		for busy, want := range map[bool]time.Duration{false: 0, true: maxYield} {
+			coresBusy.Store(busy)
+			began := time.Now()
+			if Yield(t.Context()); time.Since(began) != want {
+				t.Errorf("with busy cores %t, it waited %v", busy, time.Since(began))
+			}
+		}
+	})
+}
+
+func TestMoreWorkThanCoresIsMeasured(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	var all sync.WaitGroup
+	defer all.Wait()
+	defer cancel()
+	all.Go(func() { MeasureCores(ctx) })
+	for range 64 {
+		all.Go(func() {
+			for ctx.Err() == nil {
+				for began := time.Now(); time.Since(began) < time.Millisecond; { //nolint:revive // It is the work.
+				}
+				runtime.Gosched()
+			}
+		})
+	}
+	for !coresBusy.Load() {
+		if !wait.For(ctx, measureEvery) {
+			t.Fatal("the cores never counted as busy")
+		}
+	}
 }

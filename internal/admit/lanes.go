@@ -19,6 +19,13 @@ const (
 	// Work that has begun was paid for in part already, and is the last to be refused.
 	begunPatience = 5 * time.Second
 	bulkPatience  = time.Minute
+
+	// While pushes and fetches both wait, a new fetch gets one turn in fetchShare.
+	fetchShare = 8
+
+	// A lane widens only while most of its last turnMemory callers were done within quickTurn. If they take
+	// longer, the queue is at some shard or disk, and more callers would only add to it.
+	quickTurn, turnMemory = 500 * time.Millisecond, 32
 )
 
 // ErrOverloaded means that a caller's turn did not come, and nothing was done.
@@ -36,50 +43,104 @@ type Stage string
 
 // The stages.
 const (
-	// New work is the first request of a push or fetch.
+	// New work is a first request, such as a push's advertisement.
 	New Stage = "new"
+	// NewFetch is the first request of a fetch. It is the first to be refused, since a push saves someone's work.
+	NewFetch Stage = "new fetch"
 	// Begun work follows a request that was served.
 	Begun Stage = "begun"
 	// Bulk work is a long transfer, which waits behind others as long.
 	Bulk Stage = "bulk"
 )
 
-// Lanes lets a fixed number of callers into the lane of each key. An idle lane takes no memory.
+// Lanes lets a bounded number of callers into the lane of each key. An idle lane takes no memory.
 type Lanes[K comparable] struct {
-	slots      int
-	maxWaiting int
-	metrics    laneMetrics
+	slots, widest int
+	maxWaiting    int
+	metrics       laneMetrics
 
 	mu    sync.Mutex
 	lanes map[K]*lane
 }
 
 type lane struct {
-	running         int
-	shares          shares
-	waiting         turns
+	running int
+	shares  shares
+	// quickness rises by one for each quick turn and falls for each slow one, within turnMemory/2 of zero.
+	quickness int
+	// New fetches have a queue of their own, which has been passed over so many times in a row.
+	others, fetches queue
+	passedOver      int
+}
+
+type queue struct {
+	turns
 	overloadedUntil time.Time
+}
+
+func (at *lane) queue(stage Stage) *queue {
+	if stage == NewFetch {
+		return &at.fetches
+	}
+	return &at.others
+}
+
+// next removes the waiter whose turn it is, if any.
+func (at *lane) next() *waiter {
+	if at.fetches.len == 0 {
+		return at.others.pop()
+	}
+	at.passedOver++
+	if at.others.len > 0 && at.passedOver < fetchShare {
+		return at.others.pop()
+	}
+	at.passedOver = 0
+	return at.fetches.pop()
 }
 
 // NewLanes returns lanes that each run slots callers, and queue about maxWaiting more. The name
 // labels their metrics.
 func NewLanes[K comparable](name string, slots, maxWaiting int) *Lanes[K] {
-	return &Lanes[K]{slots: slots, maxWaiting: maxWaiting, metrics: metricsFor(name), lanes: map[K]*lane{}}
+	return NewWideningLanes[K](name, slots, slots, maxWaiting)
+}
+
+// NewWideningLanes returns lanes for short work that waits for other nodes. On a slower network the same
+// load needs more slots, so each lane runs up to widest callers while the cores are not busy.
+func NewWideningLanes[K comparable](name string, slots, widest, maxWaiting int) *Lanes[K] {
+	return &Lanes[K]{slots: slots, widest: widest, maxWaiting: maxWaiting, metrics: metricsFor(name), lanes: map[K]*lane{}}
 }
 
 // Enter waits for the caller's turn. Unless it fails, the caller must call leave, once.
 func (l *Lanes[K]) Enter(ctx context.Context, key K, who Caller, stage Stage) (leave func(), err error) {
 	w, patience, reserved, err := l.join(key, who, stage)
 	if w != nil {
-		err = l.await(ctx, key, w, patience)
+		err = l.await(ctx, key, stage, w, patience)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return func() { l.leave(key, who, reserved) }, nil
+	began := time.Now()
+	return func() { l.leave(key, who, reserved, time.Since(began)) }, nil
 }
 
-func (l *Lanes[K]) await(ctx context.Context, key K, w *waiter, patience time.Duration) error {
+func (l *Lanes[K]) hasRoom(at *lane) bool {
+	return at.running < l.slots || at.running < l.widest && at.quickness > 0 && !coresBusy.Load()
+}
+
+// admitWaiters fills the room that a lane has.
+func (l *Lanes[K]) admitWaiters(at *lane) {
+	for l.hasRoom(at) {
+		w := at.next()
+		if w == nil {
+			return
+		}
+		at.running++
+		at.shares.add(w.who, +1, l.slots)
+		close(w.admitted)
+	}
+}
+
+func (l *Lanes[K]) await(ctx context.Context, key K, stage Stage, w *waiter, patience time.Duration) error {
 	l.metrics.waiting.Inc()
 	defer l.metrics.waiting.Dec()
 	timer := time.NewTimer(patience)
@@ -88,9 +149,9 @@ func (l *Lanes[K]) await(ctx context.Context, key K, w *waiter, patience time.Du
 	case <-w.admitted:
 		return nil
 	case <-timer.C:
-		return l.giveUp(key, w, ErrOverloaded)
+		return l.giveUp(key, stage, w, ErrOverloaded)
 	case <-ctx.Done():
-		return l.giveUp(key, w, ctx.Err())
+		return l.giveUp(key, stage, w, ctx.Err())
 	}
 }
 
@@ -103,7 +164,8 @@ func (l *Lanes[K]) join(key K, who Caller, stage Stage) (_ *waiter, patience tim
 		at = &lane{}
 		l.lanes[key] = at
 	}
-	if at.running < l.slots {
+	l.admitWaiters(at)
+	if l.hasRoom(at) {
 		at.running++
 		at.shares.add(who, +1, l.slots)
 		return nil, 0, false, nil
@@ -112,8 +174,9 @@ func (l *Lanes[K]) join(key K, who Caller, stage Stage) (_ *waiter, patience tim
 		return nil, 0, true, nil
 	}
 	// Half of the queue is kept for callers who have no one in it.
-	if n := at.waiting.len; n >= l.maxWaiting || n >= l.maxWaiting/2 && at.waiting.has(who) {
-		at.overloadedUntil = time.Now().Add(overloadMemory)
+	waiting := at.queue(stage)
+	if n := waiting.len; n >= l.maxWaiting || n >= l.maxWaiting/2 && waiting.has(who) {
+		waiting.overloadedUntil = time.Now().Add(overloadMemory)
 		l.metrics.refused.Inc()
 		return nil, 0, false, ErrOverloaded
 	}
@@ -123,13 +186,13 @@ func (l *Lanes[K]) join(key K, who Caller, stage Stage) (_ *waiter, patience tim
 		patience = begunPatience
 	case stage == Bulk:
 		patience = bulkPatience
-	case time.Now().Before(at.overloadedUntil):
+	case time.Now().Before(waiting.overloadedUntil):
 		patience = overloadPatience
 	}
-	return at.waiting.push(who, stage), patience, false, nil
+	return waiting.push(who, stage), patience, false, nil
 }
 
-func (l *Lanes[K]) giveUp(key K, w *waiter, why error) error {
+func (l *Lanes[K]) giveUp(key K, stage Stage, w *waiter, why error) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	select {
@@ -137,17 +200,17 @@ func (l *Lanes[K]) giveUp(key K, w *waiter, why error) error {
 		return nil
 	default:
 	}
-	at := l.lanes[key]
-	at.waiting.remove(w)
+	waiting := l.lanes[key].queue(stage)
+	waiting.remove(w)
 	if errors.Is(why, ErrOverloaded) {
-		at.overloadedUntil = time.Now().Add(overloadMemory)
+		waiting.overloadedUntil = time.Now().Add(overloadMemory)
 		l.metrics.refused.Inc()
 	}
 	return why
 }
 
 // leave hands the caller's slot to whoever is next.
-func (l *Lanes[K]) leave(key K, who Caller, reserved bool) {
+func (l *Lanes[K]) leave(key K, who Caller, reserved bool, took time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	at := l.lanes[key]
@@ -156,12 +219,13 @@ func (l *Lanes[K]) leave(key K, who Caller, reserved bool) {
 	} else {
 		at.shares.add(who, -1, l.slots)
 		at.running--
-		if next := at.waiting.pop(); next != nil {
-			at.running++
-			at.shares.add(next.who, +1, l.slots)
-			close(next.admitted)
-		}
 	}
+	if took < quickTurn {
+		at.quickness = min(at.quickness+1, turnMemory/2)
+	} else {
+		at.quickness = max(at.quickness-1, -turnMemory/2)
+	}
+	l.admitWaiters(at)
 	if at.running+at.shares.reserved == 0 {
 		delete(l.lanes, key)
 	}

@@ -14,6 +14,10 @@ var (
 		Name: "coppice_admission_refused_total",
 		Help: "Requests whose turn did not come, by kind of lane.",
 	}, []string{"lane"})
+	busySeconds = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_admission_cores_busy_seconds_total",
+		Help: "Time in which work queued for this node's cores, so that fewer requests were let in and background work gave way.",
+	})
 	paced = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_admission_paced_total",
 		Help: "Answers that were held back to slow a crowd of retrying clients.",

@@ -28,6 +28,8 @@ const (
 	slotsPerCore = 16
 	minNodeSlots = 128
 	maxNodeSlots = 512
+	// While the cores are not busy there are up to widening times as many, within maxWideSlots.
+	widening, maxWideSlots = 4, 1024
 	// One shard's requests may take shardSixteenths of the slots, and one ref's may take refSlots. Any two shards
 	// must overfill the node: only pushes that wait for its slots make an overload reach the advertisements.
 	shardSixteenths = 9
@@ -85,10 +87,11 @@ type admission struct {
 
 func newAdmission() *admission {
 	slots := min(max(slotsPerCore*runtime.GOMAXPROCS(0), minNodeSlots), maxNodeSlots)
+	widest := min(widening*slots, maxWideSlots)
 	return &admission{
 		refs:          admit.NewLanes[refstore.Key]("ref", refSlots, maxRefWaiting),
-		shards:        admit.NewLanes[cluster.ShardID]("shard", slots*shardSixteenths/16, maxWaiting),
-		node:          admit.NewLanes[struct{}]("node", slots, maxWaiting),
+		shards:        admit.NewWideningLanes[cluster.ShardID]("shard", slots*shardSixteenths/16, widest*shardSixteenths/16, maxWaiting),
+		node:          admit.NewWideningLanes[struct{}]("node", slots, widest, maxWaiting),
 		callerUploads: admit.NewLanes[admit.Caller]("caller_upload", callerUploadSlots, maxWaiting),
 		uploads:       admit.NewLanes[struct{}]("upload", uploadSlots, maxWaiting),
 		downloads:     admit.NewLanes[struct{}]("download", downloadSlots, maxWaiting),

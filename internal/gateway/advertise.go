@@ -118,7 +118,7 @@ func (g *Gateway) list(
 ) error {
 	named := view.NamedRef(prefixes)
 	g.races.beforeListing(ctx, x.Call, named)
-	if err := x.turn.workOnShard(ctx, named, admit.New); err != nil {
+	if err := x.turn.workOnShard(ctx, named, admit.NewFetch); err != nil {
 		return err
 	}
 	listing, err := g.Views.ForFetch(ctx, x.Caller, prefixes, x.turn.lengthen)

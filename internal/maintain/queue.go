@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"coppice.dev/coppice/internal/admit"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/line"
 )
@@ -13,6 +14,10 @@ import (
 // maxQueuedLines bounds a queue (I7). A line that does not fit is found again by its next push, or
 // by a survey.
 const maxQueuedLines = 16 << 10
+
+// A line's turn gives way to requests only while the queue is shorter than maxYieldingLines. So on a node
+// that is always busy, merges are late by a second or so, and still keep pace with pushes.
+const maxYieldingLines = 16
 
 type lineKey struct {
 	repo cluster.RepoID
@@ -62,6 +67,9 @@ func (q *queue) serve(ctx context.Context, width int, turn func(lineKey) (again 
 			for {
 				select {
 				case key := <-q.waiting:
+					if len(q.waiting) < maxYieldingLines {
+						admit.Yield(ctx)
+					}
 					if turn(key) {
 						q.waiting <- key
 					} else {

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"coppice.dev/coppice/internal/admit"
 	"coppice.dev/coppice/internal/auth"
 	"coppice.dev/coppice/internal/catalog"
 	"coppice.dev/coppice/internal/clock"
@@ -151,6 +152,7 @@ func (n *node) connect(ctx context.Context) (err error) {
 	n.onStop(func() { n.closeDisk() })
 	n.onStop(n.server.Close)
 	n.background(n.timeDisk)
+	n.background(admit.MeasureCores)
 	if err := n.checkAddress(ctx); err != nil {
 		return err
 	}

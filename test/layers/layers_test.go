@@ -12,7 +12,8 @@ const internal = "coppice.dev/coppice/internal/"
 
 // floors lists the folders of internal/, lowest first. A folder's subfolders belong to it.
 var floors = [][]string{
-	{"wire", "message", "wait", "space", "limit", "admit", "panics", "audit"},
+	{"wire", "message", "wait", "space", "limit", "panics", "audit"},
+	{"admit"},
 	{"budget"},
 	{"git"},
 	{"rpc", "bench", "importer"}, // the last two are clients, and know nothing of the server
