@@ -20,7 +20,7 @@ const (
 	// written between the two is fetched in vain.
 	shelvesPerCall = 16
 	// A node that is not settled moves this many shelves at a time, and any other one.
-	urgentTransfers = 16
+	urgentTransfers = 64
 )
 
 var errStartOver = errors.New("this node's disk has lost hints again")

@@ -62,20 +62,34 @@ func replacedHold(repo cluster.RepoID, ref string, packs []line.Pack) refstore.S
 	return hold.put()
 }
 
-// Relocate records where the copies of a pack of a line now are.
-func (l *Ledger) Relocate(ctx context.Context, name line.Name, k line.Pack, to packstore.Location) (*Record, error) {
-	return l.amendLine(ctx, k.Name.Repo, name, nil, func(r *Record) (*refstore.Txn, error) {
-		i := r.Line.PackAt(k.Last)
-		switch {
-		case i == len(r.Line.Packs) || r.Line.Packs[i].Name != to.Name:
-			return nil, ErrOutdated
-		case slices.Equal(r.Line.Packs[i].Nodes, to.Nodes):
-			return nil, nil
-		case !slices.Equal(r.Line.Packs[i].Nodes, k.Nodes):
-			return nil, ErrOutdated
+// Relocation gives a pack of a line other nodes.
+type Relocation struct {
+	// Pack is as the line had it. If it has since left the line or been moved, the Relocation is void.
+	Pack line.Pack
+	To   []cluster.NodeID
+}
+
+// Done reports whether a line has the pack on its new nodes.
+func (m Relocation) Done(l *line.Line) bool { return packOn(l, m.Pack.Name, m.To) >= 0 }
+
+// packOn returns where a line has a pack, if that lists just these nodes, and otherwise -1.
+func packOn(l *line.Line, name packstore.Name, nodes []cluster.NodeID) int {
+	return slices.IndexFunc(l.Packs, func(k line.Pack) bool { return k.Name == name && slices.Equal(k.Nodes, nodes) })
+}
+
+// Relocate records, in one swap, where the copies of some packs of a line now are. The record that it returns
+// tells which of the moves are Done.
+func (l *Ledger) Relocate(ctx context.Context, name line.Name, moves ...Relocation) (*Record, error) {
+	return l.amendLine(ctx, moves[0].Pack.Name.Repo, name, nil, func(r *Record) (txn *refstore.Txn, _ error) {
+		for _, m := range moves {
+			if i := packOn(r.Line, m.Pack.Name, m.Pack.Nodes); i >= 0 {
+				to := m.Pack.Location
+				to.Nodes = m.To
+				r.Line, _ = r.Line.Replace(r.Line.Packs[i:i+1], to)
+				txn = &refstore.Txn{}
+			}
 		}
-		r.Line, _ = r.Line.Replace([]line.Pack{k}, to)
-		return &refstore.Txn{}, nil
+		return txn, nil
 	})
 }
 
@@ -83,9 +97,7 @@ func (l *Ledger) Relocate(ctx context.Context, name line.Name, k line.Pack, to p
 // or its copies have moved.
 func (l *Ledger) SetLost(ctx context.Context, name line.Name, k line.Pack, lost bool) error {
 	_, err := l.amendLine(ctx, k.Name.Repo, name, nil, func(r *Record) (*refstore.Txn, error) {
-		i := slices.IndexFunc(r.Line.Packs, func(now line.Pack) bool {
-			return now.Name == k.Name && slices.Equal(now.Nodes, k.Nodes)
-		})
+		i := packOn(r.Line, k.Name, k.Nodes)
 		switch {
 		case i < 0:
 			return nil, ErrOutdated

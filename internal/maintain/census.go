@@ -34,6 +34,8 @@ type census struct {
 	evidence evidence
 
 	repairs findings[repair]
+	// needRepair holds the slots of all the repairs, even of those that were too many to keep.
+	needRepair cluster.SlotSet
 	// suspects may be lost, or may be lost no longer.
 	suspects findings[linePack]
 	expired  findings[*ledger.Record]
@@ -49,10 +51,10 @@ type census struct {
 func (s *steward) takeCensus(
 	ctx context.Context, ids []cluster.NodeID, slots []cluster.Slot, examineLine func(*census, *ledger.Record),
 ) (c *census, err error) {
-	if err := s.looking.Acquire(ctx, 1); err != nil {
+	if err := s.looking.Acquire(ctx, sideBySide); err != nil {
 		return nil, err
 	}
-	defer s.looking.Release(1)
+	defer s.looking.Release(sideBySide)
 	c = &census{
 		inventory: s.takeInventory(ctx, ids, slots, s.inBucket), state: s.Catalog.State(),
 		repos: map[cluster.RepoID]*cluster.Repo{}, holders: map[cluster.NodeID]bool{},
@@ -76,6 +78,12 @@ func (s *steward) takeCensus(
 		return nil
 	})
 	return c, err
+}
+
+// scanned is what the census counts as, towards scannedPerSecond.
+func (c *census) scanned() int {
+	return c.records + c.inventory.copies + scannedPerNode*len(c.inventory.heard) +
+		scannedPerHint*(len(c.sample)+len(c.shared.items))
 }
 
 // spareUnreadable keeps the packs of each slot that has an unreadable record, which may name any of them.
@@ -115,7 +123,7 @@ func (c *census) examine(e refstore.Entry) *ledger.Record {
 
 func (s *steward) examineLine(c *census, r *ledger.Record) {
 	key := lineKey{r.Key.Repo, r.Line.Name}
-	c.checkCopies(key, r.Line)
+	c.checkCopies(r)
 	if lasting(r) {
 		c.checkLost(r.Line)
 	}

@@ -120,10 +120,13 @@ func (w *Worker) do(ctx context.Context, duty cluster.ShardID) {
 	} else {
 		s := newSteward(w, duty)
 		defer s.forgetMetrics()
-		w.stewards.Store(s, nil)
-		defer w.stewards.Delete(s)
+		r := newRepairer(w, duty)
+		w.repairers.Store(r, nil)
+		defer w.repairers.Delete(r)
+		survey := func(ctx context.Context) (time.Duration, error) { return s.survey(ctx, r) }
 		running.Go(func() { repeat(ctx, "sweep", s.sweep) })
-		running.Go(func() { repeat(ctx, "survey", s.surveyAndRest) })
+		running.Go(func() { repeat(ctx, "survey", survey) })
+		running.Go(func() { r.run(ctx) })
 		b := newBucketSteward(s)
 		running.Go(func() { repeat(ctx, "sweep", b.sweepBucket) })
 		running.Go(func() { repeat(ctx, "survey", b.surveyBucket) })

@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -9,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
@@ -28,6 +31,8 @@ const (
 	hintSample = 32
 	// hintsPerRoot is how many of the lines that hints name for one root are looked at.
 	hintsPerRoot = 64
+	// rootsSideBySide is how many roots of one orphan are looked up at a time.
+	rootsSideBySide = 16
 )
 
 var hintsPerPut = limit.Of(1024, 3)
@@ -111,29 +116,40 @@ func (w *Worker) dropStrayHints(ctx context.Context, orphan packstore.Location) 
 	}
 	ctx, cancel := context.WithTimeout(ctx, callPatience)
 	defer cancel()
-	batch, reader := hintBatch{store: w.History.Hints}, w.History.NewReader(repo)
+	batch := hintBatch{store: w.History.Hints}
+	var roots errgroup.Group
+	roots.SetLimit(rootsSideBySide)
 	err := w.eachRoot(ctx, []packstore.Location{orphan}, func(id object.ID) error {
-		hints, err := w.rootHints(ctx, repo.ID, id)
-		for _, h := range hints {
-			// Another may be that of a second try, which is still under way.
-			if !bytes.Equal(h.Value, history.WrittenWith(orphan.Name)) {
-				continue
-			}
-			if holds, err := lineHolds(ctx, reader, history.HintedLine(h), id); err != nil {
-				return err
-			} else if !holds {
-				// The removal is only just later, so that it loses to any push that writes the hint anew.
-				if err := batch.add(ctx, removal(h, h.Stamp.Add(time.Nanosecond))); err != nil {
-					return err
-				}
-			}
-		}
-		return err
+		roots.Go(func() error { return w.dropStrayHint(ctx, &batch, repo, orphan.Name, id) })
+		return ctx.Err()
 	})
+	err = cmp.Or(roots.Wait(), err)
 	if errors.Is(err, packstore.ErrGone) || errors.Is(err, pack.ErrFormat) || errors.Is(err, pack.ErrDamaged) {
 		err = nil // Its hold was swept after it was listed, or it is a piece of the ref log, which has no hints.
 	}
 	return errors.Join(err, batch.flush(ctx))
+}
+
+// dropStrayHint is dropStrayHints for one root of the orphan.
+func (w *Worker) dropStrayHint(
+	ctx context.Context, batch *hintBatch, repo *cluster.Repo, orphan packstore.Name, root object.ID,
+) error {
+	hints, err := w.rootHints(ctx, repo.ID, root)
+	for _, h := range hints {
+		// Another may be that of a second try, which is still under way.
+		if !bytes.Equal(h.Value, history.WrittenWith(orphan)) {
+			continue
+		}
+		if holds, err := lineHolds(ctx, w.History.NewReader(repo), history.HintedLine(h), root); err != nil {
+			return err
+		} else if !holds {
+			// The removal is only just later, so that it loses to any push that writes the hint anew.
+			if err := batch.add(ctx, removal(h, h.Stamp.Add(time.Nanosecond))); err != nil {
+				return err
+			}
+		}
+	}
+	return err
 }
 
 func (w *Worker) rootHints(ctx context.Context, repo cluster.RepoID, id object.ID) ([]hint.Hint, error) {

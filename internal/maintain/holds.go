@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"coppice.dev/coppice/internal/clock"
@@ -56,11 +57,7 @@ func (s *steward) sweep(ctx context.Context) (time.Duration, error) {
 		backlog = "bucket_holds_due"
 	}
 	s.gauge(backlog, due.total)
-	if err := s.looking.Acquire(ctx, 1); err != nil {
-		return 0, err
-	}
-	removed := s.reclaim(ctx, groups)
-	s.looking.Release(1)
+	removed := s.reclaimBetweenSurveys(ctx, groups)
 	s.gauge(backlog, due.total-removed)
 	archived := 0
 	if !s.inBucket {
@@ -71,6 +68,20 @@ func (s *steward) sweep(ctx context.Context) (time.Duration, error) {
 		return 0, nil
 	}
 	return pace.rest(holds-removed, s.shards()) - time.Since(began), nil
+}
+
+// reclaimBetweenSurveys is reclaim, but a survey that comes meanwhile waits only for the batches under way.
+// It has enough of those that sideBySide removals need not wait for each other.
+func (s *steward) reclaimBetweenSurveys(ctx context.Context, groups [][]*ledger.Record) int {
+	var removed atomic.Int64
+	batches := slices.Collect(slices.Chunk(groups, removalsPerBatch))
+	inParallel(ctx, max(2, sideBySide/removalsPerBatch), batches, func(batch [][]*ledger.Record) {
+		if s.looking.Acquire(ctx, 1) == nil {
+			defer s.looking.Release(1)
+			removed.Add(int64(s.reclaim(ctx, batch)))
+		}
+	})
+	return int(removed.Load())
 }
 
 // served reports whether a hold has been kept for long enough. Shared lines are left to retirement.

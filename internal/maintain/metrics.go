@@ -51,15 +51,14 @@ var (
 
 // totals sums the passes of one survey.
 type totals struct {
-	scanned, packs, shortPacks, lostPacks, untidy, repaired int
-	bytes                                                   [ledger.Archive + 1]int64
-	// behind means that it got on well, yet had to leave some work; checking, that a redundancy check waits for it.
-	behind, checking bool
+	scanned, packs, shortPacks, lostPacks, untidy int
+	bytes                                         [ledger.Archive + 1]int64
+	// behind means that it got on well, yet had to leave some work.
+	behind bool
 }
 
 func (t *totals) add(c *census) {
-	t.scanned += c.records + c.inventory.copies + scannedPerNode*len(c.inventory.heard) +
-		scannedPerHint*(len(c.sample)+len(c.shared.items))
+	t.scanned += c.scanned()
 	t.packs += c.packs
 	t.shortPacks += c.shortPacks
 	t.lostPacks += c.lostPacks

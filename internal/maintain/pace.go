@@ -25,9 +25,8 @@ const (
 	// repeated without a rest.
 	maxFindings = 50_000
 	// sideBySide is how many small tasks of one scan are under way at a time. They mostly wait, and
-	// they must keep up with pushes even when every call is slow. The repair of a large pack mostly copies.
-	sideBySide, largeRepairsSideBySide = 64, 8
-	largeRepairBytes                   = 1 << 20
+	// they must keep up with pushes even when every call is slow.
+	sideBySide = 64
 	// callPatience bounds a step that should be quick, so that a hung node stalls no loop.
 	callPatience = 10 * time.Second
 )
@@ -71,20 +70,28 @@ func each[T any](ctx context.Context, name string, items []T, task func(context.
 func eachAtMost[T any](
 	ctx context.Context, width int, name string, items []T, task func(context.Context, T) error,
 ) int {
-	var next, done atomic.Int64
+	var done atomic.Int64
+	inParallel(ctx, width, items, func(item T) {
+		err := task(ctx, item)
+		if note(ctx, name, err); err == nil {
+			done.Add(1)
+		}
+	})
+	return int(done.Load())
+}
+
+// inParallel visits items, at most width at a time, until ctx ends.
+func inParallel[T any](ctx context.Context, width int, items []T, visit func(T)) {
+	var next atomic.Int64
 	var running sync.WaitGroup
 	for range min(width, len(items)) {
 		running.Go(func() {
 			for i := next.Add(1) - 1; i < int64(len(items)) && ctx.Err() == nil; i = next.Add(1) - 1 {
-				err := task(ctx, items[i])
-				if note(ctx, name, err); err == nil {
-					done.Add(1)
-				}
+				visit(items[i])
 			}
 		})
 	}
 	running.Wait()
-	return int(done.Load())
 }
 
 // findings is some of what a scan found to do, and a count of all of it.

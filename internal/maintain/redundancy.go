@@ -3,9 +3,7 @@ package maintain
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
-	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/ledger"
@@ -13,9 +11,6 @@ import (
 	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/wait"
 )
-
-// checkPause is the rest between the surveys of a redundancy check that is getting somewhere.
-const checkPause = 200 * time.Millisecond
 
 // FenceWriters stops every writer of a pack from before an epoch, unless it has a Writing hold. Such a writer
 // writes again, so first it is given the time in which a running one swaps, or takes its hold.
@@ -51,24 +46,21 @@ func (c *census) weigh(name packstore.Name, sound []cluster.NodeID) (short bool)
 	return short
 }
 
-// attest strikes off the slots that a census found in order, and reports whether it struck off and left any.
-func (s *steward) attest(ctx context.Context, c *census) (struck, left bool) {
+// attest strikes off the slots that a census found in order, and reports whether it struck off any.
+func (r *repairer) attest(ctx context.Context, c *census) bool {
 	check := c.state.Redundancy
 	var shown []cluster.Slot
 	for slot := range c.inventory.slots {
 		// A slot that the shard did not own, or whose records could not all be read, has no floor.
-		switch {
-		case check.Fence == 0 || !check.Pending.Has(slot):
-		case c.floors[slot].Packs < check.Fence || c.evidence.doubtful.Has(slot):
-			left = true
-		default:
+		fenced := check.Fence != 0 && c.floors[slot].Packs >= check.Fence
+		if fenced && check.Pending.Has(slot) && !c.evidence.doubtful.Has(slot) {
 			shown = append(shown, slot)
 		}
 	}
 	if len(shown) == 0 {
-		return false, left
+		return false
 	}
-	err := s.Edit(ctx, func(state *cluster.State) error {
+	err := r.Edit(ctx, func(state *cluster.State) error {
 		if state.Redundancy.Since == check.Since {
 			for _, slot := range shown {
 				state.Redundancy.Pending.Remove(slot)
@@ -77,30 +69,24 @@ func (s *steward) attest(ctx context.Context, c *census) (struck, left bool) {
 		return nil
 	})
 	note(ctx, "redundancy", err)
-	return err == nil, left || err != nil
+	return err == nil
 }
 
-// checkWaits reports whether a redundancy check has come to want this shard's word since an earlier State.
-func (s *steward) checkWaits(before, now *cluster.State) bool {
-	if now.Redundancy.Fence == 0 || now.Redundancy.Fence == before.Redundancy.Fence && now.Owners == before.Owners {
-		return false
+// report returns how a repair ended, and keeps the cluster's status true. A pack that is below a write quorum,
+// and cannot be mended, disproves the last redundancy check.
+func (r *repairer) report(ctx context.Context, fix *repair) error {
+	if fix.failure == nil {
+		if fix.awaited {
+			r.progress.short.Add(-1)
+		}
+		return nil
 	}
-	return slices.ContainsFunc(s.slots(now), now.Redundancy.Pending.Has)
-}
-
-// repairAndReport is repair that keeps the cluster's status true. A pack that is below a write quorum, and
-// cannot be mended, disproves the last redundancy check.
-func (s *steward) repairAndReport(ctx context.Context, fix repair) error {
-	err := s.repair(ctx, fix)
-	if err == nil && fix.awaited {
-		s.progress.short.Add(-1)
-	}
-	state := s.Catalog.State()
+	err, state := r.explain(ctx, fix), r.Catalog.State()
 	atRisk := len(fix.sound) <= state.Replicas/2 && len(fix.lacking) > 0
-	if err == nil || overtaken(err) || !atRisk || !state.Redundancy.Done() {
+	if overtaken(err) || !atRisk || !state.Redundancy.Done() {
 		return err
 	}
-	return errors.Join(err, s.Edit(ctx, func(state *cluster.State) error {
+	return errors.Join(err, r.Edit(ctx, func(state *cluster.State) error {
 		if state.Redundancy.Done() {
 			state.BeginRedundancyCheck()
 		}
@@ -108,24 +94,24 @@ func (s *steward) repairAndReport(ctx context.Context, fix repair) error {
 	}))
 }
 
-// progress is a steward's share of a cluster.CheckProgress.
+// progress is a repairer's share of a cluster.CheckProgress.
 type progress struct{ packs, short atomic.Int64 }
 
-// add counts a pass of a survey, in place of all that earlier surveys counted.
-func (p *progress) add(pass cluster.CheckProgress, first bool) {
-	if first {
-		p.packs.Store(0)
-		p.short.Store(0)
-	}
-	p.packs.Add(pass.Packs)
-	p.short.Add(pass.Short)
+func (p *progress) reset() {
+	p.packs.Store(0)
+	p.short.Store(0)
 }
 
-// CheckProgress sums what this worker's stewards have found.
+func (p *progress) add(found cluster.CheckProgress) {
+	p.packs.Add(found.Packs)
+	p.short.Add(found.Short)
+}
+
+// CheckProgress sums what this worker's repairers have found.
 func (w *Worker) CheckProgress() (sum cluster.CheckProgress) {
-	for s := range w.stewards.Range {
-		sum.Packs += s.(*steward).progress.packs.Load()
-		sum.Short += s.(*steward).progress.short.Load()
+	for r := range w.repairers.Range {
+		sum.Packs += r.(*repairer).progress.packs.Load()
+		sum.Short += r.(*repairer).progress.short.Load()
 	}
 	return sum
 }

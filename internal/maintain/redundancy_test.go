@@ -48,7 +48,7 @@ func TestARedundancyCheckEndsOnlyWhenEveryPackIsInEnoughZones(t *testing.T) {
 	}
 	f.beginCheck()
 	f.expectCheckToWait("the new zones have no copies")
-	f.steward.stewards.Store(f.steward, nil)
+	f.steward.repairers.Store(f.repairer, nil)
 	if got := f.steward.CheckProgress(); got != (cluster.CheckProgress{Packs: 4, Short: 4}) {
 		t.Errorf("the progress is %+v", got)
 	}

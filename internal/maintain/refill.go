@@ -33,8 +33,11 @@ type Refill struct {
 	floor cluster.Epoch
 }
 
-// Run returns how many packs it fetched. It scans the records once, unless they are too many to
-// remember: what is written after that is sent to this node as to any other.
+// Run returns how many packs it fetched, not counting those that were written since the wipe. Under load some
+// of those are always on their way, so they are no sign of progress.
+//
+// It scans the records once, unless they are too many to remember: what is written after that is sent to this
+// node as to any other.
 func (f *Refill) Run(ctx context.Context) (copied int64, err error) {
 	unsettled := f.fence(ctx)
 	for more := true; more && err == nil; {
@@ -50,7 +53,7 @@ func (f *Refill) Run(ctx context.Context) (copied int64, err error) {
 			return err
 		})
 		// Copies share their fsyncs, and a node that is not ready has nothing better to do.
-		if failed := len(short.items) - each(ctx, "refill", short.items, f.fill); failed > 0 {
+		if failed := len(short.items) - eachAtMost(ctx, smallRepairLines, "refill", short.items, f.fill); failed > 0 {
 			err = cmp.Or(err, ctx.Err(), fmt.Errorf("%d lines have a pack that no node can give", failed))
 		}
 		more = short.total > len(short.items)
@@ -75,23 +78,24 @@ func (f *Refill) fence(ctx context.Context) error {
 }
 
 // lacking returns the packs of a line that list this node, and of which it has no sound copy.
-func (f *Refill) lacking(ctx context.Context, l *line.Line) (lacking []packstore.Location, _ error) {
+func (f *Refill) lacking(ctx context.Context, l *line.Line) ([]packstore.Location, error) {
 	if l == nil {
 		return nil, nil
 	}
+	var listed []packstore.Location
+	var names []packstore.Name
 	for _, k := range l.Packs {
-		if !slices.Contains(k.Nodes, f.Self) {
-			continue
-		}
-		held, err := f.Disks.Stat(ctx, f.Self, k.Name) // A call to oneself stays in the process.
-		if err != nil {
-			return nil, err
-		}
-		if len(held) == 0 || held[0].Damaged {
-			lacking = append(lacking, k.Location)
+		if slices.Contains(k.Nodes, f.Self) {
+			listed, names = append(listed, k.Location), append(names, k.Name)
 		}
 	}
-	return lacking, nil
+	held, err := f.Disks.Stat(ctx, f.Self, names...) // A call to oneself stays in the process.
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(listed, func(at packstore.Location) bool {
+		return slices.ContainsFunc(held, func(c nodes.Copy) bool { return c.Name == at.Name && !c.Damaged })
+	}), nil
 }
 
 // fill gives this node its share of a line as that is now. A pack that no node has was either reclaimed
@@ -113,7 +117,7 @@ func (f *Refill) fill(ctx context.Context, key lineKey) error {
 				lost = fmt.Errorf("pack %s of %s: %w", at.Name, key.Ref, failure)
 			} else if failure = f.Disks.CopyTo(ctx, f.Self, at); failure != nil {
 				failures[at.Name] = failure
-			} else {
+			} else if f.floor == 0 || at.Name.Epoch < f.floor {
 				f.copied.Add(1)
 			}
 		}

@@ -122,3 +122,19 @@ func TestARefillIsNotDoneUntilASlowWriteThatBeganBeforeTheWipeIs(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// A node that waits for a slow write scans again and again. It would never give up waiting, and be ready, if it
+// took the packs of other pushes for progress.
+func TestPacksWrittenSinceTheWipeAreNotProgressOfARefill(t *testing.T) {
+	f := newFarm(t, "abc")
+	refill := f.refill(f.Refs)
+	rpctest.Eventually(t, "the node is refilled", func() bool { _, err := refill.Run(t.Context()); return err == nil })
+	f.mergeAway("refs/heads/topic")
+	later := f.Record("refs/heads/topic").Line.Packs[0].Location
+	if copied, err := refill.Run(t.Context()); err != nil || copied != 0 {
+		t.Errorf("the refill counted %d packs, and ended in %v", copied, err)
+	}
+	if err := f.nodes.Packs.Verify(t.Context(), 1, later); err != nil {
+		t.Error(err)
+	}
+}

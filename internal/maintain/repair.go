@@ -1,19 +1,26 @@
 package maintain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sync/semaphore"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/packstore"
+)
+
+const (
+	// A pack is large from largeRepairBytes. The rest say how many are repaired at a time, in one shard.
+	largeRepairBytes                          = 256 << 10
+	largeRepairLines                          = 8
+	smallRepairLines, smallRepairPacksPerLine = 256, 4
 )
 
 // repair is a pack that is short of copies or of zones, or that lists a node which is going.
@@ -25,10 +32,15 @@ type repair struct {
 	sound, lacking, departing []cluster.NodeID
 	// awaited means that the redundancy check is waiting for this repair.
 	awaited bool
+
+	// added are the nodes that the repair has given a copy, and that the pack did not list.
+	added []cluster.NodeID
+	// failure is why the repair is not complete.
+	failure error
 }
 
 // staying returns the nodes that the pack lists, but for the departing.
-func (fix repair) staying() []cluster.NodeID {
+func (fix *repair) staying() []cluster.NodeID {
 	return slices.DeleteFunc(slices.Clone(fix.pack.Nodes), func(id cluster.NodeID) bool {
 		return slices.Contains(fix.departing, id)
 	})
@@ -36,8 +48,9 @@ func (fix repair) staying() []cluster.NodeID {
 
 // checkCopies notes the packs of a line that need repair. A node that is merely down is waited for,
 // until the cluster gives it up as dead.
-func (c *census) checkCopies(key lineKey, l *line.Line) {
-	for _, k := range l.Packs {
+func (c *census) checkCopies(r *ledger.Record) {
+	key := lineKey{r.Key.Repo, r.Line.Name}
+	for _, k := range r.Line.Packs {
 		if k.InBucket() {
 			continue
 		}
@@ -70,40 +83,73 @@ func (c *census) checkCopies(key lineKey, l *line.Line) {
 		canShrink := len(fix.departing) > 0 && heard >= c.state.Replicas
 		if len(fix.lacking) > 0 || canGrow || canShrink {
 			c.repairs.add(fix)
+			c.needRepair.Add(r.Key.Slot())
 		}
 	}
 }
 
-// repairAll returns how many of the repairs succeeded. Those of one line go one after another, since
-// each swaps the line's record, and side by side they would only make each other try again.
-func (s *steward) repairAll(ctx context.Context, fixes []repair) int {
-	byLine := map[lineKey][]repair{}
-	for _, fix := range fixes {
-		byLine[fix.line] = append(byLine[fix.line], fix)
+// repairAll returns how many of the repairs succeeded. Small packs mostly wait for calls, and large ones
+// mostly copy, so each kind has its own pool and neither holds up the other.
+func (r *repairer) repairAll(ctx context.Context, fixes []repair) int {
+	small, large := map[lineKey][]*repair{}, map[lineKey][]*repair{}
+	for i, fix := range fixes {
+		if fix.pack.Size < largeRepairBytes {
+			small[fix.line] = append(small[fix.line], &fixes[i])
+		} else {
+			large[fix.line] = append(large[fix.line], &fixes[i])
+		}
 	}
 	var repaired atomic.Int64
-	large := semaphore.NewWeighted(largeRepairsSideBySide)
-	repairOne := func(ctx context.Context, fix repair) error {
-		if fix.pack.Size >= largeRepairBytes {
-			if err := large.Acquire(ctx, 1); err != nil {
-				return err
-			}
-			defer large.Release(1)
-		}
-		return s.repairAndReport(ctx, fix)
+	pool := func(byLine map[lineKey][]*repair, lines, packs int) {
+		inParallel(ctx, lines, slices.Collect(maps.Values(byLine)), func(ofLine []*repair) {
+			r.repairLine(ctx, ofLine, packs)
+			repaired.Add(int64(eachAtMost(ctx, packs, "repair", ofLine, r.report)))
+		})
 	}
-	each(ctx, "repair_line", slices.Collect(maps.Values(byLine)), func(ctx context.Context, ofLine []repair) error {
-		repaired.Add(int64(eachAtMost(ctx, 1, "repair", ofLine, repairOne)))
-		return nil
-	})
+	var pools sync.WaitGroup
+	pools.Go(func() { pool(small, smallRepairLines, smallRepairPacksPerLine) })
+	pools.Go(func() { pool(large, largeRepairLines, 1) })
+	pools.Wait()
 	return int(repaired.Load())
 }
 
-// repair copies a pack under its own name. It deletes nothing: a copy that a record has stopped
-// listing may be listed again by the time a paused worker's deletion arrives, so it stays until the
-// pack itself goes.
-func (w *Worker) repair(ctx context.Context, fix repair) error {
-	var failure error
+// repairLine copies some packs of one line under their own names, a few at a time, and leaves the outcome
+// in each repair. However many the packs, it swaps the record at most twice: once to list the new nodes, and
+// once to drop the departing ones.
+//
+// It deletes nothing: a copy that a record has stopped listing may be listed again by the time a paused
+// worker's deletion arrives, so it stays until the pack itself goes.
+func (w *Worker) repairLine(ctx context.Context, fixes []*repair, width int) {
+	inParallel(ctx, width, fixes, func(fix *repair) {
+		w.copyToLacking(ctx, fix)
+		w.copyToSpares(ctx, fix)
+	})
+	w.relocate(ctx, fixes, func(fix *repair) []cluster.NodeID {
+		if len(fix.added) == 0 {
+			return fix.pack.Nodes
+		}
+		return slices.Concat(fix.staying(), fix.added, fix.departing)
+	})
+	inParallel(ctx, width, fixes, func(fix *repair) { w.confirmAdded(ctx, fix) })
+	// To be listed is not to have a copy, so departing nodes stay listed until enough others, in enough
+	// zones, are known to have one. A departing node may well be the only one outside a zone that holds
+	// many, since stand-ins are whichever nodes were healthy.
+	w.relocate(ctx, fixes, func(fix *repair) []cluster.NodeID {
+		if !w.enough(fix.sound) {
+			return fix.pack.Nodes
+		}
+		return fix.staying()
+	})
+}
+
+// enough reports whether a pack on just these nodes would need no repair.
+func (w *Worker) enough(ids []cluster.NodeID) bool {
+	state := w.Catalog.State()
+	return len(ids) >= state.Replicas && state.Zones(ids) >= w.minZones.Of(state, (*cluster.State).MinZones)
+}
+
+// copyToLacking copies a pack to the nodes that it lists, and that lack it. One that is full is to be replaced.
+func (w *Worker) copyToLacking(ctx context.Context, fix *repair) {
 	for _, id := range fix.lacking {
 		err := w.Disks.CopyTo(ctx, id, fix.pack.Location)
 		if err == nil {
@@ -111,66 +157,73 @@ func (w *Worker) repair(ctx context.Context, fix repair) error {
 		} else if errors.Is(err, packstore.ErrFull) {
 			fix.departing = append(fix.departing, id)
 		}
-		failure = errors.Join(failure, err)
+		fix.failure = errors.Join(fix.failure, err)
 	}
-	if err := w.rehome(ctx, fix); err != nil || failure != nil {
-		return w.explain(ctx, fix, errors.Join(failure, err))
-	}
-	return nil
 }
 
-// rehome gives a pack new nodes. To be listed is not to have a copy, so departing nodes stay listed
-// until enough others, in enough zones, are known to have one. A departing node may well be the only
-// one outside a zone that holds many, since stand-ins are whichever nodes were healthy.
-func (w *Worker) rehome(ctx context.Context, fix repair) error {
+// copyToSpares copies a pack to further nodes, until enough of those that are staying could be listed.
+func (w *Worker) copyToSpares(ctx context.Context, fix *repair) {
 	state, staying := w.Catalog.State(), fix.staying()
-	minZones := w.minZones.Of(state, (*cluster.State).MinZones)
-	enough := func(ids []cluster.NodeID) bool { return len(ids) >= state.Replicas && state.Zones(ids) >= minZones }
-	var added []cluster.NodeID
-	var failure error
-	if !enough(staying) {
-		failure = errors.New("no pack node can take another copy")
-		for _, id := range w.Disks.Spares(staying) {
-			with := append(slices.Clip(staying), id)
-			helps := len(staying) < state.Replicas || state.Zones(with) > state.Zones(staying)
-			if enough(staying) || !helps || slices.Contains(fix.departing, id) {
-				continue
-			}
-			if failure = w.Disks.CopyTo(ctx, id, fix.pack.Location); failure == nil {
-				staying, added = with, append(added, id)
-			}
+	if w.enough(staying) {
+		return
+	}
+	failure := errors.New("no pack node can take another copy")
+	for _, id := range w.Disks.Spares(staying) {
+		with := append(slices.Clip(staying), id)
+		helps := len(staying) < state.Replicas || state.Zones(with) > state.Zones(staying)
+		if w.enough(staying) || !helps || slices.Contains(fix.departing, id) {
+			continue
+		}
+		if failure = w.Disks.CopyTo(ctx, id, fix.pack.Location); failure == nil {
+			staying, fix.added = with, append(fix.added, id)
 		}
 	}
-	if len(added) > 0 {
-		if failure = w.relocate(ctx, &fix, slices.Concat(staying, fix.departing)); failure != nil {
-			return failure
-		}
+	if len(fix.added) == 0 {
+		fix.failure = errors.Join(fix.failure, failure)
 	}
-	if len(fix.departing) == 0 || !enough(slices.Concat(fix.sound, added)) {
-		return failure
-	}
-	// A node that loses its disk fetches only the packs that list it. So a new copy counts if it is there
-	// after it was listed, and not if it was there before.
-	for _, id := range added {
-		if err := w.Disks.CopyTo(ctx, id, fix.pack.Location); err != nil {
-			return err
-		}
-	}
-	return w.relocate(ctx, &fix, staying)
 }
 
-// relocate has a pack's record, and the repair, list other nodes.
-func (w *Worker) relocate(ctx context.Context, fix *repair, ids []cluster.NodeID) error {
+// confirmAdded counts new copies as sound, if departing nodes wait for that. A node that loses its disk fetches
+// only the packs that list it. So a new copy counts if it is there after it was listed, and not if it was there before.
+func (w *Worker) confirmAdded(ctx context.Context, fix *repair) {
+	for _, id := range fix.added {
+		if len(fix.departing) == 0 || !slices.Contains(fix.pack.Nodes, id) {
+			continue
+		}
+		err := w.Disks.CopyTo(ctx, id, fix.pack.Location)
+		if err == nil {
+			fix.sound = append(fix.sound, id)
+		}
+		fix.failure = errors.Join(fix.failure, err)
+	}
+}
+
+// relocate has some packs of one line list other nodes, in their record and in their repairs.
+func (w *Worker) relocate(ctx context.Context, fixes []*repair, nodes func(*repair) []cluster.NodeID) {
+	var moving []*repair
+	var moves []ledger.Relocation
+	for _, fix := range fixes {
+		if to := nodes(fix); !slices.Equal(to, fix.pack.Nodes) {
+			moving, moves = append(moving, fix), append(moves, ledger.Relocation{Pack: fix.pack, To: to})
+		}
+	}
+	if len(moves) == 0 {
+		return
+	}
 	ctx, cancel := context.WithTimeout(ctx, callPatience)
 	defer cancel()
-	from := fix.pack
-	fix.pack.Nodes = ids
-	_, err := w.History.Ledger.Relocate(ctx, fix.line.Name, from, fix.pack.Location)
-	return err
+	r, err := w.History.Ledger.Relocate(ctx, fixes[0].line.Name, moves...)
+	for i, fix := range moving {
+		if err == nil && moves[i].Done(r.Line) {
+			fix.pack.Nodes = moves[i].To
+		} else {
+			fix.failure = errors.Join(fix.failure, cmp.Or(err, ledger.ErrOutdated))
+		}
+	}
 }
 
 // explain tells a repair that failed from one whose pack has been reclaimed since the survey.
-func (w *Worker) explain(ctx context.Context, fix repair, failure error) error {
+func (w *Worker) explain(ctx context.Context, fix *repair) error {
 	ctx, cancel := context.WithTimeout(ctx, callPatience)
 	defer cancel()
 	r, err := w.History.Ledger.Line(ctx, fix.line.repo, fix.line.Name)
@@ -178,5 +231,5 @@ func (w *Worker) explain(ctx context.Context, fix repair, failure error) error {
 	if errors.Is(err, ledger.ErrNoLine) || err == nil && !slices.ContainsFunc(r.Line.Packs, same) {
 		return ledger.ErrOutdated
 	}
-	return fmt.Errorf("pack %s of %s: %w", fix.pack.Name, fix.line.Ref, failure)
+	return fmt.Errorf("pack %s of %s: %w", fix.pack.Name, fix.line.Ref, fix.failure)
 }

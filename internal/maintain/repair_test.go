@@ -19,8 +19,9 @@ import (
 // farm is a world whose packs are on real pack nodes, and whose one steward acts when it is told to.
 type farm struct {
 	*world
-	nodes   *nodestest.Cluster
-	steward *steward
+	nodes    *nodestest.Cluster
+	steward  *steward
+	repairer *repairer
 
 	mu         sync.Mutex
 	redundancy cluster.RedundancyCheck
@@ -30,6 +31,7 @@ func newFarm(t *testing.T, zones string) *farm {
 	f := &farm{world: emptyWorld(t), nodes: nodestest.Start(t, nodestest.Config{Zones: zones, Replicas: 3})}
 	f.Cluster = f.Gateway(f.Refs, f.nodes.Packs)
 	f.steward = newSteward(New(Config{Catalog: f, Edit: f.edit, Refs: f.Refs, History: f.Store, Disks: f.nodes.Packs}), 1)
+	f.repairer = newRepairer(f.steward.Worker, 1)
 	f.root = f.commit(trunk)
 	f.grow("refs/heads/topic", 3)
 	rpctest.Eventually(t, "every copy is written", func() bool { return f.check().ShortPacks == 0 })
@@ -55,7 +57,10 @@ func (f *farm) surveyUntil(what string, holds func() bool) {
 	f.t.Helper()
 	rpctest.Eventually(f.t, what, func() bool {
 		f.Refs.Raise(f.t.Context(), refstore.Fence{Packs: f.Refs.Advance()})
-		if _, err := f.steward.survey(f.t.Context()); err != nil {
+		if _, err := f.steward.survey(f.t.Context(), f.repairer); err != nil {
+			f.t.Fatal(err)
+		}
+		if _, err := f.repairer.pass(f.t.Context()); err != nil {
 			f.t.Fatal(err)
 		}
 		return holds()
@@ -167,9 +172,8 @@ func TestALeavingNodeIsDroppedFromAPackThatListsASpareButNotBeforeThatHasACopy(t
 	f.nodes.Add("a")
 	for _, r := range f.records() {
 		for _, k := range r.Line.Packs {
-			to := k.Location
-			to.Nodes = append(slices.Clone(to.Nodes), 4)
-			if _, err := f.Store.Ledger.Relocate(t.Context(), r.Line.Name, k, to); err != nil {
+			move := ledger.Relocation{Pack: k, To: append(slices.Clone(k.Nodes), 4)}
+			if _, err := f.Store.Ledger.Relocate(t.Context(), r.Line.Name, move); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -61,12 +61,16 @@ func TestASurveyAmongAThousandNodesAsksFewAndMissesNothing(t *testing.T) {
 	f := newFarm(t, "abc")
 	c := &crowd{farm: f, Disks: f.nodes.Packs, orphan: []nodes.Copy{{Name: packstore.NewName(f.Repo.ID, 0, 1)}}}
 	s := newSteward(New(Config{Catalog: c, Refs: f.Refs, History: f.Store, Disks: c}), 1)
+	r := newRepairer(s.Worker, 1)
 	f.nodes.Packs.DeleteOn(t.Context(), 1, f.Record(trunk).Line.Packs[0].Name)
 	f.Refs.Raise(t.Context(), refstore.Fence{Packs: f.Refs.Advance()})
 
 	for survey := 1; survey <= crowdNodes/strangersPerSurvey+2; survey++ {
 		c.asked = 0
-		if _, err := s.survey(t.Context()); err != nil {
+		if _, err := s.survey(t.Context(), r); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := r.pass(t.Context()); err != nil {
 			t.Fatal(err)
 		}
 		if holders := 4; c.asked > holders+strangersPerSurvey {

@@ -3,7 +3,6 @@ package maintain
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -12,34 +11,25 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/reflog"
-	"coppice.dev/coppice/internal/wait"
 )
-
-// maxHurriedSurveys keeps a redundancy check that only seems to get somewhere from putting off chores for ever.
-const maxHurriedSurveys = 25
 
 // steward looks after one shard.
 type steward struct {
 	*Worker
 	shard cluster.ShardID
 	// looking keeps a sweep from removing holds in the middle of a survey, which would take their
-	// packs for orphans and delete them a second time.
+	// packs for orphans and delete them a second time. A census takes all of it, and a batch of removals one part.
 	looking *semaphore.Weighted
 	// inBucket is set for the part of a bucketSteward.
 	inBucket bool
 	// hintsLost is how many lines of the last sample had hints missing.
 	hintsLost int
-	// hurried is how many surveys in a row have put off their chores.
-	hurried int
-	// short is whether the last survey found packs short of copies.
-	short    bool
-	round    round
-	progress progress
-	staff    cluster.Memo[staff]
+	round     round
+	staff     cluster.Memo[staff]
 }
 
 func newSteward(w *Worker, shard cluster.ShardID) *steward {
-	return &steward{Worker: w, shard: shard, looking: semaphore.NewWeighted(1)}
+	return &steward{Worker: w, shard: shard, looking: semaphore.NewWeighted(sideBySide)}
 }
 
 func (s *steward) shards() int { return len(shardsOf(s.Catalog.State())) }
@@ -54,15 +44,13 @@ func (s *steward) slots(state *cluster.State) (slots []cluster.Slot) {
 }
 
 // survey compares a shard's records with what the pack nodes hold, and puts right all that no push
-// and no hold points to.
-func (s *steward) survey(ctx context.Context) (time.Duration, error) {
+// and no hold points to. Packs that need repair are left to the shard's repairer.
+func (s *steward) survey(ctx context.Context, repairs *repairer) (time.Duration, error) {
 	state, pace := s.Catalog.State(), s.pace()
-	slots := s.slots(state)
 	var sum totals
 	var failure error
-	var hurry bool
 	ids, holders := s.round.next(state), map[cluster.NodeID]bool{}
-	for pass := 0; len(slots) > 0; pass++ {
+	for slots := s.slots(state); len(slots) > 0; {
 		c, err := s.takeCensus(ctx, ids, slots, s.examineLine)
 		if err != nil {
 			return pace.rest(sum.scanned, s.shards()), err
@@ -70,78 +58,29 @@ func (s *steward) survey(ctx context.Context) (time.Duration, error) {
 		failure = errors.Join(failure, c.spareUnreadable())
 		sum.add(c)
 		c.noteHolders(holders)
-		s.progress.add(c.evidence.CheckProgress, pass == 0)
-		struck, left := s.attest(ctx, c)
-		awaited := s.progress.short.Load()
-		repaired := s.repairAll(ctx, c.repairs.items)
+		repairs.request(c.needRepair, c.holders)
 		eachAtMost(ctx, readBacksSideBySide, "scrub", c.suspects.items, s.readBack)
-		sum.checking, sum.repaired = sum.checking || left, sum.repaired+repaired
-		// While a redundancy check is getting somewhere, the cluster's health waits for the next survey.
-		if s.hurried < maxHurriedSurveys && (left && struck || s.progress.short.Load() < awaited) {
-			hurry = true
-		} else {
-			sum.behind = s.doChores(ctx, c) > maxFindings/2 || sum.behind
+		if s.doChores(ctx, c) > maxFindings/2 {
+			sum.behind = true
 		}
-		sum.behind = sum.behind || repaired > maxFindings/2
 		slots = slots[len(c.inventory.slots):]
 	}
-	if s.hurried++; !hurry {
-		s.hurried = 0
-	}
 	first := s.round.holders == nil
-	s.round.holders, s.short = holders, sum.shortPacks > 0
+	s.round.holders = holders
 	s.publish(sum)
 	switch {
 	case sum.behind:
 		return 0, failure
-	case hurry, sum.checking && (first || sum.repaired > 0):
-		return checkPause, failure
-	case sum.checking:
-		return eager.rest(sum.scanned, s.shards()), failure
 	case first: // It has only now learned whom to ask.
 		return pace.tick(), failure
 	}
 	return pace.rest(sum.scanned, s.shards()), failure
 }
 
-// surveyAndRest cuts the rest short if a change in the cluster gives this shard something to repair or prove.
-func (s *steward) surveyAndRest(ctx context.Context) (time.Duration, error) {
-	since := s.Catalog.State()
-	rest, err := s.survey(ctx)
-	if err != nil {
-		if !since.Redundancy.Done() {
-			rest = min(rest, rollCall)
-		}
-		return rest, err
-	}
-	seen := since
-	for end := time.Now().Add(rest); time.Now().Before(end) && wait.For(ctx, min(time.Until(end), checkPause)); {
-		now := s.Catalog.State()
-		if now != seen && (s.affected(since, now) || s.checkWaits(since, now)) {
-			break
-		}
-		seen = now
-	}
-	return 0, nil
-}
-
-// affected reports whether a node that holds the shard's packs has been given up on or told to leave,
-// or one has come that could take copies which had nowhere to go.
-func (s *steward) affected(before, now *cluster.State) bool {
-	for id := range s.round.holders {
-		if before.Nodes[id].Works(cluster.RolePacks) && !now.Nodes[id].Works(cluster.RolePacks) {
-			return true
-		}
-	}
-	return s.short && slices.ContainsFunc(now.PackNodes(), func(n cluster.Node) bool {
-		return !before.Nodes[n.ID].Works(cluster.RolePacks)
-	})
-}
-
 // doChores does what a census found to do besides repairs, and returns how many refs expired.
 func (s *steward) doChores(ctx context.Context, c *census) int {
-	s.deleteOrphans(ctx, c.inventory, c.floors)
 	deleted := each(ctx, "expire", c.expired.items, s.expire)
+	s.deleteOrphans(ctx, c.inventory, c.floors)
 	each(ctx, "nudge", c.untidy.items, func(ctx context.Context, key lineKey) error {
 		ctx, cancel := context.WithTimeout(ctx, nudgePatience)
 		defer cancel()

@@ -67,8 +67,8 @@ type Worker struct {
 	Config
 	// Lines wait in a lane for each kind of rewrite, so that slow ones never hold up quick ones.
 	tails, heads, settling *lane
-	// stewards is the set of those at work here.
-	stewards sync.Map
+	// repairers is the set of those at work here.
+	repairers sync.Map
 	// lost holds, for each shard that this worker is steward of, how many packs are lost.
 	lost sync.Map
 	// rebuilding holds the lines of refs that pusher is to give new ones.

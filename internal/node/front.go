@@ -14,8 +14,9 @@ import (
 	"coppice.dev/coppice/internal/gateway"
 )
 
-// finishTimeout is how long the requests in flight have to finish, after the drain.
-const finishTimeout = 30 * time.Second
+// finishTimeout is how long the requests in flight have to finish, after the drain. With the usual drain it
+// leaves time to close the stores within 30 s, which is how long Kubernetes waits unless it is told otherwise.
+const finishTimeout = 20 * time.Second
 
 // front is the port that clients call. It answers health checks from the start, and all else once
 // the node has been wired.

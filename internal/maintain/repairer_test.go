@@ -1,0 +1,168 @@
+package maintain
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/rpc/rpctest"
+)
+
+// doDuty runs all the loops of the farm's shard until the test ends.
+func (f *farm) doDuty() {
+	var running sync.WaitGroup
+	running.Go(func() { f.steward.do(f.t.Context(), 1) })
+	f.t.Cleanup(running.Wait)
+}
+
+// stuck is disks on which some copies, and every deletion, last for ever.
+type stuck struct {
+	Disks
+	copying func(packstore.Location) bool
+	waiting *atomic.Int64
+}
+
+func (d stuck) hang(ctx context.Context) error {
+	d.waiting.Add(1)
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func (d stuck) CopyTo(ctx context.Context, id cluster.NodeID, at packstore.Location) error {
+	if d.copying(at) {
+		return d.hang(ctx)
+	}
+	return d.Disks.CopyTo(ctx, id, at)
+}
+
+func (d stuck) DeleteOn(ctx context.Context, _ cluster.NodeID, _ ...packstore.Name) error {
+	return d.hang(ctx)
+}
+
+// stick makes the farm's disks stuck, and returns a wait until some call is.
+func (f *farm) stick(copying func(packstore.Location) bool) (await func()) {
+	d := stuck{f.nodes.Packs, copying, new(atomic.Int64)}
+	f.steward.Disks = d
+	return func() { rpctest.Eventually(f.t, "a call hangs", func() bool { return d.waiting.Load() > 0 }) }
+}
+
+func TestARefExpiresWhileARepairHangs(t *testing.T) {
+	f := newFarm(t, "abc")
+	f.nodes.Nodes[0].Wipe()
+	f.Refs.Advance()
+	awaitHang := f.stick(func(packstore.Location) bool { return true })
+	f.Repo.Rules = []cluster.Rule{{Refs: "refs/heads/brief", TTL: time.Nanosecond}}
+	f.doDuty()
+	awaitHang()
+	f.commit("refs/heads/brief", f.root)
+	rpctest.Eventually(t, "the ref expires", func() bool { return !f.Record("refs/heads/brief").Exists() })
+}
+
+func TestARedundancyCheckEndsWhileAChoreHangs(t *testing.T) {
+	f := newFarm(t, "aaa")
+	orphan := f.nodes.Packs.Create(t.Context(), packstore.NewName(f.Repo.ID, 0, f.Refs.Epoch()))
+	orphan.Write([]byte("a pack"))
+	if _, err := orphan.Commit(); err != nil {
+		t.Fatal(err)
+	}
+	f.Refs.Raise(t.Context(), refstore.Fence{Packs: f.Refs.Advance()})
+	awaitHang := f.stick(func(packstore.Location) bool { return false })
+	f.doDuty()
+	awaitHang()
+	f.nodes.Add("bc")
+	f.beginCheck()
+	if rpctest.Eventually(t, "the redundancy check is done", f.checked); f.inOneZone() {
+		t.Error("a pack is in one zone")
+	}
+}
+
+func TestLargeRepairsLeaveRoomForSmallOnes(t *testing.T) {
+	f := newFarm(t, "abc")
+	var fixes []repair
+	for i := range 2 * smallRepairLines {
+		fix := repair{lacking: []cluster.NodeID{1}}
+		fix.line.Ref, fix.pack.Size = fmt.Sprint(i), largeRepairBytes
+		fixes = append(fixes, fix)
+	}
+	r := f.Record(trunk)
+	small := r.Line.Packs[0]
+	fixes = append(fixes, repair{line: lineKey{f.Repo.ID, r.Line.Name}, pack: small, lacking: []cluster.NodeID{1}})
+	f.nodes.Packs.DeleteOn(t.Context(), 1, small.Name)
+	f.stick(func(at packstore.Location) bool { return at.Size >= largeRepairBytes })
+
+	var running sync.WaitGroup
+	running.Go(func() { f.repairer.repairAll(t.Context(), fixes) })
+	t.Cleanup(running.Wait)
+	rpctest.Eventually(t, "the small pack is repaired", func() bool {
+		return f.nodes.Packs.Verify(t.Context(), 1, small.Location) == nil
+	})
+}
+
+// metered is a store that counts its swaps, and takes some time over each.
+type metered struct {
+	*refstore.Memory
+	swaps *atomic.Int64
+	takes time.Duration
+}
+
+func (s metered) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+	s.swaps.Add(1)
+	time.Sleep(s.takes)
+	return s.Memory.Swap(ctx, txn)
+}
+
+func TestDrainingALineTakesTwoSwapsHoweverManyItsPacks(t *testing.T) {
+	f := newFarm(t, "abc")
+	refs := metered{Memory: f.Refs, swaps: new(atomic.Int64)}
+	f.steward.History = f.Gateway(refs, f.nodes.Packs).Store
+	f.nodes.Add("a")
+	rpctest.Eventually(t, "the new node can take packs", func() bool {
+		_, err := f.nodes.Packs.Stat(t.Context(), 4, packstore.Name{})
+		return err == nil && len(f.nodes.Packs.Spares([]cluster.NodeID{1, 2, 3})) == 1
+	})
+	f.change(1, func(n *cluster.Node) { n.Leaving = true })
+	f.surveyUntil("the node is drained", func() bool { return !f.lists(1) })
+	if swaps := refs.swaps.Load(); swaps != 2*2 {
+		t.Errorf("%d swaps for two lines, of four packs in all", swaps)
+	}
+}
+
+func TestASurveyDoesNotWaitForAWholeSweep(t *testing.T) {
+	defer func(usual int) { removalsPerBatch = usual }(removalsPerBatch)
+	removalsPerBatch = 1
+	inWorld(t, func(t *testing.T, w *world) {
+		const swap, rounds = time.Second, 4
+		var groups [][]*ledger.Record
+		for i := range rounds * sideBySide {
+			ref := fmt.Sprint("refs/heads/topic", i)
+			w.Push(ref, w.root, w.client.Pack(w.root, w.root))
+			w.remove(ref)
+			for hold := range w.Store.Ledger.Holds(t.Context(), w.Repo.ID, ref) {
+				if hold.Kind == ledger.Former && hold.Ref() == ref {
+					groups = append(groups, []*ledger.Record{hold})
+				}
+			}
+		}
+		slow := w.Gateway(metered{w.Refs, new(atomic.Int64), swap}, w.Packs)
+		s := newSteward(New(Config{Catalog: w, Refs: w.Refs, History: slow.Store}), 1)
+		began, swept := time.Now(), make(chan int)
+		go func() { swept <- s.reclaimBetweenSurveys(t.Context(), groups) }()
+		time.Sleep(swap / 2)
+		if _, err := s.takeCensus(t.Context(), nil, s.slots(w.State()), s.examineLine); err != nil {
+			t.Error(err)
+		}
+		if waited := time.Since(began); waited != swap {
+			t.Errorf("the census ended after %v", waited)
+		}
+		if removed := <-swept; removed != rounds*sideBySide || time.Since(began) != rounds*swap {
+			t.Errorf("%d holds were removed in %v", removed, time.Since(began))
+		}
+	})
+}
