@@ -24,6 +24,8 @@ type courier struct {
 	mark  watermark
 	// answered is set whenever this member answers a leader.
 	answered atomic.Bool
+	// term is that of the latest message. It rises before the message leaves.
+	term atomic.Uint64
 
 	mu sync.Mutex
 	// held has the notice that waits for each follower. timer is running if any does.
@@ -40,6 +42,13 @@ func transportOf(server *etcdserver.EtcdServer) *rafthttp.Transporter {
 // Transport returns what carries a running member's messages.
 func Transport(server *etcdserver.EtcdServer) *rafthttp.Transport {
 	return (*transportOf(server)).(*courier).Transporter.(*rafthttp.Transport)
+}
+
+// TermOf returns a function that gives the term in which a running member last spoke, without waiting for
+// Raft. The member has cast no vote and acknowledged no entry in any later term, for those are messages too.
+// etcd's own Term promises neither: it is the term of the last entry applied.
+func TermOf(server *etcdserver.EtcdServer) func() uint64 {
+	return (*transportOf(server)).(*courier).term.Load
 }
 
 // Pause implements rafthttp.Pausable.
@@ -62,6 +71,10 @@ func (c *courier) Send(messages []*raftpb.Message) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for i, m := range messages {
+		// A pre-vote binds no one, and names a term that may never begin.
+		if kind := m.GetType(); kind != raftpb.MsgPreVote && kind != raftpb.MsgPreVoteResp {
+			c.term.Store(max(c.term.Load(), m.GetTerm()))
+		}
 		switch {
 		case c.mark.forbids(m):
 			continue

@@ -33,13 +33,8 @@ func (in *inbound) serve() error {
 		}
 		switch f.kind {
 		case frameCall, frameErrand:
-			if !in.start(f) {
-				busyRefusals.Inc()
-				reply := refusal(errBusy)
-				reply.id = f.id
-				if err := in.link.send(in.link.dead, reply); err != nil {
-					return err
-				}
+			if err := in.answer(f); err != nil {
+				return err
 			}
 		case frameCancel:
 			in.cancel(f.id)
@@ -49,6 +44,22 @@ func (in *inbound) serve() error {
 			return fmt.Errorf("unexpected frame of kind %d", f.kind)
 		}
 	}
+}
+
+// answer replies to a call at once, or starts work on it.
+func (in *inbound) answer(call frame) error {
+	var reply frame
+	switch {
+	case in.server.isInline(call.method):
+		reply = in.server.run(in.link.dead, call.method, call.body)
+	case in.start(call):
+		return nil
+	default:
+		busyRefusals.Inc()
+		reply = refusal(errBusy)
+	}
+	reply.id = call.id
+	return in.link.send(in.link.dead, reply)
 }
 
 // start runs a call in the background, unless too many are running.

@@ -60,12 +60,24 @@ func NewServer(creds *Credentials) *Server {
 
 // Handle sets the handler of a method, at any time. Until then calls to it end in ErrNotSent.
 func (s *Server) Handle(m Method, h Handler) {
-	s.handlers.Store(m, &handler{h, callsServed.WithLabelValues(string(m))})
+	s.handlers.Store(m, &handler{serve: h, calls: callsServed.WithLabelValues(string(m))})
+}
+
+// HandleInline is Handle for a handler that takes microseconds and never blocks. It runs on the
+// goroutine that reads the connection, which saves waking another.
+func (s *Server) HandleInline(m Method, h Handler) {
+	s.handlers.Store(m, &handler{serve: h, inline: true, calls: callsServed.WithLabelValues(string(m))})
+}
+
+func (s *Server) isInline(m Method) bool {
+	h, ok := s.handlers.Load(m)
+	return ok && h.(*handler).inline
 }
 
 type handler struct {
-	serve Handler
-	calls prometheus.Counter
+	serve  Handler
+	inline bool
+	calls  prometheus.Counter
 }
 
 func (h *handler) guarded(ctx context.Context, req []byte) (reply []byte, err error) {

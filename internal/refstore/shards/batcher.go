@@ -5,65 +5,110 @@ import (
 	"time"
 )
 
+const (
+	// maxBatchGap is the longest that an item waits for the batch before it, while there is a lane.
+	maxBatchGap = 4 * time.Millisecond
+	// overlapLanes bounds the batches in flight (I7), where they may overlap.
+	overlapLanes = 32
+)
+
 // batcher shares one piece of work among the items that were waiting when it began. A batch closes
 // before its work starts, so the work is always later than the arrival of every item in it: that is
-// what keeps a shared read linearizable. A lone item waits for nothing.
+// what keeps a shared read linearizable.
+//
+// Batches are pipelined. One leaves as soon as none is in flight, so a lone item waits for nothing.
+// Otherwise it leaves half of a usual batch's time after the last one did, so no item waits a whole
+// round trip, and a peer that slows down is sent fewer and larger batches.
 type batcher[T interface{ weight() int }] struct {
-	// lanes is the number of batches that may run at once. One starts beside another only if that has
-	// already taken laneGap: quick work is best done in turn, and slow work must overlap.
-	lanes   int
-	laneGap time.Duration
+	// lanes is the number of batches that may be in flight.
+	lanes int
 	// maxWaiting bounds the items that wait, and a batch takes no more once it has maxWeight (I7).
 	maxWaiting, maxWeight int
-	work                  func([]T)
+	// start begins the work of a batch, and must not block. The work ends by calling done.
+	start func(batch []T, done func())
 
 	mu      sync.Mutex
 	waiting []T
 	running int
-	// began is when the latest batch did.
+	// began is when the latest batch did, and gap is how long after that the next may.
 	began time.Time
+	gap   time.Duration
+	alarm *time.Timer
+}
+
+// inBackground makes a batcher's start from work that blocks.
+func inBackground[T any](work func([]T)) func([]T, func()) {
+	return func(batch []T, done func()) {
+		go func() {
+			work(batch)
+			done()
+		}()
+	}
 }
 
 // add puts an item in the next batch, unless too many are waiting.
 func (b *batcher[T]) add(item T) bool {
 	b.mu.Lock()
-	defer b.mu.Unlock()
-	if len(b.waiting) >= b.maxWaiting {
-		return false
+	room, first := len(b.waiting) < b.maxWaiting, len(b.waiting) == 0
+	if room {
+		b.waiting = append(b.waiting, item)
 	}
-	b.waiting = append(b.waiting, item)
-	if b.mayBegin(b.running) {
-		b.running, b.began = b.running+1, time.Now()
-		go b.drain()
+	b.mu.Unlock()
+	if first {
+		b.dispatch()
 	}
-	return true
+	return room
 }
 
-func (b *batcher[T]) mayBegin(others int) bool {
-	return others == 0 || others < b.lanes && time.Since(b.began) >= b.laneGap
-}
-
-func (b *batcher[T]) drain() {
-	for batch := b.take(true); len(batch) > 0; batch = b.take(false) {
-		b.work(batch)
+// dispatch starts the batches that are due. Whatever it leaves waiting, the alarm or the end of a
+// batch dispatches.
+func (b *batcher[T]) dispatch() {
+	for batch := b.take(); batch != nil; batch = b.take() {
+		began := time.Now()
+		b.start(batch, func() { b.finish(time.Since(began)) })
 	}
 }
 
-// take closes a batch. If it is empty, the caller has given up its lane.
-func (b *batcher[T]) take(first bool) []T {
+func (b *batcher[T]) finish(took time.Duration) {
+	b.mu.Lock()
+	b.running--
+	b.gap += (min(took/2, maxBatchGap) - b.gap) / 4
+	b.mu.Unlock()
+	b.dispatch()
+}
+
+// take closes a batch, if one is due.
+func (b *batcher[T]) take() []T {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.waiting) == 0 || !first && !b.mayBegin(b.running-1) {
-		b.running--
+	if len(b.waiting) == 0 || b.running >= b.lanes {
 		return nil
+	}
+	now := time.Now()
+	if early := b.gap - now.Sub(b.began); b.running > 0 && early > 0 {
+		b.setAlarm(early)
+		return nil
+	}
+	if b.alarm != nil {
+		b.alarm.Stop()
 	}
 	n := 0
 	for weight := 0; n < len(b.waiting) && weight < b.maxWeight; n++ {
 		weight += b.waiting[n].weight()
 	}
 	batch := b.waiting[:n:n]
-	if b.waiting, b.began = b.waiting[n:], time.Now(); len(b.waiting) == 0 {
+	b.waiting, b.began = b.waiting[n:], now
+	if len(b.waiting) == 0 {
 		b.waiting = nil
 	}
+	b.running++
 	return batch
+}
+
+func (b *batcher[T]) setAlarm(after time.Duration) {
+	if b.alarm == nil {
+		b.alarm = time.AfterFunc(after, b.dispatch)
+	} else {
+		b.alarm.Reset(after)
+	}
 }

@@ -20,6 +20,7 @@ const patience = 4 * time.Second
 type Caller interface {
 	Call(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error)
 	CallBulk(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error)
+	Start(addr string, m rpc.Method, req []byte, done func(reply []byte, err error))
 	Healthy(addr string) bool
 }
 
@@ -32,8 +33,7 @@ type Client struct {
 	// floor is the highest epoch that any shard has reported, and policy the highest floor of policy.
 	floor, policy atomic.Uint64
 	shards        sync.Map // cluster.ShardID to *shard
-	// relayed paces the gateways that read through this one.
-	relayed pacer
+	termCalls     sync.Map // a node's address to *batcher[termsWaiter]
 }
 
 var _ interface {

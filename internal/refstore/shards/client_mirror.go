@@ -43,7 +43,7 @@ func (s *shard) mirror(r refstore.Range) *mirror {
 		delete(s.mirrors, victim)
 	}
 	m := &mirror{shard: s, req: firstPage(r), page: new(page)}
-	m.waiters = batcher[mirrorWaiter]{lanes: 1, maxWaiting: maxReaders, maxWeight: maxReaders, work: m.refresh}
+	m.waiters = batcher[mirrorWaiter]{lanes: 1, maxWaiting: maxReaders, maxWeight: maxReaders, start: inBackground(m.refresh)}
 	s.mirrors[r] = m
 	return m
 }

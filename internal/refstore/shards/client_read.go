@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// readLanes is the number of reads that a node has under way at one shard, readGap apart.
-	readLanes, readGap = 3, time.Millisecond
 	// readKeys closes a batch of reads.
 	readKeys = 1024
 	// maxReaders bounds the calls that wait for one shard (I7).
@@ -118,12 +116,8 @@ func (call *readCall) send(indexes []int, try int) {
 func (p *readPart) enqueue() {
 	s := p.call.client.shard(p.shard)
 	reads := &s.reads
-	switch {
-	case !ofSharedLine(p.queries):
-	case !p.call.direct && len(s.currentRelays().nodes) > 0:
+	if !p.call.direct && ofSharedLine(p.queries) && len(s.currentRelays().nodes) > 0 {
 		reads = &s.relayed
-	case s.gap.Load() > 0:
-		reads = &s.paced
 	}
 	if !reads.add(p) {
 		p.fail(errTooManyReaders)
@@ -200,13 +194,6 @@ func combine(parts []*readPart) (queries []refstore.Query, places []int) {
 		}
 	}
 	return queries, places
-}
-
-// readAndRest is read, and then keeps the next batch waiting for the gap that the shard asks for.
-func (s *shard) readAndRest(parts []*readPart) {
-	began := time.Now()
-	s.read(parts)
-	time.Sleep(time.Duration(s.gap.Load()) - time.Since(began))
 }
 
 func (s *shard) ask(deadline time.Time, queries []refstore.Query) ([]refstore.Result, error) {

@@ -22,8 +22,8 @@ import (
 const (
 	methodRelay rpc.Method = "refs.relay"
 
-	// minRelayedGateways is the size of cluster from which relays are used.
-	minRelayedGateways = 24
+	// minRelayedGateways is the size of cluster from which relays are worth their round trip.
+	minRelayedGateways = 48
 	// A relay that fails, or takes relayPatience, is passed over for relayRest.
 	relayPatience, relayRest = 200 * time.Millisecond, 2 * time.Second
 )
@@ -63,39 +63,37 @@ func (s *shard) pickRelay(r *relays) int {
 	return -1
 }
 
-// readByRelay is read through a relay, or failing that from the shard. It then keeps the next batch
-// waiting for the gap that the relay asks for.
+// readByRelay is read through a relay, or failing that from the shard.
 func (s *shard) readByRelay(parts []*readPart) {
-	began, gap := time.Now(), time.Duration(0)
-	s.readWith(parts, func(deadline time.Time, queries []refstore.Query) (results []refstore.Result, err error) {
+	s.readWith(parts, func(deadline time.Time, queries []refstore.Query) ([]refstore.Result, error) {
 		r := s.currentRelays()
 		if i := s.pickRelay(r); i >= 0 {
-			if results, gap, err = s.askRelay(r.nodes[i].Addr, queries); err == nil {
+			if results, err := s.askRelay(r.nodes[i].Addr, queries); err == nil {
 				return results, nil
 			}
 			r.failed[i].Store(new(time.Now()))
 		}
-		gap = time.Duration(s.gap.Load())
 		return s.ask(deadline, queries)
 	})
-	time.Sleep(gap - time.Since(began))
 }
 
-func (s *shard) askRelay(addr string, queries []refstore.Query) ([]refstore.Result, time.Duration, error) {
+func (s *shard) askRelay(addr string, queries []refstore.Query) ([]refstore.Result, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), relayPatience)
 	defer cancel()
 	encoded, err := s.client.calls.Call(ctx, addr, methodRelay, encodeQueries(queries))
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	var reply readReply
-	h, err := response(encoded).decode(reply.fields)
+	body, h, err := response(encoded).open()
+	if err == nil {
+		err = message.Decode(body, reply.fields)
+	}
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	s.client.learn(h.epoch, h.policy)
-	results, err := s.results(queries, reply)
-	return results, h.gap, err
+	return s.results(queries, reply)
 }
 
 // serveRelay reads for another gateway.
@@ -105,7 +103,6 @@ func (c *Client) serveRelay(ctx context.Context, req []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.relayed.count(time.Now(), relayCallsPerCore)
 	reply := make(readReply, len(queries))
 	for i, result := range c.read(ctx, queries, true) {
 		reply[i] = readAnswer{owned: true, entry: result.Entry}
@@ -113,6 +110,6 @@ func (c *Client) serveRelay(ctx context.Context, req []byte) ([]byte, error) {
 	}
 	var out response
 	out.setBody(reply.fields)
-	out.setHeading(heading{epoch: c.Epoch(), policy: c.PolicyFloor(), gap: c.relayed.current()})
+	out.setHeading(heading{epoch: c.Epoch(), policy: c.PolicyFloor()})
 	return out, err
 }

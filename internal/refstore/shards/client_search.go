@@ -86,7 +86,7 @@ func (s *shard) outwait(ctx context.Context, addr string) {
 	defer stop()
 	for s.client.calls.Healthy(addr) {
 		brief, cancel := context.WithTimeout(ctx, lifeTimeout)
-		_, err := s.send(brief, addr, methodWitness, nil, ignored)
+		_, err := s.send(brief, addr, methodPing, nil, ignored)
 		cancel()
 		if err != nil || !wait.For(ctx, lifeTimeout) {
 			return

@@ -89,3 +89,7 @@ func TestOnlyAnUnbrokenOutageFailsCallsEarly(t *testing.T) {
 		}
 	})
 }
+
+func (*loneMember) Start(_ string, _ rpc.Method, _ []byte, done func([]byte, error)) {
+	done(nil, rpc.ErrNotSent)
+}

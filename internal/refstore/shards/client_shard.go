@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,11 +27,10 @@ type shard struct {
 	// local is the shard's replica on this node, if there is one.
 	local atomic.Pointer[replica]
 	reads batcher[*readPart]
-	// While the shard asks for a gap, reads of shared lines go by paced.
-	gap   atomic.Int64
-	paced batcher[*readPart]
-	// While the shard has relays, they go by relayed. The two are apart because a relay's own trip must
-	// never queue behind one that waits for another relay.
+	// firstFollower picks the one that is asked for its term.
+	firstFollower atomic.Uint32
+	// While the shard has relays, reads of shared lines go by relayed. The two are apart because a relay's
+	// own trip must never queue behind one that waits for another relay.
 	relays  atomic.Pointer[relays]
 	relayed batcher[*readPart]
 
@@ -51,13 +52,11 @@ type shard struct {
 
 func newShard(c *Client, id cluster.ShardID) *shard {
 	s := &shard{id: id, client: c, mirrors: map[refstore.Range]*mirror{}, feeds: map[refstore.Range]*feed{}}
-	s.reads = batcher[*readPart]{
-		lanes: readLanes, laneGap: readGap, maxWaiting: maxReaders, maxWeight: readKeys, work: s.read,
-	}
+	s.reads = batcher[*readPart]{lanes: overlapLanes, maxWaiting: maxReaders, maxWeight: readKeys, start: inBackground(s.read)}
 	s.relayed = batcher[*readPart]{
-		lanes: readLanes, laneGap: readGap, maxWaiting: maxReaders, maxWeight: readKeys, work: s.readByRelay,
+		lanes: overlapLanes, maxWaiting: maxReaders, maxWeight: readKeys, start: inBackground(s.readByRelay),
 	}
-	s.paced = batcher[*readPart]{lanes: 1, maxWaiting: maxReaders, maxWeight: maxReaders, work: s.readAndRest}
+	s.firstFollower.Store(rand.Uint32N(1 << 16))
 	return s
 }
 
@@ -93,7 +92,11 @@ func (s *shard) try(ctx context.Context, addr string, m method, body []byte, rep
 		}
 		abandon()
 	}).Stop()
-	leads, err := s.send(attempt, addr, m, body, reply)
+	send := s.send
+	if m.linearizable && !leaderAsks {
+		send = s.sendAndConfirm
+	}
+	leads, err := send(attempt, addr, m, body, reply)
 	switch {
 	case err == nil && !leads:
 		s.seekLeader()
@@ -103,26 +106,54 @@ func (s *shard) try(ctx context.Context, addr string, m method, body []byte, rep
 	return err
 }
 
-func (s *shard) send(ctx context.Context, addr string, m method, body []byte, reply message.Fields) (leads bool, _ error) {
-	req := request{shard: s.id, body: body}
-	if r := s.local.Load(); m.witnessed && r != nil && !r.leads() {
-		req.witness = r.testify()
+// leaderAsks has every read wait for the leader to collect terms, for comparison.
+var leaderAsks = os.Getenv("COPPICE_LEADER_ASKS") != ""
+
+var errDeposed = fmt.Errorf("%w: it no longer leads", errNotNow)
+
+// sendAndConfirm makes a linearizable call in one round trip: it asks followers for their terms while the
+// leader answers. If they do not confirm the leader's claim, the answer is never looked at.
+func (s *shard) sendAndConfirm(ctx context.Context, addr string, m method, body []byte, reply message.Fields) (bool, error) {
+	poll := s.pollFollowers(addr)
+	if poll == nil {
+		return s.send(ctx, addr, m, body, reply)
 	}
+	answer, h, err := s.exchange(ctx, addr, m, request{shard: s.id, body: body, confirms: true})
+	switch {
+	case err != nil:
+		return false, err
+	case !h.claim.made() || poll.confirms(ctx, h.claim):
+		return h.leads, message.Decode(answer, reply)
+	case h.claim.outdatedBy(poll.heard):
+		return false, errDeposed
+	}
+	unconfirmedReads.Inc()
+	return s.send(ctx, addr, m, body, reply)
+}
+
+// send makes a call, and leaves it to the member to pass any barrier that the call needs.
+func (s *shard) send(ctx context.Context, addr string, m method, body []byte, reply message.Fields) (leads bool, _ error) {
+	answer, h, err := s.exchange(ctx, addr, m, request{shard: s.id, body: body})
+	if err != nil {
+		return false, err
+	}
+	return h.leads, message.Decode(answer, reply)
+}
+
+// exchange sends a request, and opens the envelope of the reply.
+func (s *shard) exchange(ctx context.Context, addr string, m method, req request) (body []byte, h heading, _ error) {
 	call := s.client.calls.Call
 	if m.bulk {
 		call = s.client.calls.CallBulk
 	}
-	encoded, err := call(ctx, addr, m.name, message.Append(make([]byte, 0, len(body)+32), req.fields))
+	encoded, err := call(ctx, addr, m.name, message.Append(make([]byte, 0, len(req.body)+32), req.fields))
 	if err != nil {
-		return false, err
+		return nil, h, err
 	}
-	h, err := response(encoded).decode(reply)
-	if err != nil {
-		return false, err
+	if body, h, err = response(encoded).open(); err == nil {
+		s.client.learn(h.epoch, h.policy)
 	}
-	s.client.learn(h.epoch, h.policy)
-	s.gap.Store(int64(h.gap))
-	return h.leads, nil
+	return body, h, err
 }
 
 func (s *shard) page(ctx context.Context, m method, body []byte) (*page, error) {

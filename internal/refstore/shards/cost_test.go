@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"coppice.dev/coppice/internal/message"
 	"coppice.dev/coppice/internal/quorum/quorumtest"
@@ -28,9 +27,10 @@ func holdCommits(r *replica) (release func()) {
 	defer b.mu.Unlock()
 	b.running += b.lanes
 	return func() {
-		for range b.lanes {
-			go b.drain()
-		}
+		b.mu.Lock()
+		b.running -= b.lanes
+		b.mu.Unlock()
+		b.dispatch()
 	}
 }
 
@@ -44,7 +44,8 @@ func TestAReadAsksEachShardOnce(t *testing.T) {
 	}
 	var trips atomic.Int32
 	counting := heldReplies{r.client().calls, func(req []byte) {
-		if isProbe := len(req) == 4; !isProbe {
+		var envelope request
+		if message.Decode(req, envelope.fields) == nil && len(envelope.body) > 0 { // A probe has none.
 			trips.Add(1)
 		}
 	}}
@@ -71,10 +72,9 @@ func TestWaitingReadsShareALaterTripAndNeverAnEarlierOne(t *testing.T) {
 		}
 	}}
 	var readers sync.WaitGroup
-	for lane := range int32(readLanes) {
+	for lane := range int32(overlapLanes) {
 		readers.Go(func() { client.Read(t.Context(), refstore.Query{Key: key}) })
 		quorumtest.Await(t, "a reply to be held", func() bool { return held.Load() > lane })
-		time.Sleep(readGap)
 	}
 	f.Set(key, "new")
 	for range 50 {
@@ -86,8 +86,8 @@ func TestWaitingReadsShareALaterTripAndNeverAnEarlierOne(t *testing.T) {
 	}
 	quorumtest.Await(t, "the readers to queue", func() bool { return client.shard(1).reads.backlog() == 50 })
 	close(release)
-	if readers.Wait(); asked.Load() != readLanes+1 {
-		t.Errorf("50 readers of one key asked for %d", asked.Load()-readLanes)
+	if readers.Wait(); asked.Load() != overlapLanes+1 {
+		t.Errorf("50 readers of one key asked for %d", asked.Load()-overlapLanes)
 	}
 }
 

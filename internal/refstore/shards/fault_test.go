@@ -86,25 +86,6 @@ func TestACutOffLeaderServesNothing(t *testing.T) {
 	})
 }
 
-func TestALeaderIsConfirmedOnlyByAMajorityInItsTerm(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1, 1, 5)
-	at := r.groups[1].Leader()
-	leader, a, b := r.leader(1), r.replica(1, (at+1)%5).testify(), r.replica(1, (at+2)%5).testify()
-	status := leader.raft.Status()
-	a.term, b.term = status.GetTerm(), status.GetTerm()
-	if _, ok := leader.confirm(status, a, b); !ok {
-		t.Error("two followers of four did not confirm the leader")
-	}
-	for name, second := range map[string]witness{
-		"nobody": {}, "the same": a, "itself": leader.testify(), "a stranger": {1, b.term}, "a later term": {b.member, b.term + 1},
-	} {
-		if _, ok := leader.confirm(status, a, second); ok {
-			t.Errorf("one follower and %s confirmed the leader", name)
-		}
-	}
-}
-
 // Gateways that share nodes with members bring their word, and one of them is always on the wrong side.
 func TestGatewaysBesideMembersSeeNothingStale(t *testing.T) {
 	t.Parallel()

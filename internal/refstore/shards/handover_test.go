@@ -24,7 +24,7 @@ func TestASwapStaysWithAReplacedMemberThatStillAnswers(t *testing.T) {
 	r.meddleWith(func(ctx context.Context, m rpc.Method, send sender) ([]byte, error) {
 		reply, err := send(t.Context())
 		switch m {
-		case methodWitness.name:
+		case methodPing.name:
 			select {
 			case asked <- struct{}{}:
 			default:

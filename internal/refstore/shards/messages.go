@@ -14,8 +14,8 @@ type method struct {
 	name rpc.Method
 	// bulk replies may be large, and must not delay small ones.
 	bulk bool
-	// witnessed calls are frequent and need a barrier, so a follower's word is worth bringing.
-	witnessed bool
+	// linearizable calls see every write that was acknowledged before they began.
+	linearizable bool
 	// poll is how long a healthy member may hold the call back.
 	poll time.Duration
 	// once calls are not repeated, so to abandon one is to make its outcome unknown.
@@ -25,12 +25,12 @@ type method struct {
 }
 
 var (
-	methodRead    = method{name: "refs.read", witnessed: true, anyEra: true}
+	methodRead    = method{name: "refs.read", linearizable: true, anyEra: true}
 	methodSwap    = method{name: "refs.swap", once: true}
-	methodMirror  = method{name: "refs.mirror", witnessed: true}
-	methodChanges = method{name: "refs.changes", witnessed: true}
-	methodWitness = method{name: "refs.witness"}
-	methodScan    = method{name: "refs.scan", bulk: true, witnessed: true}
+	methodMirror  = method{name: "refs.mirror", linearizable: true}
+	methodChanges = method{name: "refs.changes", linearizable: true}
+	methodPing    = method{name: "refs.ping"}
+	methodScan    = method{name: "refs.scan", bulk: true, linearizable: true}
 	methodWatch   = method{name: "refs.watch", bulk: true, poll: watchPoll}
 	methodRaise   = method{name: "refs.raise"}
 	methodReport  = method{name: "refs.report"}
@@ -57,28 +57,29 @@ type heading struct {
 	epoch cluster.Epoch
 	// policy is its highest floor of policy.
 	policy int64
-	// gap is the time that it asks for between one node's reads of shared lines.
-	gap time.Duration
+	// claim, if made, must be confirmed before the reply is believed.
+	claim leaderClaim
 }
 
 func (h *heading) fields(c *message.Codec) {
 	message.Bool(c, 1, &h.leads)
 	message.Int(c, 2, &h.epoch)
 	message.Int(c, 3, &h.policy)
-	message.Int(c, 4, &h.gap)
+	message.Embed(c, 5, h.claim.fields)
 }
 
 // request is the envelope of every call to a shard.
 type request struct {
-	shard   cluster.ShardID
-	witness witness
-	body    []byte
+	shard cluster.ShardID
+	body  []byte
+	// confirms says that the caller will confirm a claim, which spares a leader its barrier.
+	confirms bool
 }
 
 func (r *request) fields(c *message.Codec) {
 	message.Int(c, 1, &r.shard)
-	message.Embed(c, 2, r.witness.fields)
 	message.Bytes(c, 3, &r.body)
+	message.Bool(c, 4, &r.confirms)
 }
 
 // response is the envelope of every reply, encoded. The body goes in as soon as it is known, while the
@@ -91,12 +92,12 @@ func (r *response) add(n message.Number, fields message.Fields) {
 	*r = message.Append(*r, func(c *message.Codec) { message.Embed(c, n, fields) })
 }
 
-func (r response) decode(body message.Fields) (h heading, err error) {
+func (r response) open() (body []byte, h heading, err error) {
 	err = message.Decode(r, func(c *message.Codec) {
-		message.Embed(c, 1, body)
+		message.Bytes(c, 1, &body)
 		message.Embed(c, 2, h.fields)
 	})
-	return h, err
+	return body, h, err
 }
 
 // ignored is the schema of a body that the caller has no use for.

@@ -37,6 +37,9 @@ var (
 	slowBarriers = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_shard_slow_barriers_total", Help: "Calls that waited for a round of Raft's heartbeats.",
 	})
+	unconfirmedReads = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_shard_unconfirmed_reads_total", Help: "Reads that were sent again, because no follower gave its term in time.",
+	})
 	recallMisses = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_shard_recall_misses_total", Help: "Keys of wide reads that had to be looked up in etcd.",
 	})

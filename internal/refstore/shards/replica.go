@@ -23,8 +23,10 @@ type replica struct {
 	member Member
 	etcd   *etcdserver.EtcdServer
 	raft   raft.Node
-	client *Client
-	log    *slog.Logger
+	// raftTerm is the latest term that the member has spoken in.
+	raftTerm func() uint64
+	client   *Client
+	log      *slog.Logger
 
 	// reading is held by every view, so that etcd does not close its database under one.
 	reading sync.RWMutex
@@ -38,12 +40,7 @@ type replica struct {
 	// reign ends when the leader is lost, for what was proposed before may then be lost.
 	reign atomic.Pointer[context.Context]
 
-	confirmations batcher[confirmation]
-	// firstWitness belongs to the one lane of confirmations.
-	firstWitness int
-
 	recall  recall
-	pacer   pacer
 	writers keyQueues
 	commits batcher[*plan]
 	full    atomic.Bool
@@ -59,14 +56,12 @@ type replica struct {
 func newReplica(id cluster.ShardID, member Member, etcd *etcdserver.EtcdServer, client *Client) *replica {
 	r := &replica{
 		id: id, member: member, etcd: etcd, raft: quorum.RaftNode(etcd), client: client, log: slog.With("shard", id),
+		raftTerm: quorum.TermOf(etcd),
 		writers:  keyQueues{queues: map[refstore.Key]*keyQueue{}},
 		scanning: make(chan struct{}, 1), wake: make(chan struct{}, 1),
 	}
-	r.confirmations = batcher[confirmation]{
-		lanes: 1, maxWaiting: maxReaders, maxWeight: maxReaders, work: r.askWitnesses,
-	}
 	r.commits = batcher[*plan]{
-		lanes: commitLanes, laneGap: commitGap, maxWaiting: maxShardWriters, maxWeight: commitBytes, work: r.commit,
+		lanes: overlapLanes, maxWaiting: maxShardWriters, maxWeight: commitBytes, start: inBackground(r.commit),
 	}
 	return r
 }
@@ -134,10 +129,12 @@ func (r *replica) trackLeader(ctx context.Context) {
 	}
 }
 
+func (r *replica) addr() string { return r.etcd.Cfg.Name }
+
 func (r *replica) leads() bool { return r.etcd.Leader() == r.etcd.MemberID() }
 
-func (r *replica) heading() heading {
-	h := heading{leads: r.leads(), gap: r.pacer.current()}
+func (r *replica) heading(cl leaderClaim) heading {
+	h := heading{leads: r.leads(), claim: cl}
 	if t := r.table.Load(); t != nil {
 		h.epoch, h.policy = t.highest.Highest(), t.highest.Policy
 	}
@@ -149,6 +146,8 @@ func (r *replica) explain(err error) error {
 	switch {
 	case errors.Is(err, mvcc.ErrCompacted):
 		return errCompacted
+	case errors.Is(err, mvcc.ErrFutureRev):
+		return fmt.Errorf("%w: it is behind the member that began the scan", errNotNow)
 	case errors.Is(err, errCorrupt):
 		r.member.Distrust(err)
 		return fmt.Errorf("%w: %w", errNotNow, err)

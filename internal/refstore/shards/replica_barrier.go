@@ -12,78 +12,113 @@ import (
 	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 	"go.etcd.io/raft/v3"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/message"
 )
 
-// A barrier proves that a member has every write that was acknowledged before a call began (I4).
+// A read is linearizable if the member that answers has every write that was acknowledged before the
+// read began (I4).
 //
-// etcd's own is Raft's ReadIndex: the leader notes its commit index, and then checks by a round of
-// heartbeats that it has not been replaced. Those heartbeats wait behind every member's fsync. So a
-// leader makes the same check without them. If a majority of the voters was in its term at moments
-// after the call began, then no later leader had been elected by then, and all that had been
-// acknowledged is at or below its own commit index. No clock is involved.
+// Raft's own proof is ReadIndex: the leader notes its commit index, and then checks by a round of
+// heartbeats that it has not been replaced. That round follows the call to the leader, and waits behind
+// every member's fsync. But it shows only this: a majority of the voters was in the leader's term at
+// moments after the read began. Then no later leader had been elected when it began, and all that had
+// been acknowledged is at or below this leader's commit index. No clock is involved, nor does it matter
+// who hears from that majority, or whether before or after the leader reads. So a gateway asks both at once:
 //
-// A gateway that shares a node with a follower sends that follower's word with its call, which in a
-// group of three is a majority already. Otherwise the leader asks for it. Whatever goes wrong on this
-// path, or on a member that does not lead, ReadIndex decides.
+//	gateway --- read x ----> leader     "x is 7. I lead A, B and C in term 5."
+//	        --- terms? ----> follower   "I am B, in term 5."
+//
+// The leader's statement is a claim, and the gateway uses the answer only once the terms confirm it. A
+// gateway that shares a node with a follower has that term for nothing. One that cannot confirm a claim
+// asks again, and has the member pass a barrier: a leader then collects the terms itself. Whatever goes
+// wrong with that, and on a member that does not lead, ReadIndex decides.
+//
+// Each condition below is needed, and barrier_test.go has the stale read that follows without it.
+//   - The leader has committed an entry in its term, and has applied its commit index.
+//   - The majority is of the leader's voters, and not of the catalog's members.
+//   - Each term was asked for after the read began, and comes from a member that has caught up (I8).
+//   - It is Raft's term, which rises before a member votes. etcd's is that of the last entry applied.
 
-const (
-	// barrierTimeout is how long a member waits for a quorum before it says that it has none. It
-	// outlasts an election.
-	barrierTimeout = time.Second
-	// witnessTimeout is how long a leader waits for a follower's word before it turns to ReadIndex.
-	witnessTimeout = 25 * time.Millisecond
-)
+// barrierTimeout is how long a member waits for a quorum before it says that it has none. It
+// outlasts an election.
+const barrierTimeout = time.Second
 
-// witness is a member's word that it was in a term. The zero witness says nothing.
-type witness struct{ member, term uint64 }
-
-func (w *witness) fields(c *message.Codec) {
-	message.Int(c, 1, &w.member)
-	message.Int(c, 2, &w.term)
+// memberTerm is a member's word that it was in a term. Its zero value says nothing.
+type memberTerm struct {
+	shard        cluster.ShardID
+	member, term uint64
 }
 
-// witnessKey finds in a call's context the witness that came with it.
-type witnessKey struct{}
+func (t *memberTerm) fields(c *message.Codec) {
+	message.Int(c, 1, &t.shard)
+	message.Int(c, 2, &t.member)
+	message.Int(c, 3, &t.term)
+}
 
-// testify returns this member's word, as of now. The term must be Raft's own, which rises before the
-// member votes; etcd's is that of the last entry applied.
-func (r *replica) testify() witness {
+// currentTerm returns this member's word, as of now.
+func (r *replica) currentTerm() memberTerm {
+	term := r.raftTerm()
 	if r.member.Server() != r.etcd {
-		return witness{}
+		return memberTerm{}
 	}
-	status := r.raft.Status()
-	return witness{status.ID, status.GetTerm()}
+	return memberTerm{r.id, uint64(r.etcd.MemberID()), term}
 }
 
-func (r *replica) serveWitness(_ context.Context, _ []byte, out *response) error {
-	word := r.testify()
-	out.setBody(word.fields)
-	return nil
+// leaderClaim is a leader's word that it has every acknowledged write, unless it has been replaced.
+type leaderClaim struct {
+	leader memberTerm
+	voters []uint64
 }
 
-// barrier returns once this member has applied every write that was acknowledged before the call.
-func (r *replica) barrier(ctx context.Context) error {
-	if !r.leads() {
-		return r.readIndex(ctx)
-	}
-	brought, _ := ctx.Value(witnessKey{}).(witness)
-	index, ok := uint64(0), false
-	if brought != (witness{}) {
-		index, ok = r.confirm(r.raft.Status(), brought)
-	}
-	if !ok {
-		done := make(chan uint64, 1)
-		if r.confirmations.add(done) {
-			index, ok = <-done
+func (cl *leaderClaim) fields(c *message.Codec) {
+	message.Embed(c, 1, cl.leader.fields)
+	message.List(c, 2, &cl.voters, func(id *uint64, c *message.Codec) { message.Int(c, 1, id) })
+}
+
+func (cl leaderClaim) made() bool { return cl.leader != memberTerm{} }
+
+// confirmedBy reports whether a majority of the voters was in the leader's term.
+func (cl leaderClaim) confirmedBy(terms []memberTerm) bool {
+	agreed := 0
+	for _, voter := range cl.voters {
+		if voter == cl.leader.member || slices.Contains(terms, memberTerm{cl.leader.shard, voter, cl.leader.term}) {
+			agreed++
 		}
 	}
-	if !ok {
-		return r.readIndex(ctx)
+	return agreed > len(cl.voters)/2
+}
+
+// outdatedBy reports whether some member has gone on to a later term.
+func (cl leaderClaim) outdatedBy(terms []memberTerm) bool {
+	return slices.ContainsFunc(terms, func(t memberTerm) bool { return t.shard == cl.leader.shard && t.term > cl.leader.term })
+}
+
+// mayClaim reports whether a member leads a simple majority, and knows what is committed. It does not know
+// that until it has committed an entry of its own term.
+func mayClaim(status raft.Status, appliedTerm uint64) bool {
+	joint := len(status.Config.Voters[1]) > 0
+	return status.RaftState == raft.StateLeader && appliedTerm == status.GetTerm() && !joint
+}
+
+// claimLead waits until a leader has applied its commit index, and returns its claim. Any other member
+// makes none.
+func (r *replica) claimLead(ctx context.Context) (leaderClaim, error) {
+	applied, appliedTerm := r.etcd.AppliedIndex(), r.etcd.Term()
+	status := r.raft.Status()
+	if mayClaim(status, appliedTerm) && applied < status.GetCommit() {
+		if err := r.awaitApplied(ctx, status.GetCommit()); err != nil {
+			return leaderClaim{}, err
+		}
+		status = r.raft.Status() // Those entries may have changed the voters.
 	}
-	if r.etcd.AppliedIndex() >= index {
-		return nil
+	if !mayClaim(status, appliedTerm) {
+		return leaderClaim{}, nil
 	}
+	return leaderClaim{memberTerm{r.id, status.ID, status.GetTerm()}, slices.Collect(maps.Keys(status.Config.Voters[0]))}, nil
+}
+
+func (r *replica) awaitApplied(ctx context.Context, index uint64) error {
 	select {
 	case <-r.etcd.ApplyWait(index):
 		return nil
@@ -93,56 +128,33 @@ func (r *replica) barrier(ctx context.Context) error {
 	return fmt.Errorf("%w: it is behind with its log", errNotNow)
 }
 
-// confirm returns the commit index of a leader whose term the witnesses bear out.
-func (r *replica) confirm(status raft.Status, witnesses ...witness) (index uint64, ok bool) {
-	// Until it has committed an entry of its own term, a leader does not know what is committed.
-	if status.RaftState != raft.StateLeader || r.etcd.Term() != status.GetTerm() || len(status.Config.Voters[1]) > 0 {
-		return 0, false
+// catchUp returns once this member has applied every write that was acknowledged before the call,
+// provided that the claim which it returns, if any, is confirmed.
+func (r *replica) catchUp(ctx context.Context) (leaderClaim, error) {
+	cl, err := r.claimLead(ctx)
+	if err == nil && !cl.made() {
+		err = r.readIndex(ctx)
 	}
-	voters, agreed := status.Config.Voters[0], 0
-	for voter := range voters {
-		if voter == status.ID || slices.Contains(witnesses, witness{voter, status.GetTerm()}) {
-			agreed++
-		}
-	}
-	return status.GetCommit(), agreed > len(voters)/2
+	return cl, err
 }
 
-// confirmation gets a confirmed commit index, or is closed.
-type confirmation chan<- uint64
-
-func (confirmation) weight() int { return 1 }
-
-// askWitnesses confirms the leader once for all who wait. It asks no more followers than it needs,
-// and the same ones until that fails.
-func (r *replica) askWitnesses(waiting []confirmation) {
-	ctx, cancel := context.WithTimeout(context.Background(), witnessTimeout)
-	defer cancel()
-	status := r.raft.Status()
-	voters := slices.Sorted(maps.Keys(status.Config.Voters[0]))
-	need := len(voters) / 2
-	voters = slices.DeleteFunc(voters, func(id uint64) bool { return id == status.ID })
-	witnesses := make([]witness, need)
-	for i := range witnesses {
-		follower := r.etcd.Cluster().Member(types.ID(voters[(r.firstWitness+i)%len(voters)]))
-		if follower == nil {
-			continue
-		}
-		var word witness
-		if _, err := r.client.shard(r.id).send(ctx, follower.Name, methodWitness, nil, word.fields); err == nil {
-			witnesses[i] = word
+// barrier returns once this member has applied every write that was acknowledged before the call.
+func (r *replica) barrier(ctx context.Context) error {
+	cl, err := r.catchUp(ctx)
+	if err != nil || !cl.made() {
+		return err
+	}
+	var followers []string
+	for _, id := range cl.voters {
+		if voter := r.etcd.Cluster().Member(types.ID(id)); voter != nil && id != cl.leader.member {
+			followers = append(followers, voter.Name)
 		}
 	}
-	index, ok := r.confirm(status, witnesses...)
-	if !ok {
-		r.firstWitness++
+	slices.Sort(followers)
+	if poll := r.client.shard(r.id).pollTerms(followers, len(cl.voters)/2); poll != nil && poll.confirms(ctx, cl) {
+		return nil
 	}
-	for _, done := range waiting {
-		if ok {
-			done <- index
-		}
-		close(done)
-	}
+	return r.readIndex(ctx)
 }
 
 func (r *replica) readIndex(ctx context.Context) error {

@@ -15,9 +15,6 @@ import (
 )
 
 const (
-	// commitLanes is the number of log entries that a member has under way at once, commitGap apart.
-	// Raft syncs one entry at a time, so overlap pays only when the network is what is slow.
-	commitLanes, commitGap = 4, 8 * time.Millisecond
 	// commitBytes closes a log entry. One more swap of the greatest size still fits etcd's limit.
 	commitBytes = 256 << 10
 	// stepBytes is a generous guess at what a step takes besides its name and value.

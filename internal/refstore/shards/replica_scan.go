@@ -67,10 +67,6 @@ func (r *replica) serveScan(ctx context.Context, in []byte, out *response) error
 	if err != nil {
 		return err
 	}
-	// An earlier revision needs this too, for it may have come from a member that was further on.
-	if err := r.barrier(ctx); err != nil {
-		return err
-	}
 	if req.rev != 0 {
 		r.pins.hold(req.rev)
 		done, err := r.takeScanTurn(ctx)
@@ -103,7 +99,7 @@ func (r *replica) takeScanTurn(ctx context.Context) (done func(), err error) {
 
 // serveMirror brings the caller's copy of a first page up to date. It sends only the changes if they
 // are few and no slot has come or gone, and otherwise the page.
-func (r *replica) serveMirror(ctx context.Context, in []byte, out *response) error {
+func (r *replica) serveMirror(_ context.Context, in []byte, out *response) error {
 	req, err := decodeScanRequest(in)
 	if err != nil {
 		return err
@@ -112,7 +108,7 @@ func (r *replica) serveMirror(ctx context.Context, in []byte, out *response) err
 	if len(req.copyEnd) > 0 {
 		copied.end = req.copyEnd
 	}
-	return r.lookNow(ctx, lengthy, func(v view) error {
+	return r.look(lengthy, 0, func(v view) error {
 		if p, ok := r.allChanges(v, copied, logWindow); ok {
 			out.setBody(p.fields)
 			return nil
@@ -131,12 +127,12 @@ func (r *replica) serveMirror(ctx context.Context, in []byte, out *response) err
 const maxCatchUpRevisions = 32 * logWindow
 
 // serveChanges sends what has changed since the caller's checkpoint, or else only where the shard stands.
-func (r *replica) serveChanges(ctx context.Context, in []byte, out *response) error {
+func (r *replica) serveChanges(_ context.Context, in []byte, out *response) error {
 	req, err := decodeScanRequest(in)
 	if err != nil {
 		return err
 	}
-	return r.lookNow(ctx, lengthy, func(v view) error {
+	return r.look(lengthy, 0, func(v view) error {
 		p, ok := r.allChanges(v, *req, maxCatchUpRevisions)
 		if !ok {
 			p = &page{rev: v.rev, era: v.table.era, slots: v.table.owned}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/pkg/v3/traceutil"
@@ -160,7 +159,7 @@ func (v view) state(key refstore.Key) (refstore.Entry, error) {
 }
 
 // serveRead answers queries. With none, it only shows that this member can answer.
-func (r *replica) serveRead(ctx context.Context, in []byte, out *response) error {
+func (r *replica) serveRead(_ context.Context, in []byte, out *response) error {
 	var queries readRequest
 	if err := message.Decode(in, queries.fields); err != nil {
 		return err
@@ -173,10 +172,7 @@ func (r *replica) serveRead(ctx context.Context, in []byte, out *response) error
 		mode, entry = lengthy, r.recall.entry
 	}
 	readBatchKeys.Observe(float64(len(queries)))
-	if ofSharedLine(queries) {
-		r.pacer.count(time.Now(), callsPerCore)
-	}
-	return r.lookNow(ctx, mode, func(v view) error {
+	return r.look(mode, 0, func(v view) error {
 		if mode == lengthy {
 			r.updateRecall(v)
 			*out = slices.Grow(*out, len(queries)*answerBytes)

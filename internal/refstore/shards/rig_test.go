@@ -151,6 +151,14 @@ func (l line) CallBulk(ctx context.Context, addr string, m rpc.Method, req []byt
 	return l.pass(ctx, addr, m, func(ctx context.Context) ([]byte, error) { return l.calls.CallBulk(ctx, addr, m, req) })
 }
 
+func (l line) Start(addr string, m rpc.Method, req []byte, done func([]byte, error)) {
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), patience)
+		defer cancel()
+		done(l.Call(ctx, addr, m, req))
+	}()
+}
+
 func (l line) Healthy(addr string) bool { return !l.crosses(addr) }
 
 // crosses reports whether a call to addr would have to cross the cut.

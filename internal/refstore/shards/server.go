@@ -3,6 +3,7 @@ package shards
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
@@ -24,7 +25,10 @@ type Member interface {
 }
 
 // Server answers for the shards that one node hosts.
-type Server struct{ client *Client }
+type Server struct {
+	client   *Client
+	replicas sync.Map // a set of *replica
+}
 
 // handler takes the body of a request, and gives out that of the reply.
 type handler func(r *replica, ctx context.Context, in []byte, out *response) error
@@ -37,7 +41,7 @@ func NewServer(calls *rpc.Server, client *Client) *Server {
 		methodSwap:    (*replica).serveSwap,
 		methodMirror:  (*replica).serveMirror,
 		methodChanges: (*replica).serveChanges,
-		methodWitness: (*replica).serveWitness,
+		methodPing:    func(*replica, context.Context, []byte, *response) error { return nil },
 		methodScan:    (*replica).serveScan,
 		methodWatch:   (*replica).serveWatch,
 		methodRaise:   (*replica).serveRaise,
@@ -52,6 +56,7 @@ func NewServer(calls *rpc.Server, client *Client) *Server {
 	} {
 		calls.Handle(m.name, func(ctx context.Context, req []byte) ([]byte, error) { return s.serve(ctx, m, h, req) })
 	}
+	calls.HandleInline(methodTerms, s.serveTerms)
 	calls.Handle(methodRelay, client.serveRelay)
 	return s
 }
@@ -61,9 +66,6 @@ func (s *Server) serve(ctx context.Context, m method, h handler, encoded []byte)
 	if err := message.Decode(encoded, req.fields); err != nil {
 		return nil, err
 	}
-	if req.witness != (witness{}) {
-		ctx = context.WithValue(ctx, witnessKey{}, req.witness)
-	}
 	r := s.client.shard(req.shard).local.Load()
 	if r == nil {
 		return nil, fmt.Errorf("%w: shard %d is not running here", errNotNow, req.shard)
@@ -71,11 +73,21 @@ func (s *Server) serve(ctx context.Context, m method, h handler, encoded []byte)
 	if !m.anyEra && r.recovering() {
 		return nil, errRecovering
 	}
-	out := make(response, 0, 64+len(encoded)%4096)
+	var cl leaderClaim
+	var err error
+	if m.linearizable && req.confirms {
+		cl, err = r.catchUp(ctx)
+	} else if m.linearizable {
+		err = r.barrier(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	out := make(response, 0, 128+len(encoded)%4096)
 	if err := h(r, ctx, req.body, &out); err != nil {
 		return nil, r.explain(err)
 	}
-	out.setHeading(r.heading())
+	out.setHeading(r.heading(cl))
 	return out, nil
 }
 
@@ -100,6 +112,8 @@ func (s *Server) Run(ctx context.Context, id cluster.ShardID, member Member) {
 func (s *Server) host(ctx context.Context, r *replica) {
 	local := &s.client.shard(r.id).local
 	local.Store(r)
+	s.replicas.Store(r, nil)
 	r.run(ctx)
+	s.replicas.Delete(r)
 	local.CompareAndSwap(r, nil)
 }
