@@ -34,6 +34,8 @@ type Client struct {
 	floor, policy atomic.Uint64
 	shards        sync.Map // cluster.ShardID to *shard
 	termCalls     sync.Map // a node's address to *batcher[termsWaiter]
+
+	termTiming, relayTiming rpc.Timing
 }
 
 var _ interface {

@@ -147,10 +147,15 @@ func (p *readPart) collect(results []refstore.Result) (again []int) {
 	return again
 }
 
-func (s *shard) read(parts []*readPart) { s.readWith(parts, s.ask) }
+// asker makes one trip for some queries.
+type asker func(context.Context, []refstore.Query) ([]refstore.Result, error)
 
-// readWith makes one trip for all the parts.
-func (s *shard) readWith(parts []*readPart, ask func(time.Time, []refstore.Query) ([]refstore.Result, error)) {
+func newReadBatcher(ask asker) batcher[*readPart] {
+	return batcher[*readPart]{lanes: overlapLanes, maxWaiting: maxReaders, maxWeight: readKeys, start: inBackground(ask.read)}
+}
+
+// read makes one trip for all the parts.
+func (ask asker) read(parts []*readPart) {
 	deadline := parts[0].call.deadline
 	for _, part := range parts {
 		if part.call.deadline.After(deadline) {
@@ -158,7 +163,9 @@ func (s *shard) readWith(parts []*readPart, ask func(time.Time, []refstore.Query
 		}
 	}
 	queries, places := combine(parts)
-	results, err := ask(deadline, queries)
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
+	results, err := ask(ctx, queries)
 	for _, part := range parts {
 		if err != nil {
 			part.fail(err)
@@ -196,9 +203,7 @@ func combine(parts []*readPart) (queries []refstore.Query, places []int) {
 	return queries, places
 }
 
-func (s *shard) ask(deadline time.Time, queries []refstore.Query) ([]refstore.Result, error) {
-	ctx, cancel := context.WithDeadline(context.Background(), deadline)
-	defer cancel()
+func (s *shard) ask(ctx context.Context, queries []refstore.Query) ([]refstore.Result, error) {
 	var reply readReply
 	if err := s.call(ctx, methodRead, encodeQueries(queries), reply.fields); err != nil {
 		return nil, err

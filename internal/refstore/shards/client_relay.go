@@ -6,8 +6,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
-	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/message"
@@ -24,16 +22,12 @@ const (
 
 	// minRelayedGateways is the size of cluster from which relays are worth their round trip.
 	minRelayedGateways = 48
-	// A relay that fails, or takes relayPatience, is passed over for relayRest.
-	relayPatience, relayRest = 200 * time.Millisecond, 2 * time.Second
 )
 
-// relays are those of one shard, in one State.
+// relays are those of one shard, in one State, in the order that this gateway prefers them.
 type relays struct {
 	state *cluster.State
 	nodes []cluster.Node
-	// failed holds when each last did.
-	failed []atomic.Pointer[time.Time]
 }
 
 func (s *shard) currentRelays() *relays {
@@ -46,40 +40,33 @@ func (s *shard) currentRelays() *relays {
 		count := int(math.Ceil(math.Sqrt(float64(len(gateways)))))
 		member := func(n cluster.Node) bool { return slices.Contains(state.Shards[s.id].Members, n.ID) }
 		r.nodes = cluster.Rank(slices.DeleteFunc(gateways, member), uint64(s.id), count)
-		r.failed = make([]atomic.Pointer[time.Time], count)
+		rand.Shuffle(len(r.nodes), func(i, j int) { r.nodes[i], r.nodes[j] = r.nodes[j], r.nodes[i] })
 	}
 	s.relays.Store(r)
 	return r
 }
 
-// pickRelay returns the place of one that looks healthy and has not failed lately, or -1.
+// pickRelay returns the place of the first that is healthy, or -1.
 func (s *shard) pickRelay(r *relays) int {
-	for _, i := range rand.Perm(len(r.nodes)) {
-		failed := r.failed[i].Load()
-		if (failed == nil || time.Since(*failed) > relayRest) && s.client.calls.Healthy(r.nodes[i].Addr) {
-			return i
-		}
-	}
-	return -1
+	return slices.IndexFunc(r.nodes, func(n cluster.Node) bool { return s.client.calls.Healthy(n.Addr) })
 }
 
-// readByRelay is read through a relay, or failing that from the shard.
-func (s *shard) readByRelay(parts []*readPart) {
-	s.readWith(parts, func(deadline time.Time, queries []refstore.Query) ([]refstore.Result, error) {
-		r := s.currentRelays()
-		if i := s.pickRelay(r); i >= 0 {
-			if results, err := s.askRelay(r.nodes[i].Addr, queries); err == nil {
-				return results, nil
-			}
-			r.failed[i].Store(new(time.Now()))
+// askByRelay is ask through a relay. If that fails or is late, the shard is asked too.
+func (s *shard) askByRelay(ctx context.Context, queries []refstore.Query) ([]refstore.Result, error) {
+	r := s.currentRelays()
+	relay := s.pickRelay(r)
+	if relay < 0 {
+		return s.ask(ctx, queries)
+	}
+	return rpc.Hedge(ctx, &s.client.relayTiming, 2, func(ctx context.Context, try int) ([]refstore.Result, error) {
+		if try > 0 {
+			return s.ask(ctx, queries)
 		}
-		return s.ask(deadline, queries)
+		return s.askRelay(ctx, r.nodes[relay].Addr, queries)
 	})
 }
 
-func (s *shard) askRelay(addr string, queries []refstore.Query) ([]refstore.Result, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), relayPatience)
-	defer cancel()
+func (s *shard) askRelay(ctx context.Context, addr string, queries []refstore.Query) ([]refstore.Result, error) {
 	encoded, err := s.client.calls.Call(ctx, addr, methodRelay, encodeQueries(queries))
 	if err != nil {
 		return nil, err

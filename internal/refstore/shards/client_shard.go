@@ -52,10 +52,7 @@ type shard struct {
 
 func newShard(c *Client, id cluster.ShardID) *shard {
 	s := &shard{id: id, client: c, mirrors: map[refstore.Range]*mirror{}, feeds: map[refstore.Range]*feed{}}
-	s.reads = batcher[*readPart]{lanes: overlapLanes, maxWaiting: maxReaders, maxWeight: readKeys, start: inBackground(s.read)}
-	s.relayed = batcher[*readPart]{
-		lanes: overlapLanes, maxWaiting: maxReaders, maxWeight: readKeys, start: inBackground(s.readByRelay),
-	}
+	s.reads, s.relayed = newReadBatcher(s.ask), newReadBatcher(s.askByRelay)
 	s.firstFollower.Store(rand.Uint32N(1 << 16))
 	return s
 }

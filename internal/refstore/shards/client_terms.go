@@ -12,13 +12,6 @@ import (
 // methodTerms asks a node for the term of each shard that it serves. replica_barrier.go says why.
 const methodTerms rpc.Method = "refs.terms"
 
-const (
-	// termsHedge is how long a claim waits for the followers that were asked, before the rest are too.
-	termsHedge = 10 * time.Millisecond
-	// termsTimeout is how long it then waits for those.
-	termsTimeout = 50 * time.Millisecond
-)
-
 type termsReply []memberTerm
 
 func (r *termsReply) fields(c *message.Codec) {
@@ -104,17 +97,18 @@ func (p *termPoll) ask(count int) {
 	p.spare, p.pending = p.spare[count:], p.pending+count
 }
 
-// confirms waits until the terms bear out a claim, or it is clear that they will not do so soon.
+// confirms waits until the terms bear out a claim, or it is clear that they will not do so soon. If those
+// that were asked are late, it asks the rest.
 func (p *termPoll) confirms(ctx context.Context, cl leaderClaim) bool {
-	if p.await(ctx, cl, termsHedge) {
-		return true
+	timing, began := &p.shard.client.termTiming, time.Now()
+	confirmed := p.await(ctx, cl, timing.HedgeAfter())
+	if !confirmed && !cl.outdatedBy(p.heard) && ctx.Err() == nil {
+		p.shard.firstFollower.Add(1)
+		p.ask(len(p.spare))
+		confirmed = p.await(ctx, cl, timing.HedgeAfter())
 	}
-	if cl.outdatedBy(p.heard) || ctx.Err() != nil {
-		return false
-	}
-	p.shard.firstFollower.Add(1)
-	p.ask(len(p.spare))
-	return p.await(ctx, cl, termsTimeout)
+	timing.Observe(time.Since(began))
+	return confirmed
 }
 
 func (p *termPoll) await(ctx context.Context, cl leaderClaim, limit time.Duration) bool {
