@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -23,9 +24,10 @@ const (
 	// While pushes and fetches both wait, a new fetch gets one turn in fetchShare.
 	fetchShare = 8
 
-	// A lane widens only while most of its last turnMemory callers were done within quickTurn. If they take
-	// longer, the queue is at some shard or disk, and more callers would only add to it.
-	quickTurn, turnMemory = 500 * time.Millisecond, 32
+	// Lanes widen only while a turn takes under quickTurn, on average over about turnMemory of them. If turns
+	// take longer, the queue is at some shard or disk, and more callers would only add to it. None counts
+	// as more than longestTurn, so that the few which wait for a dead shard do not speak for the rest.
+	quickTurn, longestTurn, turnMemory = 250 * time.Millisecond, time.Second, 256
 )
 
 // ErrOverloaded means that a caller's turn did not come, and nothing was done.
@@ -58,6 +60,9 @@ type Lanes[K comparable] struct {
 	slots, widest int
 	maxWaiting    int
 	metrics       laneMetrics
+	// meanTurn is that of the whole, for lanes that are a part of others.
+	meanTurn *atomic.Int64
+	isPart   bool
 
 	mu    sync.Mutex
 	lanes map[K]*lane
@@ -66,8 +71,6 @@ type Lanes[K comparable] struct {
 type lane struct {
 	running int
 	shares  shares
-	// quickness rises by one for each quick turn and falls for each slow one, within turnMemory/2 of zero.
-	quickness int
 	// New fetches have a queue of their own, which has been passed over so many times in a row.
 	others, fetches queue
 	passedOver      int
@@ -107,7 +110,17 @@ func NewLanes[K comparable](name string, slots, maxWaiting int) *Lanes[K] {
 // NewWideningLanes returns lanes for short work that waits for other nodes. On a slower network the same
 // load needs more slots, so each lane runs up to widest callers while the cores are not busy.
 func NewWideningLanes[K comparable](name string, slots, widest, maxWaiting int) *Lanes[K] {
-	return &Lanes[K]{slots: slots, widest: widest, maxWaiting: maxWaiting, metrics: metricsFor(name), lanes: map[K]*lane{}}
+	return &Lanes[K]{
+		slots: slots, widest: widest, maxWaiting: maxWaiting, metrics: metricsFor(name),
+		meanTurn: new(atomic.Int64), lanes: map[K]*lane{},
+	}
+}
+
+// NewParts returns lanes that lead into whole, and are each so many sixteenths as wide as it is at the time.
+func NewParts[K comparable](name string, whole *Lanes[struct{}], sixteenths int) *Lanes[K] {
+	parts := NewWideningLanes[K](name, whole.slots*sixteenths/16, whole.widest*sixteenths/16, whole.maxWaiting)
+	parts.meanTurn, parts.isPart = whole.meanTurn, true
+	return parts
 }
 
 // Enter waits for the caller's turn. Unless it fails, the caller must call leave, once.
@@ -124,7 +137,7 @@ func (l *Lanes[K]) Enter(ctx context.Context, key K, who Caller, stage Stage) (l
 }
 
 func (l *Lanes[K]) hasRoom(at *lane) bool {
-	return at.running < l.slots || at.running < l.widest && at.quickness > 0 && !coresBusy.Load()
+	return at.running < l.slots || at.running < l.widest && l.meanTurn.Load() < int64(quickTurn) && !coresBusy.Load()
 }
 
 // admitWaiters fills the room that a lane has.
@@ -220,10 +233,8 @@ func (l *Lanes[K]) leave(key K, who Caller, reserved bool, took time.Duration) {
 		at.shares.add(who, -1, l.slots)
 		at.running--
 	}
-	if took < quickTurn {
-		at.quickness = min(at.quickness+1, turnMemory/2)
-	} else {
-		at.quickness = max(at.quickness-1, -turnMemory/2)
+	if !l.isPart {
+		l.meanTurn.Add((int64(min(took, longestTurn)) - l.meanTurn.Load()) / turnMemory)
 	}
 	l.admitWaiters(at)
 	if at.running+at.shares.reserved == 0 {

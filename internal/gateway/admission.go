@@ -87,11 +87,11 @@ type admission struct {
 
 func newAdmission() *admission {
 	slots := min(max(slotsPerCore*runtime.GOMAXPROCS(0), minNodeSlots), maxNodeSlots)
-	widest := min(widening*slots, maxWideSlots)
+	node := admit.NewWideningLanes[struct{}]("node", slots, min(widening*slots, maxWideSlots), maxWaiting)
 	return &admission{
 		refs:          admit.NewLanes[refstore.Key]("ref", refSlots, maxRefWaiting),
-		shards:        admit.NewWideningLanes[cluster.ShardID]("shard", slots*shardSixteenths/16, widest*shardSixteenths/16, maxWaiting),
-		node:          admit.NewWideningLanes[struct{}]("node", slots, widest, maxWaiting),
+		shards:        admit.NewParts[cluster.ShardID]("shard", node, shardSixteenths),
+		node:          node,
 		callerUploads: admit.NewLanes[admit.Caller]("caller_upload", callerUploadSlots, maxWaiting),
 		uploads:       admit.NewLanes[struct{}]("upload", uploadSlots, maxWaiting),
 		downloads:     admit.NewLanes[struct{}]("download", downloadSlots, maxWaiting),
