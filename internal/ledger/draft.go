@@ -20,7 +20,8 @@ const RenewEvery = 500 * time.Millisecond
 // the pack can then never be published (I5).
 type Draft struct {
 	packstore.Writer
-	at packstore.Location
+	at        packstore.Location
+	shortfall packstore.Shortfall
 
 	mu      sync.Mutex
 	renewal *time.Timer // nil once renewals have stopped
@@ -38,7 +39,9 @@ func (l *Ledger) NewDraft(ctx context.Context, packs packstore.Store, repo clust
 }
 
 // Written returns the draft of a pack that another node has committed. It relies on the pack's epoch.
-func Written(at packstore.Location) *Draft { return &Draft{at: at} }
+func Written(at packstore.Location, shortfall packstore.Shortfall) *Draft {
+	return &Draft{at: at, shortfall: shortfall}
+}
 
 // Location is where a committed draft is.
 func (d *Draft) Location() packstore.Location { return d.at }
@@ -78,10 +81,30 @@ func (d *Draft) Commit() (packstore.Location, error) {
 	return at, err
 }
 
+// CommitEarly may return before the pack is durable. A Move that names the pack then waits for that at
+// the shard (I2), and fails with refstore.ErrUnmet if it does not come.
+func (d *Draft) CommitEarly() error {
+	at, shortfall, err := packstore.CommitEarly(d.Writer)
+	if err == nil {
+		d.at, d.shortfall = at, shortfall
+	}
+	return err
+}
+
+// Shortfall is what a draft lacked to be durable when it was committed. A nil Draft lacks nothing.
+func (d *Draft) Shortfall() packstore.Shortfall {
+	if d == nil {
+		return nil
+	}
+	return d.shortfall
+}
+
 // Close stops renewing the draft, and abandons it unless it was committed.
 func (d *Draft) Close() {
 	d.stopRenewing()
-	d.Abort()
+	if d.Writer != nil {
+		d.Abort()
+	}
 }
 
 // stopRenewing returns the draft's hold, if it has one.
@@ -98,11 +121,13 @@ func (d *Draft) stopRenewing() *Record {
 	return d.hold
 }
 
-// guard makes a transaction that publishes the draft fail if the draft may have been reclaimed.
+// guard makes a transaction that publishes the draft wait until the draft is durable, and fail if it may
+// have been reclaimed.
 func (d *Draft) guard(txn *refstore.Txn) {
 	if d == nil {
 		return
 	}
+	txn.After = d.shortfall
 	if hold := d.stopRenewing(); hold != nil {
 		txn.Steps = append(txn.Steps, hold.remove())
 	} else {

@@ -95,7 +95,7 @@ func TestAWriterThatWasFrozenThroughAWipeCannotPublishItsPack(t *testing.T) {
 	f := newFarm(t, "abc")
 	move := f.draft()
 	move.Draft.Close() // It takes no hold, as if it were frozen.
-	move.Draft = ledger.Written(move.Draft.Location())
+	move.Draft = ledger.Written(move.Draft.Location(), nil)
 	refill := f.refill(f.Refs)
 	rpctest.Eventually(t, "the node is refilled", func() bool { _, err := refill.Run(t.Context()); return err == nil })
 	if _, err := f.Store.Ledger.Move(t.Context(), move); !errors.Is(err, ledger.ErrOutdated) {

@@ -54,17 +54,19 @@ type node struct {
 	host    *quorum.Host
 	catalog *catalog.Agent
 
-	refs      *shards.Client
-	disk      atomic.Pointer[nodes.Disk]
-	packNodes *nodes.Client
-	bucket    atomic.Pointer[s3.Bucket]
-	mirror    fetch.Mirror // nil if there is none
-	packs     packstore.Store
-	hints     *hint.Client
-	ownHints  atomic.Pointer[hint.Server]
-	ledger    *ledger.Ledger
-	history   *history.Store
-	worker    atomic.Pointer[maintain.Worker]
+	refs *shards.Client
+	disk atomic.Pointer[nodes.Disk]
+	// packsStarted is closed once packNodes is set.
+	packsStarted chan struct{}
+	packNodes    *nodes.Client
+	bucket       atomic.Pointer[s3.Bucket]
+	mirror       fetch.Mirror // nil if there is none
+	packs        packstore.Store
+	hints        *hint.Client
+	ownHints     atomic.Pointer[hint.Server]
+	ledger       *ledger.Ledger
+	history      *history.Store
+	worker       atomic.Pointer[maintain.Worker]
 
 	// wiped means that the pack store had to be made afresh, and refilling that it may still lack packs.
 	wiped     bool
@@ -82,7 +84,7 @@ type node struct {
 
 // Run is a node's whole life. When ctx ends it drains, and returns nil.
 func Run(ctx context.Context, cfg *Config) error {
-	n := &node{cfg: cfg, joined: make(chan struct{}), closeDisk: func() {}}
+	n := &node{cfg: cfg, joined: make(chan struct{}), packsStarted: make(chan struct{}), closeDisk: func() {}}
 	life, fail := context.WithCancelCause(ctx)
 	n.fail = fail
 	defer n.stop()

@@ -28,7 +28,7 @@ const scratchDir = "scratch"
 // still does, until others have taken them over.
 func (n *node) startRefs(context.Context) error {
 	n.refs = shards.NewClient(n.client, n.catalog)
-	server := shards.NewServer(n.server, n.refs)
+	server := shards.NewServer(n.server, n.refs, n.awaitDurable)
 	n.background(func(ctx context.Context) {
 		var serving sync.WaitGroup
 		defer serving.Wait()
@@ -37,6 +37,16 @@ func (n *node) startRefs(context.Context) error {
 		})
 	})
 	return nil
+}
+
+// awaitDurable is what a shard waits for before a swap that names a pack which was committed early (I2).
+func (n *node) awaitDurable(ctx context.Context, lacking packstore.Shortfall) error {
+	select {
+	case <-n.packsStarted:
+		return n.packNodes.Await(ctx, lacking)
+	default:
+		return packstore.ErrUnavailable
+	}
 }
 
 // openBucket follows the cluster's setting, which may be empty now and be set later.
@@ -70,6 +80,7 @@ func (n *node) storeReport() (report catalog.StoreReport) {
 // startPacks reaches the cluster's packs and hints, and keeps a share of them on a pack node.
 func (n *node) startPacks(context.Context) error {
 	n.packNodes = nodes.NewClient(n.client, n.catalog, n.self)
+	close(n.packsStarted)
 	n.hints = hint.NewClient(n.client, n.catalog, n.self)
 	if n.cfg.Roles.Has(cluster.RolePacks) {
 		if err := n.noteWiped(); err != nil {

@@ -181,15 +181,30 @@ func (w *cachingWriter) Write(p []byte) (int, error) {
 
 func (w *cachingWriter) Commit() (Location, error) {
 	at, err := w.Writer.Commit()
-	if err == nil && w.fresh != nil {
-		for n, block := range Split(w.fresh.Bytes()) {
-			w.cache.hot.Set(blockID{at.Name, int64(n)}, bytes.Clone(block))
-		}
-		w.fresh.Reset()
-		freshBuffers.Put(w.fresh)
-		w.fresh = nil
+	if err == nil {
+		w.keep(at.Name)
 	}
 	return at, err
+}
+
+func (w *cachingWriter) CommitEarly() (Location, Shortfall, error) {
+	at, shortfall, err := CommitEarly(w.Writer)
+	if err == nil {
+		w.keep(at.Name)
+	}
+	return at, shortfall, err
+}
+
+func (w *cachingWriter) keep(name Name) {
+	if w.fresh == nil {
+		return
+	}
+	for n, block := range Split(w.fresh.Bytes()) {
+		w.cache.hot.Set(blockID{name, int64(n)}, bytes.Clone(block))
+	}
+	w.fresh.Reset()
+	freshBuffers.Put(w.fresh)
+	w.fresh = nil
 }
 
 // worthDisk reports whether reading a pack again would cost much more than reading the local disk.

@@ -78,3 +78,22 @@ type Writer interface {
 	// Abort gives up. It does nothing after Commit.
 	Abort()
 }
+
+// A Shortfall says what a pack still lacks to be durable, and is nil if it lacks nothing. It is opaque,
+// and is meant for the pack store of the node that leads the pack's shard.
+type Shortfall = []byte
+
+// earlyCommitter is a Writer that can leave the end of its wait to another node.
+type earlyCommitter interface {
+	CommitEarly() (Location, Shortfall, error)
+}
+
+// CommitEarly is Commit, but may return while copies are on their way. No record may name the pack until
+// its Shortfall has been met (I2).
+func CommitEarly(w Writer) (Location, Shortfall, error) {
+	if early, ok := w.(earlyCommitter); ok {
+		return early.CommitEarly()
+	}
+	at, err := w.Commit()
+	return at, nil, err
+}

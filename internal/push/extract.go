@@ -26,7 +26,7 @@ func (s *Pusher) Extract(ctx context.Context, req Request) ([]object.ID, []byte,
 	if u.current, err = s.store.Ledger.Read(ctx, req.Repo.ID, u.Ref); err != nil {
 		return nil, nil, err
 	}
-	if err := p.receive(ctx, []*update{u}); err != nil {
+	if err := p.receive(ctx, u.current.Line); err != nil {
 		return nil, nil, refuseInvalid(err)
 	}
 
@@ -48,7 +48,7 @@ func (p *push) extractAfresh(ctx context.Context, u *update) (*entries, error) {
 	for builds := 1; ; builds++ {
 		out := &entries{ctx: ctx}
 		err := p.extract(ctx, reader, u, out)
-		if !errors.Is(err, packstore.ErrGone) || builds == maxBuilds {
+		if !errors.Is(err, packstore.ErrGone) || builds == maxAttempts {
 			return out, err
 		}
 		reader.Restart()

@@ -22,6 +22,9 @@ import (
 // incoming is the pack that came with a push, if one did. The refs of the push share it.
 type incoming struct {
 	pack *packfile.Received
+	// A pack can be read only once, so err is kept for any later attempt.
+	once sync.Once
+	err  error
 
 	mu sync.Mutex
 	// placed holds the lines on which the refs applied so far found or put roots of the pack. It is
@@ -31,12 +34,17 @@ type incoming struct {
 	left []line.Name
 }
 
-// receive reads and checks the pack.
-func (p *push) receive(ctx context.Context, updates []*update) error {
-	p.incoming = &incoming{}
-	if len(updates) > 1 {
-		p.incoming.placed = map[object.ID]*line.Line{}
-	}
+// receive reads and checks the pack, unless that has been done. Its thin deltas most likely rest on own.
+func (p *push) receive(ctx context.Context, own *line.Line) error {
+	p.incoming.once.Do(func() {
+		watch := startWatch()
+		p.incoming.err = p.readPack(ctx, own)
+		watch.lap(stageReceive)
+	})
+	return p.incoming.err
+}
+
+func (p *push) readPack(ctx context.Context, own *line.Line) error {
 	var sent io.Reader
 	if p.Pack != nil {
 		sent = bytes.NewReader(p.Pack)
@@ -62,7 +70,7 @@ func (p *push) receive(ctx context.Context, updates []*update) error {
 		return err
 	}
 	defer budget.Release(ctx, received.ResolveBytes())
-	bases := &thinBases{push: p, reader: p.store.NewReader(p.Repo), own: updates[0].current.Line}
+	bases := &thinBases{push: p, reader: p.store.NewReader(p.Repo), own: own}
 	if err := bases.resolveMany(ctx, received); err != nil {
 		return err
 	}
@@ -106,8 +114,8 @@ func (p *push) close() {
 	if p.turnAt != nil {
 		p.turns.end(*p.turnAt)
 	}
-	if in := p.incoming; in != nil && in.pack != nil {
-		_ = in.pack.Close() // it was only read
+	if p.incoming.pack != nil {
+		_ = p.incoming.pack.Close() // it was only read
 	}
 }
 

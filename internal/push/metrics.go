@@ -16,12 +16,12 @@ var (
 		Help:    "Time that pushes spend in each stage.",
 		Buckets: prometheus.ExponentialBuckets(0.000125, 2, 18),
 	}, []string{"stage"})
-	stageScreen  = stageSeconds.WithLabelValues("screen")
-	stageReceive = stageSeconds.WithLabelValues("receive")
-	stageCheck   = stageSeconds.WithLabelValues("check")
-	stageStore   = stageSeconds.WithLabelValues("store")
-	stageSwap    = stageSeconds.WithLabelValues("swap")
-	stageHome    = stageSeconds.WithLabelValues("home")
+	stagePrecheck = stageSeconds.WithLabelValues("precheck")
+	stageReceive  = stageSeconds.WithLabelValues("receive")
+	stageCheck    = stageSeconds.WithLabelValues("check")
+	stageStore    = stageSeconds.WithLabelValues("store")
+	stageSwap     = stageSeconds.WithLabelValues("swap")
+	stageOwner    = stageSeconds.WithLabelValues("owner")
 
 	builtAway = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_push_built_away_total",

@@ -1,21 +1,23 @@
-// Package push is the steps of a push, in order:
+// Package push applies pushes. Each ref of a push goes through three steps, which apply repeats if
+// something moves meanwhile:
 //
-//	screen.go    apply policy, and turn away what is stale before its pack is decoded
-//	turn.go      let one racer at a time go further
-//	guess.go     spare the usual push that read, since its swap will check the record anyway
-//	home.go      hand the next four steps to the node that has the branch's packs at hand
+//	precheck.go  apply policy, and turn away what is stale before its pack is decoded
+//	build.go     make the pack that the ref lacks, here or at the branch's owner (forward.go)
+//	commit.go    swap the ref's record (I3)
+//
+// A build is, in order:
+//
 //	incoming.go  check the pack, and resolve its deltas against stored objects
 //	graph.go     find which of the pushed commits are new, and whether this is a fast-forward
 //	plan.go      choose the line, and give each new commit its position, needs and covers
 //	closure.go   prove that each new commit is complete, at a cost set by the change (I1)
 //	checkout.go  refuse a new commit that Git would refuse, or could not check out
 //	encode.go    write what is new and reachable as one pack, copying entries where it can
-//	publish.go   make the pack durable (I2), then swap the record (I3)
 //
 // borrow.go decides, for the plan, between borrowing a stored commit and copying it. A push of many objects
 // takes the same steps, with help from bulk.go and drafts.go.
 //
-// Nothing is visible before the last step, so a push that stops anywhere changes nothing.
+// Nothing is visible before the commit, so a push that stops anywhere changes nothing.
 package push
 
 import (
@@ -37,6 +39,7 @@ import (
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/home"
 	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/panics"
 	"coppice.dev/coppice/internal/refstore"
@@ -47,8 +50,8 @@ const (
 	maxParallelRefs = 32
 	// swapWorkBytes is what it costs the cluster to change one ref.
 	swapWorkBytes = 128 * budget.StepBytes
-	// maxBuilds is how often one ref's change is built again because something moved under it.
-	maxBuilds = 8
+	// maxAttempts bounds how often one ref's change is built, while things move under it.
+	maxAttempts = 8
 )
 
 // Config holds a Pusher's limits.
@@ -73,7 +76,7 @@ func New(store *history.Store, config Config) *Pusher {
 		config.Limits = packfile.DefaultLimits
 	}
 	s := &Pusher{store: store, config: config, turns: turns{refs: map[refstore.Key]*turn{}}}
-	config.Homes.Serve(methodBuild, s.buildGuest)
+	config.Homes.Serve(methodBuild, s.serveBuild)
 	return s
 }
 
@@ -140,6 +143,8 @@ type push struct {
 	config   *Config
 	turns    *turns
 	incoming *incoming
+	// forwarded is set at a branch's owner, which only builds.
+	forwarded bool
 	// turnAt is the ref whose turn the push has, if it has taken one.
 	turnAt *refstore.Key
 	// copiedBytes counts what its refs have set out to copy from private lines.
@@ -149,14 +154,20 @@ type push struct {
 }
 
 func (s *Pusher) begin(req Request) *push {
-	return &push{Request: req, store: s.store, config: &s.config, turns: &s.turns}
+	return &push{Request: req, store: s.store, config: &s.config, turns: &s.turns, incoming: &incoming{}}
 }
+
+// alone reports whether the push is the usual kind: one ref, and at most a pack that is all in memory.
+func (p *push) alone() bool { return len(p.Commands) == 1 && p.Upload == nil }
 
 // update is one ref's part of a push.
 type update struct {
 	protocol.Update
-	// current is the ref's record, as last read.
+	// current is the ref's record, as last read. It is nil if the precheck left the read to the build.
 	current *ledger.Record
+	// optimistic is set for the first attempt of a push that is alone. That attempt saves three trips: it builds
+	// on a local read, at the branch's owner, and commits its pack early. Any later one takes the plain path.
+	optimistic bool
 	// claimed, if not nil, waits for the ref's directories to be claimed.
 	claimed func()
 	// settled is set once err is final.
@@ -175,23 +186,8 @@ func (s *Pusher) Push(ctx context.Context, req Request) []Result {
 		updates[i] = &update{Update: command}
 	}
 
-	if len(updates) == 1 && req.Upload == nil {
-		p.beginAlone(ctx, updates[0])
-	} else {
-		p.screen(ctx, updates)
-	}
-
-	if open := unsettled(updates); len(open) > 0 {
-		watch := startWatch()
-		err := p.receive(ctx, open)
-		watch.lap(stageReceive)
-		if err == nil {
-			p.applyAll(ctx, open)
-		}
-		for _, u := range unsettled(open) {
-			u.settle(err)
-		}
-	}
+	p.precheck(ctx, updates)
+	p.applyAll(ctx, unsettled(updates))
 
 	results := make([]Result, len(updates))
 	for i, u := range updates {
@@ -226,9 +222,18 @@ func unsettled(updates []*update) []*update {
 // then one at a time the refs that bring new commits, then one ref for each other tip, then the rest.
 // Deletions go before all of these, so that one push can replace x/y with x.
 func (p *push) applyAll(ctx context.Context, updates []*update) {
+	if len(updates) == 0 {
+		return
+	}
 	if len(updates) == 1 {
 		p.apply(ctx, updates[0])
 		return
+	}
+	p.incoming.placed = map[object.ID]*line.Line{}
+	if err := p.receive(ctx, updates[0].current.Line); err != nil {
+		for _, u := range updates {
+			u.settle(err)
+		}
 	}
 	begun := map[object.ID]bool{}
 	firstAtItsTip := func(u *update) bool {
@@ -269,23 +274,37 @@ func (p *push) apply(ctx context.Context, u *update) {
 	if err := budget.Work(ctx, swapWorkBytes); err != nil {
 		u.settle(err)
 	}
-	reader := p.store.NewReader(p.Repo)
-	for builds := 1; !u.settled; builds++ {
-		err := panics.Guard(func() error { return p.publish(ctx, reader, u) })
-		if errors.Is(err, packstore.ErrGone) || errors.Is(err, ledger.ErrOutdated) {
-			reader.Restart()
+	for attempt := 1; !u.settled; attempt++ {
+		err := panics.Guard(func() error { return p.attempt(ctx, u) })
+		if !retryable(err) {
+			u.settle(err)
+			return
 		}
-		if p.conclude(ctx, u, err); !u.settled && builds == maxBuilds {
+		u.optimistic = false
+		p.readAndCompare(ctx, []*update{u})
+		if !u.settled && attempt == maxAttempts {
 			u.settle(err)
 		}
 	}
 }
 
-// conclude settles an update with the outcome of publishing it, unless another try may do better.
-func (p *push) conclude(ctx context.Context, u *update, err error) {
-	if errors.Is(err, packstore.ErrGone) || errors.Is(err, ledger.ErrOutdated) || errors.Is(err, ledger.ErrMoved) {
-		p.screen(ctx, []*update{u})
-	} else {
-		u.settle(err)
+// attempt builds one ref's change, and commits it.
+func (p *push) attempt(ctx context.Context, u *update) error {
+	var b build
+	defer b.close()
+	reader := p.store.NewReader(p.Repo)
+	err := p.build(ctx, reader, u, &b)
+	if err == nil {
+		err = p.commit(ctx, u, &b)
 	}
+	if errors.Is(err, packstore.ErrGone) || errors.Is(err, ledger.ErrOutdated) {
+		reader.Restart() // This node's copies of the records that it read are out of date.
+	}
+	return err
+}
+
+// retryable reports whether an attempt certainly changed nothing, and another may do better.
+func retryable(err error) bool {
+	return errors.Is(err, errPlainPath) || errors.Is(err, refstore.ErrUnmet) ||
+		errors.Is(err, ledger.ErrMoved) || errors.Is(err, ledger.ErrOutdated) || errors.Is(err, packstore.ErrGone)
 }

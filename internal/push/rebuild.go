@@ -24,12 +24,10 @@ func (p *push) rebuild(ctx context.Context, r *ledger.Record) error {
 	u := &update{Update: protocol.Update{Ref: r.Ref(), Old: r.Tip, New: r.Tip}, current: r}
 	var b build
 	defer b.close()
-	if err := p.build(ctx, p.store.NewReader(p.Repo), u, &b); err != nil {
+	if err := p.buildHere(ctx, p.store.NewReader(p.Repo), u, &b); err != nil {
 		return err
 	}
-	b.From, b.Tip, b.Pusher = r, r.Tip, r.Pusher
-	_, err := p.store.Ledger.Move(ctx, b.Move)
-	return err
+	return p.commit(ctx, u, &b)
 }
 
 // helpRebuild does what a worker could not, because pushes kept moving the ref, and reports whether the record

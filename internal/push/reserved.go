@@ -31,7 +31,7 @@ func (s *Pusher) RefuseReserved(ctx context.Context, repo *cluster.Repo, results
 			doubtful = append(doubtful, result)
 		}
 	}
-	for batch := range slices.Chunk(doubtful, screenBatchRefs) {
+	for batch := range slices.Chunk(doubtful, precheckBatchRefs) {
 		branches := make([]string, len(batch))
 		for i, result := range batch {
 			branches[i], _ = shadowed(repo, result.Ref)

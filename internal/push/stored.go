@@ -61,7 +61,7 @@ func (s *stored) add(ctx context.Context, l *line.Line) error {
 		whole.Last = max(whole.Last, span.Last) // what is borrowed is there to build on, even if hidden
 		s.note(span.Line.Intact(whole.Last))
 		if s.own != nil && span.Line.ID == s.own.ID {
-			// Whatever follows the record that the push was screened against is not the ref's yet.
+			// Whatever follows the record that the push is built on is not the ref's yet.
 			whole.Last = s.own.Len()
 		}
 		i := slices.IndexFunc(s.scope, func(have history.Span) bool { return have.Line.ID == whole.Line.ID })

@@ -12,35 +12,42 @@ import (
 // maxTurnWaiters is how many pushes may wait on one gateway for their turn at one ref.
 const maxTurnWaiters = 512
 
-// screenInTurn screens an update, and lets one push at a time on this gateway go further with its
-// ref. So of many racers only one decodes and stores its pack; the others wake to find that they
-// are stale. The turn lasts until the push is closed.
-func (p *push) screenInTurn(ctx context.Context, u *update) {
+// takeFreeTurn takes the turn at an update's ref, if no one has it. The turn lasts until the push is closed.
+func (p *push) takeFreeTurn(u *update) bool {
+	key := refstore.Key{Repo: p.Repo.ID, Name: u.Ref}
+	if p.turns.takeFree(key) {
+		p.turnAt = &key
+	}
+	return p.turnAt != nil
+}
+
+// precheckInTurn lets one push at a time on this gateway go further with a ref. So of many racers only one
+// decodes and stores its pack; the others wake to find that they are stale.
+func (p *push) precheckInTurn(ctx context.Context, u *update) {
 	key := refstore.Key{Repo: p.Repo.ID, Name: u.Ref}
 	ends := &p.turns.ends[key.Slot()]
-	for {
+	for !u.settled {
 		before := ends.Load()
-		if p.screen(ctx, []*update{u}); u.settled {
+		p.readAndCompare(ctx, []*update{u})
+		if u.settled || p.turnAt != nil {
 			return
 		}
 		ended, err := p.turns.take(key)
-		if ended == nil && err == nil {
+		switch {
+		case err != nil:
+			u.settle(err)
+		case ended == nil:
 			p.turnAt = &key
-			if ends.Load() != before { // a winner may have come and gone since the record was read
-				p.screen(ctx, []*update{u})
+			if ends.Load() == before {
+				return // Otherwise a winner may have come and gone since the record was read.
 			}
-			return
-		}
-		if err == nil {
+		default:
 			select {
 			case <-ended:
-				continue
 			case <-ctx.Done():
-				err = ctx.Err()
+				u.settle(ctx.Err())
 			}
 		}
-		u.settle(err)
-		return
 	}
 }
 

@@ -13,6 +13,9 @@ import (
 // Memory is a Store in one process, for the tests of the packages above. It is one shard, under any
 // id, that owns every slot. It passes the same contract suite as the real one.
 type Memory struct {
+	// Precondition must be set before a transaction has an After.
+	Precondition Precondition
+
 	mu      sync.Mutex
 	epoch   cluster.Epoch
 	floor   Fence
@@ -82,10 +85,11 @@ func (m *Memory) get(key Key) Entry {
 }
 
 // Swap implements Store.
-func (m *Memory) Swap(_ context.Context, txn Txn) (Version, error) {
+func (m *Memory) Swap(ctx context.Context, txn Txn) (Version, error) {
 	if err := txn.Check(); err != nil {
 		return Absent, err
 	}
+	met := len(txn.After) == 0 || m.Precondition(ctx, txn.After) == nil
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.counts.Swaps++
@@ -99,6 +103,9 @@ func (m *Memory) Swap(_ context.Context, txn Txn) (Version, error) {
 	}
 	if !m.floor.Admits(txn.Relies) {
 		return Absent, &FencedError{Floor: m.floor}
+	}
+	if !met {
+		return Absent, ErrUnmet
 	}
 	m.version++
 	for i, step := range txn.Steps {

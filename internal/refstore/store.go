@@ -28,9 +28,9 @@ type Store interface {
 	Peek(key Key) (Entry, bool)
 
 	// Swap applies txn or does nothing. It returns the version that the written keys now have, or
-	// a *ConflictError, a *FencedError, ErrUnavailable or ErrBusy (all: certainly not applied), or
+	// a *ConflictError, a *FencedError, ErrUnmet, ErrUnavailable or ErrBusy (all: certainly not applied), or
 	// ErrUnknown. It never resends a transaction that may have been applied. A transaction that is both
-	// stale and fenced gets the *ConflictError, whose entries may settle an earlier try.
+	// stale and fenced, or stale and unmet, gets the *ConflictError, whose entries may settle an earlier try.
 	Swap(ctx context.Context, txn Txn) (Version, error)
 
 	// List yields the entries of a range in name order, in bounded memory. It accounts for every
@@ -108,7 +108,13 @@ type Txn struct {
 	// Relies holds the oldest epochs that the writer relied on. Zero fields rely on nothing.
 	Relies Fence
 	Steps  []Step
+	// After, if not empty, describes something outside the store that must come first, and that stays so once
+	// it has come. The shard holds the transaction until its node's Precondition has seen it.
+	After []byte
 }
+
+// A Precondition returns once it has seen what a transaction's After describes, or soon fails.
+type Precondition func(ctx context.Context, after []byte) error
 
 // Step requires a key to be at a version, and may then change it.
 type Step struct {
@@ -149,6 +155,8 @@ var (
 	ErrUnknown = errors.New("outcome unknown")
 	// ErrUnavailable means that a shard could not be reached, and nothing was written.
 	ErrUnavailable = errors.New("ref shard unavailable")
+	// ErrUnmet means that the shard did not see what had to come before a swap, and nothing was written.
+	ErrUnmet = errors.New("what the write had to wait for did not come")
 	// ErrBusy means that too many writers wait for one key or shard, and nothing was written.
 	ErrBusy = errors.New("too many writers are waiting")
 )

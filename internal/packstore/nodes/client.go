@@ -28,8 +28,9 @@ type Client struct {
 	catalog cluster.Source
 	self    cluster.NodeID
 
-	layout atomic.Pointer[layout]
-	loads  sync.Map // cluster.NodeID to *load
+	layout   atomic.Pointer[layout]
+	loads    sync.Map // cluster.NodeID to *load
+	receipts receipts
 
 	puts, smallReads, largeReads rpc.Timing
 }

@@ -62,7 +62,11 @@ func decoded(serve func(request) ([]byte, error)) rpc.Handler {
 }
 
 func (s server) put(req request) ([]byte, error) {
-	return nil, s.disk.put(req.name, req.size, req.sealed)
+	err := s.disk.put(req.name, req.size, req.sealed)
+	if err == nil {
+		s.peers.receipts.add(req.name, s.peers.self)
+	}
+	return nil, err
 }
 
 func (s server) append(req request) ([]byte, error) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/message"
 	"coppice.dev/coppice/internal/packstore"
 )
 
@@ -69,6 +70,16 @@ func (w *writer) flush() {
 }
 
 func (w *writer) Commit() (packstore.Location, error) {
+	at, _, err := w.commit(false)
+	return at, err
+}
+
+// CommitEarly is for packstore.CommitEarly.
+func (w *writer) CommitEarly() (packstore.Location, packstore.Shortfall, error) {
+	return w.commit(true)
+}
+
+func (w *writer) commit(early bool) (_ packstore.Location, lacking packstore.Shortfall, err error) {
 	if w.err == nil {
 		w.err = w.ctx.Err()
 	}
@@ -76,22 +87,23 @@ func (w *writer) Commit() (packstore.Location, error) {
 		w.flush()
 	}
 	if w.err != nil {
-		return packstore.Location{}, w.err
+		return packstore.Location{}, nil, w.err
 	}
 	start, at := time.Now(), packstore.Location{Name: w.name, Size: w.size}
-	var err error
 	if w.stream != nil {
 		at.Nodes, err = w.stream.commit(w.ctx, w.size)
 	} else {
-		at.Nodes, err = w.client.put(w.ctx, w.name, w.chunk.Bytes())
-		w.client.puts.Observe(time.Since(start))
+		at.Nodes, lacking, err = w.client.put(w.ctx, w.name, w.chunk.Bytes(), early)
+		if lacking == nil {
+			w.client.puts.Observe(time.Since(start))
+		}
 	}
 	commitSeconds.Observe(time.Since(start).Seconds())
 	w.finish()
 	if err != nil {
-		return packstore.Location{}, err
+		return packstore.Location{}, nil, err
 	}
-	return at, nil
+	return at, lacking, nil
 }
 
 func (w *writer) Abort() {
@@ -110,7 +122,9 @@ func (w *writer) finish() {
 }
 
 // put writes a small pack with one call to each node.
-func (c *Client) put(ctx context.Context, name packstore.Name, data []byte) ([]cluster.NodeID, error) {
+func (c *Client) put(
+	ctx context.Context, name packstore.Name, data []byte, early bool,
+) ([]cluster.NodeID, packstore.Shortfall, error) {
 	req := request{name: name, size: int64(len(data))}.encodeSealing(data)
 	cost := int64(len(req) + putOverheadBytes)
 	r := replication{client: c, layout: c.currentLayout().forSmall(name.Slot), hedgeAfter: c.puts.HedgeAfter(), limit: callTimeout}
@@ -118,6 +132,9 @@ func (c *Client) put(ctx context.Context, name packstore.Name, data []byte) ([]c
 		load := c.load(node.ID)
 		sent := func(_ []byte, err error) {
 			load.backlog.Add(-cost)
+			if err == nil && early {
+				c.receipts.add(name, node.ID)
+			}
 			done(c.learn(node, err))
 		}
 		if load.backlog.Add(cost) > maxBacklogBytes {
@@ -126,5 +143,11 @@ func (c *Client) put(ctx context.Context, name packstore.Name, data []byte) ([]c
 		}
 		c.calls.Start(node.Addr, methodPut, req, sent)
 	}
-	return r.run(ctx, c.extend(r.layout, nil, r.layout.state.Replicas))
+	first := c.extend(r.layout, nil, r.layout.state.Replicas)
+	r.early = early && c.mayCommitEarly(r.layout, name.Slot, first)
+	holders, err := r.run(ctx, first)
+	if err != nil || r.layout.durable(r.confirmed) {
+		return holders, nil, err
+	}
+	return holders, message.Encode((&shortfall{name, ids(r.pending)}).fields), nil
 }

@@ -26,6 +26,9 @@ type Caller interface {
 
 // Client is a refstore.Store and a refstore.Watcher. It runs nothing while nobody is calling it.
 type Client struct {
+	// precondition is for the replicas on this node.
+	precondition refstore.Precondition
+
 	calls   Caller
 	catalog cluster.Source
 

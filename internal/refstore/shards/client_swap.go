@@ -71,6 +71,8 @@ func (s swapReply) err(shard cluster.ShardID) error {
 		return &refstore.ConflictError{Current: s.current}
 	case fenced:
 		return &refstore.FencedError{Floor: s.floor}
+	case unmet:
+		return refstore.ErrUnmet
 	case full:
 		return fmt.Errorf("%w: shard %d is full; delete refs, or add nodes with the refs role", refstore.ErrUnavailable, shard)
 	}

@@ -171,10 +171,11 @@ func (r *swapRequest) fields(c *message.Codec) {
 		message.Bool(c, 3, &step.Delete)
 		message.OptionalBytes(c, 4, &step.Put)
 	})
+	message.Bytes(c, 3, &r.After)
 }
 
 func encodeTxn(txn refstore.Txn) []byte {
-	return message.Append(make([]byte, 0, txn.Size()+32*len(txn.Steps)+32), (&swapRequest{txn}).fields)
+	return message.Append(make([]byte, 0, txn.Size()+32*len(txn.Steps)+len(txn.After)+32), (&swapRequest{txn}).fields)
 }
 
 type raiseRequest struct{ floor refstore.Fence }
@@ -201,10 +202,12 @@ const (
 	full
 	// overtaken: what the swap was planned from changed before the log applied it. It is planned again.
 	overtaken
+	// unmet: what had to come before the swap was not seen in time.
+	unmet
 )
 
 var verdictNames = [...]string{
-	"unknown", "applied", "conflict", "fenced", "moved", "busy", "full", "overtaken",
+	"unknown", "applied", "conflict", "fenced", "moved", "busy", "full", "overtaken", "unmet",
 }
 
 // swapReply is a verdict, with whichever field explains it.

@@ -31,6 +31,9 @@ func (r *replica) serveSwap(ctx context.Context, in []byte, out *response) error
 // refuses one only after a barrier, because the copy may be stale. So a winner needs no barrier, and
 // a loser no write.
 func (r *replica) swap(ctx context.Context, req refstore.Txn) (swapReply, error) {
+	if len(req.After) > 0 && r.client.precondition(ctx, req.After) != nil {
+		return r.refuseUnmet(ctx, req)
+	}
 	for fresh := false; ; {
 		reply, err := r.trySwap(ctx, req, fresh)
 		switch {
@@ -47,6 +50,17 @@ func (r *replica) swap(ctx context.Context, req refstore.Txn) (swapReply, error)
 			fresh = true
 		}
 	}
+}
+
+// refuseUnmet prefers any other refusal, since a conflict may show that an earlier send was applied.
+func (r *replica) refuseUnmet(ctx context.Context, req refstore.Txn) (swapReply, error) {
+	if err := r.barrier(ctx); err != nil {
+		return swapReply{}, err
+	}
+	if p, refusal, err := r.plan(req); p == nil {
+		return refusal, err
+	}
+	return swapReply{verdict: unmet}, nil
 }
 
 // trySwap takes a turn at the transaction's keys, and proposes it if it still looks right.

@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/quorum"
 	"coppice.dev/coppice/internal/quorum/quorumtest"
+	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/refstore/storetest"
 	"coppice.dev/coppice/internal/rpc"
 	"coppice.dev/coppice/internal/wait"
@@ -29,6 +30,8 @@ type rig struct {
 	// cut holds the addresses of the nodes that calls get to neither in nor out.
 	cut    sync.Map
 	meddle atomic.Pointer[meddler]
+	// await is every member's precondition.
+	await atomic.Pointer[refstore.Precondition]
 }
 
 // meddler stands between every client and the network. It makes the call with send, or does not.
@@ -70,9 +73,13 @@ func (r *rig) State() *cluster.State { return r.state.Load() }
 func (r *rig) ids() []cluster.ShardID { return slices.Sorted(maps.Keys(r.groups)) }
 
 func (r *rig) serve(id cluster.ShardID, n *quorumtest.Node) {
-	server, member := NewServer(n.RPC, NewClient(line{r, n.Client, n.Addr}, r)), n.Member
+	server, member := NewServer(n.RPC, NewClient(line{r, n.Client, n.Addr}, r), r.precondition), n.Member
 	r.servers.Store(n.ID, server)
 	r.running.Go(func() { server.Run(context.Background(), id, member) })
+}
+
+func (r *rig) precondition(ctx context.Context, after []byte) error {
+	return (*r.await.Load())(ctx, after)
 }
 
 func (r *rig) restart(id cluster.ShardID, i int) {

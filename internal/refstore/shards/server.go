@@ -9,6 +9,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/message"
+	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/rpc"
 )
 
@@ -34,7 +35,8 @@ type Server struct {
 type handler func(r *replica, ctx context.Context, in []byte, out *response) error
 
 // NewServer registers the handlers. The client must be the node's own.
-func NewServer(calls *rpc.Server, client *Client) *Server {
+func NewServer(calls *rpc.Server, client *Client, precondition refstore.Precondition) *Server {
+	client.precondition = precondition
 	s := &Server{client: client}
 	for m, h := range map[method]handler{
 		methodRead:    (*replica).serveRead,

@@ -18,19 +18,45 @@ const (
 	QueuePrefix = "refs/for/"
 )
 
-// screenBatchRefs is how many records are read at a time.
-var screenBatchRefs = limit.Of(1024, 2)
+// precheckBatchRefs is how many records are read at a time.
+var precheckBatchRefs = limit.Of(1024, 2)
 
-// screen reads the record of each ref, and settles the updates that need no more than that.
-func (p *push) screen(ctx context.Context, updates []*update) {
+// precheck settles the updates that need no build.
+//
+// The usual push is not stale and has no rival, and its swap will prove that (I3). So it reads nothing
+// here, and is built on whatever copy of its record is at hand. A copy that disagrees with the push decides
+// nothing: only a linearizable read refuses a push or calls it done.
+func (p *push) precheck(ctx context.Context, updates []*update) {
+	if !p.alone() {
+		p.readAndCompare(ctx, updates)
+		return
+	}
+	u := updates[0]
+	u.optimistic = true
+	if !p.hopeful(u) || !p.takeFreeTurn(u) {
+		p.precheckInTurn(ctx, u)
+	} else if u.Old.IsZero() {
+		u.claimed = p.store.Ledger.ClaimEarly(ctx, p.Repo.ID, u.Ref)
+	}
+}
+
+// hopeful reports whether an update would pass its precheck, if the ref is where its pusher saw it.
+// Racers for a shared line are seldom right about that, and must lose before they cost anything.
+func (p *push) hopeful(u *update) bool {
+	return u.Old != u.New && (!p.CreateOnly || u.Old.IsZero()) && p.permit(p.Repo, u) == nil &&
+		u.Ref != p.Repo.Trunk && !p.store.Ledger.KnownShared(p.Repo.ID, u.Ref)
+}
+
+// readAndCompare reads the record of each ref, and settles the updates that need no more than that.
+func (p *push) readAndCompare(ctx context.Context, updates []*update) {
 	watch := startWatch()
-	defer watch.lap(stageScreen)
+	defer watch.lap(stagePrecheck)
 	for _, u := range updates {
 		if err := p.permit(p.Repo, u); err != nil {
 			u.settle(err)
 		}
 	}
-	for batch := range slices.Chunk(unsettled(updates), screenBatchRefs) {
+	for batch := range slices.Chunk(unsettled(updates), precheckBatchRefs) {
 		refs := make([]string, len(batch))
 		for i, u := range batch {
 			refs[i] = u.Ref
@@ -116,7 +142,7 @@ func (p *push) compare(ctx context.Context, u *update) {
 	case p.CreateOnly && exists && (u.current.Tip != u.New || u.current.Pusher != p.author()):
 		u.settle(refuse(Exists, "the ref already exists, and -o create-only was given"))
 	case u.current.Tip == u.New:
-		u.settle(nil)
+		u.settle(p.indexReplayed(ctx, u))
 	case u.current.Tip == u.Old:
 	case !exists:
 		u.settle(errStaleInfo)
