@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -38,7 +39,12 @@ func newAncestry(tips []history.Root, cut set) *ancestry {
 
 // compareRoots puts every root after its parents.
 func compareRoots(a, b history.Root) int {
-	return cmp.Or(cmp.Compare(height(a.Line), height(b.Line)), cmp.Compare(a.Position, b.Position))
+	return cmp.Or(compareLines(a.Line, b.Line), cmp.Compare(a.Position, b.Position))
+}
+
+// compareLines puts every line after its bases.
+func compareLines(a, b *history.Line) int {
+	return cmp.Or(cmp.Compare(height(a), height(b)), bytes.Compare(a.ID[:], b.ID[:]))
 }
 
 func (a *ancestry) add(root history.Root) {
@@ -88,6 +94,9 @@ func (a *ancestry) reachesCopy(ctx context.Context, root history.Root) (bool, er
 		sources = sources[max(len(sources)-maxCopySources, 0):]
 	}
 	for _, from := range slices.Backward(sources) {
+		if len(from.Needs) == 1 && tried[from.Line.ID] {
+			continue
+		}
 		scope, err := from.Closure(ctx)
 		if err == nil {
 			err = budget.Work(ctx, len(scope))

@@ -6,81 +6,82 @@ import (
 	"slices"
 
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/pack"
 )
 
-// maxSentDepth is the length of chain past which no new delta is made, as the client pays for
-// a chain whenever it reads.
-var maxSentDepth = 2 * int(pack.MaxDepth)
+// maxNewDepth is how many deltas a fetch puts on the end of a stored chain, as the client pays for a chain
+// whenever it reads.
+var maxNewDepth = int(pack.MaxDepth)
 
-// arranger turns picks into a plan. It copies every entry whose base the client will have, and has
-// each of the others encoded against what stood at its path before.
-type arranger struct {
-	*picker
-	at map[object.ID]int
-	// depths are those of the picks in the pack that is sent.
-	depths []int
-}
-
-// arrange goes through the picks in the order in which they are stored, which has bases first.
-func (p *picker) arrange(ctx context.Context) (*plan, error) {
-	slices.SortFunc(p.picks, func(a, b pick) int {
-		return cmp.Or(cmp.Compare(height(a.Line), height(b.Line)), slices.Compare(a.Line.ID[:], b.Line.ID[:]),
-			cmp.Compare(a.Position, b.Position), cmp.Compare(a.Offset, b.Offset))
-	})
-	a := arranger{picker: p, at: make(map[object.ID]int, len(p.picks)), depths: make([]int, len(p.picks))}
-	for i, e := range p.picks {
-		a.at[e.ID] = i
+// arrange moves the picks to the plan, in the order in which they are stored, which has bases first.
+func (p *picker) arrange(ctx context.Context) error {
+	if len(p.picks) == 0 {
+		return nil
 	}
-	for _, e := range p.picks {
-		if err := a.place(ctx, e.ID, 0); err != nil {
-			return nil, err
+	slices.SortFunc(p.picks, func(a, b pick) int {
+		return cmp.Or(compareLines(a.Line, b.Line), cmp.Compare(a.Position, b.Position), cmp.Compare(a.Offset, b.Offset))
+	})
+	byID := make(map[object.ID]*pick, len(p.picks))
+	for i := range p.picks {
+		byID[p.picks[i].ID] = &p.picks[i]
+	}
+	for i := range p.picks {
+		if err := p.placeAfterBase(ctx, byID, p.picks[i].ID, 0); err != nil {
+			return err
 		}
 	}
-	return p.plan, nil
-}
-
-// place adds a pick to the plan, after the base that it takes. Waiting counts the picks that are
-// being held back until it is.
-func (a *arranger) place(ctx context.Context, id object.ID, waiting int) error {
-	if a.fates[id] != picked || waiting > maxSentDepth {
-		return nil
-	}
-	a.fates[id] = placing
-	defer func() { a.fates[id] = placed }()
-	i := a.at[id]
-	e := &a.picks[i]
-	base, err := e.Base(ctx)
-	if err == nil {
-		err = a.place(ctx, base, waiting+1)
-	}
-	if err != nil {
-		return err
-	}
-	if base.IsZero() || a.canLeanOn(base, e.Type) {
-		a.copyEntry(e.Entry, base)
-		a.depths[i] = a.depthOver(base)
-		return nil
-	}
-	if err := a.place(ctx, e.old, waiting+1); err != nil {
-		return err
-	}
-	if base = e.old; !a.canLeanOn(base, e.Type) || a.depthOver(base) > maxSentDepth {
-		base = object.ID{}
-	}
-	a.encode(encoding{scope: e.scope, id: id, base: base})
-	a.depths[i] = a.depthOver(base)
+	p.picks = p.picks[:0]
 	return nil
 }
 
-// canLeanOn never allows a base that is yet to be sent, even if the client has it (I6).
-func (a *arranger) canLeanOn(base object.ID, t object.Type) bool {
-	return a.fates[base] == placed || a.fates[base] == owned && a.thin && !a.filter.concerns(t)
+// placeAfterBase places a pick, after the base that it takes if that is a pick too. Waiting counts the picks
+// that are being held back until it is.
+func (p *picker) placeAfterBase(ctx context.Context, byID map[object.ID]*pick, id object.ID, waiting int) (err error) {
+	if p.fates[id] != picked || waiting > 2*maxNewDepth {
+		return nil
+	}
+	p.fates[id] = placing
+	e := byID[id]
+	if e.base, err = p.baseOf(ctx, e.Entry); err == nil {
+		err = p.placeAfterBase(ctx, byID, e.base, waiting+1)
+	}
+	if err == nil && !e.base.IsZero() && !p.canLeanOn(e.base, e.Type) {
+		err = p.placeAfterBase(ctx, byID, e.old, waiting+1)
+	}
+	p.place(e)
+	return err
 }
 
-func (a *arranger) depthOver(base object.ID) int {
-	if i, ok := a.at[base]; ok {
-		return a.depths[i] + 1
+// baseOf returns the base of an entry, or zero if it is whole, and sees to it that fates knows of that base.
+func (p *picker) baseOf(ctx context.Context, e history.Entry) (object.ID, error) {
+	base, err := e.Base(ctx)
+	if err == nil {
+		err = p.recall(ctx, base)
 	}
-	return 0
+	return base, err
+}
+
+// place adds a pick to the plan. It copies the entry if the client will have its base, and otherwise has it
+// encoded against what stood at its path before.
+func (p *picker) place(e *pick) {
+	switch {
+	case e.base.IsZero() || p.canLeanOn(e.base, e.Type):
+		p.copyEntry(e.Entry, e.base)
+		if depth := p.depths[e.base]; depth > 0 {
+			p.depths[e.ID] = depth + 1
+		}
+	case p.canLeanOn(e.old, e.Type) && p.depths[e.old] < maxNewDepth:
+		p.encode(encoding{scope: e.scope, id: e.ID, base: e.old})
+		p.depths[e.ID] = p.depths[e.old] + 1
+	default:
+		p.encode(encoding{scope: e.scope, id: e.ID})
+	}
+	p.fates[e.ID] = placed
+}
+
+// canLeanOn never allows a base that is yet to be sent, even if the client has it (I6).
+func (p *picker) canLeanOn(base object.ID, t object.Type) bool {
+	fate := p.fates[base]
+	return fate == placed || fate == owned && p.thin && !p.filter.concerns(t)
 }

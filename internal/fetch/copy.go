@@ -217,7 +217,7 @@ func (c *copier) index(id line.ID) {
 }
 
 func (c *copier) addEntry(ctx context.Context, e history.Entry, remember bool) error {
-	if len(c.numbers) > maxNumberedPieces {
+	if len(c.numbers) > maxNumberedEntries {
 		return errManyOffsets
 	}
 	excluded := c.filter.excludes(e.Type, e.Size)

@@ -10,10 +10,10 @@ import (
 	"strings"
 	"testing"
 
+	"coppice.dev/coppice/internal/fetch"
 	"coppice.dev/coppice/internal/git/gittest"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
-	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/push/pushtest"
 )
 
@@ -125,9 +125,6 @@ func TestShallowFetchOfARevertBringsWhatLiesBehindTheBoundary(t *testing.T) {
 }
 
 func TestShallowFetchFromFarBehindSendsNoOldHistory(t *testing.T) {
-	if os.Getenv(limit.TinyVariable) != "" {
-		t.Skip("a tiny walk gives way to whole lines")
-	}
 	const behind = 17_000
 	w := newWorld(t, 0)
 	w.longTrunk(10)
@@ -140,6 +137,93 @@ func TestShallowFetchFromFarBehindSendsNoOldHistory(t *testing.T) {
 	w.push(trunk, tip, old)
 	if sent := c.fetchRefs(trunk); len(sent) != behind {
 		t.Errorf("sent %d objects for %d commits that change nothing", len(sent), behind)
+	}
+}
+
+// The files go back and forth between a few versions, so that a walk must know what it sent long before.
+func TestShallowFetchOfMoreObjectsThanAWalkHoldsSendsEachOnce(t *testing.T) {
+	const behind, memory = 300, 120
+	w := newWorld(t, 0)
+	for i := range 5 {
+		w.edit(trunk, "README", i)
+	}
+	thin, thick, partial := w.newClone(), w.newClone(), w.newClone()
+	thick.thick, partial.filter = true, "blob:none"
+	clones, boundary := []*clone{thin, thick, partial}, w.tips[trunk]
+	for _, c := range clones {
+		c.fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: 1})
+	}
+	for i := range behind {
+		w.commit(trunk, pushtest.Files{
+			fmt.Sprint("src/new-", i%7): noise(400) + fmt.Sprint(i), "src/again": noise(300) + fmt.Sprint(i%50),
+		}, w.tips[trunk])
+	}
+	tag := w.push("refs/tags/v1", w.author.Tag("v1", w.firstAfter(boundary)), w.tips[trunk])
+	fetch.SetWalkMemory(t, memory)
+	for _, c := range clones {
+		lacked := len(c.missing([]object.ID{w.tips[trunk], tag}))
+		if sent := c.fetch(protocol.FetchRequest{Wants: w.listed(trunk), IncludeTag: true}); len(sent) != lacked || !c.owns[tag] {
+			t.Errorf("a client (thick: %v, filter: %q) lacked %d objects, and was sent %d", c.thick, c.filter, lacked, len(sent))
+		}
+	}
+}
+
+// firstAfter returns the commit of trunk whose first parent is given.
+func (w *world) firstAfter(parent object.ID) object.ID {
+	id := w.tips[trunk]
+	for w.parents(id)[0] != parent {
+		id = w.parents(id)[0]
+	}
+	return id
+}
+
+// A revert is not complete, so a walk would compare its trees.
+func TestShallowFetchAroundItsBoundaryInflatesNoOldHistory(t *testing.T) {
+	w := newWorld(t, 0)
+	tip := w.edit(trunk, "README", 0)
+	first := tip
+	for i := range 1100 {
+		tip = w.author.Commit(pushtest.Files{"old/file": fmt.Sprint(i % 2)}, tip)
+	}
+	oldFolder := w.author.Reachable(w.treeOf(tip))
+	fork := w.push(trunk, w.author.Commit(pushtest.Files{"old/file": ""}, tip), first)
+	c, boundary := w.newClone(), w.edit(trunk, "README", 1)
+	c.fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: 1})
+	side := w.author.Commit(pushtest.Files{"side": "1"}, fork)
+	w.push(trunk, w.author.Commit(pushtest.Files{"side": "1"}, boundary, side), boundary)
+	store := w.reconnect(w.Packs, w.Hints)
+	c.fetchRefs(trunk)
+	for _, id := range oldFolder {
+		if o, inflated := store.NewReader(w.Repo).Cached(id); inflated {
+			t.Errorf("%s %s was inflated", o.Type, id)
+		}
+	}
+}
+
+func TestShallowFetchOfACopiedFolderSendsOnlyWhatIsNew(t *testing.T) {
+	w := newWorld(t, 0)
+	tw, files := w.monorepo("--depth=1")
+	for _, copied := range []struct {
+		from, to, edit string
+		objects        int
+	}{
+		{from: "src/", to: "vendor/src/", objects: 3},
+		{from: "src/folder-1/", to: "elsewhere/", edit: "elsewhere/part-1/file-1", objects: 5},
+	} {
+		change := pushtest.Files{}
+		for path, content := range files {
+			if rest, ok := strings.CutPrefix(path, copied.from); ok {
+				change[copied.to+rest] = content
+			}
+		}
+		if copied.edit != "" {
+			change[copied.edit] += "more"
+		}
+		w.commit(trunk, change, w.tips[trunk])
+		tw.mirror()
+		if ours, _ := tw.measureFetch(); ours.objects != copied.objects {
+			t.Errorf("%+v: sent %d objects", copied, ours.objects)
+		}
 	}
 }
 

@@ -4,7 +4,8 @@
 // A fetch finds the lines that hold its wants (search.go), learns what the client has (haves.go), and makes a
 // plan in one of two ways. As a rule it copies the spans of lines that lie between the two, and
 // inflates nothing (copy.go). A shallow client owns no prefix of any line, so its objects are picked by
-// a walk (shallow.go, walk.go, pick.go), which reads no tree of most commits (position.go). Neither way
+// a walk (shallow.go, walk.go, pick.go), which reads no tree of most commits (position.go) and
+// remembers few (forget.go). Neither way
 // searches for deltas. A partial clone has some deltas' headers rewritten (offsets.go). A client that asks
 // may download the old part of a clone from a link instead (uris.go).
 package fetch
@@ -191,16 +192,21 @@ func (s *session) plan(ctx context.Context) (p *plan, err error) {
 		s.thin = false
 		p, err = s.choosePieces(ctx)
 	}
-	if err == nil {
-		err = s.flushIndex(ctx)
-	}
-	if err == nil {
-		err = p.dropNumbers(ctx)
-	}
 	if err != nil {
 		return nil, err
 	}
-	return p, p.spillIfLarge(ctx, s.fetcher.scratchDir)
+	err = s.flushIndex(ctx)
+	if err == nil {
+		err = p.dropNumbers(ctx)
+	}
+	if err == nil {
+		err = p.spillIfLarge(ctx, s.fetcher.scratchDir)
+	}
+	if err != nil {
+		p.close()
+		return nil, err
+	}
+	return p, nil
 }
 
 func (s *session) choosePieces(ctx context.Context) (*plan, error) {

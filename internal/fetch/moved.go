@@ -2,10 +2,13 @@ package fetch
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/limit"
 )
 
 // removals finds what one commit has moved. A file or folder that is new at its path, and older than the
@@ -82,7 +85,7 @@ func (p *picker) ownRemoved(ctx context.Context, scope history.Scope, r removal)
 			return nil
 		}
 		count++
-		p.own(e.ID)
+		p.own(e.ID, e.Mode.Type())
 		if e.Mode.Type() == object.TypeTree {
 			next := removal{old: e.ID}
 			if len(nows) > 0 {
@@ -93,4 +96,58 @@ func (p *picker) ownRemoved(ctx context.Context, scope history.Scope, r removal)
 		return nil
 	})
 	return count, err
+}
+
+// copiesWorthBytes is how much of old objects at new paths makes it worth looking for their originals.
+var copiesWorthBytes = limit.Of[int64](16<<10, 64)
+
+// dropCopies takes back those picks of a commit that its parents have at other paths. The comparison gives no
+// clue to where a copy came from, so the parents' trees are searched breadth first, from the changed folders
+// outward. A folder that was restored is nowhere to be found, so the search reads one tree for each object that
+// it might save, and no more.
+func (p *picker) dropCopies(ctx context.Context, scope history.Scope) error {
+	var queue, originals []object.ID
+	var suspects int
+	var bytes int64
+	for _, e := range slices.Backward(p.picks) {
+		if e.old.IsZero() && p.removals.mayInclude(e.Entry) {
+			suspects, bytes = suspects+1, bytes+e.Size
+		} else if !e.old.IsZero() && e.Type == object.TypeTree {
+			queue = append(queue, e.old)
+		}
+	}
+	if bytes < copiesWorthBytes {
+		return nil
+	}
+	queued := set{}
+	visit := func(e object.TreeEntry, _ []object.TreeEntry) error {
+		isTree := e.Mode.Type() == object.TypeTree
+		if e.Mode.Type() != object.TypeCommit && p.fates[e.ID] == picked {
+			p.fates[e.ID] = owned
+			suspects--
+			if isTree {
+				originals = append(originals, e.ID)
+			}
+		} else if isTree && len(queued) < maxPicks && queued.add(e.ID) {
+			queue = append(queue, e.ID)
+		}
+		return nil
+	}
+	for reads := 0; len(originals) > 0 || len(queue) > 0 && reads < suspects; {
+		var next object.ID
+		if len(originals) > 0 { // All that is below it is the client's too.
+			next, originals = originals[0], originals[1:]
+		} else {
+			next, queue, reads = queue[0], queue[1:], reads+1
+		}
+		tree, err := scope.Load(ctx, next)
+		if err == nil {
+			err = errors.Join(budget.Work(ctx, len(tree)), object.Added(tree, nil, visit))
+		}
+		budget.Release(ctx, len(tree))
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -16,9 +16,9 @@ func TestHeadersAreRewrittenWhereverTheyAreCut(t *testing.T) {
 	byOffset := packfile.Deflate(packfile.AppendHeader(nil, packfile.Header{Size: 5, Distance: int64(len(whole))}), []byte("delta"))
 	for size := 1; size <= len(byID); size++ {
 		var out bytes.Buffer
-		w := offsetWriter{out: &out}
-		for base, entry := range [][]byte{whole, byID, whole} { // The last was meant to be a delta.
-			w.start(piece{base: uint32(base)})
+		w := offsetWriter{out: &out, links: []link{{base: 0}, {base: 1}, {base: 2}}}
+		for _, entry := range [][]byte{whole, byID, whole} { // The last was meant to be a delta.
+			w.start()
 			for part := range slices.Chunk(entry, size) {
 				if n, err := w.Write(part); n != len(part) || err != nil {
 					t.Fatal(n, err)

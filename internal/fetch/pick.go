@@ -12,7 +12,7 @@ import (
 )
 
 // maxPicks bounds the objects that one walk holds in memory, at about 200 bytes each (I7).
-const maxPicks = 3 << 20
+var maxPicks = 3 << 20
 
 // fate is what becomes of an object that the picker has met.
 type fate byte
@@ -21,6 +21,7 @@ const (
 	unmet fate = iota
 	// owned: the client has it, and all that it reaches, unless its filter excludes them.
 	owned
+	// omitted: the client does without it. This alone may be forgotten at any time.
 	omitted
 	picked
 	// placing and placed: picked, and on its way into the plan or already there.
@@ -39,7 +40,11 @@ type picker struct {
 	// indexTree lets the client ask later for the tree of a commit on a private line.
 	indexTree func(context.Context, history.Root) error
 	fates     map[object.ID]fate
-	picks     []pick
+	// picks are those of one root, until they are arranged.
+	picks []pick
+	// depths holds the length of each chain in the pack since its first delta that is not as it is stored.
+	depths map[object.ID]int
+	memory memory
 	// pending is the stack of the walk of a tree, which may be nested to any depth.
 	pending []child
 	// removals are those of the commit whose tree is being walked.
@@ -56,40 +61,45 @@ type child struct {
 	checkout bool
 }
 
-// pick is an object to send, and what stood at its path before.
+// pick is an object to send, what stood at its path before, and the base that it is stored against.
 type pick struct {
 	history.Entry
-	scope history.Scope
-	old   object.ID
+	scope     history.Scope
+	old, base object.ID
 }
 
 func (s *session) newPicker() *picker {
 	return &picker{
 		plan: s.newPlan("walk"), share: s.share, filter: s.filter, thin: s.thin, indexTree: s.indexTree,
-		fates: map[object.ID]fate{}, scouts: scouts{encoder: s.fetcher.encoder},
+		fates: map[object.ID]fate{}, depths: map[object.ID]int{}, scouts: scouts{encoder: s.fetcher.encoder},
 	}
 }
 
 func (p *picker) isPicked(id object.ID) bool { return p.fates[id] >= picked }
 
-// own notes an object of a tree that the client will have. Unless it has been met, the client has it now.
-func (p *picker) own(id object.ID) {
-	if p.fates[id] == unmet {
+// own notes an object of a tree that the client will have. Unless it has been met, the client has it now,
+// or does without it.
+func (p *picker) own(id object.ID, t object.Type) {
+	switch {
+	case p.fates[id] != unmet:
+	case p.filter.excludes(t, 0):
+		p.fates[id] = omitted
+	default:
 		p.fates[id] = owned
 	}
 }
 
 func (p *picker) add(e history.Entry, scope history.Scope, old object.ID) {
-	p.fates[e.ID], p.picks = picked, append(p.picks, pick{e, scope, old})
+	p.fates[e.ID], p.picks = picked, append(p.picks, pick{Entry: e, scope: scope, old: old})
 }
 
 // pickWanted picks a tag, tree or blob whatever the filter says.
 func (p *picker) pickWanted(ctx context.Context, scope history.Scope, id object.ID) error {
-	if p.isPicked(id) {
-		return nil
+	if err := p.recall(ctx, id); err != nil || p.isPicked(id) {
+		return err
 	}
 	e, err := scope.Entry(ctx, id)
-	if err != nil {
+	if err != nil || p.canLeanOn(id, e.Type) { // The client has it, and a delta may have been sent that needs its copy.
 		return err
 	}
 	if p.add(e, scope, object.ID{}); e.Type == object.TypeBlob {
@@ -114,7 +124,7 @@ func (p *picker) pickWanted(ctx context.Context, scope history.Scope, id object.
 
 // pickCommit picks a commit, and what its tree adds to those of others that the client will have.
 func (p *picker) pickCommit(ctx context.Context, scope history.Scope, root history.Root, others []history.Root) error {
-	e, err := history.Scope{{Line: root.Line, After: root.Position - 1, Last: root.Position}}.Entry(ctx, root.ID)
+	e, err := history.Scope{positionOf(root)}.Entry(ctx, root.ID)
 	if err != nil {
 		return err
 	}
@@ -122,19 +132,16 @@ func (p *picker) pickCommit(ctx context.Context, scope history.Scope, root histo
 	if p.filter.trees && !root.Line.Shared() {
 		return p.indexTree(ctx, root)
 	}
-	areParents := slices.EqualFunc(others, root.Parents, func(r history.Root, id object.ID) bool { return r.ID == id })
-	if areParents && len(others) > 0 {
-		if done, err := p.pickPosition(ctx, scope, root); done || err != nil {
-			return err
-		}
-	}
 	olds := make([]object.ID, len(others))
 	for i, other := range others {
 		olds[i] = other.Tree
 	}
 	p.removals = newRemovals(root, others)
 	p.pending = append(p.pending, child{root.Tree, object.TypeTree, olds, len(olds) == 0})
-	return p.pickPending(ctx, scope)
+	if err := p.pickPending(ctx, scope); err != nil {
+		return err
+	}
+	return p.dropCopies(ctx, scope)
 }
 
 // pickPending walks depth first until the stack is empty.
@@ -152,10 +159,13 @@ func (p *picker) pickPending(ctx context.Context, scope history.Scope) error {
 func (p *picker) pickChild(ctx context.Context, scope history.Scope, c child) error {
 	id, t, olds := c.id, c.t, c.olds
 	for _, old := range olds {
-		p.own(old)
+		if err := p.recall(ctx, old); err != nil {
+			return err
+		}
+		p.own(old, t)
 	}
-	if p.fates[id] != unmet {
-		return nil
+	if err := p.recall(ctx, id); err != nil || p.fates[id] != unmet {
+		return err
 	}
 	if omit, err := p.omits(ctx, scope, id, t); omit || err != nil {
 		p.fates[id] = omitted

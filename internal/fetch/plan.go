@@ -25,13 +25,13 @@ type plan struct {
 	// method labels the metrics.
 	method               string
 	objects, copiedBytes int64
-	// The pieces are in one of these.
-	pieces []piece
+	// The first pieces may be in a spill.
 	spill  *spill
-	// numbers holds each object's piece, from 1, if deltas are to name their bases by offset (offsets.go).
-	// Once the plan is made, only numbered is left to say so.
-	numbers  map[object.ID]uint32
-	numbered bool
+	pieces []piece
+	// numbers holds each object's place in links, from 1, if deltas are to name their bases by offset (offsets.go).
+	// Once the plan is made, only links are left to say so.
+	numbers map[object.ID]uint32
+	links   []link
 }
 
 // piece is a run of stored entries, or else one object to encode.
@@ -39,8 +39,6 @@ type piece struct {
 	pack     *pack.Reader
 	from, to int64
 	encode   *encoding
-	// base, unless it is zero, is the number of the piece that this one entry is a delta against.
-	base uint32
 }
 
 func (p *plan) copyRun(from *pack.Reader, x pack.Run) {
@@ -56,24 +54,16 @@ func (p *plan) copyRun(from *pack.Reader, x pack.Run) {
 	p.pieces = append(p.pieces, piece{pack: from, from: x.Offset, to: x.End})
 }
 
-// copyEntry needs the entry's base only if the pieces are numbered.
+// copyEntry needs the entry's base only if the entries are numbered.
 func (p *plan) copyEntry(e history.Entry, base object.ID) {
-	if p.numbers == nil {
-		p.copyRun(e.Pack, pack.Run{Count: 1, Offset: e.Offset, End: e.End})
-		return
-	}
-	p.objects++
-	p.copiedBytes += e.End - e.Offset
-	p.addNumbered(piece{pack: e.Pack, from: e.Offset, to: e.End}, e.ID, base)
+	p.copyRun(e.Pack, pack.Run{Count: 1, Offset: e.Offset, End: e.End})
+	p.number(e.ID, base, e.End-e.Offset)
 }
 
 func (p *plan) encode(e encoding) {
 	p.objects++
-	if p.numbers == nil {
-		p.pieces = append(p.pieces, piece{encode: &e})
-		return
-	}
-	p.addNumbered(piece{encode: &e}, e.id, e.base)
+	p.pieces = append(p.pieces, piece{encode: &e})
+	p.number(e.id, e.base, 0)
 }
 
 func (p *plan) write(ctx context.Context, w io.Writer, encoder *encoder) error {
@@ -83,8 +73,8 @@ func (p *plan) write(ctx context.Context, w io.Writer, encoder *encoder) error {
 	out := packfile.NewWriter(w, uint32(p.objects))
 	s := sender{out: out, scouts: scouts{encoder: encoder}}
 	defer s.scouts.recall()
-	if p.numbered {
-		s.offsets = &offsetWriter{out: out, starts: make([]int64, 0, p.objects)}
+	if p.links != nil {
+		s.offsets = &offsetWriter{out: out, links: p.links, starts: make([]int64, 0, p.objects)}
 		s.out = s.offsets
 	}
 	s.sequential = p.copiedBytes > sequentialBytes
@@ -104,7 +94,7 @@ func (p *plan) write(ctx context.Context, w io.Writer, encoder *encoder) error {
 
 type sender struct {
 	out io.Writer
-	// offsets is out, if the pieces are numbered.
+	// offsets is out, if the entries are numbered.
 	offsets    *offsetWriter
 	scouts     scouts
 	sequential bool
@@ -128,13 +118,17 @@ func (s *sender) write(ctx context.Context, batch []piece) error {
 		}
 	}
 	for _, piece := range batch {
-		if s.offsets != nil {
-			s.offsets.start(piece)
-		}
 		err := ctx.Err()
-		if err == nil && piece.encode != nil {
+		switch {
+		case err != nil:
+		case piece.encode != nil:
+			if s.offsets != nil {
+				s.offsets.start()
+			}
 			err = s.writeEncoded(ctx, piece.encode)
-		} else if err == nil {
+		case s.offsets != nil:
+			err = s.offsets.copyRun(copying, piece)
+		default:
 			err = piece.pack.Copy(copying, s.out, piece.from, piece.to)
 		}
 		if err != nil {

@@ -11,55 +11,54 @@ import (
 // have those parents, the index says whether that need be done again. It must be if the commit brings back
 // an object from an earlier position, as a revert or a rename does, or if a delta's base is in doubt.
 
-// pickPosition picks the entries of a commit's position and reads no tree, or else reports that it cannot.
+// pickPosition adds the entries of a commit's position to the plan and reads no tree. Or else it adds
+// none, and reports that it could not.
 func (p *picker) pickPosition(ctx context.Context, scope history.Scope, root history.Root) (bool, error) {
-	if !root.Complete {
+	if !root.Complete || p.filter.trees && !root.Line.Shared() {
 		return false, nil
 	}
-	entries := allEntries(ctx, history.Span{Line: root.Line, After: root.Position - 1, Last: root.Position})
-	for e, err := range entries {
+	defer func() { p.picks = p.picks[:0] }()
+	for e, err := range allEntries(ctx, positionOf(root)) {
 		if err != nil {
 			return false, err
 		}
-		if doubt, err := p.baseIsInDoubt(ctx, e); doubt || err != nil {
+		if p.filter.omits(e) {
+			continue
+		}
+		if sure, err := p.pickEntry(ctx, scope, e); !sure || err != nil {
 			return false, err
 		}
 	}
-	for e, err := range entries {
-		if err == nil {
-			err = p.pickEntry(ctx, scope, e)
-		}
-		if err != nil {
-			return false, err
+	for i := range p.picks {
+		if e := &p.picks[i]; p.fates[e.ID] == unmet {
+			p.place(e)
 		}
 	}
 	return true, nil
 }
 
-// baseIsInDoubt reports whether an entry may have to be encoded again, for which the previous version at its
-// path should be known. A wrong answer costs only bytes or time, since arrange checks every base.
-func (p *picker) baseIsInDoubt(ctx context.Context, e history.Entry) (bool, error) {
-	if e.Depth == 0 || e.OnPrevious || e.BaseAt == e.Position || p.fates[e.ID] != unmet || p.filter.omits(e) {
-		return false, nil
+// pickEntry reports false if an entry may have to be encoded again, for which the previous version at its
+// path should be known. A wrong answer costs only bytes or time, since place checks every base.
+func (p *picker) pickEntry(ctx context.Context, scope history.Scope, e history.Entry) (bool, error) {
+	if len(p.fates)+len(p.picks) > maxPicks {
+		return false, errLongWalk
 	}
-	base, err := e.Base(ctx)
-	return p.fates[base] != owned && !p.isPicked(base), err
-}
-
-func (p *picker) pickEntry(ctx context.Context, scope history.Scope, e history.Entry) (err error) {
-	if p.fates[e.ID] != unmet || p.filter.omits(e) {
-		return nil
+	next := pick{Entry: e, scope: scope}
+	err := p.recallFromOthers(ctx, e.Line, e.ID)
+	if err == nil {
+		next.base, err = p.baseOf(ctx, e)
 	}
-	if len(p.fates) > maxPicks {
-		return errLongWalk
-	}
-	var previous object.ID
-	if e.OnPrevious {
-		if previous, err = e.Base(ctx); err != nil {
-			return err
+	switch {
+	case err != nil:
+		return false, err
+	case e.OnPrevious:
+		next.old = next.base
+		p.own(next.old, e.Type)
+	case e.Depth > 0 && e.Type != object.TypeCommit && e.BaseAt != e.Position && p.fates[e.ID] == unmet:
+		if fate := p.fates[next.base]; fate != owned && fate != placed {
+			return false, nil
 		}
-		p.own(previous)
 	}
-	p.add(e, scope, previous)
-	return p.share.spend(ctx)
+	p.picks = append(p.picks, next)
+	return true, p.share.spend(ctx)
 }

@@ -47,7 +47,7 @@ func (t *table[T]) number(value T) uint64 {
 	return n
 }
 
-// spillIfLarge moves the pieces to a file in dir. Unless it fails, the caller must close the plan.
+// spillIfLarge moves the pieces to a file in dir. The caller must close the plan.
 func (p *plan) spillIfLarge(ctx context.Context, dir string) error {
 	if len(p.pieces) <= maxKeptPieces {
 		return nil
@@ -56,16 +56,16 @@ func (p *plan) spillIfLarge(ctx context.Context, dir string) error {
 	if err := budget.KeepOnDisk(ctx, pieceBytes*len(p.pieces)); err != nil {
 		return err
 	}
-	file, err := namelessFile(dir)
-	if err != nil {
-		return err
+	if p.spill == nil {
+		file, err := namelessFile(dir)
+		if err != nil {
+			return err
+		}
+		p.spill = &spill{file: file}
 	}
-	s := &spill{file: file}
-	if err := s.write(p.pieces); err != nil {
-		return errors.Join(err, file.Close())
-	}
-	p.spill, p.pieces = s, nil
-	return nil
+	err := p.spill.write(p.pieces)
+	p.pieces = nil
+	return err
 }
 
 func namelessFile(dir string) (*os.File, error) {
@@ -88,31 +88,29 @@ func (p *plan) close() {
 // batches yields the pieces of a plan, wherever they are.
 func (p *plan) batches() iter.Seq2[[]piece, error] {
 	return func(yield func([]piece, error) bool) {
+		if p.spill != nil {
+			var offset int64
+			for _, size := range p.spill.sizes {
+				if !yield(p.spill.read(offset, size)) {
+					return
+				}
+				offset += int64(size)
+			}
+		}
 		for batch := range slices.Chunk(p.pieces, batchPacks) {
 			if !yield(batch, nil) {
 				return
 			}
 		}
-		if p.spill == nil {
-			return
-		}
-		var offset int64
-		for _, size := range p.spill.sizes {
-			if !yield(p.spill.read(offset, size)) {
-				return
-			}
-			offset += int64(size)
-		}
 	}
 }
 
-// write gives each piece its base, and then the number of spans in its scope, which is zero for a run of entries.
+// write gives each piece the number of spans in its scope, which is zero for a run of entries.
 func (s *spill) write(pieces []piece) error {
 	var w wire.Writer
 	for batch := range slices.Chunk(pieces, batchPacks) {
 		w = w[:0]
 		for _, p := range batch {
-			w.Uint(uint64(p.base))
 			if p.encode == nil {
 				w.Len(0)
 				w.Uint(s.packs.number(p.pack))
@@ -144,10 +142,9 @@ func (s *spill) read(offset int64, size int) ([]piece, error) {
 	}
 	r, batch := wire.NewReader(data), make([]piece, 0, batchPacks)
 	for r.More() {
-		base := uint32(r.Uint())
 		e := &encoding{scope: make(history.Scope, r.Len())}
 		if len(e.scope) == 0 {
-			batch = append(batch, piece{pack: s.packs.values[r.Uint()], from: r.Int(), to: r.Int(), base: base})
+			batch = append(batch, piece{pack: s.packs.values[r.Uint()], from: r.Int(), to: r.Int()})
 			continue
 		}
 		for i := range e.scope {
@@ -156,7 +153,7 @@ func (s *spill) read(offset int64, size int) ([]piece, error) {
 		}
 		r.Fixed(e.id[:])
 		r.Fixed(e.base[:])
-		batch = append(batch, piece{encode: e, base: base})
+		batch = append(batch, piece{encode: e})
 	}
 	return batch, r.Done()
 }

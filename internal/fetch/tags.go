@@ -83,16 +83,16 @@ func (s *session) includeTagsOfWalk(ctx context.Context, w *walker) error {
 	if err != nil {
 		return err
 	}
+	for _, tag := range tags {
+		if err := w.recall(ctx, tag.Peeled); err != nil {
+			return err
+		}
+	}
 	wants, err := s.tagsOf(ctx, tags, w.isPicked)
 	if err != nil {
 		return err
 	}
-	for _, tag := range wants {
-		if err := w.visitWant(ctx, tag); err != nil {
-			return err
-		}
-	}
-	return nil
+	return w.send(ctx, wants, nil)
 }
 
 // sentAmong returns objects that will be sent, which include all such that the tags point at. A tag may

@@ -1,23 +1,34 @@
 package fetch
 
 import (
+	"cmp"
+	"container/heap"
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/limit"
+	"coppice.dev/coppice/internal/line"
 )
 
 // maxReferences is how many of the client's commits a commit with no parents is compared with.
 const maxReferences = 2
 
-// These are the lengths of walk past which a client that asked for no new boundary is sent whole lines instead.
-// For a shallow client those are all of history, so its walk is as long as memory allows. A full clone walks
-// only because it wants a ref that points straight at a tree or blob, and loses nothing.
-var maxShallowWalkCommits, maxFullWalkCommits = limit.Of(maxWalkedCommits, 8), limit.Of(1<<14, 4)
+// A walk that goes past one of these gives way to whole lines, unless the client asked for a new boundary.
+var (
+	// maxWalkWidth bounds the commits that a walk holds at once. The length of a history does not count, but its
+	// branches that run side by side do.
+	maxWalkWidth = limit.Of(maxWalkedCommits, 4)
+	// A full clone walks only because it wants a ref that points straight at a tree or blob, and loses nothing.
+	maxFullWalkCommits = limit.Of(1<<14, 4)
+)
+
+// longPrefixCommits is the length from which it pays to copy the start of a line, and look up what is in it.
+var longPrefixCommits = limit.Of[line.Position](1024, 3)
 
 var errLongWalk = errors.New("the walk is too long")
 
@@ -29,14 +40,14 @@ func (s *session) needsWalk() bool {
 	return slices.ContainsFunc(s.wants, func(w want) bool { return w.content })
 }
 
-// walker picks the commits that the client lacks, parents first, and has picker pick their objects.
+// walker finds the positions that the client lacks, and has picker pick their objects in the order in which
+// they are stored. That puts parents before their children, and bases before their deltas.
 type walker struct {
 	*picker
 	owned *ancestry
 	// cut are the commits whose parents are not sent for their sake.
-	cut     set
-	visited set
-	limit   int
+	cut                  set
+	maxWidth, maxCommits int
 	// references are commits that the client will have all of, latest first.
 	references []history.Root
 }
@@ -54,44 +65,37 @@ func (s *session) planWalk(ctx context.Context) (*plan, error) {
 }
 
 func (s *session) walk(ctx context.Context) (*plan, error) {
-	b := s.boundary
-	if b == nil {
-		b = &boundary{}
-	}
+	b := cmp.Or(s.boundary, &boundary{})
 	w := s.newWalker(b)
 	defer w.scouts.recall()
-	// The new boundary goes first and in order, so that each commit of it is compared with one like it.
-	// It is sent even where it lies behind itself, as one drawn by date can. Git's own server names such
-	// commits without sending them, and the client can then never deepen past them.
-	if err := w.visit(ctx, slices.SortedFunc(slices.Values(b.added), compareRoots)...); err != nil {
-		return nil, err
-	}
-	for _, want := range s.wants {
-		if err := w.visitWant(ctx, want); err != nil {
-			return nil, err
-		}
-	}
+	// The new boundary is sent even where it lies behind itself, as one drawn by date can. Git's own server
+	// names such commits without sending them, and the client can then never deepen past them.
+	starts := slices.Clone(b.added)
 	for _, root := range b.lifted {
 		parents, err := root.ParentRoots(ctx)
-		if err == nil {
-			err = w.visit(ctx, parents...)
-		}
 		if err != nil {
 			return nil, err
 		}
+		starts = append(starts, parents...)
 	}
-	if err := s.includeTagsOfWalk(ctx, w); err != nil {
+	err := w.send(ctx, s.wants, starts)
+	if err == nil {
+		err = s.includeTagsOfWalk(ctx, w)
+	}
+	if err != nil {
+		w.close()
 		return nil, err
 	}
-	return w.arrange(ctx)
+	return w.plan, nil
 }
 
 func (s *session) newWalker(b *boundary) *walker {
-	w := &walker{picker: s.newPicker(), cut: set{}, visited: set{}, limit: maxWalkedCommits}
+	w := &walker{picker: s.newPicker(), cut: set{}, maxWidth: maxWalkWidth, maxCommits: math.MaxInt}
 	if s.boundary == nil {
-		w.limit = maxFullWalkCommits
-	} else if !s.Args.Deepens() {
-		w.limit = maxShallowWalkCommits
+		w.maxCommits = maxFullWalkCommits
+	}
+	if s.boundary == nil || s.Args.Deepens() {
+		w.maxWidth = maxWalkedCommits
 	}
 	for id := range b.before {
 		w.cut.add(id)
@@ -111,70 +115,148 @@ func (s *session) newWalker(b *boundary) *walker {
 	return w
 }
 
-func (w *walker) visitWant(ctx context.Context, want want) error {
-	if want.content {
+// send adds to the plan what the client lacks of some wants and roots. A tree or blob that is wanted goes
+// first, before any delta can take it for one that the client has (I6).
+func (w *walker) send(ctx context.Context, wants []want, roots []history.Root) error {
+	for _, want := range wants {
 		scope, err := want.scope(ctx)
+		if err == nil && want.content {
+			err = w.pickWanted(ctx, scope, want.id)
+		} else if err == nil {
+			var root history.Root
+			root, err = want.root(ctx)
+			roots = append(roots, root)
+		}
 		if err != nil {
 			return err
 		}
-		return w.pickWanted(ctx, scope, want.id)
 	}
-	root, err := want.root(ctx)
+	if err := w.arrange(ctx); err != nil {
+		return err
+	}
+	lacked, err := w.findLacked(ctx, roots)
 	if err != nil {
 		return err
 	}
-	return w.visit(ctx, root)
-}
-
-// visit goes depth first, with a stack of its own, as histories are deep.
-func (w *walker) visit(ctx context.Context, roots ...history.Root) error {
-	type frame struct {
-		root     history.Root
-		parents  []history.Root
-		expanded bool
-	}
-	var stack []frame
-	push := func(roots []history.Root) {
-		for _, root := range slices.Backward(roots) {
-			stack = append(stack, frame{root: root})
-		}
-	}
-	for push(roots); len(stack) > 0; {
-		top := &stack[len(stack)-1]
-		if top.expanded {
-			if err := w.pickRoot(ctx, top.root, top.parents); err != nil {
+	for _, span := range slices.Backward(lacked) {
+		if w.mayCopy(span) {
+			if err := w.copyPrefix(ctx, span); err != nil {
 				return err
-			}
-		} else if send, err := w.lacks(ctx, top.root); err != nil {
-			return err
-		} else if send {
-			if top.expanded = true; !w.cut.has(top.root.ID) {
-				if top.parents, err = top.root.ParentRoots(ctx); err != nil {
-					return err
-				}
-				push(top.parents)
 			}
 			continue
 		}
-		stack = stack[:len(stack)-1]
+		for at := span.After + 1; at <= span.Last; at++ {
+			if err := w.sendPosition(ctx, span.Line, at); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
 
+// findLacked returns the positions that some roots reach and the client lacks, last first. It goes down the
+// lines in order, so a commit comes up only after all its children have, and none need be remembered.
+func (w *walker) findLacked(ctx context.Context, roots []history.Root) (lacked history.Scope, _ error) {
+	queue := rootHeap(roots)
+	heap.Init(&queue)
+	for commits := 1; len(queue) > 0; commits++ {
+		if len(queue)+len(lacked) > w.maxWidth || commits > w.maxCommits {
+			return nil, errLongWalk
+		}
+		root := queue.pop()
+		if lacks, err := w.lacks(ctx, root); err != nil {
+			return nil, err
+		} else if !lacks {
+			continue
+		}
+		if n := len(lacked); n > 0 && lacked[n-1].Line == root.Line && lacked[n-1].After == root.Position {
+			lacked[n-1].After--
+		} else {
+			lacked = append(lacked, positionOf(root))
+		}
+		if w.cut.has(root.ID) {
+			continue
+		}
+		parents, err := root.ParentRoots(ctx)
+		if err != nil {
+			return nil, err
+		}
+		for _, parent := range parents {
+			queue.push(parent)
+		}
+	}
+	return lacked, nil
+}
+
+func positionOf(root history.Root) history.Span {
+	return history.Span{Line: root.Line, After: root.Position - 1, Last: root.Position}
+}
+
 // lacks reports whether a root is still to be sent.
 func (w *walker) lacks(ctx context.Context, root history.Root) (bool, error) {
-	if !w.visited.add(root.ID) {
-		return false, nil
-	}
-	if len(w.visited) > w.limit {
-		return false, errLongWalk
+	if err := w.recall(ctx, root.ID); err != nil || w.isPicked(root.ID) {
+		return false, err
 	}
 	owned, err := w.owned.reaches(ctx, root)
 	return !owned, errors.Join(err, w.share.spend(ctx))
 }
 
+// mayCopy reports whether a span is a long start of history, and nothing has been sent. A merge that leads
+// around the client's boundary brings one.
+func (w *walker) mayCopy(span history.Span) bool {
+	return span.After == 0 && span.Last >= longPrefixCommits && span.Line.Shared() && len(span.Line.Bases) == 0 && w.objects == 0
+}
+
+// copyPrefix sends such a span as a full clone would be sent it, since it is closed and holds all its bases.
+func (w *walker) copyPrefix(ctx context.Context, span history.Span) error {
+	c := copier{plan: w.plan, share: w.share, filter: w.filter, thin: true, remembered: set{}}
+	if err := c.addSpan(ctx, span, 0); err != nil {
+		return err
+	}
+	sent := w.memory.of(span.Line)
+	for at := range span.Last {
+		sent.add(at + 1)
+	}
+	last, err := span.Line.Root(ctx, span.Last)
+	w.addReference(last)
+	return err
+}
+
+// addReference notes a commit that the client will have, and returns the references before it.
+func (w *walker) addReference(root history.Root) []history.Root {
+	before := w.references
+	if root.Type == object.TypeCommit {
+		w.references = append([]history.Root{root}, before[:min(len(before), maxReferences-1)]...)
+	}
+	return before
+}
+
+// sendPosition adds a root to the plan, unless another line's copy of it has been.
+func (w *walker) sendPosition(ctx context.Context, l *history.Line, at line.Position) error {
+	root, err := l.Root(ctx, at)
+	if err == nil {
+		err = w.recallFromOthers(ctx, l, root.ID)
+	}
+	if err != nil || w.isPicked(root.ID) {
+		return err
+	}
+	if err := w.pickRoot(ctx, root); err != nil {
+		return err
+	}
+	if err := w.arrange(ctx); err != nil {
+		return err
+	}
+	if len(w.numbers) > maxNumberedEntries {
+		return errManyOffsets
+	}
+	if err := w.forgetIfMany(ctx, root); err != nil {
+		return err
+	}
+	return w.spillIfLarge(ctx, w.scouts.scratchDir)
+}
+
 // pickRoot picks a root and what it adds to its parents, all of which the client will have by then.
-func (w *walker) pickRoot(ctx context.Context, root history.Root, parents []history.Root) error {
+func (w *walker) pickRoot(ctx context.Context, root history.Root) error {
 	scope, err := root.Closure(ctx)
 	if err != nil {
 		return err
@@ -182,9 +264,17 @@ func (w *walker) pickRoot(ctx context.Context, root history.Root, parents []hist
 	if root.Type != object.TypeCommit {
 		return w.pickWanted(ctx, scope, root.ID)
 	}
+	var parents []history.Root
+	if !w.cut.has(root.ID) && len(root.Parents) > 0 {
+		if done, err := w.pickPosition(ctx, scope, root); done || err != nil {
+			return err
+		}
+		if parents, err = root.ParentRoots(ctx); err != nil {
+			return err
+		}
+	}
 	if len(parents) == 0 {
-		parents = w.references
-		w.references = append([]history.Root{root}, parents[:min(len(parents), maxReferences-1)]...)
+		parents = w.addReference(root)
 		for _, reference := range parents {
 			more, err := reference.Closure(ctx)
 			if err != nil {
@@ -194,4 +284,30 @@ func (w *walker) pickRoot(ctx context.Context, root history.Root, parents []hist
 		}
 	}
 	return w.pickCommit(ctx, scope, root, parents)
+}
+
+// rootHeap gives out roots in the opposite order to that in which they are stored.
+type rootHeap []history.Root
+
+func (h rootHeap) Len() int           { return len(h) }
+func (h rootHeap) Less(i, j int) bool { return compareRoots(h[i], h[j]) > 0 }
+func (h rootHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *rootHeap) Push(root any)     { *h = append(*h, root.(history.Root)) }
+func (h *rootHeap) Pop() any {
+	*h = (*h)[:len(*h)-1]
+	return nil // pop has taken it.
+}
+
+func (h *rootHeap) push(root history.Root) {
+	*h = append(*h, root)
+	heap.Fix(h, len(*h)-1)
+}
+
+// pop removes the last root, however many times it was pushed.
+func (h *rootHeap) pop() history.Root {
+	last := (*h)[0]
+	for len(*h) > 0 && compareRoots((*h)[0], last) == 0 {
+		heap.Pop(h)
+	}
+	return last
 }

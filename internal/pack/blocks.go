@@ -16,7 +16,7 @@ const runBlocks = 32
 type blocks struct {
 	store  packstore.Store
 	at     packstore.Location
-	recent [4]struct {
+	recent [8]struct {
 		number int64
 		data   []byte
 	}
