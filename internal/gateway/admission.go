@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"net"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -142,11 +141,10 @@ func (t *turn) startBudget(ctx context.Context, limits budget.Limits) (_ context
 // token could never finish a clone. It also looks for a client that has left, which net/http notices only
 // after the last of the body has been read.
 func (t *turn) watch(ctx context.Context, cancel context.CancelCauseFunc) {
-	conn, _ := ctx.Value(connKey{}).(net.Conn)
 	for ok := true; ok; ok = wait.For(ctx, recheckInterval) {
 		if err := auth.Recheck(t.gateway.Catalog, t.call.Who); errors.Is(err, auth.ErrUnrecognised) {
 			cancel(unauthorized(err))
-		} else if hasHungUp(conn) {
+		} else if hasHungUp(connOf(ctx)) {
 			cancel(nil)
 		}
 	}

@@ -17,6 +17,8 @@ const (
 	// A client may keep us waiting this long for what it sends, and for it to read what we send.
 	httpStallLimit = 30 * time.Second
 	readStallLimit = 2 * time.Minute
+	// oneWriteBytes fit in net/http's buffer beside the headers. More take two or three writes.
+	oneWriteBytes = 3 << 10
 
 	advertisementPath = "/info/refs"
 )
@@ -92,13 +94,7 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 	_ = control.SetWriteDeadline(time.Time{}) // Each write sets its own.
 	x := g.newExchange(ctx, call, &pacedWriter{
 		allowance{limit: readStallLimit, setDeadline: control.SetWriteDeadline},
-		func(p []byte) (int, error) {
-			n, err := w.Write(p)
-			if err == nil {
-				err = control.Flush()
-			}
-			return n, err
-		},
+		func(p []byte) (int, error) { return sendNow(w, r, p) },
 	})
 	defer x.close()
 	x.stateless, x.origin = true, originOf(r)
@@ -126,6 +122,20 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 		header["Content-Length"] = []string{strconv.Itoa(len(x.out.held()))}
 	}
 	_ = x.out.flush() // A client that has gone needs no answer.
+}
+
+// sendNow sends part of an answer in as few packets as it can.
+func sendNow(w http.ResponseWriter, r *http.Request, p []byte) (int, error) {
+	if len(p) > oneWriteBytes && r.ProtoMajor == 1 { // In HTTP/2, other answers share the connection.
+		conn := connOf(r.Context())
+		cork(conn)
+		defer uncork(conn)
+	}
+	n, err := w.Write(p)
+	if err != nil {
+		return n, err
+	}
+	return n, http.NewResponseController(w).Flush()
 }
 
 func (g *Gateway) exchangeHTTP(

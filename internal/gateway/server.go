@@ -29,6 +29,12 @@ const (
 // connKey finds an HTTP request's connection in its context.
 type connKey struct{}
 
+// connOf returns nil for a request that did not come by HTTP.
+func connOf(ctx context.Context) net.Conn {
+	conn, _ := ctx.Value(connKey{}).(net.Conn)
+	return conn
+}
+
 // NewServer returns a server that no slow client can tie up. A request that may rightly last
 // longer replaces its limits on reading and writing with ones on stalling, once it knows its caller.
 func NewServer(handler http.Handler) *http.Server {
@@ -49,6 +55,19 @@ func NewServer(handler http.Handler) *http.Server {
 			MaxReceiveBufferPerStream:     uploadWindowBytes - 1,
 		},
 	}
+}
+
+// Listen opens a port for HTTP. Each Git command is a new connection, and deadlines find the dead ones,
+// so it skips the costly extras.
+func Listen(addr string) (net.Listener, error) {
+	config := net.ListenConfig{KeepAlive: -1}
+	config.SetMultipathTCP(false)
+	listener, err := config.Listen(context.Background(), "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	expectRequests(listener)
+	return listener, nil
 }
 
 // loud reports a panic that nothing else has caught, which net/http would log among its complaints about clients.

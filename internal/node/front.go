@@ -45,10 +45,7 @@ func (n *node) listen(context.Context) error {
 		}
 		serve = func(l net.Listener) error { return f.server.ServeTLS(l, "", "") }
 	}
-	// Each Git command is a new connection, and deadlines find the dead ones, so skip the costly extras.
-	listen := net.ListenConfig{KeepAlive: -1}
-	listen.SetMultipathTCP(false)
-	listener, err := listen.Listen(context.Background(), "tcp", n.cfg.HTTP)
+	listener, err := gateway.Listen(n.cfg.HTTP)
 	if err != nil {
 		return badKey("http", "%w", err)
 	}

@@ -1,0 +1,51 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"net"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// expectRequests tells the kernel that a listener's clients speak first, and are answered at once. So a connection
+// is accepted with its first request, which saves a wake-up, and the answer acknowledges it, which saves a packet.
+func expectRequests(listener net.Listener) {
+	const silentSeconds = 1 // after which a connection is accepted anyway
+	setOption(listener, unix.TCP_DEFER_ACCEPT, silentSeconds)
+	setOption(listener, unix.TCP_QUICKACK, 0)
+}
+
+// cork makes the kernel gather what is written to a connection, until uncork.
+func cork(conn net.Conn)   { setOption(conn, unix.TCP_CORK, 1) }
+func uncork(conn net.Conn) { setOption(conn, unix.TCP_CORK, 0) }
+
+// setOption ignores a failure, since these options only save work.
+func setOption(socket any, option, value int) {
+	_ = withDescriptor(socket, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, option, value) })
+}
+
+// hasHungUp reports whether the client has closed a connection, even if some of what it sent is still unread.
+func hasHungUp(conn net.Conn) (gone bool) {
+	err := withDescriptor(conn, func(fd int) {
+		ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+		gone = ready > 0
+	})
+	return gone || err != nil
+}
+
+// withDescriptor calls use if a connection or listener has a file descriptor. It fails if that is closed.
+func withDescriptor(socket any, use func(fd int)) error {
+	if secure, ok := socket.(*tls.Conn); ok {
+		socket = secure.NetConn()
+	}
+	file, ok := socket.(syscall.Conn)
+	if !ok {
+		return nil
+	}
+	raw, err := file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	return raw.Control(func(fd uintptr) { use(int(fd)) })
+}
