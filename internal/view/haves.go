@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/history"
+	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/line"
 	"coppice.dev/coppice/internal/packstore"
 )
@@ -27,7 +28,7 @@ const (
 
 // haves returns commits that the caller may own. Each is on trunk's line, and so stays stored for as
 // long as trunk is not rewritten, which is what a ".have" line promises.
-func (v *Views) haves(ctx context.Context, s *repoState, seen *recollection, trunkListed bool) []object.ID {
+func (v *Views) haves(ctx context.Context, s *repoState, seen *recollection, listed []ledger.Tip) []object.ID {
 	brief, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	trunk, err := v.ledger.Trunk(brief, s.Repo)
@@ -47,7 +48,8 @@ func (v *Views) haves(ctx context.Context, s *repoState, seen *recollection, tru
 
 	served := seen.servedOn(trunk.Line.ID)
 	haves := make([]object.ID, 0, min(1+len(served)+len(rungs.commits), maxHaves))
-	if !trunkListed {
+	// The record may be a copy from before the tip that is listed.
+	if !slices.ContainsFunc(listed, func(tip ledger.Tip) bool { return tip.Ref == s.Trunk && tip.ID == trunk.Tip }) {
 		haves = append(haves, trunk.Tip)
 	}
 	haves = append(haves, slices.DeleteFunc(served, func(commit object.ID) bool { return commit == trunk.Tip })...)

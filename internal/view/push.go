@@ -59,9 +59,8 @@ func (v *Views) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 	if err != nil {
 		return PushListing{}, err
 	}
-	trunkListed := slices.ContainsFunc(tips, func(tip ledger.Tip) bool { return tip.Ref == s.Trunk })
 	refs := tipsOf(v.merged(ctx, s.ID, interleave(nil, tips), scope))
-	return PushListing{Refs: refs, Haves: v.haves(ctx, s, seen, trunkListed)}, nil
+	return PushListing{Refs: refs, Haves: v.haves(ctx, s, seen, tips)}, nil
 }
 
 // viewTips reads trunk and the refs of a view, and returns in name order the ones that exist.

@@ -115,3 +115,15 @@ func TestReadersUnderOneNameAreNoHotSpot(t *testing.T) {
 		}
 	})
 }
+
+// A gateway's copy of trunk's record may be older than the tip that it lists.
+func TestAServedCommitIsShownThoughAnOldCopyOfTrunkEndsAtIt(t *testing.T) {
+	inWorld(t, 0, func(w *world) {
+		w.grow(99)
+		v, alice := w.gateway(), w.holder("alice", "writer", auth.Write, "10.0.0.1")
+		w.serve(v, alice, 99, true)
+		w.wantHave(v, alice, 99, false) // It is listed as trunk.
+		w.grow(10)
+		w.wantHave(v, alice, 99, true)
+	})
+}
