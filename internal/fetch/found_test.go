@@ -1,7 +1,6 @@
 package fetch_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -208,17 +207,8 @@ func TestStalledReadersKeepNoPlanInMemory(t *testing.T) {
 	clone := protocol.FetchRequest{Wants: []object.ID{w.commit(trunk, many)}, Depth: 1, Done: true}
 	w.newClone().fetch(clone)
 
-	ctx, resume := context.WithCancel(t.Context())
-	var waiting, running sync.WaitGroup
-	defer running.Wait()
-	defer resume()
 	before := liveHeapBytes()
-	for range readers {
-		waiting.Add(1)
-		client := stalled{arrived: sync.OnceFunc(waiting.Done), resume: ctx.Done()}
-		running.Go(func() { _, _ = w.fetcher.ServeV2(ctx, client, w.request(&clone)) })
-	}
-	waiting.Wait()
+	stallReaders(t, w, &clone, readers)
 	must(w.ask(&clone)) // There are more of them than planners.
 	if each := (liveHeapBytes() - before) / readers; each > files*32 {
 		t.Errorf("each stalled reader keeps %d bytes for its %d objects", each, files)
@@ -248,17 +238,8 @@ func TestStalledReadersKeepNoLargeFileInMemory(t *testing.T) {
 	clone := protocol.FetchRequest{Wants: []object.ID{tip}, Depth: 1, Done: true}
 	w.newClone().fetch(clone)
 
-	ctx, resume := context.WithCancel(t.Context())
-	var waiting, running sync.WaitGroup
-	defer running.Wait()
-	defer resume()
 	before := liveHeapBytes()
-	for range readers {
-		waiting.Add(1)
-		client := stalled{arrived: sync.OnceFunc(waiting.Done), resume: ctx.Done()}
-		running.Go(func() { _, _ = w.fetcher.ServeV2(ctx, client, w.request(&clone)) })
-	}
-	waiting.Wait()
+	stallReaders(t, w, &clone, readers)
 	if each := (liveHeapBytes() - before) / readers; each > fileBytes/4 {
 		t.Errorf("each stalled reader keeps %d bytes", each)
 	}
@@ -298,4 +279,16 @@ func TestShallowExcludeSeesACopyBehindAWideMerge(t *testing.T) {
 	if got := r.sections["shallow-info"]; !slices.Equal(got, []string{"shallow " + edge.String()}) {
 		t.Errorf("the boundary is %q", got)
 	}
+}
+
+// stallReaders returns once some clients have each begun to get an answer. They read none of it until the test ends.
+func stallReaders(t *testing.T, w *world, request *protocol.FetchRequest, readers int) {
+	var waiting, running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for range readers {
+		waiting.Add(1)
+		client := stalled{arrived: sync.OnceFunc(waiting.Done), resume: t.Context().Done()}
+		running.Go(func() { _, _ = w.fetcher.ServeV2(t.Context(), client, w.request(request)) })
+	}
+	waiting.Wait()
 }
