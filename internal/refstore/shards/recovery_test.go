@@ -159,6 +159,11 @@ func (m *mishap) expect(want []refstore.Entry) {
 	m.Store = m.client()
 	got := m.List(m.Range())
 	if !slices.EqualFunc(got, want, func(a, b refstore.Entry) bool { return a.Key == b.Key && string(a.Value) == string(b.Value) }) {
+		for _, e := range want {
+			if !slices.ContainsFunc(got, func(g refstore.Entry) bool { return g.Key == e.Key }) {
+				m.Logf("%s is missing: slot %d, version %d", e.Key.Name, e.Key.Slot(), e.Version)
+			}
+		}
 		m.Fatalf("there are %d refs, and not the %d that should be left", len(got), len(want))
 	}
 	for key, before := range m.highestVersions {
