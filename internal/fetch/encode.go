@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"coppice.dev/coppice/internal/budget"
+	"coppice.dev/coppice/internal/checkout"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/history"
@@ -33,13 +34,13 @@ type encoding struct {
 	id, base object.ID
 }
 
-func (e *encoding) key() history.CheckoutKey {
-	return history.CheckoutKey{Repo: e.scope[0].Line.Repo().ID, ID: e.id, Base: e.base}
+func (e *encoding) key() checkout.Key {
+	return checkout.Key{Repo: e.scope[0].Line.Repo().ID, ID: e.id, Base: e.base}
 }
 
 // encoder makes the entries that cannot be copied, and keeps them for the next client.
 type encoder struct {
-	cache      *history.Checkouts
+	cache      *checkout.Cache
 	scratchDir string
 	// turns make clients that ask for an entry at once wait for one of them to encode it.
 	turns [256]chan struct{}
@@ -113,22 +114,6 @@ func (n *encoder) encodeInto(ctx context.Context, file io.WriterAt, e *encoding,
 		_, err = file.WriteAt(entry, 0)
 	}
 	return err
-}
-
-// load returns an object that is to be sent whole. The caller releases its length from the budget.
-func (n *encoder) load(ctx context.Context, e *encoding) ([]byte, error) {
-	entry, stored, err := n.entry(ctx, e, nil)
-	if err != nil {
-		return nil, err
-	}
-	if entry == nil {
-		return stored.Load(ctx)
-	}
-	header, length, err := packfile.ParseHeader(entry)
-	if err != nil {
-		return nil, err
-	}
-	return budget.Load(ctx, header.Size, func() ([]byte, error) { return packfile.Inflate(entry[length:], header.Size) })
 }
 
 // entry returns the bytes of a small entry, in buffer if they fit; or else nil, and where a large one is stored.

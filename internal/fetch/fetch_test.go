@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"coppice.dev/coppice/internal/checkout"
 	"coppice.dev/coppice/internal/fetch"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
@@ -39,7 +40,7 @@ func (w *world) longTrunk(commits int) (ids []object.ID) {
 // reconnect goes to a gateway with nothing cached, which has other stores if they are given.
 func (w *world) reconnect(packs packstore.Store, hints hint.Store) *history.Store {
 	store := history.NewStore(ledger.New(w.Refs, hints, w), packs, hints, 64<<20)
-	store.Checkouts = history.NewCheckouts(w.t.TempDir(), history.DefaultCheckoutBytes)
+	store.Checkouts = checkout.Open(w.t.TempDir(), checkout.DefaultBytes)
 	w.fetcher = fetch.New(store, fetch.Config{Secret: "a secret"})
 	return store
 }
@@ -279,7 +280,7 @@ func TestBoundaryBehindItselfCanBeLifted(t *testing.T) {
 func TestShallowClonesOutliveATinyCache(t *testing.T) {
 	w := newWorld(t, 0)
 	w.longTrunk(30)
-	w.Store.Checkouts = history.NewCheckouts(t.TempDir(), 3000)
+	w.Store.Checkouts = checkout.Open(t.TempDir(), 3000)
 	w.fetcher = fetch.New(w.Store, fetch.Config{})
 	for range 3 {
 		w.newClone().fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: 1})

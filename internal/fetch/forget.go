@@ -90,13 +90,16 @@ func (p *picker) markIfAllSent(ctx context.Context, sent sentPositions, at line.
 	return ids, nil
 }
 
-// recall puts an object back in fates, if it was sent and has been forgotten.
+// recall puts an object back in fates, if it was sent and has been forgotten. It puts one of the checkout there too.
 func (p *picker) recall(ctx context.Context, id object.ID) error {
 	return p.recallFromOthers(ctx, nil, id)
 }
 
 // recallFromOthers is recall for an entry of the position that is being sent. Its own line holds it only once.
 func (p *picker) recallFromOthers(ctx context.Context, own *history.Line, id object.ID) error {
+	if p.fates[id] != placed && p.checkout.Has(id) {
+		p.fates[id], p.memory.recalled = placed, append(p.memory.recalled, id)
+	}
 	for _, sent := range p.memory.forgotten {
 		if sent.line == own || id.IsZero() || p.isPicked(id) {
 			continue

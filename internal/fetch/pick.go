@@ -30,8 +30,7 @@ const (
 )
 
 // picker picks objects by comparing each tree with trees that the client will have, so that its cost
-// is set by the change. A tree that has nothing to be compared with is a checkout: all of it is sent
-// whole, from the cache of checkouts, and none of it is looked up unless that cache lacks it.
+// is set by the change.
 type picker struct {
 	*plan
 	share  *share
@@ -49,16 +48,15 @@ type picker struct {
 	pending []child
 	// removals are those of the commit whose tree is being walked.
 	removals removals
-	scouts   scouts
+	encoder  *encoder
 }
 
 // child is a tree or blob that the walk has yet to look at.
 type child struct {
 	id object.ID
 	t  object.Type
-	// olds stand at its path in the trees that the client will have. With checkout set there are no such trees.
-	olds     []object.ID
-	checkout bool
+	// olds stand at its path in the trees that the client will have.
+	olds []object.ID
 }
 
 // pick is an object to send, what stood at its path before, and the base that it is stored against.
@@ -71,11 +69,13 @@ type pick struct {
 func (s *session) newPicker() *picker {
 	return &picker{
 		plan: s.newPlan("walk"), share: s.share, filter: s.filter, thin: s.thin, indexTree: s.indexTree,
-		fates: map[object.ID]fate{}, depths: map[object.ID]int{}, scouts: scouts{encoder: s.fetcher.encoder},
+		fates: map[object.ID]fate{}, depths: map[object.ID]int{}, encoder: s.fetcher.encoder,
 	}
 }
 
-func (p *picker) isPicked(id object.ID) bool { return p.fates[id] >= picked }
+func (p *picker) isPicked(id object.ID) bool { return p.fates[id] >= picked || p.checkout.Has(id) }
+
+func (p *picker) isEmpty() bool { return p.objects == 0 && p.checkout == nil && len(p.picks) == 0 }
 
 // own notes an object of a tree that the client will have. Unless it has been met, the client has it now,
 // or does without it.
@@ -106,7 +106,7 @@ func (p *picker) pickWanted(ctx context.Context, scope history.Scope, id object.
 		return nil
 	}
 	if e.Type == object.TypeTree {
-		if err := p.pushChildren(ctx, scope, e.Load, nil, true); err != nil {
+		if err := p.pushChildren(ctx, scope, e, nil); err != nil {
 			return err
 		}
 		return p.pickPending(ctx, scope)
@@ -137,7 +137,7 @@ func (p *picker) pickCommit(ctx context.Context, scope history.Scope, root histo
 		olds[i] = other.Tree
 	}
 	p.removals = newRemovals(root, others)
-	p.pending = append(p.pending, child{root.Tree, object.TypeTree, olds, len(olds) == 0})
+	p.pending = append(p.pending, child{root.Tree, object.TypeTree, olds})
 	if err := p.pickPending(ctx, scope); err != nil {
 		return err
 	}
@@ -171,9 +171,6 @@ func (p *picker) pickChild(ctx context.Context, scope history.Scope, c child) er
 		p.fates[id] = omitted
 		return err
 	}
-	if c.checkout {
-		return p.pickForCheckout(ctx, encoding{scope: scope, id: id}, t)
-	}
 	e, err := scope.Entry(ctx, id)
 	if err != nil {
 		return err
@@ -184,49 +181,28 @@ func (p *picker) pickChild(ctx context.Context, scope history.Scope, c child) er
 	if p.add(e, scope, cmp.Or(olds...)); t == object.TypeBlob {
 		return nil
 	}
-	return p.pushChildren(ctx, scope, e.Load, olds, false)
+	return p.pushChildren(ctx, scope, e, olds)
 }
-
-func (p *picker) pickForCheckout(ctx context.Context, e encoding, t object.Type) error {
-	p.fates[e.id] = placed
-	if p.encode(e); t == object.TypeBlob {
-		return nil
-	}
-	first := len(p.pending)
-	load := func(ctx context.Context) ([]byte, error) { return p.scouts.load(ctx, &e) }
-	if err := p.pushChildren(ctx, e.scope, load, nil, true); err != nil || p.filter.trees {
-		return err
-	}
-	for _, c := range slices.Backward(p.pending[first:]) {
-		if c.t == object.TypeTree {
-			p.scouts.send(ctx, &encoding{scope: e.scope, id: c.id})
-		}
-	}
-	return nil
-}
-
-// A loader returns a tree, whose length the caller releases from the budget.
-type loader = func(context.Context) ([]byte, error)
 
 var errMustWait = errors.New("the plan has become large")
 
 // pushChildren stacks what a tree adds to some old ones, with its first entry on top. It lets go of the
 // trees while it waits to be a large plan, since the plans ahead of it may need their memory.
-func (p *picker) pushChildren(ctx context.Context, scope history.Scope, load loader, olds []object.ID, checkout bool) error {
+func (p *picker) pushChildren(ctx context.Context, scope history.Scope, stored history.Entry, olds []object.ID) error {
 	first := len(p.pending)
-	err := p.pushAdded(ctx, scope, load, olds, checkout)
+	err := p.pushAdded(ctx, scope, stored, olds)
 	if errors.Is(err, errMustWait) {
 		p.pending = p.pending[:first]
 		if err = p.share.beLarge(ctx); err == nil {
-			err = p.pushAdded(ctx, scope, load, olds, checkout)
+			err = p.pushAdded(ctx, scope, stored, olds)
 		}
 	}
 	slices.Reverse(p.pending[first:])
 	return err
 }
 
-func (p *picker) pushAdded(ctx context.Context, scope history.Scope, load loader, olds []object.ID, checkout bool) error {
-	tree, err := load(ctx)
+func (p *picker) pushAdded(ctx context.Context, scope history.Scope, stored history.Entry, olds []object.ID) error {
+	tree, err := stored.Load(ctx)
 	held, oldTrees := len(tree), make([][]byte, len(olds))
 	defer func() { budget.Release(ctx, held) }()
 	for i := 0; i < len(olds) && err == nil; i++ {
@@ -256,7 +232,7 @@ func (p *picker) pushAdded(ctx context.Context, scope history.Scope, load loader
 		for i, old := range oldEntries {
 			olds[i] = old.ID
 		}
-		p.pending = append(p.pending, child{e.ID, e.Mode.Type(), olds, checkout})
+		p.pending = append(p.pending, child{e.ID, e.Mode.Type(), olds})
 		return p.share.spend(ctx)
 	})
 }
@@ -270,12 +246,6 @@ func (p *picker) omits(ctx context.Context, scope history.Scope, id object.ID, t
 		e, err := scope.Entry(ctx, id)
 		return err == nil && p.filter.omits(e), err
 	}
-	for _, span := range scope {
-		if !span.Line.Shared() {
-			if _, found, err := (history.Scope{span}).FindEntry(ctx, id); found || err != nil {
-				return false, err
-			}
-		}
-	}
-	return true, nil
+	private, err := isPrivate(ctx, scope, id)
+	return !private, err
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 
+	"coppice.dev/coppice/internal/checkout"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/history"
@@ -25,6 +26,9 @@ type plan struct {
 	// method labels the metrics.
 	method               string
 	objects, copiedBytes int64
+	// checkout, if not nil, goes before the pieces, and is not counted in objects. Its objects are in checkoutScope.
+	checkout      *checkout.Checkout
+	checkoutScope history.Scope
 	// The first pieces may be in a spill.
 	spill  *spill
 	pieces []piece
@@ -67,12 +71,19 @@ func (p *plan) encode(e encoding) {
 }
 
 func (p *plan) write(ctx context.Context, w io.Writer, encoder *encoder) error {
-	if p.objects > math.MaxUint32 {
+	objects := p.objects + p.checkout.Objects()
+	if objects > math.MaxUint32 {
 		return errTooLarge
 	}
-	out := packfile.NewWriter(w, uint32(p.objects))
+	out := packfile.NewWriter(w, uint32(objects))
 	s := sender{out: out, scouts: scouts{encoder: encoder}}
 	defer s.scouts.recall()
+	if p.checkout != nil {
+		encode := func(id object.ID) error { return s.writeEncoded(ctx, &encoding{scope: p.checkoutScope, id: id}) }
+		if err := p.checkout.Write(ctx, out, encode); err != nil {
+			return err
+		}
+	}
 	if p.links != nil {
 		s.offsets = &offsetWriter{out: out, links: p.links, starts: make([]int64, 0, p.objects)}
 		s.out = s.offsets
@@ -87,7 +98,7 @@ func (p *plan) write(ctx context.Context, w io.Writer, encoder *encoder) error {
 		}
 	}
 	packsSent.WithLabelValues(p.method).Inc()
-	objectsSent.Add(float64(p.objects))
+	objectsSent.Add(float64(objects))
 	bytesCopied.Add(float64(p.copiedBytes))
 	return out.Close()
 }

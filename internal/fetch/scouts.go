@@ -21,9 +21,9 @@ const (
 // scoutingEntries is how far ahead of a fetch its scouts may be.
 var scoutingEntries = limit.Of(512, 4)
 
-// scouts encode entries into the cache before one fetch comes to them. The first checkout that a
-// gateway serves follows a chain of deltas for every file, and would otherwise wait for each block
-// in turn. They decide nothing: the fetch makes for itself whatever they have not.
+// scouts encode entries into the cache before one fetch comes to them. A first fetch of many files
+// follows a chain of deltas for each, and would otherwise wait for each block in turn. They decide
+// nothing: the fetch makes for itself whatever they have not.
 type scouts struct {
 	*encoder
 	// todo is made at the first entry that is not cached.

@@ -286,7 +286,8 @@ func (s *search) findEntries(ctx context.Context, span history.Span) (wants []wa
 		if err != nil {
 			return nil, err
 		}
-		wants = append(wants, want{id: e.ID, line: e.Line, needs: root.Needs, content: e.ID != root.ID})
+		content := e.ID != root.ID
+		wants = append(wants, want{id: e.ID, line: e.Line, needs: root.Needs, content: content, tree: content && e.Type == object.TypeTree})
 	}
 	return wants, nil
 }

@@ -67,7 +67,9 @@ func (s *session) planWalk(ctx context.Context) (*plan, error) {
 func (s *session) walk(ctx context.Context) (*plan, error) {
 	b := cmp.Or(s.boundary, &boundary{})
 	w := s.newWalker(b)
-	defer w.scouts.recall()
+	if err := s.checkOutWants(ctx, w.picker); err != nil {
+		return nil, err
+	}
 	// The new boundary is sent even where it lies behind itself, as one drawn by date can. Git's own server
 	// names such commits without sending them, and the client can then never deepen past them.
 	starts := slices.Clone(b.added)
@@ -204,7 +206,7 @@ func (w *walker) lacks(ctx context.Context, root history.Root) (bool, error) {
 // mayCopy reports whether a span is a long start of history, and nothing has been sent. A merge that leads
 // around the client's boundary brings one.
 func (w *walker) mayCopy(span history.Span) bool {
-	return span.After == 0 && span.Last >= longPrefixCommits && span.Line.Shared() && len(span.Line.Bases) == 0 && w.objects == 0
+	return span.After == 0 && span.Last >= longPrefixCommits && span.Line.Shared() && len(span.Line.Bases) == 0 && w.isEmpty()
 }
 
 // copyPrefix sends such a span as a full clone would be sent it, since it is closed and holds all its bases.
@@ -252,7 +254,7 @@ func (w *walker) sendPosition(ctx context.Context, l *history.Line, at line.Posi
 	if err := w.forgetIfMany(ctx, root); err != nil {
 		return err
 	}
-	return w.spillIfLarge(ctx, w.scouts.scratchDir)
+	return w.spillIfLarge(ctx, w.encoder.scratchDir)
 }
 
 // pickRoot picks a root and what it adds to its parents, all of which the client will have by then.
@@ -281,6 +283,11 @@ func (w *walker) pickRoot(ctx context.Context, root history.Root) error {
 				return err
 			}
 			scope = append(scope, more...)
+		}
+	}
+	if len(parents) == 0 {
+		if err := w.checkOut(ctx, scope, subtree{root.Tree, scope}); err != nil {
+			return err
 		}
 	}
 	return w.pickCommit(ctx, scope, root, parents)

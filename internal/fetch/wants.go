@@ -18,6 +18,8 @@ type want struct {
 	needs line.Frontier
 	// content says that it is a tree or blob inside some root, such as a partial clone asks for.
 	content bool
+	// tree is set for content that is a tree.
+	tree bool
 }
 
 func (s *session) wantTip(record *ledger.Record) want {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"coppice.dev/coppice/internal/budget"
+	"coppice.dev/coppice/internal/checkout"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/limit"
@@ -31,7 +32,7 @@ func (e Entry) Object(ctx context.Context) (Object, error) {
 	r := e.Line.reader
 	worthKeeping := deltas >= max(longChainDeltas, len(o.Data)/stepBytes) && e.Line.Shared()
 	if err == nil && r.Checkouts != nil && worthKeeping {
-		r.Checkouts.Put(CheckoutKey{Repo: r.Repo.ID, ID: e.ID}, packfile.AppendCompact(nil, o.Type, o.Data))
+		r.Checkouts.Put(checkout.Key{Repo: r.Repo.ID, ID: e.ID}, packfile.AppendCompact(nil, o.Type, o.Data))
 	}
 	return o, err
 }
@@ -158,7 +159,7 @@ func (r *Reader) checkedOut(id object.ID) ([]byte, bool) {
 	if r.Checkouts == nil {
 		return nil, false
 	}
-	entry, ok := r.Checkouts.Get(CheckoutKey{Repo: r.Repo.ID, ID: id}, nil)
+	entry, ok := r.Checkouts.Get(checkout.Key{Repo: r.Repo.ID, ID: id}, nil)
 	if !ok {
 		return nil, false
 	}

@@ -10,8 +10,4 @@ var (
 		Name: "coppice_line_overflows_total",
 		Help: "Merges that a push had to do itself, because workers were down or behind.",
 	})
-	checkoutHits = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "coppice_fetch_checkout_hits_total",
-		Help: "Entries found in the cache of checkouts.",
-	})
 )

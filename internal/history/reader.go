@@ -11,6 +11,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"coppice.dev/coppice/internal/budget"
+	"coppice.dev/coppice/internal/checkout"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/ledger"
@@ -27,7 +28,7 @@ type Store struct {
 	// Nudge, if set, tells a worker that a line has packs to merge. It must not block.
 	Nudge func(cluster.RepoID, line.Name)
 	// Checkouts, if set, shortens chains of deltas.
-	Checkouts *Checkouts
+	Checkouts *checkout.Cache
 
 	// shortening holds a channel for each merge that Tidy has begun, by its first pack. It is closed at the end.
 	shortening sync.Map

@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"coppice.dev/coppice/internal/catalog"
+	"coppice.dev/coppice/internal/checkout"
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/packstore/s3"
 )
 
@@ -95,7 +95,7 @@ func (c *Config) SharedFlags(flags *pflag.FlagSet) {
 		"how long a stopping node still takes requests; a second signal cuts that short")
 	flags.Int64Var(&c.CacheMemoryMiB, "cache-memory", 192, "`MiB` of memory for caching packs and objects")
 	flags.Int64Var(&c.CacheDiskMiB, "cache-disk", 2048, "`MiB` of disk for caching packs that are kept elsewhere")
-	flags.Int64Var(&c.CheckoutDiskMiB, "checkout-disk", history.DefaultCheckoutBytes>>20,
+	flags.Int64Var(&c.CheckoutDiskMiB, "checkout-disk", checkout.DefaultBytes>>20,
 		"`MiB` of disk for caching what shallow clones check out")
 	flags.StringVar(&c.PackURL, "pack-url", "",
 		"the `URL` of a CDN in front of the gateways, for clients that take packfile-uris")

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/catalog"
+	"coppice.dev/coppice/internal/checkout"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/hint"
 	"coppice.dev/coppice/internal/history"
@@ -135,7 +136,7 @@ func (n *node) startHistory(context.Context) error {
 	}
 	n.ledger = ledger.New(n.refs, n.hints, n.catalog)
 	n.history = history.NewStore(n.ledger, n.packs, n.hints, n.cfg.CacheMemoryMiB<<20/3)
-	n.history.Checkouts = history.NewCheckouts(scratch, n.cfg.CheckoutDiskMiB<<20)
+	n.history.Checkouts = checkout.Open(n.path("checkouts"), n.cfg.CheckoutDiskMiB<<20)
 	return nil
 }
 

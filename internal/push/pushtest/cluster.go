@@ -7,6 +7,7 @@ import (
 	"context"
 	"testing"
 
+	"coppice.dev/coppice/internal/checkout"
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
@@ -48,7 +49,7 @@ func NewCluster(t testing.TB) *Cluster {
 func (c *Cluster) Gateway(refs refstore.Store, packs packstore.Store) *Cluster {
 	other := *c
 	other.Store = history.NewStore(ledger.New(refs, c.Hints, c), packs, c.Hints, 64<<20)
-	other.Store.Checkouts = history.NewCheckouts(c.t.TempDir(), history.DefaultCheckoutBytes)
+	other.Store.Checkouts = checkout.Open(c.t.TempDir(), checkout.DefaultBytes)
 	other.Pusher = push.New(other.Store, push.Config{ScratchDir: c.t.TempDir()})
 	return &other
 }
