@@ -118,7 +118,7 @@ func (c *Cache) path() string { return filepath.Join(c.room.Dir, strconv.Itoa(c.
 // promote makes a generation the young one, and drops the oldest.
 func (c *Cache) promote(g *generation) {
 	if oldest := c.old.Swap(c.young.Load()); oldest != nil {
-		go oldest.discard() // which frees gigabytes
+		oldest.discard()
 	}
 	c.young.Store(g)
 }

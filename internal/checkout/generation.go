@@ -156,7 +156,7 @@ func removeFiles(path string) {
 // discard gives back the disk of the entries at once. A clone that is still being sent some gets them from the packs.
 func (g *generation) discard() {
 	removeFiles(g.path)
-	_, _ = g.rows.Close(), g.entries.Close()
+	go func() { _, _ = g.rows.Close(), g.entries.Close() }() // which may free gigabytes
 }
 
 // end is the address of the next row.

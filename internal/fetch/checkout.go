@@ -16,7 +16,6 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/history"
 	"coppice.dev/coppice/internal/limit"
-	"coppice.dev/coppice/internal/packstore"
 	"coppice.dev/coppice/internal/panics"
 )
 
@@ -179,7 +178,7 @@ func (s *packSource) encodeMany(ctx context.Context, ids []object.ID, keep func(
 	entries := slices.SortedFunc(maps.Values(found), func(a, b history.Entry) int {
 		return cmp.Or(cmp.Compare(a.Line.Rank, b.Line.Rank), cmp.Compare(a.Position, b.Position), cmp.Compare(a.Offset, b.Offset))
 	})
-	encoding, ctx := errgroup.WithContext(packstore.Sequential(ctx))
+	encoding, ctx := errgroup.WithContext(ctx)
 	encoding.SetLimit(max(runtime.GOMAXPROCS(0)/4, minScouts))
 	for part := range slices.Chunk(entries, fewEncodedObjects) {
 		encoding.Go(func() (err error) {

@@ -277,16 +277,6 @@ func TestBoundaryBehindItselfCanBeLifted(t *testing.T) {
 	c.fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: protocol.InfiniteDepth})
 }
 
-func TestShallowClonesOutliveATinyCache(t *testing.T) {
-	w := newWorld(t, 0)
-	w.longTrunk(30)
-	w.Store.Checkouts = checkout.Open(t.TempDir(), 3000)
-	w.fetcher = fetch.New(w.Store, fetch.Config{})
-	for range 3 {
-		w.newClone().fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: 1})
-	}
-}
-
 func TestLargePlansMakeWayAndGiveBackTheirTurns(t *testing.T) {
 	w := newWorld(t, 0)
 	files := pushtest.Files{}

@@ -26,6 +26,9 @@ func (d *deflater) Write(p []byte) (int, error) {
 // text with few repeats over a third larger.
 const compactLevel = 7
 
+// A tree of under minCompactTreeBytes is mostly ids. It gains less from that level than the level costs to start.
+const minCompactTreeBytes = 4 << 10
+
 var quickDeflaters, compactDeflaters = newDeflaters(flate.DefaultCompression), newDeflaters(compactLevel)
 
 func newDeflaters(level int) *sync.Pool {

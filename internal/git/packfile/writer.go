@@ -23,6 +23,9 @@ func AppendWhole(dst []byte, t object.Type, data []byte) []byte {
 
 // AppendCompact is AppendWhole for an entry that will be sent many times, and is worth more work.
 func AppendCompact(dst []byte, t object.Type, data []byte) []byte {
+	if t == object.TypeTree && len(data) < minCompactTreeBytes {
+		return AppendWhole(dst, t, data)
+	}
 	return deflate(compactDeflaters, AppendHeader(dst, Header{Type: t, Size: int64(len(data))}), data)
 }
 
