@@ -24,7 +24,7 @@ var floors = [][]string{
 	{"hint"},
 	{"auth"},
 	{"catalog", "quota"},
-	{"line"},
+	{"line", "checkout"},
 	{"pack"},
 	{"ledger"},
 	{"history", "home"},
