@@ -94,7 +94,7 @@ func (c *Client) currentRoutes() *routes {
 		return old
 	}
 	fresh := &routes{state: state, owners: state.Owners}
-	for slot, learned := range old.owners {
+	for slot, learned := range &old.owners {
 		if learned != state.Owners[slot] && old.state.Owners[slot] == state.Owners[slot] {
 			if _, exists := state.Shards[learned]; exists {
 				fresh.owners[slot] = learned

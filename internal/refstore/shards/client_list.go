@@ -76,7 +76,7 @@ func (c *Client) Survey(
 		}
 	}
 	floors := make(map[cluster.Slot]refstore.Fence, slots.len())
-	for slot, state := range moment.table.slots {
+	for slot, state := range &moment.table.slots {
 		if state.tenure == owned {
 			floors[cluster.Slot(slot)] = state.floor
 		}

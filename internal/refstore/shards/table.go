@@ -94,7 +94,7 @@ type table struct {
 
 func (t *table) encode() []byte {
 	var w wire.Writer
-	for _, s := range t.slots {
+	for _, s := range &t.slots {
 		s.write(&w)
 	}
 	if t.era > 0 {
@@ -105,7 +105,7 @@ func (t *table) encode() []byte {
 
 // sameSlots reports whether two tables own the same generations of the same slots.
 func (t *table) sameSlots(other *table) bool {
-	for slot, s := range t.slots {
+	for slot, s := range &t.slots {
 		if s.tenure == owned && s.generation != other.slots[slot].generation {
 			return false
 		}
@@ -115,7 +115,7 @@ func (t *table) sameSlots(other *table) bool {
 
 func decodeTable(b []byte) (*table, error) {
 	r, t := wire.NewReader(b), new(table)
-	for slot := range t.slots {
+	for slot := range &t.slots {
 		s := readSlotState(r)
 		t.slots[slot], t.highest = s, t.highest.Max(s.floor)
 	}
@@ -127,7 +127,7 @@ func decodeTable(b []byte) (*table, error) {
 // with returns the slots that have the given tenure.
 func (t *table) with(want tenure) slotSet {
 	var set slotSet
-	for slot, s := range t.slots {
+	for slot, s := range &t.slots {
 		if s.tenure == want {
 			set.add(cluster.Slot(slot))
 		}
