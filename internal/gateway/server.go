@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/panics"
+	"coppice.dev/coppice/internal/stack"
 )
 
 const (
@@ -73,6 +74,7 @@ func Listen(addr string) (net.Listener, error) {
 // loud reports a panic that nothing else has caught, which net/http would log among its complaints about clients.
 func loud(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		stack.Grow()
 		err := panics.Guard(func() error {
 			handler.ServeHTTP(w, r)
 			return nil

@@ -5,6 +5,8 @@ import (
 	"context"
 
 	"github.com/maypok86/otter/v2"
+
+	"coppice.dev/coppice/internal/stack"
 )
 
 // flight is one read of a run of blocks, which any number of callers may be waiting for. It belongs
@@ -69,6 +71,7 @@ func (c *Cache) board(
 }
 
 func (c *Cache) fly(ctx context.Context, f *flight, at Location, tier *otter.Cache[blockID, []byte]) {
+	stack.Grow()
 	f.blocks, f.err = c.load(ctx, at, f.first, int(f.end-f.first))
 	for i, block := range f.blocks {
 		if len(f.blocks) > 1 {

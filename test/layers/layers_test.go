@@ -12,7 +12,7 @@ const internal = "coppice.dev/coppice/internal/"
 
 // floors lists the folders of internal/, lowest first. A folder's subfolders belong to it.
 var floors = [][]string{
-	{"wire", "message", "wait", "space", "limit", "panics", "audit"},
+	{"wire", "message", "wait", "space", "limit", "panics", "stack", "audit"},
 	{"admit"},
 	{"budget"},
 	{"git"},
