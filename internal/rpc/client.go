@@ -30,13 +30,14 @@ type lane struct {
 	index int
 	// A peer that is awaited and says nothing is pinged, then counts as down, then is dropped.
 	pingAfter, suspectAfter, dropAfter time.Duration
-	// closeAfter is how long a connection is kept unused. Large messages can better afford a handshake.
+	// closeAfter is how long a connection is kept unused. In a large cluster minutes pass between calls to one
+	// peer, and a handshake costs as much as fifty calls. Large messages can better afford one.
 	closeAfter time.Duration
 }
 
 var (
-	quickLane = lane{0, 50 * time.Millisecond, 150 * time.Millisecond, 4 * time.Second, 2 * time.Minute}
-	bulkLane  = lane{1, 250 * time.Millisecond, 2 * time.Second, 15 * time.Second, 10 * time.Second}
+	quickLane = lane{0, 50 * time.Millisecond, 150 * time.Millisecond, 4 * time.Second, 30 * time.Minute}
+	bulkLane  = lane{1, 250 * time.Millisecond, 2 * time.Second, 15 * time.Second, time.Minute}
 	idleLane  = lane{2, 10 * time.Second, 15 * time.Second, 15 * time.Second, 2 * time.Minute}
 )
 

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"time"
 )
 
 const (
@@ -13,6 +14,9 @@ const (
 	maxQueuedBytes = 4 << 20
 	// writeBytes is about the most that one system call writes.
 	writeBytes = 256 << 10
+	// keepAliveAfter is how long a connection is silent before TCP probes it. That is often enough for a NAT,
+	// and seldom enough for thousands of idle connections.
+	keepAliveAfter = time.Minute
 )
 
 // buffers holds write buffers, so that an idle connection needs none.
@@ -38,6 +42,9 @@ type link struct {
 func newLink(
 	ctx context.Context, conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config,
 ) (*link, error) {
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		_ = tcp.SetKeepAlivePeriod(keepAliveAfter) // If it fails, the default stays.
+	}
 	s := &socket{Conn: conn}
 	l := &link{socket: s, tls: side(s, config), wake: make(chan struct{}, 1)}
 	if err := l.tls.HandshakeContext(ctx); err != nil {

@@ -2,8 +2,10 @@ package rpc_test
 
 import (
 	"context"
+	"fmt"
 	"runtime"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,11 +14,14 @@ import (
 	"coppice.dev/coppice/internal/rpc/rpctest"
 )
 
-// callPeers calls one server by many names, which differ in the zeros before its port.
+// peerName gives one server many names, which differ in the zeros before its port.
+func peerName(port *rpctest.Port, i int) string {
+	return strings.Replace(port.Addr, ":", ":"+strings.Repeat("0", i), 1)
+}
+
 func callPeers(t testing.TB, client *rpc.Client, port *rpctest.Port, peers, bytes int) {
 	for i := range peers {
-		addr := strings.Replace(port.Addr, ":", ":"+strings.Repeat("0", i), 1)
-		if _, err := client.Call(t.Context(), addr, "echo", make([]byte, bytes)); err != nil {
+		if _, err := client.Call(t.Context(), peerName(port, i), "echo", make([]byte, bytes)); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -49,6 +54,39 @@ func BenchmarkIdlePeers(b *testing.B) {
 		callPeers(b, client, port, peers, 30<<10)
 		b.ReportMetric(float64(cpuUsed()-cpu)/1000/peers, "cpu-µs/peer")
 		b.ReportMetric((held()-memory)/1024/peers, "KiB/peer")
+	}
+}
+
+// BenchmarkPeersOrRelay reports what all concerned spend on a small call that goes straight to one of many peers,
+// or through a relay. Each of 8 callers takes its peers in turn.
+func BenchmarkPeersOrRelay(b *testing.B) {
+	for _, c := range []struct {
+		peers  int
+		method rpc.Method
+	}{{32, "echo"}, {1000, "echo"}, {32, "relay"}} {
+		b.Run(fmt.Sprint(c.method, "/", c.peers), func(b *testing.B) {
+			client, server, port := pair(b)
+			relay, _, _ := pair(b)
+			var turn, relayTurn atomic.Int64
+			server.Handle("relay", func(ctx context.Context, req []byte) ([]byte, error) {
+				return relay.Call(ctx, peerName(port, int(relayTurn.Add(1))%c.peers), "echo", req)
+			})
+			callPeers(b, client, port, c.peers, 1)
+			callPeers(b, relay, port, c.peers, 1)
+			req, before := make([]byte, 200), cpuUsed()
+			var callers sync.WaitGroup
+			for range 8 {
+				callers.Go(func() {
+					for i := int(turn.Add(1)); i <= b.N; i = int(turn.Add(1)) {
+						if _, err := client.Call(b.Context(), peerName(port, i%c.peers), c.method, req); err != nil {
+							b.Error(err)
+						}
+					}
+				})
+			}
+			callers.Wait()
+			b.ReportMetric(float64(cpuUsed()-before)/1000/float64(b.N), "cpu-µs/op")
+		})
 	}
 }
 

@@ -58,7 +58,6 @@ func TestEveryFault(t *testing.T) {
 		{name: "three", nodes: 3, replicas: 3},
 		{name: "usual-limits", nodes: 3, replicas: 3, usualLimits: true},
 		{name: "nine", nodes: 9, replicas: 3},
-		// That is enough for trunk to be read through relays.
 		{name: "twenty-four", nodes: 24, replicas: 3, logRate: 20, usualLimits: true},
 		{name: "five-replicas", nodes: 5, replicas: 5},
 		{name: "trust-disks", nodes: 3, replicas: 3, trustDisks: true},

@@ -34,6 +34,8 @@ type partition struct {
 	rest      []int
 	gateway   *shard
 	recording []byte
+	// recordedTerms are what each member said at that time.
+	recordedTerms [][]byte
 	// terms answers a call for the terms of the member at a place.
 	terms func(i int) []byte
 }
@@ -47,7 +49,15 @@ func newPartition(t *testing.T, size int) *partition {
 		p.old = p.groups[1].Leader()
 		p.recording, _ = p.client().calls.Call(t.Context(), p.addr(p.old), methodRead.name, message.Encode(read.fields))
 		_, h, _ := response(p.recording).open()
-		return h.claim.made() && h.claim.confirmedBy(p.allTerms())
+		p.recordedTerms = nil
+		for i := range size {
+			var terms termsReply
+			p.recordedTerms = append(p.recordedTerms, p.termsOf(i))
+			if message.Decode(p.recordedTerms[i], terms.fields) != nil || len(terms) != 1 || terms[0].term != h.claim.leader.term {
+				return false
+			}
+		}
+		return h.claim.made()
 	})
 	p.heir = (p.old + 1) % size
 	for i := 2; i < size; i++ {
@@ -66,18 +76,6 @@ func (p *partition) termsOf(i int) []byte {
 	return reply
 }
 
-// allTerms returns the terms of all members, or none until they agree.
-func (p *partition) allTerms() (terms []memberTerm) {
-	for i := range p.groups[1].Nodes {
-		r := p.replica(1, i)
-		if r == nil || len(terms) > 0 && r.currentTerm().term != terms[0].term {
-			return nil
-		}
-		terms = append(terms, r.currentTerm())
-	}
-	return terms
-}
-
 // depose has the heir elected, and write. It returns once the gateway's read must see that.
 func (p *partition) depose() {
 	old, heir := p.replica(1, p.old), p.replica(1, p.heir)
@@ -85,8 +83,15 @@ func (p *partition) depose() {
 		heir.raft.TransferLeadership(p.Context(), heir.etcd.Lead(), uint64(heir.etcd.MemberID()))
 		return heir.leads() && !old.leads()
 	})
-	p.Store = p.client()
-	p.Set(p.key, "new")
+	p.writeThrough(p.heir)
+}
+
+// writeThrough has a member write, which it acknowledges as soon as it has applied the entry itself.
+func (p *partition) writeThrough(i int) {
+	quorumtest.Await(p.T, "a write", func() bool {
+		_, err := p.replica(1, i).write(nil, put([]byte("\x00test"), nil))
+		return err == nil
+	})
 }
 
 // readsOld reports whether the gateway believes the recording.
@@ -128,14 +133,12 @@ func (p *partition) stallApplying(i int) (resume func()) {
 func TestAFollowerThatElectedAnotherLeaderConfirmsNothingThoughItHasAppliedNothing(t *testing.T) {
 	t.Parallel()
 	p := newPartition(t, 3)
-	quorumtest.Await(t, "the follower to confirm its leader", p.readsOld)
 	follower := p.replica(1, p.rest[0])
+	before := follower.raftTerm()
 	p.stallApplying(p.rest[0])
-	p.Set(p.Key("y"), "the entry that it is stuck at")
+	p.writeThrough(p.heir) // The follower is stuck at this.
 	p.depose()
-	quorumtest.Await(t, "the follower to hear of the election", func() bool {
-		return follower.raftTerm() > follower.etcd.Term()
-	})
+	quorumtest.Await(t, "the follower to hear of the election", func() bool { return follower.raftTerm() > before })
 	if p.readsOld() {
 		t.Error("a follower confirmed the leader that it had replaced")
 	}
@@ -199,11 +202,7 @@ func TestALeaderThatIsBehindWithItsLogMakesNoClaim(t *testing.T) {
 	t.Parallel()
 	p := newPartition(t, 3)
 	p.stallApplying(p.old)
-	// A follower's proposal is acknowledged as soon as that follower has applied it.
-	quorumtest.Await(t, "a write through a follower", func() bool {
-		_, err := p.replica(1, p.heir).write(nil, put([]byte("\x00test"), nil))
-		return err == nil
-	})
+	p.writeThrough(p.heir)
 	if cl, err := p.replica(1, p.old).claimLead(t.Context()); cl.made() {
 		t.Errorf("it claimed to have every write: %v", err)
 	}
@@ -251,15 +250,10 @@ func TestALeaderBehindAPartitionIsNotBelievedByAGatewayThatReachesIt(t *testing.
 	p := newPartition(t, 3)
 	defer p.isolate(1, p.old)()
 	p.cut.Delete(p.addr(p.old)) // Only Raft is cut.
-	outside := p.client().shard(1)
-	p.Store = p.client()
-	quorumtest.Await(t, "another leader", func() bool {
-		return p.replica(1, p.heir).leads() || p.replica(1, p.rest[0]).leads()
-	})
-	p.Set(p.key, "new")
+	p.writeThrough(p.heir)
 	var reply readReply
 	query := encodeQueries([]refstore.Query{{Key: p.key}})
-	if _, err := outside.sendAndConfirm(t.Context(), p.addr(p.old), methodRead, query, reply.fields); !errors.Is(err, errNotNow) {
+	if _, err := p.client().shard(1).sendAndConfirm(t.Context(), p.addr(p.old), methodRead, query, reply.fields); !errors.Is(err, errNotNow) {
 		t.Errorf("read %+v, %v", reply, err)
 	}
 	if p.readsOld() {
@@ -316,7 +310,7 @@ func TestAReadOutlastsASilentFollowerAndThenAsksAnother(t *testing.T) {
 			unanswered.Add(1)
 			<-p.Context().Done()
 		}
-		return p.termsOf(i)
+		return p.recordedTerms[i]
 	}
 	quorumtest.Await(t, "a read that passes the silent follower", p.readsOld)
 	quorumtest.Await(t, "a read that leaves it alone", func() bool {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/limit"
 	"coppice.dev/coppice/internal/message"
 	"coppice.dev/coppice/internal/refstore"
 	"coppice.dev/coppice/internal/rpc"
@@ -17,12 +18,10 @@ import (
 // they read shared lines through relays, as many as the square root of their number, and each relay
 // makes one trip for all who wait at it. That trip begins after they arrived, so the read is as
 // linearizable as any other (I4).
-const (
-	methodRelay rpc.Method = "refs.relay"
+const methodRelay rpc.Method = "refs.relay"
 
-	// minRelayedGateways is the size of cluster from which relays are worth their round trip.
-	minRelayedGateways = 48
-)
+// minRelayedGateways is the size of cluster from which relays are worth their round trip.
+var minRelayedGateways = limit.Of(48, 9)
 
 // relays are those of one shard, in one State, in the order that this gateway prefers them.
 type relays struct {

@@ -18,7 +18,7 @@ import (
 func (r *rig) addGateways(addr string) {
 	state := *r.State()
 	state.Nodes = maps.Clone(state.Nodes)
-	for id := cluster.NodeID(1000); id < 1000+minRelayedGateways; id++ {
+	for id := cluster.NodeID(1000); int(id) < 1000+minRelayedGateways; id++ {
 		state.Nodes[id] = cluster.Node{ID: id, Addr: addr, Roles: cluster.RoleGateway}
 	}
 	r.state.Store(&state)

@@ -106,6 +106,9 @@ func (f Fixture) Fill(prefix string, n int) []refstore.Entry {
 		})
 	}
 	writers.Wait()
+	if f.Failed() {
+		f.FailNow() // A writer's Fatal has ended only that writer.
+	}
 	return entries
 }
 
