@@ -70,6 +70,8 @@ type Fetcher struct {
 	sweeps   *admit.Lanes[struct{}]
 	shared   sharedSweeps
 	named    recent[tipKey, string]
+	records  recent[tipKey, *ledger.Record]
+	bundles  recent[refKey, *Bundle]
 	cursors  recent[cursorKey, cursor]
 
 	signer     signer
@@ -88,6 +90,8 @@ func New(store *history.Store, config Config) *Fetcher {
 		sweeps:   admit.NewLanes[struct{}]("search", maxSweeps, maxWaiting),
 		shared:   sharedSweeps{running: make(chan struct{}, 1), next: map[cluster.RepoID]*sharedSweep{}},
 		named:    recent[tipKey, string]{life: namedLife, size: maxNamed},
+		records:  recent[tipKey, *ledger.Record]{life: listedLife, size: maxListedRecords},
+		bundles:  recent[refKey, *Bundle]{life: listedLife, size: maxBundledBytes, weigh: (*Bundle).Bytes},
 		cursors:  recent[cursorKey, cursor]{life: cursorLife, size: maxCursors},
 		signer:   newSigner(config.Secret), packOrigin: strings.TrimSuffix(config.PackOrigin, "/"), mirror: config.Mirror,
 		checksums: otter.Must(&otter.Options[string, checksum]{MaximumSize: maxChecksums}),

@@ -8,7 +8,7 @@ import (
 var (
 	packsSent = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "coppice_fetch_packs_total",
-		Help: "Packs sent, by whether they were planned as a copy of spans or by a walk.",
+		Help: "Packs sent, by whether they were planned as a copy of spans or by a walk, or came ready as a bundle.",
 	}, []string{"method"})
 	objectsSent = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_fetch_objects_total",
@@ -35,3 +35,9 @@ var (
 		Help: "Fetches planned again because a pack had been merged away.",
 	})
 )
+
+func countPack(method string, objects, copiedBytes int64) {
+	packsSent.WithLabelValues(method).Inc()
+	objectsSent.Add(float64(objects))
+	bytesCopied.Add(float64(copiedBytes))
+}

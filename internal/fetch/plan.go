@@ -97,9 +97,6 @@ func (p *plan) write(ctx context.Context, w io.Writer, encoder *encoder) error {
 			return err
 		}
 	}
-	packsSent.WithLabelValues(p.method).Inc()
-	objectsSent.Add(float64(objects))
-	bytesCopied.Add(float64(p.copiedBytes))
 	return out.Close()
 }
 

@@ -73,6 +73,7 @@ func (x *exchange) answer(ctx context.Context, write func(*session) error) (err 
 			break
 		}
 		x.reader.Restart()
+		x.forgetRecords(x.request.Repo, x.request.Args.Wants)
 		if x.session = nil; x.client.begun {
 			break
 		}

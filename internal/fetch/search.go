@@ -93,11 +93,15 @@ func (s *search) found(w want) error {
 	return err
 }
 
-// onNamedRefs reads the refs that this node has just listed by name. It is all that a small fetch needs.
+// onNamedRefs searches the refs that this node has just listed by name. It is all that a small fetch needs.
 func (s *search) onNamedRefs(ctx context.Context) error {
 	var refs []string
 	for _, id := range s.remaining() {
-		if ref := s.fetcher.ListedAs(s.Repo, id); ref != "" {
+		if record := s.fetcher.listedRecord(s.Repo, id); record != nil {
+			if err := s.tolerate(ctx, s.found(s.wantTip(record))); err != nil {
+				return err
+			}
+		} else if ref := s.fetcher.named.get(tipKey{s.Repo.ID, id}); ref != "" && ref != s.Repo.Trunk {
 			refs = append(refs, ref)
 		}
 	}

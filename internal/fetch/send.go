@@ -40,6 +40,7 @@ func (x *exchange) sendPack(ctx context.Context, s *session, framing protocol.Fr
 	if err := x.band.Close(); err != nil {
 		return err
 	}
+	countPack(p.method, p.objects+p.checkout.Objects(), p.copiedBytes)
 	x.served = s.served()
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 )
 
@@ -35,20 +36,24 @@ func (x *exchange) acknowledge(ctx context.Context, s *session) (ready bool, err
 			return false, err
 		}
 	}
-	x.packets.Line("acknowledgments")
+	writeAcknowledgments(x.packets, common, ready)
+	return ready, nil
+}
+
+func writeAcknowledgments(packets *protocol.Writer, common []object.ID, ready bool) {
+	packets.Line("acknowledgments")
 	for _, id := range common {
-		x.packets.IDLine("ACK", id)
+		packets.IDLine("ACK", id)
 	}
 	if ready {
-		x.packets.Line("ready")
-		x.packets.Delim()
-		return true, nil
+		packets.Line("ready")
+		packets.Delim()
+		return
 	}
 	if len(common) == 0 {
-		x.packets.Line("NAK")
+		packets.Line("NAK")
 	}
-	x.packets.Flush()
-	return false, nil
+	packets.Flush()
 }
 
 func (x *exchange) writeSections(s *session, link string) {

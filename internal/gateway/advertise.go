@@ -121,7 +121,12 @@ func (g *Gateway) list(
 	if err := x.turn.workOnShard(ctx, named, admit.NewFetch); err != nil {
 		return err
 	}
-	listing, err := g.Views.ForFetch(ctx, x.Caller, prefixes, x.turn.lengthen)
+	listing, err := g.Views.ForFetch(ctx, x.Caller, prefixes, view.FetchHooks{
+		Long: x.turn.lengthen,
+		ReadNamed: func(ctx context.Context, likely string, refs []string) ([]ledger.Tip, error) {
+			return g.readNamed(ctx, x.Repo, likely, refs)
+		},
+	})
 	if err != nil {
 		return err
 	}

@@ -79,8 +79,9 @@ func New(config Config) *Gateway {
 	g := &Gateway{
 		Config: config, tokens: auth.NewChecker(config.Catalog), admission: newAdmission(),
 		races:  &races{pacer: admit.NewPacer(cluster.Slots, raceInterval, raceBurst, maxRaceDelay)},
-		visits: admit.NewPacer(cluster.Slots, time.Second/homeFetchRate, 1, 0),
+		visits: admit.NewPacer(cluster.Slots, time.Second/homeFetchRate, homeFetchBurst, 0),
 	}
+	g.Homes.Serve(methodList, g.listForGuest)
 	g.Homes.Serve(methodFetch, g.answerGuest)
 	return g
 }

@@ -38,7 +38,7 @@ func (g *Gateway) serveCommand(ctx context.Context, x *exchange) error {
 			return err
 		}
 		req := g.fetchRequest(ctx, x, args)
-		if g.fetchAtHome(ctx, x, req) {
+		if g.Fetcher.ServeBundle(ctx, &x.out, req) || g.fetchAtHome(ctx, x, req) {
 			return nil
 		}
 		served, err := g.Fetcher.ServeV2(ctx, &x.out, req)

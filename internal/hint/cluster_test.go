@@ -1,7 +1,9 @@
 package hint_test
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -96,6 +98,64 @@ func TestPutMakesOneCallToEachNodeThatItWaitsFor(t *testing.T) {
 			return calls.Load() == want
 		})
 	}
+}
+
+func TestVisibleHintsShareCallsAndEachPutWaitsForItsOwn(t *testing.T) {
+	t.Parallel()
+	const puts = 50
+	var mu sync.Mutex
+	var received [][]byte
+	c := nodestest.Start(t, nodestest.Config{Zones: "abc", Replicas: 3})
+	for _, n := range c.Nodes {
+		n.Server.Handle("hints.put", func(_ context.Context, req []byte) ([]byte, error) {
+			mu.Lock()
+			defer mu.Unlock()
+			received = append(received, slices.Clone(req))
+			return nil, nil
+		})
+	}
+	rpctest.Eventually(t, "puts share calls", func() bool {
+		store, writers := client(c), sync.WaitGroup{}
+		defer store.Flush(t.Context())
+		for range puts {
+			writers.Go(func() {
+				member := rand.Text()
+				put(t, store, hint.Hint{Key: hint.Key{Kind: hint.KindView}, Member: member, Urgency: hint.Visible})
+				mu.Lock()
+				defer mu.Unlock()
+				if !slices.ContainsFunc(received, func(req []byte) bool { return bytes.Contains(req, []byte(member)) }) {
+					t.Error("a put returned before its hint had arrived")
+				}
+			})
+		}
+		writers.Wait()
+		mu.Lock()
+		defer mu.Unlock()
+		calls := len(received)
+		received = nil
+		return calls < puts/2
+	})
+}
+
+func TestAGlanceWaitsForTheOneNodeThatHasAVisibleHint(t *testing.T) {
+	t.Parallel()
+	var calls atomic.Int64
+	c := nodestest.Start(t, nodestest.Config{Zones: "abc", Replicas: 3})
+	for _, n := range c.Nodes {
+		n.Server.Handle("hints.get", func(context.Context, []byte) ([]byte, error) {
+			if calls.Add(1) == 1 {
+				time.Sleep(400 * time.Millisecond) // which is longer than any hedge waits
+				calls.CompareAndSwap(1, -100)
+			}
+			return nil, nil
+		})
+	}
+	// A busy machine may make the node look unhealthy.
+	rpctest.Eventually(t, "no other node is asked meanwhile", func() bool {
+		calls.Store(0)
+		client(c).Glance(t.Context(), hint.Key{Kind: hint.KindView}, 1)
+		return calls.Load() < 0
+	})
 }
 
 func TestHintsOfEveryUrgencyReachAllTheirNodes(t *testing.T) {

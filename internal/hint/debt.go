@@ -3,6 +3,7 @@ package hint
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,11 @@ const (
 	maxPostponedBytes  = 32 << 10
 	delayPerNode       = 25 * time.Millisecond
 	minDelay, maxDelay = 250 * time.Millisecond, 5 * time.Second
+
+	// Every fetch by name writes a Visible hint, and those would be most of a cluster's calls. So, as in Nagle's
+	// algorithm, one leaves at once only if its node has not been called lately: within restPerNode for each node
+	// of the cluster. Otherwise it waits out that rest, or rides with a push's call.
+	restPerNode, maxCallRest = 2 * time.Millisecond, 40 * time.Millisecond
 )
 
 var errBacklog = errors.New("a node is too far behind")
@@ -34,6 +40,9 @@ type debt struct {
 	// postponed entries ride with the next call to the node. due is set while there are some.
 	postponed []byte
 	due       *time.Timer
+	// riders wait for the outcome of that call, and sent is when the last one left.
+	riders []func(error)
+	sent   time.Time
 }
 
 func (c *Client) debt(id cluster.NodeID) *debt {
@@ -44,26 +53,54 @@ func (c *Client) debt(id cluster.NodeID) *debt {
 	return d.(*debt)
 }
 
-func (d *debt) takePostponed() (entries []byte) {
+func (d *debt) takePostponed() (entries []byte, riders []func(error)) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.due != nil {
 		d.due.Stop()
 	}
-	entries, d.postponed, d.due = d.postponed, nil, nil
-	return entries
+	entries, riders = d.postponed, d.riders
+	d.postponed, d.riders, d.due, d.sent = nil, nil, nil, time.Now()
+	return entries, riders
+}
+
+// restLeft returns how long some items may wait to share a call, which is not at all if any is Safe.
+func (c *Client) restLeft(p *placement, items []*item) time.Duration {
+	first := slices.IndexFunc(items, func(it *item) bool { return it.urgency == Visible && len(it.untried) > 0 })
+	if first < 0 || slices.ContainsFunc(items, func(it *item) bool { return it.urgency == Safe }) {
+		return 0
+	}
+	node := items[first].untried[0]
+	if node.ID == c.self {
+		return 0
+	}
+	d := c.debt(node.ID)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return max(0, min(restPerNode*time.Duration(len(p.nodes)), maxCallRest)-time.Since(d.sent))
 }
 
 func (c *Client) sendLater(p *placement, node cluster.Node, entry []byte) {
+	c.sendWithin(min(max(minDelay, delayPerNode*time.Duration(len(p.nodes))), maxDelay), node, entry, nil)
+}
+
+// sendWithin leaves entries for the next call to a node, and makes that call itself if none has left after a delay.
+// If done is set, it gets the call's outcome.
+func (c *Client) sendWithin(delay time.Duration, node cluster.Node, entries []byte, done func(error)) {
 	d := c.debt(node.ID)
 	d.mu.Lock()
 	if d.due == nil {
-		delay := min(max(minDelay, delayPerNode*time.Duration(len(p.nodes))), maxDelay)
 		d.due = time.AfterFunc(delay, func() { c.send(node, nil, false, func(error) {}) })
+	} else if done != nil && len(d.riders) == 0 {
+		d.due.Reset(delay)
 	}
-	d.postponed = append(d.postponed, entry...)
+	if done != nil {
+		d.riders = append(d.riders, done)
+	}
+	d.postponed = append(d.postponed, entries...)
 	full := len(d.postponed) >= maxPostponedBytes
-	if d.mu.Unlock(); full {
+	d.mu.Unlock()
+	if full {
 		c.send(node, nil, false, func(error) {})
 	}
 }
@@ -71,7 +108,7 @@ func (c *Client) sendLater(p *placement, node cluster.Node, entry []byte) {
 // send starts a call with some entries and all that were postponed, if there are any.
 func (c *Client) send(node cluster.Node, entries []byte, sync bool, done func(error)) {
 	debt := c.debt(node.ID)
-	postponed := debt.takePostponed()
+	postponed, riders := debt.takePostponed()
 	if len(postponed)+len(entries) == 0 {
 		done(nil)
 		return
@@ -90,6 +127,9 @@ func (c *Client) send(node cluster.Node, entries []byte, sync bool, done func(er
 			c.owe(node, req[head:])
 		}
 		done(err)
+		for _, rider := range riders {
+			rider(err)
+		}
 	}
 	if debt.backlog.Add(cost) > maxBacklogBytes {
 		sent(nil, errBacklog)

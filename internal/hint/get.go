@@ -51,7 +51,8 @@ func (c *Client) Glance(ctx context.Context, key Key, limit int, others ...Key) 
 	// A slow owner is still asked first, since a writer that finds it healthy has written there alone.
 	nodes := ranked(p, shelfOf(key.encode()), c.down)
 	keys := append([]Key{key}, others...)
-	return c.get(ctx, keys, limit, nodes, p.quorum(), len(nodes) > 0 && !c.debt(nodes[0].ID).arrears.inDoubt())
+	trusted := len(nodes) > 0 && !c.unhealthy(nodes[0]) && !c.debt(nodes[0].ID).arrears.inDoubt()
+	return c.get(ctx, keys, limit, nodes, p.quorum(), trusted)
 }
 
 // get asks nodes in order, until a quorum of them that are current have answered. If it may
@@ -72,9 +73,9 @@ func (c *Client) get(
 	}
 	hedge := time.NewTicker(c.gets.HedgeAfter())
 	defer hedge.Stop()
-	for alone := trustFirst; !c.enough(&poll, quorum); alone = false {
+	for !c.enough(&poll, quorum) {
 		width := quorum + poll.hedges
-		if alone {
+		if c.awaitsTrusted(&poll) {
 			width = 1
 		}
 		for len(unasked) > 0 && poll.current+len(poll.unheard)-len(unasked) < width {
@@ -146,6 +147,13 @@ func (p *poll) note(a answer) {
 		p.current++
 		p.settled = p.settled || a.from == p.trusted
 	}
+}
+
+// awaitsTrusted reports whether the trusted node may yet answer. It alone has the latest Visible hints, so a
+// quorum of others is no substitute for as long as it is healthy.
+func (c *Client) awaitsTrusted(p *poll) bool {
+	return p.trusted != 0 && len(p.unheard) > 0 && p.unheard[0].ID == p.trusted &&
+		!c.unhealthy(p.unheard[0]) && time.Since(p.began) < slowPatience
 }
 
 func (c *Client) enough(p *poll, quorum int) bool {

@@ -14,8 +14,6 @@ const (
 	// that it awaits looks unhealthy. It is patient with a healthy one, because readers will
 	// ask that node and not its stand-in.
 	standInAfter = 2 * time.Second
-	// glancePatience is how long the writer of a view waits for the one node that its readers ask.
-	glancePatience = 300 * time.Millisecond
 	// maxPutBytes bounds the hints in one round of calls.
 	maxPutBytes = 1 << 20
 	// A removal is remembered for the grace period, but at least for minRemovalTTL.
@@ -24,7 +22,8 @@ const (
 
 // item is one hint on its way to its nodes.
 type item struct {
-	entry []byte
+	entry   []byte
+	urgency Urgency
 	// untried are the nodes left to try, best first.
 	untried                    []cluster.Node
 	needed, pending, confirmed int
@@ -75,7 +74,7 @@ func (c *Client) newItem(p *placement, h Hint) *item {
 	}
 	e := entry{key: h.Key.encode(), hints: appendHints(make([]byte, 0, len(h.Member)+len(h.Value)+32), h)}
 	s := shelfOf(e.key)
-	it := &item{untried: c.candidates(p, s)}
+	it := &item{urgency: h.Urgency, untried: c.candidates(p, s)}
 	it.entry = putRequest{entries: []entry{e}}.encode(len(e.key) + len(e.hints) + 8)
 	it.needed = [...]int{Safe: p.quorum(), Visible: 1, Eventual: 0}[h.Urgency]
 	it.sync = h.Urgency == Safe && !h.Key.Kind.fleeting()
@@ -99,19 +98,26 @@ func (c *Client) newItem(p *placement, h Hint) *item {
 func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 	defer c.postpone(p, slices.Clone(items))
 	results := make(chan *delivery, len(items)*len(p.ranking(0))) // There is room for every call.
-	hedge := time.NewTicker(c.puts.HedgeAfter())
+	rest := c.restLeft(p, items)
+	hedge := time.NewTicker(rest + c.puts.HedgeAfter())
 	defer hedge.Stop()
 	failure := errNoNodes
 	var awaited []*delivery
 	for width, start := 0, time.Now(); ; {
 		items = slices.DeleteFunc(items, func(it *item) bool { return c.arrived(it, awaited, start) })
 		if len(items) == 0 {
-			c.puts.Observe(time.Since(start))
+			if rest == 0 {
+				c.puts.Observe(time.Since(start))
+			}
 			return nil
 		}
 		for _, d := range plan(items, width) {
 			awaited = append(awaited, d)
-			c.deliver(d, results)
+			if width == 0 {
+				c.deliver(d, rest, results)
+			} else {
+				c.deliver(d, 0, results)
+			}
 		}
 		if slices.ContainsFunc(items, func(it *item) bool { return it.confirmed+it.pending < it.needed }) {
 			return fmt.Errorf("%w: %w", ErrUnavailable, failure)
@@ -129,6 +135,7 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 			stuck := func(d *delivery) bool { return c.unhealthy(d.node) }
 			if width == 0 {
 				width = p.replicas
+				hedge.Reset(c.puts.HedgeAfter())
 			} else if time.Since(start) >= standInAfter || slices.ContainsFunc(awaited, stuck) {
 				width++
 			}
@@ -141,7 +148,7 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 // arrived reports whether an item has got as far as its writer waits for.
 func (c *Client) arrived(it *item, awaited []*delivery, start time.Time) bool {
 	glanced := func(d *delivery) bool { return d.node.ID == it.glanced && !c.unhealthy(d.node) }
-	return it.confirmed >= it.needed && (!slices.ContainsFunc(awaited, glanced) || time.Since(start) >= glancePatience)
+	return it.confirmed >= it.needed && (!slices.ContainsFunc(awaited, glanced) || time.Since(start) >= slowPatience)
 }
 
 // postpone leaves each item to be sent later to the rest of its nodes.
@@ -154,16 +161,21 @@ func (c *Client) postpone(p *placement, items []*item) {
 	}
 }
 
-// deliver makes one call.
-func (c *Client) deliver(d *delivery, results chan<- *delivery) {
+// deliver makes one call, which it may wait a while to share.
+func (c *Client) deliver(d *delivery, within time.Duration, results chan<- *delivery) {
 	entries, sync := make([]byte, 0, len(d.items)*len(d.items[0].entry)), false
 	for _, it := range d.items {
 		entries, sync = append(entries, it.entry...), sync || it.sync
 	}
-	c.send(d.node, entries, sync, func(err error) {
+	done := func(err error) {
 		d.err = err
 		results <- d
-	})
+	}
+	if within > 0 {
+		c.sendWithin(within, d.node, entries, done)
+	} else {
+		c.send(d.node, entries, sync, done)
+	}
 }
 
 // plan returns the calls that bring each item up to the nodes that it needs, and at least to width.

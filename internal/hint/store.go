@@ -79,7 +79,7 @@ type Urgency byte
 const (
 	// Safe hints are on a quorum, so every later read sees them though a minority fails.
 	Safe Urgency = iota
-	// Visible hints are on the node that readers ask first.
+	// Visible hints are on the node that readers ask first. They may wait some milliseconds to share a call.
 	Visible
 	// Eventual hints are only in the writer's memory.
 	Eventual

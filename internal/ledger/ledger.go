@@ -103,6 +103,11 @@ func (l *Ledger) ReadAll(ctx context.Context, repo cluster.RepoID, refs []string
 	return l.read(ctx, refKeys(repo, refs)...)
 }
 
+// ReadUnhurried is ReadAll for a fetch's listing. Those are most of all reads, so they wait a little to share calls.
+func (l *Ledger) ReadUnhurried(ctx context.Context, repo cluster.RepoID, refs []string) ([]*Record, []error) {
+	return l.readKeys(ctx, refKeys(repo, refs), true)
+}
+
 func refKeys(repo cluster.RepoID, refs []string) []refstore.Key {
 	keys := make([]refstore.Key, len(refs))
 	for i, ref := range refs {
@@ -113,10 +118,15 @@ func refKeys(repo cluster.RepoID, refs []string) []refstore.Key {
 
 // read reads keys linearizably.
 func (l *Ledger) read(ctx context.Context, keys ...refstore.Key) ([]*Record, []error) {
+	return l.readKeys(ctx, keys, false)
+}
+
+func (l *Ledger) readKeys(ctx context.Context, keys []refstore.Key, unhurried bool) ([]*Record, []error) {
 	queries := make([]refstore.Query, len(keys))
 	records, errs := make([]*Record, len(keys)), make([]error, len(keys))
 	for i, key := range keys {
 		queries[i], records[i] = l.query(key, 0)
+		queries[i].Unhurried = unhurried
 	}
 	seen := l.epoch()
 	for i, result := range l.store.Read(ctx, queries...) {

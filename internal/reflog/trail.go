@@ -66,6 +66,14 @@ func Of(repo *cluster.Repo, m ledger.Move, via ...Entry) func(now time.Time) (ca
 	}
 }
 
+// PreviousTip returns where a ref was before its last move, or zero if it is new or has no log.
+func PreviousTip(record *ledger.Record) object.ID {
+	if t, _ := decodeTrail(record.Trail); len(t.entries) > 0 {
+		return t.entries[len(t.entries)-1].Old
+	}
+	return object.ID{}
+}
+
 // encode says nothing twice, and takes about 25 bytes a move.
 func (t trail) encode() []byte {
 	w := make(wire.Writer, 0, 64+32*len(t.entries))

@@ -78,6 +78,9 @@ type Query struct {
 	HeadBytes int
 	// Known, if it is the key's version, spares sending the value.
 	Known Version
+	// Unhurried lets a busy node keep the query for a few milliseconds, to share a call. The queries of a
+	// Read must agree on it.
+	Unhurried bool
 }
 
 // Result answers a Query.

@@ -7,10 +7,13 @@ import (
 	"coppice.dev/coppice/internal/hint"
 )
 
-// maxNewCopies bounds one generation of copies.
-const maxNewCopies = 4096
+// A generation of copies ends when it has maxNewCopies, or has lasted for generationLife.
+const (
+	maxNewCopies   = 4096
+	generationLife = time.Minute
+)
 
-// copies holds the views that were used in the last second or two. What counts is that a copy lasts
+// copies holds the views that were used lately. What counts is that a copy lasts
 // from an advertisement to its push, which a cache that favours frequent keys would not ensure.
 type copies struct {
 	mu       sync.Mutex
@@ -28,7 +31,7 @@ func (c *copies) of(key, named hint.Key) *view {
 	if w == nil {
 		w = &view{key: key, named: named}
 	}
-	if len(c.new) == maxNewCopies || time.Since(c.turned) > copyLife {
+	if len(c.new) == maxNewCopies || time.Since(c.turned) > generationLife {
 		c.new, c.old, c.turned = make(map[hint.Key]*view, len(c.new)), c.new, time.Now()
 	}
 	c.new[key] = w

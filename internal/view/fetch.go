@@ -34,11 +34,18 @@ type FetchListing struct {
 	SharedRefs int
 }
 
+// FetchHooks is what a gateway may lend to a fetch's listing. Both fields are optional.
+type FetchHooks struct {
+	// Long is called before a long wait.
+	Long func(context.Context) error
+	// ReadNamed reads the current tips of the few refs that one name may mean, of which likely is most often
+	// the one. It lets the gateway prepare for the fetch that will follow.
+	ReadNamed func(ctx context.Context, likely string, refs []string) ([]ledger.Tip, error)
+}
+
 // ForFetch answers a request for the refs with some prefixes, or for all if there are none. The refs
-// that it asks for by name join the caller's view. If it has to wait long it first calls long, if set.
-func (v *Views) ForFetch(
-	ctx context.Context, c Caller, prefixes []string, long func(context.Context) error,
-) (FetchListing, error) {
+// that it asks for by name join the caller's view.
+func (v *Views) ForFetch(ctx context.Context, c Caller, prefixes []string, hooks FetchHooks) (FetchListing, error) {
 	s, q := v.stateOf(c.Repo), parseQuery(prefixes, c.Scope)
 	if slices.Equal(q.wide, []string{tags}) {
 		switch alone := len(q.names)+len(q.complete) == 0; {
@@ -54,26 +61,20 @@ func (v *Views) ForFetch(
 	} else if len(q.wide) > 0 {
 		refresh = v.refresh(s)
 	}
-	tips, err := v.namedTips(ctx, s, &q)
+	tips, err := v.useNamed(ctx, c, &q, hooks)
 	if err != nil {
 		return FetchListing{}, err
 	}
-	tips = existing(tips)
-	named := make([]string, len(tips))
-	for i, tip := range tips {
-		named[i] = tip.Ref
-	}
-	v.use(c, named, clock.Now(), hint.Visible).Save()
 
 	var runs []Run
 	if refresh != nil {
 		var listed *listing
 		own, err := v.ownTips(ctx, c, s, q.wide)
 		if err == nil {
-			listed, err = refresh.waitLong(ctx, long)
+			listed, err = refresh.waitLong(ctx, hooks.Long)
 		}
 		if v.outgrown(ctx, s, listed, err) {
-			return v.ForFetch(ctx, c, prefixes, long)
+			return v.ForFetch(ctx, c, prefixes, hooks)
 		} else if err != nil {
 			return FetchListing{}, err
 		}
@@ -96,6 +97,11 @@ func (v *Views) ForFetch(
 func (f *refresh) waitLong(ctx context.Context, long func(context.Context) error) (*listing, error) {
 	select {
 	case <-f.done:
+		return f.listing, f.err
+	default:
+	}
+	select {
+	case <-f.done:
 	case <-time.After(longWait):
 		if long != nil {
 			if err := long(ctx); err != nil {
@@ -106,8 +112,36 @@ func (f *refresh) waitLong(ctx context.Context, long func(context.Context) error
 	return f.wait(ctx)
 }
 
+// useNamed returns the refs that a query asks for exactly, once they are in the caller's view. The client's next
+// command may reach another gateway, so the write must be waited for. But a lone name is nearly always a branch
+// that exists, so that write starts beside the read.
+func (v *Views) useNamed(ctx context.Context, c Caller, q *query, hooks FetchHooks) ([]ledger.Tip, error) {
+	read := func(refs []string) ([]ledger.Tip, error) { return v.neededTips(ctx, c.Repo.ID, refs) }
+	likely := q.likelyRef()
+	if likely != "" {
+		awaitSave := v.use(c, []string{likely}, clock.Now(), hint.Visible).saveBeside()
+		defer awaitSave()
+		if hooks.ReadNamed != nil {
+			read = func(refs []string) ([]ledger.Tip, error) { return hooks.ReadNamed(ctx, likely, refs) }
+		}
+	}
+	tips, err := namedTips(ctx, q, read)
+	if err != nil {
+		return nil, err
+	}
+	tips = existing(tips)
+	var others []string
+	for _, tip := range tips {
+		if tip.Ref != likely {
+			others = append(others, tip.Ref)
+		}
+	}
+	v.use(c, others, clock.Now(), hint.Visible).Save()
+	return tips, nil
+}
+
 // namedTips returns the refs that a query asks for exactly, whether or not they exist.
-func (v *Views) namedTips(ctx context.Context, s *repoState, q *query) ([]ledger.Tip, error) {
+func namedTips(ctx context.Context, q *query, read func(refs []string) ([]ledger.Tip, error)) ([]ledger.Tip, error) {
 	slices.Sort(q.upstreams)
 	refs := slices.Clone(q.upstreams)
 	fallbacks := map[string][]string{}
@@ -123,7 +157,7 @@ func (v *Views) namedTips(ctx context.Context, s *repoState, q *query) ([]ledger
 		if err := budget.Work(ctx, len(batch)*budget.ReadBytes); err != nil {
 			return nil, err
 		}
-		tips, err := v.neededTips(ctx, s.ID, batch)
+		tips, err := read(batch)
 		if err != nil {
 			return nil, err
 		}
@@ -148,12 +182,15 @@ func (v *Views) ownTips(ctx context.Context, c Caller, s *repoState, prefixes []
 	if !hasAnyPrefix(branches, prefixes) || !slices.ContainsFunc(prefixes, s.hidesAny) {
 		return nil, nil
 	}
-	refs, _ := listed(v.read(ctx, v.viewOf(c)))
-	refs = slices.DeleteFunc(refs, func(ref string) bool { return !hasAnyPrefix(ref, prefixes) || !s.unlisted.Contains(ref) })
-	if len(refs) == 0 {
-		return nil, nil
-	}
-	return v.neededTips(ctx, s.ID, refs)
+	members, crowded := v.read(ctx, v.viewOf(c))
+	tips, _, err := shownTips(members, crowded, func(refs []string) ([]ledger.Tip, error) {
+		refs = slices.DeleteFunc(refs, func(ref string) bool { return !hasAnyPrefix(ref, prefixes) || !s.unlisted.Contains(ref) })
+		if len(refs) == 0 {
+			return nil, nil
+		}
+		return v.neededTips(ctx, s.ID, refs)
+	})
+	return tips, err
 }
 
 // trunkTip finds trunk among what is being shown, so that HEAD agrees with it, or else reads it.
@@ -218,7 +255,7 @@ func (v *Views) CurrentTags(ctx context.Context, c Caller) ([]ledger.Tip, error)
 // Listed yields all that the caller's URL lists, in name order.
 func (v *Views) Listed(ctx context.Context, c Caller) iter.Seq2[ledger.Tip, error] {
 	return tipsOf(func(yield func(Run, error) bool) {
-		if listing, err := v.ForFetch(ctx, c, nil, nil); err != nil {
+		if listing, err := v.ForFetch(ctx, c, nil, FetchHooks{}); err != nil {
 			yield(Run{}, err)
 		} else {
 			listing.Runs(yield)

@@ -202,7 +202,7 @@ func TestOnlyTheRunThatChangedIsEncodedAgain(t *testing.T) {
 		}
 		v := w.gateway()
 		encoded := func() (refs int) {
-			listing, _ := v.ForFetch(w.t.Context(), w.user("alice"), nil, nil)
+			listing, _ := v.ForFetch(w.t.Context(), w.user("alice"), nil, FetchHooks{})
 			for run := range listing.Runs {
 				run.Encoded(0, func() []byte { refs += len(run.Tips); return nil })
 			}

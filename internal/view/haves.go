@@ -29,9 +29,9 @@ const (
 // haves returns commits that the caller may own. Each is on trunk's line, and so stays stored for as
 // long as trunk is not rewritten, which is what a ".have" line promises.
 func (v *Views) haves(ctx context.Context, s *repoState, seen *recollection, listed []ledger.Tip) []object.ID {
-	brief, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	trunk, err := v.ledger.Trunk(brief, s.Repo)
+	whileUp, stop := v.whileUp(ctx, s.ID, []string{s.Trunk})
+	defer stop()
+	trunk, err := v.ledger.Trunk(whileUp, s.Repo)
 	if err != nil || !trunk.Exists() {
 		return nil
 	}

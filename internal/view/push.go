@@ -1,7 +1,6 @@
 package view
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -22,6 +21,8 @@ const (
 	refLineBytes   = 46
 	// absentLife is how long a view keeps a ref that does not exist, as its push may still be under way.
 	absentLife = time.Minute
+	// likelyLife is how long a copy of a view is worth calls to other shards, which a wrong guess wastes.
+	likelyLife = 2 * time.Second
 )
 
 // PushListing is what a pusher is shown.
@@ -33,7 +34,7 @@ type PushListing struct {
 }
 
 // ForPush returns the advertisement for a push. In a large repository it costs one read of the
-// view, and then one trip to the shards of the refs in it.
+// view, and one trip to the shards of the refs in it.
 func (v *Views) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 	s, seen := v.stateOf(c.Repo), &recollection{views: v, caller: c, view: v.viewOf(c)}
 	var tips []ledger.Tip
@@ -63,31 +64,45 @@ func (v *Views) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 	return PushListing{Refs: refs, Haves: v.haves(ctx, s, seen, tips)}, nil
 }
 
-// viewTips reads trunk and the refs of a view, and returns in name order the ones that exist.
+// viewTips reads trunk and the refs of a view, and returns in name order the ones that exist. It starts on
+// trunk, and on the refs that the node's copy of the view makes likely, while the view is being read. So a good
+// guess saves a trip, and a bad one shows nothing that the view does not.
 func (v *Views) viewTips(ctx context.Context, s *repoState, seen *recollection) ([]ledger.Tip, error) {
-	// With one shard all the refs share a trip. With more, trunk's is the longest, so it starts first.
-	refs := []string{s.Trunk}
-	var early sync.WaitGroup
-	var trunk []ledger.Tip
-	var trunkErr error
+	var guessed, trunk earlyRead
+	var later []string
+	read := func(refs []string) ([]ledger.Tip, error) { return v.tips(ctx, s.ID, refs) }
 	if len(v.catalog.State().Shards) > 1 {
-		refs = nil
-		early.Go(func() {
-			defer panics.Catch(&trunkErr)
-			trunk, trunkErr = v.tips(ctx, s.ID, []string{s.Trunk})
-		})
+		trunk.start([]string{s.Trunk}, read)
+		guessed.start(seen.view.likely(likelyLife), read)
+	} else if likely := seen.view.likely(2 * generationLife); len(likely) > 0 {
+		// With one shard, all refs share trunk's call, and even an old copy is worth a try.
+		guessed.start(append(likely, s.Trunk), read)
+	} else {
+		later = []string{s.Trunk}
 	}
 	members, crowded := seen.read(ctx)
-	shown, dropped := listed(members, crowded)
 	bytes := refLineBytes + len(s.Trunk)
-	refs = append(slices.DeleteFunc(shown, func(ref string) bool {
-		bytes += refLineBytes + len(ref)
-		return bytes > maxListedBytes || ref == s.Trunk
-	}), refs...)
-	slices.Sort(refs) // Names sort faster than tips do.
-	tips, err := v.tips(ctx, s.ID, refs)
-	early.Wait()
-	tips = append(tips, trunk...)
+	tips, dropped, err := shownTips(members, crowded, func(refs []string) ([]ledger.Tip, error) {
+		refs = append(slices.DeleteFunc(refs, func(ref string) bool {
+			bytes += refLineBytes + len(ref)
+			return bytes > maxListedBytes || ref == s.Trunk
+		}), later...)
+		later = nil
+		slices.Sort(refs) // Names sort faster than tips do.
+		tips, err := read(slices.DeleteFunc(slices.Clone(refs), guessed.has))
+		if err != nil {
+			return nil, err
+		}
+		return guessed.appendTips(tips, refs)
+	})
+	for _, early := range []*earlyRead{&guessed, &trunk} {
+		if err == nil {
+			tips, err = early.appendTips(tips, []string{s.Trunk})
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
 	old, now := members, clock.Now()
 	for len(old) > 0 && now.Sub(old[0].Stamp) <= absentLife {
 		old = old[1:]
@@ -102,14 +117,56 @@ func (v *Views) viewTips(ctx context.Context, s *repoState, seen *recollection) 
 		}
 	}
 	seen.view.discard(dropped)
-	return existing(tips), cmp.Or(err, trunkErr)
+	return existing(tips), nil
+}
+
+// earlyRead is a read of tips that goes on beside the read of a view. The zero earlyRead has none.
+type earlyRead struct {
+	// refs are sorted.
+	refs    []string
+	reading sync.WaitGroup
+	tips    []ledger.Tip
+	err     error
+}
+
+func (r *earlyRead) start(refs []string, read func([]string) ([]ledger.Tip, error)) {
+	if len(refs) == 0 {
+		return
+	}
+	slices.Sort(refs)
+	r.refs = refs
+	r.reading.Go(func() {
+		defer panics.Catch(&r.err)
+		r.tips, r.err = read(refs)
+		slices.SortFunc(r.tips, byRef)
+	})
+}
+
+func (r *earlyRead) has(ref string) bool {
+	_, found := slices.BinarySearch(r.refs, ref)
+	return found
+}
+
+// appendTips appends the tips of those refs that it has. It waits only if there are some.
+func (r *earlyRead) appendTips(tips []ledger.Tip, refs []string) ([]ledger.Tip, error) {
+	if !slices.ContainsFunc(refs, r.has) {
+		return tips, nil
+	}
+	r.reading.Wait()
+	for _, ref := range refs {
+		if at, found := search(r.tips, ref); found {
+			tips = append(tips, r.tips[at])
+		}
+	}
+	return tips, r.err
 }
 
 // Nearby names refs that the caller was shown, and so may have left objects out of a push for.
 func (v *Views) Nearby(ctx context.Context, c Caller) (refs []string) {
 	s := v.stateOf(c.Repo)
 	members, _ := v.read(ctx, v.viewOf(c))
-	refs, _ = listed(members, false)
+	refs, older := listed(members, false)
+	refs = append(refs, refsOf(older)...)
 	if v.isLarge(ctx, s, sizeLife) {
 		return append(refs, s.Trunk)
 	}

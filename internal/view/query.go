@@ -3,6 +3,8 @@ package view
 import (
 	"slices"
 	"strings"
+
+	"coppice.dev/coppice/internal/git/protocol"
 )
 
 const head = "HEAD"
@@ -105,6 +107,21 @@ func candidates(name string) (first, fallback []string) {
 		return []string{name}, fallback
 	}
 	return fallback, nil
+}
+
+// likelyRef returns the ref that a query for one name most likely means, or "" for any other query.
+func (q *query) likelyRef() string {
+	if len(q.names) != 1 || len(q.upstreams) > 0 {
+		return ""
+	}
+	ref := q.names[0]
+	if !strings.HasPrefix(ref, allRefs) {
+		ref = branches + ref
+	}
+	if protocol.CheckRefName(ref) != nil {
+		return ""
+	}
+	return ref
 }
 
 // NamedRef returns a ref that has the slot of the first one that some prefixes ask for by name, if any.

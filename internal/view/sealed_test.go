@@ -69,7 +69,7 @@ func (d dawdler) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, 
 
 func TestNoSealHidesATagFromAWriterThatWasPaused(t *testing.T) {
 	inWorld(t, 0, func(w *world) {
-		gateway := func() *Views { return New(w.Gateway(dawdler{w.Refs}, w.Packs).Store, w) }
+		gateway := func() *Views { return New(w.Gateway(dawdler{w.Refs}, w.Packs).Store, w, w.alive) }
 		readers := []*Views{gateway(), gateway()}
 		ctx, stop := context.WithCancel(w.t.Context())
 		var reading, writing sync.WaitGroup

@@ -71,7 +71,7 @@ func servedValue(c Caller, commit object.ID, on line.ID) []byte {
 
 func inBackground(remember func(context.Context) error) {
 	go func() {
-		ctx, cancel := detached(2 * patience) // for a read and a write
+		ctx, cancel := detached(readTimeout)
 		defer cancel()
 		if err := panics.Guard(func() error { return remember(ctx) }); err != nil {
 			slog.Debug("a commit that was served is not remembered", "err", err)
@@ -200,8 +200,6 @@ func (r *recollection) read(ctx context.Context) (members []hint.Hint, crowded b
 	r.view.mu.Unlock()
 	if r.shared = looksShared(r.named); r.shared && r.caller.Address != "" {
 		r.reading.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, patience)
-			defer cancel()
 			_ = panics.Guard(func() (err error) { // The ladder is left.
 				r.atAddress, err = r.views.hints.Glance(ctx, r.view.atAddress(r.caller), maxServedAtAddress)
 				return err

@@ -9,20 +9,22 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/wait"
 )
 
 const (
-	// patience is how long a listing waits for something that it could do without. It spans a change
-	// of leader, because leaving a ref out can cost its owner a refused push.
+	// patience is how long a listing waits for a shard before it asks whether that shard is down. It spans a
+	// change of leader, because leaving a ref out can cost its owner a refused push.
 	patience = 750 * time.Millisecond
-	// A shard that has used that up is probed in the background, and no listing waits for it until
-	// it answers, or until maxSuspicion has passed.
+	// A shard that is down is probed in the background, and no listing waits for it until it answers, or
+	// until maxSuspicion has passed.
 	probeInterval = 50 * time.Millisecond
 	maxSuspicion  = 5 * time.Minute
 )
 
-// tips reads the tips of refs, and leaves out those whose shard is slow. It fails only if the cluster
-// has no other shard, since the caller could then do nothing with the answer.
+// tips reads the tips of refs, and gives an Err to those whose shard is down. A shard that is only slow is
+// waited for, so that what a client is shown does not depend on how busy some machine is. It fails only if
+// the cluster has no other shard, since the caller could then do nothing with the answer.
 func (v *Views) tips(ctx context.Context, repo cluster.RepoID, refs []string) ([]ledger.Tip, error) {
 	if len(refs) == 0 {
 		return nil, nil
@@ -31,23 +33,60 @@ func (v *Views) tips(ctx context.Context, repo cluster.RepoID, refs []string) ([
 	if len(state.Shards) <= 1 {
 		return v.neededTips(ctx, repo, refs)
 	}
-	var unread []ledger.Tip
-	refs = slices.DeleteFunc(slices.Clone(refs), func(ref string) bool {
-		_, slow := v.slow.Load(shardOf(state, repo, ref))
-		if slow {
-			unread = append(unread, ledger.Tip{Ref: ref, Err: refstore.ErrUnavailable})
+	tips := make([]ledger.Tip, 0, len(refs)+1)
+	for refs = slices.Clone(refs); ctx.Err() == nil; {
+		refs = slices.DeleteFunc(refs, func(ref string) bool {
+			_, suspected := v.suspected.Load(shardOf(state, repo, ref))
+			if suspected {
+				tips = append(tips, ledger.Tip{Ref: ref, Err: refstore.ErrUnavailable})
+			}
+			return suspected
+		})
+		if len(refs) == 0 {
+			break
 		}
-		return slow
+		whileUp, stop := v.whileUp(ctx, repo, refs)
+		answers, again := v.ledger.Tips(whileUp, repo, refs), []string(nil)
+		interrupted := whileUp.Err() != nil
+		stop()
+		for _, tip := range answers {
+			if tip.Err != nil && ctx.Err() == nil {
+				shard := shardOf(state, repo, tip.Ref)
+				if interrupted && !v.isDown(shard) {
+					again = append(again, tip.Ref)
+					continue
+				}
+				v.suspect(shard, repo, tip.Ref)
+			}
+			tips = append(tips, tip)
+		}
+		refs = again
+	}
+	return tips, ctx.Err()
+}
+
+// whileUp returns a context that ends, after patience, as soon as the shard of one of some refs is down.
+func (v *Views) whileUp(ctx context.Context, repo cluster.RepoID, refs []string) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	down := func(ref string) bool { return v.isDown(shardOf(v.catalog.State(), repo, ref)) }
+	watch := time.AfterFunc(patience, func() {
+		for !slices.ContainsFunc(refs, down) && wait.For(ctx, probeInterval) {
+		}
+		cancel()
 	})
-	brief, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	tips := v.ledger.Tips(brief, repo, refs)
-	for _, tip := range tips {
-		if tip.Err != nil && ctx.Err() == nil {
-			v.suspect(shardOf(state, repo, tip.Ref), repo, tip.Ref)
+	return ctx, func() { watch.Stop(); cancel() }
+}
+
+// isDown reports whether too few of a shard's members are alive to make a quorum.
+func (v *Views) isDown(shard cluster.ShardID) bool {
+	state, living := v.catalog.State(), 0
+	members := state.Shards[shard].Members
+	for _, id := range members {
+		if v.alive(state.Nodes[id].Addr) {
+			living++
 		}
 	}
-	return append(tips, unread...), ctx.Err()
+	return living <= len(members)/2
 }
 
 // neededTips reads the tips of refs that the caller cannot do without.
@@ -67,15 +106,15 @@ func shardOf(state *cluster.State, repo cluster.RepoID, ref string) cluster.Shar
 	return state.Owners[refstore.Key{Kind: refstore.KindRef, Repo: repo, Name: ref}.Slot()]
 }
 
-// suspect marks a shard as slow until it answers for ref.
+// suspect marks a shard as down until it answers for ref.
 func (v *Views) suspect(shard cluster.ShardID, repo cluster.RepoID, ref string) {
-	if _, known := v.slow.LoadOrStore(shard, true); known {
+	if _, known := v.suspected.LoadOrStore(shard, true); known {
 		return
 	}
 	go func() {
-		defer v.slow.Delete(shard)
+		defer v.suspected.Delete(shard)
 		for until := time.Now().Add(maxSuspicion); time.Now().Before(until); time.Sleep(probeInterval) {
-			ctx, cancel := detached(patience)
+			ctx, cancel := detached(readTimeout)
 			err := v.ledger.Tips(ctx, repo, []string{ref})[0].Err
 			cancel()
 			if err == nil {
@@ -86,3 +125,5 @@ func (v *Views) suspect(shard cluster.ShardID, repo cluster.RepoID, ref string) 
 }
 
 func exists(tip ledger.Tip) bool { return tip.Err == nil && !tip.ID.IsZero() }
+
+func absent(tip ledger.Tip) bool { return tip.Err == nil && tip.ID.IsZero() }

@@ -13,6 +13,8 @@ import (
 	"coppice.dev/coppice/internal/auth"
 	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/hint"
+	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/panics"
 )
 
 const (
@@ -93,8 +95,6 @@ func (v *Views) read(ctx context.Context, w *view) (members []hint.Hint, crowded
 	}
 	w.mu.Unlock()
 
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
 	stored, err := v.hints.Glance(ctx, w.key, maxMembers, w.named)
 	if err != nil {
 		return members, crowded
@@ -141,11 +141,13 @@ func (w *view) checkCrowd(now time.Time) bool {
 	return now.Before(w.crowdedUntil)
 }
 
-// holds reports whether h is near the top of the view already, with a stamp younger than life.
+// holds reports whether h is near the top of the view already, with a stamp younger than life. What this
+// gateway has added since it read the view does not count, as that write may still be on its way.
 func (w *view) holds(h hint.Hint, life time.Duration) bool {
 	return h.Stamp.Sub(w.readAt) < copyLife &&
 		slices.ContainsFunc(w.members[:min(len(w.members), baseRefs/2)], func(old hint.Hint) bool {
-			return old.Member == h.Member && slices.Equal(old.Value, h.Value) && h.Stamp.Sub(old.Stamp) < life
+			return old.Member == h.Member && slices.Equal(old.Value, h.Value) && h.Stamp.Sub(old.Stamp) < life &&
+				!old.Stamp.After(w.readAt)
 		})
 }
 
@@ -166,11 +168,24 @@ func (c *Change) Take() []hint.Hint {
 	return nil
 }
 
-// Save returns once every gateway can see the Change, unless it was taken or the hints are slow.
+// Save returns once every gateway can see the Change, unless it was taken or the hints are unavailable.
 func (c *Change) Save() {
 	if hints := c.Take(); hints != nil {
 		c.views.save(c.view, hints)
 	}
+}
+
+// saveBeside starts Save, and returns a function that waits for it.
+func (c *Change) saveBeside() (wait func()) {
+	if c == nil {
+		return func() {}
+	}
+	var saving sync.WaitGroup
+	saving.Go(func() {
+		defer panics.Catch(nil)
+		c.Save()
+	})
+	return saving.Wait
 }
 
 // change adds hints to the copy of a view, and returns what has to be saved now, if anything. Hints for
@@ -217,9 +232,7 @@ func (v *Views) flush(w *view) {
 }
 
 func (v *Views) save(w *view, batch []hint.Hint) {
-	ctx, cancel := detached(patience)
-	defer cancel()
-	if err := v.hints.Put(ctx, batch...); err != nil {
+	if err := v.hints.Put(context.Background(), batch...); err != nil {
 		slog.Debug("a view was not saved", "err", err)
 		w.mu.Lock()
 		defer w.mu.Unlock()
@@ -244,6 +257,61 @@ func listed(members []hint.Hint, crowded bool) (shown []string, dropped []hint.H
 		}
 	}
 	return shown, dropped
+}
+
+// shownTips reads the refs that a view shows, and returns the members that have dropped out of it. A ref
+// that does not exist takes no other's place, since a fetch adds a name before it knows whether there is such a ref.
+func shownTips(
+	members []hint.Hint, crowded bool, read func(refs []string) ([]ledger.Tip, error),
+) (tips []ledger.Tip, dropped []hint.Hint, err error) {
+	shown, older := listed(members, crowded)
+	room := baseRefs - len(shown)
+	if tips, err = read(shown); err != nil {
+		return nil, nil, err
+	}
+	for _, tip := range tips {
+		if absent(tip) {
+			room++
+		}
+	}
+	if room <= 0 || len(older) == 0 {
+		return tips, older, nil
+	}
+	more, err := read(refsOf(older))
+	slices.SortFunc(more, byRef)
+	for _, h := range older {
+		if at, found := search(more, h.Member); found && room > 0 && !absent(more[at]) {
+			tips, room = append(tips, more[at]), room-1
+		} else {
+			dropped = append(dropped, h)
+		}
+	}
+	return tips, dropped, err
+}
+
+func refsOf(members []hint.Hint) []string {
+	refs := make([]string, len(members))
+	for i, h := range members {
+		refs[i] = h.Member
+	}
+	return refs
+}
+
+// likely returns the refs that the copy shows, if it is younger than life.
+func (w *view) likely(life time.Duration) []string {
+	if w == nil {
+		return nil
+	}
+	w.mu.Lock()
+	members, now := w.members, clock.Now()
+	crowded := now.Before(w.crowdedUntil)
+	young := now.Sub(w.readAt) < life || len(members) > 0 && now.Sub(members[0].Stamp) < life
+	w.mu.Unlock()
+	if !young {
+		return nil
+	}
+	shown, _ := listed(members, crowded)
+	return shown
 }
 
 // discard has the view's next write remove some members.

@@ -61,19 +61,20 @@ type Views struct {
 	ledger  *ledger.Ledger
 	hints   hint.Store
 	catalog Catalog
+	alive   func(addr string) bool
 	// minCeiling is minCeilingRefs, except in tests.
 	minCeiling int
 
 	repos  *otter.Cache[cluster.RepoID, *repoState]
 	copies copies
-	// slow holds the id of each shard that did not answer the last time it was asked.
-	slow sync.Map
+	// suspected holds the id of each shard that was down the last time it was asked.
+	suspected sync.Map
 }
 
-// New returns Views over a cluster's stores.
-func New(store *history.Store, catalog Catalog) *Views {
+// New returns Views over a cluster's stores. Alive is this node's judgement of a peer.
+func New(store *history.Store, catalog Catalog, alive func(addr string) bool) *Views {
 	return &Views{
-		history: store, ledger: store.Ledger, hints: store.Hints, catalog: catalog, minCeiling: minCeilingRefs,
+		history: store, ledger: store.Ledger, hints: store.Hints, catalog: catalog, alive: alive, minCeiling: minCeilingRefs,
 		repos: otter.Must(&otter.Options[cluster.RepoID, *repoState]{
 			MaximumWeight: maxCachedRefs,
 			Weigher:       func(_ cluster.RepoID, s *repoState) uint32 { return uint32(repoWeightRefs + s.listedRefs.Load()) },

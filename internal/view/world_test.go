@@ -46,10 +46,11 @@ func inWorld(t *testing.T, others int, test func(w *world)) {
 		if others > w.Repo.Listing.Limit {
 			w.Repo.Listing.Unlist(cluster.Unlisted{Prefix: branches})
 		}
-		w.state = &cluster.State{Shards: map[cluster.ShardID]cluster.Shard{}}
+		w.state = &cluster.State{Shards: map[cluster.ShardID]cluster.Shard{}, Nodes: map[cluster.NodeID]cluster.Node{}}
 		for slot := range w.state.Owners {
 			id := cluster.ShardID(1 + slot%64)
-			w.state.Owners[slot], w.state.Shards[id] = id, cluster.Shard{ID: id}
+			w.state.Owners[slot], w.state.Shards[id] = id, cluster.Shard{ID: id, Members: []cluster.NodeID{cluster.NodeID(id)}}
+			w.state.Nodes[cluster.NodeID(id)] = cluster.Node{Addr: fmt.Sprint(id)}
 		}
 		w.state.Repos = map[string]*cluster.Repo{w.Repo.Name: w.Repo}
 		w.grow(1)
@@ -88,7 +89,13 @@ func (w *world) setPolicy(edit func(*cluster.Listing)) {
 }
 
 func (w *world) gateway() *Views {
-	return New(w.Gateway(shardedStore{w.Refs, w}, w.Packs).Store, w)
+	return New(w.Gateway(shardedStore{w.Refs, w}, w.Packs).Store, w, w.alive)
+}
+
+func (w *world) alive(addr string) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return addr != fmt.Sprint(w.down)
 }
 
 func (w *world) user(name string) Caller {
@@ -153,9 +160,10 @@ type shardedStore struct {
 func (s shardedStore) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
 	results := s.Store.Read(ctx, queries...)
 	for i, query := range queries {
-		if !s.w.reaches(query.Key) {
-			<-ctx.Done()
-			results[i] = refstore.Result{Err: refstore.ErrUnavailable}
+		for !s.w.reaches(query.Key) && results[i].Err == nil {
+			if travel(ctx, probeInterval) != nil {
+				results[i] = refstore.Result{Err: refstore.ErrUnavailable}
+			}
 		}
 	}
 	return results
@@ -217,7 +225,7 @@ func (w *world) forPush(v *Views, c Caller) (refs []string, haves []object.ID) {
 }
 
 func (w *world) forFetch(v *Views, c Caller, prefixes ...string) ([]string, error) {
-	listing, err := v.ForFetch(w.t.Context(), c, prefixes, nil)
+	listing, err := v.ForFetch(w.t.Context(), c, prefixes, FetchHooks{})
 	if err != nil {
 		return nil, err
 	}

@@ -28,14 +28,14 @@ func TestCallsOfAPushAndAFetch(t *testing.T) {
 		{
 			nodes: 3,
 			push:  calls{"hints.get": 1, "refs.mirror": 1, "packs.put": 3, "hints.put": 3, "refs.swap": 1},
-			fetch: calls{"refs.read": 3, "hints.put": 3},
+			fetch: calls{"refs.read": 2, "hints.put": 3},
 		},
 		{
 			nodes: 4,
 			push: calls{
 				"hints.get": 1, "refs.mirror": 1, "refs.terms": 1, "push.build": 1, "packs.put": 3, "hints.put": 3, "refs.swap": 1,
 			},
-			fetch: calls{"refs.read": 3, "refs.terms": 2, "fetch.answer": 1, "hints.put": 3},
+			fetch: calls{"refs.read": 2, "refs.terms": 1, "fetch.list": 1, "hints.put": 3},
 		},
 	} {
 		t.Run(fmt.Sprint(want.nodes, " nodes"), func(t *testing.T) {

@@ -31,7 +31,7 @@ func New(t testing.TB, c *pushtest.Cluster) *Gateway {
 	g := &Gateway{Cluster: c, Client: pushtest.NewClient(), t: t, Gateway: gateway.New(gateway.Config{
 		Catalog: roots,
 		Quotas:  quota.NewMeter(roots),
-		Views:   view.New(c.Store, roots),
+		Views:   view.New(c.Store, roots, func(string) bool { return true }),
 		Pusher:  c.Pusher,
 		Lander:  land.New(land.Config{Store: c.Store, Pusher: c.Pusher, Catalog: roots}),
 		Fetcher: fetch.New(c.Store, fetch.Config{}),

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/checkout"
 	"coppice.dev/coppice/internal/cluster"
@@ -32,6 +33,7 @@ type Cluster struct {
 	Store  *history.Store
 	Pusher *push.Pusher
 	t      testing.TB
+	grace  *time.Duration
 }
 
 // NewCluster returns an empty Cluster.
@@ -39,7 +41,7 @@ func NewCluster(t testing.TB) *Cluster {
 	c := &Cluster{
 		Refs: refstore.NewMemory(), Packs: packstore.NewMemory(), Hints: hint.NewMemory(),
 		Repo: &cluster.Repo{ID: 1, Name: "demo", Trunk: Trunk, Listing: cluster.NewRepo("").Listing},
-		t:    t,
+		t:    t, grace: new(time.Duration),
 	}
 	return c.Gateway(c.Refs, c.Packs)
 }
@@ -56,8 +58,13 @@ func (c *Cluster) Gateway(refs refstore.Store, packs packstore.Store) *Cluster {
 
 // State makes the Cluster a cluster.Catalog.
 func (c *Cluster) State() *cluster.State {
-	return &cluster.State{Revision: 1, Epoch: c.Refs.Epoch(), Repos: map[string]*cluster.Repo{c.Repo.Name: c.Repo}}
+	state := &cluster.State{Revision: 1, Epoch: c.Refs.Epoch(), Repos: map[string]*cluster.Repo{c.Repo.Name: c.Repo}}
+	state.Grace = *c.grace
+	return state
 }
+
+// SetGrace sets the grace period, which is zero at first.
+func (c *Cluster) SetGrace(grace time.Duration) { *c.grace = grace }
 
 // AdvanceEpoch makes the Cluster a cluster.Catalog.
 func (c *Cluster) AdvanceEpoch(context.Context) (cluster.Epoch, error) { return c.Refs.Advance(), nil }

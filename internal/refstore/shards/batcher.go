@@ -33,6 +33,8 @@ type batcher[T interface{ weight() int }] struct {
 	// began is when the latest batch did, and gap is how long after that the next may.
 	began time.Time
 	gap   time.Duration
+	// rest is the least that a waiting item allows.
+	rest  time.Duration
 	alarm *time.Timer
 }
 
@@ -47,14 +49,20 @@ func inBackground[T any](work func([]T)) func([]T, func()) {
 }
 
 // add puts an item in the next batch, unless too many are waiting.
-func (b *batcher[T]) add(item T) bool {
+func (b *batcher[T]) add(item T) bool { return b.addUnhurried(item, 0) }
+
+// addUnhurried is add for an item that is no reason to start a batch until some rest has passed since the last began.
+func (b *batcher[T]) addUnhurried(item T, rest time.Duration) bool {
 	b.mu.Lock()
-	room, first := len(b.waiting) < b.maxWaiting, len(b.waiting) == 0
+	room, sooner := len(b.waiting) < b.maxWaiting, len(b.waiting) == 0 || rest < b.rest
 	if room {
 		b.waiting = append(b.waiting, item)
 	}
+	if sooner {
+		b.rest = rest
+	}
 	b.mu.Unlock()
-	if first {
+	if sooner {
 		b.dispatch()
 	}
 	return room
@@ -85,7 +93,11 @@ func (b *batcher[T]) take() []T {
 		return nil
 	}
 	now := time.Now()
-	if early := b.gap - now.Sub(b.began); b.running > 0 && early > 0 {
+	pause := b.rest
+	if b.running > 0 {
+		pause = max(pause, b.gap)
+	}
+	if early := pause - now.Sub(b.began); early > 0 {
 		b.setAlarm(early)
 		return nil
 	}

@@ -17,6 +17,9 @@ const (
 	readKeys = 1024
 	// maxReaders bounds the calls that wait for one shard (I7).
 	maxReaders = 1 << 15
+	// Unhurried reads leave with any others, or else restPerNode after the last batch for each node of the cluster.
+	// So all the nodes together send one shard about 2,500 such batches a second at most, until they use relays.
+	restPerNode, maxReadRest = 400 * time.Microsecond, 10 * time.Millisecond
 )
 
 var (
@@ -119,7 +122,11 @@ func (p *readPart) enqueue() {
 	if !p.call.direct && ofSharedLine(p.queries) && len(s.currentRelays().nodes) > 0 {
 		reads = &s.relayed
 	}
-	if !reads.add(p) {
+	var rest time.Duration
+	if p.queries[0].Unhurried {
+		rest = min(restPerNode*time.Duration(len(p.call.client.catalog.State().Nodes)), maxReadRest)
+	}
+	if !reads.addUnhurried(p, rest) {
 		p.fail(errTooManyReaders)
 	}
 }
