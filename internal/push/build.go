@@ -94,7 +94,7 @@ func (p *push) buildHere(ctx context.Context, reader *history.Reader, u *update,
 	}
 
 	b.Draft = p.store.Ledger.NewDraft(ctx, p.store.Packs, p.Repo.ID, u.Ref)
-	out := pack.NewWriter(b.Draft, pl.line.Len(), p.config.ScratchDir)
+	out := pack.NewWriter(b.Draft, pl.line.Len(), p.pusher.config.ScratchDir)
 	defer out.Discard()
 	kept, err := pl.encode(ctx, out)
 	if err != nil {

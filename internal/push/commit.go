@@ -39,7 +39,11 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 	move.From, move.Tip, move.Pusher = u.current, u.New, u.current.Pusher
 	if u.New != u.current.Tip { // A Rebuild is no move of the ref.
 		move.Pusher = p.author()
-		move.Log = reflog.Of(p.Repo, move, p.via()...)
+		var via []reflog.Entry
+		for _, step := range p.Steps {
+			via = append(via, reflog.Entry{New: step.Tip, Pusher: author(step.Pusher, step.User)})
+		}
+		move.Log = reflog.Of(p.Repo, move, via...)
 	}
 	if p.Recheck != nil {
 		move.Permit = func(ctx context.Context, floor int64) (int64, error) { return p.permitAgain(ctx, u, b.Forced, floor) }
@@ -68,14 +72,6 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 // notIndexed is the answer for a ref that has moved, and so has not failed, but cannot be acknowledged.
 func notIndexed(cause error) error {
 	return fmt.Errorf("%w: the commits are not in the index: %s", refstore.ErrUnknown, cause.Error())
-}
-
-// via returns the log's entries for the request's steps.
-func (p *push) via() (entries []reflog.Entry) {
-	for _, step := range p.Steps {
-		entries = append(entries, reflog.Entry{New: step.Tip, Pusher: author(step.Pusher, step.User)})
-	}
-	return entries
 }
 
 // startIndexing begins to write the index entries of a build's roots, and with them the caller's hints.

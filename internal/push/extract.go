@@ -22,14 +22,6 @@ const maxExtractBytes = 100 << 20
 func (s *Pusher) Extract(ctx context.Context, req Request) ([]object.ID, []byte, error) {
 	p, u := s.begin(req), &update{Update: req.Commands[0]}
 	defer p.close()
-	var err error
-	if u.current, err = s.store.Ledger.Read(ctx, req.Repo.ID, u.Ref); err != nil {
-		return nil, nil, err
-	}
-	if err := p.receive(ctx, u.current.Line); err != nil {
-		return nil, nil, refuseInvalid(err)
-	}
-
 	out, err := p.extractAfresh(ctx, u)
 	if err != nil {
 		return nil, nil, refuseInvalid(err)
@@ -52,13 +44,16 @@ func (p *push) extractAfresh(ctx context.Context, u *update) (*entries, error) {
 			return out, err
 		}
 		reader.Restart()
-		if u.current, err = p.store.Ledger.Read(ctx, p.Repo.ID, u.Ref); err != nil {
-			return nil, err
-		}
 	}
 }
 
-func (p *push) extract(ctx context.Context, reader *history.Reader, u *update, out sink) error {
+func (p *push) extract(ctx context.Context, reader *history.Reader, u *update, out sink) (err error) {
+	if u.current, err = p.store.Ledger.Read(ctx, p.Repo.ID, u.Ref); err != nil {
+		return err
+	}
+	if err := p.receive(ctx, u.current.Line); err != nil {
+		return err
+	}
 	s, err := p.openStored(ctx, reader, u.current.Line)
 	if err != nil {
 		return err

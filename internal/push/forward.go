@@ -19,12 +19,12 @@ import (
 const methodBuild rpc.Method = "push.build"
 
 // ownerOf returns the address of the node that should build an update, or "" if this one should. A push
-// that has more to it than a buildRequest can tell is built here.
+// that has nothing to build, or more to it than a buildRequest can tell, stays here.
 func (p *push) ownerOf(u *update) string {
-	if !u.optimistic || p.Pack == nil || p.Lenient || p.Landed != nil {
+	if !u.optimistic || p.forwarded || p.Pack == nil || u.New.IsZero() || p.Lenient || p.Landed != nil {
 		return ""
 	}
-	return p.config.Homes.Of(p.Repo, u.Ref)
+	return p.pusher.config.Homes.Of(p.Repo, u.Ref)
 }
 
 // forward has the branch's owner build an update, and gives the update the record that the owner built on.
@@ -36,7 +36,7 @@ func (p *push) forward(ctx context.Context, owner string, u *update, b *build) e
 		req.onto = u.current.Tip
 	}
 	encoded := message.Append(make([]byte, 0, len(p.Pack)+len(u.Ref)+256), req.fields)
-	reply, err := p.config.Homes.Ask(ctx, owner, methodBuild, encoded)
+	reply, err := p.pusher.config.Homes.Ask(ctx, owner, methodBuild, encoded)
 	if err == nil {
 		err = p.decodeBuilt(reply, u, b)
 	}
@@ -74,12 +74,9 @@ func (s *Pusher) serveBuild(ctx context.Context, encoded []byte) ([]byte, error)
 	if !buildable(u.current, req.onto) {
 		return nil, errors.Join(home.ErrDeclined, err)
 	}
-	if err := p.receive(ctx, u.current.Line); err != nil {
-		return nil, err
-	}
 	var b build
 	defer b.close()
-	if err := p.buildHere(ctx, p.store.NewReader(repo), u, &b); err != nil {
+	if err := p.build(ctx, p.store.NewReader(repo), u, &b); err != nil {
 		return nil, err
 	}
 	return p.encodeBuilt(u, &b), nil

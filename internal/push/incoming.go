@@ -49,13 +49,13 @@ func (p *push) readPack(ctx context.Context, own *line.Line) error {
 	if p.Pack != nil {
 		sent = bytes.NewReader(p.Pack)
 	} else if p.Upload != nil {
-		sent = space.Reader(p.config.ScratchDir, p.Upload)
+		sent = space.Reader(p.pusher.config.ScratchDir, p.Upload)
 	} else {
 		return nil
 	}
-	limits, metered := p.config.Limits, &meteredPack{ctx, sent}
+	limits, metered := p.pusher.config.Limits, &meteredPack{ctx, sent}
 	limits.Meter = metered
-	received, err := packfile.Receive(metered, limits, p.config.ScratchDir)
+	received, err := packfile.Receive(metered, limits, p.pusher.config.ScratchDir)
 	if err != nil {
 		return err
 	}
@@ -112,7 +112,7 @@ func (m *meteredPack) Keep(bytes int64) error { return budget.Keep(m.ctx, bytes)
 // close ends the push's turn and frees its pack, as far as it has either.
 func (p *push) close() {
 	if p.turnAt != nil {
-		p.turns.end(*p.turnAt)
+		p.pusher.turns.end(*p.turnAt)
 	}
 	if p.incoming.pack != nil {
 		_ = p.incoming.pack.Close() // it was only read

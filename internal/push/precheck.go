@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/limit"
+	"coppice.dev/coppice/internal/refstore"
 )
 
 const (
@@ -33,8 +34,12 @@ func (p *push) precheck(ctx context.Context, updates []*update) {
 	}
 	u := updates[0]
 	u.optimistic = true
-	if !p.hopeful(u) || !p.takeFreeTurn(u) {
-		p.precheckInTurn(ctx, u)
+	key := refstore.Key{Repo: p.Repo.ID, Name: u.Ref}
+	if p.hopeful(u) {
+		p.takeTurn(key)
+	}
+	if p.turnAt == nil {
+		p.precheckInTurn(ctx, key, u)
 	} else if u.Old.IsZero() {
 		u.claimed = p.store.Ledger.ClaimEarly(ctx, p.Repo.ID, u.Ref)
 	}

@@ -75,7 +75,7 @@ func New(store *history.Store, config Config) *Pusher {
 	if config.Limits == (packfile.Limits{}) {
 		config.Limits = packfile.DefaultLimits
 	}
-	s := &Pusher{store: store, config: config, turns: turns{refs: map[refstore.Key]*turn{}}}
+	s := &Pusher{store: store, config: config}
 	config.Homes.Serve(methodBuild, s.serveBuild)
 	return s
 }
@@ -140,8 +140,7 @@ type Result struct {
 type push struct {
 	Request
 	store    *history.Store
-	config   *Config
-	turns    *turns
+	pusher   *Pusher
 	incoming *incoming
 	// forwarded is set at a branch's owner, which only builds.
 	forwarded bool
@@ -154,7 +153,7 @@ type push struct {
 }
 
 func (s *Pusher) begin(req Request) *push {
-	return &push{Request: req, store: s.store, config: &s.config, turns: &s.turns, incoming: &incoming{}}
+	return &push{Request: req, store: s.store, pusher: s, incoming: &incoming{}}
 }
 
 // alone reports whether the push is the usual kind: one ref, and at most a pack that is all in memory.
@@ -222,11 +221,10 @@ func unsettled(updates []*update) []*update {
 // then one at a time the refs that bring new commits, then one ref for each other tip, then the rest.
 // Deletions go before all of these, so that one push can replace x/y with x.
 func (p *push) applyAll(ctx context.Context, updates []*update) {
-	if len(updates) == 0 {
-		return
-	}
 	if len(updates) == 1 {
 		p.apply(ctx, updates[0])
+	}
+	if len(updates) <= 1 {
 		return
 	}
 	p.incoming.placed = map[object.ID]*line.Line{}
@@ -275,8 +273,21 @@ func (p *push) apply(ctx context.Context, u *update) {
 		u.settle(err)
 	}
 	for attempt := 1; !u.settled; attempt++ {
-		err := panics.Guard(func() error { return p.attempt(ctx, u) })
-		if !retryable(err) {
+		reader := p.store.NewReader(p.Repo)
+		err := panics.Guard(func() error {
+			var b build
+			defer b.close()
+			if err := p.build(ctx, reader, u, &b); err != nil {
+				return err
+			}
+			return p.commit(ctx, u, &b)
+		})
+		switch {
+		case errors.Is(err, packstore.ErrGone), errors.Is(err, ledger.ErrOutdated):
+			reader.Restart() // This node's copies of the records that the build read are out of date.
+		case errors.Is(err, ledger.ErrMoved), errors.Is(err, refstore.ErrUnmet), errors.Is(err, errPlainPath):
+			// Nothing was written, and another attempt may do better.
+		default:
 			u.settle(err)
 			return
 		}
@@ -286,25 +297,4 @@ func (p *push) apply(ctx context.Context, u *update) {
 			u.settle(err)
 		}
 	}
-}
-
-// attempt builds one ref's change, and commits it.
-func (p *push) attempt(ctx context.Context, u *update) error {
-	var b build
-	defer b.close()
-	reader := p.store.NewReader(p.Repo)
-	err := p.build(ctx, reader, u, &b)
-	if err == nil {
-		err = p.commit(ctx, u, &b)
-	}
-	if errors.Is(err, packstore.ErrGone) || errors.Is(err, ledger.ErrOutdated) {
-		reader.Restart() // This node's copies of the records that it read are out of date.
-	}
-	return err
-}
-
-// retryable reports whether an attempt certainly changed nothing, and another may do better.
-func retryable(err error) bool {
-	return errors.Is(err, errPlainPath) || errors.Is(err, refstore.ErrUnmet) ||
-		errors.Is(err, ledger.ErrMoved) || errors.Is(err, ledger.ErrOutdated) || errors.Is(err, packstore.ErrGone)
 }

@@ -15,12 +15,7 @@ import (
 // The ref has not moved, so its log, its pusher and its time stay as they are. If a push gets there
 // first, Rebuild returns ledger.ErrMoved.
 func (s *Pusher) Rebuild(ctx context.Context, repo *cluster.Repo, r *ledger.Record) error {
-	return s.begin(Request{Repo: repo}).rebuild(ctx, r)
-}
-
-// rebuild is a push of its own, with no pack, to the same repository as p.
-func (p *push) rebuild(ctx context.Context, r *ledger.Record) error {
-	p = &push{Request: Request{Repo: p.Repo}, store: p.store, config: p.config, incoming: &incoming{}}
+	p := s.begin(Request{Repo: repo})
 	u := &update{Update: protocol.Update{Ref: r.Ref(), Old: r.Tip, New: r.Tip}, current: r}
 	var b build
 	defer b.close()
@@ -37,6 +32,6 @@ func (p *push) helpRebuild(ctx context.Context, r *ledger.Record) bool {
 	defer cancel()
 	stop := context.AfterFunc(ctx, cancel)
 	defer stop()
-	err := p.rebuild(apart, r)
+	err := p.pusher.Rebuild(apart, p.Repo, r)
 	return err == nil || errors.Is(err, ledger.ErrMoved)
 }

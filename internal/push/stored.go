@@ -194,7 +194,7 @@ func (s *stored) findEntry(ctx context.Context, id object.ID) (history.Entry, bo
 
 // read returns the content of an entry, unless it is too large to hold.
 func (s *stored) read(ctx context.Context, e history.Entry) (history.Object, error) {
-	if limit := s.push.config.Limits.ObjectBytes; e.Size > limit {
+	if limit := s.push.pusher.config.Limits.ObjectBytes; e.Size > limit {
 		return history.Object{}, refuse(BadPack, "object %s is over %d MiB, too large to be the base of a delta; "+
 			"push with --no-thin", e.ID, limit>>20)
 	}
