@@ -64,6 +64,7 @@ func loadFlags(cmd *cobra.Command, c *bench.Config) {
 	f.IntVar(&c.GitClients, "git", 0, "stock git processes among the load, each pushing once a second")
 	f.Float64Var(&c.Starts, "starts", 0, "sparse, shallow, blobless clones a second, by stock git")
 	f.Float64Var(&c.Pulls, "pulls", 0, "pulls a second in such clones, by stock git")
+	f.Float64Var(&c.Simulate, "simulate", 0, "the fraction of starts and pulls that send git's requests without running it")
 	f.IntVar(&c.Behind, "behind", c.Behind, "how many `commits` a clone that pulls lacks when the run starts, on average")
 	f.StringVar(&c.ReadToken, "read-token", "", "the `token` for fetches of branches, if not the same")
 	f.IntSliceVar(&c.PIDs, "pid", nil, "report the CPU and memory of these server processes")

@@ -35,9 +35,11 @@ type Config struct {
 
 	GitClients int // stock git processes, each pushing and fetching once a second
 
-	Starts float64 // sparse clones a second, by stock git
+	Starts float64 // sparse clones a second
 	Pulls  float64 // pulls a second in such clones
 	Behind int     // how many commits those lack when the run starts, on average
+	// Simulate is the fraction of those starts and pulls that are not made by stock git.
+	Simulate float64
 }
 
 // Defaults returns a light load that a laptop, or stock Git, can bear.

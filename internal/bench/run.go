@@ -101,8 +101,10 @@ func (r *run) startLoad(ctx context.Context) {
 		r.arrivals(ctx, r.Rate, r.push)
 	}
 	r.arrivals(ctx, r.Polls, r.poll)
-	r.arrivals(ctx, r.Starts, func(due time.Time) { r.inSandbox(ctx, "sparse start", due, r.startSparse) })
-	r.arrivals(ctx, r.Pulls, func(due time.Time) { r.inSandbox(ctx, "sparse pull", due, r.pullSparse) })
+	r.arrivals(ctx, r.Starts*(1-r.Simulate), func(due time.Time) { r.inSandbox(ctx, "sparse start", due, r.startSparse) })
+	r.arrivals(ctx, r.Pulls*(1-r.Simulate), func(due time.Time) { r.inSandbox(ctx, "sparse pull", due, r.pullSparse) })
+	r.arrivals(ctx, r.Starts*r.Simulate, r.simulateStart)
+	r.arrivals(ctx, r.Pulls*r.Simulate, r.simulatePull)
 	r.arrivals(ctx, r.TrunkRate/60, r.pushToTrunk)
 	r.arrivals(ctx, r.QueueRate/60, r.pushToQueue)
 	for range r.Clients {

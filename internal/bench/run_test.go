@@ -83,10 +83,12 @@ func TestStockGitAcceptsEverythingAndIsFoundHonest(t *testing.T) {
 
 func TestSandboxesStartAndPull(t *testing.T) {
 	c, _ := serveStock(t, honestly)
-	c.Rate, c.Starts, c.Pulls = 0, 5, 5
+	c.Rate, c.Starts, c.Pulls, c.Simulate = 0, 10, 10, 0.5
 	result := mustRun(t, c)
-	if len(result.Errors) > 0 || result.Series["sparse start"] == nil || result.Series["sparse pull"] == nil {
-		t.Errorf("the run went badly:\n%v", result)
+	for _, series := range []string{"sparse start", "sparse pull", "simulated start", "simulated pull"} {
+		if len(result.Errors) > 0 || result.Series[series] == nil {
+			t.Fatalf("the run went badly:\n%v", result)
+		}
 	}
 }
 

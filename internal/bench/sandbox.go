@@ -22,7 +22,15 @@ const staleClones = 8
 // Their waits include Git's own work, for which the generator needs cores.
 type sandboxes struct {
 	path  string
-	stale []string // each pull is in a copy of one of these, so that it is as far behind as the last
+	stale []staleClone // each pull is in a copy of one of these, so that it is as far behind as the last
+}
+
+// staleClone is what a sparse start would have made when trunk was at an earlier commit.
+type staleClone struct {
+	dir, folder string
+	commit      object.ID
+	// blobs are those that it has checked out.
+	blobs map[object.ID]bool
 }
 
 // prepareSandboxes makes sparse clones that lack from half to one and a half times Behind commits, as far as trunk has them.
@@ -45,29 +53,40 @@ func (r *run) prepareSandboxes(ctx context.Context) (_ *sandboxes, err error) {
 		return nil, err
 	}
 	commits := strings.Fields(string(listed))
-	s.stale = make([]string, staleClones)
-	return s, inParallel(ctx, staleClones, func(i int) error {
+	s.stale = make([]staleClone, staleClones)
+	return s, inParallel(ctx, staleClones, func(i int) (err error) {
 		behind := max(1, min(r.Behind/2+i*r.Behind/(staleClones-1), len(commits)-1))
-		s.stale[i] = filepath.Join(s.path, fmt.Sprint("stale-", i))
-		return r.cloneAt(ctx, s.stale[i], commits[behind])
+		s.stale[i], err = r.cloneAt(ctx, filepath.Join(s.path, fmt.Sprint("stale-", i)), commits[behind])
+		return err
 	})
 }
 
-// cloneAt makes what a sparse start would have made when trunk was at the given commit.
-func (r *run) cloneAt(ctx context.Context, dir, commit string) error {
+func (r *run) cloneAt(ctx context.Context, dir, commit string) (c staleClone, err error) {
 	work, err := r.trunk.checkout(r.trunk.newest())
 	if err != nil {
-		return err
+		return c, err
 	}
-	if err := os.Mkdir(dir, 0o750); err != nil {
-		return err
+	c = staleClone{dir: dir, folder: work.Folder(), blobs: map[object.ID]bool{}}
+	if c.commit, err = object.ParseID(commit); err == nil {
+		err = os.Mkdir(dir, 0o750)
 	}
-	return gitSteps(ctx, dir,
-		[]string{"init", "--initial-branch=" + trunkName},
-		[]string{"remote", "add", "-t", trunkName, "origin", r.gitURL(r.name)},
-		[]string{"sparse-checkout", "set", "--sparse-index", work.Folder()},
-		[]string{"fetch", "--depth=1", "--filter=blob:none", "origin", commit + ":refs/remotes/origin/" + trunkName},
-		[]string{"checkout", trunkName})
+	if err == nil {
+		err = gitSteps(ctx, dir,
+			[]string{"init", "--initial-branch=" + trunkName},
+			[]string{"remote", "add", "-t", trunkName, "origin", r.gitURL(r.name)},
+			[]string{"sparse-checkout", "set", "--sparse-index", c.folder},
+			[]string{"fetch", "--depth=1", "--filter=blob:none", "origin", commit + ":refs/remotes/origin/" + trunkName},
+			[]string{"checkout", trunkName})
+	}
+	if err != nil {
+		return c, err
+	}
+	listed, err := git(ctx, dir, nil, "ls-files", "--sparse", "--format=%(objectname)")
+	for digits := range strings.FieldsSeq(string(listed)) {
+		id, _ := object.ParseID(digits) // One that is missed is only fetched again.
+		c.blobs[id] = true
+	}
+	return c, err
 }
 
 // inSandbox times an operation in a new folder under a new user name, and checks that it leaves a current trunk checked out.
@@ -106,7 +125,7 @@ func (r *run) startSparse(ctx context.Context, dir, url string) error {
 }
 
 func (r *run) pullSparse(ctx context.Context, dir, url string) error {
-	if err := copyClone(r.sandboxes.stale[rand.N(staleClones)], dir); err != nil {
+	if err := copyClone(r.sandboxes.stale[rand.N(staleClones)].dir, dir); err != nil {
 		return err
 	}
 	return gitSteps(ctx, dir, []string{"remote", "set-url", "origin", url}, []string{"pull", "--ff-only"})

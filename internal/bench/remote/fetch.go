@@ -23,6 +23,10 @@ var fetchCapabilities = protocol.Capabilities{"agent=" + agent, "object-format=s
 type Fetch struct {
 	Branch string // without refs/heads/
 	Haves  []object.ID
+	// Shallows are where the history of the client ends.
+	Shallows []object.ID
+	// Clone lists every branch, as `git clone` does even for one.
+	Clone  bool
 	NoTags bool
 	Depth  int    // ignored if the server cannot make shallow clones
 	Filter string // such as blob:none
@@ -53,7 +57,7 @@ func (s *Session) Fetch(f Fetch) (got Fetched, err error) {
 	}
 	request := protocol.FetchRequest{
 		Wants: []object.ID{got.Tip}, Haves: f.Haves, Done: len(f.Haves) == 0, Capabilities: fetchCapabilities,
-		ThinPack: true, OfsDelta: true, NoProgress: true, IncludeTag: !f.NoTags, Filter: f.Filter,
+		ThinPack: true, OfsDelta: true, NoProgress: true, IncludeTag: !f.NoTags, Filter: f.Filter, Shallows: f.Shallows,
 	}
 	features, _ := server.Capabilities.Value("fetch")
 	if strings.Contains(features, "shallow") {
@@ -74,6 +78,20 @@ func (s *Session) Fetch(f Fetch) (got Fetched, err error) {
 		err = errors.New("the server sent no pack")
 	}
 	return got, err
+}
+
+// FetchLazily gets objects by id, as Git does in a shallow, blobless clone that finds it lacks them.
+func (s *Session) FetchLazily(ids []object.ID, shallow object.ID) (pack []byte, _ error) {
+	if _, err := s.request(uploadPack); err != nil {
+		return nil, err
+	}
+	request := protocol.FetchRequest{
+		Wants: ids, Shallows: []object.ID{shallow}, Filter: "blob:none", Done: true, Capabilities: fetchCapabilities,
+		ThinPack: true, OfsDelta: true, NoProgress: true,
+	}
+	var got Fetched
+	err := s.negotiate(encode(request.Write), &got)
+	return got.Pack, err
 }
 
 // Poll asks for what a plain `git fetch` does on a branch with an upstream, and counts the refs listed.
@@ -99,6 +117,9 @@ func (s *Session) list(f Fetch) (got Fetched, err error) {
 		name, "refs/" + name, "refs/tags/" + name, "refs/heads/" + name,
 		"refs/remotes/" + name, "refs/remotes/" + name + "/HEAD",
 	}}
+	if f.Clone {
+		request.Prefixes = []string{"HEAD", "refs/heads/"}
+	}
 	if !f.NoTags {
 		request.Prefixes = append(request.Prefixes, "refs/tags/")
 	}
@@ -108,7 +129,7 @@ func (s *Session) list(f Fetch) (got Fetched, err error) {
 	}
 	refs, err := protocol.ReadRefs(reader(reply))
 	for _, ref := range refs {
-		if ref.Name == request.Prefixes[3] {
+		if ref.Name == "refs/heads/"+name {
 			got.Tip = ref.ID
 		}
 	}
