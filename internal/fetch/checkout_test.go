@@ -183,3 +183,20 @@ func TestStartsAtOnceShareOneCache(t *testing.T) {
 	}
 	starts.Wait()
 }
+
+func TestTreelessCloneOfALongLineGetsItsCommitsAndWhatRefsPointAt(t *testing.T) {
+	w := newWorld(t, 0)
+	commits := w.longTrunk(1100)
+	c := w.newClone()
+	c.filter = "tree:0"
+	if sent := c.fetchRefs(trunk); len(sent) != len(commits) {
+		t.Errorf("sent %d objects for %d commits", len(sent), len(commits))
+	}
+	tree := must(object.ParseCommit(w.author.Object(commits[500]).Data)).Tree
+	w.push("refs/tags/tree", tree, w.tips[trunk])
+	c = w.newClone()
+	c.filter = "tree:0"
+	if sent := c.fetchRefs(trunk, "refs/tags/tree"); !slices.Contains(sent, tree) {
+		t.Error("a tree that a ref points at was not sent")
+	}
+}

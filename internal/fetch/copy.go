@@ -170,6 +170,10 @@ func (c *copier) addSpan(ctx context.Context, span history.Span, rest int64) err
 			c.index(base.ID) // its deltas may lean on any of them
 		}
 	}
+	onlyRoots, err := c.omitsAllButRoots(ctx, span, count)
+	if err != nil {
+		return err
+	}
 	for _, part := range stretches {
 		if noBlobs {
 			part.Blobs = pack.Run{}
@@ -180,7 +184,11 @@ func (c *copier) addSpan(ctx context.Context, span history.Span, rest int64) err
 			}
 			continue
 		}
-		for e, err := range part.pack.Entries(ctx, part.Extent) {
+		entries := part.pack.Entries(ctx, part.Extent)
+		if onlyRoots {
+			entries = part.pack.RootEntries(ctx, span.After, span.Last)
+		}
+		for e, err := range entries {
 			if err == nil {
 				err = c.share.spend(ctx)
 			}
@@ -199,6 +207,19 @@ func (c *copier) addSpan(ctx context.Context, span history.Span, rest int64) err
 		return errTooLarge
 	}
 	return nil
+}
+
+// omitsAllButRoots reports whether a treeless clone is sure to need nothing else of a long span.
+func (c *copier) omitsAllButRoots(ctx context.Context, span history.Span, count int64) (bool, error) {
+	if !c.filter.trees || !span.Line.Shared() || count <= max(smallSpanEntries, lookupCost*int64(len(c.wanted))) {
+		return false, nil
+	}
+	for id := range c.wanted {
+		if e, found, err := (history.Scope{span}).FindEntry(ctx, id); err != nil || found && c.filter.omits(e) {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // index has later entries looked up in all that deltas may lean on of a line.

@@ -144,6 +144,30 @@ func (r *Reader) entry(ctx context.Context, number uint32) (Entry, error) {
 	return e, nil
 }
 
+// RootEntries yields the entry of each root after after, up to last, as far as this pack holds them.
+func (r *Reader) RootEntries(ctx context.Context, after, last line.Position) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		for p := max(after, r.after); p < min(last, r.after+line.Position(r.positions)); p++ {
+			var e Entry
+			from, to, err := r.bounds(ctx, p, p+1)
+			if err == nil {
+				e, err = r.rootEntry(ctx, from, to)
+			}
+			if !yield(e, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// rootEntry returns the first entry of the position that lies between two rows.
+func (r *Reader) rootEntry(ctx context.Context, from, to positionRow) (Entry, error) {
+	if from.structure == to.structure {
+		return r.entry(ctx, from.blobs)
+	}
+	return r.entry(ctx, r.blobs+from.structure)
+}
+
 // Root returns the root at a position that this pack holds.
 func (r *Reader) Root(ctx context.Context, p line.Position) (Root, error) {
 	if uint32(p-r.after-1) >= r.positions {
@@ -153,11 +177,7 @@ func (r *Reader) Root(ctx context.Context, p line.Position) (Root, error) {
 	if err != nil {
 		return Root{}, err
 	}
-	number := r.blobs + from.structure
-	if from.structure == to.structure {
-		number = from.blobs
-	}
-	e, err := r.entry(ctx, number)
+	e, err := r.rootEntry(ctx, from, to)
 	if err != nil {
 		return Root{}, err
 	}
