@@ -20,9 +20,10 @@ const (
 	rowsPerAppend = 1024
 )
 
-// batchObjects is how many objects are asked of the source at a time. The more they are, the nearer it comes to
-// reading each pack once, and in order.
-var batchObjects = limit.Of(32<<10, 3)
+// A level opens batchTrees at a time, and the source is asked for up to batchObjects. Large batches share the
+// blocks of the indexes. But a pack has neighbouring folders side by side, so a batch that spans the whole tree
+// would touch all of the pack for a few entries of each block.
+var batchTrees, batchObjects = limit.Of(1024, 3), limit.Of(32<<10, 4)
 
 // Object is a tree or blob, with an entry that holds it whole unless it is of over MaxObjectBytes.
 type Object struct {
@@ -84,7 +85,7 @@ func (b *builder) build(ctx context.Context, trees []object.ID) error {
 		if err := b.link(ctx, top); err != nil {
 			return err
 		}
-		batch := b.nextBatch(b.kind, &top.todo)
+		batch := b.nextBatch(b.kind, &top.todo, batchTrees)
 		if len(batch) == 0 {
 			stack = stack[:len(stack)-1]
 			continue
@@ -122,9 +123,9 @@ func (b *builder) lacks(k kind, id object.ID) bool {
 }
 
 // nextBatch takes ids from todo until it has a batch that lack their rows, each once.
-func (b *builder) nextBatch(k kind, todo *[]object.ID) (batch []object.ID) {
+func (b *builder) nextBatch(k kind, todo *[]object.ID, size int) (batch []object.ID) {
 	taken := map[object.ID]bool{}
-	for ; len(*todo) > 0 && len(batch) < batchObjects; *todo = (*todo)[1:] {
+	for ; len(*todo) > 0 && len(batch) < size; *todo = (*todo)[1:] {
 		if id := (*todo)[0]; b.lacks(k, id) && !taken[id] {
 			batch, taken[id] = append(batch, id), true
 		}
@@ -215,7 +216,7 @@ func (b *builder) link(ctx context.Context, l *level) error {
 // addObjects gives each of some objects its row.
 func (b *builder) addObjects(ctx context.Context, todo []object.ID) error {
 	for len(todo) > 0 {
-		batch, err := b.copyForward(ctx, b.nextBatch(kindObject, &todo))
+		batch, err := b.copyForward(ctx, b.nextBatch(kindObject, &todo, batchObjects))
 		if err == nil && len(batch) > 0 {
 			objectsAdded.Add(float64(len(batch)))
 			err = b.source.Encode(ctx, batch, b.keep)

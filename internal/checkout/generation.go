@@ -29,9 +29,9 @@ import (
 const (
 	headerBytes, childBytes, alignBytes = 48, 4, 16
 
-	// maxRowsBytes bounds the rows of a generation, at about 9 million, and so its index at about 150 MB (I7).
+	// maxRowsBytes bounds the rows of a generation, at about 18 million, and so its index at about 300 MB (I7).
 	// It counts as full at half of that, which leaves the other half to the checkouts that are being added.
-	maxRowsBytes = 512 << 20
+	maxRowsBytes = 1 << 30
 
 	// The names of a generation's files end in these. A new format needs new ones.
 	rowsSuffix, entriesSuffix = ".rows", ".entries"
@@ -255,8 +255,11 @@ func (g *generation) insert(key rowKey, at address) {
 func (g *generation) append(batch []newRow) error {
 	g.appending.Lock()
 	defer g.appending.Unlock()
-	var added []row
-	var rows, entries []byte
+	var entryBytes int
+	for _, next := range batch {
+		entryBytes += len(next.entry)
+	}
+	added, rows, entries := make([]row, 0, len(batch)), make([]byte, 0, len(batch)*headerBytes), make([]byte, 0, entryBytes)
 	for _, next := range batch {
 		if _, found := g.find(next.key); found {
 			continue
