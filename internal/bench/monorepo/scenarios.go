@@ -2,6 +2,7 @@ package monorepo
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -122,17 +123,23 @@ func renamedFolder() scenario {
 	}}
 }
 
-// coldAndWarm is the first clone after a restart, and the next after trunk has moved.
+// coldAndWarm is the first clone that a gateway ever serves, the first after a restart, and the next. Trunk moves
+// between them.
 func coldAndWarm(kind cloneKind) scenario {
 	return scenario{name: kind.name + " clone", play: func(ctx context.Context, a *agent) error {
-		if err := a.server.restart(ctx); err != nil {
-			return err
+		for _, state := range []struct {
+			name    string
+			prepare func(context.Context) error
+		}{
+			{", cold", func(ctx context.Context) error { return a.server.restart(ctx, true) }},
+			{", restarted", func(ctx context.Context) error { return a.server.restart(ctx, false) }},
+			{", warm", func(context.Context) error { return nil }},
+		} {
+			if err := errors.Join(a.server.nudge(ctx), state.prepare(ctx)); err != nil {
+				return err
+			}
+			a.measureClones(ctx, state.name, kind, 1)
 		}
-		a.measureClones(ctx, ", cold", kind, 1)
-		if err := a.server.nudge(ctx); err != nil {
-			return err
-		}
-		a.measureClones(ctx, ", warm", kind, 1)
 		return nil
 	}}
 }
