@@ -126,7 +126,9 @@ func TestStartsOutliveAnyDamageToTheCache(t *testing.T) {
 		"flipped":   func(b []byte) []byte { b[w.rand.IntN(len(b))] ^= 1 << w.rand.IntN(8); return b },
 		"truncated": func(b []byte) []byte { return b[:len(b)/2+1] },
 		"zeroed":    func(b []byte) []byte { clear(b[len(b)/3:][:len(b)/3]); return b },
-		"emptied":   func([]byte) []byte { return nil },
+		// The last row is that of the root. It comes to name the first row in place of a subtree.
+		"redirected": func(b []byte) []byte { clear(b[len(b)-12:]); return b },
+		"emptied":    func([]byte) []byte { return nil },
 	} {
 		for _, suffix := range []string{".rows", ".entries"} {
 			t.Log(name, suffix)
@@ -199,4 +201,25 @@ func TestTreelessCloneOfALongLineGetsItsCommitsAndWhatRefsPointAt(t *testing.T) 
 	if sent := c.fetchRefs(trunk, "refs/tags/tree"); !slices.Contains(sent, tree) {
 		t.Error("a tree that a ref points at was not sent")
 	}
+}
+
+// The offsets of a checkout's entries are not known, and a base that is named by id would be fetched lazily.
+func TestPartialFetchLeansOnNoTreeOfACheckout(t *testing.T) {
+	w := newWorld(t, 0)
+	w.wideTrunk()
+	c := w.start(trunk, "blob:none", 1)
+	middle := w.edit(trunk, "src/0/0/0", 2)
+	w.commit(trunk, pushtest.Files{"src/0/0/40": "again", "src/1/1/1": "first"}, middle)
+	tree := must(object.ParseCommit(w.author.Object(middle).Data)).Tree
+	folder := w.author.Object(tree).Data
+	for _, name := range []string{"src", "0"} {
+		_ = object.Added(folder, nil, func(e object.TreeEntry, _ []object.TreeEntry) error {
+			if string(e.Name) == name {
+				tree = e.ID
+			}
+			return nil
+		})
+		folder = w.author.Object(tree).Data
+	}
+	c.fetch(protocol.FetchRequest{Wants: []object.ID{tree, w.tips[trunk]}})
 }

@@ -1,0 +1,57 @@
+package operations
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"regexp"
+	"strconv"
+	"testing"
+
+	"coppice.dev/coppice/internal/git/gittest"
+	"coppice.dev/coppice/test/devcluster"
+)
+
+func TestShallowClonesStayWarmThroughACrash(t *testing.T) {
+	s := open(t, "--nodes=1")
+	url, author := s.GitURL(0, "agent", devcluster.Repo), gittest.New(t)
+	push := func(files int, version string) {
+		for i := range files {
+			author.Write(fmt.Sprintf("src/%d/file", i), fmt.Appendln(nil, i, version))
+		}
+		author.Commit()
+		author.Run("push", url, "HEAD:refs/heads/main")
+	}
+	push(20, "first")
+	author.Run("clone", "--depth=1", url, t.TempDir())
+	if added := s.addedToCheckouts(); added != 42 {
+		t.Errorf("the first clone added %d objects to the cache, and has 22 trees and 20 blobs", added)
+	}
+	push(1, "second")
+	s.must(s.Nodes[0].Kill())
+	s.restart(s.Nodes[0])
+
+	dir := t.TempDir()
+	author.Run("clone", "--depth=1", url, dir)
+	if added := s.addedToCheckouts(); added != 4 {
+		t.Errorf("the next clone added %d objects to the cache, and 3 trees and a blob had changed", added)
+	}
+	push(2, "third")
+	for _, args := range [][]string{{"fsck", "--full"}, {"pull"}, {"fetch", "--unshallow"}, {"fsck", "--full"}} {
+		author.Run(append([]string{"-C", dir}, args...)...)
+	}
+}
+
+func (s *site) addedToCheckouts() int {
+	request, err := http.NewRequestWithContext(s.t.Context(), http.MethodGet, s.Nodes[0].URL+"/metrics", nil)
+	s.must(err)
+	request.Header.Set("Authorization", "Bearer "+s.Token)
+	response, err := http.DefaultClient.Do(request)
+	s.must(err)
+	defer response.Body.Close()
+	metrics, err := io.ReadAll(response.Body)
+	s.must(err)
+	added, err := strconv.Atoi(string(regexp.MustCompile(`\ncoppice_fetch_checkout_added_objects_total (\d+)`).FindSubmatch(metrics)[1]))
+	s.must(err)
+	return added
+}
