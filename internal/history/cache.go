@@ -16,7 +16,7 @@ const maxWideTrees = 64
 // objectCache keeps inflated objects. Small ones are kept by how often they are used. Wide trees, which
 // are those over MaxCachedObjectBytes, are kept by how lately: each change to a folder makes a version
 // that has never been used and is about to be, which a count of uses would turn away.
-// They borrow up to half of the cache, and one of them up to an eighth.
+// They borrow up to half of the cache, and one of them up to a quarter.
 type objectCache struct {
 	small *otter.Cache[objectKey, Object]
 	bytes int64
@@ -63,7 +63,7 @@ func (c *objectCache) put(key objectKey, o Object) {
 	switch size := int64(len(o.Data)); {
 	case size <= MaxCachedObjectBytes:
 		c.small.Set(key, o)
-	case isWideTree(o.Type, size) && size <= c.bytes/8:
+	case isWideTree(o.Type, size) && size <= c.bytes/4:
 		c.putWide(wideTree{key, o})
 	}
 }

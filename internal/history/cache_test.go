@@ -8,7 +8,7 @@ import (
 
 func TestWideTreesTakeAtMostHalfOfTheCacheAndTheLatestStay(t *testing.T) {
 	size := 2 * MaxCachedObjectBytes
-	c, data := newObjectCache(8*size), make([]byte, size+1)
+	c, data := newObjectCache(8*size), make([]byte, 2*size+1)
 	key := func(n byte) objectKey { return objectKey{id: object.ID{n}} }
 	for n := range byte(10) {
 		c.put(key(n), Object{Type: object.TypeTree, Data: data[:size:size]})

@@ -47,3 +47,26 @@ func TestLandingsInAWideFolderLeaveItsLastVersionAtHand(t *testing.T) {
 		t.Errorf("it is stored as %d bytes at depth %d, %v", len(stored.Data), stored.Depth, err)
 	}
 }
+
+// A client with bitmaps sends each changed tree whole.
+func TestAWideTreeThatIsSentWholeIsStoredAsADelta(t *testing.T) {
+	s := newSite(t, files{"a": "a"})
+	many := pushtest.Files{}
+	for i := range 1000 {
+		many[fmt.Sprint("file-", i)] = fmt.Sprint(i)
+	}
+	base := s.land(s.git.Commit(many, s.first), Rebase)
+	tip := s.git.Commit(pushtest.Files{"copy": "0"}, base)
+	commit, _ := object.ParseCommit(s.git.Object(tip).Data)
+	tree := commit.Tree
+	req := s.request(tip)
+	req.Pack = s.git.PackOf(tip, tree)
+	if err := s.lander.Land(t.Context(), req, Rebase, func() {}).Err; err != nil {
+		t.Fatal(err)
+	}
+	trunk := s.Store.NewReader(s.Repo).Open(s.Record(pushtest.Trunk).Line)
+	stored, err := history.Scope{trunk.Whole()}.Entry(t.Context(), tree)
+	if err != nil || stored.Type != object.TypeTree || stored.End-stored.Offset > 200 {
+		t.Errorf("it is stored as %+v, %v", stored.Entry, err)
+	}
+}

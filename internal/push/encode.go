@@ -19,6 +19,8 @@ import (
 var (
 	// maxDiffBytes is the size of the largest object that a push makes a new delta for.
 	maxDiffBytes = limit.Of[int64](16<<20, 16<<10)
+	// maxWholeTreeBytes is the size of the largest tree that is stored whole because it was sent so.
+	maxWholeTreeBytes = limit.Of[int64](16<<10, 256)
 	// maxKeptBytes is how much of a push is kept inflated for the next one to build on.
 	maxKeptBytes = limit.Of[int64](8<<20, 2<<10)
 )
@@ -191,7 +193,7 @@ func (en *encoder) depthOver(ctx context.Context, a *addition, base object.ID) (
 // A client that pushes several commits sends the newest version first and the others against it, so
 // it never tried that pair. Nor may one that has bitmaps, and a wide tree is too large to keep whole for that.
 func (en *encoder) worthDiffing(a *addition) bool {
-	wholeAndWide := a.t == object.TypeTree && a.base.IsZero() && a.size > history.MaxCachedObjectBytes
+	wholeAndWide := a.t == object.TypeTree && a.base.IsZero() && a.size > maxWholeTreeBytes
 	return (len(en.roots) > 1 || wholeAndWide) && a.sent && len(a.previous) > 0 && !slices.Contains(a.previous, a.base)
 }
 

@@ -76,7 +76,7 @@ func allScenarios(h history) []scenario {
 	}
 	all = append(all, uploads(shallow, h.distance(1000))...)
 	all = append(all, uploads(full, h.distance(1000))...)
-	return append(all, landings(h.files/10))
+	return append(all, landings(h.files/10, "--thin"), landings(h.files/10, "--no-thin"))
 }
 
 // catchUp is a plain `git fetch`, or in a sparse clone `git pull`.
@@ -172,13 +172,15 @@ func (a *agent) measureClones(ctx context.Context, suffix string, kind cloneKind
 }
 
 // landings is changes that each add a file to one wide folder, pushed to the queue from a stale clone.
-func landings(entries int) scenario {
+// Without a thin pack Git sends that folder's tree whole, as it may if the clone has bitmaps.
+func landings(entries int, thin string) scenario {
 	const count = landers * landingsEach
-	name := fmt.Sprintf("landing in a folder of %d", entries)
+	name := fmt.Sprintf("landing in a folder of %d, %s", entries, thin)
+	folder := "wide" + thin
 	return scenario{name: name, coppiceOnly: true, play: func(ctx context.Context, a *agent) (err error) {
 		var files strings.Builder
 		for i := range entries {
-			files.WriteString(newFile(fmt.Sprintf("wide/entry-%d", i)))
+			files.WriteString(newFile(fmt.Sprintf("%s/entry-%d", folder, i)))
 		}
 		if err := a.server.change(ctx, files.String()); err != nil {
 			return err
@@ -190,29 +192,29 @@ func landings(entries int) scenario {
 		}
 		changes := make([]string, count)
 		for i := range changes {
-			if changes[i], err = stage.commit(ctx, base, "Land", newFile(fmt.Sprintf("wide/landed-%d", i))); err != nil {
+			if changes[i], err = stage.commit(ctx, base, "Land", newFile(fmt.Sprintf("%s/landed-%d", folder, i))); err != nil {
 				return err
 			}
 		}
 		a.measure("", count, func() error {
 			return atOnce(landers, func(lander int) (err error) {
 				for i := lander; i < count && err == nil; i += landers {
-					err = stage.run(ctx, "push", "--quiet", a.url(), changes[i]+":refs/for/"+trunkName)
+					err = stage.run(ctx, "push", "--quiet", thin, a.url(), changes[i]+":refs/for/"+trunkName)
 				}
 				return err
 			})
-		}, func() error { return a.checkLanded(ctx, base, count) })
+		}, func() error { return a.checkLanded(ctx, base, folder, count) })
 		return nil
 	}}
 }
 
 // checkLanded proves that trunk differs from base by so many landed files, and nothing else.
-func (a *agent) checkLanded(ctx context.Context, base string, count int) error {
+func (a *agent) checkLanded(ctx context.Context, base, folder string, count int) error {
 	if err := a.server.stage.run(ctx, "fetch", "--quiet", a.url(), trunkName); err != nil {
 		return err
 	}
 	diff, err := a.server.stage.output(ctx, nil, "diff-tree", "-r", "--name-status", base, "FETCH_HEAD")
-	added, changed := strings.Count(diff, "A\twide/landed-"), strings.Count(diff, "\t")
+	added, changed := strings.Count(diff, "A\t"+folder+"/landed-"), strings.Count(diff, "\t")
 	if err == nil && (added != count || changed != count) {
 		err = fmt.Errorf("%d landings added %d files, and changed %d in all", count, added, changed)
 	}

@@ -206,8 +206,12 @@ func (s *scanner) readStream(n number, h Header, visit func(chunk []byte) error)
 		return visit(chunk)
 	}
 	share, largest := int64(maxCacheBytes/2), smallObjectBytes
-	if h.Type == object.TypeBlob {
+	switch h.Type {
+	case object.TypeBlob:
 		share, largest = freeCacheBytes/2, keptBlobBytes
+	case object.TypeTree: // Every new one is read again, however wide.
+		largest = share
+	default:
 	}
 	if h.Size > largest || !s.cache.hasRoom(h.Size, share) {
 		return inflateFrom(s.in, h.Size, nil, charged)
