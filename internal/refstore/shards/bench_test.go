@@ -9,11 +9,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/rpc"
 )
 
 // These run three members and three gateways in one process. Give them a count: -benchtime=30000x.
@@ -166,4 +168,40 @@ func BenchmarkLeaderCutOff(b *testing.B) {
 	leader := r.groups[1].Leader()
 	time.AfterFunc(time.Second, func() { r.isolate(1, leader) })
 	r.offer(b, 3000, slices.Delete(r.gateways, leader, leader+1))
+}
+
+// BenchmarkDistantReads has 21 gateways read one shard, over links with a round trip of 5 ms, at rates from that of an idle
+// cluster to that of trunk's shard at the target. It reports the mean wait in round trips, and the calls that a read costs.
+func BenchmarkDistantReads(b *testing.B) {
+	const gateways, trip = 21, 5 * time.Millisecond
+	for _, rate := range []float64{100, 1000, 6000} {
+		b.Run(fmt.Sprint(rate, " a second"), func(b *testing.B) {
+			r := newRig(b, 1, 1, 3)
+			query := refstore.Query{Key: refstore.Key{Kind: refstore.KindRef, Repo: 1, Name: "refs/heads/x"}}
+			clients := make([]*Client, gateways)
+			for i := range clients {
+				clients[i] = r.client()
+				clients[i].Read(b.Context(), query)
+			}
+			var calls, waited atomic.Int64
+			r.meddleWith(func(ctx context.Context, _ rpc.Method, send sender) ([]byte, error) {
+				calls.Add(1)
+				time.Sleep(trip)
+				return send(ctx)
+			})
+			var readers sync.WaitGroup
+			for due := time.Now(); b.Loop(); {
+				due = due.Add(time.Duration(rand.ExpFloat64() / rate * float64(time.Second)))
+				time.Sleep(time.Until(due))
+				readers.Go(func() {
+					began := time.Now()
+					clients[rand.N(gateways)].Read(b.Context(), query)
+					waited.Add(int64(time.Since(began)))
+				})
+			}
+			readers.Wait()
+			b.ReportMetric(float64(waited.Load())/float64(b.N)/float64(trip), "trips/op")
+			b.ReportMetric(float64(calls.Load())/float64(b.N), "calls/op")
+		})
+	}
 }
