@@ -65,6 +65,8 @@ type termPoll struct {
 	heard   []memberTerm
 	answers chan []memberTerm
 	pending int
+	// first is the shard's firstFollower when the poll began.
+	first uint32
 	// spare are the followers that have not been asked.
 	spare []string
 }
@@ -72,10 +74,10 @@ type termPoll struct {
 // pollTerms asks as many followers as are needed, or returns nil if too few are healthy. A node asks
 // the same ones until they disappoint it.
 func (s *shard) pollTerms(followers []string, need int) *termPoll {
-	p := &termPoll{shard: s, answers: make(chan []memberTerm, len(followers))}
-	local, first := s.local.Load(), int(s.firstFollower.Load())
+	p := &termPoll{shard: s, answers: make(chan []memberTerm, len(followers)), first: s.firstFollower.Load()}
+	local := s.local.Load()
 	for i := range followers {
-		switch addr := followers[(first+i)%len(followers)]; {
+		switch addr := followers[(int(p.first)+i)%len(followers)]; {
 		case local != nil && addr == local.addr():
 			p.heard = append(p.heard, local.currentTerm())
 		case s.client.calls.Healthy(addr):
@@ -103,7 +105,7 @@ func (p *termPoll) confirms(ctx context.Context, cl leaderClaim) bool {
 	timing, began := &p.shard.client.termTiming, time.Now()
 	confirmed := p.await(ctx, cl, timing.HedgeAfter())
 	if !confirmed && !cl.outdatedBy(p.heard) && ctx.Err() == nil {
-		p.shard.firstFollower.Add(1)
+		p.shard.firstFollower.CompareAndSwap(p.first, p.first+1)
 		p.ask(len(p.spare))
 		confirmed = p.await(ctx, cl, timing.HedgeAfter())
 	}
