@@ -22,6 +22,8 @@ const (
 type batcher[T interface{ weight() int }] struct {
 	// lanes is the number of batches that may be in flight.
 	lanes int
+	// minGap, if set, is the least time between batches that overlap.
+	minGap time.Duration
 	// maxWaiting bounds the items that wait, and a batch takes no more once it has maxWeight (I7).
 	maxWaiting, maxWeight int
 	// start begins the work of a batch, and must not block. The work ends by calling done.
@@ -95,7 +97,7 @@ func (b *batcher[T]) take() []T {
 	now := time.Now()
 	pause := b.rest
 	if b.running > 0 {
-		pause = max(pause, b.gap)
+		pause = max(pause, b.gap, b.minGap)
 	}
 	if early := pause - now.Sub(b.began); early > 0 {
 		b.setAlarm(early)

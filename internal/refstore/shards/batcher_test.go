@@ -2,6 +2,7 @@ package shards
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -35,4 +36,30 @@ func TestUnhurriedItemsWaitOnlyOnABusyBatcherAndDelayNoOthers(t *testing.T) {
 		b.add(5)
 		expect(0, 4, 5)
 	})
+}
+
+func TestNoItemWaitsAWholeTripForTheBatchBeforeIt(t *testing.T) {
+	for _, trip := range []time.Duration{2 * time.Millisecond, 50 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			const items = 1000
+			step, start := trip/50, time.Now()
+			var batches atomic.Int32
+			b := batcher[numbered]{lanes: overlapLanes, maxWaiting: items, maxWeight: items}
+			b.start = inBackground(func(batch []numbered) {
+				if waited := time.Since(start) - time.Duration(batch[0])*step; waited > min(trip/2, maxBatchGap) {
+					t.Errorf("with a trip of %v, item %d waited %v", trip, batch[0], waited)
+				}
+				batches.Add(1)
+				time.Sleep(trip)
+			})
+			for i := range items {
+				b.add(numbered(i))
+				time.Sleep(step)
+			}
+			time.Sleep(2 * trip)
+			if batches.Load() > items/3 {
+				t.Errorf("with a trip of %v, %d items took %d batches", trip, items, batches.Load())
+			}
+		})
+	}
 }

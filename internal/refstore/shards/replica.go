@@ -61,7 +61,8 @@ func newReplica(id cluster.ShardID, member Member, etcd *etcdserver.EtcdServer, 
 		scanning: make(chan struct{}, 1), wake: make(chan struct{}, 1),
 	}
 	r.commits = batcher[*plan]{
-		lanes: overlapLanes, maxWaiting: maxShardWriters, maxWeight: commitBytes, start: inBackground(r.commit),
+		lanes: overlapLanes, minGap: minCommitGap,
+		maxWaiting: maxShardWriters, maxWeight: commitBytes, start: inBackground(r.commit),
 	}
 	return r
 }

@@ -15,6 +15,9 @@ import (
 )
 
 const (
+	// minCommitGap keeps quick commits from overlapping. Raft syncs one entry at a time, so overlap pays only when the
+	// network is what is slow.
+	minCommitGap = 2 * time.Millisecond
 	// commitBytes closes a log entry. One more swap of the greatest size still fits etcd's limit.
 	commitBytes = 256 << 10
 	// stepBytes is a generous guess at what a step takes besides its name and value.
