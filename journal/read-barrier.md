@@ -1,5 +1,7 @@
 # Linearizable reads that do not wait for an fsync
 
+Since this entry, the gateway asks the follower, and batches follow another rule: see [one-trip-reads.md](one-trip-reads.md).
+
 ## Problem
 
 A push reads its shard twice and writes it once. With etcd's ReadIndex under each read, those three calls took a

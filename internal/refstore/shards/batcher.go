@@ -1,6 +1,7 @@
 package shards
 
 import (
+	"cmp"
 	"sync"
 	"time"
 )
@@ -32,7 +33,7 @@ type batcher[T interface{ weight() int }] struct {
 	mu      sync.Mutex
 	waiting []T
 	running int
-	// began is when the latest batch did, and gap is how long after that the next may.
+	// began is when the latest batch did, and gap is how long after that the next may. It is zero until one has ended.
 	began time.Time
 	gap   time.Duration
 	// rest is the least that a waiting item allows.
@@ -82,7 +83,8 @@ func (b *batcher[T]) dispatch() {
 func (b *batcher[T]) finish(took time.Duration) {
 	b.mu.Lock()
 	b.running--
-	b.gap += (min(took/2, maxBatchGap) - b.gap) / 4
+	gap := min(took/2, maxBatchGap)
+	b.gap = (3*cmp.Or(b.gap, gap) + gap) / 4
 	b.mu.Unlock()
 	b.dispatch()
 }
@@ -97,7 +99,7 @@ func (b *batcher[T]) take() []T {
 	now := time.Now()
 	pause := b.rest
 	if b.running > 0 {
-		pause = max(pause, b.gap, b.minGap)
+		pause = max(pause, cmp.Or(b.gap, maxBatchGap), b.minGap)
 	}
 	if early := pause - now.Sub(b.began); early > 0 {
 		b.setAlarm(early)

@@ -42,7 +42,8 @@ func TestNoItemWaitsAWholeTripForTheBatchBeforeIt(t *testing.T) {
 	for _, trip := range []time.Duration{2 * time.Millisecond, 50 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			const items = 1000
-			step, start := trip/50, time.Now()
+			step := trip / 50
+			start := time.Now().Add(2 * trip)
 			var batches atomic.Int32
 			b := batcher[numbered]{lanes: overlapLanes, maxWaiting: items, maxWeight: items}
 			b.start = inBackground(func(batch []numbered) {
@@ -52,6 +53,8 @@ func TestNoItemWaitsAWholeTripForTheBatchBeforeIt(t *testing.T) {
 				batches.Add(1)
 				time.Sleep(trip)
 			})
+			b.add(numbered(2 * items)) // It shows how long a trip is.
+			time.Sleep(time.Until(start))
 			for i := range items {
 				b.add(numbered(i))
 				time.Sleep(step)
