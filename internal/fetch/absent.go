@@ -56,6 +56,8 @@ func (s *search) askSharedSweep(ctx context.Context) error {
 	}
 	select {
 	case <-sweep.done:
+	case <-s.fetcher.closing:
+		return errClosing
 	case <-ctx.Done():
 		return ctx.Err()
 	}

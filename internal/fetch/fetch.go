@@ -52,6 +52,8 @@ type Config struct {
 	Mirror Mirror
 	// ScratchDir takes large plans and entries while they are sent. It defaults to the system's.
 	ScratchDir string
+	// Closing, once it is closed, ends the sweeps of whole repositories, which may outlast any shutdown.
+	Closing <-chan struct{}
 }
 
 // Mirror serves copies of downloads in place of the gateways. *s3.Downloads is one.
@@ -65,6 +67,7 @@ type Fetcher struct {
 	store      *history.Store
 	encoder    *encoder
 	scratchDir string
+	closing    <-chan struct{}
 
 	planners *admit.Share
 	sweeps   *admit.Lanes[struct{}]
@@ -86,6 +89,7 @@ type Fetcher struct {
 func New(store *history.Store, config Config) *Fetcher {
 	return &Fetcher{
 		store: store, encoder: newEncoder(store, config.ScratchDir), scratchDir: config.ScratchDir,
+		closing:  config.Closing,
 		planners: admit.NewShare("large_plan", maxLargePlanners, maxLargePlanners-1, maxWaiting),
 		sweeps:   admit.NewLanes[struct{}]("search", maxSweeps, maxWaiting),
 		shared:   sharedSweeps{running: make(chan struct{}, 1), next: map[cluster.RepoID]*sharedSweep{}},

@@ -2,6 +2,7 @@ package fetch_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -12,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"coppice.dev/coppice/internal/admit"
 	"coppice.dev/coppice/internal/fetch"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
@@ -198,6 +200,29 @@ func TestSearchesForWhatDoesNotExistShareTheirSweeps(t *testing.T) {
 		if lists := w.Refs.Counts().Lists - before; lists > 8 {
 			t.Errorf("100 searches made %d listings", lists)
 		}
+		time.Sleep(time.Minute) // The last sweep has its rest.
+	})
+}
+
+func TestAClosingNodeEndsItsSearchesOfTheWholeRepository(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, closing := newWorld(t, 0), make(chan struct{})
+		base := w.commit(trunk, pushtest.Files{"README": "0"})
+		w.commit(agents+"1", pushtest.Files{"README": "1"}, base)
+		w.fetcher = fetch.New(w.Gateway(slowLists{w.Refs}, w.Packs).Store, fetch.Config{Closing: closing})
+		time.AfterFunc(50*time.Millisecond, func() { close(closing) })
+		var all sync.WaitGroup
+		for i := range 3 { // The first sweeps, and the others wait for a shared sweep.
+			all.Go(func() {
+				time.Sleep(time.Duration(i) * time.Millisecond)
+				request := w.request(&protocol.FetchRequest{Wants: []object.ID{{1, byte(i)}}, Done: true})
+				request.Listed = nil
+				if _, err := w.fetcher.ServeV2(t.Context(), io.Discard, request); !errors.Is(err, admit.ErrOverloaded) {
+					t.Errorf("request %d: %v", i, err)
+				}
+			})
+		}
+		all.Wait()
 		time.Sleep(time.Minute) // The last sweep has its rest.
 	})
 }

@@ -121,6 +121,17 @@ func (s *search) everywhere(ctx context.Context) error {
 		"check the id, fetch its branch by name, or try again to search further", s.remaining()[0])
 }
 
+var errClosing = fmt.Errorf("%w: this node is stopping, and cannot search the whole repository", admit.ErrOverloaded)
+
+func (f *Fetcher) isClosing() bool {
+	select {
+	case <-f.closing:
+		return true
+	default:
+		return false
+	}
+}
+
 func errNotOurRef(id object.ID) error {
 	return refuse("not our ref %s: no branch or tag of this repository holds that object", id)
 }
@@ -212,6 +223,9 @@ func (s *search) sweep(ctx context.Context, heads iter.Seq2[ledger.Head, error])
 		}
 	}
 	for batch := range inGrowingBatches(doubtful) {
+		if s.leaveSweeps != nil && s.fetcher.isClosing() {
+			return errClosing
+		}
 		if err := s.onHeads(ctx, batch); err != nil || s.sweepIsOver() {
 			return err
 		}

@@ -21,10 +21,11 @@ const finishTimeout = 20 * time.Second
 // front is the port that clients call. It answers health checks from the start, and all else once
 // the node has been wired.
 type front struct {
-	server   *http.Server
-	handler  atomic.Pointer[http.Handler]
-	ssh      *gateway.SSHServer // or nil
-	draining chan struct{}
+	server  *http.Server
+	handler atomic.Pointer[http.Handler]
+	ssh     *gateway.SSHServer // or nil
+	// draining is closed when the node begins to stop, and closing when it takes no more requests.
+	draining, closing chan struct{}
 	// awaited is why a node that is starting is not ready yet.
 	awaited atomic.Pointer[string]
 }
@@ -34,7 +35,7 @@ const catchingUp = "it is catching up"
 func (f *front) await(reason string) { f.awaited.Store(&reason) }
 
 func (n *node) listen(context.Context) error {
-	f := &front{draining: make(chan struct{})}
+	f := &front{draining: make(chan struct{}), closing: make(chan struct{})}
 	f.await(catchingUp)
 	f.server = gateway.NewServer(http.HandlerFunc(n.route))
 	serve := f.server.Serve
@@ -120,6 +121,7 @@ func (n *node) drain() {
 	for wasReady && time.Since(began) < n.cfg.Drain && !n.cfg.Hurried() {
 		time.Sleep(readyPoll)
 	}
+	close(n.front.closing)
 	var finishing sync.WaitGroup
 	defer finishing.Wait()
 	if n.front.ssh != nil {

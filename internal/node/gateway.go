@@ -46,6 +46,7 @@ func (n *node) startGateway(context.Context) error {
 		}),
 		Fetcher: fetch.New(n.history, fetch.Config{
 			Secret: n.cfg.Secret, PackOrigin: n.cfg.PackURL, Mirror: n.mirror, ScratchDir: n.path(scratchDir),
+			Closing: n.front.closing,
 		}),
 		Activity: activity.New(n.catalog, n.client, n.server),
 	})
