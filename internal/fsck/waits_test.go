@@ -100,3 +100,26 @@ func TestBranchesDoNotEachWaitForPacksThatTrunkGainedDuringTheCheck(t *testing.T
 		t.Errorf("%d reads for %d packs", reads, branches+1)
 	}
 }
+
+func TestEveryRefIsCheckedOnceWhereverAPageEnds(t *testing.T) {
+	defer func(usual int) { firstRefsPerPage = usual }(firstRefsPerPage)
+	firstRefsPerPage = 2
+	c, client := pushtest.NewCluster(t), pushtest.NewClient()
+	root := client.Commit(pushtest.Files{"file": "first"})
+	c.Push(pushtest.Trunk, root, client.Pack(root))
+	// Pages hold 2, 4, 8 and 16 refs. One that is full calls for another.
+	for refs, pages := range []int{1: 1, 2: 2, 5: 2, 6: 3, 13: 3, 14: 4, 15: 4} {
+		if refs > 1 {
+			c.Push(fmt.Sprint("refs/heads/topic", refs), root, nil)
+		}
+		if pages == 0 {
+			continue
+		}
+		before := c.Refs.Counts().Lists
+		report := run(t, c)
+		const archiveLists = 1
+		if lists := c.Refs.Counts().Lists - before - archiveLists; !report.OK || report.Refs != int64(refs) || lists != pages {
+			t.Errorf("%d refs took %d pages, and the report is %+v", refs, lists, report)
+		}
+	}
+}
