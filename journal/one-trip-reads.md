@@ -12,7 +12,7 @@ A read is safe if a majority of the voters was in the leader's term after the re
 2. **The gateway asks,** at the moment that it calls the leader. That is one trip, but a call serves only that gateway's readers.
 3. **A lease.** No call at all, but a clock would decide correctness, and a paused virtual machine's clock stops. Not built.
 
-Commit @C@ has the first two. `COPPICE_LEADER_ASKS=1` selects the first there. All figures are from a busy machine.
+Commit 0e6bf20 has the first two. `COPPICE_LEADER_ASKS=1` selects the first there. All figures are from a busy machine.
 
 One shard, 21 gateways, and 5 ms added to each call. The range is of three runs. A sleep that overshoots makes one trip read as 1.2.
 
