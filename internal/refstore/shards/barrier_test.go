@@ -118,8 +118,9 @@ func (p *partition) Start(addr string, _ rpc.Method, _ []byte, done func([]byte,
 	go func() { done(p.terms(i), nil) }()
 }
 
-// Healthy puts the heir on the other side.
-func (p *partition) Healthy(addr string) bool { return addr != p.addr(p.heir) }
+// Alive puts the heir on the other side.
+func (p *partition) Alive(addr string) bool   { return addr != p.addr(p.heir) }
+func (p *partition) Healthy(addr string) bool { return p.Alive(addr) }
 
 // stallApplying keeps a member from applying entries, while it goes on voting and logging them.
 func (p *partition) stallApplying(i int) (resume func()) {
@@ -322,3 +323,15 @@ func TestAReadOutlastsASilentFollowerAndThenAsksAnother(t *testing.T) {
 type everyoneHealthy struct{ Caller }
 
 func (everyoneHealthy) Healthy(string) bool { return true }
+
+func TestSlowFollowersStillConfirmALeader(t *testing.T) {
+	t.Parallel()
+	p := newPartition(t, 3)
+	p.gateway = NewClient(everyoneSlow{p}, p.rig).shard(1)
+	p.terms = func(i int) []byte { return p.recordedTerms[i] }
+	quorumtest.Await(t, "a read that they confirm", p.readsOld)
+}
+
+type everyoneSlow struct{ Caller }
+
+func (everyoneSlow) Healthy(string) bool { return false }

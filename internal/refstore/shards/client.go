@@ -21,6 +21,7 @@ type Caller interface {
 	Call(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error)
 	CallBulk(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error)
 	Start(addr string, m rpc.Method, req []byte, done func(reply []byte, err error))
+	Alive(addr string) bool
 	Healthy(addr string) bool
 }
 

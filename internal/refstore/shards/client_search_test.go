@@ -93,3 +93,5 @@ func TestOnlyAnUnbrokenOutageFailsCallsEarly(t *testing.T) {
 func (*loneMember) Start(_ string, _ rpc.Method, _ []byte, done func([]byte, error)) {
 	done(nil, rpc.ErrNotSent)
 }
+
+func (m *loneMember) Alive(addr string) bool { return m.Healthy(addr) }

@@ -71,19 +71,23 @@ type termPoll struct {
 	spare []string
 }
 
-// pollTerms asks as many followers as are needed, or returns nil if too few are healthy. A node asks
-// the same ones until they disappoint it.
+// pollTerms asks as many followers as are needed, or returns nil if too few are alive. A node asks
+// the same ones until they disappoint it, and slow ones last: ReadIndex would wait for those too.
 func (s *shard) pollTerms(followers []string, need int) *termPoll {
 	p := &termPoll{shard: s, answers: make(chan []memberTerm, len(followers)), first: s.firstFollower.Load()}
 	local := s.local.Load()
+	var slow []string
 	for i := range followers {
 		switch addr := followers[(int(p.first)+i)%len(followers)]; {
 		case local != nil && addr == local.addr():
 			p.heard = append(p.heard, local.currentTerm())
 		case s.client.calls.Healthy(addr):
 			p.spare = append(p.spare, addr)
+		case s.client.calls.Alive(addr):
+			slow = append(slow, addr)
 		}
 	}
+	p.spare = append(p.spare, slow...)
 	need = max(need-len(p.heard), 0)
 	if need > len(p.spare) {
 		return nil

@@ -166,7 +166,8 @@ func (l line) Start(addr string, m rpc.Method, req []byte, done func([]byte, err
 	}()
 }
 
-func (l line) Healthy(addr string) bool { return !l.crosses(addr) }
+func (l line) Alive(addr string) bool   { return !l.crosses(addr) }
+func (l line) Healthy(addr string) bool { return l.Alive(addr) }
 
 // crosses reports whether a call to addr would have to cross the cut.
 func (l line) crosses(addr string) bool {
