@@ -168,7 +168,7 @@ func (f *Fetcher) ServeBundle(ctx context.Context, w io.Writer, request Request)
 	}
 	if args.IncludeTag && request.Tags != nil {
 		tags, _ := request.Tags(ctx, false) // Git goes back for a tag that it was not sent.
-		if slices.ContainsFunc(tags, func(tag ledger.Tip) bool { return slices.Contains(b.commits, tag.Peeled) }) {
+		if slices.ContainsFunc(b.commits, func(id object.ID) bool { return len(tagsAt(tags, id)) > 0 }) {
 			return false
 		}
 	}

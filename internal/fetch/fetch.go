@@ -116,7 +116,8 @@ type Request struct {
 	// Listed yields every ref that the caller's URL lists. It is asked when many ids are wanted, or when
 	// cheaper ways to find one have failed.
 	Listed func(context.Context) iter.Seq2[ledger.Tip, error]
-	// Tags returns the tags that the caller would be shown. Unless current, they may be stale.
+	// Tags returns the annotated tags that the caller would be shown, ordered by ledger.ByPeeled. Unless
+	// current, they may be stale.
 	Tags func(ctx context.Context, current bool) ([]ledger.Tip, error)
 	// Long is called when the answer turns out to take a while, and before it waits for other fetches.
 	Long func(context.Context) error

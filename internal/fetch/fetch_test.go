@@ -195,6 +195,10 @@ func TestTagsOfSentCommitsAreIncluded(t *testing.T) {
 	old, fresh := w.author.Tag("old", commits[1]), w.author.Tag("fresh", commits[4])
 	w.push("refs/tags/old", old, commits[1])
 	w.push("refs/tags/fresh", fresh, commits[4])
+	for i := range 20 { // which is more tags than objects are sent
+		name := fmt.Sprint("older-", i)
+		w.push("refs/tags/"+name, w.author.Tag(name, commits[i%2]), commits[i%2])
+	}
 	for _, depth := range []int{0, 1} {
 		c := w.newClone()
 		c.fetch(protocol.FetchRequest{Wants: commits[2:3], Depth: depth})

@@ -23,10 +23,17 @@ func (s *session) offeredTags(ctx context.Context) ([]ledger.Tip, error) {
 	if err != nil && s.mayBeClone() {
 		return nil, err
 	}
-	if !slices.ContainsFunc(listed, func(tip ledger.Tip) bool { return !tip.Peeled.IsZero() }) {
-		return nil, nil
-	}
 	return listed, nil
+}
+
+// tagsAt returns the offered tags that point at an object.
+func tagsAt(tags []ledger.Tip, id object.ID) []ledger.Tip {
+	first, _ := slices.BinarySearchFunc(tags, ledger.Tip{Peeled: id}, ledger.ByPeeled)
+	end := first
+	for end < len(tags) && tags[end].Peeled == id {
+		end++
+	}
+	return tags[first:end]
 }
 
 // tagsOf returns the annotated tags that point at what is being sent, and that the client did not ask for.
@@ -64,6 +71,14 @@ func (s *session) includeTagsOfGap(ctx context.Context) error {
 	sent, err := s.sentAmong(ctx, tags)
 	if err != nil {
 		return err
+	}
+	if len(sent) < len(tags) { // as in a small fetch, which must not cost more with more tags
+		var few []ledger.Tip
+		for id := range sent {
+			few = append(few, tagsAt(tags, id)...)
+		}
+		slices.SortStableFunc(few, ledger.ByPeeled)
+		tags = few
 	}
 	wants, err := s.tagsOf(ctx, tags, sent.has)
 	if err != nil {

@@ -60,8 +60,11 @@ func (w *world) request(args *protocol.FetchRequest) fetch.Request {
 		Listed: func(ctx context.Context) iter.Seq2[ledger.Tip, error] { return list(ctx, "refs/") },
 		Tags: func(ctx context.Context, _ bool) (tags []ledger.Tip, _ error) {
 			for tip, err := range list(ctx, "refs/tags/") {
-				tags = append(tags, must(tip, err))
+				if !must(tip, err).Peeled.IsZero() {
+					tags = append(tags, tip)
+				}
 			}
+			slices.SortStableFunc(tags, ledger.ByPeeled)
 			return tags, nil
 		},
 	}

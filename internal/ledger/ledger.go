@@ -172,6 +172,9 @@ type Tip struct {
 	Err error
 }
 
+// ByPeeled orders annotated tags by what they point at.
+func ByPeeled(a, b Tip) int { return a.Peeled.Compare(b.Peeled) }
+
 // Tips reads the current tips of refs, in one trip to each shard.
 func (l *Ledger) Tips(ctx context.Context, repo cluster.RepoID, refs []string) []Tip {
 	queries, cached := make([]refstore.Query, len(refs)), make([]*Record, len(refs))

@@ -212,7 +212,8 @@ func (v *Views) trunkTip(ctx context.Context, s *repoState, tips []ledger.Tip, d
 	return &tips[0], nil
 }
 
-// Tags returns the annotated tags that a repository lists, as they were a moment ago. Callers share them.
+// Tags returns the annotated tags that a repository lists, as they were a moment ago, ordered by what they
+// point at. Callers share them.
 func (v *Views) Tags(ctx context.Context, repo *cluster.Repo) []ledger.Tip {
 	s := v.stateOf(repo)
 	return s.tags.get(ctx, tagsLife, func(ctx context.Context, old []ledger.Tip) ([]ledger.Tip, error) {
@@ -231,13 +232,14 @@ func (v *Views) CurrentTags(ctx context.Context, c Caller) ([]ledger.Tip, error)
 	if err != nil {
 		return nil, err
 	}
-	annotated, prefix := slices.Clip(listing.annotated), c.Scope
+	prefix := c.Scope
 	if prefix != "" && strings.HasPrefix(tags, prefix) {
 		prefix = tags
 	}
 	if !strings.HasPrefix(prefix, tags) || !s.hidesAny(prefix) {
-		return annotated, nil
+		return listing.annotated, nil
 	}
+	annotated := slices.Clone(listing.annotated)
 	for tip, err := range v.ledger.List(ctx, refstore.Range{Repo: s.ID, Prefix: prefix}) {
 		if err == nil {
 			err = budget.Work(ctx, len(tip.Ref))
@@ -249,6 +251,7 @@ func (v *Views) CurrentTags(ctx context.Context, c Caller) ([]ledger.Tip, error)
 			annotated = append(annotated, tip)
 		}
 	}
+	slices.SortStableFunc(annotated, ledger.ByPeeled)
 	return annotated, nil
 }
 

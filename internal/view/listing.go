@@ -21,7 +21,7 @@ var chunkRefs = limit.Of(256, 3)
 type listing struct {
 	chunks []*chunk
 	refs   int
-	// annotated are the tags that have an object of their own.
+	// annotated are the tags that have an object of their own, ordered by what they point at.
 	annotated []ledger.Tip
 }
 
@@ -97,6 +97,7 @@ func (l *listing) findAnnotated() {
 			}
 		}
 	}
+	slices.SortStableFunc(l.annotated, ledger.ByPeeled)
 }
 
 // with returns the listing after some changes, of which a later one overrides an earlier.

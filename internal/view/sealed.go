@@ -48,6 +48,7 @@ func (v *Views) refreshTags(s *repoState) *refresh {
 		}
 		if f.listing = v.underSeal(s, seal); f.listing != nil && trunk.Err == nil {
 			f.trunk = trunk
+			s.tags.set(f.listing.annotated) // so that the fetch which follows reads nothing
 			return
 		}
 		if all == nil || seal.Kind != ledger.Unsealed {

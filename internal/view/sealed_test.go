@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/ledger"
 	"coppice.dev/coppice/internal/refstore"
 )
 
@@ -46,6 +47,26 @@ func TestSealedTagsAreListedWithoutAskingTheirShards(t *testing.T) {
 				t.Errorf("under a seal the tags are %v, and the counts went from %+v to %+v", got, before, after)
 			}
 			w.fail("")
+		}
+	})
+}
+
+func TestAnnotatedTagsAreOrderedByWhatTheyPointAtAndCostAFetchNoRead(t *testing.T) {
+	inWorld(t, 0, func(w *world) {
+		w.grow(9)
+		for i, commit := range w.commits {
+			tag := w.client.Tag(fmt.Sprint("v", i), commit)
+			w.Push(fmt.Sprint(tags, "v", i), tag, w.client.Pack(tag, commit))
+		}
+		v := w.gateway()
+		w.awaitSeal(v)
+		got := w.costOf(func() {
+			if annotated := v.Tags(w.t.Context(), w.Repo); len(annotated) != 10 || !slices.IsSortedFunc(annotated, ledger.ByPeeled) {
+				t.Errorf("the tags are %v", annotated)
+			}
+		})
+		if got != (cost{}) {
+			t.Errorf("just after a listing they cost %+v", got)
 		}
 	})
 }
