@@ -137,8 +137,9 @@ func TestASlowMachineChangesNothingThatIsAdvertised(t *testing.T) {
 		alice, slow := w.user("alice"), w.distantGateway(2*patience, 2*patience)
 		w.forPush(slow, w.user("bob"))
 		time.Sleep(sizeLife / 2)
-		w.serve(slow, alice, 42, true)
-		slow.Use(alice, []string{"refs/heads/others/1", "refs/heads/others/2"}).Save()
+		other := w.distantGateway(0, 2*patience)
+		w.serve(other, alice, 42, true)
+		other.Use(alice, []string{"refs/heads/others/1", "refs/heads/others/2"}).Save()
 		w.wantPush(slow, alice, "main", "others/1", "others/2")
 		w.wantHave(slow, alice, 42, true)
 
