@@ -14,7 +14,7 @@ func TestARollingUpgradeAndItsRollbackFailNoPush(t *testing.T) {
 	s := open(t, "--nodes=4")
 	newer, err := devcluster.NewerBinary()
 	s.must(err)
-	author, reader := gittest.New(t), gittest.New(t)
+	author, reader, laggard := gittest.New(t), gittest.New(t), gittest.New(t)
 	url := func(node int, user string) string { return s.GitURL(node%len(s.Nodes), user, devcluster.Repo) }
 	commits := 0
 	commit := func() string {
@@ -31,6 +31,9 @@ func TestARollingUpgradeAndItsRollbackFailNoPush(t *testing.T) {
 			tip := commit()
 			author.Run("push", url(i, "author"), "HEAD:refs/heads/topic")
 			reader.Run("fetch", url(i+1, "reader"), "topic:topic")
+			if i%2 == 1 { // The bundle of the last push is not enough for it.
+				laggard.Run("fetch", url(i+1, "laggard"), "topic:topic")
+			}
 			author.Run("push", url(i, "author"), "HEAD:refs/for/main")
 			reader.Run("fetch", url(i+1, "reader"), "main:landed")
 			if got := reader.Run("rev-parse", "topic", "landed"); got != tip+"\n"+tip {
@@ -50,13 +53,14 @@ func TestARollingUpgradeAndItsRollbackFailNoPush(t *testing.T) {
 	stop()
 	s.requireNoFailure()
 	reader.Run("fsck")
+	laggard.Run("fsck")
 	s.awaitStatus("health", healthy)
 	s.coppice("fsck", devcluster.Repo)
 
 	logs := s.Logs()
 	for _, event := range []string{
 		"greeting accepted", "greeting refused",
-		"failed refs.swap", "failed push.build", "failed fetch.answer", "failed land.submit",
+		"failed refs.swap", "failed push.build", "failed fetch.list", "failed fetch.answer", "failed land.submit",
 	} {
 		if !strings.Contains(logs, "newer: "+event) {
 			t.Errorf("no newer node logged %q", event)

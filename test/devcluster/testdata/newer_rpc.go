@@ -29,7 +29,9 @@ func newerJSON(v any) ([]byte, error) {
 	return json.Marshal(object)
 }
 
-var successes = map[Method]*atomic.Int64{"refs.swap": {}, "push.build": {}, "fetch.answer": {}, "land.submit": {}}
+var successes = map[Method]*atomic.Int64{
+	"refs.swap": {}, "push.build": {}, "fetch.list": {}, "fetch.answer": {}, "land.submit": {},
+}
 
 // newerOutcome turns some successes into a failure that no node has a code for, starting with the first.
 func newerOutcome(m Method, err error) error {
