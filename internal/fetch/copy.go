@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"context"
+	"errors"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/history"
@@ -15,17 +16,17 @@ const (
 	lookupCost = 4
 	// roughEntryBytes is what a typical entry takes of a pack.
 	roughEntryBytes = 400
-	// Past maxIDs remembered ids the fetch is refused (I7).
-	maxIDs = 8 << 20
 )
 
 var (
+	// Past maxIDs remembered ids the fetch is refused (I7).
+	maxIDs int64 = 8 << 20
 	// smallSpanEntries is the size up to which a span's ids are always remembered.
 	smallSpanEntries = limit.Of[int64](4096, 8)
 	// Past roomyIDs only small spans are remembered.
 	roomyIDs = limit.Of[int64](1<<20, 64)
 	// Every later entry is looked up in each line that is not remembered, so past this many the ids get
-	// up to half of maxIDs.
+	// up to half of maxIDs. If the short lines then do not fit, the plan is made again without that.
 	fewIndexedLines = limit.Of(16, 3)
 )
 
@@ -49,8 +50,10 @@ type copier struct {
 	thin, whole bool
 
 	remembered set
-	indexed    history.Scope
-	isIndexed  map[line.ID]bool
+	// extraRoom is how many ids may be remembered of long spans, once many lines are indexed.
+	extraRoom int64
+	indexed   history.Scope
+	isIndexed map[line.ID]bool
 }
 
 // stretch is the part of a span that one pack holds.
@@ -71,7 +74,15 @@ func (s *session) planCopy(ctx context.Context) (*plan, error) {
 	if err := s.includeTagsOfGap(ctx); err != nil {
 		return nil, err
 	}
-	c := copier{plan: s.newPlan("copy"), share: s.share, gap: &s.gap, filter: s.filter, remembered: set{}}
+	p, err := s.copyGap(ctx, maxIDs/2)
+	if errors.Is(err, errTooLarge) {
+		return s.copyGap(ctx, 0)
+	}
+	return p, err
+}
+
+func (s *session) copyGap(ctx context.Context, extraRoom int64) (*plan, error) {
+	c := copier{plan: s.newPlan("copy"), share: s.share, gap: &s.gap, filter: s.filter, remembered: set{}, extraRoom: extraRoom}
 	c.thin, c.whole = s.thin, len(s.gap.covered) == 0
 	if c.whole {
 		c.numbers = nil // The pack will not be thin.
@@ -155,7 +166,7 @@ func (c *copier) addSpan(ctx context.Context, span history.Span, rest int64) err
 	}
 	room := roomyIDs
 	if len(c.indexed) >= fewIndexedLines {
-		room = maxIDs / 2
+		room = max(room, c.extraRoom)
 	}
 	remember := count <= smallSpanEntries || count <= lookupCost*rest && int64(len(c.remembered))+count <= room
 	// A blob that is wanted from so long a line is left to addFilteredWants.
@@ -203,7 +214,7 @@ func (c *copier) addSpan(ctx context.Context, span history.Span, rest int64) err
 	if !remember && rest > 0 {
 		c.index(span.Line.ID)
 	}
-	if len(c.remembered) > maxIDs {
+	if int64(len(c.remembered)) > maxIDs {
 		return errTooLarge
 	}
 	return nil

@@ -249,3 +249,22 @@ func TestShallowFetchOfNewWorkInflatesNothing(t *testing.T) {
 		}
 	}
 }
+
+// The ids of long lines can be looked up, and those of short ones must be remembered.
+func TestMirrorOfLongLinesLeavesRoomForTheShortOnes(t *testing.T) {
+	w := newWorld(t, 0)
+	base := w.edit(trunk, "README", 0)
+	for i := range 10 {
+		ref, files := fmt.Sprint("refs/heads/long-", i), pushtest.Files{}
+		for j := range 30 {
+			files[fmt.Sprint(j)] = noise(400) + fmt.Sprint(i, j)
+		}
+		w.commit(ref, files, base)
+		w.share(ref)
+	}
+	for i := range 100 {
+		w.commit(fmt.Sprint("refs/heads/short-", i), pushtest.Files{"file": fmt.Sprint(i)}, base)
+	}
+	fetch.SetCopyMemory(t, 400)
+	w.newClone().fetchRefs(w.refs("refs/")...)
+}

@@ -13,7 +13,15 @@ func SetWalkMemory(t *testing.T, ids int) {
 	setLimit(t, &maxRememberedIDs, ids/8)
 }
 
-func setLimit(t *testing.T, limit *int, value int) {
+// SetCopyMemory sets how many ids a copy may hold, and makes any span of over 8 entries a long one.
+func SetCopyMemory(t *testing.T, ids int64) {
+	setLimit(t, &maxIDs, ids)
+	setLimit(t, &roomyIDs, ids/8)
+	setLimit(t, &smallSpanEntries, 8)
+	setLimit(t, &fewIndexedLines, 1)
+}
+
+func setLimit[T any](t *testing.T, limit *T, value T) {
 	usual := *limit
 	*limit = value
 	t.Cleanup(func() { *limit = usual })
