@@ -38,7 +38,7 @@ type change struct {
 	pack     []byte
 	upload   io.Reader
 	received func()
-	resent   func(objects int)
+	resent   func(objects, bytes int64)
 }
 
 // Swap moves a ref between objects that the repository has, as a push would and by the same rules.

@@ -17,9 +17,9 @@ const (
 	// keepAliveInterval is well within what proxies allow a silent connection.
 	keepAliveInterval = 5 * time.Second
 
-	// manyResent is how many needless objects earn a push resentAdvice.
-	manyResent   = 100
-	resentAdvice = "Git sent %d objects that were already here. To avoid that, run: git config push.negotiate true\n"
+	// So many needless objects, or bytes of them, earn a push resentAdvice.
+	manyResent, manyResentBytes = 100, 1 << 20
+	resentAdvice                = "Git sent %d objects that were already here. To avoid that, run: git config push.negotiate true\n"
 )
 
 // receivePack serves a push, after its advertisement.
@@ -41,13 +41,13 @@ func (g *Gateway) receivePack(ctx context.Context, x *exchange) error {
 			alive.start()
 		}
 	}
-	resent := 0
-	ch.resent = func(objects int) { resent = objects }
+	var resent, resentBytes int64
+	ch.resent = func(objects, bytes int64) { resent, resentBytes = objects, bytes }
 	results := g.update(ctx, &x.turn, ch)
 	alive.stop()
 	x.finishReading()
 	x.yield()
-	if resent >= manyResent {
+	if resent >= manyResent || resentBytes >= manyResentBytes {
 		_ = band.Progress(fmt.Sprintf(resentAdvice, resent)) // Close reports a failure.
 	}
 

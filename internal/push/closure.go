@@ -262,6 +262,7 @@ func (pr *prover) add(ctx context.Context, id object.ID, t object.Type, previous
 	a := &addition{id: id, previous: previous, origin: from}
 	if from.sent && pr.fresh {
 		pr.push.unneeded.Add(-1)
+		pr.push.unneededBytes.Add(-from.entryBytes)
 	}
 	pr.added = append(pr.added, a)
 	pr.known[id] = fact{t: t, pending: uint32(len(pr.added))}

@@ -103,7 +103,7 @@ type buildReply struct {
 	from                      refstore.Entry
 	build                     *build
 	line, location, shortfall []byte
-	unneeded                  int64
+	unneeded, unneededBytes   int64
 }
 
 func (r *buildReply) fields(c *message.Codec) {
@@ -116,6 +116,7 @@ func (r *buildReply) fields(c *message.Codec) {
 	message.Bytes(c, 7, &r.location)
 	message.Int(c, 8, &r.unneeded)
 	message.Bytes(c, 9, &r.shortfall)
+	message.Int(c, 10, &r.unneededBytes)
 }
 
 func (p *push) encodeBuilt(u *update, b *build) []byte {
@@ -125,7 +126,7 @@ func (p *push) encodeBuilt(u *update, b *build) []byte {
 		line.EncodeLocation(&location, b.Draft.Location())
 	}
 	from := refstore.Entry{Version: u.current.Version, Value: u.current.Encode()}
-	reply := buildReply{from, b, storedLine, location, b.Draft.Shortfall(), p.unneeded.Load()}
+	reply := buildReply{from, b, storedLine, location, b.Draft.Shortfall(), p.unneeded.Load(), p.unneededBytes.Load()}
 	return message.Append(make([]byte, 0, len(from.Value)+len(storedLine)+256), reply.fields)
 }
 
@@ -146,5 +147,6 @@ func (p *push) decodeBuilt(body []byte, u *update, b *build) error {
 	}
 	u.current = from
 	p.unneeded.Store(reply.unneeded)
+	p.unneededBytes.Store(reply.unneededBytes)
 	return nil
 }

@@ -64,7 +64,6 @@ func (p *push) readPack(ctx context.Context, own *line.Line) error {
 	}
 	p.incoming.pack = received
 	received.Expect(p.Known)
-	p.unneeded.Store(int64(received.Len()))
 
 	if err := budget.Hold(ctx, received.ResolveBytes()); err != nil {
 		return err
@@ -77,6 +76,10 @@ func (p *push) readPack(ctx context.Context, own *line.Line) error {
 	err = received.Resolve(ctx, bases.within(linesAtHand), bases.within(parentsLines), bases.within(allLines))
 	if err != nil {
 		return err
+	}
+	for e := range received.All() {
+		p.unneeded.Add(1)
+		p.unneededBytes.Add(received.StoredBytes(e))
 	}
 	return budget.Hold(ctx, planningBytes(received)) // until the request ends
 }

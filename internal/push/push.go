@@ -116,8 +116,8 @@ type Request struct {
 	Recheck func(ctx context.Context, floor int64) (*cluster.State, error)
 	// Hints, if not nil, gives hints to save along with the change to a ref.
 	Hints func(ref string) []hint.Hint
-	// Resent, if not nil, is told how many objects of a pack that was accepted came with no new commit.
-	Resent func(objects int)
+	// Resent, if not nil, is told how much of a pack that was accepted came with no new commit.
+	Resent func(objects, bytes int64)
 }
 
 // A Step is one change of several that land together. The ref's log shows it as a move of its own.
@@ -148,8 +148,8 @@ type push struct {
 	turnAt *refstore.Key
 	// copiedBytes counts what its refs have set out to copy from private lines.
 	copiedBytes atomic.Int64
-	// unneeded counts the objects of the pack, less those that new commits have been found to add.
-	unneeded atomic.Int64
+	// unneeded and unneededBytes count the objects of the pack, less those that new commits have been found to add.
+	unneeded, unneededBytes atomic.Int64
 }
 
 func (s *Pusher) begin(req Request) *push {
@@ -203,13 +203,13 @@ func (s *Pusher) Push(ctx context.Context, req Request) []Result {
 }
 
 func (p *push) reportResent() {
-	objects := int(p.unneeded.Load())
+	objects := p.unneeded.Load()
 	if objects <= 0 {
 		return
 	}
 	resentObjects.Add(float64(objects))
 	if p.Resent != nil {
-		p.Resent(objects)
+		p.Resent(objects, p.unneededBytes.Load())
 	}
 }
 
