@@ -20,6 +20,7 @@ const (
 	methodAdmit   rpc.Method = "quorum.admit"
 	methodDigest  rpc.Method = "quorum.digest"
 	methodSlow    rpc.Method = "quorum.slow"
+	methodLoad    rpc.Method = "quorum.load"
 	methodRefound rpc.Method = "quorum.refound"
 )
 
@@ -51,6 +52,7 @@ func NewHost(dir, addr string, creds *rpc.Credentials, server *rpc.Server, clien
 	handle(h, server, methodAdmit, (*Member).admit)
 	handle(h, server, methodDigest, (*Member).digestNow)
 	handle(h, server, methodSlow, (*Member).slowVoters)
+	handle(h, server, methodLoad, (*Member).machineLoad)
 	handle(h, server, methodRefound, (*Member).refound)
 	return h, nil
 }

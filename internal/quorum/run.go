@@ -41,7 +41,7 @@ func (m *Member) run(ctx context.Context, how entry) error {
 
 	chores, endChores := context.WithCancel(ctx)
 	var running sync.WaitGroup
-	for _, chore := range []func(context.Context, *engine){m.serve, m.tend, m.keepVigil, m.replaceSlowLeaders} {
+	for _, chore := range []func(context.Context, *engine){m.serve, m.tend, m.keepVigil, m.replaceSlowLeaders, m.leaveFullMachine} {
 		running.Go(func() { chore(chores, e) })
 	}
 	err = m.watch(ctx, e)
