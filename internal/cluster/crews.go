@@ -39,6 +39,11 @@ func (s *State) Crews() *Crews {
 // Home returns the home of a ref in a slot, unless there is no gateway. It goes by the ref's name,
 // since a gateway of a large cluster would have too few slots for its share to be even.
 func (c *Crews) Home(slot Slot, ref string) (Node, bool) {
+	return c.HomeAmong(slot, ref, func(Node) bool { return true })
+}
+
+// HomeAmong is Home, but passes over the gateways that are not fit. Their refs spread over the rest of the crew.
+func (c *Crews) HomeAmong(slot Slot, ref string, fit func(Node) bool) (Node, bool) {
 	crew := c.byShard[c.state.Owners[slot]]
 	if len(crew) == 0 {
 		crew = c.all
@@ -46,5 +51,13 @@ func (c *Crews) Home(slot Slot, ref string) (Node, bool) {
 	if len(crew) == 0 {
 		return Node{}, false
 	}
-	return crew[mix(uint64(crc32.ChecksumIEEE([]byte(ref))))%uint64(len(crew))], true
+	hash, size := mix(uint64(crc32.ChecksumIEEE([]byte(ref)))), uint64(len(crew))
+	if home := crew[hash%size]; fit(home) {
+		return home, true
+	}
+	crew = slices.DeleteFunc(slices.Clone(crew), func(n Node) bool { return !fit(n) })
+	if len(crew) == 0 {
+		return Node{}, false
+	}
+	return crew[hash/size%uint64(len(crew))], true
 }

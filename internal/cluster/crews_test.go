@@ -41,3 +41,20 @@ func TestEveryGatewayIsHomeToAnEvenShareOfRefs(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRefsOfAnUnfitHomeSpreadOverItsCrewAndNoOthersMove(t *testing.T) {
+	crews, heirs := spread(9, 3).Crews(), map[NodeID]int{}
+	for i := range 9000 {
+		slot, ref := Slot(i%Slots), fmt.Sprint("refs/heads/", i)
+		usual, _ := crews.Home(slot, ref)
+		now, _ := crews.HomeAmong(slot, ref, func(n Node) bool { return n.ID != 4 })
+		if usual.ID == 4 {
+			heirs[now.ID]++
+		} else if now.ID != usual.ID {
+			t.Fatalf("%s moved from a fit home", ref)
+		}
+	}
+	if len(heirs) != 2 || heirs[3] < 400 || heirs[5] < 400 {
+		t.Errorf("its refs went to %v", heirs)
+	}
+}

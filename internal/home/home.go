@@ -22,7 +22,7 @@ import (
 
 const (
 	// patience is how long a gateway waits for a home before it does the work itself: less, if the home
-	// has fallen silent.
+	// is found to be slow or down.
 	patience, silentPatience = 400 * time.Millisecond, 100 * time.Millisecond
 	// A node works on this many of other gateways' requests at once, for each core. It hands back the rest.
 	guestsPerCore = 32
@@ -55,8 +55,9 @@ func (h *Homes) Of(repo *cluster.Repo, ref string) string {
 		return ""
 	}
 	crews := h.crews.Of(state, (*cluster.State).Crews)
-	node, ok := crews.Home(refstore.Key{Repo: repo.ID, Name: ref}.Slot(), ref)
-	if !ok || node.ID == h.Self || !h.Client.Healthy(node.Addr) {
+	healthy := func(n cluster.Node) bool { return h.Client.Healthy(n.Addr) }
+	node, ok := crews.HomeAmong(refstore.Key{Repo: repo.ID, Name: ref}.Slot(), ref, healthy)
+	if !ok || node.ID == h.Self {
 		return ""
 	}
 	return node.Addr

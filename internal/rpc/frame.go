@@ -34,8 +34,8 @@ type frame struct {
 	timeout time.Duration
 	method  Method
 	body    []byte
-	// An answer says how long its handler ran, and how long its node's disk takes to sync: see health.go.
-	worked, diskLag time.Duration
+	// An answer says how long its handler ran, and the lag that only its sender can see: see health.go.
+	worked, lag time.Duration
 	// sent is the caller's time in a ping, and comes back in the pong.
 	sent time.Duration
 }
@@ -49,7 +49,7 @@ func (f *frame) fields(c *message.Codec) {
 	message.Text(c, 4, &f.method)
 	message.Bytes(c, 5, &f.body)
 	message.Int(c, 6, &f.worked)
-	message.Int(c, 7, &f.diskLag)
+	message.Int(c, 7, &f.lag)
 	message.Int(c, 8, &f.sent)
 }
 

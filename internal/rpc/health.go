@@ -15,9 +15,9 @@ import (
 //	slow     it answers, but lags behind the other peers       Alive
 //	healthy  anything else, or nothing is known                Alive and Healthy
 //
-// Slowness is found by outlier detection. Every reply says how long its handler ran, and how long that
-// node's disk takes to sync. The peer's lag is the round trip less the handler's time, plus that sync. So
-// it rises with delay, with loss, with a wait for a core and with a slow disk, but not with the size of the
+// Slowness is found by outlier detection. A peer's lag is the round trip of a call less the time that its
+// handler ran, plus the time that its disk takes to sync, plus a charge for lost packets (loss.go). So it
+// rises with delay, with loss, with a wait for a core and with a slow disk, but not with the size of the
 // job, nor with a wait for some third node. In each round, a peer is late if it lags well behind the
 // median peer. A node whose own links or cores are slow finds all its peers alike, and blames none.
 //
@@ -30,9 +30,11 @@ const (
 	comparedRounds = 3
 	// A peer is slow once it is late in lateRounds of the last 16. One pause, however long, is not enough.
 	lateRounds = 3
-	// It is healthy again after a probation in which it answers and is never late. A relapse within
-	// maxProbation doubles that time, so a peer that is slow only under load is seldom given it again.
+	// It is healthy again after a probation, which it serves by rounds in which it lags by half as much at most.
+	// Any other round sets it back. A relapse within maxProbation makes the next probation longer, so a
+	// peer that is slow only under load is seldom given that load again.
 	minProbation, maxProbation = 2 * time.Second, 32 * time.Second
+	setback, relapseFactor     = time.Second, 4
 	// probeEvery is how often a peer is pinged for want of calls. It must be often enough to meet a few
 	// lost packets in a probation.
 	probeEvery = 25 * time.Millisecond
@@ -162,10 +164,14 @@ func (r *record) judge(addr string, usual, now time.Duration) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.late <<= 1
-	switch {
+	switch limit := lateFactor*usual + lateMargin; {
 	case r.measured != now:
-	case r.lag > lateFactor*usual+lateMargin:
-		r.late, r.clean = r.late|1, 0
+	case !r.slow.Load():
+		if r.lag > limit {
+			r.late |= 1
+		}
+	case r.lag > limit/2:
+		r.clean = max(r.clean-setback, 0)
 	default:
 		r.clean += healthRound
 	}
@@ -174,13 +180,13 @@ func (r *record) judge(addr string, usual, now time.Duration) bool {
 		if r.probation == 0 || now-r.recovered > maxProbation {
 			r.probation = minProbation
 		} else {
-			r.probation = min(2*r.probation, maxProbation)
+			r.probation = min(relapseFactor*r.probation, maxProbation)
 		}
 		r.slow.Store(true)
 		slog.Info("a node is slow, and is asked last; check its disk, load and network",
 			"addr", addr, "lag", r.lag, "usual", usual)
 	case slow && r.clean >= r.probation:
-		r.recovered = now
+		r.recovered, r.clean = now, 0
 		r.slow.Store(false)
 		slog.Info("a node is no longer slow", "addr", addr)
 	}

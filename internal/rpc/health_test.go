@@ -60,7 +60,7 @@ func TestOnlyAPeerThatLagsBehindTheOthersIsSlow(t *testing.T) {
 	}
 }
 
-func TestOnePauseIsNotSlownessButLostPacketsAre(t *testing.T) {
+func TestOnePauseIsNotSlownessButFrequentOnesAre(t *testing.T) {
 	p := newPanel()
 	stall := func() []int {
 		p.rounds(2, ms, 0)
@@ -80,9 +80,9 @@ func TestOnePauseIsNotSlownessButLostPacketsAre(t *testing.T) {
 	}
 }
 
-func TestProbationNeedsAnswersAndDoublesAfterARelapse(t *testing.T) {
+func TestProbationNeedsAnswersAndGrowsAfterARelapse(t *testing.T) {
 	p := newPanel()
-	for _, want := range []time.Duration{minProbation, 2 * minProbation, 4 * minProbation} {
+	for _, want := range []time.Duration{minProbation, relapseFactor * minProbation, maxProbation, maxProbation} {
 		p.rounds(lateRounds, ms, time.Second)
 		if p.rounds(100, ms, 0, ms) == nil {
 			t.Fatal("a peer recovered by saying nothing")
@@ -147,4 +147,31 @@ func TestHedgeTriesTheNextWhenOneFailsOrIsOverdue(t *testing.T) {
 			t.Errorf("when all failed: %v", err)
 		}
 	})
+}
+
+func TestLostPacketsCountAsLag(t *testing.T) {
+	// lagAfter sends so many packets a round, and loses every nth.
+	lagAfter := func(rounds int, perRound, nth uint32) time.Duration {
+		var meter lossMeter
+		for sent := range uint32(rounds) {
+			meter.update((sent+1)*perRound, (sent+1)*perRound/nth)
+		}
+		return time.Duration(meter.lag.Load())
+	}
+	if busy, probed := lagAfter(2, 50, 20), lagAfter(50, 4, 20); min(busy, probed) <= lateMargin {
+		t.Errorf("one in 20 counts as %v on a busy link, and %v on one that is only probed", busy, probed)
+	}
+	if busy, quiet := lagAfter(50, 50, 500), lagAfter(2, 1, 2); max(busy, quiet) > lateMargin/2 {
+		t.Errorf("one in 500 counts as %v, and a quiet link's only loss as %v", busy, quiet)
+	}
+}
+
+func TestAPeerThatIsOnlyALittleBetterStaysSlow(t *testing.T) {
+	p := newPanel()
+	if p.rounds(100, ms, 15*ms) != nil {
+		t.Fatal("a peer within the margin is slow")
+	}
+	if p.rounds(lateRounds, ms, 50*ms); p.rounds(100, ms, 15*ms) == nil {
+		t.Error("it would be given back the work that made it slow")
+	}
 }

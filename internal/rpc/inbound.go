@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 )
 
 const (
@@ -39,7 +40,7 @@ func (in *inbound) serve() error {
 		case frameCancel:
 			in.cancel(f.id)
 		case framePing:
-			in.link.offer(frame{kind: framePong, sent: f.sent, diskLag: in.server.disk.lag()})
+			in.link.offer(frame{kind: framePong, sent: f.sent, lag: in.lag()})
 		default:
 			return fmt.Errorf("unexpected frame of kind %d", f.kind)
 		}
@@ -58,9 +59,12 @@ func (in *inbound) answer(call frame) error {
 		busyRefusals.Inc()
 		reply = refusal(errBusy)
 	}
-	reply.id = call.id
+	reply.id, reply.lag = call.id, in.lag()
 	return in.link.send(in.link.dead, reply)
 }
+
+// lag is the part of this node's lag that a round trip does not show.
+func (in *inbound) lag() time.Duration { return in.server.disk.lag() + in.link.lossLag() }
 
 // start runs a call in the background, unless too many are running.
 func (in *inbound) start(call frame) bool {
@@ -77,7 +81,7 @@ func (in *inbound) start(call frame) bool {
 	in.server.spawn(func() {
 		began := uptime()
 		reply := in.server.run(ctx, call.method, call.body)
-		reply.id, reply.worked, reply.diskLag = call.id, uptime()-began, in.server.disk.lag()
+		reply.id, reply.worked, reply.lag = call.id, uptime()-began, in.lag()
 		_ = in.link.send(in.link.dead, reply) // On a dead link, the caller has its answer already.
 		cancel()
 		in.mu.Lock()

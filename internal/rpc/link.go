@@ -28,6 +28,7 @@ type link struct {
 	socket *socket
 	tls    *tls.Conn
 	in     *bufio.Reader
+	loss   lossMeter
 
 	wake chan struct{}
 	dead context.Context

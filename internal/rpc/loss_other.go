@@ -1,0 +1,7 @@
+//go:build !linux
+
+package rpc
+
+import "net"
+
+func packetCounts(net.Conn) (sent, lost uint32, ok bool) { return 0, 0, false }
