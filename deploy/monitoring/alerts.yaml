@@ -40,6 +40,11 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} is turning requests away. Add gateways." }
+      - alert: CoppiceNodeIsSlow
+        expr: avg(coppice_rpc_slow_peers) > 0.5
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "Most nodes find some machine slow, and their logs name it. Check its disk, CPU and network." }
       - alert: CoppicePacksShortOfCopies
         expr: sum(coppice_maintenance_found{what="packs_short"}) > 0
         for: 1h
