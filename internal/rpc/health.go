@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"log/slog"
 	"math/bits"
 	"slices"
@@ -28,13 +29,17 @@ const (
 	lateFactor, lateMargin = 3, 15 * time.Millisecond
 	// The median is of the peers that answered in the last comparedRounds.
 	comparedRounds = 3
-	// A peer is slow once it is late in lateRounds of the last 16. One pause, however long, is not enough.
-	lateRounds = 3
-	// It is healthy again after a probation, which it serves by rounds in which it lags by half as much at most.
-	// Any other round sets it back. A relapse within maxProbation makes the next probation longer, so a
+	// A busy machine pauses for a few rounds whenever it collects garbage, so a peer is an outlier only once it
+	// is late in most of the last rounds. Its disk and its losses say more, and need only be late in a few.
+	lateRounds, ofRounds, reportedRounds = 6, 8, 3
+	// It stays one for a probation, which it serves by rounds in which it lags by half as much at most. Any
+	// other round sets it back. A relapse within maxProbation makes the next probation longer, so a
 	// peer that is slow only under load is seldom given that load again.
 	minProbation, maxProbation = 2 * time.Second, 32 * time.Second
-	setback, relapseFactor     = time.Second, 4
+	setback, relapseFactor     = 2 * healthRound, 4
+	// Only the worst outlier is slow, or the worst one in peersPerSlow. To avoid a peer makes work for the
+	// others, so in a cluster that is merely busy, avoiding many would make outliers of the rest.
+	peersPerSlow = 10
 	// probeEvery is how often a peer is pinged for want of calls. It must be often enough to meet a few
 	// lost packets in a probation.
 	probeEvery = 25 * time.Millisecond
@@ -88,10 +93,11 @@ func claim(last *atomic.Int64, gap time.Duration) bool {
 	return now-time.Duration(was) >= gap && last.CompareAndSwap(was, int64(now))
 }
 
-// observe takes the lag of one reply. Rounds end here, so an idle node runs nothing for them.
-func (p *peer) observe(lag time.Duration) {
+// observe takes the lag of one reply: the wait that was seen, and what its disk and its losses add. Rounds
+// end here, so an idle node runs nothing for them.
+func (p *peer) observe(waited, reported time.Duration) {
 	p.health.heard.Store(int64(uptime()))
-	p.health.add(lag)
+	p.health.add(waited, reported)
 	if c := p.client; claim(&c.roundBegan, healthRound) {
 		c.endRound(uptime())
 	}
@@ -111,17 +117,31 @@ func (c *Client) endRound(now time.Duration) {
 	}
 	slices.Sort(lags)
 	usual := lags[(len(lags)-1)/2]
-	slow := 0
+
+	type outlier struct {
+		*peer
+		lag time.Duration
+	}
+	var outliers []outlier
 	for _, p := range c.peers {
-		if p.health.judge(p.addr, usual, now) && !p.down.Load() {
-			slow++
+		if lag, out := p.health.judge(usual, now); out && !p.down.Load() {
+			outliers = append(outliers, outlier{p, lag})
+		} else {
+			p.health.setSlow(false, p.addr, lag, usual)
 		}
 	}
+	slices.SortFunc(outliers, func(a, b outlier) int { return cmp.Compare(b.lag, a.lag) })
+	slow := min(len(outliers), max(1, len(c.peers)/peersPerSlow))
+	for i, o := range outliers {
+		o.health.setSlow(i < slow, o.addr, o.lag, usual)
+	}
 	slowPeers.Set(float64(slow))
+
 	if c.local != nil {
-		c.own.add(c.local.disk.lag())
+		c.own.add(0, c.local.disk.lag())
 		c.own.closeRound(now)
-		c.own.judge(c.self, usual, now)
+		lag, out := c.own.judge(usual, now)
+		c.own.setSlow(out, c.self, lag, usual)
 	}
 }
 
@@ -131,66 +151,98 @@ type record struct {
 	heard atomic.Int64
 
 	mu sync.Mutex
-	// The round that is open has so many replies, with this much lag in all.
-	replies, total time.Duration
-	// lag is the mean of the last round with any replies, which ended at measured.
-	lag, measured time.Duration
-	// late has a bit for each of the last rounds, the newest lowest.
-	late uint16
-	// A slow node has served clean of its probation. One that is not slow ended its last at recovered.
+	// open sums the replies of the round under way. last is the last round with any, which ended at measured.
+	open, last tally
+	measured   time.Duration
+	// smoothed follows the lag over about ofRounds, and ranks the outliers.
+	smoothed time.Duration
+	// late has a bit for each of the last rounds, the newest lowest. reportedLate counts rounds in a row.
+	late         uint8
+	reportedLate int
+	// An outlier has served clean of its probation. Any other node ended its last one at recovered.
+	outlier                     bool
 	probation, clean, recovered time.Duration
 }
 
-func (r *record) add(lag time.Duration) {
+// tally adds up replies.
+type tally struct {
+	replies       int
+	lag, reported time.Duration
+}
+
+func (t tally) mean(sum time.Duration) time.Duration { return sum / time.Duration(max(t.replies, 1)) }
+
+func (r *record) add(waited, reported time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.replies++
-	r.total += lag
+	r.open = tally{r.open.replies + 1, r.open.lag + waited + reported, r.open.reported + reported}
 }
 
 // closeRound returns the node's lag, and whether that is recent enough to compare others with.
 func (r *record) closeRound(now time.Duration) (lag time.Duration, recent bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.replies > 0 {
-		r.lag, r.measured = r.total/r.replies, now
-		r.replies, r.total = 0, 0
+	if r.open.replies > 0 {
+		r.last, r.open, r.measured = r.open, tally{}, now
 	}
-	return r.lag, r.measured > 0 && now-r.measured < comparedRounds*healthRound
+	return r.last.mean(r.last.lag), r.measured > 0 && now-r.measured < comparedRounds*healthRound
 }
 
-// judge weighs the round that ended at now, and reports whether the node is slow.
-func (r *record) judge(addr string, usual, now time.Duration) bool {
+// judge weighs the round that ended at now, if the node answered in it. It returns the node's smoothed lag,
+// and whether it is an outlier.
+func (r *record) judge(usual, now time.Duration) (_ time.Duration, outlier bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.late <<= 1
-	switch limit := lateFactor*usual + lateMargin; {
-	case r.measured != now:
-	case !r.slow.Load():
-		if r.lag > limit {
-			r.late |= 1
-		}
-	case r.lag > limit/2:
-		r.clean = max(r.clean-setback, 0)
-	default:
-		r.clean += healthRound
+	if r.measured != now {
+		return r.smoothed, r.outlier
 	}
-	switch slow := r.slow.Load(); {
-	case !slow && bits.OnesCount16(r.late) >= lateRounds:
-		if r.probation == 0 || now-r.recovered > maxProbation {
-			r.probation = minProbation
-		} else {
-			r.probation = min(relapseFactor*r.probation, maxProbation)
-		}
-		r.slow.Store(true)
-		slog.Info("a node is slow, and is asked last; check its disk, load and network",
-			"addr", addr, "lag", r.lag, "usual", usual)
-	case slow && r.clean >= r.probation:
-		r.recovered, r.clean = now, 0
-		r.slow.Store(false)
+	lag, limit := r.last.mean(r.last.lag), lateFactor*usual+lateMargin
+	r.smoothed += (lag - r.smoothed) / ofRounds
+	if r.outlier {
+		r.serveProbation(lag <= limit/2, now)
+		return r.smoothed, r.outlier
+	}
+	r.late <<= 1
+	if lag > limit {
+		r.late |= 1
+	}
+	r.reportedLate++
+	if r.last.mean(r.last.reported) <= limit {
+		r.reportedLate = 0
+	}
+	if bits.OnesCount8(r.late) >= lateRounds || r.reportedLate >= reportedRounds {
+		r.beginProbation(now)
+	}
+	return r.smoothed, r.outlier
+}
+
+func (r *record) beginProbation(now time.Duration) {
+	if r.probation == 0 || now-r.recovered > maxProbation {
+		r.probation = minProbation
+	} else {
+		r.probation = min(relapseFactor*r.probation, maxProbation)
+	}
+	r.outlier, r.clean, r.late, r.reportedLate = true, 0, 0, 0
+}
+
+func (r *record) serveProbation(clean bool, now time.Duration) {
+	if !clean {
+		r.clean = max(r.clean-setback, 0)
+		return
+	}
+	r.clean += healthRound
+	if r.clean >= r.probation {
+		r.outlier, r.recovered = false, now
+	}
+}
+
+func (r *record) setSlow(slow bool, addr string, lag, usual time.Duration) {
+	switch was := r.slow.Swap(slow); {
+	case slow && !was:
+		slog.Info("a node is slow, and is asked last; check its disk, load and network", "addr", addr, "lag", lag, "usual", usual)
+	case was && !slow:
 		slog.Info("a node is no longer slow", "addr", addr)
 	}
-	return r.slow.Load()
 }
 
 // diskTimer knows how long this node's disk takes to sync.

@@ -28,7 +28,7 @@ func (p *panel) rounds(n int, lags ...time.Duration) (slow []int) {
 	for range n {
 		for i, lag := range lags {
 			if lag > 0 {
-				p.peer(fmt.Sprint(i)).health.add(lag)
+				p.peer(fmt.Sprint(i)).health.add(lag, 0)
 			}
 		}
 		p.now += healthRound
@@ -47,12 +47,13 @@ func TestOnlyAPeerThatLagsBehindTheOthersIsSlow(t *testing.T) {
 		lags []time.Duration
 		want []int
 	}{
-		"one of two":             {[]time.Duration{2 * ms, 42 * ms}, []int{1}},
-		"a minority":             {[]time.Duration{50 * ms, 2 * ms, 3 * ms, 900 * ms, 1 * ms}, []int{0, 3}},
-		"all, so it is our own":  {[]time.Duration{42 * ms, 45 * ms, 41 * ms}, nil},
-		"far zones":              {[]time.Duration{1 * ms, 60 * ms, 70 * ms, 65 * ms}, nil},
-		"by too little to count": {[]time.Duration{ms / 10, 10 * ms}, nil},
-		"with none to compare":   {[]time.Duration{0, 500 * ms}, nil},
+		"one of two":              {[]time.Duration{2 * ms, 42 * ms}, []int{1}},
+		"only the worst of a few": {[]time.Duration{50 * ms, 2 * ms, 3 * ms, 900 * ms, 1 * ms}, []int{3}},
+		"a tenth of many":         {append([]time.Duration{50 * ms, 70 * ms, 60 * ms}, slices.Repeat([]time.Duration{ms}, 20)...), []int{1, 2}},
+		"all, so it is our own":   {[]time.Duration{42 * ms, 45 * ms, 41 * ms}, nil},
+		"far zones":               {[]time.Duration{1 * ms, 60 * ms, 70 * ms, 65 * ms}, nil},
+		"by too little to count":  {[]time.Duration{ms / 10, 10 * ms}, nil},
+		"with none to compare":    {[]time.Duration{0, 500 * ms}, nil},
 	} {
 		if got := newPanel().rounds(lateRounds, c.lags...); !slices.Equal(got, c.want) {
 			t.Errorf("%s: %v are slow, want %v", name, got, c.want)
@@ -60,23 +61,29 @@ func TestOnlyAPeerThatLagsBehindTheOthersIsSlow(t *testing.T) {
 	}
 }
 
-func TestOnePauseIsNotSlownessButFrequentOnesAre(t *testing.T) {
+func TestABusyMachinesPausesAreNotSlowness(t *testing.T) {
 	p := newPanel()
-	stall := func() []int {
-		p.rounds(2, ms, 0)
-		p.rounds(1, ms, 200*ms)
-		return p.rounds(2, ms, ms)
-	}
-	for range 5 {
-		if stall() != nil {
-			t.Fatal("a peer is slow for a pause now and then")
+	for range 20 {
+		if p.rounds(4, ms, 150*ms) != nil {
+			t.Fatal("a peer is slow for pausing four rounds in ten")
 		}
-		p.rounds(16, ms, ms)
+		p.rounds(6, ms, ms)
 	}
-	stall()
-	stall()
-	if stall() == nil {
-		t.Error("a peer that stalls twice a second is not slow")
+	p.rounds(lateRounds, ms, 150*ms)
+	for range 20 {
+		p.rounds(2, ms, 150*ms)
+		if p.rounds(8, ms, ms) == nil {
+			return
+		}
+	}
+	t.Error("a peer that pauses now and then stays slow")
+}
+
+func TestAWorseOutlierTakesThePlaceOfOneOnProbation(t *testing.T) {
+	p := newPanel()
+	p.rounds(20, ms, ms, ms, 30*ms, ms)
+	if slow := p.rounds(lateRounds, ms, ms, ms, 15*ms, 100*ms); !slices.Equal(slow, []int{4}) {
+		t.Errorf("%v are slow", slow)
 	}
 }
 
@@ -99,10 +106,10 @@ func TestProbationNeedsAnswersAndGrowsAfterARelapse(t *testing.T) {
 func TestANodeKnowsThatItsOwnDiskIsSlow(t *testing.T) {
 	p := newPanel()
 	p.local.disk.last.Store(int64(100 * ms))
-	if p.rounds(lateRounds, 90*ms, 110*ms); !p.Healthy("self") {
+	if p.rounds(reportedRounds, 90*ms, 110*ms); !p.Healthy("self") {
 		t.Error("it is slow, with a disk like the others'")
 	}
-	if p.rounds(lateRounds, ms, ms); p.Healthy("self") || !p.Alive("self") {
+	if p.rounds(reportedRounds, ms, ms); p.Healthy("self") || !p.Alive("self") {
 		t.Error("it is not slow")
 	}
 }
