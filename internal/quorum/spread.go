@@ -44,7 +44,9 @@ func (m *Member) emptierVoter(ctx context.Context, e *engine) (heir Seat, ok boo
 	loads, errs := make([]float64, len(voters)), make([]error, len(voters))
 	var measuring sync.WaitGroup
 	for i, seat := range voters {
-		measuring.Go(func() { loads[i], errs[i] = ask[float64](ctx, m.host.client, seat.Addr, m.group, methodLoad, struct{}{}) })
+		measuring.Go(func() {
+			loads[i], errs[i] = ask[float64](ctx, m.host.client, seat.Addr, m.group, methodLoad, struct{}{})
+		})
 	}
 	measuring.Wait()
 	own, least := 0.0, 1.0
