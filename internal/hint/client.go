@@ -33,11 +33,13 @@ type Client struct {
 	debts  sync.Map // cluster.NodeID to *debt
 
 	gets, puts rpc.Timing
+	// slow is calls.Slow, except in tests.
+	slow func(addr string) bool
 }
 
 // NewClient returns the Client of the node self.
 func NewClient(calls *rpc.Client, catalog cluster.Source, self cluster.NodeID) *Client {
-	return &Client{calls: calls, placer: placer{catalog: catalog}, self: self}
+	return &Client{calls: calls, placer: placer{catalog: catalog}, self: self, slow: calls.Slow}
 }
 
 // candidates returns the nodes for a shelf in the order that readers and writers both try them: the
@@ -61,6 +63,6 @@ func ranked(p *placement, s shelf, last func(cluster.Node) bool) []cluster.Node 
 	return append(first, rest...)
 }
 
-func (c *Client) unhealthy(node cluster.Node) bool { return !c.calls.Healthy(node.Addr) }
+func (c *Client) unhealthy(node cluster.Node) bool { return c.slow(node.Addr) || c.down(node) }
 
 func (c *Client) down(node cluster.Node) bool { return !c.calls.Alive(node.Addr) }

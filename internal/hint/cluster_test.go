@@ -158,6 +158,35 @@ func TestAGlanceWaitsForTheOneNodeThatHasAVisibleHint(t *testing.T) {
 	})
 }
 
+// Nodes judge each other's health separately. Here one client finds an owner slow, and the other does not.
+func TestAViewIsSeenThoughClientsDisagreeOnWhoIsSlow(t *testing.T) {
+	c := start(t, "abc", 3)
+	time.Sleep(time.Second) // Let the round that follows a start go by, or no reader would trust any owner.
+	owner := c.State().Nodes[c.Nodes[0].ID]
+	trusting, wary := client(c), client(c)
+	hint.JudgeSlow(trusting, "")
+	hint.JudgeSlow(wary, owner.Addr)
+	hint.WithholdArrears(wary, owner.ID) // as if each read came a moment after its write
+	writes := 0
+	seen := func(writer, reader *hint.Client, urgency hint.Urgency) bool {
+		for i := range 12 {
+			writes++
+			key := hint.Key{Kind: hint.KindView, Name: fmt.Sprint(i)}
+			put(t, writer, hint.Hint{Key: key, Member: fmt.Sprint(writes), Stamp: at(writes), Urgency: urgency})
+			if got, _ := reader.Glance(t.Context(), key, 1); len(got) == 0 || got[0].Member != fmt.Sprint(writes) {
+				return false
+			}
+		}
+		return true
+	}
+	// A busy machine can make a node look dead, and then a write may be missed.
+	for _, urgency := range []hint.Urgency{hint.Safe, hint.Visible} {
+		for _, pair := range [][2]*hint.Client{{wary, trusting}, {trusting, wary}} {
+			rpctest.Eventually(t, "every write is seen", func() bool { return hint.PassesOver(wary, owner) && seen(pair[0], pair[1], urgency) })
+		}
+	}
+}
+
 func TestHintsOfEveryUrgencyReachAllTheirNodes(t *testing.T) {
 	c, hints := start(t, "abcabc", 3), many()
 	time.Sleep(time.Second) // Let the round that follows a start go by.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/message"
 )
 
 const (
@@ -33,8 +34,9 @@ var errBacklog = errors.New("a node is too far behind")
 
 // debt is what a node has not yet had from this Client.
 type debt struct {
-	backlog atomic.Int64
-	arrears arrears
+	backlog  atomic.Int64
+	arrears  arrears
+	demotion demotion
 
 	mu sync.Mutex
 	// postponed entries ride with the next call to the node. due is set while there are some.
@@ -118,7 +120,10 @@ func (c *Client) send(node cluster.Node, entries []byte, sync bool, done func(er
 	head := len(req)
 	req = append(append(req, postponed...), entries...)
 	cost := int64(len(req) + putOverheadBytes)
-	sent := func(_ []byte, err error) {
+	sent := func(body []byte, err error) {
+		if reply := new(putReply); err == nil && message.Decode(body, reply.fields) == nil {
+			debt.demotion.reported.Store(reply.demoted)
+		}
 		if debt.backlog.Add(-cost); err != nil {
 			missedPuts.Inc()
 			if catchUp {

@@ -48,10 +48,9 @@ func (c *Client) Get(ctx context.Context, key Key, limit int) ([]Hint, error) {
 // Glance implements Store.
 func (c *Client) Glance(ctx context.Context, key Key, limit int, others ...Key) ([]Hint, error) {
 	p := c.placer.current()
-	// A slow owner is still asked first, since a writer that finds it healthy has written there alone.
-	nodes := ranked(p, shelfOf(key.encode()), c.down)
+	nodes := ranked(p, shelfOf(key.encode()), c.passesOver)
 	keys := append([]Key{key}, others...)
-	trusted := len(nodes) > 0 && !c.unhealthy(nodes[0]) && !c.debt(nodes[0].ID).arrears.inDoubt()
+	trusted := len(nodes) > 0 && !c.debt(nodes[0].ID).arrears.inDoubt()
 	return c.get(ctx, keys, limit, nodes, p.quorum(), trusted)
 }
 
@@ -150,10 +149,10 @@ func (p *poll) note(a answer) {
 }
 
 // awaitsTrusted reports whether the trusted node may yet answer. It alone has the latest Visible hints, so a
-// quorum of others is no substitute for as long as it is healthy.
+// quorum of others is no substitute until it can be passed over.
 func (c *Client) awaitsTrusted(p *poll) bool {
 	return p.trusted != 0 && len(p.unheard) > 0 && p.unheard[0].ID == p.trusted &&
-		!c.unhealthy(p.unheard[0]) && time.Since(p.began) < slowPatience
+		!c.passesOver(p.unheard[0]) && time.Since(p.began) < slowPatience
 }
 
 func (c *Client) enough(p *poll, quorum int) bool {

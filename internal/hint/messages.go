@@ -9,7 +9,8 @@ import (
 
 // Keys and hints travel in their stored forms.
 const (
-	methodPut     rpc.Method = "hints.put"     // putRequest
+	methodPut     rpc.Method = "hints.put" // putRequest, putReply
+	methodDemote  rpc.Method = "hints.demote"
 	methodGet     rpc.Method = "hints.get"     // getRequest, getReply
 	methodDigests rpc.Method = "hints.digests" // shelfList, digestList
 	methodPage    rpc.Method = "hints.page"    // pageRequest, page
@@ -47,6 +48,10 @@ func (r *putRequest) fields(c *message.Codec) {
 func (r putRequest) encode(bytes int) []byte {
 	return message.Append(make([]byte, 0, 4+bytes), r.fields)
 }
+
+type putReply struct{ demoted bool }
+
+func (r *putReply) fields(c *message.Codec) { message.Bool(c, 1, &r.demoted) }
 
 func storedFields(b *[]byte, c *message.Codec) { message.Bytes(c, 1, b) }
 

@@ -74,7 +74,11 @@ func (c *Client) newItem(p *placement, h Hint) *item {
 	}
 	e := entry{key: h.Key.encode(), hints: appendHints(make([]byte, 0, len(h.Member)+len(h.Value)+32), h)}
 	s := shelfOf(e.key)
-	it := &item{urgency: h.Urgency, untried: c.candidates(p, s)}
+	last := c.unhealthy
+	if h.Key.Kind.fleeting() {
+		last = c.passesOver
+	}
+	it := &item{urgency: h.Urgency, untried: ranked(p, s, last)}
 	it.entry = putRequest{entries: []entry{e}}.encode(len(e.key) + len(e.hints) + 8)
 	it.needed = [...]int{Safe: p.quorum(), Visible: 1, Eventual: 0}[h.Urgency]
 	it.sync = h.Urgency == Safe && !h.Key.Kind.fleeting()
@@ -127,6 +131,8 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 			awaited = slices.DeleteFunc(awaited, func(other *delivery) bool { return other == d })
 			if d.settle(); d.err != nil {
 				failure = d.err
+			} else if c.debt(d.node.ID).demotion.reported.Load() {
+				d.widen()
 			}
 		case <-hedge.C:
 			if time.Since(start) >= patience {
@@ -147,7 +153,7 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 
 // arrived reports whether an item has got as far as its writer waits for.
 func (c *Client) arrived(it *item, awaited []*delivery, start time.Time) bool {
-	glanced := func(d *delivery) bool { return d.node.ID == it.glanced && !c.unhealthy(d.node) }
+	glanced := func(d *delivery) bool { return d.node.ID == it.glanced && !c.passesOver(d.node) }
 	return it.confirmed >= it.needed && (!slices.ContainsFunc(awaited, glanced) || time.Since(start) >= slowPatience)
 }
 
@@ -193,6 +199,15 @@ func plan(items []*item, width int) []*delivery {
 		}
 	}
 	return deliveries
+}
+
+// widen has the Visible hints that reached a demoted owner go to the next as well, since some readers ask that first.
+func (d *delivery) widen() {
+	for _, it := range d.items {
+		if it.urgency == Visible && it.glanced == d.node.ID && len(it.untried) > 0 {
+			it.needed, it.glanced = it.needed+1, 0
+		}
+	}
 }
 
 func (d *delivery) settle() {

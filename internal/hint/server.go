@@ -37,6 +37,8 @@ type Server struct {
 	settled atomic.Pointer[placement]
 	// missed is set when this node is known to lack some hints, and damaged if it once had them.
 	missed, damaged atomic.Bool
+	// demoted is when a client last said that it may pass this node over.
+	demoted moment
 	// strays is set when this node may hold hints that belong elsewhere.
 	strays atomic.Bool
 	// late counts the puts of durable strays during a redundancy check, and handed those that were handed on.
@@ -54,6 +56,10 @@ func Serve(calls *rpc.Server, db *pebble.DB, peers *Client) *Server {
 	s := &Server{sets: newSets(db), peers: peers, stop: stop}
 	s.fetched.Store(new(time.Now()))
 	calls.Handle(methodPut, s.put)
+	calls.Handle(methodDemote, func(context.Context, []byte) ([]byte, error) {
+		s.demoted.set(time.Now())
+		return nil, nil
+	})
 	calls.Handle(methodGet, s.get)
 	calls.Handle(methodDigests, s.digests)
 	calls.Handle(methodPage, s.page)
@@ -95,7 +101,8 @@ func (s *Server) put(_ context.Context, body []byte) ([]byte, error) {
 			s.late.Add(1)
 		}
 	}
-	return nil, err
+	reply := putReply{demoted: s.demoted.within(demotionLife)}
+	return message.Append(nil, reply.fields), err
 }
 
 func (s *Server) get(_ context.Context, body []byte) ([]byte, error) {
@@ -109,7 +116,8 @@ func (s *Server) get(_ context.Context, body []byte) ([]byte, error) {
 			return nil, message.ErrMalformed
 		}
 		if on := shelfOf(key); i == 0 { // The other keys are on the same shelf.
-			reply.current = s.current[on].Load() && !s.missed.Load() && s.peers.placer.current().owns(s.peers.self, on)
+			reply.current = s.current[on].Load() && !s.missed.Load() && s.peers.placer.current().owns(s.peers.self, on) &&
+				!(kindOf(key).fleeting() && s.demoted.within(demotionLife))
 		}
 		head, err := s.sets.appendHead(nil, key, min(int(min(req.limit, MaxMembers)), kindOf(key).maxMembers()))
 		if err != nil {
