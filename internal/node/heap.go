@@ -17,11 +17,11 @@ import (
 // million refs is all pointers, and a large push has almost none. So the room follows the scanned bytes, which keeps
 // the collector's share of the CPU level as a shard grows, and does not let a large push double a node's size.
 const (
-	// The room is wantedRoomRatio times the scanned bytes while that keeps the heap under usualHeapBytes,
-	// and neededRoomRatio times beyond it.
-	wantedRoomRatio = 10
+	// The room is wantedRoomRatio times the scanned bytes while that keeps the heap, apart from the caches,
+	// under usualHeapBytes. Beyond that it is neededRoomRatio times.
+	wantedRoomRatio = 20
 	neededRoomRatio = 4
-	usualHeapBytes  = 1536 << 20
+	usualHeapBytes  = 1280 << 20
 
 	minRoomBytes = 64 << 20
 	maxRoomBytes = 1536 << 20
@@ -32,19 +32,19 @@ const (
 )
 
 // tuneCollector sets the collector's room after each collection, for as long as the process runs.
-func tuneCollector() {
+func tuneCollector(cacheBytes int64) {
 	memory := cmp.Or(memoryBytes(), math.MaxInt64)
 	debug.SetMemoryLimit(memory / 100 * maxHeapPercent)
 	afterEachCollection(func() {
 		roots := runtimeBytes("/gc/scan/stack:bytes") + runtimeBytes("/gc/scan/globals:bytes")
 		live := roots + runtimeBytes("/gc/heap/live:bytes")
 		scanned := min(roots+runtimeBytes("/gc/scan/heap:bytes"), live) // It counts what has been allocated since.
-		debug.SetGCPercent(int(100 * heapRoom(live, scanned, memory) / live))
+		debug.SetGCPercent(int(100 * heapRoom(live, scanned, cacheBytes, memory) / live))
 	})
 }
 
-func heapRoom(live, scanned, memory int64) int64 {
-	wanted := min(wantedRoomRatio*scanned, usualHeapBytes-live)
+func heapRoom(live, scanned, caches, memory int64) int64 {
+	wanted := min(wantedRoomRatio*scanned, usualHeapBytes+caches-live)
 	needed := max(neededRoomRatio*scanned, live/4)
 	room := min(max(wanted, needed), maxRoomBytes, memory/100*maxRoomPercent)
 	return max(room, minRoomBytes)

@@ -31,7 +31,7 @@ func SetUpProcess(cfg *Config) {
 	slog.SetDefault(slog.New(handler))
 
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		tuneCollector()
+		tuneCollector(cfg.CacheMemoryMiB << 20)
 	}
 }
 
