@@ -22,6 +22,8 @@ that a full cache turns away what has been read only once; the dumps showed proo
 such opinion, and pushes nothing out of the cache. What bounds the check now is 128 reads of the bucket at once.
 
 That queue was later found to lose trunk's packs, and [became a cache of what is used](fault-checker.md#what-a-whole-deck-found-once-limits-were-tiny).
+That did not cure the slowness that it was made for, so we measured whether to keep it. With a trunk in one pack of 9 MiB, 1,000 branches,
+25 ms a read and 4 cores, the queue took 3,022 reads and 13.5 s, and the cache 1,021 reads and 0.8 s (one run each). It stays.
 
 We did not try giving up the core during a read. That would also help with packs of over 8 MiB, which are still read
 twice, but would keep the second read of every small one.

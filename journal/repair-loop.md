@@ -1,0 +1,46 @@
+# Recovery that does not wait for chores
+
+Three configurations of the fault checker broke its 30 s bounds, late in long runs on full machines. An expiry was late, a
+redundancy check stopped at its last slot, and a wiped node was not ready. Their logs were not kept. So we sampled goroutines
+in shorter runs of five replicas with tiny limits, and read the code. **The three failures themselves were not reproduced.**
+
+| Seen | Why it would be late | Change |
+|---|---|---|
+| A survey did its repairs, the redundancy check and its chores in turn | Each waited for the others | Repair and the check have a loop of their own |
+| In most samples the sweep was removing holds, one batch at a time | It kept surveys out until its last batch. And a check, a drain and a refill each wait for the sweep to remove the holds of dead writers | Batches run side by side, and a survey waits only for those under way |
+| `task=hint context deadline exceeded` | The roots of a refused push were looked up in turn. Orphans of 699 and 713 roots each used up the 10 s | Sixteen at a time |
+| By reading: a wiped node that waits for a slow write scans again and again | Each scan copied some pack of a new push, which counted as progress, so its patience never ran out | Packs from after the wipe are copied, and not counted |
+
+Copying was not the trouble: a wiped node fetched 16,721 small packs and was ready 3 s after it started.
+
+## How to separate repair from chores
+
+| Option | Verdict |
+|---|---|
+| Put chores off while a check advances (2689ea1) | It took a flag, a counter and a bound, and made expiry late instead |
+| Two loops, each with its own full scan | Not built. It doubles the cost of a cluster in which all is well |
+| The survey hands its list of repairs to another loop | Not built. A list waits behind a long drain, goes stale, and would copy packs a second time to other nodes |
+| **The survey names slots, and the repairer takes a census of just those** | Chosen. Its evidence is always fresh, it is idle while all is well, and a check's last slot costs no listing of the others |
+
+## Draining a node
+
+A pack took two swaps of its line's record, and a line's packs went in turn. Now a line takes two swaps, and 256 lines go at once.
+Both swaps stay, because a new copy counts only if it is found after it was listed. We did not batch the copies into one call:
+small calls already share packets and fsyncs.
+
+`coppice dev --nodes 4`, `coppice bench populate --commits --branches 40000`, and `coppice node remove` of a member of the shard.
+There were no pushes, and other work kept the machine at twice its cores. Each time includes a fixed wait of 5 s for writers.
+
+| | Before | 6c0f10b |
+|---|---|---|
+| Seconds until the node has left | 16, 16 | 9, 8 |
+| Seconds of CPU, over all nodes | 29, 26 | 19, 20 |
+
+A drain does not yet yield to pushes, and its cost to their p99 was not measured. A census keeps 50,000 repairs, so a drain of
+millions reads the shard's records once for each 50,000.
+
+## Stopping
+
+In a run of nine nodes, a node that was stopping waited out its whole patience in five removals of six. Its logs showed fetches of ids
+that do not exist, which had waited up to 59 s for a shared sweep. Those are now told to try again when the drain ends.
+Other requests get 20 s, and not 30, so a node with the usual drain is gone before Kubernetes would kill it.
