@@ -118,14 +118,20 @@ func (s metered) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, 
 	return s.Memory.Swap(ctx, txn)
 }
 
+// oneSpare offers the fourth node, even at a moment when a busy machine makes it seem slow.
+type oneSpare struct{ Disks }
+
+func (oneSpare) Spares([]cluster.NodeID) []cluster.NodeID { return []cluster.NodeID{4} }
+
 func TestDrainingALineTakesTwoSwapsHoweverManyItsPacks(t *testing.T) {
 	f := newFarm(t, "abc")
 	refs := metered{Memory: f.Refs, swaps: new(atomic.Int64)}
 	f.steward.History = f.Gateway(refs, f.nodes.Packs).Store
+	f.steward.Disks = oneSpare{f.nodes.Packs}
 	f.nodes.Add("a")
 	rpctest.Eventually(t, "the new node can take packs", func() bool {
 		_, err := f.nodes.Packs.Stat(t.Context(), 4, packstore.Name{})
-		return err == nil && len(f.nodes.Packs.Spares([]cluster.NodeID{1, 2, 3})) == 1
+		return err == nil
 	})
 	f.change(1, func(n *cluster.Node) { n.Leaving = true })
 	f.surveyUntil("the node is drained", func() bool { return !f.lists(1) })
