@@ -77,7 +77,7 @@ allocate, 5% to find the bases of deltas, 4% each to write and to read segments.
 
 Two more came to nothing, on a busy machine. A cache of small packs' indexes and trees (`babb7cf`) cut the reads of a push from
 3.5 to 3.0, since an edited file's chain still needs their blobs. Growing each connection's stack at once, while it is shallow,
-cost as much as it saved.
+cost as much as it saved, or so it seemed: see [wake-ups](wake-ups.md).
 
 ## Overlapping the pack's write
 

@@ -16,6 +16,7 @@ import (
 // collection's cost is not in the live bytes: it is in the scanned ones, which hold pointers. A shard's index of a
 // million refs is all pointers, and a large push has almost none. So the room follows the scanned bytes, which keeps
 // the collector's share of the CPU level as a shard grows, and does not let a large push double a node's size.
+// See journal/collector.md.
 const (
 	// The room is wantedRoomRatio times the scanned bytes while that keeps the heap, apart from the caches,
 	// under usualHeapBytes. Beyond that it is neededRoomRatio times.

@@ -1,0 +1,22 @@
+# The collector's room
+
+**Problem.** On 24 machines the collector was 7% of all CPU, and 22% of one leader's. It allowed a heap of 1.6 GiB, or 1.5 times
+what was live, on a machine of any size. Each collection also takes one core of four for as long as it marks, and a push passes
+through about six nodes, so frequent collections show in the p99.
+
+Marking costs what holds pointers. In a node with 375,000 refs, etcd's index was 60% of all live objects, and a mark took 130 to 200 ms
+on four cores. After 20 s of load the caches were about a tenth of the objects, so we did not try to make them free of pointers.
+
+| Option | Why not |
+|---|---|
+| `GOGC=400`, which took nine machines' p99 from 105 to 67 ms | A node with a gigabyte of large pushes in hand would grow to five. |
+| A fixed share of the machine's memory | Hundreds of idle nodes on one machine would each fill theirs. |
+| A memory limit, with `GOGC=off` | The same, and near its limit the runtime keeps returning pages that it then needs again. |
+| **A multiple of the scanned bytes** | Chosen. |
+
+None but the first and the last was built. After each collection, [`node/heap.go`](../internal/node/heap.go) reads how many bytes were scanned, and sets
+the room to 20 times that. Large pushes and cached blocks add nothing to it. Once the heap would pass 1,280 MiB beyond the caches, the
+multiple falls to 4. The room is at least 64 MiB, which replaces a ballast, and at most 1.5 GiB or a quarter of the machine's memory.
+
+**A wrong first try** (`9dcfd5c`) used a multiple of 10, and counted the caches against the 1,280 MiB. The node with 375,000 refs still
+collected every 3 s at 400 pushes and 2,000 fetches a second, and full caches of 1 GiB would have left it half of that room.
