@@ -85,5 +85,5 @@ commits needed no lazy fetch, and the worst row of the table looked fine. They a
 
 ## Not yet measured
 
-`scripts/bench monorepo-wide`, which has 3 million files, has not been run. `scripts/bench sandboxes` has been run only at a hundredth of
-the size, with 4 starts and 4 pulls a second. Its clients are real Git processes, so at full size its generators need machines of their own.
+Clones of 3 million files were [measured later](shallow-checkouts.md). `scripts/bench sandboxes` had then been run only at a hundredth of
+the size, with 4 starts and 4 pulls a second. At full size its generators need machines of their own.
