@@ -27,7 +27,7 @@ const (
 	// Every fetch by name writes a Visible hint, and those would be most of a cluster's calls. So, as in Nagle's
 	// algorithm, one leaves at once only if its node has not been called lately: within restPerNode for each node
 	// of the cluster. Otherwise it waits out that rest, or rides with a push's call.
-	restPerNode, maxCallRest = 2 * time.Millisecond, 40 * time.Millisecond
+	restPerNode, maxCallRest = 2500 * time.Microsecond, 60 * time.Millisecond
 )
 
 var errBacklog = errors.New("a node is too far behind")

@@ -18,8 +18,8 @@ const (
 	// maxReaders bounds the calls that wait for one shard (I7).
 	maxReaders = 1 << 15
 	// Unhurried reads leave with any others, or else restPerNode after the last batch for each node of the cluster.
-	// So all the nodes together send one shard about 2,500 such batches a second at most, until they use relays.
-	restPerNode, maxReadRest = 400 * time.Microsecond, 10 * time.Millisecond
+	// So all the nodes together send one shard about 1,250 such batches a second at most, until they use relays.
+	restPerNode, maxReadRest = 800 * time.Microsecond, 20 * time.Millisecond
 )
 
 var (
