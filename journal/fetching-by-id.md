@@ -14,6 +14,7 @@ index, 16 entries for a commit, 256 shared lines, 2,048 refs. Past any of them i
 - **Keep `ref-in-want`, and send the listed tip as well.** A node that did not list cannot know which that was. Not built.
 - **Remember records by id on the node that listed.** That would save the small fetch its one read, but a record
   must then be forgotten before its objects' grace ends. We remember only the ref's name, which is safe at any age.
+  (Later we [did that too](small-fetches.md).)
 - **Believe the index.** A miss would be final, and cheap. But it knows no blobs, and a lost entry would be lost for good.
 - **Sweep until the end, whatever the size.** One mistyped id would read three million lines.
 - **Sweep a bounded part, say so, and go on next time.** Chosen. The guesses before it have no count that ends in a wrong

@@ -35,6 +35,7 @@ through three gateways make at most 30 reads and 30 writes of it.
 **"A short wait" for a slow shard is 750 ms, once.** A wait of tens of milliseconds would leave refs out during every
 election, and each one left out is a force-push refused. So a listing waits out an election; a shard that outlasts
 that is not asked again until a background probe hears from it, and costs listings nothing meanwhile.
+Since [a later change](small-fetches.md#what-is-shown-must-not-depend-on-a-slow-machine), that holds only for a shard whose members are down.
 
 **Tags were listed from a copy,** until [listings](listings.md) replaced that. Reading 64 tags for each fetch would reach most shards. Each gateway keeps their tips,
 looks four times a second for a stamp that says a tag was pushed, and reads them again only then or after 5 s. A tag
