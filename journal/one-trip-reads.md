@@ -37,7 +37,12 @@ Whole clusters, one run each. Both columns include the other changes of that day
 | Calls for a push and its fetches, 24 nodes at 500 pushes/s | 33.2 | 32.8 |
 | of which for terms | 6.4 | 5.7 |
 
-**Chosen: the gateway asks.** We expected it to cost many more calls, and on a busy shard it does cost a gateway twice as many. But a fetch's read
+At 3,000 pushes/s the difference in calls is real. On 24 machines at `b275aee`, the gateway's form made 9,500 calls for terms a second and the leader's 1,400.
+But that build was overloaded for another reason, so that most fetches missed their owner, and both forms had the same p99 of about 620 ms.
+**We have no comparison of waits on a loaded cluster that was not overloaded.** That run also showed a mistake: followers that were judged slow were not asked at all,
+so leaders turned to ReadIndex up to 625 times a second. They are now asked last.
+
+**Chosen: the gateway asks.** It saves a trip on every read from outside the shard, and on a busy shard costs twice the calls for those reads. But a fetch's read
 is made by the branch's owner, which is a member of the shard. A follower's own term is free, so two in three of those need no call for it. The leader's
 form remains as the fallback, and for the reads that a leader makes itself, such as before it refuses a swap. Both use the same code.
 

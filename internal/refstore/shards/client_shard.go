@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -90,7 +89,7 @@ func (s *shard) try(ctx context.Context, addr string, m method, body []byte, rep
 		abandon()
 	}).Stop()
 	send := s.send
-	if m.linearizable && !leaderAsks {
+	if m.linearizable {
 		send = s.sendAndConfirm
 	}
 	leads, err := send(attempt, addr, m, body, reply)
@@ -102,9 +101,6 @@ func (s *shard) try(ctx context.Context, addr string, m method, body []byte, rep
 	}
 	return err
 }
-
-// leaderAsks has every read wait for the leader to collect terms, for comparison.
-var leaderAsks = os.Getenv("COPPICE_LEADER_ASKS") != ""
 
 var errDeposed = fmt.Errorf("%w: it no longer leads", errNotNow)
 

@@ -1,8 +1,8 @@
 // Package shards is the refstore.Store of a real cluster: a Client on every node, and a Server in
 // front of the etcd members that a node hosts.
 //
-// Any member of a shard may answer any call, so no answer depends on knowing who leads. A read first
-// passes a barrier, which proves that the member has all that a quorum has acknowledged (I4). A swap
+// Any member of a shard may answer any call, so no answer depends on knowing who leads. A read is believed
+// only on proof that the member has all that a quorum has acknowledged (I4): see replica_barrier.go. A swap
 // is planned from the member's own copy, and the log applies it only if all that it was planned from
 // is unchanged (I3). Clients prefer the leader, because it is the fastest and because writers to one
 // key then queue in one place.
