@@ -26,7 +26,7 @@ import (
 const (
 	healthRound = 100 * time.Millisecond
 	// A peer is late if its mean lag in a round is over lateFactor times the median, plus lateMargin.
-	lateFactor, lateMargin = 3, 15 * time.Millisecond
+	lateFactor, lateMargin = 3, 10 * time.Millisecond
 	// The median is of the peers that answered in the last comparedRounds.
 	comparedRounds = 3
 	// A busy machine pauses for a few rounds whenever it collects garbage, so a peer is an outlier only once it
@@ -35,11 +35,11 @@ const (
 	// It stays one for a probation, which it serves by rounds in which it lags by half as much at most. Any
 	// other round sets it back. A relapse within maxProbation makes the next probation longer, so a
 	// peer that is slow only under load is seldom given that load again.
-	minProbation, maxProbation = 2 * time.Second, 32 * time.Second
+	minProbation, maxProbation = 4 * time.Second, 32 * time.Second
 	setback, relapseFactor     = 2 * healthRound, 4
-	// Only the worst outlier is slow, or the worst one in peersPerSlow. To avoid a peer makes work for the
+	// Only the worst minSlow outliers are slow, or the worst one in peersPerSlow. To avoid a peer makes work for the
 	// others, so in a cluster that is merely busy, avoiding many would make outliers of the rest.
-	peersPerSlow = 10
+	minSlow, peersPerSlow = 2, 10
 	// probeEvery is how often a peer is pinged for want of calls. It must be often enough to meet a few
 	// lost packets in a probation.
 	probeEvery = 25 * time.Millisecond
@@ -131,7 +131,7 @@ func (c *Client) endRound(now time.Duration) {
 		}
 	}
 	slices.SortFunc(outliers, func(a, b outlier) int { return cmp.Compare(b.lag, a.lag) })
-	slow := min(len(outliers), max(1, len(c.peers)/peersPerSlow))
+	slow := min(len(outliers), max(minSlow, len(c.peers)/peersPerSlow))
 	for i, o := range outliers {
 		o.health.setSlow(i < slow, o.addr, o.lag, usual)
 	}

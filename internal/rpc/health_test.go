@@ -47,13 +47,13 @@ func TestOnlyAPeerThatLagsBehindTheOthersIsSlow(t *testing.T) {
 		lags []time.Duration
 		want []int
 	}{
-		"one of two":              {[]time.Duration{2 * ms, 42 * ms}, []int{1}},
-		"only the worst of a few": {[]time.Duration{50 * ms, 2 * ms, 3 * ms, 900 * ms, 1 * ms}, []int{3}},
-		"a tenth of many":         {append([]time.Duration{50 * ms, 70 * ms, 60 * ms}, slices.Repeat([]time.Duration{ms}, 20)...), []int{1, 2}},
-		"all, so it is our own":   {[]time.Duration{42 * ms, 45 * ms, 41 * ms}, nil},
-		"far zones":               {[]time.Duration{1 * ms, 60 * ms, 70 * ms, 65 * ms}, nil},
-		"by too little to count":  {[]time.Duration{ms / 10, 10 * ms}, nil},
-		"with none to compare":    {[]time.Duration{0, 500 * ms}, nil},
+		"one of two":             {[]time.Duration{2 * ms, 42 * ms}, []int{1}},
+		"two of a group of five": {[]time.Duration{50 * ms, 2 * ms, 3 * ms, 900 * ms}, []int{0, 3}},
+		"a tenth of many":        {append([]time.Duration{80 * ms, 50 * ms, 70 * ms, 60 * ms}, slices.Repeat([]time.Duration{ms}, 30)...), []int{0, 2, 3}},
+		"all, so it is our own":  {[]time.Duration{42 * ms, 45 * ms, 41 * ms}, nil},
+		"far zones":              {[]time.Duration{1 * ms, 60 * ms, 70 * ms, 65 * ms}, nil},
+		"by too little to count": {[]time.Duration{ms / 10, 8 * ms}, nil},
+		"with none to compare":   {[]time.Duration{0, 500 * ms}, nil},
 	} {
 		if got := newPanel().rounds(lateRounds, c.lags...); !slices.Equal(got, c.want) {
 			t.Errorf("%s: %v are slow, want %v", name, got, c.want)
@@ -81,8 +81,8 @@ func TestABusyMachinesPausesAreNotSlowness(t *testing.T) {
 
 func TestAWorseOutlierTakesThePlaceOfOneOnProbation(t *testing.T) {
 	p := newPanel()
-	p.rounds(20, ms, ms, ms, 30*ms, ms)
-	if slow := p.rounds(lateRounds, ms, ms, ms, 15*ms, 100*ms); !slices.Equal(slow, []int{4}) {
+	p.rounds(20, ms, ms, ms, 30*ms, 30*ms, ms)
+	if slow := p.rounds(lateRounds, ms, ms, ms, 10*ms, 30*ms, 100*ms); !slices.Equal(slow, []int{4, 5}) {
 		t.Errorf("%v are slow", slow)
 	}
 }
@@ -175,10 +175,10 @@ func TestLostPacketsCountAsLag(t *testing.T) {
 
 func TestAPeerThatIsOnlyALittleBetterStaysSlow(t *testing.T) {
 	p := newPanel()
-	if p.rounds(100, ms, 15*ms) != nil {
+	if p.rounds(100, ms, 10*ms) != nil {
 		t.Fatal("a peer within the margin is slow")
 	}
-	if p.rounds(lateRounds, ms, 50*ms); p.rounds(100, ms, 15*ms) == nil {
+	if p.rounds(lateRounds, ms, 50*ms); p.rounds(100, ms, 10*ms) == nil {
 		t.Error("it would be given back the work that made it slow")
 	}
 }
