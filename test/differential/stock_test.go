@@ -40,12 +40,12 @@ func (g *game) excuse(s step, owned, before set, r pair[result]) string {
 	case s.has("--depth=1") && len(onlyStock) == 0 && g.followedTagsTo(s.clone, owned, onlyCoppice):
 		g.compareRefs(s, r)
 		return "followed no tag to a commit that only Coppice had sent, and so made it no boundary"
-	case s.has("--deepen") && g.liftedAll(before, shallow.coppice):
+	case s.has("--deepen") && maps.Equal(shallow.coppice, g.deepened(s, before, shallow.coppice)):
 		if deepensFromWants() {
 			return "counted --deepen from the nearest shallow commit alone"
 		}
 		// Its test of what the refs reach goes by dates.
-		if g.skew != 0 && (!g.liftedAll(before, shallow.stock) || maps.Equal(shallow.coppice, g.deepened(s, before))) {
+		if g.skew != 0 {
 			g.compareRefs(s, r)
 			return "did not deepen a commit that is dated after its descendants"
 		}
@@ -89,18 +89,17 @@ func (g *game) excludedByDate(s step, before set, after pair[set], r pair[result
 	return r.stock.code != r.coppice.code && (s.command() == "fetch" || !isTrue(after.stock))
 }
 
-// liftedAll reports whether a clone has gone past each of its old shallow commits that the server's refs reach.
-func (g *game) liftedAll(before, after set) bool {
-	return !slices.ContainsFunc(before.without(nil), func(id string) bool { return g.reached[id] && after[id] })
-}
-
 // deepened returns the true boundary after a --deepen, which counts from each shallow commit that a ref reaches.
-func (g *game) deepened(s step, before set) set {
+// If a rival moved a ref after it was listed, it also counts from the dropped commits that the clone has gone past.
+func (g *game) deepened(s step, before, found set) set {
 	var depth int
 	_, rest, _ := strings.Cut(strings.Join(s.args, " "), "--deepen=")
 	_, _ = fmt.Sscan(rest, &depth) // With none, the boundary is not the twin's.
 	after, seen := maps.Clone(before), set{}
-	level := slices.DeleteFunc(before.without(nil), func(id string) bool { return !g.reached[id] })
+	level := slices.DeleteFunc(before.without(nil), func(id string) bool {
+		wasListed := s.rival != nil && g.dropped[id] && !found[id]
+		return !g.reached[id] && !wasListed
+	})
 	for ; len(level) > 0; depth-- {
 		var next []string
 		for _, id := range level {
