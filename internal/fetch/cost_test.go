@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/fetch"
 	"coppice.dev/coppice/internal/git/gittest"
 	"coppice.dev/coppice/internal/git/object"
@@ -267,4 +269,23 @@ func TestMirrorOfLongLinesLeavesRoomForTheShortOnes(t *testing.T) {
 	}
 	fetch.SetCopyMemory(t, 400)
 	w.newClone().fetchRefs(w.refs("refs/")...)
+}
+
+func TestDistanceAloneDoesNotSpendTheBudgetOfAShallowFetch(t *testing.T) {
+	w := newWorld(t, 0)
+	old := w.edit(trunk, "README", 0)
+	tip := old
+	for i := range 200 {
+		tip = w.author.Commit(pushtest.Files{"a/b/c/d/e/f/g/h/file": fmt.Sprint(i)}, tip)
+	}
+	w.push(trunk, tip, old)
+	limits := budget.Fetch
+	limits.WorkBytes = 200 * 5 * budget.StepBytes // enough to find the commits, and not to plan their entries
+	ctx, spending := budget.Start(t.Context(), budget.Request{Limits: limits})
+	defer spending.End()
+	at := []object.ID{old}
+	args := &protocol.FetchRequest{Wants: w.listed(trunk), Haves: at, Shallows: at, ThinPack: true, Done: true}
+	if _, err := w.fetcher.ServeV2(ctx, io.Discard, w.request(args)); err != nil {
+		t.Error(err)
+	}
 }

@@ -3,6 +3,7 @@ package fetch
 import (
 	"context"
 
+	"coppice.dev/coppice/internal/budget"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/history"
 )
@@ -10,6 +11,10 @@ import (
 // The push that stored a commit has already compared its trees with its parents'. For a client that will
 // have those parents, the index says whether that need be done again. It must be if the commit brings back
 // an object from an earlier position, as a revert or a rename does, or if a delta's base is in doubt.
+
+// earnedPerEntry is how many bytes of an entry count as read as soon as it is planned. They pay for its lookups,
+// so that no distance alone can spend a request's budget.
+const earnedPerEntry = 16
 
 // pickPosition adds the entries of a commit's position to the plan and reads no tree. Or else it adds
 // none, and reports that it could not.
@@ -29,6 +34,7 @@ func (p *picker) pickPosition(ctx context.Context, scope history.Scope, root his
 			return false, err
 		}
 	}
+	budget.Earn(ctx, earnedPerEntry*len(p.picks))
 	for i := range p.picks {
 		if e := &p.picks[i]; p.fates[e.ID] == unmet {
 			p.place(e)
