@@ -76,7 +76,7 @@ func allScenarios(h history) []scenario {
 	}
 	all = append(all, uploads(shallow, h.distance(1000))...)
 	all = append(all, uploads(full, h.distance(1000))...)
-	return append(all, landings(h.files/10, "--thin"), landings(h.files/10, "--no-thin"))
+	return append(all, landings(h.files/10, false), landings(h.files/10, true))
 }
 
 // catchUp is a plain `git fetch`, or in a sparse clone `git pull`.
@@ -172,11 +172,13 @@ func (a *agent) measureClones(ctx context.Context, suffix string, kind cloneKind
 }
 
 // landings is changes that each add a file to one wide folder, pushed to the queue from a stale clone.
-// Without a thin pack Git sends that folder's tree whole, as it may if the clone has bitmaps.
-func landings(entries int, thin string) scenario {
+// Git may be made to send that folder's tree whole, as it does if the clone has bitmaps.
+func landings(entries int, whole bool) scenario {
 	const count = landers * landingsEach
-	name := fmt.Sprintf("landing in a folder of %d, %s", entries, thin)
-	folder := "wide" + thin
+	name, folder, window := fmt.Sprintf("landing in a folder of %d", entries), "wide", "pack.window=10"
+	if whole {
+		name, folder, window = name+", sent whole", "wide-too", "pack.window=0"
+	}
 	return scenario{name: name, coppiceOnly: true, play: func(ctx context.Context, a *agent) (err error) {
 		var files strings.Builder
 		for i := range entries {
@@ -199,7 +201,7 @@ func landings(entries int, thin string) scenario {
 		a.measure("", count, func() error {
 			return atOnce(landers, func(lander int) (err error) {
 				for i := lander; i < count && err == nil; i += landers {
-					err = stage.run(ctx, "push", "--quiet", thin, a.url(), changes[i]+":refs/for/"+trunkName)
+					err = stage.run(ctx, "-c", window, "push", "--quiet", a.url(), changes[i]+":refs/for/"+trunkName)
 				}
 				return err
 			})
@@ -213,7 +215,12 @@ func (a *agent) checkLanded(ctx context.Context, base, folder string, count int)
 	if err := a.server.stage.run(ctx, "fetch", "--quiet", a.url(), trunkName); err != nil {
 		return err
 	}
-	diff, err := a.server.stage.output(ctx, nil, "diff-tree", "-r", "--name-status", base, "FETCH_HEAD")
+	tip, err := a.server.stage.output(ctx, nil, "rev-parse", "FETCH_HEAD")
+	if err != nil {
+		return err
+	}
+	a.server.tip = tip // for the next case to build on
+	diff, err := a.server.stage.output(ctx, nil, "diff-tree", "-r", "--name-status", base, tip)
 	added, changed := strings.Count(diff, "A\t"+folder+"/landed-"), strings.Count(diff, "\t")
 	if err == nil && (added != count || changed != count) {
 		err = fmt.Errorf("%d landings added %d files, and changed %d in all", count, added, changed)
