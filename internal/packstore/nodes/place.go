@@ -110,8 +110,12 @@ func (c *Client) next(l *layout, taken, holders []cluster.Node) (best cluster.No
 	return best, ok
 }
 
-func (c *Client) willing(n cluster.Node) bool {
-	return c.calls.Healthy(n.Addr) && !c.load(n.ID).shunned()
+// willing reports whether a node is a good choice for a copy.
+func (c *Client) willing(n cluster.Node) bool { return !c.calls.Slow(n.Addr) && !c.unable(n) }
+
+// unable reports whether a node is not worth trying even for want of another, as a slow one is.
+func (c *Client) unable(n cluster.Node) bool {
+	return !c.calls.Alive(n.Addr) || c.load(n.ID).shunned()
 }
 
 // extend adds the best nodes to some holders, until there are size of them or no more.
@@ -139,8 +143,7 @@ func (c *Client) Spares(holders []cluster.NodeID) []cluster.NodeID {
 		}
 	}
 	spares := c.extend(&l, held, len(held)+l.state.Replicas)[len(held):]
-	unable := func(n cluster.Node) bool { return !c.calls.Alive(n.Addr) || c.load(n.ID).shunned() }
-	return ids(slices.DeleteFunc(spares, unable))
+	return ids(slices.DeleteFunc(spares, c.unable))
 }
 
 func ids(nodes []cluster.Node) []cluster.NodeID {

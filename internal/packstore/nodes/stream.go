@@ -141,9 +141,10 @@ func (s *stream) checkHope() error {
 	if s.layout.durable(alive) {
 		return nil
 	}
-	unwilling := func(n cluster.Node) bool { return !s.client.willing(n) }
-	spares := s.client.extend(s.layout, alive, s.layout.state.Replicas)[len(alive):]
-	if len(alive) > 0 && s.layout.durable(slices.Concat(alive, slices.DeleteFunc(spares, unwilling))) {
+	spares := slices.DeleteFunc(slices.Concat(s.layout.near, s.layout.far), func(n cluster.Node) bool {
+		return s.client.unable(n) || slices.Contains(ids(alive), n.ID)
+	})
+	if len(alive) > 0 && s.layout.durable(slices.Concat(alive, spares)) {
 		return nil
 	}
 	return (&replication{layout: s.layout, failures: failures}).failure()
@@ -169,7 +170,7 @@ func (s *stream) commit(ctx context.Context, size int64) ([]cluster.NodeID, erro
 // await returns once a node has the pack: from its feed, or failing that from the source.
 func (s *stream) await(node cluster.Node, source func() packstore.Location) error {
 	if i := slices.IndexFunc(s.feeds, func(f *feed) bool { return f.node.ID == node.ID }); i >= 0 {
-		if <-s.feeds[i].done; s.feeds[i].err == nil || !s.client.willing(node) {
+		if <-s.feeds[i].done; s.feeds[i].err == nil || s.client.unable(node) {
 			return s.feeds[i].err
 		}
 	}

@@ -141,6 +141,30 @@ func TestALargePackOutlivesTwoOfItsNodes(t *testing.T) {
 	storetest.Expect(t, c.Packs, at, data)
 }
 
+// The slow node was passed over when the upload began. It is then the only one left outside zone a.
+func TestALargePackFallsBackOnASlowNode(t *testing.T) {
+	c, data := start(t, "aabc", 3), storetest.Random(large)
+	lost, slow := c.Nodes[2], c.Nodes[3]
+	go slow.Server.TimeDisk(func() { <-t.Context().Done() })
+	rpctest.Eventually(t, "the node is slow", func() bool {
+		for _, n := range c.Nodes {
+			c.Calls.Probe(n.Addr)
+		}
+		return c.Calls.Slow(slow.Addr)
+	})
+	w := c.Packs.Create(t.Context(), packstore.NewName(1, 7, 1))
+	w.Write(data[:3<<20])
+	lost.Stop()
+	w.Write(data[3<<20:])
+	at, err := w.Commit()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if holders(t, at, slow) == nil {
+		t.Error("the pack is in one zone")
+	}
+}
+
 func TestAMinorityRefuses(t *testing.T) {
 	c := start(t, "abc", 3)
 	storetest.Put(t, c.Nodes[0].Packs, []byte("x"))
