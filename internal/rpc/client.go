@@ -56,9 +56,10 @@ type Client struct {
 	mu    sync.RWMutex
 	peers map[string]*peer
 
-	// roundBegan is when the health round that is open did, and own is the judgement of this node.
-	roundBegan atomic.Int64
-	own        record
+	// roundBegan is when the health round that is open did, and usualLag is the last median of the peers' lags.
+	roundBegan, usualLag atomic.Int64
+	// own is the judgement of this node.
+	own record
 }
 
 // NewClient returns a Client that hands calls for the address self straight to local. A process

@@ -112,11 +112,13 @@ func (c *Client) endRound(now time.Duration) {
 			lags = append(lags, lag)
 		}
 	}
-	if len(lags) < 2 {
-		return // There is nothing to compare.
+	// With nothing to compare, no node becomes an outlier. One that is can still recover, by the last median.
+	compared := len(lags) >= 2
+	if compared {
+		slices.Sort(lags)
+		c.usualLag.Store(int64(lags[(len(lags)-1)/2]))
 	}
-	slices.Sort(lags)
-	usual := lags[(len(lags)-1)/2]
+	usual := time.Duration(c.usualLag.Load())
 
 	type outlier struct {
 		*peer
@@ -124,7 +126,7 @@ func (c *Client) endRound(now time.Duration) {
 	}
 	var outliers []outlier
 	for _, p := range c.peers {
-		if lag, out := p.health.judge(usual, now); out && !p.down.Load() {
+		if lag, out := p.health.judge(usual, compared, now); out && !p.down.Load() {
 			outliers = append(outliers, outlier{p, lag})
 		} else {
 			p.health.setSlow(false, p.addr, lag, usual)
@@ -140,7 +142,7 @@ func (c *Client) endRound(now time.Duration) {
 	if c.local != nil {
 		c.own.add(0, c.local.disk.lag())
 		c.own.closeRound(now)
-		lag, out := c.own.judge(usual, now)
+		lag, out := c.own.judge(usual, compared, now)
 		c.own.setSlow(out, c.self, lag, usual)
 	}
 }
@@ -190,10 +192,10 @@ func (r *record) closeRound(now time.Duration) (lag time.Duration, recent bool) 
 
 // judge weighs the round that ended at now, if the node answered in it. It returns the node's smoothed lag,
 // and whether it is an outlier.
-func (r *record) judge(usual, now time.Duration) (_ time.Duration, outlier bool) {
+func (r *record) judge(usual time.Duration, compared bool, now time.Duration) (_ time.Duration, outlier bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.measured != now {
+	if r.measured != now || !compared && !r.outlier {
 		return r.smoothed, r.outlier
 	}
 	lag, limit := r.last.mean(r.last.lag), lateFactor*usual+lateMargin

@@ -103,6 +103,18 @@ func TestProbationNeedsAnswersAndGrowsAfterARelapse(t *testing.T) {
 	}
 }
 
+// With one node of three dead, there is no other peer to compare with.
+func TestTheLastPeerThatAnswersCanRecover(t *testing.T) {
+	p := newPanel()
+	p.rounds(lateRounds, ms, time.Second)
+	if p.rounds(100, 0, time.Second) == nil {
+		t.Error("it recovered, though it lags as before")
+	}
+	if p.rounds(100, 0, ms) != nil {
+		t.Error("it is slow for as long as the other is away")
+	}
+}
+
 func TestANodeKnowsThatItsOwnDiskIsSlow(t *testing.T) {
 	p := newPanel()
 	p.local.disk.last.Store(int64(100 * ms))
