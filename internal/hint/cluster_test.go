@@ -57,8 +57,18 @@ func dismiss(c *nodestest.Cluster, nodes ...*nodestest.Node) {
 func expectAll(t *testing.T, store hint.Store) {
 	t.Helper()
 	for i := range keys {
-		rpctest.Eventually(t, "a hint is found", func() bool { return get(t, store, key(i), 9) == "m=" })
+		rpctest.Eventually(t, "a hint is found", func() bool { return hasItsHint(t, store, key(i)) })
 	}
+}
+
+// hasItsHint reports whether a set has just the member that many gives it. Its nodes need not have caught up.
+func hasItsHint(t *testing.T, store hint.Store, key hint.Key) bool {
+	t.Helper()
+	hints, err := store.Get(t.Context(), key, 9)
+	if err != nil && !errors.Is(err, hint.ErrIncomplete) {
+		t.Fatal(err)
+	}
+	return len(hints) == 1 && hints[0].Key == key && hints[0].Member == "m" && len(hints[0].Value) == 0
 }
 
 // sets counts the sets on some nodes' disks.
@@ -243,7 +253,9 @@ func TestAMinorityTakesNoHintsButStillAnswers(t *testing.T) {
 	awaitSets(t, 3*keys, c.Nodes...)
 	c.Nodes[0].Stop()
 	c.Nodes[1].Freeze()
-	expect(t, store, key(0), 9, "m=")
+	if !hasItsHint(t, store, key(0)) {
+		t.Error("the last node did not answer")
+	}
 	if _, err := store.Get(t.Context(), key(0), 9); !errors.Is(err, hint.ErrIncomplete) {
 		t.Errorf("one node's answer passed for the whole set: %v", err)
 	}

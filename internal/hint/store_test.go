@@ -23,11 +23,17 @@ func put(t *testing.T, store hint.Store, hints ...hint.Hint) {
 	}
 }
 
-// get returns a set as "member=value ...".
+// get returns a set as "member=value ...". It asks again while the answer may be incomplete, as on a busy machine.
 func get(t *testing.T, store hint.Store, key hint.Key, limit int) string {
 	t.Helper()
 	hints, err := store.Get(t.Context(), key, limit)
-	if err != nil && !errors.Is(err, hint.ErrIncomplete) {
+	if errors.Is(err, hint.ErrIncomplete) {
+		rpctest.Eventually(t, "a quorum answers", func() bool {
+			hints, err = store.Get(t.Context(), key, limit)
+			return !errors.Is(err, hint.ErrIncomplete)
+		})
+	}
+	if err != nil {
 		t.Fatal(err)
 	}
 	var members []string

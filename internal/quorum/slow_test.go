@@ -52,6 +52,14 @@ func TestASlowLeaderIsReplacedAndIsNotHandedTheLeadAgain(t *testing.T) {
 		}
 		return true
 	})
+
+	// The followers were deaf to it only for a while: the group can now do without another member.
+	spare := (slow + 1) % 3
+	if spare == g.Leader() {
+		spare = (slow + 2) % 3
+	}
+	g.Stop(spare)
+	(&story{Group: g, t: t}).write(3)
 }
 
 func TestALeaderStaysUnlessAHealthyMajorityFindsItSlow(t *testing.T) {
@@ -81,5 +89,10 @@ func TestALeaderStaysUnlessAHealthyMajorityFindsItSlow(t *testing.T) {
 		if agreed(theirs...) {
 			t.Error("the leader would be replaced, though", why)
 		}
+	}
+	verdict.Store(new([]uint64))
+	g.Stop((slow + 2) % 3)
+	if agreed(leader) {
+		t.Error("the leader would be replaced, though no quorum can do without it")
 	}
 }
