@@ -54,8 +54,8 @@ batcher before it was committed, where the homes' reads share it.
 
 Those are two runs each, on a machine too busy for their waits to mean anything. At that rate the links to views' owners are mostly idle, so
 writes gain little. On 24 machines at 3,000 pushes/s, one run of `fec3da0`, set to judge no peer slow, made 23.6 calls for each push. A run before this work made 28.2, and
-`hints.put` fell from 7.5 to 6.1. The two differ also in reads, commits and the number of branches. We then raised the waits to 20 and 60 ms, which
-by a model of the links saves about two calls more.
+`hints.put` fell from 7.5 to 6.1. The two differ also in reads, commits and the number of branches. A later run made **21.6**, and an
+overloaded one 22.4. We raised the waits to 20 and 60 ms after those. By a model of the links that saves about two calls more, which we have not measured.
 
 ## Trips
 
@@ -81,10 +81,20 @@ is only one shard, where the guess shares trunk's call.
   reproduces, is a writer that passes over an owner while a reader still trusts it. To wait for a slow owner would put one advertisement in
   nine at its pace, on nine nodes. So a client demotes the owner first (`hint/demote.go`).
 
+One client's demotion costs every reader of that owner's views a second trip. In the overloaded run, reads of views rose from 1.0 to 1.4 a push.
+
 Two gaps remain. A fetch's write that reached only the first owner just before its demotion is missed until the other copies arrive, which
 takes 0.25 to 5 s. And a node that is silent for long enough to count as down is passed over without being told.
 
-## Many tags
+## CPU, and many tags
+
+Three nodes held to three cores of a busy machine, 32 clients without pause, 8 s, one run each. A fetch's cost is the difference that five to a push make.
+
+| ms of CPU for a default fetch | No tags | 2,000 annotated tags |
+|---|---|---|
+| Before this work | 0.71 | 1.27 |
+| `6c23235`, with other savings in HTTP and the collector | 0.56 | 1.07 |
 
 With 2,000 annotated tags, a tenth of a node's time in requests went to asking of each tag whether its commit was being sent. The tags are now
-ordered by what they point at, so a small fetch looks up its own few objects. The listing itself, about 4,000 ids, cannot be made smaller.
+ordered by what they point at, so a small fetch looks up its own few objects. The listing itself, about 4,000 ids, cannot be made smaller,
+and writing it is the largest cost that we could see.
