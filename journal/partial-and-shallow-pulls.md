@@ -29,7 +29,7 @@ at its path. A fetch reads trees only for the commits that lack them. Compressio
 When such a commit has an old object at a new path, the comparison is run backward, breadth first, until the object turns up among
 what was removed. Stock Git marks all of the client's tree instead, which would cost us a rebuild of every tree.
 
-## Figures
+## Figures of the first version
 
     coppice bench monorepo big.git --files 100000 --only 'fetch|pull' --server 'dev --nodes 3 --replicas 1'
 
@@ -59,10 +59,80 @@ There a blobless fetch makes one lazy fetch with either server, and made two wit
 Other fetches cost what they did. In memory, over three runs, a fetch of one commit took 9.9 to 10.3 µs before and 9.8 to 10.6 after, and a
 clone of 3,000 commits 0.70 ms before and 0.68 to 0.70 after. Neither allocates more.
 
-## What it costs, and what is left
+The bold figures got worse, because merges lead around the boundary and those fetches bring nearly all history. And the cliff had
+only moved: a walk held every commit and pick in memory, and gave up at 524,288 commits or 3 million objects.
 
-- **The bold figures got worse.** Merges lead around the boundary, so those fetches bring nearly all history. Giving up at 16,384 commits
-  was nine times cheaper there, and sent five times the bytes in the monorepo. We chose the way that stays under stock Git in both.
-- A walk holds its picks in memory. Past 524,288 commits or 3 million objects a plain fetch is still sent all history.
-- A folder that is copied, and not moved, is still sent whole.
-- Positions that `mend` rebuilds have neither flag, and are compared. `fsck` does not check the flags.
+## The second version: no cliff
+
+| | For | Against |
+|---|---|---|
+| Copy the line's ranges, and put what they lack in front | no set of ids | a reverted file must go whole even to a client that has it, since an earlier delta may rest on the client's copy; not built |
+| Look up every delta's base in the index | no set of ids | a search for each entry of every pull; not built |
+| **Keep the set, and forget it now and then** | the usual pull makes no lookup | two paths, of which the second is rare; tiny limits forget after 6 ids |
+
+The walk now goes down the lines with a heap, so it keeps spans and no set of commits. It then goes up them and puts each commit's
+entries in the plan at once. After 262,144 ids it drops those of the positions that went whole, keeps a bit for each position, and
+asks the index about an id that it needs again. A span that begins at the start of history is closed, so it is copied as a clone's is.
+A partial clone's plan keeps its runs, with 8 bytes for each entry beside them, where it had a piece for each entry.
+
+A copied folder gives the comparison no clue to its source. Git marks the client's whole tree, which would have every pull across a
+restored folder rebuild 93,000 trees for nothing. We search outward from the changed folders, and read one tree for each object that the
+search might save.
+
+The same requests, replayed against one node. These are seconds of CPU, warm, with a load of 30 to 95 on 32 cores:
+
+| | First version | Second | Stock Git |
+|---|---|---|---|
+| Monorepo, depth-1 blobless, 4,000 behind | 0.12 | 0.06 | |
+| Monorepo, depth-1, 17,000 behind | 0.68 | 0.26 | 6.2 |
+| Monorepo, depth-1, 54,000 behind (one request) | 3.2 | 3.4 | 18.8 |
+| Git's history, depth-1, 900 first parents behind | 4.8 | 0.62 | 17.1 |
+
+The third row forgets, and a third of it is lookups. After the old packs had been compressed, the four took 0.08, 0.36, 4.5 and 0.97 s.
+Sixty of the first a second, for 10 s under one credential, took 3.4 cores, with a median wait of 0.06 s and a p99 of 0.11.
+
+Other kinds of fetch in the monorepo, 4,000 behind, in one run:
+
+| | Bytes | Git's | CPU: first, s | Warm | Git's |
+|---|---|---|---|---|---|
+| `--depth=1` again | 2.3 MB | 4.5 MB | 0.84 | 0.28 | 1.19 |
+| The same, blobless | 0.9 MB | 3.0 MB | 0.11 | 0.10 | 0.63 |
+| `--deepen=100` | 7.6 MB | 7.9 MB | 0.18 | 0.08 | 1.40 |
+| Depth-1, `tree:0` | 0.9 MB | 0.9 MB | 0.03 | 0.01 | 0.41 |
+| Depth-1, `blob:limit=600` | 6.7 MB | 7.0 MB | 0.32 | 0.08 | 1.18 |
+
+## Figures at full size
+
+    coppice bench monorepo big.git --only 'fetch|pull' --server 'dev --nodes 3 --replicas 1'
+
+[Performance](../docs/performance.md#agents-in-a-monorepo) has the medians. These are the seconds of CPU in each run, two at `ba0561b` and one at
+`ebd27d4`, with a load of 34 to 96. A fourth run ended when the machine's disk filled.
+
+| | Coppice | Stock Git |
+|---|---|---|
+| Blobless fetch, 10 behind | 0.00, 0.01, 0.01 | 0.03, 0.03, 0.02 |
+| Blobless fetch, 4,000 behind | 0.03, 0.08, 0.04 | 0.19, 0.21, 0.17 |
+| Sparse pull, 4,000 behind | 0.10, 0.08, 0.12 | 0.93, 0.97, 0.91 |
+| Depth-1 fetch, 4,000 behind | 0.04, 0.06, 0.05 | 1.74, 1.68, 1.56 |
+| Depth-1 fetch, 17,000 behind | 0.32, 0.24, 0.34 | 6.17, 6.34, 6.04 |
+| Depth-1 fetch of a renamed folder | 0.00, 0.01, 0.00 | 0.03, 0.02, 0.04 |
+
+Real histories, with real Git as the client and bitmaps for stock Git, in one run at `ba0561b`. Each pair is Coppice's figure and then Git's.
+Both servers caused the same lazy fetches, and none was refused.
+
+| | PostgreSQL: bytes | CPU, s | Git: bytes | CPU, s |
+|---|---|---|---|---|
+| Blobless fetch, 10 behind | 12 kB, 52 kB | 0.00, 0.07 | 13 kB, 56 kB | 0.01, 0.07 |
+| Blobless fetch, 4,000 behind | 4.8 MB, 7.2 MB | 0.03, 0.15 | 5.3 MB, 9.2 MB | 0.03, 0.18 |
+| Sparse pull, 4,000 behind | 6.3 MB, 8.0 MB | 0.40, 1.27 | 78 MB, 114 MB | 1.68, 12.5 |
+| Depth-1 fetch, 4,000 behind | 19 MB, 20 MB | 0.32, 8.82 | 153 MB, 286 MB | 1.10, 17.2 |
+| Depth-1 fetch, 17,000 behind | 78 MB, 120 MB | 1.59, 13.7 | 153 MB, 285 MB | 1.72, 16.7 |
+
+## What is left
+
+- Nothing over 54,000 commits behind was measured. That memory stays bounded is shown by a test with a bound of 120 ids.
+- A walk still gives way to whole lines past 3 million exceptions, or 524,288 branches and spans.
+- An imported history keeps those of Git's deltas that are smaller than ours, and a shallow client may lack their bases. With PostgreSQL imported in
+  three steps, a node's first depth-1 fetch from 4,000 behind took 3.7 s, and later ones 0.4. Stock Git took 8.4.
+- A folder that is copied from far away is sent whole, if more trees lie between than it has objects.
+- Positions that `mend` rebuilds have neither flag, and are compared. `fsck` checks both flags, by repeating the push's comparison.

@@ -49,3 +49,14 @@ That is 20,543 files and 2,200 commits, with clones 40 behind. One run of each; 
 ## What we got wrong
 
 An address first had room for 48 commits. The test of strangers showed that two tokens could fill that.
+
+The count of resent objects was taken before the pack's deltas had ids, so it left them all out. A test that asked for the exact
+number showed that. And a few large objects earned no advice; 1 MiB now does.
+
+## At full size
+
+With 500,000 files and clones 1,000 behind, in one run at `ba0561b`, every case above sent 3 objects, from a depth-1 clone and from a full one: 1.8 kB
+at most, and 5.0 kB under a shared name. Stock Git was sent 236 MB and 302 MB, and spent 15 and 43 s on them. The script also tries a sparse
+clone, protocol version 0, and a fetch of one commit by its id.
+
+A commit that is stored only on another's topic branch is not known to have been resent, since a push does not search for the commits that it is sent.

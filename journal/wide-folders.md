@@ -36,8 +36,35 @@ on 32 cores, so the CPU means more than the rate.
 
 `coppice bench monorepo wide.git --files 500000 --commits 40 --only '^landing'` landed its 128 changes in 3.9 s before and 2.7 s after, in one run of each.
 
+## Trees that are sent whole, and wider ones
+
+Clients that send each tree whole first landed 630 a minute, at 71 ms each. With packs made beforehand and sent to all three nodes, the same
+code landed 3,100 of a 2.8 MB tree, so much of that miss was probably the clients' own deflating on a crowded machine. Three faults were the server's:
+
+- A tree of under 2 MiB that came whole was stored whole, and sent whole to the queue. The threshold is now 16 KiB.
+- A tree of over 1 MiB was inflated twice. It now stays in the pushed pack's cache.
+- A tree of over 8 MiB was not cached. One may now take a quarter of the cache, which is 16 MiB by default.
+
+Sixteen senders of ready packs, to three nodes with three copies. One run each, with a load of 43 to 90:
+
+| Tree | CPU each, ms: before | After | Landings a minute: before | After |
+|---|---|---|---|---|
+| 2.0 MB, whole | 58 | 37 | 1,688 | 3,397 |
+| 2.8 MB, whole | 51 | 50 | 3,100 | 2,764 |
+| 11.5 MB (200,000 entries), as a delta | 897 | 350 | 145 | 392 |
+
+With real Git as the client, in the full-size monorepo, at `ebd27d4` and a load of 37 to 71:
+
+    coppice bench monorepo big.git --only '^landing' --server 'dev --nodes 3 --replicas 1'
+
+| 128 changes in a folder of 51,361 entries | Seconds, in three runs | Landings a minute |
+|---|---|---|
+| As deltas | 3.8, 3.3, 3.5 | 2,000 to 2,300 |
+| Sent whole | 3.6, 3.7, 2.9 | 2,100 to 2,600 |
+
+We first tried `git push --no-thin` for the second row. Over HTTP it sent the same deltas, so the benchmark sets `pack.window=0`.
+
 ## What is left
 
-Three hashes and two strict checks of the whole tree are half of what remains. A tree of over an eighth of the object cache,
-which is 8 MiB by default, is still not cached. Clients that send each tree whole landed 630 a minute, at 71 ms each, so the aim is
-missed for them; `push.useBitmaps=false` has Git send deltas.
+Three hashes and two strict checks of the whole tree are half of what remains. A change to a tree of 11.5 MB spends the queue's usual
+allowance, so it is also merged outside the queue, and has a batch to itself.
