@@ -154,6 +154,7 @@ func (n *node) connect(ctx context.Context) (err error) {
 	n.onStop(func() { n.closeDisk() })
 	n.onStop(n.server.Close)
 	n.background(n.timeDisk)
+	n.background(n.watchCores)
 	n.background(admit.MeasureCores)
 	if err := n.checkAddress(ctx); err != nil {
 		return err

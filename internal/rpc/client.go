@@ -57,7 +57,8 @@ type Client struct {
 	peers map[string]*peer
 
 	// roundBegan is when the health round that is open did, and usualLag is the last median of the peers' lags.
-	roundBegan, usualLag atomic.Int64
+	roundBegan atomic.Int64
+	usualLag   atomic.Pointer[lag]
 	// own is the judgement of this node.
 	own record
 }

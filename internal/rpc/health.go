@@ -16,11 +16,14 @@ import (
 //	slow     it answers, but lags behind the other peers       Alive
 //	healthy  anything else, or nothing is known                Alive and Healthy
 //
-// Slowness is found by outlier detection. A peer's lag is the round trip of a call less the time that its
-// handler ran, plus the time that its disk takes to sync, plus a charge for lost packets (loss.go). So it
-// rises with delay, with loss, with a wait for a core and with a slow disk, but not with the size of the
-// job, nor with a wait for some third node. In each round, a peer is late if it lags well behind the
-// median peer. A node whose own links or cores are slow finds all its peers alike, and blames none.
+// Slowness is found by outlier detection, on two kinds of lag that every reply shows:
+//
+//	waited     the round trip, less the time that the handler ran    delay, and pauses of any cause
+//	reported   what the peer's machine and TCP say                   a slow disk, a queue for cores, lost packets
+//
+// Neither rises with the size of the job, nor with a wait for some third node. In each round, a peer is late
+// if either is well above the median peer's. A node whose own links or cores are slow finds all its peers
+// alike, and blames none.
 //
 // The judgement is advice. It may cost time, but no right answer may rest on it.
 const (
@@ -30,7 +33,7 @@ const (
 	// The median is of the peers that answered in the last comparedRounds.
 	comparedRounds = 3
 	// A busy machine pauses for a few rounds whenever it collects garbage, so a peer is an outlier only once it
-	// is late in most of the last rounds. Its disk and its losses say more, and need only be late in a few.
+	// is late in most of the last rounds. What is reported says more, and need only be late in a few.
 	lateRounds, ofRounds, reportedRounds = 6, 8, 3
 	// It stays one for a probation, which it serves by rounds in which it lags by half as much at most. Any
 	// other round sets it back. A relapse within maxProbation makes the next probation longer, so a
@@ -56,7 +59,7 @@ func (c *Client) Alive(addr string) bool {
 func (c *Client) Healthy(addr string) bool { return !c.Slow(addr) && c.Alive(addr) }
 
 // Slow reports whether the node at addr has lately lagged behind the others. This node itself can
-// be slow only by its disk. Asking about a slow peer has it probed, so that it can recover.
+// be slow only by its machine. Asking about a slow peer has it probed, so that it can recover.
 func (c *Client) Slow(addr string) bool {
 	if c.isSelf(addr) {
 		return c.own.slow.Load()
@@ -93,11 +96,25 @@ func claim(last *atomic.Int64, gap time.Duration) bool {
 	return now-time.Duration(was) >= gap && last.CompareAndSwap(was, int64(now))
 }
 
-// observe takes the lag of one reply: the wait that was seen, and what its disk and its losses add. Rounds
-// end here, so an idle node runs nothing for them.
-func (p *peer) observe(waited, reported time.Duration) {
+// lag is that of one reply, or the sum or mean of some.
+type lag struct{ waited, reported time.Duration }
+
+func (l lag) total() time.Duration { return l.waited + l.reported }
+
+// medianOf takes each kind apart, so that a queue for cores which all peers share hides no delay.
+func medianOf(lags []lag) (median lag) {
+	middle := (len(lags) - 1) / 2
+	slices.SortFunc(lags, func(a, b lag) int { return cmp.Compare(a.waited, b.waited) })
+	median.waited = lags[middle].waited
+	slices.SortFunc(lags, func(a, b lag) int { return cmp.Compare(a.reported, b.reported) })
+	median.reported = lags[middle].reported
+	return median
+}
+
+// observe takes the lag of one reply. Rounds end here, so an idle node runs nothing for them.
+func (p *peer) observe(l lag) {
 	p.health.heard.Store(int64(uptime()))
-	p.health.add(waited, reported)
+	p.health.add(l)
 	if c := p.client; claim(&c.roundBegan, healthRound) {
 		c.endRound(uptime())
 	}
@@ -106,45 +123,48 @@ func (p *peer) observe(waited, reported time.Duration) {
 func (c *Client) endRound(now time.Duration) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	var lags []time.Duration
+	var lags []lag
 	for _, p := range c.peers {
-		if lag, recent := p.health.closeRound(now); recent {
-			lags = append(lags, lag)
+		if l, recent := p.health.closeRound(now); recent {
+			lags = append(lags, l)
 		}
 	}
 	// With nothing to compare, no node becomes an outlier. One that is can still recover, by the last median.
 	compared := len(lags) >= 2
 	if compared {
-		slices.Sort(lags)
-		c.usualLag.Store(int64(lags[(len(lags)-1)/2]))
+		c.usualLag.Store(new(medianOf(lags)))
 	}
-	usual := time.Duration(c.usualLag.Load())
+	usual := c.usualLag.Load()
+	if usual == nil {
+		return
+	}
 
-	type outlier struct {
-		*peer
-		lag time.Duration
-	}
 	var outliers []outlier
 	for _, p := range c.peers {
-		if lag, out := p.health.judge(usual, compared, now); out && !p.down.Load() {
-			outliers = append(outliers, outlier{p, lag})
+		if l, out := p.health.judge(*usual, compared, now); out && !p.down.Load() {
+			outliers = append(outliers, outlier{p, l})
 		} else {
-			p.health.setSlow(false, p.addr, lag, usual)
+			p.health.setSlow(false, p.addr, *usual)
 		}
 	}
-	slices.SortFunc(outliers, func(a, b outlier) int { return cmp.Compare(b.lag, a.lag) })
+	slices.SortFunc(outliers, func(a, b outlier) int { return cmp.Compare(b.smoothed, a.smoothed) })
 	slow := min(len(outliers), max(minSlow, len(c.peers)/peersPerSlow))
 	for i, o := range outliers {
-		o.health.setSlow(i < slow, o.addr, o.lag, usual)
+		o.health.setSlow(i < slow, o.addr, *usual)
 	}
 	slowPeers.Set(float64(slow))
 
 	if c.local != nil {
-		c.own.add(0, c.local.disk.lag())
+		c.own.add(lag{reported: c.local.machine.lag()})
 		c.own.closeRound(now)
-		lag, out := c.own.judge(usual, compared, now)
-		c.own.setSlow(out, c.self, lag, usual)
+		_, out := c.own.judge(*usual, compared, now)
+		c.own.setSlow(out, c.self, *usual)
 	}
+}
+
+type outlier struct {
+	*peer
+	smoothed time.Duration
 }
 
 // record is the evidence on one node, and the verdict.
@@ -153,66 +173,63 @@ type record struct {
 	heard atomic.Int64
 
 	mu sync.Mutex
-	// open sums the replies of the round under way. last is the last round with any, which ended at measured.
-	open, last tally
-	measured   time.Duration
-	// smoothed follows the lag over about ofRounds, and ranks the outliers.
+	// The round under way has had so many replies, with this much lag in all.
+	replies time.Duration
+	sum     lag
+	// last is the mean of the last round with any replies, which ended at measured.
+	last     lag
+	measured time.Duration
+	// smoothed follows the total lag over about ofRounds, and ranks the outliers.
 	smoothed time.Duration
-	// late has a bit for each of the last rounds, the newest lowest. reportedLate counts rounds in a row.
-	late         uint8
+	// waitedLate has a bit for each of the last rounds, the newest lowest. reportedLate counts rounds in a row.
+	waitedLate   uint8
 	reportedLate int
 	// An outlier has served clean of its probation. Any other node ended its last one at recovered.
 	outlier                     bool
 	probation, clean, recovered time.Duration
 }
 
-// tally adds up replies.
-type tally struct {
-	replies       int
-	lag, reported time.Duration
-}
-
-func (t tally) mean(sum time.Duration) time.Duration { return sum / time.Duration(max(t.replies, 1)) }
-
-func (r *record) add(waited, reported time.Duration) {
+func (r *record) add(l lag) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.open = tally{r.open.replies + 1, r.open.lag + waited + reported, r.open.reported + reported}
+	r.replies++
+	r.sum = lag{r.sum.waited + l.waited, r.sum.reported + l.reported}
 }
 
 // closeRound returns the node's lag, and whether that is recent enough to compare others with.
-func (r *record) closeRound(now time.Duration) (lag time.Duration, recent bool) {
+func (r *record) closeRound(now time.Duration) (_ lag, recent bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.open.replies > 0 {
-		r.last, r.open, r.measured = r.open, tally{}, now
+	if r.replies > 0 {
+		r.last, r.measured = lag{r.sum.waited / r.replies, r.sum.reported / r.replies}, now
+		r.replies, r.sum = 0, lag{}
 	}
-	return r.last.mean(r.last.lag), r.measured > 0 && now-r.measured < comparedRounds*healthRound
+	return r.last, r.measured > 0 && now-r.measured < comparedRounds*healthRound
 }
 
 // judge weighs the round that ended at now, if the node answered in it. It returns the node's smoothed lag,
 // and whether it is an outlier.
-func (r *record) judge(usual time.Duration, compared bool, now time.Duration) (_ time.Duration, outlier bool) {
+func (r *record) judge(usual lag, compared bool, now time.Duration) (_ time.Duration, outlier bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.measured != now || !compared && !r.outlier {
 		return r.smoothed, r.outlier
 	}
-	lag, limit := r.last.mean(r.last.lag), lateFactor*usual+lateMargin
-	r.smoothed += (lag - r.smoothed) / ofRounds
+	r.smoothed += (r.last.total() - r.smoothed) / ofRounds
+	limit := lag{lateFactor*usual.waited + lateMargin, lateFactor*usual.reported + lateMargin}
 	if r.outlier {
-		r.serveProbation(lag <= limit/2, now)
+		r.serveProbation(r.last.waited <= limit.waited/2 && r.last.reported <= limit.reported/2, now)
 		return r.smoothed, r.outlier
 	}
-	r.late <<= 1
-	if lag > limit {
-		r.late |= 1
+	r.waitedLate <<= 1
+	if r.last.waited > limit.waited {
+		r.waitedLate |= 1
 	}
 	r.reportedLate++
-	if r.last.mean(r.last.reported) <= limit {
+	if r.last.reported <= limit.reported {
 		r.reportedLate = 0
 	}
-	if bits.OnesCount8(r.late) >= lateRounds || r.reportedLate >= reportedRounds {
+	if bits.OnesCount8(r.waitedLate) >= lateRounds || r.reportedLate >= reportedRounds {
 		r.beginProbation(now)
 	}
 	return r.smoothed, r.outlier
@@ -224,7 +241,7 @@ func (r *record) beginProbation(now time.Duration) {
 	} else {
 		r.probation = min(relapseFactor*r.probation, maxProbation)
 	}
-	r.outlier, r.clean, r.late, r.reportedLate = true, 0, 0, 0
+	r.outlier, r.clean, r.waitedLate, r.reportedLate = true, 0, 0, 0
 }
 
 func (r *record) serveProbation(clean bool, now time.Duration) {
@@ -238,34 +255,43 @@ func (r *record) serveProbation(clean bool, now time.Duration) {
 	}
 }
 
-func (r *record) setSlow(slow bool, addr string, lag, usual time.Duration) {
-	switch was := r.slow.Swap(slow); {
-	case slow && !was:
-		slog.Info("a node is slow, and is asked last; check its disk, load and network", "addr", addr, "lag", lag, "usual", usual)
-	case was && !slow:
+func (r *record) setSlow(slow bool, addr string, usual lag) {
+	if r.slow.Swap(slow) == slow {
+		return
+	}
+	if !slow {
 		slog.Info("a node is no longer slow", "addr", addr)
+		return
 	}
+	r.mu.Lock()
+	last := r.last
+	r.mu.Unlock()
+	slog.Info("a node is slow, and is asked last; check its disk, load and network", "addr", addr,
+		"waited", last.waited, "usually", usual.waited, "reported", last.reported, "others_report", usual.reported)
 }
 
-// diskTimer knows how long this node's disk takes to sync.
-type diskTimer struct {
-	// began is when the sync under way did, or zero.
-	began, last atomic.Int64
+// machineLag is what this node reports of its disk and its cores.
+type machineLag struct {
+	// syncBegan is when the sync under way did, or zero.
+	syncBegan, lastSync, coreWait atomic.Int64
 }
 
-func (d *diskTimer) lag() time.Duration {
-	lag := time.Duration(d.last.Load())
-	if began := d.began.Load(); began != 0 {
-		lag = max(lag, uptime()-time.Duration(began))
+func (m *machineLag) lag() time.Duration {
+	disk := time.Duration(m.lastSync.Load())
+	if began := m.syncBegan.Load(); began != 0 {
+		disk = max(disk, uptime()-time.Duration(began))
 	}
-	return lag
+	return disk + time.Duration(m.coreWait.Load())
 }
 
 // TimeDisk runs a small synced write. Replies give its time as this node's disk's, until the next.
 func (s *Server) TimeDisk(write func()) {
 	began := uptime()
-	s.disk.began.Store(int64(began))
+	s.machine.syncBegan.Store(int64(began))
 	write()
-	s.disk.last.Store(int64(uptime() - began))
-	s.disk.began.Store(0)
+	s.machine.lastSync.Store(int64(uptime() - began))
+	s.machine.syncBegan.Store(0)
 }
+
+// ReportCoreWait has replies say that a thread on this machine waits so long for a core.
+func (s *Server) ReportCoreWait(wait time.Duration) { s.machine.coreWait.Store(int64(wait)) }

@@ -17,6 +17,8 @@ const ms = time.Millisecond
 type panel struct {
 	*Client
 	now time.Duration
+	// reported is what each peer says of its machine.
+	reported map[int]time.Duration
 }
 
 func newPanel() *panel {
@@ -26,9 +28,9 @@ func newPanel() *panel {
 // rounds has peer i lag by lags[i] for n rounds, or say nothing if that is zero. It returns who is then slow.
 func (p *panel) rounds(n int, lags ...time.Duration) (slow []int) {
 	for range n {
-		for i, lag := range lags {
-			if lag > 0 {
-				p.peer(fmt.Sprint(i)).health.add(lag, 0)
+		for i, waited := range lags {
+			if waited > 0 {
+				p.peer(fmt.Sprint(i)).health.add(lag{waited, p.reported[i]})
 			}
 		}
 		p.now += healthRound
@@ -117,10 +119,12 @@ func TestTheLastPeerThatAnswersCanRecover(t *testing.T) {
 
 func TestANodeKnowsThatItsOwnDiskIsSlow(t *testing.T) {
 	p := newPanel()
-	p.local.disk.last.Store(int64(100 * ms))
-	if p.rounds(reportedRounds, 90*ms, 110*ms); !p.Healthy("self") {
+	p.local.machine.lastSync.Store(int64(100 * ms))
+	p.reported = map[int]time.Duration{0: 90 * ms, 1: 110 * ms}
+	if p.rounds(reportedRounds, ms, ms); !p.Healthy("self") {
 		t.Error("it is slow, with a disk like the others'")
 	}
+	p.reported = nil
 	if p.rounds(reportedRounds, ms, ms); p.Healthy("self") || !p.Alive("self") {
 		t.Error("it is not slow")
 	}
@@ -192,5 +196,18 @@ func TestAPeerThatIsOnlyALittleBetterStaysSlow(t *testing.T) {
 	}
 	if p.rounds(lateRounds, ms, 50*ms); p.rounds(100, ms, 10*ms) == nil {
 		t.Error("it would be given back the work that made it slow")
+	}
+}
+
+func TestAQueueForCoresCountsOnlyIfItIsOnePeersOwn(t *testing.T) {
+	p := newPanel()
+	p.reported = map[int]time.Duration{0: 60 * ms, 1: 60 * ms, 2: 60 * ms}
+	if slow := p.rounds(lateRounds, ms, ms, 40*ms); !slices.Equal(slow, []int{2}) {
+		t.Errorf("on one busy machine, with one peer delayed, %v are slow", slow)
+	}
+	p = newPanel()
+	p.reported = map[int]time.Duration{1: 30 * ms}
+	if slow := p.rounds(reportedRounds, ms, ms, ms); !slices.Equal(slow, []int{1}) {
+		t.Errorf("with one peer's cores taken, though it answers pings at once, %v are slow", slow)
 	}
 }

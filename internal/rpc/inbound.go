@@ -64,7 +64,7 @@ func (in *inbound) answer(call frame) error {
 }
 
 // lag is the part of this node's lag that a round trip does not show.
-func (in *inbound) lag() time.Duration { return in.server.disk.lag() + in.link.lossLag() }
+func (in *inbound) lag() time.Duration { return in.server.machine.lag() + in.link.lossLag() }
 
 // start runs a call in the background, unless too many are running.
 func (in *inbound) start(call frame) bool {

@@ -133,7 +133,7 @@ func (out *outbound) receive() error {
 		}
 		// On the other lanes, a wait may be behind large messages.
 		if call.sent != 0 && out.lane == quickLane {
-			out.peer.observe(uptime()-call.sent-f.worked, f.lag+out.link.lossLag())
+			out.peer.observe(lag{uptime() - call.sent - f.worked, f.lag + out.link.lossLag()})
 		}
 	}
 }

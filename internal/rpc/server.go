@@ -32,7 +32,7 @@ type Server struct {
 	config   *tls.Config
 	handlers sync.Map // Method to *handler
 	divert   atomic.Pointer[func(*tls.Conn)]
-	disk     diskTimer
+	machine  machineLag
 
 	work        chan func()
 	idleWorkers chan struct{}
