@@ -25,6 +25,8 @@ const (
 	turnLooks = 2
 	// After standLooks a member leaves the election to Raft's own timer.
 	standLooks = 15
+	// An election that has no winner after voteLooks was probably split, and the members stand once more.
+	voteLooks = 5
 )
 
 // keepVigil runs for as long as the engine does.
@@ -72,7 +74,7 @@ func succeeds(outcome <-chan error) bool {
 	return false
 }
 
-// stand asks for votes, from this member's turn until an election begins or the leader is heard again.
+// stand asks for votes, from this member's turn until there is a leader or it is time to leave that to Raft.
 func (m *Member) stand(ctx context.Context, e *engine, leader uint64) {
 	turn := 0
 	for _, seat := range e.seats().Voters() {
@@ -80,17 +82,25 @@ func (m *Member) stand(ctx context.Context, e *engine, leader uint64) {
 			turn += turnLooks
 		}
 	}
+	_ = e.raft.ForgetLeader(ctx) // It fails only when the engine stops, as Campaign does.
+	if e.campaign(ctx, turn) && wait.For(ctx, voteLooks*lookEvery) {
+		e.campaign(ctx, turn)
+	}
+}
+
+// campaign reports whether it ended because an election began, and not for a leader or for want of votes.
+func (e *engine) campaign(ctx context.Context, turn int) (electing bool) {
 	term := e.raft.Status().GetTerm()
-	_ = e.raft.ForgetLeader(ctx) // These calls fail only when the engine stops.
 	for look := range standLooks {
 		if now := e.raft.Status(); now.GetTerm() != term || now.Lead != raft.None {
-			return
+			return now.Lead == raft.None
 		}
 		if look >= turn {
 			_ = e.raft.Campaign(ctx)
 		}
 		if !wait.For(ctx, lookEvery) {
-			return
+			break
 		}
 	}
+	return false
 }
