@@ -264,7 +264,7 @@ func TestMoreWorkThanCoresIsMeasured(t *testing.T) {
 	for range 64 {
 		all.Go(func() {
 			for ctx.Err() == nil {
-				for began := time.Now(); time.Since(began) < time.Millisecond; { //nolint:revive // It is the work.
+				for began := time.Now(); time.Since(began) < time.Millisecond; {
 				}
 				runtime.Gosched()
 			}
