@@ -20,3 +20,9 @@ multiple falls to 4. The room is at least 64 MiB, which replaces a ballast, and 
 
 **A wrong first try** (`9dcfd5c`) used a multiple of 10, and counted the caches against the 1,280 MiB. The node with 375,000 refs still
 collected every 3 s at 400 pushes and 2,000 fetches a second, and full caches of 1 GiB would have left it half of that room.
+
+**Under attack,** in one run each, the largest node had 791 MiB (`endless-wants`), 933 (`made-up-ids`), 978 (`stored-landings`), 1,487 (`endless-packs`) and
+1,767 (`mass-pushes`), against a bound of 2,048. The other attacks were not run again.
+
+**Still to do.** On 24 machines with 3 million branches, a node allocated 150 MB a second, and marked for 500 to 700 ms every 8 s. That is a likely
+cause of its p99. etcd's index was 68% of its live objects. Frames of calls were 14% of what it allocated, etcd's traces 6%, and the copy that Raft's `Status` makes for each batch of reads 4%.

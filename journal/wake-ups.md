@@ -75,3 +75,17 @@ Each ran on a busy machine.
 - **Senders that write their own frames,** without waking the link's goroutine. It saved 1.7% in one run side by side, and nothing in
   `BenchmarkCall`, for 50 more lines that write to a socket behind the `net` package's back.
 - **Running the caches' upkeep on the caller's goroutine.** Their share of CPU went from 4.7 to 4.2%, which is within the noise, and pushes would wait for it.
+
+## Against the start of this work
+
+Three nodes on 32 EPYC cores, in turn, with `scripts/bench peak --users 3000` and `scripts/bench fetches`, each with `--warmup 4s --duration 8s`.
+The later commit also has the rewritten push, reads and fetch. In the first round the host was crowded and the machine's memory untouched.
+
+| CPU, ms | `644e086` | `d81454f` | The same without slack | Aim |
+|---|---|---|---|---|
+| A push at saturation | 3.97, 2.95, 2.81 | 3.43, 2.95, 3.04 | 3.24, 3.17, 3.07 | 2.3: **missed** |
+| A push at 500 a second | 7.75, 7.50, 7.34 | 6.01, 6.32, 6.32 | | |
+| A small fetch, as a tenth of what ten add to that | 1.13, 1.22, 1.21 | 0.89, 0.90, 0.92 | | 0.8: **missed** |
+
+**A push at saturation is no cheaper.** Threads seldom sleep there, and the collector is about 1%. What is left is spread thin: system calls 19%, checking
+the pack 13%, allocating 9%, the scheduler 3%, and many smaller parts. At 500 pushes a second the median push waits up to 1.4 ms longer than it did.
