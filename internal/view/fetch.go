@@ -118,18 +118,19 @@ func (f *refresh) waitLong(ctx context.Context, long func(context.Context) error
 func (v *Views) useNamed(ctx context.Context, c Caller, q *query, hooks FetchHooks) ([]ledger.Tip, error) {
 	read := func(refs []string) ([]ledger.Tip, error) { return v.neededTips(ctx, c.Repo.ID, refs) }
 	likely := q.likelyRef()
-	if likely != "" {
-		awaitSave := v.use(c, []string{likely}, clock.Now(), hint.Visible).saveBeside()
-		defer awaitSave()
-		if hooks.ReadNamed != nil {
-			read = func(refs []string) ([]ledger.Tip, error) { return hooks.ReadNamed(ctx, likely, refs) }
-		}
+	guess := v.guess(c, likely)
+	defer guess.awaitSave()
+	if likely != "" && hooks.ReadNamed != nil {
+		read = func(refs []string) ([]ledger.Tip, error) { return hooks.ReadNamed(ctx, likely, refs) }
 	}
 	tips, err := namedTips(ctx, q, read)
 	if err != nil {
 		return nil, err
 	}
 	tips = existing(tips)
+	if _, found := search(tips, likely); !found {
+		guess.withdraw()
+	}
 	var others []string
 	for _, tip := range tips {
 		if tip.Ref != likely {

@@ -147,3 +147,41 @@ func TestASlowMachineChangesNothingThatIsAdvertised(t *testing.T) {
 		w.wantPush(slow, alice, "main", "others/1")
 	})
 }
+
+func TestNoNumberOfAbsentNamesFillsTheView(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		v, alice := w.gateway(), w.user("alice")
+		v.Use(alice, []string{"refs/heads/others/1"}).Save()
+		w.wantFetch(v, alice, byName("others/2"), "others/2")
+		for i := range 2 * maxMembers {
+			time.Sleep(trip)
+			w.wantFetch(v, alice, byName(fmt.Sprint("not-yet-", i)))
+		}
+		w.wantPush(w.gateway(), alice, "main", "others/1", "others/2")
+	})
+}
+
+func TestAFetchThatFindsNothingLeavesAPushUnderWayInTheView(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		alice := w.user("alice")
+		w.gateway().Use(alice, []string{"refs/heads/new"}).Save()
+		time.Sleep(trip)
+		w.wantFetch(w.gateway(), alice, byName("new"))
+		w.create("refs/heads/new")
+		w.wantPush(w.gateway(), alice, "main", "new")
+	})
+}
+
+func TestARefThatWasFetchedAndPushedTakesOnePlace(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		alice, want := w.user("alice"), []string{"main"}
+		for i := range baseRefs {
+			name := fmt.Sprint("others/", 10+i)
+			w.wantFetch(w.gateway(), alice, byName(name), name)
+			w.gateway().Use(alice, []string{branches + name}).Save()
+			want = append(want, name)
+			time.Sleep(recentSpan)
+		}
+		w.wantPush(w.gateway(), alice, want...)
+	})
+}

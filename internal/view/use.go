@@ -46,13 +46,19 @@ func (v *Views) Drop(c Caller, ref string) *Change {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	at := slices.IndexFunc(w.members, func(h hint.Hint) bool { return h.Member == ref })
-	if at < 0 || clock.Now().Before(w.crowdedUntil) {
+	isRef := func(h hint.Hint) bool { return refOf(h) == ref }
+	var removals []hint.Hint
+	for _, h := range w.members {
+		if isRef(h) {
+			removals = append(removals, w.removal(h))
+		}
+	}
+	if removals == nil || clock.Now().Before(w.crowdedUntil) {
 		return nil // A later listing will find it absent, and discard it.
 	}
 	change := &Change{views: v, view: w}
-	change.hints.Store(&[]hint.Hint{w.removal(w.members[at])})
-	w.members = slices.Delete(slices.Clone(w.members), at, at+1)
+	change.hints.Store(&removals)
+	w.members = slices.DeleteFunc(slices.Clone(w.members), isRef)
 	return change
 }
 

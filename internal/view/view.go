@@ -22,7 +22,8 @@ const (
 	baseRefs   = 16
 	maxRefs    = 128
 	recentSpan = 5 * time.Minute
-	maxMembers = maxRefs + 2*servedSlots
+	// A ref may be a member twice: by its name, and as a guess.
+	maxMembers = 2*maxRefs + 2*servedSlots
 	// viewTTL is when an unused member is forgotten, so that users who have left take no space.
 	viewTTL = 90 * 24 * time.Hour
 	// tombstoneTTL outlasts the repair of a node that missed a removal.
@@ -146,8 +147,8 @@ func (w *view) checkCrowd(now time.Time) bool {
 func (w *view) holds(h hint.Hint, life time.Duration) bool {
 	return h.Stamp.Sub(w.readAt) < copyLife &&
 		slices.ContainsFunc(w.members[:min(len(w.members), baseRefs/2)], func(old hint.Hint) bool {
-			return old.Member == h.Member && slices.Equal(old.Value, h.Value) && h.Stamp.Sub(old.Stamp) < life &&
-				!old.Stamp.After(w.readAt)
+			return (old.Member == h.Member || old.Member == refOf(h)) && slices.Equal(old.Value, h.Value) &&
+				h.Stamp.Sub(old.Stamp) < life && !old.Stamp.After(w.readAt)
 		})
 }
 
@@ -247,11 +248,18 @@ func listed(members []hint.Hint, crowded bool) (shown []string, dropped []hint.H
 		limit = crowdRefs
 	}
 	shown = make([]string, 0, min(len(members), limit)+1) // with room for trunk
+	named := make([]string, 0, baseRefs)                  // the shown refs that are not guesses
 	for _, h := range members {
+		ref := refOf(h)
+		guessed := ref != h.Member
 		switch {
-		case !strings.HasPrefix(h.Member, allRefs):
+		case !strings.HasPrefix(ref, allRefs):
+		case guessed && slices.Contains(named, ref), !guessed && slices.Contains(shown, ref):
 		case len(shown) < baseRefs, len(shown) < limit && now.Sub(h.Stamp) < recentSpan:
-			shown = append(shown, h.Member)
+			shown = append(shown, ref)
+			if !guessed {
+				named = append(named, ref)
+			}
 		case !crowded:
 			dropped = append(dropped, h)
 		}
@@ -260,7 +268,7 @@ func listed(members []hint.Hint, crowded bool) (shown []string, dropped []hint.H
 }
 
 // shownTips reads the refs that a view shows, and returns the members that have dropped out of it. A ref
-// that does not exist takes no other's place, since a fetch adds a name before it knows whether there is such a ref.
+// that does not exist takes no other's place, since it may have been deleted, or its push refused.
 func shownTips(
 	members []hint.Hint, crowded bool, read func(refs []string) ([]ledger.Tip, error),
 ) (tips []ledger.Tip, dropped []hint.Hint, err error) {
@@ -280,9 +288,11 @@ func shownTips(
 	more, err := read(refsOf(older))
 	slices.SortFunc(more, byRef)
 	for _, h := range older {
-		if at, found := search(more, h.Member); found && room > 0 && !absent(more[at]) {
+		switch at, found := search(more, refOf(h)); {
+		case slices.ContainsFunc(tips, func(tip ledger.Tip) bool { return tip.Ref == refOf(h) }):
+		case found && room > 0 && !absent(more[at]):
 			tips, room = append(tips, more[at]), room-1
-		} else {
+		default:
 			dropped = append(dropped, h)
 		}
 	}
@@ -292,7 +302,7 @@ func shownTips(
 func refsOf(members []hint.Hint) []string {
 	refs := make([]string, len(members))
 	for i, h := range members {
-		refs[i] = h.Member
+		refs[i] = refOf(h)
 	}
 	return refs
 }
