@@ -79,7 +79,7 @@ func (a *arrears) nextCall() []byte {
 		a.entries, a.repaying, a.repaid = nil, false, time.Now()
 		return nil
 	}
-	req := putRequest{}.encode(pageBytes)
+	req := putRequest{}.encode(min(a.bytes, pageBytes))
 	for ; len(a.entries) > 0 && len(req) < pageBytes; a.entries = a.entries[1:] {
 		req = append(req, a.entries[0]...)
 		a.bytes -= len(a.entries[0])

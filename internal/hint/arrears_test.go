@@ -102,3 +102,29 @@ func TestAGlanceDoesNotRestOnANodeThatIsOwedHints(t *testing.T) {
 		return err == nil && gets.Load() >= 2
 	})
 }
+
+func TestHintsForASlowOwnerShareCalls(t *testing.T) {
+	t.Parallel()
+	c := nodestest.Start(t, nodestest.Config{Zones: "abcabc", Replicas: 3})
+	slow := c.Nodes[0]
+	var calls atomic.Int64
+	for _, n := range c.Nodes {
+		n.Server.Handle("hints.put", func(context.Context, []byte) ([]byte, error) {
+			if n == slow {
+				calls.Add(1)
+			}
+			return nil, nil
+		})
+	}
+	// On a busy machine, puts are hedged and postponed entries fall due.
+	rpctest.Eventually(t, "the slow owner is called seldom", func() bool {
+		store := client(c)
+		hint.JudgeSlow(store, slow.Addr)
+		calls.Store(0)
+		for _, h := range many() {
+			put(t, store, h)
+		}
+		store.Flush(t.Context())
+		return calls.Load() > 0 && calls.Load() < keys/10
+	})
+}

@@ -23,6 +23,8 @@ const (
 	maxPostponedBytes  = 32 << 10
 	delayPerNode       = 25 * time.Millisecond
 	minDelay, maxDelay = 250 * time.Millisecond, 5 * time.Second
+	// maxHandOffDelay has a demoted owner get what it missed before its demotion ends.
+	maxHandOffDelay = (demotionLife - demotionUse) / 2
 
 	// Every fetch by name writes a Visible hint, and those would be most of a cluster's calls. So, as in Nagle's
 	// algorithm, one leaves at once only if its node has not been called lately: within restPerNode for each node
@@ -42,6 +44,7 @@ type debt struct {
 	// postponed entries ride with the next call to the node. due is set while there are some.
 	postponed []byte
 	due       *time.Timer
+	dueAt     time.Time
 	// riders wait for the outcome of that call, and sent is when the last one left.
 	riders []func(error)
 	sent   time.Time
@@ -82,8 +85,9 @@ func (c *Client) restLeft(p *placement, items []*item) time.Duration {
 	return max(0, min(restPerNode*time.Duration(len(p.nodes)), maxCallRest)-time.Since(d.sent))
 }
 
-func (c *Client) sendLater(p *placement, node cluster.Node, entry []byte) {
-	c.sendWithin(min(max(minDelay, delayPerNode*time.Duration(len(p.nodes))), maxDelay), node, entry, nil)
+// postponement is how long an entry that no one waits for may wait for a call.
+func (p *placement) postponement() time.Duration {
+	return min(max(minDelay, delayPerNode*time.Duration(len(p.nodes))), maxDelay)
 }
 
 // sendWithin leaves entries for the next call to a node, and makes that call itself if none has left after a delay.
@@ -91,10 +95,11 @@ func (c *Client) sendLater(p *placement, node cluster.Node, entry []byte) {
 func (c *Client) sendWithin(delay time.Duration, node cluster.Node, entries []byte, done func(error)) {
 	d := c.debt(node.ID)
 	d.mu.Lock()
-	if d.due == nil {
-		d.due = time.AfterFunc(delay, func() { c.send(node, nil, false, func(error) {}) })
-	} else if done != nil && len(d.riders) == 0 {
+	if at := time.Now().Add(delay); d.due == nil {
+		d.due, d.dueAt = time.AfterFunc(delay, func() { c.send(node, nil, false, func(error) {}) }), at
+	} else if at.Before(d.dueAt) {
 		d.due.Reset(delay)
+		d.dueAt = at
 	}
 	if done != nil {
 		d.riders = append(d.riders, done)

@@ -88,13 +88,26 @@ func (c *Client) newItem(p *placement, h Hint) *item {
 	if h.Key.Kind.fleeting() && len(it.untried) > 0 {
 		it.glanced = it.untried[0].ID
 	}
-	chosen := it.untried[:min(len(it.untried), p.replicas)]
+	c.handOff(p, s, it.untried[:min(len(it.untried), p.replicas)], it.entry)
+	return it
+}
+
+// handOff sees that an entry reaches the owners that were not chosen for it. One that is merely slow gets the
+// entry with a later call, unless so many were passed over that a read might ask those alone.
+func (c *Client) handOff(p *placement, s shelf, chosen []cluster.Node, entry []byte) {
+	var passedOver []cluster.Node
 	for _, owner := range p.owners(s) {
 		if !slices.Contains(chosen, owner) {
-			c.owe(owner, it.entry)
+			passedOver = append(passedOver, owner)
 		}
 	}
-	return it
+	for _, owner := range passedOver {
+		if c.down(owner) || len(passedOver) >= p.quorum() {
+			c.owe(owner, entry)
+		} else {
+			c.sendWithin(min(p.postponement(), maxHandOffDelay), owner, entry, nil)
+		}
+	}
 }
 
 // put sends each item to as many nodes as it needs, and to more if those fail or are slow. Calls
@@ -162,7 +175,7 @@ func (c *Client) postpone(p *placement, items []*item) {
 	for _, it := range items {
 		rest := max(0, p.replicas-it.confirmed-it.pending)
 		for _, node := range it.untried[:min(rest, len(it.untried))] {
-			c.sendLater(p, node, it.entry)
+			c.sendWithin(p.postponement(), node, it.entry, nil)
 		}
 	}
 }
