@@ -44,3 +44,11 @@ millions reads the shard's records once for each 50,000.
 In a run of nine nodes, a node that was stopping waited out its whole patience in five removals of six. Its logs showed fetches of ids
 that do not exist, which had waited up to 59 s for a shared sweep. Those are now told to try again when the drain ends.
 Other requests get 20 s, and not 30, so a node with the usual drain is gone before Kubernetes would kill it.
+
+## What the next long runs showed
+
+On b275aee, `five-replicas` and `bucket` still failed `recovery`, for other reasons. Neither is mended by the changes above.
+
+- In `bucket`, a bit was flipped in a Pebble block of 1.6 MB, and the node took 28 s to report it. Before Pebble reports a bad checksum it
+  looks for the flipped bit, with up to 327,680 checksums of the whole block. We guess that the block held one large set of hints.
+- In `five-replicas`, five nodes had joined five on a machine of 8 cores. After 30 s every node was still refilling, and two groups were still moving members.
