@@ -107,7 +107,8 @@ func newPair(t *testing.T) *pair {
 
 	node := func(c *pushtest.Cluster, self cluster.NodeID, server *rpc.Server, floor func() int64) http.Handler {
 		config := p.Config
-		config.Views, config.Fetcher = view.New(c.Store, p.Catalog, client.Alive), fetch.New(c.Store, fetch.Config{})
+		config.Views = view.New(c.Store, p.Catalog, func(cluster.ShardID) bool { return false })
+		config.Fetcher = fetch.New(c.Store, fetch.Config{})
 		config.PolicyFloor = floor
 		config.Homes = &home.Homes{
 			Catalog: homeCatalog{p.Catalog, listener.Addr().String()}, Ledger: c.Store.Ledger, Client: client, Server: server, Self: self,

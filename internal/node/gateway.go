@@ -37,7 +37,7 @@ func (n *node) startGateway(context.Context) error {
 	gate := gateway.New(gateway.Config{
 		Quotas:      quotas,
 		Catalog:     n.catalog.Catalog,
-		Views:       view.New(n.history, n.catalog, n.client.Alive),
+		Views:       view.New(n.history, n.catalog, n.refs.Down),
 		Pusher:      pusher,
 		PolicyFloor: n.refs.PolicyFloor,
 		Homes:       homes,

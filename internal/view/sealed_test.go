@@ -90,7 +90,7 @@ func (d dawdler) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, 
 
 func TestNoSealHidesATagFromAWriterThatWasPaused(t *testing.T) {
 	inWorld(t, 0, func(w *world) {
-		gateway := func() *Views { return New(w.Gateway(dawdler{w.Refs}, w.Packs).Store, w, w.alive) }
+		gateway := func() *Views { return New(w.Gateway(dawdler{w.Refs}, w.Packs).Store, w, w.isDown) }
 		readers := []*Views{gateway(), gateway()}
 		ctx, stop := context.WithCancel(w.t.Context())
 		var reading, writing sync.WaitGroup

@@ -17,9 +17,9 @@ const (
 	// change of leader, because leaving a ref out can cost its owner a refused push.
 	patience = 750 * time.Millisecond
 	// A shard that is down is probed in the background, and no listing waits for it until it answers, or
-	// until maxSuspicion has passed.
+	// until maxSkip has passed.
 	probeInterval = 50 * time.Millisecond
-	maxSuspicion  = 5 * time.Minute
+	maxSkip       = 5 * time.Minute
 )
 
 // tips reads the tips of refs, and gives an Err to those whose shard is down. A shard that is only slow is
@@ -36,11 +36,11 @@ func (v *Views) tips(ctx context.Context, repo cluster.RepoID, refs []string) ([
 	tips := make([]ledger.Tip, 0, len(refs)+1)
 	for refs = slices.Clone(refs); ctx.Err() == nil; {
 		refs = slices.DeleteFunc(refs, func(ref string) bool {
-			_, suspected := v.suspected.Load(shardOf(state, repo, ref))
-			if suspected {
+			_, skipped := v.skipped.Load(shardOf(state, repo, ref))
+			if skipped {
 				tips = append(tips, ledger.Tip{Ref: ref, Err: refstore.ErrUnavailable})
 			}
-			return suspected
+			return skipped
 		})
 		if len(refs) == 0 {
 			break
@@ -56,7 +56,7 @@ func (v *Views) tips(ctx context.Context, repo cluster.RepoID, refs []string) ([
 					again = append(again, tip.Ref)
 					continue
 				}
-				v.suspect(shard, repo, tip.Ref)
+				v.skipUntilBack(shard, repo, tip.Ref)
 			}
 			tips = append(tips, tip)
 		}
@@ -77,18 +77,6 @@ func (v *Views) whileUp(ctx context.Context, repo cluster.RepoID, refs []string)
 	return ctx, func() { watch.Stop(); cancel() }
 }
 
-// isDown reports whether too few of a shard's members are alive to make a quorum.
-func (v *Views) isDown(shard cluster.ShardID) bool {
-	state, living := v.catalog.State(), 0
-	members := state.Shards[shard].Members
-	for _, id := range members {
-		if v.alive(state.Nodes[id].Addr) {
-			living++
-		}
-	}
-	return living <= len(members)/2
-}
-
 // neededTips reads the tips of refs that the caller cannot do without.
 func (v *Views) neededTips(ctx context.Context, repo cluster.RepoID, refs []string) ([]ledger.Tip, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
@@ -106,14 +94,14 @@ func shardOf(state *cluster.State, repo cluster.RepoID, ref string) cluster.Shar
 	return state.Owners[refstore.Key{Kind: refstore.KindRef, Repo: repo, Name: ref}.Slot()]
 }
 
-// suspect marks a shard as down until it answers for ref.
-func (v *Views) suspect(shard cluster.ShardID, repo cluster.RepoID, ref string) {
-	if _, known := v.suspected.LoadOrStore(shard, true); known {
+// skipUntilBack has listings do without a shard until it answers for ref.
+func (v *Views) skipUntilBack(shard cluster.ShardID, repo cluster.RepoID, ref string) {
+	if _, known := v.skipped.LoadOrStore(shard, true); known {
 		return
 	}
 	go func() {
-		defer v.suspected.Delete(shard)
-		for until := time.Now().Add(maxSuspicion); time.Now().Before(until); time.Sleep(probeInterval) {
+		defer v.skipped.Delete(shard)
+		for until := time.Now().Add(maxSkip); time.Now().Before(until); time.Sleep(probeInterval) {
 			ctx, cancel := detached(readTimeout)
 			err := v.ledger.Tips(ctx, repo, []string{ref})[0].Err
 			cancel()

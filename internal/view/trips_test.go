@@ -14,7 +14,7 @@ import (
 // distantGateway is a gateway whose every read of refs, and every call to the hints, takes some time. A write
 // takes effect only at the end of that.
 func (w *world) distantGateway(refs, hints time.Duration) *Views {
-	v := New(w.Gateway(distantRefs{shardedStore{w.Refs, w}, refs}, w.Packs).Store, w, w.alive)
+	v := New(w.Gateway(distantRefs{shardedStore{w.Refs, w}, refs}, w.Packs).Store, w, w.isDown)
 	v.hints = distantHints{w.Hints, hints}
 	return v
 }

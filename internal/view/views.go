@@ -61,20 +61,20 @@ type Views struct {
 	ledger  *ledger.Ledger
 	hints   hint.Store
 	catalog Catalog
-	alive   func(addr string) bool
+	isDown  func(cluster.ShardID) bool
 	// minCeiling is minCeilingRefs, except in tests.
 	minCeiling int
 
 	repos  *otter.Cache[cluster.RepoID, *repoState]
 	copies copies
-	// suspected holds the id of each shard that was down the last time it was asked.
-	suspected sync.Map
+	// skipped holds the id of each shard that failed the last read, so that one listing waits for it and not each.
+	skipped sync.Map
 }
 
-// New returns Views over a cluster's stores. Alive is this node's judgement of a peer.
-func New(store *history.Store, catalog Catalog, alive func(addr string) bool) *Views {
+// New returns Views over a cluster's stores. IsDown is the ref store's judgement of a shard.
+func New(store *history.Store, catalog Catalog, isDown func(cluster.ShardID) bool) *Views {
 	return &Views{
-		history: store, ledger: store.Ledger, hints: store.Hints, catalog: catalog, alive: alive, minCeiling: minCeilingRefs,
+		history: store, ledger: store.Ledger, hints: store.Hints, catalog: catalog, isDown: isDown, minCeiling: minCeilingRefs,
 		repos: otter.Must(&otter.Options[cluster.RepoID, *repoState]{
 			MaximumWeight: maxCachedRefs,
 			Weigher:       func(_ cluster.RepoID, s *repoState) uint32 { return uint32(repoWeightRefs + s.listedRefs.Load()) },

@@ -89,13 +89,13 @@ func (w *world) setPolicy(edit func(*cluster.Listing)) {
 }
 
 func (w *world) gateway() *Views {
-	return New(w.Gateway(shardedStore{w.Refs, w}, w.Packs).Store, w, w.alive)
+	return New(w.Gateway(shardedStore{w.Refs, w}, w.Packs).Store, w, w.isDown)
 }
 
-func (w *world) alive(addr string) bool {
+func (w *world) isDown(shard cluster.ShardID) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return addr != fmt.Sprint(w.down)
+	return shard == w.down
 }
 
 func (w *world) user(name string) Caller {

@@ -6,6 +6,7 @@ import (
 
 	"coppice.dev/coppice/internal/auth"
 	"coppice.dev/coppice/internal/catalog"
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/fetch"
 	"coppice.dev/coppice/internal/gateway"
 	"coppice.dev/coppice/internal/git/object"
@@ -31,7 +32,7 @@ func New(t testing.TB, c *pushtest.Cluster) *Gateway {
 	g := &Gateway{Cluster: c, Client: pushtest.NewClient(), t: t, Gateway: gateway.New(gateway.Config{
 		Catalog: roots,
 		Quotas:  quota.NewMeter(roots),
-		Views:   view.New(c.Store, roots, func(string) bool { return true }),
+		Views:   view.New(c.Store, roots, func(cluster.ShardID) bool { return false }),
 		Pusher:  c.Pusher,
 		Lander:  land.New(land.Config{Store: c.Store, Pusher: c.Pusher, Catalog: roots}),
 		Fetcher: fetch.New(c.Store, fetch.Config{}),

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/rpc"
 	"coppice.dev/coppice/internal/wait"
 )
@@ -25,7 +26,26 @@ const (
 	// outageTimeout is how long a call waits for a shard whose searches have all failed for longer than
 	// patience. It is a circuit breaker: a request may ask a shard several times, and holds a slot meanwhile.
 	outageTimeout = 250 * time.Millisecond
+	// downAfter is how long a shard's searches must fail for it to be down. It outlasts an election with a split vote.
+	downAfter = 1500 * time.Millisecond
 )
+
+// Down reports whether a shard has no quorum: most of its members are not alive, or none has been able to answer
+// for a while. It is for a caller that is waiting for the shard, and could do without it.
+func (c *Client) Down(id cluster.ShardID) bool {
+	state, living := c.catalog.State(), 0
+	members := state.Shards[id].Members
+	for _, member := range members {
+		if c.calls.Alive(state.Nodes[member].Addr) {
+			living++
+		}
+	}
+	s := c.shard(id)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.wanted = time.Now()
+	return living <= len(members)/2 || !s.failing.IsZero() && time.Since(s.failing) > downAfter
+}
 
 // locate returns the address of a member that can answer, and waits for one if none is known.
 func (s *shard) locate(ctx context.Context) (string, error) {

@@ -95,3 +95,30 @@ func (*loneMember) Start(_ string, _ rpc.Method, _ []byte, done func([]byte, err
 }
 
 func (m *loneMember) Alive(addr string) bool { return m.Healthy(addr) }
+
+// livingMember answers pings, whether or not it has a quorum.
+type livingMember struct{ *loneMember }
+
+func (livingMember) Alive(string) bool { return true }
+
+func TestAShardOfLivingMembersIsDownOnceItHasLongHadNoQuorum(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		member := livingMember{new(loneMember)}
+		c := NewClient(member, member)
+		member.down.Store(true)
+		go c.shard(1).call(t.Context(), methodRead, nil, func(*message.Codec) {})
+		time.Sleep(downAfter / 2)
+		if c.Down(1) {
+			t.Error("an election was taken for an outage")
+		}
+		time.Sleep(downAfter)
+		if !c.Down(1) {
+			t.Error("the shard is not down")
+		}
+		member.down.Store(false)
+		time.Sleep(searchTimeout)
+		if c.Down(1) {
+			t.Error("the shard is still down after its return")
+		}
+	})
+}
