@@ -121,8 +121,8 @@ type Lander struct {
 	config  Config
 	queues  queues
 	patches *patchCache
-	// letDown holds when each node's queue last failed a change, by cluster.NodeID.
-	letDown sync.Map
+	// queueFailures holds when each node's queue last failed a change, by cluster.NodeID. The node may be Healthy.
+	queueFailures sync.Map
 	// wasteful holds when each credential last had a costly change refused in a queue.
 	wasteful *otter.Cache[string, time.Time]
 }
@@ -243,7 +243,7 @@ func (l *Lander) firstVerdict(ctx context.Context, c *change) (_ push.Result, pa
 		case <-time.After(patience + transferTime(message)):
 		}
 		passedOver = append(passedOver, o)
-		l.letDown.Store(node.ID, time.Now())
+		l.queueFailures.Store(node.ID, time.Now())
 	}
 	return l.enqueue(ctx, c), passedOver
 }
@@ -279,7 +279,7 @@ func transferTime(message []byte) time.Duration {
 // trusts reports whether a node's queue is worth trying. One that answers calls may yet be unable to
 // land anything, as when its own calls get no replies.
 func (l *Lander) trusts(node cluster.Node) bool {
-	when, failed := l.letDown.Load(node.ID)
+	when, failed := l.queueFailures.Load(node.ID)
 	return (!failed || time.Since(when.(time.Time)) > distrustSpan) && l.config.Client.Healthy(node.Addr)
 }
 

@@ -17,7 +17,7 @@ const (
 	// callTimeout bounds a call to a node that answers pings but whose disk hangs.
 	callTimeout = 10 * time.Second
 	// A node that is full is chosen last for a while.
-	shunFor = 2 * time.Second
+	fullFor = 2 * time.Second
 	// deleteGrace is how long a deletion waits for a node that falls silent meanwhile.
 	deleteGrace = time.Second
 )
@@ -38,15 +38,15 @@ type Client struct {
 // load is what a Client has lately asked of a node, and how that went.
 type load struct {
 	// backlog is the bytes of small packs that the node has yet to confirm.
-	backlog   atomic.Int64
-	shunnedAt atomic.Pointer[time.Time]
+	backlog atomic.Int64
+	fullAt  atomic.Pointer[time.Time]
 }
 
-func (l *load) shun() { l.shunnedAt.Store(new(time.Now())) }
+func (l *load) noteFull() { l.fullAt.Store(new(time.Now())) }
 
-func (l *load) shunned() bool {
-	at := l.shunnedAt.Load()
-	return at != nil && time.Since(*at) < shunFor
+func (l *load) full() bool {
+	at := l.fullAt.Load()
+	return at != nil && time.Since(*at) < fullFor
 }
 
 // NewClient returns the Client of the node self.
@@ -81,7 +81,7 @@ func (c *Client) call(ctx context.Context, node cluster.Node, m rpc.Method, req 
 // learn is blame, and remembers a node that is full.
 func (c *Client) learn(node cluster.Node, err error) error {
 	if errors.Is(err, packstore.ErrFull) {
-		c.load(node.ID).shun()
+		c.load(node.ID).noteFull()
 	}
 	return blame(node, err)
 }

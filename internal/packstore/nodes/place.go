@@ -115,7 +115,7 @@ func (c *Client) willing(n cluster.Node) bool { return !c.calls.Slow(n.Addr) && 
 
 // unable reports whether a node is not worth trying even for want of another, as a slow one is.
 func (c *Client) unable(n cluster.Node) bool {
-	return !c.calls.Alive(n.Addr) || c.load(n.ID).shunned()
+	return !c.calls.Alive(n.Addr) || c.load(n.ID).full()
 }
 
 // extend adds the best nodes to some holders, until there are size of them or no more.

@@ -111,7 +111,6 @@ func (s *stream) offer(f *feed, req []byte) {
 		}
 		if others, _ := s.alive(f); s.layout.durable(others) {
 			f.drop()
-			s.client.load(f.node.ID).shun()
 			// It is not waited for: this node's own disk may be what hangs.
 			s.feeds = slices.DeleteFunc(slices.Clone(s.feeds), func(g *feed) bool { return g == f })
 			return
