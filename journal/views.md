@@ -46,3 +46,15 @@ that is asked for by name is always read. Branches are never listed from a copy.
 The gateway added `symref=HEAD:...` to a version 0 advertisement whose writer added one too. Git before 2.40.1 loops
 for ever on two, allocating as it goes, and took the development machine's memory with it. No test of the parts could
 see that; the first with stock Git did.
+
+## Names that a fetch guesses
+
+A fetch by name writes the view beside its read, so it adds names that may not exist. A review found that 144 of them filled
+the members that are read, and hid the user's own branch. The fetch now withdraws a name that it did not find.
+
+Removing the ref's own member would have been less code. But a push writes the view before it commits, so a fetch of the same
+name at that moment would remove what the push had written. A guess is therefore a member of its own. What is left: removals
+count towards a stored set's 4,096 members until they expire, a minute later.
+
+A guess has one copy until the writer's next call to the other owners. A second copy at once would cost a call for each
+fetch, and a reader cannot know which gateway holds the rest. So one node's death can still lose it, as `docs/users.md` says.
