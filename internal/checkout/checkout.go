@@ -117,8 +117,8 @@ func (c *Checkout) mark(ctx context.Context, roots []address, sizeLimit int64) e
 		case !sound:
 			return c.errDamaged()
 		case r.kind.hasChildren():
-			for i := range r.length {
-				stack = append(stack, c.child(&r, r.length-1-i))
+			if stack, sound = c.appendChildren(stack, &r); !sound {
+				return c.errDamaged()
 			}
 		case int64(r.size) >= sizeLimit:
 			continue

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -92,7 +93,7 @@ type generation struct {
 	maxBytes      int64
 	born          time.Time
 	rows, entries *os.File
-	// mapped is the file of rows. The collector unmaps it, so whatever reads it must keep the generation alive.
+	// mapped is the file of rows. The collector unmaps it, so whatever reads it must defer survive.
 	mapped []byte
 	// damaged is set once a read or a write has failed. The next clone then starts another generation.
 	damaged atomic.Bool
@@ -184,6 +185,7 @@ func (r *row) bytes() int64 {
 
 // row reads a row, and reports whether it is sound.
 func (g *generation) row(at address) (r row, sound bool) {
+	defer g.survive(debug.SetPanicOnFault(true))
 	b := g.mapped[:min(g.rowsBytes.Load(), maxRowsBytes)]
 	if b = b[min(int(at)*alignBytes, len(b)):]; len(b) >= headerBytes {
 		r = row{
@@ -197,15 +199,31 @@ func (g *generation) row(at address) (r row, sound bool) {
 	if !sound {
 		g.damaged.Store(true)
 	}
-	runtime.KeepAlive(g)
 	return r, sound
 }
 
-// child returns the address of one child of a sound row.
-func (g *generation) child(r *row, i uint32) address {
-	at := le.Uint32(g.mapped[int(r.address)*alignBytes+headerBytes+int(i)*childBytes:])
+// appendChildren appends the addresses of a sound row's children, last first, and reports whether it could read them.
+func (g *generation) appendChildren(to []address, r *row) (_ []address, sound bool) {
+	defer g.survive(debug.SetPanicOnFault(true))
+	children := g.mapped[int(r.address)*alignBytes+headerBytes:]
+	for i := int(r.length) - 1; i >= 0; i-- {
+		to = append(to, address(le.Uint32(children[i*childBytes:])))
+	}
+	return to, true
+}
+
+// survive is deferred by whatever reads the mapped file. A disk that fails to read a page raises a signal, which
+// would otherwise end the process.
+func (g *generation) survive(panickedOnFault bool) {
+	debug.SetPanicOnFault(panickedOnFault)
+	switch fault := recover(); fault.(type) {
+	case nil:
+	case interface{ Addr() uintptr }:
+		g.damaged.Store(true)
+	default:
+		panic(fault)
+	}
 	runtime.KeepAlive(g)
-	return address(at)
 }
 
 // verify reports whether some bytes are a row's entry.

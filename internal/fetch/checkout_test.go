@@ -223,3 +223,18 @@ func TestPartialFetchLeansOnNoTreeOfACheckout(t *testing.T) {
 	}
 	c.fetch(protocol.FetchRequest{Wants: []object.ID{tree, w.tips[trunk]}})
 }
+
+// To read past the end of a mapped file raises the same signal as a disk that fails to read.
+func TestStartsOutliveACacheThatCannotBeRead(t *testing.T) {
+	w, dir := newWorld(t, 0), t.TempDir()
+	w.wideTrunk()
+	w.restart(dir, checkout.DefaultBytes)
+	w.start(trunk, "", 1)
+	for _, path := range must(filepath.Glob(filepath.Join(dir, "*.rows"))) {
+		if err := os.Truncate(path, 0); err != nil {
+			t.Fatal(err)
+		}
+	}
+	w.start(trunk, "", 1)
+	w.start(trunk, "", 1)
+}
