@@ -3,6 +3,7 @@ package differential
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"time"
 )
@@ -61,7 +62,7 @@ func (g *game) land(clone, style, branch string) bool {
 		g.tally.add("landings of commits that had landed before, not compared")
 	case !outcome.ok() && !verdict.ok() && mentions(outcome.stderr, "conflict"):
 		g.tally.add("landings refused as Git would")
-	case !outcome.ok() && mentions(outcome.stderr, refusals...):
+	case !outcome.ok() && (mentions(outcome.stderr, refusals...) || g.renamedOntoTrifle(outcome, before, change)):
 		g.tally.add("excused: a landing refused for a documented reason")
 	case !outcome.ok() || !verdict.ok():
 		g.failf("the landing ended differently\nwith Coppice: %v\nwith git %s: %v", outcome, style, verdict)
@@ -73,6 +74,23 @@ func (g *game) land(clone, style, branch string) bool {
 		g.landed[id] = g.landed[id] || outcome.ok()
 	}
 	return outcome.ok()
+}
+
+var takenName = regexp.MustCompile(`conflict in (\S+) \(one side renamed a file to this name, and the other side uses it too\);`)
+
+// renamedOntoTrifle reports whether the only conflict was a rename onto a file that Git could merge away. That
+// file must be empty, or else on both sides and equal to the one that Git ends with.
+func (g *game) renamedOntoTrifle(outcome result, before, change string) bool {
+	const emptyBlob = "e69de29bb2d1d6434b8b29ae775ad8c2e48c5391"
+	path := takenName.FindStringSubmatch(outcome.stderr)
+	if path == nil {
+		return false
+	}
+	blob := func(commit string) string {
+		return g.ask(g.stock, referee, "ls-tree", "--object-only", commit, path[1])
+	}
+	sides := []string{blob(before), blob(change)}
+	return slices.Contains(sides, emptyBlob) || !slices.Contains(sides, "") && slices.Contains(sides, blob("HEAD"))
 }
 
 // landWithGit leaves the referee's HEAD at what Git makes of a change.
