@@ -136,3 +136,18 @@ Both servers caused the same lazy fetches, and none was refused.
   three steps, a node's first depth-1 fetch from 4,000 behind took 3.7 s, and later ones 0.4. Stock Git took 8.4.
 - A folder that is copied from far away is sent whole, if more trees lie between than it has objects.
 - Positions that `mend` rebuilds have neither flag, and are compared. `fsck` checks both flags, by repeating the push's comparison.
+
+## What a second reader found
+
+Stock Git fetched from one node and from Git's own server, with a depth-1 clone of 320 files that took 3.5 MB.
+
+| | kB before | After | Git's |
+|---|---|---|---|
+| A quarter of the files deleted, and that reverted | 867 | 141 | under 1 |
+| `--deepen` past the second version of every file | 3,276 | 17 | 17 |
+| A merge of a branch that forked before the boundary | not measured | 4,439 | 1,897 |
+| `--unshallow` | not measured | 4,469 | 6 |
+
+The walk compared a commit only with its parents, and never tried a delta for an entry that is stored whole. Both are mended.
+The last two rows are not: history from its start goes as it is stored, with each file's first version whole, while Git
+makes deltas against the client's checkout. To do the same would mean comparing the trees of every old commit.

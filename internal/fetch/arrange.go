@@ -63,15 +63,17 @@ func (p *picker) baseOf(ctx context.Context, e history.Entry) (object.ID, error)
 }
 
 // place adds a pick to the plan. It copies the entry if the client will have its base, and otherwise has it
-// encoded against what stood at its path before.
+// encoded against what stood at its path before. So it does with a whole entry that is older than that version,
+// as when a clone is deepened: the push that stored the entry had no chance to try that base.
 func (p *picker) place(e *pick) {
+	canEncode := p.canLeanOn(e.old, e.Type) && p.depths[e.old] < maxNewDepth
 	switch {
-	case e.base.IsZero() || p.canLeanOn(e.base, e.Type):
+	case e.base.IsZero() && !(canEncode && mayInclude(p.removals.parents, e.Entry)) || p.canLeanOn(e.base, e.Type):
 		p.copyEntry(e.Entry, e.base)
 		if depth := p.depths[e.base]; depth > 0 {
 			p.depths[e.ID] = depth + 1
 		}
-	case p.canLeanOn(e.old, e.Type) && p.depths[e.old] < maxNewDepth:
+	case canEncode:
 		p.encode(encoding{scope: e.scope, id: e.ID, base: e.old})
 		p.depths[e.ID] = p.depths[e.old] + 1
 	default:

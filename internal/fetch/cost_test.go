@@ -289,3 +289,68 @@ func TestDistanceAloneDoesNotSpendTheBudgetOfAShallowFetch(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// Each of these fetches is of commits that add what the client has checked out.
+func TestShallowFetchDoesNotResendTheClientsCheckout(t *testing.T) {
+	folder := func(name string) (added, removed pushtest.Files) {
+		added, removed = pushtest.Files{}, pushtest.Files{}
+		for i := range 20 {
+			path := fmt.Sprintf("%s/%d/%d", name, i%3, i)
+			added[path], removed[path] = noise(5000+i), ""
+		}
+		return added, removed
+	}
+	added, removed := folder("src")
+	elsewhere, _ := folder("lib")
+	fetch.SetResendAllowance(t, 200)
+	for name, next := range map[string]func(w *world, fork object.ID) (flags []string){
+		"deepened": func(*world, object.ID) []string { return []string{"--deepen=2"} },
+		"restored": func(w *world, _ object.ID) []string {
+			w.commit(trunk, removed, w.tips[trunk])
+			w.commit(trunk, added, w.edit(trunk, "README", 1))
+			return nil
+		},
+		"restored elsewhere": func(w *world, _ object.ID) []string {
+			w.commit(trunk, elsewhere, w.commit(trunk, removed, w.tips[trunk]))
+			return nil
+		},
+		"merged around the boundary": func(w *world, fork object.ID) []string {
+			side := w.author.Commit(pushtest.Files{"side": "1"}, fork)
+			w.push(trunk, w.author.Commit(pushtest.Files{"side": "1"}, w.tips[trunk], side), w.tips[trunk])
+			return nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if !usualLimits && strings.HasPrefix(name, "merged") {
+				t.Skip("a long start of history is copied as it lies")
+			}
+			w := newWorld(t, 0)
+			w.edit(trunk, "README", 0)
+			fork := w.commit(trunk, added, w.edit(trunk, "second", 0))
+			w.edit(trunk, "third", 0)
+			tw := w.newTwins(w.serveHTTP(), "2")
+			tw.mirror()
+			tw.measureFetch("--depth=1")
+			flags := next(w, fork)
+			tw.mirror()
+			tw.measureFetch(flags...)
+		})
+	}
+}
+
+// The first version of a file is stored whole, and the client's version as a delta against it.
+func TestDeepeningSendsFirstVersionsAsDeltasAgainstTheClients(t *testing.T) {
+	w := newWorld(t, 0)
+	w.edit(trunk, "README", 0)
+	for version := range 2 {
+		files := pushtest.Files{}
+		for i := range 20 {
+			files[fmt.Sprint("src/", i)] = noise(900+i) + fmt.Sprint(version)
+		}
+		w.commit(trunk, files, w.tips[trunk])
+	}
+	tw := w.newTwins(w.serveHTTP(), "2")
+	tw.mirror()
+	tw.measureFetch("--depth=1")
+	tw.measureFetch("--deepen=1")
+}

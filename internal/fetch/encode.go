@@ -38,6 +38,11 @@ func (e *encoding) key() checkout.Key {
 	return checkout.Key{Repo: e.scope[0].Line.Repo().ID, ID: e.id, Base: e.base}
 }
 
+// isCopied reports whether the stored entry is the one to send, since it is whole and no delta will be tried.
+func (e *encoding) isCopied(stored history.Entry) bool {
+	return stored.Depth == 0 && (e.base.IsZero() || stored.Size > history.MaxCachedObjectBytes)
+}
+
 // encoder makes the entries that cannot be copied, and keeps them for the next client.
 type encoder struct {
 	cache      *checkout.Cache
@@ -71,7 +76,7 @@ func (s *sender) writeEncoded(ctx context.Context, e *encoding) error {
 	switch {
 	case err != nil:
 		return err
-	case entry == nil && stored.Depth == 0:
+	case entry == nil && e.isCopied(stored):
 		return stored.Copy(ctx, s.out)
 	case entry == nil:
 		return s.writeLarge(ctx, e, stored)
@@ -122,8 +127,8 @@ func (n *encoder) entry(ctx context.Context, e *encoding, buffer []byte) ([]byte
 		return entry, history.Entry{}, nil
 	}
 	stored, err := e.scope.Entry(ctx, e.id)
-	if err != nil || stored.Depth == 0 && stored.End-stored.Offset > maxCachedEntryBytes ||
-		stored.Depth > 0 && stored.Size > smallObjectBytes {
+	if err != nil || e.isCopied(stored) && stored.End-stored.Offset > maxCachedEntryBytes ||
+		!e.isCopied(stored) && stored.Size > smallObjectBytes {
 		return nil, stored, err
 	}
 	select {
@@ -147,10 +152,10 @@ func (n *encoder) cachedOrEncoded(ctx context.Context, e *encoding, stored histo
 }
 
 func (e *encoding) encode(ctx context.Context, stored history.Entry, dst []byte) ([]byte, error) {
-	if stored.Depth > 0 {
+	if !e.isCopied(stored) {
 		objectsEncoded.Inc()
 	}
-	if stored.Depth > 0 && !e.base.IsZero() && stored.Size <= history.MaxCachedObjectBytes {
+	if !e.base.IsZero() && stored.Size <= history.MaxCachedObjectBytes {
 		base, err := e.scope.Entry(ctx, e.base)
 		if err != nil {
 			return nil, err

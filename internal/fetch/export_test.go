@@ -21,6 +21,9 @@ func SetCopyMemory(t *testing.T, ids int64) {
 	setLimit(t, &fewIndexedLines, 1)
 }
 
+// SetResendAllowance sets how many bytes a walk sends before it finds out whether the client has them.
+func SetResendAllowance(t *testing.T, bytes int64) { setLimit(t, &resendAllowanceBytes, bytes) }
+
 func setLimit[T any](t *testing.T, limit *T, value T) {
 	usual := *limit
 	*limit = value

@@ -38,36 +38,39 @@ func (r *removals) push(next removal) {
 	}
 }
 
-// mayInclude reports whether an entry is old enough to be in a parent's tree.
-func (r *removals) mayInclude(e history.Entry) bool {
-	for _, parent := range r.parents {
-		if e.Position <= parent.Needs.At(e.Line.ID) {
-			return true
-		}
-	}
-	return false
+// mayInclude reports whether an entry is old enough to be in the tree of one of some commits.
+func mayInclude(commits []history.Root, e history.Entry) bool {
+	return slices.ContainsFunc(commits, func(c history.Root) bool { return e.Position <= c.Needs.At(e.Line.ID) })
 }
 
-// wasMoved reports whether the client will have an object from another path. It gives up before it
-// could make the walk too long.
+// wasMoved reports whether the client will have an object from another path.
 func (p *picker) wasMoved(ctx context.Context, scope history.Scope, e history.Entry) (bool, error) {
-	r := &p.removals
-	for r.mayInclude(e) && p.fates[e.ID] == unmet && len(r.queue) > 0 && len(p.fates) < maxPicks/2 {
-		next := r.queue[0]
-		r.queue = r.queue[1:]
-		count, err := p.ownRemoved(ctx, scope, next)
+	if !mayInclude(p.removals.parents, e) {
+		return false, nil
+	}
+	err := p.ownRemovals(ctx, scope, &p.removals, e.ID)
+	return p.fates[e.ID] == owned, err
+}
+
+// ownRemovals goes on with a comparison until it meets an object, or to its end if that is zero. It gives up
+// before it could make the walk too long.
+func (p *picker) ownRemovals(ctx context.Context, scope history.Scope, r *removals, until object.ID) error {
+	for (until.IsZero() || p.fates[until] == unmet) && len(r.queue) > 0 && len(p.fates) < maxPicks/2 {
+		count, err := p.ownRemoved(ctx, scope, r)
 		for ; count > 0 && err == nil; count-- {
 			err = p.share.spend(ctx) // It may wait, so the trees have been let go.
 		}
 		if err != nil {
-			return false, err
+			return err
 		}
 	}
-	return p.fates[e.ID] == owned, nil
+	return nil
 }
 
-// ownRemoved notes that the client will have the entries which a tree has lost, and counts them.
-func (p *picker) ownRemoved(ctx context.Context, scope history.Scope, r removal) (count int, _ error) {
+// ownRemoved notes that the client will have the entries which the next tree has lost, and counts them.
+func (p *picker) ownRemoved(ctx context.Context, scope history.Scope, all *removals) (count int, _ error) {
+	r := all.queue[0]
+	all.queue = all.queue[1:]
 	old, err := scope.Load(ctx, r.old)
 	var now []byte
 	if err == nil && !r.now.IsZero() {
@@ -91,7 +94,7 @@ func (p *picker) ownRemoved(ctx context.Context, scope history.Scope, r removal)
 			if len(nows) > 0 {
 				next.now = nows[0].ID
 			}
-			p.removals.push(next)
+			all.push(next)
 		}
 		return nil
 	})
@@ -110,7 +113,7 @@ func (p *picker) dropCopies(ctx context.Context, scope history.Scope) error {
 	var suspects int
 	var bytes int64
 	for _, e := range slices.Backward(p.picks) {
-		if e.old.IsZero() && p.removals.mayInclude(e.Entry) {
+		if e.old.IsZero() && mayInclude(p.removals.parents, e.Entry) {
 			suspects, bytes = suspects+1, bytes+e.Size
 		} else if !e.old.IsZero() && e.Type == object.TypeTree {
 			queue = append(queue, e.old)

@@ -48,6 +48,7 @@ type picker struct {
 	pending []child
 	// removals are those of the commit whose tree is being walked.
 	removals removals
+	resends  resends
 	encoder  *encoder
 }
 
@@ -176,6 +177,9 @@ func (p *picker) pickChild(ctx context.Context, scope history.Scope, c child) er
 		return err
 	}
 	if moved, err := p.wasMoved(ctx, scope, e); moved || err != nil {
+		return err
+	}
+	if restored, err := p.wasRestored(ctx, scope, e, len(olds) == 0); restored || err != nil {
 		return err
 	}
 	if p.add(e, scope, cmp.Or(olds...)); t == object.TypeBlob {

@@ -114,6 +114,7 @@ func (s *session) newWalker(b *boundary) *walker {
 			w.references = append(w.references, root)
 		}
 	}
+	w.resends.commits = w.references
 	return w
 }
 
@@ -277,12 +278,8 @@ func (w *walker) pickRoot(ctx context.Context, root history.Root) error {
 	}
 	if len(parents) == 0 {
 		parents = w.addReference(root)
-		for _, reference := range parents {
-			more, err := reference.Closure(ctx)
-			if err != nil {
-				return err
-			}
-			scope = append(scope, more...)
+		if scope, err = withClosures(ctx, scope, parents); err != nil {
+			return err
 		}
 	}
 	if len(parents) == 0 {
@@ -291,6 +288,18 @@ func (w *walker) pickRoot(ctx context.Context, root history.Root) error {
 		}
 	}
 	return w.pickCommit(ctx, scope, root, parents)
+}
+
+// withClosures appends to a scope all that some roots reach.
+func withClosures(ctx context.Context, scope history.Scope, roots []history.Root) (history.Scope, error) {
+	for _, root := range roots {
+		closure, err := root.Closure(ctx)
+		if err != nil {
+			return nil, err
+		}
+		scope = append(scope, closure...)
+	}
+	return scope, nil
 }
 
 // rootHeap gives out roots in the opposite order to that in which they are stored.
