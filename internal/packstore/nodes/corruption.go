@@ -3,6 +3,7 @@ package nodes
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
@@ -37,13 +38,14 @@ func (d *Disk) containCorruption(ctx context.Context) {
 			return
 		case info := <-d.corrupt:
 			// A read that began before the cut may report the table again. A second cut would take the
-			// copies that were repaired since.
-			if info.Path == last {
+			// copies that were repaired since. But a cut may split a file into two tables, so its path is not enough.
+			table := fmt.Sprint(info.Path, info.Bounds.Start, info.Bounds.End.Key)
+			if table == last {
 				continue
 			}
 			err := d.cutOut(ctx, info)
 			if err == nil {
-				last = info.Path
+				last = table
 			}
 			slog.Error("dropping a corrupt part of the pack store, to be refilled from other nodes",
 				"error", errors.Join(info.Details, err))

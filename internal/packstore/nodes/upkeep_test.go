@@ -16,6 +16,8 @@ import (
 	"coppice.dev/coppice/internal/packstore/nodes/nodestest"
 	"coppice.dev/coppice/internal/packstore/storetest"
 	"coppice.dev/coppice/internal/rpc/rpctest"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 // flip restarts a node with a bit changed wherever its files hold some bytes.
@@ -77,6 +79,26 @@ func TestACorruptTableIsCutOutSoThatTheNodeGoesOn(t *testing.T) {
 			n.Disk.DB().Compact(t.Context(), []byte("a"), []byte("z"), false) == nil &&
 			n.Packs.Verify(t.Context(), n.ID, at) == nil
 	})
+}
+
+func TestBothHalvesOfACorruptTableThatACutHasSplitAreCutOut(t *testing.T) {
+	n := start(t, "a", 1).Nodes[0]
+	needle := storetest.Random(30)
+	for _, key := range []string{"q1", "q3"} {
+		n.Disk.DB().Set([]byte(key), storetest.Random(30), nil)
+	}
+	n.Disk.DB().Set([]byte("q2"), needle, nil) // All three share a block.
+	n.Disk.DB().Flush()
+	if err := n.Disk.DB().Excise(t.Context(), pebble.KeyRange{Start: []byte("q2"), End: []byte("q3")}); err != nil {
+		t.Fatal(err)
+	}
+	flip(t, n, needle)
+	for _, key := range []string{"q1", "q3"} {
+		rpctest.Eventually(t, "a read no longer meets the damage", func() bool {
+			_, _, err := n.Disk.DB().Get([]byte(key))
+			return errors.Is(err, pebble.ErrNotFound)
+		})
+	}
 }
 
 func TestANodeRecoversFromABitFlippedInAnyOfItsFiles(t *testing.T) {
