@@ -140,6 +140,26 @@ func (s *sets) stored(key []byte) ([]byte, error) {
 	return bytes.Clone(encoded), nil
 }
 
+// news keeps, in place, those of some entries that differ from what is stored. They must be in order, so that
+// one iterator serves for all.
+func (s *sets) news(entries []entry) ([]entry, error) {
+	iter, err := s.db.NewIter(&pebble.IterOptions{
+		LowerBound: entries[0].key,
+		UpperBound: append(bytes.Clone(entries[len(entries)-1].key), 0),
+	})
+	if err != nil {
+		return nil, err
+	}
+	iter.First()
+	entries = slices.DeleteFunc(entries, func(e entry) bool {
+		for iter.Valid() && bytes.Compare(iter.Key(), e.key) < 0 {
+			iter.Next()
+		}
+		return iter.Valid() && bytes.Equal(iter.Key(), e.key) && bytes.Equal(iter.Value(), e.hints)
+	})
+	return entries, iter.Close()
+}
+
 // scan visits the sets on a key's shelf that come after it, until visit returns false. An entry is
 // valid only during its visit.
 func (s *sets) scan(after []byte, visit func(entry) bool) error {

@@ -1,7 +1,6 @@
 package hint
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"iter"
@@ -19,7 +18,9 @@ const (
 	// shelvesPerCall is small so that two nodes take their digests at nearly the same moment. A shelf that is
 	// written between the two is fetched in vain.
 	shelvesPerCall = 16
-	// A node that is not settled moves this many shelves at a time, and any other one.
+	// shelvesPerHandOver share their calls.
+	shelvesPerHandOver = 64
+	// A node that is not settled moves this many groups of shelves at a time, and any other one.
 	urgentTransfers = 64
 )
 
@@ -91,10 +92,10 @@ func (s *Server) fetch(ctx context.Context, peer cluster.Node, on shelf) error {
 			return err
 		}
 		after = p.entries[len(p.entries)-1].key
-		entries := slices.DeleteFunc(p.entries, func(e entry) bool {
-			stored, _ := s.sets.stored(e.key)
-			return bytes.Equal(stored, e.hints)
-		})
+		entries, err := s.sets.news(p.entries)
+		if err != nil {
+			return err
+		}
 		fetchedSets.Add(float64(len(entries)))
 		s.fetched.Store(new(time.Now()))
 		if err := s.sets.add(entries, false); err != nil || !p.more {
@@ -119,29 +120,56 @@ func (s *Server) handOver(ctx context.Context, p *placement) bool {
 			others = append(others, i)
 		}
 	}
-	err = transfer(ctx, s, slices.Values(others), func(ctx context.Context, i shelf) error {
-		return s.handOverShelf(ctx, p, i)
+	err = transfer(ctx, s, slices.Chunk(others, shelvesPerHandOver), func(ctx context.Context, some []shelf) error {
+		return s.handOverShelves(ctx, p, some)
 	})
 	return clean && err == nil
 }
 
-func (s *Server) handOverShelf(ctx context.Context, p *placement, on shelf) error {
-	for after := on.firstKey(); ; {
-		page, err := s.readPage(after)
-		if err != nil || len(page.entries) == 0 {
-			return err
-		}
-		req := putRequest{sync: true, entries: page.entries}.encode(0)
-		for _, owner := range p.owners(on) {
-			if _, err := s.bulkCall(ctx, owner, methodPut, req); err != nil {
+// handOverShelves gathers pages of several shelves for each round of calls, since every call waits for a disk.
+func (s *Server) handOverShelves(ctx context.Context, p *placement, some []shelf) error {
+	var gathered []entry
+	size := 0
+	for _, on := range some {
+		for after, more := on.firstKey(), true; more; {
+			page, err := s.readPage(after)
+			if err != nil {
 				return err
 			}
+			for _, e := range page.entries {
+				gathered, size, after = append(gathered, e), size+len(e.key)+len(e.hints), e.key
+			}
+			if size >= maxPutBytes {
+				if err := s.handOverEntries(ctx, p, gathered); err != nil {
+					return err
+				}
+				gathered, size = nil, 0
+			}
+			more = page.more
 		}
-		if err := s.sets.drop(page.entries); err != nil {
-			return err
-		}
-		after = page.entries[len(page.entries)-1].key
 	}
+	return s.handOverEntries(ctx, p, gathered)
+}
+
+// handOverEntries makes one call to each owner, and drops the entries once all have synced them.
+func (s *Server) handOverEntries(ctx context.Context, p *placement, entries []entry) error {
+	byOwner := map[cluster.Node][]entry{}
+	for _, e := range entries {
+		for _, owner := range p.owners(shelfOf(e.key)) {
+			byOwner[owner] = append(byOwner[owner], e)
+		}
+	}
+	var calls errgroup.Group
+	for owner, theirs := range byOwner {
+		calls.Go(func() error {
+			_, err := s.bulkCall(ctx, owner, methodPut, putRequest{sync: true, entries: theirs}.encode(0))
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return err
+	}
+	return s.sets.drop(entries)
 }
 
 func (s *Server) bulkCall(ctx context.Context, peer cluster.Node, m rpc.Method, req []byte) ([]byte, error) {
