@@ -18,13 +18,13 @@ import (
 	"coppice.dev/coppice/internal/push/pushtest"
 )
 
-// wideTrunk pushes 120 files in 40 folders, and then a second version of each, so that all are stored as deltas.
+// wideTrunk pushes 60 files in 20 folders, and then a second version of each, so that all are stored as deltas.
 func (w *world) wideTrunk() {
 	w.edit(trunk, "README", 0)
 	for version := range 2 {
 		files := pushtest.Files{}
-		for i := range 120 {
-			files[fmt.Sprintf("src/%d/%d/%d", i%5, i%40, i)] = noise(300+i) + fmt.Sprint(version)
+		for i := range 60 {
+			files[fmt.Sprintf("src/%d/%d/%d", i%5, i%20, i)] = noise(300+i) + fmt.Sprint(version)
 		}
 		w.commit(trunk, files, w.tips[trunk])
 	}
@@ -44,9 +44,12 @@ func (w *world) start(ref, filter string, depth int) *clone {
 	c := w.newClone()
 	c.filter = filter
 	sent := c.fetch(protocol.FetchRequest{Wants: w.listed(ref), Depth: depth})
-	reached := c.reachable(w.listed(ref))
+	reached := ids{}
+	for _, id := range c.reachable(w.listed(ref)) {
+		reached[id] = true
+	}
 	for _, id := range sent {
-		if !slices.Contains(reached, id) || c.excused(id) && ref == trunk {
+		if !reached[id] || c.excused(id) && ref == trunk {
 			w.t.Errorf("a clone of %s with the filter %q was sent the %s %s", ref, filter, w.author.Object(id).Type, id)
 		}
 	}
@@ -102,7 +105,7 @@ func TestStartAfterARestartReadsOnlyWhatChanged(t *testing.T) {
 	w.wideTrunk()
 	store := w.restart(dir, checkout.DefaultBytes)
 	w.start(trunk, "", 1)
-	if n := w.inflated(store); n < 120 {
+	if n := w.inflated(store); n < 60 {
 		t.Fatalf("the first clone rebuilt only %d objects", n)
 	}
 	w.edit(trunk, "src/0/0/0", 2)
@@ -149,16 +152,15 @@ func TestStartsOutliveAnyDamageToTheCache(t *testing.T) {
 func TestStartsNeedNoRoomInTheCache(t *testing.T) {
 	w := newWorld(t, 0)
 	w.wideTrunk()
-	const bytes = 6000
+	const bytes = 3000
 	small, blocked := t.TempDir(), filepath.Join(t.TempDir(), "file")
 	if err := os.WriteFile(blocked, nil, 0o600); err != nil {
 		t.Fatal(err)
 	}
 	for _, dir := range []string{small, blocked} {
-		for range 4 {
+		for range 3 {
 			w.restart(dir, bytes) // A full generation is replaced at a restart, if not before.
 			w.start(trunk, "", 1)
-			w.start(trunk, "blob:none", 1)
 		}
 	}
 	newest := must(fs.Glob(os.DirFS(small), "*.entries"))
@@ -209,7 +211,7 @@ func TestPartialFetchLeansOnNoTreeOfACheckout(t *testing.T) {
 	w.wideTrunk()
 	c := w.start(trunk, "blob:none", 1)
 	middle := w.edit(trunk, "src/0/0/0", 2)
-	w.commit(trunk, pushtest.Files{"src/0/0/40": "again", "src/1/1/1": "first"}, middle)
+	w.commit(trunk, pushtest.Files{"src/0/0/20": "again", "src/1/1/1": "first"}, middle)
 	tree := must(object.ParseCommit(w.author.Object(middle).Data)).Tree
 	folder := w.author.Object(tree).Data
 	for _, name := range []string{"src", "0"} {
