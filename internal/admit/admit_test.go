@@ -276,3 +276,20 @@ func TestMoreWorkThanCoresIsMeasured(t *testing.T) {
 		}
 	}
 }
+
+func TestALaneDoesNotWidenForOneUser(t *testing.T) {
+	for users, want := range map[int]int{1: minWideSlots, 100: 4 * minWideSlots} {
+		lanes, admitted := NewWideningLanes[int]("test", minWideSlots, 4*minWideSlots, 0), 0
+		for i := range 1000 {
+			if _, err := lanes.Enter(t.Context(), 0, Caller{"shared", fmt.Sprint(i % users)}, New); err == nil {
+				admitted++
+			}
+		}
+		if admitted != want {
+			t.Errorf("%d users got %d slots, not %d", users, admitted, want)
+		}
+		if _, err := lanes.Enter(t.Context(), 0, Caller{"another", "user"}, New); err != nil {
+			t.Errorf("beside %d users, another credential got no slot: %v", users, err)
+		}
+	}
+}

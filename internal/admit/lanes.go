@@ -137,7 +137,13 @@ func (l *Lanes[K]) Enter(ctx context.Context, key K, who Caller, stage Stage) (l
 }
 
 func (l *Lanes[K]) hasRoom(at *lane) bool {
-	return at.running < l.slots || at.running < l.widest && l.meanTurn.Load() < int64(quickTurn) && !coresBusy.Load()
+	return at.running < l.slots || at.running < l.widest && l.mayWiden(at)
+}
+
+// mayWiden reports whether more callers would only overlap their waits. The measures of that lag behind a burst,
+// so a lane does not widen while one user holds as many slots as it has when narrow.
+func (l *Lanes[K]) mayWiden(at *lane) bool {
+	return l.meanTurn.Load() < int64(quickTurn) && !coresBusy.Load() && at.shares.users.heldByHog() < l.slots
 }
 
 // admitWaiters fills the room that a lane has.

@@ -44,6 +44,13 @@ func (h *holders[H]) add(holder H, change, laneSlots int) {
 	}
 }
 
+func (h *holders[H]) heldByHog() int {
+	if !h.hogged {
+		return 0
+	}
+	return h.slots[h.hog]
+}
+
 func (h *holders[H]) crowdsOut(other H) bool { return h.hogged && h.hog != other }
 
 // add notes that a caller has taken or left one of a lane's own slots.
