@@ -1,6 +1,8 @@
 package shards
 
 import (
+	"slices"
+
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/message"
 	"coppice.dev/coppice/internal/refstore"
@@ -98,6 +100,20 @@ func (p *page) fields(c *message.Codec) {
 	message.Bytes(c, 5, &p.next)
 	message.Bool(c, 6, &p.delta)
 	message.Bool(c, 7, &p.behind)
+}
+
+// entryOverheadBytes is room for all of an encoded entry but its name and its value.
+const entryOverheadBytes = 48
+
+// setPage is setBody for a page. It makes room first: a buffer that grew to a megabyte by appending
+// would allocate five times that.
+func (r *response) setPage(p *page) {
+	size := len(p.slots) + len(p.next) + 2*entryOverheadBytes
+	for _, e := range p.entries {
+		size += entryOverheadBytes + len(e.Key.Name) + len(e.Value)
+	}
+	*r = slices.Grow(*r, size)
+	r.setBody(p.fields)
 }
 
 func (p *page) more() bool { return len(p.next) > 0 }

@@ -14,7 +14,7 @@ func (r *replica) serveFollow(ctx context.Context, in []byte, out *response) err
 	return r.lookNow(ctx, lengthy, func(v view) error {
 		p, err := r.changes(v, req)
 		if err == nil {
-			out.setBody(p.fields)
+			out.setPage(p)
 		}
 		return err
 	})

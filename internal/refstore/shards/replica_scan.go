@@ -78,7 +78,7 @@ func (r *replica) serveScan(ctx context.Context, in []byte, out *response) error
 	return r.look(lengthy, req.rev, func(v view) error {
 		p, err := v.scan(req)
 		if err == nil {
-			out.setBody(p.fields)
+			out.setPage(p)
 		}
 		return err
 	})
@@ -110,13 +110,13 @@ func (r *replica) serveMirror(_ context.Context, in []byte, out *response) error
 	}
 	return r.look(lengthy, 0, func(v view) error {
 		if p, ok := r.allChanges(v, copied, logWindow); ok {
-			out.setBody(p.fields)
+			out.setPage(p)
 			return nil
 		}
 		req.slots = slotSet{}
 		p, err := v.scan(req)
 		if err == nil {
-			out.setBody(p.fields)
+			out.setPage(p)
 		}
 		return err
 	})
@@ -137,7 +137,7 @@ func (r *replica) serveChanges(_ context.Context, in []byte, out *response) erro
 		if !ok {
 			p = &page{rev: v.rev, era: v.table.era, slots: v.table.owned}
 		}
-		out.setBody(p.fields)
+		out.setPage(p)
 		return nil
 	})
 }
