@@ -34,6 +34,10 @@ func BenchmarkAttacks(b *testing.B) {
 			p99 := func() float64 {
 				end := time.Now().Add(phase)
 				waits := bystander.run(func(int) bool { return time.Now().After(end) })
+				if len(waits) == 0 {
+					b.Error("the bystander completed no push")
+					return 0
+				}
 				return waits[len(waits)*99/100].Seconds() * 1000
 			}
 			awaitIdle(c)
