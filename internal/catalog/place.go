@@ -187,6 +187,8 @@ func (l *layout) urgency(m move, rest []cluster.Node) int {
 		return 3
 	case crowding > 0:
 		return 2
+	case m.group == quorum.Root:
+		return 0 // It does too little work to be worth a move, during which the cluster is not healthy.
 	case crowding == 0 && l.load[m.from.ID]-l.load[m.to.ID] > weight(m.group)+1:
 		return 1
 	}

@@ -65,6 +65,18 @@ func TestNineNodesMakeThreeShardsThatShareNoMachine(t *testing.T) {
 	}
 }
 
+func TestNewNodesTakeNoMemberOfTheRootGroup(t *testing.T) {
+	s := emptyState()
+	s.Replicas = 5
+	for i := range 20 {
+		addNode(s, i%5)
+		settle(t, s)
+	}
+	if !slices.Equal(s.Root, []string{"n1", "n2", "n3", "n4", "n5"}) {
+		t.Errorf("it moved to %v", s.Root)
+	}
+}
+
 func TestPlacementSettlesOnLiveNodesInAsManyZonesAsItCan(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s := emptyState()
