@@ -31,7 +31,7 @@ format: $(LINTER) ## Format the code.
 long: ## Run the scenarios that need minutes and gigabytes.
 	COPPICE_LONG=1 go test -count=1 -timeout=60m -v -run=Long ./test/...
 	COPPICE_LONG=1 go test -count=1 -run=RandomHistories ./internal/maintain
-	COPPICE_LONG=1 go test -count=1 -timeout=60m -v ./internal/land
+	COPPICE_LONG=1 go test -count=1 -timeout=60m -v ./internal/service/mergequeue
 
 faults: $(ONLY:%=faults-%) ## Play every fault from SEED, in every configuration or those in ONLY; side by side with -j. See docs/faults.md.
 

@@ -13,7 +13,7 @@ whether a call that failed can have run (I3), which gRPC's `Unavailable` does no
 Medians and ranges of three runs on an idle 32-core EPYC virtual machine, over loopback with mutual TLS and a
 deadline. gRPC had a raw codec, stream workers and large fixed windows. Commit 9575e50 has both:
 
-    go test -run xx -bench . -benchtime 15000x -cpu 4 ./internal/rpc
+    go test -run xx -bench . -benchtime 15000x -cpu 4 ./internal/cluster/rpc
 
 **Chosen:** ours, which saves some 0.5 to 1 ms a push by this table. Most of what is left is system calls and
 waking threads.

@@ -71,7 +71,7 @@ keeps the best few of each zone: 30 µs for 1,000 nodes, from 217 (`go test -ben
 **Connections.** We meant to cap peers at a few hundred. But a gateway calls every home and every holder of hints, so most
 pushes would then pay for handshakes, at about 2 ms each. We kept the cap at 1,024 and made connections cheaper. Each end had a 64 KiB
 buffer under TLS, which has one of its own. Without it the two ends hold 114 KiB and not 242 (`go test -bench IdlePeers
-./internal/rpc`). A 20 KiB call cost 123-138 µs against 127-146, and with 32 callers 96-103 against 89-102 (three runs each, busy machine).
+./internal/cluster/rpc`). A 20 KiB call cost 123-138 µs against 127-146, and with 32 callers 96-103 against 89-102 (three runs each, busy machine).
 
 **Load.** Our first try failed as the one above had: 500 pushes a second at cold nodes, on ten cores of which idling took four. Most
 errors were the generator's own dials and writes timing out. With twenty cores, a gentle start and the generator given priority,

@@ -8,7 +8,7 @@ histories were simple, and most of the sizes at which Coppice changes its method
 ## The choice
 
 Git's own server is the specification, so `test/differential` asks it. Every step runs in two twin clones with the same
-dates, which makes their ids equal and lets plain text be compared. `internal/limit` shrinks about 70 sizes, so that a
+dates, which makes their ids equal and lets plain text be compared. `internal/support/limit` shrinks about 70 sizes, so that a
 history of a hundred commits takes the paths of a large one.
 
 - **Races are placed, not hoped for.** A proxy before each server runs a rival's push just before the request that moves a

@@ -40,7 +40,7 @@ of a check. The usual symbols now have a loop of their own, and the checksum tak
 | after | 335, 343 µs | 496, 542 ms |
 | after, with `GOAMD64=v3` | 332, 363 µs | 490, 564 ms |
 
-    go test -run xx -bench Receive -benchtime 256x -count 24 -cpu 1 ./internal/bench/synth
+    go test -run xx -bench Receive -benchtime 256x -count 24 -cpu 1 ./internal/client/bench/synth
 
 Newer instructions gain nothing, so we did not try assembly either. Collision detection already uses the processor's SHA
 instructions, and is a third of what is left.

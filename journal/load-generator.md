@@ -4,7 +4,7 @@
 The generator shares a machine with three nodes whose whole budget is 2.5 ms a push. It has to cost far less
 than that, without flattering the server.
 
-Figures are from `go test -run xx -bench . ./internal/bench/synth`, on a 32-core Xeon that others were using.
+Figures are from `go test -run xx -bench . ./internal/client/bench/synth`, on a 32-core Xeon that others were using.
 
 ## New data without deflating it
 

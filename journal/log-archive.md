@@ -22,7 +22,7 @@ sends anything for the log: the swap that finds a trail full also writes it to a
 
 ## Measured
 
-`go test ./internal/reflog -run ALongLog -v`: 40,000 moves of one ref, over five of its retention's eight periods, make 15 packs of
+`go test ./internal/repo/reflog -run ALongLog -v`: 40,000 moves of one ref, over five of its retention's eight periods, make 15 packs of
 1.1 MB in all. A page of 100 from the middle reads 20 blocks, most of them indexes. The cost to a push's CPU was not measured.
 A deletion now writes one more key, and a sweep rewrites up to 2 KiB for each slot that had one.
 

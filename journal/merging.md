@@ -13,7 +13,7 @@ largest pack, if that is at least `growth`. Every rewrite then multiplies the si
 bounds the rewrites whatever the sizes. It does not bound the count (shrinking sizes never make such a run), so the
 growth demanded falls as the count rises.
 
-`go test ./internal/line -run xx -bench Merging -benchtime 1x`, a simulation, with sizes spread around 20 KiB:
+`go test ./internal/repo/line -run xx -bench Merging -benchtime 1x`, a simulation, with sizes spread around 20 KiB:
 
 | `growth` | Most packs: 1,000 / 30,000 / 1,000,000 pushes | Writes per byte |
 |---|---|---|

@@ -7,7 +7,7 @@ test had ever run two versions together.
 ## Which codec
 
 The format was to be protocol buffers, unless a measurement forbade it. Commit 4aa2be3 has the benchmark, in
-`internal/message/rivals`. It starts from the server's own types, encodes, decodes, and ends with those types again. It uses
+`internal/cluster/message/rivals`. It starts from the server's own types, encodes, decodes, and ends with those types again. It uses
 one stand-in message, filled to the size of each hot one, and not the real schemas.
 
 | µs, and allocations | Positional | protobuf-go | vtprotobuf 0.6.0, aliasing | A schema function on protowire |
@@ -21,7 +21,7 @@ one stand-in message, filled to the size of each hot one, and not the real schem
 | Copies of the pack | 1 | 2 | 1 | 1 |
 
 Medians of five runs, with `-cpu 1`, on a shared 32-core machine at a load of about 70. The last column is today's
-`internal/message`. Its first version took 79 µs for 256 keys, and two more allocations in every row.
+`internal/cluster/message`. Its first version took 79 µs for 256 keys, and two more allocations in every row.
 
 Nothing here forbids protobuf. protobuf-go copies every pack once more as it decodes. vtprotobuf does not, and is the fastest
 of the three, but it allocates two to four times as often for a list. It also needs a second set of types, with conversions to

@@ -19,7 +19,7 @@ two hints beside a pack (log-normal, median 20 KiB), with real TLS and fsync.
 Medians and ranges of three 4-second runs on an idle 32-core EPYC virtual machine. The variants are switches in
 commit c910018. The runs are too short to reach a steady state of compaction.
 
-    go test -run xx -bench Pushes -benchtime 12000x -cpu 8 ./internal/hint
+    go test -run xx -bench Pushes -benchtime 12000x -cpu 8 ./internal/store/index
 
 **Batching lost.** Frames already share system calls on a connection, and commits already share fsyncs in Pebble,
 so a batch saves little, and it makes a pack wait for the call before it. Our batch also copied each pack once more

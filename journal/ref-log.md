@@ -105,7 +105,7 @@ table was cut out of Pebble without a word to the hints. And the sweep of expire
 | Wait for all three owners | One slow disk would hold up every 32nd push to a ref. Not built. |
 | Send to all three, wait for two owners, and let removal and `status` wait for the copying | Chosen. It adds one call for each archived trail or batch. |
 
-`internal/hint/logs_test.go` has a test for each way but the last, whose window is microseconds.
+`internal/store/index/logs_test.go` has a test for each way but the last, whose window is microseconds.
 
 The first version of this had a fault of its own, found by reading. A node answered "not mine" for a whole call, and a stand-in's spare copies
 ride with the logs that it does own. So in a cluster of more nodes than replicas, no large batch could be archived while a node was down.

@@ -21,7 +21,7 @@ Git carries on when they conflict, with markers in the merged base, and we refus
 **"Force-pushed off".** A branch borrows a prefix of a line, and a prefix also holds commits that were merged later. The
 gateway took those for history that the branch had, and the queue rightly could not reach them.
 
-**Random histories** (`COPPICE_LONG=1 go test -run RandomChanges -v ./internal/land`). Each seed lands one change in three
+**Random histories** (`COPPICE_LONG=1 go test -run RandomChanges -v ./internal/service/mergequeue`). Each seed lands one change in three
 styles, against `git rebase`, `git merge` and `git merge --squash`. The histories are far more tangled than real ones.
 
 | Landings | Before, Git 2.39.5 | Git 2.39.5 | Git's head, August 2026 |

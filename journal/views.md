@@ -5,7 +5,7 @@
 A stock client is told the refs before it says which it will push. Hiding refs breaks leases and short deletes, and
 a client that owns nothing it is shown uploads its whole history. So each caller needs a listing of their own, on the
 path of every push, that is right through any gateway at once. Costs below are counts that the tests in
-`internal/view` assert, on 64 shards.
+`internal/service/advertise` assert, on 64 shards.
 
 ## Decisions
 

@@ -8,8 +8,8 @@ choose between that full mesh and relays before tuning round trips, since a rela
 
 Both ends together, over loopback with mutual TLS, on four threads of a busy machine. Three runs each.
 
-    go test -run xx -bench IdlePeers -benchtime 1x -cpu 4 ./internal/rpc
-    go test -run xx -bench PeersOrRelay -benchtime 30000x -cpu 4 ./internal/rpc
+    go test -run xx -bench IdlePeers -benchtime 1x -cpu 4 ./internal/cluster/rpc
+    go test -run xx -bench PeersOrRelay -benchtime 30000x -cpu 4 ./internal/cluster/rpc
 
 | | |
 |---|---|

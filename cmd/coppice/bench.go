@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"coppice.dev/coppice/internal/bench"
-	"coppice.dev/coppice/internal/bench/report"
+	"coppice.dev/coppice/internal/client/bench"
+	"coppice.dev/coppice/internal/client/bench/report"
 )
 
 func benchCommand() *cobra.Command {

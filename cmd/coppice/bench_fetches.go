@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"coppice.dev/coppice/internal/bench"
-	"coppice.dev/coppice/internal/bench/fetches"
+	"coppice.dev/coppice/internal/client/bench"
+	"coppice.dev/coppice/internal/client/bench/fetches"
 )
 
 func benchFetchesCommand() *cobra.Command {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"coppice.dev/coppice/internal/bench/monorepo"
+	"coppice.dev/coppice/internal/client/bench/monorepo"
 )
 
 func benchMonorepoCommand() *cobra.Command {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"coppice.dev/coppice/internal/api"
+	"coppice.dev/coppice/internal/server/api"
 )
 
 // dial returns a client for the node that the environment names.

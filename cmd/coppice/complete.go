@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"coppice.dev/coppice/internal/api"
+	"coppice.dev/coppice/internal/server/api"
 )
 
 const (

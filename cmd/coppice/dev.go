@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"coppice.dev/coppice/internal/dev"
+	"coppice.dev/coppice/internal/client/dev"
 	"coppice.dev/coppice/internal/node"
 )
 

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"coppice.dev/coppice/internal/fetch"
-	"coppice.dev/coppice/internal/line"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/service/fetch"
 )
 
 func explainCommand() *cobra.Command {

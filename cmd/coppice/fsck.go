@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"coppice.dev/coppice/internal/fsck"
+	"coppice.dev/coppice/internal/maintain/fsck"
 )
 
 func fsckCommand() *cobra.Command {

@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"coppice.dev/coppice/internal/api"
-	"coppice.dev/coppice/internal/importer"
+	"coppice.dev/coppice/internal/client/importer"
+	"coppice.dev/coppice/internal/server/api"
 )
 
 func importCommand() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"coppice.dev/coppice/internal/api"
-	"coppice.dev/coppice/internal/auth"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/server/api"
 )
 
 func keyCommand() *cobra.Command {

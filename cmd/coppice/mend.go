@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"coppice.dev/coppice/internal/api"
-	"coppice.dev/coppice/internal/fsck"
-	"coppice.dev/coppice/internal/importer"
+	"coppice.dev/coppice/internal/client/importer"
+	"coppice.dev/coppice/internal/maintain/fsck"
+	"coppice.dev/coppice/internal/server/api"
 )
 
 func mendCommand() *cobra.Command {

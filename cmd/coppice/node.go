@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"coppice.dev/coppice/internal/api"
 	"coppice.dev/coppice/internal/node"
+	"coppice.dev/coppice/internal/server/api"
 )
 
 func nodeCommand() *cobra.Command {

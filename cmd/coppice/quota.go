@@ -9,8 +9,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"coppice.dev/coppice/internal/api"
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/server/api"
 )
 
 func quotaCommand() *cobra.Command {

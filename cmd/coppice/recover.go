@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"coppice.dev/coppice/internal/api"
-	"coppice.dev/coppice/internal/catalog"
+	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/server/api"
 )
 
 func recoverCommand() *cobra.Command {

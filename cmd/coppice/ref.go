@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"coppice.dev/coppice/internal/api"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/server/api"
 )
 
 func refCommand() *cobra.Command {

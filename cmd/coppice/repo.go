@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"coppice.dev/coppice/internal/api"
-	"coppice.dev/coppice/internal/auth"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/server/api"
 )
 
 func repoCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"coppice.dev/coppice/internal/catalog"
+	"coppice.dev/coppice/internal/cluster/catalog"
 )
 
 func statusCommand() *cobra.Command {

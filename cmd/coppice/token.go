@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"coppice.dev/coppice/internal/api"
-	"coppice.dev/coppice/internal/auth"
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/server/api"
 )
 
 func tokenCommand() *cobra.Command {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"coppice.dev/coppice/internal/api"
-	"coppice.dev/coppice/internal/wait"
+	"coppice.dev/coppice/internal/server/api"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 const reconnectDelay = time.Second

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"coppice.dev/coppice/internal/ledger"
-	"coppice.dev/coppice/internal/line"
-	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/packstore"
 )
 
 const (
@@ -55,8 +55,8 @@ func newBucketSteward(s *steward) *bucketSteward {
 }
 
 // needsBucket reports whether reclaiming a hold would call the bucket.
-func (w *Worker) needsBucket(r *ledger.Record) bool {
-	return w.Bucket != nil && r.Kind != ledger.Writing && slices.ContainsFunc(r.Locations(), packstore.Location.InBucket)
+func (w *Worker) needsBucket(r *refdb.Record) bool {
+	return w.Bucket != nil && r.Kind != refdb.Writing && slices.ContainsFunc(r.Locations(), packstore.Location.InBucket)
 }
 
 func (b *bucketSteward) sweepBucket(ctx context.Context) (time.Duration, error) {
@@ -77,7 +77,7 @@ func (b *bucketSteward) surveyBucket(ctx context.Context) (time.Duration, error)
 	var scrub []linePack
 	var failure error
 	for slots := b.slots(b.Catalog.State()); len(slots) > 0; {
-		c, err := b.takeCensus(ctx, nil, slots, func(c *census, r *ledger.Record) {
+		c, err := b.takeCensus(ctx, nil, slots, func(c *census, r *refdb.Record) {
 			for _, k := range r.Line.Packs {
 				if !k.InBucket() || !lasting(r) {
 					continue

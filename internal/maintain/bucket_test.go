@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/line"
-	"coppice.dev/coppice/internal/packstore"
-	"coppice.dev/coppice/internal/push/pushtest"
-	"coppice.dev/coppice/internal/rpc"
-	"coppice.dev/coppice/internal/rpc/rpctest"
-	"coppice.dev/coppice/internal/wait"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 // onNode is packs in memory that say they are on a pack node.

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/ledger"
-	"coppice.dev/coppice/internal/line"
-	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // census is what one pass over a shard found.
@@ -29,7 +29,7 @@ type census struct {
 
 	records, packs, shortPacks, lostPacks int
 	// bytes counts each pack once, by the kind of record that names it.
-	bytes map[ledger.Kind]int64
+	bytes map[refdb.Kind]int64
 
 	evidence evidence
 
@@ -38,18 +38,18 @@ type census struct {
 	needRepair cluster.SlotSet
 	// suspects may be lost, or may be lost no longer.
 	suspects findings[linePack]
-	expired  findings[*ledger.Record]
+	expired  findings[*refdb.Record]
 	untidy   findings[lineKey]
 	shared   findings[lineKey]
 	// sample is a few of the lines, each as likely as any other, whose hints will be checked.
-	sample []*ledger.Record
+	sample []*refdb.Record
 	lines  int
 }
 
 // takeCensus covers as many of the slots as an inventory can hold. It passes examineLine each record that
 // has a line.
 func (s *steward) takeCensus(
-	ctx context.Context, ids []cluster.NodeID, slots []cluster.Slot, examineLine func(*census, *ledger.Record),
+	ctx context.Context, ids []cluster.NodeID, slots []cluster.Slot, examineLine func(*census, *refdb.Record),
 ) (c *census, err error) {
 	if err := s.looking.Acquire(ctx, sideBySide); err != nil {
 		return nil, err
@@ -58,11 +58,11 @@ func (s *steward) takeCensus(
 	c = &census{
 		inventory: s.takeInventory(ctx, ids, slots, s.inBucket), state: s.Catalog.State(),
 		repos: map[cluster.RepoID]*cluster.Repo{}, holders: map[cluster.NodeID]bool{},
-		unreadable: map[cluster.Slot]error{}, bytes: map[ledger.Kind]int64{},
+		unreadable: map[cluster.Slot]error{}, bytes: map[refdb.Kind]int64{},
 	}
 	c.minZones = c.state.MinZones()
 	c.evidence.copies = min(c.state.Replicas, max(1, len(c.state.PackNodes())))
-	c.sample = make([]*ledger.Record, 0, min(hintSample*(1+s.hintsLost), maxFindings))
+	c.sample = make([]*refdb.Record, 0, min(hintSample*(1+s.hintsLost), maxFindings))
 	for _, n := range c.state.PackNodes() {
 		if heard, asked := c.inventory.heard[n.ID]; heard || !asked {
 			c.homes++
@@ -97,11 +97,11 @@ func (c *census) spareUnreadable() (failure error) {
 
 // examine notes the packs that a record names, and returns it if it belongs to the census. It does no I/O,
 // because the shard holds its moment open meanwhile.
-func (c *census) examine(e refstore.Entry) *ledger.Record {
+func (c *census) examine(e refstore.Entry) *refdb.Record {
 	if c.records++; !c.inventory.slots[e.Key.Slot()] {
 		return nil
 	}
-	r, err := ledger.Decode(e)
+	r, err := refdb.Decode(e)
 	if err != nil {
 		c.unreadable[e.Key.Slot()] = err
 		return nil
@@ -115,13 +115,13 @@ func (c *census) examine(e refstore.Entry) *ledger.Record {
 			c.inventory.unlisted[at.Name] = true
 		}
 	}
-	if r.Kind == ledger.Writing {
+	if r.Kind == refdb.Writing {
 		c.weigh(r.Packs[0].Name, nil)
 	}
 	return r
 }
 
-func (s *steward) examineLine(c *census, r *ledger.Record) {
+func (s *steward) examineLine(c *census, r *refdb.Record) {
 	key := lineKey{r.Key.Repo, r.Line.Name}
 	c.checkCopies(r)
 	if lasting(r) {

@@ -9,13 +9,13 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
-	"coppice.dev/coppice/internal/history"
-	"coppice.dev/coppice/internal/ledger"
-	"coppice.dev/coppice/internal/limit"
-	"coppice.dev/coppice/internal/line"
-	"coppice.dev/coppice/internal/pack"
-	"coppice.dev/coppice/internal/packstore"
-	"coppice.dev/coppice/internal/wait"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/pack"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 const (
@@ -44,15 +44,15 @@ var (
 // Depths in it are exact. Deltas elsewhere that rest on it may end up deeper than they say, by at
 // most pack.MaxDepth for each line that they lead through.
 func (w *Worker) compress(
-	ctx context.Context, r *ledger.Record, k line.Pack, to packstore.Store,
-) (*ledger.Record, error) {
+	ctx context.Context, r *refdb.Record, k line.Pack, to packstore.Store,
+) (*refdb.Record, error) {
 	repo := w.repo(r.Key.Repo)
 	if repo == nil {
-		return nil, ledger.ErrOutdated
+		return nil, refdb.ErrOutdated
 	}
 	// A cache of its own keeps old objects from pushing out the ones that pushes need.
-	store := history.NewStore(w.History.Ledger, w.History.Packs, w.History.Hints, coldCacheBytes)
-	rewrite := ledger.Rewrite{Line: r.Line.Name, Run: []line.Pack{k}, Cold: true}
+	store := objectdb.NewStore(w.History.Ledger, w.History.Packs, w.History.Hints, coldCacheBytes)
+	rewrite := refdb.Rewrite{Line: r.Line.Name, Run: []line.Pack{k}, Cold: true}
 	return w.History.Rewrite(ctx, rewrite, to, func(out io.Writer) (err error) {
 		c := compressor{line: store.NewReader(repo).Open(r.Line), out: pack.NewWriter(out, k.After, w.ScratchDir)}
 		defer c.out.Discard()
@@ -65,7 +65,7 @@ func (w *Worker) compress(
 }
 
 type compressor struct {
-	line *history.Line
+	line *objectdb.Line
 	from *pack.Reader
 	out  *pack.Writer
 	// written describes the entries so far, by their numbers in the old pack. Similar leads from contents to them.
@@ -110,7 +110,7 @@ func (c *compressor) writePosition(ctx context.Context, at line.Position) error 
 	}
 	for e, err := range c.from.Entries(ctx, x) {
 		if err == nil {
-			err = c.write(ctx, history.Entry{Entry: e, Line: c.line, Pack: c.from})
+			err = c.write(ctx, objectdb.Entry{Entry: e, Line: c.line, Pack: c.from})
 		}
 		if err != nil {
 			return err
@@ -124,7 +124,7 @@ func (c *compressor) writePosition(ctx context.Context, at line.Position) error 
 }
 
 // write adds an entry to the new pack, in the smallest form that it finds.
-func (c *compressor) write(ctx context.Context, e history.Entry) error {
+func (c *compressor) write(ctx context.Context, e objectdb.Entry) error {
 	as, err := c.asItIs(ctx, e)
 	if err != nil {
 		return err
@@ -159,7 +159,7 @@ func (c *compressor) write(ctx context.Context, e history.Entry) error {
 }
 
 // asItIs describes the entry as it would be if it were copied.
-func (c *compressor) asItIs(ctx context.Context, e history.Entry) (written, error) {
+func (c *compressor) asItIs(ctx context.Context, e objectdb.Entry) (written, error) {
 	as := written{id: e.ID, at: e.Position, anchor: int32(e.Number)}
 	id, err := e.Base(ctx)
 	if err != nil || id.IsZero() {
@@ -175,7 +175,7 @@ func (c *compressor) asItIs(ctx context.Context, e history.Entry) (written, erro
 
 // improve returns a delta entry well under toBeat bytes, and describes it in as; or else best.
 func (c *compressor) improve(
-	ctx context.Context, self int32, o history.Object, toBeat int64, best []byte, as *written,
+	ctx context.Context, self int32, o objectdb.Object, toBeat int64, best []byte, as *written,
 ) ([]byte, error) {
 	candidates := c.similar.add(o.Data, self)
 	if toBeat < minColdEntryBytes {
@@ -202,12 +202,12 @@ func (c *compressor) improve(
 }
 
 // delta returns an entry that makes an object of an earlier one, or nil if they are too unlike.
-func (c *compressor) delta(ctx context.Context, baseID object.ID, o history.Object) ([]byte, error) {
+func (c *compressor) delta(ctx context.Context, baseID object.ID, o objectdb.Object) ([]byte, error) {
 	e, _, err := c.from.FindEntry(ctx, baseID)
 	if err != nil || e.Type != o.Type || e.Size > maxColdObjectBytes {
 		return nil, err
 	}
-	base, err := history.Entry{Entry: e, Line: c.line, Pack: c.from}.Object(ctx)
+	base, err := objectdb.Entry{Entry: e, Line: c.line, Pack: c.from}.Object(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/git/object"
-	"coppice.dev/coppice/internal/history"
-	"coppice.dev/coppice/internal/line"
-	"coppice.dev/coppice/internal/pack"
-	"coppice.dev/coppice/internal/push/pushtest"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/pack"
+	"coppice.dev/coppice/internal/service/push/pushtest"
 )
 
 func noise(random *rand.Rand, lines int) []string {
@@ -38,7 +38,7 @@ func (w *world) depths(l *line.Line) (deepest uint8) {
 		p, _ := open.Pack(ctx, i)
 		all, _ := p.Extent(ctx, k.After, k.Last)
 		for e := range p.Entries(ctx, all) {
-			base, _ := history.Entry{Entry: e, Pack: p}.Base(ctx)
+			base, _ := objectdb.Entry{Entry: e, Pack: p}.Base(ctx)
 			if below, earlier := depths[base]; !base.IsZero() && (!earlier || e.Depth != below+1) {
 				w.t.Fatalf("%+v rests on an entry of depth %d", e, below)
 			}
@@ -52,7 +52,7 @@ func (w *world) depths(l *line.Line) (deepest uint8) {
 }
 
 // parentHas reports whether an object is in the tree of the commit before a position.
-func (w *world) parentHas(l *history.Line, at line.Position, id object.ID) bool {
+func (w *world) parentHas(l *objectdb.Line, at line.Position, id object.ID) bool {
 	parent, err := l.Root(w.t.Context(), at-1)
 	return err == nil && slices.Contains(w.client.Reachable(parent.Tree), id)
 }

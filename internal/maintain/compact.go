@@ -4,11 +4,11 @@ import (
 	"context"
 	"slices"
 
-	"coppice.dev/coppice/internal/clock"
-	"coppice.dev/coppice/internal/ledger"
-	"coppice.dev/coppice/internal/line"
-	"coppice.dev/coppice/internal/packstore"
-	"coppice.dev/coppice/internal/wait"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 // How many lines a worker rewrites at a time, in each lane. They are few so that pushes come first.
@@ -32,23 +32,23 @@ type lane struct {
 	*queue
 	name  string
 	width int
-	due   func(*ledger.Record) chore
+	due   func(*refdb.Record) chore
 }
 
-func newLane(name string, width int, due func(*ledger.Record) chore) *lane {
+func newLane(name string, width int, due func(*refdb.Record) chore) *lane {
 	return &lane{newQueue(name), name, width, due}
 }
 
 func (w *Worker) lanes() [3]*lane { return [...]*lane{w.tails, w.heads, w.settling} }
 
 // lasting reports whether a record has a line that is not about to be reclaimed.
-func lasting(r *ledger.Record) bool {
-	return r.Exists() || r.Kind == ledger.Former && r.Line.Shared() && !r.Retiring
+func lasting(r *refdb.Record) bool {
+	return r.Exists() || r.Kind == refdb.Former && r.Line.Shared() && !r.Retiring
 }
 
-func (l *lane) wants(r *ledger.Record) bool { return lasting(r) && len(l.due(r).run) > 0 }
+func (l *lane) wants(r *refdb.Record) bool { return lasting(r) && len(l.due(r).run) > 0 }
 
-func (w *Worker) hasChores(r *ledger.Record) bool {
+func (w *Worker) hasChores(r *refdb.Record) bool {
 	return w.tails.wants(r) || w.heads.wants(r) || w.settling.wants(r)
 }
 
@@ -79,7 +79,7 @@ func (w *Worker) tend(ctx context.Context, l *lane, key lineKey) (again bool) {
 }
 
 // refer hands a line to the other lanes that have something to do for it.
-func (w *Worker) refer(from *lane, r *ledger.Record) {
+func (w *Worker) refer(from *lane, r *refdb.Record) {
 	for _, l := range w.lanes() {
 		if l != from && l.wants(r) {
 			l.add(lineKey{r.Key.Repo, r.Line.Name})
@@ -87,7 +87,7 @@ func (w *Worker) refer(from *lane, r *ledger.Record) {
 	}
 }
 
-func (w *Worker) rewrite(ctx context.Context, r *ledger.Record, c chore) (*ledger.Record, error) {
+func (w *Worker) rewrite(ctx context.Context, r *refdb.Record, c chore) (*refdb.Record, error) {
 	if c.compress {
 		return w.compress(ctx, r, c.run[0], c.to)
 	}
@@ -102,11 +102,11 @@ func (w *Worker) mergeable(l *line.Line) *line.Line {
 	return l.Newest(w.Bucket != nil && !w.bucketWorks())
 }
 
-func (w *Worker) tailChore(r *ledger.Record) chore {
+func (w *Worker) tailChore(r *refdb.Record) chore {
 	return chore{run: w.mergeable(r.Line).TailMerge(), to: w.History.Packs}
 }
 
-func (w *Worker) headChore(r *ledger.Record) chore {
+func (w *Worker) headChore(r *refdb.Record) chore {
 	if l := r.Line; l.Hidden > 0 {
 		c := chore{run: l.Packs[len(l.Packs)-1:], to: w.History.Packs, trim: true}
 		if c.run[0].InBucket() {
@@ -119,7 +119,7 @@ func (w *Worker) headChore(r *ledger.Record) chore {
 
 // settleChore deals with what has stayed as it is for a grace period. It compresses the head of a
 // shared line, oldest pack first. It moves to the bucket each pack of a head, and a tail as a whole.
-func (w *Worker) settleChore(r *ledger.Record) chore {
+func (w *Worker) settleChore(r *refdb.Record) chore {
 	l, grace := w.mergeable(r.Line), w.pace().grace
 	if l.Hidden > 0 || l.HeadMerge() != nil {
 		return chore{} // which would overtake this

@@ -8,13 +8,13 @@ import (
 	"math"
 	"slices"
 
-	"coppice.dev/coppice/internal/clock"
-	"coppice.dev/coppice/internal/history"
-	"coppice.dev/coppice/internal/ledger"
-	"coppice.dev/coppice/internal/line"
-	"coppice.dev/coppice/internal/pack"
-	"coppice.dev/coppice/internal/packstore"
-	"coppice.dev/coppice/internal/panics"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/pack"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/panics"
 )
 
 // This file reclaims history that no ref reaches, from lines that have lost their ref.
@@ -54,7 +54,7 @@ type lineUses struct {
 
 func newLineUses() lineUses { return lineUses{prefixes{}, prefixes{}, prefixes{}, prefixes{}} }
 
-func (u lineUses) addLine(r *ledger.Record, expired bool) {
+func (u lineUses) addLine(r *refdb.Record, expired bool) {
 	if r.Exists() && r.Line.Shared() {
 		u.reached[r.Line.ID] = math.MaxUint32
 	}
@@ -89,15 +89,15 @@ func (t *retirement) rebuildStranded(ctx context.Context, u *uses) error {
 		return nil
 	}
 	stranded := func(b line.Base) bool { return b.Position > max(b.Covered, u.reached[b.ID]) }
-	var refs findings[*ledger.Record]
-	_, err := surveyAll(ctx, t.Refs, t.Catalog.State(), func(r *ledger.Record) error {
+	var refs findings[*refdb.Record]
+	_, err := surveyAll(ctx, t.Refs, t.Catalog.State(), func(r *refdb.Record) error {
 		if r.Exists() && slices.ContainsFunc(r.Line.Bases, stranded) {
 			refs.add(r)
 		}
 		return nil
 	})
 	// Lenders go before their borrowers. Private is rank 0, so it wraps round to come last.
-	slices.SortFunc(refs.items, func(a, b *ledger.Record) int { return cmp.Compare(a.Line.Rank-1, b.Line.Rank-1) })
+	slices.SortFunc(refs.items, func(a, b *refdb.Record) int { return cmp.Compare(a.Line.Rank-1, b.Line.Rank-1) })
 	for _, r := range refs.items {
 		t.rebuilding.add(lineKey{r.Key.Repo, r.Line.Name})
 	}
@@ -113,7 +113,7 @@ func (w *Worker) rebuild(ctx context.Context, key lineKey) (again bool) {
 	if repo := w.repo(key.repo); err == nil && repo != nil && r.Exists() {
 		err = panics.Guard(func() error { return w.pusher.Rebuild(ctx, repo, r) })
 	}
-	if again = errors.Is(err, ledger.ErrMoved); again {
+	if again = errors.Is(err, refdb.ErrMoved); again {
 		brief, cancel := context.WithTimeout(ctx, callPatience)
 		defer cancel()
 		err = w.History.Ledger.AskToLeave(brief, key.repo, key.Name)
@@ -124,7 +124,7 @@ func (w *Worker) rebuild(ctx context.Context, key lineKey) (again bool) {
 
 // keeps returns how much of an expired line should be visible, and whether it takes a mark to make it
 // so. A mark is eased if a slow writer got its base in before the fence; a cut is final.
-func (u lineUses) keeps(r *ledger.Record) (upTo line.Position, due bool) {
+func (u lineUses) keeps(r *refdb.Record) (upTo line.Position, due bool) {
 	l := r.Line
 	if r.Retiring {
 		return min(u.kept[l.ID], l.Len()), true
@@ -134,7 +134,7 @@ func (u lineUses) keeps(r *ledger.Record) (upTo line.Position, due bool) {
 }
 
 // hide marks a line as retiring, with all after a position hidden.
-func (w *Worker) hide(ctx context.Context, r *ledger.Record, after line.Position) (*ledger.Record, error) {
+func (w *Worker) hide(ctx context.Context, r *refdb.Record, after line.Position) (*refdb.Record, error) {
 	if r.Retiring && r.Line.Visible() == after {
 		return r, nil
 	}
@@ -153,16 +153,16 @@ func (w *Worker) hide(ctx context.Context, r *ledger.Record, after line.Position
 	return w.History.Ledger.Hide(ctx, r, needs)
 }
 
-func (w *Worker) open(r *ledger.Record) (*history.Line, error) {
+func (w *Worker) open(r *refdb.Record) (*objectdb.Line, error) {
 	repo := w.repo(r.Key.Repo)
 	if repo == nil {
-		return nil, ledger.ErrOutdated
+		return nil, refdb.ErrOutdated
 	}
 	return w.History.NewReader(repo).Open(r.Line), nil
 }
 
 // cut drops what a mark hid, which the fence has shown that no one borrows.
-func (w *Worker) cut(ctx context.Context, r *ledger.Record) error {
+func (w *Worker) cut(ctx context.Context, r *refdb.Record) error {
 	brief, cancel := context.WithTimeout(ctx, callPatience)
 	defer cancel()
 	dropped, err := w.History.Ledger.Cut(brief, r)
@@ -180,7 +180,7 @@ func (w *Worker) cut(ctx context.Context, r *ledger.Record) error {
 }
 
 // dropHiddenHints removes the hints that lead to the hidden part of a line.
-func (w *Worker) dropHiddenHints(ctx context.Context, r *ledger.Record) error {
+func (w *Worker) dropHiddenHints(ctx context.Context, r *refdb.Record) error {
 	open, err := w.open(r)
 	if err != nil {
 		return err
@@ -189,7 +189,7 @@ func (w *Worker) dropHiddenHints(ctx context.Context, r *ledger.Record) error {
 	for at := r.Line.Visible() + 1; at <= r.Line.Len(); at++ {
 		root, err := open.Root(packstore.Uncached(ctx), at)
 		if err == nil {
-			err = batch.add(ctx, removal(history.RootHint(r.Key.Repo, root.ID, r.Line.Name, now), now))
+			err = batch.add(ctx, removal(objectdb.RootHint(r.Key.Repo, root.ID, r.Line.Name, now), now))
 		}
 		if err != nil {
 			return err
@@ -199,8 +199,8 @@ func (w *Worker) dropHiddenHints(ctx context.Context, r *ledger.Record) error {
 }
 
 // trim replaces the last pack of a line that has been cut with one that holds nothing hidden.
-func (w *Worker) trim(ctx context.Context, r *ledger.Record, c chore) (*ledger.Record, error) {
-	rewrite := ledger.Rewrite{Line: r.Line.Name, Run: c.run, TrimAfter: r.Line.Visible()}
+func (w *Worker) trim(ctx context.Context, r *refdb.Record, c chore) (*refdb.Record, error) {
+	rewrite := refdb.Rewrite{Line: r.Line.Name, Run: c.run, TrimAfter: r.Line.Visible()}
 	return w.History.Rewrite(ctx, rewrite, c.to, func(out io.Writer) error {
 		ctx := packstore.Uncached(ctx)
 		p, err := pack.Open(ctx, w.History.Packs, c.run[0].Location)

@@ -9,16 +9,16 @@ import (
 	"testing"
 	"time"
 
-	"coppice.dev/coppice/internal/fetch"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/git/protocol"
-	"coppice.dev/coppice/internal/ledger"
-	"coppice.dev/coppice/internal/line"
-	"coppice.dev/coppice/internal/pack"
-	"coppice.dev/coppice/internal/packstore"
-	"coppice.dev/coppice/internal/push/pushtest"
-	"coppice.dev/coppice/internal/reflog"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/pack"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/repo/reflog"
+	"coppice.dev/coppice/internal/service/fetch"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/packstore"
 )
 
 type idSet map[object.ID]bool
@@ -74,7 +74,7 @@ func (w *world) cloned(ref string) idSet {
 func (w *world) stored() idSet {
 	ids := idSet{}
 	for _, r := range w.records() {
-		if r.Exists() || r.Kind == ledger.Former {
+		if r.Exists() || r.Kind == refdb.Former {
 			for _, at := range r.Locations() {
 				w.addEntries(ids, at, math.MaxUint32)
 			}
@@ -297,7 +297,7 @@ func TestWhatIsBorrowedAsItIsHiddenIsKeptAndShownAgain(t *testing.T) {
 		w.remove(release)
 		time.Sleep(grace)
 
-		var hold *ledger.Record
+		var hold *refdb.Record
 		for hold = range w.Store.Ledger.Holds(t.Context(), w.Repo.ID, release) {
 		}
 		slow := w.Gateway(w.Refs, w.Packs)
@@ -306,8 +306,8 @@ func TestWhatIsBorrowedAsItIsHiddenIsKeptAndShownAgain(t *testing.T) {
 			t.Fatal(err)
 		}
 		borrowing, _ := line.New(fix).Borrow(hold.Line, hold.Line.Needs(), hold.Line.Covers())
-		move := ledger.Move{From: w.Record(fix), Tip: tip, Line: borrowing}
-		if _, err := w.Store.Ledger.Move(t.Context(), move); !errors.Is(err, ledger.ErrOutdated) {
+		move := refdb.Move{From: w.Record(fix), Tip: tip, Line: borrowing}
+		if _, err := w.Store.Ledger.Move(t.Context(), move); !errors.Is(err, refdb.ErrOutdated) {
 			t.Fatalf("a writer that has seen the mark got %v", err)
 		}
 		if _, err := slow.Store.Ledger.Move(t.Context(), move); err != nil {

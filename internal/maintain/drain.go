@@ -11,9 +11,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/ledger"
-	"coppice.dev/coppice/internal/line"
-	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // Drains says when repair has finished moving packs off a leaving node. Its disk cannot: a copy
@@ -63,7 +63,7 @@ func (d *Drains) Drained(ctx context.Context, node cluster.Node) bool {
 	records := 0
 	err := d.refs.Raise(ctx, refstore.Fence{Packs: next.epoch})
 	if err == nil {
-		_, err = surveyAll(ctx, d.refs, d.catalog.State(), func(r *ledger.Record) error {
+		_, err = surveyAll(ctx, d.refs, d.catalog.State(), func(r *refdb.Record) error {
 			if records++; needs(r, node.ID, next.epoch) {
 				return fmt.Errorf("a %s record of %s still needs it", r.Kind, r.Ref())
 			}
@@ -78,8 +78,8 @@ func (d *Drains) Drained(ctx context.Context, node cluster.Node) bool {
 }
 
 // needs reports whether a record keeps history on a node, or holds a write that may have chosen it.
-func needs(r *ledger.Record, id cluster.NodeID, leftBefore cluster.Epoch) bool {
-	if r.Kind == ledger.Writing {
+func needs(r *refdb.Record, id cluster.NodeID, leftBefore cluster.Epoch) bool {
+	if r.Kind == refdb.Writing {
 		return r.Packs[0].Name.Epoch < leftBefore
 	}
 	return r.Line != nil && slices.ContainsFunc(r.Line.Packs, func(k line.Pack) bool {

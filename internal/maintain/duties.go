@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/rpc"
-	"coppice.dev/coppice/internal/wait"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 const (

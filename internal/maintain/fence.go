@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // fence advances the epoch, and raises the pack and clock floors behind it.

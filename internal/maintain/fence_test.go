@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"coppice.dev/coppice/internal/ledger"
-	"coppice.dev/coppice/internal/packstore"
-	"coppice.dev/coppice/internal/push/pushtest"
-	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // shardDown fails every call that concerns one key.
@@ -59,8 +59,8 @@ func TestABorrowerWithAnOldCopyOfAReclaimedLineIsFenced(t *testing.T) {
 		paused := w.Gateway(p.refs(w), w.Packs).Store.Ledger
 		w.grow(fix, 1)
 		borrowing, _ := w.Record(fix).Line.Borrow(shared, shared.Needs(), shared.Covers())
-		_, err := paused.Move(t.Context(), ledger.Move{From: w.Record(fix), Tip: tip, Line: borrowing})
-		if !errors.Is(err, ledger.ErrOutdated) {
+		_, err := paused.Move(t.Context(), refdb.Move{From: w.Record(fix), Tip: tip, Line: borrowing})
+		if !errors.Is(err, refdb.ErrOutdated) {
 			t.Errorf("borrowing ended in %v", err)
 		}
 		w.expectSound()
@@ -101,12 +101,12 @@ func (s slowCommits) Create(ctx context.Context, name packstore.Name) packstore.
 type slowCommit struct{ packstore.Writer }
 
 func (w slowCommit) Commit() (packstore.Location, error) {
-	time.Sleep(ledger.RenewEvery + time.Millisecond)
+	time.Sleep(refdb.RenewEvery + time.Millisecond)
 	return w.Writer.Commit()
 }
 
 func TestABarStaysUntilTheFloorHasPassedItsLine(t *testing.T) {
-	bar, err := ledger.Decode(refstore.Entry{Version: 1, Value: (&ledger.Record{Kind: ledger.Barred, Born: 7}).Encode()})
+	bar, err := refdb.Decode(refstore.Entry{Version: 1, Value: (&refdb.Record{Kind: refdb.Barred, Born: 7}).Encode()})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -117,7 +117,7 @@ func TestABarStaysUntilTheFloorHasPassedItsLine(t *testing.T) {
 
 func TestTrunksCopyIsNotCrowdedOutByOtherSharedLines(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
-		for i := range ledger.MaxSharedLines + 10 {
+		for i := range refdb.MaxSharedLines + 10 {
 			time.Sleep(time.Second)
 			w.grow(fmt.Sprint("refs/heads/release", i), 1)
 			w.share(fmt.Sprint("refs/heads/release", i))

@@ -13,16 +13,16 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/git/object"
-	"coppice.dev/coppice/internal/hint"
-	"coppice.dev/coppice/internal/history"
-	"coppice.dev/coppice/internal/ledger"
-	"coppice.dev/coppice/internal/limit"
-	"coppice.dev/coppice/internal/line"
-	"coppice.dev/coppice/internal/pack"
-	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/pack"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/limit"
 )
 
 const (
@@ -39,12 +39,12 @@ var hintsPerPut = limit.Of(1024, 3)
 
 // hintBatch gathers hints from several goroutines into few calls.
 type hintBatch struct {
-	store hint.Store
+	store index.Store
 	mu    sync.Mutex
-	hints []hint.Hint
+	hints []index.Hint
 }
 
-func (b *hintBatch) add(ctx context.Context, h hint.Hint) error {
+func (b *hintBatch) add(ctx context.Context, h index.Hint) error {
 	b.mu.Lock()
 	b.hints = append(b.hints, h)
 	full := len(b.hints) == hintsPerPut
@@ -66,8 +66,8 @@ func (b *hintBatch) flush(ctx context.Context) error {
 	return b.store.Put(ctx, hints...)
 }
 
-func removal(h hint.Hint, stamp time.Time) hint.Hint {
-	return hint.Hint{Key: h.Key, Member: h.Member, Stamp: stamp, Removed: true}
+func removal(h index.Hint, stamp time.Time) index.Hint {
+	return index.Hint{Key: h.Key, Member: h.Member, Stamp: stamp, Removed: true}
 }
 
 // eachRoot visits the id of every root in some packs.
@@ -93,16 +93,16 @@ func (w *Worker) eachRoot(ctx context.Context, packs []packstore.Location, visit
 }
 
 // dropHints removes the hints that lead to lines which have been reclaimed.
-func (w *Worker) dropHints(ctx context.Context, removed []*ledger.Record) error {
+func (w *Worker) dropHints(ctx context.Context, removed []*refdb.Record) error {
 	batch, now := hintBatch{store: w.History.Hints}, clock.Now()
-	lines := slices.DeleteFunc(slices.Clone(removed), func(r *ledger.Record) bool { return r.Line == nil })
-	each(ctx, "hint", lines, func(ctx context.Context, r *ledger.Record) error {
+	lines := slices.DeleteFunc(slices.Clone(removed), func(r *refdb.Record) bool { return r.Line == nil })
+	each(ctx, "hint", lines, func(ctx context.Context, r *refdb.Record) error {
 		var err error
 		if r.Line.Shared() {
-			err = batch.add(ctx, removal(ledger.SharedHint(r), now))
+			err = batch.add(ctx, removal(refdb.SharedHint(r), now))
 		}
 		return errors.Join(err, w.eachRoot(ctx, r.Locations(), func(id object.ID) error {
-			return batch.add(ctx, removal(history.RootHint(r.Key.Repo, id, r.Line.Name, now), now))
+			return batch.add(ctx, removal(objectdb.RootHint(r.Key.Repo, id, r.Line.Name, now), now))
 		}))
 	})
 	return batch.flush(ctx)
@@ -137,10 +137,10 @@ func (w *Worker) dropStrayHint(
 	hints, err := w.rootHints(ctx, repo.ID, root)
 	for _, h := range hints {
 		// Another may be that of a second try, which is still under way.
-		if !bytes.Equal(h.Value, history.WrittenWith(orphan)) {
+		if !bytes.Equal(h.Value, objectdb.WrittenWith(orphan)) {
 			continue
 		}
-		if holds, err := lineHolds(ctx, w.History.NewReader(repo), history.HintedLine(h), root); err != nil {
+		if holds, err := lineHolds(ctx, w.History.NewReader(repo), objectdb.HintedLine(h), root); err != nil {
 			return err
 		} else if !holds {
 			// The removal is only just later, so that it loses to any push that writes the hint anew.
@@ -152,29 +152,29 @@ func (w *Worker) dropStrayHint(
 	return err
 }
 
-func (w *Worker) rootHints(ctx context.Context, repo cluster.RepoID, id object.ID) ([]hint.Hint, error) {
-	hints, err := w.History.Hints.Get(ctx, history.RootHint(repo, id, line.Name{}, time.Time{}).Key, hintsPerRoot)
-	if len(hints) > 0 && errors.Is(err, hint.ErrIncomplete) {
+func (w *Worker) rootHints(ctx context.Context, repo cluster.RepoID, id object.ID) ([]index.Hint, error) {
+	hints, err := w.History.Hints.Get(ctx, objectdb.RootHint(repo, id, line.Name{}, time.Time{}).Key, hintsPerRoot)
+	if len(hints) > 0 && errors.Is(err, index.ErrIncomplete) {
 		err = nil // At worst an entry is written again, or a stray one stays.
 	}
 	return hints, err
 }
 
-func lineHolds(ctx context.Context, reader *history.Reader, name line.Name, root object.ID) (bool, error) {
+func lineHolds(ctx context.Context, reader *objectdb.Reader, name line.Name, root object.ID) (bool, error) {
 	r, err := reader.Ledger.Line(ctx, reader.Repo.ID, name)
-	if errors.Is(err, ledger.ErrNoLine) {
+	if errors.Is(err, refdb.ErrNoLine) {
 		return false, nil
 	} else if err != nil {
 		return false, err
 	}
-	_, found, err := history.Scope{reader.Open(r.Line).Whole()}.FindRoot(ctx, root)
+	_, found, err := objectdb.Scope{reader.Open(r.Line).Whole()}.FindRoot(ctx, root)
 	return found, err
 }
 
 // rebuildHints checks a sample of lines, and returns how many had lost hints.
 func (w *Worker) rebuildHints(ctx context.Context, c *census) int {
 	var lost atomic.Int64
-	each(ctx, "hint", c.sample, func(ctx context.Context, r *ledger.Record) error {
+	each(ctx, "hint", c.sample, func(ctx context.Context, r *refdb.Record) error {
 		repo := c.repos[r.Key.Repo]
 		if repo == nil || r.Ref() == repo.Trunk {
 			return nil
@@ -186,7 +186,7 @@ func (w *Worker) rebuildHints(ctx context.Context, c *census) int {
 		rebuiltHints.Inc()
 		batch, now := hintBatch{store: w.History.Hints}, clock.Now()
 		err := w.eachRoot(ctx, r.Locations(), func(id object.ID) error {
-			return batch.add(ctx, history.RootHint(repo.ID, id, r.Line.Name, now))
+			return batch.add(ctx, objectdb.RootHint(repo.ID, id, r.Line.Name, now))
 		})
 		return errors.Join(err, batch.flush(ctx))
 	})
@@ -201,12 +201,12 @@ func (w *Worker) probeHints(ctx context.Context, repo *cluster.Repo, l *line.Lin
 	for _, position := range slices.Compact([]line.Position{l.Len(), 1 + rand.N(l.Len())}) {
 		root, err := open.Root(ctx, position)
 		if errors.Is(err, packstore.ErrGone) {
-			return false, ledger.ErrOutdated
+			return false, refdb.ErrOutdated
 		} else if err != nil {
 			return false, err
 		}
 		hints, err := w.rootHints(ctx, repo.ID, root.ID)
-		leads := func(h hint.Hint) bool { return history.HintedLine(h).ID == l.ID }
+		leads := func(h index.Hint) bool { return objectdb.HintedLine(h).ID == l.ID }
 		if err != nil || len(hints) < hintsPerRoot && !slices.ContainsFunc(hints, leads) {
 			return false, err
 		}

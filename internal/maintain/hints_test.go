@@ -7,22 +7,22 @@ import (
 	"testing"
 	"time"
 
-	"coppice.dev/coppice/internal/ledger"
-	"coppice.dev/coppice/internal/packstore"
-	"coppice.dev/coppice/internal/packstore/storetest"
-	"coppice.dev/coppice/internal/push/pushtest"
-	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/packstore/storetest"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // beforeMove is the records, with a step before each swap of a ref that may fail it.
 type beforeMove struct {
 	refstore.Store
-	step func(*ledger.Record) error
+	step func(*refdb.Record) error
 }
 
 func (b beforeMove) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
 	if first := txn.Steps[0]; first.Key.Kind == refstore.KindRef {
-		next, _ := ledger.Decode(refstore.Entry{Key: first.Key, Version: 1, Value: first.Put})
+		next, _ := refdb.Decode(refstore.Entry{Key: first.Key, Version: 1, Value: first.Put})
 		if err := b.step(next); err != nil {
 			return refstore.Absent, err
 		}
@@ -35,14 +35,14 @@ func TestClearingUpAfterAFailedPushSparesTheIndexEntryOfASlowSecondTry(t *testin
 		const ref = "refs/heads/topic"
 		old := w.grow(ref, 1)
 		tip := w.client.Commit(pushtest.Files{"file": "new"}, old)
-		var failed *ledger.Record
-		first := beforeMove{w.Refs, func(r *ledger.Record) error { failed = r; return refstore.ErrUnavailable }}
+		var failed *refdb.Record
+		first := beforeMove{w.Refs, func(r *refdb.Record) error { failed = r; return refstore.ErrUnavailable }}
 		if w.Gateway(first, w.Packs).Try(ref, tip, w.client.Pack(tip, old)) == nil {
 			t.Fatal("the first try went through")
 		}
 
 		time.Sleep(time.Second)
-		second := beforeMove{w.Refs, func(*ledger.Record) error {
+		second := beforeMove{w.Refs, func(*refdb.Record) error {
 			time.Sleep(ages)
 			return New(Config{Catalog: w, History: w.Store}).dropStrayHints(t.Context(), failed.Locations()[1])
 		}}

@@ -9,12 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/ledger"
-	"coppice.dev/coppice/internal/limit"
-	"coppice.dev/coppice/internal/packstore"
-	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/limit"
 )
 
 // removalsPerBatch is how many transactions share the calls that delete their packs and hints.
@@ -24,11 +24,11 @@ var removalsPerBatch = limit.Of(256, 2)
 // is how nearly all space comes back, and it reads no refs.
 func (s *steward) sweep(ctx context.Context) (time.Duration, error) {
 	pace, began, holds := s.pace(), time.Now(), 0
-	var due findings[*ledger.Record]
+	var due findings[*refdb.Record]
 	logs := newLogWork(s.Catalog.State())
 	floors, err := s.Refs.Survey(ctx, s.shard, refstore.KindHold, func(e refstore.Entry) error {
 		// A hold that cannot be read is left alone here, and reported by the survey.
-		r, err := ledger.Decode(e)
+		r, err := refdb.Decode(e)
 		if err == nil && logs.take(r) {
 			return nil
 		}
@@ -41,13 +41,13 @@ func (s *steward) sweep(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		return pace.tick(), err
 	}
-	bySlot := map[cluster.Slot][]*ledger.Record{}
+	bySlot := map[cluster.Slot][]*refdb.Record{}
 	for _, r := range s.spareCopies(ctx, due.items) {
 		if slot := r.Key.Slot(); unrepeatable(r, floors[slot]) {
 			bySlot[slot] = append(bySlot[slot], r)
 		}
 	}
-	var groups [][]*ledger.Record
+	var groups [][]*refdb.Record
 	for group := range maps.Values(bySlot) {
 		groups = slices.AppendSeq(groups, slices.Chunk(group, refstore.MaxSteps))
 	}
@@ -72,10 +72,10 @@ func (s *steward) sweep(ctx context.Context) (time.Duration, error) {
 
 // reclaimBetweenSurveys is reclaim, but a survey that comes meanwhile waits only for the batches under way.
 // It has enough of those that sideBySide removals need not wait for each other.
-func (s *steward) reclaimBetweenSurveys(ctx context.Context, groups [][]*ledger.Record) int {
+func (s *steward) reclaimBetweenSurveys(ctx context.Context, groups [][]*refdb.Record) int {
 	var removed atomic.Int64
 	batches := slices.Collect(slices.Chunk(groups, removalsPerBatch))
-	inParallel(ctx, max(2, sideBySide/removalsPerBatch), batches, func(batch [][]*ledger.Record) {
+	inParallel(ctx, max(2, sideBySide/removalsPerBatch), batches, func(batch [][]*refdb.Record) {
 		if s.looking.Acquire(ctx, 1) == nil {
 			defer s.looking.Release(1)
 			removed.Add(int64(s.reclaim(ctx, batch)))
@@ -85,8 +85,8 @@ func (s *steward) reclaimBetweenSurveys(ctx context.Context, groups [][]*ledger.
 }
 
 // served reports whether a hold has been kept for long enough. Shared lines are left to retirement.
-func (p pace) served(r *ledger.Record) bool {
-	if r.Kind == ledger.Writing {
+func (p pace) served(r *refdb.Record) bool {
+	if r.Kind == refdb.Writing {
 		return clock.Since(r.Time) >= p.trail()
 	}
 	return clock.Since(r.Time) >= p.grace && (r.Line == nil || !r.Line.Shared())
@@ -94,11 +94,11 @@ func (p pace) served(r *ledger.Record) bool {
 
 // unrepeatable reports whether the floor has taken over a hold's job of stopping a late send of the
 // transaction that creates a line (I5).
-func unrepeatable(r *ledger.Record, floor refstore.Fence) bool {
-	if r.Kind == ledger.Barred {
+func unrepeatable(r *refdb.Record, floor refstore.Fence) bool {
+	if r.Kind == refdb.Barred {
 		return r.Born < floor.Packs
 	}
-	if r.Kind == ledger.Writing {
+	if r.Kind == refdb.Writing {
 		return r.Packs[0].Name.Epoch < floor.Packs
 	}
 	return r.Line == nil || r.Line.Born < floor.Packs
@@ -106,11 +106,11 @@ func unrepeatable(r *ledger.Record, floor refstore.Fence) bool {
 
 // reclaim removes groups of records that each share a slot, then deletes what they kept, and returns
 // how many it removed. If it is cut short between the two, the packs are orphans.
-func (w *Worker) reclaim(ctx context.Context, groups [][]*ledger.Record) (count int) {
+func (w *Worker) reclaim(ctx context.Context, groups [][]*refdb.Record) (count int) {
 	for batch := range slices.Chunk(groups, removalsPerBatch) {
 		var mu sync.Mutex
-		var removed []*ledger.Record
-		each(ctx, "remove", batch, func(ctx context.Context, group []*ledger.Record) error {
+		var removed []*refdb.Record
+		each(ctx, "remove", batch, func(ctx context.Context, group []*refdb.Record) error {
 			ctx, cancel := context.WithTimeout(ctx, callPatience)
 			defer cancel()
 			// Only a removal that is known to have been applied is evidence.
@@ -130,12 +130,12 @@ func (w *Worker) reclaim(ctx context.Context, groups [][]*ledger.Record) (count 
 }
 
 // release deletes the hints and the packs of records that this worker has removed.
-func (w *Worker) release(ctx context.Context, removed []*ledger.Record) error {
+func (w *Worker) release(ctx context.Context, removed []*refdb.Record) error {
 	var packs []packstore.Location
 	var bytes int64
 	for _, r := range removed {
 		reclaimedRecords.WithLabelValues(r.Kind.String()).Inc()
-		if r.Kind == ledger.Writing {
+		if r.Kind == refdb.Writing {
 			continue // its pack may have been published
 		}
 		for _, at := range r.Locations() {

@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/store/packstore"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/ledger"
-	"coppice.dev/coppice/internal/reflog"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/repo/reflog"
 )
 
 // logWork is what a sweep found to do for the ref log.
@@ -16,7 +16,7 @@ type logWork struct {
 	state *cluster.State
 	repos map[cluster.RepoID]*cluster.Repo
 	// trails wait to be archived, and expiring are the archives that have entries past their retention.
-	trails, expiring findings[*ledger.Record]
+	trails, expiring findings[*refdb.Record]
 }
 
 func newLogWork(state *cluster.State) *logWork {
@@ -28,12 +28,12 @@ func newLogWork(state *cluster.State) *logWork {
 }
 
 // take reports whether a hold is part of the ref log, and notes what it needs.
-func (work *logWork) take(r *ledger.Record) bool {
+func (work *logWork) take(r *refdb.Record) bool {
 	switch repo := work.repos[r.Key.Repo]; {
-	case r.Kind != ledger.Trail && r.Kind != ledger.Archive:
+	case r.Kind != refdb.Trail && r.Kind != refdb.Archive:
 		return false
 	case repo == nil: // This node has yet to hear of it.
-	case r.Kind == ledger.Trail:
+	case r.Kind == refdb.Trail:
 		work.trails.add(r)
 	case reflog.Expiring(repo, r):
 		work.expiring.add(r)
@@ -43,7 +43,7 @@ func (work *logWork) take(r *ledger.Record) bool {
 
 // tendLogs expires archives and fills them, and returns how many trails it archived.
 func (w *Worker) tendLogs(ctx context.Context, work *logWork) int {
-	each(ctx, "archive", work.expiring.items, func(ctx context.Context, r *ledger.Record) error {
+	each(ctx, "archive", work.expiring.items, func(ctx context.Context, r *refdb.Record) error {
 		ctx, cancel := context.WithTimeout(ctx, callPatience)
 		defer cancel()
 		return reflog.Expire(ctx, w.History.Ledger, work.repos[r.Key.Repo], work.state.Revision, r)
@@ -52,7 +52,7 @@ func (w *Worker) tendLogs(ctx context.Context, work *logWork) int {
 		repo cluster.RepoID
 		slot cluster.Slot
 	}
-	byArchive := map[archive][]*ledger.Record{}
+	byArchive := map[archive][]*refdb.Record{}
 	for _, r := range work.trails.items {
 		key := archive{r.Key.Repo, r.Key.Slot()}
 		byArchive[key] = append(byArchive[key], r)
@@ -61,9 +61,9 @@ func (w *Worker) tendLogs(ctx context.Context, work *logWork) int {
 	// One patience covers them all, so that a hung pack node does not hold up the sweep. The next goes on.
 	ctx, cancel := context.WithTimeout(ctx, callPatience)
 	defer cancel()
-	each(ctx, "archive", slices.Collect(maps.Values(byArchive)), func(ctx context.Context, trails []*ledger.Record) error {
-		slices.SortFunc(trails, func(a, b *ledger.Record) int { return a.Time.Compare(b.Time) })
-		for batch := range slices.Chunk(trails, ledger.MaxArchived) {
+	each(ctx, "archive", slices.Collect(maps.Values(byArchive)), func(ctx context.Context, trails []*refdb.Record) error {
+		slices.SortFunc(trails, func(a, b *refdb.Record) int { return a.Time.Compare(b.Time) })
+		for batch := range slices.Chunk(trails, refdb.MaxArchived) {
 			if err := reflog.Archive(ctx, w.History, work.repos[batch[0].Key.Repo], batch); err != nil {
 				return err
 			}

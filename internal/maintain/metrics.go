@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/repo/refdb"
 )
 
 var (
@@ -52,7 +52,7 @@ var (
 // totals sums the passes of one survey.
 type totals struct {
 	scanned, packs, shortPacks, lostPacks, untidy int
-	bytes                                         [ledger.Archive + 1]int64
+	bytes                                         [refdb.Archive + 1]int64
 	// behind means that it got on well, yet had to leave some work.
 	behind bool
 }
@@ -64,7 +64,7 @@ func (t *totals) add(c *census) {
 	t.lostPacks += c.lostPacks
 	t.untidy += c.untidy.total
 	for kind := range t.bytes {
-		t.bytes[kind] += c.bytes[ledger.Kind(kind)]
+		t.bytes[kind] += c.bytes[refdb.Kind(kind)]
 	}
 }
 
@@ -78,7 +78,7 @@ func (s *steward) publish(t totals) {
 	s.gauge("packs_lost", t.lostPacks)
 	s.lost.Store(s.shard, t.lostPacks)
 	s.gauge("lines_untidy", t.untidy)
-	for _, kind := range [...]ledger.Kind{ledger.Live, ledger.Former, ledger.Replaced, ledger.Archive} {
+	for _, kind := range [...]refdb.Kind{refdb.Live, refdb.Former, refdb.Replaced, refdb.Archive} {
 		namedBytes.WithLabelValues(s.label(), kind.String()).Set(float64(t.bytes[kind]))
 	}
 }

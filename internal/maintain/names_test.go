@@ -9,9 +9,9 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
-	"coppice.dev/coppice/internal/ledger"
-	"coppice.dev/coppice/internal/push"
-	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // slotDown is the records with one slot's shard out of reach.
@@ -57,7 +57,7 @@ func TestARefIsCreatedInADirectoryWhoseShardIsDownOnlyIfTheDirectoryStands(t *te
 
 		w.remove("refs/heads/emptied/a")
 		w.startWorker(&process{})
-		for slices.ContainsFunc(w.records(), func(r *ledger.Record) bool { return r.Ref() == "refs/heads/emptied" }) {
+		for slices.ContainsFunc(w.records(), func(r *refdb.Record) bool { return r.Ref() == "refs/heads/emptied" }) {
 			time.Sleep(time.Second)
 			expect("while another directory is retired", time.Now().Format("/150405"))
 		}

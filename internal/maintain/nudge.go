@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/line"
-	"coppice.dev/coppice/internal/message"
-	"coppice.dev/coppice/internal/refstore"
-	"coppice.dev/coppice/internal/rpc"
+	"coppice.dev/coppice/internal/cluster/message"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/packstore"
-	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // deleteOrphans deletes the packs that a survey found unnamed and below their slot's floor. No record

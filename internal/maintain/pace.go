@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"coppice.dev/coppice/internal/ledger"
-	"coppice.dev/coppice/internal/refstore"
-	"coppice.dev/coppice/internal/wait"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 const (
@@ -45,7 +45,7 @@ func (p pace) tick() time.Duration { return min(max(p.grace/4, time.Second), 30*
 
 // trail is how long floors stay behind the epoch, and how long a silent writer keeps its hold. A
 // writer must stall for this long to be fenced.
-func (p pace) trail() time.Duration { return min(max(p.grace, 10*ledger.RenewEvery), time.Minute) }
+func (p pace) trail() time.Duration { return min(max(p.grace, 10*refdb.RenewEvery), time.Minute) }
 
 // rest is how long to wait after scanning some items in one of so many shards.
 func (p pace) rest(items, shards int) time.Duration {
@@ -109,6 +109,6 @@ func (f *findings[T]) add(item T) {
 // overtaken reports whether a task failed only because a push or another worker got there first.
 func overtaken(err error) bool {
 	_, conflict := errors.AsType[*refstore.ConflictError](err)
-	return conflict || errors.Is(err, ledger.ErrOutdated) || errors.Is(err, ledger.ErrNoLine) ||
-		errors.Is(err, ledger.ErrMoved)
+	return conflict || errors.Is(err, refdb.ErrOutdated) || errors.Is(err, refdb.ErrNoLine) ||
+		errors.Is(err, refdb.ErrMoved)
 }

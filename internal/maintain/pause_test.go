@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/git/object"
-	"coppice.dev/coppice/internal/push/pushtest"
-	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // atEveryStep runs a test with a process that is struck at step 1, at step 2 and so on, until one is

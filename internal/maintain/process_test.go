@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/packstore"
-	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 var errCrashed = fmt.Errorf("%w: the process has crashed", refstore.ErrUnavailable)

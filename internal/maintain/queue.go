@@ -6,9 +6,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"coppice.dev/coppice/internal/admit"
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/line"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/support/admit"
 )
 
 // maxQueuedLines bounds a queue (I7). A line that does not fit is found again by its next push, or

@@ -15,9 +15,9 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
-	"coppice.dev/coppice/internal/limit"
-	"coppice.dev/coppice/internal/push"
-	"coppice.dev/coppice/internal/push/pushtest"
+	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/support/limit"
 )
 
 var histories = flag.Uint64("histories", defaultHistories(), "how many random histories to try")

@@ -10,13 +10,13 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
-	"coppice.dev/coppice/internal/hint"
-	"coppice.dev/coppice/internal/history"
-	"coppice.dev/coppice/internal/ledger"
-	"coppice.dev/coppice/internal/line"
-	"coppice.dev/coppice/internal/push/pushtest"
-	"coppice.dev/coppice/internal/reflog"
-	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/repo/reflog"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 func inWorld(t *testing.T, test func(t *testing.T, w *world)) {
@@ -25,7 +25,7 @@ func inWorld(t *testing.T, test func(t *testing.T, w *world)) {
 }
 
 func (w *world) hinted(id object.ID) int {
-	hints, _ := w.Hints.Get(w.t.Context(), history.RootHint(w.Repo.ID, id, line.Name{}, time.Time{}).Key, 10)
+	hints, _ := w.Hints.Get(w.t.Context(), objectdb.RootHint(w.Repo.ID, id, line.Name{}, time.Time{}).Key, 10)
 	return len(hints)
 }
 
@@ -152,14 +152,14 @@ func TestALogIsArchivedInPacksThatNeedNoHintsAndGoWithItsRetention(t *testing.T)
 
 		delete(w.tips, ref)
 		store := w.Gateway(w.Refs, w.Packs).Store
-		store.Hints = hint.NewMemory()
+		store.Hints = index.NewMemory()
 		log, err := reflog.Read(t.Context(), store, w.Repo, ref, time.Now(), 2*moves)
 		if err != nil || len(log) != moves+1 || log[0].Pusher != "expiry" {
 			t.Fatalf("with every hint lost, the log has %d entries: %v", len(log), err)
 		}
 		w.expectSound()
 
-		archive := w.records()[slices.IndexFunc(w.records(), func(r *ledger.Record) bool { return !r.Exists() })]
+		archive := w.records()[slices.IndexFunc(w.records(), func(r *refdb.Record) bool { return !r.Exists() })]
 		if len(w.records()) != 2 || len(archive.Locations()) == 0 {
 			t.Fatalf("of %d records, a %s one names %d packs", len(w.records()), archive.Kind, len(archive.Locations()))
 		}
@@ -175,7 +175,7 @@ func TestExpiryLosesToAPushThatCameAfterItsSurvey(t *testing.T) {
 		w.grow("refs/heads/topic", 1)
 		w.Repo.Rules = []cluster.Rule{{Refs: "refs/heads/topic", TTL: time.Second}}
 		time.Sleep(time.Second)
-		if err := New(Config{Catalog: w, History: w.Store}).expire(t.Context(), surveyed); !errors.Is(err, ledger.ErrMoved) {
+		if err := New(Config{Catalog: w, History: w.Store}).expire(t.Context(), surveyed); !errors.Is(err, refdb.ErrMoved) {
 			t.Errorf("expiry ended in %v", err)
 		}
 		w.expectSound()
@@ -204,7 +204,7 @@ func TestLostHintsAreRebuilt(t *testing.T) {
 			ref := fmt.Sprint("refs/heads/topic", i)
 			roots = append(roots, w.grow(ref, 1), w.grow(ref, 1))
 		}
-		w.Hints = hint.NewMemory()
+		w.Hints = index.NewMemory()
 		w.startWorker(&process{})
 		time.Sleep(grace)
 		for _, id := range roots {

@@ -6,16 +6,16 @@ import (
 	"sync/atomic"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/ledger"
-	"coppice.dev/coppice/internal/packstore"
-	"coppice.dev/coppice/internal/refstore"
-	"coppice.dev/coppice/internal/wait"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 // FenceWriters stops every writer of a pack from before an epoch, unless it has a Writing hold. Such a writer
 // writes again, so first it is given the time in which a running one swaps, or takes its hold.
 func FenceWriters(ctx context.Context, refs refstore.Store, epoch cluster.Epoch) error {
-	wait.For(ctx, 2*ledger.RenewEvery)
+	wait.For(ctx, 2*refdb.RenewEvery)
 	return refs.Raise(ctx, refstore.Fence{Packs: epoch})
 }
 

@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/ledger"
-	"coppice.dev/coppice/internal/refstore"
-	"coppice.dev/coppice/internal/rpc/rpctest"
+	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // edit is the farm's catalog, of which only the redundancy check can change.
@@ -68,7 +68,7 @@ func TestARedundancyCheckWaitsForASlowWriteThatBeganBeforeIt(t *testing.T) {
 	defer stall()
 	rpctest.Eventually(t, "the write takes a hold", func() bool {
 		for hold := range f.Store.Ledger.Holds(t.Context(), f.Repo.ID, "refs/heads/slow") {
-			return hold.Kind == ledger.Writing
+			return hold.Kind == refdb.Writing
 		}
 		return false
 	})

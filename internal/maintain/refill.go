@@ -9,11 +9,11 @@ import (
 	"sync/atomic"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/ledger"
-	"coppice.dev/coppice/internal/line"
-	"coppice.dev/coppice/internal/packstore"
-	"coppice.dev/coppice/internal/packstore/nodes"
-	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/packstore/nodes"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // Refill has a pack node that has just started fetch the packs that records expect of it and that it
@@ -25,7 +25,7 @@ type Refill struct {
 	Wiped   bool
 	Catalog cluster.Catalog
 	Refs    refstore.Store
-	Ledger  *ledger.Ledger
+	Ledger  *refdb.Ledger
 	Disks   *nodes.Client
 
 	copied atomic.Int64
@@ -42,8 +42,8 @@ func (f *Refill) Run(ctx context.Context) (copied int64, err error) {
 	unsettled := f.fence(ctx)
 	for more := true; more && err == nil; {
 		var short findings[lineKey]
-		_, err = surveyAll(ctx, f.Refs, f.Catalog.State(), func(r *ledger.Record) error {
-			if r.Kind == ledger.Writing && r.Packs[0].Name.Epoch < f.floor {
+		_, err = surveyAll(ctx, f.Refs, f.Catalog.State(), func(r *refdb.Record) error {
+			if r.Kind == refdb.Writing && r.Packs[0].Name.Epoch < f.floor {
 				unsettled = fmt.Errorf("a write to %s may be counting on a copy that was wiped", r.Ref())
 			}
 			lacking, err := f.lacking(ctx, r.Line)
@@ -104,7 +104,7 @@ func (f *Refill) fill(ctx context.Context, key lineKey) error {
 	failures := map[packstore.Name]error{}
 	for {
 		r, err := f.Ledger.Line(ctx, key.repo, key.Name)
-		if errors.Is(err, ledger.ErrNoLine) {
+		if errors.Is(err, refdb.ErrNoLine) {
 			return nil
 		} else if err != nil {
 			return err

@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/ledger"
-	"coppice.dev/coppice/internal/refstore"
-	"coppice.dev/coppice/internal/rpc/rpctest"
+	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // eventful is a store in which something happens just after each survey, and each read of the topic branch.
@@ -37,7 +37,7 @@ func (s eventful) Read(ctx context.Context, queries ...refstore.Query) []refstor
 func (f *farm) refill(refs refstore.Store) *Refill {
 	n := f.nodes.Nodes[0]
 	n.Wipe()
-	return &Refill{Self: n.ID, Wiped: true, Catalog: f, Refs: refs, Ledger: ledger.New(refs, f.Store.Hints, f), Disks: n.Packs}
+	return &Refill{Self: n.ID, Wiped: true, Catalog: f, Refs: refs, Ledger: refdb.New(refs, f.Store.Hints, f), Disks: n.Packs}
 }
 
 // mergeAway merges a ref's packs behind the first node's back, and deletes the old ones at once.
@@ -80,7 +80,7 @@ func TestARefillDoesNotTakeALostPackForAReclaimedOne(t *testing.T) {
 }
 
 // draft commits a pack for the topic branch, and returns the move that would publish it.
-func (f *farm) draft() ledger.Move {
+func (f *farm) draft() refdb.Move {
 	r := f.Record("refs/heads/topic")
 	d := f.Store.Ledger.NewDraft(f.t.Context(), f.nodes.Packs, f.Repo.ID, r.Ref())
 	f.t.Cleanup(d.Close)
@@ -88,17 +88,17 @@ func (f *farm) draft() ledger.Move {
 	if _, err := d.Commit(); err != nil {
 		f.t.Fatal(err)
 	}
-	return ledger.Move{From: r, Tip: f.root, Line: r.Line, Draft: d, Positions: 1}
+	return refdb.Move{From: r, Tip: f.root, Line: r.Line, Draft: d, Positions: 1}
 }
 
 func TestAWriterThatWasFrozenThroughAWipeCannotPublishItsPack(t *testing.T) {
 	f := newFarm(t, "abc")
 	move := f.draft()
 	move.Draft.Close() // It takes no hold, as if it were frozen.
-	move.Draft = ledger.Written(move.Draft.Location(), nil)
+	move.Draft = refdb.Written(move.Draft.Location(), nil)
 	refill := f.refill(f.Refs)
 	rpctest.Eventually(t, "the node is refilled", func() bool { _, err := refill.Run(t.Context()); return err == nil })
-	if _, err := f.Store.Ledger.Move(t.Context(), move); !errors.Is(err, ledger.ErrOutdated) {
+	if _, err := f.Store.Ledger.Move(t.Context(), move); !errors.Is(err, refdb.ErrOutdated) {
 		t.Errorf("a swap that counted on the wiped disk ended in %v", err)
 	}
 }
@@ -107,7 +107,7 @@ func TestARefillIsNotDoneUntilASlowWriteThatBeganBeforeTheWipeIs(t *testing.T) {
 	f := newFarm(t, "abc")
 	move := f.draft()
 	rpctest.Eventually(t, "the draft has a hold", func() bool {
-		return slices.ContainsFunc(f.records(), func(r *ledger.Record) bool { return r.Kind == ledger.Writing })
+		return slices.ContainsFunc(f.records(), func(r *refdb.Record) bool { return r.Kind == refdb.Writing })
 	})
 	refill := f.refill(f.Refs)
 	if _, err := refill.Run(t.Context()); err == nil {

@@ -11,9 +11,9 @@ import (
 	"sync/atomic"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/ledger"
-	"coppice.dev/coppice/internal/line"
-	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/packstore"
 )
 
 const (
@@ -48,7 +48,7 @@ func (fix *repair) staying() []cluster.NodeID {
 
 // checkCopies notes the packs of a line that need repair. A node that is merely down is waited for,
 // until the cluster gives it up as dead.
-func (c *census) checkCopies(r *ledger.Record) {
+func (c *census) checkCopies(r *refdb.Record) {
 	key := lineKey{r.Key.Repo, r.Line.Name}
 	for _, k := range r.Line.Packs {
 		if k.InBucket() {
@@ -201,10 +201,10 @@ func (w *Worker) confirmAdded(ctx context.Context, fix *repair) {
 // relocate has some packs of one line list other nodes, in their record and in their repairs.
 func (w *Worker) relocate(ctx context.Context, fixes []*repair, nodes func(*repair) []cluster.NodeID) {
 	var moving []*repair
-	var moves []ledger.Relocation
+	var moves []refdb.Relocation
 	for _, fix := range fixes {
 		if to := nodes(fix); !slices.Equal(to, fix.pack.Nodes) {
-			moving, moves = append(moving, fix), append(moves, ledger.Relocation{Pack: fix.pack, To: to})
+			moving, moves = append(moving, fix), append(moves, refdb.Relocation{Pack: fix.pack, To: to})
 		}
 	}
 	if len(moves) == 0 {
@@ -217,7 +217,7 @@ func (w *Worker) relocate(ctx context.Context, fixes []*repair, nodes func(*repa
 		if err == nil && moves[i].Done(r.Line) {
 			fix.pack.Nodes = moves[i].To
 		} else {
-			fix.failure = errors.Join(fix.failure, cmp.Or(err, ledger.ErrOutdated))
+			fix.failure = errors.Join(fix.failure, cmp.Or(err, refdb.ErrOutdated))
 		}
 	}
 }
@@ -228,8 +228,8 @@ func (w *Worker) explain(ctx context.Context, fix *repair) error {
 	defer cancel()
 	r, err := w.History.Ledger.Line(ctx, fix.line.repo, fix.line.Name)
 	same := func(k line.Pack) bool { return k.Name == fix.pack.Name }
-	if errors.Is(err, ledger.ErrNoLine) || err == nil && !slices.ContainsFunc(r.Line.Packs, same) {
-		return ledger.ErrOutdated
+	if errors.Is(err, refdb.ErrNoLine) || err == nil && !slices.ContainsFunc(r.Line.Packs, same) {
+		return refdb.ErrOutdated
 	}
 	return fmt.Errorf("pack %s of %s: %w", fix.pack.Name, fix.line.Ref, fix.failure)
 }

@@ -7,13 +7,13 @@ import (
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/fsck"
-	"coppice.dev/coppice/internal/ledger"
-	"coppice.dev/coppice/internal/line"
-	"coppice.dev/coppice/internal/packstore"
-	"coppice.dev/coppice/internal/packstore/nodes/nodestest"
-	"coppice.dev/coppice/internal/refstore"
-	"coppice.dev/coppice/internal/rpc/rpctest"
+	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
+	"coppice.dev/coppice/internal/maintain/fsck"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // farm is a world whose packs are on real pack nodes, and whose one steward acts when it is told to.
@@ -84,7 +84,7 @@ func (f *farm) change(id cluster.NodeID, change func(*cluster.Node)) {
 }
 
 func (f *farm) lists(id cluster.NodeID) bool {
-	return slices.ContainsFunc(f.records(), func(r *ledger.Record) bool { return needs(r, id, 0) })
+	return slices.ContainsFunc(f.records(), func(r *refdb.Record) bool { return needs(r, id, 0) })
 }
 
 func TestAMissedWriteIsRepaired(t *testing.T) {
@@ -148,7 +148,7 @@ func TestANodeThatMissedADeletionIsCleanedWhenItReturns(t *testing.T) {
 	f.nodes.Nodes[2].Stop()
 	f.remove("refs/heads/topic")
 	for hold := range f.Store.Ledger.Holds(t.Context(), f.Repo.ID, "") {
-		f.steward.reclaim(t.Context(), [][]*ledger.Record{{hold}})
+		f.steward.reclaim(t.Context(), [][]*refdb.Record{{hold}})
 	}
 	f.nodes.Nodes[2].Start()
 	f.surveyUntil("only trunk's pack is left", func() bool {
@@ -172,7 +172,7 @@ func TestALeavingNodeIsDroppedFromAPackThatListsASpareButNotBeforeThatHasACopy(t
 	f.nodes.Add("a")
 	for _, r := range f.records() {
 		for _, k := range r.Line.Packs {
-			move := ledger.Relocation{Pack: k, To: append(slices.Clone(k.Nodes), 4)}
+			move := refdb.Relocation{Pack: k, To: append(slices.Clone(k.Nodes), 4)}
 			if _, err := f.Store.Ledger.Relocate(t.Context(), r.Line.Name, move); err != nil {
 				t.Fatal(err)
 			}
@@ -193,7 +193,7 @@ func TestALeavingNodeIsDroppedFromAPackThatListsASpareButNotBeforeThatHasACopy(t
 // inOneZone reports whether some pack lists only nodes of the first zone.
 func (f *farm) inOneZone() bool {
 	state := f.State()
-	return slices.ContainsFunc(f.records(), func(r *ledger.Record) bool {
+	return slices.ContainsFunc(f.records(), func(r *refdb.Record) bool {
 		return r.Line != nil && slices.ContainsFunc(r.Line.Packs, func(k line.Pack) bool { return state.Zones(k.Nodes) == 1 })
 	})
 }

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/wait"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 // minRepairPause is the pause between passes that are getting somewhere, and how often an idle repairer looks for work.

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/ledger"
-	"coppice.dev/coppice/internal/packstore"
-	"coppice.dev/coppice/internal/refstore"
-	"coppice.dev/coppice/internal/rpc/rpctest"
+	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // doDuty runs all the loops of the farm's shard until the test ends.
@@ -145,14 +145,14 @@ func TestASurveyDoesNotWaitForAWholeSweep(t *testing.T) {
 	removalsPerBatch = 1
 	inWorld(t, func(t *testing.T, w *world) {
 		const swap, rounds = time.Second, 4
-		var groups [][]*ledger.Record
+		var groups [][]*refdb.Record
 		for i := range rounds * sideBySide {
 			ref := fmt.Sprint("refs/heads/topic", i)
 			w.Push(ref, w.root, w.client.Pack(w.root, w.root))
 			w.remove(ref)
 			for hold := range w.Store.Ledger.Holds(t.Context(), w.Repo.ID, ref) {
-				if hold.Kind == ledger.Former && hold.Ref() == ref {
-					groups = append(groups, []*ledger.Record{hold})
+				if hold.Kind == refdb.Former && hold.Ref() == ref {
+					groups = append(groups, []*refdb.Record{hold})
 				}
 			}
 		}

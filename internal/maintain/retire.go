@@ -11,11 +11,11 @@ import (
 	"sync"
 	"time"
 
-	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/ledger"
-	"coppice.dev/coppice/internal/refstore"
-	"coppice.dev/coppice/internal/wait"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 // retirement reclaims what records in other slots may depend on: shared lines that have lost their
@@ -27,7 +27,7 @@ type retirement struct {
 	// directory is often empty for a moment between one branch and the next.
 	unused map[refstore.Key]bool
 	// marked were seen to be retiring before epoch began.
-	marked []*ledger.Record
+	marked []*refdb.Record
 	epoch  cluster.Epoch
 	// copiedIn and copiedAt say when the markers were last copied to hints.
 	copiedIn cluster.Epoch
@@ -43,7 +43,7 @@ type uses struct {
 	directories map[uint64]bool
 	// shared is every shared line; idle is the markers and Former lines that are past their grace.
 	shared  []lineKey
-	idle    []*ledger.Record
+	idle    []*refdb.Record
 	markers findings[refstore.Key]
 }
 
@@ -74,7 +74,7 @@ func (t *retirement) round(ctx context.Context) (time.Duration, error) {
 func (t *retirement) scan(ctx context.Context) (u *uses, err error) {
 	u = &uses{lineUses: newLineUses(), directories: map[uint64]bool{}}
 	state := t.Catalog.State()
-	u.floors, err = surveyAll(ctx, t.Refs, state, func(r *ledger.Record) error {
+	u.floors, err = surveyAll(ctx, t.Refs, state, func(r *refdb.Record) error {
 		u.add(r, pace{state.Grace})
 		return nil
 	})
@@ -84,12 +84,12 @@ func (t *retirement) scan(ctx context.Context) (u *uses, err error) {
 // surveyAll visits every record of every slot, or fails. It returns each slot's floor as it was when
 // its records were seen.
 func surveyAll(
-	ctx context.Context, refs refstore.Store, state *cluster.State, visit func(*ledger.Record) error,
+	ctx context.Context, refs refstore.Store, state *cluster.State, visit func(*refdb.Record) error,
 ) (map[cluster.Slot]refstore.Fence, error) {
 	all := make(map[cluster.Slot]refstore.Fence, cluster.Slots)
 	for _, shard := range shardsOf(state) {
 		floors, err := refs.Survey(ctx, shard, refstore.AnyKind, func(e refstore.Entry) error {
-			r, err := ledger.Decode(e)
+			r, err := refdb.Decode(e)
 			if err != nil {
 				return err
 			}
@@ -101,12 +101,12 @@ func surveyAll(
 		maps.Copy(all, floors)
 	}
 	if len(all) < cluster.Slots {
-		return nil, fmt.Errorf("slots moved during the survey: %w", ledger.ErrOutdated)
+		return nil, fmt.Errorf("slots moved during the survey: %w", refdb.ErrOutdated)
 	}
 	return all, nil
 }
 
-func (u *uses) add(r *ledger.Record, pace pace) {
+func (u *uses) add(r *refdb.Record, pace pace) {
 	u.records++
 	age := clock.Since(r.Time)
 	if r.Line != nil {
@@ -116,7 +116,7 @@ func (u *uses) add(r *ledger.Record, pace pace) {
 	if shared {
 		u.shared = append(u.shared, lineKey{r.Key.Repo, r.Line.Name})
 	}
-	if r.Kind == ledger.Marker {
+	if r.Kind == refdb.Marker {
 		u.markers.add(r.Key)
 	}
 	switch {
@@ -125,16 +125,16 @@ func (u *uses) add(r *ledger.Record, pace pace) {
 			name = name[:strings.LastIndexByte(name, '/')]
 			u.directories[directoryHash(r.Key.Repo, name)] = true
 		}
-	case (shared || r.Kind == ledger.Marker) && age >= pace.grace:
+	case (shared || r.Kind == refdb.Marker) && age >= pace.grace:
 		u.idle = append(u.idle, r)
-	case r.Kind == ledger.Former && age >= pace.grace+pace.tick() && !r.Retiring:
+	case r.Kind == refdb.Former && age >= pace.grace+pace.tick() && !r.Retiring:
 		u.idle = append(u.idle, r) // a sweep should have removed it by now, so it is hidden meanwhile
 	}
 }
 
 // include reports whether something uses a marker, or the hidden part of a line.
-func (u *uses) include(r *ledger.Record) bool {
-	if r.Kind == ledger.Marker {
+func (u *uses) include(r *refdb.Record) bool {
+	if r.Kind == refdb.Marker {
 		return u.directories[directoryHash(r.Key.Repo, r.Key.Name)]
 	}
 	return u.borrowed[r.Line.ID] > r.Line.Visible()
@@ -148,12 +148,12 @@ func (t *retirement) removeMarked(ctx context.Context, u *uses) {
 	for _, floor := range u.floors {
 		linesFenced, namesFenced = linesFenced && floor.Lines >= t.epoch, namesFenced && floor.Names >= t.epoch
 	}
-	var groups [][]*ledger.Record
-	var cuts []*ledger.Record
+	var groups [][]*refdb.Record
+	var cuts []*refdb.Record
 	removing := map[refstore.Key]bool{}
 	for _, r := range t.marked {
 		fenced := namesFenced
-		if r.Kind != ledger.Marker {
+		if r.Kind != refdb.Marker {
 			fenced = linesFenced
 		}
 		switch {
@@ -161,11 +161,11 @@ func (t *retirement) removeMarked(ctx context.Context, u *uses) {
 		case r.Line != nil && r.Line.Visible() > 0:
 			cuts, removing[r.Key] = append(cuts, r), true
 		case unrepeatable(r, u.floors[r.Key.Slot()]):
-			groups, removing[r.Key] = append(groups, []*ledger.Record{r}), true
+			groups, removing[r.Key] = append(groups, []*refdb.Record{r}), true
 		}
 	}
 	t.marked = nil
-	u.idle = slices.DeleteFunc(u.idle, func(r *ledger.Record) bool { return removing[r.Key] })
+	u.idle = slices.DeleteFunc(u.idle, func(r *refdb.Record) bool { return removing[r.Key] })
 	t.reclaim(ctx, groups)
 	each(ctx, "cut", cuts, t.cut)
 }
@@ -181,7 +181,7 @@ func (t *retirement) markUnused(ctx context.Context, u *uses) (err error) {
 	}
 	var floor refstore.Fence
 	for _, r := range marked {
-		if r.Kind == ledger.Marker {
+		if r.Kind == refdb.Marker {
 			floor.Names = t.epoch
 		} else {
 			floor.Lines = t.epoch
@@ -211,7 +211,7 @@ func (t *retirement) copiesAreStale(u *uses) bool {
 			return true
 		}
 	}
-	return time.Since(t.copiedAt) > ledger.MarkerCopyLife/4
+	return time.Since(t.copiedAt) > refdb.MarkerCopyLife/4
 }
 
 // copyMarkers renews the hints that let a ref be created in a directory while that directory's shard is down.
@@ -227,12 +227,12 @@ func (t *retirement) copyMarkers(ctx context.Context, u *uses) {
 	}
 }
 
-func (t *retirement) mark(ctx context.Context, u *uses) (marked []*ledger.Record) {
-	var unused findings[*ledger.Record]
+func (t *retirement) mark(ctx context.Context, u *uses) (marked []*refdb.Record) {
+	var unused findings[*refdb.Record]
 	before := t.unused
 	t.unused = map[refstore.Key]bool{}
 	for _, r := range u.idle {
-		if r.Kind != ledger.Marker {
+		if r.Kind != refdb.Marker {
 			if _, due := u.keeps(r); due {
 				unused.add(r)
 			}
@@ -243,11 +243,11 @@ func (t *retirement) mark(ctx context.Context, u *uses) (marked []*ledger.Record
 		}
 	}
 	var mu sync.Mutex
-	each(ctx, "mark", unused.items, func(ctx context.Context, r *ledger.Record) error {
+	each(ctx, "mark", unused.items, func(ctx context.Context, r *refdb.Record) error {
 		ctx, cancel := context.WithTimeout(ctx, callPatience)
 		defer cancel()
 		var err error
-		if r.Kind == ledger.Marker {
+		if r.Kind == refdb.Marker {
 			r, err = t.History.Ledger.MarkRetiring(ctx, r)
 		} else {
 			upTo, _ := u.keeps(r)

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/store/packstore"
 )
 
 // strangersPerSurvey is how many nodes a survey asks that it has no reason to.

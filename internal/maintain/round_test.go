@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/packstore"
-	"coppice.dev/coppice/internal/packstore/nodes"
-	"coppice.dev/coppice/internal/refstore"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/packstore/nodes"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // crowd is a farm among many more pack nodes, which are empty but for an orphan on one.

@@ -7,12 +7,12 @@ import (
 	"slices"
 	"time"
 
-	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/hint"
-	"coppice.dev/coppice/internal/ledger"
-	"coppice.dev/coppice/internal/line"
-	"coppice.dev/coppice/internal/packstore"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/packstore"
 )
 
 // copyPatience is how long past its grace a hold waits for a copy that names its packs to be renewed.
@@ -21,10 +21,10 @@ const copyPatience = 5 * time.Minute
 // spareCopies renews the copies of shared lines that name a pack of some holds, and returns the holds
 // that may now be removed. A copy is all there is while its line's shard is down, and a merge does not
 // always replace it: the merger's hint may be lost, or lose to one that a fast clock stamped.
-func (w *Worker) spareCopies(ctx context.Context, holds []*ledger.Record) []*ledger.Record {
+func (w *Worker) spareCopies(ctx context.Context, holds []*refdb.Record) []*refdb.Record {
 	doomed, repos := map[packstore.Name]bool{}, map[cluster.RepoID]bool{}
 	for _, r := range holds {
-		if r.Kind == ledger.Replaced {
+		if r.Kind == refdb.Replaced {
 			repos[r.Key.Repo] = true
 			for _, at := range r.Packs {
 				doomed[at.Name] = true
@@ -37,8 +37,8 @@ func (w *Worker) spareCopies(ctx context.Context, holds []*ledger.Record) []*led
 	if spared == len(repos) {
 		return holds
 	}
-	return slices.DeleteFunc(holds, func(r *ledger.Record) bool {
-		return r.Kind == ledger.Replaced && clock.Since(r.Time) < w.pace().grace+copyPatience
+	return slices.DeleteFunc(holds, func(r *refdb.Record) bool {
+		return r.Kind == refdb.Replaced && clock.Since(r.Time) < w.pace().grace+copyPatience
 	})
 }
 
@@ -65,15 +65,15 @@ func (w *Worker) renewCopiesOf(ctx context.Context, repo cluster.RepoID, packs m
 // Readers see only the latest few, so renewing must not change their order, except to put trunk first.
 // Each is stamped with a time before its record was read, so it loses to the hint of any later change.
 func (w *Worker) renewCopies(ctx context.Context, lines []lineKey) bool {
-	began, stamps, asked := clock.Now(), map[string]time.Time{}, map[hint.Key]bool{}
+	began, stamps, asked := clock.Now(), map[string]time.Time{}, map[index.Key]bool{}
 	for _, key := range lines {
-		set := hint.Key{Kind: hint.KindShared, Repo: key.repo}
+		set := index.Key{Kind: index.KindShared, Repo: key.repo}
 		if asked[set] {
 			continue
 		}
 		asked[set] = true
 		brief, cancel := context.WithTimeout(ctx, callPatience)
-		copies, err := w.History.Hints.Get(brief, set, ledger.MaxSharedLines)
+		copies, err := w.History.Hints.Get(brief, set, refdb.MaxSharedLines)
 		if cancel(); err != nil {
 			note(ctx, "hint", err)
 			return false
@@ -86,12 +86,12 @@ func (w *Worker) renewCopies(ctx context.Context, lines []lineKey) bool {
 		ctx, cancel := context.WithTimeout(ctx, callPatience)
 		defer cancel()
 		r, err := w.History.Ledger.Line(ctx, key.repo, key.Name)
-		if errors.Is(err, ledger.ErrNoLine) {
+		if errors.Is(err, refdb.ErrNoLine) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		h := ledger.SharedHint(r)
+		h := refdb.SharedHint(r)
 		stamp, listed := stamps[h.Member]
 		if !listed {
 			stamp = r.Time

@@ -5,24 +5,24 @@ import (
 	"testing"
 	"time"
 
-	"coppice.dev/coppice/internal/hint"
-	"coppice.dev/coppice/internal/history"
-	"coppice.dev/coppice/internal/ledger"
-	"coppice.dev/coppice/internal/packstore"
-	"coppice.dev/coppice/internal/push/pushtest"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/packstore"
 )
 
 // readOnly is hints that cannot be written.
-type readOnly struct{ hint.Store }
+type readOnly struct{ index.Store }
 
-func (readOnly) Put(context.Context, ...hint.Hint) error { return hint.ErrUnavailable }
+func (readOnly) Put(context.Context, ...index.Hint) error { return index.ErrUnavailable }
 
-func (w *world) storeWith(hints hint.Store) *history.Store {
-	return history.NewStore(ledger.New(w.Refs, hints, w), w.Packs, hints, 1<<20)
+func (w *world) storeWith(hints index.Store) *objectdb.Store {
+	return objectdb.NewStore(refdb.New(w.Refs, hints, w), w.Packs, hints, 1<<20)
 }
 
 // mergeTrunk merges all of trunk's packs, and returns one that it replaced.
-func (w *world) mergeTrunk(hints hint.Store) packstore.Location {
+func (w *world) mergeTrunk(hints index.Store) packstore.Location {
 	w.t.Helper()
 	l := w.Record(trunk).Line
 	if _, err := w.storeWith(hints).Merge(w.t.Context(), l.Name, l.Packs, w.Packs); err != nil {
@@ -32,7 +32,7 @@ func (w *world) mergeTrunk(hints hint.Store) packstore.Location {
 }
 
 // sweepsAway sweeps with no survey, as in a cluster so large that those are far apart.
-func (w *world) sweepsAway(at packstore.Location, hints hint.Store) bool {
+func (w *world) sweepsAway(at packstore.Location, hints index.Store) bool {
 	w.t.Helper()
 	worker := New(Config{Catalog: w, Refs: w.Refs, History: w.storeWith(hints)})
 	if _, err := newSteward(worker, 1).sweep(w.t.Context()); err != nil {
@@ -50,7 +50,7 @@ func (w *world) branchWithoutTrunksShard() {
 
 func TestACopyOfTrunkFromAFastClockDoesNotOutliveItsPacks(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
-		early := ledger.SharedHint(w.Record(trunk))
+		early := refdb.SharedHint(w.Record(trunk))
 		early.Stamp = early.Stamp.Add(3 * time.Hour)
 		w.Hints.Put(t.Context(), early)
 		w.grow(trunk, 2)

@@ -7,10 +7,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/ledger"
-	"coppice.dev/coppice/internal/reflog"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/repo/reflog"
 )
 
 // steward looks after one shard.
@@ -95,7 +95,7 @@ func (s *steward) doChores(ctx context.Context, c *census) int {
 }
 
 // expired reports whether a ref has outlived its rule's time to live.
-func expired(repo *cluster.Repo, r *ledger.Record) bool {
+func expired(repo *cluster.Repo, r *refdb.Record) bool {
 	if !r.Exists() || r.Ref() == repo.Trunk {
 		return false
 	}
@@ -104,14 +104,14 @@ func expired(repo *cluster.Repo, r *ledger.Record) bool {
 }
 
 // expire deletes a ref as a push would, so that it loses to any push since the record was read.
-func (w *Worker) expire(ctx context.Context, r *ledger.Record) error {
+func (w *Worker) expire(ctx context.Context, r *refdb.Record) error {
 	ctx, cancel := context.WithTimeout(ctx, callPatience)
 	defer cancel()
-	move := ledger.Move{From: r, Pusher: "expiry"}
+	move := refdb.Move{From: r, Pusher: "expiry"}
 	move.Permit = func(_ context.Context, floor int64) (int64, error) {
 		revision := w.Catalog.State().Revision // first, so that the rules are no older
 		if repo := w.repo(r.Key.Repo); revision < floor || repo == nil || !expired(repo, r) {
-			return 0, ledger.ErrOutdated
+			return 0, refdb.ErrOutdated
 		}
 		return revision, nil
 	}

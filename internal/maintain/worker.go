@@ -18,12 +18,12 @@ import (
 	"sync"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/history"
-	"coppice.dev/coppice/internal/packstore"
-	"coppice.dev/coppice/internal/packstore/nodes"
-	"coppice.dev/coppice/internal/push"
-	"coppice.dev/coppice/internal/refstore"
-	"coppice.dev/coppice/internal/rpc"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/packstore/nodes"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // Disks is the copies that pack nodes hold. *nodes.Client is one.
@@ -54,7 +54,7 @@ type Config struct {
 	Calls *rpc.Client
 	Refs  refstore.Store
 	// History's pack store must read and delete packs wherever they are.
-	History *history.Store
+	History *objectdb.Store
 	Disks   Disks
 	// Bucket may be nil.
 	Bucket Bucket

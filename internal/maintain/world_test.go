@@ -9,14 +9,14 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/fsck"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
 	"coppice.dev/coppice/internal/git/object"
-	"coppice.dev/coppice/internal/hint"
-	"coppice.dev/coppice/internal/ledger"
-	"coppice.dev/coppice/internal/push/pushtest"
-	"coppice.dev/coppice/internal/refstore"
-	"coppice.dev/coppice/internal/rpc"
-	"coppice.dev/coppice/internal/rpc/rpctest"
+	"coppice.dev/coppice/internal/maintain/fsck"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // These tests run whole workers on the fake clock of package synctest.
@@ -95,7 +95,7 @@ func (w *world) share(ref string) {
 // startWorker runs a worker in a process until the test ends. The world's gateway nudges the first.
 func (w *world) startWorker(p *process) { w.startWorkerWith(p, w.Hints) }
 
-func (w *world) startWorkerWith(p *process, hints hint.Store) {
+func (w *world) startWorkerWith(p *process, hints index.Store) {
 	store := w.Gateway(p.refs(w), p.packs(w)).Store
 	store.Hints = hints
 	creds := rpctest.Credentials(w.t)
@@ -121,9 +121,9 @@ func (w *world) startWorkerWith(p *process, hints hint.Store) {
 	})
 }
 
-func (w *world) records() (records []*ledger.Record) {
+func (w *world) records() (records []*refdb.Record) {
 	w.t.Helper()
-	_, err := surveyAll(w.t.Context(), w.Refs, w.State(), func(r *ledger.Record) error {
+	_, err := surveyAll(w.t.Context(), w.Refs, w.State(), func(r *refdb.Record) error {
 		records = append(records, r)
 		return nil
 	})
@@ -157,8 +157,8 @@ func (w *world) expectClean() {
 		u.add(r, pace{grace})
 	}
 	for _, r := range records {
-		kept := r.Exists() || r.Key.Kind == refstore.KindSeal || r.Kind == ledger.Marker && u.include(r) ||
-			r.Kind == ledger.Former && r.Line.Len() > 0 && u.borrowed[r.Line.ID] == r.Line.Len()
+		kept := r.Exists() || r.Key.Kind == refstore.KindSeal || r.Kind == refdb.Marker && u.include(r) ||
+			r.Kind == refdb.Former && r.Line.Len() > 0 && u.borrowed[r.Line.ID] == r.Line.Len()
 		if needed += len(r.Locations()); !kept {
 			w.t.Fatalf("a %s record of %s was not reclaimed", r.Kind, r.Ref())
 		}

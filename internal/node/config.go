@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"coppice.dev/coppice/internal/catalog"
-	"coppice.dev/coppice/internal/checkout"
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/packstore/s3"
+	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/repo/checkout"
+	"coppice.dev/coppice/internal/store/packstore/s3"
 )
 
 // Config is everything that an operator can set. Each field has one key, which is the name of its

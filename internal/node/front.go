@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"coppice.dev/coppice/internal/gateway"
+	"coppice.dev/coppice/internal/server/gateway"
 )
 
 // finishTimeout is how long the requests in flight have to finish, after the drain. With the usual drain it

@@ -5,21 +5,21 @@ import (
 	"log/slog"
 	"net"
 
-	"coppice.dev/coppice/internal/activity"
-	"coppice.dev/coppice/internal/api"
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/console"
-	"coppice.dev/coppice/internal/fetch"
-	"coppice.dev/coppice/internal/fsck"
-	"coppice.dev/coppice/internal/gateway"
+	"coppice.dev/coppice/internal/cluster/quota"
 	"coppice.dev/coppice/internal/git/packfile"
-	"coppice.dev/coppice/internal/home"
-	"coppice.dev/coppice/internal/land"
 	"coppice.dev/coppice/internal/maintain"
-	"coppice.dev/coppice/internal/mend"
-	"coppice.dev/coppice/internal/push"
-	"coppice.dev/coppice/internal/quota"
-	"coppice.dev/coppice/internal/view"
+	"coppice.dev/coppice/internal/maintain/fsck"
+	"coppice.dev/coppice/internal/maintain/mend"
+	"coppice.dev/coppice/internal/server/activity"
+	"coppice.dev/coppice/internal/server/api"
+	"coppice.dev/coppice/internal/server/console"
+	"coppice.dev/coppice/internal/server/gateway"
+	"coppice.dev/coppice/internal/service/advertise"
+	"coppice.dev/coppice/internal/service/fetch"
+	"coppice.dev/coppice/internal/service/forward"
+	"coppice.dev/coppice/internal/service/mergequeue"
+	"coppice.dev/coppice/internal/service/push"
 )
 
 // startGateway opens the node to clients. Every node serves the API and its metrics; only a gateway
@@ -29,7 +29,7 @@ func (n *node) startGateway(context.Context) error {
 	n.history.Nudge = nudger.Nudge
 	n.background(nudger.Run)
 
-	homes := &home.Homes{Catalog: n.catalog, Ledger: n.ledger, Client: n.client, Server: n.server, Self: n.self}
+	homes := &forward.Homes{Catalog: n.catalog, Ledger: n.ledger, Client: n.client, Server: n.server, Self: n.self}
 	pusher := push.New(n.history, push.Config{Limits: packfile.DefaultLimits, ScratchDir: n.path(scratchDir), Homes: homes})
 	quotas := quota.NewMeter(n.catalog)
 	quotas.Serve(n.server)
@@ -37,11 +37,11 @@ func (n *node) startGateway(context.Context) error {
 	gate := gateway.New(gateway.Config{
 		Quotas:      quotas,
 		Catalog:     n.catalog.Catalog,
-		Views:       view.New(n.history, n.catalog, n.refs.Down),
+		Views:       advertise.New(n.history, n.catalog, n.refs.Down),
 		Pusher:      pusher,
 		PolicyFloor: n.refs.PolicyFloor,
 		Homes:       homes,
-		Lander: land.New(land.Config{
+		Lander: mergequeue.New(mergequeue.Config{
 			Store: n.history, Pusher: pusher, Catalog: n.catalog, Policy: n.catalog, Client: n.client, Server: n.server,
 		}),
 		Fetcher: fetch.New(n.history, fetch.Config{

@@ -20,9 +20,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"coppice.dev/coppice/internal/catalog"
-	"coppice.dev/coppice/internal/rpc"
-	"coppice.dev/coppice/internal/wait"
+	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 const (

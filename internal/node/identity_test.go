@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"coppice.dev/coppice/internal/rpc"
+	"coppice.dev/coppice/internal/cluster/rpc"
 )
 
 func TestANewFolderLearnsItsClusterFromItsPeers(t *testing.T) {

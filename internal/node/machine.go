@@ -10,7 +10,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"coppice.dev/coppice/internal/wait"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 const (

@@ -13,23 +13,23 @@ import (
 	"sync/atomic"
 	"time"
 
-	"coppice.dev/coppice/internal/admit"
-	"coppice.dev/coppice/internal/auth"
-	"coppice.dev/coppice/internal/catalog"
-	"coppice.dev/coppice/internal/clock"
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/fetch"
-	"coppice.dev/coppice/internal/hint"
-	"coppice.dev/coppice/internal/history"
-	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
+	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/maintain"
-	"coppice.dev/coppice/internal/packstore"
-	"coppice.dev/coppice/internal/packstore/nodes"
-	"coppice.dev/coppice/internal/packstore/s3"
-	"coppice.dev/coppice/internal/quorum"
-	"coppice.dev/coppice/internal/refstore/shards"
-	"coppice.dev/coppice/internal/rpc"
-	"coppice.dev/coppice/internal/wait"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/fetch"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/packstore/nodes"
+	"coppice.dev/coppice/internal/store/packstore/s3"
+	"coppice.dev/coppice/internal/store/refstore/shards"
+	"coppice.dev/coppice/internal/support/admit"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 const (
@@ -51,7 +51,7 @@ type node struct {
 	creds   *rpc.Credentials
 	server  *rpc.Server
 	client  *rpc.Client
-	host    *quorum.Host
+	host    *etcdgroup.Host
 	catalog *catalog.Agent
 
 	refs *shards.Client
@@ -62,10 +62,10 @@ type node struct {
 	bucket       atomic.Pointer[s3.Bucket]
 	mirror       fetch.Mirror // nil if there is none
 	packs        packstore.Store
-	hints        *hint.Client
-	ownHints     atomic.Pointer[hint.Server]
-	ledger       *ledger.Ledger
-	history      *history.Store
+	hints        *index.Client
+	ownHints     atomic.Pointer[index.Server]
+	ledger       *refdb.Ledger
+	history      *objectdb.Store
 	worker       atomic.Pointer[maintain.Worker]
 
 	// wiped means that the pack store had to be made afresh, and refilling that it may still lack packs.
@@ -173,7 +173,7 @@ func (n *node) connect(ctx context.Context) (err error) {
 
 func (n *node) startCatalog(context.Context) (err error) {
 	cfg := n.cfg
-	if n.host, err = quorum.NewHost(n.path("groups"), cfg.Advertise, n.creds, n.server, n.client); err != nil {
+	if n.host, err = etcdgroup.NewHost(n.path("groups"), cfg.Advertise, n.creds, n.server, n.client); err != nil {
 		return err
 	}
 	n.onStop(n.host.Close)

@@ -10,7 +10,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/maintain"
-	"coppice.dev/coppice/internal/wait"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 const (

@@ -8,18 +8,18 @@ import (
 	"sync"
 	"time"
 
-	"coppice.dev/coppice/internal/catalog"
-	"coppice.dev/coppice/internal/checkout"
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/hint"
-	"coppice.dev/coppice/internal/history"
-	"coppice.dev/coppice/internal/ledger"
+	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/maintain"
-	"coppice.dev/coppice/internal/packstore"
-	"coppice.dev/coppice/internal/packstore/nodes"
-	"coppice.dev/coppice/internal/packstore/s3"
-	"coppice.dev/coppice/internal/quorum"
-	"coppice.dev/coppice/internal/refstore/shards"
+	"coppice.dev/coppice/internal/repo/checkout"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/packstore/nodes"
+	"coppice.dev/coppice/internal/store/packstore/s3"
+	"coppice.dev/coppice/internal/store/refstore/shards"
 )
 
 // scratchDir is the folder for files that need not outlive the process.
@@ -33,7 +33,7 @@ func (n *node) startRefs(context.Context) error {
 	n.background(func(ctx context.Context) {
 		var serving sync.WaitGroup
 		defer serving.Wait()
-		n.catalog.HostShards(ctx, func(member *quorum.Member) {
+		n.catalog.HostShards(ctx, func(member *etcdgroup.Member) {
 			serving.Go(func() { server.Run(ctx, member.Group(), member) })
 		})
 	})
@@ -82,18 +82,18 @@ func (n *node) storeReport() (report catalog.StoreReport) {
 func (n *node) startPacks(context.Context) error {
 	n.packNodes = nodes.NewClient(n.client, n.catalog, n.self)
 	close(n.packsStarted)
-	n.hints = hint.NewClient(n.client, n.catalog, n.self)
+	n.hints = index.NewClient(n.client, n.catalog, n.self)
 	if n.cfg.Roles.Has(cluster.RolePacks) {
 		if err := n.noteWiped(); err != nil {
 			return fmt.Errorf("making the pack store: %w", err)
 		}
-		disk, err := nodes.OpenDisk(n.path("packs"), hint.Merger)
+		disk, err := nodes.OpenDisk(n.path("packs"), index.Merger)
 		if err != nil {
 			return fmt.Errorf("opening the pack store: %w", err)
 		}
 		n.disk.Store(disk)
 		nodes.Serve(n.server, disk, n.packNodes)
-		hints := hint.Serve(n.server, disk.DB(), n.hints)
+		hints := index.Serve(n.server, disk.DB(), n.hints)
 		n.ownHints.Store(hints)
 		disk.OnCut(hints.Distrust)
 		n.closeDisk = func() {
@@ -119,7 +119,7 @@ func (n *node) startPacks(context.Context) error {
 	return nil
 }
 
-func (n *node) diskUsage() *nodes.Usage {
+func (n *node) diskUsage() *cluster.DiskUsage {
 	if disk := n.disk.Load(); disk != nil {
 		if usage, err := disk.Usage(); err == nil {
 			return &usage
@@ -134,8 +134,8 @@ func (n *node) startHistory(context.Context) error {
 	if err := errors.Join(os.RemoveAll(scratch), os.Mkdir(scratch, 0o700)); err != nil {
 		return fmt.Errorf("emptying the scratch folder: %w", err)
 	}
-	n.ledger = ledger.New(n.refs, n.hints, n.catalog)
-	n.history = history.NewStore(n.ledger, n.packs, n.hints, n.cfg.CacheMemoryMiB<<20/3)
+	n.ledger = refdb.New(n.refs, n.hints, n.catalog)
+	n.history = objectdb.NewStore(n.ledger, n.packs, n.hints, n.cfg.CacheMemoryMiB<<20/3)
 	n.history.Checkouts = checkout.Open(n.path("checkouts"), n.cfg.CheckoutDiskMiB<<20)
 	return nil
 }

@@ -7,7 +7,7 @@ import (
 	"os"
 	"strings"
 
-	"coppice.dev/coppice/internal/rpc"
+	"coppice.dev/coppice/internal/cluster/rpc"
 )
 
 // LoadSecret reads the secret from its file, if it has one, and checks it.

@@ -19,7 +19,7 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
-	"coppice.dev/coppice/internal/push/pushtest"
+	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/test/devcluster"
 )
 

@@ -13,7 +13,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/git/protocol"
-	"coppice.dev/coppice/internal/push/pushtest"
+	"coppice.dev/coppice/internal/service/push/pushtest"
 )
 
 // Each request here is within every limit. The harm is in what many of them keep, while they wait for

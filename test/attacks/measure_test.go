@@ -14,7 +14,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"coppice.dev/coppice/internal/wait"
+	"coppice.dev/coppice/internal/support/wait"
 	"coppice.dev/coppice/test/devcluster"
 )
 

@@ -16,8 +16,8 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
-	"coppice.dev/coppice/internal/push/pushtest"
-	"coppice.dev/coppice/internal/wait"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/support/wait"
 	"coppice.dev/coppice/test/devcluster"
 )
 

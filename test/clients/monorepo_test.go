@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"coppice.dev/coppice/internal/bench/monorepo"
+	"coppice.dev/coppice/internal/client/bench/monorepo"
 	"coppice.dev/coppice/test/devcluster"
 )
 

@@ -21,18 +21,18 @@ var newerBinary = sync.OnceValues(func() (string, error) { return build("test-ne
 var newerRPC string
 
 func makeNewer(root string, files overlay) (err error) {
-	files[filepath.Join(root, "internal", "rpc", "newer.go")] = newerRPC
+	files[filepath.Join(root, "internal", "cluster", "rpc", "newer.go")] = newerRPC
 	// These are field 1000, a number, and field 1001, bytes.
 	const unknown = `"\xc0\x3e\x07\xca\x3e\x03new"...`
 	for _, edit := range []struct{ file, old, replacement string }{
-		{"message/message.go", "\tfields(c)\n", "\tfields(c)\n\tc.out = append(c.out, " + unknown + ")\n"},
-		{"message/message.go", "return appendField(dst, ", "return appendField(append(dst, " + unknown + "), "},
-		{"message/fields.go", "\t\tfields(c)\n", "\t\tfields(c)\n\t\tc.out = append(c.out, " + unknown + ")\n"},
-		{"rpc/rpc.go", "json.Marshal(", "newerJSON("},
-		{"rpc/errors.go", "{text: err.Error()}", `{text: err.Error(), codes: []Code{"newer.code"}}`},
-		{"rpc/server.go", ".guarded(ctx, req)\n", ".guarded(ctx, req)\n\terr = newerOutcome(m, err)\n"},
-		{"rpc/server.go", "\treturn s\n", "\ts.Handle(newerMethod, greeted)\n\treturn s\n"},
-		{"rpc/client.go", "\treturn c.peer(addr).connection", "\tc.greet(addr)\n\treturn c.peer(addr).connection"},
+		{"cluster/message/message.go", "\tfields(c)\n", "\tfields(c)\n\tc.out = append(c.out, " + unknown + ")\n"},
+		{"cluster/message/message.go", "return appendField(dst, ", "return appendField(append(dst, " + unknown + "), "},
+		{"cluster/message/fields.go", "\t\tfields(c)\n", "\t\tfields(c)\n\t\tc.out = append(c.out, " + unknown + ")\n"},
+		{"cluster/rpc/rpc.go", "json.Marshal(", "newerJSON("},
+		{"cluster/rpc/errors.go", "{text: err.Error()}", `{text: err.Error(), codes: []Code{"newer.code"}}`},
+		{"cluster/rpc/server.go", ".guarded(ctx, req)\n", ".guarded(ctx, req)\n\terr = newerOutcome(m, err)\n"},
+		{"cluster/rpc/server.go", "\treturn s\n", "\ts.Handle(newerMethod, greeted)\n\treturn s\n"},
+		{"cluster/rpc/client.go", "\treturn c.peer(addr).connection", "\tc.greet(addr)\n\treturn c.peer(addr).connection"},
 	} {
 		err = errors.Join(err, files.replace(filepath.Join(root, "internal", edit.file), edit.old, edit.replacement))
 	}

@@ -28,7 +28,7 @@ import (
 	"testing"
 	"time"
 
-	"coppice.dev/coppice/internal/limit"
+	"coppice.dev/coppice/internal/support/limit"
 	"coppice.dev/coppice/test/devcluster"
 )
 

@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-// This file is the start-up gate of internal/quorum, with the designs that it was chosen from. A survey
+// This file is the start-up gate of internal/cluster/etcdgroup, with the designs that it was chosen from. A survey
 // is one step. Recovery by an operator, and messages that outlive their sender's disk, are left out.
 
 // b is the one member that can be given a new seat.

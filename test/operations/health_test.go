@@ -7,7 +7,7 @@ import (
 	"sync"
 	"testing"
 
-	"coppice.dev/coppice/internal/catalog"
+	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/test/devcluster"
 )
 

@@ -14,8 +14,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"coppice.dev/coppice/internal/catalog"
-	"coppice.dev/coppice/internal/quorum/quorumtest"
+	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
 	"coppice.dev/coppice/test/devcluster"
 )
 
@@ -25,7 +25,7 @@ func flagOf(n *devcluster.Node, name string) string {
 
 // spareAddr returns an address that nothing listens on.
 func (s *site) spareAddr() string {
-	listener := quorumtest.Listen(s.t)
+	listener := grouptest.Listen(s.t)
 	defer listener.Close()
 	return listener.Addr().String()
 }

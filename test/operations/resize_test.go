@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"coppice.dev/coppice/internal/catalog"
+	"coppice.dev/coppice/internal/cluster/catalog"
 )
 
 func TestNodesJoinAndANewShardTakesSlots(t *testing.T) {

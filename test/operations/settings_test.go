@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"coppice.dev/coppice/internal/api"
-	"coppice.dev/coppice/internal/catalog"
+	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/server/api"
 	"coppice.dev/coppice/test/devcluster"
 )
 

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"coppice.dev/coppice/internal/catalog"
+	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/test/devcluster"
 )
 

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"coppice.dev/coppice/internal/catalog"
+	"coppice.dev/coppice/internal/cluster/catalog"
 )
 
 func stuck(status catalog.Status) bool {

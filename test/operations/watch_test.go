@@ -10,8 +10,8 @@ import (
 	"syscall"
 	"testing"
 
-	"coppice.dev/coppice/internal/api"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/server/api"
 	"coppice.dev/coppice/test/devcluster"
 )
 

@@ -13,7 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"coppice.dev/coppice/internal/bench/remote"
+	"coppice.dev/coppice/internal/client/bench/remote"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/git/protocol"

@@ -13,7 +13,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"coppice.dev/coppice/internal/rpc/rpctest"
+	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
 	"coppice.dev/coppice/test/lyingbucket"
 	"coppice.dev/coppice/test/seaweed"
 )

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"coppice.dev/coppice/internal/bench"
+	"coppice.dev/coppice/internal/client/bench"
 	"coppice.dev/coppice/test/devcluster"
 )
 

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"coppice.dev/coppice/internal/bench"
-	"coppice.dev/coppice/internal/bench/remote"
-	"coppice.dev/coppice/internal/bench/synth"
+	"coppice.dev/coppice/internal/client/bench"
+	"coppice.dev/coppice/internal/client/bench/remote"
+	"coppice.dev/coppice/internal/client/bench/synth"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/test/devcluster"

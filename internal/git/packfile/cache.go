@@ -3,7 +3,7 @@ package packfile
 import (
 	"sync"
 
-	"coppice.dev/coppice/internal/limit"
+	"coppice.dev/coppice/internal/support/limit"
 )
 
 const (

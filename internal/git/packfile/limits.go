@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"coppice.dev/coppice/internal/limit"
+	"coppice.dev/coppice/internal/support/limit"
 )
 
 // Limits bound what one pack may cost.

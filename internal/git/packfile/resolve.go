@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"coppice.dev/coppice/internal/git/object"
-	"coppice.dev/coppice/internal/panics"
+	"coppice.dev/coppice/internal/support/panics"
 )
 
 // BaseFunc returns an object from outside the pack, or an error that wraps ErrNoBase. It may call Find,

@@ -10,7 +10,7 @@ import (
 	"os"
 	"sync"
 
-	"coppice.dev/coppice/internal/limit"
+	"coppice.dev/coppice/internal/support/limit"
 )
 
 // readBytes is how far the reader of a spool may be behind it.

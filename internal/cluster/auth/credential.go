@@ -1,0 +1,124 @@
+package auth
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"regexp"
+	"strings"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster/clock"
+)
+
+// Kind says how a credential is proved.
+type Kind string
+
+// The kinds of credential.
+const (
+	// KindToken is proved by presenting a secret.
+	KindToken Kind = "token"
+	// KindKey is proved by an SSH signature.
+	KindKey Kind = "key"
+	// KindTrust is proved by a token that an OpenID Connect issuer signed.
+	KindTrust Kind = "trust"
+)
+
+// Credential is the stored record of a token, an SSH key or a trusted issuer. It holds no secret.
+// Revoking a credential is deleting its record.
+type Credential struct {
+	// ID is the record's key. It is a hash of what the client presents, so a check is one lookup.
+	ID   string `json:"id"`
+	Kind Kind   `json:"kind"`
+	Name string `json:"name"`
+	Grant
+	Created time.Time `json:"created"`
+	Expires time.Time `json:"expires,omitzero"`
+
+	// PublicKey is a key's line from authorized_keys.
+	PublicKey string `json:"public_key,omitempty"`
+	// Trust says which of an issuer's tokens are accepted.
+	Trust *Trust `json:"trust,omitempty"`
+}
+
+// Keyring is a node's copy of the cluster's credentials. Its methods make no network call.
+type Keyring interface {
+	// Credential returns the record with this ID, or nil. The caller must not change it.
+	Credential(id string) *Credential
+}
+
+var (
+	// ErrUnrecognised means that a credential never existed, or was revoked.
+	ErrUnrecognised = errors.New("the credential is not recognised, and may have been revoked")
+	// ErrExpired means that a credential is past its time.
+	ErrExpired = errors.New("the credential has expired")
+)
+
+// secretPrefix lets scanners recognise a leaked token.
+const secretPrefix = "cop_"
+
+// NewSecret returns a token that no one can guess.
+func NewSecret() string { return secretPrefix + rand.Text() }
+
+// secretInText finds our tokens and signed ones, even if a message has cut them short.
+var secretInText = regexp.MustCompile(secretPrefix + `[A-Z2-7]{8,}|eyJ[\w-]{8,}\.[\w.-]*`)
+
+// Redacted is what Redact leaves in place of a token.
+const Redacted = "[token]"
+
+// Redact removes from text whatever seems to be a token.
+func Redact(text string) string {
+	if !strings.Contains(text, secretPrefix) && !strings.Contains(text, "eyJ") {
+		return text
+	}
+	return secretInText.ReplaceAllLiteralString(text, Redacted)
+}
+
+// NewToken returns the record that makes secret a valid token.
+func NewToken(secret, name string, grant Grant) Credential {
+	return newCredential(KindToken, secret, name, grant)
+}
+
+func newCredential(kind Kind, presented, name string, grant Grant) Credential {
+	return Credential{ID: digest(kind, presented), Kind: kind, Name: name, Grant: grant, Created: clock.Now().UTC()}
+}
+
+// CheckToken returns the identity that a token proves.
+func CheckToken(ring Keyring, user, secret string) (Identity, error) {
+	return ring.Credential(digest(KindToken, secret)).identify(user)
+}
+
+// Recheck reports whether the credential behind an identity still stands. Whatever outlasts a
+// request, such as an SSH connection or a stream of events, calls it again and again.
+func Recheck(ring Keyring, who Identity) error {
+	if !who.Expires.IsZero() && clock.Now().After(who.Expires) {
+		return ErrExpired
+	}
+	_, err := ring.Credential(who.ID).identify(who.User)
+	return err
+}
+
+// digest is the ID of the credential that these bytes prove. Secrets are long and random, so a fast
+// hash is enough, and a lookup by hash leaks nothing through its timing. The kind is hashed too, or
+// a public key would pass for a token.
+func digest(kind Kind, presented string) string {
+	sum := sha256.Sum256([]byte(string(kind) + "\x00" + presented))
+	return hex.EncodeToString(sum[:])
+}
+
+// ShortID returns as much of a credential's ID as is shown: enough to tell millions apart.
+func ShortID(id string) string { return id[:min(len(id), 16)] }
+
+// Expired reports whether the credential is past its time.
+func (c *Credential) Expired() bool { return !c.Expires.IsZero() && clock.Now().After(c.Expires) }
+
+func (c *Credential) identify(user string) (Identity, error) {
+	switch {
+	case c == nil:
+		return Identity{}, ErrUnrecognised
+	case c.Expired():
+		return Identity{}, ErrExpired
+	}
+	return Identity{ID: c.ID, Name: c.Name, User: user, Grant: c.Grant, Expires: c.Expires}, nil
+}

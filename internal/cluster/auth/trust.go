@@ -1,0 +1,206 @@
+package auth
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/maypok86/otter/v2"
+	"golang.org/x/time/rate"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/clock"
+)
+
+const (
+	maxSignedTokenBytes = 16 << 10
+	maxIssuers          = 256
+	maxVerifiedTokens   = 16 << 10
+	issuerTimeout       = 5 * time.Second
+	// After issuerBurst calls, an issuer gets one in each issuerInterval.
+	issuerBurst, issuerInterval = 4, time.Second
+)
+
+// Trust accepts the short-lived tokens that an OpenID Connect issuer, such as a CI system, signs.
+// The issuer and audience select the Trust, so each set of permissions has its own audience.
+type Trust struct {
+	Issuer   string `json:"issuer"`
+	Audience string `json:"audience"`
+	// Claims must each match the token's claim of that name.
+	Claims map[string]cluster.Pattern `json:"claims"`
+}
+
+// NewTrust returns the record that lets in the holders of matching tokens.
+func NewTrust(trust Trust, name string, grant Grant) (Credential, error) {
+	issuer, err := url.Parse(trust.Issuer)
+	switch {
+	case err != nil || issuer.Scheme != "https" && !net.ParseIP(issuer.Hostname()).IsLoopback():
+		return Credential{}, errors.New("the issuer must be an https:// URL")
+	case trust.Audience == "":
+		return Credential{}, errors.New("name the audience that tokens will be issued for")
+	case len(trust.Claims) == 0:
+		return Credential{}, errors.New("require at least one claim: a public issuer signs tokens for anyone")
+	}
+	c := newCredential(KindTrust, trust.Issuer+"\x00"+trust.Audience, name, grant)
+	c.Trust = &trust
+	return c, nil
+}
+
+// claims is the body of a signed token.
+type claims map[string]any
+
+// strings returns a claim that is a string, a flag or a list of strings.
+func (c claims) strings(name string) (values []string) {
+	list, isList := c[name].([]any)
+	if !isList {
+		list = []any{c[name]}
+	}
+	for _, value := range list {
+		switch value.(type) {
+		case string, bool:
+			values = append(values, fmt.Sprint(value))
+		}
+	}
+	return values
+}
+
+func (t *Trust) accepts(c claims) error {
+	for name, pattern := range t.Claims {
+		matched := false
+		for _, value := range c.strings(name) {
+			matched = matched || pattern.Match(value)
+		}
+		if !matched {
+			return fmt.Errorf("the token's %q claim is not one that is trusted", name)
+		}
+	}
+	return nil
+}
+
+// Checker checks both kinds of token: the cluster's own, and those of trusted issuers. It calls an
+// issuer only for its keys, and only when it meets one that it has not seen.
+type Checker struct {
+	ring     Keyring
+	issuers  *otter.Cache[string, *oidc.IDTokenVerifier]
+	verified *otter.Cache[string, verifiedToken]
+}
+
+// verifiedToken spares checking one signature for each of a job's requests.
+type verifiedToken struct {
+	claims  claims
+	expires time.Time
+}
+
+// NewChecker checks tokens against ring.
+func NewChecker(ring Keyring) *Checker {
+	return &Checker{
+		ring:     ring,
+		issuers:  otter.Must(&otter.Options[string, *oidc.IDTokenVerifier]{MaximumSize: maxIssuers}),
+		verified: otter.Must(&otter.Options[string, verifiedToken]{MaximumSize: maxVerifiedTokens}),
+	}
+}
+
+// Check returns the identity that a token proves.
+func (c *Checker) Check(ctx context.Context, user, token string) (Identity, error) {
+	if !isSigned(token) {
+		return CheckToken(c.ring, user, token)
+	}
+	key := digest(KindTrust, token)
+	known, seen := c.verified.GetIfPresent(key)
+	if !seen {
+		known.claims = unverifiedClaims(token)
+	}
+	// The record is looked up first and every time, so that a stranger cannot make us call an
+	// address of their choice, and so that revoking it takes effect at once.
+	record := c.trustFor(known.claims)
+	who, err := record.identify(user)
+	if err != nil {
+		return Identity{}, err
+	}
+	if !seen {
+		if known.expires, err = c.verify(ctx, record.Trust.Issuer, token); err != nil {
+			return Identity{}, err
+		}
+		c.verified.Set(key, known)
+	}
+	if clock.Now().After(known.expires) {
+		return Identity{}, ErrExpired
+	}
+	if err := record.Trust.accepts(known.claims); err != nil {
+		return Identity{}, err
+	}
+	who.Subject, _ = known.claims["sub"].(string)
+	who.Expires = known.expires
+	return who, nil
+}
+
+// isSigned knows a signed token by its three parts, and by the encoding of `{"` that opens it.
+func isSigned(token string) bool {
+	return strings.HasPrefix(token, "eyJ") && strings.Count(token, ".") == 2
+}
+
+func unverifiedClaims(token string) (c claims) {
+	if len(token) > maxSignedTokenBytes {
+		return nil
+	}
+	body, err := base64.RawURLEncoding.DecodeString(strings.Split(token, ".")[1])
+	if err != nil || json.Unmarshal(body, &c) != nil {
+		return nil
+	}
+	return c
+}
+
+func (c *Checker) trustFor(token claims) *Credential {
+	issuer, _ := token["iss"].(string)
+	for _, audience := range token.strings("aud") {
+		if record := c.ring.Credential(digest(KindTrust, issuer+"\x00"+audience)); record != nil {
+			return record
+		}
+	}
+	return nil
+}
+
+// verify checks a token's signature and times, and returns when it expires.
+func (c *Checker) verify(ctx context.Context, issuer, token string) (time.Time, error) {
+	verifier, err := c.issuers.Get(ctx, issuer, otter.LoaderFunc[string, *oidc.IDTokenVerifier](discover))
+	if err != nil {
+		return time.Time{}, fmt.Errorf("cannot reach the token's issuer: %w", err)
+	}
+	verified, err := verifier.Verify(ctx, token)
+	if _, expired := errors.AsType[*oidc.TokenExpiredError](err); expired {
+		return time.Time{}, ErrExpired
+	} else if err != nil {
+		return time.Time{}, errors.New("the token's signature could not be verified with its issuer's keys")
+	}
+	return verified.Expiry, nil
+}
+
+func discover(ctx context.Context, issuer string) (*oidc.IDTokenVerifier, error) {
+	paced := pacedTransport{rate.NewLimiter(rate.Every(issuerInterval), issuerBurst)}
+	ctx = oidc.ClientContext(context.WithoutCancel(ctx), &http.Client{Timeout: issuerTimeout, Transport: paced})
+	provider, err := oidc.NewProvider(ctx, issuer)
+	if err != nil {
+		return nil, err
+	}
+	// The audience has already selected the Trust.
+	return provider.Verifier(&oidc.Config{SkipClientIDCheck: true, Now: clock.Now}), nil
+}
+
+// pacedTransport spaces out the calls to an issuer. Every forged token has its keys read again, so
+// a stranger could otherwise get us banned there. Those who wait share one call.
+type pacedTransport struct{ limiter *rate.Limiter }
+
+func (t pacedTransport) RoundTrip(r *http.Request) (*http.Response, error) {
+	if err := t.limiter.Wait(r.Context()); err != nil {
+		return nil, err
+	}
+	return http.DefaultTransport.RoundTrip(r)
+}

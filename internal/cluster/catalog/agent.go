@@ -1,0 +1,271 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
+	"coppice.dev/coppice/internal/cluster/rpc"
+)
+
+// ErrRemoved means that the cluster has let this node go.
+var ErrRemoved = errors.New("this node has been removed from the cluster")
+
+// Config is what an Agent needs.
+type Config struct {
+	// Self describes this node, all but its ID.
+	Self cluster.Node
+	// Cluster is the id that this node's connections prove. Founding means that its root group has yet to run.
+	Cluster  string
+	Founding bool
+	// Peers are addresses to find the cluster at. If they include this node's, they are its founders.
+	Peers []string
+	// Expect and Admin are used only to found the cluster: see cluster.State for the first; the
+	// second is the first credential.
+	Expect int
+	Admin  auth.Credential
+	Flags  Flags
+
+	// These are what this node tells others of itself. All after Ready may be nil, and Disk may return nil.
+	Version   string
+	Ready     func() bool
+	Refilling func() bool
+	Stopping  func() bool
+	Progress  func() cluster.CheckProgress
+	Disk      func() *cluster.DiskUsage
+	Store     func() StoreReport
+
+	CachePath string
+	Host      *etcdgroup.Host
+	Server    *rpc.Server
+	Client    *rpc.Client
+}
+
+// Agent is a node's Catalog, together with its part in keeping the original: it joins the node to
+// the cluster, runs the members that the State gives it, and controls the cluster while it leads.
+type Agent struct {
+	*Catalog
+	cfg      Config
+	follower *follower
+	leader   *leader
+	reach    *reach
+	// cachedID is who this node was when it last ran, or zero.
+	cachedID cluster.NodeID
+	// cachedCheck is the last redundancy check that it knew of then.
+	cachedCheck int64
+	// newID is the last ID that this node proposed for itself.
+	newID atomic.Uint32
+}
+
+// Open loads the cached copy, and answers other nodes from now on. It makes no network call.
+func Open(cfg Config) (*Agent, error) {
+	m := newMirror()
+	f := &follower{
+		addr: cfg.Self.Addr, seeds: cfg.Peers, client: cfg.Client, mirror: m, cache: cache{path: cfg.CachePath},
+	}
+	if err := f.cache.load(m); err != nil {
+		return nil, err
+	}
+	a := &Agent{
+		Catalog: &Catalog{mirror: m, root: f}, cfg: cfg, follower: f,
+		leader: &leader{host: cfg.Host, mirror: m, audience: newAudience()},
+	}
+	a.reach = newReach(a)
+	f.uncalled = a.reach.uncalled.Load
+	a.cachedCheck = a.State().Redundancy.Since
+	cached, _ := a.Self()
+	a.cachedID = cached.ID
+	cfg.Host.Follow(func(g etcdgroup.Group) etcdgroup.Plan { return a.plan(a.State(), g) })
+	rpc.HandleJSON(cfg.Server, methodCommit, a.leader.commit)
+	rpc.HandleJSON(cfg.Server, methodFollow, a.leader.follow)
+	rpc.HandleJSON(cfg.Server, methodNudge, f.nudge)
+	rpc.HandleJSON(cfg.Server, methodLocate, func(context.Context, struct{}) ([]string, error) {
+		return m.State().Root, nil
+	})
+	rpc.HandleJSON(cfg.Server, methodPing, a.pong)
+	return a, nil
+}
+
+// Run keeps the copy up to date, and this node's root member running, until ctx ends.
+func (a *Agent) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	running.Go(func() { a.follower.run(ctx) })
+	running.Go(func() { a.reach.watch(ctx) })
+	a.host(ctx, func(*cluster.State) []etcdgroup.Group { return []etcdgroup.Group{etcdgroup.Root} }, nil)
+	running.Wait()
+	a.follower.applying.Lock()
+	defer a.follower.applying.Unlock()
+	a.follower.cache.close()
+}
+
+// HostShards runs this node's members of shards until ctx ends, and calls serve once for each.
+func (a *Agent) HostShards(ctx context.Context, serve func(*etcdgroup.Member)) {
+	a.host(ctx, shardIDs, serve)
+}
+
+// host runs a member of each group that this node should be in, or has yet to be released from.
+func (a *Agent) host(ctx context.Context, groups func(*cluster.State) []etcdgroup.Group, serve func(*etcdgroup.Member)) {
+	for {
+		changed, state := a.Changed(), a.State()
+		for _, g := range groups(state) {
+			if a.cfg.Host.Member(g) != nil || !a.belongs(state, g) && !a.cfg.Host.Stores(g) {
+				continue
+			}
+			member := a.cfg.Host.Run(g)
+			if serve != nil {
+				serve(member)
+			}
+		}
+		for _, member := range a.cfg.Host.Members() {
+			if _, placed := a.State().Shards[member.Group()]; !placed && member.Group() != etcdgroup.Root {
+				member.Stop()
+			}
+		}
+		select {
+		case <-changed:
+		case <-time.After(pollPeriod): // A member may have left just as it was wanted again.
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (a *Agent) belongs(state *cluster.State, g etcdgroup.Group) bool {
+	return slices.Contains(a.plan(state, g).Addrs(), a.cfg.Self.Addr)
+}
+
+func (a *Agent) plan(state *cluster.State, g etcdgroup.Group) etcdgroup.Plan {
+	plan := etcdgroup.Plan{Revision: state.Revision, TrustDisks: state.TrustDisks}
+	switch {
+	case g != etcdgroup.Root:
+		shard := state.Shards[g]
+		plan.MayFound = !shard.Founded
+		for _, id := range shard.Members {
+			plan.Peers = append(plan.Peers, etcdgroup.Peer{ID: id, Addr: state.Nodes[id].Addr})
+		}
+	case state.ID == "":
+		plan.MayFound = a.cfg.Founding // A founder that lost its disk gets here too.
+		for _, addr := range a.cfg.Peers {
+			plan.Peers = append(plan.Peers, etcdgroup.Peer{Addr: addr})
+		}
+	default:
+		for _, addr := range state.Root {
+			plan.Peers = append(plan.Peers, etcdgroup.Peer{Addr: addr})
+		}
+	}
+	return plan
+}
+
+// Self returns this node as the copy has it, or false if it is not there.
+func (a *Agent) Self() (cluster.Node, bool) {
+	if node, ok := nodeNamed(a.State(), a.cfg.Self.Name); ok && node.Addr == a.cfg.Self.Addr {
+		return node, true
+	}
+	return cluster.Node{}, false
+}
+
+// Newcomer reports whether this node was never in the cluster before this process started.
+func (a *Agent) Newcomer() bool {
+	self, ok := a.Self()
+	return ok && uint32(self.ID) == a.newID.Load()
+}
+
+// Behind returns the groups that this node should serve, and does not yet.
+func (a *Agent) Behind() (behind []etcdgroup.Group) {
+	state := a.State()
+	for _, g := range append(shardIDs(state), etcdgroup.Root) {
+		if member := a.cfg.Host.Member(g); a.belongs(state, g) && (member == nil || member.Server() == nil) {
+			behind = append(behind, g)
+		}
+	}
+	return behind
+}
+
+// Join records this node in the catalog, or brings its record up to date. A node is known by its
+// name, so one that lost its disk gets its old ID back. The first founder creates the cluster.
+func (a *Agent) Join(ctx context.Context) error {
+	if err := a.Sync(ctx); err != nil {
+		return err
+	}
+	if a.State().ID == "" {
+		if !slices.Contains(a.cfg.Peers, a.cfg.Self.Addr) {
+			return fmt.Errorf("waiting for the founders: %w", ErrUnavailable)
+		}
+		if err := a.found(ctx); err != nil {
+			return err
+		}
+	}
+	if err := a.Update(ctx, a.enrol); err != nil {
+		return err
+	}
+	return a.reconcileFlags(ctx)
+}
+
+func (a *Agent) found(ctx context.Context) error {
+	settings, err := a.cfg.Flags.founding()
+	if err != nil {
+		return err
+	}
+	state := &cluster.State{
+		ID: a.cfg.Cluster, Replicas: len(a.cfg.Peers), Root: a.cfg.Peers, Expect: a.cfg.Expect, Settings: settings,
+	}
+	_, err = a.propose(ctx, proposal{Edits: true, Rows: append(stateRows(state), credentialRow(a.cfg.Admin))})
+	if errors.Is(err, errConflict) {
+		return nil // Another founder was first.
+	}
+	return err
+}
+
+func (a *Agent) enrol(s *cluster.State) error {
+	self := a.cfg.Self
+	if slices.Contains(s.Removed, cluster.Tombstone{Name: self.Name, Addr: self.Addr}) {
+		return ErrRemoved
+	}
+	for _, node := range s.Nodes {
+		switch {
+		case node.Name == self.Name && node.Addr == self.Addr:
+			if node.Roles.Has(cluster.RolePacks) && !self.Roles.Has(cluster.RolePacks) {
+				return fmt.Errorf("%s holds packs, so it cannot give up that role: start it with the role, run "+
+					"`coppice node remove %[1]s`, and once it has left, `coppice node admit %[1]s`", node.Name)
+			}
+			self.ID, self.Leaving = node.ID, node.Leaving
+		case node.Name == self.Name || node.Addr == self.Addr:
+			return fmt.Errorf("the cluster has a node named %s at %s, and a node keeps both for life: "+
+				"if this is that node, set name and advertise to them; if it is another, give it its own; "+
+				"if it replaces that one, first run `coppice node remove %[1]s`", node.Name, node.Addr)
+		}
+	}
+	if a.cachedID != 0 && self.ID != a.cachedID {
+		return ErrRemoved
+	}
+	if self.ID == 0 {
+		s.LastNode++
+		self.ID = s.LastNode
+		a.newID.Store(uint32(self.ID))
+	}
+	s.Nodes[self.ID] = self
+	endReservation(s, self.ID)
+	if a.cachedID != 0 && a.cachedCheck != s.Redundancy.Since {
+		s.BeginRedundancyCheck() // Its copy was old, and it may have placed packs by that.
+	}
+	return nil
+}
+
+func nodeNamed(s *cluster.State, name string) (cluster.Node, bool) {
+	for _, node := range s.Nodes {
+		if node.Name == name {
+			return node, true
+		}
+	}
+	return cluster.Node{}, false
+}
+
+func shardIDs(s *cluster.State) []cluster.ShardID { return slices.Sorted(maps.Keys(s.Shards)) }

@@ -1,0 +1,271 @@
+// Package catalog keeps what the whole cluster must agree on: its nodes, shards, repositories,
+// credentials and epoch. The truth is in the root group. Every node has a copy, in memory and on
+// disk, and reads only that, so pushes and fetches go on while the root group is down.
+//
+// A change is a conditional write at the root group's leader. It returns once every node in touch
+// has it, and what travels to each is the change alone (I7).
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"sync"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+const (
+	// changeTimeout bounds a change, with all its retries.
+	changeTimeout    = 10 * time.Second
+	minConflictPause = 5 * time.Millisecond
+	maxConflictPause = time.Second
+
+	// epochSpacing is the least time from one advance of the epoch to the next that a client causes.
+	epochSpacing = 2 * time.Second
+)
+
+var (
+	// ErrExists means that the name is taken.
+	ErrExists = errors.New("already exists")
+	// ErrNotFound means that nothing has the name.
+	ErrNotFound = errors.New("not found")
+	// ErrUnavailable means that the root group did not answer. A change may still have been made.
+	ErrUnavailable = errors.New("the root group is unavailable; see `coppice status`")
+
+	errConflict = rpc.NewError("catalog.conflict", "the catalog changed meanwhile")
+)
+
+// Refusal is why an operator's request would do harm, in words meant for the operator.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
+
+func refusef(format string, args ...any) error { return Refusal(fmt.Sprintf(format, args...)) }
+
+// Catalog is one node's copy, and the way to change the original.
+type Catalog struct {
+	*mirror
+	root root
+	// editing makes this node's updates take turns, which spares them conflicts with each other.
+	editing sync.Mutex
+	// advancing lets one call of NextEpoch at a time advance the epoch, for all that are waiting.
+	advancing sync.Mutex
+}
+
+// root is where the truth is kept.
+type root interface {
+	// commit applies a proposal at most once, and returns the change that it became.
+	commit(ctx context.Context, p proposal) (change, error)
+	// sync brings the mirror up to date with every commit that has returned.
+	sync(ctx context.Context) error
+}
+
+// proposal asks for a change.
+type proposal struct {
+	// Stamp is random, and lets the root recognise a proposal that is sent again.
+	Stamp string
+	// Base is a revision from before the proposal was first sent.
+	Base int64
+	Rows []row
+	// Edits means that Rows were worked out from the State at Base, which must still stand.
+	Edits bool `json:",omitempty"`
+	// Advance raises the epoch. No one waits for that to spread.
+	Advance bool `json:",omitempty"`
+	// Leap raises the revision and the epoch, after a recovery that may have set them back.
+	Leap int64 `json:",omitempty"`
+}
+
+// Sync makes this node's copy reflect every change that returned before the call.
+func (c *Catalog) Sync(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	return c.root.sync(ctx)
+}
+
+// Reach returns a State whose revision is at least the one given. It makes a call only if this copy is behind.
+func (c *Catalog) Reach(ctx context.Context, revision int64) (*cluster.State, error) {
+	if state := c.State(); state.Revision >= revision {
+		return state, nil
+	}
+	err := c.Sync(ctx)
+	if state := c.State(); state.Revision >= revision {
+		return state, nil
+	}
+	return nil, cmp.Or(err, ErrUnavailable)
+}
+
+// Update changes the State. It gives edit a private copy of the latest, and calls it again if
+// someone else got in first. The epoch and the revision are not edit's to change. A change of
+// topology begins a new cluster.RedundancyCheck.
+func (c *Catalog) Update(ctx context.Context, edit func(*cluster.State) error) error {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	c.editing.Lock()
+	defer c.editing.Unlock()
+	for pause := minConflictPause; ; pause = min(2*pause, maxConflictPause) {
+		if err := c.root.sync(ctx); err != nil {
+			return err
+		}
+		base := c.State()
+		rows, err := editRows(base, edit)
+		if err != nil || len(rows) == 0 {
+			return err
+		}
+		_, err = c.propose(ctx, proposal{Base: base.Revision, Rows: rows, Edits: true})
+		if !errors.Is(err, errConflict) {
+			return err
+		}
+		wait.For(ctx, mathrand.N(pause))
+	}
+}
+
+func (c *Catalog) propose(ctx context.Context, p proposal) (change, error) {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	// A row that cannot be decoded would stop every node from following.
+	if _, err := newMirror().apply(head{}, change{Rows: p.Rows}); err != nil {
+		return change{}, err
+	}
+	p.Stamp = rand.Text()
+	if !p.Edits {
+		p.Base = c.State().Revision
+	}
+	entries := c.auditEntries(p.Rows)
+	made, err := c.root.commit(ctx, p)
+	if !errors.Is(err, errConflict) {
+		for _, entry := range entries {
+			entry.record(ctx, err)
+		}
+	}
+	if err == nil && c.State().Revision < made.Revision {
+		_ = c.root.sync(ctx) // The change is made, and will arrive here whether or not this fails.
+	}
+	return made, err
+}
+
+// AdvanceEpoch implements cluster.Catalog.
+func (c *Catalog) AdvanceEpoch(ctx context.Context) (cluster.Epoch, error) {
+	made, err := c.propose(ctx, proposal{Advance: true})
+	return made.Epoch, err
+}
+
+// NextEpoch implements cluster.Catalog. Any advance that follows the call's start will do, whoever made it.
+func (c *Catalog) NextEpoch(ctx context.Context) (cluster.Epoch, error) {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	if err := c.root.sync(ctx); err != nil {
+		return 0, err
+	}
+	known := c.State().Epoch
+	if rest := epochSpacing - c.sinceAdvance(); rest > 0 {
+		wait.For(ctx, rest+mathrand.N(epochSpacing/4)) // At random, so that the first node to wake advances for all.
+	}
+	c.advancing.Lock()
+	defer c.advancing.Unlock()
+	if epoch := c.State().Epoch; epoch > known {
+		return epoch, nil
+	}
+	return c.AdvanceEpoch(ctx)
+}
+
+// CreateRepo gives the repository an id and stores it, or fails with ErrExists.
+func (c *Catalog) CreateRepo(ctx context.Context, repo cluster.Repo) (*cluster.Repo, error) {
+	err := c.Update(ctx, func(s *cluster.State) error {
+		if s.Repos[repo.Name] != nil {
+			return fmt.Errorf("repository %s %w", repo.Name, ErrExists)
+		}
+		s.LastRepo++
+		repo.ID, s.Repos[repo.Name] = s.LastRepo, &repo
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &repo, nil
+}
+
+// UpdateRepo is Update for one repository.
+func (c *Catalog) UpdateRepo(ctx context.Context, name string, edit func(*cluster.Repo) error) error {
+	return c.Update(ctx, func(s *cluster.State) error {
+		if s.Repos[name] == nil {
+			return fmt.Errorf("repository %s %w", name, ErrNotFound)
+		}
+		return edit(s.Repos[name])
+	})
+}
+
+// PutCredential stores a credential, over any with the same ID.
+func (c *Catalog) PutCredential(ctx context.Context, credential auth.Credential) error {
+	_, err := c.propose(ctx, proposal{Rows: []row{credentialRow(credential)}})
+	return err
+}
+
+// AddCredential stores a new credential, or fails with ErrExists if another has its name. Rules and
+// quotas go by names. Two that are added at once both look again afterwards, so at most one stays.
+func (c *Catalog) AddCredential(ctx context.Context, credential auth.Credential) error {
+	taken := func() error {
+		if other := c.named(credential.Name, credential.ID); other != nil {
+			return fmt.Errorf("a %s named %s %w", other.Kind, other.Name, ErrExists)
+		}
+		return nil
+	}
+	if err := taken(); err != nil {
+		return err
+	}
+	if err := c.PutCredential(ctx, credential); err != nil {
+		return err
+	}
+	err := c.Sync(ctx)
+	if err == nil {
+		err = taken()
+	}
+	if err != nil {
+		return cmp.Or(c.DeleteCredential(context.WithoutCancel(ctx), credential.ID), err)
+	}
+	return nil
+}
+
+// DeleteCredential revokes a credential. It is no error if there is none.
+func (c *Catalog) DeleteCredential(ctx context.Context, id string) error {
+	_, err := c.propose(ctx, proposal{Rows: []row{{Key: credentialPrefix + id}}})
+	return err
+}
+
+// NewMemory returns a Catalog that is its own root, for tests.
+func NewMemory(state cluster.State) *Catalog {
+	m := newMirror()
+	for _, repo := range state.Repos {
+		state.LastRepo = max(state.LastRepo, repo.ID)
+	}
+	whole := change{head: head{Epoch: max(state.Epoch, 1)}, Whole: true, Rows: stateRows(&state)}
+	if _, err := m.apply(head{}, whole); err != nil {
+		panic(err)
+	}
+	return &Catalog{mirror: m, root: &memoryRoot{mirror: m}}
+}
+
+type memoryRoot struct {
+	mu     sync.Mutex
+	mirror *mirror
+}
+
+func (*memoryRoot) sync(context.Context) error { return nil }
+
+func (r *memoryRoot) commit(_ context.Context, p proposal) (change, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	at := r.mirror.position()
+	next, err := at.next(p)
+	if err == nil {
+		_, err = r.mirror.apply(at, next)
+	}
+	return next, err
+}

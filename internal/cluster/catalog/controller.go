@@ -1,0 +1,249 @@
+package catalog
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/errgroup"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+const (
+	controlEvery = time.Second
+	// foundingEvery replaces controlEvery while a shard is being founded.
+	foundingEvery = 100 * time.Millisecond
+	// balanceEvery is how often the slots are checked when nothing suggests that they should move.
+	balanceEvery = time.Minute
+	compactEvery = 5 * time.Minute
+	// maxFanOut bounds the calls in flight when every node or group is asked something (I7).
+	maxFanOut = 64
+)
+
+// Storage is what the controller needs from the stores.
+type Storage struct {
+	// Balance moves some slots towards an even spread over these shards, and returns who owns each.
+	Balance func(context.Context, []cluster.ShardID) (owners [cluster.Slots]cluster.ShardID, moved bool, err error)
+	// Drained reports whether a leaving node's packs have all been moved.
+	Drained func(context.Context, cluster.Node) bool
+	// Fence keeps packs from before an epoch from being named, unless a hold names them already.
+	Fence func(context.Context, cluster.Epoch) error
+}
+
+// controller keeps the cluster in shape during one spell of leading the root group. It only edits
+// the State, by conditional write, and each group acts on that safely; so it does no harm if a
+// deposed leader's controller runs on for a while.
+type controller struct {
+	*Agent
+	storage Storage
+	since   time.Time
+	// answered is when each node that does not poll last answered a ping.
+	answered map[cluster.NodeID]time.Time
+}
+
+// Control runs the controller whenever this node leads the root group, until ctx ends.
+func (a *Agent) Control(ctx context.Context, storage Storage) {
+	for ctx.Err() == nil {
+		member := a.cfg.Host.Member(etcdgroup.Root)
+		if member == nil {
+			wait.For(ctx, controlEvery)
+			continue
+		}
+		changed := member.Changed()
+		spell, end := context.WithCancel(ctx)
+		var running sync.WaitGroup
+		if member.Leads() {
+			a.leader.audience.reset()
+			c := &controller{Agent: a, storage: storage, since: time.Now(), answered: map[cluster.NodeID]time.Time{}}
+			for _, job := range []func(context.Context){c.nudgeAll, c.steer, c.balance, c.fenceChecks, c.compact} {
+				running.Go(func() { job(spell) })
+			}
+		}
+		select {
+		case <-changed:
+		case <-member.Done():
+		case <-ctx.Done():
+		}
+		end()
+		running.Wait()
+	}
+}
+
+// forEach calls do for every item, several at a time.
+func forEach[T any](items []T, do func(i int, item T)) {
+	var calls errgroup.Group
+	calls.SetLimit(maxFanOut)
+	for i, item := range items {
+		calls.Go(func() error { do(i, item); return nil })
+	}
+	_ = calls.Wait()
+}
+
+func (c *controller) nudgeAll(ctx context.Context) {
+	forEach(sortedNodes(c.State()), func(_ int, node cluster.Node) {
+		ctx, cancel := context.WithTimeout(ctx, spreadTimeout)
+		defer cancel()
+		if _, err := rpc.CallJSON[struct{}](ctx, c.cfg.Client, node.Addr, methodNudge, c.cfg.Self.Addr); err != nil {
+			c.leader.audience.lose(node.Addr)
+		}
+	})
+}
+
+func (c *controller) steer(ctx context.Context) {
+	steps := []func(context.Context) error{
+		c.markDead, c.dropStillborn, c.addShards, c.markFounded, c.moveMembers, c.release,
+	}
+	for ctx.Err() == nil {
+		changed, pause := c.Changed(), controlEvery
+		for _, step := range steps {
+			if err := step(ctx); err != nil && ctx.Err() == nil {
+				slog.Warn("the controller will try again", "error", err)
+			}
+		}
+		if len(foundedShards(c.State())) < len(c.State().Shards) {
+			pause = foundingEvery
+		}
+		if len(c.State().Shards) > 0 {
+			changed = nil // Only a new cluster is in a hurry.
+		}
+		select {
+		case <-changed:
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (c *controller) addShards(ctx context.Context) error {
+	l := newLayout(c.State())
+	if !l.wantsShard() {
+		return nil
+	}
+	// A shard is founded by all its members, so it must not be placed on a node that cannot be called.
+	answering := c.answering(ctx, l.fit)
+	if len(l.state.Shards) == 0 && len(l.state.Nodes)-len(l.fit)+len(answering) < l.state.Expect {
+		return nil
+	}
+	return c.Update(ctx, func(s *cluster.State) error {
+		newLayout(s).only(func(id cluster.NodeID) bool { return answering[id] }).addShards()
+		return nil
+	})
+}
+
+// dropStillborn gives up on the shards that can never be founded, so that others are placed instead.
+func (c *controller) dropStillborn(ctx context.Context) error {
+	if len(stillborn(c.State())) == 0 {
+		return nil
+	}
+	return c.Update(ctx, func(s *cluster.State) error {
+		for _, id := range stillborn(s) {
+			delete(s.Shards, id)
+		}
+		return nil
+	})
+}
+
+func (c *controller) survey(ctx context.Context, g etcdgroup.Group) etcdgroup.Survey {
+	return etcdgroup.Poll(ctx, c.cfg.Client, g, c.plan(c.State(), g).Addrs())
+}
+
+func (c *controller) markFounded(ctx context.Context) error {
+	state := c.State()
+	ids := slices.DeleteFunc(shardIDs(state), func(id cluster.ShardID) bool { return state.Shards[id].Founded })
+	forEach(ids, func(i int, id cluster.ShardID) {
+		if etcdgroup.FindLeader(ctx, c.cfg.Client, id, c.plan(state, id).Addrs()) == "" {
+			ids[i] = 0
+		}
+	})
+	if ids = slices.DeleteFunc(ids, func(id cluster.ShardID) bool { return id == 0 }); len(ids) == 0 {
+		return nil
+	}
+	return c.Update(ctx, func(s *cluster.State) error {
+		for _, id := range ids {
+			shard := s.Shards[id]
+			shard.Founded = true
+			s.Shards[id] = shard
+		}
+		return nil
+	})
+}
+
+// moveMembers replaces at most one member of each group. A live member is moved only while the
+// group is whole, and a dead one only while the group has a leader to admit its successor.
+func (c *controller) moveMembers(ctx context.Context) error {
+	silent := map[cluster.NodeID]bool{}
+	heard := func(id cluster.NodeID) bool { return !silent[id] }
+	for _, g := range groupsOf(c.State()) {
+		state := c.State()
+		next, ok := newLayout(state).only(heard).nextMove(g)
+		for ok && heard(next.to.ID) && c.ping(ctx, next.to) == nil {
+			silent[next.to.ID] = true
+			next, ok = newLayout(state).only(heard).nextMove(g)
+		}
+		if !ok || !heard(next.to.ID) {
+			continue
+		}
+		survey := c.survey(ctx, g)
+		if survey.Leader() == "" || !next.from.Dead && !survey.Settled(c.plan(state, g)) {
+			continue
+		}
+		err := c.Update(ctx, func(s *cluster.State) error {
+			l := newLayout(s).only(heard)
+			if again, _ := l.nextMove(g); again == next {
+				slog.Info("moving a member", "group", etcdgroup.Name(g), "from", next.from.Name, "to", next.to.Name)
+				l.apply(next)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func foundedShards(s *cluster.State) []cluster.ShardID {
+	return slices.DeleteFunc(shardIDs(s), func(id cluster.ShardID) bool { return !s.Shards[id].Founded })
+}
+
+// balance gives new shards their slots, and keeps the State's account of the owners true.
+func (c *controller) balance(ctx context.Context) {
+	var balanced []cluster.ShardID
+	var checked time.Time
+	for wait.For(ctx, controlEvery) {
+		active := foundedShards(c.State())
+		if len(active) < len(c.State().Shards) && len(balanced) == 0 || len(active) == 0 {
+			continue // The first shards are still being founded.
+		}
+		for again := !slices.Equal(active, balanced) || time.Since(checked) > balanceEvery; again; {
+			owners, moved, err := c.storage.Balance(ctx, active)
+			if err == nil && owners != c.State().Owners {
+				err = c.Update(ctx, func(s *cluster.State) error { s.Owners = owners; return nil })
+			}
+			if err != nil {
+				slog.Debug("cannot balance the slots yet", "error", err)
+				break
+			}
+			balanced, checked, again = active, time.Now(), moved
+		}
+	}
+}
+
+// compact drops etcd's history of the root group, all but what a node may still be copying from.
+func (c *controller) compact(ctx context.Context) {
+	for previous := int64(0); wait.For(ctx, compactEvery); {
+		if s, _, err := c.leader.store(); err == nil {
+			if previous > 0 {
+				_, _ = s.etcd.Compact(ctx, &pb.CompactionRequest{Revision: previous}) // The next will do.
+			}
+			_, previous, _ = s.head(ctx, false)
+		}
+	}
+}

@@ -1,0 +1,238 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+const (
+	// tryTimeout bounds one call to the leader, not counting the time for which it holds a poll.
+	tryTimeout     = 3 * time.Second
+	minSearchPause = 10 * time.Millisecond
+	maxSearchPause = 500 * time.Millisecond
+	// strangersAsked is how many other nodes are asked where the root group is, if it seems gone.
+	strangersAsked = 2
+)
+
+var errOtherCluster = errors.New("the root group belongs to another cluster than this node's data does; " +
+	"check its peers and its folder")
+
+// follower keeps a mirror up to date from the root group's leader, and sends it proposals.
+type follower struct {
+	addr   string
+	seeds  []string
+	client *rpc.Client
+	mirror *mirror
+	// uncalled reports whether peers have failed to call this node.
+	uncalled func() bool
+
+	// following means that the leader answered when it was last asked for news.
+	following atomic.Bool
+
+	applying sync.Mutex // keeps the cache in the mirror's order
+	cache    cache
+
+	mu      sync.Mutex
+	leader  string // empty if it must be searched for
+	endPoll context.CancelFunc
+}
+
+func (f *follower) commit(ctx context.Context, p proposal) (made change, err error) {
+	err = f.withLeader(ctx, func(leader string) error {
+		ctx, cancel := context.WithTimeout(ctx, tryTimeout)
+		defer cancel()
+		made, err = rpc.CallJSON[change](ctx, f.client, leader, methodCommit, p)
+		return err
+	})
+	return made, err
+}
+
+func (f *follower) sync(ctx context.Context) error {
+	return f.withLeader(ctx, func(leader string) error { return f.fetch(ctx, leader, false) })
+}
+
+// run follows the leader until ctx ends.
+func (f *follower) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		poll, cancel := context.WithCancel(ctx)
+		f.mu.Lock()
+		f.endPoll = cancel
+		f.mu.Unlock()
+		err := f.withLeader(poll, func(leader string) error { return f.fetch(poll, leader, true) })
+		if err != nil && poll.Err() == nil {
+			slog.Error("cannot follow the catalog", "error", err)
+			wait.For(poll, pollPeriod)
+		}
+		cancel()
+	}
+}
+
+// nudge is a new leader making itself known, in case this node is waiting on one that has frozen.
+func (f *follower) nudge(_ context.Context, leader string) (struct{}, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.leader != leader && f.endPoll != nil {
+		f.leader = leader
+		f.endPoll()
+	}
+	return struct{}{}, nil
+}
+
+// withLeader calls try with the leader's address until it gets a definite answer or ctx ends.
+func (f *follower) withLeader(ctx context.Context, try func(leader string) error) error {
+	for pause := minSearchPause; ; pause = min(pause*3/2, maxSearchPause) {
+		f.mu.Lock()
+		leader := f.leader
+		f.mu.Unlock()
+		if leader == "" {
+			leader = f.search(ctx)
+		}
+		if leader != "" {
+			err := try(leader)
+			if err == nil || errors.Is(err, errConflict) ||
+				errors.Is(err, errOtherCluster) || errors.Is(err, errNewerFormat) {
+				return err
+			}
+			f.mu.Lock()
+			if f.leader == leader && ctx.Err() == nil {
+				slog.Info("looking for the root group's leader", "was", leader, "error", err)
+				f.leader = ""
+			}
+			f.mu.Unlock()
+		}
+		if !wait.For(ctx, pause) {
+			return ErrUnavailable
+		}
+	}
+}
+
+// search asks the root group's members who leads. If all those that this node knows have been
+// replaced, any other node can say by whom.
+func (f *follower) search(ctx context.Context) string {
+	state := f.mirror.State()
+	leader := etcdgroup.FindLeader(ctx, f.client, etcdgroup.Root, append(slices.Clone(state.Root), f.seeds...))
+	if leader == "" {
+		informers := []string{f.advertised(ctx, f.seeds[rand.N(len(f.seeds))])}
+		nodes := slices.Collect(maps.Values(state.Nodes))
+		for range min(strangersAsked, len(nodes)) {
+			informers = append(informers, nodes[rand.N(len(nodes))].Addr)
+		}
+		leader = f.searchThrough(ctx, informers)
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.leader == "" {
+		f.leader = leader
+	}
+	return f.leader
+}
+
+// advertised returns the address at which to call a seed, which an operator may have spelt in another way.
+func (f *follower) advertised(ctx context.Context, seed string) string {
+	if f.client.Misdirection(seed) == nil {
+		return seed
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxSearchPause)
+	defer cancel()
+	found, _ := f.client.Identify(ctx, seed)
+	return cmp.Or(found.Addr, seed)
+}
+
+func (f *follower) searchThrough(ctx context.Context, informers []string) string {
+	asking, cancel := context.WithTimeout(ctx, maxSearchPause)
+	defer cancel()
+	var news []string
+	for _, informer := range informers {
+		addrs, _ := rpc.CallJSON[[]string](asking, f.client, informer, methodLocate, struct{}{})
+		news = append(news, addrs...)
+	}
+	known := f.mirror.State().Root
+	news = slices.DeleteFunc(news, func(addr string) bool { return slices.Contains(known, addr) })
+	return etcdgroup.FindLeader(ctx, f.client, etcdgroup.Root, news)
+}
+
+// fetch asks the leader what has changed, and applies that.
+func (f *follower) fetch(ctx context.Context, leader string, wait bool) error {
+	for {
+		from := f.mirror.position()
+		got, err := f.ask(ctx, leader, question{Addr: f.addr, From: from, Wait: wait, Uncalled: f.uncalled()})
+		for err == nil && got.Rest != nil {
+			var more answer
+			more, err = f.ask(ctx, leader, question{Rest: got.Rest})
+			got.Change.Rows, got.Rest = append(got.Change.Rows, more.Change.Rows...), more.Rest
+		}
+		if err != nil || got.Change.head == from {
+			return err
+		}
+		applied, err := f.apply(from, got.Change)
+		if applied || err != nil || !got.Change.Whole && f.mirror.position().Revision >= got.Change.Revision {
+			return err
+		}
+	}
+}
+
+func (f *follower) ask(ctx context.Context, leader string, q question) (got answer, err error) {
+	timeout, call := tryTimeout, f.client.CallBulk
+	if q.Wait {
+		timeout, call = tryTimeout+pollPeriod, f.client.CallIdle
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	body, err := call(ctx, leader, methodFollow, encode(q))
+	f.following.Store(err == nil)
+	if err == nil {
+		lastContact.SetToCurrentTime()
+		err = json.Unmarshal(body, &got)
+	}
+	return got, err
+}
+
+func (f *follower) apply(from head, c change) (bool, error) {
+	f.applying.Lock()
+	defer f.applying.Unlock()
+	if own := f.mirror.State().ID; c.Whole && own != "" {
+		theirs, err := withRows(emptyState(), c.Rows)
+		if err != nil {
+			return false, err
+		}
+		if theirs.ID != own {
+			return false, fmt.Errorf("%w (%q, not %q)", errOtherCluster, theirs.ID, own)
+		}
+	}
+	applied, err := f.mirror.apply(from, c)
+	if applied {
+		if len(c.Rows) > 0 {
+			state := f.mirror.State()
+			deadNodes.Set(countDead(state))
+			pendingSlots.Set(float64(state.Redundancy.Pending.Len()))
+		}
+		if err := f.cache.record(f.mirror, c); err != nil {
+			slog.Warn("cannot cache the catalog on disk", "error", err)
+		}
+	}
+	return applied, err
+}
+
+func countDead(s *cluster.State) (count float64) {
+	for _, node := range s.Nodes {
+		if node.Dead {
+			count++
+		}
+	}
+	return count
+}

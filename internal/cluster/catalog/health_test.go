@@ -1,0 +1,184 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
+	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
+	"coppice.dev/coppice/internal/cluster/rpc"
+)
+
+// zoned returns a State with a node for each letter, in the zone of that name. A dash is no zone.
+func zoned(replicas int, zones string) *cluster.State {
+	s := emptyState()
+	s.Replicas = replicas
+	grow(s, zones)
+	settle(nil, s)
+	return s
+}
+
+func grow(s *cluster.State, zones string) {
+	for _, zone := range zones {
+		addNode(s, 0)
+		editNode(s, s.LastNode, func(n *cluster.Node) { n.Zone = strings.Trim(string(zone), "-") })
+	}
+}
+
+func editNode(s *cluster.State, id cluster.NodeID, edit func(*cluster.Node)) {
+	node := s.Nodes[id]
+	edit(&node)
+	s.Nodes[id] = node
+}
+
+// found returns the Status of a cluster whose groups are as planned, with some nodes down.
+func found(s *cluster.State, down ...string) *Status {
+	status := &Status{}
+	state := func(node cluster.Node, up string) string {
+		if slices.Contains(down, node.Name) {
+			return "unreachable"
+		}
+		return up
+	}
+	for _, node := range sortedNodes(s) {
+		status.Nodes = append(status.Nodes, NodeStatus{ID: node.ID, Name: node.Name, State: state(node, "ready")})
+	}
+	for _, g := range groupsOf(s) {
+		group := GroupStatus{Name: etcdgroup.Name(g), Health: Healthy, Leader: "someone"}
+		for _, node := range membersOf(s, g) {
+			group.Members = append(group.Members, MemberStatus{Node: node.Name, State: state(node, "serving"), Voter: true})
+		}
+		status.Groups = append(status.Groups, group)
+	}
+	status.judge(s)
+	return status
+}
+
+func TestZonesThatCannotHoldWhatIsPromisedAreNamed(t *testing.T) {
+	unspread, noPacks := zoned(3, "aaa"), zoned(3, "aabc")
+	grow(unspread, "bc")
+	editNode(noPacks, 4, func(n *cluster.Node) { n.Roles &^= cluster.RolePacks })
+	for _, c := range []struct {
+		state  *cluster.State
+		health Health
+		advice string
+	}{
+		{zoned(3, "---"), Healthy, ""},
+		{zoned(3, "abcabc"), Healthy, ""},
+		{zoned(5, "abcab"), Healthy, ""},
+		{zoned(3, "---------a"), Healthy, "No zone is given for 9 of the 10 nodes"},
+		{zoned(3, "aab"), Healthy, "only two zones"},
+		{zoned(3, "aaaabc"), Healthy, `Zone "b" has 1 of the nodes and zone "a" has 4`},
+		{unspread, Repairing, "root and shard-1 are being spread"},
+		{zoned(5, "aaabc"), Degraded, "cannot be spread"},
+		{noPacks, Degraded, "Give each zone a node with the packs role"},
+	} {
+		status := found(c.state)
+		advice := strings.Join(status.Advice, " ")
+		if status.Health != c.health || !strings.Contains(advice, c.advice) || (advice == "") != (c.advice == "") {
+			t.Errorf("want %s and %q, got %s and %q", c.health, c.advice, status.Health, advice)
+		}
+	}
+}
+
+func TestANodeMayBeStoppedOnlyAsPartOfAMinority(t *testing.T) {
+	for _, c := range []struct {
+		replicas           int
+		zones, down, wrong string
+	}{
+		{3, "abc", "", ""},
+		{1, "a", "", "root would lose its quorum"},
+		{3, "abc", "n2", "too few nodes would be left"},
+		{3, "abcabc", "n4", ""}, // its own zone
+		{3, "abcabc", "n5", "a pack may have no copy but on n1 and n5"},
+		{3, "------", "n4", "a pack may have no copy but on n1 and n4"},
+		{5, "abcde", "n2", ""},
+		{5, "abcde", "n2 n3", "shard-1 would lose its quorum"},
+	} {
+		state := zoned(c.replicas, c.zones)
+		got := strings.Join(found(state, strings.Fields(c.down)...).objections(state, state.Nodes[1]), "; ")
+		if !strings.Contains(got, c.wrong) || (got == "") != (c.wrong == "") {
+			t.Errorf("%+v gave %q", c, got)
+		}
+	}
+}
+
+func TestARedundancyCheckIsNotFencedWhileANodeMayPlacePacksByAnOlderTopology(t *testing.T) {
+	nodes := startCluster(t, 4)
+	n, outdated := nodes[0], nodes[3]
+	outdated.stop()
+	must(0, n.Update(t.Context(), func(s *cluster.State) error {
+		s.Shards[1] = cluster.Shard{ID: 1}
+		editNode(s, 1, func(n *cluster.Node) { n.Zone = "new" })
+		return nil
+	}))
+	c := &controller{Agent: n.Agent, storage: Storage{Fence: func(context.Context, cluster.Epoch) error { return nil }}}
+	fenced := func() bool {
+		check := n.State().Redundancy
+		return c.fenceCheck(t.Context(), &check) == nil && n.State().Redundancy.Fence != 0
+	}
+	if n.State().Redundancy.Done() || fenced() {
+		t.Fatalf("with a node yet to hear of a new zone, the redundancy check is %+v", n.State().Redundancy)
+	}
+	outdated.start()
+	grouptest.Await(t, "the fence", fenced)
+}
+
+func TestAStartingNodeWaitsForEveryReadyPeerToFindItsNewAddress(t *testing.T) {
+	nodes := startCluster(t, 3)
+	self, _ := nodes[0].Self()
+	watch := &reach{Agent: nodes[0].Agent}
+	unable := func() []string { return watch.cannotCall(t.Context(), nodes[0].State(), self) }
+	answer := func(result callBackResult) {
+		rpc.HandleJSON(nodes[2].cfg.Server, methodCallBack, func(context.Context, cluster.NodeID) (callBackResult, error) {
+			return result, nil
+		})
+	}
+	answer(callBackResult{Ready: true})
+	grouptest.Await(t, "one peer to object", func() bool { return slices.Equal(unable(), []string{"n2"}) })
+	answer(callBackResult{Ready: true, Reached: true})
+	grouptest.Await(t, "none to", func() bool { return unable() == nil && watch.peer != 0 })
+
+	// From then on, one bad link does not take it out of the load balancer.
+	answer(callBackResult{Ready: true})
+	grouptest.Await(t, "another peer to call", func() bool { return unable() == nil })
+}
+
+func TestAGroupWithNoVoterToSpareAndNoneAbsentIsDescribedInFull(t *testing.T) {
+	state := zoned(3, "abc")
+	status := found(state, "n3")
+	for _, group := range status.Groups {
+		i := slices.IndexFunc(group.Members, func(m MemberStatus) bool { return m.Node == "n3" })
+		group.Members[i].Voter = false // as after a recovery
+	}
+	status.Advice = nil
+	status.judge(state)
+	if advice := strings.Join(status.Advice, " "); !strings.Contains(advice, "replacement of n3.") || strings.Contains(advice, "spread") {
+		t.Errorf("the advice is %q", advice)
+	}
+}
+
+func TestANodeThatMissesItsOwnRemovalIsNotReady(t *testing.T) {
+	nodes := startCluster(t, 4)
+	removed := nodes[3]
+	self, _ := removed.Self()
+	for _, n := range nodes[:3] {
+		rpc.HandleJSON(n.cfg.Server, methodFollow, func(ctx context.Context, q question) (answer, error) {
+			if got, err := n.leader.follow(ctx, q); q.Addr != removed.addr {
+				return got, err
+			}
+			return answer{}, ErrUnavailable
+		})
+	}
+	remove := func(s *cluster.State) error {
+		forget(s, self)
+		return nil
+	}
+	must(0, nodes[0].PutCredential(t.Context(), token("ends the polls under way")))
+	must(0, nodes[0].Update(t.Context(), remove))
+	watch := &reach{Agent: removed.Agent}
+	grouptest.Await(t, "it to notice", func() bool { return strings.Contains(watch.check(t.Context()), "root group") })
+}

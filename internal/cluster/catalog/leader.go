@@ -1,0 +1,151 @@
+package catalog
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
+	"coppice.dev/coppice/internal/cluster/rpc"
+)
+
+const (
+	methodCommit rpc.Method = "catalog.commit"
+	methodFollow rpc.Method = "catalog.follow"
+	methodLocate rpc.Method = "catalog.locate"
+	methodNudge  rpc.Method = "catalog.nudge"
+	methodPing   rpc.Method = "catalog.ping"
+
+	// pollPeriod is how long the leader holds a node's request when there is nothing to tell. The
+	// requests are the cluster's only heartbeat.
+	pollPeriod = 5 * time.Second
+	// spreadTimeout is how long a change waits for a node that was thought to be in touch.
+	spreadTimeout = time.Second
+)
+
+var errNotLeader = rpc.NewError("catalog.not_leader", "that node does not lead the root group")
+
+// question asks the leader what has changed.
+type question struct {
+	Addr string
+	From head
+	// Wait holds the question until there is a change. Otherwise the answer is linearizable.
+	Wait bool `json:",omitempty"`
+	// Uncalled means that the node knows that its peers cannot call it.
+	Uncalled bool `json:",omitempty"`
+	// Rest asks for more of a whole copy.
+	Rest *cursor `json:",omitempty"`
+}
+
+type answer struct {
+	Change change
+	Rest   *cursor `json:",omitempty"`
+}
+
+// leader serves the catalog, for as long as this node leads the root group.
+type leader struct {
+	host     *etcdgroup.Host
+	mirror   *mirror
+	audience audience
+	// committing makes commits take turns, since each is conditional on the one before.
+	committing sync.Mutex
+}
+
+func (l *leader) store() (store, *etcdgroup.Member, error) {
+	if member := l.host.Member(etcdgroup.Root); member != nil && member.Leads() {
+		if etcd := member.Server(); etcd != nil {
+			return store{etcd}, member, nil
+		}
+	}
+	return store{}, nil, errNotLeader
+}
+
+func (l *leader) commit(ctx context.Context, p proposal) (change, error) {
+	made, err := l.write(ctx, p)
+	if err != nil {
+		return change{}, err
+	}
+	l.audience.announce()
+	if !p.Advance {
+		l.audience.await(ctx, l.mirror.State(), made.Revision)
+	}
+	return change{head: made.head}, nil
+}
+
+func (l *leader) write(ctx context.Context, p proposal) (change, error) {
+	l.committing.Lock()
+	defer l.committing.Unlock()
+	for {
+		s, _, err := l.store()
+		if err != nil {
+			return change{}, err
+		}
+		at, version, err := s.head(ctx, true)
+		if err != nil {
+			return change{}, err
+		}
+		// An earlier try may have been applied, and its reply lost.
+		recent, err := s.log(ctx, p.Base+1)
+		if err != nil {
+			return change{}, err
+		}
+		for _, made := range recent {
+			if made.Stamp == p.Stamp {
+				return made, nil
+			}
+		}
+		next, err := at.next(p)
+		if err != nil {
+			return change{}, err
+		}
+		if written, err := s.write(ctx, at, version, next); written || err != nil {
+			return next, err
+		}
+	}
+}
+
+func (l *leader) follow(ctx context.Context, q question) (answer, error) {
+	s, member, err := l.store()
+	if err != nil {
+		return answer{}, err
+	}
+	questions.Inc()
+	if q.Rest != nil {
+		rows, rest, err := s.page(ctx, *q.Rest)
+		return answer{change{Rows: rows}, rest}, err
+	}
+	if q.Wait {
+		deposed, news := member.Changed(), l.audience.hear(q.Addr, q.From.Revision, q.Uncalled)
+		if at, _, err := s.head(ctx, false); err == nil && at == q.From {
+			select {
+			case <-news:
+			case <-time.After(pollPeriod):
+			case <-deposed:
+				return answer{}, errNotLeader
+			case <-ctx.Done():
+				l.audience.lose(q.Addr)
+				return answer{}, ctx.Err()
+			}
+		}
+		if s, _, err = l.store(); err != nil {
+			return answer{}, err
+		}
+		if c, ok, err := s.since(ctx, q.From); ok || err != nil {
+			return answer{Change: c}, err
+		}
+	}
+	return freshAnswer(ctx, s, q.From)
+}
+
+// freshAnswer checks with a quorum first, so that a deposed leader cannot set a node back.
+func freshAnswer(ctx context.Context, s store, from head) (answer, error) {
+	at, version, err := s.head(ctx, true)
+	if err != nil || at == from {
+		return answer{Change: change{head: at}}, err
+	}
+	if c, ok, err := s.since(ctx, from); ok || err != nil {
+		return answer{Change: c}, err
+	}
+	rows, rest, err := s.page(ctx, cursor{Version: version})
+	return answer{change{head: at, Whole: true, Rows: rows}, rest}, err
+}

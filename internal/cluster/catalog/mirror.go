@@ -1,0 +1,162 @@
+package catalog
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/rpc"
+)
+
+var errNewerFormat = rpc.NewError("catalog.newer_format", "the catalog was written by a newer Coppice; upgrade this node")
+
+// mirror is a node's copy in memory.
+type mirror struct {
+	state atomic.Pointer[cluster.State]
+
+	mu          sync.RWMutex
+	head        head
+	credentials map[string]*auth.Credential
+	changed     chan struct{}
+	// advanced is when this node saw the epoch rise.
+	advanced time.Time
+}
+
+func newMirror() *mirror {
+	m := &mirror{credentials: map[string]*auth.Credential{}, changed: make(chan struct{})}
+	m.state.Store(emptyState())
+	return m
+}
+
+// State implements cluster.Catalog. Its ID is empty until this node has heard from the root group.
+func (m *mirror) State() *cluster.State { return m.state.Load() }
+
+// Changed returns a channel that is closed at the next change. Take it before reading.
+func (m *mirror) Changed() <-chan struct{} {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.changed
+}
+
+// Credential implements auth.Keyring.
+func (m *mirror) Credential(id string) *auth.Credential {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.credentials[id]
+}
+
+// Credentials returns every credential, oldest first. The caller must not change them.
+func (m *mirror) Credentials() []*auth.Credential {
+	m.mu.RLock()
+	all := slices.Collect(maps.Values(m.credentials))
+	m.mu.RUnlock()
+	slices.SortFunc(all, func(a, b *auth.Credential) int {
+		return cmp.Or(a.Created.Compare(b.Created), cmp.Compare(a.ID, b.ID))
+	})
+	return all
+}
+
+// named returns a credential that has a name, and has not expired, other than the one with a given ID.
+func (m *mirror) named(name, exceptID string) *auth.Credential {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	for _, c := range m.credentials {
+		if c.Name == name && c.ID != exceptID && !c.Expired() {
+			return c
+		}
+	}
+	return nil
+}
+
+func (m *mirror) sinceAdvance() time.Duration {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return time.Since(m.advanced)
+}
+
+func (m *mirror) position() head {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.head
+}
+
+// apply publishes a change, unless the mirror has moved on from where the change starts.
+func (m *mirror) apply(from head, c change) (applied bool, err error) {
+	if c.Format > format {
+		return false, errNewerFormat
+	}
+	credentials, err := decodeCredentials(c.Rows)
+	if err != nil {
+		return false, err
+	}
+	base := m.State()
+	if c.Whole {
+		base = emptyState()
+	}
+	state, err := withRows(base, c.Rows)
+	if err != nil {
+		return false, err
+	}
+	state.Revision, state.Epoch = c.Revision, c.Epoch
+
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.head != from {
+		return false, nil
+	}
+	if c.Whole {
+		clear(m.credentials)
+	}
+	for id, credential := range credentials {
+		if m.credentials[id] = credential; credential == nil {
+			delete(m.credentials, id)
+		}
+	}
+	if c.Epoch != m.head.Epoch {
+		m.advanced = time.Now()
+	}
+	m.head = c.head
+	m.state.Store(state)
+	close(m.changed)
+	m.changed = make(chan struct{})
+	return true, nil
+}
+
+// decodeCredentials maps a revoked credential's ID to nil.
+func decodeCredentials(rows []row) (map[string]*auth.Credential, error) {
+	credentials := map[string]*auth.Credential{}
+	for _, r := range rows {
+		id, ok := strings.CutPrefix(r.Key, credentialPrefix)
+		if !ok {
+			continue
+		}
+		var credential *auth.Credential
+		if r.Value != nil {
+			if err := json.Unmarshal(r.Value, &credential); err != nil {
+				return nil, fmt.Errorf("decoding a credential: %w", err)
+			}
+		}
+		credentials[id] = credential
+	}
+	return credentials, nil
+}
+
+// whole returns the change that leads to this mirror from nothing.
+func (m *mirror) whole() change {
+	m.mu.RLock()
+	at, state, credentials := m.head, m.State(), slices.Collect(maps.Values(m.credentials))
+	m.mu.RUnlock()
+	rows := stateRows(state)
+	for _, credential := range credentials {
+		rows = append(rows, credentialRow(*credential))
+	}
+	return change{head: at, Whole: true, Rows: rows}
+}

@@ -1,0 +1,219 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
+)
+
+const (
+	// nodesPerShard sets the number of shards. Members that share a machine slow each other down.
+	nodesPerShard = 3
+	// maxShards bounds what a complete listing has to ask (I7).
+	maxShards = 64
+)
+
+// layout decides which nodes hold which groups. It does no I/O, and edits the State that it is given.
+type layout struct {
+	state *cluster.State
+	// fit are the nodes that may take a member, in order of name.
+	fit []cluster.Node
+	// load counts each node's members: a shard's as two and the root's as one, so that the root
+	// group breaks ties but takes no machine from the shards.
+	load map[cluster.NodeID]int
+}
+
+func weight(g etcdgroup.Group) int {
+	if g == etcdgroup.Root {
+		return 1
+	}
+	return 2
+}
+
+func isFit(node cluster.Node) bool {
+	return node.Roles.Has(cluster.RoleRefs) && !node.Dead && !node.Leaving
+}
+
+func newLayout(s *cluster.State) *layout {
+	l := &layout{state: s, load: map[cluster.NodeID]int{}}
+	l.fit = slices.DeleteFunc(sortedNodes(s), func(node cluster.Node) bool { return !isFit(node) })
+	for _, g := range groupsOf(s) {
+		for _, node := range membersOf(s, g) {
+			l.load[node.ID] += weight(g)
+		}
+	}
+	return l
+}
+
+// only narrows the nodes that may take a member.
+func (l *layout) only(keep func(cluster.NodeID) bool) *layout {
+	l.fit = slices.DeleteFunc(l.fit, func(node cluster.Node) bool { return !keep(node.ID) })
+	return l
+}
+
+func groupsOf(s *cluster.State) []etcdgroup.Group {
+	return append([]etcdgroup.Group{etcdgroup.Root}, shardIDs(s)...)
+}
+
+// membersOf returns the nodes that should hold a group, but for founders that have yet to join.
+func membersOf(s *cluster.State, g etcdgroup.Group) (members []cluster.Node) {
+	if g != etcdgroup.Root {
+		for _, id := range s.Shards[g].Members {
+			members = append(members, s.Nodes[id])
+		}
+		return members
+	}
+	for _, node := range s.Nodes {
+		if slices.Contains(s.Root, node.Addr) {
+			members = append(members, node)
+		}
+	}
+	slices.SortFunc(members, func(a, b cluster.Node) int { return slices.Index(s.Root, a.Addr) - slices.Index(s.Root, b.Addr) })
+	return members
+}
+
+// sharesZone counts the others that are in a node's zone.
+func sharesZone(node cluster.Node, others []cluster.Node) (count int) {
+	for _, other := range others {
+		if other.ID != node.ID && other.Zone == node.Zone {
+			count++
+		}
+	}
+	return count
+}
+
+// best returns the node that should join these members: zones count first, and then load.
+func (l *layout) best(members []cluster.Node) (best cluster.Node, ok bool) {
+	for _, node := range l.fit {
+		if slices.Contains(members, node) {
+			continue
+		}
+		if !ok || cmp.Or(
+			cmp.Compare(sharesZone(node, members), sharesZone(best, members)),
+			cmp.Compare(l.load[node.ID], l.load[best.ID]),
+		) < 0 {
+			best, ok = node, true
+		}
+	}
+	return best, ok
+}
+
+// choose returns the members that a new group would have.
+func (l *layout) choose() (members []cluster.Node) {
+	for range l.state.Replicas {
+		if node, ok := l.best(members); ok {
+			members = append(members, node)
+		}
+	}
+	return members
+}
+
+func (l *layout) wantsShard() bool {
+	s := l.state
+	if len(l.fit) < s.Replicas || len(s.Shards) == 0 && len(s.Nodes) < s.Expect {
+		return false
+	}
+	return len(s.Shards) < min(max(len(l.fit)/nodesPerShard, 1), maxShards)
+}
+
+// addShards places as many shards as the nodes call for. The first ones share out the slots; later
+// ones start with none.
+func (l *layout) addShards() {
+	s, first := l.state, len(l.state.Shards) == 0
+	for l.wantsShard() {
+		s.LastShard++
+		shard := cluster.Shard{ID: s.LastShard}
+		for _, node := range l.choose() {
+			shard.Members = append(shard.Members, node.ID)
+			l.load[node.ID] += weight(shard.ID)
+		}
+		s.Shards[shard.ID] = shard
+	}
+	if ids := shardIDs(s); first && len(ids) > 0 {
+		for slot := range s.Owners {
+			s.Owners[slot] = ids[slot*len(ids)/cluster.Slots]
+		}
+	}
+}
+
+// stillborn returns the shards that lost a member before they were founded, and have no slots.
+func stillborn(s *cluster.State) []cluster.ShardID {
+	return slices.DeleteFunc(shardIDs(s), func(id cluster.ShardID) bool {
+		return s.Shards[id].Founded || slices.Contains(s.Owners[:], id) ||
+			!slices.ContainsFunc(membersOf(s, id), func(node cluster.Node) bool { return node.Dead })
+	})
+}
+
+// move is the replacement of one member of a group. A group of one is moved in two: its successor is first
+// planned beside it, or neither the successor nor any client would know where the data is.
+type move struct {
+	group    etcdgroup.Group
+	from, to cluster.Node
+}
+
+// nextMove returns the most pressing move for a group, if one would help. A dead member goes first,
+// then one that may not stay, then one whose replacement spreads the zones or the load better.
+func (l *layout) nextMove(g etcdgroup.Group) (chosen move, ok bool) {
+	members, urgency := membersOf(l.state, g), 0
+	switch {
+	case len(members) < l.state.Replicas:
+		return move{}, false
+	case len(members) > l.state.Replicas && members[1].Dead:
+		return move{g, members[1], members[0]}, true // The successor is given up.
+	case len(members) > l.state.Replicas:
+		return move{g, members[0], members[1]}, true
+	}
+	for i, from := range members {
+		rest := slices.Delete(slices.Clone(members), i, i+1)
+		to, found := l.best(rest)
+		if !found || to.ID == from.ID {
+			continue
+		}
+		if u := l.urgency(move{g, from, to}, rest); u > urgency {
+			chosen, urgency = move{g, from, to}, u
+		}
+	}
+	return chosen, urgency > 0
+}
+
+func (l *layout) urgency(m move, rest []cluster.Node) int {
+	crowding := sharesZone(m.from, rest) - sharesZone(m.to, rest)
+	switch {
+	case m.from.Dead:
+		return 4
+	case !isFit(m.from):
+		return 3
+	case crowding > 0:
+		return 2
+	case m.group == etcdgroup.Root:
+		return 0 // It does too little work to be worth a move, during which the cluster is not healthy.
+	case crowding == 0 && l.load[m.from.ID]-l.load[m.to.ID] > weight(m.group)+1:
+		return 1
+	}
+	return 0
+}
+
+// apply edits the State, after which the layout is out of date.
+func (l *layout) apply(m move) {
+	if m.group == etcdgroup.Root {
+		l.state.Root = succeed(l.state.Root, m.from.Addr, m.to.Addr)
+		return
+	}
+	shard := l.state.Shards[m.group]
+	shard.Members = succeed(shard.Members, m.from.ID, m.to.ID)
+	l.state.Shards[m.group] = shard
+}
+
+// succeed returns a group's members after one move.
+func succeed[T comparable](members []T, from, to T) []T {
+	switch {
+	case len(members) == 1:
+		return []T{from, to}
+	case slices.Contains(members, to):
+		return []T{to}
+	}
+	members[slices.Index(members, from)] = to
+	return members
+}

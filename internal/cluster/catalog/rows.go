@@ -1,0 +1,192 @@
+package catalog
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"strings"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+)
+
+// format is the version of the rows, in the root group and in each node's cache.
+const format = 1
+
+// The keys of rows. Each node, shard, repository and credential has its own, so that a change to
+// one costs no copy of the others. The rest of the State is the settings.
+const (
+	settingsKey      = "settings"
+	nodePrefix       = "node/"
+	shardPrefix      = "shard/"
+	repoPrefix       = "repo/"
+	credentialPrefix = "credential/"
+)
+
+// row is one stored record. No Value means that it is deleted.
+type row struct {
+	Key   string
+	Value json.RawMessage `json:",omitempty"`
+}
+
+// head identifies one moment of the catalog.
+type head struct {
+	Format   int
+	Revision int64
+	// Stamp tells apart two histories that reach the same revision, as after a recovery.
+	Stamp string
+	// Edited is the last revision that changed the State, the epoch aside.
+	Edited int64
+	Epoch  cluster.Epoch
+}
+
+// change is the rows that lead to a head: from the one before, or if Whole, from nothing.
+type change struct {
+	head
+	Whole bool  `json:",omitempty"`
+	Rows  []row `json:",omitempty"`
+}
+
+// revisionsPerLeap puts a recovered catalog above the shards' floors of policy, however old its survivor was.
+// Below them, no node would serve.
+const revisionsPerLeap = 1 << 20
+
+// next returns the change that a proposal makes at this head.
+func (h head) next(p proposal) (change, error) {
+	if p.Edits && (h.Edited > p.Base || h.Revision < p.Base) {
+		return change{}, errConflict
+	}
+	h.Format, h.Stamp = format, p.Stamp
+	h.Revision += 1 + p.Leap*revisionsPerLeap
+	h.Epoch = max(h.Epoch, 1) + cluster.Epoch(p.Leap)
+	if p.Advance {
+		h.Epoch++
+	}
+	if p.Edits {
+		h.Edited = h.Revision
+	}
+	return change{head: h, Rows: p.Rows}, nil
+}
+
+func encode(value any) json.RawMessage {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("encoding a %T: %v", value, err)) // These are plain data.
+	}
+	return encoded
+}
+
+func credentialRow(c auth.Credential) row { return row{credentialPrefix + c.ID, encode(c)} }
+
+func stateRows(s *cluster.State) []row {
+	settings := *s
+	settings.Revision, settings.Epoch, settings.Nodes, settings.Shards, settings.Repos = 0, 0, nil, nil, nil
+	rows := []row{{settingsKey, encode(settings)}}
+	for id, node := range s.Nodes {
+		rows = append(rows, row{fmt.Sprint(nodePrefix, id), encode(node)})
+	}
+	for id, shard := range s.Shards {
+		rows = append(rows, row{fmt.Sprint(shardPrefix, id), encode(shard)})
+	}
+	for name, repo := range s.Repos {
+		rows = append(rows, row{repoPrefix + name, encode(repo)})
+	}
+	return rows
+}
+
+func emptyState() *cluster.State {
+	return &cluster.State{
+		Nodes:  map[cluster.NodeID]cluster.Node{},
+		Shards: map[cluster.ShardID]cluster.Shard{},
+		Repos:  map[string]*cluster.Repo{},
+	}
+}
+
+// editRows returns the rows that edit changes in a copy of base.
+func editRows(base *cluster.State, edit func(*cluster.State) error) ([]row, error) {
+	before := stateRows(base)
+	draft, err := withRows(emptyState(), before)
+	if err != nil {
+		return nil, err
+	}
+	draft.Revision, draft.Epoch = base.Revision, base.Epoch
+	if err := edit(draft); err != nil {
+		return nil, err
+	}
+	if !draft.SameTopology(base) {
+		draft.BeginRedundancyCheck()
+	}
+	gone := make(map[string][]byte, len(before))
+	for _, r := range before {
+		gone[r.Key] = r.Value
+	}
+	var changed []row
+	for _, r := range stateRows(draft) {
+		if !bytes.Equal(gone[r.Key], r.Value) {
+			changed = append(changed, r)
+		}
+		delete(gone, r.Key)
+	}
+	for key := range gone {
+		changed = append(changed, row{Key: key})
+	}
+	return changed, nil
+}
+
+// withRows returns base with the rows applied. It copies only the maps that they touch.
+func withRows(base *cluster.State, rows []row) (*cluster.State, error) {
+	s := *base
+	nodes, shards, repos := draftOf(base.Nodes), draftOf(base.Shards), draftOf(base.Repos)
+	for _, r := range rows {
+		var err error
+		switch kind, name, _ := strings.Cut(r.Key, "/"); kind + "/" {
+		case settingsKey + "/":
+			s = cluster.State{}
+			err = json.Unmarshal(r.Value, &s)
+		case nodePrefix:
+			err = setNumbered(&nodes, name, r.Value)
+		case shardPrefix:
+			err = setNumbered(&shards, name, r.Value)
+		case repoPrefix:
+			err = repos.set(name, r.Value)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("decoding %s: %w", r.Key, err)
+		}
+	}
+	s.Nodes, s.Shards, s.Repos = nodes.entries, shards.entries, repos.entries
+	return &s, nil
+}
+
+// draft is a published map that is copied when it is first written.
+type draft[K comparable, V any] struct {
+	entries map[K]V
+	private bool
+}
+
+func draftOf[K comparable, V any](published map[K]V) draft[K, V] {
+	return draft[K, V]{entries: published}
+}
+
+func (d *draft[K, V]) set(key K, encoded []byte) error {
+	if !d.private {
+		d.entries, d.private = maps.Clone(d.entries), true
+	}
+	if encoded == nil {
+		delete(d.entries, key)
+		return nil
+	}
+	var value V
+	err := json.Unmarshal(encoded, &value)
+	d.entries[key] = value
+	return err
+}
+
+func setNumbered[K ~uint32, V any](d *draft[K, V], number string, encoded []byte) error {
+	var key K
+	if _, err := fmt.Sscan(number, &key); err != nil {
+		return err
+	}
+	return d.set(key, encoded)
+}

@@ -1,0 +1,166 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+)
+
+// ErrInvalid means that a setting cannot have the value.
+var ErrInvalid = errors.New("invalid value")
+
+// settingTable describes every field of cluster.Settings. The API, the command line and the check of
+// each node's flags all follow from it.
+var settingTable = []settingRow{
+	setting("grace", "1h", "how long packs that nothing names are kept",
+		func(s *cluster.Settings) *time.Duration { return &s.Grace }, parseDuration),
+	setting("replace-after", "10m", "how long a node may be silent before it is replaced",
+		func(s *cluster.Settings) *time.Duration { return &s.ReplaceAfter }, parseDuration),
+	setting("trust-disks", "false", "let a majority of intact disks resume a group; only if none is ever rolled back",
+		func(s *cluster.Settings) *bool { return &s.TrustDisks }, parseBool),
+	setting("bucket", "", "the S3 address at which bulk history is kept",
+		func(s *cluster.Settings) *string { return &s.Bucket }, parseBucket),
+}
+
+type settingRow struct {
+	name, initial, help string
+	get                 func(cluster.Settings) string
+	set                 func(*cluster.Settings, string) error
+}
+
+func setting[T any](
+	name, initial, help string, field func(*cluster.Settings) *T, parse func(string) (T, error),
+) settingRow {
+	return settingRow{
+		name: name, initial: initial, help: help,
+		get: func(s cluster.Settings) string { return fmt.Sprint(*field(&s)) },
+		set: func(s *cluster.Settings, text string) error {
+			value, err := parse(text)
+			if err != nil {
+				return fmt.Errorf("%w for %s: %w", ErrInvalid, name, err)
+			}
+			*field(s) = value
+			return nil
+		},
+	}
+}
+
+func parseDuration(text string) (time.Duration, error) {
+	length, err := time.ParseDuration(text)
+	if err != nil || length <= 0 {
+		return 0, errors.New("write a duration above zero, such as 90s or 1h30m")
+	}
+	return length, nil
+}
+
+func parseBool(text string) (bool, error) {
+	value, err := strconv.ParseBool(text)
+	if err != nil {
+		return false, errors.New("write true or false")
+	}
+	return value, nil
+}
+
+// parseBucket refuses the empty address too: packs may be in a bucket that the cluster has once had.
+// It knows nothing of S3, so whoever sets the bucket first checks the address with the pack store.
+func parseBucket(text string) (string, error) {
+	if !strings.HasPrefix(text, "s3://") {
+		return "", errors.New("write s3://BUCKET[/PREFIX]")
+	}
+	return text, nil
+}
+
+// Setting is one of the cluster's settings, as an operator sees it.
+type Setting struct {
+	Name  string `json:"name"`
+	Value string `json:"value"`
+	Help  string `json:"help"`
+}
+
+// Settings returns every setting, from this node's copy.
+func (c *Catalog) Settings() (all []Setting) {
+	state := c.State()
+	for _, row := range settingTable {
+		all = append(all, Setting{row.name, row.get(state.Settings), row.help})
+	}
+	return all
+}
+
+// Set changes a setting, or fails with ErrNotFound or ErrInvalid.
+func (c *Catalog) Set(ctx context.Context, name, value string) (Setting, error) {
+	i := slices.IndexFunc(settingTable, func(row settingRow) bool { return row.name == name })
+	if i < 0 {
+		return Setting{}, fmt.Errorf("setting %s %w", name, ErrNotFound)
+	}
+	row := settingTable[i]
+	err := c.Update(ctx, func(s *cluster.State) error {
+		err := row.set(&s.Settings, value)
+		if err == nil {
+			value = row.get(s.Settings)
+		}
+		return err
+	})
+	return Setting{name, value, row.help}, err
+}
+
+// Flags is what one node's configuration says of the cluster's settings: values by name, in the form
+// that Settings shows. They found a cluster. After that, one node's word changes nothing.
+type Flags map[string]string
+
+// founding returns the settings of a cluster that this node founds.
+func (f Flags) founding() (settings cluster.Settings, err error) {
+	for _, row := range settingTable {
+		for _, value := range []string{row.initial, f[row.name]} {
+			if value != "" {
+				err = errors.Join(err, row.set(&settings, value))
+			}
+		}
+	}
+	return settings, err
+}
+
+// disagreements has a sentence for each flag that says something else than the cluster does.
+func (f Flags) disagreements(node string, settings cluster.Settings) (sentences []string) {
+	for _, row := range settingTable {
+		if given, actual := f[row.name], row.get(settings); given != "" && given != actual {
+			sentences = append(sentences, fmt.Sprintf("%s was started with --%s=%s, which is ignored: the cluster's "+
+				"setting is %q. Drop the flag, or run `coppice settings set %[2]s '%[3]s'`.", node, row.name, given, actual))
+		}
+	}
+	return sentences
+}
+
+// reconcileFlags logs the flags of this node that are ignored. But first, a setting that has no value at
+// all takes the one that every node was started with, so a rolling restart can give a cluster its bucket.
+func (a *Agent) reconcileFlags(ctx context.Context) error {
+	for _, row := range settingTable {
+		given := a.cfg.Flags[row.name]
+		if given == "" || row.get(a.State().Settings) != "" {
+			continue
+		}
+		dissents := func(p *pong) bool { return p == nil || p.Flags[row.name] != given }
+		if slices.ContainsFunc(a.pingAll(ctx, sortedNodes(a.State())), dissents) {
+			continue
+		}
+		err := a.Update(ctx, func(s *cluster.State) error {
+			if row.get(s.Settings) != "" {
+				return nil
+			}
+			return row.set(&s.Settings, given)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for _, sentence := range a.cfg.Flags.disagreements(a.cfg.Self.Name, a.State().Settings) {
+		slog.Warn(sentence)
+	}
+	return nil
+}

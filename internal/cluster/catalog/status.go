@@ -1,0 +1,355 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
+	"coppice.dev/coppice/internal/cluster/rpc"
+)
+
+const pingTimeout = time.Second
+
+// Health is how a group, or the whole cluster, stands.
+type Health string
+
+// The kinds of health, from best to worst.
+const (
+	// Healthy can lose a minority of its nodes, or of its zones, at this moment.
+	Healthy Health = "healthy"
+	// Repairing has all that it needs to be healthy, and is copying or checking.
+	Repairing Health = "repairing"
+	// Degraded works, but can stand fewer failures than it should.
+	Degraded Health = "degraded"
+	// Down has no leader now, and has all that it needs to elect one.
+	Down Health = "down"
+	// Stuck stays down until absent members return, or an operator recovers it.
+	Stuck Health = "stuck"
+)
+
+func worse(a, b Health) Health {
+	order := []Health{Healthy, Repairing, Degraded, Down, Stuck}
+	return order[max(slices.Index(order, a), slices.Index(order, b))]
+}
+
+// Status is the cluster as one node found it just now.
+type Status struct {
+	Health   Health        `json:"health"`
+	Replicas int           `json:"replicas"`
+	Epoch    cluster.Epoch `json:"epoch"`
+	Nodes    []NodeStatus  `json:"nodes"`
+	Groups   []GroupStatus `json:"groups"`
+	// Repair is set until every pack has been shown to have enough copies.
+	Repair *Repair `json:"repair,omitempty"`
+	// Bucket is set if the cluster has one. LostPacks have no sound copy left.
+	Bucket    *BucketStatus `json:"bucket,omitempty"`
+	LostPacks int           `json:"lost_packs"`
+	// Advice is what an operator should know or do, a sentence or two each.
+	Advice []string `json:"advice,omitempty"`
+}
+
+// Repair is how far a cluster.RedundancyCheck has got.
+type Repair struct {
+	SlotsDone int `json:"slots_done"`
+	Slots     int `json:"slots"`
+	cluster.CheckProgress
+}
+
+// NodeStatus is one node. State is ready, refilling, starting, stopping, cut off, unreachable or dead.
+type NodeStatus struct {
+	ID      cluster.NodeID `json:"id"`
+	Name    string         `json:"name"`
+	Zone    string         `json:"zone,omitempty"`
+	Roles   string         `json:"roles"`
+	Addr    string         `json:"addr"`
+	URL     string         `json:"url,omitempty"`
+	State   string         `json:"state"`
+	Leaving bool           `json:"leaving,omitempty"`
+	Version string         `json:"version,omitempty"`
+	// Problem is why it is cut off.
+	Problem string `json:"problem,omitempty"`
+	// Disk is set for a pack node that answered.
+	Disk *cluster.DiskUsage `json:"disk,omitempty"`
+}
+
+// GroupStatus is the root group or a shard.
+type GroupStatus struct {
+	Name    string         `json:"name"`
+	Health  Health         `json:"health"`
+	Leader  string         `json:"leader,omitempty"`
+	Slots   int            `json:"slots"`
+	Bytes   int64          `json:"bytes"`
+	Members []MemberStatus `json:"members"`
+	// MajorityHasData means that a recovery would lose nothing, unless a disk has been rolled back.
+	MajorityHasData bool `json:"majority_has_data"`
+}
+
+// MemberStatus is one member of a group. State is a etcdgroup.Phase, or unreachable.
+type MemberStatus struct {
+	Node    string `json:"node"`
+	State   string `json:"state"`
+	Voter   bool   `json:"voter"`
+	HasData bool   `json:"has_data"`
+	Problem string `json:"problem,omitempty"`
+}
+
+func (m MemberStatus) serves() bool { return m.State == string(etcdgroup.Serving) }
+
+func (g GroupStatus) voters() []MemberStatus {
+	return slices.DeleteFunc(slices.Clone(g.Members), func(m MemberStatus) bool { return !m.Voter })
+}
+
+// spareVoters counts the serving voters beyond a quorum.
+func (g GroupStatus) spareVoters() int {
+	voters := g.voters()
+	majority := len(voters)/2 + 1
+	return len(slices.DeleteFunc(voters, func(m MemberStatus) bool { return !m.serves() })) - majority
+}
+
+// pong is what a node says of itself.
+type pong struct {
+	Ready     bool
+	Refilling bool
+	Stopping  bool
+	Leaving   bool
+	// Trouble is why a node that has caught up is not ready.
+	Trouble string `json:",omitempty"`
+	// Following is the revision of its catalog, or zero if it is not hearing from the root group.
+	Following int64
+	// Redundancy is the latest check that it knows of, and Progress its share of that.
+	Redundancy int64
+	Progress   cluster.CheckProgress
+	Version    string
+	Members    int
+	Disk       *cluster.DiskUsage
+	Store      StoreReport
+	Flags      Flags `json:",omitempty"`
+}
+
+func (a *Agent) ready() bool { return a.cfg.Ready() && a.Trouble() == "" }
+
+func (a *Agent) pong(context.Context, struct{}) (pong, error) {
+	cfg, state := a.cfg, a.State() // first, so that what the node says of its refill takes that into account
+	self, _ := nodeNamed(state, cfg.Self.Name)
+	reply := pong{
+		Ready: a.ready(), Leaving: self.Leaving, Redundancy: state.Redundancy.Since,
+		Version: cfg.Version, Members: len(cfg.Host.Members()), Flags: cfg.Flags,
+		Refilling: cfg.Refilling != nil && cfg.Refilling(), Stopping: cfg.Stopping != nil && cfg.Stopping(),
+	}
+	if a.follower.following.Load() {
+		reply.Following = state.Revision
+	}
+	if cfg.Ready() {
+		reply.Trouble = a.Trouble()
+	}
+	if cfg.Progress != nil {
+		reply.Progress = cfg.Progress()
+	}
+	if cfg.Store != nil {
+		reply.Store = cfg.Store()
+	}
+	if cfg.Disk != nil {
+		reply.Disk = cfg.Disk()
+	}
+	return reply, nil
+}
+
+// emptied reports whether a leaving node is in no group, and has handed on its ref logs.
+func (p *pong) emptied() bool { return p != nil && p.Leaving && !p.Refilling && p.Members == 0 }
+
+func (a *Agent) ping(ctx context.Context, node cluster.Node) *pong {
+	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	reply, _ := rpc.CallJSON[*pong](ctx, a.cfg.Client, node.Addr, methodPing, struct{}{})
+	return reply
+}
+
+func (a *Agent) pingAll(ctx context.Context, nodes []cluster.Node) []*pong {
+	pongs := make([]*pong, len(nodes))
+	forEach(nodes, func(i int, node cluster.Node) { pongs[i] = a.ping(ctx, node) })
+	return pongs
+}
+
+// answering returns the set of those nodes that answer a ping, or a second one.
+func (a *Agent) answering(ctx context.Context, nodes []cluster.Node) map[cluster.NodeID]bool {
+	answered := make([]bool, len(nodes))
+	forEach(nodes, func(i int, node cluster.Node) {
+		for try := 0; try < 2 && !answered[i]; try++ {
+			answered[i] = a.ping(ctx, node) != nil
+		}
+	})
+	set := map[cluster.NodeID]bool{}
+	for i, node := range nodes {
+		if answered[i] {
+			set[node.ID] = true
+		}
+	}
+	return set
+}
+
+func sortedNodes(s *cluster.State) []cluster.Node {
+	return slices.SortedFunc(maps.Values(s.Nodes), func(a, b cluster.Node) int {
+		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name)) // n9 before n10
+	})
+}
+
+// Status asks every node and group how it is. It needs no quorum anywhere.
+func (a *Agent) Status(ctx context.Context) Status { return a.status(ctx, a.State()) }
+
+func (a *Agent) status(ctx context.Context, state *cluster.State) Status {
+	status := Status{Replicas: state.Replicas, Epoch: state.Epoch}
+	nodes, groups := sortedNodes(state), groupsOf(state)
+	pinged := make(chan []*pong, 1)
+	go func() { pinged <- a.pingAll(ctx, nodes) }()
+	status.Groups = make([]GroupStatus, len(groups))
+	forEach(groups, func(i int, g etcdgroup.Group) { status.Groups[i] = a.groupStatus(ctx, state, g) })
+
+	pongs := <-pinged
+	for i, pong := range pongs {
+		status.Nodes = append(status.Nodes, nodeStatus(nodes[i], pong))
+		if pong != nil {
+			status.Advice = append(status.Advice, pong.Flags.disagreements(nodes[i].Name, state.Settings)...)
+		} else if err := a.cfg.Client.Misdirection(nodes[i].Addr); err != nil {
+			status.Advice = append(status.Advice, fmt.Sprintf("%s cannot be called at %s, since %v. "+
+				"Check its DNS or proxy, and the peers of the node that answers.", nodes[i].Name, nodes[i].Addr, err))
+		}
+	}
+	status.Repair = repairStatus(state.Redundancy, pongs)
+	status.Advice = append(advise(state, status), status.Advice...)
+	status.judge(state)
+	status.addStores(state, nodes, pongs)
+	return status
+}
+
+// repairStatus is nil if the check is done, and is the one that every node knows: this node's copy may be old.
+func repairStatus(check cluster.RedundancyCheck, pongs []*pong) *Repair {
+	repair := &Repair{SlotsDone: cluster.Slots - check.Pending.Len(), Slots: cluster.Slots}
+	for _, pong := range pongs {
+		if pong == nil {
+			continue
+		}
+		if pong.Redundancy != check.Since {
+			repair.SlotsDone = 0
+		}
+		repair.Packs += pong.Progress.Packs
+		repair.Short += pong.Progress.Short
+	}
+	if repair.SlotsDone == repair.Slots {
+		return nil
+	}
+	return repair
+}
+
+func nodeStatus(node cluster.Node, pong *pong) NodeStatus {
+	status := NodeStatus{
+		ID: node.ID, Name: node.Name, Zone: node.Zone, Roles: node.Roles.String(), Addr: node.Addr, URL: node.URL,
+		State: "unreachable", Leaving: node.Leaving,
+	}
+	switch {
+	case pong != nil && pong.Ready && pong.Refilling:
+		status.State, status.Version = "refilling", pong.Version
+	case pong != nil && pong.Ready:
+		status.State, status.Version = "ready", pong.Version
+	case pong != nil && pong.Stopping:
+		status.State, status.Version = "stopping", pong.Version
+	case pong != nil && pong.Trouble != "":
+		status.State, status.Version, status.Problem = "cut off", pong.Version, pong.Trouble
+	case pong != nil:
+		status.State, status.Version = "starting", pong.Version
+	case node.Dead:
+		status.State = "dead"
+	}
+	if pong != nil {
+		status.Disk = pong.Disk
+	}
+	return status
+}
+
+func (n NodeStatus) serves() bool { return n.State == "ready" || n.State == "refilling" }
+
+func (n NodeStatus) full() bool { return n.Disk != nil && n.Disk.Full }
+
+func (a *Agent) groupStatus(ctx context.Context, state *cluster.State, g etcdgroup.Group) GroupStatus {
+	plan := a.plan(state, g)
+	survey := etcdgroup.Examine(ctx, a.cfg.Client, g, plan.Addrs())
+	leader := survey.Leader()
+	status := GroupStatus{Name: etcdgroup.Name(g), Leader: nameAt(state, leader), Bytes: survey[leader].Bytes}
+	status.MajorityHasData = survey.MajorityHolds()
+	switch {
+	case survey.Settled(plan):
+		status.Health = Healthy
+	case leader != "":
+		status.Health = Degraded
+	case survey.Stuck() && !plan.MayFound:
+		status.Health = Stuck
+	default:
+		status.Health = Down
+	}
+	addrs := plan.Addrs()
+	for _, seat := range survey.Seats() {
+		if !slices.Contains(addrs, seat.Addr) {
+			addrs = append(addrs, seat.Addr)
+		}
+	}
+	for _, addr := range addrs {
+		report := survey[addr]
+		status.Members = append(status.Members, MemberStatus{
+			Node: nameAt(state, addr), State: cmp.Or(string(report.Phase), "unreachable"),
+			Voter:   slices.ContainsFunc(survey.Seats().Voters(), func(seat etcdgroup.Seat) bool { return seat.Addr == addr }),
+			HasData: report.Seat != 0, Problem: report.Problem,
+		})
+	}
+	for _, owner := range state.Owners {
+		if owner == g && g != etcdgroup.Root {
+			status.Slots++
+		}
+	}
+	return status
+}
+
+func nameAt(s *cluster.State, addr string) string {
+	for _, node := range s.Nodes {
+		if node.Addr == addr {
+			return node.Name
+		}
+	}
+	return addr
+}
+
+func advise(state *cluster.State, status Status) (advice []string) {
+	if len(state.Shards) == 0 {
+		advice = append(advice, fmt.Sprintf(
+			"No push can be served until %d nodes have joined, %d of them with the refs role.",
+			max(state.Expect, state.Replicas), state.Replicas))
+	}
+	for _, group := range status.Groups {
+		if group.Health == Stuck {
+			advice = append(advice, fmt.Sprintf("%s cannot resume by itself, and an operator must decide. Bring its "+
+				"missing members back with their disks, and nothing is lost. If they are gone for good, run "+
+				"`coppice recover %[1]s`, which says what may be lost.", group.Name))
+		}
+	}
+	for _, node := range status.Nodes {
+		if node.State == "refilling" {
+			advice = append(advice, fmt.Sprintf("%s serves, but is still copying packs or ref logs, so wipe no other "+
+				"disk yet. If this lasts with every node up, `coppice fsck` names any ref that has lost a pack.", node.Name))
+		}
+		if node.full() {
+			advice = append(advice, fmt.Sprintf(
+				"The disk of %s is nearly full, so it takes no new packs. Add space or pack nodes.", node.Name))
+		}
+	}
+	layout := newLayout(state)
+	for _, node := range sortedNodes(state) {
+		if !isFit(node) && layout.load[node.ID] > 0 && len(layout.fit) < state.Replicas {
+			advice = append(advice,
+				fmt.Sprintf("No node can take the place of %s. Add one with the refs role.", node.Name))
+		}
+	}
+	return advice
+}

@@ -1,0 +1,131 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/clock"
+)
+
+// CanStop returns nil if every push and fetch that works now would work with a node stopped, and nothing
+// would be lost if it never came back. Otherwise it returns a Refusal. Callers that do not take turns use Reserve.
+func (a *Agent) CanStop(ctx context.Context, name string) error {
+	state := a.State()
+	node, ok := nodeNamed(state, name)
+	if !ok {
+		return fmt.Errorf("node %s %w", name, ErrNotFound)
+	}
+	if err := reservedForAnother(state, node); err != nil {
+		return err
+	}
+	status := a.status(ctx, state)
+	if reasons := status.objections(state, node); len(reasons) > 0 {
+		return refusef("do not stop %s now: %s", name, strings.Join(reasons, "; "))
+	}
+	return nil
+}
+
+// Reserve is CanStop that, if it succeeds, refuses every other node until this one has started again, or
+// for at most a while.
+func (a *Agent) Reserve(ctx context.Context, name string, while time.Duration) error {
+	// Asking first keeps a caller that is waiting its turn from writing to the catalog.
+	if err := a.CanStop(ctx, name); err != nil {
+		return err
+	}
+	claim := cluster.Reservation{Until: clock.Now().Add(while)}
+	err := a.Update(ctx, func(s *cluster.State) error {
+		node, _ := nodeNamed(s, name)
+		if err := reservedForAnother(s, node); err != nil {
+			return err
+		}
+		claim.Node = node.ID
+		s.Reserved = claim
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	// The first answer may be from before another node was reserved, stopped and started.
+	if err = a.CanStop(ctx, name); err != nil {
+		_ = a.Update(ctx, func(s *cluster.State) error { // If this fails, the reservation runs out.
+			if s.Reserved.Until.Equal(claim.Until) {
+				endReservation(s, claim.Node)
+			}
+			return nil
+		})
+	}
+	return err
+}
+
+func reservedForAnother(s *cluster.State, node cluster.Node) error {
+	other, ok := s.Nodes[s.Reserved.Node]
+	if left := -clock.Since(s.Reserved.Until); ok && other.ID != node.ID && left > 0 {
+		return refusef("do not stop %s now: %s is reserved to be stopped, until it has started again or %v has passed",
+			node.Name, other.Name, left.Round(time.Second))
+	}
+	return nil
+}
+
+func endReservation(s *cluster.State, node cluster.NodeID) {
+	if s.Reserved.Node == node {
+		s.Reserved = cluster.Reservation{}
+	}
+}
+
+// objections says what would go wrong without a node.
+func (s *Status) objections(state *cluster.State, node cluster.Node) (reasons []string) {
+	for _, group := range s.Groups {
+		i := slices.IndexFunc(group.Members, func(m MemberStatus) bool { return m.Node == node.Name })
+		switch {
+		case i < 0:
+		case group.Leader == "":
+			reasons = append(reasons, group.Name+" has no leader")
+		case group.Members[i].Voter && group.Members[i].serves() && group.spareVoters() < 1:
+			reasons = append(reasons, group.Name+" would lose its quorum")
+		}
+	}
+	if node.Roles.Has(cluster.RolePacks) && !node.Dead {
+		reasons = append(reasons, s.packObjections(state, node)...)
+	}
+	otherGateway := func(n NodeStatus) bool {
+		return n.ID != node.ID && n.serves() && state.Nodes[n.ID].Roles.Has(cluster.RoleGateway)
+	}
+	if node.Roles.Has(cluster.RoleGateway) && !slices.ContainsFunc(s.Nodes, otherGateway) {
+		reasons = append(reasons, "no other gateway is ready")
+	}
+	return reasons
+}
+
+// packObjections rests on the redundancy check, by which every pack outlasts a minority of the nodes that take packs,
+// or of their zones. A node that is refilling counts as absent, since it may lack any of its copies.
+func (s *Status) packObjections(state *cluster.State, node cluster.Node) (reasons []string) {
+	if s.Repair != nil {
+		return []string{"the packs have not yet been shown to have enough copies"}
+	}
+	var absent, writable []cluster.Node
+	var names []string
+	for _, status := range s.Nodes {
+		n := state.Nodes[status.ID]
+		if !n.Works(cluster.RolePacks) {
+			continue
+		}
+		if n.ID == node.ID || status.State != "ready" {
+			absent, names = append(absent, n), append(names, n.Name)
+		}
+		if n.ID != node.ID && status.serves() && !status.full() {
+			writable = append(writable, n)
+		}
+	}
+	minZones := state.MinZones()
+	if len(absent) > state.Replicas/2 && cluster.CountZones(absent) >= minZones {
+		reasons = append(reasons, "a pack may have no copy but on "+list(names, "and"))
+	}
+	if len(writable) <= state.Replicas/2 || cluster.CountZones(writable) < minZones {
+		reasons = append(reasons, "too few nodes would be left to take new packs")
+	}
+	return reasons
+}

@@ -1,0 +1,57 @@
+package clock
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
+)
+
+const wrong = 15 * 24 * time.Hour
+
+func TestOneWrongClockNeverMovesTheBoundsOffTheTrueTime(t *testing.T) {
+	fresh := func(offset time.Duration) vote { return vote{offset, offset, offset} }
+	for name, c := range map[string]struct {
+		votes       []vote
+		early, late time.Duration
+	}{
+		"another's is fast":         {[]vote{fresh(0), fresh(wrong), fresh(0)}, 0, 0},
+		"another's is slow":         {[]vote{fresh(0), fresh(-wrong), fresh(0)}, 0, 0},
+		"its own is fast":           {[]vote{fresh(0), fresh(-wrong), fresh(-wrong)}, -wrong, -wrong},
+		"two disagree":              {[]vote{fresh(0), fresh(wrong)}, 0, wrong},
+		"two that had been decided": {[]vote{fresh(0), {wall: wrong}}, 0, 0},
+		"one of two was suspended":  {[]vote{fresh(0), fresh(-wrong)}, -wrong, 0},
+	} {
+		if early, late := decide(c.votes); early != c.early || late != c.late {
+			t.Errorf("%s: the bounds are %v and %v", name, early, late)
+		}
+	}
+}
+
+type fixed cluster.State
+
+func (f *fixed) State() *cluster.State { return (*cluster.State)(f) }
+
+func TestANodeAgesAndStampsNothingOnItsOwnWord(t *testing.T) {
+	creds := rpctest.Credentials(t)
+	server := rpc.NewServer(creds)
+	calls := rpc.NewClient(creds, "self", server)
+	defer calls.Close()
+	defer keeper.Store(nil)
+	state := &fixed{Replicas: 3, Epoch: 4, Root: []string{"self"}}
+	Start("self", state, calls, server)
+	if _, _, err := Stamp(context.Background(), 0); !errors.Is(err, ErrAlone) || Since(time.Now().Add(-wrong)) > 0 {
+		t.Fatalf("alone, stamping gave %v, and an old stamp is %v old", err, Since(time.Now().Add(-wrong)))
+	}
+
+	state.Replicas = 1 // A lone node has no one to ask.
+	for floor, want := range []cluster.Epoch{4, 4, 4, 4, 4, 5} {
+		if _, epoch, err := Stamp(context.Background(), cluster.Epoch(floor)); epoch != want || err != nil {
+			t.Errorf("above floor %d a stamp relies on epoch %d: %v", floor, epoch, err)
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package etcdgroup
+
+import (
+	"reflect"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// noticeDelay is how long a follower may go without hearing that an entry is committed.
+const noticeDelay = 10 * time.Millisecond
+
+// courier halves Raft's traffic. As soon as an entry is committed the leader sends each follower an
+// empty append to say so, and each answers. No write waits for that, and the next append says the
+// same. So the courier holds such a notice back for a moment, and drops it if another append comes.
+// Raft is correct however its messages are delayed or lost.
+type courier struct {
+	rafthttp.Transporter
+	guard *echoGuard
+	mark  watermark
+	// answered is set whenever this member answers a leader.
+	answered atomic.Bool
+	// term is that of the latest message. It rises before the message leaves.
+	term atomic.Uint64
+
+	mu sync.Mutex
+	// held has the notice that waits for each follower. timer is running if any does.
+	held  map[uint64]*raftpb.Message
+	timer *time.Timer
+}
+
+// transportOf reaches for a field that etcd does not export.
+func transportOf(server *etcdserver.EtcdServer) *rafthttp.Transporter {
+	field := reflect.ValueOf(server).Elem().FieldByName("r").FieldByName("transport")
+	return (*rafthttp.Transporter)(field.Addr().UnsafePointer())
+}
+
+// Transport returns what carries a running member's messages.
+func Transport(server *etcdserver.EtcdServer) *rafthttp.Transport {
+	return (*transportOf(server)).(*courier).Transporter.(*rafthttp.Transport)
+}
+
+// TermOf returns a function that gives the term in which a running member last spoke, without waiting for
+// Raft. The member has cast no vote and acknowledged no entry in any later term, for those are messages too.
+// etcd's own Term promises neither: it is the term of the last entry applied.
+func TermOf(server *etcdserver.EtcdServer) func() uint64 {
+	return (*transportOf(server)).(*courier).term.Load
+}
+
+// Pause implements rafthttp.Pausable.
+func (c *courier) Pause() { c.Transporter.(rafthttp.Pausable).Pause() }
+
+// Resume implements rafthttp.Pausable.
+func (c *courier) Resume() { c.Transporter.(rafthttp.Pausable).Resume() }
+
+// hireCourier must come before the server starts.
+func hireCourier(server *etcdserver.EtcdServer, mark watermark, interrupt func(error)) *courier {
+	transport := transportOf(server)
+	c := &courier{Transporter: *transport, mark: mark, held: map[uint64]*raftpb.Message{}}
+	c.guard = postGuard(server, c.Transporter.(*rafthttp.Transport), mark, interrupt)
+	*transport = c
+	return c
+}
+
+// Send implements rafthttp.Transporter.
+func (c *courier) Send(messages []*raftpb.Message) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i, m := range messages {
+		// A pre-vote binds no one, and names a term that may never begin.
+		if kind := m.GetType(); kind != raftpb.MsgPreVote && kind != raftpb.MsgPreVoteResp {
+			c.term.Store(max(c.term.Load(), m.GetTerm()))
+		}
+		switch {
+		case c.mark.forbids(m):
+			continue
+		case m.GetType() == raftpb.MsgAppResp:
+			c.guard.noteAnswer(m)
+			c.answered.Store(true)
+		case m.GetType() == raftpb.MsgHeartbeatResp:
+			c.answered.Store(true)
+		case m.GetType() != raftpb.MsgApp:
+		case len(m.Entries) > 0:
+			delete(c.held, m.GetTo())
+		default:
+			if c.held[m.GetTo()] = m; c.timer == nil {
+				c.timer = time.AfterFunc(noticeDelay, c.release)
+			}
+			continue
+		}
+		c.Transporter.Send(messages[i : i+1])
+	}
+	if len(c.held) == 0 && c.timer != nil && c.timer.Stop() {
+		c.timer = nil
+	}
+}
+
+func (c *courier) release() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, m := range c.held {
+		c.Transporter.Send([]*raftpb.Message{m})
+	}
+	clear(c.held)
+	c.timer = nil
+}

@@ -1,0 +1,74 @@
+package etcdgroup
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// asideDir is the folder, beside the members', for data that may be the last copy of something.
+const asideDir = "aside"
+
+// clear empties the member's folder. Its data is deleted only if the leader has said that the group has
+// all of it. Otherwise it is set aside: it is damaged, or from before a recovery, or of another history.
+func (m *Member) clear(own Report, redundant bool) error {
+	if redundant || own.empty() && !own.Damaged {
+		return discard(m.dir)
+	}
+	// Damaged files name no seat, so only the latest of those are kept.
+	to := filepath.Join(m.host.dir, asideDir, fmt.Sprintf("%s-%x-%d", Name(m.group), own.Seat, own.Last.Index))
+	if !m.host.Stores(m.group) {
+		return nil
+	}
+	m.log.Warn("setting this member's data aside; it can go once `coppice fsck` passes and nothing is missed", "to", to)
+	return errors.Join(os.MkdirAll(filepath.Dir(to), 0o700), os.RemoveAll(to), os.Rename(m.dir, to))
+}
+
+// discard removes a member's data in one step, as a crash sees it.
+func discard(dir string) error {
+	trash := dir + ".discarded"
+	if err := os.RemoveAll(trash); err != nil {
+		return err
+	}
+	if err := os.Rename(dir, trash); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return os.RemoveAll(trash)
+}
+
+// A refill note lies beside a member's folder from before that is cleared until the member has caught up.
+// It keeps half a copy from passing for an intact disk. And it holds the membership, which the cleared
+// disk may have been the only one within reach to know: the others could be old disks and former members.
+func refillNote(dir string) string { return dir + ".refilling" }
+
+func beginRefill(dir string, known Membership) error {
+	text, err := json.Marshal(known)
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(refillNote(dir), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(text)
+	return errors.Join(err, file.Sync(), file.Close(), syncFolders(filepath.Dir(dir)))
+}
+
+// readRefill reports whether there is a note, and returns as much of it as can be read.
+func readRefill(dir string) (known Membership, refilling bool) {
+	text, err := os.ReadFile(refillNote(dir))
+	if json.Unmarshal(text, &known) != nil {
+		known = Membership{}
+	}
+	return known, !errors.Is(err, fs.ErrNotExist)
+}
+
+// endRefill cannot fail, since a note that stays costs only a wait for every voter.
+func endRefill(dir string) {
+	if os.Remove(refillNote(dir)) == nil {
+		_ = syncFolders(filepath.Dir(dir))
+	}
+}

@@ -1,0 +1,68 @@
+package etcdgroup_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	bolt "go.etcd.io/bbolt"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
+	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
+)
+
+// hollow leaves a stopped node's database with its place in the log, and no members or keys.
+func (s *story) hollow(i int) {
+	db, err := bolt.Open(datadir.ToBackendFileName(s.dir(i)), 0o600, nil)
+	s.must(err)
+	defer db.Close()
+	s.must(db.Update(func(tx *bolt.Tx) error {
+		if err := tx.DeleteBucket(schema.Members.Name()); err != nil {
+			return err
+		}
+		return tx.DeleteBucket(schema.Key.Name())
+	}))
+}
+
+// atGate launches a node of a stopped group, and returns what it makes of its disk.
+func (s *story) atGate(i int) (report etcdgroup.Report) {
+	s.Launch(i)
+	grouptest.Await(s.t, "the member to reach the gate", func() bool {
+		report = s.survey(i)[s.Nodes[i].Addr]
+		return report.Phase == etcdgroup.Waiting
+	})
+	return report
+}
+
+func TestADatabaseWithNoMembersIsCopiedAfresh(t *testing.T) {
+	s := begin(t, 3)
+	s.stop(0, 1, 2)
+	s.hollow(0)
+	if report := s.atGate(0); !report.Damaged {
+		t.Fatalf("it would start from %+v", report.Progress)
+	}
+	s.launch(1, 2)
+	s.check(0, 1, 2)
+}
+
+func TestACopyThatLostItsRenameIsPutInPlace(t *testing.T) {
+	s := begin(t, 3)
+	s.stop(0, 1, 2)
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), datadir.ToWALDir(s.dir(0)))
+	s.must(err)
+	data, err := os.ReadFile(datadir.ToBackendFileName(s.dir(0)))
+	s.must(err)
+	name := fmt.Sprintf("%016x.snap.db", snapshots[len(snapshots)-1].GetIndex())
+	s.must(os.WriteFile(filepath.Join(datadir.ToSnapDir(s.dir(0)), name), data, 0o600))
+	s.hollow(0)
+	if report := s.atGate(0); report.Damaged || len(report.Seats) != 3 {
+		t.Fatalf("it reports %+v", report)
+	}
+	s.launch(1, 2)
+	s.check(0, 1, 2)
+}

@@ -1,0 +1,208 @@
+package etcdgroup
+
+import (
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"reflect"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/features"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/raft/v3"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+)
+
+const (
+	// Raft replaces a silent leader after 300 to 600 ms. One that answers no call goes sooner: see vigil.go.
+	tickMs        = 50
+	electionTicks = 6
+
+	maxDatabaseBytes = 8 << 30
+	maxRequestBytes  = 4 << 20
+	maxTxnOps        = 4096
+	maxLearners      = 5
+	// walSegmentBytes is allocated twice over, in advance, by each member.
+	walSegmentBytes = 16 << 20
+	// catchUpEntries is how far a member may fall behind before it needs a whole copy. They are
+	// all in memory, and one entry of a busy shard holds hundreds of swaps.
+	catchUpEntries = 5000
+)
+
+func init() { wal.SegmentSizeBytes = walSegmentBytes }
+
+// engine is one run of etcd, from the gate to its stop.
+type engine struct {
+	*etcdserver.EtcdServer
+	raft    raft.Node
+	courier *courier
+	peers   http.Handler
+
+	// inUse is held by long reads, which end once stopping is set.
+	inUse    sync.RWMutex
+	stopping atomic.Bool
+}
+
+// entry is how a member leaves the gate.
+type entry struct {
+	// addrs is the membership, for a member with no disk: of a group to found, or to join.
+	addrs []string
+	found bool
+	// alone makes the member the whole group, at an operator's command.
+	alone bool
+	mark  watermark
+}
+
+func (m *Member) startEngine(how entry) (e *engine, err error) {
+	// etcd panics over files that it cannot make sense of.
+	defer func() {
+		if cause := recover(); cause != nil {
+			e, err = nil, fmt.Errorf("starting etcd: %v", cause)
+		}
+	}()
+	cfg, err := m.engineConfig(how)
+	if err != nil {
+		return nil, err
+	}
+	server, err := etcdserver.NewServer(cfg)
+	if err != nil {
+		return nil, fmt.Errorf("starting etcd: %w", err)
+	}
+	e = &engine{EtcdServer: server, raft: RaftNode(server), courier: hireCourier(server, how.mark, m.interrupt)}
+	server.Start()
+	e.peers = e.listingOnlyAsLeader(etcdhttp.NewPeerHandler(cfg.Logger, server))
+	return e, nil
+}
+
+// listingOnlyAsLeader keeps a follower from listing the members. etcd has one that joins believe the first
+// list that it gets, so a follower that is behind could keep it out for ever.
+func (e *engine) listingOnlyAsLeader(peers http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/members" && !e.leads() {
+			http.Error(w, errNotLeader.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		peers.ServeHTTP(w, r)
+	})
+}
+
+func (m *Member) engineConfig(how entry) (config.ServerConfig, error) {
+	urls := types.URLsMap{}
+	for _, addr := range append(how.addrs, m.host.addr) {
+		var err error
+		if urls[addr], err = types.NewURLs([]string{peerURL(addr)}); err != nil {
+			return config.ServerConfig{}, fmt.Errorf("address %q: %w", addr, err)
+		}
+	}
+	logger := zap.New(slogCore{m.log}, zap.WithFatalHook(zapcore.WriteThenPanic))
+	return config.ServerConfig{
+		Name:                m.host.addr,
+		DataDir:             m.dir,
+		PeerURLs:            urls[m.host.addr],
+		InitialPeerURLsMap:  urls,
+		InitialClusterToken: Name(m.group),
+		NewCluster:          how.found,
+		ForceNewCluster:     how.alone,
+		PeerTLSInfo: transport.TLSInfo{
+			CertFile: m.host.certs.Cert, KeyFile: m.host.certs.Key, TrustedCAFile: m.host.certs.CA,
+			ServerName: serverName(m.group), MinVersion: tls.VersionTLS13,
+		},
+
+		TickMs:        tickMs,
+		ElectionTicks: electionTicks,
+		PreVote:       true,
+		MaxLearners:   maxLearners,
+
+		SnapshotCatchUpEntries: catchUpEntries,
+		MaxSnapFiles:           2,
+		MaxWALFiles:            2,
+		BackendFreelistType:    bolt.FreelistMapType,
+		QuotaBackendBytes:      maxDatabaseBytes,
+		MaxRequestBytes:        maxRequestBytes,
+		MaxTxnOps:              maxTxnOps,
+
+		WarningApplyDuration:        time.Second,
+		WarningUnaryRequestDuration: time.Second,
+		Logger:                      logger,
+		ServerFeatureGate:           features.NewDefaultServerFeatureGate(m.host.addr, logger),
+	}, nil
+}
+
+func peerURL(addr string) string { return "https://" + addr }
+
+// RaftNode reaches for a field that etcd does not export. Only the leader's record of each
+// follower's progress can show that a returning member has lost nothing, and without it every
+// restart would have to cost the group an election.
+func RaftNode(server *etcdserver.EtcdServer) raft.Node {
+	field := reflect.ValueOf(server).Elem().FieldByName("r").FieldByName("Node")
+	return *(*raft.Node)(field.Addr().UnsafePointer())
+}
+
+// lastEntry reaches for the log, which etcd adds to after its fsync and before its acknowledgement.
+func (e *engine) lastEntry() position {
+	field := reflect.ValueOf(e.EtcdServer).Elem().FieldByName("r").FieldByName("raftStorage")
+	log := *(**raft.MemoryStorage)(field.Addr().UnsafePointer())
+	for {
+		index, _ := log.LastIndex()                   // It never fails.
+		if term, err := log.Term(index); err == nil { // It does if the log has just been cut.
+			return position{term, index}
+		}
+	}
+}
+
+func (e *engine) stop() {
+	e.stopping.Store(true)
+	e.inUse.Lock()
+	e.HardStop()
+}
+
+func (e *engine) leads() bool { return e.Leader() == e.MemberID() }
+
+func (e *engine) seats() Seats { return seatsOf(e.Cluster().Members()) }
+
+func (e *engine) membership() Membership {
+	return Membership{Era(e.raft.Status().GetTerm()), e.AppliedIndex(), e.seats()}
+}
+
+func seatsOf(members []*membership.Member) Seats {
+	seats := make(Seats, len(members))
+	for i, member := range members {
+		seats[i] = Seat{ID: uint64(member.ID), Addr: member.Name, Learner: member.IsLearner}
+	}
+	return seats
+}
+
+// slogCore passes etcd's errors to our log. It drops warnings, which repeat many times a second
+// while a peer is down.
+type slogCore struct{ log *slog.Logger }
+
+func (slogCore) Enabled(level zapcore.Level) bool    { return level >= zapcore.ErrorLevel }
+func (c slogCore) With([]zapcore.Field) zapcore.Core { return c }
+func (slogCore) Sync() error                         { return nil }
+
+func (c slogCore) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore.CheckedEntry {
+	if c.Enabled(entry.Level) {
+		return checked.AddCore(entry, c)
+	}
+	return checked
+}
+
+func (c slogCore) Write(entry zapcore.Entry, fields []zapcore.Field) error {
+	details := zapcore.NewMapObjectEncoder()
+	for _, field := range fields {
+		field.AddTo(details)
+	}
+	c.log.Warn("etcd: "+entry.Message, "details", details.Fields)
+	return nil
+}

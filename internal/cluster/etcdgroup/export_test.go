@@ -1,0 +1,68 @@
+package etcdgroup
+
+import (
+	"context"
+
+	dto "github.com/prometheus/client_model/go"
+
+	"coppice.dev/coppice/internal/cluster/rpc"
+)
+
+func (m *Member) MajorityFindsSlow(ctx context.Context, leader uint64) bool {
+	e := m.engine.Load()
+	return m.majorityFindsSlow(ctx, e, e.seats().Voters(), leader)
+}
+
+// Heir returns the address of the member that this one would hand the lead to.
+func (m *Member) Heir(ctx context.Context) string {
+	heir, _ := m.chooseHeir(ctx, m.engine.Load())
+	return heir.Addr
+}
+
+// DelayReports has the Host call wait before each report.
+func (h *Host) DelayReports(wait func()) {
+	rpc.HandleJSON(h.server, methodReport, func(ctx context.Context, g Group) (Report, error) {
+		wait()
+		return h.report(ctx, g)
+	})
+}
+
+// ClaimSlow has the Host's members say which seats are slow, instead of judging.
+func (h *Host) ClaimSlow(seats func() []uint64) {
+	handle(h, h.server, methodSlow, func(*Member, context.Context, struct{}) ([]uint64, error) { return seats(), nil })
+}
+
+// Stand has a follower act as if its leader were gone.
+func (m *Member) Stand(ctx context.Context) {
+	e := m.engine.Load()
+	m.stand(ctx, e, e.Lead())
+}
+
+// Suspicions counts those of all members in the process.
+func Suspicions() int {
+	var m dto.Metric
+	suspicions.Write(&m)
+	return int(m.GetCounter().GetValue())
+}
+
+const MethodReport = methodReport
+
+// RefuseDigests keeps other members from comparing their data with that of the Host's.
+func (h *Host) RefuseDigests() {
+	handle(h, h.server, methodDigest, func(*Member, context.Context, int64) (digest, error) {
+		return digest{}, errNotRunning
+	})
+}
+
+// ClaimLoad has the Host's members say what their machine's load is, instead of measuring it.
+func (h *Host) ClaimLoad(load float64) {
+	handle(h, h.server, methodLoad, func(*Member, context.Context, struct{}) (float64, error) { return load, nil })
+}
+
+// EmptierVoter returns the address of the member that should lead in this one's place, or "".
+func (m *Member) EmptierVoter(ctx context.Context) string {
+	if heir, ok := m.emptierVoter(ctx, m.engine.Load()); ok {
+		return heir.Addr
+	}
+	return ""
+}

@@ -1,0 +1,172 @@
+package etcdgroup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+const (
+	// The gate tries again quickly at first, since most waits are for a neighbour that is starting too.
+	minGatePause = 20 * time.Millisecond
+	maxGatePause = 500 * time.Millisecond
+	admitTimeout = 5 * time.Second
+)
+
+var (
+	errRemoved = errors.New("this node is no longer in the group")
+	errLost    = errors.New("too few members have the group's data")
+	errTurn    = errors.New("waiting for the members that have the group's data to elect a leader")
+)
+
+// pass waits until it is safe for this member to take part in Raft, whatever its disk has forgotten
+// (I8). There are three ways through, and the first two end in a watermark, which the member then
+// obeys as if it were its own term and log. test/model searches them.
+//
+// If the group has a leader, that leader admits the member: it commits a write without it, which
+// leaves every earlier write on a quorum of the others. The watermark is that write.
+//
+// If not, some acknowledged write may be on one sound disk only, and that may be any disk. So the
+// member waits to hear from every voter, and the watermark is the best of them. An operator who
+// trusts disks spares an intact member that wait.
+//
+// If no member has ever been in an election, and the plan allows it, they found the group.
+func (m *Member) pass(ctx context.Context) (entry, error) {
+	m.inspectDisk()
+	for pause := time.Duration(0); wait.For(ctx, pause); pause = min(max(pause*5/4, minGatePause), maxGatePause) {
+		if m.refounding.Swap(false) {
+			m.setPhase(Entering, nil)
+			return entry{alone: true}, beginEra(m.dir)
+		}
+		how, err := m.tryGate(ctx)
+		if err == nil || errors.Is(err, errRemoved) {
+			return how, err
+		}
+		m.setPhase(Waiting, err)
+	}
+	return entry{}, ctx.Err()
+}
+
+func (m *Member) inspectDisk() {
+	progress, err := inspect(m.dir)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err == nil && m.distrusted {
+		err = errors.New("its data differs from what was written")
+	}
+	if err != nil {
+		m.log.Error("this member's files are damaged; it will be copied afresh", "error", err)
+		damaged.Inc()
+		progress = Progress{}
+	}
+	known, refilling := readRefill(m.dir)
+	progress.Membership = latest(progress.Membership, known)
+	m.atGate = Report{Phase: Waiting, Progress: progress, Damaged: err != nil, Refilling: refilling}
+}
+
+func (m *Member) tryGate(ctx context.Context) (how entry, err error) {
+	if err := checkRoom(m.host.dir); err != nil {
+		return entry{}, err
+	}
+	plan, self := m.plan(), m.host.addr
+	survey := m.survey(ctx)
+	founding := survey.unborn() && survey.absent(plan.Addrs()) == nil && plan.has(self) && plan.MayFound
+	switch {
+	case survey.Leader() != "":
+		return m.askAdmission(ctx, survey.Leader())
+	case founding && survey[self].empty():
+		how, err = entry{addrs: plan.Addrs(), found: true}, discard(m.dir)
+	case founding:
+		// This member was stopped while founding the group.
+	case survey.unborn():
+		err = cmp.Or(survey.absent(plan.Addrs()), errLost)
+	case plan.TrustDisks && !survey[self].Refilling && survey.isHolder(self):
+		// It starts as in plain Raft.
+	default:
+		// The first survey shows that no leader is left to count what this disk once acknowledged.
+		// So the second, unlike the first, sees every write that did.
+		if err = survey.mayResume(self); err == nil {
+			survey = m.survey(ctx)
+			how.mark, err = survey.watermark(), survey.mayResume(self)
+		}
+	}
+	if err == nil {
+		m.setPhase(Entering, nil)
+	}
+	return how, err
+}
+
+// survey ends at once if it finds a leader.
+func (m *Member) survey(ctx context.Context) Survey {
+	return poll(ctx, m.host.client, m.group, append(m.plan().Addrs(), m.host.addr), reportTimeout, leads)
+}
+
+func (m *Member) askAdmission(ctx context.Context, leader string) (entry, error) {
+	own := m.setPhase(Entering, nil)
+	ctx, cancel := context.WithTimeout(ctx, admitTimeout)
+	defer cancel()
+	request := applicant{Addr: m.host.addr, Progress: own.Progress, Doubtful: own.Refilling || isUnproven(m.dir)}
+	verdict, err := ask[admission](ctx, m.host.client, leader, m.group, methodAdmit, request)
+	switch {
+	case err != nil:
+		return entry{}, fmt.Errorf("asking the leader for admission: %w", err)
+	case verdict.Seats == nil && m.plan().has(m.host.addr):
+		return entry{}, errors.New("the leader does not expect this node yet")
+	case verdict.Seats == nil:
+		endRefill(m.dir)
+		return entry{}, errors.Join(errRemoved, m.clear(own, verdict.Redundant))
+	case verdict.KeepDisk:
+		return entry{mark: verdict.Mark}, nil
+	}
+	m.log.Info("taking a fresh copy of the group's data")
+	if err := beginRefill(m.dir, verdict.Membership); err != nil {
+		return entry{}, err
+	}
+	if err := m.clear(own, verdict.Redundant); err != nil {
+		return entry{}, err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.distrusted = false
+	m.atGate = Report{Phase: Entering, Progress: Progress{Membership: verdict.Membership}, Refilling: true}
+	return entry{addrs: verdict.Seats.addrs(), mark: verdict.Mark}, nil
+}
+
+// unborn reports whether no node that answered knows of an election. Founding is term 1.
+func (s Survey) unborn() bool {
+	for _, report := range s {
+		if report.Term > 1 || report.Refilling || report.Damaged || report.Founded {
+			return false
+		}
+	}
+	return true
+}
+
+// mayResume says whether a member may start with no leader to admit it.
+func (s Survey) mayResume(self string) error {
+	switch err := s.absent(s.Seats().Voters().addrs()); {
+	case err != nil:
+		return err
+	case !s.MajorityHolds():
+		return errLost
+	case s.Leader() != "" || !s.isHolder(self):
+		return errTurn
+	}
+	return nil
+}
+
+func (s Survey) absent(addrs []string) error {
+	absent := slices.DeleteFunc(addrs, func(addr string) bool {
+		return s[addr].Phase != "" && s[addr].Phase != Inspecting
+	})
+	if len(absent) > 0 {
+		return fmt.Errorf("the group has no leader; waiting to hear from %s", strings.Join(absent, ", "))
+	}
+	return nil
+}

@@ -1,0 +1,169 @@
+package etcdgroup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+
+	"coppice.dev/coppice/internal/cluster/rpc"
+)
+
+const (
+	methodReport  rpc.Method = "quorum.report"
+	methodAdmit   rpc.Method = "quorum.admit"
+	methodDigest  rpc.Method = "quorum.digest"
+	methodSlow    rpc.Method = "quorum.slow"
+	methodLoad    rpc.Method = "quorum.load"
+	methodRefound rpc.Method = "quorum.refound"
+)
+
+var errNotRunning = errors.New("that member is not running")
+
+// Host is one node's members. They share the node's port: etcd's traffic is told apart from calls,
+// and one group's from another's, by the server name in the TLS handshake.
+type Host struct {
+	dir    string
+	addr   string
+	client *rpc.Client
+	certs  rpc.Files
+	peers  *peerServer
+	server *rpc.Server
+	plan   func(Group) Plan
+
+	mu      sync.Mutex
+	members map[Group]*Member
+}
+
+// NewHost returns a Host that keeps its groups under dir, and that others reach at addr.
+func NewHost(dir, addr string, creds *rpc.Credentials, server *rpc.Server, client *rpc.Client) (*Host, error) {
+	certs, err := creds.WriteFiles(filepath.Join(dir, "tls"))
+	if err != nil {
+		return nil, fmt.Errorf("writing credentials for etcd: %w", err)
+	}
+	h := &Host{dir: dir, addr: addr, client: client, server: server, certs: certs, members: map[Group]*Member{}}
+	h.peers = servePeers(server, addr, h.peerHandler)
+	handle(h, server, methodAdmit, (*Member).admit)
+	handle(h, server, methodDigest, (*Member).digestNow)
+	handle(h, server, methodSlow, (*Member).slowVoters)
+	handle(h, server, methodLoad, (*Member).machineLoad)
+	handle(h, server, methodRefound, (*Member).refound)
+	return h, nil
+}
+
+// Follow says where to learn who should be in each group. Call it once, before Run. Until then the
+// Host answers no one, since it cannot say which groups it knows to have been founded.
+func (h *Host) Follow(plan func(Group) Plan) {
+	h.plan = plan
+	rpc.HandleJSON(h.server, methodReport, h.report)
+}
+
+// Run starts this node's member of a group in the background, unless it is running already.
+func (h *Host) Run(g Group) *Member {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.members[g] == nil {
+		h.members[g] = startMember(h, g)
+	}
+	return h.members[g]
+}
+
+// Member returns this node's member of a group, or nil.
+func (h *Host) Member(g Group) *Member {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.members[g]
+}
+
+// Members returns all of this node's members.
+func (h *Host) Members() []*Member {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	members := make([]*Member, 0, len(h.members))
+	for _, m := range h.members {
+		members = append(members, m)
+	}
+	return members
+}
+
+// Stores reports whether this node has data of a group. It must then run the group even if the plan
+// leaves it out, because the others may still need its vote.
+func (h *Host) Stores(g Group) bool {
+	_, err := os.Stat(h.groupDir(g))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// Close stops every member, handing over the groups that it leads.
+func (h *Host) Close() {
+	var stopping sync.WaitGroup
+	for _, m := range h.Members() {
+		stopping.Go(m.Stop)
+	}
+	stopping.Wait()
+	h.peers.close()
+}
+
+func (h *Host) forget(g Group) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(h.members, g)
+}
+
+func (h *Host) groupDir(g Group) string { return filepath.Join(h.dir, Name(g)) }
+
+// report answers for a group that this node has never heard of too: a node that lost its disk may
+// not know which groups are waiting for it to say so.
+func (h *Host) report(_ context.Context, g Group) (Report, error) {
+	report := Report{Phase: Waiting}
+	if m := h.Member(g); m != nil {
+		report = m.report()
+	} else if h.Stores(g) {
+		report.Phase = Inspecting
+	}
+	report.Founded = !h.plan(g).MayFound
+	return report, nil
+}
+
+func serverName(g Group) string { return fmt.Sprintf("%d.%s", g, rpc.ServerName) }
+
+func (h *Host) peerHandler(serverName string) http.Handler {
+	label, _, _ := strings.Cut(serverName, ".")
+	g, err := strconv.ParseUint(label, 10, 32)
+	if m := h.Member(Group(g)); err == nil && m != nil {
+		if e := m.engine.Load(); e != nil {
+			return e.peers
+		}
+	}
+	return nil
+}
+
+// addressed is a request to one group's member.
+type addressed[T any] struct {
+	Group Group
+	Body  T
+}
+
+func handle[Req, Reply any](
+	h *Host, server *rpc.Server, method rpc.Method, serve func(*Member, context.Context, Req) (Reply, error),
+) {
+	rpc.HandleJSON(server, method, func(ctx context.Context, req addressed[Req]) (Reply, error) {
+		m := h.Member(req.Group)
+		if m == nil {
+			var none Reply
+			return none, errNotRunning
+		}
+		return serve(m, ctx, req.Body)
+	})
+}
+
+func ask[Reply, Req any](
+	ctx context.Context, client *rpc.Client, addr string, g Group, method rpc.Method, req Req,
+) (Reply, error) {
+	return rpc.CallJSON[Reply](ctx, client, addr, method, addressed[Req]{g, req})
+}

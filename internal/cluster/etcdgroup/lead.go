@@ -1,0 +1,222 @@
+package etcdgroup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/raft/v3/tracker"
+
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+const (
+	barrierKey = "\x00barrier"
+	planKey    = "\x00plan"
+
+	handOverTimeout = 2 * time.Second
+	// promoteWithinEntries is how close to the leader a learner must be to get a vote.
+	promoteWithinEntries = 1000
+)
+
+var errNotLeader = errors.New("that member no longer leads")
+
+// applicant is a member at the gate.
+type applicant struct {
+	Addr string
+	Progress
+	// Doubtful means that its last run never got as far as to match another member.
+	Doubtful bool
+}
+
+// admission is a leader's answer. It has no Seats if the applicant has none.
+type admission struct {
+	Membership
+	Mark     watermark
+	KeepDisk bool
+	// Redundant means that the group has all that was ever committed on the applicant's disk.
+	Redundant bool
+}
+
+// admit makes it safe for a stopped member to start, whatever it has forgotten.
+func (m *Member) admit(ctx context.Context, a applicant) (admission, error) {
+	e := m.engine.Load()
+	if e == nil || !e.leads() {
+		return admission{}, errNotLeader
+	}
+	// The applicant is stopped, so this commits only once a quorum of the others has the whole log.
+	if err := e.commitBarrier(ctx); err != nil {
+		return admission{}, fmt.Errorf("committing without the applicant: %w", err)
+	}
+	wasMember := e.Cluster().Member(types.ID(a.Seat)) != nil || e.IsIDRemoved(a.Seat)
+	redundant := wasMember && Era(a.Term) == Era(e.Term())
+	if _, seated := e.seats().at(a.Addr); !seated {
+		if plan := m.plan(); !plan.has(a.Addr) || !e.adopt(ctx, plan) {
+			return admission{Redundant: redundant}, nil
+		}
+		if err := e.addLearner(ctx, a.Addr); err != nil {
+			return admission{}, err
+		}
+	}
+	members, status := e.membership(), e.raft.Status()
+	seat, _ := members.Seats.at(a.Addr)
+	progress, tracked := status.Progress[seat.ID]
+	if !tracked {
+		return admission{}, errNotLeader
+	}
+	term := status.GetTerm()
+	keep := !a.Doubtful && a.Seat == seat.ID && a.Era == members.Era && slices.Equal(a.Seats, members.Seats)
+	if progress.Match > 0 && (!keep || a.Last.Term != term || a.Last.Index < progress.Match) {
+		return admission{}, m.forgetProgress(ctx, e, seat)
+	}
+	return admission{members, watermark{term, position{term, status.GetCommit()}}, keep, redundant}, nil
+}
+
+// commitBarrier gives up when this member stops leading, as it will if it needs the applicant for a quorum.
+func (e *engine) commitBarrier(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for e.leads() && wait.For(ctx, minGatePause) {
+		}
+		cancel()
+	}()
+	_, err := e.Put(ctx, &pb.PutRequest{Key: []byte(barrierKey)})
+	return err
+}
+
+// forgetProgress makes the group forget what a member acknowledged and has since lost. Raft would
+// never send it those entries again, and would tell it to commit them. A new leader starts afresh.
+func (m *Member) forgetProgress(ctx context.Context, e *engine, seat Seat) error {
+	m.log.Warn("a member is back with less than it acknowledged", "member", seat.Addr)
+	var err error
+	if seat.Learner {
+		_, err = e.RemoveMember(ctx, seat.ID)
+	} else {
+		err = m.handOver(ctx, e)
+	}
+	return errors.Join(errors.New("the group first had to forget this member's past"), err)
+}
+
+func (e *engine) addLearner(ctx context.Context, addr string) error {
+	_, err := e.AddMember(ctx, membership.Member{
+		ID:             types.ID(rand.Uint64() | 1),
+		RaftAttributes: membership.RaftAttributes{PeerURLs: []string{peerURL(addr)}, IsLearner: true},
+		Attributes:     membership.Attributes{Name: addr},
+	})
+	return err
+}
+
+// adopt records that the group follows this plan, and reports false if it has seen a later one.
+func (e *engine) adopt(ctx context.Context, plan Plan) bool {
+	key, revision := []byte(planKey), fmt.Appendf(nil, "%020d", plan.Revision)
+	reply, err := e.Txn(ctx, &pb.TxnRequest{
+		Compare: []*pb.Compare{{
+			Key: key, Target: pb.Compare_VALUE, Result: pb.Compare_GREATER,
+			TargetUnion: &pb.Compare_Value{Value: revision},
+		}},
+		Failure: []*pb.RequestOp{{
+			Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: revision}},
+		}},
+	})
+	return err == nil && !reply.Succeeded
+}
+
+// reconcile takes one step towards the plan. A newcomer becomes a learner when it asks for admission,
+// and a voter when it serves. Only then does the member that it replaces lose its seat.
+func (m *Member) reconcile(ctx context.Context, e *engine) error {
+	plan, seats := m.plan(), e.seats()
+	if !plan.has(m.host.addr) || m.Server() == nil { // Clients would not come to this leader.
+		if _, ideal := m.chooseHeir(ctx, e); ideal && e.adopt(ctx, plan) {
+			return m.handOver(ctx, e)
+		}
+	}
+	complete := !slices.ContainsFunc(plan.Peers, func(peer Peer) bool {
+		seat, ok := seats.at(peer.Addr)
+		return !ok || seat.Learner
+	})
+	for _, seat := range seats {
+		wanted := plan.has(seat.Addr)
+		switch {
+		case wanted && seat.Learner && m.canVote(ctx, e, seat) && e.adopt(ctx, plan):
+			m.log.Info("giving a new member its vote", "member", seat.Addr)
+			_, err := e.PromoteMember(ctx, seat.ID)
+			return err
+		case !wanted && seat.Addr != m.host.addr && (seat.Learner || complete && e.canSpare(seat)) && e.adopt(ctx, plan):
+			m.log.Info("removing a member", "member", seat.Addr)
+			_, err := e.RemoveMember(ctx, seat.ID)
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *Member) canVote(ctx context.Context, e *engine, learner Seat) bool {
+	status := e.raft.Status()
+	return status.Progress[learner.ID].Match+promoteWithinEntries > status.GetCommit() &&
+		Poll(ctx, m.host.client, m.group, []string{learner.Addr})[learner.Addr].Phase == Serving
+}
+
+// canSpare reports whether the voters in touch would still be a quorum without this one.
+func (e *engine) canSpare(leaving Seat) bool {
+	rest := slices.DeleteFunc(e.seats().Voters(), func(seat Seat) bool { return seat == leaving })
+	progress, active := e.raft.Status().Progress, 0
+	for _, seat := range rest {
+		if p := progress[seat.ID]; p.RecentActive && p.State == tracker.StateReplicate {
+			active++
+		}
+	}
+	return active >= rest.quorum()
+}
+
+// handOver passes leadership to another voter, and waits until that one leads.
+func (m *Member) handOver(ctx context.Context, e *engine) error {
+	ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
+	defer cancel()
+	for e.leads() {
+		heir, _ := m.chooseHeir(ctx, e)
+		if heir.ID == 0 {
+			return errors.New("no other member can lead")
+		}
+		changed := e.LeaderChangedNotify()
+		e.raft.TransferLeadership(ctx, uint64(e.MemberID()), heir.ID)
+		select {
+		case <-changed:
+		case <-time.After(electionTicks * tickMs * time.Millisecond): // Raft has given up on it.
+		case <-ctx.Done():
+			return fmt.Errorf("handing over leadership: %w", ctx.Err())
+		}
+	}
+	return nil
+}
+
+// chooseHeir returns the first voter to say that it serves and is staying, or else any that runs. One that
+// is slow is chosen only for want of another.
+func (m *Member) chooseHeir(ctx context.Context, e *engine) (heir Seat, isIdeal bool) {
+	plan := m.plan()
+	voters := slices.DeleteFunc(e.seats().Voters(), func(seat Seat) bool { return seat.Addr == m.host.addr })
+	slow := m.slowAmong(voters)
+	ideal := func(r Report) bool {
+		return r.Phase == Serving && !r.Stopping &&
+			slices.ContainsFunc(voters, func(seat Seat) bool { return seat.ID == r.Seat && plan.has(seat.Addr) })
+	}
+	best := func(r Report) bool { return ideal(r) && !slices.Contains(slow, r.Seat) }
+	survey := poll(ctx, m.host.client, m.group, []string{m.host.addr}, reportTimeout, best)
+	for _, seat := range voters {
+		switch report := survey[seat.Addr]; {
+		case best(report):
+			return seat, true
+		case ideal(report):
+			heir, isIdeal = seat, true
+		case report.running() && !report.Stopping && !isIdeal:
+			heir = seat
+		}
+	}
+	return heir, isIdeal
+}

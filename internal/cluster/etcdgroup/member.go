@@ -1,0 +1,205 @@
+package etcdgroup
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+// restartPause separates a failed start from the next.
+const restartPause = 200 * time.Millisecond
+
+// Member is one node's part in one group. It goes back through the gate, by itself, whenever its
+// etcd server has to stop.
+type Member struct {
+	host  *Host
+	group Group
+	dir   string
+	plan  func() Plan
+	log   *slog.Logger
+
+	engine  atomic.Pointer[engine] // from the gate to the stop
+	serving atomic.Pointer[engine] // while it may answer
+	leader  atomic.Pointer[knownLeader]
+	leaving atomic.Bool
+	// refounding asks the gate to start this member as the whole group.
+	refounding atomic.Bool
+
+	cancel     context.CancelFunc
+	done       chan struct{}
+	interrupts chan error
+
+	mu         sync.Mutex
+	changed    chan struct{}
+	atGate     Report
+	distrusted bool
+}
+
+type knownLeader struct {
+	seat uint64
+	node cluster.NodeID
+}
+
+func startMember(h *Host, g Group) *Member {
+	ctx, cancel := context.WithCancel(context.Background())
+	m := &Member{
+		host: h, group: g, dir: h.groupDir(g), plan: func() Plan { return h.plan(g) },
+		log:    slog.With("group", Name(g)),
+		cancel: cancel, done: make(chan struct{}), changed: make(chan struct{}),
+		atGate:     Report{Phase: Inspecting},
+		interrupts: make(chan error, 1),
+	}
+	go m.live(ctx)
+	return m
+}
+
+// Group returns the group that this is a member of.
+func (m *Member) Group() Group { return m.group }
+
+// Server returns the etcd server, or nil unless it has caught up (I8). Ask again for each request,
+// and for each page of a scan: a server that has been withdrawn stops soon after.
+func (m *Member) Server() *etcdserver.EtcdServer {
+	if e := m.serving.Load(); e != nil {
+		return e.EtcdServer
+	}
+	return nil
+}
+
+// Leader returns the node that this member believes to lead, or zero.
+func (m *Member) Leader() cluster.NodeID {
+	e := m.engine.Load()
+	if e == nil {
+		return 0
+	}
+	lead := e.Lead()
+	if known := m.leader.Load(); known != nil && known.seat == lead {
+		return known.node
+	}
+	seats := e.seats()
+	for _, peer := range m.plan().Peers {
+		if seat, ok := seats.at(peer.Addr); ok && seat.ID == lead && peer.ID != 0 {
+			m.leader.Store(&knownLeader{lead, peer.ID})
+			return peer.ID
+		}
+	}
+	return 0
+}
+
+// Leads reports whether this member serves, and believes that it leads.
+func (m *Member) Leads() bool {
+	e := m.serving.Load()
+	return e != nil && e.leads()
+}
+
+// Changed returns a channel that is closed when there is a new leader, or Server changes.
+func (m *Member) Changed() <-chan struct{} {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.changed
+}
+
+// Done is closed when the member has stopped for good, or has left the group.
+func (m *Member) Done() <-chan struct{} { return m.done }
+
+// Distrust reports that the member's database returned something that was never written. The member
+// stops answering, and is copied afresh from the others.
+func (m *Member) Distrust(why error) {
+	m.mu.Lock()
+	m.distrusted = true
+	m.mu.Unlock()
+	m.interrupt(why)
+}
+
+// StepDown hands over the lead, if this member has it, and declines it from now on.
+func (m *Member) StepDown(ctx context.Context) {
+	m.leaving.Store(true)
+	if e := m.engine.Load(); e != nil {
+		if err := m.handOver(ctx, e); err != nil {
+			m.log.Info("stopping as leader", "reason", err)
+		}
+	}
+}
+
+// Stop hands over the lead and stops the member.
+func (m *Member) Stop() {
+	m.leaving.Store(true)
+	m.cancel()
+	<-m.done
+}
+
+func (m *Member) live(ctx context.Context) {
+	defer close(m.done)
+	defer m.host.forget(m.group)
+	notServing.Inc()
+	defer notServing.Dec()
+	for ctx.Err() == nil {
+		how, err := m.pass(ctx)
+		if errors.Is(err, errRemoved) {
+			m.log.Info("this node has left the group", "reason", err)
+			return
+		}
+		if err == nil {
+			err = m.run(ctx, how)
+		}
+		if ctx.Err() == nil {
+			m.log.Warn("this member stopped, and will rejoin", "reason", err)
+			wait.For(ctx, restartPause)
+		}
+	}
+}
+
+func (m *Member) interrupt(why error) {
+	select {
+	case m.interrupts <- why:
+	default:
+	}
+}
+
+func (m *Member) notify() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	close(m.changed)
+	m.changed = make(chan struct{})
+}
+
+// setPhase records how a member that is not serving stands, and returns its report.
+func (m *Member) setPhase(phase Phase, problem error) Report {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.atGate.Phase = phase
+	if problem != nil && problem.Error() != m.atGate.Problem {
+		m.atGate.Problem = problem.Error()
+		m.log.Info("not serving yet", "reason", problem)
+	}
+	return m.atGate
+}
+
+// report returns what the member says of itself.
+func (m *Member) report() Report {
+	e := m.engine.Load()
+	m.mu.Lock()
+	report := m.atGate
+	m.mu.Unlock()
+	if e == nil {
+		return report
+	}
+	report = Report{
+		Phase: CatchingUp, Problem: report.Problem, Leads: e.leads(), Stopping: m.leaving.Load(),
+		Progress: Progress{
+			Seat: uint64(e.MemberID()), Term: e.raft.Status().GetTerm(), Last: e.lastEntry(),
+			Membership: latest(e.membership(), report.Membership), // It may have yet to apply what the gate knew.
+		},
+	}
+	if m.serving.Load() == e {
+		report.Phase, report.Problem, report.Bytes = Serving, "", e.Backend().Size()
+	}
+	return report
+}

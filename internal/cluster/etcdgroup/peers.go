@@ -1,0 +1,116 @@
+package etcdgroup
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/panics"
+)
+
+// peerServer serves etcd's HTTP traffic on connections that the rpc server has authenticated.
+type peerServer struct {
+	http   http.Server
+	conns  chan net.Conn
+	closed chan struct{}
+}
+
+// servePeers routes each request by its connection's server name. A nil handler means that the
+// member is at the gate, and must not be heard from.
+func servePeers(server *rpc.Server, addr string, handlerFor func(serverName string) http.Handler) *peerServer {
+	p := &peerServer{conns: make(chan net.Conn), closed: make(chan struct{})}
+	p.http = http.Server{
+		ReadHeaderTimeout: rafthttp.DefaultConnReadTimeout,
+		IdleTimeout:       2 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch handler := handlerFor(r.TLS.ServerName); {
+			case r.Host != addr:
+				// Hanging up makes the caller look its address up again.
+				w.Header().Set("Connection", "close")
+				http.Error(w, rpc.ErrMisdirected.Error(), http.StatusMisdirectedRequest)
+			case handler == nil:
+				http.Error(w, errNotRunning.Error(), http.StatusServiceUnavailable)
+			default:
+				serveGuarded(handler, impatientWriter{w, http.NewResponseController(w)}, r)
+			}
+		}),
+	}
+	server.Divert(func(conn *tls.Conn) {
+		select {
+		case p.conns <- conn:
+		case <-p.closed:
+			conn.Close()
+		}
+	})
+	go p.http.Serve(p) //nolint:errcheck // It ends only when closed.
+	return p
+}
+
+// serveGuarded reports a bug loudly, and breaks the connection so that the peer cannot take it for success.
+func serveGuarded(handler http.Handler, w http.ResponseWriter, r *http.Request) {
+	if panics.Guard(func() error { return serveEtcd(handler, w, r) }) != nil {
+		panic(http.ErrAbortHandler)
+	}
+}
+
+// serveEtcd returns the errors that etcd panics with on purpose, to hang up on a message that it refuses.
+func serveEtcd(handler http.Handler, w http.ResponseWriter, r *http.Request) (refusal error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case runtime.Error:
+			panic(cause)
+		case error:
+			refusal = cause
+		default:
+			panic(cause)
+		}
+	}()
+	handler.ServeHTTP(w, r)
+	return nil
+}
+
+// impatientWriter gives up on a peer that has stopped reading. Otherwise one dead stream would keep
+// the peer's next from being attached.
+type impatientWriter struct {
+	http.ResponseWriter
+	control *http.ResponseController
+}
+
+func (w impatientWriter) Write(p []byte) (int, error) {
+	if err := w.control.SetWriteDeadline(time.Now().Add(rafthttp.DefaultConnWriteTimeout)); err != nil {
+		return 0, err
+	}
+	return w.ResponseWriter.Write(p)
+}
+
+// Flush implements http.Flusher. A failure shows at the next Write.
+func (w impatientWriter) Flush() { _ = w.control.Flush() }
+
+func (p *peerServer) close() { p.http.Close() }
+
+// Accept implements net.Listener.
+func (p *peerServer) Accept() (net.Conn, error) {
+	select {
+	case conn := <-p.conns:
+		return conn, nil
+	case <-p.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+// Close implements net.Listener. The HTTP server calls it once.
+func (p *peerServer) Close() error {
+	close(p.closed)
+	return nil
+}
+
+// Addr implements net.Listener.
+func (p *peerServer) Addr() net.Addr { return &net.TCPAddr{} }

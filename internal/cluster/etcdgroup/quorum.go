@@ -1,0 +1,95 @@
+// Package etcdgroup runs a node's members of replicated groups, each an embedded etcd server.
+//
+// Raft assumes that a disk remembers what it acknowledged. This package drops that assumption for
+// any minority of a group (I8): a member whose disk is old, empty or damaged votes for no one who lacks
+// an acknowledged write, and does not answer until it has caught up and its data matches another
+// member's. A member cannot tell that its own disk is old, so every start goes through the same gate;
+// see gate.go and watermark.go.
+//
+// Keys that begin with a NUL byte belong to this package. Compacting history is left to the caller.
+package etcdgroup
+
+import (
+	"fmt"
+	"slices"
+
+	"coppice.dev/coppice/internal/cluster"
+)
+
+// Group names a replicated group: a shard, or Root.
+type Group = cluster.ShardID
+
+// Root is the group that holds the catalog. Shards are numbered from 1.
+const Root Group = 0
+
+// Name is how logs, folders and messages refer to a group.
+func Name(g Group) string {
+	if g == Root {
+		return "root"
+	}
+	return fmt.Sprintf("shard-%d", g)
+}
+
+// Peer is a node that holds, or should hold, a member. The address is its identity in the group.
+type Peer struct {
+	ID   cluster.NodeID
+	Addr string
+}
+
+// Plan is who should be in a group. The group's leader works towards it one safe step at a time.
+type Plan struct {
+	Peers []Peer
+	// Revision orders plans. A group never follows one older than the last it acted on.
+	Revision int64
+	// MayFound lets the peers create the group, if every one of them says that it never ran.
+	MayFound bool
+	// TrustDisks lets an intact member start with no leader, without hearing from every voter.
+	TrustDisks bool
+}
+
+func (p Plan) has(addr string) bool {
+	return slices.ContainsFunc(p.Peers, func(peer Peer) bool { return peer.Addr == addr })
+}
+
+// Addrs returns the addresses of the peers.
+func (p Plan) Addrs() []string {
+	addrs := make([]string, len(p.Peers))
+	for i, peer := range p.Peers {
+		addrs[i] = peer.Addr
+	}
+	return addrs
+}
+
+// Seat is a place in a group's actual membership.
+type Seat struct {
+	// ID is etcd's. A disk belongs to one seat for good.
+	ID      uint64
+	Addr    string
+	Learner bool `json:",omitempty"`
+}
+
+// Seats is a group's membership, in order of ID.
+type Seats []Seat
+
+func (s Seats) at(addr string) (Seat, bool) {
+	i := slices.IndexFunc(s, func(seat Seat) bool { return seat.Addr == addr })
+	if i < 0 {
+		return Seat{}, false
+	}
+	return s[i], true
+}
+
+func (s Seats) addrs() []string {
+	addrs := make([]string, len(s))
+	for i, seat := range s {
+		addrs[i] = seat.Addr
+	}
+	return addrs
+}
+
+// Voters returns the seats that count towards a quorum.
+func (s Seats) Voters() Seats {
+	return slices.DeleteFunc(slices.Clone(s), func(seat Seat) bool { return seat.Learner })
+}
+
+func (s Seats) quorum() int { return len(s.Voters())/2 + 1 }

@@ -1,0 +1,158 @@
+package etcdgroup
+
+import (
+	"context"
+	"errors"
+	"os"
+	"sync"
+	"time"
+
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+const (
+	catchUpPause = 10 * time.Millisecond
+	// scrubEvery is how often a serving member compares its data with another's again.
+	scrubEvery = 5 * time.Minute
+	tendEvery  = 250 * time.Millisecond
+	// strayAfter is how long a member goes without a leader before it checks whether the group has
+	// moved on without it.
+	strayAfter = 2 * time.Second
+	// withdrawPause lets the requests that hold the server finish before it stops.
+	withdrawPause = 150 * time.Millisecond
+)
+
+// run takes part in Raft until ctx ends or the member must go back to the gate, and returns why.
+func (m *Member) run(ctx context.Context, how entry) error {
+	select {
+	case <-m.interrupts: //nolint:errcheck // It was meant for the last run.
+	default:
+	}
+	defer m.forgetDisk()
+	if err := markUnproven(m.dir); err != nil {
+		return err
+	}
+	e, err := m.startEngine(how)
+	if err != nil {
+		return err
+	}
+	starts.Inc()
+	m.engine.Store(e)
+
+	chores, endChores := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	for _, chore := range []func(context.Context, *engine){m.serve, m.tend, m.keepVigil, m.replaceSlowLeaders, m.leaveFullMachine} {
+		running.Go(func() { chore(chores, e) })
+	}
+	err = m.watch(ctx, e)
+	endChores()
+	running.Wait()
+	m.withdraw(e, ctx.Err() != nil)
+	return err
+}
+
+func (m *Member) watch(ctx context.Context, e *engine) error {
+	for {
+		newLeader := e.LeaderChangedNotify()
+		m.notify()
+		select {
+		case <-newLeader:
+			leaderChanges.Inc()
+		case err := <-m.interrupts:
+			return err
+		case <-e.StoppingNotify():
+			return errors.New("it was removed from the group")
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// withdraw stops a run. A member that is shutting down serves until it has handed over the lead.
+func (m *Member) withdraw(e *engine, shuttingDown bool) {
+	if m.serving.Load() != nil {
+		notServing.Inc()
+	}
+	if !shuttingDown {
+		m.serving.Store(nil)
+	}
+	select {
+	case <-e.StoppingNotify():
+	default:
+		_ = m.handOver(context.Background(), e) // If it fails, there is an election.
+	}
+	m.serving.Store(nil)
+	m.notify()
+	time.Sleep(withdrawPause)
+	e.stop()
+	m.forgetDisk()
+	m.engine.Store(nil)
+}
+
+// forgetDisk drops what the gate knew of the disk, which a run has made out of date.
+func (m *Member) forgetDisk() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.atGate = Report{Phase: Inspecting}
+}
+
+// serve starts answering once the member has caught up and its data is sound, and keeps checking it.
+func (m *Member) serve(ctx context.Context, e *engine) {
+	for pause := time.Duration(0); wait.For(ctx, pause); {
+		err := m.verify(ctx, e)
+		switch {
+		case errors.Is(err, errDiffers):
+			m.Distrust(err)
+			return
+		case m.serving.Load() == e:
+		case err != nil:
+			m.setPhase(CatchingUp, err)
+			pause = min(pause+catchUpPause, maxGatePause)
+		default:
+			_ = os.Remove(unprovenMark(m.dir)) // A mark that stays costs only a copy.
+			endRefill(m.dir)
+			m.serving.Store(e)
+			notServing.Dec()
+			m.notify()
+			m.log.Info("caught up, and serving")
+			pause = scrubEvery
+		}
+	}
+}
+
+// tend does a leader's work on the membership, and sends the member back to the gate if its disk is
+// full or the group has dropped it.
+func (m *Member) tend(ctx context.Context, e *engine) {
+	led := time.Now()
+	for wait.For(ctx, tendEvery) {
+		if err := checkRoom(m.host.dir); err != nil {
+			m.interrupt(err)
+		}
+		switch {
+		case e.leads():
+			led = time.Now()
+			step, cancel := context.WithTimeout(ctx, admitTimeout)
+			if err := m.reconcile(step, e); err != nil && ctx.Err() == nil {
+				m.log.Warn("cannot change the membership yet", "error", err)
+			}
+			cancel()
+		case e.Lead() != 0:
+			led = time.Now()
+		case time.Since(led) > strayAfter:
+			led = time.Now()
+			if m.isStray(ctx, e) {
+				m.interrupt(errors.New("the group has moved on without it"))
+			}
+		}
+	}
+}
+
+// isStray reports whether the group has a leader that does not count this member, which etcd notices only
+// if it can still reach one of the members it used to know. It is also so if those whom the watermark was
+// taken from are gone, since the member could then vote for no one.
+func (m *Member) isStray(ctx context.Context, e *engine) bool {
+	survey := Poll(ctx, m.host.client, m.group, append(m.plan().Addrs(), m.host.addr))
+	leader := survey.Leader()
+	seat, _ := survey[leader].Seats.at(m.host.addr)
+	return leader != "" && seat.ID != uint64(e.MemberID()) || !survey.watermark().reaches(e.courier.mark)
+}

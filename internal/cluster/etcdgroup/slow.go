@@ -1,0 +1,98 @@
+package etcdgroup
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+// Raft replaces a leader that is silent, but keeps one that is only slow, and every write of the group then
+// goes at that leader's pace. A hand-over would need the leader's disk, cores and links, which are what is
+// lacking. So the followers replace it. If a majority of the voters judge the leader slow (see package rpc) and
+// each other healthy, they drop its messages and stand, as if it had fallen silent. Raft allows any
+// message to be lost, so a wrong judgement costs an election and no more.
+//
+// The old leader does not get the lead back while it is slow: Raft's pre-vote keeps it from unseating its
+// successor, and chooseHeir passes it over. Nor can it help to replace that successor, so if slowness
+// follows the lead, elections are as far apart as its probations are long.
+const (
+	judgeEvery = 3 * lookEvery
+	// Voters are probed until probeFor after the last commit. An idle group loses nothing by a slow leader.
+	probeFor = time.Second
+)
+
+// replaceSlowLeaders runs for as long as the engine does.
+func (m *Member) replaceSlowLeaders(ctx context.Context, e *engine) {
+	var committed uint64
+	var committedAt time.Time
+	for wait.For(ctx, judgeEvery) {
+		if index := e.CommittedIndex(); index != committed {
+			committed, committedAt = index, time.Now()
+		}
+		leader := e.Lead()
+		if leader == raft.None || e.leads() || time.Since(committedAt) > probeFor {
+			continue
+		}
+		voters := e.seats().Voters()
+		for _, seat := range voters {
+			m.host.client.Probe(seat.Addr)
+		}
+		if m.majorityFindsSlow(ctx, e, voters, leader) && e.Lead() == leader {
+			m.log.Warn("the leader is slow, and is being replaced; check that node's disk, load and network")
+			slowLeaders.Inc()
+			e.courier.guard.ignored.Store(leader)
+			m.stand(ctx, e, leader)
+			e.courier.guard.ignored.Store(raft.None)
+		}
+	}
+}
+
+// majorityFindsSlow reports whether this member and enough others judge the leader slow, and each other not.
+func (m *Member) majorityFindsSlow(ctx context.Context, e *engine, voters Seats, leader uint64) bool {
+	self, ours := uint64(e.MemberID()), m.slowAmong(voters)
+	if !slices.Contains(ours, leader) || slices.Contains(ours, self) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	others := slices.DeleteFunc(slices.Clone(voters), func(seat Seat) bool { return slices.Contains(ours, seat.ID) })
+	agrees := make(chan bool, len(others))
+	for _, seat := range others {
+		go func() {
+			theirs, _ := ask[[]uint64](ctx, m.host.client, seat.Addr, m.group, methodSlow, struct{}{})
+			agrees <- slices.Contains(theirs, leader) && !slices.Contains(theirs, self) && !slices.Contains(theirs, seat.ID)
+		}()
+	}
+	missing := voters.quorum()
+	for range others {
+		if <-agrees {
+			missing--
+		}
+		if missing == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// slowVoters returns the seats that this member judges slow. One that could not lead has no say.
+func (m *Member) slowVoters(context.Context, struct{}) ([]uint64, error) {
+	e := m.serving.Load()
+	if e == nil || m.leaving.Load() {
+		return nil, errNotRunning
+	}
+	return m.slowAmong(e.seats().Voters()), nil
+}
+
+func (m *Member) slowAmong(seats Seats) (slow []uint64) {
+	for _, seat := range seats {
+		if m.host.client.Slow(seat.Addr) {
+			slow = append(slow, seat.ID)
+		}
+	}
+	return slow
+}

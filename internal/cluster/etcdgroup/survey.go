@@ -1,0 +1,183 @@
+package etcdgroup
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster/rpc"
+)
+
+const (
+	// reportTimeout is how long a member has to answer before it counts as absent.
+	reportTimeout = time.Second
+	// lastChanceTimeout replaces it before anyone is told that members are missing for good.
+	lastChanceTimeout = 4 * time.Second
+)
+
+// Phase is where a member is in its life.
+type Phase string
+
+// The phases, in order.
+const (
+	// Inspecting members have yet to find out what their disks hold.
+	Inspecting Phase = "inspecting"
+	// Waiting members are at the gate, and take no part in Raft.
+	Waiting Phase = "waiting"
+	// Entering members have asked a leader to admit them, or been let through, and may start at any time.
+	Entering Phase = "entering"
+	// CatchingUp members vote, but answer no one.
+	CatchingUp Phase = "catching up"
+	Serving    Phase = "serving"
+)
+
+// Report is what a member says of itself.
+type Report struct {
+	Phase Phase
+	Leads bool `json:",omitempty"`
+	// Stopping members should not be given the lead.
+	Stopping bool `json:",omitempty"`
+	Progress
+	// Founded means that the node knows the group to have run, whether or not it has any of its data.
+	Founded bool `json:",omitempty"`
+	// Damaged means that the member has files, but cannot use them.
+	Damaged bool `json:",omitempty"`
+	// Refilling means that it is at the gate with part of a fresh copy at most.
+	Refilling bool `json:",omitempty"`
+	// Problem is what keeps it from serving.
+	Problem string `json:",omitempty"`
+	// Bytes is the size of its database.
+	Bytes int64 `json:",omitempty"`
+}
+
+func (r Report) running() bool { return r.Phase == CatchingUp || r.Phase == Serving }
+
+// Survey is the reports of a group's reachable members, by address.
+type Survey map[string]Report
+
+// Poll asks the nodes at addrs about a group, and then any others that they name.
+func Poll(ctx context.Context, client *rpc.Client, g Group, addrs []string) Survey {
+	return poll(ctx, client, g, addrs, reportTimeout, nil)
+}
+
+// Examine is Poll that looks again, with more patience, before it finds a group stuck.
+func Examine(ctx context.Context, client *rpc.Client, g Group, addrs []string) Survey {
+	if survey := Poll(ctx, client, g, addrs); !survey.Stuck() {
+		return survey
+	}
+	return poll(ctx, client, g, addrs, lastChanceTimeout, nil)
+}
+
+// FindLeader returns the address of the first member to claim that it leads, or "".
+func FindLeader(ctx context.Context, client *rpc.Client, g Group, addrs []string) string {
+	return poll(ctx, client, g, addrs, reportTimeout, leads).Leader()
+}
+
+func leads(r Report) bool { return r.Leads }
+
+// poll is Poll that ends at once when it hears enough.
+func poll(
+	ctx context.Context, client *rpc.Client, g Group, addrs []string, timeout time.Duration, enough func(Report) bool,
+) Survey {
+	type answer struct {
+		addr   string
+		report Report
+		err    error
+	}
+	answers, asked, ended := make(chan answer), map[string]bool{}, make(chan struct{})
+	defer close(ended)
+	pending := 0
+	call := func(addr string) {
+		if asked[addr] {
+			return
+		}
+		asked[addr] = true
+		pending++
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			report, err := rpc.CallJSON[Report](ctx, client, addr, methodReport, g)
+			select {
+			case answers <- answer{addr, report, err}:
+			case <-ended:
+			}
+		}()
+	}
+	for _, addr := range addrs {
+		call(addr)
+	}
+	survey := Survey{}
+	for pending > 0 {
+		a := <-answers
+		pending--
+		if a.err != nil {
+			continue
+		}
+		if survey[a.addr] = a.report; enough != nil && enough(a.report) {
+			break
+		}
+		for _, seat := range a.report.Seats {
+			call(seat.Addr)
+		}
+	}
+	return survey
+}
+
+// Leader returns the address of the member that claims to lead in the latest term, or "".
+func (s Survey) Leader() string {
+	leader := ""
+	for addr, report := range s {
+		if report.Leads && (leader == "" || report.Term > s[leader].Term) {
+			leader = addr
+		}
+	}
+	return leader
+}
+
+// Seats returns the latest membership that any member knows.
+func (s Survey) Seats() Seats { return s.membership().Seats }
+
+func (s Survey) membership() (known Membership) {
+	for _, report := range s {
+		known = latest(known, report.Membership)
+	}
+	return known
+}
+
+// Settled reports whether the group's members are exactly those planned, and all vote and serve.
+func (s Survey) Settled(plan Plan) bool {
+	seats := s[s.Leader()].Seats
+	return len(seats) == len(plan.Peers) && !slices.ContainsFunc(seats, func(seat Seat) bool {
+		return seat.Learner || !plan.has(seat.Addr) || s[seat.Addr].Phase != Serving
+	})
+}
+
+// Excludes reports whether the group has a leader, and that leader has no seat for the node at addr.
+func (s Survey) Excludes(addr string) bool {
+	leader := s.Leader()
+	_, seated := s[leader].Seats.at(addr)
+	return leader != "" && !seated
+}
+
+// Holds reports whether the member in a seat answered, and has a log that belongs to that seat. An old
+// log in which the member is the only voter does not count: it needs no message to elect itself, so no
+// watermark could stop it.
+func (s Survey) Holds(seat Seat) bool {
+	report := s[seat.Addr]
+	outgrown := len(report.Seats.Voters()) == 1 && report.Last.Index < s.membership().Applied
+	return report.Seat == seat.ID && !outgrown
+}
+
+// holders returns the voters that hold their seats.
+func (s Survey) holders() Seats {
+	return slices.DeleteFunc(s.Seats().Voters(), func(seat Seat) bool { return !s.Holds(seat) })
+}
+
+func (s Survey) isHolder(addr string) bool {
+	_, ok := s.holders().at(addr)
+	return ok
+}
+
+// MajorityHolds reports whether a majority of the voters answered with their logs. If none of those has been
+// rolled back, the best of them has every acknowledged write.
+func (s Survey) MajorityHolds() bool { return len(s.holders()) >= s.Seats().quorum() }

@@ -1,0 +1,138 @@
+package etcdgroup
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/txn"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+)
+
+const (
+	digestPageKeys = 1000
+	digestTimeout  = time.Minute
+)
+
+var errDiffers = errors.New("this member's data differs from that of the others")
+
+// digest sums up a member's data as of one revision.
+type digest struct {
+	Revision int64
+	Sum      uint64
+}
+
+// verify compares this member's data with the others', because etcd's database has no checksums.
+// One that agrees is proof enough. Two that differ from it, but agree with each other, condemn it.
+func (m *Member) verify(ctx context.Context, e *engine) error {
+	ctx, cancel := context.WithTimeout(ctx, digestTimeout)
+	defer cancel()
+	if err := e.catchUp(ctx); err != nil {
+		return err
+	}
+	if len(e.seats().Voters()) == 1 && !e.IsLearner() {
+		return nil
+	}
+	var revision int64 // The first witness chooses it.
+	dissent := map[uint64]bool{}
+	err := errors.New("no other member can be reached to compare data with")
+	for _, addr := range m.witnesses(e) {
+		theirs, askErr := ask[digest](ctx, m.host.client, addr, m.group, methodDigest, revision)
+		if askErr != nil {
+			continue
+		}
+		revision = theirs.Revision
+		ours, ourErr := e.digest(ctx, revision)
+		switch {
+		case ourErr != nil:
+			return ourErr
+		case ours == theirs:
+			return nil
+		case dissent[theirs.Sum]:
+			return errDiffers
+		}
+		dissent[theirs.Sum] = true
+		err = fmt.Errorf("this member's data differs from that of %s; waiting for a third to decide", addr)
+	}
+	return err
+}
+
+// witnesses lists the other members, those that are likely to answer and are least busy first.
+func (m *Member) witnesses(e *engine) []string {
+	var followers, leader, silent []string
+	for _, seat := range e.seats() {
+		switch {
+		case seat.Addr == m.host.addr:
+		case !m.host.client.Healthy(seat.Addr):
+			silent = append(silent, seat.Addr)
+		case seat.ID == e.Lead():
+			leader = append(leader, seat.Addr)
+		default:
+			followers = append(followers, seat.Addr)
+		}
+	}
+	return append(append(followers, leader...), silent...)
+}
+
+// digestNow answers another member. Revision zero means the latest.
+func (m *Member) digestNow(ctx context.Context, revision int64) (digest, error) {
+	e := m.engine.Load()
+	if e == nil {
+		return digest{}, errNotRunning
+	}
+	return e.digest(ctx, revision)
+}
+
+// digest reads a page at a time, unlike etcd's own hash, which holds up every commit until it ends.
+func (e *engine) digest(ctx context.Context, revision int64) (digest, error) {
+	if !e.inUse.TryRLock() {
+		return digest{}, errNotRunning
+	}
+	defer e.inUse.RUnlock()
+	if err := e.catchUp(ctx); err != nil {
+		return digest{}, err
+	}
+	if revision == 0 {
+		revision = e.KV().Rev()
+	}
+	sum, row := xxhash.New(), []byte(nil)
+	page := &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, Revision: revision, Limit: digestPageKeys}
+	for ctx.Err() == nil && !e.stopping.Load() {
+		reply, _, err := txn.Range(ctx, e.Logger(), e.KV(), page, false)
+		switch {
+		case errors.Is(err, mvcc.ErrFutureRev):
+			return digest{Revision: revision}, nil // It has caught up, so it has skipped writes.
+		case err != nil:
+			return digest{}, err
+		case len(reply.Kvs) == 0:
+			return digest{revision, sum.Sum64()}, nil
+		}
+		for _, kv := range reply.Kvs {
+			row = row[:0]
+			for _, n := range [...]int64{kv.CreateRevision, kv.ModRevision, kv.Version, int64(len(kv.Key))} {
+				row = binary.AppendVarint(row, n)
+			}
+			row = append(append(row, kv.Key...), kv.Value...)
+			_, _ = sum.Write(row)
+		}
+		page.Key = append(reply.Kvs[len(reply.Kvs)-1].Key, 0)
+	}
+	return digest{}, errNotRunning
+}
+
+// catchUp waits until the member has applied everything that was committed before the call.
+func (e *engine) catchUp(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	if e.Lead() == 0 {
+		return errors.New("waiting for a leader")
+	}
+	if err := e.LinearizableReadNotify(ctx); err != nil {
+		return fmt.Errorf("catching up with the leader: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+package etcdgroup
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+// Raft must be slow to replace a leader, as heartbeats wait behind its fsyncs, and it then waits a random time
+// more, lest two members stand at once. But a call needs no disk. So a follower that hears nothing calls its
+// leader, and if that is in vain it forgets the leader, and stands in its turn. Raft's pre-vote still decides:
+// a member that hears the leader refuses, so nothing happens unless a majority have found it gone.
+//
+// Time is counted in looks, so that a pause of this process is not blamed on the leader.
+const (
+	lookEvery = 20 * time.Millisecond
+	// A leader is called after quietLooks, which outlast a heartbeat, and has answerLooks to answer.
+	quietLooks, answerLooks = 4, 4
+	// Each member stands turnLooks after the one before it, in case that one is down or behind.
+	turnLooks = 2
+	// After standLooks a member leaves the election to Raft's own timer.
+	standLooks = 15
+	// An election that has no winner after voteLooks was probably split, and the members stand once more.
+	voteLooks = 5
+)
+
+// keepVigil runs for as long as the engine does.
+func (m *Member) keepVigil(ctx context.Context, e *engine) {
+	for quiet := 0; wait.For(ctx, lookEvery); {
+		leader := e.Lead()
+		if quiet++; e.courier.answered.Swap(false) || leader == raft.None || e.leads() {
+			quiet = 0
+		}
+		if quiet == quietLooks {
+			if quiet = 0; m.isGone(ctx, e, leader) {
+				suspicions.Inc()
+				m.stand(ctx, e, leader)
+			}
+		}
+	}
+}
+
+// isGone reports whether a leader neither answers a call nor is heard from meanwhile.
+func (m *Member) isGone(ctx context.Context, e *engine, leader uint64) bool {
+	seats := e.seats()
+	i := slices.IndexFunc(seats, func(seat Seat) bool { return seat.ID == leader })
+	if i < 0 {
+		return false
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcome := make(chan error, 1)
+	go func() {
+		_, err := rpc.CallJSON[Report](ctx, m.host.client, seats[i].Addr, methodReport, m.group)
+		outcome <- err
+	}()
+	return !succeeds(outcome) && ctx.Err() == nil && !e.courier.answered.Load() && e.Lead() == leader
+}
+
+// succeeds reports whether a call ends well within answerLooks.
+func succeeds(outcome <-chan error) bool {
+	for range answerLooks {
+		select {
+		case err := <-outcome:
+			return err == nil
+		case <-time.After(lookEvery):
+		}
+	}
+	return false
+}
+
+// stand asks for votes, from this member's turn until there is a leader or it is time to leave that to Raft.
+func (m *Member) stand(ctx context.Context, e *engine, leader uint64) {
+	turn := 0
+	for _, seat := range e.seats().Voters() {
+		if seat.ID != leader && seat.ID < uint64(e.MemberID()) {
+			turn += turnLooks
+		}
+	}
+	_ = e.raft.ForgetLeader(ctx) // It fails only when the engine stops, as Campaign does.
+	if e.campaign(ctx, turn) && wait.For(ctx, voteLooks*lookEvery) {
+		e.campaign(ctx, turn)
+	}
+}
+
+// campaign reports whether it ended because an election began, and not for a leader or for want of votes.
+func (e *engine) campaign(ctx context.Context, turn int) (electing bool) {
+	term := e.raft.Status().GetTerm()
+	for look := range standLooks {
+		if now := e.raft.Status(); now.GetTerm() != term || now.Lead != raft.None {
+			return now.Lead == raft.None
+		}
+		if look >= turn {
+			_ = e.raft.Campaign(ctx)
+		}
+		if !wait.For(ctx, lookEvery) {
+			break
+		}
+	}
+	return false
+}

@@ -1,0 +1,63 @@
+package etcdgroup_test
+
+import (
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
+	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
+)
+
+// These tests do not run beside others, since they count the suspicions of the whole process.
+
+// silence stops a leader's Raft from being heard, and returns the number of suspicions until another leads.
+func silence(t *testing.T, g *grouptest.Group, alsoCalls bool) (suspicions int) {
+	leader, before := g.Leader(), etcdgroup.Suspicions()
+	n, server := g.Nodes[leader], g.Nodes[leader].Member.Server()
+	if alsoCalls {
+		n.Host.DelayReports(func() { time.Sleep(time.Second) })
+		defer n.Host.DelayReports(func() {})
+	}
+	server.PauseSending()
+	defer server.ResumeSending()
+	grouptest.Await(t, "another leader", func() bool { return g.Leader() != leader })
+	return etcdgroup.Suspicions() - before
+}
+
+// aQuietMoment repeats a trial that a busy machine can spoil, though not every time.
+func aQuietMoment(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for range 10 {
+		if holds() {
+			return
+		}
+	}
+	t.Error("it never happened that", what)
+}
+
+func TestFollowersDoNotWaitForRaftsTimerIfTheirLeaderAnswersNothing(t *testing.T) {
+	g := grouptest.Start(t, 3)
+	aQuietMoment(t, "both followers called for the election", func() bool { return silence(t, g, true) >= 2 })
+}
+
+func TestALeaderThatAnswersCallsIsLeftToRaftsTimer(t *testing.T) {
+	g := grouptest.Start(t, 3)
+	aQuietMoment(t, "no follower called for the election", func() bool { return silence(t, g, false) == 0 })
+}
+
+func TestOneFollowersSuspicionDeposesNoOne(t *testing.T) {
+	g := grouptest.Start(t, 3)
+	aQuietMoment(t, "the leader stayed", func() bool {
+		leader := g.Leader()
+		raft := etcdgroup.RaftNode(g.Nodes[leader].Member.Server())
+		term := raft.Status().GetTerm()
+		first, second := (leader+1)%3, (leader+2)%3
+		if g.Nodes[second].Member.Server().MemberID() < g.Nodes[first].Member.Server().MemberID() {
+			first = second
+		}
+		for range 10 {
+			g.Nodes[first].Member.Stand(t.Context())
+		}
+		return raft.Status().GetTerm() == term
+	})
+}

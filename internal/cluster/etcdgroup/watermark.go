@@ -1,0 +1,60 @@
+package etcdgroup
+
+import (
+	"cmp"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// position is where a log ends.
+type position struct{ Term, Index uint64 }
+
+// compare says which log is more up to date, as Raft judges that.
+func (p position) compare(other position) int {
+	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
+}
+
+// watermark stands in for whatever a disk may have forgotten. Raft is safe because a member refuses a
+// leader from before its term, a second vote in a term, and a candidate whose log is behind its own. The
+// gate finds a term and a log that the member's cannot have been ahead of in anything that counted, and
+// the member refuses all that it would if it had those.
+//
+// For example, C is cut off and replaced, and B then loses its disk. C still takes B for one of its
+// voters, and B's empty log would elect it. But C's log is below B's watermark, so B never hears it ask.
+//
+// Nothing lifts a watermark: once the member has caught up, Raft's own rules are the stricter.
+type watermark struct {
+	Term uint64
+	Log  position
+}
+
+// forbids reports whether a message must be dropped. That goes for the member's own, since to ask for
+// votes is to vote for itself.
+func (w watermark) forbids(m *raftpb.Message) bool {
+	switch kind := m.GetType(); kind {
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		// A pre-vote binds no one, and its refusal is how a member learns a later term.
+		mayHaveVoted := kind == raftpb.MsgVote && m.GetTerm() <= w.Term
+		return mayHaveVoted || position{m.GetLogTerm(), m.GetIndex()}.compare(w.Log) < 0
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap, raftpb.MsgTimeoutNow:
+		return m.GetTerm() < w.Term
+	default:
+		return false
+	}
+}
+
+func (w watermark) reaches(other watermark) bool {
+	return w.Term >= other.Term && w.Log.compare(other.Log) >= 0
+}
+
+// watermark returns the latest term and the best log among the voters that answered.
+func (s Survey) watermark() (w watermark) {
+	for _, seat := range s.holders() {
+		report := s[seat.Addr]
+		w.Term = max(w.Term, report.Term)
+		if report.Last.compare(w.Log) > 0 {
+			w.Log = report.Last
+		}
+	}
+	return w
+}

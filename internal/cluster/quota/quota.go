@@ -1,0 +1,153 @@
+// Package quota limits a credential's pushes a second, and its bytes and new refs a day.
+//
+// Each limit is a leaky bucket. A gateway decides from its own copy of the bucket, so a push makes no call.
+// Once a second it tells one gateway, the tally, what it has added, and learns the level for the whole
+// cluster. So a credential can pass a limit by what each gateway admits in a second, and then owes that.
+//
+// Nothing is stored. A new tally learns the levels from those who report to it, and a gateway that cannot
+// reach the tally enforces the limits alone. Only a restart of the whole cluster empties the buckets.
+package quota
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+)
+
+// Resource is something that a quota limits.
+type Resource int
+
+// The resources.
+const (
+	Pushes Resource = iota
+	Bytes
+	Refs
+	resources
+)
+
+const day = 24 * time.Hour
+
+// limitOf returns how much of a resource a bucket holds, and how much drains from it in a second.
+func limitOf(q cluster.Quota, r Resource) (capacity, rate float64) {
+	switch r {
+	case Pushes:
+		// A report adds a second's pushes at once, so the bucket has room for as many again.
+		return max(1, 2*q.PushesPerSecond), q.PushesPerSecond
+	case Bytes:
+		return float64(q.BytesPerDay), float64(q.BytesPerDay) / day.Seconds()
+	default:
+		return float64(q.RefsPerDay), float64(q.RefsPerDay) / day.Seconds()
+	}
+}
+
+// Exceeded is the error for a request that a quota refuses.
+type Exceeded struct {
+	quota    cluster.Quota
+	resource Resource
+	// RetryAfter is when the request would be admitted, or zero if it is too large ever to be.
+	RetryAfter time.Duration
+}
+
+func (e *Exceeded) Error() string {
+	limit := [...]string{
+		Pushes: strconv.FormatFloat(e.quota.PushesPerSecond, 'f', -1, 64) + " pushes a second",
+		Bytes:  humanize.Bytes(uint64(e.quota.BytesPerDay)) + " a day",
+		Refs:   fmt.Sprint(e.quota.RefsPerDay, " new refs a day"),
+	}[e.resource]
+	if e.RetryAfter == 0 {
+		return "this push alone is over your credential's limit of " + limit + "; split it, or ask an administrator for more"
+	}
+	return fmt.Sprintf("your credential has reached its limit of %s; try again in %v", limit, e.RetryAfter)
+}
+
+// buckets are those of one credential.
+type buckets struct {
+	Quota  cluster.Quota
+	Levels [resources]float64
+	// Unreported is the part of each level that the tally has not been told of.
+	Unreported [resources]float64
+
+	drained time.Time
+}
+
+func (b *buckets) drain() {
+	now := time.Now()
+	for r := range resources {
+		_, rate := limitOf(b.Quota, r)
+		b.Levels[r] = max(0, b.Levels[r]-rate*now.Sub(b.drained).Seconds())
+	}
+	b.drained = now
+}
+
+// table holds buckets by the ID of their credential.
+type table struct {
+	mu      sync.Mutex
+	buckets map[string]*buckets
+}
+
+// current returns a credential's buckets as they are now, to a caller who has the lock.
+func (t *table) current(id string, quota cluster.Quota) *buckets {
+	b := t.buckets[id]
+	if b == nil {
+		if t.buckets == nil {
+			t.buckets = map[string]*buckets{}
+		}
+		b = &buckets{drained: time.Now()}
+		t.buckets[id] = b
+	}
+	b.Quota = quota
+	b.drain()
+	return b
+}
+
+// Account is one request's way to its credential's buckets. A nil Account has no limits.
+type Account struct {
+	table *table
+	id    string
+	quota cluster.Quota
+}
+
+// Account returns nil for a caller whom no quota limits, as is true of every administrator.
+func (m *Meter) Account(who auth.Identity) *Account {
+	quota, limited := m.catalog.State().QuotaFor(who.Name)
+	if !limited || who.Access == auth.Admin {
+		return nil
+	}
+	return &Account{&m.own, who.ID, quota}
+}
+
+// Check returns an *Exceeded unless there is room for an amount now.
+func (a *Account) Check(r Resource, amount int64) error { return a.use(r, amount, false) }
+
+// Take is Check, and counts the amount if there is room. A negative one gives back what was taken.
+func (a *Account) Take(r Resource, amount int64) error { return a.use(r, amount, true) }
+
+func (a *Account) use(r Resource, amount int64, take bool) error {
+	if a == nil || amount == 0 {
+		return nil
+	}
+	capacity, rate := limitOf(a.quota, r)
+	if rate == 0 {
+		return nil
+	}
+	a.table.mu.Lock()
+	defer a.table.mu.Unlock()
+	b := a.table.current(a.id, a.quota)
+	switch excess := b.Levels[r] + float64(amount) - capacity; {
+	case float64(amount) > capacity:
+		return &Exceeded{a.quota, r, 0}
+	case amount > 0 && excess > 0:
+		return &Exceeded{a.quota, r, time.Duration(math.Ceil(excess/rate)) * time.Second}
+	case take:
+		b.Levels[r] = max(0, b.Levels[r]+float64(amount))
+		b.Unreported[r] += float64(amount)
+	}
+	return nil
+}

@@ -1,0 +1,82 @@
+package quota
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+)
+
+type fixed cluster.State
+
+func (f *fixed) State() *cluster.State { return (*cluster.State)(f) }
+
+var agent = auth.Identity{ID: "1", Name: "agent-1", Grant: auth.Grant{Access: auth.Write}}
+
+func gateways(count int, quota cluster.Quota) (meters []*Meter) {
+	quota.Credentials = "agent-*"
+	for range count {
+		meters = append(meters, NewMeter(&fixed{Quotas: []cluster.Quota{quota}}))
+	}
+	return meters
+}
+
+func TestARateHoldsOverTheWholeCluster(t *testing.T) {
+	for _, c := range []struct{ gateways, offeredEach, least, most int }{
+		{1, 100, 990, 1020}, {10, 100, 900, 1200}, {4, 2, 800, 800},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			meters, admitted := gateways(c.gateways, cluster.Quota{PushesPerSecond: 10}), 0
+			for range 100 {
+				for range c.offeredEach {
+					for _, m := range meters {
+						if m.Account(agent).Take(Pushes, 1) == nil {
+							admitted++
+						}
+					}
+					time.Sleep(time.Second / time.Duration(c.offeredEach))
+				}
+				for _, m := range meters {
+					m.exchange(meters[0].add)
+				}
+			}
+			if admitted < c.least || admitted > c.most {
+				t.Errorf("%+v: %d pushes were admitted in 100 s", c, admitted)
+			}
+		})
+	}
+}
+
+func TestARefusalSaysWhenToTryAgainAndOutlivesTheTally(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		meters := gateways(3, cluster.Quota{RefsPerDay: 24})
+		first, second, heir := meters[0], meters[1], meters[2]
+		first.Account(agent).Take(Refs, 22)
+		first.exchange(first.add)
+		first.Account(agent).Take(Refs, 1)
+		first.exchange(heir.add)
+		second.Account(agent).Take(Refs, 1)
+		second.exchange(heir.add)
+
+		refusal, _ := errors.AsType[*Exceeded](second.Account(agent).Take(Refs, 2))
+		if refusal == nil || refusal.Error() != "your credential has reached its limit of 24 new refs a day; try again in 2h0m0s" {
+			t.Fatalf("got %v", refusal)
+		}
+		time.Sleep(refusal.RetryAfter)
+		if err := second.Account(agent).Take(Refs, 2); err != nil {
+			t.Error(err)
+		}
+
+		time.Sleep(2 * day)
+		for range 3 {
+			second.exchange(heir.add)
+			time.Sleep(2 * day)
+		}
+		if heir.exchange(heir.add); len(second.own.buckets)+len(heir.tally.buckets) > 0 {
+			t.Error("empty buckets are kept")
+		}
+	})
+}

@@ -1,0 +1,117 @@
+package quota
+
+import (
+	"context"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+const (
+	methodReport rpc.Method = "quota.report"
+
+	reportInterval = time.Second
+	// The tally is the first of tallyCandidates gateways that seems to be up.
+	tallyCandidates = 3
+	// maxReported bounds the credentials in one report. The others wait for the next.
+	maxReported = 16 << 10
+)
+
+// Meter is one gateway's part in enforcing quotas. It is safe for concurrent use.
+type Meter struct {
+	catalog cluster.Source
+	// own decides this gateway's pushes, and tally adds up what gateways have reported here.
+	own, tally table
+}
+
+// report holds buckets by the ID of their credential.
+type report map[string]buckets
+
+// NewMeter returns a Meter that counts alone until it is Run.
+func NewMeter(catalog cluster.Source) *Meter { return &Meter{catalog: catalog} }
+
+// Serve lets this node be the tally.
+func (m *Meter) Serve(server *rpc.Server) {
+	rpc.HandleJSON(server, methodReport, func(_ context.Context, r report) (report, error) { return m.add(r), nil })
+}
+
+// Run reports to the tally until ctx ends. It makes no call while no limited credential pushes here.
+func (m *Meter) Run(ctx context.Context, client *rpc.Client) {
+	for wait.For(ctx, reportInterval) {
+		m.exchange(func(r report) report {
+			ctx, cancel := context.WithTimeout(ctx, reportInterval)
+			defer cancel()
+			// If the call fails, the next report carries these levels, and the tally takes the higher.
+			levels, _ := rpc.CallJSON[report](ctx, client, m.tallyAddr(client), methodReport, r)
+			return levels
+		})
+	}
+}
+
+func (m *Meter) tallyAddr(client *rpc.Client) (addr string) {
+	var gateways []cluster.Node
+	for _, node := range m.catalog.State().Nodes {
+		if node.Roles.Has(cluster.RoleGateway) && !node.Dead {
+			gateways = append(gateways, node)
+		}
+	}
+	for _, node := range cluster.Rank(gateways, 0, tallyCandidates) {
+		if addr = node.Addr; client.Alive(addr) {
+			break
+		}
+	}
+	return addr
+}
+
+// exchange sends what is unreported, and takes on the levels that come back.
+func (m *Meter) exchange(send func(report) report) {
+	m.tally.collect()
+	unreported := m.own.collect()
+	if len(unreported) == 0 {
+		return
+	}
+	levels := send(unreported)
+	m.own.mu.Lock()
+	defer m.own.mu.Unlock()
+	for id, total := range levels {
+		b := m.own.current(id, total.Quota)
+		for r := range resources {
+			b.Levels[r] = max(0, total.Levels[r]+b.Unreported[r])
+		}
+	}
+}
+
+// collect returns the buckets that have something to report, and forgets those that have drained.
+func (t *table) collect() report {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var none [resources]float64
+	unreported := report{}
+	for id, b := range t.buckets {
+		b.drain()
+		if b.Unreported != none && len(unreported) < maxReported {
+			unreported[id] = *b
+			b.Unreported = none
+		} else if b.Unreported == none && b.Levels == none {
+			delete(t.buckets, id)
+		}
+	}
+	return unreported
+}
+
+// add counts a gateway's report at the tally, and returns the levels for the whole cluster.
+func (m *Meter) add(reported report) report {
+	m.tally.mu.Lock()
+	defer m.tally.mu.Unlock()
+	levels := make(report, len(reported))
+	for id, theirs := range reported {
+		b := m.tally.current(id, theirs.Quota)
+		for r := range resources {
+			b.Levels[r] = max(b.Levels[r]+theirs.Unreported[r], theirs.Levels[r])
+		}
+		levels[id] = *b
+	}
+	return levels
+}

@@ -1,0 +1,175 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+const (
+	// maxPeers bounds the peers with open connections. Past it, the longest idle one is dropped.
+	maxPeers = 1024
+	// bulkBytes is the size from which a request takes the bulk lane unasked.
+	bulkBytes = 256 << 10
+	// healthPoll is how often WhileHealthy looks.
+	healthPoll = 10 * time.Millisecond
+	// warnEvery is how often the log repeats that an address leads to the wrong node.
+	warnEvery = 30 * time.Second
+)
+
+// lane is a class of traffic. Each has a connection of its own, made on first use, because bytes
+// that are already in a socket's buffer cannot be overtaken.
+type lane struct {
+	index int
+	// A peer that is awaited and says nothing is pinged, then counts as down, then is dropped.
+	pingAfter, suspectAfter, dropAfter time.Duration
+	// closeAfter is how long a connection is kept unused. In a large cluster minutes pass between calls to one
+	// peer, and a handshake costs as much as fifty calls. Large messages can better afford one.
+	closeAfter time.Duration
+}
+
+var (
+	quickLane = lane{0, 50 * time.Millisecond, 150 * time.Millisecond, 4 * time.Second, 30 * time.Minute}
+	bulkLane  = lane{1, 250 * time.Millisecond, 2 * time.Second, 15 * time.Second, time.Minute}
+	idleLane  = lane{2, 10 * time.Second, 15 * time.Second, 15 * time.Second, 2 * time.Minute}
+)
+
+// Client makes the calls of one node.
+type Client struct {
+	creds  *Credentials
+	config *tls.Config
+	self   string
+	local  *Server
+	// localInFlight is the cost of the errands that this node is running for itself.
+	localInFlight atomic.Int64
+
+	open context.Context
+	shut context.CancelFunc
+
+	mu    sync.RWMutex
+	peers map[string]*peer
+
+	// roundBegan is when the health round that is open did, and usualLag is the last median of the peers' lags.
+	roundBegan atomic.Int64
+	usualLag   atomic.Pointer[lag]
+	// own is the judgement of this node.
+	own record
+}
+
+// NewClient returns a Client that hands calls for the address self straight to local. A process
+// that serves nothing passes "" and nil.
+func NewClient(creds *Credentials, self string, local *Server) *Client {
+	c := &Client{creds: creds, config: linkConfig(creds), self: self, local: local, peers: map[string]*peer{}}
+	c.open, c.shut = context.WithCancel(context.Background())
+	return c
+}
+
+// Close drops every connection, and fails the calls on them.
+func (c *Client) Close() { c.shut() }
+
+// Call runs a method on the node at addr, at most once. The caller must not change req afterwards,
+// nor the reply. An error is ErrNotSent, ErrNoReply or a *HandlerError.
+func (c *Client) Call(ctx context.Context, addr string, m Method, req []byte) ([]byte, error) {
+	if len(req) >= bulkBytes {
+		return c.call(ctx, addr, bulkLane, m, req)
+	}
+	return c.call(ctx, addr, quickLane, m, req)
+}
+
+// CallBulk is Call for a call whose reply may be large, and must not delay small ones.
+func (c *Client) CallBulk(ctx context.Context, addr string, m Method, req []byte) ([]byte, error) {
+	return c.call(ctx, addr, bulkLane, m, req)
+}
+
+// CallIdle is Call for a long poll, whose silence for some seconds is no cause to ping the peer.
+func (c *Client) CallIdle(ctx context.Context, addr string, m Method, req []byte) ([]byte, error) {
+	return c.call(ctx, addr, idleLane, m, req)
+}
+
+func (c *Client) call(ctx context.Context, addr string, lane lane, m Method, req []byte) ([]byte, error) {
+	if len(req) > MaxMessageBytes {
+		return nil, notSent(addr, errTooLarge)
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, notSent(addr, err)
+	}
+	if c.isSelf(addr) {
+		return outcome(addr, c.local.run(ctx, m, req))
+	}
+	return c.peer(addr).connection(lane).call(ctx, m, req)
+}
+
+func outcome(addr string, reply frame) ([]byte, error) {
+	switch reply.kind {
+	case frameFailed:
+		return nil, decodeError(reply.body)
+	case frameRefused:
+		return nil, notSent(addr, decodeError(reply.body))
+	case frameReply:
+		return reply.body, nil
+	default:
+		return nil, noReply(addr, errors.New(string(reply.body)))
+	}
+}
+
+// WhileHealthy returns a context for a call that its caller can do without. After a grace, it ends as
+// soon as the node at addr fails a test, which is Healthy or Alive.
+func WhileHealthy(
+	ctx context.Context, healthy func(addr string) bool, addr string, grace time.Duration,
+) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	watch := time.AfterFunc(grace, func() {
+		for healthy(addr) && wait.For(ctx, healthPoll) {
+		}
+		cancel()
+	})
+	return ctx, func() { watch.Stop(); cancel() }
+}
+
+func (c *Client) isSelf(addr string) bool { return c.local != nil && addr == c.self }
+
+// known returns nil for a peer that has not been called.
+func (c *Client) known(addr string) *peer {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.peers[addr]
+}
+
+func (c *Client) peer(addr string) *peer {
+	p := c.known(addr)
+	if p != nil {
+		return p
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if p = c.peers[addr]; p == nil {
+		if len(c.peers) >= maxPeers {
+			c.dropIdlest()
+		}
+		p = &peer{client: c, addr: addr, warning: rate.Sometimes{Interval: warnEvery}}
+		c.peers[addr] = p
+	}
+	return p
+}
+
+// dropIdlest makes room for a peer. One with calls in flight is never dropped.
+func (c *Client) dropIdlest() {
+	var idlest *peer
+	var longest time.Duration
+	for _, p := range c.peers {
+		if idle := p.idleFor(); idle > longest {
+			idlest, longest = p, idle
+		}
+	}
+	if idlest != nil {
+		idlest.closeIdle()
+		delete(c.peers, idlest.addr)
+	}
+}

@@ -1,0 +1,236 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"coppice.dev/coppice/internal/support/panics"
+)
+
+const (
+	// maxHandshakes bounds the connections that have not yet proved who they are.
+	maxHandshakes = 1024
+	// maxIdleWorkers bounds the goroutines that are kept, with their grown stacks, for the next call.
+	maxIdleWorkers = 128
+	acceptPause    = 50 * time.Millisecond
+)
+
+// Server runs the handlers of one node.
+type Server struct {
+	creds    *Credentials
+	warning  rate.Sometimes
+	config   *tls.Config
+	handlers sync.Map // Method to *handler
+	divert   atomic.Pointer[func(*tls.Conn)]
+	machine  machineLag
+
+	work        chan func()
+	idleWorkers chan struct{}
+	handshakes  chan struct{}
+
+	open    context.Context
+	shut    context.CancelFunc
+	closing sync.RWMutex // held for writing to shut, so that nothing starts running afterwards
+	running sync.WaitGroup
+}
+
+// NewServer returns a Server with no handlers.
+func NewServer(creds *Credentials) *Server {
+	s := &Server{
+		creds:       creds,
+		warning:     rate.Sometimes{Interval: warnEvery},
+		config:      linkConfig(creds),
+		work:        make(chan func()),
+		idleWorkers: make(chan struct{}, maxIdleWorkers),
+		handshakes:  make(chan struct{}, maxHandshakes),
+	}
+	s.open, s.shut = context.WithCancel(context.Background())
+	return s
+}
+
+// Handle sets the handler of a method, at any time. Until then calls to it end in ErrNotSent.
+func (s *Server) Handle(m Method, h Handler) {
+	s.handlers.Store(m, &handler{serve: h, calls: callsServed.WithLabelValues(string(m))})
+}
+
+// HandleInline is Handle for a handler that takes microseconds and never blocks. It runs on the
+// goroutine that reads the connection, which saves waking another.
+func (s *Server) HandleInline(m Method, h Handler) {
+	s.handlers.Store(m, &handler{serve: h, inline: true, calls: callsServed.WithLabelValues(string(m))})
+}
+
+func (s *Server) isInline(m Method) bool {
+	h, ok := s.handlers.Load(m)
+	return ok && h.(*handler).inline
+}
+
+type handler struct {
+	serve  Handler
+	inline bool
+	calls  prometheus.Counter
+}
+
+func (h *handler) guarded(ctx context.Context, req []byte) (reply []byte, err error) {
+	defer panics.Catch(&err)
+	return h.serve(ctx, req)
+}
+
+// Divert gives away the authenticated connections that speak another protocol, so that etcd can
+// share the port. Their callers are of this cluster, but may have meant another of its nodes.
+func (s *Server) Divert(to func(*tls.Conn)) { s.divert.Store(&to) }
+
+// Serve answers calls that arrive on l. It returns nil after Close, and closes l.
+func (s *Server) Serve(l net.Listener) error {
+	defer l.Close()
+	if !s.enter() {
+		return nil
+	}
+	defer s.running.Done()
+	defer context.AfterFunc(s.open, func() { l.Close() })()
+	for {
+		conn, err := l.Accept()
+		switch {
+		case err == nil:
+			go s.serveConn(conn)
+		case s.open.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			slog.Warn("cannot accept a connection from another node", "error", err)
+			time.Sleep(acceptPause)
+		}
+	}
+}
+
+// Close drops every connection, cancels the calls that came over them, and waits for all handlers.
+func (s *Server) Close() {
+	s.closing.Lock()
+	s.shut()
+	s.closing.Unlock()
+	s.running.Wait()
+}
+
+// enter makes Close wait for running.Done, unless it is too late.
+func (s *Server) enter() bool {
+	s.closing.RLock()
+	defer s.closing.RUnlock()
+	if s.open.Err() != nil {
+		return false
+	}
+	s.running.Add(1)
+	return true
+}
+
+func (s *Server) serveConn(conn net.Conn) {
+	select {
+	case s.handshakes <- struct{}{}:
+	default:
+		conn.Close()
+		return
+	}
+	ctx, cancel := context.WithTimeout(s.open, dialTimeout)
+	l, err := newLink(ctx, conn, tls.Server, s.config)
+	cancel()
+	<-s.handshakes
+	if err != nil {
+		failedHandshakes.Inc()
+		return
+	}
+	if caller := identityOf(l.tls); caller.Cluster != s.creds.cluster() {
+		s.turnAway(l, caller)
+		return
+	}
+	if l.tls.ConnectionState().NegotiatedProtocol != protocol {
+		s.giveAway(l)
+		return
+	}
+	defer context.AfterFunc(s.open, func() { l.close(errClosed) })()
+	in := &inbound{server: s, link: l, cancels: map[uint64]context.CancelFunc{}}
+	l.close(in.serve())
+}
+
+// turnAway hangs up on a node of another cluster. One that has no cluster yet came only to Identify.
+func (s *Server) turnAway(l *link, caller Identity) {
+	l.close(errClosed)
+	if own := s.creds.cluster(); own != "" && caller.Cluster != "" {
+		misdirected.Inc()
+		s.warning.Do(func() {
+			slog.Error("a node of another cluster calls this one; check the peers and addresses of both",
+				"caller", caller.Addr, "its_cluster", caller.Cluster, "this_cluster", own)
+		})
+	}
+}
+
+func (s *Server) giveAway(l *link) {
+	if to := s.divert.Load(); to != nil {
+		(*to)(l.tls)
+		return
+	}
+	l.close(errClosed)
+}
+
+// run answers a call, whether it came over the network or from this node.
+func (s *Server) run(ctx context.Context, m Method, req []byte) frame {
+	h, ok := s.handlers.Load(m)
+	if !ok {
+		return refusal(fmt.Errorf("nothing there serves %s", m))
+	}
+	if err := ctx.Err(); err != nil {
+		return refusal(err)
+	}
+	if !s.enter() {
+		return refusal(errClosed)
+	}
+	defer s.running.Done()
+	h.(*handler).calls.Inc()
+	reply, err := h.(*handler).guarded(ctx, req)
+	if errors.Is(err, panics.ErrPanic) {
+		return frame{kind: framePanicked, body: []byte(err.Error())}
+	}
+	if err == nil && len(reply) > MaxMessageBytes {
+		err = errTooLarge
+	}
+	if err != nil {
+		return frame{kind: frameFailed, body: encodeError(err)}
+	}
+	return frame{kind: frameReply, body: reply}
+}
+
+func refusal(why error) frame { return frame{kind: frameRefused, body: encodeError(why)} }
+
+// spawn runs job on an idle worker or a new one.
+func (s *Server) spawn(job func()) {
+	select {
+	case s.work <- job:
+	default:
+		go s.worker(job)
+	}
+}
+
+func (s *Server) worker(job func()) {
+	for {
+		job()
+		select {
+		case s.idleWorkers <- struct{}{}:
+		default:
+			return
+		}
+		select {
+		case job = <-s.work:
+			<-s.idleWorkers
+		case <-s.open.Done():
+			return
+		}
+	}
+}

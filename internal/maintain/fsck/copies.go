@@ -1,0 +1,109 @@
+package fsck
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/packstore"
+)
+
+var errSilent = errors.New("does not answer")
+
+// checkCopies checks the packs that a proof has yet to reach, side by side.
+func (k *check) checkCopies(ctx context.Context, l *line.Line, p *proof) error {
+	packs := l.Packs[l.PackAt(p.upTo+1):]
+	errs := make([]error, len(packs))
+	var checking sync.WaitGroup
+	for i, pack := range packs {
+		if !p.packs[pack.Name] {
+			k.reading <- struct{}{}
+			checking.Go(func() {
+				defer func() { <-k.reading }()
+				errs[i] = k.checkPack(ctx, l.Name, pack)
+			})
+		}
+	}
+	checking.Wait()
+	for i, pack := range packs {
+		p.packs[pack.Name] = errs[i] == nil
+	}
+	return cmp.Or(errs...)
+}
+
+// checkPack checks each copy of a pack, and leaves a small one at hand for its proof.
+func (k *check) checkPack(ctx context.Context, name line.Name, pack line.Pack) error {
+	ref, at := name.Ref, pack.Location
+	sound, faults := k.verify(ctx, at)
+	// With no sound copy it is in the bucket, or the good blocks of damaged ones may still add up to a whole.
+	var outcome error
+	if sound == 0 || at.Size <= maxFreshPackBytes {
+		outcome = k.packs.readBack(ctx, at)
+	}
+	switch lost, err := k.store.NoteReadBack(ctx, name, pack, outcome); {
+	case lost:
+		k.tally.lostPacks.Add(1)
+		return fmt.Errorf("pack %s is lost, and cannot be read: %s", at.Name, outcome.Error())
+	case errors.Is(err, refdb.ErrOutdated), errors.Is(err, refdb.ErrNoLine):
+		return fmt.Errorf("pack %s has moved: %w", at.Name, packstore.ErrGone)
+	case err != nil:
+		return fmt.Errorf("pack %s cannot be read: %w", at.Name, err)
+	}
+	k.tally.packs.Add(1)
+	k.tally.bytes.Add(at.Size)
+	state := k.catalog.State()
+	zones, minZones := state.Zones(at.Nodes), k.minZones.Of(state, (*cluster.State).MinZones)
+	if at.InBucket() || sound >= state.Replicas && zones >= minZones {
+		return nil
+	}
+	if zones < minZones {
+		faults = append(faults, fmt.Sprintf("its nodes are in %d zones, and should be in %d", zones, minZones))
+	}
+	summary := fmt.Sprintf("pack %s has %d sound copies of %d", at.Name, sound, state.Replicas)
+	k.tally.shortPacks.Add(1)
+	k.tally.warn(ref, strings.Join(append([]string{summary}, faults...), "; "))
+	return nil
+}
+
+// verify has each node that should hold a pack read its copy, and says what is wrong with which.
+func (k *check) verify(ctx context.Context, at packstore.Location) (sound int, faults []string) {
+	errs := make([]error, len(at.Nodes))
+	var asking sync.WaitGroup
+	for i, id := range at.Nodes {
+		asking.Go(func() { errs[i] = k.verifyOn(ctx, id, at) })
+	}
+	asking.Wait()
+	for i, err := range errs {
+		if err == nil {
+			sound++
+			continue
+		}
+		node := k.catalog.State().Nodes[at.Nodes[i]]
+		faults = append(faults, fmt.Sprintf("%s %v", cmp.Or(node.Name, "a former node"), err))
+	}
+	return sound, faults
+}
+
+func (k *check) verifyOn(ctx context.Context, id cluster.NodeID, at packstore.Location) error {
+	if last, ok := k.silent.Load(id); ok && time.Since(last.(time.Time)) < outagePatience {
+		return errSilent
+	}
+	switch err := k.disks.Verify(ctx, id, at); {
+	case err == nil:
+		return nil
+	case errors.Is(err, packstore.ErrGone):
+		return errors.New("has none")
+	case errors.Is(err, packstore.ErrDamaged):
+		return errors.New("has a damaged one")
+	case ctx.Err() == nil:
+		k.silent.Store(id, time.Now()) // so that a hung node does not hold up every pack
+	}
+	return errSilent
+}

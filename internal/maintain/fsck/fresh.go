@@ -1,0 +1,99 @@
+package fsck
+
+import (
+	"bytes"
+	"context"
+	"sync"
+
+	"coppice.dev/coppice/internal/store/packstore"
+)
+
+const (
+	// freshBytes is how much of what it has read a check keeps. Of what it reads back, it keeps only packs
+	// of up to maxFreshPackBytes.
+	freshBytes, maxFreshPackBytes = 64 << 20, 8 << 20
+	// blockOverheadBytes is more than it takes to remember a block, which may be only a few hundred bytes.
+	blockOverheadBytes = 256
+)
+
+// fresh is a Store that keeps the blocks last used: those just read back, for the proofs that follow at
+// once, and those of trunk, which every proof searches. A proof holds one of a few cores, so its waits would
+// set the pace of the whole check. The gateway's cache will not do: once full, it turns away what has been
+// read only once.
+type fresh struct {
+	packstore.Store
+
+	mu sync.Mutex
+	// When young holds half of freshBytes it takes the place of old. A block that is used becomes young.
+	young, old map[blockKey][]byte
+	youngBytes int
+}
+
+type blockKey struct {
+	pack  packstore.Name
+	index int64
+}
+
+func newFresh(store packstore.Store) *fresh {
+	return &fresh{Store: store, young: map[blockKey][]byte{}}
+}
+
+// ReadBlocks implements packstore.Store.
+func (f *fresh) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	if blocks := f.kept(at.Name, first, count); blocks != nil {
+		return blocks, nil
+	}
+	blocks, err := f.Store.ReadBlocks(ctx, at, first, count)
+	if err == nil {
+		f.keep(at.Name, first, blocks)
+	}
+	return blocks, err
+}
+
+// readBack reads all of a pack from storage itself.
+func (f *fresh) readBack(ctx context.Context, at packstore.Location) error {
+	var kept [][]byte
+	err := packstore.ReadBack(ctx, f.Store, at, func(blocks [][]byte) {
+		if at.Size <= maxFreshPackBytes {
+			kept = append(kept, blocks...)
+		}
+	})
+	if err == nil {
+		f.keep(at.Name, 0, kept)
+	}
+	return err
+}
+
+// kept returns nil unless it has all the blocks.
+func (f *fresh) kept(pack packstore.Name, first int64, count int) (blocks [][]byte) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for i := range int64(count) {
+		key := blockKey{pack, first + i}
+		block, ok := f.young[key]
+		if !ok {
+			if block, ok = f.old[key]; !ok {
+				return nil
+			}
+			f.add(key, bytes.Clone(block)) // or it would keep all that was read with it
+		}
+		blocks = append(blocks, block)
+	}
+	return blocks
+}
+
+func (f *fresh) keep(pack packstore.Name, first int64, blocks [][]byte) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for i, block := range blocks {
+		f.add(blockKey{pack, first + int64(i)}, block)
+	}
+}
+
+func (f *fresh) add(key blockKey, block []byte) {
+	if f.youngBytes > freshBytes/2 {
+		f.young, f.old, f.youngBytes = map[blockKey][]byte{}, f.young, 0
+	}
+	f.young[key] = block
+	f.youngBytes += len(block) + blockOverheadBytes
+}

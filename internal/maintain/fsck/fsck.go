@@ -1,0 +1,227 @@
+// Package fsck proves a repository sound while it is in use. It changes nothing but the marks on lost
+// packs, and takes nothing from the gateway's cache of objects.
+//
+// Each line is proved once, however many refs rest on it: every entry is inflated and hashed, and
+// every object that it links to is found within what its root needs. A tip is then closed (I1) if it
+// is within its record's frontier, and that frontier includes the needs of all that it holds. Each
+// copy of each pack is read back from its disk.
+package fsck
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/limit"
+)
+
+const (
+	objectCacheBytes = 128 << 20
+	progressEvery    = time.Second
+	// A ref's check is mostly a few waits in a row, which are long on a busy cluster.
+	refsAtOnce = 128
+	// packsAtOnce leaves pushes half of the connections to a bucket.
+	packsAtOnce = 128
+)
+
+// Each page of refs is twice the last, since one with fewer than refsAtOnce leaves the check waiting for the next.
+const maxRefsPerPage = 1024
+
+var firstRefsPerPage = limit.Of(refsAtOnce, 3)
+
+// Disks checks the copies that pack nodes hold. *nodes.Client is one.
+type Disks interface {
+	Verify(ctx context.Context, id cluster.NodeID, at packstore.Location) error
+}
+
+// Checker checks one repository at a time.
+type Checker struct {
+	store   *objectdb.Store
+	disks   Disks
+	catalog cluster.Catalog
+	turn    chan struct{}
+}
+
+// New returns a Checker of what a store holds.
+func New(store *objectdb.Store, disks Disks, catalog cluster.Catalog) *Checker {
+	return &Checker{store: store, disks: disks, catalog: catalog, turn: make(chan struct{}, 1)}
+}
+
+// check is one run of a Checker.
+type check struct {
+	*Checker
+	repo    *cluster.Repo
+	packs   *fresh
+	history *objectdb.Store
+	tally   tally
+	// proofs holds a *proof for each shared line, and silent each node that has failed to answer.
+	proofs, silent sync.Map
+	// hashing bounds the cores that the check takes from pushes, and reading the packs that it waits for.
+	hashing, reading chan struct{}
+	minZones         cluster.Memo[int]
+	// exhausted is set once an outage has outlasted the check's patience.
+	exhausted atomic.Bool
+}
+
+func (c *Checker) begin(repo *cluster.Repo) *check {
+	packs := newFresh(c.store.Packs)
+	return &check{
+		Checker: c, repo: repo, packs: packs,
+		history: objectdb.NewStore(c.store.Ledger, packs, c.store.Hints, objectCacheBytes),
+		hashing: make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2), reading: make(chan struct{}, packsAtOnce),
+	}
+}
+
+// Check returns what it found in a repository. Meanwhile it calls progress about once a second.
+func (c *Checker) Check(ctx context.Context, repo *cluster.Repo, progress func(Report)) Report {
+	k, done := c.begin(repo), make(chan struct{})
+	go func() {
+		defer close(done)
+		if err := k.run(ctx); err != nil {
+			k.tally.fail("", fmt.Errorf("the check did not finish: %w", err))
+		}
+		if k.tally.lostPacks.Load() > 0 {
+			k.history.Ledger.AwaitCopies(ctx) // From now on, no push that rests on them is acknowledged.
+		}
+	}()
+	for {
+		select {
+		case <-done:
+			return k.tally.report(true)
+		case <-time.After(progressEvery):
+			progress(k.tally.report(false))
+		}
+	}
+}
+
+func (k *check) run(ctx context.Context) error {
+	select {
+	case k.turn <- struct{}{}:
+		defer func() { <-k.turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	var refs errgroup.Group
+	refs.SetLimit(refsAtOnce)
+	defer refs.Wait() //nolint:errcheck // each ref's failure is in the tally
+	var names clashes
+	for after, size := "", firstRefsPerPage; ; size = min(2*size, maxRefsPerPage) {
+		page, err := k.page(ctx, after, size)
+		if err != nil {
+			return err
+		}
+		for _, tip := range page {
+			if k.tally.failures.Load() >= maxFindings {
+				return errors.New("there were too many failures to go on")
+			}
+			if with := names.add(tip.Ref); with != "" {
+				k.checkClash(ctx, with, tip.Ref)
+			}
+			refs.Go(func() error { k.checkRef(ctx, tip.Ref); return nil })
+			after = tip.Ref
+		}
+		if len(page) < size {
+			return k.checkArchives(ctx)
+		}
+	}
+}
+
+// checkArchives checks the copies of the packs that hold the ref log.
+func (k *check) checkArchives(ctx context.Context) error {
+	var archives []*refdb.Record
+	err := k.patiently(ctx, func() error {
+		archives = nil
+		for r, err := range k.history.Ledger.Archives(ctx, k.repo.ID) {
+			if err != nil {
+				return err
+			}
+			if r.Kind == refdb.Archive && len(r.Line.Packs) > 0 {
+				archives = append(archives, r)
+			}
+		}
+		return nil
+	})
+	for _, r := range archives {
+		checked := &proof{packs: map[packstore.Name]bool{}}
+		err := k.onLine(ctx, r, func(_ *objectdb.Reader, open *objectdb.Line) error { return k.checkCopies(ctx, open.Line, checked) })
+		if err != nil && !errors.Is(err, errReclaimed) && ctx.Err() == nil {
+			k.tally.fail(r.Ref(), fmt.Errorf("the ref log: %w", err))
+		}
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+func (k *check) page(ctx context.Context, after string, size int) (page []refdb.Tip, err error) {
+	err = k.patiently(ctx, func() error {
+		page = nil
+		for tip, err := range k.history.Ledger.List(ctx, refstore.Range{Repo: k.repo.ID, After: after, Limit: size}) {
+			if err != nil {
+				return err
+			}
+			page = append(page, tip)
+		}
+		return nil
+	})
+	return page, err
+}
+
+func (k *check) read(ctx context.Context, ref string) (r *refdb.Record, err error) {
+	err = k.patiently(ctx, func() error {
+		r, err = k.history.Ledger.Read(ctx, k.repo.ID, ref)
+		return err
+	})
+	return r, err
+}
+
+func (k *check) checkRef(ctx context.Context, ref string) {
+	r, err := k.read(ctx, ref)
+	if err == nil && r.Exists() {
+		err = k.proveRef(ctx, r)
+	}
+	if k.tally.refs.Add(1); err != nil && !errors.Is(err, errReclaimed) && ctx.Err() == nil {
+		k.tally.fail(ref, err)
+	}
+}
+
+// clashes finds x and x/y among names that come in order. It holds those that start the latest.
+type clashes []string
+
+func (c *clashes) add(name string) (directory string) {
+	for len(*c) > 0 && !strings.HasPrefix(name, (*c)[len(*c)-1]) {
+		*c = (*c)[:len(*c)-1]
+	}
+	for _, earlier := range *c {
+		if name[len(earlier)] == '/' {
+			directory = earlier
+		}
+	}
+	*c = append(*c, name)
+	return directory
+}
+
+// checkClash fails only if the two refs existed at one moment, which a listing does not show.
+func (k *check) checkClash(ctx context.Context, directory, ref string) {
+	var seen [3]*refdb.Record
+	for i, name := range [...]string{directory, ref, directory} {
+		var err error
+		if seen[i], err = k.read(ctx, name); err != nil || !seen[i].Exists() {
+			return
+		}
+	}
+	if seen[0].Line.ID == seen[2].Line.ID {
+		k.tally.fail(ref, fmt.Errorf("%s exists too; delete one of them", directory))
+	}
+}

@@ -1,0 +1,248 @@
+package fsck
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/limit"
+)
+
+// stretchPositions is how many positions of a long line one goroutine proves at a time.
+var stretchPositions = limit.Of[line.Position](2048, 4)
+
+// proof is how far a line has been proved, and which of its packs have had their copies checked.
+type proof struct {
+	mu    sync.Mutex
+	upTo  line.Position
+	packs map[packstore.Name]bool
+	err   error
+	// sound is the last upTo that had no error. Borrowers of that much do not wait for the lock, which on
+	// a busy trunk is always held for some longer proof.
+	sound atomic.Uint64
+}
+
+// proofOf takes the id of a line, or the name of a lost pack for the part of its line that comes before.
+func (k *check) proofOf(key any) *proof {
+	p, _ := k.proofs.LoadOrStore(key, &proof{})
+	return p.(*proof)
+}
+
+func (k *check) proveRef(ctx context.Context, r *refdb.Record) error {
+	if err := k.proveBases(ctx, r); err != nil {
+		return err
+	}
+	p := &proof{}
+	if r.Line.Shared() {
+		p = k.proofOf(r.Line.ID)
+	}
+	p.mu.Lock()
+	err := k.extend(ctx, p, r, 0)
+	p.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	return k.onLine(ctx, r, func(_ *objectdb.Reader, open *objectdb.Line) error {
+		if !within(r.Line.Needs(), open.Needs()) {
+			return errReclaimed
+		}
+		scope, err := closedScope(ctx, open, r.Line.Needs())
+		if err != nil {
+			return err
+		}
+		if _, found, err := scope.FindRoot(ctx, r.Tip); err != nil || found {
+			return err
+		}
+		return fmt.Errorf("the tip %s is not on the ref's line or its bases", r.Tip)
+	})
+}
+
+// proveBases proves a line's bases, and theirs. Ranks fall at each step, so no two wait for each other.
+func (k *check) proveBases(ctx context.Context, r *refdb.Record) error {
+	for _, base := range r.Line.Bases {
+		if r.Line.Shared() && base.Rank >= r.Line.Rank {
+			return fmt.Errorf("its base on %s is not of a lower rank", base.Ref)
+		}
+		err := k.proveBase(ctx, base)
+		if err != nil && k.provePrefix(ctx, base) {
+			continue
+		}
+		if errors.Is(err, refdb.ErrNoLine) || errors.Is(err, errReclaimed) {
+			now, failure := k.line(ctx, r.Line.Name)
+			if errors.Is(failure, refdb.ErrNoLine) || failure == nil && now.Line.Needs().At(base.ID) < base.Position {
+				return errReclaimed
+			}
+			err = errors.New("that line no longer exists, or is too short")
+		}
+		if err != nil {
+			return fmt.Errorf("its base on %s: %w", base.Ref, err)
+		}
+	}
+	return nil
+}
+
+func (k *check) proveBase(ctx context.Context, base line.Base) error {
+	p := k.proofOf(base.ID)
+	if p.sound.Load() >= uint64(base.Position) {
+		return nil
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.upTo >= base.Position || p.err != nil {
+		return p.err
+	}
+	for {
+		r, err := k.line(ctx, base.Name)
+		switch {
+		case err != nil:
+			return err
+		case r.Line.Rank != base.Rank:
+			return fmt.Errorf("that line has rank %d, and should have rank %d", r.Line.Rank, base.Rank)
+		case r.Line.Len() < base.Position:
+			return refdb.ErrNoLine
+		}
+		if err = k.proveBases(ctx, r); err == nil {
+			return k.extend(ctx, p, r, base.Position)
+		} else if !errors.Is(err, errReclaimed) { // or else the line has just been cut, and needs less
+			return err
+		}
+	}
+}
+
+// provePrefix reports whether a base is sound, though a later part of its line is lost.
+func (k *check) provePrefix(ctx context.Context, base line.Base) bool {
+	r, err := k.line(ctx, base.Name)
+	if err != nil || r.Line.FirstLost() == nil || r.Line.Intact(base.Position) != nil || k.proveBases(ctx, r) != nil {
+		return false
+	}
+	lost, prefix := r.Line.FirstLost()[0], *r
+	prefix.Line = new(*r.Line)
+	prefix.Line.Packs = r.Line.Packs[:r.Line.PackAt(lost.Last)]
+	prefix.Line.Hidden = lost.After - min(lost.After, r.Line.Visible())
+	p := k.proofOf(lost.Name)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return k.extend(ctx, p, &prefix, base.Position) == nil
+}
+
+// extend carries a proof, which the caller has locked, to the end of a record's line. It leaves out what
+// is hidden, or comes to be, unless that is borrowed.
+func (k *check) extend(ctx context.Context, p *proof, r *refdb.Record, borrowed line.Position) error {
+	end := max(r.Line.Visible(), borrowed)
+	if p.err != nil || p.upTo >= end {
+		return p.err
+	}
+	if p.packs == nil {
+		p.packs = map[packstore.Name]bool{}
+	}
+	p.err = k.onLine(ctx, r, func(_ *objectdb.Reader, open *objectdb.Line) error {
+		return k.checkCopies(ctx, open.Line, p)
+	})
+	if p.err != nil {
+		return p.err
+	}
+	stretches, ctx := errgroup.WithContext(ctx)
+	for after := p.upTo; after < end && ctx.Err() == nil; after += stretchPositions {
+		k.hashing <- struct{}{}
+		stretches.Go(func() error {
+			defer func() { <-k.hashing }()
+			return k.proveStretch(ctx, r, after, min(after+stretchPositions, end), borrowed)
+		})
+	}
+	if p.upTo, p.err = end, stretches.Wait(); p.err == nil {
+		p.sound.Store(uint64(p.upTo))
+	}
+	return p.err
+}
+
+func (k *check) proveStretch(ctx context.Context, r *refdb.Record, after, last, borrowed line.Position) error {
+	return k.onLine(ctx, r, func(reader *objectdb.Reader, open *objectdb.Line) error {
+		last = min(last, max(open.Visible(), borrowed), open.Len())
+		var before line.Frontier
+		if after > 0 && after < last {
+			root, err := open.Root(ctx, after)
+			if err != nil {
+				return err
+			}
+			before = root.Needs
+		}
+		for ; after < last; after++ {
+			root, err := open.Root(ctx, after+1)
+			if err == nil {
+				err = k.proveRoot(ctx, reader, root, before)
+			}
+			if err != nil {
+				return fmt.Errorf("position %d: %w", after+1, err)
+			}
+			before = root.Needs
+		}
+		return nil
+	})
+}
+
+// proveRoot proves one position, given what the one before it needs.
+func (k *check) proveRoot(ctx context.Context, reader *objectdb.Reader, root objectdb.Root, before line.Frontier) error {
+	if root.Needs.At(root.Line.ID) != root.Position || !within(before, root.Needs) ||
+		root.Position <= root.Line.Visible() && !within(root.Needs, root.Line.Needs()) {
+		return fmt.Errorf("what %s needs does not fit its line", root.ID)
+	}
+	scope, err := closedScope(ctx, root.Line, root.Needs)
+	if err != nil {
+		return err
+	}
+	p, err := root.Line.Pack(ctx, root.Line.PackAt(root.Position))
+	if err != nil {
+		return err
+	}
+	extent, err := p.Extent(ctx, root.Position-1, root.Position)
+	if err != nil {
+		return err
+	}
+	w := walker{reader: reader, root: root, scope: scope}
+	onPrevious := 0
+	for e, err := range p.Entries(ctx, extent) {
+		if err == nil {
+			err = w.prove(ctx, objectdb.Entry{Entry: e, Line: root.Line, Pack: p})
+		}
+		if err != nil {
+			return err
+		}
+		if e.OnPrevious {
+			onPrevious++
+		}
+	}
+	k.tally.objects.Add(int64(extent.Count()))
+	return w.proveFlags(ctx, p, int(extent.Count()), onPrevious)
+}
+
+// closedScope returns what a frontier holds, and fails unless the frontier includes all that it needs.
+// Needs only grow along a line, so the last root of each span speaks for the rest.
+func closedScope(ctx context.Context, l *objectdb.Line, f line.Frontier) (objectdb.Scope, error) {
+	scope, err := l.Within(ctx, f)
+	for _, span := range scope {
+		if span.Last == 0 {
+			continue
+		}
+		root, err := span.Line.Root(ctx, span.Last)
+		if err != nil {
+			return nil, err
+		}
+		if !within(root.Needs, f) {
+			return nil, fmt.Errorf("%s on %s needs more than the bases give", root.ID, span.Line.Ref)
+		}
+	}
+	return scope, err
+}
+
+func within(inner, outer line.Frontier) bool {
+	return !slices.ContainsFunc(inner, func(m line.Mark) bool { return !outer.Includes(m) })
+}

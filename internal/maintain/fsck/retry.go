@@ -1,0 +1,76 @@
+package fsck
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+const (
+	// outagePatience outlasts an election, so that a check may be run straight after a fault.
+	outagePatience = 30 * time.Second
+	retryEvery     = 250 * time.Millisecond
+	// maxRestarts is how often a step starts again because a pack was merged away under it.
+	maxRestarts = 16
+)
+
+// errReclaimed means that a line was deleted and reclaimed during the check, and so needs no proof.
+var errReclaimed = errors.New("the line has been reclaimed")
+
+// patiently repeats a step while it fails for want of a shard or a node.
+func (k *check) patiently(ctx context.Context, step func() error) error {
+	for began := time.Now(); ; {
+		err := step()
+		outage := errors.Is(err, refstore.ErrUnavailable) || errors.Is(err, refstore.ErrBusy) ||
+			errors.Is(err, packstore.ErrUnavailable) && !errors.Is(err, packstore.ErrDamaged) && !packstore.NoCopy(err)
+		if !outage || k.exhausted.Load() {
+			return err
+		}
+		if time.Since(began) > outagePatience {
+			k.exhausted.Store(true)
+		}
+		if !wait.For(ctx, retryEvery) {
+			return ctx.Err()
+		}
+	}
+}
+
+// onLine does a step on a record's line. A check outlasts the grace period, so if a pack cannot be
+// read it starts again from fresh records. The line may then end elsewhere, but its positions never change.
+func (k *check) onLine(ctx context.Context, r *refdb.Record, step func(*objectdb.Reader, *objectdb.Line) error) error {
+	reader, fresh := k.history.NewReader(k.repo), true
+	attempt := func() error {
+		if !fresh {
+			reader.Restart()
+			again, err := k.history.Ledger.Line(ctx, k.repo.ID, r.Line.Name)
+			if errors.Is(err, refdb.ErrNoLine) {
+				return errReclaimed
+			} else if err != nil {
+				return err
+			}
+			r = again
+		}
+		fresh = false
+		return step(reader, reader.Open(r.Line))
+	}
+	for restarts := 0; ; restarts++ {
+		if err := k.patiently(ctx, attempt); !errors.Is(err, packstore.ErrGone) || restarts == maxRestarts {
+			return err
+		}
+	}
+}
+
+func (k *check) line(ctx context.Context, name line.Name) (r *refdb.Record, err error) {
+	err = k.patiently(ctx, func() error {
+		r, err = k.history.Ledger.Line(ctx, k.repo.ID, name)
+		return err
+	})
+	return r, err
+}

@@ -1,0 +1,125 @@
+package fsck
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/packstore"
+)
+
+// trip is how long a read of the bucket takes, on the fake clock of package synctest.
+const trip = time.Minute
+
+type farBucket struct{ *packstore.Memory }
+
+func (b farBucket) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	time.Sleep(trip)
+	return b.Memory.ReadBlocks(ctx, at, first, count)
+}
+
+// grow pushes commits to a ref, each in a pack of its own, and returns the last.
+func grow(c *pushtest.Cluster, client *pushtest.Client, ref string, tip object.ID, commits int) object.ID {
+	for i := range commits {
+		next := client.Commit(pushtest.Files{"file": pushtest.Text(fmt.Sprint(ref, i))}, tip)
+		c.Push(ref, next, client.Pack(next, tip))
+		tip = next
+	}
+	return tip
+}
+
+func TestThePacksOfALineAreReadOnceAndSideBySide(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, client := pushtest.NewCluster(t), pushtest.NewClient()
+		root := client.Commit(pushtest.Files{"file": "first"})
+		c.Push(pushtest.Trunk, root, client.Pack(root))
+		grow(c, client, pushtest.Trunk, root, 20)
+		before, began := c.Packs.Counts(), time.Now()
+		report := run(t, c.Gateway(c.Refs, farBucket{c.Packs}))
+		reads, trips := c.Packs.Counts().Reads-before.Reads, time.Since(began)/trip
+		if !report.OK || report.Packs != 21 || reads != 21 || trips != 1 {
+			t.Errorf("%d reads, %d in a row, and the report is %+v", reads, trips, report)
+		}
+	})
+}
+
+func TestAPackThatOnlyTheCacheHasIsAFailure(t *testing.T) {
+	c := sample(t)
+	cache, err := packstore.NewCache(c.Packs, packstore.CacheConfig{MemoryBytes: 64 << 20})
+	if err != nil {
+		t.Fatal(err)
+	}
+	at := c.Record(topic).Locations()[0]
+	if _, err := cache.ReadBlocks(t.Context(), at, 0, int(at.Blocks())); err != nil {
+		t.Fatal(err)
+	}
+	c.Packs.Delete(t.Context(), at)
+	if report := run(t, c.Gateway(c.Refs, cache)); report.OK || !strings.Contains(report.Failures[0].Message, "cannot be read") {
+		t.Errorf("the report is %+v", report)
+	}
+}
+
+func TestABorrowerDoesNotWaitForTheProofOfLaterTrunkCommits(t *testing.T) {
+	c := sample(t)
+	k := New(c.Store, nil, c).begin(c.Repo)
+	if err := k.proveRef(t.Context(), c.Record(pushtest.Trunk)); err != nil {
+		t.Fatal(err)
+	}
+	extending := k.proofOf(c.Record(pushtest.Trunk).Line.ID)
+	extending.mu.Lock()
+	defer extending.mu.Unlock()
+	if err := k.proveRef(t.Context(), c.Record(topic)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestBranchesDoNotEachWaitForPacksThatTrunkGainedDuringTheCheck(t *testing.T) {
+	c, client := pushtest.NewCluster(t), pushtest.NewClient()
+	root := client.Commit(pushtest.Files{"file": "first"})
+	c.Push(pushtest.Trunk, root, client.Pack(root))
+	const branches = 20
+	for i := range branches {
+		grow(c, client, fmt.Sprint("refs/heads/topic", i), root, 1)
+	}
+	// Trunk counts as proved, but its pack has not been read, as when it is the result of a later merge.
+	k := New(c.Store, nil, c).begin(c.Repo)
+	trunk := c.Record(pushtest.Trunk).Line
+	k.proofOf(trunk.ID).sound.Store(uint64(trunk.Len()))
+	before := c.Packs.Counts().Reads
+	for i := range branches {
+		if err := k.proveRef(t.Context(), c.Record(fmt.Sprint("refs/heads/topic", i))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if reads := c.Packs.Counts().Reads - before; reads != branches+1 {
+		t.Errorf("%d reads for %d packs", reads, branches+1)
+	}
+}
+
+func TestEveryRefIsCheckedOnceWhereverAPageEnds(t *testing.T) {
+	defer func(usual int) { firstRefsPerPage = usual }(firstRefsPerPage)
+	firstRefsPerPage = 2
+	c, client := pushtest.NewCluster(t), pushtest.NewClient()
+	root := client.Commit(pushtest.Files{"file": "first"})
+	c.Push(pushtest.Trunk, root, client.Pack(root))
+	// Pages hold 2, 4, 8 and 16 refs. One that is full calls for another.
+	for refs, pages := range []int{1: 1, 2: 2, 5: 2, 6: 3, 13: 3, 14: 4, 15: 4} {
+		if refs > 1 {
+			c.Push(fmt.Sprint("refs/heads/topic", refs), root, nil)
+		}
+		if pages == 0 {
+			continue
+		}
+		before := c.Refs.Counts().Lists
+		report := run(t, c)
+		const archiveLists = 1
+		if lists := c.Refs.Counts().Lists - before - archiveLists; !report.OK || report.Refs != int64(refs) || lists != pages {
+			t.Errorf("%d refs took %d pages, and the report is %+v", refs, lists, report)
+		}
+	}
+}

@@ -1,0 +1,262 @@
+package mend_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/maintain/fsck"
+	"coppice.dev/coppice/internal/maintain/mend"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+)
+
+const trunk = pushtest.Trunk
+
+type world struct {
+	*pushtest.Cluster
+	t      *testing.T
+	client *pushtest.Client
+	tips   map[string]object.ID
+	// published is the commits that trunk reaches.
+	published []object.ID
+	commits   int
+}
+
+func newWorld(t *testing.T) *world {
+	w := &world{Cluster: pushtest.NewCluster(t), t: t, client: pushtest.NewClient(), tips: map[string]object.ID{}}
+	w.push(trunk, w.commit())
+	return w
+}
+
+// commit changes one of a few files to one of a few texts, so that objects recur.
+func (w *world) commit(parents ...object.ID) object.ID {
+	w.commits++
+	return w.client.Commit(pushtest.Files{
+		fmt.Sprint("dir", w.commits%3, "/file"): pushtest.Text(w.commits % 7), "serial": pushtest.Text(w.commits),
+	}, parents...)
+}
+
+func (w *world) try(ref string, tip object.ID) error {
+	var haves []object.ID
+	for _, ref := range []string{trunk, ref} {
+		if id, ok := w.tips[ref]; ok {
+			haves = append(haves, id)
+		}
+	}
+	return w.Try(ref, tip, w.client.Pack(tip, haves...))
+}
+
+func (w *world) push(ref string, tip object.ID) {
+	w.t.Helper()
+	if err := w.try(ref, tip); err != nil {
+		w.t.Fatalf("push to %s: %v", ref, err)
+	}
+	if w.tips[ref] = tip; ref == trunk {
+		w.published = slices.DeleteFunc(w.client.Reachable(tip), func(id object.ID) bool {
+			return w.client.Object(id).Type != object.TypeCommit
+		})
+	}
+}
+
+// grow makes a history with merges in both directions, and branches from all over it.
+func (w *world) grow(random *rand.Rand, steps int) {
+	for range steps {
+		old, branch := w.published[random.IntN(len(w.published))], fmt.Sprint("refs/heads/b", random.IntN(12))
+		switch tip, exists := w.tips[branch]; random.IntN(6) {
+		case 0:
+			w.push(trunk, w.commit(w.tips[trunk]))
+		case 1:
+			w.push(trunk, w.commit(w.tips[trunk], w.commit(w.commit(old))))
+		case 2: // as `git pull` merges
+			w.push(trunk, w.commit(w.commit(w.commit(old)), w.tips[trunk]))
+		case 3:
+			w.push(fmt.Sprint("refs/tags/t", len(w.tips)), old)
+		case 4:
+			if exists {
+				w.push(branch, w.commit(tip, w.tips[trunk]))
+				w.push(trunk, w.commit(w.tips[trunk], w.commit(tip)))
+			}
+		default:
+			if exists {
+				old = tip
+			}
+			w.push(branch, w.commit(old))
+		}
+	}
+}
+
+// check runs fsck on a gateway with nothing cached.
+func (w *world) check() fsck.Report {
+	return fsck.New(w.Gateway(w.Refs, w.Packs).Store, nil, w).Check(w.t.Context(), w.Repo, func(fsck.Report) {})
+}
+
+func (w *world) lose(packs ...line.Pack) {
+	for _, k := range packs {
+		w.Packs.Delete(w.t.Context(), k.Location)
+	}
+	if report := w.check(); report.OK || report.LostPacks == 0 {
+		w.t.Fatalf("fsck says %+v", report)
+	}
+}
+
+// mend does as the command does.
+func (w *world) mend() error {
+	ctx, mender := w.t.Context(), mend.New(w.Gateway(w.Refs, w.Packs).Store, w.t.TempDir())
+	for !w.check().OK {
+		lines, err := mender.Damaged(ctx, w.Repo)
+		if len(lines) == 0 {
+			return errors.Join(err, fmt.Errorf("nothing is known to be lost, and fsck says %+v", w.check().Failures))
+		}
+		wanted, err := mender.Wanted(ctx, w.Repo, lines[0].Line.Name)
+		if err != nil {
+			return err
+		}
+		had, wants := w.client.Reachable(wanted.Haves...), append(wanted.Wants, wanted.Extras...)
+		ids := slices.DeleteFunc(w.client.Reachable(wants...), func(id object.ID) bool { return slices.Contains(had, id) })
+		if _, err := mender.Mend(ctx, w.Repo, lines[0].Line.Name, bytes.NewReader(w.client.PackOf(ids...))); err != nil {
+			return fmt.Errorf("%s: %w", lines[0].Ref(), err)
+		}
+	}
+	return nil
+}
+
+// expectSound checks what fsck does not: that no line holds an object twice, and that each root reaches all
+// that it is said to cover.
+func (w *world) expectSound() {
+	w.t.Helper()
+	ctx, reader := w.t.Context(), w.Gateway(w.Refs, w.Packs).Store.NewReader(w.Repo)
+	held := map[line.ID]map[object.ID]line.Position{}
+	covers := map[object.ID]line.Frontier{}
+	for ref, tip := range w.tips {
+		r := w.Record(ref)
+		if w.Check(w.client, ref); r.Tip != tip {
+			w.t.Fatalf("%s has moved", ref)
+		}
+		l := reader.Open(r.Line)
+		held[l.ID] = map[object.ID]line.Position{}
+		for at := line.Position(1); at <= l.Len(); at++ {
+			root, _ := l.Root(ctx, at)
+			covers[root.ID] = covers[root.ID].Join(root.Covers)
+			p, _ := l.Pack(ctx, l.PackAt(at))
+			extent, _ := p.Extent(ctx, at-1, at)
+			for e := range p.Entries(ctx, extent) {
+				if held[l.ID][e.ID] != 0 {
+					w.t.Fatalf("%s holds %s twice", ref, e.ID)
+				}
+				held[l.ID][e.ID] = at
+			}
+		}
+	}
+	for root, frontier := range covers {
+		reached := map[object.ID]bool{}
+		for _, id := range w.client.Reachable(root) {
+			reached[id] = true
+		}
+		for _, mark := range frontier {
+			for id, at := range held[mark.Line] {
+				if at <= mark.Position && !reached[id] {
+					w.t.Fatalf("%s covers position %d, and does not reach %s at %d", root, mark.Position, id, at)
+				}
+			}
+		}
+	}
+}
+
+func TestAnyRunOfAnyLineIsMendedInPlace(t *testing.T) {
+	t.Parallel()
+	count := uint64(30)
+	if os.Getenv("COPPICE_LONG") != "" {
+		count = 3000
+	}
+	seeds := []uint64{189, 351} // Few histories have a loan that comes too late, and these do.
+	for seed := range count {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				w, random := newWorld(t), rand.New(rand.NewPCG(seed, 0))
+				w.grow(random, 30)
+				refs := slices.Sorted(maps.Keys(w.tips))
+				var lost []line.Pack
+				for _, ref := range []string{trunk, trunk, refs[random.IntN(len(refs))]}[seed%3:][:1+seed%3%2] {
+					if packs := w.Record(ref).Line.Packs; len(packs) > 0 {
+						first := random.IntN(len(packs))
+						lost = append(lost, packs[first:first+1+random.IntN(len(packs)-first)]...)
+					}
+				}
+				if len(lost) == 0 || seed%10 == 0 { // as if the bucket were emptied
+					for _, ref := range refs {
+						lost = append(lost, w.Record(ref).Line.Packs...)
+					}
+				}
+				w.lose(lost...)
+				if err := w.mend(); err != nil {
+					t.Fatal(err)
+				}
+				w.expectSound()
+				w.Cluster = w.Gateway(w.Refs, w.Packs)
+				w.grow(random, 5)
+				w.expectSound()
+			})
+		})
+	}
+}
+
+func TestNoPushRestsOnALostPack(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		first := w.tips[trunk]
+		w.push("refs/heads/private", w.commit(first))
+		for range 3 {
+			w.push(trunk, w.commit(w.tips[trunk]))
+		}
+		for _, ref := range []string{"refs/heads/private", trunk} {
+			w.push(ref, w.commit(w.tips[ref]))
+		}
+		w.lose(w.Record("refs/heads/private").Line.Packs[0])
+		w.lose(w.Record(trunk).Line.Packs[1])
+
+		for ref, tip := range map[string]object.ID{
+			trunk: w.commit(w.tips[trunk]), "refs/heads/private": w.commit(w.tips["refs/heads/private"]),
+			"refs/heads/again": w.tips[trunk], "refs/heads/topic": w.commit(w.tips[trunk]),
+		} {
+			if err := w.try(ref, tip); !errors.Is(err, line.ErrLost) {
+				t.Errorf("a push to %s gave %v", ref, err)
+			}
+		}
+		below := w.commit(first)
+		w.Push("refs/heads/below", below, w.client.Pack(below, first))
+
+		// With no clone to mend it from, a ref can be forced back to what has survived.
+		w.push("refs/heads/private", first)
+		w.push(trunk, first)
+		if report := w.check(); !report.OK {
+			t.Errorf("fsck says %+v", report)
+		}
+	})
+}
+
+func TestAnIncompleteCloneChangesNothing(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		l := w.Record(trunk).Line
+		w.lose(l.Packs...)
+		justTheCommit := bytes.NewReader(w.client.PackOf(w.tips[trunk]))
+		_, err := mend.New(w.Store, t.TempDir()).Mend(t.Context(), w.Repo, l.Name, justTheCommit)
+		if !errors.Is(err, mend.ErrCannot) || w.Record(trunk).Line.FirstLost() == nil {
+			t.Errorf("got %v", err)
+		}
+	})
+}

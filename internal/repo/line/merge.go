@@ -1,0 +1,98 @@
+package line
+
+import "coppice.dev/coppice/internal/support/limit"
+
+// A line's packs are a head, which ends with its last large pack, and a tail of small ones. The two
+// are merged apart, so that a merge that takes minutes neither delays nor collides with the quick
+// ones that keep up with pushes.
+const (
+	// MaxPacks bounds a line, and so its record (I7). Pushes uphold it when workers do not.
+	MaxPacks = 64
+
+	// growth is how many times larger than its largest part a merged pack should be. A byte is
+	// then written about log(line size / push size) / log(growth) times.
+	growth = 6
+	// packOverheadBytes is what it costs to open a pack at all, counted as bytes.
+	packOverheadBytes = 4 << 10
+	// maxMergeBytes bounds the time and the spare space that one merge needs.
+	maxMergeBytes = 64 << 30
+
+	// overflowPacks leaves room under MaxPacks for a tail to grow while a head is merged.
+	overflowPacks = MaxPacks - growth - 2
+)
+
+// LargePackBytes is the size from which a pack belongs to the head.
+var LargePackBytes = limit.Of[int64](4<<20, 8<<10)
+
+// budget is how many packs a part of a line may have. Uneven sizes can leave no run that grows
+// enough, so from easy packs on less growth will do, and at full any will.
+type budget struct{ easy, full int }
+
+var (
+	headBudget = budget{easy: 20, full: 36}
+	tailBudget = budget{easy: 12, full: 22}
+	noBudget   = budget{easy: 0, full: 1}
+)
+
+// Head returns the packs up to the last large one.
+func (l *Line) Head() []Pack {
+	end := len(l.Packs)
+	for end > 0 && l.Packs[end-1].Size < LargePackBytes {
+		end--
+	}
+	return l.Packs[:end]
+}
+
+// Tail returns the packs after the last large one.
+func (l *Line) Tail() []Pack { return l.Packs[len(l.Head()):] }
+
+// HeadMerge returns the run of the head that is due to be merged, or nil.
+func (l *Line) HeadMerge() []Pack { return headBudget.choose(l.Head()) }
+
+// TailMerge returns the run of the tail that is due to be merged, or nil.
+func (l *Line) TailMerge() []Pack { return tailBudget.choose(l.Tail()) }
+
+// choose returns the run that would grow the most, if that is enough.
+func (b budget) choose(packs []Pack) (best []Pack) {
+	if len(packs) < growth {
+		return nil
+	}
+	pressure := float64(min(max(len(packs), b.easy), b.full)-b.easy) / float64(b.full-b.easy)
+	enough := growth - (growth-1)*pressure
+	for first := range packs {
+		var total, largest int64
+		for last := first; last < len(packs); last++ {
+			weight := packs[last].Size + packOverheadBytes
+			if total, largest = total+weight, max(largest, weight); total > maxMergeBytes {
+				break
+			}
+			if grows := float64(total) / float64(largest); last > first && grows >= enough {
+				best, enough = packs[first:last+1], grows
+			}
+		}
+	}
+	return best
+}
+
+// Overflow returns nil unless the line is near MaxPacks, and then a run to merge. It is of the tail
+// if that is long enough to be worth it, so that it seldom takes long. It leaves out the bucket's packs and
+// lost ones if it can, so that the line stays bounded whatever has become of those.
+func (l *Line) Overflow() []Pack {
+	if len(l.Packs) < overflowPacks {
+		return nil
+	}
+	for _, part := range [][]Pack{l.Newest(true).Tail(), l.Newest(true).Packs, l.Newest(false).Tail()} {
+		if len(part) >= growth {
+			return noBudget.choose(part)
+		}
+	}
+	return noBudget.choose(l.Head())
+}
+
+// Size is the number of bytes in some packs.
+func Size(packs []Pack) (bytes int64) {
+	for _, k := range packs {
+		bytes += k.Size
+	}
+	return bytes
+}

@@ -1,0 +1,42 @@
+package objectdb
+
+import (
+	"context"
+	"log/slog"
+
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/store/packstore"
+)
+
+// NoteReadBack takes the outcome of reading all of a pack, and has its record say whether it is lost. It
+// returns any outcome that shows neither. A pack is deleted only after its line has let it go (I5), so one
+// that had no copy, and that its line names afterwards, was not merely reclaimed.
+func (s *Store) NoteReadBack(ctx context.Context, name line.Name, k line.Pack, outcome error) (lost bool, _ error) {
+	lost = packstore.NoCopy(outcome)
+	if outcome != nil && !lost {
+		return false, outcome
+	}
+	if lost == k.Lost {
+		return lost, nil
+	}
+	if err := s.Ledger.SetLost(ctx, name, k, lost); err != nil {
+		return false, err
+	}
+	if lost {
+		slog.ErrorContext(ctx, "a pack is lost; `coppice mend` rebuilds it from a clone", "ref", name.Ref, "error", outcome)
+	}
+	return lost, nil
+}
+
+// Intact fails with line.ErrLost if any of the scope is in a pack that is known to be lost.
+func (s Scope) Intact() error {
+	for _, span := range s {
+		if err := span.Line.Intact(span.Last); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// skips reports whether a search passes over one of the line's packs.
+func (l *Line) skips(index int) bool { return l.reader.SkipLost && l.Packs[index].Lost }

@@ -1,0 +1,192 @@
+package objectdb
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/pack"
+	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/internal/support/limit"
+)
+
+// cacheOverheadBytes is what the cache spends on each object besides its content.
+const cacheOverheadBytes = 160
+
+// MaxCachedObjectBytes is the size of the largest object that is kept inflated, but for a few wide trees.
+var MaxCachedObjectBytes = limit.Of[int64](2<<20, 1<<10)
+
+// Object is the content of a stored object, which no one may change.
+type Object struct {
+	Type object.Type
+	Data []byte
+	// Depth and Position are those of the entry it was read from or written to. Another line's copy
+	// may differ.
+	Depth    uint8
+	Position line.Position
+	// Vouched is when a push last stored the object or found it on a line. It is zero if none has.
+	Vouched time.Time
+}
+
+type objectKey struct {
+	repo cluster.RepoID
+	id   object.ID
+}
+
+// Cached returns an object if it is at hand. That says nothing of which lines hold it.
+func (r *Reader) Cached(id object.ID) (Object, bool) {
+	return r.objects.get(objectKey{r.Repo.ID, id})
+}
+
+// Cache keeps an object that has been checked and stored, for the next push to build on.
+func (r *Reader) Cache(id object.ID, o Object) {
+	r.objects.put(objectKey{r.Repo.ID, id}, o)
+}
+
+// Entry is a stored entry, and where it was found.
+type Entry struct {
+	pack.Entry
+	Line *Line
+	Pack *pack.Reader
+}
+
+// Copy writes the entry as it is stored, which is as a packfile would hold it.
+func (e Entry) Copy(ctx context.Context, w io.Writer) error {
+	return e.Pack.Copy(ctx, w, e.Offset, e.End)
+}
+
+// Base returns the id of the object that the entry is a delta against, or zero if it is whole.
+func (e Entry) Base(ctx context.Context) (object.ID, error) {
+	if e.Depth == 0 {
+		return object.ID{}, nil
+	}
+	start, err := e.Pack.Bytes(ctx, e.Offset, min(e.End, e.Offset+packfile.MaxHeaderBytes))
+	if err != nil {
+		return object.ID{}, err
+	}
+	header, _, err := packfile.ParseHeader(start)
+	return header.Base, err
+}
+
+// FindBase returns the entry of the object that e is a delta against. A line may repeat an object of
+// its bases, even as a delta against e, so only what was written before e will do.
+func (e Entry) FindBase(ctx context.Context, id object.ID) (Entry, error) {
+	base, found, err := Scope{{Line: e.Line, Last: e.Position}}.findBase(ctx, e, id)
+	if err != nil || found && (base.Position < e.Position || base.Offset < e.Offset) {
+		return base, err
+	}
+	scope, err := e.needed(ctx)
+	if err != nil {
+		return Entry{}, err
+	}
+	if base, found, err = scope[1:].findBase(ctx, e, id); err == nil && !found {
+		err = fmt.Errorf("%w: base %s of %s is missing", pack.ErrDamaged, id, e.ID)
+	}
+	return base, err
+}
+
+// needed returns a scope that includes all that the entry may rest on.
+func (e Entry) needed(ctx context.Context) (Scope, error) {
+	if e.Position <= e.Line.Visible() {
+		return e.Line.Closure(ctx)
+	}
+	root, err := e.Line.Root(ctx, e.Position) // a slow writer borrowed it just as it was hidden
+	if err != nil {
+		return nil, err
+	}
+	return root.Closure(ctx)
+}
+
+// findBase looks where the delta says that its base was, before it searches.
+func (s Scope) findBase(ctx context.Context, delta Entry, id object.ID) (Entry, bool, error) {
+	for i, span := range s {
+		if at := delta.BaseAt; at > span.After && at <= span.Last {
+			p, err := span.Line.Pack(ctx, span.Line.PackAt(at))
+			if err != nil {
+				return Entry{}, false, err
+			}
+			if e, found, err := p.FindEntryAt(ctx, id, delta.Type, at); found || err != nil {
+				return Entry{e, span.Line, p}, found, err
+			}
+		}
+		if e, found, err := s[i:i+1].FindEntry(ctx, id); found || err != nil {
+			return e, found, err
+		}
+	}
+	return Entry{}, false, nil
+}
+
+// On returns the entry as another Reader would have found it, for use on that Reader's goroutine.
+func (e Entry) On(ctx context.Context, r *Reader) (Entry, error) {
+	l := &Line{Line: e.Line.Line, reader: r, packs: make([]*pack.Reader, len(e.Line.Packs))}
+	p, err := l.Pack(ctx, l.PackAt(e.Position))
+	return Entry{e.Entry, l, p}, err
+}
+
+// Reopen is On for many entries, which it changes in place.
+func Reopen(ctx context.Context, r *Reader, entries []Entry) (err error) {
+	var from, to Entry
+	for i, e := range entries {
+		if e.Pack != from.Pack {
+			if to, err = e.On(ctx, r); err != nil {
+				return err
+			}
+			from = e
+		}
+		entries[i].Line, entries[i].Pack = to.Line, to.Pack
+	}
+	return nil
+}
+
+// Object returns the content of an object that the caller knows the scope to hold. It does not prove
+// that it does: the answer may come from the cache.
+func (s Scope) Object(ctx context.Context, id object.ID) (Object, error) {
+	if len(s) > 0 {
+		if o, ok := s[0].Line.reader.Cached(id); ok {
+			return o, budget.Work(ctx, len(o.Data)/copiesPerInflation+budget.StepBytes)
+		}
+	}
+	e, err := s.Entry(ctx, id)
+	if err != nil {
+		return Object{}, err
+	}
+	return e.Object(ctx)
+}
+
+// Entry returns the entry of an object that the caller knows the scope to hold.
+func (s Scope) Entry(ctx context.Context, id object.ID) (Entry, error) {
+	e, found, err := s.FindEntry(ctx, id)
+	if err == nil && !found {
+		err = fmt.Errorf("%w: object %s is missing", pack.ErrDamaged, id)
+	}
+	return e, err
+}
+
+// Load is Object for a caller who works on the content for a while, and then releases its length from the budget.
+func (s Scope) Load(ctx context.Context, id object.ID) ([]byte, error) {
+	if len(s) > 0 {
+		if o, ok := s[0].Line.reader.Cached(id); ok {
+			return budget.Load(ctx, int64(len(o.Data)), func() ([]byte, error) {
+				return o.Data, budget.Work(ctx, len(o.Data)/copiesPerInflation+budget.StepBytes)
+			})
+		}
+	}
+	e, err := s.Entry(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return e.Load(ctx)
+}
+
+// Load is Object for a caller who works on the content for a while, and then releases its length from the budget.
+func (e Entry) Load(ctx context.Context) ([]byte, error) {
+	return budget.Load(ctx, e.Size, func() ([]byte, error) {
+		o, err := e.Object(ctx)
+		return o.Data, err
+	})
+}

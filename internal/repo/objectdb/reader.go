@@ -1,0 +1,163 @@
+// Package objectdb finds and reads what lines hold: roots, entries and the contents of objects. All
+// that it returns was reached from a record (I4).
+package objectdb
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/maypok86/otter/v2"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/repo/checkout"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/pack"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/budget"
+)
+
+// Store is the three stores of a cluster, and a cache of objects. It is safe for concurrent use.
+type Store struct {
+	Ledger *refdb.Ledger
+	Packs  packstore.Store
+	Hints  index.Store
+	// Nudge, if set, tells a worker that a line has packs to merge. It must not block.
+	Nudge func(cluster.RepoID, line.Name)
+	// Checkouts, if set, shortens chains of deltas.
+	Checkouts *checkout.Cache
+
+	// shortening holds a channel for each merge that Tidy has begun, by its first pack. It is closed at the end.
+	shortening sync.Map
+	objects    *objectCache
+	outlines   *otter.Cache[outlineKey, *Outline]
+}
+
+// NewStore returns a Store that keeps up to cacheBytes of inflated objects.
+func NewStore(refs *refdb.Ledger, packs packstore.Store, hints index.Store, cacheBytes int64) *Store {
+	return &Store{
+		Ledger: refs, Packs: packs, Hints: hints, objects: newObjectCache(cacheBytes), outlines: newOutlineCache(),
+	}
+}
+
+// Aside returns a Store with a cache of objects of its own, for work that passes through old versions
+// and must push out none that a push needs.
+func (s *Store) Aside(cacheBytes int64) *Store {
+	aside := NewStore(s.Ledger, s.Packs, s.Hints, cacheBytes)
+	aside.Checkouts = s.Checkouts
+	return aside
+}
+
+// Reader reads one repository for one request, on one goroutine at a time. It opens each line and
+// pack once.
+type Reader struct {
+	*Store
+	Repo *cluster.Repo
+	// SkipLost has searches pass over the packs that are known to be lost, as if they held nothing.
+	SkipLost bool
+	lines    map[line.ID]*Line
+}
+
+// NewReader returns a Reader of a repository.
+func (s *Store) NewReader(repo *cluster.Repo) *Reader {
+	return &Reader{Store: s, Repo: repo, lines: map[line.ID]*Line{}}
+}
+
+// Line is an open line.
+type Line struct {
+	*line.Line
+	reader *Reader
+	packs  []*pack.Reader
+}
+
+// Open returns an open line that is at least as long as l.
+func (r *Reader) Open(l *line.Line) *Line {
+	open := r.lines[l.ID]
+	if open == nil || open.Len() < l.Len() || open.Rank < l.Rank {
+		open = &Line{Line: l, reader: r, packs: make([]*pack.Reader, len(l.Packs))}
+		r.lines[l.ID] = open
+	}
+	return open
+}
+
+// Draft opens a line that no record has yet, such as one with the bases that a push is giving it.
+func (r *Reader) Draft(l *line.Line) *Line {
+	draft := &Line{Line: l, reader: r, packs: make([]*pack.Reader, len(l.Packs))}
+	if open := r.lines[l.ID]; open != nil && len(l.Packs) > 0 && len(open.Packs) > 0 && &open.Packs[0] == &l.Packs[0] {
+		draft.packs = open.packs
+	}
+	return draft
+}
+
+// OpenBase opens the line that a base is on. It may be longer than the base.
+func (r *Reader) OpenBase(ctx context.Context, base line.Base) (*Line, error) {
+	if open := r.lines[base.ID]; open != nil && open.Len() >= base.Position && open.Shared() {
+		return open, nil
+	}
+	record, err := r.Ledger.Base(ctx, r.Repo.ID, base)
+	if errors.Is(err, refdb.ErrNoLine) {
+		// Only a borrower that has itself been reclaimed can outlive its base.
+		err = fmt.Errorf("%w: %w", packstore.ErrGone, err)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("reading the history of %s: %w", base.Ref, err)
+	}
+	return r.Open(record.Line), nil
+}
+
+// Restart forgets every line that the Reader has opened, and this node's copies of their records.
+// A request that meets packstore.ErrGone calls it, and starts again from fresh records.
+func (r *Reader) Restart() {
+	for _, l := range r.lines {
+		r.Ledger.Forget(r.Repo.ID, l.Name)
+	}
+	clear(r.lines)
+}
+
+// Pack opens one of the line's packs.
+func (l *Line) Pack(ctx context.Context, index int) (p *pack.Reader, err error) {
+	if l.packs[index] == nil {
+		l.packs[index], err = pack.Open(ctx, l.reader.Packs, l.Packs[index].Location)
+	}
+	if err != nil && l.Packs[index].Lost {
+		return nil, l.Intact(l.Packs[index].Last)
+	}
+	return l.packs[index], err
+}
+
+// Release lets go of the blocks that the line's open packs remember.
+func (l *Line) Release() {
+	for _, p := range l.packs {
+		if p != nil {
+			p.Release()
+		}
+	}
+}
+
+// Root is a root, and the line that it was found on.
+type Root struct {
+	pack.Root
+	Line *Line
+}
+
+// Mark is where the root is.
+func (r Root) Mark() line.Mark { return line.Mark{Line: r.Line.ID, Position: r.Position} }
+
+// Root returns the root at a position from 1 to Len.
+func (l *Line) Root(ctx context.Context, at line.Position) (Root, error) {
+	if err := budget.Work(ctx, budget.StepBytes); err != nil {
+		return Root{}, err
+	}
+	p, err := l.Pack(ctx, l.PackAt(at))
+	if err != nil {
+		return Root{}, err
+	}
+	root, err := p.Root(ctx, at)
+	return Root{root, l}, err
+}
+
+// Repo is the repository that the line belongs to.
+func (l *Line) Repo() *cluster.Repo { return l.reader.Repo }

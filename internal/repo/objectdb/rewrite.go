@@ -1,0 +1,101 @@
+package objectdb
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"time"
+
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/pack"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/panics"
+)
+
+const (
+	// rewriteTries is how often a finished pack is offered to a ref that is too busy to take it.
+	rewriteTries = 8
+	// shortenPatience is how long a push waits for a merge that no worker has got round to.
+	shortenPatience = 2 * time.Second
+	// shortenWithin bounds that merge, which carries on without the push.
+	shortenWithin = time.Hour
+)
+
+// Rewrite replaces a run of packs with one that write makes, in the store to. It is the one
+// mechanism of merging, of compressing and of moving to the bucket.
+func (s *Store) Rewrite(
+	ctx context.Context, rewrite refdb.Rewrite, to packstore.Store, write func(io.Writer) error,
+) (*refdb.Record, error) {
+	draft := s.Ledger.NewDraft(ctx, to, rewrite.Run[0].Name.Repo, rewrite.Line.Ref)
+	defer draft.Close()
+	if err := write(draft); err != nil {
+		return nil, err
+	}
+	if _, err := draft.Commit(); err != nil {
+		return nil, err
+	}
+	for try := 1; ; try++ {
+		record, err := s.Ledger.Rewrite(ctx, rewrite, draft)
+		if try == rewriteTries || !errors.Is(err, refstore.ErrBusy) {
+			return record, err
+		}
+	}
+}
+
+// Merge replaces a run of packs with one that holds the same entries, in the store to.
+func (s *Store) Merge(
+	ctx context.Context, name line.Name, run []line.Pack, to packstore.Store,
+) (*refdb.Record, error) {
+	return s.Rewrite(ctx, refdb.Rewrite{Line: name, Run: run}, to, func(out io.Writer) (err error) {
+		ctx := packstore.Uncached(ctx) // no one will read these packs again
+		packs := make([]*pack.Reader, len(run))
+		for i, k := range run {
+			if packs[i], err = pack.Open(ctx, s.Packs, k.Location); err != nil {
+				return err
+			}
+		}
+		return pack.Merge(ctx, out, packs)
+	})
+}
+
+// Tidy keeps the line of a record that was just written short. As a rule it tells a worker and
+// returns at once. If workers are down or behind it merges some packs itself, and holds its caller
+// back meanwhile (I7). It cannot fail: whatever it leaves undone falls to the next push.
+func (s *Store) Tidy(ctx context.Context, r *refdb.Record) {
+	if !r.Exists() {
+		return
+	}
+	if s.Nudge != nil && (r.Line.TailMerge() != nil || r.Line.HeadMerge() != nil) {
+		s.Nudge(r.Key.Repo, r.Line.Name)
+	}
+	run := r.Line.Overflow()
+	if run == nil {
+		return
+	}
+	done, begun := s.shortening.LoadOrStore(run[0].Name, make(chan struct{}))
+	if !begun {
+		go func() {
+			defer panics.Catch(nil)
+			defer close(done.(chan struct{}))
+			defer s.shortening.Delete(run[0].Name)
+			s.shorten(context.WithoutCancel(ctx), r.Line.Name, run)
+		}()
+	}
+	select {
+	case <-done.(chan struct{}):
+	case <-time.After(shortenPatience):
+	case <-ctx.Done():
+	}
+}
+
+func (s *Store) shorten(ctx context.Context, name line.Name, run []line.Pack) {
+	ctx, cancel := context.WithTimeout(ctx, shortenWithin)
+	defer cancel()
+	overflows.Inc()
+	if _, err := s.Merge(ctx, name, run, s.Packs); err != nil && !errors.Is(err, refdb.ErrOutdated) {
+		slog.WarnContext(ctx, "a line has too many packs, and merging them failed", "ref", name.Ref, "error", err)
+	}
+}

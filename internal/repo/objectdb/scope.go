@@ -1,0 +1,240 @@
+package objectdb
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/pack"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/panics"
+)
+
+// parallelSearches is how many packs FindEntries searches at once.
+const parallelSearches = 6
+
+// For over sweepingIDs, FindEntries reads so much of each index that it keeps out of the cache of lookups.
+var sweepingIDs = limit.Of(1024, 4)
+
+// Span is the positions of a line after After, up to Last.
+type Span struct {
+	Line        *Line
+	After, Last line.Position
+}
+
+// Whole is all of the line that is not hidden, without its bases.
+func (l *Line) Whole() Span { return Span{Line: l, Last: l.Visible()} }
+
+// Scope is some spans to search, in order.
+type Scope []Span
+
+// Closure is the line and then its bases, highest rank first.
+func (l *Line) Closure(ctx context.Context) (Scope, error) { return l.Within(ctx, l.Needs()) }
+
+// Closure is what the root needs: all that it reaches, and perhaps more.
+func (r Root) Closure(ctx context.Context) (Scope, error) { return r.Line.Within(ctx, r.Needs) }
+
+// Within is the part of the line and its bases that is within a frontier, highest rank first.
+func (l *Line) Within(ctx context.Context, f line.Frontier) (Scope, error) {
+	scope := make(Scope, 0, 1+len(l.Bases))
+	scope = append(scope, Span{Line: l, Last: min(f.At(l.ID), l.Len())})
+	for _, base := range l.Bases {
+		if base.Position = f.At(base.ID); base.Position == 0 {
+			continue
+		}
+		open, err := l.reader.OpenBase(ctx, base)
+		if err != nil {
+			return nil, err
+		}
+		scope = append(scope, Span{Line: open, Last: base.Position})
+	}
+	return scope, nil
+}
+
+// Beyond is the part of the scope that is outside a frontier.
+func (s Scope) Beyond(f line.Frontier) Scope {
+	beyond := slices.Clone(s)
+	for i := range beyond {
+		beyond[i].After = max(beyond[i].After, f.At(beyond[i].Line.ID))
+	}
+	return beyond
+}
+
+// FindRoot looks for a commit or tag.
+func (s Scope) FindRoot(ctx context.Context, id object.ID) (Root, bool, error) {
+	return s.findRoot(ctx, id, (*pack.Reader).FindRoot)
+}
+
+// FindLanded looks for the commit that the landing queue made from a pushed one.
+func (s Scope) FindLanded(ctx context.Context, id object.ID) (Root, bool, error) {
+	return s.findRoot(ctx, id, (*pack.Reader).FindLanded)
+}
+
+func (s Scope) findRoot(
+	ctx context.Context, id object.ID, find func(*pack.Reader, context.Context, object.ID) (pack.Root, bool, error),
+) (root Root, found bool, err error) {
+	found, err = s.search(ctx, func(l *Line, p *pack.Reader) (at line.Position, ok bool, err error) {
+		root.Root, ok, err = find(p, ctx, id)
+		root.Line = l
+		return root.Position, ok, err
+	})
+	return root, found, err
+}
+
+// FindEntry looks for any object.
+func (s Scope) FindEntry(ctx context.Context, id object.ID) (e Entry, found bool, err error) {
+	found, err = s.search(ctx, func(l *Line, p *pack.Reader) (at line.Position, ok bool, err error) {
+		e.Entry, ok, err = p.FindEntry(ctx, id)
+		e.Line, e.Pack = l, p
+		return e.Position, ok, err
+	})
+	return e, found, err
+}
+
+// FindEntries looks for many objects, at far less cost than one at a time. It sorts ids, and returns
+// the first copy of each that it finds.
+func (s Scope) FindEntries(ctx context.Context, ids []object.ID) (map[object.ID]Entry, error) {
+	slices.SortFunc(ids, object.ID.Compare)
+	if len(ids) > sweepingIDs {
+		ctx = packstore.Sequential(ctx)
+	}
+	all := map[object.ID]Entry{}
+	for _, span := range slices.Backward(s) {
+		var mu sync.Mutex
+		var searches errgroup.Group
+		searches.SetLimit(parallelSearches)
+		for i, k := range span.Line.Packs {
+			if k.Last <= span.After || k.After >= span.Last || span.Line.skips(i) {
+				continue
+			}
+			searches.Go(func() (err error) {
+				defer panics.Catch(&err)
+				if err := budget.Work(ctx, len(ids)*object.IDBytes+budget.StepBytes); err != nil {
+					return err
+				}
+				p, err := span.Line.Pack(ctx, i)
+				if err != nil {
+					return err
+				}
+				found, err := p.FindEntries(ctx, ids)
+				mu.Lock()
+				defer mu.Unlock()
+				for _, e := range found {
+					if e.Position > span.After && e.Position <= span.Last {
+						all[e.ID] = Entry{e, span.Line, p}
+					}
+				}
+				return err
+			})
+		}
+		if err := searches.Wait(); err != nil {
+			return nil, err
+		}
+	}
+	return all, nil
+}
+
+// search tries the packs of each span, newest first, as most lookups are for recent things.
+func (s Scope) search(ctx context.Context, try func(*Line, *pack.Reader) (line.Position, bool, error)) (bool, error) {
+	for _, span := range s {
+		if span.After >= span.Last {
+			continue
+		}
+		opener := opener{Span: span}
+		for i := span.Line.PackAt(span.Last); span.has(i); i-- {
+			if span.Line.skips(i) {
+				continue
+			}
+			if err := budget.Work(ctx, budget.StepBytes); err != nil {
+				return false, err
+			}
+			p, err := opener.open(ctx, i)
+			if err != nil {
+				return false, err
+			}
+			at, ok, err := try(span.Line, p)
+			if err != nil {
+				return false, err
+			}
+			if ok && at > span.After && at <= span.Last {
+				return true, nil
+			}
+			if ok {
+				break // a line holds each object once
+			}
+		}
+	}
+	return false, nil
+}
+
+// ParentRoots returns the root's parents, in order.
+func (r Root) ParentRoots(ctx context.Context) ([]Root, error) {
+	scope, err := r.Closure(ctx)
+	if err != nil {
+		return nil, err
+	}
+	parents := make([]Root, len(r.Parents))
+	for i, id := range r.Parents {
+		if r.Position > 1 { // most often the parent is the position before
+			if parents[i], err = r.Line.Root(ctx, r.Position-1); err != nil {
+				return nil, err
+			} else if parents[i].ID == id {
+				continue
+			}
+		}
+		var found bool
+		if parents[i], found, err = scope.FindRoot(ctx, id); err != nil {
+			return nil, err
+		} else if !found {
+			return nil, fmt.Errorf("%w: parent %s of %s is missing", pack.ErrDamaged, id, r.ID)
+		}
+	}
+	return parents, nil
+}
+
+// Reaches reports whether ancestor is r or one of its ancestors. The frontiers nearly always settle
+// it; otherwise it walks only the roots that they leave in doubt.
+func (r Root) Reaches(ctx context.Context, ancestor Root) (bool, error) {
+	if r.ID == ancestor.ID {
+		return true, nil
+	}
+	scope, err := r.Closure(ctx)
+	if err != nil {
+		return false, err
+	}
+	var copies []line.Mark
+	for _, span := range scope {
+		// What a root covers is reachable from it, so it can be no earlier than the last of that.
+		span.After = max(ancestor.Covers.At(span.Line.ID), 1) - 1
+		if found, ok, err := (Scope{span}).FindRoot(ctx, ancestor.ID); err != nil {
+			return false, err
+		} else if ok {
+			copies = append(copies, found.Mark())
+		}
+	}
+	seen := map[object.ID]bool{}
+	for stack := []Root{r}; len(stack) > 0; {
+		root := stack[len(stack)-1]
+		stack = stack[:len(stack)-1]
+		if root.ID == ancestor.ID || slices.ContainsFunc(copies, root.Covers.Includes) {
+			return true, nil
+		}
+		if seen[root.ID] || !slices.ContainsFunc(copies, root.Needs.Includes) {
+			continue
+		}
+		seen[root.ID] = true
+		parents, err := root.ParentRoots(ctx)
+		if err != nil {
+			return false, err
+		}
+		stack = append(stack, parents...)
+	}
+	return false, nil
+}

@@ -1,0 +1,64 @@
+package pack
+
+import (
+	"fmt"
+	"io"
+	"os"
+
+	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/space"
+)
+
+// backlogBytes is how much of a backlog is in memory (I7).
+var backlogBytes = limit.Of(1<<20, 256)
+
+// backlog is bytes that wait to be written: the newest in memory, and any others in a file.
+type backlog struct {
+	dir  string
+	file *os.File
+	tail []byte
+}
+
+func (b *backlog) Write(p []byte) (int, error) {
+	if b.tail = append(b.tail, p...); len(b.tail) > backlogBytes {
+		if err := b.spill(); err != nil {
+			return 0, fmt.Errorf("setting trees aside: %w", err)
+		}
+	}
+	return len(p), nil
+}
+
+func (b *backlog) spill() (err error) {
+	if err := space.Check(b.dir, int64(len(b.tail))); err != nil {
+		return err
+	}
+	if b.file == nil {
+		if b.file, err = os.CreateTemp(b.dir, "structure-"); err == nil {
+			err = os.Remove(b.file.Name()) // so that a crash leaves nothing behind
+		}
+	}
+	if err == nil {
+		_, err = b.file.Write(b.tail)
+	}
+	b.tail = b.tail[:0]
+	return err
+}
+
+func (b *backlog) copyTo(w io.Writer) (err error) {
+	if b.file != nil {
+		if _, err = b.file.Seek(0, io.SeekStart); err == nil {
+			_, err = io.Copy(w, b.file)
+		}
+	}
+	if err == nil {
+		_, err = w.Write(b.tail)
+	}
+	return err
+}
+
+func (b *backlog) release() {
+	if b.file != nil {
+		_ = b.file.Close() // nothing in it matters any more
+		b.file = nil
+	}
+}

@@ -1,0 +1,105 @@
+package pack
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"coppice.dev/coppice/internal/store/packstore"
+)
+
+// runBlocks is how many blocks a long read asks for at a time.
+const runBlocks = 32
+
+// blocks reads byte ranges of a pack, and remembers the last few blocks that it touched, since a
+// search returns to them.
+type blocks struct {
+	store  packstore.Store
+	at     packstore.Location
+	recent [8]struct {
+		number int64
+		data   []byte
+	}
+	evict int
+}
+
+func (b *blocks) block(ctx context.Context, number int64) ([]byte, error) {
+	for i := range b.recent {
+		if r := &b.recent[i]; r.number == number && r.data != nil {
+			return r.data, nil
+		}
+	}
+	got, err := b.store.ReadBlocks(ctx, b.at, number, 1)
+	if err != nil {
+		return nil, err
+	}
+	r := &b.recent[b.evict]
+	r.number, r.data, b.evict = number, got[0], (b.evict+1)%len(b.recent)
+	return r.data, nil
+}
+
+// Release forgets the blocks that were touched, for a reader that is kept but will be idle.
+func (b *blocks) Release() { clear(b.recent[:]) }
+
+func (b *blocks) check(from, to int64) error {
+	if from < 0 || to < from || to > b.at.Size {
+		return fmt.Errorf("%w: %s has no bytes %d to %d", ErrDamaged, b.at.Name, from, to)
+	}
+	return nil
+}
+
+// Bytes returns a range of the pack, which the caller must not change.
+func (b *blocks) Bytes(ctx context.Context, from, to int64) ([]byte, error) {
+	if err := b.check(from, to); err != nil || from == to {
+		return nil, err
+	}
+	if number := from / packstore.BlockBytes; number == (to-1)/packstore.BlockBytes {
+		data, err := b.block(ctx, number)
+		if err != nil {
+			return nil, err
+		}
+		return data[from%packstore.BlockBytes:][: to-from : to-from], nil
+	}
+	joined := make(appender, 0, to-from)
+	err := b.Copy(ctx, &joined, from, to)
+	return joined, err
+}
+
+// Copy writes a range of the pack to w, in bounded memory.
+func (b *blocks) Copy(ctx context.Context, w io.Writer, from, to int64) error {
+	if err := b.check(from, to); err != nil {
+		return err
+	}
+	for from < to {
+		run, err := b.run(ctx, from/packstore.BlockBytes, (to-1)/packstore.BlockBytes)
+		if err != nil {
+			return err
+		}
+		for _, data := range run {
+			data = data[from%packstore.BlockBytes:]
+			data = data[:min(int64(len(data)), to-from)]
+			if _, err := w.Write(data); err != nil {
+				return err
+			}
+			from += int64(len(data))
+		}
+	}
+	return nil
+}
+
+// run returns the blocks from first on, and stops at last or before. A range of two blocks is most
+// often a small entry or row that straddles them, so those are remembered.
+func (b *blocks) run(ctx context.Context, first, last int64) ([][]byte, error) {
+	if last-first < 2 {
+		data, err := b.block(ctx, first)
+		return [][]byte{data}, err
+	}
+	return b.store.ReadBlocks(ctx, b.at, first, int(min(last-first+1, runBlocks)))
+}
+
+type appender []byte
+
+func (a *appender) Write(p []byte) (int, error) {
+	*a = append(*a, p...)
+	return len(p), nil
+}

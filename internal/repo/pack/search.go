@@ -1,0 +1,148 @@
+package pack
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"math/bits"
+	"slices"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/support/limit"
+)
+
+// FindEntry looks up an object.
+func (r *Reader) FindEntry(ctx context.Context, id object.ID) (e Entry, found bool, err error) {
+	found, err = r.search(ctx, r.entryIDsAt(), r.entries, id, func(number uint32) (bool, error) {
+		e, err = r.entry(ctx, number)
+		return e.ID == id, err
+	})
+	return e, found, err
+}
+
+// FindEntries looks up many objects, whose ids are sorted. It goes through each table in order, so
+// however many they are it costs about one reading of the index at most.
+func (r *Reader) FindEntries(ctx context.Context, ids []object.ID) (found []Entry, err error) {
+	var likely []Entry
+	for _, id := range ids {
+		if _, err := r.search(ctx, r.entryIDsAt(), r.entries, id, func(number uint32) (bool, error) {
+			likely = append(likely, Entry{ID: id, Number: number})
+			return true, nil
+		}); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortFunc(likely, func(a, b Entry) int { return cmp.Compare(a.Number, b.Number) })
+	for _, want := range likely {
+		e, err := r.entry(ctx, want.Number)
+		ok := e.ID == want.ID
+		if err == nil && !ok { // the two share a prefix
+			e, ok, err = r.FindEntry(ctx, want.ID)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if ok {
+			found = append(found, e)
+		}
+	}
+	return found, nil
+}
+
+// maxScannedEntries is how many rows are read more cheaply than an id is searched for.
+var maxScannedEntries = limit.Of[uint32](256, 4)
+
+// FindEntryAt is FindEntry for an object whose type is known, and whose position is. If either is
+// wrong it may not be found.
+func (r *Reader) FindEntryAt(ctx context.Context, id object.ID, t object.Type, p line.Position) (Entry, bool, error) {
+	from, to, err := r.bounds(ctx, p-1, p)
+	if err != nil {
+		return Entry{}, false, err
+	}
+	first, stop := r.blobs+from.structure, r.blobs+to.structure
+	if t == object.TypeBlob {
+		first, stop = from.blobs, to.blobs
+	}
+	if stop-first > maxScannedEntries {
+		return r.FindEntry(ctx, id)
+	}
+	for number := first; number < stop; number++ {
+		if e, err := r.entry(ctx, number); err != nil || e.ID == id {
+			return e, err == nil, err
+		}
+	}
+	return Entry{}, false, nil
+}
+
+// FindRoot looks up a root.
+func (r *Reader) FindRoot(ctx context.Context, id object.ID) (Root, bool, error) {
+	return r.findRoot(ctx, id, func(root Root) bool { return root.ID == id })
+}
+
+// FindLanded looks up the root that the landing queue made from a pushed commit.
+func (r *Reader) FindLanded(ctx context.Context, id object.ID) (Root, bool, error) {
+	return r.findRoot(ctx, id, func(root Root) bool { return slices.Contains(root.Landed, id) })
+}
+
+func (r *Reader) findRoot(ctx context.Context, id object.ID, match func(Root) bool) (root Root, found bool, err error) {
+	found, err = r.search(ctx, r.rootIDsAt(), r.rootIDs, id, func(position uint32) (bool, error) {
+		root, err = r.Root(ctx, line.Position(position))
+		return match(root), err
+	})
+	return root, found, err
+}
+
+// guesses is how many steps of a search interpolate. Ids are uniform, so that many reach the right
+// row of any honest table, touching a block or two; ids mined to be uneven fall back on bisection.
+const guesses = 8
+
+// search offers the rows of an id table that share id's prefix to try, until it accepts one.
+func (r *Reader) search(
+	ctx context.Context, table int64, count uint32, id object.ID, try func(target uint32) (bool, error),
+) (bool, error) {
+	prefix := prefixOf(id)
+	low, high := uint32(0), count
+	lowPrefix, highPrefix := uint64(0), uint64(math.MaxUint64)
+	for step := 0; low < high; step++ {
+		probe := low + (high-low)/2
+		if step < guesses && prefix < highPrefix && prefix >= lowPrefix {
+			hi, lo := bits.Mul64(prefix-lowPrefix, uint64(high-low))
+			share, _ := bits.Div64(hi, lo, highPrefix-lowPrefix)
+			probe = low + uint32(share)
+		}
+		row, err := r.idRow(ctx, table, probe)
+		switch {
+		case err != nil:
+			return false, err
+		case row.prefix < prefix:
+			low, lowPrefix = probe+1, row.prefix
+		default:
+			high, highPrefix = probe, row.prefix
+		}
+		if row.prefix == prefix {
+			if ok, err := try(row.target); ok || err != nil {
+				return ok && err == nil, err
+			}
+		}
+	}
+	// Only ids that collide in their first 64 bits come this far.
+	for ; low < count && highPrefix == prefix; low++ {
+		row, err := r.idRow(ctx, table, low)
+		if err != nil || row.prefix != prefix {
+			return false, err
+		}
+		if ok, err := try(row.target); ok || err != nil {
+			return ok && err == nil, err
+		}
+	}
+	return false, nil
+}
+
+func (r *Reader) idRow(ctx context.Context, table int64, number uint32) (idRow, error) {
+	b, err := r.rows(ctx, table, idRowBytes, number, 1)
+	if err != nil {
+		return idRow{}, err
+	}
+	return parseIDRow(b), nil
+}

@@ -1,0 +1,106 @@
+package pack
+
+import (
+	"cmp"
+	"io"
+	"slices"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/support/wire"
+)
+
+// Writer streams blobs out. It holds the structure back until Close, and keeps the index in memory
+// (about 55 bytes an entry). For each position call StartRoot, then StartEntry and Write for each
+// entry, the root's first.
+type Writer struct {
+	out io.Writer
+	footer
+	// The offsets and numbers of the structure count from its own start, until Close.
+	blobIndex, structureIndex entryIndex
+	inBlob                    bool
+	structure                 backlog
+	positionRows              []byte
+	notes                     wire.Writer
+	rootIDRows                []idRow
+}
+
+type entryIndex struct {
+	rows []byte
+	ids  []idRow
+}
+
+// NewWriter begins a pack whose first position follows after. Much structure waits in a nameless file
+// in scratchDir, so a Writer that is not closed must be discarded.
+func NewWriter(out io.Writer, after line.Position, scratchDir string) *Writer {
+	return &Writer{out: out, footer: footer{after: after}, structure: backlog{dir: scratchDir}}
+}
+
+// StartRoot begins the next position.
+func (w *Writer) StartRoot(root Root) {
+	w.positions++
+	w.positionRows = w.totals().append(w.positionRows)
+	root.encodeNote(&w.notes)
+	w.noteBytes = int64(len(w.notes))
+	w.rootIDRows = append(w.rootIDRows, idRow{prefixOf(root.ID), uint32(w.position())})
+	for _, id := range root.Landed {
+		w.rootIDRows = append(w.rootIDRows, idRow{prefixOf(id), uint32(w.position())})
+	}
+}
+
+func (w *Writer) position() line.Position { return w.after + line.Position(w.positions) }
+
+// StartEntry begins the next entry. The Writer works out its Position, Number, Offset and End.
+func (w *Writer) StartEntry(e Entry) {
+	index := &w.structureIndex
+	e.Position, e.Offset = w.position(), w.dataBytes-w.blobBytes
+	if w.inBlob = e.Type == object.TypeBlob; w.inBlob {
+		index, e.Offset = &w.blobIndex, w.blobBytes
+		w.blobs++
+	}
+	index.rows = e.appendRow(index.rows)
+	index.ids = append(index.ids, idRow{prefixOf(e.ID), uint32(len(index.ids))})
+	w.entries++
+}
+
+// Write adds bytes of the current entry, which is a whole object or a REF delta in Git's form.
+func (w *Writer) Write(p []byte) (n int, err error) {
+	if w.inBlob {
+		n, err = w.out.Write(p)
+		w.blobBytes += int64(n)
+	} else {
+		n, err = w.structure.Write(p)
+	}
+	w.dataBytes += int64(n)
+	return n, err
+}
+
+// Close writes the structure and the index.
+func (w *Writer) Close() error {
+	defer w.Discard()
+	if err := w.structure.copyTo(w.out); err != nil {
+		return err
+	}
+	for i := range w.structureIndex.ids {
+		w.structureIndex.ids[i].target += w.blobs
+		offset := w.structureIndex.rows[i*entryRowBytes+object.IDBytes:]
+		appendOffset(offset[:0], parseOffset(offset)+w.blobBytes)
+	}
+	w.rootIDs = uint32(len(w.rootIDRows))
+	tail := make([]byte, 0, int(w.rootIDs+w.entries)*idRowBytes+footerBytes)
+	for _, rows := range [][]idRow{w.rootIDRows, append(w.blobIndex.ids, w.structureIndex.ids...)} {
+		slices.SortFunc(rows, func(a, b idRow) int { return cmp.Compare(a.prefix, b.prefix) })
+		for _, row := range rows {
+			tail = row.append(tail)
+		}
+	}
+	for _, section := range [][]byte{w.blobIndex.rows, w.structureIndex.rows, w.positionRows, w.notes, w.append(tail)} {
+		if _, err := w.out.Write(section); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Discard frees the Writer's file. It does nothing after Close.
+func (w *Writer) Discard() { w.structure.release() }

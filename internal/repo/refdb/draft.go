@@ -1,0 +1,150 @@
+package refdb
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// RenewEvery is how soon a draft takes a Writing hold, and how often it renews it. Floors must trail
+// the epoch, and such holds must be left alone, for a few times this long, or slow writes never land.
+const RenewEvery = 500 * time.Millisecond
+
+// Draft is a pack that no record names yet. A quick one relies on the epoch in its name. A slow one
+// takes a hold, so that the floor may pass that epoch; if its writer stalls the hold is dropped, and
+// the pack can then never be published (I5).
+type Draft struct {
+	packstore.Writer
+	at        packstore.Location
+	shortfall packstore.Shortfall
+
+	mu      sync.Mutex
+	renewal *time.Timer // nil once renewals have stopped
+	hold    *Record
+}
+
+// NewDraft begins a pack for a line of a ref. The caller must Close it.
+func (l *Ledger) NewDraft(ctx context.Context, packs packstore.Store, repo cluster.RepoID, ref string) *Draft {
+	name := packstore.NewName(repo, refKey(repo, ref).Slot(), l.epoch())
+	d := &Draft{Writer: packs.Create(ctx, name), at: packstore.Location{Name: name}}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.renewal = time.AfterFunc(RenewEvery, func() { l.renew(ctx, d, name, holdKey(repo, ref, name.Nonce)) })
+	return d
+}
+
+// Written returns the draft of a pack that another node has committed. It relies on the pack's epoch.
+func Written(at packstore.Location, shortfall packstore.Shortfall) *Draft {
+	return &Draft{at: at, shortfall: shortfall}
+}
+
+// Location is where a committed draft is.
+func (d *Draft) Location() packstore.Location { return d.at }
+
+func (l *Ledger) renew(ctx context.Context, d *Draft, name packstore.Name, key refstore.Key) {
+	hold := Record{Key: key, Kind: Writing, Time: clock.Now(), Packs: []packstore.Location{{Name: name}}}
+	d.mu.Lock()
+	if d.hold != nil {
+		hold.Version = d.hold.Version
+	}
+	d.mu.Unlock()
+	txn := refstore.Txn{Steps: []refstore.Step{hold.put()}}
+	if hold.Version == refstore.Absent {
+		txn.Relies.Packs = name.Epoch
+	}
+	version, found, err := l.swap(ctx, txn)
+
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if err == nil {
+		hold.Version = version
+		d.hold = &hold
+	} else if found != nil {
+		d.hold = found[0]
+	}
+	if d.renewal != nil && ctx.Err() == nil {
+		d.renewal.Reset(RenewEvery)
+	}
+}
+
+// Commit returns once the pack is durable (I2).
+func (d *Draft) Commit() (packstore.Location, error) {
+	at, err := d.Writer.Commit()
+	if err == nil {
+		d.at = at
+	}
+	return at, err
+}
+
+// CommitEarly may return before the pack is durable. A Move that names the pack then waits for that at
+// the shard (I2), and fails with refstore.ErrUnmet if it does not come.
+func (d *Draft) CommitEarly() error {
+	at, shortfall, err := packstore.CommitEarly(d.Writer)
+	if err == nil {
+		d.at, d.shortfall = at, shortfall
+	}
+	return err
+}
+
+// Shortfall is what a draft lacked to be durable when it was committed. A nil Draft lacks nothing.
+func (d *Draft) Shortfall() packstore.Shortfall {
+	if d == nil {
+		return nil
+	}
+	return d.shortfall
+}
+
+// Close stops renewing the draft, and abandons it unless it was committed.
+func (d *Draft) Close() {
+	d.stopRenewing()
+	if d.Writer != nil {
+		d.Abort()
+	}
+}
+
+// stopRenewing returns the draft's hold, if it has one.
+func (d *Draft) stopRenewing() *Record {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.renewal != nil {
+		d.renewal.Stop()
+		d.renewal = nil
+	}
+	if d.hold == nil || d.hold.Kind != Writing {
+		return nil
+	}
+	return d.hold
+}
+
+// guard makes a transaction that publishes the draft wait until the draft is durable, and fail if it may
+// have been reclaimed.
+func (d *Draft) guard(txn *refstore.Txn) {
+	if d == nil {
+		return
+	}
+	txn.After = d.shortfall
+	if hold := d.stopRenewing(); hold != nil {
+		txn.Steps = append(txn.Steps, hold.remove())
+	} else {
+		txn.Relies.Packs = d.at.Name.Epoch
+	}
+}
+
+// observe learns the state of the draft's hold from the records that a swap met.
+func (d *Draft) observe(found []*Record) {
+	if d == nil {
+		return
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, r := range found {
+		if d.hold != nil && r.Key == d.hold.Key {
+			d.hold = r
+		}
+	}
+}

@@ -1,0 +1,369 @@
+// Package refdb gives meaning to the ref store. It reads refs, moves them at one commit point (I3),
+// keeps x and x/y apart, and upholds the writer's half of the fence (I5): every transaction that it
+// sends says which epochs it relied on.
+package refdb
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/wire"
+)
+
+const (
+	maxCachedCopies  = 8192
+	maxCachedMarkers = 1 << 17
+)
+
+// ErrNoLine reports a line that was reclaimed, or was never published.
+var ErrNoLine = errors.New("no such line")
+
+// Ledger is the refs of every repository, as one node sees them. It is safe for concurrent use.
+type Ledger struct {
+	store   refstore.Store
+	hints   index.Store
+	catalog cluster.Catalog
+
+	// copies holds recent records of shared lines and of trunks.
+	copies *otter.Cache[refstore.Key, *recent]
+	// markers holds the epoch in which each marker was last seen to stand.
+	markers *otter.Cache[refstore.Key, cluster.Epoch]
+	// brokenSeals holds, for each repository whose tags this node has lately moved, when it saw that they could be.
+	brokenSeals *otter.Cache[cluster.RepoID, brokenSeal]
+	// floor is the last one that refused a transaction. What is cached from below it is read again.
+	floor atomic.Pointer[refstore.Fence]
+}
+
+// New returns a Ledger over a store.
+func New(store refstore.Store, hints index.Store, catalog cluster.Catalog) *Ledger {
+	l := &Ledger{
+		store: store, hints: hints, catalog: catalog,
+		copies:      otter.Must(&otter.Options[refstore.Key, *recent]{MaximumSize: maxCachedCopies}),
+		markers:     otter.Must(&otter.Options[refstore.Key, cluster.Epoch]{MaximumSize: maxCachedMarkers}),
+		brokenSeals: otter.Must(&otter.Options[cluster.RepoID, brokenSeal]{MaximumSize: maxCachedCopies}),
+	}
+	l.floor.Store(&refstore.Fence{})
+	return l
+}
+
+// epoch is never zero, which in a Fence means "relied on nothing".
+func (l *Ledger) epoch() cluster.Epoch { return max(l.store.Epoch(), 1) }
+
+// Grace is how long history that no ref reaches is kept.
+func (l *Ledger) Grace() time.Duration { return l.catalog.State().Grace }
+
+func refKey(repo cluster.RepoID, ref string) refstore.Key {
+	return refstore.Key{Kind: refstore.KindRef, Repo: repo, Name: ref}
+}
+
+func markerKey(repo cluster.RepoID, directory string) refstore.Key {
+	return refstore.Key{Kind: refstore.KindMarker, Repo: repo, Name: directory}
+}
+
+func holdKey(repo cluster.RepoID, ref string, id [12]byte) refstore.Key {
+	return refstore.Key{Kind: refstore.KindHold, Repo: repo, Name: ref + "\x00" + string(id[:])}
+}
+
+func refOf(key refstore.Key) string {
+	ref, _, _ := strings.Cut(key.Name, "\x00")
+	return ref
+}
+
+// Read returns the current record of a ref, whose Kind says whether the ref exists.
+func (l *Ledger) Read(ctx context.Context, repo cluster.RepoID, ref string) (*Record, error) {
+	records, errs := l.read(ctx, refKey(repo, ref))
+	return records[0], errs[0]
+}
+
+// Guess returns a ref's record as this node's own copy of its shard has it, or nil if there is no such
+// copy. It may be stale, and so is good only as the From of a Move.
+func (l *Ledger) Guess(repo cluster.RepoID, ref string) *Record {
+	e, ok := l.store.Peek(refKey(repo, ref))
+	if !ok {
+		return nil
+	}
+	r, _ := Decode(e) // A Read will report what is wrong with it.
+	return r
+}
+
+// ReadAll is Read for several refs, in one trip to each shard. A ref has a record or an error.
+func (l *Ledger) ReadAll(ctx context.Context, repo cluster.RepoID, refs []string) ([]*Record, []error) {
+	return l.read(ctx, refKeys(repo, refs)...)
+}
+
+// ReadUnhurried is ReadAll for a fetch's listing. Those are most of all reads, so they wait a little to share calls.
+func (l *Ledger) ReadUnhurried(ctx context.Context, repo cluster.RepoID, refs []string) ([]*Record, []error) {
+	return l.readKeys(ctx, refKeys(repo, refs), true)
+}
+
+func refKeys(repo cluster.RepoID, refs []string) []refstore.Key {
+	keys := make([]refstore.Key, len(refs))
+	for i, ref := range refs {
+		keys[i] = refKey(repo, ref)
+	}
+	return keys
+}
+
+// read reads keys linearizably.
+func (l *Ledger) read(ctx context.Context, keys ...refstore.Key) ([]*Record, []error) {
+	return l.readKeys(ctx, keys, false)
+}
+
+func (l *Ledger) readKeys(ctx context.Context, keys []refstore.Key, unhurried bool) ([]*Record, []error) {
+	queries := make([]refstore.Query, len(keys))
+	records, errs := make([]*Record, len(keys)), make([]error, len(keys))
+	for i, key := range keys {
+		queries[i], records[i] = l.query(key, 0)
+		queries[i].Unhurried = unhurried
+	}
+	seen := l.epoch()
+	for i, result := range l.store.Read(ctx, queries...) {
+		result.Key = keys[i]
+		records[i], errs[i] = l.record(result, records[i], seen)
+	}
+	return records, errs
+}
+
+// query asks for the head of a key, or for all of it if headBytes is zero. If there is a cached copy it
+// returns that, and asks for whatever it takes to keep it fresh.
+func (l *Ledger) query(key refstore.Key, headBytes int) (refstore.Query, *Record) {
+	if c, ok := l.copies.GetIfPresent(key); ok {
+		return refstore.Query{Key: key, Known: c.record.Version}, c.record
+	}
+	return refstore.Query{Key: key, HeadBytes: headBytes}, nil
+}
+
+// record is the answer to a query for a whole key, which was sent in the epoch seen or later.
+func (l *Ledger) record(result refstore.Result, cached *Record, seen cluster.Epoch) (r *Record, err error) {
+	switch {
+	case result.Err != nil:
+		return nil, result.Err
+	case cached != nil && cached.Version == result.Version:
+		r = new(*cached)
+	default:
+		if r, err = Decode(result.Entry); err != nil {
+			return nil, err
+		}
+	}
+	if r.Seen = seen; cached != nil || r.shared() {
+		l.remember(r)
+	}
+	return r, nil
+}
+
+// Tip is what a listing says about a ref.
+type Tip struct {
+	Ref string
+	// ID is zero if the ref does not exist. Peeled is set if ID is an annotated tag.
+	ID, Peeled object.ID
+	// Err is set by Tips if the ref could not be read.
+	Err error
+}
+
+// ByPeeled orders annotated tags by what they point at.
+func ByPeeled(a, b Tip) int { return a.Peeled.Compare(b.Peeled) }
+
+// Tips reads the current tips of refs, in one trip to each shard.
+func (l *Ledger) Tips(ctx context.Context, repo cluster.RepoID, refs []string) []Tip {
+	queries, cached := make([]refstore.Query, len(refs)), make([]*Record, len(refs))
+	for i, ref := range refs {
+		queries[i], cached[i] = l.query(refKey(repo, ref), HeadBytes)
+	}
+	tips, seen := make([]Tip, len(refs)), l.epoch()
+	for i, result := range l.store.Read(ctx, queries...) {
+		result.Key = queries[i].Key
+		tip, err := Tip{}, result.Err
+		if cached[i] != nil {
+			var r *Record
+			if r, err = l.record(result, cached[i], seen); err == nil {
+				tip = Tip{ID: r.Tip, Peeled: r.Peeled}
+			}
+		} else if err == nil && result.Version != refstore.Absent {
+			tip, err = DecodeTip(result.Entry)
+		}
+		if err != nil {
+			tip = Tip{Err: err}
+		}
+		tip.Ref = refs[i]
+		tips[i] = tip
+	}
+	return tips
+}
+
+// DecodeTip reads at least HeadBytes of what is stored under a ref's key.
+func DecodeTip(e refstore.Entry) (Tip, error) {
+	r := Record{Key: e.Key}
+	err := r.decodeHead(wire.NewReader(e.Value))
+	return Tip{Ref: e.Key.Name, ID: r.Tip, Peeled: r.Peeled}, err
+}
+
+// List yields the refs of a range in name order. It sets the range's Kind and HeadBytes itself.
+func (l *Ledger) List(ctx context.Context, r refstore.Range) iter.Seq2[Tip, error] {
+	r.Kind, r.HeadBytes = refstore.KindRef, HeadBytes
+	return func(yield func(Tip, error) bool) {
+		for e, err := range l.store.List(ctx, r) {
+			var tip Tip
+			if err == nil {
+				tip, err = DecodeTip(e)
+			}
+			if !yield(tip, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// Records is List for whole records.
+func (l *Ledger) Records(ctx context.Context, r refstore.Range) iter.Seq2[*Record, error] {
+	r.Kind = refstore.KindRef
+	return l.decoded(ctx, r)
+}
+
+// Changes returns the tips that the refs of a range have been given since a checkpoint, as
+// refstore.Store's Changes does. The ID of a deleted ref is zero.
+func (l *Ledger) Changes(
+	ctx context.Context, r refstore.Range, since refstore.Checkpoint,
+) ([]Tip, refstore.Checkpoint, error) {
+	r.Kind, r.HeadBytes = refstore.KindRef, HeadBytes
+	entries, next, err := l.store.Changes(ctx, r, since)
+	tips := make([]Tip, len(entries))
+	for i, e := range entries {
+		if tips[i].Ref = e.Key.Name; e.Version != refstore.Absent {
+			if tips[i], err = DecodeTip(e); err != nil {
+				break
+			}
+		}
+	}
+	return tips, next, err
+}
+
+// Line returns the current record that has a line: its ref's, or the Former one.
+func (l *Ledger) Line(ctx context.Context, repo cluster.RepoID, name line.Name) (*Record, error) {
+	records, errs := l.Lines(ctx, repo, []line.Name{name})
+	return records[0], errs[0]
+}
+
+// Lines is Line for several, in one trip to each shard. A line has a record or an error.
+func (l *Ledger) Lines(ctx context.Context, repo cluster.RepoID, names []line.Name) ([]*Record, []error) {
+	keys := make([]refstore.Key, 0, 2*len(names))
+	for _, name := range names {
+		keys = append(keys, refKey(repo, name.Ref), holdKey(repo, name.Ref, name.ID))
+	}
+	pairs, failures := l.read(ctx, keys...)
+	records, errs := make([]*Record, len(names)), make([]error, len(names))
+	for i, name := range names {
+		switch errs[i] = errors.Join(failures[2*i], failures[2*i+1]); {
+		case errs[i] != nil:
+		case pairs[2*i].has(name):
+			records[i] = pairs[2*i]
+		case pairs[2*i+1].has(name):
+			records[i] = pairs[2*i+1]
+		default:
+			errs[i] = ErrNoLine
+		}
+	}
+	return records, errs
+}
+
+func (r *Record) has(name line.Name) bool { return r.Line != nil && r.Line.ID == name.ID }
+
+func (r *Record) shared() bool { return r.Line != nil && r.Line.Shared() }
+
+// Holds yields the holds of a ref, or of every ref if ref is empty.
+func (l *Ledger) Holds(ctx context.Context, repo cluster.RepoID, ref string) iter.Seq2[*Record, error] {
+	r := refstore.Range{Kind: refstore.KindHold, Repo: repo}
+	if ref != "" {
+		r.Prefix = ref + "\x00"
+	}
+	return l.decoded(ctx, r)
+}
+
+func (l *Ledger) decoded(ctx context.Context, r refstore.Range) iter.Seq2[*Record, error] {
+	return func(yield func(*Record, error) bool) {
+		for e, err := range l.store.List(ctx, r) {
+			var record *Record
+			if err == nil {
+				record, err = Decode(e)
+			}
+			if !yield(record, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// recordsPerPage is how many records Scan reads at a time.
+var recordsPerPage = limit.Of(1024, 7)
+
+// Scan yields every ref of a repository, and then every hold. The caller may take its time over each.
+func (l *Ledger) Scan(ctx context.Context, repo cluster.RepoID) iter.Seq2[*Record, error] {
+	return func(yield func(*Record, error) bool) {
+		for _, kind := range [...]refstore.Kind{refstore.KindRef, refstore.KindHold} {
+			for r, more := (refstore.Range{Kind: kind, Repo: repo, Limit: recordsPerPage}), true; more; {
+				var page []refstore.Entry
+				for e, err := range l.store.List(ctx, r) {
+					if err != nil {
+						yield(nil, err)
+						return
+					}
+					page, r.After = append(page, e), e.Key.Name
+				}
+				for _, e := range page {
+					if record, err := Decode(e); !yield(record, err) || err != nil {
+						return
+					}
+				}
+				more = len(page) == r.Limit
+			}
+		}
+	}
+}
+
+// Head is what a listing says of the line under a key.
+type Head struct {
+	// Key is the name of the key, after which a listing can go on.
+	Key string
+	// Name has a zero ID for a ref's present line.
+	line.Name
+	// Tip is zero if the key has no line.
+	Tip object.ID
+}
+
+// Heads yields the head of every key of a kind that sorts after a name. Asking again soon for the first
+// few thousand costs only what has changed.
+func (l *Ledger) Heads(
+	ctx context.Context, repo cluster.RepoID, kind refstore.Kind, after string,
+) iter.Seq2[Head, error] {
+	const pageKeys = 4096
+	return func(yield func(Head, error) bool) {
+		r := refstore.Range{Kind: kind, Repo: repo, After: after, HeadBytes: HeadBytes, Limit: pageKeys}
+		for keys := pageKeys; keys == pageKeys; {
+			keys = 0
+			for e, err := range l.store.List(ctx, r) {
+				var tip Tip
+				if err == nil {
+					tip, err = DecodeTip(e)
+				}
+				ref, id, _ := strings.Cut(e.Key.Name, "\x00")
+				head := Head{Key: e.Key.Name, Name: line.Name{Ref: ref}, Tip: tip.ID}
+				copy(head.ID[:], id)
+				if !yield(head, err) || err != nil {
+					return
+				}
+				keys, r.After = keys+1, e.Key.Name
+			}
+		}
+	}
+}

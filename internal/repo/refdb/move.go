@@ -1,0 +1,273 @@
+package refdb
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+const (
+	// maxAttempts bounds the transactions that one change may send.
+	maxAttempts = 32
+)
+
+var (
+	// ErrMoved means that someone else moved the ref first, and nothing was written.
+	ErrMoved = errors.New("the ref has moved")
+	// ErrOutdated means that something the change was built on has been fenced or reclaimed, and
+	// nothing was written. The change can be built again from fresh records.
+	ErrOutdated = errors.New("what the change was built on is out of date")
+)
+
+// Move creates, updates or deletes a ref.
+type Move struct {
+	// From is the record that the move was built on.
+	From *Record
+	// Tip is zero to delete the ref.
+	Tip, Peeled object.ID
+	Pusher      string
+	// Forced says that Tip does not descend from From's.
+	Forced bool
+	// Log, if not nil, enters the move in the ref's log. It returns the trail that the record is to carry, and
+	// any that is to go into a Trail hold.
+	Log func(now time.Time) (carried, held []byte)
+	// Line is From's line or a new one, with the bases that Tip needs, and without Draft's pack.
+	Line *line.Line
+	// Draft, if not nil, is a committed pack of Positions positions to append to Line.
+	Draft     *Draft
+	Positions int
+	// Permit, if not nil, is asked before each transaction. It checks the move against a catalog that is at least
+	// as new as floor, and returns that catalog's revision.
+	Permit func(ctx context.Context, floor int64) (revision int64, _ error)
+}
+
+// Move applies a move if the ref's tip is still From's, and returns the new record. Maintenance that
+// changed the record meanwhile does not get in its way. An error that wraps refstore.ErrUnknown
+// means that the move may have been applied; any other means that it was not, and never will be.
+func (l *Ledger) Move(ctx context.Context, m Move) (*Record, error) {
+	op, current := newOp(), m.From
+	// A creation supposes that its name is no directory, until a conflict shows it a marker.
+	marker := &Record{Key: markerKey(current.Key.Repo, current.Key.Name)}
+	// Taking a marker's name raises the floors, which may fence this very move. It must not then be
+	// taken again, or the next attempt is fenced as well.
+	var taken refstore.Version
+	for range maxAttempts {
+		if marker.Kind == Marker && marker.Version != taken {
+			var err error
+			if marker, err = l.takeName(ctx, marker); err != nil {
+				return nil, err
+			}
+			taken = marker.Version
+		}
+		txn, written, err := l.prepare(ctx, m, op, current, marker)
+		if err != nil {
+			return nil, err
+		}
+		version, found, err := l.commit(ctx, txn, m, op)
+		var fenced *refstore.FencedError
+		switch {
+		case err == nil && found != nil:
+			return written[0], nil // applied by a swap whose reply was lost
+		case err == nil:
+			for _, r := range written {
+				r.Version = version
+			}
+			if !written[0].Exists() {
+				written[0].Version = refstore.Absent
+			}
+			l.publish(ctx, written...)
+			return written[0], nil
+		case errors.As(err, &fenced):
+			if m.Draft != nil && !fenced.Floor.Admits(refstore.Fence{Packs: txn.Relies.Packs}) {
+				return nil, ErrOutdated
+			}
+		case found != nil:
+			if current = found[0]; !sameMoves(current, m.From) {
+				return nil, ErrMoved
+			}
+			if last := found[len(found)-1]; last.Key == marker.Key {
+				marker = last
+			}
+			m.Draft.observe(found)
+		default:
+			return nil, err
+		}
+	}
+	return nil, refstore.ErrBusy
+}
+
+// sameMoves reports whether nothing but maintenance separates two states of a ref.
+func sameMoves(a, b *Record) bool {
+	if !a.Exists() || !b.Exists() {
+		return a.Exists() == b.Exists()
+	}
+	return a.Ops[0] == b.Ops[0]
+}
+
+// prepare builds the transaction that applies a move to the current record, and the records that it
+// writes, the ref's own first.
+func (l *Ledger) prepare(ctx context.Context, m Move, op Op, current, marker *Record) (refstore.Txn, []*Record, error) {
+	var txn refstore.Txn
+	now, err := l.stamp(ctx, &txn)
+	if err == nil {
+		txn.Relies.Tags, err = l.unseal(ctx, current.Key)
+	}
+	if err == nil && m.Permit != nil {
+		txn.Relies.Policy, err = m.Permit(ctx, l.floor.Load().Policy)
+	}
+	if err != nil {
+		return txn, nil, err
+	}
+	repo, ref, seen := current.Key.Repo, current.Key.Name, l.epoch()
+	ops := append([]Op{op}, current.Ops[:min(len(current.Ops), recentOps-1)]...)
+	next := &Record{Key: current.Key, Version: current.Version, Seen: seen}
+	written := []*Record{next}
+	txn.Steps = []refstore.Step{current.remove()}
+
+	if current.Exists() && (m.Tip.IsZero() || m.Line.ID != current.Line.ID) {
+		former := *current
+		former.Key, former.Version, former.Seen = holdKey(repo, ref, current.Line.ID), refstore.Absent, seen
+		former.Kind, former.Time, former.Ops, former.Trail = Former, now, ops, nil
+		former.Discarded, former.Retiring = m.Tip.IsZero() || m.Forced && m.Tip != current.Tip, false
+		txn.Steps, written = append(txn.Steps, former.put()), append(written, &former)
+	}
+	trail := current.Trail
+	if m.Log != nil {
+		hold := Record{Key: holdKey(repo, ref, line.NewID()), Kind: Trail, Time: now}
+		if trail, hold.Trail = m.Log(now); hold.Trail != nil {
+			txn.Steps = append(txn.Steps, hold.put())
+		}
+	}
+	if m.Tip.IsZero() {
+		return txn, written, nil
+	}
+
+	m.Draft.guard(&txn)
+	built, err := l.buildLine(ctx, m, current, &txn)
+	if err != nil {
+		return txn, nil, err
+	}
+	next.Kind, next.Time, next.Ops, next.Trail = Live, now, ops, trail
+	if m.Tip == current.Tip {
+		next.Time = current.Time // only its line is new
+	}
+	next.Tip, next.Peeled, next.Pusher, next.Line = m.Tip, m.Peeled, m.Pusher, built
+	next.Retiring = current.Retiring && current.has(built.Name)
+	txn.Steps[0] = next.put()
+	if !current.Exists() {
+		// An absent key can recur, so a late duplicate of this transaction could bring a deleted ref
+		// back with packs that are being reclaimed. The line's hold stops it, until the floor does.
+		txn.Steps = append(txn.Steps, refstore.Step{Key: holdKey(repo, ref, built.ID)})
+		txn.Steps = append(txn.Steps, refstore.Step{Key: marker.Key, Expect: marker.Version, Delete: marker.Kind == Marker})
+		txn.Relies.Names, err = l.claimDirectories(ctx, repo, ref)
+	}
+	return txn, written, err
+}
+
+// stamp returns the time for records that will be aged, and notes in txn what that relies on.
+func (l *Ledger) stamp(ctx context.Context, txn *refstore.Txn) (now time.Time, err error) {
+	now, txn.Relies.Clock, err = clock.Stamp(ctx, l.floor.Load().Clock)
+	if err != nil {
+		return now, fmt.Errorf("%w: %w", refstore.ErrUnavailable, err)
+	}
+	return now, nil
+}
+
+// Enforce returns once no move can be applied that a catalog older than revision permitted, however long
+// its sender has been paused or cut off.
+func (l *Ledger) Enforce(ctx context.Context, revision int64) error {
+	return l.store.Raise(ctx, refstore.Fence{Policy: revision})
+}
+
+// buildLine returns the line that a move leaves the ref with, and notes in txn what it relies on.
+func (l *Ledger) buildLine(ctx context.Context, m Move, current *Record, txn *refstore.Txn) (*line.Line, error) {
+	built := *m.Line
+	switch {
+	case current.has(built.Name):
+		if err := current.Line.Intact(current.Line.Len()); err != nil {
+			return nil, err
+		}
+		if current.Line.Shared() && current.Line.Rank != built.Rank && !slices.Equal(current.Line.Bases, built.Bases) {
+			return nil, ErrOutdated // it became shared, and may not be free to take these bases
+		}
+		built.Rank, built.Packs, built.Cold = max(built.Rank, current.Line.Rank), current.Line.Packs, current.Line.Cold
+	case m.Draft != nil:
+		built.Born = m.Draft.at.Name.Epoch
+	default:
+		built.Born = l.epoch()
+		txn.Relies.Packs = built.Born
+	}
+	for _, base := range built.Bases {
+		if current.Exists() {
+			if named, _ := current.Line.Base(base.ID); named.Position >= base.Position {
+				continue
+			}
+		}
+		seen, err := l.borrow(ctx, current.Key.Repo, base)
+		if errors.Is(err, ErrNoLine) {
+			return nil, ErrOutdated
+		} else if err != nil {
+			return nil, asUnavailable(err)
+		}
+		txn.Relies.Lines = oldest(txn.Relies.Lines, seen)
+	}
+	if m.Draft == nil {
+		return &built, nil
+	}
+	return built.Append(m.Draft.at, m.Positions), nil
+}
+
+func oldest(a, b cluster.Epoch) cluster.Epoch {
+	if a == 0 {
+		return b
+	}
+	return min(a, b)
+}
+
+// asUnavailable keeps the unknown outcome of a preparatory write from passing for that of a move.
+func asUnavailable(err error) error {
+	if errors.Is(err, refstore.ErrUnknown) {
+		return fmt.Errorf("%w: %s", refstore.ErrUnavailable, err.Error())
+	}
+	return err
+}
+
+// swap sends a transaction once. On a conflict it returns the records that it met.
+func (l *Ledger) swap(ctx context.Context, txn refstore.Txn) (refstore.Version, []*Record, error) {
+	seen := l.epoch()
+	version, err := l.store.Swap(ctx, txn)
+	if err == nil {
+		return version, nil, nil
+	}
+	if fenced, ok := errors.AsType[*refstore.FencedError](err); ok {
+		l.floor.Store(&fenced.Floor)
+	}
+	conflict, ok := errors.AsType[*refstore.ConflictError](err)
+	if !ok {
+		return 0, nil, err
+	}
+	found := make([]*Record, len(conflict.Current))
+	for i, e := range conflict.Current {
+		e.Key = txn.Steps[i].Key
+		r, err := Decode(e)
+		if err != nil {
+			return 0, nil, err
+		}
+		r.Seen, found[i] = seen, r
+	}
+	return 0, found, err
+}
+
+// retryable reports whether a swap that is safe to repeat should be built and sent again.
+func retryable(err error) bool {
+	_, conflict := errors.AsType[*refstore.ConflictError](err)
+	return conflict || errors.Is(err, refstore.ErrUnknown)
+}

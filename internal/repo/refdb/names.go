@@ -1,0 +1,191 @@
+package refdb
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"strings"
+	"sync"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/panics"
+	"coppice.dev/coppice/internal/support/wire"
+)
+
+const (
+	// markerPatience is how long a creation waits for a directory's shard before it looks for a copy.
+	markerPatience = 250 * time.Millisecond
+	// MarkerCopyLife is how long the copy of a marker is kept, unless it is renewed.
+	MarkerCopyLife = 7 * 24 * time.Hour
+)
+
+// ClashError reports that a ref cannot be created because another's name is a directory of its own,
+// or the other way round.
+type ClashError struct{ Ref, With string }
+
+func (e *ClashError) Error() string {
+	return fmt.Sprintf("'%s' exists; cannot create '%s'", e.With, e.Ref)
+}
+
+// claimDirectories sees to it that each directory of a ref's name, below its namespace, has a marker.
+// It returns the oldest epoch in which one of them was seen to stand. Markers are cached, so most
+// creations ask no other shard.
+func (l *Ledger) claimDirectories(ctx context.Context, repo cluster.RepoID, ref string) (cluster.Epoch, error) {
+	var relied cluster.Epoch
+	for key := range directories(repo, ref) {
+		seen, ok := l.knownMarker(key)
+		if !ok {
+			var err error
+			if seen, err = l.claimDirectory(ctx, key, ref); err != nil {
+				return 0, asUnavailable(err)
+			}
+			key.Name = strings.Clone(key.Name)
+			l.markers.Set(key, seen)
+		}
+		relied = oldest(relied, seen)
+	}
+	return relied, nil
+}
+
+// ClaimEarly starts what the creation of a ref would otherwise do just before its swap, so that the
+// trips to other shards overlap the building of its pack. It returns the function that waits for them.
+func (l *Ledger) ClaimEarly(ctx context.Context, repo cluster.RepoID, ref string) (wait func()) {
+	var claiming sync.WaitGroup
+	for key := range directories(repo, ref) {
+		if _, ok := l.knownMarker(key); !ok {
+			claiming.Go(func() {
+				defer panics.Catch(nil)
+				_, _ = l.claimDirectories(ctx, repo, ref) // The Move will meet any error again.
+			})
+			break
+		}
+	}
+	return claiming.Wait
+}
+
+// directories yields the keys of the markers of a ref's directories below its namespace, outermost first.
+func directories(repo cluster.RepoID, ref string) iter.Seq[refstore.Key] {
+	return func(yield func(refstore.Key) bool) {
+		for end, slashes := 0, 0; end < len(ref); end++ {
+			if ref[end] != '/' {
+				continue
+			}
+			if slashes++; slashes >= 3 && !yield(markerKey(repo, ref[:end])) {
+				return
+			}
+		}
+	}
+}
+
+func (l *Ledger) knownMarker(key refstore.Key) (seen cluster.Epoch, ok bool) {
+	seen, ok = l.markers.GetIfPresent(key)
+	return seen, ok && seen >= l.floor.Load().Names
+}
+
+// claimDirectory returns an epoch in which a directory's marker stood. If the marker's shard is slow or down,
+// a copy in the hints will do, since the floor judges a copy as it does this node's own cache.
+//
+// A directory that is new has no copy, and needs its shard: nothing else knows whether a ref has that name.
+func (l *Ledger) claimDirectory(ctx context.Context, key refstore.Key, forRef string) (cluster.Epoch, error) {
+	brief, cancel := context.WithTimeout(ctx, markerPatience)
+	seen, err := l.placeMarker(brief, key, forRef)
+	cancel()
+	if _, clash := errors.AsType[*ClashError](err); err != nil && !clash {
+		copies, _ := l.hints.Get(ctx, markerHint(key, 0).Key, 1) // Without hints there is still the shard.
+		if len(copies) > 0 {
+			if seen := cluster.Epoch(wire.NewReader(copies[0].Value).Uint()); seen >= max(l.floor.Load().Names, 1) {
+				return seen, nil
+			}
+		}
+		seen, err = l.placeMarker(ctx, key, forRef)
+	}
+	if err == nil {
+		copied := markerHint(key, seen)
+		copied.Urgency = index.Eventual // It rides with a later call.
+		_ = l.hints.Put(ctx, copied)
+	}
+	return seen, err
+}
+
+func markerHint(key refstore.Key, seen cluster.Epoch) index.Hint {
+	var value wire.Writer
+	value.Uint(uint64(seen))
+	return index.Hint{
+		Key: index.Key{Kind: index.KindMarker, Repo: key.Repo, Name: key.Name}, Value: value,
+		Stamp: clock.Now(), TTL: MarkerCopyLife,
+	}
+}
+
+// RenewMarkers reads markers again and copies those that stand, so that the copies outlast a rise of the
+// floor to any epoch that this node knows.
+func (l *Ledger) RenewMarkers(ctx context.Context, keys []refstore.Key) error {
+	records, errs := l.read(ctx, keys...)
+	var copies []index.Hint
+	for i, r := range records {
+		if errs[i] == nil && r.Kind == Marker && !r.Retiring {
+			copies = append(copies, markerHint(r.Key, r.Seen))
+		}
+	}
+	return cmp.Or(l.hints.Put(ctx, copies...), cmp.Or(errs...))
+}
+
+func (l *Ledger) placeMarker(ctx context.Context, key refstore.Key, forRef string) (cluster.Epoch, error) {
+	for range maxAttempts {
+		ref := refKey(key.Repo, key.Name)
+		records, errs := l.read(ctx, key, ref)
+		current := records[0]
+		switch err := errors.Join(errs...); {
+		case err != nil:
+			return 0, err
+		case records[1].Exists():
+			return 0, &ClashError{Ref: forRef, With: key.Name}
+		case current.Kind == Marker && !current.Retiring:
+			return current.Seen, nil
+		}
+		marker := Record{Key: key, Version: current.Version, Kind: Marker, Time: clock.Now()}
+		if _, _, err := l.swap(ctx, refstore.Txn{Steps: []refstore.Step{marker.put(), {Key: ref}}}); !retryable(err) {
+			return current.Seen, err
+		}
+	}
+	return 0, refstore.ErrBusy
+}
+
+// takeName retires a marker so that a ref can have its name, and returns the record that the creation must remove.
+// This is the one step of any push that needs the root group and every shard.
+func (l *Ledger) takeName(ctx context.Context, marker *Record) (*Record, error) {
+	if err := l.CheckEmpty(ctx, marker); err != nil {
+		return nil, err
+	}
+	marked, err := l.MarkRetiring(ctx, marker)
+	if retryable(err) {
+		return nil, ErrOutdated
+	} else if err != nil {
+		return nil, err
+	}
+	epoch, err := l.catalog.NextEpoch(ctx)
+	if err == nil {
+		err = l.store.Raise(ctx, refstore.Fence{Names: epoch})
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s was a directory, and reusing its name needs every shard: %w",
+			marker.Key.Name, asUnavailable(err))
+	}
+	return marked, l.CheckEmpty(ctx, marked)
+}
+
+// CheckEmpty asks every shard for a ref below a marker, and returns a *ClashError if there is one.
+func (l *Ledger) CheckEmpty(ctx context.Context, marker *Record) error {
+	for tip, err := range l.List(ctx, refstore.Range{Repo: marker.Key.Repo, Prefix: marker.Key.Name + "/", Limit: 1}) {
+		if err != nil {
+			return err
+		}
+		return &ClashError{Ref: marker.Key.Name, With: tip.Ref}
+	}
+	return nil
+}

@@ -1,0 +1,225 @@
+package refdb
+
+import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/wire"
+)
+
+const (
+	// format is the newest that this program reads. A record is written in the oldest that can hold it.
+	format = 2
+	// HeadBytes is the part of a stored record that a listing needs.
+	HeadBytes = 2 + 2*object.IDBytes
+	// recentOps is how many moves a record remembers, to settle a swap whose reply was lost (I3).
+	recentOps = 8
+)
+
+// Kind says what a record stands for.
+type Kind byte
+
+// The kinds of record. Those from Former to Archive are holds.
+const (
+	// Absent is no record at all.
+	Absent Kind = iota
+	// Live is a ref.
+	Live
+	// Marker says that refs may exist below this name, so that none may have the name itself.
+	Marker
+	// Former is a ref as it was when it left a line, with that line.
+	Former
+	// Replaced keeps the packs that a rewrite took out of a line.
+	Replaced
+	// Writing keeps a pack that is taking long to write from being fenced.
+	Writing
+	// Barred takes the key of a line that was never published, and so keeps it from being published late.
+	Barred
+	// Trail keeps entries that have left a ref's record, until a worker archives them.
+	Trail
+	// Archive keeps the older entries of the logs of all a repository's refs in its slot. Its Line lists packs
+	// that are package reflog's, and hold no Git objects.
+	Archive
+	// Sealed says that no tag of the repository can move, and Unsealed that some may: see seal.go.
+	Sealed
+	Unsealed
+)
+
+func (k Kind) String() string {
+	return [...]string{"absent", "live", "marker", "former", "replaced", "writing", "barred", "trail", "archive", "sealed", "unsealed"}[k]
+}
+
+// Op identifies one move of a ref.
+type Op [8]byte
+
+func newOp() (op Op) {
+	rand.Read(op[:])
+	return op
+}
+
+// Record is the state of one key, as it was read.
+type Record struct {
+	Key     refstore.Key
+	Version refstore.Version
+	// Seen is an epoch that was known before the read began.
+	Seen cluster.Epoch
+
+	Kind Kind
+	// Retiring is set on a Marker or a broken seal that nothing new may depend on, and on a Former line whose hidden part
+	// has yet to be fenced. On a Live record it asks a push to rebuild the ref before it moves it.
+	Retiring bool
+	// Time is the cluster time at which the ref last moved, or the hold was made or renewed. It paces expiry
+	// and the grace period, and decides nothing else.
+	Time time.Time
+
+	// The rest of a Live or Former record. Peeled is set if Tip is an annotated tag. Everything in
+	// Line is reachable from Tip. Ops, latest first, end a Former record with the move that retired it.
+	Tip, Peeled object.ID
+	Pusher      string
+	Line        *line.Line
+	Ops         []Op
+	// Discarded says that a Former line was force-pushed away or deleted. A fast-forward may leave a line too.
+	Discarded bool
+	// Trail is the part of the ref log that a Live, Trail or Archive record carries. Package reflog reads it.
+	Trail []byte
+
+	// Packs are those of a Replaced or Writing hold.
+	Packs []packstore.Location
+	// Born is the epoch of the line that a Barred hold stops.
+	Born cluster.Epoch
+}
+
+// Exists reports whether the record is that of a ref.
+func (r *Record) Exists() bool { return r.Kind == Live }
+
+// Ref is the name of the ref that the record belongs to.
+func (r *Record) Ref() string { return refOf(r.Key) }
+
+// Locations returns every pack that the record names.
+func (r *Record) Locations() []packstore.Location {
+	if r.Line == nil {
+		return r.Packs
+	}
+	packs := make([]packstore.Location, len(r.Line.Packs))
+	for i, k := range r.Line.Packs {
+		packs[i] = k.Location
+	}
+	return packs
+}
+
+func (r *Record) format() byte {
+	if r.Kind >= Barred || len(r.Trail) > 0 {
+		return 2
+	}
+	return 1
+}
+
+// Encode returns the value that Decode reads.
+func (r *Record) Encode() []byte {
+	w := make(wire.Writer, 0, 256+len(r.Trail))
+	w.Byte(r.format())
+	w.Byte(byte(r.Kind))
+	w.Fixed(r.Tip[:])
+	w.Fixed(r.Peeled[:])
+	w.Bool(r.Retiring)
+	w.Int(r.Time.UnixMilli())
+	switch r.Kind {
+	case Live, Former:
+		w.Text(r.Pusher)
+		w.Bool(r.Discarded)
+		w.Len(len(r.Ops))
+		for _, op := range r.Ops {
+			w.Fixed(op[:])
+		}
+		r.Line.Encode(&w)
+		w.Fixed(r.Trail)
+	case Replaced, Writing:
+		w.Len(len(r.Packs))
+		for _, at := range r.Packs {
+			line.EncodeLocation(&w, at)
+		}
+	case Archive:
+		r.Line.Encode(&w)
+		w.Fixed(r.Trail)
+	case Trail:
+		w.Fixed(r.Trail)
+	case Barred:
+		w.Uint(uint64(r.Born))
+	case Absent, Marker, Sealed, Unsealed:
+	}
+	return w
+}
+
+// decodeHead reads the first HeadBytes of a record.
+func (r *Record) decodeHead(in *wire.Reader) error {
+	if v := in.Byte(); v == 0 || v > format {
+		return fmt.Errorf("the record of %q has format %d and this program reads up to %d: upgrade it",
+			r.Key.Name, v, format)
+	}
+	if r.Kind = Kind(in.Byte()); r.Kind > Unsealed {
+		return fmt.Errorf("the record of %q: %w", r.Key.Name, wire.ErrMalformed)
+	}
+	in.Fixed(r.Tip[:])
+	in.Fixed(r.Peeled[:])
+	return in.Err()
+}
+
+// Decode gives meaning to an entry of the store.
+func Decode(e refstore.Entry) (*Record, error) {
+	r := &Record{Key: e.Key, Version: e.Version}
+	if e.Version == refstore.Absent {
+		return r, nil
+	}
+	in := wire.NewReader(e.Value)
+	if err := r.decodeHead(in); err != nil {
+		return nil, err
+	}
+	r.Retiring = in.Bool()
+	r.Time = time.UnixMilli(in.Int())
+	switch r.Kind {
+	case Live, Former:
+		r.Pusher, r.Discarded = in.Text(), in.Bool()
+		r.Ops = make([]Op, in.Len())
+		for i := range r.Ops {
+			in.Fixed(r.Ops[i][:])
+		}
+		r.Line = line.Decode(in, e.Key.Repo, e.Key.Slot(), r.Ref())
+		if in.More() {
+			r.Trail = bytes.Clone(in.Rest())
+		}
+	case Replaced, Writing:
+		r.Packs = make([]packstore.Location, in.Len())
+		for i := range r.Packs {
+			r.Packs[i] = line.DecodeLocation(in, e.Key.Repo, e.Key.Slot())
+		}
+	case Archive:
+		r.Line = line.Decode(in, e.Key.Repo, e.Key.Slot(), r.Ref())
+		r.Trail = bytes.Clone(in.Rest())
+	case Trail:
+		r.Trail = bytes.Clone(in.Rest())
+	case Barred:
+		r.Born = cluster.Epoch(in.Uint())
+	case Absent, Marker, Sealed, Unsealed:
+	}
+	if err := in.Done(); err != nil {
+		return nil, fmt.Errorf("the record of %q: %w", e.Key.Name, err)
+	}
+	return r, nil
+}
+
+// put is the step that replaces the record that was read with r.
+func (r *Record) put() refstore.Step {
+	return refstore.Step{Key: r.Key, Expect: r.Version, Put: r.Encode()}
+}
+
+// remove is the step that deletes the record that was read.
+func (r *Record) remove() refstore.Step {
+	return refstore.Step{Key: r.Key, Expect: r.Version, Delete: true}
+}

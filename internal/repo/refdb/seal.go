@@ -1,0 +1,87 @@
+package refdb
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// Nearly every fetch asks for all the tags, which lie on every shard, and seldom change. So each repository
+// has one record, its seal, that says whether they can. A copy of the tags that was made under a seal is
+// current for as long as that seal stands, and one read proves it (I4).
+//
+// The seal is fenced as a directory's marker is. Whoever moves a tag must have seen it broken, and the swap
+// relies on the epoch in which they did. To seal again: mark the record, advance the epoch, raise the floors,
+// and swap the record if no writer has taken the mark off.
+
+// SealLife is how long anyone goes by what they learned from a seal. No promise rests on it: it only
+// bounds the confusion after a recovery that lost writes.
+const SealLife = 10 * time.Second
+
+// sealKey shares a slot with the usual trunk, which the same fetches read.
+func sealKey(repo cluster.RepoID) refstore.Key {
+	return refstore.Key{Kind: refstore.KindSeal, Repo: repo, Name: "refs/heads/main"}
+}
+
+// ReadSeal returns a repository's seal, with its trunk. The record is never deleted, so a seal's version does
+// not recur. It is Absent, which counts as sealed, until the first tag is pushed.
+func (l *Ledger) ReadSeal(ctx context.Context, repo *cluster.Repo) (seal *Record, trunk Tip, err error) {
+	records, errs := l.readKeys(ctx, []refstore.Key{sealKey(repo.ID), refKey(repo.ID, repo.Trunk)}, true)
+	if trunk = (Tip{Ref: repo.Trunk, Err: errs[1]}); trunk.Err == nil {
+		trunk.ID = records[1].Tip
+	}
+	return records[0], trunk, errs[0]
+}
+
+// Seal stops every tag from moving until some writer breaks the seal again. It needs the root group and every shard.
+func (l *Ledger) Seal(ctx context.Context, unsealed *Record) error {
+	marked, err := l.MarkRetiring(ctx, unsealed)
+	if err != nil {
+		return err
+	}
+	epoch, err := l.catalog.NextEpoch(ctx)
+	if err != nil {
+		return err
+	}
+	if err := l.store.Raise(ctx, refstore.Fence{Tags: epoch}); err != nil {
+		return err
+	}
+	_, err = l.replace(ctx, Record{Key: marked.Key, Version: marked.Version, Kind: Sealed, Time: clock.Now()})
+	return err
+}
+
+// brokenSeal is an epoch in which a seal was broken, and when this node saw that.
+type brokenSeal struct {
+	seen cluster.Epoch
+	at   time.Time
+}
+
+// unseal returns what a move of a ref relies on, which is nothing unless the ref is a tag.
+func (l *Ledger) unseal(ctx context.Context, ref refstore.Key) (cluster.Epoch, error) {
+	if !strings.HasPrefix(ref.Name, "refs/tags/") {
+		return 0, nil
+	}
+	known, ok := l.brokenSeals.GetIfPresent(ref.Repo)
+	if ok && known.seen >= l.floor.Load().Tags && time.Since(known.at) < SealLife {
+		return known.seen, nil
+	}
+	for range maxAttempts {
+		records, errs := l.read(ctx, sealKey(ref.Repo))
+		seal, err := records[0], errs[0]
+		if err == nil && (seal.Kind != Unsealed || seal.Retiring) {
+			_, err = l.replace(ctx, Record{Key: seal.Key, Version: seal.Version, Kind: Unsealed, Time: clock.Now()})
+		}
+		if err == nil {
+			l.brokenSeals.Set(ref.Repo, brokenSeal{seal.Seen, time.Now()})
+			return seal.Seen, nil
+		}
+		if !retryable(err) {
+			return 0, err
+		}
+	}
+	return 0, refstore.ErrBusy
+}

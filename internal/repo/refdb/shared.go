@@ -1,0 +1,222 @@
+package refdb
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/wire"
+)
+
+const (
+	// copyLife is how long a copy of a shared line's record is used before it is read again. An old
+	// copy is never wrong about a position; it may name packs that have since been merged or cut away.
+	copyLife = time.Second
+	// copyPatience is how long anyone waits for another ref's shard when a copy would do.
+	copyPatience = 50 * time.Millisecond
+	// publishPatience is how long a writer waits for the hint of its shared line.
+	publishPatience = 250 * time.Millisecond
+)
+
+// MaxSharedLines is how many of a repository's shared lines SharedLines returns.
+var MaxSharedLines = limit.Of(256, 3)
+
+// recent is a copy of a record, and when it was last checked.
+type recent struct {
+	record  *Record
+	checked time.Time
+}
+
+func (l *Ledger) remember(r *Record) {
+	now := time.Now()
+	l.copies.Compute(r.Key, func(old *recent, found bool) (*recent, otter.ComputeOp) {
+		if found && r.Version != refstore.Absent && r.Version < old.record.Version {
+			return old, otter.CancelOp
+		}
+		return &recent{r, now}, otter.WriteOp
+	})
+}
+
+// KnownShared reports whether this node has lately seen a ref with a shared line.
+func (l *Ledger) KnownShared(repo cluster.RepoID, ref string) bool {
+	c, ok := l.copies.GetEntryQuietly(refKey(repo, ref))
+	return ok && c.Value.record.shared()
+}
+
+// Trunk returns a recent record of a repository's trunk, without waiting long for its shard.
+func (l *Ledger) Trunk(ctx context.Context, repo *cluster.Repo) (*Record, error) {
+	key := refKey(repo.ID, repo.Trunk)
+	return l.recent(ctx, repo.ID, []refstore.Key{key},
+		func(r *Record) bool { return r.Key == key },
+		func(ctx context.Context) (*Record, error) { return l.Read(ctx, repo.ID, repo.Trunk) })
+}
+
+// Base returns a recent record of the line that a base is on, without waiting long for its shard. A
+// copy will do only if it is new enough to have the base's positions and the line's rank.
+func (l *Ledger) Base(ctx context.Context, repo cluster.RepoID, base line.Base) (*Record, error) {
+	holds := func(r *Record) bool { return r.shared() && r.Line.Len() >= base.Position }
+	r, err := l.recentLine(ctx, repo, base.Name, holds)
+	if err == nil && !holds(r) {
+		return nil, ErrNoLine // it has been cut
+	}
+	return r, err
+}
+
+func (l *Ledger) recentLine(
+	ctx context.Context, repo cluster.RepoID, name line.Name, usable func(*Record) bool,
+) (*Record, error) {
+	return l.recent(ctx, repo, []refstore.Key{refKey(repo, name.Ref), holdKey(repo, name.Ref, name.ID)},
+		func(r *Record) bool { return r.has(name) && usable(r) },
+		func(ctx context.Context) (*Record, error) { return l.Line(ctx, repo, name) })
+}
+
+// recent returns a usable record under one of the keys: a cached copy if it is young, the truth if
+// its shard is quick, and otherwise any copy, cached or hinted. With none, it waits for the truth.
+func (l *Ledger) recent(
+	ctx context.Context, repo cluster.RepoID, keys []refstore.Key,
+	usable func(*Record) bool, read func(context.Context) (*Record, error),
+) (*Record, error) {
+	var spare *Record
+	for _, key := range keys {
+		if c, ok := l.copies.GetIfPresent(key); ok && usable(c.record) {
+			if spare = c.record; time.Since(c.checked) < copyLife {
+				return spare, nil
+			}
+			l.remember(spare) // others carry on with it while this caller checks
+		}
+	}
+	brief, cancel := context.WithTimeout(ctx, copyPatience)
+	r, err := read(brief)
+	cancel()
+	if err != nil && !errors.Is(err, ErrNoLine) {
+		if r = l.bestCopy(ctx, repo, spare, usable); r != nil {
+			err = nil
+		} else {
+			r, err = read(ctx)
+		}
+	}
+	if err == nil {
+		l.remember(r)
+	}
+	return r, err
+}
+
+// bestCopy returns the latest usable record among the hinted ones and best, or nil.
+func (l *Ledger) bestCopy(ctx context.Context, repo cluster.RepoID, best *Record, usable func(*Record) bool) *Record {
+	hinted, _ := l.SharedLines(ctx, repo) // without hints there is still best, or the shard
+	for _, r := range hinted {
+		if usable(r) && (best == nil || r.Version > best.Version) {
+			best = r
+		}
+	}
+	return best
+}
+
+// Forget drops this node's copies of a line's record, for a reader that found a pack of it gone.
+func (l *Ledger) Forget(repo cluster.RepoID, name line.Name) {
+	l.copies.Invalidate(refKey(repo, name.Ref))
+	l.copies.Invalidate(holdKey(repo, name.Ref, name.ID))
+}
+
+// SharedLines returns copies of the records of a repository's most recently used shared lines. They
+// come from hints, so they may be old, and some may be missing.
+func (l *Ledger) SharedLines(ctx context.Context, repo cluster.RepoID) ([]*Record, error) {
+	return l.sharedLines(ctx, repo, MaxSharedLines)
+}
+
+// SharedNames names every shared line that the hints know of, the most recently used first.
+func (l *Ledger) SharedNames(ctx context.Context, repo cluster.RepoID) ([]line.Name, error) {
+	records, err := l.sharedLines(ctx, repo, index.MaxMembers)
+	names := make([]line.Name, len(records))
+	for i, r := range records {
+		names[i] = r.Line.Name
+	}
+	return names, err
+}
+
+func (l *Ledger) sharedLines(ctx context.Context, repo cluster.RepoID, limit int) ([]*Record, error) {
+	hints, err := l.hints.Get(ctx, index.Key{Kind: index.KindShared, Repo: repo}, limit)
+	var records []*Record
+	for _, h := range hints {
+		in := wire.NewReader(h.Value)
+		seen := cluster.Epoch(in.Uint())
+		e := refstore.Entry{Key: refstore.Key{Kind: refstore.Kind(in.Byte()), Repo: repo, Name: in.Text()}}
+		e.Version, e.Value = refstore.Version(in.Uint()), in.Rest()
+		if r, err := Decode(e); err == nil && r.shared() {
+			r.Seen = seen
+			records = append(records, r)
+		}
+	}
+	return records, err
+}
+
+// SharedHint is the hint that lets others find a shared line while its shard is down.
+func SharedHint(r *Record) index.Hint {
+	var w wire.Writer
+	w.Uint(uint64(r.Seen))
+	w.Byte(byte(r.Key.Kind))
+	w.Text(r.Key.Name)
+	w.Uint(uint64(r.Version))
+	w.Fixed(r.Encode())
+	return index.Hint{
+		Key:    index.Key{Kind: index.KindShared, Repo: r.Key.Repo},
+		Member: string(r.Line.ID[:]), Value: w, Stamp: clock.Now(),
+	}
+}
+
+// publish makes records that were just written known: to this node, and if shared, to all.
+func (l *Ledger) publish(ctx context.Context, records ...*Record) {
+	var hints []index.Hint
+	for _, r := range records {
+		if _, cached := l.copies.GetIfPresent(r.Key); cached || r.shared() {
+			l.remember(r)
+		}
+		if r.shared() {
+			hints = append(hints, SharedHint(r))
+		}
+	}
+	if len(hints) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), publishPatience)
+	defer cancel()
+	if err := l.hints.Put(ctx, hints...); err != nil {
+		slog.DebugContext(ctx, "the copy of a shared line's record was not saved", "error", err)
+	}
+}
+
+// Share opens a line to borrowers, if it is not open already, and returns its record.
+func (l *Ledger) Share(ctx context.Context, repo cluster.RepoID, name line.Name) (*Record, error) {
+	r, err := l.amendLine(ctx, repo, name, nil, func(r *Record) (*refstore.Txn, error) {
+		if r.shared() {
+			return nil, nil
+		}
+		r.Line = r.Line.Share()
+		return &refstore.Txn{}, nil
+	})
+	return r, asUnavailable(err)
+}
+
+// borrow returns an epoch in which a base was open to borrowers. All of a ref's line is, even what
+// the copy at hand is too old to have.
+func (l *Ledger) borrow(ctx context.Context, repo cluster.RepoID, base line.Base) (cluster.Epoch, error) {
+	floor := l.floor.Load().Lines
+	open := func(r *Record) bool { return r.Exists() || r.Line.Visible() >= base.Position }
+	r, err := l.recentLine(ctx, repo, base.Name, func(r *Record) bool { return r.Seen >= floor && open(r) })
+	if err != nil {
+		return 0, err
+	}
+	if !open(r) {
+		return 0, ErrNoLine
+	}
+	return r.Seen, nil
+}

@@ -1,0 +1,162 @@
+package reflog
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/support/limit"
+)
+
+// An archive holds the trails of all a repository's refs in one slot. It is a small log-structured merge tree:
+// the latest trails are in its record, and the rest in packs that are sorted by ref.
+//
+//	record:  [ 4 MiB ] [ 4 MiB ] [ 900 KiB ] [ 70 KiB ] [ 3 KiB ]  up to 2 KiB of trails
+//	          oldest, the first to expire                newest
+//
+// The packs are listed as a line, so they are repaired, drained, refilled and counted as any others are. A
+// position of that line is a second of cluster time: no entry of a pack is later than its last position.
+
+var (
+	// maxInlineBytes is how much an archive's record carries before it is written out as a pack.
+	maxInlineBytes = limit.Of(2<<10, 128)
+	// maxMergedBytes is the size past which packs are not merged.
+	maxMergedBytes = limit.Of[int64](4<<20, 8<<10)
+)
+
+const (
+	// A new pack takes in each pack before it that is at most mergeRatio times as large.
+	mergeRatio = 2
+	// A pack expires whole, so only entries from one period are merged. The retention has this many.
+	periods = 8
+)
+
+func endOf(k line.Pack) time.Time { return time.Unix(int64(k.Last), 0) }
+
+func samePeriod(repo *cluster.Repo, a, b time.Time) bool {
+	period := max(repo.LogRetention/periods, time.Second)
+	return a.Truncate(period).Equal(b.Truncate(period))
+}
+
+// Archive moves up to refdb.MaxArchived Trail holds of one slot into its archive. If it fails, the holds
+// stay, and are read where they are. Any number of workers may try at once.
+func Archive(ctx context.Context, store *objectdb.Store, repo *cluster.Repo, holds []*refdb.Record) error {
+	from, err := store.Ledger.Archive(ctx, repo.ID, holds[0].Key.Slot())
+	if err != nil {
+		return err
+	}
+	to := *from
+	to.Trail = slices.Clip(to.Trail)
+	for _, hold := range holds {
+		to.Trail = row{hold.Ref(), hold.Trail}.appendTo(to.Trail)
+		if hold.Time.After(to.Time) {
+			to.Time = hold.Time
+		}
+	}
+	change := refdb.Archiving{From: from, To: &to, Trails: holds}
+	if len(to.Trail) > maxInlineBytes || len(from.Trail) > 0 && !samePeriod(repo, from.Time, to.Time) {
+		change.Draft = store.Ledger.NewDraft(ctx, store.Packs, repo.ID, from.Ref())
+		defer change.Draft.Close()
+		if err := flush(ctx, store, repo, &to, change.Draft); err != nil {
+			return err
+		}
+	}
+	return store.Ledger.SwapArchive(ctx, change)
+}
+
+// flush moves the trails that an archive's record carries into a pack, along with those of its smallest packs.
+func flush(ctx context.Context, store *objectdb.Store, repo *cluster.Repo, r *refdb.Record, draft *refdb.Draft) error {
+	rows, packs := r.Trail, r.Line.Packs
+	for len(packs) > 0 {
+		last, size := packs[len(packs)-1], int64(len(rows))
+		if last.Size > mergeRatio*size || last.Size+size > maxMergedBytes || !samePeriod(repo, endOf(last), r.Time) {
+			break
+		}
+		older, err := readRows(ctx, store.Packs, last.Location)
+		if err != nil {
+			break // A pack that cannot be read must not keep later entries out.
+		}
+		rows, packs = append(older, rows...), packs[:len(packs)-1]
+	}
+	if err := writePack(draft, rows); err != nil {
+		return err
+	}
+	at, err := draft.Commit()
+	if err != nil {
+		return err
+	}
+	kept := *r.Line
+	kept.Packs = packs
+	end := max(line.Position(r.Time.Unix()+1), kept.Len()+1)
+	r.Line, r.Trail = kept.Append(at, int(end-kept.Len())), nil
+	return nil
+}
+
+// Expiring reports whether an archive has entries that Expire would drop.
+func Expiring(repo *cluster.Repo, archive *refdb.Record) bool {
+	oldest := archive.Time
+	if len(archive.Line.Packs) > 0 {
+		oldest = endOf(archive.Line.Packs[0])
+	}
+	return clock.Since(oldest) >= repo.LogRetention
+}
+
+// Expire drops the parts of an archive that are wholly past the retention. revision is that of the catalog
+// that repo came from.
+func Expire(ctx context.Context, l *refdb.Ledger, repo *cluster.Repo, revision int64, from *refdb.Record) error {
+	to, kept := *from, *from.Line
+	expired := func(k line.Pack) bool { return clock.Since(endOf(k)) >= repo.LogRetention }
+	kept.Packs = slices.DeleteFunc(slices.Clone(kept.Packs), expired)
+	if len(kept.Packs) > 0 {
+		kept.Packs[0].After = 0
+	}
+	to.Line = &kept
+	if clock.Since(from.Time) >= repo.LogRetention {
+		to.Trail = nil
+	}
+	return l.SwapArchive(ctx, refdb.Archiving{From: from, To: &to, Policy: revision})
+}
+
+// addArchive reads a ref's trails from its archive, latest first, for as long as they may matter.
+func (s *selection) addArchive(ctx context.Context, store *objectdb.Store, archive *refdb.Record, ref string) error {
+	if err := s.addRows(archive.Trail, ref); err != nil {
+		return err
+	}
+	for _, k := range slices.Backward(archive.Line.Packs) {
+		if !s.wants(time.Time{}, endOf(k)) {
+			break
+		}
+		blocks, err := readIndex(ctx, store.Packs, k.Location)
+		if err != nil {
+			return err
+		}
+		for _, b := range slices.Backward(blocks) {
+			if ref < b.firstRef || ref > b.lastRef || !s.wants(b.earliest, b.latest) {
+				continue
+			}
+			rows, err := readRange(ctx, store.Packs, k.Location, b.start, b.end)
+			if err == nil {
+				err = s.addRows(rows, ref)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *selection) addRows(encoded []byte, ref string) error {
+	rows, err := decodeRows(encoded)
+	for _, r := range slices.Backward(rows) {
+		if r.ref == ref && err == nil {
+			_, err = s.add(r.trail)
+		}
+	}
+	return err
+}

@@ -1,0 +1,65 @@
+// Package reflog keeps who moved each ref, when, and from what.
+//
+// A move is logged by the swap that makes it, in its record's trail. So it costs no message, and is in
+// the log exactly if it was applied, whatever became of the gateway (I3). A ref's record has no room
+// for a long history, so an entry travels, and each step is one transaction within one slot:
+//
+//	the ref's record  --a later move-->  a Trail hold  --a sweep-->  the slot's archive  --its retention-->  gone
+//
+// So an entry is always in a record, or in a pack that a record names, and is as safe as a push.
+package reflog
+
+import (
+	"context"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/objectdb"
+)
+
+// Entry is one move of a ref.
+type Entry struct {
+	// Time rises with each move, whatever the clocks say.
+	Time time.Time
+	// Old is zero if the ref was created, and New if it was deleted.
+	Old, New object.ID
+	Forced   bool
+	Pusher   string
+}
+
+// Read returns at most limit of a ref's moves from before a time, latest first. It looks where entries
+// are in the order that they travel, and so misses none that is on its way.
+func Read(
+	ctx context.Context, store *objectdb.Store, repo *cluster.Repo, ref string, before time.Time, limit int,
+) ([]Entry, error) {
+	if !kept(repo) {
+		return nil, nil
+	}
+	found := &selection{after: clock.Earliest().Add(-repo.LogRetention), before: before, limit: limit}
+	found.lives = map[int64][]Entry{}
+	record, err := store.Ledger.Read(ctx, repo.ID, ref)
+	if err == nil {
+		found.present, err = found.add(record.Trail)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for hold, err := range store.Ledger.Holds(ctx, repo.ID, ref) {
+		if err == nil {
+			_, err = found.add(hold.Trail)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	archive, err := store.Ledger.Archive(ctx, repo.ID, record.Key.Slot())
+	if err == nil {
+		err = found.addArchive(ctx, store, archive, ref)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return found.latest(), nil
+}

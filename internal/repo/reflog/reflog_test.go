@@ -1,0 +1,273 @@
+package reflog_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/repo/reflog"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+const topic = "refs/heads/topic"
+
+// world moves a ref between two commits of trunk, which writes no pack and so no hint but the log's.
+type world struct {
+	*pushtest.Cluster
+	t      *testing.T
+	tips   [2]object.ID
+	wanted []reflog.Entry
+}
+
+func newWorld(t *testing.T) *world {
+	w, git := &world{Cluster: pushtest.NewCluster(t), t: t}, pushtest.NewClient()
+	w.tips[0] = git.Commit(pushtest.Files{"a": "1"})
+	w.tips[1] = git.Commit(pushtest.Files{"a": "2"}, w.tips[0])
+	w.Push(pushtest.Trunk, w.tips[1], git.Pack(w.tips[1]))
+	w.Repo.LogRetention = time.Hour
+	return w
+}
+
+func (w *world) move(through *pushtest.Cluster, to object.ID) error {
+	from, user := w.Record(topic).Tip, fmt.Sprint("agent", len(w.wanted)/3)
+	req := through.Request(topic, from, to, nil)
+	req.Pusher, req.User = "ci", user
+	forced := from == w.tips[1] && to == w.tips[0]
+	w.wanted = append(w.wanted, reflog.Entry{Old: from, New: to, Forced: forced, Pusher: "ci:" + user})
+	return through.Pusher.Push(context.Background(), req)[0].Err
+}
+
+func (w *world) toggle(moves int) {
+	for range moves {
+		if err := w.move(w.Cluster, w.tips[len(w.wanted)%2]); err != nil {
+			w.t.Fatal(err)
+		}
+	}
+}
+
+// log reads a ref's whole log in pages, and returns it oldest first and without its times.
+func (w *world) log(ref string, pageSize int) (all []reflog.Entry) {
+	for before := time.Now().Add(time.Minute); ; {
+		page, err := reflog.Read(context.Background(), w.Store, w.Repo, ref, before, pageSize)
+		if err != nil {
+			w.t.Fatal(err)
+		}
+		if len(page) == 0 {
+			slices.Reverse(all)
+			return all
+		}
+		for _, e := range page {
+			before, e.Time = e.Time, time.Time{}
+			all = append(all, e)
+		}
+	}
+}
+
+func (w *world) expectLog(want []reflog.Entry) {
+	w.t.Helper()
+	if got := w.log(topic, 7); !slices.Equal(got, want) {
+		w.t.Errorf("the log has %d entries, want %d:\n%+v", len(got), len(want), got)
+	}
+}
+
+// archive does what a sweep does for a ref's Trail holds, and returns the ref's archive.
+func (w *world) archive(ref string) *refdb.Record {
+	var trails []*refdb.Record
+	for hold := range w.Store.Ledger.Holds(w.t.Context(), w.Repo.ID, ref) {
+		if hold.Kind == refdb.Trail {
+			trails = append(trails, hold)
+		}
+	}
+	for batch := range slices.Chunk(trails, refdb.MaxArchived) {
+		if err := reflog.Archive(w.t.Context(), w.Store, w.Repo, batch); err != nil {
+			w.t.Log(err)
+		}
+	}
+	archive, err := w.Store.Ledger.Archive(w.t.Context(), w.Repo.ID, w.Record(ref).Key.Slot())
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	return archive
+}
+
+func TestEveryMoveIsLoggedAtOnceWhereverItsEntryHasGot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { // The clock stands still, and the order holds all the same.
+		w := newWorld(t)
+		hints := w.Hints.Counts().Puts
+		for i := range 200 {
+			w.toggle(1)
+			if i%25 == 0 {
+				w.archive(topic)
+			}
+			w.expectLog(w.wanted)
+		}
+		if w.Hints.Counts().Puts != hints || len(w.archive(topic).Line.Packs) == 0 {
+			t.Error("the log went to hints, or never to a pack")
+		}
+		if size := len(w.Record(topic).Trail); size > 600 {
+			t.Errorf("the record carries %d bytes of log", size)
+		}
+		if time.Sleep(time.Hour + time.Second); len(w.log(topic, 1)) > 0 {
+			t.Error("entries outlasted the retention")
+		}
+	})
+}
+
+func TestALogGoesOnAcrossADeletion(t *testing.T) {
+	w := newWorld(t)
+	w.toggle(3)
+	if err := w.move(w.Cluster, object.ID{}); err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(time.Millisecond)
+	w.toggle(2)
+	w.expectLog(w.wanted)
+}
+
+// overtaken is the records as seen by a gateway whose swap is slow to arrive.
+type overtaken struct {
+	refstore.Store
+	meanwhile func()
+}
+
+func (o overtaken) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+	o.meanwhile()
+	return o.Store.Swap(ctx, txn)
+}
+
+func TestACreationIsLoggedAfterALifeOfTheRefThatOvertookIt(t *testing.T) {
+	w := newWorld(t)
+	remove := func() {
+		if err := w.move(w.Cluster, object.ID{}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	slow := w.Gateway(overtaken{w.Refs, func() { w.toggle(20); remove() }}, w.Packs)
+	if err := slow.Pusher.Push(t.Context(), w.Request(topic, object.ID{}, w.tips[1], nil))[0].Err; err != nil {
+		t.Fatal(err)
+	}
+	w.wanted = append(w.wanted, reflog.Entry{New: w.tips[1], Pusher: ":"})
+	w.expectLog(w.wanted)
+	w.toggle(40)
+	remove()
+	w.expectLog(w.wanted)
+}
+
+// dying is the records as seen by a gateway that is cut off for good just after a swap is applied.
+type dying struct {
+	refstore.Store
+	cancel func()
+}
+
+func (d dying) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+	_, _ = d.Store.Swap(ctx, txn)
+	d.cancel()
+	return 0, refstore.ErrUnknown
+}
+
+func TestAMoveIsLoggedThoughItsGatewayNeverLearnsOfIt(t *testing.T) {
+	w := newWorld(t)
+	w.toggle(1)
+	ctx, cancel := context.WithCancel(t.Context())
+	gateway := w.Gateway(dying{w.Refs, cancel}, w.Packs)
+	if gateway.Pusher.Push(ctx, w.Request(topic, w.tips[0], w.tips[1], nil))[0].Err == nil {
+		t.Fatal("the gateway knew the outcome")
+	}
+	w.expectLog(append(w.wanted, reflog.Entry{Old: w.tips[0], New: w.tips[1], Pusher: ":"}))
+}
+
+// watchedPacks counts the blocks that are read, and can lose every pack or take none.
+type watchedPacks struct {
+	packstore.Store
+	down bool
+	read int
+}
+
+func (p *watchedPacks) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	if p.down {
+		return nil, packstore.ErrUnavailable
+	}
+	p.read += count
+	return p.Store.ReadBlocks(ctx, at, first, count)
+}
+
+func (p *watchedPacks) Create(ctx context.Context, name packstore.Name) packstore.Writer {
+	if p.down {
+		return failingWriter{p.Store.Create(ctx, name)}
+	}
+	return p.Store.Create(ctx, name)
+}
+
+type failingWriter struct{ packstore.Writer }
+
+func (failingWriter) Commit() (packstore.Location, error) {
+	return packstore.Location{}, packstore.ErrUnavailable
+}
+
+func TestAnOutageOfPacksLosesNoEntryAndShortensNoRead(t *testing.T) {
+	w := newWorld(t)
+	packs := &watchedPacks{Store: w.Packs}
+	w.toggle(300)
+	packs.down = true
+	archiver := *w
+	archiver.Cluster = w.Gateway(w.Refs, packs)
+	archiver.archive(topic)
+	w.expectLog(w.wanted)
+
+	w.archive(topic)
+	w.expectLog(w.wanted)
+	if log, err := reflog.Read(t.Context(), archiver.Store, w.Repo, topic, time.Now().Add(time.Hour), 1000); err == nil {
+		t.Errorf("without its packs the log was read as %d entries", len(log))
+	}
+}
+
+func TestALongLogIsFewPacksOfWhichAPageReadsLittleAndTheOldestExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const moves, ref = 40_000, "refs/heads/busy"
+		w := newWorld(t)
+		tip := func(i int) object.ID { return object.ID{byte(i >> 16), byte(i >> 8), byte(i)} }
+		r, own := w.Record(ref), line.New(ref)
+		for i := range moves {
+			move := refdb.Move{From: r, Tip: tip(i + 1), Pusher: "ci:alice", Line: own}
+			move.Log = reflog.Of(w.Repo, move)
+			var err error
+			if r, err = w.Store.Ledger.Move(t.Context(), move); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(50 * time.Millisecond)
+			if i%200 == 0 {
+				w.archive(ref)
+			}
+		}
+		archive, packs := w.archive(ref), &watchedPacks{Store: w.Packs}
+		middle := time.Now().Add(-moves / 2 * 50 * time.Millisecond)
+		page, err := reflog.Read(t.Context(), w.Gateway(w.Refs, packs).Store, w.Repo, ref, middle, 100)
+		t.Logf("%d packs of %d bytes; a page read %d blocks", len(archive.Line.Packs), line.Size(archive.Line.Packs), packs.read)
+		if len(page) != 100 || len(archive.Line.Packs) > 24 || packs.read > 2*len(archive.Line.Packs)+4 {
+			t.Errorf("the page has %d entries: %v", len(page), err)
+		}
+		log := w.log(ref, 1000)
+		for i, e := range log {
+			if len(log) != moves || e.Old != tip(i) || e.New != tip(i+1) {
+				t.Fatalf("entry %d of %d is %+v", i, len(log), e)
+			}
+		}
+
+		time.Sleep(w.Repo.LogRetention - time.Since(middle))
+		kept := len(w.log(ref, 1000))
+		if err := reflog.Expire(t.Context(), w.Store.Ledger, w.Repo, 1, archive); err != nil {
+			t.Fatal(err)
+		}
+		if left := w.archive(ref); len(left.Line.Packs) >= len(archive.Line.Packs) || len(w.log(ref, 1000)) != kept {
+			t.Errorf("expiry left %d packs, and %d of %d entries", len(left.Line.Packs), len(w.log(ref, 1000)), kept)
+		}
+	})
+}

@@ -1,0 +1,143 @@
+package reflog
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/wire"
+)
+
+// A new format needs a new one of the record too, or an older program would start the trail afresh.
+const format = 1
+
+// Once a record carries maxCarriedMoves, the next move sends them to a hold (I7).
+var maxCarriedMoves = limit.Of(16, 3)
+
+// The flags of an encoded entry. Most entries are a fast-forward by whoever made the last.
+const (
+	flagForced byte = 1 << iota
+	flagDeleted
+	flagNewPusher
+)
+
+// trail is some consecutive moves, oldest first, in one life of a ref: from a creation to a deletion.
+type trail struct {
+	// born names the life, by the time of its first entry in microseconds.
+	born    int64
+	entries []Entry
+}
+
+// kept reports whether a repository keeps a log. One that is nil has been deleted.
+func kept(repo *cluster.Repo) bool { return repo != nil && repo.LogRetention > 0 }
+
+// Of returns the Log of a move whose other fields are set. A deletion, or a move of a ref whose trail is
+// full, leaves that trail in a hold. If the move lands several changes, via has the New and the Pusher of
+// each but the last, and each gets an entry.
+func Of(repo *cluster.Repo, m refdb.Move, via ...Entry) func(now time.Time) (carried, held []byte) {
+	return func(now time.Time) (carried, held []byte) {
+		if !kept(repo) {
+			return nil, nil
+		}
+		t, _ := decodeTrail(m.From.Trail) // A log that cannot be read must not stop its ref.
+		now = now.Truncate(time.Microsecond)
+		if n := len(t.entries); n == 0 {
+			t.born = now.UnixMicro()
+		} else if last := t.entries[n-1].Time; !now.After(last) {
+			now = last.Add(time.Microsecond)
+		}
+		if len(t.entries) >= maxCarriedMoves && !m.Tip.IsZero() {
+			held, t.entries = m.From.Trail, nil
+		}
+		old := m.From.Tip
+		for _, e := range via {
+			t.entries = append(t.entries, Entry{now, old, e.New, false, e.Pusher})
+			old, now = e.New, now.Add(time.Microsecond)
+		}
+		t.entries = append(t.entries, Entry{now, old, m.Tip, m.Forced, m.Pusher})
+		if m.Tip.IsZero() {
+			return nil, t.encode()
+		}
+		return t.encode(), held
+	}
+}
+
+// PreviousTip returns where a ref was before its last move, or zero if it is new or has no log.
+func PreviousTip(record *refdb.Record) object.ID {
+	if t, _ := decodeTrail(record.Trail); len(t.entries) > 0 {
+		return t.entries[len(t.entries)-1].Old
+	}
+	return object.ID{}
+}
+
+// encode says nothing twice, and takes about 25 bytes a move.
+func (t trail) encode() []byte {
+	w := make(wire.Writer, 0, 64+32*len(t.entries))
+	w.Byte(format)
+	w.Len(len(t.entries))
+	w.Int(t.born)
+	last := Entry{Time: time.UnixMicro(t.born), New: t.entries[0].Old}
+	if w.Bool(!last.New.IsZero()); !last.New.IsZero() {
+		w.Fixed(last.New[:])
+	}
+	for _, e := range t.entries {
+		flags := flagIf(e.Forced, flagForced) | flagIf(e.New.IsZero(), flagDeleted) |
+			flagIf(e.Pusher != last.Pusher, flagNewPusher)
+		w.Byte(flags)
+		w.Int(e.Time.UnixMicro() - last.Time.UnixMicro())
+		if flags&flagDeleted == 0 {
+			w.Fixed(e.New[:])
+		}
+		if flags&flagNewPusher != 0 {
+			w.Text(e.Pusher)
+		}
+		last = e
+	}
+	return w
+}
+
+func flagIf(set bool, flag byte) byte {
+	if set {
+		return flag
+	}
+	return 0
+}
+
+func decodeTrail(encoded []byte) (trail, error) {
+	if len(encoded) == 0 {
+		return trail{}, nil
+	}
+	r := wire.NewReader(encoded)
+	if v := r.Byte(); v != format {
+		return trail{}, fmt.Errorf("a ref's log has format %d and this program reads format %d: upgrade it", v, format)
+	}
+	moves := r.Len()
+	if moves == 0 {
+		return trail{}, r.Err()
+	}
+	born := r.Int()
+	e := Entry{Time: time.UnixMicro(born)}
+	if r.Bool() {
+		r.Fixed(e.New[:])
+	}
+	entries := slices.Grow([]Entry(nil), moves+1) // with room for the next
+	for range moves {
+		flags := r.Byte()
+		e.Time, e.Forced = time.UnixMicro(e.Time.UnixMicro()+r.Int()), flags&flagForced != 0
+		if e.Old, e.New = e.New, (object.ID{}); flags&flagDeleted == 0 {
+			r.Fixed(e.New[:])
+		}
+		if flags&flagNewPusher != 0 {
+			e.Pusher = r.Text()
+		}
+		entries = append(entries, e)
+	}
+	if err := r.Done(); err != nil {
+		return trail{}, fmt.Errorf("a ref's log: %w", err)
+	}
+	return trail{born, entries}, nil
+}

@@ -1,0 +1,112 @@
+// Package activity says what the cluster is doing right now, for someone who is watching. Nodes are
+// asked only when someone does, and count pushes by ref only for a short while after being asked, so
+// it costs a push one atomic load the rest of the time.
+package activity
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/rpc"
+)
+
+const (
+	methodSample rpc.Method = "activity.sample"
+
+	askWithin   = 750 * time.Millisecond
+	maxAsking   = 64
+	hotRefCount = 10
+)
+
+// Report is the work of the last second or so. Rates are per second, and waits are in milliseconds.
+type Report struct {
+	// Gateways is how many answered, and Silent how many did not.
+	Gateways int `json:"gateways"`
+	Silent   int `json:"silent"`
+
+	Pushes  float64 `json:"pushes"`
+	Refused float64 `json:"refused"`
+	Fetches float64 `json:"fetches"`
+	PushP50 float64 `json:"push_p50"`
+	PushP99 float64 `json:"push_p99"`
+
+	Landings float64 `json:"landings"`
+	// Queued is the number of changes in landing queues.
+	Queued float64 `json:"queued"`
+
+	HotRefs []HotRef `json:"hot_refs"`
+}
+
+// HotRef is a ref that is much pushed to.
+type HotRef struct {
+	Repo     string  `json:"repo"`
+	Ref      string  `json:"ref"`
+	Attempts float64 `json:"attempts"`
+	Moves    float64 `json:"moves"`
+}
+
+// Monitor measures one node, and asks the others.
+type Monitor struct {
+	catalog cluster.Source
+	client  *rpc.Client
+	meter   meter
+}
+
+// New returns a Monitor, which answers other nodes on server.
+func New(catalog cluster.Source, client *rpc.Client, server *rpc.Server) *Monitor {
+	m := &Monitor{catalog: catalog, client: client}
+	rpc.HandleJSON(server, methodSample, func(context.Context, struct{}) (sample, error) { return m.meter.sample() })
+	return m
+}
+
+// Report asks every gateway what it is doing.
+func (m *Monitor) Report(ctx context.Context) Report {
+	ctx, cancel := context.WithTimeout(ctx, askWithin)
+	defer cancel()
+	var (
+		mu     sync.Mutex
+		asking errgroup.Group
+		total  = sample{Waits: map[string]float64{}}
+	)
+	asking.SetLimit(maxAsking)
+	for _, node := range m.catalog.State().Nodes {
+		if node.Roles&cluster.RoleGateway == 0 || node.Dead {
+			continue
+		}
+		asking.Go(func() error {
+			s, err := rpc.CallJSON[sample](ctx, m.client, node.Addr, methodSample, struct{}{})
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				total.Silent++
+			} else {
+				total.Gateways++
+				total.add(s, 1)
+			}
+			return nil
+		})
+	}
+	_ = asking.Wait() // those that failed are counted
+	total.PushP50, total.PushP99 = total.quantile(0.5), total.quantile(0.99)
+	total.HotRefs = hottest(total.HotRefs, hotRefCount)
+	return total.Report
+}
+
+// hottest adds up the entries for each ref, and returns the n with most attempts.
+func hottest(refs []HotRef, n int) []HotRef {
+	sums := map[[2]string]HotRef{}
+	for _, r := range refs {
+		sum := sums[[2]string{r.Repo, r.Ref}]
+		sums[[2]string{r.Repo, r.Ref}] = HotRef{r.Repo, r.Ref, sum.Attempts + r.Attempts, sum.Moves + r.Moves}
+	}
+	refs = slices.AppendSeq([]HotRef{}, maps.Values(sums))
+	slices.SortFunc(refs, func(a, b HotRef) int { return cmp.Or(cmp.Compare(b.Attempts, a.Attempts), cmp.Compare(a.Ref, b.Ref)) })
+	return refs[:min(n, len(refs))]
+}

@@ -1,0 +1,190 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/getkin/kin-openapi/openapi3"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+)
+
+func TestDescriptionHasExactlyTheRoutes(t *testing.T) {
+	described := map[string]*openapi3.Operation{}
+	for path, item := range loadDescription(t).Paths.Map() {
+		for method, operation := range item.Operations() {
+			described[method+" "+path] = operation
+		}
+	}
+	for _, route := range new(server).routes() {
+		pattern := strings.ReplaceAll(route.pattern, "...", "")
+		if operation := described[pattern]; operation == nil {
+			t.Errorf("%s is not described", pattern)
+		} else if strings.Contains(operation.Summary, "(admin)") != (route.access == auth.Admin) {
+			t.Errorf("%s needs %v access, and its summary is %q", pattern, route.access, operation.Summary)
+		}
+		delete(described, pattern)
+	}
+	for pattern := range described {
+		t.Errorf("%s is described, and not served", pattern)
+	}
+}
+
+func TestEveryRouteRefusesTooLittleAccess(t *testing.T) {
+	n := start(t, nil)
+	stranger := n.Token(auth.Write, func(c *auth.Credential) { c.Repo++ })
+	for _, route := range new(server).routes() {
+		method, path, _ := strings.Cut(route.pattern, " ")
+		tries := map[string]int{"": 401, auth.NewSecret(): 401}
+		if route.access > auth.Read {
+			tries[n.Token(route.access-1)] = 403
+		}
+		if strings.Contains(path, "{repo}") {
+			tries[stranger] = 404
+		}
+		for token, want := range tries {
+			request := httptest.NewRequest(method, regexp.MustCompile(`\{.*?\}`).ReplaceAllString(path, "demo"), nil)
+			request.Header.Set("Authorization", "Bearer "+token)
+			answer := httptest.NewRecorder()
+			if n.mux.ServeHTTP(answer, request); answer.Code != want && route.access != public {
+				t.Errorf("%s: %d, want %d", route.pattern, answer.Code, want)
+			}
+		}
+	}
+}
+
+func TestAFormCannotUseARememberedPassword(t *testing.T) {
+	n := start(t, nil)
+	for contentType, want := range map[string]int{"text/plain": 415, "": 415, "application/json": 200} {
+		request := httptest.NewRequest(http.MethodPost, "/api/v1/tokens", strings.NewReader(`{"access":"admin"}`))
+		request.SetBasicAuth("me", n.admin)
+		request.Header.Set("Content-Type", contentType)
+		answer := httptest.NewRecorder()
+		if n.mux.ServeHTTP(answer, request); answer.Code != want {
+			t.Errorf("%q: got %d, want %d", contentType, answer.Code, want)
+		}
+	}
+}
+
+func TestCredentialsAreCreatedListedAndRevoked(t *testing.T) {
+	n := start(t, nil)
+	n.want(200, n.admin, "POST", "/repos", Repo{Name: "app", Trunk: "refs/heads/master"}, nil)
+	n.want(409, n.admin, "POST", "/repos", Repo{Name: "app"}, nil)
+	n.want(400, n.admin, "POST", "/repos", Repo{Name: "../app"}, nil)
+
+	asked := NewCredential{TTL: Duration(day), Permission: Permission{
+		Name: "ci", Access: auth.Write, Repo: "app", Refs: []cluster.Pattern{"refs/heads/ci/*"},
+	}}
+	var made Credential
+	var repos Repos
+	n.want(200, n.admin, "POST", "/tokens", asked, &made)
+	n.want(200, made.Token, "GET", "/whoami", nil, nil)
+	if n.want(200, made.Token, "GET", "/repos", nil, &repos); len(repos.Repos) != 1 || repos.Repos[0].Name != "app" {
+		t.Errorf("the token sees %+v", repos)
+	}
+	var listed json.RawMessage
+	if n.want(200, n.admin, "GET", "/tokens", nil, &listed); bytes.Contains(listed, []byte(made.Token)) {
+		t.Error("a listing holds a secret")
+	}
+	n.want(400, n.admin, "POST", "/tokens", map[string]any{"access": "write", "repo": "app", "ref": []string{"x"}}, nil)
+	n.want(400, n.admin, "POST", "/tokens", map[string]any{"access": "write"}, nil)
+	n.want(200, n.admin, "DELETE", "/tokens/"+made.ID, nil, nil)
+	n.want(401, made.Token, "GET", "/whoami", nil, nil)
+	n.want(409, n.admin, "DELETE", "/tokens/admin", nil, nil)
+
+	asked.PublicKey = "ssh-ed25519 AAAAC3NzaC1lZDI1NTE5AAAAIAECAwQFBgcICQoLDA0ODxAREhMUFRYXGBkaGxwdHh8g"
+	n.want(200, n.admin, "POST", "/keys", asked, nil)
+	n.want(409, n.admin, "POST", "/keys", asked, nil)
+	asked.Trust = &auth.Trust{Issuer: "https://ci.example.com", Audience: "coppice"}
+	n.want(400, n.admin, "POST", "/trusts", asked, nil)
+	asked.Trust.Claims = map[string]cluster.Pattern{"sub": "app"}
+	n.want(409, n.admin, "POST", "/trusts", asked, nil) // The key has that name.
+	asked.Name = "builds"
+	n.want(200, n.admin, "POST", "/trusts", asked, nil)
+	n.want(200, n.admin, "DELETE", "/trusts/builds", nil, nil)
+}
+
+func TestPolicyIsReplacedByCompareAndSwap(t *testing.T) {
+	n := start(t, nil)
+	var policy Policy
+	n.want(200, n.admin, "GET", "/repos/demo/policy", nil, &policy)
+	rule := policy.RuleFor("refs/heads/agents/*")
+	rule.TTL, rule.NoForce = Duration(7*day), true
+	n.want(200, n.admin, "PUT", "/repos/demo/policy", policy, nil)
+	n.want(409, n.admin, "PUT", "/repos/demo/policy", policy, nil)
+	if got := n.Catalog.State().Repos["demo"].RuleFor("refs/heads/agents/1"); got.TTL != 7*day || !got.NoForce {
+		t.Errorf("the rule is %+v", got)
+	}
+	policy.RuleFor("main")
+	n.want(400, n.admin, "PUT", "/repos/demo/policy", policy, nil)
+}
+
+func TestRefsMoveOnlyByCompareAndSwapAndAreLogged(t *testing.T) {
+	n := start(t, nil)
+	n.Catalog.UpdateRepo(t.Context(), "demo", func(r *cluster.Repo) error { r.Listing.Limit, r.LogRetention = 1, day; return nil })
+	second := n.Client.Commit(pushtest.Files{"a": "b"}, n.First)
+	n.Cluster.Push(pushtest.Trunk, second, n.Client.Pack(second, n.First))
+	token := n.Token(auth.Write, func(c *auth.Credential) { c.Refs = []cluster.Pattern{"refs/heads/t/*"} })
+	const path = "/repos/demo/refs/heads/t/"
+	for i := range 5 {
+		n.want(200, token, "PUT", fmt.Sprint(path, i), Swap{New: n.First}, nil)
+	}
+	n.want(403, token, "PUT", "/repos/demo/refs/heads/other", Swap{New: n.First}, nil)
+	n.want(403, token, "PUT", "/repos/demo/refs/for/main", Swap{New: second}, nil)
+	n.want(403, token, "POST", "/repos/demo/restore", Restore{"refs/heads/other", second}, nil)
+	n.want(403, token, "DELETE", "/repos/demo/refs/heads/main?old="+second.String(), nil, nil)
+	n.want(409, token, "PUT", path+"0", Swap{New: second}, nil) // even as a fast-forward in a large repository
+	n.want(422, token, "PUT", path+"0", Swap{n.First, object.ID{1}}, nil)
+	n.want(200, token, "PUT", path+"0", Swap{n.First, second}, nil)
+	n.want(409, token, "DELETE", path+"0?old="+n.First.String(), nil, nil)
+	n.want(200, token, "DELETE", path+"0?old="+second.String(), nil, nil)
+	n.want(404, token, "GET", path+"0", nil, nil)
+	n.want(200, token, "POST", "/repos/demo/restore", Restore{Ref: "refs/heads/t/0"}, nil)
+	var ref Ref
+	if n.want(200, token, "GET", path+"0", nil, &ref); ref.ID != second {
+		t.Errorf("restored to %+v", ref)
+	}
+
+	var pages [][]Ref
+	for after := ""; len(pages) == 0 || after != ""; {
+		var page Refs
+		n.want(200, token, "GET", "/repos/demo/refs?prefix=refs/heads/t/&limit=2&after="+after, nil, &page)
+		pages, after = append(pages, page.Refs), page.Next
+	}
+	if all := slices.Concat(pages...); len(pages) != 3 || len(all) != 5 || all[4].Ref != "refs/heads/t/4" {
+		t.Errorf("the pages are %+v", pages)
+	}
+
+	var log Log
+	for deadline := time.Now().Add(time.Minute); len(log.Entries) < 4 && time.Now().Before(deadline); {
+		time.Sleep(20 * time.Millisecond)
+		n.want(200, token, "GET", "/repos/demo/log/refs/heads/t/0", nil, &log)
+	}
+	if len(log.Entries) != 4 || log.Entries[1].Old != second || !log.Entries[1].New.IsZero() {
+		t.Errorf("the log is %+v", log)
+	}
+}
+
+func TestSettingsAreCheckedAndShown(t *testing.T) {
+	n := start(t, nil)
+	n.want(200, n.admin, "PUT", "/settings/trust-disks", NewValue{"true"}, nil)
+	n.want(400, n.admin, "PUT", "/settings/trust-disks", NewValue{"perhaps"}, nil)
+	n.want(400, n.admin, "PUT", "/settings/grace", NewValue{"0s"}, nil)
+	n.want(400, n.admin, "PUT", "/settings/bucket", NewValue{""}, nil)
+	n.want(404, n.admin, "PUT", "/settings/colour", NewValue{"green"}, nil)
+	n.want(200, n.admin, "GET", "/settings", nil, nil)
+	if !n.Catalog.State().TrustDisks {
+		t.Error("the setting is not in the catalog")
+	}
+}

@@ -1,0 +1,112 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
+	"coppice.dev/coppice/internal/support/audit"
+)
+
+// Cluster is what an operator can ask of the nodes. A *catalog.Agent is one.
+type Cluster interface {
+	Status(ctx context.Context) catalog.Status
+	Remove(ctx context.Context, node string) error
+	Keep(ctx context.Context, node string) error
+	CanStop(ctx context.Context, node string) error
+	Reserve(ctx context.Context, node string, while time.Duration) error
+	Admit(ctx context.Context, node string) error
+	Recover(ctx context.Context, group string) (survivor string, err error)
+}
+
+// Leaving says whether a node is being drained.
+type Leaving struct {
+	Node    string `json:"node"`
+	Leaving bool   `json:"leaving"`
+}
+
+// Stoppable is a node that may be stopped now.
+type Stoppable struct {
+	Node string `json:"node"`
+}
+
+// Reservation asks for the sole right to stop a node.
+type Reservation struct {
+	For Duration `json:"for"`
+}
+
+// Admitted is a removed node that may join again.
+type Admitted struct {
+	Node string `json:"node"`
+}
+
+// Recovered is a group that runs again, from the copy on one node.
+type Recovered struct {
+	Group    string `json:"group"`
+	Survivor string `json:"survivor"`
+}
+
+func (s *server) status(ctx context.Context, _ request) (catalog.Status, error) {
+	return s.Cluster.Status(ctx), nil
+}
+
+func (s *server) removeNode(ctx context.Context, r request) (Leaving, error) {
+	name := r.http.PathValue("node")
+	return Leaving{name, true}, nodeProblem(name, s.Cluster.Remove(ctx, name))
+}
+
+func (s *server) keepNode(ctx context.Context, r request) (Leaving, error) {
+	name := r.http.PathValue("node")
+	return Leaving{name, false}, nodeProblem(name, s.Cluster.Keep(ctx, name))
+}
+
+func (s *server) canStopNode(ctx context.Context, r request) (Stoppable, error) {
+	name := r.http.PathValue("node")
+	return Stoppable{name}, nodeProblem(name, s.Cluster.CanStop(ctx, name))
+}
+
+func (s *server) reserveNode(ctx context.Context, r request) (Stoppable, error) {
+	var asked Reservation
+	if err := r.decode(&asked); err != nil {
+		return Stoppable{}, err
+	}
+	if asked.For <= 0 {
+		return Stoppable{}, invalid(`say how long the reservation may last, such as {"for": "10m"}`)
+	}
+	name := r.http.PathValue("node")
+	return Stoppable{name}, nodeProblem(name, s.Cluster.Reserve(ctx, name, time.Duration(asked.For)))
+}
+
+func nodeProblem(name string, err error) error {
+	if refusal, ok := errors.AsType[catalog.Refusal](err); ok {
+		return conflict("%v", refusal)
+	}
+	if errors.Is(err, catalog.ErrNotFound) {
+		return notFound("there is no node %.100q; `coppice status` lists them", name)
+	}
+	return err
+}
+
+func (s *server) admitNode(ctx context.Context, r request) (Admitted, error) {
+	name := r.http.PathValue("node")
+	err := s.Cluster.Admit(ctx, name)
+	if errors.Is(err, catalog.ErrNotFound) {
+		return Admitted{}, notFound("no node named %.100q is being kept out; a new node needs no admission", name)
+	}
+	return Admitted{name}, err
+}
+
+func (s *server) recoverGroup(ctx context.Context, r request) (Recovered, error) {
+	group := r.http.PathValue("group")
+	survivor, err := s.Cluster.Recover(ctx, group)
+	switch {
+	case errors.Is(err, catalog.ErrNotFound):
+		return Recovered{}, notFound("there is no group %.100q; `coppice status` lists them", group)
+	case errors.Is(err, etcdgroup.ErrNotStuck), errors.Is(err, etcdgroup.ErrNoSurvivor):
+		return Recovered{}, conflict("%v", err)
+	}
+	audit.Record(ctx, "recover", "group", group, err, "survivor", survivor)
+	return Recovered{group, survivor}, err
+}

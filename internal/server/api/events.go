@@ -1,0 +1,186 @@
+package api
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net/http"
+	"strings"
+	"time"
+
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/server/gateway"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/admit"
+	"coppice.dev/coppice/internal/support/panics"
+)
+
+const (
+	maxStreams = 1024
+	// heartbeatInterval keeps proxies from closing a quiet stream, and the consumer's cursor young.
+	heartbeatInterval = 5 * time.Second
+	// SilenceLimit is how long a consumer should wait for any event before it resumes elsewhere.
+	SilenceLimit = 3 * heartbeatInterval
+	// maxPendingEvents are read ahead of a consumer. Past that the watch waits, and no push does.
+	maxPendingEvents = 256
+	maxEventBytes    = 1 << 20
+)
+
+// The names of server-sent events.
+const (
+	eventRef    = "ref"
+	eventCursor = "cursor"
+	eventEnd    = "end"
+)
+
+// Event is an update, with the cursor that resumes after it. Only Cursor is set in the first event of
+// a stream, which says that the watch is in place, and in its heartbeats.
+type Event struct {
+	Update
+	Cursor string `json:"cursor"`
+}
+
+type watched struct {
+	change refstore.Change
+	err    error
+}
+
+func (s *server) streamEvents(w http.ResponseWriter, r request) error {
+	prefix, err := r.prefix()
+	if err != nil {
+		return err
+	}
+	leave, err := s.streams.Enter(r.http.Context(), struct{}{}, admit.Caller{Credential: r.Who.ID, User: r.Who.User}, admit.New)
+	if err != nil {
+		return gateway.Problemf(http.StatusServiceUnavailable, "this node has too many watchers; try another")
+	}
+	defer leave()
+	ctx, cancel := context.WithCancel(r.http.Context())
+	defer cancel()
+	changes := make(chan watched, maxPendingEvents)
+	go s.watch(ctx, r, prefix, changes)
+
+	out := eventWriter{w: w, control: http.NewResponseController(w)}
+	err = s.relay(r, changes, &out)
+	if err == nil || !out.begun {
+		return err
+	}
+	if problem, ok := errors.AsType[*gateway.Problem](err); ok {
+		out.write(eventEnd, Error{problem.Status, problem.Message, r.ID})
+	}
+	return nil
+}
+
+func (s *server) watch(ctx context.Context, r request, prefix string, changes chan<- watched) {
+	defer close(changes)
+	defer panics.Catch(nil)
+	asked := refstore.Range{Kind: refstore.KindRef, Repo: r.Repo.ID, Prefix: prefix, HeadBytes: refdb.HeadBytes}
+	from := refstore.Cursor(cmp.Or(r.http.Header.Get("Last-Event-ID"), r.query("cursor")))
+	for change, err := range s.Watcher.Watch(ctx, asked, from) {
+		switch {
+		case errors.Is(err, refstore.ErrTooOld):
+			err = gateway.Problemf(http.StatusGone,
+				"updates since your cursor have expired, or were undone by a recovery: watch again without it, then list the refs")
+		case errors.Is(err, refstore.ErrBadCursor):
+			err = invalid("that is not a cursor from this stream")
+		}
+		select {
+		case changes <- watched{change, err}:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// relay writes changes as events until the stream must end.
+func (s *server) relay(r request, changes <-chan watched, out *eventWriter) error {
+	heartbeat := time.NewTicker(heartbeatInterval)
+	defer heartbeat.Stop()
+	for {
+		var next watched
+		beat, open := false, true
+		select {
+		case next, open = <-changes:
+		case <-heartbeat.C:
+			beat = out.begun
+		case <-s.Draining:
+			return gateway.Problemf(http.StatusServiceUnavailable, "this node is stopping; resume from your cursor")
+		}
+		update, err := updateOf(next.change)
+		if err = cmp.Or(next.err, err, s.Gateway.Recheck(r.Call)); err != nil || !open {
+			return err
+		}
+		out.cursor = cmp.Or(next.change.Cursor, out.cursor)
+		if update.Old != update.New { // Maintenance changes records too.
+			out.write(eventRef, update)
+		} else if beat || !out.begun && out.cursor != "" {
+			out.write(eventCursor, struct{}{})
+		}
+		if out.begun && len(changes) == 0 && out.control.Flush() != nil {
+			return nil
+		}
+	}
+}
+
+func updateOf(change refstore.Change) (Update, error) {
+	var tips [2]refdb.Tip
+	for i, entry := range [...]refstore.Entry{change.Before, change.Entry} {
+		if entry.Version == refstore.Absent {
+			continue
+		}
+		var err error
+		if tips[i], err = refdb.DecodeTip(entry); err != nil {
+			return Update{}, err
+		}
+	}
+	return Update{change.Key.Name, tips[0].ID, tips[1].ID}, nil
+}
+
+type eventWriter struct {
+	w       http.ResponseWriter
+	control *http.ResponseController
+	begun   bool
+	cursor  refstore.Cursor
+}
+
+// write leaves a failure for the next flush to find.
+func (e *eventWriter) write(name string, data any) {
+	if !e.begun {
+		e.w.Header().Set("Content-Type", "text/event-stream")
+		e.w.Header().Set("X-Accel-Buffering", "no")
+		e.begun = true
+	}
+	_ = e.control.SetWriteDeadline(time.Now().Add(callTimeout))
+	encoded, _ := json.Marshal(data)
+	_, _ = fmt.Fprintf(e.w, "id: %s\nevent: %s\ndata: %s\n\n", e.cursor, name, encoded)
+}
+
+// ReadEvents yields the events of a stream, and then the error that ended it, which is an *Error if
+// the server said why.
+func ReadEvents(stream io.Reader) iter.Seq2[Event, error] {
+	return func(yield func(Event, error) bool) {
+		lines := bufio.NewScanner(stream)
+		lines.Buffer(nil, maxEventBytes)
+		fields := map[string]string{}
+		for lines.Scan() {
+			if name, value, _ := strings.Cut(lines.Text(), ": "); name != "" {
+				fields[name] = value
+				continue
+			}
+			event, data := Event{Cursor: fields["id"]}, []byte(fields["data"])
+			err := json.Unmarshal(data, &event.Update)
+			if end := new(Error); fields["event"] == eventEnd && json.Unmarshal(data, end) == nil {
+				err = end
+			}
+			if !yield(event, err) || err != nil {
+				return
+			}
+		}
+		yield(Event{}, cmp.Or(lines.Err(), io.ErrUnexpectedEOF))
+	}
+}

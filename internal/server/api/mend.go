@@ -1,0 +1,112 @@
+package api
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"net/http"
+	"time"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/maintain/mend"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/server/gateway"
+	"coppice.dev/coppice/internal/store/packstore"
+)
+
+// Lost is the lines that have lost packs, in the order in which they must be mended.
+type Lost struct {
+	Lines []LostLine `json:"lines"`
+}
+
+// LostLine is a line that has lost packs.
+type LostLine struct {
+	Ref  string `json:"ref"`
+	Line string `json:"line"`
+	// Former is set if the ref has left the line, which only its borrowers may still need.
+	Former bool `json:"former"`
+}
+
+// Wanted says what to send to mend a line: all that Wants reach, less what Haves do. Extras are
+// more wants, which the sender may lack.
+type Wanted struct {
+	Wants  []string `json:"wants"`
+	Extras []string `json:"extras"`
+	Haves  []string `json:"haves"`
+}
+
+// Mended says whether a line has more to mend.
+type Mended struct {
+	More bool `json:"more"`
+}
+
+// Bucket is the cluster's bucket. An *s3.Bucket is one.
+type Bucket interface {
+	Adopt(ctx context.Context) error
+}
+
+// untimed is document for a call that may read every ref, or take a long upload.
+func untimed[T any](answer func(context.Context, request) (T, error)) handler {
+	return func(w http.ResponseWriter, r request) error {
+		control := http.NewResponseController(w)
+		_ = control.SetReadDeadline(time.Time{})
+		_ = control.SetWriteDeadline(time.Time{}) // The answer sets its own.
+		result, err := answer(r.http.Context(), r)
+		_, invalid := errors.AsType[*packfile.InvalidError](err)
+		switch {
+		case invalid, errors.Is(err, mend.ErrCannot):
+			return gateway.Problemf(http.StatusUnprocessableEntity, "%v", err)
+		case errors.Is(err, refdb.ErrNoLine):
+			return notFound("there is no such line")
+		case errors.Is(err, refdb.ErrOutdated), errors.Is(err, packstore.ErrGone):
+			return conflict("packs were moved or lost meanwhile; try again")
+		case err != nil:
+			return err
+		}
+		send(w, http.StatusOK, result)
+		return nil
+	}
+}
+
+func (s *server) listLost(ctx context.Context, r request) (Lost, error) {
+	records, err := s.Mender.Damaged(ctx, r.Repo)
+	lost := Lost{Lines: []LostLine{}}
+	for _, record := range records {
+		lost.Lines = append(lost.Lines, LostLine{record.Ref(), record.Line.ID.String(), !record.Exists()})
+	}
+	return lost, err
+}
+
+// lineInPath gives a malformed id as one that no line has.
+func lineInPath(r request) line.Name {
+	name := line.Name{Ref: "refs/" + r.http.PathValue("ref")}
+	id, _ := hex.DecodeString(r.http.PathValue("line"))
+	copy(name.ID[:], id)
+	return name
+}
+
+func (s *server) readWanted(ctx context.Context, r request) (Wanted, error) {
+	wanted, err := s.Mender.Wanted(ctx, r.Repo, lineInPath(r))
+	spell := func(ids []object.ID) []string {
+		texts := make([]string, len(ids))
+		for i, id := range ids {
+			texts[i] = id.String()
+		}
+		return texts
+	}
+	return Wanted{spell(wanted.Wants), spell(wanted.Extras), spell(wanted.Haves)}, err
+}
+
+func (s *server) mendLine(ctx context.Context, r request) (Mended, error) {
+	more, err := s.Mender.Mend(ctx, r.Repo, lineInPath(r), r.http.Body)
+	return Mended{more}, err
+}
+
+func (s *server) adoptBucket(ctx context.Context, _ request) (struct{}, error) {
+	if err := s.Bucket.Adopt(ctx); err != nil {
+		return struct{}{}, conflict("the bucket cannot be used: %v", err)
+	}
+	return struct{}{}, nil
+}

@@ -1,0 +1,163 @@
+package api
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/server/gateway"
+)
+
+// maxRules bounds the policy that every push consults (I7).
+const maxRules = 256
+
+// Policy is all that an administrator may change about a repository.
+type Policy struct {
+	// Version identifies the policy as it was read. If it is sent back, a replacement is refused
+	// unless the policy is still the same.
+	Version string `json:"version,omitempty"`
+	// Rules are tried in order; the first whose pattern matches a ref governs it.
+	Rules []Rule `json:"rules"`
+	// Listing says which refs a fetch is shown.
+	Listing cluster.Listing `json:"listing"`
+	// LogRetention is how long a ref's log keeps each update. Zero keeps no log.
+	LogRetention Duration `json:"log_retention"`
+}
+
+// Rule is cluster.Rule, with a duration that people can read.
+type Rule struct {
+	cluster.Rule
+	TTL Duration `json:"ttl,omitempty"`
+}
+
+// RuleFor returns the rule for exactly this pattern, for the caller to change. A new one starts as
+// a copy of the rule that governed those refs until now, and goes just before it.
+func (p *Policy) RuleFor(refs cluster.Pattern) *Rule {
+	at := slices.IndexFunc(p.Rules, func(rule Rule) bool { return rule.Refs.Match(string(refs)) })
+	switch {
+	case at < 0:
+		at, p.Rules = len(p.Rules), append(p.Rules, Rule{})
+	case p.Rules[at].Refs != refs:
+		p.Rules = slices.Insert(p.Rules, at, p.Rules[at])
+	}
+	p.Rules[at].Refs = refs
+	return &p.Rules[at]
+}
+
+func policyOf(repo *cluster.Repo) Policy {
+	p := Policy{
+		Rules:        []Rule{},
+		Listing:      repo.Listing,
+		LogRetention: Duration(repo.LogRetention),
+	}
+	for _, rule := range repo.Rules {
+		p.Rules = append(p.Rules, Rule{rule, Duration(rule.TTL)})
+	}
+	text, _ := json.Marshal(p) // Nothing in a Policy can fail to encode.
+	p.Version = fmt.Sprintf("%.8x", sha256.Sum256(text))
+	return p
+}
+
+func (p *Policy) applyTo(repo *cluster.Repo) {
+	repo.Listing, repo.LogRetention = p.Listing, time.Duration(p.LogRetention)
+	repo.Rules = nil
+	for _, rule := range p.Rules {
+		rule.Rule.TTL = time.Duration(rule.TTL)
+		repo.Rules = append(repo.Rules, rule.Rule)
+	}
+}
+
+func (p *Policy) validate() error {
+	if len(p.Rules) > maxRules {
+		return invalid("a repository may have at most %d rules", maxRules)
+	}
+	if err := checkListing(&p.Listing); err != nil {
+		return err
+	}
+	var patterns []cluster.Pattern
+	for _, rule := range p.Rules {
+		patterns = append(patterns, rule.Refs)
+	}
+	return checkPatterns(patterns)
+}
+
+// checkListing also puts the unlisted prefixes in order.
+func checkListing(l *cluster.Listing) error {
+	if l.Limit < 1 || l.Limit > cluster.MaxListingLimit {
+		return invalid("the limit of a listing must be between 1 and %d", cluster.MaxListingLimit)
+	}
+	if l.Bytes() > cluster.MaxListingBytes {
+		return invalid("the prefixes and exceptions of a listing may take at most %d bytes", cluster.MaxListingBytes)
+	}
+	slices.SortFunc(l.Unlisted, func(a, b cluster.Unlisted) int { return strings.Compare(a.Prefix, b.Prefix) })
+	prefixes := slices.Clone(l.Always)
+	for _, u := range l.Unlisted {
+		prefixes = append(prefixes, u.Prefix)
+	}
+	slices.Sort(prefixes)
+	for i, prefix := range prefixes {
+		if !strings.HasPrefix(prefix, "refs/") || strings.Contains(prefix, "*") {
+			return invalid("%.100q starts no ref: write prefixes in full and with no *, such as refs/heads/agents/", prefix)
+		}
+		if i > 0 && prefix == prefixes[i-1] {
+			return invalid("the listing names %.100q twice", prefix)
+		}
+	}
+	return nil
+}
+
+// checkPatterns refuses a pattern that could match no ref, since its author meant something else.
+func checkPatterns(patterns []cluster.Pattern) error {
+	for _, pattern := range patterns {
+		if pattern != "*" && !cluster.Pattern("refs/*").Match(string(pattern)) {
+			return invalid("%.100q matches no ref: write patterns in full, such as refs/heads/agents/*", pattern)
+		}
+	}
+	return nil
+}
+
+func (s *server) readPolicy(_ context.Context, r request) (Policy, error) {
+	return policyOf(r.Repo), nil
+}
+
+func (s *server) replacePolicy(ctx context.Context, r request) (stored Policy, err error) {
+	var asked Policy
+	if err := r.decode(&asked); err != nil {
+		return Policy{}, err
+	}
+	if err := asked.validate(); err != nil {
+		return Policy{}, err
+	}
+	err = s.Catalog.UpdateRepo(ctx, r.Repo.Name, func(repo *cluster.Repo) error {
+		if asked.Version != "" && asked.Version != policyOf(repo).Version {
+			return conflict("the policy has changed since it was read; read it again")
+		}
+		asked.applyTo(repo)
+		stored = policyOf(repo)
+		return nil
+	})
+	if err != nil {
+		return Policy{}, err
+	}
+	return stored, s.enforce(ctx)
+}
+
+// enforce binds every node to the catalog as this one has it, so that a restriction is acknowledged only once no
+// node can ignore it. One that has not heard, because it is paused or cut off, is stopped by the shards.
+func (s *server) enforce(ctx context.Context) error {
+	err := s.Catalog.Sync(ctx)
+	if err == nil {
+		err = s.History.Ledger.Enforce(ctx, s.Catalog.State().Revision)
+	}
+	if err != nil {
+		return gateway.Problemf(http.StatusServiceUnavailable, "the change is saved, and every node in touch obeys it, "+
+			"but a node that is paused or cut off may not until this is run again with every shard up: %v", err)
+	}
+	return nil
+}

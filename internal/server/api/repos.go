@@ -1,0 +1,86 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/git/protocol"
+)
+
+// Repo is a repository.
+type Repo struct {
+	Name string `json:"name"`
+	// Trunk is the full name of the branch that HEAD points to. It defaults to refs/heads/main.
+	Trunk string `json:"trunk,omitempty"`
+}
+
+// Repos is the repositories that a token may read, by name.
+type Repos struct {
+	Repos []Repo `json:"repos"`
+}
+
+func (s *server) listRepos(_ context.Context, r request) (Repos, error) {
+	repos := []Repo{}
+	for _, repo := range s.Catalog.State().Repos {
+		if r.Who.Allows(repo.ID, auth.Read) {
+			repos = append(repos, Repo{repo.Name, repo.Trunk})
+		}
+	}
+	slices.SortFunc(repos, func(a, b Repo) int { return cmp.Compare(a.Name, b.Name) })
+	return Repos{repos}, nil
+}
+
+func (s *server) createRepo(ctx context.Context, r request) (Repo, error) {
+	var asked Repo
+	if err := r.decode(&asked); err != nil {
+		return Repo{}, err
+	}
+	if err := cluster.CheckRepoName(asked.Name); err != nil {
+		return Repo{}, invalid("%v", err)
+	}
+	repo := cluster.NewRepo(asked.Name)
+	if asked.Trunk != "" {
+		if err := renameTrunk(&repo, asked.Trunk); err != nil {
+			return Repo{}, err
+		}
+	}
+	_, err := s.Catalog.CreateRepo(ctx, repo)
+	if errors.Is(err, catalog.ErrExists) {
+		return Repo{}, conflict("the repository %s already exists", repo.Name)
+	}
+	return Repo{repo.Name, repo.Trunk}, err
+}
+
+// setTrunk refuses once trunk has commits, since those have no hints and could not be found by id.
+func (s *server) setTrunk(ctx context.Context, r request) (Repo, error) {
+	var asked Repo
+	if err := r.decode(&asked); err != nil {
+		return Repo{}, err
+	}
+	if record, err := s.History.Ledger.Read(ctx, r.Repo.ID, r.Repo.Trunk); err != nil {
+		return Repo{}, err
+	} else if record.Exists() && asked.Trunk != r.Repo.Trunk {
+		return Repo{}, conflict("%s has commits, so it stays trunk", r.Repo.Trunk)
+	}
+	err := s.Catalog.UpdateRepo(ctx, r.Repo.Name, func(repo *cluster.Repo) error { return renameTrunk(repo, asked.Trunk) })
+	return Repo{r.Repo.Name, asked.Trunk}, err
+}
+
+// renameTrunk takes trunk's own rule along.
+func renameTrunk(repo *cluster.Repo, trunk string) error {
+	if err := protocol.CheckRefName(trunk); err != nil || !cluster.Pattern("refs/heads/*").Match(trunk) {
+		return invalid("trunk must be the full name of a branch, such as refs/heads/main")
+	}
+	for i, rule := range repo.Rules {
+		if rule.Refs == cluster.Pattern(repo.Trunk) {
+			repo.Rules[i].Refs = cluster.Pattern(trunk)
+		}
+	}
+	repo.Trunk = trunk
+	return nil
+}

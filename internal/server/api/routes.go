@@ -1,0 +1,106 @@
+package api
+
+import (
+	_ "embed"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+
+	"coppice.dev/coppice/internal/cluster/auth"
+)
+
+// route needs its access to the repository in its path, or to any if there is none.
+type route struct {
+	pattern string
+	access  auth.Access
+	handle  handler
+}
+
+// editsCatalog reports whether a route is an administrator's change. A check and a recovery are left
+// out, as they must work without the root group.
+func (r route) editsCatalog() bool {
+	exempt := strings.HasSuffix(r.pattern, "/fsck") || strings.HasSuffix(r.pattern, "/recover")
+	return r.access == auth.Admin && !strings.HasPrefix(r.pattern, "GET ") && !exempt
+}
+
+// public is the access of a route that needs no token.
+const public auth.Access = 0
+
+func (s *server) routes() []route {
+	return []route{
+		{"GET /api/v1/openapi.yaml", public, describe},
+		{"GET /api/v1/whoami", auth.Read, document(s.whoami)},
+
+		{"GET /api/v1/repos", auth.Read, document(s.listRepos)},
+		{"POST /api/v1/repos", auth.Admin, document(s.createRepo)},
+		{"PUT /api/v1/repos/{repo}", auth.Admin, document(s.setTrunk)},
+		{"GET /api/v1/repos/{repo}/policy", auth.Read, document(s.readPolicy)},
+		{"PUT /api/v1/repos/{repo}/policy", auth.Admin, document(s.replacePolicy)},
+
+		{"GET /api/v1/repos/{repo}/refs", auth.Read, document(s.listRefs)},
+		{"GET /api/v1/repos/{repo}/refs/{ref...}", auth.Read, document(s.readRef)},
+		{"PUT /api/v1/repos/{repo}/refs/{ref...}", auth.Write, document(s.moveRef)},
+		{"DELETE /api/v1/repos/{repo}/refs/{ref...}", auth.Write, document(s.deleteRef)},
+		{"GET /api/v1/repos/{repo}/log/refs/{ref...}", auth.Read, document(s.readLog)},
+		{"GET /api/v1/repos/{repo}/line/refs/{ref...}", auth.Read, document(s.readLine)},
+		{"GET /api/v1/repos/{repo}/explain/refs/{ref...}", auth.Read, document(s.explainRef)},
+		{"POST /api/v1/repos/{repo}/restore", auth.Write, document(s.restoreRef)},
+		{"GET /api/v1/repos/{repo}/events", auth.Read, s.streamEvents},
+		{"POST /api/v1/repos/{repo}/fsck", auth.Admin, s.checkRepo},
+		{"GET /api/v1/repos/{repo}/lost", auth.Admin, untimed(s.listLost)},
+		{"GET /api/v1/repos/{repo}/lost/{line}/refs/{ref...}", auth.Admin, untimed(s.readWanted)},
+		{"PUT /api/v1/repos/{repo}/lost/{line}/refs/{ref...}", auth.Admin, untimed(s.mendLine)},
+
+		{"GET /api/v1/tokens", auth.Admin, s.listCredentials(auth.KindToken)},
+		{"POST /api/v1/tokens", auth.Admin, s.createCredential(auth.KindToken)},
+		{"DELETE /api/v1/tokens/{id}", auth.Admin, s.revokeCredential(auth.KindToken)},
+		{"GET /api/v1/keys", auth.Admin, s.listCredentials(auth.KindKey)},
+		{"POST /api/v1/keys", auth.Admin, s.createCredential(auth.KindKey)},
+		{"DELETE /api/v1/keys/{id}", auth.Admin, s.revokeCredential(auth.KindKey)},
+		{"GET /api/v1/trusts", auth.Admin, s.listCredentials(auth.KindTrust)},
+		{"POST /api/v1/trusts", auth.Admin, s.createCredential(auth.KindTrust)},
+		{"DELETE /api/v1/trusts/{id}", auth.Admin, s.revokeCredential(auth.KindTrust)},
+
+		{"GET /api/v1/quotas", auth.Admin, document(s.listQuotas)},
+		{"PUT /api/v1/quotas/{credentials}", auth.Admin, document(s.setQuota)},
+		{"DELETE /api/v1/quotas/{credentials}", auth.Admin, document(s.removeQuota)},
+
+		{"GET /api/v1/status", auth.Admin, document(s.status)},
+		{"GET /api/v1/settings", auth.Admin, document(s.listSettings)},
+		{"PUT /api/v1/settings/{name}", auth.Admin, document(s.changeSetting)},
+		{"GET /api/v1/activity", auth.Admin, document(s.activity)},
+		{"DELETE /api/v1/nodes/{node}", auth.Admin, document(s.removeNode)},
+		{"POST /api/v1/nodes/{node}/admit", auth.Admin, document(s.admitNode)},
+		{"POST /api/v1/nodes/{node}/keep", auth.Admin, document(s.keepNode)},
+		{"GET /api/v1/nodes/{node}/can-stop", auth.Admin, document(s.canStopNode)},
+		{"POST /api/v1/nodes/{node}/can-stop", auth.Admin, document(s.reserveNode)},
+		{"POST /api/v1/groups/{group}/recover", auth.Admin, document(s.recoverGroup)},
+		{"POST /api/v1/bucket/adopt", auth.Admin, document(s.adoptBucket)},
+
+		// Metrics name no repository, ref or user, so a scraper can do with the weakest token.
+		{"GET /metrics", auth.Read, plain(metricsPage)},
+		{"GET /debug/pprof/{profile}", auth.Admin, profile},
+	}
+}
+
+//go:embed openapi.yaml
+var description []byte
+
+func describe(w http.ResponseWriter, _ request) error {
+	w.Header().Set("Content-Type", "application/yaml")
+	_, _ = w.Write(description)
+	return nil
+}
+
+// profile leaves out pprof's command line, which may hold the cluster's secret.
+func profile(w http.ResponseWriter, r request) error {
+	switch name := r.http.PathValue("profile"); name {
+	case "profile":
+		pprof.Profile(w, r.http)
+	case "trace":
+		pprof.Trace(w, r.http)
+	default:
+		pprof.Handler(name).ServeHTTP(w, r.http)
+	}
+	return nil
+}

@@ -1,0 +1,44 @@
+package api
+
+import (
+	"context"
+	"errors"
+
+	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/store/packstore/s3"
+)
+
+// Settings is every setting of the whole cluster.
+type Settings struct {
+	Settings []catalog.Setting `json:"settings"`
+}
+
+// NewValue is what a setting is to become.
+type NewValue struct {
+	Value string `json:"value"`
+}
+
+func (s *server) listSettings(context.Context, request) (Settings, error) {
+	return Settings{s.Catalog.Settings()}, nil
+}
+
+func (s *server) changeSetting(ctx context.Context, r request) (catalog.Setting, error) {
+	var asked NewValue
+	if err := r.decode(&asked); err != nil {
+		return catalog.Setting{}, err
+	}
+	name := r.http.PathValue("name")
+	if name == "bucket" {
+		if err := s3.CheckMove(ctx, s.Catalog.State(), asked.Value); err != nil {
+			return catalog.Setting{}, invalid("%v for bucket: %.300v", catalog.ErrInvalid, err)
+		}
+	}
+	setting, err := s.Catalog.Set(ctx, name, asked.Value)
+	switch {
+	case errors.Is(err, catalog.ErrNotFound):
+		err = notFound("there is no setting %.100q; `coppice settings` lists them", name)
+	case errors.Is(err, catalog.ErrInvalid):
+		err = invalid("%.300v", err)
+	}
+	return setting, err
+}

@@ -1,0 +1,234 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/admit"
+	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+// A short request, whose client cannot keep us waiting, works in one of the node's slots. On its way
+// there it passes the lanes of its ref and its shard, so that a hot ref or a dead shard can take only
+// a few of those slots (promise 5). A long transfer takes none of them, and has lanes of its own.
+const (
+	slotsPerCore = 16
+	minNodeSlots = 128
+	maxNodeSlots = 512
+	// While the cores are not busy there are up to widening times as many, within maxWideSlots.
+	widening, maxWideSlots = 4, 1024
+	// One shard's requests may take shardSixteenths of the slots, and one ref's may take refSlots. Any two shards
+	// must overfill the node: only pushes that wait for its slots make an overload reach the advertisements.
+	shardSixteenths = 9
+	refSlots        = 4
+
+	uploadSlots       = 256
+	callerUploadSlots = 64
+	downloadSlots     = 512
+	bucketSlots       = 512
+	apiSlots          = 64
+
+	// recheckInterval is how long a request may outlive its client or its credential.
+	recheckInterval = 250 * time.Millisecond
+
+	maxWaiting    = 8192
+	maxRefWaiting = 1024
+
+	// Requests of up to maxBufferedBytes are read before their turn, into bufferBudgetBytes in all.
+	// That is the most that Git sends without chunking. The smallest cost little more than their
+	// connections, and do not count, so that slow clients cannot use up what they need.
+	freeBufferedBytes = 64 << 10
+	bufferBudgetBytes = 128 << 20
+)
+
+// maxBufferedBytes is the size of the largest request that is read whole before it gets a slot.
+var maxBufferedBytes = limit.Of[int64](1<<20, 4<<10)
+
+// Admit runs the work of a call to the API, in a lane of its own and on a budget. An administrator
+// is never kept waiting, since they may be coming to end an overload.
+func (g *Gateway) Admit(ctx context.Context, c *Call, work func(context.Context) error) error {
+	t := turn{gateway: g, call: c}
+	defer t.end()
+	if c.Who.Access != auth.Admin {
+		if err := enter(ctx, &t, g.admission.api, struct{}{}, admit.Begun); err != nil {
+			return err
+		}
+	}
+	ctx, end := t.startBudget(ctx, budget.Fetch)
+	defer end()
+	return explain(ctx, work(ctx))
+}
+
+// anyShard is the lane of listings that need shards other than a named ref's.
+const anyShard cluster.ShardID = 0
+
+type admission struct {
+	refs          *admit.Lanes[refstore.Key]
+	shards        *admit.Lanes[cluster.ShardID]
+	callerUploads *admit.Lanes[admit.Caller]
+
+	node, uploads, downloads, bucket, api *admit.Lanes[struct{}]
+
+	buffers *semaphore.Weighted
+}
+
+func newAdmission() *admission {
+	slots := min(max(slotsPerCore*runtime.GOMAXPROCS(0), minNodeSlots), maxNodeSlots)
+	node := admit.NewWideningLanes[struct{}]("node", slots, min(widening*slots, maxWideSlots), maxWaiting)
+	return &admission{
+		refs:          admit.NewLanes[refstore.Key]("ref", refSlots, maxRefWaiting),
+		shards:        admit.NewParts[cluster.ShardID]("shard", node, shardSixteenths),
+		node:          node,
+		callerUploads: admit.NewLanes[admit.Caller]("caller_upload", callerUploadSlots, maxWaiting),
+		uploads:       admit.NewLanes[struct{}]("upload", uploadSlots, maxWaiting),
+		downloads:     admit.NewLanes[struct{}]("download", downloadSlots, maxWaiting),
+		bucket:        admit.NewLanes[struct{}]("bucket", bucketSlots, maxWaiting),
+		api:           admit.NewLanes[struct{}]("api", apiSlots, maxWaiting),
+		buffers:       semaphore.NewWeighted(bufferBudgetBytes),
+	}
+}
+
+// turn is the lanes that one request is in.
+type turn struct {
+	gateway *Gateway
+	call    *Call
+	// working is set while it holds one of the node's slots.
+	working atomic.Bool
+
+	// mu guards leaves, since any goroutine that works for the request may find that it is long.
+	mu     sync.Mutex
+	leaves []func()
+}
+
+func enter[K comparable](ctx context.Context, t *turn, lanes *admit.Lanes[K], key K, stage admit.Stage) error {
+	leave, err := lanes.Enter(ctx, key, t.call.caller(), stage)
+	if err == nil {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.leaves = append(t.leaves, leave)
+	}
+	return err
+}
+
+// startBudget gives the request its budget. Whenever that has it wait, the request is long.
+func (t *turn) startBudget(ctx context.Context, limits budget.Limits) (_ context.Context, end func()) {
+	if t.call.Who.Access == auth.Admin {
+		limits = budget.Admin
+	}
+	ctx, cancel := context.WithCancelCause(packstore.OnSlowBucket(ctx, t.awaitBucket))
+	watch := time.AfterFunc(recheckInterval, func() { t.watch(ctx, cancel) })
+	metered, spent := budget.Start(ctx, budget.Request{Caller: t.call.caller(), Limits: limits, BeforeTurn: t.lengthen})
+	return metered, func() {
+		watch.Stop()
+		spent.End()
+		cancel(nil)
+	}
+}
+
+// watch ends a request's work, on every node, once its credential is revoked. Expiry does not, or a short
+// token could never finish a clone. It also looks for a client that has left, which net/http notices only
+// after the last of the body has been read.
+func (t *turn) watch(ctx context.Context, cancel context.CancelCauseFunc) {
+	for ok := true; ok; ok = wait.For(ctx, recheckInterval) {
+		if err := auth.Recheck(t.gateway.Catalog, t.call.Who); errors.Is(err, auth.ErrUnrecognised) {
+			cancel(unauthorized(err))
+		} else if hasHungUp(connOf(ctx)) {
+			cancel(nil)
+		}
+	}
+}
+
+// explain returns why a request was cancelled, if that is what ended its work.
+func explain(ctx context.Context, err error) error {
+	if errors.Is(err, context.Canceled) && !errors.Is(err, refstore.ErrUnknown) && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// work takes one of the node's slots.
+func (t *turn) work(ctx context.Context, stage admit.Stage) error {
+	err := enter(ctx, t, t.gateway.admission.node, struct{}{}, stage)
+	t.working.Store(err == nil)
+	return err
+}
+
+// workOnShard is work for a request that needs a ref's shard, or that of any ref if ref is empty.
+func (t *turn) workOnShard(ctx context.Context, ref string, stage admit.Stage) error {
+	if state := t.gateway.Catalog.State(); len(state.Shards) > 1 {
+		shard := anyShard
+		if ref != "" {
+			shard = state.Owners[t.key(ref).Slot()]
+		}
+		if err := enter(ctx, t, t.gateway.admission.shards, shard, stage); err != nil {
+			return err
+		}
+	}
+	return t.work(ctx, stage)
+}
+
+// workOnRef is work for a push.
+func (t *turn) workOnRef(ctx context.Context, ref string) error {
+	if err := enter(ctx, t, t.gateway.admission.refs, t.key(ref), admit.Begun); err != nil {
+		return err
+	}
+	return t.workOnShard(ctx, ref, admit.Begun)
+}
+
+func (t *turn) key(ref string) refstore.Key {
+	return refstore.Key{Kind: refstore.KindRef, Repo: t.call.Repo.ID, Name: ref}
+}
+
+// upload admits a push that goes at the pace of its client.
+func (t *turn) upload(ctx context.Context) error {
+	if err := enter(ctx, t, t.gateway.admission.callerUploads, t.call.caller(), admit.Bulk); err != nil {
+		return err
+	}
+	return enter(ctx, t, t.gateway.admission.uploads, struct{}{}, admit.Bulk)
+}
+
+// download admits a fetch that goes at the pace of its client, and gives up any slot that it had.
+func (t *turn) download(ctx context.Context) error {
+	t.end()
+	return enter(ctx, t, t.gateway.admission.downloads, struct{}{}, admit.Bulk)
+}
+
+// lengthen moves a request that has turned out to be long from its slot, if it has one, to the long transfers.
+func (t *turn) lengthen(ctx context.Context) error {
+	if !t.working.Swap(false) {
+		return nil
+	}
+	return t.download(ctx)
+}
+
+// awaitBucket moves a request that the bucket keeps waiting from its slot, if it has one, to a lane for such.
+// So a bucket that hangs delays only those who need it.
+func (t *turn) awaitBucket(ctx context.Context) error {
+	if !t.working.Swap(false) {
+		return nil
+	}
+	t.end()
+	return enter(ctx, t, t.gateway.admission.bucket, struct{}{}, admit.Begun)
+}
+
+func (t *turn) end() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.working.Store(false)
+	for _, leave := range t.leaves {
+		leave()
+	}
+	t.leaves = t.leaves[:0]
+}

@@ -1,0 +1,309 @@
+package gateway_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// drip sends a byte every few seconds, and returns what it was told and how long it lasted.
+func drip(conn net.Conn, data []byte) (string, time.Duration) {
+	defer conn.Close()
+	start := time.Now()
+	go func() {
+		for i := range data {
+			if _, err := conn.Write(data[i : i+1]); err != nil {
+				return
+			}
+			time.Sleep(3 * time.Second)
+		}
+	}()
+	text, _ := io.ReadAll(conn)
+	return string(text), time.Since(start)
+}
+
+func TestSlowLorisIsCutOffAndHoldsUpNoOne(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		body := s.pushOf("refs/heads/topic", object.ID{}, "slow")
+		var lorises sync.WaitGroup
+		attack := func(name, want string, within time.Duration, open func() net.Conn, data []byte) {
+			for range 600 { // more than a node has slots
+				lorises.Go(func() {
+					if text, took := drip(open(), data); !t.Failed() && (!strings.Contains(text, want) || took > within) {
+						t.Errorf("%s lasted %v, and was told %q", name, took, text)
+					}
+				})
+			}
+		}
+		attack("a slow header", "", 10*time.Second, s.dial, []byte("GET /"+strings.Repeat("x", 1000)))
+		attack("a slow body without a token", "401", time.Minute, func() net.Conn {
+			conn := s.dial()
+			io.WriteString(conn, "POST "+receivePack+" HTTP/1.1\r\nHost: x\r\nContent-Length: 9999\r\n\r\n")
+			return conn
+		}, body)
+		attack("a slow push", "stalled", time.Minute, func() net.Conn {
+			return s.open(receivePack, "Content-Length: 1000000")
+		}, body)
+		chunked := s.pushOf("refs/heads/chunked", object.ID{}, "slow")
+		attack("a slow chunked push", "(request ", 2*time.Minute, func() net.Conn {
+			conn := s.open(receivePack, "Transfer-Encoding: chunked")
+			fmt.Fprintf(conn, "%x\r\n%s\r\n40\r\n", len(chunked)-64, chunked[:len(chunked)-64])
+			return conn
+		}, chunked[len(chunked)-64:])
+
+		time.Sleep(5 * time.Second)
+		s.servesAtOnce("refs/heads/topic")
+		lorises.Wait()
+	})
+}
+
+func TestStrangerWhoDoesNotReadIsCutOff(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		for _, path := range []string{"/nothing", "/-/packs/forged", advertiseFetch} {
+			conn := s.dial()
+			io.WriteString(conn, "GET "+path+" HTTP/1.1\r\nHost: x\r\n\r\n")
+			time.Sleep(time.Minute)
+			if _, err := conn.Read(make([]byte, 1)); err == nil {
+				t.Errorf("the answer to %s was still waiting", path)
+			}
+			conn.Close()
+		}
+	})
+}
+
+func TestSlowButSteadyUploadLands(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		noise := make([]byte, 2<<20)
+		rand.Read(noise)
+		body := bytes.NewBuffer(s.pushOf("refs/heads/big", object.ID{}, string(noise)))
+		in, out := io.Pipe()
+		go func() {
+			for body.Len() > 0 {
+				time.Sleep(10 * time.Second)
+				out.Write(body.Next(20 << 10))
+			}
+			out.Close()
+		}()
+		if outcome := s.push("modem", s.writer, in); outcome != "ok" {
+			t.Error(outcome)
+		}
+	})
+}
+
+func TestClientsThatDoNotReadHoldUpNoOne(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		const listing = "0014command=ls-refs\n00010000"
+		var conns []net.Conn
+		for range 600 {
+			conn := s.open(uploadPack, fmt.Sprint("Content-Length: ", len(listing)))
+			io.WriteString(conn, listing)
+			conns = append(conns, conn)
+		}
+		synctest.Wait()
+		s.servesAtOnce("refs/heads/topic")
+		time.Sleep(3 * time.Minute)
+		if text, _ := io.ReadAll(conns[0]); len(text) > 0 {
+			t.Errorf("the server waited for ever to say %q", text)
+		}
+	})
+}
+
+// slowRefs takes as long over a read as delay says.
+type slowRefs struct {
+	refstore.Store
+	delay *atomic.Pointer[func(refstore.Key) time.Duration]
+}
+
+func (s slowRefs) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
+	if delay := s.delay.Load(); delay != nil {
+		time.Sleep((*delay)(queries[0].Key))
+	}
+	return s.Store.Read(ctx, queries...)
+}
+
+func withSlowRefs(t *testing.T, delay func(refstore.Key) time.Duration, test func(*testing.T, *site)) {
+	var current atomic.Pointer[func(refstore.Key) time.Duration]
+	onSiteOf(t, func(c *pushtest.Cluster) *pushtest.Cluster {
+		return c.Gateway(slowRefs{c.Refs, &current}, c.Packs)
+	}, func(t *testing.T, s *site) {
+		current.Store(&delay)
+		test(t, s)
+	})
+}
+
+func TestRacersAreToldToFetchSlowlyAndCostNoWrites(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		stale := s.pushOf(pushtest.Trunk, object.ID{1}, "stale")
+		swaps, packs := s.Cluster.Refs.Counts().Swaps, s.Cluster.Packs.Counts().Commits
+		var attempts atomic.Int64
+		var racers sync.WaitGroup
+		end := time.Now().Add(10 * time.Second)
+		for i := range 500 {
+			racers.Go(func() {
+				for time.Now().Before(end) {
+					start := time.Now()
+					outcome := s.push(fmt.Sprint(i), s.writer, bytes.NewReader(stale))
+					if attempts.Add(1) > 4000 || outcome != "fetch first" || time.Since(start) > 2*time.Second {
+						t.Errorf("attempt %d got %q after %v", attempts.Load(), outcome, time.Since(start))
+						return
+					}
+				}
+			})
+		}
+		time.Sleep(5 * time.Second)
+		if s.Cluster.Refs.Counts().Swaps != swaps || s.Cluster.Packs.Counts().Commits != packs {
+			t.Error("losers wrote something")
+		}
+		s.servesAtOnce("refs/heads/topic")
+		start := time.Now()
+		outcome := s.push("winner", s.writer, bytes.NewReader(s.pushOf(pushtest.Trunk, s.First, "fresh")))
+		if outcome != "ok" || time.Since(start) > 0 {
+			t.Errorf("the winner got %q after %v", outcome, time.Since(start))
+		}
+		racers.Wait()
+	})
+}
+
+// splitInTwo puts the slots of one parity on shard 1, and the rest on shard 2.
+func (s *site) splitInTwo(parity cluster.Slot) {
+	s.Catalog.Update(s.t.Context(), func(state *cluster.State) error {
+		state.Shards = map[cluster.ShardID]cluster.Shard{1: {ID: 1}, 2: {ID: 2}}
+		for slot := range state.Owners {
+			state.Owners[slot] = 1 + cluster.ShardID(cluster.Slot(slot)%2^parity)
+		}
+		return nil
+	})
+}
+
+func TestDeadShardTakesOnlyItsShareOfTheNode(t *testing.T) {
+	// Every other slot is on shard 2, which is as good as dead. Trunk is on shard 1.
+	key := func(ref string) refstore.Key { return refstore.Key{Repo: 1, Name: ref} }
+	alive := key(pushtest.Trunk).Slot() % 2
+	withSlowRefs(t, func(k refstore.Key) time.Duration { return time.Duration(k.Slot()%2^alive) * 4 * time.Second },
+		func(t *testing.T, s *site) {
+			s.splitInTwo(alive)
+			var stuck sync.WaitGroup
+			var bystander string
+			for i := range 1500 {
+				ref := fmt.Sprint("refs/heads/", i)
+				if key(ref).Slot()%2 == alive {
+					bystander = ref
+					continue
+				}
+				body := s.pushOf(ref, object.ID{}, "stuck")
+				stuck.Go(func() { s.push(ref, s.writer, bytes.NewReader(body)) })
+			}
+			synctest.Wait()
+			s.servesAtOnce(bystander)
+			stuck.Wait()
+		})
+}
+
+func TestOverloadIsRefusedAtTheAdvertisementAndSparesTheModest(t *testing.T) {
+	withSlowRefs(t, func(refstore.Key) time.Duration { return time.Second }, func(t *testing.T, s *site) {
+		s.Catalog.UpdateRepo(t.Context(), "demo", func(r *cluster.Repo) error { r.Listing.Limit = 0; return nil })
+		var refused atomic.Int64
+		var flood sync.WaitGroup
+		for range 2000 {
+			flood.Go(func() {
+				status, text := s.do("greedy", s.writer, advertisePush, nil)
+				if status == http.StatusServiceUnavailable && strings.Contains(text, "overloaded") {
+					refused.Add(1)
+				} else if status != http.StatusOK {
+					t.Errorf("%d %s", status, text)
+				}
+			})
+		}
+		synctest.Wait()
+		if status, text := s.do("modest", s.writer, advertisePush, nil); status != http.StatusOK {
+			t.Errorf("the modest user got %d %s", status, text)
+		}
+		if flood.Wait(); refused.Load() == 0 {
+			t.Error("no one was refused")
+		}
+		if status, text := s.do("greedy", s.writer, advertisePush, nil); status != http.StatusOK {
+			t.Errorf("afterwards: %d %s", status, text)
+		}
+	})
+}
+
+func TestOverloadOfSeveralShardsRefusesNoPushThatWasAdvertisedTo(t *testing.T) {
+	// The most slots that a node has serve 256 of these pushes a second, and 500 come.
+	withSlowRefs(t, func(k refstore.Key) time.Duration {
+		if strings.Contains(k.Name, "topic") {
+			return 2 * time.Second
+		}
+		return 0
+	}, func(t *testing.T, s *site) {
+		s.Catalog.UpdateRepo(t.Context(), "demo", func(r *cluster.Repo) error { r.Listing.Limit = 0; return nil })
+		s.splitInTwo(0)
+		var turnedAway, wasted atomic.Int64
+		var crowd sync.WaitGroup
+		for i := range 4000 {
+			user := fmt.Sprint(i)
+			body := s.pushOf("refs/heads/topic-"+user, object.ID{}, "same")
+			crowd.Go(func() {
+				if status, _ := s.do(user, s.writer, advertisePush, nil); status != http.StatusOK {
+					turnedAway.Add(1)
+				} else if s.push(user, s.writer, bytes.NewReader(body)) != "ok" {
+					wasted.Add(1)
+				}
+			})
+			time.Sleep(2 * time.Millisecond)
+		}
+		if crowd.Wait(); turnedAway.Load() == 0 || wasted.Load() > 0 {
+			t.Errorf("%d were refused at the advertisement, and %d after sending a pack", turnedAway.Load(), wasted.Load())
+		}
+	})
+}
+
+func TestRacersWhoNeverSendAPushArePacedToo(t *testing.T) {
+	const listing = "0014command=ls-refs\n00010000"
+	for _, fetches := range []bool{true, false} {
+		onSite(t, func(t *testing.T, s *site) {
+			list := func(user string) {
+				s.do(user, s.writer, uploadPack, strings.NewReader(listing), "Git-Protocol", "version=2")
+			}
+			var attempts atomic.Int64
+			var racers sync.WaitGroup
+			end := time.Now().Add(10 * time.Second)
+			for i := range 100 {
+				racers.Go(func() {
+					for time.Now().Before(end) && attempts.Add(1) <= 4000 {
+						if s.do(fmt.Sprint(i), s.writer, advertisePush, nil); fetches {
+							list(fmt.Sprint(i))
+						}
+					}
+				})
+			}
+			time.Sleep(5 * time.Second)
+			start := time.Now()
+			for i := range 10 {
+				s.do("bystander", s.writer, advertisePush, nil)
+				s.servesAtOnce(fmt.Sprint("refs/heads/topic-", i))
+				list("bystander")
+			}
+			if took := time.Since(start); took > 0 {
+				t.Errorf("a bystander waited %v", took)
+			}
+			if racers.Wait(); attempts.Load() > 4000 {
+				t.Errorf("racers went round %d times in 10 s", attempts.Load())
+			}
+		})
+	}
+}

@@ -1,0 +1,124 @@
+package gateway
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"sync"
+
+	"github.com/klauspost/compress/gzip"
+
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/support/budget"
+)
+
+// uploadReadBytes is the step by which an HTTP/2 window opens again. See uploadWindowBytes: the
+// smaller the steps, the likelier the deadlock.
+const uploadReadBytes = 256 << 10
+
+var bodyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// readBody gives an exchange its input. A short body is read now, before the request takes its turn,
+// so that a slow client holds up no one.
+func (g *Gateway) readBody(x *exchange, r *http.Request, control *http.ResponseController) error {
+	body := &pacedReader{allowance: allowance{limit: httpStallLimit, setDeadline: control.SetReadDeadline}, r: r.Body}
+	size := r.ContentLength
+	charge := max(0, size-freeBufferedBytes)
+	if size >= 0 && size <= maxBufferedBytes && g.admission.buffers.TryAcquire(charge) {
+		buf := bodyBuffers.Get().(*bytes.Buffer)
+		x.in, x.buffered = buf, true
+		x.releaseInput = func() {
+			buf.Reset()
+			bodyBuffers.Put(buf)
+			g.admission.buffers.Release(charge)
+		}
+		buf.Grow(int(size) + bytes.MinRead)
+		if _, err := buf.ReadFrom(body); err != nil {
+			return err
+		}
+	} else {
+		x.in = bufio.NewReaderSize(body, uploadReadBytes)
+	}
+	switch encoding := r.Header.Get("Content-Encoding"); encoding {
+	case "", "identity":
+		return nil
+	case "gzip", "x-gzip":
+		inflated, err := gzip.NewReader(x.in)
+		if err != nil {
+			return Problemf(http.StatusBadRequest, "the request is not gzipped as it says")
+		}
+		x.in = bufio.NewReader(&boundedReader{inflated, maxInflatedBytes})
+		return nil
+	default:
+		return Problemf(http.StatusUnsupportedMediaType, "a request cannot be encoded as %.32q", encoding)
+	}
+}
+
+// A request takes about so many bytes of memory for each byte of its lines, until it is answered.
+const (
+	memoryPerIDByte   = 1
+	memoryPerNameByte = 8
+)
+
+// lines reads what a request says before any pack, on its budget. A few gzipped bytes can make millions of
+// lines, and a client can keep them in memory by never sending the last.
+type lines struct {
+	ctx           context.Context
+	in            io.Reader
+	memoryPerByte int
+	// unpaid counts the bytes since the budget was last drawn on.
+	unpaid int
+}
+
+func (x *exchange) lines(ctx context.Context, memoryPerByte int) *lines {
+	return &lines{ctx: ctx, in: x.in, memoryPerByte: memoryPerByte}
+}
+
+func (l *lines) packets() *protocol.Reader { return protocol.NewReader(l) }
+
+func (l *lines) Read(p []byte) (int, error) {
+	const stepBytes, workPerByte = 32 << 10, 8
+	if l.unpaid >= stepBytes {
+		budget.Earn(l.ctx, l.unpaid)
+		if err := budget.Work(l.ctx, l.unpaid*workPerByte); err != nil {
+			return 0, err
+		}
+		if err := budget.Keep(l.ctx, l.unpaid*l.memoryPerByte); err != nil {
+			return 0, err
+		}
+		l.unpaid = 0
+	}
+	n, err := l.in.Read(p)
+	l.unpaid += n
+	return n, err
+}
+
+// rest returns the unread input: as bytes if those are all in memory, and otherwise as a stream.
+func (x *exchange) rest() ([]byte, io.Reader) {
+	if buf, whole := x.in.(*bytes.Buffer); whole {
+		return buf.Bytes(), nil
+	}
+	return nil, x.in
+}
+
+// maxInflatedBytes bounds a gzipped request. Git compresses only those of fetches.
+const maxInflatedBytes = 64 << 20
+
+// boundedReader blames the client for a gzipped request that is corrupt or too long.
+type boundedReader struct {
+	r    io.Reader
+	left int
+}
+
+func (b *boundedReader) Read(p []byte) (int, error) {
+	n, err := b.r.Read(p)
+	if b.left -= n; b.left < 0 {
+		return 0, Problemf(http.StatusRequestEntityTooLarge, "the request inflates to over %d MiB", maxInflatedBytes>>20)
+	}
+	if ignoreEOF(err) != nil {
+		err = Problemf(http.StatusBadRequest, "the request cannot be inflated: %v", err)
+	}
+	return n, err
+}

@@ -1,0 +1,231 @@
+package gateway
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/netip"
+	"strings"
+	"time"
+	"unicode"
+
+	"golang.org/x/time/rate"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/service/advertise"
+	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/support/admit"
+	"coppice.dev/coppice/internal/support/audit"
+)
+
+// Call is one request, whichever way it came in.
+type Call struct {
+	// ID is quoted in every error that the caller sees, and in the log.
+	ID string
+	advertise.Caller
+
+	// op is one of a few words for what was asked, and from is the client's address.
+	op    string
+	from  string
+	start time.Time
+}
+
+// NewCall starts a request. The op labels its metrics, so it must not come from the client.
+func NewCall(op, from string) *Call {
+	var id [8]byte
+	binary.BigEndian.PutUint64(id[:], rand.Uint64())
+	host, _, _ := net.SplitHostPort(from) // Without it, only a hint is lost.
+	return &Call{ID: hex.EncodeToString(id[:]), Caller: advertise.Caller{Address: host}, op: op, from: from, start: time.Now()}
+}
+
+// noteForwarded takes the client's address from the nearest proxy, if there is one. A client can forge that,
+// so it is used for hints alone, and is never logged.
+func (c *Call) noteForwarded(header http.Header) {
+	values := header["X-Forwarded-For"]
+	if len(values) == 0 {
+		return
+	}
+	hops := values[len(values)-1]
+	if addr, err := netip.ParseAddr(strings.TrimSpace(hops[strings.LastIndexByte(hops, ',')+1:])); err == nil {
+		c.Address = addr.WithZone("").String()
+	}
+}
+
+// Finish records how the call ended, and returns what to tell the caller if that was badly.
+func (c *Call) Finish(ctx context.Context, err error) *Problem {
+	if err == nil {
+		observe(c.op, http.StatusOK, time.Since(c.start))
+		c.log(ctx, slog.LevelDebug, "served", nil)
+		return nil
+	}
+	problem := problemFrom(err)
+	observe(c.op, problem.Status, time.Since(c.start))
+	switch {
+	case problem == errNoToken, problem == errOverloaded, reasonOf(err) == push.Stale, problem.Status == statusClientGone:
+		// Stock Git opens every command without a token, and logging an overload or a race would add to it.
+		c.log(ctx, slog.LevelDebug, "refused", err)
+	case problem.Status < http.StatusInternalServerError:
+		c.log(ctx, c.refusalLog().level(slog.LevelInfo), "refused", err)
+	default:
+		c.log(ctx, failureLog.level(slog.LevelWarn), "failed", err)
+	}
+	return problem
+}
+
+// pacedLog bounds the lines that clients can put in the log (I7). Those past the bound become debug lines,
+// and the metrics count every request all the same.
+type pacedLog struct{ *rate.Limiter }
+
+// Strangers have a bound of their own, so that they cannot drown out what happens to others.
+var (
+	strangerLog = pacedLog{rate.NewLimiter(1, 20)}
+	refusalLog  = pacedLog{rate.NewLimiter(10, 200)}
+	failureLog  = pacedLog{rate.NewLimiter(50, 1000)}
+)
+
+func (l pacedLog) level(wanted slog.Level) slog.Level {
+	if l.Allow() {
+		return wanted
+	}
+	return slog.LevelDebug
+}
+
+func (c *Call) refusalLog() pacedLog {
+	if c.Who.ID == "" {
+		return strangerLog
+	}
+	return refusalLog
+}
+
+// Actor names the caller in the audit log.
+func (c *Call) Actor() audit.Actor {
+	return audit.Actor{Name: c.Who.Name, Credential: auth.ShortID(c.Who.ID), Subject: c.Who.Subject, From: c.from, Request: c.ID}
+}
+
+// log leaves out the user name, because people put tokens there. An error may quote one that was
+// put anywhere else.
+func (c *Call) log(ctx context.Context, level slog.Level, outcome string, err error) {
+	if !slog.Default().Enabled(ctx, level) {
+		return
+	}
+	attrs := []any{"request", c.ID, "op", c.op, "from", c.from, "credential", c.Who.Name, "took", time.Since(c.start)}
+	if c.Repo != nil {
+		attrs = append(attrs, "repo", c.Repo.Name)
+	}
+	if err != nil {
+		attrs = append(attrs, "err", auth.Redact(err.Error()))
+	}
+	slog.Log(ctx, level, "request "+outcome, attrs...)
+}
+
+// quote ends a message with the means of finding it in the log.
+func (c *Call) quote(message string) string { return message + " (request " + c.ID + ")" }
+
+func (c *Call) caller() admit.Caller { return admit.Caller{Credential: c.Who.ID, User: c.Who.User} }
+
+// maxUserBytes bounds the part of a user name that selects a view.
+const maxUserBytes = 128
+
+var errNoToken = Problemf(http.StatusUnauthorized,
+	"a token is needed: give it as the password, with any user name, or as a bearer token")
+
+var crossOrigin http.CrossOriginProtection
+
+// Authenticate learns who makes an HTTP request.
+func (g *Gateway) Authenticate(c *Call, r *http.Request) (err error) {
+	user, token, basic := r.BasicAuth()
+	if scheme, value, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		token = value
+	} else if basic && token == "" {
+		user, token = "", user // as in https://TOKEN@host
+	}
+	if token == "" {
+		return errNoToken
+	}
+	if basic && crossOrigin.Check(r) != nil {
+		return Problemf(http.StatusForbidden, "another site's page may not use a password that the browser remembers")
+	}
+	c.Who, err = g.tokens.Check(r.Context(), userName(user), token)
+	c.Who.Subject = userName(c.Who.Subject)
+	return unauthorized(err)
+}
+
+// userName makes what a client gave fit to be kept in a ref's log, and shown on a terminal.
+func userName(given string) string {
+	if given = auth.Redact(given); given == auth.Redacted {
+		return ""
+	}
+	return strings.Map(func(r rune) rune {
+		if unicode.IsControl(r) {
+			return '?'
+		}
+		return r
+	}, given[:min(len(given), maxUserBytes)])
+}
+
+// Recheck fails once the call's credential has expired or been revoked.
+func (g *Gateway) Recheck(c *Call) error { return unauthorized(auth.Recheck(g.Catalog, c.Who)) }
+
+var errBehind = Problemf(http.StatusServiceUnavailable,
+	"this node has yet to hear of a change of policy, and nothing was changed; try again shortly")
+
+// recheckAt is Recheck by a catalog that has reached a revision, which it returns.
+func (g *Gateway) recheckAt(ctx context.Context, c *Call, revision int64) (*cluster.State, error) {
+	state, err := g.Catalog.Reach(ctx, revision)
+	if err != nil {
+		return nil, errBehind
+	}
+	return state, g.Recheck(c) // Credentials are never older than a state that was read before them.
+}
+
+func unauthorized(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, auth.ErrUnrecognised), errors.Is(err, auth.ErrExpired):
+		return Problemf(http.StatusUnauthorized, "%v; ask an administrator for a new one", err)
+	}
+	return Problemf(http.StatusUnauthorized, "%v", err)
+}
+
+// Authorize gives the call its repository, if its credential allows that access.
+func (g *Gateway) Authorize(c *Call, name string, access auth.Access) error {
+	state := g.Catalog.State()
+	repo := state.Repos[name]
+	switch {
+	case g.PolicyFloor != nil && state.Revision < g.PolicyFloor():
+		return errBehind
+	case repo == nil && c.Who.Access == auth.Admin:
+		return Problemf(http.StatusNotFound, "there is no such repository; `coppice repo create NAME` makes one")
+	case repo == nil || !c.Who.Allows(repo.ID, auth.Read):
+		// One answer for both, so that a token does not reveal which other repositories exist.
+		return Problemf(http.StatusNotFound, "there is no such repository, or the credential is for another one")
+	case !c.Who.Allows(repo.ID, access):
+		return Problemf(http.StatusForbidden, "this needs %v access to %s, and the credential has only %v access",
+			access, repo.Name, c.Who.Access)
+	}
+	c.Repo = repo
+	return nil
+}
+
+// locate is Authorize for the path of a Git URL: NAME.git, NAME.git/~ or NAME.git/~/PREFIX.
+func (g *Gateway) locate(c *Call, path string, access auth.Access) error {
+	name, rest, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	switch prefix, narrowed := strings.CutPrefix(rest, "~/"); {
+	case rest == "~" || rest == "~/":
+		c.Scope = "refs/"
+	case narrowed && strings.HasPrefix(prefix, "refs/"):
+		c.Scope = prefix
+	case narrowed:
+		c.Scope = "refs/heads/" + prefix
+	case rest != "":
+		return Problemf(http.StatusNotFound, "a repository's URL ends in NAME.git, NAME.git/~ or NAME.git/~/PREFIX")
+	}
+	return g.Authorize(c, strings.TrimSuffix(name, ".git"), access)
+}

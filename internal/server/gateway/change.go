@@ -1,0 +1,231 @@
+package gateway
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/quota"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/service/advertise"
+	"coppice.dev/coppice/internal/service/mergequeue"
+	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/internal/support/panics"
+)
+
+// The options of a plain push.
+const (
+	optionCreateOnly = "create-only"
+	// optionLenient, from an admin, accepts the malformed objects of old histories.
+	optionLenient = "lenient"
+)
+
+// change is some updates of refs, from a push or from the API.
+type change struct {
+	updates []protocol.Update
+	options []string
+	atomic  bool
+
+	// exact says that a zero old id means "create", whatever the caller was shown.
+	exact bool
+	// The rest are as in a push.Request.
+	pack     []byte
+	upload   io.Reader
+	received func()
+	resent   func(objects, bytes int64)
+}
+
+// Swap moves a ref between objects that the repository has, as a push would and by the same rules.
+// It returns the move that was made, which for a change to the landing queue is that of its branch.
+func (g *Gateway) Swap(ctx context.Context, c *Call, update protocol.Update) (protocol.Update, error) {
+	t := turn{gateway: g, call: c}
+	defer t.end()
+	ctx, end := t.startBudget(ctx, budget.Push)
+	defer end()
+	result := g.update(ctx, &t, change{updates: []protocol.Update{update}, exact: true})[0]
+	if reasonOf(result.Err) == push.Stale {
+		return update, Problemf(http.StatusConflict, "%s is not where you expected; read it again", update.Ref)
+	}
+	if branch, landing := mergequeue.Target(update.Ref); landing {
+		update = protocol.Update{Ref: branch, Old: result.Old, New: result.New}
+	}
+	return update, result.Err
+}
+
+// update applies the updates that the caller may make, and returns a result for every one, in order.
+func (g *Gateway) update(ctx context.Context, t *turn, ch change) []push.Result {
+	c, results := t.call, make([]push.Result, len(ch.updates))
+	for i, u := range ch.updates {
+		results[i] = push.Result{Ref: u.Ref, Err: ch.permit(c, u)}
+	}
+	permitted := unrefused(results)
+	err := panics.Guard(func() error { return g.updatePermitted(ctx, t, ch, results) })
+	for _, i := range permitted {
+		if err != nil {
+			results[i].Err = err
+		}
+		results[i].Err = explain(ctx, results[i].Err)
+		if g.Activity != nil {
+			g.Activity.Note(c.Repo.Name, results[i].Ref, results[i].Err == nil)
+		}
+	}
+	return results
+}
+
+// updatePermitted fills in the results that hold no refusal yet. An error stands for all of them.
+func (g *Gateway) updatePermitted(ctx context.Context, t *turn, ch change, results []push.Result) error {
+	open := unrefused(results)
+	if len(open) == 0 {
+		return nil
+	}
+	account := g.Quotas.Account(t.call.Who)
+	if err := ch.charge(account); err != nil {
+		return err
+	}
+	if err := ch.admit(ctx, t, results[open[0]].Ref); err != nil {
+		return err
+	}
+	if t.call.Who.Access != auth.Admin {
+		g.Pusher.RefuseReserved(ctx, t.call.Repo, results)
+		if open = unrefused(results); len(open) == 0 {
+			return nil
+		}
+	}
+	all := ch.updates
+	ch.updates = make([]protocol.Update, len(open))
+	for k, i := range open {
+		ch.updates[k] = all[i]
+	}
+	if _, landing := mergequeue.Target(ch.updates[0].Ref); landing {
+		results[0] = g.land(ctx, t, ch)
+		return nil
+	}
+	asked := ch.creations()
+	if err := account.Take(quota.Refs, asked); err != nil {
+		return err
+	}
+	applied := g.apply(ctx, t.call, ch)
+	_ = account.Take(quota.Refs, created(applied)-asked) // It gives back what was not used, and cannot fail.
+	for k, result := range applied {
+		results[open[k]] = result
+	}
+	return nil
+}
+
+// unrefused returns the indexes of the results that have no error.
+func unrefused(results []push.Result) (indexes []int) {
+	for i, result := range results {
+		if result.Err == nil {
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes
+}
+
+func (ch *change) permit(c *Call, u protocol.Update) error {
+	target, landing := mergequeue.Target(u.Ref)
+	if landing {
+		u.Ref = push.QueuePrefix + strings.TrimPrefix(target, "refs/heads/") // It has two spellings.
+	}
+	if err := ch.checkOptions(landing); err != nil {
+		return err
+	}
+	switch {
+	case landing && len(ch.updates) > 1:
+		return Problemf(http.StatusUnprocessableEntity, "a change for the landing queue must be pushed on its own")
+	case ch.atomic && len(ch.updates) > 1:
+		return Problemf(http.StatusUnprocessableEntity,
+			"several refs cannot be updated atomically, so nothing was changed; push without --atomic")
+	case !c.Who.MayChange(c.Repo.ID, u.Ref):
+		return Problemf(http.StatusForbidden, "your token or key may change only the refs that match %v", c.Who.Refs)
+	}
+	return nil
+}
+
+// checkOptions refuses an option that would be ignored. It may be a slip, or a "dry-run" that is not one.
+func (ch *change) checkOptions(landing bool) error {
+	known, what := []string{optionCreateOnly, optionLenient}, "a push to a ref"
+	if landing {
+		known, what = []string{mergequeue.OptionMerge, mergequeue.OptionSquash}, "a push to the landing queue"
+	}
+	for _, option := range ch.options {
+		if !slices.Contains(known, option) {
+			return Problemf(http.StatusUnprocessableEntity, "unknown push option %.64q, so nothing was changed; %s takes -o %s",
+				option, what, strings.Join(known, " or -o "))
+		}
+	}
+	return nil
+}
+
+func (ch *change) admit(ctx context.Context, t *turn, ref string) error {
+	if ch.upload != nil {
+		return t.upload(ctx)
+	}
+	return t.workOnRef(ctx, ref)
+}
+
+// apply hands updates to package push, and keeps the caller's view in step. A ref joins the view
+// whatever becomes of its update, so that after a refusal the next try is shown its tip.
+func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
+	refs := make([]string, len(ch.updates))
+	for i, u := range ch.updates {
+		refs[i] = u.Ref
+	}
+	var used *advertise.Change
+	dropped := len(refs) == 1 && ch.updates[0].New.IsZero() && !ch.updates[0].Old.IsZero()
+	if dropped {
+		used = g.Views.Drop(c.Caller, refs[0])
+	} else {
+		used = g.Views.Use(c.Caller, refs)
+	}
+	results := g.Pusher.Push(ctx, push.Request{
+		Repo: c.Repo, Pusher: c.Who.Name, User: c.Who.Person(), Commands: ch.updates,
+		Pack: ch.pack, Upload: ch.upload, Received: ch.received, Resent: ch.resent,
+		CreateOnly: slices.Contains(ch.options, optionCreateOnly),
+		Lenient:    slices.Contains(ch.options, optionLenient) && c.Who.Access == auth.Admin,
+		Strict:     func(ctx context.Context) bool { return ch.exact || g.Views.Strict(ctx, c.Caller, refs) },
+		Scope:      c.Scope,
+		Nearby:     func(ctx context.Context) []string { return g.Views.Nearby(ctx, c.Caller) },
+		Recheck:    func(ctx context.Context, floor int64) (*cluster.State, error) { return g.recheckAt(ctx, c, floor) },
+		Hints:      func(string) []index.Hint { return used.Take() },
+	})
+	if used.Save(); dropped && results[0].Err != nil {
+		g.Views.Use(c.Caller, refs).Save()
+	}
+	var moved []protocol.Update
+	for _, result := range results {
+		if result.Err == nil && result.Old != result.New {
+			moved = append(moved, protocol.Update{Ref: result.Ref, Old: result.Old, New: result.New})
+		}
+	}
+	g.Views.Moved(ctx, c.Caller, moved)
+	return results
+}
+
+// land hands a change to the landing queue, and gives up its turn while it waits there.
+func (g *Gateway) land(ctx context.Context, t *turn, ch change) push.Result {
+	c := t.call
+	style, err := mergequeue.StyleOf(ch.options)
+	if err != nil {
+		return push.Result{Ref: ch.updates[0].Ref, Err: err}
+	}
+	result := g.Lander.Land(ctx, push.Request{
+		Repo: c.Repo, Pusher: c.Who.Name, User: c.Who.Person(), Commands: ch.updates,
+		Pack: ch.pack, Upload: ch.upload, Received: ch.received, Resent: ch.resent,
+		Scope:   c.Scope,
+		Nearby:  func(ctx context.Context) []string { return g.Views.Nearby(ctx, c.Caller) },
+		Recheck: func(ctx context.Context, floor int64) (*cluster.State, error) { return g.recheckAt(ctx, c, floor) },
+	}, style, t.end)
+	// The caller does not own a commit that the queue made, so that must not count as served to them.
+	if result.Err == nil && result.Old != result.New && result.New == ch.updates[0].New {
+		g.Views.Moved(ctx, c.Caller, []protocol.Update{{Ref: result.Ref, Old: result.Old, New: result.New}})
+	}
+	result.Ref = ch.updates[0].Ref
+	return result
+}

@@ -1,0 +1,170 @@
+// Package gateway is where Git clients come in, over HTTP or SSH. A transport learns who is calling and
+// which repository they mean; all that follows is shared, and starts in receive.go for a push and in
+// upload.go for a fetch. Every refusal reaches the user's terminal, and no client, however slow or
+// greedy, can hold what others need (I7).
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/cluster/quota"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/server/activity"
+	"coppice.dev/coppice/internal/service/advertise"
+	"coppice.dev/coppice/internal/service/fetch"
+	"coppice.dev/coppice/internal/service/forward"
+	"coppice.dev/coppice/internal/service/mergequeue"
+	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/support/admit"
+	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/internal/support/panics"
+)
+
+// Git's names for its two services.
+const (
+	servicePush  = "git-receive-pack"
+	serviceFetch = "git-upload-pack"
+)
+
+// The words for what a call asks, in metrics and logs.
+const (
+	opAdvertisePush  = "advertise_push"
+	opPush           = "push"
+	opAdvertiseFetch = "advertise_fetch"
+	opListRefs       = "list_refs"
+	opFetch          = "fetch"
+)
+
+// maxDiscardedBytes bounds what is read of a push that has been refused. It is well above the size
+// limit of a pack, so that the author of an oversized one is told of that limit.
+const maxDiscardedBytes = 64 << 30
+
+// commonCapabilities are offered by both services, in both versions of the protocol.
+var commonCapabilities = protocol.Capabilities{"object-format=sha1", "agent=coppice"}
+
+// Config is what a Gateway stands on.
+type Config struct {
+	Catalog *catalog.Catalog
+	Views   *advertise.Views
+	Pusher  *push.Pusher
+	Lander  *mergequeue.Lander
+	Fetcher *fetch.Fetcher
+	Quotas  *quota.Meter
+	// PolicyFloor, if not nil, is the oldest revision of the catalog that the shards are known to accept.
+	PolicyFloor func() int64
+	// Homes, if not nil, shares the work of fetches with other gateways.
+	Homes *forward.Homes
+	// Activity, if not nil, is told of each attempt to move a ref.
+	Activity *activity.Monitor
+}
+
+// Gateway serves Git clients. It holds nothing durable, and is safe for concurrent use.
+type Gateway struct {
+	Config
+	tokens    *auth.Checker
+	admission *admission
+	races     *races
+	// visits spaces out the fetches that go to a branch's home.
+	visits *admit.Pacer
+}
+
+// New returns a Gateway.
+func New(config Config) *Gateway {
+	g := &Gateway{
+		Config: config, tokens: auth.NewChecker(config.Catalog), admission: newAdmission(),
+		races:  &races{pacer: admit.NewPacer(cluster.Slots, raceInterval, raceBurst, maxRaceDelay)},
+		visits: admit.NewPacer(cluster.Slots, time.Second/homeFetchRate, homeFetchBurst, 0),
+	}
+	g.Homes.Serve(methodList, g.listForGuest)
+	g.Homes.Serve(methodFetch, g.answerGuest)
+	return g
+}
+
+// exchange is a Git request and its answer, as the services see them on any transport.
+type exchange struct {
+	*Call
+	turn turn
+	// in is what the client sends. If buffered is set it is all in memory, and cannot keep us waiting.
+	in       io.Reader
+	buffered bool
+	// encoded is set if in is larger than what the client sent.
+	encoded bool
+	// releaseInput, if set, gives back the memory of a buffered request.
+	releaseInput func()
+	out          output
+
+	// stateless is set over HTTP, where each round of a negotiation is a request of its own.
+	stateless bool
+	// origin is the scheme and host that the client used, if it came over HTTP.
+	origin string
+	// told is set once the client has been told how the exchange ended.
+	told bool
+}
+
+func (g *Gateway) newExchange(ctx context.Context, call *Call, client io.Writer) *exchange {
+	x := &exchange{Call: call, turn: turn{gateway: g, call: call}}
+	x.out = output{ctx: ctx, turn: &x.turn, client: client}
+	return x
+}
+
+// run does the work of an exchange, on its budget. A bug in that work fails this request alone.
+func (x *exchange) run(ctx context.Context, work func(context.Context) error) (err error) {
+	defer panics.Catch(&err)
+	limits := budget.Fetch
+	if x.op == opPush {
+		limits = budget.Push
+		if x.encoded { // It would earn a thousand times what it had sent.
+			limits.WorkRatio, limits.WrittenRatio = 0, 0
+		}
+	}
+	ctx, end := x.turn.startBudget(ctx, limits)
+	defer end()
+	x.out.ctx = ctx
+	return explain(ctx, work(ctx))
+}
+
+// yield gives up what others may be waiting for.
+func (x *exchange) yield() {
+	x.turn.end()
+	if x.releaseInput != nil {
+		x.releaseInput()
+		x.in, x.releaseInput = nil, nil
+	}
+}
+
+func (x *exchange) close() {
+	x.yield()
+	x.out.release()
+}
+
+// finishReading consumes the rest of an HTTP request. If it is answered sooner, Git sends what is
+// left as a string of new, malformed requests, and the user never sees the answer.
+func (x *exchange) finishReading() {
+	if x.stateless && !x.buffered {
+		_, _ = io.CopyN(io.Discard, x.in, maxDiscardedBytes) // A client that has gone needs no answer.
+	}
+}
+
+// tell gives the client a problem as the end of a message in Git's protocol.
+func (x *exchange) tell(problem *Problem) {
+	// An answer that was refused its lane is lost, along with whatever it told.
+	if x.out.err != nil && x.out.retract() || !x.told {
+		w := protocol.NewWriter(&x.out)
+		w.Error(x.quote(problem.Message))
+		_ = w.Send() // There is no one else to tell.
+	}
+}
+
+// ignoreEOF is for a client that may hang up instead of asking for anything.
+func ignoreEOF(err error) error {
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,59 @@
+// Package gatewaytest is a whole gateway over a cluster in memory, for tests of what clients are told.
+package gatewaytest
+
+import (
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/cluster/quota"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/server/gateway"
+	"coppice.dev/coppice/internal/service/advertise"
+	"coppice.dev/coppice/internal/service/fetch"
+	"coppice.dev/coppice/internal/service/mergequeue"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+)
+
+// Gateway serves the repository "demo", whose trunk has one commit.
+type Gateway struct {
+	*gateway.Gateway
+	Cluster *pushtest.Cluster
+	Client  *pushtest.Client
+	First   object.ID
+
+	t testing.TB
+}
+
+// New returns a Gateway over a cluster.
+func New(t testing.TB, c *pushtest.Cluster) *Gateway {
+	roots := catalog.NewMemory(*c.State())
+	g := &Gateway{Cluster: c, Client: pushtest.NewClient(), t: t, Gateway: gateway.New(gateway.Config{
+		Catalog: roots,
+		Quotas:  quota.NewMeter(roots),
+		Views:   advertise.New(c.Store, roots, func(cluster.ShardID) bool { return false }),
+		Pusher:  c.Pusher,
+		Lander:  mergequeue.New(mergequeue.Config{Store: c.Store, Pusher: c.Pusher, Catalog: roots}),
+		Fetcher: fetch.New(c.Store, fetch.Config{}),
+	})}
+	g.First = g.Client.Commit(pushtest.Files{"README": "hello"})
+	c.Push(pushtest.Trunk, g.First, g.Client.Pack(g.First))
+	return g
+}
+
+// Token returns a new token with some access to the repository, which edit may change.
+func (g *Gateway) Token(access auth.Access, edit ...func(*auth.Credential)) string {
+	secret := auth.NewSecret()
+	record := auth.NewToken(secret, access.String(), auth.Grant{Access: access})
+	if access != auth.Admin {
+		record.Repo = g.Cluster.Repo.ID
+	}
+	for _, edit := range edit {
+		edit(&record)
+	}
+	if err := g.Catalog.PutCredential(g.t.Context(), record); err != nil {
+		g.t.Fatal(err)
+	}
+	return secret
+}

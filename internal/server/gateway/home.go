@@ -1,0 +1,224 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"iter"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/message"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/fetch"
+	"coppice.dev/coppice/internal/service/forward"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/internal/support/limit"
+)
+
+const (
+	methodList  rpc.Method = "fetch.list"
+	methodFetch rpc.Method = "fetch.answer"
+
+	// homeFetchRate is about the most fetches of one branch that all gateways together send to its home
+	// in a second. They serve the others themselves, from their caches.
+	homeFetchRate, homeFetchBurst = 1000, 2000
+
+	// listReplyBytes is room for all of a usual listReply but its bundle.
+	listReplyBytes = 256
+)
+
+// maxHomeHaves bounds a fetch that goes to a home, and outputBytes its answer.
+var maxHomeHaves = limit.Of(256, 8)
+
+// visit returns the address of a ref's home, or "" if this node is to do without it.
+func (g *Gateway) visit(repo *cluster.Repo, ref string) string {
+	addr := g.Homes.Of(repo, ref)
+	slot := refstore.Key{Repo: repo.ID, Name: ref}.Slot()
+	// A visit from here stands for one from every node.
+	if addr == "" || !g.visits.Allow(int(slot), len(g.Homes.Catalog.State().Nodes)) {
+		return ""
+	}
+	return addr
+}
+
+// listRequest asks a home for the current tips of the refs that one name may mean.
+type listRequest struct {
+	branch forward.Branch
+	refs   []string
+	// bundled is the tip of the branch's bundle that the gateway has already, if any.
+	bundled object.ID
+	// revision is that of the catalog by which the gateway let the caller in.
+	revision int64
+}
+
+func (r *listRequest) fields(c *message.Codec) {
+	message.Embed(c, 1, r.branch.Fields)
+	message.List(c, 2, &r.refs, func(ref *string, c *message.Codec) { message.Text(c, 1, ref) })
+	message.Fixed(c, 3, r.bundled[:])
+	message.Int(c, 4, &r.revision)
+}
+
+// listReply has a tip for each ref of the request, in order. Its bundle is empty unless the branch was lately pushed.
+type listReply struct {
+	tips   []refdb.Tip
+	bundle fetch.Bundle
+}
+
+func (r *listReply) fields(c *message.Codec) {
+	message.List(c, 1, &r.tips, func(tip *refdb.Tip, c *message.Codec) {
+		message.Fixed(c, 1, tip.ID[:])
+		message.Fixed(c, 2, tip.Peeled[:])
+	})
+	message.Embed(c, 2, r.bundle.Fields)
+}
+
+// readNamed reads the tips of the refs that one name may mean. It has the likely one's home do that, which costs
+// a trip more than asking the shard. But the home's read is shared with its other guests', and its answer brings the
+// branch's last push, so that the fetch which follows makes no call at all.
+func (g *Gateway) readNamed(ctx context.Context, repo *cluster.Repo, likely string, refs []string) ([]refdb.Tip, error) {
+	if addr := g.visit(repo, likely); addr != "" {
+		began := time.Now()
+		request := listRequest{forward.BranchOf(repo, likely), refs, g.Fetcher.Bundled(repo, likely), g.Catalog.State().Revision}
+		encoded, err := g.Homes.Ask(ctx, addr, methodList, message.Encode(request.fields))
+		var reply listReply
+		if err == nil && message.Decode(encoded, reply.fields) == nil && len(reply.tips) == len(refs) {
+			for i, ref := range refs {
+				reply.tips[i].Ref = ref
+			}
+			if !reply.bundle.Tip.IsZero() {
+				g.Fetcher.KeepBundle(repo, likely, new(reply.bundle), began)
+			}
+			return reply.tips, nil
+		}
+	}
+	return g.Fetcher.ReadNamed(ctx, repo, refs)
+}
+
+// listForGuest reads tips for another gateway. That read begins after the guest's request did, so it is as
+// linearizable as the guest's own would be (I4). This node's replica of the shard may be behind, and is not enough.
+func (g *Gateway) listForGuest(ctx context.Context, request []byte) ([]byte, error) {
+	ctx, spent := budget.Start(ctx, budget.Request{Limits: budget.Light})
+	defer spent.End()
+	var asked listRequest
+	if err := message.Decode(request, asked.fields); err != nil {
+		return nil, err
+	}
+	repo, err := g.Homes.Repo(asked.branch)
+	if err != nil {
+		return nil, err
+	}
+	var reply listReply
+	if reply.tips, err = g.Fetcher.ReadNamed(ctx, repo, asked.refs); err != nil {
+		return nil, err
+	}
+	if g.PolicyFloor != nil && asked.revision < g.PolicyFloor() {
+		return nil, forward.ErrDeclined // The guest may have missed a revocation, and must hear that from the shard.
+	}
+	for _, tip := range reply.tips {
+		if tip.Ref != asked.branch.Ref || tip.ID == asked.bundled {
+			continue
+		}
+		if bundle := g.Fetcher.LastPush(ctx, repo, tip); bundle != nil {
+			reply.bundle = *bundle
+		}
+	}
+	return message.Append(make([]byte, 0, reply.bundle.Bytes()+listReplyBytes), reply.fields), nil
+}
+
+// fetchRequest asks a home to answer a fetch command, which is in Git's own protocol.
+type fetchRequest struct {
+	branch  forward.Branch
+	notice  string
+	command []byte
+}
+
+func (r *fetchRequest) fields(c *message.Codec) {
+	message.Embed(c, 1, r.branch.Fields)
+	message.Text(c, 2, &r.notice)
+	message.Bytes(c, 3, &r.command)
+}
+
+// fetchAtHome has a plain fetch of one branch answered by the branch's home, and reports whether it was.
+func (g *Gateway) fetchAtHome(ctx context.Context, x *exchange, req fetch.Request) bool {
+	args := req.Args
+	if len(args.Wants) != 1 || args.Deepens() || len(args.Haves) == 0 || len(args.Haves)+len(args.Shallows) > maxHomeHaves {
+		return false
+	}
+	ref := g.Fetcher.RefOf(ctx, x.Repo, args.Wants[0])
+	if ref == "" {
+		return false
+	}
+	addr := g.visit(x.Repo, ref)
+	if addr == "" {
+		return false
+	}
+	var command bytes.Buffer
+	packets := protocol.NewWriter(&command)
+	args.Write(packets)
+	_ = packets.Send() // A buffer takes anything.
+
+	request := fetchRequest{forward.BranchOf(x.Repo, ref), req.Notice, command.Bytes()}
+	reply, err := g.Homes.Ask(ctx, addr, methodFetch, message.Encode(request.fields))
+	var answer shortAnswer
+	if err != nil || message.Decode(reply, answer.fields) != nil {
+		return false
+	}
+	_, _ = x.out.Write(answer) // The output keeps its failure.
+	return true
+}
+
+// answerGuest answers another gateway's fetch, if that is quick and the answer short.
+func (g *Gateway) answerGuest(ctx context.Context, request []byte) ([]byte, error) {
+	ctx, spent := budget.Start(ctx, budget.Request{Limits: budget.Light})
+	defer spent.End()
+	var asked fetchRequest
+	if err := message.Decode(request, asked.fields); err != nil {
+		return nil, err
+	}
+	repo, err := g.Homes.Repo(asked.branch)
+	if err != nil {
+		return nil, err
+	}
+	req := fetch.Request{Repo: repo, Notice: asked.notice}
+	command, err := protocol.ReadCommand(protocol.NewReader(bytes.NewReader(asked.command)))
+	if err == nil {
+		req.Args, err = command.Fetch()
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range req.Args.Wants {
+		g.Fetcher.NoteListed(repo, refdb.Tip{Ref: asked.branch.Ref, ID: id})
+	}
+	req.Tags = func(ctx context.Context, _ bool) ([]refdb.Tip, error) { return g.Views.Tags(ctx, repo), nil }
+	// Only the gateway that asked can read the caller's view, or add to it.
+	needsView := false
+	req.Listed = func(context.Context) iter.Seq2[refdb.Tip, error] {
+		needsView = true
+		return func(yield func(refdb.Tip, error) bool) { yield(refdb.Tip{}, forward.ErrDeclined) }
+	}
+	req.Long = func(context.Context) error { return forward.ErrDeclined }
+	var answer shortAnswer
+	served, err := g.Fetcher.ServeV2(ctx, &answer, req)
+	if needsView || !served.Trunk.IsZero() {
+		return nil, forward.ErrDeclined
+	}
+	return message.Encode(answer.fields), err
+}
+
+// shortAnswer takes up to outputBytes.
+type shortAnswer []byte
+
+func (a *shortAnswer) fields(c *message.Codec) { message.Bytes(c, 1, (*[]byte)(a)) }
+
+func (a *shortAnswer) Write(p []byte) (int, error) {
+	if len(*a)+len(p) > outputBytes {
+		return 0, forward.ErrDeclined
+	}
+	*a = append(*a, p...)
+	return len(p), nil
+}

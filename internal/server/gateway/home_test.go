@@ -1,0 +1,209 @@
+package gateway_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/git/gittest"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/server/gateway"
+	"coppice.dev/coppice/internal/server/gateway/gatewaytest"
+	"coppice.dev/coppice/internal/service/advertise"
+	"coppice.dev/coppice/internal/service/fetch"
+	"coppice.dev/coppice/internal/service/forward"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+const topic = "refs/heads/topic"
+
+// pair is a gateway that serves stock Git, and the home of its every branch.
+type pair struct {
+	*gatewaytest.Gateway
+	t   *testing.T
+	url string
+	// touched counts the gateway's own reads of topic's record and packs.
+	touched atomic.Int64
+	// replica is what the home's own copy of the shard says of topic, and floor is its floor of policy.
+	replica  atomic.Pointer[refstore.Entry]
+	floor    atomic.Int64
+	stopHome func()
+	tip      object.ID
+	// scatter has the gateway forget what it listed, as if each request reached another.
+	scatter atomic.Bool
+}
+
+type homeCatalog struct {
+	cluster.Source
+	addr string
+}
+
+func (c homeCatalog) State() *cluster.State {
+	state := *c.Source.State()
+	state.Nodes = map[cluster.NodeID]cluster.Node{1: {ID: 1, Addr: c.addr, Roles: cluster.RoleGateway}}
+	state.Replicas = 0
+	return &state
+}
+
+type watchedRefs struct {
+	refstore.Store
+	read func(refstore.Key)
+	peek *atomic.Pointer[refstore.Entry]
+}
+
+func (s watchedRefs) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
+	for _, q := range queries {
+		s.read(q.Key)
+	}
+	return s.Store.Read(ctx, queries...)
+}
+
+func (s watchedRefs) Peek(key refstore.Key) (refstore.Entry, bool) {
+	if e := s.peek.Load(); e != nil && e.Key == key {
+		return *e, true
+	}
+	return s.Store.Peek(key)
+}
+
+type watchedPacks struct {
+	packstore.Store
+	read func(packstore.Location)
+}
+
+func (s watchedPacks) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	s.read(at)
+	return s.Store.ReadBlocks(ctx, at, first, count)
+}
+
+func newPair(t *testing.T) *pair {
+	c := pushtest.NewCluster(t)
+	c.SetGrace(time.Hour)
+	p := &pair{Gateway: gatewaytest.New(t, c), t: t}
+	p.tip = p.First
+	credentials, err := rpc.NewCredentials("a secret for this test")
+	if err != nil {
+		t.Fatal(err)
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server, client := rpc.NewServer(credentials), rpc.NewClient(credentials, "", nil)
+	go server.Serve(listener)
+	t.Cleanup(client.Close)
+	t.Cleanup(server.Close)
+	p.stopHome = server.Close
+
+	node := func(c *pushtest.Cluster, self cluster.NodeID, server *rpc.Server, floor func() int64) http.Handler {
+		config := p.Config
+		config.Views = advertise.New(c.Store, p.Catalog, func(cluster.ShardID) bool { return false })
+		config.Fetcher = fetch.New(c.Store, fetch.Config{})
+		config.PolicyFloor = floor
+		config.Homes = &forward.Homes{
+			Catalog: homeCatalog{p.Catalog, listener.Addr().String()}, Ledger: c.Store.Ledger, Client: client, Server: server, Self: self,
+		}
+		return gateway.New(config).Handler(http.NotFoundHandler())
+	}
+	node(c.Gateway(watchedRefs{c.Refs, func(refstore.Key) {}, &p.replica}, c.Packs), 1, server, p.floor.Load)
+	guest := c.Gateway(watchedRefs{c.Refs, func(key refstore.Key) {
+		if key.Name == topic {
+			p.touched.Add(1)
+		}
+	}, &p.replica}, watchedPacks{c.Packs, func(at packstore.Location) {
+		if at.Name != c.Record(pushtest.Trunk).Line.Packs[0].Name {
+			p.touched.Add(1)
+		}
+	}})
+	sticky := node(guest, 2, rpc.NewServer(credentials), nil)
+	web := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if p.scatter.Load() {
+			node(guest, 2, rpc.NewServer(credentials), nil).ServeHTTP(w, r)
+		} else {
+			sticky.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(web.Close)
+	p.url = strings.Replace(web.URL, "//", "//ci:"+p.Token(auth.Write)+"@", 1) + "/demo.git"
+	return p
+}
+
+func (p *pair) push() {
+	old := p.tip
+	p.tip = p.Client.Commit(pushtest.Files{"f": fmt.Sprint(old)}, old)
+	p.Cluster.Push(topic, p.tip, p.Client.Pack(p.tip, old))
+}
+
+// fetch has a clone fetch topic, and reports whether the home did all the work.
+func (p *pair) fetch(clone *gittest.Repo) bool {
+	p.t.Helper()
+	before := p.touched.Load()
+	clone.Run("-c", "fetch.fsckObjects=true", "fetch", "--no-tags", p.url, "+topic:topic")
+	if got := clone.Run("rev-parse", "topic"); got != p.tip.String() {
+		p.t.Fatalf("fetched %s, and the tip is %s", got, p.tip)
+	}
+	return p.touched.Load() == before
+}
+
+// fetchAtHome pushes and fetches until the home has done all the work. On a busy machine it may be too slow for that.
+func (p *pair) fetchAtHome(clone *gittest.Repo, pushes int) {
+	p.t.Helper()
+	for range 30 {
+		for range pushes {
+			p.push()
+		}
+		if p.fetch(clone) {
+			return
+		}
+	}
+	p.t.Fatal("the gateway always read the record or the packs itself")
+}
+
+func (p *pair) clone() *gittest.Repo {
+	clone := gittest.New(p.t)
+	clone.Run("fetch", p.url, "main:trunk")
+	return clone
+}
+
+func TestAHomeListsABranchAndServesItsFetch(t *testing.T) {
+	p := newPair(t)
+	clone := p.clone()
+	p.fetchAtHome(clone, 1) // from the bundle
+	p.fetchAtHome(clone, 2) // The bundle does not fit.
+	p.scatter.Store(true)
+	p.fetchAtHome(clone, 1)
+
+	p.stopHome()
+	p.push()
+	p.fetch(clone)
+}
+
+func TestAHomeDoesNotListFromItsOwnReplica(t *testing.T) {
+	p := newPair(t)
+	clone := p.clone()
+	p.push()
+	behind := p.Cluster.Refs.Read(t.Context(), refstore.Query{Key: p.Cluster.Record(topic).Key})[0].Entry
+	p.replica.Store(&behind)
+	p.fetchAtHome(clone, 1)
+}
+
+// A gateway that is cut off from the catalog hears of a revocation in the shards' answers.
+func TestAGatewayThatMayHaveMissedARevocationAsksTheShardItself(t *testing.T) {
+	p := newPair(t)
+	clone := p.clone()
+	p.fetchAtHome(clone, 1)
+	p.floor.Store(p.Catalog.State().Revision + 1)
+	if p.push(); p.fetch(clone) {
+		t.Error("the home answered for it")
+	}
+}

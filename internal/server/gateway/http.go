@@ -1,0 +1,199 @@
+package gateway
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/service/fetch"
+)
+
+const (
+	// A client may keep us waiting this long for what it sends, and for it to read what we send.
+	httpStallLimit = 30 * time.Second
+	readStallLimit = 2 * time.Minute
+	// oneWriteBytes fit in net/http's buffer beside the headers. More take two or three writes.
+	oneWriteBytes = 3 << 10
+
+	advertisementPath = "/info/refs"
+)
+
+// Handler serves Git's smart HTTP protocol, and passes every other request to rest.
+func (g *Gateway) Handler(rest http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if route, ok := routeOf(r); ok {
+			g.serveHTTP(w, r, route)
+		} else if strings.HasPrefix(r.URL.Path, fetch.DownloadPath) {
+			g.Fetcher.Download(w, r)
+		} else {
+			rest.ServeHTTP(w, r)
+		}
+	})
+}
+
+// route is what an HTTP request asks for: a service's advertisement, or the service itself.
+type route struct {
+	repo, service string
+	advertisement bool
+}
+
+func routeOf(r *http.Request) (route, bool) {
+	switch path := r.URL.Path; {
+	case r.Method == http.MethodGet && strings.HasSuffix(path, advertisementPath) && !strings.HasPrefix(path, "/api/v1/"):
+		service, known := strings.CutPrefix(r.URL.RawQuery, "service=")
+		if !known || strings.Contains(service, "&") {
+			service = r.URL.Query().Get("service")
+		}
+		return route{strings.TrimSuffix(path, advertisementPath), service, true}, true
+	case r.Method == http.MethodPost:
+		last := strings.LastIndexByte(path, '/')
+		service := path[last+1:]
+		return route{repo: path[:max(last, 0)], service: service}, service == servicePush || service == serviceFetch
+	}
+	return route{}, false
+}
+
+func (route route) op() (string, auth.Access) {
+	switch {
+	case route.service == servicePush && route.advertisement:
+		return opAdvertisePush, auth.Write
+	case route.service == servicePush:
+		return opPush, auth.Write
+	case route.advertisement:
+		return opAdvertiseFetch, auth.Read
+	}
+	return opFetch, auth.Read
+}
+
+func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route) {
+	ctx := r.Context()
+	op, access := route.op()
+	call := NewCall(op, r.RemoteAddr)
+	call.noteForwarded(r.Header)
+	err := g.Authenticate(call, r)
+	if err == nil {
+		err = g.locate(call, route.repo, access)
+	}
+	if err == nil && route.service != servicePush && route.service != serviceFetch {
+		err = Problemf(http.StatusForbidden, "this server speaks only Git's smart protocol")
+	}
+	if err != nil {
+		if r.ContentLength != 0 {
+			w.Header().Set("Connection", "close") // or the refusal would wait for a stranger's body
+		}
+		refuseHTTP(w, call, call.Finish(ctx, err))
+		return
+	}
+
+	control := http.NewResponseController(w)
+	_ = control.SetWriteDeadline(time.Time{}) // Each write sets its own.
+	x := g.newExchange(ctx, call, &pacedWriter{
+		allowance{limit: readStallLimit, setDeadline: control.SetWriteDeadline},
+		func(p []byte) (int, error) { return sendNow(w, r, p) },
+	})
+	defer x.close()
+	x.stateless, x.origin = true, originOf(r)
+	x.encoded = strings.HasSuffix(r.Header.Get("Content-Encoding"), "gzip")
+	header := w.Header()
+	header["Cache-Control"], header["X-Request-Id"] = noCache, []string{call.ID}
+	header["Content-Type"] = contentTypes[route.kind()]
+	if route.service == serviceFetch && acceptsGzip(r) {
+		x.out.header = header
+	}
+
+	err = x.run(ctx, func(ctx context.Context) error { return g.exchangeHTTP(ctx, x, r, route, control) })
+	x.yield()
+	if problem := call.Finish(ctx, err); problem != nil {
+		if route.advertisement && x.out.retract() {
+			refuseHTTP(w, call, problem)
+			return
+		}
+		// Git does not show the body of a POST that failed, so that one succeeds and carries an error.
+		x.finishReading()
+		x.tell(problem)
+	}
+	x.out.end()
+	if !x.out.begun {
+		header["Content-Length"] = []string{strconv.Itoa(len(x.out.held()))}
+	}
+	_ = x.out.flush() // A client that has gone needs no answer.
+}
+
+// sendNow sends part of an answer in as few packets as it can.
+func sendNow(w http.ResponseWriter, r *http.Request, p []byte) (int, error) {
+	if len(p) > oneWriteBytes && r.ProtoMajor == 1 { // In HTTP/2, other answers share the connection.
+		conn := connOf(r.Context())
+		cork(conn)
+		defer uncork(conn)
+	}
+	n, err := w.Write(p)
+	if err != nil {
+		return n, err
+	}
+	return n, http.NewResponseController(w).Flush()
+}
+
+func (g *Gateway) exchangeHTTP(
+	ctx context.Context, x *exchange, r *http.Request, route route, control *http.ResponseController,
+) error {
+	version := protocol.Version(r.Header.Get("Git-Protocol"))
+	if route.advertisement {
+		x.buffered = true
+		return g.advertise(ctx, x, route.service, version)
+	}
+	switch err := g.readBody(x, r, control); {
+	case err != nil && route.service == servicePush:
+		return x.tellOnSideband(err)
+	case err != nil:
+		return err
+	case route.service == servicePush:
+		return g.receivePack(ctx, x)
+	case version == 2:
+		return ignoreEOF(g.serveCommand(ctx, x))
+	}
+	return g.uploadPackV0(ctx, x)
+}
+
+var (
+	noCache      = []string{"no-cache, max-age=0, must-revalidate"}
+	contentTypes = map[route][]string{
+		{service: servicePush, advertisement: true}:  {"application/x-git-receive-pack-advertisement"},
+		{service: servicePush}:                       {"application/x-git-receive-pack-result"},
+		{service: serviceFetch, advertisement: true}: {"application/x-git-upload-pack-advertisement"},
+		{service: serviceFetch}:                      {"application/x-git-upload-pack-result"},
+	}
+)
+
+// kind is the route without its repository.
+func (route route) kind() route {
+	route.repo = ""
+	return route
+}
+
+// refuseHTTP answers with a status, and with text that Git shows if the request was a GET.
+func refuseHTTP(w http.ResponseWriter, call *Call, problem *Problem) {
+	header := w.Header()
+	header.Set("Content-Type", "text/plain; charset=utf-8")
+	header.Set("X-Request-Id", call.ID)
+	switch problem.Status {
+	case http.StatusUnauthorized:
+		header.Set("WWW-Authenticate", `Basic realm="Coppice"`)
+	case http.StatusServiceUnavailable:
+		header.Set("Retry-After", "2")
+	}
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(httpStallLimit))
+	w.WriteHeader(problem.Status)
+	_, _ = io.WriteString(w, call.quote(problem.Message)+"\n")
+}
+
+func originOf(r *http.Request) string {
+	if r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" {
+		return "https://" + r.Host
+	}
+	return "http://" + r.Host
+}

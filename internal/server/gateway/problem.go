@@ -1,0 +1,120 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/cluster/quota"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/service/advertise"
+	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/admit"
+	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/internal/support/panics"
+	"coppice.dev/coppice/internal/support/space"
+)
+
+// Problem is why a request was not served, in words meant for the caller.
+type Problem struct {
+	// Status classifies it, over any transport, by HTTP's codes.
+	Status  int
+	Message string
+}
+
+// Problemf formats a Problem.
+func Problemf(status int, format string, args ...any) *Problem {
+	return &Problem{Status: status, Message: fmt.Sprintf(format, args...)}
+}
+
+func (p *Problem) Error() string { return p.Message }
+
+// statusClientGone is the customary code for a request whose client did not wait for the answer.
+const statusClientGone = 499
+
+var (
+	errOverloaded = Problemf(http.StatusServiceUnavailable,
+		"the server is overloaded and did nothing; try again in a few seconds")
+	// errUnknown is the one answer after which a change may have been made (I3).
+	errUnknown = Problemf(http.StatusGatewayTimeout,
+		"outcome unknown: the change may or may not have been made; it is safe to try it again")
+	errStalled = Problemf(http.StatusRequestTimeout,
+		"the upload stalled and nothing was changed; check the connection and try again")
+)
+
+var refusalStatuses = map[push.Reason]int{
+	push.Stale:    http.StatusConflict,
+	push.Unlisted: http.StatusConflict,
+	push.Exists:   http.StatusConflict,
+	push.Policy:   http.StatusForbidden,
+	push.Busy:     http.StatusTooManyRequests,
+}
+
+// problemFrom says what any error means to the caller. Details of a failure are for the log alone.
+func problemFrom(err error) *Problem {
+	if problem, ok := errors.AsType[*Problem](err); ok {
+		return problem
+	}
+	if refusal, ok := errors.AsType[*push.Refusal](err); ok {
+		return &Problem{cmp.Or(refusalStatuses[refusal.Reason], http.StatusUnprocessableEntity), refusal.Message}
+	}
+	if exceeded, ok := errors.AsType[*quota.Exceeded](err); ok {
+		return &Problem{http.StatusTooManyRequests, exceeded.Error()}
+	}
+	switch {
+	case errors.Is(err, refstore.ErrUnknown):
+		return errUnknown
+	case errors.Is(err, panics.ErrPanic):
+		return Problemf(http.StatusInternalServerError,
+			"outcome unknown: the server met a bug; it is safe to try again, and please give its operator the request id")
+	case errors.Is(err, budget.ErrSpent):
+		return Problemf(http.StatusUnprocessableEntity, "%v; nothing was changed, so try it in smaller parts", err)
+	case errors.Is(err, catalog.ErrUnavailable):
+		return Problemf(http.StatusGatewayTimeout, "outcome unknown: %v", catalog.ErrUnavailable)
+	case errors.Is(err, protocol.ErrMalformed):
+		return Problemf(http.StatusBadRequest, "%v", err)
+	case errors.Is(err, admit.ErrOverloaded), errors.Is(err, refstore.ErrBusy):
+		return errOverloaded
+	case errors.Is(err, advertise.ErrTooMany):
+		return Problemf(http.StatusConflict, "%v: an administrator must unlist some with `coppice policy config REPO "+
+			"--unlist PREFIX`; until then, fetch by name with --no-tags, or add /~ to the URL", advertise.ErrTooMany)
+	case errors.Is(err, advertise.ErrIncomplete) && errors.Is(err, refstore.ErrUnavailable):
+		return Problemf(http.StatusServiceUnavailable, "part of the cluster cannot be reached, so %v; "+
+			"try again shortly, or fetch by name with --no-tags", advertise.ErrIncomplete)
+	case errors.Is(err, context.Canceled):
+		return Problemf(statusClientGone, "the request was abandoned")
+	case errors.Is(err, line.ErrLost), packstore.NoCopy(err) && !errors.Is(err, packstore.ErrGone):
+		return Problemf(http.StatusInternalServerError, "%v, and nothing was changed; keep your clone, and ask "+
+			"the operator to run `coppice fsck` and `coppice mend`", line.ErrLost)
+	case errors.Is(err, packstore.ErrFull), errors.Is(err, space.ErrFull):
+		return Problemf(http.StatusInsufficientStorage,
+			"the server has too little disk space for this push, and nothing was changed; "+
+				"push less at a time, or ask its operator to add space")
+	case errors.Is(err, packstore.ErrBucket):
+		return Problemf(http.StatusServiceUnavailable,
+			"the bucket that holds this history cannot be reached, and nothing was changed; try again shortly")
+	case errors.Is(err, refstore.ErrUnavailable), errors.Is(err, packstore.ErrUnavailable),
+		errors.Is(err, index.ErrUnavailable), errors.Is(err, context.DeadlineExceeded):
+		return Problemf(http.StatusServiceUnavailable,
+			"part of the cluster cannot be reached, and nothing was changed; try again shortly")
+	}
+	return Problemf(http.StatusInternalServerError,
+		"the server failed, and nothing was changed; if this persists, give its operator the request id")
+}
+
+// cutShort blames the client for a message of theirs that ends early. The same error from anywhere
+// else would be a failure of ours.
+func cutShort(err error) error {
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		return Problemf(http.StatusBadRequest, "the request ended early, and nothing was changed")
+	}
+	return err
+}

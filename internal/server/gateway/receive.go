@@ -1,0 +1,159 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/service/mergequeue"
+	"coppice.dev/coppice/internal/service/push"
+)
+
+const (
+	// keepAliveInterval is well within what proxies allow a silent connection.
+	keepAliveInterval = 5 * time.Second
+
+	// So many needless objects, or bytes of them, earn a push resentAdvice.
+	manyResent, manyResentBytes = 100, 1 << 20
+	resentAdvice                = "Git sent %d objects that were already here. To avoid that, run: git config push.negotiate true\n"
+)
+
+// receivePack serves a push, after its advertisement.
+func (g *Gateway) receivePack(ctx context.Context, x *exchange) error {
+	req, err := protocol.ReadPushRequest(x.lines(ctx, memoryPerNameByte).packets())
+	if err != nil {
+		return x.tellOnSideband(ignoreEOF(cutShort(err)))
+	}
+	if len(req.Updates) == 0 {
+		return nil // Git sends this before a large push, to learn whether it needs a token.
+	}
+	band := protocol.NewSideband(&x.out, req.Capabilities.Framing())
+	alive := keepAlive{band: band, out: &x.out}
+	ch := change{updates: req.Updates, options: req.Options, atomic: req.Capabilities.Has("atomic")}
+	if req.HasPack() {
+		ch.pack, ch.upload = x.rest()
+		ch.received = func() {
+			x.finishReading()
+			alive.start()
+		}
+	}
+	var resent, resentBytes int64
+	ch.resent = func(objects, bytes int64) { resent, resentBytes = objects, bytes }
+	results := g.update(ctx, &x.turn, ch)
+	alive.stop()
+	x.finishReading()
+	x.yield()
+	if resent >= manyResent || resentBytes >= manyResentBytes {
+		_ = band.Progress(fmt.Sprintf(resentAdvice, resent)) // Close reports a failure.
+	}
+
+	g.races.afterPush(ctx, x.Call, results[0])
+	x.told = true
+	return g.report(x, band, req.Capabilities, results)
+}
+
+// report tells the client what became of each ref, and returns the worst of it.
+func (g *Gateway) report(
+	x *exchange, band *protocol.Sideband, asked protocol.Capabilities, results []push.Result,
+) (worst error) {
+	report := protocol.Report{Results: make([]protocol.Result, len(results))}
+	var unlisted []string
+	for i, result := range results {
+		report.Results[i].Ref = result.Ref
+		if result.Err == nil {
+			report.Results[i].Actual = tellLanded(band, result)
+			continue
+		}
+		problem := problemFrom(result.Err)
+		if worst == nil || problem.Status > problemFrom(worst).Status {
+			worst = result.Err
+		}
+		switch report.Results[i].Reason = x.quote(problem.Message); reasonOf(result.Err) {
+		case push.Stale:
+			report.Results[i].Reason = problem.Message // Git knows these words, and adds its own advice.
+		case push.Unlisted:
+			unlisted = append(unlisted, result.Ref)
+		}
+	}
+	if len(unlisted) > 0 {
+		advice := "Among many refs, a push is shown only those that you lately pushed or fetched by name.\n"
+		if g.Views.Pin(x.Caller, unlisted) {
+			advice += "Too many clients share your user name for that to work well: give each its own.\n"
+		}
+		_ = band.Progress(advice) // Close reports a failure.
+	}
+	w := protocol.NewWriter(band)
+	report.Write(w, asked)
+	if err := errors.Join(w.Send(), band.Close()); worst == nil {
+		return err
+	}
+	return worst
+}
+
+// tellLanded names the commit that a landed change became, and returns the update to report. That is
+// under a name outside refs/heads/, or Git would try to point its tracking ref at a commit that it lacks.
+func tellLanded(band *protocol.Sideband, result push.Result) protocol.Update {
+	branch, landing := mergequeue.Target(result.Ref)
+	if !landing {
+		return protocol.Update{}
+	}
+	format := "Landed on %s as %s\n"
+	if result.Old == result.New {
+		format = "Already on %s, as of %s\n"
+	}
+	branch = strings.TrimPrefix(branch, "refs/heads/")
+	_ = band.Progress(fmt.Sprintf(format, branch, result.New)) // Close reports a failure.
+	return protocol.Update{Ref: "refs/landed/" + branch, Old: result.Old, New: result.New}
+}
+
+func reasonOf(err error) push.Reason {
+	if refusal, refused := errors.AsType[*push.Refusal](err); refused {
+		return refusal.Reason
+	}
+	return ""
+}
+
+// tellOnSideband reports a push that could not be read. Git always asks for a sideband, and shows
+// nothing that is sent outside it.
+func (x *exchange) tellOnSideband(err error) error {
+	if err != nil {
+		x.finishReading()
+		x.told = true
+		_ = protocol.NewSideband(&x.out, protocol.Sideband64K).Fatal(x.quote(problemFrom(err).Message))
+	}
+	return err
+}
+
+// keepAlive breaks the silence while a large push is checked.
+type keepAlive struct {
+	band *protocol.Sideband
+	out  *output
+
+	mu    sync.Mutex
+	timer *time.Timer
+}
+
+func (k *keepAlive) start() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.timer = time.AfterFunc(keepAliveInterval, func() {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		if k.timer != nil && k.band.KeepAlive() == nil && k.out.send() == nil {
+			k.timer.Reset(keepAliveInterval)
+		}
+	})
+}
+
+func (k *keepAlive) stop() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.timer != nil {
+		k.timer.Stop()
+		k.timer = nil
+	}
+}

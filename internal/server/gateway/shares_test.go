@@ -1,0 +1,53 @@
+package gateway_test
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+)
+
+func TestFewUnfinishedRequestsAreReadFarAndAnotherCredentialsStillIs(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		const clients = 6
+		var request bytes.Buffer
+		w := protocol.NewWriter(&request)
+		(&protocol.LsRefsRequest{Prefixes: strings.Fields(strings.Repeat(strings.Repeat("x", 1000)+" ", 3500))}).Write(w, nil)
+		w.Send()
+
+		var read atomic.Int64
+		var sending sync.WaitGroup
+		var conns []net.Conn
+		for range clients {
+			conn := s.open(uploadPack, "Content-Length: 9999999")
+			conns = append(conns, conn)
+			sending.Go(func() {
+				if _, err := io.Copy(conn, bytes.NewReader(request.Bytes()[:request.Len()-4])); err == nil {
+					read.Add(1)
+				}
+			})
+		}
+		if synctest.Wait(); read.Load() > 2 {
+			t.Errorf("%d of %d were read into memory", read.Load(), clients)
+		}
+		prefixes := bytes.NewReader(request.Bytes())
+		if _, text := s.do("", s.Token(auth.Read), uploadPack, prefixes, "Git-Protocol", "version=2"); text != "0000" {
+			t.Errorf("another's got %q", text)
+		}
+		if outcome := s.push("", s.writer, bytes.NewReader(s.pushOf("refs/heads/x", object.ID{}, "x"))); outcome != "ok" {
+			t.Errorf("a short request got %q", outcome)
+		}
+		for _, conn := range conns {
+			conn.Close()
+		}
+		sending.Wait()
+	})
+}

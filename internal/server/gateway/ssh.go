@@ -1,0 +1,143 @@
+package gateway
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/crypto/ssh"
+
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/support/panics"
+)
+
+const (
+	maxSessionsPerConnection = 32
+	acceptRetryDelay         = 50 * time.Millisecond
+)
+
+// SSHServer serves Git over SSH to the holders of known keys.
+type SSHServer struct {
+	gateway *Gateway
+	config  ssh.ServerConfig
+	// Fingerprint is that of the host key, as SSH clients print it.
+	Fingerprint string
+
+	// draining ends when no new session may start, and open when those under way must stop.
+	draining, open context.Context
+	drain, close   context.CancelFunc
+	connections    sync.WaitGroup
+}
+
+// NewSSHServer derives its host key from the cluster's secret, so that every node has the same one
+// and a client can be sent to any.
+func (g *Gateway) NewSSHServer(secret string) (*SSHServer, error) {
+	seed, err := hkdf.Key(sha256.New, []byte(secret), nil, "coppice ssh host key", ed25519.SeedSize)
+	if err != nil {
+		return nil, err
+	}
+	hostKey, err := ssh.NewSignerFromKey(ed25519.NewKeyFromSeed(seed))
+	if err != nil {
+		return nil, err
+	}
+	s := &SSHServer{gateway: g, Fingerprint: ssh.FingerprintSHA256(hostKey.PublicKey())}
+	s.open, s.close = context.WithCancel(context.Background())
+	s.draining, s.drain = context.WithCancel(s.open)
+	s.config = ssh.ServerConfig{ServerVersion: "SSH-2.0-Coppice", PublicKeyCallback: s.checkKey}
+	s.config.AddHostKey(hostKey)
+	return s, nil
+}
+
+// identityKey finds the caller in the permissions of the key that was proved, and not in those of
+// one that was only offered.
+type identityKey struct{}
+
+func (s *SSHServer) checkKey(conn ssh.ConnMetadata, key ssh.PublicKey) (*ssh.Permissions, error) {
+	who, err := auth.CheckKey(s.gateway.Catalog, userName(conn.User()), key)
+	if err != nil {
+		return nil, err
+	}
+	return &ssh.Permissions{ExtraData: map[any]any{identityKey{}: who}}, nil
+}
+
+// Serve accepts connections until Shutdown.
+func (s *SSHServer) Serve(listener net.Listener) {
+	s.connections.Add(1)
+	defer s.connections.Done()
+	defer context.AfterFunc(s.draining, func() { _ = listener.Close() })()
+	for {
+		conn, err := listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			slog.Warn("cannot accept an SSH connection", "err", err)
+			time.Sleep(acceptRetryDelay)
+		default:
+			s.connections.Go(func() { s.serveConnection(conn) })
+		}
+	}
+}
+
+// Shutdown lets the sessions under way finish, until ctx ends.
+func (s *SSHServer) Shutdown(ctx context.Context) {
+	defer s.close()
+	defer context.AfterFunc(ctx, s.close)()
+	s.drain()
+	s.connections.Wait()
+}
+
+func (s *SSHServer) serveConnection(raw net.Conn) {
+	defer panics.Catch(nil)
+	ctx, hangUp := context.WithCancel(s.open)
+	defer hangUp()
+	context.AfterFunc(ctx, func() { _ = raw.Close() })
+	_ = raw.SetDeadline(time.Now().Add(headerTimeout)) // It fails only if the handshake will.
+	conn, channels, requests, err := ssh.NewServerConn(raw, &s.config)
+	if err != nil {
+		slog.Log(ctx, strangerLog.level(slog.LevelInfo), "an SSH client was refused", "from", raw.RemoteAddr().String(), "err", err)
+		return
+	}
+	_ = raw.SetDeadline(time.Time{})
+	go ssh.DiscardRequests(requests)
+
+	ended := make(chan struct{}, maxSessionsPerConnection)
+	for sessions := 0; ; {
+		// A connection may be reused for several commands, but is not kept for ever without any.
+		var idle <-chan time.Time
+		var draining <-chan struct{}
+		if sessions == 0 {
+			idle, draining = time.After(idleTimeout), s.draining.Done()
+		}
+		select {
+		case offer, ok := <-channels:
+			if !ok {
+				return
+			}
+			if offer.ChannelType() != "session" || sessions == maxSessionsPerConnection {
+				_ = offer.Reject(ssh.Prohibited, "only a few Git sessions may be opened")
+				continue
+			}
+			sessions++
+			s.connections.Go(func() {
+				s.serveSession(ctx, conn, offer, hangUp)
+				ended <- struct{}{}
+			})
+		case <-ended:
+			sessions--
+		case <-draining:
+			// The client hangs up when it has read the last of its answer.
+			defer time.AfterFunc(time.Second, hangUp).Stop()
+			_ = conn.Wait()
+			return
+		case <-idle:
+			return
+		}
+	}
+}

@@ -1,0 +1,158 @@
+package gateway
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"strings"
+	"time"
+
+	"golang.org/x/crypto/ssh"
+
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/support/panics"
+)
+
+// sshStallLimit is long because an SSH client runs its hooks, and builds its pack, while we wait.
+const sshStallLimit = 10 * time.Minute
+
+// session is one Git command over SSH. Each of its messages is an exchange, as it would be over HTTP.
+type session struct {
+	*Gateway
+	who  auth.Identity
+	from string
+	in   *bufio.Reader
+	out  io.Writer
+
+	service, repo string
+	version       int
+}
+
+func (s *SSHServer) serveSession(ctx context.Context, conn *ssh.ServerConn, offer ssh.NewChannel, hangUp func()) {
+	defer panics.Catch(nil)
+	channel, requests, err := offer.Accept()
+	if err != nil {
+		return
+	}
+	defer channel.Close()
+	c := &session{
+		Gateway: s.gateway, who: conn.Permissions.ExtraData[identityKey{}].(auth.Identity),
+		from: conn.RemoteAddr().String(),
+		in:   bufio.NewReader(&pacedReader{allowance: sshAllowance(hangUp), r: channel}),
+		out:  &pacedWriter{sshAllowance(hangUp), channel.Write},
+	}
+	silent := time.AfterFunc(headerTimeout, hangUp)
+	c.awaitCommand(requests)
+	silent.Stop()
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		ssh.DiscardRequests(requests) // until the client closes the channel
+		cancel()
+	}()
+	var exit struct{ Status uint32 }
+	if c.service != servicePush && c.service != serviceFetch {
+		_, _ = io.WriteString(channel.Stderr(), "Your key works, but Coppice serves only git push and git fetch.\n")
+		exit.Status = 1
+	} else if !c.serve(ctx) {
+		// Git shows a refusal only once it has sent all that it meant to.
+		_ = channel.CloseWrite()
+		_, _ = io.CopyN(io.Discard, c.in, maxDiscardedBytes)
+	}
+	_, _ = channel.SendRequest("exit-status", false, ssh.Marshal(&exit))
+}
+
+// sshAllowance hangs up on a client that runs out of time, as a channel has no deadlines of its own.
+func sshAllowance(hangUp func()) allowance {
+	timer := time.AfterFunc(sshStallLimit, hangUp)
+	timer.Stop()
+	return allowance{limit: sshStallLimit, setDeadline: func(deadline time.Time) error {
+		if timer.Stop(); !deadline.IsZero() {
+			timer.Reset(time.Until(deadline))
+		}
+		return nil
+	}}
+}
+
+// awaitCommand reads requests up to the one that says what to run.
+func (c *session) awaitCommand(requests <-chan *ssh.Request) {
+	for request := range requests {
+		var env struct{ Name, Value string }
+		var exec struct{ Command string }
+		switch {
+		case request.Type == "env" && ssh.Unmarshal(request.Payload, &env) == nil && env.Name == "GIT_PROTOCOL":
+			c.version = protocol.Version(env.Value)
+			_ = request.Reply(true, nil)
+		case request.Type == "shell", request.Type == "exec" && ssh.Unmarshal(request.Payload, &exec) == nil:
+			c.service, c.repo = parseCommand(exec.Command)
+			_ = request.Reply(true, nil)
+			return
+		default:
+			_ = request.Reply(false, nil)
+		}
+	}
+}
+
+// parseCommand reads a command such as git-upload-pack '/demo.git'. No shell ever sees it.
+func parseCommand(command string) (service, repo string) {
+	if rest, spaced := strings.CutPrefix(command, "git "); spaced {
+		command = "git-" + rest
+	}
+	service, repo, _ = strings.Cut(command, " ")
+	return service, strings.NewReplacer(`'\''`, "'", `'\!'`, "!").Replace(strings.Trim(repo, "'"))
+}
+
+// serve runs the session's exchanges, and reports whether they all went well.
+func (c *session) serve(ctx context.Context) bool {
+	opening, _ := route{service: c.service, advertisement: true}.op()
+	if !c.exchange(ctx, opening, func(ctx context.Context, x *exchange) error {
+		return c.advertise(ctx, x, c.service, c.version)
+	}) {
+		return false
+	}
+	for c.more() {
+		switch {
+		case c.service == servicePush:
+			return c.exchange(ctx, opPush, c.receivePack)
+		case c.version != 2:
+			return c.exchange(ctx, opFetch, c.uploadPackV0)
+		case !c.exchange(ctx, opFetch, c.serveCommand):
+			return false
+		}
+	}
+	return true
+}
+
+// more waits for the client's next message, and reports whether it asks for anything.
+func (c *session) more() bool {
+	const flush = "0000"
+	next, err := c.in.Peek(len(flush))
+	return err == nil && string(next) != flush
+}
+
+// exchange checks the caller's rights afresh, since a session may last long, and then runs serve.
+func (c *session) exchange(ctx context.Context, op string, serve func(context.Context, *exchange) error) bool {
+	call := NewCall(op, c.from)
+	call.Who = c.who
+	x := c.newExchange(ctx, call, c.out)
+	defer x.close()
+	x.in = c.in
+	_, access := route{service: c.service}.op()
+	err := c.Recheck(call)
+	if err == nil {
+		err = c.locate(call, c.repo, access)
+	}
+	if err == nil {
+		err = x.run(ctx, func(ctx context.Context) error { return serve(ctx, x) })
+	} else if op == opPush {
+		err = x.tellOnSideband(err)
+	}
+	x.yield()
+	problem := call.Finish(ctx, err)
+	if problem != nil {
+		x.tell(problem)
+	}
+	return x.out.flush() == nil && problem == nil
+}

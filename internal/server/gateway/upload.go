@@ -1,0 +1,100 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"net/http"
+
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/fetch"
+	"coppice.dev/coppice/internal/support/admit"
+)
+
+// serveCommand serves one command of version 2. It returns io.EOF if the client has no more to ask.
+func (g *Gateway) serveCommand(ctx context.Context, x *exchange) error {
+	in := x.lines(ctx, memoryPerIDByte)
+	command, err := protocol.ReadCommand(in.packets())
+	if err != nil {
+		return cutShort(err)
+	}
+	switch command.Name {
+	case "ls-refs":
+		x.op, in.memoryPerByte = opListRefs, memoryPerNameByte
+		req, err := command.LsRefs()
+		if err != nil {
+			return cutShort(err)
+		}
+		x.finishReading()
+		return g.listRefs(ctx, x, req)
+	case "fetch":
+		args, err := command.Fetch()
+		if err != nil {
+			return cutShort(err)
+		}
+		x.finishReading()
+		if err := x.turn.work(ctx, admit.Begun); err != nil {
+			return err
+		}
+		req := g.fetchRequest(ctx, x, args)
+		if g.Fetcher.ServeBundle(ctx, &x.out, req) || g.fetchAtHome(ctx, x, req) {
+			return nil
+		}
+		served, err := g.Fetcher.ServeV2(ctx, &x.out, req)
+		return g.fetched(ctx, x, served, err)
+	}
+	return Problemf(http.StatusBadRequest, "there is no command %.32q", command.Name)
+}
+
+// uploadPackV0 serves a fetch in version 0, whose negotiation package fetch reads for itself.
+func (g *Gateway) uploadPackV0(ctx context.Context, x *exchange) error {
+	in := x.lines(ctx, memoryPerIDByte).packets()
+	args, err := protocol.ReadWants(in)
+	if err != nil || len(args.Wants) == 0 {
+		return ignoreEOF(cutShort(err))
+	}
+	if x.buffered {
+		err = x.turn.work(ctx, admit.Begun)
+	} else {
+		err = x.turn.download(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	served, err := g.Fetcher.ServeV0(ctx, &x.out, in, g.fetchRequest(ctx, x, args), x.stateless)
+	return g.fetched(ctx, x, served, err)
+}
+
+func (g *Gateway) fetchRequest(ctx context.Context, x *exchange, args *protocol.FetchRequest) fetch.Request {
+	req := fetch.Request{
+		ID: x.ID, Repo: x.Repo, Args: args, Caller: x.caller(), Origin: x.origin, Flush: x.out.flush,
+		Listed: func(ctx context.Context) iter.Seq2[refdb.Tip, error] { return g.Views.Listed(ctx, x.Caller) },
+		Tags: func(ctx context.Context, current bool) ([]refdb.Tip, error) {
+			if current {
+				return g.Views.CurrentTags(ctx, x.Caller)
+			}
+			return g.Views.Tags(ctx, x.Repo), nil
+		},
+		Long: x.turn.lengthen,
+	}
+	// A clone is told even if no one seems to be watching.
+	clone := len(args.Haves) == 0 && args.Filter == "" && len(args.Wants) > 0
+	if (clone || !args.NoProgress) && x.Scope == "" {
+		req.Notice = unlistedNotice(&x.Repo.Listing)
+	}
+	return req
+}
+
+// fetched remembers the trunk commit that the client now owns, before the client hears the last of
+// the answer, so that its next push is small.
+func (g *Gateway) fetched(ctx context.Context, x *exchange, served fetch.Served, err error) error {
+	x.told = true
+	if refusal, refused := errors.AsType[*fetch.Refusal](err); refused {
+		return Problemf(http.StatusBadRequest, "%v", refusal)
+	}
+	if err == nil && served.Sent && !served.Trunk.IsZero() {
+		g.Views.Served(ctx, x.Caller, served.Trunk, served.TrunkLine, served.Fresh)
+	}
+	return err
+}

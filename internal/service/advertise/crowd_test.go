@@ -1,0 +1,239 @@
+package advertise
+
+import (
+	"crypto/sha1"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// batch is some refs that are pushed one after another. In both formats, the first argument is the
+// ref's number, the second a fiftieth of that, the third a hash of it, and the fourth a thousandth.
+type batch struct {
+	maker, format string
+	refs          int
+}
+
+func (b batch) ref(i int) countedRef {
+	expand := func(format string) string {
+		if !strings.Contains(format, "%") {
+			return format
+		}
+		return fmt.Sprintf(format, i, i/50, sha1.Sum(fmt.Append(nil, i)), i/1000)
+	}
+	return countedRef{name: string(auth.RefPattern(expand(b.format))), maker: expand(b.maker)}
+}
+
+var (
+	people   = batch{"person-%[2]d", "people/%[2]d/fix-%[1]d", 5000}
+	imported = batch{"admin", "people/%[2]d/fix-%[1]d", 5000}
+	releases = batch{"releaser", "refs/tags/v1.%[2]d.%[1]d", 2000}
+	// tokens have patterns, and all other credentials have none.
+	tokens = map[string][]cluster.Pattern{
+		"agents": {"refs/heads/agents/*"}, "a": {"refs/heads/a*"}, "seven": {"refs/heads/agents/7/*"},
+		"rotated": {"refs/heads/agents/*"}, "mallory": {"refs/heads/people/mallory/*"}, "ci": {"refs/tags/*"},
+	}
+)
+
+func (b batch) times(refs int) batch { return batch{b.maker, b.format, refs} }
+
+func TestWhichCrowdIsUnlisted(t *testing.T) {
+	agents := batch{"agents", "agents/task-%[1]d", 3001}
+	for name, c := range map[string]struct {
+		history []batch
+		want    string
+	}{
+		"not the largest prefix":           {[]batch{people, releases, agents}, "agents/"},
+		"all by one credential":            {[]batch{imported, {"admin", releases.format, 2000}, {"admin", "codex/%[3]x", 3001}}, "codex/"},
+		"many small crowds":                {[]batch{people, releases, {"agents", "agents/%[2]d/%[1]d", 3001}}, "agents/"},
+		"within the token's pattern":       {[]batch{people, {"seven", "agents/7/%[1]d", 6000}}, "agents/7/"},
+		"inside the people's prefix":       {[]batch{people, {"mallory", "people/mallory/%[1]d", 6000}}, "people/mallory/"},
+		"the same, with no pattern":        {[]batch{people, {"any", "people/x/%[1]d", 60000}}, "people/x/"},
+		"among tags":                       {[]batch{people, releases, {"ci", "refs/tags/build-%[1]d", 3001}}, "refs/tags/build-"},
+		"among release tags":               {[]batch{people, releases, {"ci", "refs/tags/v1.0.0-nightly.%[1]d", 3001}}, "refs/tags/v1.0.0-"},
+		"beside the maker's own work":      {[]batch{{"admin", "feature/login-%[1]d", 50}, {"admin", "feature/bot-%[1]d", 10000}}, "feature/bot-"},
+		"no separator":                     {[]batch{{"alice", "alice/%[1]d", 5}, {"a", "auto%[1]d", 10000}}, "auto"},
+		"beside alice":                     {[]batch{{"alice", "alice/%[1]d", 5}, {"a", "a%05[1]d", 10000}}, "a0"},
+		"a crowd that looks like releases": {[]batch{releases, {"ci", "refs/tags/v7.0.%[1]d", 10001}}, "refs/tags/v7."},
+		"two crowds at once":               {[]batch{people, {"agents", agents.format, 9000}, {"codex", "codex/%[1]d", 8000}}, "agents/ codex/"},
+		"a token for each agent":           {[]batch{people, releases, {"agent-%[2]d", "agents/%[2]d/%[1]d", 10400}}, "agents/"},
+		"a few tokens, one after another":  {[]batch{people, releases, {"agent-%[4]d", "agents/%[4]d/%[1]d", 12000}}, "agents/"},
+		"mixed in with another's":          {[]batch{{"admin", "agents/%[3]x", 4000}, people, {"agents", "agents/%[3]x1", 2000}}, "agents/"},
+		"a token after many":               {[]batch{{"agent-%[2]d", "agents/%[3]x", 10200}, {"agents", "agents/x-%[1]d", 2000}}, "agents/"},
+		"names meant to fill the policy": {
+			[]batch{agents.times(1), {"agents", "agents/" + strings.Repeat("x", 240) + "/%[1]d", 10000}}, "agents/",
+		},
+
+		"9,999 and one more":            {[]batch{imported.times(9999), agents.times(2)}, ""},
+		"the same, by many":             {[]batch{people.times(9999), {"mallory", "people/mallory/%[1]d", 900}}, ""},
+		"filled for a release to cross": {[]batch{people, releases, agents.times(3000), {"releaser", "refs/tags/v2", 1}}, ""},
+		"topped up for an import to cross": {
+			[]batch{imported.times(9600), agents.times(400), {"admin", "people/more-%[1]d", 400}}, "",
+		},
+		"filled for people to cross": {[]batch{people, agents.times(5000), {"person-%[1]d", "people/%[1]d/new", 100}}, ""},
+		"filled inside their prefix": {
+			[]batch{people, {"mallory", "people/mallory/%[1]d", 5000}, {"person-%[1]d", "people/%[1]d/new", 100}}, "",
+		},
+		"an import that ends with its releases": {[]batch{imported.times(9000), {"admin", releases.format, 2000}}, ""},
+		"scattered, and just over":              {[]batch{{"admin", "%[3]x/topic", 10001}}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var got []string
+			for _, found := range censusOf(c.history).crowds() {
+				got = append(got, strings.TrimPrefix(found.prefix, branches))
+			}
+			if strings.Join(got, " ") != c.want {
+				t.Errorf("unlisted %q, not %q", got, c.want)
+			}
+		})
+	}
+}
+
+func censusOf(history []batch) *census {
+	c := &census{limit: cluster.DefaultListingLimit, patterns: tokens}
+	for _, b := range history {
+		for i := range b.refs {
+			ref := b.ref(i)
+			ref.version = refstore.Version(len(c.refs))
+			c.refs = append(c.refs, ref)
+		}
+	}
+	slices.SortFunc(c.refs, func(a, b countedRef) int { return strings.Compare(a.name, b.name) })
+	return c
+}
+
+// Exceptions for all the old token's refs would keep the listing at its limit, if the policy had room for them.
+func TestTokensThatShareAPatternMakeOneCrowd(t *testing.T) {
+	crowds := censusOf([]batch{{"rotated", "agents/%[3]x", 9000}, {"agents", "agents/%[3]x1", 1100}}).crowds()
+	if len(crowds) != 1 || crowds[0].prefix != "refs/heads/agents/" || len(crowds[0].makers) != 2 {
+		t.Errorf("unlisted %+v", crowds)
+	}
+}
+
+func TestFlatNamesAreUnlistedByTheirFirstLetters(t *testing.T) {
+	for _, maker := range []string{"admin", "another"} {
+		honest := []batch{{"admin", "alice/%[1]d", 9}, {"admin", "fix-%[1]d", 9}, {"admin", "dave/%[1]d", 9}, {"admin", "develop", 1}, releases}
+		c := censusOf(append(honest, batch{maker, "%[3]x", 9000}))
+		crowds, left := c.crowds(), 0
+		for _, ref := range c.refs {
+			hidden := slices.ContainsFunc(crowds, func(c crowd) bool { return strings.HasPrefix(ref.name, c.prefix) })
+			if flat := len(ref.name) == len(branches)+2*sha1.Size; flat && !hidden {
+				left++
+			} else if !flat && hidden {
+				t.Fatalf("%s is unlisted", ref.name)
+			}
+		}
+		if left > 100 || len(crowds) > 100 {
+			t.Errorf("%d prefixes leave %d of the crowd listed", len(crowds), left)
+		}
+	}
+}
+
+// push creates a batch of refs in pushes of ten, as a gateway would.
+func (w *world) push(v *Views, b batch) (refs []string) {
+	w.t.Helper()
+	for from := 0; from < b.refs; from += 10 {
+		time.Sleep(time.Second)
+		request := push.Request{Repo: w.Repo, Pusher: b.ref(from).maker}
+		for i := from; i < min(from+10, b.refs); i++ {
+			request.Commands = append(request.Commands, protocol.Update{Ref: b.ref(i).name, New: w.commits[0]})
+			refs = append(refs, strings.TrimPrefix(b.ref(i).name, branches))
+		}
+		for _, result := range w.Pusher.Push(w.t.Context(), request) {
+			if result.Err != nil {
+				w.t.Fatal(result.Err)
+			}
+		}
+		if v != nil {
+			v.Moved(w.t.Context(), w.user("pusher"), request.Commands)
+		}
+	}
+	return refs
+}
+
+// inSmallWorld runs a test with a limit of 100 refs.
+func inSmallWorld(t *testing.T, test func(w *world)) {
+	inWorld(t, 0, func(w *world) {
+		w.setPolicy(func(l *cluster.Listing) { l.Limit = 100 })
+		for name, patterns := range tokens {
+			w.credentials = append(w.credentials, &auth.Credential{Name: name, Grant: auth.Grant{Repo: w.Repo.ID, Refs: patterns}})
+		}
+		test(w)
+	})
+}
+
+func TestCrowdIsUnlistedAsItFormsAndStaysSo(t *testing.T) {
+	inSmallWorld(t, func(w *world) {
+		v := w.gateway()
+		want := append(w.push(v, imported.times(50)), "main")
+		crowd := w.push(v, batch{"agents", "agents/%[1]d", 60})
+		if got := w.policy().Unlisted; len(got) != 1 || got[0].Prefix != "refs/heads/agents/" || !strings.Contains(got[0].Reason, "by agents") {
+			t.Fatalf("with no fetch yet, the policy has %+v", got)
+		}
+		for _, ref := range crowd[1:] {
+			w.Push(branches+ref, object.ID{}, nil)
+		}
+		time.Sleep(time.Hour)
+		slices.Sort(want)
+		w.wantFetch(v, w.user("bob"), []string{branches}, want...)
+		w.wantFetch(w.gateway(), w.user("bob"), []string{branches}, want...)
+	})
+}
+
+// The attacker may push to every name that starts with a, and surrounds alice's with its own.
+func TestNoNamesThatATokenChoosesHideAnothersRef(t *testing.T) {
+	for _, formats := range [][]string{
+		{"alice/x%[1]d"}, {"alice/%[1]d"}, {"a%[3]x"}, {"alice%[1]d", "alice/%[1]d", "ali%[1]d-", "alice/x%[1]d/y"},
+		{"a%[2]d/%[1]d", "a-%[3]x", "alice/x-%[1]d", "aé%[1]d"},
+	} {
+		inSmallWorld(t, func(w *world) {
+			v := w.gateway()
+			honest := slices.Concat(
+				w.push(v, batch{"alice", "alice/x", 1}), w.push(v, batch{"alice", "alice/1%[1]dfix", 9}),
+				w.push(v, people.times(50)), w.push(v, releases.times(20)))
+			for _, format := range formats {
+				w.push(v, batch{"a", format, 150})
+				honest = append(honest, w.push(v, batch{"releaser", fmt.Sprint("refs/tags/v2.", len(honest)), 1})...)
+			}
+			got, err := w.forFetch(w.gateway(), w.user("mirror"))
+			if err != nil || len(got) > 115 {
+				t.Errorf("after %v, %d refs are listed: %v", formats, len(got), err)
+			}
+			for _, ref := range honest {
+				if !slices.Contains(got, ref) {
+					t.Fatalf("%v hid %s: %+v", formats, ref, w.policy())
+				}
+			}
+		})
+	}
+}
+
+func TestListingWithNoCrowdIsWholeUpToItsCeilingAndThenFails(t *testing.T) {
+	inSmallWorld(t, func(w *world) {
+		v, bob := w.gateway(), w.user("bob")
+		v.minCeiling = 0
+		w.setPolicy(func(l *cluster.Listing) { l.ListAlways("refs/heads/kept/") })
+		w.push(v, batch{"any", "kept/%[1]d", 999})
+		if got, err := w.forFetch(v, bob, branches); len(got) != 1000 || err != nil {
+			t.Errorf("%d refs are listed: %v", len(got), err)
+		}
+		w.push(v, batch{"any", "kept/more", 1})
+		if got, err := w.forFetch(v, bob, branches); !errors.Is(err, ErrTooMany) {
+			t.Errorf("%d refs are listed: %v", len(got), err)
+		}
+		w.wantFetch(v, bob, byName("kept/1"), "kept/1")
+		w.setPolicy(func(l *cluster.Listing) { l.Forget("refs/heads/kept/") })
+		w.wantFetch(v, w.user("carol"), []string{branches}, "main")
+	})
+}

@@ -1,0 +1,268 @@
+package advertise
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/budget"
+)
+
+const (
+	// A request that has waited longWait for a refresh is waiting for a shard that is in trouble.
+	longWait = 25 * time.Millisecond
+	// tagsLife is how old the tags may be that a fetch includes unasked.
+	tagsLife = time.Second
+	// namesPerRead bounds what one request adds to a batch that others wait for.
+	namesPerRead = 1024
+)
+
+// FetchListing is what a fetcher is shown.
+type FetchListing struct {
+	// Head is trunk, if HEAD was asked for and could be read. Its ID is zero if trunk is unborn.
+	Head *refdb.Tip
+	// Runs are in name order. They end with an error if a complete listing could not be finished.
+	Runs iter.Seq2[Run, error]
+	// SharedRefs is about how many refs are in shared runs.
+	SharedRefs int
+}
+
+// FetchHooks is what a gateway may lend to a fetch's listing. Both fields are optional.
+type FetchHooks struct {
+	// Long is called before a long wait.
+	Long func(context.Context) error
+	// ReadNamed reads the current tips of the few refs that one name may mean, of which likely is most often
+	// the one. It lets the gateway prepare for the fetch that will follow.
+	ReadNamed func(ctx context.Context, likely string, refs []string) ([]refdb.Tip, error)
+}
+
+// ForFetch answers a request for the refs with some prefixes, or for all if there are none. The refs
+// that it asks for by name join the caller's view.
+func (v *Views) ForFetch(ctx context.Context, c Caller, prefixes []string, hooks FetchHooks) (FetchListing, error) {
+	s, q := v.stateOf(c.Repo), parseQuery(prefixes, c.Scope)
+	if slices.Equal(q.wide, []string{tags}) {
+		switch alone := len(q.names)+len(q.complete) == 0; {
+		case alone && s.hidesAny(tags): // No routine command asks for tags and nothing else.
+			q.wide, q.complete = nil, q.wide
+		case s.hidesAll(tags):
+			q.wide = nil
+		}
+	}
+	var refresh *refresh // Its trip overlaps the reads below.
+	if slices.Equal(q.wide, []string{tags}) {
+		refresh = v.refreshTags(s)
+	} else if len(q.wide) > 0 {
+		refresh = v.refresh(s)
+	}
+	tips, err := v.useNamed(ctx, c, &q, hooks)
+	if err != nil {
+		return FetchListing{}, err
+	}
+
+	var runs []Run
+	if refresh != nil {
+		var listed *listing
+		own, err := v.ownTips(ctx, c, s, q.wide)
+		if err == nil {
+			listed, err = refresh.waitLong(ctx, hooks.Long)
+		}
+		if v.outgrown(ctx, s, listed, err) {
+			return v.ForFetch(ctx, c, prefixes, hooks)
+		} else if err != nil {
+			return FetchListing{}, err
+		}
+		runs = listed.runs(q.wide...)
+		tips = slices.DeleteFunc(existing(append(tips, own...)), func(tip refdb.Tip) bool {
+			return hasAnyPrefix(tip.Ref, q.wide) && !s.unlisted.Contains(tip.Ref)
+		})
+	}
+	answer := FetchListing{Runs: v.merged(ctx, s.ID, interleave(runs, tips), q.complete)}
+	for _, run := range runs {
+		answer.SharedRefs += len(run.Tips)
+	}
+	if q.head {
+		// A client that named what it needs can do without HEAD, so trunk's shard cannot stop it.
+		answer.Head, err = v.trunkTip(ctx, s, tips, refresh, len(q.names) > 0)
+	}
+	return answer, err
+}
+
+func (f *refresh) waitLong(ctx context.Context, long func(context.Context) error) (*listing, error) {
+	select {
+	case <-f.done:
+		return f.listing, f.err
+	default:
+	}
+	select {
+	case <-f.done:
+	case <-time.After(longWait):
+		if long != nil {
+			if err := long(ctx); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return f.wait(ctx)
+}
+
+// useNamed returns the refs that a query asks for exactly, once they are in the caller's view. The client's next
+// command may reach another gateway, so the write must be waited for. But a lone name is nearly always a branch
+// that exists, so that write starts beside the read.
+func (v *Views) useNamed(ctx context.Context, c Caller, q *query, hooks FetchHooks) ([]refdb.Tip, error) {
+	read := func(refs []string) ([]refdb.Tip, error) { return v.neededTips(ctx, c.Repo.ID, refs) }
+	likely := q.likelyRef()
+	guess := v.guess(c, likely)
+	defer guess.awaitSave()
+	if likely != "" && hooks.ReadNamed != nil {
+		read = func(refs []string) ([]refdb.Tip, error) { return hooks.ReadNamed(ctx, likely, refs) }
+	}
+	tips, err := namedTips(ctx, q, read)
+	if err != nil {
+		return nil, err
+	}
+	tips = existing(tips)
+	if _, found := search(tips, likely); !found {
+		guess.withdraw()
+	}
+	var others []string
+	for _, tip := range tips {
+		if tip.Ref != likely {
+			others = append(others, tip.Ref)
+		}
+	}
+	v.use(c, others, clock.Now(), index.Visible).Save()
+	return tips, nil
+}
+
+// namedTips returns the refs that a query asks for exactly, whether or not they exist.
+func namedTips(ctx context.Context, q *query, read func(refs []string) ([]refdb.Tip, error)) ([]refdb.Tip, error) {
+	slices.Sort(q.upstreams)
+	refs := slices.Clone(q.upstreams)
+	fallbacks := map[string][]string{}
+	for _, name := range q.names {
+		first, fallback := candidates(name)
+		if refs = append(refs, first...); fallback != nil {
+			fallbacks[name] = fallback
+		}
+	}
+	var found []refdb.Tip
+	for len(refs) > 0 {
+		batch := refs[:min(len(refs), namesPerRead)]
+		if err := budget.Work(ctx, len(batch)*budget.ReadBytes); err != nil {
+			return nil, err
+		}
+		tips, err := read(batch)
+		if err != nil {
+			return nil, err
+		}
+		refs, found = refs[len(batch):], append(found, tips...)
+		for _, tip := range tips {
+			switch _, upstream := slices.BinarySearch(q.upstreams, tip.Ref); {
+			case exists(tip):
+			case upstream:
+				q.complete = append(q.complete, tip.Ref)
+			default:
+				refs = append(refs, fallbacks[tip.Ref]...)
+				delete(fallbacks, tip.Ref)
+			}
+		}
+	}
+	return found, nil
+}
+
+// ownTips reads the refs of the caller's view that have one of some prefixes, and are unlisted. A
+// request that is not for all branches does without them, since nearly every fetch asks for the tags.
+func (v *Views) ownTips(ctx context.Context, c Caller, s *repoState, prefixes []string) ([]refdb.Tip, error) {
+	if !hasAnyPrefix(branches, prefixes) || !slices.ContainsFunc(prefixes, s.hidesAny) {
+		return nil, nil
+	}
+	members, crowded := v.read(ctx, v.viewOf(c))
+	tips, _, err := shownTips(members, crowded, func(refs []string) ([]refdb.Tip, error) {
+		refs = slices.DeleteFunc(refs, func(ref string) bool { return !hasAnyPrefix(ref, prefixes) || !s.unlisted.Contains(ref) })
+		if len(refs) == 0 {
+			return nil, nil
+		}
+		return v.neededTips(ctx, s.ID, refs)
+	})
+	return tips, err
+}
+
+// trunkTip finds trunk among what is being shown, so that HEAD agrees with it, or else reads it.
+func (v *Views) trunkTip(ctx context.Context, s *repoState, tips []refdb.Tip, done *refresh, lenient bool) (*refdb.Tip, error) {
+	if at, found := search(tips, s.Trunk); found {
+		return &tips[at], nil
+	}
+	if done != nil {
+		return new(done.trunk), nil
+	}
+	read := v.neededTips
+	if lenient {
+		read = v.tips
+	}
+	tips, err := read(ctx, s.ID, []string{s.Trunk})
+	if err != nil || tips[0].Err != nil {
+		return nil, err
+	}
+	return &tips[0], nil
+}
+
+// Tags returns the annotated tags that a repository lists, as they were a moment ago, ordered by what they
+// point at. Callers share them.
+func (v *Views) Tags(ctx context.Context, repo *cluster.Repo) []refdb.Tip {
+	s := v.stateOf(repo)
+	return s.tags.get(ctx, tagsLife, func(ctx context.Context, old []refdb.Tip) ([]refdb.Tip, error) {
+		listing, err := v.refreshTags(s).wait(ctx)
+		if err != nil {
+			return old, err
+		}
+		return listing.annotated, nil
+	})
+}
+
+// CurrentTags is Tags as of now, at the cost of a refresh, and with the unlisted tags that the caller's URL lists.
+func (v *Views) CurrentTags(ctx context.Context, c Caller) ([]refdb.Tip, error) {
+	s := v.stateOf(c.Repo)
+	listing, err := v.refreshTags(s).wait(ctx)
+	if err != nil {
+		return nil, err
+	}
+	prefix := c.Scope
+	if prefix != "" && strings.HasPrefix(tags, prefix) {
+		prefix = tags
+	}
+	if !strings.HasPrefix(prefix, tags) || !s.hidesAny(prefix) {
+		return listing.annotated, nil
+	}
+	annotated := slices.Clone(listing.annotated)
+	for tip, err := range v.ledger.List(ctx, refstore.Range{Repo: s.ID, Prefix: prefix}) {
+		if err == nil {
+			err = budget.Work(ctx, len(tip.Ref))
+		}
+		if err != nil {
+			return nil, err
+		}
+		if !tip.Peeled.IsZero() && s.unlisted.Contains(tip.Ref) {
+			annotated = append(annotated, tip)
+		}
+	}
+	slices.SortStableFunc(annotated, refdb.ByPeeled)
+	return annotated, nil
+}
+
+// Listed yields all that the caller's URL lists, in name order.
+func (v *Views) Listed(ctx context.Context, c Caller) iter.Seq2[refdb.Tip, error] {
+	return tipsOf(func(yield func(Run, error) bool) {
+		if listing, err := v.ForFetch(ctx, c, nil, FetchHooks{}); err != nil {
+			yield(Run{}, err)
+		} else {
+			listing.Runs(yield)
+		}
+	})
+}

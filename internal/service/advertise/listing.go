@@ -1,0 +1,159 @@
+package advertise
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/support/limit"
+)
+
+// chunkRefs is the most refs that are encoded again when one of them moves.
+var chunkRefs = limit.Of(256, 3)
+
+// listing is all the listed refs of a repository, in name order. It is immutable: a change makes
+// another listing, which shares the chunks that the change did not touch, and so their encodings.
+//
+// No chunk crosses a border of the coverage. So a request for the branches or the tags takes whole
+// chunks, and the refs that it adds from the caller's view fall between them.
+type listing struct {
+	chunks []*chunk
+	refs   int
+	// annotated are the tags that have an object of their own, ordered by what they point at.
+	annotated []refdb.Tip
+}
+
+// Encodings is the number of forms in which a Run can be kept.
+const Encodings = 6
+
+type chunk struct {
+	tips    []refdb.Tip
+	encoded [Encodings]struct {
+		once  sync.Once
+		bytes []byte
+	}
+}
+
+// Run is some refs that are next to each other in an answer. Its Tips must not be changed.
+type Run struct {
+	Tips  []refdb.Tip
+	chunk *chunk
+}
+
+// Shared reports whether other requests are sent the same run, so that its encodings are kept.
+func (r Run) Shared() bool { return r.chunk != nil }
+
+// Encoded returns a shared run in one of its forms. Only the first to ask for that form calls encode.
+func (r Run) Encoded(form int, encode func() []byte) []byte {
+	kept := &r.chunk.encoded[form]
+	kept.once.Do(func() { kept.bytes = encode() })
+	return kept.bytes
+}
+
+// Find returns the tip of a ref, if it is in the run.
+func (r Run) Find(ref string) (refdb.Tip, bool) {
+	if r.Tips[0].Ref <= ref && ref <= r.Tips[len(r.Tips)-1].Ref {
+		if at, found := search(r.Tips, ref); found {
+			return r.Tips[at], true
+		}
+	}
+	return refdb.Tip{}, false
+}
+
+// search returns the place of the first tip whose ref is not before name.
+func search(tips []refdb.Tip, name string) (at int, found bool) {
+	return slices.BinarySearchFunc(tips, name, func(tip refdb.Tip, name string) int {
+		return strings.Compare(tip.Ref, name)
+	})
+}
+
+func newListing(c *coverage, tips []refdb.Tip) *listing {
+	l := new(listing)
+	l.add(c, tips)
+	l.findAnnotated()
+	return l
+}
+
+// add appends tips, as chunks of even length.
+func (l *listing) add(c *coverage, tips []refdb.Tip) {
+	for l.refs += len(tips); len(tips) > 0; {
+		n := len(tips)
+		if border, ok := c.nextBorder(tips[0].Ref); ok {
+			n, _ = search(tips, border)
+		}
+		n /= (n + chunkRefs - 1) / chunkRefs
+		l.chunks, tips = append(l.chunks, &chunk{tips: slices.Clone(tips[:n])}), tips[n:]
+	}
+}
+
+func (l *listing) findAnnotated() {
+	l.annotated = nil
+	for _, run := range l.runs(tags) {
+		for _, tip := range run.Tips {
+			if !tip.Peeled.IsZero() {
+				l.annotated = append(l.annotated, tip)
+			}
+		}
+	}
+	slices.SortStableFunc(l.annotated, refdb.ByPeeled)
+}
+
+// with returns the listing after some changes, of which a later one overrides an earlier.
+func (l *listing) with(c *coverage, changes []refdb.Tip) *listing {
+	if len(changes) == 0 {
+		return l
+	}
+	latest := make(map[string]refdb.Tip, len(changes))
+	for _, tip := range changes {
+		latest[tip.Ref] = tip
+	}
+	rest := slices.SortedFunc(maps.Values(latest), byRef)
+	next := &listing{chunks: make([]*chunk, 0, len(l.chunks)+1), annotated: l.annotated}
+	for i, old := range l.chunks {
+		n := len(rest)
+		if i+1 < len(l.chunks) {
+			n, _ = search(rest, l.chunks[i+1].tips[0].Ref)
+		}
+		if n == 0 {
+			next.chunks, next.refs = append(next.chunks, old), next.refs+len(old.tips)
+			continue
+		}
+		next.add(c, existing(slices.Concat(rest[:n], old.tips)))
+		rest = rest[n:]
+	}
+	next.add(c, existing(rest)) // These are left only if there was no chunk.
+
+	if fewest := next.refs/chunkRefs + len(c.borders); len(next.chunks) > 4*fewest {
+		var all []refdb.Tip
+		for _, small := range next.chunks {
+			all = append(all, small.tips...)
+		}
+		return newListing(c, all)
+	}
+	if slices.ContainsFunc(changes, func(tip refdb.Tip) bool { return strings.HasPrefix(tip.Ref, tags) }) {
+		next.findAnnotated()
+	}
+	return next
+}
+
+// runs returns the branches, the tags or all refs, as the prefixes say.
+func (l *listing) runs(prefixes ...string) (runs []Run) {
+	for _, c := range l.chunks {
+		if hasAnyPrefix(c.tips[0].Ref, prefixes) {
+			runs = append(runs, Run{c.tips, c})
+		}
+	}
+	return runs
+}
+
+// tip returns the tip of a listed ref, whose ID is zero if it does not exist.
+func (l *listing) tip(ref string) refdb.Tip {
+	for _, c := range l.chunks {
+		if tip, ok := (Run{Tips: c.tips}).Find(ref); ok {
+			return tip
+		}
+	}
+	return refdb.Tip{Ref: ref}
+}

@@ -1,0 +1,87 @@
+package advertise
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"coppice.dev/coppice/internal/support/panics"
+)
+
+// memo is a value that may be a little old, and is loaded again in the background.
+type memo[T any] struct {
+	mu    sync.Mutex
+	value T
+	// asOf is when the last load ended, whether or not it succeeded.
+	asOf time.Time
+	// loading is closed when the load under way ends, or has kept its callers long enough.
+	loading chan struct{}
+	// generation tells a load whether its result has been overtaken.
+	generation int
+}
+
+// get returns the value. It starts a load if the value is older than life, and waits a while for that
+// load if it is twice as old. So a busy gateway never waits, and a quiet one is never far behind.
+func (m *memo[T]) get(ctx context.Context, life time.Duration, load func(context.Context, T) (T, error)) T {
+	m.mu.Lock()
+	value, age := m.value, time.Since(m.asOf)
+	if age >= life && m.loading == nil {
+		m.loading = make(chan struct{})
+		go m.reload(m.loading, m.generation, value, load)
+	}
+	loading := m.loading
+	m.mu.Unlock()
+	if age < 2*life {
+		return value
+	}
+	select {
+	case <-loading:
+	case <-ctx.Done():
+	}
+	return m.peek()
+}
+
+func (m *memo[T]) reload(loading chan struct{}, generation int, old T, load func(context.Context, T) (T, error)) {
+	release := sync.OnceFunc(func() { close(loading) })
+	defer release()
+	defer time.AfterFunc(patience, release).Stop()
+	ctx, cancel := detached(readTimeout)
+	defer cancel()
+	var value T
+	err := panics.Guard(func() (err error) {
+		value, err = load(ctx, old)
+		return err
+	})
+	if err != nil {
+		slog.Debug("a listing goes on with what it knew before", "err", err)
+		value = old
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.generation == generation {
+		m.value, m.asOf, m.loading = value, time.Now(), nil
+	}
+}
+
+func (m *memo[T]) peek() T {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.value
+}
+
+// set records a value that was learned some other way.
+func (m *memo[T]) set(value T) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.value, m.asOf, m.loading = value, time.Now(), nil
+	m.generation++
+}
+
+// expire makes the next get wait for a new load.
+func (m *memo[T]) expire() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.asOf, m.loading = time.Time{}, nil
+	m.generation++
+}

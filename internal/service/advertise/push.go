@@ -1,0 +1,178 @@
+package advertise
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/support/panics"
+)
+
+const (
+	// maxListedBytes keeps a push advertisement under 64 KiB, with maxHaves, however long its names are.
+	maxListedBytes = 46 << 10
+	refLineBytes   = 46
+	// absentLife is how long a view keeps a ref that does not exist, as its push may still be under way.
+	absentLife = time.Minute
+	// likelyLife is how long a copy of a view is worth calls to other shards, which a wrong guess wastes.
+	likelyLife = 2 * time.Second
+)
+
+// PushListing is what a pusher is shown.
+type PushListing struct {
+	// Refs are in name order. They end with an error if the URL's scope could not be listed in full.
+	Refs iter.Seq2[refdb.Tip, error]
+	// Haves are commits that the pusher need not send, nor anything that they reach.
+	Haves []object.ID
+}
+
+// ForPush returns the advertisement for a push. In a large repository it costs one read of the
+// view, and one trip to the shards of the refs in it.
+func (v *Views) ForPush(ctx context.Context, c Caller) (PushListing, error) {
+	s, seen := v.stateOf(c.Repo), &recollection{views: v, caller: c, view: v.viewOf(c)}
+	var tips []refdb.Tip
+	var scope []string
+	if c.Scope != "" {
+		scope = []string{c.Scope}
+	}
+	err := errLarge
+	if c.Scope == allRefs {
+		err = nil
+	} else if !v.isLarge(ctx, s, sizeLife) {
+		seen.read(ctx)
+		tips, err = v.allTips(ctx, s, true)
+	}
+	if errors.Is(err, errLarge) {
+		tips, err = v.viewTips(ctx, s, seen)
+	} else if err == nil {
+		members, _ := seen.read(ctx)
+		tips = slices.DeleteFunc(tips, func(tip refdb.Tip) bool {
+			return s.unlisted.Contains(tip.Ref) && !slices.ContainsFunc(members, func(h index.Hint) bool { return refOf(h) == tip.Ref })
+		})
+	}
+	if err != nil {
+		return PushListing{}, err
+	}
+	refs := tipsOf(v.merged(ctx, s.ID, interleave(nil, tips), scope))
+	return PushListing{Refs: refs, Haves: v.haves(ctx, s, seen, tips)}, nil
+}
+
+// viewTips reads trunk and the refs of a view, and returns in name order the ones that exist. It starts on
+// trunk, and on the refs that the node's copy of the view makes likely, while the view is being read. So a good
+// guess saves a trip, and a bad one shows nothing that the view does not.
+func (v *Views) viewTips(ctx context.Context, s *repoState, seen *recollection) ([]refdb.Tip, error) {
+	var guessed, trunk earlyRead
+	var later []string
+	read := func(refs []string) ([]refdb.Tip, error) { return v.tips(ctx, s.ID, refs) }
+	if len(v.catalog.State().Shards) > 1 {
+		trunk.start([]string{s.Trunk}, read)
+		guessed.start(seen.view.likely(likelyLife), read)
+	} else if likely := seen.view.likely(2 * generationLife); len(likely) > 0 {
+		// With one shard, all refs share trunk's call, and even an old copy is worth a try.
+		guessed.start(append(likely, s.Trunk), read)
+	} else {
+		later = []string{s.Trunk}
+	}
+	members, crowded := seen.read(ctx)
+	bytes := refLineBytes + len(s.Trunk)
+	tips, dropped, err := shownTips(members, crowded, func(refs []string) ([]refdb.Tip, error) {
+		refs = append(slices.DeleteFunc(refs, func(ref string) bool {
+			bytes += refLineBytes + len(ref)
+			return bytes > maxListedBytes || ref == s.Trunk
+		}), later...)
+		later = nil
+		slices.Sort(refs) // Names sort faster than tips do.
+		tips, err := read(slices.DeleteFunc(slices.Clone(refs), guessed.has))
+		if err != nil {
+			return nil, err
+		}
+		return guessed.appendTips(tips, refs)
+	})
+	for _, early := range []*earlyRead{&guessed, &trunk} {
+		if err == nil {
+			tips, err = early.appendTips(tips, []string{s.Trunk})
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	old, now := members, clock.Now()
+	for len(old) > 0 && now.Sub(old[0].Stamp) <= absentLife {
+		old = old[1:]
+	}
+	for _, tip := range tips {
+		if tip.Err != nil {
+			leftOut.Inc()
+		} else if !exists(tip) {
+			if at := slices.IndexFunc(old, func(h index.Hint) bool { return refOf(h) == tip.Ref }); at >= 0 {
+				dropped = append(dropped, old[at])
+			}
+		}
+	}
+	seen.view.discard(dropped)
+	return existing(tips), nil
+}
+
+// earlyRead is a read of tips that goes on beside the read of a view. The zero earlyRead has none.
+type earlyRead struct {
+	// refs are sorted.
+	refs    []string
+	reading sync.WaitGroup
+	tips    []refdb.Tip
+	err     error
+}
+
+func (r *earlyRead) start(refs []string, read func([]string) ([]refdb.Tip, error)) {
+	if len(refs) == 0 {
+		return
+	}
+	slices.Sort(refs)
+	r.refs = refs
+	r.reading.Go(func() {
+		defer panics.Catch(&r.err)
+		r.tips, r.err = read(refs)
+		slices.SortFunc(r.tips, byRef)
+	})
+}
+
+func (r *earlyRead) has(ref string) bool {
+	_, found := slices.BinarySearch(r.refs, ref)
+	return found
+}
+
+// appendTips appends the tips of those refs that it has. It waits only if there are some.
+func (r *earlyRead) appendTips(tips []refdb.Tip, refs []string) ([]refdb.Tip, error) {
+	if !slices.ContainsFunc(refs, r.has) {
+		return tips, nil
+	}
+	r.reading.Wait()
+	for _, ref := range refs {
+		if at, found := search(r.tips, ref); found {
+			tips = append(tips, r.tips[at])
+		}
+	}
+	return tips, r.err
+}
+
+// Nearby names refs that the caller was shown, and so may have left objects out of a push for.
+func (v *Views) Nearby(ctx context.Context, c Caller) (refs []string) {
+	s := v.stateOf(c.Repo)
+	members, _ := v.read(ctx, v.viewOf(c))
+	refs, older := listed(members, false)
+	refs = append(refs, refsOf(older)...)
+	if v.isLarge(ctx, s, sizeLife) {
+		return append(refs, s.Trunk)
+	}
+	tips, _ := v.allTips(ctx, s, true) // The push will say what it could not find.
+	for _, tip := range tips {
+		refs = append(refs, tip.Ref)
+	}
+	return refs
+}

@@ -1,0 +1,226 @@
+package advertise
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+)
+
+func TestRepositoryGrowsLargeAndShrinks(t *testing.T) {
+	inWorld(t, 19, func(w *world) {
+		v, alice, mine := w.gateway(), w.user("alice"), []string{"refs/heads/mine"}
+		if refs, _ := w.forPush(v, alice); len(refs) != 20 || !v.Strict(w.t.Context(), alice, mine) {
+			t.Fatalf("a small repository lists %v", refs)
+		}
+		w.create(mine...)
+		v.Use(alice, mine).Save()
+		w.wantPush(v, alice, "main", "mine")
+		w.wantPush(w.gateway(), alice, "main", "mine")
+		w.wantPush(v, w.user("bob"), "main")
+		if v.Strict(w.t.Context(), alice, mine) {
+			t.Error("a large repository is strict")
+		}
+		w.Push(mine[0], object.ID{}, nil)
+		time.Sleep(2 * sizeLife)
+		if refs, _ := w.forPush(v, alice); len(refs) != 20 {
+			t.Errorf("once small again, it lists %v", refs)
+		}
+	})
+}
+
+func TestPushCostsOneReadOfTheViewAndOneTripToEachShard(t *testing.T) {
+	inWorld(t, 300, func(w *world) {
+		v, alice, mine := w.gateway(), w.user("alice"), []string{"refs/heads/others/7"}
+		w.forPush(v, alice)
+		push := func() {
+			w.forPush(v, alice)
+			v.Use(alice, mine).Save()
+			v.Moved(w.t.Context(), alice, []protocol.Update{{Ref: mine[0], New: w.commits[0]}})
+		}
+		if got, want := w.costOf(push), (cost{reads: 1, shards: 1, gets: 1, puts: 1}); got != want {
+			t.Errorf("the first push costs %+v, want %+v", got, want)
+		}
+		if got, want := w.costOf(push), (cost{reads: 2, shards: 2, gets: 1}); got != want {
+			t.Errorf("the next costs %+v, want %+v", got, want)
+		}
+	})
+}
+
+func TestViewHoldsMoreOnlyWhileTheyAreInUse(t *testing.T) {
+	inWorld(t, 200, func(w *world) {
+		v, alice := w.gateway(), w.user("alice")
+		for i := range 200 {
+			v.Use(alice, []string{fmt.Sprint("refs/heads/others/", i)}).Save()
+			time.Sleep(100 * time.Millisecond)
+		}
+		if refs, _ := w.forPush(v, alice); len(refs) != 1+maxRefs {
+			t.Errorf("a busy user is shown %d refs", len(refs))
+		}
+		time.Sleep(recentSpan)
+		if refs, _ := w.forPush(v, alice); len(refs) != 1+baseRefs || !slices.Contains(refs, "others/199") {
+			t.Errorf("later they are shown %v", refs)
+		}
+	})
+}
+
+func TestDeletedRefsGiveUpTheirPlace(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		v, alice := w.gateway(), w.user("alice")
+		v.Use(alice, []string{"refs/heads/others/1"}).Save()
+		for i := range 3 * baseRefs {
+			time.Sleep(recentSpan)
+			w.wantPush(v, alice, "main", "others/1")
+			v.Use(alice, []string{fmt.Sprint("refs/heads/merged-and-deleted/", i)}).Save()
+		}
+	})
+}
+
+func TestAdvertisementIsBoundedWhateverTheNames(t *testing.T) {
+	inWorld(t, 0, func(w *world) {
+		var refs []string
+		for i := range maxRefs {
+			refs = append(refs, fmt.Sprint(branches, i, strings.Repeat("x", 240), "/", strings.Repeat("y", 240)))
+		}
+		w.create(refs...)
+		v := w.gateway()
+		v.Use(w.user("alice"), refs).Save()
+		shown, _ := w.forPush(v, w.user("alice"))
+		bytes := maxHaves*51 + len(shown)*(refLineBytes+len(branches)) + len(strings.Join(shown, ""))
+		if bytes > 63<<10 || len(shown) < baseRefs {
+			t.Errorf("%d refs take %d bytes", len(shown), bytes)
+		}
+	})
+}
+
+func TestSmallRepositoryShowsAPushItsListedRefsAndTheView(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		w.create("refs/heads/agents/1", "refs/heads/agents/2")
+		w.setPolicy(func(l *cluster.Listing) { l.Unlist(cluster.Unlisted{Prefix: "refs/heads/agents/"}) })
+		v, alice := w.gateway(), w.user("alice")
+		v.Use(alice, []string{"refs/heads/agents/2"}).Save()
+		w.wantPush(v, alice, "agents/2", "main", "others/0", "others/1")
+		if !v.Strict(w.t.Context(), alice, []string{"refs/heads/others/0"}) || v.Strict(w.t.Context(), alice, []string{"refs/heads/agents/1"}) {
+			t.Error("a push must be strict for the refs that everyone is shown, and only for those")
+		}
+	})
+}
+
+func TestSlowShardIsLeftOutAndWaitedForOnce(t *testing.T) {
+	for _, branches := range []int{2, 30} {
+		inWorld(t, branches, func(w *world) {
+			v, alice := w.gateway(), w.user("alice")
+			v.Use(alice, []string{"refs/heads/others/1"}).Save()
+			w.fail(trunk)
+			for _, allowed := range []time.Duration{2 * patience, 0} {
+				start := time.Now()
+				refs, haves := w.forPush(v, alice)
+				if slices.Contains(refs, "main") || !slices.Contains(refs, "others/1") || haves[0] != w.commits[0] {
+					t.Errorf("shown %v, and as haves %v", refs, haves)
+				}
+				if took := time.Since(start); took > allowed {
+					t.Errorf("it took %v, not %v", took, allowed)
+				}
+			}
+			w.fail("")
+			time.Sleep(patience + probeInterval)
+			if refs, _ := w.forPush(v, alice); !slices.Contains(refs, "main") {
+				t.Errorf("once it is back, shown %v", refs)
+			}
+		})
+	}
+}
+
+func TestHavesHoldWhatWasServedAndALadder(t *testing.T) {
+	inWorld(t, 0, func(w *world) {
+		w.grow(999)
+		v, alice, on := w.gateway(), w.user("alice"), w.Record(trunk).Line.ID
+		clones := w.commits[300 : 300+servedSlots]
+		for _, commit := range append([]object.ID{w.commits[298]}, clones...) {
+			time.Sleep(time.Millisecond)
+			w.gateway().Served(w.t.Context(), alice, commit, on, true)
+		}
+		for _, commit := range w.commits[400:451] {
+			time.Sleep(time.Millisecond)
+			v.Served(w.t.Context(), alice, commit, on, false)
+		}
+		_, haves := w.forPush(v, alice)
+		for _, owned := range append([]object.ID{w.commits[450]}, clones...) {
+			if !slices.Contains(haves, owned) {
+				t.Errorf("commit %d was served, and is not a have", slices.Index(w.commits, owned))
+			}
+		}
+		_, ladder := w.forPush(v, w.user("stranger"))
+		for owned := range len(w.commits) - 1 {
+			best := owned
+			for !slices.Contains(ladder, w.commits[best]) {
+				best--
+			}
+			if behind := len(w.commits) - 1 - owned; owned-best > 3*behind {
+				t.Fatalf("a client %d behind would send %d commits again", behind, owned-best)
+			}
+		}
+		if len(ladder) > 11 {
+			t.Errorf("the ladder has %d rungs", len(ladder))
+		}
+
+		rewritten := w.client.Commit(pushtest.Files{"new": "history"})
+		w.Push(trunk, rewritten, w.client.Pack(rewritten))
+		time.Sleep(ladderLife)
+		if _, haves := w.forPush(v, alice); slices.ContainsFunc(haves, func(id object.ID) bool { return id != rewritten }) {
+			t.Errorf("history that may be reclaimed is still promised: %v", haves)
+		}
+	})
+}
+
+func TestSharedUserNameIsNoHotSpot(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		gateways, agent := []*Views{w.gateway(), w.gateway(), w.gateway()}, w.user("agent")
+		pushes := 0
+		pushFor := func(span time.Duration) {
+			for range span / time.Millisecond {
+				pushes++
+				v := gateways[pushes%len(gateways)]
+				w.forPush(v, agent)
+				v.Use(agent, []string{fmt.Sprint("refs/heads/task/", pushes)}).Save()
+				time.Sleep(time.Millisecond)
+			}
+		}
+		pushFor(time.Second)
+		keys := w.Refs.Counts().Keys
+		got := w.costOf(func() { pushFor(2 * time.Second) })
+		if keys = w.Refs.Counts().Keys - keys; got.gets > 30 || got.puts > 30 || keys > 2000*(2+crowdRefs) {
+			t.Errorf("2000 pushes cost %+v, and read %d refs", got, keys)
+		}
+
+		if !gateways[0].Pin(agent, []string{"refs/heads/others/3"}) {
+			t.Error("the view does not know that it is crowded")
+		}
+		pushFor(time.Second)
+		w.wantPush(gateways[1], agent, "main", "others/3")
+
+		time.Sleep(2 * time.Second)
+		gateways[0].Use(agent, []string{"refs/heads/others/4"}).Save()
+		w.wantPush(gateways[1], agent, "main", "others/3", "others/4")
+	})
+}
+
+func TestReadOnlyTokenKeepsNoView(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		v, reader := w.gateway(), w.user("ci")
+		reader.Who.Access = auth.Read
+		got := w.costOf(func() {
+			w.wantFetch(v, reader, byName("others/1"), "others/1")
+		})
+		if got.gets+got.puts > 0 {
+			t.Errorf("it cost %+v", got)
+		}
+	})
+}

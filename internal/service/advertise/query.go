@@ -1,0 +1,136 @@
+package advertise
+
+import (
+	"slices"
+	"strings"
+
+	"coppice.dev/coppice/internal/git/protocol"
+)
+
+const head = "HEAD"
+
+// forms are the names that Git tries for a short name, in its order of preference. It sends them all
+// as prefixes, though it will take only an exact match.
+var forms = [...][2]string{
+	{"", ""}, {allRefs, ""}, {tags, ""}, {branches, ""}, {"refs/remotes/", ""}, {"refs/remotes/", "/HEAD"},
+}
+
+// query is what a client means by the prefixes that it sends.
+type query struct {
+	head bool
+	// names were asked for by the user, and may be short.
+	names []string
+	// upstreams came beside all branches, as a current branch's upstream does. One that is not a ref
+	// may be the start of a glob.
+	upstreams []string
+	// wide prefixes are sent by routine commands, and are answered with the listed refs and the view.
+	wide []string
+	// complete prefixes are answered in full.
+	complete []string
+}
+
+func parseQuery(prefixes []string, scope string) (q query) {
+	if len(prefixes) == 0 {
+		q.head, q.wide = true, []string{allRefs}
+	}
+	unexplained := make(map[string]bool, len(prefixes))
+	for _, prefix := range prefixes {
+		unexplained[prefix] = true
+	}
+	for _, prefix := range prefixes {
+		if name, ok := lastForm(prefix); ok && unexplained[prefix] && unexplained[tags+name] {
+			for _, form := range forms {
+				delete(unexplained, form[0]+name+form[1])
+			}
+			if name == head {
+				q.head = true
+			} else {
+				q.names = append(q.names, name)
+			}
+		}
+	}
+	allBranches := unexplained[branches]
+	for _, prefix := range prefixes {
+		if unexplained[prefix] {
+			q.add(prefix, allBranches)
+			delete(unexplained, prefix)
+		}
+	}
+	if scope != "" {
+		q.widen(scope)
+	}
+	q.wide = slices.DeleteFunc(q.wide, func(prefix string) bool { return hasAnyPrefix(prefix, q.complete) })
+	return q
+}
+
+func lastForm(prefix string) (name string, ok bool) {
+	last := forms[len(forms)-1]
+	if name, ok = strings.CutPrefix(prefix, last[0]); ok {
+		return strings.CutSuffix(name, last[1])
+	}
+	return "", false
+}
+
+func (q *query) add(prefix string, allBranches bool) {
+	q.head = q.head || strings.HasPrefix(head, prefix)
+	switch {
+	case prefix == branches || prefix == tags:
+		q.wide = append(q.wide, prefix)
+	case strings.HasPrefix(allRefs, prefix):
+		q.complete = append(q.complete, allRefs)
+	case !strings.HasPrefix(prefix, allRefs):
+	case allBranches && !strings.HasSuffix(prefix, "/"):
+		q.upstreams = append(q.upstreams, prefix)
+	default:
+		q.complete = append(q.complete, prefix)
+	}
+}
+
+// widen has the part of each wide prefix that is within a URL's scope answered in full.
+func (q *query) widen(scope string) {
+	for _, prefix := range q.wide {
+		if strings.HasPrefix(prefix, scope) {
+			q.complete = append(q.complete, prefix)
+		} else if strings.HasPrefix(scope, prefix) {
+			q.complete = append(q.complete, scope)
+		}
+	}
+}
+
+// candidates returns the refs that a name may mean. Those of a short name share a slot. A full name
+// wins if it exists, so its other forms, which are in another slot, are only a fallback.
+func candidates(name string) (first, fallback []string) {
+	for _, form := range forms[1:] {
+		fallback = append(fallback, form[0]+name+form[1])
+	}
+	if strings.HasPrefix(name, allRefs) {
+		return []string{name}, fallback
+	}
+	return fallback, nil
+}
+
+// likelyRef returns the ref that a query for one name most likely means, or "" for any other query.
+func (q *query) likelyRef() string {
+	if len(q.names) != 1 || len(q.upstreams) > 0 {
+		return ""
+	}
+	ref := q.names[0]
+	if !strings.HasPrefix(ref, allRefs) {
+		ref = branches + ref
+	}
+	if protocol.CheckRefName(ref) != nil {
+		return ""
+	}
+	return ref
+}
+
+// NamedRef returns a ref that has the slot of the first one that some prefixes ask for by name, if any.
+func NamedRef(prefixes []string) string {
+	for _, prefix := range prefixes {
+		if name, ok := lastForm(prefix); ok && name != head {
+			first, _ := candidates(name)
+			return first[0]
+		}
+	}
+	return ""
+}

@@ -1,0 +1,153 @@
+package advertise
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/panics"
+)
+
+const (
+	// A listing in which no crowd can be singled out stays whole past its limit. At its ceiling it fails
+	// instead, and is not scanned again for overflowRest.
+	ceilingFactor  = 10
+	minCeilingRefs = 100_000
+	overflowRest   = 5 * time.Second
+)
+
+var (
+	// ErrTooMany means that a repository lists more refs than a node will keep.
+	ErrTooMany = errors.New("this repository has too many refs to list, and no one prefix accounts for them")
+	// ErrIncomplete means that a listing failed rather than leave out the refs of some shard.
+	ErrIncomplete = errors.New("the refs cannot be listed in full")
+)
+
+func incomplete(cause error) error { return fmt.Errorf("%w: %w", ErrIncomplete, cause) }
+
+// refresher keeps a node's copy of one repository's listing. The copy is never served as it stands:
+// each request waits for a refresh that began after it arrived, which makes its answer linearizable
+// (I4). All who arrive while one refresh is under way share the next.
+type refresher struct {
+	mu      sync.Mutex
+	next    *refresh
+	running bool
+
+	// The rest belongs to the refresh under way. If listing is nil the next one must scan.
+	listing    *listing
+	checkpoint refstore.Checkpoint
+	overflowed time.Time
+}
+
+type refresh struct {
+	done    chan struct{}
+	listing *listing
+	trunk   refdb.Tip
+	err     error
+}
+
+// refresh returns the next refresh of a repository's listing, which goes on whether or not anyone waits.
+func (v *Views) refresh(s *repoState) *refresh {
+	r := &s.refresher
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.next == nil {
+		r.next = &refresh{done: make(chan struct{})}
+	}
+	if !r.running {
+		r.running = true
+		go v.runRefreshes(s)
+	}
+	return r.next
+}
+
+func (v *Views) runRefreshes(s *repoState) {
+	for f := s.refresher.take(); f != nil; f = s.refresher.take() {
+		refreshes.Inc()
+		if f.err = panics.Guard(func() error { return v.catchUp(s) }); f.err == nil {
+			f.listing = s.refresher.listing
+			f.trunk = f.listing.tip(s.Trunk)
+			v.setListedRefs(s, int64(f.listing.refs))
+			s.tags.set(f.listing.annotated)
+		}
+		close(f.done)
+	}
+}
+
+// take closes the next refresh to newcomers. If it returns nil, the caller is no longer running.
+func (r *refresher) take() (f *refresh) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f, r.next = r.next, nil
+	r.running = f != nil
+	return f
+}
+
+func (f *refresh) wait(ctx context.Context) (*listing, error) {
+	select {
+	case <-f.done:
+		return f.listing, f.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// catchUp brings the copy up to date by its changes, or else makes it afresh.
+func (v *Views) catchUp(s *repoState) error {
+	ctx, cancel := detached(readTimeout)
+	defer cancel()
+	r := &s.refresher
+	if r.listing == nil {
+		return v.scan(ctx, s)
+	}
+	changes, checkpoint, err := v.ledger.Changes(ctx, s.listedRange(allRefs), r.checkpoint)
+	if errors.Is(err, refstore.ErrTooOld) {
+		return v.scan(ctx, s)
+	} else if err != nil {
+		return incomplete(err)
+	}
+	r.listing, r.checkpoint = r.listing.with(s.coverage, changes), checkpoint
+	if r.listing.refs > s.ceiling {
+		return r.overflow()
+	}
+	return nil
+}
+
+// scan reads every listed ref. The checkpoint is from before that, so the next refresh may repeat
+// changes that the scan saw, on its way to a later moment.
+func (v *Views) scan(ctx context.Context, s *repoState) error {
+	r := &s.refresher
+	if time.Since(r.overflowed) < overflowRest {
+		return ErrTooMany
+	}
+	scans.Inc()
+	_, checkpoint, err := v.ledger.Changes(ctx, s.listedRange(allRefs), nil)
+	if err != nil {
+		return incomplete(err)
+	}
+	var tips []refdb.Tip
+	for tip, err := range v.ledger.List(ctx, s.listedRange(allRefs)) {
+		if err != nil {
+			return incomplete(err)
+		}
+		if tips = append(tips, tip); len(tips) > s.ceiling {
+			return r.overflow()
+		}
+	}
+	r.listing, r.checkpoint = newListing(s.coverage, tips), checkpoint
+	return nil
+}
+
+func (r *refresher) overflow() error {
+	r.listing, r.overflowed = nil, time.Now()
+	return ErrTooMany
+}
+
+// listedRange is the listed refs that have a prefix.
+func (s *repoState) listedRange(prefix string) refstore.Range {
+	return refstore.Range{Repo: s.ID, Prefix: prefix, Except: &s.unlisted}
+}

@@ -1,0 +1,133 @@
+package advertise
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// listedTags is what "git fetch origin main" is shown of the tags.
+func (w *world) listedTags(v *Views) []string {
+	refs, err := w.forFetch(v, w.user("reader"), byName("main", tags)...)
+	if err != nil {
+		w.t.Error(err)
+	}
+	return slices.DeleteFunc(refs, func(ref string) bool { return !hasAnyPrefix(ref, []string{tags}) })
+}
+
+func (w *world) awaitSeal(v *Views) {
+	for range 3 {
+		w.listedTags(v)
+		time.Sleep(sealAfter + time.Millisecond)
+	}
+	w.listedTags(v)
+}
+
+func TestSealedTagsAreListedWithoutAskingTheirShards(t *testing.T) {
+	inWorld(t, 0, func(w *world) {
+		v := w.gateway()
+		for _, tag := range []string{"refs/tags/v1", "refs/tags/v2"} {
+			w.create(tag)
+			if got := w.listedTags(v); !slices.Contains(got, tag) {
+				t.Errorf("just after %s was pushed, the tags are %v", tag, got)
+			}
+			w.awaitSeal(v)
+			w.fail(tag)
+			before := w.Refs.Counts()
+			got := w.listedTags(v)
+			if after := w.Refs.Counts(); !slices.Contains(got, tag) || after.Changes != before.Changes || after.Reads > before.Reads+2 {
+				t.Errorf("under a seal the tags are %v, and the counts went from %+v to %+v", got, before, after)
+			}
+			w.fail("")
+		}
+	})
+}
+
+func TestAnnotatedTagsAreOrderedByWhatTheyPointAtAndCostAFetchNoRead(t *testing.T) {
+	inWorld(t, 0, func(w *world) {
+		w.grow(9)
+		for i, commit := range w.commits {
+			tag := w.client.Tag(fmt.Sprint("v", i), commit)
+			w.Push(fmt.Sprint(tags, "v", i), tag, w.client.Pack(tag, commit))
+		}
+		v := w.gateway()
+		w.awaitSeal(v)
+		got := w.costOf(func() {
+			if annotated := v.Tags(w.t.Context(), w.Repo); len(annotated) != 10 || !slices.IsSortedFunc(annotated, refdb.ByPeeled) {
+				t.Errorf("the tags are %v", annotated)
+			}
+		})
+		if got != (cost{}) {
+			t.Errorf("just after a listing they cost %+v", got)
+		}
+	})
+}
+
+// dawdler pauses before some swaps, for longer than it takes to seal. It loses some swaps of the seal, and
+// the replies to others.
+type dawdler struct{ refstore.Store }
+
+func (d dawdler) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+	if rand.IntN(3) == 0 {
+		time.Sleep(rand.N(3 * sealAfter))
+	}
+	if txn.Steps[0].Key.Kind == refstore.KindSeal && rand.IntN(4) == 0 {
+		if rand.IntN(2) == 0 {
+			_, _ = d.Store.Swap(ctx, txn)
+		}
+		return 0, refstore.ErrUnknown
+	}
+	return d.Store.Swap(ctx, txn)
+}
+
+func TestNoSealHidesATagFromAWriterThatWasPaused(t *testing.T) {
+	inWorld(t, 0, func(w *world) {
+		gateway := func() *Views { return New(w.Gateway(dawdler{w.Refs}, w.Packs).Store, w, w.isDown) }
+		readers := []*Views{gateway(), gateway()}
+		ctx, stop := context.WithCancel(w.t.Context())
+		var reading, writing sync.WaitGroup
+		for _, v := range readers {
+			reading.Go(func() {
+				for ; ctx.Err() == nil; time.Sleep(sealAfter / 7) {
+					w.listedTags(v)
+				}
+			})
+		}
+		for i := range 2 {
+			writer := w.Gateway(dawdler{w.Refs}, w.Packs)
+			writing.Go(func() {
+				for k := range 9 {
+					time.Sleep(rand.N(3 * sealAfter))
+					tag := fmt.Sprint(tags, i, "-", k)
+					writer.Push(tag, w.commits[0], nil)
+					for _, v := range readers {
+						if !slices.Contains(w.listedTags(v), tag) {
+							t.Errorf("%s was acknowledged, and is not listed", tag)
+						}
+					}
+					if k%3 > 0 {
+						continue
+					}
+					time.Sleep(rand.N(3 * sealAfter))
+					writer.Push(tag, object.ID{}, nil)
+					for _, v := range readers {
+						if slices.Contains(w.listedTags(v), tag) {
+							t.Errorf("%s was deleted, and is still listed", tag)
+						}
+					}
+				}
+			})
+		}
+		writing.Wait()
+		stop()
+		reading.Wait()
+	})
+}

@@ -1,0 +1,239 @@
+package advertise
+
+import (
+	"context"
+	"hash/crc32"
+	"log/slog"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/support/panics"
+)
+
+// A trunk commit that was served is remembered in three sets, and a push is shown all three:
+//
+//	the view                    this credential and user name  no other credential can write to it
+//	the name's set              any credential with this name  for a renewed token, or a clone by a read token
+//	the name's set at a host    the same, from this address    for a name that many clones share
+//
+// A credential writes only to slots of its own, which are few, so it can neither replace what another was
+// served nor fill a set. The first two sets share a hash tag, and so a call. The third is placed by its
+// address, so that a popular name is no hot spot, and is read only if the name looks shared.
+const (
+	// A credential has this many slots for commits that began a clone, and as many for those fetched later.
+	// They are kept apart so that a clone that fetches often does not push out one that never does.
+	servedSlots = 8
+	cloneSlot   = "clone/"
+	fetchSlot   = "fetch/"
+
+	// One address may be a host with many sandboxes.
+	cloneSlotsAtAddress = 24
+	maxServedAtAddress  = 80
+	addressTTL          = 7 * 24 * time.Hour
+
+	// A name looks shared once it has been served at so many addresses.
+	sharedAddresses = 4
+
+	// The value of a slot is a commit, its line, and a hash of the address to which it went.
+	lineOffset    = object.IDBytes
+	addressOffset = lineOffset + len(line.ID{})
+)
+
+// Served learns that the caller now owns a commit on a line of trunk, and whether it began a clone. It
+// waits only for a caller who can push, since any other must first change tokens.
+func (v *Views) Served(ctx context.Context, c Caller, commit object.ID, on line.ID, cloned bool) {
+	w, value := v.copyOf(c), servedValue(c, commit, on)
+	if c.Who.Allows(c.Repo.ID, auth.Write) {
+		v.serve(ctx, c, w, value, cloned).Save()
+	} else {
+		inBackground(func(ctx context.Context) error { return v.serveReader(ctx, c, w, value, cloned) })
+	}
+	if c.Address != "" {
+		inBackground(func(ctx context.Context) error { return v.serveAddress(ctx, c, w, value, cloned) })
+	}
+}
+
+func servedValue(c Caller, commit object.ID, on line.ID) []byte {
+	address := crc32.NewIEEE()
+	_, _ = address.Write([]byte(c.Address)) // It never fails.
+	return address.Sum(slices.Concat(commit[:], on[:]))
+}
+
+func inBackground(remember func(context.Context) error) {
+	go func() {
+		ctx, cancel := detached(readTimeout)
+		defer cancel()
+		if err := panics.Guard(func() error { return remember(ctx) }); err != nil {
+			slog.Debug("a commit that was served is not remembered", "err", err)
+		}
+	}()
+}
+
+// serve notes a commit in the view and in the name's set.
+func (v *Views) serve(ctx context.Context, c Caller, w *view, value []byte, cloned bool) *Change {
+	var members []index.Hint
+	if cloned {
+		members, _ = v.read(ctx, w)
+	}
+	own := index.Hint{Key: w.key, Value: value, TTL: viewTTL, Stamp: clock.Now()}
+	own.Member = chooseSlot(members, "", value, cloned, servedSlots)
+	named := own
+	named.Key, named.Member = w.named, holderOf(c)+own.Member
+	return v.change(w, []index.Hint{own, named}, index.Visible)
+}
+
+// serveReader notes a commit in the name's set alone. A fleet of readers under one name is served the
+// same tip many times over, and writes it once a second.
+func (v *Views) serveReader(ctx context.Context, c Caller, w *view, value []byte, cloned bool) error {
+	if cloned {
+		v.read(ctx, w)
+	}
+	h := index.Hint{Key: w.named, Value: value, TTL: viewTTL, Stamp: clock.Now(), Urgency: index.Visible}
+	w.mu.Lock()
+	h.Member = chooseSlot(w.served, holderOf(c), value, cloned, servedSlots)
+	last := w.lastServed
+	repeated := last.Member == h.Member && sameCommit(last.Value, value) && h.Stamp.Sub(last.Stamp) < copyLife
+	if !repeated {
+		w.lastServed = h
+	}
+	w.mu.Unlock()
+	if repeated {
+		return nil
+	}
+	return v.hints.Put(ctx, h)
+}
+
+// serveAddress notes a commit in the name's set at the caller's address. For a fetch that makes no call of its own.
+func (v *Views) serveAddress(ctx context.Context, c Caller, w *view, value []byte, cloned bool) error {
+	h := index.Hint{Key: w.atAddress(c), Value: value, TTL: addressTTL, Stamp: clock.Now(), Urgency: index.Eventual}
+	var members []index.Hint
+	if cloned {
+		members, _ = v.hints.Glance(ctx, h.Key, index.MaxServed) // Without them, the first slot will do.
+		h.Urgency = index.Visible
+	}
+	h.Member = chooseSlot(members, holderOf(c), value, cloned, cloneSlotsAtAddress)
+	return v.hints.Put(ctx, h)
+}
+
+func (w *view) atAddress(c Caller) index.Key {
+	key := w.named
+	key.Name = c.Address + " " + key.Name
+	return key
+}
+
+// holderOf begins the names of the caller's slots in a set that credentials share. The holders of one
+// issuer's signed tokens are told apart.
+func holderOf(c Caller) string {
+	return strconv.FormatUint(xxhash.Sum64String(c.Who.ID+"\n"+c.Who.Subject), 36) + " "
+}
+
+// chooseSlot returns one of a holder's slots. Fetches are many, so they choose without reading the set. A
+// clone takes the slot that already has its commit, or else a free one, or else the oldest.
+func chooseSlot(members []index.Hint, holder string, value []byte, cloned bool, cloneSlots int) string {
+	if !cloned {
+		return holder + fetchSlot + strconv.Itoa(int(value[0])%servedSlots)
+	}
+	prefix := holder + cloneSlot
+	var used []string
+	for _, h := range members {
+		if !strings.HasPrefix(h.Member, prefix) {
+			continue
+		}
+		if sameCommit(h.Value, value) {
+			return h.Member
+		}
+		used = append(used, h.Member)
+	}
+	for i := range cloneSlots {
+		if slot := prefix + strconv.Itoa(i); !slices.Contains(used, slot) {
+			return slot
+		}
+	}
+	return used[len(used)-1]
+}
+
+func sameCommit(a, b []byte) bool {
+	return len(a) > addressOffset && len(b) > addressOffset && object.ID(a) == object.ID(b)
+}
+
+// pushedTrunk notes a commit that the caller owns because they made it. The push does not wait.
+func (v *Views) pushedTrunk(ctx context.Context, c Caller, commit object.ID) {
+	if trunk, err := v.ledger.Trunk(ctx, c.Repo); err == nil && trunk.Tip == commit {
+		inBackground(func(ctx context.Context) error {
+			v.Served(ctx, c, commit, trunk.Line.ID, false)
+			return nil
+		})
+	}
+}
+
+// recollection is what one push's advertisement reads of the caller's sets.
+type recollection struct {
+	views  *Views
+	caller Caller
+	view   *view
+
+	begun, crowded, shared    bool
+	members, named, atAddress []index.Hint
+	reading                   sync.WaitGroup
+}
+
+// read returns the view's members and whether it is crowded, and reads them only once. If the name looks
+// shared it starts a read of the set at the caller's address, which overlaps the read of the tips.
+func (r *recollection) read(ctx context.Context) (members []index.Hint, crowded bool) {
+	if r.begun || r.view == nil {
+		return r.members, r.crowded
+	}
+	r.begun = true
+	r.members, r.crowded = r.views.read(ctx, r.view)
+	r.view.mu.Lock()
+	r.named = r.view.served
+	r.view.mu.Unlock()
+	if r.shared = looksShared(r.named); r.shared && r.caller.Address != "" {
+		r.reading.Go(func() {
+			_ = panics.Guard(func() (err error) { // The ladder is left.
+				r.atAddress, err = r.views.hints.Glance(ctx, r.view.atAddress(r.caller), maxServedAtAddress)
+				return err
+			})
+		})
+	}
+	return r.members, r.crowded
+}
+
+// looksShared reports whether a name's set may have had to forget a commit that some clone still stands on.
+func looksShared(named []index.Hint) bool {
+	lastCloneSlot := cloneSlot + strconv.Itoa(servedSlots-1)
+	addresses := make(map[string]bool, sharedAddresses)
+	for _, h := range named {
+		if len(h.Value) > addressOffset {
+			addresses[string(h.Value[addressOffset:])] = true
+		}
+		if len(addresses) == sharedAddresses || strings.HasSuffix(h.Member, lastCloneSlot) {
+			return true
+		}
+	}
+	return len(named) >= index.MaxServed
+}
+
+// servedOn returns the distinct commits of a line that the sets hold.
+func (r *recollection) servedOn(on line.ID) (commits []object.ID) {
+	r.reading.Wait()
+	for _, set := range [][]index.Hint{r.members, r.named, r.atAddress} {
+		for _, h := range set {
+			if len(h.Value) > addressOffset && line.ID(h.Value[lineOffset:]) == on {
+				commits = append(commits, object.ID(h.Value))
+			}
+		}
+	}
+	slices.SortFunc(commits, func(a, b object.ID) int { return slices.Compare(a[:], b[:]) })
+	return slices.Compact(commits)
+}

@@ -1,0 +1,129 @@
+package advertise
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster/auth"
+)
+
+// holder is a caller with a credential of its own.
+func (w *world) holder(name, credential string, access auth.Access, address string) Caller {
+	c := w.user(name)
+	c.Who.ID, c.Who.Access, c.Address = credential, access, address
+	return c
+}
+
+func (w *world) serve(v *Views, c Caller, commit int, cloned bool) {
+	v.Served(w.t.Context(), c, w.commits[commit], w.Record(trunk).Line.ID, cloned)
+	time.Sleep(time.Millisecond)
+}
+
+func (w *world) wantHave(v *Views, c Caller, commit int, want bool) {
+	w.t.Helper()
+	if _, haves := w.forPush(v, c); slices.Contains(haves, w.commits[commit]) != want || len(haves) > maxHaves {
+		w.t.Errorf("%s with %s: commit %d should be shown: %v; there are %d haves", c.Who.User, c.Who.ID, commit, want, len(haves))
+	}
+}
+
+func TestServedCommitsFollowTheNameAcrossTokens(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		w.grow(999)
+		v, renewed := w.gateway(), w.holder("alice", "renewed", auth.Write, "10.0.0.2")
+		expired := w.holder("alice", "expired", auth.Write, "10.0.0.1")
+		w.serve(w.gateway(), w.holder("alice", "reader", auth.Read, "10.0.0.1"), 100, true)
+		w.serve(w.gateway(), expired, 102, true)
+		w.serve(w.gateway(), expired, 104, false)
+		v.Use(expired, []string{"refs/heads/others/1"}).Save()
+		for _, commit := range []int{100, 102, 104} {
+			w.wantHave(v, renewed, commit, true)
+			w.wantHave(v, w.holder("bob", "renewed", auth.Write, "10.0.0.1"), commit, false)
+		}
+		w.wantPush(v, renewed, "main")
+		if got := w.costOf(func() { w.forPush(v, renewed) }); got.gets != 1 {
+			t.Errorf("an advertisement costs %+v", got)
+		}
+		if got := w.costOf(func() { w.serve(v, w.holder("alice", "expired", auth.Write, ""), 106, false) }); got.gets != 0 || got.puts != 1 {
+			t.Errorf("a fetch costs %+v", got)
+		}
+	})
+}
+
+func TestStrangersCannotPushOutWhatWasServed(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		w.grow(999)
+		v, alice := w.gateway(), w.holder("alice", "writer", auth.Write, "10.0.0.1")
+		w.serve(v, w.holder("alice", "reader", auth.Read, "10.0.0.1"), 100, true)
+		w.serve(v, alice, 102, true)
+		intrude := func(credential string, access auth.Access, address string) {
+			for commit := 200; commit < 400; commit++ {
+				w.serve(v, w.holder("alice", credential, access, address), commit, commit%2 == 0)
+			}
+		}
+		intrude("reads", auth.Read, "10.0.0.1")
+		intrude("writes", auth.Write, "10.0.0.1")
+		w.wantHave(v, w.holder("alice", "renewed", auth.Write, "10.0.0.2"), 100, true)
+
+		// Enough tokens fill the name's set, but not the one at her address, nor her view.
+		for i := range 10 {
+			intrude(fmt.Sprint("gang-", i), auth.Write, "10.6.6.6")
+		}
+		w.wantHave(v, w.holder("alice", "renewed", auth.Write, "10.0.0.2"), 100, false)
+		w.wantHave(v, w.holder("alice", "renewed", auth.Write, "10.0.0.1"), 100, true)
+		w.wantHave(v, w.holder("alice", "writer", auth.Write, "10.0.0.2"), 102, true)
+	})
+}
+
+func TestSharedNameGoesByAddressAndHasADenseLadder(t *testing.T) {
+	for _, cloned := range []bool{true, false} {
+		inWorld(t, 30, func(w *world) {
+			w.grow(999)
+			v := w.gateway()
+			agent := func(i int) Caller { return w.holder("agent", "fleet", auth.Write, fmt.Sprint("10.0.0.", i)) }
+			for i := range 200 {
+				w.serve(v, agent(i), i, cloned)
+			}
+			for i := range 200 {
+				w.wantHave(v, agent(i), i, true)
+			}
+			_, ladder := w.forPush(v, agent(255))
+			for owned := 200; owned < len(w.commits)-1; owned++ {
+				best := owned
+				for !slices.Contains(ladder, w.commits[best]) {
+					best--
+				}
+				if behind := len(w.commits) - 1 - owned; owned-best > behind/4 {
+					t.Fatalf("a client %d behind would send %d commits again", behind, owned-best)
+				}
+			}
+		})
+	}
+}
+
+func TestReadersUnderOneNameAreNoHotSpot(t *testing.T) {
+	inWorld(t, 0, func(w *world) {
+		v := w.gateway()
+		got := w.costOf(func() {
+			for range 1500 {
+				w.serve(v, w.holder("ci", "reader", auth.Read, ""), 0, false)
+			}
+		})
+		if got.gets > 0 || got.puts > 2 {
+			t.Errorf("1,500 fetches in 1.5 s cost %+v", got)
+		}
+	})
+}
+
+// A gateway's copy of trunk's record may be older than the tip that it lists.
+func TestAServedCommitIsShownThoughAnOldCopyOfTrunkEndsAtIt(t *testing.T) {
+	inWorld(t, 0, func(w *world) {
+		w.grow(99)
+		v, alice := w.gateway(), w.holder("alice", "writer", auth.Write, "10.0.0.1")
+		w.serve(v, alice, 99, true)
+		w.wantHave(v, alice, 99, false) // It is listed as trunk.
+		w.grow(10)
+		w.wantHave(v, alice, 99, true)
+	})
+}

@@ -1,0 +1,72 @@
+package advertise
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// A push's advertisement has bounds of its own, since every push waits for it. It shows the listed refs
+// only while the whole repository is small, and otherwise trunk and the caller's view.
+const (
+	smallRefs = 1000
+	// sizeLife is how often a repository is measured, if no advertisement has done so.
+	sizeLife = 15 * time.Second
+	// strictLife is how recently a repository must have been small for a push to be held to that.
+	strictLife = time.Second
+)
+
+// errLarge means that a repository has more refs than a push is shown.
+var errLarge = errors.New("the repository is large")
+
+// allTips reads every ref of a repository that is thought to be small. If it may be partial it leaves
+// out the refs of slow shards, unless the cluster has no others.
+func (v *Views) allTips(ctx context.Context, s *repoState, partial bool) ([]refdb.Tip, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	partial = partial && len(v.catalog.State().Shards) > 1
+	most := min(smallRefs, s.Listing.Limit)
+	tips := make([]refdb.Tip, 0, s.lastCount.Load()+1)
+	for tip, err := range v.ledger.List(ctx, refstore.Range{Repo: s.ID, Prefix: allRefs, Limit: most + 1, Partial: partial}) {
+		if err != nil {
+			return nil, fmt.Errorf("listing refs: %w", err)
+		}
+		tips = append(tips, tip)
+	}
+	if len(tips) > most {
+		s.large.set(true)
+		return nil, errLarge
+	}
+	// The refs of some shards can show a repository to be large, but never to have become small.
+	if !partial || !s.large.peek() {
+		s.large.set(false)
+		s.lastCount.Store(int64(len(tips)))
+	}
+	return tips, nil
+}
+
+func (v *Views) isLarge(ctx context.Context, s *repoState, life time.Duration) bool {
+	return s.large.get(ctx, life, func(ctx context.Context, wasLarge bool) (bool, error) {
+		_, err := v.allTips(ctx, s, !wasLarge)
+		if errors.Is(err, errLarge) {
+			return true, nil
+		}
+		return false, err
+	})
+}
+
+// Strict reports whether the caller was shown every ref that they are pushing to, so that a zero old
+// id can only mean "create".
+func (v *Views) Strict(ctx context.Context, c Caller, refs []string) bool {
+	if c.Scope != "" && !slices.ContainsFunc(refs, func(ref string) bool { return !strings.HasPrefix(ref, c.Scope) }) {
+		return true
+	}
+	s := v.stateOf(c.Repo)
+	return !s.large.peek() && !slices.ContainsFunc(refs, s.unlisted.Contains) && !v.isLarge(ctx, s, strictLife)
+}

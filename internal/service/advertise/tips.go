@@ -1,0 +1,117 @@
+package advertise
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+const (
+	// patience is how long a listing waits for a shard before it asks whether that shard is down. It spans a
+	// change of leader, because leaving a ref out can cost its owner a refused push.
+	patience = 750 * time.Millisecond
+	// A shard that is down is probed in the background, and no listing waits for it until it answers, or
+	// until maxSkip has passed.
+	probeInterval = 50 * time.Millisecond
+	maxSkip       = 5 * time.Minute
+)
+
+// tips reads the tips of refs, and gives an Err to those whose shard is down. A shard that is only slow is
+// waited for, so that what a client is shown does not depend on how busy some machine is. It fails only if
+// the cluster has no other shard, since the caller could then do nothing with the answer.
+func (v *Views) tips(ctx context.Context, repo cluster.RepoID, refs []string) ([]refdb.Tip, error) {
+	if len(refs) == 0 {
+		return nil, nil
+	}
+	state := v.catalog.State()
+	if len(state.Shards) <= 1 {
+		return v.neededTips(ctx, repo, refs)
+	}
+	tips := make([]refdb.Tip, 0, len(refs)+1)
+	for refs = slices.Clone(refs); ctx.Err() == nil; {
+		refs = slices.DeleteFunc(refs, func(ref string) bool {
+			_, skipped := v.skipped.Load(shardOf(state, repo, ref))
+			if skipped {
+				tips = append(tips, refdb.Tip{Ref: ref, Err: refstore.ErrUnavailable})
+			}
+			return skipped
+		})
+		if len(refs) == 0 {
+			break
+		}
+		whileUp, stop := v.whileUp(ctx, repo, refs)
+		answers, again := v.ledger.Tips(whileUp, repo, refs), []string(nil)
+		interrupted := whileUp.Err() != nil
+		stop()
+		for _, tip := range answers {
+			if tip.Err != nil && ctx.Err() == nil {
+				shard := shardOf(state, repo, tip.Ref)
+				if interrupted && !v.isDown(shard) {
+					again = append(again, tip.Ref)
+					continue
+				}
+				v.skipUntilBack(shard, repo, tip.Ref)
+			}
+			tips = append(tips, tip)
+		}
+		refs = again
+	}
+	return tips, ctx.Err()
+}
+
+// whileUp returns a context that ends, after patience, as soon as the shard of one of some refs is down.
+func (v *Views) whileUp(ctx context.Context, repo cluster.RepoID, refs []string) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	down := func(ref string) bool { return v.isDown(shardOf(v.catalog.State(), repo, ref)) }
+	watch := time.AfterFunc(patience, func() {
+		for !slices.ContainsFunc(refs, down) && wait.For(ctx, probeInterval) {
+		}
+		cancel()
+	})
+	return ctx, func() { watch.Stop(); cancel() }
+}
+
+// neededTips reads the tips of refs that the caller cannot do without.
+func (v *Views) neededTips(ctx context.Context, repo cluster.RepoID, refs []string) ([]refdb.Tip, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	tips := v.ledger.Tips(ctx, repo, refs)
+	for _, tip := range tips {
+		if tip.Err != nil {
+			return nil, fmt.Errorf("reading %s: %w", tip.Ref, tip.Err)
+		}
+	}
+	return tips, nil
+}
+
+func shardOf(state *cluster.State, repo cluster.RepoID, ref string) cluster.ShardID {
+	return state.Owners[refstore.Key{Kind: refstore.KindRef, Repo: repo, Name: ref}.Slot()]
+}
+
+// skipUntilBack has listings do without a shard until it answers for ref.
+func (v *Views) skipUntilBack(shard cluster.ShardID, repo cluster.RepoID, ref string) {
+	if _, known := v.skipped.LoadOrStore(shard, true); known {
+		return
+	}
+	go func() {
+		defer v.skipped.Delete(shard)
+		for until := time.Now().Add(maxSkip); time.Now().Before(until); time.Sleep(probeInterval) {
+			ctx, cancel := detached(readTimeout)
+			err := v.ledger.Tips(ctx, repo, []string{ref})[0].Err
+			cancel()
+			if err == nil {
+				return
+			}
+		}
+	}()
+}
+
+func exists(tip refdb.Tip) bool { return tip.Err == nil && !tip.ID.IsZero() }
+
+func absent(tip refdb.Tip) bool { return tip.Err == nil && tip.ID.IsZero() }

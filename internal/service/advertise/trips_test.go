@@ -1,0 +1,187 @@
+package advertise
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// distantGateway is a gateway whose every read of refs, and every call to the hints, takes some time. A write
+// takes effect only at the end of that.
+func (w *world) distantGateway(refs, hints time.Duration) *Views {
+	v := New(w.Gateway(distantRefs{shardedStore{w.Refs, w}, refs}, w.Packs).Store, w, w.isDown)
+	v.hints = distantHints{w.Hints, hints}
+	return v
+}
+
+type distantRefs struct {
+	refstore.Store
+	trip time.Duration
+}
+
+func travel(ctx context.Context, trip time.Duration) error {
+	select {
+	case <-time.After(trip):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (d distantRefs) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
+	if err := travel(ctx, d.trip); err != nil {
+		return slices.Repeat([]refstore.Result{{Err: err}}, len(queries))
+	}
+	return d.Store.Read(ctx, queries...)
+}
+
+type distantHints struct {
+	index.Store
+	trip time.Duration
+}
+
+func (d distantHints) Put(ctx context.Context, hints ...index.Hint) error {
+	if err := travel(ctx, d.trip); err != nil {
+		return err
+	}
+	return d.Store.Put(ctx, hints...)
+}
+
+func (d distantHints) Glance(ctx context.Context, key index.Key, limit int, others ...index.Key) ([]index.Hint, error) {
+	if err := travel(ctx, d.trip); err != nil {
+		return nil, err
+	}
+	return d.Store.Glance(ctx, key, limit, others...)
+}
+
+const trip = 10 * time.Millisecond
+
+func (w *world) wantTrips(want int, what string, work func()) {
+	w.t.Helper()
+	start := time.Now()
+	if work(); time.Since(start) != time.Duration(want)*trip {
+		w.t.Errorf("%s took %v, which is not %d trips", what, time.Since(start), want)
+	}
+}
+
+func TestAFetchByNameWritesTheViewBesideItsReadAndWaitsForBoth(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		w.create("refs/tags/v1")
+		v, alice := w.distantGateway(trip, trip), w.user("alice")
+		w.awaitSeal(v)
+		w.wantTrips(1, "a fetch", func() { w.wantFetch(v, alice, byName("others/1", tags), "others/1", "refs/tags/v1") })
+
+		// However late the write is, a lease through another gateway finds the ref. A tag is not what was guessed.
+		slow := w.distantGateway(trip, 3*patience)
+		w.wantFetch(slow, alice, byName("others/2"), "others/2")
+		w.wantPush(w.gateway(), alice, "main", "others/1", "others/2")
+		w.wantFetch(slow, alice, byName("v1"), "refs/tags/v1")
+		w.wantPush(w.gateway(), alice, "main", "others/1", "others/2", "refs/tags/v1")
+	})
+}
+
+func TestAFetchDoesNotRelyOnAWriteThatIsStillOnItsWay(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		v, alice := w.distantGateway(0, 10*trip), w.user("alice")
+		w.forPush(v, alice)
+		time.Sleep(trip)
+		go w.forFetch(v, alice, byName("others/1")...)
+		time.Sleep(trip)
+		w.wantFetch(v, alice, byName("others/1"), "others/1")
+		w.wantPush(w.gateway(), alice, "main", "others/1")
+	})
+}
+
+func TestNamesThatDoNotExistPushNothingOutOfTheView(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		v, alice := w.gateway(), w.user("alice")
+		v.Use(alice, []string{"refs/heads/others/1"}).Save()
+		time.Sleep(2 * recentSpan)
+		for i := range 2 * baseRefs {
+			w.wantFetch(v, alice, byName(fmt.Sprint("not-yet-", i)))
+		}
+		for range 3 {
+			w.wantPush(v, alice, "main", "others/1")
+			w.wantFetch(v, alice, []string{branches}, "main", "others/1")
+			time.Sleep(recentSpan)
+			v.Use(alice, []string{"refs/heads/absent"}).Save() // with the removals that the advertisement left
+		}
+	})
+}
+
+func TestAnAdvertisementTakesOneTripIfTheNodeKnowsTheView(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		v, alice := w.distantGateway(trip, trip), w.user("alice")
+		w.forPush(v, w.user("bob"))
+		w.gateway().Use(alice, []string{"refs/heads/others/1"}).Save()
+		w.wantTrips(2, "the first advertisement", func() { w.wantPush(v, alice, "main", "others/1") })
+		w.wantTrips(1, "the second", func() { w.wantPush(v, alice, "main", "others/1") })
+
+		// The copy says only what to read first: the view decides what is shown.
+		other := w.gateway()
+		other.Use(alice, []string{"refs/heads/others/2"}).Save()
+		w.forPush(other, alice)
+		other.Drop(alice, "refs/heads/others/1").Save()
+		w.wantTrips(2, "one from an outdated copy", func() { w.wantPush(v, alice, "main", "others/2") })
+	})
+}
+
+func TestASlowMachineChangesNothingThatIsAdvertised(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		w.grow(99)
+		alice, slow := w.user("alice"), w.distantGateway(2*patience, 2*patience)
+		w.forPush(slow, w.user("bob"))
+		time.Sleep(sizeLife / 2)
+		other := w.distantGateway(0, 2*patience)
+		w.serve(other, alice, 42, true)
+		other.Use(alice, []string{"refs/heads/others/1", "refs/heads/others/2"}).Save()
+		w.wantPush(slow, alice, "main", "others/1", "others/2")
+		w.wantHave(slow, alice, 42, true)
+
+		w.fail("refs/heads/others/2")
+		w.wantPush(slow, alice, "main", "others/1")
+	})
+}
+
+func TestNoNumberOfAbsentNamesFillsTheView(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		v, alice := w.gateway(), w.user("alice")
+		v.Use(alice, []string{"refs/heads/others/1"}).Save()
+		w.wantFetch(v, alice, byName("others/2"), "others/2")
+		for i := range 2 * maxMembers {
+			time.Sleep(trip)
+			w.wantFetch(v, alice, byName(fmt.Sprint("not-yet-", i)))
+		}
+		w.wantPush(w.gateway(), alice, "main", "others/1", "others/2")
+	})
+}
+
+func TestAFetchThatFindsNothingLeavesAPushUnderWayInTheView(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		alice := w.user("alice")
+		w.gateway().Use(alice, []string{"refs/heads/new"}).Save()
+		time.Sleep(trip)
+		w.wantFetch(w.gateway(), alice, byName("new"))
+		w.create("refs/heads/new")
+		w.wantPush(w.gateway(), alice, "main", "new")
+	})
+}
+
+func TestARefThatWasFetchedAndPushedTakesOnePlace(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		alice, want := w.user("alice"), []string{"main"}
+		for i := range baseRefs {
+			name := fmt.Sprint("others/", 10+i)
+			w.wantFetch(w.gateway(), alice, byName(name), name)
+			w.gateway().Use(alice, []string{branches + name}).Save()
+			want = append(want, name)
+			time.Sleep(recentSpan)
+		}
+		w.wantPush(w.gateway(), alice, want...)
+	})
+}

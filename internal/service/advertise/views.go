@@ -1,0 +1,146 @@
+// Package advertise decides what a caller is shown.
+//
+// A fetch is shown every ref, except under the prefixes that a repository's policy unlists. There it is
+// shown the caller's view: the refs that they lately pushed or fetched by name. Each node keeps the listed
+// refs, encoded, and brings them up to date by their changes. When they outgrow their limit, the crowd
+// that took them there is unlisted. A push is shown trunk and the view, or the listed refs if the
+// repository is small. So no listing costs more with more unlisted refs, unless it asked for them (I7).
+//
+// A view is a hint, and may be a moment old. A tip never is: it is read for the request that shows it
+// (I4). A fetch's listing is whole or fails, while a push's leaves out what it cannot read.
+package advertise
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/index"
+)
+
+const (
+	branches = "refs/heads/"
+	tags     = "refs/tags/"
+	allRefs  = "refs/"
+
+	// A node keeps listings of so many refs in all, counting repoWeightRefs more for each repository (I7).
+	maxCachedRefs  = 2 << 20
+	repoWeightRefs = 512
+
+	// readTimeout bounds a read that a request cannot do without.
+	readTimeout = 10 * time.Second
+)
+
+// Caller is who asks, and through which URL.
+type Caller struct {
+	Repo *cluster.Repo
+	Who  auth.Identity
+	// Scope, if set, is a prefix below which the URL asks for every ref.
+	Scope string
+	// Address is the client's host, if that is known. Like the user name, it selects hints and proves nothing.
+	Address string
+}
+
+// Catalog is where policies are kept. *catalog.Catalog is one.
+type Catalog interface {
+	cluster.Source
+	UpdateRepo(ctx context.Context, name string, edit func(*cluster.Repo) error) error
+	Credentials() []*auth.Credential
+}
+
+// Views answers for every repository. It is safe for concurrent use.
+type Views struct {
+	history *objectdb.Store
+	ledger  *refdb.Ledger
+	hints   index.Store
+	catalog Catalog
+	isDown  func(cluster.ShardID) bool
+	// minCeiling is minCeilingRefs, except in tests.
+	minCeiling int
+
+	repos  *otter.Cache[cluster.RepoID, *repoState]
+	copies copies
+	// skipped holds the id of each shard that failed the last read, so that one listing waits for it and not each.
+	skipped sync.Map
+}
+
+// New returns Views over a cluster's stores. IsDown is the ref store's judgement of a shard.
+func New(store *objectdb.Store, catalog Catalog, isDown func(cluster.ShardID) bool) *Views {
+	return &Views{
+		history: store, ledger: store.Ledger, hints: store.Hints, catalog: catalog, isDown: isDown, minCeiling: minCeilingRefs,
+		repos: otter.Must(&otter.Options[cluster.RepoID, *repoState]{
+			MaximumWeight: maxCachedRefs,
+			Weigher:       func(_ cluster.RepoID, s *repoState) uint32 { return uint32(repoWeightRefs + s.listedRefs.Load()) },
+		}),
+	}
+}
+
+// repoState is what a gateway remembers about a repository, for as long as it lists the same refs.
+type repoState struct {
+	*cluster.Repo
+	*coverage
+	// ceiling is the most refs that the listing may have.
+	ceiling int
+	// same is the catalog's latest copy of the repository that is known to have this coverage.
+	same atomic.Pointer[cluster.Repo]
+
+	refresher refresher
+	sealed    sealedTags
+	reviews   reviews
+	// listedRefs is the length of the last listing, and uncounted how many refs this node has added since.
+	listedRefs, uncounted atomic.Int64
+	tags                  memo[[]refdb.Tip]
+
+	large     memo[bool]
+	lastCount atomic.Int64
+	// denseLadder is built only for callers who share a user name.
+	ladder, denseLadder memo[ladder]
+}
+
+// governs reports whether the state was made for a repository's present policy.
+func (s *repoState) governs(repo *cluster.Repo) bool {
+	return s.ID == repo.ID && s.Trunk == repo.Trunk && s.Listing.Equal(&repo.Listing)
+}
+
+// stateOf goes by the latest policy, so that a request which began under an earlier one cannot bring that back.
+func (v *Views) stateOf(repo *cluster.Repo) *repoState {
+	repo = v.latest(repo)
+	if s, ok := v.repos.GetIfPresent(repo.ID); ok && s.same.Load() == repo {
+		return s
+	}
+	s, _ := v.repos.Compute(repo.ID, func(old *repoState, found bool) (*repoState, otter.ComputeOp) {
+		if found && old.governs(repo) {
+			return old, otter.CancelOp
+		}
+		ceiling := max(ceilingFactor*repo.Listing.Limit, v.minCeiling)
+		return &repoState{Repo: repo, coverage: coverageOf(repo), ceiling: ceiling}, otter.WriteOp
+	})
+	s.same.Store(repo)
+	return s
+}
+
+func (v *Views) latest(repo *cluster.Repo) *cluster.Repo {
+	if latest := v.catalog.State().Repos[repo.Name]; latest != nil && latest.ID == repo.ID {
+		return latest
+	}
+	return repo
+}
+
+// setListedRefs notes the length of a listing, and has the cache weigh it again if that has changed much.
+func (v *Views) setListedRefs(s *repoState, refs int64) {
+	if before := s.listedRefs.Swap(refs); before/repoWeightRefs != refs/repoWeightRefs {
+		v.repos.ComputeIfPresent(s.ID, func(kept *repoState) (*repoState, otter.ComputeOp) { return kept, otter.WriteOp })
+	}
+}
+
+// detached is the context of work that several requests share, or that outlives its request.
+func detached(timeout time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.Background(), timeout)
+}

@@ -1,0 +1,96 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+
+	"coppice.dev/coppice/internal/support/admit"
+	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/internal/support/limit"
+)
+
+const (
+	// An answer is long once it has taken longSteps, such as lookups in an index. A call to another node
+	// counts as stepsPerCall, and cheapPerStep items of a listing as one.
+	longSteps    = 512
+	stepsPerCall = 8
+	cheapPerStep = 64
+
+	// maxLargePlanners is how many large plans are made at a time, which bounds their memory (I7). One credential
+	// leaves a place for the others.
+	maxLargePlanners = 3
+
+	// maxWaiting is more than the long fetches that a gateway admits.
+	maxWaiting = 4096
+)
+
+// A plan is large once it has dealt with largePlanItems commits or entries.
+var largePlanItems = limit.Of(32<<10, 32)
+
+// share is what one answer has taken of its node. A small fetch takes nothing. None of it is held while
+// the client is waited for: release comes first.
+type share struct {
+	planners *admit.Share
+	caller   admit.Caller
+	long     func(context.Context) error
+
+	steps  int
+	isLong bool
+	// refused is why long failed, after which nothing may go on.
+	refused error
+	items   int
+	// leavePlanners is set while the answer is one of them.
+	leavePlanners func()
+}
+
+// work draws some steps from the request's budget.
+func (s *share) work(ctx context.Context, steps int) error {
+	if s.steps += steps; s.steps >= longSteps {
+		if err := s.beLong(ctx); err != nil {
+			return err
+		}
+	}
+	return budget.Work(ctx, steps*budget.StepBytes)
+}
+
+// beLong makes way for short requests.
+func (s *share) beLong(ctx context.Context) error {
+	if !s.isLong && s.long != nil {
+		s.isLong, s.refused = true, s.long(ctx)
+	}
+	return s.refused
+}
+
+// spend is one step that adds an item to a plan, and may wait for other plans to be finished.
+func (s *share) spend(ctx context.Context) error {
+	if err := s.work(ctx, 1); err != nil {
+		return err
+	}
+	if s.items++; s.items < largePlanItems {
+		return nil
+	}
+	return s.beLarge(ctx)
+}
+
+// aboutToWait reports whether spend would wait for other plans.
+func (s *share) aboutToWait() bool { return s.items+1 >= largePlanItems && s.leavePlanners == nil }
+
+// beLarge waits until the answer is one of the few that may take much memory.
+func (s *share) beLarge(ctx context.Context) error {
+	if err := s.beLong(ctx); err != nil || s.leavePlanners != nil {
+		return err
+	}
+	err := admit.ErrOverloaded
+	for errors.Is(err, admit.ErrOverloaded) { // The first checkout of a huge tree takes minutes.
+		s.leavePlanners, err = s.planners.Enter(ctx, s.caller)
+	}
+	return err
+}
+
+// release lets the next large plan be made.
+func (s *share) release() {
+	if s.leavePlanners != nil {
+		s.leavePlanners()
+	}
+	s.items, s.leavePlanners = 0, nil
+}

@@ -1,0 +1,150 @@
+package fetch_test
+
+import (
+	"bytes"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/fetch"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+)
+
+// listByName does what a listing by name does at a branch's home, and returns the bundle, if there is one.
+func (w *world) listByName(ref string) *fetch.Bundle {
+	tip := must(w.fetcher.ReadNamed(w.t.Context(), w.Repo, []string{ref}))[0]
+	w.fetcher.NoteListed(w.Repo, tip)
+	return w.fetcher.LastPush(w.t.Context(), w.Repo, tip)
+}
+
+// askBundle returns the pack that a bundle answers with, or nil.
+func (w *world) askBundle(args protocol.FetchRequest) []byte {
+	var out bytes.Buffer
+	if !w.fetcher.ServeBundle(w.t.Context(), &out, w.request(&args)) {
+		return nil
+	}
+	return must(readReply(&out)).pack
+}
+
+func TestABundleCompletesAnyCloneThatItIsSentTo(t *testing.T) {
+	sent := 0
+	for seed := range uint64(6) {
+		synctest.Test(t, func(t *testing.T) { // No bundle is too late.
+			w := newWorld(t, seed)
+			w.SetGrace(time.Hour)
+			c := w.newClone()
+			for range 60 {
+				w.step()
+				for _, ref := range w.refs("refs/heads/") {
+					tip := w.tips[ref]
+					if c.owns[tip] || w.rand.IntN(4) == 0 {
+						continue
+					}
+					w.listByName(ref)
+					var haves []object.ID
+					for id := range c.owns {
+						if w.author.Object(id).Type == object.TypeCommit {
+							haves = append(haves, id)
+						}
+					}
+					pack := w.askBundle(protocol.FetchRequest{Wants: []object.ID{tip}, Haves: haves, ThinPack: true})
+					if pack == nil {
+						c.fetchRefs(ref)
+						continue
+					}
+					sent++
+					if missing := c.missing(append(c.receive(pack, true), tip)); len(missing) > 0 {
+						t.Fatalf("after the bundle of %s the client lacks %s", ref, missing[0])
+					}
+					c.tips = append(c.tips, tip)
+				}
+			}
+		})
+	}
+	if sent < 10 {
+		t.Errorf("only %d bundles were sent", sent)
+	}
+}
+
+func TestABundleGoesOnlyToAClientThatHasAllButThatPush(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const topic = "refs/heads/topic"
+		w := newWorld(t, 1)
+		w.SetGrace(time.Hour)
+		w.Repo.LogRetention = time.Hour
+		base := w.edit(trunk, "a", 0)
+		old := w.commit(topic, pushtest.Files{"b": "1"}, base)
+		middle := w.author.Commit(pushtest.Files{"b": "2"}, old)
+		tip := w.push(topic, w.author.Commit(pushtest.Files{"b": "3"}, middle), old)
+		w.listByName(topic)
+		ask := func(edit func(*protocol.FetchRequest)) bool {
+			args := protocol.FetchRequest{Wants: []object.ID{tip}, Haves: []object.ID{old, base}, ThinPack: true, IncludeTag: true}
+			edit(&args)
+			return w.askBundle(args) != nil
+		}
+		if !ask(func(*protocol.FetchRequest) {}) {
+			t.Fatal("a push of two commits is not bundled")
+		}
+		for client, edit := range map[string]func(*protocol.FetchRequest){
+			"that is further behind": func(r *protocol.FetchRequest) { r.Haves = r.Haves[1:] },
+			"that has part of it":    func(r *protocol.FetchRequest) { r.Haves = append(r.Haves, middle) },
+			"that is shallow":        func(r *protocol.FetchRequest) { r.Shallows = r.Haves[:1] },
+			"that deepens":           func(r *protocol.FetchRequest) { r.Depth = 1 },
+			"that is partial":        func(r *protocol.FetchRequest) { r.Filter = "blob:none" },
+			"that takes no thin one": func(r *protocol.FetchRequest) { r.ThinPack = false },
+			"that only negotiates":   func(r *protocol.FetchRequest) { r.WaitForDone = true },
+			"that was shown an older tip": func(r *protocol.FetchRequest) {
+				r.Wants = []object.ID{middle}
+				w.fetcher.NoteListed(w.Repo, refdb.Tip{Ref: topic, ID: middle})
+			},
+			"that is owed a tag": func(*protocol.FetchRequest) { w.push("refs/tags/v1", w.author.Tag("v1", middle), middle) },
+		} {
+			if ask(edit) {
+				t.Errorf("it was sent to a client %s", client)
+			}
+			if _, tagged := w.tips["refs/tags/v1"]; tagged {
+				w.push("refs/tags/v1", object.ID{})
+			}
+		}
+	})
+}
+
+func TestWhatWasListedSparesAReadButDoesNotOutliveItsGrace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const topic, grace = "refs/heads/topic", time.Second
+		w := newWorld(t, 1)
+		w.SetGrace(grace)
+		base := w.edit(trunk, "a", 0)
+		tip := w.commit(topic, pushtest.Files{"secret": "1"}, base)
+		w.listByName(topic)
+		w.push(topic, object.ID{})
+		args := protocol.FetchRequest{Wants: []object.ID{tip}, Haves: []object.ID{base}, ThinPack: true, Done: true}
+		reads := w.Refs.Counts().Reads
+		if _, err := w.ask(&args); err != nil || w.askBundle(args) == nil || w.Refs.Counts().Reads > reads {
+			t.Errorf("just after the listing: %v, with %d reads", err, w.Refs.Counts().Reads-reads)
+		}
+		time.Sleep(grace)
+		w.reclaim(topic)
+		if _, err := w.ask(&args); err == nil || w.askBundle(args) != nil {
+			t.Errorf("dropped history is still given out: %v", err)
+		}
+	})
+}
+
+func TestAListedRecordWhosePacksAreGoneIsReadAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const topic = "refs/heads/topic"
+		w := newWorld(t, 1)
+		w.SetGrace(time.Hour)
+		w.commit(topic, pushtest.Files{"b": "1"}, w.edit(trunk, "a", 0))
+		w.edit(topic, "b", 2)
+		w.listByName(topic)
+		for _, replaced := range w.compact(topic) {
+			w.Packs.Delete(t.Context(), replaced.Location)
+		}
+		w.newClone().fetchRefs(topic)
+	})
+}

@@ -1,0 +1,300 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/pack"
+	"coppice.dev/coppice/internal/support/limit"
+)
+
+const (
+	// lookupCost is roughly how many ids can be remembered in the time of one lookup in an index.
+	lookupCost = 4
+	// roughEntryBytes is what a typical entry takes of a pack.
+	roughEntryBytes = 400
+)
+
+var (
+	// Past maxIDs remembered ids the fetch is refused (I7).
+	maxIDs int64 = 8 << 20
+	// smallSpanEntries is the size up to which a span's ids are always remembered.
+	smallSpanEntries = limit.Of[int64](4096, 8)
+	// Past roomyIDs only small spans are remembered.
+	roomyIDs = limit.Of[int64](1<<20, 64)
+	// Every later entry is looked up in each line that is not remembered, so past this many the ids get
+	// up to half of maxIDs. If the short lines then do not fit, the plan is made again without that.
+	fewIndexedLines = limit.Of(16, 3)
+)
+
+var errTooLarge = refuse("this fetch is too large to plan at once; ask for fewer refs or a smaller depth at a time")
+
+// copier plans a pack from spans of lines. A line holds each object once and its deltas point
+// backward, so one line can be sent as it lies. The work is in what lines repeat of each other: Git
+// rejects a pack that holds an object twice, or holds it after a delta that took the client's own copy
+// as its base (I6). The ids that must not come again are remembered if they are few, and are otherwise
+// looked up where they are stored, so that a clone needs no set of all its objects.
+type copier struct {
+	*plan
+	share  *share
+	gap    *gap
+	filter filter
+	// rootsOnly are the private lines whose trees the client can ask for later.
+	rootsOnly map[line.ID]bool
+	// wanted are spared by the filter, for a ref may point straight at a tree or blob.
+	wanted set
+	// thin says that deltas may lean on what is covered. whole says that nothing is.
+	thin, whole bool
+
+	remembered set
+	// extraRoom is how many ids may be remembered of long spans, once many lines are indexed.
+	extraRoom int64
+	indexed   objectdb.Scope
+	isIndexed map[line.ID]bool
+}
+
+// stretch is the part of a span that one pack holds.
+type stretch struct {
+	pack *pack.Reader
+	pack.Extent
+}
+
+func (s *session) planCopy(ctx context.Context) (*plan, error) {
+	if s.boundary != nil {
+		clear(s.gap.covered) // a shallow client's haves prove nothing about prefixes
+		for _, root := range s.boundary.lifted {
+			if err := s.gap.need(ctx, root.Line, root.Needs); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if err := s.includeTagsOfGap(ctx); err != nil {
+		return nil, err
+	}
+	p, err := s.copyGap(ctx, maxIDs/2)
+	if errors.Is(err, errTooLarge) {
+		return s.copyGap(ctx, 0)
+	}
+	return p, err
+}
+
+func (s *session) copyGap(ctx context.Context, extraRoom int64) (*plan, error) {
+	c := copier{plan: s.newPlan("copy"), share: s.share, gap: &s.gap, filter: s.filter, remembered: set{}, extraRoom: extraRoom}
+	c.thin, c.whole = s.thin, len(s.gap.covered) == 0
+	if c.whole {
+		c.numbers = nil // The pack will not be thin.
+	}
+	if s.filter != (filter{}) {
+		c.wanted = make(set, len(s.wants))
+		for _, w := range s.wants {
+			c.wanted.add(w.id)
+		}
+	}
+	spans := s.gap.spans()
+	if s.filter.trees {
+		var err error
+		if c.rootsOnly, err = s.indexTrees(ctx, spans); err != nil {
+			return nil, err
+		}
+	}
+	if _, err := c.addSpans(ctx, spans); err != nil {
+		return nil, err
+	}
+	return c.plan, c.addFilteredWants(ctx, s.wants)
+}
+
+// addFilteredWants adds the wanted trees and blobs that the spans left out. A partial clone may lack one
+// although its haves cover it.
+func (c *copier) addFilteredWants(ctx context.Context, wants []want) error {
+	for _, w := range wants {
+		if !w.content || c.remembered.has(w.id) {
+			continue
+		}
+		scope, err := w.scope(ctx)
+		if err != nil {
+			return err
+		}
+		e, err := scope.Entry(ctx, w.id)
+		if err != nil {
+			return err
+		}
+		if c.filter.excludes(e.Type, e.Size) {
+			c.encode(encoding{scope: scope, id: w.id})
+		}
+	}
+	return nil
+}
+
+func (c *copier) addSpans(ctx context.Context, spans objectdb.Scope) (*plan, error) {
+	var rest int64
+	for _, span := range spans {
+		rest += roughEntries(span)
+	}
+	return c.plan, eachSpan(ctx, spans, func(span objectdb.Span) error {
+		rest -= roughEntries(span)
+		return c.addSpan(ctx, span, rest)
+	})
+}
+
+// roughEntries is never zero.
+func roughEntries(span objectdb.Span) int64 { return 1 + roughBytes(span)/roughEntryBytes }
+
+// locate returns where a span is stored, and how many entries it has.
+func locate(ctx context.Context, span objectdb.Span) (stretches []stretch, count int64, err error) {
+	for i, end := packsOf(span); i < end; i++ {
+		p, err := span.Line.Pack(ctx, i)
+		if err != nil {
+			return nil, 0, err
+		}
+		x, err := p.Extent(ctx, span.After, span.Last)
+		if err != nil {
+			return nil, 0, err
+		}
+		stretches, count = append(stretches, stretch{p, x}), count+int64(x.Count())
+	}
+	return stretches, count, nil
+}
+
+// addSpan plans a span that about rest more entries will follow.
+func (c *copier) addSpan(ctx context.Context, span objectdb.Span, rest int64) error {
+	stretches, count, err := locate(ctx, span)
+	if err != nil {
+		return err
+	}
+	room := roomyIDs
+	if len(c.indexed) >= fewIndexedLines {
+		room = max(room, c.extraRoom)
+	}
+	remember := count <= smallSpanEntries || count <= lookupCost*rest && int64(len(c.remembered))+count <= room
+	// A blob that is wanted from so long a line is left to addFilteredWants.
+	noBlobs := c.filter == filter{blobs: true} && span.Line.Shared() && count > smallSpanEntries
+	asItLies := c.objects == 0 && c.numbers == nil && (c.filter == filter{} || noBlobs) &&
+		(c.whole || c.thin && len(span.Line.Bases) == 0)
+	if asItLies && rest == 0 {
+		remember = false
+	}
+	if !remember && c.thin && !c.whole {
+		for _, base := range span.Line.Bases {
+			c.index(base.ID) // its deltas may lean on any of them
+		}
+	}
+	onlyRoots, err := c.omitsAllButRoots(ctx, span, count)
+	if err != nil {
+		return err
+	}
+	for _, part := range stretches {
+		if noBlobs {
+			part.Blobs = pack.Run{}
+		}
+		if asItLies && !remember {
+			for _, run := range part.Runs() {
+				c.copyRun(part.pack, run)
+			}
+			continue
+		}
+		entries := part.pack.Entries(ctx, part.Extent)
+		if onlyRoots {
+			entries = part.pack.RootEntries(ctx, span.After, span.Last)
+		}
+		for e, err := range entries {
+			if err == nil {
+				err = c.share.spend(ctx)
+			}
+			if err == nil {
+				err = c.addEntry(ctx, objectdb.Entry{Entry: e, Line: span.Line, Pack: part.pack}, remember)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	if !remember && rest > 0 {
+		c.index(span.Line.ID)
+	}
+	if int64(len(c.remembered)) > maxIDs {
+		return errTooLarge
+	}
+	return nil
+}
+
+// omitsAllButRoots reports whether a treeless clone is sure to need nothing else of a long span.
+func (c *copier) omitsAllButRoots(ctx context.Context, span objectdb.Span, count int64) (bool, error) {
+	if !c.filter.trees || !span.Line.Shared() || count <= max(smallSpanEntries, lookupCost*int64(len(c.wanted))) {
+		return false, nil
+	}
+	for id := range c.wanted {
+		if e, found, err := (objectdb.Scope{span}).FindEntry(ctx, id); err != nil || found && c.filter.omits(e) {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// index has later entries looked up in all that deltas may lean on of a line.
+func (c *copier) index(id line.ID) {
+	span, needed := c.gap.prefix(id)
+	if !needed || c.isIndexed[id] {
+		return
+	}
+	if !c.thin {
+		span.After = c.gap.covered[id]
+	}
+	if c.isIndexed == nil {
+		c.isIndexed = map[line.ID]bool{}
+	}
+	c.indexed, c.isIndexed[id] = append(c.indexed, span), true
+}
+
+func (c *copier) addEntry(ctx context.Context, e objectdb.Entry, remember bool) error {
+	if len(c.numbers) > maxNumberedEntries {
+		return errManyOffsets
+	}
+	excluded := c.filter.excludes(e.Type, e.Size)
+	omitted := c.filter.omits(e) || excluded && c.rootsOnly[e.Line.ID]
+	if omitted && !c.wanted.has(e.ID) || c.remembered.has(e.ID) {
+		return nil
+	}
+	if !excluded { // else the indexed lines may hold it and not have sent it
+		if _, repeat, err := c.indexed.FindEntry(ctx, e.ID); repeat || err != nil {
+			return err
+		}
+	}
+	if remember || excluded {
+		c.remembered.add(e.ID)
+	}
+	base, usable, err := c.baseOf(ctx, e, remember)
+	if err != nil {
+		return err
+	}
+	if !usable {
+		c.encode(encoding{scope: objectdb.Scope{{Line: e.Line, After: e.Position - 1, Last: e.Position}}, id: e.ID})
+		return nil
+	}
+	if remember && !base.IsZero() {
+		c.remembered.add(base)
+	}
+	c.copyEntry(e, base)
+	return nil
+}
+
+// baseOf reports whether the client can use an entry as it is stored. It reads the id of the entry's
+// base only if that is in doubt, or must be remembered or numbered.
+func (c *copier) baseOf(ctx context.Context, e objectdb.Entry, remember bool) (object.ID, bool, error) {
+	// A delta has the type of its base, so only a limit on size can part an entry that passes from it.
+	filtered := c.filter.concerns(e.Type)
+	if e.Depth == 0 || !filtered && (c.whole || c.thin && !remember && c.numbers == nil) {
+		return object.ID{}, true, nil
+	}
+	id, err := e.Base(ctx)
+	if err != nil || !filtered && c.thin || c.remembered.has(id) {
+		return id, true, err
+	}
+	base, err := e.FindBase(ctx, id)
+	if err != nil {
+		return id, false, err
+	}
+	return id, !c.filter.excludes(base.Type, base.Size) && (c.thin || c.gap.holds(base.Line.ID, base.Position)), nil
+}

@@ -1,0 +1,135 @@
+package fetch
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/admit"
+	"coppice.dev/coppice/internal/support/wire"
+)
+
+const (
+	// DownloadPath starts the path of every link. No repository's name can.
+	DownloadPath = "/-/packs/"
+
+	// All links to a bulk that are made within one linkWindow are the same, so that a CDN can cache
+	// them, and they last until the end of the next.
+	linkWindow = time.Hour
+	linkFormat = 1
+
+	maxDownloads = 64
+	// downloadStall is how long a client may take to accept one write.
+	downloadStall = 30 * time.Second
+)
+
+var linkEncoding = base64.RawURLEncoding
+
+// signer makes and checks links. Git sends no credentials with one, so the link is the credential.
+type signer []byte
+
+func newSigner(secret string) signer {
+	if secret == "" {
+		return nil
+	}
+	return signer(secret).sign([]byte("coppice pack links"))
+}
+
+func (s signer) sign(payload []byte) []byte {
+	mac := hmac.New(sha256.New, s)
+	mac.Write(payload)
+	return mac.Sum(nil)
+}
+
+// link names the packs themselves, so it holds for a grace period after they are merged away.
+func (s signer) link(b bulk, now time.Time) string {
+	var w wire.Writer
+	w.Byte(linkFormat)
+	w.Int(now.Truncate(linkWindow).Add(2 * linkWindow).Unix())
+	w.Fixed(b.checksum[:])
+	w.Uint(uint64(b.packs[0].Name.Repo))
+	w.Uint(uint64(b.packs[0].Name.Slot))
+	w.Len(len(b.packs))
+	for _, at := range b.packs {
+		line.EncodeLocation(&w, at)
+	}
+	return DownloadPath + linkEncoding.EncodeToString(append(s.sign(w), w...)) + ".pack"
+}
+
+// check returns the bulk that a link names, and when the link expires.
+func (s signer) check(path string) (b bulk, expires time.Time, ok bool) {
+	signed, err := linkEncoding.DecodeString(strings.TrimSuffix(strings.TrimPrefix(path, DownloadPath), ".pack"))
+	if s == nil || err != nil || len(signed) < sha256.Size {
+		return bulk{}, time.Time{}, false
+	}
+	signature, payload := signed[:sha256.Size], signed[sha256.Size:]
+	in := wire.NewReader(payload)
+	if !hmac.Equal(signature, s.sign(payload)) || in.Byte() != linkFormat {
+		return bulk{}, time.Time{}, false
+	}
+	expires = time.Unix(in.Int(), 0)
+	in.Fixed(b.checksum[:])
+	repo, slot := cluster.RepoID(in.Uint()), cluster.Slot(in.Uint())
+	for range in.Len() {
+		b.packs = append(b.packs, line.DecodeLocation(in, repo, slot))
+	}
+	return b, expires, in.Done() == nil
+}
+
+// Download answers a GET or HEAD of a link that a fetch gave out, in whole or by ranges.
+func (f *Fetcher) Download(w http.ResponseWriter, r *http.Request) {
+	b, expires, ok := f.signer.check(r.URL.Path)
+	if !ok || clock.Now().After(expires) {
+		http.Error(w, "this link is wrong or has expired; fetch again", http.StatusForbidden)
+		return
+	}
+	// A link names no credential, so clients get their shares by address.
+	host, _, _ := net.SplitHostPort(r.RemoteAddr)
+	leave, err := f.downloads.Enter(r.Context(), struct{}{}, admit.Caller{Credential: host}, admit.New)
+	if err != nil {
+		w.Header().Set("Retry-After", "10")
+		http.Error(w, "this node is serving too many downloads; fetch again", http.StatusServiceUnavailable)
+		return
+	}
+	defer leave()
+	control := http.NewResponseController(w)
+	_ = control.SetWriteDeadline(time.Now().Add(downloadStall))
+	content, err := b.open(r.Context(), f.store.Packs)
+	if errors.Is(err, packstore.ErrGone) {
+		http.Error(w, "this pack has been replaced; fetch again", http.StatusGone)
+		return
+	} else if err != nil {
+		http.Error(w, "the pack cannot be read just now; fetch again", http.StatusServiceUnavailable)
+		return
+	}
+	header := w.Header()
+	header.Set("Content-Type", "application/x-git-packed-objects")
+	header.Set("ETag", `"`+b.hash()+`"`)
+	header.Set("Cache-Control", fmt.Sprintf("public, immutable, max-age=%d", expires.Sub(clock.Now())/time.Second))
+	downloadsServed.Inc()
+	http.ServeContent(w, r, "", time.Time{}, pacedContent{content, control})
+}
+
+// pacedContent renews the deadline of a response whenever more of it is read, so that a client
+// that has stalled gives up its place.
+type pacedContent struct {
+	io.ReadSeeker
+	control *http.ResponseController
+}
+
+func (c pacedContent) Read(p []byte) (int, error) {
+	n, err := c.ReadSeeker.Read(p)
+	_ = c.control.SetWriteDeadline(time.Now().Add(downloadStall)) // it fails only if the write will
+	return n, err
+}

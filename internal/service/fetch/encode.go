@@ -1,0 +1,178 @@
+package fetch
+
+import (
+	"context"
+	"io"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/repo/checkout"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/internal/support/limit"
+)
+
+// turnPatience is how long a fetch waits for another to encode an entry. That one may be waiting for its own turn on a core.
+const turnPatience = 20 * time.Millisecond
+
+// smallObjectBytes is the size of the largest object that a fetch has in memory while it waits for its client.
+var smallObjectBytes = limit.Of[int64](1<<20, 1<<10)
+
+// maxCachedEntryBytes is the size past which an entry that is stored whole is copied from its pack
+// each time, since the lookup is then the least of the cost.
+var maxCachedEntryBytes = limit.Of[int64](256<<10, 256)
+
+// encoding is an object whose stored entry is of no use to the client, or has not been looked up.
+type encoding struct {
+	// scope holds both objects. The client will have base, unless it is zero.
+	scope    objectdb.Scope
+	id, base object.ID
+}
+
+func (e *encoding) key() checkout.Key {
+	return checkout.Key{Repo: e.scope[0].Line.Repo().ID, ID: e.id, Base: e.base}
+}
+
+// isCopied reports whether the stored entry is the one to send, since it is whole and no delta will be tried.
+func (e *encoding) isCopied(stored objectdb.Entry) bool {
+	return stored.Depth == 0 && (e.base.IsZero() || stored.Size > objectdb.MaxCachedObjectBytes)
+}
+
+// encoder makes the entries that cannot be copied, and keeps them for the next client.
+type encoder struct {
+	cache      *checkout.Cache
+	scratchDir string
+	// turns make clients that ask for an entry at once wait for one of them to encode it.
+	turns [256]chan struct{}
+
+	// scouts bounds the goroutines that work ahead of fetches, and read through scoutStore.
+	scouts     *semaphore.Weighted
+	scoutStore *objectdb.Store
+}
+
+func newEncoder(store *objectdb.Store, scratchDir string) *encoder {
+	n := &encoder{
+		cache:      store.Checkouts,
+		scratchDir: scratchDir,
+		scouts:     semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0), minScouts))),
+		scoutStore: store.Aside(scoutCacheBytes),
+	}
+	for i := range n.turns {
+		n.turns[i] = make(chan struct{}, 1)
+	}
+	return n
+}
+
+var entryBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func (s *sender) writeEncoded(ctx context.Context, e *encoding) error {
+	buffer := entryBuffers.Get().(*[]byte)
+	entry, stored, err := s.scouts.entry(ctx, e, *buffer)
+	switch {
+	case err != nil:
+		return err
+	case entry == nil && e.isCopied(stored):
+		return stored.Copy(ctx, s.out)
+	case entry == nil:
+		return s.writeLarge(ctx, e, stored)
+	}
+	if _, err = s.out.Write(entry); int64(cap(entry)) <= maxCachedEntryBytes {
+		*buffer = entry
+		entryBuffers.Put(buffer)
+	}
+	return err
+}
+
+// writeLarge sends an entry from a file, so that a client that stalls keeps no memory from others.
+func (s *sender) writeLarge(ctx context.Context, e *encoding, stored objectdb.Entry) error {
+	if err := budget.KeepOnDisk(ctx, max(0, stored.Size-s.fileBytes)); err != nil {
+		return err
+	}
+	s.fileBytes = max(s.fileBytes, stored.Size)
+	file, err := namelessFile(s.scouts.scratchDir)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := s.scouts.encodeInto(ctx, file, e, stored); err != nil {
+		return err
+	}
+	_, err = io.Copy(s.out, file)
+	return err
+}
+
+func (n *encoder) encodeInto(ctx context.Context, file io.WriterAt, e *encoding, stored objectdb.Entry) error {
+	if err := budget.Hold(ctx, stored.Size); err != nil {
+		return err
+	}
+	defer budget.Release(ctx, stored.Size)
+	entry, err := n.cachedOrEncoded(ctx, e, stored, nil)
+	if err == nil {
+		err = budget.Work(ctx, len(entry))
+	}
+	if err == nil {
+		_, err = file.WriteAt(entry, 0)
+	}
+	return err
+}
+
+// entry returns the bytes of a small entry, in buffer if they fit; or else nil, and where a large one is stored.
+func (n *encoder) entry(ctx context.Context, e *encoding, buffer []byte) ([]byte, objectdb.Entry, error) {
+	if entry, cached := n.cache.GetUpTo(e.key(), buffer, smallObjectBytes); cached {
+		return entry, objectdb.Entry{}, nil
+	}
+	stored, err := e.scope.Entry(ctx, e.id)
+	if err != nil || e.isCopied(stored) && stored.End-stored.Offset > maxCachedEntryBytes ||
+		!e.isCopied(stored) && stored.Size > smallObjectBytes {
+		return nil, stored, err
+	}
+	select {
+	case n.turns[e.id[0]] <- struct{}{}:
+		defer func() { <-n.turns[e.id[0]] }()
+	case <-time.After(turnPatience):
+	}
+	entry, err := n.cachedOrEncoded(ctx, e, stored, buffer)
+	return entry, stored, err
+}
+
+func (n *encoder) cachedOrEncoded(ctx context.Context, e *encoding, stored objectdb.Entry, buffer []byte) ([]byte, error) {
+	if entry, cached := n.cache.Get(e.key(), buffer); cached {
+		return entry, nil
+	}
+	entry, err := e.encode(ctx, stored, buffer[:0])
+	if err == nil {
+		n.cache.Put(e.key(), entry)
+	}
+	return entry, err
+}
+
+func (e *encoding) encode(ctx context.Context, stored objectdb.Entry, dst []byte) ([]byte, error) {
+	if !e.isCopied(stored) {
+		objectsEncoded.Inc()
+	}
+	if !e.base.IsZero() && stored.Size <= objectdb.MaxCachedObjectBytes {
+		base, err := e.scope.Entry(ctx, e.base)
+		if err != nil {
+			return nil, err
+		}
+		if base.Size <= objectdb.MaxCachedObjectBytes {
+			old, err := base.Object(ctx)
+			if err != nil {
+				return nil, err
+			}
+			o, err := stored.Object(ctx)
+			if err != nil {
+				return nil, err
+			}
+			if delta := packfile.Diff(old.Data, o.Data); delta != nil {
+				return packfile.AppendDelta(dst, e.base, delta), nil
+			}
+		}
+	}
+	return stored.AppendWhole(ctx, dst)
+}

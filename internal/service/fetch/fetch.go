@@ -1,0 +1,237 @@
+// Package fetch answers Git's requests for objects from the entries that pushes stored. Every pack
+// that it sends is closed, holds each object once, and puts bases before their deltas (I6).
+//
+// A fetch finds the lines that hold its wants (search.go), learns what the client has (haves.go), and makes a
+// plan in one of two ways. As a rule it copies the spans of lines that lie between the two, and
+// inflates nothing (copy.go). A shallow client owns no prefix of any line, so its objects are picked by
+// a walk (shallow.go, walk.go, pick.go), which reads no tree of most commits (position.go) and
+// remembers few (forget.go). Neither way
+// searches for deltas. A partial clone has some deltas' headers rewritten (offsets.go). A client that asks
+// may download the old part of a clone from a link instead (uris.go).
+package fetch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"strings"
+
+	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/singleflight"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/support/admit"
+)
+
+// CapabilityV2 is the line with which version 2 offers the fetch command. It leaves out ref-in-want:
+// git clone would ask for refs by name and then use the ids that it was listed, whatever it was sent.
+const CapabilityV2 = "fetch=shallow wait-for-done filter packfile-uris"
+
+// CapabilitiesV0 are what version 0 offers for a fetch.
+var CapabilitiesV0 = protocol.Capabilities{
+	"multi_ack", "multi_ack_detailed", "no-done", "thin-pack", "side-band", "side-band-64k", "ofs-delta",
+	"shallow", "deepen-since", "deepen-not", "deepen-relative", "no-progress", "include-tag", "filter",
+	"allow-tip-sha1-in-want", "allow-reachable-sha1-in-want",
+}
+
+// Config is a Fetcher's settings. The zero Config works.
+type Config struct {
+	// Secret, which every gateway shares, signs the links of packfile-uris. Without it none is made.
+	Secret string
+	// PackOrigin is the scheme and host of those links, such as a CDN's. It defaults to each Request's.
+	PackOrigin string
+	// Mirror, if set, is asked first for a link of its own.
+	Mirror Mirror
+	// ScratchDir takes large plans and entries while they are sent. It defaults to the system's.
+	ScratchDir string
+	// Closing, once it is closed, ends the sweeps of whole repositories, which may outlast any shutdown.
+	Closing <-chan struct{}
+}
+
+// Mirror serves copies of downloads in place of the gateways. *s3.Downloads is one.
+type Mirror interface {
+	// Link returns "" until it has copied the content, which it may start to do from open.
+	Link(ctx context.Context, repo cluster.RepoID, hash []byte, open func(context.Context) (io.Reader, error)) string
+}
+
+// Fetcher serves fetches of every repository. It is safe for concurrent use.
+type Fetcher struct {
+	store      *objectdb.Store
+	encoder    *encoder
+	scratchDir string
+	closing    <-chan struct{}
+
+	planners *admit.Share
+	sweeps   *admit.Lanes[struct{}]
+	shared   sharedSweeps
+	named    recent[tipKey, string]
+	records  recent[tipKey, *refdb.Record]
+	bundles  recent[refKey, *Bundle]
+	cursors  recent[cursorKey, cursor]
+
+	signer     signer
+	packOrigin string
+	mirror     Mirror
+	checksums  *otter.Cache[string, checksum]
+	summing    singleflight.Group
+	downloads  *admit.Lanes[struct{}]
+}
+
+// New returns a Fetcher that reads from store, which must have Checkouts.
+func New(store *objectdb.Store, config Config) *Fetcher {
+	return &Fetcher{
+		store: store, encoder: newEncoder(store, config.ScratchDir), scratchDir: config.ScratchDir,
+		closing:  config.Closing,
+		planners: admit.NewShare("large_plan", maxLargePlanners, maxLargePlanners-1, maxWaiting),
+		sweeps:   admit.NewLanes[struct{}]("search", maxSweeps, maxWaiting),
+		shared:   sharedSweeps{running: make(chan struct{}, 1), next: map[cluster.RepoID]*sharedSweep{}},
+		named:    recent[tipKey, string]{life: namedLife, size: maxNamed},
+		records:  recent[tipKey, *refdb.Record]{life: listedLife, size: maxListedRecords},
+		bundles:  recent[refKey, *Bundle]{life: listedLife, size: maxBundledBytes, weigh: (*Bundle).Bytes},
+		cursors:  recent[cursorKey, cursor]{life: cursorLife, size: maxCursors},
+		signer:   newSigner(config.Secret), packOrigin: strings.TrimSuffix(config.PackOrigin, "/"), mirror: config.Mirror,
+		checksums: otter.Must(&otter.Options[string, checksum]{MaximumSize: maxChecksums}),
+		downloads: admit.NewLanes[struct{}]("pack_url", maxDownloads, 0),
+	}
+}
+
+// Request is one fetch, and what the gateway knows of its caller.
+type Request struct {
+	// ID, if set, is quoted in an error, so that an operator can find it in the log.
+	ID   string
+	Repo *cluster.Repo
+	Args *protocol.FetchRequest
+	// Caller takes turns with others at what a node does little of at once.
+	Caller admit.Caller
+	// Notice is shown in the user's terminal before the pack.
+	Notice string
+	// Listed yields every ref that the caller's URL lists. It is asked when many ids are wanted, or when
+	// cheaper ways to find one have failed.
+	Listed func(context.Context) iter.Seq2[refdb.Tip, error]
+	// Tags returns the annotated tags that the caller would be shown, ordered by refdb.ByPeeled. Unless
+	// current, they may be stale.
+	Tags func(ctx context.Context, current bool) ([]refdb.Tip, error)
+	// Long is called when the answer turns out to take a while, and before it waits for other fetches.
+	Long func(context.Context) error
+	// Flush sends what the writer holds back, for a client that must see it before the answer is complete.
+	Flush func() error
+	// Origin is the scheme and host by which the caller reached the cluster, if it came over HTTP.
+	Origin string
+}
+
+// Served is what came of a Request.
+type Served struct {
+	// Sent says that a whole pack went out. The other fields are set only then.
+	Sent bool
+	// Trunk is the newest wanted commit on trunk's line, which is TrunkLine. It is zero if none was.
+	Trunk     object.ID
+	TrunkLine line.ID
+	// Fresh says that the client had no history, or asked for a new shallow boundary.
+	Fresh bool
+}
+
+// Refusal is a request that cannot be served as it stands. Its text is meant for the user.
+type Refusal struct{ Message string }
+
+func (r *Refusal) Error() string { return r.Message }
+
+func refuse(format string, args ...any) error {
+	return &Refusal{Message: fmt.Sprintf(format, args...)}
+}
+
+// session is what has been worked out about a Request from one reading of the records.
+type session struct {
+	Request
+	fetcher *Fetcher
+	reader  *objectdb.Reader
+	share   *share
+	filter  filter
+	// thin says that deltas may lean on what the client has.
+	thin bool
+
+	wants []want
+	gap   gap
+	// haves are the commits that the client offered and that were found.
+	haves []objectdb.Root
+	// boundary is set if the client is shallow, or asks to be.
+	boundary *boundary
+
+	// privateRoots is filled in at its first use.
+	privateRoots map[object.ID][]objectdb.Span
+	// unindexed are entries on their way to the index.
+	unindexed []index.Hint
+}
+
+// open resolves a request's wants and its shallow boundary.
+func (f *Fetcher) open(ctx context.Context, request Request, reader *objectdb.Reader, share *share) (*session, error) {
+	defer share.release()
+	s := &session{Request: request, fetcher: f, reader: reader, share: share, gap: newGap()}
+	s.thin = s.Args.ThinPack && (s.Args.Filter == "" || s.Args.OfsDelta) // see offsets.go
+	var err error
+	if s.filter, err = parseFilter(s.Args.Filter); err != nil {
+		return nil, err
+	}
+	if len(s.Args.Wants)+len(s.Args.Shallows) >= largePlanItems {
+		if err := share.beLarge(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.resolveWants(ctx); err != nil {
+		return nil, err
+	}
+	if len(s.wants) > 0 && (s.Args.Deepens() || len(s.Args.Shallows) > 0) {
+		s.boundary, err = s.findBoundary(ctx)
+	}
+	return s, err
+}
+
+// plan decides what the pack will hold. Unless it fails, the caller must close the plan.
+func (s *session) plan(ctx context.Context) (p *plan, err error) {
+	defer s.share.release()
+	p, err = s.choosePieces(ctx)
+	if errors.Is(err, errManyOffsets) {
+		s.thin = false
+		p, err = s.choosePieces(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	err = s.flushIndex(ctx)
+	if err == nil {
+		err = p.dropNumbers(ctx)
+	}
+	if err == nil {
+		err = p.spillIfLarge(ctx, s.fetcher.scratchDir)
+	}
+	if err != nil {
+		p.close()
+		return nil, err
+	}
+	return p, nil
+}
+
+func (s *session) choosePieces(ctx context.Context) (*plan, error) {
+	if s.needsWalk() {
+		return s.planWalk(ctx)
+	}
+	return s.planCopy(ctx)
+}
+
+func (s *session) served() Served {
+	served := Served{Sent: true, Fresh: len(s.haves) == 0 || s.Args.Deepens()}
+	var newest line.Position
+	for _, w := range s.wants {
+		if at := w.needs.At(w.line.ID); w.line.Ref == s.Repo.Trunk && !w.content && at >= newest {
+			served.Trunk, served.TrunkLine, newest = w.id, w.line.ID, at
+		}
+	}
+	return served
+}

@@ -1,0 +1,393 @@
+package fetch_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/checkout"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/fetch"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/packstore"
+)
+
+const topic = "refs/heads/topic"
+
+// longTrunk pushes many commits at once, each of which edits one of ten files.
+func (w *world) longTrunk(commits int) (ids []object.ID) {
+	ids = append(ids, w.edit(trunk, "README", 0))
+	for i := range commits {
+		change := pushtest.Files{fmt.Sprint("src/", i%10): pushtest.Text(i)}
+		ids = append(ids, w.author.Commit(change, ids[i]))
+	}
+	w.push(trunk, ids[commits], ids[0])
+	return ids
+}
+
+// reconnect goes to a gateway with nothing cached, which has other stores if they are given.
+func (w *world) reconnect(packs packstore.Store, hints index.Store) *objectdb.Store {
+	store := objectdb.NewStore(refdb.New(w.Refs, hints, w), packs, hints, 64<<20)
+	store.Checkouts = checkout.Open(w.t.TempDir(), checkout.DefaultBytes)
+	w.fetcher = fetch.New(store, fetch.Config{Secret: "a secret"})
+	return store
+}
+
+func noise(bytes int) string {
+	data := make([]byte, bytes)
+	_, _ = rand.NewChaCha8([32]byte{byte(bytes)}).Read(data)
+	return string(data)
+}
+
+func TestSmallFetchReadsOneRecordAndFewBlocks(t *testing.T) {
+	w := newWorld(t, 0)
+	commits := w.longTrunk(3000)
+	w.commit(topic, pushtest.Files{"mine": "1"}, commits[2000])
+	c := w.newClone()
+	c.fetchRefs(topic)
+	c.tips = append(c.tips, commits[1985:2000]...)
+	w.edit(topic, "mine", 2)
+
+	refs, packs, hints := w.Refs.Counts(), w.Packs.Counts(), w.Hints.Counts()
+	if sent := c.fetchRefs(topic); len(sent) != 3 {
+		t.Errorf("sent %d objects, want a commit, a tree and a blob", len(sent))
+	}
+	// The second record is trunk's, if its copy has just grown old.
+	reads := w.Refs.Counts().Reads - refs.Reads
+	if reads > 2 || w.Hints.Counts() != hints || w.Refs.Counts().Lists != refs.Lists {
+		t.Errorf("it took %d reads of records, or a hint, or a listing", reads)
+	}
+	if blocks := w.Packs.Counts().Blocks - packs.Blocks; blocks > 12 {
+		t.Errorf("it read %d blocks", blocks)
+	}
+}
+
+func TestCloneOfOneLineReadsNoEntryRows(t *testing.T) {
+	w := newWorld(t, 0)
+	w.longTrunk(3000)
+	before := w.Packs.Counts().Blocks
+	r := must(w.ask(&protocol.FetchRequest{Wants: w.listed(trunk), Done: true}))
+	if blocks, data := w.Packs.Counts().Blocks-before, len(r.pack)/packstore.BlockBytes; blocks > data+5 {
+		t.Errorf("read %d blocks to send %d", blocks, data)
+	}
+}
+
+func TestCloneWithoutBlobsReadsNoneOfThem(t *testing.T) {
+	w := newWorld(t, 0)
+	tip := w.edit(trunk, "README", 0)
+	for i := range 1500 {
+		if tip = w.author.Commit(pushtest.Files{"file": fmt.Sprint(i, noise(8192+i))}, tip); i%500 == 499 {
+			w.push(trunk, tip, w.tips[trunk], w.tips[trunk])
+		}
+	}
+	w.compact(trunk)
+	w.reconnect(w.Packs, w.Hints)
+	before := w.Packs.Counts().Blocks
+	r := must(w.ask(&protocol.FetchRequest{Wants: w.listed(trunk), Filter: "blob:none", Done: true}))
+	if blocks, data := w.Packs.Counts().Blocks-before, len(r.pack)/packstore.BlockBytes; blocks > data+5 {
+		t.Errorf("read %d blocks to send %d", blocks, data)
+	}
+	c := w.newClone()
+	c.filter = "blob:none"
+	if sent := c.fetchRefs(trunk); len(sent) != 2*1501 {
+		t.Errorf("sent %d objects, want a commit and a tree for each position", len(sent))
+	}
+}
+
+// A blob of a private line cannot be found later by its id, however long the line is.
+func TestCloneWithoutBlobsGetsThoseOfAPrivateLine(t *testing.T) {
+	const files, topic = 5000, "refs/heads/topic"
+	w, many := newWorld(t, 0), pushtest.Files{}
+	for i := range files {
+		many[fmt.Sprint(i%50, "/", i)] = fmt.Sprint(i)
+	}
+	w.commit(topic, many, w.edit(trunk, "README", 0))
+	c := w.newClone()
+	c.filter = "blob:none"
+	if sent := c.fetchRefs(topic); len(sent) < files {
+		t.Errorf("sent %d objects of a line with %d blobs", len(sent), files)
+	}
+}
+
+func TestMirrorOfManyBranchesCostsTheSameForEach(t *testing.T) {
+	perBranch := func(branches int) float64 {
+		w := newWorld(t, 0)
+		base := w.edit(trunk, "README", 0)
+		for i := range branches {
+			w.commit(fmt.Sprint("refs/heads/b", i), pushtest.Files{"file": fmt.Sprint(i)}, base)
+		}
+		c := w.newClone()
+		c.fetchRefs(w.refs("refs/")...)
+		for i := range branches {
+			w.edit(fmt.Sprint("refs/heads/b", i), "file", i)
+		}
+		before := w.Packs.Counts().Reads
+		if sent := c.fetchRefs(w.refs("refs/")...); len(sent) != 3*branches {
+			t.Errorf("sent %d objects for %d new commits", len(sent), branches)
+		}
+		return float64(w.Packs.Counts().Reads-before) / float64(branches)
+	}
+	if few, many := perBranch(40), perBranch(400); many > few*1.1 {
+		t.Errorf("reads for each branch rose from %.1f to %.1f", few, many)
+	}
+}
+
+func TestTipOfAnotherBranchVouchesForTrunk(t *testing.T) {
+	w := newWorld(t, 0)
+	w.commit(trunk, pushtest.Files{"large": noise(2 << 20)})
+	w.commit(topic, pushtest.Files{"mine": "1"}, w.tips[trunk])
+	for _, hints := range []index.Store{w.Hints, index.NewMemory()} {
+		w.reconnect(w.Packs, hints)
+		c := w.newClone()
+		c.fetchRefs(topic)
+		w.edit(trunk, "README", len(c.owns))
+		want := len(c.missing([]object.ID{w.tips[trunk]}))
+		if sent := c.fetchRefs(trunk); len(sent) != want {
+			t.Errorf("sent %d objects, want %d", len(sent), want)
+		}
+	}
+}
+
+func TestCommitsAreFoundByIDWithEveryHintLost(t *testing.T) {
+	w := newWorld(t, 0)
+	base := w.edit(trunk, "README", 0)
+	forcedAway := w.commit(topic, pushtest.Files{"mine": "0"}, base)
+	inner := w.commit(topic, pushtest.Files{"mine": "1"}, base)
+	tip := w.edit(topic, "mine", 2)
+	w.reconnect(w.Packs, index.NewMemory())
+	for _, id := range []object.ID{base, tip, inner, forcedAway} {
+		w.newClone().fetch(protocol.FetchRequest{Wants: []object.ID{id}})
+	}
+}
+
+func TestUnfinishedPushIsNeverServed(t *testing.T) {
+	w := newWorld(t, 0)
+	base := w.edit(trunk, "README", 0)
+	w.push("refs/heads/x/y", base, base)
+	// The clash of names is found after the pack and its hints have been written.
+	lost := w.author.Commit(pushtest.Files{"secret": "1"}, base)
+	if err := w.Try("refs/heads/x", lost, w.author.Pack(lost, base)); err == nil {
+		t.Fatal("the push went through")
+	}
+	for _, id := range w.author.Reachable(lost) {
+		_, err := w.ask(&protocol.FetchRequest{Wants: []object.ID{id}, Done: true})
+		if served := slices.Contains(w.author.Reachable(base), id); served != (err == nil) {
+			t.Errorf("wanting %s %s: %v", w.author.Object(id).Type, id, err)
+		}
+	}
+}
+
+func TestTagsOfSentCommitsAreIncluded(t *testing.T) {
+	w := newWorld(t, 0)
+	commits := w.longTrunk(4)
+	old, fresh := w.author.Tag("old", commits[1]), w.author.Tag("fresh", commits[4])
+	w.push("refs/tags/old", old, commits[1])
+	w.push("refs/tags/fresh", fresh, commits[4])
+	for i := range 20 { // which is more tags than objects are sent
+		name := fmt.Sprint("older-", i)
+		w.push("refs/tags/"+name, w.author.Tag(name, commits[i%2]), commits[i%2])
+	}
+	for _, depth := range []int{0, 1} {
+		c := w.newClone()
+		c.fetch(protocol.FetchRequest{Wants: commits[2:3], Depth: depth})
+		sent := c.fetch(protocol.FetchRequest{Wants: w.listed(trunk), IncludeTag: true})
+		if !slices.Contains(sent, fresh) || slices.Contains(sent, old) {
+			t.Errorf("at depth %d, the wrong tags came", depth)
+		}
+	}
+}
+
+func TestPushNegotiationFindsCommitsOnAnyBranch(t *testing.T) {
+	w := newWorld(t, 0)
+	pushed := w.commit(topic, pushtest.Files{"mine": "1"}, w.edit(trunk, "README", 0))
+	local := w.author.Commit(pushtest.Files{"mine": "2"}, pushed)
+	r := must(w.ask(&protocol.FetchRequest{Haves: []object.ID{local, pushed}, WaitForDone: true}))
+	if got := r.sections["acknowledgments"]; !slices.Equal(got, []string{"ACK " + pushed.String()}) || r.pack != nil {
+		t.Errorf("the answer was %q", got)
+	}
+}
+
+func TestPushNegotiationPassesOverWhatOnlyAHoldKeeps(t *testing.T) {
+	w := newWorld(t, 0)
+	base := w.edit(trunk, "README", 0)
+	dropped := w.commit(topic, pushtest.Files{"mine": "1"}, base)
+	w.commit(topic, pushtest.Files{"mine": "2"}, base)
+	r := must(w.ask(&protocol.FetchRequest{Haves: []object.ID{dropped, base}, WaitForDone: true}))
+	if got := r.sections["acknowledgments"]; !slices.Equal(got, []string{"ACK " + base.String()}) {
+		t.Errorf("the answer was %q", got)
+	}
+}
+
+func TestNegotiationGoesOnUntilSomethingIsCommon(t *testing.T) {
+	w := newWorld(t, 0)
+	haves := []object.ID{w.commit(trunk, pushtest.Files{"large": noise(100 << 10)})}
+	w.edit(trunk, "README", 0)
+	for i := range 16 {
+		haves = append(haves, w.author.Commit(pushtest.Files{"local": "1"}, haves[i]))
+	}
+	if r := must(w.ask(&protocol.FetchRequest{Wants: w.listed(trunk), Haves: haves[1:]})); r.pack != nil {
+		t.Error("the whole history was sent after one round of unknown commits")
+	}
+	if r := must(w.ask(&protocol.FetchRequest{Wants: w.listed(trunk), Haves: haves})); r.pack == nil {
+		t.Error("another round was asked for")
+	}
+}
+
+func TestNextShallowCloneReadsOnlyWhatChanged(t *testing.T) {
+	w := newWorld(t, 0)
+	w.edit(trunk, "README", "first")
+	files := pushtest.Files{}
+	for version := range 3 {
+		for i := range 300 {
+			files[fmt.Sprint("src/", i)] = noise(2000+i) + fmt.Sprint(version)
+		}
+		w.commit(trunk, files, w.tips[trunk])
+	}
+	w.reconnect(w.Packs, w.Hints)
+	cloneReads := func() int {
+		before := w.Packs.Counts().Reads
+		w.newClone().fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: 1})
+		return w.Packs.Counts().Reads - before
+	}
+	first := cloneReads()
+	w.edit(trunk, "README", 0)
+	if next := cloneReads(); usualLimits && next > first/4 {
+		t.Errorf("the first clone made %d reads, and the next %d", first, next)
+	}
+}
+
+func TestBoundaryBehindItselfCanBeLifted(t *testing.T) {
+	w := newWorld(t, 0)
+	old := w.edit(trunk, "README", 0)
+	side := w.author.Commit(pushtest.Files{"side": "1"}, old)
+	w.push(trunk, w.author.Commit(nil, old, side), old)
+	c, since := w.newClone(), must(object.ParseCommit(w.author.Object(side).Data)).Time
+	c.fetch(protocol.FetchRequest{Wants: w.listed(trunk), DeepenSince: since})
+	if !c.shallow[side] || !c.shallow[w.tips[trunk]] {
+		t.Fatalf("the boundary is %v", c.shallow)
+	}
+	c.fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: protocol.InfiniteDepth})
+}
+
+func TestLargePlansMakeWayAndGiveBackTheirTurns(t *testing.T) {
+	w := newWorld(t, 0)
+	files := pushtest.Files{}
+	for i := range 33_000 {
+		files[fmt.Sprint(i%100, "/", i)] = fmt.Sprint(i)
+	}
+	w.commit(trunk, files)
+	// More requests than there are turns, whether they are served or their client leaves.
+	for i := range 8 {
+		ctx, leave := context.WithCancel(t.Context())
+		request, madeWay := w.request(&protocol.FetchRequest{Wants: w.listed(trunk), Filter: "blob:limit=9"}), 0
+		request.Long = func(context.Context) error {
+			if madeWay++; i%2 == 1 {
+				leave()
+			}
+			return nil
+		}
+		if served, _ := w.fetcher.ServeV2(ctx, io.Discard, request); madeWay != 1 || served.Sent != (i%2 == 0) {
+			t.Errorf("request %d made way %d times, and its result was %+v", i, madeWay, served)
+		}
+		leave()
+	}
+}
+
+func TestFetchPlansAgainWhenItsPacksAreGone(t *testing.T) {
+	w := newWorld(t, 0)
+	w.edit(trunk, "README", 0)
+	w.commit(topic, pushtest.Files{"mine": "1"}, w.edit(trunk, "README", 1))
+	w.newClone().fetchRefs(topic) // the gateway now has a copy of trunk's record
+	for _, k := range w.compact(trunk) {
+		if err := w.Packs.Delete(t.Context(), k.Location); err != nil {
+			t.Fatal(err)
+		}
+	}
+	w.newClone().fetchRefs(topic)
+}
+
+// vanishing loses one block of every pack.
+type vanishing struct {
+	packstore.Store
+	block int64
+}
+
+func (v vanishing) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	if first <= v.block && v.block < first+int64(count) {
+		return nil, packstore.ErrGone
+	}
+	return v.Store.ReadBlocks(ctx, at, first, count)
+}
+
+func TestFetchFailsLoudlyOnceItHasBegun(t *testing.T) {
+	w := newWorld(t, 0)
+	w.commit(trunk, pushtest.Files{"large": noise(3 << 20)})
+	w.reconnect(vanishing{w.Packs, 50}, w.Hints)
+	r, err := w.ask(&protocol.FetchRequest{Wants: w.listed(trunk), Done: true})
+	told, ok := errors.AsType[protocol.RemoteError](err)
+	if !ok || !strings.Contains(string(told), "tried again") || len(r.pack) == 0 {
+		t.Errorf("after %d bytes the client was told: %v", len(r.pack), err)
+	}
+}
+
+// slow takes a second over every read.
+type slow struct{ packstore.Store }
+
+func (s slow) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	time.Sleep(time.Second)
+	return s.Store.ReadBlocks(ctx, at, first, count)
+}
+
+func TestSlowMirrorIsKeptAliveAndReadsInParallel(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const branches = 400
+		w := newWorld(t, 0)
+		base := w.edit(trunk, "README", 0)
+		for i := range branches {
+			w.commit(fmt.Sprint("refs/heads/b", i), pushtest.Files{"file": fmt.Sprint(i)}, base)
+		}
+		w.reconnect(slow{w.Packs}, w.Hints)
+		var out bytes.Buffer
+		request := w.request(&protocol.FetchRequest{Wants: w.listed(w.refs("refs/")...), Done: true})
+		start, keepAlives := time.Now(), 0
+		request.Flush = func() error {
+			// Each is five bytes, and the least that http.lowSpeedLimit can ask for is one a second.
+			if keepAlives++; float64(5*keepAlives) <= time.Since(start).Seconds() {
+				t.Errorf("only %d keep-alives in %v", keepAlives, time.Since(start))
+			}
+			return nil
+		}
+		must(w.fetcher.ServeV2(t.Context(), &out, request))
+		if took := time.Since(start); keepAlives < 4 || usualLimits && took > branches/4*time.Second {
+			t.Errorf("it took %v, with %d keep-alives", took, keepAlives)
+		}
+		if sent := w.newClone().receive(must(readReply(&out)).pack, false); len(sent) != 3*(branches+1) {
+			t.Errorf("sent %d objects", len(sent))
+		}
+	})
+}
+
+func FuzzRequestsNeverPanic(f *testing.F) {
+	f.Add("blob:limit=1k", "HEAD", 2, int64(0), true)
+	f.Add("combine:tree:0+blob%3anone", "refs/heads/main", 0, int64(1), false)
+	f.Fuzz(func(t *testing.T, filter, ref string, depth int, since int64, relative bool) {
+		w := newWorld(t, 0)
+		commits := w.longTrunk(3)
+		_, _ = w.fetcher.ServeV2(t.Context(), io.Discard, w.request(&protocol.FetchRequest{
+			Wants: w.listed(trunk), DeepenNot: strings.Fields(ref), Shallows: commits[2:3], Haves: commits[2:3], Filter: filter,
+			Depth: max(depth, 0), DeepenSince: since, DeepenRelative: relative,
+		}))
+	})
+}

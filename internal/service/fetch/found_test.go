@@ -1,0 +1,294 @@
+package fetch_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/support/budget"
+)
+
+// agents is a prefix that the world's listings leave out, as a large repository's do.
+const agents = "refs/heads/agents/"
+
+func (w *world) share(ref string) {
+	must(w.Store.Ledger.Share(w.t.Context(), w.Repo.ID, w.Record(ref).Line.Name))
+}
+
+func (w *world) treeOf(commit object.ID) object.ID {
+	return must(object.ParseCommit(w.author.Object(commit).Data)).Tree
+}
+
+// withoutListings fails the test if do lists refs or holds, which a repository of any size must be spared.
+func (w *world) withoutListings(do func()) {
+	w.t.Helper()
+	before := w.Refs.Counts().Lists
+	if do(); w.Refs.Counts().Lists != before {
+		w.t.Error("refs or holds were listed")
+	}
+}
+
+func TestThousandsOfUnlistedTipsAreFoundInTheIndex(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0)
+	base := w.commit(trunk, pushtest.Files{"README": "0"})
+	var tips []object.ID
+	for i := range 4200 {
+		tip := w.author.CommitTree(w.treeOf(base), base)
+		w.Push(fmt.Sprint(agents, i), tip, w.author.PackOf(tip))
+		tips = append(tips, tip)
+	}
+	before := w.Refs.Counts()
+	w.newClone().fetch(protocol.FetchRequest{Wants: tips})
+	if now := w.Refs.Counts(); now.Lists-before.Lists > 1 || usualLimits && now.Reads-before.Reads > len(tips)/32 {
+		t.Errorf("it took %d listings and %d reads", now.Lists-before.Lists, now.Reads-before.Reads)
+	}
+}
+
+func TestPartialCloneFindsBlobsOnHundredsOfSharedLines(t *testing.T) {
+	w := newWorld(t, 0)
+	base := w.edit(trunk, "README", 0)
+	first := w.commit(agents+"first", pushtest.Files{"file": "first"}, base)
+	w.share(agents + "first")
+	c := w.newClone()
+	c.filter = "blob:none"
+	c.fetchRefs(agents + "first")
+	for i := range 300 {
+		w.commit(fmt.Sprint(agents, i), pushtest.Files{"file": fmt.Sprint(i)}, base)
+		w.share(fmt.Sprint(agents, i))
+	}
+	w.withoutListings(func() { c.fill(w.treeOf(first)) })
+}
+
+func TestPartialCloneFindsWhatADeletedTopicLeftToAnotherBranch(t *testing.T) {
+	for _, filter := range []string{"blob:none", "tree:0"} {
+		w := newWorld(t, 0)
+		tip := w.commit(topic, pushtest.Files{"dir/mine": "1"}, w.edit(trunk, "README", 0))
+		w.commit(agents+"stacked", pushtest.Files{"more": "1"}, tip) // It copies the topic, which is small.
+		w.share(topic)
+		c := w.newClone()
+		c.filter = filter
+		c.fetchRefs(topic)
+		w.push(topic, object.ID{})
+		w.reclaim(topic)
+		c.fill(w.treeOf(tip))
+	}
+}
+
+func TestUnlistedCommitIsFoundThoughItsIndexEntryIsLost(t *testing.T) {
+	w := newWorld(t, 0)
+	inner := w.commit(agents+"a", pushtest.Files{"mine": "1"}, w.edit(trunk, "README", 0))
+	w.edit(agents+"a", "mine", 2)
+	w.reconnect(w.Packs, index.NewMemory())
+	want := func() { w.newClone().fetch(protocol.FetchRequest{Wants: []object.ID{inner}}) }
+	want()
+	w.withoutListings(want) // The first search has mended the index.
+}
+
+func TestRefusedPushesDoNotCrowdACommitOutOfTheIndex(t *testing.T) {
+	w := newWorld(t, 0)
+	base := w.edit(trunk, "README", 0)
+	commit := w.commit(agents+"x/y", pushtest.Files{"mine": "1"}, base)
+	for range 100 {
+		// The clash of names is found after the commit has been copied and indexed.
+		if err := w.Try(agents+"x", commit, w.author.Pack(commit, base)); err == nil {
+			t.Fatal("the push went through")
+		}
+	}
+	w.withoutListings(func() { w.newClone().fetch(protocol.FetchRequest{Wants: []object.ID{commit}}) })
+	w.push("refs/heads/copy", commit, commit)
+}
+
+func TestTreelessCloneOfATopicGetsAllItsTreesAtOnce(t *testing.T) {
+	w := newWorld(t, 0)
+	base := w.commit(trunk, pushtest.Files{"a/file": "a", "b/file": "b", "c/d/file": "d"})
+	inner := w.commit(agents+"topic", pushtest.Files{"a/file": "mine"}, base)
+	tip := w.edit(agents+"topic", "b/file", 1)
+	for _, depth := range []int{0, 2} {
+		for _, commit := range []object.ID{inner, tip} {
+			c := w.newClone()
+			c.filter = "tree:0"
+			if sent := c.fetch(protocol.FetchRequest{Wants: []object.ID{tip}, Depth: depth}); len(sent) > 3 {
+				t.Errorf("at depth %d, %d objects came for 3 commits", depth, len(sent))
+			}
+			lazy := protocol.FetchRequest{Wants: []object.ID{w.treeOf(commit)}, Filter: "blob:none", Done: true}
+			w.withoutListings(func() { c.receive(must(w.ask(&lazy)).pack, false) })
+			if c.filter = "blob:none"; len(c.missing(lazy.Wants)) > 0 {
+				t.Errorf("at depth %d, one lazy fetch left trees missing", depth)
+			}
+		}
+	}
+}
+
+func TestTagsOfSentBlobsAndTreesAreIncluded(t *testing.T) {
+	w := newWorld(t, 0)
+	tip := w.commit(trunk, pushtest.Files{"key": "public"})
+	blob, unsent := w.author.Add(object.TypeBlob, []byte("public")), w.author.Add(object.TypeBlob, []byte("other"))
+	tags := map[object.ID]bool{}
+	for name, target := range map[string]object.ID{"blob": blob, "tree": w.treeOf(tip), "unsent": unsent} {
+		tags[w.push("refs/tags/"+name, w.author.Tag(name, target), tip)] = target != unsent
+	}
+	for _, depth := range []int{0, 1} {
+		sent := w.newClone().fetch(protocol.FetchRequest{Wants: []object.ID{tip}, IncludeTag: true, Depth: depth})
+		for tag, want := range tags {
+			if slices.Contains(sent, tag) != want {
+				t.Errorf("at depth %d, sent is %t for\n%s", depth, !want, w.author.Object(tag).Data)
+			}
+		}
+	}
+}
+
+func TestDeepeningLeavesTheBoundaryOfADeletedBranch(t *testing.T) {
+	for _, shared := range []bool{false, true} {
+		w := newWorld(t, 0)
+		commits := w.longTrunk(3)
+		tip := w.commit(topic, pushtest.Files{"mine": "1"}, commits[3])
+		if shared {
+			w.share(topic)
+		}
+		c := w.newClone()
+		c.fetchRefs(trunk)
+		c.fetch(protocol.FetchRequest{Wants: []object.ID{tip}, Depth: 1})
+		w.push(topic, object.ID{})
+		c.fetch(protocol.FetchRequest{Wants: commits[3:], Depth: 1, DeepenRelative: true})
+		if len(c.shallow) != 1 || !c.shallow[tip] {
+			t.Errorf("the boundary moved to %v", c.shallow)
+		}
+	}
+}
+
+func TestExclusionsCostOneReadHoweverOftenTheyAreRepeated(t *testing.T) {
+	w := newWorld(t, 0)
+	commits := w.longTrunk(3)
+	w.push("refs/tags/v1", commits[1], commits[1])
+	c, before := w.newClone(), w.Refs.Counts().Reads
+	c.fetch(protocol.FetchRequest{Wants: commits[3:], DeepenNot: slices.Repeat([]string{"v1", "tags/v1"}, 100)})
+	if reads := w.Refs.Counts().Reads - before; reads > 3 || !c.shallow[commits[2]] {
+		t.Errorf("after %d reads the boundary is %v", reads, c.shallow)
+	}
+}
+
+// stalled is a client that stops reading.
+type stalled struct {
+	arrived func()
+	resume  <-chan struct{}
+}
+
+func (s stalled) Write([]byte) (int, error) {
+	s.arrived()
+	<-s.resume
+	return 0, io.ErrClosedPipe
+}
+
+func liveHeapBytes() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // Pools empty at the second.
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+func TestStalledReadersKeepNoPlanInMemory(t *testing.T) {
+	const files, readers = 33_000, 4
+	w, many := newWorld(t, 0), pushtest.Files{}
+	for i := range files {
+		many[fmt.Sprint(i%100, "/", i)] = fmt.Sprint(i)
+	}
+	clone := protocol.FetchRequest{Wants: []object.ID{w.commit(trunk, many)}, Depth: 1, Done: true}
+	w.newClone().fetch(clone)
+
+	before := liveHeapBytes()
+	stallReaders(t, w, &clone, readers)
+	must(w.ask(&clone)) // There are more of them than planners.
+	if each := (liveHeapBytes() - before) / readers; each > files*32 {
+		t.Errorf("each stalled reader keeps %d bytes for its %d objects", each, files)
+	}
+}
+
+func TestDeepTreesNeedNoDeepStack(t *testing.T) {
+	w := newWorld(t, 0)
+	path := strings.Repeat("d/", 1000) + "file"
+	w.edit(trunk, path, 0)
+	tip := w.edit(trunk, path, 1)
+	defer debug.SetMaxStack(debug.SetMaxStack(128 << 10))
+	done := make(chan error)
+	go func() { // with a stack that has not grown yet
+		_, err := w.ask(&protocol.FetchRequest{Wants: []object.ID{tip}, Depth: 2, Done: true})
+		done <- err
+	}()
+	if err := <-done; err != nil {
+		t.Error(err)
+	}
+}
+
+func TestStalledReadersKeepNoLargeFileInMemory(t *testing.T) {
+	const fileBytes, readers = 4 << 20, 4
+	w, text := newWorld(t, 0), noise(fileBytes)
+	tip := w.commit(trunk, pushtest.Files{"large": text + "2"}, w.commit(trunk, pushtest.Files{"large": text + "1"}))
+	clone := protocol.FetchRequest{Wants: []object.ID{tip}, Depth: 1, Done: true}
+	w.newClone().fetch(clone)
+
+	before := liveHeapBytes()
+	stallReaders(t, w, &clone, readers)
+	if each := (liveHeapBytes() - before) / readers; each > fileBytes/4 {
+		t.Errorf("each stalled reader keeps %d bytes", each)
+	}
+}
+
+func TestTreesThatAreComparedCountAsMemory(t *testing.T) {
+	w, files := newWorld(t, 0), pushtest.Files{}
+	for i := range 1000 {
+		files[fmt.Sprintf("%072d", i)] = "text" // 100 bytes of its tree
+	}
+	old := w.commit(trunk, files)
+	fetch := protocol.FetchRequest{Wants: []object.ID{w.commit(trunk, pushtest.Files{"new": "text"}, old)}, Haves: []object.ID{old}, Depth: 2, Done: true}
+	for memory, want := range map[int64]error{150_000: budget.ErrSpent, 500_000: nil} {
+		ctx, spent := budget.Start(t.Context(), budget.Request{Limits: budget.Limits{WorkBytes: 1 << 30, MemoryBytes: memory}})
+		if _, err := w.fetcher.ServeV2(ctx, io.Discard, w.request(&fetch)); !errors.Is(err, want) {
+			t.Errorf("with %d bytes, got %v", memory, err)
+		}
+		spent.End()
+	}
+}
+
+// The excluded branch reaches a copy of the commit, through the oldest of many parents.
+func TestShallowExcludeSeesACopyBehindAWideMerge(t *testing.T) {
+	w := newWorld(t, 0)
+	const early, late, merged = "refs/heads/early", "refs/heads/late", "refs/heads/merged"
+	w.edit(trunk, "README", 0)
+	copied := w.edit(topic, "file", 0)
+	edge := w.edit(topic, "file", 1)
+	parents := []object.ID{w.commit(early, pushtest.Files{"early": "1"}, copied)}
+	w.share(early)
+	for i := range 70 {
+		parents = append(parents, w.edit(late, "late", i))
+	}
+	w.share(late)
+	w.commit(merged, pushtest.Files{"merged": "1"}, parents...)
+	r := must(w.ask(&protocol.FetchRequest{Wants: w.listed(topic), DeepenNot: []string{merged}, Done: true}))
+	if got := r.sections["shallow-info"]; !slices.Equal(got, []string{"shallow " + edge.String()}) {
+		t.Errorf("the boundary is %q", got)
+	}
+}
+
+// stallReaders returns once some clients have each begun to get an answer. They read none of it until the test ends.
+func stallReaders(t *testing.T, w *world, request *protocol.FetchRequest, readers int) {
+	var waiting, running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for range readers {
+		waiting.Add(1)
+		client := stalled{arrived: sync.OnceFunc(waiting.Done), resume: t.Context().Done()}
+		running.Go(func() { _, _ = w.fetcher.ServeV2(t.Context(), client, w.request(request)) })
+	}
+	waiting.Wait()
+}

@@ -1,0 +1,88 @@
+package fetch
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/refdb"
+)
+
+// Git lists a ref by name, and then wants its tip by id alone. The listing was the linearizable read (I4), and an
+// id names its content for ever, so any copy of a record that has that tip will do for the fetch. A node therefore
+// remembers what it has just listed:
+//
+//	the ref's name      for a while, since it only says which record to read
+//	its record          for seconds, and never for much of a grace period, or it would give out dropped history
+//	its last push       likewise, as a pack that is ready to send (bundle.go)
+const (
+	namedLife = 30 * time.Second
+	maxNamed  = 1 << 15
+
+	listedLife       = 2 * time.Second
+	maxListedRecords = 1 << 12
+)
+
+type tipKey struct {
+	repo cluster.RepoID
+	id   object.ID
+}
+
+// NoteListed remembers a ref that a client asked to be shown by name.
+func (f *Fetcher) NoteListed(repo *cluster.Repo, tip refdb.Tip) {
+	f.named.put(tipKey{repo.ID, tip.ID}, tip.Ref)
+}
+
+// ReadNamed returns the current tip of each of a few refs, for a listing, and remembers their records.
+func (f *Fetcher) ReadNamed(ctx context.Context, repo *cluster.Repo, refs []string) ([]refdb.Tip, error) {
+	began, tips := time.Now(), make([]refdb.Tip, len(refs))
+	records, errs := f.store.Ledger.ReadUnhurried(ctx, repo.ID, refs)
+	for i, record := range records {
+		if errs[i] != nil {
+			return nil, fmt.Errorf("reading %s: %w", refs[i], errs[i])
+		}
+		tips[i] = refdb.Tip{Ref: refs[i], ID: record.Tip, Peeled: record.Peeled}
+		if record.Exists() && refs[i] != repo.Trunk { // The ledger keeps a copy of that.
+			f.records.putAsOf(tipKey{repo.ID, record.Tip}, record, began)
+		}
+	}
+	return tips, nil
+}
+
+// maxListedAge is how long a node goes by a listing without reading the record again.
+func (f *Fetcher) maxListedAge() time.Duration { return min(2*listedLife, f.store.Ledger.Grace()/4) }
+
+// listedRecord returns a record that has just been read for a listing, and has an id as its tip, or nil.
+func (f *Fetcher) listedRecord(repo *cluster.Repo, id object.ID) *refdb.Record {
+	return f.records.getWithin(tipKey{repo.ID, id}, f.maxListedAge())
+}
+
+// forgetRecords is for a fetch that found a pack gone.
+func (f *Fetcher) forgetRecords(repo *cluster.Repo, wants []object.ID) {
+	for _, id := range wants {
+		f.records.delete(tipKey{repo.ID, id})
+	}
+}
+
+// RefOf guesses which ref a wanted commit is on, or returns "". If another node listed it, that takes a lookup
+// in the index, which the search for the commit then need not repeat.
+func (f *Fetcher) RefOf(ctx context.Context, repo *cluster.Repo, id object.ID) string {
+	if ref := f.named.get(tipKey{repo.ID, id}); ref != "" {
+		return ref
+	}
+	reader := f.store.NewReader(repo)
+	if trunk, err := reader.Ledger.Trunk(ctx, repo); err == nil && trunk.Exists() {
+		scope, _ := reader.Open(trunk.Line).Closure(ctx) // The search will meet any failure again.
+		if _, found, _ := scope.FindRoot(ctx, id); found {
+			return repo.Trunk
+		}
+	}
+	lines, _ := reader.IndexedLines(ctx, id)
+	if len(lines) == 0 {
+		return ""
+	}
+	f.NoteListed(repo, refdb.Tip{Ref: lines[0].Ref, ID: id})
+	return lines[0].Ref
+}

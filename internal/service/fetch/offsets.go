@@ -1,0 +1,114 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/internal/support/limit"
+)
+
+// Stored deltas name their bases by id. To complete a thin pack, Git in a partial clone fetches lazily every
+// base that is named by id and that it lacks, even one that is in the same pack, and a root tree brings all
+// the trees below it. So such a client is sent either a pack that is not thin, or one in which each base that
+// comes with it is named by offset. For that the plan notes each entry's length and the number of its base,
+// and the sender notes where each entry starts.
+
+// maxNumberedEntries bounds a pack with offsets, at about 60 bytes an entry while it is planned and 16 while it
+// is sent (I7). A larger one is not thin.
+var maxNumberedEntries = limit.Of(1<<20, 48)
+
+var errManyOffsets = errors.New("the pack has too many entries to be sent with offsets")
+
+// newPlan returns an empty plan, which numbers its entries if the client needs offsets.
+func (s *session) newPlan(method string) *plan {
+	p := &plan{method: method}
+	if s.thin && s.Args.Filter != "" && len(s.haves)+len(s.Args.Shallows) > 0 {
+		p.numbers = map[object.ID]uint32{}
+	}
+	return p
+}
+
+// link describes one entry of a pack with offsets.
+type link struct {
+	// base, unless it is zero, is the number of the entry that this one is a delta against.
+	base uint32
+	// bytes is the length of a stored entry.
+	bytes uint32
+}
+
+// number notes the next entry, if the client needs offsets.
+func (p *plan) number(id, base object.ID, bytes int64) {
+	if p.numbers != nil {
+		p.links = append(p.links, link{p.numbers[base], uint32(bytes)})
+		p.numbers[id] = uint32(len(p.links))
+	}
+}
+
+// dropNumbers frees what only planning needs, and has the budget allow for the links and the sender's offsets.
+func (p *plan) dropNumbers(ctx context.Context) error {
+	p.numbers = nil
+	return budget.Keep(ctx, 16*len(p.links))
+}
+
+// offsetWriter passes entries on, and rewrites the header of each delta whose base is an earlier entry.
+type offsetWriter struct {
+	out     io.Writer
+	links   []link
+	written int64
+	starts  []int64
+	// distance is how far back the base of the current entry starts. It is zero once the header has gone.
+	distance int64
+	header   []byte
+}
+
+// start begins the next entry, and returns its length if it is stored.
+func (w *offsetWriter) start() int64 {
+	next := w.links[len(w.starts)]
+	w.starts = append(w.starts, w.written)
+	if next.base > 0 {
+		w.distance, w.header = w.written-w.starts[next.base-1], w.header[:0]
+	}
+	return int64(next.bytes)
+}
+
+// copyRun sends the entries of a piece one by one.
+func (w *offsetWriter) copyRun(ctx context.Context, run piece) error {
+	for at := run.from; at < run.to; {
+		end := at + w.start()
+		if err := run.pack.Copy(ctx, w, at, end); err != nil {
+			return err
+		}
+		at = end
+	}
+	return nil
+}
+
+func (w *offsetWriter) Write(p []byte) (int, error) {
+	if w.distance == 0 {
+		return len(p), w.pass(p)
+	}
+	earlier := len(w.header)
+	w.header = append(w.header, p[:min(len(p), packfile.MaxHeaderBytes-earlier)]...)
+	header, length, err := packfile.ParseHeader(w.header)
+	if err != nil && len(w.header) < packfile.MaxHeaderBytes {
+		return len(p), nil // The rest of it is in the next block.
+	}
+	if err != nil {
+		return 0, err
+	}
+	header.Distance, w.distance = w.distance, 0 // An entry that was encoded whole after all ignores it.
+	if err := w.pass(packfile.AppendHeader(w.header[:0], header)); err != nil {
+		return 0, err
+	}
+	return len(p), w.pass(p[length-earlier:])
+}
+
+func (w *offsetWriter) pass(p []byte) error {
+	n, err := w.out.Write(p)
+	w.written += int64(n)
+	return err
+}

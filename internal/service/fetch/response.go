@@ -1,0 +1,123 @@
+package fetch
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/internal/support/limit"
+)
+
+// maxAttempts is how often an answer is planned, if packs keep being merged away under it.
+const maxAttempts = 3
+
+// heldBytes is how much of an answer is held back. Until more is written it can be taken back,
+// and a small answer costs one write.
+var heldBytes = limit.Of(64<<10, 4<<10)
+
+var heldBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, heldBytes) }}
+
+// exchange is the answers to one Request: one over HTTP, and one for each round over SSH.
+type exchange struct {
+	*Fetcher
+	request Request
+	client  client
+	reader  *objectdb.Reader
+	share   share
+	// session is nil until the first answer, and again after its records prove outdated.
+	session *session
+	served  Served
+
+	held    *bufio.Writer
+	packets *protocol.Writer
+	// band is set while a pack is being sent.
+	band *protocol.Sideband
+	// calling keeps the planner and its keep-alives from calling the gateway at once.
+	calling sync.Mutex
+}
+
+// client notes whether any of the current answer has left.
+type client struct {
+	io.Writer
+	begun bool
+}
+
+func (c *client) Write(p []byte) (int, error) {
+	c.begun = true
+	return c.Writer.Write(p)
+}
+
+func (f *Fetcher) newExchange(w io.Writer, request Request) *exchange {
+	x := &exchange{Fetcher: f, request: request, client: client{Writer: w}, reader: f.store.NewReader(request.Repo)}
+	return x
+}
+
+// answer runs write, and tells the client if it fails. If a pack is gone and nothing has left yet,
+// it starts again from fresh records (I5).
+func (x *exchange) answer(ctx context.Context, write func(*session) error) (err error) {
+	x.held, x.client.begun = heldBuffers.Get().(*bufio.Writer), false
+	x.share = share{planners: x.planners, caller: x.request.Caller, long: x.long}
+	defer func() {
+		x.held.Reset(nil)
+		heldBuffers.Put(x.held)
+	}()
+	for range maxAttempts {
+		if err = x.attempt(ctx, write); !errors.Is(err, packstore.ErrGone) {
+			break
+		}
+		x.reader.Restart()
+		x.forgetRecords(x.request.Repo, x.request.Args.Wants)
+		if x.session = nil; x.client.begun {
+			break
+		}
+		replans.Inc()
+	}
+	if err != nil {
+		x.fail(err)
+	}
+	if failure := errors.Join(x.packets.Send(), x.held.Flush()); err == nil {
+		err = failure
+	}
+	return err
+}
+
+func (x *exchange) attempt(ctx context.Context, write func(*session) error) (err error) {
+	x.takeBack()
+	if x.session == nil {
+		if x.session, err = x.open(ctx, x.request, x.reader, &x.share); err != nil {
+			return err
+		}
+	}
+	return write(x.session)
+}
+
+func (x *exchange) takeBack() {
+	x.held.Reset(&x.client)
+	x.packets, x.band = protocol.NewWriter(x.held), nil
+}
+
+func (x *exchange) fail(err error) {
+	message := err.Error()
+	if refusal := new(Refusal); !errors.As(err, &refusal) &&
+		!errors.Is(err, protocol.ErrMalformed) && !errors.Is(err, budget.ErrSpent) {
+		message = fmt.Sprintf("the fetch failed, and can be tried again: %s", message)
+	}
+	if x.request.ID != "" {
+		message += " (request " + x.request.ID + ")"
+	}
+	if !x.client.begun {
+		x.takeBack()
+	}
+	if x.band != nil {
+		_ = x.band.Fatal(message) // the client may be what failed
+		return
+	}
+	x.packets.Error(message)
+}

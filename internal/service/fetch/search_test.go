@@ -1,0 +1,235 @@
+package fetch_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/service/fetch"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/admit"
+)
+
+// bucketDown fails to read every pack but one, which stands for those that are cached.
+type bucketDown struct {
+	packstore.Store
+	cached   packstore.Name
+	failures atomic.Int64
+}
+
+func (b *bucketDown) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	if at.Name == b.cached {
+		return b.Store.ReadBlocks(ctx, at, first, count)
+	}
+	b.failures.Add(1)
+	return nil, fmt.Errorf("%w: %w", packstore.ErrUnavailable, packstore.ErrBucket)
+}
+
+func TestASearchByIDSweepsNoLinesWhileTheBucketIsDown(t *testing.T) {
+	w := newWorld(t, 0)
+	base := w.edit(trunk, "README", 0)
+	var tips []object.ID
+	for i := range 100 {
+		tips = append(tips, w.commit(fmt.Sprint("refs/heads/b", i), pushtest.Files{"file": fmt.Sprint(i)}, base))
+	}
+	w.edit("refs/heads/b0", "file", "so that the commit wanted is no tip")
+	for name, hints := range map[string]index.Store{"with hints": w.Hints, "without": index.NewMemory()} {
+		bucket := &bucketDown{Store: w.Packs, cached: w.Record(trunk).Line.Packs[0].Name}
+		w.reconnect(bucket, hints)
+		_, err := w.ask(&protocol.FetchRequest{Wants: tips[:1], Done: true})
+		if err == nil || bucket.failures.Load() != 1 {
+			t.Errorf("%s: after %d failed reads the client got %v", name, bucket.failures.Load(), err)
+		}
+	}
+}
+
+func TestASecondSweepReadsNoShortLineAndStillFindsWhatTheyHold(t *testing.T) {
+	w := newWorld(t, 0)
+	base := w.edit(trunk, "README", 0)
+	var buried []object.ID
+	for i := range 40 {
+		ref := fmt.Sprint("refs/heads/b", i)
+		buried = append(buried, w.commit(ref, pushtest.Files{"file": ref}, base))
+		if w.edit(ref, "file", i); i%2 == 0 {
+			w.push(ref, object.ID{})
+		}
+	}
+	w.reconnect(w.Packs, index.NewMemory())
+	want := func(id object.ID) (reads int, err error) {
+		before := w.Packs.Counts().Reads
+		_, err = w.ask(&protocol.FetchRequest{Wants: []object.ID{id}, Done: true})
+		return w.Packs.Counts().Reads - before, err
+	}
+	first, _ := want(object.ID{1})
+	if again, err := want(object.ID{2}); err == nil || first < 80 || again > 2 {
+		t.Errorf("two searches for nothing made %d and %d reads, and the second ended with %v", first, again, err)
+	}
+	buried = append(buried, w.edit("refs/heads/b1", "file", "after the outline was made"))
+	w.edit("refs/heads/b1", "file", "so that it is no tip")
+	for i, id := range buried {
+		if _, err := want(id); err != nil {
+			t.Errorf("commit %d: %v", i, err)
+		}
+	}
+}
+
+func TestASweepThatIsCutShortSaysSoAndTheNextGoesOn(t *testing.T) {
+	fetch.SetSweptKeys(t, 10)
+	w := newWorld(t, 0)
+	base := w.edit(trunk, "README", 0)
+	var tips []object.ID
+	for i := range 30 {
+		tips = append(tips, w.commit(fmt.Sprintf("%s%02d", agents, i), pushtest.Files{"file": fmt.Sprint(i)}, base))
+	}
+	w.push(agents+"00", object.ID{})
+	w.reconnect(w.Packs, index.NewMemory())
+	insist := func(wants ...object.ID) (tries int, err error) {
+		for tries = 1; tries < 20; tries++ {
+			_, err = w.ask(&protocol.FetchRequest{Wants: wants, Done: true})
+			if err == nil || !strings.Contains(err.Error(), "try again to search further") {
+				break
+			}
+		}
+		return tries, err
+	}
+	// One is found at the first try, one at the second, and the one in a hold at the fourth.
+	if tries, err := insist(tips[5], tips[15], tips[0]); tries != 4 || err != nil {
+		t.Errorf("try %d ended with %v", tries, err)
+	}
+	for range 2 {
+		if tries, err := insist(object.ID{1}); tries != 4 || !strings.Contains(fmt.Sprint(err), "not our ref") {
+			t.Errorf("try %d for what does not exist ended with %v", tries, err)
+		}
+	}
+}
+
+// partlyDown is a ref store that cannot read the keys of one ref, or cannot list one kind of key.
+type partlyDown struct {
+	refstore.Store
+	ref  string
+	kind refstore.Kind
+}
+
+func (d partlyDown) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
+	results := d.Store.Read(ctx, queries...)
+	for i, query := range queries {
+		if query.Key.Name == d.ref {
+			results[i] = refstore.Result{Err: refstore.ErrUnavailable}
+		}
+	}
+	return results
+}
+
+func (d partlyDown) List(ctx context.Context, r refstore.Range) iter.Seq2[refstore.Entry, error] {
+	if d.ref == "" && r.Kind == d.kind {
+		return func(yield func(refstore.Entry, error) bool) { yield(refstore.Entry{}, refstore.ErrUnavailable) }
+	}
+	return d.Store.List(ctx, r)
+}
+
+func TestNotOurRefIsNeverSaidWhileAStoreIsSilent(t *testing.T) {
+	w := newWorld(t, 0)
+	base := w.edit(trunk, "README", 0)
+	w.commit(agents+"down", pushtest.Files{"file": "down"}, base)
+	sound := w.commit(agents+"sound", pushtest.Files{"file": "sound"}, base)
+	for _, refs := range []partlyDown{
+		{Store: w.Refs, ref: agents + "down"}, {Store: w.Refs, kind: refstore.KindRef}, {Store: w.Refs, kind: refstore.KindHold},
+	} {
+		w.fetcher = fetch.New(w.Gateway(refs, w.Packs).Store, fetch.Config{})
+		_, err := w.ask(&protocol.FetchRequest{Wants: []object.ID{{1}}, Done: true})
+		if told := fmt.Sprint(err); !strings.Contains(told, "tried again") || !strings.Contains(told, "did not answer") {
+			t.Errorf("the client was told: %s", told)
+		}
+		w.newClone().fetch(protocol.FetchRequest{Wants: []object.ID{sound}})
+	}
+}
+
+func TestMadeUpIDsCostTheIndexABoundedNumberOfLookups(t *testing.T) {
+	w := newWorld(t, 0)
+	tip := w.edit(trunk, "README", 0)
+	ids := make([]object.ID, 5000)
+	for i := range ids {
+		ids[i] = object.ID{1, byte(i), byte(i >> 8)}
+	}
+	before := w.Hints.Counts().Gets
+	if _, err := w.ask(&protocol.FetchRequest{Wants: ids, Done: true}); !strings.Contains(fmt.Sprint(err), "not our ref") {
+		t.Errorf("the client was told: %v", err)
+	}
+	must(w.ask(&protocol.FetchRequest{Wants: []object.ID{tip}, Shallows: ids, Depth: protocol.InfiniteDepth, Done: true}))
+	if gets := w.Hints.Counts().Gets - before; gets > 600 {
+		t.Errorf("it took %d lookups", gets)
+	}
+}
+
+func TestSearchesForWhatDoesNotExistShareTheirSweeps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0)
+		base := w.commit(trunk, pushtest.Files{"README": "0"})
+		hidden := w.commit(agents+"1", pushtest.Files{"secret": "not in the index"}, base)
+		blob, _ := object.Hash(object.TypeBlob, []byte("not in the index"))
+		w.fetcher = fetch.New(w.Gateway(slowLists{w.Refs}, w.Packs).Store, fetch.Config{})
+		before := w.Refs.Counts().Lists
+		var all sync.WaitGroup
+		for i := range 100 {
+			all.Go(func() {
+				time.Sleep(time.Duration(i) * time.Millisecond)
+				request := w.request(&protocol.FetchRequest{Wants: []object.ID{{1, byte(i)}}, Done: true})
+				if request.Listed = nil; i == 50 {
+					request.Args.Wants = []object.ID{blob}
+				}
+				_, err := w.fetcher.ServeV2(t.Context(), io.Discard, request)
+				if refused := strings.Contains(fmt.Sprint(err), "not our ref"); i == 50 && err != nil || i != 50 && !refused {
+					t.Errorf("request %d, beside %s: %v", i, hidden, err)
+				}
+			})
+		}
+		all.Wait()
+		if lists := w.Refs.Counts().Lists - before; lists > 8 {
+			t.Errorf("100 searches made %d listings", lists)
+		}
+		time.Sleep(time.Minute) // The last sweep has its rest.
+	})
+}
+
+func TestAClosingNodeEndsItsSearchesOfTheWholeRepository(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, closing := newWorld(t, 0), make(chan struct{})
+		base := w.commit(trunk, pushtest.Files{"README": "0"})
+		w.commit(agents+"1", pushtest.Files{"README": "1"}, base)
+		w.fetcher = fetch.New(w.Gateway(slowLists{w.Refs}, w.Packs).Store, fetch.Config{Closing: closing})
+		time.AfterFunc(50*time.Millisecond, func() { close(closing) })
+		var all sync.WaitGroup
+		for i := range 3 { // The first sweeps, and the others wait for a shared sweep.
+			all.Go(func() {
+				time.Sleep(time.Duration(i) * time.Millisecond)
+				request := w.request(&protocol.FetchRequest{Wants: []object.ID{{1, byte(i)}}, Done: true})
+				request.Listed = nil
+				if _, err := w.fetcher.ServeV2(t.Context(), io.Discard, request); !errors.Is(err, admit.ErrOverloaded) {
+					t.Errorf("request %d: %v", i, err)
+				}
+			})
+		}
+		all.Wait()
+		time.Sleep(time.Minute) // The last sweep has its rest.
+	})
+}
+
+type slowLists struct{ refstore.Store }
+
+func (s slowLists) List(ctx context.Context, r refstore.Range) iter.Seq2[refstore.Entry, error] {
+	time.Sleep(100 * time.Millisecond)
+	return s.Store.List(ctx, r)
+}

@@ -1,0 +1,296 @@
+package fetch
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/admit"
+	"coppice.dev/coppice/internal/support/limit"
+)
+
+// A search's last steps sweep many lines, and all of them if what is wanted does not exist. So they
+// leave an outline of each line, by which later searches pass over it without reading anything.
+
+const (
+	// A node runs maxSweeps of whole repositories at once, and remembers where the unfinished ones stopped.
+	maxSweeps  = 2
+	maxCursors = 1024
+	cursorLife = 10 * time.Minute
+	// A search for wants counts as such a sweep once it has opened freeLines on the off chance.
+	freeLines = 128
+)
+
+// maxOutlinedIDs is the number of missing ids past which a line is cheaper to read than to rule out.
+var maxOutlinedIDs = limit.Of(256, 2)
+
+// sweptKeys is how many refs and holds one request sweeps (I7).
+var sweptKeys = 1 << 15
+
+// onSharedLines reads each line's own record, as the copy in its hint may be too old to hold the id.
+func (s *search) onSharedLines(ctx context.Context) error {
+	names, err := s.reader.Ledger.SharedNames(ctx, s.Repo.ID)
+	if err := s.tolerate(ctx, err); err != nil {
+		return err
+	}
+	for batch := range inGrowingBatches(slices.Values(names)) {
+		if err := s.onNamedLines(ctx, batch, s.onOutlined); err != nil || s.sweepIsOver() {
+			return err
+		}
+	}
+	return nil
+}
+
+// onListedLines searches the lines of the refs that the client was shown, unless its URL lists too many.
+func (s *search) onListedLines(ctx context.Context) error {
+	return s.sweep(ctx, func(yield func(refdb.Head, error) bool) {
+		left := sweptKeys
+		for tip, err := range s.listing(ctx) {
+			if left--; left < 0 || !yield(refdb.Head{Name: line.Name{Ref: tip.Ref}, Tip: tip.ID}, err) {
+				return
+			}
+		}
+	})
+}
+
+// sweptKinds are all the records that have lines. A line only ever moves from a ref to a hold, so a sweep
+// that is done with the refs before it lists the holds misses none.
+var sweptKinds = [...]refstore.Kind{refstore.KindRef, refstore.KindHold}
+
+// cursor is a place in a sweep: an index into sweptKinds, and the name of the last key that was searched.
+type cursor struct {
+	kind  int
+	after string
+}
+
+// cursorKey names a search by what it has still to find.
+type cursorKey struct {
+	repo    cluster.RepoID
+	missing [sha256.Size]byte
+}
+
+func (s *search) cursorKey() cursorKey {
+	hash := sha256.New()
+	for _, id := range slices.SortedFunc(slices.Values(s.remaining()), object.ID.Compare) {
+		hash.Write(id[:])
+	}
+	return cursorKey{s.Repo.ID, [sha256.Size]byte(hash.Sum(nil))}
+}
+
+// everywhere is the last resort of a search for wants. It sweeps every record and relies on no hint, so
+// it alone may say "not our ref". If a store fails it says that instead. If the repository is too large
+// for one request it says so, and the next request for the same ids goes on from there.
+func (s *search) everywhere(ctx context.Context) error {
+	if s.bucketFailed() {
+		return s.unanswered()
+	}
+	if err := s.joinSweeps(ctx); err != nil {
+		return err
+	}
+	sweepsBegun.Inc()
+	at := s.fetcher.cursors.get(s.cursorKey())
+	s.failure = nil // Whatever an earlier step missed is tried again.
+	s.indexWhatIsFound(ctx)
+	if err := s.sweepFrom(ctx, &at); err != nil {
+		return err
+	}
+	_ = s.flushIndex(ctx) // Without the entries, the next search sweeps again.
+	switch {
+	case len(s.missing) == 0:
+		return nil
+	case s.failure != nil:
+		return s.unanswered()
+	case at.kind == len(sweptKinds):
+		s.fetcher.cursors.put(s.cursorKey(), cursor{})
+		return errNotOurRef(s.remaining()[0])
+	}
+	s.fetcher.cursors.put(s.cursorKey(), at)
+	return refuse("%s is not in the index of commits, and this repository is too large to search in one request: "+
+		"check the id, fetch its branch by name, or try again to search further", s.remaining()[0])
+}
+
+var errClosing = fmt.Errorf("%w: this node is stopping, and cannot search the whole repository", admit.ErrOverloaded)
+
+func (f *Fetcher) isClosing() bool {
+	select {
+	case <-f.closing:
+		return true
+	default:
+		return false
+	}
+}
+
+func errNotOurRef(id object.ID) error {
+	return refuse("not our ref %s: no branch or tag of this repository holds that object", id)
+}
+
+// sweepFrom advances a cursor until nothing is missing, a store fails, or it has passed as many keys as it may.
+func (s *search) sweepFrom(ctx context.Context, at *cursor) error {
+	for left := sweptKeys; at.kind < len(sweptKinds) && left > 0 && len(s.missing) > 0 && s.failure == nil; {
+		if err := s.sweep(ctx, s.heads(ctx, at, &left)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// joinSweeps makes the search one of the few on this node that may read many lines. Those that arrive faster
+// than they end are shed. Nearly all are for an id that does not exist, and would otherwise take every core.
+func (s *search) joinSweeps(ctx context.Context) error {
+	if err := s.share.beLong(ctx); err != nil || s.leaveSweeps != nil {
+		return err
+	}
+	if s.share.refused = s.askSharedSweep(ctx); s.share.refused != nil {
+		return s.share.refused
+	}
+	leave, err := s.fetcher.sweeps.Enter(ctx, struct{}{}, s.Caller, admit.Begun)
+	if err != nil {
+		s.share.refused = fmt.Errorf("waiting to search the whole repository for %s: %w", s.remaining()[0], err)
+		return s.share.refused
+	}
+	s.fetcher.shared.active.Add(1)
+	s.leaveSweeps = func() {
+		s.fetcher.shared.active.Add(-1)
+		leave()
+	}
+	return nil
+}
+
+func (s *search) close() {
+	if s.leaveSweeps != nil {
+		s.leaveSweeps()
+	}
+}
+
+func (s *search) unanswered() error {
+	return fmt.Errorf("a store did not answer the search for %s: %w", s.remaining()[0], s.failure)
+}
+
+// indexWhatIsFound mends the index, with one entry for each line that turns out to hold missing objects.
+func (s *search) indexWhatIsFound(ctx context.Context) {
+	accept, indexed := s.accept, map[line.ID]bool{}
+	s.accept = func(w want) (bool, error) {
+		if !indexed[w.line.ID] {
+			indexed[w.line.ID] = true
+			_ = s.index(ctx, objectdb.RootHint(s.Repo.ID, w.id, w.line.Name, clock.Now())) // It only saves a sweep.
+		}
+		return accept(w)
+	}
+}
+
+// heads yields the rest of a cursor's kind of key, or as many as are left to this request. It advances the cursor.
+func (s *search) heads(ctx context.Context, at *cursor, left *int) iter.Seq2[refdb.Head, error] {
+	return func(yield func(refdb.Head, error) bool) {
+		for head, err := range s.reader.Ledger.Heads(ctx, s.Repo.ID, sweptKinds[at.kind], at.after) {
+			if *left--; err == nil && *left%cheapPerStep == 0 {
+				err = s.share.work(ctx, 1)
+			}
+			if *left < 0 || !yield(head, err) || err != nil {
+				return
+			}
+			at.after = head.Key
+		}
+		*at = cursor{kind: at.kind + 1}
+	}
+}
+
+// sweep searches the lines of the heads that no outline rules out.
+func (s *search) sweep(ctx context.Context, heads iter.Seq2[refdb.Head, error]) error {
+	if s.sweepIsOver() {
+		return nil
+	}
+	var listing error
+	doubtful := func(yield func(line.Name) bool) {
+		for head, err := range heads {
+			if listing = err; err != nil {
+				return
+			}
+			if !head.Tip.IsZero() && !s.ruledOut(s.reader.KnownOutline(head.Name, head.Tip)) && !yield(head.Name) {
+				return
+			}
+		}
+	}
+	for batch := range inGrowingBatches(doubtful) {
+		if s.leaveSweeps != nil && s.fetcher.isClosing() {
+			return errClosing
+		}
+		if err := s.onHeads(ctx, batch); err != nil || s.sweepIsOver() {
+			return err
+		}
+	}
+	return s.tolerate(ctx, listing)
+}
+
+// onHeads searches the lines that some holds keep, and the present lines of some refs.
+func (s *search) onHeads(ctx context.Context, names []line.Name) error {
+	var refs []string
+	var held []line.Name
+	for _, name := range names {
+		if name.ID == (line.ID{}) {
+			refs = append(refs, name.Ref)
+		} else {
+			held = append(held, name)
+		}
+	}
+	var records []*refdb.Record
+	for record, err := range s.records(ctx, refs) {
+		if err := s.tolerate(ctx, err); err != nil {
+			return err
+		}
+		records = append(records, record)
+	}
+	if err := s.onLines(ctx, records, s.onOutlined); err != nil || len(held) == 0 {
+		return err
+	}
+	return s.onNamedLines(ctx, held, s.onOutlined)
+}
+
+// onOutlined is on, and leaves an outline.
+func (s *search) onOutlined(ctx context.Context, record *refdb.Record) error {
+	if s.bucketFailed() {
+		return nil
+	}
+	if s.opened++; s.content && s.opened > freeLines {
+		if err := s.joinSweeps(ctx); err != nil {
+			return err
+		}
+	}
+	o, err := s.reader.Outline(ctx, record)
+	if err != nil || s.ruledOut(o) {
+		return err
+	}
+	return s.on(ctx, record)
+}
+
+// ruledOut reports whether an outline shows that its tip reaches nothing that is missing.
+func (s *search) ruledOut(o *objectdb.Outline) bool {
+	if o == nil || len(s.missing) > maxOutlinedIDs {
+		return false
+	}
+	unsearched := func(base line.Mark) bool { return s.searched[base.Line] < base.Position }
+	if slices.ContainsFunc(o.Bases, unsearched) || slices.ContainsFunc(s.remaining(), o.MayHold) {
+		return false
+	}
+	if o.Shared {
+		s.searched[o.Line] = max(s.searched[o.Line], o.Position)
+	}
+	return true
+}
+
+func (s *search) sweepIsOver() bool { return len(s.missing) == 0 || s.bucketFailed() }
+
+// bucketFailed rules out a sweep of many lines. Each would fail in its turn, and the searches that piled
+// up so would swamp the bucket once it was back.
+func (s *search) bucketFailed() bool { return errors.Is(s.failure, packstore.ErrBucket) }

@@ -1,0 +1,127 @@
+package fetch
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha1"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/panics"
+)
+
+const (
+	// checksumPatience is how long a clone waits for the checksum of a bulk that is new.
+	checksumPatience = 2 * time.Second
+	checksumLife     = 7 * 24 * time.Hour
+	maxChecksums     = 256
+)
+
+// A bulk ends with the last pack that is at least minBulkPackBytes, and one part in bulkShare of
+// the whole. Later packs change too often to be worth caching.
+var minBulkPackBytes, bulkShare = limit.Of[int64](1<<20, 4<<10), int64(32)
+
+type checksum = [sha1.Size]byte
+
+// offerBulk takes the old part of a clone out of the gap, if the client asked to download packs, and
+// returns the line that tells it where. Git indexes the rest first, so that must not lean on the bulk.
+func (f *Fetcher) offerBulk(ctx context.Context, s *session) string {
+	origin := cmp.Or(f.packOrigin, s.Origin)
+	scheme, _, _ := strings.Cut(origin, ":")
+	if f.signer == nil || origin == "" || !slices.Contains(s.Args.URIProtocols, scheme) ||
+		s.needsWalk() || s.boundary != nil || s.filter != (filter{}) {
+		return ""
+	}
+	// Only a prefix of a line with no bases is self-contained. Such lines come first.
+	spans := s.gap.spans()
+	if len(spans) == 0 || spans[0].After > 0 || len(spans[0].Line.Bases) > 0 {
+		return ""
+	}
+	packs := stablePacks(spans[0].Line.Packs, spans[0].Last)
+	if len(packs) == 0 {
+		return ""
+	}
+	b := newBulk(packs)
+	var known bool
+	if b.checksum, known = f.checksumOf(ctx, b); !known {
+		return ""
+	}
+	s.gap.cover(line.Frontier{{Line: spans[0].Line.ID, Position: packs[len(packs)-1].Last}})
+	s.thin = false
+	return b.hash() + " " + cmp.Or(f.mirrorLink(ctx, s, b), origin+f.signer.link(b, clock.Now()))
+}
+
+func (f *Fetcher) mirrorLink(ctx context.Context, s *session, b bulk) string {
+	if f.mirror == nil {
+		return ""
+	}
+	link := f.mirror.Link(ctx, s.Repo.ID, b.checksum[:], func(ctx context.Context) (io.Reader, error) {
+		return b.open(ctx, f.store.Packs)
+	})
+	if scheme, _, _ := strings.Cut(link, ":"); !slices.Contains(s.Args.URIProtocols, scheme) {
+		return ""
+	}
+	return link
+}
+
+func stablePacks(packs []line.Pack, upTo line.Position) (stable []line.Pack) {
+	var bytes int64
+	for i, p := range packs {
+		if bytes += p.Size; p.Last <= upTo && p.Size >= max(minBulkPackBytes, bytes/bulkShare) {
+			stable = packs[:i+1]
+		}
+	}
+	return stable
+}
+
+// checksumOf returns the checksum that ends a bulk, which Git must be told in advance. It takes a
+// reading of the whole, which goes on after the caller has given up waiting.
+func (f *Fetcher) checksumOf(ctx context.Context, b bulk) (checksum, bool) {
+	key := b.name()
+	if sum, ok := f.checksums.GetIfPresent(key); ok {
+		return sum, true
+	}
+	result := f.summing.DoChan(key, func() (any, error) {
+		var sum checksum
+		err := panics.Guard(func() (err error) {
+			sum, err = f.learnChecksum(context.WithoutCancel(ctx), b)
+			return err
+		})
+		if err == nil {
+			f.checksums.Set(key, sum)
+		}
+		return sum, err
+	})
+	select {
+	case r := <-result:
+		return r.Val.(checksum), r.Err == nil
+	case <-time.After(checksumPatience):
+	case <-ctx.Done():
+	}
+	return checksum{}, false
+}
+
+// learnChecksum shares its result as a hint, so that as a rule one gateway does the reading.
+func (f *Fetcher) learnChecksum(ctx context.Context, b bulk) (checksum, error) {
+	key := index.Key{Kind: index.KindChecksum, Repo: b.packs[0].Name.Repo, Name: b.name()}
+	if hints, _ := f.store.Hints.Get(ctx, key, 1); len(hints) > 0 && len(hints[0].Value) == sha1.Size {
+		return checksum(hints[0].Value), nil
+	}
+	content, err := b.open(ctx, f.store.Packs)
+	if err != nil {
+		return checksum{}, err
+	}
+	hash := sha1.New()
+	if _, err := io.CopyN(hash, content, content.size-sha1.Size); err != nil {
+		return checksum{}, err
+	}
+	sum := hash.Sum(nil)
+	_ = f.store.Hints.Put(ctx, index.Hint{Key: key, Value: sum, Stamp: clock.Now(), TTL: checksumLife}) // only a hint
+	return checksum(sum), nil
+}

@@ -1,0 +1,118 @@
+package fetch_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+)
+
+// askForLink clones trunk as a client that takes packfile-uris.
+func (w *world) askForLink() (hash, link string, inline []byte) {
+	request := w.request(&protocol.FetchRequest{
+		Wants: w.listed(trunk), Done: true, ThinPack: true, URIProtocols: []string{"https"},
+	})
+	request.Origin = "https://git.example.com"
+	var out bytes.Buffer
+	must(w.fetcher.ServeV2(w.t.Context(), &out, request))
+	r := must(readReply(&out))
+	if len(r.sections["packfile-uris"]) != 1 {
+		w.t.Fatalf("the sections were %q", r.sections)
+	}
+	hash, link, _ = strings.Cut(r.sections["packfile-uris"][0], " ")
+	return hash, link, r.pack
+}
+
+func (w *world) download(link, byteRange string) *httptest.ResponseRecorder {
+	request, response := httptest.NewRequestWithContext(w.t.Context(), http.MethodGet, link, nil), httptest.NewRecorder()
+	request.Header.Set("Range", byteRange)
+	w.fetcher.Download(response, request)
+	return response
+}
+
+func linkedWorld(t *testing.T) *world {
+	w := newWorld(t, 0)
+	w.edit(trunk, "README", 0)
+	w.commit(trunk, pushtest.Files{"large": noise(3 << 19)}, w.tips[trunk])
+	w.edit(trunk, "README", 1)
+	w.reconnect(w.Packs, w.Hints)
+	return w
+}
+
+func TestLinkAndInlinePackEachStandAlone(t *testing.T) {
+	w := linkedWorld(t)
+	hash, link, inline := w.askForLink()
+	w.compact(trunk)
+	w.reconnect(w.Packs, w.Hints)
+	whole := w.download(link, "").Body.Bytes()
+	if !strings.HasSuffix(fmt.Sprintf("%x", whole), hash) || len(inline) > 10<<10 {
+		t.Fatalf("the link's pack has another checksum, or %d bytes came inline", len(inline))
+	}
+	c := w.newClone()
+	c.receive(inline, false)
+	c.receive(whole, false)
+	if missing := c.missing([]object.ID{w.tips[trunk]}); len(missing) > 0 {
+		t.Errorf("the two lack %v", missing)
+	}
+	for _, r := range [][2]int{{0, 3}, {5, 2000}, {1 << 20, len(whole) - 1}, {len(whole) - 7, len(whole) - 2}} {
+		got := w.download(link, fmt.Sprintf("bytes=%d-%d", r[0], r[1]))
+		if got.Code != http.StatusPartialContent || !bytes.Equal(got.Body.Bytes(), whole[r[0]:r[1]+1]) {
+			t.Errorf("the range %v was answered with %d and other bytes", r, got.Code)
+		}
+	}
+}
+
+func TestLinksAreSharedSignedAndExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := linkedWorld(t)
+		_, link, _ := w.askForLink()
+		time.Sleep(time.Minute)
+		if _, again, _ := w.askForLink(); again != link {
+			t.Error("the next client got another link, which a CDN would not have cached")
+		}
+		for i := strings.LastIndexByte(link, '/') + 1; i < len(link)-len("A.pack"); i++ {
+			if code := w.download(link[:i]+"A"+link[i+1:], "").Code; code != http.StatusForbidden && link[i] != 'A' {
+				t.Fatalf("a link that was changed at %d was answered with %d", i, code)
+			}
+		}
+		if time.Sleep(2 * time.Hour); w.download(link, "").Code != http.StatusForbidden {
+			t.Error("the link has not expired")
+		}
+	})
+}
+
+// stalledResponse takes a download at the pace of a client that has stalled.
+type stalledResponse struct {
+	*httptest.ResponseRecorder
+	ctx context.Context
+}
+
+func (r stalledResponse) Write([]byte) (int, error) {
+	<-r.ctx.Done()
+	return 0, r.ctx.Err()
+}
+
+func TestOneAddressCannotTakeEveryDownload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := linkedWorld(t)
+		_, link, _ := w.askForLink()
+		for range 200 {
+			request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, link, nil)
+			request.RemoteAddr = "192.0.2.66:1"
+			go w.fetcher.Download(stalledResponse{httptest.NewRecorder(), t.Context()}, request)
+		}
+		synctest.Wait()
+		if code := w.download(link, "").Code; code != http.StatusOK {
+			t.Errorf("another's download was answered with %d", code)
+		}
+	})
+}

@@ -1,0 +1,148 @@
+package mergequeue
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/panics"
+)
+
+// A queue is serial, so whatever one change costs there, all those behind it wait for. Each change
+// therefore has a budget of its own, and at first a small one. A change that spends it is sent back, and
+// comes again marked as large. A large change is first tried outside the queue, where it delays no one.
+// That turns away bombs and conflicts, and fills the caches. It then gets a batch to itself, and large
+// batches alternate with usual ones.
+//
+// Many costly changes would still add up. So once a credential has had one refused, all its changes are
+// tried outside the queue first, for suspicionSpan.
+var (
+	usualAllowance  = allowance{limit.Of[int64](64<<20, 256<<10), time.Second, errLarge}
+	warmUpAllowance = allowance{1 << 30, 20 * time.Second, errTooCostly}
+	largeAllowance  = allowance{384 << 20, 10 * time.Second, errTooCostly}
+)
+
+// An allowance is what a change may spend on being merged once.
+type allowance struct {
+	workBytes int64
+	// timeout starts when the change first has to wait for a turn. The usual change never does.
+	timeout time.Duration
+	// spent is the answer to a change that needs more.
+	spent error
+}
+
+const suspicionSpan = time.Minute
+
+// These reasons are never shown to a client.
+const (
+	reasonLarge    push.Reason = "large"
+	reasonTryFirst push.Reason = "try_first"
+)
+
+var (
+	errLarge     = &push.Refusal{Reason: reasonLarge, Message: "this change must be sent again as a large one"}
+	errTryFirst  = &push.Refusal{Reason: reasonTryFirst, Message: "this change must be tried outside the queue"}
+	errTooCostly = &push.Refusal{Reason: push.BadPack, Message: "merging this change costs more than the landing queue " +
+		"allows; rebase it yourself and push again, or land it in parts"}
+)
+
+func (c *change) allowance() allowance {
+	if c.large {
+		return largeAllowance
+	}
+	return usualAllowance
+}
+
+// addWithin is add, on a budget of the change's own. Whatever goes wrong, the batch is as it was. A change is
+// costly if it had to wait for a turn, or spent its allowance.
+func (b *batch) addWithin(ctx context.Context, c *change, a allowance) (result push.Result, costly bool) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var waited atomic.Bool
+	startTimeout := func(context.Context) error {
+		if !waited.Swap(true) {
+			timer := time.AfterFunc(a.timeout, func() { cancel(budget.ErrSpent) })
+			context.AfterFunc(ctx, func() { timer.Stop() })
+		}
+		return nil
+	}
+	ctx, spending := budget.Start(ctx, budget.Request{
+		Caller:     c.caller,
+		Limits:     budget.Limits{WorkBytes: a.workBytes, MemoryBytes: budget.Push.MemoryBytes},
+		BeforeTurn: startTimeout,
+	})
+	defer spending.End()
+
+	rollBack, before := b.savepoint(), b.tip
+	err := panics.Guard(func() (err error) {
+		result.Old, result.New, err = b.add(ctx, c)
+		return err
+	})
+	if b.tip == before {
+		rollBack()
+	}
+	switch {
+	case err == nil:
+		return result, waited.Load()
+	case errors.Is(err, budget.ErrSpent), errors.Is(context.Cause(ctx), budget.ErrSpent):
+		return push.Result{Err: a.spent}, true
+	}
+	return push.Result{Err: err}, waited.Load()
+}
+
+// pushWithin pushes a batch, which proves its commits complete and fit to check out. That too is bounded:
+// by the allowance of one of its changes, and a multiple of its size.
+func (l *Lander) pushWithin(ctx context.Context, req push.Request, madeBytes int, a allowance) error {
+	const ratio = 16
+	limits := budget.Push
+	limits.WorkBytes, limits.WorkRatio = a.workBytes+ratio*int64(madeBytes), ratio
+	ctx, spending := budget.Start(ctx, budget.Request{Limits: limits})
+	defer spending.End()
+	err := l.config.Pusher.Push(ctx, req)[0].Err
+	if errors.Is(err, budget.ErrSpent) {
+		return a.spent
+	}
+	return err
+}
+
+// addTicket adds a change to a batch in the queue, unless it should have been tried outside first.
+func (l *Lander) addTicket(b *batch, t *ticket) push.Result {
+	if !t.tried && l.suspects(t.change) {
+		return push.Result{Err: errTryFirst}
+	}
+	result, costly := b.addWithin(t.ctx, t.change, t.allowance())
+	if costly && result.Err != nil {
+		l.wasteful.Set(t.caller.Credential, time.Now())
+	}
+	return result
+}
+
+// suspects reports whether a change's credential has lately wasted a queue's time.
+func (l *Lander) suspects(c *change) bool {
+	when, wasteful := l.wasteful.GetIfPresent(c.caller.Credential)
+	return wasteful && time.Since(when) < suspicionSpan
+}
+
+// try merges a change onto its branch, outside the queue, and keeps nothing but the refusal if there is one.
+func (l *Lander) try(ctx context.Context, c *change) error {
+	allowances := []allowance{usualAllowance}
+	if c.large {
+		allowances = []allowance{warmUpAllowance, largeAllowance}
+	}
+	for _, a := range allowances {
+		b, err := l.openBatch(ctx, l.config.Store.NewReader(c.repo), c.ref)
+		if err == nil {
+			result, _ := b.addWithin(ctx, c, a)
+			b.close()
+			err = result.Err
+		}
+		if reasonOf(err) != "" { // The queue knows how to try again after a mere failure.
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,154 @@
+package mergequeue
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// maxMadeBytes is how much its merges may have made before a batch takes no more changes.
+const maxMadeBytes = 64 << 20
+
+// batch is some changes stacked on a branch's tip, in memory, until one push lands them all.
+type batch struct {
+	objects
+	patches *patchCache
+	// start is the branch's tip. It is empty for a new trunk.
+	start objectdb.Root
+
+	tip object.ID
+	// commits are those that the batch adds to the branch.
+	commits []object.ID
+	// landed maps each commit of the batch to the pushed ones that it stands for, and became is the
+	// other way round.
+	landed map[object.ID][]object.ID
+	became map[object.ID]object.ID
+	// steps says how far each change took the branch, and whose it was.
+	steps []push.Step
+}
+
+// landBatch stacks changes on the branch as it is now, and pushes the result. It returns how many tickets
+// it took, which is at least one. Each of those has a result, which stands unless there is an error.
+func (l *Lander) landBatch(tickets []*ticket) (taken int, err error) {
+	ctx, stop := whileAnyWaits(tickets)
+	defer stop()
+	repo, ref := tickets[0].repo, tickets[0].ref
+	reader := l.config.Store.NewReader(repo)
+	restartIfGone := func(err error) error {
+		if errors.Is(err, packstore.ErrGone) {
+			reader.Restart()
+		}
+		return err
+	}
+	b, err := l.openBatch(ctx, reader, ref)
+	if err != nil {
+		return len(tickets), restartIfGone(err)
+	}
+	defer b.close()
+	var failures error
+	for ; taken < len(tickets) && b.madeBytes < maxMadeBytes; taken++ {
+		t := tickets[taken]
+		t.result = l.addTicket(b, t)
+		failures = errors.Join(failures, t.result.Err)
+	}
+	_ = restartIfGone(failures) // Each ticket has its own.
+	if len(b.steps) == 0 {
+		return taken, nil
+	}
+
+	pack, err := b.pack()
+	if err != nil {
+		return taken, err
+	}
+	last := b.steps[len(b.steps)-1]
+	req := push.Request{
+		Repo: repo, Pusher: last.Pusher, User: last.User, Steps: b.steps[:len(b.steps)-1], Landed: b.landed,
+		Commands: []protocol.Update{{Ref: ref, Old: b.start.ID, New: b.tip}},
+		Pack:     pack, Known: b.wideTrees(),
+	}
+	if l.config.Policy != nil {
+		req.Recheck = func(ctx context.Context, floor int64) (*cluster.State, error) {
+			return l.recheck(ctx, floor, tickets[:taken])
+		}
+	}
+	if err = l.pushWithin(ctx, req, b.madeBytes, tickets[0].allowance()); err == nil {
+		swaps.Inc()
+	}
+	return taken, err
+}
+
+// recheck refuses a batch if the sender of any change in it may no longer push. Its changes then go one by one.
+func (l *Lander) recheck(ctx context.Context, floor int64, tickets []*ticket) (*cluster.State, error) {
+	for _, t := range tickets {
+		floor = max(floor, t.revision)
+	}
+	state, err := l.config.Policy.Reach(ctx, floor)
+	if err != nil {
+		return nil, fmt.Errorf("%w: this node has yet to hear of a change of policy", refstore.ErrUnavailable)
+	}
+	for _, t := range tickets {
+		repo := state.Repos[t.repo.Name]
+		if t.result.Err != nil || repo == nil { // The push refuses a repository that is gone.
+			continue
+		}
+		if l.config.Policy.Credential(t.caller.Credential) == nil {
+			return nil, &push.Refusal{Reason: push.Policy, Message: "your token or key was revoked while the change waited"}
+		}
+		if err := push.MayPush(repo, t.ref, t.pusher); err != nil {
+			return nil, err
+		}
+	}
+	return state, nil
+}
+
+// whileAnyWaits returns a context that is done once all the tickets' are. It has no one's budget.
+func whileAnyWaits(tickets []*ticket) (context.Context, func()) {
+	ctx, cancel := context.WithTimeout(context.Background(), landWithin)
+	var left atomic.Int64
+	stops := make([]func() bool, len(tickets))
+	for i, t := range tickets {
+		stops[i] = context.AfterFunc(t.ctx, func() {
+			if left.Add(1) == int64(len(tickets)) {
+				cancel()
+			}
+		})
+	}
+	return ctx, func() {
+		for _, stop := range stops {
+			stop()
+		}
+		cancel()
+	}
+}
+
+func (l *Lander) openBatch(ctx context.Context, reader *objectdb.Reader, ref string) (*batch, error) {
+	b := &batch{
+		objects: objects{reader: reader, made: map[object.ID][]byte{}},
+		patches: l.patches,
+		landed:  map[object.ID][]object.ID{}, became: map[object.ID]object.ID{},
+	}
+	record, err := reader.Ledger.Read(ctx, reader.Repo.ID, ref)
+	switch {
+	case err != nil:
+		return nil, err
+	case !record.Exists() && ref == reader.Repo.Trunk:
+		return b, nil
+	case !record.Exists():
+		return nil, &push.Refusal{Reason: push.BadName, Message: fmt.Sprintf("there is no %s to land on", ref)}
+	}
+	if b.start, err = reader.TipRoot(ctx, record); err != nil {
+		return nil, err
+	}
+	b.tip = record.Tip
+	b.stored, err = reader.Open(record.Line).Within(ctx, record.Line.Needs())
+	return b, err
+}

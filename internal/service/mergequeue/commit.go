@@ -1,0 +1,63 @@
+package mergequeue
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/git/object"
+)
+
+// commit is a commit with the parts that a copy of it keeps. The zero commit has an empty tree.
+type commit struct {
+	object.Commit
+	id object.ID
+	// headers is what precedes the blank line, and message what follows it.
+	headers, message string
+}
+
+func (b *batch) commit(ctx context.Context, id object.ID) (commit, error) {
+	if id.IsZero() {
+		return commit{}, nil
+	}
+	data, err := b.Read(ctx, id)
+	if err != nil {
+		return commit{}, err
+	}
+	c := commit{id: id}
+	c.Commit, err = object.ParseCommit(data)
+	c.headers, c.message, _ = strings.Cut(string(data), "\n\n")
+	return c, err
+}
+
+// firstParent is zero if the commit has none.
+func (c commit) firstParent() object.ID {
+	if len(c.Parents) == 0 {
+		return object.ID{}
+	}
+	return c.Parents[0]
+}
+
+// with returns a copy of the commit, committed now, with another tree, message and parents. The
+// author and the committer's name are kept. Signatures would no longer hold, and are left out.
+func (c commit) with(tree object.ID, message string, parents ...object.ID) []byte {
+	data := fmt.Appendf(nil, "tree %s\n", tree)
+	for _, parent := range parents {
+		data = fmt.Appendf(data, "parent %s\n", parent)
+	}
+	var name string
+	for header := range strings.SplitSeq(strings.TrimSuffix(c.headers, "\n"), "\n") {
+		if !strings.HasPrefix(header, " ") { // otherwise the last header goes on
+			name, _, _ = strings.Cut(header, " ")
+		}
+		switch name {
+		case "tree", "parent", "gpgsig", "gpgsig-sha256", "mergetag":
+		case "committer":
+			data = fmt.Appendf(data, "%s %d +0000\n", header[:strings.LastIndexByte(header, '>')+1], clock.Now().Unix())
+		default:
+			data = append(append(data, header...), '\n')
+		}
+	}
+	return append(append(data, '\n'), message...)
+}

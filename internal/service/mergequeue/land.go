@@ -1,0 +1,320 @@
+// Package mergequeue is the landing queue: a push to refs/for/main is rebased on the server and lands in
+// arrival order, many changes to one swap.
+//
+// The gateway that takes a change checks it and sends it to the one node that queues for its branch.
+// Having one queue only avoids races. What makes landing safe is that each batch is an ordinary push,
+// whose pack records the pushed commits that it landed; so a change that is sent again, to any
+// queue, is recognised and never lands twice.
+//
+//	land.go       check a change, and send it to its queue
+//	queue.go      gather changes into batches, and answer each change
+//	allowance.go  bound what one change can cost the others
+//	batch.go      stack a batch's changes on the branch, in memory (objects.go), and push them
+//	sort.go       find which commits of a change are still to land
+//	rebase.go     make the commits that Git's rebase, merge or squash would
+//	upstream.go   find the patches that the branch has taken already
+//	bases.go      make one merge base out of several
+package mergequeue
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/admit"
+	"coppice.dev/coppice/internal/support/budget"
+)
+
+const (
+	methodLand rpc.Method = "land.submit"
+
+	// landWithin bounds a change's wait, in all the queues that it is sent to.
+	landWithin = time.Minute
+	// maxQueuesTried is how many nodes a change is offered to before its own gateway queues it.
+	maxQueuesTried = 3
+	// A queue that has not answered after queuePatience, and some more for a large change, is passed
+	// over for distrustSpan. One whose node answers nothing at all gets only silentPatience.
+	queuePatience         = 2 * time.Second
+	silentPatience        = 400 * time.Millisecond
+	slowestBytesPerSecond = 4 << 20
+	distrustSpan          = 10 * time.Second
+	// latePatience is how long a refusal waits for the queues that were passed over, which may yet land
+	// the change.
+	latePatience = 10 * time.Second
+	// maxCommits bounds one change.
+	maxCommits = 1000
+)
+
+// Style is the form in which a change lands.
+type Style byte
+
+// The styles.
+const (
+	// Rebase lands a copy of each commit, unless the change already sits on the tip.
+	Rebase Style = iota
+	// Merge lands the commits as they are, signatures included, under a merge commit.
+	Merge
+	// Squash lands one commit.
+	Squash
+)
+
+// The push options that choose a style.
+const (
+	OptionMerge  = "merge"
+	OptionSquash = "squash"
+)
+
+// StyleOf returns the style that a push's options ask for.
+func StyleOf(options []string) (Style, error) {
+	switch merge, squash := slices.Contains(options, OptionMerge), slices.Contains(options, OptionSquash); {
+	case merge && squash:
+		return 0, &push.Refusal{Reason: push.Policy, Message: "give -o merge or -o squash, and not both"}
+	case merge:
+		return Merge, nil
+	case squash:
+		return Squash, nil
+	}
+	return Rebase, nil
+}
+
+// Target returns the branch that a push to ref is to land on, and whether it is such a push.
+func Target(ref string) (string, bool) {
+	name, ok := strings.CutPrefix(ref, push.QueuePrefix)
+	return "refs/heads/" + strings.TrimPrefix(name, "refs/heads/"), ok
+}
+
+// Config is what a Lander is made of.
+type Config struct {
+	Store   *objectdb.Store
+	Pusher  *push.Pusher
+	Catalog cluster.Source
+	// Policy, if not nil, has the last word on each change, just before the swap that lands it.
+	Policy Policy
+	// Client and Server connect the gateways. Without them, every change queues on this node.
+	Client *rpc.Client
+	Server *rpc.Server
+}
+
+// Policy is a node's copy of the rules and credentials. *catalog.Catalog is one.
+type Policy interface {
+	auth.Keyring
+	Reach(ctx context.Context, revision int64) (*cluster.State, error)
+}
+
+// Lander sends changes to their queues, and runs the queues that fall to this node.
+type Lander struct {
+	config  Config
+	queues  queues
+	patches *patchCache
+	// queueFailures holds when each node's queue last failed a change, by cluster.NodeID. The node may be Healthy.
+	queueFailures sync.Map
+	// wasteful holds when each credential last had a costly change refused in a queue.
+	wasteful *otter.Cache[string, time.Time]
+}
+
+// New returns a Lander.
+func New(config Config) *Lander {
+	l := &Lander{config: config, patches: newPatchCache()}
+	l.queues.byRef, l.queues.byCredential = map[refstore.Key]*queue{}, map[string]load{}
+	l.wasteful = otter.Must(&otter.Options[string, time.Time]{MaximumSize: maxQueuedChanges})
+	if config.Server != nil {
+		config.Server.Handle(methodLand, l.serve)
+	}
+	return l
+}
+
+// Land lands the one command of a request, which is to a ref under refs/for/. The result's Ref is the
+// branch, New is the commit that the change became, and Old is the tip that it landed on. If the
+// change had landed before, or changes nothing, Old and New are equal. It calls checked when the
+// work on this node is over, and only the wait is left.
+func (l *Lander) Land(ctx context.Context, req push.Request, style Style, checked func()) push.Result {
+	start := time.Now()
+	target, _ := Target(req.Commands[0].Ref)
+	c := &change{repo: req.Repo, ref: target, style: style, pusher: req.Pusher, user: req.User, tip: req.Commands[0].New}
+	c.caller = budget.CallerOf(ctx)
+	result := push.Result{Err: l.check(ctx, req, c)}
+	if checked(); result.Err == nil {
+		ctx, cancel := context.WithTimeout(ctx, landWithin)
+		defer cancel()
+		result = l.send(ctx, c)
+	}
+	result.Ref = target
+	observe(start, result.Err)
+	return result
+}
+
+// check applies policy, checks the pack, and fills in the change's commits and objects.
+func (l *Lander) check(ctx context.Context, req push.Request, c *change) (err error) {
+	if err := protocol.CheckRefName(c.ref); err != nil {
+		return &push.Refusal{Reason: push.BadName, Message: err.Error()}
+	}
+	if c.tip.IsZero() {
+		return &push.Refusal{Reason: push.BadName, Message: "the landing queue holds no refs to delete"}
+	}
+	if err := push.MayPush(c.repo, c.ref, c.pusher); err != nil {
+		return err
+	}
+	if req.Recheck != nil {
+		state, err := req.Recheck(ctx, 0)
+		if err != nil {
+			return err
+		}
+		c.revision = state.Revision
+	}
+	req.Commands = []protocol.Update{{Ref: c.ref, New: c.tip}}
+	if c.commits, c.pack, err = l.config.Pusher.Extract(ctx, req); err == nil && len(c.commits) > maxCommits {
+		err = &push.Refusal{Reason: push.Policy, Message: fmt.Sprintf(
+			"the landing queue takes up to %d commits at a time, and this is %d", maxCommits, len(c.commits))}
+	}
+	if len(c.commits) == 0 {
+		c.commits = []object.ID{c.tip} // the branch has it, as the queue will find
+	}
+	return err
+}
+
+// send offers a change to the queues, and once more if it turns out to be large.
+func (l *Lander) send(ctx context.Context, c *change) push.Result {
+	result, mayLand := l.offerInTurn(ctx, c)
+	if reasonOf(result.Err) == reasonLarge {
+		// The request pays for what the queue spent, and so waits its turn and has its credential checked.
+		if result.Err = budget.Work(ctx, usualAllowance.workBytes); result.Err == nil {
+			large, before := *c, mayLand // A queue may still be reading c.
+			large.large = true
+			result, mayLand = l.offerInTurn(ctx, &large)
+			mayLand = mayLand || before
+		}
+	}
+	if mayLand && result.Err != nil {
+		result.Err = fmt.Errorf("%w: %s", refstore.ErrUnknown, result.Err.Error())
+	}
+	return result
+}
+
+// offerInTurn offers a change to the queues of its branch until one lands or refuses it. It also reports
+// whether a queue went silent, and so may still land it.
+func (l *Lander) offerInTurn(ctx context.Context, c *change) (_ push.Result, mayLand bool) {
+	ctx, withdraw := context.WithCancel(ctx)
+	defer withdraw()
+	result, passedOver := l.firstVerdict(ctx, c)
+	if result.Err == nil {
+		return result, false
+	}
+	defer time.AfterFunc(latePatience, withdraw).Stop()
+	for _, o := range passedOver {
+		if <-o.done; o.result.Err == nil {
+			return o.result, false
+		}
+		mayLand = mayLand || inDoubt(o.result.Err)
+	}
+	return result, mayLand
+}
+
+// firstVerdict returns the first landing or refusal, and the offers before it, which may still be open.
+func (l *Lander) firstVerdict(ctx context.Context, c *change) (_ push.Result, passedOver []*offer) {
+	message, patience := c.encode(), queuePatience
+	if c.large {
+		patience = landWithin
+	}
+	for _, node := range l.queueNodes(c) {
+		if len(message) > rpc.MaxMessageBytes || !l.trusts(node) {
+			continue
+		}
+		o := l.offer(ctx, node, message)
+		select {
+		case <-o.done:
+			if err := o.result.Err; err == nil || reasonOf(err) != "" || ctx.Err() != nil {
+				return o.result, passedOver
+			}
+		case <-time.After(patience + transferTime(message)):
+		}
+		passedOver = append(passedOver, o)
+		l.queueFailures.Store(node.ID, time.Now())
+	}
+	return l.enqueue(ctx, c), passedOver
+}
+
+// offer is a change that was sent to one queue. Its result is set once done is closed.
+type offer struct {
+	done   chan struct{}
+	result push.Result
+}
+
+func (l *Lander) offer(ctx context.Context, node cluster.Node, message []byte) *offer {
+	o := &offer{done: make(chan struct{})}
+	go func() {
+		defer close(o.done)
+		ctx, stop := rpc.WhileHealthy(ctx, l.config.Client.Alive, node.Addr, silentPatience+transferTime(message))
+		defer stop()
+		switch reply, err := l.config.Client.Call(ctx, node.Addr, methodLand, message); {
+		case err == nil:
+			o.result = decodeResult(reply)
+		case errors.Is(err, rpc.ErrNotSent):
+			o.result.Err = err
+		default: // Only a result can say that a queue which got the change did not land it.
+			o.result.Err = fmt.Errorf("%w: %w", refstore.ErrUnknown, err)
+		}
+	}()
+	return o
+}
+
+func transferTime(message []byte) time.Duration {
+	return time.Duration(len(message)) * time.Second / slowestBytesPerSecond
+}
+
+// trusts reports whether a node's queue is worth trying. One that answers calls may yet be unable to
+// land anything, as when its own calls get no replies.
+func (l *Lander) trusts(node cluster.Node) bool {
+	when, failed := l.queueFailures.Load(node.ID)
+	return (!failed || time.Since(when.(time.Time)) > distrustSpan) && l.config.Client.Healthy(node.Addr)
+}
+
+// queueNodes returns the gateways that may queue for a change's branch, in an order that all agree on.
+func (l *Lander) queueNodes(c *change) []cluster.Node {
+	if l.config.Client == nil {
+		return nil
+	}
+	seed := fnv.New64a()
+	fmt.Fprint(seed, c.repo.ID, c.ref)
+	return cluster.Rank(l.config.Catalog.State().Working(cluster.RoleGateway), seed.Sum64(), maxQueuesTried)
+}
+
+func (l *Lander) serve(ctx context.Context, message []byte) ([]byte, error) {
+	c, err := decodeChange(message, l.config.Catalog.State())
+	if err != nil {
+		return encodeResult(push.Result{Err: err}), nil
+	}
+	return encodeResult(l.enqueue(ctx, c)), nil
+}
+
+// change is some checked commits on their way to a branch.
+type change struct {
+	repo         *cluster.Repo
+	ref          string
+	style        Style
+	pusher, user string
+	// caller is whose share of the node the merge takes.
+	caller admit.Caller
+	tip    object.ID
+	// revision is that of a catalog which had the caller's credential.
+	revision int64
+	// commits are those that the branch lacked, parents first, and pack is what they add to it.
+	commits []object.ID
+	pack    []byte
+	// large is set once the change has spent the usual allowance.
+	large bool
+}

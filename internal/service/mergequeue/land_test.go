@@ -1,0 +1,312 @@
+package mergequeue
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+type files = pushtest.Files
+
+// site is a cluster whose trunk has one commit and takes changes only through the queue.
+type site struct {
+	*pushtest.Cluster
+	t      *testing.T
+	git    *pushtest.Client
+	first  object.ID
+	lander *Lander
+}
+
+func newSite(t *testing.T, start files) *site {
+	s := &site{Cluster: pushtest.NewCluster(t), t: t, git: pushtest.NewClient()}
+	s.first = s.git.Commit(start)
+	s.Push(pushtest.Trunk, s.first, s.git.Pack(s.first))
+	s.Repo.Rules = []cluster.Rule{{Refs: pushtest.Trunk, QueueOnly: true, NoForce: true}}
+	s.lander = New(Config{Store: s.Store, Pusher: s.Pusher})
+	return s
+}
+
+func (s *site) request(tip object.ID) push.Request {
+	return s.Request("refs/for/main", object.ID{}, tip, s.git.Pack(tip, s.first))
+}
+
+func (s *site) try(tip object.ID, style Style) push.Result {
+	return s.lander.Land(context.Background(), s.request(tip), style, func() {})
+}
+
+func (s *site) land(tip object.ID, style Style) object.ID {
+	s.t.Helper()
+	result := s.try(tip, style)
+	if result.Err != nil {
+		s.t.Fatal(result.Err)
+	}
+	return result.New
+}
+
+// log returns trunk's first-parent history, newest first.
+func (s *site) log() []commit { return s.logOf(pushtest.Trunk) }
+
+func (s *site) logOf(ref string) (commits []commit) {
+	s.t.Helper()
+	b, err := s.lander.openBatch(s.t.Context(), s.Store.NewReader(s.Repo), ref)
+	for id := b.tip; err == nil; {
+		var c commit
+		c, err = b.commit(s.t.Context(), id)
+		if commits = append(commits, c); len(c.Parents) == 0 {
+			break
+		}
+		id = c.Parents[0]
+	}
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return commits
+}
+
+func (s *site) want(commits int, content files) {
+	s.t.Helper()
+	if log := s.log(); len(log) != commits || log[0].Tree != s.git.Tree(content) {
+		s.t.Errorf("trunk has %d commits, want %d; the right files: %t", len(log), commits, log[0].Tree == s.git.Tree(content))
+	}
+}
+
+// stall is a part of an upload that brings no bytes, while something else happens.
+type stall func()
+
+func (s stall) Read([]byte) (int, error) {
+	s()
+	return 0, io.EOF
+}
+
+func TestAChangeWhoseUploadOutlastsTrunksPacksLands(t *testing.T) {
+	s := newSite(t, files{"a": "a"})
+	req := s.request(s.git.Commit(files{"b": "b"}, s.first))
+	reclaim := func() {
+		trunk := s.Record(pushtest.Trunk)
+		if _, err := s.Store.Merge(t.Context(), trunk.Line.Name, trunk.Line.Packs, s.Packs); err != nil {
+			t.Error(err)
+		}
+		s.Packs.Delete(t.Context(), trunk.Locations()...)
+	}
+	req.Pack, req.Upload = nil, io.MultiReader(stall(reclaim), bytes.NewReader(req.Pack))
+	if err := s.lander.Land(t.Context(), req, Rebase, func() {}).Err; err != nil {
+		t.Fatal(err)
+	}
+	s.want(2, files{"a": "a", "b": "b"})
+}
+
+func TestStaleChangesAllLandInFewSwaps(t *testing.T) {
+	s := newSite(t, files{"README": "hello"})
+	all := files{"README": "hello"}
+	requests := make([]push.Request, 200)
+	for i := range requests {
+		path := fmt.Sprintf("src/%d/%d", i%7, i)
+		all[path] = pushtest.Text(i)
+		requests[i] = s.request(s.git.Commit(files{path: all[path]}, s.first))
+	}
+	var clients sync.WaitGroup
+	for _, req := range requests {
+		clients.Go(func() {
+			if err := s.lander.Land(t.Context(), req, Rebase, func() {}).Err; err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	clients.Wait()
+	s.want(201, all)
+	if swaps := s.Refs.Counts().Swaps; swaps > 150 {
+		t.Errorf("200 changes took %d swaps", swaps)
+	}
+}
+
+func TestAChangeLandsOnceHoweverOftenItIsSent(t *testing.T) {
+	for style, commits := range map[Style]int{Rebase: 4, Squash: 3, Merge: 3} {
+		s := newSite(t, files{"a": "0"})
+		s.land(s.git.Commit(files{"b": "1"}, s.first), Rebase)
+		tip := s.git.Commit(files{"c": "2"}, s.git.Commit(files{"c": "1"}, s.first))
+		s.land(tip, style)
+		s.want(commits, files{"a": "0", "b": "1", "c": "2"})
+
+		// Even after it has been undone, so that its edit would apply again, and by another queue.
+		s.Repo.Rules = nil
+		undo := s.git.CommitTree(s.git.Tree(files{"a": "0"}), s.Record(pushtest.Trunk).Tip)
+		s.Push(pushtest.Trunk, undo, s.git.PackOf(undo))
+		other := s.Gateway(s.Refs, s.Packs)
+		s.lander = New(Config{Store: other.Store, Pusher: other.Pusher})
+		if again := s.try(tip, style); again.Err != nil || again.Old != again.New {
+			t.Errorf("style %d landed again: %+v", style, again)
+		}
+		s.want(commits+1, files{"a": "0"})
+	}
+}
+
+func TestAChangeOnOneThatLandedAddsOnlyItsOwnCommits(t *testing.T) {
+	for _, style := range []Style{Rebase, Squash} {
+		s := newSite(t, files{"a": "0"})
+		s.land(s.git.Commit(files{"b": "1"}, s.first), Rebase)
+		one := s.git.Commit(files{"a": "1"}, s.first)
+		s.land(one, style)
+		s.land(s.git.Commit(files{"a": "2"}, one), style)
+		s.want(4, files{"a": "2", "b": "1"})
+	}
+}
+
+func TestAConflictIsRefusedWithItsPathsAndLandsNothing(t *testing.T) {
+	s := newSite(t, files{"src/a": "0", "b": "0"})
+	s.land(s.git.Commit(files{"src/a": "1", "b": ""}, s.first), Rebase)
+	harmless := s.git.Commit(files{"c": "1"}, s.first)
+	err := s.try(s.git.Commit(files{"src/a": "2", "b": "2"}, harmless), Rebase).Err
+	if refusal, ok := errors.AsType[*push.Refusal](err); !ok || !strings.HasPrefix(refusal.Message, "conflict in b, src/a;") {
+		t.Errorf("got %v", err)
+	}
+	s.want(2, files{"src/a": "1"})
+}
+
+func TestARebaseKeepsAuthorAndMessageAndAMergeKeepsTheCommit(t *testing.T) {
+	s := newSite(t, files{"a": "0"})
+	s.land(s.git.Commit(files{"b": "1"}, s.first), Rebase)
+	signed := func(path string) object.ID {
+		tree := s.git.Tree(files{"a": "0", path: "1"})
+		return s.git.Add(object.TypeCommit, fmt.Appendf(nil, "tree %s\nparent %s\nauthor Ada <ada@example.com> 1 +0100\n"+
+			"committer Bo <bo@example.com> 2 +0100\ngpgsig BEGIN\n \n END\n\nSubject\n\nBody\n", tree, s.first), tree, s.first)
+	}
+	s.land(signed("c"), Rebase)
+	if c := s.log()[0]; c.message != "Subject\n\nBody\n" || strings.Contains(c.headers, "END") ||
+		!strings.Contains(c.headers, "\nauthor Ada <ada@example.com> 1 +0100\ncommitter Bo <bo@example.com> ") {
+		t.Errorf("rebased as %+v", c)
+	}
+	s.land(signed("d"), Merge)
+	if c := s.log()[0]; len(c.Parents) != 2 || c.Parents[1] != signed("d") {
+		t.Errorf("merged as %+v", c)
+	}
+}
+
+func TestARebaseRefusesToLoseWhatAMergeCommitDid(t *testing.T) {
+	s := newSite(t, files{"a": "0"})
+	theirs, mine := s.git.Commit(files{"b": "1"}, s.first), s.git.Commit(files{"c": "1"}, s.first)
+	s.land(theirs, Rebase)
+	if err := s.try(s.git.Commit(files{"evil": "1"}, mine, theirs), Rebase).Err; err == nil {
+		t.Error("the merge's own edit was dropped")
+	}
+	s.land(s.git.Commit(nil, mine, theirs), Rebase)
+	s.want(3, files{"a": "0", "b": "1", "c": "1"})
+}
+
+// mute applies swaps but never says so.
+type mute struct{ refstore.Store }
+
+func (m mute) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+	_, _ = m.Store.Swap(ctx, txn)
+	return 0, refstore.ErrUnknown
+}
+
+func TestASwapOfUnknownOutcomeDoesNotLandAChangeTwice(t *testing.T) {
+	s := newSite(t, files{"a": "0"})
+	s.land(s.git.Commit(files{"b": "1"}, s.first), Rebase)
+	deaf := s.Gateway(mute{s.Refs}, s.Packs)
+	s.lander = New(Config{Store: deaf.Store, Pusher: deaf.Pusher})
+	s.land(s.git.Commit(nil, s.first), Rebase) // an empty commit would apply any number of times
+	s.want(3, files{"a": "0", "b": "1"})
+}
+
+func TestACommitThatWasLeftOutIsNotAppliedUnderALaterChange(t *testing.T) {
+	s := newSite(t, files{"a": "0"})
+	s.land(s.git.Commit(files{"a": "1", "b": "1"}, s.first), Rebase)
+	undone := s.git.Commit(files{"a": "0"}, s.git.Commit(files{"a": "1"}, s.first))
+	s.land(undone, Rebase)
+	s.land(s.git.Commit(files{"c": "1"}, undone), Rebase)
+	s.want(4, files{"a": "0", "b": "1", "c": "1"})
+}
+
+func TestAChangeWithTwoMergeBasesDoesNotBringBackADeletedFile(t *testing.T) {
+	for _, colleagues := range []Style{Rebase, Merge} {
+		s := newSite(t, files{"a": "0"})
+		added := s.land(s.git.Commit(files{"secret": "1"}, s.first), Rebase)
+		theirs := s.git.Commit(files{"b": "1"}, s.first)
+		s.land(theirs, colleagues)
+		s.land(s.git.Commit(files{"c": "1"}, s.git.Commit(files{"c": "0"}, added), theirs), Squash)
+		s.want(4, files{"a": "0", "b": "1", "c": "1", "secret": "1"})
+
+		s.land(s.git.Commit(files{"secret": ""}, added), Rebase)
+		for i, style := range []Style{Squash, Merge} {
+			s.land(s.git.Commit(nil, s.git.Commit(files{"d": "1"}, added), theirs), style)
+			s.want(6+i, files{"a": "0", "b": "1", "c": "1", "d": "1"})
+		}
+	}
+}
+
+func TestAChangeThatMergedTrunkIsComparedWithWhatItMerged(t *testing.T) {
+	s := newSite(t, files{"a": "0"})
+	merged := s.land(s.git.Commit(files{"a": "1"}, s.first), Rebase)
+	s.land(s.git.Commit(files{"a": "2"}, merged), Rebase)
+	s.land(s.git.Commit(nil, merged, s.git.Commit(files{"b": "1"}, s.first)), Squash)
+	s.want(4, files{"a": "2", "b": "1"})
+}
+
+func TestALandingIsRememberedWhenItsBranchIsCopiedToANewLine(t *testing.T) {
+	const topic = "refs/heads/topic"
+	s := newSite(t, files{"a": "0"})
+	ahead := s.git.Commit(files{"b": "1"}, s.first)
+	s.Push(topic, ahead, s.git.Pack(ahead, s.first))
+	change := s.git.Commit(files{"c": "1"}, s.first)
+	send := func() push.Result {
+		req := s.Request("refs/for/topic", object.ID{}, change, s.git.Pack(change, s.first))
+		return s.lander.Land(t.Context(), req, Rebase, func() {})
+	}
+	landed := send().New
+	for _, content := range []string{"to be amended", "amended"} {
+		undo := s.git.CommitTree(s.git.Tree(files{"a": content}), landed)
+		s.Push(topic, undo, s.git.Pack(undo, landed))
+	}
+	if again := send(); again.Err != nil || again.Old != landed || again.New != landed {
+		t.Errorf("it landed again: %+v", again)
+	}
+}
+
+func TestAChangeLandsOnABranchThatBorrowsItsParentWithoutReachingIt(t *testing.T) {
+	s := newSite(t, files{"a": "0"})
+	s.Repo.Rules = nil
+	aside, topic := s.git.Commit(files{"b": "1"}, s.first), s.git.Commit(files{"c": "1"}, s.first)
+	both := s.git.Commit(nil, aside, topic)
+	s.Push(pushtest.Trunk, both, s.git.Pack(both, s.first))
+	s.Push("refs/heads/topic", topic, nil)
+	change := s.git.Commit(files{"d": "1"}, aside)
+	req := s.Request("refs/for/topic", object.ID{}, change, s.git.Pack(change, both))
+	if err := s.lander.Land(t.Context(), req, Merge, func() {}).Err; err != nil {
+		t.Fatal(err)
+	}
+	if got := s.logOf("refs/heads/topic")[0].Tree; got != s.git.Tree(files{"a": "0", "b": "1", "c": "1", "d": "1"}) {
+		t.Errorf("landed the tree %s", got)
+	}
+}
+
+func TestAMergedTreeIsWrittenWithTodaysModes(t *testing.T) {
+	s := newSite(t, files{"a": "0"})
+	s.Repo.Rules = nil
+	blob, folder := s.git.Add(object.TypeBlob, []byte("0")), s.git.Tree(files{"f": "0"})
+	old := func(extra string, parent object.ID) object.ID {
+		data := fmt.Appendf(nil, "100664 a\x00%s040000 d\x00%s100644 %s\x00%[1]s", blob[:], folder[:], extra)
+		return s.git.CommitTree(s.git.Add(object.TypeTree, data, blob, folder), parent)
+	}
+	base := old("x", s.first)
+	for ref, tip := range map[string]object.ID{pushtest.Trunk: old("y", base), "refs/heads/old": old("y", old("x", base))} {
+		req := s.Request(ref, s.Record(ref).Tip, tip, s.git.Pack(tip, s.first))
+		req.Lenient = true
+		if err := s.Pusher.Push(t.Context(), req)[0].Err; err != nil {
+			t.Fatal(err)
+		}
+	}
+	s.land(s.Record("refs/heads/old").Tip, Merge)
+	s.want(4, files{"a": "0", "d/f": "0", "y": "0"})
+}

@@ -1,0 +1,239 @@
+package mergequeue
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/panics"
+)
+
+const (
+	// A node queues this many changes, and this many bytes of them, for all branches together.
+	maxQueuedChanges = 4096
+	maxQueuedBytes   = 256 << 20
+	// Past that it takes half as much again, from credentials that have under one part in reserveShare of it.
+	reserveShare = 8
+	// One swap lands this many changes, and stops taking more at this many bytes.
+	maxBatchChanges = 64
+	maxBatchBytes   = 8 << 20
+	// maxFailures is how often a change is tried again after the stores have failed it.
+	maxFailures = 3
+)
+
+var errQueueFull = &push.Refusal{Reason: push.Busy, Message: "the landing queue is full; try again shortly"}
+
+// queues holds the branches for which changes wait on this node. Each has a goroutine while it does.
+type queues struct {
+	mu    sync.Mutex
+	byRef map[refstore.Key]*queue
+	load
+	byCredential map[string]load
+}
+
+// load is what some changes take of the queues.
+type load struct{ changes, bytes int }
+
+func (l load) with(t *ticket, sign int) load {
+	return load{l.changes + sign, l.bytes + sign*len(t.pack)}
+}
+
+// within reports whether a load is at most a fraction of the limits.
+func (l load) within(numerator, denominator int) bool {
+	return l.changes <= maxQueuedChanges*numerator/denominator && l.bytes <= maxQueuedBytes*numerator/denominator
+}
+
+type queue struct {
+	usual, large []*ticket
+	// largeIsNext is set after a usual batch.
+	largeIsNext bool
+}
+
+// ticket is a change's place in a queue.
+type ticket struct {
+	*change
+	// ctx is done when its sender stops waiting, which ends the work on it.
+	ctx    context.Context
+	result push.Result
+	done   chan struct{}
+
+	// tried is set if the change has been merged outside the queue.
+	tried    bool
+	failures int
+	// inDoubt is set once a swap that would land it has had an unknown outcome.
+	inDoubt bool
+}
+
+// enqueue waits for a change to land through this node's queue.
+func (l *Lander) enqueue(ctx context.Context, c *change) push.Result {
+	if !c.large && !l.suspects(c) {
+		if result := l.await(ctx, c, false); reasonOf(result.Err) != reasonTryFirst {
+			return result
+		}
+	}
+	if err := l.try(ctx, c); err != nil {
+		return push.Result{Err: err}
+	}
+	return l.await(ctx, c, true)
+}
+
+// await joins the queue, and returns the ticket's result.
+func (l *Lander) await(ctx context.Context, c *change, tried bool) push.Result {
+	t := &ticket{change: c, ctx: ctx, tried: tried, done: make(chan struct{})}
+	key := refstore.Key{Repo: c.repo.ID, Name: c.ref}
+	first, err := l.queues.join(key, t)
+	if err != nil {
+		return push.Result{Err: err}
+	}
+	if first {
+		go l.drain(key)
+	}
+	select {
+	case <-t.done:
+		return t.result
+	case <-ctx.Done():
+		return push.Result{Err: refstore.ErrUnknown}
+	}
+}
+
+func (qs *queues) join(key refstore.Key, t *ticket) (first bool, err error) {
+	qs.mu.Lock()
+	defer qs.mu.Unlock()
+	all, own := qs.with(t, +1), qs.byCredential[t.caller.Credential]
+	if reserved := all.within(3, 2) && own.within(1, reserveShare); !all.within(1, 1) && !reserved {
+		return false, errQueueFull
+	}
+	if first = qs.byRef[key] == nil; first {
+		qs.byRef[key] = &queue{}
+	}
+	if q := qs.byRef[key]; t.large {
+		q.large = append(q.large, t)
+	} else {
+		q.usual = append(q.usual, t)
+	}
+	qs.count(t, +1)
+	return first, nil
+}
+
+// leave gives a ticket's result to its sender.
+func (qs *queues) leave(t *ticket) {
+	qs.mu.Lock()
+	defer qs.mu.Unlock()
+	qs.count(t, -1)
+	close(t.done)
+}
+
+func (qs *queues) count(t *ticket, sign int) {
+	qs.load = qs.with(t, sign)
+	if own := qs.byCredential[t.caller.Credential].with(t, sign); own.changes > 0 {
+		qs.byCredential[t.caller.Credential] = own
+	} else {
+		delete(qs.byCredential, t.caller.Credential)
+	}
+	queued.Add(float64(sign))
+}
+
+// next takes the next batch. When there is none, the queue ends.
+func (qs *queues) next(key refstore.Key) []*ticket {
+	qs.mu.Lock()
+	defer qs.mu.Unlock()
+	q := qs.byRef[key]
+	from, most := &q.usual, maxBatchChanges
+	if len(q.usual) == 0 || q.largeIsNext && len(q.large) > 0 {
+		from, most = &q.large, 1
+	}
+	q.largeIsNext = from == &q.usual
+	n := 0
+	for bytes := 0; n < min(len(*from), most) && bytes < maxBatchBytes; n++ {
+		bytes += len((*from)[n].pack)
+	}
+	if n == 0 {
+		delete(qs.byRef, key)
+	}
+	batch := slices.Clone((*from)[:n])
+	*from = slices.Delete(*from, 0, n)
+	return batch
+}
+
+func (l *Lander) drain(key refstore.Key) {
+	for batch := l.queues.next(key); len(batch) > 0; batch = l.queues.next(key) {
+		l.settle(batch)
+	}
+}
+
+// settle answers each ticket. It builds the batch again as long as plain pushes move the branch first, and
+// a few times after a failure. That also settles a swap whose outcome was unknown: either it landed, and
+// its changes are recognised, or the next swap rules it out.
+func (l *Lander) settle(tickets []*ticket) {
+	for len(tickets) > 0 {
+		taken := len(tickets)
+		for _, t := range tickets {
+			t.result = push.Result{}
+		}
+		err := panics.Guard(func() (err error) {
+			taken, err = l.landBatch(tickets)
+			return err
+		})
+		batch, rest := tickets[:taken], tickets[taken:]
+
+		// If the push was refused or keeps failing, one change may be to blame. Each then goes alone.
+		suspect := err != nil && !lostRace(err) && !inDoubt(err) && (reasonOf(err) != "" || batch[0].failures > 0)
+		var again []*ticket
+		for _, t := range batch {
+			switch {
+			case suspect && len(batch) > 1:
+				l.settle([]*ticket{t})
+			case t.conclude(err):
+				l.queues.leave(t)
+			default:
+				again = append(again, t)
+			}
+		}
+		if len(again) > 0 && !lostRace(err) {
+			time.Sleep(time.Duration(again[0].failures) * 10 * time.Millisecond)
+		}
+		tickets = append(again, rest...)
+	}
+}
+
+// conclude reports whether a ticket's result is final, given what became of its batch.
+func (t *ticket) conclude(batchErr error) bool {
+	// A conflict may have been with a change that did not land after all. A cost is the change's own.
+	if batchErr != nil && !errors.Is(t.result.Err, t.allowance().spent) {
+		t.result, t.inDoubt = push.Result{Err: batchErr}, t.inDoubt || inDoubt(batchErr)
+	}
+	switch err := t.result.Err; {
+	case err == nil:
+		return true
+	case t.ctx.Err() != nil:
+		t.inDoubt = true
+	case lostRace(err):
+		return false
+	case reasonOf(err) == "" && t.failures < maxFailures:
+		t.failures++
+		return false
+	}
+	if t.inDoubt {
+		t.result.Err = fmt.Errorf("%w: %s", refstore.ErrUnknown, t.result.Err.Error())
+	}
+	return true
+}
+
+func lostRace(err error) bool { return reasonOf(err) == push.Stale || reasonOf(err) == push.Busy }
+
+func inDoubt(err error) bool {
+	return errors.Is(err, refstore.ErrUnknown) || errors.Is(err, panics.ErrPanic)
+}
+
+// reasonOf is empty unless err is a refusal.
+func reasonOf(err error) push.Reason {
+	if refusal, refused := errors.AsType[*push.Refusal](err); refused {
+		return refusal.Reason
+	}
+	return ""
+}

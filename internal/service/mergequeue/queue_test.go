@@ -1,0 +1,227 @@
+package mergequeue
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/reflog"
+	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/admit"
+	"coppice.dev/coppice/internal/support/budget"
+)
+
+// gated holds up the first swap until it is opened.
+type gated struct {
+	refstore.Store
+	reached *atomic.Bool
+	open    chan struct{}
+}
+
+func (g gated) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+	g.reached.Store(true)
+	<-g.open
+	return g.Store.Swap(ctx, txn)
+}
+
+func (s *site) awaitQueued(changes int) {
+	for ; ; time.Sleep(time.Millisecond) {
+		s.lander.queues.mu.Lock()
+		now := s.lander.queues.changes
+		if s.lander.queues.mu.Unlock(); now == changes {
+			return
+		}
+	}
+}
+
+// together lands a change that adds the file "ahead", and then the requests as one batch, in order. The
+// token of each is its index.
+func (s *site) together(requests ...push.Request) []push.Result {
+	gate := gated{s.Refs, new(atomic.Bool), make(chan struct{})}
+	slow := s.Gateway(gate, s.Packs)
+	s.lander = New(Config{Store: slow.Store, Pusher: slow.Pusher})
+	requests = slices.Insert(requests, 0, s.request(s.git.Commit(files{"ahead": "1"}, s.first)))
+	results := make([]push.Result, len(requests))
+	var clients sync.WaitGroup
+	for i, req := range requests {
+		req.Pusher, req.User = fmt.Sprint(i-1), "u"
+		ctx, spending := budget.Start(s.t.Context(), budget.Request{Caller: admit.Caller{Credential: req.Pusher}, Limits: budget.Push})
+		defer spending.End()
+		clients.Go(func() { results[i] = s.lander.Land(ctx, req, Rebase, func() {}) })
+		for s.awaitQueued(i + 1); !gate.reached.Load(); {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	close(gate.open)
+	clients.Wait()
+	return results[1:]
+}
+
+func TestEachChangeOfABatchIsLoggedUnderItsOwnToken(t *testing.T) {
+	s := newSite(t, files{"a": "0"})
+	s.Repo.LogRetention = time.Hour
+	results := s.together(s.request(s.git.Commit(files{"a": "1"}, s.first)),
+		s.request(s.git.Commit(files{"b": "1"}, s.first)), s.request(s.git.Commit(files{"a": "refused"}, s.first)))
+	log, err := reflog.Read(t.Context(), s.Store, s.Repo, pushtest.Trunk, time.Now().Add(time.Hour), 2)
+	if err != nil || len(log) != 2 || results[2].Err == nil {
+		t.Fatal(log, results, err)
+	}
+	for i, result := range results[:2] {
+		if e := log[1-i]; e.Pusher != fmt.Sprint(i, ":u") || e.Old != result.Old || e.New != result.New {
+			t.Errorf("change %d, which was %+v, is logged as %+v", i, result, e)
+		}
+	}
+	if pusher := s.Record(pushtest.Trunk).Pusher; pusher != "1:u" {
+		t.Errorf("trunk was last moved by %q", pusher)
+	}
+}
+
+func TestAPatchThatItsOwnBatchTookAndRevertedIsLeftOut(t *testing.T) {
+	s := newSite(t, files{"a": "0"})
+	s.together(s.request(s.git.Commit(files{"a": "0"}, s.git.Commit(files{"a": "1"}, s.first))),
+		s.request(s.git.Commit(files{"b": "1"}, s.git.Commit(files{"a": "1"}, s.first))))
+	s.want(5, files{"a": "0", "ahead": "1", "b": "1"})
+}
+
+// nested returns a commit on a parent whose folder "x" has 2^depth files, all with one content. It takes
+// three such commits for a merge to visit every one.
+func (s *site) nested(depth int, content string, parent object.ID) object.ID {
+	tree := s.git.Tree(files{"leaf": content})
+	folder := func(names ...string) {
+		var data []byte
+		for _, name := range names {
+			data = object.AppendEntry(data, object.TreeEntry{Mode: object.ModeTree, Name: []byte(name), ID: tree})
+		}
+		tree = s.git.Add(object.TypeTree, data, tree)
+	}
+	for range depth {
+		folder("a", "b")
+	}
+	folder("x")
+	return s.git.CommitTree(tree, parent)
+}
+
+// armed returns a site whose trunk has a tree bomb, and the request whose merge sets it off. A push would
+// refuse such trees, so they come in as an import's do.
+func armed(t *testing.T) (*site, push.Request) {
+	s := newSite(t, files{"a": "0"})
+	text := "1\n2\n3\n4\n5\n"
+	base := s.nested(40, text, s.first)
+	ours, theirs := s.nested(40, "first\n"+text, base), s.nested(40, text+"last\n", base)
+	rules := s.Repo.Rules
+	s.Repo.Rules = nil
+	for ref, tip := range map[string]object.ID{pushtest.Trunk: ours, "refs/heads/bomb": theirs} {
+		req := s.Request(ref, s.Record(ref).Tip, tip, s.git.Pack(tip, s.first))
+		req.Lenient = true
+		if err := s.Pusher.Push(t.Context(), req)[0].Err; err != nil {
+			t.Fatal(err)
+		}
+	}
+	s.Repo.Rules = rules
+	return s, s.Request("refs/for/main", object.ID{}, theirs, nil)
+}
+
+// shrink makes the allowances a fraction of what they are, so that spending them is quick.
+func shrink(t *testing.T) {
+	for _, a := range []*allowance{&usualAllowance, &warmUpAllowance, &largeAllowance} {
+		was := *a
+		a.workBytes, a.timeout = a.workBytes/16, time.Hour
+		t.Cleanup(func() { *a = was })
+	}
+}
+
+func TestAnExponentialMergeIsRefusedAndTheRestOfItsBatchLands(t *testing.T) {
+	shrink(t)
+	s, bomb := armed(t)
+	results := s.together(s.request(s.git.Commit(files{"b": "1"}, s.first)), bomb, s.request(s.git.Commit(files{"c": "1"}, s.first)))
+	if results[0].Err != nil || !errors.Is(results[1].Err, errTooCostly) || results[2].Old != results[0].New {
+		t.Errorf("got %+v", results)
+	}
+}
+
+func TestACredentialsSecondBombNeverEntersTheQueue(t *testing.T) {
+	shrink(t)
+	s, bomb := armed(t)
+	s.lander.Land(t.Context(), bomb, Rebase, func() {})
+	s.lander.queues.changes = 2 * maxQueuedChanges
+	if err := s.lander.Land(t.Context(), bomb, Rebase, func() {}).Err; !errors.Is(err, errTooCostly) {
+		t.Errorf("got %v", err)
+	}
+	s.lander.queues.changes = 0
+	s.land(s.git.Commit(files{"b": "1"}, s.first), Rebase)
+}
+
+func TestAMergeEndsWhenItsSenderLeaves(t *testing.T) {
+	was := usualAllowance
+	defer func() { usualAllowance = was }()
+	usualAllowance.workBytes, usualAllowance.timeout = 1<<60, time.Hour
+	s, bomb := armed(t)
+	ctx, leave := context.WithCancel(t.Context())
+	var client sync.WaitGroup
+	client.Go(func() { s.lander.Land(ctx, bomb, Rebase, func() {}) })
+	s.awaitQueued(1)
+	time.Sleep(20 * time.Millisecond) // as a rule, time for the merge to start
+	leave()
+	client.Wait()
+	s.land(s.git.Commit(files{"b": "1"}, s.first), Rebase) // The queue is serial, so the merge has ended.
+}
+
+func TestALargeChangeLandsAfterTheRestOfItsBatch(t *testing.T) {
+	shrink(t)
+	s := newSite(t, files{"a": "0"})
+	large := files{"large": strings.Repeat("0123456789abcdef", int(usualAllowance.workBytes/8))}
+	results := s.together(s.request(s.git.Commit(large, s.first)), s.request(s.git.Commit(files{"b": "1"}, s.first)))
+	if results[0].Err != nil || results[1].Err != nil || results[0].Old != results[1].New {
+		t.Errorf("got %+v", results)
+	}
+}
+
+func TestAnOversizedTreeFailsNoOtherChange(t *testing.T) {
+	if os.Getenv("COPPICE_LONG") == "" {
+		t.Skip("set COPPICE_LONG=1: a tree of 33 MiB is slow under the race detector")
+	}
+	s := newSite(t, files{"a": "0"})
+	blob, wide := s.git.Add(object.TypeBlob, []byte("0")), []byte(nil)
+	for i := 0; len(wide) <= 33<<20; i++ {
+		wide = object.AppendEntry(wide, object.TreeEntry{Mode: object.ModeFile, Name: fmt.Appendf(nil, "%0250d", i), ID: blob})
+	}
+	oversized := s.git.CommitTree(s.git.Add(object.TypeTree, wide, blob), s.first)
+	if results := s.together(s.request(oversized), s.request(s.git.Commit(files{"b": "1"}, s.first))); results[1].Err != nil {
+		t.Errorf("got %+v", results)
+	}
+}
+
+func TestAMergeThatMakesAHarmfulFileFailsAlone(t *testing.T) {
+	const start = "[submodule \"x\"]\n\tpath = x\n#\n#\n[other]\n#\n#\n"
+	s := newSite(t, files{".gitmodules": start})
+	joined := s.git.Commit(files{".gitmodules": strings.Replace(start, "[other]\n", "", 1)}, s.first)
+	harmful := s.git.Commit(files{".gitmodules": start + "\turl = -u./payload\n"}, s.first)
+	results := s.together(s.request(joined), s.request(harmful), s.request(s.git.Commit(files{"b": "1"}, s.first)))
+	if results[0].Err != nil || reasonOf(results[1].Err) != push.BadPack || results[2].Err != nil {
+		t.Errorf("got %+v", results)
+	}
+}
+
+func TestOneCredentialCannotFillTheQueuesForOthers(t *testing.T) {
+	qs := &New(Config{}).queues
+	join := func(credential string) error {
+		c := &change{caller: admit.Caller{Credential: credential}, pack: make([]byte, 1)}
+		_, err := qs.join(refstore.Key{Name: credential}, &ticket{change: c})
+		return err
+	}
+	for join("hog") == nil {
+	}
+	if err := join("other"); err != nil || qs.changes != maxQueuedChanges+1 {
+		t.Errorf("with %d queued, another's change got %v", qs.changes, err)
+	}
+}

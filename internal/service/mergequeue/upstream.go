@@ -1,0 +1,219 @@
+package mergequeue
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/maypok86/otter/v2"
+
+	"coppice.dev/coppice/internal/git/merge"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/support/budget"
+)
+
+// A rebase leaves out a commit whose patch the branch has taken since the change forked from it, even if
+// the branch has reverted it since. So each commit of a change is compared with all of those, of which a
+// busy trunk has thousands. A patchCache makes that a scan of numbers in memory: a node works out each
+// stored commit's footprint once, and its patch id only if some footprint matches.
+const (
+	blockPositions = 256
+	// A full cache has a quarter of a million commits, in about 30 MB.
+	maxCachedBlocks = 1024
+	// scanBytes is the work of passing one position.
+	scanBytes = 16
+)
+
+type patchCache struct {
+	// Lines only grow, and their ids are never reused, so a block is never out of date.
+	blocks *otter.Cache[line.Mark, *[blockPositions]atomic.Pointer[patch]]
+	// recent carries patches over from the batch that made their commits, when the trees were at hand.
+	recent *otter.Cache[object.ID, *patch]
+}
+
+func newPatchCache() *patchCache {
+	return &patchCache{
+		blocks: otter.Must(&otter.Options[line.Mark, *[blockPositions]atomic.Pointer[patch]]{MaximumSize: maxCachedBlocks}),
+		recent: otter.Must(&otter.Options[object.ID, *patch]{MaximumSize: maxQueuedChanges}),
+	}
+}
+
+// patch is what one commit changes. For a merge that is nothing.
+type patch struct {
+	commit, from, to object.ID
+	footprint        uint64
+	// id is nil until it is needed, and is for a checkout with no attributes.
+	id atomic.Pointer[merge.PatchID]
+}
+
+func (b *batch) newPatch(ctx context.Context, commit, from, to object.ID) (p *patch, err error) {
+	p = &patch{commit: commit, from: from, to: to}
+	p.footprint, err = merge.Footprint(ctx, b, from, to)
+	return p, err
+}
+
+// patchOf returns the patch of a commit that was pushed or that the batch made.
+func (b *batch) patchOf(ctx context.Context, id object.ID) (*patch, error) {
+	if p, ok := b.patches.recent.GetIfPresent(id); ok {
+		return p, nil
+	}
+	c, err := b.commit(ctx, id)
+	parent := c
+	if err == nil && len(c.Parents) < 2 {
+		parent, err = b.commit(ctx, c.firstParent())
+	}
+	if err != nil {
+		return nil, err
+	}
+	p, err := b.newPatch(ctx, id, parent.Tree, c.Tree)
+	if err == nil {
+		b.patches.recent.Set(id, p)
+	}
+	return p, err
+}
+
+// patchAt returns the patch of a stored commit.
+func (b *batch) patchAt(ctx context.Context, on *objectdb.Line, at line.Position) (*patch, error) {
+	root, err := on.Root(ctx, at)
+	if err != nil {
+		return nil, err
+	}
+	if p, ok := b.patches.recent.GetIfPresent(root.ID); ok {
+		return p, nil
+	}
+	if root.Type != object.TypeCommit || len(root.Parents) > 1 {
+		return &patch{}, nil
+	}
+	var from object.ID
+	parents, err := root.ParentRoots(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if len(parents) > 0 {
+		from = parents[0].Tree
+	}
+	return b.newPatch(ctx, root.ID, from, root.Tree)
+}
+
+// eachStoredPatch visits the patches of a span.
+func (b *batch) eachStoredPatch(ctx context.Context, span objectdb.Span, visit func(*patch) error) error {
+	for at := span.After + 1; at <= span.Last; {
+		key := line.Mark{Line: span.Line.ID, Position: at - at%blockPositions}
+		block, ok := b.patches.blocks.GetIfPresent(key)
+		if !ok {
+			block, _ = b.patches.blocks.SetIfAbsent(key, new([blockPositions]atomic.Pointer[patch]))
+		}
+		err := budget.Work(ctx, blockPositions*scanBytes)
+		for ; err == nil && at <= min(span.Last, key.Position+blockPositions-1); at++ {
+			cell := &block[at-key.Position]
+			if cell.Load() == nil {
+				p, err := b.patchAt(ctx, span.Line, at)
+				if err != nil {
+					return err
+				}
+				cell.Store(p)
+			}
+			err = visit(cell.Load())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// alreadyTaken returns the commits of the change whose patches the branch has in commits that the change lacks.
+func (l *landing) alreadyTaken(ctx context.Context) (map[object.ID]bool, error) {
+	taken, pushed := map[object.ID]bool{}, map[uint64][]*patch{}
+	if on := l.met[l.tip]; on != nil && on.id == l.tip {
+		return taken, nil // The change has the whole branch.
+	}
+	for _, c := range l.todo {
+		p, err := l.patchOf(ctx, c.id)
+		if err != nil {
+			return nil, err
+		}
+		if p.from != p.to {
+			pushed[p.footprint] = append(pushed[p.footprint], p)
+		}
+	}
+	compare := func(upstream *patch) error {
+		for _, p := range pushed[upstream.footprint] {
+			same, err := l.samePatch(ctx, p, upstream)
+			if same && !taken[p.commit] {
+				taken[p.commit], err = l.onlyUpstream(ctx, upstream.commit)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+
+	for _, id := range l.batch.commits {
+		p, err := l.patchOf(ctx, id)
+		if err == nil {
+			err = compare(p)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	var covered line.Frontier
+	for id := range l.met {
+		if root := l.met.itself(id); root != nil {
+			covered = covered.Join(root.Covers)
+		}
+	}
+	for _, span := range l.stored.Beyond(covered) {
+		if err := l.eachStoredPatch(ctx, span, compare); err != nil {
+			return nil, err
+		}
+	}
+	return taken, nil
+}
+
+func (l *landing) samePatch(ctx context.Context, a, b *patch) (bool, error) {
+	for _, p := range []*patch{a, b} {
+		if p.id.Load() == nil {
+			id, err := merge.Patch(ctx, l, p.from, p.to, object.ID{})
+			if err != nil {
+				return false, err
+			}
+			p.id.Store(&id)
+		}
+	}
+	if err := budget.Work(ctx, scanBytes); err != nil || *a.id.Load() != *b.id.Load() {
+		return false, err
+	}
+	// The change's .gitattributes may call a file binary, and then like hunks are not enough.
+	first, err := merge.Patch(ctx, l, a.from, a.to, l.last().Tree)
+	if err != nil {
+		return false, err
+	}
+	second, err := merge.Patch(ctx, l, b.from, b.to, l.last().Tree)
+	return first == second && err == nil, err
+}
+
+// onlyUpstream reports whether the branch reaches a commit, and the change does not.
+func (l *landing) onlyUpstream(ctx context.Context, id object.ID) (bool, error) {
+	if on := l.met[id]; on != nil && on.id == id {
+		return false, nil
+	}
+	root, stored, err := l.stored.FindRoot(ctx, id)
+	if !stored {
+		return err == nil, err // The batch made it.
+	}
+	for ancestor := range l.met {
+		if from := l.met.itself(ancestor); from != nil {
+			if reaches, err := from.Reaches(ctx, root); reaches || err != nil {
+				return false, err
+			}
+		}
+	}
+	if l.batch.became[id] == id {
+		return true, nil
+	}
+	return l.start.Reaches(ctx, root)
+}

@@ -1,0 +1,169 @@
+package push
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/support/limit"
+)
+
+var (
+	// A push copies up to maxCopyBytes from other refs' private lines, for all its refs together, and shares
+	// the lines beyond that. A copy of up to freeCopyBytes costs less than sharing, and is not counted.
+	maxCopyBytes     = limit.Of[int64](1<<20, 2<<10)
+	freeCopyBytes    = limit.Of[int64](16<<10, 1<<10)
+	maxCopyPositions = limit.Of[line.Position](256, 3)
+
+	// A line that has this many bases copies instead of taking more. The bound on shared lines is
+	// lower, so that a branch can always borrow a few of them, bases and all.
+	maxPrivateBases = limit.Of(24, 5)
+	maxSharedBases  = limit.Of(7, 3)
+	// A line goes past its bound, by up to spareBases, rather than copy from one of hugeLineBytes.
+	// Otherwise the eighth force-push of trunk would copy all since the seventh.
+	spareBases    = limit.Of(57, 2)
+	hugeLineBytes = limit.Of[int64](64<<20, 8<<10)
+)
+
+// errSurplus says that a root can be borrowed only along with history that the line must not carry.
+var errSurplus = errors.New("the base has surplus")
+
+// rely reports whether the line can do without a copy of a root, because it has the root already or
+// has now taken a base that does.
+func (pl *plan) rely(ctx context.Context, n *node) (bool, error) {
+	if n.on == nil || n.on.ID == pl.line.ID {
+		return n.on != nil, nil
+	}
+	if pl.asItIs {
+		return pl.reaches(ctx, objectdb.Root{Root: n.Root, Line: n.on})
+	}
+	borrowed, err := pl.borrow(ctx, n)
+	if errors.Is(err, errSurplus) {
+		return pl.borrowCopy(ctx, n)
+	}
+	return borrowed, err
+}
+
+// borrowCopy borrows a root from a line that has already had to copy it, if there is one. So many refs
+// that are stranded on one side branch copy it once.
+func (pl *plan) borrowCopy(ctx context.Context, n *node) (bool, error) {
+	if slices.Contains(pl.refused, n.on.ID) {
+		return false, nil
+	}
+	pl.refused = append(pl.refused, n.on.ID)
+	root, found, _ := pl.reader.Discover(ctx, n.ID) // without it there is still the copy to make
+	if !found || root.Line.ID == n.on.ID || root.Line.ID == pl.line.ID {
+		return false, nil
+	}
+	other := node{Root: root.Root, on: root.Line}
+	borrowed, err := pl.borrow(ctx, &other)
+	if !borrowed {
+		if errors.Is(err, errSurplus) {
+			err = nil
+		}
+		return false, err
+	}
+	*n = other
+	return true, pl.add(ctx, root.Line.Line)
+}
+
+// borrow gives the line the bases that a root of another needs, sharing that line if need be. It reports
+// false if the root should be copied instead.
+func (pl *plan) borrow(ctx context.Context, n *node) (bool, error) {
+	from := n.on.Line
+	if !from.Shared() {
+		if pl.affordsCopy(from, n.Position) {
+			return false, nil
+		}
+		if next, err := pl.borrowing(ctx, from.Share(), n); next == nil {
+			return false, err
+		}
+		record, err := pl.reader.Ledger.Share(ctx, pl.push.Repo.ID, from.Name)
+		if errors.Is(err, refdb.ErrNoLine) {
+			err = refdb.ErrOutdated
+		}
+		if err != nil {
+			return false, err
+		}
+		from = pl.reader.Open(record.Line).Line
+	}
+	next, err := pl.borrowing(ctx, from, n)
+	if next != nil {
+		pl.line = next
+	}
+	return next != nil, err
+}
+
+// affordsCopy reports whether a prefix of a private line is small enough to copy from, and counts it if so.
+func (pl *plan) affordsCopy(from *line.Line, upTo line.Position) bool {
+	counted := pl.copying.At(from.ID)
+	if upTo <= counted {
+		return true
+	}
+	bytes := from.Bytes(upTo)
+	if upTo > maxCopyPositions || bytes > maxCopyBytes {
+		return false
+	}
+	if bytes > freeCopyBytes && pl.push.copiedBytes.Add(bytes-from.Bytes(counted)) > maxCopyBytes {
+		return false
+	}
+	pl.copying = pl.copying.With(from.ID, upTo)
+	return true
+}
+
+// borrowing returns the line with the bases that a root of another needs, or nil if it may not have them.
+func (pl *plan) borrowing(ctx context.Context, from *line.Line, n *node) (*line.Line, error) {
+	next, ok := pl.line.Borrow(from, n.Needs, n.Covers)
+	if !ok || len(next.Bases) > max(pl.maxBases(from, n.Position), len(pl.line.Bases)) {
+		return nil, nil
+	}
+	for _, base := range next.Bases {
+		if had, _ := pl.line.Base(base.ID); had.Position >= base.Position {
+			continue
+		}
+		lender := from
+		if base.ID != from.ID {
+			open, err := pl.reader.OpenBase(ctx, base)
+			if err != nil {
+				return nil, err
+			}
+			lender = open.Line
+		}
+		if base.Position > lender.Visible() {
+			return nil, nil
+		}
+		if base.Covered < base.Position && !pl.mayCarry(ctx, base) {
+			return nil, errSurplus
+		}
+	}
+	return next, nil
+}
+
+// maxBases is the line's bound, when the alternative is to copy from a prefix of another.
+func (pl *plan) maxBases(from *line.Line, upTo line.Position) int {
+	bound, spare := maxSharedBases, from.Bytes(upTo) >= hugeLineBytes
+	if !pl.trunk && !pl.line.Shared() {
+		bound, spare = maxPrivateBases, spare || from.Ref == pl.push.Repo.Trunk // whatever bases trunk has
+	}
+	if spare {
+		return bound + spareBases
+	}
+	return bound
+}
+
+// mayCarry reports whether the line may take a base that has surplus, which it may if another ref reaches
+// all of the base. A worker rebuilds the line if that stops being so. Trunk is too large to rebuild.
+func (pl *plan) mayCarry(ctx context.Context, base line.Base) bool {
+	if pl.trunk || pl.own != nil && pl.own.ID == base.ID {
+		return false
+	}
+	trunk, err := pl.reader.Ledger.Trunk(ctx, pl.push.Repo)
+	if err == nil && trunk.Exists() && (trunk.Line.ID == base.ID || trunk.Line.Covers().At(base.ID) >= base.Position) {
+		return true
+	}
+	lender, err := pl.reader.Ledger.Line(ctx, pl.push.Repo.ID, base.Name)
+	return err == nil && lender.Exists()
+}

@@ -1,0 +1,132 @@
+package push
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/pack"
+	"coppice.dev/coppice/internal/repo/refdb"
+)
+
+// errPlainPath ends an optimistic attempt that cannot go on. It decides nothing about the push.
+var errPlainPath = errors.New("the push must take the plain path")
+
+// build is a change to one ref that lacks only its commit.
+type build struct {
+	refdb.Move
+	// roots are the commits and tags that Draft adds to the line.
+	roots []object.ID
+	// indexed waits for the writes to the index, and is nil until those have begun.
+	indexed func() error
+}
+
+func (b *build) close() {
+	if b.indexed != nil {
+		_ = b.indexed() // The commit has waited, if it mattered.
+	}
+	if b.Draft != nil {
+		b.Draft.Close()
+	}
+}
+
+// build fills in b, here or at the branch's owner.
+func (p *push) build(ctx context.Context, reader *objectdb.Reader, u *update, b *build) error {
+	if owner := p.ownerOf(u); owner != "" {
+		return p.forward(ctx, owner, u, b)
+	}
+	if u.current == nil {
+		u.current = p.readLocally(u.Ref, u.Old)
+	}
+	if u.current == nil {
+		return errPlainPath
+	}
+	if err := p.receive(ctx, u.current.Line); err != nil {
+		return err
+	}
+	if u.New.IsZero() {
+		return nil
+	}
+	if u.current.Retiring && p.helpRebuild(ctx, u.current) {
+		return refdb.ErrMoved
+	}
+	return p.unlessMoved(ctx, u, p.buildHere(ctx, reader, u, b))
+}
+
+// readLocally returns this node's copy of a private line's record, if that has the given tip. The copy
+// may be stale, which the swap will find out (I3).
+func (p *push) readLocally(ref string, tip object.ID) *refdb.Record {
+	if r := p.store.Ledger.Guess(p.Repo.ID, ref); buildable(r, tip) {
+		return r
+	}
+	return nil
+}
+
+// buildable reports whether a record, which may be nil, has a tip and needs no more thought.
+func buildable(r *refdb.Record, tip object.ID) bool {
+	return r != nil && r.Tip == tip && (r.Kind == refdb.Absent || r.Exists() && !r.Line.Shared() && !r.Retiring)
+}
+
+// buildHere plans a change on the ref's current record, and stores its pack.
+func (p *push) buildHere(ctx context.Context, reader *objectdb.Reader, u *update, b *build) error {
+	watch := startWatch()
+	s, err := p.openStored(ctx, reader, u.current.Line)
+	if err != nil {
+		return err
+	}
+	pl, err := p.plan(ctx, s, u)
+	if err != nil {
+		return err
+	}
+	// No one could clone a ref that rests on a lost pack, so no push may be told that it is saved.
+	restsOn, err := reader.Draft(pl.line).Closure(ctx)
+	if err := cmp.Or(err, restsOn.Intact()); err != nil {
+		return err
+	}
+	b.Line, b.Peeled, b.Forced, b.Positions = pl.line, pl.peeled, pl.forced, len(pl.roots)
+	for _, root := range pl.roots {
+		b.roots = append(b.roots, root.ID)
+	}
+	if len(b.roots) == 0 {
+		return nil
+	}
+
+	b.Draft = p.store.Ledger.NewDraft(ctx, p.store.Packs, p.Repo.ID, u.Ref)
+	out := pack.NewWriter(b.Draft, pl.line.Len(), p.pusher.config.ScratchDir)
+	defer out.Discard()
+	kept, err := pl.encode(ctx, out)
+	if err != nil {
+		return err
+	}
+	watch.lap(stageCheck)
+
+	if !p.forwarded { // The gateway must see the index written, so the gateway writes it.
+		b.indexed = p.startIndexing(ctx, u, b)
+	}
+	if u.optimistic {
+		err = b.Draft.CommitEarly()
+	} else {
+		_, err = b.Draft.Commit()
+	}
+	if err != nil {
+		return err
+	}
+	watch.lap(stageStore)
+	for id, o := range kept {
+		reader.Cache(id, o)
+	}
+	return nil
+}
+
+// unlessMoved returns ErrMoved in place of a complaint about missing objects if the ref has moved,
+// as the objects may be in the part of its line that came after the record that the push saw.
+func (p *push) unlessMoved(ctx context.Context, u *update, err error) error {
+	if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Reason == Incomplete {
+		if now, _ := p.store.Ledger.Read(ctx, p.Repo.ID, u.Ref); now != nil && now.Tip != u.current.Tip {
+			return refdb.ErrMoved
+		}
+	}
+	return err
+}

@@ -1,0 +1,72 @@
+package push
+
+import (
+	"context"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/support/limit"
+)
+
+// A small push looks objects up one at a time. On a line whose index is larger than the cache that is
+// a read of every pack for every object, so a push of many looks them all up at once.
+// manyObjects is the number of lookups from which that pays.
+var manyObjects = limit.Of(256, 4)
+
+// bulkCacheBytes is for the bases of one such push.
+const bulkCacheBytes = 4 << 20
+
+// resolveMany resolves, on several cores, the deltas of a pack that has many thin ones. It is only a
+// head start: a base that it cannot find or read is left for get.
+func (t *thinBases) resolveMany(ctx context.Context, sent *packfile.Received) error {
+	if sent.Awaits() < manyObjects {
+		return nil
+	}
+	var found map[object.ID]objectdb.Entry
+	if stored, err := t.push.openStored(ctx, t.reader, t.own); err == nil {
+		found, _ = stored.scope.FindEntries(ctx, sent.Awaited())
+	}
+	aside := t.push.store.Aside(bulkCacheBytes)
+	return sent.ResolveAhead(ctx, func(ctx context.Context, id object.ID) (object.Type, []byte, error) {
+		e, ok := found[id]
+		if !ok || e.Size > objectdb.MaxCachedObjectBytes {
+			return 0, nil, packfile.ErrNoBase
+		}
+		store := aside
+		if e.Type == object.TypeTree { // which the proof will want again
+			store = t.push.store
+		}
+		var o objectdb.Object
+		e, err := e.On(ctx, store.NewReader(t.push.Repo))
+		if err == nil {
+			o, err = e.Object(ctx)
+		}
+		return o.Type, o.Data, err
+	})
+}
+
+// scopeOfSent returns where an object that was sent must be looked for, unless it is known. Once a
+// fair part of the pack has been, it makes known all that the line has of the pack and its bases.
+func (pr *prover) scopeOfSent(ctx context.Context) (objectdb.Scope, error) {
+	sent, own := pr.push.incoming.pack, pr.needed[:1]
+	enough := max(manyObjects, sent.Len()/manyObjects)
+	if pr.lookups++; pr.lookups < enough || pr.open.Len() == 0 {
+		return own, nil
+	} else if pr.lookups > enough {
+		return nil, nil
+	}
+	ids := make([]object.ID, 0, sent.Len())
+	for e := range sent.All() {
+		if ids = append(ids, e.ID); e.Thin {
+			ids = append(ids, e.Base)
+		}
+	}
+	found, err := own.FindEntries(ctx, ids)
+	for id, e := range found {
+		if !pr.known[id].exists() {
+			pr.known[id] = factOf(e)
+		}
+	}
+	return nil, err
+}

@@ -1,0 +1,270 @@
+package push
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/pack"
+	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/internal/support/limit"
+)
+
+var (
+	// maxDiffBytes is the size of the largest object that a push makes a new delta for.
+	maxDiffBytes = limit.Of[int64](16<<20, 16<<10)
+	// maxWholeTreeBytes is the size of the largest tree that is stored whole because it was sent so.
+	maxWholeTreeBytes = limit.Of[int64](16<<10, 256)
+	// maxKeptBytes is how much of a push is kept inflated for the next one to build on.
+	maxKeptBytes = limit.Of[int64](8<<20, 2<<10)
+)
+
+// origin is an object's entry in the pushed pack or on another line.
+type origin struct {
+	t    object.Type
+	size int64
+	sent bool
+	// base is zero if the entry is whole.
+	base       object.ID
+	entryBytes int64
+	copyTo     func(context.Context, io.Writer) error
+}
+
+func (s *stored) locate(ctx context.Context, id object.ID) (origin, error) {
+	in := s.push.incoming
+	if e, ok := in.find(id); ok {
+		copyTo := func(_ context.Context, w io.Writer) error { return in.pack.WriteEntry(w, e) }
+		return origin{e.Type, e.Size, true, e.Base, in.pack.StoredBytes(e), copyTo}, nil
+	}
+	e, found, err := s.findEntry(ctx, id)
+	if !found {
+		return origin{}, missing(id, err)
+	}
+	base, err := e.Base(ctx)
+	return origin{e.Type, e.Size, false, base, e.End - e.Offset, e.Copy}, err
+}
+
+// sink takes entries as a pack.Writer does.
+type sink interface {
+	io.Writer
+	StartRoot(pack.Root)
+	StartEntry(pack.Entry)
+	Close() error
+}
+
+// encoder writes a plan's roots as a pack in which every delta points backward.
+type encoder struct {
+	prover
+	out sink
+	// at is the position being written, and drafts were made for it.
+	at     line.Position
+	drafts drafts
+	// kept holds the new objects that the next push is likely to need.
+	kept      map[object.ID]objectdb.Object
+	keptBytes int64
+}
+
+// encode proves and writes each root of the plan.
+func (pl *plan) encode(ctx context.Context, out sink) (kept map[object.ID]objectdb.Object, err error) {
+	en := &encoder{
+		prover: prover{plan: pl, open: pl.reader.Draft(pl.line), known: map[object.ID]fact{}},
+		out:    out,
+		kept:   map[object.ID]objectdb.Object{},
+	}
+	nextDrafts, stop := pl.draftAhead(ctx)
+	defer stop()
+	for _, root := range pl.roots {
+		en.at, en.drafts = root.Position, nextDrafts()
+		added, err := en.prove(ctx, root)
+		if err != nil {
+			return nil, err
+		}
+		note := root.Root
+		note.Complete = root.Type == object.TypeCommit && !en.reused
+		en.out.StartRoot(note)
+		for _, a := range added {
+			if err := en.write(ctx, a, 0); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return en.kept, en.out.Close()
+}
+
+// write adds an object to the pack, unless it has been. Waiting counts the deltas that are being
+// held back until it is.
+func (en *encoder) write(ctx context.Context, a *addition, waiting int) error {
+	if a.started {
+		return nil
+	}
+	a.started = true
+	depth, usable, err := en.depthAsIs(ctx, a, waiting)
+	if err != nil {
+		return err
+	}
+	var entry []byte
+	if !usable || en.worthDiffing(a) {
+		var newDepth uint8
+		if entry, newDepth, err = en.reencode(ctx, a, usable); err != nil {
+			return err
+		}
+		if entry != nil {
+			depth = newDepth
+		}
+	}
+
+	row := pack.Entry{ID: a.id, Type: a.t, Size: a.size, Depth: depth}
+	if depth > 0 {
+		base := a.base
+		if entry != nil {
+			base = a.previous[0] // A new entry rests on the previous version.
+		}
+		row.BaseAt, row.OnPrevious = en.positionOf(base), slices.Contains(a.previous, base)
+	}
+	en.out.StartEntry(row)
+	err = en.store(ctx, a, entry)
+	en.known[a.id] = fact{t: a.t, depth: depth, at: en.at}
+	en.keep(a, depth)
+	return err
+}
+
+// store writes a new entry for an object or, if that is nil, the one that the object came in.
+func (en *encoder) store(ctx context.Context, a *addition, entry []byte) error {
+	if err := budget.Write(ctx, cmp.Or(int64(len(entry)), a.entryBytes)); err != nil {
+		return err
+	}
+	if entry == nil {
+		return a.copyTo(ctx, en.out)
+	}
+	_, err := en.out.Write(entry)
+	return err
+}
+
+// positionOf returns where the base of a delta is, as far as that is known.
+func (en *encoder) positionOf(base object.ID) line.Position {
+	if f := en.known[base]; f.exists() {
+		return f.at
+	}
+	o, _ := en.reader.Cached(base)
+	return o.Position
+}
+
+// depthAsIs reports whether the object's entry can be copied, and how deep it would then be. It can
+// if it is whole, or if its base comes earlier and is not too deep.
+func (en *encoder) depthAsIs(ctx context.Context, a *addition, waiting int) (uint8, bool, error) {
+	if a.base.IsZero() {
+		return 0, true, nil
+	}
+	if f := en.known[a.base]; f.pending > 0 && waiting < int(pack.MaxDepth) && a != en.added[0] {
+		if err := en.write(ctx, en.added[f.pending-1], waiting+1); err != nil {
+			return 0, false, err
+		}
+	}
+	// A base that was sent and has not been met belongs to a later commit, or was resent.
+	_, sent := en.push.incoming.find(a.base)
+	if sent && !en.known[a.base].exists() && !slices.Contains(a.previous, a.base) {
+		return 0, false, nil
+	}
+	return en.depthOver(ctx, a, a.base)
+}
+
+// depthOver returns the depth of a delta against base, and whether the line may hold one here.
+func (en *encoder) depthOver(ctx context.Context, a *addition, base object.ID) (uint8, bool, error) {
+	// A previous version is known to be on the line, so a cached depth saves looking it up.
+	if !en.known[base].exists() && slices.Contains(a.previous, base) {
+		if o, ok := en.reader.Cached(base); ok {
+			return o.Depth + 1, o.Depth < pack.MaxDepth, nil
+		}
+	}
+	f, err := en.held(ctx, en.needed, base)
+	if !f.exists() {
+		return 0, false, err
+	}
+	return f.depth + 1, f.pending == 0 && f.depth < pack.MaxDepth, nil
+}
+
+// worthDiffing reports whether the previous version may be a better base than the client's choice.
+// A client that pushes several commits sends the newest version first and the others against it, so
+// it never tried that pair. Nor may one that has bitmaps, and a wide tree is too large to keep whole for that.
+func (en *encoder) worthDiffing(a *addition) bool {
+	wholeAndWide := a.t == object.TypeTree && a.base.IsZero() && a.size > maxWholeTreeBytes
+	return (len(en.roots) > 1 || wholeAndWide) && a.sent && len(a.previous) > 0 && !slices.Contains(a.previous, a.base)
+}
+
+// reencode returns a new entry for an object and its depth: a delta against its previous version,
+// or else the whole of it. If the entry at hand is usable and no larger, it returns nil.
+func (en *encoder) reencode(ctx context.Context, a *addition, usable bool) ([]byte, uint8, error) {
+	if usable && a.size > maxDiffBytes {
+		return nil, 0, nil
+	}
+	held := a.size + min(a.size, maxDiffBytes) // the object, and its previous version
+	if err := budget.Hold(ctx, held); err != nil {
+		return nil, 0, err
+	}
+	defer budget.Release(ctx, held)
+	if err := budget.Work(ctx, a.size); err != nil {
+		return nil, 0, err
+	}
+	entry, depth, err := en.diff(ctx, a)
+	switch {
+	case err != nil, usable && (entry == nil || int64(len(entry)) >= a.entryBytes):
+		return nil, 0, err
+	case entry != nil:
+		return entry, depth, nil
+	}
+	data, err := en.content(ctx, a.id)
+	if err != nil {
+		return nil, 0, err
+	}
+	return packfile.AppendWhole(nil, a.t, data), 0, nil
+}
+
+// diff returns a delta entry against the object's previous version, or nil if that will not do.
+func (en *encoder) diff(ctx context.Context, a *addition) ([]byte, uint8, error) {
+	if len(a.previous) == 0 || a.size > maxDiffBytes {
+		return nil, 0, nil
+	}
+	base := a.previous[0]
+	depth, ok, err := en.depthOver(ctx, a, base)
+	if !ok || err != nil {
+		return nil, 0, err
+	}
+	if entry, drafted := en.drafts[[2]object.ID{a.id, base}]; drafted {
+		return entry, depth, nil
+	}
+	previous, err := en.contentUpTo(ctx, base, maxDiffBytes)
+	if previous == nil || err != nil {
+		return nil, 0, err
+	}
+	data, err := en.content(ctx, a.id)
+	if err != nil {
+		return nil, 0, err
+	}
+	return deltaEntry(base, previous, data), depth, nil
+}
+
+// keep sets aside the trees and blobs of a small push, which are the bases of the next one's deltas.
+// One that is not at hand costs as much to inflate now as then, when it may not be wanted.
+func (en *encoder) keep(a *addition, depth uint8) {
+	if !a.sent || a.t == object.TypeCommit {
+		return
+	}
+	// The next push builds on the last version, which must not be crowded out by those before it.
+	if len(a.previous) > 0 && (a.size > objectdb.MaxCachedObjectBytes || en.keptBytes+a.size > maxKeptBytes) {
+		en.keptBytes -= int64(len(en.kept[a.previous[0]].Data))
+		delete(en.kept, a.previous[0])
+	}
+	if en.keptBytes+a.size > maxKeptBytes {
+		return
+	}
+	if data, ok := en.push.incoming.pack.AtHand(a.id); ok {
+		en.kept[a.id] = objectdb.Object{Type: a.t, Data: data, Depth: depth, Position: en.at, Vouched: time.Now()}
+		en.keptBytes += a.size
+	}
+}

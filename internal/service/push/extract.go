@@ -1,0 +1,116 @@
+package push
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/pack"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/budget"
+)
+
+// maxExtractBytes bounds a change that is held in memory on its way to the landing queue.
+const maxExtractBytes = 100 << 20
+
+// Extract checks the one command of a request as Push would, but stores nothing. It returns the
+// commits that the ref lacks, parents first, and a thin pack of what they add to it.
+func (s *Pusher) Extract(ctx context.Context, req Request) ([]object.ID, []byte, error) {
+	p, u := s.begin(req), &update{Update: req.Commands[0]}
+	defer p.close()
+	out, err := p.extractAfresh(ctx, u)
+	if err != nil {
+		return nil, nil, refuseInvalid(err)
+	}
+	p.reportResent()
+	var framed bytes.Buffer
+	w := packfile.NewWriter(&framed, out.count)
+	_, err = w.Write(out.data)
+	err = errors.Join(err, w.Close())
+	return out.roots, framed.Bytes(), err
+}
+
+// extractAfresh starts again from fresh records if a pack is gone, as an upload may outlast the grace period.
+func (p *push) extractAfresh(ctx context.Context, u *update) (*entries, error) {
+	reader := p.store.NewReader(p.Repo)
+	for builds := 1; ; builds++ {
+		out := &entries{ctx: ctx}
+		err := p.extract(ctx, reader, u, out)
+		if !errors.Is(err, packstore.ErrGone) || builds == maxAttempts {
+			return out, err
+		}
+		reader.Restart()
+	}
+}
+
+func (p *push) extract(ctx context.Context, reader *objectdb.Reader, u *update, out sink) (err error) {
+	if u.current, err = p.store.Ledger.Read(ctx, p.Repo.ID, u.Ref); err != nil {
+		return err
+	}
+	if err := p.receive(ctx, u.current.Line); err != nil {
+		return err
+	}
+	s, err := p.openStored(ctx, reader, u.current.Line)
+	if err != nil {
+		return err
+	}
+	pl := &plan{graph: &graph{stored: s, nodes: map[object.ID]*node{}}, line: u.current.Line, asItIs: true}
+	if !u.current.Exists() {
+		pl.line = line.New(u.Ref)
+	} else if pl.start, err = reader.TipRoot(ctx, u.current); err != nil {
+		return err
+	}
+	tip, err := pl.node(ctx, u.New)
+	if err != nil {
+		return err
+	}
+	if err := expectType(tip.ID, tip.Type, object.TypeCommit); err != nil {
+		return err
+	}
+	if err := pl.order(ctx, tip); err != nil {
+		return err
+	}
+	_, err = pl.encode(ctx, out)
+	return err
+}
+
+// reaches reports whether a root of another line is in the ref's history. It is not enough that the ref
+// borrows it: a prefix of a line also holds commits that were merged only later.
+func (pl *plan) reaches(ctx context.Context, root objectdb.Root) (bool, error) {
+	if !pl.line.Needs().Includes(root.Mark()) {
+		return false, nil
+	}
+	if pl.start.Covers.Includes(root.Mark()) {
+		return true, nil
+	}
+	return pl.start.Reaches(ctx, root)
+}
+
+// entries is a sink that keeps entries in memory, with no index.
+type entries struct {
+	ctx   context.Context
+	roots []object.ID
+	count uint32
+	data  []byte
+}
+
+func (e *entries) StartRoot(root pack.Root) { e.roots = append(e.roots, root.ID) }
+func (e *entries) StartEntry(pack.Entry)    { e.count++ }
+func (e *entries) Close() error             { return nil }
+
+func (e *entries) Write(p []byte) (int, error) {
+	if len(e.data)+len(p) > maxExtractBytes {
+		return 0, refuse(BadPack, "the landing queue takes changes of up to %d MiB; land this one in parts",
+			maxExtractBytes>>20)
+	}
+	const copies = 3 // here, as a pack, and in the message to the queue
+	if err := budget.Keep(e.ctx, copies*len(p)); err != nil {
+		return 0, err
+	}
+	e.data = append(e.data, p...)
+	return len(p), nil
+}

@@ -1,0 +1,137 @@
+package push_test
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/reflog"
+	"coppice.dev/coppice/internal/service/forward"
+	"coppice.dev/coppice/internal/service/push"
+	. "coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/packstore"
+)
+
+// onlyGateway is a catalog in which one node is the home of every branch.
+type onlyGateway struct {
+	*Cluster
+	addr string
+}
+
+func (g onlyGateway) State() *cluster.State {
+	state := g.Cluster.State()
+	state.Nodes = map[cluster.NodeID]cluster.Node{1: {ID: 1, Addr: g.addr, Roles: cluster.RoleGateway}}
+	return state
+}
+
+// connect makes one gateway the home of another's pushes, and returns the function that stops it.
+func connect(t *testing.T, gateway, host *Cluster) (stop func()) {
+	credentials, err := rpc.NewCredentials("a secret for this test")
+	if err != nil {
+		t.Fatal(err)
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	addr, server, client := listener.Addr().String(), rpc.NewServer(credentials), rpc.NewClient(credentials, "", nil)
+	go server.Serve(listener)
+	t.Cleanup(client.Close)
+	t.Cleanup(server.Close)
+	join := func(c *Cluster, self cluster.NodeID, server *rpc.Server) {
+		homes := &forward.Homes{Catalog: onlyGateway{host, addr}, Ledger: c.Store.Ledger, Client: client, Server: server, Self: self}
+		c.Pusher = push.New(c.Store, push.Config{ScratchDir: t.TempDir(), Homes: homes})
+	}
+	join(host, 1, server)
+	join(gateway, 2, rpc.NewServer(credentials))
+	return server.Close
+}
+
+func TestAGatewayTouchesNoPackOfAPushThatItsHomeBuilds(t *testing.T) {
+	owner, git, tip := start(t)
+	blind := owner.Gateway(owner.Refs, packstore.NewMemory())
+	connect(t, blind, owner)
+	for range 3 {
+		next := edits(git, tip, "src/a", 2)
+		// The gateway cannot read trunk, so a try fails only if the home was too slow to be waited for.
+		for tries := 1; blind.Try(topic, next, git.Pack(next, tip)) != nil; tries++ {
+			if tries == 50 {
+				t.Fatal("the home never built the push")
+			}
+		}
+		tip = next
+	}
+	owner.Check(git, topic)
+}
+
+func TestAGatewayBuildsWhatItsHomeCannot(t *testing.T) {
+	owner, git, first := start(t)
+	gateway := owner.Gateway(owner.Refs, owner.Packs)
+	stop := connect(t, gateway, owner)
+	tip := edits(git, first, "src/a", 1)
+	wantRefusal(t, gateway.Try(topic, tip, git.PackOf(tip)), push.Incomplete)
+	stop()
+	if err := gateway.Try(topic, tip, git.Pack(tip, first)); err != nil {
+		t.Fatal(err)
+	}
+	owner.Check(git, topic)
+}
+
+func TestALandingIsRememberedOnABranchThatHasAHome(t *testing.T) {
+	owner, git, first := start(t)
+	gateway := owner.Gateway(owner.Refs, owner.Packs)
+	connect(t, gateway, owner)
+	pushed, landed := edits(git, first, "README", 1), edits(git, first, "src/a", 1)
+	req := gateway.Request(topic, zero, landed, git.Pack(landed, first))
+	req.Landed = map[object.ID][]object.ID{landed: {pushed}}
+	if err := gateway.Pusher.Push(t.Context(), req)[0].Err; err != nil {
+		t.Fatal(err)
+	}
+	line := owner.Store.NewReader(owner.Repo).Open(owner.Record(topic).Line)
+	if root, _, err := (objectdb.Scope{line.Whole()}).FindLanded(t.Context(), pushed); root.ID != landed {
+		t.Errorf("the change would land again: found %s, %v", root.ID, err)
+	}
+}
+
+func TestAHomeThatHasNotHeardOfARuleDoesNotLetAPushBreakIt(t *testing.T) {
+	owner, git, first := start(t)
+	gateway := owner.Gateway(owner.Refs, owner.Packs)
+	connect(t, gateway, owner)
+	tip, rival := edits(git, first, "src/a", 1), edits(git, first, "README", 1)
+	owner.Push(topic, tip, git.Pack(tip, first))
+	ruled := *owner.Repo
+	ruled.Rules = []cluster.Rule{{Refs: topic, NoForce: true}}
+	gateway.Repo = &ruled
+	wantRefusal(t, gateway.Try(topic, rival, git.Pack(rival, first)), push.Policy)
+}
+
+func TestMovesThatAHomeBuildsAreLogged(t *testing.T) {
+	const moves = 20
+	owner, git, tip := start(t)
+	owner.Repo.LogRetention = time.Hour
+	gateway := owner.Gateway(owner.Refs, owner.Packs)
+	connect(t, gateway, owner)
+	for range moves {
+		next := edits(git, tip, "src/a", 1)
+		gateway.Push(topic, next, git.Pack(next, tip))
+		tip = next
+	}
+	log, err := reflog.Read(t.Context(), gateway.Store, owner.Repo, topic, time.Now().Add(time.Minute), 2*moves)
+	if len(log) != moves {
+		t.Errorf("the log has %d of %d moves: %v", len(log), moves, err)
+	}
+}
+
+func TestAHomeDoesNotBuildInAnotherRepositoryOfTheSameName(t *testing.T) {
+	owner, git, _ := start(t)
+	gateway := owner.Gateway(owner.Refs, owner.Packs)
+	connect(t, gateway, owner)
+	gateway.Repo = &cluster.Repo{ID: owner.Repo.ID + 1, Name: owner.Repo.Name, Trunk: Trunk}
+	tip := git.Commit(Files{"unrelated": "history"})
+	gateway.Push(topic, tip, git.Pack(tip))
+	gateway.Check(git, topic)
+}

@@ -1,0 +1,204 @@
+package push
+
+import (
+	"context"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/pack"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/support/budget"
+)
+
+// maxParents bounds what every later walk pays for one commit. The widest merge in Linux has 66.
+const maxParents = 256
+
+// node is a root that the new tip reaches.
+type node struct {
+	pack.Root
+	// on is the line that already stores it, or nil if only the push has it.
+	on *objectdb.Line
+	// planned is set once the line being built has it, and Needs and Covers refer to that line.
+	planned bool
+}
+
+// graph is the roots from the new tip down to those that are already stored.
+type graph struct {
+	*stored
+	nodes map[object.ID]*node
+}
+
+// node returns a root, having found out whether it is stored.
+//
+// Clients resend history, so being in the pack does not make a commit new. But a stored commit has
+// stored parents, and lies beyond what they cover. So the pack's commits are taken parents first, and
+// the usual push makes one lookup that fails, in the newest packs alone.
+func (g *graph) node(ctx context.Context, id object.ID) (*node, error) {
+	type frame struct {
+		*node
+		next int
+	}
+	var stack []frame
+	enter := func(id object.ID) error {
+		if g.nodes[id] != nil {
+			return nil
+		}
+		n, sent, err := g.load(ctx, id)
+		if g.nodes[id] = n; sent {
+			stack = append(stack, frame{node: n})
+		}
+		return err
+	}
+	err := enter(id)
+	for len(stack) > 0 && err == nil {
+		if top := &stack[len(stack)-1]; top.next < len(top.Parents) {
+			top.next++
+			err = enter(top.Parents[top.next-1])
+		} else {
+			stack = stack[:len(stack)-1]
+			err = g.recognise(ctx, top.node)
+		}
+	}
+	return g.nodes[id], err
+}
+
+// load reads a root from the pack, and reports true, or else from a line.
+func (g *graph) load(ctx context.Context, id object.ID) (n *node, sent bool, err error) {
+	if err := budget.Work(ctx, budget.StepBytes); err != nil {
+		return nil, false, err
+	}
+	in := g.push.incoming
+	if placed := in.placeOf(id); placed != nil {
+		if err := g.add(ctx, placed); err != nil {
+			return nil, false, err
+		}
+	} else if e, ok := in.find(id); ok {
+		n, err = g.parse(ctx, id, e.Type)
+		return n, err == nil, err
+	}
+	root, found, err := g.findRoot(ctx, id)
+	if found {
+		return &node{Root: root.Root, on: root.Line}, false, nil
+	}
+	if err == nil { // a ref may point straight at a tree or a blob
+		var e objectdb.Entry
+		if e, found, err = g.findEntry(ctx, id); found && (e.Type == object.TypeTree || e.Type == object.TypeBlob) {
+			return &node{Root: pack.Root{ID: id, Type: e.Type}}, false, nil
+		}
+	}
+	return nil, false, missing(id, err)
+}
+
+func (g *graph) parse(ctx context.Context, id object.ID, t object.Type) (*node, error) {
+	n := &node{Root: pack.Root{ID: id, Type: t}}
+	if t == object.TypeTag {
+		tag, err := g.tag(ctx, id)
+		if tag.Type == object.TypeCommit || tag.Type == object.TypeTag {
+			n.Parents = []object.ID{tag.Target}
+		}
+		return n, err
+	}
+	if t == object.TypeCommit {
+		data, err := g.content(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		commit, err := object.ParseCommit(data)
+		if err != nil {
+			return nil, malformed(t, id, err)
+		}
+		if len(commit.Parents) > maxParents {
+			return nil, refuse(BadPack, "commit %s has %d parents, and the limit is %d", id, len(commit.Parents), maxParents)
+		}
+		n.Tree, n.Parents, n.Time = commit.Tree, commit.Parents, commit.Time
+	}
+	return n, nil
+}
+
+func (g *graph) tag(ctx context.Context, id object.ID) (object.Tag, error) {
+	data, err := g.content(ctx, id)
+	if err != nil {
+		return object.Tag{}, err
+	}
+	tag, err := object.ParseTag(data)
+	if err != nil {
+		return tag, malformed(object.TypeTag, id, err)
+	}
+	return tag, budget.Work(ctx, budget.StepBytes+len(data))
+}
+
+func malformed(t object.Type, id object.ID, fault error) error {
+	if fault == nil {
+		return nil
+	}
+	return refuse(BadPack, "%s %s: %v", t, id, fault)
+}
+
+// recognise finds out whether a root of the pack, whose parents are known, is already stored.
+func (g *graph) recognise(ctx context.Context, n *node) error {
+	var covered line.Frontier
+	for _, id := range n.Parents {
+		parent := g.nodes[id]
+		if parent.on == nil {
+			return nil
+		}
+		covered = covered.Join(parent.Covers)
+	}
+	root, found, err := g.scope.Beyond(covered).FindRoot(ctx, n.ID)
+	if found {
+		n.Root, n.on = root.Root, root.Line
+		g.push.incoming.place(n.ID, root.Line.Line)
+	}
+	return err
+}
+
+// isFastForward reports whether tip descends from the ref's current one.
+func (g *graph) isFastForward(ctx context.Context, tip *node, current *refdb.Record) (bool, error) {
+	if tip.Type != object.TypeCommit {
+		return false, nil
+	}
+	var elsewhere []objectdb.Root
+	seen := map[*node]bool{}
+	for stack := []*node{tip}; len(stack) > 0; {
+		n := stack[len(stack)-1]
+		stack = stack[:len(stack)-1]
+		switch {
+		case n.ID == current.Tip:
+			return true, nil
+		case seen[n]:
+		case n.on == nil:
+			for _, id := range n.Parents {
+				stack = append(stack, g.nodes[id])
+			}
+		case n.on.ID != current.Line.ID: // the ref's own line holds only ancestors of its tip
+			elsewhere = append(elsewhere, objectdb.Root{Root: n.Root, Line: n.on})
+		}
+		seen[n] = true
+	}
+	if len(elsewhere) == 0 {
+		return false, nil
+	}
+	old, err := g.reader.TipRoot(ctx, current)
+	if err != nil {
+		return false, err
+	}
+	for _, root := range elsewhere {
+		if reaches, err := root.Reaches(ctx, old); reaches || err != nil {
+			return reaches, err
+		}
+	}
+	return false, nil
+}
+
+// peel returns what an annotated tag finally points to, or zero for anything else.
+func (g *graph) peel(ctx context.Context, tip *node) (object.ID, error) {
+	tag := object.Tag{Type: tip.Type, Target: tip.ID}
+	for tag.Type == object.TypeTag {
+		var err error
+		if tag, err = g.tag(ctx, tag.Target); err != nil || tag.Type != object.TypeTag {
+			return tag.Target, err
+		}
+	}
+	return object.ID{}, nil
+}

@@ -1,0 +1,287 @@
+package push
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/internal/support/space"
+)
+
+// incoming is the pack that came with a push, if one did. The refs of the push share it.
+type incoming struct {
+	pack *packfile.Received
+	// A pack can be read only once, so err is kept for any later attempt.
+	once sync.Once
+	err  error
+
+	mu sync.Mutex
+	// placed holds the lines on which the refs applied so far found or put roots of the pack. It is
+	// nil if the push has one ref.
+	placed map[object.ID]*line.Line
+	// left is the lines that those refs have left, which may hold objects that the client did not send.
+	left []line.Name
+}
+
+// receive reads and checks the pack, unless that has been done. Its thin deltas most likely rest on own.
+func (p *push) receive(ctx context.Context, own *line.Line) error {
+	p.incoming.once.Do(func() {
+		watch := startWatch()
+		p.incoming.err = p.readPack(ctx, own)
+		watch.lap(stageReceive)
+	})
+	return p.incoming.err
+}
+
+func (p *push) readPack(ctx context.Context, own *line.Line) error {
+	var sent io.Reader
+	if p.Pack != nil {
+		sent = bytes.NewReader(p.Pack)
+	} else if p.Upload != nil {
+		sent = space.Reader(p.pusher.config.ScratchDir, p.Upload)
+	} else {
+		return nil
+	}
+	limits, metered := p.pusher.config.Limits, &meteredPack{ctx, sent}
+	limits.Meter = metered
+	received, err := packfile.Receive(metered, limits, p.pusher.config.ScratchDir)
+	if err != nil {
+		return err
+	}
+	if p.Received != nil {
+		p.Received()
+	}
+	p.incoming.pack = received
+	received.Expect(p.Known)
+
+	if err := budget.Hold(ctx, received.ResolveBytes()); err != nil {
+		return err
+	}
+	defer budget.Release(ctx, received.ResolveBytes())
+	bases := &thinBases{push: p, reader: p.store.NewReader(p.Repo), own: own}
+	if err := bases.resolveMany(ctx, received); err != nil {
+		return err
+	}
+	err = received.Resolve(ctx, bases.within(linesAtHand), bases.within(parentsLines), bases.within(allLines))
+	if err != nil {
+		return err
+	}
+	for e := range received.All() {
+		p.unneeded.Add(1)
+		p.unneededBytes.Add(received.StoredBytes(e))
+	}
+	return budget.Hold(ctx, planningBytes(received)) // until the request ends
+}
+
+// planningBytes is about how much memory it takes to plan and encode a pack.
+func planningBytes(sent *packfile.Received) (bytes int) {
+	const commitBytes, otherBytes = 512, 96
+	for e := range sent.All() {
+		if e.Type == object.TypeCommit {
+			bytes += commitBytes
+		} else {
+			bytes += otherBytes
+		}
+	}
+	return bytes
+}
+
+// meteredPack adds to a request's budget as its pack arrives, and draws on it as the pack is decoded.
+type meteredPack struct {
+	ctx  context.Context
+	sent io.Reader
+}
+
+func (m *meteredPack) Read(p []byte) (int, error) {
+	n, err := m.sent.Read(p)
+	budget.Earn(m.ctx, n)
+	return n, err
+}
+
+func (m *meteredPack) Work(bytes int64) error { return budget.Work(m.ctx, bytes) }
+func (m *meteredPack) Keep(bytes int64) error { return budget.Keep(m.ctx, bytes) }
+
+// close ends the push's turn and frees its pack, as far as it has either.
+func (p *push) close() {
+	if p.turnAt != nil {
+		p.pusher.turns.end(*p.turnAt)
+	}
+	if p.incoming.pack != nil {
+		_ = p.incoming.pack.Close() // it was only read
+	}
+}
+
+func (in *incoming) find(id object.ID) (packfile.Entry, bool) {
+	if in.pack == nil {
+		return packfile.Entry{}, false
+	}
+	return in.pack.Find(id)
+}
+
+// hold returns an object of the pack, whose length the caller must release from the budget.
+func (in *incoming) hold(ctx context.Context, e packfile.Entry) ([]byte, error) {
+	return budget.Load(ctx, in.pack.ContentBytes(e), func() ([]byte, error) { return in.pack.Content(ctx, e) })
+}
+
+// brings reports whether id is a commit of the pack that no ref has stored yet.
+func (in *incoming) brings(id object.ID) bool {
+	e, ok := in.find(id)
+	return ok && e.Type == object.TypeCommit && in.placeOf(id) == nil
+}
+
+// parents returns the commits that the pack builds on and does not hold.
+func (in *incoming) parents(ctx context.Context) (parents []object.ID) {
+	if in.pack == nil {
+		return nil
+	}
+	for e := range in.pack.All() {
+		if e.Type != object.TypeCommit {
+			continue
+		}
+		// What is wrong with a commit is reported when the push comes to use it.
+		data, _ := in.hold(ctx, e)
+		commit, _ := object.ParseCommit(data)
+		budget.Release(ctx, len(data))
+		for _, id := range commit.Parents {
+			if _, ok := in.find(id); !ok && len(parents) < maxStoredLines {
+				parents = append(parents, id)
+			}
+		}
+	}
+	return parents
+}
+
+func (in *incoming) placeOf(id object.ID) *line.Line {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.placed[id]
+}
+
+func (in *incoming) place(id object.ID, on *line.Line) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.placed != nil {
+		in.placed[id] = on
+	}
+}
+
+// leave notes a line that a ref of the push is about to leave.
+func (in *incoming) leave(name line.Name) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if len(in.left) < maxStoredLines {
+		in.left = append(in.left, name)
+	}
+}
+
+func (in *incoming) linesLeft() []line.Name {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return slices.Clip(in.left)
+}
+
+// thinBases finds the stored objects that a thin pack's deltas refer to.
+type thinBases struct {
+	push   *push
+	reader *objectdb.Reader
+	own    *line.Line
+
+	mu sync.Mutex
+	// stored is opened at the first base that is not cached.
+	stored     *stored
+	discovered bool
+	// restarted is set once the lines at hand have been dropped, so that nothing is near any more.
+	restarted bool
+}
+
+// reach is how far to look for a base. One that is not near may yet come out of the pack itself.
+type reach int
+
+const (
+	linesAtHand reach = iota
+	parentsLines
+	allLines
+)
+
+func (t *thinBases) within(r reach) packfile.BaseFunc {
+	return func(ctx context.Context, id object.ID) (object.Type, []byte, error) {
+		// The cache also has objects that no ref reaches any more, which a delta would give out.
+		if o, ok := t.reader.Cached(id); ok && time.Since(o.Vouched) < t.reader.Ledger.Grace()/4 {
+			return o.Type, o.Data, nil
+		}
+		o, err := t.read(ctx, id, r)
+		if errors.Is(err, packfile.ErrNoBase) && t.discoverParents(ctx, r) {
+			o, err = t.read(ctx, id, r)
+		}
+		return o.Type, o.Data, err
+	}
+}
+
+func (t *thinBases) read(ctx context.Context, id object.ID, r reach) (o objectdb.Object, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if o, err = t.lookUp(ctx, id, r); errors.Is(err, packstore.ErrGone) {
+		t.reader.Restart()
+		t.stored, t.own, t.discovered, t.restarted = nil, nil, false, true
+		o, err = t.lookUp(ctx, id, r)
+	}
+	return o, err
+}
+
+func (t *thinBases) lookUp(ctx context.Context, id object.ID, r reach) (objectdb.Object, error) {
+	if t.stored == nil {
+		stored, err := t.push.openStored(ctx, t.reader, t.own)
+		if err != nil {
+			return objectdb.Object{}, err
+		}
+		t.stored, stored.hasParents = stored, true // That is left to discoverParents, which may read the pack.
+	}
+	e, found, err := t.stored.scope.FindEntry(ctx, id)
+	if !found && err == nil && t.discovered && (r == allLines || t.restarted) {
+		e, found, err = t.stored.findEntry(ctx, id)
+	}
+	if err != nil {
+		return objectdb.Object{}, err
+	}
+	if !found {
+		return objectdb.Object{}, fmt.Errorf("%w: %s", packfile.ErrNoBase, id)
+	}
+	o, err := t.stored.read(ctx, e)
+	if err == nil {
+		o.Vouched = time.Now()
+		t.reader.Cache(id, o)
+	}
+	return o, err
+}
+
+// discoverParents opens the lines of the commits that the pack builds on, as a base that is on
+// neither trunk nor the ref's own line comes from one of those. It reports whether it did so now.
+func (t *thinBases) discoverParents(ctx context.Context, r reach) bool {
+	t.mu.Lock()
+	done := t.discovered || r < parentsLines && !t.restarted
+	t.mu.Unlock()
+	if done {
+		return false
+	}
+	parents := t.push.incoming.parents(ctx)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.discovered = true
+	for _, id := range parents {
+		if t.stored != nil {
+			_, _, _ = t.stored.findRoot(ctx, id)
+		}
+	}
+	return true
+}

@@ -1,0 +1,173 @@
+package push
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/internal/support/limit"
+)
+
+const (
+	headsPrefix = "refs/heads/"
+	tagsPrefix  = "refs/tags/"
+	// QueuePrefix is the namespace of the landing queue, in which no ref can exist.
+	QueuePrefix = "refs/for/"
+)
+
+// precheckBatchRefs is how many records are read at a time.
+var precheckBatchRefs = limit.Of(1024, 2)
+
+// precheck settles the updates that need no build.
+//
+// The usual push is not stale and has no rival, and its swap will prove that (I3). So it reads nothing
+// here, and is built on whatever copy of its record is at hand. A copy that disagrees with the push decides
+// nothing: only a linearizable read refuses a push or calls it done.
+func (p *push) precheck(ctx context.Context, updates []*update) {
+	if !p.alone() {
+		p.readAndCompare(ctx, updates)
+		return
+	}
+	u := updates[0]
+	u.optimistic = true
+	key := refstore.Key{Repo: p.Repo.ID, Name: u.Ref}
+	if p.hopeful(u) {
+		p.takeTurn(key)
+	}
+	if p.turnAt == nil {
+		p.precheckInTurn(ctx, key, u)
+	} else if u.Old.IsZero() {
+		u.claimed = p.store.Ledger.ClaimEarly(ctx, p.Repo.ID, u.Ref)
+	}
+}
+
+// hopeful reports whether an update would pass its precheck, if the ref is where its pusher saw it.
+// Racers for a shared line are seldom right about that, and must lose before they cost anything.
+func (p *push) hopeful(u *update) bool {
+	return u.Old != u.New && (!p.CreateOnly || u.Old.IsZero()) && p.permit(p.Repo, u) == nil &&
+		u.Ref != p.Repo.Trunk && !p.store.Ledger.KnownShared(p.Repo.ID, u.Ref)
+}
+
+// readAndCompare reads the record of each ref, and settles the updates that need no more than that.
+func (p *push) readAndCompare(ctx context.Context, updates []*update) {
+	watch := startWatch()
+	defer watch.lap(stagePrecheck)
+	for _, u := range updates {
+		if err := p.permit(p.Repo, u); err != nil {
+			u.settle(err)
+		}
+	}
+	for batch := range slices.Chunk(unsettled(updates), precheckBatchRefs) {
+		refs := make([]string, len(batch))
+		for i, u := range batch {
+			refs[i] = u.Ref
+		}
+		if err := budget.Work(ctx, len(refs)*budget.ReadBytes); err != nil {
+			for _, u := range batch {
+				u.settle(err)
+			}
+			continue
+		}
+		records, errs := p.store.Ledger.ReadAll(ctx, p.Repo.ID, refs)
+		for i, u := range batch {
+			if u.current = records[i]; errs[i] != nil {
+				u.settle(errs[i])
+			} else {
+				p.compare(ctx, u)
+			}
+		}
+	}
+}
+
+// permit applies the rules that do not depend on the ref's state.
+func (p *push) permit(repo *cluster.Repo, u *update) error {
+	if err := protocol.CheckRefName(u.Ref); err != nil {
+		return refuse(BadName, "%v", err)
+	}
+	switch rule := repo.RuleFor(u.Ref); {
+	case strings.HasPrefix(u.Ref, QueuePrefix):
+		return refuse(BadName, "%s is the landing queue, and holds no refs", QueuePrefix)
+	case p.Landed != nil:
+		return nil // the queue has asked MayPush about each change
+	case rule.QueueOnly && !u.New.IsZero():
+		return refuse(Policy, "this branch moves only through the landing queue: git push origin HEAD:%s%s",
+			QueuePrefix, strings.TrimPrefix(u.Ref, headsPrefix))
+	case rule.NoDelete && u.New.IsZero():
+		return p.refuseByRule(rule, "deleting this ref", "--allow-delete")
+	}
+	return MayPush(repo, u.Ref, p.Pusher)
+}
+
+// permitAgain is the last word on a built change. It goes by the catalog as it is now, and returns that
+// catalog's revision, which the shard refuses if the rules have been changed since.
+func (p *push) permitAgain(ctx context.Context, u *update, forced bool, floor int64) (revision int64, _ error) {
+	state, err := p.Recheck(ctx, floor)
+	if err != nil {
+		return 0, err
+	}
+	repo := state.Repos[p.Repo.Name]
+	if repo == nil || repo.ID != p.Repo.ID {
+		return 0, refuse(Policy, "the repository no longer exists")
+	}
+	if repo == p.Repo {
+		return state.Revision, nil // These rules have been applied.
+	}
+	if rule := repo.RuleFor(u.Ref); forced && rule.NoForce {
+		return 0, p.refuseForce(rule)
+	}
+	return state.Revision, p.permit(repo, u)
+}
+
+func (p *push) refuseForce(rule cluster.Rule) error {
+	return p.refuseByRule(rule, "force-pushing this ref", "--allow-force")
+}
+
+// MayPush refuses a token that a repository's rules do not let move a ref.
+func MayPush(repo *cluster.Repo, ref, token string) error {
+	pushers := repo.RuleFor(ref).Pushers
+	if len(pushers) == 0 || slices.ContainsFunc(pushers, func(p cluster.Pattern) bool { return p.Match(token) }) {
+		return nil
+	}
+	return refuse(Policy, "only tokens named %v may push to this ref, and yours is named %q", pushers, token)
+}
+
+func (p *push) refuseByRule(rule cluster.Rule, what, flag string) error {
+	return refuse(Policy, "%s is not allowed; an admin can allow it with: coppice policy set %s '%s' %s",
+		what, p.Repo.Name, rule.Refs, flag)
+}
+
+// compare settles an update that is stale, or already done. The second is what makes a replayed
+// request harmless.
+func (p *push) compare(ctx context.Context, u *update) {
+	switch exists := u.current.Exists(); {
+	case p.CreateOnly && exists && (u.current.Tip != u.New || u.current.Pusher != p.author()):
+		u.settle(refuse(Exists, "the ref already exists, and -o create-only was given"))
+	case u.current.Tip == u.New:
+		u.settle(p.indexReplayed(ctx, u))
+	case u.current.Tip == u.Old:
+	case !exists:
+		u.settle(errStaleInfo)
+	case !u.Old.IsZero() || p.Strict == nil || p.Strict(ctx):
+		u.settle(errFetchFirst)
+	case u.New.IsZero():
+		u.settle(errUnlisted)
+	case strings.HasPrefix(u.Ref, tagsPrefix):
+		u.settle(errUnlistedTag)
+	}
+	// What is left is either up to date, or a push to an unlisted ref that may be a fast-forward.
+}
+
+var errUnlisted = &Refusal{Unlisted, "this ref exists but was not listed to you, so only a fast-forward is accepted; " +
+	"it is listed from now on, so run the same command again"}
+
+// Git moves a tag only with --force, and the wire does not say whether that was given.
+var errUnlistedTag = &Refusal{Unlisted, "this tag already exists, though it was not listed to you; " +
+	"it is listed from now on, so push with --force if you mean to move it"}
+
+func (p *push) author() string { return author(p.Pusher, p.User) }
+
+func author(token, user string) string { return token + ":" + user }

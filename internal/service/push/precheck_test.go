@@ -1,0 +1,84 @@
+package push_test
+
+import (
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/service/push"
+	. "coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// stuckReplica is a store whose local copy of the topic's record stopped at one moment.
+type stuckReplica struct {
+	refstore.Store
+	entry refstore.Entry
+}
+
+func (s stuckReplica) Peek(key refstore.Key) (refstore.Entry, bool) {
+	return s.entry, key == s.entry.Key
+}
+
+// stuckNow returns a gateway whose copy of the topic's record stays as it is now.
+func stuckNow(t *testing.T, c *Cluster) *Cluster {
+	key := refstore.Key{Kind: refstore.KindRef, Repo: c.Repo.ID, Name: topic}
+	e := c.Refs.Read(t.Context(), refstore.Query{Key: key})[0].Entry
+	e.Key = key
+	return c.Gateway(stuckReplica{c.Refs, e}, c.Packs)
+}
+
+func TestAPushBesideAReplicaReadsNoRecordOfItsRef(t *testing.T) {
+	c, git, first := start(t)
+	c.Push(topic, first, git.PackOf())
+	gateway, reads := stuckNow(t, c), c.Refs.Counts().Reads
+	if err := gateway.Pusher.Push(t.Context(), c.Request(topic, first, zero, nil))[0].Err; err != nil {
+		t.Fatal(err)
+	}
+	if n := c.Refs.Counts().Reads - reads; n != 0 || c.Record(topic).Exists() {
+		t.Errorf("the deletion took %d reads, and left %+v", n, c.Record(topic))
+	}
+}
+
+func TestAStaleReplicaChangesNoOutcome(t *testing.T) {
+	c, git, first := start(t)
+	unborn := stuckNow(t, c)
+	one, rival := edits(git, first, "src/a", 1), edits(git, first, "README", 1)
+	c.Push(topic, one, git.Pack(one, first))
+	atOne := stuckNow(t, c)
+	two := edits(git, one, "src/a", 1)
+	c.Push(topic, two, git.Pack(two, one))
+	try := func(gateway *Cluster, from, to object.ID) error {
+		return gateway.Pusher.Push(t.Context(), c.Request(topic, from, to, git.Pack(to, first)))[0].Err
+	}
+
+	wantRefusal(t, try(unborn, zero, rival), push.Stale)
+	wantRefusal(t, try(atOne, one, rival), push.Stale)
+	wantRefusal(t, try(atOne, rival, one), push.Stale) // The copy says that this one is done already.
+	if err := try(atOne, one, two); err != nil || c.Record(topic).Tip != two {
+		t.Fatalf("a replay gave %v, and left the ref at %s", err, c.Record(topic).Tip)
+	}
+
+	// The ref comes back to the tip that the copy has, on another line.
+	if err := try(atOne, two, one); err != nil {
+		t.Fatal(err)
+	}
+	again := edits(git, one, "docs/c", 1)
+	if err := try(atOne, one, again); err != nil || c.Record(topic).Tip != again {
+		t.Fatalf("got %v, and the ref is at %s", err, c.Record(topic).Tip)
+	}
+	c.Check(git, topic)
+}
+
+func TestAGuessSparesAPushNoRule(t *testing.T) {
+	c, git, first := start(t)
+	c.Push(topic, first, git.PackOf())
+	gateway, next := stuckNow(t, c), edits(git, first, "README", 1)
+	req := c.Request(topic, first, next, git.Pack(next, first))
+
+	req.CreateOnly = true
+	wantRefusal(t, gateway.Pusher.Push(t.Context(), req)[0].Err, push.Exists)
+	req.CreateOnly = false
+	c.Repo.Rules = []cluster.Rule{{Refs: topic, Pushers: []cluster.Pattern{"release-*"}}}
+	wantRefusal(t, gateway.Pusher.Push(t.Context(), req)[0].Err, push.Policy)
+}

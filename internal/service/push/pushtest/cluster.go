@@ -1,0 +1,122 @@
+// Package pushtest is for tests of what lies above the stores: a cluster in memory, and a client
+// that makes histories and pushes them as Git would.
+package pushtest
+
+import (
+	"bytes"
+	"context"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/checkout"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// Trunk is the trunk of a Cluster's repository.
+const Trunk = "refs/heads/main"
+
+// Cluster is the three stores in memory, with one repository that has no rules, and one gateway.
+type Cluster struct {
+	Refs  *refstore.Memory
+	Packs *packstore.Memory
+	Hints *index.Memory
+	Repo  *cluster.Repo
+
+	Store  *objectdb.Store
+	Pusher *push.Pusher
+	t      testing.TB
+	grace  *time.Duration
+}
+
+// NewCluster returns an empty Cluster.
+func NewCluster(t testing.TB) *Cluster {
+	c := &Cluster{
+		Refs: refstore.NewMemory(), Packs: packstore.NewMemory(), Hints: index.NewMemory(),
+		Repo: &cluster.Repo{ID: 1, Name: "demo", Trunk: Trunk, Listing: cluster.NewRepo("").Listing},
+		t:    t, grace: new(time.Duration),
+	}
+	return c.Gateway(c.Refs, c.Packs)
+}
+
+// Gateway returns the cluster as seen from a gateway with nothing cached, which reaches the records
+// and the packs through the stores given. Tests wrap those to inject faults.
+func (c *Cluster) Gateway(refs refstore.Store, packs packstore.Store) *Cluster {
+	other := *c
+	other.Store = objectdb.NewStore(refdb.New(refs, c.Hints, c), packs, c.Hints, 64<<20)
+	other.Store.Checkouts = checkout.Open(c.t.TempDir(), checkout.DefaultBytes)
+	other.Pusher = push.New(other.Store, push.Config{ScratchDir: c.t.TempDir()})
+	return &other
+}
+
+// State makes the Cluster a cluster.Catalog.
+func (c *Cluster) State() *cluster.State {
+	state := &cluster.State{Revision: 1, Epoch: c.Refs.Epoch(), Repos: map[string]*cluster.Repo{c.Repo.Name: c.Repo}}
+	state.Grace = *c.grace
+	return state
+}
+
+// SetGrace sets the grace period, which is zero at first.
+func (c *Cluster) SetGrace(grace time.Duration) { *c.grace = grace }
+
+// AdvanceEpoch makes the Cluster a cluster.Catalog.
+func (c *Cluster) AdvanceEpoch(context.Context) (cluster.Epoch, error) { return c.Refs.Advance(), nil }
+
+// NextEpoch makes the Cluster a cluster.Catalog.
+func (c *Cluster) NextEpoch(ctx context.Context) (cluster.Epoch, error) { return c.AdvanceEpoch(ctx) }
+
+// Record returns the current record of a ref.
+func (c *Cluster) Record(ref string) *refdb.Record {
+	c.t.Helper()
+	record, err := c.Store.Ledger.Read(context.Background(), c.Repo.ID, ref)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return record
+}
+
+// Request returns the request that moves one ref.
+func (c *Cluster) Request(ref string, from, to object.ID, pack []byte) push.Request {
+	return push.Request{Repo: c.Repo, Commands: []protocol.Update{{Ref: ref, Old: from, New: to}}, Pack: pack}
+}
+
+// Try pushes a ref from wherever it is, and returns the error.
+func (c *Cluster) Try(ref string, to object.ID, pack []byte) error {
+	return c.Pusher.Push(context.Background(), c.Request(ref, c.Record(ref).Tip, to, pack))[0].Err
+}
+
+// Push is Try for a push that must work. It returns the ref's new record.
+func (c *Cluster) Push(ref string, to object.ID, pack []byte) *refdb.Record {
+	c.t.Helper()
+	if err := c.Try(ref, to, pack); err != nil {
+		c.t.Fatalf("push to %s: %v", ref, err)
+	}
+	return c.Record(ref)
+}
+
+// Check fails the test unless all that the client reaches from a ref's tip can be read, through a
+// gateway with nothing cached, from the ref's line and bases (I1).
+func (c *Cluster) Check(client *Client, ref string) {
+	c.t.Helper()
+	ctx, record := context.Background(), c.Record(ref)
+	scope, err := c.Gateway(c.Refs, c.Packs).Store.NewReader(c.Repo).Open(record.Line).Closure(ctx)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	for _, id := range client.Reachable(record.Tip) {
+		e, found, err := scope.FindEntry(ctx, id)
+		if !found {
+			c.t.Fatalf("%s lacks %s %s (%v)", ref, client.objects[id].Type, id, err)
+		}
+		if got, err := e.Object(ctx); err != nil || !bytes.Equal(got.Data, client.objects[id].Data) {
+			c.t.Fatalf("%s has the wrong content for %s (%v)", ref, id, err)
+		}
+	}
+}

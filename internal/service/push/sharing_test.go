@@ -1,0 +1,163 @@
+package push_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/service/push"
+	. "coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/support/budget"
+)
+
+// noise returns a file that does not compress.
+func noise(seed byte, bytes int) string {
+	data := make([]byte, bytes)
+	rand.NewChaCha8([32]byte{seed}).Read(data)
+	return string(data)
+}
+
+// pushAll moves several refs in one push, in the order given.
+func pushAll(t *testing.T, c *Cluster, pack []byte, updates ...protocol.Update) {
+	t.Helper()
+	for i := range updates {
+		updates[i].Old = c.Record(updates[i].Ref).Tip
+	}
+	for _, result := range c.Pusher.Push(t.Context(), push.Request{Repo: c.Repo, Pack: pack, Commands: updates}) {
+		if result.Err != nil {
+			t.Fatalf("%s: %v", result.Ref, result.Err)
+		}
+	}
+}
+
+func TestTwoRefsOfOnePushMayEachBuildOnTheOther(t *testing.T) {
+	const bugfix, develop = "refs/heads/bugfix", "refs/heads/develop"
+	c, git, first := start(t)
+	c.Push(bugfix, first, git.PackOf())
+	feature := git.Commit(Files{"one": noise(1, 5<<20)}, first)
+	c.Push(develop, feature, git.Pack(feature, first))
+
+	fix := git.Commit(Files{"two": noise(2, 5<<20)}, feature)
+	moved := git.Commit(Files{"README": "", "READ-ME": Text("hello")}, git.Commit(nil, feature, fix))
+	pushAll(t, c, git.Pack(moved, feature), protocol.Update{Ref: bugfix, New: fix}, protocol.Update{Ref: develop, New: moved})
+	c.Check(git, bugfix)
+	c.Check(git, develop)
+}
+
+func TestABaseIsNeverReadFromACopyMadeBeforeItWasShared(t *testing.T) {
+	const stacked = "refs/heads/stacked"
+	c, git, first := start(t)
+	stack := func(seed byte, through *Cluster) {
+		below := git.Commit(Files{"large": noise(seed, 5<<20)}, first)
+		c.Push(topic, below, git.Pack(below, first))
+		above := edits(git, below, "src/a", 1)
+		through.Push(stacked, above, git.Pack(above, below))
+	}
+	stack(1, c)
+	stack(2, c.Gateway(c.Refs, c.Packs))
+
+	scope, err := c.Store.NewReader(c.Repo).Open(c.Record(stacked).Line).Closure(t.Context())
+	if err != nil || len(scope) != 3 {
+		t.Fatalf("the scope is %v, %v", scope, err)
+	}
+	for _, span := range scope[1:] {
+		if !span.Line.Shared() {
+			t.Errorf("the base on %s has no rank, so a fetch would send it out of order", span.Line.Ref)
+		}
+	}
+}
+
+func storedBytes(c *Cluster, refs ...string) (bytes int64) {
+	for _, ref := range refs {
+		bytes += line.Size(c.Record(ref).Line.Packs)
+	}
+	return bytes
+}
+
+func TestManyRefsAtOneObjectDoNotEachStoreIt(t *testing.T) {
+	for _, bytes := range []int{200_000, 4_000_000} {
+		for name, target := range map[string]func(c *Cluster, git *Client, first, large object.ID) object.ID{
+			"OnABranch": func(_ *Cluster, _ *Client, _, large object.ID) object.ID { return large },
+			"ABlob": func(_ *Cluster, git *Client, _, _ object.ID) object.ID {
+				return git.Add(object.TypeBlob, []byte(noise(1, bytes)))
+			},
+		} {
+			t.Run(fmt.Sprint(name, bytes), func(t *testing.T) {
+				c, git, first := start(t)
+				large := git.Commit(Files{"large": noise(1, bytes)}, first)
+				c.Push(topic, large, git.Pack(large, first))
+				id := target(c, git, first, large)
+				var refs []string
+				var updates []protocol.Update
+				for i := range 150 {
+					refs = append(refs, fmt.Sprint("refs/tags/", i))
+					updates = append(updates, protocol.Update{Ref: refs[i], New: id})
+				}
+				pack := git.PackOf()
+				if id != large {
+					pack = git.PackOf(id)
+				}
+				pushAll(t, c, pack, updates...)
+				if stored := storedBytes(c, refs...); stored > int64(bytes)+2<<20 {
+					t.Errorf("150 refs stored %d bytes", stored)
+				}
+				c.Check(git, refs[149])
+			})
+		}
+	}
+}
+
+func TestARefMayUseAFileFromOneThatTheSamePushDeletes(t *testing.T) {
+	c, git, first := start(t)
+	old := git.Commit(Files{"picked": "a file"}, first)
+	c.Push(topic, old, git.Pack(old, first))
+	picked := git.Commit(Files{"picked": "a file", "more": "work"}, first)
+	pushAll(t, c, git.Pack(picked, first, old), protocol.Update{Ref: topic}, protocol.Update{Ref: topic + "2", New: picked})
+	c.Check(git, topic+"2")
+}
+
+func TestDroppingACommitNeverCopiesAHugeTrunk(t *testing.T) {
+	c, git, tip := start(t)
+	growAndDrop := func(change Files) *line.Line {
+		kept := git.Commit(change, tip)
+		dropped := git.CommitTree(git.Tree(Files{"dropped": "file"}), kept)
+		c.Push(Trunk, dropped, git.Pack(dropped, tip))
+		tip = kept
+		return c.Push(Trunk, kept, nil).Line
+	}
+	for i := range 10 { // more often than trunk may have bases
+		growAndDrop(Files{"small": Text(i)})
+	}
+	if l := growAndDrop(Files{"huge": noise(1, 64<<20)}); l.Len() > 0 {
+		t.Errorf("trunk copied %d bytes", line.Size(l.Packs))
+	}
+}
+
+func TestAPushIsNotChargedForTheRebuildThatItIsAskedFor(t *testing.T) {
+	const topic = "refs/heads/topic"
+	c, git, first := start(t)
+	secret, side := git.Commit(Files{"secret": "s"}, first), git.Commit(Files{"side": noise(1, 2<<20)}, first)
+	merge := git.Commit(nil, secret, side)
+	c.Push(Trunk, merge, git.Pack(merge, first))
+	stranded := c.Push(topic, side, git.PackOf()).Line
+	c.Push(Trunk, first, git.PackOf())
+	if err := c.Store.Ledger.AskToLeave(t.Context(), c.Repo.ID, stranded.Name); err != nil {
+		t.Fatal(err)
+	}
+
+	small := budget.Push
+	small.WrittenBytes = 1 << 20
+	ctx, spending := budget.Start(t.Context(), budget.Request{Limits: small})
+	defer spending.End()
+	next := git.Commit(Files{"more": "work"}, side)
+	if err := c.Pusher.Push(ctx, c.Request(topic, side, next, git.Pack(next, side)))[0].Err; err != nil {
+		t.Fatal(err)
+	}
+	if r := c.Record(topic); r.Line.ID == stranded.ID || r.Retiring {
+		t.Errorf("the branch was not rebuilt: %+v", r)
+	}
+	c.Check(git, topic)
+}

@@ -1,0 +1,258 @@
+package push
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/support/budget"
+)
+
+// maxStoredLines bounds each kind of guess at the lines that a push builds on (I7).
+const maxStoredLines = 256
+
+// stored is the lines in which a push looks for what it did not send. It starts with the ref's own
+// and trunk, which nearly always do, and takes in more only when something is missing.
+type stored struct {
+	push   *push
+	reader *objectdb.Reader
+	// scope holds whole lines: the ref's own, then shared ones, then private ones. So the first copy
+	// found is the cheapest to build on.
+	scope objectdb.Scope
+	own   *line.Line
+
+	widened, hasParents bool
+	// failure is why some line could not be opened. It matters only if something is missing.
+	failure error
+}
+
+func (p *push) openStored(ctx context.Context, reader *objectdb.Reader, own *line.Line) (*stored, error) {
+	s := &stored{push: p, reader: reader, own: own}
+	reader.SkipLost = true // or one lost pack of trunk would fail every push
+	if own != nil {
+		if err := s.add(ctx, own); err != nil {
+			return nil, err
+		}
+	}
+	if trunk, err := p.store.Ledger.Trunk(ctx, p.Repo); err == nil && trunk.Exists() {
+		s.note(s.add(ctx, trunk.Line))
+	}
+	return s, nil
+}
+
+func (s *stored) note(err error) {
+	if err != nil {
+		s.failure = err
+	}
+}
+
+// add takes in a line and its bases.
+func (s *stored) add(ctx context.Context, l *line.Line) error {
+	closure, err := s.reader.Open(l).Closure(ctx)
+	if err != nil {
+		return err
+	}
+	for _, span := range closure {
+		whole := span.Line.Whole()
+		whole.Last = max(whole.Last, span.Last) // what is borrowed is there to build on, even if hidden
+		s.note(span.Line.Intact(whole.Last))
+		if s.own != nil && span.Line.ID == s.own.ID {
+			// Whatever follows the record that the push is built on is not the ref's yet.
+			whole.Last = s.own.Len()
+		}
+		i := slices.IndexFunc(s.scope, func(have objectdb.Span) bool { return have.Line.ID == whole.Line.ID })
+		switch {
+		case i >= 0:
+			s.scope[i] = objectdb.Span{Line: whole.Line, Last: min(max(whole.Last, s.scope[i].Last), whole.Line.Len())}
+		case whole.Line.Shared():
+			s.scope = slices.Insert(s.scope, min(1, len(s.scope)), whole)
+		default:
+			s.scope = append(s.scope, whole)
+		}
+	}
+	return nil
+}
+
+// widen takes in every other line that the caller may have left objects out for: trunk as it is
+// now, the refs that they were shown or are pushing, as those are and as they were before this push,
+// and the shared lines. It reports false if it did so before.
+func (s *stored) widen(ctx context.Context) bool {
+	if s.widened {
+		return false
+	}
+	s.widened = true
+	p := s.push
+	refs := []string{p.Repo.Trunk}
+	for _, command := range p.Commands[:min(len(p.Commands), maxStoredLines)] {
+		refs = append(refs, command.Ref)
+	}
+	if p.Nearby != nil {
+		refs = append(refs, p.Nearby(ctx)...)
+	}
+	records, errs := p.store.Ledger.ReadAll(ctx, p.Repo.ID, refs)
+	s.note(errors.Join(errs...))
+	if left := p.incoming.linesLeft(); len(left) > 0 {
+		held, errs := p.store.Ledger.Lines(ctx, p.Repo.ID, left)
+		records = append(records, held...)
+		s.note(errors.Join(slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, refdb.ErrNoLine) })...))
+	}
+	shared, _ := p.store.Ledger.SharedLines(ctx, p.Repo.ID) // only hints
+	for _, hinted := range shared {
+		if record, err := p.store.Ledger.Base(ctx, p.Repo.ID, line.Base{Name: hinted.Line.Name}); err == nil {
+			records = append(records, record)
+		}
+	}
+	for _, record := range records {
+		if record != nil && record.Line != nil {
+			s.note(s.add(ctx, record.Line))
+		}
+	}
+	return true
+}
+
+// addParents takes in the lines of all the commits that the pack builds on. Git leaves out whatever those
+// hold, even where it is another ref of the push that needs it. It reports false if it did so before.
+func (s *stored) addParents(ctx context.Context) bool {
+	if s.hasParents {
+		return false
+	}
+	s.hasParents = true
+	for _, id := range s.push.incoming.parents(ctx) {
+		_, _, err := s.findRoot(ctx, id)
+		s.note(err)
+	}
+	return true
+}
+
+// findRoot looks for a commit or tag: on the lines at hand, then where hints say, then widely.
+func (s *stored) findRoot(ctx context.Context, id object.ID) (objectdb.Root, bool, error) {
+	root, found, err := s.scope.FindRoot(ctx, id)
+	if found || err != nil {
+		return root, found, err
+	}
+	if root, found, err = s.reader.Discover(ctx, id); found {
+		if err = s.add(ctx, root.Line.Line); err == nil {
+			if root, found, err = s.scope.FindRoot(ctx, id); found {
+				return root, true, nil
+			}
+		}
+	}
+	s.note(err)
+	if s.widen(ctx) {
+		if root, found, err = s.scope.FindRoot(ctx, id); found || err != nil {
+			return root, found, err
+		}
+	}
+	return s.findOnFormerTrunks(ctx, id)
+}
+
+// findOnFormerTrunks searches the lines that trunk has been forced off. Their roots are not in the index,
+// and they may have dropped out of the most recent shared lines.
+func (s *stored) findOnFormerTrunks(ctx context.Context, id object.ID) (objectdb.Root, bool, error) {
+	repo := s.push.Repo
+	names, err := s.reader.Ledger.SharedNames(ctx, repo.ID)
+	s.note(err)
+	names = slices.DeleteFunc(names, func(name line.Name) bool { return name.Ref != repo.Trunk })
+	records, errs := s.reader.Ledger.Lines(ctx, repo.ID, names)
+	for i, err := range errs {
+		if err == nil {
+			err = s.add(ctx, records[i].Line)
+		}
+		if !errors.Is(err, refdb.ErrNoLine) {
+			s.note(err)
+		}
+	}
+	root, found, err := s.scope.FindRoot(ctx, id)
+	if !found && err == nil {
+		err = s.failure
+	}
+	return root, found, err
+}
+
+// findEntry looks for any object: on the lines at hand, then widely.
+func (s *stored) findEntry(ctx context.Context, id object.ID) (objectdb.Entry, bool, error) {
+	e, found, err := s.scope.FindEntry(ctx, id)
+	if !found && err == nil && s.widen(ctx) {
+		e, found, err = s.scope.FindEntry(ctx, id)
+	}
+	if !found && err == nil && s.addParents(ctx) {
+		e, found, err = s.scope.FindEntry(ctx, id)
+	}
+	if !found && err == nil && s.push.Scope != "" {
+		s.note(s.addHolder(ctx, id))
+		e, found, err = s.scope.FindEntry(ctx, id)
+	}
+	if !found && err == nil {
+		err = s.failure
+	}
+	return e, found, err
+}
+
+// read returns the content of an entry, unless it is too large to hold.
+func (s *stored) read(ctx context.Context, e objectdb.Entry) (objectdb.Object, error) {
+	if limit := s.push.pusher.config.Limits.ObjectBytes; e.Size > limit {
+		return objectdb.Object{}, refuse(BadPack, "object %s is over %d MiB, too large to be the base of a delta; "+
+			"push with --no-thin", e.ID, limit>>20)
+	}
+	return e.Object(ctx)
+}
+
+// content returns any object that the push sent or builds on, for a caller who soon lets go of it.
+func (s *stored) content(ctx context.Context, id object.ID) ([]byte, error) {
+	data, err := s.hold(ctx, id)
+	budget.Release(ctx, len(data))
+	return data, err
+}
+
+// hold is content for a caller who keeps the object, and will release its length from the budget.
+func (s *stored) hold(ctx context.Context, id object.ID) ([]byte, error) {
+	in := s.push.incoming
+	if e, ok := in.find(id); ok {
+		return in.hold(ctx, e)
+	}
+	if o, ok := s.reader.Cached(id); ok {
+		return budget.Load(ctx, int64(len(o.Data)), func() ([]byte, error) { return o.Data, nil })
+	}
+	e, found, err := s.findEntry(ctx, id)
+	if !found {
+		return nil, missing(id, err)
+	}
+	return budget.Load(ctx, e.Size, func() ([]byte, error) {
+		o, err := s.read(ctx, e)
+		return o.Data, err
+	})
+}
+
+// contentUpTo is content, but returns nil for an object of over maxBytes that is not at hand.
+func (s *stored) contentUpTo(ctx context.Context, id object.ID, maxBytes int64) ([]byte, error) {
+	if o, ok := s.reader.Cached(id); ok {
+		return o.Data, nil
+	}
+	if e, sent := s.push.incoming.find(id); sent && e.Size > maxBytes {
+		return nil, nil
+	} else if sent {
+		return s.content(ctx, id)
+	}
+	e, found, err := s.findEntry(ctx, id)
+	if !found {
+		return nil, missing(id, err)
+	} else if e.Size > maxBytes {
+		return nil, nil
+	}
+	o, err := s.read(ctx, e)
+	return o.Data, err
+}
+
+// missing is the error for an object that was not found, given the failure that cut the search
+// short, if any.
+func missing(id object.ID, failure error) error {
+	if failure != nil {
+		return failure
+	}
+	return refuse(Incomplete, "missing necessary objects: %s is neither in the push nor in the repository "+
+		"(if your clone is shallow, deepen it)", id)
+}

@@ -1,0 +1,130 @@
+package index_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster/message"
+	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
+)
+
+// listener stands in for a node's hint server, and notes what it is sent.
+type listener struct {
+	deaf, toldToCatchUp, gotLost atomic.Bool
+}
+
+var lost = index.Hint{Key: key(0), Member: "the lost one"}
+
+func listen(t *testing.T) (c *nodestest.Cluster, listeners [3]*listener, gets *atomic.Int64) {
+	t.Parallel()
+	c, gets = nodestest.Start(t, nodestest.Config{Zones: "abc", Replicas: 3}), new(atomic.Int64)
+	for i, n := range c.Nodes {
+		l := new(listener)
+		listeners[i] = l
+		n.Server.Handle("hints.put", func(_ context.Context, req []byte) ([]byte, error) {
+			if l.deaf.Load() {
+				return nil, errors.New("deaf")
+			}
+			var catchUp bool
+			if err := message.Decode(req, func(c *message.Codec) { message.Bool(c, 1, &catchUp) }); err != nil {
+				t.Error(err)
+			}
+			l.toldToCatchUp.CompareAndSwap(false, catchUp)
+			l.gotLost.CompareAndSwap(false, bytes.Contains(req, []byte(lost.Member)))
+			return nil, nil
+		})
+		n.Server.Handle("hints.get", func(context.Context, []byte) ([]byte, error) {
+			gets.Add(1)
+			return message.Encode(func(c *message.Codec) {
+				message.Bool(c, 1, new(true))                // current
+				message.Embed(c, 2, func(*message.Codec) {}) // one empty set
+			}), nil
+		})
+	}
+	return c, listeners, gets
+}
+
+func TestAWriterThatWasCutOffSendsAgainAndHasNoOneCatchUp(t *testing.T) {
+	c, listeners, _ := listen(t)
+	store := client(c)
+	for _, l := range listeners {
+		l.deaf.Store(true)
+	}
+	if err := store.Put(t.Context(), lost); !errors.Is(err, index.ErrUnavailable) {
+		t.Fatalf("got %v", err)
+	}
+	for _, l := range listeners {
+		l.deaf.Store(false)
+	}
+	put(t, store, many()...)
+	for i, l := range listeners {
+		if rpctest.Eventually(t, "the hint is sent again", l.gotLost.Load); l.toldToCatchUp.Load() {
+			t.Errorf("node %d was told to compare all its shelves", i)
+		}
+	}
+}
+
+func TestANodeThatMissedTooMuchIsToldToCatchUp(t *testing.T) {
+	c, listeners, _ := listen(t)
+	store, hints := client(c), many()
+	for i := range hints {
+		hints[i].Value = make([]byte, 4<<10)
+	}
+	listeners[0].deaf.Store(true)
+	for range 16 {
+		put(t, store, hints...)
+	}
+	store.Flush(t.Context())
+	listeners[0].deaf.Store(false)
+	rpctest.Eventually(t, "the node is told", func() bool {
+		put(t, store, lost)
+		return listeners[0].toldToCatchUp.Load()
+	})
+}
+
+func TestAGlanceDoesNotRestOnANodeThatIsOwedHints(t *testing.T) {
+	c, listeners, gets := listen(t)
+	store := client(c)
+	for _, l := range listeners {
+		l.deaf.Store(true)
+	}
+	_ = store.Put(t.Context(), lost)
+	store.Flush(t.Context())
+	// The Put may have given up before the first node's call failed.
+	rpctest.Eventually(t, "a quorum is asked", func() bool {
+		gets.Store(0)
+		_, err := store.Glance(t.Context(), lost.Key, 1)
+		return err == nil && gets.Load() >= 2
+	})
+}
+
+func TestHintsForASlowOwnerShareCalls(t *testing.T) {
+	t.Parallel()
+	c := nodestest.Start(t, nodestest.Config{Zones: "abcabc", Replicas: 3})
+	slow := c.Nodes[0]
+	var calls atomic.Int64
+	for _, n := range c.Nodes {
+		n.Server.Handle("hints.put", func(context.Context, []byte) ([]byte, error) {
+			if n == slow {
+				calls.Add(1)
+			}
+			return nil, nil
+		})
+	}
+	// On a busy machine, puts are hedged and postponed entries fall due.
+	rpctest.Eventually(t, "the slow owner is called seldom", func() bool {
+		store := client(c)
+		index.JudgeSlow(store, slow.Addr)
+		calls.Store(0)
+		for _, h := range many() {
+			put(t, store, h)
+		}
+		store.Flush(t.Context())
+		return calls.Load() > 0 && calls.Load() < keys/10
+	})
+}

@@ -1,0 +1,68 @@
+package index
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/rpc"
+)
+
+// patience bounds the wait for nodes that answer pings but whose disks hang.
+const patience = 5 * time.Second
+
+// ErrUnavailable means that too few of a key's nodes, or of their stand-ins, are working.
+var ErrUnavailable = errors.New("hints are unavailable")
+
+// ErrIncomplete comes with a set that may lack members, since too few of its nodes answered and had caught up.
+var ErrIncomplete = fmt.Errorf("%w: too few of their nodes are up to date", ErrUnavailable)
+
+var (
+	errNoNodes = errors.New("there are no pack nodes")
+	errSlow    = errors.New("their nodes are too slow")
+)
+
+// Client is the Store of a cluster's pack nodes.
+type Client struct {
+	calls  *rpc.Client
+	placer placer
+	self   cluster.NodeID
+	debts  sync.Map // cluster.NodeID to *debt
+
+	gets, puts rpc.Timing
+	// slow is calls.Slow, except in tests.
+	slow func(addr string) bool
+}
+
+// NewClient returns the Client of the node self.
+func NewClient(calls *rpc.Client, catalog cluster.Source, self cluster.NodeID) *Client {
+	return &Client{calls: calls, placer: placer{catalog: catalog}, self: self, slow: calls.Slow}
+}
+
+// candidates returns the nodes for a shelf in the order that readers and writers both try them: the
+// healthy before the rest. So the two meet, even among stand-ins.
+func (c *Client) candidates(p *placement, s shelf) []cluster.Node { return ranked(p, s, c.unhealthy) }
+
+// ranked returns the nodes for a shelf, with some of them put last.
+func ranked(p *placement, s shelf, last func(cluster.Node) bool) []cluster.Node {
+	ranking := p.ranking(s)
+	if !slices.ContainsFunc(p.owners(s), last) {
+		return ranking
+	}
+	var first, rest []cluster.Node
+	for _, node := range ranking {
+		if last(node) {
+			rest = append(rest, node)
+		} else {
+			first = append(first, node)
+		}
+	}
+	return append(first, rest...)
+}
+
+func (c *Client) unhealthy(node cluster.Node) bool { return c.slow(node.Addr) || c.down(node) }
+
+func (c *Client) down(node cluster.Node) bool { return !c.calls.Alive(node.Addr) }

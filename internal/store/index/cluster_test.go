@@ -1,0 +1,373 @@
+package index_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
+)
+
+const keys = 200
+
+func start(t *testing.T, zones string, replicas int) *nodestest.Cluster {
+	t.Parallel()
+	return nodestest.Start(t, nodestest.Config{
+		Zones: zones, Replicas: replicas, Merger: index.Merger,
+		Also: func(c *nodestest.Cluster, n *nodestest.Node) func() {
+			return index.Serve(n.Server, n.Disk.DB(), index.NewClient(n.Calls, c, n.ID)).Close
+		},
+	})
+}
+
+func client(c *nodestest.Cluster) *index.Client { return index.NewClient(c.Calls, c, 0) }
+
+func key(i int) index.Key { return index.Key{Kind: index.KindRoot, Repo: 1, Name: fmt.Sprint(i)} }
+
+func many() (hints []index.Hint) {
+	for i := range keys {
+		hints = append(hints, index.Hint{Key: key(i), Member: "m", Stamp: origin})
+	}
+	return hints
+}
+
+func dismiss(c *nodestest.Cluster, nodes ...*nodestest.Node) {
+	c.Update(func(state *cluster.State) {
+		for _, n := range nodes {
+			node := state.Nodes[n.ID]
+			node.Leaving = true
+			state.Nodes[n.ID] = node
+		}
+	})
+}
+
+// expectAll retries, because Get makes do with one answer whenever the machine is busy.
+func expectAll(t *testing.T, store index.Store) {
+	t.Helper()
+	for i := range keys {
+		rpctest.Eventually(t, "a hint is found", func() bool { return hasItsHint(t, store, key(i)) })
+	}
+}
+
+// hasItsHint reports whether a set has just the member that many gives it. Its nodes need not have caught up.
+func hasItsHint(t *testing.T, store index.Store, key index.Key) bool {
+	t.Helper()
+	hints, err := store.Get(t.Context(), key, 9)
+	if err != nil && !errors.Is(err, index.ErrIncomplete) {
+		t.Fatal(err)
+	}
+	return len(hints) == 1 && hints[0].Key == key && hints[0].Member == "m" && len(hints[0].Value) == 0
+}
+
+// sets counts the sets on some nodes' disks.
+func sets(nodes ...*nodestest.Node) (n int) {
+	for _, node := range nodes {
+		iter, _ := node.Disk.DB().NewIter(&pebble.IterOptions{LowerBound: []byte("h"), UpperBound: []byte("i")})
+		for iter.First(); iter.Valid(); iter.Next() {
+			n++
+		}
+		iter.Close()
+	}
+	return n
+}
+
+func awaitSets(t *testing.T, want int, nodes ...*nodestest.Node) {
+	t.Helper()
+	rpctest.Eventually(t, fmt.Sprint("the nodes hold ", want, " sets"), func() bool { return sets(nodes...) == want })
+}
+
+func TestPutMakesOneCallToEachNodeThatItWaitsFor(t *testing.T) {
+	t.Parallel()
+	var calls atomic.Int64
+	c := nodestest.Start(t, nodestest.Config{Zones: "abc", Replicas: 3})
+	for _, n := range c.Nodes {
+		n.Server.Handle("hints.put", func(context.Context, []byte) ([]byte, error) {
+			calls.Add(1)
+			return nil, nil
+		})
+	}
+	for urgency, want := range map[index.Urgency]int64{index.Safe: 2, index.Visible: 1, index.Eventual: 0} {
+		// A put that a busy machine holds up calls more nodes.
+		rpctest.Eventually(t, fmt.Sprint("a put of urgency ", urgency, " makes ", want, " calls"), func() bool {
+			store, h := client(c), index.Hint{Key: key(0), Member: "m", Urgency: urgency}
+			defer store.Flush(t.Context())
+			calls.Store(0)
+			put(t, store, h, h, h)
+			return calls.Load() == want
+		})
+	}
+}
+
+func TestVisibleHintsShareCallsAndEachPutWaitsForItsOwn(t *testing.T) {
+	t.Parallel()
+	const puts = 50
+	var mu sync.Mutex
+	var received [][]byte
+	c := nodestest.Start(t, nodestest.Config{Zones: "abc", Replicas: 3})
+	for _, n := range c.Nodes {
+		n.Server.Handle("hints.put", func(_ context.Context, req []byte) ([]byte, error) {
+			mu.Lock()
+			defer mu.Unlock()
+			received = append(received, slices.Clone(req))
+			return nil, nil
+		})
+	}
+	rpctest.Eventually(t, "puts share calls", func() bool {
+		store, writers := client(c), sync.WaitGroup{}
+		defer store.Flush(t.Context())
+		for range puts {
+			writers.Go(func() {
+				member := rand.Text()
+				put(t, store, index.Hint{Key: index.Key{Kind: index.KindView}, Member: member, Urgency: index.Visible})
+				mu.Lock()
+				defer mu.Unlock()
+				if !slices.ContainsFunc(received, func(req []byte) bool { return bytes.Contains(req, []byte(member)) }) {
+					t.Error("a put returned before its hint had arrived")
+				}
+			})
+		}
+		writers.Wait()
+		mu.Lock()
+		defer mu.Unlock()
+		calls := len(received)
+		received = nil
+		return calls < puts/2
+	})
+}
+
+func TestAGlanceWaitsForTheOneNodeThatHasAVisibleHint(t *testing.T) {
+	t.Parallel()
+	var calls atomic.Int64
+	c := nodestest.Start(t, nodestest.Config{Zones: "abc", Replicas: 3})
+	for _, n := range c.Nodes {
+		n.Server.Handle("hints.get", func(context.Context, []byte) ([]byte, error) {
+			if calls.Add(1) == 1 {
+				time.Sleep(400 * time.Millisecond) // which is longer than any hedge waits
+				calls.CompareAndSwap(1, -100)
+			}
+			return nil, nil
+		})
+	}
+	// A busy machine may make the node look unhealthy.
+	rpctest.Eventually(t, "no other node is asked meanwhile", func() bool {
+		calls.Store(0)
+		client(c).Glance(t.Context(), index.Key{Kind: index.KindView}, 1)
+		return calls.Load() < 0
+	})
+}
+
+// Nodes judge each other's health separately. Here one client finds an owner slow, and the other does not.
+func TestAViewIsSeenThoughClientsDisagreeOnWhoIsSlow(t *testing.T) {
+	c := start(t, "abc", 3)
+	time.Sleep(time.Second) // Let the round that follows a start go by, or no reader would trust any owner.
+	owner := c.State().Nodes[c.Nodes[0].ID]
+	trusting, wary := client(c), client(c)
+	index.JudgeSlow(trusting, "")
+	index.JudgeSlow(wary, owner.Addr)
+	index.WithholdArrears(wary, owner.ID) // as if each read came a moment after its write
+	writes := 0
+	seen := func(writer, reader *index.Client, urgency index.Urgency) bool {
+		for i := range 12 {
+			writes++
+			key := index.Key{Kind: index.KindView, Name: fmt.Sprint(i)}
+			put(t, writer, index.Hint{Key: key, Member: fmt.Sprint(writes), Stamp: at(writes), Urgency: urgency})
+			if got, _ := reader.Glance(t.Context(), key, 1); len(got) == 0 || got[0].Member != fmt.Sprint(writes) {
+				return false
+			}
+		}
+		return true
+	}
+	// A busy machine can make a node look dead, and then a write may be missed.
+	for _, urgency := range []index.Urgency{index.Safe, index.Visible} {
+		for _, pair := range [][2]*index.Client{{wary, trusting}, {trusting, wary}} {
+			rpctest.Eventually(t, "every write is seen", func() bool { return index.PassesOver(wary, owner) && seen(pair[0], pair[1], urgency) })
+		}
+	}
+}
+
+func TestHintsOfEveryUrgencyReachAllTheirNodes(t *testing.T) {
+	c, hints := start(t, "abcabc", 3), many()
+	time.Sleep(time.Second) // Let the round that follows a start go by.
+	for i := range hints {
+		hints[i].Urgency = index.Urgency(i % 3)
+	}
+	put(t, client(c), hints...)
+	awaitSets(t, 3*keys, c.Nodes...)
+}
+
+func TestAGlanceSeesASafeHintWhicheverNodeHasDiedSince(t *testing.T) {
+	c := start(t, "abc", 3)
+	for i, n := range c.Nodes {
+		writer, hints := client(c), many()
+		for j := range hints {
+			hints[j].Member, hints[j].Stamp = fmt.Sprint(i), at(i)
+		}
+		put(t, writer, hints...)
+		writer.Flush(t.Context()) // or a hedge on a busy machine might have passed over the second node
+		n.Stop()
+		reader := client(c)
+		for j := range keys {
+			if got, err := reader.Glance(t.Context(), key(j), 1); len(got) != 1 || got[0].Member != fmt.Sprint(i) {
+				t.Fatalf("without node %d, a glance at key %d saw %v, %v", i, j, got, err)
+			}
+		}
+		n.Start()
+	}
+}
+
+func TestStandInsServeDeadOwnersAndHandBack(t *testing.T) {
+	c := start(t, "aaaaaa", 3)
+	c.Nodes[0].Stop()
+	c.Nodes[1].Stop()
+	c.Nodes[2].Freeze()
+	store := client(c)
+	put(t, store, many()...)
+	expectAll(t, client(c))
+
+	c.Nodes[0].Start()
+	c.Nodes[1].Start()
+	c.Nodes[2].Thaw()
+	rpctest.Eventually(t, "each hint is on its three owners alone", func() bool {
+		put(t, store, many()[:keys/4]...) // A node learns what it missed from the next hint that it gets.
+		return sets(c.Nodes...) == 3*keys
+	})
+	expectAll(t, client(c))
+}
+
+func TestAMinorityTakesNoHintsButStillAnswers(t *testing.T) {
+	c := start(t, "abc", 3)
+	store := client(c)
+	put(t, store, many()...)
+	awaitSets(t, 3*keys, c.Nodes...)
+	c.Nodes[0].Stop()
+	c.Nodes[1].Freeze()
+	if !hasItsHint(t, store, key(0)) {
+		t.Error("the last node did not answer")
+	}
+	if _, err := store.Get(t.Context(), key(0), 9); !errors.Is(err, index.ErrIncomplete) {
+		t.Errorf("one node's answer passed for the whole set: %v", err)
+	}
+	if err := store.Put(t.Context(), many()...); !errors.Is(err, index.ErrUnavailable) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAWipedNodeRegainsItsShare(t *testing.T) {
+	c := start(t, "abc", 3)
+	put(t, client(c), many()...)
+	for _, n := range c.Nodes {
+		awaitSets(t, 3*keys, c.Nodes...)
+		n.Wipe()
+	}
+	awaitSets(t, 3*keys, c.Nodes...)
+	expectAll(t, client(c))
+}
+
+// The wiped node was one of the two that had the hints, so the word of the third proves nothing.
+func TestAWipedNodeGetsWhatOnlyAnAbsentOneHadOnceThatIsBack(t *testing.T) {
+	c := start(t, "abc", 3)
+	wiped, absent, behind := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	behind.Stop()
+	put(t, index.NewClient(wiped.Calls, c, wiped.ID), many()...) // What it owes the third goes with it.
+	absent.Stop()
+	wiped.Wipe()
+	behind.Start()
+	time.Sleep(2 * time.Second) // Let the rounds that follow a start go by.
+	if got, err := client(c).Get(t.Context(), key(0), 1); !errors.Is(err, index.ErrUnavailable) {
+		t.Errorf("an entry was read without it: %v, %v", got, err)
+	}
+	absent.Start()
+	awaitSets(t, keys, wiped)
+}
+
+func TestANodeThatWasCutOffCatchesUp(t *testing.T) {
+	c := start(t, "abc", 3)
+	store, cut := client(c), c.Nodes[0]
+	time.Sleep(time.Second) // Let the round that follows a start go by.
+	cut.Freeze()
+	put(t, store, many()...)
+	if _, err := c.Calls.Call(t.Context(), cut.Addr, "any", nil); err == nil {
+		t.Fatal("a frozen node answered")
+	}
+	cut.Thaw()
+	rpctest.Eventually(t, "the node has caught up", func() bool {
+		put(t, store, many()[0])
+		return sets(cut) == keys
+	})
+}
+
+func TestHintsFollowAWhollyNewMembership(t *testing.T) {
+	c := start(t, "abc", 3)
+	put(t, client(c), many()...)
+	c.Add("abc")
+	expectAll(t, client(c))
+	dismiss(c, c.Nodes[:3]...)
+	awaitSets(t, 0, c.Nodes[:3]...)
+	awaitSets(t, 3*keys, c.Nodes[3:]...)
+	expectAll(t, client(c))
+}
+
+func TestEveryWriterOfAHotSetReadsItsOwnWrite(t *testing.T) {
+	c := start(t, "a", 1)
+	store, hot := client(c), index.Key{Kind: index.KindView, Name: "hot"}
+	var writers sync.WaitGroup
+	for w := range 8 {
+		writers.Go(func() {
+			for i := range 100 {
+				h := index.Hint{Key: hot, Member: fmt.Sprint(w), Value: fmt.Append(nil, i), Stamp: at(i)}
+				err := store.Put(t.Context(), h)
+				got, _ := store.Get(t.Context(), hot, 8)
+				same := func(g index.Hint) bool { return g.Member == h.Member && g.Stamp.Equal(h.Stamp) }
+				if !slices.ContainsFunc(got, same) {
+					t.Errorf("writer %d does not see its write %d: %v", w, i, err)
+				}
+			}
+		})
+	}
+	writers.Wait()
+	want := get(t, store, hot, 9)
+	c.Nodes[0].Stop()
+	c.Nodes[0].Start()
+	expect(t, index.NewClient(c.Nodes[0].Calls, c, 1), hot, 9, want)
+}
+
+func TestTheWriterOfAViewWaitsForTheNodeThatReadersAsk(t *testing.T) {
+	t.Parallel()
+	c := nodestest.Start(t, nodestest.Config{Zones: "abc", Replicas: 3})
+	var glanced, stored atomic.Uint32
+	for _, n := range c.Nodes {
+		n.Server.Handle("hints.get", func(context.Context, []byte) ([]byte, error) {
+			glanced.CompareAndSwap(0, uint32(n.ID))
+			return []byte{1}, nil
+		})
+		n.Server.Handle("hints.put", func(context.Context, []byte) ([]byte, error) {
+			if uint32(n.ID) == glanced.Load() {
+				time.Sleep(120 * time.Millisecond) // long enough for the others to make a quorum
+				stored.Add(1)
+			}
+			return nil, nil
+		})
+	}
+	store, view := client(c), index.Key{Kind: index.KindView, Name: "alice"}
+	// On a busy machine the writer's patience may run out.
+	rpctest.Eventually(t, "a put outlasts the slow node", func() bool {
+		time.Sleep(200 * time.Millisecond)
+		glanced.Store(0)
+		stored.Store(0)
+		store.Glance(t.Context(), view, 1)
+		put(t, store, index.Hint{Key: view, Member: "m"})
+		return stored.Load() == 1
+	})
+}

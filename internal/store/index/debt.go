@@ -1,0 +1,166 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/message"
+)
+
+const (
+	// maxBacklogBytes bounds the hints that one node may be behind by (I7), counting
+	// putOverheadBytes for each call.
+	maxBacklogBytes  = 16 << 20
+	putOverheadBytes = 8 << 10
+
+	// Postponed hints get a call of their own once they are maxPostponedBytes, or have waited
+	// delayPerNode for each node of the cluster. So however large that is, they cost few calls.
+	maxPostponedBytes  = 32 << 10
+	delayPerNode       = 25 * time.Millisecond
+	minDelay, maxDelay = 250 * time.Millisecond, 5 * time.Second
+	// maxHandOffDelay has a demoted owner get what it missed before its demotion ends.
+	maxHandOffDelay = (demotionLife - demotionUse) / 2
+
+	// Every fetch by name writes a Visible hint, and those would be most of a cluster's calls. So, as in Nagle's
+	// algorithm, one leaves at once only if its node has not been called lately: within restPerNode for each node
+	// of the cluster. Otherwise it waits out that rest, or rides with a push's call.
+	restPerNode, maxCallRest = 2500 * time.Microsecond, 60 * time.Millisecond
+)
+
+var errBacklog = errors.New("a node is too far behind")
+
+// debt is what a node has not yet had from this Client.
+type debt struct {
+	backlog  atomic.Int64
+	arrears  arrears
+	demotion demotion
+
+	mu sync.Mutex
+	// postponed entries ride with the next call to the node. due is set while there are some.
+	postponed []byte
+	due       *time.Timer
+	dueAt     time.Time
+	// riders wait for the outcome of that call, and sent is when the last one left.
+	riders []func(error)
+	sent   time.Time
+}
+
+func (c *Client) debt(id cluster.NodeID) *debt {
+	d, ok := c.debts.Load(id)
+	if !ok {
+		d, _ = c.debts.LoadOrStore(id, new(debt))
+	}
+	return d.(*debt)
+}
+
+func (d *debt) takePostponed() (entries []byte, riders []func(error)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.due != nil {
+		d.due.Stop()
+	}
+	entries, riders = d.postponed, d.riders
+	d.postponed, d.riders, d.due, d.sent = nil, nil, nil, time.Now()
+	return entries, riders
+}
+
+// restLeft returns how long some items may wait to share a call, which is not at all if any is Safe.
+func (c *Client) restLeft(p *placement, items []*item) time.Duration {
+	first := slices.IndexFunc(items, func(it *item) bool { return it.urgency == Visible && len(it.untried) > 0 })
+	if first < 0 || slices.ContainsFunc(items, func(it *item) bool { return it.urgency == Safe }) {
+		return 0
+	}
+	node := items[first].untried[0]
+	if node.ID == c.self {
+		return 0
+	}
+	d := c.debt(node.ID)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return max(0, min(restPerNode*time.Duration(len(p.nodes)), maxCallRest)-time.Since(d.sent))
+}
+
+// postponement is how long an entry that no one waits for may wait for a call.
+func (p *placement) postponement() time.Duration {
+	return min(max(minDelay, delayPerNode*time.Duration(len(p.nodes))), maxDelay)
+}
+
+// sendWithin leaves entries for the next call to a node, and makes that call itself if none has left after a delay.
+// If done is set, it gets the call's outcome.
+func (c *Client) sendWithin(delay time.Duration, node cluster.Node, entries []byte, done func(error)) {
+	d := c.debt(node.ID)
+	d.mu.Lock()
+	if at := time.Now().Add(delay); d.due == nil {
+		d.due, d.dueAt = time.AfterFunc(delay, func() { c.send(node, nil, false, func(error) {}) }), at
+	} else if at.Before(d.dueAt) {
+		d.due.Reset(delay)
+		d.dueAt = at
+	}
+	if done != nil {
+		d.riders = append(d.riders, done)
+	}
+	d.postponed = append(d.postponed, entries...)
+	full := len(d.postponed) >= maxPostponedBytes
+	d.mu.Unlock()
+	if full {
+		c.send(node, nil, false, func(error) {})
+	}
+}
+
+// send starts a call with some entries and all that were postponed, if there are any.
+func (c *Client) send(node cluster.Node, entries []byte, sync bool, done func(error)) {
+	debt := c.debt(node.ID)
+	postponed, riders := debt.takePostponed()
+	if len(postponed)+len(entries) == 0 {
+		done(nil)
+		return
+	}
+	catchUp := debt.arrears.forgotten.Load() && debt.arrears.forgotten.Swap(false)
+	req := putRequest{catchUp: catchUp, sync: sync}.encode(len(postponed) + len(entries))
+	head := len(req)
+	req = append(append(req, postponed...), entries...)
+	cost := int64(len(req) + putOverheadBytes)
+	sent := func(body []byte, err error) {
+		if reply := new(putReply); err == nil && message.Decode(body, reply.fields) == nil {
+			debt.demotion.reported.Store(reply.demoted)
+		}
+		if debt.backlog.Add(-cost); err != nil {
+			missedPuts.Inc()
+			if catchUp {
+				debt.arrears.forgotten.Store(true)
+			}
+			c.owe(node, req[head:])
+		}
+		done(err)
+		for _, rider := range riders {
+			rider(err)
+		}
+	}
+	if debt.backlog.Add(cost) > maxBacklogBytes {
+		sent(nil, errBacklog)
+		return
+	}
+	c.calls.Start(node.Addr, methodPut, req, sent)
+}
+
+// Flush sends what was postponed, and waits for the answers or the end of ctx. A node calls it before
+// it stops.
+func (c *Client) Flush(ctx context.Context) {
+	nodes := c.placer.catalog.State().Nodes
+	answered := make(chan struct{}, len(nodes))
+	for _, node := range nodes {
+		c.send(node, nil, true, func(error) { answered <- struct{}{} })
+	}
+	for range nodes {
+		select {
+		case <-answered:
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,44 @@
+package index
+
+import (
+	"bytes"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"coppice.dev/coppice/internal/cluster/clock"
+)
+
+// Merger must be the merge operator of a Server's Pebble. It lets a hint be written without reading
+// its set, and has Pebble's own compactions trim sets and drop what has expired.
+var Merger = &pebble.Merger{
+	Name: "coppice.hints.1",
+	Merge: func(key, value []byte) (pebble.ValueMerger, error) {
+		return &setMerger{kind: kindOf(key), encoded: bytes.Clone(value)}, nil
+	},
+}
+
+// setMerger must not be a pebble.DeletableValueMerger: Pebble 2.1 panics in a compaction if one deletes
+// a key that was merged over a value. Spent sets are left to the sweep.
+type setMerger struct {
+	kind    Kind
+	encoded []byte
+}
+
+func (m *setMerger) MergeOlder(value []byte) error { return m.MergeNewer(value) }
+
+func (m *setMerger) MergeNewer(value []byte) error {
+	m.encoded = append(m.encoded, value...)
+	return nil
+}
+
+func (m *setMerger) Finish(includesBase bool) ([]byte, io.Closer, error) {
+	encoded, err := recode(m.encoded, func(hints []Hint) []Hint {
+		set, now := merge(hints), clock.Earliest()
+		set = set[:min(len(set), m.kind.maxMembers())]
+		// Until the whole set is in view, an expired hint may still be hiding an earlier one.
+		return slices.DeleteFunc(set, func(h Hint) bool { return includesBase && h.expired(now) })
+	})
+	return encoded, nil, err
+}

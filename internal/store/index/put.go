@@ -1,0 +1,233 @@
+package index
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+)
+
+const (
+	// When it is overdue, Put tries all of a hint's owners, and then as often a further node if one
+	// that it awaits looks unhealthy. It is patient with a healthy one, because readers will
+	// ask that node and not its stand-in.
+	standInAfter = 2 * time.Second
+	// maxPutBytes bounds the hints in one round of calls.
+	maxPutBytes = 1 << 20
+	// A removal is remembered for the grace period, but at least for minRemovalTTL.
+	minRemovalTTL = time.Minute
+)
+
+// item is one hint on its way to its nodes.
+type item struct {
+	entry   []byte
+	urgency Urgency
+	// untried are the nodes left to try, best first.
+	untried                    []cluster.Node
+	needed, pending, confirmed int
+	sync                       bool
+	// zones are those of the confirmations that count, and minZones how many there must be.
+	zones    []string
+	minZones int
+	// glanced is the node that a Glance asks, if the hint is read that way.
+	glanced cluster.NodeID
+}
+
+// confirm counts a node's copy, unless that would let a quorum be made in too few zones.
+func (it *item) confirm(node cluster.Node) {
+	if len(it.zones) < it.minZones && !slices.Contains(it.zones, node.Zone) {
+		it.zones = append(it.zones, node.Zone)
+	} else if missing := it.minZones - len(it.zones); missing > 0 && it.confirmed+missing >= it.needed {
+		return
+	}
+	it.confirmed++
+}
+
+// delivery is one call, with all the items that a round has for one node.
+type delivery struct {
+	node  cluster.Node
+	items []*item
+	err   error
+}
+
+// Put implements Store.
+func (c *Client) Put(ctx context.Context, hints ...Hint) error {
+	p := c.placer.current()
+	for len(hints) > 0 {
+		var items []*item
+		for size := 0; len(hints) > 0 && size < maxPutBytes; hints = hints[1:] {
+			it := c.newItem(p, hints[0])
+			items, size = append(items, it), size+len(it.entry)
+		}
+		if err := c.put(ctx, p, items); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Client) newItem(p *placement, h Hint) *item {
+	if h.Removed && h.TTL == 0 {
+		h.TTL = max(c.placer.catalog.State().Grace, minRemovalTTL)
+	}
+	e := entry{key: h.Key.encode(), hints: appendHints(make([]byte, 0, len(h.Member)+len(h.Value)+32), h)}
+	s := shelfOf(e.key)
+	last := c.unhealthy
+	if h.Key.Kind.fleeting() {
+		last = c.passesOver
+	}
+	it := &item{urgency: h.Urgency, untried: ranked(p, s, last)}
+	it.entry = putRequest{entries: []entry{e}}.encode(len(e.key) + len(e.hints) + 8)
+	it.needed = [...]int{Safe: p.quorum(), Visible: 1, Eventual: 0}[h.Urgency]
+	it.sync = h.Urgency == Safe && !h.Key.Kind.fleeting()
+	if it.sync {
+		it.minZones = p.minZones
+	}
+	if h.Key.Kind.fleeting() && len(it.untried) > 0 {
+		it.glanced = it.untried[0].ID
+	}
+	c.handOff(p, s, it.untried[:min(len(it.untried), p.replicas)], it.entry)
+	return it
+}
+
+// handOff sees that an entry reaches the owners that were not chosen for it. One that is merely slow gets the
+// entry with a later call, unless so many were passed over that a read might ask those alone.
+func (c *Client) handOff(p *placement, s shelf, chosen []cluster.Node, entry []byte) {
+	var passedOver []cluster.Node
+	for _, owner := range p.owners(s) {
+		if !slices.Contains(chosen, owner) {
+			passedOver = append(passedOver, owner)
+		}
+	}
+	for _, owner := range passedOver {
+		if c.down(owner) || len(passedOver) >= p.quorum() {
+			c.owe(owner, entry)
+		} else {
+			c.sendWithin(min(p.postponement(), maxHandOffDelay), owner, entry, nil)
+		}
+	}
+}
+
+// put sends each item to as many nodes as it needs, and to more if those fail or are slow. Calls
+// that are left when it returns finish in the background.
+func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
+	defer c.postpone(p, slices.Clone(items))
+	results := make(chan *delivery, len(items)*len(p.ranking(0))) // There is room for every call.
+	rest := c.restLeft(p, items)
+	hedge := time.NewTicker(rest + c.puts.HedgeAfter())
+	defer hedge.Stop()
+	failure := errNoNodes
+	var awaited []*delivery
+	for width, start := 0, time.Now(); ; {
+		items = slices.DeleteFunc(items, func(it *item) bool { return c.arrived(it, awaited, start) })
+		if len(items) == 0 {
+			if rest == 0 {
+				c.puts.Observe(time.Since(start))
+			}
+			return nil
+		}
+		for _, d := range plan(items, width) {
+			awaited = append(awaited, d)
+			if width == 0 {
+				c.deliver(d, rest, results)
+			} else {
+				c.deliver(d, 0, results)
+			}
+		}
+		if slices.ContainsFunc(items, func(it *item) bool { return it.confirmed+it.pending < it.needed }) {
+			return fmt.Errorf("%w: %w", ErrUnavailable, failure)
+		}
+		select {
+		case d := <-results:
+			awaited = slices.DeleteFunc(awaited, func(other *delivery) bool { return other == d })
+			if d.settle(); d.err != nil {
+				failure = d.err
+			} else if c.debt(d.node.ID).demotion.reported.Load() {
+				d.widen()
+			}
+		case <-hedge.C:
+			if time.Since(start) >= patience {
+				return fmt.Errorf("%w: %w", ErrUnavailable, errSlow)
+			}
+			stuck := func(d *delivery) bool { return c.unhealthy(d.node) }
+			if width == 0 {
+				width = p.replicas
+				hedge.Reset(c.puts.HedgeAfter())
+			} else if time.Since(start) >= standInAfter || slices.ContainsFunc(awaited, stuck) {
+				width++
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// arrived reports whether an item has got as far as its writer waits for.
+func (c *Client) arrived(it *item, awaited []*delivery, start time.Time) bool {
+	glanced := func(d *delivery) bool { return d.node.ID == it.glanced && !c.passesOver(d.node) }
+	return it.confirmed >= it.needed && (!slices.ContainsFunc(awaited, glanced) || time.Since(start) >= slowPatience)
+}
+
+// postpone leaves each item to be sent later to the rest of its nodes.
+func (c *Client) postpone(p *placement, items []*item) {
+	for _, it := range items {
+		rest := max(0, p.replicas-it.confirmed-it.pending)
+		for _, node := range it.untried[:min(rest, len(it.untried))] {
+			c.sendWithin(p.postponement(), node, it.entry, nil)
+		}
+	}
+}
+
+// deliver makes one call, which it may wait a while to share.
+func (c *Client) deliver(d *delivery, within time.Duration, results chan<- *delivery) {
+	entries, sync := make([]byte, 0, len(d.items)*len(d.items[0].entry)), false
+	for _, it := range d.items {
+		entries, sync = append(entries, it.entry...), sync || it.sync
+	}
+	done := func(err error) {
+		d.err = err
+		results <- d
+	}
+	if within > 0 {
+		c.sendWithin(within, d.node, entries, done)
+	} else {
+		c.send(d.node, entries, sync, done)
+	}
+}
+
+// plan returns the calls that bring each item up to the nodes that it needs, and at least to width.
+func plan(items []*item, width int) []*delivery {
+	var deliveries []*delivery
+	for _, it := range items {
+		for ; len(it.untried) > 0 && it.confirmed+it.pending < max(width, it.needed); it.untried = it.untried[1:] {
+			node := it.untried[0]
+			i := slices.IndexFunc(deliveries, func(d *delivery) bool { return d.node.ID == node.ID })
+			if i < 0 {
+				i, deliveries = len(deliveries), append(deliveries, &delivery{node: node})
+			}
+			deliveries[i].items = append(deliveries[i].items, it)
+			it.pending++
+		}
+	}
+	return deliveries
+}
+
+// widen has the Visible hints that reached a demoted owner go to the next as well, since some readers ask that first.
+func (d *delivery) widen() {
+	for _, it := range d.items {
+		if it.urgency == Visible && it.glanced == d.node.ID && len(it.untried) > 0 {
+			it.needed, it.glanced = it.needed+1, 0
+		}
+	}
+}
+
+func (d *delivery) settle() {
+	for _, it := range d.items {
+		it.pending--
+		if d.err == nil {
+			it.confirm(d.node)
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package index_test
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
+)
+
+// filled is a cluster that holds many entries.
+type filled struct {
+	*nodestest.Cluster
+	t       *testing.T
+	servers sync.Map // cluster.NodeID to *index.Server
+}
+
+func startIndex(t *testing.T, zones string) *filled {
+	t.Parallel()
+	a := &filled{t: t}
+	a.Cluster = nodestest.Start(t, nodestest.Config{
+		Zones: zones, Replicas: 3, Merger: index.Merger,
+		Also: func(c *nodestest.Cluster, n *nodestest.Node) func() {
+			server := index.Serve(n.Server, n.Disk.DB(), index.NewClient(n.Calls, c, n.ID))
+			a.servers.Store(n.ID, server)
+			return server.Close
+		},
+	})
+	a.awaitSettled(a.Nodes...)
+	put(t, client(a.Cluster), many()...)
+	awaitSets(t, 3*keys, a.Nodes...)
+	return a
+}
+
+func (a *filled) server(n *nodestest.Node) *index.Server {
+	server, _ := a.servers.Load(n.ID)
+	return server.(*index.Server)
+}
+
+func (a *filled) awaitSettled(nodes ...*nodestest.Node) {
+	a.t.Helper()
+	for _, n := range nodes {
+		rpctest.Eventually(a.t, fmt.Sprint("node ", n.ID, " has settled"), a.server(n).Settled)
+	}
+}
+
+// requireEntries lets a read fail, and be tried again, but never come back short.
+func (a *filled) requireEntries(each int) {
+	a.t.Helper()
+	store := client(a.Cluster)
+	for _, h := range many() {
+		rpctest.Eventually(a.t, "a set can be read", func() bool {
+			got, err := store.Get(a.t.Context(), h.Key, 9)
+			if err == nil && len(got) != each {
+				a.t.Fatalf("set %s was read as %v", h.Key.Name, got)
+			}
+			return err == nil
+		})
+	}
+}
+
+func TestALeavingNodeSettlesOnlyOnceEveryOwnerHasItsEntries(t *testing.T) {
+	a := startIndex(t, "abc")
+	old := a.Nodes
+	a.Add("abc")
+	a.awaitSettled(a.Nodes...)
+	absent := a.Nodes[5]
+	absent.Stop()
+	dismiss(a.Cluster, old...)
+	a.requireEntries(1)
+	if a.server(old[2]).Settled() {
+		t.Fatal("it settled while its successor was away")
+	}
+
+	absent.Start()
+	a.awaitSettled(old...)
+	if held := sets(a.Nodes[3:]...); held != 3*keys {
+		t.Fatalf("the nodes that stay hold %d sets", held)
+	}
+}
+
+func TestEntriesAreReadWholeWhenManyNodesJoinAtOnce(t *testing.T) {
+	a := startIndex(t, "abc")
+	// The first nodes hand nothing over, as if they had not yet heard.
+	for _, n := range a.Nodes {
+		a.server(n).Close()
+	}
+	a.Add("abcabcabcabcabcabcabcabc")
+	a.requireEntries(1)
+}
+
+func TestANodeRefetchesWhatWasCutOutOfItsDisk(t *testing.T) {
+	a := startIndex(t, "abc")
+	n := a.Nodes[0]
+	if err := n.Disk.DB().DeleteRange([]byte("h"), []byte("i"), pebble.NoSync); err != nil {
+		t.Fatal(err)
+	}
+	a.server(n).Distrust()
+	if a.awaitSettled(n); sets(n) != keys {
+		t.Fatalf("it settled with %d sets", sets(n))
+	}
+}
+
+func TestEntriesAreWrittenWhileAZoneIsDown(t *testing.T) {
+	a := startIndex(t, "abcabc")
+	a.Nodes[0].Stop()
+	a.Nodes[3].Stop()
+	store := client(a.Cluster)
+	for range 3 { // The first shows the writer who is down.
+		put(t, store, many()...)
+	}
+}

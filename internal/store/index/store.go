@@ -1,0 +1,101 @@
+// Package index keeps facts that speed things up and decide nothing: losing one costs time or a
+// retry, never a wrong answer. Each key holds a set of members, ordered by when they were last
+// added, on a few pack nodes chosen by hashing the key.
+//
+// It is a Dynamo-style store: rendezvous hashing, sloppy quorums, hinted handoff and anti-entropy. All
+// that it holds can be rebuilt from records and packs. That is slow for the index of commits, on which a
+// fetch by id relies, so a push waits for its entries, and a node leaves only once it is Settled.
+package index
+
+import (
+	"context"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+)
+
+// Kind separates the families of hints.
+type Kind byte
+
+// The kinds of hint.
+const (
+	// KindRoot maps the id of a commit or tag to lines that hold it.
+	KindRoot Kind = 'c'
+	// KindTree maps the id of a root tree that a treeless clone was not sent to commits that have it.
+	KindTree Kind = 'e'
+	// KindShared lists a repository's shared lines, each with a recent copy of its record.
+	KindShared Kind = 's'
+	// KindMarker maps a directory of refs to an epoch in which its marker was seen to stand.
+	KindMarker Kind = 'm'
+	// KindView maps a user to the refs and trunk commits that they lately used.
+	KindView Kind = 'v'
+	// KindServed maps a user name to the trunk commits that were lately served under it, to any credential.
+	KindServed Kind = 'u'
+	// KindChecksum maps a run of packs to the checksum of the Git pack that they make.
+	KindChecksum Kind = 'k'
+)
+
+// fleeting hints are read from one node, and wait for no fsync. Every fetch writes one, and the worst
+// that losing one does is to make a push try twice.
+func (k Kind) fleeting() bool { return k == KindView || k == KindServed }
+
+// maxMembers bounds a set of this kind.
+func (k Kind) maxMembers() int {
+	if k == KindServed {
+		return MaxServed
+	}
+	return MaxMembers
+}
+
+// TagEnd ends the hash tag with which the name of a fleeting set may begin. As in Redis Cluster, only the tag
+// is hashed, so the sets that share one are on the same nodes, and one call reads or writes them all.
+const TagEnd = "\x00"
+
+// Key names a set.
+type Key struct {
+	Kind Kind
+	Repo cluster.RepoID
+	Name string
+}
+
+// Hint is one member of a set. Of two with the same Key and Member, the later Stamp wins.
+type Hint struct {
+	Key    Key
+	Member string
+	Value  []byte
+	Stamp  time.Time
+	// TTL, if set, is how long after Stamp the hint is forgotten.
+	TTL time.Duration
+	// Removed cancels earlier hints for the member, and is never returned by Get.
+	Removed bool
+	// Urgency is for Put, and is not stored.
+	Urgency Urgency
+}
+
+// Urgency says how far a hint must have got when Put returns. It reaches its other nodes a moment
+// later, with whatever is next sent to them. So a hint costs only the calls that its writer waits for.
+type Urgency byte
+
+const (
+	// Safe hints are on a quorum, so every later read sees them though a minority fails.
+	Safe Urgency = iota
+	// Visible hints are on the node that readers ask first. They may wait some milliseconds to share a call.
+	Visible
+	// Eventual hints are only in the writer's memory.
+	Eventual
+)
+
+// Store is the hints of a whole cluster.
+type Store interface {
+	// Put returns once each hint has got as far as its Urgency asks. It makes at most one call to a node.
+	Put(ctx context.Context, hints ...Hint) error
+
+	// Get returns at most limit members of a set, latest first. It makes do with one node's answer
+	// if a quorum is slow, and for KindRoot it then returns ErrIncomplete too. A set keeps a bounded
+	// number of members, and drops the oldest.
+	Get(ctx context.Context, key Key, limit int) ([]Hint, error)
+
+	// Glance is Get, for fleeting sets that share a hash tag, with the answer of one node if that is quick.
+	// It can miss a hint whose writer could not reach that node. The members of each set follow the last's.
+	Glance(ctx context.Context, key Key, limit int, others ...Key) ([]Hint, error)
+}

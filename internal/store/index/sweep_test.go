@@ -1,0 +1,54 @@
+package index
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+func TestRemovedHintsLeaveTheDiskOnceTheirRemovalsExpire(t *testing.T) {
+	db, err := pebble.Open(t.TempDir(), &pebble.Options{Merger: Merger})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	s, longAgo := newSets(db), time.Now().Add(-time.Hour)
+	// Each write is compacted over the one before, which once made Pebble panic.
+	write := func(h Hint, keys int) {
+		for i := range keys {
+			key := Key{Kind: KindRoot, Name: fmt.Sprint(i)}
+			s.add([]entry{{key: key.encode(), hints: appendHints(nil, h)}}, false)
+		}
+		if err := db.Compact(t.Context(), shelf(0).firstKey(), shelf(shelves).firstKey(), false); err != nil {
+			t.Fatal(err)
+		}
+	}
+	write(Hint{Member: "line", Stamp: longAgo}, 100)
+	write(Hint{Member: "line", Stamp: longAgo}, 100)
+	removal := Hint{Member: "line", Stamp: longAgo.Add(time.Second), TTL: time.Minute, Removed: true}
+	write(removal, 90)
+
+	sweep := func(want int) {
+		t.Helper()
+		total := 0
+		for on := range shelf(shelves) {
+			seen, err := s.sweep(on)
+			if total += seen; err != nil {
+				t.Fatal(err)
+			}
+		}
+		if total != want {
+			t.Errorf("a sweep saw %d sets, and not %d", total, want)
+		}
+	}
+	sweep(100)
+	sweep(10)
+	write(removal, 100)
+	sweep(100)
+	write(removal, 0)
+	if size, _ := db.EstimateDiskUsage(shelf(0).firstKey(), shelf(shelves).firstKey()); size > 0 {
+		t.Errorf("%d bytes are left", size)
+	}
+}

@@ -1,0 +1,154 @@
+package packstore_test
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+	"weak"
+
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/packstore/storetest"
+)
+
+func newCache(t testing.TB, store packstore.Store, memory, disk int64) *packstore.Cache {
+	config := packstore.CacheConfig{MemoryBytes: memory, Dir: t.TempDir(), DiskBytes: disk}
+	cache, err := packstore.NewCache(store, config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { cache.Close() })
+	return cache
+}
+
+func TestMemoryKeepsTheContract(t *testing.T) { storetest.Run(t, packstore.NewMemory()) }
+
+func TestCacheKeepsTheContract(t *testing.T) {
+	t.Run("Roomy", func(t *testing.T) { storetest.Run(t, newCache(t, packstore.NewMemory(), 256<<20, 0)) })
+	t.Run("Cramped", func(t *testing.T) { storetest.Run(t, newCache(t, packstore.NewMemory(), 100<<10, 300<<10)) })
+}
+
+// gated is a Store whose reads wait to be let through.
+type gated struct {
+	*packstore.Memory
+	entered, open chan struct{}
+}
+
+func (g gated) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	g.entered <- struct{}{}
+	<-g.open
+	return g.Memory.ReadBlocks(ctx, at, first, count)
+}
+
+func TestAThousandReadersCauseOneReadThoughTheFirstGivesUp(t *testing.T) {
+	store := gated{packstore.NewMemory(), make(chan struct{}, 1001), make(chan struct{})}
+	data := storetest.Random(3 * packstore.BlockBytes)
+	at, cache := storetest.Put(t, store, data), newCache(t, store, 16<<20, 0)
+
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() {
+		<-store.entered
+		cancel()
+	}()
+	if _, err := cache.ReadBlocks(ctx, at, 0, 3); !errors.Is(err, context.Canceled) {
+		t.Fatalf("the reader who gave up got %v", err)
+	}
+	var readers sync.WaitGroup
+	for range 1000 {
+		readers.Go(func() { storetest.Expect(t, cache, at, data) })
+	}
+	close(store.open)
+	readers.Wait()
+	if reads := store.Counts().Reads; reads != 1 {
+		t.Errorf("the store was read %d times", reads)
+	}
+}
+
+func TestOnlyTheMissingBlocksAreRead(t *testing.T) {
+	store, data := packstore.NewMemory(), storetest.Random(7*packstore.BlockBytes)
+	at, cache := storetest.Put(t, store, data), newCache(t, store, 16<<20, 0)
+	cache.ReadBlocks(t.Context(), at, 3, 1)
+	storetest.Expect(t, cache, at, data)
+	if counts := store.Counts(); counts.Reads != 3 || counts.Blocks != 7 {
+		t.Errorf("got %+v, want 7 blocks in 3 reads", counts)
+	}
+}
+
+func TestAFreshPackIsReadFromMemoryUnlessTheReaderInsists(t *testing.T) {
+	store, data := packstore.NewMemory(), storetest.Random(100_000)
+	cache := newCache(t, store, 16<<20, 0)
+	at := storetest.Put(t, cache, data)
+	storetest.Expect(t, cache, at, data)
+	if reads := store.Counts().Reads; reads != 0 {
+		t.Errorf("the store was read %d times", reads)
+	}
+	store.Delete(t.Context(), at)
+	ctx := packstore.Sequential(packstore.Uncached(t.Context()))
+	if _, err := cache.ReadBlocks(ctx, at, 0, 1); !errors.Is(err, packstore.ErrGone) {
+		t.Errorf("an uncached read of a lost pack gave %v", err)
+	}
+}
+
+func TestALongReadLeavesTheHotBlocksAlone(t *testing.T) {
+	store, data := packstore.NewMemory(), storetest.Random(4*packstore.BlockBytes)
+	hot, long := storetest.Put(t, store, data), storetest.Put(t, store, storetest.Random(16<<20))
+	cache := newCache(t, store, 1<<20, 0)
+	storetest.Expect(t, cache, hot, data)
+	for n := range 5 * long.Blocks() {
+		cache.ReadBlocks(packstore.Sequential(t.Context()), long, n/5, 1)
+	}
+	before := store.Counts().Reads
+	storetest.Expect(t, cache, hot, data)
+	if reads := store.Counts().Reads - before; reads != 0 {
+		t.Errorf("the hot pack took %d more reads", reads)
+	}
+}
+
+func TestTheDiskHoldsWhatMemoryCannot(t *testing.T) {
+	store, data := packstore.NewMemory(), storetest.Random(8<<20+1)
+	at, cache := storetest.Put(t, store, data), newCache(t, store, 1, 16<<20)
+	storetest.Expect(t, cache, at, data)
+	storetest.Expect(t, cache, at, data)
+	if reads := store.Counts().Reads; reads != 1 {
+		t.Errorf("the store was read %d times", reads)
+	}
+	cache.Close()
+	storetest.Expect(t, cache, at, data)
+}
+
+func TestAHitAllocatesOnlyItsResult(t *testing.T) {
+	cache := newCache(t, packstore.NewMemory(), 16<<20, 0)
+	at := storetest.Put(t, cache, storetest.Random(100))
+	if n := testing.AllocsPerRun(1000, func() { cache.ReadBlocks(t.Context(), at, 0, 1) }); n > 1 {
+		t.Errorf("a hit makes %v allocations", n)
+	}
+}
+
+// oneBuffer is a Store that reads a run of blocks into one buffer, as pack nodes and buckets do.
+type oneBuffer struct {
+	*packstore.Memory
+	last weak.Pointer[byte]
+}
+
+func (s *oneBuffer) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	blocks, err := s.Memory.ReadBlocks(ctx, at, first, count)
+	buffer := slices.Concat(blocks...)
+	s.last = weak.Make(&buffer[0])
+	return packstore.Split(buffer), err
+}
+
+func TestACachedBlockDoesNotKeepItsNeighboursInMemory(t *testing.T) {
+	store := &oneBuffer{Memory: packstore.NewMemory()}
+	at, cache := storetest.Put(t, store, storetest.Random(32*packstore.BlockBytes)), newCache(t, store, 16<<20, 0)
+	if _, err := cache.ReadBlocks(packstore.Sequential(t.Context()), at, 0, 32); err != nil {
+		t.Fatal(err)
+	}
+	for start := time.Now(); store.last.Value() != nil; runtime.GC() {
+		if time.Since(start) > 10*time.Second {
+			t.Fatal("the cache keeps the whole buffer for as long as it keeps any block of it")
+		}
+	}
+}

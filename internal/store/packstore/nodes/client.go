@@ -1,0 +1,137 @@
+package nodes
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/store/packstore"
+)
+
+const (
+	// callTimeout bounds a call to a node that answers pings but whose disk hangs.
+	callTimeout = 10 * time.Second
+	// A node that is full is chosen last for a while.
+	fullFor = 2 * time.Second
+	// deleteGrace is how long a deletion waits for a node that falls silent meanwhile.
+	deleteGrace = time.Second
+)
+
+// Client is the packstore.Store of a cluster's pack nodes.
+type Client struct {
+	calls   *rpc.Client
+	catalog cluster.Source
+	self    cluster.NodeID
+
+	layout   atomic.Pointer[layout]
+	loads    sync.Map // cluster.NodeID to *load
+	receipts receipts
+
+	puts, smallReads, largeReads rpc.Timing
+}
+
+// load is what a Client has lately asked of a node, and how that went.
+type load struct {
+	// backlog is the bytes of small packs that the node has yet to confirm.
+	backlog atomic.Int64
+	fullAt  atomic.Pointer[time.Time]
+}
+
+func (l *load) noteFull() { l.fullAt.Store(new(time.Now())) }
+
+func (l *load) full() bool {
+	at := l.fullAt.Load()
+	return at != nil && time.Since(*at) < fullFor
+}
+
+// NewClient returns the Client of the node self.
+func NewClient(calls *rpc.Client, catalog cluster.Source, self cluster.NodeID) *Client {
+	return &Client{calls: calls, catalog: catalog, self: self}
+}
+
+func (c *Client) load(id cluster.NodeID) *load {
+	l, ok := c.loads.Load(id)
+	if !ok {
+		l, _ = c.loads.LoadOrStore(id, new(load))
+	}
+	return l.(*load)
+}
+
+func (c *Client) node(id cluster.NodeID) (cluster.Node, error) {
+	node, ok := c.catalog.State().Nodes[id]
+	if !ok {
+		return node, fmt.Errorf("node %d is not a known member", id)
+	}
+	return node, nil
+}
+
+// call makes a call that should be quick.
+func (c *Client) call(ctx context.Context, node cluster.Node, m rpc.Method, req []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	reply, err := c.calls.Call(ctx, node.Addr, m, req)
+	return reply, c.learn(node, err)
+}
+
+// learn is blame, and remembers a node that is full.
+func (c *Client) learn(node cluster.Node, err error) error {
+	if errors.Is(err, packstore.ErrFull) {
+		c.load(node.ID).noteFull()
+	}
+	return blame(node, err)
+}
+
+func blame(node cluster.Node, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("node %s: %w", node.Name, err)
+}
+
+// Delete implements packstore.Store. It fails only if a node that it reached could not delete.
+func (c *Client) Delete(ctx context.Context, packs ...packstore.Location) error {
+	byNode := map[cluster.NodeID][]packstore.Name{}
+	for _, at := range packs {
+		for _, id := range at.Nodes {
+			byNode[id] = append(byNode[id], at.Name)
+		}
+	}
+	results := make(chan error, len(byNode))
+	for id, names := range byNode {
+		go func() { results <- c.deleteUnlessAway(ctx, id, names) }()
+	}
+	var failures error
+	for range byNode {
+		if err, reached := errors.AsType[*rpc.HandlerError](<-results); reached {
+			failures = errors.Join(failures, err)
+		}
+	}
+	return errors.Join(failures, ctx.Err())
+}
+
+// deleteUnlessAway asks a node to delete, and waits for its answer only while it seems to be up. A sweep
+// deletes one batch after another, so to wait out every call would stop it. What a node misses is an orphan.
+func (c *Client) deleteUnlessAway(ctx context.Context, id cluster.NodeID, names []packstore.Name) error {
+	node, err := c.node(id)
+	if err != nil {
+		return err
+	}
+	done := make(chan error, 1)
+	go func() { done <- c.DeleteOn(context.WithoutCancel(ctx), id, names...) }()
+	if !c.calls.Alive(node.Addr) {
+		return nil
+	}
+	waiting, stop := rpc.WhileHealthy(ctx, c.calls.Alive, node.Addr, deleteGrace)
+	defer stop()
+	select {
+	case err := <-done:
+		return err
+	case <-waiting.Done():
+		return nil
+	}
+}

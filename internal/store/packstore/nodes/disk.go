@@ -1,0 +1,111 @@
+package nodes
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/singleflight"
+
+	"coppice.dev/coppice/internal/store/packstore/segments"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+// What a Disk's folder holds.
+const (
+	formatFile  = "FORMAT"
+	pebbleDir   = "pebble"   // the index and hints
+	segmentsDir = "segments" // small packs
+	filesDir    = "files"    // large packs
+	uploadsDir  = "uploads"  // large packs that are still arriving
+	corruptDir  = "corrupt"  // the last Pebble that could not be opened
+	lostFile    = "LOST"     // there until a damaged index has been rebuilt
+)
+
+// Disk is one node's copies of packs. It looks after itself: it scrubs them, gives the space of
+// deleted ones back, and removes abandoned uploads.
+type Disk struct {
+	dir      string
+	lock     *pebble.Lock
+	db       *pebble.DB
+	segments *segments.Log
+	// indexLost is set while the segments may hold packs that the index lacks.
+	indexLost atomic.Bool
+
+	// changing is held to replace, mark, move or delete a copy. A first write needs no lock.
+	changing sync.Mutex
+	packs    atomic.Int64
+	bytes    atomic.Int64
+	// garbage is the bytes of small packs that were deleted since space was last reclaimed.
+	garbage atomic.Int64
+	full    atomic.Bool
+	// unmeasured is the bytes of small packs that were written since one of them had the disk measured.
+	unmeasured atomic.Int64
+	// putting joins the writes of one small pack: its writer's, and any number of repairs.
+	putting singleflight.Group
+	// corrupt has a table that failed its checksums, and suspect a reason to scrub now.
+	corrupt chan pebble.DataCorruptionInfo
+	suspect chan struct{}
+	onCut   atomic.Pointer[func()]
+
+	stop   context.CancelFunc
+	chores sync.WaitGroup
+}
+
+// OpenDisk opens or creates a Disk. Its Pebble is shared with hints; merger is theirs, or nil.
+func OpenDisk(dir string, merger *pebble.Merger) (*Disk, error) {
+	d := &Disk{dir: dir, corrupt: make(chan pebble.DataCorruptionInfo, 1), suspect: make(chan struct{}, 1)}
+	if err := d.open(merger); err != nil {
+		return nil, fmt.Errorf("opening the pack store in %s: %w", dir, err)
+	}
+	// Uploads are swept only now, under the lock on the folder.
+	d.sweepUploads(0)
+	d.checkSpace()
+
+	ctx, stop := context.WithCancel(context.Background())
+	d.stop = stop
+	atOpening := d.db.NewSnapshot()
+	d.chores.Go(func() { d.count(ctx, atOpening) })
+	d.every(ctx, spaceCheckEvery, d.checkSpace)
+	d.every(ctx, uploadIdleLimit/4, func() { d.sweepUploads(uploadIdleLimit) })
+	d.chores.Go(func() { d.keepReclaimed(ctx) })
+	d.chores.Go(func() { d.keepScrubbed(ctx) })
+	d.chores.Go(func() { d.containCorruption(ctx) })
+	return d, nil
+}
+
+// DB returns the Disk's Pebble. Keys that begin with 'p' or 's' belong to packs.
+func (d *Disk) DB() *pebble.DB { return d.db }
+
+// Close must follow the end of every call to the Disk's server, and of every other use of DB.
+func (d *Disk) Close() error {
+	d.stop()
+	d.chores.Wait()
+	d.segments.Close()
+	return errors.Join(d.db.Close(), d.lock.Close())
+}
+
+func (d *Disk) path(elems ...string) string { return filepath.Join(d.dir, filepath.Join(elems...)) }
+
+func (d *Disk) every(ctx context.Context, period time.Duration, chore func()) {
+	d.chores.Go(func() {
+		for wait.For(ctx, period) {
+			chore()
+		}
+	})
+}
+
+func syncPath(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return f.Sync()
+}

@@ -1,0 +1,124 @@
+// Package nodes keeps packs on the disks of pack nodes.
+//
+// A writer sends a pack to as many nodes as the cluster has replicas, and commits it once a majority
+// of them have synced it, in more zones than a minority (I2). It picks the nodes itself and the
+// pack's Location names them, so a failed node costs no election and a new one no rebalancing.
+// Blocks carry the writer's checksums all the way to the reader.
+package nodes
+
+import (
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/message"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/packstore/segments"
+)
+
+const (
+	// chunkBlocks is the most blocks in one call. A pack of at most one chunk is small: it is written
+	// in one call and appended to a segment. Any other is streamed to a file.
+	chunkBlocks = chunkBytes / packstore.BlockBytes
+	chunkBytes  = segments.MaxPackBytes
+)
+
+const (
+	methodPut    rpc.Method = "packs.put"    // request: size, sealed
+	methodAppend rpc.Method = "packs.append" // request: upload, first, sealed
+	methodFinish rpc.Method = "packs.finish" // request: upload, size
+	methodAbort  rpc.Method = "packs.abort"  // request: upload
+	methodRead   rpc.Method = "packs.read"   // request: size, first, count; readReply
+	methodList   rpc.Method = "packs.list"   // listRequest; copyList
+	methodStat   rpc.Method = "packs.stat"   // nameList; copyList
+	methodDelete rpc.Method = "packs.delete" // nameList
+)
+
+// These are rare, and take a Location as JSON.
+const (
+	methodCopy   rpc.Method = "packs.copy"
+	methodVerify rpc.Method = "packs.verify"
+)
+
+func init() {
+	rpc.RegisterError("packs.gone", packstore.ErrGone)
+	rpc.RegisterError("packs.damaged", packstore.ErrDamaged)
+	rpc.RegisterError("packs.unavailable", packstore.ErrUnavailable)
+	rpc.RegisterError("packs.full", packstore.ErrFull)
+}
+
+// Copy is one node's copy of a pack.
+type Copy struct {
+	Name packstore.Name
+	Size int64
+	// Damaged copies need repair. They are kept until then, because their good blocks may be the last.
+	Damaged bool
+}
+
+// request is about the blocks of one pack. Each method reads the name, and the fields listed beside it.
+type request struct {
+	name   packstore.Name
+	upload uint64
+	size   int64
+	first  int64
+	count  uint64
+	sealed []byte
+}
+
+// sealedField is the number of the blocks in a request and in a readReply. They are large, so their
+// senders make them in place.
+const sealedField = 15
+
+func (r *request) fields(c *message.Codec) {
+	message.Nested(c, 1, &r.name, nameFields)
+	message.Int(c, 2, &r.upload)
+	message.Int(c, 3, &r.size)
+	message.Int(c, 4, &r.first)
+	message.Int(c, 5, &r.count)
+	message.Bytes(c, sealedField, &r.sealed)
+}
+
+func (r request) encode() []byte { return message.Encode(r.fields) }
+
+// encodeSealing returns the request with data as its blocks.
+func (r request) encodeSealing(data []byte) []byte {
+	head := message.AppendHeader(r.encode(), sealedField, int(packstore.SealedSize(int64(len(data)))))
+	return packstore.Seal(head, r.name, r.first, data)
+}
+
+type readReply struct{ sealed []byte }
+
+func (r *readReply) fields(c *message.Codec) { message.Bytes(c, sealedField, &r.sealed) }
+
+func nameFields(name *packstore.Name, c *message.Codec) {
+	message.Int(c, 1, &name.Repo)
+	message.Int(c, 2, &name.Slot)
+	message.Int(c, 3, &name.Epoch)
+	message.Fixed(c, 4, name.Nonce[:])
+}
+
+type listRequest struct {
+	after packstore.Name
+	limit uint64
+	slots []cluster.Slot
+}
+
+func (r *listRequest) fields(c *message.Codec) {
+	message.Nested(c, 1, &r.after, nameFields)
+	message.Int(c, 2, &r.limit)
+	message.List(c, 3, &r.slots, func(slot *cluster.Slot, c *message.Codec) { message.Int(c, 1, slot) })
+}
+
+type nameList []packstore.Name
+
+func (l *nameList) fields(c *message.Codec) { message.List(c, 1, (*[]packstore.Name)(l), nameFields) }
+
+func (l nameList) encode() []byte { return message.Encode(l.fields) }
+
+type copyList []Copy
+
+func (l *copyList) fields(c *message.Codec) {
+	message.List(c, 1, (*[]Copy)(l), func(held *Copy, c *message.Codec) {
+		message.Nested(c, 1, &held.Name, nameFields)
+		message.Int(c, 2, &held.Size)
+		message.Bool(c, 3, &held.Damaged)
+	})
+}

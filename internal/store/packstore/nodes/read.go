@@ -1,0 +1,167 @@
+package nodes
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/message"
+	"coppice.dev/coppice/internal/store/packstore"
+)
+
+const (
+	// bulkBlocks is the size from which a read keeps out of the way of small calls.
+	bulkBlocks = 8
+)
+
+// ReadBlocks implements packstore.Store.
+func (c *Client) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	if _, _, err := at.Span(first, count); err != nil {
+		return nil, err
+	}
+	blocks := make([][]byte, 0, count)
+	for len(blocks) < count {
+		_, chunk, err := c.readChunk(ctx, at, first+int64(len(blocks)), min(chunkBlocks, count-len(blocks)))
+		if err != nil {
+			return nil, err
+		}
+		blocks = append(blocks, chunk...)
+	}
+	return blocks, nil
+}
+
+// readChunk returns checked blocks, sealed and unsealed, from the first copy that has them.
+func (c *Client) readChunk(
+	ctx context.Context, at packstore.Location, first int64, count int,
+) ([]byte, [][]byte, error) {
+	sources, req := c.sources(at), request{name: at.Name, size: at.Size, first: first, count: uint64(count)}.encode()
+	answers := make(chan answer, len(sources))
+	timing, began := &c.smallReads, time.Now()
+	if count >= bulkBlocks {
+		timing = &c.largeReads
+	}
+	timer := time.NewTimer(timing.HedgeAfter())
+	defer timer.Stop()
+	var failures []error
+	// hope is whether some node that failed may yet turn out to have the blocks.
+	hope := false
+	for asked := 0; len(failures) < len(sources); {
+		if asked < len(sources) {
+			c.startRead(sources[asked], req, count, answers)
+			asked++
+		}
+		if asked == len(sources) {
+			timer.Reset(callTimeout)
+		}
+		select {
+		case a := <-answers:
+			blocks, err := a.check(at, first, count)
+			if err == nil {
+				timing.Observe(time.Since(began))
+				return a.sealed, blocks, nil
+			}
+			readFailovers.Inc()
+			failures, hope = append(failures, err), hope || a.mayHave(err)
+		case <-timer.C:
+			if timer.Reset(timing.HedgeAfter()); asked == len(sources) {
+				return nil, nil, readFailure(at, append(failures, errSlow))
+			}
+		case <-ctx.Done():
+			return nil, nil, ctx.Err()
+		}
+	}
+	if hope {
+		return nil, nil, readFailure(at, failures)
+	}
+	return nil, nil, &packstore.NoCopyError{Name: at.Name, Cause: readFailure(at, failures)}
+}
+
+// mayHave reports whether a node whose answer failed has neither said that it has no sound copy, nor been
+// given up on.
+func (a answer) mayHave(failure error) bool {
+	givenUp := a.from.ID == 0 || a.from.Dead
+	return !givenUp && !errors.Is(failure, packstore.ErrGone) && !errors.Is(failure, packstore.ErrDamaged)
+}
+
+type answer struct {
+	from   cluster.Node
+	sealed []byte
+	err    error
+}
+
+func (c *Client) startRead(id cluster.NodeID, req []byte, count int, answers chan<- answer) {
+	node, err := c.node(id)
+	done := func(body []byte, err error) {
+		var reply readReply
+		if err == nil {
+			err = message.Decode(body, reply.fields)
+		}
+		answers <- answer{node, reply.sealed, blame(node, err)}
+	}
+	switch {
+	case err != nil:
+		answers <- answer{err: err}
+	case count < bulkBlocks:
+		c.calls.Start(node.Addr, methodRead, req, done)
+	default:
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+			defer cancel()
+			done(c.calls.CallBulk(ctx, node.Addr, methodRead, req))
+		}()
+	}
+}
+
+func (a answer) check(at packstore.Location, first int64, count int) ([][]byte, error) {
+	if a.err != nil {
+		return nil, a.err
+	}
+	if start, end := sealedSpan(packstore.SealedSize(at.Size), first, count); int64(len(a.sealed)) != end-start {
+		return nil, blame(a.from, packstore.ErrDamaged)
+	}
+	blocks, err := packstore.Unseal(at.Name, first, a.sealed)
+	return blocks, blame(a.from, err)
+}
+
+// errSomeSilent goes with ErrGone if that rests on a majority alone.
+var errSomeSilent = errors.New("some of its nodes did not answer")
+
+// readFailure takes a majority's word that a pack is gone, since a committed pack is on a majority.
+func readFailure(at packstore.Location, failures []error) error {
+	gone := 0
+	for _, err := range failures {
+		if errors.Is(err, packstore.ErrGone) {
+			gone++
+		}
+	}
+	switch {
+	case gone <= len(at.Nodes)/2 || errors.Is(errors.Join(failures...), packstore.ErrDamaged):
+		return unavailable(fmt.Sprintf("no copy of pack %s can be read", at.Name), failures)
+	case gone < len(at.Nodes):
+		return fmt.Errorf("%s: %w (%w)", at.Name, packstore.ErrGone, errSomeSilent)
+	default:
+		return fmt.Errorf("%s: %w", at.Name, packstore.ErrGone)
+	}
+}
+
+// sources orders a pack's nodes: this one, the healthy, then the rest. Every gateway reads trunk's
+// packs, so among equals each starts with a different one.
+func (c *Client) sources(at packstore.Location) []cluster.NodeID {
+	members := c.catalog.State().Nodes
+	var healthy, rest []cluster.NodeID
+	for i := range at.Nodes {
+		id := at.Nodes[(i+int(c.self))%len(at.Nodes)]
+		switch node, known := members[id]; {
+		case id == c.self:
+			healthy = slices.Insert(healthy, 0, id)
+		case known && !node.Dead && c.calls.Healthy(node.Addr):
+			healthy = append(healthy, id)
+		default:
+			rest = append(rest, id)
+		}
+	}
+	return append(healthy, rest...)
+}

@@ -1,0 +1,197 @@
+package nodes
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/packstore/segments"
+	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+const (
+	reclaimEvery = 5 * time.Second
+	// A segment goes once no more of it is live than this, which copies at most half of what it frees.
+	// A full node tries harder.
+	sparsePercent, sparseWhenFullPercent = 33, 87
+	// maxMovingPacks bounds the index entries that a round holds at once (I7).
+	maxMovingPacks = 1 << 18
+	// moveBytes are moved to an fsync, which pushes share.
+	moveBytes = 512 << 10
+)
+
+// A round reads the whole index twice, so it waits until an eighth of the node's bytes have been
+// deleted, and minReclaimBytes at least.
+var minReclaimBytes = limit.Of[int64](1<<20, 16<<10)
+
+// discard accounts for a copy that is no longer in the index.
+func (d *Disk) discard(c Copy) {
+	d.account(-1, -c.Size)
+	if c.small() && c.Damaged {
+		d.garbage.Add(minReclaimBytes) // It may have been all that kept its segment.
+	} else if c.small() {
+		d.garbage.Add(c.Size)
+	}
+}
+
+// keepReclaimed gives back the space of deleted small packs. Its first round is for those that were
+// deleted before the node started.
+func (d *Disk) keepReclaimed(ctx context.Context) {
+	for due := true; ; {
+		if err := d.salvage(ctx); err != nil && ctx.Err() == nil {
+			slog.Warn("cannot look for small packs that the index lacks", "error", err)
+		}
+		if !wait.For(ctx, reclaimEvery) {
+			return
+		}
+		worthwhile := minReclaimBytes
+		if !d.full.Load() {
+			worthwhile = max(worthwhile, d.bytes.Load()/8)
+		}
+		if !due && d.garbage.Load() < worthwhile {
+			continue
+		}
+		d.garbage.Store(0)
+		err := d.reclaim(ctx)
+		if due = err != nil; due && ctx.Err() == nil {
+			slog.Warn("cannot give back the space of deleted packs", "error", err)
+		}
+	}
+}
+
+// tally is what the index names in one segment.
+type tally struct {
+	segments.Segment
+	packs, liveBytes int64
+}
+
+// reclaim removes the segments that are mostly garbage, having moved what is left in them. So packs
+// that die together are never copied.
+func (d *Disk) reclaim(ctx context.Context) error {
+	sparse, err := d.tallySegments(ctx)
+	if err != nil {
+		return err
+	}
+	livePercent := int64(sparsePercent)
+	if d.full.Load() {
+		livePercent = sparseWhenFullPercent
+	}
+	sparse = slices.DeleteFunc(sparse, func(t tally) bool { return t.liveBytes > t.Bytes*livePercent/100 })
+	slices.SortFunc(sparse, func(a, b tally) int { return cmp.Compare(a.liveBytes, b.liveBytes) })
+	for len(sparse) > 0 {
+		n, packs := 0, int64(0)
+		for ; n < len(sparse) && packs < maxMovingPacks; n++ {
+			packs += sparse[n].packs
+		}
+		if err := d.clear(ctx, sparse[:n]); err != nil {
+			return err
+		}
+		sparse = sparse[n:]
+	}
+	return nil
+}
+
+// tallySegments takes the finished segments before it reads the index, so that no entry can come to
+// name one of them afterwards.
+func (d *Disk) tallySegments(ctx context.Context) ([]tally, error) {
+	finished, err := d.segments.Finish()
+	if err != nil {
+		return nil, err
+	}
+	tallies, byNumber := make([]tally, len(finished)), make(map[uint64]*tally, len(finished))
+	for i, s := range finished {
+		tallies[i].Segment, byNumber[s.Number] = s, &tallies[i]
+	}
+	return tallies, eachEntry(ctx, d.db, func(e entry) {
+		if t := byNumber[e.at.Segment]; t != nil {
+			t.packs, t.liveBytes = t.packs+1, t.liveBytes+segments.Bytes(e.Size)
+		}
+	})
+}
+
+// clear empties some segments and removes them.
+func (d *Disk) clear(ctx context.Context, sparse []tally) error {
+	left := map[uint64][]entry{}
+	for _, t := range sparse {
+		left[t.Number] = make([]entry, 0, t.packs)
+	}
+	err := eachEntry(ctx, d.db, func(e entry) {
+		if entries, ok := left[e.at.Segment]; ok {
+			left[e.at.Segment] = append(entries, e)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	for _, t := range sparse {
+		emptied, err := d.moveOut(ctx, left[t.Number])
+		if d.indexLost.Load() {
+			return errIndexLost
+		}
+		if err == nil && emptied {
+			// The moves and deletions must be durable first, or a crash would leave entries that name it.
+			if err = d.db.LogData(nil, pebble.Sync); err == nil {
+				err = d.segments.Remove(t.Number)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// moveOut moves the packs of one segment to the newest, and reports whether that was all of them. A
+// damaged one stays until it is repaired, since its other blocks may be the last.
+func (d *Disk) moveOut(ctx context.Context, entries []entry) (emptied bool, _ error) {
+	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.at.Offset, b.at.Offset) })
+	var moving []segments.Record
+	var from []segments.Place
+	emptied, bytes := true, 0
+	for i, e := range entries {
+		sealed, err := d.read(nil, e.Copy, 0, chunkBlocks)
+		switch {
+		case err == nil:
+			moving = append(moving, segments.Record{Name: e.Name, Size: e.Size, Sealed: sealed, Moved: true})
+			from, bytes = append(from, e.at), bytes+len(sealed)
+		case errors.Is(err, packstore.ErrDamaged):
+			emptied = false
+		case !errors.Is(err, packstore.ErrGone):
+			return false, err
+		}
+		if len(moving) > 0 && (bytes >= moveBytes || i == len(entries)-1) {
+			if err := cmp.Or(ctx.Err(), d.move(moving, from)); err != nil {
+				return false, err
+			}
+			moving, from, bytes = moving[:0], from[:0], 0
+		}
+	}
+	return emptied, nil
+}
+
+// move writes packs again, and points at them the entries that have not changed meanwhile.
+func (d *Disk) move(records []segments.Record, from []segments.Place) error {
+	if err := d.segments.Append(records...); err != nil {
+		return err
+	}
+	d.changing.Lock()
+	defer d.changing.Unlock()
+	for i, r := range records {
+		movedBytes.Add(float64(r.Size))
+		e, err := d.lookUp(r.Name)
+		if err == nil && e.at == from[i] {
+			err = d.setEntry(entryOf(r), pebble.NoSync)
+		}
+		if err != nil && !errors.Is(err, packstore.ErrGone) {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,147 @@
+package nodes
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/store/packstore"
+)
+
+// replication is the sending of one pack to its nodes.
+type replication struct {
+	client *Client
+	layout *layout
+	// send starts getting a durable copy onto a node. That may end after the pack is committed.
+	send func(node cluster.Node, done func(error))
+	// hedgeAfter is how long to wait for a quorum before trying a further node as well, and limit,
+	// if set, how long to wait at all.
+	hedgeAfter, limit time.Duration
+	// early lets it end with this node's copy alone, so long as all the others are still on their way.
+	early bool
+
+	tried, confirmed, pending []cluster.Node
+	results                   chan result
+	failures                  []error
+}
+
+type result struct {
+	id  cluster.NodeID
+	err error
+}
+
+// run returns the nodes of the pack's Location as soon as it is durable (I2), or may end early.
+func (r *replication) run(ctx context.Context, first []cluster.Node) ([]cluster.NodeID, error) {
+	r.results = make(chan result, r.maxTries())
+	r.tried, r.pending, r.confirmed = first, slices.Clone(first), make([]cluster.Node, 0, len(first))
+	for _, node := range first {
+		r.start(node)
+	}
+	hedge := time.NewTicker(r.hedgeAfter)
+	defer hedge.Stop()
+	for start := time.Now(); !r.layout.durable(r.confirmed) && !r.endsEarly(first); {
+		if !r.hopeful() && !r.tryAnother() {
+			return nil, r.failure()
+		}
+		select {
+		case result := <-r.results:
+			r.note(result)
+		case <-hedge.C:
+			if r.limit > 0 && time.Since(start) >= r.limit {
+				return nil, r.failure()
+			}
+			r.tryAnother()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return r.holders(), nil
+}
+
+func (r *replication) endsEarly(first []cluster.Node) bool {
+	asPlanned := len(r.tried) == len(first) && len(r.failures) == 0
+	return r.early && asPlanned && len(r.confirmed) == 1 && r.confirmed[0].ID == r.client.self
+}
+
+// hopeful reports whether the pack will be durable if all the nodes that are awaited confirm it.
+func (r *replication) hopeful() bool {
+	return r.layout.durable(append(r.confirmed, r.pending...))
+}
+
+func (r *replication) maxTries() int { return 3 * r.layout.state.Replicas }
+
+func (r *replication) start(node cluster.Node) {
+	r.send(node, func(err error) {
+		if err != nil {
+			missedCopies.Inc()
+		}
+		r.results <- result{node.ID, err}
+	})
+}
+
+func (r *replication) tryAnother() bool {
+	if len(r.tried) >= r.maxTries() {
+		return false
+	}
+	node, ok := r.client.next(r.layout, r.tried, slices.Concat(r.confirmed, r.pending))
+	if ok {
+		standIns.Inc()
+		r.tried, r.pending = append(r.tried, node), append(r.pending, node)
+		r.start(node)
+	}
+	return ok
+}
+
+func (r *replication) note(result result) {
+	i := slices.IndexFunc(r.pending, func(n cluster.Node) bool { return n.ID == result.id })
+	node := r.pending[i]
+	r.pending = slices.Delete(r.pending, i, i+1)
+	if result.err == nil {
+		r.confirmed = append(r.confirmed, node)
+		return
+	}
+	r.failures = append(r.failures, result.err)
+	if len(r.confirmed)+len(r.pending) < r.layout.state.Replicas {
+		r.tryAnother()
+	}
+}
+
+// holders lists the confirmed nodes, and fills up with the likeliest of the rest. A node that failed
+// is listed for want of a better, so that repair can give it its copy without changing a record.
+func (r *replication) holders() []cluster.NodeID {
+	holders := ids(r.confirmed)
+	slices.Reverse(r.pending)
+	for _, rest := range [][]cluster.Node{r.pending, r.tried} {
+		for _, node := range rest {
+			if len(holders) < r.layout.state.Replicas && !slices.Contains(holders, node.ID) {
+				holders = append(holders, node.ID)
+			}
+		}
+	}
+	return holders
+}
+
+func (r *replication) failure() error {
+	for _, node := range r.pending {
+		r.failures = append(r.failures, blame(node, errSlow))
+	}
+	return unavailable(fmt.Sprintf("a pack needs %d nodes in %d zones, and too few can store it",
+		r.layout.quorum, r.layout.minZones), r.failures)
+}
+
+// unavailable explains on one line why storage failed. Of the causes, errors.Is finds only ErrFull:
+// that one copy is gone, or that one call timed out, says nothing about the whole.
+func unavailable(what string, causes []error) error {
+	var reasons []string
+	for _, err := range causes {
+		reasons = append(reasons, err.Error())
+	}
+	if errors.Is(errors.Join(causes...), packstore.ErrFull) {
+		return fmt.Errorf("%w: %s: %w", packstore.ErrUnavailable, what, packstore.ErrFull)
+	}
+	return fmt.Errorf("%w: %s (%s)", packstore.ErrUnavailable, what, strings.Join(reasons, "; "))
+}

@@ -1,0 +1,188 @@
+package nodes
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/message"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/store/packstore"
+)
+
+// maxListCopies bounds one page of a listing, and the names in one call.
+const maxListCopies = 1 << 16
+
+// maxPackBytes is as much as 32 bits can number the blocks of.
+const maxPackBytes = packstore.BlockBytes << 32
+
+type server struct {
+	disk  *Disk
+	peers *Client
+}
+
+// Serve answers calls about the packs on disk. It fetches copies from other nodes through peers.
+func Serve(calls *rpc.Server, disk *Disk, peers *Client) {
+	s := server{disk: disk, peers: peers}
+	calls.Handle(methodPut, decoded(s.put))
+	calls.Handle(methodAppend, decoded(s.append))
+	calls.Handle(methodFinish, decoded(s.finish))
+	calls.Handle(methodAbort, decoded(s.abort))
+	calls.Handle(methodRead, decoded(s.read))
+	calls.Handle(methodList, s.list)
+	calls.Handle(methodStat, s.stat)
+	calls.Handle(methodDelete, s.delete)
+	rpc.HandleJSON(calls, methodCopy, func(ctx context.Context, at packstore.Location) (struct{}, error) {
+		err := s.copy(ctx, at)
+		if errors.Is(err, errSomeSilent) {
+			// Repair is wanted just when copies are lost, so here a majority's word is not enough.
+			err = unavailable("no copy of pack "+at.Name.String()+" can be read", []error{errSomeSilent})
+		}
+		return struct{}{}, err
+	})
+	rpc.HandleJSON(calls, methodVerify, func(ctx context.Context, at packstore.Location) (struct{}, error) {
+		return struct{}{}, s.verify(ctx, at)
+	})
+}
+
+// decoded makes a handler of a function that serves a request.
+func decoded(serve func(request) ([]byte, error)) rpc.Handler {
+	return func(_ context.Context, body []byte) ([]byte, error) {
+		var req request
+		if err := message.Decode(body, req.fields); err != nil {
+			return nil, err
+		}
+		if req.size < 0 || req.size > maxPackBytes || req.first < 0 || req.first > math.MaxUint32 {
+			return nil, message.ErrMalformed
+		}
+		return serve(req)
+	}
+}
+
+func (s server) put(req request) ([]byte, error) {
+	err := s.disk.put(req.name, req.size, req.sealed)
+	if err == nil {
+		s.peers.receipts.add(req.name, s.peers.self)
+	}
+	return nil, err
+}
+
+func (s server) append(req request) ([]byte, error) {
+	return nil, s.disk.append(upload{name: req.name, id: req.upload}, req.first, req.sealed)
+}
+
+func (s server) finish(req request) ([]byte, error) {
+	return nil, s.disk.finish(upload{name: req.name, id: req.upload}, req.size)
+}
+
+func (s server) abort(req request) ([]byte, error) {
+	s.disk.abort(upload{name: req.name, id: req.upload})
+	return nil, nil
+}
+
+func (s server) read(req request) ([]byte, error) {
+	count := int(min(req.count, chunkBlocks))
+	start, end := sealedSpan(packstore.SealedSize(req.size), req.first, count)
+	head := message.AppendHeader(nil, sealedField, int(end-start))
+	return s.disk.read(head, Copy{Name: req.name, Size: req.size}, req.first, count)
+}
+
+func (s server) list(_ context.Context, body []byte) ([]byte, error) {
+	var req listRequest
+	if err := message.Decode(body, req.fields); err != nil {
+		return nil, err
+	}
+	after, limit := req.after, int(min(req.limit, maxListCopies))
+	var copies copyList
+	for _, slot := range req.slots {
+		slot, from := slot%cluster.Slots, packstore.Name{}
+		if slot < after.Slot || len(copies) == limit {
+			continue
+		}
+		if slot == after.Slot {
+			from = after
+		}
+		page, err := s.disk.list(slot, from, limit-len(copies))
+		if err != nil {
+			return nil, err
+		}
+		copies = append(copies, page...)
+	}
+	return message.Encode(copies.fields), nil
+}
+
+func (s server) stat(_ context.Context, req []byte) ([]byte, error) {
+	var names nameList
+	if err := message.Decode(req, names.fields); err != nil {
+		return nil, err
+	}
+	var copies copyList
+	for _, name := range names {
+		if c, err := s.disk.stat(name); err == nil {
+			copies = append(copies, c)
+		} else if !errors.Is(err, packstore.ErrGone) {
+			return nil, err
+		}
+	}
+	return message.Encode(copies.fields), nil
+}
+
+func (s server) delete(_ context.Context, req []byte) ([]byte, error) {
+	var names nameList
+	if err := message.Decode(req, names.fields); err != nil {
+		return nil, err
+	}
+	return nil, s.disk.delete(names)
+}
+
+func (s server) verify(ctx context.Context, at packstore.Location) error {
+	c, err := s.disk.stat(at.Name)
+	if err != nil {
+		return err
+	}
+	if c.Size != at.Size {
+		return packstore.ErrDamaged
+	}
+	return s.disk.verify(ctx, c, unpaced())
+}
+
+// copy makes sure of a sound copy here, taking each chunk from any node that has it intact. It never
+// removes a copy first: a record may be counting on it.
+func (s server) copy(ctx context.Context, at packstore.Location) error {
+	held := s.verify(ctx, at)
+	if held == nil {
+		// The write that put it here may still be waiting for its fsync.
+		return s.disk.flush(Copy{Name: at.Name, Size: at.Size})
+	}
+	if at.Size > chunkBytes {
+		return s.copyLarge(ctx, at)
+	}
+	sealed, _, err := s.peers.readChunk(ctx, at, 0, int(at.Blocks()))
+	if err != nil {
+		return err
+	}
+	if errors.Is(held, packstore.ErrDamaged) {
+		return s.disk.replace(at.Name, at.Size, sealed)
+	}
+	return s.disk.put(at.Name, at.Size, sealed)
+}
+
+func (s server) copyLarge(ctx context.Context, at packstore.Location) error {
+	if err := s.disk.roomForLarge(at.Size); err != nil {
+		return err
+	}
+	u := upload{name: at.Name, id: rand.Uint64()}
+	defer s.disk.abort(u)
+	for first := int64(0); first < at.Blocks(); first += chunkBlocks {
+		sealed, _, err := s.peers.readChunk(ctx, at, first, int(min(chunkBlocks, at.Blocks()-first)))
+		if err != nil {
+			return err
+		}
+		if err := s.disk.append(u, first, sealed); err != nil {
+			return err
+		}
+	}
+	return s.disk.finish(u, at.Size)
+}

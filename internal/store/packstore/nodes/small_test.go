@@ -1,0 +1,240 @@
+package nodes_test
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
+	"coppice.dev/coppice/internal/store/packstore/storetest"
+)
+
+func segmentBytes(n *nodestest.Node) (size int64) {
+	filepath.WalkDir(filepath.Join(n.Dir, "segments"), func(_ string, entry fs.DirEntry, _ error) error {
+		if info, err := entry.Info(); err == nil && !entry.IsDir() {
+			size += info.Size()
+		}
+		return nil
+	})
+	return size
+}
+
+// rollBack restarts a node with its index as it was before some changes, as after a loss of power.
+func rollBack(t *testing.T, n *nodestest.Node, changes func()) {
+	index, saved := filepath.Join(n.Dir, "pebble"), filepath.Join(t.TempDir(), "pebble")
+	n.Stop()
+	err := os.CopyFS(saved, os.DirFS(index))
+	n.Start()
+	changes()
+	n.Stop()
+	if err := errors.Join(err, os.RemoveAll(index), os.Rename(saved, index)); err != nil {
+		t.Fatal(err)
+	}
+	n.Start()
+}
+
+func TestPacksThatACrashKeptFromTheIndexAreThereAtOnceAndDeletedOnesAreNot(t *testing.T) {
+	c, data := start(t, "a", 1), storetest.Random(small)
+	n, deleted := c.Nodes[0], storetest.Put(t, c.Packs, data)
+	c.Packs.Delete(t.Context(), deleted)
+	var kept packstore.Location
+	rollBack(t, n, func() { kept = storetest.Put(t, n.Packs, data) })
+	storetest.Expect(t, n.Packs, kept, data)
+	if len(holders(t, deleted, n)) != 0 {
+		t.Error("a deleted pack came back")
+	}
+}
+
+func TestALostIndexIsRebuiltFromTheSegments(t *testing.T) {
+	c, data := start(t, "a", 1), storetest.Random(small)
+	n, at := c.Nodes[0], storetest.Put(t, c.Packs, data)
+	n.Stop()
+	os.RemoveAll(filepath.Join(n.Dir, "pebble"))
+	n.Start()
+	rpctest.Eventually(t, "the pack is listed", func() bool { return len(holders(t, at, n)) == 1 })
+	storetest.Expect(t, n.Packs, at, data)
+}
+
+// mostlyDeleted writes some packs, and deletes all but one in ten.
+func mostlyDeleted(t *testing.T, store packstore.Store, data []byte, count int) (kept []packstore.Location) {
+	var doomed []packstore.Location
+	for i := range count {
+		if at := storetest.Put(t, store, data); i%10 == 0 {
+			kept = append(kept, at)
+		} else {
+			doomed = append(doomed, at)
+		}
+	}
+	if err := store.Delete(t.Context(), doomed...); err != nil {
+		t.Fatal(err)
+	}
+	return kept
+}
+
+func TestSpaceComesBackOnAQuietNodeEvenIfItRestarts(t *testing.T) {
+	c, data := start(t, "a", 1), storetest.Random(200<<10)
+	n := c.Nodes[0]
+	var kept []packstore.Location
+	for _, restart := range []bool{true, false} {
+		if kept = append(kept, mostlyDeleted(t, c.Packs, data, 200)...); restart {
+			n.Stop()
+			n.Start()
+		}
+		rpctest.Eventually(t, "the files are within twice the live bytes", func() bool {
+			return segmentBytes(n) < 2*int64(len(kept)*len(data))
+		})
+	}
+	for _, at := range kept {
+		storetest.Expect(t, n.Packs, at, data)
+	}
+}
+
+func TestASegmentThatIsMostlyLiveIsNotCopied(t *testing.T) {
+	c, data := start(t, "a", 1), storetest.Random(small)
+	n := c.Nodes[0]
+	storetest.Put(t, c.Packs, data)
+	storetest.Put(t, c.Packs, data)
+	c.Packs.Delete(t.Context(), storetest.Put(t, c.Packs, data))
+	before := segmentBytes(n)
+	if err := n.Disk.Reclaim(t.Context()); err != nil || segmentBytes(n) != before {
+		t.Errorf("%d bytes became %d: %v", before, segmentBytes(n), err)
+	}
+}
+
+func TestPacksStayReadableAndDeletedOnesStayGoneWhileSpaceIsReclaimed(t *testing.T) {
+	c, data := start(t, "a", 1), storetest.Random(5000)
+	n := c.Nodes[0]
+	n.Disk.StopChores()
+	for range 5 {
+		kept := mostlyDeleted(t, n.Packs, data, 200)
+		var all sync.WaitGroup
+		all.Go(func() {
+			if err := n.Disk.Reclaim(t.Context()); err != nil {
+				t.Error(err)
+			}
+		})
+		for i, at := range kept {
+			if storetest.Expect(t, n.Packs, at, data); i%2 == 0 {
+				n.Packs.Delete(t.Context(), at)
+			}
+		}
+		all.Wait()
+		for i, at := range kept {
+			if err := n.Packs.Verify(t.Context(), n.ID, at); errors.Is(err, packstore.ErrGone) != (i%2 == 0) ||
+				errors.Is(err, packstore.ErrDamaged) {
+				t.Fatalf("pack %d: %v", i, err)
+			}
+		}
+	}
+}
+
+func TestADamagedPackKeepsItsSegmentUntilItIsRepaired(t *testing.T) {
+	c, data := start(t, "ab", 2), storetest.Random(small)
+	kept, n := putEverywhere(t, c, data), c.Nodes[0]
+	var doomed []packstore.Location
+	for range 20 {
+		doomed = append(doomed, putEverywhere(t, c, storetest.Random(200<<10)))
+	}
+	flip(t, n, data[100:130])
+	if err := n.Packs.Delete(t.Context(), doomed...); err != nil {
+		t.Fatal(err)
+	}
+	rpctest.Eventually(t, "reclaiming has met the damage", func() bool {
+		copies, _ := n.Packs.Stat(t.Context(), n.ID, kept.Name)
+		return copies[0].Damaged
+	})
+	if segmentBytes(n) < small {
+		t.Fatal("the damaged copy's sound blocks are gone")
+	}
+	if err := n.Packs.CopyTo(t.Context(), n.ID, kept); err != nil {
+		t.Fatal(err)
+	}
+	rpctest.Eventually(t, "the segment is gone", func() bool { return segmentBytes(n) < 1<<20 })
+}
+
+func TestAReadErrorInTheMiddleOfReclaimingCostsOnlyThePacksThatItHits(t *testing.T) {
+	c, data := start(t, "a", 1), storetest.Random(200<<10)
+	n := c.Nodes[0]
+	n.Disk.StopChores()
+	kept := mostlyDeleted(t, c.Packs, data, 40)
+	// The last of the four lies beyond this, and the rest before.
+	paths, _ := filepath.Glob(filepath.Join(n.Dir, "segments", "*"))
+	if err := errors.Join(os.Truncate(paths[0], 25*int64(len(data))), n.Disk.Reclaim(t.Context())); err != nil {
+		t.Fatal(err)
+	}
+	n.Stop()
+	n.Start()
+	for _, at := range kept[:3] {
+		storetest.Expect(t, n.Packs, at, data)
+	}
+	if copies, err := n.Packs.Stat(t.Context(), n.ID, kept[3].Name); err != nil || !copies[0].Damaged {
+		t.Errorf("the unreadable pack is not marked for repair: %v, %v", copies, err)
+	}
+}
+
+func TestARestartBeforeALostIndexIsRebuiltCostsNoPack(t *testing.T) {
+	c, data := start(t, "a", 1), storetest.Random(200<<10)
+	n := c.Nodes[0]
+	var packs []packstore.Location
+	for range 200 {
+		packs = append(packs, storetest.Put(t, c.Packs, data))
+		n.Disk.Reclaim(t.Context()) // It ends the segment, and a rebuild stops between segments.
+	}
+	n.Stop()
+	os.RemoveAll(filepath.Join(n.Dir, "pebble"))
+	n.Start()
+	n.Disk.StopChores()
+	n.Disk.Reclaim(t.Context())
+	n.Stop()
+	n.Start()
+	last := packs[len(packs)-1]
+	rpctest.Eventually(t, "the last pack is listed", func() bool { return len(holders(t, last, n)) == 1 })
+	for _, at := range packs {
+		storetest.Expect(t, n.Packs, at, data)
+	}
+}
+
+func TestPacksWhoseEntriesWentWithACorruptTableAreFoundInTheSegments(t *testing.T) {
+	c, data := start(t, "a", 1), storetest.Random(100)
+	n, at, needle := c.Nodes[0], storetest.Put(t, c.Packs, data), storetest.Random(30)
+	n.Stop()
+	n.Start()
+	// This ends up in the first block of a table, with the pack's entry and far from the index's own place.
+	n.Disk.DB().Set([]byte("q"), append(needle, storetest.Random(64<<10)...), nil)
+	n.Disk.DB().Compact(t.Context(), []byte("a"), []byte("z"), false)
+	flip(t, n, needle)
+	n.Disk.DB().Get([]byte("q"))
+	rpctest.Eventually(t, "the table is cut out", func() bool {
+		_, _, err := n.Disk.DB().Get([]byte("q"))
+		return errors.Is(err, pebble.ErrNotFound)
+	})
+	rpctest.Eventually(t, "the pack is back", func() bool { return n.Packs.Verify(t.Context(), n.ID, at) == nil })
+}
+
+func TestRepairsThatRaceCountOneCopy(t *testing.T) {
+	c := start(t, "ab", 1)
+	n := c.Nodes[1]
+	const packs = 20
+	for range packs {
+		at := storetest.Put(t, c.Nodes[0].Packs, storetest.Random(small))
+		var repairs sync.WaitGroup
+		for range 4 {
+			repairs.Go(func() {
+				if err := c.Packs.CopyTo(t.Context(), n.ID, at); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		repairs.Wait()
+	}
+	if usage, err := n.Disk.Usage(); err != nil || usage.Packs != packs || usage.PackBytes != packs*small {
+		t.Errorf("%d packs count as %+v (%v)", packs, usage, err)
+	}
+}

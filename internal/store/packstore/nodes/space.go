@@ -1,0 +1,64 @@
+package nodes
+
+import (
+	"log/slog"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/space"
+)
+
+// The disk is measured every spaceCheckEvery, and after every spaceCheckBytes of small packs.
+const (
+	spaceCheckEvery = 250 * time.Millisecond
+	spaceCheckBytes = 4 << 20
+)
+
+// Usage measures the Disk.
+func (d *Disk) Usage() (cluster.DiskUsage, error) {
+	disk, err := space.Measure(d.dir)
+	if err != nil {
+		return cluster.DiskUsage{}, err
+	}
+	return cluster.DiskUsage{
+		Packs: d.packs.Load(), PackBytes: d.bytes.Load(),
+		DiskBytes: disk.Bytes, FreeBytes: disk.FreeBytes, Full: disk.FreeBytes < disk.Reserve(),
+	}, nil
+}
+
+// roomForSmall and roomForLarge return packstore.ErrFull unless so many bytes of a pack may be written.
+func (d *Disk) roomForSmall(bytes int64) error {
+	if !d.full.Load() && d.unmeasured.Add(bytes) > spaceCheckBytes {
+		d.unmeasured.Store(0)
+		d.checkSpace()
+	}
+	if d.full.Load() {
+		return packstore.ErrFull
+	}
+	return nil
+}
+
+func (d *Disk) roomForLarge(bytes int64) error {
+	if d.full.Load() || space.Check(d.dir, bytes) != nil {
+		return packstore.ErrFull
+	}
+	return nil
+}
+
+func (d *Disk) checkSpace() {
+	u, err := d.Usage()
+	if err != nil {
+		return // A disk that cannot be measured will fail its writes too.
+	}
+	freeBytes.Set(float64(u.FreeBytes))
+	switch was := d.full.Swap(u.Full); {
+	case u.Full && !was:
+		diskFull.Set(1)
+		slog.Error("the disk is nearly full, so this node takes no new packs; add space or pack nodes",
+			"dir", d.dir, "free_bytes", u.FreeBytes)
+	case was && !u.Full:
+		diskFull.Set(0)
+		slog.Info("the disk has room again, and this node takes new packs", "dir", d.dir)
+	}
+}

@@ -1,0 +1,213 @@
+package nodes_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/packstore/nodes"
+	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
+	"coppice.dev/coppice/internal/store/packstore/storetest"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// flip restarts a node with a bit changed wherever its files hold some bytes.
+func flip(t *testing.T, n *nodestest.Node, needle []byte) {
+	t.Helper()
+	n.Disk.DB().Flush()
+	n.Stop()
+	flipped := 0
+	filepath.WalkDir(n.Dir, func(path string, _ fs.DirEntry, _ error) error {
+		content, _ := os.ReadFile(path)
+		if i := bytes.Index(content, needle); i >= 0 && filepath.Ext(path) != ".log" {
+			content[i] ^= 1
+			flipped++
+			return os.WriteFile(path, content, 0o600)
+		}
+		return nil
+	})
+	if flipped == 0 {
+		t.Fatal("found nothing to damage")
+	}
+	n.Start()
+}
+
+func TestFlippedBitsAreFoundReadAroundAndRepaired(t *testing.T) {
+	for name, size := range map[string]int{"InASegment": small, "InAFile": large} {
+		t.Run(name, func(t *testing.T) {
+			c, data := start(t, "abc", 3), storetest.Random(size)
+			at := putEverywhere(t, c, data)
+			n := c.Nodes[0]
+			flip(t, n, data[size-40:size-10])
+			scrub := func(damaged bool) {
+				scrubErr := n.Disk.Scrub(t.Context())
+				copies, err := n.Packs.Stat(t.Context(), n.ID, at.Name)
+				if scrubErr != nil || len(copies) != 1 || copies[0].Damaged != damaged {
+					t.Errorf("after a scrub the copy is %+v: %v, %v", copies, scrubErr, err)
+				}
+			}
+			scrub(true)
+			storetest.Expect(t, n.Packs, at, data)
+			if err := n.Packs.CopyTo(t.Context(), n.ID, at); err != nil {
+				t.Fatal(err)
+			}
+			at.Nodes = []cluster.NodeID{n.ID}
+			storetest.Expect(t, n.Packs, at, data)
+			scrub(false)
+		})
+	}
+}
+
+func TestACorruptTableIsCutOutSoThatTheNodeGoesOn(t *testing.T) {
+	c, data := start(t, "abc", 3), storetest.Random(100)
+	at, n := putEverywhere(t, c, data), c.Nodes[0]
+	needle := storetest.Random(30)
+	n.Disk.DB().Set([]byte("q"), needle, nil) // It shares a block of a table with the index.
+	flip(t, n, needle)
+	storetest.Expect(t, n.Packs, at, data)
+	rpctest.Eventually(t, "the copy is repaired and the tree compacts", func() bool {
+		return n.Packs.CopyTo(t.Context(), n.ID, at) == nil &&
+			n.Disk.DB().Compact(t.Context(), []byte("a"), []byte("z"), false) == nil &&
+			n.Packs.Verify(t.Context(), n.ID, at) == nil
+	})
+}
+
+func TestBothHalvesOfACorruptTableThatACutHasSplitAreCutOut(t *testing.T) {
+	n := start(t, "a", 1).Nodes[0]
+	needle := storetest.Random(30)
+	for _, key := range []string{"q1", "q3"} {
+		n.Disk.DB().Set([]byte(key), storetest.Random(30), nil)
+	}
+	n.Disk.DB().Set([]byte("q2"), needle, nil) // All three share a block.
+	n.Disk.DB().Flush()
+	if err := n.Disk.DB().Excise(t.Context(), pebble.KeyRange{Start: []byte("q2"), End: []byte("q3")}); err != nil {
+		t.Fatal(err)
+	}
+	flip(t, n, needle)
+	for _, key := range []string{"q1", "q3"} {
+		rpctest.Eventually(t, "a read no longer meets the damage", func() bool {
+			_, _, err := n.Disk.DB().Get([]byte(key))
+			return errors.Is(err, pebble.ErrNotFound)
+		})
+	}
+}
+
+func TestANodeRecoversFromABitFlippedInAnyOfItsFiles(t *testing.T) {
+	for _, pattern := range []string{"FORMAT", "*/OPTIONS-*", "*/MANIFEST-*", "*/*.log", "*/*.sst", "segments/*"} {
+		for _, percent := range []int{0, 50, 99, 100} {
+			t.Run(fmt.Sprint(filepath.Base(pattern), percent), func(t *testing.T) {
+				c := start(t, "ab", 2)
+				n := c.Nodes[0]
+				packs := []packstore.Location{putEverywhere(t, c, storetest.Random(2<<20))}
+				for i := range 20 {
+					if packs = append(packs, putEverywhere(t, c, storetest.Random(1+i*200))); i == 10 {
+						n.Disk.DB().Flush()
+					}
+				}
+				n.Stop()
+				paths, _ := filepath.Glob(filepath.Join(n.Dir, pattern))
+				for _, path := range paths {
+					if content, _ := os.ReadFile(path); len(content) > 0 {
+						content[max(0, len(content)*percent/100-20)] ^= 1
+						os.WriteFile(path, content, 0o600)
+					}
+				}
+				n.Start()
+				rpctest.Eventually(t, "the large pack is still there", func() bool {
+					return len(holders(t, packs[0], n)) == 1
+				})
+				rpctest.Eventually(t, "the others are repaired and the tree compacts", func() bool {
+					return !slices.ContainsFunc(packs, func(at packstore.Location) bool {
+						return n.Packs.CopyTo(t.Context(), n.ID, at) != nil
+					}) && n.Disk.DB().Compact(t.Context(), []byte("a"), []byte("z"), false) == nil
+				})
+			})
+		}
+	}
+}
+
+func TestAPackDamagedEverywhereInDifferentPlacesIsSaved(t *testing.T) {
+	c, data := start(t, "abc", 3), storetest.Random(large)
+	at := putEverywhere(t, c, data)
+	for i, n := range c.Nodes {
+		flip(t, n, data[i<<21:][:30])
+		if err := n.Packs.Verify(t.Context(), n.ID, at); !errors.Is(err, packstore.ErrDamaged) {
+			t.Fatalf("got %v", err)
+		}
+	}
+	n := c.Nodes[0]
+	if err := errors.Join(n.Packs.CopyTo(t.Context(), n.ID, at), n.Packs.Verify(t.Context(), n.ID, at)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAPackIsGoneOnlyIfMostOfItsNodesSaySoAndNoneHasIt(t *testing.T) {
+	c := start(t, "abc", 3)
+	at := putEverywhere(t, c, []byte("x"))
+	read := func() error {
+		_, err := c.Nodes[0].Packs.ReadBlocks(t.Context(), at, 0, 1)
+		return err
+	}
+	c.Nodes[0].Wipe()
+	c.Nodes[1].Stop()
+	c.Nodes[2].Stop()
+	if err := read(); !errors.Is(err, packstore.ErrUnavailable) || errors.Is(err, packstore.ErrGone) {
+		t.Errorf("with one node empty and two silent: %v", err)
+	}
+	c.Nodes[1].Wipe()
+	if err := read(); !errors.Is(err, packstore.ErrGone) {
+		t.Errorf("with two nodes empty and one silent: %v", err)
+	}
+	if err := c.Nodes[0].Packs.CopyTo(t.Context(), 1, at); err == nil || errors.Is(err, packstore.ErrGone) {
+		t.Errorf("repair was told %v", err)
+	}
+	c.Nodes[2].Start()
+	storetest.Expect(t, c.Nodes[1].Packs, at, []byte("x"))
+}
+
+func TestListingPagesThroughOneSlotAndSurvivesARestart(t *testing.T) {
+	c := start(t, "a", 1)
+	var want []nodes.Copy
+	for i, size := range []int{1, 2, large, 4, 5} {
+		for _, slot := range []cluster.Slot{cluster.Slots - 2, cluster.Slots - 1} {
+			name := packstore.NewName(1, slot, cluster.Epoch(i*100))
+			storetest.TryPut(t.Context(), c.Packs, name, make([]byte, size))
+			if slot == cluster.Slots-2 {
+				want = append(want, nodes.Copy{Name: name, Size: int64(size)})
+			}
+		}
+	}
+	n := c.Nodes[0]
+	n.Stop()
+	n.Start()
+	var after packstore.Name
+	for page := range slices.Chunk(want, 2) {
+		got, err := n.Packs.List(t.Context(), n.ID, []cluster.Slot{cluster.Slots - 2}, after, 2)
+		if !slices.Equal(got, page) {
+			t.Fatalf("got %v, %v; want %v", got, err, page)
+		}
+		after = page[len(page)-1].Name
+	}
+	rpctest.Eventually(t, "the packs are counted", func() bool {
+		usage, _ := n.Disk.Usage()
+		return usage.Packs == 10 && usage.PackBytes == 2*(large+12)
+	})
+}
+
+func TestSparesAreHealthyAndInTheMissingZone(t *testing.T) {
+	c := start(t, "aabcc", 3)
+	c.Nodes[3].Stop()
+	c.Packs.Stat(t.Context(), 4, packstore.Name{})
+	if got := c.Packs.Spares([]cluster.NodeID{1, 3}); !slices.Equal(got, []cluster.NodeID{5, 2}) {
+		t.Errorf("got %v", got)
+	}
+}

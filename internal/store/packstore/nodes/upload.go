@@ -1,0 +1,121 @@
+package nodes
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"coppice.dev/coppice/internal/store/packstore"
+)
+
+const (
+	// uploadIdleLimit is how long an upload lives without a word from its writer, who sends one every
+	// keepAliveEvery. Removing an upload too soon fails its Commit, and loses nothing.
+	uploadIdleLimit = time.Minute
+	keepAliveEvery  = 5 * time.Second
+	// syncEveryBlocks keeps an upload's dirty pages few, so that they never hold up a push's fsync.
+	syncEveryBlocks = 4 * chunkBlocks
+)
+
+// upload is a large pack on its way to a node. All its state there is one file. Two may carry the
+// same pack, so each has a random id.
+type upload struct {
+	name packstore.Name
+	id   uint64
+}
+
+func (d *Disk) uploadPath(u upload) string {
+	return d.path(uploadsDir, fmt.Sprintf("%s.%x", u.name, u.id))
+}
+
+// append adds sealed blocks to an upload, which block 0 begins. With no blocks it keeps it alive.
+func (d *Disk) append(u upload, first int64, sealed []byte) error {
+	if err := d.roomForLarge(int64(len(sealed))); err != nil {
+		return err
+	}
+	if len(sealed) == 0 {
+		return os.Chtimes(d.uploadPath(u), time.Time{}, time.Now())
+	}
+	flags := os.O_WRONLY | os.O_APPEND
+	if first == 0 {
+		flags |= os.O_CREATE
+	}
+	f, err := os.OpenFile(d.uploadPath(u), flags, 0o600)
+	if err != nil {
+		return err
+	}
+	if err = expectSize(f, first*packstore.SealedBlockBytes); err == nil {
+		_, err = f.Write(sealed)
+	}
+	if err == nil && (first+chunkBlocks)%syncEveryBlocks == 0 {
+		err = f.Sync()
+	}
+	return errors.Join(err, f.Close())
+}
+
+// finish makes an upload a durable copy, in place of any other.
+func (d *Disk) finish(u upload, size int64) error {
+	f, err := os.Open(d.uploadPath(u))
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(expectSize(f, packstore.SealedSize(size)), f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	if err := d.install(u, size); err != nil {
+		return err
+	}
+	return d.flush(Copy{Name: u.name, Size: size})
+}
+
+// flush makes a copy's place in its folder and in the index durable.
+func (d *Disk) flush(c Copy) (err error) {
+	if !c.small() {
+		err = errors.Join(syncPath(filepath.Dir(d.filePath(c.Name))), syncPath(d.path(filesDir)))
+	}
+	return errors.Join(err, d.db.LogData(nil, pebble.Sync))
+}
+
+func (d *Disk) install(u upload, size int64) error {
+	d.changing.Lock()
+	defer d.changing.Unlock()
+	path := d.filePath(u.name)
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	if err := os.Rename(d.uploadPath(u), path); err != nil {
+		return err
+	}
+	if _, err := d.stat(u.name); err != nil {
+		d.account(1, size)
+	}
+	return d.setEntry(entry{Copy: Copy{Name: u.name, Size: size}}, pebble.NoSync)
+}
+
+func (d *Disk) abort(u upload) { os.Remove(d.uploadPath(u)) }
+
+func expectSize(f *os.File, size int64) error {
+	info, err := f.Stat()
+	if err == nil && info.Size() != size {
+		return fmt.Errorf("%s has %d bytes where its writer sent %d", info.Name(), info.Size(), size)
+	}
+	return err
+}
+
+// sweepUploads removes the uploads that have been idle for so long.
+func (d *Disk) sweepUploads(idle time.Duration) {
+	entries, err := os.ReadDir(d.path(uploadsDir))
+	if err != nil {
+		slog.Warn("cannot look for abandoned uploads", "error", err)
+	}
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()).Abs() >= idle {
+			os.Remove(d.path(uploadsDir, entry.Name()))
+		}
+	}
+}

@@ -1,0 +1,153 @@
+package nodes
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/message"
+	"coppice.dev/coppice/internal/store/packstore"
+)
+
+const (
+	// maxBacklogBytes bounds the small packs that one node may be behind by (I7). Past it the node
+	// misses packs, and repair brings them later.
+	maxBacklogBytes = 32 << 20
+	// putOverheadBytes is added to the size of each, which bounds their number too.
+	putOverheadBytes = 8 << 10
+)
+
+var (
+	errSlow     = errors.New("too slow")
+	errFinished = errors.New("the pack was already committed or aborted")
+)
+
+var chunks = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// writer holds a pack back until it outgrows a chunk, and streams it from then on.
+type writer struct {
+	ctx    context.Context
+	client *Client
+	name   packstore.Name
+
+	size   int64
+	chunk  *bytes.Buffer
+	stream *stream
+	err    error
+}
+
+// Create implements packstore.Store.
+func (c *Client) Create(ctx context.Context, name packstore.Name) packstore.Writer {
+	return &writer{ctx: ctx, client: c, name: name, chunk: chunks.Get().(*bytes.Buffer)}
+}
+
+func (w *writer) Write(p []byte) (written int, _ error) {
+	for w.err == nil && written < len(p) {
+		if w.chunk.Len() == chunkBytes {
+			w.flush()
+			continue
+		}
+		n := min(len(p)-written, chunkBytes-w.chunk.Len())
+		w.chunk.Write(p[written : written+n])
+		w.size += int64(n)
+		written += n
+	}
+	return written, w.err
+}
+
+func (w *writer) flush() {
+	if w.stream == nil {
+		w.stream = w.client.newStream(w.ctx, w.name)
+	}
+	if err := w.stream.send(w.ctx, w.chunk.Bytes()); err != nil {
+		w.stream.cancel()
+		w.err = err
+	}
+	w.chunk.Reset()
+}
+
+func (w *writer) Commit() (packstore.Location, error) {
+	at, _, err := w.commit(false)
+	return at, err
+}
+
+// CommitEarly is for packstore.CommitEarly.
+func (w *writer) CommitEarly() (packstore.Location, packstore.Shortfall, error) {
+	return w.commit(true)
+}
+
+func (w *writer) commit(early bool) (_ packstore.Location, lacking packstore.Shortfall, err error) {
+	if w.err == nil {
+		w.err = w.ctx.Err()
+	}
+	if w.err == nil && w.stream != nil {
+		w.flush()
+	}
+	if w.err != nil {
+		return packstore.Location{}, nil, w.err
+	}
+	start, at := time.Now(), packstore.Location{Name: w.name, Size: w.size}
+	if w.stream != nil {
+		at.Nodes, err = w.stream.commit(w.ctx, w.size)
+	} else {
+		at.Nodes, lacking, err = w.client.put(w.ctx, w.name, w.chunk.Bytes(), early)
+		if lacking == nil {
+			w.client.puts.Observe(time.Since(start))
+		}
+	}
+	commitSeconds.Observe(time.Since(start).Seconds())
+	w.finish()
+	if err != nil {
+		return packstore.Location{}, nil, err
+	}
+	return at, lacking, nil
+}
+
+func (w *writer) Abort() {
+	if w.err == nil && w.stream != nil {
+		w.stream.cancel()
+	}
+	w.finish()
+}
+
+func (w *writer) finish() {
+	if w.err = errFinished; w.chunk != nil {
+		w.chunk.Reset()
+		chunks.Put(w.chunk)
+		w.chunk = nil
+	}
+}
+
+// put writes a small pack with one call to each node.
+func (c *Client) put(
+	ctx context.Context, name packstore.Name, data []byte, early bool,
+) ([]cluster.NodeID, packstore.Shortfall, error) {
+	req := request{name: name, size: int64(len(data))}.encodeSealing(data)
+	cost := int64(len(req) + putOverheadBytes)
+	r := replication{client: c, layout: c.currentLayout().forSmall(name.Slot), hedgeAfter: c.puts.HedgeAfter(), limit: callTimeout}
+	r.send = func(node cluster.Node, done func(error)) {
+		load := c.load(node.ID)
+		sent := func(_ []byte, err error) {
+			load.backlog.Add(-cost)
+			if err == nil && early {
+				c.receipts.add(name, node.ID)
+			}
+			done(c.learn(node, err))
+		}
+		if load.backlog.Add(cost) > maxBacklogBytes {
+			sent(nil, errSlow)
+			return
+		}
+		c.calls.Start(node.Addr, methodPut, req, sent)
+	}
+	first := c.extend(r.layout, nil, r.layout.state.Replicas)
+	r.early = early && c.mayCommitEarly(r.layout, name.Slot, first)
+	holders, err := r.run(ctx, first)
+	if err != nil || r.layout.durable(r.confirmed) {
+		return holders, nil, err
+	}
+	return holders, message.Encode((&shortfall{name, ids(r.pending)}).fields), nil
+}

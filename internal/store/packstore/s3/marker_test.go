@@ -1,0 +1,112 @@
+package s3_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
+	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/packstore/s3"
+	"coppice.dev/coppice/internal/store/packstore/storetest"
+	"coppice.dev/coppice/test/seaweed"
+)
+
+// catalog is a cluster's, in memory.
+type catalog struct {
+	mu    sync.Mutex
+	state cluster.State
+}
+
+func newCatalog(t *testing.T, engine *seaweed.Engine) *catalog {
+	address := "s3://" + seaweed.Bucket + "/" + t.Name() + "?endpoint=" + engine.Endpoint
+	return &catalog{state: cluster.State{ID: "ours", Settings: cluster.Settings{Bucket: address}}}
+}
+
+func (c *catalog) State() *cluster.State {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return new(c.state)
+}
+
+func (c *catalog) Changed() <-chan struct{} { return nil }
+
+func (c *catalog) Update(_ context.Context, change func(*cluster.State) error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return change(&c.state)
+}
+
+func runBucket(t *testing.T, c *catalog) *s3.Bucket {
+	bucket := s3.NewBucket(c)
+	go bucket.Run(t.Context())
+	return bucket
+}
+
+// awaitProblem waits for a problem that has some words, or for none.
+func awaitProblem(t *testing.T, bucket *s3.Bucket, words string) {
+	t.Helper()
+	rpctest.Eventually(t, "the bucket's problem is: "+words, func() bool {
+		err := bucket.Problem()
+		return err == nil && words == "" || err != nil && words != "" && strings.Contains(err.Error(), words)
+	})
+}
+
+// expectReadOnly fails unless a bucket refuses to write, and to delete a pack.
+func expectReadOnly(t *testing.T, bucket *s3.Bucket, at packstore.Location) {
+	t.Helper()
+	_, writeErr := storetest.TryPut(t.Context(), bucket, packstore.NewName(1, 7, 1), []byte("x"))
+	for _, err := range []error{writeErr, bucket.Delete(t.Context(), at), bucket.Renew(t.Context())} {
+		if !errors.Is(err, packstore.ErrBucket) {
+			t.Errorf("got %v", err)
+		}
+	}
+}
+
+func aRestoredClusterDeletesNothing(t *testing.T, engine *seaweed.Engine, _ *s3.Store) {
+	live := newCatalog(t, engine)
+	bucket := runBucket(t, live)
+	awaitProblem(t, bucket, "")
+	backup := &catalog{state: *live.State()}
+	if err := bucket.Renew(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	newer := storetest.Put(t, bucket, []byte("newer"))
+
+	restored := runBucket(t, backup)
+	expectReadOnly(t, restored, newer)
+	awaitProblem(t, restored, "newer than the nodes' folders")
+	expectReadOnly(t, restored, newer)
+	storetest.Expect(t, restored, newer, []byte("newer"))
+	if err := errors.Join(restored.Adopt(t.Context()), restored.Delete(t.Context(), newer)); err != nil {
+		t.Error(err)
+	}
+	if _, err := restored.ReadBlocks(t.Context(), newer, 0, 1); !packstore.NoCopy(err) {
+		t.Errorf("a deleted pack gave %v", err)
+	}
+}
+
+func aWrongAddressIsNotAnEmptyBucket(t *testing.T, engine *seaweed.Engine, _ *s3.Store) {
+	right := newCatalog(t, engine)
+	bucket := runBucket(t, right)
+	awaitProblem(t, bucket, "")
+	at := storetest.Put(t, bucket, []byte("x"))
+
+	wrong := &catalog{state: *right.State()}
+	wrong.state.Bucket = strings.Replace(wrong.state.Bucket, "?", "-mistyped?", 1)
+	if err := s3.CheckMove(t.Context(), right.State(), wrong.state.Bucket); err == nil {
+		t.Error("the bucket may move to where it has not been copied")
+	}
+	if err := s3.CheckMove(t.Context(), right.State(), right.State().Bucket+"&region=us-east-1"); err != nil {
+		t.Errorf("another spelling of its address: %v", err)
+	}
+	astray := runBucket(t, wrong)
+	awaitProblem(t, astray, "marker is not there")
+	expectReadOnly(t, astray, at)
+	if _, err := astray.ReadBlocks(t.Context(), at, 0, 1); errors.Is(err, packstore.ErrGone) || err == nil {
+		t.Errorf("reading in the wrong place gave %v", err)
+	}
+}

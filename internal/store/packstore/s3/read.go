@@ -1,0 +1,91 @@
+package s3
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"coppice.dev/coppice/internal/store/packstore"
+)
+
+const (
+	// readAttempts is how often a read is tried if its checksums fail. The engine may have another copy.
+	readAttempts = 2
+	// A download that is cut short is resumed up to maxResumes times, unless maxBarrenResumes bring no byte.
+	maxResumes, maxBarrenResumes = 32, 3
+)
+
+// ReadBlocks implements packstore.Store, as a rule with one request.
+func (s *Store) ReadBlocks(
+	ctx context.Context, at packstore.Location, first int64, count int,
+) (blocks [][]byte, err error) {
+	start, end, err := at.Span(first, count)
+	if err != nil || count == 0 {
+		return nil, err
+	}
+	sealed := make([]byte, packstore.SealedSize(end-start))
+	for range readAttempts {
+		if err = s.get(ctx, s.key(at.Name), packstore.SealedSize(start), sealed); err == nil {
+			blocks, err = packstore.Unseal(at.Name, first, sealed)
+		}
+		if !errors.Is(err, packstore.ErrDamaged) {
+			break
+		}
+	}
+	switch {
+	case errors.Is(err, packstore.ErrGone), errors.Is(err, packstore.ErrDamaged):
+		return nil, &packstore.NoCopyError{Name: at.Name, Cause: fmt.Errorf("%s in bucket %s: %w", at.Name, s.bucket, err)}
+	case err != nil:
+		return nil, fmt.Errorf("%s: %w", at.Name, err)
+	}
+	return blocks, nil
+}
+
+// get fills data from an offset of an object. If the answer is cut short, it asks for the rest.
+func (s *Store) get(ctx context.Context, key *string, offset int64, data []byte) error {
+	return s.request(ctx, "get", func(ctx context.Context) error {
+		for resumes, barren := 0, 0; ; resumes++ {
+			n, answered, err := s.getOnce(ctx, key, offset, data)
+			if n == 0 {
+				barren++
+			}
+			if err == nil || !answered || resumes == maxResumes || barren == maxBarrenResumes {
+				return err
+			}
+			offset, data = offset+int64(n), data[n:]
+			requests.WithLabelValues("resume").Inc()
+		}
+	})
+}
+
+// getOnce returns how much of data it filled, and whether the engine had begun a sound answer.
+func (s *Store) getOnce(ctx context.Context, key *string, offset int64, data []byte) (n int, answered bool, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	end := offset + int64(len(data))
+	out, err := s.client.GetObject(ctx, &s3.GetObjectInput{
+		Bucket: &s.bucket, Key: key, Range: new(fmt.Sprintf("bytes=%d-%d", offset, end-1)),
+	})
+	if errorCode(err) == "InvalidRange" {
+		return 0, false, errTooShort
+	} else if err != nil {
+		return 0, false, err
+	}
+	defer out.Body.Close()
+	var from, to, size int64
+	if out.ContentRange != nil {
+		if _, err := fmt.Sscanf(*out.ContentRange, "bytes %d-%d/%d", &from, &to, &size); err == nil && size < end {
+			return 0, false, errTooShort
+		}
+	}
+	stalled := time.AfterFunc(answerTimeout, cancel)
+	defer stalled.Stop()
+	n, err = io.ReadFull(out.Body, data)
+	return n, true, err
+}
+
+var errTooShort = fmt.Errorf("the object is too short: %w", packstore.ErrDamaged)

@@ -1,0 +1,188 @@
+// Package s3 keeps packs in a bucket of any S3-compatible engine.
+//
+// An object is its pack sealed as on a node's disk, each block followed by its checksum. So its bytes
+// alone are enough to check it, and any tool may copy a bucket. The engine is not believed: an upload
+// counts only once it has been read back.
+//
+// A Store is one address. A Bucket is the cluster's Store, guarded by a marker.
+package s3
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"path"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/store/packstore"
+)
+
+const (
+	// format is the first part of every key below the prefix.
+	format     = "v1"
+	packSuffix = ".pack"
+
+	// An attempt fails once the bucket has been silent for answerTimeout, and a request with all its
+	// attempts after requestTimeout.
+	dialTimeout    = 2 * time.Second
+	answerTimeout  = 10 * time.Second
+	requestTimeout = time.Minute
+	maxBackoff     = 500 * time.Millisecond
+	maxConnections = 256
+)
+
+// Address says where a bucket is.
+type Address struct {
+	Bucket, Prefix string
+	// Endpoint is empty for Amazon's own service, and Region if the environment gives it.
+	Endpoint, Region string
+}
+
+// ParseAddress reads s3://BUCKET[/PREFIX][?endpoint=URL][&region=NAME].
+func ParseAddress(s string) (Address, error) {
+	const form = "write s3://BUCKET[/PREFIX][?endpoint=http://HOST:PORT][&region=NAME]"
+	u, err := url.Parse(s)
+	if err != nil || u.Scheme != "s3" || u.Host == "" {
+		return Address{}, errors.New("not the address of a bucket; " + form)
+	}
+	if u.User != nil {
+		return Address{}, errors.New("a bucket's address may be logged, so it takes no keys; " +
+			"set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	// An endpoint that was dropped for its spelling would send the packs to Amazon.
+	query, err := url.ParseQuery(u.RawQuery)
+	if err != nil {
+		return Address{}, errors.New("a bucket's options cannot be read; " + form)
+	}
+	a := Address{u.Host, strings.Trim(u.Path, "/"), query.Get("endpoint"), query.Get("region")}
+	for option := range query {
+		if option != "endpoint" && option != "region" {
+			return Address{}, fmt.Errorf("a bucket has no option %q; %s", option, form)
+		}
+	}
+	if a.Endpoint != "" && !strings.HasPrefix(a.Endpoint, "http://") && !strings.HasPrefix(a.Endpoint, "https://") {
+		return Address{}, errors.New("a bucket's endpoint must begin with http:// or https://")
+	}
+	return a, nil
+}
+
+// Store is the packstore.Store of a bucket.
+type Store struct {
+	client *s3.Client
+	bucket string
+	prefix string
+	// plain objects have no checksums among their bytes, since Git downloads them.
+	plain bool
+	// badWrite is the last upload that was read back, if the bucket had not kept it.
+	badWrite atomic.Pointer[badWrite]
+}
+
+type badWrite struct {
+	at  time.Time
+	err error
+}
+
+// Open makes no request, so that a node can start while its bucket is down. Keys come from wherever
+// the AWS SDK finds them: the environment, shared files, or the machine's role.
+func Open(ctx context.Context, a Address) (*Store, error) {
+	transport := awshttp.NewBuildableClient().
+		WithDialerOptions(func(d *net.Dialer) { d.Timeout = dialTimeout }).
+		WithTransportOptions(func(t *http.Transport) {
+			t.ResponseHeaderTimeout = answerTimeout
+			t.MaxConnsPerHost, t.MaxIdleConnsPerHost, t.MaxIdleConns = maxConnections, maxConnections, maxConnections
+		})
+	settings, err := config.LoadDefaultConfig(ctx, config.WithHTTPClient(transport))
+	if err != nil {
+		return nil, fmt.Errorf("loading the settings for bucket %s: %w", a.Bucket, err)
+	}
+	client := s3.NewFromConfig(settings, func(o *s3.Options) {
+		o.Region = cmp.Or(a.Region, o.Region, "us-east-1")
+		if a.Endpoint != "" {
+			o.BaseEndpoint = &a.Endpoint
+		}
+		o.UsePathStyle = o.BaseEndpoint != nil
+		// Not every engine knows the newer checksums. Writes carry an MD5, and reads have our own.
+		o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
+		o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
+		o.Retryer = retry.NewStandard(func(r *retry.StandardOptions) {
+			r.Backoff, r.RateLimiter = retry.NewExponentialJitterBackoff(maxBackoff), ratelimit.None
+		})
+	})
+	return &Store{client: client, bucket: a.Bucket, prefix: path.Join(a.Prefix, format) + "/"}, nil
+}
+
+func (s *Store) slotPrefix(slot cluster.Slot) string { return fmt.Sprintf("%s%04d/", s.prefix, slot) }
+
+// key sorts as packstore.Name.Key does.
+func (s *Store) key(name packstore.Name) *string {
+	return new(fmt.Sprintf("%s%08x-%016x-%x%s", s.slotPrefix(name.Slot), name.Repo, name.Epoch, name.Nonce, packSuffix))
+}
+
+// parseKey undoes key.
+func (s *Store) parseKey(key string) (name packstore.Name, ok bool) {
+	var nonce []byte
+	_, err := fmt.Sscanf(strings.TrimSuffix(strings.TrimPrefix(key, s.prefix), packSuffix),
+		"%d/%x-%x-%x", &name.Slot, &name.Repo, &name.Epoch, &nonce)
+	copy(name.Nonce[:], nonce)
+	return name, err == nil && *s.key(name) == key
+}
+
+// request runs one operation, and sorts out its failure. Only the engine's word that a key does not
+// exist is ErrGone: a missing bucket or a refused key is not.
+func (s *Store) request(ctx context.Context, operation string, run func(context.Context) error) error {
+	bounded, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	requests.WithLabelValues(operation).Inc()
+	err := run(bounded)
+	switch {
+	case err == nil, errors.Is(err, packstore.ErrDamaged):
+		return err
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case errorCode(err) == "NoSuchKey":
+		return packstore.ErrGone
+	}
+	failures.Inc()
+	return unavailable(fmt.Errorf("bucket %s: %s", s.bucket, err.Error()))
+}
+
+// failure is a packstore.ErrBucket that says only its cause.
+type failure struct{ error }
+
+func unavailable(cause error) error { return failure{cause} }
+
+func (f failure) Unwrap() []error {
+	return []error{packstore.ErrUnavailable, packstore.ErrBucket, f.error}
+}
+
+func errorCode(err error) string {
+	var coded interface{ ErrorCode() string }
+	if errors.As(err, &coded) {
+		return coded.ErrorCode()
+	}
+	return ""
+}
+
+// presign returns a URL from which anyone can download an object, for a while.
+func (s *Store) presign(ctx context.Context, name packstore.Name, ttl time.Duration) (string, error) {
+	signed, err := s3.NewPresignClient(s.client).PresignGetObject(ctx,
+		&s3.GetObjectInput{Bucket: &s.bucket, Key: s.key(name)}, s3.WithPresignExpires(ttl))
+	if err != nil {
+		return "", fmt.Errorf("signing a URL for %s: %w", name, err)
+	}
+	return signed.URL, nil
+}

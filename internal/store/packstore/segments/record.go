@@ -1,0 +1,107 @@
+package segments
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"os"
+	"slices"
+	"syscall"
+
+	"coppice.dev/coppice/internal/store/packstore"
+)
+
+const (
+	// A record is a header, then the pack's sealed blocks. The header is the pack's name, its size and a
+	// checksum of those.
+	headerBytes = packstore.NameBytes + 4 + 4
+	// MaxPackBytes is the size of the largest pack that a record holds.
+	MaxPackBytes = 1 << 20
+)
+
+// Record is one pack in a Log.
+type Record struct {
+	Name   packstore.Name
+	Size   int64
+	Sealed []byte
+	// Moved is for the Index alone, and is not stored: it says that the Log had this pack already.
+	Moved bool
+	// At is where Sealed begins. Append sets it.
+	At Place
+}
+
+// Bytes is the room that the record of a pack takes.
+func Bytes(packSize int64) int64 { return headerBytes + packstore.SealedSize(packSize) }
+
+func (r *Record) appendHeader(b []byte) []byte {
+	start, key := len(b), r.Name.Key()
+	b = binary.BigEndian.AppendUint32(append(b, key[:]...), uint32(r.Size))
+	return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b[start:]))
+}
+
+// read replaces the record with the next, reusing its memory. Without a sound header there is none.
+func (r *Record) read(in io.Reader) error {
+	var header [headerBytes]byte
+	if _, err := io.ReadFull(in, header[:]); err != nil {
+		return err
+	}
+	fields, sum := header[:headerBytes-4], binary.BigEndian.Uint32(header[headerBytes-4:])
+	r.Name = packstore.NameOfKey([packstore.NameBytes]byte(fields))
+	r.Size = int64(binary.BigEndian.Uint32(fields[packstore.NameBytes:]))
+	if sum != crc32.ChecksumIEEE(fields) || r.Size > MaxPackBytes {
+		return io.EOF
+	}
+	sealedBytes := int(packstore.SealedSize(r.Size))
+	r.Sealed = slices.Grow(r.Sealed[:0], sealedBytes)[:sealedBytes]
+	_, err := io.ReadFull(in, r.Sealed)
+	return err
+}
+
+// Replay shows found each sound record from one Place up to the segment of another, having made it
+// durable. A damaged header hides the rest of its segment: what looks like one further on may be a
+// pusher's data.
+func (l *Log) Replay(ctx context.Context, from, to Place, found func(Record) error) error {
+	all, err := l.list()
+	for _, s := range all {
+		if err != nil || s.Number < from.Segment || s.Number >= to.Segment {
+			continue
+		}
+		if s.Number > from.Segment {
+			from = Place{Segment: s.Number}
+		}
+		if err = ctx.Err(); err == nil && from.Offset < s.Bytes {
+			err = l.replaySegment(from, s.Bytes, found)
+		}
+	}
+	return err
+}
+
+func (l *Log) replaySegment(at Place, size int64, found func(Record) error) error {
+	f, err := os.Open(l.path(at.Segment))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	// A process that was killed may have left records that only the kernel's memory has.
+	if err := f.Sync(); err != nil {
+		return err
+	}
+	in := bufio.NewReaderSize(io.NewSectionReader(f, at.Offset, size-at.Offset), MaxPackBytes)
+	for r := new(Record); ; at.Offset += Bytes(r.Size) {
+		switch err := r.read(in); {
+		case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, syscall.EIO):
+			return nil
+		case err != nil:
+			return err
+		}
+		r.At = Place{at.Segment, at.Offset + headerBytes}
+		if _, damage := packstore.Unseal(r.Name, 0, r.Sealed); damage == nil {
+			if err := found(*r); err != nil {
+				return err
+			}
+		}
+	}
+}

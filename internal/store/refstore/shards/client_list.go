@@ -1,0 +1,157 @@
+package shards
+
+import (
+	"container/heap"
+	"context"
+	"fmt"
+	"iter"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// List implements refstore.Store. Each shard is read at one revision, so slots that move meanwhile
+// are neither missed nor listed twice.
+func (c *Client) List(ctx context.Context, r refstore.Range) iter.Seq2[refstore.Entry, error] {
+	return func(yield func(refstore.Entry, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		req := firstPage(r)
+		shares, err := c.cover(ctx, r, func(s *shard, answers chan<- share) {
+			if mirrored(r) {
+				s.mirror(r).request(answers)
+			} else {
+				go s.share(ctx, methodScan, req.encode(), answers)
+			}
+		})
+		scans := make(scanHeap, len(shares))
+		for i, share := range shares {
+			scans[i] = &scan{share: share, req: req, rest: share.page.entries, partial: r.Partial}
+		}
+		if err == nil {
+			err = scans.merge(ctx, r.Limit, func(e refstore.Entry) bool { return yield(e, nil) })
+		}
+		if err != nil {
+			yield(refstore.Entry{}, err)
+		}
+	}
+}
+
+func firstPage(r refstore.Range) scanRequest {
+	req := scanRequest{span: spanOf(r), headBytes: r.HeadBytes, limit: pageEntries}
+	if r.Limit > 0 {
+		req.limit = min(r.Limit, maxPageEntries)
+	}
+	if r.Except != nil {
+		key := string(encodeKey(refstore.Key{Kind: r.Kind, Repo: r.Repo}))
+		for _, names := range *r.Except {
+			req.except = append(req.except, refstore.Interval{Start: key + names.Start, End: key + names.End})
+		}
+	}
+	return req
+}
+
+// Survey implements refstore.Store.
+func (c *Client) Survey(
+	ctx context.Context, id cluster.ShardID, kind refstore.Kind, visit func(refstore.Entry) error,
+) (map[cluster.Slot]refstore.Fence, error) {
+	s := c.shard(id)
+	moment, err := s.report(ctx)
+	if err != nil {
+		return nil, err
+	}
+	slots, keys := moment.table.owned, spanOfKind(kind)
+	all := scan{
+		share: share{shard: s, page: &page{rev: moment.rev, slots: slots, next: keys.start}, slots: slots},
+		req:   scanRequest{span: keys, limit: pageEntries},
+	}
+	for {
+		if ok, err := all.advance(ctx); err != nil {
+			return nil, err
+		} else if !ok {
+			break
+		}
+		if err := visit(all.entry); err != nil {
+			return nil, err
+		}
+	}
+	floors := make(map[cluster.Slot]refstore.Fence, slots.len())
+	for slot, state := range &moment.table.slots {
+		if state.tenure == owned {
+			floors[cluster.Slot(slot)] = state.floor
+		}
+	}
+	return floors, nil
+}
+
+// scan walks through one shard's share of a listing, a page at a time.
+type scan struct {
+	share
+	req     scanRequest
+	partial bool
+
+	entry refstore.Entry
+	rest  []refstore.Entry
+}
+
+// advance moves to the next entry, if there is one.
+func (s *scan) advance(ctx context.Context) (bool, error) {
+	for {
+		for len(s.rest) > 0 {
+			s.entry, s.rest = s.rest[0], s.rest[1:]
+			if s.slots == s.page.slots || s.slots.has(s.entry.Key.Slot()) {
+				return true, nil
+			}
+		}
+		if !s.page.more() || s.slots == (slotSet{}) {
+			return false, nil
+		}
+		s.req.start, s.req.rev, s.req.slots = s.page.next, s.page.rev, s.slots
+		s.req.limit = min(4*s.req.limit, maxPageEntries)
+		p, err := s.shard.page(ctx, methodScan, s.req.encode())
+		if err != nil && s.partial {
+			return false, nil
+		} else if err != nil {
+			return false, fmt.Errorf("listing shard %d: %w", s.shard.id, err)
+		}
+		s.page, s.rest = p, p.entries
+	}
+}
+
+// scanHeap has the scan with the least name first.
+type scanHeap []*scan
+
+func (h scanHeap) Len() int           { return len(h) }
+func (h scanHeap) Less(i, j int) bool { return h[i].entry.Key.Name < h[j].entry.Key.Name }
+func (h scanHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *scanHeap) Push(s any)        { *h = append(*h, s.(*scan)) }
+
+func (h *scanHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+// merge yields the entries of scans that have not begun, in name order, up to limit if that is set.
+func (h scanHeap) merge(ctx context.Context, limit int, yield func(refstore.Entry) bool) error {
+	var open scanHeap
+	for _, s := range h {
+		if ok, err := s.advance(ctx); err != nil {
+			return err
+		} else if ok {
+			heap.Push(&open, s)
+		}
+	}
+	for n := 1; len(open) > 0 && yield(open[0].entry) && n != limit; n++ {
+		ok, err := open[0].advance(ctx)
+		switch {
+		case err != nil:
+			return err
+		case !ok:
+			heap.Pop(&open)
+		case len(open) > 1:
+			heap.Fix(&open, 0)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+package shards
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// startWatcher counts a range's changes from now on, and checks that each follows its key's last.
+// It calls between before it takes each.
+func startWatcher(t *testing.T, client *Client, r refstore.Range, between func()) *atomic.Int64 {
+	var changes atomic.Int64
+	var watching sync.WaitGroup
+	t.Cleanup(watching.Wait)
+	inPlace := make(chan struct{})
+	begun := sync.OnceFunc(func() { close(inPlace) })
+	watching.Go(func() {
+		defer begun()
+		state := map[refstore.Key]refstore.Version{}
+		for c, err := range client.Watch(t.Context(), r, "") {
+			if begun(); err != nil && t.Context().Err() == nil {
+				t.Errorf("watch: %v", err)
+			}
+			if c.Idle() {
+				continue
+			}
+			if !r.Contains(c.Key) || c.Before.Version != state[c.Key] {
+				t.Errorf("%q changed from version %d, but was last seen at %d", c.Key.Name, c.Before.Version, state[c.Key])
+			}
+			state[c.Key] = c.Version
+			between()
+			changes.Add(1)
+		}
+	})
+	<-inPlace
+	return &changes
+}
+
+func TestWatchersOnANodeShareTheirTrips(t *testing.T) {
+	t.Parallel()
+	const watchers, rounds = 50, 10
+	r := newRig(t, 1, 1, 1)
+	f, client := r.fixture(), r.client()
+	seen := make([]*atomic.Int64, watchers)
+	for i := range seen {
+		keys := f.Range()
+		keys.Prefix = f.Key(fmt.Sprint(i, "/")).Name
+		seen[i] = startWatcher(t, client, keys, func() {})
+	}
+	var trips atomic.Int64
+	r.meddleWith(func(ctx context.Context, m rpc.Method, send sender) ([]byte, error) {
+		if m == methodWatch.name {
+			trips.Add(1)
+		}
+		return send(ctx)
+	})
+	for round := range int64(rounds) {
+		for i := range seen {
+			f.Set(f.Key(fmt.Sprint(i, "/x")), fmt.Sprint(round))
+		}
+		for _, changes := range seen {
+			grouptest.Await(t, "a watcher's own change", func() bool { return changes.Load() == round+1 })
+		}
+	}
+	// Each would otherwise make a trip for every change. A busy machine adds a feed's idle ones.
+	if trips.Load() > watchers*rounds*3/4 {
+		t.Errorf("%d trips for %d changes", trips.Load(), watchers*rounds)
+	}
+}
+
+func TestWatchersKeepEachKeyInOrderWhileSlotsMove(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, 3, 1)
+	client, moved := r.client(), make(chan struct{})
+	var seen []*atomic.Int64
+	for _, between := range []func(){
+		func() {},
+		func() { time.Sleep(rand.N(time.Millisecond)) },
+		func() { // This one falls behind every feed.
+			select {
+			case <-moved:
+			case <-t.Context().Done():
+			}
+		},
+	} {
+		seen = append(seen, startWatcher(t, client, loadRange, between))
+	}
+	l := startLoad(t, r)
+	for _, active := range [][]cluster.ShardID{{1}, {2, 3}, {3, 1}, {2}, {1, 2, 3}} {
+		r.balance(active...)
+	}
+	l.check()
+	close(moved)
+	for _, changes := range seen {
+		grouptest.Await(t, "every change", func() bool { return changes.Load() >= l.applied.Load() })
+	}
+}

@@ -1,0 +1,295 @@
+package admit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+// These tests run on synctest's clock, so their times are exact and take no time.
+
+func TestCredentialsThenUsersTakeTurns(t *testing.T) {
+	var queue turns
+	callers := map[*waiter]string{}
+	for _, who := range []Caller{{"a", "1"}, {"a", "1"}, {"a", "1"}, {"a", "2"}, {"b", "1"}, {"b", "1"}} {
+		callers[queue.push(who, New)] = who.Credential + who.User
+	}
+	var got []string
+	for w := queue.pop(); w != nil; w = queue.pop() {
+		got = append(got, callers[w])
+	}
+	if want := []string{"a1", "b1", "a2", "b1", "a1", "a1"}; !slices.Equal(got, want) {
+		t.Fatalf("got %v, want %v", got, want)
+	}
+	if len(queue.root.byName) > 0 {
+		t.Fatal("an empty queue remembers its callers")
+	}
+}
+
+func TestBegunWorkOvertakesOnlyItsOwnCredentialsNewWork(t *testing.T) {
+	var queue turns
+	old, other := queue.push(Caller{"a", "1"}, New), queue.push(Caller{"b", "1"}, New)
+	begun, later := queue.push(Caller{"a", "2"}, Begun), queue.push(Caller{"a", "3"}, Begun)
+	for i, want := range []*waiter{begun, other, later, old, nil} {
+		if queue.pop() != want {
+			t.Fatalf("turn %d went to another", i)
+		}
+	}
+}
+
+func TestAFullQueueKeepsRoomForNewcomers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lanes := NewLanes[string]("test", 1, 8)
+		var refusals atomic.Int64
+		var all sync.WaitGroup
+		work := func(user string) error {
+			leave, err := lanes.Enter(t.Context(), "", Caller{User: user}, Begun)
+			if err == nil {
+				time.Sleep(time.Millisecond)
+				leave()
+			}
+			return err
+		}
+		for range 100 {
+			all.Go(func() {
+				if errors.Is(work("greedy"), ErrOverloaded) {
+					refusals.Add(1)
+				}
+			})
+		}
+		synctest.Wait()
+		start := time.Now()
+		if err := work("modest"); err != nil || time.Since(start) > 3*time.Millisecond {
+			t.Errorf("the newcomer got %v after %v", err, time.Since(start))
+		}
+		all.Wait()
+		if refusals.Load() != 95 || len(lanes.lanes) > 0 {
+			t.Errorf("%d refusals, and %d lanes left", refusals.Load(), len(lanes.lanes))
+		}
+	})
+}
+
+func TestAHogKeepsNoOneElseWaiting(t *testing.T) {
+	const slots = 64
+	lanes := NewLanes[string]("test", slots, 0) // With no queue, whoever would wait is refused.
+	var leaves []func()
+	fill := func(who func(i int) Caller) (entered int) {
+		for ; ; entered++ {
+			leave, err := lanes.Enter(t.Context(), "", who(entered), New)
+			if err != nil {
+				return entered
+			}
+			leaves = append(leaves, leave)
+		}
+	}
+	hog := fill(func(int) Caller { return Caller{"shared", "hog"} })
+	aliases := fill(func(i int) Caller { return Caller{"shared", fmt.Sprint(i)} })
+	others := fill(func(i int) Caller { return Caller{fmt.Sprint(i), ""} })
+	if hog != slots || aliases != slots/8 || others != slots/8 {
+		t.Errorf("the hog got %d slots, other users of its credential %d, and other credentials %d", hog, aliases, others)
+	}
+	for _, leave := range leaves {
+		leave()
+	}
+	if len(lanes.lanes) > 0 {
+		t.Error("an idle lane is remembered")
+	}
+	if crowd := fill(func(i int) Caller { return Caller{fmt.Sprint(i), ""} }); crowd != slots {
+		t.Errorf("a crowd with no hog in it got %d slots", crowd)
+	}
+}
+
+// offer sends requests at a rate for a time, each taking 10 ms, and reports on those served.
+func offer(t *testing.T, lanes *Lanes[int], perSecond int, span time.Duration) (served int, slowest time.Duration) {
+	var mu sync.Mutex
+	var all sync.WaitGroup
+	for i := range perSecond * int(span/time.Second) {
+		all.Go(func() {
+			start := time.Now()
+			leave, err := lanes.Enter(t.Context(), 0, Caller{User: fmt.Sprint(i)}, New)
+			if err != nil {
+				return
+			}
+			waited := time.Since(start)
+			time.Sleep(10 * time.Millisecond)
+			leave()
+			mu.Lock()
+			defer mu.Unlock()
+			served++
+			if i > perSecond*int(span/time.Second)/2 {
+				slowest = max(slowest, waited)
+			}
+		})
+		time.Sleep(time.Second / time.Duration(perSecond))
+	}
+	all.Wait()
+	return served, slowest
+}
+
+func TestOverloadKeepsGoodputAndShortWaitsThenRecovers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lanes := NewLanes[int]("test", 4, 4096) // 400 a second
+		if served, slowest := offer(t, lanes, 800, 10*time.Second); served < 4000 || slowest > overloadPatience {
+			t.Errorf("at twice capacity, %d were served, the later half within %v", served, slowest)
+		}
+		if served, slowest := offer(t, lanes, 250, 2*time.Second); served != 500 || slowest > 0 {
+			t.Errorf("afterwards, %d of 500 were served, within %v", served, slowest)
+		}
+	})
+}
+
+func TestPacerSlowsOnlyACrowd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer := NewPacer(1, 10*time.Millisecond, 5, time.Second)
+		var got []time.Duration
+		for range 200 {
+			got = append(got, max(0, pacer.reserve(0)))
+		}
+		if got[4] != 0 || got[5] != 10*time.Millisecond || got[199] != time.Second {
+			t.Errorf("delays were %v", got)
+		}
+		time.Sleep(2 * time.Second)
+		if delay := pacer.reserve(0); delay > 0 {
+			t.Errorf("still delayed by %v after the crowd left", delay)
+		}
+	})
+}
+
+func TestPacerChargesOnlyForWhatItAllows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer, allowed := NewPacer(2, time.Millisecond, 1, 0), 0
+		for range 100 {
+			if pacer.Allow(0, 10) {
+				allowed++
+			}
+			time.Sleep(time.Millisecond)
+		}
+		if allowed != 10 || !pacer.Allow(1, 10) || pacer.Allow(1, 10) {
+			t.Errorf("allowed %d, or keys are not apart", allowed)
+		}
+	})
+}
+
+// crowd sends requests at a rate for 10 s, each of which holds its slot for a time, and counts the refused.
+func crowd(t *testing.T, lanes *Lanes[int], stage Stage, perSecond int, hold time.Duration) (refused int64) {
+	var refusals atomic.Int64
+	var all sync.WaitGroup
+	for i := range 10 * perSecond {
+		all.Go(func() {
+			if leave, err := lanes.Enter(t.Context(), 0, Caller{Credential: fmt.Sprint(stage, i)}, stage); err != nil {
+				refusals.Add(1)
+			} else {
+				time.Sleep(hold)
+				leave()
+			}
+		})
+		time.Sleep(time.Second / time.Duration(perSecond))
+	}
+	all.Wait()
+	return refusals.Load()
+}
+
+func TestALaneWidensForASlowNetworkAlone(t *testing.T) {
+	for _, c := range []struct {
+		name      string
+		busy      bool
+		perSecond int
+		hold      time.Duration
+		refuses   bool
+	}{
+		{"a slow network", false, 250, 100 * time.Millisecond, false},
+		{"busy cores", true, 250, 100 * time.Millisecond, true},
+		{"a queue at another node", false, 25, time.Second, true},
+		{"more than the widest", false, 500, 100 * time.Millisecond, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			coresBusy.Store(c.busy)
+			defer coresBusy.Store(false)
+			refused := crowd(t, NewWideningLanes[int]("test", 8, 32, 4096), New, c.perSecond, c.hold)
+			if (refused > 0) != c.refuses {
+				t.Errorf("with %s, %d were refused", c.name, refused)
+			}
+		})
+	}
+}
+
+func TestPushesGoBeforeFetchesButDoNotStarveThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lanes := NewLanes[int]("test", 2, 4096) // 200 a second
+		both := func(pushRate, fetchRate int) (pushesRefused, fetchesRefused int64) {
+			var fetchers sync.WaitGroup
+			fetchers.Go(func() { fetchesRefused = crowd(t, lanes, NewFetch, fetchRate, 10*time.Millisecond) })
+			pushesRefused = crowd(t, lanes, New, pushRate, 10*time.Millisecond)
+			fetchers.Wait()
+			return pushesRefused, fetchesRefused
+		}
+		if pushes, fetches := both(160, 400); pushes > 0 || fetches == 0 {
+			t.Errorf("among too many fetches, %d pushes and %d fetches were refused", pushes, fetches)
+		}
+		if pushes, fetches := both(400, 20); pushes == 0 || fetches > 0 {
+			t.Errorf("among too many pushes, %d pushes and %d fetches were refused", pushes, fetches)
+		}
+	})
+}
+
+func TestBackgroundWorkYieldsOnlyToBusyCoresAndNotForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer coresBusy.Store(false)
+		for busy, want := range map[bool]time.Duration{false: 0, true: maxYield} {
+			coresBusy.Store(busy)
+			began := time.Now()
+			if Yield(t.Context()); time.Since(began) != want {
+				t.Errorf("with busy cores %t, it waited %v", busy, time.Since(began))
+			}
+		}
+	})
+}
+
+func TestMoreWorkThanCoresIsMeasured(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	var all sync.WaitGroup
+	defer all.Wait()
+	defer cancel()
+	all.Go(func() { MeasureCores(ctx) })
+	for range 64 {
+		all.Go(func() {
+			for ctx.Err() == nil {
+				for began := time.Now(); time.Since(began) < time.Millisecond; {
+				}
+				runtime.Gosched()
+			}
+		})
+	}
+	for !coresBusy.Load() {
+		if !wait.For(ctx, measureEvery) {
+			t.Fatal("the cores never counted as busy")
+		}
+	}
+}
+
+func TestALaneDoesNotWidenForOneUser(t *testing.T) {
+	for users, want := range map[int]int{1: minWideSlots, 100: 4 * minWideSlots} {
+		lanes, admitted := NewWideningLanes[int]("test", minWideSlots, 4*minWideSlots, 0), 0
+		for i := range 1000 {
+			if _, err := lanes.Enter(t.Context(), 0, Caller{"shared", fmt.Sprint(i % users)}, New); err == nil {
+				admitted++
+			}
+		}
+		if admitted != want {
+			t.Errorf("%d users got %d slots, not %d", users, admitted, want)
+		}
+		if _, err := lanes.Enter(t.Context(), 0, Caller{"another", "user"}, New); err != nil {
+			t.Errorf("beside %d users, another credential got no slot: %v", users, err)
+		}
+	}
+}

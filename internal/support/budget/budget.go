@@ -1,0 +1,218 @@
+// Package budget bounds what one request may cost, and what it may take from others (I7).
+//
+// A few bytes of Git can name a great deal of work: a tree can mention another twice, and so on forty
+// times. No list of such shapes is ever complete, so they are not looked for. Instead every request
+// has one budget, which travels in its context as a deadline does, and everything that reads, compares
+// or writes objects draws on it:
+//
+//	Work    bytes inflated, hashed or compared; a lookup or a step of a walk counts as StepBytes
+//	Hold    bytes in memory while they are worked on, until Release
+//	Keep    bytes in memory until the request ends, however long it waits for its client or a queue
+//	Write   bytes stored
+//
+// Each call fails once its part is spent or the context is done, which ends the work. Bytes that the
+// client sends or reads Earn more, so an import or a clone of any size pays its own way.
+//
+// A budget also shares the node. The usual request ends within its first slice of work and holds little,
+// and so it meets no one. Any other takes turns with the rest of its kind: see turns.go and rooms.go.
+//
+// A context with no budget, such as that of background work, is bounded only by its being done.
+package budget
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"coppice.dev/coppice/internal/support/admit"
+)
+
+// StepBytes is the work of a step that handles few bytes, such as a lookup in an index.
+const StepBytes = 1 << 10
+
+// ReadBytes is the work of reading one ref, among many, from its shard.
+const ReadBytes = 8 * StepBytes
+
+// Limits are the size of a budget. A core does about 300 MiB of work in a second.
+type Limits struct {
+	WorkBytes, MemoryBytes, WrittenBytes int64
+	// Each byte that the client sends or reads adds WorkRatio to the work, and WrittenRatio to the writing.
+	WorkRatio, WrittenRatio int64
+}
+
+// The budgets. Memory allows for a delta, its base and its result, of the largest size that a push may have.
+var (
+	// Push allows one object of that size to be stored whole, though it came as a small delta.
+	Push = Limits{WorkBytes: 4 << 30, MemoryBytes: hugeBytes, WrittenBytes: 160 << 20, WorkRatio: 2048, WrittenRatio: 256}
+	// Fetch allows every tree of a huge checkout to be rebuilt before the first byte is sent.
+	Fetch = Limits{WorkBytes: 64 << 30, MemoryBytes: hugeBytes, WorkRatio: 2048}
+	// Admin is for imports and repairs. They take turns like any other request, but may go on for as long as they need.
+	Admin = Limits{WorkBytes: math.MaxInt64, MemoryBytes: hugeBytes, WrittenBytes: math.MaxInt64}
+	// Light is for work that another node will do if this one finds it long. It never waits for a turn.
+	Light = Limits{WorkBytes: firstSliceBytes, MemoryBytes: freeBytes, WrittenBytes: firstSliceBytes}
+)
+
+// ErrSpent is wrapped by the error for a request that has spent a part of its budget.
+var ErrSpent = errors.New("the request costs more than one request may")
+
+// Request is whose budget it is.
+type Request struct {
+	Caller admit.Caller
+	Limits
+	// BeforeTurn, if not nil, is called before each wait for a turn, and ends the work if it fails. It is
+	// where a request gives up what short ones need, and checks that its credential still holds.
+	BeforeTurn func(context.Context) error
+}
+
+// Budget is what one request has spent. It is safe for concurrent use.
+type Budget struct {
+	Request
+	worked, written, earned atomic.Int64
+	// sliceEnd is how much work the request may have done before it needs another turn.
+	sliceEnd atomic.Int64
+	ended    atomic.Bool
+
+	// working guards the turn on a core.
+	working    sync.Mutex
+	leaveCore  func()
+	held, kept account
+	// passing lets the request's goroutines do one large While at a time.
+	passing sync.Mutex
+}
+
+type key struct{}
+
+// Start gives a request its budget, in place of any that ctx has. The caller must End it.
+func Start(ctx context.Context, req Request) (context.Context, *Budget) {
+	b := &Budget{Request: req}
+	b.held.rooms, b.kept.rooms = node.heldRooms, node.keptRooms
+	b.sliceEnd.Store(firstSliceBytes)
+	if req.Caller.Credential != "" {
+		node.note(req.Caller.Credential)
+	}
+	return context.WithValue(ctx, key{}, b), b
+}
+
+// End gives back all that the request has of the node. Work that outlives it is not charged.
+func (b *Budget) End() {
+	b.ended.Store(true)
+	b.working.Lock()
+	b.endTurn()
+	b.working.Unlock()
+	b.held.give(math.MaxInt64)
+	b.kept.give(math.MaxInt64)
+}
+
+// CallerOf returns whose budget a context has, for another node to start one of its own with.
+func CallerOf(ctx context.Context) admit.Caller {
+	if b := from(ctx); b != nil {
+		return b.Caller
+	}
+	return admit.Caller{}
+}
+
+func from(ctx context.Context) *Budget {
+	if b, _ := ctx.Value(key{}).(*Budget); b != nil && !b.ended.Load() {
+		return b
+	}
+	return nil
+}
+
+// Earn counts bytes that the client has sent or read.
+func Earn(ctx context.Context, bytes int) {
+	if b := from(ctx); b != nil {
+		b.earned.Add(int64(bytes))
+	}
+}
+
+// Work is called before some work is done. It may wait for a turn.
+func Work[N int | int64](ctx context.Context, bytes N) error {
+	b := from(ctx)
+	if err := ctx.Err(); err != nil || b == nil {
+		return err
+	}
+	worked := b.worked.Add(int64(bytes))
+	if worked-b.WorkRatio*b.earned.Load() > b.WorkBytes {
+		return spend("work", "it needs far more work than its size explains")
+	}
+	if worked > b.sliceEnd.Load() {
+		return b.nextTurn(ctx, worked)
+	}
+	return nil
+}
+
+// Write is called before bytes are stored.
+func Write[N int | int64](ctx context.Context, bytes N) error {
+	b := from(ctx)
+	if b != nil && b.written.Add(int64(bytes))-b.WrittenRatio*b.earned.Load() > b.WrittenBytes {
+		return spend("written", "it would store far more than it sent")
+	}
+	return ctx.Err()
+}
+
+// Hold is called before memory is taken, and may wait for room. Unless it fails, the caller must
+// Release as much, and must not wait for the client in between.
+func Hold[N int | int64](ctx context.Context, bytes N) error {
+	b := from(ctx)
+	if err := ctx.Err(); err != nil || b == nil {
+		return err
+	}
+	return b.take(ctx, &b.held, int64(bytes))
+}
+
+// Release undoes a Hold.
+func Release[N int | int64](ctx context.Context, bytes N) {
+	if b := from(ctx); b != nil {
+		b.held.give(int64(bytes))
+	}
+}
+
+// Keep is Hold for memory that the request has until it ends. The caller may wait for the client meanwhile.
+func Keep[N int | int64](ctx context.Context, bytes N) error {
+	b := from(ctx)
+	if err := ctx.Err(); err != nil || b == nil {
+		return err
+	}
+	return b.take(ctx, &b.kept, int64(bytes))
+}
+
+// KeepOnDisk is Keep for a temporary file.
+func KeepOnDisk[N int | int64](ctx context.Context, bytes N) error {
+	const diskPerMemory = 16
+	return Keep(ctx, bytes/diskPerMemory)
+}
+
+// Load waits for room before it calls read, which may use so many bytes. Unless it fails, the caller must
+// Release the length of the result.
+func Load(ctx context.Context, bytes int64, read func() ([]byte, error)) (data []byte, err error) {
+	if err := Hold(ctx, bytes); err != nil {
+		return nil, err
+	}
+	if data, err = read(); err != nil {
+		data = nil
+	}
+	Release(ctx, bytes-int64(len(data)))
+	return data, err
+}
+
+// While holds memory for as long as work runs. Where several goroutines of one request do so, the large
+// ones wait for each other, since together they might pass the limit. Work must not call While.
+func While(ctx context.Context, bytes int64, work func() error) error {
+	if b := from(ctx); b != nil && bytes > freeBytes {
+		b.passing.Lock()
+		defer b.passing.Unlock()
+	}
+	if err := Hold(ctx, bytes); err != nil {
+		return err
+	}
+	defer Release(ctx, bytes)
+	return work()
+}
+
+func spend(part, why string) error {
+	spent.WithLabelValues(part).Inc()
+	return fmt.Errorf("%w: %s", ErrSpent, why)
+}

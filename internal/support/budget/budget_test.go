@@ -1,0 +1,145 @@
+package budget
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"coppice.dev/coppice/internal/support/admit"
+)
+
+func start(ctx context.Context, credential string, limits Limits) (context.Context, *Budget) {
+	return Start(ctx, Request{Caller: admit.Caller{Credential: credential}, Limits: limits})
+}
+
+// onNode runs a test on synctest's clock, with a node of eight cores to itself.
+func onNode(t *testing.T, test func(t *testing.T)) {
+	synctest.Test(t, func(t *testing.T) {
+		node = newShares(8)
+		test(t)
+		time.Sleep(time.Second) // The last turns lapse.
+	})
+}
+
+func TestEachPartRunsOutAndBytesFromTheClientEarnMore(t *testing.T) {
+	limits := Limits{WorkBytes: 100, MemoryBytes: 100, WrittenBytes: 100, WorkRatio: 10, WrittenRatio: 10}
+	for name, draw := range map[string]func(context.Context, int) error{"work": Work[int], "write": Write[int], "hold": Hold[int]} {
+		ctx, b := start(t.Context(), "a", limits)
+		within, beyond := draw(ctx, 100), draw(ctx, 1)
+		if within != nil || !errors.Is(beyond, ErrSpent) {
+			t.Errorf("%s: got %v and then %v", name, within, beyond)
+		}
+		Earn(ctx, 1)
+		Release(ctx, 5)
+		if err := draw(ctx, 5); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+		b.End()
+		if err := draw(ctx, 1000); err != nil {
+			t.Errorf("%s: work that outlived its request got %v", name, err)
+		}
+	}
+}
+
+func TestLongWorkEndsWithItsClientOrItsCredential(t *testing.T) {
+	onNode(t, func(t *testing.T) {
+		revoked := errors.New("revoked")
+		ctx, hangUp := context.WithCancel(t.Context())
+		ctx, b := Start(ctx, Request{Limits: Admin, BeforeTurn: func(context.Context) error { return revoked }})
+		defer b.End()
+		short, long := Work(ctx, firstSliceBytes), Work(ctx, 1)
+		hangUp()
+		if gone := Work(ctx, 1); short != nil || !errors.Is(long, revoked) || !errors.Is(gone, context.Canceled) {
+			t.Errorf("got %v, %v and %v", short, long, gone)
+		}
+	})
+}
+
+// grind does slices of 10 ms until ctx ends, and notes the most that ran at once.
+func grind(ctx context.Context, credential string, running, most *atomic.Int64) {
+	ctx, b := start(ctx, credential, Admin)
+	defer b.End()
+	for Work(ctx, firstSliceBytes+1) == nil {
+		most.Store(max(most.Load(), running.Add(1)))
+		time.Sleep(10 * time.Millisecond)
+		running.Add(-1)
+	}
+}
+
+func TestOneCredentialGetsMostCoresAloneAndFewInCompany(t *testing.T) {
+	onNode(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		var running, most atomic.Int64
+		var all sync.WaitGroup
+		defer all.Wait()
+		defer stop()
+		for range 100 {
+			all.Go(func() { grind(ctx, "hog", &running, &most) })
+		}
+		mostAfter := func(d time.Duration) int64 {
+			time.Sleep(d)
+			most.Store(0)
+			time.Sleep(500 * time.Millisecond)
+			return most.Load()
+		}
+		if alone := mostAfter(2 * companyMemory); alone != 6 {
+			t.Errorf("alone, it had %d cores of 8", alone)
+		}
+		other, b := start(ctx, "other", Push)
+		defer b.End()
+		if shared := mostAfter(time.Second); shared != 2 {
+			t.Errorf("in company, it had %d cores of 8", shared)
+		}
+		began := time.Now()
+		if err := Work(other, 2*firstSliceBytes); err != nil || time.Since(began) > 0 {
+			t.Errorf("another's long work got %v after %v", err, time.Since(began))
+		}
+	})
+}
+
+func TestAStalledRequestGivesUpItsCore(t *testing.T) {
+	onNode(t, func(t *testing.T) {
+		began := time.Now()
+		for i := range 7 { // one more than there are turns
+			ctx, b := start(t.Context(), fmt.Sprint(i), Fetch)
+			defer b.End()
+			Work(ctx, 2*firstSliceBytes)
+		}
+		if waited := time.Since(began); waited != turnLease {
+			t.Errorf("the last waited %v", waited)
+		}
+	})
+}
+
+func TestMemoryIsBoundedAndOneCredentialCannotTakeItAll(t *testing.T) {
+	onNode(t, func(t *testing.T) {
+		var holding atomic.Int64
+		var all sync.WaitGroup
+		grow := func(credential string) {
+			ctx, b := start(t.Context(), credential, Push)
+			defer b.End()
+			if err := errors.Join(Hold(ctx, largeBytes), Hold(ctx, 4*largeBytes)); err != nil {
+				t.Error(err)
+			}
+			holding.Add(1)
+			time.Sleep(time.Second)
+			holding.Add(-1)
+		}
+		for range 30 {
+			all.Go(func() { grow("hog") })
+		}
+		synctest.Wait()
+		all.Go(func() { grow("other") })
+		all.Go(func() { grow("third") })
+		synctest.Wait()
+		if holding.Load() != hugeRooms {
+			t.Errorf("%d requests hold a huge room", holding.Load())
+		}
+		all.Wait()
+	})
+}
