@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// completionPatience is how long a shell is kept waiting for the cluster.
-	completionPatience = 2 * time.Second
-	maxCompletedRefs   = "1000"
+	// completionTimeout is how long a shell is kept waiting for the cluster.
+	completionTimeout = 2 * time.Second
+	maxCompletedRefs  = "1000"
 )
 
 // A lister returns what an argument could be, given those before it and its own start. It returns
@@ -54,7 +54,7 @@ func (list lister) complete(cmd *cobra.Command, args []string, typed string) ([]
 	if list == nil {
 		return nil, cobra.ShellCompDirectiveNoFileComp
 	}
-	ctx, cancel := context.WithTimeout(cmd.Context(), completionPatience)
+	ctx, cancel := context.WithTimeout(cmd.Context(), completionTimeout)
 	defer cancel()
 	cmd.SetContext(ctx)
 	names := slices.DeleteFunc(list(cmd, args, typed), func(name string) bool { return !strings.HasPrefix(name, typed) })

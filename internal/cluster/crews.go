@@ -6,16 +6,16 @@ import (
 	"slices"
 )
 
-// Crews divides the gateways of one State among its shards. A shard's crew are the homes of its refs.
-type Crews struct {
+// AffinityGroups divides the gateways of one State among its shards. A shard's crew are the homes of its refs.
+type AffinityGroups struct {
 	state   *State
 	byShard map[ShardID][]Node
 	all     []Node
 }
 
-// Crews gives each shard the gateways among its members, and deals out the others evenly.
-func (s *State) Crews() *Crews {
-	c := &Crews{state: s, byShard: make(map[ShardID][]Node, len(s.Shards)), all: s.Working(RoleGateway)}
+// AffinityGroups gives each shard the gateways among its members, and deals out the others evenly.
+func (s *State) AffinityGroups() *AffinityGroups {
+	c := &AffinityGroups{state: s, byShard: make(map[ShardID][]Node, len(s.Shards)), all: s.Working(RoleGateway)}
 	shards, memberOf := slices.Sorted(maps.Keys(s.Shards)), map[NodeID][]ShardID{}
 	for _, id := range shards {
 		for _, member := range s.Shards[id].Members {
@@ -36,14 +36,14 @@ func (s *State) Crews() *Crews {
 	return c
 }
 
-// Home returns the home of a ref in a slot, unless there is no gateway. It goes by the ref's name,
+// Owner returns the home of a ref in a slot, unless there is no gateway. It goes by the ref's name,
 // since a gateway of a large cluster would have too few slots for its share to be even.
-func (c *Crews) Home(slot Slot, ref string) (Node, bool) {
-	return c.HomeAmong(slot, ref, func(Node) bool { return true })
+func (c *AffinityGroups) Owner(slot Slot, ref string) (Node, bool) {
+	return c.OwnerAmong(slot, ref, func(Node) bool { return true })
 }
 
-// HomeAmong is Home, but passes over the gateways that are not fit. Their refs spread over the rest of the crew.
-func (c *Crews) HomeAmong(slot Slot, ref string, fit func(Node) bool) (Node, bool) {
+// OwnerAmong is Owner, but passes over the gateways that are not fit. Their refs spread over the rest of the crew.
+func (c *AffinityGroups) OwnerAmong(slot Slot, ref string, fit func(Node) bool) (Node, bool) {
 	crew := c.byShard[c.state.Owners[slot]]
 	if len(crew) == 0 {
 		crew = c.all

@@ -26,10 +26,10 @@ func TestEveryGatewayIsHomeToAnEvenShareOfRefs(t *testing.T) {
 	for _, size := range [][2]int{{9, 3}, {180, 60}, {1000, 64}} {
 		const perGateway = 1000
 		s, homes := spread(size[0], size[1]), map[NodeID]int{}
-		crews := s.Crews()
+		crews := s.AffinityGroups()
 		for i := range size[0] * perGateway {
 			slot := Slot(i % Slots)
-			home, _ := crews.Home(slot, fmt.Sprint("refs/heads/task-", i))
+			home, _ := crews.Owner(slot, fmt.Sprint("refs/heads/task-", i))
 			if homes[home.ID]++; size[0] == 3*size[1] && !slices.Contains(s.Shards[s.Owners[slot]].Members, home.ID) {
 				t.Fatalf("of %d gateways, %d is the home of a ref whose record it lacks", size[0], home.ID)
 			}
@@ -43,11 +43,11 @@ func TestEveryGatewayIsHomeToAnEvenShareOfRefs(t *testing.T) {
 }
 
 func TestTheRefsOfAnUnfitHomeSpreadOverItsCrewAndNoOthersMove(t *testing.T) {
-	crews, heirs := spread(9, 3).Crews(), map[NodeID]int{}
+	crews, heirs := spread(9, 3).AffinityGroups(), map[NodeID]int{}
 	for i := range 9000 {
 		slot, ref := Slot(i%Slots), fmt.Sprint("refs/heads/", i)
-		usual, _ := crews.Home(slot, ref)
-		now, _ := crews.HomeAmong(slot, ref, func(n Node) bool { return n.ID != 4 })
+		usual, _ := crews.Owner(slot, ref)
+		now, _ := crews.OwnerAmong(slot, ref, func(n Node) bool { return n.ID != 4 })
 		if usual.ID == 4 {
 			heirs[now.ID]++
 		} else if now.ID != usual.ID {

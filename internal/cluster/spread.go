@@ -49,9 +49,9 @@ func zonesOf[T any](nodes []T, zone func(T) string) (count int) {
 	return count
 }
 
-// Rank returns at most limit of the nodes, in an order that the seed decides (rendezvous hashing),
+// Rendezvous returns at most limit of the nodes, in an order that the seed decides (rendezvous hashing),
 // with zones taking turns. A node that comes or goes changes few rankings.
-func Rank(nodes []Node, seed uint64, limit int) []Node {
+func Rendezvous(nodes []Node, seed uint64, limit int) []Node {
 	type entry struct {
 		node, turn int
 		score      uint64

@@ -9,7 +9,7 @@ import (
 	"pgregory.net/rapid"
 )
 
-// naiveRank is Rank as it is defined. Stored hints are where this says.
+// naiveRank is Rendezvous as it is defined. Stored hints are where this says.
 func naiveRank(nodes []Node, seed uint64, limit int) []Node {
 	nodes = slices.Clone(nodes)
 	slices.SortFunc(nodes, func(a, b Node) int {
@@ -31,7 +31,7 @@ func TestRankAgreesWithSortingEveryNode(t *testing.T) {
 			nodes = append(nodes, Node{ID: NodeID(i + 1), Zone: fmt.Sprint(zone)})
 		}
 		seed, limit := rapid.Uint64().Draw(t, "seed"), rapid.IntRange(0, 30).Draw(t, "limit")
-		if got, want := Rank(nodes, seed, limit), naiveRank(nodes, seed, limit); !slices.Equal(got, want) {
+		if got, want := Rendezvous(nodes, seed, limit), naiveRank(nodes, seed, limit); !slices.Equal(got, want) {
 			t.Fatalf("got %v, want %v", got, want)
 		}
 	})
@@ -43,6 +43,6 @@ func BenchmarkRankAThousandNodes(b *testing.B) {
 		nodes = append(nodes, Node{ID: NodeID(i + 1), Zone: fmt.Sprint("z", i%3)})
 	}
 	for seed := uint64(0); b.Loop(); seed++ {
-		Rank(nodes, seed, 9)
+		Rendezvous(nodes, seed, 9)
 	}
 }

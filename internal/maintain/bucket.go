@@ -35,7 +35,7 @@ func (w *Worker) renewMarker(ctx context.Context) (time.Duration, error) {
 	if !w.bucketWorks() {
 		return time.Second, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return w.pace().tick(), w.Bucket.Renew(ctx)
 }
@@ -95,7 +95,7 @@ func (b *bucketSteward) surveyBucket(ctx context.Context) (time.Duration, error)
 			return b.pace().rest(scanned, b.shards()), err
 		}
 		failure = errors.Join(failure, c.spareUnreadable())
-		b.deleteOrphans(ctx, c.inventory, c.floors)
+		b.deleteOrphans(ctx, c.inventory, c.watermarks)
 		eachAtMost(ctx, readBacksSideBySide, "scrub", c.suspects.items, b.readBack)
 		scanned, slots = scanned+c.records+c.inventory.copies, slots[len(c.inventory.slots):]
 	}
@@ -127,9 +127,9 @@ type linePack struct {
 
 // readBack reads a pack back, and has its record say whether it is lost.
 func (w *Worker) readBack(ctx context.Context, p linePack) error {
-	err := packstore.ReadBack(ctx, w.History.Packs, p.pack.Location, func([][]byte) {})
-	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	err := packstore.ReadBack(ctx, w.ObjectDB.Packs, p.pack.Location, func([][]byte) {})
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	_, err = w.History.NoteReadBack(ctx, p.line, p.pack, err)
+	_, err = w.ObjectDB.NoteReadBack(ctx, p.line, p.pack, err)
 	return err
 }

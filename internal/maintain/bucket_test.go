@@ -60,7 +60,7 @@ func (b *badBucket) ReadBlocks(ctx context.Context, at packstore.Location, first
 
 func (b *badBucket) List(ctx context.Context, slot cluster.Slot, after packstore.Name, limit int) ([]packstore.Location, error) {
 	if b.slow.Load() {
-		wait.For(ctx, callPatience/2)
+		wait.For(ctx, callTimeout/2)
 	}
 	return b.Memory.List(ctx, slot, after, limit)
 }
@@ -87,7 +87,7 @@ func inTieredWorld(t *testing.T, test func(w tieredWorld)) {
 		server := rpc.NewServer(creds)
 		calls := rpc.NewClient(creds, "self", server)
 		worker := New(Config{
-			Self: 1, Catalog: w.world, Calls: calls, Refs: w.Refs, History: w.Store, Disks: noDisks{}, Bucket: w.bucket,
+			Self: 1, Catalog: w.world, Calls: calls, Refs: w.Refs, ObjectDB: w.Store, Disks: noDisks{}, Bucket: w.bucket,
 		})
 		ctx, stop := context.WithCancel(t.Context())
 		var running sync.WaitGroup

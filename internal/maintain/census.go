@@ -13,10 +13,10 @@ import (
 
 // census is what one pass over a shard found.
 type census struct {
-	inventory *inventory
-	floors    map[cluster.Slot]refstore.Fence
-	state     *cluster.State
-	repos     map[cluster.RepoID]*cluster.Repo
+	inventory  *inventory
+	watermarks map[cluster.Slot]refstore.Fence
+	state      *cluster.State
+	repos      map[cluster.RepoID]*cluster.Repo
 	// unreadable holds the slots that have a record which this program cannot decode.
 	unreadable map[cluster.Slot]error
 
@@ -71,7 +71,7 @@ func (s *steward) takeCensus(
 	for _, repo := range c.state.Repos {
 		c.repos[repo.ID] = repo
 	}
-	c.floors, err = s.Refs.Survey(ctx, s.shard, refstore.AnyKind, func(e refstore.Entry) error {
+	c.watermarks, err = s.Refs.ScanShard(ctx, s.shard, refstore.AnyKind, func(e refstore.Entry) error {
 		if r := c.examine(e); r != nil && r.Line != nil {
 			examineLine(c, r)
 		}
@@ -89,7 +89,7 @@ func (c *census) scanned() int {
 // spareUnreadable keeps the packs of each slot that has an unreadable record, which may name any of them.
 func (c *census) spareUnreadable() (failure error) {
 	for slot, err := range c.unreadable {
-		delete(c.floors, slot)
+		delete(c.watermarks, slot)
 		failure = err
 	}
 	return failure

@@ -51,9 +51,9 @@ func (w *Worker) compress(
 		return nil, refdb.ErrOutdated
 	}
 	// A cache of its own keeps old objects from pushing out the ones that pushes need.
-	store := objectdb.NewStore(w.History.Ledger, w.History.Packs, w.History.Hints, coldCacheBytes)
+	store := objectdb.NewStore(w.ObjectDB.RefDB, w.ObjectDB.Packs, w.ObjectDB.Index, coldCacheBytes)
 	rewrite := refdb.Rewrite{Line: r.Line.Name, Run: []line.Pack{k}, Cold: true}
-	return w.History.Rewrite(ctx, rewrite, to, func(out io.Writer) (err error) {
+	return w.ObjectDB.Rewrite(ctx, rewrite, to, func(out io.Writer) (err error) {
 		c := compressor{line: store.NewReader(repo).Open(r.Line), out: pack.NewWriter(out, k.After, w.ScratchDir)}
 		defer c.out.Discard()
 		ctx := packstore.Sequential(ctx)

@@ -54,8 +54,8 @@ func (w *Worker) hasChores(r *refdb.Record) bool {
 
 // tend does one chore for a line, and reports whether the lane has more to do for it.
 func (w *Worker) tend(ctx context.Context, l *lane, key lineKey) (again bool) {
-	brief, cancel := context.WithTimeout(ctx, callPatience)
-	r, err := w.History.Ledger.Line(brief, key.repo, key.Name)
+	brief, cancel := context.WithTimeout(ctx, callTimeout)
+	r, err := w.ObjectDB.RefDB.Line(brief, key.repo, key.Name)
 	cancel()
 	if err != nil {
 		note(ctx, l.name, err)
@@ -94,7 +94,7 @@ func (w *Worker) rewrite(ctx context.Context, r *refdb.Record, c chore) (*refdb.
 	if c.trim {
 		return w.trim(ctx, r, c)
 	}
-	return w.History.Merge(ctx, r.Line.Name, c.run, c.to)
+	return w.ObjectDB.Merge(ctx, r.Line.Name, c.run, c.to)
 }
 
 // mergeable leaves out the packs that cannot be read, so that the newer ones are still merged.
@@ -103,12 +103,12 @@ func (w *Worker) mergeable(l *line.Line) *line.Line {
 }
 
 func (w *Worker) tailChore(r *refdb.Record) chore {
-	return chore{run: w.mergeable(r.Line).TailMerge(), to: w.History.Packs}
+	return chore{run: w.mergeable(r.Line).TailMerge(), to: w.ObjectDB.Packs}
 }
 
 func (w *Worker) headChore(r *refdb.Record) chore {
 	if l := r.Line; l.Hidden > 0 {
-		c := chore{run: l.Packs[len(l.Packs)-1:], to: w.History.Packs, trim: true}
+		c := chore{run: l.Packs[len(l.Packs)-1:], to: w.ObjectDB.Packs, trim: true}
 		if c.run[0].InBucket() {
 			c.to = w.archive()
 		}
@@ -150,5 +150,5 @@ func (w *Worker) archive() packstore.Store {
 	if w.bucketWorks() {
 		return w.Bucket
 	}
-	return w.History.Packs
+	return w.ObjectDB.Packs
 }

@@ -107,16 +107,16 @@ func (t *retirement) rebuildStranded(ctx context.Context, u *uses) error {
 // rebuild gives a ref a new line, unless it has left this one. It reports whether a push got in its way.
 // That could go on for ever, so the pushes are then asked to do the same work, and whoever wins has done it.
 func (w *Worker) rebuild(ctx context.Context, key lineKey) (again bool) {
-	brief, cancel := context.WithTimeout(ctx, callPatience)
-	r, err := w.History.Ledger.Line(brief, key.repo, key.Name)
+	brief, cancel := context.WithTimeout(ctx, callTimeout)
+	r, err := w.ObjectDB.RefDB.Line(brief, key.repo, key.Name)
 	cancel()
 	if repo := w.repo(key.repo); err == nil && repo != nil && r.Exists() {
 		err = panics.Guard(func() error { return w.pusher.Rebuild(ctx, repo, r) })
 	}
 	if again = errors.Is(err, refdb.ErrMoved); again {
-		brief, cancel := context.WithTimeout(ctx, callPatience)
+		brief, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		err = w.History.Ledger.AskToLeave(brief, key.repo, key.Name)
+		err = w.ObjectDB.RefDB.AskToLeave(brief, key.repo, key.Name)
 	}
 	note(ctx, "rebuild", err)
 	return again
@@ -150,7 +150,7 @@ func (w *Worker) hide(ctx context.Context, r *refdb.Record, after line.Position)
 		}
 		needs = root.Needs
 	}
-	return w.History.Ledger.Hide(ctx, r, needs)
+	return w.ObjectDB.RefDB.Hide(ctx, r, needs)
 }
 
 func (w *Worker) open(r *refdb.Record) (*objectdb.Line, error) {
@@ -158,14 +158,14 @@ func (w *Worker) open(r *refdb.Record) (*objectdb.Line, error) {
 	if repo == nil {
 		return nil, refdb.ErrOutdated
 	}
-	return w.History.NewReader(repo).Open(r.Line), nil
+	return w.ObjectDB.NewReader(repo).Open(r.Line), nil
 }
 
 // cut drops what a mark hid, which the fence has shown that no one borrows.
 func (w *Worker) cut(ctx context.Context, r *refdb.Record) error {
-	brief, cancel := context.WithTimeout(ctx, callPatience)
+	brief, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	dropped, err := w.History.Ledger.Cut(brief, r)
+	dropped, err := w.ObjectDB.RefDB.Cut(brief, r)
 	if err != nil {
 		return err
 	}
@@ -176,7 +176,7 @@ func (w *Worker) cut(ctx context.Context, r *refdb.Record) error {
 	}
 	reclaimedBytes.WithLabelValues("hold").Add(float64(line.Size(dropped)))
 	hintErr := w.dropHiddenHints(ctx, r) // first, as it reads the packs
-	return errors.Join(hintErr, w.History.Packs.Delete(ctx, packs...))
+	return errors.Join(hintErr, w.ObjectDB.Packs.Delete(ctx, packs...))
 }
 
 // dropHiddenHints removes the hints that lead to the hidden part of a line.
@@ -185,11 +185,11 @@ func (w *Worker) dropHiddenHints(ctx context.Context, r *refdb.Record) error {
 	if err != nil {
 		return err
 	}
-	batch, now := hintBatch{store: w.History.Hints}, clock.Now()
+	batch, now := hintBatch{store: w.ObjectDB.Index}, clock.Now()
 	for at := r.Line.Visible() + 1; at <= r.Line.Len(); at++ {
 		root, err := open.Root(packstore.Uncached(ctx), at)
 		if err == nil {
-			err = batch.add(ctx, removal(objectdb.RootHint(r.Key.Repo, root.ID, r.Line.Name, now), now))
+			err = batch.add(ctx, removal(objectdb.RootEntry(r.Key.Repo, root.ID, r.Line.Name, now), now))
 		}
 		if err != nil {
 			return err
@@ -201,9 +201,9 @@ func (w *Worker) dropHiddenHints(ctx context.Context, r *refdb.Record) error {
 // trim replaces the last pack of a line that has been cut with one that holds nothing hidden.
 func (w *Worker) trim(ctx context.Context, r *refdb.Record, c chore) (*refdb.Record, error) {
 	rewrite := refdb.Rewrite{Line: r.Line.Name, Run: c.run, TrimAfter: r.Line.Visible()}
-	return w.History.Rewrite(ctx, rewrite, c.to, func(out io.Writer) error {
+	return w.ObjectDB.Rewrite(ctx, rewrite, c.to, func(out io.Writer) error {
 		ctx := packstore.Uncached(ctx)
-		p, err := pack.Open(ctx, w.History.Packs, c.run[0].Location)
+		p, err := pack.Open(ctx, w.ObjectDB.Packs, c.run[0].Location)
 		if err != nil {
 			return err
 		}

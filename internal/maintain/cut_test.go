@@ -298,19 +298,19 @@ func TestWhatIsBorrowedAsItIsHiddenIsKeptAndShownAgain(t *testing.T) {
 		time.Sleep(grace)
 
 		var hold *refdb.Record
-		for hold = range w.Store.Ledger.Holds(t.Context(), w.Repo.ID, release) {
+		for hold = range w.Store.RefDB.Pins(t.Context(), w.Repo.ID, release) {
 		}
 		slow := w.Gateway(w.Refs, w.Packs)
-		slow.Store.Ledger.Line(t.Context(), w.Repo.ID, hold.Line.Name)
-		if _, err := w.Store.Ledger.Hide(t.Context(), hold, nil); err != nil {
+		slow.Store.RefDB.Line(t.Context(), w.Repo.ID, hold.Line.Name)
+		if _, err := w.Store.RefDB.Hide(t.Context(), hold, nil); err != nil {
 			t.Fatal(err)
 		}
 		borrowing, _ := line.New(fix).Borrow(hold.Line, hold.Line.Needs(), hold.Line.Covers())
 		move := refdb.Move{From: w.Record(fix), Tip: tip, Line: borrowing}
-		if _, err := w.Store.Ledger.Move(t.Context(), move); !errors.Is(err, refdb.ErrOutdated) {
+		if _, err := w.Store.RefDB.Move(t.Context(), move); !errors.Is(err, refdb.ErrOutdated) {
 			t.Fatalf("a writer that has seen the mark got %v", err)
 		}
-		if _, err := slow.Store.Ledger.Move(t.Context(), move); err != nil {
+		if _, err := slow.Store.RefDB.Move(t.Context(), move); err != nil {
 			t.Fatal(err)
 		}
 		w.tips[fix] = tip

@@ -53,7 +53,7 @@ func (d *Drains) Drained(ctx context.Context, node cluster.Node) bool {
 	next, known := d.leaving[node.ID]
 	if !known {
 		if epoch, err := d.catalog.AdvanceEpoch(ctx); err == nil {
-			d.leaving[node.ID] = beginning{epoch, time.Now().Add(pace{}.trail())}
+			d.leaving[node.ID] = beginning{epoch, time.Now().Add(pace{}.logTail())}
 		}
 		return false
 	}

@@ -25,7 +25,7 @@ const (
 
 // lineUp returns the workers that stand in line for a duty or a slot.
 func lineUp(workers []cluster.Node, seed uint64) []cluster.Node {
-	return cluster.Rank(workers, seed, candidates)
+	return cluster.Rendezvous(workers, seed, candidates)
 }
 
 // stewards is lineUp with a shard's members first. They have its small packs, which a sweep reads.

@@ -21,7 +21,7 @@ type beginning struct {
 }
 
 func (f *fence) advance(ctx context.Context) (time.Duration, error) {
-	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	pace := f.pace()
 	epoch, err := f.Catalog.AdvanceEpoch(ctx)
@@ -32,14 +32,14 @@ func (f *fence) advance(ctx context.Context) (time.Duration, error) {
 
 	// A pack with an earlier epoch than floor was begun at least a trail ago. By now it is
 	// published or held, or its writer has stalled.
-	var floor cluster.Epoch
-	for len(f.begun) > 0 && time.Since(f.begun[0].at) >= pace.trail() {
-		floor, f.begun = f.begun[0].epoch, f.begun[1:]
+	var watermark cluster.Epoch
+	for len(f.begun) > 0 && time.Since(f.begun[0].at) >= pace.logTail() {
+		watermark, f.begun = f.begun[0].epoch, f.begun[1:]
 	}
-	if floor == 0 {
+	if watermark == 0 {
 		return pace.tick(), nil
 	}
-	return pace.tick(), f.Refs.Raise(ctx, refstore.Fence{Packs: floor, Clock: floor})
+	return pace.tick(), f.Refs.Raise(ctx, refstore.Fence{Packs: watermark, Clock: watermark})
 }
 
 // age is roughly how long ago an epoch was current.

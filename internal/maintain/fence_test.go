@@ -29,10 +29,10 @@ func (s shardDown) Read(ctx context.Context, queries ...refstore.Query) []refsto
 	return results
 }
 
-func TestPushesSurviveTheLossOfTrunksShardJustAfterTheFloorsRise(t *testing.T) {
+func TestPushesSurviveTheLossOfTrunksShardJustAfterTheWatermarksRise(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		// No steward runs, as in a cluster so large that their surveys are far apart.
-		retirer := &retirement{Worker: New(Config{Catalog: w, Refs: w.Refs, History: w.Store})}
+		retirer := &retirement{Worker: New(Config{Catalog: w, Refs: w.Refs, ObjectDB: w.Store})}
 		w.grow("refs/heads/release", 1)
 		w.share("refs/heads/release")
 		w.remove("refs/heads/release")
@@ -56,7 +56,7 @@ func TestABorrowerWithAnOldCopyOfAReclaimedLineIsFenced(t *testing.T) {
 
 		// It pauses having seen the line open. Its move has no pack, so only the lines floor can stop it.
 		p := &process{at: 2, matters: func(call string) bool { return call == "read" }}
-		paused := w.Gateway(p.refs(w), w.Packs).Store.Ledger
+		paused := w.Gateway(p.refs(w), w.Packs).Store.RefDB
 		w.grow(fix, 1)
 		borrowing, _ := w.Record(fix).Line.Borrow(shared, shared.Needs(), shared.Covers())
 		_, err := paused.Move(t.Context(), refdb.Move{From: w.Record(fix), Tip: tip, Line: borrowing})
@@ -86,7 +86,7 @@ func TestAHoldThatOutlastsItsPushDoesNotTakeThePackWithIt(t *testing.T) {
 type slowHolds struct{ *refstore.Memory }
 
 func (s slowHolds) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
-	if txn.Steps[0].Key.Kind == refstore.KindHold {
+	if txn.Steps[0].Key.Kind == refstore.KindPin {
 		defer time.Sleep(time.Second)
 	}
 	return s.Memory.Swap(ctx, txn)
@@ -105,7 +105,7 @@ func (w slowCommit) Commit() (packstore.Location, error) {
 	return w.Writer.Commit()
 }
 
-func TestABarStaysUntilTheFloorHasPassedItsLine(t *testing.T) {
+func TestABarStaysUntilTheWatermarkHasPassedItsLine(t *testing.T) {
 	bar, err := refdb.Decode(refstore.Entry{Version: 1, Value: (&refdb.Record{Kind: refdb.Barred, Born: 7}).Encode()})
 	if err != nil {
 		t.Fatal(err)

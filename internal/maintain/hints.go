@@ -41,10 +41,10 @@ var hintsPerPut = limit.Of(1024, 3)
 type hintBatch struct {
 	store index.Store
 	mu    sync.Mutex
-	hints []index.Hint
+	hints []index.Entry
 }
 
-func (b *hintBatch) add(ctx context.Context, h index.Hint) error {
+func (b *hintBatch) add(ctx context.Context, h index.Entry) error {
 	b.mu.Lock()
 	b.hints = append(b.hints, h)
 	full := len(b.hints) == hintsPerPut
@@ -61,20 +61,20 @@ func (b *hintBatch) flush(ctx context.Context) error {
 	if b.mu.Unlock(); len(hints) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return b.store.Put(ctx, hints...)
 }
 
-func removal(h index.Hint, stamp time.Time) index.Hint {
-	return index.Hint{Key: h.Key, Member: h.Member, Stamp: stamp, Removed: true}
+func removal(h index.Entry, stamp time.Time) index.Entry {
+	return index.Entry{Key: h.Key, Member: h.Member, Stamp: stamp, Removed: true}
 }
 
 // eachRoot visits the id of every root in some packs.
 func (w *Worker) eachRoot(ctx context.Context, packs []packstore.Location, visit func(object.ID) error) error {
 	ctx = packstore.Uncached(ctx)
 	for _, at := range packs {
-		p, err := pack.Open(ctx, w.History.Packs, at)
+		p, err := pack.Open(ctx, w.ObjectDB.Packs, at)
 		if err != nil {
 			return err
 		}
@@ -94,15 +94,15 @@ func (w *Worker) eachRoot(ctx context.Context, packs []packstore.Location, visit
 
 // dropHints removes the hints that lead to lines which have been reclaimed.
 func (w *Worker) dropHints(ctx context.Context, removed []*refdb.Record) error {
-	batch, now := hintBatch{store: w.History.Hints}, clock.Now()
+	batch, now := hintBatch{store: w.ObjectDB.Index}, clock.Now()
 	lines := slices.DeleteFunc(slices.Clone(removed), func(r *refdb.Record) bool { return r.Line == nil })
 	each(ctx, "hint", lines, func(ctx context.Context, r *refdb.Record) error {
 		var err error
 		if r.Line.Shared() {
-			err = batch.add(ctx, removal(refdb.SharedHint(r), now))
+			err = batch.add(ctx, removal(refdb.SharedEntry(r), now))
 		}
 		return errors.Join(err, w.eachRoot(ctx, r.Locations(), func(id object.ID) error {
-			return batch.add(ctx, removal(objectdb.RootHint(r.Key.Repo, id, r.Line.Name, now), now))
+			return batch.add(ctx, removal(objectdb.RootEntry(r.Key.Repo, id, r.Line.Name, now), now))
 		}))
 	})
 	return batch.flush(ctx)
@@ -114,9 +114,9 @@ func (w *Worker) dropStrayHints(ctx context.Context, orphan packstore.Location) 
 	if repo == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	batch := hintBatch{store: w.History.Hints}
+	batch := hintBatch{store: w.ObjectDB.Index}
 	var roots errgroup.Group
 	roots.SetLimit(rootsSideBySide)
 	err := w.eachRoot(ctx, []packstore.Location{orphan}, func(id object.ID) error {
@@ -140,7 +140,7 @@ func (w *Worker) dropStrayHint(
 		if !bytes.Equal(h.Value, objectdb.WrittenWith(orphan)) {
 			continue
 		}
-		if holds, err := lineHolds(ctx, w.History.NewReader(repo), objectdb.HintedLine(h), root); err != nil {
+		if holds, err := lineHolds(ctx, w.ObjectDB.NewReader(repo), objectdb.IndexedLine(h), root); err != nil {
 			return err
 		} else if !holds {
 			// The removal is only just later, so that it loses to any push that writes the hint anew.
@@ -152,8 +152,8 @@ func (w *Worker) dropStrayHint(
 	return err
 }
 
-func (w *Worker) rootHints(ctx context.Context, repo cluster.RepoID, id object.ID) ([]index.Hint, error) {
-	hints, err := w.History.Hints.Get(ctx, objectdb.RootHint(repo, id, line.Name{}, time.Time{}).Key, hintsPerRoot)
+func (w *Worker) rootHints(ctx context.Context, repo cluster.RepoID, id object.ID) ([]index.Entry, error) {
+	hints, err := w.ObjectDB.Index.Get(ctx, objectdb.RootEntry(repo, id, line.Name{}, time.Time{}).Key, hintsPerRoot)
 	if len(hints) > 0 && errors.Is(err, index.ErrIncomplete) {
 		err = nil // At worst an entry is written again, or a stray one stays.
 	}
@@ -161,7 +161,7 @@ func (w *Worker) rootHints(ctx context.Context, repo cluster.RepoID, id object.I
 }
 
 func lineHolds(ctx context.Context, reader *objectdb.Reader, name line.Name, root object.ID) (bool, error) {
-	r, err := reader.Ledger.Line(ctx, reader.Repo.ID, name)
+	r, err := reader.RefDB.Line(ctx, reader.Repo.ID, name)
 	if errors.Is(err, refdb.ErrNoLine) {
 		return false, nil
 	} else if err != nil {
@@ -184,9 +184,9 @@ func (w *Worker) rebuildHints(ctx context.Context, c *census) int {
 		}
 		lost.Add(1)
 		rebuiltHints.Inc()
-		batch, now := hintBatch{store: w.History.Hints}, clock.Now()
+		batch, now := hintBatch{store: w.ObjectDB.Index}, clock.Now()
 		err := w.eachRoot(ctx, r.Locations(), func(id object.ID) error {
-			return batch.add(ctx, objectdb.RootHint(repo.ID, id, r.Line.Name, now))
+			return batch.add(ctx, objectdb.RootEntry(repo.ID, id, r.Line.Name, now))
 		})
 		return errors.Join(err, batch.flush(ctx))
 	})
@@ -195,9 +195,9 @@ func (w *Worker) rebuildHints(ctx context.Context, c *census) int {
 
 // probeHints reports whether hints lead to a line from its last root, and from one drawn at random.
 func (w *Worker) probeHints(ctx context.Context, repo *cluster.Repo, l *line.Line) (bool, error) {
-	ctx, cancel := context.WithTimeout(packstore.Uncached(ctx), callPatience)
+	ctx, cancel := context.WithTimeout(packstore.Uncached(ctx), callTimeout)
 	defer cancel()
-	open := w.History.NewReader(repo).Open(l)
+	open := w.ObjectDB.NewReader(repo).Open(l)
 	for _, position := range slices.Compact([]line.Position{l.Len(), 1 + rand.N(l.Len())}) {
 		root, err := open.Root(ctx, position)
 		if errors.Is(err, packstore.ErrGone) {
@@ -206,7 +206,7 @@ func (w *Worker) probeHints(ctx context.Context, repo *cluster.Repo, l *line.Lin
 			return false, err
 		}
 		hints, err := w.rootHints(ctx, repo.ID, root.ID)
-		leads := func(h index.Hint) bool { return objectdb.HintedLine(h).ID == l.ID }
+		leads := func(h index.Entry) bool { return objectdb.IndexedLine(h).ID == l.ID }
 		if err != nil || len(hints) < hintsPerRoot && !slices.ContainsFunc(hints, leads) {
 			return false, err
 		}

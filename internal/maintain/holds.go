@@ -26,7 +26,7 @@ func (s *steward) sweep(ctx context.Context) (time.Duration, error) {
 	pace, began, holds := s.pace(), time.Now(), 0
 	var due findings[*refdb.Record]
 	logs := newLogWork(s.Catalog.State())
-	floors, err := s.Refs.Survey(ctx, s.shard, refstore.KindHold, func(e refstore.Entry) error {
+	watermarks, err := s.Refs.ScanShard(ctx, s.shard, refstore.KindPin, func(e refstore.Entry) error {
 		// A hold that cannot be read is left alone here, and reported by the survey.
 		r, err := refdb.Decode(e)
 		if err == nil && logs.take(r) {
@@ -43,7 +43,7 @@ func (s *steward) sweep(ctx context.Context) (time.Duration, error) {
 	}
 	bySlot := map[cluster.Slot][]*refdb.Record{}
 	for _, r := range s.spareCopies(ctx, due.items) {
-		if slot := r.Key.Slot(); unrepeatable(r, floors[slot]) {
+		if slot := r.Key.Slot(); unrepeatable(r, watermarks[slot]) {
 			bySlot[slot] = append(bySlot[slot], r)
 		}
 	}
@@ -87,21 +87,21 @@ func (s *steward) reclaimBetweenSurveys(ctx context.Context, groups [][]*refdb.R
 // served reports whether a hold has been kept for long enough. Shared lines are left to retirement.
 func (p pace) served(r *refdb.Record) bool {
 	if r.Kind == refdb.Writing {
-		return clock.Since(r.Time) >= p.trail()
+		return clock.Since(r.Time) >= p.logTail()
 	}
 	return clock.Since(r.Time) >= p.grace && (r.Line == nil || !r.Line.Shared())
 }
 
 // unrepeatable reports whether the floor has taken over a hold's job of stopping a late send of the
 // transaction that creates a line (I5).
-func unrepeatable(r *refdb.Record, floor refstore.Fence) bool {
+func unrepeatable(r *refdb.Record, watermark refstore.Fence) bool {
 	if r.Kind == refdb.Barred {
-		return r.Born < floor.Packs
+		return r.Born < watermark.Packs
 	}
 	if r.Kind == refdb.Writing {
-		return r.Packs[0].Name.Epoch < floor.Packs
+		return r.Packs[0].Name.Epoch < watermark.Packs
 	}
-	return r.Line == nil || r.Line.Born < floor.Packs
+	return r.Line == nil || r.Line.Born < watermark.Packs
 }
 
 // reclaim removes groups of records that each share a slot, then deletes what they kept, and returns
@@ -111,10 +111,10 @@ func (w *Worker) reclaim(ctx context.Context, groups [][]*refdb.Record) (count i
 		var mu sync.Mutex
 		var removed []*refdb.Record
 		each(ctx, "remove", batch, func(ctx context.Context, group []*refdb.Record) error {
-			ctx, cancel := context.WithTimeout(ctx, callPatience)
+			ctx, cancel := context.WithTimeout(ctx, callTimeout)
 			defer cancel()
 			// Only a removal that is known to have been applied is evidence.
-			err := w.History.Ledger.Remove(ctx, group...)
+			err := w.ObjectDB.RefDB.Remove(ctx, group...)
 			if err == nil {
 				mu.Lock()
 				defer mu.Unlock()
@@ -144,5 +144,5 @@ func (w *Worker) release(ctx context.Context, removed []*refdb.Record) error {
 	}
 	reclaimedBytes.WithLabelValues("hold").Add(float64(bytes))
 	hintErr := w.dropHints(ctx, removed) // first, as it reads the packs
-	return errors.Join(hintErr, w.History.Packs.Delete(ctx, packs...))
+	return errors.Join(hintErr, w.ObjectDB.Packs.Delete(ctx, packs...))
 }

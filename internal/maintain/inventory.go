@@ -101,7 +101,7 @@ func (w *Worker) listNode(ctx context.Context, inv *inventory, id cluster.NodeID
 
 func (w *Worker) listBucket(ctx context.Context, inv *inventory, slot cluster.Slot) error {
 	for after := (packstore.Name{}); ; {
-		brief, cancel := context.WithTimeout(ctx, callPatience)
+		brief, cancel := context.WithTimeout(ctx, callTimeout)
 		page, err := w.Bucket.List(brief, slot, after, listingPage)
 		cancel()
 		inv.mu.Lock()

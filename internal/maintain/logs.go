@@ -30,10 +30,10 @@ func newLogWork(state *cluster.State) *logWork {
 // take reports whether a hold is part of the ref log, and notes what it needs.
 func (work *logWork) take(r *refdb.Record) bool {
 	switch repo := work.repos[r.Key.Repo]; {
-	case r.Kind != refdb.Trail && r.Kind != refdb.Archive:
+	case r.Kind != refdb.LogTail && r.Kind != refdb.Archive:
 		return false
 	case repo == nil: // This node has yet to hear of it.
-	case r.Kind == refdb.Trail:
+	case r.Kind == refdb.LogTail:
 		work.trails.add(r)
 	case reflog.Expiring(repo, r):
 		work.expiring.add(r)
@@ -44,9 +44,9 @@ func (work *logWork) take(r *refdb.Record) bool {
 // tendLogs expires archives and fills them, and returns how many trails it archived.
 func (w *Worker) tendLogs(ctx context.Context, work *logWork) int {
 	each(ctx, "archive", work.expiring.items, func(ctx context.Context, r *refdb.Record) error {
-		ctx, cancel := context.WithTimeout(ctx, callPatience)
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		return reflog.Expire(ctx, w.History.Ledger, work.repos[r.Key.Repo], work.state.Revision, r)
+		return reflog.Expire(ctx, w.ObjectDB.RefDB, work.repos[r.Key.Repo], work.state.Revision, r)
 	})
 	type archive struct {
 		repo cluster.RepoID
@@ -59,12 +59,12 @@ func (w *Worker) tendLogs(ctx context.Context, work *logWork) int {
 	}
 	var archived atomic.Int64
 	// One patience covers them all, so that a hung pack node does not hold up the sweep. The next goes on.
-	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	each(ctx, "archive", slices.Collect(maps.Values(byArchive)), func(ctx context.Context, trails []*refdb.Record) error {
 		slices.SortFunc(trails, func(a, b *refdb.Record) int { return a.Time.Compare(b.Time) })
 		for batch := range slices.Chunk(trails, refdb.MaxArchived) {
-			if err := reflog.Archive(ctx, w.History, work.repos[batch[0].Key.Repo], batch); err != nil {
+			if err := reflog.Archive(ctx, w.ObjectDB, work.repos[batch[0].Key.Repo], batch); err != nil {
 				return err
 			}
 			archived.Add(int64(len(batch)))

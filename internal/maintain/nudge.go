@@ -15,31 +15,33 @@ import (
 const (
 	methodNudge rpc.Method = "maintain.nudge"
 
-	nudgeSenders  = 4
-	nudgePatience = time.Second
+	nudgeSenders = 4
+	nudgeTimeout = time.Second
 )
 
-// Nudger tells workers which lines have packs to merge, so that they need not search for them. A
+// CompactionRequester tells workers which lines have packs to merge, so that they need not search for them. A
 // nudge is a hint: if it is lost, the line's next push sends another.
-type Nudger struct {
+type CompactionRequester struct {
 	calls   *rpc.Client
 	catalog cluster.Catalog
 	unsent  *queue
 	staff   cluster.Memo[staff]
 }
 
-// NewNudger returns a Nudger that sends nothing until Run.
-func NewNudger(calls *rpc.Client, catalog cluster.Catalog) *Nudger {
-	return &Nudger{calls: calls, catalog: catalog, unsent: newQueue("nudge")}
+// NewCompactionRequester returns a CompactionRequester that sends nothing until Run.
+func NewCompactionRequester(calls *rpc.Client, catalog cluster.Catalog) *CompactionRequester {
+	return &CompactionRequester{calls: calls, catalog: catalog, unsent: newQueue("nudge")}
 }
 
-// Nudge never blocks.
-func (n *Nudger) Nudge(repo cluster.RepoID, name line.Name) { n.unsent.add(lineKey{repo, name}) }
+// RequestCompaction never blocks.
+func (n *CompactionRequester) RequestCompaction(repo cluster.RepoID, name line.Name) {
+	n.unsent.add(lineKey{repo, name})
+}
 
 // Run sends nudges until ctx ends.
-func (n *Nudger) Run(ctx context.Context) {
+func (n *CompactionRequester) Run(ctx context.Context) {
 	n.unsent.serve(ctx, nudgeSenders, func(key lineKey) bool {
-		ctx, cancel := context.WithTimeout(ctx, nudgePatience)
+		ctx, cancel := context.WithTimeout(ctx, nudgeTimeout)
 		defer cancel()
 		n.staff.Of(n.catalog.State(), staffOf).nudge(ctx, n.calls, key)
 		return false
@@ -49,17 +51,17 @@ func (n *Nudger) Run(ctx context.Context) {
 // staff is whom there is to nudge, in one State.
 type staff struct {
 	workers []cluster.Node
-	crews   *cluster.Crews
+	crews   *cluster.AffinityGroups
 }
 
-func staffOf(state *cluster.State) staff { return staff{workersOf(state), state.Crews()} }
+func staffOf(state *cluster.State) staff { return staff{workersOf(state), state.AffinityGroups()} }
 
 // nudge reports whether a worker took the line. A line always goes to the same one, so that two seldom
 // make the same merge. That is its ref's home if possible, which has its packs.
 func (s staff) nudge(ctx context.Context, calls *rpc.Client, key lineKey) bool {
 	req := message.Encode(key.fields)
 	workers := lineUp(s.workers, uint64(key.slot()))
-	if home, ok := s.crews.Home(key.slot(), key.Ref); ok && home.Roles.Has(cluster.RoleWorker) {
+	if home, ok := s.crews.Owner(key.slot(), key.Ref); ok && home.Roles.Has(cluster.RoleWorker) {
 		workers = slices.Insert(workers, 0, home)
 	}
 	for _, worker := range workers {

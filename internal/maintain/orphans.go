@@ -13,12 +13,12 @@ import (
 // deleteOrphans deletes the packs that a survey found unnamed and below their slot's floor. No record
 // named such a pack at that moment, and the floor refuses every later attempt to (I5). The floors must
 // be the survey's own; a slot that it did not cover has none, and so no orphans.
-func (w *Worker) deleteOrphans(ctx context.Context, inv *inventory, floors map[cluster.Slot]refstore.Fence) {
+func (w *Worker) deleteOrphans(ctx context.Context, inv *inventory, watermarks map[cluster.Slot]refstore.Fence) {
 	quorum := w.Catalog.State().Replicas/2 + 1
 	byNode := map[cluster.NodeID][]packstore.Name{}
 	var inBucket, refused []packstore.Location
 	for name, s := range inv.packs {
-		if s.named || name.Epoch >= floors[name.Slot].Packs {
+		if s.named || name.Epoch >= watermarks[name.Slot].Packs {
 			continue
 		}
 		orphans.Inc()
@@ -44,7 +44,7 @@ func (w *Worker) deleteOrphans(ctx context.Context, inv *inventory, floors map[c
 	if inv.withBucket {
 		_, err := w.Bucket.AbortStale(ctx, func(name packstore.Name) bool {
 			return inv.slots[name.Slot] && inv.packs[name] == nil && !inv.unlisted[name] &&
-				name.Epoch < floors[name.Slot].Packs
+				name.Epoch < watermarks[name.Slot].Packs
 		})
 		note(ctx, "delete", err)
 	}

@@ -27,8 +27,8 @@ const (
 	// sideBySide is how many small tasks of one scan are under way at a time. They mostly wait, and
 	// they must keep up with pushes even when every call is slow.
 	sideBySide = 64
-	// callPatience bounds a step that should be quick, so that a hung node stalls no loop.
-	callPatience = 10 * time.Second
+	// callTimeout bounds a step that should be quick, so that a hung node stalls no loop.
+	callTimeout = 10 * time.Second
 )
 
 // complaints keeps an outage, in which every task fails, from flooding the log.
@@ -43,9 +43,9 @@ var eager = pace{}
 // tick is how often the epoch advances, and holds are swept.
 func (p pace) tick() time.Duration { return min(max(p.grace/4, time.Second), 30*time.Second) }
 
-// trail is how long floors stay behind the epoch, and how long a silent writer keeps its hold. A
+// logTail is how long floors stay behind the epoch, and how long a silent writer keeps its hold. A
 // writer must stall for this long to be fenced.
-func (p pace) trail() time.Duration { return min(max(p.grace, 10*refdb.RenewEvery), time.Minute) }
+func (p pace) logTail() time.Duration { return min(max(p.grace, 10*refdb.RenewEvery), time.Minute) }
 
 // rest is how long to wait after scanning some items in one of so many shards.
 func (p pace) rest(items, shards int) time.Duration {

@@ -85,18 +85,18 @@ func (s processRefs) Swap(_ context.Context, txn refstore.Txn) (v refstore.Versi
 	return v, err
 }
 
-func (s processRefs) Raise(_ context.Context, floor refstore.Fence) error {
-	return s.p.call("raise", func(ctx context.Context) error { return s.Memory.Raise(ctx, floor) })
+func (s processRefs) Raise(_ context.Context, watermark refstore.Fence) error {
+	return s.p.call("raise", func(ctx context.Context) error { return s.Memory.Raise(ctx, watermark) })
 }
 
 func (s processRefs) Survey(
 	_ context.Context, shard cluster.ShardID, kind refstore.Kind, visit func(refstore.Entry) error,
-) (floors map[cluster.Slot]refstore.Fence, err error) {
+) (watermarks map[cluster.Slot]refstore.Fence, err error) {
 	err = s.p.call("survey", func(ctx context.Context) error {
-		floors, err = s.Memory.Survey(ctx, shard, kind, visit)
+		watermarks, err = s.Memory.ScanShard(ctx, shard, kind, visit)
 		return err
 	})
-	return floors, err
+	return watermarks, err
 }
 
 type processPacks struct {

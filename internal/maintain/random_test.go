@@ -155,7 +155,7 @@ func (h *randomHistory) step() {
 		time.Sleep(time.Duration(h.rand.Int64N(int64(grace))))
 	case 2:
 		if ref := h.someRef(); !h.tips[ref].IsZero() {
-			h.Store.Ledger.Share(h.t.Context(), h.Repo.ID, h.Record(ref).Line.Name)
+			h.Store.RefDB.Share(h.t.Context(), h.Repo.ID, h.Record(ref).Line.Name)
 		}
 	case 3:
 		h.left = slices.DeleteFunc(h.left, func(l leftTip) bool { return time.Since(l.at) >= grace })

@@ -25,7 +25,7 @@ func inWorld(t *testing.T, test func(t *testing.T, w *world)) {
 }
 
 func (w *world) hinted(id object.ID) int {
-	hints, _ := w.Hints.Get(w.t.Context(), objectdb.RootHint(w.Repo.ID, id, line.Name{}, time.Time{}).Key, 10)
+	hints, _ := w.Index.Get(w.t.Context(), objectdb.RootEntry(w.Repo.ID, id, line.Name{}, time.Time{}).Key, 10)
 	return len(hints)
 }
 
@@ -70,7 +70,7 @@ func TestASharedLineOutlivesItsRefUntilNoOneBorrowsIt(t *testing.T) {
 		w.remove("refs/heads/fix")
 		time.Sleep(ages)
 		w.expectClean()
-		if copies, _ := w.Store.Ledger.SharedLines(t.Context(), w.Repo.ID); len(copies) != 1 || w.hinted(release) > 0 {
+		if copies, _ := w.Store.RefDB.SharedLines(t.Context(), w.Repo.ID); len(copies) != 1 || w.hinted(release) > 0 {
 			t.Errorf("hints still lead to the release: %d shared lines", len(copies))
 		}
 	})
@@ -152,7 +152,7 @@ func TestALogIsArchivedInPacksThatNeedNoHintsAndGoWithItsRetention(t *testing.T)
 
 		delete(w.tips, ref)
 		store := w.Gateway(w.Refs, w.Packs).Store
-		store.Hints = index.NewMemory()
+		store.Index = index.NewMemory()
 		log, err := reflog.Read(t.Context(), store, w.Repo, ref, time.Now(), 2*moves)
 		if err != nil || len(log) != moves+1 || log[0].Pusher != "expiry" {
 			t.Fatalf("with every hint lost, the log has %d entries: %v", len(log), err)
@@ -175,7 +175,7 @@ func TestExpiryLosesToAPushThatCameAfterItsSurvey(t *testing.T) {
 		w.grow("refs/heads/topic", 1)
 		w.Repo.Rules = []cluster.Rule{{Refs: "refs/heads/topic", TTL: time.Second}}
 		time.Sleep(time.Second)
-		if err := New(Config{Catalog: w, History: w.Store}).expire(t.Context(), surveyed); !errors.Is(err, refdb.ErrMoved) {
+		if err := New(Config{Catalog: w, ObjectDB: w.Store}).expire(t.Context(), surveyed); !errors.Is(err, refdb.ErrMoved) {
 			t.Errorf("expiry ended in %v", err)
 		}
 		w.expectSound()
@@ -187,10 +187,10 @@ func TestAWorkerExpiresNothingByARuleThatHasBeenChanged(t *testing.T) {
 		w.grow("refs/heads/topic", 1)
 		w.Repo.Rules = []cluster.Rule{{Refs: "refs/heads/topic", TTL: time.Second}}
 		time.Sleep(time.Second)
-		if err := w.Store.Ledger.Enforce(t.Context(), w.State().Revision+1); err != nil {
+		if err := w.Store.RefDB.Enforce(t.Context(), w.State().Revision+1); err != nil {
 			t.Fatal(err)
 		}
-		if err := New(Config{Catalog: w, History: w.Store}).expire(t.Context(), w.Record("refs/heads/topic")); err == nil {
+		if err := New(Config{Catalog: w, ObjectDB: w.Store}).expire(t.Context(), w.Record("refs/heads/topic")); err == nil {
 			t.Error("a worker that had not heard of the change deleted the ref")
 		}
 		w.expectSound()
@@ -204,7 +204,7 @@ func TestLostHintsAreRebuilt(t *testing.T) {
 			ref := fmt.Sprint("refs/heads/topic", i)
 			roots = append(roots, w.grow(ref, 1), w.grow(ref, 1))
 		}
-		w.Hints = index.NewMemory()
+		w.Index = index.NewMemory()
 		w.startWorker(&process{})
 		time.Sleep(grace)
 		for _, id := range roots {
@@ -212,7 +212,7 @@ func TestLostHintsAreRebuilt(t *testing.T) {
 				t.Fatalf("%s has %d hints", id, w.hinted(id))
 			}
 		}
-		if copies, _ := w.Store.Ledger.SharedLines(t.Context(), w.Repo.ID); len(copies) != 1 {
+		if copies, _ := w.Store.RefDB.SharedLines(t.Context(), w.Repo.ID); len(copies) != 1 {
 			t.Errorf("there are copies of %d shared lines", len(copies))
 		}
 	})

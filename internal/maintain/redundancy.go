@@ -52,7 +52,7 @@ func (r *repairer) attest(ctx context.Context, c *census) bool {
 	var shown []cluster.Slot
 	for slot := range c.inventory.slots {
 		// A slot that the shard did not own, or whose records could not all be read, has no floor.
-		fenced := check.Fence != 0 && c.floors[slot].Packs >= check.Fence
+		fenced := check.Fence != 0 && c.watermarks[slot].Packs >= check.Fence
 		if fenced && check.Pending.Has(slot) && !c.evidence.doubtful.Has(slot) {
 			shown = append(shown, slot)
 		}

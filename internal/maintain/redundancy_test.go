@@ -63,11 +63,11 @@ func TestARedundancyCheckEndsOnlyWhenEveryPackIsInEnoughZones(t *testing.T) {
 func TestARedundancyCheckWaitsForASlowWriteThatBeganBeforeIt(t *testing.T) {
 	f := newFarm(t, "aaa")
 	ctx, stall := context.WithCancel(t.Context())
-	draft := f.Store.Ledger.NewDraft(ctx, f.nodes.Packs, f.Repo.ID, "refs/heads/slow")
+	draft := f.Store.RefDB.NewPendingPack(ctx, f.nodes.Packs, f.Repo.ID, "refs/heads/slow")
 	defer draft.Close()
 	defer stall()
 	rpctest.Eventually(t, "the write takes a hold", func() bool {
-		for hold := range f.Store.Ledger.Holds(t.Context(), f.Repo.ID, "refs/heads/slow") {
+		for hold := range f.Store.RefDB.Pins(t.Context(), f.Repo.ID, "refs/heads/slow") {
 			return hold.Kind == refdb.Writing
 		}
 		return false

@@ -25,12 +25,12 @@ type Refill struct {
 	Wiped   bool
 	Catalog cluster.Catalog
 	Refs    refstore.Store
-	Ledger  *refdb.Ledger
+	RefDB   *refdb.DB
 	Disks   *nodes.Client
 
 	copied atomic.Int64
-	// floor is zero until the writes that began before the wipe have been fenced.
-	floor cluster.Epoch
+	// watermark is zero until the writes that began before the wipe have been fenced.
+	watermark cluster.Epoch
 }
 
 // Run returns how many packs it fetched, not counting those that were written since the wipe. Under load some
@@ -43,7 +43,7 @@ func (f *Refill) Run(ctx context.Context) (copied int64, err error) {
 	for more := true; more && err == nil; {
 		var short findings[lineKey]
 		_, err = surveyAll(ctx, f.Refs, f.Catalog.State(), func(r *refdb.Record) error {
-			if r.Kind == refdb.Writing && r.Packs[0].Name.Epoch < f.floor {
+			if r.Kind == refdb.Writing && r.Packs[0].Name.Epoch < f.watermark {
 				unsettled = fmt.Errorf("a write to %s may be counting on a copy that was wiped", r.Ref())
 			}
 			lacking, err := f.lacking(ctx, r.Line)
@@ -64,7 +64,7 @@ func (f *Refill) Run(ctx context.Context) (copied int64, err error) {
 // fence stops the writers that counted a copy on the disk that was wiped, and have yet to swap. Their
 // packs would escape the scan, and be published with fewer copies than a quorum (I2). They write again.
 func (f *Refill) fence(ctx context.Context) error {
-	if !f.Wiped || f.floor != 0 {
+	if !f.Wiped || f.watermark != 0 {
 		return nil
 	}
 	epoch, err := f.Catalog.AdvanceEpoch(ctx)
@@ -72,7 +72,7 @@ func (f *Refill) fence(ctx context.Context) error {
 		return err
 	}
 	if err = FenceWriters(ctx, f.Refs, epoch); err == nil {
-		f.floor = epoch
+		f.watermark = epoch
 	}
 	return err
 }
@@ -103,7 +103,7 @@ func (f *Refill) lacking(ctx context.Context, l *line.Line) ([]packstore.Locatio
 func (f *Refill) fill(ctx context.Context, key lineKey) error {
 	failures := map[packstore.Name]error{}
 	for {
-		r, err := f.Ledger.Line(ctx, key.repo, key.Name)
+		r, err := f.RefDB.Line(ctx, key.repo, key.Name)
 		if errors.Is(err, refdb.ErrNoLine) {
 			return nil
 		} else if err != nil {
@@ -117,7 +117,7 @@ func (f *Refill) fill(ctx context.Context, key lineKey) error {
 				lost = fmt.Errorf("pack %s of %s: %w", at.Name, key.Ref, failure)
 			} else if failure = f.Disks.CopyTo(ctx, f.Self, at); failure != nil {
 				failures[at.Name] = failure
-			} else if f.floor == 0 || at.Name.Epoch < f.floor {
+			} else if f.watermark == 0 || at.Name.Epoch < f.watermark {
 				f.copied.Add(1)
 			}
 		}

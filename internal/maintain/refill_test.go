@@ -23,7 +23,7 @@ func (s eventful) Survey(
 	ctx context.Context, shard cluster.ShardID, kind refstore.Kind, visit func(refstore.Entry) error,
 ) (map[cluster.Slot]refstore.Fence, error) {
 	defer s.surveyed()
-	return s.Memory.Survey(ctx, shard, kind, visit)
+	return s.Memory.ScanShard(ctx, shard, kind, visit)
 }
 
 func (s eventful) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
@@ -37,7 +37,7 @@ func (s eventful) Read(ctx context.Context, queries ...refstore.Query) []refstor
 func (f *farm) refill(refs refstore.Store) *Refill {
 	n := f.nodes.Nodes[0]
 	n.Wipe()
-	return &Refill{Self: n.ID, Wiped: true, Catalog: f, Refs: refs, Ledger: refdb.New(refs, f.Store.Hints, f), Disks: n.Packs}
+	return &Refill{Self: n.ID, Wiped: true, Catalog: f, Refs: refs, RefDB: refdb.New(refs, f.Store.Index, f), Disks: n.Packs}
 }
 
 // mergeAway merges a ref's packs behind the first node's back, and deletes the old ones at once.
@@ -82,23 +82,23 @@ func TestARefillDoesNotTakeALostPackForAReclaimedOne(t *testing.T) {
 // draft commits a pack for the topic branch, and returns the move that would publish it.
 func (f *farm) draft() refdb.Move {
 	r := f.Record("refs/heads/topic")
-	d := f.Store.Ledger.NewDraft(f.t.Context(), f.nodes.Packs, f.Repo.ID, r.Ref())
+	d := f.Store.RefDB.NewPendingPack(f.t.Context(), f.nodes.Packs, f.Repo.ID, r.Ref())
 	f.t.Cleanup(d.Close)
 	d.Write([]byte("a pack"))
 	if _, err := d.Commit(); err != nil {
 		f.t.Fatal(err)
 	}
-	return refdb.Move{From: r, Tip: f.root, Line: r.Line, Draft: d, Positions: 1}
+	return refdb.Move{From: r, Tip: f.root, Line: r.Line, PendingPack: d, Positions: 1}
 }
 
 func TestAWriterThatWasFrozenThroughAWipeCannotPublishItsPack(t *testing.T) {
 	f := newFarm(t, "abc")
 	move := f.draft()
-	move.Draft.Close() // It takes no hold, as if it were frozen.
-	move.Draft = refdb.Written(move.Draft.Location(), nil)
+	move.PendingPack.Close() // It takes no hold, as if it were frozen.
+	move.PendingPack = refdb.Written(move.PendingPack.Location(), nil)
 	refill := f.refill(f.Refs)
 	rpctest.Eventually(t, "the node is refilled", func() bool { _, err := refill.Run(t.Context()); return err == nil })
-	if _, err := f.Store.Ledger.Move(t.Context(), move); !errors.Is(err, refdb.ErrOutdated) {
+	if _, err := f.Store.RefDB.Move(t.Context(), move); !errors.Is(err, refdb.ErrOutdated) {
 		t.Errorf("a swap that counted on the wiped disk ended in %v", err)
 	}
 }
@@ -114,11 +114,11 @@ func TestARefillIsNotDoneUntilASlowWriteThatBeganBeforeTheWipeIs(t *testing.T) {
 		t.Fatal("the refill ended without the pack that is about to be published")
 	}
 	rpctest.Eventually(t, "the pack is published", func() bool {
-		_, err := f.Store.Ledger.Move(t.Context(), move)
+		_, err := f.Store.RefDB.Move(t.Context(), move)
 		return err == nil
 	})
 	rpctest.Eventually(t, "the node is refilled", func() bool { _, err := refill.Run(t.Context()); return err == nil })
-	if err := f.nodes.Packs.Verify(t.Context(), 1, move.Draft.Location()); err != nil {
+	if err := f.nodes.Packs.Verify(t.Context(), 1, move.PendingPack.Location()); err != nil {
 		t.Error(err)
 	}
 }

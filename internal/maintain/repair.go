@@ -210,9 +210,9 @@ func (w *Worker) relocate(ctx context.Context, fixes []*repair, nodes func(*repa
 	if len(moves) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	r, err := w.History.Ledger.Relocate(ctx, fixes[0].line.Name, moves...)
+	r, err := w.ObjectDB.RefDB.Relocate(ctx, fixes[0].line.Name, moves...)
 	for i, fix := range moving {
 		if err == nil && moves[i].Done(r.Line) {
 			fix.pack.Nodes = moves[i].To
@@ -224,9 +224,9 @@ func (w *Worker) relocate(ctx context.Context, fixes []*repair, nodes func(*repa
 
 // explain tells a repair that failed from one whose pack has been reclaimed since the survey.
 func (w *Worker) explain(ctx context.Context, fix *repair) error {
-	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	r, err := w.History.Ledger.Line(ctx, fix.line.repo, fix.line.Name)
+	r, err := w.ObjectDB.RefDB.Line(ctx, fix.line.repo, fix.line.Name)
 	same := func(k line.Pack) bool { return k.Name == fix.pack.Name }
 	if errors.Is(err, refdb.ErrNoLine) || err == nil && !slices.ContainsFunc(r.Line.Packs, same) {
 		return refdb.ErrOutdated

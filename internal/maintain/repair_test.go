@@ -30,7 +30,7 @@ type farm struct {
 func newFarm(t *testing.T, zones string) *farm {
 	f := &farm{world: emptyWorld(t), nodes: nodestest.Start(t, nodestest.Config{Zones: zones, Replicas: 3})}
 	f.Cluster = f.Gateway(f.Refs, f.nodes.Packs)
-	f.steward = newSteward(New(Config{Catalog: f, Edit: f.edit, Refs: f.Refs, History: f.Store, Disks: f.nodes.Packs}), 1)
+	f.steward = newSteward(New(Config{Catalog: f, Edit: f.edit, Refs: f.Refs, ObjectDB: f.Store, Disks: f.nodes.Packs}), 1)
 	f.repairer = newRepairer(f.steward.Worker, 1)
 	f.root = f.commit(trunk)
 	f.grow("refs/heads/topic", 3)
@@ -147,7 +147,7 @@ func TestANodeThatMissedADeletionIsCleanedWhenItReturns(t *testing.T) {
 	f := newFarm(t, "abc")
 	f.nodes.Nodes[2].Stop()
 	f.remove("refs/heads/topic")
-	for hold := range f.Store.Ledger.Holds(t.Context(), f.Repo.ID, "") {
+	for hold := range f.Store.RefDB.Pins(t.Context(), f.Repo.ID, "") {
 		f.steward.reclaim(t.Context(), [][]*refdb.Record{{hold}})
 	}
 	f.nodes.Nodes[2].Start()
@@ -173,7 +173,7 @@ func TestALeavingNodeIsDroppedFromAPackThatListsASpareButNotBeforeThatHasACopy(t
 	for _, r := range f.records() {
 		for _, k := range r.Line.Packs {
 			move := refdb.Relocation{Pack: k, To: append(slices.Clone(k.Nodes), 4)}
-			if _, err := f.Store.Ledger.Relocate(t.Context(), r.Line.Name, move); err != nil {
+			if _, err := f.Store.RefDB.Relocate(t.Context(), r.Line.Name, move); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -126,7 +126,7 @@ func (oneSpare) Spares([]cluster.NodeID) []cluster.NodeID { return []cluster.Nod
 func TestDrainingALineTakesTwoSwapsHoweverManyItsPacks(t *testing.T) {
 	f := newFarm(t, "abc")
 	refs := metered{Memory: f.Refs, swaps: new(atomic.Int64)}
-	f.steward.History = f.Gateway(refs, f.nodes.Packs).Store
+	f.steward.ObjectDB = f.Gateway(refs, f.nodes.Packs).Store
 	f.steward.Disks = oneSpare{f.nodes.Packs}
 	f.nodes.Add("a")
 	rpctest.Eventually(t, "the new node can take packs", func() bool {
@@ -150,14 +150,14 @@ func TestASurveyDoesNotWaitForAWholeSweep(t *testing.T) {
 			ref := fmt.Sprint("refs/heads/topic", i)
 			w.Push(ref, w.root, w.client.Pack(w.root, w.root))
 			w.remove(ref)
-			for hold := range w.Store.Ledger.Holds(t.Context(), w.Repo.ID, ref) {
+			for hold := range w.Store.RefDB.Pins(t.Context(), w.Repo.ID, ref) {
 				if hold.Kind == refdb.Former && hold.Ref() == ref {
 					groups = append(groups, []*refdb.Record{hold})
 				}
 			}
 		}
 		slow := w.Gateway(metered{w.Refs, new(atomic.Int64), swap}, w.Packs)
-		s := newSteward(New(Config{Catalog: w, Refs: w.Refs, History: slow.Store}), 1)
+		s := newSteward(New(Config{Catalog: w, Refs: w.Refs, ObjectDB: slow.Store}), 1)
 		began, swept := time.Now(), make(chan int)
 		go func() { swept <- s.reclaimBetweenSurveys(t.Context(), groups) }()
 		time.Sleep(swap / 2)

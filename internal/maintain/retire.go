@@ -36,8 +36,8 @@ type retirement struct {
 
 // uses is what a scan of every slot found.
 type uses struct {
-	records int
-	floors  map[cluster.Slot]refstore.Fence
+	records    int
+	watermarks map[cluster.Slot]refstore.Fence
 	lineUses
 	// directories, kept as hashes, have a ref below them.
 	directories map[uint64]bool
@@ -57,7 +57,7 @@ func directoryHash(repo cluster.RepoID, name string) uint64 {
 func (t *retirement) round(ctx context.Context) (time.Duration, error) {
 	pace := t.pace()
 	u, err := t.scan(ctx)
-	// History must be hidden within two grace periods: a round to rebuild, one period, and a round to mark.
+	// ObjectDB must be hidden within two grace periods: a round to rebuild, one period, and a round to mark.
 	rest := max(pace.rest(u.records, 1), pace.grace/4)
 	if err != nil {
 		return rest, err
@@ -74,7 +74,7 @@ func (t *retirement) round(ctx context.Context) (time.Duration, error) {
 func (t *retirement) scan(ctx context.Context) (u *uses, err error) {
 	u = &uses{lineUses: newLineUses(), directories: map[uint64]bool{}}
 	state := t.Catalog.State()
-	u.floors, err = surveyAll(ctx, t.Refs, state, func(r *refdb.Record) error {
+	u.watermarks, err = surveyAll(ctx, t.Refs, state, func(r *refdb.Record) error {
 		u.add(r, pace{state.Grace})
 		return nil
 	})
@@ -88,7 +88,7 @@ func surveyAll(
 ) (map[cluster.Slot]refstore.Fence, error) {
 	all := make(map[cluster.Slot]refstore.Fence, cluster.Slots)
 	for _, shard := range shardsOf(state) {
-		floors, err := refs.Survey(ctx, shard, refstore.AnyKind, func(e refstore.Entry) error {
+		watermarks, err := refs.ScanShard(ctx, shard, refstore.AnyKind, func(e refstore.Entry) error {
 			r, err := refdb.Decode(e)
 			if err != nil {
 				return err
@@ -98,7 +98,7 @@ func surveyAll(
 		if err != nil {
 			return nil, err
 		}
-		maps.Copy(all, floors)
+		maps.Copy(all, watermarks)
 	}
 	if len(all) < cluster.Slots {
 		return nil, fmt.Errorf("slots moved during the survey: %w", refdb.ErrOutdated)
@@ -145,8 +145,8 @@ func (u *uses) include(r *refdb.Record) bool {
 // hidden part alone, or has taken a marker's mark off, which makes the removal fail (I5).
 func (t *retirement) removeMarked(ctx context.Context, u *uses) {
 	linesFenced, namesFenced := true, true
-	for _, floor := range u.floors {
-		linesFenced, namesFenced = linesFenced && floor.Lines >= t.epoch, namesFenced && floor.Names >= t.epoch
+	for _, watermark := range u.watermarks {
+		linesFenced, namesFenced = linesFenced && watermark.Lines >= t.epoch, namesFenced && watermark.Names >= t.epoch
 	}
 	var groups [][]*refdb.Record
 	var cuts []*refdb.Record
@@ -160,7 +160,7 @@ func (t *retirement) removeMarked(ctx context.Context, u *uses) {
 		case !fenced || u.include(r):
 		case r.Line != nil && r.Line.Visible() > 0:
 			cuts, removing[r.Key] = append(cuts, r), true
-		case unrepeatable(r, u.floors[r.Key.Slot()]):
+		case unrepeatable(r, u.watermarks[r.Key.Slot()]):
 			groups, removing[r.Key] = append(groups, []*refdb.Record{r}), true
 		}
 	}
@@ -179,12 +179,12 @@ func (t *retirement) markUnused(ctx context.Context, u *uses) (err error) {
 	if t.epoch, err = t.Catalog.AdvanceEpoch(ctx); err != nil {
 		return err
 	}
-	var floor refstore.Fence
+	var watermark refstore.Fence
 	for _, r := range marked {
 		if r.Kind == refdb.Marker {
-			floor.Names = t.epoch
+			watermark.Names = t.epoch
 		} else {
-			floor.Lines = t.epoch
+			watermark.Lines = t.epoch
 		}
 	}
 	// Meanwhile gateways read their shared lines again, in the new epoch.
@@ -192,35 +192,35 @@ func (t *retirement) markUnused(ctx context.Context, u *uses) (err error) {
 		return ctx.Err()
 	}
 	// A push must be able to borrow trunk even if trunk's shard fails just after this.
-	if floor.Lines > 0 && !t.renewCopies(ctx, u.shared) {
+	if watermark.Lines > 0 && !t.renewCopies(ctx, u.shared) {
 		return errors.New("shared lines are not retired while a copy of one cannot be renewed")
 	}
-	if floor.Names > 0 {
+	if watermark.Names > 0 {
 		t.copyMarkers(ctx, u)
 	}
-	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	t.marked = marked
-	return t.Refs.Raise(ctx, floor)
+	return t.Refs.Raise(ctx, watermark)
 }
 
 // copiesAreStale reports whether the copies of markers are getting old, or a push has raised the floor past them.
 func (t *retirement) copiesAreStale(u *uses) bool {
-	for _, floor := range u.floors {
-		if floor.Names > t.copiedIn {
+	for _, watermark := range u.watermarks {
+		if watermark.Names > t.copiedIn {
 			return true
 		}
 	}
-	return time.Since(t.copiedAt) > refdb.MarkerCopyLife/4
+	return time.Since(t.copiedAt) > refdb.MarkerCopyTTL/4
 }
 
 // copyMarkers renews the hints that let a ref be created in a directory while that directory's shard is down.
 func (t *retirement) copyMarkers(ctx context.Context, u *uses) {
 	epoch, batches := t.Refs.Epoch(), slices.Collect(slices.Chunk(u.markers.items, hintsPerPut))
 	copied := eachAtMost(ctx, 1, "hint", batches, func(ctx context.Context, keys []refstore.Key) error {
-		ctx, cancel := context.WithTimeout(ctx, callPatience)
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		return t.History.Ledger.RenewMarkers(ctx, keys)
+		return t.ObjectDB.RefDB.RenewMarkers(ctx, keys)
 	})
 	if copied == len(batches) {
 		t.copiedIn, t.copiedAt = epoch, time.Now()
@@ -244,11 +244,11 @@ func (t *retirement) mark(ctx context.Context, u *uses) (marked []*refdb.Record)
 	}
 	var mu sync.Mutex
 	each(ctx, "mark", unused.items, func(ctx context.Context, r *refdb.Record) error {
-		ctx, cancel := context.WithTimeout(ctx, callPatience)
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		var err error
 		if r.Kind == refdb.Marker {
-			r, err = t.History.Ledger.MarkRetiring(ctx, r)
+			r, err = t.ObjectDB.RefDB.MarkRetiring(ctx, r)
 		} else {
 			upTo, _ := u.keeps(r)
 			r, err = t.hide(ctx, r, upTo)

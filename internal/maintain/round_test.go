@@ -60,7 +60,7 @@ func (c *crowd) DeleteOn(_ context.Context, id cluster.NodeID, _ ...packstore.Na
 func TestASurveyAmongAThousandNodesAsksFewAndMissesNothing(t *testing.T) {
 	f := newFarm(t, "abc")
 	c := &crowd{farm: f, Disks: f.nodes.Packs, orphan: []nodes.Copy{{Name: packstore.NewName(f.Repo.ID, 0, 1)}}}
-	s := newSteward(New(Config{Catalog: c, Refs: f.Refs, History: f.Store, Disks: c}), 1)
+	s := newSteward(New(Config{Catalog: c, Refs: f.Refs, ObjectDB: f.Store, Disks: c}), 1)
 	r := newRepairer(s.Worker, 1)
 	f.nodes.Packs.DeleteOn(t.Context(), 1, f.Record(trunk).Line.Packs[0].Name)
 	f.Refs.Raise(t.Context(), refstore.Fence{Packs: f.Refs.Advance()})

@@ -15,8 +15,8 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 )
 
-// copyPatience is how long past its grace a hold waits for a copy that names its packs to be renewed.
-const copyPatience = 5 * time.Minute
+// copyTimeout is how long past its grace a hold waits for a copy that names its packs to be renewed.
+const copyTimeout = 5 * time.Minute
 
 // spareCopies renews the copies of shared lines that name a pack of some holds, and returns the holds
 // that may now be removed. A copy is all there is while its line's shard is down, and a merge does not
@@ -38,15 +38,15 @@ func (w *Worker) spareCopies(ctx context.Context, holds []*refdb.Record) []*refd
 		return holds
 	}
 	return slices.DeleteFunc(holds, func(r *refdb.Record) bool {
-		return r.Kind == refdb.Replaced && clock.Since(r.Time) < w.pace().grace+copyPatience
+		return r.Kind == refdb.Replaced && clock.Since(r.Time) < w.pace().grace+copyTimeout
 	})
 }
 
 // renewCopiesOf renews those of a repository's copies that name any of some packs.
 func (w *Worker) renewCopiesOf(ctx context.Context, repo cluster.RepoID, packs map[packstore.Name]bool) error {
-	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	copies, err := w.History.Ledger.SharedLines(ctx, repo)
+	copies, err := w.ObjectDB.RefDB.SharedLines(ctx, repo)
 	var stale []lineKey
 	for _, r := range copies {
 		if slices.ContainsFunc(r.Line.Packs, func(k line.Pack) bool { return packs[k.Name] }) {
@@ -72,8 +72,8 @@ func (w *Worker) renewCopies(ctx context.Context, lines []lineKey) bool {
 			continue
 		}
 		asked[set] = true
-		brief, cancel := context.WithTimeout(ctx, callPatience)
-		copies, err := w.History.Hints.Get(brief, set, refdb.MaxSharedLines)
+		brief, cancel := context.WithTimeout(ctx, callTimeout)
+		copies, err := w.ObjectDB.Index.Get(brief, set, refdb.MaxSharedLines)
 		if cancel(); err != nil {
 			note(ctx, "hint", err)
 			return false
@@ -83,15 +83,15 @@ func (w *Worker) renewCopies(ctx context.Context, lines []lineKey) bool {
 		}
 	}
 	return len(lines) == each(ctx, "hint", lines, func(ctx context.Context, key lineKey) error {
-		ctx, cancel := context.WithTimeout(ctx, callPatience)
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		r, err := w.History.Ledger.Line(ctx, key.repo, key.Name)
+		r, err := w.ObjectDB.RefDB.Line(ctx, key.repo, key.Name)
 		if errors.Is(err, refdb.ErrNoLine) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		h := refdb.SharedHint(r)
+		h := refdb.SharedEntry(r)
 		stamp, listed := stamps[h.Member]
 		if !listed {
 			stamp = r.Time
@@ -100,6 +100,6 @@ func (w *Worker) renewCopies(ctx context.Context, lines []lineKey) bool {
 			stamp = began
 		}
 		h.Stamp = stamp
-		return w.History.Hints.Put(ctx, h)
+		return w.ObjectDB.Index.Put(ctx, h)
 	})
 }

@@ -15,7 +15,7 @@ import (
 // readOnly is hints that cannot be written.
 type readOnly struct{ index.Store }
 
-func (readOnly) Put(context.Context, ...index.Hint) error { return index.ErrUnavailable }
+func (readOnly) Put(context.Context, ...index.Entry) error { return index.ErrUnavailable }
 
 func (w *world) storeWith(hints index.Store) *objectdb.Store {
 	return objectdb.NewStore(refdb.New(w.Refs, hints, w), w.Packs, hints, 1<<20)
@@ -34,7 +34,7 @@ func (w *world) mergeTrunk(hints index.Store) packstore.Location {
 // sweepsAway sweeps with no survey, as in a cluster so large that those are far apart.
 func (w *world) sweepsAway(at packstore.Location, hints index.Store) bool {
 	w.t.Helper()
-	worker := New(Config{Catalog: w, Refs: w.Refs, History: w.storeWith(hints)})
+	worker := New(Config{Catalog: w, Refs: w.Refs, ObjectDB: w.storeWith(hints)})
 	if _, err := newSteward(worker, 1).sweep(w.t.Context()); err != nil {
 		w.t.Fatal(err)
 	}
@@ -50,12 +50,12 @@ func (w *world) branchWithoutTrunksShard() {
 
 func TestACopyOfTrunkFromAFastClockDoesNotOutliveItsPacks(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
-		early := refdb.SharedHint(w.Record(trunk))
+		early := refdb.SharedEntry(w.Record(trunk))
 		early.Stamp = early.Stamp.Add(3 * time.Hour)
-		w.Hints.Put(t.Context(), early)
+		w.Index.Put(t.Context(), early)
 		w.grow(trunk, 2)
-		replaced := w.mergeTrunk(w.Hints)
-		if time.Sleep(grace); !w.sweepsAway(replaced, w.Hints) {
+		replaced := w.mergeTrunk(w.Index)
+		if time.Sleep(grace); !w.sweepsAway(replaced, w.Index) {
 			t.Error("a replaced pack is kept past its grace")
 		}
 		w.branchWithoutTrunksShard()
@@ -65,11 +65,11 @@ func TestACopyOfTrunkFromAFastClockDoesNotOutliveItsPacks(t *testing.T) {
 func TestPacksWaitAWhileForACopyThatCannotBeRenewed(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.grow(trunk, 2)
-		replaced := w.mergeTrunk(readOnly{w.Hints})
+		replaced := w.mergeTrunk(readOnly{w.Index})
 		time.Sleep(grace)
-		w.sweepsAway(replaced, readOnly{w.Hints})
+		w.sweepsAway(replaced, readOnly{w.Index})
 		w.branchWithoutTrunksShard()
-		if time.Sleep(copyPatience); !w.sweepsAway(replaced, readOnly{w.Hints}) {
+		if time.Sleep(copyTimeout); !w.sweepsAway(replaced, readOnly{w.Index}) {
 			t.Error("a replaced pack is kept for as long as hints are down")
 		}
 	})

@@ -80,9 +80,9 @@ func (s *steward) survey(ctx context.Context, repairs *repairer) (time.Duration,
 // doChores does what a census found to do besides repairs, and returns how many refs expired.
 func (s *steward) doChores(ctx context.Context, c *census) int {
 	deleted := each(ctx, "expire", c.expired.items, s.expire)
-	s.deleteOrphans(ctx, c.inventory, c.floors)
+	s.deleteOrphans(ctx, c.inventory, c.watermarks)
 	each(ctx, "nudge", c.untidy.items, func(ctx context.Context, key lineKey) error {
-		ctx, cancel := context.WithTimeout(ctx, nudgePatience)
+		ctx, cancel := context.WithTimeout(ctx, nudgeTimeout)
 		defer cancel()
 		if !s.staff.Of(c.state, staffOf).nudge(ctx, s.Calls, key) {
 			return errors.New("no worker took a line that has packs to merge")
@@ -105,17 +105,17 @@ func expired(repo *cluster.Repo, r *refdb.Record) bool {
 
 // expire deletes a ref as a push would, so that it loses to any push since the record was read.
 func (w *Worker) expire(ctx context.Context, r *refdb.Record) error {
-	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	move := refdb.Move{From: r, Pusher: "expiry"}
-	move.Permit = func(_ context.Context, floor int64) (int64, error) {
+	move.Permit = func(_ context.Context, watermark int64) (int64, error) {
 		revision := w.Catalog.State().Revision // first, so that the rules are no older
-		if repo := w.repo(r.Key.Repo); revision < floor || repo == nil || !expired(repo, r) {
+		if repo := w.repo(r.Key.Repo); revision < watermark || repo == nil || !expired(repo, r) {
 			return 0, refdb.ErrOutdated
 		}
 		return revision, nil
 	}
 	move.Log = reflog.Of(w.repo(r.Key.Repo), move)
-	_, err := w.History.Ledger.Move(ctx, move)
+	_, err := w.ObjectDB.RefDB.Move(ctx, move)
 	return err
 }

@@ -53,9 +53,9 @@ type Config struct {
 	Edit  func(context.Context, func(*cluster.State) error) error
 	Calls *rpc.Client
 	Refs  refstore.Store
-	// History's pack store must read and delete packs wherever they are.
-	History *objectdb.Store
-	Disks   Disks
+	// ObjectDB's pack store must read and delete packs wherever they are.
+	ObjectDB *objectdb.Store
+	Disks    Disks
 	// Bucket may be nil.
 	Bucket Bucket
 	// ScratchDir is for files that have no name.
@@ -80,7 +80,7 @@ type Worker struct {
 // New returns a Worker that does nothing until Run.
 func New(config Config) *Worker {
 	w := &Worker{Config: config, rebuilding: newQueue("rebuild")}
-	w.pusher = push.New(config.History, push.Config{ScratchDir: config.ScratchDir})
+	w.pusher = push.New(config.ObjectDB, push.Config{ScratchDir: config.ScratchDir})
 	w.tails = newLane("tail", tailMergers, w.tailChore)
 	w.heads = newLane("head", headMergers, w.headChore)
 	w.settling = newLane("settle", settlers, w.settleChore)

@@ -87,30 +87,30 @@ func (w *world) remove(ref string) {
 
 func (w *world) share(ref string) {
 	w.t.Helper()
-	if _, err := w.Store.Ledger.Share(w.t.Context(), w.Repo.ID, w.Record(ref).Line.Name); err != nil {
+	if _, err := w.Store.RefDB.Share(w.t.Context(), w.Repo.ID, w.Record(ref).Line.Name); err != nil {
 		w.t.Fatal(err)
 	}
 }
 
 // startWorker runs a worker in a process until the test ends. The world's gateway nudges the first.
-func (w *world) startWorker(p *process) { w.startWorkerWith(p, w.Hints) }
+func (w *world) startWorker(p *process) { w.startWorkerWith(p, w.Index) }
 
 func (w *world) startWorkerWith(p *process, hints index.Store) {
 	store := w.Gateway(p.refs(w), p.packs(w)).Store
-	store.Hints = hints
+	store.Index = hints
 	creds := rpctest.Credentials(w.t)
 	server := rpc.NewServer(creds)
 	calls := rpc.NewClient(creds, "self", server)
 	worker := New(Config{
-		Self: 1, Catalog: w, Calls: calls, Refs: p.refs(w), History: store,
+		Self: 1, Catalog: w, Calls: calls, Refs: p.refs(w), ObjectDB: store,
 		Bucket: p.packs(w), // a pack in memory has no nodes, as if it were in a bucket
 	})
 	ctx, stop := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { worker.Run(ctx, server) })
-	if w.Store.Nudge == nil {
-		nudger := NewNudger(calls, w)
-		w.Store.Nudge = nudger.Nudge
+	if w.Store.RequestCompaction == nil {
+		nudger := NewCompactionRequester(calls, w)
+		w.Store.RequestCompaction = nudger.RequestCompaction
 		running.Go(func() { nudger.Run(ctx) })
 	}
 	w.t.Cleanup(func() {

@@ -25,22 +25,22 @@ import (
 // startGateway opens the node to clients. Every node serves the API and its metrics; only a gateway
 // serves Git.
 func (n *node) startGateway(context.Context) error {
-	nudger := maintain.NewNudger(n.client, n.catalog)
-	n.history.Nudge = nudger.Nudge
+	nudger := maintain.NewCompactionRequester(n.client, n.catalog)
+	n.history.RequestCompaction = nudger.RequestCompaction
 	n.background(nudger.Run)
 
-	homes := &forward.Homes{Catalog: n.catalog, Ledger: n.ledger, Client: n.client, Server: n.server, Self: n.self}
-	pusher := push.New(n.history, push.Config{Limits: packfile.DefaultLimits, ScratchDir: n.path(scratchDir), Homes: homes})
+	homes := &forward.Forwarder{Catalog: n.catalog, RefDB: n.ledger, Client: n.client, Server: n.server, Self: n.self}
+	pusher := push.New(n.history, push.Config{Limits: packfile.DefaultLimits, ScratchDir: n.path(scratchDir), Forwarder: homes})
 	quotas := quota.NewMeter(n.catalog)
 	quotas.Serve(n.server)
 	n.background(func(ctx context.Context) { quotas.Run(ctx, n.client) })
 	gate := gateway.New(gateway.Config{
-		Quotas:      quotas,
-		Catalog:     n.catalog.Catalog,
-		Views:       advertise.New(n.history, n.catalog, n.refs.Down),
-		Pusher:      pusher,
-		PolicyFloor: n.refs.PolicyFloor,
-		Homes:       homes,
+		Quotas:          quotas,
+		Catalog:         n.catalog.Catalog,
+		Views:           advertise.New(n.history, n.catalog, n.refs.Down),
+		Pusher:          pusher,
+		PolicyWatermark: n.refs.PolicyWatermark,
+		Forwarder:       homes,
 		Lander: mergequeue.New(mergequeue.Config{
 			Store: n.history, Pusher: pusher, Catalog: n.catalog, Policy: n.catalog, Client: n.client, Server: n.server,
 		}),
@@ -54,7 +54,7 @@ func (n *node) startGateway(context.Context) error {
 		Catalog: n.catalog.Catalog, Cluster: n.catalog, Gateway: gate,
 		Checker: fsck.New(n.history, n.packNodes, n.catalog),
 		Mender:  mend.New(n.history, n.path(scratchDir)), Bucket: n.bucket.Load(),
-		History: n.history, Watcher: n.refs, Draining: n.front.draining,
+		ObjectDB: n.history, Watcher: n.refs, Draining: n.front.draining,
 	})
 	handler = console.Handler(handler)
 	if n.cfg.Roles.Has(cluster.RoleGateway) {

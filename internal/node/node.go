@@ -33,10 +33,10 @@ import (
 )
 
 const (
-	// rootPatience is how long a node that has a cached catalog waits for a fresh one before it serves.
-	rootPatience = 3 * time.Second
-	joinPause    = 100 * time.Millisecond
-	readyPoll    = 10 * time.Millisecond
+	// rootTimeout is how long a node that has a cached catalog waits for a fresh one before it serves.
+	rootTimeout = 3 * time.Second
+	joinPause   = 100 * time.Millisecond
+	readyPoll   = 10 * time.Millisecond
 )
 
 // catalogFile holds the cached copy of the catalog.
@@ -64,7 +64,7 @@ type node struct {
 	packs        packstore.Store
 	hints        *index.Client
 	ownHints     atomic.Pointer[index.Server]
-	ledger       *refdb.Ledger
+	ledger       *refdb.DB
 	history      *objectdb.Store
 	worker       atomic.Pointer[maintain.Worker]
 
@@ -234,7 +234,7 @@ func (n *node) join(ctx context.Context) error {
 func (n *node) awaitCatalog(ctx context.Context) error {
 	select {
 	case <-n.joined:
-	case <-time.After(rootPatience):
+	case <-time.After(rootTimeout):
 		slog.Warn("the root group does not answer; serving from the cached catalog")
 	case <-ctx.Done():
 	}

@@ -18,8 +18,8 @@ const (
 	// it missed. That takes a scan of every record, which a rolling restart of a large cluster cannot wait for.
 	refillBudget = 10 * time.Second
 	// It waits a little for a shard or a node that is down, as when all start at once; longer, if it is empty.
-	refillPatience = 3 * time.Second
-	wipedPatience  = 20 * time.Second
+	refillTimeout = 3 * time.Second
+	wipedTimeout  = 20 * time.Second
 	// Between tries it rests for a quarter of the time that they have been failing, within these bounds.
 	minRefillPause, maxRefillPause = 200 * time.Millisecond, 5 * time.Minute
 
@@ -46,21 +46,21 @@ func (n *node) refill(life context.Context) error {
 	if !n.cfg.Roles.Has(cluster.RolePacks) || n.catalog.Newcomer() {
 		return os.RemoveAll(n.path(wipedMark))
 	}
-	ctx, patience := life, wipedPatience
+	ctx, timeout := life, wipedTimeout
 	if !n.wiped {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(life, refillBudget)
 		defer cancel()
-		patience = refillPatience
+		timeout = refillTimeout
 	}
 	waiting, stopWaiting := context.WithCancel(ctx)
 	n.refilling.Store(true)
 	n.background(func(ctx context.Context) {
 		defer stopWaiting()
-		n.fetchPacks(ctx, patience, stopWaiting)
+		n.fetchPacks(ctx, timeout, stopWaiting)
 	})
 	<-waiting.Done()
-	n.ownHints.Load().AwaitWhole(ctx, patience) // The index of commits is slow to rebuild.
+	n.ownHints.Load().AwaitWhole(ctx, timeout) // The index of commits is slow to rebuild.
 	return life.Err()
 }
 
@@ -71,9 +71,9 @@ func (n *node) stillRefilling() bool {
 }
 
 // fetchPacks tries until this node lacks no pack. It calls stalled once it has got nowhere for patience.
-func (n *node) fetchPacks(ctx context.Context, patience time.Duration, stalled func()) {
+func (n *node) fetchPacks(ctx context.Context, timeout time.Duration, stalled func()) {
 	refill := maintain.Refill{
-		Self: n.self, Wiped: n.wiped, Catalog: n.catalog, Refs: n.refs, Ledger: n.ledger, Disks: n.packNodes,
+		Self: n.self, Wiped: n.wiped, Catalog: n.catalog, Refs: n.refs, RefDB: n.ledger, Disks: n.packNodes,
 	}
 	var failingSince time.Time
 	for pause := time.Duration(0); wait.For(ctx, pause); {
@@ -90,7 +90,7 @@ func (n *node) fetchPacks(ctx context.Context, patience time.Duration, stalled f
 			return
 		}
 		failing := time.Since(failingSince)
-		if failing > patience && ctx.Err() == nil {
+		if failing > timeout && ctx.Err() == nil {
 			slog.Info("this node may still lack packs, and will look again", "reason", err)
 			stalled()
 		}

@@ -143,7 +143,7 @@ func (n *node) startHistory(context.Context) error {
 func (n *node) startWorker(context.Context) error {
 	if n.cfg.Roles.Has(cluster.RoleWorker) {
 		worker := maintain.New(maintain.Config{
-			Self: n.self, Catalog: n.catalog, Edit: n.catalog.Update, Calls: n.client, Refs: n.refs, History: n.history,
+			Self: n.self, Catalog: n.catalog, Edit: n.catalog.Update, Calls: n.client, Refs: n.refs, ObjectDB: n.history,
 			Disks: n.packNodes, Bucket: n.bucket.Load(), ScratchDir: n.path(scratchDir),
 		})
 		n.worker.Store(worker)

@@ -70,7 +70,7 @@ func (n *Node) Ready() bool {
 // AwaitReady waits until the node is ready.
 func (n *Node) AwaitReady() error {
 	if !await(n.Ready) {
-		return fmt.Errorf("node %s was not ready within %v", n.Name, patience)
+		return fmt.Errorf("node %s was not ready within %v", n.Name, timeout)
 	}
 	return nil
 }

@@ -23,7 +23,7 @@ const (
 // the block until the test ends, so that no other test takes the ports of a node that is down.
 func ReservePorts(t testing.TB) int {
 	t.Helper()
-	for deadline := time.Now().Add(10 * patience); time.Now().Before(deadline); time.Sleep(time.Second) {
+	for deadline := time.Now().Add(10 * timeout); time.Now().Before(deadline); time.Sleep(time.Second) {
 		for port := firstPort; port < lastPort; port += blockPorts {
 			file, err := lock(fmt.Sprintf(portLockPath, port), syscall.LOCK_NB)
 			if err != nil {

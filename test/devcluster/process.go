@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// patience bounds every wait. It is generous because tests share two cores with the race detector.
-const patience = 3 * time.Minute
+// timeout bounds every wait. It is generous because tests share two cores with the race detector.
+const timeout = 3 * time.Minute
 
 // process is a child in its own process group.
 type process struct {
@@ -59,7 +59,7 @@ func (p *process) killGroup() {
 
 // await polls until the condition holds, and reports whether it did in time.
 func await(condition func() bool) bool {
-	for deadline := time.Now().Add(patience); !condition(); time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); !condition(); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			return false
 		}

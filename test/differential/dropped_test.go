@@ -27,12 +27,12 @@ func (g *game) checkDelivered(clone string, owned set) {
 // awaitReclaim waits until every dropped object is refused by id. That should take two grace periods, but the
 // test asserts no speed. From then on, no fetch may bring any of them.
 func (g *game) awaitReclaim() {
-	deadline := time.Now().Add(patience)
+	deadline := time.Now().Add(timeout)
 	for id := range g.dropped {
 		for g.serves(id) {
 			if time.Now().After(deadline) {
 				g.failf("Coppice still gives out %s %s, which no ref has reached for %v",
-					g.ask(g.stock, stockRepo, "cat-file", "-t", id), id, patience)
+					g.ask(g.stock, stockRepo, "cat-file", "-t", id), id, timeout)
 			}
 			time.Sleep(grace / 10)
 		}

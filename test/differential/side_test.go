@@ -26,8 +26,8 @@ import (
 	"coppice.dev/coppice/test/devcluster"
 )
 
-// patience bounds every wait. It is generous because tests share two cores with the race detector.
-const patience = 3 * time.Minute
+// timeout bounds every wait. It is generous because tests share two cores with the race detector.
+const timeout = 3 * time.Minute
 
 // settings are those of every Git in the test, the stock server's included.
 const settings = `
@@ -189,11 +189,11 @@ func (r result) String() string {
 
 // git runs Git in a clone's folder, which is made if need be. Commits and tags get the given date.
 func (s *side) git(clone string, date time.Time, args ...string) result {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	var stdout, stderr strings.Builder
 	cmd := exec.CommandContext(ctx, "git", args...)
-	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.WaitDelay = filepath.Join(s.dir, clone), &stdout, &stderr, patience
+	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.WaitDelay = filepath.Join(s.dir, clone), &stdout, &stderr, timeout
 	stamp := fmt.Sprint(date.Unix(), " +0000")
 	cmd.Env = append(s.env(), "GIT_AUTHOR_DATE="+stamp, "GIT_COMMITTER_DATE="+stamp, "GIT_CONFIG_COUNT=1",
 		"GIT_CONFIG_KEY_0=url."+s.url(clone)+".insteadOf", "GIT_CONFIG_VALUE_0=server:")

@@ -25,14 +25,14 @@ func (r *run) broke(rule string, err error) error {
 }
 
 // await polls until check passes, and returns its last complaint if patience runs out first.
-func (r *run) await(patience time.Duration, check func() error) error {
-	for deadline := time.Now().Add(patience); ; time.Sleep(pollInterval) {
+func (r *run) await(timeout time.Duration, check func() error) error {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(pollInterval) {
 		err := check()
 		if err == nil || r.ctx.Err() != nil {
 			return err
 		}
 		if time.Now().After(deadline) {
-			return fmt.Errorf("after %v: %w", patience, err)
+			return fmt.Errorf("after %v: %w", timeout, err)
 		}
 	}
 }
@@ -56,7 +56,7 @@ func (r *run) revive() (err error) {
 
 // awaitHealth waits until every node is ready and `coppice status` is content.
 func (r *run) awaitHealth() error {
-	return r.broke("recovery", r.await(r.Patience, func() error {
+	return r.broke("recovery", r.await(r.Timeout, func() error {
 		if err := r.revive(); err != nil {
 			return err
 		}
@@ -72,7 +72,7 @@ func (r *run) awaitHealth() error {
 }
 
 func (r *run) awaitReady(n *rig.Node) error {
-	return r.broke("recovery", r.await(r.Patience, func() error { return ready(n) }))
+	return r.broke("recovery", r.await(r.Timeout, func() error { return ready(n) }))
 }
 
 func ready(n *rig.Node) error {
@@ -110,8 +110,8 @@ func (r *run) awaitRepairOf(repo string) error {
 		ShortPacks         int `json:"short_packs"`
 		Failures, Warnings []struct{ Ref, Message string }
 	}
-	err := r.await(3*r.Patience, func() error {
-		ctx, cancel := context.WithTimeout(r.ctx, 3*r.Patience)
+	err := r.await(3*r.Timeout, func() error {
+		ctx, cancel := context.WithTimeout(r.ctx, 3*r.Timeout)
 		defer cancel()
 		if err := r.revive(); err != nil {
 			return err

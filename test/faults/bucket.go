@@ -69,7 +69,7 @@ func (r *run) lie(lie lyingbucket.Fault) error {
 		defer r.Liar.Set(lyingbucket.Honest)
 		r.linger()
 		r.linger()
-		err := r.await(r.Patience, func() error {
+		err := r.await(r.Timeout, func() error {
 			if r.Liar.Struck() == 0 {
 				return errors.New("the fault proves nothing, for it has struck no request")
 			}

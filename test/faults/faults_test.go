@@ -29,7 +29,7 @@ func TestPromisesHoldOnThreeNodes(t *testing.T) {
 		Faults: []string{
 			"kill", "pause", "isolate", "lost-replies", "cut-and-wipe", "amnesia", "blackout", "wrong-node", "no-peers", "forbid",
 		},
-		Seed: 1, Grace: time.Second, ReplaceAfter: time.Hour, Patience: 3 * time.Minute,
+		Seed: 1, Grace: time.Second, ReplaceAfter: time.Hour, Timeout: 3 * time.Minute,
 	})
 }
 
@@ -74,7 +74,7 @@ func TestEveryFault(t *testing.T) {
 				Cluster: rig.Config{Nodes: c.nodes, Replicas: c.replicas, OneZone: c.oneZone, Disks: os.Geteuid() == 0},
 				Load:    faults.UsualLoad, TrustDisks: c.trustDisks,
 				Faults: c.only, ReplaceAfter: cmp.Or(c.replaceAfter, 30*time.Second),
-				Seed: seed, Grace: 2 * time.Second, Patience: 30 * time.Second,
+				Seed: seed, Grace: 2 * time.Second, Timeout: 30 * time.Second,
 			}
 			config.Load.LogRate = cmp.Or(c.logRate, config.Load.LogRate)
 			if !c.usualLimits {

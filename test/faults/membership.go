@@ -62,7 +62,7 @@ func (r *run) resize(crashes bool) error {
 // expel runs `coppice node remove` through one of staying, and waits until the node has been drained and forgotten.
 func (r *run) expel(n *rig.Node, staying []*rig.Node, meanwhile func() error) error {
 	r.say("  removing %s", n)
-	err := r.await(r.Patience, func() error {
+	err := r.await(r.Timeout, func() error {
 		_, err := r.cluster.Coppice(r.ctx, staying[r.random.IntN(len(staying))], "node", "remove", n.Name)
 		return err
 	})
@@ -72,7 +72,7 @@ func (r *run) expel(n *rig.Node, staying []*rig.Node, meanwhile func() error) er
 	if err != nil {
 		return err
 	}
-	return r.await(3*r.Patience, func() error { return r.forgotten(n, staying[0]) })
+	return r.await(3*r.Timeout, func() error { return r.forgotten(n, staying[0]) })
 }
 
 func (r *run) forgotten(n, through *rig.Node) error {
@@ -93,7 +93,7 @@ func (r *run) remove(n *rig.Node, meanwhile func() error) error {
 	if words := n.LastWords(); n.Died() && n.Failed() && !r.excused[n] {
 		r.log.Violation("alive", "%s failed while it was being removed: %s", n, words)
 	}
-	n.Terminate(r.Patience)
+	n.Terminate(r.Timeout)
 	r.cluster.Drop(n)
 	return r.broke("recovery", err)
 }
@@ -112,7 +112,7 @@ func (r *run) replace() error {
 		}
 		r.sendTo(r.cluster.Nodes)
 		time.Sleep(r.ReplaceAfter)
-		err := r.await(r.Patience, func() error {
+		err := r.await(r.Timeout, func() error {
 			status, err := r.cluster.Status(r.ctx, r.cluster.Nodes[0])
 			for _, group := range status.Groups {
 				if slices.Contains(group.Members, rig.Member{Node: lost.Name}) || group.Health != "healthy" {
@@ -166,7 +166,7 @@ func (r *run) supervise() error {
 			if err := errors.Join(folder(), n.Start()); err != nil {
 				return err
 			}
-			err := r.await(r.Patience, func() error {
+			err := r.await(r.Timeout, func() error {
 				if n.Running() {
 					return fmt.Errorf("%s was removed, and runs on: %s", n, n.LastWords())
 				}

@@ -108,7 +108,7 @@ func (r *run) harmMinority(harms ...harm) (err error) {
 
 // checkMissed fails if `coppice status` takes nodes that are gone for ready.
 func (r *run) checkMissed(gone []*rig.Node) error {
-	return r.broke("healthy", r.await(r.Patience, func() error {
+	return r.broke("healthy", r.await(r.Timeout, func() error {
 		status, err := r.cluster.Status(r.ctx, r.others(gone)[0])
 		for _, n := range gone {
 			if slices.Contains(status.Nodes, rig.NodeStatus{Name: n.Name, State: "ready"}) {

@@ -54,9 +54,9 @@ type Config struct {
 	// Each fault is drawn once before any is drawn again. With no Duration, that is the whole run.
 	Duration            time.Duration
 	Grace, ReplaceAfter time.Duration
-	// Patience bounds each wait for something that is promised to happen.
-	Patience time.Duration
-	Out      io.Writer
+	// Timeout bounds each wait for something that is promised to happen.
+	Timeout time.Duration
+	Out     io.Writer
 }
 
 // run is a run under way. One goroutine makes all the faults.
@@ -178,7 +178,7 @@ func (r *run) prepare() error {
 	}
 	c := r.Load
 	c.URLs, c.Token, c.Dir, c.Log = urls(r.cluster.Nodes), r.cluster.Token, r.Cluster.Dir, r.log
-	c.Grace, c.Stall, c.Patience = r.Grace, 3*r.Grace, r.Patience
+	c.Grace, c.Stall, c.Timeout = r.Grace, 3*r.Grace, r.Timeout
 	rewriting := c
 	c.Repo, c.Name, c.Unlisted, c.SSH, c.SSHKey = repo, recorder, large, rig.SSH, key
 	rewriting.Repo, rewriting.Name, rewriting.Rewrites = rewrittenRepo, rewrittenRepo, true

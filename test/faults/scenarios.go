@@ -88,8 +88,8 @@ func (r *run) rollingRestart() error {
 	return r.span(record.Fault{Name: "rolling restart", Gentle: true}, nil, func() error {
 		for _, i := range r.random.Perm(len(r.cluster.Nodes))[:3] {
 			n := r.cluster.Nodes[i]
-			if r.say("  restarting %s", n); !n.Terminate(r.Patience) {
-				r.log.Violation("gentle", "%s outlived SIGTERM by %v", n, r.Patience)
+			if r.say("  restarting %s", n); !n.Terminate(r.Timeout) {
+				r.log.Violation("gentle", "%s outlived SIGTERM by %v", n, r.Timeout)
 			}
 			if err := n.Start(); err != nil {
 				return err
@@ -186,7 +186,7 @@ func (r *run) forbid() error {
 	return r.span(record.Fault{Name: "forbid"}, victim, func() error {
 		hide := []func(*run, []*rig.Node) (func() error, error){(*run).pause, (*run).pause, isolate.begin}[r.random.IntN(3)]
 		end, _ := hide(r, victim) // none of them fails
-		err := r.await(r.Patience, func() error {
+		err := r.await(r.Timeout, func() error {
 			_, err := r.cluster.Coppice(r.ctx, rest[0], "policy", "set", repo, recorder+"/"+group+"/*", "--no-force", "--no-delete")
 			return err
 		})

@@ -60,7 +60,7 @@ func (r *run) leadToStranger(victims []*rig.Node) (func() error, error) {
 	}
 	dismiss := func() error { return errors.Join(stranger.Close(), os.RemoveAll(stranger.Dir)) }
 	for _, name := range []string{repo, rewrittenRepo} {
-		err = errors.Join(err, r.await(r.Patience, func() error {
+		err = errors.Join(err, r.await(r.Timeout, func() error {
 			if err := each(stranger.Nodes, ready); err != nil {
 				return err
 			}
@@ -96,7 +96,7 @@ func (r *run) mistypeSettings(victims []*rig.Node) (func() error, error) {
 		elsewhere = strings.Replace(r.bucketAddress(), "?", "-mistyped?", 1)
 	}
 	settings := func() (text string, err error) {
-		err = r.await(r.Patience, func() (err error) {
+		err = r.await(r.Timeout, func() (err error) {
 			text, err = r.cluster.Coppice(r.ctx, r.others(victims)[0], "settings", "--json")
 			return err
 		})
@@ -215,7 +215,7 @@ func (r *run) awaitExpiry(through *rig.Node) error {
 	if _, err := coppice("ref", "set", repo, "brief", r.load.Trunk().String()); err != nil {
 		return r.broke("progress", err)
 	}
-	return r.broke("progress", r.await(r.Patience, func() error {
+	return r.broke("progress", r.await(r.Timeout, func() error {
 		listing, err := coppice("ref", "list", repo, "brief")
 		if slices.ContainsFunc(strings.Fields(listing), func(word string) bool { return strings.HasSuffix(word, "brief") }) {
 			return errors.New("a branch with a --ttl of 1s has not expired")

@@ -33,7 +33,7 @@ func (s *site) spareAddr() string {
 // runToExit runs a node's command, which must end by itself, and returns what it printed.
 func (s *site) runToExit(n *devcluster.Node, flags ...string) (string, error) {
 	s.t.Helper()
-	ctx, cancel := context.WithTimeout(s.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(s.t.Context(), timeout)
 	defer cancel()
 	out, err := exec.CommandContext(ctx, n.Command[0], slices.Concat(n.Command[1:], flags)...).CombinedOutput()
 	if ctx.Err() != nil {

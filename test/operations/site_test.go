@@ -14,7 +14,7 @@ import (
 	"coppice.dev/coppice/test/devcluster"
 )
 
-const patience = 2 * time.Minute
+const timeout = 2 * time.Minute
 
 // site is a cluster, its clients and its operator.
 type site struct {
@@ -43,7 +43,7 @@ func (s *site) must(err error) {
 
 func (s *site) await(what string, done func() bool) {
 	s.t.Helper()
-	for deadline := time.Now().Add(patience); !done(); time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); !done(); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			status, err := s.Coppice("status")
 			s.t.Fatalf("gave up waiting for %s; the last failure was: %v\n%s%v", what, s.failure(), status, err)

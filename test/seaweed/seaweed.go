@@ -26,8 +26,8 @@ const (
 	SecretKey = "coppice-test-secret"
 )
 
-// patience bounds the wait for a start, on a busy machine.
-const patience = 3 * time.Minute
+// timeout bounds the wait for a start, on a busy machine.
+const timeout = 3 * time.Minute
 
 // Engine is a running SeaweedFS.
 type Engine struct {
@@ -124,7 +124,7 @@ func (e *Engine) makeBucket(ctx context.Context) error {
 
 func await(t testing.TB, what string, try func(context.Context) error) {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
 	for err := try(ctx); err != nil; err = try(ctx) {
 		if time.Sleep(100 * time.Millisecond); ctx.Err() != nil {

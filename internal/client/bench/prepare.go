@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// setupPatience is the extra time that a large or untimed request gets.
-	setupPatience = 5 * time.Minute
+	// setupTimeout is the extra time that a large or untimed request gets.
+	setupTimeout = 5 * time.Minute
 	// setupClients bounds the requests at once before and after the run.
 	setupClients = 32
 )
@@ -110,7 +110,7 @@ func (r *run) audit(ctx context.Context) {
 }
 
 // untimed is the due time of a request that is no part of the load.
-func untimed() time.Time { return time.Now().Add(setupPatience) }
+func untimed() time.Time { return time.Now().Add(setupTimeout) }
 
 func inParallel(ctx context.Context, count int, do func(i int) error) error {
 	group, running := errgroup.WithContext(ctx)

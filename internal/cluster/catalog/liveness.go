@@ -21,14 +21,14 @@ func (c *controller) markDead(ctx context.Context) error {
 	verdicts := map[cluster.NodeID]bool{}
 	var suspects []cluster.Node
 	for _, node := range state.Nodes {
-		patience := state.ReplaceAfter
+		timeout := state.ReplaceAfter
 		if node.Leaving {
-			patience = min(patience, 2*pollPeriod)
+			timeout = min(timeout, 2*pollPeriod)
 		}
 		switch silence := time.Since(heard(node)); {
-		case node.Dead && silence < min(patience, pollPeriod):
+		case node.Dead && silence < min(timeout, pollPeriod):
 			suspects = append(suspects, node)
-		case !node.Dead && min(silence, time.Since(c.since)) > patience:
+		case !node.Dead && min(silence, time.Since(c.since)) > timeout:
 			suspects = append(suspects, node)
 		}
 	}

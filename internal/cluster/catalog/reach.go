@@ -21,8 +21,8 @@ const (
 	// A node that is in reach checks that every reachEvery, and one that is not, up to maxReachPause apart.
 	reachEvery                   = 2 * time.Second
 	minReachPause, maxReachPause = 20 * time.Millisecond, time.Second
-	// reachPatience is how long checks must fail before the node says so. An election takes far less.
-	reachPatience = 3 * time.Second
+	// reachTimeout is how long checks must fail before the node says so. An election takes far less.
+	reachTimeout = 3 * time.Second
 	// strangersAskedAtOnce is how many nodes a check calls, besides those that share a group (I7).
 	strangersAskedAtOnce = 16
 )
@@ -67,7 +67,7 @@ func (r *reach) watch(ctx context.Context) {
 		}
 		failing := time.Since(failingSince)
 		pause = min(max(failing/10, minReachPause), maxReachPause)
-		if failing < reachPatience || ctx.Err() != nil {
+		if failing < reachTimeout || ctx.Err() != nil {
 			continue
 		}
 		cutOff.Set(1)

@@ -41,13 +41,13 @@ type Progress struct {
 
 // Membership is a group's seats as of entry Applied, in the history of one era.
 type Membership struct {
-	Era, Applied uint64
-	Seats        Seats
+	RecoveryEpoch, Applied uint64
+	Seats                  Seats
 }
 
 // latest returns whichever of two memberships is the later. Before any entry, one with seats is.
 func latest(a, b Membership) Membership {
-	if cmp.Or(cmp.Compare(a.Era, b.Era), cmp.Compare(a.Applied, b.Applied), cmp.Compare(len(a.Seats), len(b.Seats))) < 0 {
+	if cmp.Or(cmp.Compare(a.RecoveryEpoch, b.RecoveryEpoch), cmp.Compare(a.Applied, b.Applied), cmp.Compare(len(a.Seats), len(b.Seats))) < 0 {
 		return b
 	}
 	return a
@@ -122,7 +122,7 @@ func (p *Progress) readLog(dir string) error {
 	if err = errors.Join(err, proto.Unmarshal(header, &owner)); err != nil {
 		return fmt.Errorf("reading the log: %w", err)
 	}
-	p.Seat, p.Term, p.Era = owner.GetNodeID(), state.GetTerm(), Era(state.GetTerm())
+	p.Seat, p.Term, p.RecoveryEpoch = owner.GetNodeID(), state.GetTerm(), RecoveryEpoch(state.GetTerm())
 	p.Last = position{snapshot.GetTerm(), snapshot.GetIndex()}
 	if len(entries) > 0 {
 		last := entries[len(entries)-1]

@@ -172,7 +172,7 @@ func (e *engine) leads() bool { return e.Leader() == e.MemberID() }
 func (e *engine) seats() Seats { return seatsOf(e.Cluster().Members()) }
 
 func (e *engine) membership() Membership {
-	return Membership{Era(e.raft.Status().GetTerm()), e.AppliedIndex(), e.seats()}
+	return Membership{RecoveryEpoch(e.raft.Status().GetTerm()), e.AppliedIndex(), e.seats()}
 }
 
 func seatsOf(members []*membership.Member) Seats {

@@ -55,7 +55,7 @@ func (m *Member) admit(ctx context.Context, a applicant) (admission, error) {
 		return admission{}, fmt.Errorf("committing without the applicant: %w", err)
 	}
 	wasMember := e.Cluster().Member(types.ID(a.Seat)) != nil || e.IsIDRemoved(a.Seat)
-	redundant := wasMember && Era(a.Term) == Era(e.Term())
+	redundant := wasMember && RecoveryEpoch(a.Term) == RecoveryEpoch(e.Term())
 	if _, seated := e.seats().at(a.Addr); !seated {
 		if plan := m.plan(); !plan.has(a.Addr) || !e.adopt(ctx, plan) {
 			return admission{Redundant: redundant}, nil
@@ -71,7 +71,7 @@ func (m *Member) admit(ctx context.Context, a applicant) (admission, error) {
 		return admission{}, errNotLeader
 	}
 	term := status.GetTerm()
-	keep := !a.Doubtful && a.Seat == seat.ID && a.Era == members.Era && slices.Equal(a.Seats, members.Seats)
+	keep := !a.Doubtful && a.Seat == seat.ID && a.RecoveryEpoch == members.RecoveryEpoch && slices.Equal(a.Seats, members.Seats)
 	if progress.Match > 0 && (!keep || a.Last.Term != term || a.Last.Index < progress.Match) {
 		return admission{}, m.forgetProgress(ctx, e, seat)
 	}

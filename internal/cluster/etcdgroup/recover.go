@@ -19,8 +19,8 @@ import (
 // that its history outranks whatever the lost members hold, should they return.
 const eraBits = 32
 
-// Era counts the recoveries that a group has been through by a term.
-func Era(term uint64) uint64 { return term >> eraBits }
+// RecoveryEpoch counts the recoveries that a group has been through by a term.
+func RecoveryEpoch(term uint64) uint64 { return term >> eraBits }
 
 // ErrNoSurvivor means that no reachable member has any of a group's data.
 var ErrNoSurvivor = errors.New("no reachable member has the group's data; restore it from a backup")
@@ -107,5 +107,5 @@ func beginEra(dir string) error {
 	if _, _, _, err := log.ReadAll(); err != nil {
 		return fmt.Errorf("reading the log: %w", err)
 	}
-	return log.Save(&raftpb.HardState{Term: new((Era(p.Term) + 1) << eraBits), Commit: &p.Last.Index}, nil)
+	return log.Save(&raftpb.HardState{Term: new((RecoveryEpoch(p.Term) + 1) << eraBits), Commit: &p.Last.Index}, nil)
 }

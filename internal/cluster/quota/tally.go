@@ -57,7 +57,7 @@ func (m *Meter) tallyAddr(client *rpc.Client) (addr string) {
 			gateways = append(gateways, node)
 		}
 	}
-	for _, node := range cluster.Rank(gateways, 0, tallyCandidates) {
+	for _, node := range cluster.Rendezvous(gateways, 0, tallyCandidates) {
 		if addr = node.Addr; client.Alive(addr) {
 			break
 		}

@@ -92,7 +92,7 @@ func (k *check) verify(ctx context.Context, at packstore.Location) (sound int, f
 }
 
 func (k *check) verifyOn(ctx context.Context, id cluster.NodeID, at packstore.Location) error {
-	if last, ok := k.silent.Load(id); ok && time.Since(last.(time.Time)) < outagePatience {
+	if last, ok := k.silent.Load(id); ok && time.Since(last.(time.Time)) < outageTimeout {
 		return errSilent
 	}
 	switch err := k.disks.Verify(ctx, id, at); {

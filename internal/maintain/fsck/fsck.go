@@ -80,7 +80,7 @@ func (c *Checker) begin(repo *cluster.Repo) *check {
 	packs := newFresh(c.store.Packs)
 	return &check{
 		Checker: c, repo: repo, packs: packs,
-		history: objectdb.NewStore(c.store.Ledger, packs, c.store.Hints, objectCacheBytes),
+		history: objectdb.NewStore(c.store.RefDB, packs, c.store.Index, objectCacheBytes),
 		hashing: make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2), reading: make(chan struct{}, packsAtOnce),
 	}
 }
@@ -94,7 +94,7 @@ func (c *Checker) Check(ctx context.Context, repo *cluster.Repo, progress func(R
 			k.tally.fail("", fmt.Errorf("the check did not finish: %w", err))
 		}
 		if k.tally.lostPacks.Load() > 0 {
-			k.history.Ledger.AwaitCopies(ctx) // From now on, no push that rests on them is acknowledged.
+			k.history.RefDB.AwaitCopies(ctx) // From now on, no push that rests on them is acknowledged.
 		}
 	}()
 	for {
@@ -144,7 +144,7 @@ func (k *check) checkArchives(ctx context.Context) error {
 	var archives []*refdb.Record
 	err := k.patiently(ctx, func() error {
 		archives = nil
-		for r, err := range k.history.Ledger.Archives(ctx, k.repo.ID) {
+		for r, err := range k.history.RefDB.Archives(ctx, k.repo.ID) {
 			if err != nil {
 				return err
 			}
@@ -167,7 +167,7 @@ func (k *check) checkArchives(ctx context.Context) error {
 func (k *check) page(ctx context.Context, after string, size int) (page []refdb.Tip, err error) {
 	err = k.patiently(ctx, func() error {
 		page = nil
-		for tip, err := range k.history.Ledger.List(ctx, refstore.Range{Repo: k.repo.ID, After: after, Limit: size}) {
+		for tip, err := range k.history.RefDB.List(ctx, refstore.Range{Repo: k.repo.ID, After: after, Limit: size}) {
 			if err != nil {
 				return err
 			}
@@ -180,7 +180,7 @@ func (k *check) page(ctx context.Context, after string, size int) (page []refdb.
 
 func (k *check) read(ctx context.Context, ref string) (r *refdb.Record, err error) {
 	err = k.patiently(ctx, func() error {
-		r, err = k.history.Ledger.Read(ctx, k.repo.ID, ref)
+		r, err = k.history.RefDB.Read(ctx, k.repo.ID, ref)
 		return err
 	})
 	return r, err

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// outagePatience outlasts an election, so that a check may be run straight after a fault.
-	outagePatience = 30 * time.Second
-	retryEvery     = 250 * time.Millisecond
+	// outageTimeout outlasts an election, so that a check may be run straight after a fault.
+	outageTimeout = 30 * time.Second
+	retryEvery    = 250 * time.Millisecond
 	// maxRestarts is how often a step starts again because a pack was merged away under it.
 	maxRestarts = 16
 )
@@ -33,7 +33,7 @@ func (k *check) patiently(ctx context.Context, step func() error) error {
 		if !outage || k.exhausted.Load() {
 			return err
 		}
-		if time.Since(began) > outagePatience {
+		if time.Since(began) > outageTimeout {
 			k.exhausted.Store(true)
 		}
 		if !wait.For(ctx, retryEvery) {
@@ -49,7 +49,7 @@ func (k *check) onLine(ctx context.Context, r *refdb.Record, step func(*objectdb
 	attempt := func() error {
 		if !fresh {
 			reader.Restart()
-			again, err := k.history.Ledger.Line(ctx, k.repo.ID, r.Line.Name)
+			again, err := k.history.RefDB.Line(ctx, k.repo.ID, r.Line.Name)
 			if errors.Is(err, refdb.ErrNoLine) {
 				return errReclaimed
 			} else if err != nil {
@@ -69,7 +69,7 @@ func (k *check) onLine(ctx context.Context, r *refdb.Record, step func(*objectdb
 
 func (k *check) line(ctx context.Context, name line.Name) (r *refdb.Record, err error) {
 	err = k.patiently(ctx, func() error {
-		r, err = k.history.Ledger.Line(ctx, k.repo.ID, name)
+		r, err = k.history.RefDB.Line(ctx, k.repo.ID, name)
 		return err
 	})
 	return r, err

@@ -43,7 +43,7 @@ func (g *gap) gatherClaims(ctx context.Context) (err error) {
 	var mu sync.Mutex
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(linesAtOnce)
-	for r, err := range g.store.Ledger.Scan(ctx, g.record.Key.Repo) {
+	for r, err := range g.store.RefDB.Scan(ctx, g.record.Key.Repo) {
 		if err != nil {
 			return cmp.Or(readers.Wait(), err)
 		}
@@ -85,7 +85,7 @@ func (g *gap) claimsOf(ctx context.Context, r *refdb.Record) ([]*claim, error) {
 			}
 		}
 		reader.Restart()
-		if r, err = g.store.Ledger.Line(ctx, r.Key.Repo, r.Line.Name); errors.Is(err, refdb.ErrNoLine) {
+		if r, err = g.store.RefDB.Line(ctx, r.Key.Repo, r.Line.Name); errors.Is(err, refdb.ErrNoLine) {
 			return nil, nil
 		} else if err != nil {
 			return nil, err

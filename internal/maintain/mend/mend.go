@@ -60,7 +60,7 @@ func hasHistory(r *refdb.Record) bool { return r.Kind == refdb.Live || r.Kind ==
 // its grace period, and that no one can borrow, is left out.
 func (m *Mender) Damaged(ctx context.Context, repo *cluster.Repo) ([]*refdb.Record, error) {
 	var lines []*refdb.Record
-	for r, err := range m.store.Ledger.Scan(ctx, repo.ID) {
+	for r, err := range m.store.RefDB.Scan(ctx, repo.ID) {
 		if err != nil {
 			return nil, err
 		}
@@ -95,7 +95,7 @@ type gap struct {
 
 // open returns nil if the line has no gap.
 func (m *Mender) open(ctx context.Context, repo *cluster.Repo, name line.Name, sent *packfile.Received) (*gap, error) {
-	r, err := m.store.Ledger.Line(ctx, repo.ID, name)
+	r, err := m.store.RefDB.Line(ctx, repo.ID, name)
 	if err != nil || r.Line.Intact(r.Line.Visible()) == nil {
 		return nil, err
 	}
@@ -204,7 +204,7 @@ func (m *Mender) Mend(ctx context.Context, repo *cluster.Repo, name line.Name, u
 		return false, err
 	}
 	if r.Line.Shared() {
-		m.store.Ledger.AwaitCopies(ctx)
+		m.store.RefDB.AwaitCopies(ctx)
 	}
 	return r.Line.Intact(r.Line.Visible()) != nil, nil
 }

@@ -102,13 +102,13 @@ func (b *builder) build(ctx context.Context, trees []object.ID) error {
 func (b *builder) lock(ctx context.Context) (unlock func(), err error) {
 	value, _ := b.cache.building.LoadOrStore(rowKey{kind: b.kind, repo: b.repo}, make(chan struct{}, 1))
 	lock := value.(chan struct{})
-	for _, patience := range [...]time.Duration{shortWait, longWait} {
+	for _, timeout := range [...]time.Duration{shortWait, longWait} {
 		select {
 		case lock <- struct{}{}:
 			return func() { <-lock }, nil
 		case <-ctx.Done():
 			return nil, ctx.Err()
-		case <-time.After(patience):
+		case <-time.After(timeout):
 		}
 		if err := b.source.Long(ctx); err != nil {
 			return nil, err

@@ -17,9 +17,9 @@ import (
 // linesPerRead bounds one read of the ref store.
 var linesPerRead = limit.Of(256, 2)
 
-// RootHint says that a line holds a root. Roots on trunk need none, as every reader looks there.
-func RootHint(repo cluster.RepoID, id object.ID, on line.Name, now time.Time) index.Hint {
-	return index.Hint{Key: rootKey(repo, id), Member: string(on.ID[:]) + on.Ref, Stamp: now}
+// RootEntry says that a line holds a root. Roots on trunk need none, as every reader looks there.
+func RootEntry(repo cluster.RepoID, id object.ID, on line.Name, now time.Time) index.Entry {
+	return index.Entry{Key: rootKey(repo, id), Member: string(on.ID[:]) + on.Ref, Stamp: now}
 }
 
 // WrittenWith is the value of the RootHints that a push writes beside a pack. If the pack is never published,
@@ -30,8 +30,8 @@ func rootKey(repo cluster.RepoID, id object.ID) index.Key {
 	return index.Key{Kind: index.KindRoot, Repo: repo, Name: string(id[:])}
 }
 
-// HintedLine returns the line that a RootHint names.
-func HintedLine(h index.Hint) (name line.Name) {
+// IndexedLine returns the line that a RootEntry names.
+func IndexedLine(h index.Entry) (name line.Name) {
 	name.Ref = h.Member[copy(name.ID[:], h.Member):]
 	return name
 }
@@ -40,10 +40,10 @@ func HintedLine(h index.Hint) (name line.Name) {
 // its push is decided, so it counts for nothing until the line's record and index bear it out (I4).
 // Unlike the Reader's other methods, it is safe for concurrent use.
 func (r *Reader) IndexedLines(ctx context.Context, id object.ID) ([]line.Name, error) {
-	hints, err := r.Hints.Get(ctx, rootKey(r.Repo.ID, id), index.MaxMembers)
+	hints, err := r.Index.Get(ctx, rootKey(r.Repo.ID, id), index.MaxMembers)
 	names := make([]line.Name, len(hints))
 	for i, h := range hints {
-		names[i] = HintedLine(h)
+		names[i] = IndexedLine(h)
 	}
 	return names, err
 }
@@ -53,7 +53,7 @@ func (r *Reader) Discover(ctx context.Context, id object.ID) (Root, bool, error)
 	names, failure := r.IndexedLines(ctx, id)
 	for size := 1; len(names) > 0; size = linesPerRead { // The first nearly always holds it.
 		size = min(size, len(names))
-		records, errs := r.Ledger.Lines(ctx, r.Repo.ID, names[:size])
+		records, errs := r.RefDB.Lines(ctx, r.Repo.ID, names[:size])
 		for i, err := range errs {
 			if err == nil {
 				var root Root

@@ -19,7 +19,7 @@ func (s *Store) NoteReadBack(ctx context.Context, name line.Name, k line.Pack, o
 	if lost == k.Lost {
 		return lost, nil
 	}
-	if err := s.Ledger.SetLost(ctx, name, k, lost); err != nil {
+	if err := s.RefDB.SetLost(ctx, name, k, lost); err != nil {
 		return false, err
 	}
 	if lost {

@@ -14,17 +14,17 @@ import (
 	"coppice.dev/coppice/internal/support/limit"
 )
 
-// outlinesBytes bounds those of a node, counting outlineBytes for each besides its lists (I7).
-const outlinesBytes, outlineBytes = 16 << 20, 256
+// outlinesBytes bounds those of a node, counting lineFilterBytes for each besides its lists (I7).
+const outlinesBytes, lineFilterBytes = 16 << 20, 256
 
 // maxOutlined is the most objects in a line that has an outline.
 var maxOutlined = limit.Of(2048, 16)
 
-// Outline rules objects out of a line without opening its packs. A search for what does not exist goes
+// LineFilter rules objects out of a line without opening its packs. A search for what does not exist goes
 // through thousands of short lines, and the next goes through the same ones. All that a tip reaches is
 // in the outlined line or in its bases (I1), and lines only grow, so an outline is right about its tip for
 // ever. It cannot show that an object is there: only a record can (I4).
-type Outline struct {
+type LineFilter struct {
 	tip object.ID
 	// Mark is the end of the line, as it was at that tip.
 	line.Mark
@@ -34,17 +34,17 @@ type Outline struct {
 	prefixes []uint32
 }
 
-// outlineKey names a ref's former line, or with a zero id whichever it has now.
-type outlineKey struct {
+// lineFilterKey names a ref's former line, or with a zero id whichever it has now.
+type lineFilterKey struct {
 	repo cluster.RepoID
 	line.Name
 }
 
-func newOutlineCache() *otter.Cache[outlineKey, *Outline] {
-	return otter.Must(&otter.Options[outlineKey, *Outline]{
+func newLineFilterCache() *otter.Cache[lineFilterKey, *LineFilter] {
+	return otter.Must(&otter.Options[lineFilterKey, *LineFilter]{
 		MaximumWeight: outlinesBytes,
-		Weigher: func(key outlineKey, o *Outline) uint32 {
-			return uint32(outlineBytes + len(key.Ref) + 4*cap(o.prefixes) + 16*len(o.Bases))
+		Weigher: func(key lineFilterKey, o *LineFilter) uint32 {
+			return uint32(lineFilterBytes + len(key.Ref) + 4*cap(o.prefixes) + 16*len(o.Bases))
 		},
 	})
 }
@@ -52,49 +52,49 @@ func newOutlineCache() *otter.Cache[outlineKey, *Outline] {
 func prefixOf(id object.ID) uint32 { return binary.BigEndian.Uint32(id[:]) }
 
 // MayHold reports false if the line, leaving aside its bases, certainly lacks an object.
-func (o *Outline) MayHold(id object.ID) bool {
+func (o *LineFilter) MayHold(id object.ID) bool {
 	_, found := slices.BinarySearch(o.prefixes, prefixOf(id))
 	return found
 }
 
-// KnownOutline returns the outline of a line at a tip, if this node has it. A ref's present line is
+// KnownLineFilter returns the outline of a line at a tip, if this node has it. A ref's present line is
 // named by the ref alone.
-func (r *Reader) KnownOutline(name line.Name, tip object.ID) *Outline {
-	if o, ok := r.outlines.GetIfPresent(outlineKey{r.Repo.ID, name}); ok && o.tip == tip {
+func (r *Reader) KnownLineFilter(name line.Name, tip object.ID) *LineFilter {
+	if o, ok := r.outlines.GetIfPresent(lineFilterKey{r.Repo.ID, name}); ok && o.tip == tip {
 		return o
 	}
 	return nil
 }
 
-// Outline returns the outline of a record's line, or nil if that is too long. It reads only what has been
+// LineFilter returns the outline of a record's line, or nil if that is too long. It reads only what has been
 // added since the ref's last one.
-func (r *Reader) Outline(ctx context.Context, record *refdb.Record) (*Outline, error) {
+func (r *Reader) LineFilter(ctx context.Context, record *refdb.Record) (*LineFilter, error) {
 	l, present := record.Line, line.Name{Ref: record.Ref()}
 	name := l.Name
 	if record.Exists() {
 		name = present
 	}
-	if o := r.KnownOutline(name, record.Tip); o != nil || int(l.Len()) > maxOutlined {
+	if o := r.KnownLineFilter(name, record.Tip); o != nil || int(l.Len()) > maxOutlined {
 		return o, nil
 	}
-	o := &Outline{tip: record.Tip, Mark: line.Mark{Line: l.ID, Position: l.Len()}, Shared: l.Shared()}
+	o := &LineFilter{tip: record.Tip, Mark: line.Mark{Line: l.ID, Position: l.Len()}, Shared: l.Shared()}
 	for _, base := range l.Bases {
 		o.Bases = append(o.Bases, line.Mark{Line: base.ID, Position: base.Position})
 	}
 	added := Span{Line: r.Open(l), Last: l.Len()}
-	if last, ok := r.outlines.GetIfPresent(outlineKey{r.Repo.ID, present}); ok &&
+	if last, ok := r.outlines.GetIfPresent(lineFilterKey{r.Repo.ID, present}); ok &&
 		last.Line == l.ID && last.Position <= l.Len() {
 		added.After, o.prefixes = last.Position, slices.Clip(last.prefixes)
 	}
 	if whole, err := o.add(ctx, added); !whole {
 		return nil, err
 	}
-	r.outlines.Set(outlineKey{r.Repo.ID, name}, o)
+	r.outlines.Set(lineFilterKey{r.Repo.ID, name}, o)
 	return o, nil
 }
 
 // add takes in the objects of a span, unless they are too many.
-func (o *Outline) add(ctx context.Context, span Span) (whole bool, _ error) {
+func (o *LineFilter) add(ctx context.Context, span Span) (whole bool, _ error) {
 	if span.After == span.Last {
 		return true, nil
 	}

@@ -22,31 +22,31 @@ import (
 
 // Store is the three stores of a cluster, and a cache of objects. It is safe for concurrent use.
 type Store struct {
-	Ledger *refdb.Ledger
-	Packs  packstore.Store
-	Hints  index.Store
-	// Nudge, if set, tells a worker that a line has packs to merge. It must not block.
-	Nudge func(cluster.RepoID, line.Name)
+	RefDB *refdb.DB
+	Packs packstore.Store
+	Index index.Store
+	// RequestCompaction, if set, tells a worker that a line has packs to merge. It must not block.
+	RequestCompaction func(cluster.RepoID, line.Name)
 	// Checkouts, if set, shortens chains of deltas.
 	Checkouts *checkout.Cache
 
 	// shortening holds a channel for each merge that Tidy has begun, by its first pack. It is closed at the end.
 	shortening sync.Map
 	objects    *objectCache
-	outlines   *otter.Cache[outlineKey, *Outline]
+	outlines   *otter.Cache[lineFilterKey, *LineFilter]
 }
 
 // NewStore returns a Store that keeps up to cacheBytes of inflated objects.
-func NewStore(refs *refdb.Ledger, packs packstore.Store, hints index.Store, cacheBytes int64) *Store {
+func NewStore(refs *refdb.DB, packs packstore.Store, hints index.Store, cacheBytes int64) *Store {
 	return &Store{
-		Ledger: refs, Packs: packs, Hints: hints, objects: newObjectCache(cacheBytes), outlines: newOutlineCache(),
+		RefDB: refs, Packs: packs, Index: hints, objects: newObjectCache(cacheBytes), outlines: newLineFilterCache(),
 	}
 }
 
 // Aside returns a Store with a cache of objects of its own, for work that passes through old versions
 // and must push out none that a push needs.
 func (s *Store) Aside(cacheBytes int64) *Store {
-	aside := NewStore(s.Ledger, s.Packs, s.Hints, cacheBytes)
+	aside := NewStore(s.RefDB, s.Packs, s.Index, cacheBytes)
 	aside.Checkouts = s.Checkouts
 	return aside
 }
@@ -83,8 +83,8 @@ func (r *Reader) Open(l *line.Line) *Line {
 	return open
 }
 
-// Draft opens a line that no record has yet, such as one with the bases that a push is giving it.
-func (r *Reader) Draft(l *line.Line) *Line {
+// OpenPending opens a line that no record has yet, such as one with the bases that a push is giving it.
+func (r *Reader) OpenPending(l *line.Line) *Line {
 	draft := &Line{Line: l, reader: r, packs: make([]*pack.Reader, len(l.Packs))}
 	if open := r.lines[l.ID]; open != nil && len(l.Packs) > 0 && len(open.Packs) > 0 && &open.Packs[0] == &l.Packs[0] {
 		draft.packs = open.packs
@@ -97,7 +97,7 @@ func (r *Reader) OpenBase(ctx context.Context, base line.Base) (*Line, error) {
 	if open := r.lines[base.ID]; open != nil && open.Len() >= base.Position && open.Shared() {
 		return open, nil
 	}
-	record, err := r.Ledger.Base(ctx, r.Repo.ID, base)
+	record, err := r.RefDB.Base(ctx, r.Repo.ID, base)
 	if errors.Is(err, refdb.ErrNoLine) {
 		// Only a borrower that has itself been reclaimed can outlive its base.
 		err = fmt.Errorf("%w: %w", packstore.ErrGone, err)
@@ -112,7 +112,7 @@ func (r *Reader) OpenBase(ctx context.Context, base line.Base) (*Line, error) {
 // A request that meets packstore.ErrGone calls it, and starts again from fresh records.
 func (r *Reader) Restart() {
 	for _, l := range r.lines {
-		r.Ledger.Forget(r.Repo.ID, l.Name)
+		r.RefDB.Forget(r.Repo.ID, l.Name)
 	}
 	clear(r.lines)
 }

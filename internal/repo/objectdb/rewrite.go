@@ -18,8 +18,8 @@ import (
 const (
 	// rewriteTries is how often a finished pack is offered to a ref that is too busy to take it.
 	rewriteTries = 8
-	// shortenPatience is how long a push waits for a merge that no worker has got round to.
-	shortenPatience = 2 * time.Second
+	// shortenTimeout is how long a push waits for a merge that no worker has got round to.
+	shortenTimeout = 2 * time.Second
 	// shortenWithin bounds that merge, which carries on without the push.
 	shortenWithin = time.Hour
 )
@@ -29,7 +29,7 @@ const (
 func (s *Store) Rewrite(
 	ctx context.Context, rewrite refdb.Rewrite, to packstore.Store, write func(io.Writer) error,
 ) (*refdb.Record, error) {
-	draft := s.Ledger.NewDraft(ctx, to, rewrite.Run[0].Name.Repo, rewrite.Line.Ref)
+	draft := s.RefDB.NewPendingPack(ctx, to, rewrite.Run[0].Name.Repo, rewrite.Line.Ref)
 	defer draft.Close()
 	if err := write(draft); err != nil {
 		return nil, err
@@ -38,7 +38,7 @@ func (s *Store) Rewrite(
 		return nil, err
 	}
 	for try := 1; ; try++ {
-		record, err := s.Ledger.Rewrite(ctx, rewrite, draft)
+		record, err := s.RefDB.Rewrite(ctx, rewrite, draft)
 		if try == rewriteTries || !errors.Is(err, refstore.ErrBusy) {
 			return record, err
 		}
@@ -68,8 +68,8 @@ func (s *Store) Tidy(ctx context.Context, r *refdb.Record) {
 	if !r.Exists() {
 		return
 	}
-	if s.Nudge != nil && (r.Line.TailMerge() != nil || r.Line.HeadMerge() != nil) {
-		s.Nudge(r.Key.Repo, r.Line.Name)
+	if s.RequestCompaction != nil && (r.Line.TailMerge() != nil || r.Line.HeadMerge() != nil) {
+		s.RequestCompaction(r.Key.Repo, r.Line.Name)
 	}
 	run := r.Line.Overflow()
 	if run == nil {
@@ -86,7 +86,7 @@ func (s *Store) Tidy(ctx context.Context, r *refdb.Record) {
 	}
 	select {
 	case <-done.(chan struct{}):
-	case <-time.After(shortenPatience):
+	case <-time.After(shortenTimeout):
 	case <-ctx.Done():
 	}
 }

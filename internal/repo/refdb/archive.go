@@ -14,7 +14,7 @@ import (
 // archivePrefix begins the name that an Archive is held under. No ref can have it, and it sorts after them all.
 const archivePrefix = "~log/"
 
-// MaxArchived is how many Trail holds one Archiving can take in. Its other three steps are the archive,
+// MaxArchived is how many LogTail holds one Archiving can take in. Its other three steps are the archive,
 // the hold of the packs that it replaces, and its draft's.
 const MaxArchived = refstore.MaxSteps - 3
 
@@ -28,7 +28,7 @@ func archiveKey(repo cluster.RepoID, slot cluster.Slot) refstore.Key {
 }
 
 // Archive returns the archive of a repository's refs in one slot. If there is none yet, it returns an empty one.
-func (l *Ledger) Archive(ctx context.Context, repo cluster.RepoID, slot cluster.Slot) (*Record, error) {
+func (l *DB) Archive(ctx context.Context, repo cluster.RepoID, slot cluster.Slot) (*Record, error) {
 	records, errs := l.read(ctx, archiveKey(repo, slot))
 	if errs[0] != nil {
 		return nil, errs[0]
@@ -41,8 +41,8 @@ func (l *Ledger) Archive(ctx context.Context, repo cluster.RepoID, slot cluster.
 }
 
 // Archives yields every archive of a repository.
-func (l *Ledger) Archives(ctx context.Context, repo cluster.RepoID) iter.Seq2[*Record, error] {
-	return l.decoded(ctx, refstore.Range{Kind: refstore.KindHold, Repo: repo, Prefix: archivePrefix})
+func (l *DB) Archives(ctx context.Context, repo cluster.RepoID) iter.Seq2[*Record, error] {
+	return l.decoded(ctx, refstore.Range{Kind: refstore.KindPin, Repo: repo, Prefix: archivePrefix})
 }
 
 // Archiving is one change to an archive.
@@ -51,17 +51,17 @@ type Archiving struct {
 	From, To *Record
 	// Trails are the holds whose entries To has taken in.
 	Trails []*Record
-	// Draft, if not nil, is the pack that To has and From has not.
-	Draft *Draft
+	// PendingPack, if not nil, is the pack that To has and From has not.
+	PendingPack *PendingPack
 	// Policy, if entries are being expired, is the revision of the catalog that gave their retention.
 	Policy int64
 }
 
 // SwapArchive changes an archive and removes the holds that it took in, as one transaction. So an entry is
 // always in one or the other. Packs that the archive no longer names go into a Replaced hold.
-func (l *Ledger) SwapArchive(ctx context.Context, a Archiving) error {
+func (l *DB) SwapArchive(ctx context.Context, a Archiving) error {
 	txn := refstore.Txn{Relies: refstore.Fence{Policy: a.Policy}, Steps: []refstore.Step{a.To.put()}}
-	if len(a.To.Trail) == 0 && len(a.To.Line.Packs) == 0 {
+	if len(a.To.LogTail) == 0 && len(a.To.Line.Packs) == 0 {
 		txn.Steps[0] = a.From.remove()
 	}
 	for _, hold := range a.Trails {
@@ -73,7 +73,7 @@ func (l *Ledger) SwapArchive(ctx context.Context, a Archiving) error {
 	if len(replaced) > 0 {
 		txn.Steps = append(txn.Steps, replacedHold(a.From.Key.Repo, a.From.Ref(), replaced))
 	}
-	a.Draft.guard(&txn)
+	a.PendingPack.guard(&txn)
 	_, _, err := l.swap(ctx, txn)
 	return err
 }

@@ -15,10 +15,10 @@ import (
 // the epoch, and such holds must be left alone, for a few times this long, or slow writes never land.
 const RenewEvery = 500 * time.Millisecond
 
-// Draft is a pack that no record names yet. A quick one relies on the epoch in its name. A slow one
+// PendingPack is a pack that no record names yet. A quick one relies on the epoch in its name. A slow one
 // takes a hold, so that the floor may pass that epoch; if its writer stalls the hold is dropped, and
 // the pack can then never be published (I5).
-type Draft struct {
+type PendingPack struct {
 	packstore.Writer
 	at        packstore.Location
 	shortfall packstore.Shortfall
@@ -28,10 +28,10 @@ type Draft struct {
 	hold    *Record
 }
 
-// NewDraft begins a pack for a line of a ref. The caller must Close it.
-func (l *Ledger) NewDraft(ctx context.Context, packs packstore.Store, repo cluster.RepoID, ref string) *Draft {
+// NewPendingPack begins a pack for a line of a ref. The caller must Close it.
+func (l *DB) NewPendingPack(ctx context.Context, packs packstore.Store, repo cluster.RepoID, ref string) *PendingPack {
 	name := packstore.NewName(repo, refKey(repo, ref).Slot(), l.epoch())
-	d := &Draft{Writer: packs.Create(ctx, name), at: packstore.Location{Name: name}}
+	d := &PendingPack{Writer: packs.Create(ctx, name), at: packstore.Location{Name: name}}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.renewal = time.AfterFunc(RenewEvery, func() { l.renew(ctx, d, name, holdKey(repo, ref, name.Nonce)) })
@@ -39,14 +39,14 @@ func (l *Ledger) NewDraft(ctx context.Context, packs packstore.Store, repo clust
 }
 
 // Written returns the draft of a pack that another node has committed. It relies on the pack's epoch.
-func Written(at packstore.Location, shortfall packstore.Shortfall) *Draft {
-	return &Draft{at: at, shortfall: shortfall}
+func Written(at packstore.Location, shortfall packstore.Shortfall) *PendingPack {
+	return &PendingPack{at: at, shortfall: shortfall}
 }
 
 // Location is where a committed draft is.
-func (d *Draft) Location() packstore.Location { return d.at }
+func (d *PendingPack) Location() packstore.Location { return d.at }
 
-func (l *Ledger) renew(ctx context.Context, d *Draft, name packstore.Name, key refstore.Key) {
+func (l *DB) renew(ctx context.Context, d *PendingPack, name packstore.Name, key refstore.Key) {
 	hold := Record{Key: key, Kind: Writing, Time: clock.Now(), Packs: []packstore.Location{{Name: name}}}
 	d.mu.Lock()
 	if d.hold != nil {
@@ -73,7 +73,7 @@ func (l *Ledger) renew(ctx context.Context, d *Draft, name packstore.Name, key r
 }
 
 // Commit returns once the pack is durable (I2).
-func (d *Draft) Commit() (packstore.Location, error) {
+func (d *PendingPack) Commit() (packstore.Location, error) {
 	at, err := d.Writer.Commit()
 	if err == nil {
 		d.at = at
@@ -83,7 +83,7 @@ func (d *Draft) Commit() (packstore.Location, error) {
 
 // CommitEarly may return before the pack is durable. A Move that names the pack then waits for that at
 // the shard (I2), and fails with refstore.ErrUnmet if it does not come.
-func (d *Draft) CommitEarly() error {
+func (d *PendingPack) CommitEarly() error {
 	at, shortfall, err := packstore.CommitEarly(d.Writer)
 	if err == nil {
 		d.at, d.shortfall = at, shortfall
@@ -91,8 +91,8 @@ func (d *Draft) CommitEarly() error {
 	return err
 }
 
-// Shortfall is what a draft lacked to be durable when it was committed. A nil Draft lacks nothing.
-func (d *Draft) Shortfall() packstore.Shortfall {
+// Shortfall is what a draft lacked to be durable when it was committed. A nil PendingPack lacks nothing.
+func (d *PendingPack) Shortfall() packstore.Shortfall {
 	if d == nil {
 		return nil
 	}
@@ -100,7 +100,7 @@ func (d *Draft) Shortfall() packstore.Shortfall {
 }
 
 // Close stops renewing the draft, and abandons it unless it was committed.
-func (d *Draft) Close() {
+func (d *PendingPack) Close() {
 	d.stopRenewing()
 	if d.Writer != nil {
 		d.Abort()
@@ -108,7 +108,7 @@ func (d *Draft) Close() {
 }
 
 // stopRenewing returns the draft's hold, if it has one.
-func (d *Draft) stopRenewing() *Record {
+func (d *PendingPack) stopRenewing() *Record {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.renewal != nil {
@@ -123,7 +123,7 @@ func (d *Draft) stopRenewing() *Record {
 
 // guard makes a transaction that publishes the draft wait until the draft is durable, and fail if it may
 // have been reclaimed.
-func (d *Draft) guard(txn *refstore.Txn) {
+func (d *PendingPack) guard(txn *refstore.Txn) {
 	if d == nil {
 		return
 	}
@@ -136,7 +136,7 @@ func (d *Draft) guard(txn *refstore.Txn) {
 }
 
 // observe learns the state of the draft's hold from the records that a swap met.
-func (d *Draft) observe(found []*Record) {
+func (d *PendingPack) observe(found []*Record) {
 	if d == nil {
 		return
 	}

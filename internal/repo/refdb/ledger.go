@@ -30,8 +30,8 @@ const (
 // ErrNoLine reports a line that was reclaimed, or was never published.
 var ErrNoLine = errors.New("no such line")
 
-// Ledger is the refs of every repository, as one node sees them. It is safe for concurrent use.
-type Ledger struct {
+// DB is the refs of every repository, as one node sees them. It is safe for concurrent use.
+type DB struct {
 	store   refstore.Store
 	hints   index.Store
 	catalog cluster.Catalog
@@ -42,27 +42,27 @@ type Ledger struct {
 	markers *otter.Cache[refstore.Key, cluster.Epoch]
 	// brokenSeals holds, for each repository whose tags this node has lately moved, when it saw that they could be.
 	brokenSeals *otter.Cache[cluster.RepoID, brokenSeal]
-	// floor is the last one that refused a transaction. What is cached from below it is read again.
-	floor atomic.Pointer[refstore.Fence]
+	// watermark is the last one that refused a transaction. What is cached from below it is read again.
+	watermark atomic.Pointer[refstore.Fence]
 }
 
-// New returns a Ledger over a store.
-func New(store refstore.Store, hints index.Store, catalog cluster.Catalog) *Ledger {
-	l := &Ledger{
+// New returns a DB over a store.
+func New(store refstore.Store, hints index.Store, catalog cluster.Catalog) *DB {
+	l := &DB{
 		store: store, hints: hints, catalog: catalog,
 		copies:      otter.Must(&otter.Options[refstore.Key, *recent]{MaximumSize: maxCachedCopies}),
 		markers:     otter.Must(&otter.Options[refstore.Key, cluster.Epoch]{MaximumSize: maxCachedMarkers}),
 		brokenSeals: otter.Must(&otter.Options[cluster.RepoID, brokenSeal]{MaximumSize: maxCachedCopies}),
 	}
-	l.floor.Store(&refstore.Fence{})
+	l.watermark.Store(&refstore.Fence{})
 	return l
 }
 
 // epoch is never zero, which in a Fence means "relied on nothing".
-func (l *Ledger) epoch() cluster.Epoch { return max(l.store.Epoch(), 1) }
+func (l *DB) epoch() cluster.Epoch { return max(l.store.Epoch(), 1) }
 
 // Grace is how long history that no ref reaches is kept.
-func (l *Ledger) Grace() time.Duration { return l.catalog.State().Grace }
+func (l *DB) Grace() time.Duration { return l.catalog.State().Grace }
 
 func refKey(repo cluster.RepoID, ref string) refstore.Key {
 	return refstore.Key{Kind: refstore.KindRef, Repo: repo, Name: ref}
@@ -73,7 +73,7 @@ func markerKey(repo cluster.RepoID, directory string) refstore.Key {
 }
 
 func holdKey(repo cluster.RepoID, ref string, id [12]byte) refstore.Key {
-	return refstore.Key{Kind: refstore.KindHold, Repo: repo, Name: ref + "\x00" + string(id[:])}
+	return refstore.Key{Kind: refstore.KindPin, Repo: repo, Name: ref + "\x00" + string(id[:])}
 }
 
 func refOf(key refstore.Key) string {
@@ -82,15 +82,15 @@ func refOf(key refstore.Key) string {
 }
 
 // Read returns the current record of a ref, whose Kind says whether the ref exists.
-func (l *Ledger) Read(ctx context.Context, repo cluster.RepoID, ref string) (*Record, error) {
+func (l *DB) Read(ctx context.Context, repo cluster.RepoID, ref string) (*Record, error) {
 	records, errs := l.read(ctx, refKey(repo, ref))
 	return records[0], errs[0]
 }
 
-// Guess returns a ref's record as this node's own copy of its shard has it, or nil if there is no such
+// ReadLocal returns a ref's record as this node's own copy of its shard has it, or nil if there is no such
 // copy. It may be stale, and so is good only as the From of a Move.
-func (l *Ledger) Guess(repo cluster.RepoID, ref string) *Record {
-	e, ok := l.store.Peek(refKey(repo, ref))
+func (l *DB) ReadLocal(repo cluster.RepoID, ref string) *Record {
+	e, ok := l.store.ReadLocal(refKey(repo, ref))
 	if !ok {
 		return nil
 	}
@@ -99,12 +99,12 @@ func (l *Ledger) Guess(repo cluster.RepoID, ref string) *Record {
 }
 
 // ReadAll is Read for several refs, in one trip to each shard. A ref has a record or an error.
-func (l *Ledger) ReadAll(ctx context.Context, repo cluster.RepoID, refs []string) ([]*Record, []error) {
+func (l *DB) ReadAll(ctx context.Context, repo cluster.RepoID, refs []string) ([]*Record, []error) {
 	return l.read(ctx, refKeys(repo, refs)...)
 }
 
 // ReadUnhurried is ReadAll for a fetch's listing. Those are most of all reads, so they wait a little to share calls.
-func (l *Ledger) ReadUnhurried(ctx context.Context, repo cluster.RepoID, refs []string) ([]*Record, []error) {
+func (l *DB) ReadUnhurried(ctx context.Context, repo cluster.RepoID, refs []string) ([]*Record, []error) {
 	return l.readKeys(ctx, refKeys(repo, refs), true)
 }
 
@@ -117,11 +117,11 @@ func refKeys(repo cluster.RepoID, refs []string) []refstore.Key {
 }
 
 // read reads keys linearizably.
-func (l *Ledger) read(ctx context.Context, keys ...refstore.Key) ([]*Record, []error) {
+func (l *DB) read(ctx context.Context, keys ...refstore.Key) ([]*Record, []error) {
 	return l.readKeys(ctx, keys, false)
 }
 
-func (l *Ledger) readKeys(ctx context.Context, keys []refstore.Key, unhurried bool) ([]*Record, []error) {
+func (l *DB) readKeys(ctx context.Context, keys []refstore.Key, unhurried bool) ([]*Record, []error) {
 	queries := make([]refstore.Query, len(keys))
 	records, errs := make([]*Record, len(keys)), make([]error, len(keys))
 	for i, key := range keys {
@@ -138,7 +138,7 @@ func (l *Ledger) readKeys(ctx context.Context, keys []refstore.Key, unhurried bo
 
 // query asks for the head of a key, or for all of it if headBytes is zero. If there is a cached copy it
 // returns that, and asks for whatever it takes to keep it fresh.
-func (l *Ledger) query(key refstore.Key, headBytes int) (refstore.Query, *Record) {
+func (l *DB) query(key refstore.Key, headBytes int) (refstore.Query, *Record) {
 	if c, ok := l.copies.GetIfPresent(key); ok {
 		return refstore.Query{Key: key, Known: c.record.Version}, c.record
 	}
@@ -146,7 +146,7 @@ func (l *Ledger) query(key refstore.Key, headBytes int) (refstore.Query, *Record
 }
 
 // record is the answer to a query for a whole key, which was sent in the epoch seen or later.
-func (l *Ledger) record(result refstore.Result, cached *Record, seen cluster.Epoch) (r *Record, err error) {
+func (l *DB) record(result refstore.Result, cached *Record, seen cluster.Epoch) (r *Record, err error) {
 	switch {
 	case result.Err != nil:
 		return nil, result.Err
@@ -176,7 +176,7 @@ type Tip struct {
 func ByPeeled(a, b Tip) int { return a.Peeled.Compare(b.Peeled) }
 
 // Tips reads the current tips of refs, in one trip to each shard.
-func (l *Ledger) Tips(ctx context.Context, repo cluster.RepoID, refs []string) []Tip {
+func (l *DB) Tips(ctx context.Context, repo cluster.RepoID, refs []string) []Tip {
 	queries, cached := make([]refstore.Query, len(refs)), make([]*Record, len(refs))
 	for i, ref := range refs {
 		queries[i], cached[i] = l.query(refKey(repo, ref), HeadBytes)
@@ -210,7 +210,7 @@ func DecodeTip(e refstore.Entry) (Tip, error) {
 }
 
 // List yields the refs of a range in name order. It sets the range's Kind and HeadBytes itself.
-func (l *Ledger) List(ctx context.Context, r refstore.Range) iter.Seq2[Tip, error] {
+func (l *DB) List(ctx context.Context, r refstore.Range) iter.Seq2[Tip, error] {
 	r.Kind, r.HeadBytes = refstore.KindRef, HeadBytes
 	return func(yield func(Tip, error) bool) {
 		for e, err := range l.store.List(ctx, r) {
@@ -226,14 +226,14 @@ func (l *Ledger) List(ctx context.Context, r refstore.Range) iter.Seq2[Tip, erro
 }
 
 // Records is List for whole records.
-func (l *Ledger) Records(ctx context.Context, r refstore.Range) iter.Seq2[*Record, error] {
+func (l *DB) Records(ctx context.Context, r refstore.Range) iter.Seq2[*Record, error] {
 	r.Kind = refstore.KindRef
 	return l.decoded(ctx, r)
 }
 
 // Changes returns the tips that the refs of a range have been given since a checkpoint, as
 // refstore.Store's Changes does. The ID of a deleted ref is zero.
-func (l *Ledger) Changes(
+func (l *DB) Changes(
 	ctx context.Context, r refstore.Range, since refstore.Checkpoint,
 ) ([]Tip, refstore.Checkpoint, error) {
 	r.Kind, r.HeadBytes = refstore.KindRef, HeadBytes
@@ -250,13 +250,13 @@ func (l *Ledger) Changes(
 }
 
 // Line returns the current record that has a line: its ref's, or the Former one.
-func (l *Ledger) Line(ctx context.Context, repo cluster.RepoID, name line.Name) (*Record, error) {
+func (l *DB) Line(ctx context.Context, repo cluster.RepoID, name line.Name) (*Record, error) {
 	records, errs := l.Lines(ctx, repo, []line.Name{name})
 	return records[0], errs[0]
 }
 
 // Lines is Line for several, in one trip to each shard. A line has a record or an error.
-func (l *Ledger) Lines(ctx context.Context, repo cluster.RepoID, names []line.Name) ([]*Record, []error) {
+func (l *DB) Lines(ctx context.Context, repo cluster.RepoID, names []line.Name) ([]*Record, []error) {
 	keys := make([]refstore.Key, 0, 2*len(names))
 	for _, name := range names {
 		keys = append(keys, refKey(repo, name.Ref), holdKey(repo, name.Ref, name.ID))
@@ -281,16 +281,16 @@ func (r *Record) has(name line.Name) bool { return r.Line != nil && r.Line.ID ==
 
 func (r *Record) shared() bool { return r.Line != nil && r.Line.Shared() }
 
-// Holds yields the holds of a ref, or of every ref if ref is empty.
-func (l *Ledger) Holds(ctx context.Context, repo cluster.RepoID, ref string) iter.Seq2[*Record, error] {
-	r := refstore.Range{Kind: refstore.KindHold, Repo: repo}
+// Pins yields the holds of a ref, or of every ref if ref is empty.
+func (l *DB) Pins(ctx context.Context, repo cluster.RepoID, ref string) iter.Seq2[*Record, error] {
+	r := refstore.Range{Kind: refstore.KindPin, Repo: repo}
 	if ref != "" {
 		r.Prefix = ref + "\x00"
 	}
 	return l.decoded(ctx, r)
 }
 
-func (l *Ledger) decoded(ctx context.Context, r refstore.Range) iter.Seq2[*Record, error] {
+func (l *DB) decoded(ctx context.Context, r refstore.Range) iter.Seq2[*Record, error] {
 	return func(yield func(*Record, error) bool) {
 		for e, err := range l.store.List(ctx, r) {
 			var record *Record
@@ -308,9 +308,9 @@ func (l *Ledger) decoded(ctx context.Context, r refstore.Range) iter.Seq2[*Recor
 var recordsPerPage = limit.Of(1024, 7)
 
 // Scan yields every ref of a repository, and then every hold. The caller may take its time over each.
-func (l *Ledger) Scan(ctx context.Context, repo cluster.RepoID) iter.Seq2[*Record, error] {
+func (l *DB) Scan(ctx context.Context, repo cluster.RepoID) iter.Seq2[*Record, error] {
 	return func(yield func(*Record, error) bool) {
-		for _, kind := range [...]refstore.Kind{refstore.KindRef, refstore.KindHold} {
+		for _, kind := range [...]refstore.Kind{refstore.KindRef, refstore.KindPin} {
 			for r, more := (refstore.Range{Kind: kind, Repo: repo, Limit: recordsPerPage}), true; more; {
 				var page []refstore.Entry
 				for e, err := range l.store.List(ctx, r) {
@@ -343,7 +343,7 @@ type Head struct {
 
 // Heads yields the head of every key of a kind that sorts after a name. Asking again soon for the first
 // few thousand costs only what has changed.
-func (l *Ledger) Heads(
+func (l *DB) Heads(
 	ctx context.Context, repo cluster.RepoID, kind refstore.Kind, after string,
 ) iter.Seq2[Head, error] {
 	const pageKeys = 4096

@@ -21,7 +21,7 @@ const topic = "refs/heads/topic"
 // move points a ref at a made-up tip on a new line, or deletes it if tip is 0.
 func move(c *pushtest.Cluster, ref string, tip byte) error {
 	m := refdb.Move{From: c.Record(ref), Tip: object.ID{tip}, Line: line.New(ref)}
-	_, err := c.Store.Ledger.Move(context.Background(), m)
+	_, err := c.Store.RefDB.Move(context.Background(), m)
 	return err
 }
 
@@ -103,7 +103,7 @@ func TestALostFastForwardIsSettledThoughItsRefIsDeleted(t *testing.T) {
 		}}
 		from := c.Record(topic)
 		forward := refdb.Move{From: from, Tip: object.ID{2}, Line: from.Line}
-		if _, err := c.Gateway(lossy, c.Packs).Store.Ledger.Move(t.Context(), forward); !errors.Is(err, want) {
+		if _, err := c.Gateway(lossy, c.Packs).Store.RefDB.Move(t.Context(), forward); !errors.Is(err, want) {
 			t.Errorf("with the first send applied = %v, got %v, want %v", sent, err, want)
 		}
 	}
@@ -111,14 +111,14 @@ func TestALostFastForwardIsSettledThoughItsRefIsDeleted(t *testing.T) {
 
 func TestAFloorThatRisesAfterALostSwapSettlesItUnlessItCouldHaveComeAndGone(t *testing.T) {
 	const nested = "refs/heads/team/topic"
-	for floor, want := range map[refstore.Fence]error{{Names: 2}: nil, {Packs: 2}: refstore.ErrUnknown} {
+	for watermark, want := range map[refstore.Fence]error{{Names: 2}: nil, {Packs: 2}: refstore.ErrUnknown} {
 		c := pushtest.NewCluster(t)
 		lossy := &intercepted{c.Refs, nested, func(func() (refstore.Version, error)) (refstore.Version, error) {
-			must(t, c.Refs.Raise(t.Context(), floor))
+			must(t, c.Refs.Raise(t.Context(), watermark))
 			return 0, refstore.ErrUnknown
 		}}
 		if err := move(c.Gateway(lossy, c.Packs), nested, 1); !errors.Is(err, want) {
-			t.Errorf("with the floor at %+v got %v, want %v", floor, err, want)
+			t.Errorf("with the floor at %+v got %v, want %v", watermark, err, want)
 		}
 	}
 }
@@ -158,7 +158,7 @@ func TestMaintenanceDoesNotFailAPush(t *testing.T) {
 	second := git.Commit(pushtest.Files{"a": "2"}, first)
 	name := c.Push(topic, first, git.Pack(first)).Line.Name
 	busy := &intercepted{c.Refs, topic, func(send func() (refstore.Version, error)) (refstore.Version, error) {
-		_, err := c.Store.Ledger.Share(t.Context(), c.Repo.ID, name)
+		_, err := c.Store.RefDB.Share(t.Context(), c.Repo.ID, name)
 		must(t, err)
 		return send()
 	}}
@@ -202,7 +202,7 @@ func (s *lagging) Epoch() cluster.Epoch { return s.known }
 func (s *lagging) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
 	version, err := s.Store.Swap(ctx, txn)
 	if fenced, ok := errors.AsType[*refstore.FencedError](err); ok {
-		s.known = fenced.Floor.Names
+		s.known = fenced.Watermark.Names
 	}
 	return version, err
 }
@@ -253,7 +253,7 @@ func TestListingsScanNoMarkers(t *testing.T) {
 		}
 	}
 	before, listed := c.Refs.Counts().Listed, 0
-	for _, err := range c.Store.Ledger.List(t.Context(), refstore.Range{Repo: c.Repo.ID, Limit: 6}) {
+	for _, err := range c.Store.RefDB.List(t.Context(), refstore.Range{Repo: c.Repo.ID, Limit: 6}) {
 		must(t, err)
 		listed++
 	}

@@ -37,22 +37,22 @@ type Move struct {
 	// Forced says that Tip does not descend from From's.
 	Forced bool
 	// Log, if not nil, enters the move in the ref's log. It returns the trail that the record is to carry, and
-	// any that is to go into a Trail hold.
+	// any that is to go into a LogTail hold.
 	Log func(now time.Time) (carried, held []byte)
-	// Line is From's line or a new one, with the bases that Tip needs, and without Draft's pack.
+	// Line is From's line or a new one, with the bases that Tip needs, and without PendingPack's pack.
 	Line *line.Line
-	// Draft, if not nil, is a committed pack of Positions positions to append to Line.
-	Draft     *Draft
-	Positions int
+	// PendingPack, if not nil, is a committed pack of Positions positions to append to Line.
+	PendingPack *PendingPack
+	Positions   int
 	// Permit, if not nil, is asked before each transaction. It checks the move against a catalog that is at least
 	// as new as floor, and returns that catalog's revision.
-	Permit func(ctx context.Context, floor int64) (revision int64, _ error)
+	Permit func(ctx context.Context, watermark int64) (revision int64, _ error)
 }
 
 // Move applies a move if the ref's tip is still From's, and returns the new record. Maintenance that
 // changed the record meanwhile does not get in its way. An error that wraps refstore.ErrUnknown
 // means that the move may have been applied; any other means that it was not, and never will be.
-func (l *Ledger) Move(ctx context.Context, m Move) (*Record, error) {
+func (l *DB) Move(ctx context.Context, m Move) (*Record, error) {
 	op, current := newOp(), m.From
 	// A creation supposes that its name is no directory, until a conflict shows it a marker.
 	marker := &Record{Key: markerKey(current.Key.Repo, current.Key.Name)}
@@ -86,7 +86,7 @@ func (l *Ledger) Move(ctx context.Context, m Move) (*Record, error) {
 			l.publish(ctx, written...)
 			return written[0], nil
 		case errors.As(err, &fenced):
-			if m.Draft != nil && !fenced.Floor.Admits(refstore.Fence{Packs: txn.Relies.Packs}) {
+			if m.PendingPack != nil && !fenced.Watermark.Admits(refstore.Fence{Packs: txn.Relies.Packs}) {
 				return nil, ErrOutdated
 			}
 		case found != nil:
@@ -96,7 +96,7 @@ func (l *Ledger) Move(ctx context.Context, m Move) (*Record, error) {
 			if last := found[len(found)-1]; last.Key == marker.Key {
 				marker = last
 			}
-			m.Draft.observe(found)
+			m.PendingPack.observe(found)
 		default:
 			return nil, err
 		}
@@ -114,14 +114,14 @@ func sameMoves(a, b *Record) bool {
 
 // prepare builds the transaction that applies a move to the current record, and the records that it
 // writes, the ref's own first.
-func (l *Ledger) prepare(ctx context.Context, m Move, op Op, current, marker *Record) (refstore.Txn, []*Record, error) {
+func (l *DB) prepare(ctx context.Context, m Move, op Op, current, marker *Record) (refstore.Txn, []*Record, error) {
 	var txn refstore.Txn
 	now, err := l.stamp(ctx, &txn)
 	if err == nil {
 		txn.Relies.Tags, err = l.unseal(ctx, current.Key)
 	}
 	if err == nil && m.Permit != nil {
-		txn.Relies.Policy, err = m.Permit(ctx, l.floor.Load().Policy)
+		txn.Relies.Policy, err = m.Permit(ctx, l.watermark.Load().Policy)
 	}
 	if err != nil {
 		return txn, nil, err
@@ -135,14 +135,14 @@ func (l *Ledger) prepare(ctx context.Context, m Move, op Op, current, marker *Re
 	if current.Exists() && (m.Tip.IsZero() || m.Line.ID != current.Line.ID) {
 		former := *current
 		former.Key, former.Version, former.Seen = holdKey(repo, ref, current.Line.ID), refstore.Absent, seen
-		former.Kind, former.Time, former.Ops, former.Trail = Former, now, ops, nil
+		former.Kind, former.Time, former.Ops, former.LogTail = Former, now, ops, nil
 		former.Discarded, former.Retiring = m.Tip.IsZero() || m.Forced && m.Tip != current.Tip, false
 		txn.Steps, written = append(txn.Steps, former.put()), append(written, &former)
 	}
-	trail := current.Trail
+	logTail := current.LogTail
 	if m.Log != nil {
-		hold := Record{Key: holdKey(repo, ref, line.NewID()), Kind: Trail, Time: now}
-		if trail, hold.Trail = m.Log(now); hold.Trail != nil {
+		hold := Record{Key: holdKey(repo, ref, line.NewID()), Kind: LogTail, Time: now}
+		if logTail, hold.LogTail = m.Log(now); hold.LogTail != nil {
 			txn.Steps = append(txn.Steps, hold.put())
 		}
 	}
@@ -150,12 +150,12 @@ func (l *Ledger) prepare(ctx context.Context, m Move, op Op, current, marker *Re
 		return txn, written, nil
 	}
 
-	m.Draft.guard(&txn)
+	m.PendingPack.guard(&txn)
 	built, err := l.buildLine(ctx, m, current, &txn)
 	if err != nil {
 		return txn, nil, err
 	}
-	next.Kind, next.Time, next.Ops, next.Trail = Live, now, ops, trail
+	next.Kind, next.Time, next.Ops, next.LogTail = Live, now, ops, logTail
 	if m.Tip == current.Tip {
 		next.Time = current.Time // only its line is new
 	}
@@ -173,8 +173,8 @@ func (l *Ledger) prepare(ctx context.Context, m Move, op Op, current, marker *Re
 }
 
 // stamp returns the time for records that will be aged, and notes in txn what that relies on.
-func (l *Ledger) stamp(ctx context.Context, txn *refstore.Txn) (now time.Time, err error) {
-	now, txn.Relies.Clock, err = clock.Stamp(ctx, l.floor.Load().Clock)
+func (l *DB) stamp(ctx context.Context, txn *refstore.Txn) (now time.Time, err error) {
+	now, txn.Relies.Clock, err = clock.Stamp(ctx, l.watermark.Load().Clock)
 	if err != nil {
 		return now, fmt.Errorf("%w: %w", refstore.ErrUnavailable, err)
 	}
@@ -183,12 +183,12 @@ func (l *Ledger) stamp(ctx context.Context, txn *refstore.Txn) (now time.Time, e
 
 // Enforce returns once no move can be applied that a catalog older than revision permitted, however long
 // its sender has been paused or cut off.
-func (l *Ledger) Enforce(ctx context.Context, revision int64) error {
+func (l *DB) Enforce(ctx context.Context, revision int64) error {
 	return l.store.Raise(ctx, refstore.Fence{Policy: revision})
 }
 
 // buildLine returns the line that a move leaves the ref with, and notes in txn what it relies on.
-func (l *Ledger) buildLine(ctx context.Context, m Move, current *Record, txn *refstore.Txn) (*line.Line, error) {
+func (l *DB) buildLine(ctx context.Context, m Move, current *Record, txn *refstore.Txn) (*line.Line, error) {
 	built := *m.Line
 	switch {
 	case current.has(built.Name):
@@ -199,8 +199,8 @@ func (l *Ledger) buildLine(ctx context.Context, m Move, current *Record, txn *re
 			return nil, ErrOutdated // it became shared, and may not be free to take these bases
 		}
 		built.Rank, built.Packs, built.Cold = max(built.Rank, current.Line.Rank), current.Line.Packs, current.Line.Cold
-	case m.Draft != nil:
-		built.Born = m.Draft.at.Name.Epoch
+	case m.PendingPack != nil:
+		built.Born = m.PendingPack.at.Name.Epoch
 	default:
 		built.Born = l.epoch()
 		txn.Relies.Packs = built.Born
@@ -219,10 +219,10 @@ func (l *Ledger) buildLine(ctx context.Context, m Move, current *Record, txn *re
 		}
 		txn.Relies.Lines = oldest(txn.Relies.Lines, seen)
 	}
-	if m.Draft == nil {
+	if m.PendingPack == nil {
 		return &built, nil
 	}
-	return built.Append(m.Draft.at, m.Positions), nil
+	return built.Append(m.PendingPack.at, m.Positions), nil
 }
 
 func oldest(a, b cluster.Epoch) cluster.Epoch {
@@ -241,14 +241,14 @@ func asUnavailable(err error) error {
 }
 
 // swap sends a transaction once. On a conflict it returns the records that it met.
-func (l *Ledger) swap(ctx context.Context, txn refstore.Txn) (refstore.Version, []*Record, error) {
+func (l *DB) swap(ctx context.Context, txn refstore.Txn) (refstore.Version, []*Record, error) {
 	seen := l.epoch()
 	version, err := l.store.Swap(ctx, txn)
 	if err == nil {
 		return version, nil, nil
 	}
 	if fenced, ok := errors.AsType[*refstore.FencedError](err); ok {
-		l.floor.Store(&fenced.Floor)
+		l.watermark.Store(&fenced.Watermark)
 	}
 	conflict, ok := errors.AsType[*refstore.ConflictError](err)
 	if !ok {

@@ -19,10 +19,10 @@ import (
 )
 
 const (
-	// markerPatience is how long a creation waits for a directory's shard before it looks for a copy.
-	markerPatience = 250 * time.Millisecond
-	// MarkerCopyLife is how long the copy of a marker is kept, unless it is renewed.
-	MarkerCopyLife = 7 * 24 * time.Hour
+	// markerTimeout is how long a creation waits for a directory's shard before it looks for a copy.
+	markerTimeout = 250 * time.Millisecond
+	// MarkerCopyTTL is how long the copy of a marker is kept, unless it is renewed.
+	MarkerCopyTTL = 7 * 24 * time.Hour
 )
 
 // ClashError reports that a ref cannot be created because another's name is a directory of its own,
@@ -36,7 +36,7 @@ func (e *ClashError) Error() string {
 // claimDirectories sees to it that each directory of a ref's name, below its namespace, has a marker.
 // It returns the oldest epoch in which one of them was seen to stand. Markers are cached, so most
 // creations ask no other shard.
-func (l *Ledger) claimDirectories(ctx context.Context, repo cluster.RepoID, ref string) (cluster.Epoch, error) {
+func (l *DB) claimDirectories(ctx context.Context, repo cluster.RepoID, ref string) (cluster.Epoch, error) {
 	var relied cluster.Epoch
 	for key := range directories(repo, ref) {
 		seen, ok := l.knownMarker(key)
@@ -55,7 +55,7 @@ func (l *Ledger) claimDirectories(ctx context.Context, repo cluster.RepoID, ref 
 
 // ClaimEarly starts what the creation of a ref would otherwise do just before its swap, so that the
 // trips to other shards overlap the building of its pack. It returns the function that waits for them.
-func (l *Ledger) ClaimEarly(ctx context.Context, repo cluster.RepoID, ref string) (wait func()) {
+func (l *DB) ClaimEarly(ctx context.Context, repo cluster.RepoID, ref string) (wait func()) {
 	var claiming sync.WaitGroup
 	for key := range directories(repo, ref) {
 		if _, ok := l.knownMarker(key); !ok {
@@ -83,23 +83,23 @@ func directories(repo cluster.RepoID, ref string) iter.Seq[refstore.Key] {
 	}
 }
 
-func (l *Ledger) knownMarker(key refstore.Key) (seen cluster.Epoch, ok bool) {
+func (l *DB) knownMarker(key refstore.Key) (seen cluster.Epoch, ok bool) {
 	seen, ok = l.markers.GetIfPresent(key)
-	return seen, ok && seen >= l.floor.Load().Names
+	return seen, ok && seen >= l.watermark.Load().Names
 }
 
 // claimDirectory returns an epoch in which a directory's marker stood. If the marker's shard is slow or down,
 // a copy in the hints will do, since the floor judges a copy as it does this node's own cache.
 //
 // A directory that is new has no copy, and needs its shard: nothing else knows whether a ref has that name.
-func (l *Ledger) claimDirectory(ctx context.Context, key refstore.Key, forRef string) (cluster.Epoch, error) {
-	brief, cancel := context.WithTimeout(ctx, markerPatience)
+func (l *DB) claimDirectory(ctx context.Context, key refstore.Key, forRef string) (cluster.Epoch, error) {
+	brief, cancel := context.WithTimeout(ctx, markerTimeout)
 	seen, err := l.placeMarker(brief, key, forRef)
 	cancel()
 	if _, clash := errors.AsType[*ClashError](err); err != nil && !clash {
 		copies, _ := l.hints.Get(ctx, markerHint(key, 0).Key, 1) // Without hints there is still the shard.
 		if len(copies) > 0 {
-			if seen := cluster.Epoch(wire.NewReader(copies[0].Value).Uint()); seen >= max(l.floor.Load().Names, 1) {
+			if seen := cluster.Epoch(wire.NewReader(copies[0].Value).Uint()); seen >= max(l.watermark.Load().Names, 1) {
 				return seen, nil
 			}
 		}
@@ -107,26 +107,26 @@ func (l *Ledger) claimDirectory(ctx context.Context, key refstore.Key, forRef st
 	}
 	if err == nil {
 		copied := markerHint(key, seen)
-		copied.Urgency = index.Eventual // It rides with a later call.
+		copied.Consistency = index.Async // It rides with a later call.
 		_ = l.hints.Put(ctx, copied)
 	}
 	return seen, err
 }
 
-func markerHint(key refstore.Key, seen cluster.Epoch) index.Hint {
+func markerHint(key refstore.Key, seen cluster.Epoch) index.Entry {
 	var value wire.Writer
 	value.Uint(uint64(seen))
-	return index.Hint{
+	return index.Entry{
 		Key: index.Key{Kind: index.KindMarker, Repo: key.Repo, Name: key.Name}, Value: value,
-		Stamp: clock.Now(), TTL: MarkerCopyLife,
+		Stamp: clock.Now(), TTL: MarkerCopyTTL,
 	}
 }
 
 // RenewMarkers reads markers again and copies those that stand, so that the copies outlast a rise of the
 // floor to any epoch that this node knows.
-func (l *Ledger) RenewMarkers(ctx context.Context, keys []refstore.Key) error {
+func (l *DB) RenewMarkers(ctx context.Context, keys []refstore.Key) error {
 	records, errs := l.read(ctx, keys...)
-	var copies []index.Hint
+	var copies []index.Entry
 	for i, r := range records {
 		if errs[i] == nil && r.Kind == Marker && !r.Retiring {
 			copies = append(copies, markerHint(r.Key, r.Seen))
@@ -135,7 +135,7 @@ func (l *Ledger) RenewMarkers(ctx context.Context, keys []refstore.Key) error {
 	return cmp.Or(l.hints.Put(ctx, copies...), cmp.Or(errs...))
 }
 
-func (l *Ledger) placeMarker(ctx context.Context, key refstore.Key, forRef string) (cluster.Epoch, error) {
+func (l *DB) placeMarker(ctx context.Context, key refstore.Key, forRef string) (cluster.Epoch, error) {
 	for range maxAttempts {
 		ref := refKey(key.Repo, key.Name)
 		records, errs := l.read(ctx, key, ref)
@@ -158,7 +158,7 @@ func (l *Ledger) placeMarker(ctx context.Context, key refstore.Key, forRef strin
 
 // takeName retires a marker so that a ref can have its name, and returns the record that the creation must remove.
 // This is the one step of any push that needs the root group and every shard.
-func (l *Ledger) takeName(ctx context.Context, marker *Record) (*Record, error) {
+func (l *DB) takeName(ctx context.Context, marker *Record) (*Record, error) {
 	if err := l.CheckEmpty(ctx, marker); err != nil {
 		return nil, err
 	}
@@ -180,7 +180,7 @@ func (l *Ledger) takeName(ctx context.Context, marker *Record) (*Record, error) 
 }
 
 // CheckEmpty asks every shard for a ref below a marker, and returns a *ClashError if there is one.
-func (l *Ledger) CheckEmpty(ctx context.Context, marker *Record) error {
+func (l *DB) CheckEmpty(ctx context.Context, marker *Record) error {
 	for tip, err := range l.List(ctx, refstore.Range{Repo: marker.Key.Repo, Prefix: marker.Key.Name + "/", Limit: 1}) {
 		if err != nil {
 			return err

@@ -42,8 +42,8 @@ const (
 	Writing
 	// Barred takes the key of a line that was never published, and so keeps it from being published late.
 	Barred
-	// Trail keeps entries that have left a ref's record, until a worker archives them.
-	Trail
+	// LogTail keeps entries that have left a ref's record, until a worker archives them.
+	LogTail
 	// Archive keeps the older entries of the logs of all a repository's refs in its slot. Its Line lists packs
 	// that are package reflog's, and hold no Git objects.
 	Archive
@@ -87,8 +87,8 @@ type Record struct {
 	Ops         []Op
 	// Discarded says that a Former line was force-pushed away or deleted. A fast-forward may leave a line too.
 	Discarded bool
-	// Trail is the part of the ref log that a Live, Trail or Archive record carries. Package reflog reads it.
-	Trail []byte
+	// LogTail is the part of the ref log that a Live, LogTail or Archive record carries. Package reflog reads it.
+	LogTail []byte
 
 	// Packs are those of a Replaced or Writing hold.
 	Packs []packstore.Location
@@ -115,7 +115,7 @@ func (r *Record) Locations() []packstore.Location {
 }
 
 func (r *Record) format() byte {
-	if r.Kind >= Barred || len(r.Trail) > 0 {
+	if r.Kind >= Barred || len(r.LogTail) > 0 {
 		return 2
 	}
 	return 1
@@ -123,7 +123,7 @@ func (r *Record) format() byte {
 
 // Encode returns the value that Decode reads.
 func (r *Record) Encode() []byte {
-	w := make(wire.Writer, 0, 256+len(r.Trail))
+	w := make(wire.Writer, 0, 256+len(r.LogTail))
 	w.Byte(r.format())
 	w.Byte(byte(r.Kind))
 	w.Fixed(r.Tip[:])
@@ -139,7 +139,7 @@ func (r *Record) Encode() []byte {
 			w.Fixed(op[:])
 		}
 		r.Line.Encode(&w)
-		w.Fixed(r.Trail)
+		w.Fixed(r.LogTail)
 	case Replaced, Writing:
 		w.Len(len(r.Packs))
 		for _, at := range r.Packs {
@@ -147,9 +147,9 @@ func (r *Record) Encode() []byte {
 		}
 	case Archive:
 		r.Line.Encode(&w)
-		w.Fixed(r.Trail)
-	case Trail:
-		w.Fixed(r.Trail)
+		w.Fixed(r.LogTail)
+	case LogTail:
+		w.Fixed(r.LogTail)
 	case Barred:
 		w.Uint(uint64(r.Born))
 	case Absent, Marker, Sealed, Unsealed:
@@ -192,7 +192,7 @@ func Decode(e refstore.Entry) (*Record, error) {
 		}
 		r.Line = line.Decode(in, e.Key.Repo, e.Key.Slot(), r.Ref())
 		if in.More() {
-			r.Trail = bytes.Clone(in.Rest())
+			r.LogTail = bytes.Clone(in.Rest())
 		}
 	case Replaced, Writing:
 		r.Packs = make([]packstore.Location, in.Len())
@@ -201,9 +201,9 @@ func Decode(e refstore.Entry) (*Record, error) {
 		}
 	case Archive:
 		r.Line = line.Decode(in, e.Key.Repo, e.Key.Slot(), r.Ref())
-		r.Trail = bytes.Clone(in.Rest())
-	case Trail:
-		r.Trail = bytes.Clone(in.Rest())
+		r.LogTail = bytes.Clone(in.Rest())
+	case LogTail:
+		r.LogTail = bytes.Clone(in.Rest())
 	case Barred:
 		r.Born = cluster.Epoch(in.Uint())
 	case Absent, Marker, Sealed, Unsealed:

@@ -12,7 +12,7 @@ import (
 // MarkRetiring is the first step in reclaiming a Marker: no writer that sees the mark depends on the
 // record without taking the mark off. The caller then advances the epoch, raises the floors to it,
 // looks for dependants, and calls Remove with the record returned here.
-func (l *Ledger) MarkRetiring(ctx context.Context, r *Record) (*Record, error) {
+func (l *DB) MarkRetiring(ctx context.Context, r *Record) (*Record, error) {
 	if r.Retiring {
 		return r, nil
 	}
@@ -22,7 +22,7 @@ func (l *Ledger) MarkRetiring(ctx context.Context, r *Record) (*Record, error) {
 }
 
 // AskToLeave asks the next push to give a ref a new line, unless the ref has left this one already.
-func (l *Ledger) AskToLeave(ctx context.Context, repo cluster.RepoID, name line.Name) error {
+func (l *DB) AskToLeave(ctx context.Context, repo cluster.RepoID, name line.Name) error {
 	_, err := l.amendLine(ctx, repo, name, nil, func(r *Record) (*refstore.Txn, error) {
 		if !r.Exists() || r.Retiring {
 			return nil, nil
@@ -36,7 +36,7 @@ func (l *Ledger) AskToLeave(ctx context.Context, repo cluster.RepoID, name line.
 // Hide is MarkRetiring for all of a Former line but needs, which is those of one of its roots, or nothing.
 // No writer that sees the mark borrows what it hides, and none takes it off. The ref can no longer be
 // restored, so the hold loses its tip. The last step is Cut, or Remove if nothing is left.
-func (l *Ledger) Hide(ctx context.Context, r *Record, needs line.Frontier) (*Record, error) {
+func (l *DB) Hide(ctx context.Context, r *Record, needs line.Frontier) (*Record, error) {
 	marked := *r
 	marked.Retiring, marked.Line, marked.Tip, marked.Peeled = true, r.Line.Hide(needs), object.ID{}, object.ID{}
 	return l.replace(ctx, marked)
@@ -44,7 +44,7 @@ func (l *Ledger) Hide(ctx context.Context, r *Record, needs line.Frontier) (*Rec
 
 // Cut makes a line's mark final, if the record is still as Hide left it. It returns the packs that were
 // wholly hidden, which may now be deleted.
-func (l *Ledger) Cut(ctx context.Context, marked *Record) (dropped []line.Pack, err error) {
+func (l *DB) Cut(ctx context.Context, marked *Record) (dropped []line.Pack, err error) {
 	next := *marked
 	next.Line, dropped = marked.Line.Cut()
 	next.Retiring = false
@@ -55,7 +55,7 @@ func (l *Ledger) Cut(ctx context.Context, marked *Record) (dropped []line.Pack, 
 }
 
 // replace swaps the record that was read for r, once.
-func (l *Ledger) replace(ctx context.Context, r Record) (_ *Record, err error) {
+func (l *DB) replace(ctx context.Context, r Record) (_ *Record, err error) {
 	r.Seen = l.epoch()
 	r.Version, _, err = l.swap(ctx, refstore.Txn{Steps: []refstore.Step{r.put()}})
 	if err != nil {
@@ -71,7 +71,7 @@ func (l *Ledger) replace(ctx context.Context, r Record) (_ *Record, err error) {
 //
 // Once a Former or Replaced hold is removed, its packs may be deleted. Those of a Writing hold may
 // not: the hold can outlast the transaction that published its pack.
-func (l *Ledger) Remove(ctx context.Context, records ...*Record) error {
+func (l *DB) Remove(ctx context.Context, records ...*Record) error {
 	var txn refstore.Txn
 	for _, r := range records {
 		txn.Steps = append(txn.Steps, r.remove())

@@ -27,7 +27,7 @@ type Rewrite struct {
 // Rewrite puts a committed draft in place of a run of a line's packs, which go into a Replaced hold.
 // It moves no tip, and goes through however busy the ref is. Whatever the error, the draft may have
 // been published, so only a survey may delete it.
-func (l *Ledger) Rewrite(ctx context.Context, rewrite Rewrite, draft *Draft) (*Record, error) {
+func (l *DB) Rewrite(ctx context.Context, rewrite Rewrite, draft *PendingPack) (*Record, error) {
 	repo, name, run := draft.at.Name.Repo, rewrite.Line, rewrite.Run
 	return l.amendLine(ctx, repo, name, draft, func(r *Record) (*refstore.Txn, error) {
 		if slices.ContainsFunc(r.Line.Packs, func(k line.Pack) bool { return k.Name == draft.at.Name }) {
@@ -79,7 +79,7 @@ func packOn(l *line.Line, name packstore.Name, nodes []cluster.NodeID) int {
 
 // Relocate records, in one swap, where the copies of some packs of a line now are. The record that it returns
 // tells which of the moves are Done.
-func (l *Ledger) Relocate(ctx context.Context, name line.Name, moves ...Relocation) (*Record, error) {
+func (l *DB) Relocate(ctx context.Context, name line.Name, moves ...Relocation) (*Record, error) {
 	return l.amendLine(ctx, moves[0].Pack.Name.Repo, name, nil, func(r *Record) (txn *refstore.Txn, _ error) {
 		for _, m := range moves {
 			if i := packOn(r.Line, m.Pack.Name, m.Pack.Nodes); i >= 0 {
@@ -95,7 +95,7 @@ func (l *Ledger) Relocate(ctx context.Context, name line.Name, moves ...Relocati
 
 // SetLost records whether a pack of a line is lost. It fails with ErrOutdated if the pack has left the line,
 // or its copies have moved.
-func (l *Ledger) SetLost(ctx context.Context, name line.Name, k line.Pack, lost bool) error {
+func (l *DB) SetLost(ctx context.Context, name line.Name, k line.Pack, lost bool) error {
 	_, err := l.amendLine(ctx, k.Name.Repo, name, nil, func(r *Record) (*refstore.Txn, error) {
 		i := packOn(r.Line, k.Name, k.Nodes)
 		switch {
@@ -113,13 +113,13 @@ func (l *Ledger) SetLost(ctx context.Context, name line.Name, k line.Pack, lost 
 }
 
 // AwaitCopies waits until every node that can reach a shared line's shard goes by what is now written there.
-func (l *Ledger) AwaitCopies(ctx context.Context) { wait.For(ctx, copyLife) }
+func (l *DB) AwaitCopies(ctx context.Context) { wait.For(ctx, copyLife) }
 
 // amendLine changes the record that has a line, wherever the line is by then. The change edits a
 // copy of the record and returns the rest of the transaction, or nil if there is nothing to do. It
 // is applied again to each newer record that a swap meets, so it must recognise its own work.
-func (l *Ledger) amendLine(
-	ctx context.Context, repo cluster.RepoID, name line.Name, draft *Draft,
+func (l *DB) amendLine(
+	ctx context.Context, repo cluster.RepoID, name line.Name, draft *PendingPack,
 	change func(*Record) (*refstore.Txn, error),
 ) (*Record, error) {
 	var current *Record

@@ -18,9 +18,9 @@ import (
 // relies on the epoch in which they did. To seal again: mark the record, advance the epoch, raise the floors,
 // and swap the record if no writer has taken the mark off.
 
-// SealLife is how long anyone goes by what they learned from a seal. No promise rests on it: it only
+// SealTTL is how long anyone goes by what they learned from a seal. No promise rests on it: it only
 // bounds the confusion after a recovery that lost writes.
-const SealLife = 10 * time.Second
+const SealTTL = 10 * time.Second
 
 // sealKey shares a slot with the usual trunk, which the same fetches read.
 func sealKey(repo cluster.RepoID) refstore.Key {
@@ -29,7 +29,7 @@ func sealKey(repo cluster.RepoID) refstore.Key {
 
 // ReadSeal returns a repository's seal, with its trunk. The record is never deleted, so a seal's version does
 // not recur. It is Absent, which counts as sealed, until the first tag is pushed.
-func (l *Ledger) ReadSeal(ctx context.Context, repo *cluster.Repo) (seal *Record, trunk Tip, err error) {
+func (l *DB) ReadSeal(ctx context.Context, repo *cluster.Repo) (seal *Record, trunk Tip, err error) {
 	records, errs := l.readKeys(ctx, []refstore.Key{sealKey(repo.ID), refKey(repo.ID, repo.Trunk)}, true)
 	if trunk = (Tip{Ref: repo.Trunk, Err: errs[1]}); trunk.Err == nil {
 		trunk.ID = records[1].Tip
@@ -38,7 +38,7 @@ func (l *Ledger) ReadSeal(ctx context.Context, repo *cluster.Repo) (seal *Record
 }
 
 // Seal stops every tag from moving until some writer breaks the seal again. It needs the root group and every shard.
-func (l *Ledger) Seal(ctx context.Context, unsealed *Record) error {
+func (l *DB) Seal(ctx context.Context, unsealed *Record) error {
 	marked, err := l.MarkRetiring(ctx, unsealed)
 	if err != nil {
 		return err
@@ -61,12 +61,12 @@ type brokenSeal struct {
 }
 
 // unseal returns what a move of a ref relies on, which is nothing unless the ref is a tag.
-func (l *Ledger) unseal(ctx context.Context, ref refstore.Key) (cluster.Epoch, error) {
+func (l *DB) unseal(ctx context.Context, ref refstore.Key) (cluster.Epoch, error) {
 	if !strings.HasPrefix(ref.Name, "refs/tags/") {
 		return 0, nil
 	}
 	known, ok := l.brokenSeals.GetIfPresent(ref.Repo)
-	if ok && known.seen >= l.floor.Load().Tags && time.Since(known.at) < SealLife {
+	if ok && known.seen >= l.watermark.Load().Tags && time.Since(known.at) < SealTTL {
 		return known.seen, nil
 	}
 	for range maxAttempts {

@@ -43,7 +43,7 @@ func (m Move) outcome(op Op, found []*Record) outcome {
 
 // outcome is the move's, with the help of one more record if need be. Once a ref has been deleted, its
 // last moves are listed only in the hold of its line.
-func (l *Ledger) outcome(ctx context.Context, m Move, op Op, found []*Record) outcome {
+func (l *DB) outcome(ctx context.Context, m Move, op Op, found []*Record) outcome {
 	result := m.outcome(op, found)
 	if result != unknown || found == nil || !m.From.Exists() {
 		return result
@@ -58,7 +58,7 @@ func (l *Ledger) outcome(ctx context.Context, m Move, op Op, found []*Record) ou
 // commit sends a move's transaction until its outcome is known. Sending it again is safe, as it can
 // apply only once. If its keys were not as expected it returns their records, with a nil error if
 // they show that an earlier send was applied.
-func (l *Ledger) commit(ctx context.Context, txn refstore.Txn, m Move, op Op) (refstore.Version, []*Record, error) {
+func (l *DB) commit(ctx context.Context, txn refstore.Txn, m Move, op Op) (refstore.Version, []*Record, error) {
 	version, found, err := l.swap(ctx, txn)
 	if !errors.Is(err, refstore.ErrUnknown) {
 		return version, found, err
@@ -70,7 +70,7 @@ func (l *Ledger) commit(ctx context.Context, txn refstore.Txn, m Move, op Op) (r
 			return version, nil, nil
 		}
 		fenced, isFenced := errors.AsType[*refstore.FencedError](err)
-		if isFenced && !couldRecur(txn, fenced.Floor) {
+		if isFenced && !couldRecur(txn, fenced.Watermark) {
 			return 0, nil, err // its keys are as it expects, and the floor stops every send of it
 		}
 		if found != nil || isFenced {
@@ -95,9 +95,9 @@ func (l *Ledger) commit(ctx context.Context, txn refstore.Txn, m Move, op Op) (r
 
 // couldRecur reports whether a transaction's keys could be as it expects even though it was applied.
 // Only absence recurs, and a created line leaves a hold until the pack floor has passed its birth.
-func couldRecur(txn refstore.Txn, floor refstore.Fence) bool {
+func couldRecur(txn refstore.Txn, watermark refstore.Fence) bool {
 	present := func(step refstore.Step) bool { return step.Expect != refstore.Absent }
-	return !slices.ContainsFunc(txn.Steps, present) && txn.Relies.Packs < floor.Packs
+	return !slices.ContainsFunc(txn.Steps, present) && txn.Relies.Packs < watermark.Packs
 }
 
 // outdates reports whether some key has left a version that a transaction expects. Only absence
@@ -115,7 +115,7 @@ func outdates(found []*Record, txn refstore.Txn) bool {
 // earlier send then apply, so it takes the key that the creation needs to be absent: its line's hold.
 // That hold stays until the floor has passed the creation's epoch. Being let through by that floor
 // also proves that the line has not come and gone.
-func (l *Ledger) bar(ctx context.Context, txn refstore.Txn, m Move, rival *Record) bool {
+func (l *DB) bar(ctx context.Context, txn refstore.Txn, m Move, rival *Record) bool {
 	key, epoch := holdKey(rival.Key.Repo, rival.Key.Name, m.Line.ID), txn.Relies.Packs
 	hold := Record{Key: key, Kind: Barred, Time: clock.Now(), Born: epoch}
 	for attempt := 0; epoch != 0 && attempt < maxAttempts && !rival.has(m.Line.Name); attempt++ {

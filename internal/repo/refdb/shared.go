@@ -21,10 +21,10 @@ const (
 	// copyLife is how long a copy of a shared line's record is used before it is read again. An old
 	// copy is never wrong about a position; it may name packs that have since been merged or cut away.
 	copyLife = time.Second
-	// copyPatience is how long anyone waits for another ref's shard when a copy would do.
-	copyPatience = 50 * time.Millisecond
-	// publishPatience is how long a writer waits for the hint of its shared line.
-	publishPatience = 250 * time.Millisecond
+	// copyTimeout is how long anyone waits for another ref's shard when a copy would do.
+	copyTimeout = 50 * time.Millisecond
+	// publishTimeout is how long a writer waits for the hint of its shared line.
+	publishTimeout = 250 * time.Millisecond
 )
 
 // MaxSharedLines is how many of a repository's shared lines SharedLines returns.
@@ -36,7 +36,7 @@ type recent struct {
 	checked time.Time
 }
 
-func (l *Ledger) remember(r *Record) {
+func (l *DB) remember(r *Record) {
 	now := time.Now()
 	l.copies.Compute(r.Key, func(old *recent, found bool) (*recent, otter.ComputeOp) {
 		if found && r.Version != refstore.Absent && r.Version < old.record.Version {
@@ -47,13 +47,13 @@ func (l *Ledger) remember(r *Record) {
 }
 
 // KnownShared reports whether this node has lately seen a ref with a shared line.
-func (l *Ledger) KnownShared(repo cluster.RepoID, ref string) bool {
+func (l *DB) KnownShared(repo cluster.RepoID, ref string) bool {
 	c, ok := l.copies.GetEntryQuietly(refKey(repo, ref))
 	return ok && c.Value.record.shared()
 }
 
 // Trunk returns a recent record of a repository's trunk, without waiting long for its shard.
-func (l *Ledger) Trunk(ctx context.Context, repo *cluster.Repo) (*Record, error) {
+func (l *DB) Trunk(ctx context.Context, repo *cluster.Repo) (*Record, error) {
 	key := refKey(repo.ID, repo.Trunk)
 	return l.recent(ctx, repo.ID, []refstore.Key{key},
 		func(r *Record) bool { return r.Key == key },
@@ -62,7 +62,7 @@ func (l *Ledger) Trunk(ctx context.Context, repo *cluster.Repo) (*Record, error)
 
 // Base returns a recent record of the line that a base is on, without waiting long for its shard. A
 // copy will do only if it is new enough to have the base's positions and the line's rank.
-func (l *Ledger) Base(ctx context.Context, repo cluster.RepoID, base line.Base) (*Record, error) {
+func (l *DB) Base(ctx context.Context, repo cluster.RepoID, base line.Base) (*Record, error) {
 	holds := func(r *Record) bool { return r.shared() && r.Line.Len() >= base.Position }
 	r, err := l.recentLine(ctx, repo, base.Name, holds)
 	if err == nil && !holds(r) {
@@ -71,7 +71,7 @@ func (l *Ledger) Base(ctx context.Context, repo cluster.RepoID, base line.Base) 
 	return r, err
 }
 
-func (l *Ledger) recentLine(
+func (l *DB) recentLine(
 	ctx context.Context, repo cluster.RepoID, name line.Name, usable func(*Record) bool,
 ) (*Record, error) {
 	return l.recent(ctx, repo, []refstore.Key{refKey(repo, name.Ref), holdKey(repo, name.Ref, name.ID)},
@@ -81,7 +81,7 @@ func (l *Ledger) recentLine(
 
 // recent returns a usable record under one of the keys: a cached copy if it is young, the truth if
 // its shard is quick, and otherwise any copy, cached or hinted. With none, it waits for the truth.
-func (l *Ledger) recent(
+func (l *DB) recent(
 	ctx context.Context, repo cluster.RepoID, keys []refstore.Key,
 	usable func(*Record) bool, read func(context.Context) (*Record, error),
 ) (*Record, error) {
@@ -94,7 +94,7 @@ func (l *Ledger) recent(
 			l.remember(spare) // others carry on with it while this caller checks
 		}
 	}
-	brief, cancel := context.WithTimeout(ctx, copyPatience)
+	brief, cancel := context.WithTimeout(ctx, copyTimeout)
 	r, err := read(brief)
 	cancel()
 	if err != nil && !errors.Is(err, ErrNoLine) {
@@ -111,7 +111,7 @@ func (l *Ledger) recent(
 }
 
 // bestCopy returns the latest usable record among the hinted ones and best, or nil.
-func (l *Ledger) bestCopy(ctx context.Context, repo cluster.RepoID, best *Record, usable func(*Record) bool) *Record {
+func (l *DB) bestCopy(ctx context.Context, repo cluster.RepoID, best *Record, usable func(*Record) bool) *Record {
 	hinted, _ := l.SharedLines(ctx, repo) // without hints there is still best, or the shard
 	for _, r := range hinted {
 		if usable(r) && (best == nil || r.Version > best.Version) {
@@ -122,19 +122,19 @@ func (l *Ledger) bestCopy(ctx context.Context, repo cluster.RepoID, best *Record
 }
 
 // Forget drops this node's copies of a line's record, for a reader that found a pack of it gone.
-func (l *Ledger) Forget(repo cluster.RepoID, name line.Name) {
+func (l *DB) Forget(repo cluster.RepoID, name line.Name) {
 	l.copies.Invalidate(refKey(repo, name.Ref))
 	l.copies.Invalidate(holdKey(repo, name.Ref, name.ID))
 }
 
 // SharedLines returns copies of the records of a repository's most recently used shared lines. They
 // come from hints, so they may be old, and some may be missing.
-func (l *Ledger) SharedLines(ctx context.Context, repo cluster.RepoID) ([]*Record, error) {
+func (l *DB) SharedLines(ctx context.Context, repo cluster.RepoID) ([]*Record, error) {
 	return l.sharedLines(ctx, repo, MaxSharedLines)
 }
 
 // SharedNames names every shared line that the hints know of, the most recently used first.
-func (l *Ledger) SharedNames(ctx context.Context, repo cluster.RepoID) ([]line.Name, error) {
+func (l *DB) SharedNames(ctx context.Context, repo cluster.RepoID) ([]line.Name, error) {
 	records, err := l.sharedLines(ctx, repo, index.MaxMembers)
 	names := make([]line.Name, len(records))
 	for i, r := range records {
@@ -143,7 +143,7 @@ func (l *Ledger) SharedNames(ctx context.Context, repo cluster.RepoID) ([]line.N
 	return names, err
 }
 
-func (l *Ledger) sharedLines(ctx context.Context, repo cluster.RepoID, limit int) ([]*Record, error) {
+func (l *DB) sharedLines(ctx context.Context, repo cluster.RepoID, limit int) ([]*Record, error) {
 	hints, err := l.hints.Get(ctx, index.Key{Kind: index.KindShared, Repo: repo}, limit)
 	var records []*Record
 	for _, h := range hints {
@@ -159,35 +159,35 @@ func (l *Ledger) sharedLines(ctx context.Context, repo cluster.RepoID, limit int
 	return records, err
 }
 
-// SharedHint is the hint that lets others find a shared line while its shard is down.
-func SharedHint(r *Record) index.Hint {
+// SharedEntry is the hint that lets others find a shared line while its shard is down.
+func SharedEntry(r *Record) index.Entry {
 	var w wire.Writer
 	w.Uint(uint64(r.Seen))
 	w.Byte(byte(r.Key.Kind))
 	w.Text(r.Key.Name)
 	w.Uint(uint64(r.Version))
 	w.Fixed(r.Encode())
-	return index.Hint{
+	return index.Entry{
 		Key:    index.Key{Kind: index.KindShared, Repo: r.Key.Repo},
 		Member: string(r.Line.ID[:]), Value: w, Stamp: clock.Now(),
 	}
 }
 
 // publish makes records that were just written known: to this node, and if shared, to all.
-func (l *Ledger) publish(ctx context.Context, records ...*Record) {
-	var hints []index.Hint
+func (l *DB) publish(ctx context.Context, records ...*Record) {
+	var hints []index.Entry
 	for _, r := range records {
 		if _, cached := l.copies.GetIfPresent(r.Key); cached || r.shared() {
 			l.remember(r)
 		}
 		if r.shared() {
-			hints = append(hints, SharedHint(r))
+			hints = append(hints, SharedEntry(r))
 		}
 	}
 	if len(hints) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), publishPatience)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), publishTimeout)
 	defer cancel()
 	if err := l.hints.Put(ctx, hints...); err != nil {
 		slog.DebugContext(ctx, "the copy of a shared line's record was not saved", "error", err)
@@ -195,7 +195,7 @@ func (l *Ledger) publish(ctx context.Context, records ...*Record) {
 }
 
 // Share opens a line to borrowers, if it is not open already, and returns its record.
-func (l *Ledger) Share(ctx context.Context, repo cluster.RepoID, name line.Name) (*Record, error) {
+func (l *DB) Share(ctx context.Context, repo cluster.RepoID, name line.Name) (*Record, error) {
 	r, err := l.amendLine(ctx, repo, name, nil, func(r *Record) (*refstore.Txn, error) {
 		if r.shared() {
 			return nil, nil
@@ -208,10 +208,10 @@ func (l *Ledger) Share(ctx context.Context, repo cluster.RepoID, name line.Name)
 
 // borrow returns an epoch in which a base was open to borrowers. All of a ref's line is, even what
 // the copy at hand is too old to have.
-func (l *Ledger) borrow(ctx context.Context, repo cluster.RepoID, base line.Base) (cluster.Epoch, error) {
-	floor := l.floor.Load().Lines
+func (l *DB) borrow(ctx context.Context, repo cluster.RepoID, base line.Base) (cluster.Epoch, error) {
+	watermark := l.watermark.Load().Lines
 	open := func(r *Record) bool { return r.Exists() || r.Line.Visible() >= base.Position }
-	r, err := l.recentLine(ctx, repo, base.Name, func(r *Record) bool { return r.Seen >= floor && open(r) })
+	r, err := l.recentLine(ctx, repo, base.Name, func(r *Record) bool { return r.Seen >= watermark && open(r) })
 	if err != nil {
 		return 0, err
 	}

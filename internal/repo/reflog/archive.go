@@ -43,35 +43,35 @@ func samePeriod(repo *cluster.Repo, a, b time.Time) bool {
 	return a.Truncate(period).Equal(b.Truncate(period))
 }
 
-// Archive moves up to refdb.MaxArchived Trail holds of one slot into its archive. If it fails, the holds
+// Archive moves up to refdb.MaxArchived LogTail holds of one slot into its archive. If it fails, the holds
 // stay, and are read where they are. Any number of workers may try at once.
 func Archive(ctx context.Context, store *objectdb.Store, repo *cluster.Repo, holds []*refdb.Record) error {
-	from, err := store.Ledger.Archive(ctx, repo.ID, holds[0].Key.Slot())
+	from, err := store.RefDB.Archive(ctx, repo.ID, holds[0].Key.Slot())
 	if err != nil {
 		return err
 	}
 	to := *from
-	to.Trail = slices.Clip(to.Trail)
+	to.LogTail = slices.Clip(to.LogTail)
 	for _, hold := range holds {
-		to.Trail = row{hold.Ref(), hold.Trail}.appendTo(to.Trail)
+		to.LogTail = row{hold.Ref(), hold.LogTail}.appendTo(to.LogTail)
 		if hold.Time.After(to.Time) {
 			to.Time = hold.Time
 		}
 	}
 	change := refdb.Archiving{From: from, To: &to, Trails: holds}
-	if len(to.Trail) > maxInlineBytes || len(from.Trail) > 0 && !samePeriod(repo, from.Time, to.Time) {
-		change.Draft = store.Ledger.NewDraft(ctx, store.Packs, repo.ID, from.Ref())
-		defer change.Draft.Close()
-		if err := flush(ctx, store, repo, &to, change.Draft); err != nil {
+	if len(to.LogTail) > maxInlineBytes || len(from.LogTail) > 0 && !samePeriod(repo, from.Time, to.Time) {
+		change.PendingPack = store.RefDB.NewPendingPack(ctx, store.Packs, repo.ID, from.Ref())
+		defer change.PendingPack.Close()
+		if err := flush(ctx, store, repo, &to, change.PendingPack); err != nil {
 			return err
 		}
 	}
-	return store.Ledger.SwapArchive(ctx, change)
+	return store.RefDB.SwapArchive(ctx, change)
 }
 
 // flush moves the trails that an archive's record carries into a pack, along with those of its smallest packs.
-func flush(ctx context.Context, store *objectdb.Store, repo *cluster.Repo, r *refdb.Record, draft *refdb.Draft) error {
-	rows, packs := r.Trail, r.Line.Packs
+func flush(ctx context.Context, store *objectdb.Store, repo *cluster.Repo, r *refdb.Record, draft *refdb.PendingPack) error {
+	rows, packs := r.LogTail, r.Line.Packs
 	for len(packs) > 0 {
 		last, size := packs[len(packs)-1], int64(len(rows))
 		if last.Size > mergeRatio*size || last.Size+size > maxMergedBytes || !samePeriod(repo, endOf(last), r.Time) {
@@ -93,7 +93,7 @@ func flush(ctx context.Context, store *objectdb.Store, repo *cluster.Repo, r *re
 	kept := *r.Line
 	kept.Packs = packs
 	end := max(line.Position(r.Time.Unix()+1), kept.Len()+1)
-	r.Line, r.Trail = kept.Append(at, int(end-kept.Len())), nil
+	r.Line, r.LogTail = kept.Append(at, int(end-kept.Len())), nil
 	return nil
 }
 
@@ -108,7 +108,7 @@ func Expiring(repo *cluster.Repo, archive *refdb.Record) bool {
 
 // Expire drops the parts of an archive that are wholly past the retention. revision is that of the catalog
 // that repo came from.
-func Expire(ctx context.Context, l *refdb.Ledger, repo *cluster.Repo, revision int64, from *refdb.Record) error {
+func Expire(ctx context.Context, l *refdb.DB, repo *cluster.Repo, revision int64, from *refdb.Record) error {
 	to, kept := *from, *from.Line
 	expired := func(k line.Pack) bool { return clock.Since(endOf(k)) >= repo.LogRetention }
 	kept.Packs = slices.DeleteFunc(slices.Clone(kept.Packs), expired)
@@ -117,14 +117,14 @@ func Expire(ctx context.Context, l *refdb.Ledger, repo *cluster.Repo, revision i
 	}
 	to.Line = &kept
 	if clock.Since(from.Time) >= repo.LogRetention {
-		to.Trail = nil
+		to.LogTail = nil
 	}
 	return l.SwapArchive(ctx, refdb.Archiving{From: from, To: &to, Policy: revision})
 }
 
 // addArchive reads a ref's trails from its archive, latest first, for as long as they may matter.
 func (s *selection) addArchive(ctx context.Context, store *objectdb.Store, archive *refdb.Record, ref string) error {
-	if err := s.addRows(archive.Trail, ref); err != nil {
+	if err := s.addRows(archive.LogTail, ref); err != nil {
 		return err
 	}
 	for _, k := range slices.Backward(archive.Line.Packs) {
@@ -155,7 +155,7 @@ func (s *selection) addRows(encoded []byte, ref string) error {
 	rows, err := decodeRows(encoded)
 	for _, r := range slices.Backward(rows) {
 		if r.ref == ref && err == nil {
-			_, err = s.add(r.trail)
+			_, err = s.add(r.logTail)
 		}
 	}
 	return err

@@ -32,13 +32,13 @@ var blockBytes = limit.Of(packstore.BlockBytes, 256)
 
 // row is one trail of a ref. Two runs of encoded rows, joined, are a run of rows.
 type row struct {
-	ref   string
-	trail []byte
+	ref     string
+	logTail []byte
 }
 
 func (r row) appendTo(w wire.Writer) wire.Writer {
 	w.Text(r.ref)
-	w.Bytes(r.trail)
+	w.Bytes(r.logTail)
 	return w
 }
 
@@ -70,7 +70,7 @@ func writePack(out io.Writer, encoded []byte) error {
 	sorted := make([]timed, len(rows))
 	for i, r := range rows {
 		sorted[i].row = r
-		if t, _ := decodeTrail(r.trail); len(t.entries) > 0 { // A reader of that ref will report a bad one.
+		if t, _ := decodeLogTail(r.logTail); len(t.entries) > 0 { // A reader of that ref will report a bad one.
 			sorted[i].first, sorted[i].last = t.entries[0].Time.UnixMicro(), t.entries[len(t.entries)-1].Time.UnixMicro()
 		}
 	}

@@ -4,7 +4,7 @@
 // the log exactly if it was applied, whatever became of the gateway (I3). A ref's record has no room
 // for a long history, so an entry travels, and each step is one transaction within one slot:
 //
-//	the ref's record  --a later move-->  a Trail hold  --a sweep-->  the slot's archive  --its retention-->  gone
+//	the ref's record  --a later move-->  a LogTail hold  --a sweep-->  the slot's archive  --its retention-->  gone
 //
 // So an entry is always in a record, or in a pack that a record names, and is as safe as a push.
 package reflog
@@ -39,22 +39,22 @@ func Read(
 	}
 	found := &selection{after: clock.Earliest().Add(-repo.LogRetention), before: before, limit: limit}
 	found.lives = map[int64][]Entry{}
-	record, err := store.Ledger.Read(ctx, repo.ID, ref)
+	record, err := store.RefDB.Read(ctx, repo.ID, ref)
 	if err == nil {
-		found.present, err = found.add(record.Trail)
+		found.present, err = found.add(record.LogTail)
 	}
 	if err != nil {
 		return nil, err
 	}
-	for hold, err := range store.Ledger.Holds(ctx, repo.ID, ref) {
+	for hold, err := range store.RefDB.Pins(ctx, repo.ID, ref) {
 		if err == nil {
-			_, err = found.add(hold.Trail)
+			_, err = found.add(hold.LogTail)
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
-	archive, err := store.Ledger.Archive(ctx, repo.ID, record.Key.Slot())
+	archive, err := store.RefDB.Archive(ctx, repo.ID, record.Key.Slot())
 	if err == nil {
 		err = found.addArchive(ctx, store, archive, ref)
 	}

@@ -78,11 +78,11 @@ func (w *world) expectLog(want []reflog.Entry) {
 	}
 }
 
-// archive does what a sweep does for a ref's Trail holds, and returns the ref's archive.
+// archive does what a sweep does for a ref's LogTail holds, and returns the ref's archive.
 func (w *world) archive(ref string) *refdb.Record {
 	var trails []*refdb.Record
-	for hold := range w.Store.Ledger.Holds(w.t.Context(), w.Repo.ID, ref) {
-		if hold.Kind == refdb.Trail {
+	for hold := range w.Store.RefDB.Pins(w.t.Context(), w.Repo.ID, ref) {
+		if hold.Kind == refdb.LogTail {
 			trails = append(trails, hold)
 		}
 	}
@@ -91,7 +91,7 @@ func (w *world) archive(ref string) *refdb.Record {
 			w.t.Log(err)
 		}
 	}
-	archive, err := w.Store.Ledger.Archive(w.t.Context(), w.Repo.ID, w.Record(ref).Key.Slot())
+	archive, err := w.Store.RefDB.Archive(w.t.Context(), w.Repo.ID, w.Record(ref).Key.Slot())
 	if err != nil {
 		w.t.Fatal(err)
 	}
@@ -101,7 +101,7 @@ func (w *world) archive(ref string) *refdb.Record {
 func TestEveryMoveIsLoggedAtOnceWhereverItsEntryHasGot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { // The clock stands still, and the order holds all the same.
 		w := newWorld(t)
-		hints := w.Hints.Counts().Puts
+		hints := w.Index.Counts().Puts
 		for i := range 200 {
 			w.toggle(1)
 			if i%25 == 0 {
@@ -109,10 +109,10 @@ func TestEveryMoveIsLoggedAtOnceWhereverItsEntryHasGot(t *testing.T) {
 			}
 			w.expectLog(w.wanted)
 		}
-		if w.Hints.Counts().Puts != hints || len(w.archive(topic).Line.Packs) == 0 {
+		if w.Index.Counts().Puts != hints || len(w.archive(topic).Line.Packs) == 0 {
 			t.Error("the log went to hints, or never to a pack")
 		}
-		if size := len(w.Record(topic).Trail); size > 600 {
+		if size := len(w.Record(topic).LogTail); size > 600 {
 			t.Errorf("the record carries %d bytes of log", size)
 		}
 		if time.Sleep(time.Hour + time.Second); len(w.log(topic, 1)) > 0 {
@@ -239,7 +239,7 @@ func TestALongLogIsFewPacksOfWhichAPageReadsLittleAndTheOldestExpire(t *testing.
 			move := refdb.Move{From: r, Tip: tip(i + 1), Pusher: "ci:alice", Line: own}
 			move.Log = reflog.Of(w.Repo, move)
 			var err error
-			if r, err = w.Store.Ledger.Move(t.Context(), move); err != nil {
+			if r, err = w.Store.RefDB.Move(t.Context(), move); err != nil {
 				t.Fatal(err)
 			}
 			time.Sleep(50 * time.Millisecond)
@@ -263,7 +263,7 @@ func TestALongLogIsFewPacksOfWhichAPageReadsLittleAndTheOldestExpire(t *testing.
 
 		time.Sleep(w.Repo.LogRetention - time.Since(middle))
 		kept := len(w.log(ref, 1000))
-		if err := reflog.Expire(t.Context(), w.Store.Ledger, w.Repo, 1, archive); err != nil {
+		if err := reflog.Expire(t.Context(), w.Store.RefDB, w.Repo, 1, archive); err != nil {
 			t.Fatal(err)
 		}
 		if left := w.archive(ref); len(left.Line.Packs) >= len(archive.Line.Packs) || len(w.log(ref, 1000)) != kept {

@@ -19,7 +19,7 @@ type selection struct {
 
 // add takes in a trail, and returns its life.
 func (s *selection) add(encoded []byte) (born int64, _ error) {
-	t, err := decodeTrail(encoded)
+	t, err := decodeLogTail(encoded)
 	for _, e := range slices.Backward(t.entries) {
 		life := s.lives[t.born]
 		if i, repeated := search(life, e.Time); !repeated {

@@ -25,8 +25,8 @@ const (
 	flagNewPusher
 )
 
-// trail is some consecutive moves, oldest first, in one life of a ref: from a creation to a deletion.
-type trail struct {
+// logTail is some consecutive moves, oldest first, in one life of a ref: from a creation to a deletion.
+type logTail struct {
 	// born names the life, by the time of its first entry in microseconds.
 	born    int64
 	entries []Entry
@@ -43,7 +43,7 @@ func Of(repo *cluster.Repo, m refdb.Move, via ...Entry) func(now time.Time) (car
 		if !kept(repo) {
 			return nil, nil
 		}
-		t, _ := decodeTrail(m.From.Trail) // A log that cannot be read must not stop its ref.
+		t, _ := decodeLogTail(m.From.LogTail) // A log that cannot be read must not stop its ref.
 		now = now.Truncate(time.Microsecond)
 		if n := len(t.entries); n == 0 {
 			t.born = now.UnixMicro()
@@ -51,7 +51,7 @@ func Of(repo *cluster.Repo, m refdb.Move, via ...Entry) func(now time.Time) (car
 			now = last.Add(time.Microsecond)
 		}
 		if len(t.entries) >= maxCarriedMoves && !m.Tip.IsZero() {
-			held, t.entries = m.From.Trail, nil
+			held, t.entries = m.From.LogTail, nil
 		}
 		old := m.From.Tip
 		for _, e := range via {
@@ -68,14 +68,14 @@ func Of(repo *cluster.Repo, m refdb.Move, via ...Entry) func(now time.Time) (car
 
 // PreviousTip returns where a ref was before its last move, or zero if it is new or has no log.
 func PreviousTip(record *refdb.Record) object.ID {
-	if t, _ := decodeTrail(record.Trail); len(t.entries) > 0 {
+	if t, _ := decodeLogTail(record.LogTail); len(t.entries) > 0 {
 		return t.entries[len(t.entries)-1].Old
 	}
 	return object.ID{}
 }
 
 // encode says nothing twice, and takes about 25 bytes a move.
-func (t trail) encode() []byte {
+func (t logTail) encode() []byte {
 	w := make(wire.Writer, 0, 64+32*len(t.entries))
 	w.Byte(format)
 	w.Len(len(t.entries))
@@ -107,17 +107,17 @@ func flagIf(set bool, flag byte) byte {
 	return 0
 }
 
-func decodeTrail(encoded []byte) (trail, error) {
+func decodeLogTail(encoded []byte) (logTail, error) {
 	if len(encoded) == 0 {
-		return trail{}, nil
+		return logTail{}, nil
 	}
 	r := wire.NewReader(encoded)
 	if v := r.Byte(); v != format {
-		return trail{}, fmt.Errorf("a ref's log has format %d and this program reads format %d: upgrade it", v, format)
+		return logTail{}, fmt.Errorf("a ref's log has format %d and this program reads format %d: upgrade it", v, format)
 	}
 	moves := r.Len()
 	if moves == 0 {
-		return trail{}, r.Err()
+		return logTail{}, r.Err()
 	}
 	born := r.Int()
 	e := Entry{Time: time.UnixMicro(born)}
@@ -137,7 +137,7 @@ func decodeTrail(encoded []byte) (trail, error) {
 		entries = append(entries, e)
 	}
 	if err := r.Done(); err != nil {
-		return trail{}, fmt.Errorf("a ref's log: %w", err)
+		return logTail{}, fmt.Errorf("a ref's log: %w", err)
 	}
-	return trail{born, entries}, nil
+	return logTail{born, entries}, nil
 }

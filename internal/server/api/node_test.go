@@ -47,7 +47,7 @@ func start(t *testing.T, watcher refstore.Watcher) *node {
 	}
 	draining, drain := context.WithCancel(t.Context())
 	n.mux = New(Config{
-		Catalog: n.Catalog, Gateway: n.Gateway.Gateway, History: n.Cluster.Store, Watcher: watcher, Draining: draining.Done(),
+		Catalog: n.Catalog, Gateway: n.Gateway.Gateway, ObjectDB: n.Cluster.Store, Watcher: watcher, Draining: draining.Done(),
 	}).(*http.ServeMux)
 	server := httptest.NewServer(n.mux)
 	t.Cleanup(server.Close)

@@ -153,7 +153,7 @@ func (s *server) replacePolicy(ctx context.Context, r request) (stored Policy, e
 func (s *server) enforce(ctx context.Context) error {
 	err := s.Catalog.Sync(ctx)
 	if err == nil {
-		err = s.History.Ledger.Enforce(ctx, s.Catalog.State().Revision)
+		err = s.ObjectDB.RefDB.Enforce(ctx, s.Catalog.State().Revision)
 	}
 	if err != nil {
 		return gateway.Problemf(http.StatusServiceUnavailable, "the change is saved, and every node in touch obeys it, "+

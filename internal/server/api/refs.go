@@ -111,7 +111,7 @@ func (s *server) listRefs(ctx context.Context, r request) (Refs, error) {
 		return page, err
 	}
 	asked := refstore.Range{Repo: r.Repo.ID, Prefix: prefix, After: r.query("after"), Limit: limit + 1}
-	for tip, err := range s.History.Ledger.List(ctx, asked) {
+	for tip, err := range s.ObjectDB.RefDB.List(ctx, asked) {
 		if err != nil {
 			return page, err
 		}
@@ -129,7 +129,7 @@ func (s *server) liveRecord(ctx context.Context, r request) (*refdb.Record, erro
 	if err := checkRefName(r.ref()); err != nil {
 		return nil, err
 	}
-	record, err := s.History.Ledger.Read(ctx, r.Repo.ID, r.ref())
+	record, err := s.ObjectDB.RefDB.Read(ctx, r.Repo.ID, r.ref())
 	if err == nil && !record.Exists() {
 		err = notFound("there is no ref %s", r.ref())
 	}
@@ -177,13 +177,13 @@ func (s *server) restoreRef(ctx context.Context, r request) (Update, error) {
 	if err := checkRefName(asked.Ref); err != nil {
 		return Update{}, err
 	}
-	current, err := s.History.Ledger.Read(ctx, r.Repo.ID, asked.Ref)
+	current, err := s.ObjectDB.RefDB.Read(ctx, r.Repo.ID, asked.Ref)
 	if err != nil {
 		return Update{}, err
 	}
 	if asked.To.IsZero() {
 		var latest time.Time
-		for hold, err := range s.History.Ledger.Holds(ctx, r.Repo.ID, asked.Ref) {
+		for hold, err := range s.ObjectDB.RefDB.Pins(ctx, r.Repo.ID, asked.Ref) {
 			if err != nil {
 				return Update{}, err
 			}
@@ -212,7 +212,7 @@ func (s *server) readLog(ctx context.Context, r request) (Log, error) {
 	if err := checkRefName(r.ref()); err != nil {
 		return log, err
 	}
-	entries, err := reflog.Read(ctx, s.History, r.Repo, r.ref(), before, limit)
+	entries, err := reflog.Read(ctx, s.ObjectDB, r.Repo, r.ref(), before, limit)
 	for _, e := range entries {
 		log.Entries = append(log.Entries, LogEntry{e.Time.UTC(), e.Old, e.New, e.Forced, e.Pusher})
 	}

@@ -62,7 +62,7 @@ func (s *server) setTrunk(ctx context.Context, r request) (Repo, error) {
 	if err := r.decode(&asked); err != nil {
 		return Repo{}, err
 	}
-	if record, err := s.History.Ledger.Read(ctx, r.Repo.ID, r.Repo.Trunk); err != nil {
+	if record, err := s.ObjectDB.RefDB.Read(ctx, r.Repo.ID, r.Repo.Trunk); err != nil {
 		return Repo{}, err
 	} else if record.Exists() && asked.Trunk != r.Repo.Trunk {
 		return Repo{}, conflict("%s has commits, so it stays trunk", r.Repo.Trunk)

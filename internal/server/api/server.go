@@ -30,14 +30,14 @@ const (
 
 // Config is what the API stands on.
 type Config struct {
-	Catalog *catalog.Catalog
-	Checker *fsck.Checker
-	Mender  *mend.Mender
-	Bucket  Bucket
-	Cluster Cluster
-	Gateway *gateway.Gateway
-	History *objectdb.Store
-	Watcher refstore.Watcher
+	Catalog  *catalog.Catalog
+	Checker  *fsck.Checker
+	Mender   *mend.Mender
+	Bucket   Bucket
+	Cluster  Cluster
+	Gateway  *gateway.Gateway
+	ObjectDB *objectdb.Store
+	Watcher  refstore.Watcher
 	// Draining is closed when the node begins to stop, which ends every stream of events.
 	Draining <-chan struct{}
 }

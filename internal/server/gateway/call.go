@@ -199,7 +199,7 @@ func (g *Gateway) Authorize(c *Call, name string, access auth.Access) error {
 	state := g.Catalog.State()
 	repo := state.Repos[name]
 	switch {
-	case g.PolicyFloor != nil && state.Revision < g.PolicyFloor():
+	case g.PolicyWatermark != nil && state.Revision < g.PolicyWatermark():
 		return errBehind
 	case repo == nil && c.Who.Access == auth.Admin:
 		return Problemf(http.StatusNotFound, "there is no such repository; `coppice repo create NAME` makes one")

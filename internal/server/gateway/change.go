@@ -187,13 +187,13 @@ func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
 	results := g.Pusher.Push(ctx, push.Request{
 		Repo: c.Repo, Pusher: c.Who.Name, User: c.Who.Person(), Commands: ch.updates,
 		Pack: ch.pack, Upload: ch.upload, Received: ch.received, Resent: ch.resent,
-		CreateOnly: slices.Contains(ch.options, optionCreateOnly),
-		Lenient:    slices.Contains(ch.options, optionLenient) && c.Who.Access == auth.Admin,
-		Strict:     func(ctx context.Context) bool { return ch.exact || g.Views.Strict(ctx, c.Caller, refs) },
-		Scope:      c.Scope,
-		Nearby:     func(ctx context.Context) []string { return g.Views.Nearby(ctx, c.Caller) },
-		Recheck:    func(ctx context.Context, floor int64) (*cluster.State, error) { return g.recheckAt(ctx, c, floor) },
-		Hints:      func(string) []index.Hint { return used.Take() },
+		CreateOnly:   slices.Contains(ch.options, optionCreateOnly),
+		Lenient:      slices.Contains(ch.options, optionLenient) && c.Who.Access == auth.Admin,
+		Strict:       func(ctx context.Context) bool { return ch.exact || g.Views.Strict(ctx, c.Caller, refs) },
+		Scope:        c.Scope,
+		Nearby:       func(ctx context.Context) []string { return g.Views.Nearby(ctx, c.Caller) },
+		Recheck:      func(ctx context.Context, floor int64) (*cluster.State, error) { return g.recheckAt(ctx, c, floor) },
+		IndexEntries: func(string) []index.Entry { return used.Take() },
 	})
 	if used.Save(); dropped && results[0].Err != nil {
 		g.Views.Use(c.Caller, refs).Save()

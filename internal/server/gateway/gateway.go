@@ -56,10 +56,10 @@ type Config struct {
 	Lander  *mergequeue.Lander
 	Fetcher *fetch.Fetcher
 	Quotas  *quota.Meter
-	// PolicyFloor, if not nil, is the oldest revision of the catalog that the shards are known to accept.
-	PolicyFloor func() int64
-	// Homes, if not nil, shares the work of fetches with other gateways.
-	Homes *forward.Homes
+	// PolicyWatermark, if not nil, is the oldest revision of the catalog that the shards are known to accept.
+	PolicyWatermark func() int64
+	// Forwarder, if not nil, shares the work of fetches with other gateways.
+	Forwarder *forward.Forwarder
 	// Activity, if not nil, is told of each attempt to move a ref.
 	Activity *activity.Monitor
 }
@@ -81,8 +81,8 @@ func New(config Config) *Gateway {
 		races:  &races{pacer: admit.NewPacer(cluster.Slots, raceInterval, raceBurst, maxRaceDelay)},
 		visits: admit.NewPacer(cluster.Slots, time.Second/homeFetchRate, homeFetchBurst, 0),
 	}
-	g.Homes.Serve(methodList, g.listForGuest)
-	g.Homes.Serve(methodFetch, g.answerGuest)
+	g.Forwarder.Serve(methodList, g.listForGuest)
+	g.Forwarder.Serve(methodFetch, g.answerGuest)
 	return g
 }
 

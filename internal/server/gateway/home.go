@@ -36,10 +36,10 @@ var maxHomeHaves = limit.Of(256, 8)
 
 // visit returns the address of a ref's home, or "" if this node is to do without it.
 func (g *Gateway) visit(repo *cluster.Repo, ref string) string {
-	addr := g.Homes.Of(repo, ref)
+	addr := g.Forwarder.Of(repo, ref)
 	slot := refstore.Key{Repo: repo.ID, Name: ref}.Slot()
 	// A visit from here stands for one from every node.
-	if addr == "" || !g.visits.Allow(int(slot), len(g.Homes.Catalog.State().Nodes)) {
+	if addr == "" || !g.visits.Allow(int(slot), len(g.Forwarder.Catalog.State().Nodes)) {
 		return ""
 	}
 	return addr
@@ -83,7 +83,7 @@ func (g *Gateway) readNamed(ctx context.Context, repo *cluster.Repo, likely stri
 	if addr := g.visit(repo, likely); addr != "" {
 		began := time.Now()
 		request := listRequest{forward.BranchOf(repo, likely), refs, g.Fetcher.Bundled(repo, likely), g.Catalog.State().Revision}
-		encoded, err := g.Homes.Ask(ctx, addr, methodList, message.Encode(request.fields))
+		encoded, err := g.Forwarder.Ask(ctx, addr, methodList, message.Encode(request.fields))
 		var reply listReply
 		if err == nil && message.Decode(encoded, reply.fields) == nil && len(reply.tips) == len(refs) {
 			for i, ref := range refs {
@@ -107,7 +107,7 @@ func (g *Gateway) listForGuest(ctx context.Context, request []byte) ([]byte, err
 	if err := message.Decode(request, asked.fields); err != nil {
 		return nil, err
 	}
-	repo, err := g.Homes.Repo(asked.branch)
+	repo, err := g.Forwarder.Repo(asked.branch)
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +115,7 @@ func (g *Gateway) listForGuest(ctx context.Context, request []byte) ([]byte, err
 	if reply.tips, err = g.Fetcher.ReadNamed(ctx, repo, asked.refs); err != nil {
 		return nil, err
 	}
-	if g.PolicyFloor != nil && asked.revision < g.PolicyFloor() {
+	if g.PolicyWatermark != nil && asked.revision < g.PolicyWatermark() {
 		return nil, forward.ErrDeclined // The guest may have missed a revocation, and must hear that from the shard.
 	}
 	for _, tip := range reply.tips {
@@ -162,7 +162,7 @@ func (g *Gateway) fetchAtHome(ctx context.Context, x *exchange, req fetch.Reques
 	_ = packets.Send() // A buffer takes anything.
 
 	request := fetchRequest{forward.BranchOf(x.Repo, ref), req.Notice, command.Bytes()}
-	reply, err := g.Homes.Ask(ctx, addr, methodFetch, message.Encode(request.fields))
+	reply, err := g.Forwarder.Ask(ctx, addr, methodFetch, message.Encode(request.fields))
 	var answer shortAnswer
 	if err != nil || message.Decode(reply, answer.fields) != nil {
 		return false
@@ -179,7 +179,7 @@ func (g *Gateway) answerGuest(ctx context.Context, request []byte) ([]byte, erro
 	if err := message.Decode(request, asked.fields); err != nil {
 		return nil, err
 	}
-	repo, err := g.Homes.Repo(asked.branch)
+	repo, err := g.Forwarder.Repo(asked.branch)
 	if err != nil {
 		return nil, err
 	}

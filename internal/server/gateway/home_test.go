@@ -73,7 +73,7 @@ func (s watchedRefs) Peek(key refstore.Key) (refstore.Entry, bool) {
 	if e := s.peek.Load(); e != nil && e.Key == key {
 		return *e, true
 	}
-	return s.Store.Peek(key)
+	return s.Store.ReadLocal(key)
 }
 
 type watchedPacks struct {
@@ -109,9 +109,9 @@ func newPair(t *testing.T) *pair {
 		config := p.Config
 		config.Views = advertise.New(c.Store, p.Catalog, func(cluster.ShardID) bool { return false })
 		config.Fetcher = fetch.New(c.Store, fetch.Config{})
-		config.PolicyFloor = floor
-		config.Homes = &forward.Homes{
-			Catalog: homeCatalog{p.Catalog, listener.Addr().String()}, Ledger: c.Store.Ledger, Client: client, Server: server, Self: self,
+		config.PolicyWatermark = floor
+		config.Forwarder = &forward.Forwarder{
+			Catalog: homeCatalog{p.Catalog, listener.Addr().String()}, RefDB: c.Store.RefDB, Client: client, Server: server, Self: self,
 		}
 		return gateway.New(config).Handler(http.NotFoundHandler())
 	}

@@ -137,7 +137,7 @@ func (v *Views) useNamed(ctx context.Context, c Caller, q *query, hooks FetchHoo
 			others = append(others, tip.Ref)
 		}
 	}
-	v.use(c, others, clock.Now(), index.Visible).Save()
+	v.use(c, others, clock.Now(), index.One).Save()
 	return tips, nil
 }
 

@@ -156,7 +156,7 @@ func TestListingFollowsEveryChange(t *testing.T) {
 			}
 			alice.Scope = []string{"", "refs/heads/a2", "refs/heads/b1"}[round%3]
 			var want, got []refdb.Tip
-			for tip := range w.Store.Ledger.List(w.t.Context(), refstore.Range{Repo: w.Repo.ID}) {
+			for tip := range w.Store.RefDB.List(w.t.Context(), refstore.Range{Repo: w.Repo.ID}) {
 				hidden := strings.HasPrefix(tip.Ref, "refs/heads/b") && !strings.HasPrefix(tip.Ref, "refs/heads/b2")
 				if !hidden || tip.Ref == "refs/heads/b17" || tip.Ref == mine || round%3 > 0 && strings.HasPrefix(tip.Ref, alice.Scope) {
 					want = append(want, tip)

@@ -18,12 +18,12 @@ type guess struct {
 	views *Views
 	// view is nil if nothing was guessed.
 	view      *view
-	member    index.Hint
+	member    index.Entry
 	awaitSave func()
 }
 
 // refOf returns the ref that a member stands for.
-func refOf(member index.Hint) string { return strings.TrimSuffix(member.Member, guessSuffix) }
+func refOf(member index.Entry) string { return strings.TrimSuffix(member.Member, guessSuffix) }
 
 // guess starts to add a ref, if one is given, to the caller's view.
 func (v *Views) guess(c Caller, ref string) guess {
@@ -32,8 +32,8 @@ func (v *Views) guess(c Caller, ref string) guess {
 		g.view = v.viewOf(c)
 	}
 	if g.view != nil {
-		g.member = index.Hint{Key: g.view.key, Member: ref + guessSuffix, Stamp: clock.Now(), TTL: viewTTL}
-		g.awaitSave = v.change(g.view, []index.Hint{g.member}, index.Visible).saveBeside()
+		g.member = index.Entry{Key: g.view.key, Member: ref + guessSuffix, Stamp: clock.Now(), TTL: viewTTL}
+		g.awaitSave = v.change(g.view, []index.Entry{g.member}, index.One).saveBeside()
 	}
 	return g
 }
@@ -46,7 +46,7 @@ func (g guess) withdraw() {
 	g.awaitSave()
 	removal := w.removal(g.member)
 	w.mu.Lock()
-	w.members = slices.DeleteFunc(slices.Clone(w.members), func(h index.Hint) bool {
+	w.members = slices.DeleteFunc(slices.Clone(w.members), func(h index.Entry) bool {
 		return h.Member == removal.Member && h.Stamp.Before(removal.Stamp)
 	})
 	deferred := w.flushing
@@ -55,6 +55,6 @@ func (g guess) withdraw() {
 	}
 	w.mu.Unlock()
 	if !deferred {
-		g.views.save(w, []index.Hint{removal})
+		g.views.save(w, []index.Entry{removal})
 	}
 }

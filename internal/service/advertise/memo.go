@@ -45,7 +45,7 @@ func (m *memo[T]) get(ctx context.Context, life time.Duration, load func(context
 func (m *memo[T]) reload(loading chan struct{}, generation int, old T, load func(context.Context, T) (T, error)) {
 	release := sync.OnceFunc(func() { close(loading) })
 	defer release()
-	defer time.AfterFunc(patience, release).Stop()
+	defer time.AfterFunc(timeout, release).Stop()
 	ctx, cancel := detached(readTimeout)
 	defer cancel()
 	var value T

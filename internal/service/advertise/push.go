@@ -54,7 +54,7 @@ func (v *Views) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 	} else if err == nil {
 		members, _ := seen.read(ctx)
 		tips = slices.DeleteFunc(tips, func(tip refdb.Tip) bool {
-			return s.unlisted.Contains(tip.Ref) && !slices.ContainsFunc(members, func(h index.Hint) bool { return refOf(h) == tip.Ref })
+			return s.unlisted.Contains(tip.Ref) && !slices.ContainsFunc(members, func(h index.Entry) bool { return refOf(h) == tip.Ref })
 		})
 	}
 	if err != nil {
@@ -111,7 +111,7 @@ func (v *Views) viewTips(ctx context.Context, s *repoState, seen *recollection) 
 		if tip.Err != nil {
 			leftOut.Inc()
 		} else if !exists(tip) {
-			if at := slices.IndexFunc(old, func(h index.Hint) bool { return refOf(h) == tip.Ref }); at >= 0 {
+			if at := slices.IndexFunc(old, func(h index.Entry) bool { return refOf(h) == tip.Ref }); at >= 0 {
 				dropped = append(dropped, old[at])
 			}
 		}

@@ -119,7 +119,7 @@ func TestSlowShardIsLeftOutAndWaitedForOnce(t *testing.T) {
 			v, alice := w.gateway(), w.user("alice")
 			v.Use(alice, []string{"refs/heads/others/1"}).Save()
 			w.fail(trunk)
-			for _, allowed := range []time.Duration{2 * patience, 0} {
+			for _, allowed := range []time.Duration{2 * timeout, 0} {
 				start := time.Now()
 				refs, haves := w.forPush(v, alice)
 				if slices.Contains(refs, "main") || !slices.Contains(refs, "others/1") || haves[0] != w.commits[0] {
@@ -130,7 +130,7 @@ func TestSlowShardIsLeftOutAndWaitedForOnce(t *testing.T) {
 				}
 			}
 			w.fail("")
-			time.Sleep(patience + probeInterval)
+			time.Sleep(timeout + probeInterval)
 			if refs, _ := w.forPush(v, alice); !slices.Contains(refs, "main") {
 				t.Errorf("once it is back, shown %v", refs)
 			}

@@ -75,7 +75,7 @@ func (v *Views) underSeal(s *repoState, seal *refdb.Record) *listing {
 	case seal.Kind == refdb.Unsealed && time.Since(t.since) > sealAfter:
 		t.since = time.Now()
 		go v.seal(seal)
-	case time.Since(t.copied) < refdb.SealLife:
+	case time.Since(t.copied) < refdb.SealTTL:
 		return t.listing
 	}
 	return nil

@@ -81,15 +81,15 @@ func inBackground(remember func(context.Context) error) {
 
 // serve notes a commit in the view and in the name's set.
 func (v *Views) serve(ctx context.Context, c Caller, w *view, value []byte, cloned bool) *Change {
-	var members []index.Hint
+	var members []index.Entry
 	if cloned {
 		members, _ = v.read(ctx, w)
 	}
-	own := index.Hint{Key: w.key, Value: value, TTL: viewTTL, Stamp: clock.Now()}
+	own := index.Entry{Key: w.key, Value: value, TTL: viewTTL, Stamp: clock.Now()}
 	own.Member = chooseSlot(members, "", value, cloned, servedSlots)
 	named := own
 	named.Key, named.Member = w.named, holderOf(c)+own.Member
-	return v.change(w, []index.Hint{own, named}, index.Visible)
+	return v.change(w, []index.Entry{own, named}, index.One)
 }
 
 // serveReader notes a commit in the name's set alone. A fleet of readers under one name is served the
@@ -98,7 +98,7 @@ func (v *Views) serveReader(ctx context.Context, c Caller, w *view, value []byte
 	if cloned {
 		v.read(ctx, w)
 	}
-	h := index.Hint{Key: w.named, Value: value, TTL: viewTTL, Stamp: clock.Now(), Urgency: index.Visible}
+	h := index.Entry{Key: w.named, Value: value, TTL: viewTTL, Stamp: clock.Now(), Consistency: index.One}
 	w.mu.Lock()
 	h.Member = chooseSlot(w.served, holderOf(c), value, cloned, servedSlots)
 	last := w.lastServed
@@ -115,11 +115,11 @@ func (v *Views) serveReader(ctx context.Context, c Caller, w *view, value []byte
 
 // serveAddress notes a commit in the name's set at the caller's address. For a fetch that makes no call of its own.
 func (v *Views) serveAddress(ctx context.Context, c Caller, w *view, value []byte, cloned bool) error {
-	h := index.Hint{Key: w.atAddress(c), Value: value, TTL: addressTTL, Stamp: clock.Now(), Urgency: index.Eventual}
-	var members []index.Hint
+	h := index.Entry{Key: w.atAddress(c), Value: value, TTL: addressTTL, Stamp: clock.Now(), Consistency: index.Async}
+	var members []index.Entry
 	if cloned {
-		members, _ = v.hints.Glance(ctx, h.Key, index.MaxServed) // Without them, the first slot will do.
-		h.Urgency = index.Visible
+		members, _ = v.hints.GetOne(ctx, h.Key, index.MaxServed) // Without them, the first slot will do.
+		h.Consistency = index.One
 	}
 	h.Member = chooseSlot(members, holderOf(c), value, cloned, cloneSlotsAtAddress)
 	return v.hints.Put(ctx, h)
@@ -139,7 +139,7 @@ func holderOf(c Caller) string {
 
 // chooseSlot returns one of a holder's slots. Fetches are many, so they choose without reading the set. A
 // clone takes the slot that already has its commit, or else a free one, or else the oldest.
-func chooseSlot(members []index.Hint, holder string, value []byte, cloned bool, cloneSlots int) string {
+func chooseSlot(members []index.Entry, holder string, value []byte, cloned bool, cloneSlots int) string {
 	if !cloned {
 		return holder + fetchSlot + strconv.Itoa(int(value[0])%servedSlots)
 	}
@@ -183,13 +183,13 @@ type recollection struct {
 	view   *view
 
 	begun, crowded, shared    bool
-	members, named, atAddress []index.Hint
+	members, named, atAddress []index.Entry
 	reading                   sync.WaitGroup
 }
 
 // read returns the view's members and whether it is crowded, and reads them only once. If the name looks
 // shared it starts a read of the set at the caller's address, which overlaps the read of the tips.
-func (r *recollection) read(ctx context.Context) (members []index.Hint, crowded bool) {
+func (r *recollection) read(ctx context.Context) (members []index.Entry, crowded bool) {
 	if r.begun || r.view == nil {
 		return r.members, r.crowded
 	}
@@ -201,7 +201,7 @@ func (r *recollection) read(ctx context.Context) (members []index.Hint, crowded 
 	if r.shared = looksShared(r.named); r.shared && r.caller.Address != "" {
 		r.reading.Go(func() {
 			_ = panics.Guard(func() (err error) { // The ladder is left.
-				r.atAddress, err = r.views.hints.Glance(ctx, r.view.atAddress(r.caller), maxServedAtAddress)
+				r.atAddress, err = r.views.hints.GetOne(ctx, r.view.atAddress(r.caller), maxServedAtAddress)
 				return err
 			})
 		})
@@ -210,7 +210,7 @@ func (r *recollection) read(ctx context.Context) (members []index.Hint, crowded 
 }
 
 // looksShared reports whether a name's set may have had to forget a commit that some clone still stands on.
-func looksShared(named []index.Hint) bool {
+func looksShared(named []index.Entry) bool {
 	lastCloneSlot := cloneSlot + strconv.Itoa(servedSlots-1)
 	addresses := make(map[string]bool, sharedAddresses)
 	for _, h := range named {
@@ -227,7 +227,7 @@ func looksShared(named []index.Hint) bool {
 // servedOn returns the distinct commits of a line that the sets hold.
 func (r *recollection) servedOn(on line.ID) (commits []object.ID) {
 	r.reading.Wait()
-	for _, set := range [][]index.Hint{r.members, r.named, r.atAddress} {
+	for _, set := range [][]index.Entry{r.members, r.named, r.atAddress} {
 		for _, h := range set {
 			if len(h.Value) > addressOffset && line.ID(h.Value[lineOffset:]) == on {
 				commits = append(commits, object.ID(h.Value))

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// patience is how long a listing waits for a shard before it asks whether that shard is down. It spans a
+	// timeout is how long a listing waits for a shard before it asks whether that shard is down. It spans a
 	// change of leader, because leaving a ref out can cost its owner a refused push.
-	patience = 750 * time.Millisecond
+	timeout = 750 * time.Millisecond
 	// A shard that is down is probed in the background, and no listing waits for it until it answers, or
 	// until maxSkip has passed.
 	probeInterval = 50 * time.Millisecond
@@ -69,7 +69,7 @@ func (v *Views) tips(ctx context.Context, repo cluster.RepoID, refs []string) ([
 func (v *Views) whileUp(ctx context.Context, repo cluster.RepoID, refs []string) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	down := func(ref string) bool { return v.isDown(shardOf(v.catalog.State(), repo, ref)) }
-	watch := time.AfterFunc(patience, func() {
+	watch := time.AfterFunc(timeout, func() {
 		for !slices.ContainsFunc(refs, down) && wait.For(ctx, probeInterval) {
 		}
 		cancel()

@@ -15,7 +15,7 @@ import (
 // takes effect only at the end of that.
 func (w *world) distantGateway(refs, hints time.Duration) *Views {
 	v := New(w.Gateway(distantRefs{shardedStore{w.Refs, w}, refs}, w.Packs).Store, w, w.isDown)
-	v.hints = distantHints{w.Hints, hints}
+	v.hints = distantHints{w.Index, hints}
 	return v
 }
 
@@ -45,18 +45,18 @@ type distantHints struct {
 	trip time.Duration
 }
 
-func (d distantHints) Put(ctx context.Context, hints ...index.Hint) error {
+func (d distantHints) Put(ctx context.Context, hints ...index.Entry) error {
 	if err := travel(ctx, d.trip); err != nil {
 		return err
 	}
 	return d.Store.Put(ctx, hints...)
 }
 
-func (d distantHints) Glance(ctx context.Context, key index.Key, limit int, others ...index.Key) ([]index.Hint, error) {
+func (d distantHints) GetOne(ctx context.Context, key index.Key, limit int, others ...index.Key) ([]index.Entry, error) {
 	if err := travel(ctx, d.trip); err != nil {
 		return nil, err
 	}
-	return d.Store.Glance(ctx, key, limit, others...)
+	return d.Store.GetOne(ctx, key, limit, others...)
 }
 
 const trip = 10 * time.Millisecond
@@ -77,7 +77,7 @@ func TestAFetchByNameWritesTheViewBesideItsReadAndWaitsForBoth(t *testing.T) {
 		w.wantTrips(1, "a fetch", func() { w.wantFetch(v, alice, byName("others/1", tags), "others/1", "refs/tags/v1") })
 
 		// However late the write is, a lease through another gateway finds the ref. A tag is not what was guessed.
-		slow := w.distantGateway(trip, 3*patience)
+		slow := w.distantGateway(trip, 3*timeout)
 		w.wantFetch(slow, alice, byName("others/2"), "others/2")
 		w.wantPush(w.gateway(), alice, "main", "others/1", "others/2")
 		w.wantFetch(slow, alice, byName("v1"), "refs/tags/v1")
@@ -134,10 +134,10 @@ func TestAnAdvertisementTakesOneTripIfTheNodeKnowsTheView(t *testing.T) {
 func TestASlowMachineChangesNothingThatIsAdvertised(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		w.grow(99)
-		alice, slow := w.user("alice"), w.distantGateway(2*patience, 2*patience)
+		alice, slow := w.user("alice"), w.distantGateway(2*timeout, 2*timeout)
 		w.forPush(slow, w.user("bob"))
 		time.Sleep(sizeLife / 2)
-		other := w.distantGateway(0, 2*patience)
+		other := w.distantGateway(0, 2*timeout)
 		w.serve(other, alice, 42, true)
 		other.Use(alice, []string{"refs/heads/others/1", "refs/heads/others/2"}).Save()
 		w.wantPush(slow, alice, "main", "others/1", "others/2")

@@ -15,11 +15,13 @@ const pinSpan = 10 * time.Second
 
 // Use adds refs to the caller's view. The Change must be saved before the client is answered, so that
 // its next command finds them listed through any gateway.
-func (v *Views) Use(c Caller, refs []string) *Change { return v.use(c, refs, clock.Now(), index.Safe) }
+func (v *Views) Use(c Caller, refs []string) *Change {
+	return v.use(c, refs, clock.Now(), index.Quorum)
+}
 
-func (v *Views) use(c Caller, refs []string, stamp time.Time, urgency index.Urgency) *Change {
+func (v *Views) use(c Caller, refs []string, stamp time.Time, urgency index.Consistency) *Change {
 	var w *view
-	var hints []index.Hint
+	var hints []index.Entry
 	for _, ref := range refs {
 		if ref == c.Repo.Trunk || len(hints) == maxRefs {
 			continue
@@ -29,7 +31,7 @@ func (v *Views) use(c Caller, refs []string, stamp time.Time, urgency index.Urge
 				break
 			}
 		}
-		hints = append(hints, index.Hint{Key: w.key, Member: ref, Stamp: stamp, TTL: viewTTL})
+		hints = append(hints, index.Entry{Key: w.key, Member: ref, Stamp: stamp, TTL: viewTTL})
 	}
 	if len(hints) == 0 {
 		return nil
@@ -46,8 +48,8 @@ func (v *Views) Drop(c Caller, ref string) *Change {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	isRef := func(h index.Hint) bool { return refOf(h) == ref }
-	var removals []index.Hint
+	isRef := func(h index.Entry) bool { return refOf(h) == ref }
+	var removals []index.Entry
 	for _, h := range w.members {
 		if isRef(h) {
 			removals = append(removals, w.removal(h))
@@ -73,7 +75,7 @@ func (v *Views) Pin(c Caller, refs []string) bool {
 	crowded := clock.Now().Before(w.crowdedUntil)
 	w.mu.Unlock()
 	if crowded {
-		v.use(c, refs, clock.Now().Add(pinSpan), index.Safe).Save()
+		v.use(c, refs, clock.Now().Add(pinSpan), index.Quorum).Save()
 	}
 	return crowded
 }

@@ -52,12 +52,12 @@ type view struct {
 
 	mu sync.Mutex
 	// members are latest first, and so are served, the members of named. The slices are replaced, never changed.
-	members, served []index.Hint
+	members, served []index.Entry
 	readAt          time.Time
 	// lastServed is the last hint that this gateway wrote to named.
-	lastServed index.Hint
+	lastServed index.Entry
 	// pending goes out with the next write.
-	pending      []index.Hint
+	pending      []index.Entry
 	flushing     bool
 	crowdedUntil time.Time
 }
@@ -81,7 +81,7 @@ func (v *Views) copyOf(c Caller) *view {
 }
 
 // read returns the view's members as they are now, and whether it is crowded.
-func (v *Views) read(ctx context.Context, w *view) (members []index.Hint, crowded bool) {
+func (v *Views) read(ctx context.Context, w *view) (members []index.Entry, crowded bool) {
 	if w == nil {
 		return nil, false
 	}
@@ -96,7 +96,7 @@ func (v *Views) read(ctx context.Context, w *view) (members []index.Hint, crowde
 	}
 	w.mu.Unlock()
 
-	stored, err := v.hints.Glance(ctx, w.key, maxMembers, w.named)
+	stored, err := v.hints.GetOne(ctx, w.key, maxMembers, w.named)
 	if err != nil {
 		return members, crowded
 	}
@@ -108,22 +108,22 @@ func (v *Views) read(ctx context.Context, w *view) (members []index.Hint, crowde
 	defer w.mu.Unlock()
 	w.members, w.served, w.readAt = stored[:own:own], stored[own:], now
 	if crowded {
-		w.add(slices.DeleteFunc(slices.Clone(w.pending), func(h index.Hint) bool { return h.Removed }))
+		w.add(slices.DeleteFunc(slices.Clone(w.pending), func(h index.Entry) bool { return h.Removed }))
 	}
 	crowded = w.checkCrowd(now)
 	return w.members, crowded
 }
 
 // add puts hints among the members, in their place.
-func (w *view) add(hints []index.Hint) {
-	members := slices.DeleteFunc(slices.Clone(w.members), func(old index.Hint) bool {
-		return slices.ContainsFunc(hints, func(h index.Hint) bool { return h.Member == old.Member })
+func (w *view) add(hints []index.Entry) {
+	members := slices.DeleteFunc(slices.Clone(w.members), func(old index.Entry) bool {
+		return slices.ContainsFunc(hints, func(h index.Entry) bool { return h.Member == old.Member })
 	})
 	for _, h := range hints {
 		if h.Key != w.key {
 			continue
 		}
-		at, _ := slices.BinarySearchFunc(members, h, func(a, b index.Hint) int { return b.Stamp.Compare(a.Stamp) })
+		at, _ := slices.BinarySearchFunc(members, h, func(a, b index.Entry) int { return b.Stamp.Compare(a.Stamp) })
 		members = slices.Insert(members, at, h)
 	}
 	w.members = members[:min(len(members), maxMembers)]
@@ -144,9 +144,9 @@ func (w *view) checkCrowd(now time.Time) bool {
 
 // holds reports whether h is near the top of the view already, with a stamp younger than life. What this
 // gateway has added since it read the view does not count, as that write may still be on its way.
-func (w *view) holds(h index.Hint, life time.Duration) bool {
+func (w *view) holds(h index.Entry, life time.Duration) bool {
 	return h.Stamp.Sub(w.readAt) < copyLife &&
-		slices.ContainsFunc(w.members[:min(len(w.members), baseRefs/2)], func(old index.Hint) bool {
+		slices.ContainsFunc(w.members[:min(len(w.members), baseRefs/2)], func(old index.Entry) bool {
 			return (old.Member == h.Member || old.Member == refOf(h)) && slices.Equal(old.Value, h.Value) &&
 				h.Stamp.Sub(old.Stamp) < life && !old.Stamp.After(w.readAt)
 		})
@@ -156,11 +156,11 @@ func (w *view) holds(h index.Hint, life time.Duration) bool {
 type Change struct {
 	views *Views
 	view  *view
-	hints atomic.Pointer[[]index.Hint]
+	hints atomic.Pointer[[]index.Entry]
 }
 
 // Take returns the Change's hints the first time, for a caller who will save them along with its own.
-func (c *Change) Take() []index.Hint {
+func (c *Change) Take() []index.Entry {
 	if c != nil {
 		if hints := c.hints.Swap(nil); hints != nil {
 			return *hints
@@ -191,21 +191,21 @@ func (c *Change) saveBeside() (wait func()) {
 
 // change adds hints to the copy of a view, and returns what has to be saved now, if anything. Hints for
 // other sets are saved, put off or skipped along with the view's own.
-func (v *Views) change(w *view, hints []index.Hint, urgency index.Urgency) *Change {
+func (v *Views) change(w *view, hints []index.Entry, urgency index.Consistency) *Change {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	holdsAll := func(life time.Duration) bool {
-		return !slices.ContainsFunc(hints, func(h index.Hint) bool { return h.Key == w.key && !w.holds(h, life) })
+		return !slices.ContainsFunc(hints, func(h index.Entry) bool { return h.Key == w.key && !w.holds(h, life) })
 	}
 	if holdsAll(stampLife) {
 		viewWrites.skipped.Inc()
 		return nil
 	}
 	if holdsAll(viewTTL) && len(w.pending) == 0 {
-		urgency = index.Eventual // Only the stamps are new.
+		urgency = index.Async // Only the stamps are new.
 	}
 	for i := range hints {
-		hints[i].Urgency = urgency
+		hints[i].Consistency = urgency
 	}
 	w.add(hints)
 	batch := append(w.pending[max(0, len(w.pending)-maxMembers):], hints...)
@@ -232,7 +232,7 @@ func (v *Views) flush(w *view) {
 	v.save(w, batch)
 }
 
-func (v *Views) save(w *view, batch []index.Hint) {
+func (v *Views) save(w *view, batch []index.Entry) {
 	if err := v.hints.Put(context.Background(), batch...); err != nil {
 		slog.Debug("a view was not saved", "err", err)
 		w.mu.Lock()
@@ -242,7 +242,7 @@ func (v *Views) save(w *view, batch []index.Hint) {
 }
 
 // listed returns the refs that a view shows, and those that have dropped out of it.
-func listed(members []index.Hint, crowded bool) (shown []string, dropped []index.Hint) {
+func listed(members []index.Entry, crowded bool) (shown []string, dropped []index.Entry) {
 	now, limit := clock.Now(), maxRefs
 	if crowded {
 		limit = crowdRefs
@@ -270,8 +270,8 @@ func listed(members []index.Hint, crowded bool) (shown []string, dropped []index
 // shownTips reads the refs that a view shows, and returns the members that have dropped out of it. A ref
 // that does not exist takes no other's place, since it may have been deleted, or its push refused.
 func shownTips(
-	members []index.Hint, crowded bool, read func(refs []string) ([]refdb.Tip, error),
-) (tips []refdb.Tip, dropped []index.Hint, err error) {
+	members []index.Entry, crowded bool, read func(refs []string) ([]refdb.Tip, error),
+) (tips []refdb.Tip, dropped []index.Entry, err error) {
 	shown, older := listed(members, crowded)
 	room := baseRefs - len(shown)
 	if tips, err = read(shown); err != nil {
@@ -299,7 +299,7 @@ func shownTips(
 	return tips, dropped, err
 }
 
-func refsOf(members []index.Hint) []string {
+func refsOf(members []index.Entry) []string {
 	refs := make([]string, len(members))
 	for i, h := range members {
 		refs[i] = refOf(h)
@@ -325,7 +325,7 @@ func (w *view) likely(life time.Duration) []string {
 }
 
 // discard has the view's next write remove some members.
-func (w *view) discard(members []index.Hint) {
+func (w *view) discard(members []index.Entry) {
 	if len(members) == 0 {
 		return
 	}
@@ -334,7 +334,7 @@ func (w *view) discard(members []index.Hint) {
 	if w.flushing {
 		return
 	}
-	w.pending = make([]index.Hint, len(members))
+	w.pending = make([]index.Entry, len(members))
 	for i, h := range members {
 		w.pending[i] = w.removal(h)
 	}
@@ -342,9 +342,9 @@ func (w *view) discard(members []index.Hint) {
 
 // removal is stamped just after what it removes, so that it loses to any later use of the ref, whatever
 // the clocks say.
-func (w *view) removal(h index.Hint) index.Hint {
-	return index.Hint{
-		Key: w.key, Member: h.Member, Removed: true, Urgency: index.Visible,
+func (w *view) removal(h index.Entry) index.Entry {
+	return index.Entry{
+		Key: w.key, Member: h.Member, Removed: true, Consistency: index.One,
 		Stamp: h.Stamp.Add(time.Nanosecond), TTL: clock.Now().Sub(h.Stamp) + tombstoneTTL,
 	}
 }

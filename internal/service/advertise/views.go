@@ -58,7 +58,7 @@ type Catalog interface {
 // Views answers for every repository. It is safe for concurrent use.
 type Views struct {
 	history *objectdb.Store
-	ledger  *refdb.Ledger
+	ledger  *refdb.DB
 	hints   index.Store
 	catalog Catalog
 	isDown  func(cluster.ShardID) bool
@@ -74,7 +74,7 @@ type Views struct {
 // New returns Views over a cluster's stores. IsDown is the ref store's judgement of a shard.
 func New(store *objectdb.Store, catalog Catalog, isDown func(cluster.ShardID) bool) *Views {
 	return &Views{
-		history: store, ledger: store.Ledger, hints: store.Hints, catalog: catalog, isDown: isDown, minCeiling: minCeilingRefs,
+		history: store, ledger: store.RefDB, hints: store.Index, catalog: catalog, isDown: isDown, minCeiling: minCeilingRefs,
 		repos: otter.Must(&otter.Options[cluster.RepoID, *repoState]{
 			MaximumWeight: maxCachedRefs,
 			Weigher:       func(_ cluster.RepoID, s *repoState) uint32 { return uint32(repoWeightRefs + s.listedRefs.Load()) },

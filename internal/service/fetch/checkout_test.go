@@ -32,7 +32,7 @@ func (w *world) wideTrunk() {
 
 // restart goes to a gateway that has nothing but what is in a folder of checkouts.
 func (w *world) restart(dir string, bytes int64) *objectdb.Store {
-	store := w.reconnect(w.Packs, w.Hints)
+	store := w.reconnect(w.Packs, w.Index)
 	store.Checkouts = checkout.Open(dir, bytes)
 	w.fetcher = fetch.New(store, fetch.Config{})
 	return store

@@ -17,8 +17,8 @@ import (
 	"coppice.dev/coppice/internal/support/limit"
 )
 
-// turnPatience is how long a fetch waits for another to encode an entry. That one may be waiting for its own turn on a core.
-const turnPatience = 20 * time.Millisecond
+// turnTimeout is how long a fetch waits for another to encode an entry. That one may be waiting for its own turn on a core.
+const turnTimeout = 20 * time.Millisecond
 
 // smallObjectBytes is the size of the largest object that a fetch has in memory while it waits for its client.
 var smallObjectBytes = limit.Of[int64](1<<20, 1<<10)
@@ -134,7 +134,7 @@ func (n *encoder) entry(ctx context.Context, e *encoding, buffer []byte) ([]byte
 	select {
 	case n.turns[e.id[0]] <- struct{}{}:
 		defer func() { <-n.turns[e.id[0]] }()
-	case <-time.After(turnPatience):
+	case <-time.After(turnTimeout):
 	}
 	entry, err := n.cachedOrEncoded(ctx, e, stored, buffer)
 	return entry, stored, err

@@ -167,7 +167,7 @@ type session struct {
 	// privateRoots is filled in at its first use.
 	privateRoots map[object.ID][]objectdb.Span
 	// unindexed are entries on their way to the index.
-	unindexed []index.Hint
+	unindexed []index.Entry
 }
 
 // open resolves a request's wants and its shallow boundary.

@@ -60,13 +60,13 @@ func TestSmallFetchReadsOneRecordAndFewBlocks(t *testing.T) {
 	c.tips = append(c.tips, commits[1985:2000]...)
 	w.edit(topic, "mine", 2)
 
-	refs, packs, hints := w.Refs.Counts(), w.Packs.Counts(), w.Hints.Counts()
+	refs, packs, hints := w.Refs.Counts(), w.Packs.Counts(), w.Index.Counts()
 	if sent := c.fetchRefs(topic); len(sent) != 3 {
 		t.Errorf("sent %d objects, want a commit, a tree and a blob", len(sent))
 	}
 	// The second record is trunk's, if its copy has just grown old.
 	reads := w.Refs.Counts().Reads - refs.Reads
-	if reads > 2 || w.Hints.Counts() != hints || w.Refs.Counts().Lists != refs.Lists {
+	if reads > 2 || w.Index.Counts() != hints || w.Refs.Counts().Lists != refs.Lists {
 		t.Errorf("it took %d reads of records, or a hint, or a listing", reads)
 	}
 	if blocks := w.Packs.Counts().Blocks - packs.Blocks; blocks > 12 {
@@ -93,7 +93,7 @@ func TestCloneWithoutBlobsReadsNoneOfThem(t *testing.T) {
 		}
 	}
 	w.compact(trunk)
-	w.reconnect(w.Packs, w.Hints)
+	w.reconnect(w.Packs, w.Index)
 	before := w.Packs.Counts().Blocks
 	r := must(w.ask(&protocol.FetchRequest{Wants: w.listed(trunk), Filter: "blob:none", Done: true}))
 	if blocks, data := w.Packs.Counts().Blocks-before, len(r.pack)/packstore.BlockBytes; blocks > data+5 {
@@ -148,7 +148,7 @@ func TestTipOfAnotherBranchVouchesForTrunk(t *testing.T) {
 	w := newWorld(t, 0)
 	w.commit(trunk, pushtest.Files{"large": noise(2 << 20)})
 	w.commit(topic, pushtest.Files{"mine": "1"}, w.tips[trunk])
-	for _, hints := range []index.Store{w.Hints, index.NewMemory()} {
+	for _, hints := range []index.Store{w.Index, index.NewMemory()} {
 		w.reconnect(w.Packs, hints)
 		c := w.newClone()
 		c.fetchRefs(topic)
@@ -255,7 +255,7 @@ func TestNextShallowCloneReadsOnlyWhatChanged(t *testing.T) {
 		}
 		w.commit(trunk, files, w.tips[trunk])
 	}
-	w.reconnect(w.Packs, w.Hints)
+	w.reconnect(w.Packs, w.Index)
 	cloneReads := func() int {
 		before := w.Packs.Counts().Reads
 		w.newClone().fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: 1})
@@ -334,7 +334,7 @@ func (v vanishing) ReadBlocks(ctx context.Context, at packstore.Location, first 
 func TestFetchFailsLoudlyOnceItHasBegun(t *testing.T) {
 	w := newWorld(t, 0)
 	w.commit(trunk, pushtest.Files{"large": noise(3 << 20)})
-	w.reconnect(vanishing{w.Packs, 50}, w.Hints)
+	w.reconnect(vanishing{w.Packs, 50}, w.Index)
 	r, err := w.ask(&protocol.FetchRequest{Wants: w.listed(trunk), Done: true})
 	told, ok := errors.AsType[protocol.RemoteError](err)
 	if !ok || !strings.Contains(string(told), "tried again") || len(r.pack) == 0 {
@@ -358,7 +358,7 @@ func TestSlowMirrorIsKeptAliveAndReadsInParallel(t *testing.T) {
 		for i := range branches {
 			w.commit(fmt.Sprint("refs/heads/b", i), pushtest.Files{"file": fmt.Sprint(i)}, base)
 		}
-		w.reconnect(slow{w.Packs}, w.Hints)
+		w.reconnect(slow{w.Packs}, w.Index)
 		var out bytes.Buffer
 		request := w.request(&protocol.FetchRequest{Wants: w.listed(w.refs("refs/")...), Done: true})
 		start, keepAlives := time.Now(), 0

@@ -22,7 +22,7 @@ import (
 const agents = "refs/heads/agents/"
 
 func (w *world) share(ref string) {
-	must(w.Store.Ledger.Share(w.t.Context(), w.Repo.ID, w.Record(ref).Line.Name))
+	must(w.Store.RefDB.Share(w.t.Context(), w.Repo.ID, w.Record(ref).Line.Name))
 }
 
 func (w *world) treeOf(commit object.ID) object.ID {

@@ -98,7 +98,7 @@ func (s *search) indexedLines(ctx context.Context, id object.ID) ([]line.Name, e
 	if err != nil || len(names) > 0 || !s.content || s.Args.Filter == "" {
 		return names, err
 	}
-	commits, err := s.reader.Hints.Get(ctx, treeKey(s.session, id), commitsPerTree)
+	commits, err := s.reader.Index.Get(ctx, treeKey(s.session, id), commitsPerTree)
 	for i := 0; i < len(commits) && err == nil; i++ {
 		var commit object.ID
 		var more []line.Name
@@ -113,7 +113,7 @@ func (s *search) indexedLines(ctx context.Context, id object.ID) ([]line.Name, e
 func (s *search) onNamedLines(
 	ctx context.Context, names []line.Name, try func(context.Context, *refdb.Record) error,
 ) error {
-	records, errs := s.reader.Ledger.Lines(ctx, s.Repo.ID, names)
+	records, errs := s.reader.RefDB.Lines(ctx, s.Repo.ID, names)
 	for _, err := range errs {
 		if errors.Is(err, refdb.ErrNoLine) {
 			continue
@@ -159,7 +159,7 @@ func treeKey(s *session, tree object.ID) index.Key {
 
 // indexTree lets the client ask later for the tree of a commit on a private line.
 func (s *session) indexTree(ctx context.Context, commit objectdb.Root) error {
-	return s.index(ctx, index.Hint{Key: treeKey(s, commit.Tree), Member: string(commit.ID[:]), Stamp: clock.Now()})
+	return s.index(ctx, index.Entry{Key: treeKey(s, commit.Tree), Member: string(commit.ID[:]), Stamp: clock.Now()})
 }
 
 // indexTrees is indexTree for the commits of the private lines among some spans. It returns the lines
@@ -183,7 +183,7 @@ func (s *session) indexTrees(ctx context.Context, spans objectdb.Scope) (map[lin
 }
 
 // index adds an entry to the index, by the next flushIndex.
-func (s *session) index(ctx context.Context, entry index.Hint) error {
+func (s *session) index(ctx context.Context, entry index.Entry) error {
 	entry.TTL = entryLife
 	if s.unindexed = append(s.unindexed, entry); len(s.unindexed) < entriesPerPut {
 		return nil
@@ -196,5 +196,5 @@ func (s *session) flushIndex(ctx context.Context) error {
 	if s.unindexed = nil; len(entries) == 0 {
 		return nil
 	}
-	return s.reader.Hints.Put(ctx, entries...)
+	return s.reader.Index.Put(ctx, entries...)
 }

@@ -38,7 +38,7 @@ func (f *Fetcher) NoteListed(repo *cluster.Repo, tip refdb.Tip) {
 // ReadNamed returns the current tip of each of a few refs, for a listing, and remembers their records.
 func (f *Fetcher) ReadNamed(ctx context.Context, repo *cluster.Repo, refs []string) ([]refdb.Tip, error) {
 	began, tips := time.Now(), make([]refdb.Tip, len(refs))
-	records, errs := f.store.Ledger.ReadUnhurried(ctx, repo.ID, refs)
+	records, errs := f.store.RefDB.ReadUnhurried(ctx, repo.ID, refs)
 	for i, record := range records {
 		if errs[i] != nil {
 			return nil, fmt.Errorf("reading %s: %w", refs[i], errs[i])
@@ -52,7 +52,7 @@ func (f *Fetcher) ReadNamed(ctx context.Context, repo *cluster.Repo, refs []stri
 }
 
 // maxListedAge is how long a node goes by a listing without reading the record again.
-func (f *Fetcher) maxListedAge() time.Duration { return min(2*listedLife, f.store.Ledger.Grace()/4) }
+func (f *Fetcher) maxListedAge() time.Duration { return min(2*listedLife, f.store.RefDB.Grace()/4) }
 
 // listedRecord returns a record that has just been read for a listing, and has an id as its tip, or nil.
 func (f *Fetcher) listedRecord(repo *cluster.Repo, id object.ID) *refdb.Record {
@@ -73,7 +73,7 @@ func (f *Fetcher) RefOf(ctx context.Context, repo *cluster.Repo, id object.ID) s
 		return ref
 	}
 	reader := f.store.NewReader(repo)
-	if trunk, err := reader.Ledger.Trunk(ctx, repo); err == nil && trunk.Exists() {
+	if trunk, err := reader.RefDB.Trunk(ctx, repo); err == nil && trunk.Exists() {
 		scope, _ := reader.Open(trunk.Line).Closure(ctx) // The search will meet any failure again.
 		if _, found, _ := scope.FindRoot(ctx, id); found {
 			return repo.Trunk

@@ -153,7 +153,7 @@ func (s *search) onWantedLines(ctx context.Context) error {
 }
 
 func (s *search) onTrunk(ctx context.Context) error {
-	record, err := s.reader.Ledger.Trunk(ctx, s.Repo)
+	record, err := s.reader.RefDB.Trunk(ctx, s.Repo)
 	if err == nil {
 		err = s.on(ctx, record)
 	}
@@ -207,7 +207,7 @@ func (s *search) prefetch(ctx context.Context, records []*refdb.Record) {
 // unlessReclaimed drops the error of a hold whose grace period ended while it was being searched.
 func (s *search) unlessReclaimed(ctx context.Context, record *refdb.Record, err error) error {
 	if errors.Is(err, packstore.ErrGone) && !record.Exists() {
-		if _, now := s.reader.Ledger.Line(ctx, s.Repo.ID, record.Line.Name); errors.Is(now, refdb.ErrNoLine) {
+		if _, now := s.reader.RefDB.Line(ctx, s.Repo.ID, record.Line.Name); errors.Is(now, refdb.ErrNoLine) {
 			return nil
 		}
 	}
@@ -370,7 +370,7 @@ func (s *session) records(ctx context.Context, refs []string) iter.Seq2[*refdb.R
 				yield(nil, err)
 				return
 			}
-			records, errs := s.reader.Ledger.ReadAll(ctx, s.Repo.ID, batch)
+			records, errs := s.reader.RefDB.ReadAll(ctx, s.Repo.ID, batch)
 			for i, record := range records {
 				if errs[i] != nil {
 					errs[i] = fmt.Errorf("reading %s: %w", batch[i], errs[i])

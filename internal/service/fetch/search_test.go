@@ -46,7 +46,7 @@ func TestASearchByIDSweepsNoLinesWhileTheBucketIsDown(t *testing.T) {
 		tips = append(tips, w.commit(fmt.Sprint("refs/heads/b", i), pushtest.Files{"file": fmt.Sprint(i)}, base))
 	}
 	w.edit("refs/heads/b0", "file", "so that the commit wanted is no tip")
-	for name, hints := range map[string]index.Store{"with hints": w.Hints, "without": index.NewMemory()} {
+	for name, hints := range map[string]index.Store{"with hints": w.Index, "without": index.NewMemory()} {
 		bucket := &bucketDown{Store: w.Packs, cached: w.Record(trunk).Line.Packs[0].Name}
 		w.reconnect(bucket, hints)
 		_, err := w.ask(&protocol.FetchRequest{Wants: tips[:1], Done: true})
@@ -146,7 +146,7 @@ func TestNotOurRefIsNeverSaidWhileAStoreIsSilent(t *testing.T) {
 	w.commit(agents+"down", pushtest.Files{"file": "down"}, base)
 	sound := w.commit(agents+"sound", pushtest.Files{"file": "sound"}, base)
 	for _, refs := range []partlyDown{
-		{Store: w.Refs, ref: agents + "down"}, {Store: w.Refs, kind: refstore.KindRef}, {Store: w.Refs, kind: refstore.KindHold},
+		{Store: w.Refs, ref: agents + "down"}, {Store: w.Refs, kind: refstore.KindRef}, {Store: w.Refs, kind: refstore.KindPin},
 	} {
 		w.fetcher = fetch.New(w.Gateway(refs, w.Packs).Store, fetch.Config{})
 		_, err := w.ask(&protocol.FetchRequest{Wants: []object.ID{{1}}, Done: true})
@@ -164,12 +164,12 @@ func TestMadeUpIDsCostTheIndexABoundedNumberOfLookups(t *testing.T) {
 	for i := range ids {
 		ids[i] = object.ID{1, byte(i), byte(i >> 8)}
 	}
-	before := w.Hints.Counts().Gets
+	before := w.Index.Counts().Gets
 	if _, err := w.ask(&protocol.FetchRequest{Wants: ids, Done: true}); !strings.Contains(fmt.Sprint(err), "not our ref") {
 		t.Errorf("the client was told: %v", err)
 	}
 	must(w.ask(&protocol.FetchRequest{Wants: []object.ID{tip}, Shallows: ids, Depth: protocol.InfiniteDepth, Done: true}))
-	if gets := w.Hints.Counts().Gets - before; gets > 600 {
+	if gets := w.Index.Counts().Gets - before; gets > 600 {
 		t.Errorf("it took %d lookups", gets)
 	}
 }

@@ -270,7 +270,7 @@ func (l *liveness) reaches(ctx context.Context, root objectdb.Root) (bool, error
 
 // isHeld reports whether a line's ref has left it.
 func (s *session) isHeld(ctx context.Context, l *objectdb.Line) (bool, error) {
-	record, err := s.reader.Ledger.Line(ctx, s.Repo.ID, l.Name)
+	record, err := s.reader.RefDB.Line(ctx, s.Repo.ID, l.Name)
 	if errors.Is(err, refdb.ErrNoLine) {
 		return true, nil
 	}

@@ -41,7 +41,7 @@ var sweptKeys = 1 << 15
 
 // onSharedLines reads each line's own record, as the copy in its hint may be too old to hold the id.
 func (s *search) onSharedLines(ctx context.Context) error {
-	names, err := s.reader.Ledger.SharedNames(ctx, s.Repo.ID)
+	names, err := s.reader.RefDB.SharedNames(ctx, s.Repo.ID)
 	if err := s.tolerate(ctx, err); err != nil {
 		return err
 	}
@@ -67,7 +67,7 @@ func (s *search) onListedLines(ctx context.Context) error {
 
 // sweptKinds are all the records that have lines. A line only ever moves from a ref to a hold, so a sweep
 // that is done with the refs before it lists the holds misses none.
-var sweptKinds = [...]refstore.Kind{refstore.KindRef, refstore.KindHold}
+var sweptKinds = [...]refstore.Kind{refstore.KindRef, refstore.KindPin}
 
 // cursor is a place in a sweep: an index into sweptKinds, and the name of the last key that was searched.
 type cursor struct {
@@ -184,7 +184,7 @@ func (s *search) indexWhatIsFound(ctx context.Context) {
 	s.accept = func(w want) (bool, error) {
 		if !indexed[w.line.ID] {
 			indexed[w.line.ID] = true
-			_ = s.index(ctx, objectdb.RootHint(s.Repo.ID, w.id, w.line.Name, clock.Now())) // It only saves a sweep.
+			_ = s.index(ctx, objectdb.RootEntry(s.Repo.ID, w.id, w.line.Name, clock.Now())) // It only saves a sweep.
 		}
 		return accept(w)
 	}
@@ -193,7 +193,7 @@ func (s *search) indexWhatIsFound(ctx context.Context) {
 // heads yields the rest of a cursor's kind of key, or as many as are left to this request. It advances the cursor.
 func (s *search) heads(ctx context.Context, at *cursor, left *int) iter.Seq2[refdb.Head, error] {
 	return func(yield func(refdb.Head, error) bool) {
-		for head, err := range s.reader.Ledger.Heads(ctx, s.Repo.ID, sweptKinds[at.kind], at.after) {
+		for head, err := range s.reader.RefDB.Heads(ctx, s.Repo.ID, sweptKinds[at.kind], at.after) {
 			if *left--; err == nil && *left%cheapPerStep == 0 {
 				err = s.share.work(ctx, 1)
 			}
@@ -217,7 +217,7 @@ func (s *search) sweep(ctx context.Context, heads iter.Seq2[refdb.Head, error]) 
 			if listing = err; err != nil {
 				return
 			}
-			if !head.Tip.IsZero() && !s.ruledOut(s.reader.KnownOutline(head.Name, head.Tip)) && !yield(head.Name) {
+			if !head.Tip.IsZero() && !s.ruledOut(s.reader.KnownLineFilter(head.Name, head.Tip)) && !yield(head.Name) {
 				return
 			}
 		}
@@ -267,7 +267,7 @@ func (s *search) onOutlined(ctx context.Context, record *refdb.Record) error {
 			return err
 		}
 	}
-	o, err := s.reader.Outline(ctx, record)
+	o, err := s.reader.LineFilter(ctx, record)
 	if err != nil || s.ruledOut(o) {
 		return err
 	}
@@ -275,7 +275,7 @@ func (s *search) onOutlined(ctx context.Context, record *refdb.Record) error {
 }
 
 // ruledOut reports whether an outline shows that its tip reaches nothing that is missing.
-func (s *search) ruledOut(o *objectdb.Outline) bool {
+func (s *search) ruledOut(o *objectdb.LineFilter) bool {
 	if o == nil || len(s.missing) > maxOutlinedIDs {
 		return false
 	}

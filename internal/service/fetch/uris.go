@@ -17,10 +17,10 @@ import (
 )
 
 const (
-	// checksumPatience is how long a clone waits for the checksum of a bulk that is new.
-	checksumPatience = 2 * time.Second
-	checksumLife     = 7 * 24 * time.Hour
-	maxChecksums     = 256
+	// checksumTimeout is how long a clone waits for the checksum of a bulk that is new.
+	checksumTimeout = 2 * time.Second
+	checksumLife    = 7 * 24 * time.Hour
+	maxChecksums    = 256
 )
 
 // A bulk ends with the last pack that is at least minBulkPackBytes, and one part in bulkShare of
@@ -101,7 +101,7 @@ func (f *Fetcher) checksumOf(ctx context.Context, b bulk) (checksum, bool) {
 	select {
 	case r := <-result:
 		return r.Val.(checksum), r.Err == nil
-	case <-time.After(checksumPatience):
+	case <-time.After(checksumTimeout):
 	case <-ctx.Done():
 	}
 	return checksum{}, false
@@ -110,7 +110,7 @@ func (f *Fetcher) checksumOf(ctx context.Context, b bulk) (checksum, bool) {
 // learnChecksum shares its result as a hint, so that as a rule one gateway does the reading.
 func (f *Fetcher) learnChecksum(ctx context.Context, b bulk) (checksum, error) {
 	key := index.Key{Kind: index.KindChecksum, Repo: b.packs[0].Name.Repo, Name: b.name()}
-	if hints, _ := f.store.Hints.Get(ctx, key, 1); len(hints) > 0 && len(hints[0].Value) == sha1.Size {
+	if hints, _ := f.store.Index.Get(ctx, key, 1); len(hints) > 0 && len(hints[0].Value) == sha1.Size {
 		return checksum(hints[0].Value), nil
 	}
 	content, err := b.open(ctx, f.store.Packs)
@@ -122,6 +122,6 @@ func (f *Fetcher) learnChecksum(ctx context.Context, b bulk) (checksum, error) {
 		return checksum{}, err
 	}
 	sum := hash.Sum(nil)
-	_ = f.store.Hints.Put(ctx, index.Hint{Key: key, Value: sum, Stamp: clock.Now(), TTL: checksumLife}) // only a hint
+	_ = f.store.Index.Put(ctx, index.Entry{Key: key, Value: sum, Stamp: clock.Now(), TTL: checksumLife}) // only a hint
 	return checksum(sum), nil
 }

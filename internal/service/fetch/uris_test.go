@@ -44,7 +44,7 @@ func linkedWorld(t *testing.T) *world {
 	w.edit(trunk, "README", 0)
 	w.commit(trunk, pushtest.Files{"large": noise(3 << 19)}, w.tips[trunk])
 	w.edit(trunk, "README", 1)
-	w.reconnect(w.Packs, w.Hints)
+	w.reconnect(w.Packs, w.Index)
 	return w
 }
 
@@ -52,7 +52,7 @@ func TestLinkAndInlinePackEachStandAlone(t *testing.T) {
 	w := linkedWorld(t)
 	hash, link, inline := w.askForLink()
 	w.compact(trunk)
-	w.reconnect(w.Packs, w.Hints)
+	w.reconnect(w.Packs, w.Index)
 	whole := w.download(link, "").Body.Bytes()
 	if !strings.HasSuffix(fmt.Sprintf("%x", whole), hash) || len(inline) > 10<<10 {
 		t.Fatalf("the link's pack has another checksum, or %d bytes came inline", len(inline))

@@ -48,7 +48,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 func (w *world) request(args *protocol.FetchRequest) fetch.Request {
 	list := func(ctx context.Context, prefix string) iter.Seq2[refdb.Tip, error] {
 		return func(yield func(refdb.Tip, error) bool) {
-			for tip, err := range w.Store.Ledger.List(ctx, refstore.Range{Repo: w.Repo.ID, Prefix: prefix}) {
+			for tip, err := range w.Store.RefDB.List(ctx, refstore.Range{Repo: w.Repo.ID, Prefix: prefix}) {
 				if !strings.HasPrefix(tip.Ref, agents) && !yield(tip, err) {
 					return
 				}
@@ -120,8 +120,8 @@ func (w *world) compact(ref string) []line.Pack {
 		packs = append(packs, must(pack.Open(ctx, w.Packs, k.Location)))
 	}
 	// Another node does it, so that this one's copies of the record grow stale.
-	worker := w.Gateway(w.Refs, w.Packs).Store.Ledger
-	draft := worker.NewDraft(ctx, w.Packs, w.Repo.ID, ref)
+	worker := w.Gateway(w.Refs, w.Packs).Store.RefDB
+	draft := worker.NewPendingPack(ctx, w.Packs, w.Repo.ID, ref)
 	defer draft.Close()
 	if err := pack.Merge(ctx, draft, packs); err != nil {
 		w.t.Fatal(err)
@@ -133,10 +133,10 @@ func (w *world) compact(ref string) []line.Pack {
 
 // reclaim removes the holds of a ref, as the end of their grace period does.
 func (w *world) reclaim(ref string) {
-	for hold, err := range w.Store.Ledger.Holds(w.t.Context(), w.Repo.ID, ref) {
+	for hold, err := range w.Store.RefDB.Pins(w.t.Context(), w.Repo.ID, ref) {
 		step := refstore.Step{Key: must(hold, err).Key, Expect: hold.Version, Delete: true}
 		must(w.Refs.Swap(w.t.Context(), refstore.Txn{Steps: []refstore.Step{step}}))
-		w.Store.Ledger.Forget(w.Repo.ID, hold.Line.Name)
+		w.Store.RefDB.Forget(w.Repo.ID, hold.Line.Name)
 	}
 }
 
@@ -244,7 +244,7 @@ func (w *world) step() {
 		tag := fmt.Sprint("t", len(w.refs("refs/tags/")))
 		w.push("refs/tags/"+tag, w.author.Tag(tag, id), id)
 	case n < 91:
-		must(w.Store.Ledger.Share(w.t.Context(), w.Repo.ID, w.Record(branch).Line.Name))
+		must(w.Store.RefDB.Share(w.t.Context(), w.Repo.ID, w.Record(branch).Line.Name))
 	default:
 		w.compact(branch)
 	}

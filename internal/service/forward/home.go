@@ -21,9 +21,9 @@ import (
 )
 
 const (
-	// patience is how long a gateway waits for a home before it does the work itself: less, if the home
+	// timeout is how long a gateway waits for a home before it does the work itself: less, if the home
 	// is found to be slow or down.
-	patience, silentPatience = 400 * time.Millisecond, 100 * time.Millisecond
+	timeout, silentTimeout = 400 * time.Millisecond, 100 * time.Millisecond
 	// A node works on this many of other gateways' requests at once, for each core. It hands back the rest.
 	guestsPerCore = 32
 )
@@ -32,21 +32,21 @@ const (
 // caller was shown, finds the reason for itself.
 var ErrDeclined = rpc.NewError("home.declined", "the branch's home did not take this request")
 
-// Homes is one node's dealings with the homes of branches, itself among them. A nil Homes has none.
-type Homes struct {
+// Forwarder is one node's dealings with the homes of branches, itself among them. A nil Forwarder has none.
+type Forwarder struct {
 	Catalog cluster.Source
-	Ledger  *refdb.Ledger
+	RefDB   *refdb.DB
 	Client  *rpc.Client
 	Server  *rpc.Server
 	Self    cluster.NodeID
 
-	crews cluster.Memo[*cluster.Crews]
+	crews cluster.Memo[*cluster.AffinityGroups]
 }
 
 // Of returns the address of a ref's home, or "" if this node had better do the work.
-func (h *Homes) Of(repo *cluster.Repo, ref string) string {
+func (h *Forwarder) Of(repo *cluster.Repo, ref string) string {
 	// Every gateway keeps a shared line at hand, and a hot one would swamp its home.
-	if h == nil || ref == repo.Trunk || h.Ledger.KnownShared(repo.ID, ref) {
+	if h == nil || ref == repo.Trunk || h.RefDB.KnownShared(repo.ID, ref) {
 		return ""
 	}
 	// Where every gateway has every pack on its own disk, the trip to a home costs what it saves.
@@ -54,9 +54,9 @@ func (h *Homes) Of(repo *cluster.Repo, ref string) string {
 	if len(state.Nodes) <= state.Replicas {
 		return ""
 	}
-	crews := h.crews.Of(state, (*cluster.State).Crews)
+	crews := h.crews.Of(state, (*cluster.State).AffinityGroups)
 	healthy := func(n cluster.Node) bool { return h.Client.Healthy(n.Addr) }
-	node, ok := crews.HomeAmong(refstore.Key{Repo: repo.ID, Name: ref}.Slot(), ref, healthy)
+	node, ok := crews.OwnerAmong(refstore.Key{Repo: repo.ID, Name: ref}.Slot(), ref, healthy)
 	if !ok || node.ID == h.Self {
 		return ""
 	}
@@ -64,16 +64,16 @@ func (h *Homes) Of(repo *cluster.Repo, ref string) string {
 }
 
 // Ask calls a home, and does not wait long for it.
-func (h *Homes) Ask(ctx context.Context, addr string, m rpc.Method, request []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+func (h *Forwarder) Ask(ctx context.Context, addr string, m rpc.Method, request []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	ctx, stop := rpc.WhileHealthy(ctx, h.Client.Healthy, addr, silentPatience)
+	ctx, stop := rpc.WhileHealthy(ctx, h.Client.Healthy, addr, silentTimeout)
 	defer stop()
 	return h.Client.Call(ctx, addr, m, request)
 }
 
 // Serve has this node do one kind of work for other gateways, a bounded amount at a time (I7).
-func (h *Homes) Serve(m rpc.Method, work rpc.Handler) {
+func (h *Forwarder) Serve(m rpc.Method, work rpc.Handler) {
 	if h == nil {
 		return
 	}
@@ -109,7 +109,7 @@ func (b *Branch) Fields(c *message.Codec) {
 }
 
 // Repo returns the repository of a branch, unless this node knows another by its name, or none.
-func (h *Homes) Repo(b Branch) (*cluster.Repo, error) {
+func (h *Forwarder) Repo(b Branch) (*cluster.Repo, error) {
 	repo := h.Catalog.State().Repos[b.repoName]
 	if repo == nil || repo.ID != b.repoID {
 		return nil, ErrDeclined

@@ -136,7 +136,7 @@ func (l *Lander) openBatch(ctx context.Context, reader *objectdb.Reader, ref str
 		patches: l.patches,
 		landed:  map[object.ID][]object.ID{}, became: map[object.ID]object.ID{},
 	}
-	record, err := reader.Ledger.Read(ctx, reader.Repo.ID, ref)
+	record, err := reader.RefDB.Read(ctx, reader.Repo.ID, ref)
 	switch {
 	case err != nil:
 		return nil, err

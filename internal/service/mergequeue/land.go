@@ -47,15 +47,15 @@ const (
 	landWithin = time.Minute
 	// maxQueuesTried is how many nodes a change is offered to before its own gateway queues it.
 	maxQueuesTried = 3
-	// A queue that has not answered after queuePatience, and some more for a large change, is passed
-	// over for distrustSpan. One whose node answers nothing at all gets only silentPatience.
-	queuePatience         = 2 * time.Second
-	silentPatience        = 400 * time.Millisecond
+	// A queue that has not answered after queueTimeout, and some more for a large change, is passed
+	// over for distrustSpan. One whose node answers nothing at all gets only silentTimeout.
+	queueTimeout          = 2 * time.Second
+	silentTimeout         = 400 * time.Millisecond
 	slowestBytesPerSecond = 4 << 20
 	distrustSpan          = 10 * time.Second
-	// latePatience is how long a refusal waits for the queues that were passed over, which may yet land
+	// lateTimeout is how long a refusal waits for the queues that were passed over, which may yet land
 	// the change.
-	latePatience = 10 * time.Second
+	lateTimeout = 10 * time.Second
 	// maxCommits bounds one change.
 	maxCommits = 1000
 )
@@ -214,7 +214,7 @@ func (l *Lander) offerInTurn(ctx context.Context, c *change) (_ push.Result, may
 	if result.Err == nil {
 		return result, false
 	}
-	defer time.AfterFunc(latePatience, withdraw).Stop()
+	defer time.AfterFunc(lateTimeout, withdraw).Stop()
 	for _, o := range passedOver {
 		if <-o.done; o.result.Err == nil {
 			return o.result, false
@@ -226,9 +226,9 @@ func (l *Lander) offerInTurn(ctx context.Context, c *change) (_ push.Result, may
 
 // firstVerdict returns the first landing or refusal, and the offers before it, which may still be open.
 func (l *Lander) firstVerdict(ctx context.Context, c *change) (_ push.Result, passedOver []*offer) {
-	message, patience := c.encode(), queuePatience
+	message, timeout := c.encode(), queueTimeout
 	if c.large {
-		patience = landWithin
+		timeout = landWithin
 	}
 	for _, node := range l.queueNodes(c) {
 		if len(message) > rpc.MaxMessageBytes || !l.trusts(node) {
@@ -240,7 +240,7 @@ func (l *Lander) firstVerdict(ctx context.Context, c *change) (_ push.Result, pa
 			if err := o.result.Err; err == nil || reasonOf(err) != "" || ctx.Err() != nil {
 				return o.result, passedOver
 			}
-		case <-time.After(patience + transferTime(message)):
+		case <-time.After(timeout + transferTime(message)):
 		}
 		passedOver = append(passedOver, o)
 		l.queueFailures.Store(node.ID, time.Now())
@@ -258,7 +258,7 @@ func (l *Lander) offer(ctx context.Context, node cluster.Node, message []byte) *
 	o := &offer{done: make(chan struct{})}
 	go func() {
 		defer close(o.done)
-		ctx, stop := rpc.WhileHealthy(ctx, l.config.Client.Alive, node.Addr, silentPatience+transferTime(message))
+		ctx, stop := rpc.WhileHealthy(ctx, l.config.Client.Alive, node.Addr, silentTimeout+transferTime(message))
 		defer stop()
 		switch reply, err := l.config.Client.Call(ctx, node.Addr, methodLand, message); {
 		case err == nil:
@@ -290,7 +290,7 @@ func (l *Lander) queueNodes(c *change) []cluster.Node {
 	}
 	seed := fnv.New64a()
 	fmt.Fprint(seed, c.repo.ID, c.ref)
-	return cluster.Rank(l.config.Catalog.State().Working(cluster.RoleGateway), seed.Sum64(), maxQueuesTried)
+	return cluster.Rendezvous(l.config.Catalog.State().Working(cluster.RoleGateway), seed.Sum64(), maxQueuesTried)
 }
 
 func (l *Lander) serve(ctx context.Context, message []byte) ([]byte, error) {

@@ -34,7 +34,7 @@ func TestAQueueThatHasNotHeardOfARevocationLandsNothingForIt(t *testing.T) {
 	s := newSite(t, files{"a": "1"})
 	s.lander = New(Config{Store: s.Store, Pusher: s.Pusher, Policy: &laggard{state: s.State()}})
 	before := s.land(s.git.Commit(files{"b": "1"}, s.first), Rebase)
-	if err := s.Store.Ledger.Enforce(t.Context(), s.State().Revision+1); err != nil {
+	if err := s.Store.RefDB.Enforce(t.Context(), s.State().Revision+1); err != nil {
 		t.Fatal(err)
 	}
 	result := s.try(s.git.Commit(files{"c": "1"}, s.first), Rebase)

@@ -13,7 +13,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
-func TestAChangeLeavesAFrozenQueueBeforeItsPatienceIsOver(t *testing.T) {
+func TestAChangeLeavesAFrozenQueueBeforeItsTimeoutIsOver(t *testing.T) {
 	creds, port := rpctest.Credentials(t), rpctest.NewPort(t)
 	server, client := rpc.NewServer(creds), rpc.NewClient(creds, "", nil)
 	defer server.Close()
@@ -21,7 +21,7 @@ func TestAChangeLeavesAFrozenQueueBeforeItsPatienceIsOver(t *testing.T) {
 	go server.Serve(port.Listen())
 	port.Freeze()
 	defer port.Thaw()
-	ctx, cancel := context.WithTimeout(t.Context(), queuePatience)
+	ctx, cancel := context.WithTimeout(t.Context(), queueTimeout)
 	defer cancel()
 	o := New(Config{Client: client}).offer(ctx, cluster.Node{Addr: port.Addr}, nil)
 	if <-o.done; !errors.Is(o.result.Err, context.Canceled) {
@@ -53,7 +53,7 @@ func conflictAfter(t *testing.T, queue rpc.Handler) error {
 
 func TestASlowQueueIsHeardBeforeAConflictIsReported(t *testing.T) {
 	err := conflictAfter(t, func(context.Context, []byte) ([]byte, error) {
-		time.Sleep(queuePatience + time.Second)
+		time.Sleep(queueTimeout + time.Second)
 		return encodeResult(push.Result{Err: &push.Refusal{Reason: push.Conflict, Message: "conflict in a"}}), nil
 	})
 	if reasonOf(err) != push.Conflict {

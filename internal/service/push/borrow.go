@@ -81,7 +81,7 @@ func (pl *plan) borrow(ctx context.Context, n *node) (bool, error) {
 		if next, err := pl.borrowing(ctx, from.Share(), n); next == nil {
 			return false, err
 		}
-		record, err := pl.reader.Ledger.Share(ctx, pl.push.Repo.ID, from.Name)
+		record, err := pl.reader.RefDB.Share(ctx, pl.push.Repo.ID, from.Name)
 		if errors.Is(err, refdb.ErrNoLine) {
 			err = refdb.ErrOutdated
 		}
@@ -160,10 +160,10 @@ func (pl *plan) mayCarry(ctx context.Context, base line.Base) bool {
 	if pl.trunk || pl.own != nil && pl.own.ID == base.ID {
 		return false
 	}
-	trunk, err := pl.reader.Ledger.Trunk(ctx, pl.push.Repo)
+	trunk, err := pl.reader.RefDB.Trunk(ctx, pl.push.Repo)
 	if err == nil && trunk.Exists() && (trunk.Line.ID == base.ID || trunk.Line.Covers().At(base.ID) >= base.Position) {
 		return true
 	}
-	lender, err := pl.reader.Ledger.Line(ctx, pl.push.Repo.ID, base.Name)
+	lender, err := pl.reader.RefDB.Line(ctx, pl.push.Repo.ID, base.Name)
 	return err == nil && lender.Exists()
 }

@@ -17,7 +17,7 @@ var errPlainPath = errors.New("the push must take the plain path")
 // build is a change to one ref that lacks only its commit.
 type build struct {
 	refdb.Move
-	// roots are the commits and tags that Draft adds to the line.
+	// roots are the commits and tags that PendingPack adds to the line.
 	roots []object.ID
 	// indexed waits for the writes to the index, and is nil until those have begun.
 	indexed func() error
@@ -27,8 +27,8 @@ func (b *build) close() {
 	if b.indexed != nil {
 		_ = b.indexed() // The commit has waited, if it mattered.
 	}
-	if b.Draft != nil {
-		b.Draft.Close()
+	if b.PendingPack != nil {
+		b.PendingPack.Close()
 	}
 }
 
@@ -58,7 +58,7 @@ func (p *push) build(ctx context.Context, reader *objectdb.Reader, u *update, b 
 // readLocally returns this node's copy of a private line's record, if that has the given tip. The copy
 // may be stale, which the swap will find out (I3).
 func (p *push) readLocally(ref string, tip object.ID) *refdb.Record {
-	if r := p.store.Ledger.Guess(p.Repo.ID, ref); buildable(r, tip) {
+	if r := p.store.RefDB.ReadLocal(p.Repo.ID, ref); buildable(r, tip) {
 		return r
 	}
 	return nil
@@ -81,7 +81,7 @@ func (p *push) buildHere(ctx context.Context, reader *objectdb.Reader, u *update
 		return err
 	}
 	// No one could clone a ref that rests on a lost pack, so no push may be told that it is saved.
-	restsOn, err := reader.Draft(pl.line).Closure(ctx)
+	restsOn, err := reader.OpenPending(pl.line).Closure(ctx)
 	if err := cmp.Or(err, restsOn.Intact()); err != nil {
 		return err
 	}
@@ -93,8 +93,8 @@ func (p *push) buildHere(ctx context.Context, reader *objectdb.Reader, u *update
 		return nil
 	}
 
-	b.Draft = p.store.Ledger.NewDraft(ctx, p.store.Packs, p.Repo.ID, u.Ref)
-	out := pack.NewWriter(b.Draft, pl.line.Len(), p.pusher.config.ScratchDir)
+	b.PendingPack = p.store.RefDB.NewPendingPack(ctx, p.store.Packs, p.Repo.ID, u.Ref)
+	out := pack.NewWriter(b.PendingPack, pl.line.Len(), p.pusher.config.ScratchDir)
 	defer out.Discard()
 	kept, err := pl.encode(ctx, out)
 	if err != nil {
@@ -106,9 +106,9 @@ func (p *push) buildHere(ctx context.Context, reader *objectdb.Reader, u *update
 		b.indexed = p.startIndexing(ctx, u, b)
 	}
 	if u.optimistic {
-		err = b.Draft.CommitEarly()
+		err = b.PendingPack.CommitEarly()
 	} else {
-		_, err = b.Draft.Commit()
+		_, err = b.PendingPack.Commit()
 	}
 	if err != nil {
 		return err
@@ -124,7 +124,7 @@ func (p *push) buildHere(ctx context.Context, reader *objectdb.Reader, u *update
 // as the objects may be in the part of its line that came after the record that the push saw.
 func (p *push) unlessMoved(ctx context.Context, u *update, err error) error {
 	if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Reason == Incomplete {
-		if now, _ := p.store.Ledger.Read(ctx, p.Repo.ID, u.Ref); now != nil && now.Tip != u.current.Tip {
+		if now, _ := p.store.RefDB.Read(ctx, p.Repo.ID, u.Ref); now != nil && now.Tip != u.current.Tip {
 			return refdb.ErrMoved
 		}
 	}

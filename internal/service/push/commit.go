@@ -25,7 +25,7 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 	watch := startWatch()
 	if b.indexed == nil {
 		b.indexed = p.startIndexing(ctx, u, b)
-	} else if b.Draft.Shortfall() == nil {
+	} else if b.PendingPack.Shortfall() == nil {
 		// The entries have had as long as the pack's copies, so waiting for them first costs no trip.
 		if err := b.indexed(); err != nil {
 			return err
@@ -51,7 +51,7 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 	if u.current.Exists() && (b.Line == nil || b.Line.ID != u.current.Line.ID) {
 		p.incoming.leave(u.current.Line.Name)
 	}
-	record, err := p.store.Ledger.Move(ctx, move)
+	record, err := p.store.RefDB.Move(ctx, move)
 	if err != nil {
 		return err
 	}
@@ -62,7 +62,7 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 	if err := b.indexed(); err != nil {
 		return notIndexed(err)
 	}
-	if b.Draft != nil {
+	if b.PendingPack != nil {
 		watch.lap(stageSwap)
 		p.store.Tidy(ctx, record)
 	}
@@ -77,15 +77,15 @@ func notIndexed(cause error) error {
 // startIndexing begins to write the index entries of a build's roots, and with them the caller's hints.
 // It returns the function that waits for both, which fails only if there are entries.
 func (p *push) startIndexing(ctx context.Context, u *update, b *build) (wait func() error) {
-	var hints []index.Hint
-	if p.Hints != nil {
-		hints = p.Hints(u.Ref)
+	var hints []index.Entry
+	if p.IndexEntries != nil {
+		hints = p.IndexEntries(u.Ref)
 	}
 	needed := len(b.roots) > 0 && u.Ref != p.Repo.Trunk
 	if needed {
-		now, writtenWith := clock.Now(), objectdb.WrittenWith(b.Draft.Location().Name)
+		now, writtenWith := clock.Now(), objectdb.WrittenWith(b.PendingPack.Location().Name)
 		for _, id := range b.roots {
-			entry := objectdb.RootHint(p.Repo.ID, id, b.Line.Name, now)
+			entry := objectdb.RootEntry(p.Repo.ID, id, b.Line.Name, now)
 			entry.Value = writtenWith
 			hints = append(hints, entry)
 		}
@@ -97,11 +97,11 @@ func (p *push) startIndexing(ctx context.Context, u *update, b *build) (wait fun
 	saving.Go(func() (err error) {
 		defer panics.Catch(&err)
 		if needed {
-			return p.store.Hints.Put(ctx, hints...)
+			return p.store.Index.Put(ctx, hints...)
 		}
 		ctx, cancel := context.WithTimeout(ctx, viewTimeout)
 		defer cancel()
-		if err := p.store.Hints.Put(ctx, hints...); err != nil {
+		if err := p.store.Index.Put(ctx, hints...); err != nil {
 			slog.DebugContext(ctx, "the view of a push was not saved", "ref", u.Ref, "error", err)
 		}
 		return nil
@@ -116,7 +116,7 @@ func (p *push) indexReplayed(ctx context.Context, u *update) error {
 	if !p.alone() || !r.Exists() || r.Line.Len() == 0 || u.Ref == p.Repo.Trunk {
 		return nil
 	}
-	if err := p.store.Hints.Put(ctx, objectdb.RootHint(p.Repo.ID, r.Tip, r.Line.Name, clock.Now())); err != nil {
+	if err := p.store.Index.Put(ctx, objectdb.RootEntry(p.Repo.ID, r.Tip, r.Line.Name, clock.Now())); err != nil {
 		return notIndexed(err)
 	}
 	return nil

@@ -145,7 +145,7 @@ func TestAPushWhoseReplyIsLostDoesNotApplyAgainOnceForcesRestoreItsOldTip(t *tes
 func TestNeitherAPushNorItsReplayIsAcknowledgedWithoutItsIndexEntry(t *testing.T) {
 	optimistically(t, func(t *testing.T, c *Cluster, git *Client, _ object.ID, through func(refstore.Store) *Cluster) {
 		gateway := through(c.Refs)
-		gateway.Store.Hints = unwritable{c.Hints}
+		gateway.Store.Index = unwritable{c.Index}
 		untilEarly(t, gateway, git, func(tip object.ID, pack []byte, err error) bool {
 			moved := c.Record(topic).Tip == tip
 			if _, refused := errors.AsType[*push.Refusal](err); err == nil || refused || moved != errors.Is(err, refstore.ErrUnknown) {

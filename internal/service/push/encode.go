@@ -73,7 +73,7 @@ type encoder struct {
 // encode proves and writes each root of the plan.
 func (pl *plan) encode(ctx context.Context, out sink) (kept map[object.ID]objectdb.Object, err error) {
 	en := &encoder{
-		prover: prover{plan: pl, open: pl.reader.Draft(pl.line), known: map[object.ID]fact{}},
+		prover: prover{plan: pl, open: pl.reader.OpenPending(pl.line), known: map[object.ID]fact{}},
 		out:    out,
 		kept:   map[object.ID]objectdb.Object{},
 	}

@@ -48,7 +48,7 @@ func (p *push) extractAfresh(ctx context.Context, u *update) (*entries, error) {
 }
 
 func (p *push) extract(ctx context.Context, reader *objectdb.Reader, u *update, out sink) (err error) {
-	if u.current, err = p.store.Ledger.Read(ctx, p.Repo.ID, u.Ref); err != nil {
+	if u.current, err = p.store.RefDB.Read(ctx, p.Repo.ID, u.Ref); err != nil {
 		return err
 	}
 	if err := p.receive(ctx, u.current.Line); err != nil {

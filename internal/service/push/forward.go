@@ -24,7 +24,7 @@ func (p *push) ownerOf(u *update) string {
 	if !u.optimistic || p.forwarded || p.Pack == nil || u.New.IsZero() || p.Lenient || p.Landed != nil {
 		return ""
 	}
-	return p.pusher.config.Homes.Of(p.Repo, u.Ref)
+	return p.pusher.config.Forwarder.Of(p.Repo, u.Ref)
 }
 
 // forward has the branch's owner build an update, and gives the update the record that the owner built on.
@@ -36,7 +36,7 @@ func (p *push) forward(ctx context.Context, owner string, u *update, b *build) e
 		req.onto = u.current.Tip
 	}
 	encoded := message.Append(make([]byte, 0, len(p.Pack)+len(u.Ref)+256), req.fields)
-	reply, err := p.pusher.config.Homes.Ask(ctx, owner, methodBuild, encoded)
+	reply, err := p.pusher.config.Forwarder.Ask(ctx, owner, methodBuild, encoded)
 	if err == nil {
 		err = p.decodeBuilt(reply, u, b)
 	}
@@ -55,7 +55,7 @@ func (s *Pusher) serveBuild(ctx context.Context, encoded []byte) ([]byte, error)
 	if err := message.Decode(encoded, req.fields); err != nil {
 		return nil, err
 	}
-	repo, err := s.config.Homes.Repo(req.branch)
+	repo, err := s.config.Forwarder.Repo(req.branch)
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +69,7 @@ func (s *Pusher) serveBuild(ctx context.Context, encoded []byte) ([]byte, error)
 
 	u.current = p.readLocally(u.Ref, req.onto)
 	if u.current == nil {
-		u.current, err = p.store.Ledger.Read(ctx, repo.ID, u.Ref)
+		u.current, err = p.store.RefDB.Read(ctx, repo.ID, u.Ref)
 	}
 	if !buildable(u.current, req.onto) {
 		return nil, errors.Join(forward.ErrDeclined, err)
@@ -122,11 +122,11 @@ func (r *buildReply) fields(c *message.Codec) {
 func (p *push) encodeBuilt(u *update, b *build) []byte {
 	var storedLine, location wire.Writer
 	b.Line.Encode(&storedLine)
-	if b.Draft != nil {
-		line.EncodeLocation(&location, b.Draft.Location())
+	if b.PendingPack != nil {
+		line.EncodeLocation(&location, b.PendingPack.Location())
 	}
 	from := refstore.Entry{Version: u.current.Version, Value: u.current.Encode()}
-	reply := buildReply{from, b, storedLine, location, b.Draft.Shortfall(), p.unneeded.Load(), p.unneededBytes.Load()}
+	reply := buildReply{from, b, storedLine, location, b.PendingPack.Shortfall(), p.unneeded.Load(), p.unneededBytes.Load()}
 	return message.Append(make([]byte, 0, len(from.Value)+len(storedLine)+256), reply.fields)
 }
 
@@ -140,7 +140,7 @@ func (p *push) decodeBuilt(body []byte, u *update, b *build) error {
 	storedLine, location := wire.NewReader(reply.line), wire.NewReader(reply.location)
 	b.Line, b.Positions = line.Decode(storedLine, key.Repo, key.Slot(), key.Name), len(b.roots)
 	if b.Positions > 0 {
-		b.Draft = refdb.Written(line.DecodeLocation(location, key.Repo, key.Slot()), reply.shortfall)
+		b.PendingPack = refdb.Written(line.DecodeLocation(location, key.Repo, key.Slot()), reply.shortfall)
 	}
 	if err := errors.Join(err, storedLine.Done(), location.Done()); err != nil {
 		return err

@@ -43,8 +43,8 @@ func connect(t *testing.T, gateway, host *Cluster) (stop func()) {
 	t.Cleanup(client.Close)
 	t.Cleanup(server.Close)
 	join := func(c *Cluster, self cluster.NodeID, server *rpc.Server) {
-		homes := &forward.Homes{Catalog: onlyGateway{host, addr}, Ledger: c.Store.Ledger, Client: client, Server: server, Self: self}
-		c.Pusher = push.New(c.Store, push.Config{ScratchDir: t.TempDir(), Homes: homes})
+		homes := &forward.Forwarder{Catalog: onlyGateway{host, addr}, RefDB: c.Store.RefDB, Client: client, Server: server, Self: self}
+		c.Pusher = push.New(c.Store, push.Config{ScratchDir: t.TempDir(), Forwarder: homes})
 	}
 	join(host, 1, server)
 	join(gateway, 2, rpc.NewServer(credentials))

@@ -217,7 +217,7 @@ const (
 func (t *thinBases) within(r reach) packfile.BaseFunc {
 	return func(ctx context.Context, id object.ID) (object.Type, []byte, error) {
 		// The cache also has objects that no ref reaches any more, which a delta would give out.
-		if o, ok := t.reader.Cached(id); ok && time.Since(o.Vouched) < t.reader.Ledger.Grace()/4 {
+		if o, ok := t.reader.Cached(id); ok && time.Since(o.Vouched) < t.reader.RefDB.Grace()/4 {
 			return o.Type, o.Data, nil
 		}
 		o, err := t.read(ctx, id, r)

@@ -41,7 +41,7 @@ func (p *push) precheck(ctx context.Context, updates []*update) {
 	if p.turnAt == nil {
 		p.precheckInTurn(ctx, key, u)
 	} else if u.Old.IsZero() {
-		u.claimed = p.store.Ledger.ClaimEarly(ctx, p.Repo.ID, u.Ref)
+		u.claimed = p.store.RefDB.ClaimEarly(ctx, p.Repo.ID, u.Ref)
 	}
 }
 
@@ -49,7 +49,7 @@ func (p *push) precheck(ctx context.Context, updates []*update) {
 // Racers for a shared line are seldom right about that, and must lose before they cost anything.
 func (p *push) hopeful(u *update) bool {
 	return u.Old != u.New && (!p.CreateOnly || u.Old.IsZero()) && p.permit(p.Repo, u) == nil &&
-		u.Ref != p.Repo.Trunk && !p.store.Ledger.KnownShared(p.Repo.ID, u.Ref)
+		u.Ref != p.Repo.Trunk && !p.store.RefDB.KnownShared(p.Repo.ID, u.Ref)
 }
 
 // readAndCompare reads the record of each ref, and settles the updates that need no more than that.
@@ -72,7 +72,7 @@ func (p *push) readAndCompare(ctx context.Context, updates []*update) {
 			}
 			continue
 		}
-		records, errs := p.store.Ledger.ReadAll(ctx, p.Repo.ID, refs)
+		records, errs := p.store.RefDB.ReadAll(ctx, p.Repo.ID, refs)
 		for i, u := range batch {
 			if u.current = records[i]; errs[i] != nil {
 				u.settle(errs[i])

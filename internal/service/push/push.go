@@ -59,8 +59,8 @@ type Config struct {
 	Limits packfile.Limits
 	// ScratchDir is where large packs wait while they are checked.
 	ScratchDir string
-	// Homes, if not nil, shares the work of building with other gateways.
-	Homes *forward.Homes
+	// Forwarder, if not nil, shares the work of building with other gateways.
+	Forwarder *forward.Forwarder
 }
 
 // Pusher applies pushes. It is safe for concurrent use.
@@ -76,7 +76,7 @@ func New(store *objectdb.Store, config Config) *Pusher {
 		config.Limits = packfile.DefaultLimits
 	}
 	s := &Pusher{store: store, config: config}
-	config.Homes.Serve(methodBuild, s.serveBuild)
+	config.Forwarder.Serve(methodBuild, s.serveBuild)
 	return s
 }
 
@@ -114,8 +114,8 @@ type Request struct {
 	// Recheck, if not nil, is called before each swap. It returns a state of the catalog that is at least at
 	// revision floor, or fails if the caller's credential no longer stands in it.
 	Recheck func(ctx context.Context, floor int64) (*cluster.State, error)
-	// Hints, if not nil, gives hints to save along with the change to a ref.
-	Hints func(ref string) []index.Hint
+	// IndexEntries, if not nil, gives hints to save along with the change to a ref.
+	IndexEntries func(ref string) []index.Entry
 	// Resent, if not nil, is told how much of a pack that was accepted came with no new commit.
 	Resent func(objects, bytes int64)
 }

@@ -36,7 +36,7 @@ func (s *Pusher) RefuseReserved(ctx context.Context, repo *cluster.Repo, results
 		for i, result := range batch {
 			branches[i], _ = shadowed(repo, result.Ref)
 		}
-		records, errs := s.store.Ledger.ReadAll(ctx, repo.ID, branches)
+		records, errs := s.store.RefDB.ReadAll(ctx, repo.ID, branches)
 		for i, result := range batch {
 			if result.Err = errs[i]; result.Err == nil && records[i].Exists() {
 				result.Err = errShadows(branches[i])

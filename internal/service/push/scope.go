@@ -25,7 +25,7 @@ func (s *stored) addHolder(ctx context.Context, id object.ID) error {
 	}
 	below := refstore.Range{Repo: s.push.Repo.ID, Prefix: s.push.Scope}
 	var refs []string
-	for tip, err := range s.reader.Ledger.List(ctx, below) {
+	for tip, err := range s.reader.RefDB.List(ctx, below) {
 		if err != nil {
 			return err
 		}
@@ -48,7 +48,7 @@ func (s *stored) addHolderAmong(
 		return false, err
 	}
 	reader := s.reader.NewReader(s.push.Repo) // The lines that it opens are not kept.
-	records, errs := reader.Ledger.ReadAll(ctx, s.push.Repo.ID, refs)
+	records, errs := reader.RefDB.ReadAll(ctx, s.push.Repo.ID, refs)
 	for i, record := range records {
 		if s.note(errs[i]); errs[i] != nil || !record.Exists() {
 			continue

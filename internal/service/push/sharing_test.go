@@ -144,7 +144,7 @@ func TestAPushIsNotChargedForTheRebuildThatItIsAskedFor(t *testing.T) {
 	c.Push(Trunk, merge, git.Pack(merge, first))
 	stranded := c.Push(topic, side, git.PackOf()).Line
 	c.Push(Trunk, first, git.PackOf())
-	if err := c.Store.Ledger.AskToLeave(t.Context(), c.Repo.ID, stranded.Name); err != nil {
+	if err := c.Store.RefDB.AskToLeave(t.Context(), c.Repo.ID, stranded.Name); err != nil {
 		t.Fatal(err)
 	}
 

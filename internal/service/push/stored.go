@@ -38,7 +38,7 @@ func (p *push) openStored(ctx context.Context, reader *objectdb.Reader, own *lin
 			return nil, err
 		}
 	}
-	if trunk, err := p.store.Ledger.Trunk(ctx, p.Repo); err == nil && trunk.Exists() {
+	if trunk, err := p.store.RefDB.Trunk(ctx, p.Repo); err == nil && trunk.Exists() {
 		s.note(s.add(ctx, trunk.Line))
 	}
 	return s, nil
@@ -93,16 +93,16 @@ func (s *stored) widen(ctx context.Context) bool {
 	if p.Nearby != nil {
 		refs = append(refs, p.Nearby(ctx)...)
 	}
-	records, errs := p.store.Ledger.ReadAll(ctx, p.Repo.ID, refs)
+	records, errs := p.store.RefDB.ReadAll(ctx, p.Repo.ID, refs)
 	s.note(errors.Join(errs...))
 	if left := p.incoming.linesLeft(); len(left) > 0 {
-		held, errs := p.store.Ledger.Lines(ctx, p.Repo.ID, left)
+		held, errs := p.store.RefDB.Lines(ctx, p.Repo.ID, left)
 		records = append(records, held...)
 		s.note(errors.Join(slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, refdb.ErrNoLine) })...))
 	}
-	shared, _ := p.store.Ledger.SharedLines(ctx, p.Repo.ID) // only hints
+	shared, _ := p.store.RefDB.SharedLines(ctx, p.Repo.ID) // only hints
 	for _, hinted := range shared {
-		if record, err := p.store.Ledger.Base(ctx, p.Repo.ID, line.Base{Name: hinted.Line.Name}); err == nil {
+		if record, err := p.store.RefDB.Base(ctx, p.Repo.ID, line.Base{Name: hinted.Line.Name}); err == nil {
 			records = append(records, record)
 		}
 	}
@@ -154,10 +154,10 @@ func (s *stored) findRoot(ctx context.Context, id object.ID) (objectdb.Root, boo
 // and they may have dropped out of the most recent shared lines.
 func (s *stored) findOnFormerTrunks(ctx context.Context, id object.ID) (objectdb.Root, bool, error) {
 	repo := s.push.Repo
-	names, err := s.reader.Ledger.SharedNames(ctx, repo.ID)
+	names, err := s.reader.RefDB.SharedNames(ctx, repo.ID)
 	s.note(err)
 	names = slices.DeleteFunc(names, func(name line.Name) bool { return name.Ref != repo.Trunk })
-	records, errs := s.reader.Ledger.Lines(ctx, repo.ID, names)
+	records, errs := s.reader.RefDB.Lines(ctx, repo.ID, names)
 	for i, err := range errs {
 		if err == nil {
 			err = s.add(ctx, records[i].Line)

@@ -18,7 +18,7 @@ type listener struct {
 	deaf, toldToCatchUp, gotLost atomic.Bool
 }
 
-var lost = index.Hint{Key: key(0), Member: "the lost one"}
+var lost = index.Entry{Key: key(0), Member: "the lost one"}
 
 func listen(t *testing.T) (c *nodestest.Cluster, listeners [3]*listener, gets *atomic.Int64) {
 	t.Parallel()
@@ -98,7 +98,7 @@ func TestAGlanceDoesNotRestOnANodeThatIsOwedHints(t *testing.T) {
 	// The Put may have given up before the first node's call failed.
 	rpctest.Eventually(t, "a quorum is asked", func() bool {
 		gets.Store(0)
-		_, err := store.Glance(t.Context(), lost.Key, 1)
+		_, err := store.GetOne(t.Context(), lost.Key, 1)
 		return err == nil && gets.Load() >= 2
 	})
 }

@@ -16,15 +16,15 @@ type cachedSet struct{ merged, unmerged []byte }
 func (c cachedSet) bytes() int { return len(c.merged) + len(c.unmerged) }
 
 // all yields what merge would make of both parts, untrimmed, in one pass.
-func (c cachedSet) all(yield func(Hint) bool) {
-	news, _ := decodeHints(make([]Hint, 0, len(c.unmerged)/usualHintBytes), c.unmerged)
+func (c cachedSet) all(yield func(Entry) bool) {
+	news, _ := decodeHints(make([]Entry, 0, len(c.unmerged)/usualHintBytes), c.unmerged)
 	news = merge(news)
 	// Only a member that is in both parts can come twice.
 	settled := make(map[string]bool, len(news))
 	for _, h := range news {
 		settled[h.Member] = false
 	}
-	offer := func(h Hint) bool {
+	offer := func(h Entry) bool {
 		beaten, contested := settled[h.Member]
 		if contested {
 			settled[h.Member] = true
@@ -55,7 +55,7 @@ func (c cachedSet) all(yield func(Hint) bool) {
 func (c cachedSet) merge(kind Kind) cachedSet {
 	merged, now, room := make([]byte, 0, c.bytes()), clock.Earliest(), setRoom{}
 	for h := range c.all {
-		if h.Removed && (kind.fleeting() || h.expired(now)) {
+		if h.Removed && (kind.volatile() || h.expired(now)) {
 			continue
 		}
 		if !room.take(h) || room.members > kind.maxMembers() {

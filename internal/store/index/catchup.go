@@ -26,7 +26,7 @@ const (
 )
 
 // unheard holds, for some of the shelves that a node owns, the nodes that it has yet to compare them with.
-type unheard map[shelf][]cluster.Node
+type unheard map[partition][]cluster.Node
 
 // rest spaces out a node's rounds.
 type rest struct {
@@ -96,7 +96,7 @@ func (s *Server) review(p *placement, left unheard, missed, all bool) {
 		}
 		s.missed.Store(false)
 	}
-	for i := range shelf(shelves) {
+	for i := range partition(partitions) {
 		if !p.owns(s.peers.self, i) {
 			s.current[i].Store(false)
 			delete(left, i)
@@ -112,7 +112,7 @@ func (s *Server) isSelf(n cluster.Node) bool { return n.ID == s.peers.self }
 // last, since hints travel to them from the others.
 func (s *Server) catchUp(ctx context.Context, p *placement, left unheard) {
 	for _, owners := range []bool{false, true} {
-		byPeer := map[cluster.Node][]shelf{}
+		byPeer := map[cluster.Node][]partition{}
 		for _, i := range slices.Sorted(maps.Keys(left)) {
 			for _, peer := range left[i] {
 				if p.owns(peer.ID, i) == owners {
@@ -151,8 +151,8 @@ func (s *Server) catchUp(ctx context.Context, p *placement, left unheard) {
 
 // AwaitWhole returns once this node has what every other owner of its shelves had, or has gone for
 // patience without fetching any of it.
-func (s *Server) AwaitWhole(ctx context.Context, patience time.Duration) {
-	for !s.whole.Load() && time.Since(*s.fetched.Load()) < patience && wait.For(ctx, wholePoll) {
+func (s *Server) AwaitWhole(ctx context.Context, timeout time.Duration) {
+	for !s.whole.Load() && time.Since(*s.fetched.Load()) < timeout && wait.For(ctx, wholePoll) {
 	}
 }
 

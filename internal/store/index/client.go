@@ -11,8 +11,8 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc"
 )
 
-// patience bounds the wait for nodes that answer pings but whose disks hang.
-const patience = 5 * time.Second
+// timeout bounds the wait for nodes that answer pings but whose disks hang.
+const timeout = 5 * time.Second
 
 // ErrUnavailable means that too few of a key's nodes, or of their stand-ins, are working.
 var ErrUnavailable = errors.New("hints are unavailable")
@@ -44,10 +44,12 @@ func NewClient(calls *rpc.Client, catalog cluster.Source, self cluster.NodeID) *
 
 // candidates returns the nodes for a shelf in the order that readers and writers both try them: the
 // healthy before the rest. So the two meet, even among stand-ins.
-func (c *Client) candidates(p *placement, s shelf) []cluster.Node { return ranked(p, s, c.unhealthy) }
+func (c *Client) candidates(p *placement, s partition) []cluster.Node {
+	return ranked(p, s, c.unhealthy)
+}
 
 // ranked returns the nodes for a shelf, with some of them put last.
-func ranked(p *placement, s shelf, last func(cluster.Node) bool) []cluster.Node {
+func ranked(p *placement, s partition, last func(cluster.Node) bool) []cluster.Node {
 	ranking := p.ranking(s)
 	if !slices.ContainsFunc(p.owners(s), last) {
 		return ranking

@@ -36,9 +36,9 @@ func client(c *nodestest.Cluster) *index.Client { return index.NewClient(c.Calls
 
 func key(i int) index.Key { return index.Key{Kind: index.KindRoot, Repo: 1, Name: fmt.Sprint(i)} }
 
-func many() (hints []index.Hint) {
+func many() (hints []index.Entry) {
 	for i := range keys {
-		hints = append(hints, index.Hint{Key: key(i), Member: "m", Stamp: origin})
+		hints = append(hints, index.Entry{Key: key(i), Member: "m", Stamp: origin})
 	}
 	return hints
 }
@@ -98,10 +98,10 @@ func TestPutMakesOneCallToEachNodeThatItWaitsFor(t *testing.T) {
 			return nil, nil
 		})
 	}
-	for urgency, want := range map[index.Urgency]int64{index.Safe: 2, index.Visible: 1, index.Eventual: 0} {
+	for consistency, want := range map[index.Consistency]int64{index.Quorum: 2, index.One: 1, index.Async: 0} {
 		// A put that a busy machine holds up calls more nodes.
-		rpctest.Eventually(t, fmt.Sprint("a put of urgency ", urgency, " makes ", want, " calls"), func() bool {
-			store, h := client(c), index.Hint{Key: key(0), Member: "m", Urgency: urgency}
+		rpctest.Eventually(t, fmt.Sprint("a put of urgency ", consistency, " makes ", want, " calls"), func() bool {
+			store, h := client(c), index.Entry{Key: key(0), Member: "m", Consistency: consistency}
 			defer store.Flush(t.Context())
 			calls.Store(0)
 			put(t, store, h, h, h)
@@ -130,7 +130,7 @@ func TestVisibleHintsShareCallsAndEachPutWaitsForItsOwn(t *testing.T) {
 		for range puts {
 			writers.Go(func() {
 				member := rand.Text()
-				put(t, store, index.Hint{Key: index.Key{Kind: index.KindView}, Member: member, Urgency: index.Visible})
+				put(t, store, index.Entry{Key: index.Key{Kind: index.KindView}, Member: member, Consistency: index.One})
 				mu.Lock()
 				defer mu.Unlock()
 				if !slices.ContainsFunc(received, func(req []byte) bool { return bytes.Contains(req, []byte(member)) }) {
@@ -163,7 +163,7 @@ func TestAGlanceWaitsForTheOneNodeThatHasAVisibleHint(t *testing.T) {
 	// A busy machine may make the node look unhealthy.
 	rpctest.Eventually(t, "no other node is asked meanwhile", func() bool {
 		calls.Store(0)
-		client(c).Glance(t.Context(), index.Key{Kind: index.KindView}, 1)
+		client(c).GetOne(t.Context(), index.Key{Kind: index.KindView}, 1)
 		return calls.Load() < 0
 	})
 }
@@ -178,21 +178,21 @@ func TestAViewIsSeenThoughClientsDisagreeOnWhoIsSlow(t *testing.T) {
 	index.JudgeSlow(wary, owner.Addr)
 	index.WithholdArrears(wary, owner.ID) // as if each read came a moment after its write
 	writes := 0
-	seen := func(writer, reader *index.Client, urgency index.Urgency) bool {
+	seen := func(writer, reader *index.Client, consistency index.Consistency) bool {
 		for i := range 12 {
 			writes++
 			key := index.Key{Kind: index.KindView, Name: fmt.Sprint(i)}
-			put(t, writer, index.Hint{Key: key, Member: fmt.Sprint(writes), Stamp: at(writes), Urgency: urgency})
-			if got, _ := reader.Glance(t.Context(), key, 1); len(got) == 0 || got[0].Member != fmt.Sprint(writes) {
+			put(t, writer, index.Entry{Key: key, Member: fmt.Sprint(writes), Stamp: at(writes), Consistency: consistency})
+			if got, _ := reader.GetOne(t.Context(), key, 1); len(got) == 0 || got[0].Member != fmt.Sprint(writes) {
 				return false
 			}
 		}
 		return true
 	}
 	// A busy machine can make a node look dead, and then a write may be missed.
-	for _, urgency := range []index.Urgency{index.Safe, index.Visible} {
+	for _, consistency := range []index.Consistency{index.Quorum, index.One} {
 		for _, pair := range [][2]*index.Client{{wary, trusting}, {trusting, wary}} {
-			rpctest.Eventually(t, "every write is seen", func() bool { return index.PassesOver(wary, owner) && seen(pair[0], pair[1], urgency) })
+			rpctest.Eventually(t, "every write is seen", func() bool { return index.PassesOver(wary, owner) && seen(pair[0], pair[1], consistency) })
 		}
 	}
 }
@@ -201,7 +201,7 @@ func TestHintsOfEveryUrgencyReachAllTheirNodes(t *testing.T) {
 	c, hints := start(t, "abcabc", 3), many()
 	time.Sleep(time.Second) // Let the round that follows a start go by.
 	for i := range hints {
-		hints[i].Urgency = index.Urgency(i % 3)
+		hints[i].Consistency = index.Consistency(i % 3)
 	}
 	put(t, client(c), hints...)
 	awaitSets(t, 3*keys, c.Nodes...)
@@ -219,7 +219,7 @@ func TestAGlanceSeesASafeHintWhicheverNodeHasDiedSince(t *testing.T) {
 		n.Stop()
 		reader := client(c)
 		for j := range keys {
-			if got, err := reader.Glance(t.Context(), key(j), 1); len(got) != 1 || got[0].Member != fmt.Sprint(i) {
+			if got, err := reader.GetOne(t.Context(), key(j), 1); len(got) != 1 || got[0].Member != fmt.Sprint(i) {
 				t.Fatalf("without node %d, a glance at key %d saw %v, %v", i, j, got, err)
 			}
 		}
@@ -326,10 +326,10 @@ func TestEveryWriterOfAHotSetReadsItsOwnWrite(t *testing.T) {
 	for w := range 8 {
 		writers.Go(func() {
 			for i := range 100 {
-				h := index.Hint{Key: hot, Member: fmt.Sprint(w), Value: fmt.Append(nil, i), Stamp: at(i)}
+				h := index.Entry{Key: hot, Member: fmt.Sprint(w), Value: fmt.Append(nil, i), Stamp: at(i)}
 				err := store.Put(t.Context(), h)
 				got, _ := store.Get(t.Context(), hot, 8)
-				same := func(g index.Hint) bool { return g.Member == h.Member && g.Stamp.Equal(h.Stamp) }
+				same := func(g index.Entry) bool { return g.Member == h.Member && g.Stamp.Equal(h.Stamp) }
 				if !slices.ContainsFunc(got, same) {
 					t.Errorf("writer %d does not see its write %d: %v", w, i, err)
 				}
@@ -366,8 +366,8 @@ func TestTheWriterOfAViewWaitsForTheNodeThatReadersAsk(t *testing.T) {
 		time.Sleep(200 * time.Millisecond)
 		glanced.Store(0)
 		stored.Store(0)
-		store.Glance(t.Context(), view, 1)
-		put(t, store, index.Hint{Key: view, Member: "m"})
+		store.GetOne(t.Context(), view, 1)
+		put(t, store, index.Entry{Key: view, Member: "m"})
 		return stored.Load() == 1
 	})
 }

@@ -26,26 +26,28 @@ func (k Key) encode() []byte {
 	key = append(key, keyPrefix, 0, 0, byte(k.Kind))
 	key = append(binary.BigEndian.AppendUint32(key, uint32(k.Repo)), k.Name...)
 	hashed := key[3:]
-	if tagBytes := strings.Index(k.Name, TagEnd); tagBytes >= 0 && k.Kind.fleeting() {
+	if tagBytes := strings.Index(k.Name, TagEnd); tagBytes >= 0 && k.Kind.volatile() {
 		hashed = key[4 : keyHeadBytes+tagBytes]
 	}
-	binary.BigEndian.PutUint16(key[1:], uint16(crc32.ChecksumIEEE(hashed)%shelves))
+	binary.BigEndian.PutUint16(key[1:], uint16(crc32.ChecksumIEEE(hashed)%partitions))
 	return key
 }
 
 func validKey(key []byte) bool {
-	return len(key) >= keyHeadBytes && key[0] == keyPrefix && shelfOf(key) < shelves
+	return len(key) >= keyHeadBytes && key[0] == keyPrefix && partitionOf(key) < partitions
 }
 
-func shelfOf(key []byte) shelf { return shelf(binary.BigEndian.Uint16(key[1:])) }
+func partitionOf(key []byte) partition { return partition(binary.BigEndian.Uint16(key[1:])) }
 
 func kindOf(key []byte) Kind { return Kind(key[3]) }
 
 // firstKey comes before every key on the shelf, and after every key on the one before.
-func (s shelf) firstKey() []byte { return binary.BigEndian.AppendUint16([]byte{keyPrefix}, uint16(s)) }
+func (s partition) firstKey() []byte {
+	return binary.BigEndian.AppendUint16([]byte{keyPrefix}, uint16(s))
+}
 
 // appendHints encodes hints without their keys. Two encodings, joined, are the encoding of both.
-func appendHints(w wire.Writer, hints ...Hint) wire.Writer {
+func appendHints(w wire.Writer, hints ...Entry) wire.Writer {
 	for _, h := range hints {
 		w.Text(h.Member)
 		w.Bytes(h.Value)
@@ -58,16 +60,16 @@ func appendHints(w wire.Writer, hints ...Hint) wire.Writer {
 }
 
 // readHint returns a hint whose member and value alias the input, which must not change while it lives.
-func readHint(r *wire.Reader) Hint {
+func readHint(r *wire.Reader) Entry {
 	member := r.Bytes()
-	h := Hint{Member: unsafe.String(unsafe.SliceData(member), len(member)), Value: r.Bytes()}
+	h := Entry{Member: unsafe.String(unsafe.SliceData(member), len(member)), Value: r.Bytes()}
 	h.Stamp = time.Unix(r.Int(), int64(r.Uint()))
 	h.TTL, h.Removed = time.Duration(r.Int()), r.Bool()
 	return h
 }
 
 // decodeHints adds to hints, which alias b.
-func decodeHints(hints []Hint, b []byte) ([]Hint, error) {
+func decodeHints(hints []Entry, b []byte) ([]Entry, error) {
 	r := wire.NewReader(b)
 	for r.More() {
 		hints = append(hints, readHint(r))
@@ -75,11 +77,11 @@ func decodeHints(hints []Hint, b []byte) ([]Hint, error) {
 	return hints, r.Done()
 }
 
-var scratch = sync.Pool{New: func() any { return new([]Hint) }}
+var scratch = sync.Pool{New: func() any { return new([]Entry) }}
 
 // recode returns what edit makes of some encoded hints. It allocates nothing but its result.
-func recode(encoded []byte, edit func([]Hint) []Hint) (result []byte, _ error) {
-	room := scratch.Get().(*[]Hint)
+func recode(encoded []byte, edit func([]Entry) []Entry) (result []byte, _ error) {
+	room := scratch.Get().(*[]Entry)
 	defer scratch.Put(room)
 	hints, err := decodeHints((*room)[:0], encoded)
 	if *room = hints; err == nil {
@@ -89,5 +91,5 @@ func recode(encoded []byte, edit func([]Hint) []Hint) (result []byte, _ error) {
 	return result, err
 }
 
-// entry is some of one set's hints, encoded.
-type entry struct{ key, hints []byte }
+// encodedSet is some of one set's hints, encoded.
+type encodedSet struct{ key, hints []byte }

@@ -26,7 +26,7 @@ const (
 	// maxHandOffDelay has a demoted owner get what it missed before its demotion ends.
 	maxHandOffDelay = (demotionLife - demotionUse) / 2
 
-	// Every fetch by name writes a Visible hint, and those would be most of a cluster's calls. So, as in Nagle's
+	// Every fetch by name writes a One hint, and those would be most of a cluster's calls. So, as in Nagle's
 	// algorithm, one leaves at once only if its node has not been called lately: within restPerNode for each node
 	// of the cluster. Otherwise it waits out that rest, or rides with a push's call.
 	restPerNode, maxCallRest = 2500 * time.Microsecond, 60 * time.Millisecond
@@ -69,10 +69,10 @@ func (d *debt) takePostponed() (entries []byte, riders []func(error)) {
 	return entries, riders
 }
 
-// restLeft returns how long some items may wait to share a call, which is not at all if any is Safe.
+// restLeft returns how long some items may wait to share a call, which is not at all if any is Quorum.
 func (c *Client) restLeft(p *placement, items []*item) time.Duration {
-	first := slices.IndexFunc(items, func(it *item) bool { return it.urgency == Visible && len(it.untried) > 0 })
-	if first < 0 || slices.ContainsFunc(items, func(it *item) bool { return it.urgency == Safe }) {
+	first := slices.IndexFunc(items, func(it *item) bool { return it.consistency == One && len(it.untried) > 0 })
+	if first < 0 || slices.ContainsFunc(items, func(it *item) bool { return it.consistency == Quorum }) {
 		return 0
 	}
 	node := items[first].untried[0]

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// Get makes do without the nodes that are down after downPatience, and without any after slowPatience.
-	downPatience, slowPatience = 100 * time.Millisecond, 2 * time.Second
+	// Get makes do without the nodes that are down after downTimeout, and without any after slowTimeout.
+	downTimeout, slowTimeout = 100 * time.Millisecond, 2 * time.Second
 )
 
 type answer struct {
@@ -28,7 +28,7 @@ type poll struct {
 	limit   int
 	unheard []cluster.Node
 	// sets has what was heard of each key.
-	sets [][]Hint
+	sets [][]Entry
 	// A node that may lack hints, such as one back with an old disk, answers but is not current (I8).
 	answered, current int
 	// The answer of the trusted node, if it is current, has settled the poll.
@@ -40,15 +40,15 @@ type poll struct {
 }
 
 // Get implements Store.
-func (c *Client) Get(ctx context.Context, key Key, limit int) ([]Hint, error) {
+func (c *Client) Get(ctx context.Context, key Key, limit int) ([]Entry, error) {
 	p := c.placer.current()
-	return c.get(ctx, []Key{key}, limit, c.selfFirst(p, shelfOf(key.encode())), p.quorum(), false)
+	return c.get(ctx, []Key{key}, limit, c.selfFirst(p, partitionOf(key.encode())), p.quorum(), false)
 }
 
-// Glance implements Store.
-func (c *Client) Glance(ctx context.Context, key Key, limit int, others ...Key) ([]Hint, error) {
+// GetOne implements Store.
+func (c *Client) GetOne(ctx context.Context, key Key, limit int, others ...Key) ([]Entry, error) {
 	p := c.placer.current()
-	nodes := ranked(p, shelfOf(key.encode()), c.passesOver)
+	nodes := ranked(p, partitionOf(key.encode()), c.passesOver)
 	keys := append([]Key{key}, others...)
 	trusted := len(nodes) > 0 && !c.debt(nodes[0].ID).arrears.inDoubt()
 	return c.get(ctx, keys, limit, nodes, p.quorum(), trusted)
@@ -58,14 +58,14 @@ func (c *Client) Glance(ctx context.Context, key Key, limit int, others ...Key) 
 // trust the first, it asks that one alone for as long as it has hope of it.
 func (c *Client) get(
 	ctx context.Context, keys []Key, limit int, unasked []cluster.Node, quorum int, trustFirst bool,
-) ([]Hint, error) {
+) ([]Entry, error) {
 	asked := getRequest{limit: uint64(max(limit, 0))}
 	for _, key := range keys {
 		asked.keys = append(asked.keys, key.encode())
 	}
 	req := message.Encode(asked.fields)
 
-	poll := poll{limit: max(limit, 0), unheard: slices.Clone(unasked), sets: make([][]Hint, len(keys)), began: time.Now()}
+	poll := poll{limit: max(limit, 0), unheard: slices.Clone(unasked), sets: make([][]Entry, len(keys)), began: time.Now()}
 	answers := make(chan answer, len(unasked))
 	if trustFirst {
 		poll.trusted = unasked[0].ID
@@ -88,7 +88,7 @@ func (c *Client) get(
 		case a := <-answers:
 			poll.note(a)
 		case <-hedge.C:
-			if poll.hedges++; time.Since(poll.began) > patience {
+			if poll.hedges++; time.Since(poll.began) > timeout {
 				return nil, fmt.Errorf("%w: %w", ErrUnavailable, errSlow)
 			}
 		case <-ctx.Done():
@@ -107,7 +107,7 @@ func (c *Client) get(
 }
 
 // members returns the live members of each set in turn.
-func (p *poll) members(keys []Key) (all []Hint) {
+func (p *poll) members(keys []Key) (all []Entry) {
 	for i, set := range p.sets {
 		if p.answered > 1 { // One node's answer is a set already.
 			set = merge(set)
@@ -152,22 +152,22 @@ func (p *poll) note(a answer) {
 // quorum of others is no substitute until it can be passed over.
 func (c *Client) awaitsTrusted(p *poll) bool {
 	return p.trusted != 0 && len(p.unheard) > 0 && p.unheard[0].ID == p.trusted &&
-		!c.passesOver(p.unheard[0]) && time.Since(p.began) < slowPatience
+		!c.passesOver(p.unheard[0]) && time.Since(p.began) < slowTimeout
 }
 
 func (c *Client) enough(p *poll, quorum int) bool {
 	switch {
 	case p.settled || p.current >= quorum || len(p.unheard) == 0:
 		return true
-	case p.answered == 0 || p.answered < quorum && time.Since(p.began) < downPatience:
+	case p.answered == 0 || p.answered < quorum && time.Since(p.began) < downTimeout:
 		return false
 	}
 	alive := func(n cluster.Node) bool { return !c.down(n) }
-	return time.Since(p.began) >= slowPatience || !slices.ContainsFunc(p.unheard, alive)
+	return time.Since(p.began) >= slowTimeout || !slices.ContainsFunc(p.unheard, alive)
 }
 
 // selfFirst is candidates, with this node ahead of the other owners.
-func (c *Client) selfFirst(p *placement, s shelf) []cluster.Node {
+func (c *Client) selfFirst(p *placement, s partition) []cluster.Node {
 	nodes := c.candidates(p, s)
 	i := slices.IndexFunc(nodes, func(n cluster.Node) bool { return n.ID == c.self })
 	if i > 0 && p.owns(c.self, s) {

@@ -11,7 +11,7 @@ import (
 // Memory is a Store for tests, which counts what it is asked to do.
 type Memory struct {
 	mu     sync.Mutex
-	sets   map[Key][]Hint
+	sets   map[Key][]Entry
 	counts Counts
 }
 
@@ -19,7 +19,7 @@ type Memory struct {
 type Counts struct{ Puts, Gets int }
 
 // NewMemory returns an empty Memory.
-func NewMemory() *Memory { return &Memory{sets: map[Key][]Hint{}} }
+func NewMemory() *Memory { return &Memory{sets: map[Key][]Entry{}} }
 
 // Counts returns the calls made so far.
 func (m *Memory) Counts() Counts {
@@ -29,12 +29,12 @@ func (m *Memory) Counts() Counts {
 }
 
 // Put implements Store.
-func (m *Memory) Put(_ context.Context, hints ...Hint) error {
+func (m *Memory) Put(_ context.Context, hints ...Entry) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.counts.Puts++
 	for _, h := range hints {
-		h.Urgency = Safe
+		h.Consistency = Quorum
 		set := merge(append(m.sets[h.Key], h))
 		m.sets[h.Key] = set[:min(len(set), h.Key.Kind.maxMembers())]
 	}
@@ -42,12 +42,12 @@ func (m *Memory) Put(_ context.Context, hints ...Hint) error {
 }
 
 // Get implements Store.
-func (m *Memory) Get(ctx context.Context, key Key, limit int) ([]Hint, error) {
-	return m.Glance(ctx, key, limit)
+func (m *Memory) Get(ctx context.Context, key Key, limit int) ([]Entry, error) {
+	return m.GetOne(ctx, key, limit)
 }
 
-// Glance implements Store.
-func (m *Memory) Glance(_ context.Context, key Key, limit int, others ...Key) (hints []Hint, _ error) {
+// GetOne implements Store.
+func (m *Memory) GetOne(_ context.Context, key Key, limit int, others ...Key) (hints []Entry, _ error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.counts.Gets++

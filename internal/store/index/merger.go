@@ -34,11 +34,11 @@ func (m *setMerger) MergeNewer(value []byte) error {
 }
 
 func (m *setMerger) Finish(includesBase bool) ([]byte, io.Closer, error) {
-	encoded, err := recode(m.encoded, func(hints []Hint) []Hint {
+	encoded, err := recode(m.encoded, func(hints []Entry) []Entry {
 		set, now := merge(hints), clock.Earliest()
 		set = set[:min(len(set), m.kind.maxMembers())]
 		// Until the whole set is in view, an expired hint may still be hiding an earlier one.
-		return slices.DeleteFunc(set, func(h Hint) bool { return includesBase && h.expired(now) })
+		return slices.DeleteFunc(set, func(h Entry) bool { return includesBase && h.expired(now) })
 	})
 	return encoded, nil, err
 }

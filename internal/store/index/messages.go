@@ -12,19 +12,19 @@ const (
 	methodPut     rpc.Method = "hints.put" // putRequest, putReply
 	methodDemote  rpc.Method = "hints.demote"
 	methodGet     rpc.Method = "hints.get"     // getRequest, getReply
-	methodDigests rpc.Method = "hints.digests" // shelfList, digestList
+	methodDigests rpc.Method = "hints.digests" // partitionList, digestList
 	methodPage    rpc.Method = "hints.page"    // pageRequest, page
 )
 
-func (e *entry) fields(c *message.Codec) {
+func (e *encodedSet) fields(c *message.Codec) {
 	message.Bytes(c, 1, &e.key)
 	message.Bytes(c, 2, &e.hints)
 }
 
 // decodeEntries decodes a message that has a list of entries, and checks their keys.
-func decodeEntries(b []byte, fields message.Fields, entries *[]entry) error {
+func decodeEntries(b []byte, fields message.Fields, entries *[]encodedSet) error {
 	err := message.Decode(b, fields)
-	if slices.ContainsFunc(*entries, func(e entry) bool { return !validKey(e.key) }) {
+	if slices.ContainsFunc(*entries, func(e encodedSet) bool { return !validKey(e.key) }) {
 		return message.ErrMalformed
 	}
 	return err
@@ -35,13 +35,13 @@ func decodeEntries(b []byte, fields message.Fields, entries *[]entry) error {
 type putRequest struct {
 	// catchUp tells the node that it has missed earlier ones.
 	catchUp, sync bool
-	entries       []entry
+	entries       []encodedSet
 }
 
 func (r *putRequest) fields(c *message.Codec) {
 	message.Bool(c, 1, &r.catchUp)
 	message.Bool(c, 2, &r.sync)
-	message.List(c, 3, &r.entries, (*entry).fields)
+	message.List(c, 3, &r.entries, (*encodedSet).fields)
 }
 
 // encode leaves room for so many bytes of entries.
@@ -77,10 +77,10 @@ func (r *getReply) fields(c *message.Codec) {
 	message.List(c, 2, &r.sets, storedFields)
 }
 
-type shelfList []shelf
+type partitionList []partition
 
-func (l *shelfList) fields(c *message.Codec) {
-	message.List(c, 1, (*[]shelf)(l), func(s *shelf, c *message.Codec) { message.Int(c, 1, s) })
+func (l *partitionList) fields(c *message.Codec) {
+	message.List(c, 1, (*[]partition)(l), func(s *partition, c *message.Codec) { message.Int(c, 1, s) })
 }
 
 // digestList has a digest for each shelf that was asked about.
@@ -96,12 +96,12 @@ type pageRequest struct{ after []byte }
 func (r *pageRequest) fields(c *message.Codec) { message.Bytes(c, 1, &r.after) }
 
 type page struct {
-	entries []entry
+	entries []encodedSet
 	// more is set unless the page is known to end its shelf.
 	more bool
 }
 
 func (p *page) fields(c *message.Codec) {
-	message.List(c, 1, &p.entries, (*entry).fields)
+	message.List(c, 1, &p.entries, (*encodedSet).fields)
 	message.Bool(c, 2, &p.more)
 }

@@ -8,17 +8,17 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 )
 
-// shelf is the unit in which sets are placed on nodes, and compared between them.
-type shelf uint16
+// partition is the unit in which sets are placed on nodes, and compared between them.
+type partition uint16
 
-const shelves = 4096
+const partitions = 4096
 
 // placement says where each shelf belongs, for as long as the pack nodes stay the same.
 type placement struct {
 	// nodes are in the order that they joined. leaving ones own nothing, and may still hold anything.
 	nodes, leaving     []cluster.Node
 	replicas, minZones int
-	rankings           [shelves]atomic.Pointer[[]cluster.Node]
+	rankings           [partitions]atomic.Pointer[[]cluster.Node]
 }
 
 func newPlacement(state *cluster.State) *placement {
@@ -37,31 +37,31 @@ func (p *placement) equal(other *placement) bool {
 }
 
 // ranking returns a shelf's owners, and after them the nodes that stand in for those.
-func (p *placement) ranking(s shelf) []cluster.Node {
+func (p *placement) ranking(s partition) []cluster.Node {
 	if ranking := p.rankings[s].Load(); ranking != nil {
 		return *ranking
 	}
-	ranking := cluster.Rank(p.nodes, uint64(s), 3*p.replicas)
+	ranking := cluster.Rendezvous(p.nodes, uint64(s), 3*p.replicas)
 	p.rankings[s].Store(&ranking)
 	return ranking
 }
 
-func (p *placement) owners(s shelf) []cluster.Node {
+func (p *placement) owners(s partition) []cluster.Node {
 	ranking := p.ranking(s)
 	return ranking[:min(len(ranking), p.replicas)]
 }
 
-func (p *placement) owns(id cluster.NodeID, s shelf) bool {
+func (p *placement) owns(id cluster.NodeID, s partition) bool {
 	return slices.ContainsFunc(p.owners(s), func(n cluster.Node) bool { return n.ID == id })
 }
 
 // holders returns the nodes that may have hints of a shelf: its owners and their stand-ins, the nodes that
 // owned it before later ones joined, and those that are leaving.
-func (p *placement) holders(s shelf) []cluster.Node {
+func (p *placement) holders(s partition) []cluster.Node {
 	holders := slices.Concat(p.ranking(s), p.leaving)
 	var owners []cluster.Node
 	for _, joined := range p.nodes {
-		owners = cluster.Rank(append(owners, joined), uint64(s), p.replicas)
+		owners = cluster.Rendezvous(append(owners, joined), uint64(s), p.replicas)
 		if slices.Contains(owners, joined) && !slices.Contains(holders, joined) {
 			holders = append(holders, joined)
 		}

@@ -22,8 +22,8 @@ const (
 
 // item is one hint on its way to its nodes.
 type item struct {
-	entry   []byte
-	urgency Urgency
+	encodedSet  []byte
+	consistency Consistency
 	// untried are the nodes left to try, best first.
 	untried                    []cluster.Node
 	needed, pending, confirmed int
@@ -53,13 +53,13 @@ type delivery struct {
 }
 
 // Put implements Store.
-func (c *Client) Put(ctx context.Context, hints ...Hint) error {
+func (c *Client) Put(ctx context.Context, hints ...Entry) error {
 	p := c.placer.current()
 	for len(hints) > 0 {
 		var items []*item
 		for size := 0; len(hints) > 0 && size < maxPutBytes; hints = hints[1:] {
 			it := c.newItem(p, hints[0])
-			items, size = append(items, it), size+len(it.entry)
+			items, size = append(items, it), size+len(it.encodedSet)
 		}
 		if err := c.put(ctx, p, items); err != nil {
 			return err
@@ -68,33 +68,33 @@ func (c *Client) Put(ctx context.Context, hints ...Hint) error {
 	return nil
 }
 
-func (c *Client) newItem(p *placement, h Hint) *item {
+func (c *Client) newItem(p *placement, h Entry) *item {
 	if h.Removed && h.TTL == 0 {
 		h.TTL = max(c.placer.catalog.State().Grace, minRemovalTTL)
 	}
-	e := entry{key: h.Key.encode(), hints: appendHints(make([]byte, 0, len(h.Member)+len(h.Value)+32), h)}
-	s := shelfOf(e.key)
+	e := encodedSet{key: h.Key.encode(), hints: appendHints(make([]byte, 0, len(h.Member)+len(h.Value)+32), h)}
+	s := partitionOf(e.key)
 	last := c.unhealthy
-	if h.Key.Kind.fleeting() {
+	if h.Key.Kind.volatile() {
 		last = c.passesOver
 	}
-	it := &item{urgency: h.Urgency, untried: ranked(p, s, last)}
-	it.entry = putRequest{entries: []entry{e}}.encode(len(e.key) + len(e.hints) + 8)
-	it.needed = [...]int{Safe: p.quorum(), Visible: 1, Eventual: 0}[h.Urgency]
-	it.sync = h.Urgency == Safe && !h.Key.Kind.fleeting()
+	it := &item{consistency: h.Consistency, untried: ranked(p, s, last)}
+	it.encodedSet = putRequest{entries: []encodedSet{e}}.encode(len(e.key) + len(e.hints) + 8)
+	it.needed = [...]int{Quorum: p.quorum(), One: 1, Async: 0}[h.Consistency]
+	it.sync = h.Consistency == Quorum && !h.Key.Kind.volatile()
 	if it.sync {
 		it.minZones = p.minZones
 	}
-	if h.Key.Kind.fleeting() && len(it.untried) > 0 {
+	if h.Key.Kind.volatile() && len(it.untried) > 0 {
 		it.glanced = it.untried[0].ID
 	}
-	c.handOff(p, s, it.untried[:min(len(it.untried), p.replicas)], it.entry)
+	c.handOff(p, s, it.untried[:min(len(it.untried), p.replicas)], it.encodedSet)
 	return it
 }
 
 // handOff sees that an entry reaches the owners that were not chosen for it. One that is merely slow gets the
 // entry with a later call, unless so many were passed over that a read might ask those alone.
-func (c *Client) handOff(p *placement, s shelf, chosen []cluster.Node, entry []byte) {
+func (c *Client) handOff(p *placement, s partition, chosen []cluster.Node, encodedSet []byte) {
 	var passedOver []cluster.Node
 	for _, owner := range p.owners(s) {
 		if !slices.Contains(chosen, owner) {
@@ -103,9 +103,9 @@ func (c *Client) handOff(p *placement, s shelf, chosen []cluster.Node, entry []b
 	}
 	for _, owner := range passedOver {
 		if c.down(owner) || len(passedOver) >= p.quorum() {
-			c.owe(owner, entry)
+			c.owe(owner, encodedSet)
 		} else {
-			c.sendWithin(min(p.postponement(), maxHandOffDelay), owner, entry, nil)
+			c.sendWithin(min(p.postponement(), maxHandOffDelay), owner, encodedSet, nil)
 		}
 	}
 }
@@ -148,7 +148,7 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 				d.widen()
 			}
 		case <-hedge.C:
-			if time.Since(start) >= patience {
+			if time.Since(start) >= timeout {
 				return fmt.Errorf("%w: %w", ErrUnavailable, errSlow)
 			}
 			stuck := func(d *delivery) bool { return c.unhealthy(d.node) }
@@ -167,7 +167,7 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 // arrived reports whether an item has got as far as its writer waits for.
 func (c *Client) arrived(it *item, awaited []*delivery, start time.Time) bool {
 	glanced := func(d *delivery) bool { return d.node.ID == it.glanced && !c.passesOver(d.node) }
-	return it.confirmed >= it.needed && (!slices.ContainsFunc(awaited, glanced) || time.Since(start) >= slowPatience)
+	return it.confirmed >= it.needed && (!slices.ContainsFunc(awaited, glanced) || time.Since(start) >= slowTimeout)
 }
 
 // postpone leaves each item to be sent later to the rest of its nodes.
@@ -175,16 +175,16 @@ func (c *Client) postpone(p *placement, items []*item) {
 	for _, it := range items {
 		rest := max(0, p.replicas-it.confirmed-it.pending)
 		for _, node := range it.untried[:min(rest, len(it.untried))] {
-			c.sendWithin(p.postponement(), node, it.entry, nil)
+			c.sendWithin(p.postponement(), node, it.encodedSet, nil)
 		}
 	}
 }
 
 // deliver makes one call, which it may wait a while to share.
 func (c *Client) deliver(d *delivery, within time.Duration, results chan<- *delivery) {
-	entries, sync := make([]byte, 0, len(d.items)*len(d.items[0].entry)), false
+	entries, sync := make([]byte, 0, len(d.items)*len(d.items[0].encodedSet)), false
 	for _, it := range d.items {
-		entries, sync = append(entries, it.entry...), sync || it.sync
+		entries, sync = append(entries, it.encodedSet...), sync || it.sync
 	}
 	done := func(err error) {
 		d.err = err
@@ -214,10 +214,10 @@ func plan(items []*item, width int) []*delivery {
 	return deliveries
 }
 
-// widen has the Visible hints that reached a demoted owner go to the next as well, since some readers ask that first.
+// widen has the One hints that reached a demoted owner go to the next as well, since some readers ask that first.
 func (d *delivery) widen() {
 	for _, it := range d.items {
-		if it.urgency == Visible && it.glanced == d.node.ID && len(it.untried) > 0 {
+		if it.consistency == One && it.glanced == d.node.ID && len(it.untried) > 0 {
 			it.needed, it.glanced = it.needed+1, 0
 		}
 	}

@@ -29,7 +29,7 @@ type Server struct {
 	sets  *sets
 	peers *Client
 	// current marks the shelves that this node owns and has caught up on.
-	current [shelves]atomic.Bool
+	current [partitions]atomic.Bool
 	// whole is set once it has heard from all their other owners, and fetched is when it last got a page.
 	whole   atomic.Bool
 	fetched atomic.Pointer[time.Time]
@@ -95,7 +95,7 @@ func (s *Server) put(_ context.Context, body []byte) ([]byte, error) {
 	err := s.sets.add(req.entries, req.sync)
 	// The placement is read last, so that a hint which arrives as its shelf leaves is handed on.
 	p := s.peers.placer.current()
-	if slices.ContainsFunc(req.entries, func(e entry) bool { return !p.owns(s.peers.self, shelfOf(e.key)) }) {
+	if slices.ContainsFunc(req.entries, func(e encodedSet) bool { return !p.owns(s.peers.self, partitionOf(e.key)) }) {
 		s.strays.Store(true)
 		if req.sync && !s.peers.placer.catalog.State().Redundancy.Done() {
 			s.late.Add(1)
@@ -115,9 +115,9 @@ func (s *Server) get(_ context.Context, body []byte) ([]byte, error) {
 		if !validKey(key) {
 			return nil, message.ErrMalformed
 		}
-		if on := shelfOf(key); i == 0 { // The other keys are on the same shelf.
+		if on := partitionOf(key); i == 0 { // The other keys are on the same shelf.
 			reply.current = s.current[on].Load() && !s.missed.Load() && s.peers.placer.current().owns(s.peers.self, on) &&
-				!(kindOf(key).fleeting() && s.demoted.within(demotionLife))
+				!(kindOf(key).volatile() && s.demoted.within(demotionLife))
 		}
 		head, err := s.sets.appendHead(nil, key, min(int(min(req.limit, MaxMembers)), kindOf(key).maxMembers()))
 		if err != nil {
@@ -129,8 +129,8 @@ func (s *Server) get(_ context.Context, body []byte) ([]byte, error) {
 }
 
 func (s *Server) digests(_ context.Context, body []byte) (_ []byte, err error) {
-	var asked shelfList
-	if message.Decode(body, asked.fields) != nil || slices.ContainsFunc(asked, func(i shelf) bool { return i >= shelves }) {
+	var asked partitionList
+	if message.Decode(body, asked.fields) != nil || slices.ContainsFunc(asked, func(i partition) bool { return i >= partitions }) {
 		return nil, message.ErrMalformed
 	}
 	var reply digestList
@@ -141,7 +141,7 @@ func (s *Server) digests(_ context.Context, body []byte) (_ []byte, err error) {
 func (s *Server) page(_ context.Context, body []byte) ([]byte, error) {
 	var req pageRequest
 	err := message.Decode(body, req.fields)
-	if err != nil || len(req.after) < len(shelf(0).firstKey()) || req.after[0] != keyPrefix || shelfOf(req.after) >= shelves {
+	if err != nil || len(req.after) < len(partition(0).firstKey()) || req.after[0] != keyPrefix || partitionOf(req.after) >= partitions {
 		return nil, message.ErrMalformed
 	}
 	p, err := s.readPage(req.after)
@@ -150,8 +150,8 @@ func (s *Server) page(_ context.Context, body []byte) ([]byte, error) {
 
 func (s *Server) readPage(after []byte) (p page, err error) {
 	size := 0
-	err = s.sets.scan(after, func(e entry) bool {
-		p.entries = append(p.entries, entry{slices.Clone(e.key), slices.Clone(e.hints)})
+	err = s.sets.scan(after, func(e encodedSet) bool {
+		p.entries = append(p.entries, encodedSet{slices.Clone(e.key), slices.Clone(e.hints)})
 		size += len(e.key) + len(e.hints)
 		p.more = size >= pageBytes
 		return !p.more

@@ -16,7 +16,7 @@ const (
 )
 
 // latestFirst orders hints. It breaks every tie, so that all nodes agree on a winner.
-func latestFirst(a, b Hint) int {
+func latestFirst(a, b Entry) int {
 	if order := b.Stamp.Compare(a.Stamp); order != 0 {
 		return order
 	}
@@ -33,13 +33,13 @@ func latestFirst(a, b Hint) int {
 }
 
 // merge makes a set, in place, out of hints for one key: the winner for each member, latest first.
-func merge(hints []Hint) []Hint {
+func merge(hints []Entry) []Entry {
 	if len(hints) < 2 {
 		return hints
 	}
 	slices.SortFunc(hints, latestFirst)
 	seen := map[string]bool{}
-	hints = slices.DeleteFunc(hints, func(h Hint) bool {
+	hints = slices.DeleteFunc(hints, func(h Entry) bool {
 		beaten := seen[h.Member]
 		seen[h.Member] = true
 		return beaten
@@ -47,7 +47,7 @@ func merge(hints []Hint) []Hint {
 	return trim(hints)
 }
 
-func trim(set []Hint) []Hint {
+func trim(set []Entry) []Entry {
 	var room setRoom
 	for i, h := range set {
 		if !room.take(h) {
@@ -60,17 +60,17 @@ func trim(set []Hint) []Hint {
 // setRoom is how much of a set's bounds has been used.
 type setRoom struct{ members, bytes int }
 
-func (r *setRoom) take(h Hint) bool {
+func (r *setRoom) take(h Entry) bool {
 	r.members, r.bytes = r.members+1, r.bytes+len(h.Member)+len(h.Value)
 	return r.members <= MaxMembers && r.bytes <= MaxSetBytes
 }
 
 // live keeps, in place, the first members of a set that are alive.
-func live(set []Hint, limit int, now time.Time) []Hint {
-	set = slices.DeleteFunc(set, func(h Hint) bool { return !h.alive(now) })
+func live(set []Entry, limit int, now time.Time) []Entry {
+	set = slices.DeleteFunc(set, func(h Entry) bool { return !h.alive(now) })
 	return set[:min(len(set), max(limit, 0))]
 }
 
-func (h Hint) alive(now time.Time) bool { return !h.Removed && !h.expired(now) }
+func (h Entry) alive(now time.Time) bool { return !h.Removed && !h.expired(now) }
 
-func (h Hint) expired(now time.Time) bool { return h.TTL > 0 && now.Sub(h.Stamp) >= h.TTL }
+func (h Entry) expired(now time.Time) bool { return h.TTL > 0 && now.Sub(h.Stamp) >= h.TTL }

@@ -10,8 +10,8 @@ import (
 )
 
 func TestNodesAgreeWhateverOrderHintsArriveIn(t *testing.T) {
-	one := rapid.Custom(func(t *rapid.T) Hint {
-		return Hint{
+	one := rapid.Custom(func(t *rapid.T) Entry {
+		return Entry{
 			Member:  rapid.StringMatching("[abc]").Draw(t, "member"),
 			Value:   []byte(rapid.StringMatching("[xy]?").Draw(t, "value")),
 			Stamp:   time.Unix(rapid.Int64Range(0, 3).Draw(t, "stamp"), 0),
@@ -21,7 +21,7 @@ func TestNodesAgreeWhateverOrderHintsArriveIn(t *testing.T) {
 	})
 	rapid.Check(t, func(t *rapid.T) {
 		hints := rapid.SliceOf(one).Draw(t, "hints")
-		var set []Hint
+		var set []Entry
 		for _, h := range rapid.Permutation(hints).Draw(t, "order") {
 			set = merge(append(set, h))
 		}
@@ -38,9 +38,9 @@ func TestNodesAgreeWhateverOrderHintsArriveIn(t *testing.T) {
 
 func TestACachedSetDropsOnlyTheRemovalsThatItCanSpare(t *testing.T) {
 	long := time.Now().Add(-time.Hour)
-	fresh := Hint{Member: "fresh", Stamp: long, TTL: 2 * time.Hour, Removed: true}
-	spent := Hint{Member: "spent", Stamp: long, TTL: time.Minute, Removed: true}
-	set := cachedSet{appendHints(nil, Hint{Member: "spent"}), appendHints(nil, fresh, spent)}.merge(KindRoot)
+	fresh := Entry{Member: "fresh", Stamp: long, TTL: 2 * time.Hour, Removed: true}
+	spent := Entry{Member: "spent", Stamp: long, TTL: time.Minute, Removed: true}
+	set := cachedSet{appendHints(nil, Entry{Member: "spent"}), appendHints(nil, fresh, spent)}.merge(KindRoot)
 	if got := slices.Collect(set.all); len(got) != 1 || got[0].Member != "fresh" {
 		t.Errorf("the set has %v", got)
 	}
@@ -50,7 +50,7 @@ func TestACachedSetDropsOnlyTheRemovalsThatItCanSpare(t *testing.T) {
 }
 
 func FuzzDecodeEntries(f *testing.F) {
-	f.Add(putRequest{entries: []entry{{Key{Name: "k"}.encode(), appendHints(nil, Hint{Member: "m"})}}}.encode(0))
+	f.Add(putRequest{entries: []encodedSet{{Key{Name: "k"}.encode(), appendHints(nil, Entry{Member: "m"})}}}.encode(0))
 	f.Fuzz(func(_ *testing.T, input []byte) {
 		var req putRequest
 		decodeEntries(input, req.fields, &req.entries)

@@ -42,21 +42,21 @@ func newSets(db *pebble.DB) *sets {
 }
 
 func (s *sets) lock(key []byte) *sync.Mutex {
-	mu := &s.locks[shelfOf(key)%lockStripes]
+	mu := &s.locks[partitionOf(key)%lockStripes]
 	mu.Lock()
 	return mu
 }
 
 // add merges entries into their sets. If it is not told to sync them, they are synced soon.
-func (s *sets) add(entries []entry, sync bool) error {
+func (s *sets) add(entries []encodedSet, sync bool) error {
 	batch := s.db.NewBatch()
 	defer batch.Close()
 	for _, e := range entries {
-		if _, err := decodeHints(make([]Hint, 0, 4), e.hints); err != nil {
+		if _, err := decodeHints(make([]Entry, 0, 4), e.hints); err != nil {
 			return err // It would fail every compaction that met it.
 		}
 		_ = batch.Merge(e.key, e.hints, nil) // Only an indexed batch can fail to grow.
-		if kindOf(e.key).fleeting() {
+		if kindOf(e.key).volatile() {
 			s.updateCached(e) // If the disk stalls, the writer goes elsewhere, but a Glance still comes here.
 		}
 	}
@@ -72,7 +72,7 @@ func (s *sets) add(entries []entry, sync bool) error {
 	return nil
 }
 
-func (s *sets) updateCached(e entry) {
+func (s *sets) updateCached(e encodedSet) {
 	defer s.lock(e.key).Unlock()
 	if cached, ok := s.cache.GetEntryQuietly(string(e.key)); ok {
 		set := cached.Value
@@ -122,7 +122,7 @@ func (s *sets) get(key []byte) (cachedSet, error) {
 		return cachedSet{}, err
 	}
 	merged, err := recode(stored, merge)
-	if err == nil && (len(merged) > 0 || kindOf(key).fleeting()) {
+	if err == nil && (len(merged) > 0 || kindOf(key).volatile()) {
 		s.cache.Set(string(key), cachedSet{merged: merged})
 	}
 	return cachedSet{merged: merged}, err
@@ -142,7 +142,7 @@ func (s *sets) stored(key []byte) ([]byte, error) {
 
 // news keeps, in place, those of some entries that differ from what is stored. They must be in order, so that
 // one iterator serves for all.
-func (s *sets) news(entries []entry) ([]entry, error) {
+func (s *sets) news(entries []encodedSet) ([]encodedSet, error) {
 	iter, err := s.db.NewIter(&pebble.IterOptions{
 		LowerBound: entries[0].key,
 		UpperBound: append(bytes.Clone(entries[len(entries)-1].key), 0),
@@ -151,7 +151,7 @@ func (s *sets) news(entries []entry) ([]entry, error) {
 		return nil, err
 	}
 	iter.First()
-	entries = slices.DeleteFunc(entries, func(e entry) bool {
+	entries = slices.DeleteFunc(entries, func(e encodedSet) bool {
 		for iter.Valid() && bytes.Compare(iter.Key(), e.key) < 0 {
 			iter.Next()
 		}
@@ -162,33 +162,33 @@ func (s *sets) news(entries []entry) ([]entry, error) {
 
 // scan visits the sets on a key's shelf that come after it, until visit returns false. An entry is
 // valid only during its visit.
-func (s *sets) scan(after []byte, visit func(entry) bool) error {
+func (s *sets) scan(after []byte, visit func(encodedSet) bool) error {
 	iter, err := s.db.NewIter(&pebble.IterOptions{
 		LowerBound: append(bytes.Clone(after), 0),
-		UpperBound: (shelfOf(after) + 1).firstKey(),
+		UpperBound: (partitionOf(after) + 1).firstKey(),
 	})
 	if err != nil {
 		return err
 	}
-	for ok := iter.First(); ok && visit(entry{key: iter.Key(), hints: iter.Value()}); ok = iter.Next() {
+	for ok := iter.First(); ok && visit(encodedSet{key: iter.Key(), hints: iter.Value()}); ok = iter.Next() {
 	}
 	return iter.Close()
 }
 
 func (s *sets) all() (*pebble.Iterator, error) {
-	return s.db.NewIter(&pebble.IterOptions{LowerBound: shelf(0).firstKey(), UpperBound: shelf(shelves).firstKey()})
+	return s.db.NewIter(&pebble.IterOptions{LowerBound: partition(0).firstKey(), UpperBound: partition(partitions).firstKey()})
 }
 
 // digests returns a number for each shelf, which is the same on two nodes if their shelves are, and
 // zero for an empty one.
-func (s *sets) digests(of []shelf) ([]uint64, error) {
+func (s *sets) digests(of []partition) ([]uint64, error) {
 	iter, err := s.all()
 	if err != nil {
 		return nil, err
 	}
 	digests := make([]uint64, len(of))
 	for i := 0; i < len(of) && iter.Error() == nil; i++ {
-		for iter.SeekGE(of[i].firstKey()); iter.Valid() && shelfOf(iter.Key()) == of[i]; iter.Next() {
+		for iter.SeekGE(of[i].firstKey()); iter.Valid() && partitionOf(iter.Key()) == of[i]; iter.Next() {
 			if len(iter.Value()) > 0 {
 				digests[i] += xxhash.Sum64(iter.Key()) ^ xxhash.Sum64(iter.Value())
 			}
@@ -198,19 +198,19 @@ func (s *sets) digests(of []shelf) ([]uint64, error) {
 }
 
 // occupied returns the shelves that are not empty.
-func (s *sets) occupied() (occupied []shelf, _ error) {
+func (s *sets) occupied() (occupied []partition, _ error) {
 	iter, err := s.all()
 	if err != nil {
 		return nil, err
 	}
-	for iter.First(); iter.Valid(); iter.SeekGE((shelfOf(iter.Key()) + 1).firstKey()) {
-		occupied = append(occupied, shelfOf(iter.Key()))
+	for iter.First(); iter.Valid(); iter.SeekGE((partitionOf(iter.Key()) + 1).firstKey()) {
+		occupied = append(occupied, partitionOf(iter.Key()))
 	}
 	return occupied, iter.Close()
 }
 
 // drop forgets sets that are spent or that other nodes now hold, unless they have changed.
-func (s *sets) drop(entries []entry) error {
+func (s *sets) drop(entries []encodedSet) error {
 	for _, e := range entries {
 		mu := s.lock(e.key)
 		stored, err := s.stored(e.key)

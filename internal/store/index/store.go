@@ -35,9 +35,9 @@ const (
 	KindChecksum Kind = 'k'
 )
 
-// fleeting hints are read from one node, and wait for no fsync. Every fetch writes one, and the worst
+// volatile hints are read from one node, and wait for no fsync. Every fetch writes one, and the worst
 // that losing one does is to make a push try twice.
-func (k Kind) fleeting() bool { return k == KindView || k == KindServed }
+func (k Kind) volatile() bool { return k == KindView || k == KindServed }
 
 // maxMembers bounds a set of this kind.
 func (k Kind) maxMembers() int {
@@ -58,8 +58,8 @@ type Key struct {
 	Name string
 }
 
-// Hint is one member of a set. Of two with the same Key and Member, the later Stamp wins.
-type Hint struct {
+// Entry is one member of a set. Of two with the same Key and Member, the later Stamp wins.
+type Entry struct {
 	Key    Key
 	Member string
 	Value  []byte
@@ -68,34 +68,34 @@ type Hint struct {
 	TTL time.Duration
 	// Removed cancels earlier hints for the member, and is never returned by Get.
 	Removed bool
-	// Urgency is for Put, and is not stored.
-	Urgency Urgency
+	// Consistency is for Put, and is not stored.
+	Consistency Consistency
 }
 
-// Urgency says how far a hint must have got when Put returns. It reaches its other nodes a moment
+// Consistency says how far a hint must have got when Put returns. It reaches its other nodes a moment
 // later, with whatever is next sent to them. So a hint costs only the calls that its writer waits for.
-type Urgency byte
+type Consistency byte
 
 const (
-	// Safe hints are on a quorum, so every later read sees them though a minority fails.
-	Safe Urgency = iota
-	// Visible hints are on the node that readers ask first. They may wait some milliseconds to share a call.
-	Visible
-	// Eventual hints are only in the writer's memory.
-	Eventual
+	// Quorum hints are on a quorum, so every later read sees them though a minority fails.
+	Quorum Consistency = iota
+	// One hints are on the node that readers ask first. They may wait some milliseconds to share a call.
+	One
+	// Async hints are only in the writer's memory.
+	Async
 )
 
 // Store is the hints of a whole cluster.
 type Store interface {
-	// Put returns once each hint has got as far as its Urgency asks. It makes at most one call to a node.
-	Put(ctx context.Context, hints ...Hint) error
+	// Put returns once each hint has got as far as its Consistency asks. It makes at most one call to a node.
+	Put(ctx context.Context, hints ...Entry) error
 
 	// Get returns at most limit members of a set, latest first. It makes do with one node's answer
 	// if a quorum is slow, and for KindRoot it then returns ErrIncomplete too. A set keeps a bounded
 	// number of members, and drops the oldest.
-	Get(ctx context.Context, key Key, limit int) ([]Hint, error)
+	Get(ctx context.Context, key Key, limit int) ([]Entry, error)
 
-	// Glance is Get, for fleeting sets that share a hash tag, with the answer of one node if that is quick.
+	// GetOne is Get, for fleeting sets that share a hash tag, with the answer of one node if that is quick.
 	// It can miss a hint whose writer could not reach that node. The members of each set follow the last's.
-	Glance(ctx context.Context, key Key, limit int, others ...Key) ([]Hint, error)
+	GetOne(ctx context.Context, key Key, limit int, others ...Key) ([]Entry, error)
 }

@@ -16,7 +16,7 @@ var origin = time.Now().Add(-time.Hour)
 
 func at(seconds int) time.Time { return origin.Add(time.Duration(seconds) * time.Second) }
 
-func put(t *testing.T, store index.Store, hints ...index.Hint) {
+func put(t *testing.T, store index.Store, hints ...index.Entry) {
 	t.Helper()
 	if err := store.Put(t.Context(), hints...); err != nil {
 		t.Fatal(err)
@@ -75,10 +75,10 @@ func contract(t *testing.T, store index.Store) {
 	t.Run("TheLaterStampWinsAndComesFirst", func(t *testing.T) {
 		key := index.Key{Kind: index.KindRoot, Repo: 1, Name: t.Name()}
 		expect(t, store, key, 9, "")
-		put(t, store, index.Hint{Key: key, Member: "a", Value: []byte("new"), Stamp: at(3)})
+		put(t, store, index.Entry{Key: key, Member: "a", Value: []byte("new"), Stamp: at(3)})
 		expect(t, store, key, 9, "a=new")
-		put(t, store, index.Hint{Key: key, Member: "a", Value: []byte("old"), Stamp: at(1)})
-		put(t, store, index.Hint{Key: key, Member: "b", Stamp: at(2)}, index.Hint{Key: key, Member: "c", Stamp: at(4)})
+		put(t, store, index.Entry{Key: key, Member: "a", Value: []byte("old"), Stamp: at(1)})
+		put(t, store, index.Entry{Key: key, Member: "b", Stamp: at(2)}, index.Entry{Key: key, Member: "c", Stamp: at(4)})
 		expect(t, store, key, 9, "c= a=new b=")
 		expect(t, store, key, 2, "c= a=new")
 		expect(t, store, index.Key{Kind: index.KindView, Repo: 1, Name: key.Name}, 9, "")
@@ -87,24 +87,24 @@ func contract(t *testing.T, store index.Store) {
 	t.Run("RemovedAndExpiredMembersAreHiddenAndNotCounted", func(t *testing.T) {
 		key, now := index.Key{Kind: index.KindView, Name: t.Name()}, time.Now()
 		put(t, store,
-			index.Hint{Key: key, Member: "kept", Stamp: at(1), TTL: 24 * time.Hour},
-			index.Hint{Key: key, Member: "expired", Stamp: at(2), TTL: time.Minute},
-			index.Hint{Key: key, Member: "removed", Stamp: now, Removed: true})
-		put(t, store, index.Hint{Key: key, Member: "removed", Stamp: at(3)})
+			index.Entry{Key: key, Member: "kept", Stamp: at(1), TTL: 24 * time.Hour},
+			index.Entry{Key: key, Member: "expired", Stamp: at(2), TTL: time.Minute},
+			index.Entry{Key: key, Member: "removed", Stamp: now, Removed: true})
+		put(t, store, index.Entry{Key: key, Member: "removed", Stamp: at(3)})
 		expect(t, store, key, 1, "kept=")
-		put(t, store, index.Hint{Key: key, Member: "removed", Stamp: now.Add(time.Second)})
+		put(t, store, index.Entry{Key: key, Member: "removed", Stamp: now.Add(time.Second)})
 		expect(t, store, key, 9, "removed= kept=")
 	})
 	t.Run("AGlanceReadsSetsThatShareATag", func(t *testing.T) {
 		for user := range 20 {
 			served := index.Key{Kind: index.KindServed, Name: fmt.Sprint(user, index.TagEnd)}
 			view := index.Key{Kind: index.KindView, Name: served.Name + "token"}
-			hints := []index.Hint{{Key: view, Member: "ref", Stamp: at(0), Urgency: index.Visible}}
+			hints := []index.Entry{{Key: view, Member: "ref", Stamp: at(0), Consistency: index.One}}
 			for i := range index.MaxServed + 5 {
-				hints = append(hints, index.Hint{Key: served, Member: fmt.Sprint(i), Stamp: at(i), Urgency: index.Visible})
+				hints = append(hints, index.Entry{Key: served, Member: fmt.Sprint(i), Stamp: at(i), Consistency: index.One})
 			}
 			put(t, store, hints...)
-			got, err := store.Glance(t.Context(), view, index.MaxMembers, served)
+			got, err := store.GetOne(t.Context(), view, index.MaxMembers, served)
 			if len(got) != 1+index.MaxServed || got[0].Key != view || got[1].Key != served || got[len(got)-1].Member != "5" {
 				t.Fatalf("got %d members, %v", len(got), err)
 			}
@@ -112,9 +112,9 @@ func contract(t *testing.T, store index.Store) {
 	})
 	t.Run("ASetDropsItsOldestMembers", func(t *testing.T) {
 		key := index.Key{Kind: index.KindView, Name: t.Name()}
-		var hints []index.Hint
+		var hints []index.Entry
 		for i := range index.MaxMembers + 5 {
-			hints = append(hints, index.Hint{Key: key, Member: fmt.Sprint(i), Stamp: at(i)})
+			hints = append(hints, index.Entry{Key: key, Member: fmt.Sprint(i), Stamp: at(i)})
 		}
 		put(t, store, hints...)
 		got, err := store.Get(t.Context(), key, 2*index.MaxMembers)

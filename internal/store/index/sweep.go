@@ -38,15 +38,15 @@ func (s *Server) keepSweeping(ctx context.Context) {
 
 // sweep drops the sets of a shelf in which every hint has expired, and returns how many it looked at.
 // Compactions trim a set only while it is still being written to.
-func (s *sets) sweep(on shelf) (seen int, _ error) {
+func (s *sets) sweep(on partition) (seen int, _ error) {
 	now := clock.Earliest()
-	var spent []entry
-	var set []Hint
-	err := s.scan(on.firstKey(), func(e entry) bool {
+	var spent []encodedSet
+	var set []Entry
+	err := s.scan(on.firstKey(), func(e encodedSet) bool {
 		var err error
 		set, err = decodeHints(set[:0], e.hints)
-		if seen++; err == nil && !slices.ContainsFunc(set, func(h Hint) bool { return !h.expired(now) }) {
-			spent = append(spent, entry{key: bytes.Clone(e.key), hints: bytes.Clone(e.hints)})
+		if seen++; err == nil && !slices.ContainsFunc(set, func(h Entry) bool { return !h.expired(now) }) {
+			spent = append(spent, encodedSet{key: bytes.Clone(e.key), hints: bytes.Clone(e.hints)})
 		}
 		return true
 	})

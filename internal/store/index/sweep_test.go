@@ -16,24 +16,24 @@ func TestRemovedHintsLeaveTheDiskOnceTheirRemovalsExpire(t *testing.T) {
 	defer db.Close()
 	s, longAgo := newSets(db), time.Now().Add(-time.Hour)
 	// Each write is compacted over the one before, which once made Pebble panic.
-	write := func(h Hint, keys int) {
+	write := func(h Entry, keys int) {
 		for i := range keys {
 			key := Key{Kind: KindRoot, Name: fmt.Sprint(i)}
-			s.add([]entry{{key: key.encode(), hints: appendHints(nil, h)}}, false)
+			s.add([]encodedSet{{key: key.encode(), hints: appendHints(nil, h)}}, false)
 		}
-		if err := db.Compact(t.Context(), shelf(0).firstKey(), shelf(shelves).firstKey(), false); err != nil {
+		if err := db.Compact(t.Context(), partition(0).firstKey(), partition(partitions).firstKey(), false); err != nil {
 			t.Fatal(err)
 		}
 	}
-	write(Hint{Member: "line", Stamp: longAgo}, 100)
-	write(Hint{Member: "line", Stamp: longAgo}, 100)
-	removal := Hint{Member: "line", Stamp: longAgo.Add(time.Second), TTL: time.Minute, Removed: true}
+	write(Entry{Member: "line", Stamp: longAgo}, 100)
+	write(Entry{Member: "line", Stamp: longAgo}, 100)
+	removal := Entry{Member: "line", Stamp: longAgo.Add(time.Second), TTL: time.Minute, Removed: true}
 	write(removal, 90)
 
 	sweep := func(want int) {
 		t.Helper()
 		total := 0
-		for on := range shelf(shelves) {
+		for on := range partition(partitions) {
 			seen, err := s.sweep(on)
 			if total += seen; err != nil {
 				t.Fatal(err)
@@ -48,7 +48,7 @@ func TestRemovedHintsLeaveTheDiskOnceTheirRemovalsExpire(t *testing.T) {
 	write(removal, 100)
 	sweep(100)
 	write(removal, 0)
-	if size, _ := db.EstimateDiskUsage(shelf(0).firstKey(), shelf(shelves).firstKey()); size > 0 {
+	if size, _ := db.EstimateDiskUsage(partition(0).firstKey(), partition(partitions).firstKey()); size > 0 {
 		t.Errorf("%d bytes are left", size)
 	}
 }

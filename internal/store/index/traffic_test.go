@@ -43,8 +43,8 @@ func (tr *traffic) push(b *testing.B, due time.Time) {
 	}
 	saved := make(chan error)
 	go func() {
-		saved <- hints.Put(ctx, index.Hint{Key: view, Member: "refs/heads/topic", Stamp: due},
-			index.Hint{Key: index.Key{Kind: index.KindRoot, Name: string(name.Nonce[:])}, Member: "a line", Stamp: due})
+		saved <- hints.Put(ctx, index.Entry{Key: view, Member: "refs/heads/topic", Stamp: due},
+			index.Entry{Key: index.Key{Kind: index.KindRoot, Name: string(name.Nonce[:])}, Member: "a line", Stamp: due})
 	}()
 	w := packs.Create(ctx, name)
 	w.Write(tr.data[:min(len(tr.data), 1+int(20<<10*math.Exp(0.8*rand.NormFloat64())))])

@@ -15,11 +15,11 @@ import (
 )
 
 const (
-	// shelvesPerCall is small so that two nodes take their digests at nearly the same moment. A shelf that is
+	// partitionsPerCall is small so that two nodes take their digests at nearly the same moment. A shelf that is
 	// written between the two is fetched in vain.
-	shelvesPerCall = 16
-	// shelvesPerHandOver share their calls.
-	shelvesPerHandOver = 64
+	partitionsPerCall = 16
+	// partitionsPerHandOver share their calls.
+	partitionsPerHandOver = 64
 	// A node that is not settled moves this many groups of shelves at a time, and any other one.
 	urgentTransfers = 64
 )
@@ -39,11 +39,11 @@ func transfer[T any](ctx context.Context, s *Server, on iter.Seq[T], move func(c
 }
 
 // compare gives this node, durably, all that a peer has on some shelves.
-func (s *Server) compare(ctx context.Context, peer cluster.Node, shared []shelf) error {
+func (s *Server) compare(ctx context.Context, peer cluster.Node, shared []partition) error {
 	if s.peers.down(peer) {
 		return ErrUnavailable
 	}
-	err := transfer(ctx, s, slices.Chunk(shared, shelvesPerCall), func(ctx context.Context, some []shelf) error {
+	err := transfer(ctx, s, slices.Chunk(shared, partitionsPerCall), func(ctx context.Context, some []partition) error {
 		if s.damaged.Load() {
 			return errStartOver
 		}
@@ -60,7 +60,7 @@ func (s *Server) compare(ctx context.Context, peer cluster.Node, shared []shelf)
 }
 
 // differing returns those of some shelves on which a peer may have what this node lacks.
-func (s *Server) differing(ctx context.Context, peer cluster.Node, shared shelfList) (differing []shelf, _ error) {
+func (s *Server) differing(ctx context.Context, peer cluster.Node, shared partitionList) (differing []partition, _ error) {
 	reply, err := s.bulkCall(ctx, peer, methodDigests, message.Encode(shared.fields))
 	if err != nil {
 		return nil, err
@@ -81,7 +81,7 @@ func (s *Server) differing(ctx context.Context, peer cluster.Node, shared shelfL
 	return differing, err
 }
 
-func (s *Server) fetch(ctx context.Context, peer cluster.Node, on shelf) error {
+func (s *Server) fetch(ctx context.Context, peer cluster.Node, on partition) error {
 	for after := on.firstKey(); ; {
 		reply, err := s.bulkCall(ctx, peer, methodPage, message.Encode((&pageRequest{after}).fields))
 		if err != nil {
@@ -109,7 +109,7 @@ func (s *Server) fetch(ctx context.Context, peer cluster.Node, on shelf) error {
 func (s *Server) handOver(ctx context.Context, p *placement) bool {
 	occupied, err := s.sets.occupied()
 	clean := err == nil
-	var others []shelf
+	var others []partition
 	for _, i := range occupied {
 		if p.owns(s.peers.self, i) {
 			continue
@@ -120,15 +120,15 @@ func (s *Server) handOver(ctx context.Context, p *placement) bool {
 			others = append(others, i)
 		}
 	}
-	err = transfer(ctx, s, slices.Chunk(others, shelvesPerHandOver), func(ctx context.Context, some []shelf) error {
-		return s.handOverShelves(ctx, p, some)
+	err = transfer(ctx, s, slices.Chunk(others, partitionsPerHandOver), func(ctx context.Context, some []partition) error {
+		return s.handOverPartitions(ctx, p, some)
 	})
 	return clean && err == nil
 }
 
-// handOverShelves gathers pages of several shelves for each round of calls, since every call waits for a disk.
-func (s *Server) handOverShelves(ctx context.Context, p *placement, some []shelf) error {
-	var gathered []entry
+// handOverPartitions gathers pages of several shelves for each round of calls, since every call waits for a disk.
+func (s *Server) handOverPartitions(ctx context.Context, p *placement, some []partition) error {
+	var gathered []encodedSet
 	size := 0
 	for _, on := range some {
 		for after, more := on.firstKey(), true; more; {
@@ -152,10 +152,10 @@ func (s *Server) handOverShelves(ctx context.Context, p *placement, some []shelf
 }
 
 // handOverEntries makes one call to each owner, and drops the entries once all have synced them.
-func (s *Server) handOverEntries(ctx context.Context, p *placement, entries []entry) error {
-	byOwner := map[cluster.Node][]entry{}
+func (s *Server) handOverEntries(ctx context.Context, p *placement, entries []encodedSet) error {
+	byOwner := map[cluster.Node][]encodedSet{}
 	for _, e := range entries {
-		for _, owner := range p.owners(shelfOf(e.key)) {
+		for _, owner := range p.owners(partitionOf(e.key)) {
 			byOwner[owner] = append(byOwner[owner], e)
 		}
 	}

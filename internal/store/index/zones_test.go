@@ -13,7 +13,7 @@ import (
 
 func TestOneZoneOfThreeMakesNoQuorumForASafeHint(t *testing.T) {
 	c := start(t, "abccc", 3)
-	store, h := client(c), index.Hint{Key: key(0), Member: "m", Stamp: origin}
+	store, h := client(c), index.Entry{Key: key(0), Member: "m", Stamp: origin}
 	c.Nodes[0].Stop()
 	rpctest.Eventually(t, "two zones take it", func() bool { return store.Put(t.Context(), h) == nil })
 	c.Nodes[1].Stop()

@@ -24,9 +24,9 @@ func Sum(name Name, n int64, block []byte) uint32 {
 	return crc32.Update(crc32.Checksum(place, castagnoli), castagnoli, block)
 }
 
-// Seal appends the blocks of data to dst, each followed by its checksum; the first is block number
+// AppendChecksummed appends the blocks of data to dst, each followed by its checksum; the first is block number
 // first. A pack is sealed where it is written, and stays so on the wire and on disk until it is read.
-func Seal(dst []byte, name Name, first int64, data []byte) []byte {
+func AppendChecksummed(dst []byte, name Name, first int64, data []byte) []byte {
 	dst = slices.Grow(dst, int(SealedSize(int64(len(data)))))
 	for block := range slices.Chunk(data, BlockBytes) {
 		dst = binary.BigEndian.AppendUint32(append(dst, block...), Sum(name, first, block))

@@ -8,7 +8,7 @@ import (
 
 func TestIntactBlocksFromTheWrongPlaceFail(t *testing.T) {
 	name := NewName(1, 2, 3)
-	sealed := Seal(nil, name, 5, make([]byte, BlockBytes))
+	sealed := AppendChecksummed(nil, name, 5, make([]byte, BlockBytes))
 	if _, err := Unseal(name, 5, sealed); err != nil {
 		t.Fatal(err)
 	}
@@ -21,10 +21,10 @@ func TestIntactBlocksFromTheWrongPlaceFail(t *testing.T) {
 }
 
 func FuzzUnseal(f *testing.F) {
-	f.Add(Seal(nil, Name{}, 0, []byte("a block")))
+	f.Add(AppendChecksummed(nil, Name{}, 0, []byte("a block")))
 	f.Fuzz(func(t *testing.T, sealed []byte) {
 		blocks, err := Unseal(Name{}, 0, sealed)
-		if err == nil && !bytes.Equal(Seal(nil, Name{}, 0, bytes.Join(blocks, nil)), sealed) {
+		if err == nil && !bytes.Equal(AppendChecksummed(nil, Name{}, 0, bytes.Join(blocks, nil)), sealed) {
 			t.Fatal("accepted bytes that Seal does not make")
 		}
 	})

@@ -74,7 +74,7 @@ func (r *ring) put(name Name, first int64, blocks [][]byte) {
 			return
 		}
 		id := blockID{name, first + int64(i)}
-		sealed = Seal(sealed[:0], name, id.n, block)
+		sealed = AppendChecksummed(sealed[:0], name, id.n, block)
 		if _, err := r.file.WriteAt(sealed, r.claim(id, len(block))); err != nil {
 			return // A full or failing disk makes a poor cache, and no more than that.
 		}

@@ -22,9 +22,9 @@ const (
 	KindMarker Kind = 'm'
 	// KindSeal keys say whether a repository's tags may be changing. Each repository has one.
 	KindSeal Kind = 's'
-	// KindHold keys are named by a full ref name, a NUL and a suffix. They keep packs that the
+	// KindPin keys are named by a full ref name, a NUL and a suffix. They keep packs that the
 	// ref's record does not name.
-	KindHold Kind = 'h'
+	KindPin Kind = 'h'
 )
 
 // Key names a value. Keys sort by kind, repository and name, so a listing is one range per shard.

@@ -16,12 +16,12 @@ type Memory struct {
 	// Precondition must be set before a transaction has an After.
 	Precondition Precondition
 
-	mu      sync.Mutex
-	epoch   cluster.Epoch
-	floor   Fence
-	version Version
-	entries map[Key]Entry
-	counts  Counts
+	mu        sync.Mutex
+	epoch     cluster.Epoch
+	watermark Fence
+	version   Version
+	entries   map[Key]Entry
+	counts    Counts
 
 	// history is the last of all the changes, and changed is closed at the next.
 	history []Change
@@ -101,8 +101,8 @@ func (m *Memory) Swap(ctx context.Context, txn Txn) (Version, error) {
 	if stale {
 		return Absent, &ConflictError{Current: current}
 	}
-	if !m.floor.Admits(txn.Relies) {
-		return Absent, &FencedError{Floor: m.floor}
+	if !m.watermark.Admits(txn.Relies) {
+		return Absent, &FencedError{Watermark: m.watermark}
 	}
 	if !met {
 		return Absent, ErrUnmet
@@ -151,33 +151,33 @@ func (m *Memory) sorted(keep func(Key) bool) []Entry {
 	return entries
 }
 
-// Survey implements Store.
-func (m *Memory) Survey(
+// ScanShard implements Store.
+func (m *Memory) ScanShard(
 	_ context.Context, _ cluster.ShardID, kind Kind, visit func(Entry) error,
 ) (map[cluster.Slot]Fence, error) {
 	m.mu.Lock()
-	entries, floor := m.sorted(func(k Key) bool { return kind == AnyKind || k.Kind == kind }), m.floor
+	entries, watermark := m.sorted(func(k Key) bool { return kind == AnyKind || k.Kind == kind }), m.watermark
 	m.mu.Unlock()
 	for _, entry := range entries {
 		if err := visit(entry); err != nil {
 			return nil, err
 		}
 	}
-	floors := make(map[cluster.Slot]Fence, cluster.Slots)
+	watermarks := make(map[cluster.Slot]Fence, cluster.Slots)
 	for slot := range cluster.Slot(cluster.Slots) {
-		floors[slot] = floor
+		watermarks[slot] = watermark
 	}
-	return floors, nil
+	return watermarks, nil
 }
 
 // Raise implements Store.
-func (m *Memory) Raise(_ context.Context, floor Fence) error {
+func (m *Memory) Raise(_ context.Context, watermark Fence) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.floor = m.floor.Max(floor)
-	m.epoch = max(m.epoch, floor.Highest())
+	m.watermark = m.watermark.Max(watermark)
+	m.epoch = max(m.epoch, watermark.Highest())
 	return nil
 }
 
-// Peek implements Store, as a node with no replica does.
-func (m *Memory) Peek(Key) (Entry, bool) { return Entry{}, false }
+// ReadLocal implements Store, as a node with no replica does.
+func (m *Memory) ReadLocal(Key) (Entry, bool) { return Entry{}, false }

@@ -24,8 +24,8 @@ type Store interface {
 	// only its own Results.
 	Read(ctx context.Context, queries ...Query) []Result
 
-	// Peek returns some state that a key has had, if this node can tell without asking another.
-	Peek(key Key) (Entry, bool)
+	// ReadLocal returns some state that a key has had, if this node can tell without asking another.
+	ReadLocal(key Key) (Entry, bool)
 
 	// Swap applies txn or does nothing. It returns the version that the written keys now have, or
 	// a *ConflictError, a *FencedError, ErrUnmet, ErrUnavailable or ErrBusy (all: certainly not applied), or
@@ -45,12 +45,12 @@ type Store interface {
 	// To keep a copy of a range, get a first checkpoint by passing nil, and then List the range.
 	Changes(ctx context.Context, r Range, since Checkpoint) ([]Entry, Checkpoint, error)
 
-	// Survey visits every entry of a kind, in any repository, that a shard held at one moment, and
+	// ScanShard visits every entry of a kind, in any repository, that a shard held at one moment, and
 	// returns the floors of the slots that it owned at that moment. It yields to other traffic.
-	Survey(ctx context.Context, shard cluster.ShardID, kind Kind, visit func(Entry) error) (map[cluster.Slot]Fence, error)
+	ScanShard(ctx context.Context, shard cluster.ShardID, kind Kind, visit func(Entry) error) (map[cluster.Slot]Fence, error)
 
 	// Raise lifts the floors of every slot to at least floor, or fails having lifted some.
-	Raise(ctx context.Context, floor Fence) error
+	Raise(ctx context.Context, watermark Fence) error
 }
 
 // Checkpoint is a moment in the history of every shard. It is opaque, and good only on its own node.
@@ -146,12 +146,14 @@ type Fence struct {
 }
 
 // Admits reports whether a floor lets through a transaction that relies on these epochs.
-func (floor Fence) Admits(relies Fence) bool {
-	return admits(floor.Packs, relies.Packs) && admits(floor.Lines, relies.Lines) && admits(floor.Names, relies.Names) &&
-		admits(floor.Clock, relies.Clock) && admits(floor.Tags, relies.Tags) && admits(floor.Policy, relies.Policy)
+func (watermark Fence) Admits(relies Fence) bool {
+	return admits(watermark.Packs, relies.Packs) && admits(watermark.Lines, relies.Lines) && admits(watermark.Names, relies.Names) &&
+		admits(watermark.Clock, relies.Clock) && admits(watermark.Tags, relies.Tags) && admits(watermark.Policy, relies.Policy)
 }
 
-func admits[T cluster.Epoch | int64](floor, relied T) bool { return relied == 0 || relied >= floor }
+func admits[T cluster.Epoch | int64](watermark, relied T) bool {
+	return relied == 0 || relied >= watermark
+}
 
 var (
 	// ErrUnknown means that a swap may have been applied, or may yet be.
@@ -173,6 +175,6 @@ type ConflictError struct {
 func (*ConflictError) Error() string { return "the record has changed" }
 
 // FencedError reports that a transaction relied on an epoch below its slot's floor.
-type FencedError struct{ Floor Fence }
+type FencedError struct{ Watermark Fence }
 
-func (e *FencedError) Error() string { return fmt.Sprintf("fenced by floor %+v", e.Floor) }
+func (e *FencedError) Error() string { return fmt.Sprintf("fenced by floor %+v", e.Watermark) }

@@ -52,16 +52,16 @@ func (t Txn) Size() int {
 }
 
 // Max returns the higher of each pair of epochs.
-func (floor Fence) Max(other Fence) Fence {
+func (watermark Fence) Max(other Fence) Fence {
 	return Fence{
-		max(floor.Packs, other.Packs), max(floor.Lines, other.Lines), max(floor.Names, other.Names),
-		max(floor.Clock, other.Clock), max(floor.Tags, other.Tags), max(floor.Policy, other.Policy),
+		max(watermark.Packs, other.Packs), max(watermark.Lines, other.Lines), max(watermark.Names, other.Names),
+		max(watermark.Clock, other.Clock), max(watermark.Tags, other.Tags), max(watermark.Policy, other.Policy),
 	}
 }
 
 // Highest returns the highest of the epochs.
-func (floor Fence) Highest() cluster.Epoch {
-	return max(floor.Packs, floor.Lines, floor.Names, floor.Clock, floor.Tags)
+func (watermark Fence) Highest() cluster.Epoch {
+	return max(watermark.Packs, watermark.Lines, watermark.Names, watermark.Clock, watermark.Tags)
 }
 
 // Compare orders keys by kind, repository and name.

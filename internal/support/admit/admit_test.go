@@ -138,7 +138,7 @@ func offer(t *testing.T, lanes *Lanes[int], perSecond int, span time.Duration) (
 func TestOverloadKeepsGoodputAndShortWaitsThenRecovers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		lanes := NewLanes[int]("test", 4, 4096) // 400 a second
-		if served, slowest := offer(t, lanes, 800, 10*time.Second); served < 4000 || slowest > overloadPatience {
+		if served, slowest := offer(t, lanes, 800, 10*time.Second); served < 4000 || slowest > overloadTimeout {
 			t.Errorf("at twice capacity, %d were served, the later half within %v", served, slowest)
 		}
 		if served, slowest := offer(t, lanes, 250, 2*time.Second); served != 500 || slowest > 0 {

@@ -13,13 +13,13 @@ import (
 
 const (
 	// A burst or a change of leader must refuse no one, so a caller waits out either.
-	newPatience = 1500 * time.Millisecond
+	newTimeout = 1500 * time.Millisecond
 	// Once that has not been enough, a long queue would only add delay, so new work gives up soon.
-	overloadPatience = 50 * time.Millisecond
-	overloadMemory   = 500 * time.Millisecond
+	overloadTimeout = 50 * time.Millisecond
+	overloadMemory  = 500 * time.Millisecond
 	// Work that has begun was paid for in part already, and is the last to be refused.
-	begunPatience = 5 * time.Second
-	bulkPatience  = time.Minute
+	begunTimeout = 5 * time.Second
+	bulkTimeout  = time.Minute
 
 	// While pushes and fetches both wait, a new fetch gets one turn in fetchShare.
 	fetchShare = 8
@@ -125,9 +125,9 @@ func NewParts[K comparable](name string, whole *Lanes[struct{}], sixteenths int)
 
 // Enter waits for the caller's turn. Unless it fails, the caller must call leave, once.
 func (l *Lanes[K]) Enter(ctx context.Context, key K, who Caller, stage Stage) (leave func(), err error) {
-	w, patience, reserved, err := l.join(key, who, stage)
+	w, timeout, reserved, err := l.join(key, who, stage)
 	if w != nil {
-		err = l.await(ctx, key, stage, w, patience)
+		err = l.await(ctx, key, stage, w, timeout)
 	}
 	if err != nil {
 		return nil, err
@@ -159,10 +159,10 @@ func (l *Lanes[K]) admitWaiters(at *lane) {
 	}
 }
 
-func (l *Lanes[K]) await(ctx context.Context, key K, stage Stage, w *waiter, patience time.Duration) error {
+func (l *Lanes[K]) await(ctx context.Context, key K, stage Stage, w *waiter, timeout time.Duration) error {
 	l.metrics.waiting.Inc()
 	defer l.metrics.waiting.Dec()
-	timer := time.NewTimer(patience)
+	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	select {
 	case <-w.admitted:
@@ -175,7 +175,7 @@ func (l *Lanes[K]) await(ctx context.Context, key K, stage Stage, w *waiter, pat
 }
 
 // join admits the caller to a slot or to the reserve, refuses them, or returns their place in the queue.
-func (l *Lanes[K]) join(key K, who Caller, stage Stage) (_ *waiter, patience time.Duration, reserved bool, _ error) {
+func (l *Lanes[K]) join(key K, who Caller, stage Stage) (_ *waiter, timeout time.Duration, reserved bool, _ error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	at := l.lanes[key]
@@ -199,16 +199,16 @@ func (l *Lanes[K]) join(key K, who Caller, stage Stage) (_ *waiter, patience tim
 		l.metrics.refused.Inc()
 		return nil, 0, false, ErrOverloaded
 	}
-	patience = newPatience
+	timeout = newTimeout
 	switch {
 	case stage == Begun:
-		patience = begunPatience
+		timeout = begunTimeout
 	case stage == Bulk:
-		patience = bulkPatience
+		timeout = bulkTimeout
 	case time.Now().Before(waiting.overloadedUntil):
-		patience = overloadPatience
+		timeout = overloadTimeout
 	}
-	return waiting.push(who, stage), patience, false, nil
+	return waiting.push(who, stage), timeout, false, nil
 }
 
 func (l *Lanes[K]) giveUp(key K, stage Stage, w *waiter, why error) error {

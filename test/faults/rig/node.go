@@ -98,7 +98,7 @@ func (n *Node) Kill() {
 }
 
 // Terminate sends SIGTERM, and reports whether the node then stopped in time.
-func (n *Node) Terminate(patience time.Duration) bool {
+func (n *Node) Terminate(timeout time.Duration) bool {
 	if !n.Running() {
 		return false
 	}
@@ -108,7 +108,7 @@ func (n *Node) Terminate(patience time.Duration) bool {
 	case <-n.exited:
 		n.exited = nil
 		return true
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		return false
 	}
 }

@@ -41,7 +41,7 @@ func (l *Load) Finish(ctx context.Context) {
 	must := func(what string, try func(client) bool) {
 		if lost.Load() < maxLost && !l.insist(ctx, func(c client) bool { c.final = true; return try(c) }) {
 			lost.Add(1)
-			l.Log.Violation("saved", "%s could not be read in %v", what, l.Patience)
+			l.Log.Violation("saved", "%s could not be read in %v", what, l.Timeout)
 		}
 	}
 	must(l.trunkRef, func(c client) bool { return c.fetchTrunk(ctx) })
@@ -116,7 +116,7 @@ func (l *Load) awaitDropped(ctx context.Context, refs map[string]object.ID) {
 				return refused
 			})
 			if served {
-				l.Log.Violation("dropped", "no ref reaches %s, and it is still given out after %v", gone.id, 2*l.Grace+l.Patience)
+				l.Log.Violation("dropped", "no ref reaches %s, and it is still given out after %v", gone.id, 2*l.Grace+l.Timeout)
 			}
 		})
 	}

@@ -51,10 +51,10 @@ type Config struct {
 	Grace time.Duration
 	// Stall is how long a stalling upload pauses. It should exceed the grace period.
 	Stall time.Duration
-	// Patience bounds each wait for a cluster that ought to be working.
-	Patience time.Duration
-	Dir      string // for scratch
-	Log      *record.Writer
+	// Timeout bounds each wait for a cluster that ought to be working.
+	Timeout time.Duration
+	Dir     string // for scratch
+	Log     *record.Writer
 }
 
 // Load is a set of clients. Call Prepare, Run and Finish in that order.
@@ -140,7 +140,7 @@ func (l *Load) Prepare(ctx context.Context) error {
 
 // insist tries something at one node after another, until it works or patience runs out.
 func (l *Load) insist(ctx context.Context, try func(client) bool) bool {
-	for deadline := time.Now().Add(l.Patience); !try(l.elsewhere()); time.Sleep(pollInterval) {
+	for deadline := time.Now().Add(l.Timeout); !try(l.elsewhere()); time.Sleep(pollInterval) {
 		if ctx.Err() != nil || time.Now().After(deadline) {
 			return false
 		}

@@ -29,7 +29,7 @@ func (l *Load) NewProbes(ctx context.Context, group string, count int) (*Probes,
 		b, trunk := l.branches.apart(group), l.trunk.Load()
 		w := write{ref: b.ref, base: trunk, new: l.edit(trunk)}
 		if !l.insist(ctx, func(c client) bool { return c.send(ctx, w).Outcome == record.OK }) {
-			return nil, fmt.Errorf("%s could not be created in %v", b.ref, l.Patience)
+			return nil, fmt.Errorf("%s could not be created in %v", b.ref, l.Timeout)
 		}
 		b.tip.Store(w.new)
 		p.branches, p.created = append(p.branches, b), append(p.created, w.new)
@@ -41,7 +41,7 @@ func (l *Load) NewProbes(ctx context.Context, group string, count int) (*Probes,
 // whether that went well.
 func (p *Probes) Try(ctx context.Context, urls []string) map[string]bool {
 	var running sync.WaitGroup
-	ok, deadline := make([]bool, len(p.branches)), time.Now().Add(p.load.Patience)
+	ok, deadline := make([]bool, len(p.branches)), time.Now().Add(p.load.Timeout)
 	for i, b := range p.branches {
 		running.Go(func() {
 			for ; !ok[i] && ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(pollInterval) {

@@ -40,11 +40,11 @@ func (l *Load) AwaitProgress(ctx context.Context, urls []string) error {
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
-	case <-time.After(l.Patience):
+	case <-time.After(l.Timeout):
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		return fmt.Errorf("after %v: acknowledged %v, fetched %v, landed %v, streak %d; last failure: %v",
-			l.Patience, p.acked, p.fetched, p.landed, p.streak, p.lastFailure)
+			l.Timeout, p.acked, p.fetched, p.landed, p.streak, p.lastFailure)
 	}
 }
 
@@ -87,11 +87,11 @@ func (p *progress) see(op *record.Op) {
 // AwaitRefusal pushes through a node that is cut off, and fails unless the node answers in time.
 // Whether the answer was a no is for the judge to say.
 func (l *Load) AwaitRefusal(ctx context.Context, url string) error {
-	ctx, cancel := context.WithTimeout(ctx, l.Patience)
+	ctx, cancel := context.WithTimeout(ctx, l.Timeout)
 	defer cancel()
 	op := l.at(l.nodeAt(url)).send(ctx, l.plan(l.branches.fresh()))
 	if ctx.Err() != nil {
-		return fmt.Errorf("no answer within %v: %v", l.Patience, op)
+		return fmt.Errorf("no answer within %v: %v", l.Timeout, op)
 	}
 	return nil
 }

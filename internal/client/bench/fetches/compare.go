@@ -20,8 +20,8 @@ import (
 	"coppice.dev/coppice/internal/git/protocol"
 )
 
-// patience is how long a server goes on being measured for one kind, after its first run.
-const patience = 20 * time.Second
+// timeout is how long a server goes on being measured for one kind, after its first run.
+const timeout = 20 * time.Second
 
 // cost is what the runs of one kind cost a server. The first run is kept apart, as it may be cold.
 type cost struct {
@@ -106,7 +106,7 @@ func measure(ctx context.Context, s server, k kind) (c cost, err error) {
 		} else {
 			c.waits, c.packBytes = append(c.waits, time.Since(start)), append(c.packBytes, packBytes)
 		}
-		if i > 0 && time.Since(began) > patience+c.firstWait {
+		if i > 0 && time.Since(began) > timeout+c.firstWait {
 			break
 		}
 	}

@@ -16,8 +16,8 @@ import (
 // Secret is the cluster secret of every test group.
 const Secret = "a secret for tests alone"
 
-// patience is long enough for a busy machine.
-const patience = time.Minute
+// timeout is long enough for a busy machine.
+const timeout = time.Minute
 
 // Node is one member with a node's worth of networking. Restart replaces all but ID, Addr and Dir.
 type Node struct {
@@ -164,7 +164,7 @@ func (g *Group) Leader() (leader int) {
 // Await fails the test unless done comes true.
 func Await(t testing.TB, what string, done func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !done(); time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); !done(); time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("gave up waiting for %s", what)
 		}

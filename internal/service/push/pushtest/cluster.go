@@ -27,7 +27,7 @@ const Trunk = "refs/heads/main"
 type Cluster struct {
 	Refs  *refstore.Memory
 	Packs *packstore.Memory
-	Hints *index.Memory
+	Index *index.Memory
 	Repo  *cluster.Repo
 
 	Store  *objectdb.Store
@@ -39,7 +39,7 @@ type Cluster struct {
 // NewCluster returns an empty Cluster.
 func NewCluster(t testing.TB) *Cluster {
 	c := &Cluster{
-		Refs: refstore.NewMemory(), Packs: packstore.NewMemory(), Hints: index.NewMemory(),
+		Refs: refstore.NewMemory(), Packs: packstore.NewMemory(), Index: index.NewMemory(),
 		Repo: &cluster.Repo{ID: 1, Name: "demo", Trunk: Trunk, Listing: cluster.NewRepo("").Listing},
 		t:    t, grace: new(time.Duration),
 	}
@@ -50,7 +50,7 @@ func NewCluster(t testing.TB) *Cluster {
 // and the packs through the stores given. Tests wrap those to inject faults.
 func (c *Cluster) Gateway(refs refstore.Store, packs packstore.Store) *Cluster {
 	other := *c
-	other.Store = objectdb.NewStore(refdb.New(refs, c.Hints, c), packs, c.Hints, 64<<20)
+	other.Store = objectdb.NewStore(refdb.New(refs, c.Index, c), packs, c.Index, 64<<20)
 	other.Store.Checkouts = checkout.Open(c.t.TempDir(), checkout.DefaultBytes)
 	other.Pusher = push.New(other.Store, push.Config{ScratchDir: c.t.TempDir()})
 	return &other
@@ -75,7 +75,7 @@ func (c *Cluster) NextEpoch(ctx context.Context) (cluster.Epoch, error) { return
 // Record returns the current record of a ref.
 func (c *Cluster) Record(ref string) *refdb.Record {
 	c.t.Helper()
-	record, err := c.Store.Ledger.Read(context.Background(), c.Repo.ID, ref)
+	record, err := c.Store.RefDB.Read(context.Background(), c.Repo.ID, ref)
 	if err != nil {
 		c.t.Fatal(err)
 	}

@@ -57,7 +57,7 @@ func (c *Client) currentLayout() *layout {
 	}
 	// Between them, the gateways must give work to every pack node.
 	width := 4 * state.Replicas * max(1, len(all)/max(1, writers))
-	ranked := cluster.Rank(all, uint64(c.self), 2*width)
+	ranked := cluster.Rendezvous(all, uint64(c.self), 2*width)
 	width = min(width, len(ranked))
 
 	l := &layout{state: state, near: ranked[:width], far: ranked[width:], quorum: state.Replicas/2 + 1}

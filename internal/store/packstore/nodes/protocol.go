@@ -81,7 +81,7 @@ func (r request) encode() []byte { return message.Encode(r.fields) }
 // encodeSealing returns the request with data as its blocks.
 func (r request) encodeSealing(data []byte) []byte {
 	head := message.AppendHeader(r.encode(), sealedField, int(packstore.SealedSize(int64(len(data)))))
-	return packstore.Seal(head, r.name, r.first, data)
+	return packstore.AppendChecksummed(head, r.name, r.first, data)
 }
 
 type readReply struct{ sealed []byte }

@@ -19,8 +19,8 @@ const (
 	downloadPeriod = 24 * time.Hour
 	linkLife       = 2 * time.Hour
 	pruneEvery     = time.Hour
-	// lookPatience is how long a clone waits to learn whether the bucket has its download.
-	lookPatience = time.Second
+	// lookTimeout is how long a clone waits to learn whether the bucket has its download.
+	lookTimeout = time.Second
 )
 
 // Downloads keeps copies of what clients download in one piece, so that the bucket can serve them
@@ -66,7 +66,7 @@ func (d *Downloads) Link(
 	}
 	name := packstore.Name{Repo: repo, Epoch: period(clock.Now())}
 	copy(name.Nonce[:], hash)
-	ctx, cancel := context.WithTimeout(ctx, lookPatience)
+	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
 	defer cancel()
 	switch err := store.get(ctx, store.key(name), 0, make([]byte, 1)); {
 	case err == nil:

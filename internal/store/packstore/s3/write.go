@@ -74,7 +74,7 @@ func (w *writer) seal() []byte {
 	if w.store.plain {
 		stored = bytes.Clone(w.part)
 	} else {
-		stored = packstore.Seal(nil, w.name, (w.size-int64(len(w.part)))/packstore.BlockBytes, w.part)
+		stored = packstore.AppendChecksummed(nil, w.name, (w.size-int64(len(w.part)))/packstore.BlockBytes, w.part)
 	}
 	w.part, w.stored = w.part[:0], append(w.stored, storedPart{len(stored), md5.Sum(stored)})
 	return stored

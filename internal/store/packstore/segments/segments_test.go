@@ -14,7 +14,7 @@ import (
 
 func record(data []byte) Record {
 	name := packstore.NewName(1, 2, 3)
-	return Record{Name: name, Size: int64(len(data)), Sealed: packstore.Seal(nil, name, 0, data)}
+	return Record{Name: name, Size: int64(len(data)), Sealed: packstore.AppendChecksummed(nil, name, 0, data)}
 }
 
 func stored(r Record) []byte { return append(r.appendHeader(nil), r.Sealed...) }

@@ -12,9 +12,9 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
-// patience is how long a call waits for a shard that has no quorum, or a slot that has no owner,
+// timeout is how long a call waits for a shard that has no quorum, or a slot that has no owner,
 // before it fails with ErrUnavailable.
-const patience = 4 * time.Second
+const timeout = 4 * time.Second
 
 // Caller makes calls to other nodes. *rpc.Client is one.
 type Caller interface {
@@ -34,10 +34,10 @@ type Client struct {
 	catalog cluster.Source
 
 	routes atomic.Pointer[routes]
-	// floor is the highest epoch that any shard has reported, and policy the highest floor of policy.
-	floor, policy atomic.Uint64
-	shards        sync.Map // cluster.ShardID to *shard
-	termCalls     sync.Map // a node's address to *batcher[termsWaiter]
+	// watermark is the highest epoch that any shard has reported, and policy the highest floor of policy.
+	watermark, policy atomic.Uint64
+	shards            sync.Map // cluster.ShardID to *shard
+	termCalls         sync.Map // a node's address to *batcher[termsWaiter]
 
 	termTiming, relayTiming rpc.Timing
 }
@@ -56,16 +56,16 @@ func NewClient(calls Caller, catalog cluster.Source) *Client {
 
 // Epoch implements refstore.Store.
 func (c *Client) Epoch() cluster.Epoch {
-	return max(c.catalog.State().Epoch, cluster.Epoch(c.floor.Load()))
+	return max(c.catalog.State().Epoch, cluster.Epoch(c.watermark.Load()))
 }
 
-// PolicyFloor is a revision of the catalog that a shard has been told to enforce. A node whose copy is older
+// PolicyWatermark is a revision of the catalog that a shard has been told to enforce. A node whose copy is older
 // has missed a change of rules or a revocation.
-func (c *Client) PolicyFloor() int64 { return int64(c.policy.Load()) }
+func (c *Client) PolicyWatermark() int64 { return int64(c.policy.Load()) }
 
 // learn notes an epoch and a revision that are, or are about to be, floors.
 func (c *Client) learn(epoch cluster.Epoch, policy int64) {
-	raise(&c.floor, uint64(epoch))
+	raise(&c.watermark, uint64(epoch))
 	raise(&c.policy, uint64(policy))
 }
 

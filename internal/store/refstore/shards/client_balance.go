@@ -77,7 +77,7 @@ func (c *Client) settle(ctx context.Context) (all tables, waited bool, err error
 		// The reports are of different moments, so one round proves nothing.
 		if ownerless += balanceInterval; receiving {
 			ownerless = 0
-		} else if ownerless > patience {
+		} else if ownerless > timeout {
 			return nil, waited, errors.New("some slots belong to no shard that this node knows")
 		}
 		if !wait.For(ctx, balanceInterval*time.Duration(1+len(ids)/8)) {

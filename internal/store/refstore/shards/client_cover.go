@@ -12,8 +12,8 @@ import (
 
 // A partial listing waits out an election, but hardly waits for a shard that has been down for longer.
 const (
-	partialPatience = time.Second
-	partialGlance   = 25 * time.Millisecond
+	partialTimeout = time.Second
+	partialGlance  = 25 * time.Millisecond
 )
 
 // share is one shard's answer to a question about all slots.
@@ -29,9 +29,9 @@ type share struct {
 // and must send one share. A slot that moves meanwhile may be in two answers, and either will do, or in
 // none, and then all are asked again.
 func (c *Client) cover(ctx context.Context, r refstore.Range, ask func(*shard, chan<- share)) ([]share, error) {
-	limit := patience
+	limit := timeout
 	if r.Partial {
-		limit = partialPatience
+		limit = partialTimeout
 	}
 	deadline := time.Now().Add(limit)
 	for try := 1; ; try++ {
@@ -101,21 +101,21 @@ func slotsOutside(r refstore.Range) (outside slotSet) {
 func partialWait(waiting map[*shard]bool, deadline time.Time) time.Duration {
 	wait := partialGlance
 	for s := range waiting {
-		wait = max(wait, min(time.Until(deadline), partialPatience-s.downFor()))
+		wait = max(wait, min(time.Until(deadline), partialTimeout-s.downFor()))
 	}
 	return wait
 }
 
 // Raise implements refstore.Store. Floors go with a slot when it moves, so it is enough that each
 // slot was raised at the shard that then owned it.
-func (c *Client) Raise(ctx context.Context, floor refstore.Fence) error {
+func (c *Client) Raise(ctx context.Context, watermark refstore.Fence) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	body := message.Encode((&raiseRequest{floor}).fields)
+	body := message.Encode((&raiseRequest{watermark}).fields)
 	_, err := c.cover(ctx, refstore.Range{}, func(s *shard, answers chan<- share) {
 		go s.share(ctx, methodRaise, body, answers)
 	})
-	c.learn(floor.Highest(), floor.Policy)
+	c.learn(watermark.Highest(), watermark.Policy)
 	return err
 }
 

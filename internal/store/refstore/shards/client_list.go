@@ -51,8 +51,8 @@ func firstPage(r refstore.Range) scanRequest {
 	return req
 }
 
-// Survey implements refstore.Store.
-func (c *Client) Survey(
+// ScanShard implements refstore.Store.
+func (c *Client) ScanShard(
 	ctx context.Context, id cluster.ShardID, kind refstore.Kind, visit func(refstore.Entry) error,
 ) (map[cluster.Slot]refstore.Fence, error) {
 	s := c.shard(id)
@@ -75,13 +75,13 @@ func (c *Client) Survey(
 			return nil, err
 		}
 	}
-	floors := make(map[cluster.Slot]refstore.Fence, slots.len())
+	watermarks := make(map[cluster.Slot]refstore.Fence, slots.len())
 	for slot, state := range &moment.table.slots {
 		if state.tenure == owned {
-			floors[cluster.Slot(slot)] = state.floor
+			watermarks[cluster.Slot(slot)] = state.watermark
 		}
 	}
-	return floors, nil
+	return watermarks, nil
 }
 
 // scan walks through one shard's share of a listing, a page at a time.

@@ -6,12 +6,12 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
-// peekPatience is how long a Peek waits for its replica. etcd lets no one read while it syncs its
+// peekTimeout is how long a ReadLocal waits for its replica. etcd lets no one read while it syncs its
 // database, and a follower with a slow disk must not hold up the pushes beside it.
-const peekPatience = 25 * time.Millisecond
+const peekTimeout = 25 * time.Millisecond
 
-// Peek implements refstore.Store.
-func (c *Client) Peek(key refstore.Key) (refstore.Entry, bool) {
+// ReadLocal implements refstore.Store.
+func (c *Client) ReadLocal(key refstore.Key) (refstore.Entry, bool) {
 	r := c.shard(c.currentRoutes().owners[key.Slot()]).local.Load()
 	if r == nil || r.stuckPeeks.Load() > 0 {
 		return refstore.Entry{}, false
@@ -19,12 +19,12 @@ func (c *Client) Peek(key refstore.Key) (refstore.Entry, bool) {
 	var e refstore.Entry
 	found := make(chan bool, 1)
 	go func() { found <- r.peek(key, &e) }()
-	patience := time.NewTimer(peekPatience)
-	defer patience.Stop()
+	timeout := time.NewTimer(peekTimeout)
+	defer timeout.Stop()
 	select {
 	case ok := <-found:
 		return e, ok
-	case <-patience.C:
+	case <-timeout.C:
 		r.stuckPeeks.Add(1) // No more join it (I7).
 		go func() { <-found; r.stuckPeeks.Add(-1) }()
 		return refstore.Entry{}, false

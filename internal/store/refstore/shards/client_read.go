@@ -67,7 +67,7 @@ func (c *Client) read(ctx context.Context, queries []refstore.Query, direct bool
 	}
 	call := &readCall{
 		client: c, queries: queries, direct: direct,
-		deadline: time.Now().Add(patience), answered: make(chan *readPart, len(queries)),
+		deadline: time.Now().Add(timeout), answered: make(chan *readPart, len(queries)),
 	}
 	for call.send(all, 0); call.pending > 0; call.pending-- {
 		select {

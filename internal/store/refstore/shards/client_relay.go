@@ -38,7 +38,7 @@ func (s *shard) currentRelays() *relays {
 	if gateways := state.Working(cluster.RoleGateway); len(gateways) >= minRelayedGateways {
 		count := int(math.Ceil(math.Sqrt(float64(len(gateways)))))
 		member := func(n cluster.Node) bool { return slices.Contains(state.Shards[s.id].Members, n.ID) }
-		r.nodes = cluster.Rank(slices.DeleteFunc(gateways, member), uint64(s.id), count)
+		r.nodes = cluster.Rendezvous(slices.DeleteFunc(gateways, member), uint64(s.id), count)
 		rand.Shuffle(len(r.nodes), func(i, j int) { r.nodes[i], r.nodes[j] = r.nodes[j], r.nodes[i] })
 	}
 	s.relays.Store(r)
@@ -96,6 +96,6 @@ func (c *Client) serveRelay(ctx context.Context, req []byte) ([]byte, error) {
 	}
 	var out response
 	out.setBody(reply.fields)
-	out.setHeading(heading{epoch: c.Epoch(), policy: c.PolicyFloor()})
+	out.setHeading(heading{epoch: c.Epoch(), policy: c.PolicyWatermark()})
 	return out, err
 }

@@ -56,7 +56,7 @@ func (s *shard) locate(ctx context.Context) (string, error) {
 			s.mu.Unlock()
 			return addr, nil
 		}
-		if broken == nil && !s.failing.IsZero() && time.Since(s.failing) > patience {
+		if broken == nil && !s.failing.IsZero() && time.Since(s.failing) > timeout {
 			broken = time.After(outageTimeout)
 		}
 		s.wanted = time.Now()
@@ -163,7 +163,7 @@ func (s *shard) startSearch() <-chan struct{} {
 		close(s.search)
 		s.search = nil
 		// While calls are failing early, the searches go on without a gap, so that none misses the shard's return.
-		if found.err == nil || time.Since(s.wanted) > patience {
+		if found.err == nil || time.Since(s.wanted) > timeout {
 			s.failing = time.Time{}
 		} else {
 			s.failing = cmp.Or(s.failing, began)

@@ -53,7 +53,7 @@ func TestOnlyAnUnbrokenOutageFailsCallsEarly(t *testing.T) {
 			defer time.AfterFunc(lasting, func() { member.down.Store(false) }).Stop()
 			return s.call(t.Context(), methodRead, nil, func(*message.Codec) {})
 		}
-		const brief = patience * 3 / 4
+		const brief = timeout * 3 / 4
 		openBreaker := func() {
 			t.Helper()
 			for _, lasting := range []time.Duration{time.Hour, brief, brief} {
@@ -78,9 +78,9 @@ func TestOnlyAnUnbrokenOutageFailsCallsEarly(t *testing.T) {
 		}
 
 		openBreaker()
-		time.Sleep(2 * patience)
+		time.Sleep(2 * timeout)
 		before := member.calls.Load()
-		time.Sleep(2 * patience)
+		time.Sleep(2 * timeout)
 		if calls := member.calls.Load() - before; calls > 0 {
 			t.Errorf("with no one waiting, the shard was called %d times", calls)
 		}

@@ -58,7 +58,7 @@ func newShard(c *Client, id cluster.ShardID) *shard {
 
 // call repeats an idempotent call until some member answers it, and decodes the answer into reply.
 func (s *shard) call(ctx context.Context, m method, body []byte, reply message.Fields) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for {
 		addr, err := s.locate(ctx)

@@ -19,7 +19,7 @@ func (c *Client) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, 
 	if err := txn.Check(); err != nil {
 		return refstore.Absent, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	slot, body := txn.Slot(), encodeTxn(txn)
 	for try := 1; ; try++ {
@@ -70,7 +70,7 @@ func (s swapReply) err(shard cluster.ShardID) error {
 	case conflict:
 		return &refstore.ConflictError{Current: s.current}
 	case fenced:
-		return &refstore.FencedError{Floor: s.floor}
+		return &refstore.FencedError{Watermark: s.watermark}
 	case unmet:
 		return refstore.ErrUnmet
 	case full:

@@ -17,7 +17,7 @@ func TestSeveralShardsKeepTheContract(t *testing.T) {
 	storetest.Run(t, r.client(), r.ids()...)
 }
 
-func TestAnyReadTellsAClientOfTheFloorOfPolicy(t *testing.T) {
+func TestAnyReadTellsAClientOfTheWatermarkOfPolicy(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1, 1)
 	f, other := r.fixture(), r.client()
@@ -25,7 +25,7 @@ func TestAnyReadTellsAClientOfTheFloorOfPolicy(t *testing.T) {
 		t.Fatal(err)
 	}
 	other.Read(t.Context(), refstore.Query{Key: f.Key("any")})
-	if other.PolicyFloor() != 70 || other.Epoch() >= 70 {
-		t.Errorf("it knows of revision %d and epoch %d", other.PolicyFloor(), other.Epoch())
+	if other.PolicyWatermark() != 70 || other.Epoch() >= 70 {
+		t.Errorf("it knows of revision %d and epoch %d", other.PolicyWatermark(), other.Epoch())
 	}
 }

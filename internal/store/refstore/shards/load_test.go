@@ -69,7 +69,7 @@ type load struct {
 	began time.Time
 	stop  func()
 	// applied counts acknowledged swaps, and floor is the highest acknowledged floor.
-	applied, floor atomic.Int64
+	applied, watermark atomic.Int64
 
 	mu      sync.Mutex
 	history []porcupine.Operation
@@ -127,7 +127,7 @@ func (l *load) ok(err error) bool {
 
 // swap reads a key and writes it or deletes it. It also tries a write that its slot's floor must stop.
 func (l *load) swap(client *Client, key refstore.Key, value string, remove bool) {
-	ctx, began, floor := context.Background(), l.now(), cluster.Epoch(l.floor.Load())
+	ctx, began, watermark := context.Background(), l.now(), cluster.Epoch(l.watermark.Load())
 	read := client.Read(ctx, refstore.Query{Key: key})[0]
 	if !l.ok(read.Err) {
 		return
@@ -136,8 +136,8 @@ func (l *load) swap(client *Client, key refstore.Key, value string, remove bool)
 	txn := refstore.Txn{Steps: []refstore.Step{{Key: key, Expect: read.Version, Put: []byte(value)}}}
 	if remove && read.Version != refstore.Absent {
 		txn.Steps[0].Put, txn.Steps[0].Delete, value = nil, true, ""
-	} else if floor > 1 && len(value)%2 == 0 && read.Version%8 == 0 {
-		txn.Relies.Packs = floor - 1
+	} else if watermark > 1 && len(value)%2 == 0 && read.Version%8 == 0 {
+		txn.Relies.Packs = watermark - 1
 	}
 	began = l.now()
 	version, err := client.Swap(ctx, txn)
@@ -182,29 +182,29 @@ func (l *load) list(client *Client, way int) {
 }
 
 func (l *load) raise(client *Client) {
-	floor := l.floor.Load() + 1
-	if l.ok(client.Raise(context.Background(), refstore.Fence{Packs: cluster.Epoch(floor)})) {
-		l.floor.Store(floor)
+	watermark := l.watermark.Load() + 1
+	if l.ok(client.Raise(context.Background(), refstore.Fence{Packs: cluster.Epoch(watermark)})) {
+		l.watermark.Store(watermark)
 	}
 }
 
 // survey counts as a read of every key in the slots that it reports.
 func (l *load) survey(client *Client, shard cluster.ShardID) {
-	began, floor, seen := l.now(), cluster.Epoch(l.floor.Load()), map[refstore.Key]string{}
-	floors, err := client.Survey(context.Background(), shard, refstore.KindRef, func(e refstore.Entry) error {
+	began, watermark, seen := l.now(), cluster.Epoch(l.watermark.Load()), map[refstore.Key]string{}
+	watermarks, err := client.ScanShard(context.Background(), shard, refstore.KindRef, func(e refstore.Entry) error {
 		seen[e.Key] = string(e.Value)
 		return nil
 	})
 	if !l.ok(err) {
 		return
 	}
-	for slot, fence := range floors {
-		if fence.Packs < floor {
-			l.t.Errorf("slot %d has floor %d after %d was acknowledged", slot, fence.Packs, floor)
+	for slot, fence := range watermarks {
+		if fence.Packs < watermark {
+			l.t.Errorf("slot %d has floor %d after %d was acknowledged", slot, fence.Packs, watermark)
 		}
 	}
 	for i := range loadKeys {
-		if _, owned := floors[loadKey(i).Slot()]; owned {
+		if _, owned := watermarks[loadKey(i).Slot()]; owned {
 			l.record(&l.history, began, act{key: loadKey(i), seen: seen[loadKey(i)]})
 		}
 	}

@@ -38,7 +38,7 @@ var (
 	methodReceive = method{name: "refs.receive"}
 	methodFollow  = method{name: "refs.follow", bulk: true}
 	methodFreeze  = method{name: "refs.freeze"}
-	methodRelease = method{name: "refs.release", poll: everyMemberPatience}
+	methodRelease = method{name: "refs.release", poll: everyMemberTimeout}
 	methodInquire = method{name: "refs.inquire", anyEra: true}
 	methodClaim   = method{name: "refs.claim", anyEra: true}
 )
@@ -178,9 +178,9 @@ func encodeTxn(txn refstore.Txn) []byte {
 	return message.Append(make([]byte, 0, txn.Size()+32*len(txn.Steps)+len(txn.After)+32), (&swapRequest{txn}).fields)
 }
 
-type raiseRequest struct{ floor refstore.Fence }
+type raiseRequest struct{ watermark refstore.Fence }
 
-func (r *raiseRequest) fields(c *message.Codec) { message.Nested(c, 1, &r.floor, fenceFields) }
+func (r *raiseRequest) fields(c *message.Codec) { message.Nested(c, 1, &r.watermark, fenceFields) }
 
 // inquireRequest names the recovered shard that asks.
 type inquireRequest struct{ recovered cluster.ShardID }
@@ -212,17 +212,17 @@ var verdictNames = [...]string{
 
 // swapReply is a verdict, with whichever field explains it.
 type swapReply struct {
-	verdict verdict
-	version refstore.Version
-	current []refstore.Entry
-	floor   refstore.Fence
-	peer    cluster.ShardID
+	verdict   verdict
+	version   refstore.Version
+	current   []refstore.Entry
+	watermark refstore.Fence
+	peer      cluster.ShardID
 }
 
 func (s *swapReply) fields(c *message.Codec) {
 	message.Int(c, 1, &s.verdict)
 	message.Int(c, 2, &s.version)
 	message.List(c, 3, &s.current, entryFields)
-	message.Nested(c, 4, &s.floor, fenceFields)
+	message.Nested(c, 4, &s.watermark, fenceFields)
 	message.Int(c, 5, &s.peer)
 }

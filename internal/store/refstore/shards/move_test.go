@@ -51,12 +51,12 @@ func (r *rig) compact(id cluster.ShardID) {
 	etcd.Compact(context.Background(), &pb.CompactionRequest{Revision: etcd.KV().Rev()})
 }
 
-func TestSlotsMoveWithTheirEntriesVersionsAndFloors(t *testing.T) {
+func TestSlotsMoveWithTheirEntriesVersionsAndWatermarks(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 3, 1, 1)
-	f, floor := r.fixture(), refstore.Fence{Packs: 3, Lines: 4, Names: 5}
+	f, watermark := r.fixture(), refstore.Fence{Packs: 3, Lines: 4, Names: 5}
 	all := f.Fill("b", 1500)
-	if err := f.Store.Raise(t.Context(), floor); err != nil {
+	if err := f.Store.Raise(t.Context(), watermark); err != nil {
 		t.Fatal(err)
 	}
 	// This gateway never hears from the catalog again.
@@ -75,12 +75,12 @@ func TestSlotsMoveWithTheirEntriesVersionsAndFloors(t *testing.T) {
 	}
 	f.Same(f.List(f.Range()), all, 0)
 	for id := range r.groups {
-		floors, err := f.Store.Survey(t.Context(), id, refstore.KindHold, nil)
-		if err != nil || len(floors) < cluster.Slots/3 || len(floors) > cluster.Slots/3+1 {
-			t.Errorf("shard %d has %d slots, %v", id, len(floors), err)
+		watermarks, err := f.Store.ScanShard(t.Context(), id, refstore.KindPin, nil)
+		if err != nil || len(watermarks) < cluster.Slots/3 || len(watermarks) > cluster.Slots/3+1 {
+			t.Errorf("shard %d has %d slots, %v", id, len(watermarks), err)
 		}
-		for slot, got := range floors {
-			if got != floor {
+		for slot, got := range watermarks {
+			if got != watermark {
 				t.Fatalf("slot %d has floor %+v", slot, got)
 			}
 		}

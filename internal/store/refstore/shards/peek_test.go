@@ -13,7 +13,7 @@ func TestAPeekDoesNotWaitForAReplicaWhoseDiskHangs(t *testing.T) {
 	r := newRig(t, 1, 1, 1)
 	f, client := r.fixture(), r.beside(1, 0)
 	want := f.Set(f.Key("topic"), "first")
-	sees := func() bool { got, ok := client.Peek(want.Key); return ok && got.Version == want.Version }
+	sees := func() bool { got, ok := client.ReadLocal(want.Key); return ok && got.Version == want.Version }
 	grouptest.Await(t, "the replica's copy", sees)
 
 	// etcd holds this lock while it syncs its database.

@@ -41,7 +41,7 @@ func (ts tables) afterRecovery(recovered cluster.ShardID) settlement {
 	as := slotState{tenure: owned}
 	for _, t := range ts {
 		for slot, s := range t.slots {
-			latest[slot], as.floor = max(latest[slot], s.generation), as.floor.Max(s.floor)
+			latest[slot], as.watermark = max(latest[slot], s.generation), as.watermark.Max(s.watermark)
 		}
 	}
 	as.generation = slices.Max(latest[:]) + recoveryLeap
@@ -109,8 +109,8 @@ func (c claim) apply(e *tableEdit) error {
 	}
 	e.dropMove()
 	for slot := range c.rows {
-		floor := e.slots[slot].floor.Max(c.as.floor)
-		e.slots[slot] = slotState{tenure: owned, generation: c.as.generation, floor: floor}
+		watermark := e.slots[slot].watermark.Max(c.as.watermark)
+		e.slots[slot] = slotState{tenure: owned, generation: c.as.generation, watermark: watermark}
 	}
 	return nil
 }

@@ -272,11 +272,11 @@ func TestARecoveryFromADiskOlderThanAWholeMove(t *testing.T) {
 	}
 }
 
-func TestARecoveredShardServesNothingUntilItHasHeardFromTheOthersAndThenHasTheirFloors(t *testing.T) {
-	m, floor := newMishap(t), refstore.Fence{Packs: 7}
+func TestARecoveredShardServesNothingUntilItHasHeardFromTheOthersAndThenHasTheirWatermarks(t *testing.T) {
+	m, watermark := newMishap(t), refstore.Fence{Packs: 7}
 	restore := m.backUp(source)
 	m.advance(purged)
-	if err := m.client().Raise(t.Context(), floor); err != nil {
+	if err := m.client().Raise(t.Context(), watermark); err != nil {
 		t.Fatal(err)
 	}
 	var heard atomic.Bool
@@ -303,7 +303,7 @@ func TestARecoveredShardServesNothingUntilItHasHeardFromTheOthersAndThenHasTheir
 	heard.Store(true)
 	m.expect(m.old)
 	now, err := client.shard(source).report(t.Context())
-	if err != nil || now.table.slots[cluster.Slots-1].floor != floor {
+	if err != nil || now.table.slots[cluster.Slots-1].watermark != watermark {
 		t.Errorf("a slot that it kept has lost its floor: %v", err)
 	}
 }

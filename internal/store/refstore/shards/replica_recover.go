@@ -12,7 +12,7 @@ import (
 
 var errRecovering = fmt.Errorf("%w: it was recovered, and must first hear from every other shard", errNotNow)
 
-func (r *replica) era() uint64 { return etcdgroup.Era(r.etcd.Term()) }
+func (r *replica) era() uint64 { return etcdgroup.RecoveryEpoch(r.etcd.Term()) }
 
 // recovering reports whether the shard's table is from before a recovery, and so cannot be believed.
 func (r *replica) recovering() bool {

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// everyMemberPatience is how long a leader waits for its slowest member, looking every everyMemberPoll.
-	everyMemberPatience = 500 * time.Millisecond
-	everyMemberPoll     = 10 * time.Millisecond
+	// everyMemberTimeout is how long a leader waits for its slowest member, looking every everyMemberPoll.
+	everyMemberTimeout = 500 * time.Millisecond
+	everyMemberPoll    = 10 * time.Millisecond
 )
 
 // letGo gives up the frozen slots that their new owners no longer need. A quorum of the new owner is not
@@ -90,7 +90,7 @@ func (r *replica) serveRelease(ctx context.Context, in []byte, out *response) er
 
 // awaitEveryMember reports whether each voter has stored all that is committed now. Only a leader knows.
 func (r *replica) awaitEveryMember(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, everyMemberPatience)
+	ctx, cancel := context.WithTimeout(ctx, everyMemberTimeout)
 	defer cancel()
 	committed := r.raft.Status().GetCommit()
 	lags := func(p tracker.Progress) bool { return !p.IsLearner && p.Match < committed }

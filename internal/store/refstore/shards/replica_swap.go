@@ -122,8 +122,8 @@ func (v view) plan(req refstore.Txn) (*plan, swapReply, error) {
 	switch {
 	case lost:
 		return nil, swapReply{verdict: conflict, current: current}, nil
-	case !slot.floor.Admits(req.Relies):
-		return nil, swapReply{verdict: fenced, floor: slot.floor}, nil
+	case !slot.watermark.Admits(req.Relies):
+		return nil, swapReply{verdict: fenced, watermark: slot.watermark}, nil
 	}
 	txn.Success = writes(req, slot.generation)
 	p := &plan{txn: txn, tableRev: v.table.rev, generation: slot.generation, done: make(chan struct{})}

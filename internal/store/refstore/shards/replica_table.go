@@ -84,7 +84,7 @@ func (r *replica) serveRaise(ctx context.Context, in []byte, out *response) erro
 	raised, err := r.editTable(ctx, func(_ view, e *tableEdit) error {
 		for i := range e.slots {
 			if s := &e.slots[i]; s.tenure == owned {
-				s.floor = s.floor.Max(req.floor)
+				s.watermark = s.watermark.Max(req.watermark)
 			}
 		}
 		return nil

@@ -141,7 +141,7 @@ func (r *replica) flip(ctx context.Context, m *move, source *shard) error {
 	err = r.conclude(ctx, m, func(e *tableEdit) {
 		e.ops = []*pb.RequestOp{put(choreKey, nil), m.put()}
 		for slot, generation := range m.Slots {
-			e.slots[slot] = slotState{tenure: owned, generation: generation + 1, floor: last.table.slots[slot].floor}
+			e.slots[slot] = slotState{tenure: owned, generation: generation + 1, watermark: last.table.slots[slot].watermark}
 		}
 	})
 	if err == nil {

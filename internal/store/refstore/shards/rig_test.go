@@ -160,7 +160,7 @@ func (l line) CallBulk(ctx context.Context, addr string, m rpc.Method, req []byt
 
 func (l line) Start(addr string, m rpc.Method, req []byte, done func([]byte, error)) {
 	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), patience)
+		ctx, cancel := context.WithTimeout(context.Background(), timeout)
 		defer cancel()
 		done(l.Call(ctx, addr, m, req))
 	}()

@@ -76,7 +76,7 @@ type census struct {
 
 // countKeys returns a fresh count if that is quick, and otherwise the last.
 func (r *replica) countKeys() int {
-	const patience, restFactor = 100 * time.Millisecond, 100
+	const timeout, restFactor = 100 * time.Millisecond, 100
 	c := &r.census
 	c.mu.Lock()
 	if c.counting == nil && time.Now().After(c.expires) {
@@ -97,7 +97,7 @@ func (r *replica) countKeys() int {
 		c.mu.Unlock()
 		select {
 		case <-counting:
-		case <-time.After(patience):
+		case <-time.After(timeout):
 		}
 		c.mu.Lock()
 	}

@@ -34,15 +34,15 @@ type slotState struct {
 	// generation rises when the slot moves, or its shard is recovered.
 	generation uint32
 	// peer is whom to ask for a slot that is not owned, or zero if the shard has no idea.
-	peer  cluster.ShardID
-	floor refstore.Fence
+	peer      cluster.ShardID
+	watermark refstore.Fence
 }
 
 func (s slotState) write(w *wire.Writer) {
 	w.Byte(byte(s.tenure))
 	w.Uint(uint64(s.generation))
 	w.Uint(uint64(s.peer))
-	writeFence(w, s.floor)
+	writeFence(w, s.watermark)
 }
 
 func readSlotState(r *wire.Reader) slotState {
@@ -68,12 +68,12 @@ func (s *slotState) fields(c *message.Codec) {
 	message.Int(c, 1, &s.tenure)
 	message.Int(c, 2, &s.generation)
 	message.Int(c, 3, &s.peer)
-	message.Nested(c, 4, &s.floor, fenceFields)
+	message.Nested(c, 4, &s.watermark, fenceFields)
 }
 
 // same reports whether two rows differ in their floors at most.
 func (s slotState) same(other slotState) bool {
-	other.floor = s.floor
+	other.watermark = s.watermark
 	return s == other
 }
 
@@ -117,7 +117,7 @@ func decodeTable(b []byte) (*table, error) {
 	r, t := wire.NewReader(b), new(table)
 	for slot := range &t.slots {
 		s := readSlotState(r)
-		t.slots[slot], t.highest = s, t.highest.Max(s.floor)
+		t.slots[slot], t.highest = s, t.highest.Max(s.watermark)
 	}
 	t.owned = t.with(owned)
 	t.era, _ = binary.Uvarint(r.Rest())

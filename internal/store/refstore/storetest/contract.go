@@ -36,7 +36,7 @@ func Run(t *testing.T, store Store, shards ...cluster.ShardID) {
 		{"ChangesKeepACopy", changesKeepACopy},
 		{"SurveysAccountForEverySlot", func(f Fixture) { surveys(f, shards) }},
 		{"AWatchResumesFromAnyCursor", watchResumes},
-		{"FloorsFenceOldEpochs", floorsFence},
+		{"FloorsFenceOldEpochs", watermarksFence},
 	} {
 		t.Run(c.name, func(t *testing.T) { c.run(Fixture{t, store, cluster.RepoID(i + 1)}) })
 	}
@@ -58,7 +58,7 @@ func (f Fixture) Key(branch string) refstore.Key {
 func (f Fixture) Range() refstore.Range { return refstore.Range{Kind: refstore.KindRef, Repo: f.Repo} }
 
 func (f Fixture) hold(branch string) refstore.Key {
-	return refstore.Key{Kind: refstore.KindHold, Repo: f.Repo, Name: f.Key(branch).Name + "\x00\xff"}
+	return refstore.Key{Kind: refstore.KindPin, Repo: f.Repo, Name: f.Key(branch).Name + "\x00\xff"}
 }
 
 func (f Fixture) swap(steps ...refstore.Step) (refstore.Version, error) {
@@ -225,8 +225,8 @@ func malformedSwaps(f Fixture) {
 	f.Set(x.Key, string(bytes.Repeat([]byte("v"), refstore.MaxTxnBytes-len(x.Key.Name))))
 }
 
-func floorsFence(f Fixture) {
-	floor := refstore.Fence{Packs: 5, Lines: 6, Names: 7, Clock: 3, Tags: 4, Policy: 20}
+func watermarksFence(f Fixture) {
+	watermark := refstore.Fence{Packs: 5, Lines: 6, Names: 7, Clock: 3, Tags: 4, Policy: 20}
 	for _, raise := range []refstore.Fence{{Packs: 5, Lines: 2, Policy: 20}, {Lines: 6, Names: 7, Clock: 3, Tags: 4}} {
 		if err := f.Store.Raise(f.Context(), raise); err != nil {
 			f.Fatal(err)
@@ -235,12 +235,12 @@ func floorsFence(f Fixture) {
 	if epoch := f.Store.Epoch(); epoch < 7 {
 		f.Errorf("the epoch is %d, below a floor", epoch)
 	}
-	cases := []refstore.Fence{{Packs: 4}, {Lines: 5}, {Packs: 9, Names: 6}, {Clock: 2}, {Tags: 3}, {Policy: 19}, {}, floor}
+	cases := []refstore.Fence{{Packs: 4}, {Lines: 5}, {Packs: 9, Names: 6}, {Clock: 2}, {Tags: 3}, {Policy: 19}, {}, watermark}
 	for i, relies := range slices.Repeat(cases, 4) {
 		step := refstore.Step{Key: f.Key(fmt.Sprint(i)), Put: []byte("x")}
 		_, err := f.Store.Swap(f.Context(), refstore.Txn{Relies: relies, Steps: []refstore.Step{step}})
 		fenced, refused := errors.AsType[*refstore.FencedError](err)
-		if want := i%len(cases) < 6; refused != want || refused && (fenced.Floor != floor || f.Get(step.Key).Value != nil) {
+		if want := i%len(cases) < 6; refused != want || refused && (fenced.Watermark != watermark || f.Get(step.Key).Value != nil) {
 			f.Errorf("relying on %+v: %v", relies, err)
 		}
 	}

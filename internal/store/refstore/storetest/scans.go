@@ -88,22 +88,22 @@ func changesKeepACopy(f Fixture) {
 func surveys(f Fixture, shards []cluster.ShardID) {
 	holds := []refstore.Entry{f.Set(f.hold("x"), "held")}
 	all := slices.Concat(holds, f.Fill("b", 50))
-	for kind, want := range map[refstore.Kind][]refstore.Entry{refstore.AnyKind: all, refstore.KindHold: holds} {
+	for kind, want := range map[refstore.Kind][]refstore.Entry{refstore.AnyKind: all, refstore.KindPin: holds} {
 		var got []refstore.Entry
 		slots := 0
 		for _, shard := range shards {
 			from := len(got)
-			floors, err := f.Store.Survey(f.Context(), shard, kind, func(e refstore.Entry) error {
+			watermarks, err := f.Store.ScanShard(f.Context(), shard, kind, func(e refstore.Entry) error {
 				if e.Key.Repo == f.Repo {
 					got = append(got, e)
 				}
 				return nil
 			})
-			if slots += len(floors); err != nil {
+			if slots += len(watermarks); err != nil {
 				f.Fatal(err)
 			}
 			for _, e := range got[from:] {
-				if _, ok := floors[e.Key.Slot()]; !ok {
+				if _, ok := watermarks[e.Key.Slot()]; !ok {
 					f.Errorf("shard %d has %q but not its slot", shard, e.Key.Name)
 				}
 			}
