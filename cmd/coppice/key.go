@@ -28,7 +28,8 @@ func keyCommand() *cobra.Command {
 			return api.Credential{}, err
 		}
 		asked := permission()
-		if asked.PublicKey = string(line); strings.Contains(asked.PublicKey, "PRIVATE KEY") {
+		asked.PublicKey = string(line)
+		if strings.Contains(asked.PublicKey, "PRIVATE KEY") {
 			return api.Credential{}, errors.New("that is a private key, and was not sent; give the file that ends in .pub")
 		}
 		return call[api.Credential](add, http.MethodPost, "/keys", asked)

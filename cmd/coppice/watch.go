@@ -82,7 +82,8 @@ func (w *watcher) follow(ctx context.Context) error {
 			return err
 		}
 		silent.Stop() // Printing may block.
-		if w.cursor = event.Cursor; !w.connected {
+		w.cursor = event.Cursor
+		if !w.connected {
 			w.connected = true
 			fmt.Fprintln(w.cmd.ErrOrStderr(), "Watching from cursor", w.cursor)
 		}

@@ -30,7 +30,8 @@ func TestEveryGatewayIsHomeToAnEvenShareOfRefs(t *testing.T) {
 		for i := range size[0] * perGateway {
 			slot := Slot(i % Slots)
 			home, _ := crews.Owner(slot, fmt.Sprint("refs/heads/task-", i))
-			if homes[home.ID]++; size[0] == 3*size[1] && !slices.Contains(s.Shards[s.Owners[slot]].Members, home.ID) {
+			homes[home.ID]++
+			if size[0] == 3*size[1] && !slices.Contains(s.Shards[s.Owners[slot]].Members, home.ID) {
 				t.Fatalf("of %d gateways, %d is the home of a ref whose record it lacks", size[0], home.ID)
 			}
 		}

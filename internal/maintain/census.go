@@ -98,7 +98,8 @@ func (c *census) spareUnreadable() (failure error) {
 // examine notes the packs that a record names, and returns it if it belongs to the census. It does no I/O,
 // because the shard holds its moment open meanwhile.
 func (c *census) examine(e refstore.Entry) *refdb.Record {
-	if c.records++; !c.inventory.slots[e.Key.Slot()] {
+	c.records++
+	if !c.inventory.slots[e.Key.Slot()] {
 		return nil
 	}
 	r, err := refdb.Decode(e)
@@ -138,7 +139,8 @@ func (s *steward) examineLine(c *census, r *refdb.Record) {
 		c.untidy.add(key)
 	}
 	if lasting(r) && r.Line.Len() > 0 && r.Line.Hidden == 0 {
-		if c.lines++; len(c.sample) < cap(c.sample) {
+		c.lines++
+		if len(c.sample) < cap(c.sample) {
 			c.sample = append(c.sample, r)
 		} else if i := rand.IntN(c.lines); i < len(c.sample) {
 			c.sample[i] = r

@@ -67,7 +67,8 @@ func (w *Worker) tend(ctx context.Context, l *lane, key lineKey) (again bool) {
 	}
 	c := l.due(r)
 	r, err = w.rewrite(ctx, r, c)
-	if note(ctx, l.name, err); err != nil {
+	note(ctx, l.name, err)
+	if err != nil {
 		if l != w.tails && !overtaken(err) {
 			wait.For(ctx, w.pace().tick()) // or each push would start it again, for as long as the bucket is down
 		}

@@ -232,7 +232,8 @@ func TestRefsThatAreStrandedOnASideBranchCopyItOnceAndLetTheRestGo(t *testing.T)
 		var positions line.Position
 		for i := range refs {
 			l := w.Record(fmt.Sprint("refs/tags/", i)).Line
-			if positions += l.Len(); l.Len() > 0 && !l.Shared() {
+			positions += l.Len()
+			if l.Len() > 0 && !l.Shared() {
 				t.Error("blobs that a partial clone did without are now on a private line")
 			}
 		}

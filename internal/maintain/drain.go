@@ -64,7 +64,8 @@ func (d *Drains) Drained(ctx context.Context, node cluster.Node) bool {
 	err := d.refs.Raise(ctx, refstore.Fence{Packs: next.epoch})
 	if err == nil {
 		_, err = surveyAll(ctx, d.refs, d.catalog.State(), func(r *refdb.Record) error {
-			if records++; needs(r, node.ID, next.epoch) {
+			records++
+			if needs(r, node.ID, next.epoch) {
 				return fmt.Errorf("a %s record of %s still needs it", r.Kind, r.Ref())
 			}
 			return nil

@@ -73,7 +73,8 @@ func TestAHoldThatOutlastsItsPushDoesNotTakeThePackWithIt(t *testing.T) {
 		// The pack takes long enough to be given a hold, whose own reply is slower still.
 		gateway := w.Gateway(slowHolds{w.Refs}, slowCommits{w.Packs})
 		gateway.Push("refs/heads/topic", tip, w.client.Pack(tip, w.root))
-		if w.tips["refs/heads/topic"] = tip; len(w.records()) != 3 {
+		w.tips["refs/heads/topic"] = tip
+		if len(w.records()) != 3 {
 			t.Fatal("no hold was left behind")
 		}
 		w.startWorker(&process{})

@@ -48,7 +48,8 @@ func (b *hintBatch) add(ctx context.Context, h index.Entry) error {
 	b.mu.Lock()
 	b.hints = append(b.hints, h)
 	full := len(b.hints) == hintsPerPut
-	if b.mu.Unlock(); full {
+	b.mu.Unlock()
+	if full {
 		return b.flush(ctx)
 	}
 	return nil
@@ -58,7 +59,8 @@ func (b *hintBatch) flush(ctx context.Context) error {
 	b.mu.Lock()
 	hints := b.hints
 	b.hints = nil
-	if b.mu.Unlock(); len(hints) == 0 {
+	b.mu.Unlock()
+	if len(hints) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)

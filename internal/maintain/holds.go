@@ -122,7 +122,8 @@ func (w *Worker) reclaim(ctx context.Context, groups [][]*refdb.Record) (count i
 			}
 			return err
 		})
-		if count += len(removed); len(removed) > 0 {
+		count += len(removed)
+		if len(removed) > 0 {
 			note(ctx, "delete", w.release(ctx, removed))
 		}
 	}

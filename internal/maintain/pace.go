@@ -56,7 +56,8 @@ func (p pace) rest(items, shards int) time.Duration {
 func repeat(ctx context.Context, name string, task func(context.Context) (time.Duration, error)) {
 	for {
 		rest, err := task(ctx)
-		if note(ctx, name, err); !wait.For(ctx, rest) {
+		note(ctx, name, err)
+		if !wait.For(ctx, rest) {
 			return
 		}
 	}
@@ -73,7 +74,8 @@ func eachAtMost[T any](
 	var done atomic.Int64
 	inParallel(ctx, width, items, func(item T) {
 		err := task(ctx, item)
-		if note(ctx, name, err); err == nil {
+		note(ctx, name, err)
+		if err == nil {
 			done.Add(1)
 		}
 	})
@@ -101,7 +103,8 @@ type findings[T any] struct {
 }
 
 func (f *findings[T]) add(item T) {
-	if f.total++; f.total <= maxFindings {
+	f.total++
+	if f.total <= maxFindings {
 		f.items = append(f.items, item)
 	}
 }

@@ -157,7 +157,8 @@ func TestTenThousandPushesCutOffAtEveryStepAreWhollyOldOrWhollyNew(t *testing.T)
 			outcome := "old"
 			switch now := w.Record(ref).Tip; {
 			case now == tip && (err == nil || errors.Is(err, refstore.ErrUnknown)):
-				if w.tips[ref], outcome = tip, "new"; tip.IsZero() {
+				w.tips[ref], outcome = tip, "new"
+				if tip.IsZero() {
 					delete(w.tips, ref)
 				}
 			case now != old || err == nil:
@@ -179,7 +180,8 @@ func TestTenThousandPushesCutOffAtEveryStepAreWhollyOldOrWhollyNew(t *testing.T)
 		w.expectSound()
 		time.Sleep(ages)
 		w.expectClean()
-		if t.Log(outcomes); outcomes["new"] < 100 {
+		t.Log(outcomes)
+		if outcomes["new"] < 100 {
 			t.Errorf("too few pushes were cut off after their swap: %v", outcomes)
 		}
 	})

@@ -39,7 +39,8 @@ func (p *process) struck() bool {
 func (p *process) step(call string) error {
 	p.mu.Lock()
 	if p.matters == nil || p.matters(call) {
-		if p.steps++; p.steps == p.at {
+		p.steps++
+		if p.steps == p.at {
 			p.wakesAt = time.Now().Add(ages)
 		}
 	}

@@ -185,7 +185,8 @@ func (h *randomHistory) pushBranches() {
 			continue
 		}
 		tip := h.change(ref, other)
-		if updates = append(updates, protocol.Update{Ref: ref, New: tip}); !tip.IsZero() {
+		updates = append(updates, protocol.Update{Ref: ref, New: tip})
+		if !tip.IsZero() {
 			other, tips = tip, append(tips, tip)
 		}
 	}
@@ -215,7 +216,8 @@ func (h *randomHistory) push(pack []byte, updates ...protocol.Update) {
 		if !u.Old.IsZero() && strings.HasPrefix(u.Ref, "refs/heads/") {
 			h.left = append(h.left, leftTip{u, time.Now()})
 		}
-		if h.tips[u.Ref] = u.New; u.New.IsZero() {
+		h.tips[u.Ref] = u.New
+		if u.New.IsZero() {
 			delete(h.tips, u.Ref)
 		} else {
 			h.Check(h.client, u.Ref)

@@ -39,10 +39,12 @@ func TestDeletedAndForcedBranchesAreReclaimedOnlyAfterTheGracePeriod(t *testing.
 		kept := w.commit("refs/heads/forced", w.root)
 
 		before := len(w.Packs.Names())
-		if time.Sleep(grace - time.Millisecond); len(w.Packs.Names()) != before {
+		time.Sleep(grace - time.Millisecond)
+		if len(w.Packs.Names()) != before {
 			t.Error("packs were deleted within the grace period")
 		}
-		if time.Sleep(grace / 2); len(w.Packs.Names()) != before-6 {
+		time.Sleep(grace / 2)
+		if len(w.Packs.Names()) != before-6 {
 			t.Errorf("%d of 6 packs went soon after the grace period", before-len(w.Packs.Names()))
 		}
 		time.Sleep(ages)
@@ -107,7 +109,8 @@ func TestAPushSucceedsThoughItsOwnMergeFails(t *testing.T) {
 		next := w.client.Commit(pushtest.Files{"last": "straw"}, tip)
 		p := &process{at: 3, crashes: true, matters: func(call string) bool { return call == "commit" }}
 		w.Gateway(w.Refs, p.packs(w)).Push(trunk, next, w.client.Pack(next, tip))
-		if w.tips[trunk] = next; !p.struck() {
+		w.tips[trunk] = next
+		if !p.struck() {
 			t.Error("the push did not try to merge")
 		}
 		w.expectSound()
@@ -118,7 +121,8 @@ func TestShortBranchesAreNeverMerged(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.startWorker(&process{})
 		w.grow("refs/heads/topic", 5)
-		if time.Sleep(ages); w.Packs.Counts().Commits != 6 {
+		time.Sleep(ages)
+		if w.Packs.Counts().Commits != 6 {
 			t.Errorf("6 pushes led to %d packs being written", w.Packs.Counts().Commits)
 		}
 	})
@@ -227,7 +231,8 @@ func TestAnUnreadableRecordProtectsThePacksOfItsSlot(t *testing.T) {
 			t.Fatal(err)
 		}
 		w.startWorker(&process{})
-		if time.Sleep(ages); len(w.Packs.Names()) != 3 {
+		time.Sleep(ages)
+		if len(w.Packs.Names()) != 3 {
 			t.Errorf("%d of 3 packs are left", len(w.Packs.Names()))
 		}
 	})

@@ -34,7 +34,8 @@ func (f *farm) checked() bool { return f.State().Redundancy.Done() }
 func (f *farm) expectCheckToWait(why string) {
 	f.t.Helper()
 	for range 3 {
-		if f.surveyUntil("a survey is over", func() bool { return true }); f.checked() {
+		f.surveyUntil("a survey is over", func() bool { return true })
+		if f.checked() {
 			f.t.Fatal("the redundancy check ended, though " + why)
 		}
 	}
@@ -55,7 +56,8 @@ func TestARedundancyCheckEndsOnlyWhenEveryPackIsInEnoughZones(t *testing.T) {
 	for _, n := range f.nodes.Nodes[3:] {
 		n.Start()
 	}
-	if f.surveyUntil("the redundancy check is done", f.checked); f.inOneZone() {
+	f.surveyUntil("the redundancy check is done", f.checked)
+	if f.inOneZone() {
 		t.Error("a pack is in one zone")
 	}
 }

@@ -180,7 +180,8 @@ func TestALeavingNodeIsDroppedFromAPackThatListsASpareButNotBeforeThatHasACopy(t
 	}
 	f.nodes.Nodes[3].Stop()
 	f.change(1, func(n *cluster.Node) { n.Leaving = true })
-	if f.surveyUntil("a survey is over", func() bool { return true }); !f.lists(1) {
+	f.surveyUntil("a survey is over", func() bool { return true })
+	if !f.lists(1) {
 		t.Fatal("a copy was given up for one that may not exist")
 	}
 	f.nodes.Nodes[3].Start()
@@ -212,7 +213,8 @@ func TestAPackIsNeverLeftInOneZoneOfThree(t *testing.T) {
 		f.change(n.ID, func(n *cluster.Node) { n.Leaving = true })
 	}
 	for range 3 {
-		if f.surveyUntil("a survey is over", func() bool { return true }); f.inOneZone() {
+		f.surveyUntil("a survey is over", func() bool { return true })
+		if f.inOneZone() {
 			t.Fatal("a pack lost its only copy outside one zone")
 		}
 	}

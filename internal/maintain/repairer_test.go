@@ -78,7 +78,8 @@ func TestARedundancyCheckEndsWhileAChoreHangs(t *testing.T) {
 	awaitHang()
 	f.nodes.Add("bc")
 	f.beginCheck()
-	if rpctest.Eventually(t, "the redundancy check is done", f.checked); f.inOneZone() {
+	rpctest.Eventually(t, "the redundancy check is done", f.checked)
+	if f.inOneZone() {
 		t.Error("a pack is in one zone")
 	}
 }

@@ -237,7 +237,8 @@ func (t *retirement) mark(ctx context.Context, u *uses) (marked []*refdb.Record)
 				unused.add(r)
 			}
 		} else if !u.include(r) {
-			if t.unused[r.Key] = true; before[r.Key] {
+			t.unused[r.Key] = true
+			if before[r.Key] {
 				unused.add(r)
 			}
 		}

@@ -74,7 +74,8 @@ func (w *Worker) renewCopies(ctx context.Context, lines []lineKey) bool {
 		asked[set] = true
 		brief, cancel := context.WithTimeout(ctx, callTimeout)
 		copies, err := w.ObjectDB.Index.Get(brief, set, refdb.MaxSharedLines)
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			note(ctx, "hint", err)
 			return false
 		}

@@ -55,7 +55,8 @@ func TestACopyOfTrunkFromAFastClockDoesNotOutliveItsPacks(t *testing.T) {
 		w.Index.Put(t.Context(), early)
 		w.grow(trunk, 2)
 		replaced := w.mergeTrunk(w.Index)
-		if time.Sleep(grace); !w.sweepsAway(replaced, w.Index) {
+		time.Sleep(grace)
+		if !w.sweepsAway(replaced, w.Index) {
 			t.Error("a replaced pack is kept past its grace")
 		}
 		w.branchWithoutTrunksShard()
@@ -69,7 +70,8 @@ func TestPacksWaitAWhileForACopyThatCannotBeRenewed(t *testing.T) {
 		time.Sleep(grace)
 		w.sweepsAway(replaced, readOnly{w.Index})
 		w.branchWithoutTrunksShard()
-		if time.Sleep(copyTimeout); !w.sweepsAway(replaced, readOnly{w.Index}) {
+		time.Sleep(copyTimeout)
+		if !w.sweepsAway(replaced, readOnly{w.Index}) {
 			t.Error("a replaced pack is kept for as long as hints are down")
 		}
 	})

@@ -159,7 +159,8 @@ func (w *world) expectClean() {
 	for _, r := range records {
 		kept := r.Exists() || r.Key.Kind == refstore.KindSeal || r.Kind == refdb.Marker && u.include(r) ||
 			r.Kind == refdb.Former && r.Line.Len() > 0 && u.borrowed[r.Line.ID] == r.Line.Len()
-		if needed += len(r.Locations()); !kept {
+		needed += len(r.Locations())
+		if !kept {
 			w.t.Fatalf("a %s record of %s was not reclaimed", r.Kind, r.Ref())
 		}
 	}

@@ -78,7 +78,8 @@ func exercise(t *testing.T, client func(args ...string), authorURL, clientURL st
 	}
 	expect := func(revision, want string) {
 		t.Helper()
-		if clone.Run("fsck", "--full"); clone.Run("rev-parse", revision) != author.Run("rev-parse", want) {
+		clone.Run("fsck", "--full")
+		if clone.Run("rev-parse", revision) != author.Run("rev-parse", want) {
 			t.Fatalf("the client's %s is not the author's %s", revision, want)
 		}
 	}

@@ -106,7 +106,8 @@ func (g *game) deepened(s step, before, found set) set {
 			if seen[id] {
 				continue
 			}
-			if seen[id], after[id] = true, true; depth > 0 {
+			seen[id], after[id] = true, true
+			if depth > 0 {
 				delete(after, id)
 				next = append(next, strings.Fields(g.ask(g.stock, stockRepo, "rev-parse", id+"^@"))...)
 			}

@@ -45,7 +45,8 @@ func (r *run) revive() (err error) {
 			err = errors.Join(err, n.Start())
 		}
 		for _, words := range n.Deaths {
-			if r.say("%s stopped by itself", n); !r.excused[n] {
+			r.say("%s stopped by itself", n)
+			if !r.excused[n] {
 				r.log.Violation("alive", "%s stopped by itself: %s", n, words)
 			}
 		}

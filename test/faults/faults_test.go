@@ -86,7 +86,8 @@ func TestEveryFault(t *testing.T) {
 			if c.liar {
 				config.Liar = lyingbucket.Start(t, config.Bucket.Endpoint)
 			}
-			if check(t, config); !c.bucket {
+			check(t, config)
+			if !c.bucket {
 				return
 			}
 			all := &s3.ListObjectsV2Input{Bucket: aws.String(seaweed.Bucket)}

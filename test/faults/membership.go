@@ -137,7 +137,8 @@ func (r *run) addSpares(beside ...*rig.Node) error {
 		_, err := r.cluster.Add(n.Zone)
 		return err
 	})
-	if r.sendTo(r.cluster.Nodes); err != nil {
+	r.sendTo(r.cluster.Nodes)
+	if err != nil {
 		return err
 	}
 	return r.recover()

@@ -196,7 +196,8 @@ func (r *run) deal(deck []fault) error {
 		err = r.spread()
 	}
 	for played := 0; err == nil; played++ {
-		if r.played = played; r.Duration == 0 && played == len(deck) || r.Duration > 0 && r.log.Now() > r.Duration {
+		r.played = played
+		if r.Duration == 0 && played == len(deck) || r.Duration > 0 && r.log.Now() > r.Duration {
 			break
 		}
 		if played%len(deck) == 0 {

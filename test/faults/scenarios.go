@@ -88,7 +88,8 @@ func (r *run) rollingRestart() error {
 	return r.span(record.Fault{Name: "rolling restart", Gentle: true}, nil, func() error {
 		for _, i := range r.random.Perm(len(r.cluster.Nodes))[:3] {
 			n := r.cluster.Nodes[i]
-			if r.say("  restarting %s", n); !n.Terminate(r.Timeout) {
+			r.say("  restarting %s", n)
+			if !n.Terminate(r.Timeout) {
 				r.log.Violation("gentle", "%s outlived SIGTERM by %v", n, r.Timeout)
 			}
 			if err := n.Start(); err != nil {

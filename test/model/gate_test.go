@@ -168,7 +168,8 @@ func (d *design) crash(w *world, i int, yield func(step)) {
 	m.follow(m.term)
 	m.gateState = gateState{stopped: true, empty: m.empty, incomplete: m.incomplete && !d.forgetsEmptiness, noted: m.noted}
 	yield(step{next, "crashes%.0d", i, 0})
-	if next.badDisks++; next.badDisks > 1 {
+	next.badDisks++
+	if next.badDisks > 1 {
 		return
 	}
 	for length := uint8(0); d.rollbacks && length <= before.log.length; length++ {
@@ -360,7 +361,8 @@ func TestTheGateHolds(t *testing.T) {
 	for name, d := range designs {
 		t.Run(name, func(t *testing.T) {
 			worlds, story := d.search(losesAnEntry)
-			if t.Log(worlds, "states"); story != nil {
+			t.Log(worlds, "states")
+			if story != nil {
 				t.Errorf("a committed entry is lost:\n%s", strings.Join(story, "\n"))
 			}
 		})
@@ -397,7 +399,8 @@ func TestOtherGatesLoseWrites(t *testing.T) {
 	for name, d := range designs {
 		t.Run(name, func(t *testing.T) {
 			worlds, story := d.search(losesAnEntry)
-			if t.Logf("after %d states:\n%s", worlds, strings.Join(story, "\n")); story == nil {
+			t.Logf("after %d states:\n%s", worlds, strings.Join(story, "\n"))
+			if story == nil {
 				t.Error("the model does not notice the flaw")
 			}
 		})

@@ -44,7 +44,8 @@ func (s *site) replay(printed string) map[string]object.ID {
 		if event.Old != tips[event.Ref] {
 			s.t.Fatalf("%s was at %v, and then: %s", event.Ref, tips[event.Ref], line)
 		}
-		if tips[event.Ref] = event.New; event.New.IsZero() {
+		tips[event.Ref] = event.New
+		if event.New.IsZero() {
 			delete(tips, event.Ref)
 		}
 	}

@@ -79,7 +79,8 @@ func (s *site) checkBranches() {
 	s.t.Helper()
 	for _, w := range s.writers {
 		tip, objects := w.clone()
-		if w.observe(tip); objects < w.acked.Load() {
+		w.observe(tip)
+		if objects < w.acked.Load() {
 			s.t.Errorf("%s has %d objects after %d pushes", w.branch, objects, w.acked.Load())
 		}
 	}
@@ -95,7 +96,8 @@ func (w *writer) clone() (tip object.ID, objects int64) {
 			w.lastFailure.Store(&err)
 			return false
 		}
-		if tip = got.Tip; got.Pack != nil {
+		tip = got.Tip
+		if got.Pack != nil {
 			objects = int64(binary.BigEndian.Uint32(got.Pack[8:]))
 		}
 		return true

@@ -114,7 +114,8 @@ func expectCalls(t *testing.T, c *devcluster.Cluster, what string, want calls, p
 		made := callsServed(t, c, brief)
 		made["hints.put"] = callsServed(t, c, long)["hints.put"]
 		for method := range made {
-			if made[method] -= before[method]; made[method] == 0 {
+			made[method] -= before[method]
+			if made[method] == 0 {
 				delete(made, method)
 			}
 		}

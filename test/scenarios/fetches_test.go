@@ -39,7 +39,8 @@ func all(r *gittest.Repo, commands ...string) error {
 func holds(r *gittest.Repo, dir, revision string, before acknowledged) error {
 	out, err := r.Try(nil, "-C", dir, "show", revision+":count")
 	var commits int
-	if _, _ = fmt.Sscan(string(out), &commits); err == nil && commits < before.commits {
+	_, _ = fmt.Sscan(string(out), &commits)
+	if err == nil && commits < before.commits {
 		err = fmt.Errorf("got commit %d after %d was acknowledged", commits, before.commits)
 	}
 	if err != nil {
@@ -95,7 +96,8 @@ func TestEveryKindOfFetchGoesOnThroughChurnAndACrash(t *testing.T) {
 			latest.Store(&acknowledged{n, topic})
 		}
 	}
-	if push(0); latest.Load() == nil {
+	push(0)
+	if latest.Load() == nil {
 		t.Fatal("the first push failed")
 	}
 

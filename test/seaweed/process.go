@@ -29,7 +29,8 @@ func run(t testing.TB, role string, port int, flags ...string) *Process {
 	}, flags...)}
 	t.Cleanup(func() {
 		const tailBytes = 2 << 10
-		if p.Kill(); t.Failed() {
+		p.Kill()
+		if t.Failed() {
 			log, _ := os.ReadFile(filepath.Join(p.Dir, "log"))
 			t.Logf("the log of SeaweedFS's %s ends:\n%s", role, log[max(0, len(log)-tailBytes):])
 		}

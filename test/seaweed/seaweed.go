@@ -127,7 +127,8 @@ func await(t testing.TB, what string, try func(context.Context) error) {
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
 	for err := try(ctx); err != nil; err = try(ctx) {
-		if time.Sleep(100 * time.Millisecond); ctx.Err() != nil {
+		time.Sleep(100 * time.Millisecond)
+		if ctx.Err() != nil {
 			t.Fatalf("SeaweedFS: %s: %v", what, err)
 		}
 	}

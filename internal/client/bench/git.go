@@ -66,7 +66,8 @@ func (r *run) useGit(ctx context.Context, client int) {
 
 	parent := ref
 	if made%commitsPerTask == 0 {
-		if parent = trunkRef; timed("fetch", trunkName+":"+trunkRef) != nil {
+		parent = trunkRef
+		if timed("fetch", trunkName+":"+trunkRef) != nil {
 			return
 		}
 	}

@@ -112,7 +112,8 @@ func (r *run) pushBranch(s *remote.Session, u *user, kind string) error {
 		pack := packs.Get().(*synth.Pack)
 		defer packs.Put(pack)
 		pack.Reset()
-		if next = r.commit(b, kind, pack); update.Old.IsZero() {
+		next = r.commit(b, kind, pack)
+		if update.Old.IsZero() {
 			if err := r.resend(advertised, b, pack); err != nil {
 				return err
 			}
@@ -126,7 +127,8 @@ func (r *run) pushBranch(s *remote.Session, u *user, kind string) error {
 	}
 	b.acknowledged()
 	r.tips.Delete(b.tip.id())
-	if b.tip = next; next != nil {
+	b.tip = next
+	if next != nil {
 		r.tips.Store(next.id(), b.base)
 	}
 	return nil

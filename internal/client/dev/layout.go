@@ -53,7 +53,8 @@ func loadLayout(o Options) (layout, error) {
 	l.Nodes = cmp.Or(o.Nodes, last.Nodes, max(l.Replicas, 3))
 	l.PeerPort = cmp.Or(last.PeerPort, l.Port+maxNodes)
 	if l.Replicas == 0 {
-		if l.Replicas = 3; l.Nodes < 3 {
+		l.Replicas = 3
+		if l.Nodes < 3 {
 			l.Replicas = 1
 		}
 	}

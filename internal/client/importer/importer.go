@@ -64,7 +64,8 @@ func Import(ctx context.Context, source *Source, target Target, progress io.Writ
 		im.stops = []string{id}
 	}
 	due := slices.DeleteFunc(slices.Clone(source.Refs), func(ref Ref) bool { return im.there[ref.Name] == ref.ID })
-	if im.total, im.done = len(source.Refs), len(source.Refs)-len(due); im.done > 0 {
+	im.total, im.done = len(source.Refs), len(source.Refs)-len(due)
+	if im.done > 0 {
 		fmt.Fprintf(progress, "%d of %d refs are already there\n", im.done, im.total)
 	}
 
@@ -127,7 +128,8 @@ func (im *importer) pushInSteps(ctx context.Context, branch Ref) error {
 		}
 		fmt.Fprintf(im.progress, "%s: %d%% (%d of %d commits along it)\n", branch.Name, 100*at/len(path), at, len(path))
 	}
-	if im.done++; len(im.stops) < maxStops {
+	im.done++
+	if len(im.stops) < maxStops {
 		im.stops = append(im.stops, branch.ID)
 	}
 	return nil

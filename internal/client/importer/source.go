@@ -41,7 +41,8 @@ func Open(ctx context.Context, path string) (*Source, error) {
 	lines, err := s.git(ctx, nil, "", "for-each-ref", format, "refs/heads", "refs/tags")
 	for _, line := range lines {
 		fields := strings.Split(line, " ")
-		if s.Refs = append(s.Refs, Ref{Name: fields[1], ID: fields[0]}); fields[2] == "*" {
+		s.Refs = append(s.Refs, Ref{Name: fields[1], ID: fields[0]})
+		if fields[2] == "*" {
 			s.Head = fields[1]
 		}
 	}

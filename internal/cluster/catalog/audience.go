@@ -74,7 +74,8 @@ func (a *audience) loseLocked(addr string) {
 
 func (w *delivery) excuse(addr string) {
 	if w.missing[addr] {
-		if delete(w.missing, addr); len(w.missing) == 0 {
+		delete(w.missing, addr)
+		if len(w.missing) == 0 {
 			close(w.done)
 		}
 	}

@@ -116,7 +116,8 @@ func (m *mirror) apply(from head, c change) (applied bool, err error) {
 		clear(m.credentials)
 	}
 	for id, credential := range credentials {
-		if m.credentials[id] = credential; credential == nil {
+		m.credentials[id] = credential
+		if credential == nil {
 			delete(m.credentials, id)
 		}
 	}

@@ -43,7 +43,8 @@ func TestNineNodesMakeThreeShardsThatShareNoMachine(t *testing.T) {
 	s := emptyState()
 	s.Replicas, s.Expect = 3, 9
 	for i := range 9 {
-		if settle(t, s); len(s.Shards) != 0 {
+		settle(t, s)
+		if len(s.Shards) != 0 {
 			t.Fatalf("shards were placed with %d of 9 nodes", i)
 		}
 		addNode(s, i%3)

@@ -87,7 +87,8 @@ func (c *courier) Send(messages []*raftpb.Message) {
 		case len(m.Entries) > 0:
 			delete(c.held, m.GetTo())
 		default:
-			if c.held[m.GetTo()] = m; c.timer == nil {
+			c.held[m.GetTo()] = m
+			if c.timer == nil {
 				c.timer = time.AfterFunc(noticeDelay, c.release)
 			}
 			continue

@@ -113,7 +113,8 @@ func poll(
 		if a.err != nil {
 			continue
 		}
-		if survey[a.addr] = a.report; enough != nil && enough(a.report) {
+		survey[a.addr] = a.report
+		if enough != nil && enough(a.report) {
 			break
 		}
 		for _, seat := range a.report.Seats {

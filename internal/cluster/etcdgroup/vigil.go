@@ -33,11 +33,13 @@ const (
 func (m *Member) keepVigil(ctx context.Context, e *engine) {
 	for quiet := 0; wait.For(ctx, lookEvery); {
 		leader := e.Lead()
-		if quiet++; e.courier.answered.Swap(false) || leader == raft.None || e.leads() {
+		quiet++
+		if e.courier.answered.Swap(false) || leader == raft.None || e.leads() {
 			quiet = 0
 		}
 		if quiet == quietLooks {
-			if quiet = 0; m.isGone(ctx, e, leader) {
+			quiet = 0
+			if m.isGone(ctx, e, leader) {
 				suspicions.Inc()
 				m.stand(ctx, e, leader)
 			}

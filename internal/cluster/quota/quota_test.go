@@ -75,7 +75,8 @@ func TestARefusalSaysWhenToTryAgainAndOutlivesTheTally(t *testing.T) {
 			second.exchange(heir.add)
 			time.Sleep(2 * day)
 		}
-		if heir.exchange(heir.add); len(second.own.buckets)+len(heir.tally.buckets) > 0 {
+		heir.exchange(heir.add)
+		if len(second.own.buckets)+len(heir.tally.buckets) > 0 {
 			t.Error("empty buckets are kept")
 		}
 	})

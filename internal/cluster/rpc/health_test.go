@@ -121,11 +121,13 @@ func TestANodeKnowsThatItsOwnDiskIsSlow(t *testing.T) {
 	p := newPanel()
 	p.local.machine.lastSync.Store(int64(100 * ms))
 	p.reported = map[int]time.Duration{0: 90 * ms, 1: 110 * ms}
-	if p.rounds(reportedRounds, ms, ms); !p.Healthy("self") {
+	p.rounds(reportedRounds, ms, ms)
+	if !p.Healthy("self") {
 		t.Error("it is slow, with a disk like the others'")
 	}
 	p.reported = nil
-	if p.rounds(reportedRounds, ms, ms); p.Healthy("self") || !p.Alive("self") {
+	p.rounds(reportedRounds, ms, ms)
+	if p.Healthy("self") || !p.Alive("self") {
 		t.Error("it is not slow")
 	}
 }
@@ -194,7 +196,8 @@ func TestAPeerThatIsOnlyALittleBetterStaysSlow(t *testing.T) {
 	if p.rounds(100, ms, 10*ms) != nil {
 		t.Fatal("a peer within the margin is slow")
 	}
-	if p.rounds(lateRounds, ms, 50*ms); p.rounds(100, ms, 10*ms) == nil {
+	p.rounds(lateRounds, ms, 50*ms)
+	if p.rounds(100, ms, 10*ms) == nil {
 		t.Error("it would be given back the work that made it slow")
 	}
 }

@@ -69,7 +69,8 @@ func Hedge[T any](ctx context.Context, timing *Timing, n int, try func(ctx conte
 				timing.Observe(time.Since(began))
 				return r.value, nil
 			}
-			if ended++; ended == n {
+			ended++
+			if ended == n {
 				return r.value, r.err
 			}
 		case <-overdue.C:

@@ -154,7 +154,8 @@ func (s *socket) Write(p []byte) (int, error) {
 	if s.held == nil {
 		return s.Conn.Write(p)
 	}
-	if *s.held = append(*s.held, p...); len(*s.held) < writeBytes {
+	*s.held = append(*s.held, p...)
+	if len(*s.held) < writeBytes {
 		return len(p), nil
 	}
 	return len(p), s.flush()

@@ -9,7 +9,8 @@ func (out *outbound) watch() {
 	}
 	out.mu.Lock()
 	defer out.mu.Unlock()
-	if out.watching = !out.owedSince.IsZero(); !out.watching {
+	out.watching = !out.owedSince.IsZero()
+	if !out.watching {
 		out.watchdog.Reset(out.lane.closeAfter)
 		return
 	}

@@ -33,7 +33,8 @@ func TestAClientKeepsNoMoreThanSoManyPeers(t *testing.T) {
 	rpctest.Eventually(t, "the idlest connections are closed", func() bool { return rpc.Connections() == rpc.MaxPeers })
 	// The first has had to make room, and is simply dialled again.
 	before := port.Accepted.Load()
-	if callPeers(t, client, port, 1, 1); port.Accepted.Load() != before+1 {
+	callPeers(t, client, port, 1, 1)
+	if port.Accepted.Load() != before+1 {
 		t.Error("the idlest peer was kept")
 	}
 }

@@ -212,7 +212,8 @@ func TestEveryErrandEndsOnceThoughItsPeerComesAndGoes(t *testing.T) {
 			server = serve(t, port)
 		}
 	}
-	if errands.Wait(); answered.Load() < 501 {
+	errands.Wait()
+	if answered.Load() < 501 {
 		t.Errorf("only %d errands were answered", answered.Load())
 	}
 }

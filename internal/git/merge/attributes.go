@@ -108,7 +108,8 @@ func (a *attributes) assign(states map[string]string, assignments []string) (cou
 			state = set
 		}
 		if _, decided := states[name]; !decided {
-			if states[name] = state; state == set {
+			states[name] = state
+			if state == set {
 				stack = append(stack, a.macros[name]...)
 			}
 		}
@@ -150,7 +151,8 @@ func (a *attributes) open(ctx context.Context, parent *folderRules, folder strin
 func lookUp(tree []byte, name string, t object.Type) entry {
 	for {
 		e, rest, err := object.NextEntry(tree)
-		if tree = rest; err != nil {
+		tree = rest
+		if err != nil {
 			return entry{}
 		}
 		if string(e.Name) == name && e.Mode.Type() == t {

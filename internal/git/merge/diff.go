@@ -43,7 +43,8 @@ func (d *differ) exhausted() bool { return d.steps > maxSteps }
 // hunks compares two texts with one of the differ's algorithms: histogram or shortestEdit.
 func (d *differ) hunks(algorithm func(a, b text), oldLines, newLines []line) (hunks []hunk) {
 	a, b := newText(oldLines), newText(newLines)
-	if algorithm(a, b); d.exhausted() {
+	algorithm(a, b)
+	if d.exhausted() {
 		return nil
 	}
 	d.settle(a, b)

@@ -72,7 +72,8 @@ func (d *differ) tally(lines []line) (next []int32) {
 	next = make([]int32, len(lines))
 	for i := len(lines) - 1; i >= 0; i-- {
 		l := lines[i]
-		if next[i] = d.first[l]; d.count[l] == 0 {
+		next[i] = d.first[l]
+		if d.count[l] == 0 {
 			next[i] = int32(len(lines))
 		}
 		d.first[l] = int32(i)

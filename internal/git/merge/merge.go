@@ -216,7 +216,8 @@ func (m *treeMerge) text(ctx context.Context, path string, ids [3]object.ID) (ob
 	var texts [3][]byte
 	for side, id := range ids {
 		text, ok, err := readBlob(ctx, m.objects, id)
-		if texts[side] = text; !ok {
+		texts[side] = text
+		if !ok {
 			m.conflict(path, "too large to merge here")
 			return ours, err
 		}

@@ -103,7 +103,8 @@ func TestSimilarityIsGits(t *testing.T) {
 		var texts [2][]byte
 		for range count {
 			line := fmt.Sprintf("%*d%s\n", random.IntN(80), random.Uint32(), strings.Repeat("\r", random.IntN(2)))
-			if texts[0] = append(texts[0], line...); random.IntN(3) == 0 {
+			texts[0] = append(texts[0], line...)
+			if random.IntN(3) == 0 {
 				line = fmt.Sprintf("%*d\n", random.IntN(80), random.Uint32())
 			}
 			texts[1] = append(texts[1], line...)

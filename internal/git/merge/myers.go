@@ -37,7 +37,8 @@ func (d *differ) worthAligning(counts []int32, head, tail int) (places []int) {
 	middle := counts[head : len(counts)-tail]
 	survey := func(from, step int) (lacking, frequent int) {
 		for i := from + step; i >= max(0, from-windowLines) && i < min(len(middle), from+windowLines+1); i += step {
-			if d.steps++; middle[i] == 0 {
+			d.steps++
+			if middle[i] == 0 {
 				lacking++
 			} else if middle[i] >= common {
 				frequent++
@@ -115,10 +116,12 @@ func newFrontier(diagonals, start, reach, unreached int) frontier {
 
 // widen allows one more edit. The outermost diagonals are only sentinels.
 func (f *frontier) widen() {
-	if f.low--; f.low == 0 {
+	f.low--
+	if f.low == 0 {
 		f.low += 2
 	}
-	if f.high++; f.high == len(f.reach)-1 {
+	f.high++
+	if f.high == len(f.reach)-1 {
 		f.high -= 2
 	}
 }
@@ -137,7 +140,8 @@ func (d *differ) midpoint(a, b []line) (i, j int, ok bool) {
 			for j = origin + i - k; i < len(a) && j < len(b) && a[i] == b[j]; i, j = i+1, j+1 {
 				d.steps++
 			}
-			if forward.reach[k] = i; backward.spans(k) && backward.reach[k] <= i {
+			forward.reach[k] = i
+			if backward.spans(k) && backward.reach[k] <= i {
 				return i, j, true
 			}
 		}
@@ -147,7 +151,8 @@ func (d *differ) midpoint(a, b []line) (i, j int, ok bool) {
 			for j = origin + i - k; i > 0 && j > 0 && a[i-1] == b[j-1]; i, j = i-1, j-1 {
 				d.steps++
 			}
-			if backward.reach[k] = i; forward.spans(k) && i <= forward.reach[k] {
+			backward.reach[k] = i
+			if forward.spans(k) && i <= forward.reach[k] {
 				return i, j, true
 			}
 		}

@@ -91,14 +91,16 @@ func (p *pairing) pairIdentical() renames {
 		}
 		if pairs, ok := pairTwins(g.sources, g.targets); ok {
 			for source, target := range pairs {
-				if paired[source], paired[target] = true, true; source.matters {
+				paired[source], paired[target] = true, true
+				if source.matters {
 					found[source.path] = target.path
 				}
 			}
 			continue
 		}
 		for _, c := range slices.Concat(g.sources, g.targets) {
-			if c.doubtful = true; c.matters {
+			c.doubtful = true
+			if c.matters {
 				found[c.path], c.matters = ambiguous, false
 			}
 		}

@@ -32,7 +32,8 @@ func Footprint(ctx context.Context, objects Objects, from, to object.ID) (uint64
 			return 0, err
 		}
 		c.writeHeader(hash)
-		if paths++; paths == footprintPaths {
+		paths++
+		if paths == footprintPaths {
 			break
 		}
 	}
@@ -98,7 +99,8 @@ func (c change) writeBody(ctx context.Context, w io.Writer, attributes *attribut
 		write("", before[max(written, h.old.start-contextLines):h.old.start])
 		write("-", before[h.old.start:h.old.end])
 		write("+", after[h.new.start:h.new.end])
-		if written = min(len(before), h.old.end+contextLines); i+1 < len(hunks) {
+		written = min(len(before), h.old.end+contextLines)
+		if i+1 < len(hunks) {
 			written = min(written, hunks[i+1].old.start)
 		}
 		write("", before[h.old.end:written])

@@ -44,7 +44,8 @@ func (m *treeMerge) followRenames(ctx context.Context, removals []removal) error
 		other := opposite(side)
 		target, otherTarget := found[side].targets[r.path], found[other].targets[r.path]
 		moved := r.sides
-		if moved[side] = found[side].added[target]; otherTarget != "" {
+		moved[side] = found[side].added[target]
+		if otherTarget != "" {
 			moved[other] = found[other].added[otherTarget]
 		}
 		switch {

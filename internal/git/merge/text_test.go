@@ -78,7 +78,8 @@ func (a author) versions() (texts [3][]byte) {
 		shared = a.edit(base)
 	}
 	for i, lines := range [][]string{base, a.edit(shared), a.edit(shared)} {
-		if texts[i] = []byte(strings.Join(lines, "")); a.IntN(30) == 0 {
+		texts[i] = []byte(strings.Join(lines, ""))
+		if a.IntN(30) == 0 {
 			texts[i] = bytes.TrimSuffix(texts[i], []byte("\n"))
 		}
 	}

@@ -38,11 +38,13 @@ func (r *bitReader) advance() bool {
 		r.src = r.src[r.at:]
 	} else {
 		_, _ = r.in.Discard(r.at)
-		if r.src, _ = r.in.Peek(lookaheadBytes); len(r.src) == lookaheadBytes {
+		r.src, _ = r.in.Peek(lookaheadBytes)
+		if len(r.src) == lookaheadBytes {
 			r.src, _ = r.in.Peek(r.in.Buffered())
 		}
 	}
-	if r.at = 0; len(r.src) < lookaheadBytes {
+	r.at = 0
+	if len(r.src) < lookaheadBytes {
 		r.real, r.src, r.ended = copy(r.padded[:], r.src), r.padded[:], true
 	}
 	return true
@@ -73,7 +75,8 @@ func (r *bitReader) align() { r.take(r.count % 8) }
 
 // read copies some aligned bytes, and none only if the input has ended.
 func (r *bitReader) read(p []byte) int {
-	if r.rewind(); r.at == len(r.src) {
+	r.rewind()
+	if r.at == len(r.src) {
 		r.advance()
 	}
 	n := copy(p, r.src[r.at:])
@@ -83,7 +86,8 @@ func (r *bitReader) read(p []byte) int {
 
 // finish leaves in just after the last bit read, and reports whether all that was read was input.
 func (r *bitReader) finish() bool {
-	if r.rewind(); r.in != nil {
+	r.rewind()
+	if r.in != nil {
 		_, _ = r.in.Discard(r.at)
 	}
 	return !r.ended || r.at <= r.real

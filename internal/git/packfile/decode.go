@@ -6,7 +6,8 @@ import "encoding/binary"
 // that hurry leaves.
 func (z *inflater) decode(literals, distances *huffman) (ended bool, err error) {
 	for {
-		if z.hurry(&literals.table, &distances.table); z.at+8 > len(z.src) || z.written > z.slideAt {
+		z.hurry(&literals.table, &distances.table)
+		if z.at+8 > len(z.src) || z.written > z.slideAt {
 			return false, nil
 		}
 		// 56 bits are enough for a length and a distance.

@@ -78,7 +78,8 @@ func (x blockIndex) encode(delta, target []byte, limit int) []byte {
 	for at := 0; at+blockBytes <= len(target); {
 		offset, length := x.longestMatch(target[at:])
 		if length < blockBytes {
-			if at++; len(delta)+at-done > limit+blockBytes {
+			at++
+			if len(delta)+at-done > limit+blockBytes {
 				return nil
 			}
 			continue

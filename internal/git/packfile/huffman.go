@@ -98,7 +98,8 @@ func (h *huffman) build(lengths []byte, alphabet []symbol, width int) bool {
 		return false
 	}
 	for i, length := range lengths {
-		if length &= maxCodeBits; length > 0 {
+		length &= maxCodeBits
+		if length > 0 {
 			h.sorted[starts[length]] = alphabet[i] + symbol(length)<<8 + symbol(length)
 			starts[length]++
 		}

@@ -167,7 +167,8 @@ func (z *inflater) readSymbols(literals, distances *huffman) error {
 // show accounts for what has been written since the last call.
 func (z *inflater) show() error {
 	chunk := z.out[z.visited:z.written]
-	if z.left -= int64(len(chunk)); z.left < 0 {
+	z.left -= int64(len(chunk))
+	if z.left < 0 {
 		return errWrongSize
 	}
 	z.visited = z.written

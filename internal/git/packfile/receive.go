@@ -76,7 +76,8 @@ func (s *scanner) readOpening() error {
 	if v := binary.BigEndian.Uint32(opening[4:]); string(opening[:4]) != signature || v != version && v != 3 {
 		return invalid("what was sent is not a Git pack")
 	}
-	if s.entries = number(binary.BigEndian.Uint32(opening[8:])); int64(s.entries) > int64(s.limits.Objects) {
+	s.entries = number(binary.BigEndian.Uint32(opening[8:]))
+	if int64(s.entries) > int64(s.limits.Objects) {
 		return invalid("the push has %d objects, and the limit is %d; push fewer commits at a time",
 			s.entries, s.limits.Objects)
 	}
@@ -186,7 +187,8 @@ func (s *scanner) enlist(n number, h Header) error {
 	if s.waiting == nil {
 		s.waiting = make(map[object.ID]number)
 	}
-	if r.nextDelta = s.waiting[h.Base]; r.nextDelta == 0 {
+	r.nextDelta = s.waiting[h.Base]
+	if r.nextDelta == 0 {
 		s.awaited = append(s.awaited, h.Base)
 	}
 	s.waiting[h.Base] = n
@@ -222,7 +224,8 @@ func (s *scanner) readStream(n number, h Header, visit func(chunk []byte) error)
 }
 
 func (s *scanner) charge(inflatedBytes int64) error {
-	if s.inflated += inflatedBytes; s.inflated > s.limits.allowance(s.position()) {
+	s.inflated += inflatedBytes
+	if s.inflated > s.limits.allowance(s.position()) {
 		return errBomb
 	}
 	return nil

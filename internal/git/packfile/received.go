@@ -168,7 +168,8 @@ func (p *Received) header(e Entry) Header {
 // stream returns where an entry's compressed bytes lie.
 func (p *Received) stream(n number) (start, end int64) {
 	r := p.index.at(n)
-	if end = p.end; n < p.entries {
+	end = p.end
+	if n < p.entries {
 		end = p.index.at(n + 1).offset
 	}
 	return r.offset + int64(r.headerBytes), end

@@ -134,7 +134,8 @@ func (s *spool) close() error {
 	}
 	*s.tail = (*s.tail)[:0]
 	tails.Put(s.tail)
-	if s.tail = nil; s.file == nil {
+	s.tail = nil
+	if s.file == nil {
 		return nil
 	}
 	return s.file.Close()

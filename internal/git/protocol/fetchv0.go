@@ -58,7 +58,8 @@ func (f *FetchRequest) ReadHaves(r *Reader) error {
 		}
 		return malformed("%.100q stands where a have should", line)
 	})
-	if f.Done = errors.Is(err, errDone); f.Done {
+	f.Done = errors.Is(err, errDone)
+	if f.Done {
 		return nil
 	}
 	return err

@@ -115,7 +115,8 @@ func (r *Reader) message(maxBytes int, visit func(line []byte) error) error {
 func bounded(maxBytes int, visit func(line []byte) error) func(line []byte) error {
 	left := maxBytes
 	return func(line []byte) error {
-		if left -= lengthBytes + len(line); left < 0 {
+		left -= lengthBytes + len(line)
+		if left < 0 {
 			return malformed("the request is over %d KiB; ask for less at a time", maxBytes>>10)
 		}
 		return visit(line)

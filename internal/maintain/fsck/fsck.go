@@ -191,7 +191,8 @@ func (k *check) checkRef(ctx context.Context, ref string) {
 	if err == nil && r.Exists() {
 		err = k.proveRef(ctx, r)
 	}
-	if k.tally.refs.Add(1); err != nil && !errors.Is(err, errReclaimed) && ctx.Err() == nil {
+	k.tally.refs.Add(1)
+	if err != nil && !errors.Is(err, errReclaimed) && ctx.Err() == nil {
 		k.tally.fail(ref, err)
 	}
 }

@@ -158,7 +158,8 @@ func (k *check) extend(ctx context.Context, p *proof, r *refdb.Record, borrowed 
 			return k.proveStretch(ctx, r, after, min(after+stretchPositions, end), borrowed)
 		})
 	}
-	if p.upTo, p.err = end, stretches.Wait(); p.err == nil {
+	p.upTo, p.err = end, stretches.Wait()
+	if p.err == nil {
 		p.sound.Store(uint64(p.upTo))
 	}
 	return p.err

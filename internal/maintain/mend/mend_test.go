@@ -59,7 +59,8 @@ func (w *world) push(ref string, tip object.ID) {
 	if err := w.try(ref, tip); err != nil {
 		w.t.Fatalf("push to %s: %v", ref, err)
 	}
-	if w.tips[ref] = tip; ref == trunk {
+	w.tips[ref] = tip
+	if ref == trunk {
 		w.published = slices.DeleteFunc(w.client.Reachable(tip), func(id object.ID) bool {
 			return w.client.Object(id).Type != object.TypeCommit
 		})
@@ -137,7 +138,8 @@ func (w *world) expectSound() {
 	covers := map[object.ID]line.Frontier{}
 	for ref, tip := range w.tips {
 		r := w.Record(ref)
-		if w.Check(w.client, ref); r.Tip != tip {
+		w.Check(w.client, ref)
+		if r.Tip != tip {
 			w.t.Fatalf("%s has moved", ref)
 		}
 		l := reader.Open(r.Line)

@@ -109,7 +109,8 @@ func (c *Checkout) mark(ctx context.Context, roots []address, sizeLimit int64) e
 			}
 		}
 		at := stack[len(stack)-1]
-		if stack = stack[:len(stack)-1]; c.isMarked(at) {
+		stack = stack[:len(stack)-1]
+		if c.isMarked(at) {
 			continue
 		}
 		r, sound := c.row(at)

@@ -130,7 +130,8 @@ func openGeneration(path string, room *space.Guard, maxBytes int64) (_ *generati
 			break
 		}
 		g.insert(r.rowKey, at)
-		if at += address(r.bytes() / alignBytes); r.offset+int64(r.length) > g.entriesBytes.Load() && !r.kind.hasChildren() {
+		at += address(r.bytes() / alignBytes)
+		if r.offset+int64(r.length) > g.entriesBytes.Load() && !r.kind.hasChildren() {
 			g.damaged.Store(true)
 		}
 	}

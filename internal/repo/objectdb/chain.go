@@ -92,7 +92,8 @@ func (e Entry) followChain(ctx context.Context) (_ Object, deltas int, err error
 			}
 		}
 	}
-	if slices.Reverse(chain); err == nil && len(chain) > 1 && isWideTree(e.Type, e.Size) {
+	slices.Reverse(chain)
+	if err == nil && len(chain) > 1 && isWideTree(e.Type, e.Size) {
 		data, err = e.composeChain(ctx, data, chain)
 	} else if err == nil {
 		data, err = e.applyChain(ctx, data, chain)

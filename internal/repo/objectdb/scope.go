@@ -46,7 +46,8 @@ func (l *Line) Within(ctx context.Context, f line.Frontier) (Scope, error) {
 	scope := make(Scope, 0, 1+len(l.Bases))
 	scope = append(scope, Span{Line: l, Last: min(f.At(l.ID), l.Len())})
 	for _, base := range l.Bases {
-		if base.Position = f.At(base.ID); base.Position == 0 {
+		base.Position = f.At(base.ID)
+		if base.Position == 0 {
 			continue
 		}
 		open, err := l.reader.OpenBase(ctx, base)

@@ -20,7 +20,8 @@ type backlog struct {
 }
 
 func (b *backlog) Write(p []byte) (int, error) {
-	if b.tail = append(b.tail, p...); len(b.tail) > backlogBytes {
+	b.tail = append(b.tail, p...)
+	if len(b.tail) > backlogBytes {
 		if err := b.spill(); err != nil {
 			return 0, fmt.Errorf("setting trees aside: %w", err)
 		}

@@ -138,7 +138,8 @@ func (r *Reader) entry(ctx context.Context, number uint32) (Entry, error) {
 		return Entry{}, err
 	}
 	e := parseEntryRow(rows)
-	if e.Number, e.End = number, r.dataBytes; len(rows) > entryRowBytes {
+	e.Number, e.End = number, r.dataBytes
+	if len(rows) > entryRowBytes {
 		e.End = parseOffset(rows[entryRowBytes+object.IDBytes:])
 	}
 	return e, nil

@@ -54,7 +54,8 @@ func (w *Writer) position() line.Position { return w.after + line.Position(w.pos
 func (w *Writer) StartEntry(e Entry) {
 	index := &w.structureIndex
 	e.Position, e.Offset = w.position(), w.dataBytes-w.blobBytes
-	if w.inBlob = e.Type == object.TypeBlob; w.inBlob {
+	w.inBlob = e.Type == object.TypeBlob
+	if w.inBlob {
 		index, e.Offset = &w.blobIndex, w.blobBytes
 		w.blobs++
 	}

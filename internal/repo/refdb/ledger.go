@@ -157,7 +157,8 @@ func (l *DB) record(result refstore.Result, cached *Record, seen cluster.Epoch) 
 			return nil, err
 		}
 	}
-	if r.Seen = seen; cached != nil || r.shared() {
+	r.Seen = seen
+	if cached != nil || r.shared() {
 		l.remember(r)
 	}
 	return r, nil
@@ -240,7 +241,8 @@ func (l *DB) Changes(
 	entries, next, err := l.store.Changes(ctx, r, since)
 	tips := make([]Tip, len(entries))
 	for i, e := range entries {
-		if tips[i].Ref = e.Key.Name; e.Version != refstore.Absent {
+		tips[i].Ref = e.Key.Name
+		if e.Version != refstore.Absent {
 			if tips[i], err = DecodeTip(e); err != nil {
 				break
 			}

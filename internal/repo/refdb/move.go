@@ -142,7 +142,8 @@ func (l *DB) prepare(ctx context.Context, m Move, op Op, current, marker *Record
 	logTail := current.LogTail
 	if m.Log != nil {
 		hold := Record{Key: holdKey(repo, ref, line.NewID()), Kind: LogTail, Time: now}
-		if logTail, hold.LogTail = m.Log(now); hold.LogTail != nil {
+		logTail, hold.LogTail = m.Log(now)
+		if hold.LogTail != nil {
 			txn.Steps = append(txn.Steps, hold.put())
 		}
 	}

@@ -76,7 +76,8 @@ func directories(repo cluster.RepoID, ref string) iter.Seq[refstore.Key] {
 			if ref[end] != '/' {
 				continue
 			}
-			if slashes++; slashes >= 3 && !yield(markerKey(repo, ref[:end])) {
+			slashes++
+			if slashes >= 3 && !yield(markerKey(repo, ref[:end])) {
 				return
 			}
 		}

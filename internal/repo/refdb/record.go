@@ -163,7 +163,8 @@ func (r *Record) decodeHead(in *wire.Reader) error {
 		return fmt.Errorf("the record of %q has format %d and this program reads up to %d: upgrade it",
 			r.Key.Name, v, format)
 	}
-	if r.Kind = Kind(in.Byte()); r.Kind > Unsealed {
+	r.Kind = Kind(in.Byte())
+	if r.Kind > Unsealed {
 		return fmt.Errorf("the record of %q: %w", r.Key.Name, wire.ErrMalformed)
 	}
 	in.Fixed(r.Tip[:])

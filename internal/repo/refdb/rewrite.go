@@ -44,7 +44,8 @@ func (l *DB) Rewrite(ctx context.Context, rewrite Rewrite, draft *PendingPack) (
 			next = next.Trim()
 		}
 		hold := replacedHold(repo, name.Ref, r.Line.Packs[r.Line.PackAt(run[0].Last):][:len(run)])
-		if r.Line = next; rewrite.Cold {
+		r.Line = next
+		if rewrite.Cold {
 			next.Cold = max(next.Cold, run[len(run)-1].Last)
 		}
 		txn := &refstore.Txn{Steps: []refstore.Step{hold}}
@@ -149,7 +150,8 @@ func (l *DB) amendLine(
 		if !retryable(err) {
 			return nil, err
 		}
-		if current = nil; found != nil {
+		current = nil
+		if found != nil {
 			current = found[0]
 			draft.observe(found)
 		}

@@ -88,7 +88,8 @@ func (l *DB) recent(
 	var spare *Record
 	for _, key := range keys {
 		if c, ok := l.copies.GetIfPresent(key); ok && usable(c.record) {
-			if spare = c.record; time.Since(c.checked) < copyLife {
+			spare = c.record
+			if time.Since(c.checked) < copyLife {
 				return spare, nil
 			}
 			l.remember(spare) // others carry on with it while this caller checks

@@ -115,7 +115,8 @@ func TestEveryMoveIsLoggedAtOnceWhereverItsEntryHasGot(t *testing.T) {
 		if size := len(w.Record(topic).LogTail); size > 600 {
 			t.Errorf("the record carries %d bytes of log", size)
 		}
-		if time.Sleep(time.Hour + time.Second); len(w.log(topic, 1)) > 0 {
+		time.Sleep(time.Hour + time.Second)
+		if len(w.log(topic, 1)) > 0 {
 			t.Error("entries outlasted the retention")
 		}
 	})

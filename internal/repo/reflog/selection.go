@@ -60,7 +60,8 @@ func (s *selection) latest() (selected []Entry) {
 			if !next.IsZero() && !e.Time.Before(next) {
 				e.Time = next.Add(-time.Microsecond)
 			}
-			if next = e.Time; e.Time.After(s.after) && e.Time.Before(s.before) && len(selected) < s.limit {
+			next = e.Time
+			if e.Time.After(s.after) && e.Time.Before(s.before) && len(selected) < s.limit {
 				selected = append(selected, e)
 			}
 		}

@@ -81,7 +81,8 @@ func (t logTail) encode() []byte {
 	w.Len(len(t.entries))
 	w.Int(t.born)
 	last := Entry{Time: time.UnixMicro(t.born), New: t.entries[0].Old}
-	if w.Bool(!last.New.IsZero()); !last.New.IsZero() {
+	w.Bool(!last.New.IsZero())
+	if !last.New.IsZero() {
 		w.Fixed(last.New[:])
 	}
 	for _, e := range t.entries {
@@ -128,7 +129,8 @@ func decodeLogTail(encoded []byte) (logTail, error) {
 	for range moves {
 		flags := r.Byte()
 		e.Time, e.Forced = time.UnixMicro(e.Time.UnixMicro()+r.Int()), flags&flagForced != 0
-		if e.Old, e.New = e.New, (object.ID{}); flags&flagDeleted == 0 {
+		e.Old, e.New = e.New, (object.ID{})
+		if flags&flagDeleted == 0 {
 			r.Fixed(e.New[:])
 		}
 		if flags&flagNewPusher != 0 {

@@ -84,7 +84,8 @@ func (m *meter) note(repo, ref string, moved bool) {
 		m.watched.Store(false)
 	}
 	if r, counted := m.refs[[2]string{repo, ref}]; counted || len(m.refs) < maxCountedRefs {
-		if r.Repo, r.Ref, r.Attempts = repo, ref, r.Attempts+1; moved {
+		r.Repo, r.Ref, r.Attempts = repo, ref, r.Attempts+1
+		if moved {
 			r.Moves++
 		}
 		m.refs[[2]string{repo, ref}] = r

@@ -57,7 +57,8 @@ func TestEveryRouteRefusesTooLittleAccess(t *testing.T) {
 			request := httptest.NewRequest(method, regexp.MustCompile(`\{.*?\}`).ReplaceAllString(path, "demo"), nil)
 			request.Header.Set("Authorization", "Bearer "+token)
 			answer := httptest.NewRecorder()
-			if n.mux.ServeHTTP(answer, request); answer.Code != want && route.access != public {
+			n.mux.ServeHTTP(answer, request)
+			if answer.Code != want && route.access != public {
 				t.Errorf("%s: %d, want %d", route.pattern, answer.Code, want)
 			}
 		}
@@ -71,7 +72,8 @@ func TestAFormCannotUseARememberedPassword(t *testing.T) {
 		request.SetBasicAuth("me", n.admin)
 		request.Header.Set("Content-Type", contentType)
 		answer := httptest.NewRecorder()
-		if n.mux.ServeHTTP(answer, request); answer.Code != want {
+		n.mux.ServeHTTP(answer, request)
+		if answer.Code != want {
 			t.Errorf("%q: got %d, want %d", contentType, answer.Code, want)
 		}
 	}
@@ -90,11 +92,13 @@ func TestCredentialsAreCreatedListedAndRevoked(t *testing.T) {
 	var repos Repos
 	n.want(200, n.admin, "POST", "/tokens", asked, &made)
 	n.want(200, made.Token, "GET", "/whoami", nil, nil)
-	if n.want(200, made.Token, "GET", "/repos", nil, &repos); len(repos.Repos) != 1 || repos.Repos[0].Name != "app" {
+	n.want(200, made.Token, "GET", "/repos", nil, &repos)
+	if len(repos.Repos) != 1 || repos.Repos[0].Name != "app" {
 		t.Errorf("the token sees %+v", repos)
 	}
 	var listed json.RawMessage
-	if n.want(200, n.admin, "GET", "/tokens", nil, &listed); bytes.Contains(listed, []byte(made.Token)) {
+	n.want(200, n.admin, "GET", "/tokens", nil, &listed)
+	if bytes.Contains(listed, []byte(made.Token)) {
 		t.Error("a listing holds a secret")
 	}
 	n.want(400, n.admin, "POST", "/tokens", map[string]any{"access": "write", "repo": "app", "ref": []string{"x"}}, nil)
@@ -152,7 +156,8 @@ func TestRefsMoveOnlyByCompareAndSwapAndAreLogged(t *testing.T) {
 	n.want(404, token, "GET", path+"0", nil, nil)
 	n.want(200, token, "POST", "/repos/demo/restore", Restore{Ref: "refs/heads/t/0"}, nil)
 	var ref Ref
-	if n.want(200, token, "GET", path+"0", nil, &ref); ref.ID != second {
+	n.want(200, token, "GET", path+"0", nil, &ref)
+	if ref.ID != second {
 		t.Errorf("restored to %+v", ref)
 	}
 

@@ -233,7 +233,8 @@ func TestOverloadIsRefusedAtTheAdvertisementAndSparesTheModest(t *testing.T) {
 		if status, text := s.do("modest", s.writer, advertisePush, nil); status != http.StatusOK {
 			t.Errorf("the modest user got %d %s", status, text)
 		}
-		if flood.Wait(); refused.Load() == 0 {
+		flood.Wait()
+		if refused.Load() == 0 {
 			t.Error("no one was refused")
 		}
 		if status, text := s.do("greedy", s.writer, advertisePush, nil); status != http.StatusOK {
@@ -266,7 +267,8 @@ func TestOverloadOfSeveralShardsRefusesNoPushThatWasAdvertisedTo(t *testing.T) {
 			})
 			time.Sleep(2 * time.Millisecond)
 		}
-		if crowd.Wait(); turnedAway.Load() == 0 || wasted.Load() > 0 {
+		crowd.Wait()
+		if turnedAway.Load() == 0 || wasted.Load() > 0 {
 			t.Errorf("%d were refused at the advertisement, and %d after sending a pack", turnedAway.Load(), wasted.Load())
 		}
 	})
@@ -285,7 +287,8 @@ func TestRacersWhoNeverSendAPushArePacedToo(t *testing.T) {
 			for i := range 100 {
 				racers.Go(func() {
 					for time.Now().Before(end) && attempts.Add(1) <= 4000 {
-						if s.do(fmt.Sprint(i), s.writer, advertisePush, nil); fetches {
+						s.do(fmt.Sprint(i), s.writer, advertisePush, nil)
+						if fetches {
 							list(fmt.Sprint(i))
 						}
 					}
@@ -301,7 +304,8 @@ func TestRacersWhoNeverSendAPushArePacedToo(t *testing.T) {
 			if took := time.Since(start); took > 0 {
 				t.Errorf("a bystander waited %v", took)
 			}
-			if racers.Wait(); attempts.Load() > 4000 {
+			racers.Wait()
+			if attempts.Load() > 4000 {
 				t.Errorf("racers went round %d times in 10 s", attempts.Load())
 			}
 		})

@@ -54,7 +54,8 @@ func send(w *protocol.Writer, err error) error {
 }
 
 func (g *Gateway) advertisePush(ctx context.Context, x *exchange, w *protocol.Writer) (err error) {
-	if g.races.beforeAdvertising(ctx, x.Call); x.Scope == "" {
+	g.races.beforeAdvertising(ctx, x.Call)
+	if x.Scope == "" {
 		err = x.turn.work(ctx, admit.New)
 	} else {
 		err = x.turn.workOnShard(ctx, "", admit.New)
@@ -71,7 +72,8 @@ func (g *Gateway) advertisePush(ctx context.Context, x *exchange, w *protocol.Wr
 		if err != nil {
 			return err
 		}
-		if advertiser.Ref(protocol.Ref{Name: tip.Ref, ID: tip.ID}); w.Err() != nil {
+		advertiser.Ref(protocol.Ref{Name: tip.Ref, ID: tip.ID})
+		if w.Err() != nil {
 			return w.Err()
 		}
 	}

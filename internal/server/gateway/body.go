@@ -114,7 +114,8 @@ type boundedReader struct {
 
 func (b *boundedReader) Read(p []byte) (int, error) {
 	n, err := b.r.Read(p)
-	if b.left -= n; b.left < 0 {
+	b.left -= n
+	if b.left < 0 {
 		return 0, Problemf(http.StatusRequestEntityTooLarge, "the request inflates to over %d MiB", maxInflatedBytes>>20)
 	}
 	if ignoreEOF(err) != nil {

@@ -195,7 +195,8 @@ func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
 		Recheck:      func(ctx context.Context, floor int64) (*cluster.State, error) { return g.recheckAt(ctx, c, floor) },
 		IndexEntries: func(string) []index.Entry { return used.Take() },
 	})
-	if used.Save(); dropped && results[0].Err != nil {
+	used.Save()
+	if dropped && results[0].Err != nil {
 		g.Views.Use(c.Caller, refs).Save()
 	}
 	var moved []protocol.Update

@@ -203,7 +203,8 @@ func TestAGatewayThatMayHaveMissedARevocationAsksTheShardItself(t *testing.T) {
 	clone := p.clone()
 	p.fetchAtHome(clone, 1)
 	p.floor.Store(p.Catalog.State().Revision + 1)
-	if p.push(); p.fetch(clone) {
+	p.push()
+	if p.fetch(clone) {
 		t.Error("the home answered for it")
 	}
 }

@@ -256,13 +256,15 @@ func FuzzRequest(f *testing.F) {
 	handler, token := g.Handler(http.NotFoundHandler()), g.Token(auth.Write)
 	f.Fuzz(func(t *testing.T, path, version string, body []byte) {
 		request := httptest.NewRequest(http.MethodPost, "/?service=git-upload-pack", bytes.NewReader(body))
-		if request.URL.Path = path; len(body) == 0 {
+		request.URL.Path = path
+		if len(body) == 0 {
 			request.Method = http.MethodGet
 		}
 		request.SetBasicAuth("fuzz", token)
 		request.Header.Set("Git-Protocol", version)
 		answer := httptest.NewRecorder()
-		if handler.ServeHTTP(answer, request); strings.Contains(answer.Body.String(), "the server failed") {
+		handler.ServeHTTP(answer, request)
+		if strings.Contains(answer.Body.String(), "the server failed") {
 			t.Errorf("bad input passed for a failure of the server: %q", answer.Body)
 		}
 	})
@@ -307,7 +309,8 @@ func TestRevocationEndsWorkInTheLandingQueue(t *testing.T) {
 		go func() { outcome <- s.push("bot", token, bytes.NewReader(s.pushOf("refs/for/main", object.ID{}, "x"))) }()
 		synctest.Wait()
 		s.Catalog.DeleteCredential(t.Context(), id)
-		if time.Sleep(time.Second); !abandoned.Load() {
+		time.Sleep(time.Second)
+		if !abandoned.Load() {
 			t.Error("the work outlived its token by a second")
 		}
 		if got := <-outcome; !strings.Contains(got, "outcome unknown") {

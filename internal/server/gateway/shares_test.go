@@ -35,7 +35,8 @@ func TestFewUnfinishedRequestsAreReadFarAndAnotherCredentialsStillIs(t *testing.
 				}
 			})
 		}
-		if synctest.Wait(); read.Load() > 2 {
+		synctest.Wait()
+		if read.Load() > 2 {
 			t.Errorf("%d of %d were read into memory", read.Load(), clients)
 		}
 		prefixes := bytes.NewReader(request.Bytes())

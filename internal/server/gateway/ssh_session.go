@@ -69,7 +69,8 @@ func sshAllowance(hangUp func()) allowance {
 	timer := time.AfterFunc(sshStallLimit, hangUp)
 	timer.Stop()
 	return allowance{limit: sshStallLimit, setDeadline: func(deadline time.Time) error {
-		if timer.Stop(); !deadline.IsZero() {
+		timer.Stop()
+		if !deadline.IsZero() {
 			timer.Reset(time.Until(deadline))
 		}
 		return nil

@@ -287,7 +287,8 @@ func likenessTo(refs []countedRef) func(name string) bool {
 	shapes, commonest, letters := map[string]int{}, "", map[rune]int{}
 	for _, ref := range refs {
 		shape := shapeOf(ref.name)
-		if shapes[shape]++; shapes[shape] > shapes[commonest] {
+		shapes[shape]++
+		if shapes[shape] > shapes[commonest] {
 			commonest = shape
 		}
 		for _, r := range path.Base(ref.name) {
@@ -311,7 +312,8 @@ func (c *census) crowdOfMany(byTime []countedRef) []crowd {
 			if refs, _ := all.under(prefix); ref.maker == "" || refs <= c.limit || tried[prefix] {
 				break
 			}
-			if tried[prefix] = true; c.manyOverfill(prefix) {
+			tried[prefix] = true
+			if c.manyOverfill(prefix) {
 				return []crowd{{prefix: all.tighten(prefixes[i:])}}
 			}
 		}
@@ -340,7 +342,8 @@ type tally struct {
 func (c *census) tally(counts func(countedRef) bool) tally {
 	t := tally{c.refs, make([]int, len(c.refs)+1)}
 	for i, ref := range c.refs {
-		if t.before[i+1] = t.before[i]; counts(ref) {
+		t.before[i+1] = t.before[i]
+		if counts(ref) {
 			t.before[i+1]++
 		}
 	}

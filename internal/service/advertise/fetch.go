@@ -148,7 +148,8 @@ func namedTips(ctx context.Context, q *query, read func(refs []string) ([]refdb.
 	fallbacks := map[string][]string{}
 	for _, name := range q.names {
 		first, fallback := candidates(name)
-		if refs = append(refs, first...); fallback != nil {
+		refs = append(refs, first...)
+		if fallback != nil {
 			fallbacks[name] = fallback
 		}
 	}

@@ -101,7 +101,8 @@ func (v *Views) stream(ctx context.Context, repo cluster.RepoID, prefix string, 
 			yield(Run{}, fmt.Errorf("listing %s: %w", prefix, err))
 			return false
 		}
-		if one[0] = tip; !yield(Run{Tips: one}, nil) {
+		one[0] = tip
+		if !yield(Run{Tips: one}, nil) {
 			return false
 		}
 	}

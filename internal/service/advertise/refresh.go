@@ -68,7 +68,8 @@ func (v *Views) refresh(s *repoState) *refresh {
 func (v *Views) runRefreshes(s *repoState) {
 	for f := s.refresher.take(); f != nil; f = s.refresher.take() {
 		refreshes.Inc()
-		if f.err = panics.Guard(func() error { return v.catchUp(s) }); f.err == nil {
+		f.err = panics.Guard(func() error { return v.catchUp(s) })
+		if f.err == nil {
 			f.listing = s.refresher.listing
 			f.trunk = f.listing.tip(s.Trunk)
 			v.setListedRefs(s, int64(f.listing.refs))

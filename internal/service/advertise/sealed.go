@@ -46,7 +46,8 @@ func (v *Views) refreshTags(s *repoState) *refresh {
 			f.err = incomplete(err)
 			return
 		}
-		if f.listing = v.underSeal(s, seal); f.listing != nil && trunk.Err == nil {
+		f.listing = v.underSeal(s, seal)
+		if f.listing != nil && trunk.Err == nil {
 			f.trunk = trunk
 			s.tags.set(f.listing.annotated) // so that the fetch which follows reads nothing
 			return
@@ -54,7 +55,8 @@ func (v *Views) refreshTags(s *repoState) *refresh {
 		if all == nil || seal.Kind != refdb.Unsealed {
 			all = v.refresh(s)
 		}
-		if f.listing, f.err = all.wait(ctx); f.err == nil {
+		f.listing, f.err = all.wait(ctx)
+		if f.err == nil {
 			f.trunk = all.trunk
 			s.sealed.keep(seal, f.listing)
 		}

@@ -198,7 +198,8 @@ func (r *recollection) read(ctx context.Context) (members []index.Entry, crowded
 	r.view.mu.Lock()
 	r.named = r.view.served
 	r.view.mu.Unlock()
-	if r.shared = looksShared(r.named); r.shared && r.caller.Address != "" {
+	r.shared = looksShared(r.named)
+	if r.shared && r.caller.Address != "" {
 		r.reading.Go(func() {
 			_ = panics.Guard(func() (err error) { // The ladder is left.
 				r.atAddress, err = r.views.hints.GetOne(ctx, r.view.atAddress(r.caller), maxServedAtAddress)

@@ -64,7 +64,8 @@ const trip = 10 * time.Millisecond
 func (w *world) wantTrips(want int, what string, work func()) {
 	w.t.Helper()
 	start := time.Now()
-	if work(); time.Since(start) != time.Duration(want)*trip {
+	work()
+	if time.Since(start) != time.Duration(want)*trip {
 		w.t.Errorf("%s took %v, which is not %d trips", what, time.Since(start), want)
 	}
 }

@@ -109,7 +109,8 @@ func (v *Views) review(ctx context.Context, s *repoState) error {
 		if err != nil {
 			return err
 		}
-		if c.refs = append(c.refs, s.counted(record)); len(c.refs) > s.ceiling {
+		c.refs = append(c.refs, s.counted(record))
+		if len(c.refs) > s.ceiling {
 			break
 		}
 	}

@@ -211,7 +211,8 @@ func (v *Views) change(w *view, hints []index.Entry, urgency index.Consistency) 
 	batch := append(w.pending[max(0, len(w.pending)-maxMembers):], hints...)
 	if w.checkCrowd(clock.Now()) {
 		viewWrites.deferred.Inc()
-		if w.pending = batch; !w.flushing {
+		w.pending = batch
+		if !w.flushing {
 			w.flushing = true
 			time.AfterFunc(crowdInterval, func() { v.flush(w) })
 		}

@@ -74,7 +74,8 @@ func (w *world) UpdateRepo(_ context.Context, name string, edit func(*cluster.Re
 	defer w.mu.Unlock()
 	state, repo := *w.state, *w.state.Repos[name]
 	err := edit(&repo)
-	if state.Repos = map[string]*cluster.Repo{name: &repo}; err == nil {
+	state.Repos = map[string]*cluster.Repo{name: &repo}
+	if err == nil {
 		w.state = &state
 	}
 	return err
@@ -125,7 +126,8 @@ func (w *world) create(refs ...string) (updates []protocol.Update) {
 func (w *world) fail(ref string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.down = 0; ref != "" {
+	w.down = 0
+	if ref != "" {
 		w.down = shardOf(w.state, w.Repo.ID, ref)
 	}
 }
@@ -175,7 +177,8 @@ func (s shardedStore) List(ctx context.Context, r refstore.Range) iter.Seq2[refs
 		r.Limit = 0
 		for entry, err := range s.Store.List(ctx, r) {
 			if s.w.reaches(entry.Key) {
-				if limit--; !yield(entry, err) || limit == 0 {
+				limit--
+				if !yield(entry, err) || limit == 0 {
 					return
 				}
 			} else if !r.Partial {

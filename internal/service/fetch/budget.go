@@ -45,7 +45,8 @@ type share struct {
 
 // work draws some steps from the request's budget.
 func (s *share) work(ctx context.Context, steps int) error {
-	if s.steps += steps; s.steps >= longSteps {
+	s.steps += steps
+	if s.steps >= longSteps {
 		if err := s.beLong(ctx); err != nil {
 			return err
 		}
@@ -66,7 +67,8 @@ func (s *share) spend(ctx context.Context) error {
 	if err := s.work(ctx, 1); err != nil {
 		return err
 	}
-	if s.items++; s.items < largePlanItems {
+	s.items++
+	if s.items < largePlanItems {
 		return nil
 	}
 	return s.beLarge(ctx)

@@ -99,7 +99,8 @@ func (r *bulkReader) readAhead() error {
 	}
 	at -= int64(len(r.header))
 	for _, part := range r.pieces {
-		if at += part.from; at < part.to {
+		at += part.from
+		if at < part.to {
 			return part.pack.Copy(r.ctx, &r.window, at, min(at-at%windowBytes+windowBytes, part.to))
 		}
 		at -= part.to

@@ -80,7 +80,8 @@ func (p *picker) checkOut(ctx context.Context, scope objectdb.Scope, trees ...su
 func (p *picker) sharedTrees(ctx context.Context, stack []subtree) (roots []object.ID, _ error) {
 	for seen := (set{}); len(stack) > 0; {
 		next := stack[len(stack)-1]
-		if stack = stack[:len(stack)-1]; !seen.add(next.id) {
+		stack = stack[:len(stack)-1]
+		if !seen.add(next.id) {
 			continue
 		}
 		private, err := isPrivate(ctx, next.scope, next.id)

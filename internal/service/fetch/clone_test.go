@@ -125,14 +125,16 @@ func (c *clone) receive(pack []byte, thin bool) (sent []object.ID) {
 		data, t := must(io.ReadAll(must(zlib.NewReader(stream)))), header.Type
 		rest = rest[len(rest)-stream.Len():]
 		if header.Distance > 0 {
-			if header.Base = startingAt[start-header.Distance]; c.noOffsets {
+			header.Base = startingAt[start-header.Distance]
+			if c.noOffsets {
 				c.t.Fatal("a delta names its base by offset")
 			}
 		}
 		if t == 0 {
 			isThin = isThin || !inPack[header.Base]
 			lazy = lazy || header.Distance == 0 && !c.owns[header.Base]
-			if leanedOn[header.Base] = true; !inPack[header.Base] && (!thin || !c.owns[header.Base]) {
+			leanedOn[header.Base] = true
+			if !inPack[header.Base] && (!thin || !c.owns[header.Base]) {
 				c.t.Fatalf("a delta leans on %s, which the client cannot use", header.Base)
 			}
 			base := c.author.Object(header.Base)
@@ -160,14 +162,16 @@ func (c *clone) reachable(from []object.ID) (all []object.ID) {
 	seen := ids{}
 	for stack := slices.Clone(from); len(stack) > 0; {
 		id := stack[len(stack)-1]
-		if stack = stack[:len(stack)-1]; seen[id] {
+		stack = stack[:len(stack)-1]
+		if seen[id] {
 			continue
 		}
 		seen[id], all = true, append(all, id)
 		switch o := c.author.Object(id); o.Type {
 		case object.TypeCommit:
 			commit := must(object.ParseCommit(o.Data))
-			if stack = append(stack, commit.Tree); !c.shallow[id] {
+			stack = append(stack, commit.Tree)
+			if !c.shallow[id] {
 				stack = append(stack, commit.Parents...)
 			}
 		case object.TypeTag:

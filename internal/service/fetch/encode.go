@@ -81,7 +81,8 @@ func (s *sender) writeEncoded(ctx context.Context, e *encoding) error {
 	case entry == nil:
 		return s.writeLarge(ctx, e, stored)
 	}
-	if _, err = s.out.Write(entry); int64(cap(entry)) <= maxCachedEntryBytes {
+	_, err = s.out.Write(entry)
+	if int64(cap(entry)) <= maxCachedEntryBytes {
 		*buffer = entry
 		entryBuffers.Put(buffer)
 	}

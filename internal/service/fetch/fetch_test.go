@@ -88,7 +88,8 @@ func TestCloneWithoutBlobsReadsNoneOfThem(t *testing.T) {
 	w := newWorld(t, 0)
 	tip := w.edit(trunk, "README", 0)
 	for i := range 1500 {
-		if tip = w.author.Commit(pushtest.Files{"file": fmt.Sprint(i, noise(8192+i))}, tip); i%500 == 499 {
+		tip = w.author.Commit(pushtest.Files{"file": fmt.Sprint(i, noise(8192+i))}, tip)
+		if i%500 == 499 {
 			w.push(trunk, tip, w.tips[trunk], w.tips[trunk])
 		}
 	}
@@ -293,7 +294,8 @@ func TestLargePlansMakeWayAndGiveBackTheirTurns(t *testing.T) {
 		ctx, leave := context.WithCancel(t.Context())
 		request, madeWay := w.request(&protocol.FetchRequest{Wants: w.listed(trunk), Filter: "blob:limit=9"}), 0
 		request.Long = func(context.Context) error {
-			if madeWay++; i%2 == 1 {
+			madeWay++
+			if i%2 == 1 {
 				leave()
 			}
 			return nil
@@ -364,7 +366,8 @@ func TestSlowMirrorIsKeptAliveAndReadsInParallel(t *testing.T) {
 		start, keepAlives := time.Now(), 0
 		request.Flush = func() error {
 			// Each is five bytes, and the least that http.lowSpeedLimit can ask for is one a second.
-			if keepAlives++; float64(5*keepAlives) <= time.Since(start).Seconds() {
+			keepAlives++
+			if float64(5*keepAlives) <= time.Since(start).Seconds() {
 				t.Errorf("only %d keep-alives in %v", keepAlives, time.Since(start))
 			}
 			return nil

@@ -33,7 +33,8 @@ func (w *world) treeOf(commit object.ID) object.ID {
 func (w *world) withoutListings(do func()) {
 	w.t.Helper()
 	before := w.Refs.Counts().Lists
-	if do(); w.Refs.Counts().Lists != before {
+	do()
+	if w.Refs.Counts().Lists != before {
 		w.t.Error("refs or holds were listed")
 	}
 }
@@ -123,7 +124,8 @@ func TestTreelessCloneOfATopicGetsAllItsTreesAtOnce(t *testing.T) {
 			}
 			lazy := protocol.FetchRequest{Wants: []object.ID{w.treeOf(commit)}, Filter: "blob:none", Done: true}
 			w.withoutListings(func() { c.receive(must(w.ask(&lazy)).pack, false) })
-			if c.filter = "blob:none"; len(c.missing(lazy.Wants)) > 0 {
+			c.filter = "blob:none"
+			if len(c.missing(lazy.Wants)) > 0 {
 				t.Errorf("at depth %d, one lazy fetch left trees missing", depth)
 			}
 		}

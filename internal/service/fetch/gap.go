@@ -63,7 +63,8 @@ func (g *gap) holds(id line.ID, at line.Position) bool {
 func (g *gap) spans() objectdb.Scope {
 	spans := make(objectdb.Scope, 0, len(g.needed))
 	for _, span := range g.needed {
-		if span.After = g.covered[span.Line.ID]; span.After < span.Last {
+		span.After = g.covered[span.Line.ID]
+		if span.After < span.Last {
 			spans = append(spans, span)
 		}
 	}

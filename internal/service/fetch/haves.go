@@ -72,7 +72,8 @@ func (s *session) matchHave(ctx context.Context, id object.ID) error {
 	}
 	for _, span := range lines {
 		if len(s.Args.Shallows) == 0 {
-			if span.After = s.gap.covered[span.Line.ID]; span.After >= span.Last {
+			span.After = s.gap.covered[span.Line.ID]
+			if span.After >= span.Last {
 				continue
 			}
 		}
@@ -110,8 +111,10 @@ func (s *session) indexPrivateRoots(ctx context.Context) error {
 // can cover only shared lines. A client that wants nothing is negotiating a push, and any have helps.
 func (s *session) worthLooking(bytes int64) bool {
 	for _, span := range s.gap.needed {
-		if span.After = s.gap.covered[span.Line.ID]; span.Line.Shared() && span.After < span.Last {
-			if bytes -= roughBytes(span); bytes < 0 || span.After == 0 {
+		span.After = s.gap.covered[span.Line.ID]
+		if span.Line.Shared() && span.After < span.Last {
+			bytes -= roughBytes(span)
+			if bytes < 0 || span.After == 0 {
 				return true
 			}
 		}
@@ -175,7 +178,8 @@ func (s *session) ready(ctx context.Context) (bool, error) {
 			return false, err
 		}
 		if first.Type == object.TypeCommit && first.Time <= oldest {
-			if unsettled += roughBytes(span); unsettled > roundWorthBytes {
+			unsettled += roughBytes(span)
+			if unsettled > roundWorthBytes {
 				return false, nil
 			}
 		}

@@ -77,7 +77,8 @@ func (s *search) inIndexOf(ctx context.Context, ids []object.ID) error {
 					continue
 				}
 				name := names[i][rank]
-				if more = true; !tried[name] && !yield(name) {
+				more = true
+				if !tried[name] && !yield(name) {
 					return
 				}
 				tried[name] = true
@@ -185,7 +186,8 @@ func (s *session) indexTrees(ctx context.Context, spans objectdb.Scope) (map[lin
 // index adds an entry to the index, by the next flushIndex.
 func (s *session) index(ctx context.Context, entry index.Entry) error {
 	entry.TTL = entryLife
-	if s.unindexed = append(s.unindexed, entry); len(s.unindexed) < entriesPerPut {
+	s.unindexed = append(s.unindexed, entry)
+	if len(s.unindexed) < entriesPerPut {
 		return nil
 	}
 	return s.flushIndex(ctx)
@@ -193,7 +195,8 @@ func (s *session) index(ctx context.Context, entry index.Entry) error {
 
 func (s *session) flushIndex(ctx context.Context) error {
 	entries := s.unindexed
-	if s.unindexed = nil; len(entries) == 0 {
+	s.unindexed = nil
+	if len(entries) == 0 {
 		return nil
 	}
 	return s.reader.Index.Put(ctx, entries...)

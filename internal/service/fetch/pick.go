@@ -103,7 +103,8 @@ func (p *picker) pickWanted(ctx context.Context, scope objectdb.Scope, id object
 	if err != nil || p.canLeanOn(id, e.Type) { // The client has it, and a delta may have been sent that needs its copy.
 		return err
 	}
-	if p.add(e, scope, object.ID{}); e.Type == object.TypeBlob {
+	p.add(e, scope, object.ID{})
+	if e.Type == object.TypeBlob {
 		return nil
 	}
 	if e.Type == object.TypeTree {
@@ -182,7 +183,8 @@ func (p *picker) pickChild(ctx context.Context, scope objectdb.Scope, c child) e
 	if restored, err := p.wasRestored(ctx, scope, e, len(olds) == 0); restored || err != nil {
 		return err
 	}
-	if p.add(e, scope, cmp.Or(olds...)); t == object.TypeBlob {
+	p.add(e, scope, cmp.Or(olds...))
+	if t == object.TypeBlob {
 		return nil
 	}
 	return p.pushChildren(ctx, scope, e, olds)

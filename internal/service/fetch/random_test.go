@@ -19,7 +19,8 @@ func TestRandomHistoriesAreServedWholeToEveryKindOfClient(t *testing.T) {
 			w := newWorld(t, seed)
 			var clones []*clone
 			for i := range 60 {
-				if w.step(); seed%12 == 11 && i%25 == 10 {
+				w.step()
+				if seed%12 == 11 && i%25 == 10 {
 					w.bulk(pick(w, w.refs("refs/heads/")))
 				}
 				if len(clones) == 0 || w.rand.IntN(6) == 0 {

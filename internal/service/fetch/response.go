@@ -74,7 +74,8 @@ func (x *exchange) answer(ctx context.Context, write func(*session) error) (err 
 		}
 		x.reader.Restart()
 		x.forgetRecords(x.request.Repo, x.request.Args.Wants)
-		if x.session = nil; x.client.begun {
+		x.session = nil
+		if x.client.begun {
 			break
 		}
 		replans.Inc()

@@ -234,7 +234,8 @@ func (s *search) on(ctx context.Context, record *refdb.Record) error {
 // in searches as much of a span as is new. It goes through the span or the missing ids, whichever is
 // shorter, so thousands of ids on thousands of lines cost their sum and not their product.
 func (s *search) in(ctx context.Context, span objectdb.Span) error {
-	if span.After = s.searched[span.Line.ID]; span.After >= span.Last || len(s.missing) == 0 {
+	span.After = s.searched[span.Line.ID]
+	if span.After >= span.Last || len(s.missing) == 0 {
 		return nil
 	}
 	find := s.findRoots
@@ -352,7 +353,8 @@ func (s *session) listing(ctx context.Context) iter.Seq2[refdb.Tip, error] {
 		}
 		count := 0
 		for tip, err := range s.Listed(ctx) {
-			if count++; err == nil && count%cheapPerStep == 0 {
+			count++
+			if err == nil && count%cheapPerStep == 0 {
 				err = s.share.work(ctx, 1)
 			}
 			if !yield(tip, err) || err != nil {

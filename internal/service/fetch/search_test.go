@@ -63,7 +63,8 @@ func TestASecondSweepReadsNoShortLineAndStillFindsWhatTheyHold(t *testing.T) {
 	for i := range 40 {
 		ref := fmt.Sprint("refs/heads/b", i)
 		buried = append(buried, w.commit(ref, pushtest.Files{"file": ref}, base))
-		if w.edit(ref, "file", i); i%2 == 0 {
+		w.edit(ref, "file", i)
+		if i%2 == 0 {
 			w.push(ref, object.ID{})
 		}
 	}
@@ -187,7 +188,8 @@ func TestSearchesForWhatDoesNotExistShareTheirSweeps(t *testing.T) {
 			all.Go(func() {
 				time.Sleep(time.Duration(i) * time.Millisecond)
 				request := w.request(&protocol.FetchRequest{Wants: []object.ID{{1, byte(i)}}, Done: true})
-				if request.Listed = nil; i == 50 {
+				request.Listed = nil
+				if i == 50 {
 					request.Args.Wants = []object.ID{blob}
 				}
 				_, err := w.fetcher.ServeV2(t.Context(), io.Discard, request)

@@ -29,7 +29,8 @@ func (x *exchange) sendPack(ctx context.Context, s *session, framing protocol.Fr
 	})
 	defer stop() // in case of a panic
 	p, err := s.plan(ctx)
-	if stop(); err != nil {
+	stop()
+	if err != nil {
 		return err
 	}
 	defer p.close()

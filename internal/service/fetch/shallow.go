@@ -135,7 +135,8 @@ func (b *boundary) drawAround(
 				if verdict, err = inside(root); err != nil {
 					return false, err
 				}
-				if verdicts[root.ID] = verdict; verdict {
+				verdicts[root.ID] = verdict
+				if verdict {
 					stack = append(stack, root)
 				}
 			}

@@ -58,7 +58,8 @@ func (s *search) onListedLines(ctx context.Context) error {
 	return s.sweep(ctx, func(yield func(refdb.Head, error) bool) {
 		left := sweptKeys
 		for tip, err := range s.listing(ctx) {
-			if left--; left < 0 || !yield(refdb.Head{Name: line.Name{Ref: tip.Ref}, Tip: tip.ID}, err) {
+			left--
+			if left < 0 || !yield(refdb.Head{Name: line.Name{Ref: tip.Ref}, Tip: tip.ID}, err) {
 				return
 			}
 		}
@@ -152,7 +153,8 @@ func (s *search) joinSweeps(ctx context.Context) error {
 	if err := s.share.beLong(ctx); err != nil || s.leaveSweeps != nil {
 		return err
 	}
-	if s.share.refused = s.askSharedSweep(ctx); s.share.refused != nil {
+	s.share.refused = s.askSharedSweep(ctx)
+	if s.share.refused != nil {
 		return s.share.refused
 	}
 	leave, err := s.fetcher.sweeps.Enter(ctx, struct{}{}, s.Caller, admit.Begun)
@@ -194,7 +196,8 @@ func (s *search) indexWhatIsFound(ctx context.Context) {
 func (s *search) heads(ctx context.Context, at *cursor, left *int) iter.Seq2[refdb.Head, error] {
 	return func(yield func(refdb.Head, error) bool) {
 		for head, err := range s.reader.RefDB.Heads(ctx, s.Repo.ID, sweptKinds[at.kind], at.after) {
-			if *left--; err == nil && *left%cheapPerStep == 0 {
+			*left--
+			if err == nil && *left%cheapPerStep == 0 {
 				err = s.share.work(ctx, 1)
 			}
 			if *left < 0 || !yield(head, err) || err != nil {
@@ -214,7 +217,8 @@ func (s *search) sweep(ctx context.Context, heads iter.Seq2[refdb.Head, error]) 
 	var listing error
 	doubtful := func(yield func(line.Name) bool) {
 		for head, err := range heads {
-			if listing = err; err != nil {
+			listing = err
+			if err != nil {
 				return
 			}
 			if !head.Tip.IsZero() && !s.ruledOut(s.reader.KnownLineFilter(head.Name, head.Tip)) && !yield(head.Name) {
@@ -262,7 +266,8 @@ func (s *search) onOutlined(ctx context.Context, record *refdb.Record) error {
 	if s.bucketFailed() {
 		return nil
 	}
-	if s.opened++; s.content && s.opened > freeLines {
+	s.opened++
+	if s.content && s.opened > freeLines {
 		if err := s.joinSweeps(ctx); err != nil {
 			return err
 		}

@@ -73,7 +73,8 @@ func (f *Fetcher) mirrorLink(ctx context.Context, s *session, b bulk) string {
 func stablePacks(packs []line.Pack, upTo line.Position) (stable []line.Pack) {
 	var bytes int64
 	for i, p := range packs {
-		if bytes += p.Size; p.Last <= upTo && p.Size >= max(minBulkPackBytes, bytes/bulkShare) {
+		bytes += p.Size
+		if p.Last <= upTo && p.Size >= max(minBulkPackBytes, bytes/bulkShare) {
 			stable = packs[:i+1]
 		}
 	}

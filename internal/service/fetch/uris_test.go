@@ -84,7 +84,8 @@ func TestLinksAreSharedSignedAndExpire(t *testing.T) {
 				t.Fatalf("a link that was changed at %d was answered with %d", i, code)
 			}
 		}
-		if time.Sleep(2 * time.Hour); w.download(link, "").Code != http.StatusForbidden {
+		time.Sleep(2 * time.Hour)
+		if w.download(link, "").Code != http.StatusForbidden {
 			t.Error("the link has not expired")
 		}
 	})

@@ -76,7 +76,8 @@ func (b *batch) mergeBases(ctx context.Context, ours []commit, theirs commit) ([
 		queue = queue[:len(queue)-1]
 		mark := marks[c.id]
 		if mark == fromOurs|fromTheirs {
-			if mark |= behindCommon; !slices.Contains(common, c.id) {
+			mark |= behindCommon
+			if !slices.Contains(common, c.id) {
 				common = append(common, c.id)
 			}
 		}

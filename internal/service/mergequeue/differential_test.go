@@ -222,7 +222,8 @@ func (a *author) edit(c checkout) edit {
 func (a *author) history() (branch, change object.ID) {
 	var root version
 	files := 3 + a.IntN(6)
-	if a.shuffling = a.IntN(4) == 0; a.shuffling {
+	a.shuffling = a.IntN(4) == 0
+	if a.shuffling {
 		files += 8
 	}
 	for range files {
@@ -256,7 +257,8 @@ func (a *author) history() (branch, change object.ID) {
 		case kind < 5: // an empty commit
 		case kind < 9: // a cherry-pick, which is at times reverted at once
 			picked := initial + a.IntN(len(a.edits)-initial)
-			if v.edits = append(slices.Clone(v.edits), picked); a.IntN(2) == 0 {
+			v.edits = append(slices.Clone(v.edits), picked)
+			if a.IntN(2) == 0 {
 				v = a.commit(v, v.id)
 				parents, v.reverted = []object.ID{v.id}, append(slices.Clone(v.reverted), picked)
 			}

@@ -148,7 +148,8 @@ func (l *Lander) Land(ctx context.Context, req push.Request, style Style, checke
 	c := &change{repo: req.Repo, ref: target, style: style, pusher: req.Pusher, user: req.User, tip: req.Commands[0].New}
 	c.caller = budget.CallerOf(ctx)
 	result := push.Result{Err: l.check(ctx, req, c)}
-	if checked(); result.Err == nil {
+	checked()
+	if result.Err == nil {
 		ctx, cancel := context.WithTimeout(ctx, landWithin)
 		defer cancel()
 		result = l.send(ctx, c)
@@ -192,7 +193,8 @@ func (l *Lander) send(ctx context.Context, c *change) push.Result {
 	result, mayLand := l.offerInTurn(ctx, c)
 	if reasonOf(result.Err) == reasonLarge {
 		// The request pays for what the queue spent, and so waits its turn and has its credential checked.
-		if result.Err = budget.Work(ctx, usualAllowance.workBytes); result.Err == nil {
+		result.Err = budget.Work(ctx, usualAllowance.workBytes)
+		if result.Err == nil {
 			large, before := *c, mayLand // A queue may still be reading c.
 			large.large = true
 			result, mayLand = l.offerInTurn(ctx, &large)
@@ -216,7 +218,8 @@ func (l *Lander) offerInTurn(ctx context.Context, c *change) (_ push.Result, may
 	}
 	defer time.AfterFunc(lateTimeout, withdraw).Stop()
 	for _, o := range passedOver {
-		if <-o.done; o.result.Err == nil {
+		<-o.done
+		if o.result.Err == nil {
 			return o.result, false
 		}
 		mayLand = mayLand || inDoubt(o.result.Err)

@@ -63,7 +63,8 @@ func (s *site) logOf(ref string) (commits []commit) {
 	for id := b.tip; err == nil; {
 		var c commit
 		c, err = b.commit(s.t.Context(), id)
-		if commits = append(commits, c); len(c.Parents) == 0 {
+		commits = append(commits, c)
+		if len(c.Parents) == 0 {
 			break
 		}
 		id = c.Parents[0]

@@ -36,7 +36,8 @@ func decodeChange(request []byte, state *cluster.State) (*change, error) {
 	if err := message.Decode(request, func(m *message.Codec) { c.fields(m, &repo) }); err != nil {
 		return nil, err
 	}
-	if c.repo = state.Repos[repo]; c.repo == nil {
+	c.repo = state.Repos[repo]
+	if c.repo == nil {
 		return nil, fmt.Errorf("this node has not heard of the repository %q", repo)
 	}
 	if c.style > Squash {

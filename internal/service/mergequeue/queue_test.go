@@ -38,7 +38,8 @@ func (s *site) awaitQueued(changes int) {
 	for ; ; time.Sleep(time.Millisecond) {
 		s.lander.queues.mu.Lock()
 		now := s.lander.queues.changes
-		if s.lander.queues.mu.Unlock(); now == changes {
+		s.lander.queues.mu.Unlock()
+		if now == changes {
 			return
 		}
 	}

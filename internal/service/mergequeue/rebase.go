@@ -68,7 +68,8 @@ func (b *batch) add(ctx context.Context, c *change) (before, after object.ID, er
 	for _, pushed := range l.todo {
 		// Only a commit of this change can stand for another.
 		if became, ok := l.became[pushed.id]; ok && became != before {
-			if b.became[pushed.id] = became; became != pushed.id {
+			b.became[pushed.id] = became
+			if became != pushed.id {
 				b.landed[became] = append(b.landed[became], pushed.id)
 			}
 		}
@@ -195,7 +196,8 @@ func (b *batch) mergeTrees(ctx context.Context, base, ours, theirs object.ID) (o
 	}
 	named := make([]string, min(len(conflicts), maxConflictsNamed))
 	for i, c := range conflicts[:len(named)] {
-		if named[i] = printable(c.Path); c.Why != "" {
+		named[i] = printable(c.Path)
+		if c.Why != "" {
 			named[i] += " (" + c.Why + ")"
 		}
 	}

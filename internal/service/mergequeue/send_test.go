@@ -24,7 +24,8 @@ func TestAChangeLeavesAFrozenQueueBeforeItsTimeoutIsOver(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), queueTimeout)
 	defer cancel()
 	o := New(Config{Client: client}).offer(ctx, cluster.Node{Addr: port.Addr}, nil)
-	if <-o.done; !errors.Is(o.result.Err, context.Canceled) {
+	<-o.done
+	if !errors.Is(o.result.Err, context.Canceled) {
 		t.Errorf("the call ended in %v", o.result.Err)
 	}
 }

@@ -58,7 +58,8 @@ func (s sightings) itself(id object.ID) *objectdb.Root {
 // landed before, it returns what its tip became.
 func (l *landing) sort(ctx context.Context, c *change) (*onBranch, error) {
 	commits, met, err := l.lookUp(ctx, c)
-	if l.met = met; err != nil || met[c.tip] != nil {
+	l.met = met
+	if err != nil || met[c.tip] != nil {
 		return met[c.tip], err
 	}
 	// What lies behind a landed commit is done with, even if it changed nothing and so left no trace.

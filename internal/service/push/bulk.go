@@ -51,14 +51,16 @@ func (t *thinBases) resolveMany(ctx context.Context, sent *packfile.Received) er
 func (pr *prover) scopeOfSent(ctx context.Context) (objectdb.Scope, error) {
 	sent, own := pr.push.incoming.pack, pr.needed[:1]
 	enough := max(manyObjects, sent.Len()/manyObjects)
-	if pr.lookups++; pr.lookups < enough || pr.open.Len() == 0 {
+	pr.lookups++
+	if pr.lookups < enough || pr.open.Len() == 0 {
 		return own, nil
 	} else if pr.lookups > enough {
 		return nil, nil
 	}
 	ids := make([]object.ID, 0, sent.Len())
 	for e := range sent.All() {
-		if ids = append(ids, e.ID); e.Thin {
+		ids = append(ids, e.ID)
+		if e.Thin {
 			ids = append(ids, e.Base)
 		}
 	}

@@ -68,7 +68,8 @@ func (pr *prover) prove(ctx context.Context, root *node) (_ []*addition, err err
 	if pr.needed, err = pr.open.Within(ctx, root.Needs); err != nil {
 		return nil, err
 	}
-	if pr.added, pr.source = pr.added[:0], nil; root.on != nil && !root.on.Shared() {
+	pr.added, pr.source = pr.added[:0], nil
+	if root.on != nil && !root.on.Shared() {
 		pr.source = objectdb.Scope{root.on.Whole()}
 	}
 	pr.root, pr.fresh = root.ID, root.on == nil

@@ -109,7 +109,8 @@ func TestASwapThatMayYetApplyIsUnknownThoughAnotherLeaderMissesItsCopies(t *test
 		defer giveUp()
 		sends := 0
 		gateway := through(swapsThrough{c.Refs, func(context.Context, refstore.Txn) (refstore.Version, error) {
-			if sends++; sends == 1 {
+			sends++
+			if sends == 1 {
 				return 0, refstore.ErrUnknown
 			} else if sends == 3 {
 				giveUp()
@@ -129,7 +130,8 @@ func TestAPushWhoseReplyIsLostDoesNotApplyAgainOnceForcesRestoreItsOldTip(t *tes
 		sends := 0
 		gateway := through(swapsThrough{c.Refs, func(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
 			version, err := c.Refs.Swap(ctx, txn)
-			if sends++; sends > 1 {
+			sends++
+			if sends > 1 {
 				return version, err
 			}
 			c.Push(topic, rival, git.Pack(rival, first))

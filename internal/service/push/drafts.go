@@ -82,7 +82,8 @@ func (d *drafter) object(ctx context.Context, id object.ID, previous []object.ID
 	if !sent || len(previous) == 0 || slices.Contains(previous, id) || !wanted && e.Type != object.TypeTree {
 		return
 	}
-	if d.bytes += e.Size; d.bytes > maxDraftBytes || depth == maxTreeDepth {
+	d.bytes += e.Size
+	if d.bytes > maxDraftBytes || depth == maxTreeDepth {
 		return
 	}
 	data, err := d.content(ctx, id)

@@ -45,7 +45,8 @@ func (g *graph) node(ctx context.Context, id object.ID) (*node, error) {
 			return nil
 		}
 		n, sent, err := g.load(ctx, id)
-		if g.nodes[id] = n; sent {
+		g.nodes[id] = n
+		if sent {
 			stack = append(stack, frame{node: n})
 		}
 		return err

@@ -93,7 +93,8 @@ func (pl *plan) order(ctx context.Context, tip *node) error {
 	last := pl.line.Len()
 	enter := func(n *node) (err error) {
 		if !n.planned {
-			if n.planned, err = pl.rely(ctx, n); !n.planned {
+			n.planned, err = pl.rely(ctx, n)
+			if !n.planned {
 				stack = append(stack, frame{node: n, entered: last})
 			}
 		}

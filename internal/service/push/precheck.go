@@ -74,7 +74,8 @@ func (p *push) readAndCompare(ctx context.Context, updates []*update) {
 		}
 		records, errs := p.store.RefDB.ReadAll(ctx, p.Repo.ID, refs)
 		for i, u := range batch {
-			if u.current = records[i]; errs[i] != nil {
+			u.current = records[i]
+			if errs[i] != nil {
 				u.settle(errs[i])
 			} else {
 				p.compare(ctx, u)

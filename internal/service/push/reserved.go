@@ -38,7 +38,8 @@ func (s *Pusher) RefuseReserved(ctx context.Context, repo *cluster.Repo, results
 		}
 		records, errs := s.store.RefDB.ReadAll(ctx, repo.ID, branches)
 		for i, result := range batch {
-			if result.Err = errs[i]; result.Err == nil && records[i].Exists() {
+			result.Err = errs[i]
+			if result.Err == nil && records[i].Exists() {
 				result.Err = errShadows(branches[i])
 			}
 		}

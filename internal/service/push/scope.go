@@ -50,7 +50,8 @@ func (s *stored) addHolderAmong(
 	reader := s.reader.NewReader(s.push.Repo) // The lines that it opens are not kept.
 	records, errs := reader.RefDB.ReadAll(ctx, s.push.Repo.ID, refs)
 	for i, record := range records {
-		if s.note(errs[i]); errs[i] != nil || !record.Exists() {
+		s.note(errs[i])
+		if errs[i] != nil || !record.Exists() {
 			continue
 		}
 		closure, err := reader.Open(record.Line).Closure(ctx)
@@ -62,7 +63,8 @@ func (s *stored) addHolderAmong(
 			}
 		}
 		_, found, err := closure.FindEntry(ctx, id)
-		if s.note(err); found {
+		s.note(err)
+		if found {
 			return true, s.add(ctx, record.Line)
 		}
 	}

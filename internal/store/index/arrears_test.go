@@ -63,7 +63,8 @@ func TestAWriterThatWasCutOffSendsAgainAndHasNoOneCatchUp(t *testing.T) {
 	}
 	put(t, store, many()...)
 	for i, l := range listeners {
-		if rpctest.Eventually(t, "the hint is sent again", l.gotLost.Load); l.toldToCatchUp.Load() {
+		rpctest.Eventually(t, "the hint is sent again", l.gotLost.Load)
+		if l.toldToCatchUp.Load() {
 			t.Errorf("node %d was told to compare all its shelves", i)
 		}
 	}

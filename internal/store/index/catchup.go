@@ -36,7 +36,8 @@ type rest struct {
 
 // after begins the rest that follows a round.
 func (r *rest) after(start time.Time, backOff bool) {
-	if r.limit = min(2*r.limit, maxRest); !backOff {
+	r.limit = min(2*r.limit, maxRest)
+	if !backOff {
 		r.limit = firstRest
 	}
 	r.until = time.Now().Add(min(restFactor*time.Since(start), r.limit))

@@ -84,7 +84,8 @@ func recode(encoded []byte, edit func([]Entry) []Entry) (result []byte, _ error)
 	room := scratch.Get().(*[]Entry)
 	defer scratch.Put(room)
 	hints, err := decodeHints((*room)[:0], encoded)
-	if *room = hints; err == nil {
+	*room = hints
+	if err == nil {
 		result = appendHints(make([]byte, 0, len(encoded)), edit(hints)...)
 	}
 	clear(hints)

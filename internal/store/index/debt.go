@@ -129,7 +129,8 @@ func (c *Client) send(node cluster.Node, entries []byte, sync bool, done func(er
 		if reply := new(putReply); err == nil && message.Decode(body, reply.fields) == nil {
 			debt.demotion.reported.Store(reply.demoted)
 		}
-		if debt.backlog.Add(-cost); err != nil {
+		debt.backlog.Add(-cost)
+		if err != nil {
 			missedPuts.Inc()
 			if catchUp {
 				debt.arrears.forgotten.Store(true)

@@ -88,7 +88,8 @@ func (c *Client) get(
 		case a := <-answers:
 			poll.note(a)
 		case <-hedge.C:
-			if poll.hedges++; time.Since(poll.began) > timeout {
+			poll.hedges++
+			if time.Since(poll.began) > timeout {
 				return nil, fmt.Errorf("%w: %w", ErrUnavailable, errSlow)
 			}
 		case <-ctx.Done():
@@ -142,7 +143,8 @@ func (p *poll) note(a answer) {
 		return
 	}
 	p.sets = sets
-	if p.answered++; reply.current {
+	p.answered++
+	if reply.current {
 		p.current++
 		p.settled = p.settled || a.from == p.trusted
 	}

@@ -142,7 +142,8 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 		select {
 		case d := <-results:
 			awaited = slices.DeleteFunc(awaited, func(other *delivery) bool { return other == d })
-			if d.settle(); d.err != nil {
+			d.settle()
+			if d.err != nil {
 				failure = d.err
 			} else if c.debt(d.node.ID).demotion.reported.Load() {
 				d.widen()

@@ -76,7 +76,8 @@ func (s *sets) updateCached(e encodedSet) {
 	defer s.lock(e.key).Unlock()
 	if cached, ok := s.cache.GetEntryQuietly(string(e.key)); ok {
 		set := cached.Value
-		if set.unmerged = append(set.unmerged, e.hints...); len(set.unmerged) > len(set.merged) {
+		set.unmerged = append(set.unmerged, e.hints...)
+		if len(set.unmerged) > len(set.merged) {
 			set = set.merge(kindOf(e.key))
 		}
 		s.cache.Set(cached.Key, set)
@@ -96,7 +97,8 @@ func (s *sets) appendHead(dst, key []byte, limit int) ([]byte, error) {
 		if limit <= 0 {
 			break
 		}
-		if dst = appendHints(dst, h); h.alive(now) {
+		dst = appendHints(dst, h)
+		if h.alive(now) {
 			limit--
 		}
 	}
@@ -218,7 +220,8 @@ func (s *sets) drop(entries []encodedSet) error {
 			err = s.db.Delete(e.key, pebble.NoSync)
 			s.cache.Invalidate(string(e.key))
 		}
-		if mu.Unlock(); err != nil {
+		mu.Unlock()
+		if err != nil {
 			return err
 		}
 	}

@@ -100,7 +100,8 @@ func TestANodeRefetchesWhatWasCutOutOfItsDisk(t *testing.T) {
 		t.Fatal(err)
 	}
 	a.server(n).Distrust()
-	if a.awaitSettled(n); sets(n) != keys {
+	a.awaitSettled(n)
+	if sets(n) != keys {
 		t.Fatalf("it settled with %d sets", sets(n))
 	}
 }

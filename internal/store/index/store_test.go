@@ -38,7 +38,8 @@ func get(t *testing.T, store index.Store, key index.Key, limit int) string {
 	}
 	var members []string
 	for _, h := range hints {
-		if members = append(members, fmt.Sprintf("%s=%s", h.Member, h.Value)); h.Key != key {
+		members = append(members, fmt.Sprintf("%s=%s", h.Member, h.Value))
+		if h.Key != key {
 			t.Errorf("a member of %v has the key %v", key, h.Key)
 		}
 	}

@@ -45,7 +45,8 @@ func (s *sets) sweep(on partition) (seen int, _ error) {
 	err := s.scan(on.firstKey(), func(e encodedSet) bool {
 		var err error
 		set, err = decodeHints(set[:0], e.hints)
-		if seen++; err == nil && !slices.ContainsFunc(set, func(h Entry) bool { return !h.expired(now) }) {
+		seen++
+		if err == nil && !slices.ContainsFunc(set, func(h Entry) bool { return !h.expired(now) }) {
 			spent = append(spent, encodedSet{key: bytes.Clone(e.key), hints: bytes.Clone(e.hints)})
 		}
 		return true

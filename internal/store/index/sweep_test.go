@@ -35,7 +35,8 @@ func TestRemovedHintsLeaveTheDiskOnceTheirRemovalsExpire(t *testing.T) {
 		total := 0
 		for on := range partition(partitions) {
 			seen, err := s.sweep(on)
-			if total += seen; err != nil {
+			total += seen
+			if err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -29,7 +29,8 @@ var errStartOver = errors.New("this node's disk has lost hints again")
 // transfer moves some shelves, or groups of them, and stops at the first failure.
 func transfer[T any](ctx context.Context, s *Server, on iter.Seq[T], move func(context.Context, T) error) error {
 	moves, ctx := errgroup.WithContext(ctx)
-	if moves.SetLimit(1); !s.Settled() {
+	moves.SetLimit(1)
+	if !s.Settled() {
 		moves.SetLimit(urgentTransfers)
 	}
 	for i := range on {

@@ -112,7 +112,8 @@ func (c *Cache) ReadBlocks(ctx context.Context, at Location, first int64, count 
 	}
 	blocks, hits := make([][]byte, count), 0
 	for i := range blocks {
-		if blocks[i] = c.inMemory(blockID{at.Name, first + int64(i)}, tier); blocks[i] != nil {
+		blocks[i] = c.inMemory(blockID{at.Name, first + int64(i)}, tier)
+		if blocks[i] != nil {
 			hits++
 		}
 	}

@@ -54,11 +54,13 @@ func (c *Cache) board(
 		if blocks[i] != nil {
 			continue
 		}
-		if flights[i] = c.flights[id]; flights[i] != nil {
+		flights[i] = c.flights[id]
+		if flights[i] != nil {
 			continue
 		}
 		// A flight may have landed since the caller looked.
-		if blocks[i] = c.inMemory(id, tier); blocks[i] != nil {
+		blocks[i] = c.inMemory(id, tier)
+		if blocks[i] != nil {
 			continue
 		}
 		if len(begun) == 0 || begun[len(begun)-1].end != id.n {
@@ -97,7 +99,8 @@ func (c *Cache) load(ctx context.Context, at Location, first int64, count int) (
 		}
 		blocks = append(blocks, block)
 	}
-	if diskHits.Add(float64(len(blocks))); count == 0 {
+	diskHits.Add(float64(len(blocks)))
+	if count == 0 {
 		return blocks, nil
 	}
 	misses.Add(float64(count))

@@ -247,7 +247,8 @@ func TestBackgroundWorkYieldsOnlyToBusyCoresAndNotForEver(t *testing.T) {
 		for busy, want := range map[bool]time.Duration{false: 0, true: maxYield} {
 			coresBusy.Store(busy)
 			began := time.Now()
-			if Yield(t.Context()); time.Since(began) != want {
+			Yield(t.Context())
+			if time.Since(began) != want {
 				t.Errorf("with busy cores %t, it waited %v", busy, time.Since(began))
 			}
 		}

@@ -54,7 +54,8 @@ func (r *Retries) Fruitless(who Caller) int {
 
 func (r *Retries) find(who Caller) attempts {
 	if age := time.Since(r.turned); age > generationSpan || len(r.new) == maxGenerationCalls {
-		if r.new, r.old, r.turned = map[Caller]attempts{}, r.new, time.Now(); age > 2*generationSpan {
+		r.new, r.old, r.turned = map[Caller]attempts{}, r.new, time.Now()
+		if age > 2*generationSpan {
 			r.old = nil
 		}
 	}

@@ -143,7 +143,8 @@ func parse(history string) *record.Record {
 			Outcome: record.Outcome(f[4]), Node: "n1", Start: now, End: now + 1, Final: f[0] == "list",
 		}
 		if f[1] == "main" {
-			if op.Ref = record.Trunk; op.Kind == record.Read {
+			op.Ref = record.Trunk
+			if op.Kind == record.Read {
 				trunk = op
 			}
 		}

@@ -24,7 +24,8 @@ func Summarize(w io.Writer, r *record.Record, violations []*record.Violation) {
 	printReasons(w, r)
 	byRule := map[string]int{}
 	for _, v := range violations {
-		if byRule[v.Rule]++; byRule[v.Rule] <= shownPerRule {
+		byRule[v.Rule]++
+		if byRule[v.Rule] <= shownPerRule {
 			fmt.Fprintf(w, "VIOLATION %s: %s\n", v.Rule, v.Text)
 		}
 	}
@@ -62,7 +63,8 @@ func (t *tally) add(op *record.Op) {
 		return
 	}
 	if op.Outcome == record.OK && !op.Repeat && !op.Tampered {
-		if t.acked++; t.acked > 1 {
+		t.acked++
+		if t.acked > 1 {
 			t.silence = max(t.silence, op.End-t.lastAck)
 		}
 		t.lastAck = op.End
@@ -70,7 +72,8 @@ func (t *tally) add(op *record.Op) {
 	if op.Tampered || op.Unready {
 		return
 	}
-	if t.waits = append(t.waits, op.Waited); !op.Answered() {
+	t.waits = append(t.waits, op.Waited)
+	if !op.Answered() {
 		t.unanswered++
 	}
 }

@@ -133,7 +133,8 @@ func (w *Network) carry(l *link, from, to net.Conn) {
 	buffer := make([]byte, 64<<10)
 	for {
 		n, readErr := from.Read(buffer)
-		if w.delay(l, from == l.far); from == l.far {
+		w.delay(l, from == l.far)
+		if from == l.far {
 			l.answered.Store(true)
 		}
 		if _, err := to.Write(buffer[:n]); err != nil || readErr != nil {

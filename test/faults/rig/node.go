@@ -54,7 +54,8 @@ func (n *Node) Start() error {
 	defer log.Close()
 	fmt.Fprintf(log, "--- started at %s\n", time.Now().Format(time.StampMilli))
 	cmd := exec.Command(n.command[0], n.command[1:]...)
-	if cmd.Args = append(cmd.Args, n.Slip.Flags...); !n.Slip.NoPeers {
+	cmd.Args = append(cmd.Args, n.Slip.Flags...)
+	if !n.Slip.NoPeers {
 		cmd.Args = append(cmd.Args, "--peers", strings.Join(n.peers, ","))
 	}
 	cmd.Env, cmd.Stdout, cmd.Stderr = slices.Concat(n.env, n.Slip.Env), log, log

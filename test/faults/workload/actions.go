@@ -66,14 +66,16 @@ func (c client) pushSeveral(ctx context.Context) {
 		}
 		w := c.plan(b)
 		if below.new != nil && !b.steady && chance(0.6) {
-			if w.base, w.merged, w.new = below.base, below.merged, below.new; chance(0.8) {
+			w.base, w.merged, w.new = below.base, below.merged, below.new
+			if chance(0.8) {
 				w.new = c.work(w.new)
 			}
 		}
 		if w.new == w.old {
 			continue
 		}
-		if w.option = ""; w.new != nil && !w.new.tag {
+		w.option = ""
+		if w.new != nil && !w.new.tag {
 			below = w
 		}
 		branches, writes = append(branches, b), append(writes, w)
@@ -107,7 +109,8 @@ func (l *Load) plan(b *branch) write {
 	w := write{ref: b.ref, old: tip, base: tip}
 	switch draw := rand.Float64(); {
 	case tip == nil:
-		if w.base = l.start(); chance(0.3) {
+		w.base = l.start()
+		if chance(0.3) {
 			w.option = createOnly
 		}
 		if chance(0.1) {
@@ -142,7 +145,8 @@ func (l *Load) planTag(b *branch) write {
 		return w
 	}
 	w.base = oneOf([]func() *commit{l.start, l.otherTip})()
-	if w.new = w.base; chance(0.3) {
+	w.new = w.base
+	if chance(0.3) {
 		w.new = l.work(w.base)
 	}
 	for depth := 0; depth < 2 && (chance(0.5) || w.new == w.old); depth++ {

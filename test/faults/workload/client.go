@@ -103,7 +103,8 @@ func (c client) end(op *record.Op, err error) bool {
 	}
 	op.Text = op.Text[:min(len(op.Text), maxTextBytes)]
 	if op.Outcome == "" {
-		if op.Outcome = record.OK; err != nil {
+		op.Outcome = record.OK
+		if err != nil {
 			op.Outcome = record.Failed
 		}
 	}

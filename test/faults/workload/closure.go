@@ -95,7 +95,8 @@ func (it *item) links(shallow bool) (ids []object.ID) {
 	switch it.typ {
 	case object.TypeCommit:
 		c, _ := object.ParseCommit(it.head) // it has passed object.Check
-		if ids = append(ids, c.Tree); !shallow {
+		ids = append(ids, c.Tree)
+		if !shallow {
 			ids = append(ids, c.Parents...)
 		}
 	case object.TypeTag:

@@ -113,7 +113,8 @@ func (c *commit) walk(seen map[*commit]bool, skip func(*commit) bool, visit func
 	if c == nil || seen[c] {
 		return
 	}
-	if seen[c] = true; skip(c) {
+	seen[c] = true
+	if skip(c) {
 		return
 	}
 	for _, parent := range c.parents() {

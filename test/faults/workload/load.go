@@ -96,7 +96,8 @@ func New(config Config) *Load {
 	l.graph = &graph{log: l.Log, objects: map[object.ID]*item{}, commits: map[object.ID]*commit{}}
 	l.branches = &branches{prefix: branchPrefix + l.Name + "/", active: make([]*family, 4*hotFamilies+int(l.Rate))}
 	l.tags = &branches{prefix: tagPrefix + l.Name + "/", active: make([]*family, 4*hotFamilies)}
-	if l.trunkRef = record.Trunk; l.Rewrites {
+	l.trunkRef = record.Trunk
+	if l.Rewrites {
 		l.trunkRef = branchPrefix + RewrittenTrunk(l.Name)
 	}
 	l.nodes.Store(&[]*node{})

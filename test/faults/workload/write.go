@@ -195,7 +195,8 @@ func settle(op *record.Op, ref string, report *protocol.Report, err error) error
 		op.Outcome = interpret(result.Reason)
 		return errors.New(result.Reason + " " + report.UnpackError)
 	}
-	if op.Outcome = record.OK; op.Kind == record.Land {
+	op.Outcome = record.OK
+	if op.Kind == record.Land {
 		op.New = result.Actual.New
 	}
 	return nil

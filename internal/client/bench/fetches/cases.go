@@ -60,7 +60,8 @@ func (t trunk) moving(name string, runs, behind int, like protocol.FetchRequest)
 	k := kind{name: name}
 	for tip := min(runs, len(t.commits)/2) - 1; tip >= 0; tip-- {
 		run := like
-		if run.Wants = t.commits[tip : tip+1]; behind > 0 {
+		run.Wants = t.commits[tip : tip+1]
+		if behind > 0 {
 			run.Haves = t.commits[tip+behind : min(tip+behind+16, len(t.commits))]
 		}
 		k.runs = append(k.runs, run)

@@ -100,7 +100,8 @@ func readHistory(ctx context.Context, dir string) (h history, err error) {
 	if err != nil {
 		return h, err
 	}
-	if h.firstParents = strings.Fields(commits); len(h.firstParents) <= singlePushes {
+	h.firstParents = strings.Fields(commits)
+	if len(h.firstParents) <= singlePushes {
 		return h, fmt.Errorf("%s must have more than %d commits on trunk", dir, singlePushes)
 	}
 	files, err := h.output(ctx, nil, "ls-tree", "-r", "--format=%(objecttype)", "HEAD")

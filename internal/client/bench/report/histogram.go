@@ -42,7 +42,8 @@ func (h *Histogram) Quantile(q float64) int64 { return h.ranked(rank(q, h.Count)
 // ranked returns the nth smallest value, counting from 1.
 func (h *Histogram) ranked(n int64) int64 {
 	for _, bucket := range slices.Sorted(maps.Keys(h.Buckets)) {
-		if n -= h.Buckets[bucket]; n <= 0 {
+		n -= h.Buckets[bucket]
+		if n <= 0 {
 			return min(h.Max, int64(math.Pow(bucketRatio, float64(bucket))))
 		}
 	}

@@ -79,7 +79,8 @@ func choose(random *rand.Rand, tree []byte, mode object.Mode) (chosen object.Tre
 	for seen := 0; len(tree) > 0; {
 		var e object.TreeEntry
 		if e, tree, _ = object.NextEntry(tree); e.Mode == mode && !e.IsGitmodules() {
-			if seen++; random.IntN(seen) == 0 {
+			seen++
+			if random.IntN(seen) == 0 {
 				chosen = e
 			}
 		}

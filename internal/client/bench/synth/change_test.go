@@ -39,7 +39,8 @@ func TestPushesAreTwentyKiBOfCompressibleText(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, e := range pack.Entries {
-			if plain += len(objects[e.ID].Data); find(e.ID).Type != 0 || objects[e.ID].Type == 0 {
+			plain += len(objects[e.ID].Data)
+			if find(e.ID).Type != 0 || objects[e.ID].Type == 0 {
 				t.Fatalf("%s is old or misnamed", e.ID)
 			}
 		}

@@ -118,7 +118,8 @@ func (c *Client) Reachable(tips ...object.ID) []object.ID {
 	seen := map[object.ID]bool{}
 	for stack := slices.Clone(tips); len(stack) > 0; {
 		id := stack[len(stack)-1]
-		if stack = stack[:len(stack)-1]; !seen[id] && !id.IsZero() {
+		stack = stack[:len(stack)-1]
+		if !seen[id] && !id.IsZero() {
 			seen[id], ids = true, append(ids, id)
 			for _, link := range slices.Backward(c.objects[id].links) {
 				stack = append(stack, link)

@@ -66,7 +66,8 @@ func (c *Client) readChunk(
 			readFailovers.Inc()
 			failures, hope = append(failures, err), hope || a.mayHave(err)
 		case <-timer.C:
-			if timer.Reset(timing.HedgeAfter()); asked == len(sources) {
+			timer.Reset(timing.HedgeAfter())
+			if asked == len(sources) {
 				return nil, nil, readFailure(at, append(failures, errSlow))
 			}
 		case <-ctx.Done():

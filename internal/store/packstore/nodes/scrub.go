@@ -42,7 +42,8 @@ func (d *Disk) keepScrubbed(ctx context.Context) {
 		case <-d.suspect:
 		}
 		err := d.scrub(ctx, rate.NewLimiter(scrubBlocksPerSecond, chunkBlocks))
-		if next.Reset(scrubEvery); err != nil && ctx.Err() == nil {
+		next.Reset(scrubEvery)
+		if err != nil && ctx.Err() == nil {
 			slog.Warn("a scrub did not finish", "error", err)
 			next.Reset(scrubRetryAfter)
 		}

@@ -83,7 +83,8 @@ func TestSpaceComesBackOnAQuietNodeEvenIfItRestarts(t *testing.T) {
 	n := c.Nodes[0]
 	var kept []packstore.Location
 	for _, restart := range []bool{true, false} {
-		if kept = append(kept, mostlyDeleted(t, c.Packs, data, 200)...); restart {
+		kept = append(kept, mostlyDeleted(t, c.Packs, data, 200)...)
+		if restart {
 			n.Stop()
 			n.Start()
 		}
@@ -121,7 +122,8 @@ func TestPacksStayReadableAndDeletedOnesStayGoneWhileSpaceIsReclaimed(t *testing
 			}
 		})
 		for i, at := range kept {
-			if storetest.Expect(t, n.Packs, at, data); i%2 == 0 {
+			storetest.Expect(t, n.Packs, at, data)
+			if i%2 == 0 {
 				n.Packs.Delete(t.Context(), at)
 			}
 		}

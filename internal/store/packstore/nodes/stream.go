@@ -160,7 +160,8 @@ func (s *stream) commit(ctx context.Context, size int64) ([]cluster.NodeID, erro
 	r := replication{client: s.client, layout: s.layout, hedgeAfter: streamHedgeAfter}
 	r.send = func(node cluster.Node, done func(error)) { go func() { done(s.await(node, source)) }() }
 	holders, err := r.run(ctx, s.client.extend(s.layout, fed, s.layout.state.Replicas))
-	if s.detach(); err != nil {
+	s.detach()
+	if err != nil {
 		s.cancel()
 	}
 	return holders, err
@@ -169,7 +170,8 @@ func (s *stream) commit(ctx context.Context, size int64) ([]cluster.NodeID, erro
 // await returns once a node has the pack: from its feed, or failing that from the source.
 func (s *stream) await(node cluster.Node, source func() packstore.Location) error {
 	if i := slices.IndexFunc(s.feeds, func(f *feed) bool { return f.node.ID == node.ID }); i >= 0 {
-		if <-s.feeds[i].done; s.feeds[i].err == nil || s.client.unable(node) {
+		<-s.feeds[i].done
+		if s.feeds[i].err == nil || s.client.unable(node) {
 			return s.feeds[i].err
 		}
 	}

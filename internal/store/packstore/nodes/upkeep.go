@@ -21,7 +21,8 @@ func (c *Client) List(
 		want := min(limit-len(copies), maxListCopies)
 		req := listRequest{after, uint64(want), slots}
 		page, err := c.askForCopies(ctx, id, methodList, message.Encode(req.fields))
-		if copies = append(copies, page...); err != nil || len(page) < want {
+		copies = append(copies, page...)
+		if err != nil || len(page) < want {
 			return copies, err
 		}
 		after = page[want-1].Name

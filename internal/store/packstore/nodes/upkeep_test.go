@@ -109,7 +109,8 @@ func TestANodeRecoversFromABitFlippedInAnyOfItsFiles(t *testing.T) {
 				n := c.Nodes[0]
 				packs := []packstore.Location{putEverywhere(t, c, storetest.Random(2<<20))}
 				for i := range 20 {
-					if packs = append(packs, putEverywhere(t, c, storetest.Random(1+i*200))); i == 10 {
+					packs = append(packs, putEverywhere(t, c, storetest.Random(1+i*200)))
+					if i == 10 {
 						n.Disk.DB().Flush()
 					}
 				}

@@ -114,7 +114,8 @@ func (w *writer) Abort() {
 }
 
 func (w *writer) finish() {
-	if w.err = errFinished; w.chunk != nil {
+	w.err = errFinished
+	if w.chunk != nil {
 		w.chunk.Reset()
 		chunks.Put(w.chunk)
 		w.chunk = nil

@@ -213,7 +213,8 @@ func TestAnUploadThatWasSweptAwayCannotCommit(t *testing.T) {
 	w := c.Packs.Create(t.Context(), packstore.NewName(1, 7, 1))
 	w.Write(storetest.Random(1<<20 + 1))
 	rpctest.Eventually(t, "the upload begins", func() bool { return uploads(c.Nodes[0]) == 1 })
-	if c.Nodes[0].Disk.SweepUploads(0); uploads(c.Nodes[0]) != 0 {
+	c.Nodes[0].Disk.SweepUploads(0)
+	if uploads(c.Nodes[0]) != 0 {
 		t.Error("the upload is still there")
 	}
 	if _, err := w.Commit(); err == nil {

@@ -76,7 +76,8 @@ func listingPagesThroughOneSlot(t *testing.T, engine *seaweed.Engine, store *s3.
 	for i, size := range []int{1, long, 3, 4, 5} {
 		name := packstore.NewName(1, 70, cluster.Epoch(i*7))
 		at, err := storetest.TryPut(t.Context(), store, name, make([]byte, size))
-		if want = append(want, at); err != nil {
+		want = append(want, at)
+		if err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -56,7 +56,8 @@ func (l *Log) commit(b *batch) {
 	l.next = nil
 	l.mu.Unlock()
 
-	if b.err = l.write(b.records); b.err == nil {
+	b.err = l.write(b.records)
+	if b.err == nil {
 		b.err = l.index(b.records, l.end)
 	}
 	// After a failure nothing is known of the file's end, and a second fsync could wrongly succeed.

@@ -81,12 +81,14 @@ func TestAppendsThatWaitTogetherShareAnFsync(t *testing.T) {
 		})
 	}
 	for waiting := 0; waiting < writers; l.mu.Unlock() {
-		if l.mu.Lock(); l.next != nil {
+		l.mu.Lock()
+		if l.next != nil {
 			waiting = len(l.next.records)
 		}
 	}
 	l.writing.Unlock()
-	if all.Wait(); len(batches) != 1 || !same(batches[0], replay(t, l.dir, Place{})) {
+	all.Wait()
+	if len(batches) != 1 || !same(batches[0], replay(t, l.dir, Place{})) {
 		t.Errorf("%d batches, or not what a replay finds", len(batches))
 	}
 }
@@ -124,7 +126,8 @@ func TestATornOrDamagedRecordIsNeverReplayed(t *testing.T) {
 			t.Fatalf("cut at %d", at)
 		}
 		want, flipped := slices.Clone(records[:hit]), bytes.Clone(whole)
-		if flipped[at] ^= 1; at >= records[hit].At.Offset {
+		flipped[at] ^= 1
+		if at >= records[hit].At.Offset {
 			want = append(want, records[hit+1:]...)
 		}
 		os.WriteFile(path, flipped, 0o600)
@@ -169,7 +172,8 @@ func TestSegmentsThatShareAReaderAreToldApartAndARemovedOneIsClosed(t *testing.T
 			t.Errorf("at %v: %v", r.At, err)
 		}
 	}
-	if l.Remove(first.At.Segment); !errors.Is(l.ReadAt(got, first.At), os.ErrNotExist) {
+	l.Remove(first.At.Segment)
+	if !errors.Is(l.ReadAt(got, first.At), os.ErrNotExist) {
 		t.Error("a removed segment is still open")
 	}
 }

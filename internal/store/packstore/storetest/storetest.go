@@ -144,7 +144,8 @@ func abortAfterCommitDoesNothing(t *testing.T, store packstore.Store) {
 	data := Random(9 << 20)
 	ctx, cancel := context.WithCancel(t.Context())
 	at, err := TryPut(ctx, store, packstore.NewName(1, 7, 1), data)
-	if cancel(); err != nil {
+	cancel()
+	if err != nil {
 		t.Fatal(err)
 	}
 	Expect(t, store, at, data)

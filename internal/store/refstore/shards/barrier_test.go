@@ -307,7 +307,8 @@ func TestAReadOutlastsASilentFollowerAndThenAsksAnother(t *testing.T) {
 	var unanswered atomic.Int32
 	p.gateway = NewClient(everyoneHealthy{p}, p.rig).shard(1)
 	p.terms = func(i int) []byte {
-		if silent.CompareAndSwap(-1, int32(i)); silent.Load() == int32(i) {
+		silent.CompareAndSwap(-1, int32(i))
+		if silent.Load() == int32(i) {
 			unanswered.Add(1)
 			<-p.Context().Done()
 		}

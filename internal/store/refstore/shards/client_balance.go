@@ -75,7 +75,8 @@ func (c *Client) settle(ctx context.Context) (all tables, waited bool, err error
 			return all, waited, nil
 		}
 		// The reports are of different moments, so one round proves nothing.
-		if ownerless += balanceInterval; receiving {
+		ownerless += balanceInterval
+		if receiving {
 			ownerless = 0
 		} else if ownerless > timeout {
 			return nil, waited, errors.New("some slots belong to no shard that this node knows")

@@ -71,7 +71,8 @@ func (c *Client) coverOnce(
 		}
 		select {
 		case a := <-answers:
-			if delete(waiting, a.shard); a.err != nil {
+			delete(waiting, a.shard)
+			if a.err != nil {
 				err = a.err
 				continue
 			}

@@ -57,7 +57,8 @@ func (s *shard) follow(f *feed, whole refstore.Range) {
 		if err != nil || from != 0 && !f.add(fedReply{from, reply}) {
 			break
 		}
-		if from = reply.next; len(reply.events) < feedBacklog {
+		from = reply.next
+		if len(reply.events) < feedBacklog {
 			time.Sleep(feedInterval)
 		}
 	}

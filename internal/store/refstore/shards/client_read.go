@@ -202,7 +202,8 @@ func combine(parts []*readPart) (queries []refstore.Query, places []int) {
 				}
 				asked[q] = at
 			}
-			if places = append(places, at); !repeated {
+			places = append(places, at)
+			if !repeated {
 				queries = append(queries, q)
 			}
 		}

@@ -219,7 +219,8 @@ func (s *shard) probe() finding {
 				best, limit = f, time.After(leaderGrace)
 			case best.err != nil:
 				// A member that is silent must not keep the others from being asked again.
-				if best.err = f.err; limit == nil && errors.Is(f.err, errNotNow) {
+				best.err = f.err
+				if limit == nil && errors.Is(f.err, errNotNow) {
 					limit = time.After(barrierTimeout / 2)
 				}
 			}

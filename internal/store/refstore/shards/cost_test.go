@@ -49,7 +49,8 @@ func TestAReadAsksEachShardOnce(t *testing.T) {
 			trips.Add(1)
 		}
 	}}
-	if NewClient(counting, r).Read(t.Context(), queries...); trips.Load() != 2 {
+	NewClient(counting, r).Read(t.Context(), queries...)
+	if trips.Load() != 2 {
 		t.Errorf("%d trips to 2 shards", trips.Load())
 	}
 }
@@ -86,7 +87,8 @@ func TestWaitingReadsShareALaterTripAndNeverAnEarlierOne(t *testing.T) {
 	}
 	grouptest.Await(t, "the readers to queue", func() bool { return client.shard(1).reads.backlog() == 50 })
 	close(release)
-	if readers.Wait(); asked.Load() != overlapLanes+1 {
+	readers.Wait()
+	if asked.Load() != overlapLanes+1 {
 		t.Errorf("50 readers of one key asked for %d", asked.Load()-overlapLanes)
 	}
 }
@@ -196,7 +198,8 @@ func TestARepeatedListingCarriesOnlyTheChanges(t *testing.T) {
 		bytes.Add(int64(len(reply)))
 		return reply, err
 	})
-	if f.Same(f.List(listing), all, 8); bytes.Load() > 256 {
+	f.Same(f.List(listing), all, 8)
+	if bytes.Load() > 256 {
 		t.Errorf("one change to 1,000 refs took %d bytes", bytes.Load())
 	}
 }

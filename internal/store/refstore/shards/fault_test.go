@@ -130,7 +130,8 @@ func TestAShardThatIsDownFailsOnlyItsOwnKeysAndWholeListings(t *testing.T) {
 	var queries []refstore.Query
 	var live []refstore.Entry
 	for _, e := range f.Fill("b", 20) {
-		if queries = append(queries, refstore.Query{Key: e.Key}); r.State().Owners[e.Key.Slot()] == 1 {
+		queries = append(queries, refstore.Query{Key: e.Key})
+		if r.State().Owners[e.Key.Slot()] == 1 {
 			live = append(live, e)
 		}
 	}

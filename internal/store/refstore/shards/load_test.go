@@ -241,7 +241,8 @@ func (l *load) check() {
 	}
 	for _, op := range l.unsure {
 		// One whose value nobody saw explains nothing, and would only slow the search.
-		if op.Output, op.Return = "unknown", math.MaxInt64; seen[op.Input.(act).next] {
+		op.Output, op.Return = "unknown", math.MaxInt64
+		if seen[op.Input.(act).next] {
 			l.history = append(l.history, op)
 		}
 	}

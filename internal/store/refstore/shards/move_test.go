@@ -63,7 +63,8 @@ func TestSlotsMoveWithTheirEntriesVersionsAndWatermarks(t *testing.T) {
 	f.Store = NewClient(r.client().calls, frozenCatalog{r.State()})
 	listed := 0
 	for _, err := range f.Store.List(t.Context(), f.Range()) {
-		if listed++; err != nil {
+		listed++
+		if err != nil {
 			t.Fatal(err)
 		} else if listed == 1 {
 			r.balance(1, 2, 3)

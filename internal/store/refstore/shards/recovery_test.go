@@ -190,7 +190,8 @@ func TestARecoveryAtAnyStageOfAMoveLeavesEachSlotOneOwnerAndAllItsRefs(t *testin
 				if c.knows < freezing && c.reached > c.knows {
 					m.scribble()
 				}
-				if m.advance(c.reached); c.reached == taken {
+				m.advance(c.reached)
+				if c.reached == taken {
 					m.scribble()
 					time.Sleep(2 * choreInterval) // for the source to let go, if it wrongly would
 				}
@@ -234,7 +235,8 @@ func TestBothEndsOfAMoveMayBeRecoveredAtOnce(t *testing.T) {
 		t.Run(fmt.Sprint(knows), func(t *testing.T) {
 			m := newMishap(t)
 			for at := unbegun; at <= taken; at++ {
-				if m.advance(at); at == knows.source {
+				m.advance(at)
+				if at == knows.source {
 					m.leaveBehind(source)
 				}
 				if at == knows.destination {

@@ -161,7 +161,8 @@ func (r *replica) walkKeys(ctx context.Context, visit func([]*mvccpb.KeyValue) e
 			}
 			return nil
 		})
-		if done(); err == nil {
+		done()
+		if err == nil {
 			err = visit(keys)
 		}
 		if err != nil || len(keys) < maxPageEntries {

@@ -79,7 +79,8 @@ func (q *keyQueues) quit(key refstore.Key) *keyQueue {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	queue := q.queues[key]
-	if queue.writers--; queue.writers == 0 {
+	queue.writers--
+	if queue.writers == 0 {
 		delete(q.queues, key)
 	}
 	waitingWriters.Dec()

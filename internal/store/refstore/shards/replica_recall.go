@@ -51,7 +51,8 @@ func (r *replica) updateRecall(v view) {
 		})
 		whole = err == nil
 	}
-	if c.rev = v.rev; !whole {
+	c.rev = v.rev
+	if !whole {
 		c.young, c.old, c.youngBytes = nil, nil, 0
 	}
 }

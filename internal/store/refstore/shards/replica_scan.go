@@ -25,7 +25,8 @@ func (v view) scan(req *scanRequest) (*page, error) {
 		if err != nil {
 			return nil, err
 		}
-		if seen++; seen > req.limit || bytes >= pageBytes {
+		seen++
+		if seen > req.limit || bytes >= pageBytes {
 			p.next = found.Key
 			break
 		}
@@ -154,7 +155,8 @@ func (r *replica) allChanges(v view, req scanRequest, revisions int64) (all *pag
 		if all, err = r.changes(v, &req); err != nil {
 			return nil, false // The scan that follows will meet the error, if it is the shard's.
 		}
-		if entries = append(entries, all.entries...); !all.behind {
+		entries = append(entries, all.entries...)
+		if !all.behind {
 			all.entries = entries
 			return all, true
 		}

@@ -108,7 +108,8 @@ func (r *replica) copyPage(ctx context.Context, m *move, source *shard) error {
 		return err
 	}
 	return r.store(m, p.entries, func() {
-		if m.Next = p.next; !p.more() {
+		m.Next = p.next
+		if !p.more() {
 			m.Phase = phaseFollow
 		}
 	})
@@ -122,7 +123,8 @@ func (r *replica) follow(ctx context.Context, m *move, source *shard) error {
 		return err
 	}
 	return r.store(m, latest(p.entries), func() {
-		if m.Rev = p.rev; !p.behind && len(p.entries) < pageEntries {
+		m.Rev = p.rev
+		if !p.behind && len(p.entries) < pageEntries {
 			m.Phase = phaseFlip
 		}
 	})
@@ -178,7 +180,8 @@ func (r *replica) store(m *move, entries []refstore.Entry, progress func()) erro
 			ops, size = nil, 0
 		}
 		key := encodeKey(e.Key)
-		if size += len(key) + len(e.Value); e.Version == refstore.Absent {
+		size += len(key) + len(e.Value)
+		if e.Version == refstore.Absent {
 			ops = append(ops, remove(key))
 		} else {
 			ops = append(ops, put(key, encodeValue(key, e.Version, e.Value)))

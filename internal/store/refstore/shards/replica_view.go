@@ -81,7 +81,8 @@ func (r *replica) tableAt(v view) (*table, error) {
 	if err != nil {
 		return nil, err
 	}
-	if t.rev, t.moved = rev, rev; known == nil || known.rev < rev {
+	t.rev, t.moved = rev, rev
+	if known == nil || known.rev < rev {
 		if known != nil && known.sameSlots(t) {
 			t.moved = known.moved
 		}

@@ -66,7 +66,8 @@ func (r *replica) readEvents(v view, req watchRequest, reply *watchReply) (ready
 			}
 			// An arrival starts a reply, so that nothing before it is held back with it. Otherwise two
 			// shards that had traded slots could each wait for the other.
-			if ready = true; c.rev > req.from.rev() {
+			ready = true
+			if c.rev > req.from.rev() {
 				return errEnough
 			}
 			reply.source, reply.sourceMark = m.From, markAt(m.Rev+1, 0)

@@ -27,7 +27,8 @@ func startWatcher(t *testing.T, client *Client, r refstore.Range, between func()
 		defer begun()
 		state := map[refstore.Key]refstore.Version{}
 		for c, err := range client.Watch(t.Context(), r, "") {
-			if begun(); err != nil && t.Context().Err() == nil {
+			begun()
+			if err != nil && t.Context().Err() == nil {
 				t.Errorf("watch: %v", err)
 			}
 			if c.Idle() {

@@ -202,7 +202,8 @@ func readsAreCut(f Fixture) {
 	}
 	var got []refstore.Entry
 	for _, result := range f.Store.Read(f.Context(), queries...) {
-		if got = append(got, result.Entry); result.Err != nil {
+		got = append(got, result.Entry)
+		if result.Err != nil {
 			f.Fatal(result.Err)
 		}
 	}

@@ -54,7 +54,8 @@ func repeatedList(f Fixture) {
 			if round > 60 && len(model) > 0 && random.IntN(4) > 0 {
 				key, value = slices.MinFunc(slices.Collect(maps.Values(model)), byKey).Key, ""
 			}
-			if model[key] = f.Set(key, value); value == "" {
+			model[key] = f.Set(key, value)
+			if value == "" {
 				delete(model, key)
 			}
 		}
@@ -70,11 +71,13 @@ func changesKeepACopy(f Fixture) {
 	var at refstore.Checkpoint
 	for round := range 40 {
 		changes, next, err := f.Store.Changes(f.Context(), r, at)
-		if at = next; err != nil {
+		at = next
+		if err != nil {
 			f.Fatal(err)
 		}
 		for _, e := range changes {
-			if kept[e.Key] = e; e.Version == refstore.Absent {
+			kept[e.Key] = e
+			if e.Version == refstore.Absent {
 				delete(kept, e.Key)
 			}
 		}
@@ -99,7 +102,8 @@ func surveys(f Fixture, shards []cluster.ShardID) {
 				}
 				return nil
 			})
-			if slots += len(watermarks); err != nil {
+			slots += len(watermarks)
+			if err != nil {
 				f.Fatal(err)
 			}
 			for _, e := range got[from:] {
@@ -109,7 +113,8 @@ func surveys(f Fixture, shards []cluster.ShardID) {
 			}
 		}
 		slices.SortFunc(got, byKey)
-		if f.Same(got, want, 0); slots != cluster.Slots {
+		f.Same(got, want, 0)
+		if slots != cluster.Slots {
 			f.Errorf("the surveys cover %d slots", slots)
 		}
 	}

@@ -122,7 +122,8 @@ func (n *Node) Stop() {
 	n.Calls.Close()
 	n.Server.Close()
 	n.stop()
-	if n.stop = nil; n.Disk.Close() != nil {
+	n.stop = nil
+	if n.Disk.Close() != nil {
 		n.cluster.t.Error("a disk did not close cleanly")
 	}
 }
