@@ -7,7 +7,7 @@ its context, which was in any case the queue's and not the client's. After two s
 can all be made costly. One budget does not do either. If it is large enough for a real change of 1,000 commits, an
 attacker holds up trunk for seconds with each push. Merging every change outside the queue first would double the usual cost.
 
-**Chosen.** A small budget in the queue, and a larger one that must first be shown to suffice outside it; `docs/design.md`
+**Chosen.** A small budget in the queue, and a larger one that must first be shown to suffice outside it; [the design](../docs/design/merge-queue.md#one-change-cannot-hold-up-the-rest)
 has the table. Running out is an answer, so the change is not offered to another node.
 
 **Result**, on three local nodes, with the 40-deep trees imported leniently, since a push now refuses them. The change was
