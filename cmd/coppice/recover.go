@@ -87,7 +87,7 @@ func describeLoss(group catalog.GroupStatus) string {
 	loss := "Branches on this shard may go back to earlier tips, vanish or return, and packs that only those nodes " +
 		"held are gone. If the disk that is left is an old copy, all the branches that have moved to this shard " +
 		"since may vanish."
-	if group.Name == "root" {
+	if group.Name == "catalog" {
 		loss = "New repositories and tokens may vanish, and revoked tokens and old policies may return."
 	}
 	switch {

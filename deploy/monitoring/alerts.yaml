@@ -12,7 +12,7 @@ groups:
         for: 30s
         labels: { severity: critical }
         annotations: { summary: "The refs of shard {{ $labels.shard }} cannot be read or moved. Run coppice status." }
-      - alert: CoppiceRootIsOutOfReach
+      - alert: CoppiceCatalogGroupIsOutOfReach
         expr: time() - coppice_catalog_last_contact_timestamp_seconds > 60
         for: 1m
         labels: { severity: critical }

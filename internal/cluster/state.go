@@ -1,6 +1,6 @@
 // Package cluster describes what every node knows without asking: the members, the shards and their
-// slots, the repositories, and the epoch. The root group holds the truth, and each node serves from
-// its own copy, so that a push never waits for the root.
+// slots, the repositories, and the epoch. The catalog group holds the truth, and each node serves from
+// its own copy, so that a push never waits for the catalog group.
 package cluster
 
 import (
@@ -20,7 +20,7 @@ type Slot uint16
 // Slots is the number of slots in every cluster.
 const Slots = 1024
 
-// Epoch is a slowly rising number, and the one fence (I5). Only the root group advances it, so
+// Epoch is a slowly rising number, and the one fence (I5). Only the catalog group advances it, so
 // whoever knows epoch e+1 learned it after everything that preceded that advance.
 type Epoch uint64
 
@@ -56,7 +56,7 @@ type Shard struct {
 	Founded bool
 }
 
-// State is one moment of the root group's contents. It is immutable once published.
+// State is one moment of the catalog group's contents. It is immutable once published.
 type State struct {
 	// ID tells this cluster from any other with the same secret and addresses.
 	ID string
@@ -71,8 +71,8 @@ type State struct {
 	// from older folders. It is zero until the bucket is first used.
 	BucketSerial uint64
 
-	// Root is the addresses of the nodes that should hold the root group.
-	Root []string
+	// CatalogMembers is the addresses of the nodes that should hold the catalog group.
+	CatalogMembers []string
 	// Expect is the number of nodes to wait for before the first shards are placed.
 	Expect int
 	// LastNode, LastShard and LastRepo are the highest ids ever given out.
@@ -94,7 +94,7 @@ type State struct {
 	Repos map[string]*Repo
 }
 
-// Source is a node's copy of the root group, for those who only read it.
+// Source is a node's copy of the catalog group, for those who only read it.
 type Source interface {
 	// State returns the latest copy, without any network call.
 	State() *State

@@ -38,7 +38,7 @@ const (
 // the node once the cluster has accepted its name and address.
 type identity struct {
 	Cluster string
-	// Founding lasts until the node has joined. Without it, empty disks never found a root group.
+	// Founding lasts until the node has joined. Without it, empty disks never found a catalog group.
 	Founding   bool   `json:",omitempty"`
 	Name, Addr string `json:",omitempty"`
 }
@@ -84,7 +84,7 @@ func (n *node) identify(ctx context.Context) error {
 				return true
 			}
 		}
-		return slices.Contains(cached.Root, addr)
+		return slices.Contains(cached.CatalogMembers, addr)
 	}
 	switch {
 	case own.Cluster == "":

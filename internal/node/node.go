@@ -33,10 +33,10 @@ import (
 )
 
 const (
-	// rootTimeout is how long a node that has a cached catalog waits for a fresh one before it serves.
-	rootTimeout = 3 * time.Second
-	joinPause   = 100 * time.Millisecond
-	readyPoll   = 10 * time.Millisecond
+	// catalogTimeout is how long a node that has a cached catalog waits for a fresh one before it serves.
+	catalogTimeout = 3 * time.Second
+	joinPause      = 100 * time.Millisecond
+	readyPoll      = 10 * time.Millisecond
 )
 
 // catalogFile holds the cached copy of the catalog.
@@ -68,9 +68,9 @@ type node struct {
 	history      *objectdb.Store
 	worker       atomic.Pointer[maintain.Worker]
 
-	// wiped means that the pack store had to be made afresh, and refilling that it may still lack packs.
-	wiped     bool
-	refilling atomic.Bool
+	// wiped means that the pack store had to be made afresh, and rebuilding that it may still lack packs.
+	wiped      bool
+	rebuilding atomic.Bool
 
 	front  *front
 	joined chan struct{}
@@ -91,7 +91,7 @@ func Run(ctx context.Context, cfg *Config) error {
 	for _, step := range []func(context.Context) error{
 		n.lock, n.checkFolder, n.listen, n.connect, n.identify, n.startCatalog, n.startClock, n.startRefs, n.join,
 		n.openBucket, n.startPacks, n.startHistory, n.startController, n.startWorker,
-		n.awaitCatalog, n.startGateway, n.awaitGroups, n.refill, n.serve,
+		n.awaitCatalog, n.startGateway, n.awaitGroups, n.rebuild, n.serve,
 	} {
 		if err := step(life); err != nil {
 			fail(err)
@@ -182,7 +182,7 @@ func (n *node) startCatalog(context.Context) (err error) {
 		Cluster: n.identity.Cluster, Founding: n.identity.Founding,
 		Peers: cfg.seeds(), Expect: cfg.Expect, Flags: cfg.Settings(),
 		Admin:   auth.NewToken(AdminToken(cfg.Secret), "admin", auth.Grant{Access: auth.Admin}),
-		Version: Version(), Ready: n.ready.Load, Refilling: n.stillRefilling, Disk: n.diskUsage,
+		Version: Version(), Ready: n.ready.Load, Rebuilding: n.stillRebuilding, Disk: n.diskUsage,
 		Stopping: n.front.stopping, Progress: n.checkProgress, Store: n.storeReport,
 		CachePath: n.path(catalogFile), Host: n.host, Server: n.server, Client: n.client,
 	})
@@ -210,8 +210,8 @@ func (n *node) join(ctx context.Context) error {
 				n.fail(err)
 				return
 			}
-			n.front.await("it is waiting for the root group")
-			slog.Info("waiting for the root group", "peers", n.cfg.Peers,
+			n.front.await("it is waiting for the catalog group")
+			slog.Info("waiting for the catalog group", "peers", n.cfg.Peers,
 				"advertise", n.cfg.Advertise, "founder", n.cfg.founder())
 			time.Sleep(joinPause)
 		}
@@ -234,8 +234,8 @@ func (n *node) join(ctx context.Context) error {
 func (n *node) awaitCatalog(ctx context.Context) error {
 	select {
 	case <-n.joined:
-	case <-time.After(rootTimeout):
-		slog.Warn("the root group does not answer; serving from the cached catalog")
+	case <-time.After(catalogTimeout):
+		slog.Warn("the catalog group does not answer; serving from the cached catalog")
 	case <-ctx.Done():
 	}
 	return ctx.Err()

@@ -159,7 +159,7 @@ func (n *node) checkProgress() cluster.CheckProgress {
 	return cluster.CheckProgress{}
 }
 
-// startController stands by to control the cluster, should this node come to lead the root group.
+// startController stands by to control the cluster, should this node come to lead the catalog group.
 func (n *node) startController(context.Context) error {
 	storage := catalog.Storage{
 		Balance: n.refs.Balance, Drained: maintain.NewDrains(n.refs, n.catalog).Drained,

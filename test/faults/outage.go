@@ -13,7 +13,7 @@ import (
 const probeRefs = 48
 
 // outages takes a majority from each shard in turn. No client can tell which shard has a ref, but just
-// one does, so just one of the outages may stop it. The root group goes down with any shard that shares
+// one does, so just one of the outages may stop it. The catalog group goes down with any shard that shares
 // its nodes, and may stop nothing more. No node may be replaced meanwhile, so ReplaceAfter must be long.
 func (r *run) outages() error {
 	probes, err := r.load.NewProbes(r.ctx, fmt.Sprint("outages", r.played), probeRefs)
@@ -24,7 +24,7 @@ func (r *run) outages() error {
 	if err != nil {
 		return err
 	}
-	shards := slices.DeleteFunc(status.Groups, func(g rig.Group) bool { return g.Name == "root" })
+	shards := slices.DeleteFunc(status.Groups, func(g rig.Group) bool { return g.Name == "catalog" })
 	stoppedBy := map[string][]string{} // by ref
 	for _, shard := range shards {
 		// A pack that is short of a copy might have none outside the victims.

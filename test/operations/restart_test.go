@@ -79,19 +79,19 @@ func TestCrashesLoseNothing(t *testing.T) {
 	}
 }
 
-func TestPushesGoOnWithoutTheRootGroup(t *testing.T) {
+func TestPushesGoOnWithoutTheCatalogGroup(t *testing.T) {
 	s := open(t, "--nodes=6")
-	// Which shard a branch is on is the server's business, so this needs the root away from all of
-	// them: two of its members lose their root folder, and wait for the third.
+	// Which shard a branch is on is the server's business, so this needs the catalog group away from all of
+	// them: two of its members lose their catalog folder, and wait for the third.
 	s.cutPower(s.Nodes...)
-	s.must(os.RemoveAll(s.Nodes[0].Dir + "/groups/root"))
-	s.must(os.RemoveAll(s.Nodes[1].Dir + "/groups/root"))
+	s.must(os.RemoveAll(s.Nodes[0].Dir + "/groups/catalog"))
+	s.must(os.RemoveAll(s.Nodes[1].Dir + "/groups/catalog"))
 	s.each(s.Nodes[:3], (*devcluster.Node).Restart)
 	s.restart(s.Nodes[3:]...)
 	s.startWriters()()
 
-	s.awaitStatus("the root to be stuck", func(status catalog.Status) bool { return status.Groups[0].Health == catalog.Stuck })
-	s.coppice("recover", "root", "--accept-loss")
+	s.awaitStatus("the catalog group to be stuck", func(status catalog.Status) bool { return status.Groups[0].Health == catalog.Stuck })
+	s.coppice("recover", "catalog", "--accept-loss")
 	s.awaitStatus("health", healthy)
 	s.coppice("repo", "create", "afterwards")
 }
@@ -206,8 +206,8 @@ func TestTheClusterIsNotHealthyUntilANodeWithAnOldDiskHasItsPacks(t *testing.T) 
 	restore()
 	s.each(frozen, func(n *devcluster.Node) error { return n.Signal(syscall.SIGSTOP) })
 	s.restart(n)
-	s.awaitStatus("it to be refilling", func(status catalog.Status) bool {
-		return status.Nodes[slices.Index(s.Nodes, n)].State == "refilling"
+	s.awaitStatus("it to be rebuilding", func(status catalog.Status) bool {
+		return status.Nodes[slices.Index(s.Nodes, n)].State == "rebuilding"
 	})
 	s.each(frozen, func(n *devcluster.Node) error { return n.Signal(syscall.SIGCONT) })
 	s.awaitStatus("health", healthy)

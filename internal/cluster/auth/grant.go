@@ -1,5 +1,5 @@
 // Package auth decides who a caller is and what they may do. Credentials are checked against the
-// node's own copy of the root group, so a check costs no network call. Only hashes of secrets are
+// node's own copy of the catalog group, so a check costs no network call. Only hashes of secrets are
 // stored, and no error or record here ever holds a secret.
 package auth
 

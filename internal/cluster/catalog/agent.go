@@ -23,7 +23,7 @@ var ErrRemoved = errors.New("this node has been removed from the cluster")
 type Config struct {
 	// Self describes this node, all but its ID.
 	Self cluster.Node
-	// Cluster is the id that this node's connections prove. Founding means that its root group has yet to run.
+	// Cluster is the id that this node's connections prove. Founding means that its catalog group has yet to run.
 	Cluster  string
 	Founding bool
 	// Peers are addresses to find the cluster at. If they include this node's, they are its founders.
@@ -35,13 +35,13 @@ type Config struct {
 	Flags  Flags
 
 	// These are what this node tells others of itself. All after Ready may be nil, and Disk may return nil.
-	Version   string
-	Ready     func() bool
-	Refilling func() bool
-	Stopping  func() bool
-	Progress  func() cluster.CheckProgress
-	Disk      func() *cluster.DiskUsage
-	Store     func() StoreReport
+	Version    string
+	Ready      func() bool
+	Rebuilding func() bool
+	Stopping   func() bool
+	Progress   func() cluster.CheckProgress
+	Disk       func() *cluster.DiskUsage
+	Store      func() StoreReport
 
 	CachePath string
 	Host      *etcdgroup.Host
@@ -75,7 +75,7 @@ func Open(cfg Config) (*Agent, error) {
 		return nil, err
 	}
 	a := &Agent{
-		Catalog: &Catalog{mirror: m, root: f}, cfg: cfg, follower: f,
+		Catalog: &Catalog{mirror: m, origin: f}, cfg: cfg, follower: f,
 		leader: &leader{host: cfg.Host, mirror: m, audience: newAudience()},
 	}
 	a.reach = newReach(a)
@@ -88,18 +88,18 @@ func Open(cfg Config) (*Agent, error) {
 	rpc.HandleJSON(cfg.Server, methodFollow, a.leader.follow)
 	rpc.HandleJSON(cfg.Server, methodNudge, f.nudge)
 	rpc.HandleJSON(cfg.Server, methodLocate, func(context.Context, struct{}) ([]string, error) {
-		return m.State().Root, nil
+		return m.State().CatalogMembers, nil
 	})
 	rpc.HandleJSON(cfg.Server, methodPing, a.pong)
 	return a, nil
 }
 
-// Run keeps the copy up to date, and this node's root member running, until ctx ends.
+// Run keeps the copy up to date, and this node's member of the catalog group running, until ctx ends.
 func (a *Agent) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	running.Go(func() { a.follower.run(ctx) })
 	running.Go(func() { a.reach.watch(ctx) })
-	a.host(ctx, func(*cluster.State) []etcdgroup.Group { return []etcdgroup.Group{etcdgroup.Root} }, nil)
+	a.host(ctx, func(*cluster.State) []etcdgroup.Group { return []etcdgroup.Group{etcdgroup.Catalog} }, nil)
 	running.Wait()
 	a.follower.applying.Lock()
 	defer a.follower.applying.Unlock()
@@ -125,7 +125,7 @@ func (a *Agent) host(ctx context.Context, groups func(*cluster.State) []etcdgrou
 			}
 		}
 		for _, member := range a.cfg.Host.Members() {
-			if _, placed := a.State().Shards[member.Group()]; !placed && member.Group() != etcdgroup.Root {
+			if _, placed := a.State().Shards[member.Group()]; !placed && member.Group() != etcdgroup.Catalog {
 				member.Stop()
 			}
 		}
@@ -145,7 +145,7 @@ func (a *Agent) belongs(state *cluster.State, g etcdgroup.Group) bool {
 func (a *Agent) plan(state *cluster.State, g etcdgroup.Group) etcdgroup.Plan {
 	plan := etcdgroup.Plan{Revision: state.Revision, TrustDisks: state.TrustDisks}
 	switch {
-	case g != etcdgroup.Root:
+	case g != etcdgroup.Catalog:
 		shard := state.Shards[g]
 		plan.MayFound = !shard.Founded
 		for _, id := range shard.Members {
@@ -157,7 +157,7 @@ func (a *Agent) plan(state *cluster.State, g etcdgroup.Group) etcdgroup.Plan {
 			plan.Peers = append(plan.Peers, etcdgroup.Peer{Addr: addr})
 		}
 	default:
-		for _, addr := range state.Root {
+		for _, addr := range state.CatalogMembers {
 			plan.Peers = append(plan.Peers, etcdgroup.Peer{Addr: addr})
 		}
 	}
@@ -181,7 +181,7 @@ func (a *Agent) Newcomer() bool {
 // Behind returns the groups that this node should serve, and does not yet.
 func (a *Agent) Behind() (behind []etcdgroup.Group) {
 	state := a.State()
-	for _, g := range append(shardIDs(state), etcdgroup.Root) {
+	for _, g := range append(shardIDs(state), etcdgroup.Catalog) {
 		if member := a.cfg.Host.Member(g); a.belongs(state, g) && (member == nil || member.Server() == nil) {
 			behind = append(behind, g)
 		}
@@ -215,7 +215,7 @@ func (a *Agent) found(ctx context.Context) error {
 		return err
 	}
 	state := &cluster.State{
-		ID: a.cfg.Cluster, Replicas: len(a.cfg.Peers), Root: a.cfg.Peers, Expect: a.cfg.Expect, Settings: settings,
+		ID: a.cfg.Cluster, Replicas: len(a.cfg.Peers), CatalogMembers: a.cfg.Peers, Expect: a.cfg.Expect, Settings: settings,
 	}
 	_, err = a.propose(ctx, proposal{Edits: true, Rows: append(stateRows(state), credentialRow(a.cfg.Admin))})
 	if errors.Is(err, errConflict) {

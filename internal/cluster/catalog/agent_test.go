@@ -29,7 +29,7 @@ type testNode struct {
 	name, addr, dir string
 	peers           []string
 	stop            func()
-	refilling       atomic.Bool
+	rebuilding      atomic.Bool
 }
 
 func must[T any](value T, err error) T {
@@ -71,7 +71,7 @@ func (n *testNode) serve(listener net.Listener) {
 	n.Agent = must(Open(Config{
 		Self: cluster.Node{Name: n.name, Addr: n.addr, Roles: cluster.RoleRefs}, Peers: n.peers,
 		Cluster: rand.Text(), Founding: true,
-		Admin: token("admin"), Ready: func() bool { return true }, Refilling: n.refilling.Load,
+		Admin: token("admin"), Ready: func() bool { return true }, Rebuilding: n.rebuilding.Load,
 		CachePath: filepath.Join(n.dir, "catalog"), Host: host, Server: server, Client: client,
 	}))
 	ctx, cancel := context.WithCancel(context.Background())
@@ -157,7 +157,7 @@ func TestOfCredentialsAddedAtOnceUnderOneNameAtMostOneStays(t *testing.T) {
 func TestAProposalThatIsSentTwiceIsAppliedOnce(t *testing.T) {
 	n := startCluster(t, 3)[0]
 	p := proposal{Stamp: "again", Base: n.State().Revision, Advance: true}
-	if first, second := must(n.root.commit(t.Context(), p)), must(n.root.commit(t.Context(), p)); first.head != second.head {
+	if first, second := must(n.origin.commit(t.Context(), p)), must(n.origin.commit(t.Context(), p)); first.head != second.head {
 		t.Errorf("it became %+v, and then %+v", first.head, second.head)
 	}
 }
@@ -192,7 +192,7 @@ func TestOnlyTheChangeTravels(t *testing.T) {
 	}
 }
 
-func TestANodeRestartsFromItsCacheWhileTheRootIsDown(t *testing.T) {
+func TestANodeRestartsFromItsCacheWhileTheCatalogGroupIsDown(t *testing.T) {
 	nodes := startCluster(t, 4)
 	n := nodes[3]
 	must(n.CreateRepo(t.Context(), cluster.NewRepo("kept")))
@@ -236,7 +236,7 @@ func TestAWipedFounderDoesNotFoundAgain(t *testing.T) {
 	}
 }
 
-func TestARecoveredRootDoesNotReuseEpochsOrIDs(t *testing.T) {
+func TestARecoveredCatalogGroupDoesNotReuseEpochsOrIDs(t *testing.T) {
 	nodes := startCluster(t, 4)
 	nodes[0].stop()
 	witness := nodes[3]
@@ -244,11 +244,11 @@ func TestARecoveredRootDoesNotReuseEpochsOrIDs(t *testing.T) {
 	epoch := must(witness.AdvanceEpoch(t.Context()))
 	each(nodes[1:3], func(n *testNode) { n.stop() })
 	nodes[0].start()
-	grouptest.Await(t, "the root to be stuck", func() bool {
-		root := witness.Status(t.Context()).Groups[0]
-		return root.Health == Stuck && root.Members[0].HasData
+	grouptest.Await(t, "the catalog group to be stuck", func() bool {
+		group := witness.Status(t.Context()).Groups[0]
+		return group.Health == Stuck && group.Members[0].HasData
 	})
-	if survivor := must(witness.Recover(t.Context(), "root")); survivor != "n0" {
+	if survivor := must(witness.Recover(t.Context(), "catalog")); survivor != "n0" {
 		t.Errorf("it recovered from %s", survivor)
 	}
 	next := must(witness.CreateRepo(t.Context(), cluster.NewRepo("next")))
@@ -270,8 +270,8 @@ func TestWipedFormerFoundersDoNotFoundAgain(t *testing.T) {
 	nodes := startCluster(t, 6)
 	id := nodes[0].State().ID
 	for i, founder := range nodes[:3] {
-		must(0, nodes[5].Update(t.Context(), func(s *cluster.State) error { s.Root[i] = nodes[3+i].addr; return nil }))
-		grouptest.Await(t, "the root to move", func() bool { return founder.cfg.Host.Member(etcdgroup.Root) == nil })
+		must(0, nodes[5].Update(t.Context(), func(s *cluster.State) error { s.CatalogMembers[i] = nodes[3+i].addr; return nil }))
+		grouptest.Await(t, "the catalog group to move", func() bool { return founder.cfg.Host.Member(etcdgroup.Catalog) == nil })
 	}
 	each(nodes[3:], func(n *testNode) { n.stop() })
 	each(nodes[:2], func(n *testNode) {
@@ -282,7 +282,7 @@ func TestWipedFormerFoundersDoNotFoundAgain(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
 	if err := nodes[0].Join(ctx); !errors.Is(err, ErrUnavailable) {
-		t.Fatalf("with the root group down, it joined with %v", err)
+		t.Fatalf("with the catalog group down, it joined with %v", err)
 	}
 	each(nodes[3:], (*testNode).start)
 	each(nodes[:2], (*testNode).join)

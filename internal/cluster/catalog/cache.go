@@ -18,7 +18,7 @@ import (
 const cacheSlackBytes = 256 << 10
 
 // cache is a mirror on disk: one change per line, after its checksum, the first of them whole. Its
-// loss costs only a copy from the root group, so reading stops at the first line that is damaged.
+// loss costs only a copy from the catalog group, so reading stops at the first line that is damaged.
 type cache struct {
 	path string
 	file *os.File // nil if the next write must be a whole one

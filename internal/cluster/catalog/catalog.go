@@ -1,8 +1,8 @@
 // Package catalog keeps what the whole cluster must agree on: its nodes, shards, repositories,
-// credentials and epoch. The truth is in the root group. Every node has a copy, in memory and on
-// disk, and reads only that, so pushes and fetches go on while the root group is down.
+// credentials and epoch. The truth is in the catalog group. Every node has a copy, in memory and on
+// disk, and reads only that, so pushes and fetches go on while the catalog group is down.
 //
-// A change is a conditional write at the root group's leader. It returns once every node in touch
+// A change is a conditional write at the catalog group's leader. It returns once every node in touch
 // has it, and what travels to each is the change alone (I7).
 package catalog
 
@@ -37,8 +37,8 @@ var (
 	ErrExists = errors.New("already exists")
 	// ErrNotFound means that nothing has the name.
 	ErrNotFound = errors.New("not found")
-	// ErrUnavailable means that the root group did not answer. A change may still have been made.
-	ErrUnavailable = errors.New("the root group is unavailable; see `coppice status`")
+	// ErrUnavailable means that the catalog group did not answer. A change may still have been made.
+	ErrUnavailable = errors.New("the catalog group is unavailable; see `coppice status`")
 
 	errConflict = rpc.NewError("catalog.conflict", "the catalog changed meanwhile")
 )
@@ -53,15 +53,15 @@ func refusef(format string, args ...any) error { return Refusal(fmt.Sprintf(form
 // Catalog is one node's copy, and the way to change the original.
 type Catalog struct {
 	*mirror
-	root root
+	origin origin
 	// editing makes this node's updates take turns, which spares them conflicts with each other.
 	editing sync.Mutex
 	// advancing lets one call of NextEpoch at a time advance the epoch, for all that are waiting.
 	advancing sync.Mutex
 }
 
-// root is where the truth is kept.
-type root interface {
+// origin is where the truth is kept.
+type origin interface {
 	// commit applies a proposal at most once, and returns the change that it became.
 	commit(ctx context.Context, p proposal) (change, error)
 	// sync brings the mirror up to date with every commit that has returned.
@@ -70,7 +70,7 @@ type root interface {
 
 // proposal asks for a change.
 type proposal struct {
-	// Stamp is random, and lets the root recognise a proposal that is sent again.
+	// Stamp is random, and lets the catalog group recognise a proposal that is sent again.
 	Stamp string
 	// Base is a revision from before the proposal was first sent.
 	Base int64
@@ -87,7 +87,7 @@ type proposal struct {
 func (c *Catalog) Sync(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
-	return c.root.sync(ctx)
+	return c.origin.sync(ctx)
 }
 
 // Reach returns a State whose revision is at least the one given. It makes a call only if this copy is behind.
@@ -111,7 +111,7 @@ func (c *Catalog) Update(ctx context.Context, edit func(*cluster.State) error) e
 	c.editing.Lock()
 	defer c.editing.Unlock()
 	for pause := minConflictPause; ; pause = min(2*pause, maxConflictPause) {
-		if err := c.root.sync(ctx); err != nil {
+		if err := c.origin.sync(ctx); err != nil {
 			return err
 		}
 		base := c.State()
@@ -139,14 +139,14 @@ func (c *Catalog) propose(ctx context.Context, p proposal) (change, error) {
 		p.Base = c.State().Revision
 	}
 	entries := c.auditEntries(p.Rows)
-	made, err := c.root.commit(ctx, p)
+	made, err := c.origin.commit(ctx, p)
 	if !errors.Is(err, errConflict) {
 		for _, entry := range entries {
 			entry.record(ctx, err)
 		}
 	}
 	if err == nil && c.State().Revision < made.Revision {
-		_ = c.root.sync(ctx) // The change is made, and will arrive here whether or not this fails.
+		_ = c.origin.sync(ctx) // The change is made, and will arrive here whether or not this fails.
 	}
 	return made, err
 }
@@ -161,7 +161,7 @@ func (c *Catalog) AdvanceEpoch(ctx context.Context) (cluster.Epoch, error) {
 func (c *Catalog) NextEpoch(ctx context.Context) (cluster.Epoch, error) {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
-	if err := c.root.sync(ctx); err != nil {
+	if err := c.origin.sync(ctx); err != nil {
 		return 0, err
 	}
 	known := c.State().Epoch
@@ -239,7 +239,7 @@ func (c *Catalog) DeleteCredential(ctx context.Context, id string) error {
 	return err
 }
 
-// NewMemory returns a Catalog that is its own root, for tests.
+// NewMemory returns a Catalog that is its own origin, for tests.
 func NewMemory(state cluster.State) *Catalog {
 	m := newMirror()
 	for _, repo := range state.Repos {
@@ -249,17 +249,17 @@ func NewMemory(state cluster.State) *Catalog {
 	if _, err := m.apply(head{}, whole); err != nil {
 		panic(err)
 	}
-	return &Catalog{mirror: m, root: &memoryRoot{mirror: m}}
+	return &Catalog{mirror: m, origin: &memoryOrigin{mirror: m}}
 }
 
-type memoryRoot struct {
+type memoryOrigin struct {
 	mu     sync.Mutex
 	mirror *mirror
 }
 
-func (*memoryRoot) sync(context.Context) error { return nil }
+func (*memoryOrigin) sync(context.Context) error { return nil }
 
-func (r *memoryRoot) commit(_ context.Context, p proposal) (change, error) {
+func (r *memoryOrigin) commit(_ context.Context, p proposal) (change, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	at := r.mirror.position()

@@ -37,7 +37,7 @@ type Storage struct {
 	Fence func(context.Context, cluster.Epoch) error
 }
 
-// controller keeps the cluster in shape during one spell of leading the root group. It only edits
+// controller keeps the cluster in shape during one spell of leading the catalog group. It only edits
 // the State, by conditional write, and each group acts on that safely; so it does no harm if a
 // deposed leader's controller runs on for a while.
 type controller struct {
@@ -48,10 +48,10 @@ type controller struct {
 	answered map[cluster.NodeID]time.Time
 }
 
-// Control runs the controller whenever this node leads the root group, until ctx ends.
+// Control runs the controller whenever this node leads the catalog group, until ctx ends.
 func (a *Agent) Control(ctx context.Context, storage Storage) {
 	for ctx.Err() == nil {
-		member := a.cfg.Host.Member(etcdgroup.Root)
+		member := a.cfg.Host.Member(etcdgroup.Catalog)
 		if member == nil {
 			wait.For(ctx, controlEvery)
 			continue
@@ -236,7 +236,7 @@ func (c *controller) balance(ctx context.Context) {
 	}
 }
 
-// compact drops etcd's history of the root group, all but what a node may still be copying from.
+// compact drops etcd's history of the catalog group, all but what a node may still be copying from.
 func (c *controller) compact(ctx context.Context) {
 	for previous := int64(0); wait.For(ctx, compactEvery); {
 		if s, _, err := c.leader.store(); err == nil {

@@ -25,14 +25,14 @@ const (
 	tryTimeout     = 3 * time.Second
 	minSearchPause = 10 * time.Millisecond
 	maxSearchPause = 500 * time.Millisecond
-	// strangersAsked is how many other nodes are asked where the root group is, if it seems gone.
+	// strangersAsked is how many other nodes are asked where the catalog group is, if it seems gone.
 	strangersAsked = 2
 )
 
-var errOtherCluster = errors.New("the root group belongs to another cluster than this node's data does; " +
+var errOtherCluster = errors.New("the catalog group belongs to another cluster than this node's data does; " +
 	"check its peers and its folder")
 
-// follower keeps a mirror up to date from the root group's leader, and sends it proposals.
+// follower keeps a mirror up to date from the catalog group's leader, and sends it proposals.
 type follower struct {
 	addr   string
 	seeds  []string
@@ -110,7 +110,7 @@ func (f *follower) withLeader(ctx context.Context, try func(leader string) error
 			}
 			f.mu.Lock()
 			if f.leader == leader && ctx.Err() == nil {
-				slog.Info("looking for the root group's leader", "was", leader, "error", err)
+				slog.Info("looking for the catalog group's leader", "was", leader, "error", err)
 				f.leader = ""
 			}
 			f.mu.Unlock()
@@ -121,11 +121,11 @@ func (f *follower) withLeader(ctx context.Context, try func(leader string) error
 	}
 }
 
-// search asks the root group's members who leads. If all those that this node knows have been
+// search asks the catalog group's members who leads. If all those that this node knows have been
 // replaced, any other node can say by whom.
 func (f *follower) search(ctx context.Context) string {
 	state := f.mirror.State()
-	leader := etcdgroup.FindLeader(ctx, f.client, etcdgroup.Root, append(slices.Clone(state.Root), f.seeds...))
+	leader := etcdgroup.FindLeader(ctx, f.client, etcdgroup.Catalog, append(slices.Clone(state.CatalogMembers), f.seeds...))
 	if leader == "" {
 		informers := []string{f.advertised(ctx, f.seeds[rand.N(len(f.seeds))])}
 		nodes := slices.Collect(maps.Values(state.Nodes))
@@ -161,9 +161,9 @@ func (f *follower) searchThrough(ctx context.Context, informers []string) string
 		addrs, _ := rpc.CallJSON[[]string](asking, f.client, informer, methodLocate, struct{}{})
 		news = append(news, addrs...)
 	}
-	known := f.mirror.State().Root
+	known := f.mirror.State().CatalogMembers
 	news = slices.DeleteFunc(news, func(addr string) bool { return slices.Contains(known, addr) })
-	return etcdgroup.FindLeader(ctx, f.client, etcdgroup.Root, news)
+	return etcdgroup.FindLeader(ctx, f.client, etcdgroup.Catalog, news)
 }
 
 // fetch asks the leader what has changed, and applies that.

@@ -41,7 +41,7 @@ func (s *Status) checkNodes() {
 			s.note(Degraded, "%s is not ready: %s.", node.Name, node.Problem)
 		case !node.serves() || node.full():
 			s.Health = worse(s.Health, Degraded)
-		case node.State == "refilling":
+		case node.State == "rebuilding":
 			s.Health = worse(s.Health, Repairing)
 		}
 	}

@@ -72,7 +72,7 @@ func TestZonesThatCannotHoldWhatIsPromisedAreNamed(t *testing.T) {
 		{zoned(3, "---------a"), Healthy, "No zone is given for 9 of the 10 nodes"},
 		{zoned(3, "aab"), Healthy, "only two zones"},
 		{zoned(3, "aaaabc"), Healthy, `Zone "b" has 1 of the nodes and zone "a" has 4`},
-		{unspread, Repairing, "root and shard-1 are being spread"},
+		{unspread, Repairing, "catalog and shard-1 are being spread"},
 		{zoned(5, "aaabc"), Degraded, "cannot be spread"},
 		{noPacks, Degraded, "Give each zone a node with the packs role"},
 	} {
@@ -90,7 +90,7 @@ func TestANodeMayBeStoppedOnlyAsPartOfAMinority(t *testing.T) {
 		zones, down, wrong string
 	}{
 		{3, "abc", "", ""},
-		{1, "a", "", "root would lose its quorum"},
+		{1, "a", "", "catalog would lose its quorum"},
 		{3, "abc", "n2", "too few nodes would be left"},
 		{3, "abcabc", "n4", ""}, // its own zone
 		{3, "abcabc", "n5", "a pack may have no copy but on n1 and n5"},
@@ -180,5 +180,5 @@ func TestANodeThatMissesItsOwnRemovalIsNotReady(t *testing.T) {
 	must(0, nodes[0].PutCredential(t.Context(), token("ends the polls under way")))
 	must(0, nodes[0].Update(t.Context(), remove))
 	watch := &reach{Agent: removed.Agent}
-	grouptest.Await(t, "it to notice", func() bool { return strings.Contains(watch.check(t.Context()), "root group") })
+	grouptest.Await(t, "it to notice", func() bool { return strings.Contains(watch.check(t.Context()), "catalog group") })
 }

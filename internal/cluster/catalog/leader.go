@@ -23,7 +23,7 @@ const (
 	spreadTimeout = time.Second
 )
 
-var errNotLeader = rpc.NewError("catalog.not_leader", "that node does not lead the root group")
+var errNotLeader = rpc.NewError("catalog.not_leader", "that node does not lead the catalog group")
 
 // question asks the leader what has changed.
 type question struct {
@@ -42,7 +42,7 @@ type answer struct {
 	Rest   *cursor `json:",omitempty"`
 }
 
-// leader serves the catalog, for as long as this node leads the root group.
+// leader serves the catalog, for as long as this node leads the catalog group.
 type leader struct {
 	host     *etcdgroup.Host
 	mirror   *mirror
@@ -52,7 +52,7 @@ type leader struct {
 }
 
 func (l *leader) store() (store, *etcdgroup.Member, error) {
-	if member := l.host.Member(etcdgroup.Root); member != nil && member.Leads() {
+	if member := l.host.Member(etcdgroup.Catalog); member != nil && member.Leads() {
 		if etcd := member.Server(); etcd != nil {
 			return store{etcd}, member, nil
 		}

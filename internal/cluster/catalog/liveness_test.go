@@ -34,7 +34,7 @@ func TestALeavingNodeIsKeptWhileItHasASeat(t *testing.T) {
 	nodes := startCluster(t, 4)
 	n, successor := nodes[1], nodes[3]
 	successor.stop()
-	n.condemn("n0", func(s *cluster.State) { s.Root = []string{successor.addr, nodes[1].addr, nodes[2].addr} })
+	n.condemn("n0", func(s *cluster.State) { s.CatalogMembers = []string{successor.addr, nodes[1].addr, nodes[2].addr} })
 	if n.releases("n0") {
 		t.Fatal("it was forgotten while it still had a vote")
 	}
@@ -45,12 +45,12 @@ func TestALeavingNodeIsKeptWhileItHasASeat(t *testing.T) {
 func TestALeavingNodeIsKeptUntilItHasHandedOnItsLogs(t *testing.T) {
 	nodes := startCluster(t, 4)
 	n, leaving := nodes[0], nodes[3]
-	leaving.refilling.Store(true)
+	leaving.rebuilding.Store(true)
 	must(0, n.Remove(t.Context(), leaving.name))
 	if n.releases(leaving.name) {
 		t.Fatal("it was forgotten with logs on its disk")
 	}
-	leaving.refilling.Store(false)
+	leaving.rebuilding.Store(false)
 	grouptest.Await(t, "the node to be forgotten", func() bool { return n.releases(leaving.name) })
 }
 

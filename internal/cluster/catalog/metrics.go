@@ -8,7 +8,7 @@ import (
 var (
 	lastContact = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "coppice_catalog_last_contact_timestamp_seconds",
-		Help: "When this node last heard from the root group's leader, as it does every few seconds.",
+		Help: "When this node last heard from the catalog group's leader, as it does every few seconds.",
 	})
 	deadNodes = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "coppice_catalog_dead_nodes",
@@ -24,6 +24,6 @@ var (
 	})
 	questions = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_catalog_questions_total",
-		Help: "Requests for changes that this node took while it led the root group.",
+		Help: "Requests for changes that this node took while it led the catalog group.",
 	})
 )

@@ -36,7 +36,7 @@ func newMirror() *mirror {
 	return m
 }
 
-// State implements cluster.Catalog. Its ID is empty until this node has heard from the root group.
+// State implements cluster.Catalog. Its ID is empty until this node has heard from the catalog group.
 func (m *mirror) State() *cluster.State { return m.state.Load() }
 
 // Changed returns a channel that is closed at the next change. Take it before reading.

@@ -49,7 +49,7 @@ func (a *Agent) Keep(ctx context.Context, name string) error {
 	})
 }
 
-// recoveryLeap is more than the ids, revisions or epochs that the last moments of a lost root group
+// recoveryLeap is more than the ids, revisions or epochs that the last moments of a lost catalog group
 // could have given out.
 const recoveryLeap = 1000
 
@@ -63,13 +63,13 @@ func (a *Agent) Recover(ctx context.Context, group string) (string, error) {
 		return "", fmt.Errorf("group %s %w", group, ErrNotFound)
 	}
 	survivor, err := etcdgroup.Recover(ctx, a.cfg.Client, groups[i], a.plan(state, groups[i]).Addrs())
-	if err == nil && groups[i] == etcdgroup.Root {
+	if err == nil && groups[i] == etcdgroup.Catalog {
 		err = a.leap(ctx)
 	}
 	return nameAt(state, survivor), err
 }
 
-// leap keeps a recovered root group from giving out again what it may have forgotten giving out (I5).
+// leap keeps a recovered catalog group from giving out again what it may have forgotten giving out (I5).
 func (a *Agent) leap(ctx context.Context) error {
 	if _, err := a.propose(ctx, proposal{Leap: recoveryLeap}); err != nil {
 		return err

@@ -20,13 +20,13 @@ type layout struct {
 	state *cluster.State
 	// fit are the nodes that may take a member, in order of name.
 	fit []cluster.Node
-	// load counts each node's members: a shard's as two and the root's as one, so that the root
+	// load counts each node's members: a shard's as two and the catalog group's as one, so that the catalog
 	// group breaks ties but takes no machine from the shards.
 	load map[cluster.NodeID]int
 }
 
 func weight(g etcdgroup.Group) int {
-	if g == etcdgroup.Root {
+	if g == etcdgroup.Catalog {
 		return 1
 	}
 	return 2
@@ -54,23 +54,25 @@ func (l *layout) only(keep func(cluster.NodeID) bool) *layout {
 }
 
 func groupsOf(s *cluster.State) []etcdgroup.Group {
-	return append([]etcdgroup.Group{etcdgroup.Root}, shardIDs(s)...)
+	return append([]etcdgroup.Group{etcdgroup.Catalog}, shardIDs(s)...)
 }
 
 // membersOf returns the nodes that should hold a group, but for founders that have yet to join.
 func membersOf(s *cluster.State, g etcdgroup.Group) (members []cluster.Node) {
-	if g != etcdgroup.Root {
+	if g != etcdgroup.Catalog {
 		for _, id := range s.Shards[g].Members {
 			members = append(members, s.Nodes[id])
 		}
 		return members
 	}
 	for _, node := range s.Nodes {
-		if slices.Contains(s.Root, node.Addr) {
+		if slices.Contains(s.CatalogMembers, node.Addr) {
 			members = append(members, node)
 		}
 	}
-	slices.SortFunc(members, func(a, b cluster.Node) int { return slices.Index(s.Root, a.Addr) - slices.Index(s.Root, b.Addr) })
+	slices.SortFunc(members, func(a, b cluster.Node) int {
+		return slices.Index(s.CatalogMembers, a.Addr) - slices.Index(s.CatalogMembers, b.Addr)
+	})
 	return members
 }
 
@@ -187,7 +189,7 @@ func (l *layout) urgency(m move, rest []cluster.Node) int {
 		return 3
 	case crowding > 0:
 		return 2
-	case m.group == etcdgroup.Root:
+	case m.group == etcdgroup.Catalog:
 		return 0 // It does too little work to be worth a move, during which the cluster is not healthy.
 	case crowding == 0 && l.load[m.from.ID]-l.load[m.to.ID] > weight(m.group)+1:
 		return 1
@@ -197,8 +199,8 @@ func (l *layout) urgency(m move, rest []cluster.Node) int {
 
 // apply edits the State, after which the layout is out of date.
 func (l *layout) apply(m move) {
-	if m.group == etcdgroup.Root {
-		l.state.Root = succeed(l.state.Root, m.from.Addr, m.to.Addr)
+	if m.group == etcdgroup.Catalog {
+		l.state.CatalogMembers = succeed(l.state.CatalogMembers, m.from.Addr, m.to.Addr)
 		return
 	}
 	shard := l.state.Shards[m.group]

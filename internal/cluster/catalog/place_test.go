@@ -15,8 +15,8 @@ func addNode(s *cluster.State, zone int) {
 	s.LastNode++
 	name := fmt.Sprint("n", s.LastNode)
 	s.Nodes[s.LastNode] = cluster.Node{ID: s.LastNode, Name: name, Addr: name, Zone: fmt.Sprint(zone), Roles: cluster.AllRoles}
-	if len(s.Root) < s.Replicas {
-		s.Root = append(s.Root, name)
+	if len(s.CatalogMembers) < s.Replicas {
+		s.CatalogMembers = append(s.CatalogMembers, name)
 	}
 }
 
@@ -66,15 +66,15 @@ func TestNineNodesMakeThreeShardsThatShareNoMachine(t *testing.T) {
 	}
 }
 
-func TestNewNodesTakeNoMemberOfTheRootGroup(t *testing.T) {
+func TestNewNodesTakeNoMemberOfTheCatalogGroup(t *testing.T) {
 	s := emptyState()
 	s.Replicas = 5
 	for i := range 20 {
 		addNode(s, i%5)
 		settle(t, s)
 	}
-	if !slices.Equal(s.Root, []string{"n1", "n2", "n3", "n4", "n5"}) {
-		t.Errorf("it moved to %v", s.Root)
+	if !slices.Equal(s.CatalogMembers, []string{"n1", "n2", "n3", "n4", "n5"}) {
+		t.Errorf("it moved to %v", s.CatalogMembers)
 	}
 }
 
@@ -142,7 +142,7 @@ func TestOnlyAnEmptyShardThatWasNeverFoundedIsGivenUp(t *testing.T) {
 	}
 }
 
-// BenchmarkSteerAThousandNodes is the planning that the root's leader does each second.
+// BenchmarkSteerAThousandNodes is the planning that the catalog group's leader does each second.
 func BenchmarkSteerAThousandNodes(b *testing.B) {
 	s := emptyState()
 	s.Replicas = 3

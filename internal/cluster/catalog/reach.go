@@ -82,7 +82,7 @@ func (r *reach) check(ctx context.Context) (trouble string) {
 	state := r.State()
 	switch {
 	case joined && r.leftBehind(ctx, state, self):
-		return "it cannot follow the root group, though its peers can; it may have been removed"
+		return "it cannot follow the catalog group, though its peers can; it may have been removed"
 	case !joined || !r.reachesShard(ctx, state):
 		return "it reaches no shard that has a leader"
 	case self.Roles.Has(cluster.RoleGateway) && !r.reachesPacks(ctx, state, self):
@@ -97,7 +97,7 @@ func (r *reach) check(ctx context.Context) (trouble string) {
 }
 
 // leftBehind reports whether the catalog is moving on without this node, which then hears of no revoked token,
-// and has its pushes refused once the floors rise. While the root group is down, no node is left behind.
+// and has its pushes refused once the floors rise. While the catalog group is down, no node is left behind.
 func (r *reach) leftBehind(ctx context.Context, state *cluster.State, self cluster.Node) bool {
 	ahead := func(p *pong) bool { return p != nil && p.Following > state.Revision }
 	return !r.follower.following.Load() && slices.ContainsFunc(r.pingAll(ctx, peersOf(state, self)), ahead)

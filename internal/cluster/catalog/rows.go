@@ -11,7 +11,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 )
 
-// format is the version of the rows, in the root group and in each node's cache.
+// format is the version of the rows, in the catalog group and in each node's cache.
 const format = 1
 
 // The keys of rows. Each node, shard, repository and credential has its own, so that a change to

@@ -60,7 +60,7 @@ type Repair struct {
 	cluster.CheckProgress
 }
 
-// NodeStatus is one node. State is ready, refilling, starting, stopping, cut off, unreachable or dead.
+// NodeStatus is one node. State is ready, rebuilding, starting, stopping, cut off, unreachable or dead.
 type NodeStatus struct {
 	ID      cluster.NodeID `json:"id"`
 	Name    string         `json:"name"`
@@ -77,7 +77,7 @@ type NodeStatus struct {
 	Disk *cluster.DiskUsage `json:"disk,omitempty"`
 }
 
-// GroupStatus is the root group or a shard.
+// GroupStatus is the catalog group or a shard.
 type GroupStatus struct {
 	Name    string         `json:"name"`
 	Health  Health         `json:"health"`
@@ -113,13 +113,13 @@ func (g GroupStatus) spareVoters() int {
 
 // pong is what a node says of itself.
 type pong struct {
-	Ready     bool
-	Refilling bool
-	Stopping  bool
-	Leaving   bool
+	Ready      bool
+	Rebuilding bool
+	Stopping   bool
+	Leaving    bool
 	// Trouble is why a node that has caught up is not ready.
 	Trouble string `json:",omitempty"`
-	// Following is the revision of its catalog, or zero if it is not hearing from the root group.
+	// Following is the revision of its catalog, or zero if it is not hearing from the catalog group.
 	Following int64
 	// Redundancy is the latest check that it knows of, and Progress its share of that.
 	Redundancy int64
@@ -134,12 +134,12 @@ type pong struct {
 func (a *Agent) ready() bool { return a.cfg.Ready() && a.Trouble() == "" }
 
 func (a *Agent) pong(context.Context, struct{}) (pong, error) {
-	cfg, state := a.cfg, a.State() // first, so that what the node says of its refill takes that into account
+	cfg, state := a.cfg, a.State() // first, so that what the node says of its rebuild takes that into account
 	self, _ := nodeNamed(state, cfg.Self.Name)
 	reply := pong{
 		Ready: a.ready(), Leaving: self.Leaving, Redundancy: state.Redundancy.Since,
 		Version: cfg.Version, Members: len(cfg.Host.Members()), Flags: cfg.Flags,
-		Refilling: cfg.Refilling != nil && cfg.Refilling(), Stopping: cfg.Stopping != nil && cfg.Stopping(),
+		Rebuilding: cfg.Rebuilding != nil && cfg.Rebuilding(), Stopping: cfg.Stopping != nil && cfg.Stopping(),
 	}
 	if a.follower.following.Load() {
 		reply.Following = state.Revision
@@ -160,7 +160,7 @@ func (a *Agent) pong(context.Context, struct{}) (pong, error) {
 }
 
 // emptied reports whether a leaving node is in no group, and has handed on its ref logs.
-func (p *pong) emptied() bool { return p != nil && p.Leaving && !p.Refilling && p.Members == 0 }
+func (p *pong) emptied() bool { return p != nil && p.Leaving && !p.Rebuilding && p.Members == 0 }
 
 func (a *Agent) ping(ctx context.Context, node cluster.Node) *pong {
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
@@ -251,8 +251,8 @@ func nodeStatus(node cluster.Node, pong *pong) NodeStatus {
 		State: "unreachable", Leaving: node.Leaving,
 	}
 	switch {
-	case pong != nil && pong.Ready && pong.Refilling:
-		status.State, status.Version = "refilling", pong.Version
+	case pong != nil && pong.Ready && pong.Rebuilding:
+		status.State, status.Version = "rebuilding", pong.Version
 	case pong != nil && pong.Ready:
 		status.State, status.Version = "ready", pong.Version
 	case pong != nil && pong.Stopping:
@@ -270,7 +270,7 @@ func nodeStatus(node cluster.Node, pong *pong) NodeStatus {
 	return status
 }
 
-func (n NodeStatus) serves() bool { return n.State == "ready" || n.State == "refilling" }
+func (n NodeStatus) serves() bool { return n.State == "ready" || n.State == "rebuilding" }
 
 func (n NodeStatus) full() bool { return n.Disk != nil && n.Disk.Full }
 
@@ -305,7 +305,7 @@ func (a *Agent) groupStatus(ctx context.Context, state *cluster.State, g etcdgro
 		})
 	}
 	for _, owner := range state.Owners {
-		if owner == g && g != etcdgroup.Root {
+		if owner == g && g != etcdgroup.Catalog {
 			status.Slots++
 		}
 	}
@@ -335,7 +335,7 @@ func advise(state *cluster.State, status Status) (advice []string) {
 		}
 	}
 	for _, node := range status.Nodes {
-		if node.State == "refilling" {
+		if node.State == "rebuilding" {
 			advice = append(advice, fmt.Sprintf("%s serves, but is still copying packs or ref logs, so wipe no other "+
 				"disk yet. If this lasts with every node up, `coppice fsck` names any ref that has lost a pack.", node.Name))
 		}

@@ -101,7 +101,7 @@ func (s *Status) objections(state *cluster.State, node cluster.Node) (reasons []
 }
 
 // packObjections rests on the redundancy check, by which every pack outlasts a minority of the nodes that take packs,
-// or of their zones. A node that is refilling counts as absent, since it may lack any of its copies.
+// or of their zones. A node that is rebuilding counts as absent, since it may lack any of its copies.
 func (s *Status) packObjections(state *cluster.State, node cluster.Node) (reasons []string) {
 	if s.Repair != nil {
 		return []string{"the packs have not yet been shown to have enough copies"}

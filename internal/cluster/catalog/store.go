@@ -10,7 +10,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 )
 
-// The root group's keys: the head, every row, and a log of the last changes by revision.
+// The catalog group's keys: the head, every row, and a log of the last changes by revision.
 const (
 	headKey   = "head"
 	rowPrefix = "row/"
@@ -25,7 +25,7 @@ const (
 
 func logKey(revision int64) []byte { return fmt.Appendf(nil, "log/%020d", max(revision, 0)) }
 
-// store is the catalog as the root group holds it.
+// store is the catalog as the catalog group holds it.
 type store struct{ etcd *etcdserver.EtcdServer }
 
 // head returns the head and its version in etcd. Unless fresh, it asks no other member.

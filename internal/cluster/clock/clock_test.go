@@ -42,7 +42,7 @@ func TestANodeAgesAndStampsNothingOnItsOwnWord(t *testing.T) {
 	calls := rpc.NewClient(creds, "self", server)
 	defer calls.Close()
 	defer keeper.Store(nil)
-	state := &fixed{Replicas: 3, Epoch: 4, Root: []string{"self"}}
+	state := &fixed{Replicas: 3, Epoch: 4, CatalogMembers: []string{"self"}}
 	Start("self", state, calls, server)
 	if _, _, err := Stamp(context.Background(), 0); !errors.Is(err, ErrAlone) || Since(time.Now().Add(-wrong)) > 0 {
 		t.Fatalf("alone, stamping gave %v, and an old stamp is %v old", err, Since(time.Now().Add(-wrong)))

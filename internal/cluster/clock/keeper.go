@@ -26,7 +26,7 @@ const (
 	lookEvery    = 500 * time.Millisecond
 	compareEvery = time.Minute
 	readTimeout  = 2 * time.Second
-	// sparesAsked is how many other nodes are asked if the root group's members do not settle it.
+	// sparesAsked is how many other nodes are asked if the catalog group's members do not settle it.
 	sparesAsked = 4
 	// Two clocks agree if they are within tolerance. One that is off by wrongAfter is reported.
 	tolerance  = 100 * time.Millisecond
@@ -92,7 +92,7 @@ func (k *Keeper) agreeIn(ctx context.Context, epoch cluster.Epoch) (_ *agreement
 // compare makes a new agreement, in an epoch that has begun.
 func (k *Keeper) compare(ctx context.Context, epoch cluster.Epoch) error {
 	state, at := k.catalog.State(), time.Now()
-	votes := k.gather(ctx, state.Root, []vote{k.read().vote(at, time.Now())})
+	votes := k.gather(ctx, state.CatalogMembers, []vote{k.read().vote(at, time.Now())})
 	if !decisive(votes) {
 		votes = k.gather(ctx, spares(state), votes)
 	}
@@ -111,10 +111,10 @@ func (k *Keeper) compare(ctx context.Context, epoch cluster.Epoch) error {
 	return nil
 }
 
-// spares returns a few nodes outside the root group.
+// spares returns a few nodes outside the catalog group.
 func spares(state *cluster.State) (addrs []string) {
 	for _, n := range state.Nodes {
-		if !n.Dead && !slices.Contains(state.Root, n.Addr) {
+		if !n.Dead && !slices.Contains(state.CatalogMembers, n.Addr) {
 			addrs = append(addrs, n.Addr)
 		}
 	}

@@ -16,16 +16,16 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 )
 
-// Group names a replicated group: a shard, or Root.
+// Group names a replicated group: a shard, or Catalog.
 type Group = cluster.ShardID
 
-// Root is the group that holds the catalog. Shards are numbered from 1.
-const Root Group = 0
+// Catalog is the group that holds the catalog. Shards are numbered from 1.
+const Catalog Group = 0
 
 // Name is how logs, folders and messages refer to a group.
 func Name(g Group) string {
-	if g == Root {
-		return "root"
+	if g == Catalog {
+		return "catalog"
 	}
 	return fmt.Sprintf("shard-%d", g)
 }

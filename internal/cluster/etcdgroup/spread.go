@@ -23,7 +23,7 @@ const (
 
 // leaveFullMachine runs for as long as the engine does.
 func (m *Member) leaveFullMachine(ctx context.Context, e *engine) {
-	for rest := minSpreadRest; m.group != Root && wait.For(ctx, rest); {
+	for rest := minSpreadRest; m.group != Catalog && wait.For(ctx, rest); {
 		if !e.leads() {
 			continue
 		}

@@ -17,7 +17,7 @@ var ErrMisdirected = errors.New("the address leads to the wrong node")
 type Identity struct {
 	// Cluster is empty while a node with a new folder is finding out which cluster is its own.
 	Cluster string
-	// Founding means that, as far as this node knows, the cluster's root group has yet to run.
+	// Founding means that, as far as this node knows, the cluster's catalog group has yet to run.
 	Founding bool
 	// Addr is the advertised address, which names a node for life. A server that claims none, as in a
 	// test, answers at any.

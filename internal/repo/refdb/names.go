@@ -158,7 +158,7 @@ func (l *DB) placeMarker(ctx context.Context, key refstore.Key, forRef string) (
 }
 
 // takeName retires a marker so that a ref can have its name, and returns the record that the creation must remove.
-// This is the one step of any push that needs the root group and every shard.
+// This is the one step of any push that needs the catalog group and every shard.
 func (l *DB) takeName(ctx context.Context, marker *Record) (*Record, error) {
 	if err := l.CheckEmpty(ctx, marker); err != nil {
 		return nil, err

@@ -37,7 +37,7 @@ func (l *DB) ReadSeal(ctx context.Context, repo *cluster.Repo) (seal *Record, tr
 	return records[0], trunk, errs[0]
 }
 
-// Seal stops every tag from moving until some writer breaks the seal again. It needs the root group and every shard.
+// Seal stops every tag from moving until some writer breaks the seal again. It needs the catalog group and every shard.
 func (l *DB) Seal(ctx context.Context, unsealed *Record) error {
 	marked, err := l.MarkRetiring(ctx, unsealed)
 	if err != nil {

@@ -403,7 +403,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
   /api/v1/groups/{group}/recover:
     parameters:
-      - { name: group, in: path, required: true, description: root or shard-N, schema: { type: string } }
+      - { name: group, in: path, required: true, description: catalog or shard-N, schema: { type: string } }
     post:
       operationId: recoverGroup
       summary: Restart a stuck group (admin). Changes that only its unreachable members hold are lost.
@@ -603,7 +603,7 @@ components:
               roles: { type: string }
               addr: { type: string }
               url: { type: string }
-              state: { type: string, enum: [ready, refilling, starting, stopping, cut off, unreachable, dead] }
+              state: { type: string, enum: [ready, rebuilding, starting, stopping, cut off, unreachable, dead] }
               problem: { type: string }
               leaving: { type: boolean }
               version: { type: string }

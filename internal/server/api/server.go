@@ -120,7 +120,7 @@ func (s *server) admit(r request, access auth.Access) error {
 	return nil
 }
 
-// admitAfresh asks the root group whether the caller's credential stands, as this node may have missed its revocation.
+// admitAfresh asks the catalog group whether the caller's credential stands, as this node may have missed its revocation.
 func (s *server) admitAfresh(r request) error {
 	if err := s.Catalog.Sync(r.http.Context()); err != nil {
 		return err

@@ -15,7 +15,7 @@ import (
 
 // Store is the ref records of a whole cluster.
 type Store interface {
-	// Epoch is the highest epoch this node has heard of, from the root group or from any floor.
+	// Epoch is the highest epoch this node has heard of, from the catalog group or from any floor.
 	Epoch() cluster.Epoch
 
 	// Read returns one Result for each Query, in order. Each reflects every swap acknowledged before

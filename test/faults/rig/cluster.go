@@ -191,7 +191,7 @@ type Status struct {
 	Groups []Group
 }
 
-// Group is the root group or a shard.
+// Group is the catalog group or a shard.
 type Group struct {
 	Name, Health, Leader string
 	Slots                int

@@ -28,13 +28,13 @@ type Gateway struct {
 
 // New returns a Gateway over a cluster.
 func New(t testing.TB, c *pushtest.Cluster) *Gateway {
-	roots := catalog.NewMemory(*c.State())
+	registry := catalog.NewMemory(*c.State())
 	g := &Gateway{Cluster: c, Client: pushtest.NewClient(), t: t, Gateway: gateway.New(gateway.Config{
-		Catalog: roots,
-		Quotas:  quota.NewMeter(roots),
-		Views:   advertise.New(c.Store, roots, func(cluster.ShardID) bool { return false }),
+		Catalog: registry,
+		Quotas:  quota.NewMeter(registry),
+		Views:   advertise.New(c.Store, registry, func(cluster.ShardID) bool { return false }),
 		Pusher:  c.Pusher,
-		Lander:  mergequeue.New(mergequeue.Config{Store: c.Store, Pusher: c.Pusher, Catalog: roots}),
+		Lander:  mergequeue.New(mergequeue.Config{Store: c.Store, Pusher: c.Pusher, Catalog: registry}),
 		Fetcher: fetch.New(c.Store, fetch.Config{}),
 	})}
 	g.First = g.Client.Commit(pushtest.Files{"README": "hello"})

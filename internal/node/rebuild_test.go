@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-func TestANodeThatCrashesInItsRefillStillKnowsThatItWasWiped(t *testing.T) {
+func TestANodeThatCrashesInItsRebuildStillKnowsThatItWasWiped(t *testing.T) {
 	n := &node{cfg: &Config{Dir: t.TempDir()}}
 	for start := 1; start <= 2; start++ {
 		if err := n.noteWiped(); err != nil || !n.wiped {

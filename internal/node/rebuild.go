@@ -14,20 +14,20 @@ import (
 )
 
 const (
-	// refillBudget is how long a node that still has its disk puts off being ready, to look for packs that
+	// rebuildBudget is how long a node that still has its disk puts off being ready, to look for packs that
 	// it missed. That takes a scan of every record, which a rolling restart of a large cluster cannot wait for.
-	refillBudget = 10 * time.Second
+	rebuildBudget = 10 * time.Second
 	// It waits a little for a shard or a node that is down, as when all start at once; longer, if it is empty.
-	refillTimeout = 3 * time.Second
-	wipedTimeout  = 20 * time.Second
+	rebuildTimeout = 3 * time.Second
+	wipedTimeout   = 20 * time.Second
 	// Between tries it rests for a quarter of the time that they have been failing, within these bounds.
-	minRefillPause, maxRefillPause = 200 * time.Millisecond, 5 * time.Minute
+	minRebuildPause, maxRebuildPause = 200 * time.Millisecond, 5 * time.Minute
 
-	// wipedMark is a file that is there from before an empty pack store is made until it has been refilled.
+	// wipedMark is a file that is there from before an empty pack store is made until it has been rebuilt.
 	wipedMark = "wiped"
 )
 
-// noteWiped finds out whether the pack store is empty, or was and has not been refilled since.
+// noteWiped finds out whether the pack store is empty, or was and has not been rebuilt since.
 func (n *node) noteWiped() error {
 	if _, err := os.Stat(n.path("packs")); err != nil {
 		// A new pack store syncs this folder.
@@ -40,21 +40,21 @@ func (n *node) noteWiped() error {
 	return nil
 }
 
-// refill gets back the packs and hints that this node should have, so that another's disk can go. If the
+// rebuild gets back the packs and hints that this node should have, so that another's disk can go. If the
 // node is ready before it has every pack, it goes on, and the cluster's status says so.
-func (n *node) refill(life context.Context) error {
+func (n *node) rebuild(life context.Context) error {
 	if !n.cfg.Roles.Has(cluster.RolePacks) || n.catalog.Newcomer() {
 		return os.RemoveAll(n.path(wipedMark))
 	}
 	ctx, timeout := life, wipedTimeout
 	if !n.wiped {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(life, refillBudget)
+		ctx, cancel = context.WithTimeout(life, rebuildBudget)
 		defer cancel()
-		timeout = refillTimeout
+		timeout = rebuildTimeout
 	}
 	waiting, stopWaiting := context.WithCancel(ctx)
-	n.refilling.Store(true)
+	n.rebuilding.Store(true)
 	n.background(func(ctx context.Context) {
 		defer stopWaiting()
 		n.fetchPacks(ctx, timeout, stopWaiting)
@@ -64,20 +64,20 @@ func (n *node) refill(life context.Context) error {
 	return life.Err()
 }
 
-// stillRefilling reports whether this node may have packs to fetch, or hints to fetch or to hand on.
-func (n *node) stillRefilling() bool {
+// stillRebuilding reports whether this node may have packs to fetch, or hints to fetch or to hand on.
+func (n *node) stillRebuilding() bool {
 	hints := n.ownHints.Load()
-	return n.refilling.Load() || n.cfg.Roles.Has(cluster.RolePacks) && (hints == nil || !hints.Settled())
+	return n.rebuilding.Load() || n.cfg.Roles.Has(cluster.RolePacks) && (hints == nil || !hints.Settled())
 }
 
 // fetchPacks tries until this node lacks no pack. It calls stalled once it has got nowhere for patience.
 func (n *node) fetchPacks(ctx context.Context, timeout time.Duration, stalled func()) {
-	refill := maintain.Refill{
+	rebuild := maintain.Refill{
 		Self: n.self, Wiped: n.wiped, Catalog: n.catalog, Refs: n.refs, RefDB: n.ledger, Disks: n.packNodes,
 	}
 	var failingSince time.Time
 	for pause := time.Duration(0); wait.For(ctx, pause); {
-		copied, err := refill.Run(ctx)
+		copied, err := rebuild.Run(ctx)
 		if copied > 0 || failingSince.IsZero() {
 			failingSince = time.Now()
 		}
@@ -86,7 +86,7 @@ func (n *node) fetchPacks(ctx context.Context, timeout time.Duration, stalled fu
 		}
 		if err == nil {
 			_ = os.Remove(n.path(wipedMark)) // A mark that stays costs only a slower start.
-			n.refilling.Store(false)
+			n.rebuilding.Store(false)
 			return
 		}
 		failing := time.Since(failingSince)
@@ -94,6 +94,6 @@ func (n *node) fetchPacks(ctx context.Context, timeout time.Duration, stalled fu
 			slog.Info("this node may still lack packs, and will look again", "reason", err)
 			stalled()
 		}
-		pause = min(max(failing/4, minRefillPause), maxRefillPause)
+		pause = min(max(failing/4, minRebuildPause), maxRebuildPause)
 	}
 }
