@@ -72,7 +72,7 @@ func (n *testNode) serve(listener net.Listener) {
 		Self: cluster.Node{Name: n.name, Addr: n.addr, Roles: cluster.RoleRefs}, Peers: n.peers,
 		Cluster: rand.Text(), Founding: true,
 		Admin: token("admin"), Ready: func() bool { return true }, Rebuilding: n.rebuilding.Load,
-		CachePath: filepath.Join(n.dir, "catalog"), Host: host, Server: server, Client: client,
+		CachePath: filepath.Join(n.dir, "cache"), Host: host, Server: server, Client: client,
 	}))
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
