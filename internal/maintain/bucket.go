@@ -56,7 +56,7 @@ func newBucketSteward(s *steward) *bucketSteward {
 
 // needsBucket reports whether reclaiming a hold would call the bucket.
 func (w *Worker) needsBucket(r *refdb.Record) bool {
-	return w.Bucket != nil && r.Kind != refdb.Writing && slices.ContainsFunc(r.Locations(), packstore.Location.InBucket)
+	return w.Bucket != nil && r.Kind != refdb.WriteLease && slices.ContainsFunc(r.Locations(), packstore.Location.InBucket)
 }
 
 func (b *bucketSteward) sweepBucket(ctx context.Context) (time.Duration, error) {

@@ -116,7 +116,7 @@ func (c *census) examine(e refstore.Entry) *refdb.Record {
 			c.inventory.unlisted[at.Name] = true
 		}
 	}
-	if r.Kind == refdb.Writing {
+	if r.Kind == refdb.WriteLease {
 		c.weigh(r.Packs[0].Name, nil)
 	}
 	return r

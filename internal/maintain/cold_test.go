@@ -78,7 +78,7 @@ func TestColdHistoryIsCompressedOnce(t *testing.T) {
 		w.grow("refs/heads/topic", 1)
 		w.commit("refs/heads/topic", w.tips[trunk])
 		before := w.Record(trunk).Line
-		merged, err := w.Store.Merge(t.Context(), before.Name, before.Packs, w.Packs)
+		merged, err := w.Store.Compact(t.Context(), before.Name, before.Packs, w.Packs)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -95,7 +95,7 @@ func TestColdHistoryIsCompressedOnce(t *testing.T) {
 		}
 		w.grow(trunk, 1)
 		time.Sleep(ages)
-		if now := w.Record(trunk).Line; !slices.EqualFunc(now.Head(), after.Head(), func(a, b line.Pack) bool {
+		if now := w.Record(trunk).Line; !slices.EqualFunc(now.LargeTier(), after.LargeTier(), func(a, b line.Pack) bool {
 			return a.Name == b.Name
 		}) {
 			t.Error("cold history was rewritten again")

@@ -43,7 +43,7 @@ func (w *Worker) lanes() [3]*lane { return [...]*lane{w.tails, w.heads, w.settli
 
 // lasting reports whether a record has a line that is not about to be reclaimed.
 func lasting(r *refdb.Record) bool {
-	return r.Exists() || r.Kind == refdb.Former && r.Line.Shared() && !r.Retiring
+	return r.Exists() || r.Kind == refdb.FormerLine && r.Line.Shared() && !r.Retiring
 }
 
 func (l *lane) wants(r *refdb.Record) bool { return lasting(r) && len(l.due(r).run) > 0 }
@@ -95,7 +95,7 @@ func (w *Worker) rewrite(ctx context.Context, r *refdb.Record, c chore) (*refdb.
 	if c.trim {
 		return w.trim(ctx, r, c)
 	}
-	return w.ObjectDB.Merge(ctx, r.Line.Name, c.run, c.to)
+	return w.ObjectDB.Compact(ctx, r.Line.Name, c.run, c.to)
 }
 
 // mergeable leaves out the packs that cannot be read, so that the newer ones are still merged.
@@ -104,7 +104,7 @@ func (w *Worker) mergeable(l *line.Line) *line.Line {
 }
 
 func (w *Worker) tailChore(r *refdb.Record) chore {
-	return chore{run: w.mergeable(r.Line).TailMerge(), to: w.ObjectDB.Packs}
+	return chore{run: w.mergeable(r.Line).SmallCompaction(), to: w.ObjectDB.Packs}
 }
 
 func (w *Worker) headChore(r *refdb.Record) chore {
@@ -115,20 +115,20 @@ func (w *Worker) headChore(r *refdb.Record) chore {
 		}
 		return c
 	}
-	return chore{run: w.mergeable(r.Line).HeadMerge(), to: w.archive()}
+	return chore{run: w.mergeable(r.Line).LargeCompaction(), to: w.archive()}
 }
 
 // settleChore deals with what has stayed as it is for a grace period. It compresses the head of a
 // shared line, oldest pack first. It moves to the bucket each pack of a head, and a tail as a whole.
 func (w *Worker) settleChore(r *refdb.Record) chore {
 	l, grace := w.mergeable(r.Line), w.pace().grace
-	if l.Hidden > 0 || l.HeadMerge() != nil {
+	if l.Hidden > 0 || l.LargeCompaction() != nil {
 		return chore{} // which would overtake this
 	}
 	if !r.Exists() && clock.Since(r.Time) < 2*grace {
 		return chore{} // It may be about to be cut, and the packs that this replaced would outlast that.
 	}
-	for i, k := range l.Head() {
+	for i, k := range l.LargeTier() {
 		compress := l.Shared() && k.Last > l.Cold && k.Size <= maxColdPackBytes
 		if !compress && (!w.bucketWorks() || k.InBucket()) {
 			continue
@@ -138,7 +138,7 @@ func (w *Worker) settleChore(r *refdb.Record) chore {
 		}
 		return chore{run: l.Packs[i : i+1], to: w.archive(), compress: compress}
 	}
-	if tail := l.Tail(); w.bucketWorks() && clock.Since(r.Time) >= grace {
+	if tail := l.SmallTier(); w.bucketWorks() && clock.Since(r.Time) >= grace {
 		if first := slices.IndexFunc(tail, func(k line.Pack) bool { return !k.InBucket() }); first >= 0 {
 			return chore{run: tail[first:], to: w.Bucket}
 		}

@@ -74,7 +74,7 @@ func (w *world) cloned(ref string) idSet {
 func (w *world) stored() idSet {
 	ids := idSet{}
 	for _, r := range w.records() {
-		if r.Exists() || r.Kind == refdb.Former {
+		if r.Exists() || r.Kind == refdb.FormerLine {
 			for _, at := range r.Locations() {
 				w.addEntries(ids, at, math.MaxUint32)
 			}
@@ -153,7 +153,7 @@ func TestWhatIsForcedOffTrunkGoesInTwoGracePeriodsForTheCostOfOnePack(t *testing
 		old := w.Record(trunk).Line.Packs
 		kept := w.grow(trunk, 1)
 		first, firstBlob := w.commitSecret(trunk, kept)
-		if _, err := w.Store.Merge(t.Context(), w.Record(trunk).Line.Name, w.Record(trunk).Line.Packs[3:], w.Packs); err != nil {
+		if _, err := w.Store.Compact(t.Context(), w.Record(trunk).Line.Name, w.Record(trunk).Line.Packs[3:], w.Packs); err != nil {
 			t.Fatal(err)
 		}
 		second, secondBlob := w.commitSecret(trunk, first)
@@ -307,11 +307,11 @@ func TestWhatIsBorrowedAsItIsHiddenIsKeptAndShownAgain(t *testing.T) {
 			t.Fatal(err)
 		}
 		borrowing, _ := line.New(fix).Borrow(hold.Line, hold.Line.Needs(), hold.Line.Covers())
-		move := refdb.Move{From: w.Record(fix), Tip: tip, Line: borrowing}
-		if _, err := w.Store.RefDB.Move(t.Context(), move); !errors.Is(err, refdb.ErrOutdated) {
+		move := refdb.Update{From: w.Record(fix), Tip: tip, Line: borrowing}
+		if _, err := w.Store.RefDB.Update(t.Context(), move); !errors.Is(err, refdb.ErrOutdated) {
 			t.Fatalf("a writer that has seen the mark got %v", err)
 		}
-		if _, err := slow.Store.RefDB.Move(t.Context(), move); err != nil {
+		if _, err := slow.Store.RefDB.Update(t.Context(), move); err != nil {
 			t.Fatal(err)
 		}
 		w.tips[fix] = tip

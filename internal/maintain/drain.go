@@ -80,7 +80,7 @@ func (d *Drains) Drained(ctx context.Context, node cluster.Node) bool {
 
 // needs reports whether a record keeps history on a node, or holds a write that may have chosen it.
 func needs(r *refdb.Record, id cluster.NodeID, leftBefore cluster.Epoch) bool {
-	if r.Kind == refdb.Writing {
+	if r.Kind == refdb.WriteLease {
 		return r.Packs[0].Name.Epoch < leftBefore
 	}
 	return r.Line != nil && slices.ContainsFunc(r.Line.Packs, func(k line.Pack) bool {

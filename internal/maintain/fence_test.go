@@ -59,7 +59,7 @@ func TestABorrowerWithAnOldCopyOfAReclaimedLineIsFenced(t *testing.T) {
 		paused := w.Gateway(p.refs(w), w.Packs).Store.RefDB
 		w.grow(fix, 1)
 		borrowing, _ := w.Record(fix).Line.Borrow(shared, shared.Needs(), shared.Covers())
-		_, err := paused.Move(t.Context(), refdb.Move{From: w.Record(fix), Tip: tip, Line: borrowing})
+		_, err := paused.Update(t.Context(), refdb.Update{From: w.Record(fix), Tip: tip, Line: borrowing})
 		if !errors.Is(err, refdb.ErrOutdated) {
 			t.Errorf("borrowing ended in %v", err)
 		}
@@ -107,7 +107,7 @@ func (w slowCommit) Commit() (packstore.Location, error) {
 }
 
 func TestABarStaysUntilTheWatermarkHasPassedItsLine(t *testing.T) {
-	bar, err := refdb.Decode(refstore.Entry{Version: 1, Value: (&refdb.Record{Kind: refdb.Barred, Born: 7}).Encode()})
+	bar, err := refdb.Decode(refstore.Entry{Version: 1, Value: (&refdb.Record{Kind: refdb.AbortedLine, Born: 7}).Encode()})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -86,7 +86,7 @@ func (s *steward) reclaimBetweenSurveys(ctx context.Context, groups [][]*refdb.R
 
 // served reports whether a hold has been kept for long enough. Shared lines are left to retirement.
 func (p pace) served(r *refdb.Record) bool {
-	if r.Kind == refdb.Writing {
+	if r.Kind == refdb.WriteLease {
 		return clock.Since(r.Time) >= p.logTail()
 	}
 	return clock.Since(r.Time) >= p.grace && (r.Line == nil || !r.Line.Shared())
@@ -95,10 +95,10 @@ func (p pace) served(r *refdb.Record) bool {
 // unrepeatable reports whether the floor has taken over a hold's job of stopping a late send of the
 // transaction that creates a line (I5).
 func unrepeatable(r *refdb.Record, watermark refstore.Fence) bool {
-	if r.Kind == refdb.Barred {
+	if r.Kind == refdb.AbortedLine {
 		return r.Born < watermark.Packs
 	}
-	if r.Kind == refdb.Writing {
+	if r.Kind == refdb.WriteLease {
 		return r.Packs[0].Name.Epoch < watermark.Packs
 	}
 	return r.Line == nil || r.Line.Born < watermark.Packs
@@ -136,7 +136,7 @@ func (w *Worker) release(ctx context.Context, removed []*refdb.Record) error {
 	var bytes int64
 	for _, r := range removed {
 		reclaimedRecords.WithLabelValues(r.Kind.String()).Inc()
-		if r.Kind == refdb.Writing {
+		if r.Kind == refdb.WriteLease {
 			continue // its pack may have been published
 		}
 		for _, at := range r.Locations() {

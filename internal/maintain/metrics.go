@@ -78,7 +78,7 @@ func (s *steward) publish(t totals) {
 	s.gauge("packs_lost", t.lostPacks)
 	s.lost.Store(s.shard, t.lostPacks)
 	s.gauge("lines_untidy", t.untidy)
-	for _, kind := range [...]refdb.Kind{refdb.Live, refdb.Former, refdb.Replaced, refdb.Archive} {
+	for _, kind := range [...]refdb.Kind{refdb.Live, refdb.FormerLine, refdb.ReplacedPacks, refdb.Archive} {
 		namedBytes.WithLabelValues(s.label(), kind.String()).Set(float64(t.bytes[kind]))
 	}
 }

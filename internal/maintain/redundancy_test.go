@@ -70,7 +70,7 @@ func TestARedundancyCheckWaitsForASlowWriteThatBeganBeforeIt(t *testing.T) {
 	defer stall()
 	rpctest.Eventually(t, "the write takes a hold", func() bool {
 		for hold := range f.Store.RefDB.Pins(t.Context(), f.Repo.ID, "refs/heads/slow") {
-			return hold.Kind == refdb.Writing
+			return hold.Kind == refdb.WriteLease
 		}
 		return false
 	})

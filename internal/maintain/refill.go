@@ -43,7 +43,7 @@ func (f *Refill) Run(ctx context.Context) (copied int64, err error) {
 	for more := true; more && err == nil; {
 		var short findings[lineKey]
 		_, err = surveyAll(ctx, f.Refs, f.Catalog.State(), func(r *refdb.Record) error {
-			if r.Kind == refdb.Writing && r.Packs[0].Name.Epoch < f.watermark {
+			if r.Kind == refdb.WriteLease && r.Packs[0].Name.Epoch < f.watermark {
 				unsettled = fmt.Errorf("a write to %s may be counting on a copy that was wiped", r.Ref())
 			}
 			lacking, err := f.lacking(ctx, r.Line)

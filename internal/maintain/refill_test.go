@@ -43,7 +43,7 @@ func (f *farm) refill(refs refstore.Store) *Refill {
 // mergeAway merges a ref's packs behind the first node's back, and deletes the old ones at once.
 func (f *farm) mergeAway(ref string) {
 	ctx, r := f.t.Context(), f.Record(ref)
-	f.Store.Merge(ctx, r.Line.Name, r.Line.Packs, f.nodes.Packs)
+	f.Store.Compact(ctx, r.Line.Name, r.Line.Packs, f.nodes.Packs)
 	f.nodes.Packs.Delete(ctx, r.Locations()...)
 	merged := f.Record(ref).Line.Packs[0].Location
 	rpctest.Eventually(f.t, "the merged pack is on every node", func() bool {
@@ -80,7 +80,7 @@ func TestARefillDoesNotTakeALostPackForAReclaimedOne(t *testing.T) {
 }
 
 // draft commits a pack for the topic branch, and returns the move that would publish it.
-func (f *farm) draft() refdb.Move {
+func (f *farm) draft() refdb.Update {
 	r := f.Record("refs/heads/topic")
 	d := f.Store.RefDB.NewPendingPack(f.t.Context(), f.nodes.Packs, f.Repo.ID, r.Ref())
 	f.t.Cleanup(d.Close)
@@ -88,17 +88,17 @@ func (f *farm) draft() refdb.Move {
 	if _, err := d.Commit(); err != nil {
 		f.t.Fatal(err)
 	}
-	return refdb.Move{From: r, Tip: f.root, Line: r.Line, PendingPack: d, Positions: 1}
+	return refdb.Update{From: r, Tip: f.root, Line: r.Line, PendingPack: d, Positions: 1}
 }
 
 func TestAWriterThatWasFrozenThroughAWipeCannotPublishItsPack(t *testing.T) {
 	f := newFarm(t, "abc")
 	move := f.draft()
 	move.PendingPack.Close() // It takes no hold, as if it were frozen.
-	move.PendingPack = refdb.Written(move.PendingPack.Location(), nil)
+	move.PendingPack = refdb.CommittedElsewhere(move.PendingPack.Location(), nil)
 	refill := f.refill(f.Refs)
 	rpctest.Eventually(t, "the node is refilled", func() bool { _, err := refill.Run(t.Context()); return err == nil })
-	if _, err := f.Store.RefDB.Move(t.Context(), move); !errors.Is(err, refdb.ErrOutdated) {
+	if _, err := f.Store.RefDB.Update(t.Context(), move); !errors.Is(err, refdb.ErrOutdated) {
 		t.Errorf("a swap that counted on the wiped disk ended in %v", err)
 	}
 }
@@ -107,14 +107,14 @@ func TestARefillIsNotDoneUntilASlowWriteThatBeganBeforeTheWipeIs(t *testing.T) {
 	f := newFarm(t, "abc")
 	move := f.draft()
 	rpctest.Eventually(t, "the draft has a hold", func() bool {
-		return slices.ContainsFunc(f.records(), func(r *refdb.Record) bool { return r.Kind == refdb.Writing })
+		return slices.ContainsFunc(f.records(), func(r *refdb.Record) bool { return r.Kind == refdb.WriteLease })
 	})
 	refill := f.refill(f.Refs)
 	if _, err := refill.Run(t.Context()); err == nil {
 		t.Fatal("the refill ended without the pack that is about to be published")
 	}
 	rpctest.Eventually(t, "the pack is published", func() bool {
-		_, err := f.Store.RefDB.Move(t.Context(), move)
+		_, err := f.Store.RefDB.Update(t.Context(), move)
 		return err == nil
 	})
 	rpctest.Eventually(t, "the node is refilled", func() bool { _, err := refill.Run(t.Context()); return err == nil })

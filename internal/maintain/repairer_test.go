@@ -152,7 +152,7 @@ func TestASurveyDoesNotWaitForAWholeSweep(t *testing.T) {
 			w.Push(ref, w.root, w.client.Pack(w.root, w.root))
 			w.remove(ref)
 			for hold := range w.Store.RefDB.Pins(t.Context(), w.Repo.ID, ref) {
-				if hold.Kind == refdb.Former && hold.Ref() == ref {
+				if hold.Kind == refdb.FormerLine && hold.Ref() == ref {
 					groups = append(groups, []*refdb.Record{hold})
 				}
 			}

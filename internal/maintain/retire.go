@@ -116,7 +116,7 @@ func (u *uses) add(r *refdb.Record, pace pace) {
 	if shared {
 		u.shared = append(u.shared, lineKey{r.Key.Repo, r.Line.Name})
 	}
-	if r.Kind == refdb.Marker {
+	if r.Kind == refdb.DirMarker {
 		u.markers.add(r.Key)
 	}
 	switch {
@@ -125,16 +125,16 @@ func (u *uses) add(r *refdb.Record, pace pace) {
 			name = name[:strings.LastIndexByte(name, '/')]
 			u.directories[directoryHash(r.Key.Repo, name)] = true
 		}
-	case (shared || r.Kind == refdb.Marker) && age >= pace.grace:
+	case (shared || r.Kind == refdb.DirMarker) && age >= pace.grace:
 		u.idle = append(u.idle, r)
-	case r.Kind == refdb.Former && age >= pace.grace+pace.tick() && !r.Retiring:
+	case r.Kind == refdb.FormerLine && age >= pace.grace+pace.tick() && !r.Retiring:
 		u.idle = append(u.idle, r) // a sweep should have removed it by now, so it is hidden meanwhile
 	}
 }
 
 // include reports whether something uses a marker, or the hidden part of a line.
 func (u *uses) include(r *refdb.Record) bool {
-	if r.Kind == refdb.Marker {
+	if r.Kind == refdb.DirMarker {
 		return u.directories[directoryHash(r.Key.Repo, r.Key.Name)]
 	}
 	return u.borrowed[r.Line.ID] > r.Line.Visible()
@@ -153,7 +153,7 @@ func (t *retirement) removeMarked(ctx context.Context, u *uses) {
 	removing := map[refstore.Key]bool{}
 	for _, r := range t.marked {
 		fenced := namesFenced
-		if r.Kind != refdb.Marker {
+		if r.Kind != refdb.DirMarker {
 			fenced = linesFenced
 		}
 		switch {
@@ -181,7 +181,7 @@ func (t *retirement) markUnused(ctx context.Context, u *uses) (err error) {
 	}
 	var watermark refstore.Fence
 	for _, r := range marked {
-		if r.Kind == refdb.Marker {
+		if r.Kind == refdb.DirMarker {
 			watermark.Names = t.epoch
 		} else {
 			watermark.Lines = t.epoch
@@ -232,7 +232,7 @@ func (t *retirement) mark(ctx context.Context, u *uses) (marked []*refdb.Record)
 	before := t.unused
 	t.unused = map[refstore.Key]bool{}
 	for _, r := range u.idle {
-		if r.Kind != refdb.Marker {
+		if r.Kind != refdb.DirMarker {
 			if _, due := u.keeps(r); due {
 				unused.add(r)
 			}
@@ -248,7 +248,7 @@ func (t *retirement) mark(ctx context.Context, u *uses) (marked []*refdb.Record)
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		var err error
-		if r.Kind == refdb.Marker {
+		if r.Kind == refdb.DirMarker {
 			r, err = t.ObjectDB.RefDB.MarkRetiring(ctx, r)
 		} else {
 			upTo, _ := u.keeps(r)

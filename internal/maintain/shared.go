@@ -24,7 +24,7 @@ const copyTimeout = 5 * time.Minute
 func (w *Worker) spareCopies(ctx context.Context, holds []*refdb.Record) []*refdb.Record {
 	doomed, repos := map[packstore.Name]bool{}, map[cluster.RepoID]bool{}
 	for _, r := range holds {
-		if r.Kind == refdb.Replaced {
+		if r.Kind == refdb.ReplacedPacks {
 			repos[r.Key.Repo] = true
 			for _, at := range r.Packs {
 				doomed[at.Name] = true
@@ -38,7 +38,7 @@ func (w *Worker) spareCopies(ctx context.Context, holds []*refdb.Record) []*refd
 		return holds
 	}
 	return slices.DeleteFunc(holds, func(r *refdb.Record) bool {
-		return r.Kind == refdb.Replaced && clock.Since(r.Time) < w.pace().grace+copyTimeout
+		return r.Kind == refdb.ReplacedPacks && clock.Since(r.Time) < w.pace().grace+copyTimeout
 	})
 }
 

@@ -25,7 +25,7 @@ func (w *world) storeWith(hints index.Store) *objectdb.Store {
 func (w *world) mergeTrunk(hints index.Store) packstore.Location {
 	w.t.Helper()
 	l := w.Record(trunk).Line
-	if _, err := w.storeWith(hints).Merge(w.t.Context(), l.Name, l.Packs, w.Packs); err != nil {
+	if _, err := w.storeWith(hints).Compact(w.t.Context(), l.Name, l.Packs, w.Packs); err != nil {
 		w.t.Fatal(err)
 	}
 	return l.Packs[0].Location

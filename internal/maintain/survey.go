@@ -107,7 +107,7 @@ func expired(repo *cluster.Repo, r *refdb.Record) bool {
 func (w *Worker) expire(ctx context.Context, r *refdb.Record) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	move := refdb.Move{From: r, Pusher: "expiry"}
+	move := refdb.Update{From: r, Pusher: "expiry"}
 	move.Permit = func(_ context.Context, watermark int64) (int64, error) {
 		revision := w.Catalog.State().Revision // first, so that the rules are no older
 		if repo := w.repo(r.Key.Repo); revision < watermark || repo == nil || !expired(repo, r) {
@@ -116,6 +116,6 @@ func (w *Worker) expire(ctx context.Context, r *refdb.Record) error {
 		return revision, nil
 	}
 	move.Log = reflog.Of(w.repo(r.Key.Repo), move)
-	_, err := w.ObjectDB.RefDB.Move(ctx, move)
+	_, err := w.ObjectDB.RefDB.Update(ctx, move)
 	return err
 }

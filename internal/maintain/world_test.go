@@ -157,8 +157,8 @@ func (w *world) expectClean() {
 		u.add(r, pace{grace})
 	}
 	for _, r := range records {
-		kept := r.Exists() || r.Key.Kind == refstore.KindSeal || r.Kind == refdb.Marker && u.include(r) ||
-			r.Kind == refdb.Former && r.Line.Len() > 0 && u.borrowed[r.Line.ID] == r.Line.Len()
+		kept := r.Exists() || r.Key.Kind == refstore.KindSeal || r.Kind == refdb.DirMarker && u.include(r) ||
+			r.Kind == refdb.FormerLine && r.Line.Len() > 0 && u.borrowed[r.Line.ID] == r.Line.Len()
 		needed += len(r.Locations())
 		if !kept {
 			w.t.Fatalf("a %s record of %s was not reclaimed", r.Kind, r.Ref())

@@ -158,7 +158,7 @@ func TestALostBaseFailsItsBorrowers(t *testing.T) {
 func TestAPackThatIsMergedAwayDuringACheckIsNoFailure(t *testing.T) {
 	c := sample(t)
 	stale := c.Record(topic)
-	if _, err := c.Store.Merge(t.Context(), stale.Line.Name, stale.Line.Packs, c.Packs); err != nil {
+	if _, err := c.Store.Compact(t.Context(), stale.Line.Name, stale.Line.Packs, c.Packs); err != nil {
 		t.Fatal(err)
 	}
 	c.Packs.Delete(t.Context(), stale.Locations()...)

@@ -54,7 +54,7 @@ type Mender struct {
 func New(store *objectdb.Store, scratchDir string) *Mender { return &Mender{store, scratchDir} }
 
 // hasHistory reports whether a record has a line of Git's objects.
-func hasHistory(r *refdb.Record) bool { return r.Kind == refdb.Live || r.Kind == refdb.Former }
+func hasHistory(r *refdb.Record) bool { return r.Kind == refdb.Live || r.Kind == refdb.FormerLine }
 
 // Damaged returns the records whose lines have lost packs, each after its bases. A line that is kept only for
 // its grace period, and that no one can borrow, is left out.

@@ -34,8 +34,8 @@ var (
 	noBudget   = budget{easy: 0, full: 1}
 )
 
-// Head returns the packs up to the last large one.
-func (l *Line) Head() []Pack {
+// LargeTier returns the packs up to the last large one.
+func (l *Line) LargeTier() []Pack {
 	end := len(l.Packs)
 	for end > 0 && l.Packs[end-1].Size < LargePackBytes {
 		end--
@@ -43,14 +43,14 @@ func (l *Line) Head() []Pack {
 	return l.Packs[:end]
 }
 
-// Tail returns the packs after the last large one.
-func (l *Line) Tail() []Pack { return l.Packs[len(l.Head()):] }
+// SmallTier returns the packs after the last large one.
+func (l *Line) SmallTier() []Pack { return l.Packs[len(l.LargeTier()):] }
 
-// HeadMerge returns the run of the head that is due to be merged, or nil.
-func (l *Line) HeadMerge() []Pack { return headBudget.choose(l.Head()) }
+// LargeCompaction returns the run of the head that is due to be merged, or nil.
+func (l *Line) LargeCompaction() []Pack { return headBudget.choose(l.LargeTier()) }
 
-// TailMerge returns the run of the tail that is due to be merged, or nil.
-func (l *Line) TailMerge() []Pack { return tailBudget.choose(l.Tail()) }
+// SmallCompaction returns the run of the tail that is due to be merged, or nil.
+func (l *Line) SmallCompaction() []Pack { return tailBudget.choose(l.SmallTier()) }
 
 // choose returns the run that would grow the most, if that is enough.
 func (b budget) choose(packs []Pack) (best []Pack) {
@@ -81,12 +81,12 @@ func (l *Line) Overflow() []Pack {
 	if len(l.Packs) < overflowPacks {
 		return nil
 	}
-	for _, part := range [][]Pack{l.Newest(true).Tail(), l.Newest(true).Packs, l.Newest(false).Tail()} {
+	for _, part := range [][]Pack{l.Newest(true).SmallTier(), l.Newest(true).Packs, l.Newest(false).SmallTier()} {
 		if len(part) >= growth {
 			return noBudget.choose(part)
 		}
 	}
-	return noBudget.choose(l.Head())
+	return noBudget.choose(l.LargeTier())
 }
 
 // Size is the number of bytes in some packs.

@@ -35,10 +35,10 @@ func simulate(pushes int, size func(int, *rand.Rand) float64, due func(*Line) []
 }
 
 func workers(l *Line) []Pack {
-	if run := l.TailMerge(); run != nil {
+	if run := l.SmallCompaction(); run != nil {
 		return run
 	}
-	return l.HeadMerge()
+	return l.LargeCompaction()
 }
 
 func TestMergingKeepsALineShortAndWritesEachByteAFewTimes(t *testing.T) {

@@ -45,8 +45,8 @@ func (s *Store) Rewrite(
 	}
 }
 
-// Merge replaces a run of packs with one that holds the same entries, in the store to.
-func (s *Store) Merge(
+// Compact replaces a run of packs with one that holds the same entries, in the store to.
+func (s *Store) Compact(
 	ctx context.Context, name line.Name, run []line.Pack, to packstore.Store,
 ) (*refdb.Record, error) {
 	return s.Rewrite(ctx, refdb.Rewrite{Line: name, Run: run}, to, func(out io.Writer) (err error) {
@@ -68,7 +68,7 @@ func (s *Store) Tidy(ctx context.Context, r *refdb.Record) {
 	if !r.Exists() {
 		return
 	}
-	if s.RequestCompaction != nil && (r.Line.TailMerge() != nil || r.Line.HeadMerge() != nil) {
+	if s.RequestCompaction != nil && (r.Line.SmallCompaction() != nil || r.Line.LargeCompaction() != nil) {
 		s.RequestCompaction(r.Key.Repo, r.Line.Name)
 	}
 	run := r.Line.Overflow()
@@ -95,7 +95,7 @@ func (s *Store) shorten(ctx context.Context, name line.Name, run []line.Pack) {
 	ctx, cancel := context.WithTimeout(ctx, shortenWithin)
 	defer cancel()
 	overflows.Inc()
-	if _, err := s.Merge(ctx, name, run, s.Packs); err != nil && !errors.Is(err, refdb.ErrOutdated) {
+	if _, err := s.Compact(ctx, name, run, s.Packs); err != nil && !errors.Is(err, refdb.ErrOutdated) {
 		slog.WarnContext(ctx, "a line has too many packs, and merging them failed", "ref", name.Ref, "error", err)
 	}
 }

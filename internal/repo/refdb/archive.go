@@ -49,8 +49,8 @@ func (l *DB) Archives(ctx context.Context, repo cluster.RepoID) iter.Seq2[*Recor
 type Archiving struct {
 	// From is the archive as it was read, and To is a changed copy. If To is empty, the archive is removed.
 	From, To *Record
-	// Trails are the holds whose entries To has taken in.
-	Trails []*Record
+	// LogTails are the holds whose entries To has taken in.
+	LogTails []*Record
 	// PendingPack, if not nil, is the pack that To has and From has not.
 	PendingPack *PendingPack
 	// Policy, if entries are being expired, is the revision of the catalog that gave their retention.
@@ -58,13 +58,13 @@ type Archiving struct {
 }
 
 // SwapArchive changes an archive and removes the holds that it took in, as one transaction. So an entry is
-// always in one or the other. Packs that the archive no longer names go into a Replaced hold.
+// always in one or the other. Packs that the archive no longer names go into a ReplacedPacks hold.
 func (l *DB) SwapArchive(ctx context.Context, a Archiving) error {
 	txn := refstore.Txn{Relies: refstore.Fence{Policy: a.Policy}, Steps: []refstore.Step{a.To.put()}}
 	if len(a.To.LogTail) == 0 && len(a.To.Line.Packs) == 0 {
 		txn.Steps[0] = a.From.remove()
 	}
-	for _, hold := range a.Trails {
+	for _, hold := range a.LogTails {
 		txn.Steps = append(txn.Steps, hold.remove())
 	}
 	replaced := slices.DeleteFunc(slices.Clone(a.From.Line.Packs), func(k line.Pack) bool {

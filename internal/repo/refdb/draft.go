@@ -11,7 +11,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
-// RenewEvery is how soon a draft takes a Writing hold, and how often it renews it. Floors must trail
+// RenewEvery is how soon a draft takes a WriteLease hold, and how often it renews it. Floors must trail
 // the epoch, and such holds must be left alone, for a few times this long, or slow writes never land.
 const RenewEvery = 500 * time.Millisecond
 
@@ -38,8 +38,8 @@ func (l *DB) NewPendingPack(ctx context.Context, packs packstore.Store, repo clu
 	return d
 }
 
-// Written returns the draft of a pack that another node has committed. It relies on the pack's epoch.
-func Written(at packstore.Location, shortfall packstore.Shortfall) *PendingPack {
+// CommittedElsewhere returns the draft of a pack that another node has committed. It relies on the pack's epoch.
+func CommittedElsewhere(at packstore.Location, shortfall packstore.Shortfall) *PendingPack {
 	return &PendingPack{at: at, shortfall: shortfall}
 }
 
@@ -47,7 +47,7 @@ func Written(at packstore.Location, shortfall packstore.Shortfall) *PendingPack 
 func (d *PendingPack) Location() packstore.Location { return d.at }
 
 func (l *DB) renew(ctx context.Context, d *PendingPack, name packstore.Name, key refstore.Key) {
-	hold := Record{Key: key, Kind: Writing, Time: clock.Now(), Packs: []packstore.Location{{Name: name}}}
+	hold := Record{Key: key, Kind: WriteLease, Time: clock.Now(), Packs: []packstore.Location{{Name: name}}}
 	d.mu.Lock()
 	if d.hold != nil {
 		hold.Version = d.hold.Version
@@ -81,7 +81,7 @@ func (d *PendingPack) Commit() (packstore.Location, error) {
 	return at, err
 }
 
-// CommitEarly may return before the pack is durable. A Move that names the pack then waits for that at
+// CommitEarly may return before the pack is durable. A Update that names the pack then waits for that at
 // the shard (I2), and fails with refstore.ErrUnmet if it does not come.
 func (d *PendingPack) CommitEarly() error {
 	at, shortfall, err := packstore.CommitEarly(d.Writer)
@@ -115,7 +115,7 @@ func (d *PendingPack) stopRenewing() *Record {
 		d.renewal.Stop()
 		d.renewal = nil
 	}
-	if d.hold == nil || d.hold.Kind != Writing {
+	if d.hold == nil || d.hold.Kind != WriteLease {
 		return nil
 	}
 	return d.hold

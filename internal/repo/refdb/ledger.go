@@ -88,7 +88,7 @@ func (l *DB) Read(ctx context.Context, repo cluster.RepoID, ref string) (*Record
 }
 
 // ReadLocal returns a ref's record as this node's own copy of its shard has it, or nil if there is no such
-// copy. It may be stale, and so is good only as the From of a Move.
+// copy. It may be stale, and so is good only as the From of a Update.
 func (l *DB) ReadLocal(repo cluster.RepoID, ref string) *Record {
 	e, ok := l.store.ReadLocal(refKey(repo, ref))
 	if !ok {
@@ -251,7 +251,7 @@ func (l *DB) Changes(
 	return tips, next, err
 }
 
-// Line returns the current record that has a line: its ref's, or the Former one.
+// Line returns the current record that has a line: its ref's, or the FormerLine one.
 func (l *DB) Line(ctx context.Context, repo cluster.RepoID, name line.Name) (*Record, error) {
 	records, errs := l.Lines(ctx, repo, []line.Name{name})
 	return records[0], errs[0]

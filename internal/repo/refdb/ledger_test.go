@@ -20,8 +20,8 @@ const topic = "refs/heads/topic"
 
 // move points a ref at a made-up tip on a new line, or deletes it if tip is 0.
 func move(c *pushtest.Cluster, ref string, tip byte) error {
-	m := refdb.Move{From: c.Record(ref), Tip: object.ID{tip}, Line: line.New(ref)}
-	_, err := c.Store.RefDB.Move(context.Background(), m)
+	m := refdb.Update{From: c.Record(ref), Tip: object.ID{tip}, Line: line.New(ref)}
+	_, err := c.Store.RefDB.Update(context.Background(), m)
 	return err
 }
 
@@ -102,8 +102,8 @@ func TestALostFastForwardIsSettledThoughItsRefIsDeleted(t *testing.T) {
 			return 0, refstore.ErrUnknown
 		}}
 		from := c.Record(topic)
-		forward := refdb.Move{From: from, Tip: object.ID{2}, Line: from.Line}
-		if _, err := c.Gateway(lossy, c.Packs).Store.RefDB.Move(t.Context(), forward); !errors.Is(err, want) {
+		forward := refdb.Update{From: from, Tip: object.ID{2}, Line: from.Line}
+		if _, err := c.Gateway(lossy, c.Packs).Store.RefDB.Update(t.Context(), forward); !errors.Is(err, want) {
 			t.Errorf("with the first send applied = %v, got %v, want %v", sent, err, want)
 		}
 	}
@@ -141,7 +141,7 @@ func TestACreationThatWasRefusedCannotLandLate(t *testing.T) {
 }
 
 func TestOnlyNewKindsNeedANewFormatAndNewerOnesAreRefused(t *testing.T) {
-	writing, barred := (&refdb.Record{Kind: refdb.Writing}).Encode(), (&refdb.Record{Kind: refdb.Barred}).Encode()
+	writing, barred := (&refdb.Record{Kind: refdb.WriteLease}).Encode(), (&refdb.Record{Kind: refdb.AbortedLine}).Encode()
 	if writing[0] != 1 || barred[0] != 2 {
 		t.Errorf("the formats are %d and %d, want 1 and 2", writing[0], barred[0])
 	}

@@ -27,8 +27,8 @@ var (
 	ErrOutdated = errors.New("what the change was built on is out of date")
 )
 
-// Move creates, updates or deletes a ref.
-type Move struct {
+// Update creates, updates or deletes a ref.
+type Update struct {
 	// From is the record that the move was built on.
 	From *Record
 	// Tip is zero to delete the ref.
@@ -49,10 +49,10 @@ type Move struct {
 	Permit func(ctx context.Context, watermark int64) (revision int64, _ error)
 }
 
-// Move applies a move if the ref's tip is still From's, and returns the new record. Maintenance that
+// Update applies a move if the ref's tip is still From's, and returns the new record. Maintenance that
 // changed the record meanwhile does not get in its way. An error that wraps refstore.ErrUnknown
 // means that the move may have been applied; any other means that it was not, and never will be.
-func (l *DB) Move(ctx context.Context, m Move) (*Record, error) {
+func (l *DB) Update(ctx context.Context, m Update) (*Record, error) {
 	op, current := newOp(), m.From
 	// A creation supposes that its name is no directory, until a conflict shows it a marker.
 	marker := &Record{Key: markerKey(current.Key.Repo, current.Key.Name)}
@@ -60,7 +60,7 @@ func (l *DB) Move(ctx context.Context, m Move) (*Record, error) {
 	// taken again, or the next attempt is fenced as well.
 	var taken refstore.Version
 	for range maxAttempts {
-		if marker.Kind == Marker && marker.Version != taken {
+		if marker.Kind == DirMarker && marker.Version != taken {
 			var err error
 			if marker, err = l.takeName(ctx, marker); err != nil {
 				return nil, err
@@ -114,7 +114,7 @@ func sameMoves(a, b *Record) bool {
 
 // prepare builds the transaction that applies a move to the current record, and the records that it
 // writes, the ref's own first.
-func (l *DB) prepare(ctx context.Context, m Move, op Op, current, marker *Record) (refstore.Txn, []*Record, error) {
+func (l *DB) prepare(ctx context.Context, m Update, op Op, current, marker *Record) (refstore.Txn, []*Record, error) {
 	var txn refstore.Txn
 	now, err := l.stamp(ctx, &txn)
 	if err == nil {
@@ -135,7 +135,7 @@ func (l *DB) prepare(ctx context.Context, m Move, op Op, current, marker *Record
 	if current.Exists() && (m.Tip.IsZero() || m.Line.ID != current.Line.ID) {
 		former := *current
 		former.Key, former.Version, former.Seen = holdKey(repo, ref, current.Line.ID), refstore.Absent, seen
-		former.Kind, former.Time, former.Ops, former.LogTail = Former, now, ops, nil
+		former.Kind, former.Time, former.Ops, former.LogTail = FormerLine, now, ops, nil
 		former.Discarded, former.Retiring = m.Tip.IsZero() || m.Forced && m.Tip != current.Tip, false
 		txn.Steps, written = append(txn.Steps, former.put()), append(written, &former)
 	}
@@ -167,7 +167,7 @@ func (l *DB) prepare(ctx context.Context, m Move, op Op, current, marker *Record
 		// An absent key can recur, so a late duplicate of this transaction could bring a deleted ref
 		// back with packs that are being reclaimed. The line's hold stops it, until the floor does.
 		txn.Steps = append(txn.Steps, refstore.Step{Key: holdKey(repo, ref, built.ID)})
-		txn.Steps = append(txn.Steps, refstore.Step{Key: marker.Key, Expect: marker.Version, Delete: marker.Kind == Marker})
+		txn.Steps = append(txn.Steps, refstore.Step{Key: marker.Key, Expect: marker.Version, Delete: marker.Kind == DirMarker})
 		txn.Relies.Names, err = l.claimDirectories(ctx, repo, ref)
 	}
 	return txn, written, err
@@ -189,7 +189,7 @@ func (l *DB) Enforce(ctx context.Context, revision int64) error {
 }
 
 // buildLine returns the line that a move leaves the ref with, and notes in txn what it relies on.
-func (l *DB) buildLine(ctx context.Context, m Move, current *Record, txn *refstore.Txn) (*line.Line, error) {
+func (l *DB) buildLine(ctx context.Context, m Update, current *Record, txn *refstore.Txn) (*line.Line, error) {
 	built := *m.Line
 	switch {
 	case current.has(built.Name):

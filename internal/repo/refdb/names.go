@@ -61,7 +61,7 @@ func (l *DB) ClaimEarly(ctx context.Context, repo cluster.RepoID, ref string) (w
 		if _, ok := l.knownMarker(key); !ok {
 			claiming.Go(func() {
 				defer panics.Catch(nil)
-				_, _ = l.claimDirectories(ctx, repo, ref) // The Move will meet any error again.
+				_, _ = l.claimDirectories(ctx, repo, ref) // The Update will meet any error again.
 			})
 			break
 		}
@@ -129,7 +129,7 @@ func (l *DB) RenewMarkers(ctx context.Context, keys []refstore.Key) error {
 	records, errs := l.read(ctx, keys...)
 	var copies []index.Entry
 	for i, r := range records {
-		if errs[i] == nil && r.Kind == Marker && !r.Retiring {
+		if errs[i] == nil && r.Kind == DirMarker && !r.Retiring {
 			copies = append(copies, markerHint(r.Key, r.Seen))
 		}
 	}
@@ -146,10 +146,10 @@ func (l *DB) placeMarker(ctx context.Context, key refstore.Key, forRef string) (
 			return 0, err
 		case records[1].Exists():
 			return 0, &ClashError{Ref: forRef, With: key.Name}
-		case current.Kind == Marker && !current.Retiring:
+		case current.Kind == DirMarker && !current.Retiring:
 			return current.Seen, nil
 		}
-		marker := Record{Key: key, Version: current.Version, Kind: Marker, Time: clock.Now()}
+		marker := Record{Key: key, Version: current.Version, Kind: DirMarker, Time: clock.Now()}
 		if _, _, err := l.swap(ctx, refstore.Txn{Steps: []refstore.Step{marker.put(), {Key: ref}}}); !retryable(err) {
 			return current.Seen, err
 		}

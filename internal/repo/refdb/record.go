@@ -26,22 +26,22 @@ const (
 // Kind says what a record stands for.
 type Kind byte
 
-// The kinds of record. Those from Former to Archive are holds.
+// The kinds of record. Those from FormerLine to Archive are holds.
 const (
 	// Absent is no record at all.
 	Absent Kind = iota
 	// Live is a ref.
 	Live
-	// Marker says that refs may exist below this name, so that none may have the name itself.
-	Marker
-	// Former is a ref as it was when it left a line, with that line.
-	Former
-	// Replaced keeps the packs that a rewrite took out of a line.
-	Replaced
-	// Writing keeps a pack that is taking long to write from being fenced.
-	Writing
-	// Barred takes the key of a line that was never published, and so keeps it from being published late.
-	Barred
+	// DirMarker says that refs may exist below this name, so that none may have the name itself.
+	DirMarker
+	// FormerLine is a ref as it was when it left a line, with that line.
+	FormerLine
+	// ReplacedPacks keeps the packs that a rewrite took out of a line.
+	ReplacedPacks
+	// WriteLease keeps a pack that is taking long to write from being fenced.
+	WriteLease
+	// AbortedLine takes the key of a line that was never published, and so keeps it from being published late.
+	AbortedLine
 	// LogTail keeps entries that have left a ref's record, until a worker archives them.
 	LogTail
 	// Archive keeps the older entries of the logs of all a repository's refs in its slot. Its Line lists packs
@@ -53,7 +53,7 @@ const (
 )
 
 func (k Kind) String() string {
-	return [...]string{"absent", "live", "marker", "former", "replaced", "writing", "barred", "trail", "archive", "sealed", "unsealed"}[k]
+	return [...]string{"absent", "live", "marker", "former", "replaced", "lease", "aborted", "log_tail", "archive", "sealed", "unsealed"}[k]
 }
 
 // Op identifies one move of a ref.
@@ -72,27 +72,27 @@ type Record struct {
 	Seen cluster.Epoch
 
 	Kind Kind
-	// Retiring is set on a Marker or a broken seal that nothing new may depend on, and on a Former line whose hidden part
+	// Retiring is set on a DirMarker or a broken seal that nothing new may depend on, and on a FormerLine line whose hidden part
 	// has yet to be fenced. On a Live record it asks a push to rebuild the ref before it moves it.
 	Retiring bool
 	// Time is the cluster time at which the ref last moved, or the hold was made or renewed. It paces expiry
 	// and the grace period, and decides nothing else.
 	Time time.Time
 
-	// The rest of a Live or Former record. Peeled is set if Tip is an annotated tag. Everything in
-	// Line is reachable from Tip. Ops, latest first, end a Former record with the move that retired it.
+	// The rest of a Live or FormerLine record. Peeled is set if Tip is an annotated tag. Everything in
+	// Line is reachable from Tip. Ops, latest first, end a FormerLine record with the move that retired it.
 	Tip, Peeled object.ID
 	Pusher      string
 	Line        *line.Line
 	Ops         []Op
-	// Discarded says that a Former line was force-pushed away or deleted. A fast-forward may leave a line too.
+	// Discarded says that a FormerLine line was force-pushed away or deleted. A fast-forward may leave a line too.
 	Discarded bool
 	// LogTail is the part of the ref log that a Live, LogTail or Archive record carries. Package reflog reads it.
 	LogTail []byte
 
-	// Packs are those of a Replaced or Writing hold.
+	// Packs are those of a ReplacedPacks or WriteLease hold.
 	Packs []packstore.Location
-	// Born is the epoch of the line that a Barred hold stops.
+	// Born is the epoch of the line that a AbortedLine hold stops.
 	Born cluster.Epoch
 }
 
@@ -115,7 +115,7 @@ func (r *Record) Locations() []packstore.Location {
 }
 
 func (r *Record) format() byte {
-	if r.Kind >= Barred || len(r.LogTail) > 0 {
+	if r.Kind >= AbortedLine || len(r.LogTail) > 0 {
 		return 2
 	}
 	return 1
@@ -131,7 +131,7 @@ func (r *Record) Encode() []byte {
 	w.Bool(r.Retiring)
 	w.Int(r.Time.UnixMilli())
 	switch r.Kind {
-	case Live, Former:
+	case Live, FormerLine:
 		w.Text(r.Pusher)
 		w.Bool(r.Discarded)
 		w.Len(len(r.Ops))
@@ -140,7 +140,7 @@ func (r *Record) Encode() []byte {
 		}
 		r.Line.Encode(&w)
 		w.Fixed(r.LogTail)
-	case Replaced, Writing:
+	case ReplacedPacks, WriteLease:
 		w.Len(len(r.Packs))
 		for _, at := range r.Packs {
 			line.EncodeLocation(&w, at)
@@ -150,9 +150,9 @@ func (r *Record) Encode() []byte {
 		w.Fixed(r.LogTail)
 	case LogTail:
 		w.Fixed(r.LogTail)
-	case Barred:
+	case AbortedLine:
 		w.Uint(uint64(r.Born))
-	case Absent, Marker, Sealed, Unsealed:
+	case Absent, DirMarker, Sealed, Unsealed:
 	}
 	return w
 }
@@ -185,7 +185,7 @@ func Decode(e refstore.Entry) (*Record, error) {
 	r.Retiring = in.Bool()
 	r.Time = time.UnixMilli(in.Int())
 	switch r.Kind {
-	case Live, Former:
+	case Live, FormerLine:
 		r.Pusher, r.Discarded = in.Text(), in.Bool()
 		r.Ops = make([]Op, in.Len())
 		for i := range r.Ops {
@@ -195,7 +195,7 @@ func Decode(e refstore.Entry) (*Record, error) {
 		if in.More() {
 			r.LogTail = bytes.Clone(in.Rest())
 		}
-	case Replaced, Writing:
+	case ReplacedPacks, WriteLease:
 		r.Packs = make([]packstore.Location, in.Len())
 		for i := range r.Packs {
 			r.Packs[i] = line.DecodeLocation(in, e.Key.Repo, e.Key.Slot())
@@ -205,9 +205,9 @@ func Decode(e refstore.Entry) (*Record, error) {
 		r.LogTail = bytes.Clone(in.Rest())
 	case LogTail:
 		r.LogTail = bytes.Clone(in.Rest())
-	case Barred:
+	case AbortedLine:
 		r.Born = cluster.Epoch(in.Uint())
-	case Absent, Marker, Sealed, Unsealed:
+	case Absent, DirMarker, Sealed, Unsealed:
 	}
 	if err := in.Done(); err != nil {
 		return nil, fmt.Errorf("the record of %q: %w", e.Key.Name, err)

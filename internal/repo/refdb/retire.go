@@ -9,7 +9,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
-// MarkRetiring is the first step in reclaiming a Marker: no writer that sees the mark depends on the
+// MarkRetiring is the first step in reclaiming a DirMarker: no writer that sees the mark depends on the
 // record without taking the mark off. The caller then advances the epoch, raises the floors to it,
 // looks for dependants, and calls Remove with the record returned here.
 func (l *DB) MarkRetiring(ctx context.Context, r *Record) (*Record, error) {
@@ -33,7 +33,7 @@ func (l *DB) AskToLeave(ctx context.Context, repo cluster.RepoID, name line.Name
 	return err
 }
 
-// Hide is MarkRetiring for all of a Former line but needs, which is those of one of its roots, or nothing.
+// Hide is MarkRetiring for all of a FormerLine line but needs, which is those of one of its roots, or nothing.
 // No writer that sees the mark borrows what it hides, and none takes it off. The ref can no longer be
 // restored, so the hold loses its tip. The last step is Cut, or Remove if nothing is left.
 func (l *DB) Hide(ctx context.Context, r *Record, needs line.Frontier) (*Record, error) {
@@ -66,10 +66,10 @@ func (l *DB) replace(ctx context.Context, r Record) (_ *Record, err error) {
 }
 
 // Remove deletes holds or markers of one slot, if all are still as they were read. Before that, the
-// slot's pack floor must have passed the birth of a Former or Barred line, and a Marker or a shared line must
+// slot's pack floor must have passed the birth of a FormerLine or AbortedLine line, and a DirMarker or a shared line must
 // have been retired.
 //
-// Once a Former or Replaced hold is removed, its packs may be deleted. Those of a Writing hold may
+// Once a FormerLine or ReplacedPacks hold is removed, its packs may be deleted. Those of a WriteLease hold may
 // not: the hold can outlast the transaction that published its pack.
 func (l *DB) Remove(ctx context.Context, records ...*Record) error {
 	var txn refstore.Txn

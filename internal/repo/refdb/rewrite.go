@@ -24,7 +24,7 @@ type Rewrite struct {
 	TrimAfter line.Position
 }
 
-// Rewrite puts a committed draft in place of a run of a line's packs, which go into a Replaced hold.
+// Rewrite puts a committed draft in place of a run of a line's packs, which go into a ReplacedPacks hold.
 // It moves no tip, and goes through however busy the ref is. Whatever the error, the draft may have
 // been published, so only a survey may delete it.
 func (l *DB) Rewrite(ctx context.Context, rewrite Rewrite, draft *PendingPack) (*Record, error) {
@@ -56,7 +56,7 @@ func (l *DB) Rewrite(ctx context.Context, rewrite Rewrite, draft *PendingPack) (
 
 // replacedHold is the step that keeps packs which a line is losing, for the sake of slow readers.
 func replacedHold(repo cluster.RepoID, ref string, packs []line.Pack) refstore.Step {
-	hold := Record{Key: holdKey(repo, ref, line.NewID()), Kind: Replaced, Time: clock.Now()}
+	hold := Record{Key: holdKey(repo, ref, line.NewID()), Kind: ReplacedPacks, Time: clock.Now()}
 	for _, k := range packs {
 		hold.Packs = append(hold.Packs, k.Location)
 	}

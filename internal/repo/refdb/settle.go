@@ -28,7 +28,7 @@ const (
 
 // outcome tells, from the records that a move's keys now have, what became of a transaction whose
 // reply was lost.
-func (m Move) outcome(op Op, found []*Record) outcome {
+func (m Update) outcome(op Op, found []*Record) outcome {
 	result := unknown
 	for _, r := range found {
 		switch {
@@ -43,7 +43,7 @@ func (m Move) outcome(op Op, found []*Record) outcome {
 
 // outcome is the move's, with the help of one more record if need be. Once a ref has been deleted, its
 // last moves are listed only in the hold of its line.
-func (l *DB) outcome(ctx context.Context, m Move, op Op, found []*Record) outcome {
+func (l *DB) outcome(ctx context.Context, m Update, op Op, found []*Record) outcome {
 	result := m.outcome(op, found)
 	if result != unknown || found == nil || !m.From.Exists() {
 		return result
@@ -58,7 +58,7 @@ func (l *DB) outcome(ctx context.Context, m Move, op Op, found []*Record) outcom
 // commit sends a move's transaction until its outcome is known. Sending it again is safe, as it can
 // apply only once. If its keys were not as expected it returns their records, with a nil error if
 // they show that an earlier send was applied.
-func (l *DB) commit(ctx context.Context, txn refstore.Txn, m Move, op Op) (refstore.Version, []*Record, error) {
+func (l *DB) commit(ctx context.Context, txn refstore.Txn, m Update, op Op) (refstore.Version, []*Record, error) {
 	version, found, err := l.swap(ctx, txn)
 	if !errors.Is(err, refstore.ErrUnknown) {
 		return version, found, err
@@ -115,9 +115,9 @@ func outdates(found []*Record, txn refstore.Txn) bool {
 // earlier send then apply, so it takes the key that the creation needs to be absent: its line's hold.
 // That hold stays until the floor has passed the creation's epoch. Being let through by that floor
 // also proves that the line has not come and gone.
-func (l *DB) bar(ctx context.Context, txn refstore.Txn, m Move, rival *Record) bool {
+func (l *DB) bar(ctx context.Context, txn refstore.Txn, m Update, rival *Record) bool {
 	key, epoch := holdKey(rival.Key.Repo, rival.Key.Name, m.Line.ID), txn.Relies.Packs
-	hold := Record{Key: key, Kind: Barred, Time: clock.Now(), Born: epoch}
+	hold := Record{Key: key, Kind: AbortedLine, Time: clock.Now(), Born: epoch}
 	for attempt := 0; epoch != 0 && attempt < maxAttempts && !rival.has(m.Line.Name); attempt++ {
 		steps := []refstore.Step{{Key: rival.Key, Expect: rival.Version}, hold.put()}
 		_, found, err := l.swap(ctx, refstore.Txn{Relies: refstore.Fence{Packs: epoch}, Steps: steps})

@@ -58,7 +58,7 @@ func Archive(ctx context.Context, store *objectdb.Store, repo *cluster.Repo, hol
 			to.Time = hold.Time
 		}
 	}
-	change := refdb.Archiving{From: from, To: &to, Trails: holds}
+	change := refdb.Archiving{From: from, To: &to, LogTails: holds}
 	if len(to.LogTail) > maxInlineBytes || len(from.LogTail) > 0 && !samePeriod(repo, from.Time, to.Time) {
 		change.PendingPack = store.RefDB.NewPendingPack(ctx, store.Packs, repo.ID, from.Ref())
 		defer change.PendingPack.Close()

@@ -237,10 +237,10 @@ func TestALongLogIsFewPacksOfWhichAPageReadsLittleAndTheOldestExpire(t *testing.
 		tip := func(i int) object.ID { return object.ID{byte(i >> 16), byte(i >> 8), byte(i)} }
 		r, own := w.Record(ref), line.New(ref)
 		for i := range moves {
-			move := refdb.Move{From: r, Tip: tip(i + 1), Pusher: "ci:alice", Line: own}
+			move := refdb.Update{From: r, Tip: tip(i + 1), Pusher: "ci:alice", Line: own}
 			move.Log = reflog.Of(w.Repo, move)
 			var err error
-			if r, err = w.Store.RefDB.Move(t.Context(), move); err != nil {
+			if r, err = w.Store.RefDB.Update(t.Context(), move); err != nil {
 				t.Fatal(err)
 			}
 			time.Sleep(50 * time.Millisecond)

@@ -38,7 +38,7 @@ func kept(repo *cluster.Repo) bool { return repo != nil && repo.LogRetention > 0
 // Of returns the Log of a move whose other fields are set. A deletion, or a move of a ref whose trail is
 // full, leaves that trail in a hold. If the move lands several changes, via has the New and the Pusher of
 // each but the last, and each gets an entry.
-func Of(repo *cluster.Repo, m refdb.Move, via ...Entry) func(now time.Time) (carried, held []byte) {
+func Of(repo *cluster.Repo, m refdb.Update, via ...Entry) func(now time.Time) (carried, held []byte) {
 	return func(now time.Time) (carried, held []byte) {
 		if !kept(repo) {
 			return nil, nil

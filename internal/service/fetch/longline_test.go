@@ -46,10 +46,10 @@ func (l *longLine) push(tb testing.TB) {
 
 	r := l.Push(pushtest.Trunk, tip, pack.Bytes())
 	l.tips, l.mostPacks = append(l.tips, tip), max(l.mostPacks, len(r.Line.Packs))
-	for _, due := range []func(*line.Line) []line.Pack{(*line.Line).TailMerge, (*line.Line).HeadMerge} {
+	for _, due := range []func(*line.Line) []line.Pack{(*line.Line).SmallCompaction, (*line.Line).LargeCompaction} {
 		for run := due(r.Line); run != nil; run = due(r.Line) {
 			var err error
-			if r, err = l.Store.Merge(tb.Context(), r.Line.Name, run, l.Packs); err != nil {
+			if r, err = l.Store.Compact(tb.Context(), r.Line.Name, run, l.Packs); err != nil {
 				tb.Fatal(err)
 			}
 			for _, k := range run {

@@ -95,7 +95,7 @@ func TestAChangeWhoseUploadOutlastsTrunksPacksLands(t *testing.T) {
 	req := s.request(s.git.Commit(files{"b": "b"}, s.first))
 	reclaim := func() {
 		trunk := s.Record(pushtest.Trunk)
-		if _, err := s.Store.Merge(t.Context(), trunk.Line.Name, trunk.Line.Packs, s.Packs); err != nil {
+		if _, err := s.Store.Compact(t.Context(), trunk.Line.Name, trunk.Line.Packs, s.Packs); err != nil {
 			t.Error(err)
 		}
 		s.Packs.Delete(t.Context(), trunk.Locations()...)

@@ -16,7 +16,7 @@ var errPlainPath = errors.New("the push must take the plain path")
 
 // build is a change to one ref that lacks only its commit.
 type build struct {
-	refdb.Move
+	refdb.Update
 	// roots are the commits and tags that PendingPack adds to the line.
 	roots []object.ID
 	// indexed waits for the writes to the index, and is nil until those have begun.

@@ -35,7 +35,7 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 		u.claimed()
 	}
 
-	move := b.Move
+	move := b.Update
 	move.From, move.Tip, move.Pusher = u.current, u.New, u.current.Pusher
 	if u.New != u.current.Tip { // A Rebuild is no move of the ref.
 		move.Pusher = p.author()
@@ -51,7 +51,7 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 	if u.current.Exists() && (b.Line == nil || b.Line.ID != u.current.Line.ID) {
 		p.incoming.leave(u.current.Line.Name)
 	}
-	record, err := p.store.RefDB.Move(ctx, move)
+	record, err := p.store.RefDB.Update(ctx, move)
 	if err != nil {
 		return err
 	}

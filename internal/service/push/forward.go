@@ -140,7 +140,7 @@ func (p *push) decodeBuilt(body []byte, u *update, b *build) error {
 	storedLine, location := wire.NewReader(reply.line), wire.NewReader(reply.location)
 	b.Line, b.Positions = line.Decode(storedLine, key.Repo, key.Slot(), key.Name), len(b.roots)
 	if b.Positions > 0 {
-		b.PendingPack = refdb.Written(line.DecodeLocation(location, key.Repo, key.Slot()), reply.shortfall)
+		b.PendingPack = refdb.CommittedElsewhere(line.DecodeLocation(location, key.Repo, key.Slot()), reply.shortfall)
 	}
 	if err := errors.Join(err, storedLine.Done(), location.Done()); err != nil {
 		return err
