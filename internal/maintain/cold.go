@@ -52,11 +52,11 @@ func (w *Worker) compress(
 	}
 	// A cache of its own keeps old objects from pushing out the ones that pushes need.
 	store := objectdb.NewStore(w.ObjectDB.RefDB, w.ObjectDB.Packs, w.ObjectDB.Index, coldCacheBytes)
+	reader := store.NewReaderThrough(repo, packstore.Sequential(store.Packs))
 	rewrite := refdb.Rewrite{Line: r.Line.Name, Run: []line.Pack{k}, Cold: true}
 	return w.ObjectDB.Rewrite(ctx, rewrite, to, func(out io.Writer) (err error) {
-		c := compressor{line: store.NewReader(repo).Open(r.Line), out: pack.NewWriter(out, k.After, w.ScratchDir)}
+		c := compressor{line: reader.Open(r.Line), out: pack.NewWriter(out, k.After, w.ScratchDir)}
 		defer c.out.Discard()
-		ctx := packstore.Sequential(ctx)
 		if c.from, err = c.line.Pack(ctx, c.line.PackAt(k.Last)); err != nil {
 			return err
 		}

@@ -181,13 +181,14 @@ func (w *Worker) cut(ctx context.Context, r *refdb.Record) error {
 
 // dropHiddenHints removes the hints that lead to the hidden part of a line.
 func (w *Worker) dropHiddenHints(ctx context.Context, r *refdb.Record) error {
-	open, err := w.open(r)
-	if err != nil {
-		return err
+	repo := w.repo(r.Key.Repo)
+	if repo == nil {
+		return refdb.ErrOutdated
 	}
+	open := w.uncachedReader(repo).Open(r.Line)
 	batch, now := hintBatch{store: w.ObjectDB.Index}, clock.Now()
 	for at := r.Line.Visible() + 1; at <= r.Line.Len(); at++ {
-		root, err := open.Root(packstore.Uncached(ctx), at)
+		root, err := open.Root(ctx, at)
 		if err == nil {
 			err = batch.add(ctx, removal(objectdb.RootEntry(r.Key.Repo, root.ID, r.Line.Name, now), now))
 		}
@@ -202,8 +203,7 @@ func (w *Worker) dropHiddenHints(ctx context.Context, r *refdb.Record) error {
 func (w *Worker) trim(ctx context.Context, r *refdb.Record, c chore) (*refdb.Record, error) {
 	rewrite := refdb.Rewrite{Line: r.Line.Name, Run: c.run, TrimAfter: r.Line.Visible()}
 	return w.ObjectDB.Rewrite(ctx, rewrite, c.to, func(out io.Writer) error {
-		ctx := packstore.Uncached(ctx)
-		p, err := pack.Open(ctx, w.ObjectDB.Packs, c.run[0].Location)
+		p, err := pack.Open(ctx, packstore.Uncached(w.ObjectDB.Packs), c.run[0].Location)
 		if err != nil {
 			return err
 		}

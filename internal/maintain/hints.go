@@ -72,11 +72,15 @@ func removal(h index.Entry, stamp time.Time) index.Entry {
 	return index.Entry{Key: h.Key, Member: h.Member, Stamp: stamp, Removed: true}
 }
 
+// uncachedReader is for reading what no request is likely to want next.
+func (w *Worker) uncachedReader(repo *cluster.Repo) *objectdb.Reader {
+	return w.ObjectDB.NewReaderThrough(repo, packstore.Uncached(w.ObjectDB.Packs))
+}
+
 // eachRoot visits the id of every root in some packs.
 func (w *Worker) eachRoot(ctx context.Context, packs []packstore.Location, visit func(object.ID) error) error {
-	ctx = packstore.Uncached(ctx)
 	for _, at := range packs {
-		p, err := pack.Open(ctx, w.ObjectDB.Packs, at)
+		p, err := pack.Open(ctx, packstore.Uncached(w.ObjectDB.Packs), at)
 		if err != nil {
 			return err
 		}
@@ -197,9 +201,9 @@ func (w *Worker) rebuildHints(ctx context.Context, c *census) int {
 
 // probeHints reports whether hints lead to a line from its last root, and from one drawn at random.
 func (w *Worker) probeHints(ctx context.Context, repo *cluster.Repo, l *line.Line) (bool, error) {
-	ctx, cancel := context.WithTimeout(packstore.Uncached(ctx), callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	open := w.ObjectDB.NewReader(repo).Open(l)
+	open := w.uncachedReader(repo).Open(l)
 	for _, position := range slices.Compact([]line.Position{l.Len(), 1 + rand.N(l.Len())}) {
 		root, err := open.Root(ctx, position)
 		if errors.Is(err, packstore.ErrGone) {

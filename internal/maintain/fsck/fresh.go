@@ -22,7 +22,11 @@ const (
 // read only once.
 type fresh struct {
 	packstore.Store
+	*freshBlocks
+}
 
+// freshBlocks is shared by a fresh and its sequential view.
+type freshBlocks struct {
 	mu sync.Mutex
 	// When young holds half of freshBytes it takes the place of old. A block that is used becomes young.
 	young, old map[blockKey][]byte
@@ -35,8 +39,16 @@ type blockKey struct {
 }
 
 func newFresh(store packstore.Store) *fresh {
-	return &fresh{Store: store, young: map[blockKey][]byte{}}
+	return &fresh{store, &freshBlocks{young: map[blockKey][]byte{}}}
 }
+
+// Sequential implements packstore.Caching.
+func (f *fresh) Sequential() packstore.Store {
+	return &fresh{packstore.Sequential(f.Store), f.freshBlocks}
+}
+
+// Uncached implements packstore.Caching.
+func (f *fresh) Uncached() packstore.Store { return packstore.Uncached(f.Store) }
 
 // ReadBlocks implements packstore.Store.
 func (f *fresh) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
@@ -65,7 +77,7 @@ func (f *fresh) readBack(ctx context.Context, at packstore.Location) error {
 }
 
 // kept returns nil unless it has all the blocks.
-func (f *fresh) kept(pack packstore.Name, first int64, count int) (blocks [][]byte) {
+func (f *freshBlocks) kept(pack packstore.Name, first int64, count int) (blocks [][]byte) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for i := range int64(count) {
@@ -82,7 +94,7 @@ func (f *fresh) kept(pack packstore.Name, first int64, count int) (blocks [][]by
 	return blocks
 }
 
-func (f *fresh) keep(pack packstore.Name, first int64, blocks [][]byte) {
+func (f *freshBlocks) keep(pack packstore.Name, first int64, blocks [][]byte) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for i, block := range blocks {
@@ -90,7 +102,7 @@ func (f *fresh) keep(pack packstore.Name, first int64, blocks [][]byte) {
 	}
 }
 
-func (f *fresh) add(key blockKey, block []byte) {
+func (f *freshBlocks) add(key blockKey, block []byte) {
 	if f.youngBytes > freshBytes/2 {
 		f.young, f.old, f.youngBytes = map[blockKey][]byte{}, f.young, 0
 	}

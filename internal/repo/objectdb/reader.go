@@ -11,6 +11,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/checkout"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/pack"
@@ -58,12 +59,18 @@ type Reader struct {
 	Repo *cluster.Repo
 	// SkipLost has searches pass over the packs that are known to be lost, as if they held nothing.
 	SkipLost bool
+	packs    packstore.Store
 	lines    map[line.ID]*Line
 }
 
 // NewReader returns a Reader of a repository.
 func (s *Store) NewReader(repo *cluster.Repo) *Reader {
-	return &Reader{Store: s, Repo: repo, lines: map[line.ID]*Line{}}
+	return s.NewReaderThrough(repo, s.Packs)
+}
+
+// NewReaderThrough returns a Reader that reads from a view of s.Packs, such as the uncached one.
+func (s *Store) NewReaderThrough(repo *cluster.Repo, packs packstore.Store) *Reader {
+	return &Reader{Store: s, Repo: repo, packs: packs, lines: map[line.ID]*Line{}}
 }
 
 // Line is an open line.
@@ -120,12 +127,35 @@ func (r *Reader) Restart() {
 // Pack opens one of the line's packs.
 func (l *Line) Pack(ctx context.Context, index int) (p *pack.Reader, err error) {
 	if l.packs[index] == nil {
-		l.packs[index], err = pack.Open(ctx, l.reader.Packs, l.Packs[index].Location)
+		l.packs[index], err = pack.Open(ctx, l.reader.packs, l.Packs[index].Location)
 	}
 	if err != nil && l.Packs[index].Lost {
 		return nil, l.Intact(l.Packs[index].Last)
 	}
 	return l.packs[index], err
+}
+
+// findEntries searches one of the line's packs, and returns the pack too. A search for very many ids is
+// sequential, since it touches most of the pack index.
+func (l *Line) findEntries(ctx context.Context, index int, ids []object.ID) (*pack.Reader, []pack.Entry, error) {
+	sequential := len(ids) > sweepingIDs
+	if sequential && l.packs[index] == nil && !l.Packs[index].Lost {
+		p, err := pack.Open(ctx, packstore.Sequential(l.reader.packs), l.Packs[index].Location)
+		if err != nil {
+			return nil, nil, err
+		}
+		l.packs[index] = p.Through(l.reader.packs)
+	}
+	p, err := l.Pack(ctx, index)
+	if err != nil {
+		return nil, nil, err
+	}
+	searched := p
+	if sequential {
+		searched = p.Sequential()
+	}
+	found, err := searched.FindEntries(ctx, ids)
+	return p, found, err
 }
 
 // Release lets go of the blocks that the line's open packs remember.

@@ -50,10 +50,10 @@ func (s *Store) Compact(
 	ctx context.Context, name line.Name, run []line.Pack, to packstore.Store,
 ) (*refdb.Record, error) {
 	return s.Rewrite(ctx, refdb.Rewrite{Line: name, Run: run}, to, func(out io.Writer) (err error) {
-		ctx := packstore.Uncached(ctx) // no one will read these packs again
+		from := packstore.Uncached(s.Packs) // no one will read these packs again
 		packs := make([]*pack.Reader, len(run))
 		for i, k := range run {
-			if packs[i], err = pack.Open(ctx, s.Packs, k.Location); err != nil {
+			if packs[i], err = pack.Open(ctx, from, k.Location); err != nil {
 				return err
 			}
 		}

@@ -11,7 +11,6 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/pack"
-	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/limit"
 	"coppice.dev/coppice/internal/support/panics"
@@ -103,9 +102,6 @@ func (s Scope) FindEntry(ctx context.Context, id object.ID) (e Entry, found bool
 // the first copy of each that it finds.
 func (s Scope) FindEntries(ctx context.Context, ids []object.ID) (map[object.ID]Entry, error) {
 	slices.SortFunc(ids, object.ID.Compare)
-	if len(ids) > sweepingIDs {
-		ctx = packstore.Sequential(ctx)
-	}
 	all := map[object.ID]Entry{}
 	for _, span := range slices.Backward(s) {
 		var mu sync.Mutex
@@ -120,11 +116,7 @@ func (s Scope) FindEntries(ctx context.Context, ids []object.ID) (map[object.ID]
 				if err := budget.Work(ctx, len(ids)*object.IDBytes+budget.StepBytes); err != nil {
 					return err
 				}
-				p, err := span.Line.Pack(ctx, i)
-				if err != nil {
-					return err
-				}
-				found, err := p.FindEntries(ctx, ids)
+				p, found, err := span.Line.findEntries(ctx, i, ids)
 				mu.Lock()
 				defer mu.Unlock()
 				for _, e := range found {

@@ -16,7 +16,12 @@ const runBlocks = 32
 type blocks struct {
 	store  packstore.Store
 	at     packstore.Location
-	recent [8]struct {
+	recent *recentBlocks
+}
+
+// recentBlocks is shared by a Reader and its views.
+type recentBlocks struct {
+	kept [8]struct {
 		number int64
 		data   []byte
 	}
@@ -24,8 +29,8 @@ type blocks struct {
 }
 
 func (b *blocks) block(ctx context.Context, number int64) ([]byte, error) {
-	for i := range b.recent {
-		if r := &b.recent[i]; r.number == number && r.data != nil {
+	for i := range b.recent.kept {
+		if r := &b.recent.kept[i]; r.number == number && r.data != nil {
 			return r.data, nil
 		}
 	}
@@ -33,13 +38,13 @@ func (b *blocks) block(ctx context.Context, number int64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &b.recent[b.evict]
-	r.number, r.data, b.evict = number, got[0], (b.evict+1)%len(b.recent)
+	r := &b.recent.kept[b.recent.evict]
+	r.number, r.data, b.recent.evict = number, got[0], (b.recent.evict+1)%len(b.recent.kept)
 	return r.data, nil
 }
 
 // Release forgets the blocks that were touched, for a reader that is kept but will be idle.
-func (b *blocks) Release() { clear(b.recent[:]) }
+func (b *blocks) Release() { clear(b.recent.kept[:]) }
 
 func (b *blocks) check(from, to int64) error {
 	if from < 0 || to < from || to > b.at.Size {

@@ -175,7 +175,7 @@ func TestALookupReadsAFewBlocksOfALargeIndex(t *testing.T) {
 	const lookups = 1000
 	before := packs.Counts().Reads
 	for _, p := range positions[:lookups] {
-		fresh := &Reader{blocks{store: packs, at: r.at}, r.footer}
+		fresh := &Reader{blocks{store: packs, at: r.at, recent: new(recentBlocks)}, r.footer}
 		if _, found, err := fresh.FindEntry(t.Context(), p[5]); !found {
 			t.Fatal(err)
 		}

@@ -18,7 +18,12 @@ type Reader struct {
 
 // Open reads the footer of a pack.
 func Open(ctx context.Context, store packstore.Store, at packstore.Location) (*Reader, error) {
-	r := &Reader{blocks: blocks{store: store, at: at}}
+	both := new(struct { // one allocation
+		reader Reader
+		recent recentBlocks
+	})
+	r := &both.reader
+	r.blocks = blocks{store: store, at: at, recent: &both.recent}
 	b, err := r.Bytes(ctx, at.Size-footerBytes, at.Size)
 	if err != nil {
 		return nil, err
@@ -27,6 +32,21 @@ func Open(ctx context.Context, store packstore.Store, at packstore.Location) (*R
 		return nil, fmt.Errorf("opening %s: %w", at.Name, err)
 	}
 	return r, nil
+}
+
+// Through returns a view of r that reads from another view of its store. The two share the blocks that they
+// remember, so both together are for one goroutine at a time.
+func (r *Reader) Through(store packstore.Store) *Reader {
+	view := *r
+	view.store = store
+	return &view
+}
+
+// Sequential returns a view of r for reads that go once through much of the pack.
+func (r *Reader) Sequential() *Reader {
+	view := *r
+	view.store = packstore.Sequential(r.store)
+	return &view
 }
 
 // Positions says that the pack holds the positions after after, up to last.

@@ -63,7 +63,7 @@ func openPacks(ctx context.Context, spans objectdb.Scope) error {
 }
 
 // readAhead reads the first block that is wanted of each pack of a batch, if they are many.
-func readAhead(ctx context.Context, batch []piece) error {
+func (s *sender) readAhead(ctx context.Context, batch []piece) error {
 	firsts := make([]piece, 0, len(batch))
 	for _, p := range batch {
 		if p.pack != nil && !slices.ContainsFunc(firsts, func(q piece) bool { return q.pack == p.pack }) {
@@ -78,7 +78,11 @@ func readAhead(ctx context.Context, batch []piece) error {
 	for _, p := range firsts {
 		reads.Go(func() (err error) {
 			defer panics.Catch(&err)
-			_, err = p.pack.Bytes(ctx, p.from, p.from+1)
+			from := p.pack
+			if s.sequential {
+				from = from.Sequential()
+			}
+			_, err = from.Bytes(ctx, p.from, p.from+1)
 			return err
 		})
 	}

@@ -55,7 +55,7 @@ type bulkReader struct {
 }
 
 func (b bulk) open(ctx context.Context, store packstore.Store) (*bulkReader, error) {
-	r := &bulkReader{ctx: packstore.Sequential(ctx), trailer: b.checksum[:]}
+	r := &bulkReader{ctx: ctx, trailer: b.checksum[:]}
 	var all plan
 	for _, at := range b.packs {
 		p, err := pack.Open(ctx, store, at)
@@ -66,8 +66,9 @@ func (b bulk) open(ctx context.Context, store packstore.Store) (*bulkReader, err
 		if err != nil {
 			return nil, err
 		}
+		sequential := p.Sequential()
 		for _, run := range x.Runs() {
-			all.copyRun(p, run)
+			all.copyRun(sequential, run)
 		}
 	}
 	if all.objects > math.MaxUint32 {

@@ -10,7 +10,6 @@ import (
 	"coppice.dev/coppice/internal/repo/checkout"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/pack"
-	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/limit"
 )
 
@@ -110,13 +109,20 @@ type sender struct {
 	fileBytes int64
 }
 
-func (s *sender) write(ctx context.Context, batch []piece) error {
-	copying := ctx
+// writeCopied sends a piece as it is stored.
+func (s *sender) writeCopied(ctx context.Context, run piece) error {
 	if s.sequential {
-		copying = packstore.Sequential(ctx)
+		run.pack = run.pack.Sequential()
 	}
+	if s.offsets != nil {
+		return s.offsets.copyRun(ctx, run)
+	}
+	return run.pack.Copy(ctx, s.out, run.from, run.to)
+}
+
+func (s *sender) write(ctx context.Context, batch []piece) error {
 	if len(batch) > fewPieces {
-		if err := readAhead(copying, batch); err != nil {
+		if err := s.readAhead(ctx, batch); err != nil {
 			return err
 		}
 		for _, piece := range batch {
@@ -134,10 +140,8 @@ func (s *sender) write(ctx context.Context, batch []piece) error {
 				s.offsets.start()
 			}
 			err = s.writeEncoded(ctx, piece.encode)
-		case s.offsets != nil:
-			err = s.offsets.copyRun(copying, piece)
 		default:
-			err = piece.pack.Copy(copying, s.out, piece.from, piece.to)
+			err = s.writeCopied(ctx, piece)
 		}
 		if err != nil {
 			return err

@@ -28,7 +28,7 @@ const readBackBlocks = 32
 
 // ReadBack reads all of a pack from storage itself, which checks it, and passes the blocks to visit.
 func ReadBack(ctx context.Context, store Store, at Location, visit func(blocks [][]byte)) error {
-	ctx = Uncached(ctx)
+	store = Uncached(store)
 	for first := int64(0); first < at.Blocks(); first += readBackBlocks {
 		blocks, err := store.ReadBlocks(ctx, at, first, int(min(readBackBlocks, at.Blocks()-first)))
 		if err != nil {

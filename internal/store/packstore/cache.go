@@ -75,40 +75,20 @@ func newBlockCache(size int64) *otter.Cache[blockID, []byte] {
 // Close gives the Cache's disk space back.
 func (c *Cache) Close() error { return c.disk.close() }
 
-type readMode int
-
-const (
-	modeSequential readMode = iota + 1
-	modeUncached
-)
-
-type readModeKey struct{}
-
-// Sequential marks reads that go once through much of a pack, such as those of a clone.
-func Sequential(ctx context.Context) context.Context {
-	if ctx.Value(readModeKey{}) == modeUncached {
-		return ctx
-	}
-	return context.WithValue(ctx, readModeKey{}, modeSequential)
-}
-
-// Uncached marks reads that must come from storage itself, and that no Cache is to keep.
-func Uncached(ctx context.Context) context.Context {
-	return context.WithValue(ctx, readModeKey{}, modeUncached)
-}
-
-// ReadBlocks implements Store.
+// ReadBlocks implements Store. A read of many blocks counts as sequential.
 func (c *Cache) ReadBlocks(ctx context.Context, at Location, first int64, count int) ([][]byte, error) {
-	mode, _ := ctx.Value(readModeKey{}).(readMode)
-	if mode == modeUncached {
-		return c.store.ReadBlocks(ctx, at, first, count)
+	if count > sequentialBlocks {
+		return c.read(ctx, at, first, count, c.passing)
 	}
+	return c.read(ctx, at, first, count, c.hot)
+}
+
+// read keeps the blocks that it has to load in tier.
+func (c *Cache) read(
+	ctx context.Context, at Location, first int64, count int, tier *otter.Cache[blockID, []byte],
+) ([][]byte, error) {
 	if _, _, err := at.Span(first, count); err != nil {
 		return nil, err
-	}
-	tier := c.hot
-	if mode == modeSequential || count > sequentialBlocks {
-		tier = c.passing
 	}
 	blocks, hits := make([][]byte, count), 0
 	for i := range blocks {
@@ -156,9 +136,6 @@ func (c *Cache) Delete(ctx context.Context, packs ...Location) error {
 
 // Create implements Store. A small pack is cached at once, since its fetches are about to arrive.
 func (c *Cache) Create(ctx context.Context, name Name) Writer {
-	if ctx.Value(readModeKey{}) != nil {
-		return c.store.Create(ctx, name)
-	}
 	return &cachingWriter{Writer: c.store.Create(ctx, name), cache: c, fresh: freshBuffers.Get().(*bytes.Buffer)}
 }
 

@@ -86,8 +86,8 @@ func TestAFreshPackIsReadFromMemoryUnlessTheReaderInsists(t *testing.T) {
 		t.Errorf("the store was read %d times", reads)
 	}
 	store.Delete(t.Context(), at)
-	ctx := packstore.Sequential(packstore.Uncached(t.Context()))
-	if _, err := cache.ReadBlocks(ctx, at, 0, 1); !errors.Is(err, packstore.ErrGone) {
+	uncached := packstore.Sequential(packstore.Uncached(cache))
+	if _, err := uncached.ReadBlocks(t.Context(), at, 0, 1); !errors.Is(err, packstore.ErrGone) {
 		t.Errorf("an uncached read of a lost pack gave %v", err)
 	}
 }
@@ -98,7 +98,7 @@ func TestALongReadLeavesTheHotBlocksAlone(t *testing.T) {
 	cache := newCache(t, store, 1<<20, 0)
 	storetest.Expect(t, cache, hot, data)
 	for n := range 5 * long.Blocks() {
-		cache.ReadBlocks(packstore.Sequential(t.Context()), long, n/5, 1)
+		packstore.Sequential(cache).ReadBlocks(t.Context(), long, n/5, 1)
 	}
 	before := store.Counts().Reads
 	storetest.Expect(t, cache, hot, data)
@@ -143,7 +143,7 @@ func (s *oneBuffer) ReadBlocks(ctx context.Context, at packstore.Location, first
 func TestACachedBlockDoesNotKeepItsNeighboursInMemory(t *testing.T) {
 	store := &oneBuffer{Memory: packstore.NewMemory()}
 	at, cache := storetest.Put(t, store, storetest.Random(32*packstore.BlockBytes)), newCache(t, store, 16<<20, 0)
-	if _, err := cache.ReadBlocks(packstore.Sequential(t.Context()), at, 0, 32); err != nil {
+	if _, err := packstore.Sequential(cache).ReadBlocks(t.Context(), at, 0, 32); err != nil {
 		t.Fatal(err)
 	}
 	for start := time.Now(); store.last.Value() != nil; runtime.GC() {
