@@ -20,6 +20,7 @@ import (
 	"coppice.dev/coppice/internal/store/packstore/nodes"
 	"coppice.dev/coppice/internal/store/packstore/s3"
 	"coppice.dev/coppice/internal/store/refstore/shards"
+	"coppice.dev/coppice/internal/store/refstore/shards/replica"
 )
 
 // scratchDir is the folder for files that need not outlive the process.
@@ -29,7 +30,8 @@ const scratchDir = "scratch"
 // still does, until others have taken them over.
 func (n *node) startRefs(context.Context) error {
 	n.refs = shards.NewClient(n.client, n.catalog)
-	server := shards.NewServer(n.server, n.refs, n.awaitDurable)
+	n.refs.ServeRelays(n.server)
+	server := replica.NewServer(n.server, n.refs.Pool, n.awaitDurable)
 	n.background(func(ctx context.Context) {
 		var serving sync.WaitGroup
 		defer serving.Wait()

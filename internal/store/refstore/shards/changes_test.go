@@ -1,4 +1,4 @@
-package shards
+package shards_test
 
 import (
 	"context"
@@ -8,6 +8,9 @@ import (
 
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/store/refstore/shards/replica"
+	"coppice.dev/coppice/internal/store/refstore/shards/shardtest"
 	"coppice.dev/coppice/internal/store/refstore/storetest"
 )
 
@@ -22,22 +25,22 @@ func checkpointOf(f storetest.Fixture, r refstore.Range) refstore.Checkpoint {
 
 func TestKeysThatARangeLeavesOutCostItNoCallsAndNoBytes(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 1, 1, 1)
-	f := r.fixture()
+	r := shardtest.Start(t, replica.NewServer, 1, 1, 1)
+	f := r.NewFixture()
 	listed := f.Range()
 	listed.Except = &refstore.Intervals{refstore.Below("refs/heads/crowd/")}
 	at := checkpointOf(f, listed)
 	want := []refstore.Entry{f.Set(f.Key("before"), "x")}
-	f.Fill("crowd/", 3*pageEntries)
-	for range logWindow + 1 { // Each is a revision, so that the log takes several reads.
+	f.Fill("crowd/", 3*proto.PageEntries)
+	for range replica.LogWindow + 1 { // Each is a revision, so that the log takes several reads.
 		f.Set(f.Key("crowd/busy"), "x")
 	}
 	want = append(want, f.Set(f.Key("later"), "x"))
 
 	var calls, bytes atomic.Int64
-	r.meddleWith(func(ctx context.Context, m rpc.Method, send sender) ([]byte, error) {
+	r.MeddleWith(func(ctx context.Context, m rpc.Method, send shardtest.Sender) ([]byte, error) {
 		reply, err := send(ctx)
-		if m == methodScan.name || m == methodChanges.name {
+		if m == proto.MethodScan.Name || m == proto.MethodChanges.Name {
 			calls.Add(1)
 			bytes.Add(int64(len(reply)))
 		}
@@ -53,11 +56,11 @@ func TestKeysThatARangeLeavesOutCostItNoCallsAndNoBytes(t *testing.T) {
 
 func TestChangesDoNotSpanAMoveOfSlots(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 2, 1, 1)
-	f := r.fixture()
+	r := shardtest.Start(t, replica.NewServer, 2, 1, 1)
+	f := r.NewFixture()
 	at := checkpointOf(f, f.Range())
 	f.Fill("b", 20)
-	r.balance(1, 2)
+	r.Balance(1, 2)
 	if changes, _, err := f.Store.Changes(t.Context(), f.Range(), at); !errors.Is(err, refstore.ErrTooOld) {
 		t.Fatalf("across a move there are %d changes: %v", len(changes), err)
 	}
@@ -70,12 +73,12 @@ func TestChangesDoNotSpanAMoveOfSlots(t *testing.T) {
 
 func TestACutOffLeaderDoesNotSayThatNothingHasChanged(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 1, 1, 3)
-	f, leader := r.fixture(), r.groups[1].Leader()
+	r := shardtest.Start(t, replica.NewServer, 1, 1, 3)
+	f, leader := r.NewFixture(), r.Groups[1].Leader()
 	minority := f
-	minority.Store = r.beside(1, leader)
+	minority.Store = r.Beside(1, leader)
 	at := checkpointOf(minority, f.Range())
-	defer r.isolate(1, leader)()
+	defer r.Isolate(1, leader)()
 	f.Set(f.Key("x"), "new")
 	if changes, _, err := minority.Store.Changes(t.Context(), f.Range(), at); !errors.Is(err, refstore.ErrUnavailable) {
 		t.Errorf("the minority has the changes %v, %v", changes, err)

@@ -10,36 +10,21 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards/balance"
+	"coppice.dev/coppice/internal/store/refstore/shards/batch"
+	"coppice.dev/coppice/internal/store/refstore/shards/conn"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/store/refstore/shards/watch"
 )
-
-// timeout is how long a call waits for a shard that has no quorum, or a slot that has no owner,
-// before it fails with ErrUnavailable.
-const timeout = 4 * time.Second
-
-// Caller makes calls to other nodes. *rpc.Client is one.
-type Caller interface {
-	Call(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error)
-	CallBulk(ctx context.Context, addr string, m rpc.Method, req []byte) ([]byte, error)
-	Start(addr string, m rpc.Method, req []byte, done func(reply []byte, err error))
-	Alive(addr string) bool
-	Healthy(addr string) bool
-}
 
 // Client is a refstore.Store and a refstore.Watcher. It runs nothing while nobody is calling it.
 type Client struct {
-	// precondition is for the replicas on this node.
-	precondition refstore.Precondition
+	*conn.Pool
+	*watch.Watcher
 
-	calls   Caller
-	catalog cluster.Source
-
-	routes atomic.Pointer[routes]
-	// watermark is the highest epoch that any shard has reported, and policy the highest floor of policy.
-	watermark, policy atomic.Uint64
-	shards            sync.Map // cluster.ShardID to *shard
-	termCalls         sync.Map // a node's address to *batcher[termsWaiter]
-
-	termTiming, relayTiming rpc.Timing
+	routes      atomic.Pointer[routes]
+	shards      sync.Map // cluster.ShardID to *shard
+	relayTiming rpc.Timing
 }
 
 var _ interface {
@@ -48,31 +33,11 @@ var _ interface {
 } = (*Client)(nil)
 
 // NewClient returns a client of the shards that the catalog lists.
-func NewClient(calls Caller, catalog cluster.Source) *Client {
-	c := &Client{calls: calls, catalog: catalog}
+func NewClient(calls conn.Caller, catalog cluster.Source) *Client {
+	pool := conn.NewPool(calls, catalog)
+	c := &Client{Pool: pool, Watcher: watch.NewWatcher(pool)}
 	c.routes.Store(&routes{state: new(cluster.State)})
 	return c
-}
-
-// Epoch implements refstore.Store.
-func (c *Client) Epoch() cluster.Epoch {
-	return max(c.catalog.State().Epoch, cluster.Epoch(c.watermark.Load()))
-}
-
-// PolicyWatermark is a revision of the catalog that a shard has been told to enforce. A node whose copy is older
-// has missed a change of rules or a revocation.
-func (c *Client) PolicyWatermark() int64 { return int64(c.policy.Load()) }
-
-// learn notes an epoch and a revision that are, or are about to be, floors.
-func (c *Client) learn(epoch cluster.Epoch, policy int64) {
-	raise(&c.watermark, uint64(epoch))
-	raise(&c.policy, uint64(policy))
-}
-
-func raise(highest *atomic.Uint64, to uint64) {
-	for old := highest.Load(); old < to && !highest.CompareAndSwap(old, to); {
-		old = highest.Load()
-	}
 }
 
 func (c *Client) shard(id cluster.ShardID) *shard {
@@ -90,7 +55,7 @@ type routes struct {
 }
 
 func (c *Client) currentRoutes() *routes {
-	old, state := c.routes.Load(), c.catalog.State()
+	old, state := c.routes.Load(), c.Catalog.State()
 	if old.state == state {
 		return old
 	}
@@ -132,3 +97,35 @@ func backoff(try int) time.Duration {
 }
 
 var errBetweenOwners = fmt.Errorf("%w: a slot is between two shards", refstore.ErrUnavailable)
+
+// shard is what a Client keeps for one shard: the reads that wait to share a trip, and the cached listings.
+type shard struct {
+	*conn.Shard
+	client *Client
+
+	reads batch.Batcher[*readPart]
+	// While the shard has relays, reads of hot keys go by relayed. The two are apart because a relay's
+	// own trip must never queue behind one that waits for another relay.
+	relays  atomic.Pointer[relays]
+	relayed batch.Batcher[*readPart]
+
+	mu         sync.Mutex
+	listCaches map[refstore.Range]*listCache
+}
+
+func newShard(c *Client, id cluster.ShardID) *shard {
+	s := &shard{Shard: c.Shard(id), client: c, listCaches: map[refstore.Range]*listCache{}}
+	s.reads, s.relayed = newReadBatcher(s.ask), newReadBatcher(s.askByRelay)
+	return s
+}
+
+// Balance takes one step toward spreading the slots evenly over the active shards. See balance.Step.
+func (c *Client) Balance(ctx context.Context, active []cluster.ShardID) ([cluster.Slots]cluster.ShardID, bool, error) {
+	return balance.Step(ctx, c.Pool, active)
+}
+
+// Stats asks a shard about itself.
+func (c *Client) Stats(ctx context.Context, id cluster.ShardID) (stats proto.Stats, err error) {
+	err = c.shard(id).Call(ctx, proto.MethodStats, nil, stats.Fields)
+	return stats, err
+}

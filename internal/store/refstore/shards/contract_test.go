@@ -1,26 +1,28 @@
-package shards
+package shards_test
 
 import (
 	"testing"
 
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards/replica"
+	"coppice.dev/coppice/internal/store/refstore/shards/shardtest"
 	"coppice.dev/coppice/internal/store/refstore/storetest"
 )
 
 func TestOneShardKeepsTheContract(t *testing.T) {
-	r := newRig(t, 1, 1, 3)
-	storetest.Run(t, r.client(), r.ids()...)
+	r := shardtest.Start(t, replica.NewServer, 1, 1, 3)
+	storetest.Run(t, r.NewClient(), r.IDs()...)
 }
 
 func TestSeveralShardsKeepTheContract(t *testing.T) {
-	r := newRig(t, 4, 3, 1)
-	storetest.Run(t, r.client(), r.ids()...)
+	r := shardtest.Start(t, replica.NewServer, 4, 3, 1)
+	storetest.Run(t, r.NewClient(), r.IDs()...)
 }
 
 func TestAnyReadTellsAClientOfTheWatermarkOfPolicy(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 1, 1, 1)
-	f, other := r.fixture(), r.client()
+	r := shardtest.Start(t, replica.NewServer, 1, 1, 1)
+	f, other := r.NewFixture(), r.NewClient()
 	if err := f.Store.Raise(t.Context(), refstore.Fence{Policy: 70}); err != nil {
 		t.Fatal(err)
 	}

@@ -1,4 +1,4 @@
-package shards
+package shards_test
 
 import (
 	"context"
@@ -12,27 +12,30 @@ import (
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards"
+	"coppice.dev/coppice/internal/store/refstore/shards/replica"
+	"coppice.dev/coppice/internal/store/refstore/shards/shardtest"
 )
 
 // addGateways makes the cluster large enough for relays. They all answer at one address.
-func (r *rig) addGateways(addr string) {
+func addGateways(r *shardtest.Cluster, addr string) {
 	state := *r.State()
 	state.Nodes = maps.Clone(state.Nodes)
-	for id := cluster.NodeID(1000); int(id) < 1000+minRelayedGateways; id++ {
+	for id := cluster.NodeID(1000); int(id) < 1000+shards.RelayThreshold; id++ {
 		state.Nodes[id] = cluster.Node{ID: id, Addr: addr, Roles: cluster.RoleGateway}
 	}
-	r.state.Store(&state)
+	r.Current.Store(&state)
 }
 
 func TestASharedLineIsReadFreshThroughARelayOrWithoutOne(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 2, 1, 1)
-	f, client := r.fixture(), r.client()
-	r.addGateways(r.groups[2].Nodes[0].Addr)
+	r := shardtest.Start(t, replica.NewServer, 2, 1, 1)
+	f, client := r.NewFixture(), r.NewClient()
+	addGateways(r, r.Groups[2].Nodes[0].Addr)
 	var relayed atomic.Int32
-	r.meddleWith(func(ctx context.Context, m rpc.Method, send sender) ([]byte, error) {
+	r.MeddleWith(func(ctx context.Context, m rpc.Method, send shardtest.Sender) ([]byte, error) {
 		reply, err := send(ctx)
-		if m == methodRelay && err == nil {
+		if m == shards.RelayMethod && err == nil {
 			relayed.Add(1)
 		}
 		return reply, err
@@ -48,7 +51,7 @@ func TestASharedLineIsReadFreshThroughARelayOrWithoutOne(t *testing.T) {
 	}
 	grouptest.Await(t, "twenty reads through a relay", func() bool { readsLatest(); return relayed.Load() >= 20 })
 
-	defer r.isolate(2, 0)()
+	defer r.Isolate(2, 0)()
 	for range 20 {
 		readsLatest()
 	}
@@ -56,14 +59,14 @@ func TestASharedLineIsReadFreshThroughARelayOrWithoutOne(t *testing.T) {
 
 func TestARelayThatIsKnownToBeSilentIsNotTried(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 2, 1, 1)
-	r.addGateways(r.groups[2].Nodes[0].Addr)
-	s := r.client().shard(1)
-	if s.pickRelay(s.currentRelays()) < 0 {
+	r := shardtest.Start(t, replica.NewServer, 2, 1, 1)
+	addGateways(r, r.Groups[2].Nodes[0].Addr)
+	client := r.NewClient()
+	if !shards.PicksRelay(client, 1) {
 		t.Fatal("no relay was picked")
 	}
-	defer r.isolate(2, 0)()
-	if s.pickRelay(s.currentRelays()) >= 0 {
+	defer r.Isolate(2, 0)()
+	if shards.PicksRelay(client, 1) {
 		t.Error("a silent relay was picked")
 	}
 }

@@ -1,0 +1,118 @@
+package balance
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/store/refstore/shards/conn"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+const (
+	// migrationSlots bounds one move. Each move scans its source, and pauses all its slots at once.
+	migrationSlots = 128
+	// balanceInterval is how often Step asks whether a move has ended.
+	balanceInterval = 25 * time.Millisecond
+)
+
+// Step takes one step toward spreading the slots evenly over the active shards, and emptying the
+// others. It reports whether slots were on the move, and returns their true owners once they rest.
+//
+// The shards carry out a move by themselves, and Step keeps no state. So its caller may crash at
+// any time, and two may run at once.
+func Step(
+	ctx context.Context, pool *conn.Pool, active []cluster.ShardID,
+) (owners [cluster.Slots]cluster.ShardID, moved bool, err error) {
+	all, waited, err := awaitStable(ctx, pool)
+	if err != nil {
+		return owners, false, err
+	}
+	if t := nextTransfer(all, active); len(t.Slots) > 0 && !waited {
+		if err := pool.Shard(t.To).Call(ctx, proto.MethodReceive, t.Encode(), proto.Ignored); err != nil {
+			return owners, false, err
+		}
+		if all, _, err = awaitStable(ctx, pool); err != nil {
+			return owners, false, err
+		}
+		waited = true
+	}
+	for id, t := range all {
+		for slot, s := range t.Slots {
+			if s.State == proto.Owned {
+				owners[slot] = id
+			}
+		}
+	}
+	return owners, waited, nil
+}
+
+// awaitStable returns every shard's table, once no move is under way and each slot has one owner.
+func awaitStable(ctx context.Context, pool *conn.Pool) (all map[cluster.ShardID]*proto.Table, waited bool, err error) {
+	for ownerless := time.Duration(0); ; waited = true {
+		ids := slices.Collect(maps.Keys(pool.Catalog.State().Shards))
+		reports := make([]proto.Report, len(ids))
+		group, groupCtx := errgroup.WithContext(ctx)
+		for i, id := range ids {
+			group.Go(func() (err error) { reports[i], err = pool.Shard(id).Report(groupCtx); return err })
+		}
+		if err := group.Wait(); err != nil {
+			return nil, waited, err
+		}
+		all = map[cluster.ShardID]*proto.Table{}
+		var covered proto.SlotSet
+		claims, receiving := 0, false
+		for i, r := range reports {
+			covered.AddAll(&r.Table.Owned)
+			all[ids[i]], claims, receiving = r.Table, claims+r.Table.Owned.Len(), receiving || r.Receiving
+		}
+		if !receiving && claims == cluster.Slots && covered.Len() == cluster.Slots {
+			return all, waited, nil
+		}
+		// The reports are of different moments, so one round proves nothing.
+		ownerless += balanceInterval
+		if receiving {
+			ownerless = 0
+		} else if ownerless > proto.Timeout {
+			return nil, waited, errors.New("some slots belong to no shard that this node knows")
+		}
+		if !wait.For(ctx, balanceInterval*time.Duration(1+len(ids)/8)) {
+			return nil, waited, ctx.Err()
+		}
+	}
+}
+
+// nextTransfer picks slots to go from the shard with most to spare to the one most in want. Larger
+// shards get the odd slots, so that no slot moves needlessly.
+func nextTransfer(all map[cluster.ShardID]*proto.Table, active []cluster.ShardID) proto.Transfer {
+	ids := slices.SortedFunc(maps.Keys(all), func(a, b cluster.ShardID) int {
+		return cmp.Or(all[b].Owned.Len()-all[a].Owned.Len(), cmp.Compare(a, b))
+	})
+	takers := slices.DeleteFunc(slices.Clone(ids), func(id cluster.ShardID) bool { return !slices.Contains(active, id) })
+	if len(takers) == 0 {
+		return proto.Transfer{}
+	}
+	surplus := func(id cluster.ShardID) int {
+		rank, fair := slices.Index(takers, id), 0
+		if rank >= 0 {
+			fair = (cluster.Slots + len(takers) - 1 - rank) / len(takers)
+		}
+		return all[id].Owned.Len() - fair
+	}
+	bySurplus := func(a, b cluster.ShardID) int { return surplus(a) - surplus(b) }
+	t := proto.Transfer{From: slices.MaxFunc(ids, bySurplus), To: slices.MinFunc(ids, bySurplus), Slots: map[cluster.Slot]uint32{}}
+	count := min(surplus(t.From), -surplus(t.To), migrationSlots)
+	for slot, s := range all[t.From].Slots {
+		if s.State == proto.Owned && len(t.Slots) < count {
+			t.Slots[cluster.Slot(slot)] = s.Generation
+		}
+	}
+	return t
+}

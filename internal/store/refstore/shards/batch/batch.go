@@ -1,0 +1,150 @@
+package batch
+
+import (
+	"cmp"
+	"sync"
+	"time"
+)
+
+const (
+	// maxBatchGap is the longest that an item waits for the batch before it, while there is a lane.
+	maxBatchGap = 4 * time.Millisecond
+	// PipelineDepth bounds the batches in flight (I7), where they may overlap.
+	PipelineDepth = 32
+)
+
+// Batcher shares one piece of work among the items that were waiting when it began. A batch closes
+// before its work starts, so the work is always later than the arrival of every item in it: that is
+// what keeps a shared read linearizable.
+//
+// Batches are pipelined. One leaves as soon as none is in flight, so a lone item waits for nothing.
+// Otherwise it leaves half of a usual batch's time after the last one did, so no item waits a whole
+// round trip, and a peer that slows down is sent fewer and larger batches.
+type Batcher[T interface{ Weight() int }] struct {
+	// MaxInFlight is the number of batches that may be in flight.
+	MaxInFlight int
+	// MinGap, if set, is the least time between batches that overlap.
+	MinGap time.Duration
+	// MaxWaiting bounds the items that wait, and a batch takes no more once it has MaxWeight (I7).
+	MaxWaiting, MaxWeight int
+	// Start begins the work of a batch, and must not block. The work ends by calling done.
+	Start func(batch []T, done func())
+
+	mu      sync.Mutex
+	waiting []T
+	running int
+	// began is when the latest batch did, and gap is how long after that the next may. It is zero until one has ended.
+	began time.Time
+	gap   time.Duration
+	// rest is the least that a waiting item allows.
+	rest  time.Duration
+	alarm *time.Timer
+}
+
+// InBackground makes a batcher's start from work that blocks.
+func InBackground[T any](work func([]T)) func([]T, func()) {
+	return func(batch []T, done func()) {
+		go func() {
+			work(batch)
+			done()
+		}()
+	}
+}
+
+// Add puts an item in the next batch, unless too many are waiting.
+func (b *Batcher[T]) Add(item T) bool { return b.AddUnhurried(item, 0) }
+
+// AddUnhurried is add for an item that is no reason to start a batch until some rest has passed since the last began.
+func (b *Batcher[T]) AddUnhurried(item T, rest time.Duration) bool {
+	b.mu.Lock()
+	room, sooner := len(b.waiting) < b.MaxWaiting, len(b.waiting) == 0 || rest < b.rest
+	if room {
+		b.waiting = append(b.waiting, item)
+	}
+	if sooner {
+		b.rest = rest
+	}
+	b.mu.Unlock()
+	if sooner {
+		b.dispatch()
+	}
+	return room
+}
+
+// dispatch starts the batches that are due. Whatever it leaves waiting, the alarm or the end of a
+// batch dispatches.
+func (b *Batcher[T]) dispatch() {
+	for batch := b.take(); batch != nil; batch = b.take() {
+		began := time.Now()
+		b.Start(batch, func() { b.finish(time.Since(began)) })
+	}
+}
+
+func (b *Batcher[T]) finish(took time.Duration) {
+	b.mu.Lock()
+	b.running--
+	gap := min(took/2, maxBatchGap)
+	b.gap = (3*cmp.Or(b.gap, gap) + gap) / 4
+	b.mu.Unlock()
+	b.dispatch()
+}
+
+// take closes a batch, if one is due.
+func (b *Batcher[T]) take() []T {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.waiting) == 0 || b.running >= b.MaxInFlight {
+		return nil
+	}
+	now := time.Now()
+	pause := b.rest
+	if b.running > 0 {
+		pause = max(pause, cmp.Or(b.gap, maxBatchGap), b.MinGap)
+	}
+	if early := pause - now.Sub(b.began); early > 0 {
+		b.setAlarm(early)
+		return nil
+	}
+	if b.alarm != nil {
+		b.alarm.Stop()
+	}
+	n := 0
+	for Weight := 0; n < len(b.waiting) && Weight < b.MaxWeight; n++ {
+		Weight += b.waiting[n].Weight()
+	}
+	batch := b.waiting[:n:n]
+	b.waiting, b.began = b.waiting[n:], now
+	if len(b.waiting) == 0 {
+		b.waiting = nil
+	}
+	b.running++
+	return batch
+}
+
+func (b *Batcher[T]) setAlarm(after time.Duration) {
+	if b.alarm == nil {
+		b.alarm = time.AfterFunc(after, b.dispatch)
+	} else {
+		b.alarm.Reset(after)
+	}
+}
+
+// Backlog is the number of items that wait for a batch.
+func (b *Batcher[T]) Backlog() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(b.waiting)
+}
+
+// Pause starts no batch until resume is called. Tests use it to stand for a slow disk.
+func (b *Batcher[T]) Pause() (resume func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.running += b.MaxInFlight
+	return func() {
+		b.mu.Lock()
+		b.running -= b.MaxInFlight
+		b.mu.Unlock()
+		b.dispatch()
+	}
+}

@@ -1,0 +1,51 @@
+package shards
+
+import (
+	"context"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+)
+
+// checkpoint is a refstore.Checkpoint: how far each shard's log has been read, and for which slots.
+type checkpoint map[cluster.ShardID]shardCheckpoint
+
+type shardCheckpoint struct {
+	rev           int64
+	recoveryEpoch uint64
+	slots         proto.SlotSet
+}
+
+// Changes implements refstore.Store. Each shard picks the range's changes out of its log, so the swaps
+// of other keys are never sent. No log accounts for a slot that has moved, so a move is ErrTooOld.
+func (c *Client) Changes(
+	ctx context.Context, r refstore.Range, since refstore.Checkpoint,
+) ([]refstore.Entry, refstore.Checkpoint, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	from, _ := since.(checkpoint)
+	all := firstPage(r)
+	r.Partial = false
+	results, err := c.gather(ctx, r, func(s *shard, answers chan<- partialResult) {
+		req, last := all, from[s.ID]
+		req.Since, req.RecoveryEpoch, req.Slots = last.rev, last.recoveryEpoch, last.slots
+		go s.askForPart(ctx, proto.MethodChanges, req.Encode(), answers)
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	var changes []refstore.Entry
+	now := make(checkpoint, len(results))
+	for _, partialResult := range results {
+		if partialResult.slots == (proto.SlotSet{}) {
+			continue
+		}
+		if from != nil && (!partialResult.page.Delta || partialResult.slots != partialResult.page.Slots) {
+			return nil, nil, refstore.ErrTooOld
+		}
+		now[partialResult.shard.ID] = shardCheckpoint{partialResult.page.Rev, partialResult.page.RecoveryEpoch, partialResult.slots}
+		changes = append(changes, partialResult.page.Entries...)
+	}
+	return changes, now, nil
+}

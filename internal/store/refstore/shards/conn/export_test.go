@@ -1,0 +1,3 @@
+package conn
+
+func SetLeader(s *Shard, addr string) { s.target, s.targetLeads = addr, true }

@@ -1,0 +1,233 @@
+package conn
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+const (
+	// searchGap spaces the searches of one shard, and leaderGap those made while a follower answers.
+	searchGap = 20 * time.Millisecond
+	leaderGap = 250 * time.Millisecond
+	// searchTimeout leaves time to connect, and for a member's barrier to fail.
+	searchTimeout = proto.BarrierTimeout + time.Second
+	// leaderGrace is how long the leader may answer after a follower, and still be chosen.
+	leaderGrace = 50 * time.Millisecond
+	// followerDelay is how long a stalled call stays with the leader when a follower could take it.
+	followerDelay = 400 * time.Millisecond
+	// livenessTimeout is how long a member that was replaced has to show that it still runs.
+	livenessTimeout = 250 * time.Millisecond
+	// outageTimeout is how long a call waits for a shard whose searches have all failed for longer than
+	// patience. It is a circuit breaker: a request may ask a shard several times, and holds a slot meanwhile.
+	outageTimeout = 250 * time.Millisecond
+	// downAfter is how long a shard's searches must fail for it to be down. It outlasts an election with a split vote.
+	downAfter = 1500 * time.Millisecond
+)
+
+// Down reports whether a shard has no quorum: most of its members are not alive, or none has been able to answer
+// for a while. It is for a caller that is waiting for the shard, and could do without it.
+func (p *Pool) Down(id cluster.ShardID) bool {
+	state, living := p.Catalog.State(), 0
+	members := state.Shards[id].Members
+	for _, member := range members {
+		if p.Calls.Alive(state.Nodes[member].Addr) {
+			living++
+		}
+	}
+	s := p.Shard(id)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.wanted = time.Now()
+	return living <= len(members)/2 || !s.failing.IsZero() && time.Since(s.failing) > downAfter
+}
+
+// Locate returns the address of a member that can answer, and waits for one if none is known.
+func (s *Shard) Locate(ctx context.Context) (string, error) {
+	var broken <-chan time.Time
+	for ctx.Err() == nil {
+		s.mu.Lock()
+		if addr := s.target; addr != "" {
+			s.mu.Unlock()
+			return addr, nil
+		}
+		if broken == nil && !s.failing.IsZero() && time.Since(s.failing) > proto.Timeout {
+			broken = time.After(outageTimeout)
+		}
+		s.wanted = time.Now()
+		search := s.startSearch()
+		s.mu.Unlock()
+		select {
+		case <-search:
+		case <-broken:
+			return "", s.unavailable(ctx)
+		case <-ctx.Done():
+		}
+	}
+	return "", s.unavailable(ctx)
+}
+
+// awaitTakeover searches until a member other than the one at addr is the target, or ctx ends. A new
+// leader takes over at once. A follower does only in time, for the leader may be just slow, and to
+// abandon a swap is to make its outcome unknown.
+func (s *Shard) awaitTakeover(ctx context.Context, addr string) bool {
+	for began := time.Now(); ctx.Err() == nil; {
+		s.mu.Lock()
+		other := s.target != addr && s.target != ""
+		if other && (s.targetLeads || time.Since(began) > followerDelay) {
+			s.mu.Unlock()
+			return true
+		}
+		if s.target != "" && time.Since(s.searched) < StallDelay {
+			s.mu.Unlock()
+			wait.For(ctx, StallDelay/4)
+			continue
+		}
+		search := s.startSearch()
+		s.mu.Unlock()
+		select {
+		case <-search:
+		case <-ctx.Done():
+		}
+	}
+	return false
+}
+
+// outwait returns once the member at addr has stopped answering, or ctx ends. One that has lost the lead
+// but still runs is about to learn what became of its swaps, and nobody else can always tell. One that was
+// replaced for its silence has had its time to answer already.
+func (s *Shard) outwait(ctx context.Context, addr string) {
+	ctx, stop := rpc.WhileHealthy(ctx, s.Pool.Calls.Healthy, addr, 0)
+	defer stop()
+	for s.Pool.Calls.Healthy(addr) {
+		brief, cancel := context.WithTimeout(ctx, livenessTimeout)
+		_, err := s.Send(brief, addr, proto.MethodPing, nil, proto.Ignored)
+		cancel()
+		if err != nil || !wait.For(ctx, livenessTimeout) {
+			return
+		}
+	}
+}
+
+// seekLeader looks for a better target in the background.
+func (s *Shard) seekLeader() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.searched) > leaderGap {
+		s.startSearch()
+	}
+}
+
+// drop stops using a member that has failed a call.
+func (s *Shard) drop(addr string, why error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.target == addr {
+		s.target, s.why = "", why
+	}
+}
+
+// DownFor is how long the shard has been known not to answer.
+func (s *Shard) DownFor() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.lost.IsZero() {
+		return 0
+	}
+	return time.Since(s.lost)
+}
+
+// startSearch returns the search under way, which it starts if need be. s.mu is held.
+func (s *Shard) startSearch() <-chan struct{} {
+	if s.search != nil {
+		return s.search
+	}
+	s.search = make(chan struct{})
+	time.AfterFunc(searchGap-time.Since(s.searched), func() {
+		began := time.Now()
+		found := s.probe()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.target, s.targetLeads, s.why, s.searched = found.addr, found.leads, found.err, time.Now()
+		if found.err == nil {
+			s.lost = time.Time{}
+		} else if s.lost.IsZero() {
+			s.lost = began
+		}
+		searches.WithLabelValues(found.kind()).Inc()
+		close(s.search)
+		s.search = nil
+		// While calls are failing early, the searches go on without a gap, so that none misses the shard's return.
+		if found.err == nil || time.Since(s.wanted) > proto.Timeout {
+			s.failing = time.Time{}
+		} else {
+			s.failing = cmp.Or(s.failing, began)
+			s.startSearch()
+		}
+	})
+	return s.search
+}
+
+// finding is a member's answer to a probe.
+type finding struct {
+	addr  string
+	leads bool
+	err   error
+}
+
+func (f finding) kind() string {
+	switch {
+	case f.err != nil:
+		return "nobody"
+	case f.leads:
+		return "leader"
+	}
+	return "follower"
+}
+
+// probe sends an empty read to every member. One that answers has just reached a quorum, and during
+// an election the answers come the moment that it ends. A follower is chosen when this node cannot
+// reach the leader and the follower can.
+func (s *Shard) probe() finding {
+	ctx, cancel := context.WithTimeout(context.Background(), searchTimeout)
+	defer cancel()
+	state := s.Pool.Catalog.State()
+	members := state.Shards[s.ID].Members
+	findings := make(chan finding, len(members))
+	for _, id := range members {
+		go func() {
+			addr := state.Nodes[id].Addr
+			leads, err := s.Send(ctx, addr, proto.MethodRead, proto.EncodeQueries(nil), proto.Ignored)
+			findings <- finding{addr, leads, err}
+		}()
+	}
+
+	best := finding{err: errors.New("this node knows of no members")}
+	var limit <-chan time.Time
+	for range members {
+		select {
+		case f := <-findings:
+			switch {
+			case f.err == nil && f.leads:
+				return f
+			case f.err == nil && best.err != nil:
+				best, limit = f, time.After(leaderGrace)
+			case best.err != nil:
+				// A member that is silent must not keep the others from being asked again.
+				best.err = f.err
+				if limit == nil && errors.Is(f.err, proto.ErrNotNow) {
+					limit = time.After(proto.BarrierTimeout / 2)
+				}
+			}
+		case <-limit:
+			return best
+		}
+	}
+	return best
+}

@@ -1,0 +1,138 @@
+package conn
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster/message"
+	"coppice.dev/coppice/internal/store/refstore/shards/batch"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+)
+
+// MaxReaders bounds the calls that wait for one shard (I7).
+const MaxReaders = 1 << 15
+
+// termsWaiter is sent a node's terms, or none if the call fails. It must have room for them.
+type termsWaiter chan<- []proto.MemberTerm
+
+func (termsWaiter) Weight() int { return 1 }
+
+// AskTerms has the terms of the node at addr sent to a waiter. All who wait for one node share a call,
+// whatever their shards, and that call begins after the last of them arrived.
+func (p *Pool) AskTerms(addr string, waiter termsWaiter) {
+	calls, ok := p.termCalls.Load(addr)
+	if !ok {
+		calls, _ = p.termCalls.LoadOrStore(addr, &batch.Batcher[termsWaiter]{
+			MaxInFlight: batch.PipelineDepth, MaxWaiting: MaxReaders, MaxWeight: MaxReaders,
+			Start: func(waiters []termsWaiter, done func()) { p.callForTerms(addr, waiters, done) },
+		})
+	}
+	if !calls.(*batch.Batcher[termsWaiter]).Add(waiter) {
+		waiter <- nil
+	}
+}
+
+func (p *Pool) callForTerms(addr string, waiters []termsWaiter, done func()) {
+	p.Calls.Start(addr, proto.MethodTerms, nil, func(encoded []byte, err error) {
+		var reply proto.TermsReply
+		if err != nil || message.Decode(encoded, reply.Fields) != nil {
+			reply = nil
+		}
+		done()
+		for _, waiter := range waiters {
+			waiter <- reply
+		}
+	})
+}
+
+// termPoll collects terms from a shard's followers, for one claim.
+type termPoll struct {
+	shard   *Shard
+	heard   []proto.MemberTerm
+	answers chan []proto.MemberTerm
+	pending int
+	// first is the shard's firstFollower when the poll began.
+	first uint32
+	// spare are the followers that have not been asked.
+	spare []string
+}
+
+// PollTerms asks as many followers as are needed, or returns nil if too few are alive. A node asks
+// the same ones until they disappoint it, and slow ones last: ReadIndex would wait for those too.
+func (s *Shard) PollTerms(followers []string, need int) *termPoll {
+	p := &termPoll{shard: s, answers: make(chan []proto.MemberTerm, len(followers)), first: s.firstFollower.Load()}
+	local := s.Local()
+	var slow []string
+	for i := range followers {
+		switch addr := followers[(int(p.first)+i)%len(followers)]; {
+		case local != nil && addr == local.Addr():
+			p.heard = append(p.heard, local.CurrentTerm())
+		case s.Pool.Calls.Healthy(addr):
+			p.spare = append(p.spare, addr)
+		case s.Pool.Calls.Alive(addr):
+			slow = append(slow, addr)
+		}
+	}
+	p.spare = append(p.spare, slow...)
+	need = max(need-len(p.heard), 0)
+	if need > len(p.spare) {
+		return nil
+	}
+	p.ask(need)
+	return p
+}
+
+func (p *termPoll) ask(count int) {
+	for _, addr := range p.spare[:count] {
+		p.shard.Pool.AskTerms(addr, p.answers)
+	}
+	p.spare, p.pending = p.spare[count:], p.pending+count
+}
+
+// Confirms waits until the terms bear out a claim, or it is clear that they will not do so soon. If those
+// that were asked are late, it asks the rest.
+func (p *termPoll) Confirms(ctx context.Context, cl proto.LeaderClaim) bool {
+	timing, began := &p.shard.Pool.termTiming, time.Now()
+	confirmed := p.await(ctx, cl, timing.HedgeAfter())
+	if !confirmed && !cl.OutdatedBy(p.heard) && ctx.Err() == nil {
+		p.shard.firstFollower.CompareAndSwap(p.first, p.first+1)
+		p.ask(len(p.spare))
+		confirmed = p.await(ctx, cl, timing.HedgeAfter())
+	}
+	timing.Observe(time.Since(began))
+	return confirmed
+}
+
+func (p *termPoll) await(ctx context.Context, cl proto.LeaderClaim, limit time.Duration) bool {
+	var timeout <-chan time.Time
+	for ; !cl.ConfirmedBy(p.heard); p.pending-- {
+		if p.pending == 0 {
+			return false
+		}
+		if timeout == nil && len(p.answers) == 0 {
+			timeout = time.After(limit)
+		}
+		select {
+		case terms := <-p.answers:
+			p.heard = append(p.heard, terms...)
+		case <-timeout:
+			return false
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
+// PollFollowers begins a poll for a claim that the member at leader is about to be asked for. The catalog
+// only suggests whom to ask.
+func (s *Shard) PollFollowers(leader string) *termPoll {
+	state := s.Pool.Catalog.State()
+	members := state.Shards[s.ID].Members
+	addrs := make([]string, len(members))
+	for i, id := range members {
+		addrs[i] = state.Nodes[id].Addr
+	}
+	return s.PollTerms(slices.DeleteFunc(addrs, func(addr string) bool { return addr == leader }), len(members)/2)
+}

@@ -1,0 +1,128 @@
+package shards
+
+import (
+	"context"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/message"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards/conn"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+// A partial listing waits out an election, but hardly waits for a shard that has been down for longer.
+const (
+	partialTimeout = time.Second
+	minPartialWait = 25 * time.Millisecond
+)
+
+// partialResult is one shard's answer to a question about all slots.
+type partialResult struct {
+	shard *shard
+	page  *proto.Page
+	err   error
+	// slots are those of the page for which no other share answers.
+	slots proto.SlotSet
+}
+
+// gather asks every shard, until their answers account for every slot of a range. ask must not block,
+// and must send one share. A slot that moves meanwhile may be in two answers, and either will do, or in
+// none, and then all are asked again.
+func (c *Client) gather(ctx context.Context, r refstore.Range, ask func(*shard, chan<- partialResult)) ([]partialResult, error) {
+	limit := proto.Timeout
+	if r.Partial {
+		limit = partialTimeout
+	}
+	deadline := time.Now().Add(limit)
+	for try := 1; ; try++ {
+		results, whole, err := c.coverOnce(ctx, r, deadline, ask)
+		if whole {
+			return results, nil
+		}
+		if err == nil && time.Now().Before(deadline) && wait.For(ctx, backoff(try+1)) {
+			continue
+		}
+		if r.Partial {
+			return results, nil
+		}
+		if err == nil {
+			err = errBetweenOwners
+		}
+		return nil, err
+	}
+}
+
+func (c *Client) coverOnce(
+	ctx context.Context, r refstore.Range, deadline time.Time, ask func(*shard, chan<- partialResult),
+) (results []partialResult, whole bool, err error) {
+	waiting := map[*shard]bool{}
+	for id := range c.Catalog.State().Shards {
+		waiting[c.shard(id)] = true
+	}
+	answers := make(chan partialResult, len(waiting))
+	for s := range waiting {
+		ask(s, answers)
+	}
+	covered := slotsOutside(r)
+	for len(waiting) > 0 && covered.Len() < cluster.Slots {
+		var timeout <-chan time.Time
+		if r.Partial {
+			timeout = time.After(partialWait(waiting, deadline))
+		}
+		select {
+		case a := <-answers:
+			delete(waiting, a.shard)
+			if a.err != nil {
+				err = a.err
+				continue
+			}
+			a.slots = covered.AddAll(&a.page.Slots)
+			results = append(results, a)
+		case <-timeout:
+			return results, false, errUnanswered
+		case <-ctx.Done():
+			return results, false, conn.Unanswered(ctx)
+		}
+	}
+	return results, covered.Len() == cluster.Slots, err
+}
+
+// slotsOutside returns the slots that can hold no key of a range, whose shards need not be up.
+func slotsOutside(r refstore.Range) (outside proto.SlotSet) {
+	if only, confined := r.Slot(); confined {
+		for slot := range cluster.Slot(cluster.Slots) {
+			if slot != only {
+				outside.Add(slot)
+			}
+		}
+	}
+	return outside
+}
+
+func partialWait(waiting map[*shard]bool, deadline time.Time) time.Duration {
+	wait := minPartialWait
+	for s := range waiting {
+		wait = max(wait, min(time.Until(deadline), partialTimeout-s.DownFor()))
+	}
+	return wait
+}
+
+// Raise implements refstore.Store. Floors go with a slot when it moves, so it is enough that each
+// slot was raised at the shard that then owned it.
+func (c *Client) Raise(ctx context.Context, watermark refstore.Fence) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	body := message.Encode((&proto.RaiseRequest{Watermark: watermark}).Fields)
+	_, err := c.gather(ctx, refstore.Range{}, func(s *shard, answers chan<- partialResult) {
+		go s.askForPart(ctx, proto.MethodRaise, body, answers)
+	})
+	c.Learn(watermark.Highest(), watermark.Policy)
+	return err
+}
+
+func (s *shard) askForPart(ctx context.Context, m proto.Method, body []byte, answers chan<- partialResult) {
+	p, err := s.Page(ctx, m, body)
+	answers <- partialResult{shard: s, page: p, err: err}
+}

@@ -1,0 +1,139 @@
+package proto
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// Format is in every value that a shard stores.
+const Format = 1
+
+var (
+	ErrNewerFormat = errors.New("the shard was written by a newer Coppice; upgrade this node")
+	ErrCorrupt     = errors.New("a stored value fails its checksum")
+)
+
+// The keys that a shard keeps for itself.
+var (
+	// TableKey holds the table.
+	TableKey = []byte("c/table")
+	// MigrationKey holds the move that is bringing slots here, if there is one.
+	MigrationKey = []byte("c/move")
+	// TaskKey is written first by every transaction that copies or purges entries, which tells
+	// readers of the log that no ref has changed.
+	TaskKey = []byte("c/chore")
+	// DefragKey is the turn to defragment.
+	DefragKey = []byte("c/defrag")
+)
+
+// An entry's key is entryMark, the kind, the repository and the name.
+const (
+	entryMark        = 'k'
+	entryPrefixBytes = 6
+)
+
+func EncodeKey(k refstore.Key) []byte {
+	b := make([]byte, 0, entryPrefixBytes+len(k.Name))
+	b = binary.BigEndian.AppendUint32(append(b, entryMark, byte(k.Kind)), uint32(k.Repo))
+	return append(b, k.Name...)
+}
+
+func DecodeKey(b []byte) (refstore.Key, bool) {
+	if len(b) < entryPrefixBytes || b[0] != entryMark {
+		return refstore.Key{}, false
+	}
+	repo := cluster.RepoID(binary.BigEndian.Uint32(b[2:]))
+	return refstore.Key{Kind: refstore.Kind(b[1]), Repo: repo, Name: string(b[entryPrefixBytes:])}, true
+}
+
+// Span is the etcd keys from start up to, and not including, end.
+type Span struct{ Start, End []byte }
+
+var AllEntries = Span{[]byte{entryMark}, []byte{entryMark + 1}}
+
+func SpanOfKind(kind refstore.Kind) Span {
+	if kind == refstore.AnyKind {
+		return AllEntries
+	}
+	return Span{[]byte{entryMark, byte(kind)}, []byte{entryMark, byte(kind) + 1}}
+}
+
+func SpanOf(r refstore.Range) Span {
+	prefix := EncodeKey(refstore.Key{Kind: r.Kind, Repo: r.Repo, Name: r.Prefix})
+	start := EncodeKey(refstore.Key{Kind: r.Kind, Repo: r.Repo, Name: max(r.Prefix, r.After+"\x00")})
+	return Span{start, []byte(refstore.Below(string(prefix)).End)}
+}
+
+func (s Span) Contains(key []byte) bool {
+	return string(key) >= string(s.Start) && string(key) < string(s.End)
+}
+
+// A version is the slot's generation above the revision of the write. Revisions are per shard, and
+// the generation rises with every move, so a key's versions rise wherever it lives.
+const revisionBits = 44
+
+// VersionAt is the version of a write at rev. With rev zero it is the stamp of a value that is about
+// to be written, whose revision only etcd knows.
+func VersionAt(generation uint32, rev int64) refstore.Version {
+	return refstore.Version(generation)<<revisionBits | refstore.Version(rev)
+}
+
+// A sealed value is a checksum of the key and all that follows, the format, and the body. etcd's
+// database has no checksums of its own.
+const checksumBytes, frameBytes = 4, 5
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func checksum(key, body []byte) uint32 {
+	return crc32.Update(crc32.Checksum(key, castagnoli), castagnoli, body)
+}
+
+func AddChecksum(key []byte, parts ...[]byte) []byte {
+	size := frameBytes
+	for _, part := range parts {
+		size += len(part)
+	}
+	b := make([]byte, frameBytes, size)
+	for _, part := range parts {
+		b = append(b, part...)
+	}
+	b[checksumBytes] = Format
+	binary.BigEndian.PutUint32(b, checksum(key, b[checksumBytes:]))
+	return b
+}
+
+func VerifyChecksum(key, b []byte) ([]byte, error) {
+	switch {
+	case len(b) < frameBytes || binary.BigEndian.Uint32(b) != checksum(key, b[checksumBytes:]):
+		return nil, ErrCorrupt
+	case b[checksumBytes] != Format:
+		return nil, ErrNewerFormat
+	}
+	return b[frameBytes:], nil
+}
+
+// EncodeValue stores a value under a stamp, or under the whole version that it had in another shard.
+func EncodeValue(key []byte, version refstore.Version, value []byte) []byte {
+	var head [8]byte
+	binary.BigEndian.PutUint64(head[:], uint64(version))
+	return AddChecksum(key, head[:], value)
+}
+
+func DecodeValue(key, stored []byte, rev int64) (refstore.Version, []byte, error) {
+	body, err := VerifyChecksum(key, stored)
+	if err != nil {
+		return refstore.Absent, nil, err
+	}
+	if len(body) < 8 {
+		return refstore.Absent, nil, ErrCorrupt
+	}
+	version := refstore.Version(binary.BigEndian.Uint64(body))
+	if version%(1<<revisionBits) == 0 {
+		version |= refstore.Version(rev)
+	}
+	return version, body[8:], nil
+}

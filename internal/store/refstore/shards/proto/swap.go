@@ -1,0 +1,86 @@
+package proto
+
+import (
+	"fmt"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/message"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+func (s SwapReply) Err(shard cluster.ShardID) error {
+	switch s.Verdict {
+	case Applied:
+		return nil
+	case Conflict:
+		return &refstore.ConflictError{Current: s.Current}
+	case Fenced:
+		return &refstore.FencedError{Watermark: s.Watermark}
+	case Unmet:
+		return refstore.ErrUnmet
+	case Full:
+		return fmt.Errorf("%w: shard %d is full; delete refs, or add nodes with the refs role", refstore.ErrUnavailable, shard)
+	}
+	return fmt.Errorf("%w: shard %d did not confirm the write", refstore.ErrUnknown, shard)
+}
+
+type SwapRequest struct{ refstore.Txn }
+
+func (r *SwapRequest) Fields(c *message.Codec) {
+	message.Nested(c, 1, &r.Relies, fenceFields)
+	message.List(c, 2, &r.Steps, func(step *refstore.Step, c *message.Codec) {
+		message.Nested(c, 1, &step.Key, keyFields)
+		message.Int(c, 2, &step.Expect)
+		message.Bool(c, 3, &step.Delete)
+		message.OptionalBytes(c, 4, &step.Put)
+	})
+	message.Bytes(c, 3, &r.After)
+}
+
+func EncodeTxn(txn refstore.Txn) []byte {
+	return message.Append(make([]byte, 0, txn.Size()+32*len(txn.Steps)+len(txn.After)+32), (&SwapRequest{txn}).Fields)
+}
+
+type RaiseRequest struct{ Watermark refstore.Fence }
+
+func (r *RaiseRequest) Fields(c *message.Codec) { message.Nested(c, 1, &r.Watermark, fenceFields) }
+
+// Verdict is how a swap ended. Only applied and unknown may have written anything. A caller takes any
+// value that it has not heard of for unknown.
+type Verdict byte
+
+const (
+	Unknown Verdict = iota
+	Applied
+	Conflict
+	Fenced
+	// Moved: the shard does not own the slot.
+	Moved
+	Busy
+	Full
+	// Overtaken: what the swap was planned from changed before the log applied it. It is planned again.
+	Overtaken
+	// Unmet: what had to come before the swap was not seen in time.
+	Unmet
+)
+
+var VerdictNames = [...]string{
+	"unknown", "applied", "conflict", "fenced", "moved", "busy", "full", "overtaken", "unmet",
+}
+
+// SwapReply is a verdict, with whichever field explains it.
+type SwapReply struct {
+	Verdict   Verdict
+	Version   refstore.Version
+	Current   []refstore.Entry
+	Watermark refstore.Fence
+	Peer      cluster.ShardID
+}
+
+func (s *SwapReply) Fields(c *message.Codec) {
+	message.Int(c, 1, &s.Verdict)
+	message.Int(c, 2, &s.Version)
+	message.List(c, 3, &s.Current, entryFields)
+	message.Nested(c, 4, &s.Watermark, fenceFields)
+	message.Int(c, 5, &s.Peer)
+}

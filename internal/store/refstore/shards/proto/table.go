@@ -1,0 +1,162 @@
+package proto
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/message"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/wire"
+)
+
+// slotState is how a shard stands to one slot. A move takes its source from owned through frozen and
+// stale to elsewhere, and its destination through arriving to owned. The destination owns the slot
+// only after the source has frozen it, and only a recovery thaws a slot, so there are never two owners.
+type slotState byte
+
+const (
+	// Elsewhere: the shard holds nothing of the slot.
+	Elsewhere slotState = iota
+	// Arriving: it holds part of a copy.
+	Arriving
+	// Owned: it alone reads and writes the slot.
+	Owned
+	// Frozen: it holds the slot's last state, which only the peer may take, until all the peer's members have.
+	Frozen
+	// Stale: it holds leftovers, to be purged.
+	Stale
+)
+
+// SlotRow is one row of a table.
+type SlotRow struct {
+	State slotState
+	// Generation rises when the slot moves, or its shard is recovered.
+	Generation uint32
+	// Peer is whom to ask for a slot that is not owned, or zero if the shard has no idea.
+	Peer      cluster.ShardID
+	Watermark refstore.Fence
+}
+
+func (s SlotRow) write(w *wire.Writer) {
+	w.Byte(byte(s.State))
+	w.Uint(uint64(s.Generation))
+	w.Uint(uint64(s.Peer))
+	writeFence(w, s.Watermark)
+}
+
+func readSlotRow(r *wire.Reader) SlotRow {
+	return SlotRow{slotState(r.Byte()), uint32(r.Uint()), cluster.ShardID(r.Uint()), readFence(r)}
+}
+
+func writeFence(w *wire.Writer, f refstore.Fence) {
+	w.Uint(uint64(f.Packs))
+	w.Uint(uint64(f.Lines))
+	w.Uint(uint64(f.Names))
+	w.Uint(uint64(f.Clock))
+	w.Uint(uint64(f.Tags))
+	w.Int(f.Policy)
+}
+
+func readFence(r *wire.Reader) refstore.Fence {
+	epoch := func() cluster.Epoch { return cluster.Epoch(r.Uint()) }
+	return refstore.Fence{Packs: epoch(), Lines: epoch(), Names: epoch(), Clock: epoch(), Tags: epoch(), Policy: r.Int()}
+}
+
+// Fields is a row as it is sent. The functions above are for a row as it is stored.
+func (s *SlotRow) Fields(c *message.Codec) {
+	message.Int(c, 1, &s.State)
+	message.Int(c, 2, &s.Generation)
+	message.Int(c, 3, &s.Peer)
+	message.Nested(c, 4, &s.Watermark, fenceFields)
+}
+
+// Same reports whether two rows differ in their floors at most.
+func (s SlotRow) Same(other SlotRow) bool {
+	other.Watermark = s.Watermark
+	return s == other
+}
+
+// Table is a shard's word on every slot. It is one etcd key, so a whole batch of reads or swaps
+// checks ownership and floors with one comparison. It is immutable once decoded.
+type Table struct {
+	Slots [cluster.Slots]SlotRow
+	// RecoveryEpoch counts the times that an operator has recovered the shard from a minority.
+	RecoveryEpoch uint64
+
+	// Rev is the revision that wrote it, and the rest is derived from slots.
+	Rev     int64
+	Owned   SlotSet
+	Highest refstore.Fence
+	// StableSince is a revision since which no slot has come or gone.
+	StableSince int64
+}
+
+func (t *Table) Encode() []byte {
+	var w wire.Writer
+	for _, s := range &t.Slots {
+		s.write(&w)
+	}
+	if t.RecoveryEpoch > 0 {
+		w.Uint(t.RecoveryEpoch)
+	}
+	return w
+}
+
+// SameSlots reports whether two tables own the same generations of the same slots.
+func (t *Table) SameSlots(other *Table) bool {
+	for slot, s := range &t.Slots {
+		if s.State == Owned && s.Generation != other.Slots[slot].Generation {
+			return false
+		}
+	}
+	return t.Owned == other.Owned
+}
+
+func DecodeTable(b []byte) (*Table, error) {
+	r, t := wire.NewReader(b), new(Table)
+	for slot := range &t.Slots {
+		s := readSlotRow(r)
+		t.Slots[slot], t.Highest = s, t.Highest.Max(s.Watermark)
+	}
+	t.Owned = t.With(Owned)
+	t.RecoveryEpoch, _ = binary.Uvarint(r.Rest())
+	return t, r.Err()
+}
+
+// With returns the slots that have the given tenure.
+func (t *Table) With(want slotState) SlotSet {
+	var set SlotSet
+	for slot, s := range &t.Slots {
+		if s.State == want {
+			set.Add(cluster.Slot(slot))
+		}
+	}
+	return set
+}
+
+// SlotSet is a set of slots.
+type SlotSet [cluster.Slots / 8]byte
+
+func (s *SlotSet) Add(slot cluster.Slot)      { s[slot/8] |= 1 << (slot % 8) }
+func (s *SlotSet) Has(slot cluster.Slot) bool { return s[slot/8]&(1<<(slot%8)) != 0 }
+
+func (s *SlotSet) Fields(c *message.Codec) { message.Fixed(c, 1, s[:]) }
+
+func (s *SlotSet) Len() int {
+	n := 0
+	for _, b := range s {
+		n += bits.OnesCount8(b)
+	}
+	return n
+}
+
+// AddAll adds other to the set, and returns the slots that were new to it.
+func (s *SlotSet) AddAll(other *SlotSet) SlotSet {
+	var added SlotSet
+	for i := range s {
+		added[i] = other[i] &^ s[i]
+		s[i] |= other[i]
+	}
+	return added
+}

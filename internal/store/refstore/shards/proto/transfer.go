@@ -1,0 +1,53 @@
+package proto
+
+import (
+	"encoding/json"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/message"
+	"coppice.dev/coppice/internal/cluster/rpc"
+)
+
+// ErrSlotsGone means that a move can never succeed, because one of its slots has gone another way.
+var ErrSlotsGone = rpc.NewError("refs.slots_gone", "the slots have moved elsewhere")
+
+// Transfer names a batch of slots, each with its generation at the source. A generation has one
+// owner, once, so a late message about a transfer can affect no other.
+type Transfer struct {
+	From, To cluster.ShardID
+	Slots    map[cluster.Slot]uint32
+}
+
+func (t Transfer) Encode() []byte {
+	b, _ := json.Marshal(t) // numbers cannot fail to encode
+	return b
+}
+
+func DecodeTransfer(body []byte) (t Transfer, err error) {
+	err = json.Unmarshal(body, &t)
+	for slot := range t.Slots {
+		if slot >= cluster.Slots {
+			return t, message.ErrMalformed
+		}
+	}
+	return t, err
+}
+
+func (t Transfer) Set() SlotSet {
+	var set SlotSet
+	for slot := range t.Slots {
+		set.Add(slot)
+	}
+	return set
+}
+
+// Possible reports whether the source's table lets the transfer go on. Once false, it stays so.
+func (t Transfer) Possible(source *Table) bool {
+	for slot, generation := range t.Slots {
+		s := source.Slots[slot]
+		if s.Generation != generation || s.State != Owned && (s.State != Frozen || s.Peer != t.To) {
+			return false
+		}
+	}
+	return true
+}

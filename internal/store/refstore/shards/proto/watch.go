@@ -1,0 +1,59 @@
+package proto
+
+import (
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/message"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// Mark is a place in a shard's log: a revision above the number of a change within it.
+type Mark uint64
+
+const markBits = 20
+
+func MarkAt(rev, change int64) Mark { return Mark(rev<<markBits | change) }
+func (m Mark) Rev() int64           { return int64(m >> markBits) }
+
+// WatchRequest asks for the changes to a span from a mark on, or with no mark for the present one.
+type WatchRequest struct {
+	Span
+	From      Mark
+	HeadBytes int
+}
+
+func (q *WatchRequest) Fields(c *message.Codec) {
+	message.Bytes(c, 1, &q.Start)
+	message.Bytes(c, 2, &q.End)
+	message.Int(c, 3, &q.From)
+	message.Int(c, 4, &q.HeadBytes)
+}
+
+// Event is a change, and the mark that follows it.
+type Event struct {
+	Before, After refstore.Entry
+	Next          Mark
+}
+
+// WatchReply is the events up to the mark next.
+type WatchReply struct {
+	Events []Event
+	Next   Mark
+	// RecoveryEpoch is that of the log that the marks are in.
+	RecoveryEpoch uint64
+	// If source is set, slots arrived from that shard before the first event, and its log must be
+	// read up to SourceMark first.
+	Source     cluster.ShardID
+	SourceMark Mark
+}
+
+func (p *WatchReply) Fields(c *message.Codec) {
+	message.List(c, 1, &p.Events, func(e *Event, c *message.Codec) {
+		message.Nested(c, 1, &e.Before, stateFields) // Its key is that of after.
+		message.Nested(c, 2, &e.After, entryFields)
+		message.Int(c, 3, &e.Next)
+	})
+	message.Int(c, 2, &p.Next)
+	message.Int(c, 3, &p.RecoveryEpoch)
+	message.Int(c, 4, &p.Source)
+	message.Int(c, 5, &p.SourceMark)
+}

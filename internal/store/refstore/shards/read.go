@@ -1,0 +1,246 @@
+package shards
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/message"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards/batch"
+	"coppice.dev/coppice/internal/store/refstore/shards/conn"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+)
+
+// ReadLocal implements refstore.Store.
+func (c *Client) ReadLocal(key refstore.Key) (refstore.Entry, bool) {
+	if local := c.Shard(c.currentRoutes().owners[key.Slot()]).Local(); local != nil {
+		return local.ReadLocal(key)
+	}
+	return refstore.Entry{}, false
+}
+
+const (
+	// readKeys closes a batch of reads.
+	readKeys = 1024
+	// Unhurried reads leave with any others, or else restPerNode after the last batch for each node of the cluster.
+	// So all the nodes together send one shard about 1,250 such batches a second at most, until they use relays.
+	restPerNode, maxReadRest = 800 * time.Microsecond, 20 * time.Millisecond
+)
+
+var (
+	errMoved          = errors.New("the slot has moved")
+	errUnanswered     = fmt.Errorf("%w: no answer in time", refstore.ErrUnavailable)
+	errTooManyReaders = fmt.Errorf("%w: too many reads are waiting for it", refstore.ErrUnavailable)
+)
+
+// readCall is one call of Read. The shards share nothing with it but its parts, so it can leave early.
+type readCall struct {
+	client   *Client
+	queries  []refstore.Query
+	deadline time.Time
+	answered chan *readPart
+	pending  int
+	// direct is set at a relay.
+	direct bool
+}
+
+// readPart is the queries of a call that go to one shard.
+type readPart struct {
+	call    *readCall
+	shard   cluster.ShardID
+	try     int
+	indexes []int
+	queries []refstore.Query
+
+	// The answer to each query is at its place in results, which the whole batch shares, unless err is set.
+	results []refstore.Result
+	places  []int
+	err     error
+}
+
+func (p *readPart) Weight() int { return len(p.queries) }
+
+// Read implements refstore.Store.
+func (c *Client) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
+	return c.read(ctx, queries, false)
+}
+
+func (c *Client) read(ctx context.Context, queries []refstore.Query, direct bool) []refstore.Result {
+	results, all := make([]refstore.Result, len(queries)), make([]int, len(queries))
+	for i, q := range queries {
+		results[i].Key, results[i].Err, all[i] = q.Key, errUnanswered, i
+	}
+	call := &readCall{
+		client: c, queries: queries, direct: direct,
+		deadline: time.Now().Add(proto.Timeout), answered: make(chan *readPart, len(queries)),
+	}
+	for call.send(all, 0); call.pending > 0; call.pending-- {
+		select {
+		case part := <-call.answered:
+			if again := part.collect(results); len(again) > 0 && time.Now().Before(call.deadline) {
+				call.send(again, part.try+1)
+			}
+		case <-ctx.Done():
+			for len(call.answered) > 0 {
+				(<-call.answered).collect(results)
+			}
+			for i := range results {
+				if errors.Is(results[i].Err, errUnanswered) {
+					results[i].Err = conn.Unanswered(ctx)
+				}
+			}
+			return results
+		}
+	}
+	return results
+}
+
+// send divides some of the call's queries among their shards.
+func (call *readCall) send(indexes []int, try int) {
+	routes := call.client.currentRoutes()
+	var parts []*readPart
+	for _, i := range indexes {
+		owner := routes.owners[call.queries[i].Key.Slot()]
+		at := slices.IndexFunc(parts, func(p *readPart) bool { return p.shard == owner })
+		if at < 0 {
+			at, parts = len(parts), append(parts, &readPart{call: call, shard: owner, try: try})
+		}
+		parts[at].indexes = append(parts[at].indexes, i)
+	}
+	call.pending += len(parts)
+	for _, part := range parts {
+		part.queries = make([]refstore.Query, len(part.indexes))
+		for at, i := range part.indexes {
+			part.queries[at] = call.queries[i]
+		}
+		if rest := backoff(try); rest > 0 {
+			time.AfterFunc(rest, part.enqueue)
+		} else {
+			part.enqueue()
+		}
+	}
+}
+
+func (p *readPart) enqueue() {
+	s := p.call.client.shard(p.shard)
+	reads := &s.reads
+	if !p.call.direct && ofSharedLine(p.queries) && len(s.currentRelays().nodes) > 0 {
+		reads = &s.relayed
+	}
+	var rest time.Duration
+	if p.queries[0].Unhurried {
+		rest = min(restPerNode*time.Duration(len(p.call.client.Catalog.State().Nodes)), maxReadRest)
+	}
+	if !reads.AddUnhurried(p, rest) {
+		p.fail(errTooManyReaders)
+	}
+}
+
+// ofSharedLine relies on this: only the records of shared lines are cached, so only their reads know
+// a version.
+func ofSharedLine(queries []refstore.Query) bool {
+	return slices.ContainsFunc(queries, func(q refstore.Query) bool { return q.Known != refstore.Absent })
+}
+
+func (p *readPart) fail(err error) {
+	p.err = err
+	p.call.answered <- p
+}
+
+// collect copies out a part's results, and returns the queries that went to the wrong shard.
+func (p *readPart) collect(results []refstore.Result) (again []int) {
+	for at, i := range p.indexes {
+		if p.err != nil {
+			results[i].Err = p.err
+		} else if results[i] = p.results[p.places[at]]; errors.Is(results[i].Err, errMoved) {
+			results[i].Err, again = errBetweenOwners, append(again, i)
+		}
+	}
+	return again
+}
+
+// asker makes one trip for some queries.
+type asker func(context.Context, []refstore.Query) ([]refstore.Result, error)
+
+func newReadBatcher(ask asker) batch.Batcher[*readPart] {
+	return batch.Batcher[*readPart]{MaxInFlight: batch.PipelineDepth, MaxWaiting: conn.MaxReaders, MaxWeight: readKeys, Start: batch.InBackground(ask.read)}
+}
+
+// read makes one trip for all the parts.
+func (ask asker) read(parts []*readPart) {
+	deadline := parts[0].call.deadline
+	for _, part := range parts {
+		if part.call.deadline.After(deadline) {
+			deadline = part.call.deadline
+		}
+	}
+	queries, places := combine(parts)
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
+	results, err := ask(ctx, queries)
+	for _, part := range parts {
+		if err != nil {
+			part.fail(err)
+			continue
+		}
+		part.results, part.places, places = results, places[:len(part.queries)], places[len(part.queries):]
+		part.call.answered <- part
+	}
+}
+
+// combine returns the queries of a batch, and the place among them of each part's in turn. It asks once
+// for what several parts want, so that a hot key is one key. In a wide part it looks only for shared
+// lines, since any other key costs the shard less to repeat than it costs to look for.
+func combine(parts []*readPart) (queries []refstore.Query, places []int) {
+	total := 0
+	for _, part := range parts {
+		total += len(part.queries)
+	}
+	queries, places = make([]refstore.Query, 0, total), make([]int, 0, total)
+	asked := map[refstore.Query]int{}
+	for _, part := range parts {
+		for _, q := range part.queries {
+			at, repeated := len(queries), false
+			if len(part.queries) < proto.WideKeys || q.Known != refstore.Absent {
+				if earlier, ok := asked[q]; ok {
+					at, repeated = earlier, true
+				}
+				asked[q] = at
+			}
+			places = append(places, at)
+			if !repeated {
+				queries = append(queries, q)
+			}
+		}
+	}
+	return queries, places
+}
+
+func (s *shard) ask(ctx context.Context, queries []refstore.Query) ([]refstore.Result, error) {
+	var reply proto.ReadReply
+	if err := s.Call(ctx, proto.MethodRead, proto.EncodeQueries(queries), reply.Fields); err != nil {
+		return nil, err
+	}
+	return s.results(queries, reply)
+}
+
+// results pairs queries with their answers, and notes where slots have moved to.
+func (s *shard) results(queries []refstore.Query, reply proto.ReadReply) ([]refstore.Result, error) {
+	if len(reply) != len(queries) {
+		return nil, message.ErrMalformed
+	}
+	results := make([]refstore.Result, len(queries))
+	for i, answer := range reply {
+		results[i].Entry = answer.Entry
+		results[i].Key = queries[i].Key
+		if !answer.Owned {
+			results[i].Err = errMoved
+			s.client.redirect(queries[i].Key.Slot(), answer.Peer)
+		}
+	}
+	return results, nil
+}

@@ -1,0 +1,135 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
+	"go.etcd.io/raft/v3"
+
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+const (
+	// minCommitGap keeps quick commits from overlapping. Raft syncs one entry at a time, so overlap pays only when the
+	// network is what is slow.
+	minCommitGap = 2 * time.Millisecond
+	// commitBytes closes a log entry. One more swap of the greatest size still fits etcd's limit.
+	commitBytes = 256 << 10
+	// stepBytes is a generous guess at what a step takes besides its name and value.
+	stepBytes = 128
+	// maxShardWriters bounds the swaps that wait for a log entry (I7).
+	maxShardWriters = 4096
+	// commitTimeout is how long a log entry may take before its outcome is called unknown.
+	commitTimeout = 3 * time.Second
+	// answerGrace lets the answer to an entry that has been applied reach its proposer.
+	answerGrace = 50 * time.Millisecond
+)
+
+// plan is a swap on its way to the log.
+type plan struct {
+	// txn checks that the keys are as the plan saw them, and writes.
+	txn        *pb.TxnRequest
+	bytes      int
+	tableRev   int64
+	generation uint32
+
+	done  chan struct{}
+	reply proto.SwapReply
+	err   error
+}
+
+func (p *plan) Weight() int { return p.bytes }
+
+// commit makes one log entry of many swaps, each of which succeeds or fails alone. etcd decides all
+// their conditions before it writes, which is sound because no two share a key.
+func (r *replica) commit(plans []*plan) {
+	tableRev, ops := plans[0].tableRev, make([]*pb.RequestOp, len(plans))
+	for i, p := range plans {
+		tableRev = min(tableRev, p.tableRev)
+		ops[i] = &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: p.txn}}
+	}
+	began := time.Now()
+	done, err := r.propose(&pb.TxnRequest{Compare: []*pb.Compare{unchanged(proto.TableKey, tableRev)}, Success: ops})
+	commitSeconds.Observe(time.Since(began).Seconds())
+	commitSwaps.Observe(float64(len(plans)))
+	for i, p := range plans {
+		switch {
+		case errors.Is(err, proto.ErrNotNow):
+			p.err = err
+		case errors.Is(err, refstore.ErrBusy):
+			p.reply.Verdict = proto.Busy
+		case err != nil:
+			p.reply.Verdict = proto.Unknown
+		case !done.Succeeded || !done.Responses[i].GetResponseTxn().Succeeded:
+			p.reply.Verdict = proto.Overtaken
+		default:
+			p.reply = proto.SwapReply{Verdict: proto.Applied, Version: proto.VersionAt(p.generation, done.Header.Revision)}
+		}
+		close(p.done)
+	}
+}
+
+// propose puts a transaction through the log. After ErrNotNow or ErrBusy it is certainly not there.
+func (r *replica) propose(txn *pb.TxnRequest) (*pb.TxnResponse, error) {
+	termCtx := r.termCtx.Load()
+	if termCtx == nil || (*termCtx).Err() != nil || r.etcd.Lead() == raft.None {
+		return nil, fmt.Errorf("%w: it knows no leader", proto.ErrNotNow)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), commitTimeout)
+	defer cancel()
+	defer context.AfterFunc(*termCtx, func() { r.awaitInherited(ctx); cancel() })()
+	done, err := r.etcd.Txn(ctx, txn)
+	switch {
+	case errors.Is(err, raft.ErrProposalDropped):
+		return nil, fmt.Errorf("%w: the leader is changing", proto.ErrNotNow)
+	case errors.Is(err, etcderrors.ErrTooManyRequests):
+		return nil, refstore.ErrBusy
+	case err != nil:
+		return nil, fmt.Errorf("%w: %w", refstore.ErrUnknown, err)
+	}
+	return done, nil
+}
+
+// awaitInherited waits, after a reign, for the next leader to commit the entries that it inherited. After
+// a hand-over those are all that were in the log. They come before any read of its own, so a proposal
+// that has not been answered by the end of one is most likely lost.
+func (r *replica) awaitInherited(ctx context.Context) {
+	if r.readIndex(ctx) == nil {
+		wait.For(ctx, answerGrace)
+	}
+}
+
+// errOvertaken means that a write of the shard's own lost a race, and wrote nothing.
+var errOvertaken = errors.New("another writer came first")
+
+// write applies ops if the conditions hold, and returns their revision.
+func (r *replica) write(conditions []*pb.Compare, ops ...*pb.RequestOp) (int64, error) {
+	done, err := r.propose(&pb.TxnRequest{Compare: conditions, Success: ops})
+	if err != nil {
+		return 0, err
+	}
+	if !done.Succeeded {
+		return 0, errOvertaken
+	}
+	return done.Header.Revision, nil
+}
+
+// unchanged requires that a key was last written at rev, or with rev zero that it is absent.
+func unchanged(key []byte, rev int64) *pb.Compare {
+	return &pb.Compare{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: rev}}
+}
+
+func put(key, value []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: value}}}
+}
+
+func remove(key []byte) *pb.RequestOp {
+	request := &pb.DeleteRangeRequest{Key: key}
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: request}}
+}

@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster/message"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+)
+
+// localReadTimeout is how long a ReadLocal waits for its replica. etcd lets no one read while it syncs its
+// database, and a follower with a slow disk must not hold up the pushes beside it.
+const localReadTimeout = 25 * time.Millisecond
+
+// ReadLocal implements conn.Local.
+func (r *replica) ReadLocal(key refstore.Key) (refstore.Entry, bool) {
+	if r.stuckLocalReads.Load() > 0 {
+		return refstore.Entry{}, false
+	}
+	var e refstore.Entry
+	found := make(chan bool, 1)
+	go func() { found <- r.readOwned(key, &e) }()
+	timeout := time.NewTimer(localReadTimeout)
+	defer timeout.Stop()
+	select {
+	case ok := <-found:
+		return e, ok
+	case <-timeout.C:
+		r.stuckLocalReads.Add(1) // No more join it (I7).
+		go func() { <-found; r.stuckLocalReads.Add(-1) }()
+		return refstore.Entry{}, false
+	}
+}
+
+func (r *replica) readOwned(key refstore.Key, e *refstore.Entry) (ok bool) {
+	err := r.withSnapshot(brief, 0, func(v snapshot) (err error) {
+		if ok = v.table.Slots[key.Slot()].State == proto.Owned; ok {
+			*e, _, err = v.entry(key)
+		}
+		return err
+	})
+	return ok && err == nil
+}
+
+// answerBytes is a guess at the length of the answer to a query for a head.
+const answerBytes = 56
+
+// serveRead answers queries. With none, it only shows that this member can answer.
+func (r *replica) serveRead(_ context.Context, in []byte, out *proto.Response) error {
+	var queries proto.ReadRequest
+	if err := message.Decode(in, queries.Fields); err != nil {
+		return err
+	}
+	if len(queries) > 0 && r.recovering() {
+		return errRecovering
+	}
+	mode, entry := brief, snapshot.state
+	if len(queries) >= proto.WideKeys {
+		mode, entry = lengthy, r.readCache.entry
+	}
+	readBatchKeys.Observe(float64(len(queries)))
+	return r.withSnapshot(mode, 0, func(v snapshot) error {
+		if mode == lengthy {
+			r.updateReadCache(v)
+			*out = slices.Grow(*out, len(queries)*answerBytes)
+		}
+		reply := make(proto.ReadReply, len(queries))
+		for i, q := range queries {
+			if slot := &v.table.Slots[q.Key.Slot()]; slot.State != proto.Owned {
+				reply[i].Peer = slot.Peer
+				continue
+			}
+			e, err := entry(v, q.Key)
+			if err != nil {
+				return err
+			}
+			reply[i] = proto.ReadAnswer{Owned: true, Entry: q.Answer(e)}
+		}
+		out.SetBody(reply.Fields)
+		return nil
+	})
+}

@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"sync"
+
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+)
+
+const (
+	// readCacheBytes bounds one generation of a recall, counting cachedEntryBytes for each key besides its own (I7).
+	readCacheBytes, cachedEntryBytes = 16 << 20, 160
+)
+
+// readCache holds the entries that wide reads have lately asked for. An advertisement reads the same hundred
+// keys again and again, of which few have changed, and etcd takes twenty times as long as a map to find
+// one. A recall is never stale: before a view uses it, it drops every key that the log has changed up
+// to that view's revision. So a view gets from it exactly what it would from etcd (I4).
+type readCache struct {
+	mu sync.Mutex
+	// rev is how far it has followed the log.
+	rev        int64
+	young, old map[refstore.Key]cachedEntry
+	youngBytes int
+}
+
+// cachedEntry is the state of a key from since, up to the revision of the recall.
+type cachedEntry struct {
+	since   int64
+	version refstore.Version
+	value   []byte
+}
+
+// updateReadCache brings the recall up to a view, which must be lengthy. If the log cannot say at once what has
+// changed, it forgets everything.
+func (r *replica) updateReadCache(v snapshot) {
+	c := &r.readCache
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if v.rev <= c.rev {
+		return
+	}
+	whole := v.rev-c.rev <= LogWindow
+	if whole {
+		_, err := r.readLog(v, c.rev, func(changed change) error {
+			key, _ := proto.DecodeKey(changed.key)
+			delete(c.young, key)
+			delete(c.old, key)
+			return nil
+		})
+		whole = err == nil
+	}
+	c.rev = v.rev
+	if !whole {
+		c.young, c.old, c.youngBytes = nil, nil, 0
+	}
+}
+
+// entry is view.state, for a view that the recall has followed.
+func (c *readCache) entry(v snapshot, key refstore.Key) (refstore.Entry, error) {
+	if known, ok := c.find(key); ok && known.since <= v.rev {
+		return refstore.Entry{Key: key, Version: known.version, Value: known.value}, nil
+	}
+	readCacheMisses.Inc()
+	e, err := v.state(key)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	// If the recall has moved on, it may have passed a change to this key.
+	if err == nil && c.rev == v.rev {
+		c.keep(key, cachedEntry{v.rev, e.Version, e.Value})
+	}
+	return e, err
+}
+
+func (c *readCache) find(key refstore.Key) (cachedEntry, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	known, ok := c.young[key]
+	if !ok {
+		if known, ok = c.old[key]; ok {
+			c.keep(key, known)
+		}
+	}
+	return known, ok
+}
+
+func (c *readCache) keep(key refstore.Key, state cachedEntry) {
+	if c.young == nil || c.youngBytes >= readCacheBytes {
+		c.young, c.old, c.youngBytes = map[refstore.Key]cachedEntry{}, c.young, 0
+	}
+	c.young[key] = state
+	c.youngBytes += len(key.Name) + len(state.value) + cachedEntryBytes
+}

@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
+	"coppice.dev/coppice/internal/cluster/message"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+)
+
+var errRecovering = fmt.Errorf("%w: it was recovered, and must first hear from every other shard", proto.ErrNotNow)
+
+func (r *replica) recoveryEpoch() uint64 { return etcdgroup.RecoveryEpoch(r.etcd.Term()) }
+
+// recovering reports whether the shard's table is from before a recovery, and so cannot be believed.
+func (r *replica) recovering() bool {
+	recoveryEpoch := r.recoveryEpoch()
+	if known := r.table.Load(); recoveryEpoch == 0 || known != nil && known.RecoveryEpoch >= recoveryEpoch {
+		return false
+	}
+	current := false
+	_ = r.withSnapshot(brief, 0, func(v snapshot) error { current = v.table.RecoveryEpoch >= recoveryEpoch; return nil })
+	return !current
+}
+
+// finishRecovery gives every slot one owner again after a recovery. The other shards' parts come first, so
+// that if this member fails meanwhile, the next does it all again.
+func (r *replica) finishRecovery(ctx context.Context) error {
+	err := r.withFreshSnapshot(ctx, brief, func(snapshot) error { return nil })
+	if err != nil || !r.recovering() {
+		return err
+	}
+	all, err := r.inquireUntilStill(ctx)
+	if err != nil {
+		return err
+	}
+	s := all.afterRecovery(r.id)
+	for id, c := range s.claims {
+		if id == r.id {
+			continue
+		}
+		if err := r.pool.Shard(id).Call(ctx, proto.MethodClaim, c.encode(), proto.Ignored); err != nil {
+			return err
+		}
+	}
+	if s.lost > 0 {
+		r.log.Error("no shard has a whole copy of some slots; push their missing branches again", "slots", s.lost)
+	}
+	_, err = r.editTable(ctx, func(v snapshot, e *tableEdit) error {
+		if v.table.Rev != all[r.id].Rev {
+			return errOvertaken
+		}
+		e.recoveryEpoch = r.recoveryEpoch()
+		err := s.claims[r.id].apply(e)
+		for slot, owner := range s.owners {
+			if owner != r.id {
+				yield(&e.slots[slot], owner, all[owner].Slots[slot].Generation)
+			}
+		}
+		return err
+	})
+	return err
+}
+
+// yield points a row at the slot's heir. A frozen one waits to be released as usual.
+func yield(s *proto.SlotRow, owner cluster.ShardID, generation uint32) {
+	if s.State == proto.Owned {
+		s.State = proto.Stale
+	}
+	if s.State != proto.Frozen {
+		s.Peer, s.Generation = owner, max(s.Generation, generation)
+	}
+}
+
+// inquireUntilStill asks until two rounds agree, which shows that they are of one moment.
+func (r *replica) inquireUntilStill(ctx context.Context) (tables, error) {
+	req := message.Encode((&inquireRequest{r.id}).fields)
+	for last := tables(nil); ; {
+		now := tables{}
+		for id, shard := range r.pool.Catalog.State().Shards {
+			if id == r.id || !shard.Founded {
+				continue
+			}
+			theirs, err := r.pool.Shard(id).AskForReport(ctx, proto.MethodInquire, req)
+			if err != nil {
+				return nil, err
+			}
+			now[id] = theirs.Table
+		}
+		if err := r.withSnapshot(brief, 0, func(v snapshot) error { now[r.id] = v.table; return nil }); err != nil {
+			return nil, err
+		}
+		if now.same(last) {
+			return now, now.complete()
+		}
+		last = now
+	}
+}
+
+// serveInquire gives a recovered shard this one's table. A move from that shard ends first, since it
+// may rest on a freeze that has been forgotten.
+func (r *replica) serveInquire(ctx context.Context, in []byte, out *proto.Response) error {
+	var req inquireRequest
+	if err := message.Decode(in, req.fields); err != nil {
+		return err
+	}
+	now, err := r.editTable(ctx, func(_ snapshot, e *tableEdit) error {
+		if slices.ContainsFunc(e.slots[:], func(s proto.SlotRow) bool { return s.State == proto.Arriving && s.Peer == req.recovered }) {
+			e.dropMigration()
+		}
+		return nil
+	})
+	if err == nil {
+		out.SetBody(now.Reply().Fields)
+	}
+	return err
+}
+
+func (r *replica) serveClaim(ctx context.Context, in []byte, _ *proto.Response) error {
+	c, err := decodeClaim(in)
+	if err != nil {
+		return err
+	}
+	_, err = r.editTable(ctx, func(_ snapshot, e *tableEdit) error { return c.apply(e) })
+	return err
+}

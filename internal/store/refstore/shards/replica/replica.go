@@ -1,0 +1,163 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/raft/v3"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards/batch"
+	"coppice.dev/coppice/internal/store/refstore/shards/conn"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+)
+
+// replica serves one shard from one run of its etcd member.
+type replica struct {
+	id     cluster.ShardID
+	member Member
+	etcd   *etcdserver.EtcdServer
+	raft   raft.Node
+	// raftTerm is the latest term that the member has spoken in.
+	raftTerm     func() uint64
+	pool         *conn.Pool
+	precondition refstore.Precondition
+	log          *slog.Logger
+
+	// reading is held by every view, so that etcd does not close its database under one.
+	reading sync.RWMutex
+	open    bool
+
+	// table is the latest that any view has decoded.
+	table atomic.Pointer[proto.Table]
+	// stuckLocalReads counts those that were given up on, and still wait for a view.
+	stuckLocalReads atomic.Int32
+
+	// termCtx ends when the leader is lost, for what was proposed before may then be lost.
+	termCtx atomic.Pointer[context.Context]
+
+	readCache readCache
+	writers   keyLocks
+	commits   batch.Batcher[*plan]
+	full      atomic.Bool
+
+	// scanning admits one page of a long scan at a time.
+	scanning chan struct{}
+	pins     pins
+	keyCount keyCount
+	// wake tells the chores that there may be work.
+	wake chan struct{}
+}
+
+func newReplica(id cluster.ShardID, member Member, etcd *etcdserver.EtcdServer, server *Server) *replica {
+	r := &replica{
+		id: id, member: member, etcd: etcd, raft: etcdgroup.RaftNode(etcd),
+		pool: server.pool, precondition: server.precondition, log: slog.With("shard", id),
+		raftTerm: etcdgroup.TermOf(etcd),
+		writers:  keyLocks{locks: map[refstore.Key]*keyLock{}},
+		scanning: make(chan struct{}, 1), wake: make(chan struct{}, 1),
+	}
+	r.commits = batch.Batcher[*plan]{
+		MaxInFlight: batch.PipelineDepth, MinGap: minCommitGap,
+		MaxWaiting: maxShardWriters, MaxWeight: commitBytes, Start: batch.InBackground(r.commit),
+	}
+	return r
+}
+
+// run keeps the replica open until ctx ends, or its etcd stops or is distrusted.
+func (r *replica) run(ctx context.Context) {
+	// etcd waits for an attached goroutine before it closes, and starts none once it is stopping.
+	start, done := make(chan struct{}), make(chan struct{})
+	defer close(done)
+	r.etcd.GoAttach(func() { close(start); <-done })
+	select {
+	case <-start:
+	case <-r.etcd.StoppingNotify():
+		return
+	}
+
+	ctx, cancel := context.WithCancel(ctx)
+	var background sync.WaitGroup
+	r.setOpen(true)
+	defer r.setOpen(false)
+	background.Go(func() { r.trackLeader(ctx) })
+	background.Go(func() { r.keepUp(ctx) })
+	r.awaitEnd(ctx)
+	cancel()
+	background.Wait()
+}
+
+func (r *replica) setOpen(open bool) {
+	r.reading.Lock()
+	defer r.reading.Unlock()
+	r.open = open
+}
+
+func (r *replica) awaitEnd(ctx context.Context) {
+	for changed := r.member.Changed(); r.member.Server() == r.etcd; changed = r.member.Changed() {
+		select {
+		case <-changed:
+		case <-r.etcd.StoppingNotify():
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// trackLeader starts a reign for each leader, and runs the chores during this member's own.
+func (r *replica) trackLeader(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	for ctx.Err() == nil {
+		elected, leader := r.etcd.LeaderChangedNotify(), r.etcd.Lead()
+		termCtx, cancel := context.WithCancel(ctx)
+		r.termCtx.Store(&termCtx)
+		tasks.Go(func() { r.runTasks(termCtx) })
+		// etcd tells of a new leader at once, and the member tells when there is none.
+		for changed := r.member.Changed(); termCtx.Err() == nil && r.etcd.Lead() == leader; changed = r.member.Changed() {
+			select {
+			case <-elected:
+				cancel()
+			case <-changed:
+			case <-ctx.Done():
+			}
+		}
+		cancel()
+	}
+}
+
+// Addr implements conn.Local.
+func (r *replica) Addr() string { return r.etcd.Cfg.Name }
+
+func (r *replica) leads() bool { return r.etcd.Leader() == r.etcd.MemberID() }
+
+func (r *replica) header(cl proto.LeaderClaim) proto.Header {
+	h := proto.Header{Leads: r.leads(), Claim: cl}
+	if t := r.table.Load(); t != nil {
+		h.Epoch, h.Policy = t.Highest.Highest(), t.Highest.Policy
+	}
+	return h
+}
+
+// explain turns an error into one that tells a client what to do next.
+func (r *replica) explain(err error) error {
+	switch {
+	case errors.Is(err, mvcc.ErrCompacted):
+		return proto.ErrCompacted
+	case errors.Is(err, mvcc.ErrFutureRev):
+		return fmt.Errorf("%w: it is behind the member that began the scan", proto.ErrNotNow)
+	case errors.Is(err, proto.ErrCorrupt):
+		r.member.Distrust(err)
+		return fmt.Errorf("%w: %w", proto.ErrNotNow, err)
+	}
+	return err
+}

@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"context"
+	"flag"
+	"runtime"
+	"strconv"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
+	"coppice.dev/coppice/internal/store/refstore/shards/shardtest"
+)
+
+// TestMain bounds the tests that run at once. Each has several etcd servers, and under the race detector
+// a process with many more starves their elections, however many cores it has.
+func TestMain(m *testing.M) {
+	flag.Set("test.parallel", strconv.Itoa(min(runtime.GOMAXPROCS(0), 8)))
+	m.Run()
+}
+
+func (r *rig) compact(id cluster.ShardID) {
+	etcd := r.leader(id).etcd
+	etcd.Compact(context.Background(), &pb.CompactionRequest{Revision: etcd.KV().Rev()})
+}
+
+// rig is a cluster whose replicas a test can reach into.
+type rig struct{ *shardtest.Cluster }
+
+func newRig(t testing.TB, count, owning, size int) *rig {
+	return &rig{shardtest.Start(t, NewServer, count, owning, size)}
+}
+
+// leader returns the replica that leads a shard.
+func (r *rig) leader(id cluster.ShardID) (found *replica) {
+	grouptest.Await(r.T, "a replica that leads", func() bool {
+		found = r.replica(id, r.Groups[id].Leader())
+		return found != nil
+	})
+	return found
+}
+
+func (r *rig) replica(id cluster.ShardID, i int) *replica {
+	return r.Server(id, i).(*Server).replica(id)
+}

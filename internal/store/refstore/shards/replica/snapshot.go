@@ -1,0 +1,157 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/pkg/v3/traceutil"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+)
+
+// A brief view holds up etcd's writes while it lasts. A lengthy one does not, and pays for that by
+// copying the write buffer.
+const (
+	brief   = mvcc.SharedBufReadTxMode
+	lengthy = mvcc.ConcurrentReadTxMode
+)
+
+var errUnseeded = fmt.Errorf("%w: it is still being set up", proto.ErrNotNow)
+
+// snapshot is this member's copy of the shard at one revision. It is stale unless it follows a barrier.
+// It reads etcd's store directly, which spares a request's tracing and a range's counting.
+type snapshot struct {
+	txn   mvcc.TxnRead
+	rev   int64
+	table *proto.Table
+}
+
+// withSnapshot calls see with a view at rev, or at the latest revision if rev is zero.
+func (r *replica) withSnapshot(mode mvcc.ReadTxMode, rev int64, see func(snapshot) error) error {
+	r.reading.RLock()
+	defer r.reading.RUnlock()
+	if !r.open {
+		return fmt.Errorf("%w: it is stopping, or defragmenting", proto.ErrNotNow)
+	}
+	v := snapshot{txn: r.etcd.KV().Read(mode, traceutil.TODO()), rev: rev}
+	defer v.txn.End()
+	if rev == 0 {
+		v.rev = v.txn.Rev()
+	}
+	var err error
+	if v.table, err = r.tableAt(v); err != nil {
+		return err
+	}
+	return see(v)
+}
+
+// withFreshSnapshot calls see with a view that reflects every write acknowledged before the call.
+func (r *replica) withFreshSnapshot(ctx context.Context, mode mvcc.ReadTxMode, see func(snapshot) error) error {
+	if err := r.barrier(ctx); err != nil {
+		return err
+	}
+	return r.withSnapshot(mode, 0, see)
+}
+
+func (r *replica) tableAt(v snapshot) (*proto.Table, error) {
+	rev, err := v.modified(proto.TableKey)
+	if err != nil {
+		return nil, err
+	}
+	if rev == 0 {
+		return nil, errUnseeded
+	}
+	known := r.table.Load()
+	if known != nil && known.Rev == rev {
+		return known, nil
+	}
+	body, _, err := v.control(proto.TableKey)
+	if err != nil {
+		return nil, err
+	}
+	t, err := proto.DecodeTable(body)
+	if err != nil {
+		return nil, err
+	}
+	t.Rev, t.StableSince = rev, rev
+	if known == nil || known.Rev < rev {
+		if known != nil && known.SameSlots(t) {
+			t.StableSince = known.StableSince
+		}
+		r.table.CompareAndSwap(known, t)
+	}
+	return t, nil
+}
+
+// at returns the same view at an earlier revision, for reading keys alone.
+func (v snapshot) at(rev int64) snapshot { return snapshot{txn: v.txn, rev: rev} }
+
+// walk yields the keys of a span. It takes a few at a time, because etcd's index is locked meanwhile.
+func (v snapshot) walk(s proto.Span, withValues bool) iter.Seq2[*mvccpb.KeyValue, error] {
+	return func(yield func(*mvccpb.KeyValue, error) bool) {
+		for options := (mvcc.RangeOptions{Rev: v.rev, Limit: 16, FastKeysOnly: !withValues}); ; options.Limit = 128 {
+			found, err := v.txn.Range(context.Background(), s.Start, s.End, options)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, kv := range found.KVs {
+				if !yield(kv, nil) {
+					return
+				}
+			}
+			if len(found.KVs) < int(options.Limit) {
+				return
+			}
+			s.Start = append(slices.Clip(found.KVs[len(found.KVs)-1].Key), 0)
+		}
+	}
+}
+
+// modified returns the revision that last wrote a key, or zero if the key is absent.
+func (v snapshot) modified(key []byte) (int64, error) {
+	found, err := v.txn.Range(context.Background(), key, nil, mvcc.RangeOptions{Rev: v.rev, FastKeysOnly: true})
+	if err != nil || len(found.KVs) == 0 {
+		return 0, err
+	}
+	return found.KVs[0].ModRevision, nil
+}
+
+// get returns a key's stored value and the revision that wrote it, or zero if the key is absent.
+func (v snapshot) get(key []byte) ([]byte, int64, error) {
+	found, err := v.txn.Range(context.Background(), key, nil, mvcc.RangeOptions{Rev: v.rev})
+	if err != nil || len(found.KVs) == 0 {
+		return nil, 0, err
+	}
+	return found.KVs[0].Value, found.KVs[0].ModRevision, nil
+}
+
+// control is get for a key that the shard keeps for itself.
+func (v snapshot) control(key []byte) ([]byte, int64, error) {
+	value, rev, err := v.get(key)
+	if rev != 0 {
+		value, err = proto.VerifyChecksum(key, value)
+	}
+	return value, rev, err
+}
+
+// entry is get for the key of an entry.
+func (v snapshot) entry(key refstore.Key) (refstore.Entry, int64, error) {
+	e, raw := refstore.Entry{Key: key}, proto.EncodeKey(key)
+	stored, rev, err := v.get(raw)
+	if rev != 0 {
+		e.Version, e.Value, err = proto.DecodeValue(raw, stored, rev)
+	}
+	return e, rev, err
+}
+
+// state is entry, for a caller that will not write.
+func (v snapshot) state(key refstore.Key) (refstore.Entry, error) {
+	e, _, err := v.entry(key)
+	return e, err
+}

@@ -1,0 +1,158 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"coppice.dev/coppice/internal/cluster/message"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+)
+
+func (r *replica) serveSwap(ctx context.Context, in []byte, out *proto.Response) error {
+	var req proto.SwapRequest
+	if err := message.Decode(in, req.Fields); err != nil {
+		return err
+	}
+	if err := req.Check(); err != nil {
+		return err
+	}
+	reply, err := r.swap(ctx, req.Txn)
+	if err != nil {
+		return err
+	}
+	swaps[reply.Verdict].Inc()
+	out.SetBody(reply.Fields)
+	return nil
+}
+
+// swap trusts this member's copy enough to propose a write, because the log checks it again. It
+// refuses one only after a barrier, because the copy may be stale. So a winner needs no barrier, and
+// a loser no write.
+func (r *replica) swap(ctx context.Context, req refstore.Txn) (proto.SwapReply, error) {
+	if len(req.After) > 0 && r.precondition(ctx, req.After) != nil {
+		return r.refuseUnmet(ctx, req)
+	}
+	for fresh := false; ; {
+		reply, err := r.trySwap(ctx, req, fresh)
+		switch {
+		case err != nil:
+			return reply, err
+		case reply.Verdict == proto.Overtaken:
+			swaps[proto.Overtaken].Inc()
+		case fresh || reply.Verdict == proto.Applied || reply.Verdict == proto.Unknown || reply.Verdict == proto.Busy:
+			return reply, nil
+		default:
+			if err := r.barrier(ctx); err != nil {
+				return reply, err
+			}
+			fresh = true
+		}
+	}
+}
+
+// refuseUnmet prefers any other refusal, since a conflict may show that an earlier send was applied.
+func (r *replica) refuseUnmet(ctx context.Context, req refstore.Txn) (proto.SwapReply, error) {
+	if err := r.barrier(ctx); err != nil {
+		return proto.SwapReply{}, err
+	}
+	if p, refusal, err := r.plan(req); p == nil {
+		return refusal, err
+	}
+	return proto.SwapReply{Verdict: proto.Unmet}, nil
+}
+
+// trySwap takes a turn at the transaction's keys, and proposes it if it still looks right.
+func (r *replica) trySwap(ctx context.Context, req refstore.Txn, doomed bool) (proto.SwapReply, error) {
+	// A swap that has been found wanting once most likely is again, and need not queue to be told.
+	if doomed {
+		if p, refusal, err := r.plan(req); p == nil {
+			return refusal, err
+		}
+	}
+	if !r.writers.lock(ctx, req.Steps) {
+		if ctx.Err() != nil {
+			return proto.SwapReply{}, fmt.Errorf("%w: %w", proto.ErrNotNow, ctx.Err())
+		}
+		if p, refusal, err := r.plan(req); p == nil {
+			return refusal, err
+		}
+		return proto.SwapReply{Verdict: proto.Busy}, nil
+	}
+	defer r.writers.unlock(req.Steps)
+	p, refusal, err := r.plan(req)
+	if p == nil {
+		return refusal, err
+	}
+	if !r.commits.Add(p) {
+		return proto.SwapReply{Verdict: proto.Busy}, nil
+	}
+	// The keys stay taken until the batch ends, whatever becomes of the caller.
+	<-p.done
+	return p.reply, p.err
+}
+
+// plan returns the write that carries out a swap, or else the reason to refuse it.
+func (r *replica) plan(req refstore.Txn) (p *plan, refusal proto.SwapReply, err error) {
+	err = r.withSnapshot(brief, 0, func(v snapshot) (err error) {
+		p, refusal, err = v.plan(req)
+		return err
+	})
+	if p != nil && onlyCreates(req) && r.full.Load() {
+		return nil, proto.SwapReply{Verdict: proto.Full}, nil
+	}
+	return p, refusal, err
+}
+
+func (v snapshot) plan(req refstore.Txn) (*plan, proto.SwapReply, error) {
+	slot := v.table.Slots[req.Slot()]
+	if slot.State != proto.Owned {
+		return nil, proto.SwapReply{Verdict: proto.Moved, Peer: slot.Peer}, nil
+	}
+	txn, current, lost := new(pb.TxnRequest), make([]refstore.Entry, len(req.Steps)), false
+	for i, step := range req.Steps {
+		e, rev, err := v.entry(step.Key)
+		if err != nil {
+			return nil, proto.SwapReply{}, err
+		}
+		current[i], lost = e, lost || e.Version != step.Expect
+		txn.Compare = append(txn.Compare, unchanged(proto.EncodeKey(step.Key), rev))
+	}
+	switch {
+	case lost:
+		return nil, proto.SwapReply{Verdict: proto.Conflict, Current: current}, nil
+	case !slot.Watermark.Admits(req.Relies):
+		return nil, proto.SwapReply{Verdict: proto.Fenced, Watermark: slot.Watermark}, nil
+	}
+	txn.Success = writes(req, slot.Generation)
+	p := &plan{txn: txn, tableRev: v.table.Rev, generation: slot.Generation, done: make(chan struct{})}
+	p.bytes = 2*req.Size() + stepBytes*len(req.Steps)
+	return p, proto.SwapReply{}, nil
+}
+
+func writes(txn refstore.Txn, generation uint32) []*pb.RequestOp {
+	var ops []*pb.RequestOp
+	for _, step := range txn.Steps {
+		key := proto.EncodeKey(step.Key)
+		if step.Put != nil {
+			ops = append(ops, put(key, proto.EncodeValue(key, proto.VersionAt(generation, 0), step.Put)))
+		} else if step.Delete && step.Expect != refstore.Absent {
+			ops = append(ops, remove(key))
+		}
+	}
+	return ops
+}
+
+// onlyCreates reports whether a transaction adds keys, and leaves alone every key that exists.
+func onlyCreates(txn refstore.Txn) bool {
+	creates := false
+	for _, step := range txn.Steps {
+		if step.Expect != refstore.Absent && (step.Put != nil || step.Delete) {
+			return false
+		}
+		creates = creates || step.Put != nil
+	}
+	return creates
+}

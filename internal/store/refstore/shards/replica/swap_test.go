@@ -1,0 +1,157 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/store/refstore/shards/shardtest"
+)
+
+func TestAHotKeyTakesOnePlaceInTheLog(t *testing.T) {
+	t.Parallel()
+	const extra, bystanders = 20, 30
+	r := newRig(t, 1, 1, 1)
+	f, leader := r.NewFixture(), r.leader(1)
+	hot := f.Set(f.Key("hot"), "start")
+	entries, release := leader.etcd.CommittedIndex(), leader.commits.Pause()
+	var writers sync.WaitGroup
+	var won, lost, turnedAway atomic.Int32
+	swap := func(step refstore.Step) {
+		reply, err := leader.swap(t.Context(), refstore.Txn{Steps: []refstore.Step{step}})
+		if count := map[proto.Verdict]*atomic.Int32{proto.Applied: &won, proto.Conflict: &lost, proto.Busy: &turnedAway}[reply.Verdict]; count != nil {
+			count.Add(1)
+		} else {
+			t.Errorf("%s, %v", proto.VerdictNames[reply.Verdict], err)
+		}
+	}
+	for range maxKeyWriters + extra {
+		writers.Go(func() { swap(refstore.Step{Key: hot.Key, Expect: hot.Version, Put: []byte("mine")}) })
+	}
+	for i := range bystanders {
+		writers.Go(func() { swap(refstore.Step{Key: f.Key(fmt.Sprint(i)), Put: []byte("mine")}) })
+	}
+	grouptest.Await(t, "all to queue", func() bool {
+		return turnedAway.Load() == extra && leader.commits.Backlog() == 1+bystanders
+	})
+	release()
+	writers.Wait()
+	if entries = leader.etcd.CommittedIndex() - entries; won.Load() != 1+bystanders || lost.Load() != maxKeyWriters-1 || entries != 1 {
+		t.Errorf("%d won and %d lost, in %d log entries", won.Load(), lost.Load(), entries)
+	}
+}
+
+func TestACrowdTooLargeForAKeysQueueStillHearsThatItLost(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1, 1)
+	f, leader := r.NewFixture(), r.leader(1)
+	release := leader.commits.Pause()
+	var writers sync.WaitGroup
+	var turnedAway atomic.Int32
+	r.MeddleWith(func(ctx context.Context, m rpc.Method, send shardtest.Sender) ([]byte, error) {
+		reply, err := send(ctx)
+		if m == proto.MethodSwap.Name && turnedAway.Add(1) == 1 {
+			release()
+		}
+		return reply, err
+	})
+	for range 2 * maxKeyWriters {
+		writers.Go(func() {
+			_, err := f.Store.Swap(t.Context(), refstore.Txn{Steps: []refstore.Step{{Key: f.Key("x"), Put: []byte("x")}}})
+			if _, lost := errors.AsType[*refstore.ConflictError](err); err != nil && !lost {
+				t.Error(err)
+			}
+		})
+	}
+	writers.Wait()
+}
+
+func TestAFloorRaisedAfterASwapWasPlannedStopsIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1, 1)
+	f, leader := r.NewFixture(), r.leader(1)
+	release, done := leader.commits.Pause(), make(chan error)
+	go func() {
+		txn := refstore.Txn{Relies: refstore.Fence{Packs: 1}, Steps: []refstore.Step{{Key: f.Key("x"), Put: []byte("x")}}}
+		_, err := f.Store.Swap(t.Context(), txn)
+		done <- err
+	}()
+	grouptest.Await(t, "the swap to be planned", func() bool { return leader.commits.Backlog() == 1 })
+	if err := r.NewClient().Raise(t.Context(), refstore.Fence{Packs: 2}); err != nil {
+		t.Fatal(err)
+	}
+	release()
+	if _, fenced := errors.AsType[*refstore.FencedError](<-done); !fenced || f.Store.Epoch() != 2 {
+		t.Errorf("fenced: %v, in epoch %d", fenced, f.Store.Epoch())
+	}
+}
+
+func TestAnEntryThatOutlivesItsReignIsAnswered(t *testing.T) {
+	t.Parallel()
+	leader := newRig(t, 1, 1, 1).leader(1)
+	termCtx, end := context.WithCancel(t.Context())
+	defer end()
+	leader.termCtx.Store(&termCtx)
+
+	applying, committed := leader.etcd.Backend().BatchTx(), leader.etcd.CommittedIndex()
+	applying.Lock()
+	outcome := make(chan error, 1)
+	go func() {
+		_, err := leader.propose(&pb.TxnRequest{Success: []*pb.RequestOp{remove([]byte("\x00nothing"))}})
+		outcome <- err
+	}()
+	grouptest.Await(t, "the entry", func() bool { return leader.etcd.CommittedIndex() > committed })
+	end()
+	time.Sleep(10 * time.Millisecond)
+	applying.Unlock()
+	if err := <-outcome; err != nil {
+		t.Error(err)
+	}
+}
+
+func TestASwapIsHeldUntilWhatMustComeFirstIsSeen(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1, 3)
+	f := r.NewFixture()
+	old := f.Set(f.Key("x"), "old")
+	txn := refstore.Txn{After: []byte("copies"), Steps: []refstore.Step{{Key: old.Key, Expect: old.Version, Put: []byte("new")}}}
+	var waits atomic.Int32
+	// swap sends the transaction, and has the shard's wait end with seen.
+	swap := func(seen error) (err error) {
+		r.MemberPrecondition.Store(new(refstore.Precondition(func(ctx context.Context, after []byte) error {
+			first := waits.Add(1) == 1
+			now := f.Store.Read(ctx, refstore.Query{Key: old.Key})[0]
+			if string(after) != "copies" || first && now.Err == nil && now.Version != old.Version {
+				t.Errorf("while the shard waited for %q, the key was %q", after, now.Value)
+			}
+			return seen
+		})))
+		grouptest.Await(t, "a verdict", func() bool {
+			_, err = f.Store.Swap(t.Context(), txn)
+			return !errors.Is(err, refstore.ErrUnknown) && !errors.Is(err, refstore.ErrUnavailable)
+		})
+		return err
+	}
+
+	lost := errors.New("the copies were lost")
+	if err := swap(lost); !errors.Is(err, refstore.ErrUnmet) || f.Get(old.Key).Version != old.Version {
+		t.Fatalf("without its copies the swap gave %v, and left %q", err, f.Get(old.Key).Value)
+	}
+	if err := swap(nil); string(f.Get(old.Key).Value) != "new" {
+		t.Fatalf("with its copies the swap gave %v", err)
+	}
+	// A writer that lost the reply learns what happened, even from a leader that cannot see the copies.
+	if conflict, ok := errors.AsType[*refstore.ConflictError](swap(lost)); !ok || string(conflict.Current[0].Value) != "new" {
+		t.Errorf("sent again, the swap met %+v", conflict)
+	}
+}

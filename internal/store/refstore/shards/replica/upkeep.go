@@ -1,0 +1,219 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"math"
+	"strconv"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+const (
+	upkeepInterval = 5 * time.Second
+
+	// A compaction reads every key. So it waits for the database to grow by a third, within these bounds.
+	minCompactInterval = time.Minute
+	maxCompactInterval = 15 * time.Minute
+	// maxHistory is how long a scan may hold compaction back (I7).
+	maxHistory = 30 * time.Minute
+
+	// A member defragments when this much of its file is free, and that is most of it.
+	defragFreeBytes = 256 << 20
+	// defragLockTTL is how long the others leave a member to it.
+	defragLockTTL = 2 * time.Minute
+)
+
+// keepUp looks after etcd. Clocks only pace it: acting early or twice costs time, or an error.
+func (r *replica) keepUp(ctx context.Context) {
+	var past history
+	var defragLock defragWatch
+	defer forgetGauges(r.id)
+	for wait.For(ctx, upkeepInterval) {
+		var rev, lockRev int64
+		var slots int
+		err := r.withSnapshot(brief, 0, func(v snapshot) (err error) {
+			rev = v.rev
+			lockRev, err = v.modified(proto.DefragKey)
+			slots = v.table.Owned.Len()
+			return err
+		})
+		if err != nil {
+			continue
+		}
+		setGauges(r, slots)
+		now := time.Now()
+		past.note(now, rev, r.etcd.Backend().SizeInUse())
+		err = r.checkQuota(ctx)
+		if r.leads() {
+			err = errors.Join(err, r.compact(ctx, past.due(now, r.pins.oldest())))
+		} else if defragLock.free(now, lockRev) && r.fragmented() {
+			err = errors.Join(err, r.defragment(lockRev))
+		}
+		if err != nil && ctx.Err() == nil {
+			r.log.Warn("upkeep failed, and will be tried again", "err", err)
+		}
+	}
+}
+
+// history remembers when the shard was at which revision.
+type history struct {
+	samples   []sample
+	compacted sample
+	// used is the database's bytes in use, and leastUsed the fewest since the last compaction.
+	used, leastUsed int64
+}
+
+type sample struct {
+	at  time.Time
+	rev int64
+}
+
+func (h *history) note(now time.Time, rev, used int64) {
+	h.samples = append(h.samples, sample{now, rev})
+	h.used, h.leastUsed = used, min(h.leastUsed, used)
+	for now.Sub(h.samples[0].at) > maxHistory {
+		h.samples = h.samples[1:]
+	}
+}
+
+// due returns the revision to compact to now, or zero. It keeps pinned, unless that is too old.
+func (h *history) due(now time.Time, pinned int64) int64 {
+	rested, grown := now.Sub(h.compacted.at), h.used > h.leastUsed/3*4
+	if rested < minCompactInterval || rested < maxCompactInterval && !grown {
+		return 0
+	}
+	var rev int64
+	for i, s := range h.samples {
+		age := now.Sub(s.at)
+		if age >= proto.History && (s.rev <= pinned || i == 0 && age > maxHistory-minCompactInterval) {
+			rev = s.rev
+		}
+	}
+	if rev <= h.compacted.rev {
+		return 0
+	}
+	h.compacted, h.leastUsed = sample{now, rev}, h.used
+	return rev
+}
+
+func (r *replica) compact(ctx context.Context, rev int64) error {
+	if rev == 0 {
+		return nil
+	}
+	_, err := r.etcd.Compact(ctx, &pb.CompactionRequest{Revision: rev})
+	if errors.Is(err, mvcc.ErrCompacted) {
+		return nil
+	}
+	return err
+}
+
+// pins are the revisions that long scans have read at lately.
+type pins struct {
+	mu sync.Mutex
+	// old and young are the lowest of two periods, or zero.
+	old, young int64
+	began      time.Time
+}
+
+func (p *pins) pin(rev int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.young == 0 || rev < p.young {
+		p.young = rev
+	}
+}
+
+func (p *pins) oldest() int64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	oldest := int64(math.MaxInt64)
+	for _, rev := range [...]int64{p.old, p.young} {
+		if rev != 0 {
+			oldest = min(oldest, rev)
+		}
+	}
+	if time.Since(p.began) > proto.History {
+		p.old, p.young, p.began = p.young, 0, time.Now()
+	}
+	return oldest
+}
+
+// checkQuota refuses new keys well before etcd would refuse everything, and lifts etcd's alarm once
+// this member has room again.
+func (r *replica) checkQuota(ctx context.Context) error {
+	backend, quota := r.etcd.Backend(), r.quota()
+	r.full.Store(backend.SizeInUse() > quota/4*3)
+	for _, alarm := range r.etcd.Alarms() {
+		if alarm.Alarm != pb.AlarmType_NOSPACE || alarm.MemberID != uint64(r.etcd.MemberID()) {
+			continue
+		}
+		// No write gets through the alarm, so there is no turn to take and no swap to delay.
+		if backend.Size() > quota/10*9 && !r.full.Load() {
+			if err := r.rewriteDatabase(); err != nil {
+				return err
+			}
+		}
+		if backend.Size() <= quota/10*9 {
+			request := &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm}
+			_, err := r.etcd.Alarm(ctx, request)
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *replica) quota() int64 {
+	if quota := r.etcd.Cfg.QuotaBackendBytes; quota > 0 {
+		return quota
+	}
+	return storage.DefaultQuotaBytes
+}
+
+// defragWatch tells from this member's own clock when the last turn to defragment is over.
+type defragWatch sample
+
+func (w *defragWatch) free(now time.Time, lockRev int64) bool {
+	if lockRev != w.rev {
+		*w = defragWatch{now, lockRev}
+	}
+	return now.Sub(w.at) > defragLockTTL
+}
+
+func (r *replica) fragmented() bool {
+	backend := r.etcd.Backend()
+	return backend.Size()-backend.SizeInUse() > max(defragFreeBytes, backend.SizeInUse())
+}
+
+// defragment gives free pages back to the disk. The member goes on voting but applies nothing
+// meanwhile, so only a follower does it, and one at a time. A leader just reuses its free pages.
+func (r *replica) defragment(lockRev int64) error {
+	holder := strconv.AppendUint(nil, uint64(r.etcd.MemberID()), 16)
+	_, err := r.write([]*pb.Compare{unchanged(proto.DefragKey, lockRev)}, put(proto.DefragKey, proto.AddChecksum(proto.DefragKey, holder)))
+	if errors.Is(err, errOvertaken) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return r.rewriteDatabase()
+}
+
+// rewriteDatabase sends readers to other members meanwhile. They would wait for it, and it for them.
+func (r *replica) rewriteDatabase() error {
+	r.setOpen(false)
+	defer r.setOpen(true)
+	backend := r.etcd.Backend()
+	began, before := time.Now(), backend.Size()
+	if err := backend.Defrag(); err != nil {
+		return err
+	}
+	r.log.Info("defragmented", "before", before, "after", backend.Size(), "took", time.Since(began))
+	return nil
+}

@@ -1,0 +1,150 @@
+package shardtest
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
+	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards"
+	"coppice.dev/coppice/internal/store/refstore/shards/conn"
+	"coppice.dev/coppice/internal/store/refstore/storetest"
+)
+
+// Balance plays the controller until the slots rest on the active shards.
+func (r *Cluster) Balance(active ...cluster.ShardID) {
+	r.T.Helper()
+	client := r.NewClient()
+	grouptest.Await(r.T, "the slots to rest", func() bool {
+		owners, moved, err := client.Balance(r.T.Context(), active)
+		if err == nil {
+			state := *r.State()
+			state.Owners = owners
+			r.Current.Store(&state)
+		}
+		return err == nil && !moved
+	})
+}
+
+// AwaitPurge waits until the shards hold no key twice.
+func (r *Cluster) AwaitPurge(keys int) {
+	r.T.Helper()
+	client := r.NewClient()
+	grouptest.Await(r.T, "old copies to be purged", func() bool {
+		held := 0
+		for id := range r.Groups {
+			stats, _ := client.Stats(r.T.Context(), id)
+			held += stats.Keys
+		}
+		return held == keys
+	})
+}
+
+// Cluster is real shards on real sockets, with a catalog of its own and a way to meddle with calls.
+type Cluster struct {
+	newServer         func(*rpc.Server, *conn.Pool, refstore.Precondition) Host
+	T                 testing.TB
+	Groups            map[cluster.ShardID]*grouptest.Group
+	Current           atomic.Pointer[cluster.State]
+	servers, gateways sync.Map // cluster.NodeID to Host, and to the node's *shards.Client
+	running           sync.WaitGroup
+
+	// Cut holds the addresses of the nodes that calls get to neither in nor out.
+	Cut    sync.Map
+	meddle atomic.Pointer[meddler]
+	// MemberPrecondition is every member's precondition.
+	MemberPrecondition atomic.Pointer[refstore.Precondition]
+}
+
+// Host is a *replica.Server. This package does not import that one, so that its tests can import this.
+type Host interface {
+	Run(ctx context.Context, id cluster.ShardID, member *etcdgroup.Member)
+}
+
+// Start starts shards of the given size, and spreads the slots over the first owning of them.
+func Start[H Host](
+	t testing.TB, newServer func(*rpc.Server, *conn.Pool, refstore.Precondition) H, count, owning, size int,
+) *Cluster {
+	r := &Cluster{T: t, Groups: map[cluster.ShardID]*grouptest.Group{}}
+	r.newServer = func(s *rpc.Server, pool *conn.Pool, p refstore.Precondition) Host { return newServer(s, pool, p) }
+	t.Cleanup(r.running.Wait)
+	state := &cluster.State{Epoch: 1, Nodes: map[cluster.NodeID]cluster.Node{}, Shards: map[cluster.ShardID]cluster.Shard{}}
+	for id := cluster.ShardID(1); int(id) <= count; id++ {
+		r.Groups[id] = grouptest.StartShard(t, etcdgroup.Group(id), cluster.NodeID(10*id), size)
+		shard := cluster.Shard{ID: id, Founded: true}
+		for _, n := range r.Groups[id].Nodes {
+			state.Nodes[n.ID], shard.Members = cluster.Node{ID: n.ID, Addr: n.Addr}, append(shard.Members, n.ID)
+		}
+		state.Shards[id] = shard
+	}
+	for slot := range state.Owners {
+		state.Owners[slot] = cluster.ShardID(1 + slot%owning)
+	}
+	r.Current.Store(state)
+	for id, g := range r.Groups {
+		for _, n := range g.Nodes {
+			r.Serve(id, n)
+		}
+	}
+	client := r.NewClient()
+	for id := range r.Groups {
+		grouptest.Await(t, "the shard's table", func() bool { _, err := client.Shard(id).Report(t.Context()); return err == nil })
+	}
+	return r
+}
+
+func (r *Cluster) State() *cluster.State { return r.Current.Load() }
+
+func (r *Cluster) IDs() []cluster.ShardID { return slices.Sorted(maps.Keys(r.Groups)) }
+
+func (r *Cluster) Serve(id cluster.ShardID, n *grouptest.Node) {
+	gateway := shards.NewClient(network{r, n.Client, n.Addr}, r)
+	gateway.ServeRelays(n.RPC)
+	server, member := r.newServer(n.RPC, gateway.Pool, r.precondition), n.Member
+	r.gateways.Store(n.ID, gateway)
+	r.servers.Store(n.ID, server)
+	r.running.Go(func() { server.Run(context.Background(), id, member) })
+}
+
+func (r *Cluster) precondition(ctx context.Context, after []byte) error {
+	return (*r.MemberPrecondition.Load())(ctx, after)
+}
+
+func (r *Cluster) Restart(id cluster.ShardID, i int) {
+	r.Groups[id].Restart(i)
+	r.Serve(id, r.Groups[id].Nodes[i])
+}
+
+// Beside returns the client of the gateway that shares a node with a member.
+func (r *Cluster) Beside(id cluster.ShardID, i int) *shards.Client {
+	gateway, _ := r.gateways.Load(r.Groups[id].Nodes[i].ID)
+	return gateway.(*shards.Client)
+}
+
+// NewClient returns the client of a new gateway.
+func (r *Cluster) NewClient() *shards.Client {
+	creds, err := rpc.NewCredentials(grouptest.Secret)
+	if err != nil {
+		r.T.Fatal(err)
+	}
+	calls := rpc.NewClient(creds, "", nil)
+	r.T.Cleanup(calls.Close)
+	return shards.NewClient(network{r, calls, ""}, r)
+}
+
+func (r *Cluster) NewFixture() storetest.Fixture {
+	return storetest.Fixture{T: r.T.(*testing.T), Store: r.NewClient(), Repo: 1}
+}
+
+// Server returns the server of the node that hosts a member.
+func (r *Cluster) Server(id cluster.ShardID, i int) Host {
+	server, _ := r.servers.Load(r.Groups[id].Nodes[i].ID)
+	return server.(Host)
+}

@@ -1,0 +1,65 @@
+package shards
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards/conn"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+// busyRest is the least that a writer waits before it tries a full queue again.
+const busyRest = 10 * time.Millisecond
+
+// Swap implements refstore.Store.
+func (c *Client) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+	if err := txn.Check(); err != nil {
+		return refstore.Absent, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, proto.Timeout)
+	defer cancel()
+	slot, body := txn.Slot(), proto.EncodeTxn(txn)
+	for try := 1; ; try++ {
+		s := c.shard(c.currentRoutes().owners[slot])
+		reply, err := s.swap(ctx, body)
+		if err != nil {
+			return refstore.Absent, err
+		}
+		rest, outOfTime := backoff(try), errBetweenOwners
+		switch reply.Verdict {
+		case proto.Moved:
+			c.redirect(slot, reply.Peer)
+		case proto.Busy:
+			// Most crowds vanish with one write, as when everyone wants to make the same marker.
+			rest, outOfTime = busyRest+rand.N(busyRest*time.Duration(try)), refstore.ErrBusy
+		default:
+			return reply.Version, reply.Err(s.ID)
+		}
+		if !wait.For(ctx, rest) {
+			return refstore.Absent, outOfTime
+		}
+	}
+}
+
+// swap sends a transaction until some member may have got it.
+func (s *shard) swap(ctx context.Context, body []byte) (proto.SwapReply, error) {
+	for {
+		addr, err := s.Locate(ctx)
+		if err != nil {
+			return proto.SwapReply{}, err
+		}
+		var reply proto.SwapReply
+		err = s.Try(ctx, addr, proto.MethodSwap, body, reply.Fields)
+		if conn.Undone(err) {
+			continue
+		}
+		if err != nil {
+			return reply, fmt.Errorf("%w: shard %d: %w", refstore.ErrUnknown, s.ID, err)
+		}
+		return reply, nil
+	}
+}

@@ -1,0 +1,149 @@
+package watch
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards/conn"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+)
+
+const (
+	// muxInterval is the rest between a feed's polls, unless one brought muxBacklog events.
+	muxInterval = 40 * time.Millisecond
+	muxBacklog  = 128
+	// muxReplies is how many of its latest replies a feed keeps (I7).
+	muxReplies = 32
+	// muxLinger is how long a feed outlives its last watcher.
+	muxLinger = 2 * proto.WatchPoll
+)
+
+// mux follows one repository in one shard's log, for all the watchers on a node. So a shard's work
+// grows with the nodes that have watchers, and not with the watchers. A feed only saves trips: a
+// watcher that it cannot serve, such as one that has fallen behind, polls the shard itself.
+type mux struct {
+	mu sync.Mutex
+	// replies follow on from each other.
+	replies []muxReply
+	// grown is closed when a reply is added, and is nil once the feed has ended.
+	grown chan struct{}
+	used  time.Time
+}
+
+type muxKey struct {
+	shard cluster.ShardID
+	keys  refstore.Range
+}
+
+type muxReply struct {
+	from proto.Mark
+	*proto.WatchReply
+}
+
+// muxFor returns the feed that covers a range, and starts it if need be.
+func (w *Watcher) muxFor(s *conn.Shard, r refstore.Range) *mux {
+	whole := refstore.Range{Kind: r.Kind, Repo: r.Repo, HeadBytes: r.HeadBytes}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	f := w.muxes[muxKey{s.ID, whole}]
+	if f == nil {
+		f = &mux{grown: make(chan struct{}), used: time.Now()}
+		w.muxes[muxKey{s.ID, whole}] = f
+		go w.follow(s, f, whole)
+	}
+	return f
+}
+
+// follow fills a feed from now on, until it has no watchers or a poll fails.
+func (w *Watcher) follow(s *conn.Shard, f *mux, whole refstore.Range) {
+	for from := proto.Mark(0); ; {
+		reply, err := pollShard(context.Background(), s, whole, from)
+		if err != nil || from != 0 && !f.add(muxReply{from, reply}) {
+			break
+		}
+		from = reply.Next
+		if len(reply.Events) < muxBacklog {
+			time.Sleep(muxInterval)
+		}
+	}
+	w.mu.Lock()
+	delete(w.muxes, muxKey{s.ID, whole})
+	w.mu.Unlock()
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	close(f.grown)
+	f.grown = nil
+}
+
+// add reports whether the feed is still in use.
+func (f *mux) add(reply muxReply) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	// Watchers may still be reading the old slice.
+	f.replies = append(slices.Clone(f.replies[max(len(f.replies)+1-muxReplies, 0):]), reply)
+	close(f.grown)
+	f.grown = make(chan struct{})
+	return time.Since(f.used) < muxLinger
+}
+
+func (f *mux) latest() ([]muxReply, <-chan struct{}) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.used = time.Now()
+	return f.replies, f.grown
+}
+
+// poll answers as the shard would, or returns nil if it cannot.
+func (f *mux) poll(ctx context.Context, r refstore.Range, from place) *proto.WatchReply {
+	reply, timeout := &proto.WatchReply{RecoveryEpoch: from.recoveryEpoch, Next: from.mark}, time.NewTimer(muxLinger)
+	defer timeout.Stop()
+	for {
+		replies, grown := f.latest()
+		if grown == nil || len(replies) > 0 && reply.Next < replies[0].from {
+			return nil
+		}
+		for _, shared := range replies {
+			if shared.RecoveryEpoch != from.recoveryEpoch {
+				return nil
+			}
+			if shared.Next > reply.Next && extend(reply, shared, r, from.mark) {
+				return reply
+			}
+		}
+		select {
+		case <-grown:
+		case <-ctx.Done():
+			return nil
+		case <-timeout.C:
+			// Only the shard can say whether a mark that the feed has not reached is a true one.
+			if len(replies) == 0 || replies[len(replies)-1].Next < reply.Next {
+				return nil
+			}
+			return reply
+		}
+	}
+}
+
+// extend adds what a range needs of the feed's next reply to one that began at from, and reports
+// whether it should be sent now.
+func extend(p *proto.WatchReply, shared muxReply, r refstore.Range, from proto.Mark) (ready bool) {
+	// As at the shard, an arrival of slots starts a reply.
+	if shared.Source != 0 && p.Next.Rev() <= shared.from.Rev() {
+		if p.Next != from {
+			return true
+		}
+		p.Source, p.SourceMark = shared.Source, shared.SourceMark
+	}
+	for _, e := range shared.Events {
+		if e.Next > p.Next && r.Contains(e.After.Key) {
+			p.Events = append(p.Events, e)
+		}
+	}
+	p.Next = shared.Next
+	return p.Source != 0 || len(p.Events) > 0
+}

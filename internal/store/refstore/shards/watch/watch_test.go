@@ -1,0 +1,111 @@
+package watch_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/store/refstore/shards/replica"
+	"coppice.dev/coppice/internal/store/refstore/shards/shardtest"
+)
+
+// startWatcher counts a range's changes from now on, and checks that each follows its key's last.
+// It calls between before it takes each.
+func startWatcher(t *testing.T, client *shards.Client, r refstore.Range, between func()) *atomic.Int64 {
+	var changes atomic.Int64
+	var watching sync.WaitGroup
+	t.Cleanup(watching.Wait)
+	inPlace := make(chan struct{})
+	begun := sync.OnceFunc(func() { close(inPlace) })
+	watching.Go(func() {
+		defer begun()
+		state := map[refstore.Key]refstore.Version{}
+		for c, err := range client.Watch(t.Context(), r, "") {
+			begun()
+			if err != nil && t.Context().Err() == nil {
+				t.Errorf("watch: %v", err)
+			}
+			if c.Idle() {
+				continue
+			}
+			if !r.Contains(c.Key) || c.Before.Version != state[c.Key] {
+				t.Errorf("%q changed from version %d, but was last seen at %d", c.Key.Name, c.Before.Version, state[c.Key])
+			}
+			state[c.Key] = c.Version
+			between()
+			changes.Add(1)
+		}
+	})
+	<-inPlace
+	return &changes
+}
+
+func TestWatchersOnANodeShareTheirTrips(t *testing.T) {
+	t.Parallel()
+	const watchers, rounds = 50, 10
+	r := shardtest.Start(t, replica.NewServer, 1, 1, 1)
+	f, client := r.NewFixture(), r.NewClient()
+	seen := make([]*atomic.Int64, watchers)
+	for i := range seen {
+		keys := f.Range()
+		keys.Prefix = f.Key(fmt.Sprint(i, "/")).Name
+		seen[i] = startWatcher(t, client, keys, func() {})
+	}
+	var trips atomic.Int64
+	r.MeddleWith(func(ctx context.Context, m rpc.Method, send shardtest.Sender) ([]byte, error) {
+		if m == proto.MethodWatch.Name {
+			trips.Add(1)
+		}
+		return send(ctx)
+	})
+	for round := range int64(rounds) {
+		for i := range seen {
+			f.Set(f.Key(fmt.Sprint(i, "/x")), fmt.Sprint(round))
+		}
+		for _, changes := range seen {
+			grouptest.Await(t, "a watcher's own change", func() bool { return changes.Load() == round+1 })
+		}
+	}
+	// Each would otherwise make a trip for every change. A busy machine adds a feed's idle ones.
+	if trips.Load() > watchers*rounds*3/4 {
+		t.Errorf("%d trips for %d changes", trips.Load(), watchers*rounds)
+	}
+}
+
+func TestWatchersKeepEachKeyInOrderWhileSlotsMove(t *testing.T) {
+	t.Parallel()
+	r := shardtest.Start(t, replica.NewServer, 3, 3, 1)
+	client, moved := r.NewClient(), make(chan struct{})
+	var seen []*atomic.Int64
+	for _, between := range []func(){
+		func() {},
+		func() { time.Sleep(rand.N(time.Millisecond)) },
+		func() { // This one falls behind every feed.
+			select {
+			case <-moved:
+			case <-t.Context().Done():
+			}
+		},
+	} {
+		seen = append(seen, startWatcher(t, client, shardtest.LoadRange, between))
+	}
+	l := shardtest.StartLoad(t, r)
+	for _, active := range [][]cluster.ShardID{{1}, {2, 3}, {3, 1}, {2}, {1, 2, 3}} {
+		r.Balance(active...)
+	}
+	l.Check()
+	close(moved)
+	for _, changes := range seen {
+		grouptest.Await(t, "every change", func() bool { return changes.Load() >= l.Applied.Load() })
+	}
+}
