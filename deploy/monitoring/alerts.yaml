@@ -18,7 +18,7 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} hears of no new or revoked token. Run coppice status." }
       - alert: CoppiceMemberIsNotServing
-        expr: coppice_quorum_members_not_serving > 0
+        expr: coppice_group_members_not_serving > 0
         for: 15m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} is up, but out of one of its groups. Run coppice status." }

@@ -150,7 +150,7 @@ func (c *controller) dropStillborn(ctx context.Context) error {
 	})
 }
 
-func (c *controller) survey(ctx context.Context, g etcdgroup.Group) etcdgroup.Survey {
+func (c *controller) survey(ctx context.Context, g etcdgroup.Group) etcdgroup.Reports {
 	return etcdgroup.Poll(ctx, c.cfg.Client, g, c.plan(c.State(), g).Addrs())
 }
 
@@ -191,7 +191,7 @@ func (c *controller) moveMembers(ctx context.Context) error {
 			continue
 		}
 		survey := c.survey(ctx, g)
-		if survey.Leader() == "" || !next.from.Dead && !survey.Settled(c.plan(state, g)) {
+		if survey.Leader() == "" || !next.from.Dead && !survey.Matches(c.plan(state, g)) {
 			continue
 		}
 		err := c.Update(ctx, func(s *cluster.State) error {

@@ -279,9 +279,9 @@ func (a *Agent) groupStatus(ctx context.Context, state *cluster.State, g etcdgro
 	survey := etcdgroup.Examine(ctx, a.cfg.Client, g, plan.Addrs())
 	leader := survey.Leader()
 	status := GroupStatus{Name: etcdgroup.Name(g), Leader: nameAt(state, leader), Bytes: survey[leader].Bytes}
-	status.MajorityHasData = survey.MajorityHolds()
+	status.MajorityHasData = survey.MajorityHasLogs()
 	switch {
-	case survey.Settled(plan):
+	case survey.Matches(plan):
 		status.Health = Healthy
 	case leader != "":
 		status.Health = Degraded
@@ -291,7 +291,7 @@ func (a *Agent) groupStatus(ctx context.Context, state *cluster.State, g etcdgro
 		status.Health = Down
 	}
 	addrs := plan.Addrs()
-	for _, seat := range survey.Seats() {
+	for _, seat := range survey.Members() {
 		if !slices.Contains(addrs, seat.Addr) {
 			addrs = append(addrs, seat.Addr)
 		}
@@ -300,8 +300,8 @@ func (a *Agent) groupStatus(ctx context.Context, state *cluster.State, g etcdgro
 		report := survey[addr]
 		status.Members = append(status.Members, MemberStatus{
 			Node: nameAt(state, addr), State: cmp.Or(string(report.Phase), "unreachable"),
-			Voter:   slices.ContainsFunc(survey.Seats().Voters(), func(seat etcdgroup.Seat) bool { return seat.Addr == addr }),
-			HasData: report.Seat != 0, Problem: report.Problem,
+			Voter:   slices.ContainsFunc(survey.Members().Voters(), func(seat etcdgroup.MemberInfo) bool { return seat.Addr == addr }),
+			HasData: report.MemberID != 0, Problem: report.Problem,
 		})
 	}
 	for _, owner := range state.Owners {

@@ -19,7 +19,7 @@ func (m *Member) clear(own Report, redundant bool) error {
 		return discard(m.dir)
 	}
 	// Damaged files name no seat, so only the latest of those are kept.
-	to := filepath.Join(m.host.dir, asideDir, fmt.Sprintf("%s-%x-%d", Name(m.group), own.Seat, own.Last.Index))
+	to := filepath.Join(m.host.dir, asideDir, fmt.Sprintf("%s-%x-%d", Name(m.group), own.MemberID, own.Last.Index))
 	if !m.host.Stores(m.group) {
 		return nil
 	}
@@ -42,14 +42,14 @@ func discard(dir string) error {
 // A refill note lies beside a member's folder from before that is cleared until the member has caught up.
 // It keeps half a copy from passing for an intact disk. And it holds the membership, which the cleared
 // disk may have been the only one within reach to know: the others could be old disks and former members.
-func refillNote(dir string) string { return dir + ".refilling" }
+func rebuildNote(dir string) string { return dir + ".refilling" }
 
-func beginRefill(dir string, known Membership) error {
+func beginRebuild(dir string, known Membership) error {
 	text, err := json.Marshal(known)
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(refillNote(dir), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := os.OpenFile(rebuildNote(dir), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
@@ -57,18 +57,18 @@ func beginRefill(dir string, known Membership) error {
 	return errors.Join(err, file.Sync(), file.Close(), syncFolders(filepath.Dir(dir)))
 }
 
-// readRefill reports whether there is a note, and returns as much of it as can be read.
-func readRefill(dir string) (known Membership, refilling bool) {
-	text, err := os.ReadFile(refillNote(dir))
+// readRebuild reports whether there is a note, and returns as much of it as can be read.
+func readRebuild(dir string) (known Membership, rebuilding bool) {
+	text, err := os.ReadFile(rebuildNote(dir))
 	if json.Unmarshal(text, &known) != nil {
 		known = Membership{}
 	}
 	return known, !errors.Is(err, fs.ErrNotExist)
 }
 
-// endRefill cannot fail, since a note that stays costs only a wait for every voter.
-func endRefill(dir string) {
-	if os.Remove(refillNote(dir)) == nil {
+// endRebuild cannot fail, since a note that stays costs only a wait for every voter.
+func endRebuild(dir string) {
+	if os.Remove(rebuildNote(dir)) == nil {
 		_ = syncFolders(filepath.Dir(dir))
 	}
 }

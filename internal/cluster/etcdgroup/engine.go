@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"reflect"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,7 +17,6 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/features"
-	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
@@ -29,10 +27,9 @@ const (
 	tickMs        = 50
 	electionTicks = 6
 
-	maxDatabaseBytes = 8 << 30
-	maxRequestBytes  = 4 << 20
-	maxTxnOps        = 4096
-	maxLearners      = 5
+	maxRequestBytes = 4 << 20
+	maxTxnOps       = 4096
+	maxLearners     = 5
 	// walSegmentBytes is allocated twice over, in advance, by each member.
 	walSegmentBytes = 16 << 20
 	// catchUpEntries is how far a member may fall behind before it needs a whole copy. They are
@@ -40,14 +37,13 @@ const (
 	catchUpEntries = 5000
 )
 
-func init() { wal.SegmentSizeBytes = walSegmentBytes }
-
 // engine is one run of etcd, from the gate to its stop.
 type engine struct {
 	*etcdserver.EtcdServer
-	raft    raft.Node
-	courier *courier
-	peers   http.Handler
+	raft   raft.Node
+	sender *sender
+	peers  http.Handler
+	public *Server
 
 	// inUse is held by long reads, which end once stopping is set.
 	inUse    sync.RWMutex
@@ -79,7 +75,8 @@ func (m *Member) startEngine(how entry) (e *engine, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
-	e = &engine{EtcdServer: server, raft: RaftNode(server), courier: hireCourier(server, how.mark, m.interrupt)}
+	e = &engine{EtcdServer: server, raft: *raftNodeOf(server), sender: interceptMessages(server, how.mark, m.interrupt)}
+	e.public = &Server{e}
 	server.Start()
 	e.peers = e.listingOnlyAsLeader(etcdhttp.NewPeerHandler(cfg.Logger, server))
 	return e, nil
@@ -128,7 +125,7 @@ func (m *Member) engineConfig(how entry) (config.ServerConfig, error) {
 		MaxSnapFiles:           2,
 		MaxWALFiles:            2,
 		BackendFreelistType:    bolt.FreelistMapType,
-		QuotaBackendBytes:      maxDatabaseBytes,
+		QuotaBackendBytes:      QuotaBytes,
 		MaxRequestBytes:        maxRequestBytes,
 		MaxTxnOps:              maxTxnOps,
 
@@ -141,26 +138,6 @@ func (m *Member) engineConfig(how entry) (config.ServerConfig, error) {
 
 func peerURL(addr string) string { return "https://" + addr }
 
-// RaftNode reaches for a field that etcd does not export. Only the leader's record of each
-// follower's progress can show that a returning member has lost nothing, and without it every
-// restart would have to cost the group an election.
-func RaftNode(server *etcdserver.EtcdServer) raft.Node {
-	field := reflect.ValueOf(server).Elem().FieldByName("r").FieldByName("Node")
-	return *(*raft.Node)(field.Addr().UnsafePointer())
-}
-
-// lastEntry reaches for the log, which etcd adds to after its fsync and before its acknowledgement.
-func (e *engine) lastEntry() position {
-	field := reflect.ValueOf(e.EtcdServer).Elem().FieldByName("r").FieldByName("raftStorage")
-	log := *(**raft.MemoryStorage)(field.Addr().UnsafePointer())
-	for {
-		index, _ := log.LastIndex()                   // It never fails.
-		if term, err := log.Term(index); err == nil { // It does if the log has just been cut.
-			return position{term, index}
-		}
-	}
-}
-
 func (e *engine) stop() {
 	e.stopping.Store(true)
 	e.inUse.Lock()
@@ -169,18 +146,18 @@ func (e *engine) stop() {
 
 func (e *engine) leads() bool { return e.Leader() == e.MemberID() }
 
-func (e *engine) seats() Seats { return seatsOf(e.Cluster().Members()) }
+func (e *engine) members() Members { return membersOf(e.Cluster().Members()) }
 
 func (e *engine) membership() Membership {
-	return Membership{RecoveryEpoch(e.raft.Status().GetTerm()), e.AppliedIndex(), e.seats()}
+	return Membership{recoveryEpoch(e.raft.Status().GetTerm()), e.AppliedIndex(), e.members()}
 }
 
-func seatsOf(members []*membership.Member) Seats {
-	seats := make(Seats, len(members))
-	for i, member := range members {
-		seats[i] = Seat{ID: uint64(member.ID), Addr: member.Name, Learner: member.IsLearner}
+func membersOf(etcds []*membership.Member) Members {
+	members := make(Members, len(etcds))
+	for i, member := range etcds {
+		members[i] = MemberInfo{ID: uint64(member.ID), Addr: member.Name, Learner: member.IsLearner}
 	}
-	return seats
+	return members
 }
 
 // slogCore passes etcd's errors to our log. It drops warnings, which repeat many times a second

@@ -10,13 +10,13 @@ import (
 
 func (m *Member) MajorityFindsSlow(ctx context.Context, leader uint64) bool {
 	e := m.engine.Load()
-	return m.majorityFindsSlow(ctx, e, e.seats().Voters(), leader)
+	return m.majorityFindsSlow(ctx, e, e.members().Voters(), leader)
 }
 
-// Heir returns the address of the member that this one would hand the lead to.
-func (m *Member) Heir(ctx context.Context) string {
-	heir, _ := m.chooseHeir(ctx, m.engine.Load())
-	return heir.Addr
+// Transferee returns the address of the member that this one would hand the lead to.
+func (m *Member) Transferee(ctx context.Context) string {
+	transferee, _ := m.chooseTransferee(ctx, m.engine.Load())
+	return transferee.Addr
 }
 
 // DelayReports has the Host call wait before each report.
@@ -28,8 +28,8 @@ func (h *Host) DelayReports(wait func()) {
 }
 
 // ClaimSlow has the Host's members say which seats are slow, instead of judging.
-func (h *Host) ClaimSlow(seats func() []uint64) {
-	handle(h, h.server, methodSlow, func(*Member, context.Context, struct{}) ([]uint64, error) { return seats(), nil })
+func (h *Host) ClaimSlow(members func() []uint64) {
+	handle(h, h.server, methodSlow, func(*Member, context.Context, struct{}) ([]uint64, error) { return members(), nil })
 }
 
 // Stand has a follower act as if its leader were gone.
@@ -61,8 +61,8 @@ func (h *Host) ClaimLoad(load float64) {
 
 // EmptierVoter returns the address of the member that should lead in this one's place, or "".
 func (m *Member) EmptierVoter(ctx context.Context) string {
-	if heir, ok := m.emptierVoter(ctx, m.engine.Load()); ok {
-		return heir.Addr
+	if transferee, ok := m.emptierVoter(ctx, m.engine.Load()); ok {
+		return transferee.Addr
 	}
 	return ""
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
@@ -15,8 +14,8 @@ import (
 
 // link pauses or resumes one member's traffic with another. etcd's CutPeer panics if a member that once
 // joined is stopped while it is cut.
-func link(from, to *etcdserver.EtcdServer, do func(rafthttp.Pausable)) {
-	if peer, ok := etcdgroup.Transport(from).Get(to.MemberID()).(rafthttp.Pausable); ok {
+func link(from, to etcdgroup.Internals, do func(rafthttp.Pausable)) {
+	if peer, ok := from.Transport.Get(to.MemberID()).(rafthttp.Pausable); ok {
 		do(peer)
 	}
 }
@@ -31,52 +30,52 @@ func TestAWipedMemberDoesNotElectThoseWhoMissedAReplacement(t *testing.T) {
 			s := begin(t, size)
 			leader := s.Leader()
 			b := (leader + 1) % size
-			var stale, current []*etcdserver.EtcdServer
+			var stale, current []etcdgroup.Internals
 			for i := range size {
 				s.AwaitServing(i)
 				n := s.Nodes[(b+1+i)%size]
 				if i < size/2 {
-					stale = append(stale, n.Member.Server())
+					stale = append(stale, n.Member.Server().InternalsForTest())
 					n.Client.Close()
 				} else {
-					current = append(current, n.Member.Server())
+					current = append(current, n.Member.Server().InternalsForTest())
 				}
 			}
 			for _, outside := range stale {
 				for _, inside := range current {
 					link(inside, outside, rafthttp.Pausable.Pause)
-					etcdgroup.Transport(outside).RemovePeer(inside.MemberID())
+					outside.Transport.RemovePeer(inside.MemberID())
 				}
 			}
 			d := s.Replace((b + 1) % size)
 			s.AwaitServing(d)
-			current = append(current, s.Nodes[d].Member.Server())
+			current = append(current, s.etcd(d))
 			for _, outside := range stale {
 				link(current[len(current)-1], outside, rafthttp.Pausable.Pause)
 			}
 			grouptest.Await(t, "the replacement", func() bool {
-				return !slices.ContainsFunc(current, func(server *etcdserver.EtcdServer) bool {
+				return !slices.ContainsFunc(current, func(server etcdgroup.Internals) bool {
 					return server.Cluster().Member(stale[0].MemberID()) != nil
 				})
 			})
 			s.write(3)
 
-			wiped := s.Nodes[b].Member.Server()
+			wiped := s.etcd(b)
 			s.Stop(b)
 			s.wipe(b)
-			current = slices.DeleteFunc(current, func(server *etcdserver.EtcdServer) bool { return server == wiped })
+			current = slices.DeleteFunc(current, func(server etcdgroup.Internals) bool { return server == wiped })
 			for _, inside := range current {
 				link(inside, wiped, rafthttp.Pausable.Pause)
 			}
 			s.Launch(b)
 			grouptest.Await(t, "the admission", func() bool {
-				return s.survey(b)[s.Nodes[b].Addr].Phase == etcdgroup.CatchingUp
+				return s.reports(b)[s.Nodes[b].Addr].Phase == etcdgroup.CatchingUp
 			})
-			if known := s.survey(b)[s.Nodes[b].Addr].Membership; known.Applied == 0 {
+			if known := s.reports(b)[s.Nodes[b].Addr].Membership; known.Applied == 0 {
 				t.Errorf("a survey would prefer any former member's membership to B's, %+v", known)
 			}
 			for _, outside := range stale {
-				etcdgroup.Transport(outside).AddPeer(wiped.MemberID(), []string{"https://" + s.Nodes[b].Addr})
+				outside.Transport.AddPeer(wiped.MemberID(), []string{"https://" + s.Nodes[b].Addr})
 			}
 			for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
 				for _, outside := range stale {

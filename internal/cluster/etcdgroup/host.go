@@ -16,12 +16,12 @@ import (
 )
 
 const (
-	methodReport  rpc.Method = "quorum.report"
-	methodAdmit   rpc.Method = "quorum.admit"
-	methodDigest  rpc.Method = "quorum.digest"
-	methodSlow    rpc.Method = "quorum.slow"
-	methodLoad    rpc.Method = "quorum.load"
-	methodRefound rpc.Method = "quorum.refound"
+	methodReport  rpc.Method = "group.report"
+	methodAdmit   rpc.Method = "group.admit"
+	methodDigest  rpc.Method = "group.digest"
+	methodSlow    rpc.Method = "group.slow"
+	methodLoad    rpc.Method = "group.load"
+	methodRefound rpc.Method = "group.refound"
 )
 
 var errNotRunning = errors.New("that member is not running")

@@ -35,7 +35,7 @@ type applicant struct {
 	Doubtful bool
 }
 
-// admission is a leader's answer. It has no Seats if the applicant has none.
+// admission is a leader's answer. It has no Members if the applicant has none.
 type admission struct {
 	Membership
 	Mark     watermark
@@ -54,9 +54,9 @@ func (m *Member) admit(ctx context.Context, a applicant) (admission, error) {
 	if err := e.commitBarrier(ctx); err != nil {
 		return admission{}, fmt.Errorf("committing without the applicant: %w", err)
 	}
-	wasMember := e.Cluster().Member(types.ID(a.Seat)) != nil || e.IsIDRemoved(a.Seat)
-	redundant := wasMember && RecoveryEpoch(a.Term) == RecoveryEpoch(e.Term())
-	if _, seated := e.seats().at(a.Addr); !seated {
+	wasMember := e.Cluster().Member(types.ID(a.MemberID)) != nil || e.IsIDRemoved(a.MemberID)
+	redundant := wasMember && recoveryEpoch(a.Term) == recoveryEpoch(e.appliedTerm())
+	if _, isMember := e.members().at(a.Addr); !isMember {
 		if plan := m.plan(); !plan.has(a.Addr) || !e.adopt(ctx, plan) {
 			return admission{Redundant: redundant}, nil
 		}
@@ -64,18 +64,18 @@ func (m *Member) admit(ctx context.Context, a applicant) (admission, error) {
 			return admission{}, err
 		}
 	}
-	members, status := e.membership(), e.raft.Status()
-	seat, _ := members.Seats.at(a.Addr)
-	progress, tracked := status.Progress[seat.ID]
+	current, status := e.membership(), e.raft.Status()
+	member, _ := current.Members.at(a.Addr)
+	progress, tracked := status.Progress[member.ID]
 	if !tracked {
 		return admission{}, errNotLeader
 	}
 	term := status.GetTerm()
-	keep := !a.Doubtful && a.Seat == seat.ID && a.RecoveryEpoch == members.RecoveryEpoch && slices.Equal(a.Seats, members.Seats)
+	keep := !a.Doubtful && a.MemberID == member.ID && a.RecoveryEpoch == current.RecoveryEpoch && slices.Equal(a.Members, current.Members)
 	if progress.Match > 0 && (!keep || a.Last.Term != term || a.Last.Index < progress.Match) {
-		return admission{}, m.forgetProgress(ctx, e, seat)
+		return admission{}, m.forgetProgress(ctx, e, member)
 	}
-	return admission{members, watermark{term, position{term, status.GetCommit()}}, keep, redundant}, nil
+	return admission{current, watermark{term, entryID{term, status.GetCommit()}}, keep, redundant}, nil
 }
 
 // commitBarrier gives up when this member stops leading, as it will if it needs the applicant for a quorum.
@@ -83,7 +83,7 @@ func (e *engine) commitBarrier(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		for e.leads() && wait.For(ctx, minGatePause) {
+		for e.leads() && wait.For(ctx, minRejoinPause) {
 		}
 		cancel()
 	}()
@@ -93,11 +93,11 @@ func (e *engine) commitBarrier(ctx context.Context) error {
 
 // forgetProgress makes the group forget what a member acknowledged and has since lost. Raft would
 // never send it those entries again, and would tell it to commit them. A new leader starts afresh.
-func (m *Member) forgetProgress(ctx context.Context, e *engine, seat Seat) error {
-	m.log.Warn("a member is back with less than it acknowledged", "member", seat.Addr)
+func (m *Member) forgetProgress(ctx context.Context, e *engine, member MemberInfo) error {
+	m.log.Warn("a member is back with less than it acknowledged", "member", member.Addr)
 	var err error
-	if seat.Learner {
-		_, err = e.RemoveMember(ctx, seat.ID)
+	if member.Learner {
+		_, err = e.RemoveMember(ctx, member.ID)
 	} else {
 		err = m.handOver(ctx, e)
 	}
@@ -131,44 +131,44 @@ func (e *engine) adopt(ctx context.Context, plan Plan) bool {
 // reconcile takes one step towards the plan. A newcomer becomes a learner when it asks for admission,
 // and a voter when it serves. Only then does the member that it replaces lose its seat.
 func (m *Member) reconcile(ctx context.Context, e *engine) error {
-	plan, seats := m.plan(), e.seats()
+	plan, members := m.plan(), e.members()
 	if !plan.has(m.host.addr) || m.Server() == nil { // Clients would not come to this leader.
-		if _, ideal := m.chooseHeir(ctx, e); ideal && e.adopt(ctx, plan) {
+		if _, ideal := m.chooseTransferee(ctx, e); ideal && e.adopt(ctx, plan) {
 			return m.handOver(ctx, e)
 		}
 	}
 	complete := !slices.ContainsFunc(plan.Peers, func(peer Peer) bool {
-		seat, ok := seats.at(peer.Addr)
-		return !ok || seat.Learner
+		member, ok := members.at(peer.Addr)
+		return !ok || member.Learner
 	})
-	for _, seat := range seats {
-		wanted := plan.has(seat.Addr)
+	for _, member := range members {
+		wanted := plan.has(member.Addr)
 		switch {
-		case wanted && seat.Learner && m.canVote(ctx, e, seat) && e.adopt(ctx, plan):
-			m.log.Info("giving a new member its vote", "member", seat.Addr)
-			_, err := e.PromoteMember(ctx, seat.ID)
+		case wanted && member.Learner && m.canVote(ctx, e, member) && e.adopt(ctx, plan):
+			m.log.Info("giving a new member its vote", "member", member.Addr)
+			_, err := e.PromoteMember(ctx, member.ID)
 			return err
-		case !wanted && seat.Addr != m.host.addr && (seat.Learner || complete && e.canSpare(seat)) && e.adopt(ctx, plan):
-			m.log.Info("removing a member", "member", seat.Addr)
-			_, err := e.RemoveMember(ctx, seat.ID)
+		case !wanted && member.Addr != m.host.addr && (member.Learner || complete && e.canSpare(member)) && e.adopt(ctx, plan):
+			m.log.Info("removing a member", "member", member.Addr)
+			_, err := e.RemoveMember(ctx, member.ID)
 			return err
 		}
 	}
 	return nil
 }
 
-func (m *Member) canVote(ctx context.Context, e *engine, learner Seat) bool {
+func (m *Member) canVote(ctx context.Context, e *engine, learner MemberInfo) bool {
 	status := e.raft.Status()
 	return status.Progress[learner.ID].Match+promoteWithinEntries > status.GetCommit() &&
 		Poll(ctx, m.host.client, m.group, []string{learner.Addr})[learner.Addr].Phase == Serving
 }
 
 // canSpare reports whether the voters in touch would still be a quorum without this one.
-func (e *engine) canSpare(leaving Seat) bool {
-	rest := slices.DeleteFunc(e.seats().Voters(), func(seat Seat) bool { return seat == leaving })
+func (e *engine) canSpare(leaving MemberInfo) bool {
+	rest := slices.DeleteFunc(e.members().Voters(), func(member MemberInfo) bool { return member == leaving })
 	progress, active := e.raft.Status().Progress, 0
-	for _, seat := range rest {
-		if p := progress[seat.ID]; p.RecentActive && p.State == tracker.StateReplicate {
+	for _, member := range rest {
+		if p := progress[member.ID]; p.RecentActive && p.State == tracker.StateReplicate {
 			active++
 		}
 	}
@@ -180,12 +180,12 @@ func (m *Member) handOver(ctx context.Context, e *engine) error {
 	ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
 	defer cancel()
 	for e.leads() {
-		heir, _ := m.chooseHeir(ctx, e)
-		if heir.ID == 0 {
+		transferee, _ := m.chooseTransferee(ctx, e)
+		if transferee.ID == 0 {
 			return errors.New("no other member can lead")
 		}
 		changed := e.LeaderChangedNotify()
-		e.raft.TransferLeadership(ctx, uint64(e.MemberID()), heir.ID)
+		e.raft.TransferLeadership(ctx, uint64(e.MemberID()), transferee.ID)
 		select {
 		case <-changed:
 		case <-time.After(electionTicks * tickMs * time.Millisecond): // Raft has given up on it.
@@ -196,27 +196,27 @@ func (m *Member) handOver(ctx context.Context, e *engine) error {
 	return nil
 }
 
-// chooseHeir returns the first voter to say that it serves and is staying, or else any that runs. One that
+// chooseTransferee returns the first voter to say that it serves and is staying, or else any that runs. One that
 // is slow is chosen only for want of another.
-func (m *Member) chooseHeir(ctx context.Context, e *engine) (heir Seat, isIdeal bool) {
+func (m *Member) chooseTransferee(ctx context.Context, e *engine) (transferee MemberInfo, isIdeal bool) {
 	plan := m.plan()
-	voters := slices.DeleteFunc(e.seats().Voters(), func(seat Seat) bool { return seat.Addr == m.host.addr })
+	voters := slices.DeleteFunc(e.members().Voters(), func(member MemberInfo) bool { return member.Addr == m.host.addr })
 	slow := m.slowAmong(voters)
 	ideal := func(r Report) bool {
 		return r.Phase == Serving && !r.Stopping &&
-			slices.ContainsFunc(voters, func(seat Seat) bool { return seat.ID == r.Seat && plan.has(seat.Addr) })
+			slices.ContainsFunc(voters, func(member MemberInfo) bool { return member.ID == r.MemberID && plan.has(member.Addr) })
 	}
-	best := func(r Report) bool { return ideal(r) && !slices.Contains(slow, r.Seat) }
-	survey := poll(ctx, m.host.client, m.group, []string{m.host.addr}, reportTimeout, best)
-	for _, seat := range voters {
-		switch report := survey[seat.Addr]; {
+	best := func(r Report) bool { return ideal(r) && !slices.Contains(slow, r.MemberID) }
+	reports := poll(ctx, m.host.client, m.group, []string{m.host.addr}, reportTimeout, best)
+	for _, member := range voters {
+		switch report := reports[member.Addr]; {
 		case best(report):
-			return seat, true
+			return member, true
 		case ideal(report):
-			heir, isIdeal = seat, true
+			transferee, isIdeal = member, true
 		case report.running() && !report.Stopping && !isIdeal:
-			heir = seat
+			transferee = member
 		}
 	}
-	return heir, isIdeal
+	return transferee, isIdeal
 }

@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/server/v3/etcdserver"
-
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -37,15 +35,15 @@ type Member struct {
 	done       chan struct{}
 	interrupts chan error
 
-	mu         sync.Mutex
-	changed    chan struct{}
-	atGate     Report
-	distrusted bool
+	mu           sync.Mutex
+	changed      chan struct{}
+	whileStopped Report
+	distrusted   bool
 }
 
 type knownLeader struct {
-	seat uint64
-	node cluster.NodeID
+	member uint64
+	node   cluster.NodeID
 }
 
 func startMember(h *Host, g Group) *Member {
@@ -54,8 +52,8 @@ func startMember(h *Host, g Group) *Member {
 		host: h, group: g, dir: h.groupDir(g), plan: func() Plan { return h.plan(g) },
 		log:    slog.With("group", Name(g)),
 		cancel: cancel, done: make(chan struct{}), changed: make(chan struct{}),
-		atGate:     Report{Phase: Inspecting},
-		interrupts: make(chan error, 1),
+		whileStopped: Report{Phase: Inspecting},
+		interrupts:   make(chan error, 1),
 	}
 	go m.live(ctx)
 	return m
@@ -64,11 +62,11 @@ func startMember(h *Host, g Group) *Member {
 // Group returns the group that this is a member of.
 func (m *Member) Group() Group { return m.group }
 
-// Server returns the etcd server, or nil unless it has caught up (I8). Ask again for each request,
+// Server returns the running server, or nil unless it has caught up (I8). Ask again for each request,
 // and for each page of a scan: a server that has been withdrawn stops soon after.
-func (m *Member) Server() *etcdserver.EtcdServer {
+func (m *Member) Server() *Server {
 	if e := m.serving.Load(); e != nil {
-		return e.EtcdServer
+		return e.public
 	}
 	return nil
 }
@@ -80,12 +78,12 @@ func (m *Member) Leader() cluster.NodeID {
 		return 0
 	}
 	lead := e.Lead()
-	if known := m.leader.Load(); known != nil && known.seat == lead {
+	if known := m.leader.Load(); known != nil && known.member == lead {
 		return known.node
 	}
-	seats := e.seats()
+	members := e.members()
 	for _, peer := range m.plan().Peers {
-		if seat, ok := seats.at(peer.Addr); ok && seat.ID == lead && peer.ID != 0 {
+		if member, ok := members.at(peer.Addr); ok && member.ID == lead && peer.ID != 0 {
 			m.leader.Store(&knownLeader{lead, peer.ID})
 			return peer.ID
 		}
@@ -174,19 +172,19 @@ func (m *Member) notify() {
 func (m *Member) setPhase(phase Phase, problem error) Report {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.atGate.Phase = phase
-	if problem != nil && problem.Error() != m.atGate.Problem {
-		m.atGate.Problem = problem.Error()
+	m.whileStopped.Phase = phase
+	if problem != nil && problem.Error() != m.whileStopped.Problem {
+		m.whileStopped.Problem = problem.Error()
 		m.log.Info("not serving yet", "reason", problem)
 	}
-	return m.atGate
+	return m.whileStopped
 }
 
 // report returns what the member says of itself.
 func (m *Member) report() Report {
 	e := m.engine.Load()
 	m.mu.Lock()
-	report := m.atGate
+	report := m.whileStopped
 	m.mu.Unlock()
 	if e == nil {
 		return report
@@ -194,7 +192,7 @@ func (m *Member) report() Report {
 	report = Report{
 		Phase: CatchingUp, Problem: report.Problem, Leads: e.leads(), Stopping: m.leaving.Load(),
 		Progress: Progress{
-			Seat: uint64(e.MemberID()), Term: e.raft.Status().GetTerm(), Last: e.lastEntry(),
+			MemberID: uint64(e.MemberID()), Term: e.raft.Status().GetTerm(), Last: e.lastEntry(),
 			Membership: latest(e.membership(), report.Membership), // It may have yet to apply what the gate knew.
 		},
 	}

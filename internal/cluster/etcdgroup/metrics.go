@@ -7,27 +7,27 @@ import (
 
 var (
 	starts = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "coppice_quorum_starts_total",
+		Name: "coppice_group_starts_total",
 		Help: "Times that one of this node's members has passed the start-up gate.",
 	})
 	notServing = promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "coppice_quorum_members_not_serving",
+		Name: "coppice_group_members_not_serving",
 		Help: "This node's members that are at the start-up gate, or catching up.",
 	})
 	damaged = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "coppice_quorum_damaged_total",
+		Name: "coppice_group_damaged_total",
 		Help: "Times that one of this node's members found its data damaged.",
 	})
 	suspicions = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "coppice_quorum_silent_leaders_total",
+		Name: "coppice_group_silent_leaders_total",
 		Help: "Times that one of this node's members has found its leader silent, and called for an election.",
 	})
 	slowLeaders = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "coppice_quorum_slow_leaders_total",
+		Name: "coppice_group_slow_leaders_total",
 		Help: "Times that one of this node's members has agreed that its leader is slow, and called for an election.",
 	})
 	leaderChanges = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "coppice_quorum_leader_changes_total",
+		Name: "coppice_group_leader_changes_total",
 		Help: "New leaders seen by this node's members.",
 	})
 )

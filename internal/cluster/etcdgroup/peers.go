@@ -38,7 +38,7 @@ func servePeers(server *rpc.Server, addr string, handlerFor func(serverName stri
 			case handler == nil:
 				http.Error(w, errNotRunning.Error(), http.StatusServiceUnavailable)
 			default:
-				serveGuarded(handler, impatientWriter{w, http.NewResponseController(w)}, r)
+				serveGuarded(handler, deadlineWriter{w, http.NewResponseController(w)}, r)
 			}
 		}),
 	}
@@ -77,14 +77,14 @@ func serveEtcd(handler http.Handler, w http.ResponseWriter, r *http.Request) (re
 	return nil
 }
 
-// impatientWriter gives up on a peer that has stopped reading. Otherwise one dead stream would keep
+// deadlineWriter gives up on a peer that has stopped reading. Otherwise one dead stream would keep
 // the peer's next from being attached.
-type impatientWriter struct {
+type deadlineWriter struct {
 	http.ResponseWriter
 	control *http.ResponseController
 }
 
-func (w impatientWriter) Write(p []byte) (int, error) {
+func (w deadlineWriter) Write(p []byte) (int, error) {
 	if err := w.control.SetWriteDeadline(time.Now().Add(rafthttp.DefaultConnWriteTimeout)); err != nil {
 		return 0, err
 	}
@@ -92,7 +92,7 @@ func (w impatientWriter) Write(p []byte) (int, error) {
 }
 
 // Flush implements http.Flusher. A failure shows at the next Write.
-func (w impatientWriter) Flush() { _ = w.control.Flush() }
+func (w deadlineWriter) Flush() { _ = w.control.Flush() }
 
 func (p *peerServer) close() { p.http.Close() }
 

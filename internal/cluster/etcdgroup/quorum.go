@@ -61,35 +61,35 @@ func (p Plan) Addrs() []string {
 }
 
 // Seat is a place in a group's actual membership.
-type Seat struct {
+type MemberInfo struct {
 	// ID is etcd's. A disk belongs to one seat for good.
 	ID      uint64
 	Addr    string
 	Learner bool `json:",omitempty"`
 }
 
-// Seats is a group's membership, in order of ID.
-type Seats []Seat
+// Members is a group's membership, in order of ID.
+type Members []MemberInfo
 
-func (s Seats) at(addr string) (Seat, bool) {
-	i := slices.IndexFunc(s, func(seat Seat) bool { return seat.Addr == addr })
+func (s Members) at(addr string) (MemberInfo, bool) {
+	i := slices.IndexFunc(s, func(member MemberInfo) bool { return member.Addr == addr })
 	if i < 0 {
-		return Seat{}, false
+		return MemberInfo{}, false
 	}
 	return s[i], true
 }
 
-func (s Seats) addrs() []string {
+func (s Members) addrs() []string {
 	addrs := make([]string, len(s))
-	for i, seat := range s {
-		addrs[i] = seat.Addr
+	for i, member := range s {
+		addrs[i] = member.Addr
 	}
 	return addrs
 }
 
 // Voters returns the seats that count towards a quorum.
-func (s Seats) Voters() Seats {
-	return slices.DeleteFunc(slices.Clone(s), func(seat Seat) bool { return seat.Learner })
+func (s Members) Voters() Members {
+	return slices.DeleteFunc(slices.Clone(s), func(member MemberInfo) bool { return member.Learner })
 }
 
-func (s Seats) quorum() int { return len(s.Voters())/2 + 1 }
+func (s Members) quorum() int { return len(s.Voters())/2 + 1 }

@@ -3,43 +3,37 @@ package etcdgroup
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-
-	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/etcd/server/v3/storage/wal"
-	"go.etcd.io/raft/v3/raftpb"
-	"go.uber.org/zap"
 
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
-// eraBits is the part of a Raft term that counts elections. A recovery raises the part above, so
+// electionBits is the part of a Raft term that counts elections. A recovery raises the part above, so
 // that its history outranks whatever the lost members hold, should they return.
-const eraBits = 32
+const electionBits = 32
 
-// RecoveryEpoch counts the recoveries that a group has been through by a term.
-func RecoveryEpoch(term uint64) uint64 { return term >> eraBits }
+// recoveryEpoch counts the recoveries that a group has been through by a term.
+func recoveryEpoch(term uint64) uint64 { return term >> electionBits }
 
 // ErrNoSurvivor means that no reachable member has any of a group's data.
 var ErrNoSurvivor = errors.New("no reachable member has the group's data; restore it from a backup")
 
 // ErrNotStuck means that a group is running, or has all that it needs to resume.
-var ErrNotStuck = rpc.NewError("quorum.not_stuck", "the group is not stuck, so there is nothing to recover")
+var ErrNotStuck = rpc.NewError("group.not_stuck", "the group is not stuck, so there is nothing to recover")
 
 // Stuck reports whether the group cannot resume unless members that are absent come back, or an
 // operator recovers it.
-func (s Survey) Stuck() bool {
+func (s Reports) Stuck() bool {
 	for _, report := range s {
 		if report.Leads || report.Phase == Inspecting {
 			return false
 		}
 	}
-	voters := s.Seats().Voters()
+	voters := s.Members().Voters()
 	var answered, running int
-	for _, seat := range voters {
-		report, ok := s[seat.Addr]
+	for _, member := range voters {
+		report, ok := s[member.Addr]
 		if ok {
 			answered++
 		}
@@ -47,23 +41,23 @@ func (s Survey) Stuck() bool {
 			running++
 		}
 	}
-	return running < voters.quorum() && (answered < len(voters) || !s.MajorityHolds())
+	return running < voters.quorum() && (answered < len(voters) || !s.MajorityHasLogs())
 }
 
 // Recover restarts a stuck group from the most up-to-date member that can be reached, and returns
 // that member's address. Writes that only the unreachable members hold are lost. The other members
 // of the plan then join it afresh.
 func Recover(ctx context.Context, client *rpc.Client, g Group, addrs []string) (string, error) {
-	survey := Examine(ctx, client, g, addrs)
-	holders := survey.holders()
+	reports := Examine(ctx, client, g, addrs)
+	withLogs := reports.withLogs()
 	switch {
-	case !survey.Stuck():
+	case !reports.Stuck():
 		return "", ErrNotStuck
-	case len(holders) == 0:
+	case len(withLogs) == 0:
 		return "", ErrNoSurvivor
 	}
 	// Of equal logs this takes the first, so that two operators at once choose the same.
-	best := slices.MaxFunc(holders, func(a, b Seat) int { return survey[a.Addr].Last.compare(survey[b.Addr].Last) })
+	best := slices.MaxFunc(withLogs, func(a, b MemberInfo) int { return reports[a.Addr].Last.compare(reports[b.Addr].Last) })
 	_, err := ask[struct{}](ctx, client, best.Addr, g, methodRefound, struct{}{})
 	return best.Addr, err
 }
@@ -73,7 +67,7 @@ func (m *Member) refound(ctx context.Context, _ struct{}) (struct{}, error) {
 	m.log.Warn("an operator is restarting the group from this member alone")
 	m.refounding.Store(true)
 	defer m.refounding.Store(false)
-	for m.refounding.Load() && wait.For(ctx, minGatePause) {
+	for m.refounding.Load() && wait.For(ctx, minRejoinPause) {
 		switch e := m.engine.Load(); {
 		case e == nil || !m.refounding.Load():
 		case e.Lead() != 0:
@@ -82,30 +76,7 @@ func (m *Member) refound(ctx context.Context, _ struct{}) (struct{}, error) {
 			m.interrupt(errors.New("an operator is recovering the group"))
 		}
 	}
-	for m.Server() == nil && wait.For(ctx, minGatePause) {
+	for m.Server() == nil && wait.For(ctx, minRejoinPause) {
 	}
 	return struct{}{}, ctx.Err()
-}
-
-// beginEra marks all of a stopped member's log as committed, in a new era. etcd would drop the
-// entries that this member never heard were committed, and those may have been acknowledged.
-func beginEra(dir string) error {
-	var p Progress
-	if err := p.readLog(dir); err != nil {
-		return err
-	}
-	snapshot, err := lastSnapshot(dir)
-	if err != nil {
-		return err
-	}
-	wal.Repair(zap.NewNop(), datadir.ToWALDir(dir)) // A crash may have torn the last write.
-	log, err := wal.Open(zap.NewNop(), datadir.ToWALDir(dir), snapshot)
-	if err != nil {
-		return fmt.Errorf("opening the log: %w", err)
-	}
-	defer log.Close()
-	if _, _, _, err := log.ReadAll(); err != nil {
-		return fmt.Errorf("reading the log: %w", err)
-	}
-	return log.Save(&raftpb.HardState{Term: new((RecoveryEpoch(p.Term) + 1) << eraBits), Commit: &p.Last.Index}, nil)
 }

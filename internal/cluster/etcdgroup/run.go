@@ -15,9 +15,9 @@ const (
 	// scrubEvery is how often a serving member compares its data with another's again.
 	scrubEvery = 5 * time.Minute
 	tendEvery  = 250 * time.Millisecond
-	// strayAfter is how long a member goes without a leader before it checks whether the group has
+	// leftBehindAfter is how long a member goes without a leader before it checks whether the group has
 	// moved on without it.
-	strayAfter = 2 * time.Second
+	leftBehindAfter = 2 * time.Second
 	// withdrawPause lets the requests that hold the server finish before it stops.
 	withdrawPause = 150 * time.Millisecond
 )
@@ -39,13 +39,13 @@ func (m *Member) run(ctx context.Context, how entry) error {
 	starts.Inc()
 	m.engine.Store(e)
 
-	chores, endChores := context.WithCancel(ctx)
+	tasks, endTasks := context.WithCancel(ctx)
 	var running sync.WaitGroup
-	for _, chore := range []func(context.Context, *engine){m.serve, m.tend, m.keepVigil, m.replaceSlowLeaders, m.leaveFullMachine} {
-		running.Go(func() { chore(chores, e) })
+	for _, task := range []func(context.Context, *engine){m.serve, m.tend, m.detectLeaderFailure, m.replaceSlowLeaders, m.leaveFullMachine} {
+		running.Go(func() { task(tasks, e) })
 	}
 	err = m.watch(ctx, e)
-	endChores()
+	endTasks()
 	running.Wait()
 	m.withdraw(e, ctx.Err() != nil)
 	return err
@@ -93,7 +93,7 @@ func (m *Member) withdraw(e *engine, shuttingDown bool) {
 func (m *Member) forgetDisk() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.atGate = Report{Phase: Inspecting}
+	m.whileStopped = Report{Phase: Inspecting}
 }
 
 // serve starts answering once the member has caught up and its data is sound, and keeps checking it.
@@ -107,10 +107,10 @@ func (m *Member) serve(ctx context.Context, e *engine) {
 		case m.serving.Load() == e:
 		case err != nil:
 			m.setPhase(CatchingUp, err)
-			pause = min(pause+catchUpPause, maxGatePause)
+			pause = min(pause+catchUpPause, maxRejoinPause)
 		default:
 			_ = os.Remove(unprovenMark(m.dir)) // A mark that stays costs only a copy.
-			endRefill(m.dir)
+			endRebuild(m.dir)
 			m.serving.Store(e)
 			notServing.Dec()
 			m.notify()
@@ -138,21 +138,21 @@ func (m *Member) tend(ctx context.Context, e *engine) {
 			cancel()
 		case e.Lead() != 0:
 			led = time.Now()
-		case time.Since(led) > strayAfter:
+		case time.Since(led) > leftBehindAfter:
 			led = time.Now()
-			if m.isStray(ctx, e) {
+			if m.isLeftBehind(ctx, e) {
 				m.interrupt(errors.New("the group has moved on without it"))
 			}
 		}
 	}
 }
 
-// isStray reports whether the group has a leader that does not count this member, which etcd notices only
+// isLeftBehind reports whether the group has a leader that does not count this member, which etcd notices only
 // if it can still reach one of the members it used to know. It is also so if those whom the watermark was
 // taken from are gone, since the member could then vote for no one.
-func (m *Member) isStray(ctx context.Context, e *engine) bool {
-	survey := Poll(ctx, m.host.client, m.group, append(m.plan().Addrs(), m.host.addr))
-	leader := survey.Leader()
-	seat, _ := survey[leader].Seats.at(m.host.addr)
-	return leader != "" && seat.ID != uint64(e.MemberID()) || !survey.watermark().reaches(e.courier.mark)
+func (m *Member) isLeftBehind(ctx context.Context, e *engine) bool {
+	reports := Poll(ctx, m.host.client, m.group, append(m.plan().Addrs(), m.host.addr))
+	leader := reports.Leader()
+	member, _ := reports[leader].Members.at(m.host.addr)
+	return leader != "" && member.ID != uint64(e.MemberID()) || !reports.watermark().reaches(e.sender.mark)
 }

@@ -17,10 +17,10 @@ import (
 // message to be lost, so a wrong judgement costs an election and no more.
 //
 // The old leader does not get the lead back while it is slow: Raft's pre-vote keeps it from unseating its
-// successor, and chooseHeir passes it over. Nor can it help to replace that successor, so if slowness
+// successor, and chooseTransferee passes it over. Nor can it help to replace that successor, so if slowness
 // follows the lead, elections are as far apart as its probations are long.
 const (
-	judgeEvery = 3 * lookEvery
+	judgeEvery = 3 * checkEvery
 	// Voters are probed until probeFor after the last commit. An idle group loses nothing by a slow leader.
 	probeFor = time.Second
 )
@@ -37,34 +37,34 @@ func (m *Member) replaceSlowLeaders(ctx context.Context, e *engine) {
 		if leader == raft.None || e.leads() || time.Since(committedAt) > probeFor {
 			continue
 		}
-		voters := e.seats().Voters()
-		for _, seat := range voters {
-			m.host.client.Probe(seat.Addr)
+		voters := e.members().Voters()
+		for _, member := range voters {
+			m.host.client.Probe(member.Addr)
 		}
 		if m.majorityFindsSlow(ctx, e, voters, leader) && e.Lead() == leader {
 			m.log.Warn("the leader is slow, and is being replaced; check that node's disk, load and network")
 			slowLeaders.Inc()
-			e.courier.guard.ignored.Store(leader)
+			e.sender.guard.ignored.Store(leader)
 			m.stand(ctx, e, leader)
-			e.courier.guard.ignored.Store(raft.None)
+			e.sender.guard.ignored.Store(raft.None)
 		}
 	}
 }
 
 // majorityFindsSlow reports whether this member and enough others judge the leader slow, and each other not.
-func (m *Member) majorityFindsSlow(ctx context.Context, e *engine, voters Seats, leader uint64) bool {
+func (m *Member) majorityFindsSlow(ctx context.Context, e *engine, voters Members, leader uint64) bool {
 	self, ours := uint64(e.MemberID()), m.slowAmong(voters)
 	if !slices.Contains(ours, leader) || slices.Contains(ours, self) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	others := slices.DeleteFunc(slices.Clone(voters), func(seat Seat) bool { return slices.Contains(ours, seat.ID) })
+	others := slices.DeleteFunc(slices.Clone(voters), func(member MemberInfo) bool { return slices.Contains(ours, member.ID) })
 	agrees := make(chan bool, len(others))
-	for _, seat := range others {
+	for _, member := range others {
 		go func() {
-			theirs, _ := ask[[]uint64](ctx, m.host.client, seat.Addr, m.group, methodSlow, struct{}{})
-			agrees <- slices.Contains(theirs, leader) && !slices.Contains(theirs, self) && !slices.Contains(theirs, seat.ID)
+			theirs, _ := ask[[]uint64](ctx, m.host.client, member.Addr, m.group, methodSlow, struct{}{})
+			agrees <- slices.Contains(theirs, leader) && !slices.Contains(theirs, self) && !slices.Contains(theirs, member.ID)
 		}()
 	}
 	missing := voters.quorum()
@@ -85,13 +85,13 @@ func (m *Member) slowVoters(context.Context, struct{}) ([]uint64, error) {
 	if e == nil || m.leaving.Load() {
 		return nil, errNotRunning
 	}
-	return m.slowAmong(e.seats().Voters()), nil
+	return m.slowAmong(e.members().Voters()), nil
 }
 
-func (m *Member) slowAmong(seats Seats) (slow []uint64) {
-	for _, seat := range seats {
-		if m.host.client.Slow(seat.Addr) {
-			slow = append(slow, seat.ID)
+func (m *Member) slowAmong(members Members) (slow []uint64) {
+	for _, member := range members {
+		if m.host.client.Slow(member.Addr) {
+			slow = append(slow, member.ID)
 		}
 	}
 	return slow

@@ -23,7 +23,7 @@ func commitUntil(t *testing.T, g *grouptest.Group, what string, holds func() boo
 		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 		defer cancel()
 		if server := g.Nodes[g.Leader()].Member.Server(); server != nil {
-			server.Put(ctx, &pb.PutRequest{Key: []byte("busy")})
+			server.InternalsForTest().Put(ctx, &pb.PutRequest{Key: []byte("busy")})
 		}
 		return holds()
 	})
@@ -46,7 +46,7 @@ func TestASlowLeaderIsReplacedAndIsNotHandedTheLeadAgain(t *testing.T) {
 			return leader != slow && n.Client.Slow(g.Nodes[slow].Addr) && n.Client.Healthy(g.Nodes[3-leader-slow].Addr)
 		})
 		for range 20 {
-			if g.Nodes[leader].Member.Heir(t.Context()) == g.Nodes[slow].Addr {
+			if g.Nodes[leader].Member.Transferee(t.Context()) == g.Nodes[slow].Addr {
 				return false
 			}
 		}
@@ -66,8 +66,8 @@ func TestALeaderStaysUnlessAHealthyMajorityFindsItSlow(t *testing.T) {
 	g := grouptest.Start(t, 3)
 	slow := g.Leader()
 	judge, other := g.Nodes[(slow+1)%3], g.Nodes[(slow+2)%3]
-	seat := func(n *grouptest.Node) uint64 { return uint64(n.Member.Server().MemberID()) }
-	leader := seat(g.Nodes[slow])
+	member := func(n *grouptest.Node) uint64 { return n.Member.Server().ID() }
+	leader := member(g.Nodes[slow])
 	var verdict atomic.Pointer[[]uint64]
 	verdict.Store(new([]uint64))
 	other.Host.ClaimSlow(func() []uint64 { return *verdict.Load() })
@@ -83,8 +83,8 @@ func TestALeaderStaysUnlessAHealthyMajorityFindsItSlow(t *testing.T) {
 	grouptest.Await(t, "two members to agree", func() bool { return agreed(leader) })
 	for why, theirs := range map[string][]uint64{
 		"the other follower finds it healthy":    nil,
-		"the other follower is slow itself":      {leader, seat(other)},
-		"the other follower finds this one slow": {leader, seat(judge)},
+		"the other follower is slow itself":      {leader, member(other)},
+		"the other follower finds this one slow": {leader, member(judge)},
 	} {
 		if agreed(theirs...) {
 			t.Error("the leader would be replaced, though", why)

@@ -27,9 +27,9 @@ func (m *Member) leaveFullMachine(ctx context.Context, e *engine) {
 		if !e.leads() {
 			continue
 		}
-		if heir, ok := m.emptierVoter(ctx, e); ok {
-			m.log.Info("handing the lead to a member whose machine has more room", "member", heir.Addr)
-			e.raft.TransferLeadership(ctx, uint64(e.MemberID()), heir.ID)
+		if transferee, ok := m.emptierVoter(ctx, e); ok {
+			m.log.Info("handing the lead to a member whose machine has more room", "member", transferee.Addr)
+			e.raft.TransferLeadership(ctx, uint64(e.MemberID()), transferee.ID)
 			rest = min(2*rest, maxSpreadRest)
 		}
 	}
@@ -37,30 +37,30 @@ func (m *Member) leaveFullMachine(ctx context.Context, e *engine) {
 
 // emptierVoter returns the one that should lead in this member's place, if any should. All measure at
 // the same time, so that members which share a machine agree.
-func (m *Member) emptierVoter(ctx context.Context, e *engine) (heir Seat, ok bool) {
+func (m *Member) emptierVoter(ctx context.Context, e *engine) (transferee MemberInfo, ok bool) {
 	ctx, cancel := context.WithTimeout(ctx, loadWindow+reportTimeout)
 	defer cancel()
-	voters, plan := e.seats().Voters(), m.plan()
+	voters, plan := e.members().Voters(), m.plan()
 	loads, errs := make([]float64, len(voters)), make([]error, len(voters))
 	var measuring sync.WaitGroup
-	for i, seat := range voters {
+	for i, member := range voters {
 		measuring.Go(func() {
-			loads[i], errs[i] = ask[float64](ctx, m.host.client, seat.Addr, m.group, methodLoad, struct{}{})
+			loads[i], errs[i] = ask[float64](ctx, m.host.client, member.Addr, m.group, methodLoad, struct{}{})
 		})
 	}
 	measuring.Wait()
 	own, least := 0.0, 1.0
-	for i, seat := range voters {
+	for i, member := range voters {
 		switch {
 		case errs[i] != nil:
-			return Seat{}, false // A group that is not whole has enough to do.
-		case seat.Addr == m.host.addr:
+			return MemberInfo{}, false // A group that is not whole has enough to do.
+		case member.Addr == m.host.addr:
 			own = loads[i]
-		case loads[i] < least && plan.has(seat.Addr) && m.host.client.Healthy(seat.Addr):
-			heir, least = seat, loads[i]
+		case loads[i] < least && plan.has(member.Addr) && m.host.client.Healthy(member.Addr):
+			transferee, least = member, loads[i]
 		}
 	}
-	return heir, own >= fullLoad && least <= own-deadBand && e.leads()
+	return transferee, own >= fullLoad && least <= own-deadBand && e.leads()
 }
 
 // machineLoad fails on a member that could not lead, and on a system that is not Linux.

@@ -9,7 +9,7 @@ import (
 func TestALeaderLeavesAFullMachineOnlyForAMuchEmptierOne(t *testing.T) {
 	g := grouptest.Start(t, 3)
 	// heir gives the leader and the two after it these loads, and returns how far on the lead would go.
-	heir := func(loads ...float64) int {
+	transferee := func(loads ...float64) int {
 		leader := g.Leader()
 		for i, load := range loads {
 			g.Nodes[(leader+i)%3].Host.ClaimLoad(load)
@@ -22,11 +22,11 @@ func TestALeaderLeavesAFullMachineOnlyForAMuchEmptierOne(t *testing.T) {
 		}
 		return 0
 	}
-	grouptest.Await(t, "the emptiest to be chosen", func() bool { return heir(0.9, 0.6, 0.4) == 2 })
-	if heir(0.9, 0.8, 0.7) != 0 {
+	grouptest.Await(t, "the emptiest to be chosen", func() bool { return transferee(0.9, 0.6, 0.4) == 2 })
+	if transferee(0.9, 0.8, 0.7) != 0 {
 		t.Error("the lead would move within the dead band")
 	}
-	if heir(0.6, 0.1, 0.1) != 0 {
+	if transferee(0.6, 0.1, 0.1) != 0 {
 		t.Error("the lead would leave a machine that has room")
 	}
 	g.Stop((g.Leader() + 1) % 3)

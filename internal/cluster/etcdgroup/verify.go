@@ -8,9 +8,6 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/server/v3/etcdserver/txn"
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
 )
 
 const (
@@ -34,13 +31,13 @@ func (m *Member) verify(ctx context.Context, e *engine) error {
 	if err := e.catchUp(ctx); err != nil {
 		return err
 	}
-	if len(e.seats().Voters()) == 1 && !e.IsLearner() {
+	if len(e.members().Voters()) == 1 && !e.IsLearner() {
 		return nil
 	}
 	var revision int64 // The first witness chooses it.
 	dissent := map[uint64]bool{}
 	err := errors.New("no other member can be reached to compare data with")
-	for _, addr := range m.witnesses(e) {
+	for _, addr := range m.comparisonOrder(e) {
 		theirs, askErr := ask[digest](ctx, m.host.client, addr, m.group, methodDigest, revision)
 		if askErr != nil {
 			continue
@@ -62,17 +59,17 @@ func (m *Member) verify(ctx context.Context, e *engine) error {
 }
 
 // witnesses lists the other members, those that are likely to answer and are least busy first.
-func (m *Member) witnesses(e *engine) []string {
+func (m *Member) comparisonOrder(e *engine) []string {
 	var followers, leader, silent []string
-	for _, seat := range e.seats() {
+	for _, member := range e.members() {
 		switch {
-		case seat.Addr == m.host.addr:
-		case !m.host.client.Healthy(seat.Addr):
-			silent = append(silent, seat.Addr)
-		case seat.ID == e.Lead():
-			leader = append(leader, seat.Addr)
+		case member.Addr == m.host.addr:
+		case !m.host.client.Healthy(member.Addr):
+			silent = append(silent, member.Addr)
+		case member.ID == e.Lead():
+			leader = append(leader, member.Addr)
 		default:
-			followers = append(followers, seat.Addr)
+			followers = append(followers, member.Addr)
 		}
 	}
 	return append(append(followers, leader...), silent...)
@@ -100,18 +97,20 @@ func (e *engine) digest(ctx context.Context, revision int64) (digest, error) {
 		revision = e.KV().Rev()
 	}
 	sum, row := xxhash.New(), []byte(nil)
-	page := &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, Revision: revision, Limit: digestPageKeys}
+	from, toTheEnd := []byte{0}, []byte{}
 	for ctx.Err() == nil && !e.stopping.Load() {
-		reply, _, err := txn.Range(ctx, e.Logger(), e.KV(), page, false)
+		tx := e.public.Read(Lengthy)
+		page, err := tx.Range(from, toTheEnd, RangeOptions{Rev: revision, Limit: digestPageKeys})
+		tx.End()
 		switch {
-		case errors.Is(err, mvcc.ErrFutureRev):
+		case errors.Is(err, ErrFutureRevision):
 			return digest{Revision: revision}, nil // It has caught up, so it has skipped writes.
 		case err != nil:
 			return digest{}, err
-		case len(reply.Kvs) == 0:
+		case len(page) == 0:
 			return digest{revision, sum.Sum64()}, nil
 		}
-		for _, kv := range reply.Kvs {
+		for _, kv := range page {
 			row = row[:0]
 			for _, n := range [...]int64{kv.CreateRevision, kv.ModRevision, kv.Version, int64(len(kv.Key))} {
 				row = binary.AppendVarint(row, n)
@@ -119,7 +118,7 @@ func (e *engine) digest(ctx context.Context, revision int64) (digest, error) {
 			row = append(append(row, kv.Key...), kv.Value...)
 			_, _ = sum.Write(row)
 		}
-		page.Key = append(reply.Kvs[len(reply.Kvs)-1].Key, 0)
+		from = append(page[len(page)-1].Key, 0)
 	}
 	return digest{}, errNotRunning
 }

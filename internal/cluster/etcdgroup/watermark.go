@@ -7,10 +7,10 @@ import (
 )
 
 // position is where a log ends.
-type position struct{ Term, Index uint64 }
+type entryID struct{ Term, Index uint64 }
 
 // compare says which log is more up to date, as Raft judges that.
-func (p position) compare(other position) int {
+func (p entryID) compare(other entryID) int {
 	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
 }
 
@@ -25,7 +25,7 @@ func (p position) compare(other position) int {
 // Nothing lifts a watermark: once the member has caught up, Raft's own rules are the stricter.
 type watermark struct {
 	Term uint64
-	Log  position
+	Log  entryID
 }
 
 // forbids reports whether a message must be dropped. That goes for the member's own, since to ask for
@@ -35,7 +35,7 @@ func (w watermark) forbids(m *raftpb.Message) bool {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		// A pre-vote binds no one, and its refusal is how a member learns a later term.
 		mayHaveVoted := kind == raftpb.MsgVote && m.GetTerm() <= w.Term
-		return mayHaveVoted || position{m.GetLogTerm(), m.GetIndex()}.compare(w.Log) < 0
+		return mayHaveVoted || entryID{m.GetLogTerm(), m.GetIndex()}.compare(w.Log) < 0
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap, raftpb.MsgTimeoutNow:
 		return m.GetTerm() < w.Term
 	default:
@@ -48,9 +48,9 @@ func (w watermark) reaches(other watermark) bool {
 }
 
 // watermark returns the latest term and the best log among the voters that answered.
-func (s Survey) watermark() (w watermark) {
-	for _, seat := range s.holders() {
-		report := s[seat.Addr]
+func (s Reports) watermark() (w watermark) {
+	for _, member := range s.withLogs() {
+		report := s[member.Addr]
 		w.Term = max(w.Term, report.Term)
 		if report.Last.compare(w.Log) > 0 {
 			w.Log = report.Last

@@ -1,12 +1,10 @@
 package etcdgroup
 
 import (
-	"reflect"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -18,9 +16,9 @@ const noticeDelay = 10 * time.Millisecond
 // empty append to say so, and each answers. No write waits for that, and the next append says the
 // same. So the courier holds such a notice back for a moment, and drops it if another append comes.
 // Raft is correct however its messages are delayed or lost.
-type courier struct {
+type sender struct {
 	rafthttp.Transporter
-	guard *echoGuard
+	guard *staleAckGuard
 	mark  watermark
 	// answered is set whenever this member answers a leader.
 	answered atomic.Bool
@@ -33,41 +31,8 @@ type courier struct {
 	timer *time.Timer
 }
 
-// transportOf reaches for a field that etcd does not export.
-func transportOf(server *etcdserver.EtcdServer) *rafthttp.Transporter {
-	field := reflect.ValueOf(server).Elem().FieldByName("r").FieldByName("transport")
-	return (*rafthttp.Transporter)(field.Addr().UnsafePointer())
-}
-
-// Transport returns what carries a running member's messages.
-func Transport(server *etcdserver.EtcdServer) *rafthttp.Transport {
-	return (*transportOf(server)).(*courier).Transporter.(*rafthttp.Transport)
-}
-
-// TermOf returns a function that gives the term in which a running member last spoke, without waiting for
-// Raft. The member has cast no vote and acknowledged no entry in any later term, for those are messages too.
-// etcd's own Term promises neither: it is the term of the last entry applied.
-func TermOf(server *etcdserver.EtcdServer) func() uint64 {
-	return (*transportOf(server)).(*courier).term.Load
-}
-
-// Pause implements rafthttp.Pausable.
-func (c *courier) Pause() { c.Transporter.(rafthttp.Pausable).Pause() }
-
-// Resume implements rafthttp.Pausable.
-func (c *courier) Resume() { c.Transporter.(rafthttp.Pausable).Resume() }
-
-// hireCourier must come before the server starts.
-func hireCourier(server *etcdserver.EtcdServer, mark watermark, interrupt func(error)) *courier {
-	transport := transportOf(server)
-	c := &courier{Transporter: *transport, mark: mark, held: map[uint64]*raftpb.Message{}}
-	c.guard = postGuard(server, c.Transporter.(*rafthttp.Transport), mark, interrupt)
-	*transport = c
-	return c
-}
-
 // Send implements rafthttp.Transporter.
-func (c *courier) Send(messages []*raftpb.Message) {
+func (c *sender) Send(messages []*raftpb.Message) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for i, m := range messages {
@@ -100,7 +65,7 @@ func (c *courier) Send(messages []*raftpb.Message) {
 	}
 }
 
-func (c *courier) release() {
+func (c *sender) release() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, m := range c.held {

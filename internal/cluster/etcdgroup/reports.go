@@ -42,8 +42,8 @@ type Report struct {
 	Founded bool `json:",omitempty"`
 	// Damaged means that the member has files, but cannot use them.
 	Damaged bool `json:",omitempty"`
-	// Refilling means that it is at the gate with part of a fresh copy at most.
-	Refilling bool `json:",omitempty"`
+	// Rebuilding means that it is at the gate with part of a fresh copy at most.
+	Rebuilding bool `json:",omitempty"`
 	// Problem is what keeps it from serving.
 	Problem string `json:",omitempty"`
 	// Bytes is the size of its database.
@@ -52,18 +52,18 @@ type Report struct {
 
 func (r Report) running() bool { return r.Phase == CatchingUp || r.Phase == Serving }
 
-// Survey is the reports of a group's reachable members, by address.
-type Survey map[string]Report
+// Reports is the reports of a group's reachable members, by address.
+type Reports map[string]Report
 
 // Poll asks the nodes at addrs about a group, and then any others that they name.
-func Poll(ctx context.Context, client *rpc.Client, g Group, addrs []string) Survey {
+func Poll(ctx context.Context, client *rpc.Client, g Group, addrs []string) Reports {
 	return poll(ctx, client, g, addrs, reportTimeout, nil)
 }
 
 // Examine is Poll that looks again, with more patience, before it finds a group stuck.
-func Examine(ctx context.Context, client *rpc.Client, g Group, addrs []string) Survey {
-	if survey := Poll(ctx, client, g, addrs); !survey.Stuck() {
-		return survey
+func Examine(ctx context.Context, client *rpc.Client, g Group, addrs []string) Reports {
+	if reports := Poll(ctx, client, g, addrs); !reports.Stuck() {
+		return reports
 	}
 	return poll(ctx, client, g, addrs, lastChanceTimeout, nil)
 }
@@ -78,7 +78,7 @@ func leads(r Report) bool { return r.Leads }
 // poll is Poll that ends at once when it hears enough.
 func poll(
 	ctx context.Context, client *rpc.Client, g Group, addrs []string, timeout time.Duration, enough func(Report) bool,
-) Survey {
+) Reports {
 	type answer struct {
 		addr   string
 		report Report
@@ -106,26 +106,26 @@ func poll(
 	for _, addr := range addrs {
 		call(addr)
 	}
-	survey := Survey{}
+	reports := Reports{}
 	for pending > 0 {
 		a := <-answers
 		pending--
 		if a.err != nil {
 			continue
 		}
-		survey[a.addr] = a.report
+		reports[a.addr] = a.report
 		if enough != nil && enough(a.report) {
 			break
 		}
-		for _, seat := range a.report.Seats {
-			call(seat.Addr)
+		for _, member := range a.report.Members {
+			call(member.Addr)
 		}
 	}
-	return survey
+	return reports
 }
 
 // Leader returns the address of the member that claims to lead in the latest term, or "".
-func (s Survey) Leader() string {
+func (s Reports) Leader() string {
 	leader := ""
 	for addr, report := range s {
 		if report.Leads && (leader == "" || report.Term > s[leader].Term) {
@@ -135,50 +135,50 @@ func (s Survey) Leader() string {
 	return leader
 }
 
-// Seats returns the latest membership that any member knows.
-func (s Survey) Seats() Seats { return s.membership().Seats }
+// Members returns the latest membership that any member knows.
+func (s Reports) Members() Members { return s.membership().Members }
 
-func (s Survey) membership() (known Membership) {
+func (s Reports) membership() (known Membership) {
 	for _, report := range s {
 		known = latest(known, report.Membership)
 	}
 	return known
 }
 
-// Settled reports whether the group's members are exactly those planned, and all vote and serve.
-func (s Survey) Settled(plan Plan) bool {
-	seats := s[s.Leader()].Seats
-	return len(seats) == len(plan.Peers) && !slices.ContainsFunc(seats, func(seat Seat) bool {
-		return seat.Learner || !plan.has(seat.Addr) || s[seat.Addr].Phase != Serving
+// Matches reports whether the group's members are exactly those planned, and all vote and serve.
+func (s Reports) Matches(plan Plan) bool {
+	members := s[s.Leader()].Members
+	return len(members) == len(plan.Peers) && !slices.ContainsFunc(members, func(member MemberInfo) bool {
+		return member.Learner || !plan.has(member.Addr) || s[member.Addr].Phase != Serving
 	})
 }
 
 // Excludes reports whether the group has a leader, and that leader has no seat for the node at addr.
-func (s Survey) Excludes(addr string) bool {
+func (s Reports) Excludes(addr string) bool {
 	leader := s.Leader()
-	_, seated := s[leader].Seats.at(addr)
-	return leader != "" && !seated
+	_, isMember := s[leader].Members.at(addr)
+	return leader != "" && !isMember
 }
 
-// Holds reports whether the member in a seat answered, and has a log that belongs to that seat. An old
+// HasLog reports whether the member in a seat answered, and has a log that belongs to that seat. An old
 // log in which the member is the only voter does not count: it needs no message to elect itself, so no
 // watermark could stop it.
-func (s Survey) Holds(seat Seat) bool {
-	report := s[seat.Addr]
-	outgrown := len(report.Seats.Voters()) == 1 && report.Last.Index < s.membership().Applied
-	return report.Seat == seat.ID && !outgrown
+func (s Reports) HasLog(member MemberInfo) bool {
+	report := s[member.Addr]
+	outgrown := len(report.Members.Voters()) == 1 && report.Last.Index < s.membership().Applied
+	return report.MemberID == member.ID && !outgrown
 }
 
 // holders returns the voters that hold their seats.
-func (s Survey) holders() Seats {
-	return slices.DeleteFunc(s.Seats().Voters(), func(seat Seat) bool { return !s.Holds(seat) })
+func (s Reports) withLogs() Members {
+	return slices.DeleteFunc(s.Members().Voters(), func(member MemberInfo) bool { return !s.HasLog(member) })
 }
 
-func (s Survey) isHolder(addr string) bool {
-	_, ok := s.holders().at(addr)
+func (s Reports) hasLogAt(addr string) bool {
+	_, ok := s.withLogs().at(addr)
 	return ok
 }
 
-// MajorityHolds reports whether a majority of the voters answered with their logs. If none of those has been
+// MajorityHasLogs reports whether a majority of the voters answered with their logs. If none of those has been
 // rolled back, the best of them has every acknowledged write.
-func (s Survey) MajorityHolds() bool { return len(s.holders()) >= s.Seats().quorum() }
+func (s Reports) MajorityHasLogs() bool { return len(s.withLogs()) >= s.Members().quorum() }

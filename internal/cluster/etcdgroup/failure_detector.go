@@ -18,26 +18,26 @@ import (
 //
 // Time is counted in looks, so that a pause of this process is not blamed on the leader.
 const (
-	lookEvery = 20 * time.Millisecond
-	// A leader is called after quietLooks, which outlast a heartbeat, and has answerLooks to answer.
-	quietLooks, answerLooks = 4, 4
-	// Each member stands turnLooks after the one before it, in case that one is down or behind.
-	turnLooks = 2
-	// After standLooks a member leaves the election to Raft's own timer.
-	standLooks = 15
-	// An election that has no winner after voteLooks was probably split, and the members stand once more.
-	voteLooks = 5
+	checkEvery = 20 * time.Millisecond
+	// A leader is called after quietChecks, which outlast a heartbeat, and has answerChecks to answer.
+	quietChecks, answerChecks = 4, 4
+	// Each member stands staggerChecks after the one before it, in case that one is down or behind.
+	staggerChecks = 2
+	// After campaignChecks a member leaves the election to Raft's own timer.
+	campaignChecks = 15
+	// An election that has no winner after voteChecks was probably split, and the members stand once more.
+	voteChecks = 5
 )
 
-// keepVigil runs for as long as the engine does.
-func (m *Member) keepVigil(ctx context.Context, e *engine) {
-	for quiet := 0; wait.For(ctx, lookEvery); {
+// detectLeaderFailure runs for as long as the engine does.
+func (m *Member) detectLeaderFailure(ctx context.Context, e *engine) {
+	for quiet := 0; wait.For(ctx, checkEvery); {
 		leader := e.Lead()
 		quiet++
-		if e.courier.answered.Swap(false) || leader == raft.None || e.leads() {
+		if e.sender.answered.Swap(false) || leader == raft.None || e.leads() {
 			quiet = 0
 		}
-		if quiet == quietLooks {
+		if quiet == quietChecks {
 			quiet = 0
 			if m.isGone(ctx, e, leader) {
 				suspicions.Inc()
@@ -49,8 +49,8 @@ func (m *Member) keepVigil(ctx context.Context, e *engine) {
 
 // isGone reports whether a leader neither answers a call nor is heard from meanwhile.
 func (m *Member) isGone(ctx context.Context, e *engine, leader uint64) bool {
-	seats := e.seats()
-	i := slices.IndexFunc(seats, func(seat Seat) bool { return seat.ID == leader })
+	members := e.members()
+	i := slices.IndexFunc(members, func(member MemberInfo) bool { return member.ID == leader })
 	if i < 0 {
 		return false
 	}
@@ -58,19 +58,19 @@ func (m *Member) isGone(ctx context.Context, e *engine, leader uint64) bool {
 	defer cancel()
 	outcome := make(chan error, 1)
 	go func() {
-		_, err := rpc.CallJSON[Report](ctx, m.host.client, seats[i].Addr, methodReport, m.group)
+		_, err := rpc.CallJSON[Report](ctx, m.host.client, members[i].Addr, methodReport, m.group)
 		outcome <- err
 	}()
-	return !succeeds(outcome) && ctx.Err() == nil && !e.courier.answered.Load() && e.Lead() == leader
+	return !succeeds(outcome) && ctx.Err() == nil && !e.sender.answered.Load() && e.Lead() == leader
 }
 
-// succeeds reports whether a call ends well within answerLooks.
+// succeeds reports whether a call ends well within answerChecks.
 func succeeds(outcome <-chan error) bool {
-	for range answerLooks {
+	for range answerChecks {
 		select {
 		case err := <-outcome:
 			return err == nil
-		case <-time.After(lookEvery):
+		case <-time.After(checkEvery):
 		}
 	}
 	return false
@@ -79,13 +79,13 @@ func succeeds(outcome <-chan error) bool {
 // stand asks for votes, from this member's turn until there is a leader or it is time to leave that to Raft.
 func (m *Member) stand(ctx context.Context, e *engine, leader uint64) {
 	turn := 0
-	for _, seat := range e.seats().Voters() {
-		if seat.ID != leader && seat.ID < uint64(e.MemberID()) {
-			turn += turnLooks
+	for _, member := range e.members().Voters() {
+		if member.ID != leader && member.ID < uint64(e.MemberID()) {
+			turn += staggerChecks
 		}
 	}
 	_ = e.raft.ForgetLeader(ctx) // It fails only when the engine stops, as Campaign does.
-	if e.campaign(ctx, turn) && wait.For(ctx, voteLooks*lookEvery) {
+	if e.campaign(ctx, turn) && wait.For(ctx, voteChecks*checkEvery) {
 		e.campaign(ctx, turn)
 	}
 }
@@ -93,14 +93,14 @@ func (m *Member) stand(ctx context.Context, e *engine, leader uint64) {
 // campaign reports whether it ended because an election began, and not for a leader or for want of votes.
 func (e *engine) campaign(ctx context.Context, turn int) (electing bool) {
 	term := e.raft.Status().GetTerm()
-	for look := range standLooks {
+	for look := range campaignChecks {
 		if now := e.raft.Status(); now.GetTerm() != term || now.Lead != raft.None {
 			return now.Lead == raft.None
 		}
 		if look >= turn {
 			_ = e.raft.Campaign(ctx)
 		}
-		if !wait.For(ctx, lookEvery) {
+		if !wait.For(ctx, checkEvery) {
 			break
 		}
 	}

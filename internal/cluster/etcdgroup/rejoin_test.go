@@ -45,7 +45,7 @@ func (s *story) write(count int) {
 			if server == nil {
 				return false
 			}
-			_, err := server.Put(ctx, &pb.PutRequest{Key: key(s.acked), Value: value(s.acked)})
+			_, err := server.InternalsForTest().Put(ctx, &pb.PutRequest{Key: key(s.acked), Value: value(s.acked)})
 			return err == nil
 		})
 		s.acked++
@@ -69,6 +69,8 @@ func (s *story) check(nodes ...int) {
 		}
 	}
 }
+
+func (s *story) etcd(i int) etcdgroup.Internals { return s.Nodes[i].Member.Server().InternalsForTest() }
 
 func (s *story) dir(i int) string { return filepath.Join(s.Nodes[i].Dir, etcdgroup.Name(s.ID)) }
 
@@ -118,7 +120,7 @@ func (s *story) launch(nodes ...int) {
 	}
 }
 
-func (s *story) survey(from int) etcdgroup.Survey {
+func (s *story) reports(from int) etcdgroup.Reports {
 	return etcdgroup.Poll(s.t.Context(), s.Nodes[from].Client, s.ID, s.Plan().Addrs())
 }
 
@@ -126,13 +128,13 @@ func (s *story) survey(from int) etcdgroup.Survey {
 func (s *story) staysDown(nodes ...int) {
 	s.t.Helper()
 	time.Sleep(2 * time.Second)
-	survey := s.survey(nodes[0])
+	reports := s.reports(nodes[0])
 	for _, i := range nodes {
-		if phase := survey[s.Nodes[i].Addr].Phase; phase == etcdgroup.Serving || phase == etcdgroup.CatchingUp {
+		if phase := reports[s.Nodes[i].Addr].Phase; phase == etcdgroup.Serving || phase == etcdgroup.CatchingUp {
 			s.t.Fatalf("node %d is %s", i, phase)
 		}
 	}
-	grouptest.Await(s.t, "the group to be seen as stuck", func() bool { return s.survey(nodes[0]).Stuck() })
+	grouptest.Await(s.t, "the group to be seen as stuck", func() bool { return s.reports(nodes[0]).Stuck() })
 }
 
 // damages are the things that can happen to a stopped node's disk. Each is armed while it runs.
@@ -219,9 +221,9 @@ func TestAnIntactRestartCausesNoElection(t *testing.T) {
 	// A busy machine causes elections too, but not at every try.
 	for range 5 {
 		leader := s.Leader()
-		term := s.Nodes[leader].Member.Server().Term()
+		term := s.etcd(leader).Term()
 		s.Restart((leader + 1) % 3)
-		if s.Nodes[leader].Member.Server().Term() == term {
+		if s.etcd(leader).Term() == term {
 			return
 		}
 	}
@@ -249,8 +251,8 @@ func TestAMemberIsReplaced(t *testing.T) {
 			}
 			s.check(s.Replace(old))
 			grouptest.Await(t, "three voters", func() bool {
-				seats := s.survey(3).Seats()
-				return len(seats) == 3 && len(seats.Voters()) == 3
+				members := s.reports(3).Members()
+				return len(members) == 3 && len(members.Voters()) == 3
 			})
 			if state == "dead" {
 				s.Launch(old)
@@ -273,7 +275,7 @@ func TestAnOperatorRecoversFromOneSurvivor(t *testing.T) {
 	s.Stop(2)
 	s.write(5)
 	s.Stop(1)
-	grouptest.Await(t, "the group to be stuck", func() bool { return s.survey(0).Stuck() })
+	grouptest.Await(t, "the group to be stuck", func() bool { return s.reports(0).Stuck() })
 	_, err := etcdgroup.Recover(t.Context(), s.Nodes[0].Client, s.ID, s.Plan().Addrs())
 	s.must(err)
 	s.check(0)
@@ -327,7 +329,7 @@ func TestHalfACopyIsNotTrusted(t *testing.T) {
 	s.wipe(1)
 	s.Launch(1)
 	grouptest.Await(t, "some of a copy", func() bool {
-		report := s.survey(1)[s.Nodes[1].Addr]
+		report := s.reports(1)[s.Nodes[1].Addr]
 		return report.Phase == etcdgroup.CatchingUp && report.Last.Index > 0
 	})
 	s.stop(1, 0, 2)
@@ -339,20 +341,20 @@ func TestHalfACopyIsNotTrusted(t *testing.T) {
 
 func TestMembersWhoseWatermarkHasGoneReturnToTheGate(t *testing.T) {
 	s := begin(t, 3)
-	seat := s.survey(2)[s.Nodes[2].Addr].Seat
+	member := s.reports(2)[s.Nodes[2].Addr].MemberID
 	s.stop(0, 1, 2)
 	s.Launch(1)
-	claimed := s.atGate(0)
+	claimed := s.whileStopped(0)
 	// Node 2 is heard to have a better log than the others, and is never heard again.
-	claimed.Seat = seat
+	claimed.MemberID = member
 	claimed.Last.Term += 10
 	silence := s.impersonate(2, claimed)
 	grouptest.Await(t, "two members to start", func() bool {
-		survey := s.survey(0)
-		return survey[s.Nodes[0].Addr].Phase == etcdgroup.CatchingUp && survey[s.Nodes[1].Addr].Phase == etcdgroup.CatchingUp
+		reports := s.reports(0)
+		return reports[s.Nodes[0].Addr].Phase == etcdgroup.CatchingUp && reports[s.Nodes[1].Addr].Phase == etcdgroup.CatchingUp
 	})
 	silence()
-	grouptest.Await(t, "the group to be seen as stuck", func() bool { return s.survey(0).Stuck() })
+	grouptest.Await(t, "the group to be seen as stuck", func() bool { return s.reports(0).Stuck() })
 	s.Launch(2)
 	s.check(0, 1, 2)
 }
@@ -381,11 +383,11 @@ func TestAPollFindsTheMembersThatItWasNotToldOf(t *testing.T) {
 func TestAnAcknowledgementFromALostDiskArrivesAfterTheAdmission(t *testing.T) {
 	s := begin(t, 3)
 	i := (s.Leader() + 1) % 3
-	behind := s.Nodes[i].Member.Server()
+	behind := s.etcd(i)
 	behind.PauseSending()
 	s.write(3)
 	grouptest.Await(t, "a leader to believe it", func() bool {
-		leader := etcdgroup.RaftNode(s.Nodes[s.Leader()].Member.Server())
+		leader := s.etcd(s.Leader()).Raft
 		status, from := leader.Status(), uint64(behind.MemberID())
 		leader.Step(t.Context(), &raftpb.Message{
 			Type: raftpb.MsgAppResp.Enum(), From: &from, To: &status.ID, Term: status.Term, Index: status.Commit,

@@ -14,15 +14,15 @@ import (
 
 const (
 	// The gate tries again quickly at first, since most waits are for a neighbour that is starting too.
-	minGatePause = 20 * time.Millisecond
-	maxGatePause = 500 * time.Millisecond
-	admitTimeout = 5 * time.Second
+	minRejoinPause = 20 * time.Millisecond
+	maxRejoinPause = 500 * time.Millisecond
+	admitTimeout   = 5 * time.Second
 )
 
 var (
-	errRemoved = errors.New("this node is no longer in the group")
-	errLost    = errors.New("too few members have the group's data")
-	errTurn    = errors.New("waiting for the members that have the group's data to elect a leader")
+	errRemoved       = errors.New("this node is no longer in the group")
+	errLost          = errors.New("too few members have the group's data")
+	errAwaitElection = errors.New("waiting for the members that have the group's data to elect a leader")
 )
 
 // pass waits until it is safe for this member to take part in Raft, whatever its disk has forgotten
@@ -39,12 +39,12 @@ var (
 // If no member has ever been in an election, and the plan allows it, they found the group.
 func (m *Member) pass(ctx context.Context) (entry, error) {
 	m.inspectDisk()
-	for pause := time.Duration(0); wait.For(ctx, pause); pause = min(max(pause*5/4, minGatePause), maxGatePause) {
+	for pause := time.Duration(0); wait.For(ctx, pause); pause = min(max(pause*5/4, minRejoinPause), maxRejoinPause) {
 		if m.refounding.Swap(false) {
 			m.setPhase(Entering, nil)
-			return entry{alone: true}, beginEra(m.dir)
+			return entry{alone: true}, beginRecoveryEpoch(m.dir)
 		}
-		how, err := m.tryGate(ctx)
+		how, err := m.tryRejoin(ctx)
 		if err == nil || errors.Is(err, errRemoved) {
 			return how, err
 		}
@@ -65,35 +65,35 @@ func (m *Member) inspectDisk() {
 		damaged.Inc()
 		progress = Progress{}
 	}
-	known, refilling := readRefill(m.dir)
+	known, rebuilding := readRebuild(m.dir)
 	progress.Membership = latest(progress.Membership, known)
-	m.atGate = Report{Phase: Waiting, Progress: progress, Damaged: err != nil, Refilling: refilling}
+	m.whileStopped = Report{Phase: Waiting, Progress: progress, Damaged: err != nil, Rebuilding: rebuilding}
 }
 
-func (m *Member) tryGate(ctx context.Context) (how entry, err error) {
+func (m *Member) tryRejoin(ctx context.Context) (how entry, err error) {
 	if err := checkRoom(m.host.dir); err != nil {
 		return entry{}, err
 	}
 	plan, self := m.plan(), m.host.addr
-	survey := m.survey(ctx)
-	founding := survey.unborn() && survey.absent(plan.Addrs()) == nil && plan.has(self) && plan.MayFound
+	reports := m.collectReports(ctx)
+	founding := reports.unborn() && reports.absent(plan.Addrs()) == nil && plan.has(self) && plan.MayFound
 	switch {
-	case survey.Leader() != "":
-		return m.askAdmission(ctx, survey.Leader())
-	case founding && survey[self].empty():
+	case reports.Leader() != "":
+		return m.askAdmission(ctx, reports.Leader())
+	case founding && reports[self].empty():
 		how, err = entry{addrs: plan.Addrs(), found: true}, discard(m.dir)
 	case founding:
 		// This member was stopped while founding the group.
-	case survey.unborn():
-		err = cmp.Or(survey.absent(plan.Addrs()), errLost)
-	case plan.TrustDisks && !survey[self].Refilling && survey.isHolder(self):
+	case reports.unborn():
+		err = cmp.Or(reports.absent(plan.Addrs()), errLost)
+	case plan.TrustDisks && !reports[self].Rebuilding && reports.hasLogAt(self):
 		// It starts as in plain Raft.
 	default:
 		// The first survey shows that no leader is left to count what this disk once acknowledged.
 		// So the second, unlike the first, sees every write that did.
-		if err = survey.mayResume(self); err == nil {
-			survey = m.survey(ctx)
-			how.mark, err = survey.watermark(), survey.mayResume(self)
+		if err = reports.mayResume(self); err == nil {
+			reports = m.collectReports(ctx)
+			how.mark, err = reports.watermark(), reports.mayResume(self)
 		}
 	}
 	if err == nil {
@@ -103,7 +103,7 @@ func (m *Member) tryGate(ctx context.Context) (how entry, err error) {
 }
 
 // survey ends at once if it finds a leader.
-func (m *Member) survey(ctx context.Context) Survey {
+func (m *Member) collectReports(ctx context.Context) Reports {
 	return poll(ctx, m.host.client, m.group, append(m.plan().Addrs(), m.host.addr), reportTimeout, leads)
 }
 
@@ -111,21 +111,21 @@ func (m *Member) askAdmission(ctx context.Context, leader string) (entry, error)
 	own := m.setPhase(Entering, nil)
 	ctx, cancel := context.WithTimeout(ctx, admitTimeout)
 	defer cancel()
-	request := applicant{Addr: m.host.addr, Progress: own.Progress, Doubtful: own.Refilling || isUnproven(m.dir)}
+	request := applicant{Addr: m.host.addr, Progress: own.Progress, Doubtful: own.Rebuilding || isUnproven(m.dir)}
 	verdict, err := ask[admission](ctx, m.host.client, leader, m.group, methodAdmit, request)
 	switch {
 	case err != nil:
 		return entry{}, fmt.Errorf("asking the leader for admission: %w", err)
-	case verdict.Seats == nil && m.plan().has(m.host.addr):
+	case verdict.Members == nil && m.plan().has(m.host.addr):
 		return entry{}, errors.New("the leader does not expect this node yet")
-	case verdict.Seats == nil:
-		endRefill(m.dir)
+	case verdict.Members == nil:
+		endRebuild(m.dir)
 		return entry{}, errors.Join(errRemoved, m.clear(own, verdict.Redundant))
 	case verdict.KeepDisk:
 		return entry{mark: verdict.Mark}, nil
 	}
 	m.log.Info("taking a fresh copy of the group's data")
-	if err := beginRefill(m.dir, verdict.Membership); err != nil {
+	if err := beginRebuild(m.dir, verdict.Membership); err != nil {
 		return entry{}, err
 	}
 	if err := m.clear(own, verdict.Redundant); err != nil {
@@ -134,14 +134,14 @@ func (m *Member) askAdmission(ctx context.Context, leader string) (entry, error)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.distrusted = false
-	m.atGate = Report{Phase: Entering, Progress: Progress{Membership: verdict.Membership}, Refilling: true}
-	return entry{addrs: verdict.Seats.addrs(), mark: verdict.Mark}, nil
+	m.whileStopped = Report{Phase: Entering, Progress: Progress{Membership: verdict.Membership}, Rebuilding: true}
+	return entry{addrs: verdict.Members.addrs(), mark: verdict.Mark}, nil
 }
 
 // unborn reports whether no node that answered knows of an election. Founding is term 1.
-func (s Survey) unborn() bool {
+func (s Reports) unborn() bool {
 	for _, report := range s {
-		if report.Term > 1 || report.Refilling || report.Damaged || report.Founded {
+		if report.Term > 1 || report.Rebuilding || report.Damaged || report.Founded {
 			return false
 		}
 	}
@@ -149,19 +149,19 @@ func (s Survey) unborn() bool {
 }
 
 // mayResume says whether a member may start with no leader to admit it.
-func (s Survey) mayResume(self string) error {
-	switch err := s.absent(s.Seats().Voters().addrs()); {
+func (s Reports) mayResume(self string) error {
+	switch err := s.absent(s.Members().Voters().addrs()); {
 	case err != nil:
 		return err
-	case !s.MajorityHolds():
+	case !s.MajorityHasLogs():
 		return errLost
-	case s.Leader() != "" || !s.isHolder(self):
-		return errTurn
+	case s.Leader() != "" || !s.hasLogAt(self):
+		return errAwaitElection
 	}
 	return nil
 }
 
-func (s Survey) absent(addrs []string) error {
+func (s Reports) absent(addrs []string) error {
 	absent := slices.DeleteFunc(addrs, func(addr string) bool {
 		return s[addr].Phase != "" && s[addr].Phase != Inspecting
 	})
