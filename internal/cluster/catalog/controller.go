@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -241,7 +240,7 @@ func (c *controller) compact(ctx context.Context) {
 	for previous := int64(0); wait.For(ctx, compactEvery); {
 		if s, _, err := c.leader.store(); err == nil {
 			if previous > 0 {
-				_, _ = s.etcd.Compact(ctx, &pb.CompactionRequest{Revision: previous}) // The next will do.
+				_ = s.etcd.Compact(ctx, previous) // The next will do.
 			}
 			_, previous, _ = s.head(ctx, false)
 		}

@@ -53,7 +53,7 @@ type leader struct {
 
 func (l *leader) store() (store, *etcdgroup.Member, error) {
 	if member := l.host.Member(etcdgroup.Catalog); member != nil && member.Leads() {
-		if etcd := member.Server(); etcd != nil {
+		if etcd := member.API(); etcd != nil {
 			return store{etcd}, member, nil
 		}
 	}

@@ -7,7 +7,8 @@ import (
 	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/server/v3/etcdserver"
+
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
 )
 
 // The catalog group's keys: the head, every row, and a log of the last changes by revision.
@@ -26,7 +27,7 @@ const (
 func logKey(revision int64) []byte { return fmt.Appendf(nil, "log/%020d", max(revision, 0)) }
 
 // store is the catalog as the catalog group holds it.
-type store struct{ etcd *etcdserver.EtcdServer }
+type store struct{ etcd *etcdgroup.Server }
 
 // head returns the head and its version in etcd. Unless fresh, it asks no other member.
 func (s store) head(ctx context.Context, fresh bool) (h head, version int64, err error) {

@@ -62,9 +62,9 @@ func startMember(h *Host, g Group) *Member {
 // Group returns the group that this is a member of.
 func (m *Member) Group() Group { return m.group }
 
-// Server returns the running server, or nil unless it has caught up (I8). Ask again for each request,
+// API returns the running server, or nil unless it has caught up (I8). Ask again for each request,
 // and for each page of a scan: a server that has been withdrawn stops soon after.
-func (m *Member) Server() *Server {
+func (m *Member) API() *Server {
 	if e := m.serving.Load(); e != nil {
 		return e.public
 	}
