@@ -8,7 +8,7 @@ held every write, and forgot that a quorum of *former* members is a quorum too.
 
 ## Three designs
 
-All three are in `test/model/gate_test.go`. Only the last was built.
+All three are in `test/model/rejoin_test.go`. Only the last was built.
 
 | Design | Holds | Loses a committed entry |
 |---|---|---|

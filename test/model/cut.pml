@@ -22,7 +22,7 @@ bool current[2];
 
 /* The borrower's slot. */
 byte borrowed;
-byte lineFloor = 1;
+byte lineWatermark = 1;
 
 #ifdef WITHOUT_HIDING
 #define OPEN(p) (p <= stored)
@@ -30,20 +30,20 @@ byte lineFloor = 1;
 #define OPEN(p) (live || p <= visible)
 #endif
 
-#ifdef WITHOUT_LINE_FLOOR
+#ifdef WITHOUT_LINE_WATERMARK
 #define ADMITTED(seen) true
 #else
-#define ADMITTED(seen) (seen >= lineFloor)
+#define ADMITTED(seen) (seen >= lineWatermark)
 #endif
 
-/* Ledger.buildLine relies on nothing for a base that the record being replaced already has. */
+/* A new line relies on nothing for a base that the record being replaced already has. */
 #ifdef WITHOUT_LENGTH_CHECK
 #define NAMED(p) (borrowed > 0)
 #else
 #define NAMED(p) (borrowed >= p)
 #endif
 
-/* Ledger.Move. A writer may give up, and a ref may go, at any time. */
+/* DB.Update. A writer may give up, and a ref may go, at any time. */
 proctype borrow(byte want) {
 	byte seen;
 	do
@@ -61,11 +61,11 @@ proctype delete() {
 proctype fence() {
 	do
 	:: d_step { epoch < LAST_EPOCH -> epoch++ }
-	:: d_step { lineFloor < epoch -> lineFloor = epoch }
+	:: d_step { lineWatermark < epoch -> lineWatermark = epoch }
 	od
 }
 
-/* retirement.round. A mark may be eased, but only while it is not final. */
+/* A round of retirement. A mark may be eased, but only while it is not final. */
 proctype retire(byte self) {
 	byte kept, fenced;
 again:
@@ -84,10 +84,10 @@ again:
 	}
 	d_step { epoch < LAST_EPOCH -> epoch++; fenced = epoch }
 	if
-	:: d_step { lineFloor >= fenced && borrowed <= kept -> fenced = 0 }
+	:: d_step { lineWatermark >= fenced && borrowed <= kept -> fenced = 0 }
 	:: atomic { kept = 0; fenced = 0; goto again }
 	fi;
-	/* Ledger.Cut, which drops the rest at once if it has packs of its own. */
+	/* The cut, which drops the rest at once if it has packs of its own. */
 	atomic {
 		if
 #ifdef WITHOUT_VERSION_CHECK
@@ -107,7 +107,7 @@ again:
 	}
 }
 
-/* Worker.trim */
+/* Trimming drops the hidden end of a line. */
 proctype trim() {
 	byte end;
 	d_step { !retiring && visible < stored -> end = visible }

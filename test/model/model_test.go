@@ -1,5 +1,5 @@
 // Package model checks two protocols over every interleaving of a small case: the fence, with Spin, and
-// the start-up gate, with a search of its own.
+// the rejoin of a Raft member, with a search of its own.
 package model
 
 import (
@@ -50,9 +50,9 @@ func violated(t *testing.T, model string, defines ...string) bool {
 
 func TestTheFenceHoldsAndNeedsEachOfItsParts(t *testing.T) {
 	for model, safeguards := range map[string][]string{
-		"reclaim.pml": {"PACK_FLOOR", "LINE_FLOOR", "HIDING", "HOLD_CHECK", "SPARING_WRITING", "BIRTH_CHECK"},
-		"cut.pml":     {"LINE_FLOOR", "HIDING", "LENGTH_CHECK", "VERSION_CHECK", "TRIM_CHECK"},
-		"names.pml":   {"NAME_FLOOR", "UNMARKING"},
+		"reclaim.pml": {"PACK_WATERMARK", "LINE_WATERMARK", "HIDING", "LEASE_CHECK", "SPARING_LEASED", "BIRTH_CHECK"},
+		"cut.pml":     {"LINE_WATERMARK", "HIDING", "LENGTH_CHECK", "VERSION_CHECK", "TRIM_CHECK"},
+		"names.pml":   {"NAME_WATERMARK", "UNMARKING"},
 	} {
 		t.Run(model, func(t *testing.T) {
 			t.Parallel()

@@ -1,7 +1,7 @@
 /*
  * The refs x and x/y never both exist, though they are in different slots.
  *
- * One writer creates x/y and another x, a third deletes them, and a worker retires the marker that
+ * One writer creates x/y and another x, a third deletes them, and a worker retires the directory marker that
  * stands at x. As in reclaim.pml, any of them may be paused for ever between any two steps.
  */
 
@@ -12,16 +12,16 @@ mtype = { absent, live, marker };
 
 /*
  * The ref and the marker of x are one variable, since a transaction that writes either checks the other.
- * Then the key of x/y, and the names floor of its slot.
+ * Then the key of x/y, and the names watermark of its slot.
  */
 mtype x = absent;
 bool retiring;
 byte version;
 bool xy;
-byte floor;
+byte watermark;
 byte epoch = 1;
 
-/* Ledger.claimDirectories. The marker is cached, so one sighting serves any number of creations. */
+/* Claiming a directory. The marker is cached, so one sighting serves any number of creations. */
 active proctype create_below() {
 	byte seen;
 	do
@@ -38,15 +38,15 @@ active proctype create_below() {
 		:: else
 		fi
 	}
-#ifdef WITHOUT_NAME_FLOOR
+#ifdef WITHOUT_NAME_WATERMARK
 	:: d_step { seen != 0 -> xy = true }
 #else
-	:: d_step { seen != 0 && seen >= floor -> xy = true }
+	:: d_step { seen != 0 && seen >= watermark -> xy = true }
 #endif
 	od
 }
 
-/* Ledger.takeName, which leaves a ref in the marker's place, and retirement, which leaves nothing. */
+/* Taking the name, which leaves a ref in the marker's place, and retirement, which leaves nothing. */
 proctype retire(mtype leave) {
 	byte marked, fenced;
 	do
@@ -59,7 +59,7 @@ proctype retire(mtype leave) {
 		marked = version
 	}
 	d_step { epoch < LAST_EPOCH -> epoch++; fenced = epoch }
-	d_step { floor = (fenced > floor -> fenced : floor); fenced = 0 }
+	d_step { watermark = (fenced > watermark -> fenced : watermark); fenced = 0 }
 	if
 	:: !xy ->
 		d_step {

@@ -9,22 +9,22 @@ import (
 
 // This file is Raft as etcd has it, with changes of membership that take effect when they are applied.
 // An election is one step. Any member may be paused or cut off for any time, since no step is ever forced.
-// What happens to a member that crashes is in gate_test.go.
+// What happens to a member that crashes is in rejoin_test.go.
 
-const maxSeats, maxEntries = 6, 5
+const maxMembers, maxEntries = 6, 5
 
-// seats is a set of members. A is the first leader.
-type seats uint8
+// memberSet is a set of members. A is the first leader.
+type memberSet uint8
 
-func (s seats) has(i int) bool        { return s>>i&1 == 1 }
-func (s seats) count() int            { return bits.OnesCount8(uint8(s)) }
-func (s seats) quorum() int           { return s.count()/2 + 1 }
-func (s seats) decides(of seats) bool { return (s & of).count() >= of.quorum() }
+func (s memberSet) has(i int) bool            { return s>>i&1 == 1 }
+func (s memberSet) count() int                { return bits.OnesCount8(uint8(s)) }
+func (s memberSet) quorum() int               { return s.count()/2 + 1 }
+func (s memberSet) decides(of memberSet) bool { return (s & of).count() >= of.quorum() }
 
 // entry is a write, or a change that adds or removes the voter in toggles.
 type entry struct {
 	term    uint8
-	toggles seats
+	toggles memberSet
 }
 
 type raftLog struct {
@@ -32,8 +32,8 @@ type raftLog struct {
 	entries [maxEntries]entry
 }
 
-// position orders logs as Raft's votes do: by last term, and then by length.
-type position uint8
+// entryID orders logs as Raft's votes do: by last term, and then by length.
+type entryID uint8
 
 func (l raftLog) lastTerm() uint8 {
 	if l.length == 0 {
@@ -42,7 +42,7 @@ func (l raftLog) lastTerm() uint8 {
 	return l.entries[l.length-1].term
 }
 
-func (l raftLog) end() position { return position(l.lastTerm()<<4 | l.length) }
+func (l raftLog) end() entryID { return entryID(l.lastTerm()<<4 | l.length) }
 
 func (l raftLog) prefix(length uint8) raftLog {
 	clear(l.entries[length:])
@@ -56,8 +56,8 @@ func (l raftLog) with(e entry) raftLog {
 	return l
 }
 
-// toggled returns the seats whose vote the log has given or taken.
-func (l raftLog) toggled() (s seats) {
+// toggled returns the members whose vote the log has given or taken.
+func (l raftLog) toggled() (s memberSet) {
 	for _, e := range l.entries[:l.length] {
 		s ^= e.toggles
 	}
@@ -68,14 +68,14 @@ type member struct {
 	log           raftLog
 	term, applied uint8
 	leads         bool
-	match         [maxSeats]uint8
-	gateState
+	match         [maxMembers]uint8
+	rejoinState
 }
 
-func (m *member) follow(term uint8) { m.term, m.leads, m.match = term, false, [maxSeats]uint8{} }
+func (m *member) follow(term uint8) { m.term, m.leads, m.match = term, false, [maxMembers]uint8{} }
 
 type world struct {
-	members   [maxSeats]member
+	members   [maxMembers]member
 	committed raftLog
 	// broken is set when two members have applied different entries at one index.
 	broken            bool
@@ -91,14 +91,15 @@ type step struct {
 
 func (s step) String() string { return fmt.Sprintf("%c "+s.format, 'A'+s.who, s.how) }
 
-func (d *design) votersOf(m *member) seats {
-	return seats(1<<d.voters-1) ^ m.log.prefix(m.applied).toggled()
+func (d *design) votersOf(m *member) memberSet {
+	return memberSet(1<<d.voters-1) ^ m.log.prefix(m.applied).toggled()
 }
 
 func (w *world) apply(i int, upTo uint8) {
 	m := &w.members[i]
 	for ; m.applied < upTo; m.applied++ {
-		if e := m.log.entries[m.applied]; m.applied == w.committed.length {
+		e := m.log.entries[m.applied]
+		if m.applied == w.committed.length {
 			w.committed = w.committed.with(e)
 		} else if w.committed.entries[m.applied] != e {
 			w.broken = true
@@ -114,8 +115,8 @@ func (d *design) campaign(w *world, i int, yield func(step)) {
 		return
 	}
 	for term := m.term + 1; term <= d.terms; term++ {
-		var willing seats
-		for j := range maxSeats {
+		var willing memberSet
+		for j := range maxMembers {
 			voter := &w.members[j]
 			if voters.has(j) && w.linked(i, j) && voter.term < term && voter.log.end() <= m.log.end() &&
 				d.mayVote(voter, i == j, term, m.log.end()) {
@@ -127,7 +128,7 @@ func (d *design) campaign(w *world, i int, yield func(step)) {
 				continue
 			}
 			next := *w
-			for j := range maxSeats {
+			for j := range maxMembers {
 				if votes.has(j) {
 					next.members[j].follow(term)
 				}
@@ -142,7 +143,7 @@ func (d *design) campaign(w *world, i int, yield func(step)) {
 func (d *design) lead(w *world, i int, yield func(step)) {
 	m := &w.members[i]
 	if m.log.length < d.entries {
-		propose := func(toggles seats, words string) {
+		propose := func(toggles memberSet, words string) {
 			next := *w
 			next.members[i].log = m.log.with(entry{m.term, toggles})
 			yield(step{next, words, i, int(toggles)})
@@ -154,12 +155,12 @@ func (d *design) lead(w *world, i int, yield func(step)) {
 			propose(change, "proposes to give or take the vote of the set %06b")
 		}
 	}
-	for j := range d.seats() {
+	for j := range d.size() {
 		if j != i && w.linked(i, j) && w.members[j].term <= m.term && d.mayFollow(&w.members[j], m.term) {
 			d.replicate(w, i, j, yield)
 		}
 	}
-	if slices.ContainsFunc(w.members[:d.seats()], func(m member) bool { return m.stopped }) { // else it shows nothing
+	if slices.ContainsFunc(w.members[:d.size()], func(m member) bool { return m.stopped }) { // else it shows nothing
 		next := *w
 		next.members[i].follow(m.term)
 		yield(step{next, "steps down in term %d", i, int(m.term)})
@@ -170,7 +171,7 @@ func (d *design) lead(w *world, i int, yield func(step)) {
 func (d *design) commit(w *world, i int) {
 	m := &w.members[i]
 	for index := m.applied + 1; index <= m.log.length; index++ {
-		holders := seats(1) << i
+		holders := memberSet(1) << i
 		for j, match := range m.match {
 			if match >= index {
 				holders |= 1 << j

@@ -1,13 +1,13 @@
 /*
  * Push, borrow, compact and delete (I1, I3, I5).
  *
- * Two refs live in two slots. The first has a shared line, which is pushed to, merged and deleted.
- * The second is created on top of that line, and deleted. Meanwhile workers sweep holds, delete
+ * Two refs live in two slots. The first has a shared line, which is pushed to, compacted and deleted.
+ * The second is created on top of that line, and deleted. Meanwhile workers expire pins, delete
  * orphans and retire the shared line. Here it goes whole; cut.pml has the case where a part is kept.
  *
  * Each d_step is one transaction or one read of one slot. Spin tries every interleaving of them, so
  * any process may be paused for ever between any two steps, which is also what a crash is. There is
- * no clock and no grace period: floors may rise, and holds be swept, at any moment.
+ * no clock and no grace period: watermarks may rise, and pins expire, at any moment.
  *
  * Defining one of the WITHOUT_ names takes one safeguard away, and the model must then fail.
  */
@@ -21,12 +21,12 @@
 /* Packs, and sets of them. */
 #define FIRST  0
 #define PUSHED 1
-#define MERGED 2
+#define COMPACTED 2
 #define TOPIC  3
 #define BIT(p) (1 << (p))
 #define SLOT_OF(p) ((p) == TOPIC -> BORROWER : OWNER)
 
-/* A line is in its ref's record, then in a Former hold, and then nowhere. */
+/* A line is in its ref's record, then in a FormerLine pin, and then nowhere. */
 mtype = { absent, live, former };
 
 typedef Slot {
@@ -35,10 +35,10 @@ typedef Slot {
 	byte packs;
 	byte born;
 	bool retiring;
-	byte replaced; /* the packs of a Replaced hold */
-	byte writing;  /* the packs that have a Writing hold */
-	byte packFloor = 1;
-	byte lineFloor = 1
+	byte replaced; /* the packs of a ReplacedPacks pin */
+	byte leased;   /* the packs that have a write lease */
+	byte packWatermark = 1;
+	byte lineWatermark = 1
 }
 
 Slot slot[2];
@@ -53,37 +53,37 @@ byte creations;
 
 #define NAMED(s) (slot[s].packs | slot[s].replaced)
 
-#ifdef WITHOUT_PACK_FLOOR
+#ifdef WITHOUT_PACK_WATERMARK
 #define PACK_ADMITTED(p) true
 #else
-#define PACK_ADMITTED(p) (begun[p] >= slot[SLOT_OF(p)].packFloor)
+#define PACK_ADMITTED(p) (begun[p] >= slot[SLOT_OF(p)].packWatermark)
 #endif
 
-#ifdef WITHOUT_LINE_FLOOR
+#ifdef WITHOUT_LINE_WATERMARK
 #define LINE_ADMITTED(seen) true
 #else
-#define LINE_ADMITTED(seen) (seen >= slot[BORROWER].lineFloor)
+#define LINE_ADMITTED(seen) (seen >= slot[BORROWER].lineWatermark)
 #endif
 
-/* Draft.guard: a draft that has a hold removes it in its swap, and any other relies on its epoch. */
-#ifdef WITHOUT_HOLD_CHECK
-#define GUARD(p, held) (held || PACK_ADMITTED(p))
+/* A pending pack that has a write lease removes it in its swap, and any other relies on its epoch. */
+#ifdef WITHOUT_LEASE_CHECK
+#define GUARD(p, hasLease) (hasLease || PACK_ADMITTED(p))
 #else
-#define GUARD(p, held) (held -> (slot[SLOT_OF(p)].writing & BIT(p)) != 0 : PACK_ADMITTED(p))
+#define GUARD(p, hasLease) (hasLease -> (slot[SLOT_OF(p)].leased & BIT(p)) != 0 : PACK_ADMITTED(p))
 #endif
 
 inline write(p) {
 	begun[p] = epoch
 }
 
-/* Ledger.renew. The writer may not have heard of its hold by the time that it swaps. */
-inline maybe_hold(p, held) {
+/* Taking a write lease. The writer may not have heard that it has one by the time that it swaps. */
+inline maybe_lease(p, hasLease) {
 	if
 	:: atomic {
 		PACK_ADMITTED(p) ->
-		slot[SLOT_OF(p)].writing = slot[SLOT_OF(p)].writing | BIT(p);
+		slot[SLOT_OF(p)].leased = slot[SLOT_OF(p)].leased | BIT(p);
 		if
-		:: held = true
+		:: hasLease = true
 		:: skip
 		fi
 	}
@@ -91,7 +91,7 @@ inline maybe_hold(p, held) {
 	fi
 }
 
-inline publish(p, held, kept) {
+inline publish(p, hasLease, kept) {
 	slot[SLOT_OF(p)].packs = kept | BIT(p);
 	slot[SLOT_OF(p)].version++;
 	if
@@ -99,36 +99,36 @@ inline publish(p, held, kept) {
 	:: else
 	fi;
 	if
-	:: held -> slot[SLOT_OF(p)].writing = slot[SLOT_OF(p)].writing & ~BIT(p)
+	:: hasLease -> slot[SLOT_OF(p)].leased = slot[SLOT_OF(p)].leased & ~BIT(p)
 	:: else
 	fi
 }
 
-/* Ledger.Move, as a fast-forward. It keeps whatever packs the line has by then. */
+/* DB.Update, as a fast-forward. It keeps whatever packs the line has by then. */
 proctype push() {
-	bool held;
+	bool hasLease;
 	d_step { write(PUSHED) }
-	maybe_hold(PUSHED, held);
+	maybe_lease(PUSHED, hasLease);
 	d_step {
-		slot[OWNER].kind == live && GUARD(PUSHED, held) ->
-		publish(PUSHED, held, slot[OWNER].packs);
-		held = false
+		slot[OWNER].kind == live && GUARD(PUSHED, hasLease) ->
+		publish(PUSHED, hasLease, slot[OWNER].packs);
+		hasLease = false
 	}
 }
 
-/* Ledger.Rewrite, which follows the line into its hold. */
+/* A compaction, which follows the line into its pin. */
 proctype compact() {
-	byte merging;
-	d_step { slot[OWNER].packs != 0 -> merging = slot[OWNER].packs; write(MERGED) }
+	byte inputs;
+	d_step { slot[OWNER].packs != 0 -> inputs = slot[OWNER].packs; write(COMPACTED) }
 	d_step {
-		(slot[OWNER].packs & merging) == merging && PACK_ADMITTED(MERGED) ->
-		publish(MERGED, false, (slot[OWNER].packs & ~merging));
-		slot[OWNER].replaced = merging;
-		merging = 0
+		(slot[OWNER].packs & inputs) == inputs && PACK_ADMITTED(COMPACTED) ->
+		publish(COMPACTED, false, (slot[OWNER].packs & ~inputs));
+		slot[OWNER].replaced = inputs;
+		inputs = 0
 	}
 }
 
-/* Ledger.Move, as a creation that borrows. The network may deliver its swap again at any time. */
+/* DB.Update, as a creation that borrows. The network may deliver its swap again at any time. */
 proctype borrow() {
 	byte seen;
 	d_step {
@@ -151,7 +151,7 @@ proctype borrow() {
 	od
 }
 
-/* Ledger.Move, as a deletion or a force-push. */
+/* DB.Update, as a deletion or a force-push. */
 proctype delete(byte s) {
 	d_step { slot[s].kind == live -> slot[s].kind = former; slot[s].version++ }
 }
@@ -160,9 +160,9 @@ proctype delete(byte s) {
 proctype fence() {
 	do
 	:: d_step { epoch < LAST_EPOCH -> epoch++ }
-	:: d_step { slot[OWNER].packFloor < epoch -> slot[OWNER].packFloor = epoch }
-	:: d_step { slot[BORROWER].packFloor < epoch -> slot[BORROWER].packFloor = epoch }
-	:: d_step { slot[BORROWER].lineFloor < epoch -> slot[BORROWER].lineFloor = epoch }
+	:: d_step { slot[OWNER].packWatermark < epoch -> slot[OWNER].packWatermark = epoch }
+	:: d_step { slot[BORROWER].packWatermark < epoch -> slot[BORROWER].packWatermark = epoch }
+	:: d_step { slot[BORROWER].lineWatermark < epoch -> slot[BORROWER].lineWatermark = epoch }
 	od
 }
 
@@ -173,41 +173,41 @@ inline remove(s) {
 	slot[s].retiring = false
 }
 
-/* steward.sweep */
-proctype sweep() {
+/* The maintenance owner expires pins. */
+proctype expire_pins() {
 	do
 	:: d_step { slot[OWNER].replaced -> doomed = doomed | slot[OWNER].replaced; slot[OWNER].replaced = 0 }
 	:: d_step {
-		slot[OWNER].writing ->
-#ifdef WITHOUT_SPARING_WRITING
-		doomed = doomed | slot[OWNER].writing;
+		slot[OWNER].leased ->
+#ifdef WITHOUT_SPARING_LEASED
+		doomed = doomed | slot[OWNER].leased;
 #endif
-		slot[OWNER].writing = 0
+		slot[OWNER].leased = 0
 	}
 	:: d_step {
 #ifdef WITHOUT_BIRTH_CHECK
 		slot[BORROWER].kind == former ->
 #else
-		slot[BORROWER].kind == former && slot[BORROWER].born < slot[BORROWER].packFloor ->
+		slot[BORROWER].kind == former && slot[BORROWER].born < slot[BORROWER].packWatermark ->
 #endif
 		remove(BORROWER)
 	}
 	od
 }
 
-#define ORPHAN(p) (begun[p] != 0 && begun[p] < slot[SLOT_OF(p)].packFloor && \
-	!((NAMED(SLOT_OF(p)) | slot[SLOT_OF(p)].writing | doomed) & BIT(p)))
+#define ORPHAN(p) (begun[p] != 0 && begun[p] < slot[SLOT_OF(p)].packWatermark && \
+	!((NAMED(SLOT_OF(p)) | slot[SLOT_OF(p)].leased | doomed) & BIT(p)))
 
-/* Worker.deleteOrphans, which sees a slot's records and its floor at one moment. */
+/* The deletion of orphans, which sees a slot's records and its watermark at one moment. */
 proctype orphans() {
 	do
 	:: d_step { ORPHAN(PUSHED) -> doomed = doomed | BIT(PUSHED) }
-	:: d_step { ORPHAN(MERGED) -> doomed = doomed | BIT(MERGED) }
+	:: d_step { ORPHAN(COMPACTED) -> doomed = doomed | BIT(COMPACTED) }
 	:: d_step { ORPHAN(TOPIC) -> doomed = doomed | BIT(TOPIC) }
 	od
 }
 
-/* retirement.round. A worker may give up at any step, and another begin. */
+/* A round of retirement. A worker may give up at any step, and another begin. */
 proctype retire() {
 	byte marked, fenced;
 again:
@@ -221,7 +221,7 @@ again:
 	}
 	d_step { epoch < LAST_EPOCH -> epoch++; fenced = epoch }
 	if
-	:: d_step { slot[BORROWER].lineFloor >= fenced && slot[BORROWER].kind == absent -> fenced = 0 }
+	:: d_step { slot[BORROWER].lineWatermark >= fenced && slot[BORROWER].kind == absent -> fenced = 0 }
 	:: atomic { marked = 0; fenced = 0; goto again }
 	fi;
 	if
@@ -246,7 +246,7 @@ init {
 		slot[OWNER].kind = live;
 		slot[OWNER].packs = BIT(FIRST);
 		run push(); run compact(); run borrow(); run delete(OWNER); run delete(BORROWER);
-		run fence(); run sweep(); run orphans(); run retire(); run retire()
+		run fence(); run expire_pins(); run orphans(); run retire(); run retire()
 	}
 	atomic {
 #ifdef SHOW_PROGRESS

@@ -18,7 +18,7 @@ func (m *Member) clear(own Report, redundant bool) error {
 	if redundant || own.empty() && !own.Damaged {
 		return discard(m.dir)
 	}
-	// Damaged files name no seat, so only the latest of those are kept.
+	// Damaged files name no member ID, so only the latest of those are kept.
 	to := filepath.Join(m.host.dir, asideDir, fmt.Sprintf("%s-%x-%d", Name(m.group), own.MemberID, own.Last.Index))
 	if !m.host.Stores(m.group) {
 		return nil
@@ -39,7 +39,7 @@ func discard(dir string) error {
 	return os.RemoveAll(trash)
 }
 
-// A refill note lies beside a member's folder from before that is cleared until the member has caught up.
+// A rebuild note lies beside a member's folder from before that is cleared until the member has caught up.
 // It keeps half a copy from passing for an intact disk. And it holds the membership, which the cleared
 // disk may have been the only one within reach to know: the others could be old disks and former members.
 func rebuildNote(dir string) string { return dir + ".refilling" }

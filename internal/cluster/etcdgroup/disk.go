@@ -18,7 +18,7 @@ const minFreeBytes = 3 * walSegmentBytes
 
 var errDiskFull = errors.New("the disk is full")
 
-// Progress is how far a member has got. Seat is zero for a member with no usable disk.
+// Progress is how far a member has got. MemberID is zero for a member with no usable disk.
 type Progress struct {
 	MemberID uint64
 	Term     uint64
@@ -26,13 +26,13 @@ type Progress struct {
 	Membership
 }
 
-// Membership is a group's seats as of entry Applied, in the history of one era.
+// Membership is a group's members as of entry Applied, in the history of one recovery epoch.
 type Membership struct {
 	RecoveryEpoch, Applied uint64
 	Members                Members `json:"Seats"` // the name that rebuild notes have on disk
 }
 
-// latest returns whichever of two memberships is the later. Before any entry, one with seats is.
+// latest returns whichever of two memberships is the later. Before any entry, one with members is.
 func latest(a, b Membership) Membership {
 	if cmp.Or(cmp.Compare(a.RecoveryEpoch, b.RecoveryEpoch), cmp.Compare(a.Applied, b.Applied), cmp.Compare(len(a.Members), len(b.Members))) < 0 {
 		return b

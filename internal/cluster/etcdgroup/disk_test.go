@@ -29,10 +29,10 @@ func (s *story) hollow(i int) {
 	}))
 }
 
-// whileStopped launches a node of a stopped group, and returns what it makes of its disk.
-func (s *story) whileStopped(i int) (report etcdgroup.Report) {
+// launchAlone launches a node of a stopped group, and returns what it makes of its disk.
+func (s *story) launchAlone(i int) (report etcdgroup.Report) {
 	s.Launch(i)
-	grouptest.Await(s.t, "the member to reach the gate", func() bool {
+	grouptest.Await(s.t, "the member to inspect its disk", func() bool {
 		report = s.reports(i)[s.Nodes[i].Addr]
 		return report.Phase == etcdgroup.Waiting
 	})
@@ -43,7 +43,7 @@ func TestADatabaseWithNoMembersIsCopiedAfresh(t *testing.T) {
 	s := begin(t, 3)
 	s.stop(0, 1, 2)
 	s.hollow(0)
-	if report := s.whileStopped(0); !report.Damaged {
+	if report := s.launchAlone(0); !report.Damaged {
 		t.Fatalf("it would start from %+v", report.Progress)
 	}
 	s.launch(1, 2)
@@ -60,7 +60,7 @@ func TestACopyThatLostItsRenameIsPutInPlace(t *testing.T) {
 	name := fmt.Sprintf("%016x.snap.db", snapshots[len(snapshots)-1].GetIndex())
 	s.must(os.WriteFile(filepath.Join(datadir.ToSnapDir(s.dir(0)), name), data, 0o600))
 	s.hollow(0)
-	if report := s.whileStopped(0); report.Damaged || len(report.Members) != 3 {
+	if report := s.launchAlone(0); report.Damaged || len(report.Members) != 3 {
 		t.Fatalf("it reports %+v", report)
 	}
 	s.launch(1, 2)

@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// Raft replaces a silent leader after 300 to 600 ms. One that answers no call goes sooner: see vigil.go.
+	// Raft replaces a silent leader after 300 to 600 ms. One that answers no call goes sooner: see failure_detector.go.
 	tickMs        = 50
 	electionTicks = 6
 
@@ -37,7 +37,7 @@ const (
 	catchUpEntries = 5000
 )
 
-// engine is one run of etcd, from the gate to its stop.
+// engine is one run of etcd, from a rejoin to its stop. Other packages see it as a Server.
 type engine struct {
 	*etcdserver.EtcdServer
 	raft   raft.Node
@@ -50,8 +50,8 @@ type engine struct {
 	stopping atomic.Bool
 }
 
-// entry is how a member leaves the gate.
-type entry struct {
+// startOptions is the outcome of a rejoin: how the member is to start.
+type startOptions struct {
 	// addrs is the membership, for a member with no disk: of a group to found, or to join.
 	addrs []string
 	found bool
@@ -60,7 +60,7 @@ type entry struct {
 	mark  watermark
 }
 
-func (m *Member) startEngine(how entry) (e *engine, err error) {
+func (m *Member) startEngine(how startOptions) (e *engine, err error) {
 	// etcd panics over files that it cannot make sense of.
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -94,7 +94,7 @@ func (e *engine) listingOnlyAsLeader(peers http.Handler) http.Handler {
 	})
 }
 
-func (m *Member) engineConfig(how entry) (config.ServerConfig, error) {
+func (m *Member) engineConfig(how startOptions) (config.ServerConfig, error) {
 	urls := types.URLsMap{}
 	for _, addr := range append(how.addrs, m.host.addr) {
 		var err error

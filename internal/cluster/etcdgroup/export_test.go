@@ -27,7 +27,7 @@ func (h *Host) DelayReports(wait func()) {
 	})
 }
 
-// ClaimSlow has the Host's members say which seats are slow, instead of judging.
+// ClaimSlow has the Host's members say which members are slow, instead of judging.
 func (h *Host) ClaimSlow(members func() []uint64) {
 	handle(h, h.server, methodSlow, func(*Member, context.Context, struct{}) ([]uint64, error) { return members(), nil })
 }
@@ -66,3 +66,12 @@ func (m *Member) EmptierVoter(ctx context.Context) string {
 	}
 	return ""
 }
+
+func RaftField[T any](name string) { raftField[T](name) }
+
+var (
+	Inspect        = inspect
+	KnowsCommitted = knowsCommitted
+)
+
+const WALSegmentBytes = walSegmentBytes

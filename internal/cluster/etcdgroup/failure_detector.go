@@ -11,12 +11,14 @@ import (
 	"coppice.dev/coppice/internal/support/wait"
 )
 
+// This is a faster failure detector for the leader than Raft's election timer.
+//
 // Raft must be slow to replace a leader, as heartbeats wait behind its fsyncs, and it then waits a random time
 // more, lest two members stand at once. But a call needs no disk. So a follower that hears nothing calls its
 // leader, and if that is in vain it forgets the leader, and stands in its turn. Raft's pre-vote still decides:
 // a member that hears the leader refuses, so nothing happens unless a majority have found it gone.
 //
-// Time is counted in looks, so that a pause of this process is not blamed on the leader.
+// Time is counted in checks, so that a pause of this process is not blamed on the leader.
 const (
 	checkEvery = 20 * time.Millisecond
 	// A leader is called after quietChecks, which outlast a heartbeat, and has answerChecks to answer.
@@ -76,28 +78,28 @@ func succeeds(outcome <-chan error) bool {
 	return false
 }
 
-// stand asks for votes, from this member's turn until there is a leader or it is time to leave that to Raft.
+// stand asks for votes, after a delay that differs for each member, until there is a leader or it is time to leave that to Raft.
 func (m *Member) stand(ctx context.Context, e *engine, leader uint64) {
-	turn := 0
+	delay := 0
 	for _, member := range e.members().Voters() {
 		if member.ID != leader && member.ID < uint64(e.MemberID()) {
-			turn += staggerChecks
+			delay += staggerChecks
 		}
 	}
 	_ = e.raft.ForgetLeader(ctx) // It fails only when the engine stops, as Campaign does.
-	if e.campaign(ctx, turn) && wait.For(ctx, voteChecks*checkEvery) {
-		e.campaign(ctx, turn)
+	if e.campaign(ctx, delay) && wait.For(ctx, voteChecks*checkEvery) {
+		e.campaign(ctx, delay)
 	}
 }
 
 // campaign reports whether it ended because an election began, and not for a leader or for want of votes.
-func (e *engine) campaign(ctx context.Context, turn int) (electing bool) {
+func (e *engine) campaign(ctx context.Context, delay int) (electing bool) {
 	term := e.raft.Status().GetTerm()
-	for look := range campaignChecks {
+	for check := range campaignChecks {
 		if now := e.raft.Status(); now.GetTerm() != term || now.Lead != raft.None {
 			return now.Lead == raft.None
 		}
-		if look >= turn {
+		if check >= delay {
 			_ = e.raft.Campaign(ctx)
 		}
 		if !wait.For(ctx, checkEvery) {

@@ -72,7 +72,7 @@ func TestAWipedMemberDoesNotElectThoseWhoMissedAReplacement(t *testing.T) {
 				return s.reports(b)[s.Nodes[b].Addr].Phase == etcdgroup.CatchingUp
 			})
 			if known := s.reports(b)[s.Nodes[b].Addr].Membership; known.Applied == 0 {
-				t.Errorf("a survey would prefer any former member's membership to B's, %+v", known)
+				t.Errorf("the others would prefer any former member's membership to B's, %+v", known)
 			}
 			for _, outside := range stale {
 				outside.Transport.AddPeer(wiped.MemberID(), []string{"https://" + s.Nodes[b].Addr})

@@ -27,7 +27,7 @@ const (
 
 var errNotLeader = errors.New("that member no longer leads")
 
-// applicant is a member at the gate.
+// applicant is a stopped member that asks the leader to let it rejoin.
 type applicant struct {
 	Addr string
 	Progress
@@ -35,7 +35,7 @@ type applicant struct {
 	Doubtful bool
 }
 
-// admission is a leader's answer. It has no Members if the applicant has none.
+// admission is a leader's answer. It has no Members if the applicant is not one.
 type admission struct {
 	Membership
 	Mark     watermark
@@ -129,7 +129,7 @@ func (e *engine) adopt(ctx context.Context, plan Plan) bool {
 }
 
 // reconcile takes one step towards the plan. A newcomer becomes a learner when it asks for admission,
-// and a voter when it serves. Only then does the member that it replaces lose its seat.
+// and a voter when it serves. Only then is the member that it replaces removed.
 func (m *Member) reconcile(ctx context.Context, e *engine) error {
 	plan, members := m.plan(), e.members()
 	if !plan.has(m.host.addr) || m.Server() == nil { // Clients would not come to this leader.

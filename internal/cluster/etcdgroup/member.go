@@ -15,8 +15,7 @@ import (
 // restartPause separates a failed start from the next.
 const restartPause = 200 * time.Millisecond
 
-// Member is one node's part in one group. It goes back through the gate, by itself, whenever its
-// etcd server has to stop.
+// Member is one node's part in one group. It rejoins, by itself, whenever its etcd server has to stop.
 type Member struct {
 	host  *Host
 	group Group
@@ -24,11 +23,11 @@ type Member struct {
 	plan  func() Plan
 	log   *slog.Logger
 
-	engine  atomic.Pointer[engine] // from the gate to the stop
+	engine  atomic.Pointer[engine] // from the rejoin to the stop
 	serving atomic.Pointer[engine] // while it may answer
 	leader  atomic.Pointer[knownLeader]
 	leaving atomic.Bool
-	// refounding asks the gate to start this member as the whole group.
+	// refounding asks the next rejoin to start this member as the whole group.
 	refounding atomic.Bool
 
 	cancel     context.CancelFunc
@@ -42,8 +41,8 @@ type Member struct {
 }
 
 type knownLeader struct {
-	member uint64
-	node   cluster.NodeID
+	id   uint64
+	node cluster.NodeID
 }
 
 func startMember(h *Host, g Group) *Member {
@@ -78,7 +77,7 @@ func (m *Member) Leader() cluster.NodeID {
 		return 0
 	}
 	lead := e.Lead()
-	if known := m.leader.Load(); known != nil && known.member == lead {
+	if known := m.leader.Load(); known != nil && known.id == lead {
 		return known.node
 	}
 	members := e.members()
@@ -139,7 +138,7 @@ func (m *Member) live(ctx context.Context) {
 	notServing.Inc()
 	defer notServing.Dec()
 	for ctx.Err() == nil {
-		how, err := m.pass(ctx)
+		how, err := m.rejoin(ctx)
 		if errors.Is(err, errRemoved) {
 			m.log.Info("this node has left the group", "reason", err)
 			return
@@ -193,7 +192,7 @@ func (m *Member) report() Report {
 		Phase: CatchingUp, Problem: report.Problem, Leads: e.leads(), Stopping: m.leaving.Load(),
 		Progress: Progress{
 			MemberID: uint64(e.MemberID()), Term: e.raft.Status().GetTerm(), Last: e.lastEntry(),
-			Membership: latest(e.membership(), report.Membership), // It may have yet to apply what the gate knew.
+			Membership: latest(e.membership(), report.Membership), // It may have yet to apply what it knew when it rejoined.
 		},
 	}
 	if m.serving.Load() == e {

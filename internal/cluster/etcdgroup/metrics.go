@@ -8,11 +8,11 @@ import (
 var (
 	starts = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_group_starts_total",
-		Help: "Times that one of this node's members has passed the start-up gate.",
+		Help: "Times that one of this node's members has started or rejoined.",
 	})
 	notServing = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "coppice_group_members_not_serving",
-		Help: "This node's members that are at the start-up gate, or catching up.",
+		Help: "This node's members that are waiting to rejoin, or catching up.",
 	})
 	damaged = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_group_damaged_total",

@@ -22,7 +22,7 @@ type peerServer struct {
 }
 
 // servePeers routes each request by its connection's server name. A nil handler means that the
-// member is at the gate, and must not be heard from.
+// member has yet to rejoin, and must not be heard from.
 func servePeers(server *rpc.Server, addr string, handlerFor func(serverName string) http.Handler) *peerServer {
 	p := &peerServer{conns: make(chan net.Conn), closed: make(chan struct{})}
 	p.http = http.Server{

@@ -49,15 +49,15 @@ func (s Reports) Stuck() bool {
 // of the plan then join it afresh.
 func Recover(ctx context.Context, client *rpc.Client, g Group, addrs []string) (string, error) {
 	reports := Examine(ctx, client, g, addrs)
-	withLogs := reports.withLogs()
+	candidates := reports.withLogs()
 	switch {
 	case !reports.Stuck():
 		return "", ErrNotStuck
-	case len(withLogs) == 0:
+	case len(candidates) == 0:
 		return "", ErrNoSurvivor
 	}
 	// Of equal logs this takes the first, so that two operators at once choose the same.
-	best := slices.MaxFunc(withLogs, func(a, b MemberInfo) int { return reports[a.Addr].Last.compare(reports[b.Addr].Last) })
+	best := slices.MaxFunc(candidates, func(a, b MemberInfo) int { return reports[a.Addr].Last.compare(reports[b.Addr].Last) })
 	_, err := ask[struct{}](ctx, client, best.Addr, g, methodRefound, struct{}{})
 	return best.Addr, err
 }

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// The gate tries again quickly at first, since most waits are for a neighbour that is starting too.
+	// A rejoin is tried again quickly at first, since most waits are for a neighbour that is starting too.
 	minRejoinPause = 20 * time.Millisecond
 	maxRejoinPause = 500 * time.Millisecond
 	admitTimeout   = 5 * time.Second
@@ -25,8 +25,8 @@ var (
 	errAwaitElection = errors.New("waiting for the members that have the group's data to elect a leader")
 )
 
-// pass waits until it is safe for this member to take part in Raft, whatever its disk has forgotten
-// (I8). There are three ways through, and the first two end in a watermark, which the member then
+// rejoin waits until it is safe for this member to take part in Raft, whatever its disk has forgotten
+// (I8). There are three ways, and the first two end in a vote watermark, which the member then
 // obeys as if it were its own term and log. test/model searches them.
 //
 // If the group has a leader, that leader admits the member: it commits a write without it, which
@@ -37,12 +37,12 @@ var (
 // trusts disks spares an intact member that wait.
 //
 // If no member has ever been in an election, and the plan allows it, they found the group.
-func (m *Member) pass(ctx context.Context) (entry, error) {
+func (m *Member) rejoin(ctx context.Context) (startOptions, error) {
 	m.inspectDisk()
 	for pause := time.Duration(0); wait.For(ctx, pause); pause = min(max(pause*5/4, minRejoinPause), maxRejoinPause) {
 		if m.refounding.Swap(false) {
 			m.setPhase(Entering, nil)
-			return entry{alone: true}, beginRecoveryEpoch(m.dir)
+			return startOptions{alone: true}, beginRecoveryEpoch(m.dir)
 		}
 		how, err := m.tryRejoin(ctx)
 		if err == nil || errors.Is(err, errRemoved) {
@@ -50,7 +50,7 @@ func (m *Member) pass(ctx context.Context) (entry, error) {
 		}
 		m.setPhase(Waiting, err)
 	}
-	return entry{}, ctx.Err()
+	return startOptions{}, ctx.Err()
 }
 
 func (m *Member) inspectDisk() {
@@ -70,9 +70,9 @@ func (m *Member) inspectDisk() {
 	m.whileStopped = Report{Phase: Waiting, Progress: progress, Damaged: err != nil, Rebuilding: rebuilding}
 }
 
-func (m *Member) tryRejoin(ctx context.Context) (how entry, err error) {
+func (m *Member) tryRejoin(ctx context.Context) (how startOptions, err error) {
 	if err := checkRoom(m.host.dir); err != nil {
-		return entry{}, err
+		return startOptions{}, err
 	}
 	plan, self := m.plan(), m.host.addr
 	reports := m.collectReports(ctx)
@@ -81,7 +81,7 @@ func (m *Member) tryRejoin(ctx context.Context) (how entry, err error) {
 	case reports.Leader() != "":
 		return m.askAdmission(ctx, reports.Leader())
 	case founding && reports[self].empty():
-		how, err = entry{addrs: plan.Addrs(), found: true}, discard(m.dir)
+		how, err = startOptions{addrs: plan.Addrs(), found: true}, discard(m.dir)
 	case founding:
 		// This member was stopped while founding the group.
 	case reports.unborn():
@@ -89,7 +89,7 @@ func (m *Member) tryRejoin(ctx context.Context) (how entry, err error) {
 	case plan.TrustDisks && !reports[self].Rebuilding && reports.hasLogAt(self):
 		// It starts as in plain Raft.
 	default:
-		// The first survey shows that no leader is left to count what this disk once acknowledged.
+		// The first round of reports shows that no leader is left to count what this disk once acknowledged.
 		// So the second, unlike the first, sees every write that did.
 		if err = reports.mayResume(self); err == nil {
 			reports = m.collectReports(ctx)
@@ -102,12 +102,12 @@ func (m *Member) tryRejoin(ctx context.Context) (how entry, err error) {
 	return how, err
 }
 
-// survey ends at once if it finds a leader.
+// collectReports ends at once if it finds a leader.
 func (m *Member) collectReports(ctx context.Context) Reports {
 	return poll(ctx, m.host.client, m.group, append(m.plan().Addrs(), m.host.addr), reportTimeout, leads)
 }
 
-func (m *Member) askAdmission(ctx context.Context, leader string) (entry, error) {
+func (m *Member) askAdmission(ctx context.Context, leader string) (startOptions, error) {
 	own := m.setPhase(Entering, nil)
 	ctx, cancel := context.WithTimeout(ctx, admitTimeout)
 	defer cancel()
@@ -115,27 +115,27 @@ func (m *Member) askAdmission(ctx context.Context, leader string) (entry, error)
 	verdict, err := ask[admission](ctx, m.host.client, leader, m.group, methodAdmit, request)
 	switch {
 	case err != nil:
-		return entry{}, fmt.Errorf("asking the leader for admission: %w", err)
+		return startOptions{}, fmt.Errorf("asking the leader for admission: %w", err)
 	case verdict.Members == nil && m.plan().has(m.host.addr):
-		return entry{}, errors.New("the leader does not expect this node yet")
+		return startOptions{}, errors.New("the leader does not expect this node yet")
 	case verdict.Members == nil:
 		endRebuild(m.dir)
-		return entry{}, errors.Join(errRemoved, m.clear(own, verdict.Redundant))
+		return startOptions{}, errors.Join(errRemoved, m.clear(own, verdict.Redundant))
 	case verdict.KeepDisk:
-		return entry{mark: verdict.Mark}, nil
+		return startOptions{mark: verdict.Mark}, nil
 	}
 	m.log.Info("taking a fresh copy of the group's data")
 	if err := beginRebuild(m.dir, verdict.Membership); err != nil {
-		return entry{}, err
+		return startOptions{}, err
 	}
 	if err := m.clear(own, verdict.Redundant); err != nil {
-		return entry{}, err
+		return startOptions{}, err
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.distrusted = false
 	m.whileStopped = Report{Phase: Entering, Progress: Progress{Membership: verdict.Membership}, Rebuilding: true}
-	return entry{addrs: verdict.Members.addrs(), mark: verdict.Mark}, nil
+	return startOptions{addrs: verdict.Members.addrs(), mark: verdict.Mark}, nil
 }
 
 // unborn reports whether no node that answered knows of an election. Founding is term 1.

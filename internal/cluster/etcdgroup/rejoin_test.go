@@ -339,12 +339,12 @@ func TestHalfACopyIsNotTrusted(t *testing.T) {
 	s.check(0, 1, 2)
 }
 
-func TestMembersWhoseWatermarkHasGoneReturnToTheGate(t *testing.T) {
+func TestMembersWhoseWatermarkHasGoneRejoin(t *testing.T) {
 	s := begin(t, 3)
 	member := s.reports(2)[s.Nodes[2].Addr].MemberID
 	s.stop(0, 1, 2)
 	s.Launch(1)
-	claimed := s.whileStopped(0)
+	claimed := s.launchAlone(0)
 	// Node 2 is heard to have a better log than the others, and is never heard again.
 	claimed.MemberID = member
 	claimed.Last.Term += 10

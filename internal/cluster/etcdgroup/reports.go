@@ -22,7 +22,7 @@ type Phase string
 const (
 	// Inspecting members have yet to find out what their disks hold.
 	Inspecting Phase = "inspecting"
-	// Waiting members are at the gate, and take no part in Raft.
+	// Waiting members take no part in Raft until it is safe to rejoin.
 	Waiting Phase = "waiting"
 	// Entering members have asked a leader to admit them, or been let through, and may start at any time.
 	Entering Phase = "entering"
@@ -42,7 +42,7 @@ type Report struct {
 	Founded bool `json:",omitempty"`
 	// Damaged means that the member has files, but cannot use them.
 	Damaged bool `json:",omitempty"`
-	// Rebuilding means that it is at the gate with part of a fresh copy at most.
+	// Rebuilding means that it is stopped, with part of a fresh copy at most.
 	Rebuilding bool `json:",omitempty"`
 	// Problem is what keeps it from serving.
 	Problem string `json:",omitempty"`
@@ -60,7 +60,7 @@ func Poll(ctx context.Context, client *rpc.Client, g Group, addrs []string) Repo
 	return poll(ctx, client, g, addrs, reportTimeout, nil)
 }
 
-// Examine is Poll that looks again, with more patience, before it finds a group stuck.
+// Examine is Poll that looks again, with a longer timeout, before it finds a group stuck.
 func Examine(ctx context.Context, client *rpc.Client, g Group, addrs []string) Reports {
 	if reports := Poll(ctx, client, g, addrs); !reports.Stuck() {
 		return reports
@@ -153,14 +153,14 @@ func (s Reports) Matches(plan Plan) bool {
 	})
 }
 
-// Excludes reports whether the group has a leader, and that leader has no seat for the node at addr.
+// Excludes reports whether the group has a leader, and that leader does not count the node at addr as a member.
 func (s Reports) Excludes(addr string) bool {
 	leader := s.Leader()
 	_, isMember := s[leader].Members.at(addr)
 	return leader != "" && !isMember
 }
 
-// HasLog reports whether the member in a seat answered, and has a log that belongs to that seat. An old
+// HasLog reports whether a member answered, and has a log that belongs to its member ID. An old
 // log in which the member is the only voter does not count: it needs no message to elect itself, so no
 // watermark could stop it.
 func (s Reports) HasLog(member MemberInfo) bool {
@@ -169,7 +169,7 @@ func (s Reports) HasLog(member MemberInfo) bool {
 	return report.MemberID == member.ID && !outgrown
 }
 
-// holders returns the voters that hold their seats.
+// withLogs returns the voters that have their logs.
 func (s Reports) withLogs() Members {
 	return slices.DeleteFunc(s.Members().Voters(), func(member MemberInfo) bool { return !s.HasLog(member) })
 }

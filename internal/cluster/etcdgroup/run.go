@@ -22,8 +22,8 @@ const (
 	withdrawPause = 150 * time.Millisecond
 )
 
-// run takes part in Raft until ctx ends or the member must go back to the gate, and returns why.
-func (m *Member) run(ctx context.Context, how entry) error {
+// run takes part in Raft until ctx ends or the member must rejoin, and returns why.
+func (m *Member) run(ctx context.Context, how startOptions) error {
 	select {
 	case <-m.interrupts: //nolint:errcheck // It was meant for the last run.
 	default:
@@ -89,7 +89,7 @@ func (m *Member) withdraw(e *engine, shuttingDown bool) {
 	m.engine.Store(nil)
 }
 
-// forgetDisk drops what the gate knew of the disk, which a run has made out of date.
+// forgetDisk drops what the rejoin knew of the disk, which a run has made out of date.
 func (m *Member) forgetDisk() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -120,7 +120,7 @@ func (m *Member) serve(ctx context.Context, e *engine) {
 	}
 }
 
-// tend does a leader's work on the membership, and sends the member back to the gate if its disk is
+// tend does a leader's work on the membership, and has the member rejoin if its disk is
 // full or the group has dropped it.
 func (m *Member) tend(ctx context.Context, e *engine) {
 	led := time.Now()

@@ -12,9 +12,12 @@ import (
 // noticeDelay is how long a follower may go without hearing that an entry is committed.
 const noticeDelay = 10 * time.Millisecond
 
-// courier halves Raft's traffic. As soon as an entry is committed the leader sends each follower an
-// empty append to say so, and each answers. No write waits for that, and the next append says the
-// same. So the courier holds such a notice back for a moment, and drops it if another append comes.
+// sender sees every Raft message that a member sends. It drops those that the watermark forbids, notes the
+// member's term and acknowledgements, and coalesces commit notices.
+//
+// The last of those halves Raft's traffic. As soon as an entry is committed the leader sends each follower
+// an empty append to say so, and each answers. No write waits for that notice, and the next append says the
+// same. So the sender holds a notice back for a moment, and drops it if another append comes.
 // Raft is correct however its messages are delayed or lost.
 type sender struct {
 	rafthttp.Transporter

@@ -79,7 +79,7 @@ func (m *Member) majorityFindsSlow(ctx context.Context, e *engine, voters Member
 	return false
 }
 
-// slowVoters returns the seats that this member judges slow. One that could not lead has no say.
+// slowVoters returns the IDs of the members that this member judges slow. One that could not lead has no say.
 func (m *Member) slowVoters(context.Context, struct{}) ([]uint64, error) {
 	e := m.serving.Load()
 	if e == nil || m.leaving.Load() {

@@ -35,7 +35,7 @@ func TestASlowLeaderIsReplacedAndIsNotHandedTheLeadAgain(t *testing.T) {
 	hangDisk(t, g.Nodes[slow])
 	commitUntil(t, g, "another leader", func() bool { return g.Leader() != slow })
 
-	aQuietMoment(t, "the heir was the healthy member, time after time", func() bool {
+	aQuietMoment(t, "the transferee was the healthy member, time after time", func() bool {
 		var leader int
 		commitUntil(t, g, "a leader that knows who is slow", func() bool {
 			leader = g.Leader()

@@ -8,7 +8,7 @@ import (
 
 func TestALeaderLeavesAFullMachineOnlyForAMuchEmptierOne(t *testing.T) {
 	g := grouptest.Start(t, 3)
-	// heir gives the leader and the two after it these loads, and returns how far on the lead would go.
+	// transferee gives the leader and the two after it these loads, and returns how far on the lead would go.
 	transferee := func(loads ...float64) int {
 		leader := g.Leader()
 		for i, load := range loads {

@@ -11,17 +11,17 @@ import (
 
 var errStaleAck = errors.New("the leader believes that it has entries which it has lost")
 
-// staleAckGuard covers what the gate cannot see. An acknowledgement that a member sent before it lost its
+// staleAckGuard covers what a rejoin cannot see. An acknowledgement that a member sent before it lost its
 // disk may linger in the network, and reach the leader after the admission. That commits nothing, as the
 // admission's own write has. But Raft takes a heartbeat's word for what its log holds, and panics if the
 // log is shorter, and the leader never sends those entries again. So the guard lets a heartbeat commit only what
-// this run has acknowledged, and sends the member back to the gate if the leader stays mistaken (I8).
+// this run has acknowledged, and has the member rejoin if the leader stays mistaken (I8).
 // Since every message passes it, it also drops those that the watermark forbids.
 type staleAckGuard struct {
 	rafthttp.Raft
 	mark      watermark
 	interrupt func(error)
-	// ignored is the seat of a leader that is being replaced for its slowness.
+	// ignored is the ID of a leader that is being replaced for its slowness.
 	ignored atomic.Uint64
 
 	mu sync.Mutex
@@ -32,7 +32,7 @@ type staleAckGuard struct {
 func (g *staleAckGuard) mayCommit(heartbeat *raftpb.Message) uint64 {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if !g.reach(heartbeat.GetTerm()) {
+	if !g.advance(heartbeat.GetTerm()) {
 		return 0
 	}
 	g.claimed = max(g.claimed, heartbeat.GetCommit())
@@ -44,7 +44,7 @@ func (g *staleAckGuard) noteAnswer(answer *raftpb.Message) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	switch {
-	case !g.reach(answer.GetTerm()):
+	case !g.advance(answer.GetTerm()):
 	case !answer.GetReject():
 		g.acked = max(g.acked, answer.GetIndex())
 	case answer.GetIndex() <= g.claimed:
@@ -52,8 +52,8 @@ func (g *staleAckGuard) noteAnswer(answer *raftpb.Message) {
 	}
 }
 
-// reach moves on to a term, and reports false if that one is past.
-func (g *staleAckGuard) reach(term uint64) bool {
+// advance moves on to a term, and reports false if that one is past.
+func (g *staleAckGuard) advance(term uint64) bool {
 	if term > g.term {
 		g.term, g.acked, g.claimed = term, 0, 0
 	}

@@ -34,7 +34,7 @@ func (m *Member) verify(ctx context.Context, e *engine) error {
 	if len(e.members().Voters()) == 1 && !e.IsLearner() {
 		return nil
 	}
-	var revision int64 // The first witness chooses it.
+	var revision int64 // The first member to answer chooses it.
 	dissent := map[uint64]bool{}
 	err := errors.New("no other member can be reached to compare data with")
 	for _, addr := range m.comparisonOrder(e) {
@@ -58,7 +58,7 @@ func (m *Member) verify(ctx context.Context, e *engine) error {
 	return err
 }
 
-// witnesses lists the other members, those that are likely to answer and are least busy first.
+// comparisonOrder lists the other members, those that are likely to answer and are least busy first.
 func (m *Member) comparisonOrder(e *engine) []string {
 	var followers, leader, silent []string
 	for _, member := range e.members() {

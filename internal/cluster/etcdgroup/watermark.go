@@ -6,7 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// position is where a log ends.
+// entryID names the entry at which a log ends.
 type entryID struct{ Term, Index uint64 }
 
 // compare says which log is more up to date, as Raft judges that.
@@ -14,9 +14,9 @@ func (p entryID) compare(other entryID) int {
 	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
 }
 
-// watermark stands in for whatever a disk may have forgotten. Raft is safe because a member refuses a
-// leader from before its term, a second vote in a term, and a candidate whose log is behind its own. The
-// gate finds a term and a log that the member's cannot have been ahead of in anything that counted, and
+// watermark, the vote watermark, makes up for whatever a disk may have forgotten. Raft is safe because a member refuses a
+// leader from before its term, a second vote in a term, and a candidate whose log is behind its own. A
+// rejoin finds a term and a log that the member's cannot have been ahead of in anything that counted, and
 // the member refuses all that it would if it had those.
 //
 // For example, C is cut off and replaced, and B then loses its disk. C still takes B for one of its

@@ -1,12 +1,3 @@
-// Package etcdgroup runs a node's members of replicated groups, each an embedded etcd server.
-//
-// Raft assumes that a disk remembers what it acknowledged. This package drops that assumption for
-// any minority of a group (I8): a member whose disk is old, empty or damaged votes for no one who lacks
-// an acknowledged write, and does not answer until it has caught up and its data matches another
-// member's. A member cannot tell that its own disk is old, so every start goes through the same gate;
-// see gate.go and watermark.go.
-//
-// Keys that begin with a NUL byte belong to this package. Compacting history is left to the caller.
 package etcdgroup
 
 import (
@@ -60,9 +51,9 @@ func (p Plan) Addrs() []string {
 	return addrs
 }
 
-// Seat is a place in a group's actual membership.
+// MemberInfo is one member in a group's actual membership.
 type MemberInfo struct {
-	// ID is etcd's. A disk belongs to one seat for good.
+	// ID is Raft's member ID. A disk belongs to one ID for good.
 	ID      uint64
 	Addr    string
 	Learner bool `json:",omitempty"`
@@ -87,7 +78,7 @@ func (s Members) addrs() []string {
 	return addrs
 }
 
-// Voters returns the seats that count towards a quorum.
+// Voters returns the members that count towards a quorum.
 func (s Members) Voters() Members {
 	return slices.DeleteFunc(slices.Clone(s), func(member MemberInfo) bool { return member.Learner })
 }

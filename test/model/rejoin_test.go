@@ -9,50 +9,50 @@ import (
 	"testing"
 )
 
-// This file is the start-up gate of internal/cluster/etcdgroup, with the designs that it was chosen from. A survey
-// is one step. Recovery by an operator, and messages that outlive their sender's disk, are left out.
+// This file is the rejoin of internal/cluster/etcdgroup, with the designs that it was chosen from. Collecting the members'
+// reports is one step. Recovery by an operator, and messages that outlive their sender's disk, are left out.
 
-// b is the one member that can be given a new seat.
+// b is the one member that can be given a new member ID.
 const b = 1
 
-// design is one way to build the gate, and the size of the case in which it is searched.
+// design is one way to build the rejoin, and the size of the case in which it is searched.
 type design struct {
-	// One rule protects a member that has passed the gate and has yet to catch up, or else none does.
-	watermark bool // it acts as if it had the term and the log that the gate saw
-	deaf      bool // it ignores those outside the membership that the gate saw
-	newSeat   bool // an empty or discarded disk loses its seat, and gets another as a learner
+	// One rule protects a member that has rejoined and has yet to catch up, or else none does.
+	watermark bool // it acts as if it had the term and the log that the rejoin saw
+	deaf      bool // it ignores those outside the membership that the rejoin saw
+	newID     bool // an empty or discarded disk loses its member ID, and gets another as a learner
 
 	// Each of these leaves out a part of the watermark's design.
 	noBarrier, noTerm, noLog, noOwnVote, majorityWillDo, noNote bool
-	// trust lets a disk that is not empty start at once. With forgetsEmptiness, so does one that is half refilled.
+	// trust lets a disk that is not empty start at once. With forgetsEmptiness, so does one that is half rebuilt.
 	trust, forgetsEmptiness bool
 
 	voters                  int
 	terms, entries, crashes uint8
 	wipes, rollbacks        bool
 	// sturdy members never crash.
-	sturdy seats
+	sturdy memberSet
 	// discards lets a leader give B a fresh copy though its disk is intact, as after two crashes in a row.
 	discards bool
 	// replaces has the last voter replaced by a spare. Members in missed are cut off while that happens,
 	// which lets the search start after it.
 	replaces bool
-	missed   seats
+	missed   memberSet
 	// deposed has the first of those believe that it still leads, in the term before the replacement.
 	deposed bool
 }
 
-// gateState is what the gate adds to a member.
-type gateState struct {
+// rejoinState is what the rejoin adds to a member.
+type rejoinState struct {
 	stopped, empty, incomplete bool
-	// noted is how much of the committed log the membership in its refill note reflects.
+	// noted is how much of the committed log the membership in its rebuild note reflects.
 	noted uint8
-	// barrier is the position of the write that a leader has proposed since the member stopped.
-	barrier position
+	// barrier is the write that a leader has proposed since the member stopped.
+	barrier entryID
 	// These are set by the rule that protects it. goal is what it must apply to count as caught up.
 	markTerm uint8
-	markLog  position
-	ignores  seats
+	markLog  entryID
+	ignores  memberSet
 	goal     uint8
 }
 
@@ -72,14 +72,14 @@ func (m *member) tidy() {
 	}
 }
 
-// The seats after the voters' are the spare, and a new seat for B.
-func (d *design) spare() seats     { return 1 << d.voters }
-func (d *design) successor() seats { return d.spare() << 1 }
-func (d *design) leaver() seats    { return d.spare() >> 1 }
+// The member IDs after the voters' are the spare's, and a new one for B.
+func (d *design) spare() memberSet     { return 1 << d.voters }
+func (d *design) successor() memberSet { return d.spare() << 1 }
+func (d *design) leaver() memberSet    { return d.spare() >> 1 }
 
-func (d *design) seats() int {
+func (d *design) size() int {
 	switch {
-	case d.newSeat:
+	case d.newID:
 		return d.voters + 2
 	case d.replaces:
 		return d.voters + 1
@@ -96,7 +96,7 @@ func (d *design) start() (w world) {
 	if d.missed != 0 {
 		w.committed = w.committed.with(entry{term, d.spare()}).with(entry{term, d.leaver()})
 	}
-	for i := range d.seats() {
+	for i := range d.size() {
 		m := &w.members[i]
 		m.term, m.stopped = 1, d.successor().has(i)
 		if !d.missed.has(i) && !m.stopped {
@@ -108,16 +108,16 @@ func (d *design) start() (w world) {
 }
 
 // nextChange returns the vote that a leader should give or take next, if any.
-func (d *design) nextChange(w *world, leader *member) seats {
+func (d *design) nextChange(w *world, leader *member) memberSet {
 	done := leader.log.toggled()
 	switch {
 	case d.replaces && done&d.spare() == 0:
 		return d.spare()
 	case d.replaces && done&d.leaver() == 0:
 		return d.leaver()
-	case d.newSeat && w.members[b].empty && !done.has(b):
+	case d.newID && w.members[b].empty && !done.has(b):
 		return 1 << b
-	case d.newSeat && done.has(b) && done&d.successor() == 0 && w.members[d.voters+1].log == leader.log:
+	case d.newID && done.has(b) && done&d.successor() == 0 && w.members[d.voters+1].log == leader.log:
 		return d.successor()
 	}
 	return 0
@@ -130,13 +130,13 @@ func (w *world) linked(i, j int) bool {
 
 func (d *design) mayFollow(m *member, term uint8) bool { return d.noTerm || term >= m.markTerm }
 
-func (d *design) mayVote(m *member, forItself bool, term uint8, log position) bool {
+func (d *design) mayVote(m *member, forItself bool, term uint8, log entryID) bool {
 	return forItself && d.noOwnVote || (d.noTerm || term > m.markTerm) && (d.noLog || log >= m.markLog)
 }
 
 func (d *design) steps(w *world, visit func(step)) {
 	yield := func(s step) {
-		for i := range d.seats() {
+		for i := range d.size() {
 			s.members[i].tidy()
 		}
 		if s.crashes == d.crashes {
@@ -144,7 +144,7 @@ func (d *design) steps(w *world, visit func(step)) {
 		}
 		visit(s)
 	}
-	for i := range d.seats() {
+	for i := range d.size() {
 		if m := &w.members[i]; m.stopped {
 			d.admit(w, i, yield)
 			d.resume(w, i, yield)
@@ -166,7 +166,7 @@ func (d *design) crash(w *world, i int, yield func(step)) {
 	m := &next.members[i]
 	next.crashes++
 	m.follow(m.term)
-	m.gateState = gateState{stopped: true, empty: m.empty, incomplete: m.incomplete && !d.forgetsEmptiness, noted: m.noted}
+	m.rejoinState = rejoinState{stopped: true, empty: m.empty, incomplete: m.incomplete && !d.forgetsEmptiness, noted: m.noted}
 	yield(step{next, "crashes%.0d", i, 0})
 	next.badDisks++
 	if next.badDisks > 1 {
@@ -193,7 +193,7 @@ func (d *design) crash(w *world, i int, yield func(step)) {
 }
 
 func (m *member) discard() {
-	*m = member{gateState: gateState{stopped: true, empty: true, incomplete: true}}
+	*m = member{rejoinState: rejoinState{stopped: true, empty: true, incomplete: true}}
 }
 
 // clear empties a disk at a leader's word.
@@ -204,8 +204,8 @@ func (d *design) clear(m, leader *member) {
 	}
 }
 
-// pass lets member i through the gate, which saw this membership, term and log.
-func (d *design) pass(w *world, i int, voters seats, term uint8, log position) {
+// rejoin starts member i, having seen this membership, term and log.
+func (d *design) rejoin(w *world, i int, voters memberSet, term uint8, log entryID) {
 	m := &w.members[i]
 	m.stopped, m.barrier = false, 0
 	if d.watermark {
@@ -220,20 +220,20 @@ func (d *design) pass(w *world, i int, voters seats, term uint8, log position) {
 	m.incomplete = m.incomplete && d.trust
 }
 
-// admit is the way through the gate when there is a leader.
+// admit is the way to rejoin when there is a leader.
 func (d *design) admit(w *world, i int, yield func(step)) {
 	m := &w.members[i]
-	for j := range d.seats() {
+	for j := range d.size() {
 		leader, next := &w.members[j], *w
 		voters := d.votersOf(leader)
 		switch {
 		case !leader.leads:
 		case d.successor().has(i):
 			if !voters.has(b) {
-				d.pass(&next, i, voters, 0, 0)
+				d.rejoin(&next, i, voters, 0, 0)
 				yield(step{next, "starts as a learner%.0d", i, 0})
 			}
-		case !voters.has(i) || d.newSeat && m.empty:
+		case !voters.has(i) || d.newID && m.empty:
 		case m.barrier == 0 && !d.noBarrier:
 			if leader.log.length < d.entries {
 				next.members[j].log = leader.log.with(entry{term: leader.term})
@@ -249,16 +249,16 @@ func (d *design) admit(w *world, i int, yield func(step)) {
 			if d.votersOf(m) != voters {
 				d.clear(&next.members[i], leader)
 			}
-			if !d.newSeat || !next.members[i].empty {
+			if !d.newID || !next.members[i].empty {
 				next.members[j].match[i] = 0
-				d.pass(&next, i, voters, leader.term, leader.log.prefix(leader.applied).end())
+				d.rejoin(&next, i, voters, leader.term, leader.log.prefix(leader.applied).end())
 			}
 			yield(step{next, "is admitted in term %d", i, int(leader.term)})
 		}
 	}
 }
 
-// resume is the way through the gate when none of those who answer leads.
+// resume is the way to rejoin when none of those who answer leads.
 func (d *design) resume(w *world, i int, yield func(step)) {
 	m := &w.members[i]
 	if m.empty || d.successor().has(i) {
@@ -266,19 +266,19 @@ func (d *design) resume(w *world, i int, yield func(step)) {
 	}
 	if d.trust && !m.incomplete {
 		next := *w
-		d.pass(&next, i, 0, 0, 0)
+		d.rejoin(&next, i, 0, 0, 0)
 		yield(step{next, "is trusted%.0d", i, 0})
 		return
 	}
-	var leaderless seats
-	for j := range d.seats() {
+	var leaderless memberSet
+	for j := range d.size() {
 		if !w.members[j].leads {
 			leaderless |= 1 << j
 		}
 	}
 	for heard := leaderless; heard != 0; heard = (heard - 1) & leaderless {
 		latest := member{log: w.committed}
-		for j := range d.seats() {
+		for j := range d.size() {
 			if heard.has(j) {
 				latest.applied = max(latest.applied, w.members[j].applied, w.members[j].noted)
 			}
@@ -289,9 +289,9 @@ func (d *design) resume(w *world, i int, yield func(step)) {
 			continue
 		}
 		var term uint8
-		var best position
+		var best entryID
 		var ahead int
-		for j := range d.seats() {
+		for j := range d.size() {
 			if other := &w.members[j]; (voters & heard).has(j) && !other.empty {
 				term, best = max(term, other.term), max(best, other.log.end())
 				outranks := other.log.end() > m.log.end() || other.log.end() == m.log.end() && j < i
@@ -303,7 +303,7 @@ func (d *design) resume(w *world, i int, yield func(step)) {
 		// With no watermark, only a quorum may start, so that no one is elected without the best log's vote.
 		if d.watermark || ahead < voters.quorum() {
 			next := *w
-			d.pass(&next, i, voters, term, best)
+			d.rejoin(&next, i, voters, term, best)
 			yield(step{next, "starts with no leader, having heard the set %06b", i, int(heard)})
 		}
 	}
@@ -315,7 +315,7 @@ var (
 	// A member that has been replaced does not know it.
 	former = design{voters: 3, terms: 2, entries: 3, crashes: 1, wipes: true, rollbacks: true, replaces: true, missed: 0b100}
 	// Nor does one of the five that remain.
-	five = design{voters: 5, terms: 2, entries: 3, crashes: 1, wipes: true, replaces: true, missed: 0b11000, sturdy: ^seats(1 << b)}
+	five = design{voters: 5, terms: 2, entries: 3, crashes: 1, wipes: true, replaces: true, missed: 0b11000, sturdy: ^memberSet(1 << b)}
 )
 
 // with returns a design with some changes.
@@ -328,18 +328,22 @@ func (d design) with(changes ...func(*design)) design {
 
 func watermark(d *design) { d.watermark = true }
 func deaf(d *design)      { d.deaf = true }
-func newSeat(d *design)   { d.newSeat, d.entries = true, maxEntries }
+func newID(d *design)     { d.newID, d.entries = true, maxEntries }
 func deposed(d *design)   { d.deposed = true }
-func trusting(d *design)  { d.trust, d.rollbacks, d.crashes, d.sturdy = true, false, 2, ^seats(1<<b) }
+func trusting(d *design) {
+	d.trust, d.rollbacks, d.crashes, d.sturdy = true, false, 2, ^memberSet(1<<b)
+}
 
 // discarding has B's intact disk discarded, and the disk of A or B rolled back.
-func discarding(d *design) { d.discards, d.wipes, d.crashes, d.sturdy = true, false, 2, ^seats(0b11) }
+func discarding(d *design) {
+	d.discards, d.wipes, d.crashes, d.sturdy = true, false, 2, ^memberSet(0b11)
+}
 
 func isLong() bool { return os.Getenv("COPPICE_LONG") != "" }
 
 func losesAnEntry(w *world) bool { return w.broken }
 
-func TestTheGateHolds(t *testing.T) {
+func TestARejoinLosesNoWrite(t *testing.T) {
 	designs := map[string]design{
 		"three voters":     three.with(watermark),
 		"a former member":  former.with(watermark),
@@ -354,8 +358,8 @@ func TestTheGateHolds(t *testing.T) {
 			"a discarded disk":     former.with(watermark, discarding, func(d *design) { d.entries = 4 }),
 
 			// The other designs are safe too, in the easiest case.
-			"deafness":   former.with(deaf),
-			"a new seat": former.with(newSeat, func(d *design) { d.sturdy = ^seats(1 << b) }),
+			"deafness":        former.with(deaf),
+			"a new member ID": former.with(newID, func(d *design) { d.sturdy = ^memberSet(1 << b) }),
 		})
 	}
 	for name, d := range designs {
@@ -369,7 +373,7 @@ func TestTheGateHolds(t *testing.T) {
 	}
 }
 
-func TestTheGateDoesNotStayShut(t *testing.T) {
+func TestARejoinCanSucceed(t *testing.T) {
 	d := three.with(watermark, func(d *design) { d.crashes = 2 }) // badDisks is kept while a crash remains
 	_, story := d.search(func(w *world) bool {
 		stopped := slices.ContainsFunc(w.members[:d.voters], func(m member) bool { return m.stopped })
@@ -380,7 +384,7 @@ func TestTheGateDoesNotStayShut(t *testing.T) {
 	}
 }
 
-func TestOtherGatesLoseWrites(t *testing.T) {
+func TestOtherDesignsLoseWrites(t *testing.T) {
 	designs := map[string]design{
 		"no rule at all":           former,
 		"no barrier":               three.with(watermark, func(d *design) { d.noBarrier = true }),
@@ -393,8 +397,8 @@ func TestOtherGatesLoseWrites(t *testing.T) {
 		"deafness and five voters": five.with(deaf, deposed),
 	}
 	if isLong() {
-		designs["no refill note"] = former.with(watermark, discarding, func(d *design) { d.noNote = true })
-		designs["a new seat and a discarded disk"] = former.with(newSeat, discarding, func(d *design) { d.entries = 4 })
+		designs["no rebuild note"] = former.with(watermark, discarding, func(d *design) { d.noNote = true })
+		designs["a new member ID and a discarded disk"] = former.with(newID, discarding, func(d *design) { d.entries = 4 })
 	}
 	for name, d := range designs {
 		t.Run(name, func(t *testing.T) {
