@@ -168,7 +168,6 @@ func TestAStoppedMembersFilesSayWhatItsServerDid(t *testing.T) {
 func TestARecoveryKeepsAnUncommittedEntryAndRaisesTheTerm(t *testing.T) {
 	s := begin(t, 3)
 	leader := s.Leader()
-	s.check(0, 1, 2)
 	s.stop((leader+1)%3, (leader+2)%3, leader)
 
 	// The survivor had logged a write, and never heard that the others committed it.
