@@ -90,7 +90,7 @@ func (s processRefs) Raise(_ context.Context, watermark refstore.Fence) error {
 	return s.p.call("raise", func(ctx context.Context) error { return s.Memory.Raise(ctx, watermark) })
 }
 
-func (s processRefs) Survey(
+func (s processRefs) ScanShard(
 	_ context.Context, shard cluster.ShardID, kind refstore.Kind, visit func(refstore.Entry) error,
 ) (watermarks map[cluster.Slot]refstore.Fence, err error) {
 	err = s.p.call("survey", func(ctx context.Context) error {

@@ -19,7 +19,7 @@ type eventful struct {
 	surveyed, read func()
 }
 
-func (s eventful) Survey(
+func (s eventful) ScanShard(
 	ctx context.Context, shard cluster.ShardID, kind refstore.Kind, visit func(refstore.Entry) error,
 ) (map[cluster.Slot]refstore.Fence, error) {
 	defer s.surveyed()
