@@ -1,7 +1,9 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 )
@@ -42,8 +44,88 @@ func (t *Timing) Observe(took time.Duration) {
 // HedgeAfter returns how long to wait for an answer before trying elsewhere too.
 func (t *Timing) HedgeAfter() time.Duration { return min(max(t.estimate()*3/2, minHedge), maxHedge) }
 
-// Hedge runs up to n tries, of at least one, and returns the first success or else the last failure. Each
-// starts when the one before it has failed or is overdue. Tries that are left are cancelled, but not awaited.
+// Tries is the waiting side of one hedged request, and starts no goroutine. Its user sends each try, has the
+// answer put on Answers, and calls Next until it has heard enough. Requests that need a quorum use it directly,
+// since each has its own rule for what is enough and whom to ask next. Others use FirstAnswer or Hedge.
+type Tries[T any] struct {
+	// Answers has room for every try, so a late one never blocks.
+	Answers chan T
+	Began   time.Time
+
+	overdue *time.Ticker
+	timeout time.Duration
+	tooSlow error
+}
+
+// NewTries begins a request of at most n tries, which is overdue every hedgeAfter. If it is overdue when timeout
+// has passed, it fails with tooSlow; a timeout of zero is none. The caller must call Stop.
+func NewTries[T any](n int, hedgeAfter, timeout time.Duration, tooSlow error) Tries[T] {
+	return Tries[T]{make(chan T, n), time.Now(), time.NewTicker(hedgeAfter), timeout, tooSlow}
+}
+
+// Next waits for an answer, or until the request is overdue and may deserve another try.
+func (t Tries[T]) Next(ctx context.Context) (answer T, overdue bool, err error) {
+	select {
+	case answer = <-t.Answers:
+		return answer, false, nil
+	case <-t.overdue.C:
+		if t.timeout > 0 && time.Since(t.Began) >= t.timeout {
+			err = t.tooSlow
+		}
+		return answer, true, err
+	case <-ctx.Done():
+		return answer, false, ctx.Err()
+	}
+}
+
+// HedgeAfter makes the request overdue at a new interval, from now.
+func (t Tries[T]) HedgeAfter(interval time.Duration) { t.overdue.Reset(interval) }
+
+// Stop releases the timer.
+func (t Tries[T]) Stop() { t.overdue.Stop() }
+
+// ErrTooSlow means that FirstAnswer gave up on tries that were still out.
+var ErrTooSlow = errors.New("no answer in time")
+
+// FirstAnswer starts up to n tries, each when the one before it has failed or is overdue, until accept takes an
+// answer or has refused them all. Start must not block, and must see that one answer is sent. The last try has
+// timeout to answer, unless that is zero.
+func FirstAnswer[T any](
+	ctx context.Context, timing *Timing, n int, timeout time.Duration,
+	start func(i int, answers chan<- T), accept func(T) bool,
+) (accepted bool, _ error) {
+	tries := NewTries[T](n, timing.HedgeAfter(), 0, nil)
+	defer tries.Stop()
+	for started, refused := 0, 0; refused < n; {
+		if started < n {
+			start(started, tries.Answers)
+			started++
+		}
+		last := started == n && timeout > 0
+		if last {
+			tries.HedgeAfter(timeout)
+		} else {
+			tries.HedgeAfter(timing.HedgeAfter())
+		}
+		answer, overdue, err := tries.Next(ctx)
+		switch {
+		case err != nil:
+			return false, err
+		case overdue && last:
+			return false, ErrTooSlow
+		case overdue:
+		case accept(answer):
+			timing.Observe(time.Since(tries.Began))
+			return true, nil
+		default:
+			refused++
+		}
+	}
+	return false, nil
+}
+
+// Hedge is FirstAnswer for tries that block, of which there must be at least one. It returns the first success or
+// else the last failure. Each try gets a goroutine; those that are left are cancelled, but not awaited.
 func Hedge[T any](ctx context.Context, timing *Timing, n int, try func(ctx context.Context, i int) (T, error)) (T, error) {
 	type result struct {
 		value T
@@ -51,29 +133,16 @@ func Hedge[T any](ctx context.Context, timing *Timing, n int, try func(ctx conte
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results, began := make(chan result, n), time.Now()
-	overdue := time.NewTimer(timing.HedgeAfter())
-	defer overdue.Stop()
-	for started, ended := 0, 0; ; {
-		if i := started; i < n {
-			started++
-			overdue.Reset(timing.HedgeAfter())
-			go func() {
-				value, err := try(ctx, i)
-				results <- result{value, err}
-			}()
-		}
-		select {
-		case r := <-results:
-			if r.err == nil {
-				timing.Observe(time.Since(began))
-				return r.value, nil
-			}
-			ended++
-			if ended == n {
-				return r.value, r.err
-			}
-		case <-overdue.C:
-		}
+	start := func(i int, results chan<- result) {
+		go func() {
+			value, err := try(ctx, i)
+			results <- result{value, err}
+		}()
 	}
+	var last result
+	_, err := FirstAnswer(ctx, timing, n, 0, start, func(r result) bool {
+		last = r
+		return r.err == nil
+	})
+	return last.value, cmp.Or(err, last.err)
 }

@@ -22,7 +22,7 @@ var ErrIncomplete = fmt.Errorf("%w: too few of their nodes are up to date", ErrU
 
 var (
 	errNoNodes = errors.New("there are no pack nodes")
-	errSlow    = errors.New("their nodes are too slow")
+	errSlow    = fmt.Errorf("%w: their nodes are too slow", ErrUnavailable)
 )
 
 // Client is the Store of a cluster's pack nodes.

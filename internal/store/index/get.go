@@ -10,6 +10,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/cluster/message"
+	"coppice.dev/coppice/internal/cluster/rpc"
 )
 
 const (
@@ -65,13 +66,13 @@ func (c *Client) get(
 	}
 	req := message.Encode(asked.fields)
 
-	poll := poll{limit: max(limit, 0), unheard: slices.Clone(unasked), sets: make([][]Entry, len(keys)), began: time.Now()}
-	answers := make(chan answer, len(unasked))
+	tries := rpc.NewTries[answer](len(unasked), c.gets.HedgeAfter(), timeout, errSlow)
+	defer tries.Stop()
+	answers := tries.Answers
+	poll := poll{limit: max(limit, 0), unheard: slices.Clone(unasked), sets: make([][]Entry, len(keys)), began: tries.Began}
 	if trustFirst {
 		poll.trusted = unasked[0].ID
 	}
-	hedge := time.NewTicker(c.gets.HedgeAfter())
-	defer hedge.Stop()
 	for !c.enough(&poll, quorum) {
 		width := quorum + poll.hedges
 		if c.awaitsTrusted(&poll) {
@@ -84,16 +85,13 @@ func (c *Client) get(
 			})
 			unasked = unasked[1:]
 		}
-		select {
-		case a := <-answers:
-			poll.note(a)
-		case <-hedge.C:
+		switch a, overdue, err := tries.Next(ctx); {
+		case err != nil:
+			return nil, err
+		case overdue:
 			poll.hedges++
-			if time.Since(poll.began) > timeout {
-				return nil, fmt.Errorf("%w: %w", ErrUnavailable, errSlow)
-			}
-		case <-ctx.Done():
-			return nil, ctx.Err()
+		default:
+			poll.note(a)
 		}
 	}
 	c.gets.Observe(time.Since(poll.began))

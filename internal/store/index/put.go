@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/rpc"
 )
 
 const (
@@ -114,13 +115,12 @@ func (c *Client) handOff(p *placement, s partition, chosen []cluster.Node, encod
 // that are left when it returns finish in the background.
 func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 	defer c.postpone(p, slices.Clone(items))
-	results := make(chan *delivery, len(items)*len(p.ranking(0))) // There is room for every call.
 	rest := c.restLeft(p, items)
-	hedge := time.NewTicker(rest + c.puts.HedgeAfter())
-	defer hedge.Stop()
+	tries := rpc.NewTries[*delivery](len(items)*len(p.ranking(0)), rest+c.puts.HedgeAfter(), timeout, errSlow)
+	defer tries.Stop()
 	failure := errNoNodes
 	var awaited []*delivery
-	for width, start := 0, time.Now(); ; {
+	for width, start := 0, tries.Began; ; {
 		items = slices.DeleteFunc(items, func(it *item) bool { return c.arrived(it, awaited, start) })
 		if len(items) == 0 {
 			if rest == 0 {
@@ -131,16 +131,19 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 		for _, d := range plan(items, width) {
 			awaited = append(awaited, d)
 			if width == 0 {
-				c.deliver(d, rest, results)
+				c.deliver(d, rest, tries.Answers)
 			} else {
-				c.deliver(d, 0, results)
+				c.deliver(d, 0, tries.Answers)
 			}
 		}
 		if slices.ContainsFunc(items, func(it *item) bool { return it.confirmed+it.pending < it.needed }) {
 			return fmt.Errorf("%w: %w", ErrUnavailable, failure)
 		}
-		select {
-		case d := <-results:
+		stuck := func(d *delivery) bool { return c.unhealthy(d.node) }
+		switch d, overdue, err := tries.Next(ctx); {
+		case err != nil:
+			return err
+		case !overdue:
 			awaited = slices.DeleteFunc(awaited, func(other *delivery) bool { return other == d })
 			d.settle()
 			if d.err != nil {
@@ -148,19 +151,11 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 			} else if c.debt(d.node.ID).demotion.reported.Load() {
 				d.widen()
 			}
-		case <-hedge.C:
-			if time.Since(start) >= timeout {
-				return fmt.Errorf("%w: %w", ErrUnavailable, errSlow)
-			}
-			stuck := func(d *delivery) bool { return c.unhealthy(d.node) }
-			if width == 0 {
-				width = p.replicas
-				hedge.Reset(c.puts.HedgeAfter())
-			} else if time.Since(start) >= standInAfter || slices.ContainsFunc(awaited, stuck) {
-				width++
-			}
-		case <-ctx.Done():
-			return ctx.Err()
+		case width == 0:
+			width = p.replicas
+			tries.HedgeAfter(c.puts.HedgeAfter())
+		case time.Since(start) >= standInAfter || slices.ContainsFunc(awaited, stuck):
+			width++
 		}
 	}
 }

@@ -5,17 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/message"
+	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/packstore"
 )
 
-const (
-	// bulkBlocks is the size from which a read keeps out of the way of small calls.
-	bulkBlocks = 8
-)
+// bulkBlocks is the size from which a read keeps out of the way of small calls.
+const bulkBlocks = 8
 
 // ReadBlocks implements packstore.Store.
 func (c *Client) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
@@ -36,45 +34,33 @@ func (c *Client) ReadBlocks(ctx context.Context, at packstore.Location, first in
 // readChunk returns checked blocks, sealed and unsealed, from the first copy that has them.
 func (c *Client) readChunk(
 	ctx context.Context, at packstore.Location, first int64, count int,
-) ([]byte, [][]byte, error) {
+) (sealed []byte, blocks [][]byte, _ error) {
 	sources, req := c.sources(at), request{name: at.Name, size: at.Size, first: first, count: uint64(count)}.encode()
-	answers := make(chan answer, len(sources))
-	timing, began := &c.smallReads, time.Now()
+	timing := &c.smallReads
 	if count >= bulkBlocks {
 		timing = &c.largeReads
 	}
-	timer := time.NewTimer(timing.HedgeAfter())
-	defer timer.Stop()
 	var failures []error
 	// hope is whether some node that failed may yet turn out to have the blocks.
 	hope := false
-	for asked := 0; len(failures) < len(sources); {
-		if asked < len(sources) {
-			c.startRead(sources[asked], req, count, answers)
-			asked++
-		}
-		if asked == len(sources) {
-			timer.Reset(callTimeout)
-		}
-		select {
-		case a := <-answers:
-			blocks, err := a.check(at, first, count)
-			if err == nil {
-				timing.Observe(time.Since(began))
-				return a.sealed, blocks, nil
-			}
+	start := func(i int, answers chan<- answer) { c.startRead(sources[i], req, count, answers) }
+	accept := func(a answer) bool {
+		checked, err := a.check(at, first, count)
+		if err != nil {
 			readFailovers.Inc()
 			failures, hope = append(failures, err), hope || a.mayHave(err)
-		case <-timer.C:
-			timer.Reset(timing.HedgeAfter())
-			if asked == len(sources) {
-				return nil, nil, readFailure(at, append(failures, errSlow))
-			}
-		case <-ctx.Done():
-			return nil, nil, ctx.Err()
+			return false
 		}
+		sealed, blocks = a.sealed, checked
+		return true
 	}
-	if hope {
+	found, err := rpc.FirstAnswer(ctx, timing, len(sources), callTimeout, start, accept)
+	switch {
+	case errors.Is(err, rpc.ErrTooSlow):
+		return nil, nil, readFailure(at, append(failures, errSlow))
+	case found || err != nil:
+		return sealed, blocks, err
+	case hope:
 		return nil, nil, readFailure(at, failures)
 	}
 	return nil, nil, &packstore.NoCopyError{Name: at.Name, Cause: readFailure(at, failures)}

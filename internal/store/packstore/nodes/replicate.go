@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/packstore"
 )
 
@@ -36,27 +37,26 @@ type result struct {
 
 // run returns the nodes of the pack's Location as soon as it is durable (I2), or may end early.
 func (r *replication) run(ctx context.Context, first []cluster.Node) ([]cluster.NodeID, error) {
-	r.results = make(chan result, r.maxTries())
+	tries := rpc.NewTries[result](r.maxTries(), r.hedgeAfter, r.limit, errSlow)
+	defer tries.Stop()
+	r.results = tries.Answers
 	r.tried, r.pending, r.confirmed = first, slices.Clone(first), make([]cluster.Node, 0, len(first))
 	for _, node := range first {
 		r.start(node)
 	}
-	hedge := time.NewTicker(r.hedgeAfter)
-	defer hedge.Stop()
-	for start := time.Now(); !r.layout.durable(r.confirmed) && !r.endsEarly(first); {
+	for !r.layout.durable(r.confirmed) && !r.endsEarly(first) {
 		if !r.hopeful() && !r.tryAnother() {
 			return nil, r.failure()
 		}
-		select {
-		case result := <-r.results:
-			r.note(result)
-		case <-hedge.C:
-			if r.limit > 0 && time.Since(start) >= r.limit {
-				return nil, r.failure()
-			}
+		switch result, overdue, err := tries.Next(ctx); {
+		case errors.Is(err, errSlow):
+			return nil, r.failure()
+		case err != nil:
+			return nil, err
+		case overdue:
 			r.tryAnother()
-		case <-ctx.Done():
-			return nil, ctx.Err()
+		default:
+			r.note(result)
 		}
 	}
 	return r.holders(), nil
