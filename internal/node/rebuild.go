@@ -60,14 +60,14 @@ func (n *node) rebuild(life context.Context) error {
 		n.fetchPacks(ctx, timeout, stopWaiting)
 	})
 	<-waiting.Done()
-	n.ownHints.Load().AwaitWhole(ctx, timeout) // The index of commits is slow to rebuild.
+	n.ownHints.Load().AwaitReady(ctx, timeout) // The index of commits is slow to rebuild.
 	return life.Err()
 }
 
 // stillRebuilding reports whether this node may have packs to fetch, or hints to fetch or to hand on.
 func (n *node) stillRebuilding() bool {
 	hints := n.ownHints.Load()
-	return n.rebuilding.Load() || n.cfg.Roles.Has(cluster.RolePacks) && (hints == nil || !hints.Settled())
+	return n.rebuilding.Load() || n.cfg.Roles.Has(cluster.RolePacks) && (hints == nil || !hints.Drained())
 }
 
 // fetchPacks tries until this node lacks no pack. It calls stalled once it has got nowhere for patience.

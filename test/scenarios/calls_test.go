@@ -27,15 +27,15 @@ func TestCallsOfAPushAndAFetch(t *testing.T) {
 	}{
 		{
 			nodes: 3,
-			push:  calls{"hints.get": 1, "refs.mirror": 1, "packs.put": 3, "hints.put": 3, "refs.swap": 1},
-			fetch: calls{"refs.read": 2, "hints.put": 3},
+			push:  calls{"index.get": 1, "refs.mirror": 1, "packs.put": 3, "index.put": 3, "refs.swap": 1},
+			fetch: calls{"refs.read": 2, "index.put": 3},
 		},
 		{
 			nodes: 4,
 			push: calls{
-				"hints.get": 1, "refs.mirror": 1, "refs.terms": 1, "push.build": 1, "packs.put": 3, "hints.put": 3, "refs.swap": 1,
+				"index.get": 1, "refs.mirror": 1, "refs.terms": 1, "push.build": 1, "packs.put": 3, "index.put": 3, "refs.swap": 1,
 			},
-			fetch: calls{"refs.read": 2, "refs.terms": 1, "fetch.list": 1, "hints.put": 3},
+			fetch: calls{"refs.read": 2, "refs.terms": 1, "fetch.list": 1, "index.put": 3},
 		},
 	} {
 		t.Run(fmt.Sprint(want.nodes, " nodes"), func(t *testing.T) {
@@ -112,7 +112,7 @@ func expectCalls(t *testing.T, c *devcluster.Cluster, what string, want calls, p
 		before := callsServed(t, c, long)
 		command()
 		made := callsServed(t, c, brief)
-		made["hints.put"] = callsServed(t, c, long)["hints.put"]
+		made["index.put"] = callsServed(t, c, long)["index.put"]
 		for method := range made {
 			made[method] -= before[method]
 			if made[method] == 0 {

@@ -8,7 +8,7 @@ import (
 // maxUnmergedBytes is how much a read of a cachedSet merges in passing.
 const maxUnmergedBytes = 1 << 10
 
-// cachedSet is a set, and the hints written to it since. A read merges those with the part that it needs.
+// cachedSet is a set, and the entries written to it since. A read merges those with the part that it needs.
 // They are merged for good once they are too many for that, or outweigh the set, so that a write costs
 // the same however large the set is. Both parts have decoded before.
 type cachedSet struct{ merged, unmerged []byte }
@@ -17,33 +17,33 @@ func (c cachedSet) bytes() int { return len(c.merged) + len(c.unmerged) }
 
 // all yields what merge would make of both parts, untrimmed, in one pass.
 func (c cachedSet) all(yield func(Entry) bool) {
-	news, _ := decodeHints(make([]Entry, 0, len(c.unmerged)/usualHintBytes), c.unmerged)
+	news, _ := decodeEntries(make([]Entry, 0, len(c.unmerged)/usualEntryBytes), c.unmerged)
 	news = merge(news)
 	// Only a member that is in both parts can come twice.
-	settled := make(map[string]bool, len(news))
-	for _, h := range news {
-		settled[h.Member] = false
+	yielded := make(map[string]bool, len(news))
+	for _, e := range news {
+		yielded[e.Member] = false
 	}
-	offer := func(h Entry) bool {
-		beaten, contested := settled[h.Member]
+	offer := func(e Entry) bool {
+		beaten, contested := yielded[e.Member]
 		if contested {
-			settled[h.Member] = true
+			yielded[e.Member] = true
 		}
-		return beaten || yield(h)
+		return beaten || yield(e)
 	}
 	for r := wire.NewReader(c.merged); r.More(); {
-		h := readHint(r)
-		for ; len(news) > 0 && latestFirst(news[0], h) < 0; news = news[1:] {
+		e := readEntry(r)
+		for ; len(news) > 0 && latestFirst(news[0], e) < 0; news = news[1:] {
 			if !offer(news[0]) {
 				return
 			}
 		}
-		if !offer(h) {
+		if !offer(e) {
 			return
 		}
 	}
-	for _, h := range news {
-		if !offer(h) {
+	for _, e := range news {
+		if !offer(e) {
 			return
 		}
 	}
@@ -54,14 +54,14 @@ func (c cachedSet) all(yield func(Entry) bool) {
 // late write lists its ref again, until the next listing discards it.
 func (c cachedSet) merge(kind Kind) cachedSet {
 	merged, now, room := make([]byte, 0, c.bytes()), clock.Earliest(), setRoom{}
-	for h := range c.all {
-		if h.Removed && (kind.volatile() || h.expired(now)) {
+	for e := range c.all {
+		if e.Removed && (kind.volatile() || e.expired(now)) {
 			continue
 		}
-		if !room.take(h) || room.members > kind.maxMembers() {
+		if !room.take(e) || room.members > kind.maxMembers() {
 			break
 		}
-		merged = appendHints(merged, h)
+		merged = appendEntries(merged, e)
 	}
 	return cachedSet{merged: merged}
 }

@@ -12,8 +12,8 @@ import (
 	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
 )
 
-// Each round writes while a node is down, from another that restarts and so forgets what it owes. Then a
-// node joins or leaves, and once all have settled one is wiped.
+// Each round writes while a node is down, from another that restarts and so forgets its hinted handoffs. Then a
+// node joins or leaves, and once all are drained one is wiped.
 func TestEntriesOutliveJoinsRemovalsAndWipesInAnyOrder(t *testing.T) {
 	const rounds = 6
 	seed := rand.Uint64()
@@ -43,14 +43,14 @@ func TestEntriesOutliveJoinsRemovalsAndWipesInAnyOrder(t *testing.T) {
 		}
 		down.Start()
 		if leaver != nil {
-			a.awaitSettled(leaver)
+			a.awaitDrained(leaver)
 			leaver.Stop()
 			a.Update(func(state *cluster.State) { delete(state.Nodes, leaver.ID) })
 			nodes = slices.DeleteFunc(nodes, func(n *nodestest.Node) bool { return n == leaver })
 		}
-		a.awaitSettled(nodes...)
+		a.awaitDrained(nodes...)
 		pick().Wipe()
 		a.requireEntries(round + 2)
-		a.awaitSettled(nodes...)
+		a.awaitDrained(nodes...)
 	}
 }

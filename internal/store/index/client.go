@@ -14,23 +14,23 @@ import (
 // timeout bounds the wait for nodes that answer pings but whose disks hang.
 const timeout = 5 * time.Second
 
-// ErrUnavailable means that too few of a key's nodes, or of their stand-ins, are working.
-var ErrUnavailable = errors.New("hints are unavailable")
+// ErrUnavailable means that too few of a key's nodes, or of their fallback replicas, are working.
+var ErrUnavailable = errors.New("the index is unavailable")
 
-// ErrIncomplete comes with a set that may lack members, since too few of its nodes answered and had caught up.
-var ErrIncomplete = fmt.Errorf("%w: too few of their nodes are up to date", ErrUnavailable)
+// ErrIncomplete comes with a set that may lack members, since too few of its nodes answered and were synced.
+var ErrIncomplete = fmt.Errorf("%w: too few of its nodes are up to date", ErrUnavailable)
 
 var (
 	errNoNodes = errors.New("there are no pack nodes")
-	errSlow    = fmt.Errorf("%w: their nodes are too slow", ErrUnavailable)
+	errSlow    = fmt.Errorf("%w: its nodes are too slow", ErrUnavailable)
 )
 
 // Client is the Store of a cluster's pack nodes.
 type Client struct {
-	calls  *rpc.Client
-	placer placer
-	self   cluster.NodeID
-	debts  sync.Map // cluster.NodeID to *debt
+	calls    *rpc.Client
+	placer   placer
+	self     cluster.NodeID
+	outboxes sync.Map // cluster.NodeID to *outbox
 
 	gets, puts rpc.Timing
 	// slow is calls.Slow, except in tests.
@@ -42,13 +42,13 @@ func NewClient(calls *rpc.Client, catalog cluster.Source, self cluster.NodeID) *
 	return &Client{calls: calls, placer: placer{catalog: catalog}, self: self, slow: calls.Slow}
 }
 
-// candidates returns the nodes for a shelf in the order that readers and writers both try them: the
-// healthy before the rest. So the two meet, even among stand-ins.
+// candidates returns the nodes for a partition in the order that readers and writers both try them: the
+// healthy before the rest. So the two meet, even among fallback replicas.
 func (c *Client) candidates(p *placement, s partition) []cluster.Node {
 	return ranked(p, s, c.unhealthy)
 }
 
-// ranked returns the nodes for a shelf, with some of them put last.
+// ranked returns the nodes for a partition, with some of them put last.
 func ranked(p *placement, s partition, last func(cluster.Node) bool) []cluster.Node {
 	ranking := p.ranking(s)
 	if !slices.ContainsFunc(p.owners(s), last) {

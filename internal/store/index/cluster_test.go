@@ -36,11 +36,11 @@ func client(c *nodestest.Cluster) *index.Client { return index.NewClient(c.Calls
 
 func key(i int) index.Key { return index.Key{Kind: index.KindRoot, Repo: 1, Name: fmt.Sprint(i)} }
 
-func many() (hints []index.Entry) {
+func many() (entries []index.Entry) {
 	for i := range keys {
-		hints = append(hints, index.Entry{Key: key(i), Member: "m", Stamp: origin})
+		entries = append(entries, index.Entry{Key: key(i), Member: "m", Stamp: origin})
 	}
-	return hints
+	return entries
 }
 
 func dismiss(c *nodestest.Cluster, nodes ...*nodestest.Node) {
@@ -57,18 +57,18 @@ func dismiss(c *nodestest.Cluster, nodes ...*nodestest.Node) {
 func expectAll(t *testing.T, store index.Store) {
 	t.Helper()
 	for i := range keys {
-		rpctest.Eventually(t, "a hint is found", func() bool { return hasItsHint(t, store, key(i)) })
+		rpctest.Eventually(t, "an entry is found", func() bool { return hasItsEntry(t, store, key(i)) })
 	}
 }
 
-// hasItsHint reports whether a set has just the member that many gives it. Its nodes need not have caught up.
-func hasItsHint(t *testing.T, store index.Store, key index.Key) bool {
+// hasItsEntry reports whether a set has just the member that many gives it. Its nodes need not be synced.
+func hasItsEntry(t *testing.T, store index.Store, key index.Key) bool {
 	t.Helper()
-	hints, err := store.Get(t.Context(), key, 9)
+	entries, err := store.Get(t.Context(), key, 9)
 	if err != nil && !errors.Is(err, index.ErrIncomplete) {
 		t.Fatal(err)
 	}
-	return len(hints) == 1 && hints[0].Key == key && hints[0].Member == "m" && len(hints[0].Value) == 0
+	return len(entries) == 1 && entries[0].Key == key && entries[0].Member == "m" && len(entries[0].Value) == 0
 }
 
 // sets counts the sets on some nodes' disks.
@@ -93,31 +93,31 @@ func TestPutMakesOneCallToEachNodeThatItWaitsFor(t *testing.T) {
 	var calls atomic.Int64
 	c := nodestest.Start(t, nodestest.Config{Zones: "abc", Replicas: 3})
 	for _, n := range c.Nodes {
-		n.Server.Handle("hints.put", func(context.Context, []byte) ([]byte, error) {
+		n.Server.Handle("index.put", func(context.Context, []byte) ([]byte, error) {
 			calls.Add(1)
 			return nil, nil
 		})
 	}
 	for consistency, want := range map[index.Consistency]int64{index.Quorum: 2, index.One: 1, index.Async: 0} {
 		// A put that a busy machine holds up calls more nodes.
-		rpctest.Eventually(t, fmt.Sprint("a put of urgency ", consistency, " makes ", want, " calls"), func() bool {
-			store, h := client(c), index.Entry{Key: key(0), Member: "m", Consistency: consistency}
+		rpctest.Eventually(t, fmt.Sprint("a put of consistency ", consistency, " makes ", want, " calls"), func() bool {
+			store, entry := client(c), index.Entry{Key: key(0), Member: "m", Consistency: consistency}
 			defer store.Flush(t.Context())
 			calls.Store(0)
-			put(t, store, h, h, h)
+			put(t, store, entry, entry, entry)
 			return calls.Load() == want
 		})
 	}
 }
 
-func TestVisibleHintsShareCallsAndEachPutWaitsForItsOwn(t *testing.T) {
+func TestEntriesAtOneShareCallsAndEachPutWaitsForItsOwn(t *testing.T) {
 	t.Parallel()
 	const puts = 50
 	var mu sync.Mutex
 	var received [][]byte
 	c := nodestest.Start(t, nodestest.Config{Zones: "abc", Replicas: 3})
 	for _, n := range c.Nodes {
-		n.Server.Handle("hints.put", func(_ context.Context, req []byte) ([]byte, error) {
+		n.Server.Handle("index.put", func(_ context.Context, req []byte) ([]byte, error) {
 			mu.Lock()
 			defer mu.Unlock()
 			received = append(received, slices.Clone(req))
@@ -134,7 +134,7 @@ func TestVisibleHintsShareCallsAndEachPutWaitsForItsOwn(t *testing.T) {
 				mu.Lock()
 				defer mu.Unlock()
 				if !slices.ContainsFunc(received, func(req []byte) bool { return bytes.Contains(req, []byte(member)) }) {
-					t.Error("a put returned before its hint had arrived")
+					t.Error("a put returned before its entry had arrived")
 				}
 			})
 		}
@@ -147,12 +147,12 @@ func TestVisibleHintsShareCallsAndEachPutWaitsForItsOwn(t *testing.T) {
 	})
 }
 
-func TestAGlanceWaitsForTheOneNodeThatHasAVisibleHint(t *testing.T) {
+func TestGetOneWaitsForTheOneNodeThatHasAnEntryAtOne(t *testing.T) {
 	t.Parallel()
 	var calls atomic.Int64
 	c := nodestest.Start(t, nodestest.Config{Zones: "abc", Replicas: 3})
 	for _, n := range c.Nodes {
-		n.Server.Handle("hints.get", func(context.Context, []byte) ([]byte, error) {
+		n.Server.Handle("index.get", func(context.Context, []byte) ([]byte, error) {
 			if calls.Add(1) == 1 {
 				time.Sleep(400 * time.Millisecond) // which is longer than any hedge waits
 				calls.CompareAndSwap(1, -100)
@@ -176,7 +176,7 @@ func TestAViewIsSeenThoughClientsDisagreeOnWhoIsSlow(t *testing.T) {
 	trusting, wary := client(c), client(c)
 	index.JudgeSlow(trusting, "")
 	index.JudgeSlow(wary, owner.Addr)
-	index.WithholdArrears(wary, owner.ID) // as if each read came a moment after its write
+	index.WithholdHandoff(wary, owner.ID) // as if each read came a moment after its write
 	writes := 0
 	seen := func(writer, reader *index.Client, consistency index.Consistency) bool {
 		for i := range 12 {
@@ -197,37 +197,37 @@ func TestAViewIsSeenThoughClientsDisagreeOnWhoIsSlow(t *testing.T) {
 	}
 }
 
-func TestHintsOfEveryUrgencyReachAllTheirNodes(t *testing.T) {
-	c, hints := start(t, "abcabc", 3), many()
+func TestEntriesOfEveryConsistencyReachAllTheirNodes(t *testing.T) {
+	c, entries := start(t, "abcabc", 3), many()
 	time.Sleep(time.Second) // Let the round that follows a start go by.
-	for i := range hints {
-		hints[i].Consistency = index.Consistency(i % 3)
+	for i := range entries {
+		entries[i].Consistency = index.Consistency(i % 3)
 	}
-	put(t, client(c), hints...)
+	put(t, client(c), entries...)
 	awaitSets(t, 3*keys, c.Nodes...)
 }
 
-func TestAGlanceSeesASafeHintWhicheverNodeHasDiedSince(t *testing.T) {
+func TestGetOneSeesAQuorumEntryWhicheverNodeHasDiedSince(t *testing.T) {
 	c := start(t, "abc", 3)
 	for i, n := range c.Nodes {
-		writer, hints := client(c), many()
-		for j := range hints {
-			hints[j].Member, hints[j].Stamp = fmt.Sprint(i), at(i)
+		writer, entries := client(c), many()
+		for j := range entries {
+			entries[j].Member, entries[j].Stamp = fmt.Sprint(i), at(i)
 		}
-		put(t, writer, hints...)
+		put(t, writer, entries...)
 		writer.Flush(t.Context()) // or a hedge on a busy machine might have passed over the second node
 		n.Stop()
 		reader := client(c)
 		for j := range keys {
 			if got, err := reader.GetOne(t.Context(), key(j), 1); len(got) != 1 || got[0].Member != fmt.Sprint(i) {
-				t.Fatalf("without node %d, a glance at key %d saw %v, %v", i, j, got, err)
+				t.Fatalf("without node %d, GetOne of key %d saw %v, %v", i, j, got, err)
 			}
 		}
 		n.Start()
 	}
 }
 
-func TestStandInsServeDeadOwnersAndHandBack(t *testing.T) {
+func TestFallbacksServeDeadOwnersAndHandBack(t *testing.T) {
 	c := start(t, "aaaaaa", 3)
 	c.Nodes[0].Stop()
 	c.Nodes[1].Stop()
@@ -239,21 +239,21 @@ func TestStandInsServeDeadOwnersAndHandBack(t *testing.T) {
 	c.Nodes[0].Start()
 	c.Nodes[1].Start()
 	c.Nodes[2].Thaw()
-	rpctest.Eventually(t, "each hint is on its three owners alone", func() bool {
-		put(t, store, many()[:keys/4]...) // A node learns what it missed from the next hint that it gets.
+	rpctest.Eventually(t, "each entry is on its three owners alone", func() bool {
+		put(t, store, many()[:keys/4]...) // A node learns what it missed from the next entry that it gets.
 		return sets(c.Nodes...) == 3*keys
 	})
 	expectAll(t, client(c))
 }
 
-func TestAMinorityTakesNoHintsButStillAnswers(t *testing.T) {
+func TestAMinorityTakesNoEntriesButStillAnswers(t *testing.T) {
 	c := start(t, "abc", 3)
 	store := client(c)
 	put(t, store, many()...)
 	awaitSets(t, 3*keys, c.Nodes...)
 	c.Nodes[0].Stop()
 	c.Nodes[1].Freeze()
-	if !hasItsHint(t, store, key(0)) {
+	if !hasItsEntry(t, store, key(0)) {
 		t.Error("the last node did not answer")
 	}
 	if _, err := store.Get(t.Context(), key(0), 9); !errors.Is(err, index.ErrIncomplete) {
@@ -275,12 +275,12 @@ func TestAWipedNodeRegainsItsShare(t *testing.T) {
 	expectAll(t, client(c))
 }
 
-// The wiped node was one of the two that had the hints, so the word of the third proves nothing.
+// The wiped node was one of the two that had the entries, so the word of the third proves nothing.
 func TestAWipedNodeGetsWhatOnlyAnAbsentOneHadOnceThatIsBack(t *testing.T) {
 	c := start(t, "abc", 3)
 	wiped, absent, behind := c.Nodes[0], c.Nodes[1], c.Nodes[2]
 	behind.Stop()
-	put(t, index.NewClient(wiped.Calls, c, wiped.ID), many()...) // What it owes the third goes with it.
+	put(t, index.NewClient(wiped.Calls, c, wiped.ID), many()...) // Its hinted handoff for the third goes with it.
 	absent.Stop()
 	wiped.Wipe()
 	behind.Start()
@@ -302,13 +302,13 @@ func TestANodeThatWasCutOffCatchesUp(t *testing.T) {
 		t.Fatal("a frozen node answered")
 	}
 	cut.Thaw()
-	rpctest.Eventually(t, "the node has caught up", func() bool {
+	rpctest.Eventually(t, "the node is synced", func() bool {
 		put(t, store, many()[0])
 		return sets(cut) == keys
 	})
 }
 
-func TestHintsFollowAWhollyNewMembership(t *testing.T) {
+func TestEntriesFollowAWhollyNewMembership(t *testing.T) {
 	c := start(t, "abc", 3)
 	put(t, client(c), many()...)
 	c.Add("abc")
@@ -326,10 +326,10 @@ func TestEveryWriterOfAHotSetReadsItsOwnWrite(t *testing.T) {
 	for w := range 8 {
 		writers.Go(func() {
 			for i := range 100 {
-				h := index.Entry{Key: hot, Member: fmt.Sprint(w), Value: fmt.Append(nil, i), Stamp: at(i)}
-				err := store.Put(t.Context(), h)
+				entry := index.Entry{Key: hot, Member: fmt.Sprint(w), Value: fmt.Append(nil, i), Stamp: at(i)}
+				err := store.Put(t.Context(), entry)
 				got, _ := store.Get(t.Context(), hot, 8)
-				same := func(g index.Entry) bool { return g.Member == h.Member && g.Stamp.Equal(h.Stamp) }
+				same := func(g index.Entry) bool { return g.Member == entry.Member && g.Stamp.Equal(entry.Stamp) }
 				if !slices.ContainsFunc(got, same) {
 					t.Errorf("writer %d does not see its write %d: %v", w, i, err)
 				}
@@ -346,14 +346,14 @@ func TestEveryWriterOfAHotSetReadsItsOwnWrite(t *testing.T) {
 func TestTheWriterOfAViewWaitsForTheNodeThatReadersAsk(t *testing.T) {
 	t.Parallel()
 	c := nodestest.Start(t, nodestest.Config{Zones: "abc", Replicas: 3})
-	var glanced, stored atomic.Uint32
+	var askedFirst, stored atomic.Uint32
 	for _, n := range c.Nodes {
-		n.Server.Handle("hints.get", func(context.Context, []byte) ([]byte, error) {
-			glanced.CompareAndSwap(0, uint32(n.ID))
+		n.Server.Handle("index.get", func(context.Context, []byte) ([]byte, error) {
+			askedFirst.CompareAndSwap(0, uint32(n.ID))
 			return []byte{1}, nil
 		})
-		n.Server.Handle("hints.put", func(context.Context, []byte) ([]byte, error) {
-			if uint32(n.ID) == glanced.Load() {
+		n.Server.Handle("index.put", func(context.Context, []byte) ([]byte, error) {
+			if uint32(n.ID) == askedFirst.Load() {
 				time.Sleep(120 * time.Millisecond) // long enough for the others to make a quorum
 				stored.Add(1)
 			}
@@ -361,10 +361,10 @@ func TestTheWriterOfAViewWaitsForTheNodeThatReadersAsk(t *testing.T) {
 		})
 	}
 	store, view := client(c), index.Key{Kind: index.KindView, Name: "alice"}
-	// On a busy machine the writer's patience may run out.
+	// On a busy machine the writer's timeout may pass.
 	rpctest.Eventually(t, "a put outlasts the slow node", func() bool {
 		time.Sleep(200 * time.Millisecond)
-		glanced.Store(0)
+		askedFirst.Store(0)
 		stored.Store(0)
 		store.GetOne(t.Context(), view, 1)
 		put(t, store, index.Entry{Key: view, Member: "m"})

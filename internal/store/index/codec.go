@@ -11,14 +11,14 @@ import (
 	"coppice.dev/coppice/internal/support/wire"
 )
 
-// keyPrefix begins every hint's key in the Pebble that it shares with packs.
+// keyPrefix begins every key of the index in the Pebble that it shares with packs.
 const keyPrefix = 'h'
 
-// keyHeadBytes is the length of a key before its name: prefix, shelf, kind and repository.
+// keyHeadBytes is the length of a key before its name: prefix, partition, kind and repository.
 const keyHeadBytes = 1 + 2 + 1 + 4
 
-// usualHintBytes is a guess at the length of an encoded hint, by which to make room.
-const usualHintBytes = 64
+// usualEntryBytes is a guess at the length of an encoded entry, by which to make room.
+const usualEntryBytes = 64
 
 // encode returns the key as it is stored and sent.
 func (k Key) encode() []byte {
@@ -41,56 +41,56 @@ func partitionOf(key []byte) partition { return partition(binary.BigEndian.Uint1
 
 func kindOf(key []byte) Kind { return Kind(key[3]) }
 
-// firstKey comes before every key on the shelf, and after every key on the one before.
+// firstKey comes before every key on the partition, and after every key on the one before.
 func (s partition) firstKey() []byte {
 	return binary.BigEndian.AppendUint16([]byte{keyPrefix}, uint16(s))
 }
 
-// appendHints encodes hints without their keys. Two encodings, joined, are the encoding of both.
-func appendHints(w wire.Writer, hints ...Entry) wire.Writer {
-	for _, h := range hints {
-		w.Text(h.Member)
-		w.Bytes(h.Value)
-		w.Int(h.Stamp.Unix())
-		w.Uint(uint64(h.Stamp.Nanosecond()))
-		w.Int(int64(h.TTL))
-		w.Bool(h.Removed)
+// appendEntries encodes entries without their keys. Two encodings, joined, are the encoding of both.
+func appendEntries(w wire.Writer, entries ...Entry) wire.Writer {
+	for _, entry := range entries {
+		w.Text(entry.Member)
+		w.Bytes(entry.Value)
+		w.Int(entry.Stamp.Unix())
+		w.Uint(uint64(entry.Stamp.Nanosecond()))
+		w.Int(int64(entry.TTL))
+		w.Bool(entry.Removed)
 	}
 	return w
 }
 
-// readHint returns a hint whose member and value alias the input, which must not change while it lives.
-func readHint(r *wire.Reader) Entry {
+// readEntry returns an entry whose member and value alias the input, which must not change while it lives.
+func readEntry(r *wire.Reader) Entry {
 	member := r.Bytes()
-	h := Entry{Member: unsafe.String(unsafe.SliceData(member), len(member)), Value: r.Bytes()}
-	h.Stamp = time.Unix(r.Int(), int64(r.Uint()))
-	h.TTL, h.Removed = time.Duration(r.Int()), r.Bool()
-	return h
+	entry := Entry{Member: unsafe.String(unsafe.SliceData(member), len(member)), Value: r.Bytes()}
+	entry.Stamp = time.Unix(r.Int(), int64(r.Uint()))
+	entry.TTL, entry.Removed = time.Duration(r.Int()), r.Bool()
+	return entry
 }
 
-// decodeHints adds to hints, which alias b.
-func decodeHints(hints []Entry, b []byte) ([]Entry, error) {
+// decodeEntries adds to entries, which alias b.
+func decodeEntries(entries []Entry, b []byte) ([]Entry, error) {
 	r := wire.NewReader(b)
 	for r.More() {
-		hints = append(hints, readHint(r))
+		entries = append(entries, readEntry(r))
 	}
-	return hints, r.Done()
+	return entries, r.Done()
 }
 
 var scratch = sync.Pool{New: func() any { return new([]Entry) }}
 
-// recode returns what edit makes of some encoded hints. It allocates nothing but its result.
+// recode returns what edit makes of some encoded entries. It allocates nothing but its result.
 func recode(encoded []byte, edit func([]Entry) []Entry) (result []byte, _ error) {
 	room := scratch.Get().(*[]Entry)
 	defer scratch.Put(room)
-	hints, err := decodeHints((*room)[:0], encoded)
-	*room = hints
+	entries, err := decodeEntries((*room)[:0], encoded)
+	*room = entries
 	if err == nil {
-		result = appendHints(make([]byte, 0, len(encoded)), edit(hints)...)
+		result = appendEntries(make([]byte, 0, len(encoded)), edit(entries)...)
 	}
-	clear(hints)
+	clear(entries)
 	return result, err
 }
 
-// encodedSet is some of one set's hints, encoded.
-type encodedSet struct{ key, hints []byte }
+// encodedSet is some of one set's entries, encoded.
+type encodedSet struct{ key, entries []byte }

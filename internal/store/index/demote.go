@@ -11,11 +11,11 @@ import (
 // itself who is slow. If a writer passed over an owner that a reader still trusted, the reader would miss the write.
 //
 // So a client first *demotes* a slow owner, by telling it so, and passes it over only once it has answered.
-// A demoted node says that its views are not current, which sends readers to a quorum, and that it is demoted,
-// which has the writer of a Visible hint go on to the next owner. A demotion is a lease, which the client renews
-// while it finds the node slow. If a pause outlasts the lease's margin, a view is a moment old, as any hint may be.
+// A demoted node says that its views are not synced, which sends readers to a quorum, and that it is demoted,
+// which has a writer at consistency One go on to the next owner. A demotion is a lease, which the client renews
+// while it finds the node slow. If a pause outlasts the lease's margin, a view is a moment old, as any entry may be.
 const (
-	demotionLife = 4 * time.Second
+	demotionTTL = 4 * time.Second
 	// A client relies on a demotion for demotionUse after it asked, and asks again after demotionRenewal.
 	demotionUse, demotionRenewal = 2 * time.Second, time.Second
 )
@@ -46,7 +46,7 @@ func (c *Client) passesOver(node cluster.Node) bool {
 	} else if !c.slow(node.Addr) {
 		return false
 	}
-	d := &c.debt(node.ID).demotion
+	d := &c.outbox(node.ID).demotion
 	if !d.granted.within(demotionRenewal) && d.asking.CompareAndSwap(false, true) {
 		sent := time.Now()
 		c.calls.Start(node.Addr, methodDemote, nil, func(_ []byte, err error) {

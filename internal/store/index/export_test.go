@@ -11,14 +11,14 @@ func JudgeSlow(c *Client, slow string) { c.slow = func(addr string) bool { retur
 
 var PassesOver = (*Client).passesOver
 
-// WithholdArrears has a client never send a node what it has missed, nor tell it so.
-func WithholdArrears(c *Client, id cluster.NodeID) {
-	a := &c.debt(id).arrears
+// WithholdHandoff has a client never send a node what it has missed, nor tell it so.
+func WithholdHandoff(c *Client, id cluster.NodeID) {
+	h := &c.outbox(id).handoff
 	for ; ; time.Sleep(time.Millisecond) {
-		a.mu.Lock()
-		idle := !a.repaying
-		a.repaying = true
-		a.mu.Unlock()
+		h.mu.Lock()
+		idle := !h.replaying
+		h.replaying = true
+		h.mu.Unlock()
 		if idle {
 			return
 		}

@@ -30,11 +30,11 @@ type poll struct {
 	unheard []cluster.Node
 	// sets has what was heard of each key.
 	sets [][]Entry
-	// A node that may lack hints, such as one back with an old disk, answers but is not current (I8).
-	answered, current int
-	// The answer of the trusted node, if it is current, has settled the poll.
+	// A node that may lack entries, such as one back with an old disk, answers but is not synced (I8).
+	answered, synced int
+	// The answer of the trusted node, if it is synced, has decided the poll.
 	trusted cluster.NodeID
-	settled bool
+	decided bool
 	began   time.Time
 	hedges  int
 	failure error
@@ -51,11 +51,11 @@ func (c *Client) GetOne(ctx context.Context, key Key, limit int, others ...Key) 
 	p := c.placer.current()
 	nodes := ranked(p, partitionOf(key.encode()), c.passesOver)
 	keys := append([]Key{key}, others...)
-	trusted := len(nodes) > 0 && !c.debt(nodes[0].ID).arrears.inDoubt()
+	trusted := len(nodes) > 0 && !c.outbox(nodes[0].ID).handoff.inDoubt()
 	return c.get(ctx, keys, limit, nodes, p.quorum(), trusted)
 }
 
-// get asks nodes in order, until a quorum of them that are current have answered. If it may
+// get asks nodes in order, until a quorum of them that are synced have answered. If it may
 // trust the first, it asks that one alone for as long as it has hope of it.
 func (c *Client) get(
 	ctx context.Context, keys []Key, limit int, unasked []cluster.Node, quorum int, trustFirst bool,
@@ -78,7 +78,7 @@ func (c *Client) get(
 		if c.awaitsTrusted(&poll) {
 			width = 1
 		}
-		for len(unasked) > 0 && poll.current+len(poll.unheard)-len(unasked) < width {
+		for len(unasked) > 0 && poll.synced+len(poll.unheard)-len(unasked) < width {
 			id := unasked[0].ID
 			c.calls.Start(unasked[0].Addr, methodGet, req, func(reply []byte, err error) {
 				answers <- answer{id, reply, err}
@@ -98,7 +98,7 @@ func (c *Client) get(
 	if poll.answered == 0 {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, cmp.Or(poll.failure, errNoNodes))
 	}
-	if keys[0].Kind == KindRoot && poll.current < quorum {
+	if keys[0].Kind == KindRoot && poll.synced < quorum {
 		// A push would take a missing entry for proof that no ref has the commit.
 		return poll.members(keys), ErrIncomplete
 	}
@@ -134,7 +134,7 @@ func (p *poll) note(a answer) {
 	sets := slices.Clone(p.sets)
 	for i := 0; i < len(sets) && err == nil; i++ {
 		encoded := reply.sets[i]
-		sets[i], err = decodeHints(slices.Grow(sets[i], min(p.limit+p.limit/8, 2*len(encoded)/usualHintBytes)), encoded)
+		sets[i], err = decodeEntries(slices.Grow(sets[i], min(p.limit+p.limit/8, 2*len(encoded)/usualEntryBytes)), encoded)
 	}
 	if err != nil {
 		p.failure = err
@@ -142,14 +142,14 @@ func (p *poll) note(a answer) {
 	}
 	p.sets = sets
 	p.answered++
-	if reply.current {
-		p.current++
-		p.settled = p.settled || a.from == p.trusted
+	if reply.synced {
+		p.synced++
+		p.decided = p.decided || a.from == p.trusted
 	}
 }
 
-// awaitsTrusted reports whether the trusted node may yet answer. It alone has the latest Visible hints, so a
-// quorum of others is no substitute until it can be passed over.
+// awaitsTrusted reports whether the trusted node may yet answer. It alone has the latest entries of consistency One,
+// so a quorum of others is no substitute until it can be passed over.
 func (c *Client) awaitsTrusted(p *poll) bool {
 	return p.trusted != 0 && len(p.unheard) > 0 && p.unheard[0].ID == p.trusted &&
 		!c.passesOver(p.unheard[0]) && time.Since(p.began) < slowTimeout
@@ -157,7 +157,7 @@ func (c *Client) awaitsTrusted(p *poll) bool {
 
 func (c *Client) enough(p *poll, quorum int) bool {
 	switch {
-	case p.settled || p.current >= quorum || len(p.unheard) == 0:
+	case p.decided || p.synced >= quorum || len(p.unheard) == 0:
 		return true
 	case p.answered == 0 || p.answered < quorum && time.Since(p.began) < downTimeout:
 		return false

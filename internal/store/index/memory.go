@@ -29,14 +29,14 @@ func (m *Memory) Counts() Counts {
 }
 
 // Put implements Store.
-func (m *Memory) Put(_ context.Context, hints ...Entry) error {
+func (m *Memory) Put(_ context.Context, entries ...Entry) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.counts.Puts++
-	for _, h := range hints {
-		h.Consistency = Quorum
-		set := merge(append(m.sets[h.Key], h))
-		m.sets[h.Key] = set[:min(len(set), h.Key.Kind.maxMembers())]
+	for _, e := range entries {
+		e.Consistency = Quorum
+		set := merge(append(m.sets[e.Key], e))
+		m.sets[e.Key] = set[:min(len(set), e.Key.Kind.maxMembers())]
 	}
 	return nil
 }
@@ -47,12 +47,12 @@ func (m *Memory) Get(ctx context.Context, key Key, limit int) ([]Entry, error) {
 }
 
 // GetOne implements Store.
-func (m *Memory) GetOne(_ context.Context, key Key, limit int, others ...Key) (hints []Entry, _ error) {
+func (m *Memory) GetOne(_ context.Context, key Key, limit int, others ...Key) (entries []Entry, _ error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.counts.Gets++
 	for _, key := range append([]Key{key}, others...) {
-		hints = append(hints, live(slices.Clone(m.sets[key]), min(limit, key.Kind.maxMembers()), clock.Earliest())...)
+		entries = append(entries, live(slices.Clone(m.sets[key]), min(limit, key.Kind.maxMembers()), clock.Earliest())...)
 	}
-	return hints, nil
+	return entries, nil
 }

@@ -10,17 +10,17 @@ import (
 	"coppice.dev/coppice/internal/cluster/clock"
 )
 
-// Merger must be the merge operator of a Server's Pebble. It lets a hint be written without reading
+// Merger must be the merge operator of a Server's Pebble. It lets an entry be written without reading
 // its set, and has Pebble's own compactions trim sets and drop what has expired.
 var Merger = &pebble.Merger{
-	Name: "coppice.hints.1",
+	Name: "coppice.hints.1", // stored by Pebble, so it cannot change
 	Merge: func(key, value []byte) (pebble.ValueMerger, error) {
 		return &setMerger{kind: kindOf(key), encoded: bytes.Clone(value)}, nil
 	},
 }
 
 // setMerger must not be a pebble.DeletableValueMerger: Pebble 2.1 panics in a compaction if one deletes
-// a key that was merged over a value. Spent sets are left to the sweep.
+// a key that was merged over a value. Spent sets are left to expiry.go.
 type setMerger struct {
 	kind    Kind
 	encoded []byte
@@ -34,11 +34,11 @@ func (m *setMerger) MergeNewer(value []byte) error {
 }
 
 func (m *setMerger) Finish(includesBase bool) ([]byte, io.Closer, error) {
-	encoded, err := recode(m.encoded, func(hints []Entry) []Entry {
-		set, now := merge(hints), clock.Earliest()
+	encoded, err := recode(m.encoded, func(entries []Entry) []Entry {
+		set, now := merge(entries), clock.Earliest()
 		set = set[:min(len(set), m.kind.maxMembers())]
-		// Until the whole set is in view, an expired hint may still be hiding an earlier one.
-		return slices.DeleteFunc(set, func(h Entry) bool { return includesBase && h.expired(now) })
+		// Until the whole set is in view, an expired entry may still be hiding an earlier one.
+		return slices.DeleteFunc(set, func(e Entry) bool { return includesBase && e.expired(now) })
 	})
 	return encoded, nil, err
 }

@@ -7,41 +7,41 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc"
 )
 
-// Keys and hints travel in their stored forms.
+// Keys and entries travel in their stored forms.
 const (
-	methodPut     rpc.Method = "hints.put" // putRequest, putReply
-	methodDemote  rpc.Method = "hints.demote"
-	methodGet     rpc.Method = "hints.get"     // getRequest, getReply
-	methodDigests rpc.Method = "hints.digests" // partitionList, digestList
-	methodPage    rpc.Method = "hints.page"    // pageRequest, page
+	methodPut     rpc.Method = "index.put" // putRequest, putReply
+	methodDemote  rpc.Method = "index.demote"
+	methodGet     rpc.Method = "index.get"     // getRequest, getReply
+	methodDigests rpc.Method = "index.digests" // partitionList, digestList
+	methodPage    rpc.Method = "index.page"    // pageRequest, page
 )
 
 func (e *encodedSet) fields(c *message.Codec) {
 	message.Bytes(c, 1, &e.key)
-	message.Bytes(c, 2, &e.hints)
+	message.Bytes(c, 2, &e.entries)
 }
 
-// decodeEntries decodes a message that has a list of entries, and checks their keys.
-func decodeEntries(b []byte, fields message.Fields, entries *[]encodedSet) error {
+// decodeSets decodes a message that has a list of sets, and checks their keys.
+func decodeSets(b []byte, fields message.Fields, sets *[]encodedSet) error {
 	err := message.Decode(b, fields)
-	if slices.ContainsFunc(*entries, func(e encodedSet) bool { return !validKey(e.key) }) {
+	if slices.ContainsFunc(*sets, func(e encodedSet) bool { return !validKey(e.key) }) {
 		return message.ErrMalformed
 	}
 	return err
 }
 
-// putRequest adds entries. Requests can be joined, so a writer encodes each entry once, as a request of
+// putRequest adds entries to sets. Requests can be joined, so a writer encodes each entry once, as a request of
 // its own, and appends it to every call that carries it.
 type putRequest struct {
-	// catchUp tells the node that it has missed earlier ones.
-	catchUp, sync bool
-	entries       []encodedSet
+	// resync tells the node that it has missed earlier ones.
+	resync, sync bool
+	sets         []encodedSet
 }
 
 func (r *putRequest) fields(c *message.Codec) {
-	message.Bool(c, 1, &r.catchUp)
+	message.Bool(c, 1, &r.resync)
 	message.Bool(c, 2, &r.sync)
-	message.List(c, 3, &r.entries, (*encodedSet).fields)
+	message.List(c, 3, &r.sets, (*encodedSet).fields)
 }
 
 // encode leaves room for so many bytes of entries.
@@ -66,14 +66,14 @@ func (r *getRequest) fields(c *message.Codec) {
 }
 
 type getReply struct {
-	// current is whether the node has caught up on the keys' shelf.
-	current bool
-	// sets has the hints of each key.
+	// synced is whether the node has synced the keys' partition.
+	synced bool
+	// sets has the entries of each key.
 	sets [][]byte
 }
 
 func (r *getReply) fields(c *message.Codec) {
-	message.Bool(c, 1, &r.current)
+	message.Bool(c, 1, &r.synced)
 	message.List(c, 2, &r.sets, storedFields)
 }
 
@@ -83,25 +83,25 @@ func (l *partitionList) fields(c *message.Codec) {
 	message.List(c, 1, (*[]partition)(l), func(s *partition, c *message.Codec) { message.Int(c, 1, s) })
 }
 
-// digestList has a digest for each shelf that was asked about.
+// digestList has a digest for each partition that was asked about.
 type digestList []uint64
 
 func (l *digestList) fields(c *message.Codec) {
 	message.List(c, 1, (*[]uint64)(l), func(d *uint64, c *message.Codec) { message.Int(c, 1, d) })
 }
 
-// pageRequest asks for the entries after a key, on its shelf.
+// pageRequest asks for the sets after a key, on its partition.
 type pageRequest struct{ after []byte }
 
 func (r *pageRequest) fields(c *message.Codec) { message.Bytes(c, 1, &r.after) }
 
 type page struct {
-	entries []encodedSet
-	// more is set unless the page is known to end its shelf.
+	sets []encodedSet
+	// more is set unless the page is known to end its partition.
 	more bool
 }
 
 func (p *page) fields(c *message.Codec) {
-	message.List(c, 1, &p.entries, (*encodedSet).fields)
+	message.List(c, 1, &p.sets, (*encodedSet).fields)
 	message.Bool(c, 2, &p.more)
 }

@@ -7,11 +7,11 @@ import (
 
 var (
 	missedPuts = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "coppice_hint_missed_puts_total",
-		Help: "Calls with hints that a node did not confirm.",
+		Name: "coppice_index_missed_puts_total",
+		Help: "Calls with index entries that a node did not confirm.",
 	})
 	fetchedSets = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "coppice_hint_fetched_sets_total",
-		Help: "Sets of hints that this node lacked, and fetched from another.",
+		Name: "coppice_index_fetched_sets_total",
+		Help: "Sets of the index that this node lacked, and fetched from another.",
 	})
 )

@@ -13,7 +13,7 @@ type partition uint16
 
 const partitions = 4096
 
-// placement says where each shelf belongs, for as long as the pack nodes stay the same.
+// placement says where each partition belongs, for as long as the pack nodes stay the same.
 type placement struct {
 	// nodes are in the order that they joined. leaving ones own nothing, and may still hold anything.
 	nodes, leaving     []cluster.Node
@@ -36,7 +36,7 @@ func (p *placement) equal(other *placement) bool {
 	return p.replicas == other.replicas && slices.Equal(p.nodes, other.nodes) && slices.Equal(p.leaving, other.leaving)
 }
 
-// ranking returns a shelf's owners, and after them the nodes that stand in for those.
+// ranking returns a partition's owners, and after them its fallback replicas.
 func (p *placement) ranking(s partition) []cluster.Node {
 	if ranking := p.rankings[s].Load(); ranking != nil {
 		return *ranking
@@ -55,7 +55,7 @@ func (p *placement) owns(id cluster.NodeID, s partition) bool {
 	return slices.ContainsFunc(p.owners(s), func(n cluster.Node) bool { return n.ID == id })
 }
 
-// holders returns the nodes that may have hints of a shelf: its owners and their stand-ins, the nodes that
+// holders returns the nodes that may have entries of a partition: its owners, its fallback replicas, the nodes that
 // owned it before later ones joined, and those that are leaving.
 func (p *placement) holders(s partition) []cluster.Node {
 	holders := slices.Concat(p.ranking(s), p.leaving)

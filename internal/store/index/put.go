@@ -11,19 +11,19 @@ import (
 )
 
 const (
-	// When it is overdue, Put tries all of a hint's owners, and then as often a further node if one
-	// that it awaits looks unhealthy. It is patient with a healthy one, because readers will
-	// ask that node and not its stand-in.
-	standInAfter = 2 * time.Second
-	// maxPutBytes bounds the hints in one round of calls.
+	// An overdue Put first tries all of an entry's owners. After that it adds a fallback replica each time, if an
+	// awaited node looks unhealthy. It gives a healthy node fallbackAfter, because readers will ask that node and
+	// not its fallback.
+	fallbackAfter = 2 * time.Second
+	// maxPutBytes bounds the entries in one round of calls.
 	maxPutBytes = 1 << 20
 	// A removal is remembered for the grace period, but at least for minRemovalTTL.
 	minRemovalTTL = time.Minute
 )
 
-// item is one hint on its way to its nodes.
+// item is one entry on its way to its nodes.
 type item struct {
-	encodedSet  []byte
+	encoded     []byte
 	consistency Consistency
 	// untried are the nodes left to try, best first.
 	untried                    []cluster.Node
@@ -32,8 +32,8 @@ type item struct {
 	// zones are those of the confirmations that count, and minZones how many there must be.
 	zones    []string
 	minZones int
-	// glanced is the node that a Glance asks, if the hint is read that way.
-	glanced cluster.NodeID
+	// askedFirst is the node that GetOne asks, if the entry is read that way.
+	askedFirst cluster.NodeID
 }
 
 // confirm counts a node's copy, unless that would let a quorum be made in too few zones.
@@ -54,13 +54,13 @@ type delivery struct {
 }
 
 // Put implements Store.
-func (c *Client) Put(ctx context.Context, hints ...Entry) error {
+func (c *Client) Put(ctx context.Context, entries ...Entry) error {
 	p := c.placer.current()
-	for len(hints) > 0 {
+	for len(entries) > 0 {
 		var items []*item
-		for size := 0; len(hints) > 0 && size < maxPutBytes; hints = hints[1:] {
-			it := c.newItem(p, hints[0])
-			items, size = append(items, it), size+len(it.encodedSet)
+		for size := 0; len(entries) > 0 && size < maxPutBytes; entries = entries[1:] {
+			it := c.newItem(p, entries[0])
+			items, size = append(items, it), size+len(it.encoded)
 		}
 		if err := c.put(ctx, p, items); err != nil {
 			return err
@@ -69,33 +69,33 @@ func (c *Client) Put(ctx context.Context, hints ...Entry) error {
 	return nil
 }
 
-func (c *Client) newItem(p *placement, h Entry) *item {
-	if h.Removed && h.TTL == 0 {
-		h.TTL = max(c.placer.catalog.State().Grace, minRemovalTTL)
+func (c *Client) newItem(p *placement, entry Entry) *item {
+	if entry.Removed && entry.TTL == 0 {
+		entry.TTL = max(c.placer.catalog.State().Grace, minRemovalTTL)
 	}
-	e := encodedSet{key: h.Key.encode(), hints: appendHints(make([]byte, 0, len(h.Member)+len(h.Value)+32), h)}
+	e := encodedSet{key: entry.Key.encode(), entries: appendEntries(make([]byte, 0, len(entry.Member)+len(entry.Value)+32), entry)}
 	s := partitionOf(e.key)
 	last := c.unhealthy
-	if h.Key.Kind.volatile() {
+	if entry.Key.Kind.volatile() {
 		last = c.passesOver
 	}
-	it := &item{consistency: h.Consistency, untried: ranked(p, s, last)}
-	it.encodedSet = putRequest{entries: []encodedSet{e}}.encode(len(e.key) + len(e.hints) + 8)
-	it.needed = [...]int{Quorum: p.quorum(), One: 1, Async: 0}[h.Consistency]
-	it.sync = h.Consistency == Quorum && !h.Key.Kind.volatile()
+	it := &item{consistency: entry.Consistency, untried: ranked(p, s, last)}
+	it.encoded = putRequest{sets: []encodedSet{e}}.encode(len(e.key) + len(e.entries) + 8)
+	it.needed = [...]int{Quorum: p.quorum(), One: 1, Async: 0}[entry.Consistency]
+	it.sync = entry.Consistency == Quorum && !entry.Key.Kind.volatile()
 	if it.sync {
 		it.minZones = p.minZones
 	}
-	if h.Key.Kind.volatile() && len(it.untried) > 0 {
-		it.glanced = it.untried[0].ID
+	if entry.Key.Kind.volatile() && len(it.untried) > 0 {
+		it.askedFirst = it.untried[0].ID
 	}
-	c.handOff(p, s, it.untried[:min(len(it.untried), p.replicas)], it.encodedSet)
+	c.reachPassedOver(p, s, it.untried[:min(len(it.untried), p.replicas)], it.encoded)
 	return it
 }
 
-// handOff sees that an entry reaches the owners that were not chosen for it. One that is merely slow gets the
+// reachPassedOver sees that an entry reaches the owners that were not chosen for it. One that is merely slow gets the
 // entry with a later call, unless so many were passed over that a read might ask those alone.
-func (c *Client) handOff(p *placement, s partition, chosen []cluster.Node, encodedSet []byte) {
+func (c *Client) reachPassedOver(p *placement, s partition, chosen []cluster.Node, encoded []byte) {
 	var passedOver []cluster.Node
 	for _, owner := range p.owners(s) {
 		if !slices.Contains(chosen, owner) {
@@ -104,9 +104,9 @@ func (c *Client) handOff(p *placement, s partition, chosen []cluster.Node, encod
 	}
 	for _, owner := range passedOver {
 		if c.down(owner) || len(passedOver) >= p.quorum() {
-			c.owe(owner, encodedSet)
+			c.keepForHandoff(owner, encoded)
 		} else {
-			c.sendWithin(min(p.postponement(), maxHandOffDelay), owner, encodedSet, nil)
+			c.sendWithin(min(p.postponement(), maxPassedOverDelay), owner, encoded, nil)
 		}
 	}
 }
@@ -145,16 +145,16 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 			return err
 		case !overdue:
 			awaited = slices.DeleteFunc(awaited, func(other *delivery) bool { return other == d })
-			d.settle()
+			d.count()
 			if d.err != nil {
 				failure = d.err
-			} else if c.debt(d.node.ID).demotion.reported.Load() {
+			} else if c.outbox(d.node.ID).demotion.reported.Load() {
 				d.widen()
 			}
 		case width == 0:
 			width = p.replicas
 			tries.HedgeAfter(c.puts.HedgeAfter())
-		case time.Since(start) >= standInAfter || slices.ContainsFunc(awaited, stuck):
+		case time.Since(start) >= fallbackAfter || slices.ContainsFunc(awaited, stuck):
 			width++
 		}
 	}
@@ -162,8 +162,8 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 
 // arrived reports whether an item has got as far as its writer waits for.
 func (c *Client) arrived(it *item, awaited []*delivery, start time.Time) bool {
-	glanced := func(d *delivery) bool { return d.node.ID == it.glanced && !c.passesOver(d.node) }
-	return it.confirmed >= it.needed && (!slices.ContainsFunc(awaited, glanced) || time.Since(start) >= slowTimeout)
+	askedFirst := func(d *delivery) bool { return d.node.ID == it.askedFirst && !c.passesOver(d.node) }
+	return it.confirmed >= it.needed && (!slices.ContainsFunc(awaited, askedFirst) || time.Since(start) >= slowTimeout)
 }
 
 // postpone leaves each item to be sent later to the rest of its nodes.
@@ -171,16 +171,16 @@ func (c *Client) postpone(p *placement, items []*item) {
 	for _, it := range items {
 		rest := max(0, p.replicas-it.confirmed-it.pending)
 		for _, node := range it.untried[:min(rest, len(it.untried))] {
-			c.sendWithin(p.postponement(), node, it.encodedSet, nil)
+			c.sendWithin(p.postponement(), node, it.encoded, nil)
 		}
 	}
 }
 
 // deliver makes one call, which it may wait a while to share.
 func (c *Client) deliver(d *delivery, within time.Duration, results chan<- *delivery) {
-	entries, sync := make([]byte, 0, len(d.items)*len(d.items[0].encodedSet)), false
+	entries, sync := make([]byte, 0, len(d.items)*len(d.items[0].encoded)), false
 	for _, it := range d.items {
-		entries, sync = append(entries, it.encodedSet...), sync || it.sync
+		entries, sync = append(entries, it.encoded...), sync || it.sync
 	}
 	done := func(err error) {
 		d.err = err
@@ -210,16 +210,18 @@ func plan(items []*item, width int) []*delivery {
 	return deliveries
 }
 
-// widen has the One hints that reached a demoted owner go to the next as well, since some readers ask that first.
+// widen has the entries of consistency One that reached a demoted owner go to the next as well, since some readers
+// ask that first.
 func (d *delivery) widen() {
 	for _, it := range d.items {
-		if it.consistency == One && it.glanced == d.node.ID && len(it.untried) > 0 {
-			it.needed, it.glanced = it.needed+1, 0
+		if it.consistency == One && it.askedFirst == d.node.ID && len(it.untried) > 0 {
+			it.needed, it.askedFirst = it.needed+1, 0
 		}
 	}
 }
 
-func (d *delivery) settle() {
+// count adds the outcome of the call to its items.
+func (d *delivery) count() {
 	for _, it := range d.items {
 		it.pending--
 		if d.err == nil {

@@ -16,44 +16,50 @@ import (
 )
 
 const (
-	// syncEvery bounds how long a hint stays only in memory.
+	// syncEvery bounds how long an entry stays only in memory.
 	syncEvery = 250 * time.Millisecond
-	// pageBytes is about the most of a shelf that travels in one call.
+	// pageBytes is about the most of a partition that travels in one call.
 	pageBytes = 128 << 10
 )
 
-// Server keeps a pack node's share of the hints. It has three degrees of being up to date. Readers count
-// on a shelf that is current; the node is ready once it is whole; and another node may lose its disk, or
-// this one leave, once it is settled.
+// Server keeps a pack node's share of the index. A node may start with an old or empty disk, so it must not take
+// what it has for all there is (I8). Anti-entropy takes it through three states:
+//
+//	synced   Of one partition: the nodes that it has yet to compare that with make no quorum, so they cannot
+//	         be hiding an entry. Only a synced answer counts towards a reader's quorum.
+//	ready    Every partition that it owns is synced, and it has heard from all their other owners.
+//	         The node may report that it has started.
+//	drained  It has nothing left to fetch from anyone, and no misplaced entry left to move to its owners.
+//	         Once all nodes are drained, one of them may lose its disk, or leave.
 type Server struct {
-	sets  *sets
+	table *table
 	peers *Client
-	// current marks the shelves that this node owns and has caught up on.
-	current [partitions]atomic.Bool
-	// whole is set once it has heard from all their other owners, and fetched is when it last got a page.
-	whole   atomic.Bool
+	// synced marks the partitions that this node owns and has synced.
+	synced [partitions]atomic.Bool
+	// ready is set once it has heard from all their other owners, and fetched is when it last got a page.
+	ready   atomic.Bool
 	fetched atomic.Pointer[time.Time]
-	// settled is the last placement under which it had nothing left to fetch or to hand on.
-	settled atomic.Pointer[placement]
-	// missed is set when this node is known to lack some hints, and damaged if it once had them.
+	// drained is the last placement under which it had nothing left to fetch or to move.
+	drained atomic.Pointer[placement]
+	// missed is set when this node is known to lack some entries, and damaged if it once had them.
 	missed, damaged atomic.Bool
 	// demoted is when a client last said that it may pass this node over.
 	demoted moment
-	// strays is set when this node may hold hints that belong elsewhere.
-	strays atomic.Bool
-	// late counts the puts of durable strays during a redundancy check, and handed those that were handed on.
+	// misplaced is set when this node may hold entries that belong elsewhere.
+	misplaced atomic.Bool
+	// late counts the durable puts of misplaced entries during a redundancy check, and lateMoved those since moved.
 	// Their writers may not have known of the change of topology, and so have put them all in one zone.
-	late, handed atomic.Int64
+	late, lateMoved atomic.Int64
 
-	stop   context.CancelFunc
-	chores sync.WaitGroup
+	stop  context.CancelFunc
+	tasks sync.WaitGroup
 }
 
-// Serve answers calls about the hints in db, which must have been opened with Merger. Through peers
-// it fetches the hints that it lacks, and hands on those that belong elsewhere.
+// Serve answers calls about the entries in db, which must have been opened with Merger. Through peers
+// it fetches the entries that it lacks, and moves on those that belong elsewhere.
 func Serve(calls *rpc.Server, db *pebble.DB, peers *Client) *Server {
 	ctx, stop := context.WithCancel(context.Background())
-	s := &Server{sets: newSets(db), peers: peers, stop: stop}
+	s := &Server{table: newTable(db), peers: peers, stop: stop}
 	s.fetched.Store(new(time.Now()))
 	calls.Handle(methodPut, s.put)
 	calls.Handle(methodDemote, func(context.Context, []byte) ([]byte, error) {
@@ -63,15 +69,16 @@ func Serve(calls *rpc.Server, db *pebble.DB, peers *Client) *Server {
 	calls.Handle(methodGet, s.get)
 	calls.Handle(methodDigests, s.digests)
 	calls.Handle(methodPage, s.page)
-	s.chores.Go(func() { s.keepCurrent(ctx) })
-	s.chores.Go(func() { s.keepSweeping(ctx) })
-	s.chores.Go(func() {
+	s.tasks.Go(func() { s.runAntiEntropy(ctx) })
+	s.tasks.Go(func() { s.runExpiry(ctx) })
+	s.tasks.Go(func() {
 		for wait.For(ctx, syncEvery) {
-			if !s.sets.unsynced.Swap(false) {
+			unsynced := s.table.unsynced.Swap(false)
+			if !unsynced {
 				continue
 			}
-			if err := s.sets.sync(); err != nil {
-				slog.Warn("cannot sync hints", "error", err)
+			if err := s.table.sync(); err != nil {
+				slog.Warn("cannot sync the index", "error", err)
 			}
 		}
 	})
@@ -81,27 +88,27 @@ func Serve(calls *rpc.Server, db *pebble.DB, peers *Client) *Server {
 // Close stops the Server's background work. It must come before its Pebble is closed.
 func (s *Server) Close() {
 	s.stop()
-	s.chores.Wait()
+	s.tasks.Wait()
 }
 
 func (s *Server) put(_ context.Context, body []byte) ([]byte, error) {
 	var req putRequest
-	if err := decodeEntries(body, req.fields, &req.entries); err != nil {
+	if err := decodeSets(body, req.fields, &req.sets); err != nil {
 		return nil, err
 	}
-	if req.catchUp {
+	if req.resync {
 		s.missed.Store(true)
 	}
-	err := s.sets.add(req.entries, req.sync)
-	// The placement is read last, so that a hint which arrives as its shelf leaves is handed on.
+	err := s.table.add(req.sets, req.sync)
+	// The placement is read last, so that an entry which arrives as its partition leaves is moved to its owners.
 	p := s.peers.placer.current()
-	if slices.ContainsFunc(req.entries, func(e encodedSet) bool { return !p.owns(s.peers.self, partitionOf(e.key)) }) {
-		s.strays.Store(true)
+	if slices.ContainsFunc(req.sets, func(e encodedSet) bool { return !p.owns(s.peers.self, partitionOf(e.key)) }) {
+		s.misplaced.Store(true)
 		if req.sync && !s.peers.placer.catalog.State().Redundancy.Done() {
 			s.late.Add(1)
 		}
 	}
-	reply := putReply{demoted: s.demoted.within(demotionLife)}
+	reply := putReply{demoted: s.demoted.within(demotionTTL)}
 	return message.Append(nil, reply.fields), err
 }
 
@@ -115,11 +122,11 @@ func (s *Server) get(_ context.Context, body []byte) ([]byte, error) {
 		if !validKey(key) {
 			return nil, message.ErrMalformed
 		}
-		if on := partitionOf(key); i == 0 { // The other keys are on the same shelf.
-			reply.current = s.current[on].Load() && !s.missed.Load() && s.peers.placer.current().owns(s.peers.self, on) &&
-				!(kindOf(key).volatile() && s.demoted.within(demotionLife))
+		if on := partitionOf(key); i == 0 { // The other keys are on the same partition.
+			reply.synced = s.synced[on].Load() && !s.missed.Load() && s.peers.placer.current().owns(s.peers.self, on) &&
+				!(kindOf(key).volatile() && s.demoted.within(demotionTTL))
 		}
-		head, err := s.sets.appendHead(nil, key, min(int(min(req.limit, MaxMembers)), kindOf(key).maxMembers()))
+		head, err := s.table.appendHead(nil, key, min(int(min(req.limit, MaxMembers)), kindOf(key).maxMembers()))
 		if err != nil {
 			return nil, err
 		}
@@ -134,7 +141,7 @@ func (s *Server) digests(_ context.Context, body []byte) (_ []byte, err error) {
 		return nil, message.ErrMalformed
 	}
 	var reply digestList
-	reply, err = s.sets.digests(asked)
+	reply, err = s.table.digests(asked)
 	return message.Encode(reply.fields), err
 }
 
@@ -150,9 +157,9 @@ func (s *Server) page(_ context.Context, body []byte) ([]byte, error) {
 
 func (s *Server) readPage(after []byte) (p page, err error) {
 	size := 0
-	err = s.sets.scan(after, func(e encodedSet) bool {
-		p.entries = append(p.entries, encodedSet{slices.Clone(e.key), slices.Clone(e.hints)})
-		size += len(e.key) + len(e.hints)
+	err = s.table.scan(after, func(e encodedSet) bool {
+		p.sets = append(p.sets, encodedSet{slices.Clone(e.key), slices.Clone(e.entries)})
+		size += len(e.key) + len(e.entries)
 		p.more = size >= pageBytes
 		return !p.more
 	})

@@ -15,7 +15,7 @@ const (
 	MaxServed = 128
 )
 
-// latestFirst orders hints. It breaks every tie, so that all nodes agree on a winner.
+// latestFirst orders entries. It breaks every tie, so that all nodes agree on a winner.
 func latestFirst(a, b Entry) int {
 	if order := b.Stamp.Compare(a.Stamp); order != 0 {
 		return order
@@ -32,25 +32,25 @@ func latestFirst(a, b Entry) int {
 	return cmp.Or(bytes.Compare(a.Value, b.Value), cmp.Compare(a.TTL, b.TTL))
 }
 
-// merge makes a set, in place, out of hints for one key: the winner for each member, latest first.
-func merge(hints []Entry) []Entry {
-	if len(hints) < 2 {
-		return hints
+// merge makes a set, in place, out of entries for one key: the winner for each member, latest first.
+func merge(entries []Entry) []Entry {
+	if len(entries) < 2 {
+		return entries
 	}
-	slices.SortFunc(hints, latestFirst)
+	slices.SortFunc(entries, latestFirst)
 	seen := map[string]bool{}
-	hints = slices.DeleteFunc(hints, func(h Entry) bool {
-		beaten := seen[h.Member]
-		seen[h.Member] = true
+	entries = slices.DeleteFunc(entries, func(e Entry) bool {
+		beaten := seen[e.Member]
+		seen[e.Member] = true
 		return beaten
 	})
-	return trim(hints)
+	return trim(entries)
 }
 
 func trim(set []Entry) []Entry {
 	var room setRoom
-	for i, h := range set {
-		if !room.take(h) {
+	for i, e := range set {
+		if !room.take(e) {
 			return set[:i]
 		}
 	}
@@ -60,17 +60,17 @@ func trim(set []Entry) []Entry {
 // setRoom is how much of a set's bounds has been used.
 type setRoom struct{ members, bytes int }
 
-func (r *setRoom) take(h Entry) bool {
-	r.members, r.bytes = r.members+1, r.bytes+len(h.Member)+len(h.Value)
+func (r *setRoom) take(e Entry) bool {
+	r.members, r.bytes = r.members+1, r.bytes+len(e.Member)+len(e.Value)
 	return r.members <= MaxMembers && r.bytes <= MaxSetBytes
 }
 
 // live keeps, in place, the first members of a set that are alive.
 func live(set []Entry, limit int, now time.Time) []Entry {
-	set = slices.DeleteFunc(set, func(h Entry) bool { return !h.alive(now) })
+	set = slices.DeleteFunc(set, func(e Entry) bool { return !e.alive(now) })
 	return set[:min(len(set), max(limit, 0))]
 }
 
-func (h Entry) alive(now time.Time) bool { return !h.Removed && !h.expired(now) }
+func (e Entry) alive(now time.Time) bool { return !e.Removed && !e.expired(now) }
 
-func (h Entry) expired(now time.Time) bool { return h.TTL > 0 && now.Sub(h.Stamp) >= h.TTL }
+func (e Entry) expired(now time.Time) bool { return e.TTL > 0 && now.Sub(e.Stamp) >= e.TTL }

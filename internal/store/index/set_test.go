@@ -9,7 +9,7 @@ import (
 	"pgregory.net/rapid"
 )
 
-func TestNodesAgreeWhateverOrderHintsArriveIn(t *testing.T) {
+func TestNodesAgreeWhateverOrderEntriesArriveIn(t *testing.T) {
 	one := rapid.Custom(func(t *rapid.T) Entry {
 		return Entry{
 			Member:  rapid.StringMatching("[abc]").Draw(t, "member"),
@@ -20,17 +20,17 @@ func TestNodesAgreeWhateverOrderHintsArriveIn(t *testing.T) {
 		}
 	})
 	rapid.Check(t, func(t *rapid.T) {
-		hints := rapid.SliceOf(one).Draw(t, "hints")
+		entries := rapid.SliceOf(one).Draw(t, "entries")
 		var set []Entry
-		for _, h := range rapid.Permutation(hints).Draw(t, "order") {
-			set = merge(append(set, h))
+		for _, entry := range rapid.Permutation(entries).Draw(t, "order") {
+			set = merge(append(set, entry))
 		}
-		if want := merge(slices.Clone(hints)); !bytes.Equal(appendHints(nil, set...), appendHints(nil, want...)) {
+		if want := merge(slices.Clone(entries)); !bytes.Equal(appendEntries(nil, set...), appendEntries(nil, want...)) {
 			t.Fatalf("one by one gives %v, and all at once %v", set, want)
 		}
-		cut := rapid.IntRange(0, len(hints)).Draw(t, "merged")
-		cached := cachedSet{appendHints(nil, merge(slices.Clone(hints[:cut]))...), appendHints(nil, hints[cut:]...)}
-		if got := slices.Collect(cached.all); !bytes.Equal(appendHints(nil, got...), appendHints(nil, set...)) {
+		cut := rapid.IntRange(0, len(entries)).Draw(t, "merged")
+		cached := cachedSet{appendEntries(nil, merge(slices.Clone(entries[:cut]))...), appendEntries(nil, entries[cut:]...)}
+		if got := slices.Collect(cached.all); !bytes.Equal(appendEntries(nil, got...), appendEntries(nil, set...)) {
 			t.Fatalf("merging in passing gives %v, and one by one %v", got, set)
 		}
 	})
@@ -40,7 +40,7 @@ func TestACachedSetDropsOnlyTheRemovalsThatItCanSpare(t *testing.T) {
 	long := time.Now().Add(-time.Hour)
 	fresh := Entry{Member: "fresh", Stamp: long, TTL: 2 * time.Hour, Removed: true}
 	spent := Entry{Member: "spent", Stamp: long, TTL: time.Minute, Removed: true}
-	set := cachedSet{appendHints(nil, Entry{Member: "spent"}), appendHints(nil, fresh, spent)}.merge(KindRoot)
+	set := cachedSet{appendEntries(nil, Entry{Member: "spent"}), appendEntries(nil, fresh, spent)}.merge(KindRoot)
 	if got := slices.Collect(set.all); len(got) != 1 || got[0].Member != "fresh" {
 		t.Errorf("the set has %v", got)
 	}
@@ -50,13 +50,13 @@ func TestACachedSetDropsOnlyTheRemovalsThatItCanSpare(t *testing.T) {
 }
 
 func FuzzDecodeEntries(f *testing.F) {
-	f.Add(putRequest{entries: []encodedSet{{Key{Name: "k"}.encode(), appendHints(nil, Entry{Member: "m"})}}}.encode(0))
+	f.Add(putRequest{sets: []encodedSet{{Key{Name: "k"}.encode(), appendEntries(nil, Entry{Member: "m"})}}}.encode(0))
 	f.Fuzz(func(_ *testing.T, input []byte) {
 		var req putRequest
-		decodeEntries(input, req.fields, &req.entries)
-		for _, e := range req.entries {
-			hints, _ := decodeHints(nil, e.hints)
-			live(merge(hints), 1, time.Now())
+		decodeSets(input, req.fields, &req.sets)
+		for _, e := range req.sets {
+			entries, _ := decodeEntries(nil, e.entries)
+			live(merge(entries), 1, time.Now())
 		}
 	})
 }

@@ -1,10 +1,17 @@
-// Package index keeps facts that speed things up and decide nothing: losing one costs time or a
-// retry, never a wrong answer. Each key holds a set of members, ordered by when they were last
-// added, on a few pack nodes chosen by hashing the key.
+// Package index is a Dynamo-style store of lookups, such as which lines hold a commit. It uses rendezvous hashing,
+// sloppy quorums, hinted handoff and anti-entropy.
 //
-// It is a Dynamo-style store: rendezvous hashing, sloppy quorums, hinted handoff and anti-entropy. All
-// that it holds can be rebuilt from records and packs. That is slow for the index of commits, on which a
-// fetch by id relies, so a push waits for its entries, and a node leaves only once it is Settled.
+// Each key names a bounded set of entries, latest first. Two copies of a set merge by keeping the later entry for
+// each member, so copies agree in whatever order writes reach them. A key hashes to one of 4,096 partitions, and a
+// partition is kept by a few pack nodes, its owners. While an owner is down, a fallback replica takes its writes.
+//
+// The index decides nothing: losing an entry costs time or a retry, never a wrong answer, and all of it can be
+// rebuilt from records and packs. Rebuilding is slow for the entries of commits, on which a fetch by id relies. So
+// a push waits until those are on a quorum, and a node leaves the cluster only once it is drained.
+//
+// A Client writes (put.go) and reads (get.go). It batches what no one waits for (outbox.go), and sends a node again
+// what that node missed (handoff.go). A Server keeps one node's share (table.go), and compares it with the other
+// nodes' (antientropy.go).
 package index
 
 import (
@@ -14,10 +21,10 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 )
 
-// Kind separates the families of hints.
+// Kind separates the families of entries.
 type Kind byte
 
-// The kinds of hint.
+// The kinds of entry.
 const (
 	// KindRoot maps the id of a commit or tag to lines that hold it.
 	KindRoot Kind = 'c'
@@ -25,7 +32,7 @@ const (
 	KindTree Kind = 'e'
 	// KindShared lists a repository's shared lines, each with a recent copy of its record.
 	KindShared Kind = 's'
-	// KindMarker maps a directory of refs to an epoch in which its marker was seen to stand.
+	// KindMarker maps a directory of refs to an epoch in which its directory marker was seen to stand.
 	KindMarker Kind = 'm'
 	// KindView maps a user to the refs and trunk commits that they lately used.
 	KindView Kind = 'v'
@@ -35,8 +42,8 @@ const (
 	KindChecksum Kind = 'k'
 )
 
-// volatile hints are read from one node, and wait for no fsync. Every fetch writes one, and the worst
-// that losing one does is to make a push try twice.
+// volatile reports whether entries of this kind are read from one node, and wait for no fsync. Every fetch writes
+// one, and the worst that losing one does is to make a push try twice.
 func (k Kind) volatile() bool { return k == KindView || k == KindServed }
 
 // maxMembers bounds a set of this kind.
@@ -47,7 +54,7 @@ func (k Kind) maxMembers() int {
 	return MaxMembers
 }
 
-// TagEnd ends the hash tag with which the name of a fleeting set may begin. As in Redis Cluster, only the tag
+// TagEnd ends the hash tag with which the name of a volatile set may begin. As in Redis Cluster, only the tag
 // is hashed, so the sets that share one are on the same nodes, and one call reads or writes them all.
 const TagEnd = "\x00"
 
@@ -64,38 +71,38 @@ type Entry struct {
 	Member string
 	Value  []byte
 	Stamp  time.Time
-	// TTL, if set, is how long after Stamp the hint is forgotten.
+	// TTL, if set, is how long after Stamp the entry is forgotten.
 	TTL time.Duration
-	// Removed cancels earlier hints for the member, and is never returned by Get.
+	// Removed cancels earlier entries for the member, and is never returned by Get.
 	Removed bool
 	// Consistency is for Put, and is not stored.
 	Consistency Consistency
 }
 
-// Consistency says how far a hint must have got when Put returns. It reaches its other nodes a moment
-// later, with whatever is next sent to them. So a hint costs only the calls that its writer waits for.
+// Consistency says how far an entry must have got when Put returns. It reaches its other nodes a moment
+// later, with whatever is next sent to them. So an entry costs only the calls that its writer waits for.
 type Consistency byte
 
 const (
-	// Quorum hints are on a quorum, so every later read sees them though a minority fails.
+	// Quorum puts an entry on a quorum, so every later read sees it though a minority fails.
 	Quorum Consistency = iota
-	// One hints are on the node that readers ask first. They may wait some milliseconds to share a call.
+	// One puts it on the node that readers ask first. It may wait some milliseconds to share a call.
 	One
-	// Async hints are only in the writer's memory.
+	// Async leaves it only in the writer's memory.
 	Async
 )
 
-// Store is the hints of a whole cluster.
+// Store is the index of a whole cluster.
 type Store interface {
-	// Put returns once each hint has got as far as its Consistency asks. It makes at most one call to a node.
-	Put(ctx context.Context, hints ...Entry) error
+	// Put returns once each entry has got as far as its Consistency asks. It makes at most one call to a node.
+	Put(ctx context.Context, entries ...Entry) error
 
 	// Get returns at most limit members of a set, latest first. It makes do with one node's answer
 	// if a quorum is slow, and for KindRoot it then returns ErrIncomplete too. A set keeps a bounded
 	// number of members, and drops the oldest.
 	Get(ctx context.Context, key Key, limit int) ([]Entry, error)
 
-	// GetOne is Get, for fleeting sets that share a hash tag, with the answer of one node if that is quick.
-	// It can miss a hint whose writer could not reach that node. The members of each set follow the last's.
+	// GetOne is Get, for volatile sets that share a hash tag, with the answer of one node if that is quick.
+	// It can miss an entry whose writer could not reach that node. The members of each set follow the last's.
 	GetOne(ctx context.Context, key Key, limit int, others ...Key) ([]Entry, error)
 }

@@ -16,9 +16,9 @@ var origin = time.Now().Add(-time.Hour)
 
 func at(seconds int) time.Time { return origin.Add(time.Duration(seconds) * time.Second) }
 
-func put(t *testing.T, store index.Store, hints ...index.Entry) {
+func put(t *testing.T, store index.Store, entries ...index.Entry) {
 	t.Helper()
-	if err := store.Put(t.Context(), hints...); err != nil {
+	if err := store.Put(t.Context(), entries...); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -26,10 +26,10 @@ func put(t *testing.T, store index.Store, hints ...index.Entry) {
 // get returns a set as "member=value ...". It asks again while the answer may be incomplete, as on a busy machine.
 func get(t *testing.T, store index.Store, key index.Key, limit int) string {
 	t.Helper()
-	hints, err := store.Get(t.Context(), key, limit)
+	entries, err := store.Get(t.Context(), key, limit)
 	if errors.Is(err, index.ErrIncomplete) {
 		rpctest.Eventually(t, "a quorum answers", func() bool {
-			hints, err = store.Get(t.Context(), key, limit)
+			entries, err = store.Get(t.Context(), key, limit)
 			return !errors.Is(err, index.ErrIncomplete)
 		})
 	}
@@ -37,10 +37,10 @@ func get(t *testing.T, store index.Store, key index.Key, limit int) string {
 		t.Fatal(err)
 	}
 	var members []string
-	for _, h := range hints {
-		members = append(members, fmt.Sprintf("%s=%s", h.Member, h.Value))
-		if h.Key != key {
-			t.Errorf("a member of %v has the key %v", key, h.Key)
+	for _, entry := range entries {
+		members = append(members, fmt.Sprintf("%s=%s", entry.Member, entry.Value))
+		if entry.Key != key {
+			t.Errorf("a member of %v has the key %v", key, entry.Key)
 		}
 	}
 	return strings.Join(members, " ")
@@ -96,15 +96,15 @@ func contract(t *testing.T, store index.Store) {
 		put(t, store, index.Entry{Key: key, Member: "removed", Stamp: now.Add(time.Second)})
 		expect(t, store, key, 9, "removed= kept=")
 	})
-	t.Run("AGlanceReadsSetsThatShareATag", func(t *testing.T) {
+	t.Run("GetOneReadsSetsThatShareATag", func(t *testing.T) {
 		for user := range 20 {
 			served := index.Key{Kind: index.KindServed, Name: fmt.Sprint(user, index.TagEnd)}
 			view := index.Key{Kind: index.KindView, Name: served.Name + "token"}
-			hints := []index.Entry{{Key: view, Member: "ref", Stamp: at(0), Consistency: index.One}}
+			entries := []index.Entry{{Key: view, Member: "ref", Stamp: at(0), Consistency: index.One}}
 			for i := range index.MaxServed + 5 {
-				hints = append(hints, index.Entry{Key: served, Member: fmt.Sprint(i), Stamp: at(i), Consistency: index.One})
+				entries = append(entries, index.Entry{Key: served, Member: fmt.Sprint(i), Stamp: at(i), Consistency: index.One})
 			}
-			put(t, store, hints...)
+			put(t, store, entries...)
 			got, err := store.GetOne(t.Context(), view, index.MaxMembers, served)
 			if len(got) != 1+index.MaxServed || got[0].Key != view || got[1].Key != served || got[len(got)-1].Member != "5" {
 				t.Fatalf("got %d members, %v", len(got), err)
@@ -113,11 +113,11 @@ func contract(t *testing.T, store index.Store) {
 	})
 	t.Run("ASetDropsItsOldestMembers", func(t *testing.T) {
 		key := index.Key{Kind: index.KindView, Name: t.Name()}
-		var hints []index.Entry
+		var entries []index.Entry
 		for i := range index.MaxMembers + 5 {
-			hints = append(hints, index.Entry{Key: key, Member: fmt.Sprint(i), Stamp: at(i)})
+			entries = append(entries, index.Entry{Key: key, Member: fmt.Sprint(i), Stamp: at(i)})
 		}
-		put(t, store, hints...)
+		put(t, store, entries...)
 		got, err := store.Get(t.Context(), key, 2*index.MaxMembers)
 		if len(got) != index.MaxMembers || got[len(got)-1].Member != "5" {
 			t.Errorf("got %d members, %v", len(got), err)

@@ -22,28 +22,28 @@ import (
 
 // traffic is all that pushes ask of three pack nodes, which are their gateways too.
 type traffic struct {
-	nodes  []*nodestest.Node
-	hints  []*index.Client
-	data   []byte
-	latest [3000]atomic.Pointer[packstore.Location]
+	nodes   []*nodestest.Node
+	entries []*index.Client
+	data    []byte
+	latest  [3000]atomic.Pointer[packstore.Location]
 
 	mu    sync.Mutex
 	waits []time.Duration
 }
 
-// push reads a user's view and the end of their last pack, then writes two hints beside a pack.
+// push reads a user's view and the end of their last pack, then writes two entries beside a pack.
 func (tr *traffic) push(b *testing.B, due time.Time) {
 	ctx, via, user := context.Background(), rand.N(len(tr.nodes)), rand.N(len(tr.latest))
-	packs, hints := tr.nodes[via].Packs, tr.hints[via]
+	packs, entries := tr.nodes[via].Packs, tr.entries[via]
 	name := packstore.NewName(1, cluster.Slot(user%cluster.Slots), cluster.Epoch(due.Unix()/10))
 	view := index.Key{Kind: index.KindView, Name: fmt.Sprint(user)}
-	hints.Get(ctx, view, 64)
+	entries.Get(ctx, view, 64)
 	if at := tr.latest[user].Load(); at != nil {
 		packs.ReadBlocks(ctx, *at, at.Blocks()-1, 1)
 	}
 	saved := make(chan error)
 	go func() {
-		saved <- hints.Put(ctx, index.Entry{Key: view, Member: "refs/heads/topic", Stamp: due},
+		saved <- entries.Put(ctx, index.Entry{Key: view, Member: "refs/heads/topic", Stamp: due},
 			index.Entry{Key: index.Key{Kind: index.KindRoot, Name: string(name.Nonce[:])}, Member: "a line", Stamp: due})
 	}()
 	w := packs.Create(ctx, name)
@@ -71,7 +71,7 @@ func measure(b *testing.B, drive func(*traffic, *sync.WaitGroup)) {
 		Zones: "abc", Replicas: 3, Merger: index.Merger,
 		Also: func(c *nodestest.Cluster, n *nodestest.Node) func() {
 			client := index.NewClient(n.Calls, c, n.ID)
-			tr.hints = append(tr.hints, client)
+			tr.entries = append(tr.entries, client)
 			return index.Serve(n.Server, n.Disk.DB(), client).Close
 		},
 	}).Nodes

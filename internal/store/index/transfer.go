@@ -15,22 +15,22 @@ import (
 )
 
 const (
-	// partitionsPerCall is small so that two nodes take their digests at nearly the same moment. A shelf that is
+	// partitionsPerCall is small so that two nodes take their digests at nearly the same moment. A partition that is
 	// written between the two is fetched in vain.
 	partitionsPerCall = 16
-	// partitionsPerHandOver share their calls.
-	partitionsPerHandOver = 64
-	// A node that is not settled moves this many groups of shelves at a time, and any other one.
+	// partitionsPerMove share their calls.
+	partitionsPerMove = 64
+	// A node that is not drained transfers this many groups of partitions at a time, and a drained node one.
 	urgentTransfers = 64
 )
 
-var errStartOver = errors.New("this node's disk has lost hints again")
+var errStartOver = errors.New("this node's disk has lost index entries again")
 
-// transfer moves some shelves, or groups of them, and stops at the first failure.
+// transfer moves some partitions, or groups of them, and stops at the first failure.
 func transfer[T any](ctx context.Context, s *Server, on iter.Seq[T], move func(context.Context, T) error) error {
 	moves, ctx := errgroup.WithContext(ctx)
 	moves.SetLimit(1)
-	if !s.Settled() {
+	if !s.Drained() {
 		moves.SetLimit(urgentTransfers)
 	}
 	for i := range on {
@@ -39,7 +39,7 @@ func transfer[T any](ctx context.Context, s *Server, on iter.Seq[T], move func(c
 	return moves.Wait()
 }
 
-// compare gives this node, durably, all that a peer has on some shelves.
+// compare gives this node, durably, all that a peer has on some partitions.
 func (s *Server) compare(ctx context.Context, peer cluster.Node, shared []partition) error {
 	if s.peers.down(peer) {
 		return ErrUnavailable
@@ -57,10 +57,10 @@ func (s *Server) compare(ctx context.Context, peer cluster.Node, shared []partit
 	if err != nil {
 		return err
 	}
-	return s.sets.sync()
+	return s.table.sync()
 }
 
-// differing returns those of some shelves on which a peer may have what this node lacks.
+// differing returns those of some partitions on which a peer may have what this node lacks.
 func (s *Server) differing(ctx context.Context, peer cluster.Node, shared partitionList) (differing []partition, _ error) {
 	reply, err := s.bulkCall(ctx, peer, methodDigests, message.Encode(shared.fields))
 	if err != nil {
@@ -73,7 +73,7 @@ func (s *Server) differing(ctx context.Context, peer cluster.Node, shared partit
 	if slices.Max(theirs) == 0 {
 		return nil, nil
 	}
-	ours, err := s.sets.digests(shared)
+	ours, err := s.table.digests(shared)
 	for n := range ours {
 		if theirs[n] != 0 && theirs[n] != ours[n] {
 			differing = append(differing, shared[n])
@@ -89,26 +89,26 @@ func (s *Server) fetch(ctx context.Context, peer cluster.Node, on partition) err
 			return err
 		}
 		var p page
-		if err := decodeEntries(reply, p.fields, &p.entries); err != nil || len(p.entries) == 0 {
+		if err := decodeSets(reply, p.fields, &p.sets); err != nil || len(p.sets) == 0 {
 			return err
 		}
-		after = p.entries[len(p.entries)-1].key
-		entries, err := s.sets.news(p.entries)
+		after = p.sets[len(p.sets)-1].key
+		sets, err := s.table.news(p.sets)
 		if err != nil {
 			return err
 		}
-		fetchedSets.Add(float64(len(entries)))
+		fetchedSets.Add(float64(len(sets)))
 		s.fetched.Store(new(time.Now()))
-		if err := s.sets.add(entries, false); err != nil || !p.more {
+		if err := s.table.add(sets, false); err != nil || !p.more {
 			return err
 		}
 	}
 }
 
-// handOver gives the owners of other shelves what this node has on them, and then forgets it. It
+// moveMisplaced gives the owners of other partitions what this node has on them, and then forgets it. It
 // reports whether nothing is left.
-func (s *Server) handOver(ctx context.Context, p *placement) bool {
-	occupied, err := s.sets.occupied()
+func (s *Server) moveMisplaced(ctx context.Context, p *placement) bool {
+	occupied, err := s.table.occupied()
 	clean := err == nil
 	var others []partition
 	for _, i := range occupied {
@@ -121,14 +121,14 @@ func (s *Server) handOver(ctx context.Context, p *placement) bool {
 			others = append(others, i)
 		}
 	}
-	err = transfer(ctx, s, slices.Chunk(others, partitionsPerHandOver), func(ctx context.Context, some []partition) error {
-		return s.handOverPartitions(ctx, p, some)
+	err = transfer(ctx, s, slices.Chunk(others, partitionsPerMove), func(ctx context.Context, some []partition) error {
+		return s.movePartitions(ctx, p, some)
 	})
 	return clean && err == nil
 }
 
-// handOverPartitions gathers pages of several shelves for each round of calls, since every call waits for a disk.
-func (s *Server) handOverPartitions(ctx context.Context, p *placement, some []partition) error {
+// movePartitions gathers pages of several partitions for each round of calls, since every call waits for a disk.
+func (s *Server) movePartitions(ctx context.Context, p *placement, some []partition) error {
 	var gathered []encodedSet
 	size := 0
 	for _, on := range some {
@@ -137,11 +137,11 @@ func (s *Server) handOverPartitions(ctx context.Context, p *placement, some []pa
 			if err != nil {
 				return err
 			}
-			for _, e := range page.entries {
-				gathered, size, after = append(gathered, e), size+len(e.key)+len(e.hints), e.key
+			for _, e := range page.sets {
+				gathered, size, after = append(gathered, e), size+len(e.key)+len(e.entries), e.key
 			}
 			if size >= maxPutBytes {
-				if err := s.handOverEntries(ctx, p, gathered); err != nil {
+				if err := s.moveSets(ctx, p, gathered); err != nil {
 					return err
 				}
 				gathered, size = nil, 0
@@ -149,13 +149,13 @@ func (s *Server) handOverPartitions(ctx context.Context, p *placement, some []pa
 			more = page.more
 		}
 	}
-	return s.handOverEntries(ctx, p, gathered)
+	return s.moveSets(ctx, p, gathered)
 }
 
-// handOverEntries makes one call to each owner, and drops the entries once all have synced them.
-func (s *Server) handOverEntries(ctx context.Context, p *placement, entries []encodedSet) error {
+// moveSets makes one call to each owner, and drops the sets once all have synced them.
+func (s *Server) moveSets(ctx context.Context, p *placement, sets []encodedSet) error {
 	byOwner := map[cluster.Node][]encodedSet{}
-	for _, e := range entries {
+	for _, e := range sets {
 		for _, owner := range p.owners(partitionOf(e.key)) {
 			byOwner[owner] = append(byOwner[owner], e)
 		}
@@ -163,14 +163,14 @@ func (s *Server) handOverEntries(ctx context.Context, p *placement, entries []en
 	var calls errgroup.Group
 	for owner, theirs := range byOwner {
 		calls.Go(func() error {
-			_, err := s.bulkCall(ctx, owner, methodPut, putRequest{sync: true, entries: theirs}.encode(0))
+			_, err := s.bulkCall(ctx, owner, methodPut, putRequest{sync: true, sets: theirs}.encode(0))
 			return err
 		})
 	}
 	if err := calls.Wait(); err != nil {
 		return err
 	}
-	return s.sets.drop(entries)
+	return s.table.drop(sets)
 }
 
 func (s *Server) bulkCall(ctx context.Context, peer cluster.Node, m rpc.Method, req []byte) ([]byte, error) {

@@ -11,13 +11,13 @@ import (
 	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
 )
 
-func TestOneZoneOfThreeMakesNoQuorumForASafeHint(t *testing.T) {
+func TestOneZoneOfThreeMakesNoQuorumForAQuorumEntry(t *testing.T) {
 	c := start(t, "abccc", 3)
-	store, h := client(c), index.Entry{Key: key(0), Member: "m", Stamp: origin}
+	store, entry := client(c), index.Entry{Key: key(0), Member: "m", Stamp: origin}
 	c.Nodes[0].Stop()
-	rpctest.Eventually(t, "two zones take it", func() bool { return store.Put(t.Context(), h) == nil })
+	rpctest.Eventually(t, "two zones take it", func() bool { return store.Put(t.Context(), entry) == nil })
 	c.Nodes[1].Stop()
-	if err := store.Put(t.Context(), h); !errors.Is(err, index.ErrUnavailable) {
+	if err := store.Put(t.Context(), entry); !errors.Is(err, index.ErrUnavailable) {
 		t.Errorf("with one zone left, got %v", err)
 	}
 }
@@ -26,7 +26,7 @@ type outdatedCatalog struct{ state *cluster.State }
 
 func (o outdatedCatalog) State() *cluster.State { return o.state }
 
-func TestNodesAreNotSettledUntilTheHintsOfAnOlderTopologyAreSpread(t *testing.T) {
+func TestNodesAreNotDrainedUntilTheEntriesOfAnOlderTopologyAreSpread(t *testing.T) {
 	t.Parallel()
 	var servers sync.Map
 	c := nodestest.Start(t, nodestest.Config{
@@ -37,9 +37,9 @@ func TestNodesAreNotSettledUntilTheHintsOfAnOlderTopologyAreSpread(t *testing.T)
 			return server.Close
 		},
 	})
-	settled := func() bool {
+	drained := func() bool {
 		for server := range servers.Range {
-			if !server.(*index.Server).Settled() {
+			if !server.(*index.Server).Drained() {
 				return false
 			}
 		}
@@ -48,10 +48,10 @@ func TestNodesAreNotSettledUntilTheHintsOfAnOlderTopologyAreSpread(t *testing.T)
 	outdated := index.NewClient(c.Calls, outdatedCatalog{c.State()}, 0)
 	c.Add("bc")
 	c.Update(func(s *cluster.State) { s.Redundancy.Pending.Add(0) })
-	rpctest.Eventually(t, "the nodes settle", settled)
+	rpctest.Eventually(t, "the nodes drain", drained)
 
 	put(t, outdated, many()...)
-	rpctest.Eventually(t, "the nodes settle again", settled)
+	rpctest.Eventually(t, "the nodes drain again", drained)
 	if held := sets(c.Nodes[3:]...); held != 2*keys {
 		t.Errorf("the two new zones hold %d sets", held)
 	}

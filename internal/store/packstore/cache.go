@@ -40,8 +40,8 @@ type Cache struct {
 	hot, passing *otter.Cache[blockID, []byte]
 	disk         *ring
 
-	mu      sync.Mutex
-	flights map[blockID]*flight
+	mu       sync.Mutex
+	inFlight map[blockID]*sharedRead
 }
 
 type blockID struct {
@@ -56,12 +56,12 @@ func NewCache(store Store, config CacheConfig) (*Cache, error) {
 		return nil, err
 	}
 	return &Cache{
-		store:   store,
-		self:    config.Self,
-		hot:     newBlockCache(config.MemoryBytes - config.MemoryBytes/4),
-		passing: newBlockCache(config.MemoryBytes / 4),
-		disk:    disk,
-		flights: map[blockID]*flight{},
+		store:    store,
+		self:     config.Self,
+		hot:      newBlockCache(config.MemoryBytes - config.MemoryBytes/4),
+		passing:  newBlockCache(config.MemoryBytes / 4),
+		disk:     disk,
+		inFlight: map[blockID]*sharedRead{},
 	}, nil
 }
 

@@ -10,8 +10,8 @@ import (
 const (
 	// SumBytes is the length of a block's checksum.
 	SumBytes = 4
-	// SealedBlockBytes is the length of a whole block with its checksum.
-	SealedBlockBytes = BlockBytes + SumBytes
+	// ChecksummedBlockBytes is the length of a whole block with its checksum.
+	ChecksummedBlockBytes = BlockBytes + SumBytes
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -25,9 +25,9 @@ func Sum(name Name, n int64, block []byte) uint32 {
 }
 
 // AppendChecksummed appends the blocks of data to dst, each followed by its checksum; the first is block number
-// first. A pack is sealed where it is written, and stays so on the wire and on disk until it is read.
+// first. Checksums are added where a pack is written, and stay with it on the wire and on disk until it is read.
 func AppendChecksummed(dst []byte, name Name, first int64, data []byte) []byte {
-	dst = slices.Grow(dst, int(SealedSize(int64(len(data)))))
+	dst = slices.Grow(dst, int(ChecksummedSize(int64(len(data)))))
 	for block := range slices.Chunk(data, BlockBytes) {
 		dst = binary.BigEndian.AppendUint32(append(dst, block...), Sum(name, first, block))
 		first++
@@ -35,10 +35,10 @@ func AppendChecksummed(dst []byte, name Name, first int64, data []byte) []byte {
 	return dst
 }
 
-// Unseal checks sealed blocks and returns their contents, without copying them.
-func Unseal(name Name, first int64, sealed []byte) ([][]byte, error) {
-	blocks := make([][]byte, 0, len(sealed)/SealedBlockBytes+1)
-	for block := range slices.Chunk(sealed, SealedBlockBytes) {
+// VerifyBlocks checks blocks against their checksums and returns their contents, without copying them.
+func VerifyBlocks(name Name, first int64, checksummed []byte) ([][]byte, error) {
+	blocks := make([][]byte, 0, len(checksummed)/ChecksummedBlockBytes+1)
+	for block := range slices.Chunk(checksummed, ChecksummedBlockBytes) {
 		n, end := first+int64(len(blocks)), len(block)-SumBytes
 		if end <= 0 || binary.BigEndian.Uint32(block[end:]) != Sum(name, n, block[:end]) {
 			return nil, fmt.Errorf("block %d of %s: %w", n, name, ErrDamaged)
@@ -48,10 +48,10 @@ func Unseal(name Name, first int64, sealed []byte) ([][]byte, error) {
 	return blocks, nil
 }
 
-// SealedSize returns how long size bytes are once sealed.
-func SealedSize(size int64) int64 { return size + (size+BlockBytes-1)/BlockBytes*SumBytes }
+// ChecksummedSize returns how long size bytes are with their checksums.
+func ChecksummedSize(size int64) int64 { return size + (size+BlockBytes-1)/BlockBytes*SumBytes }
 
-// UnsealedSize undoes SealedSize.
-func UnsealedSize(sealed int64) int64 {
-	return sealed - (sealed+SealedBlockBytes-1)/SealedBlockBytes*SumBytes
+// ContentSize undoes ChecksummedSize.
+func ContentSize(checksummed int64) int64 {
+	return checksummed - (checksummed+ChecksummedBlockBytes-1)/ChecksummedBlockBytes*SumBytes
 }

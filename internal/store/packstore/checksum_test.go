@@ -8,24 +8,24 @@ import (
 
 func TestIntactBlocksFromTheWrongPlaceFail(t *testing.T) {
 	name := NewName(1, 2, 3)
-	sealed := AppendChecksummed(nil, name, 5, make([]byte, BlockBytes))
-	if _, err := Unseal(name, 5, sealed); err != nil {
+	checksummed := AppendChecksummed(nil, name, 5, make([]byte, BlockBytes))
+	if _, err := VerifyBlocks(name, 5, checksummed); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := Unseal(name, 6, sealed); !errors.Is(err, ErrDamaged) {
+	if _, err := VerifyBlocks(name, 6, checksummed); !errors.Is(err, ErrDamaged) {
 		t.Errorf("under another number: %v", err)
 	}
-	if _, err := Unseal(NewName(1, 2, 3), 5, sealed); !errors.Is(err, ErrDamaged) {
+	if _, err := VerifyBlocks(NewName(1, 2, 3), 5, checksummed); !errors.Is(err, ErrDamaged) {
 		t.Errorf("under another name: %v", err)
 	}
 }
 
-func FuzzUnseal(f *testing.F) {
+func FuzzVerifyBlocks(f *testing.F) {
 	f.Add(AppendChecksummed(nil, Name{}, 0, []byte("a block")))
-	f.Fuzz(func(t *testing.T, sealed []byte) {
-		blocks, err := Unseal(Name{}, 0, sealed)
-		if err == nil && !bytes.Equal(AppendChecksummed(nil, Name{}, 0, bytes.Join(blocks, nil)), sealed) {
-			t.Fatal("accepted bytes that Seal does not make")
+	f.Fuzz(func(t *testing.T, checksummed []byte) {
+		blocks, err := VerifyBlocks(Name{}, 0, checksummed)
+		if err == nil && !bytes.Equal(AppendChecksummed(nil, Name{}, 0, bytes.Join(blocks, nil)), checksummed) {
+			t.Fatal("accepted bytes that AppendChecksummed does not make")
 		}
 	})
 }

@@ -24,7 +24,7 @@ type ring struct {
 type cell struct{ index, size int32 }
 
 func newRing(dir string, size int64) (*ring, error) {
-	r := &ring{cells: int(size / SealedBlockBytes), room: space.Guard{Dir: dir}, where: map[blockID]cell{}}
+	r := &ring{cells: int(size / ChecksummedBlockBytes), room: space.Guard{Dir: dir}, where: map[blockID]cell{}}
 	if r.cells == 0 {
 		return r, nil
 	}
@@ -53,11 +53,11 @@ func (r *ring) get(id blockID) []byte {
 	if !ok {
 		return nil
 	}
-	sealed := make([]byte, at.size+SumBytes)
-	if _, err := r.file.ReadAt(sealed, int64(at.index)*SealedBlockBytes); err != nil {
+	checksummed := make([]byte, at.size+SumBytes)
+	if _, err := r.file.ReadAt(checksummed, int64(at.index)*ChecksummedBlockBytes); err != nil {
 		return nil
 	}
-	blocks, err := Unseal(id.name, id.n, sealed)
+	blocks, err := VerifyBlocks(id.name, id.n, checksummed)
 	if err != nil {
 		return nil
 	}
@@ -68,14 +68,14 @@ func (r *ring) put(name Name, first int64, blocks [][]byte) {
 	if r.file == nil {
 		return
 	}
-	var sealed []byte
+	var checksummed []byte
 	for i, block := range blocks {
 		if r.room.Take(len(block)) != nil {
 			return
 		}
 		id := blockID{name, first + int64(i)}
-		sealed = AppendChecksummed(sealed[:0], name, id.n, block)
-		if _, err := r.file.WriteAt(sealed, r.claim(id, len(block))); err != nil {
+		checksummed = AppendChecksummed(checksummed[:0], name, id.n, block)
+		if _, err := r.file.WriteAt(checksummed, r.claim(id, len(block))); err != nil {
 			return // A full or failing disk makes a poor cache, and no more than that.
 		}
 	}
@@ -93,7 +93,7 @@ func (r *ring) claim(id blockID, size int) int64 {
 	}
 	r.owners[r.next], r.where[id] = id, at
 	r.next = (r.next + 1) % r.cells
-	return int64(at.index) * SealedBlockBytes
+	return int64(at.index) * ChecksummedBlockBytes
 }
 
 func (r *ring) forget(id blockID) {

@@ -1,6 +1,13 @@
-// Package packstore keeps immutable packs. A pack that was committed is on a write quorum of disks
-// or in the bucket (I2), and a read returns verified bytes or an error. Contents are opaque here;
-// package pack gives them meaning.
+// Package packstore is a blob store for immutable packs. A pack that was committed is on a write quorum of disks
+// or in the bucket (I2), and a read returns verified bytes or an error. Contents are opaque here; package pack gives
+// them meaning. There is no directory of packs: a writer gets a Location, and whoever keeps that can read the pack.
+//
+// Store is the contract, and package storetest checks it. A running node stacks these:
+//
+//	Cache              blocks in memory and on the local disk; Sequential and Uncached are views of it
+//	  Tiered           writes to the nodes, and reads from wherever the Location says
+//	    nodes.Client   replicas on the disks of pack nodes
+//	    s3.Bucket      aged packs, if the cluster has a bucket
 package packstore
 
 import (

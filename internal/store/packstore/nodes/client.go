@@ -114,7 +114,7 @@ func (c *Client) Delete(ctx context.Context, packs ...packstore.Location) error 
 	return errors.Join(failures, ctx.Err())
 }
 
-// deleteUnlessAway asks a node to delete, and waits for its answer only while it seems to be up. A sweep
+// deleteUnlessAway asks a node to delete, and waits for its answer only while it seems to be up. A worker
 // deletes one batch after another, so to wait out every call would stop it. What a node misses is an orphan.
 func (c *Client) deleteUnlessAway(ctx context.Context, id cluster.NodeID, names []packstore.Name) error {
 	node, err := c.node(id)

@@ -15,11 +15,11 @@ import (
 	"coppice.dev/coppice/internal/store/packstore/segments"
 )
 
-// read returns head, followed by sealed blocks that it has checked.
+// read returns head, followed by checksummed blocks that it has checked.
 func (d *Disk) read(head []byte, want Copy, first int64, count int) ([]byte, error) {
-	sealed, err := d.readBytes(head, want, first, count)
+	checksummed, err := d.readBytes(head, want, first, count)
 	if err == nil || !isDamage(err) {
-		return sealed, err
+		return checksummed, err
 	}
 	// The same errors come of a copy that is absent, or that came, went or moved while it was read.
 	if c, err := d.stat(want.Name); err != nil {
@@ -35,9 +35,9 @@ func (d *Disk) read(head []byte, want Copy, first int64, count int) ([]byte, err
 func (d *Disk) readOrMark(head []byte, want Copy, first int64, count int) ([]byte, error) {
 	d.changing.Lock()
 	defer d.changing.Unlock()
-	sealed, cause := d.readBytes(head, want, first, count)
+	checksummed, cause := d.readBytes(head, want, first, count)
 	if cause == nil || !isDamage(cause) {
-		return sealed, cause
+		return checksummed, cause
 	}
 	e, err := d.lookUp(want.Name)
 	if errors.Is(err, packstore.ErrGone) {
@@ -58,21 +58,21 @@ func isDamage(err error) bool {
 }
 
 func (d *Disk) readBytes(head []byte, c Copy, first int64, count int) (_ []byte, err error) {
-	start, end := sealedSpan(packstore.SealedSize(c.Size), first, count)
+	start, end := checksummedSpan(packstore.ChecksummedSize(c.Size), first, count)
 	whole := make([]byte, len(head)+int(end-start))
-	sealed := whole[copy(whole, head):]
+	checksummed := whole[copy(whole, head):]
 	if c.small() {
-		err = d.readSmall(sealed, c, start)
+		err = d.readSmall(checksummed, c, start)
 	} else {
-		err = d.readLarge(sealed, c.Name, start)
+		err = d.readLarge(checksummed, c.Name, start)
 	}
 	if err == nil {
-		_, err = packstore.Unseal(c.Name, first, sealed)
+		_, err = packstore.VerifyBlocks(c.Name, first, checksummed)
 	}
 	return whole, err
 }
 
-func (d *Disk) readSmall(sealed []byte, c Copy, start int64) error {
+func (d *Disk) readSmall(checksummed []byte, c Copy, start int64) error {
 	e, err := d.lookUp(c.Name)
 	if err != nil {
 		return err
@@ -80,22 +80,22 @@ func (d *Disk) readSmall(sealed []byte, c Copy, start int64) error {
 	if e.Size != c.Size {
 		return io.EOF
 	}
-	return d.segments.ReadAt(sealed, segments.Place{Segment: e.at.Segment, Offset: e.at.Offset + start})
+	return d.segments.ReadAt(checksummed, segments.Place{Segment: e.at.Segment, Offset: e.at.Offset + start})
 }
 
-func (d *Disk) readLarge(sealed []byte, name packstore.Name, start int64) error {
+func (d *Disk) readLarge(checksummed []byte, name packstore.Name, start int64) error {
 	f, err := os.Open(d.filePath(name))
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	_, err = f.ReadAt(sealed, start)
+	_, err = f.ReadAt(checksummed, start)
 	return err
 }
 
-func sealedSpan(sealedSize, first int64, count int) (start, end int64) {
-	start = first * packstore.SealedBlockBytes
-	return min(start, sealedSize), min(start+int64(count)*packstore.SealedBlockBytes, sealedSize)
+func checksummedSpan(checksummedSize, first int64, count int) (start, end int64) {
+	start = first * packstore.ChecksummedBlockBytes
+	return min(start, checksummedSize), min(start+int64(count)*packstore.ChecksummedBlockBytes, checksummedSize)
 }
 
 // filePath is where a large pack is. Files share a few folders, so that none grows huge.

@@ -47,7 +47,7 @@ func (d *Disk) containCorruption(ctx context.Context) {
 			if err == nil {
 				last = table
 			}
-			slog.Error("dropping a corrupt part of the pack store, to be refilled from other nodes",
+			slog.Error("dropping a corrupt part of the pack store, to be rebuilt from other nodes",
 				"error", errors.Join(info.Details, err))
 			d.scrubSoon()
 			if tell := d.onCut.Load(); tell != nil {

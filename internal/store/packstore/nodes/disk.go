@@ -20,7 +20,7 @@ import (
 // What a Disk's folder holds.
 const (
 	formatFile  = "FORMAT"
-	pebbleDir   = "pebble"   // the index and hints
+	pebbleDir   = "pebble"   // the list of copies, and package index's entries
 	segmentsDir = "segments" // small packs
 	filesDir    = "files"    // large packs
 	uploadsDir  = "uploads"  // large packs that are still arriving
@@ -54,29 +54,29 @@ type Disk struct {
 	suspect chan struct{}
 	onCut   atomic.Pointer[func()]
 
-	stop   context.CancelFunc
-	chores sync.WaitGroup
+	stop  context.CancelFunc
+	tasks sync.WaitGroup
 }
 
-// OpenDisk opens or creates a Disk. Its Pebble is shared with hints; merger is theirs, or nil.
+// OpenDisk opens or creates a Disk. Its Pebble is shared with package index; merger is that package's, or nil.
 func OpenDisk(dir string, merger *pebble.Merger) (*Disk, error) {
 	d := &Disk{dir: dir, corrupt: make(chan pebble.DataCorruptionInfo, 1), suspect: make(chan struct{}, 1)}
 	if err := d.open(merger); err != nil {
 		return nil, fmt.Errorf("opening the pack store in %s: %w", dir, err)
 	}
-	// Uploads are swept only now, under the lock on the folder.
-	d.sweepUploads(0)
+	// Uploads are expired only now, under the lock on the folder.
+	d.expireUploads(0)
 	d.checkSpace()
 
 	ctx, stop := context.WithCancel(context.Background())
 	d.stop = stop
 	atOpening := d.db.NewSnapshot()
-	d.chores.Go(func() { d.count(ctx, atOpening) })
+	d.tasks.Go(func() { d.count(ctx, atOpening) })
 	d.every(ctx, spaceCheckEvery, d.checkSpace)
-	d.every(ctx, uploadIdleLimit/4, func() { d.sweepUploads(uploadIdleLimit) })
-	d.chores.Go(func() { d.keepReclaimed(ctx) })
-	d.chores.Go(func() { d.keepScrubbed(ctx) })
-	d.chores.Go(func() { d.containCorruption(ctx) })
+	d.every(ctx, uploadIdleLimit/4, func() { d.expireUploads(uploadIdleLimit) })
+	d.tasks.Go(func() { d.keepReclaimed(ctx) })
+	d.tasks.Go(func() { d.keepScrubbed(ctx) })
+	d.tasks.Go(func() { d.containCorruption(ctx) })
 	return d, nil
 }
 
@@ -86,17 +86,17 @@ func (d *Disk) DB() *pebble.DB { return d.db }
 // Close must follow the end of every call to the Disk's server, and of every other use of DB.
 func (d *Disk) Close() error {
 	d.stop()
-	d.chores.Wait()
+	d.tasks.Wait()
 	d.segments.Close()
 	return errors.Join(d.db.Close(), d.lock.Close())
 }
 
 func (d *Disk) path(elems ...string) string { return filepath.Join(d.dir, filepath.Join(elems...)) }
 
-func (d *Disk) every(ctx context.Context, period time.Duration, chore func()) {
-	d.chores.Go(func() {
+func (d *Disk) every(ctx context.Context, period time.Duration, task func()) {
+	d.tasks.Go(func() {
 		for wait.For(ctx, period) {
-			chore()
+			task()
 		}
 	})
 }

@@ -5,16 +5,16 @@ import (
 	"time"
 )
 
-func (d *Disk) StopChores() {
+func (d *Disk) StopTasks() {
 	d.stop()
-	d.chores.Wait()
+	d.tasks.Wait()
 }
 
 func (d *Disk) Reclaim(ctx context.Context) error { return d.reclaim(ctx) }
 
-// Fill stops the Disk's chores, and has it believe that it is nearly full.
+// Fill stops the Disk's tasks, and has it believe that it is nearly full.
 func (d *Disk) Fill() {
-	d.StopChores()
+	d.StopTasks()
 	d.full.Store(true)
 }
 
@@ -22,4 +22,4 @@ func (d *Disk) Scrub(ctx context.Context) error { return d.scrub(ctx, unpaced())
 
 var FormatLine = formatLine
 
-func (d *Disk) SweepUploads(idle time.Duration) { d.sweepUploads(idle) }
+func (d *Disk) ExpireUploads(idle time.Duration) { d.expireUploads(idle) }

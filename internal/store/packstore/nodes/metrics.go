@@ -15,8 +15,8 @@ var (
 		Name: "coppice_pack_missed_copies_total",
 		Help: "Copies of new packs that a node did not confirm.",
 	})
-	standIns = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "coppice_pack_stand_ins_total",
+	fallbacks = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_pack_fallbacks_total",
 		Help: "Copies of new packs sent to a further node, because one failed or was slow.",
 	})
 	readFailovers = promauto.NewCounter(prometheus.CounterOpts{

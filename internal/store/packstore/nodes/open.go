@@ -14,7 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// version numbers all that a Disk's folder holds, hints included.
+// version numbers all that a Disk's folder holds, the cluster's index included.
 const version = 2
 
 // formatLine has a checksum, so that a flipped bit is not taken for a newer version.
@@ -70,7 +70,7 @@ func (d *Disk) checkFormat() error {
 }
 
 // openPebble treats a Pebble that is too damaged to open as lost. Packs are then found again in their
-// files, and other nodes refill the hints.
+// files, and other nodes rebuild the index entries.
 func (d *Disk) openPebble(merger *pebble.Merger) error {
 	damaged := func() (bool, error) {
 		var err error

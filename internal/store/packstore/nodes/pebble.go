@@ -13,7 +13,7 @@ import (
 const (
 	memTableBytes   = 8 << 20
 	blockCacheBytes = 64 << 20
-	// minSyncInterval gathers the hints of a busy node into fewer fsyncs. A push saves its hints while
+	// minSyncInterval gathers the index entries of a busy node into fewer fsyncs. A push saves its entries while
 	// it waits for two other fsyncs in turn, its pack's and its swap's.
 	minSyncInterval = 2 * time.Millisecond
 )
@@ -33,7 +33,7 @@ func (d *Disk) pebbleOptions(merger *pebble.Merger) *pebble.Options {
 		WALMinSyncInterval:    func() time.Duration { return minSyncInterval },
 	}
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	// Names and hints are mostly hashes.
+	// Names and index keys are mostly hashes.
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return o
 }

@@ -11,7 +11,7 @@ import (
 // layout is where one node's packs go, worked out once for each State.
 type layout struct {
 	state *cluster.State
-	// near are the nodes that take turns to get packs, and far the few that stand in when those fail.
+	// near are the nodes that take turns to get packs, and far the few fallbacks for when those fail.
 	// Keeping to some nodes keeps connections few and busy, however large the cluster.
 	near, far []cluster.Node
 	// self is this node, if it takes packs.
@@ -22,14 +22,14 @@ type layout struct {
 	byShard map[cluster.ShardID]*layout
 }
 
-// forSmall keeps a small pack with its record, on the members of its shard. Those are the homes that
+// forSmall keeps a small pack with its record, on the members of its shard. Those are the branch owners that
 // will read it, and they talk to each other all the time, so that their messages share packets.
 func (l *layout) forSmall(slot cluster.Slot) *layout {
 	return cmp.Or(l.byShard[l.state.Owners[slot]], l)
 }
 
 func (l *layout) addShards(self cluster.NodeID, all []cluster.Node) {
-	// A pack node that is no one's home would get no work that way.
+	// A pack node that owns no branch would get no work that way.
 	if slices.ContainsFunc(all, func(n cluster.Node) bool { return !n.Roles.Has(cluster.RoleGateway) }) {
 		return
 	}
@@ -135,7 +135,7 @@ func (c *Client) extend(l *layout, holders []cluster.Node, size int) []cluster.N
 // Each is the best one to add after those before it.
 func (c *Client) Spares(holders []cluster.NodeID) []cluster.NodeID {
 	l := *c.currentLayout()
-	l.self = nil // A worker's own node is no better a home than any other.
+	l.self = nil // A worker's own node is no better a place than any other.
 	var held []cluster.Node
 	for _, id := range holders {
 		if n, ok := l.state.Nodes[id]; ok {

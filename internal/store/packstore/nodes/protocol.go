@@ -22,8 +22,8 @@ const (
 )
 
 const (
-	methodPut    rpc.Method = "packs.put"    // request: size, sealed
-	methodAppend rpc.Method = "packs.append" // request: upload, first, sealed
+	methodPut    rpc.Method = "packs.put"    // request: size, checksummed
+	methodAppend rpc.Method = "packs.append" // request: upload, first, checksummed
 	methodFinish rpc.Method = "packs.finish" // request: upload, size
 	methodAbort  rpc.Method = "packs.abort"  // request: upload
 	methodRead   rpc.Method = "packs.read"   // request: size, first, count; readReply
@@ -55,17 +55,17 @@ type Copy struct {
 
 // request is about the blocks of one pack. Each method reads the name, and the fields listed beside it.
 type request struct {
-	name   packstore.Name
-	upload uint64
-	size   int64
-	first  int64
-	count  uint64
-	sealed []byte
+	name        packstore.Name
+	upload      uint64
+	size        int64
+	first       int64
+	count       uint64
+	checksummed []byte
 }
 
-// sealedField is the number of the blocks in a request and in a readReply. They are large, so their
+// blocksField is the number of the blocks in a request and in a readReply. They are large, so their
 // senders make them in place.
-const sealedField = 15
+const blocksField = 15
 
 func (r *request) fields(c *message.Codec) {
 	message.Nested(c, 1, &r.name, nameFields)
@@ -73,20 +73,20 @@ func (r *request) fields(c *message.Codec) {
 	message.Int(c, 3, &r.size)
 	message.Int(c, 4, &r.first)
 	message.Int(c, 5, &r.count)
-	message.Bytes(c, sealedField, &r.sealed)
+	message.Bytes(c, blocksField, &r.checksummed)
 }
 
 func (r request) encode() []byte { return message.Encode(r.fields) }
 
-// encodeSealing returns the request with data as its blocks.
-func (r request) encodeSealing(data []byte) []byte {
-	head := message.AppendHeader(r.encode(), sealedField, int(packstore.SealedSize(int64(len(data)))))
+// encodeWithBlocks returns the request with data as its blocks.
+func (r request) encodeWithBlocks(data []byte) []byte {
+	head := message.AppendHeader(r.encode(), blocksField, int(packstore.ChecksummedSize(int64(len(data)))))
 	return packstore.AppendChecksummed(head, r.name, r.first, data)
 }
 
-type readReply struct{ sealed []byte }
+type readReply struct{ checksummed []byte }
 
-func (r *readReply) fields(c *message.Codec) { message.Bytes(c, sealedField, &r.sealed) }
+func (r *readReply) fields(c *message.Codec) { message.Bytes(c, blocksField, &r.checksummed) }
 
 func nameFields(name *packstore.Name, c *message.Codec) {
 	message.Int(c, 1, &name.Repo)

@@ -31,10 +31,10 @@ func (c *Client) ReadBlocks(ctx context.Context, at packstore.Location, first in
 	return blocks, nil
 }
 
-// readChunk returns checked blocks, sealed and unsealed, from the first copy that has them.
+// readChunk returns checked blocks, with and without their checksums, from the first copy that has them.
 func (c *Client) readChunk(
 	ctx context.Context, at packstore.Location, first int64, count int,
-) (sealed []byte, blocks [][]byte, _ error) {
+) (checksummed []byte, blocks [][]byte, _ error) {
 	sources, req := c.sources(at), request{name: at.Name, size: at.Size, first: first, count: uint64(count)}.encode()
 	timing := &c.smallReads
 	if count >= bulkBlocks {
@@ -51,7 +51,7 @@ func (c *Client) readChunk(
 			failures, hope = append(failures, err), hope || a.mayHave(err)
 			return false
 		}
-		sealed, blocks = a.sealed, checked
+		checksummed, blocks = a.checksummed, checked
 		return true
 	}
 	found, err := rpc.FirstAnswer(ctx, timing, len(sources), callTimeout, start, accept)
@@ -59,7 +59,7 @@ func (c *Client) readChunk(
 	case errors.Is(err, rpc.ErrTooSlow):
 		return nil, nil, readFailure(at, append(failures, errSlow))
 	case found || err != nil:
-		return sealed, blocks, err
+		return checksummed, blocks, err
 	case hope:
 		return nil, nil, readFailure(at, failures)
 	}
@@ -74,9 +74,9 @@ func (a answer) mayHave(failure error) bool {
 }
 
 type answer struct {
-	from   cluster.Node
-	sealed []byte
-	err    error
+	from        cluster.Node
+	checksummed []byte
+	err         error
 }
 
 func (c *Client) startRead(id cluster.NodeID, req []byte, count int, answers chan<- answer) {
@@ -86,7 +86,7 @@ func (c *Client) startRead(id cluster.NodeID, req []byte, count int, answers cha
 		if err == nil {
 			err = message.Decode(body, reply.fields)
 		}
-		answers <- answer{node, reply.sealed, blame(node, err)}
+		answers <- answer{node, reply.checksummed, blame(node, err)}
 	}
 	switch {
 	case err != nil:
@@ -106,10 +106,10 @@ func (a answer) check(at packstore.Location, first int64, count int) ([][]byte, 
 	if a.err != nil {
 		return nil, a.err
 	}
-	if start, end := sealedSpan(packstore.SealedSize(at.Size), first, count); int64(len(a.sealed)) != end-start {
+	if start, end := checksummedSpan(packstore.ChecksummedSize(at.Size), first, count); int64(len(a.checksummed)) != end-start {
 		return nil, blame(a.from, packstore.ErrDamaged)
 	}
-	blocks, err := packstore.Unseal(at.Name, first, a.sealed)
+	blocks, err := packstore.VerifyBlocks(at.Name, first, a.checksummed)
 	return blocks, blame(a.from, err)
 }
 

@@ -156,11 +156,11 @@ func (d *Disk) moveOut(ctx context.Context, entries []entry) (emptied bool, _ er
 	var from []segments.Place
 	emptied, bytes := true, 0
 	for i, e := range entries {
-		sealed, err := d.read(nil, e.Copy, 0, chunkBlocks)
+		checksummed, err := d.read(nil, e.Copy, 0, chunkBlocks)
 		switch {
 		case err == nil:
-			moving = append(moving, segments.Record{Name: e.Name, Size: e.Size, Sealed: sealed, Moved: true})
-			from, bytes = append(from, e.at), bytes+len(sealed)
+			moving = append(moving, segments.Record{Name: e.Name, Size: e.Size, Checksummed: checksummed, Moved: true})
+			from, bytes = append(from, e.at), bytes+len(checksummed)
 		case errors.Is(err, packstore.ErrDamaged):
 			emptied = false
 		case !errors.Is(err, packstore.ErrGone):

@@ -89,7 +89,7 @@ func (r *replication) tryAnother() bool {
 	}
 	node, ok := r.client.next(r.layout, r.tried, slices.Concat(r.confirmed, r.pending))
 	if ok {
-		standIns.Inc()
+		fallbacks.Inc()
 		r.tried, r.pending = append(r.tried, node), append(r.pending, node)
 		r.start(node)
 	}

@@ -106,7 +106,7 @@ func (d *Disk) listUnlistedFiles(ctx context.Context) error {
 			if err != nil {
 				return nil // It was deleted meanwhile.
 			}
-			blocks := (info.Size() + packstore.SealedBlockBytes - 1) / packstore.SealedBlockBytes
+			blocks := (info.Size() + packstore.ChecksummedBlockBytes - 1) / packstore.ChecksummedBlockBytes
 			c := Copy{Name: name, Size: info.Size() - blocks*packstore.SumBytes}
 			if c.small() {
 				return os.Remove(path) // It was cut short.

@@ -62,7 +62,7 @@ func decoded(serve func(request) ([]byte, error)) rpc.Handler {
 }
 
 func (s server) put(req request) ([]byte, error) {
-	err := s.disk.put(req.name, req.size, req.sealed)
+	err := s.disk.put(req.name, req.size, req.checksummed)
 	if err == nil {
 		s.peers.receipts.add(req.name, s.peers.self)
 	}
@@ -70,7 +70,7 @@ func (s server) put(req request) ([]byte, error) {
 }
 
 func (s server) append(req request) ([]byte, error) {
-	return nil, s.disk.append(upload{name: req.name, id: req.upload}, req.first, req.sealed)
+	return nil, s.disk.append(upload{name: req.name, id: req.upload}, req.first, req.checksummed)
 }
 
 func (s server) finish(req request) ([]byte, error) {
@@ -84,8 +84,8 @@ func (s server) abort(req request) ([]byte, error) {
 
 func (s server) read(req request) ([]byte, error) {
 	count := int(min(req.count, chunkBlocks))
-	start, end := sealedSpan(packstore.SealedSize(req.size), req.first, count)
-	head := message.AppendHeader(nil, sealedField, int(end-start))
+	start, end := checksummedSpan(packstore.ChecksummedSize(req.size), req.first, count)
+	head := message.AppendHeader(nil, blocksField, int(end-start))
 	return s.disk.read(head, Copy{Name: req.name, Size: req.size}, req.first, count)
 }
 
@@ -159,14 +159,14 @@ func (s server) copy(ctx context.Context, at packstore.Location) error {
 	if at.Size > chunkBytes {
 		return s.copyLarge(ctx, at)
 	}
-	sealed, _, err := s.peers.readChunk(ctx, at, 0, int(at.Blocks()))
+	checksummed, _, err := s.peers.readChunk(ctx, at, 0, int(at.Blocks()))
 	if err != nil {
 		return err
 	}
 	if errors.Is(held, packstore.ErrDamaged) {
-		return s.disk.replace(at.Name, at.Size, sealed)
+		return s.disk.replace(at.Name, at.Size, checksummed)
 	}
-	return s.disk.put(at.Name, at.Size, sealed)
+	return s.disk.put(at.Name, at.Size, checksummed)
 }
 
 func (s server) copyLarge(ctx context.Context, at packstore.Location) error {
@@ -176,11 +176,11 @@ func (s server) copyLarge(ctx context.Context, at packstore.Location) error {
 	u := upload{name: at.Name, id: rand.Uint64()}
 	defer s.disk.abort(u)
 	for first := int64(0); first < at.Blocks(); first += chunkBlocks {
-		sealed, _, err := s.peers.readChunk(ctx, at, first, int(min(chunkBlocks, at.Blocks()-first)))
+		checksummed, _, err := s.peers.readChunk(ctx, at, first, int(min(chunkBlocks, at.Blocks()-first)))
 		if err != nil {
 			return err
 		}
-		if err := s.disk.append(u, first, sealed); err != nil {
+		if err := s.disk.append(u, first, checksummed); err != nil {
 			return err
 		}
 	}

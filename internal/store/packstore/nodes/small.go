@@ -19,31 +19,31 @@ import (
 var indexedKey = []byte("s")
 
 // put stores a small pack durably, once however often it is sent. Concurrent puts share an fsync.
-func (d *Disk) put(name packstore.Name, size int64, sealed []byte) error {
+func (d *Disk) put(name packstore.Name, size int64, checksummed []byte) error {
 	key := indexKey(name)
 	_, err, _ := d.putting.Do(string(key), func() (any, error) {
 		value, closer, err := d.db.Get(key) // not stat, which spends a message on the usual miss
 		if err != nil {
-			return nil, d.appendSmall(name, size, sealed)
+			return nil, d.appendSmall(name, size, checksummed)
 		}
 		held := parseEntry(key, value)
 		closer.Close()
 		if held.Damaged {
-			return nil, d.replace(name, size, sealed)
+			return nil, d.replace(name, size, checksummed)
 		}
 		return nil, nil
 	})
 	return err
 }
 
-func (d *Disk) appendSmall(name packstore.Name, size int64, sealed []byte) error {
-	if size < 0 || size > chunkBytes || int64(len(sealed)) != packstore.SealedSize(size) {
+func (d *Disk) appendSmall(name packstore.Name, size int64, checksummed []byte) error {
+	if size < 0 || size > chunkBytes || int64(len(checksummed)) != packstore.ChecksummedSize(size) {
 		return fmt.Errorf("%s is not a small pack of %d bytes", name, size)
 	}
 	if err := d.roomForSmall(size); err != nil {
 		return err
 	}
-	if err := d.segments.Append(segments.Record{Name: name, Size: size, Sealed: sealed}); err != nil {
+	if err := d.segments.Append(segments.Record{Name: name, Size: size, Checksummed: checksummed}); err != nil {
 		return err
 	}
 	d.account(1, size)
@@ -51,11 +51,11 @@ func (d *Disk) appendSmall(name packstore.Name, size int64, sealed []byte) error
 }
 
 // replace is put for a small pack whose copy is damaged.
-func (d *Disk) replace(name packstore.Name, size int64, sealed []byte) error {
+func (d *Disk) replace(name packstore.Name, size int64, checksummed []byte) error {
 	d.changing.Lock()
 	defer d.changing.Unlock()
 	old, absent := d.stat(name)
-	err := d.appendSmall(name, size, sealed)
+	err := d.appendSmall(name, size, checksummed)
 	if err == nil && !errors.Is(absent, packstore.ErrGone) {
 		d.discard(Copy{Name: name, Size: cmp.Or(old.Size, size), Damaged: true})
 	}

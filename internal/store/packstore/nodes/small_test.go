@@ -66,7 +66,8 @@ func TestALostIndexIsRebuiltFromTheSegments(t *testing.T) {
 func mostlyDeleted(t *testing.T, store packstore.Store, data []byte, count int) (kept []packstore.Location) {
 	var doomed []packstore.Location
 	for i := range count {
-		if at := storetest.Put(t, store, data); i%10 == 0 {
+		at := storetest.Put(t, store, data)
+		if i%10 == 0 {
 			kept = append(kept, at)
 		} else {
 			doomed = append(doomed, at)
@@ -112,7 +113,7 @@ func TestASegmentThatIsMostlyLiveIsNotCopied(t *testing.T) {
 func TestPacksStayReadableAndDeletedOnesStayGoneWhileSpaceIsReclaimed(t *testing.T) {
 	c, data := start(t, "a", 1), storetest.Random(5000)
 	n := c.Nodes[0]
-	n.Disk.StopChores()
+	n.Disk.StopTasks()
 	for range 5 {
 		kept := mostlyDeleted(t, n.Packs, data, 200)
 		var all sync.WaitGroup
@@ -164,7 +165,7 @@ func TestADamagedPackKeepsItsSegmentUntilItIsRepaired(t *testing.T) {
 func TestAReadErrorInTheMiddleOfReclaimingCostsOnlyThePacksThatItHits(t *testing.T) {
 	c, data := start(t, "a", 1), storetest.Random(200<<10)
 	n := c.Nodes[0]
-	n.Disk.StopChores()
+	n.Disk.StopTasks()
 	kept := mostlyDeleted(t, c.Packs, data, 40)
 	// The last of the four lies beyond this, and the rest before.
 	paths, _ := filepath.Glob(filepath.Join(n.Dir, "segments", "*"))
@@ -192,7 +193,7 @@ func TestARestartBeforeALostIndexIsRebuiltCostsNoPack(t *testing.T) {
 	n.Stop()
 	os.RemoveAll(filepath.Join(n.Dir, "pebble"))
 	n.Start()
-	n.Disk.StopChores()
+	n.Disk.StopTasks()
 	n.Disk.Reclaim(t.Context())
 	n.Stop()
 	n.Start()

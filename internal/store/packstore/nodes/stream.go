@@ -17,7 +17,7 @@ const (
 	// A node that holds the writer up for maxLag is left behind, if the others are enough.
 	maxLag           = time.Second
 	streamHedgeAfter = 3 * time.Second
-	// minCopyBytesPerSecond bounds the time that a stand-in may take.
+	// minCopyBytesPerSecond bounds the time that a fallback replica may take.
 	minCopyBytesPerSecond = 1 << 20
 )
 
@@ -58,7 +58,7 @@ func (c *Client) newStream(ctx context.Context, name packstore.Name) *stream {
 			f.err = s.pump(ctx, f)
 			close(f.done)
 			if f.err != nil {
-				// If this fails too, the node sweeps the upload away by itself.
+				// If this fails too, the node expires the upload by itself.
 				_, _ = c.call(context.Background(), node, methodAbort, request{name: name, upload: s.upload.id}.encode())
 			}
 		}()
@@ -89,7 +89,7 @@ func (s *stream) pump(ctx context.Context, f *feed) error {
 
 // send hands a chunk to every node that is still keeping up.
 func (s *stream) send(ctx context.Context, chunk []byte) error {
-	req := request{name: s.upload.name, upload: s.upload.id, first: s.blocks}.encodeSealing(chunk)
+	req := request{name: s.upload.name, upload: s.upload.id, first: s.blocks}.encodeWithBlocks(chunk)
 	s.blocks += chunkBlocks
 	for _, f := range s.feeds {
 		s.offer(f, req)

@@ -33,12 +33,12 @@ func (d *Disk) uploadPath(u upload) string {
 	return d.path(uploadsDir, fmt.Sprintf("%s.%x", u.name, u.id))
 }
 
-// append adds sealed blocks to an upload, which block 0 begins. With no blocks it keeps it alive.
-func (d *Disk) append(u upload, first int64, sealed []byte) error {
-	if err := d.roomForLarge(int64(len(sealed))); err != nil {
+// append adds checksummed blocks to an upload, which block 0 begins. With no blocks it keeps it alive.
+func (d *Disk) append(u upload, first int64, checksummed []byte) error {
+	if err := d.roomForLarge(int64(len(checksummed))); err != nil {
 		return err
 	}
-	if len(sealed) == 0 {
+	if len(checksummed) == 0 {
 		return os.Chtimes(d.uploadPath(u), time.Time{}, time.Now())
 	}
 	flags := os.O_WRONLY | os.O_APPEND
@@ -49,8 +49,8 @@ func (d *Disk) append(u upload, first int64, sealed []byte) error {
 	if err != nil {
 		return err
 	}
-	if err = expectSize(f, first*packstore.SealedBlockBytes); err == nil {
-		_, err = f.Write(sealed)
+	if err = expectSize(f, first*packstore.ChecksummedBlockBytes); err == nil {
+		_, err = f.Write(checksummed)
 	}
 	if err == nil && (first+chunkBlocks)%syncEveryBlocks == 0 {
 		err = f.Sync()
@@ -64,7 +64,7 @@ func (d *Disk) finish(u upload, size int64) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(expectSize(f, packstore.SealedSize(size)), f.Sync(), f.Close()); err != nil {
+	if err := errors.Join(expectSize(f, packstore.ChecksummedSize(size)), f.Sync(), f.Close()); err != nil {
 		return err
 	}
 	if err := d.install(u, size); err != nil {
@@ -107,8 +107,8 @@ func expectSize(f *os.File, size int64) error {
 	return err
 }
 
-// sweepUploads removes the uploads that have been idle for so long.
-func (d *Disk) sweepUploads(idle time.Duration) {
+// expireUploads removes the uploads that have been idle for so long.
+func (d *Disk) expireUploads(idle time.Duration) {
 	entries, err := os.ReadDir(d.path(uploadsDir))
 	if err != nil {
 		slog.Warn("cannot look for abandoned uploads", "error", err)

@@ -126,7 +126,7 @@ func (w *writer) finish() {
 func (c *Client) put(
 	ctx context.Context, name packstore.Name, data []byte, early bool,
 ) ([]cluster.NodeID, packstore.Shortfall, error) {
-	req := request{name: name, size: int64(len(data))}.encodeSealing(data)
+	req := request{name: name, size: int64(len(data))}.encodeWithBlocks(data)
 	cost := int64(len(req) + putOverheadBytes)
 	r := replication{client: c, layout: c.currentLayout().forSmall(name.Slot), hedgeAfter: c.puts.HedgeAfter(), limit: callTimeout}
 	r.send = func(node cluster.Node, done func(error)) {

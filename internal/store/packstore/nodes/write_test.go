@@ -84,7 +84,7 @@ func TestCopiesGoToThisNodeAndToOtherZones(t *testing.T) {
 		}
 		used[at.Nodes[1]] = true
 	}
-	// On a busy machine some packs go to stand-ins.
+	// On a busy machine some packs go to fallback replicas.
 	if spread < 30 || !used[5] || !used[6] {
 		t.Errorf("%d of 60 packs were on this node and in every zone; the second nodes were %v", spread, used)
 	}
@@ -107,7 +107,7 @@ func TestOneNodeOfThreeMayBeDeadOrFrozen(t *testing.T) {
 	}
 }
 
-func TestOtherNodesStandInForThoseThatFail(t *testing.T) {
+func TestFallbacksReplaceNodesThatFail(t *testing.T) {
 	c := start(t, "aaaaaa", 3)
 	c.Nodes[0].Stop()
 	c.Nodes[1].Stop()
@@ -208,12 +208,12 @@ func TestFullDisksSaySoAndStillReadAndDelete(t *testing.T) {
 	}
 }
 
-func TestAnUploadThatWasSweptAwayCannotCommit(t *testing.T) {
+func TestAnUploadThatHasExpiredCannotCommit(t *testing.T) {
 	c := start(t, "a", 1)
 	w := c.Packs.Create(t.Context(), packstore.NewName(1, 7, 1))
 	w.Write(storetest.Random(1<<20 + 1))
 	rpctest.Eventually(t, "the upload begins", func() bool { return uploads(c.Nodes[0]) == 1 })
-	c.Nodes[0].Disk.SweepUploads(0)
+	c.Nodes[0].Disk.ExpireUploads(0)
 	if uploads(c.Nodes[0]) != 0 {
 		t.Error("the upload is still there")
 	}
@@ -230,7 +230,8 @@ func TestANewerFormatIsRefused(t *testing.T) {
 	}
 }
 
-// Each of these deletions once waited seconds for the frozen node, which stopped a sweep for as long as it was away.
+// Each of these deletions once waited seconds for the frozen node, which stopped the expiry of pins for as long as
+// it was away.
 func TestDeletionsDoNotWaitForAFrozenNode(t *testing.T) {
 	c := start(t, "abc", 3)
 	var packs []packstore.Location

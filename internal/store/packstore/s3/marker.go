@@ -1,6 +1,6 @@
 package s3
 
-// The marker is one small object beside the packs. It names the cluster, so that a wrong address is not
+// The bucket marker is one small object beside the packs. It names the cluster, so that a wrong address is not
 // taken for an empty bucket. And it holds a serial number, so that a cluster whose nodes were restored
 // from older folders can tell that the bucket has moved on, and does not delete the newer packs as orphans.
 //

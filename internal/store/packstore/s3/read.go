@@ -27,10 +27,10 @@ func (s *Store) ReadBlocks(
 	if err != nil || count == 0 {
 		return nil, err
 	}
-	sealed := make([]byte, packstore.SealedSize(end-start))
+	checksummed := make([]byte, packstore.ChecksummedSize(end-start))
 	for range readAttempts {
-		if err = s.get(ctx, s.key(at.Name), packstore.SealedSize(start), sealed); err == nil {
-			blocks, err = packstore.Unseal(at.Name, first, sealed)
+		if err = s.get(ctx, s.key(at.Name), packstore.ChecksummedSize(start), checksummed); err == nil {
+			blocks, err = packstore.VerifyBlocks(at.Name, first, checksummed)
 		}
 		if !errors.Is(err, packstore.ErrDamaged) {
 			break

@@ -1,10 +1,10 @@
 // Package s3 keeps packs in a bucket of any S3-compatible engine.
 //
-// An object is its pack sealed as on a node's disk, each block followed by its checksum. So its bytes
+// An object is its pack as on a node's disk, each block followed by its checksum. So its bytes
 // alone are enough to check it, and any tool may copy a bucket. The engine is not believed: an upload
 // counts only once it has been read back.
 //
-// A Store is one address. A Bucket is the cluster's Store, guarded by a marker.
+// A Store is one address. A Bucket is the cluster's Store, guarded by the bucket marker.
 package s3
 
 import (

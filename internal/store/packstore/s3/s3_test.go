@@ -178,7 +178,7 @@ func aDownloadIsMadeSignedAndPruned(t *testing.T, engine *seaweed.Engine, _ *s3.
 }
 
 func changedBytesAreNeverReturned(t *testing.T, engine *seaweed.Engine, store *s3.Store) {
-	const second = packstore.SealedBlockBytes
+	const second = packstore.ChecksummedBlockBytes
 	for _, size := range []int{100_000, long} {
 		for how, edit := range map[string]func([]byte) []byte{
 			"flipped":   func(data []byte) []byte { data[second] ^= 1; return data },

@@ -44,7 +44,7 @@ func (s *Store) List(
 func (s *Store) appendPacks(packs []packstore.Location, objects []types.Object) []packstore.Location {
 	for _, object := range objects {
 		if name, ok := s.parseKey(*object.Key); ok { // Any other is someone else's, and never ours to delete.
-			packs = append(packs, packstore.Location{Name: name, Size: packstore.UnsealedSize(aws.ToInt64(object.Size))})
+			packs = append(packs, packstore.Location{Name: name, Size: packstore.ContentSize(aws.ToInt64(object.Size))})
 		}
 	}
 	return packs

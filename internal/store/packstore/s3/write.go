@@ -68,8 +68,8 @@ func (w *writer) Write(p []byte) (written int, _ error) {
 	return written, w.err
 }
 
-// seal returns the part that has been filled, as it is to be stored, and begins the next.
-func (w *writer) seal() []byte {
+// takePart returns the part that has been filled, as it is to be stored, and begins the next.
+func (w *writer) takePart() []byte {
 	var stored []byte
 	if w.store.plain {
 		stored = bytes.Clone(w.part)
@@ -87,7 +87,7 @@ func (w *writer) startPart() error {
 	if len(w.parts) == maxParts {
 		return fmt.Errorf("a pack in a bucket cannot exceed %d bytes", int64(maxParts)*partBytes)
 	}
-	part, sent := w.seal(), make(chan error, 1)
+	part, sent := w.takePart(), make(chan error, 1)
 	w.sent = sent
 	go func() { sent <- w.sendPart(part) }()
 	return nil
@@ -145,7 +145,7 @@ func (w *writer) Commit() (packstore.Location, error) {
 func (w *writer) finish() error {
 	s, key := w.store, w.store.key(w.name)
 	if w.size <= partBytes {
-		return s.put(w.ctx, key, w.seal())
+		return s.put(w.ctx, key, w.takePart())
 	}
 	if err := w.startPart(); err != nil {
 		return err

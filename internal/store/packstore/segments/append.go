@@ -78,7 +78,7 @@ func (l *Log) write(records []Record) error {
 		l.end.Offset += Bytes(r.Size)
 		// Flush reports any error.
 		_, _ = l.out.Write(r.appendHeader(l.out.AvailableBuffer()))
-		_, _ = l.out.Write(r.Sealed)
+		_, _ = l.out.Write(r.Checksummed)
 	}
 	if err := l.out.Flush(); err != nil {
 		return err

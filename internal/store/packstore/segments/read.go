@@ -18,7 +18,7 @@ type reader struct {
 
 func (l *Log) readerOf(segment uint64) *reader { return &l.readers[segment%openSegments] }
 
-// ReadAt fills p from a Place on. It checks nothing, as sealed blocks check themselves.
+// ReadAt fills p from a Place on. It checks nothing, as checksummed blocks check themselves.
 func (l *Log) ReadAt(p []byte, at Place) error {
 	r := l.readerOf(at.Segment)
 	r.mu.RLock()

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// A record is a header, then the pack's sealed blocks. The header is the pack's name, its size and a
+	// A record is a header, then the pack's checksummed blocks. The header is the pack's name, its size and a
 	// checksum of those.
 	headerBytes = packstore.NameBytes + 4 + 4
 	// MaxPackBytes is the size of the largest pack that a record holds.
@@ -24,17 +24,17 @@ const (
 
 // Record is one pack in a Log.
 type Record struct {
-	Name   packstore.Name
-	Size   int64
-	Sealed []byte
+	Name        packstore.Name
+	Size        int64
+	Checksummed []byte
 	// Moved is for the Index alone, and is not stored: it says that the Log had this pack already.
 	Moved bool
-	// At is where Sealed begins. Append sets it.
+	// At is where Checksummed begins. Append sets it.
 	At Place
 }
 
 // Bytes is the room that the record of a pack takes.
-func Bytes(packSize int64) int64 { return headerBytes + packstore.SealedSize(packSize) }
+func Bytes(packSize int64) int64 { return headerBytes + packstore.ChecksummedSize(packSize) }
 
 func (r *Record) appendHeader(b []byte) []byte {
 	start, key := len(b), r.Name.Key()
@@ -54,9 +54,9 @@ func (r *Record) read(in io.Reader) error {
 	if sum != crc32.ChecksumIEEE(fields) || r.Size > MaxPackBytes {
 		return io.EOF
 	}
-	sealedBytes := int(packstore.SealedSize(r.Size))
-	r.Sealed = slices.Grow(r.Sealed[:0], sealedBytes)[:sealedBytes]
-	_, err := io.ReadFull(in, r.Sealed)
+	checksummedBytes := int(packstore.ChecksummedSize(r.Size))
+	r.Checksummed = slices.Grow(r.Checksummed[:0], checksummedBytes)[:checksummedBytes]
+	_, err := io.ReadFull(in, r.Checksummed)
 	return err
 }
 
@@ -98,7 +98,7 @@ func (l *Log) replaySegment(at Place, size int64, found func(Record) error) erro
 			return err
 		}
 		r.At = Place{at.Segment, at.Offset + headerBytes}
-		if _, damage := packstore.Unseal(r.Name, 0, r.Sealed); damage == nil {
+		if _, damage := packstore.VerifyBlocks(r.Name, 0, r.Checksummed); damage == nil {
 			if err := found(*r); err != nil {
 				return err
 			}

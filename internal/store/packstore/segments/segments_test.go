@@ -14,10 +14,10 @@ import (
 
 func record(data []byte) Record {
 	name := packstore.NewName(1, 2, 3)
-	return Record{Name: name, Size: int64(len(data)), Sealed: packstore.AppendChecksummed(nil, name, 0, data)}
+	return Record{Name: name, Size: int64(len(data)), Checksummed: packstore.AppendChecksummed(nil, name, 0, data)}
 }
 
-func stored(r Record) []byte { return append(r.appendHeader(nil), r.Sealed...) }
+func stored(r Record) []byte { return append(r.appendHeader(nil), r.Checksummed...) }
 
 func ignore([]Record, Place) error { return nil }
 
@@ -45,7 +45,7 @@ func replay(t testing.TB, dir string, from Place) (found []Record) {
 	l, end, err := Open(dir, from, ignore)
 	if err == nil {
 		err = l.Replay(t.Context(), from, end, func(r Record) error {
-			r.Sealed = bytes.Clone(r.Sealed)
+			r.Checksummed = bytes.Clone(r.Checksummed)
 			found = append(found, r)
 			return nil
 		})
@@ -58,7 +58,7 @@ func replay(t testing.TB, dir string, from Place) (found []Record) {
 
 func same(a, b []Record) bool {
 	return slices.EqualFunc(a, b, func(a, b Record) bool {
-		return a.Name == b.Name && a.Size == b.Size && a.At == b.At && bytes.Equal(a.Sealed, b.Sealed)
+		return a.Name == b.Name && a.Size == b.Size && a.At == b.At && bytes.Equal(a.Checksummed, b.Checksummed)
 	})
 }
 
@@ -74,8 +74,8 @@ func TestAppendsThatWaitTogetherShareAnFsync(t *testing.T) {
 	for i := range writers {
 		all.Go(func() {
 			r := appendAll(t, l, i*1000)[0]
-			got := make([]byte, len(r.Sealed))
-			if err := l.ReadAt(got, r.At); err != nil || !bytes.Equal(got, r.Sealed) {
+			got := make([]byte, len(r.Checksummed))
+			if err := l.ReadAt(got, r.At); err != nil || !bytes.Equal(got, r.Checksummed) {
 				t.Errorf("record %d is not at %v: %v", i, r.At, err)
 			}
 		})
@@ -120,7 +120,7 @@ func TestATornOrDamagedRecordIsNeverReplayed(t *testing.T) {
 	path := l.path(records[0].At.Segment)
 	whole, _ := os.ReadFile(path)
 	for at := range int64(len(whole)) {
-		hit := slices.IndexFunc(records, func(r Record) bool { return at < r.At.Offset+int64(len(r.Sealed)) })
+		hit := slices.IndexFunc(records, func(r Record) bool { return at < r.At.Offset+int64(len(r.Checksummed)) })
 		os.WriteFile(path, whole[:at], 0o600)
 		if !same(replay(t, l.dir, Place{}), records[:hit]) {
 			t.Fatalf("cut at %d", at)
@@ -166,9 +166,9 @@ func TestSegmentsThatShareAReaderAreToldApartAndARemovedOneIsClosed(t *testing.T
 	for range openSegments {
 		l.Finish()
 	}
-	second, got := appendAll(t, l, 9)[0], make([]byte, len(first.Sealed))
+	second, got := appendAll(t, l, 9)[0], make([]byte, len(first.Checksummed))
 	for _, r := range []Record{first, second, first} {
-		if err := l.ReadAt(got, r.At); err != nil || !bytes.Equal(got, r.Sealed) {
+		if err := l.ReadAt(got, r.At); err != nil || !bytes.Equal(got, r.Checksummed) {
 			t.Errorf("at %v: %v", r.At, err)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
 )
 
-// listener stands in for a node's hint server, and notes what it is sent.
+// listener stands in for a node's index server, and notes what it is sent.
 type listener struct {
 	deaf, toldToCatchUp, gotLost atomic.Bool
 }
@@ -26,22 +26,22 @@ func listen(t *testing.T) (c *nodestest.Cluster, listeners [3]*listener, gets *a
 	for i, n := range c.Nodes {
 		l := new(listener)
 		listeners[i] = l
-		n.Server.Handle("hints.put", func(_ context.Context, req []byte) ([]byte, error) {
+		n.Server.Handle("index.put", func(_ context.Context, req []byte) ([]byte, error) {
 			if l.deaf.Load() {
 				return nil, errors.New("deaf")
 			}
-			var catchUp bool
-			if err := message.Decode(req, func(c *message.Codec) { message.Bool(c, 1, &catchUp) }); err != nil {
+			var resync bool
+			if err := message.Decode(req, func(c *message.Codec) { message.Bool(c, 1, &resync) }); err != nil {
 				t.Error(err)
 			}
-			l.toldToCatchUp.CompareAndSwap(false, catchUp)
+			l.toldToCatchUp.CompareAndSwap(false, resync)
 			l.gotLost.CompareAndSwap(false, bytes.Contains(req, []byte(lost.Member)))
 			return nil, nil
 		})
-		n.Server.Handle("hints.get", func(context.Context, []byte) ([]byte, error) {
+		n.Server.Handle("index.get", func(context.Context, []byte) ([]byte, error) {
 			gets.Add(1)
 			return message.Encode(func(c *message.Codec) {
-				message.Bool(c, 1, new(true))                // current
+				message.Bool(c, 1, new(true))                // synced
 				message.Embed(c, 2, func(*message.Codec) {}) // one empty set
 			}), nil
 		})
@@ -63,22 +63,22 @@ func TestAWriterThatWasCutOffSendsAgainAndHasNoOneCatchUp(t *testing.T) {
 	}
 	put(t, store, many()...)
 	for i, l := range listeners {
-		rpctest.Eventually(t, "the hint is sent again", l.gotLost.Load)
+		rpctest.Eventually(t, "the entry is sent again", l.gotLost.Load)
 		if l.toldToCatchUp.Load() {
-			t.Errorf("node %d was told to compare all its shelves", i)
+			t.Errorf("node %d was told to compare all its partitions", i)
 		}
 	}
 }
 
 func TestANodeThatMissedTooMuchIsToldToCatchUp(t *testing.T) {
 	c, listeners, _ := listen(t)
-	store, hints := client(c), many()
-	for i := range hints {
-		hints[i].Value = make([]byte, 4<<10)
+	store, entries := client(c), many()
+	for i := range entries {
+		entries[i].Value = make([]byte, 4<<10)
 	}
 	listeners[0].deaf.Store(true)
 	for range 16 {
-		put(t, store, hints...)
+		put(t, store, entries...)
 	}
 	store.Flush(t.Context())
 	listeners[0].deaf.Store(false)
@@ -88,7 +88,7 @@ func TestANodeThatMissedTooMuchIsToldToCatchUp(t *testing.T) {
 	})
 }
 
-func TestAGlanceDoesNotRestOnANodeThatIsOwedHints(t *testing.T) {
+func TestGetOneDoesNotRestOnANodeWithAHandoffPending(t *testing.T) {
 	c, listeners, gets := listen(t)
 	store := client(c)
 	for _, l := range listeners {
@@ -104,13 +104,13 @@ func TestAGlanceDoesNotRestOnANodeThatIsOwedHints(t *testing.T) {
 	})
 }
 
-func TestHintsForASlowOwnerShareCalls(t *testing.T) {
+func TestEntriesForASlowOwnerShareCalls(t *testing.T) {
 	t.Parallel()
 	c := nodestest.Start(t, nodestest.Config{Zones: "abcabc", Replicas: 3})
 	slow := c.Nodes[0]
 	var calls atomic.Int64
 	for _, n := range c.Nodes {
-		n.Server.Handle("hints.put", func(context.Context, []byte) ([]byte, error) {
+		n.Server.Handle("index.put", func(context.Context, []byte) ([]byte, error) {
 			if n == slow {
 				calls.Add(1)
 			}
@@ -122,8 +122,8 @@ func TestHintsForASlowOwnerShareCalls(t *testing.T) {
 		store := client(c)
 		index.JudgeSlow(store, slow.Addr)
 		calls.Store(0)
-		for _, h := range many() {
-			put(t, store, h)
+		for _, entry := range many() {
+			put(t, store, entry)
 		}
 		store.Flush(t.Context())
 		return calls.Load() > 0 && calls.Load() < keys/10

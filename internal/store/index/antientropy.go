@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// checkEvery is how often a node looks for a reason to compare its shelves with others'.
+	// checkEvery is how often a node looks for a reason to compare its partitions with others'.
 	checkEvery = 250 * time.Millisecond
 	// compareEvery is how often it does so without one.
 	compareEvery = time.Hour
@@ -22,10 +22,10 @@ const (
 	restFactor         = 10
 	firstRest, maxRest = 500 * time.Millisecond, time.Minute
 
-	wholePoll = 20 * time.Millisecond
+	readyPoll = 20 * time.Millisecond
 )
 
-// unheard holds, for some of the shelves that a node owns, the nodes that it has yet to compare them with.
+// unheard holds, for some of the partitions that a node owns, the nodes that it has yet to compare them with.
 type unheard map[partition][]cluster.Node
 
 // rest spaces out a node's rounds.
@@ -43,8 +43,8 @@ func (r *rest) after(start time.Time, backOff bool) {
 	r.until = time.Now().Add(min(restFactor*time.Since(start), r.limit))
 }
 
-// keepCurrent brings this node the hints that it should have, and rids it of the others.
-func (s *Server) keepCurrent(ctx context.Context) {
+// runAntiEntropy brings this node the entries that it should have, and rids it of the others.
+func (s *Server) runAntiEntropy(ctx context.Context) {
 	var last *placement
 	var compared time.Time
 	left, resting := unheard{}, rest{limit: firstRest}
@@ -61,47 +61,47 @@ func (s *Server) keepCurrent(ctx context.Context) {
 			s.review(p, left, missed, routine)
 		}
 		late := s.late.Load()
-		strays := s.strays.Swap(false) || p != last
-		// A node that is not settled has mostly absent nodes left to try, which costs little.
-		backOff := (len(left) > 0 || strays) && (s.Settled() || missed)
-		s.catchUp(ctx, p, left)
-		if strays && !s.handOver(ctx, p) {
-			s.strays.Store(true)
+		misplaced := s.misplaced.Swap(false) || p != last
+		// A node that is not drained has mostly absent nodes left to try, which costs little.
+		backOff := (len(left) > 0 || misplaced) && (s.Drained() || missed)
+		s.syncWith(ctx, p, left)
+		if misplaced && !s.moveMisplaced(ctx, p) {
+			s.misplaced.Store(true)
 		} else if len(left) == 0 {
-			s.settled.Store(p)
-			s.handed.Store(late)
+			s.drained.Store(p)
+			s.lateMoved.Store(late)
 		}
 		last = p
 		resting.after(start, backOff)
 	}
 }
 
-// startOver forgets what this node had caught up on, if its disk has been damaged. It is done between
+// startOver forgets what this node had synced, if its disk has been damaged. It is done between
 // rounds, so that one which was under way cannot undo it.
 func (s *Server) startOver() bool {
 	if !s.damaged.Load() {
 		return false
 	}
-	s.settled.Store(nil)
+	s.drained.Store(nil)
 	s.damaged.Store(false)
-	s.whole.Store(false)
+	s.ready.Store(false)
 	s.missed.Store(true)
 	return true
 }
 
-// review decides whom this node must hear from, for each shelf that it may be behind on, or for all.
+// review decides whom this node must hear from, for each partition that it may be behind on, or for all.
 func (s *Server) review(p *placement, left unheard, missed, all bool) {
 	if missed {
-		for i := range s.current {
-			s.current[i].Store(false)
+		for i := range s.synced {
+			s.synced[i].Store(false)
 		}
 		s.missed.Store(false)
 	}
 	for i := range partition(partitions) {
 		if !p.owns(s.peers.self, i) {
-			s.current[i].Store(false)
+			s.synced[i].Store(false)
 			delete(left, i)
-		} else if all || left[i] != nil || !s.current[i].Load() {
+		} else if all || left[i] != nil || !s.synced[i].Load() {
 			left[i] = slices.DeleteFunc(p.holders(i), s.isSelf)
 		}
 	}
@@ -109,9 +109,9 @@ func (s *Server) review(p *placement, left unheard, missed, all bool) {
 
 func (s *Server) isSelf(n cluster.Node) bool { return n.ID == s.peers.self }
 
-// catchUp fetches what the unheard nodes have, and strikes off those that answer. It asks the owners
-// last, since hints travel to them from the others.
-func (s *Server) catchUp(ctx context.Context, p *placement, left unheard) {
+// syncWith fetches what the unheard nodes have, and strikes off those that answer. It asks the owners
+// last, since entries travel to them from the others.
+func (s *Server) syncWith(ctx context.Context, p *placement, left unheard) {
 	for _, owners := range []bool{false, true} {
 		byPeer := map[cluster.Node][]partition{}
 		for _, i := range slices.Sorted(maps.Keys(left)) {
@@ -123,7 +123,7 @@ func (s *Server) catchUp(ctx context.Context, p *placement, left unheard) {
 		}
 		for peer, shared := range byPeer {
 			if err := s.compare(ctx, peer, shared); err != nil {
-				slog.Debug("cannot compare hints", "node", peer.Name, "error", err)
+				slog.Debug("cannot compare the index with another node's", "node", peer.Name, "error", err)
 				continue
 			}
 			for _, i := range shared {
@@ -131,39 +131,40 @@ func (s *Server) catchUp(ctx context.Context, p *placement, left unheard) {
 			}
 		}
 	}
-	whole := slices.ContainsFunc(p.nodes, s.isSelf)
+	ready := slices.ContainsFunc(p.nodes, s.isSelf)
 	for i, nodes := range left {
 		// Every index entry is on a quorum, so nodes that make none cannot be hiding one. But a node that has just
 		// started may have been of that quorum, and have lost its disk since (I8).
 		owner := func(n cluster.Node) bool { return p.owns(n.ID, i) }
-		if p.couldBeQuorum(nodes) || !s.whole.Load() && slices.ContainsFunc(nodes, owner) {
-			whole = false
+		if p.couldBeQuorum(nodes) || !s.ready.Load() && slices.ContainsFunc(nodes, owner) {
+			ready = false
 		} else {
-			s.current[i].Store(true)
+			s.synced[i].Store(true)
 		}
 		if len(nodes) == 0 {
 			delete(left, i)
 		}
 	}
-	if whole {
-		s.whole.Store(true)
+	if ready {
+		s.ready.Store(true)
 	}
 }
 
-// AwaitWhole returns once this node has what every other owner of its shelves had, or has gone for
-// patience without fetching any of it.
-func (s *Server) AwaitWhole(ctx context.Context, timeout time.Duration) {
-	for !s.whole.Load() && time.Since(*s.fetched.Load()) < timeout && wait.For(ctx, wholePoll) {
+// AwaitReady returns once this node has what every other owner of its partitions had, or has gone for
+// timeout without fetching any of it.
+func (s *Server) AwaitReady(ctx context.Context, timeout time.Duration) {
+	for !s.ready.Load() && time.Since(*s.fetched.Load()) < timeout && wait.For(ctx, readyPoll) {
 	}
 }
 
-// Settled reports whether this node has, since it started and since the pack nodes last changed, fetched all
-// that others had of its shelves and handed on the rest. Until every node has, some hint may be short of a copy.
-func (s *Server) Settled() bool {
-	return s.settled.Load() == s.peers.placer.current() && !s.damaged.Load() && s.handed.Load() == s.late.Load()
+// Drained reports whether this node has, since it started and since the pack nodes last changed, fetched all
+// that others had of its partitions and moved the rest to their owners. Until every node has, some entry may be
+// short of a copy.
+func (s *Server) Drained() bool {
+	return s.drained.Load() == s.peers.placer.current() && !s.damaged.Load() && s.lateMoved.Load() == s.late.Load()
 }
 
-// Distrust has this node catch up as after a start, for when its disk has lost some of what it held.
+// Distrust has this node resync as after a start, for when its disk has lost some of what it held.
 func (s *Server) Distrust() {
 	s.missed.Store(true)
 	s.damaged.Store(true)

@@ -30,7 +30,7 @@ func startIndex(t *testing.T, zones string) *filled {
 			return server.Close
 		},
 	})
-	a.awaitSettled(a.Nodes...)
+	a.awaitDrained(a.Nodes...)
 	put(t, client(a.Cluster), many()...)
 	awaitSets(t, 3*keys, a.Nodes...)
 	return a
@@ -41,10 +41,10 @@ func (a *filled) server(n *nodestest.Node) *index.Server {
 	return server.(*index.Server)
 }
 
-func (a *filled) awaitSettled(nodes ...*nodestest.Node) {
+func (a *filled) awaitDrained(nodes ...*nodestest.Node) {
 	a.t.Helper()
 	for _, n := range nodes {
-		rpctest.Eventually(a.t, fmt.Sprint("node ", n.ID, " has settled"), a.server(n).Settled)
+		rpctest.Eventually(a.t, fmt.Sprint("node ", n.ID, " is drained"), a.server(n).Drained)
 	}
 }
 
@@ -52,38 +52,38 @@ func (a *filled) awaitSettled(nodes ...*nodestest.Node) {
 func (a *filled) requireEntries(each int) {
 	a.t.Helper()
 	store := client(a.Cluster)
-	for _, h := range many() {
+	for _, entry := range many() {
 		rpctest.Eventually(a.t, "a set can be read", func() bool {
-			got, err := store.Get(a.t.Context(), h.Key, 9)
+			got, err := store.Get(a.t.Context(), entry.Key, 9)
 			if err == nil && len(got) != each {
-				a.t.Fatalf("set %s was read as %v", h.Key.Name, got)
+				a.t.Fatalf("set %s was read as %v", entry.Key.Name, got)
 			}
 			return err == nil
 		})
 	}
 }
 
-func TestALeavingNodeSettlesOnlyOnceEveryOwnerHasItsEntries(t *testing.T) {
+func TestALeavingNodeDrainsOnlyOnceEveryOwnerHasItsEntries(t *testing.T) {
 	a := startIndex(t, "abc")
 	old := a.Nodes
 	a.Add("abc")
-	a.awaitSettled(a.Nodes...)
+	a.awaitDrained(a.Nodes...)
 	absent := a.Nodes[5]
 	absent.Stop()
 	dismiss(a.Cluster, old...)
 	a.requireEntries(1)
-	if a.server(old[2]).Settled() {
-		t.Fatal("it settled while its successor was away")
+	if a.server(old[2]).Drained() {
+		t.Fatal("it was drained while its successor was away")
 	}
 
 	absent.Start()
-	a.awaitSettled(old...)
+	a.awaitDrained(old...)
 	if held := sets(a.Nodes[3:]...); held != 3*keys {
 		t.Fatalf("the nodes that stay hold %d sets", held)
 	}
 }
 
-func TestEntriesAreReadWholeWhenManyNodesJoinAtOnce(t *testing.T) {
+func TestEntriesAreReadInFullWhenManyNodesJoinAtOnce(t *testing.T) {
 	a := startIndex(t, "abc")
 	// The first nodes hand nothing over, as if they had not yet heard.
 	for _, n := range a.Nodes {
@@ -100,9 +100,9 @@ func TestANodeRefetchesWhatWasCutOutOfItsDisk(t *testing.T) {
 		t.Fatal(err)
 	}
 	a.server(n).Distrust()
-	a.awaitSettled(n)
+	a.awaitDrained(n)
 	if sets(n) != keys {
-		t.Fatalf("it settled with %d sets", sets(n))
+		t.Fatalf("it was drained with %d sets", sets(n))
 	}
 }
 

@@ -13,31 +13,31 @@ import (
 )
 
 const (
-	// maxBacklogBytes bounds the hints that one node may be behind by (I7), counting
+	// maxBacklogBytes bounds the entries that one node may be behind by (I7), counting
 	// putOverheadBytes for each call.
 	maxBacklogBytes  = 16 << 20
 	putOverheadBytes = 8 << 10
 
-	// Postponed hints get a call of their own once they are maxPostponedBytes, or have waited
+	// Postponed entries get a call of their own once they are maxPostponedBytes, or have waited
 	// delayPerNode for each node of the cluster. So however large that is, they cost few calls.
 	maxPostponedBytes  = 32 << 10
 	delayPerNode       = 25 * time.Millisecond
 	minDelay, maxDelay = 250 * time.Millisecond, 5 * time.Second
-	// maxHandOffDelay has a demoted owner get what it missed before its demotion ends.
-	maxHandOffDelay = (demotionLife - demotionUse) / 2
+	// maxPassedOverDelay has a demoted owner get what it missed before its demotion ends.
+	maxPassedOverDelay = (demotionTTL - demotionUse) / 2
 
-	// Every fetch by name writes a One hint, and those would be most of a cluster's calls. So, as in Nagle's
-	// algorithm, one leaves at once only if its node has not been called lately: within restPerNode for each node
-	// of the cluster. Otherwise it waits out that rest, or rides with a push's call.
+	// Every fetch by name writes an entry of consistency One, and those would be most of a cluster's calls. So, as
+	// in Nagle's algorithm, one leaves at once only if its node has not been called lately: within restPerNode for
+	// each node of the cluster. Otherwise it waits out that rest, or rides with a push's call.
 	restPerNode, maxCallRest = 2500 * time.Microsecond, 60 * time.Millisecond
 )
 
 var errBacklog = errors.New("a node is too far behind")
 
-// debt is what a node has not yet had from this Client.
-type debt struct {
+// outbox holds what this Client has yet to send to one node, and what it knows of that node.
+type outbox struct {
 	backlog  atomic.Int64
-	arrears  arrears
+	handoff  handoff
 	demotion demotion
 
 	mu sync.Mutex
@@ -50,22 +50,22 @@ type debt struct {
 	sent   time.Time
 }
 
-func (c *Client) debt(id cluster.NodeID) *debt {
-	d, ok := c.debts.Load(id)
+func (c *Client) outbox(id cluster.NodeID) *outbox {
+	box, ok := c.outboxes.Load(id)
 	if !ok {
-		d, _ = c.debts.LoadOrStore(id, new(debt))
+		box, _ = c.outboxes.LoadOrStore(id, new(outbox))
 	}
-	return d.(*debt)
+	return box.(*outbox)
 }
 
-func (d *debt) takePostponed() (entries []byte, riders []func(error)) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.due != nil {
-		d.due.Stop()
+func (box *outbox) takePostponed() (entries []byte, riders []func(error)) {
+	box.mu.Lock()
+	defer box.mu.Unlock()
+	if box.due != nil {
+		box.due.Stop()
 	}
-	entries, riders = d.postponed, d.riders
-	d.postponed, d.riders, d.due, d.sent = nil, nil, nil, time.Now()
+	entries, riders = box.postponed, box.riders
+	box.postponed, box.riders, box.due, box.sent = nil, nil, nil, time.Now()
 	return entries, riders
 }
 
@@ -79,10 +79,10 @@ func (c *Client) restLeft(p *placement, items []*item) time.Duration {
 	if node.ID == c.self {
 		return 0
 	}
-	d := c.debt(node.ID)
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return max(0, min(restPerNode*time.Duration(len(p.nodes)), maxCallRest)-time.Since(d.sent))
+	box := c.outbox(node.ID)
+	box.mu.Lock()
+	defer box.mu.Unlock()
+	return max(0, min(restPerNode*time.Duration(len(p.nodes)), maxCallRest)-time.Since(box.sent))
 }
 
 // postponement is how long an entry that no one waits for may wait for a call.
@@ -93,20 +93,21 @@ func (p *placement) postponement() time.Duration {
 // sendWithin leaves entries for the next call to a node, and makes that call itself if none has left after a delay.
 // If done is set, it gets the call's outcome.
 func (c *Client) sendWithin(delay time.Duration, node cluster.Node, entries []byte, done func(error)) {
-	d := c.debt(node.ID)
-	d.mu.Lock()
-	if at := time.Now().Add(delay); d.due == nil {
-		d.due, d.dueAt = time.AfterFunc(delay, func() { c.send(node, nil, false, func(error) {}) }), at
-	} else if at.Before(d.dueAt) {
-		d.due.Reset(delay)
-		d.dueAt = at
+	box := c.outbox(node.ID)
+	box.mu.Lock()
+	at := time.Now().Add(delay)
+	if box.due == nil {
+		box.due, box.dueAt = time.AfterFunc(delay, func() { c.send(node, nil, false, func(error) {}) }), at
+	} else if at.Before(box.dueAt) {
+		box.due.Reset(delay)
+		box.dueAt = at
 	}
 	if done != nil {
-		d.riders = append(d.riders, done)
+		box.riders = append(box.riders, done)
 	}
-	d.postponed = append(d.postponed, entries...)
-	full := len(d.postponed) >= maxPostponedBytes
-	d.mu.Unlock()
+	box.postponed = append(box.postponed, entries...)
+	full := len(box.postponed) >= maxPostponedBytes
+	box.mu.Unlock()
 	if full {
 		c.send(node, nil, false, func(error) {})
 	}
@@ -114,35 +115,35 @@ func (c *Client) sendWithin(delay time.Duration, node cluster.Node, entries []by
 
 // send starts a call with some entries and all that were postponed, if there are any.
 func (c *Client) send(node cluster.Node, entries []byte, sync bool, done func(error)) {
-	debt := c.debt(node.ID)
-	postponed, riders := debt.takePostponed()
+	box := c.outbox(node.ID)
+	postponed, riders := box.takePostponed()
 	if len(postponed)+len(entries) == 0 {
 		done(nil)
 		return
 	}
-	catchUp := debt.arrears.forgotten.Load() && debt.arrears.forgotten.Swap(false)
-	req := putRequest{catchUp: catchUp, sync: sync}.encode(len(postponed) + len(entries))
+	resync := box.handoff.forgotten.Load() && box.handoff.forgotten.Swap(false)
+	req := putRequest{resync: resync, sync: sync}.encode(len(postponed) + len(entries))
 	head := len(req)
 	req = append(append(req, postponed...), entries...)
 	cost := int64(len(req) + putOverheadBytes)
 	sent := func(body []byte, err error) {
 		if reply := new(putReply); err == nil && message.Decode(body, reply.fields) == nil {
-			debt.demotion.reported.Store(reply.demoted)
+			box.demotion.reported.Store(reply.demoted)
 		}
-		debt.backlog.Add(-cost)
+		box.backlog.Add(-cost)
 		if err != nil {
 			missedPuts.Inc()
-			if catchUp {
-				debt.arrears.forgotten.Store(true)
+			if resync {
+				box.handoff.forgotten.Store(true)
 			}
-			c.owe(node, req[head:])
+			c.keepForHandoff(node, req[head:])
 		}
 		done(err)
 		for _, rider := range riders {
 			rider(err)
 		}
 	}
-	if debt.backlog.Add(cost) > maxBacklogBytes {
+	if box.backlog.Add(cost) > maxBacklogBytes {
 		sent(nil, errBacklog)
 		return
 	}

@@ -9,9 +9,9 @@ import (
 	"coppice.dev/coppice/internal/support/stack"
 )
 
-// flight is one read of a run of blocks, which any number of callers may be waiting for. It belongs
-// to none of them, so one who gives up fails no other.
-type flight struct {
+// sharedRead is one read of a run of blocks, which any number of callers may be waiting for, as in singleflight.
+// It belongs to none of them, so one who gives up fails no other.
+type sharedRead struct {
 	first, end int64
 	// done is closed once blocks or err is set.
 	done   chan struct{}
@@ -26,27 +26,27 @@ func (c *Cache) fill(
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	flights, begun := c.board(at, first, blocks, tier)
-	for _, f := range begun {
-		go c.fly(context.WithoutCancel(ctx), f, at, tier)
+	reads, begun := c.join(at, first, blocks, tier)
+	for _, r := range begun {
+		go c.run(context.WithoutCancel(ctx), r, at, tier)
 	}
-	for i, f := range flights {
-		if f == nil {
+	for i, r := range reads {
+		if r == nil {
 			continue
 		}
-		if err := f.await(ctx, at); err != nil {
+		if err := r.await(ctx, at); err != nil {
 			return err
 		}
-		blocks[i] = f.blocks[first+int64(i)-f.first]
+		blocks[i] = r.blocks[first+int64(i)-r.first]
 	}
 	return nil
 }
 
-// board finds a flight for each missing block, and begins one for each run of them that has none.
-func (c *Cache) board(
+// join finds a sharedRead for each missing block, and begins one for each run of them that has none.
+func (c *Cache) join(
 	at Location, first int64, blocks [][]byte, tier *otter.Cache[blockID, []byte],
-) (flights, begun []*flight) {
-	flights = make([]*flight, len(blocks))
+) (reads, begun []*sharedRead) {
+	reads = make([]*sharedRead, len(blocks))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for i := range blocks {
@@ -54,39 +54,39 @@ func (c *Cache) board(
 		if blocks[i] != nil {
 			continue
 		}
-		flights[i] = c.flights[id]
-		if flights[i] != nil {
+		reads[i] = c.inFlight[id]
+		if reads[i] != nil {
 			continue
 		}
-		// A flight may have landed since the caller looked.
+		// A read may have ended since the caller looked.
 		blocks[i] = c.inMemory(id, tier)
 		if blocks[i] != nil {
 			continue
 		}
 		if len(begun) == 0 || begun[len(begun)-1].end != id.n {
-			begun = append(begun, &flight{first: id.n, done: make(chan struct{})})
+			begun = append(begun, &sharedRead{first: id.n, done: make(chan struct{})})
 		}
-		flights[i] = begun[len(begun)-1]
-		flights[i].end, c.flights[id] = id.n+1, flights[i]
+		reads[i] = begun[len(begun)-1]
+		reads[i].end, c.inFlight[id] = id.n+1, reads[i]
 	}
-	return flights, begun
+	return reads, begun
 }
 
-func (c *Cache) fly(ctx context.Context, f *flight, at Location, tier *otter.Cache[blockID, []byte]) {
+func (c *Cache) run(ctx context.Context, r *sharedRead, at Location, tier *otter.Cache[blockID, []byte]) {
 	stack.Grow()
-	f.blocks, f.err = c.load(ctx, at, f.first, int(f.end-f.first))
-	for i, block := range f.blocks {
-		if len(f.blocks) > 1 {
+	r.blocks, r.err = c.load(ctx, at, r.first, int(r.end-r.first))
+	for i, block := range r.blocks {
+		if len(r.blocks) > 1 {
 			block = bytes.Clone(block) // Or one cached block would keep all its neighbours in memory.
 		}
-		tier.Set(blockID{at.Name, f.first + int64(i)}, block)
+		tier.Set(blockID{at.Name, r.first + int64(i)}, block)
 	}
 	c.mu.Lock()
-	for n := f.first; n < f.end; n++ {
-		delete(c.flights, blockID{at.Name, n})
+	for n := r.first; n < r.end; n++ {
+		delete(c.inFlight, blockID{at.Name, n})
 	}
 	c.mu.Unlock()
-	close(f.done)
+	close(r.done)
 }
 
 // load takes blocks from the disk as far as it has them, and the rest from the store in one read.

@@ -8,18 +8,18 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-func TestRemovedHintsLeaveTheDiskOnceTheirRemovalsExpire(t *testing.T) {
+func TestRemovedEntriesLeaveTheDiskOnceTheirRemovalsExpire(t *testing.T) {
 	db, err := pebble.Open(t.TempDir(), &pebble.Options{Merger: Merger})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer db.Close()
-	s, longAgo := newSets(db), time.Now().Add(-time.Hour)
+	s, longAgo := newTable(db), time.Now().Add(-time.Hour)
 	// Each write is compacted over the one before, which once made Pebble panic.
-	write := func(h Entry, keys int) {
+	write := func(entry Entry, keys int) {
 		for i := range keys {
 			key := Key{Kind: KindRoot, Name: fmt.Sprint(i)}
-			s.add([]encodedSet{{key: key.encode(), hints: appendHints(nil, h)}}, false)
+			s.add([]encodedSet{{key: key.encode(), entries: appendEntries(nil, entry)}}, false)
 		}
 		if err := db.Compact(t.Context(), partition(0).firstKey(), partition(partitions).firstKey(), false); err != nil {
 			t.Fatal(err)
@@ -30,24 +30,24 @@ func TestRemovedHintsLeaveTheDiskOnceTheirRemovalsExpire(t *testing.T) {
 	removal := Entry{Member: "line", Stamp: longAgo.Add(time.Second), TTL: time.Minute, Removed: true}
 	write(removal, 90)
 
-	sweep := func(want int) {
+	expire := func(want int) {
 		t.Helper()
 		total := 0
 		for on := range partition(partitions) {
-			seen, err := s.sweep(on)
+			seen, err := s.expire(on)
 			total += seen
 			if err != nil {
 				t.Fatal(err)
 			}
 		}
 		if total != want {
-			t.Errorf("a sweep saw %d sets, and not %d", total, want)
+			t.Errorf("expiry saw %d sets, and not %d", total, want)
 		}
 	}
-	sweep(100)
-	sweep(10)
+	expire(100)
+	expire(10)
 	write(removal, 100)
-	sweep(100)
+	expire(100)
 	write(removal, 0)
 	if size, _ := db.EstimateDiskUsage(partition(0).firstKey(), partition(partitions).firstKey()); size > 0 {
 		t.Errorf("%d bytes are left", size)

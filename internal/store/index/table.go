@@ -1,0 +1,231 @@
+package index
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/maypok86/otter/v2"
+
+	"coppice.dev/coppice/internal/cluster/clock"
+)
+
+const (
+	// cacheBytes bounds the sets that a node keeps in memory, counting setOverheadBytes for each.
+	cacheBytes       = 48 << 20
+	setOverheadBytes = 128
+	lockStripes      = 256
+)
+
+// table is one node's sets, in Pebble. A set that is read stays in memory, where writes keep it up to date, so
+// a hot one costs no more than a cold one however many writes Pebble has yet to merge.
+type table struct {
+	db    *pebble.DB
+	cache *otter.Cache[string, cachedSet]
+	// One of locks is held to fill the cache, and taken by a write after it is in Pebble. So either
+	// the fill sees the write, or the write sees the fill.
+	locks    [lockStripes]sync.Mutex
+	unsynced atomic.Bool
+}
+
+func newTable(db *pebble.DB) *table {
+	return &table{db: db, cache: otter.Must(&otter.Options[string, cachedSet]{
+		MaximumWeight: cacheBytes,
+		Weigher: func(key string, set cachedSet) uint32 {
+			return uint32(len(key) + cap(set.merged) + cap(set.unmerged) + setOverheadBytes)
+		},
+	})}
+}
+
+func (t *table) lock(key []byte) *sync.Mutex {
+	mu := &t.locks[partitionOf(key)%lockStripes]
+	mu.Lock()
+	return mu
+}
+
+// add merges entries into the stored sets. If it is not told to sync them, they are synced soon.
+func (t *table) add(sets []encodedSet, sync bool) error {
+	batch := t.db.NewBatch()
+	defer batch.Close()
+	for _, e := range sets {
+		if _, err := decodeEntries(make([]Entry, 0, 4), e.entries); err != nil {
+			return err // It would fail every compaction that met it.
+		}
+		_ = batch.Merge(e.key, e.entries, nil) // Only an indexed batch can fail to grow.
+		if kindOf(e.key).volatile() {
+			t.updateCached(e) // If the disk stalls, the writer goes elsewhere, but GetOne still comes here.
+		}
+	}
+	if err := batch.Commit(&pebble.WriteOptions{Sync: sync}); err != nil {
+		return err
+	}
+	if !sync {
+		t.unsynced.Store(true)
+	}
+	for _, e := range sets {
+		t.updateCached(e)
+	}
+	return nil
+}
+
+func (t *table) updateCached(e encodedSet) {
+	defer t.lock(e.key).Unlock()
+	if cached, ok := t.cache.GetEntryQuietly(string(e.key)); ok {
+		set := cached.Value
+		set.unmerged = append(set.unmerged, e.entries...)
+		if len(set.unmerged) > len(set.merged) {
+			set = set.merge(kindOf(e.key))
+		}
+		t.cache.Set(cached.Key, set)
+	}
+}
+
+// appendHead encodes the start of a set, up to its limit of live members. It keeps the dead ones among
+// them, which may cancel members in another node's copy.
+func (t *table) appendHead(dst, key []byte, limit int) ([]byte, error) {
+	set, err := t.get(key)
+	if err != nil {
+		return nil, err
+	}
+	dst = slices.Grow(dst, min(set.bytes(), limit*usualEntryBytes))
+	now := clock.Earliest()
+	for entry := range set.all {
+		if limit <= 0 {
+			break
+		}
+		dst = appendEntries(dst, entry)
+		if entry.alive(now) {
+			limit--
+		}
+	}
+	return dst, nil
+}
+
+// get remembers an empty view, which is about to be written, but no other set that is empty.
+func (t *table) get(key []byte) (cachedSet, error) {
+	if set, ok := t.cache.GetIfPresent(string(key)); ok && len(set.unmerged) <= maxUnmergedBytes {
+		return set, nil
+	}
+	defer t.lock(key).Unlock()
+	if cached, ok := t.cache.GetEntryQuietly(string(key)); ok {
+		set := cached.Value
+		if len(set.unmerged) > maxUnmergedBytes {
+			set = set.merge(kindOf(key))
+			t.cache.Set(cached.Key, set)
+		}
+		return set, nil
+	}
+	stored, err := t.stored(key)
+	if err != nil {
+		return cachedSet{}, err
+	}
+	merged, err := recode(stored, merge)
+	if err == nil && (len(merged) > 0 || kindOf(key).volatile()) {
+		t.cache.Set(string(key), cachedSet{merged: merged})
+	}
+	return cachedSet{merged: merged}, err
+}
+
+func (t *table) stored(key []byte) ([]byte, error) {
+	encoded, closer, err := t.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer closer.Close()
+	return bytes.Clone(encoded), nil
+}
+
+// news keeps, in place, those of some sets that differ from what is stored. They must be in order, so that
+// one iterator serves for all.
+func (t *table) news(sets []encodedSet) ([]encodedSet, error) {
+	iter, err := t.db.NewIter(&pebble.IterOptions{
+		LowerBound: sets[0].key,
+		UpperBound: append(bytes.Clone(sets[len(sets)-1].key), 0),
+	})
+	if err != nil {
+		return nil, err
+	}
+	iter.First()
+	sets = slices.DeleteFunc(sets, func(e encodedSet) bool {
+		for iter.Valid() && bytes.Compare(iter.Key(), e.key) < 0 {
+			iter.Next()
+		}
+		return iter.Valid() && bytes.Equal(iter.Key(), e.key) && bytes.Equal(iter.Value(), e.entries)
+	})
+	return sets, iter.Close()
+}
+
+// scan visits the sets on a key's partition that come after it, until visit returns false. A set is
+// valid only during its visit.
+func (t *table) scan(after []byte, visit func(encodedSet) bool) error {
+	iter, err := t.db.NewIter(&pebble.IterOptions{
+		LowerBound: append(bytes.Clone(after), 0),
+		UpperBound: (partitionOf(after) + 1).firstKey(),
+	})
+	if err != nil {
+		return err
+	}
+	for ok := iter.First(); ok && visit(encodedSet{key: iter.Key(), entries: iter.Value()}); ok = iter.Next() {
+	}
+	return iter.Close()
+}
+
+func (t *table) all() (*pebble.Iterator, error) {
+	return t.db.NewIter(&pebble.IterOptions{LowerBound: partition(0).firstKey(), UpperBound: partition(partitions).firstKey()})
+}
+
+// digests returns a number for each partition, which is the same on two nodes if their partitions are, and
+// zero for an empty one.
+func (t *table) digests(of []partition) ([]uint64, error) {
+	iter, err := t.all()
+	if err != nil {
+		return nil, err
+	}
+	digests := make([]uint64, len(of))
+	for i := 0; i < len(of) && iter.Error() == nil; i++ {
+		for iter.SeekGE(of[i].firstKey()); iter.Valid() && partitionOf(iter.Key()) == of[i]; iter.Next() {
+			if len(iter.Value()) > 0 {
+				digests[i] += xxhash.Sum64(iter.Key()) ^ xxhash.Sum64(iter.Value())
+			}
+		}
+	}
+	return digests, iter.Close()
+}
+
+// occupied returns the partitions that are not empty.
+func (t *table) occupied() (occupied []partition, _ error) {
+	iter, err := t.all()
+	if err != nil {
+		return nil, err
+	}
+	for iter.First(); iter.Valid(); iter.SeekGE((partitionOf(iter.Key()) + 1).firstKey()) {
+		occupied = append(occupied, partitionOf(iter.Key()))
+	}
+	return occupied, iter.Close()
+}
+
+// drop forgets sets that are spent or that other nodes now hold, unless they have changed.
+func (t *table) drop(sets []encodedSet) error {
+	for _, e := range sets {
+		mu := t.lock(e.key)
+		stored, err := t.stored(e.key)
+		if err == nil && bytes.Equal(stored, e.entries) {
+			err = t.db.Delete(e.key, pebble.NoSync)
+			t.cache.Invalidate(string(e.key))
+		}
+		mu.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *table) sync() error { return t.db.LogData(nil, pebble.Sync) }
