@@ -44,12 +44,12 @@ type Config struct {
 
 type server struct {
 	Config
-	streams *admit.Lanes[struct{}]
+	streams *admit.Queues[struct{}]
 }
 
 // New returns the handler of every route.
 func New(config Config) http.Handler {
-	s, mux := &server{config, admit.NewLanes[struct{}]("stream", maxStreams, 0)}, http.NewServeMux()
+	s, mux := &server{config, admit.NewQueues[struct{}]("stream", maxStreams, 0)}, http.NewServeMux()
 	for _, route := range s.routes() {
 		mux.HandleFunc(route.pattern, func(w http.ResponseWriter, r *http.Request) { s.serve(route, w, r) })
 	}

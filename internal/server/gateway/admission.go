@@ -75,27 +75,27 @@ func (g *Gateway) Admit(ctx context.Context, c *Call, work func(context.Context)
 const anyShard cluster.ShardID = 0
 
 type admission struct {
-	refs          *admit.Lanes[refstore.Key]
-	shards        *admit.Lanes[cluster.ShardID]
-	callerUploads *admit.Lanes[admit.Caller]
+	refs          *admit.Queues[refstore.Key]
+	shards        *admit.Queues[cluster.ShardID]
+	callerUploads *admit.Queues[admit.Caller]
 
-	node, uploads, downloads, bucket, api *admit.Lanes[struct{}]
+	node, uploads, downloads, bucket, api *admit.Queues[struct{}]
 
 	buffers *semaphore.Weighted
 }
 
 func newAdmission() *admission {
 	slots := min(max(slotsPerCore*runtime.GOMAXPROCS(0), minNodeSlots), maxNodeSlots)
-	node := admit.NewWideningLanes[struct{}]("node", slots, min(widening*slots, maxWideSlots), maxWaiting)
+	node := admit.NewWideningQueues[struct{}]("node", slots, min(widening*slots, maxWideSlots), maxWaiting)
 	return &admission{
-		refs:          admit.NewLanes[refstore.Key]("ref", refSlots, maxRefWaiting),
-		shards:        admit.NewParts[cluster.ShardID]("shard", node, shardSixteenths),
+		refs:          admit.NewQueues[refstore.Key]("ref", refSlots, maxRefWaiting),
+		shards:        admit.NewSubqueues[cluster.ShardID]("shard", node, shardSixteenths),
 		node:          node,
-		callerUploads: admit.NewLanes[admit.Caller]("caller_upload", callerUploadSlots, maxWaiting),
-		uploads:       admit.NewLanes[struct{}]("upload", uploadSlots, maxWaiting),
-		downloads:     admit.NewLanes[struct{}]("download", downloadSlots, maxWaiting),
-		bucket:        admit.NewLanes[struct{}]("bucket", bucketSlots, maxWaiting),
-		api:           admit.NewLanes[struct{}]("api", apiSlots, maxWaiting),
+		callerUploads: admit.NewQueues[admit.Caller]("caller_upload", callerUploadSlots, maxWaiting),
+		uploads:       admit.NewQueues[struct{}]("upload", uploadSlots, maxWaiting),
+		downloads:     admit.NewQueues[struct{}]("download", downloadSlots, maxWaiting),
+		bucket:        admit.NewQueues[struct{}]("bucket", bucketSlots, maxWaiting),
+		api:           admit.NewQueues[struct{}]("api", apiSlots, maxWaiting),
 		buffers:       semaphore.NewWeighted(bufferBudgetBytes),
 	}
 }
@@ -112,7 +112,7 @@ type turn struct {
 	leaves []func()
 }
 
-func enter[K comparable](ctx context.Context, t *turn, lanes *admit.Lanes[K], key K, stage admit.Stage) error {
+func enter[K comparable](ctx context.Context, t *turn, lanes *admit.Queues[K], key K, stage admit.Stage) error {
 	leave, err := lanes.Enter(ctx, key, t.call.caller(), stage)
 	if err == nil {
 		t.mu.Lock()
@@ -129,7 +129,7 @@ func (t *turn) startBudget(ctx context.Context, limits budget.Limits) (_ context
 	}
 	ctx, cancel := context.WithCancelCause(packstore.OnSlowBucket(ctx, t.awaitBucket))
 	watch := time.AfterFunc(recheckInterval, func() { t.watch(ctx, cancel) })
-	metered, spent := budget.Start(ctx, budget.Request{Caller: t.call.caller(), Limits: limits, BeforeTurn: t.lengthen})
+	metered, spent := budget.Start(ctx, budget.Request{Caller: t.call.caller(), Limits: limits, BeforeWait: t.lengthen})
 	return metered, func() {
 		watch.Stop()
 		spent.End()

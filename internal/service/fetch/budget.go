@@ -30,7 +30,7 @@ var largePlanItems = limit.Of(32<<10, 32)
 // share is what one answer has taken of its node. A small fetch takes nothing. None of it is held while
 // the client is waited for: release comes first.
 type share struct {
-	planners *admit.Share
+	planners *admit.CappedQueue
 	caller   admit.Caller
 	long     func(context.Context) error
 

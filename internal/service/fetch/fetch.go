@@ -69,8 +69,8 @@ type Fetcher struct {
 	scratchDir string
 	closing    <-chan struct{}
 
-	planners *admit.Share
-	sweeps   *admit.Lanes[struct{}]
+	planners *admit.CappedQueue
+	sweeps   *admit.Queues[struct{}]
 	shared   sharedSweeps
 	named    recent[tipKey, string]
 	records  recent[tipKey, *refdb.Record]
@@ -82,7 +82,7 @@ type Fetcher struct {
 	mirror     Mirror
 	checksums  *otter.Cache[string, checksum]
 	summing    singleflight.Group
-	downloads  *admit.Lanes[struct{}]
+	downloads  *admit.Queues[struct{}]
 }
 
 // New returns a Fetcher that reads from store, which must have Checkouts.
@@ -90,8 +90,8 @@ func New(store *objectdb.Store, config Config) *Fetcher {
 	return &Fetcher{
 		store: store, encoder: newEncoder(store, config.ScratchDir), scratchDir: config.ScratchDir,
 		closing:  config.Closing,
-		planners: admit.NewShare("large_plan", maxLargePlanners, maxLargePlanners-1, maxWaiting),
-		sweeps:   admit.NewLanes[struct{}]("search", maxSweeps, maxWaiting),
+		planners: admit.NewCappedQueue("large_plan", maxLargePlanners, maxLargePlanners-1, maxWaiting),
+		sweeps:   admit.NewQueues[struct{}]("search", maxSweeps, maxWaiting),
 		shared:   sharedSweeps{running: make(chan struct{}, 1), next: map[cluster.RepoID]*sharedSweep{}},
 		named:    recent[tipKey, string]{life: namedLife, size: maxNamed},
 		records:  recent[tipKey, *refdb.Record]{life: listedLife, size: maxListedRecords},
@@ -99,7 +99,7 @@ func New(store *objectdb.Store, config Config) *Fetcher {
 		cursors:  recent[cursorKey, cursor]{life: cursorLife, size: maxCursors},
 		signer:   newSigner(config.Secret), packOrigin: strings.TrimSuffix(config.PackOrigin, "/"), mirror: config.Mirror,
 		checksums: otter.Must(&otter.Options[string, checksum]{MaximumSize: maxChecksums}),
-		downloads: admit.NewLanes[struct{}]("pack_url", maxDownloads, 0),
+		downloads: admit.NewQueues[struct{}]("pack_url", maxDownloads, 0),
 	}
 }
 

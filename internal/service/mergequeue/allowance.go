@@ -73,7 +73,7 @@ func (b *batch) addWithin(ctx context.Context, c *change, a allowance) (result p
 	ctx, spending := budget.Start(ctx, budget.Request{
 		Caller:     c.caller,
 		Limits:     budget.Limits{WorkBytes: a.workBytes, MemoryBytes: budget.Push.MemoryBytes},
-		BeforeTurn: startTimeout,
+		BeforeWait: startTimeout,
 	})
 	defer spending.End()
 

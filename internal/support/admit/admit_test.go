@@ -18,7 +18,7 @@ import (
 // These tests run on synctest's clock, so their times are exact and take no time.
 
 func TestCredentialsThenUsersTakeTurns(t *testing.T) {
-	var queue turns
+	var queue fairQueue
 	callers := map[*waiter]string{}
 	for _, who := range []Caller{{"a", "1"}, {"a", "1"}, {"a", "1"}, {"a", "2"}, {"b", "1"}, {"b", "1"}} {
 		callers[queue.push(who, New)] = who.Credential + who.User
@@ -36,7 +36,7 @@ func TestCredentialsThenUsersTakeTurns(t *testing.T) {
 }
 
 func TestBegunWorkOvertakesOnlyItsOwnCredentialsNewWork(t *testing.T) {
-	var queue turns
+	var queue fairQueue
 	old, other := queue.push(Caller{"a", "1"}, New), queue.push(Caller{"b", "1"}, New)
 	begun, later := queue.push(Caller{"a", "2"}, Begun), queue.push(Caller{"a", "3"}, Begun)
 	for i, want := range []*waiter{begun, other, later, old, nil} {
@@ -48,11 +48,11 @@ func TestBegunWorkOvertakesOnlyItsOwnCredentialsNewWork(t *testing.T) {
 
 func TestAFullQueueKeepsRoomForNewcomers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		lanes := NewLanes[string]("test", 1, 8)
+		queues := NewQueues[string]("test", 1, 8)
 		var refusals atomic.Int64
 		var all sync.WaitGroup
 		work := func(user string) error {
-			leave, err := lanes.Enter(t.Context(), "", Caller{User: user}, Begun)
+			leave, err := queues.Enter(t.Context(), "", Caller{User: user}, Begun)
 			if err == nil {
 				time.Sleep(time.Millisecond)
 				leave()
@@ -72,19 +72,19 @@ func TestAFullQueueKeepsRoomForNewcomers(t *testing.T) {
 			t.Errorf("the newcomer got %v after %v", err, time.Since(start))
 		}
 		all.Wait()
-		if refusals.Load() != 95 || len(lanes.lanes) > 0 {
-			t.Errorf("%d refusals, and %d lanes left", refusals.Load(), len(lanes.lanes))
+		if refusals.Load() != 95 || len(queues.queues) > 0 {
+			t.Errorf("%d refusals, and %d queues left", refusals.Load(), len(queues.queues))
 		}
 	})
 }
 
 func TestAHogKeepsNoOneElseWaiting(t *testing.T) {
-	const slots = 64
-	lanes := NewLanes[string]("test", slots, 0) // With no queue, whoever would wait is refused.
+	const permits = 64
+	queues := NewQueues[string]("test", permits, 0) // With no queue, whoever would wait is refused.
 	var leaves []func()
 	fill := func(who func(i int) Caller) (entered int) {
 		for ; ; entered++ {
-			leave, err := lanes.Enter(t.Context(), "", who(entered), New)
+			leave, err := queues.Enter(t.Context(), "", who(entered), New)
 			if err != nil {
 				return entered
 			}
@@ -94,28 +94,28 @@ func TestAHogKeepsNoOneElseWaiting(t *testing.T) {
 	hog := fill(func(int) Caller { return Caller{"shared", "hog"} })
 	aliases := fill(func(i int) Caller { return Caller{"shared", fmt.Sprint(i)} })
 	others := fill(func(i int) Caller { return Caller{fmt.Sprint(i), ""} })
-	if hog != slots || aliases != slots/8 || others != slots/8 {
-		t.Errorf("the hog got %d slots, other users of its credential %d, and other credentials %d", hog, aliases, others)
+	if hog != permits || aliases != permits/8 || others != permits/8 {
+		t.Errorf("the hog got %d permits, other users of its credential %d, and other credentials %d", hog, aliases, others)
 	}
 	for _, leave := range leaves {
 		leave()
 	}
-	if len(lanes.lanes) > 0 {
-		t.Error("an idle lane is remembered")
+	if len(queues.queues) > 0 {
+		t.Error("an idle queue is remembered")
 	}
-	if crowd := fill(func(i int) Caller { return Caller{fmt.Sprint(i), ""} }); crowd != slots {
-		t.Errorf("a crowd with no hog in it got %d slots", crowd)
+	if crowd := fill(func(i int) Caller { return Caller{fmt.Sprint(i), ""} }); crowd != permits {
+		t.Errorf("a crowd with no hog in it got %d permits", crowd)
 	}
 }
 
 // offer sends requests at a rate for a time, each taking 10 ms, and reports on those served.
-func offer(t *testing.T, lanes *Lanes[int], perSecond int, span time.Duration) (served int, slowest time.Duration) {
+func offer(t *testing.T, queues *Queues[int], perSecond int, span time.Duration) (served int, slowest time.Duration) {
 	var mu sync.Mutex
 	var all sync.WaitGroup
 	for i := range perSecond * int(span/time.Second) {
 		all.Go(func() {
 			start := time.Now()
-			leave, err := lanes.Enter(t.Context(), 0, Caller{User: fmt.Sprint(i)}, New)
+			leave, err := queues.Enter(t.Context(), 0, Caller{User: fmt.Sprint(i)}, New)
 			if err != nil {
 				return
 			}
@@ -137,11 +137,11 @@ func offer(t *testing.T, lanes *Lanes[int], perSecond int, span time.Duration) (
 
 func TestOverloadKeepsGoodputAndShortWaitsThenRecovers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		lanes := NewLanes[int]("test", 4, 4096) // 400 a second
-		if served, slowest := offer(t, lanes, 800, 10*time.Second); served < 4000 || slowest > overloadTimeout {
+		queues := NewQueues[int]("test", 4, 4096) // 400 a second
+		if served, slowest := offer(t, queues, 800, 10*time.Second); served < 4000 || slowest > overloadTimeout {
 			t.Errorf("at twice capacity, %d were served, the later half within %v", served, slowest)
 		}
-		if served, slowest := offer(t, lanes, 250, 2*time.Second); served != 500 || slowest > 0 {
+		if served, slowest := offer(t, queues, 250, 2*time.Second); served != 500 || slowest > 0 {
 			t.Errorf("afterwards, %d of 500 were served, within %v", served, slowest)
 		}
 	})
@@ -179,13 +179,13 @@ func TestPacerChargesOnlyForWhatItAllows(t *testing.T) {
 	})
 }
 
-// crowd sends requests at a rate for 10 s, each of which holds its slot for a time, and counts the refused.
-func crowd(t *testing.T, lanes *Lanes[int], stage Stage, perSecond int, hold time.Duration) (refused int64) {
+// crowd sends requests at a rate for 10 s, each of which holds its permit for a time, and counts the refused.
+func crowd(t *testing.T, queues *Queues[int], stage Stage, perSecond int, hold time.Duration) (refused int64) {
 	var refusals atomic.Int64
 	var all sync.WaitGroup
 	for i := range 10 * perSecond {
 		all.Go(func() {
-			if leave, err := lanes.Enter(t.Context(), 0, Caller{Credential: fmt.Sprint(stage, i)}, stage); err != nil {
+			if leave, err := queues.Enter(t.Context(), 0, Caller{Credential: fmt.Sprint(stage, i)}, stage); err != nil {
 				refusals.Add(1)
 			} else {
 				time.Sleep(hold)
@@ -198,7 +198,7 @@ func crowd(t *testing.T, lanes *Lanes[int], stage Stage, perSecond int, hold tim
 	return refusals.Load()
 }
 
-func TestALaneWidensForASlowNetworkAlone(t *testing.T) {
+func TestAQueueWidensForASlowNetworkAlone(t *testing.T) {
 	for _, c := range []struct {
 		name      string
 		busy      bool
@@ -214,7 +214,7 @@ func TestALaneWidensForASlowNetworkAlone(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			coresBusy.Store(c.busy)
 			defer coresBusy.Store(false)
-			refused := crowd(t, NewWideningLanes[int]("test", 8, 32, 4096), New, c.perSecond, c.hold)
+			refused := crowd(t, NewWideningQueues[int]("test", 8, 32, 4096), New, c.perSecond, c.hold)
 			if (refused > 0) != c.refuses {
 				t.Errorf("with %s, %d were refused", c.name, refused)
 			}
@@ -224,11 +224,11 @@ func TestALaneWidensForASlowNetworkAlone(t *testing.T) {
 
 func TestPushesGoBeforeFetchesButDoNotStarveThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		lanes := NewLanes[int]("test", 2, 4096) // 200 a second
+		queues := NewQueues[int]("test", 2, 4096) // 200 a second
 		both := func(pushRate, fetchRate int) (pushesRefused, fetchesRefused int64) {
 			var fetchers sync.WaitGroup
-			fetchers.Go(func() { fetchesRefused = crowd(t, lanes, NewFetch, fetchRate, 10*time.Millisecond) })
-			pushesRefused = crowd(t, lanes, New, pushRate, 10*time.Millisecond)
+			fetchers.Go(func() { fetchesRefused = crowd(t, queues, NewFetch, fetchRate, 10*time.Millisecond) })
+			pushesRefused = crowd(t, queues, New, pushRate, 10*time.Millisecond)
 			fetchers.Wait()
 			return pushesRefused, fetchesRefused
 		}
@@ -278,19 +278,19 @@ func TestMoreWorkThanCoresIsMeasured(t *testing.T) {
 	}
 }
 
-func TestALaneDoesNotWidenForOneUser(t *testing.T) {
-	for users, want := range map[int]int{1: minWideSlots, 100: 4 * minWideSlots} {
-		lanes, admitted := NewWideningLanes[int]("test", minWideSlots, 4*minWideSlots, 0), 0
+func TestAQueueDoesNotWidenForOneUser(t *testing.T) {
+	for users, want := range map[int]int{1: minWidePermits, 100: 4 * minWidePermits} {
+		queues, admitted := NewWideningQueues[int]("test", minWidePermits, 4*minWidePermits, 0), 0
 		for i := range 1000 {
-			if _, err := lanes.Enter(t.Context(), 0, Caller{"shared", fmt.Sprint(i % users)}, New); err == nil {
+			if _, err := queues.Enter(t.Context(), 0, Caller{"shared", fmt.Sprint(i % users)}, New); err == nil {
 				admitted++
 			}
 		}
 		if admitted != want {
-			t.Errorf("%d users got %d slots, not %d", users, admitted, want)
+			t.Errorf("%d users got %d permits, not %d", users, admitted, want)
 		}
-		if _, err := lanes.Enter(t.Context(), 0, Caller{"another", "user"}, New); err != nil {
-			t.Errorf("beside %d users, another credential got no slot: %v", users, err)
+		if _, err := queues.Enter(t.Context(), 0, Caller{"another", "user"}, New); err != nil {
+			t.Errorf("beside %d users, another credential got no permit: %v", users, err)
 		}
 	}
 }

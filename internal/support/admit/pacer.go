@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// Pacer spaces out events that share a key. A client that retries without pause does so as fast as
-// it is answered, so pacing it is what bounds its cost to everyone else.
+// Pacer is a rate limiter for each key, by the generic cell rate algorithm. A client that retries without pause
+// does so as fast as it is answered, so pacing it is what bounds its cost to everyone else.
 type Pacer struct {
 	interval time.Duration
 	burst    time.Duration

@@ -24,7 +24,7 @@ const (
 // coresBusy stays false in a process that does not MeasureCores.
 var coresBusy atomic.Bool
 
-// MeasureCores follows the scheduler's queueing until ctx ends, for Lanes that widen and for Yield.
+// MeasureCores follows the scheduler's queueing until ctx ends, for Queues that widen and for Yield.
 func MeasureCores(ctx context.Context) {
 	defer coresBusy.Store(false)
 	sample := []metrics.Sample{{Name: "/sched/latencies:seconds"}}

@@ -18,7 +18,7 @@ const (
 type Retries struct {
 	mu       sync.Mutex
 	new, old map[Caller]attempts
-	turned   time.Time
+	rotated  time.Time
 }
 
 type attempts struct {
@@ -53,8 +53,8 @@ func (r *Retries) Fruitless(who Caller) int {
 }
 
 func (r *Retries) find(who Caller) attempts {
-	if age := time.Since(r.turned); age > generationSpan || len(r.new) == maxGenerationCalls {
-		r.new, r.old, r.turned = map[Caller]attempts{}, r.new, time.Now()
+	if age := time.Since(r.rotated); age > generationSpan || len(r.new) == maxGenerationCalls {
+		r.new, r.old, r.rotated = map[Caller]attempts{}, r.new, time.Now()
 		if age > 2*generationSpan {
 			r.old = nil
 		}

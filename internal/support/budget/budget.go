@@ -13,8 +13,8 @@
 // Each call fails once its part is spent or the context is done, which ends the work. Bytes that the
 // client sends or reads Earn more, so an import or a clone of any size pays its own way.
 //
-// A budget also shares the node. The usual request ends within its first slice of work and holds little,
-// and so it meets no one. Any other takes turns with the rest of its kind: see turns.go and rooms.go.
+// A budget also shares out the node. The usual request ends within its first slice of work and holds little memory,
+// so it never waits. Any other queues for cores (cores.go) and for memory permits (memory.go).
 //
 // A context with no budget, such as that of background work, is bounded only by its being done.
 package budget
@@ -49,9 +49,9 @@ var (
 	Push = Limits{WorkBytes: 4 << 30, MemoryBytes: hugeBytes, WrittenBytes: 160 << 20, WorkRatio: 2048, WrittenRatio: 256}
 	// Fetch allows every tree of a huge checkout to be rebuilt before the first byte is sent.
 	Fetch = Limits{WorkBytes: 64 << 30, MemoryBytes: hugeBytes, WorkRatio: 2048}
-	// Admin is for imports and repairs. They take turns like any other request, but may go on for as long as they need.
+	// Admin is for imports and repairs. They queue like any other request, but may go on for as long as they need.
 	Admin = Limits{WorkBytes: math.MaxInt64, MemoryBytes: hugeBytes, WrittenBytes: math.MaxInt64}
-	// Light is for work that another node will do if this one finds it long. It never waits for a turn.
+	// Light is for work that another node will do if this one finds it long. It never waits for a core.
 	Light = Limits{WorkBytes: firstSliceBytes, MemoryBytes: freeBytes, WrittenBytes: firstSliceBytes}
 )
 
@@ -62,20 +62,20 @@ var ErrSpent = errors.New("the request costs more than one request may")
 type Request struct {
 	Caller admit.Caller
 	Limits
-	// BeforeTurn, if not nil, is called before each wait for a turn, and ends the work if it fails. It is
-	// where a request gives up what short ones need, and checks that its credential still holds.
-	BeforeTurn func(context.Context) error
+	// BeforeWait, if not nil, is called before each wait for a core or for memory, and ends the work if it fails.
+	// There a request gives up the permits that short requests need, and checks that its credential is still valid.
+	BeforeWait func(context.Context) error
 }
 
 // Budget is what one request has spent. It is safe for concurrent use.
 type Budget struct {
 	Request
 	worked, written, earned atomic.Int64
-	// sliceEnd is how much work the request may have done before it needs another turn.
+	// sliceEnd is how much work the request may have done before it must queue for another slice.
 	sliceEnd atomic.Int64
 	ended    atomic.Bool
 
-	// working guards the turn on a core.
+	// working guards the lease of a core.
 	working    sync.Mutex
 	leaveCore  func()
 	held, kept account
@@ -88,7 +88,7 @@ type key struct{}
 // Start gives a request its budget, in place of any that ctx has. The caller must End it.
 func Start(ctx context.Context, req Request) (context.Context, *Budget) {
 	b := &Budget{Request: req}
-	b.held.rooms, b.kept.rooms = node.heldRooms, node.keptRooms
+	b.held.classes, b.kept.classes = node.heldClasses, node.keptClasses
 	b.sliceEnd.Store(firstSliceBytes)
 	if req.Caller.Credential != "" {
 		node.note(req.Caller.Credential)
@@ -100,7 +100,7 @@ func Start(ctx context.Context, req Request) (context.Context, *Budget) {
 func (b *Budget) End() {
 	b.ended.Store(true)
 	b.working.Lock()
-	b.endTurn()
+	b.endSlice()
 	b.working.Unlock()
 	b.held.give(math.MaxInt64)
 	b.kept.give(math.MaxInt64)
@@ -128,7 +128,7 @@ func Earn(ctx context.Context, bytes int) {
 	}
 }
 
-// Work is called before some work is done. It may wait for a turn.
+// Work is called before some work is done. It may wait for a core.
 func Work[N int | int64](ctx context.Context, bytes N) error {
 	b := from(ctx)
 	if err := ctx.Err(); err != nil || b == nil {
@@ -139,7 +139,7 @@ func Work[N int | int64](ctx context.Context, bytes N) error {
 		return spend("work", "it needs far more work than its size explains")
 	}
 	if worked > b.sliceEnd.Load() {
-		return b.nextTurn(ctx, worked)
+		return b.nextSlice(ctx, worked)
 	}
 	return nil
 }
@@ -153,7 +153,7 @@ func Write[N int | int64](ctx context.Context, bytes N) error {
 	return ctx.Err()
 }
 
-// Hold is called before memory is taken, and may wait for room. Unless it fails, the caller must
+// Hold is called before memory is taken, and may wait for a memory permit. Unless it fails, the caller must
 // Release as much, and must not wait for the client in between.
 func Hold[N int | int64](ctx context.Context, bytes N) error {
 	b := from(ctx)
@@ -185,7 +185,7 @@ func KeepOnDisk[N int | int64](ctx context.Context, bytes N) error {
 	return Keep(ctx, bytes/diskPerMemory)
 }
 
-// Load waits for room before it calls read, which may use so many bytes. Unless it fails, the caller must
+// Load waits for memory before it calls read, which may use so many bytes. Unless it fails, the caller must
 // Release the length of the result.
 func Load(ctx context.Context, bytes int64, read func() ([]byte, error)) (data []byte, err error) {
 	if err := Hold(ctx, bytes); err != nil {

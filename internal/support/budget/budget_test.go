@@ -20,9 +20,9 @@ func start(ctx context.Context, credential string, limits Limits) (context.Conte
 // onNode runs a test on synctest's clock, with a node of eight cores to itself.
 func onNode(t *testing.T, test func(t *testing.T)) {
 	synctest.Test(t, func(t *testing.T) {
-		node = newShares(8)
+		node = newResources(8)
 		test(t)
-		time.Sleep(time.Second) // The last turns lapse.
+		time.Sleep(time.Second) // The last leases lapse.
 	})
 }
 
@@ -50,7 +50,7 @@ func TestLongWorkEndsWithItsClientOrItsCredential(t *testing.T) {
 	onNode(t, func(t *testing.T) {
 		revoked := errors.New("revoked")
 		ctx, hangUp := context.WithCancel(t.Context())
-		ctx, b := Start(ctx, Request{Limits: Admin, BeforeTurn: func(context.Context) error { return revoked }})
+		ctx, b := Start(ctx, Request{Limits: Admin, BeforeWait: func(context.Context) error { return revoked }})
 		defer b.End()
 		short, long := Work(ctx, firstSliceBytes), Work(ctx, 1)
 		hangUp()
@@ -87,7 +87,7 @@ func TestOneCredentialGetsMostCoresAloneAndFewInCompany(t *testing.T) {
 			time.Sleep(500 * time.Millisecond)
 			return most.Load()
 		}
-		if alone := mostAfter(2 * companyMemory); alone != 6 {
+		if alone := mostAfter(2 * sharedFor); alone != 6 {
 			t.Errorf("alone, it had %d cores of 8", alone)
 		}
 		other, b := start(ctx, "other", Push)
@@ -105,12 +105,12 @@ func TestOneCredentialGetsMostCoresAloneAndFewInCompany(t *testing.T) {
 func TestAStalledRequestGivesUpItsCore(t *testing.T) {
 	onNode(t, func(t *testing.T) {
 		began := time.Now()
-		for i := range 7 { // one more than there are turns
+		for i := range 7 { // one more than there are permits
 			ctx, b := start(t.Context(), fmt.Sprint(i), Fetch)
 			defer b.End()
 			Work(ctx, 2*firstSliceBytes)
 		}
-		if waited := time.Since(began); waited != turnLease {
+		if waited := time.Since(began); waited != coreLease {
 			t.Errorf("the last waited %v", waited)
 		}
 	})
@@ -137,8 +137,8 @@ func TestMemoryIsBoundedAndOneCredentialCannotTakeItAll(t *testing.T) {
 		all.Go(func() { grow("other") })
 		all.Go(func() { grow("third") })
 		synctest.Wait()
-		if holding.Load() != hugeRooms {
-			t.Errorf("%d requests hold a huge room", holding.Load())
+		if holding.Load() != hugePermits {
+			t.Errorf("%d requests hold a permit for huge memory", holding.Load())
 		}
 		all.Wait()
 	})

@@ -2,10 +2,10 @@ package admit
 
 import "container/list"
 
-// turns is a queue in which credentials take turns. A credential's begun work goes before its new work,
-// so that a backlog waits where it can be refused at no loss. Then its users take turns, and each user's
-// requests go in order of arrival. Every operation takes constant time.
-type turns struct {
+// fairQueue is a hierarchical round-robin queue. Credentials are served in rotation. Within a credential, begun work
+// goes before new work, so that a backlog waits where it can be refused at no loss. Then its users are served in
+// rotation, and each user's requests in order of arrival. Every operation takes constant time.
+type fairQueue struct {
 	root flow
 	len  int
 }
@@ -39,7 +39,7 @@ func (f *flow) child(name string) *flow {
 	return child
 }
 
-func (t *turns) has(who Caller) bool {
+func (t *fairQueue) has(who Caller) bool {
 	credential := t.root.byName[who.Credential]
 	if credential == nil {
 		return false
@@ -52,7 +52,7 @@ func (t *turns) has(who Caller) bool {
 	return false
 }
 
-func (t *turns) push(who Caller, stage Stage) *waiter {
+func (t *fairQueue) push(who Caller, stage Stage) *waiter {
 	staged := t.root.child(who.Credential).child(string(stage))
 	if stage == Begun {
 		staged.parent.order.MoveToFront(staged.place)
@@ -63,8 +63,8 @@ func (t *turns) push(who Caller, stage Stage) *waiter {
 	return w
 }
 
-// pop removes the waiter whose turn it is, if any, and sends their flows to the back.
-func (t *turns) pop() *waiter {
+// pop removes the waiter who is to be served next, if any, and sends their flows to the back.
+func (t *fairQueue) pop() *waiter {
 	if t.len == 0 {
 		return nil
 	}
@@ -82,7 +82,7 @@ func (f *flow) rotate() *flow {
 
 func (f *flow) first() *flow { return f.order.Front().Value.(*flow) }
 
-func (t *turns) remove(w *waiter) {
+func (t *fairQueue) remove(w *waiter) {
 	t.len--
 	w.flow.order.Remove(w.place)
 	for f := w.flow; f.parent != nil && f.order.Len() == 0; f = f.parent {

@@ -1,0 +1,263 @@
+// Package admit is admission control: it decides whose work goes next, and whose is refused.
+//
+// Its main type is Queues, a semaphore for each key with fair queueing in front of it. Pacer is a rate limiter,
+// Retries detects clients that retry in a loop, and MeasureCores detects that the node is short of CPU.
+//
+// Every queue is bounded in length and in time (I7). Callers are served round-robin, so one who asks for much waits
+// only behind their own requests.
+package admit
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A burst or a change of leader must refuse no one, so a caller waits out either.
+	newTimeout = 1500 * time.Millisecond
+	// Once that has not been enough, a long queue would only add delay, so new work gives up soon.
+	overloadTimeout = 50 * time.Millisecond
+	overloadMemory  = 500 * time.Millisecond
+	// Work that has begun was paid for in part already, and is the last to be refused.
+	begunTimeout = 5 * time.Second
+	bulkTimeout  = time.Minute
+
+	// While pushes and fetches both wait, one permit in fetchShare goes to a new fetch.
+	fetchShare = 8
+
+	// Queues widen only while a permit is held for less than quickHold, on average over about holdSamples of them. If
+	// permits are held for longer, the bottleneck is some shard or disk, and more callers would only add to its
+	// backlog. No sample counts as more than longestHold, so that the few requests which wait for a dead shard do not
+	// speak for the rest.
+	quickHold, longestHold, holdSamples = 250 * time.Millisecond, time.Second, 256
+)
+
+// ErrOverloaded means that a caller got no permit, and nothing was done.
+var ErrOverloaded = errors.New("overloaded")
+
+// Caller is who waits. Credentials are served round-robin, and so are the users of each, so that inventing user names
+// gains nothing over another credential.
+type Caller struct {
+	Credential string
+	User       string
+}
+
+// Stage says how much is lost if a request is refused.
+type Stage string
+
+// The stages.
+const (
+	// New work is a first request, such as a push's advertisement.
+	New Stage = "new"
+	// NewFetch is the first request of a fetch. It is the first to be refused, since a push saves someone's work.
+	NewFetch Stage = "new fetch"
+	// Begun work follows a request that was served.
+	Begun Stage = "begun"
+	// Bulk work is a long transfer, which waits behind others as long.
+	Bulk Stage = "bulk"
+)
+
+// Queues is a set of semaphores, one for each key, such as a ref or a shard. Each has a fixed number of permits and a
+// bounded queue of waiters. An idle key takes no memory.
+//
+// A caller who finds no free permit meets three rules:
+//
+//	Reserve   If another caller holds most of the permits, this one may enter at once. See reserve.go.
+//	Order     Waiters are served round-robin by credential and then by user. See fairQueue.
+//	Timeout   The wait depends on the Stage. After one refusal, new work waits only briefly for a while,
+//	          as in CoDel, so that an overloaded node answers quickly and builds no standing queue.
+type Queues[K comparable] struct {
+	permits, widest int
+	maxWaiting      int
+	metrics         queueMetrics
+	// meanHold is the mean time for which a permit is held. Subqueues read that of the queue they lead into.
+	meanHold   *atomic.Int64
+	isSubqueue bool
+
+	mu     sync.Mutex
+	queues map[K]*queue
+}
+
+// queue is the semaphore of one key.
+type queue struct {
+	running int
+	reserve reserve
+	// New fetches have a wait list of their own, which has been passed over so many times in a row.
+	others, fetches waitList
+	passedOver      int
+}
+
+type waitList struct {
+	fairQueue
+	overloadedUntil time.Time
+}
+
+func (at *queue) waitList(stage Stage) *waitList {
+	if stage == NewFetch {
+		return &at.fetches
+	}
+	return &at.others
+}
+
+// next removes the waiter who is to be served next, if any.
+func (at *queue) next() *waiter {
+	if at.fetches.len == 0 {
+		return at.others.pop()
+	}
+	at.passedOver++
+	if at.others.len > 0 && at.passedOver < fetchShare {
+		return at.others.pop()
+	}
+	at.passedOver = 0
+	return at.fetches.pop()
+}
+
+// NewQueues returns queues that each have so many permits, and room for about maxWaiting waiters. The name labels
+// their metrics.
+func NewQueues[K comparable](name string, permits, maxWaiting int) *Queues[K] {
+	return NewWideningQueues[K](name, permits, permits, maxWaiting)
+}
+
+// NewWideningQueues returns queues for short work that waits for other nodes. On a slower network the same
+// load needs more permits, so each queue has up to widest of them while the cores are not busy.
+func NewWideningQueues[K comparable](name string, permits, widest, maxWaiting int) *Queues[K] {
+	return &Queues[K]{
+		permits: permits, widest: widest, maxWaiting: maxWaiting, metrics: metricsFor(name),
+		meanHold: new(atomic.Int64), queues: map[K]*queue{},
+	}
+}
+
+// NewSubqueues returns queues that lead into whole, and are each so many sixteenths as wide as it is at the time.
+func NewSubqueues[K comparable](name string, whole *Queues[struct{}], sixteenths int) *Queues[K] {
+	sub := NewWideningQueues[K](name, whole.permits*sixteenths/16, whole.widest*sixteenths/16, whole.maxWaiting)
+	sub.meanHold, sub.isSubqueue = whole.meanHold, true
+	return sub
+}
+
+// Enter waits for a permit. Unless it fails, the caller must call leave, once.
+func (l *Queues[K]) Enter(ctx context.Context, key K, who Caller, stage Stage) (leave func(), err error) {
+	w, timeout, reserved, err := l.join(key, who, stage)
+	if w != nil {
+		err = l.await(ctx, key, stage, w, timeout)
+	}
+	if err != nil {
+		return nil, err
+	}
+	began := time.Now()
+	return func() { l.leave(key, who, reserved, time.Since(began)) }, nil
+}
+
+func (l *Queues[K]) hasRoom(at *queue) bool {
+	return at.running < l.permits || at.running < l.widest && l.mayWiden(at)
+}
+
+// mayWiden reports whether more callers would only overlap their waits. The measures of that lag behind a burst,
+// so a queue does not widen while one user holds as many permits as it has when narrow.
+func (l *Queues[K]) mayWiden(at *queue) bool {
+	return l.meanHold.Load() < int64(quickHold) && !coresBusy.Load() && at.reserve.users.heldByHog() < l.permits
+}
+
+// admitWaiters hands out a queue's free permits.
+func (l *Queues[K]) admitWaiters(at *queue) {
+	for l.hasRoom(at) {
+		w := at.next()
+		if w == nil {
+			return
+		}
+		at.running++
+		at.reserve.add(w.who, +1, l.permits)
+		close(w.admitted)
+	}
+}
+
+func (l *Queues[K]) await(ctx context.Context, key K, stage Stage, w *waiter, timeout time.Duration) error {
+	l.metrics.waiting.Inc()
+	defer l.metrics.waiting.Dec()
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	select {
+	case <-w.admitted:
+		return nil
+	case <-timer.C:
+		return l.giveUp(key, stage, w, ErrOverloaded)
+	case <-ctx.Done():
+		return l.giveUp(key, stage, w, ctx.Err())
+	}
+}
+
+// join gives the caller a permit, perhaps from the reserve, or refuses them, or returns their place in the wait list.
+func (l *Queues[K]) join(key K, who Caller, stage Stage) (_ *waiter, timeout time.Duration, reserved bool, _ error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	at := l.queues[key]
+	if at == nil {
+		at = &queue{}
+		l.queues[key] = at
+	}
+	l.admitWaiters(at)
+	if l.hasRoom(at) {
+		at.running++
+		at.reserve.add(who, +1, l.permits)
+		return nil, 0, false, nil
+	}
+	if at.reserve.take(who, l.permits) {
+		return nil, 0, true, nil
+	}
+	// Half of the queue is kept for callers who have no one in it.
+	waiting := at.waitList(stage)
+	if n := waiting.len; n >= l.maxWaiting || n >= l.maxWaiting/2 && waiting.has(who) {
+		waiting.overloadedUntil = time.Now().Add(overloadMemory)
+		l.metrics.refused.Inc()
+		return nil, 0, false, ErrOverloaded
+	}
+	timeout = newTimeout
+	switch {
+	case stage == Begun:
+		timeout = begunTimeout
+	case stage == Bulk:
+		timeout = bulkTimeout
+	case time.Now().Before(waiting.overloadedUntil):
+		timeout = overloadTimeout
+	}
+	return waiting.push(who, stage), timeout, false, nil
+}
+
+func (l *Queues[K]) giveUp(key K, stage Stage, w *waiter, why error) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	select {
+	case <-w.admitted:
+		return nil
+	default:
+	}
+	waiting := l.queues[key].waitList(stage)
+	waiting.remove(w)
+	if errors.Is(why, ErrOverloaded) {
+		waiting.overloadedUntil = time.Now().Add(overloadMemory)
+		l.metrics.refused.Inc()
+	}
+	return why
+}
+
+// leave hands the caller's permit to whoever is next.
+func (l *Queues[K]) leave(key K, who Caller, reserved bool, took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	at := l.queues[key]
+	if reserved {
+		at.reserve.inUse--
+	} else {
+		at.reserve.add(who, -1, l.permits)
+		at.running--
+	}
+	if !l.isSubqueue {
+		l.meanHold.Add((int64(min(took, longestHold)) - l.meanHold.Load()) / holdSamples)
+	}
+	l.admitWaiters(at)
+	if at.running+at.reserve.inUse == 0 {
+		delete(l.queues, key)
+	}
+}

@@ -1,0 +1,92 @@
+package budget
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"coppice.dev/coppice/internal/support/admit"
+)
+
+// Memory is shared out in size classes, each with a fixed number of permits. A request that has more than a little
+// needs a permit of the large class, and past a second size one of the huge class too. One credential may have half
+// of each class's permits. Permits are taken in one order, so requests cannot deadlock.
+//
+// Held and kept memory have separate classes. A slow client has a permit for kept memory for a long time, and so
+// delays no one who only has a large object to work on.
+const (
+	freeBytes    = 4 << 20
+	largeBytes   = 48 << 20
+	hugeBytes    = 448 << 20
+	largePermits = 8
+	hugePermits  = 2
+
+	freeKeptBytes    = 2 << 20
+	largeKeptBytes   = 16 << 20
+	largeKeptPermits = 64
+	hugeKeptPermits  = 4
+)
+
+// memoryClass has the permits of which a request needs one while it has more than overBytes.
+type memoryClass struct {
+	overBytes int64
+	permits   *admit.CappedQueue
+}
+
+func newMemoryClass(name string, overBytes int64, count int) memoryClass {
+	return memoryClass{overBytes, admit.NewCappedQueue(name, count, count/2, maxWaiting)}
+}
+
+// account is the memory of one kind that a request has.
+type account struct {
+	// classes are in the order of their sizes, and leaves has a function to return each permit that the request has.
+	classes []memoryClass
+
+	mu     sync.Mutex
+	bytes  int64
+	leaves []func()
+}
+
+// take returns when the request may have so many more bytes.
+func (b *Budget) take(ctx context.Context, a *account, bytes int64) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if b.ended.Load() {
+		return nil
+	}
+	if a.bytes+bytes > b.MemoryBytes {
+		return spend("memory", fmt.Sprintf("it needs over %d MiB of memory at once", b.MemoryBytes>>20))
+	}
+	defer a.releasePermits()
+	for _, next := range a.classes[len(a.leaves):] {
+		if a.bytes+bytes <= next.overBytes {
+			break
+		}
+		if err := b.beforeWait(ctx); err != nil {
+			return err
+		}
+		leave, err := next.permits.Enter(ctx, b.Caller)
+		if err != nil {
+			return err
+		}
+		a.leaves = append(a.leaves, leave)
+	}
+	a.bytes += bytes
+	return nil
+}
+
+// give returns up to so many bytes.
+func (a *account) give(bytes int64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.bytes -= min(bytes, a.bytes)
+	a.releasePermits()
+}
+
+// releasePermits returns those that the request no longer needs.
+func (a *account) releasePermits() {
+	for last := len(a.leaves) - 1; last >= 0 && a.bytes <= a.classes[last].overBytes; last-- {
+		a.leaves[last]()
+		a.leaves = a.leaves[:last]
+	}
+}
