@@ -20,25 +20,25 @@ import (
 	"coppice.dev/coppice/internal/support/wait"
 )
 
-// A short request, whose client cannot keep us waiting, works in one of the node's slots. On its way
-// there it passes the lanes of its ref and its shard, so that a hot ref or a dead shard can take only
-// a few of those slots (promise 5). A long transfer takes none of them, and has lanes of its own.
+// A short request, whose client cannot keep us waiting, works with one of the node's permits. On its way there it
+// passes the queues of its ref and its shard, so that a hot ref or a dead shard can take only a few of those permits
+// (promise 5). A long transfer takes none of them, and has queues of its own.
 const (
-	slotsPerCore = 16
-	minNodeSlots = 128
-	maxNodeSlots = 512
-	// While the cores are not busy there are up to widening times as many, within maxWideSlots.
-	widening, maxWideSlots = 4, 1024
-	// One shard's requests may take shardSixteenths of the slots, and one ref's may take refSlots. Any two shards
-	// must overfill the node: only pushes that wait for its slots make an overload reach the advertisements.
+	permitsPerCore = 16
+	minNodePermits = 128
+	maxNodePermits = 512
+	// While the cores are not busy there are up to widening times as many, within maxWidePermits.
+	widening, maxWidePermits = 4, 1024
+	// One shard's requests may take shardSixteenths of the permits, and one ref's may take refPermits. Any two shards
+	// must overfill the node: only pushes that wait for its permits make an overload reach the advertisements.
 	shardSixteenths = 9
-	refSlots        = 4
+	refPermits      = 4
 
-	uploadSlots       = 256
-	callerUploadSlots = 64
-	downloadSlots     = 512
-	bucketSlots       = 512
-	apiSlots          = 64
+	uploadPermits       = 256
+	callerUploadPermits = 64
+	downloadPermits     = 512
+	bucketPermits       = 512
+	apiPermits          = 64
 
 	// recheckInterval is how long a request may outlive its client or its credential.
 	recheckInterval = 250 * time.Millisecond
@@ -46,20 +46,20 @@ const (
 	maxWaiting    = 8192
 	maxRefWaiting = 1024
 
-	// Requests of up to maxBufferedBytes are read before their turn, into bufferBudgetBytes in all.
+	// Requests of up to maxBufferedBytes are read before they are admitted, into bufferBudgetBytes in all.
 	// That is the most that Git sends without chunking. The smallest cost little more than their
 	// connections, and do not count, so that slow clients cannot use up what they need.
 	freeBufferedBytes = 64 << 10
 	bufferBudgetBytes = 128 << 20
 )
 
-// maxBufferedBytes is the size of the largest request that is read whole before it gets a slot.
+// maxBufferedBytes is the size of the largest request that is read whole before it gets a permit.
 var maxBufferedBytes = limit.Of[int64](1<<20, 4<<10)
 
-// Admit runs the work of a call to the API, in a lane of its own and on a budget. An administrator
+// Admit runs the work of a call to the API, in a queue of its own and on a budget. An administrator
 // is never kept waiting, since they may be coming to end an overload.
 func (g *Gateway) Admit(ctx context.Context, c *Call, work func(context.Context) error) error {
-	t := turn{gateway: g, call: c}
+	t := ticket{gateway: g, call: c}
 	defer t.end()
 	if c.Who.Access != auth.Admin {
 		if err := enter(ctx, &t, g.admission.api, struct{}{}, admit.Begun); err != nil {
@@ -71,7 +71,7 @@ func (g *Gateway) Admit(ctx context.Context, c *Call, work func(context.Context)
 	return explain(ctx, work(ctx))
 }
 
-// anyShard is the lane of listings that need shards other than a named ref's.
+// anyShard is the queue of listings that need shards other than a named ref's.
 const anyShard cluster.ShardID = 0
 
 type admission struct {
@@ -85,26 +85,31 @@ type admission struct {
 }
 
 func newAdmission() *admission {
-	slots := min(max(slotsPerCore*runtime.GOMAXPROCS(0), minNodeSlots), maxNodeSlots)
-	node := admit.NewWideningQueues[struct{}]("node", slots, min(widening*slots, maxWideSlots), maxWaiting)
+	permits := min(max(permitsPerCore*runtime.GOMAXPROCS(0), minNodePermits), maxNodePermits)
+	node := admit.NewWideningQueues[struct{}]("node", permits, min(widening*permits, maxWidePermits), maxWaiting)
 	return &admission{
-		refs:          admit.NewQueues[refstore.Key]("ref", refSlots, maxRefWaiting),
+		refs:          admit.NewQueues[refstore.Key]("ref", refPermits, maxRefWaiting),
 		shards:        admit.NewSubqueues[cluster.ShardID]("shard", node, shardSixteenths),
 		node:          node,
-		callerUploads: admit.NewQueues[admit.Caller]("caller_upload", callerUploadSlots, maxWaiting),
-		uploads:       admit.NewQueues[struct{}]("upload", uploadSlots, maxWaiting),
-		downloads:     admit.NewQueues[struct{}]("download", downloadSlots, maxWaiting),
-		bucket:        admit.NewQueues[struct{}]("bucket", bucketSlots, maxWaiting),
-		api:           admit.NewQueues[struct{}]("api", apiSlots, maxWaiting),
+		callerUploads: admit.NewQueues[admit.Caller]("caller_upload", callerUploadPermits, maxWaiting),
+		uploads:       admit.NewQueues[struct{}]("upload", uploadPermits, maxWaiting),
+		downloads:     admit.NewQueues[struct{}]("download", downloadPermits, maxWaiting),
+		bucket:        admit.NewQueues[struct{}]("bucket", bucketPermits, maxWaiting),
+		api:           admit.NewQueues[struct{}]("api", apiPermits, maxWaiting),
 		buffers:       semaphore.NewWeighted(bufferBudgetBytes),
 	}
 }
 
-// turn is the lanes that one request is in.
-type turn struct {
+// ticket is the permits that one request holds. The usual request takes up to three, always in this order:
+//
+//	ref -> shard -> node
+//
+// The node's permits are for short work. So a request that turns out to be long, or that waits for the bucket, gives
+// back all that it has and joins the queue for such requests instead: see becomeLong and awaitBucket.
+type ticket struct {
 	gateway *Gateway
 	call    *Call
-	// working is set while it holds one of the node's slots.
+	// working is set while it holds one of the node's permits.
 	working atomic.Bool
 
 	// mu guards leaves, since any goroutine that works for the request may find that it is long.
@@ -112,8 +117,8 @@ type turn struct {
 	leaves []func()
 }
 
-func enter[K comparable](ctx context.Context, t *turn, lanes *admit.Queues[K], key K, stage admit.Stage) error {
-	leave, err := lanes.Enter(ctx, key, t.call.caller(), stage)
+func enter[K comparable](ctx context.Context, t *ticket, queues *admit.Queues[K], key K, stage admit.Stage) error {
+	leave, err := queues.Enter(ctx, key, t.call.caller(), stage)
 	if err == nil {
 		t.mu.Lock()
 		defer t.mu.Unlock()
@@ -123,13 +128,13 @@ func enter[K comparable](ctx context.Context, t *turn, lanes *admit.Queues[K], k
 }
 
 // startBudget gives the request its budget. Whenever that has it wait, the request is long.
-func (t *turn) startBudget(ctx context.Context, limits budget.Limits) (_ context.Context, end func()) {
+func (t *ticket) startBudget(ctx context.Context, limits budget.Limits) (_ context.Context, end func()) {
 	if t.call.Who.Access == auth.Admin {
 		limits = budget.Admin
 	}
 	ctx, cancel := context.WithCancelCause(packstore.OnSlowBucket(ctx, t.awaitBucket))
 	watch := time.AfterFunc(recheckInterval, func() { t.watch(ctx, cancel) })
-	metered, spent := budget.Start(ctx, budget.Request{Caller: t.call.caller(), Limits: limits, BeforeWait: t.lengthen})
+	metered, spent := budget.Start(ctx, budget.Request{Caller: t.call.caller(), Limits: limits, BeforeWait: t.becomeLong})
 	return metered, func() {
 		watch.Stop()
 		spent.End()
@@ -140,7 +145,7 @@ func (t *turn) startBudget(ctx context.Context, limits budget.Limits) (_ context
 // watch ends a request's work, on every node, once its credential is revoked. Expiry does not, or a short
 // token could never finish a clone. It also looks for a client that has left, which net/http notices only
 // after the last of the body has been read.
-func (t *turn) watch(ctx context.Context, cancel context.CancelCauseFunc) {
+func (t *ticket) watch(ctx context.Context, cancel context.CancelCauseFunc) {
 	for ok := true; ok; ok = wait.For(ctx, recheckInterval) {
 		if err := auth.Recheck(t.gateway.Catalog, t.call.Who); errors.Is(err, auth.ErrUnrecognised) {
 			cancel(unauthorized(err))
@@ -158,15 +163,15 @@ func explain(ctx context.Context, err error) error {
 	return err
 }
 
-// work takes one of the node's slots.
-func (t *turn) work(ctx context.Context, stage admit.Stage) error {
+// enterNode takes one of the node's permits.
+func (t *ticket) enterNode(ctx context.Context, stage admit.Stage) error {
 	err := enter(ctx, t, t.gateway.admission.node, struct{}{}, stage)
 	t.working.Store(err == nil)
 	return err
 }
 
-// workOnShard is work for a request that needs a ref's shard, or that of any ref if ref is empty.
-func (t *turn) workOnShard(ctx context.Context, ref string, stage admit.Stage) error {
+// enterShard is enterNode for a request that needs a ref's shard, or that of any ref if ref is empty.
+func (t *ticket) enterShard(ctx context.Context, ref string, stage admit.Stage) error {
 	if state := t.gateway.Catalog.State(); len(state.Shards) > 1 {
 		shard := anyShard
 		if ref != "" {
@@ -176,46 +181,46 @@ func (t *turn) workOnShard(ctx context.Context, ref string, stage admit.Stage) e
 			return err
 		}
 	}
-	return t.work(ctx, stage)
+	return t.enterNode(ctx, stage)
 }
 
-// workOnRef is work for a push.
-func (t *turn) workOnRef(ctx context.Context, ref string) error {
+// enterRef is enterNode for a push.
+func (t *ticket) enterRef(ctx context.Context, ref string) error {
 	if err := enter(ctx, t, t.gateway.admission.refs, t.key(ref), admit.Begun); err != nil {
 		return err
 	}
-	return t.workOnShard(ctx, ref, admit.Begun)
+	return t.enterShard(ctx, ref, admit.Begun)
 }
 
-func (t *turn) key(ref string) refstore.Key {
+func (t *ticket) key(ref string) refstore.Key {
 	return refstore.Key{Kind: refstore.KindRef, Repo: t.call.Repo.ID, Name: ref}
 }
 
 // upload admits a push that goes at the pace of its client.
-func (t *turn) upload(ctx context.Context) error {
+func (t *ticket) upload(ctx context.Context) error {
 	if err := enter(ctx, t, t.gateway.admission.callerUploads, t.call.caller(), admit.Bulk); err != nil {
 		return err
 	}
 	return enter(ctx, t, t.gateway.admission.uploads, struct{}{}, admit.Bulk)
 }
 
-// download admits a fetch that goes at the pace of its client, and gives up any slot that it had.
-func (t *turn) download(ctx context.Context) error {
+// download admits a fetch that goes at the pace of its client, and gives up any permit that it had.
+func (t *ticket) download(ctx context.Context) error {
 	t.end()
 	return enter(ctx, t, t.gateway.admission.downloads, struct{}{}, admit.Bulk)
 }
 
-// lengthen moves a request that has turned out to be long from its slot, if it has one, to the long transfers.
-func (t *turn) lengthen(ctx context.Context) error {
+// becomeLong moves a request that has turned out to be long from its permit, if it has one, to the long transfers.
+func (t *ticket) becomeLong(ctx context.Context) error {
 	if !t.working.Swap(false) {
 		return nil
 	}
 	return t.download(ctx)
 }
 
-// awaitBucket moves a request that the bucket keeps waiting from its slot, if it has one, to a lane for such.
+// awaitBucket moves a request that the bucket keeps waiting from its permit, if it has one, to a queue for such.
 // So a bucket that hangs delays only those who need it.
-func (t *turn) awaitBucket(ctx context.Context) error {
+func (t *ticket) awaitBucket(ctx context.Context) error {
 	if !t.working.Swap(false) {
 		return nil
 	}
@@ -223,7 +228,7 @@ func (t *turn) awaitBucket(ctx context.Context) error {
 	return enter(ctx, t, t.gateway.admission.bucket, struct{}{}, admit.Begun)
 }
 
-func (t *turn) end() {
+func (t *ticket) end() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.working.Store(false)

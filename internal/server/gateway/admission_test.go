@@ -42,7 +42,7 @@ func TestSlowLorisIsCutOffAndHoldsUpNoOne(t *testing.T) {
 		body := s.pushOf("refs/heads/topic", object.ID{}, "slow")
 		var lorises sync.WaitGroup
 		attack := func(name, want string, within time.Duration, open func() net.Conn, data []byte) {
-			for range 600 { // more than a node has slots
+			for range 600 { // more than a node has permits
 				lorises.Go(func() {
 					if text, took := drip(open(), data); !t.Failed() && (!strings.Contains(text, want) || took > within) {
 						t.Errorf("%s lasted %v, and was told %q", name, took, text)
@@ -146,15 +146,15 @@ func withSlowRefs(t *testing.T, delay func(refstore.Key) time.Duration, test fun
 	})
 }
 
-func TestRacersAreToldToFetchSlowlyAndCostNoWrites(t *testing.T) {
+func TestContendingClientsAreToldToFetchSlowlyAndCostNoWrites(t *testing.T) {
 	onSite(t, func(t *testing.T, s *site) {
 		stale := s.pushOf(pushtest.Trunk, object.ID{1}, "stale")
 		swaps, packs := s.Cluster.Refs.Counts().Swaps, s.Cluster.Packs.Counts().Commits
 		var attempts atomic.Int64
-		var racers sync.WaitGroup
+		var contenders sync.WaitGroup
 		end := time.Now().Add(10 * time.Second)
 		for i := range 500 {
-			racers.Go(func() {
+			contenders.Go(func() {
 				for time.Now().Before(end) {
 					start := time.Now()
 					outcome := s.push(fmt.Sprint(i), s.writer, bytes.NewReader(stale))
@@ -175,7 +175,7 @@ func TestRacersAreToldToFetchSlowlyAndCostNoWrites(t *testing.T) {
 		if outcome != "ok" || time.Since(start) > 0 {
 			t.Errorf("the winner got %q after %v", outcome, time.Since(start))
 		}
-		racers.Wait()
+		contenders.Wait()
 	})
 }
 
@@ -244,7 +244,7 @@ func TestOverloadIsRefusedAtTheAdvertisementAndSparesTheModest(t *testing.T) {
 }
 
 func TestOverloadOfSeveralShardsRefusesNoPushThatWasAdvertisedTo(t *testing.T) {
-	// The most slots that a node has serve 256 of these pushes a second, and 500 come.
+	// The most permits that a node has serve 256 of these pushes a second, and 500 come.
 	withSlowRefs(t, func(k refstore.Key) time.Duration {
 		if strings.Contains(k.Name, "topic") {
 			return 2 * time.Second
@@ -274,7 +274,7 @@ func TestOverloadOfSeveralShardsRefusesNoPushThatWasAdvertisedTo(t *testing.T) {
 	})
 }
 
-func TestRacersWhoNeverSendAPushArePacedToo(t *testing.T) {
+func TestContendingClientsWhoNeverSendAPushArePacedToo(t *testing.T) {
 	const listing = "0014command=ls-refs\n00010000"
 	for _, fetches := range []bool{true, false} {
 		onSite(t, func(t *testing.T, s *site) {
@@ -282,10 +282,10 @@ func TestRacersWhoNeverSendAPushArePacedToo(t *testing.T) {
 				s.do(user, s.writer, uploadPack, strings.NewReader(listing), "Git-Protocol", "version=2")
 			}
 			var attempts atomic.Int64
-			var racers sync.WaitGroup
+			var contenders sync.WaitGroup
 			end := time.Now().Add(10 * time.Second)
 			for i := range 100 {
-				racers.Go(func() {
+				contenders.Go(func() {
 					for time.Now().Before(end) && attempts.Add(1) <= 4000 {
 						s.do(fmt.Sprint(i), s.writer, advertisePush, nil)
 						if fetches {
@@ -304,9 +304,9 @@ func TestRacersWhoNeverSendAPushArePacedToo(t *testing.T) {
 			if took := time.Since(start); took > 0 {
 				t.Errorf("a bystander waited %v", took)
 			}
-			racers.Wait()
+			contenders.Wait()
 			if attempts.Load() > 4000 {
-				t.Errorf("racers went round %d times in 10 s", attempts.Load())
+				t.Errorf("contenders went round %d times in 10 s", attempts.Load())
 			}
 		})
 	}

@@ -54,11 +54,11 @@ func send(w *protocol.Writer, err error) error {
 }
 
 func (g *Gateway) advertisePush(ctx context.Context, x *exchange, w *protocol.Writer) (err error) {
-	g.races.beforeAdvertising(ctx, x.Call)
+	g.contention.beforeAdvertising(ctx, x.Call)
 	if x.Scope == "" {
-		err = x.turn.work(ctx, admit.New)
+		err = x.ticket.enterNode(ctx, admit.New)
 	} else {
-		err = x.turn.workOnShard(ctx, "", admit.New)
+		err = x.ticket.enterShard(ctx, "", admit.New)
 	}
 	if err != nil {
 		return err
@@ -80,7 +80,7 @@ func (g *Gateway) advertisePush(ctx context.Context, x *exchange, w *protocol.Wr
 	for _, commit := range listing.Haves {
 		advertiser.Have(commit)
 	}
-	g.races.afterAdvertising(x.Call)
+	g.contention.afterAdvertising(x.Call)
 	advertiser.End()
 	return nil
 }
@@ -119,12 +119,12 @@ func (g *Gateway) list(
 	ctx context.Context, x *exchange, w *protocol.Writer, prefixes []string, form form, write func(protocol.Ref),
 ) error {
 	named := advertise.NamedRef(prefixes)
-	g.races.beforeListing(ctx, x.Call, named)
-	if err := x.turn.workOnShard(ctx, named, admit.NewFetch); err != nil {
+	g.contention.beforeListing(ctx, x.Call, named)
+	if err := x.ticket.enterShard(ctx, named, admit.NewFetch); err != nil {
 		return err
 	}
 	listing, err := g.Views.ForFetch(ctx, x.Caller, prefixes, advertise.FetchHooks{
-		Long: x.turn.lengthen,
+		Long: x.ticket.becomeLong,
 		ReadNamed: func(ctx context.Context, likely string, refs []string) ([]refdb.Tip, error) {
 			return g.readNamed(ctx, x.Repo, likely, refs)
 		},

@@ -20,7 +20,7 @@ const uploadReadBytes = 256 << 10
 
 var bodyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
-// readBody gives an exchange its input. A short body is read now, before the request takes its turn,
+// readBody gives an exchange its input. A short body is read now, before the request is admitted,
 // so that a slow client holds up no one.
 func (g *Gateway) readBody(x *exchange, r *http.Request, control *http.ResponseController) error {
 	body := &pacedReader{allowance: allowance{limit: httpStallLimit, setDeadline: control.SetReadDeadline}, r: r.Body}
@@ -62,9 +62,9 @@ const (
 	memoryPerNameByte = 8
 )
 
-// lines reads what a request says before any pack, on its budget. A few gzipped bytes can make millions of
+// meteredInput reads what a request says before any pack, on its budget. A few gzipped bytes can make millions of
 // lines, and a client can keep them in memory by never sending the last.
-type lines struct {
+type meteredInput struct {
 	ctx           context.Context
 	in            io.Reader
 	memoryPerByte int
@@ -72,13 +72,13 @@ type lines struct {
 	unpaid int
 }
 
-func (x *exchange) lines(ctx context.Context, memoryPerByte int) *lines {
-	return &lines{ctx: ctx, in: x.in, memoryPerByte: memoryPerByte}
+func (x *exchange) metered(ctx context.Context, memoryPerByte int) *meteredInput {
+	return &meteredInput{ctx: ctx, in: x.in, memoryPerByte: memoryPerByte}
 }
 
-func (l *lines) packets() *protocol.Reader { return protocol.NewReader(l) }
+func (l *meteredInput) packets() *protocol.Reader { return protocol.NewReader(l) }
 
-func (l *lines) Read(p []byte) (int, error) {
+func (l *meteredInput) Read(p []byte) (int, error) {
 	const stepBytes, workPerByte = 32 << 10, 8
 	if l.unpaid >= stepBytes {
 		budget.Earn(l.ctx, l.unpaid)

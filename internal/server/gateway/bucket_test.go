@@ -45,7 +45,7 @@ func TestAHungBucketDelaysOnlyThoseWhoNeedIt(t *testing.T) {
 		var waiting sync.WaitGroup
 		defer waiting.Wait()
 		s.First = cold
-		for i := range 600 { // more than a node has slots
+		for i := range 600 { // more than a node has permits
 			body := s.pushOf(fmt.Sprint("refs/heads/on-old-", i), object.ID{}, fmt.Sprint(i))
 			waiting.Go(func() { s.push(fmt.Sprint("user", i), s.writer, bytes.NewReader(body)) })
 		}

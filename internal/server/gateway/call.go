@@ -40,12 +40,12 @@ type Call struct {
 func NewCall(op, from string) *Call {
 	var id [8]byte
 	binary.BigEndian.PutUint64(id[:], rand.Uint64())
-	host, _, _ := net.SplitHostPort(from) // Without it, only a hint is lost.
+	host, _, _ := net.SplitHostPort(from) // Without it, a push may only upload more.
 	return &Call{ID: hex.EncodeToString(id[:]), Caller: advertise.Caller{Address: host}, op: op, from: from, start: time.Now()}
 }
 
 // noteForwarded takes the client's address from the nearest proxy, if there is one. A client can forge that,
-// so it is used for hints alone, and is never logged.
+// so it only selects index entries, and is never logged.
 func (c *Call) noteForwarded(header http.Header) {
 	values := header["X-Forwarded-For"]
 	if len(values) == 0 {

@@ -41,10 +41,10 @@ type change struct {
 	resent   func(objects, bytes int64)
 }
 
-// Swap moves a ref between objects that the repository has, as a push would and by the same rules.
-// It returns the move that was made, which for a change to the landing queue is that of its branch.
+// Swap updates a ref between objects that the repository has, as a push would and by the same rules.
+// It returns the update that was made, which for a change to the merge queue is that of its branch.
 func (g *Gateway) Swap(ctx context.Context, c *Call, update protocol.Update) (protocol.Update, error) {
-	t := turn{gateway: g, call: c}
+	t := ticket{gateway: g, call: c}
 	defer t.end()
 	ctx, end := t.startBudget(ctx, budget.Push)
 	defer end()
@@ -59,7 +59,7 @@ func (g *Gateway) Swap(ctx context.Context, c *Call, update protocol.Update) (pr
 }
 
 // update applies the updates that the caller may make, and returns a result for every one, in order.
-func (g *Gateway) update(ctx context.Context, t *turn, ch change) []push.Result {
+func (g *Gateway) update(ctx context.Context, t *ticket, ch change) []push.Result {
 	c, results := t.call, make([]push.Result, len(ch.updates))
 	for i, u := range ch.updates {
 		results[i] = push.Result{Ref: u.Ref, Err: ch.permit(c, u)}
@@ -79,7 +79,7 @@ func (g *Gateway) update(ctx context.Context, t *turn, ch change) []push.Result 
 }
 
 // updatePermitted fills in the results that hold no refusal yet. An error stands for all of them.
-func (g *Gateway) updatePermitted(ctx context.Context, t *turn, ch change, results []push.Result) error {
+func (g *Gateway) updatePermitted(ctx context.Context, t *ticket, ch change, results []push.Result) error {
 	open := unrefused(results)
 	if len(open) == 0 {
 		return nil
@@ -163,11 +163,11 @@ func (ch *change) checkOptions(landing bool) error {
 	return nil
 }
 
-func (ch *change) admit(ctx context.Context, t *turn, ref string) error {
+func (ch *change) admit(ctx context.Context, t *ticket, ref string) error {
 	if ch.upload != nil {
 		return t.upload(ctx)
 	}
-	return t.workOnRef(ctx, ref)
+	return t.enterRef(ctx, ref)
 }
 
 // apply hands updates to package push, and keeps the caller's view in step. A ref joins the view
@@ -187,30 +187,32 @@ func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
 	results := g.Pusher.Push(ctx, push.Request{
 		Repo: c.Repo, Pusher: c.Who.Name, User: c.Who.Person(), Commands: ch.updates,
 		Pack: ch.pack, Upload: ch.upload, Received: ch.received, Resent: ch.resent,
-		CreateOnly:   slices.Contains(ch.options, optionCreateOnly),
-		Lenient:      slices.Contains(ch.options, optionLenient) && c.Who.Access == auth.Admin,
-		Strict:       func(ctx context.Context) bool { return ch.exact || g.Views.Strict(ctx, c.Caller, refs) },
-		Scope:        c.Scope,
-		Nearby:       func(ctx context.Context) []string { return g.Views.Nearby(ctx, c.Caller) },
-		Recheck:      func(ctx context.Context, floor int64) (*cluster.State, error) { return g.recheckAt(ctx, c, floor) },
+		CreateOnly: slices.Contains(ch.options, optionCreateOnly),
+		Lenient:    slices.Contains(ch.options, optionLenient) && c.Who.Access == auth.Admin,
+		Strict:     func(ctx context.Context) bool { return ch.exact || g.Views.Strict(ctx, c.Caller, refs) },
+		Scope:      c.Scope,
+		Nearby:     func(ctx context.Context) []string { return g.Views.Nearby(ctx, c.Caller) },
+		Recheck: func(ctx context.Context, watermark int64) (*cluster.State, error) {
+			return g.recheckAt(ctx, c, watermark)
+		},
 		IndexEntries: func(string) []index.Entry { return used.Take() },
 	})
 	used.Save()
 	if dropped && results[0].Err != nil {
 		g.Views.Use(c.Caller, refs).Save()
 	}
-	var moved []protocol.Update
+	var updated []protocol.Update
 	for _, result := range results {
 		if result.Err == nil && result.Old != result.New {
-			moved = append(moved, protocol.Update{Ref: result.Ref, Old: result.Old, New: result.New})
+			updated = append(updated, protocol.Update{Ref: result.Ref, Old: result.Old, New: result.New})
 		}
 	}
-	g.Views.Moved(ctx, c.Caller, moved)
+	g.Views.NotePushed(ctx, c.Caller, updated)
 	return results
 }
 
-// land hands a change to the landing queue, and gives up its turn while it waits there.
-func (g *Gateway) land(ctx context.Context, t *turn, ch change) push.Result {
+// land hands a change to the merge queue, and gives up its permits while it waits there.
+func (g *Gateway) land(ctx context.Context, t *ticket, ch change) push.Result {
 	c := t.call
 	style, err := mergequeue.StyleOf(ch.options)
 	if err != nil {
@@ -219,13 +221,15 @@ func (g *Gateway) land(ctx context.Context, t *turn, ch change) push.Result {
 	result := g.Lander.Land(ctx, push.Request{
 		Repo: c.Repo, Pusher: c.Who.Name, User: c.Who.Person(), Commands: ch.updates,
 		Pack: ch.pack, Upload: ch.upload, Received: ch.received, Resent: ch.resent,
-		Scope:   c.Scope,
-		Nearby:  func(ctx context.Context) []string { return g.Views.Nearby(ctx, c.Caller) },
-		Recheck: func(ctx context.Context, floor int64) (*cluster.State, error) { return g.recheckAt(ctx, c, floor) },
+		Scope:  c.Scope,
+		Nearby: func(ctx context.Context) []string { return g.Views.Nearby(ctx, c.Caller) },
+		Recheck: func(ctx context.Context, watermark int64) (*cluster.State, error) {
+			return g.recheckAt(ctx, c, watermark)
+		},
 	}, style, t.end)
 	// The caller does not own a commit that the queue made, so that must not count as served to them.
 	if result.Err == nil && result.Old != result.New && result.New == ch.updates[0].New {
-		g.Views.Moved(ctx, c.Caller, []protocol.Update{{Ref: result.Ref, Old: result.Old, New: result.New}})
+		g.Views.NotePushed(ctx, c.Caller, []protocol.Update{{Ref: result.Ref, Old: result.Old, New: result.New}})
 	}
 	result.Ref = ch.updates[0].Ref
 	return result

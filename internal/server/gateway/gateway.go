@@ -1,7 +1,10 @@
-// Package gateway is where Git clients come in, over HTTP or SSH. A transport learns who is calling and
-// which repository they mean; all that follows is shared, and starts in receive.go for a push and in
-// upload.go for a fetch. Every refusal reaches the user's terminal, and no client, however slow or
-// greedy, can hold what others need (I7).
+// Package gateway is the front end for Git clients, over HTTP (http.go) or SSH (ssh.go). It owns authentication,
+// admission control and the wording of errors, and stores nothing.
+//
+// A transport learns who is calling and which repository they mean. All that follows is shared between transports,
+// and starts in advertise.go for a listing, in receive.go for a push and in upload.go for a fetch.
+//
+// Every refusal reaches the user's terminal, and no client, however slow or greedy, can hold what others need (I7).
 package gateway
 
 import (
@@ -60,36 +63,36 @@ type Config struct {
 	PolicyWatermark func() int64
 	// Forwarder, if not nil, shares the work of fetches with other gateways.
 	Forwarder *forward.Forwarder
-	// Activity, if not nil, is told of each attempt to move a ref.
+	// Activity, if not nil, is told of each attempt to update a ref.
 	Activity *activity.Monitor
 }
 
 // Gateway serves Git clients. It holds nothing durable, and is safe for concurrent use.
 type Gateway struct {
 	Config
-	tokens    *auth.Checker
-	admission *admission
-	races     *races
-	// visits spaces out the fetches that go to a branch's home.
-	visits *admit.Pacer
+	tokens     *auth.Checker
+	admission  *admission
+	contention *contention
+	// forwarding limits the rate of fetches that go to a branch's owner.
+	forwarding *admit.Pacer
 }
 
 // New returns a Gateway.
 func New(config Config) *Gateway {
 	g := &Gateway{
 		Config: config, tokens: auth.NewChecker(config.Catalog), admission: newAdmission(),
-		races:  &races{pacer: admit.NewPacer(cluster.Slots, raceInterval, raceBurst, maxRaceDelay)},
-		visits: admit.NewPacer(cluster.Slots, time.Second/homeFetchRate, homeFetchBurst, 0),
+		contention: &contention{pacer: admit.NewPacer(cluster.Slots, contentionInterval, contentionBurst, maxContentionDelay)},
+		forwarding: admit.NewPacer(cluster.Slots, time.Second/forwardedFetchRate, forwardedFetchBurst, 0),
 	}
-	g.Forwarder.Serve(methodList, g.listForGuest)
-	g.Forwarder.Serve(methodFetch, g.answerGuest)
+	g.Forwarder.Serve(methodList, g.serveForwardedList)
+	g.Forwarder.Serve(methodFetch, g.serveForwardedFetch)
 	return g
 }
 
 // exchange is a Git request and its answer, as the services see them on any transport.
 type exchange struct {
 	*Call
-	turn turn
+	ticket ticket
 	// in is what the client sends. If buffered is set it is all in memory, and cannot keep us waiting.
 	in       io.Reader
 	buffered bool
@@ -108,8 +111,8 @@ type exchange struct {
 }
 
 func (g *Gateway) newExchange(ctx context.Context, call *Call, client io.Writer) *exchange {
-	x := &exchange{Call: call, turn: turn{gateway: g, call: call}}
-	x.out = output{ctx: ctx, turn: &x.turn, client: client}
+	x := &exchange{Call: call, ticket: ticket{gateway: g, call: call}}
+	x.out = output{ctx: ctx, ticket: &x.ticket, client: client}
 	return x
 }
 
@@ -123,15 +126,15 @@ func (x *exchange) run(ctx context.Context, work func(context.Context) error) (e
 			limits.WorkRatio, limits.WrittenRatio = 0, 0
 		}
 	}
-	ctx, end := x.turn.startBudget(ctx, limits)
+	ctx, end := x.ticket.startBudget(ctx, limits)
 	defer end()
 	x.out.ctx = ctx
 	return explain(ctx, work(ctx))
 }
 
-// yield gives up what others may be waiting for.
-func (x *exchange) yield() {
-	x.turn.end()
+// releaseShared gives back the permits and memory that other requests may be waiting for.
+func (x *exchange) releaseShared() {
+	x.ticket.end()
 	if x.releaseInput != nil {
 		x.releaseInput()
 		x.in, x.releaseInput = nil, nil
@@ -139,7 +142,7 @@ func (x *exchange) yield() {
 }
 
 func (x *exchange) close() {
-	x.yield()
+	x.releaseShared()
 	x.out.release()
 }
 
@@ -153,7 +156,7 @@ func (x *exchange) finishReading() {
 
 // tell gives the client a problem as the end of a message in Git's protocol.
 func (x *exchange) tell(problem *Problem) {
-	// An answer that was refused its lane is lost, along with whatever it told.
+	// An answer that was refused a permit is lost, along with whatever it told.
 	if x.out.err != nil && x.out.retract() || !x.told {
 		w := protocol.NewWriter(&x.out)
 		w.Error(x.quote(problem.Message))

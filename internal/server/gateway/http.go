@@ -107,7 +107,7 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 	}
 
 	err = x.run(ctx, func(ctx context.Context) error { return g.exchangeHTTP(ctx, x, r, route, control) })
-	x.yield()
+	x.releaseShared()
 	if problem := call.Finish(ctx, err); problem != nil {
 		if route.advertisement && x.out.retract() {
 			refuseHTTP(w, call, problem)

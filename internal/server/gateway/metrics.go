@@ -15,7 +15,7 @@ var (
 	}, []string{"op", "status"})
 	requestSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
 		Name:    "coppice_gateway_request_seconds",
-		Help:    "How long served requests took, the wait for their turn included.",
+		Help:    "How long served requests took, the wait for admission included.",
 		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 18),
 	}, []string{"op"})
 )

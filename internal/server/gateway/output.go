@@ -10,7 +10,7 @@ import (
 	"coppice.dev/coppice/internal/support/limit"
 )
 
-// outputBytes is the largest answer that is sent in one piece, once its request has left its slot.
+// outputBytes is the largest answer that is sent in one piece, once its request has left its permit.
 var outputBytes = limit.Of(maxOutputBytes, 8<<10)
 
 const maxOutputBytes = 128 << 10
@@ -18,10 +18,10 @@ const maxOutputBytes = 128 << 10
 var outputBuffers = sync.Pool{New: func() any { return new([maxOutputBytes]byte) }}
 
 // output holds an answer back while it is short. So a short answer costs one write and can still be
-// replaced by an error, and no request waits for its client while it has one of the node's slots.
+// replaced by an error, and no request waits for its client while it has one of the node's permits.
 type output struct {
-	ctx  context.Context
-	turn *turn
+	ctx    context.Context
+	ticket *ticket
 	// client takes the answer. It sends whatever it is given at once.
 	client io.Writer
 
@@ -65,7 +65,7 @@ func (o *output) put(p []byte) {
 // flush sends what is held, for a client that must see it before the answer is complete.
 func (o *output) flush() error {
 	if o.err == nil {
-		o.err = o.turn.lengthen(o.ctx)
+		o.err = o.ticket.becomeLong(o.ctx)
 	}
 	return o.send()
 }

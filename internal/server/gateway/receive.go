@@ -24,7 +24,7 @@ const (
 
 // receivePack serves a push, after its advertisement.
 func (g *Gateway) receivePack(ctx context.Context, x *exchange) error {
-	req, err := protocol.ReadPushRequest(x.lines(ctx, memoryPerNameByte).packets())
+	req, err := protocol.ReadPushRequest(x.metered(ctx, memoryPerNameByte).packets())
 	if err != nil {
 		return x.tellOnSideband(ignoreEOF(cutShort(err)))
 	}
@@ -43,15 +43,15 @@ func (g *Gateway) receivePack(ctx context.Context, x *exchange) error {
 	}
 	var resent, resentBytes int64
 	ch.resent = func(objects, bytes int64) { resent, resentBytes = objects, bytes }
-	results := g.update(ctx, &x.turn, ch)
+	results := g.update(ctx, &x.ticket, ch)
 	alive.stop()
 	x.finishReading()
-	x.yield()
+	x.releaseShared()
 	if resent >= manyResent || resentBytes >= manyResentBytes {
 		_ = band.Progress(fmt.Sprintf(resentAdvice, resent)) // Close reports a failure.
 	}
 
-	g.races.afterPush(ctx, x.Call, results[0])
+	g.contention.afterPush(ctx, x.Call, results[0])
 	x.told = true
 	return g.report(x, band, req.Capabilities, results)
 }
@@ -72,7 +72,8 @@ func (g *Gateway) report(
 		if worst == nil || problem.Status > problemFrom(worst).Status {
 			worst = result.Err
 		}
-		switch report.Results[i].Reason = x.quote(problem.Message); reasonOf(result.Err) {
+		report.Results[i].Reason = x.quote(problem.Message)
+		switch reasonOf(result.Err) {
 		case push.Stale:
 			report.Results[i].Reason = problem.Message // Git knows these words, and adds its own advice.
 		case push.Unlisted:
@@ -81,7 +82,7 @@ func (g *Gateway) report(
 	}
 	if len(unlisted) > 0 {
 		advice := "Among many refs, a push is shown only those that you lately pushed or fetched by name.\n"
-		if g.Views.Pin(x.Caller, unlisted) {
+		if g.Views.Promote(x.Caller, unlisted) {
 			advice += "Too many clients share your user name for that to work well: give each its own.\n"
 		}
 		_ = band.Progress(advice) // Close reports a failure.

@@ -43,7 +43,7 @@ func NewServer(handler http.Handler) *http.Server {
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return context.WithValue(ctx, connKey{}, conn)
 		},
-		Handler:           loud(handler),
+		Handler:           reportPanics(handler),
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       httpStallLimit,
 		WriteTimeout:      httpStallLimit,
@@ -71,8 +71,8 @@ func Listen(addr string) (net.Listener, error) {
 	return listener, nil
 }
 
-// loud reports a panic that nothing else has caught, which net/http would log among its complaints about clients.
-func loud(handler http.Handler) http.Handler {
+// reportPanics logs a panic that nothing else has caught, which net/http would log among its complaints about clients.
+func reportPanics(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		stack.Grow()
 		err := panics.Guard(func() error {

@@ -70,7 +70,8 @@ func (s *SSHServer) checkKey(conn ssh.ConnMetadata, key ssh.PublicKey) (*ssh.Per
 func (s *SSHServer) Serve(listener net.Listener) {
 	s.connections.Add(1)
 	defer s.connections.Done()
-	defer context.AfterFunc(s.draining, func() { _ = listener.Close() })()
+	stopWatching := context.AfterFunc(s.draining, func() { _ = listener.Close() })
+	defer stopWatching()
 	for {
 		conn, err := listener.Accept()
 		switch {
@@ -88,7 +89,8 @@ func (s *SSHServer) Serve(listener net.Listener) {
 // Shutdown lets the sessions under way finish, until ctx ends.
 func (s *SSHServer) Shutdown(ctx context.Context) {
 	defer s.close()
-	defer context.AfterFunc(ctx, s.close)()
+	stopWatching := context.AfterFunc(ctx, s.close)
+	defer stopWatching()
 	s.drain()
 	s.connections.Wait()
 }

@@ -150,7 +150,7 @@ func (c *session) exchange(ctx context.Context, op string, serve func(context.Co
 	} else if op == opPush {
 		err = x.tellOnSideband(err)
 	}
-	x.yield()
+	x.releaseShared()
 	problem := call.Finish(ctx, err)
 	if problem != nil {
 		x.tell(problem)

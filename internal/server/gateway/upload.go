@@ -14,7 +14,7 @@ import (
 
 // serveCommand serves one command of version 2. It returns io.EOF if the client has no more to ask.
 func (g *Gateway) serveCommand(ctx context.Context, x *exchange) error {
-	in := x.lines(ctx, memoryPerIDByte)
+	in := x.metered(ctx, memoryPerIDByte)
 	command, err := protocol.ReadCommand(in.packets())
 	if err != nil {
 		return cutShort(err)
@@ -34,11 +34,11 @@ func (g *Gateway) serveCommand(ctx context.Context, x *exchange) error {
 			return cutShort(err)
 		}
 		x.finishReading()
-		if err := x.turn.work(ctx, admit.Begun); err != nil {
+		if err := x.ticket.enterNode(ctx, admit.Begun); err != nil {
 			return err
 		}
 		req := g.fetchRequest(ctx, x, args)
-		if g.Fetcher.ServeBundle(ctx, &x.out, req) || g.fetchAtHome(ctx, x, req) {
+		if g.Fetcher.ServeBundle(ctx, &x.out, req) || g.fetchAtOwner(ctx, x, req) {
 			return nil
 		}
 		served, err := g.Fetcher.ServeV2(ctx, &x.out, req)
@@ -49,15 +49,15 @@ func (g *Gateway) serveCommand(ctx context.Context, x *exchange) error {
 
 // uploadPackV0 serves a fetch in version 0, whose negotiation package fetch reads for itself.
 func (g *Gateway) uploadPackV0(ctx context.Context, x *exchange) error {
-	in := x.lines(ctx, memoryPerIDByte).packets()
+	in := x.metered(ctx, memoryPerIDByte).packets()
 	args, err := protocol.ReadWants(in)
 	if err != nil || len(args.Wants) == 0 {
 		return ignoreEOF(cutShort(err))
 	}
 	if x.buffered {
-		err = x.turn.work(ctx, admit.Begun)
+		err = x.ticket.enterNode(ctx, admit.Begun)
 	} else {
-		err = x.turn.download(ctx)
+		err = x.ticket.download(ctx)
 	}
 	if err != nil {
 		return err
@@ -76,7 +76,7 @@ func (g *Gateway) fetchRequest(ctx context.Context, x *exchange, args *protocol.
 			}
 			return g.Views.Tags(ctx, x.Repo), nil
 		},
-		Long: x.turn.lengthen,
+		Long: x.ticket.becomeLong,
 	}
 	// A clone is told even if no one seems to be watching.
 	clone := len(args.Haves) == 0 && args.Filter == "" && len(args.Wants) > 0

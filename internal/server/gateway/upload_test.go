@@ -33,13 +33,13 @@ func TestAFetchOfWhatWasJustListedByNameReadsAtMostOneRecord(t *testing.T) {
 			}}
 			s.command(func(w *protocol.Writer) { listing.Write(w, nil) })
 
-			refs, hints := c.Refs.Counts(), c.Index.Counts()
+			refs, lookups := c.Refs.Counts(), c.Index.Counts()
 			fetch := protocol.FetchRequest{Wants: []object.ID{tip}, Haves: []object.ID{s.First}, NoProgress: true}
 			if answer := s.command(fetch.Write); !strings.Contains(answer, "PACK") {
 				t.Fatalf("the answer for %s was %q", branch, answer)
 			}
 			reads, lists := c.Refs.Counts().Reads-refs.Reads, c.Refs.Counts().Lists-refs.Lists
-			if gets := c.Index.Counts().Gets - hints.Gets; reads != wantReads || lists+gets > 0 {
+			if gets := c.Index.Counts().Gets - lookups.Gets; reads != wantReads || lists+gets > 0 {
 				t.Errorf("%s took %d reads, %d listings and %d lookups in the index", branch, reads, lists, gets)
 			}
 		}

@@ -44,8 +44,8 @@ var releaseTag = regexp.MustCompile(`^refs/tags/v?\d+(\.\d+)+$`)
 // smallestCrowd is the fewest refs that are worth a prefix of their own.
 func smallestCrowd(limit int) int { return max(limit/10, 2) }
 
-// census is the listed refs of a repository that has more than its limit. It does no I/O.
-type census struct {
+// crowdFinder looks for crowds among the listed refs of a repository that has more than its limit. It does no I/O.
+type crowdFinder struct {
 	// refs are in name order.
 	refs  []countedRef
 	limit int
@@ -80,7 +80,7 @@ func (c crowd) includes(ref countedRef) bool {
 }
 
 // crowds returns what to unlist, which may be nothing.
-func (c *census) crowds() []crowd {
+func (c *crowdFinder) crowds() []crowd {
 	byTime := slices.SortedStableFunc(slices.Values(c.refs), func(a, b countedRef) int {
 		return cmp.Or(a.time.Compare(b.time), cmp.Compare(a.version, b.version))
 	})
@@ -102,7 +102,7 @@ func countByMaker(refs []countedRef, counts func(countedRef) bool) map[string]in
 
 // suspects returns the credentials that took the listing past its limit, and how many of their refs are
 // recent. They are flagrant if they have taken it far past.
-func (c *census) suspects(byTime []countedRef) (suspects crowd, lately int, flagrant bool) {
+func (c *crowdFinder) suspects(byTime []countedRef) (suspects crowd, lately int, flagrant bool) {
 	least, releases := smallestCrowd(c.limit), countByMaker(byTime, countedRef.isRelease)
 	from := func(rank int) map[string]int {
 		return countByMaker(byTime[max(rank, 0):], func(ref countedRef) bool {
@@ -128,7 +128,7 @@ func (c *census) suspects(byTime []countedRef) (suspects crowd, lately int, flag
 }
 
 // arePeers reports whether two credentials are confined to the same prefixes, as a token and its successor are.
-func (c *census) arePeers(a, b string) bool {
+func (c *crowdFinder) arePeers(a, b string) bool {
 	wide := func(pattern cluster.Pattern) bool { return isWide(literal(pattern)) }
 	return len(c.patterns[a]) > 0 && slices.Equal(c.patterns[a], c.patterns[b]) && !slices.ContainsFunc(c.patterns[a], wide)
 }
@@ -145,7 +145,7 @@ func literal(pattern cluster.Pattern) string {
 }
 
 // crowdsOfFew finds the crowds of the suspects, around their latest refs.
-func (c *census) crowdsOfFew(byTime []countedRef) []crowd {
+func (c *crowdFinder) crowdsOfFew(byTime []countedRef) []crowd {
 	suspects, lately, flagrant := c.suspects(byTime)
 	if lately == 0 {
 		return nil
@@ -184,7 +184,7 @@ func refsIn(crowds []crowd) (refs int) {
 }
 
 // candidates returns the prefixes that choose gives for some refs, largest first. None is within another.
-func (c *census) candidates(refs []countedRef, of crowd, own tally, choose func(countedRef) string) (found []crowd) {
+func (c *crowdFinder) candidates(refs []countedRef, of crowd, own tally, choose func(countedRef) string) (found []crowd) {
 	prefixes := map[string]bool{}
 	for _, ref := range refs {
 		prefixes[choose(ref)] = true
@@ -201,7 +201,7 @@ func (c *census) candidates(refs []countedRef, of crowd, own tally, choose func(
 }
 
 // enough returns the first of some crowds, as far as it takes to bring the listing within its limit.
-func (c *census) enough(crowds []crowd) []crowd {
+func (c *crowdFinder) enough(crowds []crowd) []crowd {
 	n := 0
 	for left := len(c.refs); n < len(crowds) && left > c.limit && crowds[n].refs >= smallestCrowd(c.limit); n++ {
 		left -= crowds[n].refs
@@ -211,7 +211,7 @@ func (c *census) enough(crowds []crowd) []crowd {
 
 // shortest returns the length of the shortest prefix of a ref that may be unlisted for it. That is never
 // all branches or all tags, nor wider than the pattern by which its maker could push it.
-func (c *census) shortest(ref countedRef) int {
+func (c *crowdFinder) shortest(ref countedRef) int {
 	n := len(allRefs)
 	for n < len(ref.name) && (isWide(ref.name[:n]) || !utf8.RuneStart(ref.name[n])) {
 		n++
@@ -236,7 +236,7 @@ func words(name string, from int) (prefixes []string) {
 
 // byWord returns a prefix of whole words that holds a crowd around a ref, such as agents/ or build-.
 // One with nobody else's refs is better than one with a few.
-func (c *census) byWord(ref countedRef, own tally) string {
+func (c *crowdFinder) byWord(ref countedRef, own tally) string {
 	prefixes := words(ref.name, c.shortest(ref))
 	for _, tolerated := range []int{0, max(c.limit/100, 1)} {
 		for i, prefix := range prefixes {
@@ -250,7 +250,7 @@ func (c *census) byWord(ref countedRef, own tally) string {
 
 // byLetter is byWord for names with no word in common. It returns the shortest prefix that holds only
 // names like the crowd's, and then whatever else those all start with, short of a number.
-func (c *census) byLetter(ref countedRef, alike tally) string {
+func (c *crowdFinder) byLetter(ref countedRef, alike tally) string {
 	longest := min(len(ref.name), maxNarrowBytes)
 	for end := c.shortest(ref); end < longest; end++ {
 		refs, others := alike.under(ref.name[:end])
@@ -302,7 +302,7 @@ func likenessTo(refs []countedRef) func(name string) bool {
 }
 
 // crowdOfMany finds a prefix of whole words that is over the limit by itself.
-func (c *census) crowdOfMany(byTime []countedRef) []crowd {
+func (c *crowdFinder) crowdOfMany(byTime []countedRef) []crowd {
 	all := c.tally(crowd{}.includes)
 	tried := map[string]bool{}
 	for _, ref := range slices.Backward(byTime[c.limit:]) {
@@ -323,7 +323,7 @@ func (c *census) crowdOfMany(byTime []countedRef) []crowd {
 
 // manyOverfill reports whether a prefix would be over the limit without any one credential's refs, though
 // none counted for more than the smallest crowd.
-func (c *census) manyOverfill(prefix string) bool {
+func (c *crowdFinder) manyOverfill(prefix string) bool {
 	total, largest := 0, 0
 	for _, refs := range countByMaker(c.refs, func(ref countedRef) bool { return strings.HasPrefix(ref.name, prefix) }) {
 		refs = min(refs, smallestCrowd(c.limit))
@@ -339,7 +339,7 @@ type tally struct {
 	before []int
 }
 
-func (c *census) tally(counts func(countedRef) bool) tally {
+func (c *crowdFinder) tally(counts func(countedRef) bool) tally {
 	t := tally{c.refs, make([]int, len(c.refs)+1)}
 	for i, ref := range c.refs {
 		t.before[i+1] = t.before[i]

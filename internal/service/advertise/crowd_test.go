@@ -90,7 +90,7 @@ func TestWhichCrowdIsUnlisted(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var got []string
-			for _, found := range censusOf(c.history).crowds() {
+			for _, found := range crowdFinderOf(c.history).crowds() {
 				got = append(got, strings.TrimPrefix(found.prefix, branches))
 			}
 			if strings.Join(got, " ") != c.want {
@@ -100,8 +100,8 @@ func TestWhichCrowdIsUnlisted(t *testing.T) {
 	}
 }
 
-func censusOf(history []batch) *census {
-	c := &census{limit: cluster.DefaultListingLimit, patterns: tokens}
+func crowdFinderOf(history []batch) *crowdFinder {
+	c := &crowdFinder{limit: cluster.DefaultListingLimit, patterns: tokens}
 	for _, b := range history {
 		for i := range b.refs {
 			ref := b.ref(i)
@@ -115,7 +115,7 @@ func censusOf(history []batch) *census {
 
 // Exceptions for all the old token's refs would keep the listing at its limit, if the policy had room for them.
 func TestTokensThatShareAPatternMakeOneCrowd(t *testing.T) {
-	crowds := censusOf([]batch{{"rotated", "agents/%[3]x", 9000}, {"agents", "agents/%[3]x1", 1100}}).crowds()
+	crowds := crowdFinderOf([]batch{{"rotated", "agents/%[3]x", 9000}, {"agents", "agents/%[3]x1", 1100}}).crowds()
 	if len(crowds) != 1 || crowds[0].prefix != "refs/heads/agents/" || len(crowds[0].makers) != 2 {
 		t.Errorf("unlisted %+v", crowds)
 	}
@@ -124,7 +124,7 @@ func TestTokensThatShareAPatternMakeOneCrowd(t *testing.T) {
 func TestFlatNamesAreUnlistedByTheirFirstLetters(t *testing.T) {
 	for _, maker := range []string{"admin", "another"} {
 		honest := []batch{{"admin", "alice/%[1]d", 9}, {"admin", "fix-%[1]d", 9}, {"admin", "dave/%[1]d", 9}, {"admin", "develop", 1}, releases}
-		c := censusOf(append(honest, batch{maker, "%[3]x", 9000}))
+		c := crowdFinderOf(append(honest, batch{maker, "%[3]x", 9000}))
 		crowds, left := c.crowds(), 0
 		for _, ref := range c.refs {
 			hidden := slices.ContainsFunc(crowds, func(c crowd) bool { return strings.HasPrefix(ref.name, c.prefix) })
@@ -156,7 +156,7 @@ func (w *world) push(v *Views, b batch) (refs []string) {
 			}
 		}
 		if v != nil {
-			v.Moved(w.t.Context(), w.user("pusher"), request.Commands)
+			v.NotePushed(w.t.Context(), w.user("pusher"), request.Commands)
 		}
 	}
 	return refs

@@ -18,8 +18,8 @@ import (
 const (
 	// A request that has waited longWait for a refresh is waiting for a shard that is in trouble.
 	longWait = 25 * time.Millisecond
-	// tagsLife is how old the tags may be that a fetch includes unasked.
-	tagsLife = time.Second
+	// tagsTTL is how old the tags may be that a fetch includes unasked.
+	tagsTTL = time.Second
 	// namesPerRead bounds what one request adds to a batch that others wait for.
 	namesPerRead = 1024
 )
@@ -34,7 +34,7 @@ type FetchListing struct {
 	SharedRefs int
 }
 
-// FetchHooks is what a gateway may lend to a fetch's listing. Both fields are optional.
+// FetchHooks are the gateway's callbacks for a fetch's listing. Both fields are optional.
 type FetchHooks struct {
 	// Long is called before a long wait.
 	Long func(context.Context) error
@@ -118,8 +118,8 @@ func (f *refresh) waitLong(ctx context.Context, long func(context.Context) error
 func (v *Views) useNamed(ctx context.Context, c Caller, q *query, hooks FetchHooks) ([]refdb.Tip, error) {
 	read := func(refs []string) ([]refdb.Tip, error) { return v.neededTips(ctx, c.Repo.ID, refs) }
 	likely := q.likelyRef()
-	guess := v.guess(c, likely)
-	defer guess.awaitSave()
+	added := v.addTentative(c, likely)
+	defer added.awaitSave()
 	if likely != "" && hooks.ReadNamed != nil {
 		read = func(refs []string) ([]refdb.Tip, error) { return hooks.ReadNamed(ctx, likely, refs) }
 	}
@@ -129,7 +129,7 @@ func (v *Views) useNamed(ctx context.Context, c Caller, q *query, hooks FetchHoo
 	}
 	tips = existing(tips)
 	if _, found := search(tips, likely); !found {
-		guess.withdraw()
+		added.withdraw()
 	}
 	var others []string
 	for _, tip := range tips {
@@ -184,8 +184,8 @@ func (v *Views) ownTips(ctx context.Context, c Caller, s *repoState, prefixes []
 	if !hasAnyPrefix(branches, prefixes) || !slices.ContainsFunc(prefixes, s.hidesAny) {
 		return nil, nil
 	}
-	members, crowded := v.read(ctx, v.viewOf(c))
-	tips, _, err := shownTips(members, crowded, func(refs []string) ([]refdb.Tip, error) {
+	members, hot := v.read(ctx, v.viewOf(c))
+	tips, _, err := shownTips(members, hot, func(refs []string) ([]refdb.Tip, error) {
 		refs = slices.DeleteFunc(refs, func(ref string) bool { return !hasAnyPrefix(ref, prefixes) || !s.unlisted.Contains(ref) })
 		if len(refs) == 0 {
 			return nil, nil
@@ -218,7 +218,7 @@ func (v *Views) trunkTip(ctx context.Context, s *repoState, tips []refdb.Tip, do
 // point at. Callers share them.
 func (v *Views) Tags(ctx context.Context, repo *cluster.Repo) []refdb.Tip {
 	s := v.stateOf(repo)
-	return s.tags.get(ctx, tagsLife, func(ctx context.Context, old []refdb.Tip) ([]refdb.Tip, error) {
+	return s.tags.get(ctx, tagsTTL, func(ctx context.Context, old []refdb.Tip) ([]refdb.Tip, error) {
 		listing, err := v.refreshTags(s).wait(ctx)
 		if err != nil {
 			return old, err
@@ -242,7 +242,7 @@ func (v *Views) CurrentTags(ctx context.Context, c Caller) ([]refdb.Tip, error) 
 		return listing.annotated, nil
 	}
 	annotated := slices.Clone(listing.annotated)
-	for tip, err := range v.ledger.List(ctx, refstore.Range{Repo: s.ID, Prefix: prefix}) {
+	for tip, err := range v.refDB.List(ctx, refstore.Range{Repo: s.ID, Prefix: prefix}) {
 		if err == nil {
 			err = budget.Work(ctx, len(tip.Ref))
 		}

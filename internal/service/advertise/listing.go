@@ -16,7 +16,7 @@ var chunkRefs = limit.Of(256, 3)
 // listing is all the listed refs of a repository, in name order. It is immutable: a change makes
 // another listing, which shares the chunks that the change did not touch, and so their encodings.
 //
-// No chunk crosses a border of the coverage. So a request for the branches or the tags takes whole
+// No chunk crosses a border of the policy. So a request for the branches or the tags takes whole
 // chunks, and the refs that it adds from the caller's view fall between them.
 type listing struct {
 	chunks []*chunk
@@ -69,7 +69,7 @@ func search(tips []refdb.Tip, name string) (at int, found bool) {
 	})
 }
 
-func newListing(c *coverage, tips []refdb.Tip) *listing {
+func newListing(c *policy, tips []refdb.Tip) *listing {
 	l := new(listing)
 	l.add(c, tips)
 	l.findAnnotated()
@@ -77,7 +77,7 @@ func newListing(c *coverage, tips []refdb.Tip) *listing {
 }
 
 // add appends tips, as chunks of even length.
-func (l *listing) add(c *coverage, tips []refdb.Tip) {
+func (l *listing) add(c *policy, tips []refdb.Tip) {
 	for l.refs += len(tips); len(tips) > 0; {
 		n := len(tips)
 		if border, ok := c.nextBorder(tips[0].Ref); ok {
@@ -101,7 +101,7 @@ func (l *listing) findAnnotated() {
 }
 
 // with returns the listing after some changes, of which a later one overrides an earlier.
-func (l *listing) with(c *coverage, changes []refdb.Tip) *listing {
+func (l *listing) with(c *policy, changes []refdb.Tip) *listing {
 	if len(changes) == 0 {
 		return l
 	}

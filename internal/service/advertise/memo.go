@@ -9,7 +9,7 @@ import (
 	"coppice.dev/coppice/internal/support/panics"
 )
 
-// memo is a value that may be a little old, and is loaded again in the background.
+// memo is a stale-while-revalidate cache of one value: it may be a little old, and is reloaded in the background.
 type memo[T any] struct {
 	mu    sync.Mutex
 	value T
@@ -21,25 +21,25 @@ type memo[T any] struct {
 	generation int
 }
 
-// get returns the value. It starts a load if the value is older than life, and waits a while for that
+// get returns the value. It starts a load if the value is older than ttl, and waits a while for that
 // load if it is twice as old. So a busy gateway never waits, and a quiet one is never far behind.
-func (m *memo[T]) get(ctx context.Context, life time.Duration, load func(context.Context, T) (T, error)) T {
+func (m *memo[T]) get(ctx context.Context, ttl time.Duration, load func(context.Context, T) (T, error)) T {
 	m.mu.Lock()
 	value, age := m.value, time.Since(m.asOf)
-	if age >= life && m.loading == nil {
+	if age >= ttl && m.loading == nil {
 		m.loading = make(chan struct{})
 		go m.reload(m.loading, m.generation, value, load)
 	}
 	loading := m.loading
 	m.mu.Unlock()
-	if age < 2*life {
+	if age < 2*ttl {
 		return value
 	}
 	select {
 	case <-loading:
 	case <-ctx.Done():
 	}
-	return m.peek()
+	return m.cached()
 }
 
 func (m *memo[T]) reload(loading chan struct{}, generation int, old T, load func(context.Context, T) (T, error)) {
@@ -64,7 +64,7 @@ func (m *memo[T]) reload(loading chan struct{}, generation int, old T, load func
 	}
 }
 
-func (m *memo[T]) peek() T {
+func (m *memo[T]) cached() T {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.value

@@ -93,7 +93,7 @@ func (v *Views) stream(ctx context.Context, repo cluster.RepoID, prefix string, 
 	}
 	completeListings.Inc()
 	one := make([]refdb.Tip, 1)
-	for tip, err := range v.ledger.List(ctx, refstore.Range{Repo: repo, Prefix: prefix}) {
+	for tip, err := range v.refDB.List(ctx, refstore.Range{Repo: repo, Prefix: prefix}) {
 		if err == nil {
 			err = budget.Work(ctx, budget.StepBytes)
 		}

@@ -19,10 +19,10 @@ const (
 	// maxListedBytes keeps a push advertisement under 64 KiB, with maxHaves, however long its names are.
 	maxListedBytes = 46 << 10
 	refLineBytes   = 46
-	// absentLife is how long a view keeps a ref that does not exist, as its push may still be under way.
-	absentLife = time.Minute
-	// likelyLife is how long a copy of a view is worth calls to other shards, which a wrong guess wastes.
-	likelyLife = 2 * time.Second
+	// absentTTL is how long a view keeps a ref that does not exist, as its push may still be under way.
+	absentTTL = time.Minute
+	// likelyTTL is how long a copy of a view is worth calls to other shards, which a wrong prediction wastes.
+	likelyTTL = 2 * time.Second
 )
 
 // PushListing is what a pusher is shown.
@@ -36,7 +36,7 @@ type PushListing struct {
 // ForPush returns the advertisement for a push. In a large repository it costs one read of the
 // view, and one trip to the shards of the refs in it.
 func (v *Views) ForPush(ctx context.Context, c Caller) (PushListing, error) {
-	s, seen := v.stateOf(c.Repo), &recollection{views: v, caller: c, view: v.viewOf(c)}
+	s, seen := v.stateOf(c.Repo), &servedSets{views: v, caller: c, view: v.viewOf(c)}
 	var tips []refdb.Tip
 	var scope []string
 	if c.Scope != "" {
@@ -45,7 +45,7 @@ func (v *Views) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 	err := errLarge
 	if c.Scope == allRefs {
 		err = nil
-	} else if !v.isLarge(ctx, s, sizeLife) {
+	} else if !v.isLarge(ctx, s, sizeTTL) {
 		seen.read(ctx)
 		tips, err = v.allTips(ctx, s, true)
 	}
@@ -54,7 +54,7 @@ func (v *Views) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 	} else if err == nil {
 		members, _ := seen.read(ctx)
 		tips = slices.DeleteFunc(tips, func(tip refdb.Tip) bool {
-			return s.unlisted.Contains(tip.Ref) && !slices.ContainsFunc(members, func(h index.Entry) bool { return refOf(h) == tip.Ref })
+			return s.unlisted.Contains(tip.Ref) && !slices.ContainsFunc(members, func(e index.Entry) bool { return refOf(e) == tip.Ref })
 		})
 	}
 	if err != nil {
@@ -66,36 +66,36 @@ func (v *Views) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 
 // viewTips reads trunk and the refs of a view, and returns in name order the ones that exist. It starts on
 // trunk, and on the refs that the node's copy of the view makes likely, while the view is being read. So a good
-// guess saves a trip, and a bad one shows nothing that the view does not.
-func (v *Views) viewTips(ctx context.Context, s *repoState, seen *recollection) ([]refdb.Tip, error) {
-	var guessed, trunk earlyRead
+// prediction saves a trip, and a bad one shows nothing that the view does not.
+func (v *Views) viewTips(ctx context.Context, s *repoState, seen *servedSets) ([]refdb.Tip, error) {
+	var predicted, trunk earlyRead
 	var later []string
 	read := func(refs []string) ([]refdb.Tip, error) { return v.tips(ctx, s.ID, refs) }
 	if len(v.catalog.State().Shards) > 1 {
 		trunk.start([]string{s.Trunk}, read)
-		guessed.start(seen.view.likely(likelyLife), read)
-	} else if likely := seen.view.likely(2 * generationLife); len(likely) > 0 {
+		predicted.start(seen.view.likely(likelyTTL), read)
+	} else if likely := seen.view.likely(2 * generationTTL); len(likely) > 0 {
 		// With one shard, all refs share trunk's call, and even an old copy is worth a try.
-		guessed.start(append(likely, s.Trunk), read)
+		predicted.start(append(likely, s.Trunk), read)
 	} else {
 		later = []string{s.Trunk}
 	}
-	members, crowded := seen.read(ctx)
+	members, hot := seen.read(ctx)
 	bytes := refLineBytes + len(s.Trunk)
-	tips, dropped, err := shownTips(members, crowded, func(refs []string) ([]refdb.Tip, error) {
+	tips, dropped, err := shownTips(members, hot, func(refs []string) ([]refdb.Tip, error) {
 		refs = append(slices.DeleteFunc(refs, func(ref string) bool {
 			bytes += refLineBytes + len(ref)
 			return bytes > maxListedBytes || ref == s.Trunk
 		}), later...)
 		later = nil
 		slices.Sort(refs) // Names sort faster than tips do.
-		tips, err := read(slices.DeleteFunc(slices.Clone(refs), guessed.has))
+		tips, err := read(slices.DeleteFunc(slices.Clone(refs), predicted.has))
 		if err != nil {
 			return nil, err
 		}
-		return guessed.appendTips(tips, refs)
+		return predicted.appendTips(tips, refs)
 	})
-	for _, early := range []*earlyRead{&guessed, &trunk} {
+	for _, early := range []*earlyRead{&predicted, &trunk} {
 		if err == nil {
 			tips, err = early.appendTips(tips, []string{s.Trunk})
 		}
@@ -104,14 +104,14 @@ func (v *Views) viewTips(ctx context.Context, s *repoState, seen *recollection) 
 		return nil, err
 	}
 	old, now := members, clock.Now()
-	for len(old) > 0 && now.Sub(old[0].Stamp) <= absentLife {
+	for len(old) > 0 && now.Sub(old[0].Stamp) <= absentTTL {
 		old = old[1:]
 	}
 	for _, tip := range tips {
 		if tip.Err != nil {
 			leftOut.Inc()
 		} else if !exists(tip) {
-			if at := slices.IndexFunc(old, func(h index.Entry) bool { return refOf(h) == tip.Ref }); at >= 0 {
+			if at := slices.IndexFunc(old, func(e index.Entry) bool { return refOf(e) == tip.Ref }); at >= 0 {
 				dropped = append(dropped, old[at])
 			}
 		}
@@ -167,7 +167,7 @@ func (v *Views) Nearby(ctx context.Context, c Caller) (refs []string) {
 	members, _ := v.read(ctx, v.viewOf(c))
 	refs, older := listed(members, false)
 	refs = append(refs, refsOf(older)...)
-	if v.isLarge(ctx, s, sizeLife) {
+	if v.isLarge(ctx, s, sizeTTL) {
 		return append(refs, s.Trunk)
 	}
 	tips, _ := v.allTips(ctx, s, true) // The push will say what it could not find.

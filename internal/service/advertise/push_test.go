@@ -29,7 +29,7 @@ func TestRepositoryGrowsLargeAndShrinks(t *testing.T) {
 			t.Error("a large repository is strict")
 		}
 		w.Push(mine[0], object.ID{}, nil)
-		time.Sleep(2 * sizeLife)
+		time.Sleep(2 * sizeTTL)
 		if refs, _ := w.forPush(v, alice); len(refs) != 20 {
 			t.Errorf("once small again, it lists %v", refs)
 		}
@@ -43,7 +43,7 @@ func TestPushCostsOneReadOfTheViewAndOneTripToEachShard(t *testing.T) {
 		push := func() {
 			w.forPush(v, alice)
 			v.Use(alice, mine).Save()
-			v.Moved(w.t.Context(), alice, []protocol.Update{{Ref: mine[0], New: w.commits[0]}})
+			v.NotePushed(w.t.Context(), alice, []protocol.Update{{Ref: mine[0], New: w.commits[0]}})
 		}
 		if got, want := w.costOf(push), (cost{reads: 1, shards: 1, gets: 1, puts: 1}); got != want {
 			t.Errorf("the first push costs %+v, want %+v", got, want)
@@ -138,7 +138,7 @@ func TestSlowShardIsLeftOutAndWaitedForOnce(t *testing.T) {
 	}
 }
 
-func TestHavesHoldWhatWasServedAndALadder(t *testing.T) {
+func TestHavesHoldWhatWasServedAndSamples(t *testing.T) {
 	inWorld(t, 0, func(w *world) {
 		w.grow(999)
 		v, alice, on := w.gateway(), w.user("alice"), w.Record(trunk).Line.ID
@@ -157,23 +157,23 @@ func TestHavesHoldWhatWasServedAndALadder(t *testing.T) {
 				t.Errorf("commit %d was served, and is not a have", slices.Index(w.commits, owned))
 			}
 		}
-		_, ladder := w.forPush(v, w.user("stranger"))
+		_, samples := w.forPush(v, w.user("stranger"))
 		for owned := range len(w.commits) - 1 {
 			best := owned
-			for !slices.Contains(ladder, w.commits[best]) {
+			for !slices.Contains(samples, w.commits[best]) {
 				best--
 			}
 			if behind := len(w.commits) - 1 - owned; owned-best > 3*behind {
 				t.Fatalf("a client %d behind would send %d commits again", behind, owned-best)
 			}
 		}
-		if len(ladder) > 11 {
-			t.Errorf("the ladder has %d rungs", len(ladder))
+		if len(samples) > 11 {
+			t.Errorf("there are %d have samples", len(samples))
 		}
 
 		rewritten := w.client.Commit(pushtest.Files{"new": "history"})
 		w.Push(trunk, rewritten, w.client.Pack(rewritten))
-		time.Sleep(ladderLife)
+		time.Sleep(samplesTTL)
 		if _, haves := w.forPush(v, alice); slices.ContainsFunc(haves, func(id object.ID) bool { return id != rewritten }) {
 			t.Errorf("history that may be reclaimed is still promised: %v", haves)
 		}
@@ -196,12 +196,12 @@ func TestSharedUserNameIsNoHotSpot(t *testing.T) {
 		pushFor(time.Second)
 		keys := w.Refs.Counts().Keys
 		got := w.costOf(func() { pushFor(2 * time.Second) })
-		if keys = w.Refs.Counts().Keys - keys; got.gets > 30 || got.puts > 30 || keys > 2000*(2+crowdRefs) {
+		if keys = w.Refs.Counts().Keys - keys; got.gets > 30 || got.puts > 30 || keys > 2000*(2+hotRefs) {
 			t.Errorf("2000 pushes cost %+v, and read %d refs", got, keys)
 		}
 
-		if !gateways[0].Pin(agent, []string{"refs/heads/others/3"}) {
-			t.Error("the view does not know that it is crowded")
+		if !gateways[0].Promote(agent, []string{"refs/heads/others/3"}) {
+			t.Error("the view does not know that it is hot")
 		}
 		pushFor(time.Second)
 		w.wantPush(gateways[1], agent, "main", "others/3")

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// A listing in which no crowd can be singled out stays whole past its limit. At its ceiling it fails
+	// A listing in which no crowd can be singled out stays complete past its limit. At its ceiling it fails
 	// instead, and is not scanned again for overflowRest.
 	ceilingFactor  = 10
 	minCeilingRefs = 100_000
@@ -105,13 +105,13 @@ func (v *Views) catchUp(s *repoState) error {
 	if r.listing == nil {
 		return v.scan(ctx, s)
 	}
-	changes, checkpoint, err := v.ledger.Changes(ctx, s.listedRange(allRefs), r.checkpoint)
+	changes, checkpoint, err := v.refDB.Changes(ctx, s.listedRange(allRefs), r.checkpoint)
 	if errors.Is(err, refstore.ErrTooOld) {
 		return v.scan(ctx, s)
 	} else if err != nil {
 		return incomplete(err)
 	}
-	r.listing, r.checkpoint = r.listing.with(s.coverage, changes), checkpoint
+	r.listing, r.checkpoint = r.listing.with(s.policy, changes), checkpoint
 	if r.listing.refs > s.ceiling {
 		return r.overflow()
 	}
@@ -126,12 +126,12 @@ func (v *Views) scan(ctx context.Context, s *repoState) error {
 		return ErrTooMany
 	}
 	scans.Inc()
-	_, checkpoint, err := v.ledger.Changes(ctx, s.listedRange(allRefs), nil)
+	_, checkpoint, err := v.refDB.Changes(ctx, s.listedRange(allRefs), nil)
 	if err != nil {
 		return incomplete(err)
 	}
 	var tips []refdb.Tip
-	for tip, err := range v.ledger.List(ctx, s.listedRange(allRefs)) {
+	for tip, err := range v.refDB.List(ctx, s.listedRange(allRefs)) {
 		if err != nil {
 			return incomplete(err)
 		}
@@ -139,7 +139,7 @@ func (v *Views) scan(ctx context.Context, s *repoState) error {
 			return r.overflow()
 		}
 	}
-	r.listing, r.checkpoint = newListing(s.coverage, tips), checkpoint
+	r.listing, r.checkpoint = newListing(s.policy, tips), checkpoint
 	return nil
 }
 

@@ -26,25 +26,25 @@ import (
 //	the name's set              any credential with this name  for a renewed token, or a clone by a read token
 //	the name's set at a host    the same, from this address    for a name that many clones share
 //
-// A credential writes only to slots of its own, which are few, so it can neither replace what another was
+// A credential writes only to cells of its own, which are few, so it can neither replace what another was
 // served nor fill a set. The first two sets share a hash tag, and so a call. The third is placed by its
 // address, so that a popular name is no hot spot, and is read only if the name looks shared.
 const (
-	// A credential has this many slots for commits that began a clone, and as many for those fetched later.
+	// A credential has this many cells for commits that began a clone, and as many for those fetched later.
 	// They are kept apart so that a clone that fetches often does not push out one that never does.
-	servedSlots = 8
-	cloneSlot   = "clone/"
-	fetchSlot   = "fetch/"
+	servedCells = 8
+	cloneCell   = "clone/"
+	fetchCell   = "fetch/"
 
 	// One address may be a host with many sandboxes.
-	cloneSlotsAtAddress = 24
+	cloneCellsAtAddress = 24
 	maxServedAtAddress  = 80
 	addressTTL          = 7 * 24 * time.Hour
 
 	// A name looks shared once it has been served at so many addresses.
 	sharedAddresses = 4
 
-	// The value of a slot is a commit, its line, and a hash of the address to which it went.
+	// The value of a cell is a commit, its line, and a hash of the address to which it went.
 	lineOffset    = object.IDBytes
 	addressOffset = lineOffset + len(line.ID{})
 )
@@ -86,7 +86,7 @@ func (v *Views) serve(ctx context.Context, c Caller, w *view, value []byte, clon
 		members, _ = v.read(ctx, w)
 	}
 	own := index.Entry{Key: w.key, Value: value, TTL: viewTTL, Stamp: clock.Now()}
-	own.Member = chooseSlot(members, "", value, cloned, servedSlots)
+	own.Member = chooseCell(members, "", value, cloned, servedCells)
 	named := own
 	named.Key, named.Member = w.named, holderOf(c)+own.Member
 	return v.change(w, []index.Entry{own, named}, index.One)
@@ -98,31 +98,31 @@ func (v *Views) serveReader(ctx context.Context, c Caller, w *view, value []byte
 	if cloned {
 		v.read(ctx, w)
 	}
-	h := index.Entry{Key: w.named, Value: value, TTL: viewTTL, Stamp: clock.Now(), Consistency: index.One}
+	e := index.Entry{Key: w.named, Value: value, TTL: viewTTL, Stamp: clock.Now(), Consistency: index.One}
 	w.mu.Lock()
-	h.Member = chooseSlot(w.served, holderOf(c), value, cloned, servedSlots)
+	e.Member = chooseCell(w.served, holderOf(c), value, cloned, servedCells)
 	last := w.lastServed
-	repeated := last.Member == h.Member && sameCommit(last.Value, value) && h.Stamp.Sub(last.Stamp) < copyLife
+	repeated := last.Member == e.Member && sameCommit(last.Value, value) && e.Stamp.Sub(last.Stamp) < copyTTL
 	if !repeated {
-		w.lastServed = h
+		w.lastServed = e
 	}
 	w.mu.Unlock()
 	if repeated {
 		return nil
 	}
-	return v.hints.Put(ctx, h)
+	return v.index.Put(ctx, e)
 }
 
 // serveAddress notes a commit in the name's set at the caller's address. For a fetch that makes no call of its own.
 func (v *Views) serveAddress(ctx context.Context, c Caller, w *view, value []byte, cloned bool) error {
-	h := index.Entry{Key: w.atAddress(c), Value: value, TTL: addressTTL, Stamp: clock.Now(), Consistency: index.Async}
+	e := index.Entry{Key: w.atAddress(c), Value: value, TTL: addressTTL, Stamp: clock.Now(), Consistency: index.Async}
 	var members []index.Entry
 	if cloned {
-		members, _ = v.hints.GetOne(ctx, h.Key, index.MaxServed) // Without them, the first slot will do.
-		h.Consistency = index.One
+		members, _ = v.index.GetOne(ctx, e.Key, index.MaxServed) // Without them, the first cell will do.
+		e.Consistency = index.One
 	}
-	h.Member = chooseSlot(members, holderOf(c), value, cloned, cloneSlotsAtAddress)
-	return v.hints.Put(ctx, h)
+	e.Member = chooseCell(members, holderOf(c), value, cloned, cloneCellsAtAddress)
+	return v.index.Put(ctx, e)
 }
 
 func (w *view) atAddress(c Caller) index.Key {
@@ -131,32 +131,32 @@ func (w *view) atAddress(c Caller) index.Key {
 	return key
 }
 
-// holderOf begins the names of the caller's slots in a set that credentials share. The holders of one
+// holderOf begins the names of the caller's cells in a set that credentials share. The holders of one
 // issuer's signed tokens are told apart.
 func holderOf(c Caller) string {
 	return strconv.FormatUint(xxhash.Sum64String(c.Who.ID+"\n"+c.Who.Subject), 36) + " "
 }
 
-// chooseSlot returns one of a holder's slots. Fetches are many, so they choose without reading the set. A
-// clone takes the slot that already has its commit, or else a free one, or else the oldest.
-func chooseSlot(members []index.Entry, holder string, value []byte, cloned bool, cloneSlots int) string {
+// chooseCell returns one of a holder's cells. Fetches are many, so they choose without reading the set. A
+// clone takes the cell that already has its commit, or else a free one, or else the oldest.
+func chooseCell(members []index.Entry, holder string, value []byte, cloned bool, cloneCells int) string {
 	if !cloned {
-		return holder + fetchSlot + strconv.Itoa(int(value[0])%servedSlots)
+		return holder + fetchCell + strconv.Itoa(int(value[0])%servedCells)
 	}
-	prefix := holder + cloneSlot
+	prefix := holder + cloneCell
 	var used []string
-	for _, h := range members {
-		if !strings.HasPrefix(h.Member, prefix) {
+	for _, e := range members {
+		if !strings.HasPrefix(e.Member, prefix) {
 			continue
 		}
-		if sameCommit(h.Value, value) {
-			return h.Member
+		if sameCommit(e.Value, value) {
+			return e.Member
 		}
-		used = append(used, h.Member)
+		used = append(used, e.Member)
 	}
-	for i := range cloneSlots {
-		if slot := prefix + strconv.Itoa(i); !slices.Contains(used, slot) {
-			return slot
+	for i := range cloneCells {
+		if cell := prefix + strconv.Itoa(i); !slices.Contains(used, cell) {
+			return cell
 		}
 	}
 	return used[len(used)-1]
@@ -168,7 +168,7 @@ func sameCommit(a, b []byte) bool {
 
 // pushedTrunk notes a commit that the caller owns because they made it. The push does not wait.
 func (v *Views) pushedTrunk(ctx context.Context, c Caller, commit object.ID) {
-	if trunk, err := v.ledger.Trunk(ctx, c.Repo); err == nil && trunk.Tip == commit {
+	if trunk, err := v.refDB.Trunk(ctx, c.Repo); err == nil && trunk.Tip == commit {
 		inBackground(func(ctx context.Context) error {
 			v.Served(ctx, c, commit, trunk.Line.ID, false)
 			return nil
@@ -176,49 +176,49 @@ func (v *Views) pushedTrunk(ctx context.Context, c Caller, commit object.ID) {
 	}
 }
 
-// recollection is what one push's advertisement reads of the caller's sets.
-type recollection struct {
+// servedSets is what one push's advertisement reads of the caller's three sets.
+type servedSets struct {
 	views  *Views
 	caller Caller
 	view   *view
 
-	begun, crowded, shared    bool
+	begun, hot, shared        bool
 	members, named, atAddress []index.Entry
 	reading                   sync.WaitGroup
 }
 
-// read returns the view's members and whether it is crowded, and reads them only once. If the name looks
+// read returns the view's members and whether it is hot, and reads them only once. If the name looks
 // shared it starts a read of the set at the caller's address, which overlaps the read of the tips.
-func (r *recollection) read(ctx context.Context) (members []index.Entry, crowded bool) {
+func (r *servedSets) read(ctx context.Context) (members []index.Entry, hot bool) {
 	if r.begun || r.view == nil {
-		return r.members, r.crowded
+		return r.members, r.hot
 	}
 	r.begun = true
-	r.members, r.crowded = r.views.read(ctx, r.view)
+	r.members, r.hot = r.views.read(ctx, r.view)
 	r.view.mu.Lock()
 	r.named = r.view.served
 	r.view.mu.Unlock()
 	r.shared = looksShared(r.named)
 	if r.shared && r.caller.Address != "" {
 		r.reading.Go(func() {
-			_ = panics.Guard(func() (err error) { // The ladder is left.
-				r.atAddress, err = r.views.hints.GetOne(ctx, r.view.atAddress(r.caller), maxServedAtAddress)
+			_ = panics.Guard(func() (err error) { // The have samples are left.
+				r.atAddress, err = r.views.entries.GetOne(ctx, r.view.atAddress(r.caller), maxServedAtAddress)
 				return err
 			})
 		})
 	}
-	return r.members, r.crowded
+	return r.members, r.hot
 }
 
 // looksShared reports whether a name's set may have had to forget a commit that some clone still stands on.
 func looksShared(named []index.Entry) bool {
-	lastCloneSlot := cloneSlot + strconv.Itoa(servedSlots-1)
+	lastCloneCell := cloneCell + strconv.Itoa(servedCells-1)
 	addresses := make(map[string]bool, sharedAddresses)
-	for _, h := range named {
-		if len(h.Value) > addressOffset {
-			addresses[string(h.Value[addressOffset:])] = true
+	for _, e := range named {
+		if len(e.Value) > addressOffset {
+			addresses[string(e.Value[addressOffset:])] = true
 		}
-		if len(addresses) == sharedAddresses || strings.HasSuffix(h.Member, lastCloneSlot) {
+		if len(addresses) == sharedAddresses || strings.HasSuffix(e.Member, lastCloneCell) {
 			return true
 		}
 	}
@@ -226,12 +226,12 @@ func looksShared(named []index.Entry) bool {
 }
 
 // servedOn returns the distinct commits of a line that the sets hold.
-func (r *recollection) servedOn(on line.ID) (commits []object.ID) {
+func (r *servedSets) servedOn(on line.ID) (commits []object.ID) {
 	r.reading.Wait()
 	for _, set := range [][]index.Entry{r.members, r.named, r.atAddress} {
-		for _, h := range set {
-			if len(h.Value) > addressOffset && line.ID(h.Value[lineOffset:]) == on {
-				commits = append(commits, object.ID(h.Value))
+		for _, e := range set {
+			if len(e.Value) > addressOffset && line.ID(e.Value[lineOffset:]) == on {
+				commits = append(commits, object.ID(e.Value))
 			}
 		}
 	}

@@ -76,7 +76,7 @@ func TestStrangersCannotPushOutWhatWasServed(t *testing.T) {
 	})
 }
 
-func TestSharedNameGoesByAddressAndHasADenseLadder(t *testing.T) {
+func TestSharedNameGoesByAddressAndHasDenseSamples(t *testing.T) {
 	for _, cloned := range []bool{true, false} {
 		inWorld(t, 30, func(w *world) {
 			w.grow(999)
@@ -88,10 +88,10 @@ func TestSharedNameGoesByAddressAndHasADenseLadder(t *testing.T) {
 			for i := range 200 {
 				w.wantHave(v, agent(i), i, true)
 			}
-			_, ladder := w.forPush(v, agent(255))
+			_, samples := w.forPush(v, agent(255))
 			for owned := 200; owned < len(w.commits)-1; owned++ {
 				best := owned
-				for !slices.Contains(ladder, w.commits[best]) {
+				for !slices.Contains(samples, w.commits[best]) {
 					best--
 				}
 				if behind := len(w.commits) - 1 - owned; owned-best > behind/4 {

@@ -16,10 +16,10 @@ import (
 // only while the whole repository is small, and otherwise trunk and the caller's view.
 const (
 	smallRefs = 1000
-	// sizeLife is how often a repository is measured, if no advertisement has done so.
-	sizeLife = 15 * time.Second
-	// strictLife is how recently a repository must have been small for a push to be held to that.
-	strictLife = time.Second
+	// sizeTTL is how often a repository is measured, if no advertisement has done so.
+	sizeTTL = 15 * time.Second
+	// strictTTL is how recently a repository must have been small for a push to be held to that.
+	strictTTL = time.Second
 )
 
 // errLarge means that a repository has more refs than a push is shown.
@@ -33,7 +33,7 @@ func (v *Views) allTips(ctx context.Context, s *repoState, partial bool) ([]refd
 	partial = partial && len(v.catalog.State().Shards) > 1
 	most := min(smallRefs, s.Listing.Limit)
 	tips := make([]refdb.Tip, 0, s.lastCount.Load()+1)
-	for tip, err := range v.ledger.List(ctx, refstore.Range{Repo: s.ID, Prefix: allRefs, Limit: most + 1, Partial: partial}) {
+	for tip, err := range v.refDB.List(ctx, refstore.Range{Repo: s.ID, Prefix: allRefs, Limit: most + 1, Partial: partial}) {
 		if err != nil {
 			return nil, fmt.Errorf("listing refs: %w", err)
 		}
@@ -44,15 +44,15 @@ func (v *Views) allTips(ctx context.Context, s *repoState, partial bool) ([]refd
 		return nil, errLarge
 	}
 	// The refs of some shards can show a repository to be large, but never to have become small.
-	if !partial || !s.large.peek() {
+	if !partial || !s.large.cached() {
 		s.large.set(false)
 		s.lastCount.Store(int64(len(tips)))
 	}
 	return tips, nil
 }
 
-func (v *Views) isLarge(ctx context.Context, s *repoState, life time.Duration) bool {
-	return s.large.get(ctx, life, func(ctx context.Context, wasLarge bool) (bool, error) {
+func (v *Views) isLarge(ctx context.Context, s *repoState, ttl time.Duration) bool {
+	return s.large.get(ctx, ttl, func(ctx context.Context, wasLarge bool) (bool, error) {
 		_, err := v.allTips(ctx, s, !wasLarge)
 		if errors.Is(err, errLarge) {
 			return true, nil
@@ -68,5 +68,5 @@ func (v *Views) Strict(ctx context.Context, c Caller, refs []string) bool {
 		return true
 	}
 	s := v.stateOf(c.Repo)
-	return !s.large.peek() && !slices.ContainsFunc(refs, s.unlisted.Contains) && !v.isLarge(ctx, s, strictLife)
+	return !s.large.cached() && !slices.ContainsFunc(refs, s.unlisted.Contains) && !v.isLarge(ctx, s, strictTTL)
 }

@@ -46,7 +46,7 @@ func (v *Views) tips(ctx context.Context, repo cluster.RepoID, refs []string) ([
 			break
 		}
 		whileUp, stop := v.whileUp(ctx, repo, refs)
-		answers, again := v.ledger.Tips(whileUp, repo, refs), []string(nil)
+		answers, again := v.refDB.Tips(whileUp, repo, refs), []string(nil)
 		interrupted := whileUp.Err() != nil
 		stop()
 		for _, tip := range answers {
@@ -65,7 +65,7 @@ func (v *Views) tips(ctx context.Context, repo cluster.RepoID, refs []string) ([
 	return tips, ctx.Err()
 }
 
-// whileUp returns a context that ends, after patience, as soon as the shard of one of some refs is down.
+// whileUp returns a context that ends, once timeout has passed, as soon as the shard of one of some refs is down.
 func (v *Views) whileUp(ctx context.Context, repo cluster.RepoID, refs []string) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	down := func(ref string) bool { return v.isDown(shardOf(v.catalog.State(), repo, ref)) }
@@ -81,7 +81,7 @@ func (v *Views) whileUp(ctx context.Context, repo cluster.RepoID, refs []string)
 func (v *Views) neededTips(ctx context.Context, repo cluster.RepoID, refs []string) ([]refdb.Tip, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	tips := v.ledger.Tips(ctx, repo, refs)
+	tips := v.refDB.Tips(ctx, repo, refs)
 	for _, tip := range tips {
 		if tip.Err != nil {
 			return nil, fmt.Errorf("reading %s: %w", tip.Ref, tip.Err)
@@ -103,7 +103,7 @@ func (v *Views) skipUntilBack(shard cluster.ShardID, repo cluster.RepoID, ref st
 		defer v.skipped.Delete(shard)
 		for until := time.Now().Add(maxSkip); time.Now().Before(until); time.Sleep(probeInterval) {
 			ctx, cancel := detached(readTimeout)
-			err := v.ledger.Tips(ctx, repo, []string{ref})[0].Err
+			err := v.refDB.Tips(ctx, repo, []string{ref})[0].Err
 			cancel()
 			if err == nil {
 				return

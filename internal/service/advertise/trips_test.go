@@ -11,11 +11,11 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
-// distantGateway is a gateway whose every read of refs, and every call to the hints, takes some time. A write
+// distantGateway is a gateway whose every read of refs, and every call to the index, takes some time. A write
 // takes effect only at the end of that.
-func (w *world) distantGateway(refs, hints time.Duration) *Views {
+func (w *world) distantGateway(refs, indexCalls time.Duration) *Views {
 	v := New(w.Gateway(distantRefs{shardedStore{w.Refs, w}, refs}, w.Packs).Store, w, w.isDown)
-	v.hints = distantHints{w.Index, hints}
+	v.index = distantIndex{w.Index, indexCalls}
 	return v
 }
 
@@ -40,19 +40,19 @@ func (d distantRefs) Read(ctx context.Context, queries ...refstore.Query) []refs
 	return d.Store.Read(ctx, queries...)
 }
 
-type distantHints struct {
+type distantIndex struct {
 	index.Store
 	trip time.Duration
 }
 
-func (d distantHints) Put(ctx context.Context, hints ...index.Entry) error {
+func (d distantIndex) Put(ctx context.Context, entries ...index.Entry) error {
 	if err := travel(ctx, d.trip); err != nil {
 		return err
 	}
-	return d.Store.Put(ctx, hints...)
+	return d.Store.Put(ctx, entries...)
 }
 
-func (d distantHints) GetOne(ctx context.Context, key index.Key, limit int, others ...index.Key) ([]index.Entry, error) {
+func (d distantIndex) GetOne(ctx context.Context, key index.Key, limit int, others ...index.Key) ([]index.Entry, error) {
 	if err := travel(ctx, d.trip); err != nil {
 		return nil, err
 	}
@@ -77,7 +77,7 @@ func TestAFetchByNameWritesTheViewBesideItsReadAndWaitsForBoth(t *testing.T) {
 		w.awaitSeal(v)
 		w.wantTrips(1, "a fetch", func() { w.wantFetch(v, alice, byName("others/1", tags), "others/1", "refs/tags/v1") })
 
-		// However late the write is, a lease through another gateway finds the ref. A tag is not what was guessed.
+		// However late the write is, a lease through another gateway finds the ref. A tag is not what was added tentatively.
 		slow := w.distantGateway(trip, 3*timeout)
 		w.wantFetch(slow, alice, byName("others/2"), "others/2")
 		w.wantPush(w.gateway(), alice, "main", "others/1", "others/2")
@@ -137,7 +137,7 @@ func TestASlowMachineChangesNothingThatIsAdvertised(t *testing.T) {
 		w.grow(99)
 		alice, slow := w.user("alice"), w.distantGateway(2*timeout, 2*timeout)
 		w.forPush(slow, w.user("bob"))
-		time.Sleep(sizeLife / 2)
+		time.Sleep(sizeTTL / 2)
 		other := w.distantGateway(0, 2*timeout)
 		w.serve(other, alice, 42, true)
 		other.Use(alice, []string{"refs/heads/others/1", "refs/heads/others/2"}).Save()

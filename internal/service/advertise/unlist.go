@@ -104,8 +104,8 @@ var (
 
 // review reads who last pushed each listed ref and when, and records the crowds among them in the policy.
 func (v *Views) review(ctx context.Context, s *repoState) error {
-	c := census{limit: s.Listing.Limit, prefixes: len(s.Listing.Unlisted), patterns: v.patterns(s)}
-	for record, err := range v.ledger.Records(ctx, s.listedRange(allRefs)) {
+	c := crowdFinder{limit: s.Listing.Limit, prefixes: len(s.Listing.Unlisted), patterns: v.patterns(s)}
+	for record, err := range v.refDB.Records(ctx, s.listedRange(allRefs)) {
 		if err != nil {
 			return err
 		}
@@ -151,10 +151,10 @@ func (v *Views) patterns(s *repoState) map[string][]cluster.Pattern {
 }
 
 // unlisting returns the rule for a crowd, with an exception for each ref that merely shares its prefix.
-// It reads those refs itself, since a census stops at the ceiling.
+// It reads those refs itself, since a review stops at the ceiling.
 func (v *Views) unlisting(ctx context.Context, s *repoState, found crowd) (cluster.Unlisted, error) {
 	u, refs, bytes := cluster.Unlisted{Prefix: found.prefix}, 0, 0
-	for record, err := range v.ledger.Records(ctx, s.listedRange(found.prefix)) {
+	for record, err := range v.refDB.Records(ctx, s.listedRange(found.prefix)) {
 		if err != nil {
 			return u, err
 		}

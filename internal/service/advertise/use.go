@@ -10,8 +10,8 @@ import (
 	"coppice.dev/coppice/internal/store/index"
 )
 
-// pinSpan is how long a refused ref stays at the top of a crowded view.
-const pinSpan = 10 * time.Second
+// promoteSpan is how long a refused ref stays at the top of a hot view.
+const promoteSpan = 10 * time.Second
 
 // Use adds refs to the caller's view. The Change must be saved before the client is answered, so that
 // its next command finds them listed through any gateway.
@@ -19,11 +19,11 @@ func (v *Views) Use(c Caller, refs []string) *Change {
 	return v.use(c, refs, clock.Now(), index.Quorum)
 }
 
-func (v *Views) use(c Caller, refs []string, stamp time.Time, urgency index.Consistency) *Change {
+func (v *Views) use(c Caller, refs []string, stamp time.Time, consistency index.Consistency) *Change {
 	var w *view
-	var hints []index.Entry
+	var entries []index.Entry
 	for _, ref := range refs {
-		if ref == c.Repo.Trunk || len(hints) == maxRefs {
+		if ref == c.Repo.Trunk || len(entries) == maxRefs {
 			continue
 		}
 		if w == nil {
@@ -31,12 +31,12 @@ func (v *Views) use(c Caller, refs []string, stamp time.Time, urgency index.Cons
 				break
 			}
 		}
-		hints = append(hints, index.Entry{Key: w.key, Member: ref, Stamp: stamp, TTL: viewTTL})
+		entries = append(entries, index.Entry{Key: w.key, Member: ref, Stamp: stamp, TTL: viewTTL})
 	}
-	if len(hints) == 0 {
+	if len(entries) == 0 {
 		return nil
 	}
-	return v.change(w, hints, urgency)
+	return v.change(w, entries, consistency)
 }
 
 // Drop takes a ref that is being deleted out of the caller's view, so that their listings stop asking
@@ -48,40 +48,41 @@ func (v *Views) Drop(c Caller, ref string) *Change {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	isRef := func(h index.Entry) bool { return refOf(h) == ref }
+	isRef := func(e index.Entry) bool { return refOf(e) == ref }
 	var removals []index.Entry
-	for _, h := range w.members {
-		if isRef(h) {
-			removals = append(removals, w.removal(h))
+	for _, e := range w.members {
+		if isRef(e) {
+			removals = append(removals, w.removal(e))
 		}
 	}
-	if removals == nil || clock.Now().Before(w.crowdedUntil) {
+	if removals == nil || clock.Now().Before(w.hotUntil) {
 		return nil // A later listing will find it absent, and discard it.
 	}
 	change := &Change{views: v, view: w}
-	change.hints.Store(&removals)
+	change.entries.Store(&removals)
 	w.members = slices.DeleteFunc(slices.Clone(w.members), isRef)
 	return change
 }
 
-// Pin keeps refs whose push was refused in a crowded view, long enough for another try. It reports
-// whether the view is crowded.
-func (v *Views) Pin(c Caller, refs []string) bool {
+// Promote keeps refs whose push was refused at the top of a hot view, long enough for another try. It reports whether
+// the view is hot.
+func (v *Views) Promote(c Caller, refs []string) bool {
 	w := v.viewOf(c)
 	if w == nil {
 		return false
 	}
 	w.mu.Lock()
-	crowded := clock.Now().Before(w.crowdedUntil)
+	hot := clock.Now().Before(w.hotUntil)
 	w.mu.Unlock()
-	if crowded {
-		v.use(c, refs, clock.Now().Add(pinSpan), index.Quorum).Save()
+	if hot {
+		v.use(c, refs, clock.Now().Add(promoteSpan), index.Quorum).Save()
 	}
-	return crowded
+	return hot
 }
 
-// Moved learns of updates that the caller pushed.
-func (v *Views) Moved(ctx context.Context, c Caller, updates []protocol.Update) {
+// NotePushed is told of the updates that the caller has made. It counts new refs toward the listing's limit, and
+// remembers that the caller has a commit which they pushed to trunk.
+func (v *Views) NotePushed(ctx context.Context, c Caller, updates []protocol.Update) {
 	if slices.ContainsFunc(updates, func(u protocol.Update) bool { return u.Old.IsZero() }) {
 		v.created(ctx, v.stateOf(c.Repo), updates)
 	}

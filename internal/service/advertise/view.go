@@ -22,29 +22,33 @@ const (
 	baseRefs   = 16
 	maxRefs    = 128
 	recentSpan = 5 * time.Minute
-	// A ref may be a member twice: by its name, and as a guess.
-	maxMembers = 2*maxRefs + 2*servedSlots
+	// A ref may be a member twice: by its name, and as a tentative member.
+	maxMembers = 2*maxRefs + 2*servedCells
 	// viewTTL is when an unused member is forgotten, so that users who have left take no space.
 	viewTTL = 90 * 24 * time.Hour
 	// tombstoneTTL outlasts the repair of a node that missed a removal.
 	tombstoneTTL = time.Minute
 
-	// Using a ref again writes nothing if a copy younger than copyLife shows it near the top of the
-	// view, with a stamp younger than stampLife.
-	copyLife  = time.Second
-	stampLife = time.Minute
+	// Using a ref again writes nothing if a copy younger than copyTTL shows it near the top of the
+	// view, with a stamp younger than stampTTL.
+	copyTTL  = time.Second
+	stampTTL = time.Minute
 
-	// A view is crowded when crowdRequests requests have each added to it within crowdSpan: many
+	// A view is hot when hotRequests requests have each added to it within hotSpan: many
 	// clients share its name, and it cannot serve them anyway. Each gateway then reads and writes it
-	// once per crowdInterval, and lists few of its refs, so that it is no hot spot.
-	crowdRequests = 120
-	crowdSpan     = 750 * time.Millisecond
-	crowdInterval = 250 * time.Millisecond
-	crowdRefs     = 24
+	// once per hotInterval, and lists few of its refs, so that it is no hot spot.
+	hotRequests = 120
+	hotSpan     = 750 * time.Millisecond
+	hotInterval = 250 * time.Millisecond
+	hotRefs     = 24
 )
 
-// view is a gateway's copy of one caller's set of hints. Its members are refs, and slots that hold
-// the trunk commits that the caller was served.
+// view is a gateway's copy of one caller's view, which is stored as one set in the index. The set has two kinds of
+// member: the names of refs that the caller used, and cells that hold the trunk commits that the caller was served.
+//
+// An advertisement reads the set, and so replaces the copy. A push or a fetch by name adds to both. The copy serves
+// to skip a write that would change nothing, and to predict which refs the next read will name. Only while the view
+// is hot does the copy stand in for a read, and are writes batched in pending.
 type view struct {
 	key index.Key
 	// named is the set of what was served under the caller's user name, which is read along with the view.
@@ -54,12 +58,12 @@ type view struct {
 	// members are latest first, and so are served, the members of named. The slices are replaced, never changed.
 	members, served []index.Entry
 	readAt          time.Time
-	// lastServed is the last hint that this gateway wrote to named.
+	// lastServed is the last entry that this gateway wrote to named.
 	lastServed index.Entry
 	// pending goes out with the next write.
-	pending      []index.Entry
-	flushing     bool
-	crowdedUntil time.Time
+	pending  []index.Entry
+	flushing bool
+	hotUntil time.Time
 }
 
 // viewOf returns nil for a caller who cannot push, and so needs no view.
@@ -80,25 +84,25 @@ func (v *Views) copyOf(c Caller) *view {
 	return v.copies.of(index.Key{Kind: index.KindView, Repo: c.Repo.ID, Name: name}, named)
 }
 
-// read returns the view's members as they are now, and whether it is crowded.
-func (v *Views) read(ctx context.Context, w *view) (members []index.Entry, crowded bool) {
+// read returns the view's members as they are now, and whether it is hot.
+func (v *Views) read(ctx context.Context, w *view) (members []index.Entry, hot bool) {
 	if w == nil {
 		return nil, false
 	}
 	w.mu.Lock()
 	now := clock.Now()
-	if members, crowded = w.members, now.Before(w.crowdedUntil); crowded && now.Sub(w.readAt) < crowdInterval {
+	if members, hot = w.members, now.Before(w.hotUntil); hot && now.Sub(w.readAt) < hotInterval {
 		w.mu.Unlock()
 		return members, true
 	}
-	if crowded {
+	if hot {
 		w.readAt = now // The others carry on with the copy meanwhile.
 	}
 	w.mu.Unlock()
 
-	stored, err := v.hints.GetOne(ctx, w.key, maxMembers, w.named)
+	stored, err := v.index.GetOne(ctx, w.key, maxMembers, w.named)
 	if err != nil {
-		return members, crowded
+		return members, hot
 	}
 	own := 0
 	for own < len(stored) && stored[own].Key.Kind == index.KindView {
@@ -107,72 +111,72 @@ func (v *Views) read(ctx context.Context, w *view) (members []index.Entry, crowd
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.members, w.served, w.readAt = stored[:own:own], stored[own:], now
-	if crowded {
-		w.add(slices.DeleteFunc(slices.Clone(w.pending), func(h index.Entry) bool { return h.Removed }))
+	if hot {
+		w.add(slices.DeleteFunc(slices.Clone(w.pending), func(e index.Entry) bool { return e.Removed }))
 	}
-	crowded = w.checkCrowd(now)
-	return w.members, crowded
+	hot = w.checkHot(now)
+	return w.members, hot
 }
 
-// add puts hints among the members, in their place.
-func (w *view) add(hints []index.Entry) {
+// add puts entries among the members, in their place.
+func (w *view) add(entries []index.Entry) {
 	members := slices.DeleteFunc(slices.Clone(w.members), func(old index.Entry) bool {
-		return slices.ContainsFunc(hints, func(h index.Entry) bool { return h.Member == old.Member })
+		return slices.ContainsFunc(entries, func(e index.Entry) bool { return e.Member == old.Member })
 	})
-	for _, h := range hints {
-		if h.Key != w.key {
+	for _, e := range entries {
+		if e.Key != w.key {
 			continue
 		}
-		at, _ := slices.BinarySearchFunc(members, h, func(a, b index.Entry) int { return b.Stamp.Compare(a.Stamp) })
-		members = slices.Insert(members, at, h)
+		at, _ := slices.BinarySearchFunc(members, e, func(a, b index.Entry) int { return b.Stamp.Compare(a.Stamp) })
+		members = slices.Insert(members, at, e)
 	}
 	w.members = members[:min(len(members), maxMembers)]
 }
 
-func (w *view) checkCrowd(now time.Time) bool {
+func (w *view) checkHot(now time.Time) bool {
 	requests := 0
-	for i := 0; i < len(w.members) && now.Sub(w.members[i].Stamp) < crowdSpan; i++ {
+	for i := 0; i < len(w.members) && now.Sub(w.members[i].Stamp) < hotSpan; i++ {
 		if i == 0 || !w.members[i].Stamp.Equal(w.members[i-1].Stamp) {
 			requests++
 		}
 	}
-	if requests >= crowdRequests {
-		w.crowdedUntil = now.Add(2 * crowdInterval)
+	if requests >= hotRequests {
+		w.hotUntil = now.Add(2 * hotInterval)
 	}
-	return now.Before(w.crowdedUntil)
+	return now.Before(w.hotUntil)
 }
 
-// holds reports whether h is near the top of the view already, with a stamp younger than life. What this
+// hasNearTop reports whether e is near the top of the view already, with a stamp younger than ttl. What this
 // gateway has added since it read the view does not count, as that write may still be on its way.
-func (w *view) holds(h index.Entry, life time.Duration) bool {
-	return h.Stamp.Sub(w.readAt) < copyLife &&
+func (w *view) hasNearTop(e index.Entry, ttl time.Duration) bool {
+	return e.Stamp.Sub(w.readAt) < copyTTL &&
 		slices.ContainsFunc(w.members[:min(len(w.members), baseRefs/2)], func(old index.Entry) bool {
-			return (old.Member == h.Member || old.Member == refOf(h)) && slices.Equal(old.Value, h.Value) &&
-				h.Stamp.Sub(old.Stamp) < life && !old.Stamp.After(w.readAt)
+			return (old.Member == e.Member || old.Member == refOf(e)) && slices.Equal(old.Value, e.Value) &&
+				e.Stamp.Sub(old.Stamp) < ttl && !old.Stamp.After(w.readAt)
 		})
 }
 
 // Change is a change to a view that has yet to be saved. A nil Change changes nothing.
 type Change struct {
-	views *Views
-	view  *view
-	hints atomic.Pointer[[]index.Entry]
+	views   *Views
+	view    *view
+	entries atomic.Pointer[[]index.Entry]
 }
 
-// Take returns the Change's hints the first time, for a caller who will save them along with its own.
+// Take returns the Change's entries the first time, for a caller who will save them along with its own.
 func (c *Change) Take() []index.Entry {
 	if c != nil {
-		if hints := c.hints.Swap(nil); hints != nil {
-			return *hints
+		if entries := c.entries.Swap(nil); entries != nil {
+			return *entries
 		}
 	}
 	return nil
 }
 
-// Save returns once every gateway can see the Change, unless it was taken or the hints are unavailable.
+// Save returns once every gateway can see the Change, unless it was taken or the index is unavailable.
 func (c *Change) Save() {
-	if hints := c.Take(); hints != nil {
-		c.views.save(c.view, hints)
+	if entries := c.Take(); entries != nil {
+		c.views.save(c.view, entries)
 	}
 }
 
@@ -189,39 +193,39 @@ func (c *Change) saveBeside() (wait func()) {
 	return saving.Wait
 }
 
-// change adds hints to the copy of a view, and returns what has to be saved now, if anything. Hints for
+// change adds entries to the copy of a view, and returns what has to be saved now, if anything. Entries for
 // other sets are saved, put off or skipped along with the view's own.
-func (v *Views) change(w *view, hints []index.Entry, urgency index.Consistency) *Change {
+func (v *Views) change(w *view, entries []index.Entry, consistency index.Consistency) *Change {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	holdsAll := func(life time.Duration) bool {
-		return !slices.ContainsFunc(hints, func(h index.Entry) bool { return h.Key == w.key && !w.holds(h, life) })
+	hasAll := func(ttl time.Duration) bool {
+		return !slices.ContainsFunc(entries, func(e index.Entry) bool { return e.Key == w.key && !w.hasNearTop(e, ttl) })
 	}
-	if holdsAll(stampLife) {
+	if hasAll(stampTTL) {
 		viewWrites.skipped.Inc()
 		return nil
 	}
-	if holdsAll(viewTTL) && len(w.pending) == 0 {
-		urgency = index.Async // Only the stamps are new.
+	if hasAll(viewTTL) && len(w.pending) == 0 {
+		consistency = index.Async // Only the stamps are new.
 	}
-	for i := range hints {
-		hints[i].Consistency = urgency
+	for i := range entries {
+		entries[i].Consistency = consistency
 	}
-	w.add(hints)
-	batch := append(w.pending[max(0, len(w.pending)-maxMembers):], hints...)
-	if w.checkCrowd(clock.Now()) {
+	w.add(entries)
+	batch := append(w.pending[max(0, len(w.pending)-maxMembers):], entries...)
+	if w.checkHot(clock.Now()) {
 		viewWrites.deferred.Inc()
 		w.pending = batch
 		if !w.flushing {
 			w.flushing = true
-			time.AfterFunc(crowdInterval, func() { v.flush(w) })
+			time.AfterFunc(hotInterval, func() { v.flush(w) })
 		}
 		return nil
 	}
 	viewWrites.sent.Inc()
 	w.pending = nil
 	c := &Change{views: v, view: w}
-	c.hints.Store(&batch)
+	c.entries.Store(&batch)
 	return c
 }
 
@@ -234,7 +238,7 @@ func (v *Views) flush(w *view) {
 }
 
 func (v *Views) save(w *view, batch []index.Entry) {
-	if err := v.hints.Put(context.Background(), batch...); err != nil {
+	if err := v.index.Put(context.Background(), batch...); err != nil {
 		slog.Debug("a view was not saved", "err", err)
 		w.mu.Lock()
 		defer w.mu.Unlock()
@@ -243,26 +247,26 @@ func (v *Views) save(w *view, batch []index.Entry) {
 }
 
 // listed returns the refs that a view shows, and those that have dropped out of it.
-func listed(members []index.Entry, crowded bool) (shown []string, dropped []index.Entry) {
+func listed(members []index.Entry, hot bool) (shown []string, dropped []index.Entry) {
 	now, limit := clock.Now(), maxRefs
-	if crowded {
-		limit = crowdRefs
+	if hot {
+		limit = hotRefs
 	}
 	shown = make([]string, 0, min(len(members), limit)+1) // with room for trunk
-	named := make([]string, 0, baseRefs)                  // the shown refs that are not guesses
-	for _, h := range members {
-		ref := refOf(h)
-		guessed := ref != h.Member
+	named := make([]string, 0, baseRefs)                  // the shown refs that are not tentative
+	for _, e := range members {
+		ref := refOf(e)
+		isTentative := ref != e.Member
 		switch {
 		case !strings.HasPrefix(ref, allRefs):
-		case guessed && slices.Contains(named, ref), !guessed && slices.Contains(shown, ref):
-		case len(shown) < baseRefs, len(shown) < limit && now.Sub(h.Stamp) < recentSpan:
+		case isTentative && slices.Contains(named, ref), !isTentative && slices.Contains(shown, ref):
+		case len(shown) < baseRefs, len(shown) < limit && now.Sub(e.Stamp) < recentSpan:
 			shown = append(shown, ref)
-			if !guessed {
+			if !isTentative {
 				named = append(named, ref)
 			}
-		case !crowded:
-			dropped = append(dropped, h)
+		case !hot:
+			dropped = append(dropped, e)
 		}
 	}
 	return shown, dropped
@@ -271,9 +275,9 @@ func listed(members []index.Entry, crowded bool) (shown []string, dropped []inde
 // shownTips reads the refs that a view shows, and returns the members that have dropped out of it. A ref
 // that does not exist takes no other's place, since it may have been deleted, or its push refused.
 func shownTips(
-	members []index.Entry, crowded bool, read func(refs []string) ([]refdb.Tip, error),
+	members []index.Entry, hot bool, read func(refs []string) ([]refdb.Tip, error),
 ) (tips []refdb.Tip, dropped []index.Entry, err error) {
-	shown, older := listed(members, crowded)
+	shown, older := listed(members, hot)
 	room := baseRefs - len(shown)
 	if tips, err = read(shown); err != nil {
 		return nil, nil, err
@@ -288,13 +292,13 @@ func shownTips(
 	}
 	more, err := read(refsOf(older))
 	slices.SortFunc(more, byRef)
-	for _, h := range older {
-		switch at, found := search(more, refOf(h)); {
-		case slices.ContainsFunc(tips, func(tip refdb.Tip) bool { return tip.Ref == refOf(h) }):
+	for _, e := range older {
+		switch at, found := search(more, refOf(e)); {
+		case slices.ContainsFunc(tips, func(tip refdb.Tip) bool { return tip.Ref == refOf(e) }):
 		case found && room > 0 && !absent(more[at]):
 			tips, room = append(tips, more[at]), room-1
 		default:
-			dropped = append(dropped, h)
+			dropped = append(dropped, e)
 		}
 	}
 	return tips, dropped, err
@@ -302,26 +306,26 @@ func shownTips(
 
 func refsOf(members []index.Entry) []string {
 	refs := make([]string, len(members))
-	for i, h := range members {
-		refs[i] = refOf(h)
+	for i, e := range members {
+		refs[i] = refOf(e)
 	}
 	return refs
 }
 
-// likely returns the refs that the copy shows, if it is younger than life.
-func (w *view) likely(life time.Duration) []string {
+// likely returns the refs that the copy shows, if it is younger than ttl.
+func (w *view) likely(ttl time.Duration) []string {
 	if w == nil {
 		return nil
 	}
 	w.mu.Lock()
 	members, now := w.members, clock.Now()
-	crowded := now.Before(w.crowdedUntil)
-	young := now.Sub(w.readAt) < life || len(members) > 0 && now.Sub(members[0].Stamp) < life
+	hot := now.Before(w.hotUntil)
+	young := now.Sub(w.readAt) < ttl || len(members) > 0 && now.Sub(members[0].Stamp) < ttl
 	w.mu.Unlock()
 	if !young {
 		return nil
 	}
-	shown, _ := listed(members, crowded)
+	shown, _ := listed(members, hot)
 	return shown
 }
 
@@ -336,16 +340,16 @@ func (w *view) discard(members []index.Entry) {
 		return
 	}
 	w.pending = make([]index.Entry, len(members))
-	for i, h := range members {
-		w.pending[i] = w.removal(h)
+	for i, e := range members {
+		w.pending[i] = w.removal(e)
 	}
 }
 
 // removal is stamped just after what it removes, so that it loses to any later use of the ref, whatever
 // the clocks say.
-func (w *view) removal(h index.Entry) index.Entry {
+func (w *view) removal(e index.Entry) index.Entry {
 	return index.Entry{
-		Key: w.key, Member: h.Member, Removed: true, Consistency: index.One,
-		Stamp: h.Stamp.Add(time.Nanosecond), TTL: clock.Now().Sub(h.Stamp) + tombstoneTTL,
+		Key: w.key, Member: e.Member, Removed: true, Consistency: index.One,
+		Stamp: e.Stamp.Add(time.Nanosecond), TTL: clock.Now().Sub(e.Stamp) + tombstoneTTL,
 	}
 }

@@ -1,13 +1,20 @@
-// Package advertise decides what a caller is shown.
+// Package advertise makes ref advertisements: the list of refs that Git asks for before it fetches or pushes. It owns
+// each node's cached listings, the callers' views, and the decision to unlist a prefix.
 //
-// A fetch is shown every ref, except under the prefixes that a repository's policy unlists. There it is
-// shown the caller's view: the refs that they lately pushed or fetched by name. Each node keeps the listed
-// refs, encoded, and brings them up to date by their changes. When they outgrow their limit, the crowd
-// that took them there is unlisted. A push is shown trunk and the view, or the listed refs if the
-// repository is small. So no listing costs more with more unlisted refs, unless it asked for them (I7).
+// A fetch is shown every ref, except under the prefixes that a repository's policy unlists (fetch.go). There it is
+// shown the caller's view: the refs that they lately pushed or fetched by name (view.go). Each node keeps the listed
+// refs, encoded, and brings them up to date by their changes (refresh.go). When they outgrow their limit, the crowd
+// of refs that took them there is unlisted (unlist.go, crowd.go).
 //
-// A view is a hint, and may be a moment old. A tip never is: it is read for the request that shows it
-// (I4). A fetch's listing is whole or fails, while a push's leaves out what it cannot read.
+// A push is shown trunk and the view, or the listed refs if the repository is small (push.go). It is also shown some
+// trunk commits that the caller may have, so that it uploads little (haves.go, served.go).
+//
+// The package guarantees that:
+//
+//   - No listing costs more with more unlisted refs, unless it asked for them (I7).
+//   - A view is kept in the index, and may be a moment old. A tip never is: it is read for the
+//     request that shows it (I4).
+//   - A fetch's listing is complete or fails, while a push's leaves out what it cannot read.
 package advertise
 
 import (
@@ -44,7 +51,7 @@ type Caller struct {
 	Who  auth.Identity
 	// Scope, if set, is a prefix below which the URL asks for every ref.
 	Scope string
-	// Address is the client's host, if that is known. Like the user name, it selects hints and proves nothing.
+	// Address is the client's host, if that is known. Like the user name, it selects index entries and proves nothing.
 	Address string
 }
 
@@ -57,11 +64,11 @@ type Catalog interface {
 
 // Views answers for every repository. It is safe for concurrent use.
 type Views struct {
-	history *objectdb.Store
-	ledger  *refdb.DB
-	hints   index.Store
-	catalog Catalog
-	isDown  func(cluster.ShardID) bool
+	objectDB *objectdb.Store
+	refDB    *refdb.DB
+	index    index.Store
+	catalog  Catalog
+	isDown   func(cluster.ShardID) bool
 	// minCeiling is minCeilingRefs, except in tests.
 	minCeiling int
 
@@ -74,7 +81,7 @@ type Views struct {
 // New returns Views over a cluster's stores. IsDown is the ref store's judgement of a shard.
 func New(store *objectdb.Store, catalog Catalog, isDown func(cluster.ShardID) bool) *Views {
 	return &Views{
-		history: store, ledger: store.RefDB, hints: store.Index, catalog: catalog, isDown: isDown, minCeiling: minCeilingRefs,
+		objectDB: store, refDB: store.RefDB, index: store.Index, catalog: catalog, isDown: isDown, minCeiling: minCeilingRefs,
 		repos: otter.Must(&otter.Options[cluster.RepoID, *repoState]{
 			MaximumWeight: maxCachedRefs,
 			Weigher:       func(_ cluster.RepoID, s *repoState) uint32 { return uint32(repoWeightRefs + s.listedRefs.Load()) },
@@ -85,10 +92,10 @@ func New(store *objectdb.Store, catalog Catalog, isDown func(cluster.ShardID) bo
 // repoState is what a gateway remembers about a repository, for as long as it lists the same refs.
 type repoState struct {
 	*cluster.Repo
-	*coverage
+	*policy
 	// ceiling is the most refs that the listing may have.
 	ceiling int
-	// same is the catalog's latest copy of the repository that is known to have this coverage.
+	// same is the catalog's latest copy of the repository that is known to have this policy.
 	same atomic.Pointer[cluster.Repo]
 
 	refresher refresher
@@ -100,8 +107,8 @@ type repoState struct {
 
 	large     memo[bool]
 	lastCount atomic.Int64
-	// denseLadder is built only for callers who share a user name.
-	ladder, denseLadder memo[ladder]
+	// denseSamples are built only for callers who share a user name.
+	samples, denseSamples memo[haveSamples]
 }
 
 // governs reports whether the state was made for a repository's present policy.
@@ -120,7 +127,7 @@ func (v *Views) stateOf(repo *cluster.Repo) *repoState {
 			return old, otter.CancelOp
 		}
 		ceiling := max(ceilingFactor*repo.Listing.Limit, v.minCeiling)
-		return &repoState{Repo: repo, coverage: coverageOf(repo), ceiling: ceiling}, otter.WriteOp
+		return &repoState{Repo: repo, policy: policyOf(repo), ceiling: ceiling}, otter.WriteOp
 	})
 	s.same.Store(repo)
 	return s

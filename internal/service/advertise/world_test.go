@@ -143,14 +143,14 @@ type cost struct{ reads, shards, lists, refreshes, gets, puts int }
 
 func (w *world) costOf(work func()) cost {
 	synctest.Wait()
-	refs, hints := w.Refs.Counts(), w.Index.Counts()
+	refs, entries := w.Refs.Counts(), w.Index.Counts()
 	clear(w.asked)
 	work()
 	synctest.Wait()
 	return cost{
 		w.Refs.Counts().Reads - refs.Reads, len(w.asked), w.Refs.Counts().Lists - refs.Lists,
 		w.Refs.Counts().Changes - refs.Changes,
-		w.Index.Counts().Gets - hints.Gets, w.Index.Counts().Puts - hints.Puts,
+		w.Index.Counts().Gets - entries.Gets, w.Index.Counts().Puts - entries.Puts,
 	}
 }
 

@@ -19,11 +19,11 @@ import (
 )
 
 // Most fetches of a branch come just after a push to it, from clients that have all but that push. So they all
-// get the same pack. The branch's home plans it once, and sends it along with each listing, before anyone has
+// get the same pack. The branch's owner plans it once, and sends it along with each listing, before anyone has
 // asked. Any other client's fetch is planned as usual.
 const (
-	// A push is bundled for bundleLife. Later listings are more likely to be polls that will fetch nothing.
-	bundleLife = 30 * time.Second
+	// A push is bundled for bundleTTL. Later listings are more likely to be polls that will fetch nothing.
+	bundleTTL = 30 * time.Second
 	// bundleTimeout is how long a listing waits for a bundle whose packs are not at hand.
 	bundleTimeout = 50 * time.Millisecond
 	// maxBundledBytes bounds a generation of a node's bundles (I7).
@@ -67,7 +67,7 @@ type refKey struct {
 // returns nil unless that push was recent and small.
 func (f *Fetcher) LastPush(ctx context.Context, repo *cluster.Repo, tip refdb.Tip) *Bundle {
 	record := f.listedRecord(repo, tip.ID)
-	if record == nil || record.Line.Shared() || !record.Peeled.IsZero() || clock.Now().Sub(record.Time) > bundleLife {
+	if record == nil || record.Line.Shared() || !record.Peeled.IsZero() || clock.Now().Sub(record.Time) > bundleTTL {
 		return nil
 	}
 	if b := f.bundle(repo, tip.Ref); b != nil && b.Tip == tip.ID {
@@ -104,7 +104,7 @@ func (f *Fetcher) makeBundle(ctx context.Context, repo *cluster.Repo, record *re
 	}
 
 	request := Request{Repo: repo, Args: &protocol.FetchRequest{Haves: b.prerequisites, ThinPack: true}}
-	s, err := f.open(ctx, request, reader, &share{planners: f.planners})
+	s, err := f.open(ctx, request, reader, &usage{planners: f.planners})
 	if err == nil {
 		err = s.addWant(ctx, s.wantTip(record))
 	}

@@ -65,7 +65,7 @@ func (p *picker) checkOut(ctx context.Context, scope objectdb.Scope, trees ...su
 	shared := slices.DeleteFunc(slices.Clone(scope), func(span objectdb.Span) bool { return !span.Line.Shared() })
 	c, err := p.encoder.cache.New(ctx, shared[0].Line.Repo().ID)
 	if err == nil {
-		err = c.Add(ctx, &packSource{encoder: p.encoder, share: p.share, scope: shared}, roots, blobBytes)
+		err = c.Add(ctx, &packSource{encoder: p.encoder, usage: p.usage, scope: shared}, roots, blobBytes)
 	}
 	if errors.Is(err, checkout.ErrUnavailable) {
 		slog.DebugContext(ctx, "a clone is walked in full", "error", err)
@@ -91,7 +91,7 @@ func (p *picker) sharedTrees(ctx context.Context, stack []subtree) (roots []obje
 			roots = append(roots, next.id)
 		}
 		if err == nil {
-			err = p.share.spend(ctx)
+			err = p.usage.spend(ctx)
 		}
 		if err != nil {
 			return nil, err
@@ -133,18 +133,18 @@ func isPrivate(ctx context.Context, scope objectdb.Scope, id object.ID) (bool, e
 // packSource is a checkout.Source that reads lines.
 type packSource struct {
 	*encoder
-	share *share
+	usage *usage
 	scope objectdb.Scope
 }
 
-func (s *packSource) Long(ctx context.Context) error { return s.share.beLong(ctx) }
+func (s *packSource) Long(ctx context.Context) error { return s.usage.beLong(ctx) }
 
 func (s *packSource) Load(ctx context.Context, id object.ID) ([]byte, error) {
 	return s.scope.Load(ctx, id)
 }
 
 func (s *packSource) Encode(ctx context.Context, ids []object.ID, keep func([]checkout.Object) error) error {
-	if err := s.share.work(ctx, len(ids)); err != nil {
+	if err := s.usage.work(ctx, len(ids)); err != nil {
 		return err
 	}
 	if len(ids) > fewEncodedObjects {
@@ -180,11 +180,11 @@ func (s *packSource) encodeMany(ctx context.Context, ids []object.ID, keep func(
 		return cmp.Or(cmp.Compare(a.Line.Rank, b.Line.Rank), cmp.Compare(a.Position, b.Position), cmp.Compare(a.Offset, b.Offset))
 	})
 	encoding, ctx := errgroup.WithContext(ctx)
-	encoding.SetLimit(max(runtime.GOMAXPROCS(0)/4, minScouts))
+	encoding.SetLimit(max(runtime.GOMAXPROCS(0)/4, minPrefetchers))
 	for part := range slices.Chunk(entries, fewEncodedObjects) {
 		encoding.Go(func() (err error) {
 			defer panics.Catch(&err)
-			if err := objectdb.Reopen(ctx, s.scoutStore.NewReader(s.scope[0].Line.Repo()), part); err != nil {
+			if err := objectdb.Reopen(ctx, s.prefetchStore.NewReader(s.scope[0].Line.Repo()), part); err != nil {
 				return err
 			}
 			return encodeWhole(ctx, part, keep)

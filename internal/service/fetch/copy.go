@@ -39,7 +39,7 @@ var errTooLarge = refuse("this fetch is too large to plan at once; ask for fewer
 // looked up where they are stored, so that a clone needs no set of all its objects.
 type copier struct {
 	*plan
-	share  *share
+	usage  *usage
 	gap    *gap
 	filter filter
 	// rootsOnly are the private lines whose trees the client can ask for later.
@@ -82,7 +82,7 @@ func (s *session) planCopy(ctx context.Context) (*plan, error) {
 }
 
 func (s *session) copyGap(ctx context.Context, extraRoom int64) (*plan, error) {
-	c := copier{plan: s.newPlan("copy"), share: s.share, gap: &s.gap, filter: s.filter, remembered: set{}, extraRoom: extraRoom}
+	c := copier{plan: s.newPlan("copy"), usage: s.usage, gap: &s.gap, filter: s.filter, remembered: set{}, extraRoom: extraRoom}
 	c.thin, c.whole = s.thin, len(s.gap.covered) == 0
 	if c.whole {
 		c.numbers = nil // The pack will not be thin.
@@ -201,7 +201,7 @@ func (c *copier) addSpan(ctx context.Context, span objectdb.Span, rest int64) er
 		}
 		for e, err := range entries {
 			if err == nil {
-				err = c.share.spend(ctx)
+				err = c.usage.spend(ctx)
 			}
 			if err == nil {
 				err = c.addEntry(ctx, objectdb.Entry{Entry: e, Line: span.Line, Pack: part.pack}, remember)

@@ -52,7 +52,7 @@ func (s signer) sign(payload []byte) []byte {
 	return mac.Sum(nil)
 }
 
-// link names the packs themselves, so it holds for a grace period after they are merged away.
+// link names the packs themselves, so it holds for a grace period after compaction has replaced them.
 func (s signer) link(b bulk, now time.Time) string {
 	var w wire.Writer
 	w.Byte(linkFormat)
@@ -94,7 +94,7 @@ func (f *Fetcher) Download(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this link is wrong or has expired; fetch again", http.StatusForbidden)
 		return
 	}
-	// A link names no credential, so clients get their shares by address.
+	// A link names no credential, so clients are told apart by address.
 	host, _, _ := net.SplitHostPort(r.RemoteAddr)
 	leave, err := f.downloads.Enter(r.Context(), struct{}{}, admit.Caller{Credential: host}, admit.New)
 	if err != nil {

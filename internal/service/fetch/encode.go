@@ -17,8 +17,8 @@ import (
 	"coppice.dev/coppice/internal/support/limit"
 )
 
-// turnTimeout is how long a fetch waits for another to encode an entry. That one may be waiting for its own turn on a core.
-const turnTimeout = 20 * time.Millisecond
+// lockTimeout is how long a fetch waits for another to encode an entry. That one may itself be waiting for a core.
+const lockTimeout = 20 * time.Millisecond
 
 // smallObjectBytes is the size of the largest object that a fetch has in memory while it waits for its client.
 var smallObjectBytes = limit.Of[int64](1<<20, 1<<10)
@@ -47,23 +47,23 @@ func (e *encoding) isCopied(stored objectdb.Entry) bool {
 type encoder struct {
 	cache      *checkout.Cache
 	scratchDir string
-	// turns make clients that ask for an entry at once wait for one of them to encode it.
-	turns [256]chan struct{}
+	// locks are striped by object id. They make clients that ask for an entry at once wait for one to encode it.
+	locks [256]chan struct{}
 
-	// scouts bounds the goroutines that work ahead of fetches, and read through scoutStore.
-	scouts     *semaphore.Weighted
-	scoutStore *objectdb.Store
+	// prefetchPermits bounds the goroutines that work ahead of fetches. They read through prefetchStore.
+	prefetchPermits *semaphore.Weighted
+	prefetchStore   *objectdb.Store
 }
 
 func newEncoder(store *objectdb.Store, scratchDir string) *encoder {
 	n := &encoder{
-		cache:      store.Checkouts,
-		scratchDir: scratchDir,
-		scouts:     semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0), minScouts))),
-		scoutStore: store.Aside(scoutCacheBytes),
+		cache:           store.Checkouts,
+		scratchDir:      scratchDir,
+		prefetchPermits: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0), minPrefetchers))),
+		prefetchStore:   store.Aside(prefetchCacheBytes),
 	}
-	for i := range n.turns {
-		n.turns[i] = make(chan struct{}, 1)
+	for i := range n.locks {
+		n.locks[i] = make(chan struct{}, 1)
 	}
 	return n
 }
@@ -72,7 +72,7 @@ var entryBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func (s *sender) writeEncoded(ctx context.Context, e *encoding) error {
 	buffer := entryBuffers.Get().(*[]byte)
-	entry, stored, err := s.scouts.entry(ctx, e, *buffer)
+	entry, stored, err := s.prefetcher.entry(ctx, e, *buffer)
 	switch {
 	case err != nil:
 		return err
@@ -95,12 +95,12 @@ func (s *sender) writeLarge(ctx context.Context, e *encoding, stored objectdb.En
 		return err
 	}
 	s.fileBytes = max(s.fileBytes, stored.Size)
-	file, err := namelessFile(s.scouts.scratchDir)
+	file, err := namelessFile(s.prefetcher.scratchDir)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if err := s.scouts.encodeInto(ctx, file, e, stored); err != nil {
+	if err := s.prefetcher.encodeInto(ctx, file, e, stored); err != nil {
 		return err
 	}
 	_, err = io.Copy(s.out, file)
@@ -133,9 +133,9 @@ func (n *encoder) entry(ctx context.Context, e *encoding, buffer []byte) ([]byte
 		return nil, stored, err
 	}
 	select {
-	case n.turns[e.id[0]] <- struct{}{}:
-		defer func() { <-n.turns[e.id[0]] }()
-	case <-time.After(turnTimeout):
+	case n.locks[e.id[0]] <- struct{}{}:
+		defer func() { <-n.locks[e.id[0]] }()
+	case <-time.After(lockTimeout):
 	}
 	entry, err := n.cachedOrEncoded(ctx, e, stored, buffer)
 	return entry, stored, err

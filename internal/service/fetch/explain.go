@@ -55,8 +55,8 @@ func (f *Fetcher) Explain(
 	ctx context.Context, repo *cluster.Repo, record *refdb.Record, haves []object.ID,
 ) (Explanation, error) {
 	request := Request{Repo: repo, Args: &protocol.FetchRequest{ThinPack: true}, Caller: budget.CallerOf(ctx)}
-	share := &share{planners: f.planners, caller: request.Caller}
-	s, err := f.open(ctx, request, f.store.NewReader(repo), share)
+	usage := &usage{planners: f.planners, caller: request.Caller}
+	s, err := f.open(ctx, request, f.store.NewReader(repo), usage)
 	if err == nil {
 		err = s.addWant(ctx, s.wantTip(record))
 	}

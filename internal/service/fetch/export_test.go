@@ -4,8 +4,8 @@ import "testing"
 
 // These change a limit for a test that is not parallel.
 
-// SetSweptKeys sets how many refs and holds one request sweeps.
-func SetSweptKeys(t *testing.T, keys int) { setLimit(t, &sweptKeys, keys) }
+// SetMaxScannedKeys sets how many refs and holds one request sweeps.
+func SetMaxScannedKeys(t *testing.T, keys int) { setLimit(t, &maxScannedKeys, keys) }
 
 // SetWalkMemory sets how many ids a walk may hold, and has it forget long before that.
 func SetWalkMemory(t *testing.T, ids int) {

@@ -1,13 +1,23 @@
-// Package fetch answers Git's requests for objects from the entries that pushes stored. Every pack
-// that it sends is closed, holds each object once, and puts bases before their deltas (I6).
+// Package fetch is the server side of git fetch and git clone, Git's upload-pack. It negotiates with the client, and
+// builds a pack out of the entries that pushes stored. It changes no ref, and owns only caches.
 //
-// A fetch finds the lines that hold its wants (search.go), learns what the client has (haves.go), and makes a
-// plan in one of two ways. As a rule it copies the spans of lines that lie between the two, and
-// inflates nothing (copy.go). A shallow client owns no prefix of any line, so its objects are picked by
-// a walk (shallow.go, walk.go, pick.go), which reads no tree of most commits (position.go) and
-// remembers few (forget.go). Neither way
-// searches for deltas. A partial clone has some deltas' headers rewritten (offsets.go). A client that asks
-// may download the old part of a clone from a link instead (uris.go).
+// Every pack that it sends is closed, holds each object once, and puts bases before their deltas (I6).
+//
+// A fetch starts in v2.go or v0.go, and has four steps:
+//
+//  1. It finds the lines that hold its wants (search.go), if need be by an exhaustive search (exhaustive.go).
+//  2. It learns what the client has (haves.go). What the wants need and the haves do not cover is the gap (gap.go).
+//  3. It makes a plan, which lists where the pack's bytes will come from (plan.go).
+//  4. It sends the plan (send.go).
+//
+// There are two ways to plan, and neither searches for deltas. As a rule a fetch copies the spans of lines in the
+// gap, and inflates nothing (copy.go). A shallow client owns no prefix of any line, so its objects are picked by a
+// walk (shallow.go, walk.go, pick.go). That reads no tree of most commits (position.go), and remembers few objects
+// (forget.go).
+//
+// The rest is for special clients. One that lacks only a branch's last push gets a pack made beforehand (bundle.go).
+// A partial clone has some deltas' headers rewritten (offsets.go). A client that asks may download the old part of a
+// clone from a link instead (uris.go).
 package fetch
 
 import (
@@ -52,7 +62,7 @@ type Config struct {
 	Mirror Mirror
 	// ScratchDir takes large plans and entries while they are sent. It defaults to the system's.
 	ScratchDir string
-	// Closing, once it is closed, ends the sweeps of whole repositories, which may outlast any shutdown.
+	// Closing, once it is closed, ends exhaustive searches, which may outlast any shutdown.
 	Closing <-chan struct{}
 }
 
@@ -70,8 +80,8 @@ type Fetcher struct {
 	closing    <-chan struct{}
 
 	planners *admit.CappedQueue
-	sweeps   *admit.Queues[struct{}]
-	shared   sharedSweeps
+	searches *admit.Queues[struct{}]
+	shared   sharedSearches
 	named    recent[tipKey, string]
 	records  recent[tipKey, *refdb.Record]
 	bundles  recent[refKey, *Bundle]
@@ -91,12 +101,12 @@ func New(store *objectdb.Store, config Config) *Fetcher {
 		store: store, encoder: newEncoder(store, config.ScratchDir), scratchDir: config.ScratchDir,
 		closing:  config.Closing,
 		planners: admit.NewCappedQueue("large_plan", maxLargePlanners, maxLargePlanners-1, maxWaiting),
-		sweeps:   admit.NewQueues[struct{}]("search", maxSweeps, maxWaiting),
-		shared:   sharedSweeps{running: make(chan struct{}, 1), next: map[cluster.RepoID]*sharedSweep{}},
-		named:    recent[tipKey, string]{life: namedLife, size: maxNamed},
-		records:  recent[tipKey, *refdb.Record]{life: listedLife, size: maxListedRecords},
-		bundles:  recent[refKey, *Bundle]{life: listedLife, size: maxBundledBytes, weigh: (*Bundle).Bytes},
-		cursors:  recent[cursorKey, cursor]{life: cursorLife, size: maxCursors},
+		searches: admit.NewQueues[struct{}]("search", maxExhaustiveSearches, maxWaiting),
+		shared:   sharedSearches{running: make(chan struct{}, 1), next: map[cluster.RepoID]*sharedSearch{}},
+		named:    recent[tipKey, string]{ttl: namedTTL, size: maxNamed},
+		records:  recent[tipKey, *refdb.Record]{ttl: listedTTL, size: maxListedRecords},
+		bundles:  recent[refKey, *Bundle]{ttl: listedTTL, size: maxBundledBytes, weigh: (*Bundle).Bytes},
+		cursors:  recent[cursorKey, cursor]{ttl: cursorTTL, size: maxCursors},
 		signer:   newSigner(config.Secret), packOrigin: strings.TrimSuffix(config.PackOrigin, "/"), mirror: config.Mirror,
 		checksums: otter.Must(&otter.Options[string, checksum]{MaximumSize: maxChecksums}),
 		downloads: admit.NewQueues[struct{}]("pack_url", maxDownloads, 0),
@@ -109,7 +119,7 @@ type Request struct {
 	ID   string
 	Repo *cluster.Repo
 	Args *protocol.FetchRequest
-	// Caller takes turns with others at what a node does little of at once.
+	// Caller is who waits in the queues for what a node does little of at once.
 	Caller admit.Caller
 	// Notice is shown in the user's terminal before the pack.
 	Notice string
@@ -152,7 +162,7 @@ type session struct {
 	Request
 	fetcher *Fetcher
 	reader  *objectdb.Reader
-	share   *share
+	usage   *usage
 	filter  filter
 	// thin says that deltas may lean on what the client has.
 	thin bool
@@ -171,16 +181,16 @@ type session struct {
 }
 
 // open resolves a request's wants and its shallow boundary.
-func (f *Fetcher) open(ctx context.Context, request Request, reader *objectdb.Reader, share *share) (*session, error) {
-	defer share.release()
-	s := &session{Request: request, fetcher: f, reader: reader, share: share, gap: newGap()}
+func (f *Fetcher) open(ctx context.Context, request Request, reader *objectdb.Reader, usage *usage) (*session, error) {
+	defer usage.release()
+	s := &session{Request: request, fetcher: f, reader: reader, usage: usage, gap: newGap()}
 	s.thin = s.Args.ThinPack && (s.Args.Filter == "" || s.Args.OfsDelta) // see offsets.go
 	var err error
 	if s.filter, err = parseFilter(s.Args.Filter); err != nil {
 		return nil, err
 	}
 	if len(s.Args.Wants)+len(s.Args.Shallows) >= largePlanItems {
-		if err := share.beLarge(ctx); err != nil {
+		if err := usage.beLarge(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -195,7 +205,7 @@ func (f *Fetcher) open(ctx context.Context, request Request, reader *objectdb.Re
 
 // plan decides what the pack will hold. Unless it fails, the caller must close the plan.
 func (s *session) plan(ctx context.Context) (p *plan, err error) {
-	defer s.share.release()
+	defer s.usage.release()
 	p, err = s.choosePieces(ctx)
 	if errors.Is(err, errManyOffsets) {
 		s.thin = false

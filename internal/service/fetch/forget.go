@@ -20,10 +20,10 @@ var maxRememberedIDs = limit.Of(1<<18, 6)
 
 // memory is what a picker needs to forget and recall.
 type memory struct {
-	// recent are the positions of one line that have been sent since fates had floor ids.
-	line   *objectdb.Line
-	recent []line.Position
-	floor  int
+	// recent are the positions of one line that have been sent since fates had baseline ids.
+	line     *objectdb.Line
+	recent   []line.Position
+	baseline int
 	// forgotten has an item for each line that has had ids forgotten. Those in recalled are in fates again.
 	forgotten []sentPositions
 	recalled  []object.ID
@@ -50,10 +50,10 @@ func (m *memory) of(l *objectdb.Line) sentPositions {
 func (p *picker) forgetIfMany(ctx context.Context, root objectdb.Root) error {
 	m := &p.memory
 	if m.line != root.Line {
-		m.line, m.recent, m.floor = root.Line, m.recent[:0], len(p.fates)
+		m.line, m.recent, m.baseline = root.Line, m.recent[:0], len(p.fates)
 	}
 	m.recent = append(m.recent, root.Position)
-	if len(p.fates)-m.floor < maxRememberedIDs {
+	if len(p.fates)-m.baseline < maxRememberedIDs {
 		return nil
 	}
 	sent, ids := m.of(m.line), m.recalled
@@ -68,7 +68,7 @@ func (p *picker) forgetIfMany(ctx context.Context, root objectdb.Root) error {
 		delete(p.depths, id)
 	}
 	maps.DeleteFunc(p.fates, func(_ object.ID, f fate) bool { return f == omitted })
-	m.recent, m.recalled, m.floor = m.recent[:0], nil, len(p.fates)
+	m.recent, m.recalled, m.baseline = m.recent[:0], nil, len(p.fates)
 	return nil
 }
 

@@ -10,8 +10,14 @@ import (
 	"coppice.dev/coppice/internal/repo/objectdb"
 )
 
-// gap is what the wants need and the haves do not cover. It keeps maps and not frontiers, since a
-// mirror wants a line for every ref.
+// gap is what the wants need and the haves do not cover: at most one span of each line. Suppose that a branch has 3
+// commits and borrows trunk up to position 100, and that the client has trunk up to position 90:
+//
+//	line      needed   covered   sent
+//	trunk     100      90        91 to 100
+//	branch    3        0         1 to 3
+//
+// It keeps maps and not frontiers, since a mirror wants a line for every ref.
 type gap struct {
 	// needed holds a prefix of each line, in the order first met. at indexes it.
 	needed  objectdb.Scope
@@ -80,7 +86,7 @@ func height(l *objectdb.Line) line.Rank {
 	return math.MaxUint32
 }
 
-// roughBytes guesses the size of a span from its record alone.
+// roughBytes estimates the size of a span from its record alone.
 func roughBytes(span objectdb.Span) (n int64) {
 	for _, p := range span.Line.Packs {
 		if after, last := max(p.After, span.After), min(p.Last, span.Last); after < last {

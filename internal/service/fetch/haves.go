@@ -16,14 +16,14 @@ const (
 	// firstRoundHaves is how many haves Git sends at first. A client that sends fewer has no more.
 	firstRoundHaves = 16
 
-	// maxHaveHints is how many haves of one round are looked up in the hints.
-	maxHaveHints = 16
+	// maxIndexedHaves is how many haves of one round are looked up in the index.
+	maxIndexedHaves = 16
 )
 
 var (
-	// What it is worth to send this much less: another round, a few hints, and a listing.
+	// What it is worth to send this much less: another round, a few lookups in the index, and a listing.
 	roundWorthBytes   = limit.Of[int64](32<<10, 512)
-	hintsWorthBytes   = limit.Of[int64](64<<10, 1<<10)
+	indexWorthBytes   = limit.Of[int64](64<<10, 1<<10)
 	listingWorthBytes = limit.Of[int64](1<<20, 8<<10)
 )
 
@@ -37,7 +37,7 @@ func (s *session) offer(ctx context.Context, ids []object.ID) ([]object.ID, erro
 	var common, unknown []object.ID
 	for _, id := range ids[:min(len(ids), maxHaves)] {
 		before := len(s.haves)
-		if err := s.share.work(ctx, 1); err != nil {
+		if err := s.usage.work(ctx, 1); err != nil {
 			return nil, err
 		}
 		if err := s.matchHave(ctx, id); err != nil {
@@ -49,7 +49,7 @@ func (s *session) offer(ctx context.Context, ids []object.ID) ([]object.ID, erro
 			unknown = append(unknown, id)
 		}
 	}
-	if len(unknown) == 0 || !s.worthLooking(hintsWorthBytes) {
+	if len(unknown) == 0 || !s.worthLooking(indexWorthBytes) {
 		return common, nil
 	}
 	return s.lookFurther(ctx, unknown, common)
@@ -130,9 +130,9 @@ func (s *session) lookFurther(ctx context.Context, unknown, common []object.ID) 
 		if err != nil || len(s.Args.Shallows) == 0 && s.gap.covered[root.Line.ID] >= root.Position {
 			return true, err
 		}
-		// A push leaves out what is acknowledged to it, and a hold may be reclaimed before that push arrives.
+		// A push leaves out what is acknowledged to it, and a pinned line may be reclaimed before that push arrives.
 		if len(s.wants) == 0 {
-			if held, err := s.isHeld(ctx, w.line); held || err != nil {
+			if pinned, err := s.isPinned(ctx, w.line); pinned || err != nil {
 				return false, err
 			}
 		}
@@ -148,16 +148,16 @@ func (s *session) lookFurther(ctx context.Context, unknown, common []object.ID) 
 			return step(ctx)
 		}
 	}
-	hints := func(ctx context.Context) error {
-		return search.inIndexOf(ctx, search.remaining()[:min(len(search.missing), maxHaveHints)])
+	inIndex := func(ctx context.Context) error {
+		return search.inIndexOf(ctx, search.remaining()[:min(len(search.missing), maxIndexedHaves)])
 	}
-	err := search.run(ctx, search.onTrunk, ifWorth(hintsWorthBytes, hints),
+	err := search.run(ctx, search.onTrunk, ifWorth(indexWorthBytes, inIndex),
 		ifWorth(listingWorthBytes, search.onLatestTrunk), ifWorth(listingWorthBytes, search.amongTips))
 	return common, err
 }
 
 // ready reports whether another round of haves is unlikely to pay for itself. Clients offer their
-// newest commits first, so a span is settled once a have lies on its line, or is older than all of it.
+// newest commits first, so a span is in doubt until a have lies on its line, or is older than all of it.
 func (s *session) ready(ctx context.Context) (bool, error) {
 	if len(s.Args.Haves) < firstRoundHaves {
 		return true, nil
@@ -168,7 +168,7 @@ func (s *session) ready(ctx context.Context) (bool, error) {
 			oldest = min(oldest, have.Time)
 		}
 	}
-	var unsettled int64
+	var doubtfulBytes int64
 	for _, span := range s.gap.spans() {
 		if span.After > 0 {
 			continue
@@ -178,8 +178,8 @@ func (s *session) ready(ctx context.Context) (bool, error) {
 			return false, err
 		}
 		if first.Type == object.TypeCommit && first.Time <= oldest {
-			unsettled += roughBytes(span)
-			if unsettled > roundWorthBytes {
+			doubtfulBytes += roughBytes(span)
+			if doubtfulBytes > roundWorthBytes {
 				return false, nil
 			}
 		}

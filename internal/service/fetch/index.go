@@ -19,8 +19,8 @@ import (
 	"coppice.dev/coppice/internal/support/panics"
 )
 
-// entryLife is how long the index keeps an entry that a fetch wrote. Nothing else removes those.
-const entryLife = 180 * 24 * time.Hour
+// entryTTL is how long the index keeps an entry that a fetch wrote. Nothing else removes those.
+const entryTTL = 180 * 24 * time.Hour
 
 var (
 	// maxIndexMisses is how many ids the index may lack before a search stops asking it. Later steps
@@ -49,7 +49,7 @@ func (s *search) inIndex(ctx context.Context) error {
 }
 
 func (s *search) inIndexOf(ctx context.Context, ids []object.ID) error {
-	if err := s.share.work(ctx, len(ids)*stepsPerCall); err != nil {
+	if err := s.usage.work(ctx, len(ids)*stepsPerCall); err != nil {
 		return err
 	}
 	names := make([][]line.Name, len(ids))
@@ -172,7 +172,7 @@ func (s *session) indexTrees(ctx context.Context, spans objectdb.Scope) (map[lin
 		for at := span.After + 1; at <= span.Last; at++ {
 			root, err := span.Line.Root(ctx, at)
 			if err == nil && root.Type == object.TypeCommit {
-				err = errors.Join(s.share.work(ctx, 1), s.indexTree(ctx, root))
+				err = errors.Join(s.usage.work(ctx, 1), s.indexTree(ctx, root))
 			}
 			if err != nil || root.Type != object.TypeCommit && len(root.Parents) == 0 {
 				return err
@@ -185,7 +185,7 @@ func (s *session) indexTrees(ctx context.Context, spans objectdb.Scope) (map[lin
 
 // index adds an entry to the index, by the next flushIndex.
 func (s *session) index(ctx context.Context, entry index.Entry) error {
-	entry.TTL = entryLife
+	entry.TTL = entryTTL
 	s.unindexed = append(s.unindexed, entry)
 	if len(s.unindexed) < entriesPerPut {
 		return nil

@@ -18,10 +18,10 @@ import (
 //	its record          for seconds, and never for much of a grace period, or it would give out dropped history
 //	its last push       likewise, as a pack that is ready to send (bundle.go)
 const (
-	namedLife = 30 * time.Second
-	maxNamed  = 1 << 15
+	namedTTL = 30 * time.Second
+	maxNamed = 1 << 15
 
-	listedLife       = 2 * time.Second
+	listedTTL        = 2 * time.Second
 	maxListedRecords = 1 << 12
 )
 
@@ -44,7 +44,7 @@ func (f *Fetcher) ReadNamed(ctx context.Context, repo *cluster.Repo, refs []stri
 			return nil, fmt.Errorf("reading %s: %w", refs[i], errs[i])
 		}
 		tips[i] = refdb.Tip{Ref: refs[i], ID: record.Tip, Peeled: record.Peeled}
-		if record.Exists() && refs[i] != repo.Trunk { // The ledger keeps a copy of that.
+		if record.Exists() && refs[i] != repo.Trunk { // Package refdb keeps a copy of that.
 			f.records.putAsOf(tipKey{repo.ID, record.Tip}, record, began)
 		}
 	}
@@ -52,7 +52,7 @@ func (f *Fetcher) ReadNamed(ctx context.Context, repo *cluster.Repo, refs []stri
 }
 
 // maxListedAge is how long a node goes by a listing without reading the record again.
-func (f *Fetcher) maxListedAge() time.Duration { return min(2*listedLife, f.store.RefDB.Grace()/4) }
+func (f *Fetcher) maxListedAge() time.Duration { return min(2*listedTTL, f.store.RefDB.Grace()/4) }
 
 // listedRecord returns a record that has just been read for a listing, and has an id as its tip, or nil.
 func (f *Fetcher) listedRecord(repo *cluster.Repo, id object.ID) *refdb.Record {
@@ -66,7 +66,7 @@ func (f *Fetcher) forgetRecords(repo *cluster.Repo, wants []object.ID) {
 	}
 }
 
-// RefOf guesses which ref a wanted commit is on, or returns "". If another node listed it, that takes a lookup
+// RefOf returns the ref that a wanted commit is likely to be on, or returns "". If another node listed it, that takes a lookup
 // in the index, which the search for the commit then need not repeat.
 func (f *Fetcher) RefOf(ctx context.Context, repo *cluster.Repo, id object.ID) string {
 	if ref := f.named.get(tipKey{repo.ID, id}); ref != "" {

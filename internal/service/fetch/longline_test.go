@@ -81,7 +81,7 @@ func (l *longLine) plan(tb testing.TB, f *Fetcher, behind int) {
 	if behind < len(l.tips) {
 		args.Haves = []object.ID{l.tips[len(l.tips)-1-behind]}
 	}
-	s, err := f.open(ctx, Request{Repo: l.Repo, Args: args}, f.store.NewReader(l.Repo), &share{planners: f.planners})
+	s, err := f.open(ctx, Request{Repo: l.Repo, Args: args}, f.store.NewReader(l.Repo), &usage{planners: f.planners})
 	if err == nil {
 		_, err = s.offer(ctx, args.Haves)
 	}

@@ -26,13 +26,13 @@ var (
 		Name: "coppice_fetch_downloads_total",
 		Help: "Requests answered for the packs behind packfile-uris.",
 	})
-	sweepsBegun = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "coppice_fetch_sweeps_total",
-		Help: "Searches of a whole repository, for a wanted id that was neither listed nor in the index.",
+	exhaustiveSearches = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_fetch_exhaustive_searches_total",
+		Help: "Exhaustive searches of a repository, for a wanted id that was neither listed nor in the index.",
 	})
 	replans = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_fetch_replans_total",
-		Help: "Fetches planned again because a pack had been merged away.",
+		Help: "Fetches planned again because compaction had replaced a pack.",
 	})
 )
 

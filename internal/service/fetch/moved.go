@@ -58,7 +58,7 @@ func (p *picker) ownRemovals(ctx context.Context, scope objectdb.Scope, r *remov
 	for (until.IsZero() || p.fates[until] == unmet) && len(r.queue) > 0 && len(p.fates) < maxPicks/2 {
 		count, err := p.ownRemoved(ctx, scope, r)
 		for ; count > 0 && err == nil; count-- {
-			err = p.share.spend(ctx) // It may wait, so the trees have been let go.
+			err = p.usage.spend(ctx) // It may wait, so the trees have been let go.
 		}
 		if err != nil {
 			return err

@@ -33,7 +33,7 @@ const (
 // is set by the change.
 type picker struct {
 	*plan
-	share  *share
+	usage  *usage
 	filter filter
 	thin   bool
 	// indexTree lets the client ask later for the tree of a commit on a private line.
@@ -69,7 +69,7 @@ type pick struct {
 
 func (s *session) newPicker() *picker {
 	return &picker{
-		plan: s.newPlan("walk"), share: s.share, filter: s.filter, thin: s.thin, indexTree: s.indexTree,
+		plan: s.newPlan("walk"), usage: s.usage, filter: s.filter, thin: s.thin, indexTree: s.indexTree,
 		fates: map[object.ID]fate{}, depths: map[object.ID]int{}, encoder: s.fetcher.encoder,
 	}
 }
@@ -199,7 +199,7 @@ func (p *picker) pushChildren(ctx context.Context, scope objectdb.Scope, stored 
 	err := p.pushAdded(ctx, scope, stored, olds)
 	if errors.Is(err, errMustWait) {
 		p.pending = p.pending[:first]
-		if err = p.share.beLarge(ctx); err == nil {
+		if err = p.usage.beLarge(ctx); err == nil {
 			err = p.pushAdded(ctx, scope, stored, olds)
 		}
 	}
@@ -231,7 +231,7 @@ func (p *picker) pushAdded(ctx context.Context, scope objectdb.Scope, stored obj
 		if len(p.fates)+len(p.pending) > maxPicks {
 			return errLongWalk
 		}
-		if p.share.aboutToWait() {
+		if p.usage.aboutToWait() {
 			return errMustWait
 		}
 		olds := make([]object.ID, len(oldEntries))
@@ -239,7 +239,7 @@ func (p *picker) pushAdded(ctx context.Context, scope objectdb.Scope, stored obj
 			olds[i] = old.ID
 		}
 		p.pending = append(p.pending, child{e.ID, e.Mode.Type(), olds})
-		return p.share.spend(ctx)
+		return p.usage.spend(ctx)
 	})
 }
 

@@ -75,8 +75,8 @@ func (p *plan) write(ctx context.Context, w io.Writer, encoder *encoder) error {
 		return errTooLarge
 	}
 	out := packfile.NewWriter(w, uint32(objects))
-	s := sender{out: out, scouts: scouts{encoder: encoder}}
-	defer s.scouts.recall()
+	s := sender{out: out, prefetcher: prefetcher{encoder: encoder}}
+	defer s.prefetcher.stop()
 	if p.checkout != nil {
 		encode := func(id object.ID) error { return s.writeEncoded(ctx, &encoding{scope: p.checkoutScope, id: id}) }
 		if err := p.checkout.Write(ctx, out, encode); err != nil {
@@ -103,7 +103,7 @@ type sender struct {
 	out io.Writer
 	// offsets is out, if the entries are numbered.
 	offsets    *offsetWriter
-	scouts     scouts
+	prefetcher prefetcher
 	sequential bool
 	// fileBytes is the size of the largest object that has gone through a file.
 	fileBytes int64
@@ -127,7 +127,7 @@ func (s *sender) write(ctx context.Context, batch []piece) error {
 		}
 		for _, piece := range batch {
 			if piece.encode != nil {
-				s.scouts.send(ctx, piece.encode)
+				s.prefetcher.request(ctx, piece.encode)
 			}
 		}
 	}

@@ -66,5 +66,5 @@ func (p *picker) pickEntry(ctx context.Context, scope objectdb.Scope, e objectdb
 		}
 	}
 	p.picks = append(p.picks, next)
-	return true, p.share.spend(ctx)
+	return true, p.usage.spend(ctx)
 }

@@ -8,7 +8,7 @@ import (
 // recent is a map in two generations, of which the older is dropped when the younger is old or full. Unlike
 // a cache that favours what is popular, it always has room for the newest entry, which is read just once.
 type recent[K comparable, V any] struct {
-	life time.Duration
+	ttl time.Duration
 	// size bounds a generation: its entries, or their weight if weigh is set.
 	size  int
 	weigh func(V) int
@@ -40,7 +40,7 @@ func (r *recent[K, V]) putAsOf(key K, value V, asOf time.Time) {
 }
 
 // get returns the zero value for a key that is unknown.
-func (r *recent[K, V]) get(key K) V { return r.getWithin(key, 2*r.life) }
+func (r *recent[K, V]) get(key K) V { return r.getWithin(key, 2*r.ttl) }
 
 // getWithin is get for a value that is younger than maxAge.
 func (r *recent[K, V]) getWithin(key K, maxAge time.Duration) (none V) {
@@ -66,10 +66,10 @@ func (r *recent[K, V]) delete(key K) {
 
 func (r *recent[K, V]) age() {
 	age := time.Since(r.born)
-	if age >= 2*r.life {
+	if age >= 2*r.ttl {
 		r.young = nil
 	}
-	if age >= r.life || r.weight >= r.size {
+	if age >= r.ttl || r.weight >= r.size {
 		r.young, r.old, r.weight, r.born = make(map[K]dated[V], len(r.young)), r.young, 0, time.Now()
 	}
 }

@@ -15,7 +15,7 @@ import (
 	"coppice.dev/coppice/internal/support/limit"
 )
 
-// maxAttempts is how often an answer is planned, if packs keep being merged away under it.
+// maxAttempts is how often an answer is planned, if packs keep being compacted away under it.
 const maxAttempts = 3
 
 // heldBytes is how much of an answer is held back. Until more is written it can be taken back,
@@ -30,7 +30,7 @@ type exchange struct {
 	request Request
 	client  client
 	reader  *objectdb.Reader
-	share   share
+	usage   usage
 	// session is nil until the first answer, and again after its records prove outdated.
 	session *session
 	served  Served
@@ -63,7 +63,7 @@ func (f *Fetcher) newExchange(w io.Writer, request Request) *exchange {
 // it starts again from fresh records (I5).
 func (x *exchange) answer(ctx context.Context, write func(*session) error) (err error) {
 	x.held, x.client.begun = heldBuffers.Get().(*bufio.Writer), false
-	x.share = share{planners: x.planners, caller: x.request.Caller, long: x.long}
+	x.usage = usage{planners: x.planners, caller: x.request.Caller, long: x.long}
 	defer func() {
 		x.held.Reset(nil)
 		heldBuffers.Put(x.held)
@@ -92,7 +92,7 @@ func (x *exchange) answer(ctx context.Context, write func(*session) error) (err 
 func (x *exchange) attempt(ctx context.Context, write func(*session) error) (err error) {
 	x.takeBack()
 	if x.session == nil {
-		if x.session, err = x.open(ctx, x.request, x.reader, &x.share); err != nil {
+		if x.session, err = x.open(ctx, x.request, x.reader, &x.usage); err != nil {
 			return err
 		}
 	}

@@ -23,8 +23,8 @@ var fewIDs = limit.Of(4, 2)
 // search finds objects by id, which is all that Git says of what it wants, has or is shallow at.
 //
 // A search is a list of steps, from cheap to dear, each of which looks for what is still missing. A step
-// only guesses which records to read, and so may pass over an object or fail. What it finds is named by
-// a record (I4). That an object does not exist is shown by no step, but by everywhere (sweep.go).
+// only predicts which records to read, and so may pass over an object or fail. What it finds is named by
+// a record (I4). That an object does not exist is shown by no step, but by an exhaustive search (exhaustive.go).
 type search struct {
 	*session
 	missing set
@@ -38,9 +38,10 @@ type search struct {
 	failure error
 	// searched holds how much of each line has been tried.
 	searched map[line.ID]line.Position
-	// opened counts the lines that its sweeps have read. LeaveSweeps is set once it has had to join the others.
-	opened      int
-	leaveSweeps func()
+	// opened counts the lines that its scans have read.
+	opened int
+	// releasePermit is set while the search has one of the node's permits for exhaustive searches.
+	releasePermit func()
 }
 
 // A step returns an error only if the request cannot go on. It passes every error through tolerate.
@@ -67,7 +68,7 @@ func (s *search) run(ctx context.Context, steps ...step) error {
 
 // tolerate notes an error and returns nil, if another line or step may yet make up for it.
 func (s *search) tolerate(ctx context.Context, err error) error {
-	if err == nil || ctx.Err() != nil || s.share.refused != nil ||
+	if err == nil || ctx.Err() != nil || s.usage.refused != nil ||
 		errors.Is(err, packstore.ErrGone) || errors.Is(err, budget.ErrSpent) {
 		return err
 	}
@@ -178,7 +179,7 @@ func (s *search) onLines(
 			if len(s.missing) == 0 {
 				return nil
 			}
-			err := s.share.work(ctx, 1)
+			err := s.usage.work(ctx, 1)
 			if err == nil {
 				err = try(ctx, record)
 			}
@@ -204,7 +205,7 @@ func (s *search) prefetch(ctx context.Context, records []*refdb.Record) {
 	_ = openPacks(ctx, spans)
 }
 
-// unlessReclaimed drops the error of a hold whose grace period ended while it was being searched.
+// unlessReclaimed drops the error of a pinned line whose grace period ended while it was being searched.
 func (s *search) unlessReclaimed(ctx context.Context, record *refdb.Record, err error) error {
 	if errors.Is(err, packstore.ErrGone) && !record.Exists() {
 		if _, now := s.reader.RefDB.Line(ctx, s.Repo.ID, record.Line.Name); errors.Is(now, refdb.ErrNoLine) {
@@ -259,7 +260,7 @@ func (s *search) findRoots(ctx context.Context, span objectdb.Span) (wants []wan
 		}
 	}
 	roots := int(span.Last - span.After)
-	if err := s.share.work(ctx, min(roots, len(s.missing))); err != nil {
+	if err := s.usage.work(ctx, min(roots, len(s.missing))); err != nil {
 		return nil, err
 	}
 	if roots <= len(s.missing) {
@@ -277,7 +278,7 @@ func (s *search) findRoots(ctx context.Context, span objectdb.Span) (wants []wan
 }
 
 func (s *search) findEntries(ctx context.Context, span objectdb.Span) (wants []want, _ error) {
-	if err := s.share.work(ctx, min(int(roughEntries(span)), len(s.missing))); err != nil {
+	if err := s.usage.work(ctx, min(int(roughEntries(span)), len(s.missing))); err != nil {
 		return nil, err
 	}
 	for e, err := range entriesAmong(ctx, span, len(s.missing), s.remaining) {
@@ -355,7 +356,7 @@ func (s *session) listing(ctx context.Context) iter.Seq2[refdb.Tip, error] {
 		for tip, err := range s.Listed(ctx) {
 			count++
 			if err == nil && count%cheapPerStep == 0 {
-				err = s.share.work(ctx, 1)
+				err = s.usage.work(ctx, 1)
 			}
 			if !yield(tip, err) || err != nil {
 				return
@@ -368,7 +369,7 @@ func (s *session) listing(ctx context.Context) iter.Seq2[refdb.Tip, error] {
 func (s *session) records(ctx context.Context, refs []string) iter.Seq2[*refdb.Record, error] {
 	return func(yield func(*refdb.Record, error) bool) {
 		for batch := range slices.Chunk(refs, recordsPerRead) {
-			if err := s.share.work(ctx, len(batch)); err != nil {
+			if err := s.usage.work(ctx, len(batch)); err != nil {
 				yield(nil, err)
 				return
 			}

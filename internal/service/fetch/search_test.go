@@ -88,7 +88,7 @@ func TestASecondSweepReadsNoShortLineAndStillFindsWhatTheyHold(t *testing.T) {
 }
 
 func TestASweepThatIsCutShortSaysSoAndTheNextGoesOn(t *testing.T) {
-	fetch.SetSweptKeys(t, 10)
+	fetch.SetMaxScannedKeys(t, 10)
 	w := newWorld(t, 0)
 	base := w.edit(trunk, "README", 0)
 	var tips []object.ID
@@ -214,7 +214,7 @@ func TestAClosingNodeEndsItsSearchesOfTheWholeRepository(t *testing.T) {
 		w.fetcher = fetch.New(w.Gateway(slowLists{w.Refs}, w.Packs).Store, fetch.Config{Closing: closing})
 		time.AfterFunc(50*time.Millisecond, func() { close(closing) })
 		var all sync.WaitGroup
-		for i := range 3 { // The first sweeps, and the others wait for a shared sweep.
+		for i := range 3 { // The first sweeps, and the others wait for a shared search.
 			all.Go(func() {
 				time.Sleep(time.Duration(i) * time.Millisecond)
 				request := w.request(&protocol.FetchRequest{Wants: []object.ID{{1, byte(i)}}, Done: true})

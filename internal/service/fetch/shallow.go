@@ -25,7 +25,7 @@ type boundary struct {
 	// lifted are those of before whose parents it will now get.
 	lifted []objectdb.Root
 
-	share *share
+	usage *usage
 }
 
 func (b *boundary) write(w *protocol.Writer) {
@@ -45,14 +45,14 @@ func (b *boundary) place(ctx context.Context, root objectdb.Root, edge bool) err
 	case !edge && was:
 		b.lifted = append(b.lifted, root)
 	}
-	if b.share.items > maxWalkedCommits {
+	if b.usage.items > maxWalkedCommits {
 		return errTooLarge
 	}
-	return b.share.spend(ctx)
+	return b.usage.spend(ctx)
 }
 
 func (s *session) findBoundary(ctx context.Context) (*boundary, error) {
-	b := &boundary{before: make(set, len(s.Args.Shallows)), share: s.share}
+	b := &boundary{before: make(set, len(s.Args.Shallows)), usage: s.usage}
 	for _, id := range s.Args.Shallows {
 		b.before.add(id)
 	}
@@ -69,7 +69,7 @@ func (s *session) findBoundary(ctx context.Context) (*boundary, error) {
 	case args.Depth > 0 && args.DeepenRelative:
 		// The client may own all that lies behind the boundary of a branch that is gone. A new boundary
 		// drawn from there would cut its other branches short.
-		live := liveness{session: s, held: map[line.ID]bool{}}
+		live := liveness{session: s, pinned: map[line.ID]bool{}}
 		starts, err := s.shallowRoots(ctx, func(root objectdb.Root) (bool, error) { return live.reaches(ctx, root) })
 		if err != nil {
 			return nil, err
@@ -173,7 +173,7 @@ func (s *session) wantedCommits(ctx context.Context) (commits []objectdb.Root, e
 		if w.content {
 			continue
 		}
-		if err := s.share.work(ctx, 1); err != nil {
+		if err := s.usage.work(ctx, 1); err != nil {
 			return nil, err
 		}
 		root, err := w.root(ctx)
@@ -229,11 +229,11 @@ func (s *session) shallowRoots(
 	return roots, err
 }
 
-// liveness tells the commits that a ref reaches from those that only a hold keeps.
+// liveness tells the commits that a ref reaches from those that only a pin keeps.
 type liveness struct {
 	*session
-	// held says of each line that was asked about whether its ref has left it.
-	held           map[line.ID]bool
+	// pinned says of each line that was asked about whether its ref has left it.
+	pinned         map[line.ID]bool
 	wanted, listed *ancestry
 }
 
@@ -248,16 +248,16 @@ func (l *liveness) reaches(ctx context.Context, root objectdb.Root) (bool, error
 	if reached, err := l.wanted.reaches(ctx, root); reached || err != nil {
 		return reached, err
 	}
-	if _, known := l.held[root.Line.ID]; !known {
-		held, err := l.isHeld(ctx, root.Line)
+	if _, known := l.pinned[root.Line.ID]; !known {
+		pinned, err := l.isPinned(ctx, root.Line)
 		if err != nil {
 			return false, err
 		}
-		l.held[root.Line.ID] = held
+		l.pinned[root.Line.ID] = pinned
 	}
 	// A ref reaches all of its own line, and of another's only if that is shared.
-	if held := l.held[root.Line.ID]; !held || !root.Line.Shared() {
-		return !held, nil
+	if pinned := l.pinned[root.Line.ID]; !pinned || !root.Line.Shared() {
+		return !pinned, nil
 	}
 	if l.listed == nil {
 		tips, err := l.listedRoots(ctx)
@@ -269,8 +269,8 @@ func (l *liveness) reaches(ctx context.Context, root objectdb.Root) (bool, error
 	return l.listed.reaches(ctx, root)
 }
 
-// isHeld reports whether a line's ref has left it.
-func (s *session) isHeld(ctx context.Context, l *objectdb.Line) (bool, error) {
+// isPinned reports whether a line's ref has left it.
+func (s *session) isPinned(ctx context.Context, l *objectdb.Line) (bool, error) {
 	record, err := s.reader.RefDB.Line(ctx, s.Repo.ID, l.Name)
 	if errors.Is(err, refdb.ErrNoLine) {
 		return true, nil
@@ -284,7 +284,7 @@ func (s *session) listedRoots(ctx context.Context) ([]objectdb.Root, error) {
 		if err != nil {
 			return nil, err
 		}
-		if refs = append(refs, tip.Ref); len(refs) == sweptKeys {
+		if refs = append(refs, tip.Ref); len(refs) == maxScannedKeys {
 			break
 		}
 	}

@@ -19,7 +19,7 @@ import (
 const (
 	// checksumTimeout is how long a clone waits for the checksum of a bulk that is new.
 	checksumTimeout = 2 * time.Second
-	checksumLife    = 7 * 24 * time.Hour
+	checksumTTL     = 7 * 24 * time.Hour
 	maxChecksums    = 256
 )
 
@@ -108,11 +108,11 @@ func (f *Fetcher) checksumOf(ctx context.Context, b bulk) (checksum, bool) {
 	return checksum{}, false
 }
 
-// learnChecksum shares its result as a hint, so that as a rule one gateway does the reading.
+// learnChecksum shares its result through the index, so that as a rule one gateway does the reading.
 func (f *Fetcher) learnChecksum(ctx context.Context, b bulk) (checksum, error) {
 	key := index.Key{Kind: index.KindChecksum, Repo: b.packs[0].Name.Repo, Name: b.name()}
-	if hints, _ := f.store.Index.Get(ctx, key, 1); len(hints) > 0 && len(hints[0].Value) == sha1.Size {
-		return checksum(hints[0].Value), nil
+	if entries, _ := f.store.Index.Get(ctx, key, 1); len(entries) > 0 && len(entries[0].Value) == sha1.Size {
+		return checksum(entries[0].Value), nil
 	}
 	content, err := b.open(ctx, f.store.Packs)
 	if err != nil {
@@ -123,6 +123,6 @@ func (f *Fetcher) learnChecksum(ctx context.Context, b bulk) (checksum, error) {
 		return checksum{}, err
 	}
 	sum := hash.Sum(nil)
-	_ = f.store.Index.Put(ctx, index.Entry{Key: key, Value: sum, Stamp: clock.Now(), TTL: checksumLife}) // only a hint
+	_ = f.store.Index.Put(ctx, index.Entry{Key: key, Value: sum, Stamp: clock.Now(), TTL: checksumTTL}) // It only saves a reading.
 	return checksum(sum), nil
 }

@@ -201,7 +201,7 @@ func (w *walker) lacks(ctx context.Context, root objectdb.Root) (bool, error) {
 		return false, err
 	}
 	owned, err := w.owned.reaches(ctx, root)
-	return !owned, errors.Join(err, w.share.spend(ctx))
+	return !owned, errors.Join(err, w.usage.spend(ctx))
 }
 
 // mayCopy reports whether a span is a long start of history, and nothing has been sent. A merge that leads
@@ -212,7 +212,7 @@ func (w *walker) mayCopy(span objectdb.Span) bool {
 
 // copyPrefix sends such a span as a full clone would be sent it, since it is closed and holds all its bases.
 func (w *walker) copyPrefix(ctx context.Context, span objectdb.Span) error {
-	c := copier{plan: w.plan, share: w.share, filter: w.filter, thin: true, remembered: set{}}
+	c := copier{plan: w.plan, usage: w.usage, filter: w.filter, thin: true, remembered: set{}}
 	if err := c.addSpan(ctx, span, 0); err != nil {
 		return err
 	}

@@ -58,7 +58,7 @@ func (s *session) resolveWants(ctx context.Context) error {
 	if err := search.run(ctx, search.stepsForWants()...); err != nil || len(search.missing) == 0 {
 		return err
 	}
-	return search.everywhere(ctx)
+	return search.exhaustively(ctx)
 }
 
 // stepsForWants orders the steps by what the request looks like. Any order gives the same answer.

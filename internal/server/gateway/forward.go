@@ -23,29 +23,29 @@ const (
 	methodList  rpc.Method = "fetch.list"
 	methodFetch rpc.Method = "fetch.answer"
 
-	// homeFetchRate is about the most fetches of one branch that all gateways together send to its home
+	// forwardedFetchRate is about the most fetches of one branch that all gateways together send to its owner
 	// in a second. They serve the others themselves, from their caches.
-	homeFetchRate, homeFetchBurst = 1000, 2000
+	forwardedFetchRate, forwardedFetchBurst = 1000, 2000
 
 	// listReplyBytes is room for all of a usual listReply but its bundle.
 	listReplyBytes = 256
 )
 
-// maxHomeHaves bounds a fetch that goes to a home, and outputBytes its answer.
-var maxHomeHaves = limit.Of(256, 8)
+// maxForwardedHaves bounds a fetch that goes to an owner, and outputBytes its answer.
+var maxForwardedHaves = limit.Of(256, 8)
 
-// visit returns the address of a ref's home, or "" if this node is to do without it.
-func (g *Gateway) visit(repo *cluster.Repo, ref string) string {
-	addr := g.Forwarder.Of(repo, ref)
+// forwardTo returns the address of a ref's owner, or "" if this node is to do without it.
+func (g *Gateway) forwardTo(repo *cluster.Repo, ref string) string {
+	addr := g.Forwarder.OwnerOf(repo, ref)
 	slot := refstore.Key{Repo: repo.ID, Name: ref}.Slot()
-	// A visit from here stands for one from every node.
-	if addr == "" || !g.visits.Allow(int(slot), len(g.Forwarder.Catalog.State().Nodes)) {
+	// A request from here stands for one from every node.
+	if addr == "" || !g.forwarding.Allow(int(slot), len(g.Forwarder.Catalog.State().Nodes)) {
 		return ""
 	}
 	return addr
 }
 
-// listRequest asks a home for the current tips of the refs that one name may mean.
+// listRequest asks an owner for the current tips of the refs that one name may mean.
 type listRequest struct {
 	branch forward.Branch
 	refs   []string
@@ -76,11 +76,11 @@ func (r *listReply) fields(c *message.Codec) {
 	message.Embed(c, 2, r.bundle.Fields)
 }
 
-// readNamed reads the tips of the refs that one name may mean. It has the likely one's home do that, which costs
-// a trip more than asking the shard. But the home's read is shared with its other guests', and its answer brings the
+// readNamed reads the tips of the refs that one name may mean. It has the likely one's owner do that, which costs
+// a trip more than asking the shard. But the owner shares its read among all who ask, and its answer brings the
 // branch's last push, so that the fetch which follows makes no call at all.
 func (g *Gateway) readNamed(ctx context.Context, repo *cluster.Repo, likely string, refs []string) ([]refdb.Tip, error) {
-	if addr := g.visit(repo, likely); addr != "" {
+	if addr := g.forwardTo(repo, likely); addr != "" {
 		began := time.Now()
 		request := listRequest{forward.BranchOf(repo, likely), refs, g.Fetcher.Bundled(repo, likely), g.Catalog.State().Revision}
 		encoded, err := g.Forwarder.Ask(ctx, addr, methodList, message.Encode(request.fields))
@@ -98,9 +98,9 @@ func (g *Gateway) readNamed(ctx context.Context, repo *cluster.Repo, likely stri
 	return g.Fetcher.ReadNamed(ctx, repo, refs)
 }
 
-// listForGuest reads tips for another gateway. That read begins after the guest's request did, so it is as
-// linearizable as the guest's own would be (I4). This node's replica of the shard may be behind, and is not enough.
-func (g *Gateway) listForGuest(ctx context.Context, request []byte) ([]byte, error) {
+// serveForwardedList reads tips for another gateway. That read begins after that gateway's request did, so it is as
+// linearizable as the gateway's own would be (I4). This node's replica of the shard may be behind, and is not enough.
+func (g *Gateway) serveForwardedList(ctx context.Context, request []byte) ([]byte, error) {
 	ctx, spent := budget.Start(ctx, budget.Request{Limits: budget.Light})
 	defer spent.End()
 	var asked listRequest
@@ -116,7 +116,7 @@ func (g *Gateway) listForGuest(ctx context.Context, request []byte) ([]byte, err
 		return nil, err
 	}
 	if g.PolicyWatermark != nil && asked.revision < g.PolicyWatermark() {
-		return nil, forward.ErrDeclined // The guest may have missed a revocation, and must hear that from the shard.
+		return nil, forward.ErrDeclined // The gateway may have missed a revocation, and must hear that from the shard.
 	}
 	for _, tip := range reply.tips {
 		if tip.Ref != asked.branch.Ref || tip.ID == asked.bundled {
@@ -129,7 +129,7 @@ func (g *Gateway) listForGuest(ctx context.Context, request []byte) ([]byte, err
 	return message.Append(make([]byte, 0, reply.bundle.Bytes()+listReplyBytes), reply.fields), nil
 }
 
-// fetchRequest asks a home to answer a fetch command, which is in Git's own protocol.
+// fetchRequest asks an owner to answer a fetch command, which is in Git's own protocol.
 type fetchRequest struct {
 	branch  forward.Branch
 	notice  string
@@ -142,17 +142,17 @@ func (r *fetchRequest) fields(c *message.Codec) {
 	message.Bytes(c, 3, &r.command)
 }
 
-// fetchAtHome has a plain fetch of one branch answered by the branch's home, and reports whether it was.
-func (g *Gateway) fetchAtHome(ctx context.Context, x *exchange, req fetch.Request) bool {
+// fetchAtOwner has a plain fetch of one branch answered by the branch's owner, and reports whether it was.
+func (g *Gateway) fetchAtOwner(ctx context.Context, x *exchange, req fetch.Request) bool {
 	args := req.Args
-	if len(args.Wants) != 1 || args.Deepens() || len(args.Haves) == 0 || len(args.Haves)+len(args.Shallows) > maxHomeHaves {
+	if len(args.Wants) != 1 || args.Deepens() || len(args.Haves) == 0 || len(args.Haves)+len(args.Shallows) > maxForwardedHaves {
 		return false
 	}
 	ref := g.Fetcher.RefOf(ctx, x.Repo, args.Wants[0])
 	if ref == "" {
 		return false
 	}
-	addr := g.visit(x.Repo, ref)
+	addr := g.forwardTo(x.Repo, ref)
 	if addr == "" {
 		return false
 	}
@@ -171,8 +171,8 @@ func (g *Gateway) fetchAtHome(ctx context.Context, x *exchange, req fetch.Reques
 	return true
 }
 
-// answerGuest answers another gateway's fetch, if that is quick and the answer short.
-func (g *Gateway) answerGuest(ctx context.Context, request []byte) ([]byte, error) {
+// serveForwardedFetch answers another gateway's fetch, if that is quick and the answer short.
+func (g *Gateway) serveForwardedFetch(ctx context.Context, request []byte) ([]byte, error) {
 	ctx, spent := budget.Start(ctx, budget.Request{Limits: budget.Light})
 	defer spent.End()
 	var asked fetchRequest

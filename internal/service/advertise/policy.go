@@ -9,8 +9,8 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
-// coverage is a repository's listing policy, in the form that scans and lookups need.
-type coverage struct {
+// policy is a repository's listing policy, in the form that scans and lookups need.
+type policy struct {
 	// prefixes says of each prefix in the policy whether it is listed, and exempt holds the refs
 	// that are listed whatever their prefix.
 	prefixes, exempt map[string]bool
@@ -19,8 +19,8 @@ type coverage struct {
 	borders []string
 }
 
-func coverageOf(repo *cluster.Repo) *coverage {
-	c := &coverage{prefixes: map[string]bool{}, exempt: map[string]bool{repo.Trunk: true}}
+func policyOf(repo *cluster.Repo) *policy {
+	c := &policy{prefixes: map[string]bool{}, exempt: map[string]bool{repo.Trunk: true}}
 	for _, prefix := range repo.Listing.Always {
 		c.prefixes[prefix] = true
 	}
@@ -58,7 +58,7 @@ func coverageOf(repo *cluster.Repo) *coverage {
 }
 
 // ruling returns what the policy says of a name, and whether it says anything.
-func (c *coverage) ruling(name string) (listed, ruled bool) {
+func (c *policy) ruling(name string) (listed, ruled bool) {
 	if c.exempt[name] {
 		return true, true
 	}
@@ -71,16 +71,16 @@ func (c *coverage) ruling(name string) (listed, ruled bool) {
 }
 
 // hidesAny reports whether some name with a prefix is unlisted.
-func (c *coverage) hidesAny(prefix string) bool { return c.unlisted.Overlaps(refstore.Below(prefix)) }
+func (c *policy) hidesAny(prefix string) bool { return c.unlisted.Overlaps(refstore.Below(prefix)) }
 
 // hidesAll reports whether every name with a prefix is unlisted.
-func (c *coverage) hidesAll(prefix string) bool {
+func (c *policy) hidesAll(prefix string) bool {
 	rest := c.unlisted.From(prefix)
 	return len(rest) > 0 && rest[0].Start <= prefix && rest[0].End >= refstore.Below(prefix).End
 }
 
 // nextBorder returns the first border after a name, if there is one.
-func (c *coverage) nextBorder(name string) (border string, ok bool) {
+func (c *policy) nextBorder(name string) (border string, ok bool) {
 	at, _ := slices.BinarySearchFunc(c.borders, name+"\x00", strings.Compare)
 	if at == len(c.borders) {
 		return "", false

@@ -27,9 +27,9 @@ const (
 // A plan is large once it has dealt with largePlanItems commits or entries.
 var largePlanItems = limit.Of(32<<10, 32)
 
-// share is what one answer has taken of its node. A small fetch takes nothing. None of it is held while
-// the client is waited for: release comes first.
-type share struct {
+// usage is what one answer has taken of its node. A small fetch takes nothing. None of it is held while the client is
+// waited for: release comes first.
+type usage struct {
 	planners *admit.CappedQueue
 	caller   admit.Caller
 	long     func(context.Context) error
@@ -44,7 +44,7 @@ type share struct {
 }
 
 // work draws some steps from the request's budget.
-func (s *share) work(ctx context.Context, steps int) error {
+func (s *usage) work(ctx context.Context, steps int) error {
 	s.steps += steps
 	if s.steps >= longSteps {
 		if err := s.beLong(ctx); err != nil {
@@ -55,7 +55,7 @@ func (s *share) work(ctx context.Context, steps int) error {
 }
 
 // beLong makes way for short requests.
-func (s *share) beLong(ctx context.Context) error {
+func (s *usage) beLong(ctx context.Context) error {
 	if !s.isLong && s.long != nil {
 		s.isLong, s.refused = true, s.long(ctx)
 	}
@@ -63,7 +63,7 @@ func (s *share) beLong(ctx context.Context) error {
 }
 
 // spend is one step that adds an item to a plan, and may wait for other plans to be finished.
-func (s *share) spend(ctx context.Context) error {
+func (s *usage) spend(ctx context.Context) error {
 	if err := s.work(ctx, 1); err != nil {
 		return err
 	}
@@ -75,10 +75,10 @@ func (s *share) spend(ctx context.Context) error {
 }
 
 // aboutToWait reports whether spend would wait for other plans.
-func (s *share) aboutToWait() bool { return s.items+1 >= largePlanItems && s.leavePlanners == nil }
+func (s *usage) aboutToWait() bool { return s.items+1 >= largePlanItems && s.leavePlanners == nil }
 
 // beLarge waits until the answer is one of the few that may take much memory.
-func (s *share) beLarge(ctx context.Context) error {
+func (s *usage) beLarge(ctx context.Context) error {
 	if err := s.beLong(ctx); err != nil || s.leavePlanners != nil {
 		return err
 	}
@@ -90,7 +90,7 @@ func (s *share) beLarge(ctx context.Context) error {
 }
 
 // release lets the next large plan be made.
-func (s *share) release() {
+func (s *usage) release() {
 	if s.leavePlanners != nil {
 		s.leavePlanners()
 	}

@@ -21,32 +21,32 @@ import (
 	"coppice.dev/coppice/internal/support/limit"
 )
 
-// A search's last steps sweep many lines, and all of them if what is wanted does not exist. So they
-// leave an outline of each line, by which later searches pass over it without reading anything.
+// A search's last steps scan many lines, and all of them if what is wanted does not exist. So they leave a line
+// filter for each line, by which later searches pass over it without reading anything.
 
 const (
-	// A node runs maxSweeps of whole repositories at once, and remembers where the unfinished ones stopped.
-	maxSweeps  = 2
-	maxCursors = 1024
-	cursorLife = 10 * time.Minute
-	// A search for wants counts as such a sweep once it has opened freeLines on the off chance.
+	// A node runs maxExhaustiveSearches at once, and remembers where the unfinished ones stopped.
+	maxExhaustiveSearches = 2
+	maxCursors            = 1024
+	cursorTTL             = 10 * time.Minute
+	// A search for wants counts as exhaustive once it has opened freeLines on the off chance.
 	freeLines = 128
 )
 
-// maxOutlinedIDs is the number of missing ids past which a line is cheaper to read than to rule out.
-var maxOutlinedIDs = limit.Of(256, 2)
+// maxFilteredIDs is the number of missing ids past which a line is cheaper to read than to rule out.
+var maxFilteredIDs = limit.Of(256, 2)
 
-// sweptKeys is how many refs and holds one request sweeps (I7).
-var sweptKeys = 1 << 15
+// maxScannedKeys is how many refs and pins one request scans (I7).
+var maxScannedKeys = 1 << 15
 
-// onSharedLines reads each line's own record, as the copy in its hint may be too old to hold the id.
+// onSharedLines reads each line's own record, as the copy in its index entry may be too old to hold the id.
 func (s *search) onSharedLines(ctx context.Context) error {
 	names, err := s.reader.RefDB.SharedNames(ctx, s.Repo.ID)
 	if err := s.tolerate(ctx, err); err != nil {
 		return err
 	}
 	for batch := range inGrowingBatches(slices.Values(names)) {
-		if err := s.onNamedLines(ctx, batch, s.onOutlined); err != nil || s.sweepIsOver() {
+		if err := s.onNamedLines(ctx, batch, s.onFiltered); err != nil || s.scanIsOver() {
 			return err
 		}
 	}
@@ -55,8 +55,8 @@ func (s *search) onSharedLines(ctx context.Context) error {
 
 // onListedLines searches the lines of the refs that the client was shown, unless its URL lists too many.
 func (s *search) onListedLines(ctx context.Context) error {
-	return s.sweep(ctx, func(yield func(refdb.Head, error) bool) {
-		left := sweptKeys
+	return s.scan(ctx, func(yield func(refdb.Head, error) bool) {
+		left := maxScannedKeys
 		for tip, err := range s.listing(ctx) {
 			left--
 			if left < 0 || !yield(refdb.Head{Name: line.Name{Ref: tip.Ref}, Tip: tip.ID}, err) {
@@ -66,11 +66,11 @@ func (s *search) onListedLines(ctx context.Context) error {
 	})
 }
 
-// sweptKinds are all the records that have lines. A line only ever moves from a ref to a hold, so a sweep
-// that is done with the refs before it lists the holds misses none.
-var sweptKinds = [...]refstore.Kind{refstore.KindRef, refstore.KindPin}
+// scannedKinds are all the records that have lines. A line only ever moves from a ref to a pin, so a scan
+// that is done with the refs before it lists the pins misses none.
+var scannedKinds = [...]refstore.Kind{refstore.KindRef, refstore.KindPin}
 
-// cursor is a place in a sweep: an index into sweptKinds, and the name of the last key that was searched.
+// cursor is a place in a scan: an index into scannedKinds, and the name of the last key that was searched.
 type cursor struct {
 	kind  int
 	after string
@@ -90,30 +90,30 @@ func (s *search) cursorKey() cursorKey {
 	return cursorKey{s.Repo.ID, [sha256.Size]byte(hash.Sum(nil))}
 }
 
-// everywhere is the last resort of a search for wants. It sweeps every record and relies on no hint, so
-// it alone may say "not our ref". If a store fails it says that instead. If the repository is too large
-// for one request it says so, and the next request for the same ids goes on from there.
-func (s *search) everywhere(ctx context.Context) error {
+// exhaustively is the last resort of a search for wants. It scans every record and does not rely on the index, so it
+// alone may say "not our ref". If a store fails it says that instead. If the repository is too large for one request
+// it says so, and the next request for the same ids goes on from there.
+func (s *search) exhaustively(ctx context.Context) error {
 	if s.bucketFailed() {
 		return s.unanswered()
 	}
-	if err := s.joinSweeps(ctx); err != nil {
+	if err := s.acquirePermit(ctx); err != nil {
 		return err
 	}
-	sweepsBegun.Inc()
+	exhaustiveSearches.Inc()
 	at := s.fetcher.cursors.get(s.cursorKey())
 	s.failure = nil // Whatever an earlier step missed is tried again.
 	s.indexWhatIsFound(ctx)
-	if err := s.sweepFrom(ctx, &at); err != nil {
+	if err := s.scanFrom(ctx, &at); err != nil {
 		return err
 	}
-	_ = s.flushIndex(ctx) // Without the entries, the next search sweeps again.
+	_ = s.flushIndex(ctx) // Without the entries, the next search scans again.
 	switch {
 	case len(s.missing) == 0:
 		return nil
 	case s.failure != nil:
 		return s.unanswered()
-	case at.kind == len(sweptKinds):
+	case at.kind == len(scannedKinds):
 		s.fetcher.cursors.put(s.cursorKey(), cursor{})
 		return errNotOurRef(s.remaining()[0])
 	}
@@ -137,33 +137,33 @@ func errNotOurRef(id object.ID) error {
 	return refuse("not our ref %s: no branch or tag of this repository holds that object", id)
 }
 
-// sweepFrom advances a cursor until nothing is missing, a store fails, or it has passed as many keys as it may.
-func (s *search) sweepFrom(ctx context.Context, at *cursor) error {
-	for left := sweptKeys; at.kind < len(sweptKinds) && left > 0 && len(s.missing) > 0 && s.failure == nil; {
-		if err := s.sweep(ctx, s.heads(ctx, at, &left)); err != nil {
+// scanFrom advances a cursor until nothing is missing, a store fails, or it has passed as many keys as it may.
+func (s *search) scanFrom(ctx context.Context, at *cursor) error {
+	for left := maxScannedKeys; at.kind < len(scannedKinds) && left > 0 && len(s.missing) > 0 && s.failure == nil; {
+		if err := s.scan(ctx, s.heads(ctx, at, &left)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// joinSweeps makes the search one of the few on this node that may read many lines. Those that arrive faster
+// acquirePermit makes the search one of the few on this node that may read many lines. Those that arrive faster
 // than they end are shed. Nearly all are for an id that does not exist, and would otherwise take every core.
-func (s *search) joinSweeps(ctx context.Context) error {
-	if err := s.share.beLong(ctx); err != nil || s.leaveSweeps != nil {
+func (s *search) acquirePermit(ctx context.Context) error {
+	if err := s.usage.beLong(ctx); err != nil || s.releasePermit != nil {
 		return err
 	}
-	s.share.refused = s.askSharedSweep(ctx)
-	if s.share.refused != nil {
-		return s.share.refused
+	s.usage.refused = s.askSharedSearch(ctx)
+	if s.usage.refused != nil {
+		return s.usage.refused
 	}
-	leave, err := s.fetcher.sweeps.Enter(ctx, struct{}{}, s.Caller, admit.Begun)
+	leave, err := s.fetcher.searches.Enter(ctx, struct{}{}, s.Caller, admit.Begun)
 	if err != nil {
-		s.share.refused = fmt.Errorf("waiting to search the whole repository for %s: %w", s.remaining()[0], err)
-		return s.share.refused
+		s.usage.refused = fmt.Errorf("waiting to search the whole repository for %s: %w", s.remaining()[0], err)
+		return s.usage.refused
 	}
 	s.fetcher.shared.active.Add(1)
-	s.leaveSweeps = func() {
+	s.releasePermit = func() {
 		s.fetcher.shared.active.Add(-1)
 		leave()
 	}
@@ -171,8 +171,8 @@ func (s *search) joinSweeps(ctx context.Context) error {
 }
 
 func (s *search) close() {
-	if s.leaveSweeps != nil {
-		s.leaveSweeps()
+	if s.releasePermit != nil {
+		s.releasePermit()
 	}
 }
 
@@ -186,7 +186,7 @@ func (s *search) indexWhatIsFound(ctx context.Context) {
 	s.accept = func(w want) (bool, error) {
 		if !indexed[w.line.ID] {
 			indexed[w.line.ID] = true
-			_ = s.index(ctx, objectdb.RootEntry(s.Repo.ID, w.id, w.line.Name, clock.Now())) // It only saves a sweep.
+			_ = s.index(ctx, objectdb.RootEntry(s.Repo.ID, w.id, w.line.Name, clock.Now())) // It only saves a search.
 		}
 		return accept(w)
 	}
@@ -195,10 +195,10 @@ func (s *search) indexWhatIsFound(ctx context.Context) {
 // heads yields the rest of a cursor's kind of key, or as many as are left to this request. It advances the cursor.
 func (s *search) heads(ctx context.Context, at *cursor, left *int) iter.Seq2[refdb.Head, error] {
 	return func(yield func(refdb.Head, error) bool) {
-		for head, err := range s.reader.RefDB.Heads(ctx, s.Repo.ID, sweptKinds[at.kind], at.after) {
+		for head, err := range s.reader.RefDB.Heads(ctx, s.Repo.ID, scannedKinds[at.kind], at.after) {
 			*left--
 			if err == nil && *left%cheapPerStep == 0 {
-				err = s.share.work(ctx, 1)
+				err = s.usage.work(ctx, 1)
 			}
 			if *left < 0 || !yield(head, err) || err != nil {
 				return
@@ -209,9 +209,9 @@ func (s *search) heads(ctx context.Context, at *cursor, left *int) iter.Seq2[ref
 	}
 }
 
-// sweep searches the lines of the heads that no outline rules out.
-func (s *search) sweep(ctx context.Context, heads iter.Seq2[refdb.Head, error]) error {
-	if s.sweepIsOver() {
+// scan searches the lines of the heads that no line filter rules out.
+func (s *search) scan(ctx context.Context, heads iter.Seq2[refdb.Head, error]) error {
+	if s.scanIsOver() {
 		return nil
 	}
 	var listing error
@@ -227,25 +227,25 @@ func (s *search) sweep(ctx context.Context, heads iter.Seq2[refdb.Head, error]) 
 		}
 	}
 	for batch := range inGrowingBatches(doubtful) {
-		if s.leaveSweeps != nil && s.fetcher.isClosing() {
+		if s.releasePermit != nil && s.fetcher.isClosing() {
 			return errClosing
 		}
-		if err := s.onHeads(ctx, batch); err != nil || s.sweepIsOver() {
+		if err := s.onHeads(ctx, batch); err != nil || s.scanIsOver() {
 			return err
 		}
 	}
 	return s.tolerate(ctx, listing)
 }
 
-// onHeads searches the lines that some holds keep, and the present lines of some refs.
+// onHeads searches the lines that some pins keep, and the present lines of some refs.
 func (s *search) onHeads(ctx context.Context, names []line.Name) error {
 	var refs []string
-	var held []line.Name
+	var pinned []line.Name
 	for _, name := range names {
 		if name.ID == (line.ID{}) {
 			refs = append(refs, name.Ref)
 		} else {
-			held = append(held, name)
+			pinned = append(pinned, name)
 		}
 	}
 	var records []*refdb.Record
@@ -255,20 +255,20 @@ func (s *search) onHeads(ctx context.Context, names []line.Name) error {
 		}
 		records = append(records, record)
 	}
-	if err := s.onLines(ctx, records, s.onOutlined); err != nil || len(held) == 0 {
+	if err := s.onLines(ctx, records, s.onFiltered); err != nil || len(pinned) == 0 {
 		return err
 	}
-	return s.onNamedLines(ctx, held, s.onOutlined)
+	return s.onNamedLines(ctx, pinned, s.onFiltered)
 }
 
-// onOutlined is on, and leaves an outline.
-func (s *search) onOutlined(ctx context.Context, record *refdb.Record) error {
+// onFiltered is on, and leaves a line filter.
+func (s *search) onFiltered(ctx context.Context, record *refdb.Record) error {
 	if s.bucketFailed() {
 		return nil
 	}
 	s.opened++
 	if s.content && s.opened > freeLines {
-		if err := s.joinSweeps(ctx); err != nil {
+		if err := s.acquirePermit(ctx); err != nil {
 			return err
 		}
 	}
@@ -279,9 +279,9 @@ func (s *search) onOutlined(ctx context.Context, record *refdb.Record) error {
 	return s.on(ctx, record)
 }
 
-// ruledOut reports whether an outline shows that its tip reaches nothing that is missing.
+// ruledOut reports whether a line filter shows that its tip reaches nothing that is missing.
 func (s *search) ruledOut(o *objectdb.LineFilter) bool {
-	if o == nil || len(s.missing) > maxOutlinedIDs {
+	if o == nil || len(s.missing) > maxFilteredIDs {
 		return false
 	}
 	unsearched := func(base line.Mark) bool { return s.searched[base.Line] < base.Position }
@@ -294,8 +294,8 @@ func (s *search) ruledOut(o *objectdb.LineFilter) bool {
 	return true
 }
 
-func (s *search) sweepIsOver() bool { return len(s.missing) == 0 || s.bucketFailed() }
+func (s *search) scanIsOver() bool { return len(s.missing) == 0 || s.bucketFailed() }
 
-// bucketFailed rules out a sweep of many lines. Each would fail in its turn, and the searches that piled
+// bucketFailed rules out a scan of many lines. Each would fail in its turn, and the searches that piled
 // up so would swamp the bucket once it was back.
 func (s *search) bucketFailed() bool { return errors.Is(s.failure, packstore.ErrBucket) }

@@ -15,7 +15,7 @@ import (
 // sealAfter is how long a node sees a seal broken before it seals the tags again.
 var sealAfter = limit.Of(3*time.Second, 200*time.Millisecond)
 
-// sealedTags is what a node knows of a repository's seal: see ledger/seal.go.
+// sealedTags is what a node knows of a repository's tag seal: see refdb/seal.go.
 type sealedTags struct {
 	broken atomic.Bool
 
@@ -41,7 +41,7 @@ func (v *Views) refreshTags(s *repoState) *refresh {
 		if s.sealed.broken.Load() {
 			all = v.refresh(s) // It will most likely be needed, so its trip overlaps this one.
 		}
-		seal, trunk, err := v.ledger.ReadSeal(ctx, s.Repo)
+		seal, trunk, err := v.refDB.ReadSeal(ctx, s.Repo)
 		if err != nil {
 			f.err = incomplete(err)
 			return
@@ -96,7 +96,7 @@ func (v *Views) seal(broken *refdb.Record) {
 	defer panics.Catch(nil)
 	ctx, cancel := detached(readTimeout)
 	defer cancel()
-	if err := v.ledger.Seal(ctx, broken); err != nil {
+	if err := v.refDB.Seal(ctx, broken); err != nil {
 		slog.Debug("the tags were not sealed, and will be later", "error", err)
 	}
 }

@@ -28,18 +28,18 @@ import (
 
 const topic = "refs/heads/topic"
 
-// pair is a gateway that serves stock Git, and the home of its every branch.
+// pair is a gateway that serves stock Git, and the owner of its every branch.
 type pair struct {
 	*gatewaytest.Gateway
 	t   *testing.T
 	url string
 	// touched counts the gateway's own reads of topic's record and packs.
 	touched atomic.Int64
-	// replica is what the home's own copy of the shard says of topic, and floor is its floor of policy.
-	replica  atomic.Pointer[refstore.Entry]
-	floor    atomic.Int64
-	stopHome func()
-	tip      object.ID
+	// replica is what the owner's own copy of the shard says of topic, and watermark is its watermark of policy.
+	replica   atomic.Pointer[refstore.Entry]
+	watermark atomic.Int64
+	stopHome  func()
+	tip       object.ID
 	// scatter has the gateway forget what it listed, as if each request reached another.
 	scatter atomic.Bool
 }
@@ -58,8 +58,8 @@ func (c homeCatalog) State() *cluster.State {
 
 type watchedRefs struct {
 	refstore.Store
-	read func(refstore.Key)
-	peek *atomic.Pointer[refstore.Entry]
+	read  func(refstore.Key)
+	local *atomic.Pointer[refstore.Entry]
 }
 
 func (s watchedRefs) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
@@ -69,8 +69,8 @@ func (s watchedRefs) Read(ctx context.Context, queries ...refstore.Query) []refs
 	return s.Store.Read(ctx, queries...)
 }
 
-func (s watchedRefs) Peek(key refstore.Key) (refstore.Entry, bool) {
-	if e := s.peek.Load(); e != nil && e.Key == key {
+func (s watchedRefs) ReadLocal(key refstore.Key) (refstore.Entry, bool) {
+	if e := s.local.Load(); e != nil && e.Key == key {
 		return *e, true
 	}
 	return s.Store.ReadLocal(key)
@@ -105,18 +105,18 @@ func newPair(t *testing.T) *pair {
 	t.Cleanup(server.Close)
 	p.stopHome = server.Close
 
-	node := func(c *pushtest.Cluster, self cluster.NodeID, server *rpc.Server, floor func() int64) http.Handler {
+	node := func(c *pushtest.Cluster, self cluster.NodeID, server *rpc.Server, watermark func() int64) http.Handler {
 		config := p.Config
 		config.Views = advertise.New(c.Store, p.Catalog, func(cluster.ShardID) bool { return false })
 		config.Fetcher = fetch.New(c.Store, fetch.Config{})
-		config.PolicyWatermark = floor
+		config.PolicyWatermark = watermark
 		config.Forwarder = &forward.Forwarder{
 			Catalog: homeCatalog{p.Catalog, listener.Addr().String()}, RefDB: c.Store.RefDB, Client: client, Server: server, Self: self,
 		}
 		return gateway.New(config).Handler(http.NotFoundHandler())
 	}
-	node(c.Gateway(watchedRefs{c.Refs, func(refstore.Key) {}, &p.replica}, c.Packs), 1, server, p.floor.Load)
-	guest := c.Gateway(watchedRefs{c.Refs, func(key refstore.Key) {
+	node(c.Gateway(watchedRefs{c.Refs, func(refstore.Key) {}, &p.replica}, c.Packs), 1, server, p.watermark.Load)
+	forwarding := c.Gateway(watchedRefs{c.Refs, func(key refstore.Key) {
 		if key.Name == topic {
 			p.touched.Add(1)
 		}
@@ -125,10 +125,10 @@ func newPair(t *testing.T) *pair {
 			p.touched.Add(1)
 		}
 	}})
-	sticky := node(guest, 2, rpc.NewServer(credentials), nil)
+	sticky := node(forwarding, 2, rpc.NewServer(credentials), nil)
 	web := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if p.scatter.Load() {
-			node(guest, 2, rpc.NewServer(credentials), nil).ServeHTTP(w, r)
+			node(forwarding, 2, rpc.NewServer(credentials), nil).ServeHTTP(w, r)
 		} else {
 			sticky.ServeHTTP(w, r)
 		}
@@ -144,7 +144,7 @@ func (p *pair) push() {
 	p.Cluster.Push(topic, p.tip, p.Client.Pack(p.tip, old))
 }
 
-// fetch has a clone fetch topic, and reports whether the home did all the work.
+// fetch has a clone fetch topic, and reports whether the owner did all the work.
 func (p *pair) fetch(clone *gittest.Repo) bool {
 	p.t.Helper()
 	before := p.touched.Load()
@@ -155,8 +155,8 @@ func (p *pair) fetch(clone *gittest.Repo) bool {
 	return p.touched.Load() == before
 }
 
-// fetchAtHome pushes and fetches until the home has done all the work. On a busy machine it may be too slow for that.
-func (p *pair) fetchAtHome(clone *gittest.Repo, pushes int) {
+// fetchAtOwner pushes and fetches until the owner has done all the work. On a busy machine it may be too slow for that.
+func (p *pair) fetchAtOwner(clone *gittest.Repo, pushes int) {
 	p.t.Helper()
 	for range 30 {
 		for range pushes {
@@ -175,36 +175,36 @@ func (p *pair) clone() *gittest.Repo {
 	return clone
 }
 
-func TestAHomeListsABranchAndServesItsFetch(t *testing.T) {
+func TestAnOwnerListsABranchAndServesItsFetch(t *testing.T) {
 	p := newPair(t)
 	clone := p.clone()
-	p.fetchAtHome(clone, 1) // from the bundle
-	p.fetchAtHome(clone, 2) // The bundle does not fit.
+	p.fetchAtOwner(clone, 1) // from the bundle
+	p.fetchAtOwner(clone, 2) // The bundle does not fit.
 	p.scatter.Store(true)
-	p.fetchAtHome(clone, 1)
+	p.fetchAtOwner(clone, 1)
 
 	p.stopHome()
 	p.push()
 	p.fetch(clone)
 }
 
-func TestAHomeDoesNotListFromItsOwnReplica(t *testing.T) {
+func TestAnOwnerDoesNotListFromItsOwnReplica(t *testing.T) {
 	p := newPair(t)
 	clone := p.clone()
 	p.push()
 	behind := p.Cluster.Refs.Read(t.Context(), refstore.Query{Key: p.Cluster.Record(topic).Key})[0].Entry
 	p.replica.Store(&behind)
-	p.fetchAtHome(clone, 1)
+	p.fetchAtOwner(clone, 1)
 }
 
 // A gateway that is cut off from the catalog hears of a revocation in the shards' answers.
 func TestAGatewayThatMayHaveMissedARevocationAsksTheShardItself(t *testing.T) {
 	p := newPair(t)
 	clone := p.clone()
-	p.fetchAtHome(clone, 1)
-	p.floor.Store(p.Catalog.State().Revision + 1)
+	p.fetchAtOwner(clone, 1)
+	p.watermark.Store(p.Catalog.State().Revision + 1)
 	p.push()
 	if p.fetch(clone) {
-		t.Error("the home answered for it")
+		t.Error("the owner answered for it")
 	}
 }

@@ -1,0 +1,120 @@
+// Package forward is request affinity: it sends the work on a branch to where the branch is stored. A gateway that a
+// load balancer chose has neither the branch's record nor its packs, and would ask for them one call after another.
+// The branch's owner is a gateway among the members of its shard, which has both on its own disk. This package
+// chooses the owner, and bounds both the wait for it and the work that it takes on.
+//
+// An owner only ever saves time. It writes no record, so the worst that a slow or paused one can do is leave an
+// orphaned pack. If it fails for any reason, the gateway that asked does the work itself.
+package forward
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/message"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+const (
+	// timeout is how long a gateway waits for an owner before it does the work itself. It waits only silentTimeout if
+	// the owner is found to be slow or down.
+	timeout, silentTimeout = 400 * time.Millisecond, 100 * time.Millisecond
+	// A node works on this many of other gateways' requests at once, for each core. It hands back the rest.
+	forwardedPerCore = 32
+)
+
+// ErrDeclined is all that an owner says of work that it did not do. The gateway, which knows what its
+// caller was shown, finds the reason for itself.
+var ErrDeclined = rpc.NewError("forward.declined", "the branch's owner did not take this request")
+
+// Forwarder sends one node's requests to the owners of branches, and serves those that are sent to it. A nil
+// Forwarder does neither.
+type Forwarder struct {
+	Catalog cluster.Source
+	RefDB   *refdb.DB
+	Client  *rpc.Client
+	Server  *rpc.Server
+	Self    cluster.NodeID
+
+	groups cluster.Memo[*cluster.AffinityGroups]
+}
+
+// OwnerOf returns the address of a ref's owner, or "" if this node had better do the work.
+func (f *Forwarder) OwnerOf(repo *cluster.Repo, ref string) string {
+	// Every gateway keeps a shared line at hand, and a hot one would swamp its owner.
+	if f == nil || ref == repo.Trunk || f.RefDB.KnownShared(repo.ID, ref) {
+		return ""
+	}
+	// Where every gateway has every pack on its own disk, the trip to an owner costs what it saves.
+	state := f.Catalog.State()
+	if len(state.Nodes) <= state.Replicas {
+		return ""
+	}
+	groups := f.groups.Of(state, (*cluster.State).AffinityGroups)
+	healthy := func(n cluster.Node) bool { return f.Client.Healthy(n.Addr) }
+	node, ok := groups.OwnerAmong(refstore.Key{Repo: repo.ID, Name: ref}.Slot(), ref, healthy)
+	if !ok || node.ID == f.Self {
+		return ""
+	}
+	return node.Addr
+}
+
+// Ask calls an owner, and does not wait long for it.
+func (f *Forwarder) Ask(ctx context.Context, addr string, m rpc.Method, request []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	ctx, stop := rpc.WhileHealthy(ctx, f.Client.Healthy, addr, silentTimeout)
+	defer stop()
+	return f.Client.Call(ctx, addr, m, request)
+}
+
+// Serve has this node do one kind of work for other gateways, a bounded amount at a time (I7).
+func (f *Forwarder) Serve(m rpc.Method, work rpc.Handler) {
+	if f == nil {
+		return
+	}
+	permits := semaphore.NewWeighted(int64(forwardedPerCore * runtime.GOMAXPROCS(0)))
+	f.Server.Handle(m, func(ctx context.Context, request []byte) ([]byte, error) {
+		if !permits.TryAcquire(1) {
+			return nil, ErrDeclined
+		}
+		defer permits.Release(1)
+		reply, err := work(ctx, request)
+		if err != nil {
+			return nil, ErrDeclined
+		}
+		return reply, nil
+	})
+}
+
+// Branch is what a request to an owner is about.
+type Branch struct {
+	repoName string
+	repoID   cluster.RepoID
+	Ref      string
+}
+
+// BranchOf names a ref for a request.
+func BranchOf(repo *cluster.Repo, ref string) Branch { return Branch{repo.Name, repo.ID, ref} }
+
+// Fields is the schema of a Branch.
+func (b *Branch) Fields(c *message.Codec) {
+	message.Text(c, 1, &b.repoName)
+	message.Int(c, 2, &b.repoID)
+	message.Text(c, 3, &b.Ref)
+}
+
+// Repo returns the repository of a branch, unless this node knows another by its name, or none.
+func (f *Forwarder) Repo(b Branch) (*cluster.Repo, error) {
+	repo := f.Catalog.State().Repos[b.repoName]
+	if repo == nil || repo.ID != b.repoID {
+		return nil, ErrDeclined
+	}
+	return repo, nil
+}
