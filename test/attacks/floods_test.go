@@ -17,7 +17,7 @@ import (
 )
 
 // Each request here is within every limit. The harm is in what many of them keep, while they wait for
-// their clients or for their turns.
+// their clients or for permits.
 
 func gzipped(data []byte) []byte {
 	var out bytes.Buffer

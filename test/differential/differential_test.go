@@ -9,7 +9,7 @@
 //	game_test.go       plays a step on both sides
 //	compare_test.go    what must be alike afterwards
 //	stock_test.go      where Git itself is wrong, and Coppice need not follow
-//	land_test.go       compares the landing queue with git rebase and git merge
+//	land_test.go       compares the merge queue with git rebase and git merge
 //	dropped_test.go    checks that what no ref reaches is no longer given out
 //	side_test.go       the two servers, each behind a proxy that can run a push in the middle of a command
 //
@@ -32,7 +32,7 @@ import (
 	"coppice.dev/coppice/test/devcluster"
 )
 
-// grace is short, so that packs are merged, cut and reclaimed under the clones' feet.
+// grace is short, so that packs are compacted, cut and reclaimed under the clones' feet.
 const grace = 3 * time.Second
 
 type configuration struct {

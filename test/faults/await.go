@@ -24,7 +24,7 @@ func (r *run) broke(rule string, err error) error {
 	return errBroken
 }
 
-// await polls until check passes, and returns its last complaint if patience runs out first.
+// await polls until check passes, and returns its last complaint if its time runs out first.
 func (r *run) await(timeout time.Duration, check func() error) error {
 	for deadline := time.Now().Add(timeout); ; time.Sleep(pollInterval) {
 		err := check()

@@ -21,7 +21,7 @@ import (
 )
 
 // The short run shares two cores with the race detector and other tests. So its load is light, its
-// patience is long, and it leaves out the faults that need root or that allow no push to fail.
+// timeout is long, and it leaves out the faults that need root or that allow no push to fail.
 func TestPromisesHoldOnThreeNodes(t *testing.T) {
 	check(t, faults.Config{
 		Cluster: rig.Config{Nodes: 3, Replicas: 3, Env: []string{faults.TinyLimits}},

@@ -1,5 +1,5 @@
 // Package faults is the fault checker. It runs a cluster under load, does to it what a seed says, and
-// holds all that clients saw against the promises. It was written from the documents alone, without
+// checks all that clients saw against the promises. It was written from the documents alone, without
 // reading the server. See docs/faults.md.
 package faults
 

@@ -53,7 +53,7 @@ func scrape(t *testing.T, c *devcluster.Cluster) string {
 func TestEveryMetricThatIsNamedExists(t *testing.T) {
 	c := devcluster.Start(t, "--grace=2s")
 	missing := named(t)
-	// Some appear only once there has been a push, a landing or a survey.
+	// Some appear only once there has been a push, a landing or a shard scan.
 	for deadline := time.Now().Add(3 * time.Minute); len(missing) > 0 && time.Now().Before(deadline); {
 		_, _ = c.Coppice("bench", "--files=50", "--rate=10", "--users=5", "--queue=300", "--warmup=0s", "--duration=2s")
 		metrics := scrape(t, c)

@@ -59,27 +59,27 @@ func anyStatus(catalog.Status) bool { return true }
 
 func TestAWipedNodeWithNoPeersIsKeptApart(t *testing.T) {
 	s := open(t)
-	stray := s.Nodes[2]
-	s.sendTo(s.others(stray)...)
+	outsider := s.Nodes[2]
+	s.sendTo(s.others(outsider)...)
 	stop := s.startWriters()
-	s.must(stray.Kill())
-	s.must(os.RemoveAll(stray.Dir))
-	command, peers := stray.Command, slices.Index(stray.Command, "--peers")
-	stray.Command = append(slices.Delete(slices.Clone(command), peers, peers+2), "--expect=1")
-	s.restart(stray)
+	s.must(outsider.Kill())
+	s.must(os.RemoveAll(outsider.Dir))
+	command, peers := outsider.Command, slices.Index(outsider.Command, "--peers")
+	outsider.Command = append(slices.Delete(slices.Clone(command), peers, peers+2), "--expect=1")
+	s.restart(outsider)
 	s.awaitProgress()
 	if status := s.awaitStatus("an answer", anyStatus); status.Nodes[2].State != "unreachable" {
-		t.Errorf("a node of another cluster is taken for %s, and %s", stray.Name, status.Nodes[2].State)
+		t.Errorf("a node of another cluster is taken for %s, and %s", outsider.Name, status.Nodes[2].State)
 	}
 
 	// The operator puts the flag back, but the folder is now another cluster's.
-	s.must(stray.Kill())
-	stray.Command = command
-	if out, err := s.runToExit(stray); err == nil || !strings.Contains(out, "move that folder aside") {
+	s.must(outsider.Kill())
+	outsider.Command = command
+	if out, err := s.runToExit(outsider); err == nil || !strings.Contains(out, "move that folder aside") {
 		t.Fatalf("on another cluster's folder, the node ended with %v:\n%s", err, out)
 	}
-	s.must(os.Rename(stray.Dir, stray.Dir+".aside"))
-	s.restart(stray)
+	s.must(os.Rename(outsider.Dir, outsider.Dir+".aside"))
+	s.restart(outsider)
 	s.awaitStatus("health", healthy)
 	stop()
 }

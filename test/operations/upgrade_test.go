@@ -9,7 +9,7 @@ import (
 	"coppice.dev/coppice/test/devcluster"
 )
 
-// Of four nodes, one is no member of the shard, and so sends pushes and fetches to their homes.
+// Of four nodes, one is no member of the shard, and so sends pushes and fetches to the branches' owners.
 func TestARollingUpgradeAndItsRollbackFailNoPush(t *testing.T) {
 	s := open(t, "--nodes=4")
 	newer, err := devcluster.NewerBinary()

@@ -78,7 +78,7 @@ var readers = map[string]reader{
 	},
 }
 
-// Packs are merged and deleted under the readers all the while, and one node crashes and comes back.
+// Packs are compacted and deleted under the readers all the while, and one node crashes and comes back.
 func TestEveryKindOfFetchGoesOnThroughChurnAndACrash(t *testing.T) {
 	t.Parallel()
 	const grace = 5 * time.Second

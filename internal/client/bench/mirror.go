@@ -13,7 +13,7 @@ import (
 )
 
 // mirror is the one copy of trunk that stands for every user's clone: a user is a position in it.
-// It learns only from the users' fetches, so it follows other generators and the landing queue too.
+// It learns only from the users' fetches, so it follows other generators and the merge queue too.
 type mirror struct {
 	mu        sync.RWMutex
 	objects   synth.Objects

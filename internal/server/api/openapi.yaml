@@ -94,7 +94,7 @@ paths:
       summary: Create or move a ref by compare-and-swap, to an object that the repository has (write)
       description: >-
         The rules of a push apply. The answer is 409 if the ref is at neither the old tip nor the new.
-        A commit that is put to refs/for/BRANCH goes through the landing queue, and the answer is the move of BRANCH.
+        A commit that is put to refs/for/BRANCH goes through the merge queue, and the answer is the update of BRANCH.
       requestBody: { $ref: "#/components/requestBodies/Swap" }
       responses:
         "200": { $ref: "#/components/responses/Update" }

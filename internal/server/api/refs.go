@@ -168,7 +168,7 @@ func (s *server) swap(ctx context.Context, r request, u Update) (Update, error) 
 	return Update{made.Ref, made.Old, made.New}, err
 }
 
-// restoreRef goes by the ref's holds, which keep the packs, and not by its log.
+// restoreRef goes by the ref's pins, which keep the packs, and not by its log.
 func (s *server) restoreRef(ctx context.Context, r request) (Update, error) {
 	var asked Restore
 	if err := r.decode(&asked); err != nil {

@@ -56,7 +56,7 @@ func (s *server) createRepo(ctx context.Context, r request) (Repo, error) {
 	return Repo{repo.Name, repo.Trunk}, err
 }
 
-// setTrunk refuses once trunk has commits, since those have no hints and could not be found by id.
+// setTrunk refuses once trunk has commits, since those have no index entries and could not be found by id.
 func (s *server) setTrunk(ctx context.Context, r request) (Repo, error) {
 	var asked Repo
 	if err := r.decode(&asked); err != nil {

@@ -170,6 +170,18 @@ func (ch *change) admit(ctx context.Context, t *ticket, ref string) error {
 	return t.enterRef(ctx, ref)
 }
 
+// pushRequest returns the part of a request that a plain push and a change for the merge queue have in common.
+func (g *Gateway) pushRequest(c *Call, ch change) push.Request {
+	return push.Request{
+		Repo: c.Repo, Pusher: c.Who.Name, User: c.Who.Person(), Scope: c.Scope, Commands: ch.updates,
+		Pack: ch.pack, Upload: ch.upload, Received: ch.received, Resent: ch.resent,
+		Nearby: func(ctx context.Context) []string { return g.Views.Nearby(ctx, c.Caller) },
+		Recheck: func(ctx context.Context, revision int64) (*cluster.State, error) {
+			return g.recheckAt(ctx, c, revision)
+		},
+	}
+}
+
 // apply hands updates to package push, and keeps the caller's view in step. A ref joins the view
 // whatever becomes of its update, so that after a refusal the next try is shown its tip.
 func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
@@ -184,19 +196,12 @@ func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
 	} else {
 		used = g.Views.Use(c.Caller, refs)
 	}
-	results := g.Pusher.Push(ctx, push.Request{
-		Repo: c.Repo, Pusher: c.Who.Name, User: c.Who.Person(), Commands: ch.updates,
-		Pack: ch.pack, Upload: ch.upload, Received: ch.received, Resent: ch.resent,
-		CreateOnly: slices.Contains(ch.options, optionCreateOnly),
-		Lenient:    slices.Contains(ch.options, optionLenient) && c.Who.Access == auth.Admin,
-		Strict:     func(ctx context.Context) bool { return ch.exact || g.Views.Strict(ctx, c.Caller, refs) },
-		Scope:      c.Scope,
-		Nearby:     func(ctx context.Context) []string { return g.Views.Nearby(ctx, c.Caller) },
-		Recheck: func(ctx context.Context, watermark int64) (*cluster.State, error) {
-			return g.recheckAt(ctx, c, watermark)
-		},
-		IndexEntries: func(string) []index.Entry { return used.Take() },
-	})
+	req := g.pushRequest(c, ch)
+	req.CreateOnly = slices.Contains(ch.options, optionCreateOnly)
+	req.Lenient = slices.Contains(ch.options, optionLenient) && c.Who.Access == auth.Admin
+	req.Strict = func(ctx context.Context) bool { return ch.exact || g.Views.Strict(ctx, c.Caller, refs) }
+	req.IndexEntries = func(string) []index.Entry { return used.Take() }
+	results := g.Pusher.Push(ctx, req)
 	used.Save()
 	if dropped && results[0].Err != nil {
 		g.Views.Use(c.Caller, refs).Save()
@@ -218,15 +223,7 @@ func (g *Gateway) land(ctx context.Context, t *ticket, ch change) push.Result {
 	if err != nil {
 		return push.Result{Ref: ch.updates[0].Ref, Err: err}
 	}
-	result := g.Lander.Land(ctx, push.Request{
-		Repo: c.Repo, Pusher: c.Who.Name, User: c.Who.Person(), Commands: ch.updates,
-		Pack: ch.pack, Upload: ch.upload, Received: ch.received, Resent: ch.resent,
-		Scope:  c.Scope,
-		Nearby: func(ctx context.Context) []string { return g.Views.Nearby(ctx, c.Caller) },
-		Recheck: func(ctx context.Context, watermark int64) (*cluster.State, error) {
-			return g.recheckAt(ctx, c, watermark)
-		},
-	}, style, t.end)
+	result := g.Lander.Land(ctx, g.pushRequest(c, ch), style, t.end)
 	// The caller does not own a commit that the queue made, so that must not count as served to them.
 	if result.Err == nil && result.Old != result.New && result.New == ch.updates[0].New {
 		g.Views.NotePushed(ctx, c.Caller, []protocol.Update{{Ref: result.Ref, Old: result.Old, New: result.New}})

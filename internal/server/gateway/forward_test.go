@@ -38,18 +38,18 @@ type pair struct {
 	// replica is what the owner's own copy of the shard says of topic, and watermark is its watermark of policy.
 	replica   atomic.Pointer[refstore.Entry]
 	watermark atomic.Int64
-	stopHome  func()
+	stopOwner func()
 	tip       object.ID
 	// scatter has the gateway forget what it listed, as if each request reached another.
 	scatter atomic.Bool
 }
 
-type homeCatalog struct {
+type ownerCatalog struct {
 	cluster.Source
 	addr string
 }
 
-func (c homeCatalog) State() *cluster.State {
+func (c ownerCatalog) State() *cluster.State {
 	state := *c.Source.State()
 	state.Nodes = map[cluster.NodeID]cluster.Node{1: {ID: 1, Addr: c.addr, Roles: cluster.RoleGateway}}
 	state.Replicas = 0
@@ -103,7 +103,7 @@ func newPair(t *testing.T) *pair {
 	go server.Serve(listener)
 	t.Cleanup(client.Close)
 	t.Cleanup(server.Close)
-	p.stopHome = server.Close
+	p.stopOwner = server.Close
 
 	node := func(c *pushtest.Cluster, self cluster.NodeID, server *rpc.Server, watermark func() int64) http.Handler {
 		config := p.Config
@@ -111,7 +111,7 @@ func newPair(t *testing.T) *pair {
 		config.Fetcher = fetch.New(c.Store, fetch.Config{})
 		config.PolicyWatermark = watermark
 		config.Forwarder = &forward.Forwarder{
-			Catalog: homeCatalog{p.Catalog, listener.Addr().String()}, RefDB: c.Store.RefDB, Client: client, Server: server, Self: self,
+			Catalog: ownerCatalog{p.Catalog, listener.Addr().String()}, RefDB: c.Store.RefDB, Client: client, Server: server, Self: self,
 		}
 		return gateway.New(config).Handler(http.NotFoundHandler())
 	}
@@ -183,7 +183,7 @@ func TestAnOwnerListsABranchAndServesItsFetch(t *testing.T) {
 	p.scatter.Store(true)
 	p.fetchAtOwner(clone, 1)
 
-	p.stopHome()
+	p.stopOwner()
 	p.push()
 	p.fetch(clone)
 }

@@ -13,7 +13,7 @@ import (
 	"coppice.dev/coppice/internal/service/push/pushtest"
 )
 
-// listByName does what a listing by name does at a branch's home, and returns the bundle, if there is one.
+// listByName does what a listing by name does at a branch's owner, and returns the bundle, if there is one.
 func (w *world) listByName(ref string) *fetch.Bundle {
 	tip := must(w.fetcher.ReadNamed(w.t.Context(), w.Repo, []string{ref}))[0]
 	w.fetcher.NoteListed(w.Repo, tip)

@@ -4,7 +4,7 @@ import "testing"
 
 // These change a limit for a test that is not parallel.
 
-// SetMaxScannedKeys sets how many refs and holds one request sweeps.
+// SetMaxScannedKeys sets how many refs and pins one request scans.
 func SetMaxScannedKeys(t *testing.T, keys int) { setLimit(t, &maxScannedKeys, keys) }
 
 // SetWalkMemory sets how many ids a walk may hold, and has it forget long before that.

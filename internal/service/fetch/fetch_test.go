@@ -38,8 +38,8 @@ func (w *world) longTrunk(commits int) (ids []object.ID) {
 }
 
 // reconnect goes to a gateway with nothing cached, which has other stores if they are given.
-func (w *world) reconnect(packs packstore.Store, hints index.Store) *objectdb.Store {
-	store := objectdb.NewStore(refdb.New(w.Refs, hints, w), packs, hints, 64<<20)
+func (w *world) reconnect(packs packstore.Store, lookups index.Store) *objectdb.Store {
+	store := objectdb.NewStore(refdb.New(w.Refs, lookups, w), packs, lookups, 64<<20)
 	store.Checkouts = checkout.Open(w.t.TempDir(), checkout.DefaultBytes)
 	w.fetcher = fetch.New(store, fetch.Config{Secret: "a secret"})
 	return store
@@ -60,14 +60,14 @@ func TestSmallFetchReadsOneRecordAndFewBlocks(t *testing.T) {
 	c.tips = append(c.tips, commits[1985:2000]...)
 	w.edit(topic, "mine", 2)
 
-	refs, packs, hints := w.Refs.Counts(), w.Packs.Counts(), w.Index.Counts()
+	refs, packs, lookups := w.Refs.Counts(), w.Packs.Counts(), w.Index.Counts()
 	if sent := c.fetchRefs(topic); len(sent) != 3 {
 		t.Errorf("sent %d objects, want a commit, a tree and a blob", len(sent))
 	}
 	// The second record is trunk's, if its copy has just grown old.
 	reads := w.Refs.Counts().Reads - refs.Reads
-	if reads > 2 || w.Index.Counts() != hints || w.Refs.Counts().Lists != refs.Lists {
-		t.Errorf("it took %d reads of records, or a hint, or a listing", reads)
+	if reads > 2 || w.Index.Counts() != lookups || w.Refs.Counts().Lists != refs.Lists {
+		t.Errorf("it took %d reads of records, or a call to the index, or a listing", reads)
 	}
 	if blocks := w.Packs.Counts().Blocks - packs.Blocks; blocks > 12 {
 		t.Errorf("it read %d blocks", blocks)
@@ -149,8 +149,8 @@ func TestTipOfAnotherBranchVouchesForTrunk(t *testing.T) {
 	w := newWorld(t, 0)
 	w.commit(trunk, pushtest.Files{"large": noise(2 << 20)})
 	w.commit(topic, pushtest.Files{"mine": "1"}, w.tips[trunk])
-	for _, hints := range []index.Store{w.Index, index.NewMemory()} {
-		w.reconnect(w.Packs, hints)
+	for _, lookups := range []index.Store{w.Index, index.NewMemory()} {
+		w.reconnect(w.Packs, lookups)
 		c := w.newClone()
 		c.fetchRefs(topic)
 		w.edit(trunk, "README", len(c.owns))
@@ -161,7 +161,7 @@ func TestTipOfAnotherBranchVouchesForTrunk(t *testing.T) {
 	}
 }
 
-func TestCommitsAreFoundByIDWithEveryHintLost(t *testing.T) {
+func TestCommitsAreFoundByIDWithTheIndexLost(t *testing.T) {
 	w := newWorld(t, 0)
 	base := w.edit(trunk, "README", 0)
 	forcedAway := w.commit(topic, pushtest.Files{"mine": "0"}, base)
@@ -177,7 +177,7 @@ func TestUnfinishedPushIsNeverServed(t *testing.T) {
 	w := newWorld(t, 0)
 	base := w.edit(trunk, "README", 0)
 	w.push("refs/heads/x/y", base, base)
-	// The clash of names is found after the pack and its hints have been written.
+	// The clash of names is found after the pack and its index entries have been written.
 	lost := w.author.Commit(pushtest.Files{"secret": "1"}, base)
 	if err := w.Try("refs/heads/x", lost, w.author.Pack(lost, base)); err == nil {
 		t.Fatal("the push went through")
@@ -220,7 +220,7 @@ func TestPushNegotiationFindsCommitsOnAnyBranch(t *testing.T) {
 	}
 }
 
-func TestPushNegotiationPassesOverWhatOnlyAHoldKeeps(t *testing.T) {
+func TestPushNegotiationPassesOverWhatOnlyAPinKeeps(t *testing.T) {
 	w := newWorld(t, 0)
 	base := w.edit(trunk, "README", 0)
 	dropped := w.commit(topic, pushtest.Files{"mine": "1"}, base)
@@ -282,14 +282,14 @@ func TestBoundaryBehindItselfCanBeLifted(t *testing.T) {
 	c.fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: protocol.InfiniteDepth})
 }
 
-func TestLargePlansMakeWayAndGiveBackTheirTurns(t *testing.T) {
+func TestLargePlansMakeWayAndGiveBackTheirPermits(t *testing.T) {
 	w := newWorld(t, 0)
 	files := pushtest.Files{}
 	for i := range 33_000 {
 		files[fmt.Sprint(i%100, "/", i)] = fmt.Sprint(i)
 	}
 	w.commit(trunk, files)
-	// More requests than there are turns, whether they are served or their client leaves.
+	// More requests than there are permits, whether they are served or their client leaves.
 	for i := range 8 {
 		ctx, leave := context.WithCancel(t.Context())
 		request, madeWay := w.request(&protocol.FetchRequest{Wants: w.listed(trunk), Filter: "blob:limit=9"}), 0

@@ -29,13 +29,13 @@ func (w *world) treeOf(commit object.ID) object.ID {
 	return must(object.ParseCommit(w.author.Object(commit).Data)).Tree
 }
 
-// withoutListings fails the test if do lists refs or holds, which a repository of any size must be spared.
+// withoutListings fails the test if do lists refs or pins, which a repository of any size must be spared.
 func (w *world) withoutListings(do func()) {
 	w.t.Helper()
 	before := w.Refs.Counts().Lists
 	do()
 	if w.Refs.Counts().Lists != before {
-		w.t.Error("refs or holds were listed")
+		w.t.Error("refs or pins were listed")
 	}
 }
 

@@ -38,7 +38,7 @@ func (b *bucketDown) ReadBlocks(ctx context.Context, at packstore.Location, firs
 	return nil, fmt.Errorf("%w: %w", packstore.ErrUnavailable, packstore.ErrBucket)
 }
 
-func TestASearchByIDSweepsNoLinesWhileTheBucketIsDown(t *testing.T) {
+func TestASearchByIDScansNoLinesWhileTheBucketIsDown(t *testing.T) {
 	w := newWorld(t, 0)
 	base := w.edit(trunk, "README", 0)
 	var tips []object.ID
@@ -46,9 +46,9 @@ func TestASearchByIDSweepsNoLinesWhileTheBucketIsDown(t *testing.T) {
 		tips = append(tips, w.commit(fmt.Sprint("refs/heads/b", i), pushtest.Files{"file": fmt.Sprint(i)}, base))
 	}
 	w.edit("refs/heads/b0", "file", "so that the commit wanted is no tip")
-	for name, hints := range map[string]index.Store{"with hints": w.Index, "without": index.NewMemory()} {
+	for name, lookups := range map[string]index.Store{"with the index": w.Index, "without": index.NewMemory()} {
 		bucket := &bucketDown{Store: w.Packs, cached: w.Record(trunk).Line.Packs[0].Name}
-		w.reconnect(bucket, hints)
+		w.reconnect(bucket, lookups)
 		_, err := w.ask(&protocol.FetchRequest{Wants: tips[:1], Done: true})
 		if err == nil || bucket.failures.Load() != 1 {
 			t.Errorf("%s: after %d failed reads the client got %v", name, bucket.failures.Load(), err)
@@ -56,7 +56,7 @@ func TestASearchByIDSweepsNoLinesWhileTheBucketIsDown(t *testing.T) {
 	}
 }
 
-func TestASecondSweepReadsNoShortLineAndStillFindsWhatTheyHold(t *testing.T) {
+func TestASecondExhaustiveSearchReadsNoShortLineAndStillFindsWhatTheyHold(t *testing.T) {
 	w := newWorld(t, 0)
 	base := w.edit(trunk, "README", 0)
 	var buried []object.ID
@@ -78,7 +78,7 @@ func TestASecondSweepReadsNoShortLineAndStillFindsWhatTheyHold(t *testing.T) {
 	if again, err := want(object.ID{2}); err == nil || first < 80 || again > 2 {
 		t.Errorf("two searches for nothing made %d and %d reads, and the second ended with %v", first, again, err)
 	}
-	buried = append(buried, w.edit("refs/heads/b1", "file", "after the outline was made"))
+	buried = append(buried, w.edit("refs/heads/b1", "file", "after the line filter was made"))
 	w.edit("refs/heads/b1", "file", "so that it is no tip")
 	for i, id := range buried {
 		if _, err := want(id); err != nil {
@@ -87,7 +87,7 @@ func TestASecondSweepReadsNoShortLineAndStillFindsWhatTheyHold(t *testing.T) {
 	}
 }
 
-func TestASweepThatIsCutShortSaysSoAndTheNextGoesOn(t *testing.T) {
+func TestAnExhaustiveSearchThatIsCutShortSaysSoAndTheNextGoesOn(t *testing.T) {
 	fetch.SetMaxScannedKeys(t, 10)
 	w := newWorld(t, 0)
 	base := w.edit(trunk, "README", 0)
@@ -175,7 +175,7 @@ func TestMadeUpIDsCostTheIndexABoundedNumberOfLookups(t *testing.T) {
 	}
 }
 
-func TestSearchesForWhatDoesNotExistShareTheirSweeps(t *testing.T) {
+func TestSearchesForWhatDoesNotExistAreShared(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 0)
 		base := w.commit(trunk, pushtest.Files{"README": "0"})
@@ -202,7 +202,7 @@ func TestSearchesForWhatDoesNotExistShareTheirSweeps(t *testing.T) {
 		if lists := w.Refs.Counts().Lists - before; lists > 8 {
 			t.Errorf("100 searches made %d listings", lists)
 		}
-		time.Sleep(time.Minute) // The last sweep has its rest.
+		time.Sleep(time.Minute) // The last shared search has its rest.
 	})
 }
 
@@ -214,7 +214,7 @@ func TestAClosingNodeEndsItsSearchesOfTheWholeRepository(t *testing.T) {
 		w.fetcher = fetch.New(w.Gateway(slowLists{w.Refs}, w.Packs).Store, fetch.Config{Closing: closing})
 		time.AfterFunc(50*time.Millisecond, func() { close(closing) })
 		var all sync.WaitGroup
-		for i := range 3 { // The first sweeps, and the others wait for a shared search.
+		for i := range 3 { // The first searches, and the others wait for a shared search.
 			all.Go(func() {
 				time.Sleep(time.Duration(i) * time.Millisecond)
 				request := w.request(&protocol.FetchRequest{Wants: []object.ID{{1, byte(i)}}, Done: true})
@@ -225,7 +225,7 @@ func TestAClosingNodeEndsItsSearchesOfTheWholeRepository(t *testing.T) {
 			})
 		}
 		all.Wait()
-		time.Sleep(time.Minute) // The last sweep has its rest.
+		time.Sleep(time.Minute) // The last shared search has its rest.
 	})
 }
 

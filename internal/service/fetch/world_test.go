@@ -121,17 +121,17 @@ func (w *world) compact(ref string) []line.Pack {
 	}
 	// Another node does it, so that this one's copies of the record grow stale.
 	worker := w.Gateway(w.Refs, w.Packs).Store.RefDB
-	draft := worker.NewPendingPack(ctx, w.Packs, w.Repo.ID, ref)
-	defer draft.Close()
-	if err := pack.Merge(ctx, draft, packs); err != nil {
+	pending := worker.NewPendingPack(ctx, w.Packs, w.Repo.ID, ref)
+	defer pending.Close()
+	if err := pack.Merge(ctx, pending, packs); err != nil {
 		w.t.Fatal(err)
 	}
-	must(draft.Commit())
-	must(worker.Rewrite(ctx, refdb.Rewrite{Line: l.Name, Run: l.Packs}, draft))
+	must(pending.Commit())
+	must(worker.Rewrite(ctx, refdb.Rewrite{Line: l.Name, Run: l.Packs}, pending))
 	return l.Packs
 }
 
-// reclaim removes the holds of a ref, as the end of their grace period does.
+// reclaim removes the pins of a ref, as the end of their grace period does.
 func (w *world) reclaim(ref string) {
 	for hold, err := range w.Store.RefDB.Pins(w.t.Context(), w.Repo.ID, ref) {
 		step := refstore.Step{Key: must(hold, err).Key, Expect: hold.Version, Delete: true}

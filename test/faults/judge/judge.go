@@ -1,4 +1,4 @@
-// Package judge holds a record against the promises. It knows nothing of the server but what clients
+// Package judge checks a record against the promises. It knows nothing of the server but what clients
 // saw, and gives an unknown outcome the benefit of the doubt, but nothing else.
 package judge
 
@@ -105,7 +105,7 @@ func (j *judge) checkRefused() {
 	}
 }
 
-// checkFaults holds the writes of each fault against what is promised during it.
+// checkFaults checks the writes of each fault against what is promised during it.
 func (j *judge) checkFaults() {
 	for _, f := range j.Faults {
 		for _, op := range j.Ops {

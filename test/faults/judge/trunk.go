@@ -88,7 +88,7 @@ func (j *judge) finalTrunk() (t trunk, ok bool) {
 	return t, true
 }
 
-// checkAttempts holds all the attempts at one change against whether it is on trunk.
+// checkAttempts checks all the attempts at one change against whether it is on trunk.
 func (j *judge) checkAttempts(ops []*record.Op, landed bool) {
 	if landed && !slices.ContainsFunc(ops, mayApply) {
 		j.report("invisible", "trunk holds the change of %v", ops[0])

@@ -93,7 +93,7 @@ func (o *Op) String() string {
 type Move struct{ Old, New object.ID }
 
 // Commit is a commit that a client made or fetched, or a tag, whose Parent is its target. Change is its
-// message, which no other change has. A merge by the landing queue has the Change of what it merged.
+// message, which no other change has. A merge by the merge queue has the Change of what it merged.
 type Commit struct {
 	ID, Parent object.ID
 	Merged     []object.ID `json:",omitzero"` // the other parents

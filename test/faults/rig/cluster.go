@@ -46,7 +46,7 @@ type Cluster struct {
 	Nodes []*Node // without those that were dropped
 	Net   *Network
 
-	census census
+	socketTable socketTable
 
 	mu  sync.Mutex
 	all []*Node

@@ -71,7 +71,7 @@ func (w *Network) Reset(nodes ...*Node) {
 	w.mu.Lock()
 	links := slices.Collect(maps.Keys(w.links))
 	w.mu.Unlock()
-	asked := time.Now() // one census will do, however many have hung up
+	asked := time.Now() // one reading of the table will do, however many have hung up
 	for _, l := range links {
 		if slices.Contains(nodes, l.acceptor) || slices.Contains(nodes, w.dialler(l, asked)) {
 			l.close()

@@ -10,9 +10,9 @@ import (
 	"time"
 )
 
-// census says which node has the near end of each connection. A large cluster has thousands, and all
+// socketTable says which node has the near end of each connection. A large cluster has thousands, and all
 // are asked about when a partition begins, so they share one look at /proc.
-type census struct {
+type socketTable struct {
 	mu     sync.Mutex
 	taken  time.Time
 	owners map[string]*Node // by the two ends, as /proc/net/tcp spells them
@@ -23,14 +23,14 @@ type census struct {
 func (c *Cluster) owner(l *link, asked time.Time) *Node {
 	ends := fmt.Sprintf("0100007F:%04X 0100007F:%04X",
 		l.near.RemoteAddr().(*net.TCPAddr).Port, l.near.LocalAddr().(*net.TCPAddr).Port)
-	c.census.mu.Lock()
-	defer c.census.mu.Unlock()
-	// An earlier census may know another connection with the same ports, and any may have missed a row.
-	if c.census.taken.Before(l.accepted) || c.census.owners[ends] == nil && c.census.taken.Before(asked) {
-		c.census.taken = time.Now()
-		c.census.owners = connections(c.sockets())
+	c.socketTable.mu.Lock()
+	defer c.socketTable.mu.Unlock()
+	// An earlier table may know another connection with the same ports, and any may have missed a row.
+	if c.socketTable.taken.Before(l.accepted) || c.socketTable.owners[ends] == nil && c.socketTable.taken.Before(asked) {
+		c.socketTable.taken = time.Now()
+		c.socketTable.owners = connections(c.sockets())
 	}
-	return c.census.owners[ends]
+	return c.socketTable.owners[ends]
 }
 
 // sockets returns the owner of every socket that a node has open, by its inode.

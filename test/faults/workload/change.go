@@ -23,7 +23,7 @@ const (
 // topicFiles is how many names the files of topic branches have. They lie at the top of the tree.
 const topicFiles = 6
 
-// clientsMark ends the message of a merge that a client made, and not the landing queue.
+// clientsMark ends the message of a merge that a client made, and not the merge queue.
 const clientsMark = "\nMerged by a client.\n"
 
 func (l *Load) uniqueName() string { return fmt.Sprintf("%s-%d", l.Name, l.changes.Add(1)) }

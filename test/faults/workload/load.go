@@ -139,7 +139,7 @@ func (l *Load) Prepare(ctx context.Context) error {
 	return nil
 }
 
-// insist tries something at one node after another, until it works or patience runs out.
+// insist tries something at one node after another, until it works or its time runs out.
 func (l *Load) insist(ctx context.Context, try func(client) bool) bool {
 	for deadline := time.Now().Add(l.Timeout); !try(l.elsewhere()); time.Sleep(pollInterval) {
 		if ctx.Err() != nil || time.Now().After(deadline) {

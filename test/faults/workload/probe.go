@@ -37,7 +37,7 @@ func (l *Load) NewProbes(ctx context.Context, group string, count int) (*Probes,
 	return p, nil
 }
 
-// Try works on every probe through the nodes at urls, until patience runs out. It returns, by ref,
+// Try works on every probe through the nodes at urls, until its time runs out. It returns, by ref,
 // whether that went well.
 func (p *Probes) Try(ctx context.Context, urls []string) map[string]bool {
 	var running sync.WaitGroup

@@ -74,7 +74,7 @@ func (c client) resolve(ctx context.Context, ref string) (tip object.ID, ok bool
 	return op.New, c.end(op, err)
 }
 
-// checkServed holds a fetch that failed against the promise that a client gets what it was listed,
+// checkServed checks a fetch that failed against the promise that a client gets what it was listed,
 // whatever has become of the ref since, for as long as the grace period.
 func (c client) checkServed(op *record.Op, err error) {
 	if c.Log.Now()-op.Start < c.Grace && saysNoObject.MatchString(err.Error()) {

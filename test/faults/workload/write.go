@@ -151,7 +151,7 @@ func (c client) sendAll(ctx context.Context, writes []write) (ops []*record.Op) 
 	report, failure := c.post(ctx, body)
 	for i, op := range ops {
 		w := writes[i]
-		err := settle(op, w.ref, report, failure)
+		err := setOutcome(op, w.ref, report, failure)
 		switch {
 		case op.Outcome == record.OK, op.Outcome == record.Stale:
 		case w.forbidden, first.mishap == cutShort && w.new != nil:
@@ -174,8 +174,8 @@ func (c client) post(ctx context.Context, body io.Reader) (*protocol.Report, err
 	return protocol.ReadReport(protocol.NewReader(protocol.NewSidebandReader(reply, io.Discard)))
 }
 
-// settle gives the update of one ref its outcome, from the report on its POST or the lack of one.
-func settle(op *record.Op, ref string, report *protocol.Report, err error) error {
+// setOutcome gives the update of one ref its outcome, from the report on its POST or the lack of one.
+func setOutcome(op *record.Op, ref string, report *protocol.Report, err error) error {
 	op.Outcome = record.Unknown
 	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
 		op.Outcome = record.Failed

@@ -135,7 +135,7 @@ func coldAndWarm(kind cloneKind) scenario {
 			{", restarted", func(ctx context.Context) error { return a.server.restart(ctx, false) }},
 			{", warm", func(context.Context) error { return nil }},
 		} {
-			if err := errors.Join(a.server.nudge(ctx), state.prepare(ctx)); err != nil {
+			if err := errors.Join(a.server.advanceTrunk(ctx), state.prepare(ctx)); err != nil {
 				return err
 			}
 			a.measureClones(ctx, state.name, kind, 1)
@@ -150,7 +150,7 @@ func sparseStarts() scenario {
 		if _, err := a.clone(ctx, sparse); err != nil {
 			return err
 		}
-		if err := a.server.nudge(ctx); err != nil {
+		if err := a.server.advanceTrunk(ctx); err != nil {
 			return err
 		}
 		a.measureClones(ctx, "", sparse, startsAtOnce)

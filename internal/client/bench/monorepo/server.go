@@ -183,8 +183,10 @@ func (s *server) change(ctx context.Context, commands string) error {
 	return s.advance(ctx, commit)
 }
 
-// nudge adds a file to trunk, so that no answer can be given twice.
-func (s *server) nudge(ctx context.Context) error { return s.change(ctx, newFile("nudges/"+s.tip)) }
+// advanceTrunk adds a file to trunk, so that no answer can be given twice.
+func (s *server) advanceTrunk(ctx context.Context) error {
+	return s.change(ctx, newFile("nudges/"+s.tip))
+}
 
 // newToken takes --read or --write. Stock Git has only one token, and remembers nothing of who used it.
 func (s *server) newToken(ctx context.Context, access string) (string, error) {

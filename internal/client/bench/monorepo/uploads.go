@@ -59,7 +59,7 @@ func (u upload) prepare(ctx context.Context, a *agent, kind cloneKind) (err erro
 
 func (u upload) play(ctx context.Context, a *agent) error {
 	for i := 0; u.sharedName && i < namesakes; i++ {
-		if err := a.server.nudge(ctx); err != nil {
+		if err := a.server.advanceTrunk(ctx); err != nil {
 			return err
 		}
 		if err := a.pretendToClone(shallowTreeless); err != nil {
