@@ -32,7 +32,8 @@ func unfinished(s *site, service string, request []byte) func(context.Context, i
 	body := gzipped(request[:len(request)-4])
 	return func(ctx context.Context, i int) {
 		never, end := io.Pipe()
-		defer context.AfterFunc(ctx, func() { end.Close() })()
+		stopWatching := context.AfterFunc(ctx, func() { end.Close() })
+		defer stopWatching()
 		if answer, err := s.send(ctx, i, service, io.MultiReader(bytes.NewReader(body), never), "gzip"); err == nil {
 			answer.Close()
 		}

@@ -147,7 +147,8 @@ func callsServed(t *testing.T, c *devcluster.Cluster, pause time.Duration) calls
 			t.Fatal(err)
 		}
 		for _, row := range callsRow.FindAllStringSubmatch(metrics, -1) {
-			if count, _ := strconv.Atoi(row[2]); !periodic.MatchString(row[1]) {
+			count, _ := strconv.Atoi(row[2])
+			if !periodic.MatchString(row[1]) {
 				sum[row[1]] += count
 			}
 		}

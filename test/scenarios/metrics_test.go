@@ -42,7 +42,8 @@ func metric(ts *testscript.TestScript, url, token, prefix string) (sum float64) 
 	body, err := scrape(url, token)
 	ts.Check(err)
 	for row := range strings.Lines(body) {
-		if fields := strings.Fields(row); strings.HasPrefix(row, prefix) {
+		fields := strings.Fields(row)
+		if strings.HasPrefix(row, prefix) {
 			value, _ := strconv.ParseFloat(fields[len(fields)-1], 64)
 			sum += value
 		}

@@ -40,7 +40,8 @@ func (s *Source) Pack(ctx context.Context, wants, extras, haves []string, send f
 	}()
 	err = send(pack)
 	pack.Close()
-	if packErr := <-packed; err != nil {
+	packErr := <-packed
+	if err != nil {
 		return errors.Join(err, packErr)
 	}
 	return nil

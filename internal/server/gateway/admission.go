@@ -27,7 +27,7 @@ const (
 	permitsPerCore = 16
 	minNodePermits = 128
 	maxNodePermits = 512
-	// While the cores are not busy there are up to widening times as many, within maxWidePermits.
+	// While the cores are not busy there are up to widening times as many permits, within maxWidePermits.
 	widening, maxWidePermits = 4, 1024
 	// One shard's requests may take shardSixteenths of the permits, and one ref's may take refPermits. Any two shards
 	// must overfill the node: only pushes that wait for its permits make an overload reach the advertisements.
@@ -210,7 +210,8 @@ func (t *ticket) download(ctx context.Context) error {
 	return enter(ctx, t, t.gateway.admission.downloads, struct{}{}, admit.Bulk)
 }
 
-// becomeLong moves a request that has turned out to be long from its permit, if it has one, to the long transfers.
+// becomeLong moves a request that has turned out to be long to the queue for long transfers, if it has one of the
+// node's permits.
 func (t *ticket) becomeLong(ctx context.Context) error {
 	if !t.working.Swap(false) {
 		return nil
@@ -218,8 +219,8 @@ func (t *ticket) becomeLong(ctx context.Context) error {
 	return t.download(ctx)
 }
 
-// awaitBucket moves a request that the bucket keeps waiting from its permit, if it has one, to a queue for such.
-// So a bucket that hangs delays only those who need it.
+// awaitBucket moves a request that the bucket keeps waiting to the bucket's queue, if it has one of the node's
+// permits. So a bucket that hangs delays only those who need it.
 func (t *ticket) awaitBucket(ctx context.Context) error {
 	if !t.working.Swap(false) {
 		return nil

@@ -47,7 +47,8 @@ func (g *Gateway) advertise(ctx context.Context, x *exchange, service string, ve
 
 // send ends a message at a packet's boundary, where an error may follow, and returns the first failure.
 func send(w *protocol.Writer, err error) error {
-	if sent := w.Send(); err == nil {
+	sent := w.Send()
+	if err == nil {
 		return sent
 	}
 	return err

@@ -10,7 +10,7 @@ import (
 	"coppice.dev/coppice/internal/support/limit"
 )
 
-// outputBytes is the largest answer that is sent in one piece, once its request has left its permit.
+// outputBytes is the largest answer that is sent in one piece, once its request has given back its permit.
 var outputBytes = limit.Of(maxOutputBytes, 8<<10)
 
 const maxOutputBytes = 128 << 10

@@ -89,7 +89,8 @@ func (g *Gateway) report(
 	}
 	w := protocol.NewWriter(band)
 	report.Write(w, asked)
-	if err := errors.Join(w.Send(), band.Close()); worst == nil {
+	err := errors.Join(w.Send(), band.Close())
+	if worst == nil {
 		return err
 	}
 	return worst

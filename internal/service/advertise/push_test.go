@@ -142,7 +142,7 @@ func TestHavesHoldWhatWasServedAndSamples(t *testing.T) {
 	inWorld(t, 0, func(w *world) {
 		w.grow(999)
 		v, alice, on := w.gateway(), w.user("alice"), w.Record(trunk).Line.ID
-		clones := w.commits[300 : 300+servedSlots]
+		clones := w.commits[300 : 300+servedCells]
 		for _, commit := range append([]object.ID{w.commits[298]}, clones...) {
 			time.Sleep(time.Millisecond)
 			w.gateway().Served(w.t.Context(), alice, commit, on, true)

@@ -202,7 +202,7 @@ func (r *servedSets) read(ctx context.Context) (members []index.Entry, hot bool)
 	if r.shared && r.caller.Address != "" {
 		r.reading.Go(func() {
 			_ = panics.Guard(func() (err error) { // The have samples are left.
-				r.atAddress, err = r.views.entries.GetOne(ctx, r.view.atAddress(r.caller), maxServedAtAddress)
+				r.atAddress, err = r.views.index.GetOne(ctx, r.view.atAddress(r.caller), maxServedAtAddress)
 				return err
 			})
 		})

@@ -36,7 +36,7 @@ const (
 
 	// A view is hot when hotRequests requests have each added to it within hotSpan: many
 	// clients share its name, and it cannot serve them anyway. Each gateway then reads and writes it
-	// once per hotInterval, and lists few of its refs, so that it is no hot spot.
+	// once per hotInterval, and lists few of its refs, so that it overloads no node.
 	hotRequests = 120
 	hotSpan     = 750 * time.Millisecond
 	hotInterval = 250 * time.Millisecond

@@ -82,9 +82,13 @@ func (c *clone) fetch(args protocol.FetchRequest) []object.ID {
 	}
 	for _, line := range r.sections["shallow-info"] {
 		word, digits, _ := strings.Cut(line, " ")
-		if id := must(object.ParseID(digits)); word == "shallow" {
+		id := must(object.ParseID(digits))
+		if word == "shallow" {
 			c.shallow[id] = true
-		} else if delete(c.shallow, id); !c.owns[id] {
+			continue
+		}
+		delete(c.shallow, id)
+		if !c.owns[id] {
 			c.t.Fatalf("told to unshallow %s, which the client lacks", id)
 		}
 	}

@@ -83,7 +83,8 @@ func (x *exchange) answer(ctx context.Context, write func(*session) error) (err 
 	if err != nil {
 		x.fail(err)
 	}
-	if failure := errors.Join(x.packets.Send(), x.held.Flush()); err == nil {
+	failure := errors.Join(x.packets.Send(), x.held.Flush())
+	if err == nil {
 		err = failure
 	}
 	return err

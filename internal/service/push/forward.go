@@ -24,7 +24,7 @@ func (p *push) ownerOf(u *update) string {
 	if !u.optimistic || p.forwarded || p.Pack == nil || u.New.IsZero() || p.Lenient || p.Landed != nil {
 		return ""
 	}
-	return p.pusher.config.Forwarder.Of(p.Repo, u.Ref)
+	return p.pusher.config.Forwarder.OwnerOf(p.Repo, u.Ref)
 }
 
 // forward has the branch's owner build an update, and gives the update the record that the owner built on.

@@ -45,7 +45,7 @@ Several may run at once, under different names. Run "coppice fsck" afterwards.`,
 	flags.StringVar(&c.Name, "name", "r"+time.Now().Format("150405"), "a name that no other recorder has had")
 	flags.DurationVar(&duration, "duration", time.Minute, "how long to keep the load up")
 	flags.DurationVar(&c.Stall, "stall", 6*time.Second, "how long some uploads pause: make it more than the grace period")
-	flags.DurationVar(&c.Timeout, "patience", 2*time.Minute, "how long to try each read at the end")
+	flags.DurationVar(&c.Timeout, "timeout", 2*time.Minute, "how long to try each read at the end")
 	flags.BoolVar(&c.Unlisted, "unlisted", true, "a plain fetch may leave out branches; turn it off if the policy lists them all")
 	loadFlags(flags, &c)
 	_ = cmd.MarkFlagRequired("urls") // the flag exists

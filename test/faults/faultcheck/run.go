@@ -58,7 +58,7 @@ func runCommand() *cobra.Command {
 	flags.DurationVar(&c.Duration, "duration", 0, "how long to go on drawing faults (default: each once)")
 	flags.DurationVar(&c.Grace, "grace", 2*time.Second, "the cluster's grace period")
 	flags.DurationVar(&c.ReplaceAfter, "replace-after", 30*time.Second, "when the cluster replaces a silent node")
-	flags.DurationVar(&c.Timeout, "patience", 30*time.Second, "how long to wait for what is promised")
+	flags.DurationVar(&c.Timeout, "timeout", 30*time.Second, "how long to wait for what is promised")
 	loadFlags(flags, &c.Load)
 	return cmd
 }
