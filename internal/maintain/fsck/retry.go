@@ -60,11 +60,7 @@ func (k *check) onLine(ctx context.Context, r *refdb.Record, step func(*objectdb
 		fresh = false
 		return step(reader, reader.Open(r.Line))
 	}
-	for restarts := 0; ; restarts++ {
-		if err := k.patiently(ctx, attempt); !errors.Is(err, packstore.ErrGone) || restarts == maxRestarts {
-			return err
-		}
-	}
+	return reader.Replan(1+maxRestarts, func() error { return k.patiently(ctx, attempt) }, nil)
 }
 
 func (k *check) line(ctx context.Context, name line.Name) (r *refdb.Record, err error) {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 
 	"github.com/maypok86/otter/v2"
 
@@ -19,6 +18,7 @@ import (
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/internal/support/keylock"
 )
 
 // Store is the three stores of a cluster, and a cache of objects. It is safe for concurrent use.
@@ -31,8 +31,8 @@ type Store struct {
 	// Checkouts, if set, shortens chains of deltas.
 	Checkouts *checkout.Cache
 
-	// shortening holds a channel for each merge that Tidy has begun, by its first pack. It is closed at the end.
-	shortening sync.Map
+	// shortening is locked, by its first pack, for each compaction that Tidy has begun.
+	shortening keylock.Locks[packstore.Name]
 	objects    *objectCache
 	outlines   *otter.Cache[lineFilterKey, *LineFilter]
 }
@@ -113,15 +113,6 @@ func (r *Reader) OpenBase(ctx context.Context, base line.Base) (*Line, error) {
 		return nil, fmt.Errorf("reading the history of %s: %w", base.Ref, err)
 	}
 	return r.Open(record.Line), nil
-}
-
-// Restart forgets every line that the Reader has opened, and this node's copies of their records.
-// A request that meets packstore.ErrGone calls it, and starts again from fresh records.
-func (r *Reader) Restart() {
-	for _, l := range r.lines {
-		r.RefDB.Forget(r.Repo.ID, l.Name)
-	}
-	clear(r.lines)
 }
 
 // Pack opens one of the line's packs.

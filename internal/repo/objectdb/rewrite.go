@@ -75,17 +75,16 @@ func (s *Store) Tidy(ctx context.Context, r *refdb.Record) {
 	if run == nil {
 		return
 	}
-	done, begun := s.shortening.LoadOrStore(run[0].Name, make(chan struct{}))
-	if !begun {
+	done, first := s.shortening.TryLock(run[0].Name)
+	if first {
 		go func() {
 			defer panics.Catch(nil)
-			defer close(done.(chan struct{}))
-			defer s.shortening.Delete(run[0].Name)
+			defer s.shortening.Unlock(run[0].Name)
 			s.shorten(context.WithoutCancel(ctx), r.Line.Name, run)
 		}()
 	}
 	select {
-	case <-done.(chan struct{}):
+	case <-done:
 	case <-time.After(shortenTimeout):
 	case <-ctx.Done():
 	}

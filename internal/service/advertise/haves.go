@@ -2,7 +2,6 @@ package advertise
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/index"
-	"coppice.dev/coppice/internal/store/packstore"
 )
 
 // A client that owns none of the commits it is shown uploads its whole history, and trunk's tip is
@@ -90,9 +88,7 @@ func (v *Views) loadSamples(ctx context.Context, s *repoState, old haveSamples, 
 	}
 	reader := v.objectDB.NewReader(s.Repo)
 	built, err := buildSamples(ctx, reader.Open(trunk.Line), old.known, density)
-	if errors.Is(err, packstore.ErrGone) {
-		reader.Restart()
-	}
+	reader.RestartIfGone(err)
 	return built, err
 }
 

@@ -2,7 +2,6 @@ package fetch
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -11,7 +10,6 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
-	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/panics"
 )
 
@@ -112,16 +110,13 @@ func (f *Fetcher) findAbsent(repo *cluster.Repo, ids []object.ID) set {
 	s := session.newSearch(ids, func(want) (bool, error) { return true, nil })
 	s.content, s.releasePermit = true, func() {}
 	exhaustiveSearches.Inc()
-	for range maxSearchRestarts {
-		var at cursor
-		err := s.scanFrom(ctx, &at)
-		if err == nil && s.failure == nil && at.kind == len(scannedKinds) {
-			return s.missing
-		}
-		if !errors.Is(err, packstore.ErrGone) {
-			break
-		}
-		s.reader.Restart() // The next try passes over what this one has searched.
+	var at cursor
+	err := s.reader.Replan(maxSearchRestarts, func() error {
+		at = cursor{} // A later attempt passes over what an earlier one has searched.
+		return s.scanFrom(ctx, &at)
+	}, nil)
+	if err != nil || s.failure != nil || at.kind != len(scannedKinds) {
+		return nil
 	}
-	return nil
+	return s.missing
 }

@@ -10,7 +10,6 @@ import (
 
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/objectdb"
-	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/limit"
 )
@@ -68,18 +67,7 @@ func (x *exchange) answer(ctx context.Context, write func(*session) error) (err 
 		x.held.Reset(nil)
 		heldBuffers.Put(x.held)
 	}()
-	for range maxAttempts {
-		if err = x.attempt(ctx, write); !errors.Is(err, packstore.ErrGone) {
-			break
-		}
-		x.reader.Restart()
-		x.forgetRecords(x.request.Repo, x.request.Args.Wants)
-		x.session = nil
-		if x.client.begun {
-			break
-		}
-		replans.Inc()
-	}
+	err = x.reader.Replan(maxAttempts, func() error { return x.attempt(ctx, write) }, x.dropPlan)
 	if err != nil {
 		x.fail(err)
 	}
@@ -88,6 +76,17 @@ func (x *exchange) answer(ctx context.Context, write func(*session) error) (err 
 		err = failure
 	}
 	return err
+}
+
+// dropPlan forgets an attempt that found a pack gone. It is too late for another if any of the answer has left.
+func (x *exchange) dropPlan() (again bool) {
+	x.forgetRecords(x.request.Repo, x.request.Args.Wants)
+	x.session = nil
+	if x.client.begun {
+		return false
+	}
+	replans.Inc()
+	return true
 }
 
 func (x *exchange) attempt(ctx context.Context, write func(*session) error) (err error) {

@@ -11,7 +11,6 @@ import (
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/service/push"
-	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -43,15 +42,10 @@ func (l *Lander) landBatch(tickets []*ticket) (taken int, err error) {
 	defer stop()
 	repo, ref := tickets[0].repo, tickets[0].ref
 	reader := l.config.Store.NewReader(repo)
-	restartIfGone := func(err error) error {
-		if errors.Is(err, packstore.ErrGone) {
-			reader.Restart()
-		}
-		return err
-	}
 	b, err := l.openBatch(ctx, reader, ref)
 	if err != nil {
-		return len(tickets), restartIfGone(err)
+		reader.RestartIfGone(err)
+		return len(tickets), err
 	}
 	defer b.close()
 	var failures error
@@ -60,7 +54,7 @@ func (l *Lander) landBatch(tickets []*ticket) (taken int, err error) {
 		t.result = l.addTicket(b, t)
 		failures = errors.Join(failures, t.result.Err)
 	}
-	_ = restartIfGone(failures) // Each ticket has its own.
+	reader.RestartIfGone(failures) // Each ticket has its own error, and the queue will try it again.
 	if len(b.steps) == 0 {
 		return taken, nil
 	}

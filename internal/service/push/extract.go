@@ -10,7 +10,6 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/pack"
-	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/budget"
 )
 
@@ -22,7 +21,12 @@ const maxExtractBytes = 100 << 20
 func (s *Pusher) Extract(ctx context.Context, req Request) ([]object.ID, []byte, error) {
 	p, u := s.begin(req), &update{Update: req.Commands[0]}
 	defer p.close()
-	out, err := p.extractAfresh(ctx, u)
+	var out *entries
+	reader := p.store.NewReader(p.Repo)
+	err := reader.Replan(maxAttempts, func() error { // An upload may outlast the grace period.
+		out = &entries{ctx: ctx}
+		return p.extract(ctx, reader, u, out)
+	}, nil)
 	if err != nil {
 		return nil, nil, refuseInvalid(err)
 	}
@@ -32,19 +36,6 @@ func (s *Pusher) Extract(ctx context.Context, req Request) ([]object.ID, []byte,
 	_, err = w.Write(out.data)
 	err = errors.Join(err, w.Close())
 	return out.roots, framed.Bytes(), err
-}
-
-// extractAfresh starts again from fresh records if a pack is gone, as an upload may outlast the grace period.
-func (p *push) extractAfresh(ctx context.Context, u *update) (*entries, error) {
-	reader := p.store.NewReader(p.Repo)
-	for builds := 1; ; builds++ {
-		out := &entries{ctx: ctx}
-		err := p.extract(ctx, reader, u, out)
-		if !errors.Is(err, packstore.ErrGone) || builds == maxAttempts {
-			return out, err
-		}
-		reader.Restart()
-	}
 }
 
 func (p *push) extract(ctx context.Context, reader *objectdb.Reader, u *update, out sink) (err error) {

@@ -14,7 +14,6 @@ import (
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
-	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/space"
 )
@@ -112,10 +111,10 @@ func (m *meteredPack) Read(p []byte) (int, error) {
 func (m *meteredPack) Work(bytes int64) error { return budget.Work(m.ctx, bytes) }
 func (m *meteredPack) Keep(bytes int64) error { return budget.Keep(m.ctx, bytes) }
 
-// close ends the push's turn and frees its pack, as far as it has either.
+// close unlocks the push's ref and frees its pack, as far as it has either.
 func (p *push) close() {
-	if p.turnAt != nil {
-		p.pusher.turns.end(*p.turnAt)
+	if p.locked != nil {
+		p.pusher.locks.unlock(*p.locked)
 	}
 	if p.incoming.pack != nil {
 		_ = p.incoming.pack.Close() // it was only read
@@ -231,12 +230,18 @@ func (t *thinBases) within(r reach) packfile.BaseFunc {
 func (t *thinBases) read(ctx context.Context, id object.ID, r reach) (o objectdb.Object, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if o, err = t.lookUp(ctx, id, r); errors.Is(err, packstore.ErrGone) {
-		t.reader.Restart()
-		t.stored, t.own, t.discovered, t.restarted = nil, nil, false, true
+	const maxLookUps = 2
+	err = t.reader.Replan(maxLookUps, func() (err error) {
 		o, err = t.lookUp(ctx, id, r)
-	}
+		return err
+	}, t.dropLines)
 	return o, err
+}
+
+// dropLines lets the next lookup start from fresh records.
+func (t *thinBases) dropLines() (again bool) {
+	t.stored, t.own, t.discovered, t.restarted = nil, nil, false, true
+	return true
 }
 
 func (t *thinBases) lookUp(ctx context.Context, id object.ID, r reach) (objectdb.Object, error) {

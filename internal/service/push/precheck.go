@@ -36,10 +36,10 @@ func (p *push) precheck(ctx context.Context, updates []*update) {
 	u.optimistic = true
 	key := refstore.Key{Repo: p.Repo.ID, Name: u.Ref}
 	if p.hopeful(u) {
-		p.takeTurn(key)
+		p.tryLock(key)
 	}
-	if p.turnAt == nil {
-		p.precheckInTurn(ctx, key, u)
+	if p.locked == nil {
+		p.precheckAndLock(ctx, key, u)
 	} else if u.Old.IsZero() {
 		u.claimed = p.store.RefDB.ClaimEarly(ctx, p.Repo.ID, u.Ref)
 	}

@@ -67,7 +67,7 @@ type Config struct {
 type Pusher struct {
 	store  *objectdb.Store
 	config Config
-	turns  turns
+	locks  refLocks
 }
 
 // New returns a Pusher.
@@ -144,8 +144,8 @@ type push struct {
 	incoming *incoming
 	// forwarded is set at a branch's owner, which only builds.
 	forwarded bool
-	// turnAt is the ref whose turn the push has, if it has taken one.
-	turnAt *refstore.Key
+	// locked is the ref whose lock the push has, if it has one.
+	locked *refstore.Key
 	// copiedBytes counts what its refs have set out to copy from private lines.
 	copiedBytes atomic.Int64
 	// unneeded and unneededBytes count the objects of the pack, less those that new commits have been found to add.

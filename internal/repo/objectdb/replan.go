@@ -1,0 +1,41 @@
+package objectdb
+
+import (
+	"errors"
+
+	"coppice.dev/coppice/internal/store/packstore"
+)
+
+// Replan runs attempt, and runs it again from fresh records if it fails because a pack is gone. That happens
+// to a request which is slower than the grace period, or which began with an old copy of a record: the pack
+// has since been compacted away (I5). There are at most maxAttempts, and the last one's error is returned.
+//
+// If discard is not nil, it is called after each such failure. It drops whatever the caller has derived from
+// the old records, and reports whether another attempt may follow.
+func (r *Reader) Replan(maxAttempts int, attempt func() error, discard func() (again bool)) (err error) {
+	for range maxAttempts {
+		err = attempt()
+		if !r.RestartIfGone(err) || discard != nil && !discard() {
+			break
+		}
+	}
+	return err
+}
+
+// RestartIfGone calls Restart if err says that a pack is gone, and reports whether it did. It is for a caller
+// whose next attempt comes later, from a loop of its own.
+func (r *Reader) RestartIfGone(err error) bool {
+	gone := errors.Is(err, packstore.ErrGone)
+	if gone {
+		r.Restart()
+	}
+	return gone
+}
+
+// Restart forgets every line that the Reader has opened, and this node's copies of their records.
+func (r *Reader) Restart() {
+	for _, l := range r.lines {
+		r.RefDB.Forget(r.Repo.ID, l.Name)
+	}
+	clear(r.lines)
+}
