@@ -47,8 +47,8 @@ func (d *differ) hunks(algorithm func(a, b text), oldLines, newLines []line) (hu
 	if d.exhausted() {
 		return nil
 	}
-	d.settle(a, b)
-	d.settle(b, a)
+	d.slide(a, b)
+	d.slide(b, a)
 	for x, y := a.firstRun(), b.firstRun(); ; {
 		if x.len()+y.len() > 0 {
 			hunks = append(hunks, hunk{x.span, y.span})

@@ -35,7 +35,7 @@ func (d *differ) worthAligning(counts []int32, head, tail int) (places []int) {
 	const windowLines = 100
 	common := int32(min(1<<((bits.Len(uint(len(counts)))+1)/2), 1024)) // about the square root
 	middle := counts[head : len(counts)-tail]
-	survey := func(from, step int) (lacking, frequent int) {
+	scan := func(from, step int) (lacking, frequent int) {
 		for i := from + step; i >= max(0, from-windowLines) && i < min(len(middle), from+windowLines+1); i += step {
 			d.steps++
 			if middle[i] == 0 {
@@ -51,8 +51,8 @@ func (d *differ) worthAligning(counts []int32, head, tail int) (places []int) {
 	for i, count := range middle {
 		lost := false
 		if count >= common {
-			lackingBefore, frequentBefore := survey(i, -1)
-			lackingAfter, frequentAfter := survey(i, +1)
+			lackingBefore, frequentBefore := scan(i, -1)
+			lackingAfter, frequentAfter := scan(i, +1)
 			lost = min(lackingBefore, lackingAfter) > 0 &&
 				lackingBefore+lackingAfter > 3*(frequentBefore+frequentAfter)
 		}

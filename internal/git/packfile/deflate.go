@@ -44,7 +44,8 @@ func Deflate(dst, data []byte) []byte { return deflate(quickDeflaters, dst, data
 
 func deflate(deflaters *sync.Pool, dst, data []byte) []byte {
 	dst = append(dst, 0x78, 0x9c) // deflate, with a window of 32 KiB
-	if size := byte(len(data)); len(data) < minDeflateBytes {
+	if len(data) < minDeflateBytes {
+		size := byte(len(data))
 		dst = append(append(dst, 1, size, 0, ^size, 0xff), data...) // one final, stored block
 	} else {
 		d := deflaters.Get().(*deflater)

@@ -12,7 +12,7 @@ type Mark struct {
 	Position Position
 }
 
-// Frontier is a prefix of each of a few lines. A line that it does not mention is at position 0.
+// Frontier is a prefix of each of a few lines, like a version vector. A line that it does not mention is at position 0.
 type Frontier []Mark
 
 // At is the length of the frontier's prefix of a line.

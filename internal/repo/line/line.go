@@ -1,6 +1,3 @@
-// Package line is the shape of a ref's history: an append-only log of positions, stored in packs and
-// resting on bases. It does no I/O. Values here are immutable once built, so they can be cached and
-// shared; every change returns a copy.
 package line
 
 import (
@@ -24,7 +21,7 @@ func NewID() (id ID) {
 
 func (id ID) String() string { return hex.EncodeToString(id[:]) }
 
-// Name is enough to find a line: it is in the record of Ref, or in one of Ref's holds.
+// Name is enough to find a line: it is in the record of Ref, or in one of Ref's pins.
 type Name struct {
 	Ref string
 	ID  ID
@@ -68,7 +65,7 @@ type Line struct {
 	Bases []Base
 	// Packs cover every position, in order.
 	Packs []Pack
-	// Cold is the position up to which the entries have been compressed for keeps.
+	// Cold is the position up to which the entries have been recompressed for long-term storage.
 	Cold Position
 	// Hidden counts the last positions, which no ref reaches any more and which are on their way out.
 	Hidden Position
@@ -184,7 +181,7 @@ func (l *Line) Replace(run []Pack, with packstore.Location) (*Line, bool) {
 		return nil, false
 	}
 	next := *l
-	merged := Pack{Location: with, After: run[0].After, Last: run[len(run)-1].Last}
-	next.Packs = slices.Concat(l.Packs[:i], []Pack{merged}, l.Packs[i+len(run):])
+	compacted := Pack{Location: with, After: run[0].After, Last: run[len(run)-1].Last}
+	next.Packs = slices.Concat(l.Packs[:i], []Pack{compacted}, l.Packs[i+len(run):])
 	return &next, true
 }

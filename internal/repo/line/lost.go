@@ -33,7 +33,7 @@ func (l *Line) FirstLost() []Pack {
 }
 
 // Newest returns the line with only the packs after the last that is lost, or in the bucket if that is to be
-// avoided too. It is good for choosing a merge that can be done, and for nothing else.
+// avoided too. It is good for choosing a compaction that can be done, and for nothing else.
 func (l *Line) Newest(avoidBucket bool) *Line {
 	for i, k := range slices.Backward(l.Packs) {
 		if k.Lost || avoidBucket && k.InBucket() {

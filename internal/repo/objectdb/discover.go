@@ -22,8 +22,8 @@ func RootEntry(repo cluster.RepoID, id object.ID, on line.Name, now time.Time) i
 	return index.Entry{Key: rootKey(repo, id), Member: string(on.ID[:]) + on.Ref, Stamp: now}
 }
 
-// WrittenWith is the value of the RootHints that a push writes beside a pack. If the pack is never published,
-// it tells them from those of another try.
+// WrittenWith is the value of each RootEntry that a push writes beside a pack. If the pack is never published,
+// the value tells those entries from those of another try.
 func WrittenWith(pack packstore.Name) []byte { return pack.Nonce[:4] }
 
 func rootKey(repo cluster.RepoID, id object.ID) index.Key {
@@ -31,19 +31,19 @@ func rootKey(repo cluster.RepoID, id object.ID) index.Key {
 }
 
 // IndexedLine returns the line that a RootEntry names.
-func IndexedLine(h index.Entry) (name line.Name) {
-	name.Ref = h.Member[copy(name.ID[:], h.Member):]
+func IndexedLine(e index.Entry) (name line.Name) {
+	name.Ref = e.Member[copy(name.ID[:], e.Member):]
 	return name
 }
 
-// IndexedLines returns every line that hints name for a root, the latest first. A hint is written before
-// its push is decided, so it counts for nothing until the line's record and index bear it out (I4).
+// IndexedLines returns every line that the index names for a root, the latest first. An index entry is written before
+// its push is decided, so it counts for nothing until the line's record and packs bear it out (I4).
 // Unlike the Reader's other methods, it is safe for concurrent use.
 func (r *Reader) IndexedLines(ctx context.Context, id object.ID) ([]line.Name, error) {
-	hints, err := r.Index.Get(ctx, rootKey(r.Repo.ID, id), index.MaxMembers)
-	names := make([]line.Name, len(hints))
-	for i, h := range hints {
-		names[i] = IndexedLine(h)
+	entries, err := r.Index.Get(ctx, rootKey(r.Repo.ID, id), index.MaxMembers)
+	names := make([]line.Name, len(entries))
+	for i, e := range entries {
+		names[i] = IndexedLine(e)
 	}
 	return names, err
 }

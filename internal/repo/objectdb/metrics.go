@@ -8,6 +8,6 @@ import (
 var (
 	overflows = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_line_overflows_total",
-		Help: "Merges that a push had to do itself, because workers were down or behind.",
+		Help: "Compactions that a push had to do itself, because workers were down or behind.",
 	})
 )

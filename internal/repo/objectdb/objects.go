@@ -143,7 +143,7 @@ func Reopen(ctx context.Context, r *Reader, entries []Entry) (err error) {
 	return nil
 }
 
-// Object returns the content of an object that the caller knows the scope to hold. It does not prove
+// Object returns the content of an object that the caller knows the scope to hold. It does not show
 // that it does: the answer may come from the cache.
 func (s Scope) Object(ctx context.Context, id object.ID) (Object, error) {
 	if len(s) > 0 {

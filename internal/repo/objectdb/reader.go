@@ -1,5 +1,11 @@
-// Package objectdb finds and reads what lines hold: roots, entries and the contents of objects. All
-// that it returns was reached from a record (I4).
+// Package objectdb is the object database: it finds and reads the roots, entries and objects that lines hold.
+//
+// There is no table of all a repository's objects. A request opens a [Reader], starts from the record of a ref,
+// and searches a [Scope], which is a few spans of lines. So all that it finds was reached from a record (I4).
+// The index only suggests which records to read (discover.go), and the caches only spare reads.
+//
+// A pack may be compacted away under a slow request, which then plans again with [Reader.Replan]. The package
+// also stores the results of compaction (rewrite.go), for workers and for a push that finds them behind.
 package objectdb
 
 import (
@@ -26,7 +32,7 @@ type Store struct {
 	RefDB *refdb.DB
 	Packs packstore.Store
 	Index index.Store
-	// RequestCompaction, if set, tells a worker that a line has packs to merge. It must not block.
+	// RequestCompaction, if set, tells a worker that a line has packs to compact. It must not block.
 	RequestCompaction func(cluster.RepoID, line.Name)
 	// Checkouts, if set, shortens chains of deltas.
 	Checkouts *checkout.Cache
@@ -34,13 +40,13 @@ type Store struct {
 	// shortening is locked, by its first pack, for each compaction that Tidy has begun.
 	shortening keylock.Locks[packstore.Name]
 	objects    *objectCache
-	outlines   *otter.Cache[lineFilterKey, *LineFilter]
+	filters   *otter.Cache[lineFilterKey, *LineFilter]
 }
 
 // NewStore returns a Store that keeps up to cacheBytes of inflated objects.
-func NewStore(refs *refdb.DB, packs packstore.Store, hints index.Store, cacheBytes int64) *Store {
+func NewStore(refs *refdb.DB, packs packstore.Store, idx index.Store, cacheBytes int64) *Store {
 	return &Store{
-		RefDB: refs, Packs: packs, Index: hints, objects: newObjectCache(cacheBytes), outlines: newLineFilterCache(),
+		RefDB: refs, Packs: packs, Index: idx, objects: newObjectCache(cacheBytes), filters: newLineFilterCache(),
 	}
 }
 
@@ -92,11 +98,11 @@ func (r *Reader) Open(l *line.Line) *Line {
 
 // OpenPending opens a line that no record has yet, such as one with the bases that a push is giving it.
 func (r *Reader) OpenPending(l *line.Line) *Line {
-	draft := &Line{Line: l, reader: r, packs: make([]*pack.Reader, len(l.Packs))}
+	pending := &Line{Line: l, reader: r, packs: make([]*pack.Reader, len(l.Packs))}
 	if open := r.lines[l.ID]; open != nil && len(l.Packs) > 0 && len(open.Packs) > 0 && &open.Packs[0] == &l.Packs[0] {
-		draft.packs = open.packs
+		pending.packs = open.packs
 	}
-	return draft
+	return pending
 }
 
 // OpenBase opens the line that a base is on. It may be longer than the base.
@@ -129,7 +135,7 @@ func (l *Line) Pack(ctx context.Context, index int) (p *pack.Reader, err error) 
 // findEntries searches one of the line's packs, and returns the pack too. A search for very many ids is
 // sequential, since it touches most of the pack index.
 func (l *Line) findEntries(ctx context.Context, index int, ids []object.ID) (*pack.Reader, []pack.Entry, error) {
-	sequential := len(ids) > sweepingIDs
+	sequential := len(ids) > manyIDs
 	if sequential && l.packs[index] == nil && !l.Packs[index].Lost {
 		p, err := pack.Open(ctx, packstore.Sequential(l.reader.packs), l.Packs[index].Location)
 		if err != nil {

@@ -18,27 +18,27 @@ import (
 const (
 	// rewriteTries is how often a finished pack is offered to a ref that is too busy to take it.
 	rewriteTries = 8
-	// shortenTimeout is how long a push waits for a merge that no worker has got round to.
+	// shortenTimeout is how long a push waits for a compaction that no worker has got round to.
 	shortenTimeout = 2 * time.Second
-	// shortenWithin bounds that merge, which carries on without the push.
+	// shortenWithin bounds that compaction, which carries on without the push.
 	shortenWithin = time.Hour
 )
 
 // Rewrite replaces a run of packs with one that write makes, in the store to. It is the one
-// mechanism of merging, of compressing and of moving to the bucket.
+// mechanism of compaction, of recompressing and of moving to the bucket.
 func (s *Store) Rewrite(
 	ctx context.Context, rewrite refdb.Rewrite, to packstore.Store, write func(io.Writer) error,
 ) (*refdb.Record, error) {
-	draft := s.RefDB.NewPendingPack(ctx, to, rewrite.Run[0].Name.Repo, rewrite.Line.Ref)
-	defer draft.Close()
-	if err := write(draft); err != nil {
+	pending := s.RefDB.NewPendingPack(ctx, to, rewrite.Run[0].Name.Repo, rewrite.Line.Ref)
+	defer pending.Close()
+	if err := write(pending); err != nil {
 		return nil, err
 	}
-	if _, err := draft.Commit(); err != nil {
+	if _, err := pending.Commit(); err != nil {
 		return nil, err
 	}
 	for try := 1; ; try++ {
-		record, err := s.RefDB.Rewrite(ctx, rewrite, draft)
+		record, err := s.RefDB.Rewrite(ctx, rewrite, pending)
 		if try == rewriteTries || !errors.Is(err, refstore.ErrBusy) {
 			return record, err
 		}
@@ -62,7 +62,7 @@ func (s *Store) Compact(
 }
 
 // Tidy keeps the line of a record that was just written short. As a rule it tells a worker and
-// returns at once. If workers are down or behind it merges some packs itself, and holds its caller
+// returns at once. If workers are down or behind it compacts some packs itself, and holds its caller
 // back meanwhile (I7). It cannot fail: whatever it leaves undone falls to the next push.
 func (s *Store) Tidy(ctx context.Context, r *refdb.Record) {
 	if !r.Exists() {
@@ -95,6 +95,6 @@ func (s *Store) shorten(ctx context.Context, name line.Name, run []line.Pack) {
 	defer cancel()
 	overflows.Inc()
 	if _, err := s.Compact(ctx, name, run, s.Packs); err != nil && !errors.Is(err, refdb.ErrOutdated) {
-		slog.WarnContext(ctx, "a line has too many packs, and merging them failed", "ref", name.Ref, "error", err)
+		slog.WarnContext(ctx, "a line has too many packs, and compacting them failed", "ref", name.Ref, "error", err)
 	}
 }

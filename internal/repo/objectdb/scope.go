@@ -19,8 +19,8 @@ import (
 // parallelSearches is how many packs FindEntries searches at once.
 const parallelSearches = 6
 
-// For over sweepingIDs, FindEntries reads so much of each index that it keeps out of the cache of lookups.
-var sweepingIDs = limit.Of(1024, 4)
+// For over manyIDs, FindEntries reads so much of each index that it keeps out of the cache of lookups.
+var manyIDs = limit.Of(1024, 4)
 
 // Span is the positions of a line after After, up to Last.
 type Span struct {
@@ -72,7 +72,7 @@ func (s Scope) FindRoot(ctx context.Context, id object.ID) (Root, bool, error) {
 	return s.findRoot(ctx, id, (*pack.Reader).FindRoot)
 }
 
-// FindLanded looks for the commit that the landing queue made from a pushed one.
+// FindLanded looks for the commit that the merge queue made from a pushed one.
 func (s Scope) FindLanded(ctx context.Context, id object.ID) (Root, bool, error) {
 	return s.findRoot(ctx, id, (*pack.Reader).FindLanded)
 }
@@ -192,8 +192,7 @@ func (r Root) ParentRoots(ctx context.Context) ([]Root, error) {
 	return parents, nil
 }
 
-// Reaches reports whether ancestor is r or one of its ancestors. The frontiers nearly always settle
-// it; otherwise it walks only the roots that they leave in doubt.
+// Reaches reports whether ancestor is r or one of its ancestors. The frontiers nearly always decide it; otherwise it walks only the roots that they leave in doubt.
 func (r Root) Reaches(ctx context.Context, ancestor Root) (bool, error) {
 	if r.ID == ancestor.ID {
 		return true, nil

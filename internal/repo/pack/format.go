@@ -56,8 +56,7 @@ type Entry struct {
 	// Depth is the number of deltas between this entry and a whole one.
 	Depth    uint8
 	Position line.Position
-	// BaseAt is where the base was, on whichever line held it, when the delta was written. It is a
-	// hint, which spares a search at each step down a chain, and is zero if unknown.
+	// BaseAt is where the base was, on whichever line held it, when the delta was written. It is only advice, which spares a search at each step down a chain, and is zero if unknown.
 	BaseAt line.Position
 	// OnPrevious promises that the base is at the entry's own path in a parent of the position's commit.
 	OnPrevious bool
@@ -125,7 +124,7 @@ type Root struct {
 	// Needs is closed, and includes the root's line up to Position. Covers is wholly reachable
 	// from the root.
 	Needs, Covers line.Frontier
-	// Landed holds the pushed commits that the landing queue turned into this one.
+	// Landed holds the pushed commits that the merge queue turned into this one.
 	Landed []object.ID
 	// Complete promises that the position holds all that the commit's tree adds to its parents' trees, and
 	// nothing else besides the commit.

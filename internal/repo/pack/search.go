@@ -80,7 +80,7 @@ func (r *Reader) FindRoot(ctx context.Context, id object.ID) (Root, bool, error)
 	return r.findRoot(ctx, id, func(root Root) bool { return root.ID == id })
 }
 
-// FindLanded looks up the root that the landing queue made from a pushed commit.
+// FindLanded looks up the root that the merge queue made from a pushed commit.
 func (r *Reader) FindLanded(ctx context.Context, id object.ID) (Root, bool, error) {
 	return r.findRoot(ctx, id, func(root Root) bool { return slices.Contains(root.Landed, id) })
 }
@@ -93,9 +93,9 @@ func (r *Reader) findRoot(ctx context.Context, id object.ID, match func(Root) bo
 	return root, found, err
 }
 
-// guesses is how many steps of a search interpolate. Ids are uniform, so that many reach the right
+// interpolations is how many steps of a search interpolate. Ids are uniform, so that many reach the right
 // row of any honest table, touching a block or two; ids mined to be uneven fall back on bisection.
-const guesses = 8
+const interpolations = 8
 
 // search offers the rows of an id table that share id's prefix to try, until it accepts one.
 func (r *Reader) search(
@@ -106,7 +106,7 @@ func (r *Reader) search(
 	lowPrefix, highPrefix := uint64(0), uint64(math.MaxUint64)
 	for step := 0; low < high; step++ {
 		probe := low + (high-low)/2
-		if step < guesses && prefix < highPrefix && prefix >= lowPrefix {
+		if step < interpolations && prefix < highPrefix && prefix >= lowPrefix {
 			hi, lo := bits.Mul64(prefix-lowPrefix, uint64(high-low))
 			share, _ := bits.Div64(hi, lo, highPrefix-lowPrefix)
 			probe = low + uint32(share)

@@ -19,28 +19,28 @@ const (
 	format = 2
 	// HeadBytes is the part of a stored record that a listing needs.
 	HeadBytes = 2 + 2*object.IDBytes
-	// recentOps is how many moves a record remembers, to settle a swap whose reply was lost (I3).
+	// recentOps is how many updates a record remembers, to resolve a swap whose reply was lost (I3).
 	recentOps = 8
 )
 
 // Kind says what a record stands for.
 type Kind byte
 
-// The kinds of record. Those from FormerLine to Archive are holds.
+// The kinds of record. Those from FormerLine to Archive are pins, which keep what no ref names.
 const (
 	// Absent is no record at all.
 	Absent Kind = iota
 	// Live is a ref.
 	Live
-	// DirMarker says that refs may exist below this name, so that none may have the name itself.
+	// DirMarker says that refs may exist below this name, so that none may have the name itself. See markers.go.
 	DirMarker
-	// FormerLine is a ref as it was when it left a line, with that line.
+	// FormerLine is a ref as it was when it was deleted or left its line, with that line.
 	FormerLine
-	// ReplacedPacks keeps the packs that a rewrite took out of a line.
+	// ReplacedPacks keeps the packs that a compaction or other rewrite took out of a line, for slow readers.
 	ReplacedPacks
-	// WriteLease keeps a pack that is taking long to write from being fenced.
+	// WriteLease keeps a pending pack that is taking long to write from being fenced, while its writer renews it.
 	WriteLease
-	// AbortedLine takes the key of a line that was never published, and so keeps it from being published late.
+	// AbortedLine takes the key of a line that was never published, so that a delayed swap cannot publish it.
 	AbortedLine
 	// LogTail keeps entries that have left a ref's record, until a worker archives them.
 	LogTail
@@ -56,7 +56,7 @@ func (k Kind) String() string {
 	return [...]string{"absent", "live", "marker", "former", "replaced", "lease", "aborted", "log_tail", "archive", "sealed", "unsealed"}[k]
 }
 
-// Op identifies one move of a ref.
+// Op identifies one update of a ref.
 type Op [8]byte
 
 func newOp() (op Op) {
@@ -72,27 +72,27 @@ type Record struct {
 	Seen cluster.Epoch
 
 	Kind Kind
-	// Retiring is set on a DirMarker or a broken seal that nothing new may depend on, and on a FormerLine line whose hidden part
+	// Retiring is set on a DirMarker or a broken seal that nothing new may depend on, and on a FormerLine whose hidden part
 	// has yet to be fenced. On a Live record it asks a push to rebuild the ref before it moves it.
 	Retiring bool
-	// Time is the cluster time at which the ref last moved, or the hold was made or renewed. It paces expiry
+	// Time is the cluster time at which the ref last moved, or the pin was made or renewed. It paces expiry
 	// and the grace period, and decides nothing else.
 	Time time.Time
 
 	// The rest of a Live or FormerLine record. Peeled is set if Tip is an annotated tag. Everything in
-	// Line is reachable from Tip. Ops, latest first, end a FormerLine record with the move that retired it.
+	// Line is reachable from Tip. Ops, latest first, end a FormerLine record with the update that retired it.
 	Tip, Peeled object.ID
 	Pusher      string
 	Line        *line.Line
 	Ops         []Op
-	// Discarded says that a FormerLine line was force-pushed away or deleted. A fast-forward may leave a line too.
+	// Discarded says that a FormerLine was force-pushed away or deleted. A fast-forward may leave a line too.
 	Discarded bool
 	// LogTail is the part of the ref log that a Live, LogTail or Archive record carries. Package reflog reads it.
 	LogTail []byte
 
-	// Packs are those of a ReplacedPacks or WriteLease hold.
+	// Packs are those of a ReplacedPacks pin or a WriteLease.
 	Packs []packstore.Location
-	// Born is the epoch of the line that a AbortedLine hold stops.
+	// Born is the epoch of the line that an AbortedLine stops.
 	Born cluster.Epoch
 }
 

@@ -18,22 +18,22 @@ type Rewrite struct {
 	Line line.Name
 	// Run is consecutive packs of the line.
 	Run []line.Pack
-	// Cold says that the new pack was compressed for keeps.
+	// Cold says that the new pack was recompressed for long-term storage.
 	Cold bool
 	// TrimAfter, if not zero, is where the line has been cut, and where the new pack ends.
 	TrimAfter line.Position
 }
 
-// Rewrite puts a committed draft in place of a run of a line's packs, which go into a ReplacedPacks hold.
-// It moves no tip, and goes through however busy the ref is. Whatever the error, the draft may have
-// been published, so only a survey may delete it.
-func (l *DB) Rewrite(ctx context.Context, rewrite Rewrite, draft *PendingPack) (*Record, error) {
-	repo, name, run := draft.at.Name.Repo, rewrite.Line, rewrite.Run
-	return l.amendLine(ctx, repo, name, draft, func(r *Record) (*refstore.Txn, error) {
-		if slices.ContainsFunc(r.Line.Packs, func(k line.Pack) bool { return k.Name == draft.at.Name }) {
+// Rewrite puts a committed pending pack in place of a run of a line's packs, which go into a ReplacedPacks pin.
+// It moves no tip, and goes through however busy the ref is. Whatever the error, the pending pack may have
+// been published, so only a shard scan may delete it.
+func (db *DB) Rewrite(ctx context.Context, rewrite Rewrite, pending *PendingPack) (*Record, error) {
+	repo, name, run := pending.at.Name.Repo, rewrite.Line, rewrite.Run
+	return db.amendLine(ctx, repo, name, pending, func(r *Record) (*refstore.Txn, error) {
+		if slices.ContainsFunc(r.Line.Packs, func(k line.Pack) bool { return k.Name == pending.at.Name }) {
 			return nil, nil
 		}
-		next, ok := r.Line.Replace(run, draft.at)
+		next, ok := r.Line.Replace(run, pending.at)
 		if !ok {
 			return nil, ErrOutdated
 		}
@@ -43,24 +43,24 @@ func (l *DB) Rewrite(ctx context.Context, rewrite Rewrite, draft *PendingPack) (
 			}
 			next = next.Trim()
 		}
-		hold := replacedHold(repo, name.Ref, r.Line.Packs[r.Line.PackAt(run[0].Last):][:len(run)])
+		pin := replacedPin(repo, name.Ref, r.Line.Packs[r.Line.PackAt(run[0].Last):][:len(run)])
 		r.Line = next
 		if rewrite.Cold {
 			next.Cold = max(next.Cold, run[len(run)-1].Last)
 		}
-		txn := &refstore.Txn{Steps: []refstore.Step{hold}}
-		draft.guard(txn)
+		txn := &refstore.Txn{Steps: []refstore.Step{pin}}
+		pending.guard(txn)
 		return txn, nil
 	})
 }
 
-// replacedHold is the step that keeps packs which a line is losing, for the sake of slow readers.
-func replacedHold(repo cluster.RepoID, ref string, packs []line.Pack) refstore.Step {
-	hold := Record{Key: holdKey(repo, ref, line.NewID()), Kind: ReplacedPacks, Time: clock.Now()}
+// replacedPin is the step that keeps packs which a line is losing, for the sake of slow readers.
+func replacedPin(repo cluster.RepoID, ref string, packs []line.Pack) refstore.Step {
+	pin := Record{Key: pinKey(repo, ref, line.NewID()), Kind: ReplacedPacks, Time: clock.Now()}
 	for _, k := range packs {
-		hold.Packs = append(hold.Packs, k.Location)
+		pin.Packs = append(pin.Packs, k.Location)
 	}
-	return hold.put()
+	return pin.put()
 }
 
 // Relocation gives a pack of a line other nodes.
@@ -71,7 +71,7 @@ type Relocation struct {
 }
 
 // Done reports whether a line has the pack on its new nodes.
-func (m Relocation) Done(l *line.Line) bool { return packOn(l, m.Pack.Name, m.To) >= 0 }
+func (rel Relocation) Done(l *line.Line) bool { return packOn(l, rel.Pack.Name, rel.To) >= 0 }
 
 // packOn returns where a line has a pack, if that lists just these nodes, and otherwise -1.
 func packOn(l *line.Line, name packstore.Name, nodes []cluster.NodeID) int {
@@ -79,14 +79,14 @@ func packOn(l *line.Line, name packstore.Name, nodes []cluster.NodeID) int {
 }
 
 // Relocate records, in one swap, where the copies of some packs of a line now are. The record that it returns
-// tells which of the moves are Done.
-func (l *DB) Relocate(ctx context.Context, name line.Name, moves ...Relocation) (*Record, error) {
-	return l.amendLine(ctx, moves[0].Pack.Name.Repo, name, nil, func(r *Record) (txn *refstore.Txn, _ error) {
-		for _, m := range moves {
-			if i := packOn(r.Line, m.Pack.Name, m.Pack.Nodes); i >= 0 {
-				to := m.Pack.Location
-				to.Nodes = m.To
-				r.Line, _ = r.Line.Replace(r.Line.Packs[i:i+1], to)
+// tells which of the relocations are Done.
+func (db *DB) Relocate(ctx context.Context, name line.Name, relocations ...Relocation) (*Record, error) {
+	return db.amendLine(ctx, relocations[0].Pack.Name.Repo, name, nil, func(r *Record) (txn *refstore.Txn, _ error) {
+		for _, rel := range relocations {
+			if i := packOn(r.Line, rel.Pack.Name, rel.Pack.Nodes); i >= 0 {
+				moved := rel.Pack.Location
+				moved.Nodes = rel.To
+				r.Line, _ = r.Line.Replace(r.Line.Packs[i:i+1], moved)
 				txn = &refstore.Txn{}
 			}
 		}
@@ -96,8 +96,8 @@ func (l *DB) Relocate(ctx context.Context, name line.Name, moves ...Relocation) 
 
 // SetLost records whether a pack of a line is lost. It fails with ErrOutdated if the pack has left the line,
 // or its copies have moved.
-func (l *DB) SetLost(ctx context.Context, name line.Name, k line.Pack, lost bool) error {
-	_, err := l.amendLine(ctx, k.Name.Repo, name, nil, func(r *Record) (*refstore.Txn, error) {
+func (db *DB) SetLost(ctx context.Context, name line.Name, k line.Pack, lost bool) error {
+	_, err := db.amendLine(ctx, k.Name.Repo, name, nil, func(r *Record) (*refstore.Txn, error) {
 		i := packOn(r.Line, k.Name, k.Nodes)
 		switch {
 		case i < 0:
@@ -114,20 +114,20 @@ func (l *DB) SetLost(ctx context.Context, name line.Name, k line.Pack, lost bool
 }
 
 // AwaitCopies waits until every node that can reach a shared line's shard goes by what is now written there.
-func (l *DB) AwaitCopies(ctx context.Context) { wait.For(ctx, copyLife) }
+func (db *DB) AwaitCopies(ctx context.Context) { wait.For(ctx, copyTTL) }
 
 // amendLine changes the record that has a line, wherever the line is by then. The change edits a
 // copy of the record and returns the rest of the transaction, or nil if there is nothing to do. It
 // is applied again to each newer record that a swap meets, so it must recognise its own work.
-func (l *DB) amendLine(
-	ctx context.Context, repo cluster.RepoID, name line.Name, draft *PendingPack,
+func (db *DB) amendLine(
+	ctx context.Context, repo cluster.RepoID, name line.Name, pending *PendingPack,
 	change func(*Record) (*refstore.Txn, error),
 ) (*Record, error) {
 	var current *Record
 	for range maxAttempts {
 		var err error
 		if current == nil || !current.has(name) {
-			if current, err = l.Line(ctx, repo, name); err != nil {
+			if current, err = db.Line(ctx, repo, name); err != nil {
 				return nil, err
 			}
 		}
@@ -137,11 +137,11 @@ func (l *DB) amendLine(
 			return current, err
 		}
 		txn.Steps = slices.Insert(txn.Steps, 0, next.put())
-		next.Seen = l.epoch()
-		version, found, err := l.swap(ctx, *txn)
+		next.Seen = db.epoch()
+		version, found, err := db.swap(ctx, *txn)
 		if err == nil {
 			next.Version = version
-			l.publish(ctx, &next)
+			db.publish(ctx, &next)
 			return &next, nil
 		}
 		if _, fenced := errors.AsType[*refstore.FencedError](err); fenced {
@@ -153,7 +153,7 @@ func (l *DB) amendLine(
 		current = nil
 		if found != nil {
 			current = found[0]
-			draft.observe(found)
+			pending.observe(found)
 		}
 	}
 	return nil, refstore.ErrBusy

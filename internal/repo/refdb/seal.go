@@ -12,10 +12,10 @@ import (
 
 // Nearly every fetch asks for all the tags, which lie on every shard, and seldom change. So each repository
 // has one record, its seal, that says whether they can. A copy of the tags that was made under a seal is
-// current for as long as that seal stands, and one read proves it (I4).
+// current for as long as that seal stands, and one read shows that (I4).
 //
-// The seal is fenced as a directory's marker is. Whoever moves a tag must have seen it broken, and the swap
-// relies on the epoch in which they did. To seal again: mark the record, advance the epoch, raise the floors,
+// The seal is fenced as a directory's marker is. Whoever updates a tag must have seen it broken, and the swap
+// relies on the epoch in which they did. To seal again: mark the record, advance the epoch, raise the watermarks,
 // and swap the record if no writer has taken the mark off.
 
 // SealTTL is how long anyone goes by what they learned from a seal. No promise rests on it: it only
@@ -29,8 +29,8 @@ func sealKey(repo cluster.RepoID) refstore.Key {
 
 // ReadSeal returns a repository's seal, with its trunk. The record is never deleted, so a seal's version does
 // not recur. It is Absent, which counts as sealed, until the first tag is pushed.
-func (l *DB) ReadSeal(ctx context.Context, repo *cluster.Repo) (seal *Record, trunk Tip, err error) {
-	records, errs := l.readKeys(ctx, []refstore.Key{sealKey(repo.ID), refKey(repo.ID, repo.Trunk)}, true)
+func (db *DB) ReadSeal(ctx context.Context, repo *cluster.Repo) (seal *Record, trunk Tip, err error) {
+	records, errs := db.readKeys(ctx, []refstore.Key{sealKey(repo.ID), refKey(repo.ID, repo.Trunk)}, true)
 	if trunk = (Tip{Ref: repo.Trunk, Err: errs[1]}); trunk.Err == nil {
 		trunk.ID = records[1].Tip
 	}
@@ -38,19 +38,19 @@ func (l *DB) ReadSeal(ctx context.Context, repo *cluster.Repo) (seal *Record, tr
 }
 
 // Seal stops every tag from moving until some writer breaks the seal again. It needs the catalog group and every shard.
-func (l *DB) Seal(ctx context.Context, unsealed *Record) error {
-	marked, err := l.MarkRetiring(ctx, unsealed)
+func (db *DB) Seal(ctx context.Context, unsealed *Record) error {
+	marked, err := db.MarkRetiring(ctx, unsealed)
 	if err != nil {
 		return err
 	}
-	epoch, err := l.catalog.NextEpoch(ctx)
+	epoch, err := db.catalog.NextEpoch(ctx)
 	if err != nil {
 		return err
 	}
-	if err := l.store.Raise(ctx, refstore.Fence{Tags: epoch}); err != nil {
+	if err := db.store.Raise(ctx, refstore.Fence{Tags: epoch}); err != nil {
 		return err
 	}
-	_, err = l.replace(ctx, Record{Key: marked.Key, Version: marked.Version, Kind: Sealed, Time: clock.Now()})
+	_, err = db.replace(ctx, Record{Key: marked.Key, Version: marked.Version, Kind: Sealed, Time: clock.Now()})
 	return err
 }
 
@@ -60,23 +60,23 @@ type brokenSeal struct {
 	at   time.Time
 }
 
-// unseal returns what a move of a ref relies on, which is nothing unless the ref is a tag.
-func (l *DB) unseal(ctx context.Context, ref refstore.Key) (cluster.Epoch, error) {
+// unseal returns what an update of a ref relies on, which is nothing unless the ref is a tag.
+func (db *DB) unseal(ctx context.Context, ref refstore.Key) (cluster.Epoch, error) {
 	if !strings.HasPrefix(ref.Name, "refs/tags/") {
 		return 0, nil
 	}
-	known, ok := l.brokenSeals.GetIfPresent(ref.Repo)
-	if ok && known.seen >= l.watermark.Load().Tags && time.Since(known.at) < SealTTL {
+	known, ok := db.brokenSeals.GetIfPresent(ref.Repo)
+	if ok && known.seen >= db.watermark.Load().Tags && time.Since(known.at) < SealTTL {
 		return known.seen, nil
 	}
 	for range maxAttempts {
-		records, errs := l.read(ctx, sealKey(ref.Repo))
+		records, errs := db.read(ctx, sealKey(ref.Repo))
 		seal, err := records[0], errs[0]
 		if err == nil && (seal.Kind != Unsealed || seal.Retiring) {
-			_, err = l.replace(ctx, Record{Key: seal.Key, Version: seal.Version, Kind: Unsealed, Time: clock.Now()})
+			_, err = db.replace(ctx, Record{Key: seal.Key, Version: seal.Version, Kind: Unsealed, Time: clock.Now()})
 		}
 		if err == nil {
-			l.brokenSeals.Set(ref.Repo, brokenSeal{seal.Seen, time.Now()})
+			db.brokenSeals.Set(ref.Repo, brokenSeal{seal.Seen, time.Now()})
 			return seal.Seen, nil
 		}
 		if !retryable(err) {

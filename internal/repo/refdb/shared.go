@@ -18,12 +18,12 @@ import (
 )
 
 const (
-	// copyLife is how long a copy of a shared line's record is used before it is read again. An old
-	// copy is never wrong about a position; it may name packs that have since been merged or cut away.
-	copyLife = time.Second
+	// copyTTL is how long a copy of a shared line's record is used before it is read again. An old
+	// copy is never wrong about a position; it may name packs that have since been compacted or cut away.
+	copyTTL = time.Second
 	// copyTimeout is how long anyone waits for another ref's shard when a copy would do.
 	copyTimeout = 50 * time.Millisecond
-	// publishTimeout is how long a writer waits for the hint of its shared line.
+	// publishTimeout is how long a writer waits for the index entry of its shared line.
 	publishTimeout = 250 * time.Millisecond
 )
 
@@ -36,9 +36,9 @@ type recent struct {
 	checked time.Time
 }
 
-func (l *DB) remember(r *Record) {
+func (db *DB) remember(r *Record) {
 	now := time.Now()
-	l.copies.Compute(r.Key, func(old *recent, found bool) (*recent, otter.ComputeOp) {
+	db.copies.Compute(r.Key, func(old *recent, found bool) (*recent, otter.ComputeOp) {
 		if found && r.Version != refstore.Absent && r.Version < old.record.Version {
 			return old, otter.CancelOp
 		}
@@ -47,74 +47,74 @@ func (l *DB) remember(r *Record) {
 }
 
 // KnownShared reports whether this node has lately seen a ref with a shared line.
-func (l *DB) KnownShared(repo cluster.RepoID, ref string) bool {
-	c, ok := l.copies.GetEntryQuietly(refKey(repo, ref))
+func (db *DB) KnownShared(repo cluster.RepoID, ref string) bool {
+	c, ok := db.copies.GetEntryQuietly(refKey(repo, ref))
 	return ok && c.Value.record.shared()
 }
 
 // Trunk returns a recent record of a repository's trunk, without waiting long for its shard.
-func (l *DB) Trunk(ctx context.Context, repo *cluster.Repo) (*Record, error) {
+func (db *DB) Trunk(ctx context.Context, repo *cluster.Repo) (*Record, error) {
 	key := refKey(repo.ID, repo.Trunk)
-	return l.recent(ctx, repo.ID, []refstore.Key{key},
+	return db.recent(ctx, repo.ID, []refstore.Key{key},
 		func(r *Record) bool { return r.Key == key },
-		func(ctx context.Context) (*Record, error) { return l.Read(ctx, repo.ID, repo.Trunk) })
+		func(ctx context.Context) (*Record, error) { return db.Read(ctx, repo.ID, repo.Trunk) })
 }
 
 // Base returns a recent record of the line that a base is on, without waiting long for its shard. A
 // copy will do only if it is new enough to have the base's positions and the line's rank.
-func (l *DB) Base(ctx context.Context, repo cluster.RepoID, base line.Base) (*Record, error) {
-	holds := func(r *Record) bool { return r.shared() && r.Line.Len() >= base.Position }
-	r, err := l.recentLine(ctx, repo, base.Name, holds)
-	if err == nil && !holds(r) {
+func (db *DB) Base(ctx context.Context, repo cluster.RepoID, base line.Base) (*Record, error) {
+	suffices := func(r *Record) bool { return r.shared() && r.Line.Len() >= base.Position }
+	r, err := db.recentLine(ctx, repo, base.Name, suffices)
+	if err == nil && !suffices(r) {
 		return nil, ErrNoLine // it has been cut
 	}
 	return r, err
 }
 
-func (l *DB) recentLine(
+func (db *DB) recentLine(
 	ctx context.Context, repo cluster.RepoID, name line.Name, usable func(*Record) bool,
 ) (*Record, error) {
-	return l.recent(ctx, repo, []refstore.Key{refKey(repo, name.Ref), holdKey(repo, name.Ref, name.ID)},
+	return db.recent(ctx, repo, []refstore.Key{refKey(repo, name.Ref), pinKey(repo, name.Ref, name.ID)},
 		func(r *Record) bool { return r.has(name) && usable(r) },
-		func(ctx context.Context) (*Record, error) { return l.Line(ctx, repo, name) })
+		func(ctx context.Context) (*Record, error) { return db.Line(ctx, repo, name) })
 }
 
 // recent returns a usable record under one of the keys: a cached copy if it is young, the truth if
-// its shard is quick, and otherwise any copy, cached or hinted. With none, it waits for the truth.
-func (l *DB) recent(
+// its shard is quick, and otherwise any copy, cached or from the index. With none, it waits for the truth.
+func (db *DB) recent(
 	ctx context.Context, repo cluster.RepoID, keys []refstore.Key,
 	usable func(*Record) bool, read func(context.Context) (*Record, error),
 ) (*Record, error) {
 	var spare *Record
 	for _, key := range keys {
-		if c, ok := l.copies.GetIfPresent(key); ok && usable(c.record) {
+		if c, ok := db.copies.GetIfPresent(key); ok && usable(c.record) {
 			spare = c.record
-			if time.Since(c.checked) < copyLife {
+			if time.Since(c.checked) < copyTTL {
 				return spare, nil
 			}
-			l.remember(spare) // others carry on with it while this caller checks
+			db.remember(spare) // others carry on with it while this caller checks
 		}
 	}
 	brief, cancel := context.WithTimeout(ctx, copyTimeout)
 	r, err := read(brief)
 	cancel()
 	if err != nil && !errors.Is(err, ErrNoLine) {
-		if r = l.bestCopy(ctx, repo, spare, usable); r != nil {
+		if r = db.bestCopy(ctx, repo, spare, usable); r != nil {
 			err = nil
 		} else {
 			r, err = read(ctx)
 		}
 	}
 	if err == nil {
-		l.remember(r)
+		db.remember(r)
 	}
 	return r, err
 }
 
-// bestCopy returns the latest usable record among the hinted ones and best, or nil.
-func (l *DB) bestCopy(ctx context.Context, repo cluster.RepoID, best *Record, usable func(*Record) bool) *Record {
-	hinted, _ := l.SharedLines(ctx, repo) // without hints there is still best, or the shard
-	for _, r := range hinted {
+// bestCopy returns the latest usable record among best and the copies in the index, or nil.
+func (db *DB) bestCopy(ctx context.Context, repo cluster.RepoID, best *Record, usable func(*Record) bool) *Record {
+	indexed, _ := db.SharedLines(ctx, repo) // without the index there is still best, or the shard
+	for _, r := range indexed {
 		if usable(r) && (best == nil || r.Version > best.Version) {
 			best = r
 		}
@@ -123,20 +123,20 @@ func (l *DB) bestCopy(ctx context.Context, repo cluster.RepoID, best *Record, us
 }
 
 // Forget drops this node's copies of a line's record, for a reader that found a pack of it gone.
-func (l *DB) Forget(repo cluster.RepoID, name line.Name) {
-	l.copies.Invalidate(refKey(repo, name.Ref))
-	l.copies.Invalidate(holdKey(repo, name.Ref, name.ID))
+func (db *DB) Forget(repo cluster.RepoID, name line.Name) {
+	db.copies.Invalidate(refKey(repo, name.Ref))
+	db.copies.Invalidate(pinKey(repo, name.Ref, name.ID))
 }
 
 // SharedLines returns copies of the records of a repository's most recently used shared lines. They
-// come from hints, so they may be old, and some may be missing.
-func (l *DB) SharedLines(ctx context.Context, repo cluster.RepoID) ([]*Record, error) {
-	return l.sharedLines(ctx, repo, MaxSharedLines)
+// come from the index, so they may be old, and some may be missing.
+func (db *DB) SharedLines(ctx context.Context, repo cluster.RepoID) ([]*Record, error) {
+	return db.sharedLines(ctx, repo, MaxSharedLines)
 }
 
-// SharedNames names every shared line that the hints know of, the most recently used first.
-func (l *DB) SharedNames(ctx context.Context, repo cluster.RepoID) ([]line.Name, error) {
-	records, err := l.sharedLines(ctx, repo, index.MaxMembers)
+// SharedNames names every shared line that the index knows of, the most recently used first.
+func (db *DB) SharedNames(ctx context.Context, repo cluster.RepoID) ([]line.Name, error) {
+	records, err := db.sharedLines(ctx, repo, index.MaxMembers)
 	names := make([]line.Name, len(records))
 	for i, r := range records {
 		names[i] = r.Line.Name
@@ -144,11 +144,11 @@ func (l *DB) SharedNames(ctx context.Context, repo cluster.RepoID) ([]line.Name,
 	return names, err
 }
 
-func (l *DB) sharedLines(ctx context.Context, repo cluster.RepoID, limit int) ([]*Record, error) {
-	hints, err := l.hints.Get(ctx, index.Key{Kind: index.KindShared, Repo: repo}, limit)
+func (db *DB) sharedLines(ctx context.Context, repo cluster.RepoID, limit int) ([]*Record, error) {
+	entries, err := db.index.Get(ctx, index.Key{Kind: index.KindShared, Repo: repo}, limit)
 	var records []*Record
-	for _, h := range hints {
-		in := wire.NewReader(h.Value)
+	for _, entry := range entries {
+		in := wire.NewReader(entry.Value)
 		seen := cluster.Epoch(in.Uint())
 		e := refstore.Entry{Key: refstore.Key{Kind: refstore.Kind(in.Byte()), Repo: repo, Name: in.Text()}}
 		e.Version, e.Value = refstore.Version(in.Uint()), in.Rest()
@@ -160,7 +160,7 @@ func (l *DB) sharedLines(ctx context.Context, repo cluster.RepoID, limit int) ([
 	return records, err
 }
 
-// SharedEntry is the hint that lets others find a shared line while its shard is down.
+// SharedEntry is the index entry that lets others find a shared line while its shard is down.
 func SharedEntry(r *Record) index.Entry {
 	var w wire.Writer
 	w.Uint(uint64(r.Seen))
@@ -175,29 +175,29 @@ func SharedEntry(r *Record) index.Entry {
 }
 
 // publish makes records that were just written known: to this node, and if shared, to all.
-func (l *DB) publish(ctx context.Context, records ...*Record) {
-	var hints []index.Entry
+func (db *DB) publish(ctx context.Context, records ...*Record) {
+	var entries []index.Entry
 	for _, r := range records {
-		if _, cached := l.copies.GetIfPresent(r.Key); cached || r.shared() {
-			l.remember(r)
+		if _, cached := db.copies.GetIfPresent(r.Key); cached || r.shared() {
+			db.remember(r)
 		}
 		if r.shared() {
-			hints = append(hints, SharedEntry(r))
+			entries = append(entries, SharedEntry(r))
 		}
 	}
-	if len(hints) == 0 {
+	if len(entries) == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), publishTimeout)
 	defer cancel()
-	if err := l.hints.Put(ctx, hints...); err != nil {
+	if err := db.index.Put(ctx, entries...); err != nil {
 		slog.DebugContext(ctx, "the copy of a shared line's record was not saved", "error", err)
 	}
 }
 
 // Share opens a line to borrowers, if it is not open already, and returns its record.
-func (l *DB) Share(ctx context.Context, repo cluster.RepoID, name line.Name) (*Record, error) {
-	r, err := l.amendLine(ctx, repo, name, nil, func(r *Record) (*refstore.Txn, error) {
+func (db *DB) Share(ctx context.Context, repo cluster.RepoID, name line.Name) (*Record, error) {
+	r, err := db.amendLine(ctx, repo, name, nil, func(r *Record) (*refstore.Txn, error) {
 		if r.shared() {
 			return nil, nil
 		}
@@ -209,10 +209,10 @@ func (l *DB) Share(ctx context.Context, repo cluster.RepoID, name line.Name) (*R
 
 // borrow returns an epoch in which a base was open to borrowers. All of a ref's line is, even what
 // the copy at hand is too old to have.
-func (l *DB) borrow(ctx context.Context, repo cluster.RepoID, base line.Base) (cluster.Epoch, error) {
-	watermark := l.watermark.Load().Lines
+func (db *DB) borrow(ctx context.Context, repo cluster.RepoID, base line.Base) (cluster.Epoch, error) {
+	watermark := db.watermark.Load().Lines
 	open := func(r *Record) bool { return r.Exists() || r.Line.Visible() >= base.Position }
-	r, err := l.recentLine(ctx, repo, base.Name, func(r *Record) bool { return r.Seen >= watermark && open(r) })
+	r, err := db.recentLine(ctx, repo, base.Name, func(r *Record) bool { return r.Seen >= watermark && open(r) })
 	if err != nil {
 		return 0, err
 	}

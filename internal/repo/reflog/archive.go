@@ -13,13 +13,13 @@ import (
 	"coppice.dev/coppice/internal/support/limit"
 )
 
-// An archive holds the trails of all a repository's refs in one slot. It is a small log-structured merge tree:
-// the latest trails are in its record, and the rest in packs that are sorted by ref.
+// An archive holds the log tails of all a repository's refs in one slot. It is a small log-structured merge tree:
+// the latest log tails are in its record, and the rest in packs that are sorted by ref.
 //
-//	record:  [ 4 MiB ] [ 4 MiB ] [ 900 KiB ] [ 70 KiB ] [ 3 KiB ]  up to 2 KiB of trails
+//	record:  [ 4 MiB ] [ 4 MiB ] [ 900 KiB ] [ 70 KiB ] [ 3 KiB ]  up to 2 KiB of log tails
 //	          oldest, the first to expire                newest
 //
-// The packs are listed as a line, so they are repaired, drained, refilled and counted as any others are. A
+// The packs are listed as a line, so they are repaired, drained, rebuilt and counted as any others are. A
 // position of that line is a second of cluster time: no entry of a pack is later than its last position.
 
 var (
@@ -43,22 +43,21 @@ func samePeriod(repo *cluster.Repo, a, b time.Time) bool {
 	return a.Truncate(period).Equal(b.Truncate(period))
 }
 
-// Archive moves up to refdb.MaxArchived LogTail holds of one slot into its archive. If it fails, the holds
-// stay, and are read where they are. Any number of workers may try at once.
-func Archive(ctx context.Context, store *objectdb.Store, repo *cluster.Repo, holds []*refdb.Record) error {
-	from, err := store.RefDB.Archive(ctx, repo.ID, holds[0].Key.Slot())
+// Archive moves up to refdb.MaxArchived LogTail pins of one slot into its archive. If it fails, the pins stay, and are read where they are. Any number of workers may try at once.
+func Archive(ctx context.Context, store *objectdb.Store, repo *cluster.Repo, pins []*refdb.Record) error {
+	from, err := store.RefDB.Archive(ctx, repo.ID, pins[0].Key.Slot())
 	if err != nil {
 		return err
 	}
 	to := *from
 	to.LogTail = slices.Clip(to.LogTail)
-	for _, hold := range holds {
-		to.LogTail = row{hold.Ref(), hold.LogTail}.appendTo(to.LogTail)
-		if hold.Time.After(to.Time) {
-			to.Time = hold.Time
+	for _, pin := range pins {
+		to.LogTail = row{pin.Ref(), pin.LogTail}.appendTo(to.LogTail)
+		if pin.Time.After(to.Time) {
+			to.Time = pin.Time
 		}
 	}
-	change := refdb.Archiving{From: from, To: &to, LogTails: holds}
+	change := refdb.Archiving{From: from, To: &to, LogTails: pins}
 	if len(to.LogTail) > maxInlineBytes || len(from.LogTail) > 0 && !samePeriod(repo, from.Time, to.Time) {
 		change.PendingPack = store.RefDB.NewPendingPack(ctx, store.Packs, repo.ID, from.Ref())
 		defer change.PendingPack.Close()
@@ -69,8 +68,8 @@ func Archive(ctx context.Context, store *objectdb.Store, repo *cluster.Repo, hol
 	return store.RefDB.SwapArchive(ctx, change)
 }
 
-// flush moves the trails that an archive's record carries into a pack, along with those of its smallest packs.
-func flush(ctx context.Context, store *objectdb.Store, repo *cluster.Repo, r *refdb.Record, draft *refdb.PendingPack) error {
+// flush moves the log tails that an archive's record carries into a pack, along with those of its smallest packs.
+func flush(ctx context.Context, store *objectdb.Store, repo *cluster.Repo, r *refdb.Record, pending *refdb.PendingPack) error {
 	rows, packs := r.LogTail, r.Line.Packs
 	for len(packs) > 0 {
 		last, size := packs[len(packs)-1], int64(len(rows))
@@ -83,10 +82,10 @@ func flush(ctx context.Context, store *objectdb.Store, repo *cluster.Repo, r *re
 		}
 		rows, packs = append(older, rows...), packs[:len(packs)-1]
 	}
-	if err := writePack(draft, rows); err != nil {
+	if err := writePack(pending, rows); err != nil {
 		return err
 	}
-	at, err := draft.Commit()
+	at, err := pending.Commit()
 	if err != nil {
 		return err
 	}
@@ -108,7 +107,7 @@ func Expiring(repo *cluster.Repo, archive *refdb.Record) bool {
 
 // Expire drops the parts of an archive that are wholly past the retention. revision is that of the catalog
 // that repo came from.
-func Expire(ctx context.Context, l *refdb.DB, repo *cluster.Repo, revision int64, from *refdb.Record) error {
+func Expire(ctx context.Context, db *refdb.DB, repo *cluster.Repo, revision int64, from *refdb.Record) error {
 	to, kept := *from, *from.Line
 	expired := func(k line.Pack) bool { return clock.Since(endOf(k)) >= repo.LogRetention }
 	kept.Packs = slices.DeleteFunc(slices.Clone(kept.Packs), expired)
@@ -119,10 +118,10 @@ func Expire(ctx context.Context, l *refdb.DB, repo *cluster.Repo, revision int64
 	if clock.Since(from.Time) >= repo.LogRetention {
 		to.LogTail = nil
 	}
-	return l.SwapArchive(ctx, refdb.Archiving{From: from, To: &to, Policy: revision})
+	return db.SwapArchive(ctx, refdb.Archiving{From: from, To: &to, Policy: revision})
 }
 
-// addArchive reads a ref's trails from its archive, latest first, for as long as they may matter.
+// addArchive reads a ref's log tails from its archive, latest first, for as long as they may matter.
 func (s *selection) addArchive(ctx context.Context, store *objectdb.Store, archive *refdb.Record, ref string) error {
 	if err := s.addRows(archive.LogTail, ref); err != nil {
 		return err

@@ -19,7 +19,7 @@ import (
 //
 //	4 bytes  the length of the index
 //	index    for each block: its first and last ref, the times of its earliest and latest entry, and its length
-//	blocks   rows, each a ref and one of its trails, by ref and then by time
+//	blocks   rows, each a ref and one of its log tails, by ref and then by time
 
 const (
 	indexLengthBytes = 4
@@ -30,7 +30,7 @@ const (
 // blockBytes is the size at which a block is closed.
 var blockBytes = limit.Of(packstore.BlockBytes, 256)
 
-// row is one trail of a ref. Two runs of encoded rows, joined, are a run of rows.
+// row is one log tail of a ref. Two runs of encoded rows, joined, are a run of rows.
 type row struct {
 	ref     string
 	logTail []byte

@@ -1,10 +1,10 @@
-// Package reflog keeps who moved each ref, when, and from what.
+// Package reflog is the ref log: who updated each ref, when, and from what.
 //
-// A move is logged by the swap that makes it, in its record's trail. So it costs no message, and is in
-// the log exactly if it was applied, whatever became of the gateway (I3). A ref's record has no room
-// for a long history, so an entry travels, and each step is one transaction within one slot:
+// An update is logged by the swap that makes it, in the log tail that the ref's record carries. So logging
+// costs no message, and an update is in the log exactly if it was applied, whatever became of the gateway (I3).
+// A record has no room for a long log, so an entry travels. Each step is one transaction within one slot:
 //
-//	the ref's record  --a later move-->  a LogTail hold  --a sweep-->  the slot's archive  --its retention-->  gone
+//	the ref's record  --a later update-->  a LogTail pin  --a worker-->  the slot's archive  --retention-->  gone
 //
 // So an entry is always in a record, or in a pack that a record names, and is as safe as a push.
 package reflog
@@ -19,9 +19,9 @@ import (
 	"coppice.dev/coppice/internal/repo/objectdb"
 )
 
-// Entry is one move of a ref.
+// Entry is one update of a ref.
 type Entry struct {
-	// Time rises with each move, whatever the clocks say.
+	// Time rises with each update, whatever the clocks say.
 	Time time.Time
 	// Old is zero if the ref was created, and New if it was deleted.
 	Old, New object.ID
@@ -29,7 +29,7 @@ type Entry struct {
 	Pusher   string
 }
 
-// Read returns at most limit of a ref's moves from before a time, latest first. It looks where entries
+// Read returns at most limit of a ref's updates from before a time, latest first. It looks where entries
 // are in the order that they travel, and so misses none that is on its way.
 func Read(
 	ctx context.Context, store *objectdb.Store, repo *cluster.Repo, ref string, before time.Time, limit int,
@@ -38,7 +38,7 @@ func Read(
 		return nil, nil
 	}
 	found := &selection{after: clock.Earliest().Add(-repo.LogRetention), before: before, limit: limit}
-	found.lives = map[int64][]Entry{}
+	found.incarnations = map[int64][]Entry{}
 	record, err := store.RefDB.Read(ctx, repo.ID, ref)
 	if err == nil {
 		found.present, err = found.add(record.LogTail)
@@ -46,9 +46,9 @@ func Read(
 	if err != nil {
 		return nil, err
 	}
-	for hold, err := range store.RefDB.Pins(ctx, repo.ID, ref) {
+	for pin, err := range store.RefDB.Pins(ctx, repo.ID, ref) {
 		if err == nil {
-			_, err = found.add(hold.LogTail)
+			_, err = found.add(pin.LogTail)
 		}
 		if err != nil {
 			return nil, err

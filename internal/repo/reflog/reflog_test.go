@@ -19,7 +19,7 @@ import (
 
 const topic = "refs/heads/topic"
 
-// world moves a ref between two commits of trunk, which writes no pack and so no hint but the log's.
+// world moves a ref between two commits of trunk, which writes no pack and so no index entry.
 type world struct {
 	*pushtest.Cluster
 	t      *testing.T
@@ -45,8 +45,8 @@ func (w *world) move(through *pushtest.Cluster, to object.ID) error {
 	return through.Pusher.Push(context.Background(), req)[0].Err
 }
 
-func (w *world) toggle(moves int) {
-	for range moves {
+func (w *world) toggle(updates int) {
+	for range updates {
 		if err := w.move(w.Cluster, w.tips[len(w.wanted)%2]); err != nil {
 			w.t.Fatal(err)
 		}
@@ -78,15 +78,15 @@ func (w *world) expectLog(want []reflog.Entry) {
 	}
 }
 
-// archive does what a sweep does for a ref's LogTail holds, and returns the ref's archive.
+// archive does what a worker does for a ref's LogTail pins, and returns the ref's archive.
 func (w *world) archive(ref string) *refdb.Record {
-	var trails []*refdb.Record
-	for hold := range w.Store.RefDB.Pins(w.t.Context(), w.Repo.ID, ref) {
-		if hold.Kind == refdb.LogTail {
-			trails = append(trails, hold)
+	var tails []*refdb.Record
+	for pin := range w.Store.RefDB.Pins(w.t.Context(), w.Repo.ID, ref) {
+		if pin.Kind == refdb.LogTail {
+			tails = append(tails, pin)
 		}
 	}
-	for batch := range slices.Chunk(trails, refdb.MaxArchived) {
+	for batch := range slices.Chunk(tails, refdb.MaxArchived) {
 		if err := reflog.Archive(w.t.Context(), w.Store, w.Repo, batch); err != nil {
 			w.t.Log(err)
 		}
@@ -101,7 +101,7 @@ func (w *world) archive(ref string) *refdb.Record {
 func TestEveryMoveIsLoggedAtOnceWhereverItsEntryHasGot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { // The clock stands still, and the order holds all the same.
 		w := newWorld(t)
-		hints := w.Index.Counts().Puts
+		puts := w.Index.Counts().Puts
 		for i := range 200 {
 			w.toggle(1)
 			if i%25 == 0 {
@@ -109,8 +109,8 @@ func TestEveryMoveIsLoggedAtOnceWhereverItsEntryHasGot(t *testing.T) {
 			}
 			w.expectLog(w.wanted)
 		}
-		if w.Index.Counts().Puts != hints || len(w.archive(topic).Line.Packs) == 0 {
-			t.Error("the log went to hints, or never to a pack")
+		if w.Index.Counts().Puts != puts || len(w.archive(topic).Line.Packs) == 0 {
+			t.Error("the log went to the index, or never to a pack")
 		}
 		if size := len(w.Record(topic).LogTail); size > 600 {
 			t.Errorf("the record carries %d bytes of log", size)
@@ -232,11 +232,11 @@ func TestAnOutageOfPacksLosesNoEntryAndShortensNoRead(t *testing.T) {
 
 func TestALongLogIsFewPacksOfWhichAPageReadsLittleAndTheOldestExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const moves, ref = 40_000, "refs/heads/busy"
+		const updates, ref = 40_000, "refs/heads/busy"
 		w := newWorld(t)
 		tip := func(i int) object.ID { return object.ID{byte(i >> 16), byte(i >> 8), byte(i)} }
 		r, own := w.Record(ref), line.New(ref)
-		for i := range moves {
+		for i := range updates {
 			move := refdb.Update{From: r, Tip: tip(i + 1), Pusher: "ci:alice", Line: own}
 			move.Log = reflog.Of(w.Repo, move)
 			var err error
@@ -249,7 +249,7 @@ func TestALongLogIsFewPacksOfWhichAPageReadsLittleAndTheOldestExpire(t *testing.
 			}
 		}
 		archive, packs := w.archive(ref), &watchedPacks{Store: w.Packs}
-		middle := time.Now().Add(-moves / 2 * 50 * time.Millisecond)
+		middle := time.Now().Add(-updates / 2 * 50 * time.Millisecond)
 		page, err := reflog.Read(t.Context(), w.Gateway(w.Refs, packs).Store, w.Repo, ref, middle, 100)
 		t.Logf("%d packs of %d bytes; a page read %d blocks", len(archive.Line.Packs), line.Size(archive.Line.Packs), packs.read)
 		if len(page) != 100 || len(archive.Line.Packs) > 24 || packs.read > 2*len(archive.Line.Packs)+4 {
@@ -257,7 +257,7 @@ func TestALongLogIsFewPacksOfWhichAPageReadsLittleAndTheOldestExpire(t *testing.
 		}
 		log := w.log(ref, 1000)
 		for i, e := range log {
-			if len(log) != moves || e.Old != tip(i) || e.New != tip(i+1) {
+			if len(log) != updates || e.Old != tip(i) || e.New != tip(i+1) {
 				t.Fatalf("entry %d of %d is %+v", i, len(log), e)
 			}
 		}

@@ -7,56 +7,56 @@ import (
 	"time"
 )
 
-// selection gathers trails, to give the latest of their entries between two times.
+// selection gathers log tails, to give the latest of their entries between two times.
 type selection struct {
 	after, before time.Time
 	limit         int
-	// lives holds the entries of each life of the ref, each once and latest first. present is the life
+	// incarnations holds the entries of each incarnation of the ref, each once and latest first. present is the one
 	// that the ref is in, if it exists.
-	lives   map[int64][]Entry
+	incarnations   map[int64][]Entry
 	present int64
 }
 
-// add takes in a trail, and returns its life.
+// add takes in a log tail, and returns its incarnation.
 func (s *selection) add(encoded []byte) (born int64, _ error) {
 	t, err := decodeLogTail(encoded)
 	for _, e := range slices.Backward(t.entries) {
-		life := s.lives[t.born]
-		if i, repeated := search(life, e.Time); !repeated {
-			s.lives[t.born] = slices.Insert(life, i, e)
+		incarnation := s.incarnations[t.born]
+		if i, repeated := search(incarnation, e.Time); !repeated {
+			s.incarnations[t.born] = slices.Insert(incarnation, i, e)
 		}
 	}
 	return t.born, err
 }
 
-// search returns how many entries of a life are after a time, and whether the next is at it.
-func search(life []Entry, t time.Time) (int, bool) {
-	return slices.BinarySearchFunc(life, t, func(e Entry, t time.Time) int { return t.Compare(e.Time) })
+// search returns how many entries of an incarnation are after a time, and whether the next is at it.
+func search(incarnation []Entry, t time.Time) (int, bool) {
+	return slices.BinarySearchFunc(incarnation, t, func(e Entry, t time.Time) int { return t.Compare(e.Time) })
 }
 
 // wants reports whether an entry from some span of time could be among those selected.
 func (s *selection) wants(first, last time.Time) bool {
 	later := 0
-	for _, life := range s.lives {
-		from, _ := search(life, s.before.Add(-time.Nanosecond))
-		to, _ := search(life, last)
+	for _, incarnation := range s.incarnations {
+		from, _ := search(incarnation, s.before.Add(-time.Nanosecond))
+		to, _ := search(incarnation, last)
 		later += max(0, to-from)
 	}
 	return first.Before(s.before) && last.After(s.after) && later < s.limit
 }
 
 // latest returns the selected entries. A creation is timed before its swap, and the ref may come and go
-// between the two. So lives go in the order of their ends, and give up any time that they share with the next.
+// between the two. So incarnations go in the order of their ends, and give up any time that they share with the next.
 func (s *selection) latest() (selected []Entry) {
-	lives := slices.SortedFunc(maps.Keys(s.lives), func(a, b int64) int {
-		return cmp.Or(s.lives[b][0].Time.Compare(s.lives[a][0].Time), cmp.Compare(b, a))
+	incarnations := slices.SortedFunc(maps.Keys(s.incarnations), func(a, b int64) int {
+		return cmp.Or(s.incarnations[b][0].Time.Compare(s.incarnations[a][0].Time), cmp.Compare(b, a))
 	})
-	if i := slices.Index(lives, s.present); i > 0 {
-		lives = slices.Insert(slices.Delete(lives, i, i+1), 0, s.present)
+	if i := slices.Index(incarnations, s.present); i > 0 {
+		incarnations = slices.Insert(slices.Delete(incarnations, i, i+1), 0, s.present)
 	}
 	var next time.Time
-	for _, born := range lives {
-		for _, e := range s.lives[born] {
+	for _, born := range incarnations {
+		for _, e := range s.incarnations[born] {
 			if !next.IsZero() && !e.Time.Before(next) {
 				e.Time = next.Add(-time.Microsecond)
 			}

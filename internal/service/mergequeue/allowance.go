@@ -94,7 +94,7 @@ func (b *batch) addWithin(ctx context.Context, c *change, a allowance) (result p
 	return push.Result{Err: err}, waited.Load()
 }
 
-// pushWithin pushes a batch, which proves its commits complete and fit to check out. That too is bounded:
+// pushWithin pushes a batch, which checks that its commits are connected and fit to check out. That too is bounded:
 // by the allowance of one of its changes, and a multiple of its size.
 func (l *Lander) pushWithin(ctx context.Context, req push.Request, madeBytes int, a allowance) error {
 	const ratio = 16

@@ -70,8 +70,8 @@ func (l *Lander) landBatch(tickets []*ticket) (taken int, err error) {
 		Pack:     pack, Known: b.wideTrees(),
 	}
 	if l.config.Policy != nil {
-		req.Recheck = func(ctx context.Context, floor int64) (*cluster.State, error) {
-			return l.recheck(ctx, floor, tickets[:taken])
+		req.Recheck = func(ctx context.Context, watermark int64) (*cluster.State, error) {
+			return l.recheck(ctx, watermark, tickets[:taken])
 		}
 	}
 	if err = l.pushWithin(ctx, req, b.madeBytes, tickets[0].allowance()); err == nil {
@@ -81,11 +81,11 @@ func (l *Lander) landBatch(tickets []*ticket) (taken int, err error) {
 }
 
 // recheck refuses a batch if the sender of any change in it may no longer push. Its changes then go one by one.
-func (l *Lander) recheck(ctx context.Context, floor int64, tickets []*ticket) (*cluster.State, error) {
+func (l *Lander) recheck(ctx context.Context, watermark int64, tickets []*ticket) (*cluster.State, error) {
 	for _, t := range tickets {
-		floor = max(floor, t.revision)
+		watermark = max(watermark, t.revision)
 	}
-	state, err := l.config.Policy.Reach(ctx, floor)
+	state, err := l.config.Policy.Reach(ctx, watermark)
 	if err != nil {
 		return nil, fmt.Errorf("%w: this node has yet to hear of a change of policy", refstore.ErrUnavailable)
 	}

@@ -1,4 +1,4 @@
-// Package mergequeue is the landing queue: a push to refs/for/main is rebased on the server and lands in
+// Package mergequeue is the merge queue: a push to refs/for/main is rebased on the server and lands in
 // arrival order, many changes to one swap.
 //
 // The gateway that takes a change checks it and sends it to the one node that queues for its branch.

@@ -108,10 +108,12 @@ func (qs *queues) join(key refstore.Key, t *ticket) (first bool, err error) {
 	if reserved := all.within(3, 2) && own.within(1, reserveShare); !all.within(1, 1) && !reserved {
 		return false, errQueueFull
 	}
-	if first = qs.byRef[key] == nil; first {
-		qs.byRef[key] = &queue{}
+	q := qs.byRef[key]
+	if q == nil {
+		q, first = &queue{}, true
+		qs.byRef[key] = q
 	}
-	if q := qs.byRef[key]; t.large {
+	if t.large {
 		q.large = append(q.large, t)
 	} else {
 		q.usual = append(q.usual, t)
@@ -162,14 +164,14 @@ func (qs *queues) next(key refstore.Key) []*ticket {
 
 func (l *Lander) drain(key refstore.Key) {
 	for batch := l.queues.next(key); len(batch) > 0; batch = l.queues.next(key) {
-		l.settle(batch)
+		l.landAll(batch)
 	}
 }
 
-// settle answers each ticket. It builds the batch again as long as plain pushes move the branch first, and
-// a few times after a failure. That also settles a swap whose outcome was unknown: either it landed, and
+// landAll answers each ticket. It builds the batch again as long as plain pushes move the branch first, and
+// a few times after a failure. That also resolves a swap whose outcome was unknown: either it landed, and
 // its changes are recognised, or the next swap rules it out.
-func (l *Lander) settle(tickets []*ticket) {
+func (l *Lander) landAll(tickets []*ticket) {
 	for len(tickets) > 0 {
 		taken := len(tickets)
 		for _, t := range tickets {
@@ -187,7 +189,7 @@ func (l *Lander) settle(tickets []*ticket) {
 		for _, t := range batch {
 			switch {
 			case suspect && len(batch) > 1:
-				l.settle([]*ticket{t})
+				l.landAll([]*ticket{t})
 			case t.conclude(err):
 				l.queues.leave(t)
 			default:

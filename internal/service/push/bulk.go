@@ -34,7 +34,7 @@ func (t *thinBases) resolveMany(ctx context.Context, sent *packfile.Received) er
 			return 0, nil, packfile.ErrNoBase
 		}
 		store := aside
-		if e.Type == object.TypeTree { // which the proof will want again
+		if e.Type == object.TypeTree { // which the connectivity check will want again
 			store = t.push.store
 		}
 		var o objectdb.Object
@@ -48,13 +48,13 @@ func (t *thinBases) resolveMany(ctx context.Context, sent *packfile.Received) er
 
 // scopeOfSent returns where an object that was sent must be looked for, unless it is known. Once a
 // fair part of the pack has been, it makes known all that the line has of the pack and its bases.
-func (pr *prover) scopeOfSent(ctx context.Context) (objectdb.Scope, error) {
-	sent, own := pr.push.incoming.pack, pr.needed[:1]
+func (ch *checker) scopeOfSent(ctx context.Context) (objectdb.Scope, error) {
+	sent, own := ch.push.incoming.pack, ch.needed[:1]
 	enough := max(manyObjects, sent.Len()/manyObjects)
-	pr.lookups++
-	if pr.lookups < enough || pr.open.Len() == 0 {
+	ch.lookups++
+	if ch.lookups < enough || ch.open.Len() == 0 {
 		return own, nil
-	} else if pr.lookups > enough {
+	} else if ch.lookups > enough {
 		return nil, nil
 	}
 	ids := make([]object.ID, 0, sent.Len())
@@ -66,8 +66,8 @@ func (pr *prover) scopeOfSent(ctx context.Context) (objectdb.Scope, error) {
 	}
 	found, err := own.FindEntries(ctx, ids)
 	for id, e := range found {
-		if !pr.known[id].exists() {
-			pr.known[id] = factOf(e)
+		if !ch.known[id].exists() {
+			ch.known[id] = factOf(e)
 		}
 	}
 	return nil, err

@@ -9,7 +9,7 @@ import (
 )
 
 // Sound objects can still make a commit that no one can check out: one with a path that is too long, or
-// with billions of paths, from a few trees that each name the next twice. The prover visits every path
+// with billions of paths, from a few trees that each name the next twice. The checker visits every path
 // that a commit adds, except below a tree that it has met already. Such a tree is a graft, and is what
 // this file walks. So by induction over the commits, every path of every checkout has been seen once.
 const (
@@ -44,9 +44,9 @@ type checkouts struct {
 }
 
 // checkEntry refuses an entry that a new tree adds, if Git would refuse it or could not check it out.
-func (pr *prover) checkEntry(ctx context.Context, tree object.ID, e object.TreeEntry, at place) error {
-	pr.checkouts.entries++
-	if err := pr.addPaths(ctx, shape{1, at.pathBytes}); err != nil {
+func (ch *checker) checkEntry(ctx context.Context, tree object.ID, e object.TreeEntry, at place) error {
+	ch.checkouts.entries++
+	if err := ch.addPaths(ctx, shape{1, at.pathBytes}); err != nil {
 		return err
 	}
 	var fault error
@@ -54,7 +54,7 @@ func (pr *prover) checkEntry(ctx context.Context, tree object.ID, e object.TreeE
 	case len(e.Name) > maxFileNameBytes:
 		fault = refuse(BadPack, "the name %.60q... is over %d bytes, so it cannot be checked out", e.Name, maxFileNameBytes)
 	case e.Mode.IsSymlink():
-		target, err := pr.contentUpTo(ctx, e.ID, maxPathBytes)
+		target, err := ch.contentUpTo(ctx, e.ID, maxPathBytes)
 		if err != nil {
 			return err
 		}
@@ -62,7 +62,7 @@ func (pr *prover) checkEntry(ctx context.Context, tree object.ID, e object.TreeE
 			fault = refuse(BadPack, "the link %.100q has a target that is empty or too long to be checked out", e.Name)
 		}
 	case e.Mode.Type() == object.TypeBlob && (e.IsGitmodules() || e.IsGitattributes()):
-		blob, err := pr.hold(ctx, e.ID)
+		blob, err := ch.hold(ctx, e.ID)
 		defer budget.Release(ctx, len(blob))
 		if err == nil {
 			err = budget.Work(ctx, len(blob))
@@ -72,67 +72,67 @@ func (pr *prover) checkEntry(ctx context.Context, tree object.ID, e object.TreeE
 		}
 		fault = malformed(object.TypeBlob, e.ID, object.CheckSpecialFile(e, blob))
 	}
-	return pr.unlessStored(ctx, tree, fault)
+	return ch.unlessStored(ctx, tree, fault)
 }
 
 // graft checks the paths that a tree which has been met before adds at some place.
-func (pr *prover) graft(ctx context.Context, id object.ID, previous []object.ID, at place) error {
+func (ch *checker) graft(ctx context.Context, id object.ID, previous []object.ID, at place) error {
 	if len(previous) == 0 {
-		whole, err := pr.shapeOf(ctx, id, at.depth)
+		whole, err := ch.shapeOf(ctx, id, at.depth)
 		if err != nil || whole.paths == 0 {
 			return err
 		}
-		return pr.addPaths(ctx, shape{whole.paths, at.below(nil).pathBytes + whole.pathBytes})
+		return ch.addPaths(ctx, shape{whole.paths, at.below(nil).pathBytes + whole.pathBytes})
 	}
-	return pr.compare(ctx, id, previous, nil, func(e object.TreeEntry, olds []object.TreeEntry) error {
-		pr.checkouts.entries++
-		err := pr.addPaths(ctx, shape{1, at.below(e.Name).pathBytes})
-		if err != nil || e.Mode.Type() != object.TypeTree || !pr.strict {
+	return ch.compare(ctx, id, previous, nil, func(e object.TreeEntry, olds []object.TreeEntry) error {
+		ch.checkouts.entries++
+		err := ch.addPaths(ctx, shape{1, at.below(e.Name).pathBytes})
+		if err != nil || e.Mode.Type() != object.TypeTree || !ch.strict {
 			return err
 		}
-		return pr.graft(ctx, e.ID, idsOf(olds), at.below(e.Name))
+		return ch.graft(ctx, e.ID, idsOf(olds), at.below(e.Name))
 	})
 }
 
 // shapeOf reads each distinct tree below a tree once for the whole push.
-func (pr *prover) shapeOf(ctx context.Context, id object.ID, depth int) (shape, error) {
-	whole, known := pr.checkouts.shapes[id]
+func (ch *checker) shapeOf(ctx context.Context, id object.ID, depth int) (shape, error) {
+	whole, known := ch.checkouts.shapes[id]
 	if known {
 		return whole, nil
 	}
 	if depth >= maxTreeDepth {
 		return whole, errTooDeep(id)
 	}
-	err := pr.compare(ctx, id, nil, nil, func(e object.TreeEntry, _ []object.TreeEntry) (err error) {
+	err := ch.compare(ctx, id, nil, nil, func(e object.TreeEntry, _ []object.TreeEntry) (err error) {
 		var inner shape
 		if e.Mode.Type() == object.TypeTree {
-			inner, err = pr.shapeOf(ctx, e.ID, depth+1)
+			inner, err = ch.shapeOf(ctx, e.ID, depth+1)
 		}
-		pr.checkouts.entries++
+		ch.checkouts.entries++
 		whole.paths = min(whole.paths+1+inner.paths, 1<<60)
 		whole.pathBytes = max(whole.pathBytes, len(e.Name)+min(inner.pathBytes, 1)+inner.pathBytes)
 		return err
 	})
-	if pr.checkouts.shapes == nil {
-		pr.checkouts.shapes = map[object.ID]shape{}
+	if ch.checkouts.shapes == nil {
+		ch.checkouts.shapes = map[object.ID]shape{}
 	}
-	pr.checkouts.shapes[id] = whole
+	ch.checkouts.shapes[id] = whole
 	return whole, err
 }
 
 // addPaths counts some new paths, whose pathBytes are from the top of the checkout.
-func (pr *prover) addPaths(ctx context.Context, added shape) error {
-	c := &pr.checkouts
+func (ch *checker) addPaths(ctx context.Context, added shape) error {
+	c := &ch.checkouts
 	var fault error
 	switch {
 	case added.pathBytes > maxPathBytes:
-		fault = refuse(BadPack, "commit %s has a path of over %d bytes, so it cannot be checked out", pr.root, maxPathBytes)
+		fault = refuse(BadPack, "commit %s has a path of over %d bytes, so it cannot be checked out", ch.root, maxPathBytes)
 	case c.paths+added.paths > freePaths+pathsPerEntry*c.entries:
-		fault = refuse(BadPack, "commit %s repeats a few folders into over a million paths, so it cannot be checked out", pr.root)
+		fault = refuse(BadPack, "commit %s repeats a few folders into over a million paths, so it cannot be checked out", ch.root)
 	default:
 		c.paths += added.paths
 	}
-	return pr.unlessStored(ctx, pr.root, fault)
+	return ch.unlessStored(ctx, ch.root, fault)
 }
 
 func errTooDeep(id object.ID) error {
@@ -141,15 +141,15 @@ func errTooDeep(id object.ID) error {
 
 // unlessStored returns the fault of an object, unless the repository has that object or the present root
 // already. Clients resend what they cannot tell that we have, and old histories are full of faults.
-func (pr *prover) unlessStored(ctx context.Context, id object.ID, fault error) error {
-	if fault == nil || !pr.strict {
+func (ch *checker) unlessStored(ctx context.Context, id object.ID, fault error) error {
+	if fault == nil || !ch.strict {
 		return nil
 	}
-	_, found, err := pr.findRoot(ctx, pr.root)
+	_, found, err := ch.findRoot(ctx, ch.root)
 	if found {
-		pr.strict = false
+		ch.strict = false
 	} else if err == nil {
-		_, found, err = pr.findEntry(ctx, id)
+		_, found, err = ch.findEntry(ctx, id)
 	}
 	if found || err != nil {
 		return err

@@ -16,7 +16,7 @@ import (
 	"coppice.dev/coppice/internal/support/panics"
 )
 
-// viewTimeout is how long a push waits for hints that it can do without.
+// viewTimeout is how long a push waits for index entries that it can do without.
 const viewTimeout = 500 * time.Millisecond
 
 // commit swaps the ref's record, which is the commit point (I3). No push is acknowledged until its commits
@@ -35,23 +35,23 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 		u.claimed()
 	}
 
-	move := b.Update
-	move.From, move.Tip, move.Pusher = u.current, u.New, u.current.Pusher
-	if u.New != u.current.Tip { // A Rebuild is no move of the ref.
-		move.Pusher = p.author()
+	change := b.Update
+	change.From, change.Tip, change.Pusher = u.current, u.New, u.current.Pusher
+	if u.New != u.current.Tip { // A Rebuild is no update to log.
+		change.Pusher = p.author()
 		var via []reflog.Entry
 		for _, step := range p.Steps {
 			via = append(via, reflog.Entry{New: step.Tip, Pusher: author(step.Pusher, step.User)})
 		}
-		move.Log = reflog.Of(p.Repo, move, via...)
+		change.Log = reflog.Of(p.Repo, change, via...)
 	}
 	if p.Recheck != nil {
-		move.Permit = func(ctx context.Context, floor int64) (int64, error) { return p.permitAgain(ctx, u, b.Forced, floor) }
+		change.Permit = func(ctx context.Context, watermark int64) (int64, error) { return p.permitAgain(ctx, u, b.Forced, watermark) }
 	}
 	if u.current.Exists() && (b.Line == nil || b.Line.ID != u.current.Line.ID) {
 		p.incoming.leave(u.current.Line.Name)
 	}
-	record, err := p.store.RefDB.Update(ctx, move)
+	record, err := p.store.RefDB.Update(ctx, change)
 	if err != nil {
 		return err
 	}
@@ -74,12 +74,12 @@ func notIndexed(cause error) error {
 	return fmt.Errorf("%w: the commits are not in the index: %s", refstore.ErrUnknown, cause.Error())
 }
 
-// startIndexing begins to write the index entries of a build's roots, and with them the caller's hints.
+// startIndexing begins to write the index entries of a build's roots, and with them the caller's own.
 // It returns the function that waits for both, which fails only if there are entries.
 func (p *push) startIndexing(ctx context.Context, u *update, b *build) (wait func() error) {
-	var hints []index.Entry
+	var entries []index.Entry
 	if p.IndexEntries != nil {
-		hints = p.IndexEntries(u.Ref)
+		entries = p.IndexEntries(u.Ref)
 	}
 	needed := len(b.roots) > 0 && u.Ref != p.Repo.Trunk
 	if needed {
@@ -87,21 +87,21 @@ func (p *push) startIndexing(ctx context.Context, u *update, b *build) (wait fun
 		for _, id := range b.roots {
 			entry := objectdb.RootEntry(p.Repo.ID, id, b.Line.Name, now)
 			entry.Value = writtenWith
-			hints = append(hints, entry)
+			entries = append(entries, entry)
 		}
 	}
-	if len(hints) == 0 {
+	if len(entries) == 0 {
 		return func() error { return nil }
 	}
 	var saving errgroup.Group
 	saving.Go(func() (err error) {
 		defer panics.Catch(&err)
 		if needed {
-			return p.store.Index.Put(ctx, hints...)
+			return p.store.Index.Put(ctx, entries...)
 		}
 		ctx, cancel := context.WithTimeout(ctx, viewTimeout)
 		defer cancel()
-		if err := p.store.Index.Put(ctx, hints...); err != nil {
+		if err := p.store.Index.Put(ctx, entries...); err != nil {
 			slog.DebugContext(ctx, "the view of a push was not saved", "ref", u.Ref, "error", err)
 		}
 		return nil

@@ -42,7 +42,7 @@ type swapsThrough struct {
 }
 
 func (s swapsThrough) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
-	if txn.Steps[0].Key.Kind != refstore.KindRef { // A slow draft takes a hold.
+	if txn.Steps[0].Key.Kind != refstore.KindRef { // A slow pending pack takes a lease.
 		return s.Store.Swap(ctx, txn)
 	}
 	return s.swap(ctx, txn)

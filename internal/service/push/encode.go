@@ -60,28 +60,28 @@ type sink interface {
 
 // encoder writes a plan's roots as a pack in which every delta points backward.
 type encoder struct {
-	prover
+	checker
 	out sink
-	// at is the position being written, and drafts were made for it.
+	// at is the position being written, and deltas were made for it.
 	at     line.Position
-	drafts drafts
+	deltas deltas
 	// kept holds the new objects that the next push is likely to need.
 	kept      map[object.ID]objectdb.Object
 	keptBytes int64
 }
 
-// encode proves and writes each root of the plan.
+// encode checks and writes each root of the plan.
 func (pl *plan) encode(ctx context.Context, out sink) (kept map[object.ID]objectdb.Object, err error) {
 	en := &encoder{
-		prover: prover{plan: pl, open: pl.reader.OpenPending(pl.line), known: map[object.ID]fact{}},
+		checker: checker{plan: pl, open: pl.reader.OpenPending(pl.line), known: map[object.ID]fact{}},
 		out:    out,
 		kept:   map[object.ID]objectdb.Object{},
 	}
-	nextDrafts, stop := pl.draftAhead(ctx)
+	nextDeltas, stop := pl.prefetch(ctx)
 	defer stop()
 	for _, root := range pl.roots {
-		en.at, en.drafts = root.Position, nextDrafts()
-		added, err := en.prove(ctx, root)
+		en.at, en.deltas = root.Position, nextDeltas()
+		added, err := en.checkConnectivity(ctx, root)
 		if err != nil {
 			return nil, err
 		}
@@ -235,7 +235,7 @@ func (en *encoder) diff(ctx context.Context, a *addition) ([]byte, uint8, error)
 	if !ok || err != nil {
 		return nil, 0, err
 	}
-	if entry, drafted := en.drafts[[2]object.ID{a.id, base}]; drafted {
+	if entry, prefetched := en.deltas[[2]object.ID{a.id, base}]; prefetched {
 		return entry, depth, nil
 	}
 	previous, err := en.contentUpTo(ctx, base, maxDiffBytes)

@@ -13,7 +13,7 @@ import (
 	"coppice.dev/coppice/internal/support/budget"
 )
 
-// maxExtractBytes bounds a change that is held in memory on its way to the landing queue.
+// maxExtractBytes bounds a change that is held in memory on its way to the merge queue.
 const maxExtractBytes = 100 << 20
 
 // Extract checks the one command of a request as Push would, but stores nothing. It returns the

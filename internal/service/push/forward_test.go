@@ -16,7 +16,7 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 )
 
-// onlyGateway is a catalog in which one node is the home of every branch.
+// onlyGateway is a catalog in which one node is the owner of every branch.
 type onlyGateway struct {
 	*Cluster
 	addr string
@@ -28,7 +28,7 @@ func (g onlyGateway) State() *cluster.State {
 	return state
 }
 
-// connect makes one gateway the home of another's pushes, and returns the function that stops it.
+// connect makes one gateway the owner of another's pushes, and returns the function that stops it.
 func connect(t *testing.T, gateway, host *Cluster) (stop func()) {
 	credentials, err := rpc.NewCredentials("a secret for this test")
 	if err != nil {
@@ -43,24 +43,24 @@ func connect(t *testing.T, gateway, host *Cluster) (stop func()) {
 	t.Cleanup(client.Close)
 	t.Cleanup(server.Close)
 	join := func(c *Cluster, self cluster.NodeID, server *rpc.Server) {
-		homes := &forward.Forwarder{Catalog: onlyGateway{host, addr}, RefDB: c.Store.RefDB, Client: client, Server: server, Self: self}
-		c.Pusher = push.New(c.Store, push.Config{ScratchDir: t.TempDir(), Forwarder: homes})
+		forwarder := &forward.Forwarder{Catalog: onlyGateway{host, addr}, RefDB: c.Store.RefDB, Client: client, Server: server, Self: self}
+		c.Pusher = push.New(c.Store, push.Config{ScratchDir: t.TempDir(), Forwarder: forwarder})
 	}
 	join(host, 1, server)
 	join(gateway, 2, rpc.NewServer(credentials))
 	return server.Close
 }
 
-func TestAGatewayTouchesNoPackOfAPushThatItsHomeBuilds(t *testing.T) {
+func TestAGatewayTouchesNoPackOfAPushThatItsOwnerBuilds(t *testing.T) {
 	owner, git, tip := start(t)
 	blind := owner.Gateway(owner.Refs, packstore.NewMemory())
 	connect(t, blind, owner)
 	for range 3 {
 		next := edits(git, tip, "src/a", 2)
-		// The gateway cannot read trunk, so a try fails only if the home was too slow to be waited for.
+		// The gateway cannot read trunk, so a try fails only if the owner was too slow to be waited for.
 		for tries := 1; blind.Try(topic, next, git.Pack(next, tip)) != nil; tries++ {
 			if tries == 50 {
-				t.Fatal("the home never built the push")
+				t.Fatal("the owner never built the push")
 			}
 		}
 		tip = next
@@ -68,7 +68,7 @@ func TestAGatewayTouchesNoPackOfAPushThatItsHomeBuilds(t *testing.T) {
 	owner.Check(git, topic)
 }
 
-func TestAGatewayBuildsWhatItsHomeCannot(t *testing.T) {
+func TestAGatewayBuildsWhatItsOwnerCannot(t *testing.T) {
 	owner, git, first := start(t)
 	gateway := owner.Gateway(owner.Refs, owner.Packs)
 	stop := connect(t, gateway, owner)
@@ -81,7 +81,7 @@ func TestAGatewayBuildsWhatItsHomeCannot(t *testing.T) {
 	owner.Check(git, topic)
 }
 
-func TestALandingIsRememberedOnABranchThatHasAHome(t *testing.T) {
+func TestALandingIsRememberedOnABranchThatHasAnOwner(t *testing.T) {
 	owner, git, first := start(t)
 	gateway := owner.Gateway(owner.Refs, owner.Packs)
 	connect(t, gateway, owner)
@@ -97,7 +97,7 @@ func TestALandingIsRememberedOnABranchThatHasAHome(t *testing.T) {
 	}
 }
 
-func TestAHomeThatHasNotHeardOfARuleDoesNotLetAPushBreakIt(t *testing.T) {
+func TestAnOwnerThatHasNotHeardOfARuleDoesNotLetAPushBreakIt(t *testing.T) {
 	owner, git, first := start(t)
 	gateway := owner.Gateway(owner.Refs, owner.Packs)
 	connect(t, gateway, owner)
@@ -109,7 +109,7 @@ func TestAHomeThatHasNotHeardOfARuleDoesNotLetAPushBreakIt(t *testing.T) {
 	wantRefusal(t, gateway.Try(topic, rival, git.Pack(rival, first)), push.Policy)
 }
 
-func TestMovesThatAHomeBuildsAreLogged(t *testing.T) {
+func TestUpdatesThatAnOwnerBuildsAreLogged(t *testing.T) {
 	const moves = 20
 	owner, git, tip := start(t)
 	owner.Repo.LogRetention = time.Hour
@@ -126,7 +126,7 @@ func TestMovesThatAHomeBuildsAreLogged(t *testing.T) {
 	}
 }
 
-func TestAHomeDoesNotBuildInAnotherRepositoryOfTheSameName(t *testing.T) {
+func TestAnOwnerDoesNotBuildInAnotherRepositoryOfTheSameName(t *testing.T) {
 	owner, git, _ := start(t)
 	gateway := owner.Gateway(owner.Refs, owner.Packs)
 	connect(t, gateway, owner)

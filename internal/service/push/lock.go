@@ -40,7 +40,7 @@ func (p *push) precheckAndLock(ctx context.Context, key refstore.Key, u *update)
 	for {
 		before := unlocks.Load()
 		p.readAndCompare(ctx, []*update{u})
-		if u.settled || p.locked != nil {
+		if u.finished || p.locked != nil {
 			return
 		}
 		unlocked, ok := p.tryLock(key)
@@ -53,7 +53,7 @@ func (p *push) precheckAndLock(ctx context.Context, key refstore.Key, u *update)
 		select {
 		case <-unlocked:
 		case <-ctx.Done():
-			u.settle(ctx.Err())
+			u.finish(ctx.Err())
 			return
 		}
 	}

@@ -15,16 +15,16 @@ import (
 const (
 	headsPrefix = "refs/heads/"
 	tagsPrefix  = "refs/tags/"
-	// QueuePrefix is the namespace of the landing queue, in which no ref can exist.
+	// QueuePrefix is the namespace of the merge queue, in which no ref can exist.
 	QueuePrefix = "refs/for/"
 )
 
 // precheckBatchRefs is how many records are read at a time.
 var precheckBatchRefs = limit.Of(1024, 2)
 
-// precheck settles the updates that need no build.
+// precheck finishes the updates that need no build.
 //
-// The usual push is not stale and has no rival, and its swap will prove that (I3). So it reads nothing
+// The usual push is not stale and has no rival, and its swap will show that (I3). So it reads nothing
 // here, and is built on whatever copy of its record is at hand. A copy that disagrees with the push decides
 // nothing: only a linearizable read refuses a push or calls it done.
 func (p *push) precheck(ctx context.Context, updates []*update) {
@@ -35,7 +35,7 @@ func (p *push) precheck(ctx context.Context, updates []*update) {
 	u := updates[0]
 	u.optimistic = true
 	key := refstore.Key{Repo: p.Repo.ID, Name: u.Ref}
-	if p.hopeful(u) {
+	if p.likelyToPass(u) {
 		p.tryLock(key)
 	}
 	if p.locked == nil {
@@ -45,30 +45,30 @@ func (p *push) precheck(ctx context.Context, updates []*update) {
 	}
 }
 
-// hopeful reports whether an update would pass its precheck, if the ref is where its pusher saw it.
-// Racers for a shared line are seldom right about that, and must lose before they cost anything.
-func (p *push) hopeful(u *update) bool {
+// likelyToPass reports whether an update would pass its precheck, if the ref is where its pusher saw it.
+// Clients that contend for a shared line are seldom right about that, and must lose before they cost anything.
+func (p *push) likelyToPass(u *update) bool {
 	return u.Old != u.New && (!p.CreateOnly || u.Old.IsZero()) && p.permit(p.Repo, u) == nil &&
 		u.Ref != p.Repo.Trunk && !p.store.RefDB.KnownShared(p.Repo.ID, u.Ref)
 }
 
-// readAndCompare reads the record of each ref, and settles the updates that need no more than that.
+// readAndCompare reads the record of each ref, and finishes the updates that need no more than that.
 func (p *push) readAndCompare(ctx context.Context, updates []*update) {
 	watch := startWatch()
 	defer watch.lap(stagePrecheck)
 	for _, u := range updates {
 		if err := p.permit(p.Repo, u); err != nil {
-			u.settle(err)
+			u.finish(err)
 		}
 	}
-	for batch := range slices.Chunk(unsettled(updates), precheckBatchRefs) {
+	for batch := range slices.Chunk(unfinished(updates), precheckBatchRefs) {
 		refs := make([]string, len(batch))
 		for i, u := range batch {
 			refs[i] = u.Ref
 		}
 		if err := budget.Work(ctx, len(refs)*budget.ReadBytes); err != nil {
 			for _, u := range batch {
-				u.settle(err)
+				u.finish(err)
 			}
 			continue
 		}
@@ -76,7 +76,7 @@ func (p *push) readAndCompare(ctx context.Context, updates []*update) {
 		for i, u := range batch {
 			u.current = records[i]
 			if errs[i] != nil {
-				u.settle(errs[i])
+				u.finish(errs[i])
 			} else {
 				p.compare(ctx, u)
 			}
@@ -105,8 +105,8 @@ func (p *push) permit(repo *cluster.Repo, u *update) error {
 
 // permitAgain is the last word on a built change. It goes by the catalog as it is now, and returns that
 // catalog's revision, which the shard refuses if the rules have been changed since.
-func (p *push) permitAgain(ctx context.Context, u *update, forced bool, floor int64) (revision int64, _ error) {
-	state, err := p.Recheck(ctx, floor)
+func (p *push) permitAgain(ctx context.Context, u *update, forced bool, watermark int64) (revision int64, _ error) {
+	state, err := p.Recheck(ctx, watermark)
 	if err != nil {
 		return 0, err
 	}
@@ -141,23 +141,23 @@ func (p *push) refuseByRule(rule cluster.Rule, what, flag string) error {
 		what, p.Repo.Name, rule.Refs, flag)
 }
 
-// compare settles an update that is stale, or already done. The second is what makes a replayed
+// compare finishes an update that is stale, or already done. The second is what makes a replayed
 // request harmless.
 func (p *push) compare(ctx context.Context, u *update) {
 	switch exists := u.current.Exists(); {
 	case p.CreateOnly && exists && (u.current.Tip != u.New || u.current.Pusher != p.author()):
-		u.settle(refuse(Exists, "the ref already exists, and -o create-only was given"))
+		u.finish(refuse(Exists, "the ref already exists, and -o create-only was given"))
 	case u.current.Tip == u.New:
-		u.settle(p.indexReplayed(ctx, u))
+		u.finish(p.indexReplayed(ctx, u))
 	case u.current.Tip == u.Old:
 	case !exists:
-		u.settle(errStaleInfo)
+		u.finish(errStaleInfo)
 	case !u.Old.IsZero() || p.Strict == nil || p.Strict(ctx):
-		u.settle(errFetchFirst)
+		u.finish(errFetchFirst)
 	case u.New.IsZero():
-		u.settle(errUnlisted)
+		u.finish(errUnlisted)
 	case strings.HasPrefix(u.Ref, tagsPrefix):
-		u.settle(errUnlistedTag)
+		u.finish(errUnlistedTag)
 	}
 	// What is left is either up to date, or a push to an unlisted ref that may be a fast-forward.
 }

@@ -70,7 +70,7 @@ func TestAStaleReplicaChangesNoOutcome(t *testing.T) {
 	c.Check(git, topic)
 }
 
-func TestAGuessSparesAPushNoRule(t *testing.T) {
+func TestALocalReadSparesAPushNoRule(t *testing.T) {
 	c, git, first := start(t)
 	c.Push(topic, first, git.PackOf())
 	gateway, next := stuckNow(t, c), edits(git, first, "README", 1)

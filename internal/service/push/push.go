@@ -97,11 +97,11 @@ type Request struct {
 	CreateOnly bool
 	// Lenient accepts the malformed objects of old histories, so long as Git can read them.
 	Lenient bool
-	// Landed is set by the landing queue, and maps each commit that it made to those that were pushed.
+	// Landed is set by the merge queue, and maps each commit that it made to those that were pushed.
 	Landed map[object.ID][]object.ID
-	// Steps is set by the landing queue too, to the changes that come before Pusher's own.
+	// Steps is set by the merge queue too, to the changes that come before Pusher's own.
 	Steps []Step
-	// Known is the landing queue's as well: objects of Pack that it has hashed already.
+	// Known is the merge queue's as well: objects of Pack that it has hashed already.
 	Known []packfile.Known
 
 	// Strict reports whether the caller was shown every ref, so that a zero old id means "create".
@@ -112,15 +112,15 @@ type Request struct {
 	// Scope, if set, is a prefix below which the caller was shown every ref. They may be very many.
 	Scope string
 	// Recheck, if not nil, is called before each swap. It returns a state of the catalog that is at least at
-	// revision floor, or fails if the caller's credential no longer stands in it.
-	Recheck func(ctx context.Context, floor int64) (*cluster.State, error)
-	// IndexEntries, if not nil, gives hints to save along with the change to a ref.
+	// revision watermark, or fails if the caller's credential no longer stands in it.
+	Recheck func(ctx context.Context, watermark int64) (*cluster.State, error)
+	// IndexEntries, if not nil, gives index entries to save along with the change to a ref.
 	IndexEntries func(ref string) []index.Entry
 	// Resent, if not nil, is told how much of a pack that was accepted came with no new commit.
 	Resent func(objects, bytes int64)
 }
 
-// A Step is one change of several that land together. The ref's log shows it as a move of its own.
+// A Step is one change of several that land together. The ref's log shows it as an update of its own.
 type Step struct {
 	Tip          object.ID
 	Pusher, User string
@@ -169,12 +169,12 @@ type update struct {
 	optimistic bool
 	// claimed, if not nil, waits for the ref's directories to be claimed.
 	claimed func()
-	// settled is set once err is final.
-	settled bool
+	// finished is set once err is final.
+	finished bool
 	err     error
 }
 
-func (u *update) settle(err error) { u.settled, u.err = true, err }
+func (u *update) finish(err error) { u.finished, u.err = true, err }
 
 // Push applies each command on its own, and returns a Result for each, in order.
 func (s *Pusher) Push(ctx context.Context, req Request) []Result {
@@ -186,7 +186,7 @@ func (s *Pusher) Push(ctx context.Context, req Request) []Result {
 	}
 
 	p.precheck(ctx, updates)
-	p.applyAll(ctx, unsettled(updates))
+	p.applyAll(ctx, unfinished(updates))
 
 	results := make([]Result, len(updates))
 	for i, u := range updates {
@@ -213,8 +213,8 @@ func (p *push) reportResent() {
 	}
 }
 
-func unsettled(updates []*update) []*update {
-	return slices.DeleteFunc(slices.Clone(updates), func(u *update) bool { return u.settled })
+func unfinished(updates []*update) []*update {
+	return slices.DeleteFunc(slices.Clone(updates), func(u *update) bool { return u.finished })
 }
 
 // applyAll applies several refs so that history which they share is stored once: trunk goes first,
@@ -230,7 +230,7 @@ func (p *push) applyAll(ctx context.Context, updates []*update) {
 	p.incoming.placed = map[object.ID]*line.Line{}
 	if err := p.receive(ctx, updates[0].current.Line); err != nil {
 		for _, u := range updates {
-			u.settle(err)
+			u.finish(err)
 		}
 	}
 	begun := map[object.ID]bool{}
@@ -253,7 +253,7 @@ func (p *push) applyAll(ctx context.Context, updates []*update) {
 	for _, phase := range phases {
 		var group errgroup.Group
 		group.SetLimit(maxParallelRefs)
-		for _, u := range unsettled(updates) {
+		for _, u := range unfinished(updates) {
 			switch {
 			case !phase.selects(u):
 			case phase.parallel:
@@ -266,13 +266,13 @@ func (p *push) applyAll(ctx context.Context, updates []*update) {
 	}
 }
 
-// apply settles one ref. If the ref or what the change rests on moves meanwhile, it starts again
+// apply builds and commits one update. If the ref or what the change rests on moves meanwhile, it starts again
 // from fresh records, which is also how a loser learns that it is stale.
 func (p *push) apply(ctx context.Context, u *update) {
 	if err := budget.Work(ctx, swapWorkBytes); err != nil {
-		u.settle(err)
+		u.finish(err)
 	}
-	for attempt := 1; !u.settled; attempt++ {
+	for attempt := 1; !u.finished; attempt++ {
 		reader := p.store.NewReader(p.Repo)
 		err := panics.Guard(func() error {
 			var b build
@@ -288,13 +288,13 @@ func (p *push) apply(ctx context.Context, u *update) {
 		case errors.Is(err, refdb.ErrMoved), errors.Is(err, refstore.ErrUnmet), errors.Is(err, errPlainPath):
 			// Nothing was written, and another attempt may do better.
 		default:
-			u.settle(err)
+			u.finish(err)
 			return
 		}
 		u.optimistic = false
 		p.readAndCompare(ctx, []*update{u})
-		if !u.settled && attempt == maxAttempts {
-			u.settle(err)
+		if !u.finished && attempt == maxAttempts {
+			u.finish(err)
 		}
 	}
 }

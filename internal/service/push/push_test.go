@@ -260,7 +260,7 @@ func TestPolicy(t *testing.T) {
 	}
 }
 
-func TestOfManyRacersOneWinsAndTheRestWriteNothing(t *testing.T) {
+func TestOfManyContendersOneWinsAndTheRestWriteNothing(t *testing.T) {
 	c, git, first := start(t)
 	requests := make([]push.Request, 100)
 	for i := range requests {
@@ -268,11 +268,11 @@ func TestOfManyRacersOneWinsAndTheRestWriteNothing(t *testing.T) {
 		requests[i] = c.Request(Trunk, first, tip, git.Pack(tip, first))
 	}
 	errs := make([]error, len(requests))
-	var racers sync.WaitGroup
+	var contenders sync.WaitGroup
 	for i := range requests {
-		racers.Go(func() { errs[i] = c.Pusher.Push(t.Context(), requests[i])[0].Err })
+		contenders.Go(func() { errs[i] = c.Pusher.Push(t.Context(), requests[i])[0].Err })
 	}
-	racers.Wait()
+	contenders.Wait()
 
 	winners := 0
 	for _, err := range errs {

@@ -28,7 +28,7 @@ const (
 	BadPack Reason = "bad_pack"
 	// Incomplete changes refer to an object that neither they nor the repository hold.
 	Incomplete Reason = "incomplete"
-	// Conflict is for a change that the landing queue cannot merge.
+	// Conflict is for a change that the merge queue cannot merge.
 	Conflict Reason = "conflict"
 	// Busy is for a change that would have had to wait behind too many others.
 	Busy Reason = "busy"
@@ -54,7 +54,7 @@ var (
 
 var errBusy = &Refusal{Busy, "too many pushes are waiting for this ref; try again shortly"}
 
-// refuseInvalid turns the errors of lower floors that are the change's own fault into refusals.
+// refuseInvalid turns the errors of lower layers that are the change's own fault into refusals.
 func refuseInvalid(err error) error {
 	if invalid, ok := errors.AsType[*packfile.InvalidError](err); ok {
 		return &Refusal{BadPack, invalid.Error()}

@@ -12,7 +12,7 @@ import (
 	"coppice.dev/coppice/internal/support/budget"
 )
 
-// maxStoredLines bounds each kind of guess at the lines that a push builds on (I7).
+// maxStoredLines bounds each source of the lines that a push may build on (I7).
 const maxStoredLines = 256
 
 // stored is the lines in which a push looks for what it did not send. It starts with the ref's own
@@ -100,9 +100,9 @@ func (s *stored) widen(ctx context.Context) bool {
 		records = append(records, held...)
 		s.note(errors.Join(slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, refdb.ErrNoLine) })...))
 	}
-	shared, _ := p.store.RefDB.SharedLines(ctx, p.Repo.ID) // only hints
-	for _, hinted := range shared {
-		if record, err := p.store.RefDB.Base(ctx, p.Repo.ID, line.Base{Name: hinted.Line.Name}); err == nil {
+	shared, _ := p.store.RefDB.SharedLines(ctx, p.Repo.ID) // only the index
+	for _, indexed := range shared {
+		if record, err := p.store.RefDB.Base(ctx, p.Repo.ID, line.Base{Name: indexed.Line.Name}); err == nil {
 			records = append(records, record)
 		}
 	}
@@ -128,7 +128,7 @@ func (s *stored) addParents(ctx context.Context) bool {
 	return true
 }
 
-// findRoot looks for a commit or tag: on the lines at hand, then where hints say, then widely.
+// findRoot looks for a commit or tag: on the lines at hand, then where the index says, then widely.
 func (s *stored) findRoot(ctx context.Context, id object.ID) (objectdb.Root, bool, error) {
 	root, found, err := s.scope.FindRoot(ctx, id)
 	if found || err != nil {

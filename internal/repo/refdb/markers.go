@@ -36,17 +36,17 @@ func (e *ClashError) Error() string {
 // claimDirectories sees to it that each directory of a ref's name, below its namespace, has a marker.
 // It returns the oldest epoch in which one of them was seen to stand. Markers are cached, so most
 // creations ask no other shard.
-func (l *DB) claimDirectories(ctx context.Context, repo cluster.RepoID, ref string) (cluster.Epoch, error) {
+func (db *DB) claimDirectories(ctx context.Context, repo cluster.RepoID, ref string) (cluster.Epoch, error) {
 	var relied cluster.Epoch
 	for key := range directories(repo, ref) {
-		seen, ok := l.knownMarker(key)
+		seen, ok := db.knownMarker(key)
 		if !ok {
 			var err error
-			if seen, err = l.claimDirectory(ctx, key, ref); err != nil {
+			if seen, err = db.claimDirectory(ctx, key, ref); err != nil {
 				return 0, asUnavailable(err)
 			}
 			key.Name = strings.Clone(key.Name)
-			l.markers.Set(key, seen)
+			db.markers.Set(key, seen)
 		}
 		relied = oldest(relied, seen)
 	}
@@ -55,13 +55,13 @@ func (l *DB) claimDirectories(ctx context.Context, repo cluster.RepoID, ref stri
 
 // ClaimEarly starts what the creation of a ref would otherwise do just before its swap, so that the
 // trips to other shards overlap the building of its pack. It returns the function that waits for them.
-func (l *DB) ClaimEarly(ctx context.Context, repo cluster.RepoID, ref string) (wait func()) {
+func (db *DB) ClaimEarly(ctx context.Context, repo cluster.RepoID, ref string) (wait func()) {
 	var claiming sync.WaitGroup
 	for key := range directories(repo, ref) {
-		if _, ok := l.knownMarker(key); !ok {
+		if _, ok := db.knownMarker(key); !ok {
 			claiming.Go(func() {
 				defer panics.Catch(nil)
-				_, _ = l.claimDirectories(ctx, repo, ref) // The Update will meet any error again.
+				_, _ = db.claimDirectories(ctx, repo, ref) // The Update will meet any error again.
 			})
 			break
 		}
@@ -84,37 +84,37 @@ func directories(repo cluster.RepoID, ref string) iter.Seq[refstore.Key] {
 	}
 }
 
-func (l *DB) knownMarker(key refstore.Key) (seen cluster.Epoch, ok bool) {
-	seen, ok = l.markers.GetIfPresent(key)
-	return seen, ok && seen >= l.watermark.Load().Names
+func (db *DB) knownMarker(key refstore.Key) (seen cluster.Epoch, ok bool) {
+	seen, ok = db.markers.GetIfPresent(key)
+	return seen, ok && seen >= db.watermark.Load().Names
 }
 
 // claimDirectory returns an epoch in which a directory's marker stood. If the marker's shard is slow or down,
-// a copy in the hints will do, since the floor judges a copy as it does this node's own cache.
+// a copy in the index will do, since the watermark judges a copy as it does this node's own cache.
 //
 // A directory that is new has no copy, and needs its shard: nothing else knows whether a ref has that name.
-func (l *DB) claimDirectory(ctx context.Context, key refstore.Key, forRef string) (cluster.Epoch, error) {
+func (db *DB) claimDirectory(ctx context.Context, key refstore.Key, forRef string) (cluster.Epoch, error) {
 	brief, cancel := context.WithTimeout(ctx, markerTimeout)
-	seen, err := l.placeMarker(brief, key, forRef)
+	seen, err := db.placeMarker(brief, key, forRef)
 	cancel()
 	if _, clash := errors.AsType[*ClashError](err); err != nil && !clash {
-		copies, _ := l.hints.Get(ctx, markerHint(key, 0).Key, 1) // Without hints there is still the shard.
+		copies, _ := db.index.Get(ctx, markerEntry(key, 0).Key, 1) // Without the index there is still the shard.
 		if len(copies) > 0 {
-			if seen := cluster.Epoch(wire.NewReader(copies[0].Value).Uint()); seen >= max(l.watermark.Load().Names, 1) {
+			if seen := cluster.Epoch(wire.NewReader(copies[0].Value).Uint()); seen >= max(db.watermark.Load().Names, 1) {
 				return seen, nil
 			}
 		}
-		seen, err = l.placeMarker(ctx, key, forRef)
+		seen, err = db.placeMarker(ctx, key, forRef)
 	}
 	if err == nil {
-		copied := markerHint(key, seen)
+		copied := markerEntry(key, seen)
 		copied.Consistency = index.Async // It rides with a later call.
-		_ = l.hints.Put(ctx, copied)
+		_ = db.index.Put(ctx, copied)
 	}
 	return seen, err
 }
 
-func markerHint(key refstore.Key, seen cluster.Epoch) index.Entry {
+func markerEntry(key refstore.Key, seen cluster.Epoch) index.Entry {
 	var value wire.Writer
 	value.Uint(uint64(seen))
 	return index.Entry{
@@ -124,22 +124,22 @@ func markerHint(key refstore.Key, seen cluster.Epoch) index.Entry {
 }
 
 // RenewMarkers reads markers again and copies those that stand, so that the copies outlast a rise of the
-// floor to any epoch that this node knows.
-func (l *DB) RenewMarkers(ctx context.Context, keys []refstore.Key) error {
-	records, errs := l.read(ctx, keys...)
+// watermark to any epoch that this node knows.
+func (db *DB) RenewMarkers(ctx context.Context, keys []refstore.Key) error {
+	records, errs := db.read(ctx, keys...)
 	var copies []index.Entry
 	for i, r := range records {
 		if errs[i] == nil && r.Kind == DirMarker && !r.Retiring {
-			copies = append(copies, markerHint(r.Key, r.Seen))
+			copies = append(copies, markerEntry(r.Key, r.Seen))
 		}
 	}
-	return cmp.Or(l.hints.Put(ctx, copies...), cmp.Or(errs...))
+	return cmp.Or(db.index.Put(ctx, copies...), cmp.Or(errs...))
 }
 
-func (l *DB) placeMarker(ctx context.Context, key refstore.Key, forRef string) (cluster.Epoch, error) {
+func (db *DB) placeMarker(ctx context.Context, key refstore.Key, forRef string) (cluster.Epoch, error) {
 	for range maxAttempts {
 		ref := refKey(key.Repo, key.Name)
-		records, errs := l.read(ctx, key, ref)
+		records, errs := db.read(ctx, key, ref)
 		current := records[0]
 		switch err := errors.Join(errs...); {
 		case err != nil:
@@ -150,7 +150,7 @@ func (l *DB) placeMarker(ctx context.Context, key refstore.Key, forRef string) (
 			return current.Seen, nil
 		}
 		marker := Record{Key: key, Version: current.Version, Kind: DirMarker, Time: clock.Now()}
-		if _, _, err := l.swap(ctx, refstore.Txn{Steps: []refstore.Step{marker.put(), {Key: ref}}}); !retryable(err) {
+		if _, _, err := db.swap(ctx, refstore.Txn{Steps: []refstore.Step{marker.put(), {Key: ref}}}); !retryable(err) {
 			return current.Seen, err
 		}
 	}
@@ -159,30 +159,30 @@ func (l *DB) placeMarker(ctx context.Context, key refstore.Key, forRef string) (
 
 // takeName retires a marker so that a ref can have its name, and returns the record that the creation must remove.
 // This is the one step of any push that needs the catalog group and every shard.
-func (l *DB) takeName(ctx context.Context, marker *Record) (*Record, error) {
-	if err := l.CheckEmpty(ctx, marker); err != nil {
+func (db *DB) takeName(ctx context.Context, marker *Record) (*Record, error) {
+	if err := db.CheckEmpty(ctx, marker); err != nil {
 		return nil, err
 	}
-	marked, err := l.MarkRetiring(ctx, marker)
+	marked, err := db.MarkRetiring(ctx, marker)
 	if retryable(err) {
 		return nil, ErrOutdated
 	} else if err != nil {
 		return nil, err
 	}
-	epoch, err := l.catalog.NextEpoch(ctx)
+	epoch, err := db.catalog.NextEpoch(ctx)
 	if err == nil {
-		err = l.store.Raise(ctx, refstore.Fence{Names: epoch})
+		err = db.store.Raise(ctx, refstore.Fence{Names: epoch})
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s was a directory, and reusing its name needs every shard: %w",
 			marker.Key.Name, asUnavailable(err))
 	}
-	return marked, l.CheckEmpty(ctx, marked)
+	return marked, db.CheckEmpty(ctx, marked)
 }
 
 // CheckEmpty asks every shard for a ref below a marker, and returns a *ClashError if there is one.
-func (l *DB) CheckEmpty(ctx context.Context, marker *Record) error {
-	for tip, err := range l.List(ctx, refstore.Range{Repo: marker.Key.Repo, Prefix: marker.Key.Name + "/", Limit: 1}) {
+func (db *DB) CheckEmpty(ctx context.Context, marker *Record) error {
+	for tip, err := range db.List(ctx, refstore.Range{Repo: marker.Key.Repo, Prefix: marker.Key.Name + "/", Limit: 1}) {
 		if err != nil {
 			return err
 		}

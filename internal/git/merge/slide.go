@@ -60,9 +60,9 @@ func (r *run) slideDown(other *run) bool {
 	return other.next()
 }
 
-// settle puts each run of t that could stand in several places where Git would: joined with all that it
+// slide puts each run of t that could stand in several places where Git would: joined with all that it
 // can reach, then at the last place where it faces a change in other, or else at the last place of all.
-func (d *differ) settle(t, other text) {
+func (d *differ) slide(t, other text) {
 	r, facing := t.firstRun(), other.firstRun()
 	for more := true; more && !d.exhausted(); more = r.next() && facing.next() {
 		canFace := false

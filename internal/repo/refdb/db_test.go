@@ -48,7 +48,7 @@ func (s *intercepted) Swap(ctx context.Context, txn refstore.Txn) (refstore.Vers
 	return send()
 }
 
-func TestALostReplyIsSettledOrCalledUnknown(t *testing.T) {
+func TestALostReplyIsResolvedOrCalledUnknown(t *testing.T) {
 	for name, test := range map[string]struct {
 		before, tip byte
 		sent        bool
@@ -90,7 +90,7 @@ func TestALostReplyIsSettledOrCalledUnknown(t *testing.T) {
 }
 
 // A fast-forward's swap names only the ref's own key, which a deletion leaves empty.
-func TestALostFastForwardIsSettledThoughItsRefIsDeleted(t *testing.T) {
+func TestALostFastForwardIsResolvedThoughItsRefIsDeleted(t *testing.T) {
 	for sent, want := range map[bool]error{true: nil, false: refdb.ErrMoved} {
 		c := pushtest.NewCluster(t)
 		must(t, move(c, topic, 1))
@@ -109,7 +109,7 @@ func TestALostFastForwardIsSettledThoughItsRefIsDeleted(t *testing.T) {
 	}
 }
 
-func TestAFloorThatRisesAfterALostSwapSettlesItUnlessItCouldHaveComeAndGone(t *testing.T) {
+func TestAWatermarkThatRisesAfterALostSwapResolvesItUnlessItCouldHaveComeAndGone(t *testing.T) {
 	const nested = "refs/heads/team/topic"
 	for watermark, want := range map[refstore.Fence]error{{Names: 2}: nil, {Packs: 2}: refstore.ErrUnknown} {
 		c := pushtest.NewCluster(t)
@@ -118,7 +118,7 @@ func TestAFloorThatRisesAfterALostSwapSettlesItUnlessItCouldHaveComeAndGone(t *t
 			return 0, refstore.ErrUnknown
 		}}
 		if err := move(c.Gateway(lossy, c.Packs), nested, 1); !errors.Is(err, want) {
-			t.Errorf("with the floor at %+v got %v, want %v", watermark, err, want)
+			t.Errorf("with the watermark at %+v got %v, want %v", watermark, err, want)
 		}
 	}
 }
@@ -185,13 +185,13 @@ func TestARefAndItsDirectoryExcludeEachOther(t *testing.T) {
 	}
 	must(t, move(c, "refs/heads/x/y/z", 0))
 	must(t, move(c.Gateway(c.Refs, c.Packs), "refs/heads/x", 1))
-	// This gateway still has the markers cached, and only the floor tells it otherwise.
+	// This gateway still has the markers cached, and only the watermark tells it otherwise.
 	if err := move(c, "refs/heads/x/y/z", 1); !isClash(err) {
 		t.Errorf("creating a ref under cached markers: %v", err)
 	}
 }
 
-// lagging hears of a new epoch only from a floor that refuses it.
+// lagging hears of a new epoch only from a watermark that refuses it.
 type lagging struct {
 	refstore.Store
 	known cluster.Epoch
@@ -224,10 +224,10 @@ func TestOneOfARefAndItsDirectoryWinsARace(t *testing.T) {
 			must(t, move(other, parent+"/old", 1))
 			must(t, move(other, parent+"/old", 0))
 		}
-		var racers sync.WaitGroup
-		racers.Go(func() { _ = move(c, parent, 1) })
-		racers.Go(func() { _ = move(other, parent+"/y", 1) })
-		racers.Wait()
+		var rivals sync.WaitGroup
+		rivals.Go(func() { _ = move(c, parent, 1) })
+		rivals.Go(func() { _ = move(other, parent+"/y", 1) })
+		rivals.Wait()
 		if a, b := c.Record(parent).Exists(), c.Record(parent+"/y").Exists(); a == b {
 			t.Fatalf("round %d: the ref exists: %t; the one below it: %t", round, a, b)
 		}

@@ -12,11 +12,11 @@ import (
 	"coppice.dev/coppice/internal/support/wire"
 )
 
-// A new format needs a new one of the record too, or an older program would start the trail afresh.
+// A new format needs a new one of the record too, or an older program would start the log tail afresh.
 const format = 1
 
-// Once a record carries maxCarriedMoves, the next move sends them to a hold (I7).
-var maxCarriedMoves = limit.Of(16, 3)
+// Once a record carries maxCarriedUpdates, the next move sends them to a pin (I7).
+var maxCarriedUpdates = limit.Of(16, 3)
 
 // The flags of an encoded entry. Most entries are a fast-forward by whoever made the last.
 const (
@@ -25,9 +25,9 @@ const (
 	flagNewPusher
 )
 
-// logTail is some consecutive moves, oldest first, in one life of a ref: from a creation to a deletion.
+// logTail is some consecutive updates, oldest first, in one incarnation of a ref: from a creation to a deletion.
 type logTail struct {
-	// born names the life, by the time of its first entry in microseconds.
+	// born names the incarnation, by the time of its first entry in microseconds.
 	born    int64
 	entries []Entry
 }
@@ -35,38 +35,38 @@ type logTail struct {
 // kept reports whether a repository keeps a log. One that is nil has been deleted.
 func kept(repo *cluster.Repo) bool { return repo != nil && repo.LogRetention > 0 }
 
-// Of returns the Log of a move whose other fields are set. A deletion, or a move of a ref whose trail is
-// full, leaves that trail in a hold. If the move lands several changes, via has the New and the Pusher of
+// Of returns the Log of an update whose other fields are set. A deletion, or an update of a ref whose log tail is
+// full, leaves that log tail in a pin. If the update lands several changes, via has the New and the Pusher of
 // each but the last, and each gets an entry.
-func Of(repo *cluster.Repo, m refdb.Update, via ...Entry) func(now time.Time) (carried, held []byte) {
-	return func(now time.Time) (carried, held []byte) {
+func Of(repo *cluster.Repo, u refdb.Update, via ...Entry) func(now time.Time) (carried, pinned []byte) {
+	return func(now time.Time) (carried, pinned []byte) {
 		if !kept(repo) {
 			return nil, nil
 		}
-		t, _ := decodeLogTail(m.From.LogTail) // A log that cannot be read must not stop its ref.
+		t, _ := decodeLogTail(u.From.LogTail) // A log that cannot be read must not stop its ref.
 		now = now.Truncate(time.Microsecond)
 		if n := len(t.entries); n == 0 {
 			t.born = now.UnixMicro()
 		} else if last := t.entries[n-1].Time; !now.After(last) {
 			now = last.Add(time.Microsecond)
 		}
-		if len(t.entries) >= maxCarriedMoves && !m.Tip.IsZero() {
-			held, t.entries = m.From.LogTail, nil
+		if len(t.entries) >= maxCarriedUpdates && !u.Tip.IsZero() {
+			pinned, t.entries = u.From.LogTail, nil
 		}
-		old := m.From.Tip
+		old := u.From.Tip
 		for _, e := range via {
 			t.entries = append(t.entries, Entry{now, old, e.New, false, e.Pusher})
 			old, now = e.New, now.Add(time.Microsecond)
 		}
-		t.entries = append(t.entries, Entry{now, old, m.Tip, m.Forced, m.Pusher})
-		if m.Tip.IsZero() {
+		t.entries = append(t.entries, Entry{now, old, u.Tip, u.Forced, u.Pusher})
+		if u.Tip.IsZero() {
 			return nil, t.encode()
 		}
-		return t.encode(), held
+		return t.encode(), pinned
 	}
 }
 
-// PreviousTip returns where a ref was before its last move, or zero if it is new or has no log.
+// PreviousTip returns where a ref was before its last update, or zero if it is new or has no log.
 func PreviousTip(record *refdb.Record) object.ID {
 	if t, _ := decodeLogTail(record.LogTail); len(t.entries) > 0 {
 		return t.entries[len(t.entries)-1].Old
@@ -74,7 +74,7 @@ func PreviousTip(record *refdb.Record) object.ID {
 	return object.ID{}
 }
 
-// encode says nothing twice, and takes about 25 bytes a move.
+// encode says nothing twice, and takes about 25 bytes an update.
 func (t logTail) encode() []byte {
 	w := make(wire.Writer, 0, 64+32*len(t.entries))
 	w.Byte(format)
@@ -116,8 +116,8 @@ func decodeLogTail(encoded []byte) (logTail, error) {
 	if v := r.Byte(); v != format {
 		return logTail{}, fmt.Errorf("a ref's log has format %d and this program reads format %d: upgrade it", v, format)
 	}
-	moves := r.Len()
-	if moves == 0 {
+	updates := r.Len()
+	if updates == 0 {
 		return logTail{}, r.Err()
 	}
 	born := r.Int()
@@ -125,8 +125,8 @@ func decodeLogTail(encoded []byte) (logTail, error) {
 	if r.Bool() {
 		r.Fixed(e.New[:])
 	}
-	entries := slices.Grow([]Entry(nil), moves+1) // with room for the next
-	for range moves {
+	entries := slices.Grow([]Entry(nil), updates+1) // with room for the next
+	for range updates {
 		flags := r.Byte()
 		e.Time, e.Forced = time.UnixMicro(e.Time.UnixMicro()+r.Int()), flags&flagForced != 0
 		e.Old, e.New = e.New, (object.ID{})

@@ -33,7 +33,7 @@ var ErrNoLine = errors.New("no such line")
 // DB is the refs of every repository, as one node sees them. It is safe for concurrent use.
 type DB struct {
 	store   refstore.Store
-	hints   index.Store
+	index   index.Store
 	catalog cluster.Catalog
 
 	// copies holds recent records of shared lines and of trunks.
@@ -47,22 +47,22 @@ type DB struct {
 }
 
 // New returns a DB over a store.
-func New(store refstore.Store, hints index.Store, catalog cluster.Catalog) *DB {
-	l := &DB{
-		store: store, hints: hints, catalog: catalog,
+func New(store refstore.Store, idx index.Store, catalog cluster.Catalog) *DB {
+	db := &DB{
+		store: store, index: idx, catalog: catalog,
 		copies:      otter.Must(&otter.Options[refstore.Key, *recent]{MaximumSize: maxCachedCopies}),
 		markers:     otter.Must(&otter.Options[refstore.Key, cluster.Epoch]{MaximumSize: maxCachedMarkers}),
 		brokenSeals: otter.Must(&otter.Options[cluster.RepoID, brokenSeal]{MaximumSize: maxCachedCopies}),
 	}
-	l.watermark.Store(&refstore.Fence{})
-	return l
+	db.watermark.Store(&refstore.Fence{})
+	return db
 }
 
 // epoch is never zero, which in a Fence means "relied on nothing".
-func (l *DB) epoch() cluster.Epoch { return max(l.store.Epoch(), 1) }
+func (db *DB) epoch() cluster.Epoch { return max(db.store.Epoch(), 1) }
 
 // Grace is how long history that no ref reaches is kept.
-func (l *DB) Grace() time.Duration { return l.catalog.State().Grace }
+func (db *DB) Grace() time.Duration { return db.catalog.State().Grace }
 
 func refKey(repo cluster.RepoID, ref string) refstore.Key {
 	return refstore.Key{Kind: refstore.KindRef, Repo: repo, Name: ref}
@@ -72,7 +72,7 @@ func markerKey(repo cluster.RepoID, directory string) refstore.Key {
 	return refstore.Key{Kind: refstore.KindMarker, Repo: repo, Name: directory}
 }
 
-func holdKey(repo cluster.RepoID, ref string, id [12]byte) refstore.Key {
+func pinKey(repo cluster.RepoID, ref string, id [12]byte) refstore.Key {
 	return refstore.Key{Kind: refstore.KindPin, Repo: repo, Name: ref + "\x00" + string(id[:])}
 }
 
@@ -82,15 +82,15 @@ func refOf(key refstore.Key) string {
 }
 
 // Read returns the current record of a ref, whose Kind says whether the ref exists.
-func (l *DB) Read(ctx context.Context, repo cluster.RepoID, ref string) (*Record, error) {
-	records, errs := l.read(ctx, refKey(repo, ref))
+func (db *DB) Read(ctx context.Context, repo cluster.RepoID, ref string) (*Record, error) {
+	records, errs := db.read(ctx, refKey(repo, ref))
 	return records[0], errs[0]
 }
 
 // ReadLocal returns a ref's record as this node's own copy of its shard has it, or nil if there is no such
-// copy. It may be stale, and so is good only as the From of a Update.
-func (l *DB) ReadLocal(repo cluster.RepoID, ref string) *Record {
-	e, ok := l.store.ReadLocal(refKey(repo, ref))
+// copy. It may be stale, and so is good only as the From of an Update.
+func (db *DB) ReadLocal(repo cluster.RepoID, ref string) *Record {
+	e, ok := db.store.ReadLocal(refKey(repo, ref))
 	if !ok {
 		return nil
 	}
@@ -99,13 +99,13 @@ func (l *DB) ReadLocal(repo cluster.RepoID, ref string) *Record {
 }
 
 // ReadAll is Read for several refs, in one trip to each shard. A ref has a record or an error.
-func (l *DB) ReadAll(ctx context.Context, repo cluster.RepoID, refs []string) ([]*Record, []error) {
-	return l.read(ctx, refKeys(repo, refs)...)
+func (db *DB) ReadAll(ctx context.Context, repo cluster.RepoID, refs []string) ([]*Record, []error) {
+	return db.read(ctx, refKeys(repo, refs)...)
 }
 
 // ReadUnhurried is ReadAll for a fetch's listing. Those are most of all reads, so they wait a little to share calls.
-func (l *DB) ReadUnhurried(ctx context.Context, repo cluster.RepoID, refs []string) ([]*Record, []error) {
-	return l.readKeys(ctx, refKeys(repo, refs), true)
+func (db *DB) ReadUnhurried(ctx context.Context, repo cluster.RepoID, refs []string) ([]*Record, []error) {
+	return db.readKeys(ctx, refKeys(repo, refs), true)
 }
 
 func refKeys(repo cluster.RepoID, refs []string) []refstore.Key {
@@ -117,36 +117,36 @@ func refKeys(repo cluster.RepoID, refs []string) []refstore.Key {
 }
 
 // read reads keys linearizably.
-func (l *DB) read(ctx context.Context, keys ...refstore.Key) ([]*Record, []error) {
-	return l.readKeys(ctx, keys, false)
+func (db *DB) read(ctx context.Context, keys ...refstore.Key) ([]*Record, []error) {
+	return db.readKeys(ctx, keys, false)
 }
 
-func (l *DB) readKeys(ctx context.Context, keys []refstore.Key, unhurried bool) ([]*Record, []error) {
+func (db *DB) readKeys(ctx context.Context, keys []refstore.Key, unhurried bool) ([]*Record, []error) {
 	queries := make([]refstore.Query, len(keys))
 	records, errs := make([]*Record, len(keys)), make([]error, len(keys))
 	for i, key := range keys {
-		queries[i], records[i] = l.query(key, 0)
+		queries[i], records[i] = db.query(key, 0)
 		queries[i].Unhurried = unhurried
 	}
-	seen := l.epoch()
-	for i, result := range l.store.Read(ctx, queries...) {
+	seen := db.epoch()
+	for i, result := range db.store.Read(ctx, queries...) {
 		result.Key = keys[i]
-		records[i], errs[i] = l.record(result, records[i], seen)
+		records[i], errs[i] = db.record(result, records[i], seen)
 	}
 	return records, errs
 }
 
 // query asks for the head of a key, or for all of it if headBytes is zero. If there is a cached copy it
 // returns that, and asks for whatever it takes to keep it fresh.
-func (l *DB) query(key refstore.Key, headBytes int) (refstore.Query, *Record) {
-	if c, ok := l.copies.GetIfPresent(key); ok {
+func (db *DB) query(key refstore.Key, headBytes int) (refstore.Query, *Record) {
+	if c, ok := db.copies.GetIfPresent(key); ok {
 		return refstore.Query{Key: key, Known: c.record.Version}, c.record
 	}
 	return refstore.Query{Key: key, HeadBytes: headBytes}, nil
 }
 
 // record is the answer to a query for a whole key, which was sent in the epoch seen or later.
-func (l *DB) record(result refstore.Result, cached *Record, seen cluster.Epoch) (r *Record, err error) {
+func (db *DB) record(result refstore.Result, cached *Record, seen cluster.Epoch) (r *Record, err error) {
 	switch {
 	case result.Err != nil:
 		return nil, result.Err
@@ -159,7 +159,7 @@ func (l *DB) record(result refstore.Result, cached *Record, seen cluster.Epoch) 
 	}
 	r.Seen = seen
 	if cached != nil || r.shared() {
-		l.remember(r)
+		db.remember(r)
 	}
 	return r, nil
 }
@@ -177,18 +177,18 @@ type Tip struct {
 func ByPeeled(a, b Tip) int { return a.Peeled.Compare(b.Peeled) }
 
 // Tips reads the current tips of refs, in one trip to each shard.
-func (l *DB) Tips(ctx context.Context, repo cluster.RepoID, refs []string) []Tip {
+func (db *DB) Tips(ctx context.Context, repo cluster.RepoID, refs []string) []Tip {
 	queries, cached := make([]refstore.Query, len(refs)), make([]*Record, len(refs))
 	for i, ref := range refs {
-		queries[i], cached[i] = l.query(refKey(repo, ref), HeadBytes)
+		queries[i], cached[i] = db.query(refKey(repo, ref), HeadBytes)
 	}
-	tips, seen := make([]Tip, len(refs)), l.epoch()
-	for i, result := range l.store.Read(ctx, queries...) {
+	tips, seen := make([]Tip, len(refs)), db.epoch()
+	for i, result := range db.store.Read(ctx, queries...) {
 		result.Key = queries[i].Key
 		tip, err := Tip{}, result.Err
 		if cached[i] != nil {
 			var r *Record
-			if r, err = l.record(result, cached[i], seen); err == nil {
+			if r, err = db.record(result, cached[i], seen); err == nil {
 				tip = Tip{ID: r.Tip, Peeled: r.Peeled}
 			}
 		} else if err == nil && result.Version != refstore.Absent {
@@ -211,10 +211,10 @@ func DecodeTip(e refstore.Entry) (Tip, error) {
 }
 
 // List yields the refs of a range in name order. It sets the range's Kind and HeadBytes itself.
-func (l *DB) List(ctx context.Context, r refstore.Range) iter.Seq2[Tip, error] {
+func (db *DB) List(ctx context.Context, r refstore.Range) iter.Seq2[Tip, error] {
 	r.Kind, r.HeadBytes = refstore.KindRef, HeadBytes
 	return func(yield func(Tip, error) bool) {
-		for e, err := range l.store.List(ctx, r) {
+		for e, err := range db.store.List(ctx, r) {
 			var tip Tip
 			if err == nil {
 				tip, err = DecodeTip(e)
@@ -227,18 +227,18 @@ func (l *DB) List(ctx context.Context, r refstore.Range) iter.Seq2[Tip, error] {
 }
 
 // Records is List for whole records.
-func (l *DB) Records(ctx context.Context, r refstore.Range) iter.Seq2[*Record, error] {
+func (db *DB) Records(ctx context.Context, r refstore.Range) iter.Seq2[*Record, error] {
 	r.Kind = refstore.KindRef
-	return l.decoded(ctx, r)
+	return db.decoded(ctx, r)
 }
 
 // Changes returns the tips that the refs of a range have been given since a checkpoint, as
 // refstore.Store's Changes does. The ID of a deleted ref is zero.
-func (l *DB) Changes(
+func (db *DB) Changes(
 	ctx context.Context, r refstore.Range, since refstore.Checkpoint,
 ) ([]Tip, refstore.Checkpoint, error) {
 	r.Kind, r.HeadBytes = refstore.KindRef, HeadBytes
-	entries, next, err := l.store.Changes(ctx, r, since)
+	entries, next, err := db.store.Changes(ctx, r, since)
 	tips := make([]Tip, len(entries))
 	for i, e := range entries {
 		tips[i].Ref = e.Key.Name
@@ -251,19 +251,19 @@ func (l *DB) Changes(
 	return tips, next, err
 }
 
-// Line returns the current record that has a line: its ref's, or the FormerLine one.
-func (l *DB) Line(ctx context.Context, repo cluster.RepoID, name line.Name) (*Record, error) {
-	records, errs := l.Lines(ctx, repo, []line.Name{name})
+// Line returns the current record that has a line: its ref's, or its FormerLine pin.
+func (db *DB) Line(ctx context.Context, repo cluster.RepoID, name line.Name) (*Record, error) {
+	records, errs := db.Lines(ctx, repo, []line.Name{name})
 	return records[0], errs[0]
 }
 
 // Lines is Line for several, in one trip to each shard. A line has a record or an error.
-func (l *DB) Lines(ctx context.Context, repo cluster.RepoID, names []line.Name) ([]*Record, []error) {
+func (db *DB) Lines(ctx context.Context, repo cluster.RepoID, names []line.Name) ([]*Record, []error) {
 	keys := make([]refstore.Key, 0, 2*len(names))
 	for _, name := range names {
-		keys = append(keys, refKey(repo, name.Ref), holdKey(repo, name.Ref, name.ID))
+		keys = append(keys, refKey(repo, name.Ref), pinKey(repo, name.Ref, name.ID))
 	}
-	pairs, failures := l.read(ctx, keys...)
+	pairs, failures := db.read(ctx, keys...)
 	records, errs := make([]*Record, len(names)), make([]error, len(names))
 	for i, name := range names {
 		switch errs[i] = errors.Join(failures[2*i], failures[2*i+1]); {
@@ -283,18 +283,18 @@ func (r *Record) has(name line.Name) bool { return r.Line != nil && r.Line.ID ==
 
 func (r *Record) shared() bool { return r.Line != nil && r.Line.Shared() }
 
-// Pins yields the holds of a ref, or of every ref if ref is empty.
-func (l *DB) Pins(ctx context.Context, repo cluster.RepoID, ref string) iter.Seq2[*Record, error] {
+// Pins yields the pins of a ref, or of every ref if ref is empty.
+func (db *DB) Pins(ctx context.Context, repo cluster.RepoID, ref string) iter.Seq2[*Record, error] {
 	r := refstore.Range{Kind: refstore.KindPin, Repo: repo}
 	if ref != "" {
 		r.Prefix = ref + "\x00"
 	}
-	return l.decoded(ctx, r)
+	return db.decoded(ctx, r)
 }
 
-func (l *DB) decoded(ctx context.Context, r refstore.Range) iter.Seq2[*Record, error] {
+func (db *DB) decoded(ctx context.Context, r refstore.Range) iter.Seq2[*Record, error] {
 	return func(yield func(*Record, error) bool) {
-		for e, err := range l.store.List(ctx, r) {
+		for e, err := range db.store.List(ctx, r) {
 			var record *Record
 			if err == nil {
 				record, err = Decode(e)
@@ -309,13 +309,13 @@ func (l *DB) decoded(ctx context.Context, r refstore.Range) iter.Seq2[*Record, e
 // recordsPerPage is how many records Scan reads at a time.
 var recordsPerPage = limit.Of(1024, 7)
 
-// Scan yields every ref of a repository, and then every hold. The caller may take its time over each.
-func (l *DB) Scan(ctx context.Context, repo cluster.RepoID) iter.Seq2[*Record, error] {
+// Scan yields every ref of a repository, and then every pin. The caller may take its time over each.
+func (db *DB) Scan(ctx context.Context, repo cluster.RepoID) iter.Seq2[*Record, error] {
 	return func(yield func(*Record, error) bool) {
 		for _, kind := range [...]refstore.Kind{refstore.KindRef, refstore.KindPin} {
 			for r, more := (refstore.Range{Kind: kind, Repo: repo, Limit: recordsPerPage}), true; more; {
 				var page []refstore.Entry
-				for e, err := range l.store.List(ctx, r) {
+				for e, err := range db.store.List(ctx, r) {
 					if err != nil {
 						yield(nil, err)
 						return
@@ -345,7 +345,7 @@ type Head struct {
 
 // Heads yields the head of every key of a kind that sorts after a name. Asking again soon for the first
 // few thousand costs only what has changed.
-func (l *DB) Heads(
+func (db *DB) Heads(
 	ctx context.Context, repo cluster.RepoID, kind refstore.Kind, after string,
 ) iter.Seq2[Head, error] {
 	const pageKeys = 4096
@@ -353,7 +353,7 @@ func (l *DB) Heads(
 		r := refstore.Range{Kind: kind, Repo: repo, After: after, HeadBytes: HeadBytes, Limit: pageKeys}
 		for keys := pageKeys; keys == pageKeys; {
 			keys = 0
-			for e, err := range l.store.List(ctx, r) {
+			for e, err := range db.store.List(ctx, r) {
 				var tip Tip
 				if err == nil {
 					tip, err = DecodeTip(e)

@@ -20,7 +20,7 @@ const (
 )
 
 var (
-	// ErrMoved means that someone else moved the ref first, and nothing was written.
+	// ErrMoved means that someone else updated the ref first, and nothing was written.
 	ErrMoved = errors.New("the ref has moved")
 	// ErrOutdated means that something the change was built on has been fenced or reclaimed, and
 	// nothing was written. The change can be built again from fresh records.
@@ -29,49 +29,48 @@ var (
 
 // Update creates, updates or deletes a ref.
 type Update struct {
-	// From is the record that the move was built on.
+	// From is the record that the update was built on.
 	From *Record
 	// Tip is zero to delete the ref.
 	Tip, Peeled object.ID
 	Pusher      string
 	// Forced says that Tip does not descend from From's.
 	Forced bool
-	// Log, if not nil, enters the move in the ref's log. It returns the trail that the record is to carry, and
-	// any that is to go into a LogTail hold.
-	Log func(now time.Time) (carried, held []byte)
+	// Log, if not nil, enters the update in the ref's log. It returns the log tail that the record is to carry, and any that is to go into a LogTail pin.
+	Log func(now time.Time) (carried, pinned []byte)
 	// Line is From's line or a new one, with the bases that Tip needs, and without PendingPack's pack.
 	Line *line.Line
 	// PendingPack, if not nil, is a committed pack of Positions positions to append to Line.
 	PendingPack *PendingPack
 	Positions   int
-	// Permit, if not nil, is asked before each transaction. It checks the move against a catalog that is at least
-	// as new as floor, and returns that catalog's revision.
+	// Permit, if not nil, is asked before each transaction. It checks the update against a catalog that is at least
+	// as new as watermark, and returns that catalog's revision.
 	Permit func(ctx context.Context, watermark int64) (revision int64, _ error)
 }
 
-// Update applies a move if the ref's tip is still From's, and returns the new record. Maintenance that
+// Update applies an update if the ref's tip is still From's, and returns the new record. Maintenance that
 // changed the record meanwhile does not get in its way. An error that wraps refstore.ErrUnknown
-// means that the move may have been applied; any other means that it was not, and never will be.
-func (l *DB) Update(ctx context.Context, m Update) (*Record, error) {
-	op, current := newOp(), m.From
+// means that the update may have been applied; any other means that it was not, and never will be.
+func (db *DB) Update(ctx context.Context, u Update) (*Record, error) {
+	op, current := newOp(), u.From
 	// A creation supposes that its name is no directory, until a conflict shows it a marker.
 	marker := &Record{Key: markerKey(current.Key.Repo, current.Key.Name)}
-	// Taking a marker's name raises the floors, which may fence this very move. It must not then be
+	// Taking a marker's name raises the watermarks, which may fence this very update. It must not then be
 	// taken again, or the next attempt is fenced as well.
 	var taken refstore.Version
 	for range maxAttempts {
 		if marker.Kind == DirMarker && marker.Version != taken {
 			var err error
-			if marker, err = l.takeName(ctx, marker); err != nil {
+			if marker, err = db.takeName(ctx, marker); err != nil {
 				return nil, err
 			}
 			taken = marker.Version
 		}
-		txn, written, err := l.prepare(ctx, m, op, current, marker)
+		txn, written, err := db.prepare(ctx, u, op, current, marker)
 		if err != nil {
 			return nil, err
 		}
-		version, found, err := l.commit(ctx, txn, m, op)
+		version, found, err := db.commit(ctx, txn, u, op)
 		var fenced *refstore.FencedError
 		switch {
 		case err == nil && found != nil:
@@ -83,20 +82,20 @@ func (l *DB) Update(ctx context.Context, m Update) (*Record, error) {
 			if !written[0].Exists() {
 				written[0].Version = refstore.Absent
 			}
-			l.publish(ctx, written...)
+			db.publish(ctx, written...)
 			return written[0], nil
 		case errors.As(err, &fenced):
-			if m.PendingPack != nil && !fenced.Watermark.Admits(refstore.Fence{Packs: txn.Relies.Packs}) {
+			if u.PendingPack != nil && !fenced.Watermark.Admits(refstore.Fence{Packs: txn.Relies.Packs}) {
 				return nil, ErrOutdated
 			}
 		case found != nil:
-			if current = found[0]; !sameMoves(current, m.From) {
+			if current = found[0]; !sameUpdates(current, u.From) {
 				return nil, ErrMoved
 			}
 			if last := found[len(found)-1]; last.Key == marker.Key {
 				marker = last
 			}
-			m.PendingPack.observe(found)
+			u.PendingPack.observe(found)
 		default:
 			return nil, err
 		}
@@ -104,93 +103,93 @@ func (l *DB) Update(ctx context.Context, m Update) (*Record, error) {
 	return nil, refstore.ErrBusy
 }
 
-// sameMoves reports whether nothing but maintenance separates two states of a ref.
-func sameMoves(a, b *Record) bool {
+// sameUpdates reports whether nothing but maintenance separates two states of a ref.
+func sameUpdates(a, b *Record) bool {
 	if !a.Exists() || !b.Exists() {
 		return a.Exists() == b.Exists()
 	}
 	return a.Ops[0] == b.Ops[0]
 }
 
-// prepare builds the transaction that applies a move to the current record, and the records that it
+// prepare builds the transaction that applies an update to the current record, and the records that it
 // writes, the ref's own first.
-func (l *DB) prepare(ctx context.Context, m Update, op Op, current, marker *Record) (refstore.Txn, []*Record, error) {
+func (db *DB) prepare(ctx context.Context, u Update, op Op, current, marker *Record) (refstore.Txn, []*Record, error) {
 	var txn refstore.Txn
-	now, err := l.stamp(ctx, &txn)
+	now, err := db.stamp(ctx, &txn)
 	if err == nil {
-		txn.Relies.Tags, err = l.unseal(ctx, current.Key)
+		txn.Relies.Tags, err = db.unseal(ctx, current.Key)
 	}
-	if err == nil && m.Permit != nil {
-		txn.Relies.Policy, err = m.Permit(ctx, l.watermark.Load().Policy)
+	if err == nil && u.Permit != nil {
+		txn.Relies.Policy, err = u.Permit(ctx, db.watermark.Load().Policy)
 	}
 	if err != nil {
 		return txn, nil, err
 	}
-	repo, ref, seen := current.Key.Repo, current.Key.Name, l.epoch()
+	repo, ref, seen := current.Key.Repo, current.Key.Name, db.epoch()
 	ops := append([]Op{op}, current.Ops[:min(len(current.Ops), recentOps-1)]...)
 	next := &Record{Key: current.Key, Version: current.Version, Seen: seen}
 	written := []*Record{next}
 	txn.Steps = []refstore.Step{current.remove()}
 
-	if current.Exists() && (m.Tip.IsZero() || m.Line.ID != current.Line.ID) {
+	if current.Exists() && (u.Tip.IsZero() || u.Line.ID != current.Line.ID) {
 		former := *current
-		former.Key, former.Version, former.Seen = holdKey(repo, ref, current.Line.ID), refstore.Absent, seen
+		former.Key, former.Version, former.Seen = pinKey(repo, ref, current.Line.ID), refstore.Absent, seen
 		former.Kind, former.Time, former.Ops, former.LogTail = FormerLine, now, ops, nil
-		former.Discarded, former.Retiring = m.Tip.IsZero() || m.Forced && m.Tip != current.Tip, false
+		former.Discarded, former.Retiring = u.Tip.IsZero() || u.Forced && u.Tip != current.Tip, false
 		txn.Steps, written = append(txn.Steps, former.put()), append(written, &former)
 	}
 	logTail := current.LogTail
-	if m.Log != nil {
-		hold := Record{Key: holdKey(repo, ref, line.NewID()), Kind: LogTail, Time: now}
-		logTail, hold.LogTail = m.Log(now)
-		if hold.LogTail != nil {
-			txn.Steps = append(txn.Steps, hold.put())
+	if u.Log != nil {
+		pin := Record{Key: pinKey(repo, ref, line.NewID()), Kind: LogTail, Time: now}
+		logTail, pin.LogTail = u.Log(now)
+		if pin.LogTail != nil {
+			txn.Steps = append(txn.Steps, pin.put())
 		}
 	}
-	if m.Tip.IsZero() {
+	if u.Tip.IsZero() {
 		return txn, written, nil
 	}
 
-	m.PendingPack.guard(&txn)
-	built, err := l.buildLine(ctx, m, current, &txn)
+	u.PendingPack.guard(&txn)
+	built, err := db.buildLine(ctx, u, current, &txn)
 	if err != nil {
 		return txn, nil, err
 	}
 	next.Kind, next.Time, next.Ops, next.LogTail = Live, now, ops, logTail
-	if m.Tip == current.Tip {
+	if u.Tip == current.Tip {
 		next.Time = current.Time // only its line is new
 	}
-	next.Tip, next.Peeled, next.Pusher, next.Line = m.Tip, m.Peeled, m.Pusher, built
+	next.Tip, next.Peeled, next.Pusher, next.Line = u.Tip, u.Peeled, u.Pusher, built
 	next.Retiring = current.Retiring && current.has(built.Name)
 	txn.Steps[0] = next.put()
 	if !current.Exists() {
 		// An absent key can recur, so a late duplicate of this transaction could bring a deleted ref
-		// back with packs that are being reclaimed. The line's hold stops it, until the floor does.
-		txn.Steps = append(txn.Steps, refstore.Step{Key: holdKey(repo, ref, built.ID)})
+		// back with packs that are being reclaimed. The line's pin stops it, until the watermark does.
+		txn.Steps = append(txn.Steps, refstore.Step{Key: pinKey(repo, ref, built.ID)})
 		txn.Steps = append(txn.Steps, refstore.Step{Key: marker.Key, Expect: marker.Version, Delete: marker.Kind == DirMarker})
-		txn.Relies.Names, err = l.claimDirectories(ctx, repo, ref)
+		txn.Relies.Names, err = db.claimDirectories(ctx, repo, ref)
 	}
 	return txn, written, err
 }
 
 // stamp returns the time for records that will be aged, and notes in txn what that relies on.
-func (l *DB) stamp(ctx context.Context, txn *refstore.Txn) (now time.Time, err error) {
-	now, txn.Relies.Clock, err = clock.Stamp(ctx, l.watermark.Load().Clock)
+func (db *DB) stamp(ctx context.Context, txn *refstore.Txn) (now time.Time, err error) {
+	now, txn.Relies.Clock, err = clock.Stamp(ctx, db.watermark.Load().Clock)
 	if err != nil {
 		return now, fmt.Errorf("%w: %w", refstore.ErrUnavailable, err)
 	}
 	return now, nil
 }
 
-// Enforce returns once no move can be applied that a catalog older than revision permitted, however long
+// Enforce returns once no update can be applied that a catalog older than revision permitted, however long
 // its sender has been paused or cut off.
-func (l *DB) Enforce(ctx context.Context, revision int64) error {
-	return l.store.Raise(ctx, refstore.Fence{Policy: revision})
+func (db *DB) Enforce(ctx context.Context, revision int64) error {
+	return db.store.Raise(ctx, refstore.Fence{Policy: revision})
 }
 
-// buildLine returns the line that a move leaves the ref with, and notes in txn what it relies on.
-func (l *DB) buildLine(ctx context.Context, m Update, current *Record, txn *refstore.Txn) (*line.Line, error) {
-	built := *m.Line
+// buildLine returns the line that an update leaves the ref with, and notes in txn what it relies on.
+func (db *DB) buildLine(ctx context.Context, u Update, current *Record, txn *refstore.Txn) (*line.Line, error) {
+	built := *u.Line
 	switch {
 	case current.has(built.Name):
 		if err := current.Line.Intact(current.Line.Len()); err != nil {
@@ -200,10 +199,10 @@ func (l *DB) buildLine(ctx context.Context, m Update, current *Record, txn *refs
 			return nil, ErrOutdated // it became shared, and may not be free to take these bases
 		}
 		built.Rank, built.Packs, built.Cold = max(built.Rank, current.Line.Rank), current.Line.Packs, current.Line.Cold
-	case m.PendingPack != nil:
-		built.Born = m.PendingPack.at.Name.Epoch
+	case u.PendingPack != nil:
+		built.Born = u.PendingPack.at.Name.Epoch
 	default:
-		built.Born = l.epoch()
+		built.Born = db.epoch()
 		txn.Relies.Packs = built.Born
 	}
 	for _, base := range built.Bases {
@@ -212,7 +211,7 @@ func (l *DB) buildLine(ctx context.Context, m Update, current *Record, txn *refs
 				continue
 			}
 		}
-		seen, err := l.borrow(ctx, current.Key.Repo, base)
+		seen, err := db.borrow(ctx, current.Key.Repo, base)
 		if errors.Is(err, ErrNoLine) {
 			return nil, ErrOutdated
 		} else if err != nil {
@@ -220,10 +219,10 @@ func (l *DB) buildLine(ctx context.Context, m Update, current *Record, txn *refs
 		}
 		txn.Relies.Lines = oldest(txn.Relies.Lines, seen)
 	}
-	if m.PendingPack == nil {
+	if u.PendingPack == nil {
 		return &built, nil
 	}
-	return built.Append(m.PendingPack.at, m.Positions), nil
+	return built.Append(u.PendingPack.at, u.Positions), nil
 }
 
 func oldest(a, b cluster.Epoch) cluster.Epoch {
@@ -233,7 +232,7 @@ func oldest(a, b cluster.Epoch) cluster.Epoch {
 	return min(a, b)
 }
 
-// asUnavailable keeps the unknown outcome of a preparatory write from passing for that of a move.
+// asUnavailable keeps the unknown outcome of a preparatory write from passing for that of an update.
 func asUnavailable(err error) error {
 	if errors.Is(err, refstore.ErrUnknown) {
 		return fmt.Errorf("%w: %s", refstore.ErrUnavailable, err.Error())
@@ -242,14 +241,14 @@ func asUnavailable(err error) error {
 }
 
 // swap sends a transaction once. On a conflict it returns the records that it met.
-func (l *DB) swap(ctx context.Context, txn refstore.Txn) (refstore.Version, []*Record, error) {
-	seen := l.epoch()
-	version, err := l.store.Swap(ctx, txn)
+func (db *DB) swap(ctx context.Context, txn refstore.Txn) (refstore.Version, []*Record, error) {
+	seen := db.epoch()
+	version, err := db.store.Swap(ctx, txn)
 	if err == nil {
 		return version, nil, nil
 	}
 	if fenced, ok := errors.AsType[*refstore.FencedError](err); ok {
-		l.watermark.Store(&fenced.Watermark)
+		db.watermark.Store(&fenced.Watermark)
 	}
 	conflict, ok := errors.AsType[*refstore.ConflictError](err)
 	if !ok {

@@ -2,35 +2,34 @@ package line
 
 import "coppice.dev/coppice/internal/support/limit"
 
-// A line's packs are a head, which ends with its last large pack, and a tail of small ones. The two
-// are merged apart, so that a merge that takes minutes neither delays nor collides with the quick
+// Compaction is size-tiered. A line's packs are a large tier, which ends with its last large pack, and then a small tier. The two are compacted apart, so that a compaction that takes minutes neither delays nor collides with the quick
 // ones that keep up with pushes.
 const (
 	// MaxPacks bounds a line, and so its record (I7). Pushes uphold it when workers do not.
 	MaxPacks = 64
 
-	// growth is how many times larger than its largest part a merged pack should be. A byte is
+	// growth is how many times larger than its largest part a compacted pack should be. A byte is
 	// then written about log(line size / push size) / log(growth) times.
 	growth = 6
 	// packOverheadBytes is what it costs to open a pack at all, counted as bytes.
 	packOverheadBytes = 4 << 10
-	// maxMergeBytes bounds the time and the spare space that one merge needs.
-	maxMergeBytes = 64 << 30
+	// maxCompactionBytes bounds the time and the spare space that one compaction needs.
+	maxCompactionBytes = 64 << 30
 
-	// overflowPacks leaves room under MaxPacks for a tail to grow while a head is merged.
+	// overflowPacks leaves room under MaxPacks for the small tier to grow while the large one is compacted.
 	overflowPacks = MaxPacks - growth - 2
 )
 
-// LargePackBytes is the size from which a pack belongs to the head.
+// LargePackBytes is the size from which a pack belongs to the large tier.
 var LargePackBytes = limit.Of[int64](4<<20, 8<<10)
 
-// budget is how many packs a part of a line may have. Uneven sizes can leave no run that grows
+// budget is how many packs a tier may have. Uneven sizes can leave no run that grows
 // enough, so from easy packs on less growth will do, and at full any will.
 type budget struct{ easy, full int }
 
 var (
-	headBudget = budget{easy: 20, full: 36}
-	tailBudget = budget{easy: 12, full: 22}
+	largeBudget = budget{easy: 20, full: 36}
+	smallBudget = budget{easy: 12, full: 22}
 	noBudget   = budget{easy: 0, full: 1}
 )
 
@@ -46,11 +45,11 @@ func (l *Line) LargeTier() []Pack {
 // SmallTier returns the packs after the last large one.
 func (l *Line) SmallTier() []Pack { return l.Packs[len(l.LargeTier()):] }
 
-// LargeCompaction returns the run of the head that is due to be merged, or nil.
-func (l *Line) LargeCompaction() []Pack { return headBudget.choose(l.LargeTier()) }
+// LargeCompaction returns the run of the large tier that is due to be compacted, or nil.
+func (l *Line) LargeCompaction() []Pack { return largeBudget.choose(l.LargeTier()) }
 
-// SmallCompaction returns the run of the tail that is due to be merged, or nil.
-func (l *Line) SmallCompaction() []Pack { return tailBudget.choose(l.SmallTier()) }
+// SmallCompaction returns the run of the small tier that is due to be compacted, or nil.
+func (l *Line) SmallCompaction() []Pack { return smallBudget.choose(l.SmallTier()) }
 
 // choose returns the run that would grow the most, if that is enough.
 func (b budget) choose(packs []Pack) (best []Pack) {
@@ -63,7 +62,7 @@ func (b budget) choose(packs []Pack) (best []Pack) {
 		var total, largest int64
 		for last := first; last < len(packs); last++ {
 			weight := packs[last].Size + packOverheadBytes
-			if total, largest = total+weight, max(largest, weight); total > maxMergeBytes {
+			if total, largest = total+weight, max(largest, weight); total > maxCompactionBytes {
 				break
 			}
 			if grows := float64(total) / float64(largest); last > first && grows >= enough {
@@ -74,7 +73,7 @@ func (b budget) choose(packs []Pack) (best []Pack) {
 	return best
 }
 
-// Overflow returns nil unless the line is near MaxPacks, and then a run to merge. It is of the tail
+// Overflow returns nil unless the line is near MaxPacks, and then a run to compact. It is of the small tier
 // if that is long enough to be worth it, so that it seldom takes long. It leaves out the bucket's packs and
 // lost ones if it can, so that the line stays bounded whatever has become of those.
 func (l *Line) Overflow() []Pack {

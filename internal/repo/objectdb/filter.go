@@ -14,15 +14,15 @@ import (
 	"coppice.dev/coppice/internal/support/limit"
 )
 
-// outlinesBytes bounds those of a node, counting lineFilterBytes for each besides its lists (I7).
-const outlinesBytes, lineFilterBytes = 16 << 20, 256
+// lineFiltersBytes bounds the filters of a node, counting lineFilterBytes for each besides its lists (I7).
+const lineFiltersBytes, lineFilterBytes = 16 << 20, 256
 
-// maxOutlined is the most objects in a line that has an outline.
-var maxOutlined = limit.Of(2048, 16)
+// maxFilteredObjects is the most objects in a line that has a filter.
+var maxFilteredObjects = limit.Of(2048, 16)
 
 // LineFilter rules objects out of a line without opening its packs. A search for what does not exist goes
 // through thousands of short lines, and the next goes through the same ones. All that a tip reaches is
-// in the outlined line or in its bases (I1), and lines only grow, so an outline is right about its tip for
+// in the filter's line or in its bases (I1), and lines only grow, so a filter is right about its tip for
 // ever. It cannot show that an object is there: only a record can (I4).
 type LineFilter struct {
 	tip object.ID
@@ -42,9 +42,9 @@ type lineFilterKey struct {
 
 func newLineFilterCache() *otter.Cache[lineFilterKey, *LineFilter] {
 	return otter.Must(&otter.Options[lineFilterKey, *LineFilter]{
-		MaximumWeight: outlinesBytes,
-		Weigher: func(key lineFilterKey, o *LineFilter) uint32 {
-			return uint32(lineFilterBytes + len(key.Ref) + 4*cap(o.prefixes) + 16*len(o.Bases))
+		MaximumWeight: lineFiltersBytes,
+		Weigher: func(key lineFilterKey, f *LineFilter) uint32 {
+			return uint32(lineFilterBytes + len(key.Ref) + 4*cap(f.prefixes) + 16*len(f.Bases))
 		},
 	})
 }
@@ -52,21 +52,21 @@ func newLineFilterCache() *otter.Cache[lineFilterKey, *LineFilter] {
 func prefixOf(id object.ID) uint32 { return binary.BigEndian.Uint32(id[:]) }
 
 // MayHold reports false if the line, leaving aside its bases, certainly lacks an object.
-func (o *LineFilter) MayHold(id object.ID) bool {
-	_, found := slices.BinarySearch(o.prefixes, prefixOf(id))
+func (f *LineFilter) MayHold(id object.ID) bool {
+	_, found := slices.BinarySearch(f.prefixes, prefixOf(id))
 	return found
 }
 
-// KnownLineFilter returns the outline of a line at a tip, if this node has it. A ref's present line is
+// KnownLineFilter returns the filter of a line at a tip, if this node has it. A ref's present line is
 // named by the ref alone.
 func (r *Reader) KnownLineFilter(name line.Name, tip object.ID) *LineFilter {
-	if o, ok := r.outlines.GetIfPresent(lineFilterKey{r.Repo.ID, name}); ok && o.tip == tip {
-		return o
+	if f, ok := r.filters.GetIfPresent(lineFilterKey{r.Repo.ID, name}); ok && f.tip == tip {
+		return f
 	}
 	return nil
 }
 
-// LineFilter returns the outline of a record's line, or nil if that is too long. It reads only what has been
+// LineFilter returns the filter of a record's line, or nil if that is too long. It reads only what has been
 // added since the ref's last one.
 func (r *Reader) LineFilter(ctx context.Context, record *refdb.Record) (*LineFilter, error) {
 	l, present := record.Line, line.Name{Ref: record.Ref()}
@@ -74,27 +74,27 @@ func (r *Reader) LineFilter(ctx context.Context, record *refdb.Record) (*LineFil
 	if record.Exists() {
 		name = present
 	}
-	if o := r.KnownLineFilter(name, record.Tip); o != nil || int(l.Len()) > maxOutlined {
-		return o, nil
+	if f := r.KnownLineFilter(name, record.Tip); f != nil || int(l.Len()) > maxFilteredObjects {
+		return f, nil
 	}
-	o := &LineFilter{tip: record.Tip, Mark: line.Mark{Line: l.ID, Position: l.Len()}, Shared: l.Shared()}
+	f := &LineFilter{tip: record.Tip, Mark: line.Mark{Line: l.ID, Position: l.Len()}, Shared: l.Shared()}
 	for _, base := range l.Bases {
-		o.Bases = append(o.Bases, line.Mark{Line: base.ID, Position: base.Position})
+		f.Bases = append(f.Bases, line.Mark{Line: base.ID, Position: base.Position})
 	}
 	added := Span{Line: r.Open(l), Last: l.Len()}
-	if last, ok := r.outlines.GetIfPresent(lineFilterKey{r.Repo.ID, present}); ok &&
+	if last, ok := r.filters.GetIfPresent(lineFilterKey{r.Repo.ID, present}); ok &&
 		last.Line == l.ID && last.Position <= l.Len() {
-		added.After, o.prefixes = last.Position, slices.Clip(last.prefixes)
+		added.After, f.prefixes = last.Position, slices.Clip(last.prefixes)
 	}
-	if whole, err := o.add(ctx, added); !whole {
+	if whole, err := f.add(ctx, added); !whole {
 		return nil, err
 	}
-	r.outlines.Set(lineFilterKey{r.Repo.ID, name}, o)
-	return o, nil
+	r.filters.Set(lineFilterKey{r.Repo.ID, name}, f)
+	return f, nil
 }
 
 // add takes in the objects of a span, unless they are too many.
-func (o *LineFilter) add(ctx context.Context, span Span) (whole bool, _ error) {
+func (f *LineFilter) add(ctx context.Context, span Span) (whole bool, _ error) {
 	if span.After == span.Last {
 		return true, nil
 	}
@@ -105,16 +105,16 @@ func (o *LineFilter) add(ctx context.Context, span Span) (whole bool, _ error) {
 			return false, err
 		}
 		extent, err := p.Extent(ctx, span.After, span.Last)
-		if err != nil || len(o.prefixes)+int(extent.Count()) > maxOutlined {
+		if err != nil || len(f.prefixes)+int(extent.Count()) > maxFilteredObjects {
 			return false, err
 		}
 		for e, err := range p.Entries(ctx, extent) {
 			if err != nil {
 				return false, err
 			}
-			o.prefixes = append(o.prefixes, prefixOf(e.ID))
+			f.prefixes = append(f.prefixes, prefixOf(e.ID))
 		}
 	}
-	slices.Sort(o.prefixes)
+	slices.Sort(f.prefixes)
 	return true, nil
 }

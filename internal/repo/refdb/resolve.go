@@ -1,0 +1,130 @@
+package refdb
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+const (
+	// resolveWithin bounds how long an update whose outcome is unknown tries to find out.
+	resolveWithin  = 5 * time.Second
+	maxResolveRest = 50 * time.Millisecond
+)
+
+type outcome int
+
+const (
+	unknown outcome = iota
+	applied
+	lost
+)
+
+// outcome tells, from the records that an update's keys now have, what became of a transaction whose
+// reply was lost.
+func (u Update) outcome(op Op, found []*Record) outcome {
+	result := unknown
+	for _, r := range found {
+		switch {
+		case slices.Contains(r.Ops, op), !u.Tip.IsZero() && r.has(u.Line.Name) && !u.From.has(u.Line.Name):
+			return applied
+		case u.From.Exists() && slices.Contains(r.Ops, u.From.Ops[0]):
+			result = lost // every update since From is listed, and this is not among them
+		}
+	}
+	return result
+}
+
+// outcome is the update's, with the help of one more record if need be. Once a ref has been deleted, its
+// last updates are listed only in the pin of its line.
+func (db *DB) outcome(ctx context.Context, u Update, op Op, found []*Record) outcome {
+	result := u.outcome(op, found)
+	if result != unknown || found == nil || !u.From.Exists() {
+		return result
+	}
+	pin, errs := db.read(ctx, pinKey(u.From.Key.Repo, u.From.Key.Name, u.From.Line.ID))
+	if errs[0] != nil {
+		return unknown
+	}
+	return u.outcome(op, pin)
+}
+
+// commit sends an update's transaction until its outcome is known. Sending it again is safe, as it can
+// apply only once. If its keys were not as expected it returns their records, with a nil error if
+// they show that an earlier send was applied.
+func (db *DB) commit(ctx context.Context, txn refstore.Txn, u Update, op Op) (refstore.Version, []*Record, error) {
+	version, found, err := db.swap(ctx, txn)
+	if !errors.Is(err, refstore.ErrUnknown) {
+		return version, found, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, resolveWithin)
+	defer cancel()
+	for rest := time.Millisecond; ctx.Err() == nil; rest = min(2*rest, maxResolveRest) {
+		if version, found, err = db.swap(ctx, txn); err == nil {
+			return version, nil, nil
+		}
+		fenced, isFenced := errors.AsType[*refstore.FencedError](err)
+		if isFenced && !couldRecur(txn, fenced.Watermark) {
+			return 0, nil, err // its keys are as it expects, and the watermark stops every send of it
+		}
+		if found != nil || isFenced {
+			break
+		}
+		wait.For(ctx, rest)
+	}
+	switch db.outcome(ctx, u, op, found) {
+	case applied:
+		return 0, found, nil
+	case lost:
+		if outdates(found, txn) {
+			return 0, found, err
+		}
+	case unknown:
+		if found != nil && !u.From.Exists() && db.abort(ctx, txn, u, found[0]) {
+			return 0, nil, ErrMoved
+		}
+	}
+	return 0, nil, fmt.Errorf("%w: sent again: %s", refstore.ErrUnknown, err.Error())
+}
+
+// couldRecur reports whether a transaction's keys could be as it expects even though it was applied.
+// Only absence recurs, and a created line leaves a pin until the pack watermark has passed its birth.
+func couldRecur(txn refstore.Txn, watermark refstore.Fence) bool {
+	present := func(step refstore.Step) bool { return step.Expect != refstore.Absent }
+	return !slices.ContainsFunc(txn.Steps, present) && txn.Relies.Packs < watermark.Packs
+}
+
+// outdates reports whether some key has left a version that a transaction expects. Only absence
+// recurs, so no send of the transaction can then apply later.
+func outdates(found []*Record, txn refstore.Txn) bool {
+	for i, step := range txn.Steps {
+		if step.Expect != refstore.Absent && found[i].Version != step.Expect {
+			return true
+		}
+	}
+	return false
+}
+
+// abort resolves a creation that another took the name from. The name may become free again, and an
+// earlier send then apply, so it takes the key that the creation needs to be absent: its line's pin.
+// That pin stays until the watermark has passed the creation's epoch. Being let through by that watermark
+// also proves that the line has not come and gone.
+func (db *DB) abort(ctx context.Context, txn refstore.Txn, u Update, rival *Record) bool {
+	key, epoch := pinKey(rival.Key.Repo, rival.Key.Name, u.Line.ID), txn.Relies.Packs
+	pin := Record{Key: key, Kind: AbortedLine, Time: clock.Now(), Born: epoch}
+	for attempt := 0; epoch != 0 && attempt < maxAttempts && !rival.has(u.Line.Name); attempt++ {
+		steps := []refstore.Step{{Key: rival.Key, Expect: rival.Version}, pin.put()}
+		_, found, err := db.swap(ctx, refstore.Txn{Relies: refstore.Fence{Packs: epoch}, Steps: steps})
+		if found == nil || found[1].Kind != Absent {
+			return err == nil
+		}
+		rival = found[0]
+	}
+	return false
+}
