@@ -2,8 +2,9 @@ package line
 
 import "coppice.dev/coppice/internal/support/limit"
 
-// Compaction is size-tiered. A line's packs are a large tier, which ends with its last large pack, and then a small tier. The two are compacted apart, so that a compaction that takes minutes neither delays nor collides with the quick
-// ones that keep up with pushes.
+// Compaction is size-tiered. A line's packs are a large tier, which ends with its last large pack, and then a small
+// tier. The two are compacted apart, so that a compaction that takes minutes neither delays nor collides with the
+// quick ones that keep up with pushes.
 const (
 	// MaxPacks bounds a line, and so its record (I7). Pushes uphold it when workers do not.
 	MaxPacks = 64
@@ -30,7 +31,7 @@ type budget struct{ easy, full int }
 var (
 	largeBudget = budget{easy: 20, full: 36}
 	smallBudget = budget{easy: 12, full: 22}
-	noBudget   = budget{easy: 0, full: 1}
+	noBudget    = budget{easy: 0, full: 1}
 )
 
 // LargeTier returns the packs up to the last large one.

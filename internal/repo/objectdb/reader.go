@@ -40,7 +40,7 @@ type Store struct {
 	// shortening is locked, by its first pack, for each compaction that Tidy has begun.
 	shortening keylock.Locks[packstore.Name]
 	objects    *objectCache
-	filters   *otter.Cache[lineFilterKey, *LineFilter]
+	filters    *otter.Cache[lineFilterKey, *LineFilter]
 }
 
 // NewStore returns a Store that keeps up to cacheBytes of inflated objects.

@@ -192,7 +192,8 @@ func (r Root) ParentRoots(ctx context.Context) ([]Root, error) {
 	return parents, nil
 }
 
-// Reaches reports whether ancestor is r or one of its ancestors. The frontiers nearly always decide it; otherwise it walks only the roots that they leave in doubt.
+// Reaches reports whether ancestor is r or one of its ancestors. The frontiers nearly always decide it; otherwise
+// it walks only the roots that they leave in doubt.
 func (r Root) Reaches(ctx context.Context, ancestor Root) (bool, error) {
 	if r.ID == ancestor.ID {
 		return true, nil

@@ -56,7 +56,8 @@ type Entry struct {
 	// Depth is the number of deltas between this entry and a whole one.
 	Depth    uint8
 	Position line.Position
-	// BaseAt is where the base was, on whichever line held it, when the delta was written. It is only advice, which spares a search at each step down a chain, and is zero if unknown.
+	// BaseAt is where the base was, on whichever line held it, when the delta was written. It is only advice, which
+	// spares a search at each step down a chain, and is zero if unknown.
 	BaseAt line.Position
 	// OnPrevious promises that the base is at the entry's own path in a parent of the position's commit.
 	OnPrevious bool

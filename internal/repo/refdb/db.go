@@ -1,6 +1,3 @@
-// Package refdb gives meaning to the ref store. It reads refs, moves them at one commit point (I3),
-// keeps x and x/y apart, and upholds the writer's half of the fence (I5): every transaction that it
-// sends says which epochs it relied on.
 package refdb
 
 import (

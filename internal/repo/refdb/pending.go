@@ -11,11 +11,13 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
-// RenewEvery is how soon a pending pack takes a WriteLease, and how often it renews it. Watermarks must lag the epoch, and such leases must be left alone, for a few times this long, or slow writes never land.
+// RenewEvery is how soon a pending pack takes a WriteLease, and how often it renews it. Watermarks must lag the
+// epoch, and such leases must be left alone, for a few times this long, or slow writes never land.
 const RenewEvery = 500 * time.Millisecond
 
-// PendingPack is a pack that no record names yet. A quick one relies on the epoch in its name. A slow one takes a lease, so that the watermark may pass that epoch. If its writer stalls, the lease is dropped, and
-// the pack can then never be published (I5).
+// PendingPack is a pack that no record names yet. A quick one relies on the epoch in its name. A slow one takes a
+// lease, so that the watermark may pass that epoch. If its writer stalls, the lease is dropped, and the pack can
+// then never be published (I5).
 type PendingPack struct {
 	packstore.Writer
 	at        packstore.Location
@@ -23,7 +25,7 @@ type PendingPack struct {
 
 	mu      sync.Mutex
 	renewal *time.Timer // nil once renewals have stopped
-	lease    *Record
+	lease   *Record
 }
 
 // NewPendingPack begins a pack for a line of a ref. The caller must Close it.

@@ -72,8 +72,8 @@ type Record struct {
 	Seen cluster.Epoch
 
 	Kind Kind
-	// Retiring is set on a DirMarker or a broken seal that nothing new may depend on, and on a FormerLine whose hidden part
-	// has yet to be fenced. On a Live record it asks a push to rebuild the ref before it moves it.
+	// Retiring is set on a DirMarker or a broken seal that nothing new may depend on, and on a FormerLine whose
+	// hidden part has yet to be fenced. On a Live record it asks a push to rebuild the ref before it moves it.
 	Retiring bool
 	// Time is the cluster time at which the ref last moved, or the pin was made or renewed. It paces expiry
 	// and the grace period, and decides nothing else.

@@ -66,10 +66,11 @@ func (db *DB) replace(ctx context.Context, r Record) (_ *Record, err error) {
 }
 
 // Remove deletes pins or markers of one slot, if all are still as they were read. Before that, the
-// slot's pack watermark must have passed the birth of a FormerLine or AbortedLine, and a DirMarker or a shared line must
-// have been retired.
+// slot's pack watermark must have passed the birth of a FormerLine or AbortedLine, and a DirMarker or a shared line
+// must have been retired.
 //
-// Once a FormerLine or ReplacedPacks pin is removed, its packs may be deleted. Those of a WriteLease may not: the lease can outlast the transaction that published its pack.
+// Once a FormerLine or ReplacedPacks pin is removed, its packs may be deleted. Those of a WriteLease may not: the
+// lease can outlast the transaction that published its pack.
 func (db *DB) Remove(ctx context.Context, records ...*Record) error {
 	var txn refstore.Txn
 	for _, r := range records {

@@ -36,7 +36,8 @@ type Update struct {
 	Pusher      string
 	// Forced says that Tip does not descend from From's.
 	Forced bool
-	// Log, if not nil, enters the update in the ref's log. It returns the log tail that the record is to carry, and any that is to go into a LogTail pin.
+	// Log, if not nil, enters the update in the ref's log. It returns the log tail that the record is to carry, and
+	// any that is to go into a LogTail pin.
 	Log func(now time.Time) (carried, pinned []byte)
 	// Line is From's line or a new one, with the bases that Tip needs, and without PendingPack's pack.
 	Line *line.Line
@@ -48,7 +49,7 @@ type Update struct {
 	Permit func(ctx context.Context, watermark int64) (revision int64, _ error)
 }
 
-// Update applies an update if the ref's tip is still From's, and returns the new record. Maintenance that
+// Update changes a ref if its tip is still From's, and returns the new record. Maintenance that
 // changed the record meanwhile does not get in its way. An error that wraps refstore.ErrUnknown
 // means that the update may have been applied; any other means that it was not, and never will be.
 func (db *DB) Update(ctx context.Context, u Update) (*Record, error) {

@@ -43,7 +43,8 @@ func samePeriod(repo *cluster.Repo, a, b time.Time) bool {
 	return a.Truncate(period).Equal(b.Truncate(period))
 }
 
-// Archive moves up to refdb.MaxArchived LogTail pins of one slot into its archive. If it fails, the pins stay, and are read where they are. Any number of workers may try at once.
+// Archive moves up to refdb.MaxArchived LogTail pins of one slot into its archive. If it fails, the pins stay, and
+// are read where they are. Any number of workers may try at once.
 func Archive(ctx context.Context, store *objectdb.Store, repo *cluster.Repo, pins []*refdb.Record) error {
 	from, err := store.RefDB.Archive(ctx, repo.ID, pins[0].Key.Slot())
 	if err != nil {

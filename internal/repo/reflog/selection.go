@@ -13,8 +13,8 @@ type selection struct {
 	limit         int
 	// incarnations holds the entries of each incarnation of the ref, each once and latest first. present is the one
 	// that the ref is in, if it exists.
-	incarnations   map[int64][]Entry
-	present int64
+	incarnations map[int64][]Entry
+	present      int64
 }
 
 // add takes in a log tail, and returns its incarnation.

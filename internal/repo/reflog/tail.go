@@ -15,7 +15,7 @@ import (
 // A new format needs a new one of the record too, or an older program would start the log tail afresh.
 const format = 1
 
-// Once a record carries maxCarriedUpdates, the next move sends them to a pin (I7).
+// Once a record carries maxCarriedUpdates, the next update sends them to a pin (I7).
 var maxCarriedUpdates = limit.Of(16, 3)
 
 // The flags of an encoded entry. Most entries are a fast-forward by whoever made the last.

@@ -105,7 +105,8 @@ func (o *objects) Size(ctx context.Context, id object.ID) (int64, error) {
 	return e.Size, err
 }
 
-// Read holds what it has to inflate until the change's budget ends, since a merge keeps the trees above the one in hand.
+// Read holds what it has to inflate until the change's budget ends, since a merge keeps the trees above the one in
+// hand.
 func (o *objects) Read(ctx context.Context, id object.ID) (data []byte, err error) {
 	if made, ok := o.made[id]; ok {
 		data = made

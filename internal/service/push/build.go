@@ -32,7 +32,7 @@ func (b *build) close() {
 	}
 }
 
-// build fills in b, here or at the branch's owner.
+// build fills in b, here or at the branch's owner. It stores a pack, and writes no ref's record.
 func (p *push) build(ctx context.Context, reader *objectdb.Reader, u *update, b *build) error {
 	if owner := p.ownerOf(u); owner != "" {
 		return p.forward(ctx, owner, u, b)

@@ -46,7 +46,9 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 		change.Log = reflog.Of(p.Repo, change, via...)
 	}
 	if p.Recheck != nil {
-		change.Permit = func(ctx context.Context, watermark int64) (int64, error) { return p.permitAgain(ctx, u, b.Forced, watermark) }
+		change.Permit = func(ctx context.Context, watermark int64) (int64, error) {
+			return p.permitAgain(ctx, u, b.Forced, watermark)
+		}
 	}
 	if u.current.Exists() && (b.Line == nil || b.Line.ID != u.current.Line.ID) {
 		p.incoming.leave(u.current.Line.Name)

@@ -13,9 +13,9 @@ import (
 // entryWorkBytes is the work of comparing an entry with one tree.
 const entryWorkBytes = 128
 
-// checker is Git's connectivity check. It finds the objects that each new root adds to a line, and so shows the line to be closed (I1).
-// What a root's parents have at the same path is known to be there, so it reads only the trees that
-// changed, and looks up only what neither the parents nor the pack explain.
+// checker is Git's connectivity check. It finds the objects that each new root adds to a line, and so shows the
+// line to be closed (I1). What a root's parents have at the same path is known to be there, so it reads only the
+// trees that changed, and looks up only what neither the parents nor the pack explain.
 type checker struct {
 	*plan
 	open *objectdb.Line

@@ -74,8 +74,8 @@ type encoder struct {
 func (pl *plan) encode(ctx context.Context, out sink) (kept map[object.ID]objectdb.Object, err error) {
 	en := &encoder{
 		checker: checker{plan: pl, open: pl.reader.OpenPending(pl.line), known: map[object.ID]fact{}},
-		out:    out,
-		kept:   map[object.ID]objectdb.Object{},
+		out:     out,
+		kept:    map[object.ID]objectdb.Object{},
 	}
 	nextDeltas, stop := pl.prefetch(ctx)
 	defer stop()

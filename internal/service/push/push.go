@@ -1,44 +1,41 @@
-// Package push applies pushes. Each ref of a push goes through three steps, which apply repeats if
-// something moves meanwhile:
+// Package push is the server's side of "git push": what git-receive-pack does once the commands are parsed.
 //
-//	precheck.go  apply policy, and turn away what is stale before its pack is decoded
+// An update that it acknowledges is durable (I2), connected (I1), allowed by the repository's rules, and was
+// applied at one commit point (I3). Nothing is visible before that point, so a push that stops earlier changes
+// nothing. The refs of one push succeed or fail on their own.
+//
+// Start at [Pusher.Push], below. Each ref goes through three steps, which apply repeats if something moves
+// meanwhile:
+//
+//	precheck.go  apply policy, take the ref's lock (lock.go), and turn away what is stale before its pack is decoded
 //	build.go     make the pack that the ref lacks, here or at the branch's owner (forward.go)
-//	commit.go    swap the ref's record (I3)
+//	commit.go    swap the ref's record
 //
 // A build is, in order:
 //
-//	incoming.go  check the pack, and resolve its deltas against stored objects
-//	graph.go     find which of the pushed commits are new, and whether this is a fast-forward
-//	plan.go      choose the line, and give each new commit its position, needs and covers
-//	closure.go   prove that each new commit is complete, at a cost set by the change (I1)
-//	checkout.go  refuse a new commit that Git would refuse, or could not check out
-//	encode.go    write what is new and reachable as one pack, copying entries where it can
+//	incoming.go      check the pack, and resolve its deltas against stored objects (stored.go)
+//	graph.go         find which of the pushed commits are new, and whether this is a fast-forward
+//	plan.go          choose the line, and give each new commit its position, needs and covers
+//	borrow.go        decide between borrowing a stored commit and copying it
+//	connectivity.go  check that each new commit is complete, at a cost set by the change
+//	checkout.go      refuse a new commit that Git would refuse, or could not check out
+//	encode.go        write what is new and reachable as one pack, copying entries where it can
 //
-// borrow.go decides, for the plan, between borrowing a stored commit and copying it. A push of many objects
-// takes the same steps, with help from bulk.go and drafts.go.
-//
-// Nothing is visible before the commit, so a push that stops anywhere changes nothing.
+// The rest can wait for a second reading. many.go orders a push of several refs. bulk.go and prefetch.go speed up
+// a push of many objects. extract.go checks a change for the merge queue, and rebuild.go gives a ref a new line.
 package push
 
 import (
 	"context"
 	"errors"
-	"io"
 	"slices"
-	"strings"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
-	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/git/protocol"
-	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/forward"
-	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/budget"
@@ -46,8 +43,6 @@ import (
 )
 
 const (
-	// maxParallelRefs is how many refs of one push are applied at once.
-	maxParallelRefs = 32
 	// swapWorkBytes is what it costs the cluster to change one ref.
 	swapWorkBytes = 128 * budget.StepBytes
 	// maxAttempts bounds how often one ref's change is built, while things move under it.
@@ -78,62 +73,6 @@ func New(store *objectdb.Store, config Config) *Pusher {
 	s := &Pusher{store: store, config: config}
 	config.Forwarder.Serve(methodBuild, s.serveBuild)
 	return s
-}
-
-// Request is one push, from a caller who may write to the refs that it names.
-type Request struct {
-	Repo *cluster.Repo
-	// Pusher is the name of the caller's token, and User the name that they gave with it.
-	Pusher, User string
-	Commands     []protocol.Update
-	// Pack is a pack that is all in memory. Upload is one that is still arriving, at its sender's pace,
-	// and is not read unless some ref may need it. Both are nil if no pack was sent.
-	Pack   []byte
-	Upload io.Reader
-	// Received, if not nil, is called when the last of the pack has been read.
-	Received func()
-
-	// CreateOnly refuses refs that exist.
-	CreateOnly bool
-	// Lenient accepts the malformed objects of old histories, so long as Git can read them.
-	Lenient bool
-	// Landed is set by the merge queue, and maps each commit that it made to those that were pushed.
-	Landed map[object.ID][]object.ID
-	// Steps is set by the merge queue too, to the changes that come before Pusher's own.
-	Steps []Step
-	// Known is the merge queue's as well: objects of Pack that it has hashed already.
-	Known []packfile.Known
-
-	// Strict reports whether the caller was shown every ref, so that a zero old id means "create".
-	// If it is nil they were.
-	Strict func(context.Context) bool
-	// Nearby, if not nil, names refs that the caller was shown, and so may have left objects out for.
-	Nearby func(context.Context) []string
-	// Scope, if set, is a prefix below which the caller was shown every ref. They may be very many.
-	Scope string
-	// Recheck, if not nil, is called before each swap. It returns a state of the catalog that is at least at
-	// revision watermark, or fails if the caller's credential no longer stands in it.
-	Recheck func(ctx context.Context, watermark int64) (*cluster.State, error)
-	// IndexEntries, if not nil, gives index entries to save along with the change to a ref.
-	IndexEntries func(ref string) []index.Entry
-	// Resent, if not nil, is told how much of a pack that was accepted came with no new commit.
-	Resent func(objects, bytes int64)
-}
-
-// A Step is one change of several that land together. The ref's log shows it as an update of its own.
-type Step struct {
-	Tip          object.ID
-	Pusher, User string
-}
-
-// Result is what became of one ref.
-type Result struct {
-	Ref string
-	// Old is the tip that New replaced. They are equal if the ref was already where it was asked to be.
-	Old, New object.ID
-	// Err is a *Refusal if the change is at fault, and wraps refstore.ErrUnknown if it may have been
-	// applied. Any other error is a failure of the server, which changed nothing.
-	Err error
 }
 
 // push is a Request on its way.
@@ -171,7 +110,7 @@ type update struct {
 	claimed func()
 	// finished is set once err is final.
 	finished bool
-	err     error
+	err      error
 }
 
 func (u *update) finish(err error) { u.finished, u.err = true, err }
@@ -186,7 +125,11 @@ func (s *Pusher) Push(ctx context.Context, req Request) []Result {
 	}
 
 	p.precheck(ctx, updates)
-	p.applyAll(ctx, unfinished(updates))
+	if todo := unfinished(updates); len(todo) == 1 {
+		p.apply(ctx, todo[0])
+	} else if len(todo) > 1 {
+		p.applyMany(ctx, todo)
+	}
 
 	results := make([]Result, len(updates))
 	for i, u := range updates {
@@ -202,70 +145,6 @@ func (s *Pusher) Push(ctx context.Context, req Request) []Result {
 	return results
 }
 
-func (p *push) reportResent() {
-	objects := p.unneeded.Load()
-	if objects <= 0 {
-		return
-	}
-	resentObjects.Add(float64(objects))
-	if p.Resent != nil {
-		p.Resent(objects, p.unneededBytes.Load())
-	}
-}
-
-func unfinished(updates []*update) []*update {
-	return slices.DeleteFunc(slices.Clone(updates), func(u *update) bool { return u.finished })
-}
-
-// applyAll applies several refs so that history which they share is stored once: trunk goes first,
-// then one at a time the refs that bring new commits, then one ref for each other tip, then the rest.
-// Deletions go before all of these, so that one push can replace x/y with x.
-func (p *push) applyAll(ctx context.Context, updates []*update) {
-	if len(updates) == 1 {
-		p.apply(ctx, updates[0])
-	}
-	if len(updates) <= 1 {
-		return
-	}
-	p.incoming.placed = map[object.ID]*line.Line{}
-	if err := p.receive(ctx, updates[0].current.Line); err != nil {
-		for _, u := range updates {
-			u.finish(err)
-		}
-	}
-	begun := map[object.ID]bool{}
-	firstAtItsTip := func(u *update) bool {
-		first := !begun[u.New]
-		begun[u.New] = true
-		return first
-	}
-	phases := []struct {
-		selects  func(u *update) bool
-		parallel bool
-	}{
-		{func(u *update) bool { return u.New.IsZero() }, true},
-		{func(u *update) bool { return u.Ref == p.Repo.Trunk }, false},
-		{func(u *update) bool { return strings.HasPrefix(u.Ref, headsPrefix) && p.incoming.brings(u.New) }, false},
-		{func(u *update) bool { return p.incoming.brings(u.New) }, false},
-		{firstAtItsTip, true},
-		{func(*update) bool { return true }, true},
-	}
-	for _, phase := range phases {
-		var group errgroup.Group
-		group.SetLimit(maxParallelRefs)
-		for _, u := range unfinished(updates) {
-			switch {
-			case !phase.selects(u):
-			case phase.parallel:
-				group.Go(func() error { p.apply(ctx, u); return nil })
-			default:
-				p.apply(ctx, u)
-			}
-		}
-		_ = group.Wait() // each update has its own error
-	}
-}
-
 // apply builds and commits one update. If the ref or what the change rests on moves meanwhile, it starts again
 // from fresh records, which is also how a loser learns that it is stale.
 func (p *push) apply(ctx context.Context, u *update) {
@@ -274,14 +153,7 @@ func (p *push) apply(ctx context.Context, u *update) {
 	}
 	for attempt := 1; !u.finished; attempt++ {
 		reader := p.store.NewReader(p.Repo)
-		err := panics.Guard(func() error {
-			var b build
-			defer b.close()
-			if err := p.build(ctx, reader, u, &b); err != nil {
-				return err
-			}
-			return p.commit(ctx, u, &b)
-		})
+		err := panics.Guard(func() error { return p.buildAndCommit(ctx, reader, u) })
 		switch {
 		case errors.Is(err, packstore.ErrGone), errors.Is(err, refdb.ErrOutdated):
 			reader.Restart() // This node's copies of the records that the build read are out of date.
@@ -297,4 +169,30 @@ func (p *push) apply(ctx context.Context, u *update) {
 			u.finish(err)
 		}
 	}
+}
+
+// buildAndCommit is one attempt at an update.
+func (p *push) buildAndCommit(ctx context.Context, reader *objectdb.Reader, u *update) error {
+	var b build
+	defer b.close()
+	if err := p.build(ctx, reader, u, &b); err != nil {
+		return err
+	}
+	return p.commit(ctx, u, &b)
+}
+
+// reportResent tells the caller, and the metrics, how much of an accepted pack was not needed.
+func (p *push) reportResent() {
+	objects := p.unneeded.Load()
+	if objects <= 0 {
+		return
+	}
+	resentObjects.Add(float64(objects))
+	if p.Resent != nil {
+		p.Resent(objects, p.unneededBytes.Load())
+	}
+}
+
+func unfinished(updates []*update) []*update {
+	return slices.DeleteFunc(slices.Clone(updates), func(u *update) bool { return u.finished })
 }

@@ -1,0 +1,39 @@
+// Package refdb is the ref database. The ref store below it is a compare-and-swap store of opaque values, and
+// this package gives them meaning: refs, the pins that keep what no ref names, directory markers and the tag seal.
+//
+// It guarantees that:
+//
+//   - a tip is read linearizably (I4), except by ReadLocal, Trunk, Base and SharedLines, which return copies;
+//   - an update has one commit point (I3). It is applied, or certainly not, or reported as unknown;
+//   - the refs x and x/y never exist together;
+//   - a swap that takes packs out of a ref's record puts them in a pin, so readers have the grace period.
+//
+// # The writer's half of the fence
+//
+// A writer may pause for any length of time between looking and swapping, and meanwhile a worker may reclaim
+// what it saw. No clock can rule that out (I5). So each transaction states the epochs in which its writer saw
+// what it relies on, and its slot refuses it if a watermark has passed one of them:
+//
+//	Packs   its pending pack was begun, and so has not been taken for an orphan
+//	Lines   each new base was open to borrowers
+//	Names   each directory of a new ref had its marker
+//	Tags    the tag seal was broken
+//
+// Policy and Clock do the same for the rules and for the cluster's time. A worker marks a record, raises the
+// watermarks, and only then looks for what depends on the record. A writer that came in time is found. One that
+// did not is refused, and reads again or returns [ErrOutdated].
+//
+// # Files
+//
+//	record.go   the kinds of record, and their stored form
+//	db.go       reading and listing
+//	update.go   creating, moving and deleting a ref
+//	resolve.go  finding out what became of a swap whose reply was lost
+//	pending.go  a pack that no record names yet, and its lease
+//	shared.go   copies of shared lines' records, so that a push need not wait for trunk's shard
+//	markers.go  keeping x and x/y apart
+//	seal.go     the tag seal
+//	rewrite.go  changing a line's packs, for compaction and repair
+//	retire.go   the steps by which a worker removes a record
+//	archive.go  the records of the ref log's archives
+package refdb

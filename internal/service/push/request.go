@@ -1,0 +1,68 @@
+package push
+
+import (
+	"context"
+	"io"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/store/index"
+)
+
+// Request is one push, from a caller who may write to the refs that it names.
+type Request struct {
+	Repo *cluster.Repo
+	// Pusher is the name of the caller's token, and User the name that they gave with it.
+	Pusher, User string
+	Commands     []protocol.Update
+	// Pack is a pack that is all in memory. Upload is one that is still arriving, at its sender's pace,
+	// and is not read unless some ref may need it. Both are nil if no pack was sent.
+	Pack   []byte
+	Upload io.Reader
+	// Received, if not nil, is called when the last of the pack has been read.
+	Received func()
+
+	// CreateOnly refuses refs that exist.
+	CreateOnly bool
+	// Lenient accepts the malformed objects of old histories, so long as Git can read them.
+	Lenient bool
+	// Landed is set by the merge queue, and maps each commit that it made to those that were pushed.
+	Landed map[object.ID][]object.ID
+	// Steps is set by the merge queue too, to the changes that come before Pusher's own.
+	Steps []Step
+	// Known is the merge queue's as well: objects of Pack that it has hashed already.
+	Known []packfile.Known
+
+	// Strict reports whether the caller was shown every ref, so that a zero old id means "create".
+	// If it is nil they were.
+	Strict func(context.Context) bool
+	// Nearby, if not nil, names refs that the caller was shown, and so may have left objects out for.
+	Nearby func(context.Context) []string
+	// Scope, if set, is a prefix below which the caller was shown every ref. They may be very many.
+	Scope string
+	// Recheck, if not nil, is called before each swap. It returns a state of the catalog that is at least at
+	// revision watermark, or fails if the caller's credential no longer stands in it.
+	Recheck func(ctx context.Context, watermark int64) (*cluster.State, error)
+	// IndexEntries, if not nil, gives index entries to save along with the change to a ref.
+	IndexEntries func(ref string) []index.Entry
+	// Resent, if not nil, is told how much of a pack that was accepted came with no new commit.
+	Resent func(objects, bytes int64)
+}
+
+// A Step is one change of several that land together. The ref's log shows it as an update of its own.
+type Step struct {
+	Tip          object.ID
+	Pusher, User string
+}
+
+// Result is what became of one ref.
+type Result struct {
+	Ref string
+	// Old is the tip that New replaced. They are equal if the ref was already where it was asked to be.
+	Old, New object.ID
+	// Err is a *Refusal if the change is at fault, and wraps refstore.ErrUnknown if it may have been
+	// applied. Any other error is a failure of the server, which changed nothing.
+	Err error
+}
