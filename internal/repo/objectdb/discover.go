@@ -23,7 +23,7 @@ func RootEntry(repo cluster.RepoID, id object.ID, on line.Name, now time.Time) i
 }
 
 // WrittenWith is the value of each RootEntry that a push writes beside a pack. If the pack is never published,
-// the value tells those entries from those of another try.
+// the value distinguishes those entries from another attempt's.
 func WrittenWith(pack packstore.Name) []byte { return pack.Nonce[:4] }
 
 func rootKey(repo cluster.RepoID, id object.ID) index.Key {

@@ -19,7 +19,7 @@ import (
 // parallelSearches is how many packs FindEntries searches at once.
 const parallelSearches = 6
 
-// For over manyIDs, FindEntries reads so much of each index that it keeps out of the cache of lookups.
+// For over manyIDs, FindEntries reads so much of each pack index that it keeps out of the cache of lookups.
 var manyIDs = limit.Of(1024, 4)
 
 // Span is the positions of a line after After, up to Last.

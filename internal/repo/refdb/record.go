@@ -53,7 +53,9 @@ const (
 )
 
 func (k Kind) String() string {
-	return [...]string{"absent", "live", "marker", "former", "replaced", "lease", "aborted", "log_tail", "archive", "sealed", "unsealed"}[k]
+	return [...]string{
+		"absent", "live", "marker", "former", "replaced", "lease", "aborted", "log_tail", "archive", "sealed", "unsealed",
+	}[k]
 }
 
 // Op identifies one update of a ref.

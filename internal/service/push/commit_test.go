@@ -29,7 +29,7 @@ func (w earlyWriter) CommitEarly() (packstore.Location, packstore.Shortfall, err
 // besideReplica is a store of which this node has a copy.
 type besideReplica struct{ refstore.Store }
 
-func (s besideReplica) Peek(key refstore.Key) (refstore.Entry, bool) {
+func (s besideReplica) ReadLocal(key refstore.Key) (refstore.Entry, bool) {
 	e := s.Read(context.Background(), refstore.Query{Key: key})[0].Entry
 	e.Key = key
 	return e, true

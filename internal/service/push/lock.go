@@ -14,7 +14,7 @@ import (
 // saves work: it is the swap that decides (I3). Admission bounds how many wait (I7).
 type refLocks struct {
 	keys keylock.Locks[refstore.Key]
-	// unlocks counts those so far, by slot. It tells a push whether a holder came and went during its read.
+	// unlocks counts the calls of unlock, by slot. It tells a push whether a holder came and went during its read.
 	unlocks [cluster.Slots]atomic.Uint32
 }
 

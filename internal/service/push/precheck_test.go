@@ -16,7 +16,7 @@ type stuckReplica struct {
 	entry refstore.Entry
 }
 
-func (s stuckReplica) Peek(key refstore.Key) (refstore.Entry, bool) {
+func (s stuckReplica) ReadLocal(key refstore.Key) (refstore.Entry, bool) {
 	return s.entry, key == s.entry.Key
 }
 
