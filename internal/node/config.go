@@ -16,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/repo/checkout"
 	"coppice.dev/coppice/internal/store/packstore/s3"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // Config is everything that an operator can set. Each field has one key, which is the name of its
@@ -41,7 +42,7 @@ type Config struct {
 	BucketLinks bool
 
 	Grace, ReplaceAfter time.Duration
-	Drain               time.Duration
+	RoundTrip, Drain    time.Duration
 	CacheMemoryMiB      int64
 	CacheDiskMiB        int64
 	CheckoutDiskMiB     int64
@@ -91,6 +92,8 @@ func (c *Config) SharedFlags(flags *pflag.FlagSet) {
 		"when founding, how long the cluster keeps packs that nothing names (default 1h); see \"coppice settings\"")
 	flags.DurationVar(&c.ReplaceAfter, "replace-after", 0,
 		"when founding, how long the cluster waits before it replaces a silent node (default 10m)")
+	flags.DurationVar(&c.RoundTrip, "round-trip", timeouts.DefaultRoundTrip,
+		"the longest usual round trip between two nodes, from which timeouts are derived; the same on every node")
 	flags.DurationVar(&c.Drain, "drain", 3*time.Second,
 		"how long a stopping node still takes requests; a second signal cuts that short")
 	flags.Int64Var(&c.CacheMemoryMiB, "cache-memory", 192, "`MiB` of memory for caching packs and objects")
@@ -134,11 +137,13 @@ func (c *Config) Complete() error {
 		return badKey("roles", "a founder needs the refs role")
 	case (c.TLSCert == "") != (c.TLSKey == ""):
 		return badKey("tls-cert", "set it together with tls-key")
+	case c.RoundTrip > timeouts.MaxRoundTrip:
+		return badKey("round-trip", "it can be %v at most", timeouts.MaxRoundTrip)
 	}
 	for key, value := range map[string]int64{
 		"expect": int64(c.Expect), "grace": int64(c.Grace), "replace-after": int64(c.ReplaceAfter),
 		"drain": int64(c.Drain), "cache-memory": c.CacheMemoryMiB - 1, "cache-disk": c.CacheDiskMiB,
-		"checkout-disk": c.CheckoutDiskMiB - 1,
+		"checkout-disk": c.CheckoutDiskMiB - 1, "round-trip": int64(c.RoundTrip),
 	} {
 		if value < 0 {
 			return badKey(key, "too small")

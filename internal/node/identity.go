@@ -22,6 +22,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -30,7 +31,6 @@ const (
 	// identityCopies is how often that file repeats its one line, so that it outlives flipped bits.
 	identityCopies = 16
 
-	identifyTimeout                    = time.Second
 	minIdentifyPause, maxIdentifyPause = 10 * time.Millisecond, 500 * time.Millisecond
 )
 
@@ -59,7 +59,7 @@ func (n *node) checkFolder(context.Context) (err error) {
 // checkAddress refuses to start a second copy of a running node, whose votes and copies of packs would count
 // as the first's. This process does not listen yet, so whatever answers at its address is another.
 func (n *node) checkAddress(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, identifyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Probe)
 	defer cancel()
 	other, err := n.client.Identify(ctx, n.cfg.Advertise)
 	if own := n.identity.Cluster; err == nil && (own == "" || own == other.Cluster) {
@@ -173,7 +173,7 @@ func (p peerPoll) credible(cfg *Config) []rpc.Identity {
 }
 
 func (n *node) askPeers(ctx context.Context) (poll peerPoll) {
-	ctx, cancel := context.WithTimeout(ctx, identifyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Probe)
 	defer cancel()
 	var mu sync.Mutex
 	var asking sync.WaitGroup

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"syscall"
+
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // version is set by the release build.
@@ -21,8 +23,10 @@ func Version() string {
 	return cmp.Or(version, "development")
 }
 
-// SetUpProcess sets what is global: the log, and the collector unless the environment has.
+// SetUpProcess sets what is global: the timeouts, the log, and the collector unless the environment has.
 func SetUpProcess(cfg *Config) {
+	timeouts.SetRoundTrip(cfg.RoundTrip)
+
 	options := &slog.HandlerOptions{Level: cfg.LogLevel}
 	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
 	if cfg.LogJSON {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // audience is what the leader knows of the nodes that follow it, by address.
@@ -113,7 +114,7 @@ func (a *audience) await(ctx context.Context, state *cluster.State, revision int
 	select {
 	case <-w.done:
 	case <-ctx.Done():
-	case <-time.After(spreadTimeout):
+	case <-time.After(timeouts.Probe):
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()

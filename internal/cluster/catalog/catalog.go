@@ -19,12 +19,11 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
 const (
-	// changeTimeout bounds a change, with all its retries.
-	changeTimeout    = 10 * time.Second
 	minConflictPause = 5 * time.Millisecond
 	maxConflictPause = time.Second
 
@@ -85,7 +84,7 @@ type proposal struct {
 
 // Sync makes this node's copy reflect every change that returned before the call.
 func (c *Catalog) Sync(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeouts.CatalogChange)
 	defer cancel()
 	return c.origin.sync(ctx)
 }
@@ -106,7 +105,7 @@ func (c *Catalog) Reach(ctx context.Context, revision int64) (*cluster.State, er
 // someone else got in first. The epoch and the revision are not edit's to change. A change of
 // topology begins a new cluster.RedundancyCheck.
 func (c *Catalog) Update(ctx context.Context, edit func(*cluster.State) error) error {
-	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeouts.CatalogChange)
 	defer cancel()
 	c.editing.Lock()
 	defer c.editing.Unlock()
@@ -128,7 +127,7 @@ func (c *Catalog) Update(ctx context.Context, edit func(*cluster.State) error) e
 }
 
 func (c *Catalog) propose(ctx context.Context, p proposal) (change, error) {
-	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeouts.CatalogChange)
 	defer cancel()
 	// A row that cannot be decoded would stop every node from following.
 	if _, err := newMirror().apply(head{}, change{Rows: p.Rows}); err != nil {
@@ -159,7 +158,7 @@ func (c *Catalog) AdvanceEpoch(ctx context.Context) (cluster.Epoch, error) {
 
 // NextEpoch implements cluster.Catalog. Any advance that follows the call's start will do, whoever made it.
 func (c *Catalog) NextEpoch(ctx context.Context) (cluster.Epoch, error) {
-	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeouts.CatalogChange)
 	defer cancel()
 	if err := c.origin.sync(ctx); err != nil {
 		return 0, err

@@ -12,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -87,7 +88,7 @@ func forEach[T any](items []T, do func(i int, item T)) {
 
 func (c *controller) nudgeAll(ctx context.Context) {
 	forEach(sortedNodes(c.State()), func(_ int, node cluster.Node) {
-		ctx, cancel := context.WithTimeout(ctx, spreadTimeout)
+		ctx, cancel := context.WithTimeout(ctx, timeouts.Probe)
 		defer cancel()
 		if _, err := rpc.CallJSON[struct{}](ctx, c.cfg.Client, node.Addr, methodNudge, c.cfg.Self.Addr); err != nil {
 			c.leader.audience.lose(node.Addr)

@@ -17,12 +17,11 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
 const (
-	// tryTimeout bounds one call to the leader, not counting the time for which it holds a poll.
-	tryTimeout     = 3 * time.Second
 	minSearchPause = 10 * time.Millisecond
 	maxSearchPause = 500 * time.Millisecond
 	// strangersAsked is how many other nodes are asked where the catalog group is, if it seems gone.
@@ -54,7 +53,7 @@ type follower struct {
 
 func (f *follower) commit(ctx context.Context, p proposal) (made change, err error) {
 	err = f.withLeader(ctx, func(leader string) error {
-		ctx, cancel := context.WithTimeout(ctx, tryTimeout)
+		ctx, cancel := context.WithTimeout(ctx, timeouts.CatalogCall)
 		defer cancel()
 		made, err = rpc.CallJSON[change](ctx, f.client, leader, methodCommit, p)
 		return err
@@ -147,14 +146,14 @@ func (f *follower) advertised(ctx context.Context, seed string) string {
 	if f.client.Misdirection(seed) == nil {
 		return seed
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxSearchPause)
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Probe/2)
 	defer cancel()
 	found, _ := f.client.Identify(ctx, seed)
 	return cmp.Or(found.Addr, seed)
 }
 
 func (f *follower) searchThrough(ctx context.Context, informers []string) string {
-	asking, cancel := context.WithTimeout(ctx, maxSearchPause)
+	asking, cancel := context.WithTimeout(ctx, timeouts.Probe/2)
 	defer cancel()
 	var news []string
 	for _, informer := range informers {
@@ -187,9 +186,9 @@ func (f *follower) fetch(ctx context.Context, leader string, wait bool) error {
 }
 
 func (f *follower) ask(ctx context.Context, leader string, q question) (got answer, err error) {
-	timeout, call := tryTimeout, f.client.CallBulk
+	timeout, call := timeouts.CatalogCall, f.client.CallBulk
 	if q.Wait {
-		timeout, call = tryTimeout+pollPeriod, f.client.CallIdle
+		timeout, call = timeouts.CatalogCall+pollPeriod, f.client.CallIdle
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

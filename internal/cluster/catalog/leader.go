@@ -19,8 +19,6 @@ const (
 	// pollPeriod is how long the leader holds a node's request when there is nothing to tell. The
 	// requests are the cluster's only heartbeat.
 	pollPeriod = 5 * time.Second
-	// spreadTimeout is how long a change waits for a node that was thought to be in touch.
-	spreadTimeout = time.Second
 )
 
 var errNotLeader = rpc.NewError("catalog.not_leader", "that node does not lead the catalog group")

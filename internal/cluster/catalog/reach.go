@@ -12,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -157,7 +158,7 @@ func (r *reach) callBack(ctx context.Context, id cluster.NodeID) (callBackResult
 }
 
 func (r *reach) askForCall(ctx context.Context, peer, self cluster.Node) *callBackResult {
-	ctx, cancel := context.WithTimeout(ctx, 2*pingTimeout)
+	ctx, cancel := context.WithTimeout(ctx, 2*timeouts.Probe)
 	defer cancel()
 	result, _ := rpc.CallJSON[*callBackResult](ctx, r.cfg.Client, peer.Addr, methodCallBack, self.ID)
 	return result

@@ -6,14 +6,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
-
-const pingTimeout = time.Second
 
 // Health is how a group, or the whole cluster, stands.
 type Health string
@@ -163,7 +161,7 @@ func (a *Agent) pong(context.Context, struct{}) (pong, error) {
 func (p *pong) emptied() bool { return p != nil && p.Leaving && !p.Rebuilding && p.Members == 0 }
 
 func (a *Agent) ping(ctx context.Context, node cluster.Node) *pong {
-	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Probe)
 	defer cancel()
 	reply, _ := rpc.CallJSON[*pong](ctx, a.cfg.Client, node.Addr, methodPing, struct{}{})
 	return reply

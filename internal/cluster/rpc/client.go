@@ -16,29 +16,12 @@ import (
 const (
 	// maxPeers bounds the peers with open connections. Past it, the longest idle one is dropped.
 	maxPeers = 1024
-	// bulkBytes is the size from which a request takes the bulk lane unasked.
+	// bulkBytes is the size from which a request takes the bulk class unasked.
 	bulkBytes = 256 << 10
 	// healthPoll is how often WhileHealthy looks.
 	healthPoll = 10 * time.Millisecond
 	// warnEvery is how often the log repeats that an address leads to the wrong node.
 	warnEvery = 30 * time.Second
-)
-
-// lane is a class of traffic. Each has a connection of its own, made on first use, because bytes
-// that are already in a socket's buffer cannot be overtaken.
-type lane struct {
-	index int
-	// A peer that is awaited and says nothing is pinged, then counts as down, then is dropped.
-	pingAfter, suspectAfter, dropAfter time.Duration
-	// closeAfter is how long a connection is kept unused. In a large cluster minutes pass between calls to one
-	// peer, and a handshake costs as much as fifty calls. Large messages can better afford one.
-	closeAfter time.Duration
-}
-
-var (
-	quickLane = lane{0, 50 * time.Millisecond, 150 * time.Millisecond, 4 * time.Second, 30 * time.Minute}
-	bulkLane  = lane{1, 250 * time.Millisecond, 2 * time.Second, 15 * time.Second, time.Minute}
-	idleLane  = lane{2, 10 * time.Second, 15 * time.Second, 15 * time.Second, 2 * time.Minute}
 )
 
 // Client makes the calls of one node.
@@ -78,22 +61,22 @@ func (c *Client) Close() { c.shut() }
 // nor the reply. An error is ErrNotSent, ErrNoReply or a *HandlerError.
 func (c *Client) Call(ctx context.Context, addr string, m Method, req []byte) ([]byte, error) {
 	if len(req) >= bulkBytes {
-		return c.call(ctx, addr, bulkLane, m, req)
+		return c.call(ctx, addr, bulkClass, m, req)
 	}
-	return c.call(ctx, addr, quickLane, m, req)
+	return c.call(ctx, addr, quickClass, m, req)
 }
 
 // CallBulk is Call for a call whose reply may be large, and must not delay small ones.
 func (c *Client) CallBulk(ctx context.Context, addr string, m Method, req []byte) ([]byte, error) {
-	return c.call(ctx, addr, bulkLane, m, req)
+	return c.call(ctx, addr, bulkClass, m, req)
 }
 
 // CallIdle is Call for a long poll, whose silence for some seconds is no cause to ping the peer.
 func (c *Client) CallIdle(ctx context.Context, addr string, m Method, req []byte) ([]byte, error) {
-	return c.call(ctx, addr, idleLane, m, req)
+	return c.call(ctx, addr, idleClass, m, req)
 }
 
-func (c *Client) call(ctx context.Context, addr string, lane lane, m Method, req []byte) ([]byte, error) {
+func (c *Client) call(ctx context.Context, addr string, class class, m Method, req []byte) ([]byte, error) {
 	if len(req) > MaxMessageBytes {
 		return nil, notSent(addr, errTooLarge)
 	}
@@ -103,7 +86,7 @@ func (c *Client) call(ctx context.Context, addr string, lane lane, m Method, req
 	if c.isSelf(addr) {
 		return outcome(addr, c.local.run(ctx, m, req))
 	}
-	return c.peer(addr).connection(lane).call(ctx, m, req)
+	return c.peer(addr).connection(class).call(ctx, m, req)
 }
 
 func outcome(addr string, reply frame) ([]byte, error) {

@@ -12,7 +12,7 @@ func (c *Client) Start(addr string, m Method, req []byte, done func(reply []byte
 	switch {
 	case c.isSelf(addr):
 		c.startLocal(m, req, done)
-	case len(req) >= bulkBytes || !c.peer(addr).connection(quickLane).tryErrand(m, req, done):
+	case len(req) >= bulkBytes || !c.peer(addr).connection(quickClass).tryErrand(m, req, done):
 		go func() { done(c.Call(context.Background(), addr, m, req)) }()
 	}
 }

@@ -81,7 +81,7 @@ func (c *Client) Probe(addr string) {
 
 func (p *peer) probe() {
 	if claim(&p.health.heard, probeEvery) {
-		p.connection(quickLane).ping()
+		p.connection(quickClass).ping()
 	}
 }
 

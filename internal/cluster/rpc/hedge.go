@@ -6,15 +6,14 @@ import (
 	"errors"
 	"sync/atomic"
 	"time"
+
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // A hedge is a second try that leaves while the first is still out. Health steers calls away from a peer that
 // has been slow for some rounds; a hedge covers those rounds, and single pauses. It leaves a little
 // after the 95th percentile of its kind of call, so it adds only a few calls in a hundred on any network.
 const (
-	firstEstimate = 100 * time.Millisecond
-	// Below minHedge there is little to gain, and a collection or a timer's tick would set hedges off.
-	minHedge, maxHedge = 20 * time.Millisecond, 250 * time.Millisecond
 	// The estimate falls by one step for a quicker call and rises by 19 for a slower, so it rests where
 	// one call in 20 is slower. A step is this part of it.
 	estimateSteps, stepsUp = 512, 19
@@ -27,22 +26,25 @@ func (t *Timing) estimate() time.Duration {
 	if p95 := t.p95.Load(); p95 != 0 {
 		return time.Duration(p95)
 	}
-	return firstEstimate
+	return timeouts.Stall
 }
 
 // Observe takes how long a caller waited for its answer, hedges included.
 func (t *Timing) Observe(took time.Duration) {
 	p95 := t.estimate()
 	if step := p95 / estimateSteps; took > p95 {
-		p95 = min(p95+stepsUp*step, maxHedge)
+		p95 = min(p95+stepsUp*step, timeouts.MaxHedge)
 	} else {
 		p95 = max(p95-step, time.Millisecond)
 	}
 	t.p95.Store(int64(p95)) // If two race, one is lost, which does no harm.
 }
 
-// HedgeAfter returns how long to wait for an answer before trying elsewhere too.
-func (t *Timing) HedgeAfter() time.Duration { return min(max(t.estimate()*3/2, minHedge), maxHedge) }
+// HedgeAfter returns how long to wait for an answer before trying elsewhere too. Below the least delay there
+// is little to gain, and a collection or a timer's tick would set hedges off.
+func (t *Timing) HedgeAfter() time.Duration {
+	return min(max(t.estimate()*3/2, timeouts.MinHedge), timeouts.MaxHedge)
+}
 
 // Tries is the waiting side of one hedged request, and starts no goroutine. Its user sends each try, has the
 // answer put on Answers, and calls Next until it has heard enough. Requests that need a quorum use it directly,

@@ -65,7 +65,7 @@ func (c *Client) Misdirection(addr string) error {
 	p := c.peer(addr)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if out := p.lanes[quickLane.index]; out != nil && out.dialed() && errors.Is(out.dialErr, ErrMisdirected) {
+	if out := p.connections[quickClass]; out != nil && out.dialed() && errors.Is(out.dialErr, ErrMisdirected) {
 		return out.dialErr
 	}
 	return nil

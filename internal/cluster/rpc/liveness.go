@@ -4,29 +4,29 @@ import "time"
 
 // watch runs on a timer: often while the peer owes an answer, and otherwise to close an idle link.
 func (out *outbound) watch() {
-	if out.closeIfIdle(out.lane.closeAfter) {
+	if out.closeIfIdle(out.closeAfter) {
 		return
 	}
 	out.mu.Lock()
 	defer out.mu.Unlock()
 	out.watching = !out.owedSince.IsZero()
 	if !out.watching {
-		out.watchdog.Reset(out.lane.closeAfter)
+		out.watchdog.Reset(out.closeAfter)
 		return
 	}
 	// A link is dropped only for an unanswered ping, so a pause of our own is not blamed on the peer.
 	switch silence := time.Since(out.owedSince); {
-	case silence < out.lane.pingAfter:
-		out.watchdog.Reset(out.lane.pingAfter - silence)
+	case silence < out.pingAfter:
+		out.watchdog.Reset(out.pingAfter - silence)
 		return
 	case !out.pinged:
-		out.pinged, out.owedSince = true, time.Now().Add(-out.lane.pingAfter)
+		out.pinged, out.owedSince = true, time.Now().Add(-out.pingAfter)
 		out.ping()
-	case silence >= out.lane.dropAfter:
+	case silence >= out.dropAfter:
 		out.link.close(errSilent)
 		return
 	}
-	out.watchdog.Reset(out.lane.pingAfter)
+	out.watchdog.Reset(out.pingAfter)
 }
 
 // ping asks for a sign of life, if the link is up.
@@ -45,7 +45,7 @@ func (out *outbound) suspect() bool {
 	defer out.mu.Unlock()
 	// A peer is not blamed before it has been pinged, unless it has yet to shake hands.
 	asked := out.pinged || !out.dialed()
-	return asked && !out.owedSince.IsZero() && time.Since(out.owedSince) >= out.lane.suspectAfter
+	return asked && !out.owedSince.IsZero() && time.Since(out.owedSince) >= out.suspectAfter
 }
 
 func (out *outbound) dialed() bool {

@@ -15,8 +15,9 @@ const dialTimeout = 3 * time.Second
 
 // outbound is the client's end of a connection, from when it is dialled.
 type outbound struct {
-	peer *peer
-	lane lane
+	peer  *peer
+	class class
+	deadlines
 	// ready is closed once link or dialErr is set.
 	ready   chan struct{}
 	link    *link
@@ -40,10 +41,10 @@ type awaited struct {
 	sent time.Duration
 }
 
-func dial(p *peer, lane lane) *outbound {
+func dial(p *peer, c class) *outbound {
 	now := time.Now()
 	out := &outbound{
-		peer: p, lane: lane, ready: make(chan struct{}),
+		peer: p, class: c, deadlines: c.deadlines(), ready: make(chan struct{}),
 		waiting: map[uint64]awaited{}, used: now, owedSince: now,
 	}
 	go out.run()
@@ -58,7 +59,7 @@ func (out *outbound) run() {
 		return
 	}
 	out.mu.Lock()
-	out.owedSince, out.watchdog = time.Time{}, time.AfterFunc(out.lane.closeAfter, out.watch)
+	out.owedSince, out.watchdog = time.Time{}, time.AfterFunc(out.closeAfter, out.watch)
 	out.mu.Unlock()
 	close(out.ready)
 
@@ -131,8 +132,8 @@ func (out *outbound) receive() error {
 			out.peer.down.Store(false)
 			call.sent = f.sent
 		}
-		// On the other lanes, a wait may be behind large messages.
-		if call.sent != 0 && out.lane == quickLane {
+		// On the other classes, a wait may be behind large messages.
+		if call.sent != 0 && out.class == quickClass {
 			out.peer.observe(lag{uptime() - call.sent - f.worked, f.lag + out.link.lossLag()})
 		}
 	}
@@ -184,7 +185,7 @@ func (out *outbound) expect(done func([]byte, error)) uint64 {
 	}
 	if !out.watching {
 		out.watching = true
-		out.watchdog.Reset(out.lane.pingAfter)
+		out.watchdog.Reset(out.pingAfter)
 	}
 	return out.lastID
 }

@@ -21,23 +21,23 @@ type peer struct {
 	health  record
 	warning rate.Sometimes
 
-	mu     sync.Mutex
-	lanes  [3]*outbound
-	dialed time.Time
+	mu          sync.Mutex
+	connections [classCount]*outbound
+	dialed      time.Time
 }
 
-// connection returns the lane's connection, which may still be being made.
-func (p *peer) connection(lane lane) *outbound {
+// connection returns the class's connection, which may still be being made.
+func (p *peer) connection(class class) *outbound {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.connectionLocked(lane)
+	return p.connectionLocked(class)
 }
 
-func (p *peer) connectionLocked(lane lane) *outbound {
-	if out := p.lanes[lane.index]; out == nil || out.failed() {
-		p.lanes[lane.index], p.dialed = dial(p, lane), time.Now()
+func (p *peer) connectionLocked(class class) *outbound {
+	if out := p.connections[class]; out == nil || out.failed() {
+		p.connections[class], p.dialed = dial(p, class), time.Now()
 	}
-	return p.lanes[lane.index]
+	return p.connections[class]
 }
 
 func (p *peer) alive() bool {
@@ -45,11 +45,11 @@ func (p *peer) alive() bool {
 	defer p.mu.Unlock()
 	if p.down.Load() {
 		if time.Since(p.dialed) >= redialEvery {
-			p.connectionLocked(quickLane).ping()
+			p.connectionLocked(quickClass).ping()
 		}
 		return false
 	}
-	for _, out := range p.lanes {
+	for _, out := range p.connections {
 		if out != nil && out.suspect() {
 			return false
 		}
@@ -61,7 +61,7 @@ func (p *peer) idleFor() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	idle := time.Duration(math.MaxInt64)
-	for _, out := range p.lanes {
+	for _, out := range p.connections {
 		if out != nil {
 			idle = min(idle, out.idleFor())
 		}
@@ -72,7 +72,7 @@ func (p *peer) idleFor() time.Duration {
 func (p *peer) closeIdle() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, out := range p.lanes {
+	for _, out := range p.connections {
 		if out != nil {
 			out.closeIfIdle(0)
 		}

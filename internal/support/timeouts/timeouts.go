@@ -1,0 +1,130 @@
+// Package timeouts derives the timeouts that depend on the network, and on each other, from one figure: the
+// longest usual round trip between two nodes, which an operator sets with `coppice node --round-trip`.
+//
+// Each timeout has two parts. Its value at DefaultRoundTrip is mostly room for disks and pauses, which distance
+// does not change. On a longer link it grows by a number of round trips, chosen so that the order in
+// timeouts_test.go holds at every distance. A timeout only decides when to try something else, so a wrong
+// round trip costs time or availability, and never correctness.
+//
+// Read these variables where they are used. A copy made while a package initializes misses SetRoundTrip.
+package timeouts
+
+import "time"
+
+// The bounds of the round trip. A shorter one than the default changes nothing.
+const (
+	DefaultRoundTrip = 20 * time.Millisecond
+	MaxRoundTrip     = 300 * time.Millisecond
+)
+
+// ElectionTicks is the least number of Raft ticks after which a follower replaces a silent leader.
+const ElectionTicks = 6
+
+// Calls between any two nodes.
+var (
+	// A peer that owes an answer and stays silent is pinged after Ping. It counts as down after
+	// Silence, and its connection is dropped after Disconnect.
+	Ping, Silence, Disconnect time.Duration
+	// A hedge leaves between MinHedge and MaxHedge after the first try.
+	MinHedge, MaxHedge time.Duration
+	// Probe is how long a node has to connect and say how it is, before it counts as absent.
+	Probe time.Duration
+)
+
+// Raft groups.
+var (
+	// Tick is the interval of Raft's heartbeats. Raft replaces a silent leader after Election, or up to twice that.
+	Tick, Election time.Duration
+	// LeaderCheck is the interval of the leader failure detector, which acts sooner than Raft does.
+	LeaderCheck time.Duration
+	// Quorum is how long a member waits for a quorum to confirm a read. It outlasts an election.
+	Quorum time.Duration
+	// Commit is how long a log entry may take before its outcome is called unknown.
+	Commit time.Duration
+)
+
+// Changes to the catalog.
+var (
+	// CatalogCall bounds one call to the catalog group's leader, and CatalogChange all the tries of one change.
+	CatalogCall, CatalogChange time.Duration
+)
+
+// Calls to a shard.
+var (
+	// Stall is how long a call may go unanswered before the other members are asked whether they can do better.
+	// The call stays with the leader until Failover, even if a follower could take it.
+	Stall, Failover time.Duration
+	// Listing is how long a listing waits for a shard before it asks whether that shard is down. It outlasts
+	// an election, because a ref that is left out can cost its owner a refused push.
+	Listing time.Duration
+	// ShardDown is how long no member must answer for a shard to be down. It outlasts an election with a split vote.
+	ShardDown time.Duration
+	// ShardCall is how long a read or a swap waits for a shard that has no quorum, or a slot that has no owner.
+	ShardCall time.Duration
+	// Resolve is how long a swap whose outcome is unknown tries to find that out.
+	Resolve time.Duration
+)
+
+// Work that is handed to another node.
+var (
+	// A gateway waits for a branch's owner for Owner, or for SilentOwner if that node is slow or down.
+	// Then it does the work itself.
+	Owner, SilentOwner time.Duration
+	// Queue and SilentQueue are the same for the node that runs a merge queue.
+	Queue, SilentQueue time.Duration
+	// Receipts is how long a shard waits to hear that a pack is durable. It outlasts the resending of a lost packet.
+	Receipts time.Duration
+	// Optional is how long a push waits for a read or a write that it can do without.
+	Optional time.Duration
+)
+
+// The index.
+var (
+	// A read does without the replicas that are down after IndexDown. After IndexSlow, a read does without
+	// any replica, and a write turns to a fallback replica.
+	IndexDown, IndexSlow time.Duration
+	// IndexCall bounds the wait for nodes that answer pings but whose disks hang.
+	IndexCall time.Duration
+)
+
+func init() { SetRoundTrip(DefaultRoundTrip) }
+
+// SetRoundTrip derives every timeout. A process calls it before it starts anything that reads one.
+func SetRoundTrip(roundTrip time.Duration) {
+	const ms = time.Millisecond
+	extra := max(roundTrip-DefaultRoundTrip, 0)
+
+	Ping = 50*ms + extra
+	Silence = 150*ms + 4*extra
+	Disconnect = 4000*ms + 20*extra
+	MinHedge = 20*ms + extra
+	MaxHedge = 250*ms + 4*extra
+	Probe = 1000*ms + 4*extra
+
+	Tick = (50*ms + extra).Truncate(ms)
+	Election = ElectionTicks * Tick
+	LeaderCheck = Tick * 2 / 5
+	Quorum = 1000*ms + 16*extra
+	Commit = 3000*ms + 30*extra
+
+	CatalogCall = 3000*ms + 12*extra
+	CatalogChange = 10000*ms + 24*extra
+
+	Stall = 100*ms + 3*extra
+	Failover = 400*ms + 8*extra
+	Listing = 750*ms + 14*extra
+	ShardDown = 1500*ms + 26*extra
+	ShardCall = 4000*ms + 34*extra
+	Resolve = 5000*ms + 38*extra
+
+	Owner = 400*ms + 8*extra
+	SilentOwner = 100*ms + 3*extra
+	Queue = 2000*ms + 20*extra
+	SilentQueue = 400*ms + 8*extra
+	Receipts = 350*ms + 4*extra
+	Optional = 250*ms + 3*extra
+
+	IndexDown = 100*ms + 3*extra
+	IndexSlow = 2000*ms + 8*extra
+	IndexCall = 5000*ms + 16*extra
+}
