@@ -3,7 +3,9 @@ package main
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"os"
 	"text/tabwriter"
@@ -31,6 +33,9 @@ func call[T any](cmd *cobra.Command, method, path string, in any) (out T, err er
 	client, err := dial()
 	if err == nil {
 		err = client.Do(cmd.Context(), method, path, in, &out)
+	}
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Status == http.StatusUnauthorized {
+		err = fmt.Errorf("%w\nIf COPPICE_TOKEN came from `coppice node token`, check that it was given this cluster's secret", err)
 	}
 	return out, err
 }

@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"coppice.dev/coppice/internal/node"
 )
@@ -33,6 +34,7 @@ Start with "coppice dev". The commands that administer a cluster read COPPICE_UR
 		benchCommand(), versionCommand(),
 	)
 	explainArguments(root)
+	refuseSecondRepo(root)
 	completeArguments(root)
 	return root
 }
@@ -51,6 +53,28 @@ func explainArguments(cmd *cobra.Command) {
 	for _, child := range cmd.Commands() {
 		explainArguments(child)
 	}
+}
+
+// refuseSecondRepo makes it an error to give --repo twice, where the last would silently win.
+func refuseSecondRepo(cmd *cobra.Command) {
+	if flag := cmd.Flags().Lookup("repo"); flag != nil {
+		flag.Value = singleRepo{flag.Value, flag}
+	}
+	for _, child := range cmd.Commands() {
+		refuseSecondRepo(child)
+	}
+}
+
+type singleRepo struct {
+	pflag.Value
+	flag *pflag.Flag
+}
+
+func (s singleRepo) Set(name string) error {
+	if s.flag.Changed {
+		return fmt.Errorf("it was already given as %q, and takes one repository; run the command once for each", s.String())
+	}
+	return s.Value.Set(name)
 }
 
 func pointToHelp(cmd *cobra.Command, err error) error {

@@ -18,9 +18,11 @@ func statusCommand() *cobra.Command {
 		Short: "Show the nodes and shards, and whether they need an operator",
 		Long: `Show the nodes and shards, and whether they need an operator.
 
-The node at COPPICE_URL asks all the others, so this works with no quorum. A group is healthy,
-degraded (it works, but is short of a member), down (it will resume by itself) or stuck (it waits
-for members to return, or for ` + "`coppice recover`" + `).
+The node at COPPICE_URL asks all the others, so this needs no quorum. But a node that has yet to join
+its cluster can only say what it is waiting for.
+
+A group is healthy, degraded (it works, but is short of a member), down (it will resume by itself)
+or stuck (it waits for members to return, or for ` + "`coppice recover`" + `).
 
 The cluster is healthy once it has been shown that a minority of its nodes, or of its zones, may go
 now. After any change of nodes it is repairing, until every pack has been checked or copied.`,

@@ -67,8 +67,8 @@ func (c *Config) Flags(flags *pflag.FlagSet) {
 		"the `address` at which other nodes reach it, which it keeps for life "+
 			"(default: --listen, with this machine's name if that has no host)")
 	flags.StringSliceVar(&c.Peers, "peers", nil,
-		"the advertised `addresses` of the 1, 3 or 5 nodes that found the cluster, "+
-			"or of any nodes of a running one (default: this node alone)")
+		"the advertised `addresses` of a new cluster's 1, 3 or 5 founders, or of other nodes in the cluster to join; "+
+			"an empty node that lists only itself founds a new cluster (default: this node alone)")
 	flags.IntVar(&c.Expect, "expect", 0, "when founding, wait for this `many` nodes before placing the shards")
 	flags.StringVar(&c.SecretFile, "secret-file", "",
 		"the `file` that holds the cluster's secret; or set COPPICE_SECRET")

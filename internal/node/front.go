@@ -26,13 +26,13 @@ type front struct {
 	ssh     *gateway.SSHServer // or nil
 	// draining is closed when the node begins to stop, and closing when it takes no more requests.
 	draining, closing chan struct{}
-	// awaited is why a node that is starting is not ready yet.
-	awaited atomic.Pointer[string]
+	// awaited says why a node that is starting is not ready yet.
+	awaited atomic.Pointer[func() string]
 }
 
 const catchingUp = "it is catching up"
 
-func (f *front) await(reason string) { f.awaited.Store(&reason) }
+func (f *front) await(reason string) { f.awaited.Store(new(func() string { return reason })) }
 
 func (n *node) listen(context.Context) error {
 	f := &front{draining: make(chan struct{}), closing: make(chan struct{})}
@@ -80,7 +80,7 @@ func (n *node) unready() string {
 	case n.front.stopping():
 		return "it is stopping"
 	case !n.ready.Load():
-		return *n.front.awaited.Load()
+		return (*n.front.awaited.Load())()
 	}
 	return n.catalog.Trouble()
 }

@@ -78,6 +78,10 @@ func (n *node) identify(ctx context.Context) error {
 	if own.Cluster == "" {
 		own.Cluster = cached.ID
 	}
+	if len(cached.Nodes) > 1 && len(n.cfg.otherPeers()) == 0 {
+		slog.Warn("peers lists no other node, so if this node lost its folder it would found a new cluster; " +
+			"list other nodes of this one")
+	}
 	known := func(addr string) bool {
 		for _, node := range cached.Nodes {
 			if node.Addr == addr {
@@ -143,6 +147,9 @@ func chooseCluster(cfg *Config, answers []rpc.Identity) (identity, error) {
 		return identity{Cluster: ranked[0], Founding: !slices.ContainsFunc(answers, founded)}, nil
 	case cfg.founder() && cfg.Advertise == slices.Min(cfg.Peers) && len(answers) == len(cfg.otherPeers()):
 		return identity{Cluster: rand.Text(), Founding: true}, nil
+	case cfg.founder():
+		return identity{}, fmt.Errorf("no peer that answers has a cluster yet, and a new one is founded only once "+
+			"all %d founders answer each other; so far %d do", len(cfg.Peers), len(answers)+1)
 	}
 	return identity{}, errors.New("no peer that answers has a cluster yet")
 }

@@ -199,6 +199,7 @@ func (n *node) startClock(context.Context) error {
 
 // join finds out which node this is. One that has a cached catalog knows, and joins in the background.
 func (n *node) join(ctx context.Context) error {
+	n.front.awaited.Store(new(n.describeCatalogWait))
 	n.background(func(ctx context.Context) {
 		for ctx.Err() == nil {
 			switch err := n.catalog.Join(ctx); {
@@ -210,7 +211,6 @@ func (n *node) join(ctx context.Context) error {
 				n.fail(err)
 				return
 			}
-			n.front.await("it is waiting for the catalog group")
 			slog.Info("waiting for the catalog group", "peers", n.cfg.Peers,
 				"advertise", n.cfg.Advertise, "founder", n.cfg.founder())
 			time.Sleep(joinPause)
@@ -228,6 +228,17 @@ func (n *node) join(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// describeCatalogWait says why a node that knows its cluster has not joined it yet.
+func (n *node) describeCatalogWait() string {
+	reason := "it is waiting for the catalog group, whose members are down, out of reach or still starting"
+	for _, addr := range n.cfg.otherPeers() {
+		if err := n.client.Misconfiguration(addr); errors.Is(err, rpc.ErrWrongSecret) {
+			reason += fmt.Sprintf("; %s: %v", addr, err)
+		}
+	}
+	return reason
 }
 
 // awaitCatalog keeps clients from an old copy of the tokens and policy, if a fresh one can be had.

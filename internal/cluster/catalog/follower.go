@@ -143,7 +143,7 @@ func (f *follower) search(ctx context.Context) string {
 
 // advertised returns the address at which to call a seed, which an operator may have spelt in another way.
 func (f *follower) advertised(ctx context.Context, seed string) string {
-	if f.client.Misdirection(seed) == nil {
+	if !errors.Is(f.client.Misconfiguration(seed), rpc.ErrMisdirected) {
 		return seed
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeouts.Probe/2)

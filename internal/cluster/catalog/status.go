@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -212,9 +213,8 @@ func (a *Agent) status(ctx context.Context, state *cluster.State) Status {
 		status.Nodes = append(status.Nodes, nodeStatus(nodes[i], pong))
 		if pong != nil {
 			status.Advice = append(status.Advice, pong.Flags.disagreements(nodes[i].Name, state.Settings)...)
-		} else if err := a.cfg.Client.Misdirection(nodes[i].Addr); err != nil {
-			status.Advice = append(status.Advice, fmt.Sprintf("%s cannot be called at %s, since %v. "+
-				"Check its DNS or proxy, and the peers of the node that answers.", nodes[i].Name, nodes[i].Addr, err))
+		} else if err := a.cfg.Client.Misconfiguration(nodes[i].Addr); err != nil {
+			status.Advice = append(status.Advice, adviseOnCalls(nodes[i], err))
 		}
 	}
 	status.Repair = repairStatus(state.Redundancy, pongs)
@@ -319,6 +319,27 @@ func nameAt(s *cluster.State, addr string) string {
 	return addr
 }
 
+func adviseOnCalls(node cluster.Node, err error) string {
+	advice := fmt.Sprintf("%s cannot be called at %s, since %v.", node.Name, node.Addr, err)
+	if errors.Is(err, rpc.ErrMisdirected) {
+		advice += " Check its DNS or proxy, and the peers of the node that answers."
+	}
+	return advice
+}
+
+// adviseOnStuck puts waiting first, since a group also looks stuck while its nodes are starting one by one.
+func adviseOnStuck(group GroupStatus) string {
+	var missing []string
+	for _, member := range group.Members {
+		if !member.HasData {
+			missing = append(missing, member.Node)
+		}
+	}
+	return fmt.Sprintf("%s is waiting for the data of %s, and resumes by itself, with nothing lost, once that is back. "+
+		"Only if it is gone for good, run `coppice recover %[1]s`, which says what may be lost.",
+		group.Name, cmp.Or(list(missing, "and"), "its missing members"))
+}
+
 func advise(state *cluster.State, status Status) (advice []string) {
 	if len(state.Shards) == 0 {
 		advice = append(advice, fmt.Sprintf(
@@ -327,9 +348,7 @@ func advise(state *cluster.State, status Status) (advice []string) {
 	}
 	for _, group := range status.Groups {
 		if group.Health == Stuck {
-			advice = append(advice, fmt.Sprintf("%s cannot resume by itself, and an operator must decide. Bring its "+
-				"missing members back with their disks, and nothing is lost. If they are gone for good, run "+
-				"`coppice recover %[1]s`, which says what may be lost.", group.Name))
+			advice = append(advice, adviseOnStuck(group))
 		}
 	}
 	for _, node := range status.Nodes {

@@ -26,6 +26,18 @@ const ServerName = "node.coppice.internal"
 // derived from the secret and can test guesses against it, so the secret must be random.
 const MinSecretBytes = 16
 
+// ErrWrongSecret means that two nodes were given different secrets. Neither can tell whose is the wrong one.
+var ErrWrongSecret = errors.New("that node and this one have different cluster secrets; " +
+	"give every node the same secret-file or COPPICE_SECRET")
+
+// explainHandshake returns ErrWrongSecret if the other end showed a node's certificate from another authority.
+func explainHandshake(err error) error {
+	if unknown, ok := errors.AsType[x509.UnknownAuthorityError](err); ok && unknown.Cert.Subject.CommonName == ServerName {
+		return ErrWrongSecret
+	}
+	return err
+}
+
 // Credentials prove to other nodes that this one knows the cluster's secret, and say who it is.
 type Credentials struct {
 	authority             *x509.Certificate

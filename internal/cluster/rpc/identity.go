@@ -60,12 +60,13 @@ func (id Identity) checkCluster(cluster string) error {
 	return fmt.Errorf("%w: one of cluster %s", ErrMisdirected, id.Cluster)
 }
 
-// Misdirection returns an error that wraps ErrMisdirected if that is how the last dial of addr ended.
-func (c *Client) Misdirection(addr string) error {
+// Misconfiguration returns why the last dial of addr failed, if that was ErrMisdirected or ErrWrongSecret.
+func (c *Client) Misconfiguration(addr string) error {
 	p := c.peer(addr)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if out := p.connections[quickClass]; out != nil && out.dialed() && errors.Is(out.dialErr, ErrMisdirected) {
+	out := p.connections[quickClass]
+	if out != nil && out.dialed() && (errors.Is(out.dialErr, ErrMisdirected) || errors.Is(out.dialErr, ErrWrongSecret)) {
 		return out.dialErr
 	}
 	return nil

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"log/slog"
 	"net"
 	"sync"
 	"time"
@@ -27,8 +26,8 @@ type outbound struct {
 	lastID  uint64
 	waiting map[uint64]awaited
 	used    time.Time
-	// owedSince is when the peer's present silence began to count, or zero if it owes no answer.
-	// A call that gave up leaves the debt, so that short timeouts still find a frozen peer.
+	// silentSince is when the peer's present silence began to count, or zero if no answer is expected.
+	// A call that gives up leaves it set, so that short timeouts still find a frozen peer.
 	owedSince time.Time
 	pinged    bool
 	watching  bool
@@ -66,7 +65,8 @@ func (out *outbound) run() {
 	connections.Inc()
 	defer connections.Dec()
 	defer out.watchdog.Stop()
-	defer context.AfterFunc(out.peer.client.open, func() { out.link.close(errClosed) })()
+	stopWatching := context.AfterFunc(out.peer.client.open, func() { out.link.close(errClosed) })
+	defer stopWatching()
 	err := out.receive()
 	if !errors.Is(context.Cause(out.link.dead), errIdle) {
 		out.peer.down.Store(true)
@@ -86,6 +86,9 @@ func (out *outbound) run() {
 func (out *outbound) connect() (*link, error) {
 	client, addr := out.peer.client, out.peer.addr
 	l, err := client.shakeHands(client.open, addr)
+	if errors.Is(err, ErrWrongSecret) {
+		out.peer.warn(err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -97,7 +100,7 @@ func (out *outbound) connect() (*link, error) {
 	l.close(err)
 	if errors.Is(err, ErrMisdirected) {
 		misdirected.Inc()
-		out.peer.warning.Do(func() { slog.Error("cannot call a node", "addr", addr, "error", err) })
+		out.peer.warn(err)
 	}
 	return nil, err
 }
@@ -109,7 +112,8 @@ func (c *Client) shakeHands(ctx context.Context, addr string) (*link, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newLink(ctx, conn, tls.Client, c.config)
+	l, err := newLink(ctx, conn, tls.Client, c.config)
+	return l, explainHandshake(err)
 }
 
 func (out *outbound) receive() error {

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"log/slog"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -24,6 +25,11 @@ type peer struct {
 	mu          sync.Mutex
 	connections [classCount]*outbound
 	dialed      time.Time
+}
+
+// warn logs a mistake of configuration that keeps this node from calling the peer.
+func (p *peer) warn(err error) {
+	p.warning.Do(func() { slog.Error("cannot call a node", "addr", p.addr, "error", err) })
 }
 
 // connection returns the class's connection, which may still be being made.
