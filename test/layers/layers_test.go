@@ -1,4 +1,5 @@
-// Package layers checks the architecture: each folder of internal/ imports only from those before it.
+// Package layers checks the architecture: each folder of internal/ imports only from those before it,
+// and only one package imports etcd.
 package layers
 
 import (
@@ -17,6 +18,11 @@ func layer(pkg string) int {
 	return slices.Index(layers, folder)
 }
 
+// isEtcdInternal is true of all of etcd, Raft and bbolt, except the protobuf types of etcd's stable API.
+func isEtcdInternal(pkg string) bool {
+	return strings.HasPrefix(pkg, "go.etcd.io/") && !strings.HasPrefix(pkg, "go.etcd.io/etcd/api/")
+}
+
 func TestImportsPointDown(t *testing.T) {
 	out, err := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, internal+"...").Output()
 	if err != nil {
@@ -30,6 +36,9 @@ func TestImportsPointDown(t *testing.T) {
 		for imported := range strings.FieldsSeq(imports) {
 			if layer(imported) > layer(pkg) {
 				t.Errorf("%s imports %s, which is in a higher layer", pkg, imported)
+			}
+			if isEtcdInternal(imported) && pkg != internal+"cluster/etcdgroup" {
+				t.Errorf("%s imports %s, which only etcdgroup may", pkg, imported)
 			}
 		}
 	}

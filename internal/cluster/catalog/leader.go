@@ -51,7 +51,7 @@ type leader struct {
 
 func (l *leader) store() (store, *etcdgroup.Member, error) {
 	if member := l.host.Member(etcdgroup.Catalog); member != nil && member.Leads() {
-		if etcd := member.API(); etcd != nil {
+		if etcd := member.Server(); etcd != nil {
 			return store{etcd}, member, nil
 		}
 	}

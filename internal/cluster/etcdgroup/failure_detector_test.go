@@ -13,7 +13,7 @@ import (
 // silence stops a leader's Raft from being heard, and returns the number of suspicions until another leads.
 func silence(t *testing.T, g *grouptest.Group, alsoCalls bool) (suspicions int) {
 	leader, before := g.Leader(), etcdgroup.Suspicions()
-	n, server := g.Nodes[leader], g.Nodes[leader].Member.API().InternalsForTest()
+	n, server := g.Nodes[leader], g.Nodes[leader].Member.Server().InternalsForTest()
 	if alsoCalls {
 		n.Host.DelayReports(func() { time.Sleep(time.Second) })
 		defer n.Host.DelayReports(func() {})
@@ -49,10 +49,10 @@ func TestOneFollowersSuspicionDeposesNoOne(t *testing.T) {
 	g := grouptest.Start(t, 3)
 	aQuietMoment(t, "the leader stayed", func() bool {
 		leader := g.Leader()
-		raft := g.Nodes[leader].Member.API().InternalsForTest().Raft
+		raft := g.Nodes[leader].Member.Server().InternalsForTest().Raft
 		term := raft.Status().GetTerm()
 		first, second := (leader+1)%3, (leader+2)%3
-		if g.Nodes[second].Member.API().ID() < g.Nodes[first].Member.API().ID() {
+		if g.Nodes[second].Member.Server().ID() < g.Nodes[first].Member.Server().ID() {
 			first = second
 		}
 		for range 10 {

@@ -35,10 +35,10 @@ func TestAWipedMemberDoesNotElectThoseWhoMissedAReplacement(t *testing.T) {
 				s.AwaitServing(i)
 				n := s.Nodes[(b+1+i)%size]
 				if i < size/2 {
-					stale = append(stale, n.Member.API().InternalsForTest())
+					stale = append(stale, n.Member.Server().InternalsForTest())
 					n.Client.Close()
 				} else {
-					current = append(current, n.Member.API().InternalsForTest())
+					current = append(current, n.Member.Server().InternalsForTest())
 				}
 			}
 			for _, outside := range stale {

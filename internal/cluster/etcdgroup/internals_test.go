@@ -68,7 +68,7 @@ func TestRaftsTermRisesWithAnElectionAndEtcdsOnlyWithAnAppliedEntry(t *testing.T
 	s := begin(t, 3)
 	leader := s.Leader()
 	stalled, successor := (leader+1)%3, s.etcd((leader+2)%3)
-	server, etcd := s.Nodes[stalled].Member.API(), s.etcd(stalled)
+	server, etcd := s.Nodes[stalled].Member.Server(), s.etcd(stalled)
 	applying := etcd.Backend().BatchTx()
 	applying.Lock()
 	defer applying.Unlock()
@@ -105,7 +105,7 @@ func TestOnlyALeaderOfASimpleMajorityThatHasCommittedInItsTermKnowsWhatIsCommitt
 
 func TestChangesComeOnceAndInOrderWhereverEtcdKeepsThem(t *testing.T) {
 	s := begin(t, 1)
-	server := s.Nodes[0].Member.API()
+	server := s.Nodes[0].Member.Server()
 	read := func(since int64) (changes []string, err error) {
 		tx := server.Read(etcdgroup.Lengthy)
 		defer tx.End()
@@ -142,7 +142,7 @@ func TestChangesComeOnceAndInOrderWhereverEtcdKeepsThem(t *testing.T) {
 
 func TestAStoppedMembersFilesSayWhatItsServerDid(t *testing.T) {
 	s := begin(t, 1)
-	committed := s.Nodes[0].Member.API().CommitIndex()
+	committed := s.Nodes[0].Member.Server().CommitIndex()
 	var running etcdgroup.Progress
 	grouptest.Await(t, "a report with every committed entry", func() bool {
 		running = s.reports(0)[s.Nodes[0].Addr].Progress
@@ -192,7 +192,7 @@ func TestARecoveryKeepsAnUncommittedEntryAndRaisesTheTerm(t *testing.T) {
 	s.must(err)
 	s.check(leader)
 	s.write(1)
-	if epoch := s.Nodes[leader].Member.API().RecoveryEpoch(); epoch != 1 {
+	if epoch := s.Nodes[leader].Member.Server().RecoveryEpoch(); epoch != 1 {
 		t.Errorf("the recovery epoch is %d", epoch)
 	}
 }

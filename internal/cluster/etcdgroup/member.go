@@ -61,9 +61,9 @@ func startMember(h *Host, g Group) *Member {
 // Group returns the group that this is a member of.
 func (m *Member) Group() Group { return m.group }
 
-// API returns the running server, or nil unless it has caught up (I8). Ask again for each request,
+// Server returns the running server, or nil unless it has caught up (I8). Ask again for each request,
 // and for each page of a scan: a server that has been withdrawn stops soon after.
-func (m *Member) API() *Server {
+func (m *Member) Server() *Server {
 	if e := m.serving.Load(); e != nil {
 		return e.public
 	}

@@ -41,7 +41,7 @@ func (s *story) write(count int) {
 		grouptest.Await(s.t, "a write", func() bool {
 			ctx, cancel := context.WithTimeout(s.t.Context(), time.Second)
 			defer cancel()
-			server := s.Nodes[s.Leader()].Member.API()
+			server := s.Nodes[s.Leader()].Member.Server()
 			if server == nil {
 				return false
 			}
@@ -58,7 +58,7 @@ func (s *story) check(nodes ...int) {
 	for _, i := range nodes {
 		s.AwaitServing(i)
 		all := &pb.RangeRequest{Key: []byte("key-"), RangeEnd: []byte("key."), Serializable: true}
-		reply, err := s.Nodes[i].Member.API().Range(s.t.Context(), all)
+		reply, err := s.Nodes[i].Member.Server().Range(s.t.Context(), all)
 		if err != nil || len(reply.Kvs) != s.acked {
 			s.t.Fatalf("node %d holds %d of %d acknowledged writes (%v)", i, len(reply.GetKvs()), s.acked, err)
 		}
@@ -70,7 +70,7 @@ func (s *story) check(nodes ...int) {
 	}
 }
 
-func (s *story) etcd(i int) etcdgroup.Internals { return s.Nodes[i].Member.API().InternalsForTest() }
+func (s *story) etcd(i int) etcdgroup.Internals { return s.Nodes[i].Member.Server().InternalsForTest() }
 
 func (s *story) dir(i int) string { return filepath.Join(s.Nodes[i].Dir, etcdgroup.Name(s.ID)) }
 
@@ -397,7 +397,7 @@ func TestAnAcknowledgementFromALostDiskArrivesAfterTheAdmission(t *testing.T) {
 	behind.ResumeSending()
 	s.write(3)
 	grouptest.Await(t, "the member to catch up", func() bool {
-		server := s.Nodes[i].Member.API()
+		server := s.Nodes[i].Member.Server()
 		if server == nil {
 			return false
 		}

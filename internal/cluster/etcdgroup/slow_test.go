@@ -22,7 +22,7 @@ func commitUntil(t *testing.T, g *grouptest.Group, what string, holds func() boo
 	grouptest.Await(t, what, func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 		defer cancel()
-		if server := g.Nodes[g.Leader()].Member.API(); server != nil {
+		if server := g.Nodes[g.Leader()].Member.Server(); server != nil {
 			server.InternalsForTest().Put(ctx, &pb.PutRequest{Key: []byte("busy")})
 		}
 		return holds()
@@ -66,7 +66,7 @@ func TestALeaderStaysUnlessAHealthyMajorityFindsItSlow(t *testing.T) {
 	g := grouptest.Start(t, 3)
 	slow := g.Leader()
 	judge, other := g.Nodes[(slow+1)%3], g.Nodes[(slow+2)%3]
-	member := func(n *grouptest.Node) uint64 { return n.Member.API().ID() }
+	member := func(n *grouptest.Node) uint64 { return n.Member.Server().ID() }
 	leader := member(g.Nodes[slow])
 	var verdict atomic.Pointer[[]uint64]
 	verdict.Store(new([]uint64))

@@ -2,60 +2,32 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"maps"
 	"slices"
-	"time"
-
-	"go.etcd.io/etcd/client/pkg/v3/types"
-	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
-	"go.etcd.io/raft/v3"
 
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 )
 
 // CurrentTerm returns this member's word, as of now.
 func (r *replica) CurrentTerm() proto.MemberTerm {
-	term := r.raftTerm()
+	term := r.etcd.Term()
 	if r.member.Server() != r.etcd {
 		return proto.MemberTerm{}
 	}
-	return proto.MemberTerm{Shard: r.id, Member: uint64(r.etcd.MemberID()), Term: term}
-}
-
-// mayClaim reports whether a member leads a simple majority, and knows what is committed. It does not know
-// that until it has committed an entry of its own term.
-func mayClaim(status raft.Status, appliedTerm uint64) bool {
-	joint := len(status.Config.Voters[1]) > 0
-	return status.RaftState == raft.StateLeader && appliedTerm == status.GetTerm() && !joint
+	return proto.MemberTerm{Shard: r.id, Member: r.etcd.ID(), Term: term}
 }
 
 // claimLead waits until a leader has applied its commit index, and returns its claim. Any other member
 // makes none.
 func (r *replica) claimLead(ctx context.Context) (proto.LeaderClaim, error) {
-	applied, appliedTerm := r.etcd.AppliedIndex(), r.etcd.Term()
-	status := r.raft.Status()
-	if mayClaim(status, appliedTerm) && applied < status.GetCommit() {
-		if err := r.awaitApplied(ctx, status.GetCommit()); err != nil {
-			return proto.LeaderClaim{}, err
-		}
-		status = r.raft.Status() // Those entries may have changed the voters.
+	lead, err := r.etcd.Leadership(ctx, proto.BarrierTimeout)
+	if err != nil {
+		return proto.LeaderClaim{}, fmt.Errorf("%w: %w", proto.ErrNotNow, err)
 	}
-	if !mayClaim(status, appliedTerm) {
+	if lead.Term == 0 {
 		return proto.LeaderClaim{}, nil
 	}
-	return proto.LeaderClaim{Leader: proto.MemberTerm{Shard: r.id, Member: status.ID, Term: status.GetTerm()}, Voters: slices.Collect(maps.Keys(status.Config.Voters[0]))}, nil
-}
-
-func (r *replica) awaitApplied(ctx context.Context, index uint64) error {
-	select {
-	case <-r.etcd.ApplyWait(index):
-		return nil
-	case <-time.After(proto.BarrierTimeout):
-	case <-ctx.Done():
-	}
-	return fmt.Errorf("%w: it is behind with its log", proto.ErrNotNow)
+	return proto.LeaderClaim{Leader: proto.MemberTerm{Shard: r.id, Member: r.etcd.ID(), Term: lead.Term}, Voters: lead.Voters}, nil
 }
 
 // catchUp returns once this member has applied every write that was acknowledged before the call,
@@ -76,8 +48,8 @@ func (r *replica) barrier(ctx context.Context) error {
 	}
 	var followers []string
 	for _, id := range cl.Voters {
-		if voter := r.etcd.Cluster().Member(types.ID(id)); voter != nil && id != cl.Leader.Member {
-			followers = append(followers, voter.Name)
+		if addr, ok := r.etcd.AddrOf(id); ok && id != cl.Leader.Member {
+			followers = append(followers, addr)
 		}
 	}
 	slices.Sort(followers)
@@ -91,13 +63,8 @@ func (r *replica) readIndex(ctx context.Context) error {
 	slowBarriers.Inc()
 	ctx, cancel := context.WithTimeout(ctx, proto.BarrierTimeout)
 	defer cancel()
-	for {
-		err := r.etcd.LinearizableReadNotify(ctx)
-		if err == nil {
-			return nil
-		}
-		if !errors.Is(err, etcderrors.ErrLeaderChanged) {
-			return fmt.Errorf("%w: it cannot reach a quorum", proto.ErrNotNow)
-		}
+	if r.etcd.ReadIndex(ctx) != nil {
+		return fmt.Errorf("%w: it cannot reach a quorum", proto.ErrNotNow)
 	}
+	return nil
 }

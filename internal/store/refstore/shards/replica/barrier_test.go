@@ -10,12 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/etcd/server/v3/etcdserver"
-	"go.etcd.io/raft/v3"
-	raftquorum "go.etcd.io/raft/v3/quorum"
-	"go.etcd.io/raft/v3/raftpb"
-
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/cluster/rpc"
@@ -83,7 +79,7 @@ func (p *partition) termsOf(i int) []byte {
 func (p *partition) depose() {
 	old, owner := p.replica(1, p.old), p.replica(1, p.successor)
 	grouptest.Await(p.T, "the heir to lead", func() bool {
-		owner.raft.TransferLeadership(p.Context(), owner.etcd.Lead(), uint64(owner.etcd.MemberID()))
+		owner.etcd.InternalsForTest().Raft.TransferLeadership(p.Context(), owner.etcd.LeaderID(), owner.etcd.ID())
 		return owner.leads() && !old.leads()
 	})
 	p.writeThrough(p.successor)
@@ -127,7 +123,7 @@ func (p *partition) Healthy(addr string) bool { return p.Alive(addr) }
 
 // stallApplying keeps a member from applying entries, while it goes on voting and logging them.
 func (p *partition) stallApplying(i int) (resume func()) {
-	tx := p.replica(1, i).etcd.Backend().BatchTx()
+	tx := p.replica(1, i).etcd.InternalsForTest().Backend().BatchTx()
 	tx.Lock()
 	resume = sync.OnceFunc(tx.Unlock)
 	p.Cleanup(resume)
@@ -138,11 +134,11 @@ func TestAFollowerThatElectedAnotherLeaderConfirmsNothingThoughItHasAppliedNothi
 	t.Parallel()
 	p := newPartition(t, 3)
 	follower := p.replica(1, p.rest[0])
-	before := follower.raftTerm()
+	before := follower.etcd.Term()
 	p.stallApplying(p.rest[0])
 	p.writeThrough(p.successor) // The follower is stuck at this.
 	p.depose()
-	grouptest.Await(t, "the follower to hear of the election", func() bool { return follower.raftTerm() > before })
+	grouptest.Await(t, "the follower to hear of the election", func() bool { return follower.etcd.Term() > before })
 	if p.readsOld() {
 		t.Error("a follower confirmed the leader that it had replaced")
 	}
@@ -163,9 +159,9 @@ func TestATermThatWasAskedForBeforeAReadBeganDoesNotConfirmIt(t *testing.T) {
 	}
 	p.gateway.Pool.AskTerms(p.addr(p.rest[0]), make(chan []proto.MemberTerm, 1))
 	<-given
-	before := p.replica(1, p.rest[0]).raftTerm()
+	before := p.replica(1, p.rest[0]).etcd.Term()
 	p.depose()
-	grouptest.Await(t, "the follower to hear of the election", func() bool { return p.replica(1, p.rest[0]).raftTerm() > before })
+	grouptest.Await(t, "the follower to hear of the election", func() bool { return p.replica(1, p.rest[0]).etcd.Term() > before })
 
 	poll := p.gateway.PollFollowers(p.addr(p.old))
 	close(arrives)
@@ -190,13 +186,12 @@ func TestAMajorityOfTheCatalogsMembersIsNotEnough(t *testing.T) {
 // withdrawn is a member that is on its way back to the gate.
 type withdrawn struct{ Member }
 
-func (withdrawn) Server() *etcdserver.EtcdServer { return nil }
+func (withdrawn) Server() *etcdgroup.Server { return nil }
 
 func TestAMemberThatDoesNotServeGivesNoTerm(t *testing.T) {
 	t.Parallel()
 	serving := newRig(t, 1, 1, 1).leader(1)
 	r := newReplica(1, withdrawn{serving.member}, serving.etcd, &Server{pool: serving.pool})
-	r.raftTerm = func() uint64 { return 2 }
 	if term := r.CurrentTerm(); term != (proto.MemberTerm{}) {
 		t.Errorf("it gave %+v", term)
 	}
@@ -209,26 +204,6 @@ func TestALeaderThatIsBehindWithItsLogMakesNoClaim(t *testing.T) {
 	p.writeThrough(p.successor)
 	if cl, err := p.replica(1, p.old).claimLead(t.Context()); cl.Made() {
 		t.Errorf("it claimed to have every write: %v", err)
-	}
-}
-
-func TestOnlyALeaderOfASimpleMajorityThatHasCommittedInItsTermMayClaim(t *testing.T) {
-	t.Parallel()
-	var leader raft.Status
-	leader.HardState, leader.RaftState = &raftpb.HardState{Term: new(uint64(5))}, raft.StateLeader
-	leader.Config.Voters[0] = raftquorum.MajorityConfig{1: {}, 2: {}, 3: {}}
-	follower, joint := leader, leader
-	follower.RaftState = raft.StateFollower
-	joint.Config.Voters[1] = raftquorum.MajorityConfig{1: {}, 4: {}, 5: {}}
-	for name, wrong := range map[string]bool{
-		"a leader":                   !mayClaim(leader, 5),
-		"one that was just elected":  mayClaim(leader, 4),
-		"a follower":                 mayClaim(follower, 5),
-		"one in joint configuration": mayClaim(joint, 5),
-	} {
-		if wrong {
-			t.Errorf("%s was misjudged", name)
-		}
 	}
 }
 

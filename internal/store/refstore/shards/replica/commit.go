@@ -7,9 +7,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
-	"go.etcd.io/raft/v3"
 
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/support/wait"
@@ -78,7 +77,7 @@ func (r *replica) commit(plans []*plan) {
 // propose puts a transaction through the log. After ErrNotNow or ErrBusy it is certainly not there.
 func (r *replica) propose(txn *pb.TxnRequest) (*pb.TxnResponse, error) {
 	termCtx := r.termCtx.Load()
-	if termCtx == nil || (*termCtx).Err() != nil || r.etcd.Lead() == raft.None {
+	if termCtx == nil || (*termCtx).Err() != nil || r.etcd.LeaderID() == 0 {
 		return nil, fmt.Errorf("%w: it knows no leader", proto.ErrNotNow)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), commitTimeout)
@@ -86,9 +85,9 @@ func (r *replica) propose(txn *pb.TxnRequest) (*pb.TxnResponse, error) {
 	defer context.AfterFunc(*termCtx, func() { r.awaitInherited(ctx); cancel() })()
 	done, err := r.etcd.Txn(ctx, txn)
 	switch {
-	case errors.Is(err, raft.ErrProposalDropped):
+	case errors.Is(err, etcdgroup.ErrDropped):
 		return nil, fmt.Errorf("%w: the leader is changing", proto.ErrNotNow)
-	case errors.Is(err, etcderrors.ErrTooManyRequests):
+	case errors.Is(err, etcdgroup.ErrBusy):
 		return nil, refstore.ErrBusy
 	case err != nil:
 		return nil, fmt.Errorf("%w: %w", refstore.ErrUnknown, err)

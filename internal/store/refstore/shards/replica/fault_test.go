@@ -141,7 +141,7 @@ func TestAMemberWithADamagedValueIsReplacedAndNeverBelieved(t *testing.T) {
 		return stored != nil
 	})
 	stored[len(stored)-1] ^= 1
-	mvcc.WriteView(victim.etcd.KV()).Put(proto.EncodeKey(want.Key), stored, 0)
+	mvcc.WriteView(victim.etcd.InternalsForTest().KV()).Put(proto.EncodeKey(want.Key), stored, 0)
 
 	query := proto.EncodeQueries([]refstore.Query{{Key: want.Key}})
 	_, err := r.NewClient().Shard(1).Send(t.Context(), r.Groups[1].Nodes[at].Addr, proto.MethodRead, query, proto.Ignored)

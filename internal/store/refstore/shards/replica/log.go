@@ -5,10 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
-	"go.etcd.io/etcd/server/v3/storage/schema"
-	"google.golang.org/protobuf/encoding/protowire"
-
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 )
@@ -40,76 +37,29 @@ func (c change) entry(headBytes int) (e refstore.Entry, err error) {
 }
 
 // readLog visits the changes after revision since, in order, and returns the revision that it got
-// to. The view must be lengthy.
-//
-// etcd stores its values by revision, so this is one sequential read. etcd's own watch is not used,
-// because it catches up on any amount of history in one go, under a lock that every write needs.
+// to. The snapshot must be lengthy.
 func (r *replica) readLog(v snapshot, since int64, visit func(change) error) (int64, error) {
 	until := min(v.rev, since+LogWindow)
 	if until <= since {
 		return since, nil
 	}
-	backend := r.etcd.Backend()
-	tx := backend.ConcurrentReadTx()
-	defer tx.RUnlock()
-	errRestoring := fmt.Errorf("%w: it is loading a snapshot", proto.ErrNotNow)
-	if backend != r.etcd.Backend() {
-		return 0, errRestoring
-	}
-	// No compaction can start while the view is open.
-	if since < v.txn.FirstRev() {
-		return 0, mvcc.ErrCompacted
-	}
-	bound := func(rev int64) []byte { return mvcc.RevToBytes(mvcc.Revision{Main: rev}, mvcc.NewRevBytes()) }
-	places, stored := tx.UnsafeRange(schema.Key, bound(since+1), bound(until+1), 0)
-
-	c := change{rev: since}
-	for i, place := range places {
-		// What etcd has just committed can come twice, from its database and then from its buffer.
-		if i > 0 && bytes.Compare(place, places[i-1]) <= 0 {
-			break
+	var c change
+	err := r.etcd.Changes(v.txn, since, until, func(next etcdgroup.Change) error {
+		c.rev, c.number, c.key, c.value, c.deleted = next.Revision, next.Number, next.Key, next.Value, next.Deleted
+		if c.number == 0 {
+			c.task = bytes.Equal(c.key, proto.TaskKey)
 		}
-		if err := c.parse(place, stored[i]); err != nil {
-			return 0, err
-		}
-		if err := visit(c); errors.Is(err, errEnough) {
-			return c.rev - 1, nil
-		} else if err != nil {
-			return 0, err
-		}
-	}
-	// Every revision but the first has a change. If some are missing, this is the database that a
-	// snapshot is replacing.
-	if max(c.rev, 1) != until {
-		return 0, errRestoring
+		return visit(c)
+	})
+	switch {
+	case errors.Is(err, errEnough):
+		return c.rev - 1, nil
+	case errors.Is(err, etcdgroup.ErrRestoring):
+		return 0, fmt.Errorf("%w: %w", proto.ErrNotNow, err)
+	case errors.Is(err, etcdgroup.ErrCorrupt):
+		return 0, proto.ErrCorrupt
+	case err != nil:
+		return 0, err
 	}
 	return until, nil
-}
-
-// parse moves on to the next change. It picks two fields out of an mvccpb.KeyValue without copying,
-// since most changes are of no interest to the reader.
-func (c *change) parse(place, stored []byte) error {
-	const keyField, valueField = 1, 5
-	at := mvcc.BytesToRev(place)
-	c.rev, c.number, c.deleted, c.key, c.value = at.Main, at.Sub, mvcc.IsTombstone(place), nil, nil
-	for len(stored) > 0 {
-		field, kind, n := protowire.ConsumeField(stored)
-		if n < 0 {
-			return proto.ErrCorrupt
-		}
-		if kind == protowire.BytesType {
-			content, _ := protowire.ConsumeBytes(stored[protowire.SizeTag(field):])
-			switch field {
-			case keyField:
-				c.key = content
-			case valueField:
-				c.value = content
-			}
-		}
-		stored = stored[n:]
-	}
-	if c.number == 0 {
-		c.task = bytes.Equal(c.key, proto.TaskKey)
-	}
-	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 )
 
@@ -61,15 +62,16 @@ func shardGauge(name, help string) *prometheus.GaugeVec {
 }
 
 func setGauges(r *replica, slots int) {
-	label, backend, leads := strconv.Itoa(int(r.id)), r.etcd.Backend(), 0.0
+	label, leads := strconv.Itoa(int(r.id)), 0.0
+	used, file := r.etcd.Size()
 	if r.leads() {
 		leads = 1
 	}
 	shardSlots.WithLabelValues(label).Set(float64(slots))
 	shardLeads.WithLabelValues(label).Set(leads)
-	shardUsedBytes.WithLabelValues(label).Set(float64(backend.SizeInUse()))
-	shardFileBytes.WithLabelValues(label).Set(float64(backend.Size()))
-	shardQuotaBytes.WithLabelValues(label).Set(float64(r.quota()))
+	shardUsedBytes.WithLabelValues(label).Set(float64(used))
+	shardFileBytes.WithLabelValues(label).Set(float64(file))
+	shardQuotaBytes.WithLabelValues(label).Set(etcdgroup.QuotaBytes)
 }
 
 func forgetGauges(id cluster.ShardID) {

@@ -3,10 +3,7 @@ package replica
 import (
 	"context"
 	"maps"
-	"slices"
 	"time"
-
-	"go.etcd.io/raft/v3/tracker"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
@@ -127,15 +124,11 @@ func (r *replica) serveRelease(ctx context.Context, in []byte, out *proto.Respon
 func (r *replica) awaitEveryMember(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, proto.EveryMemberTimeout)
 	defer cancel()
-	committed := r.raft.Status().GetCommit()
-	lags := func(p tracker.Progress) bool { return !p.IsLearner && p.Match < committed }
-	for {
-		members := slices.Collect(maps.Values(r.raft.Status().Progress))
-		if len(members) > 0 && !slices.ContainsFunc(members, lags) {
-			return true
-		}
+	committed := r.etcd.CommitIndex()
+	for !r.etcd.EveryVoterHas(committed) {
 		if !wait.For(ctx, everyMemberPoll) {
 			return false
 		}
 	}
+	return true
 }

@@ -22,7 +22,7 @@ func TestAPeekDoesNotWaitForAReplicaWhoseDiskHangs(t *testing.T) {
 	grouptest.Await(t, "the replica's copy", sees)
 
 	// etcd holds this lock while it syncs its database.
-	syncing := r.replica(1, 0).etcd.Backend().ReadTx().(sync.Locker)
+	syncing := r.replica(1, 0).etcd.InternalsForTest().Backend().ReadTx().(sync.Locker)
 	syncing.Lock()
 	seen := make(chan bool, 1)
 	go func() { seen <- sees() }()

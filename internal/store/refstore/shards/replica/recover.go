@@ -6,14 +6,13 @@ import (
 	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 )
 
 var errRecovering = fmt.Errorf("%w: it was recovered, and must first hear from every other shard", proto.ErrNotNow)
 
-func (r *replica) recoveryEpoch() uint64 { return etcdgroup.RecoveryEpoch(r.etcd.Term()) }
+func (r *replica) recoveryEpoch() uint64 { return r.etcd.RecoveryEpoch() }
 
 // recovering reports whether the shard's table is from before a recovery, and so cannot be believed.
 func (r *replica) recovering() bool {

@@ -8,10 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"go.etcd.io/etcd/server/v3/etcdserver"
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
-	"go.etcd.io/raft/v3"
-
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -22,12 +18,9 @@ import (
 
 // replica serves one shard from one run of its etcd member.
 type replica struct {
-	id     cluster.ShardID
-	member Member
-	etcd   *etcdserver.EtcdServer
-	raft   raft.Node
-	// raftTerm is the latest term that the member has spoken in.
-	raftTerm     func() uint64
+	id           cluster.ShardID
+	member       Member
+	etcd         *etcdgroup.Server
 	pool         *conn.Pool
 	precondition refstore.Precondition
 	log          *slog.Logger
@@ -57,11 +50,10 @@ type replica struct {
 	wake chan struct{}
 }
 
-func newReplica(id cluster.ShardID, member Member, etcd *etcdserver.EtcdServer, server *Server) *replica {
+func newReplica(id cluster.ShardID, member Member, etcd *etcdgroup.Server, server *Server) *replica {
 	r := &replica{
-		id: id, member: member, etcd: etcd, raft: etcdgroup.RaftNode(etcd),
+		id: id, member: member, etcd: etcd,
 		pool: server.pool, precondition: server.precondition, log: slog.With("shard", id),
-		raftTerm: etcdgroup.TermOf(etcd),
 		writers:  keyLocks{locks: map[refstore.Key]*keyLock{}},
 		scanning: make(chan struct{}, 1), wake: make(chan struct{}, 1),
 	}
@@ -74,15 +66,11 @@ func newReplica(id cluster.ShardID, member Member, etcd *etcdserver.EtcdServer, 
 
 // run keeps the replica open until ctx ends, or its etcd stops or is distrusted.
 func (r *replica) run(ctx context.Context) {
-	// etcd waits for an attached goroutine before it closes, and starts none once it is stopping.
-	start, done := make(chan struct{}), make(chan struct{})
-	defer close(done)
-	r.etcd.GoAttach(func() { close(start); <-done })
-	select {
-	case <-start:
-	case <-r.etcd.StoppingNotify():
+	release, ok := r.etcd.KeepOpen()
+	if !ok {
 		return
 	}
+	defer release()
 
 	ctx, cancel := context.WithCancel(ctx)
 	var background sync.WaitGroup
@@ -105,7 +93,7 @@ func (r *replica) awaitEnd(ctx context.Context) {
 	for changed := r.member.Changed(); r.member.Server() == r.etcd; changed = r.member.Changed() {
 		select {
 		case <-changed:
-		case <-r.etcd.StoppingNotify():
+		case <-r.etcd.Stopping():
 			return
 		case <-ctx.Done():
 			return
@@ -118,12 +106,12 @@ func (r *replica) trackLeader(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	for ctx.Err() == nil {
-		elected, leader := r.etcd.LeaderChangedNotify(), r.etcd.Lead()
+		elected, leader := r.etcd.Elected(), r.etcd.LeaderID()
 		termCtx, cancel := context.WithCancel(ctx)
 		r.termCtx.Store(&termCtx)
 		tasks.Go(func() { r.runTasks(termCtx) })
 		// etcd tells of a new leader at once, and the member tells when there is none.
-		for changed := r.member.Changed(); termCtx.Err() == nil && r.etcd.Lead() == leader; changed = r.member.Changed() {
+		for changed := r.member.Changed(); termCtx.Err() == nil && r.etcd.LeaderID() == leader; changed = r.member.Changed() {
 			select {
 			case <-elected:
 				cancel()
@@ -136,9 +124,9 @@ func (r *replica) trackLeader(ctx context.Context) {
 }
 
 // Addr implements conn.Local.
-func (r *replica) Addr() string { return r.etcd.Cfg.Name }
+func (r *replica) Addr() string { return r.etcd.Addr() }
 
-func (r *replica) leads() bool { return r.etcd.Leader() == r.etcd.MemberID() }
+func (r *replica) leads() bool { return r.etcd.Leads() }
 
 func (r *replica) header(cl proto.LeaderClaim) proto.Header {
 	h := proto.Header{Leads: r.leads(), Claim: cl}
@@ -151,9 +139,9 @@ func (r *replica) header(cl proto.LeaderClaim) proto.Header {
 // explain turns an error into one that tells a client what to do next.
 func (r *replica) explain(err error) error {
 	switch {
-	case errors.Is(err, mvcc.ErrCompacted):
+	case errors.Is(err, etcdgroup.ErrCompacted):
 		return proto.ErrCompacted
-	case errors.Is(err, mvcc.ErrFutureRev):
+	case errors.Is(err, etcdgroup.ErrFutureRevision):
 		return fmt.Errorf("%w: it is behind the member that began the scan", proto.ErrNotNow)
 	case errors.Is(err, proto.ErrCorrupt):
 		r.member.Distrust(err)

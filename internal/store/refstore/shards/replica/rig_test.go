@@ -7,8 +7,6 @@ import (
 	"strconv"
 	"testing"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
 	"coppice.dev/coppice/internal/store/refstore/shards/shardtest"
@@ -23,7 +21,7 @@ func TestMain(m *testing.M) {
 
 func (r *rig) compact(id cluster.ShardID) {
 	etcd := r.leader(id).etcd
-	etcd.Compact(context.Background(), &pb.CompactionRequest{Revision: etcd.KV().Rev()})
+	etcd.Compact(context.Background(), etcd.InternalsForTest().KV().Rev())
 }
 
 // rig is a cluster whose replicas a test can reach into.

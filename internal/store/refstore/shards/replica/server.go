@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"sync"
 
-	"go.etcd.io/etcd/server/v3/etcdserver"
-
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/message"
@@ -27,7 +25,7 @@ func (s *Server) serveTerms(context.Context, []byte) ([]byte, error) {
 // Member is one node's seat in a shard's etcd group. Package quorum provides it.
 type Member interface {
 	// Server is nil unless the member has caught up (I8), and is replaced when it rejoins.
-	Server() *etcdserver.EtcdServer
+	Server() *etcdgroup.Server
 	Leader() cluster.NodeID
 	// Changed is closed at the next change of Server or Leader, and Done when there will be none.
 	Changed() <-chan struct{}

@@ -7,9 +7,8 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/pkg/v3/traceutil"
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 )
@@ -17,31 +16,30 @@ import (
 // A brief view holds up etcd's writes while it lasts. A lengthy one does not, and pays for that by
 // copying the write buffer.
 const (
-	brief   = mvcc.SharedBufReadTxMode
-	lengthy = mvcc.ConcurrentReadTxMode
+	brief   = etcdgroup.Brief
+	lengthy = etcdgroup.Lengthy
 )
 
 var errUnseeded = fmt.Errorf("%w: it is still being set up", proto.ErrNotNow)
 
 // snapshot is this member's copy of the shard at one revision. It is stale unless it follows a barrier.
-// It reads etcd's store directly, which spares a request's tracing and a range's counting.
 type snapshot struct {
-	txn   mvcc.TxnRead
+	txn   etcdgroup.ReadTx
 	rev   int64
 	table *proto.Table
 }
 
 // withSnapshot calls see with a view at rev, or at the latest revision if rev is zero.
-func (r *replica) withSnapshot(mode mvcc.ReadTxMode, rev int64, see func(snapshot) error) error {
+func (r *replica) withSnapshot(mode etcdgroup.ReadMode, rev int64, see func(snapshot) error) error {
 	r.reading.RLock()
 	defer r.reading.RUnlock()
 	if !r.open {
 		return fmt.Errorf("%w: it is stopping, or defragmenting", proto.ErrNotNow)
 	}
-	v := snapshot{txn: r.etcd.KV().Read(mode, traceutil.TODO()), rev: rev}
+	v := snapshot{txn: r.etcd.Read(mode), rev: rev}
 	defer v.txn.End()
 	if rev == 0 {
-		v.rev = v.txn.Rev()
+		v.rev = v.txn.Revision()
 	}
 	var err error
 	if v.table, err = r.tableAt(v); err != nil {
@@ -51,7 +49,7 @@ func (r *replica) withSnapshot(mode mvcc.ReadTxMode, rev int64, see func(snapsho
 }
 
 // withFreshSnapshot calls see with a view that reflects every write acknowledged before the call.
-func (r *replica) withFreshSnapshot(ctx context.Context, mode mvcc.ReadTxMode, see func(snapshot) error) error {
+func (r *replica) withFreshSnapshot(ctx context.Context, mode etcdgroup.ReadMode, see func(snapshot) error) error {
 	if err := r.barrier(ctx); err != nil {
 		return err
 	}
@@ -94,41 +92,41 @@ func (v snapshot) at(rev int64) snapshot { return snapshot{txn: v.txn, rev: rev}
 // walk yields the keys of a span. It takes a few at a time, because etcd's index is locked meanwhile.
 func (v snapshot) walk(s proto.Span, withValues bool) iter.Seq2[*mvccpb.KeyValue, error] {
 	return func(yield func(*mvccpb.KeyValue, error) bool) {
-		for options := (mvcc.RangeOptions{Rev: v.rev, Limit: 16, FastKeysOnly: !withValues}); ; options.Limit = 128 {
-			found, err := v.txn.Range(context.Background(), s.Start, s.End, options)
+		for options := (etcdgroup.RangeOptions{Rev: v.rev, Limit: 16, FastKeysOnly: !withValues}); ; options.Limit = 128 {
+			found, err := v.txn.Range(s.Start, s.End, options)
 			if err != nil {
 				yield(nil, err)
 				return
 			}
-			for _, kv := range found.KVs {
+			for _, kv := range found {
 				if !yield(kv, nil) {
 					return
 				}
 			}
-			if len(found.KVs) < int(options.Limit) {
+			if len(found) < int(options.Limit) {
 				return
 			}
-			s.Start = append(slices.Clip(found.KVs[len(found.KVs)-1].Key), 0)
+			s.Start = append(slices.Clip(found[len(found)-1].Key), 0)
 		}
 	}
 }
 
 // modified returns the revision that last wrote a key, or zero if the key is absent.
 func (v snapshot) modified(key []byte) (int64, error) {
-	found, err := v.txn.Range(context.Background(), key, nil, mvcc.RangeOptions{Rev: v.rev, FastKeysOnly: true})
-	if err != nil || len(found.KVs) == 0 {
+	found, err := v.txn.Range(key, nil, etcdgroup.RangeOptions{Rev: v.rev, FastKeysOnly: true})
+	if err != nil || len(found) == 0 {
 		return 0, err
 	}
-	return found.KVs[0].ModRevision, nil
+	return found[0].ModRevision, nil
 }
 
 // get returns a key's stored value and the revision that wrote it, or zero if the key is absent.
 func (v snapshot) get(key []byte) ([]byte, int64, error) {
-	found, err := v.txn.Range(context.Background(), key, nil, mvcc.RangeOptions{Rev: v.rev})
-	if err != nil || len(found.KVs) == 0 {
+	found, err := v.txn.Range(key, nil, etcdgroup.RangeOptions{Rev: v.rev})
+	if err != nil || len(found) == 0 {
 		return nil, 0, err
 	}
-	return found.KVs[0].Value, found.KVs[0].ModRevision, nil
+	return found[0].Value, found[0].ModRevision, nil
 }
 
 // control is get for a key that the shard keeps for itself.

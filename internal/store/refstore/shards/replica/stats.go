@@ -7,14 +7,15 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 )
 
 func (r *replica) serveStats(ctx context.Context, _ []byte, out *proto.Response) error {
-	backend := r.etcd.Backend()
+	used, file := r.etcd.Size()
 	stats := proto.Stats{
 		Leader: r.member.Leader(), Full: r.full.Load(),
-		UsedBytes: backend.SizeInUse(), FileBytes: backend.Size(), QuotaBytes: r.quota(),
+		UsedBytes: used, FileBytes: file, QuotaBytes: etcdgroup.QuotaBytes,
 	}
 	err := r.withFreshSnapshot(ctx, brief, func(v snapshot) error {
 		coming := v.table.With(proto.Arriving)

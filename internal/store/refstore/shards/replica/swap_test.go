@@ -24,7 +24,7 @@ func TestAHotKeyTakesOnePlaceInTheLog(t *testing.T) {
 	r := newRig(t, 1, 1, 1)
 	f, leader := r.NewFixture(), r.leader(1)
 	hot := f.Set(f.Key("hot"), "start")
-	entries, release := leader.etcd.CommittedIndex(), leader.commits.Pause()
+	entries, release := leader.etcd.InternalsForTest().CommittedIndex(), leader.commits.Pause()
 	var writers sync.WaitGroup
 	var won, lost, turnedAway atomic.Int32
 	swap := func(step refstore.Step) {
@@ -46,7 +46,7 @@ func TestAHotKeyTakesOnePlaceInTheLog(t *testing.T) {
 	})
 	release()
 	writers.Wait()
-	if entries = leader.etcd.CommittedIndex() - entries; won.Load() != 1+bystanders || lost.Load() != maxKeyWriters-1 || entries != 1 {
+	if entries = leader.etcd.InternalsForTest().CommittedIndex() - entries; won.Load() != 1+bystanders || lost.Load() != maxKeyWriters-1 || entries != 1 {
 		t.Errorf("%d won and %d lost, in %d log entries", won.Load(), lost.Load(), entries)
 	}
 }
@@ -103,14 +103,14 @@ func TestAnEntryThatOutlivesItsReignIsAnswered(t *testing.T) {
 	defer end()
 	leader.termCtx.Store(&termCtx)
 
-	applying, committed := leader.etcd.Backend().BatchTx(), leader.etcd.CommittedIndex()
+	applying, committed := leader.etcd.InternalsForTest().Backend().BatchTx(), leader.etcd.InternalsForTest().CommittedIndex()
 	applying.Lock()
 	outcome := make(chan error, 1)
 	go func() {
 		_, err := leader.propose(&pb.TxnRequest{Success: []*pb.RequestOp{remove([]byte("\x00nothing"))}})
 		outcome <- err
 	}()
-	grouptest.Await(t, "the entry", func() bool { return leader.etcd.CommittedIndex() > committed })
+	grouptest.Await(t, "the entry", func() bool { return leader.etcd.InternalsForTest().CommittedIndex() > committed })
 	end()
 	time.Sleep(10 * time.Millisecond)
 	applying.Unlock()

@@ -9,9 +9,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/server/v3/storage"
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -50,7 +49,8 @@ func (r *replica) keepUp(ctx context.Context) {
 		}
 		setGauges(r, slots)
 		now := time.Now()
-		past.note(now, rev, r.etcd.Backend().SizeInUse())
+		used, _ := r.etcd.Size()
+		past.note(now, rev, used)
 		err = r.checkQuota(ctx)
 		if r.leads() {
 			err = errors.Join(err, r.compact(ctx, past.due(now, r.pins.oldest())))
@@ -108,11 +108,7 @@ func (r *replica) compact(ctx context.Context, rev int64) error {
 	if rev == 0 {
 		return nil
 	}
-	_, err := r.etcd.Compact(ctx, &pb.CompactionRequest{Revision: rev})
-	if errors.Is(err, mvcc.ErrCompacted) {
-		return nil
-	}
-	return err
+	return r.etcd.Compact(ctx, rev)
 }
 
 // pins are the revisions that long scans have read at lately.
@@ -149,32 +145,23 @@ func (p *pins) oldest() int64 {
 // checkQuota refuses new keys well before etcd would refuse everything, and lifts etcd's alarm once
 // this member has room again.
 func (r *replica) checkQuota(ctx context.Context) error {
-	backend, quota := r.etcd.Backend(), r.quota()
-	r.full.Store(backend.SizeInUse() > quota/4*3)
-	for _, alarm := range r.etcd.Alarms() {
-		if alarm.Alarm != pb.AlarmType_NOSPACE || alarm.MemberID != uint64(r.etcd.MemberID()) {
-			continue
-		}
-		// No write gets through the alarm, so there is no turn to take and no swap to delay.
-		if backend.Size() > quota/10*9 && !r.full.Load() {
-			if err := r.rewriteDatabase(); err != nil {
-				return err
-			}
-		}
-		if backend.Size() <= quota/10*9 {
-			request := &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm}
-			_, err := r.etcd.Alarm(ctx, request)
+	const fullBytes, roomBytes = etcdgroup.QuotaBytes / 4 * 3, etcdgroup.QuotaBytes / 10 * 9
+	used, file := r.etcd.Size()
+	r.full.Store(used > fullBytes)
+	if !r.etcd.OverQuota() {
+		return nil
+	}
+	// No write gets through the alarm, so there is no lock to take and no swap to delay.
+	if file > roomBytes && used <= fullBytes {
+		if err := r.rewriteDatabase(); err != nil {
 			return err
 		}
+		_, file = r.etcd.Size()
 	}
-	return nil
-}
-
-func (r *replica) quota() int64 {
-	if quota := r.etcd.Cfg.QuotaBackendBytes; quota > 0 {
-		return quota
+	if file > roomBytes {
+		return nil
 	}
-	return storage.DefaultQuotaBytes
+	return r.etcd.ClearOverQuota(ctx)
 }
 
 // defragWatch tells from this member's own clock when the last turn to defragment is over.
@@ -188,14 +175,14 @@ func (w *defragWatch) free(now time.Time, lockRev int64) bool {
 }
 
 func (r *replica) fragmented() bool {
-	backend := r.etcd.Backend()
-	return backend.Size()-backend.SizeInUse() > max(defragFreeBytes, backend.SizeInUse())
+	used, file := r.etcd.Size()
+	return file-used > max(defragFreeBytes, used)
 }
 
 // defragment gives free pages back to the disk. The member goes on voting but applies nothing
 // meanwhile, so only a follower does it, and one at a time. A leader just reuses its free pages.
 func (r *replica) defragment(lockRev int64) error {
-	holder := strconv.AppendUint(nil, uint64(r.etcd.MemberID()), 16)
+	holder := strconv.AppendUint(nil, r.etcd.ID(), 16)
 	_, err := r.write([]*pb.Compare{unchanged(proto.DefragKey, lockRev)}, put(proto.DefragKey, proto.AddChecksum(proto.DefragKey, holder)))
 	if errors.Is(err, errOvertaken) {
 		return nil
@@ -209,11 +196,12 @@ func (r *replica) defragment(lockRev int64) error {
 func (r *replica) rewriteDatabase() error {
 	r.setOpen(false)
 	defer r.setOpen(true)
-	backend := r.etcd.Backend()
-	began, before := time.Now(), backend.Size()
-	if err := backend.Defrag(); err != nil {
+	began := time.Now()
+	_, before := r.etcd.Size()
+	if err := r.etcd.Defragment(); err != nil {
 		return err
 	}
-	r.log.Info("defragmented", "before", before, "after", backend.Size(), "took", time.Since(began))
+	_, after := r.etcd.Size()
+	r.log.Info("defragmented", "before", before, "after", after, "took", time.Since(began))
 	return nil
 }

@@ -54,13 +54,13 @@ func TestFollowersTakeTurnsToGiveSpaceBack(t *testing.T) {
 	first, second := r.replica(1, (leader+1)%3), r.replica(1, (leader+2)%3)
 	const small = 1 << 20
 	grouptest.Await(t, "the compaction", func() bool {
-		first.etcd.Backend().ForceCommit()
-		return first.etcd.Backend().Size()-first.etcd.Backend().SizeInUse() > 3*small
+		first.etcd.InternalsForTest().Backend().ForceCommit()
+		return first.etcd.InternalsForTest().Backend().Size()-first.etcd.InternalsForTest().Backend().SizeInUse() > 3*small
 	})
 	if err := errors.Join(first.defragment(0), second.defragment(0)); err != nil {
 		t.Fatal(err)
 	}
-	if a, b := first.etcd.Backend().Size(), second.etcd.Backend().Size(); a > small || b < small {
+	if a, b := first.etcd.InternalsForTest().Backend().Size(), second.etcd.InternalsForTest().Backend().Size(); a > small || b < small {
 		t.Errorf("the member whose turn it was has %d bytes, and the other %d", a, b)
 	}
 	r.Cut.Store(r.Groups[1].Nodes[leader].Addr, true)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/support/wait"
@@ -24,10 +23,13 @@ func (r *Cluster) Isolate(id cluster.ShardID, i int) (heal func()) {
 	victim, mends := node.Member.Server(), []func(){func() { r.Cut.Delete(node.Addr) }}
 	for _, n := range r.Groups[id].Nodes {
 		if other := n.Member.Server(); n != node && other != nil && victim != nil {
-			in, out := etcdgroup.Transport(other), etcdgroup.Transport(victim)
-			in.CutPeer(victim.MemberID())
-			out.CutPeer(other.MemberID())
-			mends = append(mends, func() { in.MendPeer(victim.MemberID()); out.MendPeer(other.MemberID()) })
+			in, out := other.InternalsForTest().Transport, victim.InternalsForTest().Transport
+			in.CutPeer(victim.InternalsForTest().MemberID())
+			out.CutPeer(other.InternalsForTest().MemberID())
+			mends = append(mends, func() {
+				in.MendPeer(victim.InternalsForTest().MemberID())
+				out.MendPeer(other.InternalsForTest().MemberID())
+			})
 		}
 	}
 	return func() {
