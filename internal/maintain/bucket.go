@@ -18,7 +18,7 @@ const (
 	// a request for every slot.
 	minBucketListingEvery = 30 * time.Second
 
-	// A shard's packs in the bucket fall into scrubSlices, and a survey reads one slice back. At the usual
+	// A shard's packs in the bucket fall into scrubSlices, and a scan reads one slice back. At the usual
 	// grace period that is all of them in a week. It reads more if they come to under minScrubBytes.
 	scrubSlices   = 7 * 24
 	minScrubBytes = 64 << 20
@@ -40,35 +40,35 @@ func (w *Worker) renewMarker(ctx context.Context) (time.Duration, error) {
 	return w.pace().tick(), w.Bucket.Renew(ctx)
 }
 
-// bucketSteward looks after what one shard has in the bucket. It shares no loop and no lock with the shard's
-// steward, so a slow bucket does not hold up reclaiming or repair on the nodes.
-type bucketSteward struct {
-	*steward
+// bucketOwner looks after what one shard has in the bucket. It shares no loop and no lock with the shard's
+// other work, so a slow bucket does not hold up reclaiming or repair on the nodes.
+type bucketOwner struct {
+	*shardOwner
 	// The next scrub takes width slices, from slice first.
 	first, width uint32
 }
 
-func newBucketSteward(s *steward) *bucketSteward {
-	b := &bucketSteward{steward: newSteward(s.Worker, s.shard), first: rand.Uint32N(scrubSlices), width: scrubSlices}
+func newBucketOwner(s *shardOwner) *bucketOwner {
+	b := &bucketOwner{shardOwner: newShardOwner(s.Worker, s.shard), first: rand.Uint32N(scrubSlices), width: scrubSlices}
 	b.inBucket = true
 	return b
 }
 
-// needsBucket reports whether reclaiming a hold would call the bucket.
+// needsBucket reports whether reclaiming a pin would call the bucket.
 func (w *Worker) needsBucket(r *refdb.Record) bool {
 	return w.Bucket != nil && r.Kind != refdb.WriteLease && slices.ContainsFunc(r.Locations(), packstore.Location.InBucket)
 }
 
-func (b *bucketSteward) sweepBucket(ctx context.Context) (time.Duration, error) {
+func (b *bucketOwner) expireBucketPins(ctx context.Context) (time.Duration, error) {
 	if !b.bucketWorks() {
 		return time.Second, nil
 	}
-	return b.sweep(ctx)
+	return b.expirePins(ctx)
 }
 
-// surveyBucket compares the bucket's listing with the records. It deletes orphans, and reads back the packs
+// scanBucket compares the bucket's listing with the records. It deletes orphans, and reads back the packs
 // that are not listed as they should be, and some of the others.
-func (b *bucketSteward) surveyBucket(ctx context.Context) (time.Duration, error) {
+func (b *bucketOwner) scanBucket(ctx context.Context) (time.Duration, error) {
 	if !b.bucketWorks() {
 		return time.Second, nil
 	}
@@ -77,15 +77,15 @@ func (b *bucketSteward) surveyBucket(ctx context.Context) (time.Duration, error)
 	var scrub []linePack
 	var failure error
 	for slots := b.slots(b.Catalog.State()); len(slots) > 0; {
-		c, err := b.takeCensus(ctx, nil, slots, func(c *census, r *refdb.Record) {
+		scan, err := b.scanSlots(ctx, nil, slots, func(scan *shardScan, r *refdb.Record) {
 			for _, k := range r.Line.Packs {
 				if !k.InBucket() || !lasting(r) {
 					continue
 				}
 				bytes += k.Size + scrubRequestBytes
 				found := linePack{r.Line.Name, k}
-				if k.Lost || c.inventory.lacksInBucket(k.Location) {
-					c.suspects.add(found)
+				if k.Lost || scan.inventory.lacksInBucket(k.Location) {
+					scan.suspects.add(found)
 				} else if b.scrubs(k.Name) && len(scrub) < maxFindings {
 					scrub = append(scrub, found)
 				}
@@ -94,10 +94,10 @@ func (b *bucketSteward) surveyBucket(ctx context.Context) (time.Duration, error)
 		if err != nil {
 			return b.pace().rest(scanned, b.shards()), err
 		}
-		failure = errors.Join(failure, c.spareUnreadable())
-		b.deleteOrphans(ctx, c.inventory, c.watermarks)
-		eachAtMost(ctx, readBacksSideBySide, "scrub", c.suspects.items, b.readBack)
-		scanned, slots = scanned+c.records+c.inventory.copies, slots[len(c.inventory.slots):]
+		failure = errors.Join(failure, scan.spareUnreadable())
+		b.deleteOrphans(ctx, scan.inventory, scan.watermarks)
+		eachAtMost(ctx, readBacksSideBySide, "scrub", scan.suspects.items, b.readBack)
+		scanned, slots = scanned+scan.records+scan.inventory.copies, slots[len(scan.inventory.slots):]
 	}
 
 	width := uint32(min(max(minScrubBytes*scrubSlices/max(bytes, 1), 1), scrubSlices))
@@ -108,7 +108,7 @@ func (b *bucketSteward) surveyBucket(ctx context.Context) (time.Duration, error)
 	return max(b.pace().grace, minBucketListingEvery, b.pace().rest(scanned, b.shards())), failure
 }
 
-func (b *bucketSteward) scrubs(name packstore.Name) bool {
+func (b *bucketOwner) scrubs(name packstore.Name) bool {
 	slice := binary.BigEndian.Uint32(name.Nonce[:]) % scrubSlices
 	return (slice+scrubSlices-b.first)%scrubSlices < b.width
 }

@@ -33,7 +33,7 @@ func (w nodeWriter) Commit() (packstore.Location, error) {
 	return at, err
 }
 
-// noDisks is for a survey of a cluster that has no pack node to ask.
+// noDisks is for a scan of a cluster that has no pack node to ask.
 type noDisks struct{ Disks }
 
 func (noDisks) Spares([]cluster.NodeID) []cluster.NodeID { return nil }
@@ -70,7 +70,7 @@ type tieredWorld struct {
 	*world
 	nodes  onNode
 	bucket *badBucket
-	// stopWorker leaves merging to the pushes.
+	// stopWorker leaves compaction to the pushes.
 	stopWorker func()
 }
 
@@ -142,7 +142,7 @@ func TestALineStaysShortWhileTheBucketRefuses(t *testing.T) {
 	}
 }
 
-func TestASurveyNoticesALostPackAndItsReturn(t *testing.T) {
+func TestAScanNoticesALostPackAndItsReturn(t *testing.T) {
 	t.Parallel()
 	inTieredWorld(t, func(w tieredWorld) {
 		at := w.Record(trunk).Line.Packs[0].Location

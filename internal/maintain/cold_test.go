@@ -62,7 +62,7 @@ func TestColdHistoryIsCompressedOnce(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		random := rand.New(rand.NewPCG(1, 2))
 		file := noise(random, 1000)
-		// Three times the deepest chain, with a rename now and then, and then enough to make a head.
+		// Three times the deepest chain, with a rename now and then, and then enough to make a large tier.
 		for i := range 3 * pack.MaxDepth {
 			file[random.IntN(len(file))] = noise(random, 1)[0]
 			w.pushWhole(pushtest.Files{fmt.Sprint("name", i/20-1): "", fmt.Sprint("name", i/20): strings.Join(file, "")})
@@ -78,7 +78,7 @@ func TestColdHistoryIsCompressedOnce(t *testing.T) {
 		w.grow("refs/heads/topic", 1)
 		w.commit("refs/heads/topic", w.tips[trunk])
 		before := w.Record(trunk).Line
-		merged, err := w.Store.Compact(t.Context(), before.Name, before.Packs, w.Packs)
+		compacted, err := w.Store.Compact(t.Context(), before.Name, before.Packs, w.Packs)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -87,7 +87,7 @@ func TestColdHistoryIsCompressedOnce(t *testing.T) {
 		w.startWorker(&process{})
 		time.Sleep(ages)
 		after := w.Record(trunk).Line
-		if was, is := line.Size(merged.Line.Packs)-large, line.Size(after.Packs)-large; is > was/10 {
+		if was, is := line.Size(compacted.Line.Packs)-large, line.Size(after.Packs)-large; is > was/10 {
 			t.Errorf("the versions of one file went from %d bytes to %d", was, is)
 		}
 		if deepest := w.depths(after); deepest != pack.MaxDepth {

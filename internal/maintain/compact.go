@@ -11,15 +11,15 @@ import (
 	"coppice.dev/coppice/internal/support/wait"
 )
 
-// How many lines a worker rewrites at a time, in each lane. They are few so that pushes come first.
+// How many lines a worker rewrites at a time, from each queue. They are few so that pushes come first.
 const (
-	tailMergers = 4
-	headMergers = 2
-	settlers    = 2
+	smallCompactors = 4
+	largeCompactors = 2
+	coldRewriters   = 2
 )
 
-// chore is a rewrite that a line is due. One with no run is nothing to do.
-type chore struct {
+// rewriteTask is a rewrite that a line is due. One with no run is nothing to do.
+type rewriteTask struct {
 	run []line.Pack
 	to  packstore.Store
 	// compress says that run is one pack to compress for keeps, and trim that it is the one in which the
@@ -27,106 +27,108 @@ type chore struct {
 	compress, trim bool
 }
 
-// lane is the lines that wait for one kind of chore.
-type lane struct {
+// rewriteQueue is the lines that wait for one kind of rewrite.
+type rewriteQueue struct {
 	*queue
 	name  string
 	width int
-	due   func(*refdb.Record) chore
+	due   func(*refdb.Record) rewriteTask
 }
 
-func newLane(name string, width int, due func(*refdb.Record) chore) *lane {
-	return &lane{newQueue(name), name, width, due}
+func newRewriteQueue(name string, width int, due func(*refdb.Record) rewriteTask) *rewriteQueue {
+	return &rewriteQueue{newQueue(name), name, width, due}
 }
 
-func (w *Worker) lanes() [3]*lane { return [...]*lane{w.tails, w.heads, w.settling} }
+func (w *Worker) rewriteQueues() [3]*rewriteQueue {
+	return [...]*rewriteQueue{w.small, w.large, w.cold}
+}
 
 // lasting reports whether a record has a line that is not about to be reclaimed.
 func lasting(r *refdb.Record) bool {
 	return r.Exists() || r.Kind == refdb.FormerLine && r.Line.Shared() && !r.Retiring
 }
 
-func (l *lane) wants(r *refdb.Record) bool { return lasting(r) && len(l.due(r).run) > 0 }
+func (q *rewriteQueue) wants(r *refdb.Record) bool { return lasting(r) && len(q.due(r).run) > 0 }
 
-func (w *Worker) hasChores(r *refdb.Record) bool {
-	return w.tails.wants(r) || w.heads.wants(r) || w.settling.wants(r)
+func (w *Worker) needsRewrite(r *refdb.Record) bool {
+	return w.small.wants(r) || w.large.wants(r) || w.cold.wants(r)
 }
 
-// tend does one chore for a line, and reports whether the lane has more to do for it.
-func (w *Worker) tend(ctx context.Context, l *lane, key lineKey) (again bool) {
+// tend does one rewrite of a line, and reports whether the queue has more to do for it.
+func (w *Worker) tend(ctx context.Context, q *rewriteQueue, key lineKey) (again bool) {
 	brief, cancel := context.WithTimeout(ctx, callTimeout)
 	r, err := w.ObjectDB.RefDB.Line(brief, key.repo, key.Name)
 	cancel()
 	if err != nil {
-		note(ctx, l.name, err)
+		note(ctx, q.name, err)
 		return false
 	}
-	w.refer(l, r)
-	if !l.wants(r) {
+	w.refer(q, r)
+	if !q.wants(r) {
 		return false
 	}
-	c := l.due(r)
-	r, err = w.rewrite(ctx, r, c)
-	note(ctx, l.name, err)
+	task := q.due(r)
+	r, err = w.rewrite(ctx, r, task)
+	note(ctx, q.name, err)
 	if err != nil {
-		if l != w.tails && !overtaken(err) {
+		if q != w.small && !overtaken(err) {
 			wait.For(ctx, w.pace().tick()) // or each push would start it again, for as long as the bucket is down
 		}
 		return false
 	}
-	rewrittenBytes.WithLabelValues(l.name).Add(float64(line.Size(c.run)))
-	w.refer(l, r)
-	return l.wants(r)
+	rewrittenBytes.WithLabelValues(q.name).Add(float64(line.Size(task.run)))
+	w.refer(q, r)
+	return q.wants(r)
 }
 
-// refer hands a line to the other lanes that have something to do for it.
-func (w *Worker) refer(from *lane, r *refdb.Record) {
-	for _, l := range w.lanes() {
-		if l != from && l.wants(r) {
-			l.add(lineKey{r.Key.Repo, r.Line.Name})
+// refer hands a line to the other queues that have something to do for it.
+func (w *Worker) refer(from *rewriteQueue, r *refdb.Record) {
+	for _, q := range w.rewriteQueues() {
+		if q != from && q.wants(r) {
+			q.add(lineKey{r.Key.Repo, r.Line.Name})
 		}
 	}
 }
 
-func (w *Worker) rewrite(ctx context.Context, r *refdb.Record, c chore) (*refdb.Record, error) {
-	if c.compress {
-		return w.compress(ctx, r, c.run[0], c.to)
+func (w *Worker) rewrite(ctx context.Context, r *refdb.Record, task rewriteTask) (*refdb.Record, error) {
+	if task.compress {
+		return w.compress(ctx, r, task.run[0], task.to)
 	}
-	if c.trim {
-		return w.trim(ctx, r, c)
+	if task.trim {
+		return w.trim(ctx, r, task)
 	}
-	return w.ObjectDB.Compact(ctx, r.Line.Name, c.run, c.to)
+	return w.ObjectDB.Compact(ctx, r.Line.Name, task.run, task.to)
 }
 
-// mergeable leaves out the packs that cannot be read, so that the newer ones are still merged.
-func (w *Worker) mergeable(l *line.Line) *line.Line {
+// compactable leaves out the packs that cannot be read, so that the newer ones are still compacted.
+func (w *Worker) compactable(l *line.Line) *line.Line {
 	return l.Newest(w.Bucket != nil && !w.bucketWorks())
 }
 
-func (w *Worker) tailChore(r *refdb.Record) chore {
-	return chore{run: w.mergeable(r.Line).SmallCompaction(), to: w.ObjectDB.Packs}
+func (w *Worker) smallTask(r *refdb.Record) rewriteTask {
+	return rewriteTask{run: w.compactable(r.Line).SmallCompaction(), to: w.ObjectDB.Packs}
 }
 
-func (w *Worker) headChore(r *refdb.Record) chore {
+func (w *Worker) largeTask(r *refdb.Record) rewriteTask {
 	if l := r.Line; l.Hidden > 0 {
-		c := chore{run: l.Packs[len(l.Packs)-1:], to: w.ObjectDB.Packs, trim: true}
-		if c.run[0].InBucket() {
-			c.to = w.archive()
+		task := rewriteTask{run: l.Packs[len(l.Packs)-1:], to: w.ObjectDB.Packs, trim: true}
+		if task.run[0].InBucket() {
+			task.to = w.archive()
 		}
-		return c
+		return task
 	}
-	return chore{run: w.mergeable(r.Line).LargeCompaction(), to: w.archive()}
+	return rewriteTask{run: w.compactable(r.Line).LargeCompaction(), to: w.archive()}
 }
 
-// settleChore deals with what has stayed as it is for a grace period. It compresses the head of a
-// shared line, oldest pack first. It moves to the bucket each pack of a head, and a tail as a whole.
-func (w *Worker) settleChore(r *refdb.Record) chore {
-	l, grace := w.mergeable(r.Line), w.pace().grace
+// coldTask deals with what has stayed as it is for a grace period. It compresses the large tier of a
+// shared line, oldest pack first. It moves to the bucket each pack of a large tier, and a small tier as a whole.
+func (w *Worker) coldTask(r *refdb.Record) rewriteTask {
+	l, grace := w.compactable(r.Line), w.pace().grace
 	if l.Hidden > 0 || l.LargeCompaction() != nil {
-		return chore{} // which would overtake this
+		return rewriteTask{} // which would overtake this
 	}
 	if !r.Exists() && clock.Since(r.Time) < 2*grace {
-		return chore{} // It may be about to be cut, and the packs that this replaced would outlast that.
+		return rewriteTask{} // It may be about to be cut, and the packs that this replaced would outlast that.
 	}
 	for i, k := range l.LargeTier() {
 		compress := l.Shared() && k.Last > l.Cold && k.Size <= maxColdPackBytes
@@ -134,16 +136,17 @@ func (w *Worker) settleChore(r *refdb.Record) chore {
 			continue
 		}
 		if w.age(k.Name.Epoch) < grace {
-			return chore{}
+			return rewriteTask{}
 		}
-		return chore{run: l.Packs[i : i+1], to: w.archive(), compress: compress}
+		return rewriteTask{run: l.Packs[i : i+1], to: w.archive(), compress: compress}
 	}
-	if tail := l.SmallTier(); w.bucketWorks() && clock.Since(r.Time) >= grace {
-		if first := slices.IndexFunc(tail, func(k line.Pack) bool { return !k.InBucket() }); first >= 0 {
-			return chore{run: tail[first:], to: w.Bucket}
+	if w.bucketWorks() && clock.Since(r.Time) >= grace {
+		small := l.SmallTier()
+		if first := slices.IndexFunc(small, func(k line.Pack) bool { return !k.InBucket() }); first >= 0 {
+			return rewriteTask{run: small[first:], to: w.Bucket}
 		}
 	}
-	return chore{}
+	return rewriteTask{}
 }
 
 // archive is where bulk history goes.

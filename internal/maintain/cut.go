@@ -46,7 +46,7 @@ func (p prefixes) extend(id line.ID, to line.Position) {
 
 // lineUses is what a scan found of the use of each shared line.
 type lineUses struct {
-	// borrowed is by any record. Kept is by refs, and by holds from which a ref can still be restored.
+	// borrowed is by any record. Kept is by refs, and by pins from which a ref can still be restored.
 	borrowed, kept prefixes
 	// reached is known to be reachable from a ref. Carried is the end of some ref's surplus.
 	reached, carried prefixes
@@ -90,7 +90,7 @@ func (t *retirement) rebuildStranded(ctx context.Context, u *uses) error {
 	}
 	stranded := func(b line.Base) bool { return b.Position > max(b.Covered, u.reached[b.ID]) }
 	var refs findings[*refdb.Record]
-	_, err := surveyAll(ctx, t.Refs, t.Catalog.State(), func(r *refdb.Record) error {
+	_, err := scanAllShards(ctx, t.Refs, t.Catalog.State(), func(r *refdb.Record) error {
 		if r.Exists() && slices.ContainsFunc(r.Line.Bases, stranded) {
 			refs.add(r)
 		}
@@ -169,24 +169,24 @@ func (w *Worker) cut(ctx context.Context, r *refdb.Record) error {
 	if err != nil {
 		return err
 	}
-	w.heads.add(lineKey{r.Key.Repo, r.Line.Name})
+	w.large.add(lineKey{r.Key.Repo, r.Line.Name})
 	packs := make([]packstore.Location, len(dropped))
 	for i, k := range dropped {
 		packs[i] = k.Location
 	}
-	reclaimedBytes.WithLabelValues("hold").Add(float64(line.Size(dropped)))
-	hintErr := w.dropHiddenHints(ctx, r) // first, as it reads the packs
-	return errors.Join(hintErr, w.ObjectDB.Packs.Delete(ctx, packs...))
+	reclaimedBytes.WithLabelValues("pin").Add(float64(line.Size(dropped)))
+	indexErr := w.dropHiddenEntries(ctx, r) // first, as it reads the packs
+	return errors.Join(indexErr, w.ObjectDB.Packs.Delete(ctx, packs...))
 }
 
-// dropHiddenHints removes the hints that lead to the hidden part of a line.
-func (w *Worker) dropHiddenHints(ctx context.Context, r *refdb.Record) error {
+// dropHiddenEntries removes the index entries that lead to the hidden part of a line.
+func (w *Worker) dropHiddenEntries(ctx context.Context, r *refdb.Record) error {
 	repo := w.repo(r.Key.Repo)
 	if repo == nil {
 		return refdb.ErrOutdated
 	}
 	open := w.uncachedReader(repo).Open(r.Line)
-	batch, now := hintBatch{store: w.ObjectDB.Index}, clock.Now()
+	batch, now := entryBatch{store: w.ObjectDB.Index}, clock.Now()
 	for at := r.Line.Visible() + 1; at <= r.Line.Len(); at++ {
 		root, err := open.Root(ctx, at)
 		if err == nil {
@@ -200,10 +200,10 @@ func (w *Worker) dropHiddenHints(ctx context.Context, r *refdb.Record) error {
 }
 
 // trim replaces the last pack of a line that has been cut with one that holds nothing hidden.
-func (w *Worker) trim(ctx context.Context, r *refdb.Record, c chore) (*refdb.Record, error) {
-	rewrite := refdb.Rewrite{Line: r.Line.Name, Run: c.run, TrimAfter: r.Line.Visible()}
-	return w.ObjectDB.Rewrite(ctx, rewrite, c.to, func(out io.Writer) error {
-		p, err := pack.Open(ctx, packstore.Uncached(w.ObjectDB.Packs), c.run[0].Location)
+func (w *Worker) trim(ctx context.Context, r *refdb.Record, task rewriteTask) (*refdb.Record, error) {
+	rewrite := refdb.Rewrite{Line: r.Line.Name, Run: task.run, TrimAfter: r.Line.Visible()}
+	return w.ObjectDB.Rewrite(ctx, rewrite, task.to, func(out io.Writer) error {
+		p, err := pack.Open(ctx, packstore.Uncached(w.ObjectDB.Packs), task.run[0].Location)
 		if err != nil {
 			return err
 		}

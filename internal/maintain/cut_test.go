@@ -23,7 +23,7 @@ import (
 
 type idSet map[object.ID]bool
 
-// point moves a ref to a commit that the cluster has.
+// point updates a ref to a commit that the cluster has.
 func (w *world) point(ref string, tip object.ID) {
 	w.t.Helper()
 	w.Push(ref, tip, nil)
@@ -170,8 +170,8 @@ func TestWhatIsForcedOffTrunkGoesInTwoGracePeriodsForTheCostOfOnePack(t *testing
 		if _, err := w.Packs.ReadBlocks(t.Context(), last.Location, 0, 1); err == nil {
 			t.Error("a pack beyond the cut is still stored")
 		}
-		if hinted := w.hinted(second); hinted > 0 {
-			t.Errorf("%d hints lead to what was cut", hinted)
+		if indexed := w.indexed(second); indexed > 0 {
+			t.Errorf("%d entries lead to what was cut", indexed)
 		}
 
 		time.Sleep(ages)
@@ -241,7 +241,7 @@ func TestRefsThatAreStrandedOnASideBranchCopyItOnceAndLetTheRestGo(t *testing.T)
 			t.Errorf("the tags hold %d positions", positions)
 		}
 		if after := w.Record("refs/tags/0"); !after.Time.Equal(before.Time) || after.Pusher != before.Pusher {
-			t.Errorf("a rebuild passed for a move: %+v", after)
+			t.Errorf("a rebuild passed for an update: %+v", after)
 		}
 		if log, err := reflog.Read(t.Context(), w.Store, w.Repo, "refs/tags/0", time.Now(), 10); len(log) != 1 {
 			t.Errorf("after a rebuild the log is %+v, %v", log, err)
@@ -289,7 +289,7 @@ func TestADeletedStackGoesInTwoGracePeriods(t *testing.T) {
 	})
 }
 
-// A push that borrows just as a line is marked is not stopped by the floors, which rise later.
+// A push that borrows just as a line is marked is not stopped by the watermarks, which rise later.
 func TestWhatIsBorrowedAsItIsHiddenIsKeptAndShownAgain(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		const release, fix = "refs/heads/release", "refs/heads/fix"
@@ -298,20 +298,20 @@ func TestWhatIsBorrowedAsItIsHiddenIsKeptAndShownAgain(t *testing.T) {
 		w.remove(release)
 		time.Sleep(grace)
 
-		var hold *refdb.Record
-		for hold = range w.Store.RefDB.Pins(t.Context(), w.Repo.ID, release) {
+		var pin *refdb.Record
+		for pin = range w.Store.RefDB.Pins(t.Context(), w.Repo.ID, release) {
 		}
 		slow := w.Gateway(w.Refs, w.Packs)
-		slow.Store.RefDB.Line(t.Context(), w.Repo.ID, hold.Line.Name)
-		if _, err := w.Store.RefDB.Hide(t.Context(), hold, nil); err != nil {
+		slow.Store.RefDB.Line(t.Context(), w.Repo.ID, pin.Line.Name)
+		if _, err := w.Store.RefDB.Hide(t.Context(), pin, nil); err != nil {
 			t.Fatal(err)
 		}
-		borrowing, _ := line.New(fix).Borrow(hold.Line, hold.Line.Needs(), hold.Line.Covers())
-		move := refdb.Update{From: w.Record(fix), Tip: tip, Line: borrowing}
-		if _, err := w.Store.RefDB.Update(t.Context(), move); !errors.Is(err, refdb.ErrOutdated) {
+		borrowing, _ := line.New(fix).Borrow(pin.Line, pin.Line.Needs(), pin.Line.Covers())
+		update := refdb.Update{From: w.Record(fix), Tip: tip, Line: borrowing}
+		if _, err := w.Store.RefDB.Update(t.Context(), update); !errors.Is(err, refdb.ErrOutdated) {
 			t.Fatalf("a writer that has seen the mark got %v", err)
 		}
-		if _, err := slow.Store.RefDB.Update(t.Context(), move); err != nil {
+		if _, err := slow.Store.RefDB.Update(t.Context(), update); err != nil {
 			t.Fatal(err)
 		}
 		w.tips[fix] = tip

@@ -26,7 +26,8 @@ type Drains struct {
 	mu sync.Mutex
 	// leaving holds, for each node, an epoch that began after it was told to leave, and when to look next.
 	leaving map[cluster.NodeID]beginning
-	// check is the redundancy check that leaving is good for. A removal that is called off and made again begins another.
+	// check is the redundancy check that leaving is good for. A removal that is called off and made again begins
+	// another.
 	check int64
 }
 
@@ -39,7 +40,7 @@ func NewDrains(refs refstore.Store, catalog cluster.Catalog) *Drains {
 }
 
 // Drained reports whether no line has a pack on a leaving node, and no write under way can give it
-// one. It may be asked often; it looks only as often as a survey would.
+// one. It may be asked often; it looks only as often as a scan would.
 func (d *Drains) Drained(ctx context.Context, node cluster.Node) bool {
 	if !node.Roles.Has(cluster.RolePacks) {
 		return true
@@ -53,7 +54,7 @@ func (d *Drains) Drained(ctx context.Context, node cluster.Node) bool {
 	next, known := d.leaving[node.ID]
 	if !known {
 		if epoch, err := d.catalog.AdvanceEpoch(ctx); err == nil {
-			d.leaving[node.ID] = beginning{epoch, time.Now().Add(pace{}.logTail())}
+			d.leaving[node.ID] = beginning{epoch, time.Now().Add(pace{}.watermarkLag())}
 		}
 		return false
 	}
@@ -63,7 +64,7 @@ func (d *Drains) Drained(ctx context.Context, node cluster.Node) bool {
 	records := 0
 	err := d.refs.Raise(ctx, refstore.Fence{Packs: next.epoch})
 	if err == nil {
-		_, err = surveyAll(ctx, d.refs, d.catalog.State(), func(r *refdb.Record) error {
+		_, err = scanAllShards(ctx, d.refs, d.catalog.State(), func(r *refdb.Record) error {
 			records++
 			if needs(r, node.ID, next.epoch) {
 				return fmt.Errorf("a %s record of %s still needs it", r.Kind, r.Ref())

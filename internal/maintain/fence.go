@@ -8,10 +8,10 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
-// fence advances the epoch, and raises the pack and clock floors behind it.
+// fence advances the epoch, and raises the pack and clock watermarks behind it.
 type fence struct {
 	*Worker
-	// begun holds the epochs that the floors have yet to reach, oldest first.
+	// begun holds the epochs that the watermarks have yet to reach, oldest first.
 	begun []beginning
 }
 
@@ -30,10 +30,10 @@ func (f *fence) advance(ctx context.Context) (time.Duration, error) {
 	}
 	f.begun = append(f.begun, beginning{epoch, time.Now()})
 
-	// A pack with an earlier epoch than floor was begun at least a trail ago. By now it is
-	// published or held, or its writer has stalled.
+	// A pack with an earlier epoch than watermark was begun at least a watermarkLag ago. By now it is
+	// published or pinned, or its writer has stalled.
 	var watermark cluster.Epoch
-	for len(f.begun) > 0 && time.Since(f.begun[0].at) >= pace.logTail() {
+	for len(f.begun) > 0 && time.Since(f.begun[0].at) >= pace.watermarkLag() {
 		watermark, f.begun = f.begun[0].epoch, f.begun[1:]
 	}
 	if watermark == 0 {

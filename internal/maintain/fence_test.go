@@ -31,7 +31,7 @@ func (s shardDown) Read(ctx context.Context, queries ...refstore.Query) []refsto
 
 func TestPushesSurviveTheLossOfTrunksShardJustAfterTheWatermarksRise(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
-		// No steward runs, as in a cluster so large that their surveys are far apart.
+		// No maintenance owner runs, as in a cluster so large that their scans are far apart.
 		retirer := &retirement{Worker: New(Config{Catalog: w, Refs: w.Refs, ObjectDB: w.Store})}
 		w.grow("refs/heads/release", 1)
 		w.share("refs/heads/release")
@@ -54,7 +54,7 @@ func TestABorrowerWithAnOldCopyOfAReclaimedLineIsFenced(t *testing.T) {
 		w.remove(release)
 		w.startWorker(&process{})
 
-		// It pauses having seen the line open. Its move has no pack, so only the lines floor can stop it.
+		// It pauses having seen the line open. Its update has no pack, so only the lines watermark can stop it.
 		p := &process{at: 2, matters: func(call string) bool { return call == "read" }}
 		paused := w.Gateway(p.refs(w), w.Packs).Store.RefDB
 		w.grow(fix, 1)
@@ -70,12 +70,12 @@ func TestABorrowerWithAnOldCopyOfAReclaimedLineIsFenced(t *testing.T) {
 func TestAHoldThatOutlastsItsPushDoesNotTakeThePackWithIt(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		tip := w.client.Commit(pushtest.Files{"slow": "push"}, w.root)
-		// The pack takes long enough to be given a hold, whose own reply is slower still.
+		// The pack takes long enough to be given a pin, whose own reply is slower still.
 		gateway := w.Gateway(slowHolds{w.Refs}, slowCommits{w.Packs})
 		gateway.Push("refs/heads/topic", tip, w.client.Pack(tip, w.root))
 		w.tips["refs/heads/topic"] = tip
 		if len(w.records()) != 3 {
-			t.Fatal("no hold was left behind")
+			t.Fatal("no pin was left behind")
 		}
 		w.startWorker(&process{})
 		time.Sleep(ages)
@@ -112,7 +112,7 @@ func TestABarStaysUntilTheWatermarkHasPassedItsLine(t *testing.T) {
 		t.Fatal(err)
 	}
 	if unrepeatable(bar, refstore.Fence{Packs: 7}) || !unrepeatable(bar, refstore.Fence{Packs: 8}) {
-		t.Errorf("%+v must go when the floor is 8, and not before", bar)
+		t.Errorf("%+v must go when the watermark is 8, and not before", bar)
 	}
 }
 

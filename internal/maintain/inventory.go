@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// maxInventoryPacks bounds a survey's memory, at about 150 bytes a pack. A shard that has more
-	// is surveyed a few slots at a time.
+	// maxInventoryPacks bounds a scan's memory, at about 150 bytes a pack. A shard that has more
+	// is scanned a few slots at a time.
 	maxInventoryPacks = 400_000
 	slotsPerListing   = 32
 	listingPage       = 4096
@@ -19,7 +19,7 @@ const (
 	bucketListings = 4
 )
 
-// inventory is what the pack stores held for some slots, shortly before a survey.
+// inventory is what the pack stores held for some slots, shortly before a scan.
 type inventory struct {
 	slots map[cluster.Slot]bool
 	// heard holds the nodes that were asked, and whether each listed all of those slots.
@@ -41,7 +41,7 @@ type stock struct {
 	size           int64
 	sound, damaged []cluster.NodeID
 	inBucket       bool
-	// named is set once the survey has met a record that names the pack.
+	// named is set once the scan has met a record that names the pack.
 	named bool
 }
 
@@ -85,7 +85,8 @@ func (w *Worker) listNode(ctx context.Context, inv *inventory, id cluster.NodeID
 			inv.heard[id] = false
 		}
 		for _, c := range page {
-			if s := inv.stock(c.Name, c.Size); c.Damaged {
+			s := inv.stock(c.Name, c.Size)
+			if c.Damaged {
 				s.damaged = append(s.damaged, id)
 			} else {
 				s.sound = append(s.sound, id)

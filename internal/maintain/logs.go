@@ -11,12 +11,12 @@ import (
 	"coppice.dev/coppice/internal/repo/reflog"
 )
 
-// logWork is what a sweep found to do for the ref log.
+// logWork is what a pass over the pins found to do for the ref log.
 type logWork struct {
 	state *cluster.State
 	repos map[cluster.RepoID]*cluster.Repo
-	// trails wait to be archived, and expiring are the archives that have entries past their retention.
-	trails, expiring findings[*refdb.Record]
+	// logTails wait to be archived, and expiring are the archives that have entries past their retention.
+	logTails, expiring findings[*refdb.Record]
 }
 
 func newLogWork(state *cluster.State) *logWork {
@@ -27,21 +27,21 @@ func newLogWork(state *cluster.State) *logWork {
 	return work
 }
 
-// take reports whether a hold is part of the ref log, and notes what it needs.
+// take reports whether a pin is part of the ref log, and notes what it needs.
 func (work *logWork) take(r *refdb.Record) bool {
 	switch repo := work.repos[r.Key.Repo]; {
 	case r.Kind != refdb.LogTail && r.Kind != refdb.Archive:
 		return false
 	case repo == nil: // This node has yet to hear of it.
 	case r.Kind == refdb.LogTail:
-		work.trails.add(r)
+		work.logTails.add(r)
 	case reflog.Expiring(repo, r):
 		work.expiring.add(r)
 	}
 	return true
 }
 
-// tendLogs expires archives and fills them, and returns how many trails it archived.
+// tendLogs expires archives and fills them, and returns how many log tails it archived.
 func (w *Worker) tendLogs(ctx context.Context, work *logWork) int {
 	each(ctx, "archive", work.expiring.items, func(ctx context.Context, r *refdb.Record) error {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -53,17 +53,17 @@ func (w *Worker) tendLogs(ctx context.Context, work *logWork) int {
 		slot cluster.Slot
 	}
 	byArchive := map[archive][]*refdb.Record{}
-	for _, r := range work.trails.items {
+	for _, r := range work.logTails.items {
 		key := archive{r.Key.Repo, r.Key.Slot()}
 		byArchive[key] = append(byArchive[key], r)
 	}
 	var archived atomic.Int64
-	// One patience covers them all, so that a hung pack node does not hold up the sweep. The next goes on.
+	// One timeout covers them all, so that a hung pack node does not delay the expiry of pins. The next pass goes on.
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	each(ctx, "archive", slices.Collect(maps.Values(byArchive)), func(ctx context.Context, trails []*refdb.Record) error {
-		slices.SortFunc(trails, func(a, b *refdb.Record) int { return a.Time.Compare(b.Time) })
-		for batch := range slices.Chunk(trails, refdb.MaxArchived) {
+	each(ctx, "archive", slices.Collect(maps.Values(byArchive)), func(ctx context.Context, logTails []*refdb.Record) error {
+		slices.SortFunc(logTails, func(a, b *refdb.Record) int { return a.Time.Compare(b.Time) })
+		for batch := range slices.Chunk(logTails, refdb.MaxArchived) {
 			if err := reflog.Archive(ctx, w.ObjectDB, work.repos[batch[0].Key.Repo], batch); err != nil {
 				return err
 			}

@@ -16,15 +16,15 @@ var (
 	}, []string{"task", "outcome"})
 	queuedLines = promauto.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "coppice_maintenance_queued_lines",
-		Help: "Lines that wait to have packs rewritten, by lane.",
-	}, []string{"lane"})
+		Help: "Lines that wait to have packs rewritten, by queue.",
+	}, []string{"queue"})
 	rewrittenBytes = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "coppice_maintenance_rewritten_bytes_total",
-		Help: "Bytes of packs that were replaced by a rewrite, by lane.",
-	}, []string{"lane"})
+		Help: "Bytes of packs that were replaced by a rewrite, by queue.",
+	}, []string{"queue"})
 	reclaimedRecords = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "coppice_maintenance_reclaimed_records_total",
-		Help: "Holds and markers that were removed, by kind.",
+		Help: "Pins and directory markers that were removed, by kind.",
 	}, []string{"kind"})
 	reclaimedBytes = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "coppice_maintenance_reclaimed_bytes_total",
@@ -34,22 +34,22 @@ var (
 		Name: "coppice_maintenance_orphans_total",
 		Help: "Packs that were deleted because nothing named them.",
 	})
-	rebuiltHints = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "coppice_maintenance_rebuilt_hints_total",
-		Help: "Lines whose hints were found missing and written again.",
+	reindexedLines = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_maintenance_reindexed_lines_total",
+		Help: "Lines whose index entries were found missing and written again.",
 	})
 	found = promauto.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "coppice_maintenance_found",
-		Help: "What the last scan of a shard found: holds, holds_due, trails, packs, packs_short of copies, " +
-			"packs_lost, lines_untidy, bucket_holds_due.",
+		Help: "What the last scan of a shard found: pins, pins_due, log_tails, packs, " +
+			"packs_short of copies, packs_lost, lines_untidy, bucket_pins_due.",
 	}, []string{"shard", "what"})
 	namedBytes = promauto.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "coppice_maintenance_named_bytes",
-		Help: "Bytes of packs at the last survey of a shard, counting each once, by the kind of record that names them.",
+		Help: "Bytes of packs at the last scan of a shard, counting each once, by the kind of record that names them.",
 	}, []string{"shard", "kind"})
 )
 
-// totals sums the passes of one survey.
+// totals sums the passes of one scan.
 type totals struct {
 	scanned, packs, shortPacks, lostPacks, untidy int
 	bytes                                         [refdb.Archive + 1]int64
@@ -57,22 +57,24 @@ type totals struct {
 	behind bool
 }
 
-func (t *totals) add(c *census) {
-	t.scanned += c.scanned()
-	t.packs += c.packs
-	t.shortPacks += c.shortPacks
-	t.lostPacks += c.lostPacks
-	t.untidy += c.untidy.total
+func (t *totals) add(scan *shardScan) {
+	t.scanned += scan.scanned()
+	t.packs += scan.packs
+	t.shortPacks += scan.shortPacks
+	t.lostPacks += scan.lostPacks
+	t.untidy += scan.untidy.total
 	for kind := range t.bytes {
-		t.bytes[kind] += c.bytes[refdb.Kind(kind)]
+		t.bytes[kind] += scan.bytes[refdb.Kind(kind)]
 	}
 }
 
-func (s *steward) label() string { return strconv.Itoa(int(s.shard)) }
+func (s *shardOwner) label() string { return strconv.Itoa(int(s.shard)) }
 
-func (s *steward) gauge(what string, n int) { found.WithLabelValues(s.label(), what).Set(float64(n)) }
+func (s *shardOwner) gauge(what string, n int) {
+	found.WithLabelValues(s.label(), what).Set(float64(n))
+}
 
-func (s *steward) publish(t totals) {
+func (s *shardOwner) publish(t totals) {
 	s.gauge("packs", t.packs)
 	s.gauge("packs_short", t.shortPacks)
 	s.gauge("packs_lost", t.lostPacks)
@@ -84,7 +86,7 @@ func (s *steward) publish(t totals) {
 }
 
 // forgetMetrics leaves the shard to the worker that takes it over, so that sums over nodes hold.
-func (s *steward) forgetMetrics() {
+func (s *shardOwner) forgetMetrics() {
 	s.lost.Delete(s.shard)
 	found.DeletePartialMatch(prometheus.Labels{"shard": s.label()})
 	namedBytes.DeletePartialMatch(prometheus.Labels{"shard": s.label()})

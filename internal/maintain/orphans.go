@@ -10,9 +10,9 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
-// deleteOrphans deletes the packs that a survey found unnamed and below their slot's floor. No record
-// named such a pack at that moment, and the floor refuses every later attempt to (I5). The floors must
-// be the survey's own; a slot that it did not cover has none, and so no orphans.
+// deleteOrphans deletes the packs that a scan found unnamed and below their slot's watermark. No record
+// named such a pack at that moment, and the watermark refuses every later attempt to (I5). The watermarks must
+// be the scan's own; a slot that it did not cover has none, and so no orphans.
 func (w *Worker) deleteOrphans(ctx context.Context, inv *inventory, watermarks map[cluster.Slot]refstore.Fence) {
 	quorum := w.Catalog.State().Replicas/2 + 1
 	byNode := map[cluster.NodeID][]packstore.Name{}
@@ -34,7 +34,7 @@ func (w *Worker) deleteOrphans(ctx context.Context, inv *inventory, watermarks m
 			refused = append(refused, packstore.Location{Name: name, Size: s.size, Nodes: s.sound})
 		}
 	}
-	each(ctx, "hint", refused, w.dropStrayHints)
+	each(ctx, "index", refused, w.dropOrphanEntries)
 	each(ctx, "delete", slices.Collect(maps.Keys(byNode)), func(ctx context.Context, id cluster.NodeID) error {
 		return w.Disks.DeleteOn(ctx, id, byNode[id]...)
 	})

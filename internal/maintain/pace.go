@@ -19,8 +19,8 @@ const (
 	// cluster. So scans cost the same small share of a core however much is stored.
 	scannedPerSecond = 20_000
 	// These are what it counts as to ask a node, which in a large cluster takes a new connection, and
-	// to check a line's hints.
-	scannedPerNode, scannedPerHint = 100, 50
+	// to check a line's index entries.
+	scannedPerNode, scannedPerLookup = 100, 50
 	// maxFindings bounds the work of each kind that a scan takes on (I7). One that finds more is
 	// repeated without a rest.
 	maxFindings = 50_000
@@ -40,12 +40,14 @@ type pace struct{ grace time.Duration }
 // eager is the pace of work that an operator is waiting for.
 var eager = pace{}
 
-// tick is how often the epoch advances, and holds are swept.
+// tick is how often the epoch advances, and pins are expired.
 func (p pace) tick() time.Duration { return min(max(p.grace/4, time.Second), 30*time.Second) }
 
-// logTail is how long floors stay behind the epoch, and how long a silent writer keeps its hold. A
+// watermarkLag is how long watermarks stay behind the epoch, and how long a silent writer keeps its pin. A
 // writer must stall for this long to be fenced.
-func (p pace) logTail() time.Duration { return min(max(p.grace, 10*refdb.RenewEvery), time.Minute) }
+func (p pace) watermarkLag() time.Duration {
+	return min(max(p.grace, 10*refdb.RenewEvery), time.Minute)
+}
 
 // rest is how long to wait after scanning some items in one of so many shards.
 func (p pace) rest(items, shards int) time.Duration {

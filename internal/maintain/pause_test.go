@@ -35,7 +35,7 @@ func TestAGatewayPausedAtAnyStepCannotPublishWhatWasReclaimed(t *testing.T) {
 	const release, topic = "refs/heads/release", "refs/heads/team/topic"
 	// Each returns the parent of the commit to push to topic, having left things for a worker to do.
 	scenes := map[string]func(w *world) object.ID{
-		"ToALineThatIsMerged": func(w *world) object.ID { return w.grow(topic, 8) },
+		"ToALineThatIsCompacted": func(w *world) object.ID { return w.grow(topic, 8) },
 		"UnderAnEmptyMarker": func(w *world) object.ID {
 			w.grow(topic, 1)
 			w.remove(topic)
@@ -89,9 +89,9 @@ func TestAGatewayPausedAtAnyStepCannotPublishWhatWasReclaimed(t *testing.T) {
 func TestAWorkerPausedAtAnyStepCannotDeleteWhatIsLive(t *testing.T) {
 	t.Parallel()
 	const release, busy = "refs/heads/release", "refs/heads/busy"
-	// Surveys and raises never end, so the first few of those stand for the rest.
-	routine := map[string]int{"survey": 64, "raise": 20}
-	for _, call := range []string{"survey", "raise", "swap", "commit", "delete"} {
+	// Scans and raises never end, so the first few of those stand for the rest.
+	routine := map[string]int{"scan": 64, "raise": 20}
+	for _, call := range []string{"scan", "raise", "swap", "commit", "delete"} {
 		t.Run(call, func(t *testing.T) {
 			t.Parallel()
 			atEveryStep(t, func(c string) bool { return c == call }, func(t *testing.T, w *world, p *process) {

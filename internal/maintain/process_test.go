@@ -54,11 +54,11 @@ func (p *process) step(call string) error {
 }
 
 // call makes a call even if its context has ended during a pause, as one already sent would be.
-func (p *process) call(name string, do func(context.Context) error) error {
+func (p *process) call(name string, runOwnerLoops func(context.Context) error) error {
 	if err := p.step(name); err != nil {
 		return err
 	}
-	err := do(context.Background())
+	err := runOwnerLoops(context.Background())
 	if p.step(name) != nil {
 		return refstore.ErrUnknown
 	}
@@ -93,7 +93,7 @@ func (s processRefs) Raise(_ context.Context, watermark refstore.Fence) error {
 func (s processRefs) ScanShard(
 	_ context.Context, shard cluster.ShardID, kind refstore.Kind, visit func(refstore.Entry) error,
 ) (watermarks map[cluster.Slot]refstore.Fence, err error) {
-	err = s.p.call("survey", func(ctx context.Context) error {
+	err = s.p.call("scan", func(ctx context.Context) error {
 		watermarks, err = s.Memory.ScanShard(ctx, shard, kind, visit)
 		return err
 	})

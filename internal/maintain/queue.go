@@ -12,11 +12,11 @@ import (
 )
 
 // maxQueuedLines bounds a queue (I7). A line that does not fit is found again by its next push, or
-// by a survey.
+// by a scan.
 const maxQueuedLines = 16 << 10
 
-// A line's turn gives way to requests only while the queue is shorter than maxYieldingLines. So on a node
-// that is always busy, merges are late by a second or so, and still keep pace with pushes.
+// The work on a line gives way to requests only while the queue is shorter than maxYieldingLines. So on a node
+// that is always busy, compactions are late by a second or so, and still keep pace with pushes.
 const maxYieldingLines = 16
 
 type lineKey struct {
@@ -24,7 +24,7 @@ type lineKey struct {
 	line.Name
 }
 
-// queue holds lines that wait their turn. A line is in it, or being served, at most once.
+// queue holds lines that wait to be served. A line is in it, or being served, at most once.
 type queue struct {
 	waiting chan lineKey
 	length  prometheus.Gauge
@@ -59,8 +59,8 @@ func (q *queue) forget(key lineKey) {
 	q.length.Dec()
 }
 
-// serve gives lines their turns, width at a time, until ctx ends. One that needs another goes last.
-func (q *queue) serve(ctx context.Context, width int, turn func(lineKey) (again bool)) {
+// serve passes lines to visit, width at a time, until ctx ends. One that needs another visit goes last.
+func (q *queue) serve(ctx context.Context, width int, visit func(lineKey) (again bool)) {
 	var running sync.WaitGroup
 	for range width {
 		running.Go(func() {
@@ -70,7 +70,7 @@ func (q *queue) serve(ctx context.Context, width int, turn func(lineKey) (again 
 					if len(q.waiting) < maxYieldingLines {
 						admit.Yield(ctx)
 					}
-					if turn(key) {
+					if visit(key) {
 						q.waiting <- key
 					} else {
 						q.forget(key)

@@ -24,9 +24,9 @@ func inWorld(t *testing.T, test func(t *testing.T, w *world)) {
 	synctest.Test(t, func(t *testing.T) { test(t, newWorld(t)) })
 }
 
-func (w *world) hinted(id object.ID) int {
-	hints, _ := w.Index.Get(w.t.Context(), objectdb.RootEntry(w.Repo.ID, id, line.Name{}, time.Time{}).Key, 10)
-	return len(hints)
+func (w *world) indexed(id object.ID) int {
+	entries, _ := w.Index.Get(w.t.Context(), objectdb.RootEntry(w.Repo.ID, id, line.Name{}, time.Time{}).Key, 10)
+	return len(entries)
 }
 
 func TestDeletedAndForcedBranchesAreReclaimedOnlyAfterTheGracePeriod(t *testing.T) {
@@ -50,8 +50,8 @@ func TestDeletedAndForcedBranchesAreReclaimedOnlyAfterTheGracePeriod(t *testing.
 		time.Sleep(ages)
 		w.expectSound()
 		w.expectClean()
-		if got := [...]int{w.hinted(deleted), w.hinted(forced), w.hinted(kept)}; got != [...]int{0, 0, 1} {
-			t.Errorf("the deleted, the forced and the kept tip have %v hints", got)
+		if got := [...]int{w.indexed(deleted), w.indexed(forced), w.indexed(kept)}; got != [...]int{0, 0, 1} {
+			t.Errorf("the deleted, the forced and the kept tip have %v entries", got)
 		}
 	})
 }
@@ -72,8 +72,8 @@ func TestASharedLineOutlivesItsRefUntilNoOneBorrowsIt(t *testing.T) {
 		w.remove("refs/heads/fix")
 		time.Sleep(ages)
 		w.expectClean()
-		if copies, _ := w.Store.RefDB.SharedLines(t.Context(), w.Repo.ID); len(copies) != 1 || w.hinted(release) > 0 {
-			t.Errorf("hints still lead to the release: %d shared lines", len(copies))
+		if copies, _ := w.Store.RefDB.SharedLines(t.Context(), w.Repo.ID); len(copies) != 1 || w.indexed(release) > 0 {
+			t.Errorf("index entries still lead to the release: %d shared lines", len(copies))
 		}
 	})
 }
@@ -103,7 +103,7 @@ func TestALineThatIsPushedToWithoutPauseStaysShort(t *testing.T) {
 	}
 }
 
-func TestAPushSucceedsThoughItsOwnMergeFails(t *testing.T) {
+func TestAPushSucceedsThoughItsOwnCompactionFails(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		tip := w.grow(trunk, line.MaxPacks-10)
 		next := w.client.Commit(pushtest.Files{"last": "straw"}, tip)
@@ -111,13 +111,13 @@ func TestAPushSucceedsThoughItsOwnMergeFails(t *testing.T) {
 		w.Gateway(w.Refs, p.packs(w)).Push(trunk, next, w.client.Pack(next, tip))
 		w.tips[trunk] = next
 		if !p.struck() {
-			t.Error("the push did not try to merge")
+			t.Error("the push did not try to compact")
 		}
 		w.expectSound()
 	})
 }
 
-func TestShortBranchesAreNeverMerged(t *testing.T) {
+func TestShortBranchesAreNeverCompacted(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.startWorker(&process{})
 		w.grow("refs/heads/topic", 5)
@@ -145,7 +145,7 @@ func TestBranchesExpireUnlessTheyArePushedTo(t *testing.T) {
 	})
 }
 
-func TestALogIsArchivedInPacksThatNeedNoHintsAndGoWithItsRetention(t *testing.T) {
+func TestALogIsArchivedInPacksThatNeedNoIndexEntriesAndGoWithItsRetention(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		const ref, moves = "refs/heads/topic", 150
 		w.Repo.LogRetention = 8 * ages
@@ -159,7 +159,7 @@ func TestALogIsArchivedInPacksThatNeedNoHintsAndGoWithItsRetention(t *testing.T)
 		store.Index = index.NewMemory()
 		log, err := reflog.Read(t.Context(), store, w.Repo, ref, time.Now(), 2*moves)
 		if err != nil || len(log) != moves+1 || log[0].Pusher != "expiry" {
-			t.Fatalf("with every hint lost, the log has %d entries: %v", len(log), err)
+			t.Fatalf("with every entry lost, the log has %d entries: %v", len(log), err)
 		}
 		w.expectSound()
 
@@ -172,14 +172,14 @@ func TestALogIsArchivedInPacksThatNeedNoHintsAndGoWithItsRetention(t *testing.T)
 	})
 }
 
-func TestExpiryLosesToAPushThatCameAfterItsSurvey(t *testing.T) {
+func TestExpiryLosesToAPushThatCameAfterItsScan(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.grow("refs/heads/topic", 1)
-		surveyed := w.Record("refs/heads/topic")
+		scanned := w.Record("refs/heads/topic")
 		w.grow("refs/heads/topic", 1)
 		w.Repo.Rules = []cluster.Rule{{Refs: "refs/heads/topic", TTL: time.Second}}
 		time.Sleep(time.Second)
-		if err := New(Config{Catalog: w, ObjectDB: w.Store}).expire(t.Context(), surveyed); !errors.Is(err, refdb.ErrMoved) {
+		if err := New(Config{Catalog: w, ObjectDB: w.Store}).expire(t.Context(), scanned); !errors.Is(err, refdb.ErrMoved) {
 			t.Errorf("expiry ended in %v", err)
 		}
 		w.expectSound()
@@ -201,10 +201,10 @@ func TestAWorkerExpiresNothingByARuleThatHasBeenChanged(t *testing.T) {
 	})
 }
 
-func TestLostHintsAreRebuilt(t *testing.T) {
+func TestLostIndexEntriesAreRebuilt(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		var roots []object.ID
-		for i := range 4 * hintSample {
+		for i := range 4 * indexSample {
 			ref := fmt.Sprint("refs/heads/topic", i)
 			roots = append(roots, w.grow(ref, 1), w.grow(ref, 1))
 		}
@@ -212,8 +212,8 @@ func TestLostHintsAreRebuilt(t *testing.T) {
 		w.startWorker(&process{})
 		time.Sleep(grace)
 		for _, id := range roots {
-			if w.hinted(id) != 1 {
-				t.Fatalf("%s has %d hints", id, w.hinted(id))
+			if w.indexed(id) != 1 {
+				t.Fatalf("%s has %d entries", id, w.indexed(id))
 			}
 		}
 		if copies, _ := w.Store.RefDB.SharedLines(t.Context(), w.Repo.ID); len(copies) != 1 {

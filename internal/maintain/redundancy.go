@@ -12,14 +12,14 @@ import (
 	"coppice.dev/coppice/internal/support/wait"
 )
 
-// FenceWriters stops every writer of a pack from before an epoch, unless it has a Writing hold. Such a writer
-// writes again, so first it is given the time in which a running one swaps, or takes its hold.
+// FenceWriters stops every writer of a pack from before an epoch, unless it has a write lease. Such a writer
+// writes again, so first it is given the time in which a running one swaps, or takes its lease.
 func FenceWriters(ctx context.Context, refs refstore.Store, epoch cluster.Epoch) error {
 	wait.For(ctx, 2*refdb.RenewEvery)
 	return refs.Raise(ctx, refstore.Fence{Packs: epoch})
 }
 
-// evidence is what one census has to say to the last step of a cluster.RedundancyCheck.
+// evidence is what one scan has to say to the last step of a cluster.RedundancyCheck.
 type evidence struct {
 	cluster.CheckProgress
 	// copies is how many each pack must have.
@@ -29,31 +29,31 @@ type evidence struct {
 }
 
 // awaited reports whether the redundancy check is waiting for word on a pack.
-func (c *census) awaited(name packstore.Name) bool {
-	return name.Epoch < c.state.Redundancy.Fence && c.state.Redundancy.Pending.Has(name.Slot)
+func (scan *shardScan) awaited(name packstore.Name) bool {
+	return name.Epoch < scan.state.Redundancy.Fence && scan.state.Redundancy.Pending.Has(name.Slot)
 }
 
 // weigh notes which of a pack's nodes were seen to have it, and reports whether the redundancy check needs more.
-func (c *census) weigh(name packstore.Name, sound []cluster.NodeID) (short bool) {
-	if !c.awaited(name) {
+func (scan *shardScan) weigh(name packstore.Name, sound []cluster.NodeID) (short bool) {
+	if !scan.awaited(name) {
 		return false
 	}
-	c.evidence.Packs++
-	if short = len(sound) < c.evidence.copies || c.state.Zones(sound) < c.minZones; short {
-		c.evidence.Short++
-		c.evidence.doubtful.Add(name.Slot)
+	scan.evidence.Packs++
+	if short = len(sound) < scan.evidence.copies || scan.state.Zones(sound) < scan.minZones; short {
+		scan.evidence.Short++
+		scan.evidence.doubtful.Add(name.Slot)
 	}
 	return short
 }
 
-// attest strikes off the slots that a census found in order, and reports whether it struck off any.
-func (r *repairer) attest(ctx context.Context, c *census) bool {
-	check := c.state.Redundancy
+// attest strikes off the slots that a scan found in order, and reports whether it struck off any.
+func (r *repairer) attest(ctx context.Context, scan *shardScan) bool {
+	check := scan.state.Redundancy
 	var shown []cluster.Slot
-	for slot := range c.inventory.slots {
-		// A slot that the shard did not own, or whose records could not all be read, has no floor.
-		fenced := check.Fence != 0 && c.watermarks[slot].Packs >= check.Fence
-		if fenced && check.Pending.Has(slot) && !c.evidence.doubtful.Has(slot) {
+	for slot := range scan.inventory.slots {
+		// A slot that the shard did not own, or whose records could not all be read, has no watermark.
+		fenced := check.Fence != 0 && scan.watermarks[slot].Packs >= check.Fence
+		if fenced && check.Pending.Has(slot) && !scan.evidence.doubtful.Has(slot) {
 			shown = append(shown, slot)
 		}
 	}

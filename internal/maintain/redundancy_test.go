@@ -34,7 +34,7 @@ func (f *farm) checked() bool { return f.State().Redundancy.Done() }
 func (f *farm) expectCheckToWait(why string) {
 	f.t.Helper()
 	for range 3 {
-		f.surveyUntil("a survey is over", func() bool { return true })
+		f.scanUntil("a scan is over", func() bool { return true })
 		if f.checked() {
 			f.t.Fatal("the redundancy check ended, though " + why)
 		}
@@ -49,14 +49,14 @@ func TestARedundancyCheckEndsOnlyWhenEveryPackIsInEnoughZones(t *testing.T) {
 	}
 	f.beginCheck()
 	f.expectCheckToWait("the new zones have no copies")
-	f.steward.repairers.Store(f.repairer, nil)
-	if got := f.steward.CheckProgress(); got != (cluster.CheckProgress{Packs: 4, Short: 4}) {
+	f.owner.repairers.Store(f.repairer, nil)
+	if got := f.owner.CheckProgress(); got != (cluster.CheckProgress{Packs: 4, Short: 4}) {
 		t.Errorf("the progress is %+v", got)
 	}
 	for _, n := range f.nodes.Nodes[3:] {
 		n.Start()
 	}
-	f.surveyUntil("the redundancy check is done", f.checked)
+	f.scanUntil("the redundancy check is done", f.checked)
 	if f.inOneZone() {
 		t.Error("a pack is in one zone")
 	}
@@ -65,18 +65,18 @@ func TestARedundancyCheckEndsOnlyWhenEveryPackIsInEnoughZones(t *testing.T) {
 func TestARedundancyCheckWaitsForASlowWriteThatBeganBeforeIt(t *testing.T) {
 	f := newFarm(t, "aaa")
 	ctx, stall := context.WithCancel(t.Context())
-	draft := f.Store.RefDB.NewPendingPack(ctx, f.nodes.Packs, f.Repo.ID, "refs/heads/slow")
-	defer draft.Close()
+	pending := f.Store.RefDB.NewPendingPack(ctx, f.nodes.Packs, f.Repo.ID, "refs/heads/slow")
+	defer pending.Close()
 	defer stall()
-	rpctest.Eventually(t, "the write takes a hold", func() bool {
-		for hold := range f.Store.RefDB.Pins(t.Context(), f.Repo.ID, "refs/heads/slow") {
-			return hold.Kind == refdb.WriteLease
+	rpctest.Eventually(t, "the write takes a pin", func() bool {
+		for pin := range f.Store.RefDB.Pins(t.Context(), f.Repo.ID, "refs/heads/slow") {
+			return pin.Kind == refdb.WriteLease
 		}
 		return false
 	})
 	f.nodes.Add("bc")
 	f.beginCheck()
-	f.surveyUntil("the other packs are spread", func() bool { return !f.inOneZone() })
+	f.scanUntil("the other packs are spread", func() bool { return !f.inOneZone() })
 	f.expectCheckToWait("a pack of the old topology may yet be named")
 	if check := f.State().Redundancy; check.Pending.Len() != 1 {
 		t.Errorf("%d slots are pending", check.Pending.Len())
@@ -86,7 +86,7 @@ func TestARedundancyCheckWaitsForASlowWriteThatBeganBeforeIt(t *testing.T) {
 func TestAPackThatCannotBeRepairedDisprovesTheRedundancyCheck(t *testing.T) {
 	f := newFarm(t, "abc")
 	f.nodes.Packs.Delete(t.Context(), f.Record("refs/heads/topic").Line.Packs[1].Location)
-	f.surveyUntil("a redundancy check begins", func() bool { return !f.checked() })
+	f.scanUntil("a redundancy check begins", func() bool { return !f.checked() })
 	f.beginCheck()
 	f.expectCheckToWait("a pack is lost")
 }

@@ -48,42 +48,42 @@ func (fix *repair) staying() []cluster.NodeID {
 
 // checkCopies notes the packs of a line that need repair. A node that is merely down is waited for,
 // until the cluster gives it up as dead.
-func (c *census) checkCopies(r *refdb.Record) {
+func (scan *shardScan) checkCopies(r *refdb.Record) {
 	key := lineKey{r.Key.Repo, r.Line.Name}
 	for _, k := range r.Line.Packs {
 		if k.InBucket() {
 			continue
 		}
-		if !c.askedAbout(k.Location) {
-			c.weigh(k.Name, nil)
+		if !scan.askedAbout(k.Location) {
+			scan.weigh(k.Name, nil)
 			continue
 		}
-		fix, stock := repair{line: key, pack: k}, c.inventory.packs[k.Name]
+		fix, stock := repair{line: key, pack: k}, scan.inventory.packs[k.Name]
 		for _, id := range k.Nodes {
-			switch n := c.state.Nodes[id]; {
+			switch n := scan.state.Nodes[id]; {
 			case !n.Works(cluster.RolePacks):
 				fix.departing = append(fix.departing, id)
 			case stock != nil && slices.Contains(stock.sound, id):
 				fix.sound = append(fix.sound, id)
-			case c.inventory.heard[id]:
+			case scan.inventory.heard[id]:
 				fix.lacking = append(fix.lacking, id)
 			}
 		}
-		fix.awaited = c.weigh(k.Name, fix.sound)
+		fix.awaited = scan.weigh(k.Name, fix.sound)
 		staying, heard := fix.staying(), len(fix.sound)+len(fix.lacking)
-		if k.Name.Epoch >= c.inventory.epoch && heard == len(k.Nodes) && heard >= c.state.Replicas {
+		if k.Name.Epoch >= scan.inventory.epoch && heard == len(k.Nodes) && heard >= scan.state.Replicas {
 			continue // its copies may have arrived since they were listed
 		}
-		narrow := c.state.Zones(staying) < c.minZones
-		if len(fix.sound) < c.state.Replicas || narrow {
-			c.shortPacks++
+		narrow := scan.state.Zones(staying) < scan.minZones
+		if len(fix.sound) < scan.state.Replicas || narrow {
+			scan.shortPacks++
 		}
 		// Repairs that have nowhere to go must not crowd out the others.
-		canGrow := (len(staying) < c.state.Replicas || narrow) && heard < c.homes
-		canShrink := len(fix.departing) > 0 && heard >= c.state.Replicas
+		canGrow := (len(staying) < scan.state.Replicas || narrow) && heard < scan.stayingNodes
+		canShrink := len(fix.departing) > 0 && heard >= scan.state.Replicas
 		if len(fix.lacking) > 0 || canGrow || canShrink {
-			c.repairs.add(fix)
-			c.needRepair.Add(r.Key.Slot())
+			scan.repairs.add(fix)
+			scan.needRepair.Add(r.Key.Slot())
 		}
 	}
 }
@@ -133,7 +133,7 @@ func (w *Worker) repairLine(ctx context.Context, fixes []*repair, width int) {
 	inParallel(ctx, width, fixes, func(fix *repair) { w.confirmAdded(ctx, fix) })
 	// To be listed is not to have a copy, so departing nodes stay listed until enough others, in enough
 	// zones, are known to have one. A departing node may well be the only one outside a zone that holds
-	// many, since stand-ins are whichever nodes were healthy.
+	// many, since fallback replicas are whichever nodes were healthy.
 	w.relocate(ctx, fixes, func(fix *repair) []cluster.NodeID {
 		if !w.enough(fix.sound) {
 			return fix.pack.Nodes
@@ -222,7 +222,7 @@ func (w *Worker) relocate(ctx context.Context, fixes []*repair, nodes func(*repa
 	}
 }
 
-// explain tells a repair that failed from one whose pack has been reclaimed since the survey.
+// explain tells a repair that failed from one whose pack has been reclaimed since the scan.
 func (w *Worker) explain(ctx context.Context, fix *repair) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()

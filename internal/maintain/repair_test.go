@@ -16,11 +16,11 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
-// farm is a world whose packs are on real pack nodes, and whose one steward acts when it is told to.
+// farm is a world whose packs are on real pack nodes, and whose one maintenance owner acts when it is told to.
 type farm struct {
 	*world
 	nodes    *nodestest.Cluster
-	steward  *steward
+	owner    *shardOwner
 	repairer *repairer
 
 	mu         sync.Mutex
@@ -30,8 +30,8 @@ type farm struct {
 func newFarm(t *testing.T, zones string) *farm {
 	f := &farm{world: emptyWorld(t), nodes: nodestest.Start(t, nodestest.Config{Zones: zones, Replicas: 3})}
 	f.Cluster = f.Gateway(f.Refs, f.nodes.Packs)
-	f.steward = newSteward(New(Config{Catalog: f, Edit: f.edit, Refs: f.Refs, ObjectDB: f.Store, Disks: f.nodes.Packs}), 1)
-	f.repairer = newRepairer(f.steward.Worker, 1)
+	f.owner = newShardOwner(New(Config{Catalog: f, Edit: f.edit, Refs: f.Refs, ObjectDB: f.Store, Disks: f.nodes.Packs}), 1)
+	f.repairer = newRepairer(f.owner.Worker, 1)
 	f.root = f.commit(trunk)
 	f.grow("refs/heads/topic", 3)
 	rpctest.Eventually(t, "every copy is written", func() bool { return f.check().ShortPacks == 0 })
@@ -51,13 +51,13 @@ func (f *farm) check() fsck.Report {
 	return fsck.New(f.Store, f.nodes.Packs, f).Check(f.t.Context(), f.Repo, func(fsck.Report) {})
 }
 
-// surveyUntil surveys in one epoch after another. A node that has just come back may take a moment
+// scanUntil scans in one epoch after another. A node that has just come back may take a moment
 // to be trusted again.
-func (f *farm) surveyUntil(what string, holds func() bool) {
+func (f *farm) scanUntil(what string, holds func() bool) {
 	f.t.Helper()
 	rpctest.Eventually(f.t, what, func() bool {
 		f.Refs.Raise(f.t.Context(), refstore.Fence{Packs: f.Refs.Advance()})
-		if _, err := f.steward.survey(f.t.Context(), f.repairer); err != nil {
+		if _, err := f.owner.scanShard(f.t.Context(), f.repairer); err != nil {
 			f.t.Fatal(err)
 		}
 		if _, err := f.repairer.pass(f.t.Context()); err != nil {
@@ -72,7 +72,7 @@ func (f *farm) expectRepair() {
 	if report := f.check(); !report.OK || report.ShortPacks == 0 || len(report.Warnings) == 0 {
 		f.t.Fatalf("before repair, fsck says %+v", report)
 	}
-	f.surveyUntil("no pack is short of copies", func() bool { r := f.check(); return r.OK && r.ShortPacks == 0 })
+	f.scanUntil("no pack is short of copies", func() bool { r := f.check(); return r.OK && r.ShortPacks == 0 })
 }
 
 func (f *farm) change(id cluster.NodeID, change func(*cluster.Node)) {
@@ -107,7 +107,7 @@ func TestADeadNodesCopiesAreMadeElsewhere(t *testing.T) {
 	f := newFarm(t, "abc")
 	f.nodes.Nodes[0].Stop()
 	f.change(1, func(n *cluster.Node) { n.Dead = true })
-	f.surveyUntil("a survey is over", func() bool { return true })
+	f.scanUntil("a scan is over", func() bool { return true })
 	if !f.lists(1) {
 		t.Fatal("a node was dropped with none to take its place")
 	}
@@ -134,7 +134,7 @@ func TestNodesMayAllLeaveAtOnce(t *testing.T) {
 	if first, second := drained(), drained(); first || second {
 		t.Fatal("a node is drained before its packs have moved")
 	}
-	f.surveyUntil("the first node is drained", drained)
+	f.scanUntil("the first node is drained", drained)
 	for _, n := range f.nodes.Nodes[:3] {
 		n.Stop()
 	}
@@ -147,11 +147,11 @@ func TestANodeThatMissedADeletionIsCleanedWhenItReturns(t *testing.T) {
 	f := newFarm(t, "abc")
 	f.nodes.Nodes[2].Stop()
 	f.remove("refs/heads/topic")
-	for hold := range f.Store.RefDB.Pins(t.Context(), f.Repo.ID, "") {
-		f.steward.reclaim(t.Context(), [][]*refdb.Record{{hold}})
+	for pin := range f.Store.RefDB.Pins(t.Context(), f.Repo.ID, "") {
+		f.owner.reclaim(t.Context(), [][]*refdb.Record{{pin}})
 	}
 	f.nodes.Nodes[2].Start()
-	f.surveyUntil("only trunk's pack is left", func() bool {
+	f.scanUntil("only trunk's pack is left", func() bool {
 		usage, err := f.nodes.Node(3).Disk.Usage()
 		return err == nil && usage.Packs == 1
 	})
@@ -166,26 +166,26 @@ func TestFsckFailsOnceNoCopyIsLeft(t *testing.T) {
 	}
 }
 
-// A write that was slow lists its stand-in as well as the node that it stood in for.
+// A write that was slow lists its fallback replica as well as the node that it replaced.
 func TestALeavingNodeIsDroppedFromAPackThatListsASpareButNotBeforeThatHasACopy(t *testing.T) {
 	f := newFarm(t, "abc")
 	f.nodes.Add("a")
 	for _, r := range f.records() {
 		for _, k := range r.Line.Packs {
-			move := refdb.Relocation{Pack: k, To: append(slices.Clone(k.Nodes), 4)}
-			if _, err := f.Store.RefDB.Relocate(t.Context(), r.Line.Name, move); err != nil {
+			update := refdb.Relocation{Pack: k, To: append(slices.Clone(k.Nodes), 4)}
+			if _, err := f.Store.RefDB.Relocate(t.Context(), r.Line.Name, update); err != nil {
 				t.Fatal(err)
 			}
 		}
 	}
 	f.nodes.Nodes[3].Stop()
 	f.change(1, func(n *cluster.Node) { n.Leaving = true })
-	f.surveyUntil("a survey is over", func() bool { return true })
+	f.scanUntil("a scan is over", func() bool { return true })
 	if !f.lists(1) {
 		t.Fatal("a copy was given up for one that may not exist")
 	}
 	f.nodes.Nodes[3].Start()
-	f.surveyUntil("the leaving node is not listed", func() bool { return !f.lists(1) })
+	f.scanUntil("the leaving node is not listed", func() bool { return !f.lists(1) })
 	if report := f.check(); !report.OK || report.ShortPacks > 0 {
 		t.Errorf("fsck says %+v", report)
 	}
@@ -202,7 +202,7 @@ func (f *farm) inOneZone() bool {
 func TestAPackIsNeverLeftInOneZoneOfThree(t *testing.T) {
 	f := newFarm(t, "aaa")
 	f.nodes.Add("bc")
-	f.surveyUntil("every pack has a copy in a second zone", func() bool { return !f.inOneZone() })
+	f.scanUntil("every pack has a copy in a second zone", func() bool { return !f.inOneZone() })
 
 	// Those copies' nodes leave while their zones' other nodes are down. Three copies would remain.
 	f.nodes.Add("bc")
@@ -213,7 +213,7 @@ func TestAPackIsNeverLeftInOneZoneOfThree(t *testing.T) {
 		f.change(n.ID, func(n *cluster.Node) { n.Leaving = true })
 	}
 	for range 3 {
-		f.surveyUntil("a survey is over", func() bool { return true })
+		f.scanUntil("a scan is over", func() bool { return true })
 		if f.inOneZone() {
 			t.Fatal("a pack lost its only copy outside one zone")
 		}
@@ -221,14 +221,14 @@ func TestAPackIsNeverLeftInOneZoneOfThree(t *testing.T) {
 	for _, n := range f.nodes.Nodes[5:] {
 		n.Start()
 	}
-	f.surveyUntil("the nodes are drained", func() bool { return !f.lists(4) && !f.lists(5) })
+	f.scanUntil("the nodes are drained", func() bool { return !f.lists(4) && !f.lists(5) })
 	if f.inOneZone() {
 		t.Error("a pack is in one zone")
 	}
 }
 
 // forgetful is disks that each lose the first copy of a pack that they are given, as they would if the
-// worker were frozen while they were wiped and refilled.
+// worker were frozen while they were wiped and rebuilt.
 type forgetful struct {
 	Disks
 	given *sync.Map
@@ -246,12 +246,12 @@ func (d forgetful) CopyTo(ctx context.Context, id cluster.NodeID, at packstore.L
 
 func TestCopiesThatWereWipedBeforeTheyWereListedDoNotReplaceTheLeavingNodes(t *testing.T) {
 	f := newFarm(t, "abc")
-	f.steward.Disks = forgetful{f.nodes.Packs, new(sync.Map)}
+	f.owner.Disks = forgetful{f.nodes.Packs, new(sync.Map)}
 	f.nodes.Add("abc")
 	for _, n := range f.nodes.Nodes[:3] {
 		f.change(n.ID, func(n *cluster.Node) { n.Leaving = true })
 	}
-	f.surveyUntil("the nodes are drained", func() bool { return !f.lists(1) && !f.lists(2) && !f.lists(3) })
+	f.scanUntil("the nodes are drained", func() bool { return !f.lists(1) && !f.lists(2) && !f.lists(3) })
 	if report := f.check(); !report.OK || report.ShortPacks > 0 {
 		t.Errorf("fsck says %+v", report)
 	}

@@ -17,26 +17,26 @@ const minRepairPause = 200 * time.Millisecond
 
 // repairer keeps one shard's packs on enough nodes, and gives the redundancy check its word on them.
 //
-// It shares no loop and no lock with the shard's survey and sweep. So the cluster's health does not wait for
-// chores, and chores do not wait for a repair that takes hours. It costs nothing while all is well, since
+// It shares no loop and no lock with the shard scan or the expiry of pins. So the cluster's health does not wait
+// for those, and they do not wait for a repair that takes hours. It costs nothing while all is well, since
 // it looks only at the slots that are due:
 //
-//   - those in which a survey saw something to repair,
+//   - those in which a scan saw something to repair,
 //   - all of them, once, when a redundancy check begins, which is whenever the topology changes, and
 //   - those that the check is waiting for, again and again.
 type repairer struct {
-	*steward
+	*shardOwner
 	progress progress
 	// check is the last redundancy check that it has seen begin.
 	check int64
 
-	// mu guards requested, and the steward's round.
+	// mu guards requested, and the shardOwner's round.
 	mu        sync.Mutex
 	requested cluster.SlotSet
 }
 
 func newRepairer(w *Worker, shard cluster.ShardID) *repairer {
-	r := &repairer{steward: newSteward(w, shard)}
+	r := &repairer{shardOwner: newShardOwner(w, shard)}
 	r.round.holders = map[cluster.NodeID]bool{}
 	return r
 }
@@ -52,7 +52,7 @@ func (r *repairer) request(slots cluster.SlotSet, holders map[cluster.NodeID]boo
 }
 
 // run makes passes until ctx ends. While they get nowhere, as when a pack is lost, each pause is twice the last,
-// until they cost no more than surveys do.
+// until they cost no more than scans do.
 func (r *repairer) run(ctx context.Context) {
 	for pause := minRepairPause; ctx.Err() == nil; {
 		before := r.Catalog.State()
@@ -71,7 +71,7 @@ func (r *repairer) run(ctx context.Context) {
 }
 
 // rest waits out a pause. It ends early, and says so, if a redundancy check has begun or been fenced since an
-// earlier State, or if slots have moved.
+// earlier State, or if slots have migrated.
 func (r *repairer) rest(ctx context.Context, pause time.Duration, before *cluster.State) (early bool) {
 	for ; pause > 0 && wait.For(ctx, minRepairPause); pause -= minRepairPause {
 		now := r.Catalog.State()
@@ -106,33 +106,33 @@ type passOutcome struct {
 	advanced bool
 }
 
-// pass takes a census of the slots that are due, strikes off those that are in order, and repairs the others.
-// What it cannot repair is left to a later survey, unless the redundancy check is waiting for it.
+// pass scans the slots that are due, strikes off those that are in order, and repairs the others.
+// What it cannot repair is left to a later scan, unless the redundancy check is waiting for it.
 func (r *repairer) pass(ctx context.Context) (outcome passOutcome, failure error) {
 	slots, ids := r.due(r.Catalog.State())
 	if len(slots) == 0 {
 		r.progress.reset()
 	}
 	for first := true; len(slots) > 0; first = false {
-		c, err := r.takeCensus(ctx, ids, slots, (*census).checkCopies)
+		scan, err := r.scanSlots(ctx, ids, slots, (*shardScan).checkCopies)
 		if err != nil {
 			return outcome, err
 		}
-		failure = errors.Join(failure, c.spareUnreadable())
+		failure = errors.Join(failure, scan.spareUnreadable())
 		if first {
 			r.progress.reset()
 		}
-		r.progress.add(c.evidence.CheckProgress)
-		struck := r.attest(ctx, c)
-		repaired := r.repairAll(ctx, c.repairs.items)
+		r.progress.add(scan.evidence.CheckProgress)
+		struck := r.attest(ctx, scan)
+		repaired := r.repairAll(ctx, scan.repairs.items)
 		var again cluster.SlotSet
-		if 0 < repaired && repaired < c.repairs.total {
-			again = c.needRepair
+		if 0 < repaired && repaired < scan.repairs.total {
+			again = scan.needRepair
 		}
-		r.request(again, c.holders)
-		outcome.scanned += c.scanned()
+		r.request(again, scan.holders)
+		outcome.scanned += scan.scanned()
 		outcome.advanced = outcome.advanced || struck || repaired > 0
-		slots = slots[len(c.inventory.slots):]
+		slots = slots[len(scan.inventory.slots):]
 	}
 	return outcome, failure
 }

@@ -15,10 +15,10 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
-// doDuty runs all the loops of the farm's shard until the test ends.
-func (f *farm) doDuty() {
+// runOwner runs all the loops of the farm's shard until the test ends.
+func (f *farm) runOwner() {
 	var running sync.WaitGroup
-	running.Go(func() { f.steward.do(f.t.Context(), 1) })
+	running.Go(func() { f.owner.runOwnerLoops(f.t.Context(), 1) })
 	f.t.Cleanup(running.Wait)
 }
 
@@ -49,7 +49,7 @@ func (d stuck) DeleteOn(ctx context.Context, _ cluster.NodeID, _ ...packstore.Na
 // stick makes the farm's disks stuck, and returns a wait until some call is.
 func (f *farm) stick(copying func(packstore.Location) bool) (await func()) {
 	d := stuck{f.nodes.Packs, copying, new(atomic.Int64)}
-	f.steward.Disks = d
+	f.owner.Disks = d
 	return func() { rpctest.Eventually(f.t, "a call hangs", func() bool { return d.waiting.Load() > 0 }) }
 }
 
@@ -59,13 +59,13 @@ func TestARefExpiresWhileARepairHangs(t *testing.T) {
 	f.Refs.Advance()
 	awaitHang := f.stick(func(packstore.Location) bool { return true })
 	f.Repo.Rules = []cluster.Rule{{Refs: "refs/heads/brief", TTL: time.Nanosecond}}
-	f.doDuty()
+	f.runOwner()
 	awaitHang()
 	f.commit("refs/heads/brief", f.root)
 	rpctest.Eventually(t, "the ref expires", func() bool { return !f.Record("refs/heads/brief").Exists() })
 }
 
-func TestARedundancyCheckEndsWhileAChoreHangs(t *testing.T) {
+func TestARedundancyCheckEndsWhileOtherWorkHangs(t *testing.T) {
 	f := newFarm(t, "aaa")
 	orphan := f.nodes.Packs.Create(t.Context(), packstore.NewName(f.Repo.ID, 0, f.Refs.Epoch()))
 	orphan.Write([]byte("a pack"))
@@ -74,7 +74,7 @@ func TestARedundancyCheckEndsWhileAChoreHangs(t *testing.T) {
 	}
 	f.Refs.Raise(t.Context(), refstore.Fence{Packs: f.Refs.Advance()})
 	awaitHang := f.stick(func(packstore.Location) bool { return false })
-	f.doDuty()
+	f.runOwner()
 	awaitHang()
 	f.nodes.Add("bc")
 	f.beginCheck()
@@ -127,21 +127,21 @@ func (oneSpare) Spares([]cluster.NodeID) []cluster.NodeID { return []cluster.Nod
 func TestDrainingALineTakesTwoSwapsHoweverManyItsPacks(t *testing.T) {
 	f := newFarm(t, "abc")
 	refs := metered{Memory: f.Refs, swaps: new(atomic.Int64)}
-	f.steward.ObjectDB = f.Gateway(refs, f.nodes.Packs).Store
-	f.steward.Disks = oneSpare{f.nodes.Packs}
+	f.owner.ObjectDB = f.Gateway(refs, f.nodes.Packs).Store
+	f.owner.Disks = oneSpare{f.nodes.Packs}
 	f.nodes.Add("a")
 	rpctest.Eventually(t, "the new node can take packs", func() bool {
 		_, err := f.nodes.Packs.Stat(t.Context(), 4, packstore.Name{})
 		return err == nil
 	})
 	f.change(1, func(n *cluster.Node) { n.Leaving = true })
-	f.surveyUntil("the node is drained", func() bool { return !f.lists(1) })
+	f.scanUntil("the node is drained", func() bool { return !f.lists(1) })
 	if swaps := refs.swaps.Load(); swaps != 2*2 {
 		t.Errorf("%d swaps for two lines, of four packs in all", swaps)
 	}
 }
 
-func TestASurveyDoesNotWaitForAWholeSweep(t *testing.T) {
+func TestAScanDoesNotWaitForAllPinsToExpire(t *testing.T) {
 	defer func(usual int) { removalsPerBatch = usual }(removalsPerBatch)
 	removalsPerBatch = 1
 	inWorld(t, func(t *testing.T, w *world) {
@@ -151,25 +151,25 @@ func TestASurveyDoesNotWaitForAWholeSweep(t *testing.T) {
 			ref := fmt.Sprint("refs/heads/topic", i)
 			w.Push(ref, w.root, w.client.Pack(w.root, w.root))
 			w.remove(ref)
-			for hold := range w.Store.RefDB.Pins(t.Context(), w.Repo.ID, ref) {
-				if hold.Kind == refdb.FormerLine && hold.Ref() == ref {
-					groups = append(groups, []*refdb.Record{hold})
+			for pin := range w.Store.RefDB.Pins(t.Context(), w.Repo.ID, ref) {
+				if pin.Kind == refdb.FormerLine && pin.Ref() == ref {
+					groups = append(groups, []*refdb.Record{pin})
 				}
 			}
 		}
 		slow := w.Gateway(metered{w.Refs, new(atomic.Int64), swap}, w.Packs)
-		s := newSteward(New(Config{Catalog: w, Refs: w.Refs, ObjectDB: slow.Store}), 1)
-		began, swept := time.Now(), make(chan int)
-		go func() { swept <- s.reclaimBetweenSurveys(t.Context(), groups) }()
+		s := newShardOwner(New(Config{Catalog: w, Refs: w.Refs, ObjectDB: slow.Store}), 1)
+		began, expired := time.Now(), make(chan int)
+		go func() { expired <- s.reclaimBetweenScans(t.Context(), groups) }()
 		time.Sleep(swap / 2)
-		if _, err := s.takeCensus(t.Context(), nil, s.slots(w.State()), s.examineLine); err != nil {
+		if _, err := s.scanSlots(t.Context(), nil, s.slots(w.State()), s.examineLine); err != nil {
 			t.Error(err)
 		}
 		if waited := time.Since(began); waited != swap {
-			t.Errorf("the census ended after %v", waited)
+			t.Errorf("the scan ended after %v", waited)
 		}
-		if removed := <-swept; removed != rounds*sideBySide || time.Since(began) != rounds*swap {
-			t.Errorf("%d holds were removed in %v", removed, time.Since(began))
+		if removed := <-expired; removed != rounds*sideBySide || time.Since(began) != rounds*swap {
+			t.Errorf("%d pins were removed in %v", removed, time.Since(began))
 		}
 	})
 }

@@ -23,13 +23,13 @@ import (
 // marked, if the scan bears that out, and marks the next batch.
 type retirement struct {
 	*Worker
-	// unused are the markers that were so in the last round. Only one that stays unused is marked, as a
+	// unused are the directory markers that were so in the last round. Only one that stays unused is marked, as a
 	// directory is often empty for a moment between one branch and the next.
 	unused map[refstore.Key]bool
 	// marked were seen to be retiring before epoch began.
 	marked []*refdb.Record
 	epoch  cluster.Epoch
-	// copiedIn and copiedAt say when the markers were last copied to hints.
+	// copiedIn and copiedAt say when the markers were last copied to the index.
 	copiedIn cluster.Epoch
 	copiedAt time.Time
 }
@@ -41,7 +41,7 @@ type uses struct {
 	lineUses
 	// directories, kept as hashes, have a ref below them.
 	directories map[uint64]bool
-	// shared is every shared line; idle is the markers and Former lines that are past their grace.
+	// shared is every shared line; idle is the markers and former lines that are past their grace.
 	shared  []lineKey
 	idle    []*refdb.Record
 	markers findings[refstore.Key]
@@ -57,7 +57,7 @@ func directoryHash(repo cluster.RepoID, name string) uint64 {
 func (t *retirement) round(ctx context.Context) (time.Duration, error) {
 	pace := t.pace()
 	u, err := t.scan(ctx)
-	// ObjectDB must be hidden within two grace periods: a round to rebuild, one period, and a round to mark.
+	// History must be hidden within two grace periods: a round to rebuild, one period, and a round to mark.
 	rest := max(pace.rest(u.records, 1), pace.grace/4)
 	if err != nil {
 		return rest, err
@@ -74,16 +74,16 @@ func (t *retirement) round(ctx context.Context) (time.Duration, error) {
 func (t *retirement) scan(ctx context.Context) (u *uses, err error) {
 	u = &uses{lineUses: newLineUses(), directories: map[uint64]bool{}}
 	state := t.Catalog.State()
-	u.watermarks, err = surveyAll(ctx, t.Refs, state, func(r *refdb.Record) error {
+	u.watermarks, err = scanAllShards(ctx, t.Refs, state, func(r *refdb.Record) error {
 		u.add(r, pace{state.Grace})
 		return nil
 	})
 	return u, err
 }
 
-// surveyAll visits every record of every slot, or fails. It returns each slot's floor as it was when
+// scanAllShards visits every record of every slot, or fails. It returns each slot's watermark as it was when
 // its records were seen.
-func surveyAll(
+func scanAllShards(
 	ctx context.Context, refs refstore.Store, state *cluster.State, visit func(*refdb.Record) error,
 ) (map[cluster.Slot]refstore.Fence, error) {
 	all := make(map[cluster.Slot]refstore.Fence, cluster.Slots)
@@ -101,7 +101,7 @@ func surveyAll(
 		maps.Copy(all, watermarks)
 	}
 	if len(all) < cluster.Slots {
-		return nil, fmt.Errorf("slots moved during the survey: %w", refdb.ErrOutdated)
+		return nil, fmt.Errorf("slots migrated during the scan: %w", refdb.ErrOutdated)
 	}
 	return all, nil
 }
@@ -128,7 +128,7 @@ func (u *uses) add(r *refdb.Record, pace pace) {
 	case (shared || r.Kind == refdb.DirMarker) && age >= pace.grace:
 		u.idle = append(u.idle, r)
 	case r.Kind == refdb.FormerLine && age >= pace.grace+pace.tick() && !r.Retiring:
-		u.idle = append(u.idle, r) // a sweep should have removed it by now, so it is hidden meanwhile
+		u.idle = append(u.idle, r) // its pin should have expired by now, so it is hidden meanwhile
 	}
 }
 
@@ -141,7 +141,7 @@ func (u *uses) include(r *refdb.Record) bool {
 }
 
 // removeMarked removes or cuts the marked records that nothing uses. A writer that saw one before it was
-// marked is stopped by the floors that the scan itself saw. One that saw it since has left a line's
+// marked is stopped by the watermarks that the scan itself saw. One that saw it since has left a line's
 // hidden part alone, or has taken a marker's mark off, which makes the removal fail (I5).
 func (t *retirement) removeMarked(ctx context.Context, u *uses) {
 	linesFenced, namesFenced := true, true
@@ -204,7 +204,7 @@ func (t *retirement) markUnused(ctx context.Context, u *uses) (err error) {
 	return t.Refs.Raise(ctx, watermark)
 }
 
-// copiesAreStale reports whether the copies of markers are getting old, or a push has raised the floor past them.
+// copiesAreStale reports whether the copies of markers are getting old, or a push has raised the watermark past them.
 func (t *retirement) copiesAreStale(u *uses) bool {
 	for _, watermark := range u.watermarks {
 		if watermark.Names > t.copiedIn {
@@ -214,10 +214,10 @@ func (t *retirement) copiesAreStale(u *uses) bool {
 	return time.Since(t.copiedAt) > refdb.MarkerCopyTTL/4
 }
 
-// copyMarkers renews the hints that let a ref be created in a directory while that directory's shard is down.
+// copyMarkers renews the index entries that let a ref be created in a directory while that directory's shard is down.
 func (t *retirement) copyMarkers(ctx context.Context, u *uses) {
-	epoch, batches := t.Refs.Epoch(), slices.Collect(slices.Chunk(u.markers.items, hintsPerPut))
-	copied := eachAtMost(ctx, 1, "hint", batches, func(ctx context.Context, keys []refstore.Key) error {
+	epoch, batches := t.Refs.Epoch(), slices.Collect(slices.Chunk(u.markers.items, entriesPerPut))
+	copied := eachAtMost(ctx, 1, "index", batches, func(ctx context.Context, keys []refstore.Key) error {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		return t.ObjectDB.RefDB.RenewMarkers(ctx, keys)

@@ -9,13 +9,13 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 )
 
-// strangersPerSurvey is how many nodes a survey asks that it has no reason to.
-const strangersPerSurvey = 16
+// strangersPerScan is how many nodes a scan asks that it has no reason to.
+const strangersPerScan = 16
 
-// round chooses the pack nodes that a survey asks what they hold. Its cost follows where a shard's packs
+// round chooses the pack nodes that a scan asks what they hold. Its cost follows where a shard's packs
 // are, and not the size of the cluster (I7).
 type round struct {
-	// holders had some of the shard's packs at the last survey, or should have had.
+	// holders had some of the shard's packs at the last scan, or should have had.
 	holders map[cluster.NodeID]bool
 	// last is the stranger that was asked last. Strangers can have only orphans, so they take turns.
 	last cluster.NodeID
@@ -35,13 +35,13 @@ func (r *round) next(state *cluster.State) (ids []cluster.NodeID) {
 	if len(strangers) == 0 {
 		return ids
 	}
-	// Stewards begin at different places, so that they do not all ask one node at once.
+	// Maintenance owners begin at different places, so that they do not all ask one node at once.
 	if r.last == 0 {
 		r.last = strangers[rand.N(len(strangers))]
 	}
 	slices.Sort(strangers)
 	first, _ := slices.BinarySearch(strangers, r.last+1)
-	for i := range min(len(strangers), strangersPerSurvey) {
+	for i := range min(len(strangers), strangersPerScan) {
 		r.last = strangers[(first+i)%len(strangers)]
 		ids = append(ids, r.last)
 	}
@@ -51,12 +51,12 @@ func (r *round) next(state *cluster.State) (ids []cluster.NodeID) {
 func listable(n cluster.Node) bool { return n.Roles.Has(cluster.RolePacks) && !n.Dead }
 
 // askedAbout notes a pack's nodes as holders, and reports whether the inventory can speak of them all.
-// If not, the pack waits for the next survey.
-func (c *census) askedAbout(at packstore.Location) bool {
+// If not, the pack waits for the next scan.
+func (scan *shardScan) askedAbout(at packstore.Location) bool {
 	all := true
 	for _, id := range at.Nodes {
-		c.holders[id] = true
-		if _, asked := c.inventory.heard[id]; !asked && listable(c.state.Nodes[id]) {
+		scan.holders[id] = true
+		if _, asked := scan.inventory.heard[id]; !asked && listable(scan.state.Nodes[id]) {
 			all = false
 		}
 	}
@@ -64,9 +64,9 @@ func (c *census) askedAbout(at packstore.Location) bool {
 }
 
 // noteHolders adds the nodes that lines list, and those that have any pack of these slots.
-func (c *census) noteHolders(holders map[cluster.NodeID]bool) {
-	maps.Copy(holders, c.holders)
-	for _, s := range c.inventory.packs {
+func (scan *shardScan) noteHolders(holders map[cluster.NodeID]bool) {
+	maps.Copy(holders, scan.holders)
+	for _, s := range scan.inventory.packs {
 		for _, id := range slices.Concat(s.sound, s.damaged) {
 			holders[id] = true
 		}

@@ -57,27 +57,27 @@ func (c *crowd) DeleteOn(_ context.Context, id cluster.NodeID, _ ...packstore.Na
 	return nil
 }
 
-func TestASurveyAmongAThousandNodesAsksFewAndMissesNothing(t *testing.T) {
+func TestAScanAmongAThousandNodesAsksFewAndMissesNothing(t *testing.T) {
 	f := newFarm(t, "abc")
 	c := &crowd{farm: f, Disks: f.nodes.Packs, orphan: []nodes.Copy{{Name: packstore.NewName(f.Repo.ID, 0, 1)}}}
-	s := newSteward(New(Config{Catalog: c, Refs: f.Refs, ObjectDB: f.Store, Disks: c}), 1)
+	s := newShardOwner(New(Config{Catalog: c, Refs: f.Refs, ObjectDB: f.Store, Disks: c}), 1)
 	r := newRepairer(s.Worker, 1)
 	f.nodes.Packs.DeleteOn(t.Context(), 1, f.Record(trunk).Line.Packs[0].Name)
 	f.Refs.Raise(t.Context(), refstore.Fence{Packs: f.Refs.Advance()})
 
-	for survey := 1; survey <= crowdNodes/strangersPerSurvey+2; survey++ {
+	for scan := 1; scan <= crowdNodes/strangersPerScan+2; scan++ {
 		c.asked = 0
-		if _, err := s.survey(t.Context(), r); err != nil {
+		if _, err := s.scanShard(t.Context(), r); err != nil {
 			t.Fatal(err)
 		}
 		if _, err := r.pass(t.Context()); err != nil {
 			t.Fatal(err)
 		}
-		if holders := 4; c.asked > holders+strangersPerSurvey {
-			t.Fatalf("survey %d asked %d nodes", survey, c.asked)
+		if holders := 4; c.asked > holders+strangersPerScan {
+			t.Fatalf("scan %d asked %d nodes", scan, c.asked)
 		}
-		if survey == 2 && f.check().ShortPacks > 0 {
-			t.Error("two surveys did not repair a pack")
+		if scan == 2 && f.check().ShortPacks > 0 {
+			t.Error("two scans did not repair a pack")
 		}
 	}
 	if c.orphan != nil {

@@ -15,15 +15,15 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 )
 
-// copyTimeout is how long past its grace a hold waits for a copy that names its packs to be renewed.
+// copyTimeout is how long past its grace a pin waits for a copy that names its packs to be renewed.
 const copyTimeout = 5 * time.Minute
 
-// spareCopies renews the copies of shared lines that name a pack of some holds, and returns the holds
-// that may now be removed. A copy is all there is while its line's shard is down, and a merge does not
-// always replace it: the merger's hint may be lost, or lose to one that a fast clock stamped.
-func (w *Worker) spareCopies(ctx context.Context, holds []*refdb.Record) []*refdb.Record {
+// spareCopies renews the copies of shared lines that name a pack of some pins, and returns the pins
+// that may now be removed. A copy is all there is while its line's shard is down, and a compaction does not
+// always replace it: the compactor's index entry may be lost, or lose to one that a fast clock stamped.
+func (w *Worker) spareCopies(ctx context.Context, pins []*refdb.Record) []*refdb.Record {
 	doomed, repos := map[packstore.Name]bool{}, map[cluster.RepoID]bool{}
-	for _, r := range holds {
+	for _, r := range pins {
 		if r.Kind == refdb.ReplacedPacks {
 			repos[r.Key.Repo] = true
 			for _, at := range r.Packs {
@@ -31,13 +31,13 @@ func (w *Worker) spareCopies(ctx context.Context, holds []*refdb.Record) []*refd
 			}
 		}
 	}
-	spared := each(ctx, "hint", slices.Collect(maps.Keys(repos)), func(ctx context.Context, repo cluster.RepoID) error {
+	spared := each(ctx, "index", slices.Collect(maps.Keys(repos)), func(ctx context.Context, repo cluster.RepoID) error {
 		return w.renewCopiesOf(ctx, repo, doomed)
 	})
 	if spared == len(repos) {
-		return holds
+		return pins
 	}
-	return slices.DeleteFunc(holds, func(r *refdb.Record) bool {
+	return slices.DeleteFunc(pins, func(r *refdb.Record) bool {
 		return r.Kind == refdb.ReplacedPacks && clock.Since(r.Time) < w.pace().grace+copyTimeout
 	})
 }
@@ -59,11 +59,11 @@ func (w *Worker) renewCopiesOf(ctx context.Context, repo cluster.RepoID, packs m
 	return err
 }
 
-// renewCopies renews the hints that let pushes borrow shared lines while their shards are down, and
+// renewCopies renews the index entries that let pushes borrow shared lines while their shards are down, and
 // reports whether it renewed them all.
 //
 // Readers see only the latest few, so renewing must not change their order, except to put trunk first.
-// Each is stamped with a time before its record was read, so it loses to the hint of any later change.
+// Each is stamped with a time before its record was read, so it loses to the entry of any later change.
 func (w *Worker) renewCopies(ctx context.Context, lines []lineKey) bool {
 	began, stamps, asked := clock.Now(), map[string]time.Time{}, map[index.Key]bool{}
 	for _, key := range lines {
@@ -76,14 +76,14 @@ func (w *Worker) renewCopies(ctx context.Context, lines []lineKey) bool {
 		copies, err := w.ObjectDB.Index.Get(brief, set, refdb.MaxSharedLines)
 		cancel()
 		if err != nil {
-			note(ctx, "hint", err)
+			note(ctx, "index", err)
 			return false
 		}
-		for _, h := range copies {
-			stamps[h.Member] = h.Stamp.Add(time.Millisecond)
+		for _, entry := range copies {
+			stamps[entry.Member] = entry.Stamp.Add(time.Millisecond)
 		}
 	}
-	return len(lines) == each(ctx, "hint", lines, func(ctx context.Context, key lineKey) error {
+	return len(lines) == each(ctx, "index", lines, func(ctx context.Context, key lineKey) error {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		r, err := w.ObjectDB.RefDB.Line(ctx, key.repo, key.Name)
@@ -92,15 +92,15 @@ func (w *Worker) renewCopies(ctx context.Context, lines []lineKey) bool {
 		} else if err != nil {
 			return err
 		}
-		h := refdb.SharedEntry(r)
-		stamp, listed := stamps[h.Member]
+		entry := refdb.SharedEntry(r)
+		stamp, listed := stamps[entry.Member]
 		if !listed {
 			stamp = r.Time
 		}
 		if repo := w.repo(key.repo); repo != nil && r.Exists() && r.Ref() == repo.Trunk && stamp.Before(began) {
 			stamp = began
 		}
-		h.Stamp = stamp
-		return w.ObjectDB.Index.Put(ctx, h)
+		entry.Stamp = stamp
+		return w.ObjectDB.Index.Put(ctx, entry)
 	})
 }

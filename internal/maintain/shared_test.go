@@ -12,30 +12,30 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 )
 
-// readOnly is hints that cannot be written.
+// readOnly is an index that cannot be written.
 type readOnly struct{ index.Store }
 
 func (readOnly) Put(context.Context, ...index.Entry) error { return index.ErrUnavailable }
 
-func (w *world) storeWith(hints index.Store) *objectdb.Store {
-	return objectdb.NewStore(refdb.New(w.Refs, hints, w), w.Packs, hints, 1<<20)
+func (w *world) storeWith(entries index.Store) *objectdb.Store {
+	return objectdb.NewStore(refdb.New(w.Refs, entries, w), w.Packs, entries, 1<<20)
 }
 
-// mergeTrunk merges all of trunk's packs, and returns one that it replaced.
-func (w *world) mergeTrunk(hints index.Store) packstore.Location {
+// compactTrunk compacts all of trunk's packs, and returns one that it replaced.
+func (w *world) compactTrunk(entries index.Store) packstore.Location {
 	w.t.Helper()
 	l := w.Record(trunk).Line
-	if _, err := w.storeWith(hints).Compact(w.t.Context(), l.Name, l.Packs, w.Packs); err != nil {
+	if _, err := w.storeWith(entries).Compact(w.t.Context(), l.Name, l.Packs, w.Packs); err != nil {
 		w.t.Fatal(err)
 	}
 	return l.Packs[0].Location
 }
 
-// sweepsAway sweeps with no survey, as in a cluster so large that those are far apart.
-func (w *world) sweepsAway(at packstore.Location, hints index.Store) bool {
+// reclaims expires pins with no scan, as in a cluster so large that those are far apart.
+func (w *world) reclaims(at packstore.Location, entries index.Store) bool {
 	w.t.Helper()
-	worker := New(Config{Catalog: w, Refs: w.Refs, ObjectDB: w.storeWith(hints)})
-	if _, err := newSteward(worker, 1).sweep(w.t.Context()); err != nil {
+	worker := New(Config{Catalog: w, Refs: w.Refs, ObjectDB: w.storeWith(entries)})
+	if _, err := newShardOwner(worker, 1).expirePins(w.t.Context()); err != nil {
 		w.t.Fatal(err)
 	}
 	_, err := w.Packs.ReadBlocks(w.t.Context(), at, 0, 1)
@@ -54,9 +54,9 @@ func TestACopyOfTrunkFromAFastClockDoesNotOutliveItsPacks(t *testing.T) {
 		early.Stamp = early.Stamp.Add(3 * time.Hour)
 		w.Index.Put(t.Context(), early)
 		w.grow(trunk, 2)
-		replaced := w.mergeTrunk(w.Index)
+		replaced := w.compactTrunk(w.Index)
 		time.Sleep(grace)
-		if !w.sweepsAway(replaced, w.Index) {
+		if !w.reclaims(replaced, w.Index) {
 			t.Error("a replaced pack is kept past its grace")
 		}
 		w.branchWithoutTrunksShard()
@@ -66,13 +66,13 @@ func TestACopyOfTrunkFromAFastClockDoesNotOutliveItsPacks(t *testing.T) {
 func TestPacksWaitAWhileForACopyThatCannotBeRenewed(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.grow(trunk, 2)
-		replaced := w.mergeTrunk(readOnly{w.Index})
+		replaced := w.compactTrunk(readOnly{w.Index})
 		time.Sleep(grace)
-		w.sweepsAway(replaced, readOnly{w.Index})
+		w.reclaims(replaced, readOnly{w.Index})
 		w.branchWithoutTrunksShard()
 		time.Sleep(copyTimeout)
-		if !w.sweepsAway(replaced, readOnly{w.Index}) {
-			t.Error("a replaced pack is kept for as long as hints are down")
+		if !w.reclaims(replaced, readOnly{w.Index}) {
+			t.Error("a replaced pack is kept for as long as the index is down")
 		}
 	})
 }

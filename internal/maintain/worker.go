@@ -1,15 +1,3 @@
-// Package maintain is the background work of a cluster: it merges packs, reclaims what nothing names,
-// repairs copies and hints, and expires refs.
-//
-// Workers keep no state and take no locks. They divide the work only to avoid doing it twice; any
-// number of them may do the same thing at once, and any may stop or be paused at any step. Each
-// change is one conditional write (I3), and a pack is deleted only on evidence that stays true for
-// ever (I5):
-//
-//   - this worker removed the Former or Replaced hold that named it (holds.go), or cut it off a line (cut.go), or
-//   - one survey saw that its epoch was below its slot's floor and that nothing named it (orphans.go).
-//
-// Clocks say when to look, and never what is safe.
 package maintain
 
 import (
@@ -40,7 +28,7 @@ type Bucket interface {
 	packstore.Store
 	List(ctx context.Context, slot cluster.Slot, after packstore.Name, limit int) ([]packstore.Location, error)
 	AbortStale(ctx context.Context, stale func(packstore.Name) bool) (aborted int, err error)
-	// Problem returns why packs cannot go there just now. Renew raises the serial number of its marker.
+	// Problem returns why packs cannot go there just now. Renew raises the serial number of the bucket marker.
 	Problem() error
 	Renew(ctx context.Context) error
 }
@@ -65,11 +53,11 @@ type Config struct {
 // Worker does one node's share of the background work.
 type Worker struct {
 	Config
-	// Lines wait in a lane for each kind of rewrite, so that slow ones never hold up quick ones.
-	tails, heads, settling *lane
+	// Lines wait in a queue for each kind of rewrite, so that slow ones never hold up quick ones.
+	small, large, cold *rewriteQueue
 	// repairers is the set of those at work here.
 	repairers sync.Map
-	// lost holds, for each shard that this worker is steward of, how many packs are lost.
+	// lost holds, for each shard whose maintenance this worker owns, how many packs are lost.
 	lost sync.Map
 	// rebuilding holds the lines of refs that pusher is to give new ones.
 	rebuilding *queue
@@ -81,22 +69,22 @@ type Worker struct {
 func New(config Config) *Worker {
 	w := &Worker{Config: config, rebuilding: newQueue("rebuild")}
 	w.pusher = push.New(config.ObjectDB, push.Config{ScratchDir: config.ScratchDir})
-	w.tails = newLane("tail", tailMergers, w.tailChore)
-	w.heads = newLane("head", headMergers, w.headChore)
-	w.settling = newLane("settle", settlers, w.settleChore)
+	w.small = newRewriteQueue("small", smallCompactors, w.smallTask)
+	w.large = newRewriteQueue("large", largeCompactors, w.largeTask)
+	w.cold = newRewriteQueue("cold", coldRewriters, w.coldTask)
 	return w
 }
 
 // Run works until ctx ends. It takes other nodes' calls from server.
 func (w *Worker) Run(ctx context.Context, server *rpc.Server) {
-	server.Handle(methodNudge, w.nudged)
+	server.Handle(methodCompact, w.compactionRequested)
 	server.Handle(methodPing, func(context.Context, []byte) ([]byte, error) { return nil, ctx.Err() })
 	var running sync.WaitGroup
-	for _, l := range w.lanes() {
-		running.Go(func() { l.serve(ctx, l.width, func(key lineKey) bool { return w.tend(ctx, l, key) }) })
+	for _, q := range w.rewriteQueues() {
+		running.Go(func() { q.serve(ctx, q.width, func(key lineKey) bool { return w.tend(ctx, q, key) }) })
 	}
 	running.Go(func() { w.rebuilding.serve(ctx, rebuilders, func(key lineKey) bool { return w.rebuild(ctx, key) }) })
-	w.takeDuties(ctx)
+	w.runElections(ctx)
 	running.Wait()
 }
 

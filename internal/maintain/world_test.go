@@ -92,12 +92,12 @@ func (w *world) share(ref string) {
 	}
 }
 
-// startWorker runs a worker in a process until the test ends. The world's gateway nudges the first.
+// startWorker runs a worker in a process until the test ends. The first gets the gateway's compaction requests.
 func (w *world) startWorker(p *process) { w.startWorkerWith(p, w.Index) }
 
-func (w *world) startWorkerWith(p *process, hints index.Store) {
+func (w *world) startWorkerWith(p *process, entries index.Store) {
 	store := w.Gateway(p.refs(w), p.packs(w)).Store
-	store.Index = hints
+	store.Index = entries
 	creds := rpctest.Credentials(w.t)
 	server := rpc.NewServer(creds)
 	calls := rpc.NewClient(creds, "self", server)
@@ -109,9 +109,9 @@ func (w *world) startWorkerWith(p *process, hints index.Store) {
 	var running sync.WaitGroup
 	running.Go(func() { worker.Run(ctx, server) })
 	if w.Store.RequestCompaction == nil {
-		nudger := NewCompactionRequester(calls, w)
-		w.Store.RequestCompaction = nudger.RequestCompaction
-		running.Go(func() { nudger.Run(ctx) })
+		requester := NewCompactionRequester(calls, w)
+		w.Store.RequestCompaction = requester.RequestCompaction
+		running.Go(func() { requester.Run(ctx) })
 	}
 	w.t.Cleanup(func() {
 		stop()
@@ -123,7 +123,7 @@ func (w *world) startWorkerWith(p *process, hints index.Store) {
 
 func (w *world) records() (records []*refdb.Record) {
 	w.t.Helper()
-	_, err := surveyAll(w.t.Context(), w.Refs, w.State(), func(r *refdb.Record) error {
+	_, err := scanAllShards(w.t.Context(), w.Refs, w.State(), func(r *refdb.Record) error {
 		records = append(records, r)
 		return nil
 	})

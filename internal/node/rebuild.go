@@ -72,7 +72,7 @@ func (n *node) stillRebuilding() bool {
 
 // fetchPacks tries until this node lacks no pack. It calls stalled once it has got nowhere for patience.
 func (n *node) fetchPacks(ctx context.Context, timeout time.Duration, stalled func()) {
-	rebuild := maintain.Refill{
+	rebuild := maintain.ReplicaRebuild{
 		Self: n.self, Wiped: n.wiped, Catalog: n.catalog, Refs: n.refs, RefDB: n.ledger, Disks: n.packNodes,
 	}
 	var failingSince time.Time

@@ -17,8 +17,8 @@ import (
 
 var errSilent = errors.New("does not answer")
 
-// checkCopies checks the packs that a proof has yet to reach, side by side.
-func (k *check) checkCopies(ctx context.Context, l *line.Line, p *proof) error {
+// checkCopies checks the packs that a verification has yet to reach, side by side.
+func (k *check) checkCopies(ctx context.Context, l *line.Line, p *verification) error {
 	packs := l.Packs[l.PackAt(p.upTo+1):]
 	errs := make([]error, len(packs))
 	var checking sync.WaitGroup
@@ -38,7 +38,7 @@ func (k *check) checkCopies(ctx context.Context, l *line.Line, p *proof) error {
 	return cmp.Or(errs...)
 }
 
-// checkPack checks each copy of a pack, and leaves a small one at hand for its proof.
+// checkPack checks each copy of a pack, and leaves a small one at hand for its verification.
 func (k *check) checkPack(ctx context.Context, name line.Name, pack line.Pack) error {
 	ref, at := name.Ref, pack.Location
 	sound, faults := k.verify(ctx, at)

@@ -23,8 +23,8 @@ type comparison struct {
 	onPrevious int
 }
 
-// proveFlags takes the number of the position's entries, and of those that have OnPrevious set.
-func (w walker) proveFlags(ctx context.Context, p *pack.Reader, entries, onPrevious int) error {
+// verifyFlags takes the number of the position's entries, and of those that have OnPrevious set.
+func (w walker) verifyFlags(ctx context.Context, p *pack.Reader, entries, onPrevious int) error {
 	if !w.root.Complete && onPrevious == 0 {
 		return nil
 	}

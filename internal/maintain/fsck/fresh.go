@@ -16,9 +16,9 @@ const (
 	blockOverheadBytes = 256
 )
 
-// fresh is a Store that keeps the blocks last used: those just read back, for the proofs that follow at
-// once, and those of trunk, which every proof searches. A proof holds one of a few cores, so its waits would
-// set the pace of the whole check. The gateway's cache will not do: once full, it turns away what has been
+// fresh is a Store that keeps the blocks last used: those just read back, for the verifications that follow at
+// once, and those of trunk, which every verification searches. A verification holds one of a few cores, so its waits
+// would set the pace of the whole check. The gateway's cache will not do: once full, it turns away what has been
 // read only once.
 type fresh struct {
 	packstore.Store

@@ -1,7 +1,7 @@
-// Package fsck proves a repository sound while it is in use. It changes nothing but the marks on lost
+// Package fsck verifies a repository while it is in use. It changes nothing but the marks on lost
 // packs, and takes nothing from the gateway's cache of objects.
 //
-// Each line is proved once, however many refs rest on it: every entry is inflated and hashed, and
+// Each line is verified once, however many refs rest on it: every entry is inflated and hashed, and
 // every object that it links to is found within what its root needs. A tip is then closed (I1) if it
 // is within its record's frontier, and that frontier includes the needs of all that it holds. Each
 // copy of each pack is read back from its disk.
@@ -52,12 +52,12 @@ type Checker struct {
 	store   *objectdb.Store
 	disks   Disks
 	catalog cluster.Catalog
-	turn    chan struct{}
+	running chan struct{}
 }
 
 // New returns a Checker of what a store holds.
 func New(store *objectdb.Store, disks Disks, catalog cluster.Catalog) *Checker {
-	return &Checker{store: store, disks: disks, catalog: catalog, turn: make(chan struct{}, 1)}
+	return &Checker{store: store, disks: disks, catalog: catalog, running: make(chan struct{}, 1)}
 }
 
 // check is one run of a Checker.
@@ -65,14 +65,14 @@ type check struct {
 	*Checker
 	repo    *cluster.Repo
 	packs   *fresh
-	history *objectdb.Store
+	objects *objectdb.Store
 	tally   tally
-	// proofs holds a *proof for each shared line, and silent each node that has failed to answer.
-	proofs, silent sync.Map
+	// verifications holds a *verification for each shared line, and silent each node that has failed to answer.
+	verifications, silent sync.Map
 	// hashing bounds the cores that the check takes from pushes, and reading the packs that it waits for.
 	hashing, reading chan struct{}
 	minZones         cluster.Memo[int]
-	// exhausted is set once an outage has outlasted the check's patience.
+	// exhausted is set once an outage has outlasted the check's timeout.
 	exhausted atomic.Bool
 }
 
@@ -80,7 +80,7 @@ func (c *Checker) begin(repo *cluster.Repo) *check {
 	packs := newFresh(c.store.Packs)
 	return &check{
 		Checker: c, repo: repo, packs: packs,
-		history: objectdb.NewStore(c.store.RefDB, packs, c.store.Index, objectCacheBytes),
+		objects: objectdb.NewStore(c.store.RefDB, packs, c.store.Index, objectCacheBytes),
 		hashing: make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2), reading: make(chan struct{}, packsAtOnce),
 	}
 }
@@ -94,7 +94,7 @@ func (c *Checker) Check(ctx context.Context, repo *cluster.Repo, progress func(R
 			k.tally.fail("", fmt.Errorf("the check did not finish: %w", err))
 		}
 		if k.tally.lostPacks.Load() > 0 {
-			k.history.RefDB.AwaitCopies(ctx) // From now on, no push that rests on them is acknowledged.
+			k.objects.RefDB.AwaitCopies(ctx) // From now on, no push that rests on them is acknowledged.
 		}
 	}()
 	for {
@@ -109,8 +109,8 @@ func (c *Checker) Check(ctx context.Context, repo *cluster.Repo, progress func(R
 
 func (k *check) run(ctx context.Context) error {
 	select {
-	case k.turn <- struct{}{}:
-		defer func() { <-k.turn }()
+	case k.running <- struct{}{}:
+		defer func() { <-k.running }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -142,9 +142,9 @@ func (k *check) run(ctx context.Context) error {
 // checkArchives checks the copies of the packs that hold the ref log.
 func (k *check) checkArchives(ctx context.Context) error {
 	var archives []*refdb.Record
-	err := k.patiently(ctx, func() error {
+	err := k.retrying(ctx, func() error {
 		archives = nil
-		for r, err := range k.history.RefDB.Archives(ctx, k.repo.ID) {
+		for r, err := range k.objects.RefDB.Archives(ctx, k.repo.ID) {
 			if err != nil {
 				return err
 			}
@@ -155,7 +155,7 @@ func (k *check) checkArchives(ctx context.Context) error {
 		return nil
 	})
 	for _, r := range archives {
-		checked := &proof{packs: map[packstore.Name]bool{}}
+		checked := &verification{packs: map[packstore.Name]bool{}}
 		err := k.onLine(ctx, r, func(_ *objectdb.Reader, open *objectdb.Line) error { return k.checkCopies(ctx, open.Line, checked) })
 		if err != nil && !errors.Is(err, errReclaimed) && ctx.Err() == nil {
 			k.tally.fail(r.Ref(), fmt.Errorf("the ref log: %w", err))
@@ -165,9 +165,9 @@ func (k *check) checkArchives(ctx context.Context) error {
 }
 
 func (k *check) page(ctx context.Context, after string, size int) (page []refdb.Tip, err error) {
-	err = k.patiently(ctx, func() error {
+	err = k.retrying(ctx, func() error {
 		page = nil
-		for tip, err := range k.history.RefDB.List(ctx, refstore.Range{Repo: k.repo.ID, After: after, Limit: size}) {
+		for tip, err := range k.objects.RefDB.List(ctx, refstore.Range{Repo: k.repo.ID, After: after, Limit: size}) {
 			if err != nil {
 				return err
 			}
@@ -179,8 +179,8 @@ func (k *check) page(ctx context.Context, after string, size int) (page []refdb.
 }
 
 func (k *check) read(ctx context.Context, ref string) (r *refdb.Record, err error) {
-	err = k.patiently(ctx, func() error {
-		r, err = k.history.RefDB.Read(ctx, k.repo.ID, ref)
+	err = k.retrying(ctx, func() error {
+		r, err = k.objects.RefDB.Read(ctx, k.repo.ID, ref)
 		return err
 	})
 	return r, err
@@ -189,7 +189,7 @@ func (k *check) read(ctx context.Context, ref string) (r *refdb.Record, err erro
 func (k *check) checkRef(ctx context.Context, ref string) {
 	r, err := k.read(ctx, ref)
 	if err == nil && r.Exists() {
-		err = k.proveRef(ctx, r)
+		err = k.verifyRef(ctx, r)
 	}
 	k.tally.refs.Add(1)
 	if err != nil && !errors.Is(err, errReclaimed) && ctx.Err() == nil {

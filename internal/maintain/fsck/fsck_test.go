@@ -31,7 +31,7 @@ func run(t *testing.T, c *pushtest.Cluster) Report {
 	return New(c.Store, nil, c).Check(t.Context(), c.Repo, func(Report) {})
 }
 
-func TestEachLineIsProvedOnce(t *testing.T) {
+func TestEachLineIsVerifiedOnce(t *testing.T) {
 	report := run(t, sample(t))
 	if !report.OK || report.Refs != 3 || report.Packs != 3 || report.Objects != 5+5+1 {
 		t.Errorf("the report is %+v", report)
@@ -155,14 +155,14 @@ func TestALostBaseFailsItsBorrowers(t *testing.T) {
 	}
 }
 
-func TestAPackThatIsMergedAwayDuringACheckIsNoFailure(t *testing.T) {
+func TestAPackThatIsCompactedAwayDuringACheckIsNoFailure(t *testing.T) {
 	c := sample(t)
 	stale := c.Record(topic)
 	if _, err := c.Store.Compact(t.Context(), stale.Line.Name, stale.Line.Packs, c.Packs); err != nil {
 		t.Fatal(err)
 	}
 	c.Packs.Delete(t.Context(), stale.Locations()...)
-	if err := New(c.Store, nil, c).begin(c.Repo).proveRef(t.Context(), stale); err != nil {
+	if err := New(c.Store, nil, c).begin(c.Repo).verifyRef(t.Context(), stale); err != nil {
 		t.Error(err)
 	}
 }

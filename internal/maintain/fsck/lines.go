@@ -17,33 +17,33 @@ import (
 	"coppice.dev/coppice/internal/support/limit"
 )
 
-// stretchPositions is how many positions of a long line one goroutine proves at a time.
+// stretchPositions is how many positions of a long line one goroutine verifies at a time.
 var stretchPositions = limit.Of[line.Position](2048, 4)
 
-// proof is how far a line has been proved, and which of its packs have had their copies checked.
-type proof struct {
+// verification is how far a line has been verified, and which of its packs have had their copies checked.
+type verification struct {
 	mu    sync.Mutex
 	upTo  line.Position
 	packs map[packstore.Name]bool
 	err   error
 	// sound is the last upTo that had no error. Borrowers of that much do not wait for the lock, which on
-	// a busy trunk is always held for some longer proof.
+	// a busy trunk is always held for some longer verification.
 	sound atomic.Uint64
 }
 
-// proofOf takes the id of a line, or the name of a lost pack for the part of its line that comes before.
-func (k *check) proofOf(key any) *proof {
-	p, _ := k.proofs.LoadOrStore(key, &proof{})
-	return p.(*proof)
+// verificationOf takes the id of a line, or the name of a lost pack for the part of its line that comes before.
+func (k *check) verificationOf(key any) *verification {
+	p, _ := k.verifications.LoadOrStore(key, &verification{})
+	return p.(*verification)
 }
 
-func (k *check) proveRef(ctx context.Context, r *refdb.Record) error {
-	if err := k.proveBases(ctx, r); err != nil {
+func (k *check) verifyRef(ctx context.Context, r *refdb.Record) error {
+	if err := k.verifyBases(ctx, r); err != nil {
 		return err
 	}
-	p := &proof{}
+	p := &verification{}
 	if r.Line.Shared() {
-		p = k.proofOf(r.Line.ID)
+		p = k.verificationOf(r.Line.ID)
 	}
 	p.mu.Lock()
 	err := k.extend(ctx, p, r, 0)
@@ -66,14 +66,14 @@ func (k *check) proveRef(ctx context.Context, r *refdb.Record) error {
 	})
 }
 
-// proveBases proves a line's bases, and theirs. Ranks fall at each step, so no two wait for each other.
-func (k *check) proveBases(ctx context.Context, r *refdb.Record) error {
+// verifyBases verifies a line's bases, and theirs. Ranks fall at each step, so no two wait for each other.
+func (k *check) verifyBases(ctx context.Context, r *refdb.Record) error {
 	for _, base := range r.Line.Bases {
 		if r.Line.Shared() && base.Rank >= r.Line.Rank {
 			return fmt.Errorf("its base on %s is not of a lower rank", base.Ref)
 		}
-		err := k.proveBase(ctx, base)
-		if err != nil && k.provePrefix(ctx, base) {
+		err := k.verifyBase(ctx, base)
+		if err != nil && k.verifyPrefix(ctx, base) {
 			continue
 		}
 		if errors.Is(err, refdb.ErrNoLine) || errors.Is(err, errReclaimed) {
@@ -90,8 +90,8 @@ func (k *check) proveBases(ctx context.Context, r *refdb.Record) error {
 	return nil
 }
 
-func (k *check) proveBase(ctx context.Context, base line.Base) error {
-	p := k.proofOf(base.ID)
+func (k *check) verifyBase(ctx context.Context, base line.Base) error {
+	p := k.verificationOf(base.ID)
 	if p.sound.Load() >= uint64(base.Position) {
 		return nil
 	}
@@ -110,7 +110,7 @@ func (k *check) proveBase(ctx context.Context, base line.Base) error {
 		case r.Line.Len() < base.Position:
 			return refdb.ErrNoLine
 		}
-		if err = k.proveBases(ctx, r); err == nil {
+		if err = k.verifyBases(ctx, r); err == nil {
 			return k.extend(ctx, p, r, base.Position)
 		} else if !errors.Is(err, errReclaimed) { // or else the line has just been cut, and needs less
 			return err
@@ -118,25 +118,25 @@ func (k *check) proveBase(ctx context.Context, base line.Base) error {
 	}
 }
 
-// provePrefix reports whether a base is sound, though a later part of its line is lost.
-func (k *check) provePrefix(ctx context.Context, base line.Base) bool {
+// verifyPrefix reports whether a base is sound, though a later part of its line is lost.
+func (k *check) verifyPrefix(ctx context.Context, base line.Base) bool {
 	r, err := k.line(ctx, base.Name)
-	if err != nil || r.Line.FirstLost() == nil || r.Line.Intact(base.Position) != nil || k.proveBases(ctx, r) != nil {
+	if err != nil || r.Line.FirstLost() == nil || r.Line.Intact(base.Position) != nil || k.verifyBases(ctx, r) != nil {
 		return false
 	}
 	lost, prefix := r.Line.FirstLost()[0], *r
 	prefix.Line = new(*r.Line)
 	prefix.Line.Packs = r.Line.Packs[:r.Line.PackAt(lost.Last)]
 	prefix.Line.Hidden = lost.After - min(lost.After, r.Line.Visible())
-	p := k.proofOf(lost.Name)
+	p := k.verificationOf(lost.Name)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return k.extend(ctx, p, &prefix, base.Position) == nil
 }
 
-// extend carries a proof, which the caller has locked, to the end of a record's line. It leaves out what
+// extend carries a verification, which the caller has locked, to the end of a record's line. It leaves out what
 // is hidden, or comes to be, unless that is borrowed.
-func (k *check) extend(ctx context.Context, p *proof, r *refdb.Record, borrowed line.Position) error {
+func (k *check) extend(ctx context.Context, p *verification, r *refdb.Record, borrowed line.Position) error {
 	end := max(r.Line.Visible(), borrowed)
 	if p.err != nil || p.upTo >= end {
 		return p.err
@@ -155,7 +155,7 @@ func (k *check) extend(ctx context.Context, p *proof, r *refdb.Record, borrowed 
 		k.hashing <- struct{}{}
 		stretches.Go(func() error {
 			defer func() { <-k.hashing }()
-			return k.proveStretch(ctx, r, after, min(after+stretchPositions, end), borrowed)
+			return k.verifyStretch(ctx, r, after, min(after+stretchPositions, end), borrowed)
 		})
 	}
 	p.upTo, p.err = end, stretches.Wait()
@@ -165,7 +165,7 @@ func (k *check) extend(ctx context.Context, p *proof, r *refdb.Record, borrowed 
 	return p.err
 }
 
-func (k *check) proveStretch(ctx context.Context, r *refdb.Record, after, last, borrowed line.Position) error {
+func (k *check) verifyStretch(ctx context.Context, r *refdb.Record, after, last, borrowed line.Position) error {
 	return k.onLine(ctx, r, func(reader *objectdb.Reader, open *objectdb.Line) error {
 		last = min(last, max(open.Visible(), borrowed), open.Len())
 		var before line.Frontier
@@ -179,7 +179,7 @@ func (k *check) proveStretch(ctx context.Context, r *refdb.Record, after, last, 
 		for ; after < last; after++ {
 			root, err := open.Root(ctx, after+1)
 			if err == nil {
-				err = k.proveRoot(ctx, reader, root, before)
+				err = k.verifyRoot(ctx, reader, root, before)
 			}
 			if err != nil {
 				return fmt.Errorf("position %d: %w", after+1, err)
@@ -190,8 +190,8 @@ func (k *check) proveStretch(ctx context.Context, r *refdb.Record, after, last, 
 	})
 }
 
-// proveRoot proves one position, given what the one before it needs.
-func (k *check) proveRoot(ctx context.Context, reader *objectdb.Reader, root objectdb.Root, before line.Frontier) error {
+// verifyRoot verifies one position, given what the one before it needs.
+func (k *check) verifyRoot(ctx context.Context, reader *objectdb.Reader, root objectdb.Root, before line.Frontier) error {
 	if root.Needs.At(root.Line.ID) != root.Position || !within(before, root.Needs) ||
 		root.Position <= root.Line.Visible() && !within(root.Needs, root.Line.Needs()) {
 		return fmt.Errorf("what %s needs does not fit its line", root.ID)
@@ -212,7 +212,7 @@ func (k *check) proveRoot(ctx context.Context, reader *objectdb.Reader, root obj
 	onPrevious := 0
 	for e, err := range p.Entries(ctx, extent) {
 		if err == nil {
-			err = w.prove(ctx, objectdb.Entry{Entry: e, Line: root.Line, Pack: p})
+			err = w.verify(ctx, objectdb.Entry{Entry: e, Line: root.Line, Pack: p})
 		}
 		if err != nil {
 			return err
@@ -222,7 +222,7 @@ func (k *check) proveRoot(ctx context.Context, reader *objectdb.Reader, root obj
 		}
 	}
 	k.tally.objects.Add(int64(extent.Count()))
-	return w.proveFlags(ctx, p, int(extent.Count()), onPrevious)
+	return w.verifyFlags(ctx, p, int(extent.Count()), onPrevious)
 }
 
 // closedScope returns what a frontier holds, and fails unless the frontier includes all that it needs.

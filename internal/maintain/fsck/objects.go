@@ -19,7 +19,7 @@ import (
 // maxHeldBlobBytes is the size beyond which a whole blob is hashed as it streams.
 const maxHeldBlobBytes = 8 << 20
 
-// walker proves the entries of one position.
+// walker verifies the entries of one position.
 type walker struct {
 	reader *objectdb.Reader
 	root   objectdb.Root
@@ -27,14 +27,14 @@ type walker struct {
 	scope objectdb.Scope
 }
 
-func (w walker) prove(ctx context.Context, e objectdb.Entry) error {
-	if err := w.proveEntry(ctx, e); err != nil {
+func (w walker) verify(ctx context.Context, e objectdb.Entry) error {
+	if err := w.verifyEntry(ctx, e); err != nil {
 		return fmt.Errorf("%s %s: %w", e.Type, e.ID, err)
 	}
 	return nil
 }
 
-func (w walker) proveEntry(ctx context.Context, e objectdb.Entry) error {
+func (w walker) verifyEntry(ctx context.Context, e objectdb.Entry) error {
 	if indexed, found, err := e.Pack.FindEntry(ctx, e.ID); err != nil {
 		return err
 	} else if !found || indexed != e.Entry {
@@ -81,7 +81,7 @@ func (w walker) rebuild(ctx context.Context, e objectdb.Entry) (data, base []byt
 	return data, o.Data, err
 }
 
-// follow finds what an object links to. What a tree shares with its base is proved with the base.
+// follow finds what an object links to. What a tree shares with its base is verified with the base.
 func (w walker) follow(ctx context.Context, e objectdb.Entry, data, base []byte) error {
 	switch e.Type {
 	case object.TypeCommit:

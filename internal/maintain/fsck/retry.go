@@ -17,15 +17,15 @@ const (
 	// outageTimeout outlasts an election, so that a check may be run straight after a fault.
 	outageTimeout = 30 * time.Second
 	retryEvery    = 250 * time.Millisecond
-	// maxRestarts is how often a step starts again because a pack was merged away under it.
+	// maxRestarts is how often a step starts again because a pack was compacted away under it.
 	maxRestarts = 16
 )
 
-// errReclaimed means that a line was deleted and reclaimed during the check, and so needs no proof.
+// errReclaimed means that a line was deleted and reclaimed during the check, and so needs no verification.
 var errReclaimed = errors.New("the line has been reclaimed")
 
-// patiently repeats a step while it fails for want of a shard or a node.
-func (k *check) patiently(ctx context.Context, step func() error) error {
+// retrying repeats a step while it fails for want of a shard or a node.
+func (k *check) retrying(ctx context.Context, step func() error) error {
 	for began := time.Now(); ; {
 		err := step()
 		outage := errors.Is(err, refstore.ErrUnavailable) || errors.Is(err, refstore.ErrBusy) ||
@@ -45,11 +45,11 @@ func (k *check) patiently(ctx context.Context, step func() error) error {
 // onLine does a step on a record's line. A check outlasts the grace period, so if a pack cannot be
 // read it starts again from fresh records. The line may then end elsewhere, but its positions never change.
 func (k *check) onLine(ctx context.Context, r *refdb.Record, step func(*objectdb.Reader, *objectdb.Line) error) error {
-	reader, fresh := k.history.NewReader(k.repo), true
+	reader, fresh := k.objects.NewReader(k.repo), true
 	attempt := func() error {
 		if !fresh {
 			reader.Restart()
-			again, err := k.history.RefDB.Line(ctx, k.repo.ID, r.Line.Name)
+			again, err := k.objects.RefDB.Line(ctx, k.repo.ID, r.Line.Name)
 			if errors.Is(err, refdb.ErrNoLine) {
 				return errReclaimed
 			} else if err != nil {
@@ -60,12 +60,12 @@ func (k *check) onLine(ctx context.Context, r *refdb.Record, step func(*objectdb
 		fresh = false
 		return step(reader, reader.Open(r.Line))
 	}
-	return reader.Replan(1+maxRestarts, func() error { return k.patiently(ctx, attempt) }, nil)
+	return reader.Replan(1+maxRestarts, func() error { return k.retrying(ctx, attempt) }, nil)
 }
 
 func (k *check) line(ctx context.Context, name line.Name) (r *refdb.Record, err error) {
-	err = k.patiently(ctx, func() error {
-		r, err = k.history.RefDB.Line(ctx, k.repo.ID, name)
+	err = k.retrying(ctx, func() error {
+		r, err = k.objects.RefDB.Line(ctx, k.repo.ID, name)
 		return err
 	})
 	return r, err

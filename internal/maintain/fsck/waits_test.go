@@ -64,16 +64,16 @@ func TestAPackThatOnlyTheCacheHasIsAFailure(t *testing.T) {
 	}
 }
 
-func TestABorrowerDoesNotWaitForTheProofOfLaterTrunkCommits(t *testing.T) {
+func TestABorrowerDoesNotWaitForTheVerificationOfLaterTrunkCommits(t *testing.T) {
 	c := sample(t)
 	k := New(c.Store, nil, c).begin(c.Repo)
-	if err := k.proveRef(t.Context(), c.Record(pushtest.Trunk)); err != nil {
+	if err := k.verifyRef(t.Context(), c.Record(pushtest.Trunk)); err != nil {
 		t.Fatal(err)
 	}
-	extending := k.proofOf(c.Record(pushtest.Trunk).Line.ID)
+	extending := k.verificationOf(c.Record(pushtest.Trunk).Line.ID)
 	extending.mu.Lock()
 	defer extending.mu.Unlock()
-	if err := k.proveRef(t.Context(), c.Record(topic)); err != nil {
+	if err := k.verifyRef(t.Context(), c.Record(topic)); err != nil {
 		t.Error(err)
 	}
 }
@@ -86,13 +86,13 @@ func TestBranchesDoNotEachWaitForPacksThatTrunkGainedDuringTheCheck(t *testing.T
 	for i := range branches {
 		grow(c, client, fmt.Sprint("refs/heads/topic", i), root, 1)
 	}
-	// Trunk counts as proved, but its pack has not been read, as when it is the result of a later merge.
+	// Trunk counts as verified, but its pack has not been read, as when it is the result of a later compaction.
 	k := New(c.Store, nil, c).begin(c.Repo)
 	trunk := c.Record(pushtest.Trunk).Line
-	k.proofOf(trunk.ID).sound.Store(uint64(trunk.Len()))
+	k.verificationOf(trunk.ID).sound.Store(uint64(trunk.Len()))
 	before := c.Packs.Counts().Reads
 	for i := range branches {
-		if err := k.proveRef(t.Context(), c.Record(fmt.Sprint("refs/heads/topic", i))); err != nil {
+		if err := k.verifyRef(t.Context(), c.Record(fmt.Sprint("refs/heads/topic", i))); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -66,7 +66,7 @@ func (g *gap) gatherClaims(ctx context.Context) (err error) {
 }
 
 // claimsOf returns those of one record. It may be the first to find that some other pack is lost, or was
-// merged away after the record was read.
+// compacted away after the record was read.
 func (g *gap) claimsOf(ctx context.Context, r *refdb.Record) ([]*claim, error) {
 	for tries := 1; ; tries++ {
 		reader := g.reader(g.line.Repo())

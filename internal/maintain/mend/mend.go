@@ -8,7 +8,7 @@
 //	roots.go   walk the clone's history from those commits, down to what has survived
 //	rules.go   turn the claims into rules about the commits that this finds
 //	order.go   put the commits in an order that keeps to the rules
-//	write.go   write them as one pack, which replaces the run as a merge would
+//	write.go   write them as one pack, which replaces the run as a compaction would
 //
 // The order matters because other roots name positions in the gap. One that covers position p tells a fetch
 // that its client has everything up to p, and one that needs p is closed only if its parents are no later.

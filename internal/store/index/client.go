@@ -17,7 +17,7 @@ const timeout = 5 * time.Second
 // ErrUnavailable means that too few of a key's nodes, or of their fallback replicas, are working.
 var ErrUnavailable = errors.New("the index is unavailable")
 
-// ErrIncomplete comes with a set that may lack members, since too few of its nodes answered and were synced.
+// ErrIncomplete comes with a set that may lack members, since too few synced nodes answered.
 var ErrIncomplete = fmt.Errorf("%w: too few of its nodes are up to date", ErrUnavailable)
 
 var (

@@ -56,7 +56,7 @@ type Server struct {
 }
 
 // Serve answers calls about the entries in db, which must have been opened with Merger. Through peers
-// it fetches the entries that it lacks, and moves on those that belong elsewhere.
+// it fetches the entries that it lacks, and moves misplaced ones to their owners.
 func Serve(calls *rpc.Server, db *pebble.DB, peers *Client) *Server {
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Server{table: newTable(db), peers: peers, stop: stop}

@@ -47,7 +47,7 @@ func (t *table) lock(key []byte) *sync.Mutex {
 	return mu
 }
 
-// add merges entries into the stored sets. If it is not told to sync them, they are synced soon.
+// add merges entries into the stored sets. If it is not told to wait for an fsync, one follows soon.
 func (t *table) add(sets []encodedSet, sync bool) error {
 	batch := t.db.NewBatch()
 	defer batch.Close()

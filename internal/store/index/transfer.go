@@ -152,7 +152,7 @@ func (s *Server) movePartitions(ctx context.Context, p *placement, some []partit
 	return s.moveSets(ctx, p, gathered)
 }
 
-// moveSets makes one call to each owner, and drops the sets once all have synced them.
+// moveSets makes one call to each owner, and drops the sets once all have them on disk.
 func (s *Server) moveSets(ctx context.Context, p *placement, sets []encodedSet) error {
 	byOwner := map[cluster.Node][]encodedSet{}
 	for _, e := range sets {

@@ -1,6 +1,6 @@
 // Package s3 keeps packs in a bucket of any S3-compatible engine.
 //
-// An object is its pack as on a node's disk, each block followed by its checksum. So its bytes
+// An object is a pack in the form that it has on a node's disk, each block followed by its checksum. So its bytes
 // alone are enough to check it, and any tool may copy a bucket. The engine is not believed: an upload
 // counts only once it has been read back.
 //

@@ -26,28 +26,28 @@ import (
 )
 
 const (
-	// hintSample is how many lines have their hints checked by a survey. For each that has lost some,
-	// the next survey checks as many more.
-	hintSample = 32
-	// hintsPerRoot is how many of the lines that hints name for one root are looked at.
-	hintsPerRoot = 64
+	// indexSample is how many lines have their index entries checked by a scan. For each that has lost some,
+	// the next scan checks as many more.
+	indexSample = 32
+	// entriesPerRoot is how many of the lines that the index names for one root are looked at.
+	entriesPerRoot = 64
 	// rootsSideBySide is how many roots of one orphan are looked up at a time.
 	rootsSideBySide = 16
 )
 
-var hintsPerPut = limit.Of(1024, 3)
+var entriesPerPut = limit.Of(1024, 3)
 
-// hintBatch gathers hints from several goroutines into few calls.
-type hintBatch struct {
-	store index.Store
-	mu    sync.Mutex
-	hints []index.Entry
+// entryBatch gathers entries from several goroutines into few calls.
+type entryBatch struct {
+	store   index.Store
+	mu      sync.Mutex
+	entries []index.Entry
 }
 
-func (b *hintBatch) add(ctx context.Context, h index.Entry) error {
+func (b *entryBatch) add(ctx context.Context, entry index.Entry) error {
 	b.mu.Lock()
-	b.hints = append(b.hints, h)
-	full := len(b.hints) == hintsPerPut
+	b.entries = append(b.entries, entry)
+	full := len(b.entries) == entriesPerPut
 	b.mu.Unlock()
 	if full {
 		return b.flush(ctx)
@@ -55,21 +55,21 @@ func (b *hintBatch) add(ctx context.Context, h index.Entry) error {
 	return nil
 }
 
-func (b *hintBatch) flush(ctx context.Context) error {
+func (b *entryBatch) flush(ctx context.Context) error {
 	b.mu.Lock()
-	hints := b.hints
-	b.hints = nil
+	entries := b.entries
+	b.entries = nil
 	b.mu.Unlock()
-	if len(hints) == 0 {
+	if len(entries) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return b.store.Put(ctx, hints...)
+	return b.store.Put(ctx, entries...)
 }
 
-func removal(h index.Entry, stamp time.Time) index.Entry {
-	return index.Entry{Key: h.Key, Member: h.Member, Stamp: stamp, Removed: true}
+func removal(entry index.Entry, stamp time.Time) index.Entry {
+	return index.Entry{Key: entry.Key, Member: entry.Member, Stamp: stamp, Removed: true}
 }
 
 // uncachedReader is for reading what no request is likely to want next.
@@ -98,11 +98,11 @@ func (w *Worker) eachRoot(ctx context.Context, packs []packstore.Location, visit
 	return nil
 }
 
-// dropHints removes the hints that lead to lines which have been reclaimed.
-func (w *Worker) dropHints(ctx context.Context, removed []*refdb.Record) error {
-	batch, now := hintBatch{store: w.ObjectDB.Index}, clock.Now()
+// dropEntries removes the index entries that lead to lines which have been reclaimed.
+func (w *Worker) dropEntries(ctx context.Context, removed []*refdb.Record) error {
+	batch, now := entryBatch{store: w.ObjectDB.Index}, clock.Now()
 	lines := slices.DeleteFunc(slices.Clone(removed), func(r *refdb.Record) bool { return r.Line == nil })
-	each(ctx, "hint", lines, func(ctx context.Context, r *refdb.Record) error {
+	each(ctx, "index", lines, func(ctx context.Context, r *refdb.Record) error {
 		var err error
 		if r.Line.Shared() {
 			err = batch.add(ctx, removal(refdb.SharedEntry(r), now))
@@ -114,43 +114,43 @@ func (w *Worker) dropHints(ctx context.Context, removed []*refdb.Record) error {
 	return batch.flush(ctx)
 }
 
-// dropStrayHints removes the hints that were written beside an orphan, by a push that then failed.
-func (w *Worker) dropStrayHints(ctx context.Context, orphan packstore.Location) error {
+// dropOrphanEntries removes the index entries that were written beside an orphan, by a push that then failed.
+func (w *Worker) dropOrphanEntries(ctx context.Context, orphan packstore.Location) error {
 	repo := w.repo(orphan.Name.Repo)
 	if repo == nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	batch := hintBatch{store: w.ObjectDB.Index}
+	batch := entryBatch{store: w.ObjectDB.Index}
 	var roots errgroup.Group
 	roots.SetLimit(rootsSideBySide)
 	err := w.eachRoot(ctx, []packstore.Location{orphan}, func(id object.ID) error {
-		roots.Go(func() error { return w.dropStrayHint(ctx, &batch, repo, orphan.Name, id) })
+		roots.Go(func() error { return w.dropOrphanEntry(ctx, &batch, repo, orphan.Name, id) })
 		return ctx.Err()
 	})
 	err = cmp.Or(roots.Wait(), err)
 	if errors.Is(err, packstore.ErrGone) || errors.Is(err, pack.ErrFormat) || errors.Is(err, pack.ErrDamaged) {
-		err = nil // Its hold was swept after it was listed, or it is a piece of the ref log, which has no hints.
+		err = nil // Its pin expired after it was listed, or it is a piece of the ref log, which is not indexed.
 	}
 	return errors.Join(err, batch.flush(ctx))
 }
 
-// dropStrayHint is dropStrayHints for one root of the orphan.
-func (w *Worker) dropStrayHint(
-	ctx context.Context, batch *hintBatch, repo *cluster.Repo, orphan packstore.Name, root object.ID,
+// dropOrphanEntry is dropOrphanEntries for one root of the orphan.
+func (w *Worker) dropOrphanEntry(
+	ctx context.Context, batch *entryBatch, repo *cluster.Repo, orphan packstore.Name, root object.ID,
 ) error {
-	hints, err := w.rootHints(ctx, repo.ID, root)
-	for _, h := range hints {
+	entries, err := w.rootEntries(ctx, repo.ID, root)
+	for _, entry := range entries {
 		// Another may be that of a second try, which is still under way.
-		if !bytes.Equal(h.Value, objectdb.WrittenWith(orphan)) {
+		if !bytes.Equal(entry.Value, objectdb.WrittenWith(orphan)) {
 			continue
 		}
-		if holds, err := lineHolds(ctx, w.ObjectDB.NewReader(repo), objectdb.IndexedLine(h), root); err != nil {
+		if holds, err := lineHolds(ctx, w.ObjectDB.NewReader(repo), objectdb.IndexedLine(entry), root); err != nil {
 			return err
 		} else if !holds {
-			// The removal is only just later, so that it loses to any push that writes the hint anew.
-			if err := batch.add(ctx, removal(h, h.Stamp.Add(time.Nanosecond))); err != nil {
+			// The removal is only just later, so that it loses to any push that writes the entry anew.
+			if err := batch.add(ctx, removal(entry, entry.Stamp.Add(time.Nanosecond))); err != nil {
 				return err
 			}
 		}
@@ -158,12 +158,12 @@ func (w *Worker) dropStrayHint(
 	return err
 }
 
-func (w *Worker) rootHints(ctx context.Context, repo cluster.RepoID, id object.ID) ([]index.Entry, error) {
-	hints, err := w.ObjectDB.Index.Get(ctx, objectdb.RootEntry(repo, id, line.Name{}, time.Time{}).Key, hintsPerRoot)
-	if len(hints) > 0 && errors.Is(err, index.ErrIncomplete) {
-		err = nil // At worst an entry is written again, or a stray one stays.
+func (w *Worker) rootEntries(ctx context.Context, repo cluster.RepoID, id object.ID) ([]index.Entry, error) {
+	entries, err := w.ObjectDB.Index.Get(ctx, objectdb.RootEntry(repo, id, line.Name{}, time.Time{}).Key, entriesPerRoot)
+	if len(entries) > 0 && errors.Is(err, index.ErrIncomplete) {
+		err = nil // At worst an entry is written again, or an unused one stays.
 	}
-	return hints, err
+	return entries, err
 }
 
 func lineHolds(ctx context.Context, reader *objectdb.Reader, name line.Name, root object.ID) (bool, error) {
@@ -177,20 +177,20 @@ func lineHolds(ctx context.Context, reader *objectdb.Reader, name line.Name, roo
 	return found, err
 }
 
-// rebuildHints checks a sample of lines, and returns how many had lost hints.
-func (w *Worker) rebuildHints(ctx context.Context, c *census) int {
+// rebuildIndex checks a sample of lines, and returns how many had lost index entries.
+func (w *Worker) rebuildIndex(ctx context.Context, scan *shardScan) int {
 	var lost atomic.Int64
-	each(ctx, "hint", c.sample, func(ctx context.Context, r *refdb.Record) error {
-		repo := c.repos[r.Key.Repo]
+	each(ctx, "index", scan.sample, func(ctx context.Context, r *refdb.Record) error {
+		repo := scan.repos[r.Key.Repo]
 		if repo == nil || r.Ref() == repo.Trunk {
 			return nil
 		}
-		if sound, err := w.probeHints(ctx, repo, r.Line); sound || err != nil {
+		if sound, err := w.probeIndex(ctx, repo, r.Line); sound || err != nil {
 			return err
 		}
 		lost.Add(1)
-		rebuiltHints.Inc()
-		batch, now := hintBatch{store: w.ObjectDB.Index}, clock.Now()
+		reindexedLines.Inc()
+		batch, now := entryBatch{store: w.ObjectDB.Index}, clock.Now()
 		err := w.eachRoot(ctx, r.Locations(), func(id object.ID) error {
 			return batch.add(ctx, objectdb.RootEntry(repo.ID, id, r.Line.Name, now))
 		})
@@ -199,8 +199,8 @@ func (w *Worker) rebuildHints(ctx context.Context, c *census) int {
 	return int(lost.Load())
 }
 
-// probeHints reports whether hints lead to a line from its last root, and from one drawn at random.
-func (w *Worker) probeHints(ctx context.Context, repo *cluster.Repo, l *line.Line) (bool, error) {
+// probeIndex reports whether the index leads to a line from its last root, and from one drawn at random.
+func (w *Worker) probeIndex(ctx context.Context, repo *cluster.Repo, l *line.Line) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	open := w.uncachedReader(repo).Open(l)
@@ -211,9 +211,9 @@ func (w *Worker) probeHints(ctx context.Context, repo *cluster.Repo, l *line.Lin
 		} else if err != nil {
 			return false, err
 		}
-		hints, err := w.rootHints(ctx, repo.ID, root.ID)
-		leads := func(h index.Entry) bool { return objectdb.IndexedLine(h).ID == l.ID }
-		if err != nil || len(hints) < hintsPerRoot && !slices.ContainsFunc(hints, leads) {
+		entries, err := w.rootEntries(ctx, repo.ID, root.ID)
+		leads := func(entry index.Entry) bool { return objectdb.IndexedLine(entry).ID == l.ID }
+		if err != nil || len(entries) < entriesPerRoot && !slices.ContainsFunc(entries, leads) {
 			return false, err
 		}
 	}

@@ -17,22 +17,22 @@ import (
 	"coppice.dev/coppice/internal/support/limit"
 )
 
-// removalsPerBatch is how many transactions share the calls that delete their packs and hints.
+// removalsPerBatch is how many transactions share the calls that delete their packs and index entries.
 var removalsPerBatch = limit.Of(256, 2)
 
-// sweep removes the shard's holds that have served their time, and archives those of the ref log. This
+// expirePins removes the shard's pins that have served their time, and archives those of the ref log. This
 // is how nearly all space comes back, and it reads no refs.
-func (s *steward) sweep(ctx context.Context) (time.Duration, error) {
-	pace, began, holds := s.pace(), time.Now(), 0
+func (s *shardOwner) expirePins(ctx context.Context) (time.Duration, error) {
+	pace, began, pins := s.pace(), time.Now(), 0
 	var due findings[*refdb.Record]
 	logs := newLogWork(s.Catalog.State())
 	watermarks, err := s.Refs.ScanShard(ctx, s.shard, refstore.KindPin, func(e refstore.Entry) error {
-		// A hold that cannot be read is left alone here, and reported by the survey.
+		// A pin that cannot be read is left alone here, and reported by the scan.
 		r, err := refdb.Decode(e)
 		if err == nil && logs.take(r) {
 			return nil
 		}
-		holds++
+		pins++
 		if err == nil && pace.served(r) && s.needsBucket(r) == s.inBucket {
 			due.add(r)
 		}
@@ -51,48 +51,48 @@ func (s *steward) sweep(ctx context.Context) (time.Duration, error) {
 	for group := range maps.Values(bySlot) {
 		groups = slices.AppendSeq(groups, slices.Chunk(group, refstore.MaxSteps))
 	}
-	s.gauge("holds", holds)
-	backlog := "holds_due"
+	s.gauge("pins", pins)
+	backlog := "pins_due"
 	if s.inBucket {
-		backlog = "bucket_holds_due"
+		backlog = "bucket_pins_due"
 	}
 	s.gauge(backlog, due.total)
-	removed := s.reclaimBetweenSurveys(ctx, groups)
+	removed := s.reclaimBetweenScans(ctx, groups)
 	s.gauge(backlog, due.total-removed)
 	archived := 0
 	if !s.inBucket {
 		archived = s.tendLogs(ctx, logs)
-		s.gauge("trails", logs.trails.total-archived)
+		s.gauge("log_tails", logs.logTails.total-archived)
 	}
 	if max(removed, archived) > maxFindings/2 {
 		return 0, nil
 	}
-	return pace.rest(holds-removed, s.shards()) - time.Since(began), nil
+	return pace.rest(pins-removed, s.shards()) - time.Since(began), nil
 }
 
-// reclaimBetweenSurveys is reclaim, but a survey that comes meanwhile waits only for the batches under way.
+// reclaimBetweenScans is reclaim, but a scan that comes meanwhile waits only for the batches under way.
 // It has enough of those that sideBySide removals need not wait for each other.
-func (s *steward) reclaimBetweenSurveys(ctx context.Context, groups [][]*refdb.Record) int {
+func (s *shardOwner) reclaimBetweenScans(ctx context.Context, groups [][]*refdb.Record) int {
 	var removed atomic.Int64
 	batches := slices.Collect(slices.Chunk(groups, removalsPerBatch))
 	inParallel(ctx, max(2, sideBySide/removalsPerBatch), batches, func(batch [][]*refdb.Record) {
-		if s.looking.Acquire(ctx, 1) == nil {
-			defer s.looking.Release(1)
+		if s.scanning.Acquire(ctx, 1) == nil {
+			defer s.scanning.Release(1)
 			removed.Add(int64(s.reclaim(ctx, batch)))
 		}
 	})
 	return int(removed.Load())
 }
 
-// served reports whether a hold has been kept for long enough. Shared lines are left to retirement.
+// served reports whether a pin has been kept for long enough. Shared lines are left to retirement.
 func (p pace) served(r *refdb.Record) bool {
 	if r.Kind == refdb.WriteLease {
-		return clock.Since(r.Time) >= p.logTail()
+		return clock.Since(r.Time) >= p.watermarkLag()
 	}
 	return clock.Since(r.Time) >= p.grace && (r.Line == nil || !r.Line.Shared())
 }
 
-// unrepeatable reports whether the floor has taken over a hold's job of stopping a late send of the
+// unrepeatable reports whether the watermark has taken over a pin's job of stopping a late send of the
 // transaction that creates a line (I5).
 func unrepeatable(r *refdb.Record, watermark refstore.Fence) bool {
 	if r.Kind == refdb.AbortedLine {
@@ -130,7 +130,7 @@ func (w *Worker) reclaim(ctx context.Context, groups [][]*refdb.Record) (count i
 	return count
 }
 
-// release deletes the hints and the packs of records that this worker has removed.
+// release deletes the index entries and the packs of records that this worker has removed.
 func (w *Worker) release(ctx context.Context, removed []*refdb.Record) error {
 	var packs []packstore.Location
 	var bytes int64
@@ -143,7 +143,7 @@ func (w *Worker) release(ctx context.Context, removed []*refdb.Record) error {
 			packs, bytes = append(packs, at), bytes+at.Size
 		}
 	}
-	reclaimedBytes.WithLabelValues("hold").Add(float64(bytes))
-	hintErr := w.dropHints(ctx, removed) // first, as it reads the packs
-	return errors.Join(hintErr, w.ObjectDB.Packs.Delete(ctx, packs...))
+	reclaimedBytes.WithLabelValues("pin").Add(float64(bytes))
+	indexErr := w.dropEntries(ctx, removed) // first, as it reads the packs
+	return errors.Join(indexErr, w.ObjectDB.Packs.Delete(ctx, packs...))
 }

@@ -44,7 +44,7 @@ func TestClearingUpAfterAFailedPushSparesTheIndexEntryOfASlowSecondTry(t *testin
 		time.Sleep(time.Second)
 		second := beforeMove{w.Refs, func(*refdb.Record) error {
 			time.Sleep(ages)
-			return New(Config{Catalog: w, ObjectDB: w.Store}).dropStrayHints(t.Context(), failed.Locations()[1])
+			return New(Config{Catalog: w, ObjectDB: w.Store}).dropOrphanEntries(t.Context(), failed.Locations()[1])
 		}}
 		pushed := w.Gateway(second, w.Packs).Push(ref, tip, w.client.Pack(tip, old))
 		if lines, _ := w.Store.NewReader(w.Repo).IndexedLines(t.Context(), tip); !slices.Contains(lines, pushed.Line.Name) {
@@ -54,12 +54,12 @@ func TestClearingUpAfterAFailedPushSparesTheIndexEntryOfASlowSecondTry(t *testin
 }
 
 // The ref log's packs hold no objects, and an orphan's name does not say what kind it is.
-func TestAnOrphanThatIsNoGitPackHasNoHintsToDrop(t *testing.T) {
+func TestAnOrphanThatIsNoGitPackHasNoIndexEntriesToDrop(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		for _, size := range []int{10, 500} {
 			at, err := storetest.TryPut(t.Context(), w.Packs, packstore.NewName(w.Repo.ID, 1, 1), bytes.Repeat([]byte("4"), size))
 			if err == nil {
-				err = New(Config{Catalog: w, ObjectDB: w.Store}).dropStrayHints(t.Context(), at)
+				err = New(Config{Catalog: w, ObjectDB: w.Store}).dropOrphanEntries(t.Context(), at)
 			}
 			if err != nil {
 				t.Error(err)

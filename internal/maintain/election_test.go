@@ -7,7 +7,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 )
 
-func TestAShardsOwnWorkersAreFirstInLineToBeItsSteward(t *testing.T) {
+func TestAShardsOwnWorkersAreFirstInLineToBeItsMaintenanceOwner(t *testing.T) {
 	state := &cluster.State{
 		Nodes:  map[cluster.NodeID]cluster.Node{3: {ID: 3, Roles: cluster.RoleRefs}},
 		Shards: map[cluster.ShardID]cluster.Shard{1: {Members: []cluster.NodeID{3, 40, 50}}},
@@ -16,7 +16,7 @@ func TestAShardsOwnWorkersAreFirstInLineToBeItsSteward(t *testing.T) {
 		state.Nodes[id] = cluster.Node{ID: id, Roles: cluster.RoleWorker}
 	}
 	var queue []cluster.NodeID
-	for _, n := range stewards(state, workersOf(state), 1) {
+	for _, n := range ownerCandidates(state, workersOf(state), 1) {
 		queue = append(queue, n.ID)
 	}
 	if len(queue) != candidates || min(queue[0], queue[1]) != 40 || max(queue[0], queue[1]) != 50 || slices.Contains(queue, 3) {

@@ -16,10 +16,10 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
-// Refill has a pack node that has just started fetch the packs that records expect of it and that it
+// ReplicaRebuild has a pack node that has just started fetch the packs that records expect of it and that it
 // lacks. Workers would get to them too; but whoever is about to stop the next node needs to know that
 // it has been done.
-type Refill struct {
+type ReplicaRebuild struct {
 	Self cluster.NodeID
 	// Wiped says that the node came back with an empty disk.
 	Wiped   bool
@@ -38,58 +38,58 @@ type Refill struct {
 //
 // It scans the records once, unless they are too many to remember: what is written after that is sent to this
 // node as to any other.
-func (f *Refill) Run(ctx context.Context) (copied int64, err error) {
-	unsettled := f.fence(ctx)
+func (b *ReplicaRebuild) Run(ctx context.Context) (copied int64, err error) {
+	unfinished := b.fence(ctx)
 	for more := true; more && err == nil; {
 		var short findings[lineKey]
-		_, err = surveyAll(ctx, f.Refs, f.Catalog.State(), func(r *refdb.Record) error {
-			if r.Kind == refdb.WriteLease && r.Packs[0].Name.Epoch < f.watermark {
-				unsettled = fmt.Errorf("a write to %s may be counting on a copy that was wiped", r.Ref())
+		_, err = scanAllShards(ctx, b.Refs, b.Catalog.State(), func(r *refdb.Record) error {
+			if r.Kind == refdb.WriteLease && r.Packs[0].Name.Epoch < b.watermark {
+				unfinished = fmt.Errorf("a write to %s may be counting on a copy that was wiped", r.Ref())
 			}
-			lacking, err := f.lacking(ctx, r.Line)
+			lacking, err := b.lacking(ctx, r.Line)
 			if len(lacking) > 0 {
 				short.add(lineKey{r.Key.Repo, r.Line.Name})
 			}
 			return err
 		})
 		// Copies share their fsyncs, and a node that is not ready has nothing better to do.
-		if failed := len(short.items) - eachAtMost(ctx, smallRepairLines, "refill", short.items, f.fill); failed > 0 {
+		if failed := len(short.items) - eachAtMost(ctx, smallRepairLines, "replica_rebuild", short.items, b.fill); failed > 0 {
 			err = cmp.Or(err, ctx.Err(), fmt.Errorf("%d lines have a pack that no node can give", failed))
 		}
 		more = short.total > len(short.items)
 	}
-	return f.copied.Swap(0), cmp.Or(err, unsettled)
+	return b.copied.Swap(0), cmp.Or(err, unfinished)
 }
 
 // fence stops the writers that counted a copy on the disk that was wiped, and have yet to swap. Their
 // packs would escape the scan, and be published with fewer copies than a quorum (I2). They write again.
-func (f *Refill) fence(ctx context.Context) error {
-	if !f.Wiped || f.watermark != 0 {
+func (b *ReplicaRebuild) fence(ctx context.Context) error {
+	if !b.Wiped || b.watermark != 0 {
 		return nil
 	}
-	epoch, err := f.Catalog.AdvanceEpoch(ctx)
+	epoch, err := b.Catalog.AdvanceEpoch(ctx)
 	if err != nil {
 		return err
 	}
-	if err = FenceWriters(ctx, f.Refs, epoch); err == nil {
-		f.watermark = epoch
+	if err = FenceWriters(ctx, b.Refs, epoch); err == nil {
+		b.watermark = epoch
 	}
 	return err
 }
 
 // lacking returns the packs of a line that list this node, and of which it has no sound copy.
-func (f *Refill) lacking(ctx context.Context, l *line.Line) ([]packstore.Location, error) {
+func (b *ReplicaRebuild) lacking(ctx context.Context, l *line.Line) ([]packstore.Location, error) {
 	if l == nil {
 		return nil, nil
 	}
 	var listed []packstore.Location
 	var names []packstore.Name
 	for _, k := range l.Packs {
-		if slices.Contains(k.Nodes, f.Self) {
+		if slices.Contains(k.Nodes, b.Self) {
 			listed, names = append(listed, k.Location), append(names, k.Name)
 		}
 	}
-	held, err := f.Disks.Stat(ctx, f.Self, names...) // A call to oneself stays in the process.
+	held, err := b.Disks.Stat(ctx, b.Self, names...) // A call to oneself stays in the process.
 	if err != nil {
 		return nil, err
 	}
@@ -100,25 +100,25 @@ func (f *Refill) lacking(ctx context.Context, l *line.Line) ([]packstore.Locatio
 
 // fill gives this node its share of a line as that is now. A pack that no node has was either reclaimed
 // or lost, and only the record can tell which.
-func (f *Refill) fill(ctx context.Context, key lineKey) error {
+func (b *ReplicaRebuild) fill(ctx context.Context, key lineKey) error {
 	failures := map[packstore.Name]error{}
 	for {
-		r, err := f.RefDB.Line(ctx, key.repo, key.Name)
+		r, err := b.RefDB.Line(ctx, key.repo, key.Name)
 		if errors.Is(err, refdb.ErrNoLine) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		lacking, err := f.lacking(ctx, r.Line)
+		lacking, err := b.lacking(ctx, r.Line)
 		var lost error
 		known := len(failures)
 		for _, at := range lacking {
 			if failure := failures[at.Name]; failure != nil {
 				lost = fmt.Errorf("pack %s of %s: %w", at.Name, key.Ref, failure)
-			} else if failure = f.Disks.CopyTo(ctx, f.Self, at); failure != nil {
+			} else if failure = b.Disks.CopyTo(ctx, b.Self, at); failure != nil {
 				failures[at.Name] = failure
-			} else if f.watermark == 0 || at.Name.Epoch < f.watermark {
-				f.copied.Add(1)
+			} else if b.watermark == 0 || at.Name.Epoch < b.watermark {
+				b.copied.Add(1)
 			}
 		}
 		if len(failures) == known {

@@ -1,0 +1,27 @@
+// Package maintain is the background work of a cluster: compaction, garbage collection, replica repair and the
+// expiry of refs.
+//
+// Each shard has one maintenance owner, and so does the cluster as a whole (election.go). The loops are:
+//
+//	Loop             Runs on              Does                                                   File
+//	compaction       every worker         rewrites a line's small, large or cold packs           compact.go
+//	line rebuild     every worker         gives a ref a new line, to free a base's surplus       cut.go
+//	expiring pins    each shard's owner   removes old pins with their packs; archives ref logs   pins.go
+//	shard scan       each shard's owner   deletes orphans, expires refs, rebuilds the index,     owner.go
+//	                                      and finds work for compaction and repair
+//	repair           each shard's owner   copies packs; strikes slots off the redundancy check   repairer.go
+//	bucket           each shard's owner   expiring pins and the shard scan, for the bucket       bucket.go
+//	fence            the cluster's owner  advances the epoch, and raises watermarks behind it    fence.go
+//	retirement       the cluster's owner  reclaims unused shared lines and directory markers     retire.go
+//	bucket marker    the cluster's owner  raises the serial number in the bucket                 bucket.go
+//	replica rebuild  a starting node      fetches the packs that records expect of it, once      replica.go
+//
+// Workers keep no state and take no locks. They divide the work only to avoid doing it twice; any number of them
+// may do the same thing at once, and any may stop or be paused at any step. Each change is one swap (I3), and a
+// pack is deleted only on evidence that stays true for ever (I5):
+//
+//   - this worker removed the pin that named it (pins.go), or cut it off a line (cut.go), or
+//   - one shard scan saw that its epoch was below its slot's watermark and that nothing named it (orphans.go).
+//
+// Clocks say when to look, and never what is safe.
+package maintain

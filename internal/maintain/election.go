@@ -1,0 +1,138 @@
+package maintain
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+const (
+	methodPing rpc.Method = "maintain.ping"
+
+	// candidates is how many workers stand for each election. Only they ping each other.
+	candidates = 5
+	// A candidate pings those ranked before it every electionEvery, and waits that long for an answer.
+	electionEvery = 2 * time.Second
+
+	// wholeCluster takes the place of a shard's id in the election for the loops that belong to no shard.
+	wholeCluster cluster.ShardID = 0
+)
+
+// rankWorkers returns the first few workers for a shard or a slot, in the order that every node agrees on.
+func rankWorkers(workers []cluster.Node, seed uint64) []cluster.Node {
+	return cluster.Rendezvous(workers, seed, candidates)
+}
+
+// ownerCandidates is rankWorkers with a shard's members first. They have its small packs, which are read when
+// pins expire.
+func ownerCandidates(state *cluster.State, workers []cluster.Node, shard cluster.ShardID) []cluster.Node {
+	var ranked []cluster.Node
+	for _, id := range state.Shards[shard].Members {
+		if isWorker(state.Nodes[id]) {
+			ranked = append(ranked, state.Nodes[id])
+		}
+	}
+	ranked = rankWorkers(ranked, uint64(shard))
+	for _, n := range rankWorkers(workers, uint64(shard)) {
+		if len(ranked) < candidates && !slices.Contains(ranked, n) {
+			ranked = append(ranked, n)
+		}
+	}
+	return ranked
+}
+
+func isWorker(n cluster.Node) bool { return n.Roles.Has(cluster.RoleWorker) && !n.Dead }
+
+func workersOf(state *cluster.State) (workers []cluster.Node) {
+	for _, n := range state.Nodes {
+		if isWorker(n) {
+			workers = append(workers, n)
+		}
+	}
+	return workers
+}
+
+// runElections makes this worker a shard's maintenance owner for as long as no candidate ranked before it answers.
+// Two may own a shard at once, which only wastes work.
+func (w *Worker) runElections(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	owned := map[cluster.ShardID]context.CancelFunc{}
+	for {
+		mine := w.ownedNow(ctx)
+		for shard, stop := range owned {
+			if !mine[shard] {
+				stop()
+				delete(owned, shard)
+			}
+		}
+		for shard := range mine {
+			if owned[shard] == nil {
+				ctx, stop := context.WithCancel(ctx)
+				owned[shard] = stop
+				running.Go(func() { w.runOwnerLoops(ctx, shard) })
+			}
+		}
+		if !wait.For(ctx, electionEvery) {
+			return
+		}
+	}
+}
+
+func (w *Worker) ownedNow(ctx context.Context) map[cluster.ShardID]bool {
+	state, mine, answers := w.Catalog.State(), map[cluster.ShardID]bool{}, map[cluster.NodeID]bool{}
+	atWork := func(n cluster.Node) bool {
+		if _, asked := answers[n.ID]; !asked {
+			ctx, cancel := context.WithTimeout(ctx, electionEvery)
+			defer cancel()
+			_, err := w.Calls.Call(ctx, n.Addr, methodPing, nil)
+			answers[n.ID] = err == nil
+		}
+		return answers[n.ID]
+	}
+	workers := workersOf(state)
+	for _, shard := range append(shardsOf(state), wholeCluster) {
+		ranked := ownerCandidates(state, workers, shard)
+		place := slices.IndexFunc(ranked, func(n cluster.Node) bool { return n.ID == w.Self })
+		if place >= 0 && !slices.ContainsFunc(ranked[:place], atWork) {
+			mine[shard] = true
+		}
+	}
+	return mine
+}
+
+// shardsOf returns the shards that own slots.
+func shardsOf(state *cluster.State) []cluster.ShardID {
+	owners := state.Owners
+	slices.Sort(owners[:])
+	return slices.DeleteFunc(slices.Compact(owners[:]), func(id cluster.ShardID) bool { return id == wholeCluster })
+}
+
+// runOwnerLoops runs the loops of a shard's maintenance owner, or the cluster's, until ctx ends.
+func (w *Worker) runOwnerLoops(ctx context.Context, shard cluster.ShardID) {
+	var running sync.WaitGroup
+	if shard == wholeCluster {
+		running.Go(func() { repeat(ctx, "fence", (&fence{Worker: w}).advance) })
+		running.Go(func() { repeat(ctx, "retire", (&retirement{Worker: w}).round) })
+		running.Go(func() { repeat(ctx, "bucket_marker", w.renewMarker) })
+	} else {
+		s := newShardOwner(w, shard)
+		defer s.forgetMetrics()
+		r := newRepairer(w, shard)
+		w.repairers.Store(r, nil)
+		defer w.repairers.Delete(r)
+		scan := func(ctx context.Context) (time.Duration, error) { return s.scanShard(ctx, r) }
+		running.Go(func() { repeat(ctx, "expire_pins", s.expirePins) })
+		running.Go(func() { repeat(ctx, "shard_scan", scan) })
+		running.Go(func() { r.run(ctx) })
+		b := newBucketOwner(s)
+		running.Go(func() { repeat(ctx, "expire_pins", b.expireBucketPins) })
+		running.Go(func() { repeat(ctx, "shard_scan", b.scanBucket) })
+	}
+	running.Wait()
+}

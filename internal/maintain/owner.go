@@ -1,0 +1,121 @@
+package maintain
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/repo/reflog"
+)
+
+// shardOwner is the state of one shard's maintenance owner.
+type shardOwner struct {
+	*Worker
+	shard cluster.ShardID
+	// scanning keeps pins from being removed in the middle of a scan, which would take their packs for
+	// orphans and delete them a second time. A scan takes all of it, and a batch of removals one part.
+	scanning *semaphore.Weighted
+	// inBucket is set if it is part of a bucketOwner.
+	inBucket bool
+	// unindexed is how many lines of the last sample had index entries missing.
+	unindexed int
+	round     round
+	workerSet cluster.Memo[workerSet]
+}
+
+func newShardOwner(w *Worker, shard cluster.ShardID) *shardOwner {
+	return &shardOwner{Worker: w, shard: shard, scanning: semaphore.NewWeighted(sideBySide)}
+}
+
+func (s *shardOwner) shards() int { return len(shardsOf(s.Catalog.State())) }
+
+func (s *shardOwner) slots(state *cluster.State) (slots []cluster.Slot) {
+	for slot, owner := range state.Owners {
+		if owner == s.shard {
+			slots = append(slots, cluster.Slot(slot))
+		}
+	}
+	return slots
+}
+
+// scanShard compares a shard's records with what the pack nodes hold, and puts right all that no push
+// and no pin points to. Packs that need repair are left to the shard's repairer.
+func (s *shardOwner) scanShard(ctx context.Context, repairs *repairer) (time.Duration, error) {
+	state, pace := s.Catalog.State(), s.pace()
+	var sum totals
+	var failure error
+	ids, holders := s.round.next(state), map[cluster.NodeID]bool{}
+	for slots := s.slots(state); len(slots) > 0; {
+		scan, err := s.scanSlots(ctx, ids, slots, s.examineLine)
+		if err != nil {
+			return pace.rest(sum.scanned, s.shards()), err
+		}
+		failure = errors.Join(failure, scan.spareUnreadable())
+		sum.add(scan)
+		scan.noteHolders(holders)
+		repairs.request(scan.needRepair, scan.holders)
+		eachAtMost(ctx, readBacksSideBySide, "scrub", scan.suspects.items, s.readBack)
+		if s.actOn(ctx, scan) > maxFindings/2 {
+			sum.behind = true
+		}
+		slots = slots[len(scan.inventory.slots):]
+	}
+	first := s.round.holders == nil
+	s.round.holders = holders
+	s.publish(sum)
+	switch {
+	case sum.behind:
+		return 0, failure
+	case first: // It has only now learned whom to ask.
+		return pace.tick(), failure
+	}
+	return pace.rest(sum.scanned, s.shards()), failure
+}
+
+// actOn does what a scan found to do besides repairs, and returns how many refs expired.
+func (s *shardOwner) actOn(ctx context.Context, scan *shardScan) int {
+	deleted := each(ctx, "expire", scan.expired.items, s.expire)
+	s.deleteOrphans(ctx, scan.inventory, scan.watermarks)
+	each(ctx, "compaction_request", scan.untidy.items, func(ctx context.Context, key lineKey) error {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		if !s.workerSet.Of(scan.state, workerSetOf).requestCompaction(ctx, s.Calls, key) {
+			return errors.New("no worker took a line that has packs to compact")
+		}
+		return nil
+	})
+	s.renewCopies(ctx, scan.shared.items)
+	s.unindexed = s.rebuildIndex(ctx, scan)
+	return deleted
+}
+
+// expired reports whether a ref has outlived its rule's time to live.
+func expired(repo *cluster.Repo, r *refdb.Record) bool {
+	if !r.Exists() || r.Ref() == repo.Trunk {
+		return false
+	}
+	rule := repo.RuleFor(r.Ref())
+	return rule.TTL > 0 && !rule.NoDelete && clock.Since(r.Time) >= rule.TTL
+}
+
+// expire deletes a ref as a push would, so that it loses to any push since the record was read.
+func (w *Worker) expire(ctx context.Context, r *refdb.Record) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	update := refdb.Update{From: r, Pusher: "expiry"}
+	update.Permit = func(_ context.Context, watermark int64) (int64, error) {
+		revision := w.Catalog.State().Revision // first, so that the rules are no older
+		if repo := w.repo(r.Key.Repo); revision < watermark || repo == nil || !expired(repo, r) {
+			return 0, refdb.ErrOutdated
+		}
+		return revision, nil
+	}
+	update.Log = reflog.Of(w.repo(r.Key.Repo), update)
+	_, err := w.ObjectDB.RefDB.Update(ctx, update)
+	return err
+}

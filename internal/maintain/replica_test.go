@@ -1,0 +1,140 @@
+package maintain
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// eventful is a store in which something happens just after each scan, and each read of the topic branch.
+type eventful struct {
+	*refstore.Memory
+	scanned, read func()
+}
+
+func (s eventful) ScanShard(
+	ctx context.Context, shard cluster.ShardID, kind refstore.Kind, visit func(refstore.Entry) error,
+) (map[cluster.Slot]refstore.Fence, error) {
+	defer s.scanned()
+	return s.Memory.ScanShard(ctx, shard, kind, visit)
+}
+
+func (s eventful) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
+	if queries[0].Key.Name == "refs/heads/topic" {
+		defer s.read()
+	}
+	return s.Memory.Read(ctx, queries...)
+}
+
+// wipe empties the first node, and returns its ReplicaRebuild.
+func (f *farm) wipe(refs refstore.Store) *ReplicaRebuild {
+	n := f.nodes.Nodes[0]
+	n.Wipe()
+	return &ReplicaRebuild{Self: n.ID, Wiped: true, Catalog: f, Refs: refs, RefDB: refdb.New(refs, f.Store.Index, f), Disks: n.Packs}
+}
+
+// compactAway compacts a ref's packs behind the first node's back, and deletes the old ones at once.
+func (f *farm) compactAway(ref string) {
+	ctx, r := f.t.Context(), f.Record(ref)
+	f.Store.Compact(ctx, r.Line.Name, r.Line.Packs, f.nodes.Packs)
+	f.nodes.Packs.Delete(ctx, r.Locations()...)
+	compacted := f.Record(ref).Line.Packs[0].Location
+	rpctest.Eventually(f.t, "the compacted pack is on every node", func() bool {
+		return !slices.ContainsFunc(compacted.Nodes, func(id cluster.NodeID) bool {
+			return f.nodes.Packs.Verify(ctx, id, compacted) != nil
+		})
+	})
+	f.nodes.Packs.DeleteOn(ctx, 1, compacted.Name)
+}
+
+func TestAReplicaRebuildScansOnceAndFetchesWhatReplacedAReclaimedPack(t *testing.T) {
+	for _, moment := range []string{"after the scan", "after the record is read"} {
+		t.Run(moment, func(t *testing.T) {
+			f, scans := newFarm(t, "abc"), 0
+			compact := sync.OnceFunc(func() { f.compactAway("refs/heads/topic") })
+			refs := eventful{f.Refs, func() { scans++ }, compact}
+			if moment == "after the scan" {
+				refs.scanned = func() { scans++; compact() }
+			}
+			_, err := f.wipe(refs).Run(t.Context())
+			if report := f.check(); err != nil || scans != 1 || !report.OK || report.ShortPacks > 0 {
+				t.Errorf("after %d scans the rebuild ended in %v, and fsck says %+v", scans, err, report)
+			}
+		})
+	}
+}
+
+func TestAReplicaRebuildDoesNotTakeALostPackForAReclaimedOne(t *testing.T) {
+	f := newFarm(t, "abc")
+	f.nodes.Packs.Delete(t.Context(), f.Record("refs/heads/topic").Line.Packs[0].Location)
+	if copied, err := f.wipe(f.Refs).Run(t.Context()); err == nil || copied != 3 {
+		t.Errorf("the rebuild copied %d of the 3 packs that are left, and ended in %v", copied, err)
+	}
+}
+
+// pendingUpdate commits a pack for the topic branch, and returns the update that would publish it.
+func (f *farm) pendingUpdate() refdb.Update {
+	r := f.Record("refs/heads/topic")
+	d := f.Store.RefDB.NewPendingPack(f.t.Context(), f.nodes.Packs, f.Repo.ID, r.Ref())
+	f.t.Cleanup(d.Close)
+	d.Write([]byte("a pack"))
+	if _, err := d.Commit(); err != nil {
+		f.t.Fatal(err)
+	}
+	return refdb.Update{From: r, Tip: f.root, Line: r.Line, PendingPack: d, Positions: 1}
+}
+
+func TestAWriterThatWasFrozenThroughAWipeCannotPublishItsPack(t *testing.T) {
+	f := newFarm(t, "abc")
+	update := f.pendingUpdate()
+	update.PendingPack.Close() // It takes no pin, as if it were frozen.
+	update.PendingPack = refdb.CommittedElsewhere(update.PendingPack.Location(), nil)
+	rebuild := f.wipe(f.Refs)
+	rpctest.Eventually(t, "the node is rebuilt", func() bool { _, err := rebuild.Run(t.Context()); return err == nil })
+	if _, err := f.Store.RefDB.Update(t.Context(), update); !errors.Is(err, refdb.ErrOutdated) {
+		t.Errorf("a swap that counted on the wiped disk ended in %v", err)
+	}
+}
+
+func TestAReplicaRebuildIsNotDoneUntilASlowWriteThatBeganBeforeTheWipeIs(t *testing.T) {
+	f := newFarm(t, "abc")
+	update := f.pendingUpdate()
+	rpctest.Eventually(t, "the pending pack has a pin", func() bool {
+		return slices.ContainsFunc(f.records(), func(r *refdb.Record) bool { return r.Kind == refdb.WriteLease })
+	})
+	rebuild := f.wipe(f.Refs)
+	if _, err := rebuild.Run(t.Context()); err == nil {
+		t.Fatal("the rebuild ended without the pack that is about to be published")
+	}
+	rpctest.Eventually(t, "the pack is published", func() bool {
+		_, err := f.Store.RefDB.Update(t.Context(), update)
+		return err == nil
+	})
+	rpctest.Eventually(t, "the node is rebuilt", func() bool { _, err := rebuild.Run(t.Context()); return err == nil })
+	if err := f.nodes.Packs.Verify(t.Context(), 1, update.PendingPack.Location()); err != nil {
+		t.Error(err)
+	}
+}
+
+// A node that waits for a slow write scans again and again. It would never give up waiting, and be ready, if it
+// took the packs of other pushes for progress.
+func TestPacksWrittenSinceTheWipeAreNotProgressOfAReplicaRebuild(t *testing.T) {
+	f := newFarm(t, "abc")
+	rebuild := f.wipe(f.Refs)
+	rpctest.Eventually(t, "the node is rebuilt", func() bool { _, err := rebuild.Run(t.Context()); return err == nil })
+	f.compactAway("refs/heads/topic")
+	later := f.Record("refs/heads/topic").Line.Packs[0].Location
+	if copied, err := rebuild.Run(t.Context()); err != nil || copied != 0 {
+		t.Errorf("the rebuild counted %d packs, and ended in %v", copied, err)
+	}
+	if err := f.nodes.Packs.Verify(t.Context(), 1, later); err != nil {
+		t.Error(err)
+	}
+}

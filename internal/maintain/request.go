@@ -1,0 +1,94 @@
+package maintain
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/message"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+const (
+	methodCompact rpc.Method = "maintain.compact"
+
+	requestSenders = 4
+	requestTimeout = time.Second
+)
+
+// CompactionRequester tells workers which lines have packs to compact, so that they need not search for them. A
+// request may be lost: the line's next push sends another.
+type CompactionRequester struct {
+	calls     *rpc.Client
+	catalog   cluster.Catalog
+	unsent    *queue
+	workerSet cluster.Memo[workerSet]
+}
+
+// NewCompactionRequester returns a CompactionRequester that sends nothing until Run.
+func NewCompactionRequester(calls *rpc.Client, catalog cluster.Catalog) *CompactionRequester {
+	return &CompactionRequester{calls: calls, catalog: catalog, unsent: newQueue("compaction_request")}
+}
+
+// RequestCompaction never blocks.
+func (r *CompactionRequester) RequestCompaction(repo cluster.RepoID, name line.Name) {
+	r.unsent.add(lineKey{repo, name})
+}
+
+// Run sends requests until ctx ends.
+func (r *CompactionRequester) Run(ctx context.Context) {
+	r.unsent.serve(ctx, requestSenders, func(key lineKey) bool {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		r.workerSet.Of(r.catalog.State(), workerSetOf).requestCompaction(ctx, r.calls, key)
+		return false
+	})
+}
+
+// workerSet is the workers that a request can go to, in one State.
+type workerSet struct {
+	workers []cluster.Node
+	groups  *cluster.AffinityGroups
+}
+
+func workerSetOf(state *cluster.State) workerSet {
+	return workerSet{workersOf(state), state.AffinityGroups()}
+}
+
+// requestCompaction reports whether a worker took the line. A line always goes to the same one, so that two seldom
+// make the same compaction. That is its branch owner if possible, which has its packs.
+func (s workerSet) requestCompaction(ctx context.Context, calls *rpc.Client, key lineKey) bool {
+	req := message.Encode(key.fields)
+	workers := rankWorkers(s.workers, uint64(key.slot()))
+	if owner, ok := s.groups.Owner(key.slot(), key.Ref); ok && owner.Roles.Has(cluster.RoleWorker) {
+		workers = slices.Insert(workers, 0, owner)
+	}
+	for _, worker := range workers {
+		if calls.Alive(worker.Addr) {
+			if _, err := calls.Call(ctx, worker.Addr, methodCompact, req); err == nil {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (key *lineKey) fields(c *message.Codec) {
+	message.Int(c, 1, &key.repo)
+	message.Fixed(c, 2, key.ID[:])
+	message.Text(c, 3, &key.Ref)
+}
+
+func (key lineKey) slot() cluster.Slot { return refstore.Key{Repo: key.repo, Name: key.Ref}.Slot() }
+
+func (w *Worker) compactionRequested(_ context.Context, req []byte) ([]byte, error) {
+	var key lineKey
+	if err := message.Decode(req, key.fields); err != nil {
+		return nil, err
+	}
+	w.small.add(key)
+	return nil, nil
+}

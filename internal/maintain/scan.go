@@ -1,0 +1,170 @@
+package maintain
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// shardScan is what one pass over a shard's records found, for some of its slots.
+//
+// The inventory of the pack stores is taken first, and the records and watermarks are then read at one moment. So a
+// listed pack that is below its watermark, and that no record names, can never be named later: it is an orphan.
+type shardScan struct {
+	inventory  *inventory
+	watermarks map[cluster.Slot]refstore.Fence
+	state      *cluster.State
+	repos      map[cluster.RepoID]*cluster.Repo
+	// unreadable holds the slots that have a record which this program cannot decode.
+	unreadable map[cluster.Slot]error
+
+	// stayingNodes counts the pack nodes that are staying, but for those that did not answer.
+	stayingNodes int
+	// minZones is how many zones each pack must be in.
+	minZones int
+	// holders are the nodes that lines list.
+	holders map[cluster.NodeID]bool
+
+	records, packs, shortPacks, lostPacks int
+	// bytes counts each pack once, by the kind of record that names it.
+	bytes map[refdb.Kind]int64
+
+	evidence evidence
+
+	repairs findings[repair]
+	// needRepair holds the slots of all the repairs, even of those that were too many to keep.
+	needRepair cluster.SlotSet
+	// suspects may be lost, or may be lost no longer.
+	suspects findings[linePack]
+	expired  findings[*refdb.Record]
+	untidy   findings[lineKey]
+	shared   findings[lineKey]
+	// sample is a few of the lines, each as likely as any other, whose index entries will be checked.
+	sample []*refdb.Record
+	lines  int
+}
+
+// scanSlots covers as many of the slots as an inventory can hold. It passes examineLine each record that
+// has a line.
+func (s *shardOwner) scanSlots(
+	ctx context.Context, ids []cluster.NodeID, slots []cluster.Slot, examineLine func(*shardScan, *refdb.Record),
+) (scan *shardScan, err error) {
+	if err := s.scanning.Acquire(ctx, sideBySide); err != nil {
+		return nil, err
+	}
+	defer s.scanning.Release(sideBySide)
+	scan = &shardScan{
+		inventory: s.takeInventory(ctx, ids, slots, s.inBucket), state: s.Catalog.State(),
+		repos: map[cluster.RepoID]*cluster.Repo{}, holders: map[cluster.NodeID]bool{},
+		unreadable: map[cluster.Slot]error{}, bytes: map[refdb.Kind]int64{},
+	}
+	scan.minZones = scan.state.MinZones()
+	scan.evidence.copies = min(scan.state.Replicas, max(1, len(scan.state.PackNodes())))
+	scan.sample = make([]*refdb.Record, 0, min(indexSample*(1+s.unindexed), maxFindings))
+	for _, n := range scan.state.PackNodes() {
+		if heard, asked := scan.inventory.heard[n.ID]; heard || !asked {
+			scan.stayingNodes++
+		}
+	}
+	for _, repo := range scan.state.Repos {
+		scan.repos[repo.ID] = repo
+	}
+	scan.watermarks, err = s.Refs.ScanShard(ctx, s.shard, refstore.AnyKind, func(e refstore.Entry) error {
+		if r := scan.examine(e); r != nil && r.Line != nil {
+			examineLine(scan, r)
+		}
+		return nil
+	})
+	return scan, err
+}
+
+// scanned is what the scan counts as, towards scannedPerSecond.
+func (scan *shardScan) scanned() int {
+	return scan.records + scan.inventory.copies + scannedPerNode*len(scan.inventory.heard) +
+		scannedPerLookup*(len(scan.sample)+len(scan.shared.items))
+}
+
+// spareUnreadable keeps the packs of each slot that has an unreadable record, which may name any of them.
+func (scan *shardScan) spareUnreadable() (failure error) {
+	for slot, err := range scan.unreadable {
+		delete(scan.watermarks, slot)
+		failure = err
+	}
+	return failure
+}
+
+// examine notes the packs that a record names, and returns it if its slot is being scanned. It does no I/O,
+// because the shard holds its moment open meanwhile.
+func (scan *shardScan) examine(e refstore.Entry) *refdb.Record {
+	scan.records++
+	if !scan.inventory.slots[e.Key.Slot()] {
+		return nil
+	}
+	r, err := refdb.Decode(e)
+	if err != nil {
+		scan.unreadable[e.Key.Slot()] = err
+		return nil
+	}
+	for _, at := range r.Locations() {
+		scan.packs++
+		scan.bytes[r.Kind] += at.Size
+		if stock := scan.inventory.packs[at.Name]; stock != nil {
+			stock.named = true
+		} else if scan.inventory.withBucket {
+			scan.inventory.unlisted[at.Name] = true
+		}
+	}
+	if r.Kind == refdb.WriteLease {
+		scan.weigh(r.Packs[0].Name, nil)
+	}
+	return r
+}
+
+func (s *shardOwner) examineLine(scan *shardScan, r *refdb.Record) {
+	key := lineKey{r.Key.Repo, r.Line.Name}
+	scan.checkCopies(r)
+	if lasting(r) {
+		scan.checkLost(r.Line)
+	}
+	if repo := scan.repos[key.repo]; repo != nil && expired(repo, r) {
+		scan.expired.add(r)
+		return
+	}
+	if r.Line.Shared() {
+		scan.shared.add(key)
+	}
+	if s.needsRewrite(r) {
+		scan.untidy.add(key)
+	}
+	if lasting(r) && r.Line.Len() > 0 && r.Line.Hidden == 0 {
+		scan.lines++
+		if len(scan.sample) < cap(scan.sample) {
+			scan.sample = append(scan.sample, r)
+		} else if i := rand.IntN(scan.lines); i < len(scan.sample) {
+			scan.sample[i] = r
+		}
+	}
+}
+
+// checkLost counts a line's lost packs, and suspects those of which no pack node has a sound copy.
+func (scan *shardScan) checkLost(l *line.Line) {
+	for _, k := range l.Packs {
+		if k.Lost {
+			scan.lostPacks++
+		}
+		stock := scan.inventory.packs[k.Name]
+		unheard := slices.ContainsFunc(k.Nodes, func(id cluster.NodeID) bool {
+			return listable(scan.state.Nodes[id]) && !scan.inventory.heard[id]
+		})
+		found := stock != nil && len(stock.sound) > 0
+		missing := !found && !unheard && k.Name.Epoch < scan.inventory.epoch
+		if !k.InBucket() && (k.Lost && found || !k.Lost && missing) {
+			scan.suspects.add(linePack{l.Name, k})
+		}
+	}
+}
