@@ -38,7 +38,7 @@ type Report struct {
 	PushP99 float64 `json:"push_p99"`
 
 	Landings float64 `json:"landings"`
-	// Queued is the number of changes in landing queues.
+	// Queued is the number of changes in merge queues.
 	Queued float64 `json:"queued"`
 
 	HotRefs []HotRef `json:"hot_refs"`

@@ -120,7 +120,7 @@ func (m *meter) sample() (sample, error) {
 	return m.rates, nil
 }
 
-// read picks the running totals out of the node's metrics, and the length of its landing queues.
+// read picks the running totals out of the node's metrics, and the length of its merge queues.
 func read(families []*dto.MetricFamily) (totals sample, queued float64) {
 	totals.Waits = map[string]float64{}
 	for _, family := range families {

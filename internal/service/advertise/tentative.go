@@ -38,6 +38,7 @@ func (v *Views) addTentative(c Caller, ref string) tentative {
 	return t
 }
 
+// withdraw takes the member out again, once its addition has been saved.
 func (t tentative) withdraw() {
 	w := t.view
 	if w == nil {

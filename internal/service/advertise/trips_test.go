@@ -77,7 +77,7 @@ func TestAFetchByNameWritesTheViewBesideItsReadAndWaitsForBoth(t *testing.T) {
 		w.awaitSeal(v)
 		w.wantTrips(1, "a fetch", func() { w.wantFetch(v, alice, byName("others/1", tags), "others/1", "refs/tags/v1") })
 
-		// However late the write is, a lease through another gateway finds the ref. A tag is not what was added tentatively.
+		// However late the write is, a lease through another gateway finds the ref. A tag is not the tentative member.
 		slow := w.distantGateway(trip, 3*timeout)
 		w.wantFetch(slow, alice, byName("others/2"), "others/2")
 		w.wantPush(w.gateway(), alice, "main", "others/1", "others/2")

@@ -66,8 +66,8 @@ func (f *Fetcher) forgetRecords(repo *cluster.Repo, wants []object.ID) {
 	}
 }
 
-// RefOf returns the ref that a wanted commit is likely to be on, or returns "". If another node listed it, that takes a lookup
-// in the index, which the search for the commit then need not repeat.
+// RefOf returns the ref that a wanted commit is likely to be on, or "". If another node listed it, that takes a
+// lookup in the index, which the search for the commit then need not repeat.
 func (f *Fetcher) RefOf(ctx context.Context, repo *cluster.Repo, id object.ID) string {
 	if ref := f.named.get(tipKey{repo.ID, id}); ref != "" {
 		return ref
