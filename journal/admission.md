@@ -54,3 +54,33 @@ to 296 ms against 74 to 127.
 to three cores. By arithmetic much of that is not the retries but the landings: about 15 a second, of 27 KiB, each of
 which all 500 racers download, or 200 MB/s. Pacing cannot lower that, and the landing queue, whose clients need not
 fetch at all, is the remedy.
+
+## Admitting by the queue for the cores
+
+The fixed number of slots was right for one machine. Across a network a request holds its slot for many round trips, so the same load
+needs more slots, and nodes refused requests while their cores idled. More slots for good would have given up the protection above.
+
+**Kept: slots widen fourfold while Go's scheduler has no queue.** The cores count as busy if over a fifth of the goroutines that became
+ready in the last 50 ms waited 2 ms to run. The objection above still holds, since the scheduler cannot see a slow shard. So the
+lanes also narrow once a request takes 250 ms on average. They never go below the old number.
+
+**Wrong first form: each lane widened by its own requests' times** (`f338f0d`). With slow pushes and quick advertisements, the shards' lanes
+narrowed while the node's stayed wide. Advertisements then never waited, and a test saw 192 pushes refused after they had sent their packs.
+The shards' lanes are now a fixed part of the node's.
+
+**Pushes before fetches.** A new fetch waits in a queue of its own, which gets one turn in eight while pushes wait. Strict priority was
+not built, since a pusher must fetch trunk first, and one token's pushes could have shut out everyone's fetches.
+
+`scripts/bench overload --warmup 8s --duration 10s`, with three nodes on 8 cores and the generator on 24 others, on a quiet machine, in turn:
+
+| | peak, pushes/s | at twice that | share of peak |
+|---|---|---|---|
+| `644e086` | 2,501, 3,113, 2,748 | 2,360, 2,064, 2,321 | 94%, 66%, 84% |
+| `6eacb79` | 2,726, 2,311, 2,571 | 2,055, 2,187, 2,839 | 75%, 95%, 110% |
+
+The median meets the aim of 90% and the worst run does not. The ranges overlap, and a low share follows a high peak, so **no gain is shown**. On three
+separate machines of two cores each, one run gave 1,867 of 1,876. Its waits swung between 1 and 2 s, so an overloaded node still lets its queue
+grow back to 1.5 s now and then. The load of these runs has no fetches but those of trunk, so the order of pushes and fetches is shown by a test alone.
+
+**Background work.** A merge waits up to 200 ms while the cores are busy, unless 16 lines are waiting behind it. With no such limit, four
+mergers would have been held to 20 lines a second. Repair and the scans do not give way, since they have deadlines. The effect on pushes was not measured.
