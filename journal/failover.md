@@ -88,6 +88,8 @@ in its rolling restart was 2.0 s. In the three runs before it was 5.1, 6.7 and 8
 
 ## A slow leader
 
+Followers now do this: see [slow machines](slow-machines.md).
+
 A leader measured itself four times, asked the others, and measured itself four times more, each as slowly as its links.
 Now it asks after one measurement and goes on measuring meanwhile, for at least 500 ms and until after their answer.
 `faultcheck run --nodes 5 --replicas 5 --seed 24 --faults slow-network --duration 1m`, one run each on a busy machine, counting
