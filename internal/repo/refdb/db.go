@@ -137,7 +137,7 @@ func (db *DB) readKeys(ctx context.Context, keys []refstore.Key, unhurried bool)
 // returns that, and asks for whatever it takes to keep it fresh.
 func (db *DB) query(key refstore.Key, headBytes int) (refstore.Query, *Record) {
 	if c, ok := db.copies.GetIfPresent(key); ok {
-		return refstore.Query{Key: key, Known: c.record.Version}, c.record
+		return refstore.Query{Key: key, Known: c.record.Version, Hot: true}, c.record
 	}
 	return refstore.Query{Key: key, HeadBytes: headBytes}, nil
 }
@@ -347,7 +347,7 @@ func (db *DB) Heads(
 ) iter.Seq2[Head, error] {
 	const pageKeys = 4096
 	return func(yield func(Head, error) bool) {
-		r := refstore.Range{Kind: kind, Repo: repo, After: after, HeadBytes: HeadBytes, Limit: pageKeys}
+		r := refstore.Range{Kind: kind, Repo: repo, After: after, HeadBytes: HeadBytes, Limit: pageKeys, Cached: true}
 		for keys := pageKeys; keys == pageKeys; {
 			keys = 0
 			for e, err := range db.store.List(ctx, r) {

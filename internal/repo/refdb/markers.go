@@ -182,7 +182,8 @@ func (db *DB) takeName(ctx context.Context, marker *Record) (*Record, error) {
 
 // CheckEmpty asks every shard for a ref below a marker, and returns a *ClashError if there is one.
 func (db *DB) CheckEmpty(ctx context.Context, marker *Record) error {
-	for tip, err := range db.List(ctx, refstore.Range{Repo: marker.Key.Repo, Prefix: marker.Key.Name + "/", Limit: 1}) {
+	below := refstore.Range{Repo: marker.Key.Repo, Prefix: marker.Key.Name + "/", Limit: 1, Cached: true}
+	for tip, err := range db.List(ctx, below) {
 		if err != nil {
 			return err
 		}

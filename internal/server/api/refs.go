@@ -110,7 +110,7 @@ func (s *server) listRefs(ctx context.Context, r request) (Refs, error) {
 	if err != nil {
 		return page, err
 	}
-	asked := refstore.Range{Repo: r.Repo.ID, Prefix: prefix, After: r.query("after"), Limit: limit + 1}
+	asked := refstore.Range{Repo: r.Repo.ID, Prefix: prefix, After: r.query("after"), Limit: limit + 1, Cached: true}
 	for tip, err := range s.ObjectDB.RefDB.List(ctx, asked) {
 		if err != nil {
 			return page, err

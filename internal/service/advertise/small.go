@@ -33,7 +33,8 @@ func (v *Views) allTips(ctx context.Context, s *repoState, partial bool) ([]refd
 	partial = partial && len(v.catalog.State().Shards) > 1
 	most := min(smallRefs, s.Listing.Limit)
 	tips := make([]refdb.Tip, 0, s.lastCount.Load()+1)
-	for tip, err := range v.refDB.List(ctx, refstore.Range{Repo: s.ID, Prefix: allRefs, Limit: most + 1, Partial: partial}) {
+	all := refstore.Range{Repo: s.ID, Prefix: allRefs, Limit: most + 1, Partial: partial, Cached: true}
+	for tip, err := range v.refDB.List(ctx, all) {
 		if err != nil {
 			return nil, fmt.Errorf("listing refs: %w", err)
 		}

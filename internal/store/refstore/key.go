@@ -13,14 +13,14 @@ type Kind byte
 
 // The kinds of key.
 const (
-	// AnyKind has a Survey visit every kind.
+	// AnyKind has ScanShard visit every kind.
 	AnyKind Kind = 0
 	// KindRef keys are named by a full ref name, and hold its record.
 	KindRef Kind = 'r'
-	// KindMarker keys are named by a directory of refs. They are apart from the refs so that no listing
+	// KindMarker keys are directory markers, named by a directory of refs. They are apart from the refs so that no listing
 	// has to pass over them, and each shares a slot with the ref of the same name.
 	KindMarker Kind = 'm'
-	// KindSeal keys say whether a repository's tags may be changing. Each repository has one.
+	// KindSeal keys are tag seals, which say whether a repository's tags may be changing. Each repository has one.
 	KindSeal Kind = 's'
 	// KindPin keys are named by a full ref name, a NUL and a suffix. They keep packs that the
 	// ref's record does not name.
@@ -36,7 +36,7 @@ type Key struct {
 
 // Slot places the key. It is part of the stored format.
 //
-// A ref's holds share its slot, so that one transaction can change both. So do the six names that
+// A ref's pins share its slot, so that one transaction can change both. So do the six names that
 // Git tries for one short name, so that a fetch by name asks one shard.
 func (k Key) Slot() cluster.Slot {
 	name, _, _ := strings.Cut(k.Name, "\x00")

@@ -1,7 +1,13 @@
-// Package refstore is compare-and-swap over sharded etcd groups. Reads are linearizable (I4), a swap
-// is one conditional write (I3), and both check in the same transaction that the shard still owns
-// the slot. Values are opaque here; package ledger gives them meaning. Callers may share the values
-// that they are given, and must not change them.
+// Package refstore is the interface of the ref store: a linearizable key-value store with compare-and-swap. It
+// holds the ref records of every repository, and is the only mutable state that a push depends on. Package shards
+// implements it over etcd groups, Memory implements it for tests, and package storetest holds both to one contract.
+//
+// A read reflects every swap that was acknowledged before it began (I4). A swap is one conditional write (I3), and
+// ends in one of three ways: applied, certainly not applied, or unknown. Each slot also has a watermark, which
+// fences writers that rely on something too old (I5): see Fence.
+//
+// Values are opaque here, and package refdb gives them meaning. Callers may share the values that they are given,
+// and must not change them.
 package refstore
 
 import (
@@ -15,7 +21,7 @@ import (
 
 // Store is the ref records of a whole cluster.
 type Store interface {
-	// Epoch is the highest epoch this node has heard of, from the catalog group or from any floor.
+	// Epoch is the highest epoch this node has heard of, from the catalog group or from any watermark.
 	Epoch() cluster.Epoch
 
 	// Read returns one Result for each Query, in order. Each reflects every swap acknowledged before
@@ -30,7 +36,7 @@ type Store interface {
 	// Swap applies txn or does nothing. It returns the version that the written keys now have, or
 	// a *ConflictError, a *FencedError, ErrUnmet, ErrUnavailable or ErrBusy (all: certainly not applied), or
 	// ErrUnknown. It never resends a transaction that may have been applied. A transaction that is both
-	// stale and fenced, or stale and unmet, gets the *ConflictError, whose entries may settle an earlier try.
+	// stale and fenced, or stale and unmet, gets the *ConflictError, whose entries may resolve an earlier try.
 	Swap(ctx context.Context, txn Txn) (Version, error)
 
 	// List yields the entries of a range in name order, in bounded memory. It accounts for every
@@ -46,10 +52,10 @@ type Store interface {
 	Changes(ctx context.Context, r Range, since Checkpoint) ([]Entry, Checkpoint, error)
 
 	// ScanShard visits every entry of a kind, in any repository, that a shard held at one moment, and
-	// returns the floors of the slots that it owned at that moment. It yields to other traffic.
+	// returns the watermarks of the slots that it owned at that moment. It yields to other traffic.
 	ScanShard(ctx context.Context, shard cluster.ShardID, kind Kind, visit func(Entry) error) (map[cluster.Slot]Fence, error)
 
-	// Raise lifts the floors of every slot to at least floor, or fails having lifted some.
+	// Raise lifts the watermarks of every slot to at least the one given, or fails having lifted some.
 	Raise(ctx context.Context, watermark Fence) error
 }
 
@@ -57,7 +63,7 @@ type Store interface {
 type Checkpoint any
 
 // Version identifies one state of a key. Absent is the state of a key that does not exist; no other
-// version recurs, even when the slot moves. A later state of a key has a greater version.
+// version recurs, even when the slot migrates. A later state of a key has a greater version.
 type Version uint64
 
 // Absent is the version of a key that does not exist. It can recur, so a transaction that expects
@@ -78,6 +84,9 @@ type Query struct {
 	HeadBytes int
 	// Known, if it is the key's version, spares sending the value.
 	Known Version
+	// Hot says that every node reads this key all the time, as they do trunk's record. In a large cluster such
+	// reads go through relays, which costs a round trip and spares the shard.
+	Hot bool
 	// Unhurried lets a busy node keep the query for a few milliseconds, to share a call. The queries of a
 	// Read must agree on it.
 	Unhurried bool
@@ -102,6 +111,10 @@ type Range struct {
 	HeadBytes int
 	// Limit, if set, is the most entries the caller will take.
 	Limit int
+	// Cached says that List will be asked for this range again soon. The node then keeps a copy, and later calls
+	// fetch only what has changed. The answer is the same, and as fresh. Only a first page can be kept, so
+	// Cached has no effect with After or Except, or without a Limit of at most a few thousand.
+	Cached bool
 	// Partial leaves out the shards that are slow or down, instead of failing.
 	Partial bool
 }
@@ -112,7 +125,7 @@ type Txn struct {
 	Relies Fence
 	Steps  []Step
 	// After, if not empty, describes something outside the store that must come first, and that stays so once
-	// it has come. The shard holds the transaction until its node's Precondition has seen it.
+	// it has come. The shard delays the transaction until its node's Precondition has seen it.
 	After []byte
 }
 
@@ -128,8 +141,10 @@ type Step struct {
 	Delete bool
 }
 
-// Fence holds an epoch for each kind of thing that can go stale under a writer (I5). A slot has
-// one as its floor, and refuses a transaction that relies on anything older.
+// Fence holds an epoch for each kind of thing that can go stale under a writer (I5). It works as a fencing token. A
+// writer puts in its transaction the oldest epochs that it relied on, and each slot keeps a Fence as its low
+// watermark and refuses anything older. Before maintenance deletes something, it raises the watermarks, so a writer
+// that was paused meanwhile is refused, however long the pause was.
 type Fence struct {
 	// Packs concerns the epoch in the name of a pack that no record names yet.
 	Packs cluster.Epoch
@@ -145,10 +160,11 @@ type Fence struct {
 	Policy int64
 }
 
-// Admits reports whether a floor lets through a transaction that relies on these epochs.
+// Admits reports whether a watermark lets through a transaction that relies on these epochs.
 func (watermark Fence) Admits(relies Fence) bool {
-	return admits(watermark.Packs, relies.Packs) && admits(watermark.Lines, relies.Lines) && admits(watermark.Names, relies.Names) &&
-		admits(watermark.Clock, relies.Clock) && admits(watermark.Tags, relies.Tags) && admits(watermark.Policy, relies.Policy)
+	return admits(watermark.Packs, relies.Packs) && admits(watermark.Lines, relies.Lines) &&
+		admits(watermark.Names, relies.Names) && admits(watermark.Clock, relies.Clock) &&
+		admits(watermark.Tags, relies.Tags) && admits(watermark.Policy, relies.Policy)
 }
 
 func admits[T cluster.Epoch | int64](watermark, relied T) bool {
@@ -174,7 +190,7 @@ type ConflictError struct {
 
 func (*ConflictError) Error() string { return "the record has changed" }
 
-// FencedError reports that a transaction relied on an epoch below its slot's floor.
+// FencedError reports that a transaction relied on an epoch below its slot's watermark.
 type FencedError struct{ Watermark Fence }
 
-func (e *FencedError) Error() string { return fmt.Sprintf("fenced by floor %+v", e.Watermark) }
+func (e *FencedError) Error() string { return fmt.Sprintf("fenced by watermark %+v", e.Watermark) }

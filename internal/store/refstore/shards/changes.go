@@ -18,7 +18,7 @@ type shardCheckpoint struct {
 }
 
 // Changes implements refstore.Store. Each shard picks the range's changes out of its log, so the swaps
-// of other keys are never sent. No log accounts for a slot that has moved, so a move is ErrTooOld.
+// of other keys are never sent. No log accounts for a slot that has moved, so a migration is ErrTooOld.
 func (c *Client) Changes(
 	ctx context.Context, r refstore.Range, since refstore.Checkpoint,
 ) ([]refstore.Entry, refstore.Checkpoint, error) {
@@ -37,15 +37,15 @@ func (c *Client) Changes(
 	}
 	var changes []refstore.Entry
 	now := make(checkpoint, len(results))
-	for _, partialResult := range results {
-		if partialResult.slots == (proto.SlotSet{}) {
+	for _, part := range results {
+		if part.slots == (proto.SlotSet{}) {
 			continue
 		}
-		if from != nil && (!partialResult.page.Delta || partialResult.slots != partialResult.page.Slots) {
+		if from != nil && (!part.page.Delta || part.slots != part.page.Slots) {
 			return nil, nil, refstore.ErrTooOld
 		}
-		now[partialResult.shard.ID] = shardCheckpoint{partialResult.page.Rev, partialResult.page.RecoveryEpoch, partialResult.slots}
-		changes = append(changes, partialResult.page.Entries...)
+		now[part.shard.ID] = shardCheckpoint{part.page.Rev, part.page.RecoveryEpoch, part.slots}
+		changes = append(changes, part.page.Entries...)
 	}
 	return changes, now, nil
 }

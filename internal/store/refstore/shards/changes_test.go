@@ -54,7 +54,7 @@ func TestKeysThatARangeLeavesOutCostItNoCallsAndNoBytes(t *testing.T) {
 	}
 }
 
-func TestChangesDoNotSpanAMoveOfSlots(t *testing.T) {
+func TestChangesDoNotSpanAMigrationOfSlots(t *testing.T) {
 	t.Parallel()
 	r := shardtest.Start(t, replica.NewServer, 2, 1, 1)
 	f := r.NewFixture()
@@ -62,7 +62,7 @@ func TestChangesDoNotSpanAMoveOfSlots(t *testing.T) {
 	f.Fill("b", 20)
 	r.Balance(1, 2)
 	if changes, _, err := f.Store.Changes(t.Context(), f.Range(), at); !errors.Is(err, refstore.ErrTooOld) {
-		t.Fatalf("across a move there are %d changes: %v", len(changes), err)
+		t.Fatalf("across a migration there are %d changes: %v", len(changes), err)
 	}
 	at = checkpointOf(f, f.Range())
 	f.Fill("c", 20)

@@ -92,7 +92,7 @@ func TestARepeatedListingCarriesOnlyTheChanges(t *testing.T) {
 	r := shardtest.Start(t, replica.NewServer, 1, 1, 1)
 	f := r.NewFixture()
 	all, listing := f.Fill("b", 1000), f.Range()
-	listing.HeadBytes, listing.Limit = 8, 1001
+	listing.HeadBytes, listing.Limit, listing.Cached = 8, 1001, true
 	f.List(listing)
 	all[500] = f.Set(all[500].Key, "changed")
 	if err := f.Store.Raise(t.Context(), refstore.Fence{Packs: 2}); err != nil {

@@ -23,13 +23,13 @@ type partialResult struct {
 	shard *shard
 	page  *proto.Page
 	err   error
-	// slots are those of the page for which no other share answers.
+	// slots are those of the page that no other shard's result accounts for.
 	slots proto.SlotSet
 }
 
-// gather asks every shard, until their answers account for every slot of a range. ask must not block,
-// and must send one share. A slot that moves meanwhile may be in two answers, and either will do, or in
-// none, and then all are asked again.
+// gather is scatter-gather: it asks every shard, until their answers account for every slot of a range. ask must
+// not block, and must send one result. A slot that migrates meanwhile may be in two answers, and then either will
+// do. If it is in none, all the shards are asked again.
 func (c *Client) gather(ctx context.Context, r refstore.Range, ask func(*shard, chan<- partialResult)) ([]partialResult, error) {
 	limit := proto.Timeout
 	if r.Partial {
@@ -37,8 +37,8 @@ func (c *Client) gather(ctx context.Context, r refstore.Range, ask func(*shard, 
 	}
 	deadline := time.Now().Add(limit)
 	for try := 1; ; try++ {
-		results, whole, err := c.coverOnce(ctx, r, deadline, ask)
-		if whole {
+		results, complete, err := c.gatherOnce(ctx, r, deadline, ask)
+		if complete {
 			return results, nil
 		}
 		if err == nil && time.Now().Before(deadline) && wait.For(ctx, backoff(try+1)) {
@@ -54,9 +54,9 @@ func (c *Client) gather(ctx context.Context, r refstore.Range, ask func(*shard, 
 	}
 }
 
-func (c *Client) coverOnce(
+func (c *Client) gatherOnce(
 	ctx context.Context, r refstore.Range, deadline time.Time, ask func(*shard, chan<- partialResult),
-) (results []partialResult, whole bool, err error) {
+) (results []partialResult, complete bool, err error) {
 	waiting := map[*shard]bool{}
 	for id := range c.Catalog.State().Shards {
 		waiting[c.shard(id)] = true
@@ -109,7 +109,7 @@ func partialWait(waiting map[*shard]bool, deadline time.Time) time.Duration {
 	return wait
 }
 
-// Raise implements refstore.Store. Floors go with a slot when it moves, so it is enough that each
+// Raise implements refstore.Store. Watermarks go with a slot when it moves, so it is enough that each
 // slot was raised at the shard that then owned it.
 func (c *Client) Raise(ctx context.Context, watermark refstore.Fence) error {
 	ctx, cancel := context.WithCancel(ctx)

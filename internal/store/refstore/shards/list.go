@@ -11,7 +11,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 )
 
-// List implements refstore.Store. Each shard is read at one revision, so slots that move meanwhile
+// List implements refstore.Store. Each shard is read at one revision, so slots that migrate meanwhile
 // are neither missed nor listed twice.
 func (c *Client) List(ctx context.Context, r refstore.Range) iter.Seq2[refstore.Entry, error] {
 	return func(yield func(refstore.Entry, error) bool) {
@@ -19,15 +19,15 @@ func (c *Client) List(ctx context.Context, r refstore.Range) iter.Seq2[refstore.
 		defer cancel()
 		req := firstPage(r)
 		results, err := c.gather(ctx, r, func(s *shard, answers chan<- partialResult) {
-			if cached(r) {
+			if r.Cached && cacheable(r) {
 				s.listCache(r).request(answers)
 			} else {
 				go s.askForPart(ctx, proto.MethodScan, req.Encode(), answers)
 			}
 		})
 		scans := make(scanHeap, len(results))
-		for i, partialResult := range results {
-			scans[i] = &scan{partialResult: partialResult, req: req, rest: partialResult.page.Entries, partial: r.Partial}
+		for i, part := range results {
+			scans[i] = &scan{partialResult: part, req: req, rest: part.page.Entries, partial: r.Partial}
 		}
 		if err == nil {
 			err = scans.merge(ctx, r.Limit, func(e refstore.Entry) bool { return yield(e, nil) })
@@ -85,7 +85,7 @@ func (c *Client) ScanShard(
 	return watermarks, nil
 }
 
-// scan walks through one shard's share of a listing, a page at a time.
+// scan walks through one shard's part of a listing, a page at a time.
 type scan struct {
 	partialResult
 	req     proto.ScanRequest

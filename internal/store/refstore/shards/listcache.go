@@ -13,14 +13,14 @@ import (
 // maxListCaches bounds the listings that a node keeps of one shard (I7).
 const maxListCaches = 128
 
-// listCache is a copy of the first page of a listing that is asked for all the time, as a small
-// repository's advertisement is. It is never served as it stands: those who are waiting share one
-// trip, which passes a barrier and brings back only what has changed.
+// listCache is a copy of the first page of a listing that is asked for all the time, as a small repository's
+// advertisement is. It is never served as it stands: the callers who are waiting share one linearizable trip, which
+// brings back only what has changed.
 type listCache struct {
 	shard   *shard
 	req     proto.ScanRequest
 	waiters batch.Batcher[listWaiter]
-	// page belongs to the batcher's one lane.
+	// page is used only by refresh, which never runs twice at once.
 	page *proto.Page
 }
 
@@ -28,8 +28,9 @@ type listWaiter chan<- partialResult
 
 func (listWaiter) Weight() int { return 1 }
 
-func cached(r refstore.Range) bool {
-	return r.After == "" && r.Except == nil && r.HeadBytes > 0 && r.Limit > 0 && r.Limit <= proto.MaxPageEntries
+// cacheable reports whether a range is one first page, which is all that a listCache can hold.
+func cacheable(r refstore.Range) bool {
+	return r.After == "" && r.Except == nil && r.Limit > 0 && r.Limit <= proto.MaxPageEntries
 }
 
 func (s *shard) listCache(r refstore.Range) *listCache {

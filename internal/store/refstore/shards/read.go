@@ -44,7 +44,7 @@ type readCall struct {
 	deadline time.Time
 	answered chan *readPart
 	pending  int
-	// direct is set at a relay.
+	// direct is set at a relay, whose own reads must go straight to the shard.
 	direct bool
 }
 
@@ -128,7 +128,7 @@ func (call *readCall) send(indexes []int, try int) {
 func (p *readPart) enqueue() {
 	s := p.call.client.shard(p.shard)
 	reads := &s.reads
-	if !p.call.direct && ofSharedLine(p.queries) && len(s.currentRelays().nodes) > 0 {
+	if !p.call.direct && slices.ContainsFunc(p.queries, isHot) && len(s.currentRelays().nodes) > 0 {
 		reads = &s.relayed
 	}
 	var rest time.Duration
@@ -140,11 +140,7 @@ func (p *readPart) enqueue() {
 	}
 }
 
-// ofSharedLine relies on this: only the records of shared lines are cached, so only their reads know
-// a version.
-func ofSharedLine(queries []refstore.Query) bool {
-	return slices.ContainsFunc(queries, func(q refstore.Query) bool { return q.Known != refstore.Absent })
-}
+func isHot(q refstore.Query) bool { return q.Hot }
 
 func (p *readPart) fail(err error) {
 	p.err = err
@@ -192,9 +188,9 @@ func (ask asker) read(parts []*readPart) {
 	}
 }
 
-// combine returns the queries of a batch, and the place among them of each part's in turn. It asks once
-// for what several parts want, so that a hot key is one key. In a wide part it looks only for shared
-// lines, since any other key costs the shard less to repeat than it costs to look for.
+// combine returns the queries of a batch, and the place among them of each part's queries. It asks once for what
+// several parts want. In a wide part it looks only for hot keys, since any other key costs the shard less to read
+// again than it costs to look for.
 func combine(parts []*readPart) (queries []refstore.Query, places []int) {
 	total := 0
 	for _, part := range parts {
@@ -205,7 +201,7 @@ func combine(parts []*readPart) (queries []refstore.Query, places []int) {
 	for _, part := range parts {
 		for _, q := range part.queries {
 			at, repeated := len(queries), false
-			if len(part.queries) < proto.WideKeys || q.Known != refstore.Absent {
+			if len(part.queries) < proto.WideKeys || q.Hot {
 				if earlier, ok := asked[q]; ok {
 					at, repeated = earlier, true
 				}

@@ -16,7 +16,7 @@ import (
 )
 
 // Every advertisement reads trunk, and with many gateways no two share a trip. So in a large cluster
-// they read shared lines through relays, as many as the square root of their number, and each relay
+// they read hot keys through relays, as many as the square root of their number, and each relay
 // makes one trip for all who wait at it. That trip begins after they arrived, so the read is as
 // linearizable as any other (I4).
 const methodRelay rpc.Method = "refs.relay"

@@ -27,7 +27,7 @@ func addGateways(r *shardtest.Cluster, addr string) {
 	r.Current.Store(&state)
 }
 
-func TestASharedLineIsReadFreshThroughARelayOrWithoutOne(t *testing.T) {
+func TestAHotKeyIsReadFreshThroughARelayOrWithoutOne(t *testing.T) {
 	t.Parallel()
 	r := shardtest.Start(t, replica.NewServer, 2, 1, 1)
 	f, client := r.NewFixture(), r.NewClient()
@@ -44,7 +44,7 @@ func TestASharedLineIsReadFreshThroughARelayOrWithoutOne(t *testing.T) {
 	readsLatest := func() {
 		writes++
 		want := f.Set(known.Key, fmt.Sprint(writes))
-		got := client.Read(t.Context(), refstore.Query{Key: known.Key, Known: known.Version})[0]
+		got := client.Read(t.Context(), refstore.Query{Key: known.Key, Known: known.Version, Hot: true})[0]
 		if got.Err != nil || got.Version != want.Version || !slices.Equal(got.Value, want.Value) {
 			t.Fatalf("read %+v after writing %+v", got, want)
 		}

@@ -36,7 +36,7 @@ func listsAreOrdered(f Fixture) {
 			slices.Concat(a[1:1100], a[2000:]),
 		},
 		{refstore.Range{Limit: 7}, a[:7]},
-		{refstore.Range{Limit: 1001, HeadBytes: 3}, a[:1001]},
+		{refstore.Range{Limit: 1001, HeadBytes: 3, Cached: true}, a[:1001]},
 	} {
 		c.r.Kind, c.r.Repo = refstore.KindRef, f.Repo
 		f.Same(f.List(c.r), c.want, c.r.HeadBytes)
@@ -46,7 +46,7 @@ func listsAreOrdered(f Fixture) {
 // The refs come to outnumber the limit, and then fall below it again.
 func repeatedList(f Fixture) {
 	r, model := f.Range(), map[refstore.Key]refstore.Entry{}
-	r.HeadBytes, r.Limit = 6, 8
+	r.HeadBytes, r.Limit, r.Cached = 6, 8, true
 	random := rand.New(rand.NewPCG(1, 2))
 	for round := range 120 {
 		for range random.IntN(4) {

@@ -17,16 +17,16 @@ import (
 )
 
 const (
-	// migrationSlots bounds one move. Each move scans its source, and pauses all its slots at once.
+	// migrationSlots bounds one migration. Each migration scans its source, and pauses all its slots at once.
 	migrationSlots = 128
-	// balanceInterval is how often Step asks whether a move has ended.
+	// balanceInterval is how often Step asks whether a migration has ended.
 	balanceInterval = 25 * time.Millisecond
 )
 
 // Step takes one step toward spreading the slots evenly over the active shards, and emptying the
-// others. It reports whether slots were on the move, and returns their true owners once they rest.
+// others. It reports whether slots were migrating, and returns their true owners once they rest.
 //
-// The shards carry out a move by themselves, and Step keeps no state. So its caller may crash at
+// The shards carry out a migration by themselves, and Step keeps no state. So its caller may crash at
 // any time, and two may run at once.
 func Step(
 	ctx context.Context, pool *conn.Pool, active []cluster.ShardID,
@@ -54,7 +54,7 @@ func Step(
 	return owners, waited, nil
 }
 
-// awaitStable returns every shard's table, once no move is under way and each slot has one owner.
+// awaitStable returns every shard's table, once no migration is under way and each slot has one owner.
 func awaitStable(ctx context.Context, pool *conn.Pool) (all map[cluster.ShardID]*proto.Table, waited bool, err error) {
 	for ownerless := time.Duration(0); ; waited = true {
 		ids := slices.Collect(maps.Keys(pool.Catalog.State().Shards))

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// maxBatchGap is the longest that an item waits for the batch before it, while there is a lane.
+	// maxBatchGap is the longest that an item waits for the batch before it, while another may be in flight.
 	maxBatchGap = 4 * time.Millisecond
 	// PipelineDepth bounds the batches in flight (I7), where they may overlap.
 	PipelineDepth = 32
@@ -41,7 +41,7 @@ type Batcher[T interface{ Weight() int }] struct {
 	alarm *time.Timer
 }
 
-// InBackground makes a batcher's start from work that blocks.
+// InBackground makes a Batcher's Start from work that blocks.
 func InBackground[T any](work func([]T)) func([]T, func()) {
 	return func(batch []T, done func()) {
 		go func() {
@@ -54,7 +54,7 @@ func InBackground[T any](work func([]T)) func([]T, func()) {
 // Add puts an item in the next batch, unless too many are waiting.
 func (b *Batcher[T]) Add(item T) bool { return b.AddUnhurried(item, 0) }
 
-// AddUnhurried is add for an item that is no reason to start a batch until some rest has passed since the last began.
+// AddUnhurried is Add for an item that is no reason to start a batch until some rest has passed since the last began.
 func (b *Batcher[T]) AddUnhurried(item T, rest time.Duration) bool {
 	b.mu.Lock()
 	room, sooner := len(b.waiting) < b.MaxWaiting, len(b.waiting) == 0 || rest < b.rest

@@ -56,7 +56,7 @@ func (p *Pool) Epoch() cluster.Epoch {
 // has missed a change of rules or a revocation.
 func (p *Pool) PolicyWatermark() int64 { return int64(p.policy.Load()) }
 
-// Learn notes an epoch and a revision that are, or are about to be, floors.
+// Learn notes an epoch and a revision that are, or are about to be, watermarks.
 func (p *Pool) Learn(epoch cluster.Epoch, policy int64) {
 	raise(&p.watermark, uint64(epoch))
 	raise(&p.policy, uint64(policy))

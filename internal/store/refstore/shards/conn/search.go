@@ -25,7 +25,7 @@ const (
 	// livenessTimeout is how long a member that was replaced has to show that it still runs.
 	livenessTimeout = 250 * time.Millisecond
 	// outageTimeout is how long a call waits for a shard whose searches have all failed for longer than
-	// patience. It is a circuit breaker: a request may ask a shard several times, and holds a slot meanwhile.
+	// proto.Timeout. It is a circuit breaker: a request may ask a shard several times, and holds a permit meanwhile.
 	outageTimeout = 250 * time.Millisecond
 	// downAfter is how long a shard's searches must fail for it to be down. It outlasts an election with a split vote.
 	downAfter = 1500 * time.Millisecond

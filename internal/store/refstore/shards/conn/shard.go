@@ -41,7 +41,12 @@ func (s *Shard) Local() Local {
 	return nil
 }
 
-// Shard is one node's connection to a shard: it knows which member to call, and replaces one that fails.
+// Shard is one node's connection to a shard. It keeps a target, which is the member to call.
+//
+// A call that fails without effect drops the target. A call that is merely slow keeps it, but starts a search in
+// the background, which probes all the members at once (search.go). All the calls that are waiting share one
+// search. If the search finds that another member has taken over, the slow call is abandoned and, if it is
+// idempotent, sent there.
 type Shard struct {
 	ID    cluster.ShardID
 	Pool  *Pool
@@ -86,7 +91,7 @@ func Undone(err error) bool { return errors.Is(err, rpc.ErrNotSent) || errors.Is
 func (s *Shard) Try(ctx context.Context, addr string, m proto.Method, body []byte, reply message.Fields) error {
 	attempt, abandon := context.WithCancel(ctx)
 	defer abandon()
-	defer time.AfterFunc(m.Poll+StallDelay, func() {
+	stalled := time.AfterFunc(m.Poll+StallDelay, func() {
 		if !s.awaitTakeover(attempt, addr) {
 			return
 		}
@@ -94,7 +99,8 @@ func (s *Shard) Try(ctx context.Context, addr string, m proto.Method, body []byt
 			s.outwait(attempt, addr)
 		}
 		abandon()
-	}).Stop()
+	})
+	defer stalled.Stop()
 	send := s.Send
 	if m.Linearizable {
 		send = s.SendAndConfirm
@@ -156,6 +162,7 @@ func (s *Shard) exchange(ctx context.Context, addr string, m proto.Method, req p
 	return body, h, err
 }
 
+// Page makes a call whose answer is a page.
 func (s *Shard) Page(ctx context.Context, m proto.Method, body []byte) (*proto.Page, error) {
 	p := new(proto.Page)
 	if err := s.Call(ctx, m, body, p.Fields); err != nil {
@@ -164,10 +171,12 @@ func (s *Shard) Page(ctx context.Context, m proto.Method, body []byte) (*proto.P
 	return p, nil
 }
 
+// Report reads the shard's slot table, as of now.
 func (s *Shard) Report(ctx context.Context) (proto.Report, error) {
 	return s.AskForReport(ctx, proto.MethodReport, nil)
 }
 
+// AskForReport makes a call whose answer is a slot table.
 func (s *Shard) AskForReport(ctx context.Context, m proto.Method, body []byte) (_ proto.Report, err error) {
 	var reply proto.ReportReply
 	if err = s.Call(ctx, m, body, reply.Fields); err == nil {

@@ -8,9 +8,9 @@ import (
 // Header is what a member says of itself in every reply.
 type Header struct {
 	Leads bool
-	// Epoch is the shard's highest floor.
+	// Epoch is the shard's highest watermark.
 	Epoch cluster.Epoch
-	// Policy is its highest floor of policy.
+	// Policy is its highest policy watermark.
 	Policy int64
 	// Claim, if made, must be confirmed before the reply is believed.
 	Claim LeaderClaim
@@ -31,6 +31,7 @@ type Request struct {
 	Confirms bool
 }
 
+// Fields is the message's schema.
 func (r *Request) Fields(c *message.Codec) {
 	message.Int(c, 1, &r.Shard)
 	message.Bytes(c, 3, &r.Body)
@@ -38,16 +39,20 @@ func (r *Request) Fields(c *message.Codec) {
 }
 
 // Response is the envelope of every reply, encoded. The body goes in as soon as it is known, while the
-// view that it was read from is open, and the heading goes in last.
+// view that it was read from is open, and the header goes in last.
 type Response []byte
 
+// SetBody adds the body.
 func (r *Response) SetBody(body message.Fields) { r.add(1, body) }
-func (r *Response) SetHeader(h Header)          { r.add(2, h.fields) }
+
+// SetHeader adds the header.
+func (r *Response) SetHeader(h Header) { r.add(2, h.fields) }
 
 func (r *Response) add(n message.Number, fields message.Fields) {
 	*r = message.Append(*r, func(c *message.Codec) { message.Embed(c, n, fields) })
 }
 
+// Open returns the body, still encoded, and the header.
 func (r Response) Open() (body []byte, h Header, err error) {
 	err = message.Decode(r, func(c *message.Codec) {
 		message.Bytes(c, 1, &body)

@@ -13,20 +13,22 @@ import (
 const Format = 1
 
 var (
+	// ErrNewerFormat means that a value has a later Format than this program knows.
 	ErrNewerFormat = errors.New("the shard was written by a newer Coppice; upgrade this node")
-	ErrCorrupt     = errors.New("a stored value fails its checksum")
+	// ErrCorrupt means that a value has been damaged on disk.
+	ErrCorrupt = errors.New("a stored value fails its checksum")
 )
 
 // The keys that a shard keeps for itself.
 var (
 	// TableKey holds the table.
 	TableKey = []byte("c/table")
-	// MigrationKey holds the move that is bringing slots here, if there is one.
+	// MigrationKey holds the migration that is bringing slots here, if there is one.
 	MigrationKey = []byte("c/move")
 	// TaskKey is written first by every transaction that copies or purges entries, which tells
 	// readers of the log that no ref has changed.
 	TaskKey = []byte("c/chore")
-	// DefragKey is the turn to defragment.
+	// DefragKey is the lock that lets one member at a time defragment.
 	DefragKey = []byte("c/defrag")
 )
 
@@ -36,12 +38,14 @@ const (
 	entryPrefixBytes = 6
 )
 
+// EncodeKey returns the etcd key of an entry.
 func EncodeKey(k refstore.Key) []byte {
 	b := make([]byte, 0, entryPrefixBytes+len(k.Name))
 	b = binary.BigEndian.AppendUint32(append(b, entryMark, byte(k.Kind)), uint32(k.Repo))
 	return append(b, k.Name...)
 }
 
+// DecodeKey undoes EncodeKey. It returns false for a key that the shard keeps for itself.
 func DecodeKey(b []byte) (refstore.Key, bool) {
 	if len(b) < entryPrefixBytes || b[0] != entryMark {
 		return refstore.Key{}, false
@@ -50,11 +54,13 @@ func DecodeKey(b []byte) (refstore.Key, bool) {
 	return refstore.Key{Kind: refstore.Kind(b[1]), Repo: repo, Name: string(b[entryPrefixBytes:])}, true
 }
 
-// Span is the etcd keys from start up to, and not including, end.
+// Span is the etcd keys from Start up to, and not including, End.
 type Span struct{ Start, End []byte }
 
+// AllEntries spans the keys of every entry.
 var AllEntries = Span{[]byte{entryMark}, []byte{entryMark + 1}}
 
+// SpanOfKind spans the entries of one kind, in every repository.
 func SpanOfKind(kind refstore.Kind) Span {
 	if kind == refstore.AnyKind {
 		return AllEntries
@@ -62,18 +68,20 @@ func SpanOfKind(kind refstore.Kind) Span {
 	return Span{[]byte{entryMark, byte(kind)}, []byte{entryMark, byte(kind) + 1}}
 }
 
+// SpanOf spans a range, without regard to its exceptions.
 func SpanOf(r refstore.Range) Span {
 	prefix := EncodeKey(refstore.Key{Kind: r.Kind, Repo: r.Repo, Name: r.Prefix})
 	start := EncodeKey(refstore.Key{Kind: r.Kind, Repo: r.Repo, Name: max(r.Prefix, r.After+"\x00")})
 	return Span{start, []byte(refstore.Below(string(prefix)).End)}
 }
 
+// Contains reports whether an etcd key is in the span.
 func (s Span) Contains(key []byte) bool {
 	return string(key) >= string(s.Start) && string(key) < string(s.End)
 }
 
 // A version is the slot's generation above the revision of the write. Revisions are per shard, and
-// the generation rises with every move, so a key's versions rise wherever it lives.
+// the generation rises with every migration, so a key's versions rise wherever it lives.
 const revisionBits = 44
 
 // VersionAt is the version of a write at rev. With rev zero it is the stamp of a value that is about
@@ -82,7 +90,7 @@ func VersionAt(generation uint32, rev int64) refstore.Version {
 	return refstore.Version(generation)<<revisionBits | refstore.Version(rev)
 }
 
-// A sealed value is a checksum of the key and all that follows, the format, and the body. etcd's
+// A stored value is a checksum of the key and all that follows, the format, and the body. etcd's
 // database has no checksums of its own.
 const checksumBytes, frameBytes = 4, 5
 
@@ -92,6 +100,7 @@ func checksum(key, body []byte) uint32 {
 	return crc32.Update(crc32.Checksum(key, castagnoli), castagnoli, body)
 }
 
+// AddChecksum joins parts into a value to be stored under a key.
 func AddChecksum(key []byte, parts ...[]byte) []byte {
 	size := frameBytes
 	for _, part := range parts {
@@ -106,6 +115,7 @@ func AddChecksum(key []byte, parts ...[]byte) []byte {
 	return b
 }
 
+// VerifyChecksum returns the body of a stored value, unless it is damaged or too new.
 func VerifyChecksum(key, b []byte) ([]byte, error) {
 	switch {
 	case len(b) < frameBytes || binary.BigEndian.Uint32(b) != checksum(key, b[checksumBytes:]):
@@ -123,6 +133,7 @@ func EncodeValue(key []byte, version refstore.Version, value []byte) []byte {
 	return AddChecksum(key, head[:], value)
 }
 
+// DecodeValue undoes EncodeValue for a value that etcd wrote at rev.
 func DecodeValue(key, stored []byte, rev int64) (refstore.Version, []byte, error) {
 	body, err := VerifyChecksum(key, stored)
 	if err != nil {

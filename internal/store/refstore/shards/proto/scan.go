@@ -21,7 +21,7 @@ type ScanRequest struct {
 	Except refstore.Intervals
 	// Rev is the revision to read at, or zero for the present.
 	Rev int64
-	// Since is a revision whose entries the caller already has, and era that of their page.
+	// Since is a revision whose entries the caller already has, and RecoveryEpoch is that of their page.
 	Since         int64
 	RecoveryEpoch uint64
 	// Slots are those wanted. If there are none, they are all that the shard owns.
@@ -48,8 +48,10 @@ func (s *ScanRequest) fields(c *message.Codec) {
 	message.Bytes(c, 10, &s.CopyEnd)
 }
 
+// Encode returns the request as a call's body.
 func (s *ScanRequest) Encode() []byte { return message.Encode(s.fields) }
 
+// Contains reports whether the request covers an etcd key.
 func (s *ScanRequest) Contains(key []byte) bool {
 	return s.Span.Contains(key) && !s.Except.Contains(string(key))
 }
@@ -71,6 +73,7 @@ func (s *ScanRequest) Spans(yield func(Span) bool) {
 	}
 }
 
+// DecodeScanRequest undoes Encode, and bounds the limit.
 func DecodeScanRequest(body []byte) (*ScanRequest, error) {
 	s := new(ScanRequest)
 	err := message.Decode(body, s.fields)
@@ -86,11 +89,12 @@ type Page struct {
 	Entries       []refstore.Entry
 	// Next is the key at which the scan goes on, if it does.
 	Next []byte
-	// Delta says that the entries are instead changes, in the order made, that lead up to rev. If
-	// behind is set as well, the shard has later ones.
+	// Delta says that the entries are instead changes, in the order made, that lead up to Rev. If Behind is set as
+	// well, the shard has later ones.
 	Delta, Behind bool
 }
 
+// Fields is the message's schema.
 func (p *Page) Fields(c *message.Codec) {
 	message.Int(c, 1, &p.Rev)
 	message.Int(c, 2, &p.RecoveryEpoch)
@@ -104,7 +108,7 @@ func (p *Page) Fields(c *message.Codec) {
 // entryOverheadBytes is room for all of an encoded entry but its name and its value.
 const entryOverheadBytes = 48
 
-// SetPage is setBody for a page. It makes room first: a buffer that grew to a megabyte by appending
+// SetPage is SetBody for a page. It makes room first: a buffer that grew to a megabyte by appending
 // would allocate five times that.
 func (r *Response) SetPage(p *Page) {
 	size := len(p.Slots) + len(p.Next) + 2*entryOverheadBytes
@@ -115,6 +119,7 @@ func (r *Response) SetPage(p *Page) {
 	r.SetBody(p.Fields)
 }
 
+// More reports whether the scan goes on after this page.
 func (p *Page) More() bool { return len(p.Next) > 0 }
 
 // Report is a shard's table at a revision, and whether slots are on their way to it.
@@ -130,8 +135,10 @@ type ReportReply struct {
 	Stored []byte
 }
 
+// Reply returns the report as it is sent.
 func (p Report) Reply() *ReportReply { return &ReportReply{p, p.Table.Encode()} }
 
+// Fields is the message's schema.
 func (p *ReportReply) Fields(c *message.Codec) {
 	message.Int(c, 1, &p.Rev)
 	message.Bool(c, 2, &p.Receiving)

@@ -11,7 +11,7 @@ type Stats struct {
 	// Slots is the number that it owns, and Arriving the number on their way to it.
 	Slots    int `json:"slots"`
 	Arriving int `json:"arriving"`
-	// Keys counts records, markers and holds. In a large shard the count may be a minute old.
+	// Keys counts ref records, directory markers and pins. In a large shard the count may be a minute old.
 	Keys     int   `json:"keys"`
 	Revision int64 `json:"revision"`
 	// UsedBytes is the part of the database in use, history included.
@@ -22,6 +22,7 @@ type Stats struct {
 	Full bool `json:"full"`
 }
 
+// Fields is the message's schema.
 func (s *Stats) Fields(c *message.Codec) {
 	message.Int(c, 1, &s.Leader)
 	message.Int(c, 2, &s.Slots)

@@ -8,24 +8,10 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
-func (s SwapReply) Err(shard cluster.ShardID) error {
-	switch s.Verdict {
-	case Applied:
-		return nil
-	case Conflict:
-		return &refstore.ConflictError{Current: s.Current}
-	case Fenced:
-		return &refstore.FencedError{Watermark: s.Watermark}
-	case Unmet:
-		return refstore.ErrUnmet
-	case Full:
-		return fmt.Errorf("%w: shard %d is full; delete refs, or add nodes with the refs role", refstore.ErrUnavailable, shard)
-	}
-	return fmt.Errorf("%w: shard %d did not confirm the write", refstore.ErrUnknown, shard)
-}
-
+// SwapRequest is the body of MethodSwap.
 type SwapRequest struct{ refstore.Txn }
 
+// Fields is the message's schema.
 func (r *SwapRequest) Fields(c *message.Codec) {
 	message.Nested(c, 1, &r.Relies, fenceFields)
 	message.List(c, 2, &r.Steps, func(step *refstore.Step, c *message.Codec) {
@@ -37,18 +23,22 @@ func (r *SwapRequest) Fields(c *message.Codec) {
 	message.Bytes(c, 3, &r.After)
 }
 
+// EncodeTxn returns the body of a swap.
 func EncodeTxn(txn refstore.Txn) []byte {
 	return message.Append(make([]byte, 0, txn.Size()+32*len(txn.Steps)+len(txn.After)+32), (&SwapRequest{txn}).Fields)
 }
 
+// RaiseRequest is the body of MethodRaise.
 type RaiseRequest struct{ Watermark refstore.Fence }
 
+// Fields is the message's schema.
 func (r *RaiseRequest) Fields(c *message.Codec) { message.Nested(c, 1, &r.Watermark, fenceFields) }
 
-// Verdict is how a swap ended. Only applied and unknown may have written anything. A caller takes any
-// value that it has not heard of for unknown.
+// Verdict is how a swap ended. Only Applied and Unknown may have written anything. A caller takes any value that it
+// has not heard of for Unknown.
 type Verdict byte
 
+// The verdicts.
 const (
 	Unknown Verdict = iota
 	Applied
@@ -64,6 +54,7 @@ const (
 	Unmet
 )
 
+// VerdictNames are the verdicts' labels in metrics.
 var VerdictNames = [...]string{
 	"unknown", "applied", "conflict", "fenced", "moved", "busy", "full", "overtaken", "unmet",
 }
@@ -77,10 +68,28 @@ type SwapReply struct {
 	Peer      cluster.ShardID
 }
 
+// Fields is the message's schema.
 func (s *SwapReply) Fields(c *message.Codec) {
 	message.Int(c, 1, &s.Verdict)
 	message.Int(c, 2, &s.Version)
 	message.List(c, 3, &s.Current, entryFields)
 	message.Nested(c, 4, &s.Watermark, fenceFields)
 	message.Int(c, 5, &s.Peer)
+}
+
+// Err returns what a final verdict means to the caller of refstore.Store's Swap.
+func (s SwapReply) Err(shard cluster.ShardID) error {
+	switch s.Verdict {
+	case Applied:
+		return nil
+	case Conflict:
+		return &refstore.ConflictError{Current: s.Current}
+	case Fenced:
+		return &refstore.FencedError{Watermark: s.Watermark}
+	case Unmet:
+		return refstore.ErrUnmet
+	case Full:
+		return fmt.Errorf("%w: shard %d is full; delete refs, or add nodes with the refs role", refstore.ErrUnavailable, shard)
+	}
+	return fmt.Errorf("%w: shard %d did not confirm the write", refstore.ErrUnknown, shard)
 }

@@ -10,14 +10,19 @@ import (
 	"coppice.dev/coppice/internal/support/wire"
 )
 
-// slotState is how a shard stands to one slot. A move takes its source from owned through frozen and
-// stale to elsewhere, and its destination through arriving to owned. The destination owns the slot
-// only after the source has frozen it, and only a recovery thaws a slot, so there are never two owners.
-type slotState byte
+// SlotState is what a shard holds of one slot. A migration changes it at both ends:
+//
+//	source:        Owned -----> Frozen -----> Stale -> Elsewhere
+//	destination:   Arriving ---------> Owned
+//
+// The destination owns the slot only after the source has frozen it, and only a recovery thaws a slot, so a slot
+// never has two owners.
+type SlotState byte
 
+// The states of a slot.
 const (
 	// Elsewhere: the shard holds nothing of the slot.
-	Elsewhere slotState = iota
+	Elsewhere SlotState = iota
 	// Arriving: it holds part of a copy.
 	Arriving
 	// Owned: it alone reads and writes the slot.
@@ -30,8 +35,8 @@ const (
 
 // SlotRow is one row of a table.
 type SlotRow struct {
-	State slotState
-	// Generation rises when the slot moves, or its shard is recovered.
+	State SlotState
+	// Generation rises when the slot migrates, or its shard is recovered.
 	Generation uint32
 	// Peer is whom to ask for a slot that is not owned, or zero if the shard has no idea.
 	Peer      cluster.ShardID
@@ -46,7 +51,7 @@ func (s SlotRow) write(w *wire.Writer) {
 }
 
 func readSlotRow(r *wire.Reader) SlotRow {
-	return SlotRow{slotState(r.Byte()), uint32(r.Uint()), cluster.ShardID(r.Uint()), readFence(r)}
+	return SlotRow{SlotState(r.Byte()), uint32(r.Uint()), cluster.ShardID(r.Uint()), readFence(r)}
 }
 
 func writeFence(w *wire.Writer, f refstore.Fence) {
@@ -71,20 +76,21 @@ func (s *SlotRow) Fields(c *message.Codec) {
 	message.Nested(c, 4, &s.Watermark, fenceFields)
 }
 
-// Same reports whether two rows differ in their floors at most.
+// Same reports whether two rows differ in their watermarks at most.
 func (s SlotRow) Same(other SlotRow) bool {
 	other.Watermark = s.Watermark
 	return s == other
 }
 
-// Table is a shard's word on every slot. It is one etcd key, so a whole batch of reads or swaps
-// checks ownership and floors with one comparison. It is immutable once decoded.
+// Table is the slot table: a shard's record of every slot. It is the authority on ownership, and the catalog only
+// says which shard to ask first. It is one etcd key, so a whole batch of reads or swaps checks ownership and
+// watermarks with one comparison. It is immutable once decoded.
 type Table struct {
 	Slots [cluster.Slots]SlotRow
 	// RecoveryEpoch counts the times that an operator has recovered the shard from a minority.
 	RecoveryEpoch uint64
 
-	// Rev is the revision that wrote it, and the rest is derived from slots.
+	// Rev is the revision that wrote it, and the rest is derived from Slots.
 	Rev     int64
 	Owned   SlotSet
 	Highest refstore.Fence
@@ -92,6 +98,7 @@ type Table struct {
 	StableSince int64
 }
 
+// Encode returns the table as it is stored.
 func (t *Table) Encode() []byte {
 	var w wire.Writer
 	for _, s := range &t.Slots {
@@ -113,6 +120,7 @@ func (t *Table) SameSlots(other *Table) bool {
 	return t.Owned == other.Owned
 }
 
+// DecodeTable undoes Encode, and fills in Owned and Highest.
 func DecodeTable(b []byte) (*Table, error) {
 	r, t := wire.NewReader(b), new(Table)
 	for slot := range &t.Slots {
@@ -124,8 +132,8 @@ func DecodeTable(b []byte) (*Table, error) {
 	return t, r.Err()
 }
 
-// With returns the slots that have the given tenure.
-func (t *Table) With(want slotState) SlotSet {
+// With returns the slots that have the given state.
+func (t *Table) With(want SlotState) SlotSet {
 	var set SlotSet
 	for slot, s := range &t.Slots {
 		if s.State == want {
@@ -138,11 +146,16 @@ func (t *Table) With(want slotState) SlotSet {
 // SlotSet is a set of slots.
 type SlotSet [cluster.Slots / 8]byte
 
-func (s *SlotSet) Add(slot cluster.Slot)      { s[slot/8] |= 1 << (slot % 8) }
+// Add puts a slot in the set.
+func (s *SlotSet) Add(slot cluster.Slot) { s[slot/8] |= 1 << (slot % 8) }
+
+// Has reports whether a slot is in the set.
 func (s *SlotSet) Has(slot cluster.Slot) bool { return s[slot/8]&(1<<(slot%8)) != 0 }
 
+// Fields is the message's schema.
 func (s *SlotSet) Fields(c *message.Codec) { message.Fixed(c, 1, s[:]) }
 
+// Len is the number of slots in the set.
 func (s *SlotSet) Len() int {
 	n := 0
 	for _, b := range s {

@@ -7,13 +7,15 @@ import (
 	"coppice.dev/coppice/internal/cluster/message"
 )
 
+// TermsReply answers MethodTerms, with one term for each replica on the node.
 type TermsReply []MemberTerm
 
+// Fields is the message's schema.
 func (r *TermsReply) Fields(c *message.Codec) {
 	message.List(c, 1, (*[]MemberTerm)(r), (*MemberTerm).fields)
 }
 
-// MemberTerm is a member's word that it was in a term. Its zero value says nothing.
+// MemberTerm states that a member was in a Raft term. Its zero value states nothing.
 type MemberTerm struct {
 	Shard        cluster.ShardID
 	Member, Term uint64
@@ -25,7 +27,8 @@ func (t *MemberTerm) fields(c *message.Codec) {
 	message.Int(c, 3, &t.Term)
 }
 
-// LeaderClaim is a leader's word that it has every acknowledged write, unless it has been replaced.
+// LeaderClaim is a leader's statement that it has every acknowledged write, unless it has been replaced. A reader
+// believes it once a majority of the voters has confirmed the leader's term.
 type LeaderClaim struct {
 	Leader MemberTerm
 	Voters []uint64
@@ -36,6 +39,7 @@ func (cl *LeaderClaim) fields(c *message.Codec) {
 	message.List(c, 2, &cl.Voters, func(id *uint64, c *message.Codec) { message.Int(c, 1, id) })
 }
 
+// Made reports whether there is a claim.
 func (cl LeaderClaim) Made() bool { return cl.Leader != MemberTerm{} }
 
 // ConfirmedBy reports whether a majority of the voters was in the leader's term.

@@ -8,7 +8,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc"
 )
 
-// ErrSlotsGone means that a move can never succeed, because one of its slots has gone another way.
+// ErrSlotsGone means that a migration can never succeed, because one of its slots has gone another way.
 var ErrSlotsGone = rpc.NewError("refs.slots_gone", "the slots have moved elsewhere")
 
 // Transfer names a batch of slots, each with its generation at the source. A generation has one
@@ -18,11 +18,13 @@ type Transfer struct {
 	Slots    map[cluster.Slot]uint32
 }
 
+// Encode returns the transfer as a call's body.
 func (t Transfer) Encode() []byte {
 	b, _ := json.Marshal(t) // numbers cannot fail to encode
 	return b
 }
 
+// DecodeTransfer undoes Encode.
 func DecodeTransfer(body []byte) (t Transfer, err error) {
 	err = json.Unmarshal(body, &t)
 	for slot := range t.Slots {
@@ -33,6 +35,7 @@ func DecodeTransfer(body []byte) (t Transfer, err error) {
 	return t, err
 }
 
+// Set returns the slots of the transfer.
 func (t Transfer) Set() SlotSet {
 	var set SlotSet
 	for slot := range t.Slots {

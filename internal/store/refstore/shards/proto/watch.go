@@ -11,8 +11,11 @@ type Mark uint64
 
 const markBits = 20
 
+// MarkAt returns the mark of a revision's numbered change.
 func MarkAt(rev, change int64) Mark { return Mark(rev<<markBits | change) }
-func (m Mark) Rev() int64           { return int64(m >> markBits) }
+
+// Rev is the revision that the mark is in.
+func (m Mark) Rev() int64 { return int64(m >> markBits) }
 
 // WatchRequest asks for the changes to a span from a mark on, or with no mark for the present one.
 type WatchRequest struct {
@@ -21,6 +24,7 @@ type WatchRequest struct {
 	HeadBytes int
 }
 
+// Fields is the message's schema.
 func (q *WatchRequest) Fields(c *message.Codec) {
 	message.Bytes(c, 1, &q.Start)
 	message.Bytes(c, 2, &q.End)
@@ -34,18 +38,19 @@ type Event struct {
 	Next          Mark
 }
 
-// WatchReply is the events up to the mark next.
+// WatchReply is the events up to the mark Next.
 type WatchReply struct {
 	Events []Event
 	Next   Mark
 	// RecoveryEpoch is that of the log that the marks are in.
 	RecoveryEpoch uint64
-	// If source is set, slots arrived from that shard before the first event, and its log must be
+	// If Source is set, slots arrived from that shard before the first event, and its log must be
 	// read up to SourceMark first.
 	Source     cluster.ShardID
 	SourceMark Mark
 }
 
+// Fields is the message's schema.
 func (p *WatchReply) Fields(c *message.Codec) {
 	message.List(c, 1, &p.Events, func(e *Event, c *message.Codec) {
 		message.Nested(c, 1, &e.Before, stateFields) // Its key is that of after.

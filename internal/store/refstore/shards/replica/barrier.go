@@ -8,7 +8,31 @@ import (
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 )
 
-// CurrentTerm returns this member's word, as of now.
+// A read is linearizable if the member that answers has every write that was acknowledged before the
+// read began (I4).
+//
+// Raft's own proof is ReadIndex: the leader notes its commit index, and then checks by a round of
+// heartbeats that it has not been replaced. That round follows the call to the leader, and waits behind
+// every member's fsync. But it shows only this: a majority of the voters was in the leader's term at
+// moments after the read began. Then no later leader had been elected when it began, and all that had
+// been acknowledged is at or below this leader's commit index. No clock is involved, nor does it matter
+// who hears from that majority, or whether before or after the leader reads. So a gateway asks both at once:
+//
+//	gateway --- read x ----> leader     "x is 7. I lead A, B and C in term 5."
+//	        --- terms? ----> follower   "I am B, in term 5."
+//
+// The leader's statement is a claim, and the gateway uses the answer only once the terms confirm it. A
+// gateway that shares a node with a follower has that term for nothing. One that cannot confirm a claim
+// asks again, and has the member pass a barrier: a leader then collects the terms itself. Whatever goes
+// wrong with that, and on a member that does not lead, ReadIndex decides.
+//
+// Each condition below is needed, and barrier_test.go has the stale read that follows without it.
+//   - The leader has committed an entry in its term, and has applied its commit index.
+//   - The majority is of the leader's voters, and not of the catalog's members.
+//   - Each term was asked for after the read began, and comes from a member that has caught up (I8).
+//   - It is Raft's term, which rises before a member votes. etcd's is that of the last entry applied.
+
+// CurrentTerm implements conn.Local. A member that has stopped serving gives no term.
 func (r *replica) CurrentTerm() proto.MemberTerm {
 	term := r.etcd.Term()
 	if r.member.Server() != r.etcd {

@@ -28,7 +28,7 @@ type partition struct {
 	*rig
 	storetest.Fixture
 	key refstore.Key
-	// old and heir are the places of the leader and of its successor, and the rest are the other members'.
+	// old and successor are the places of the leader and of its successor, and the rest are the other members'.
 	old, successor int
 	rest           []int
 	gateway        *conn.Shard
@@ -75,12 +75,12 @@ func (p *partition) termsOf(i int) []byte {
 	return reply
 }
 
-// depose has the heir elected, and write. It returns once the gateway's read must see that.
+// depose has the successor elected, and write. It returns once the gateway's read must see that.
 func (p *partition) depose() {
-	old, owner := p.replica(1, p.old), p.replica(1, p.successor)
-	grouptest.Await(p.T, "the heir to lead", func() bool {
-		owner.etcd.InternalsForTest().Raft.TransferLeadership(p.Context(), owner.etcd.LeaderID(), owner.etcd.ID())
-		return owner.leads() && !old.leads()
+	old, successor := p.replica(1, p.old), p.replica(1, p.successor)
+	grouptest.Await(p.T, "the successor to lead", func() bool {
+		successor.etcd.InternalsForTest().Raft.TransferLeadership(p.Context(), successor.etcd.LeaderID(), successor.etcd.ID())
+		return successor.leads() && !old.leads()
 	})
 	p.writeThrough(p.successor)
 }
@@ -117,7 +117,7 @@ func (p *partition) Start(addr string, _ rpc.Method, _ []byte, done func([]byte,
 	go func() { done(p.terms(i), nil) }()
 }
 
-// Alive puts the heir on the other side.
+// Alive puts the successor on the other side.
 func (p *partition) Alive(addr string) bool   { return addr != p.addr(p.successor) }
 func (p *partition) Healthy(addr string) bool { return p.Alive(addr) }
 
@@ -183,7 +183,7 @@ func TestAMajorityOfTheCatalogsMembersIsNotEnough(t *testing.T) {
 	}
 }
 
-// withdrawn is a member that is on its way back to the gate.
+// withdrawn is a member that is about to rejoin its group.
 type withdrawn struct{ Member }
 
 func (withdrawn) Server() *etcdgroup.Server { return nil }
@@ -245,12 +245,12 @@ func TestEveryKindOfReadAsksLeaderAndFollowerAtOnce(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1, 3)
 	f := r.NewFixture()
-	key, cached := f.Set(f.Key("x"), "x").Key, f.Range()
-	cached.HeadBytes, cached.Limit = 8, 8
+	key, listing := f.Set(f.Key("x"), "x").Key, f.Range()
+	listing.HeadBytes, listing.Limit, listing.Cached = 8, 8, true
 	for m, read := range map[proto.Method]func(){
 		proto.MethodRead:    func() { f.Get(key) },
 		proto.MethodScan:    func() { f.List(f.Range()) },
-		proto.MethodRefresh: func() { f.List(cached) },
+		proto.MethodRefresh: func() { f.List(listing) },
 		proto.MethodChanges: func() { f.Store.Changes(t.Context(), f.Range(), nil) },
 	} {
 		// A busy machine may add a hedge or a search to any one try.

@@ -70,7 +70,7 @@ func (r *benchRig) update(c *shards.Client, key refstore.Key) error {
 // push is the calls of one push: a listing in a small repository, and otherwise a view's tips.
 func (r *benchRig) push(c *shards.Client) error {
 	if r.branches <= 1000 {
-		listing := refstore.Range{Kind: refstore.KindRef, Repo: 1, HeadBytes: benchHeadBytes, Limit: 1001}
+		listing := refstore.Range{Kind: refstore.KindRef, Repo: 1, HeadBytes: benchHeadBytes, Limit: 1001, Cached: true}
 		for _, err := range c.List(context.Background(), listing) {
 			if err != nil {
 				return err
@@ -147,7 +147,7 @@ func (r *benchRig) among(b *testing.B, others int, do func(*shards.Client)) {
 func BenchmarkBystanders(b *testing.B) {
 	r := newBenchRig(b, 300_000)
 	b.Run("quiet", func(b *testing.B) { r.offer(b, 3000, r.gateways) })
-	b.Run("500-racers", func(b *testing.B) { r.among(b, 500, func(c *shards.Client) { r.update(c, benchKey(0)) }) })
+	b.Run("500-contenders", func(b *testing.B) { r.among(b, 500, func(c *shards.Client) { r.update(c, benchKey(0)) }) })
 	b.Run("10-listings", func(b *testing.B) {
 		r.among(b, 10, func(c *shards.Client) {
 			all := refstore.Range{Kind: refstore.KindRef, Repo: 1, HeadBytes: benchHeadBytes}

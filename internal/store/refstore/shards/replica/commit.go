@@ -95,9 +95,9 @@ func (r *replica) propose(txn *pb.TxnRequest) (*pb.TxnResponse, error) {
 	return done, nil
 }
 
-// awaitInherited waits, after a reign, for the next leader to commit the entries that it inherited. After
-// a hand-over those are all that were in the log. They come before any read of its own, so a proposal
-// that has not been answered by the end of one is most likely lost.
+// awaitInherited waits, after a leader's term has ended, for the next leader to commit the entries that it
+// inherited. After a leadership transfer those are all that were in the log. They come before any read of the new
+// leader's, so a proposal that has not been answered by the end of such a read is most likely lost.
 func (r *replica) awaitInherited(ctx context.Context) {
 	if r.readIndex(ctx) == nil {
 		wait.For(ctx, answerGrace)

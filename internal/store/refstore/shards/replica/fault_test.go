@@ -48,8 +48,8 @@ func TestACutOffLeaderServesNothing(t *testing.T) {
 	f, leader := r.NewFixture(), r.Groups[1].Leader()
 	old := f.Set(f.Key("x"), "old")
 	minority, listing := r.Beside(1, leader), f.Range()
-	listing.HeadBytes, listing.Limit = 8, 8
-	for range minority.List(t.Context(), listing) { // It fills the mirror.
+	listing.HeadBytes, listing.Limit, listing.Cached = 8, 8, true
+	for range minority.List(t.Context(), listing) { // It fills the list cache.
 	}
 
 	heal := r.Isolate(1, leader)
@@ -103,7 +103,7 @@ func TestWhatARecoveryLosesIsNeverTakenForWhatFollows(t *testing.T) {
 	r := newRig(t, 1, 1, 3)
 	f, g := r.NewFixture(), r.Groups[1]
 	listing := f.Range()
-	listing.HeadBytes, listing.Limit = 8, 8
+	listing.HeadBytes, listing.Limit, listing.Cached = 8, 8, true
 	kept, survivor := f.Set(f.Key("x"), "kept"), (g.Leader()+1)%3
 	grouptest.Await(t, "a follower to catch up", func() bool { return r.replica(1, survivor).barrier(t.Context()) == nil })
 	g.Stop(survivor)

@@ -11,8 +11,8 @@ import (
 // maxKeyWriters bounds the swaps that wait for one key (I7).
 const maxKeyWriters = 128
 
-// keyLocks gives the writers of each key their turns, in order of arrival. So however hot a key is,
-// it has one swap in the log at a time, and the others have lost before they get there (promise 5).
+// keyLocks is a fair lock for each key, with a bounded queue. However hot a key is, it has one swap in the log at a
+// time, and the other writers learn that they have lost without writing to the log (promise 5).
 type keyLocks struct {
 	mu    sync.Mutex
 	locks map[refstore.Key]*keyLock
@@ -23,7 +23,7 @@ type keyLock struct {
 	writers int
 }
 
-// lock takes a turn at the key of every step. It takes none if a queue is full or ctx ends.
+// lock locks the key of every step. It locks none if a queue is full or ctx ends.
 func (q *keyLocks) lock(ctx context.Context, steps []refstore.Step) bool {
 	if len(steps) > 1 {
 		// One order for all, so that no two writers wait for each other.

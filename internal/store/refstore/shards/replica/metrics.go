@@ -22,7 +22,7 @@ var (
 		return counters
 	}()
 	waitingWriters = promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "coppice_shard_writers", Help: "Turns at keys that swaps hold or wait for.",
+		Name: "coppice_shard_writers", Help: "Key locks that swaps hold or wait for.",
 	})
 	commitSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
 		Name: "coppice_shard_commit_seconds", Help: "Time from proposing a log entry to having applied it.",
@@ -40,13 +40,13 @@ var (
 		Name: "coppice_shard_slow_barriers_total", Help: "Calls that waited for a round of Raft's heartbeats.",
 	})
 	readCacheMisses = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "coppice_shard_recall_misses_total", Help: "Keys of wide reads that had to be looked up in etcd.",
+		Name: "coppice_shard_read_cache_misses_total", Help: "Keys of wide reads that had to be looked up in etcd.",
 	})
 	slotsMigrated = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "coppice_shard_slots_moved_total", Help: "Slots that this node's shard members took over.",
+		Name: "coppice_shard_slots_migrated_total", Help: "Slots that this node's shard members took over.",
 	})
 	migrationPauseSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
-		Name: "coppice_shard_move_pause_seconds", Help: "Time for which moving slots were not served.",
+		Name: "coppice_shard_migration_pause_seconds", Help: "Time for which migrating slots were not served.",
 		Buckets: prometheus.ExponentialBuckets(0.004, 2, 10),
 	})
 

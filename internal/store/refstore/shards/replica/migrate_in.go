@@ -20,7 +20,7 @@ func (r *replica) serveReceive(ctx context.Context, in []byte, _ *proto.Response
 	return r.receive(ctx, t)
 }
 
-// receive starts a move to this shard, unless one is under way.
+// receive starts a migration to this shard, unless one is under way.
 func (r *replica) receive(ctx context.Context, t proto.Transfer) error {
 	defer r.wakeTasks()
 	_, err := r.editTable(ctx, func(v snapshot, e *tableEdit) error {
@@ -41,7 +41,7 @@ func (r *replica) receive(ctx context.Context, t proto.Transfer) error {
 	return err
 }
 
-// currentMigration returns the move that is bringing slots here, if there is one.
+// currentMigration returns the migration that is bringing slots here, if there is one.
 func (r *replica) currentMigration() (m *migration, err error) {
 	err = r.withSnapshot(brief, 0, func(v snapshot) error {
 		stored, rev, err := v.get(proto.MigrationKey)
@@ -55,7 +55,7 @@ func (r *replica) currentMigration() (m *migration, err error) {
 	return m, err
 }
 
-// advanceMigration takes one step of the shard's move, and reports whether there was one.
+// advanceMigration takes one step of the shard's migration, and reports whether there was one.
 func (r *replica) advanceMigration(ctx context.Context) (bool, error) {
 	m, err := r.currentMigration()
 	if m == nil || err != nil {
@@ -77,7 +77,7 @@ func (r *replica) advanceMigration(ctx context.Context) (bool, error) {
 	}
 	switch {
 	case errors.Is(err, proto.ErrCompacted):
-		// The slots may be frozen by now, so the move starts over rather than give up.
+		// The slots may be frozen by now, so the migration starts over rather than give up.
 		m.Phase = phaseClear
 		err = r.record(m)
 	case errors.Is(err, proto.ErrSlotsGone):
@@ -156,7 +156,7 @@ func (r *replica) flip(ctx context.Context, m *migration, source *conn.Shard) er
 	return err
 }
 
-// conclude edits the table as a write of the move.
+// conclude edits the table as a write of the migration.
 func (r *replica) conclude(ctx context.Context, m *migration, edit func(*tableEdit)) error {
 	_, err := r.editTable(ctx, func(v snapshot, e *tableEdit) error {
 		rev, err := v.modified(proto.MigrationKey)
@@ -193,7 +193,7 @@ func (r *replica) store(m *migration, entries []refstore.Entry, progress func())
 	return r.record(m, ops...)
 }
 
-// record stores the move, and applies ops with it.
+// record stores the migration, and applies ops with it.
 func (r *replica) record(m *migration, ops ...*pb.RequestOp) error {
 	ops = append([]*pb.RequestOp{put(proto.TaskKey, nil), m.put()}, ops...)
 	rev, err := r.write([]*pb.Compare{unchanged(proto.MigrationKey, m.stored)}, ops...)

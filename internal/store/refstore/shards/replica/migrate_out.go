@@ -26,7 +26,7 @@ func (r *replica) serveFollow(ctx context.Context, in []byte, out *proto.Respons
 	})
 }
 
-// serveFreeze stops serving all the slots of a transfer, or none, and reports their last floors.
+// serveFreeze stops serving all the slots of a transfer, or none, and reports their last watermarks.
 func (r *replica) serveFreeze(ctx context.Context, in []byte, out *proto.Response) error {
 	t, err := proto.DecodeTransfer(in)
 	if err != nil {
@@ -94,7 +94,7 @@ func (r *replica) release(ctx context.Context, t proto.Transfer) error {
 }
 
 // serveRelease tells a source which of the slots that it froze have been taken by every member here. If
-// some are not taken and no move is under way, as after a recovery, it begins one.
+// some are not taken and no migration is under way, as after a recovery, it begins one.
 func (r *replica) serveRelease(ctx context.Context, in []byte, out *proto.Response) error {
 	t, err := proto.DecodeTransfer(in)
 	if err != nil {

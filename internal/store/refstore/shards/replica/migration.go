@@ -8,7 +8,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 )
 
-// phase is the next step of a move.
+// phase is the next step of a migration.
 type phase string
 
 const (
@@ -21,13 +21,22 @@ const (
 	// phaseFlip freezes the slots at the source, replays the rest, and takes them over. Only during
 	// this step does anyone wait.
 	phaseFlip phase = "flip"
-	// phaseRelease has only to remove the move. Its write marks the slots' arrival in the log.
+	// phaseRelease has only to remove the migration. Its write marks the slots' arrival in the log.
 	phaseRelease phase = "release"
 )
 
-// migration is a transfer and its progress. The destination stores it, and its leader carries it out.
-// Every write of a move requires the move as its writer last saw it, and rewrites it. So a new leader
-// goes on from where the last one stopped, and of two movers one loses at its next write.
+// migration is a transfer of slots, and its progress. It is a live migration: copy, replay, and then a short pause.
+//
+//	phase     source's rows     destination's rows
+//	clear     Owned             Arriving     delete leftovers of the slots
+//	copy      Owned             Arriving     copy them as of one revision
+//	follow    Owned             Arriving     replay later swaps from the source's log
+//	flip      Frozen            Owned        freeze, replay the rest, take over
+//	release   Frozen, Stale     Owned        the source purges, once every member here has the slots
+//
+// The destination stores the migration, and its leader carries it out. Every write of a migration is conditional on
+// the migration as its writer last saw it, and rewrites it. So a new leader goes on from where the last one
+// stopped, and if two members carry out one migration, one of them fails at its next write.
 type migration struct {
 	proto.Transfer
 	Phase phase

@@ -39,7 +39,7 @@ func TestSlotsMoveWithTheirEntriesVersionsAndWatermarks(t *testing.T) {
 		}
 	}
 	if listed != len(all) {
-		t.Errorf("a listing that spanned the moves has %d entries of %d", listed, len(all))
+		t.Errorf("a listing that spanned the migrations has %d entries of %d", listed, len(all))
 	}
 	f.Same(f.List(f.Range()), all, 0)
 	for id := range r.Groups {
@@ -49,7 +49,7 @@ func TestSlotsMoveWithTheirEntriesVersionsAndWatermarks(t *testing.T) {
 		}
 		for slot, got := range watermarks {
 			if got != watermark {
-				t.Fatalf("slot %d has floor %+v", slot, got)
+				t.Fatalf("slot %d has watermark %+v", slot, got)
 			}
 		}
 	}
@@ -68,7 +68,7 @@ func isMigrationCall(m rpc.Method) bool {
 	return m == proto.MethodReceive.Name || m == proto.MethodFollow.Name || m == proto.MethodFreeze.Name || m == proto.MethodRelease.Name
 }
 
-func TestMovesSurviveACrashAtEveryStep(t *testing.T) {
+func TestMigrationsSurviveACrashAtEveryStep(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2, 1, 3)
 	f := r.NewFixture()
@@ -88,8 +88,8 @@ func TestMovesSurviveACrashAtEveryStep(t *testing.T) {
 				<-crashed
 				return nil, rpc.ErrNoReply
 			})
-			var mover sync.WaitGroup
-			mover.Go(func() {
+			var migrator sync.WaitGroup
+			migrator.Go(func() {
 				for client := r.NewClient(); ; {
 					if _, _, err := client.Balance(t.Context(), []cluster.ShardID{cluster.ShardID(2 - i%2)}); err == nil {
 						return
@@ -99,7 +99,7 @@ func TestMovesSurviveACrashAtEveryStep(t *testing.T) {
 			<-reached
 			heal := r.Isolate(victim, r.Groups[victim].Leader())
 			close(crashed)
-			mover.Wait()
+			migrator.Wait()
 			heal()
 			l.Progress(30)
 		}
@@ -109,9 +109,9 @@ func TestMovesSurviveACrashAtEveryStep(t *testing.T) {
 	r.AwaitPurge(len(still) + len(f.List(shardtest.LoadRange)))
 }
 
-// Two controllers pull in opposite directions, a second mover runs beside each leader, and every
-// message of a move is delivered again later.
-func TestRivalMoversAndLateMessagesHarmNothing(t *testing.T) {
+// Two controllers pull in opposite directions, a second migrator runs beside each leader, and every
+// message of a migration is delivered again later.
+func TestRivalMigratorsAndLateMessagesHarmNothing(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 3, 3, 1)
 	f := r.NewFixture()
@@ -137,12 +137,12 @@ func TestRivalMoversAndLateMessagesHarmNothing(t *testing.T) {
 			}
 		})
 		rivals.Go(func() {
-			for mover := r.leader(active[0]); ctx.Err() == nil; time.Sleep(rand.N(10 * time.Millisecond)) {
-				mover.finishTasks(ctx)
+			for migrator := r.leader(active[0]); ctx.Err() == nil; time.Sleep(rand.N(10 * time.Millisecond)) {
+				migrator.finishTasks(ctx)
 			}
 		})
 	}
-	grouptest.Await(t, "many moves", func() bool { return freezes.Load() >= 40 })
+	grouptest.Await(t, "many migrations", func() bool { return freezes.Load() >= 40 })
 	stop()
 	rivals.Wait()
 	r.Balance(1, 2, 3)
@@ -161,7 +161,7 @@ func TestRivalMoversAndLateMessagesHarmNothing(t *testing.T) {
 	}
 }
 
-func TestAMoverThatSleptThroughTheMoveOverwritesNothing(t *testing.T) {
+func TestAMigratorThatSleptThroughTheMigrationOverwritesNothing(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2, 1, 1)
 	f := r.NewFixture()
@@ -187,7 +187,7 @@ func TestAMoverThatSleptThroughTheMoveOverwritesNothing(t *testing.T) {
 	f.Same(f.List(f.Range()), all, 0)
 }
 
-func TestAMoveStartsOverIfTheSourcesHistoryIsGone(t *testing.T) {
+func TestAMigrationStartsOverIfTheSourcesHistoryIsGone(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2, 1, 1)
 	f := r.NewFixture()

@@ -10,8 +10,8 @@ import (
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 )
 
-// localReadTimeout is how long a ReadLocal waits for its replica. etcd lets no one read while it syncs its
-// database, and a follower with a slow disk must not hold up the pushes beside it.
+// localReadTimeout is how long ReadLocal waits for a snapshot. etcd lets no one read while it syncs its database,
+// and a follower with a slow disk must not delay the pushes on its node.
 const localReadTimeout = 25 * time.Millisecond
 
 // ReadLocal implements conn.Local.

@@ -13,7 +13,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore/storetest"
 )
 
-func TestAPeekDoesNotWaitForAReplicaWhoseDiskHangs(t *testing.T) {
+func TestALocalReadDoesNotWaitForAReplicaWhoseDiskHangs(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1, 1)
 	f, client := r.NewFixture(), r.Beside(1, 0)
@@ -49,7 +49,7 @@ func readAll(t *testing.T, f storetest.Fixture, of []refstore.Entry) (entries []
 	return entries
 }
 
-// cachedSince counts the keys that a recall has had from before a revision.
+// cachedSince counts the keys that a read cache has had from before a revision.
 func (c *readCache) cachedSince(rev int64) (keys int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

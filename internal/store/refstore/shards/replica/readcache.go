@@ -8,14 +8,16 @@ import (
 )
 
 const (
-	// readCacheBytes bounds one generation of a recall, counting cachedEntryBytes for each key besides its own (I7).
+	// readCacheBytes bounds one generation of a read cache, counting cachedEntryBytes for each key besides its own (I7).
 	readCacheBytes, cachedEntryBytes = 16 << 20, 160
 )
 
-// readCache holds the entries that wide reads have lately asked for. An advertisement reads the same hundred
-// keys again and again, of which few have changed, and etcd takes twenty times as long as a map to find
-// one. A recall is never stale: before a view uses it, it drops every key that the log has changed up
-// to that view's revision. So a view gets from it exactly what it would from etcd (I4).
+// readCache caches the entries that wide reads have lately asked for, and is invalidated from the shard's log. An
+// advertisement reads the same hundred keys again and again, of which few have changed, and etcd takes twenty times
+// as long as a map to find one.
+//
+// The cache is never stale. Before a snapshot uses it, the cache drops every key that the log has changed up to
+// that snapshot's revision. So a snapshot gets from the cache exactly what it would get from etcd (I4).
 type readCache struct {
 	mu sync.Mutex
 	// rev is how far it has followed the log.
@@ -24,14 +26,14 @@ type readCache struct {
 	youngBytes int
 }
 
-// cachedEntry is the state of a key from since, up to the revision of the recall.
+// cachedEntry is the state of a key from since, up to the revision of the read cache.
 type cachedEntry struct {
 	since   int64
 	version refstore.Version
 	value   []byte
 }
 
-// updateReadCache brings the recall up to a view, which must be lengthy. If the log cannot say at once what has
+// updateReadCache brings the read cache up to a snapshot, which must be lengthy. If the log cannot say at once what has
 // changed, it forgets everything.
 func (r *replica) updateReadCache(v snapshot) {
 	c := &r.readCache
@@ -40,23 +42,23 @@ func (r *replica) updateReadCache(v snapshot) {
 	if v.rev <= c.rev {
 		return
 	}
-	whole := v.rev-c.rev <= LogWindow
-	if whole {
+	followed := v.rev-c.rev <= LogWindow
+	if followed {
 		_, err := r.readLog(v, c.rev, func(changed change) error {
 			key, _ := proto.DecodeKey(changed.key)
 			delete(c.young, key)
 			delete(c.old, key)
 			return nil
 		})
-		whole = err == nil
+		followed = err == nil
 	}
 	c.rev = v.rev
-	if !whole {
+	if !followed {
 		c.young, c.old, c.youngBytes = nil, nil, 0
 	}
 }
 
-// entry is view.state, for a view that the recall has followed.
+// entry is snapshot.state, for a snapshot that the cache has been brought up to.
 func (c *readCache) entry(v snapshot, key refstore.Key) (refstore.Entry, error) {
 	if known, ok := c.find(key); ok && known.since <= v.rev {
 		return refstore.Entry{Key: key, Version: known.version, Value: known.value}, nil
@@ -65,7 +67,7 @@ func (c *readCache) entry(v snapshot, key refstore.Key) (refstore.Entry, error) 
 	e, err := v.state(key)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	// If the recall has moved on, it may have passed a change to this key.
+	// If the read cache has moved on, it may have passed a change to this key.
 	if err == nil && c.rev == v.rev {
 		c.keep(key, cachedEntry{v.rev, e.Version, e.Value})
 	}

@@ -30,15 +30,15 @@ type claim struct {
 	// rows holds the slots, each as the shard must still have it.
 	rows map[cluster.Slot]proto.SlotRow
 	// as is what they become. Its generation is above any that gateways may hold versions of, and its
-	// floor is the highest that any shard remembers (I5).
+	// watermark is the highest that any shard remembers (I5).
 	as proto.SlotRow
 }
 
-// reassignment is what the tables call for after a shard's recovery.
+// reassignment says who owns each slot after a shard's recovery, and what each shard must claim for that.
 type reassignment struct {
 	owners [cluster.Slots]cluster.ShardID
 	claims map[cluster.ShardID]claim
-	// lost counts the slots of which no shard has a whole copy.
+	// lost counts the slots of which no shard has a complete copy.
 	lost int
 }
 
@@ -75,7 +75,7 @@ func (ts tables) afterRecovery(recovered cluster.ShardID) reassignment {
 	return result
 }
 
-// standing orders the rows of one slot: whole copies before the rest, and then the latest.
+// standing orders the rows of one slot: complete copies before the rest, and then the latest.
 func standing(s proto.SlotRow) []uint32 {
 	switch s.State {
 	case proto.Owned, proto.Frozen:
@@ -106,7 +106,7 @@ func (ts tables) complete() error {
 	return nil
 }
 
-// apply fails unless the shard is as the claim found it. A move may be writing to the slots, so it ends.
+// apply fails unless the shard is as the claim found it. A migration may be writing to the slots, so it ends.
 func (c claim) apply(e *tableEdit) error {
 	for slot, s := range c.rows {
 		if !e.slots[slot].Same(s) {

@@ -46,7 +46,7 @@ func (r *replica) finishRecovery(ctx context.Context) error {
 		}
 	}
 	if s.lost > 0 {
-		r.log.Error("no shard has a whole copy of some slots; push their missing branches again", "slots", s.lost)
+		r.log.Error("no shard has a complete copy of some slots; push their missing branches again", "slots", s.lost)
 	}
 	_, err = r.editTable(ctx, func(v snapshot, e *tableEdit) error {
 		if v.table.Rev != all[r.id].Rev {
@@ -64,7 +64,7 @@ func (r *replica) finishRecovery(ctx context.Context) error {
 	return err
 }
 
-// yield points a row at the slot's heir. A frozen one waits to be released as usual.
+// yield points a row at the slot's new owner. A frozen row waits to be released as usual.
 func yield(s *proto.SlotRow, owner cluster.ShardID, generation uint32) {
 	if s.State == proto.Owned {
 		s.State = proto.Stale
@@ -99,7 +99,7 @@ func (r *replica) inquireUntilStill(ctx context.Context) (tables, error) {
 	}
 }
 
-// serveInquire gives a recovered shard this one's table. A move from that shard ends first, since it
+// serveInquire gives a recovered shard this one's table. A migration from that shard ends first, since it
 // may rest on a freeze that has been forgotten.
 func (r *replica) serveInquire(ctx context.Context, in []byte, out *proto.Response) error {
 	var req inquireRequest

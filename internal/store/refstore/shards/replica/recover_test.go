@@ -22,7 +22,7 @@ import (
 	"coppice.dev/coppice/internal/support/wait"
 )
 
-// stage is how far a move has got.
+// stage is how far a migration has got.
 type stage int32
 
 const (
@@ -40,7 +40,7 @@ func (s stage) String() string {
 
 const source, destination cluster.ShardID = 1, 2
 
-// mishap is a move of some slots that goes only as far as it is let, and the recoveries that interrupt it.
+// mishap is a migration of some slots that goes only as far as it is let, and the recoveries that interrupt it.
 type mishap struct {
 	*rig
 	storetest.Fixture
@@ -69,7 +69,7 @@ func newMishap(t *testing.T) *mishap {
 	return m
 }
 
-// advance lets the move go on to a stage.
+// advance lets the migration go on to a stage.
 func (m *mishap) advance(to stage) {
 	if from := stage(m.allowed.Swap(int32(to))); from == unbegun && to != unbegun {
 		t := proto.Transfer{From: source, To: destination, Slots: map[cluster.Slot]uint32{}}
@@ -80,7 +80,7 @@ func (m *mishap) advance(to stage) {
 			m.Fatal(err)
 		}
 	}
-	grouptest.Await(m.T, "the move to be "+to.String(), func() bool {
+	grouptest.Await(m.T, "the migration to be "+to.String(), func() bool {
 		switch to {
 		case taken:
 			return m.row(destination).State == proto.Owned
@@ -178,7 +178,7 @@ func (m *mishap) expect(want []refstore.Entry) {
 	m.AwaitPurge(keys)
 }
 
-func TestARecoveryAtAnyStageOfAMoveLeavesEachSlotOneOwnerAndAllItsRefs(t *testing.T) {
+func TestARecoveryAtAnyStageOfAMigrationLeavesEachSlotOneOwnerAndAllItsRefs(t *testing.T) {
 	t.Parallel()
 	for victim, role := range map[cluster.ShardID]string{source: "source", destination: "destination"} {
 		for _, c := range []struct{ knows, reached stage }{
@@ -231,7 +231,7 @@ func TestACursorFromBeforeARecoveryIsTooOld(t *testing.T) {
 	}
 }
 
-func TestBothEndsOfAMoveMayBeRecoveredAtOnce(t *testing.T) {
+func TestBothEndsOfAMigrationMayBeRecoveredAtOnce(t *testing.T) {
 	t.Parallel()
 	for _, knows := range []struct{ source, destination stage }{{unbegun, taken}, {freezing, unbegun}, {following, freezing}} {
 		t.Run(fmt.Sprint(knows), func(t *testing.T) {
@@ -252,7 +252,7 @@ func TestBothEndsOfAMoveMayBeRecoveredAtOnce(t *testing.T) {
 	}
 }
 
-func TestARecoveryFromADiskOlderThanAWholeMove(t *testing.T) {
+func TestARecoveryFromADiskOlderThanAWholeMigration(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		victim cluster.ShardID
@@ -308,11 +308,11 @@ func TestARecoveredShardServesNothingUntilItHasHeardFromTheOthersAndThenHasTheir
 	m.expect(m.old)
 	now, err := client.Shard(source).Report(t.Context())
 	if err != nil || now.Table.Slots[cluster.Slots-1].Watermark != watermark {
-		t.Errorf("a slot that it kept has lost its floor: %v", err)
+		t.Errorf("a slot that it kept has lost its watermark: %v", err)
 	}
 }
 
-func TestSlotsFrozenForAMoveThatHasBeenDroppedAreOfferedAgain(t *testing.T) {
+func TestSlotsFrozenForAMigrationThatHasBeenDroppedAreOfferedAgain(t *testing.T) {
 	m := newMishap(t)
 	m.advance(freezing)
 	if err := m.NewClient().Shard(destination).Call(t.Context(), proto.MethodInquire, message.Encode((&inquireRequest{source}).fields), proto.Ignored); err != nil {

@@ -16,7 +16,8 @@ import (
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 )
 
-// replica serves one shard from one run of its etcd member.
+// replica serves one shard from one run of its etcd member. A member that restarts or rejoins gets a new replica,
+// so nothing cached here outlives the database that it came from.
 type replica struct {
 	id           cluster.ShardID
 	member       Member
@@ -25,16 +26,16 @@ type replica struct {
 	precondition refstore.Precondition
 	log          *slog.Logger
 
-	// reading is held by every view, so that etcd does not close its database under one.
+	// reading is held by every snapshot, so that etcd does not close its database under one.
 	reading sync.RWMutex
 	open    bool
 
-	// table is the latest that any view has decoded.
+	// table is the latest that any snapshot has decoded.
 	table atomic.Pointer[proto.Table]
-	// stuckLocalReads counts those that were given up on, and still wait for a view.
+	// stuckLocalReads counts the local reads that timed out and still wait for a snapshot.
 	stuckLocalReads atomic.Int32
 
-	// termCtx ends when the leader is lost, for what was proposed before may then be lost.
+	// termCtx ends when the leader is lost, since what was proposed in its term may then be lost too.
 	termCtx atomic.Pointer[context.Context]
 
 	readCache readCache
@@ -46,7 +47,7 @@ type replica struct {
 	scanning chan struct{}
 	pins     pins
 	keyCount keyCount
-	// wake tells the chores that there may be work.
+	// wake tells the tasks that there may be work.
 	wake chan struct{}
 }
 
@@ -101,7 +102,7 @@ func (r *replica) awaitEnd(ctx context.Context) {
 	}
 }
 
-// trackLeader starts a reign for each leader, and runs the chores during this member's own.
+// trackLeader starts a new termCtx for each leader, and runs the background tasks while this member leads.
 func (r *replica) trackLeader(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
@@ -128,6 +129,7 @@ func (r *replica) Addr() string { return r.etcd.Addr() }
 
 func (r *replica) leads() bool { return r.etcd.Leads() }
 
+// header is what the replica says of itself in a reply.
 func (r *replica) header(cl proto.LeaderClaim) proto.Header {
 	h := proto.Header{Leads: r.leads(), Claim: cl}
 	if t := r.table.Load(); t != nil {

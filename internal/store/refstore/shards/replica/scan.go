@@ -86,8 +86,8 @@ func (r *replica) serveScan(ctx context.Context, in []byte, out *proto.Response)
 	})
 }
 
-// takeScanPermit keeps all long scans together to half of one core: after each page, the turn rests
-// for as long as the page took.
+// takeScanPermit keeps all long scans together to half of one core. There is one permit, and after each page it is
+// withheld for as long as the page took.
 func (r *replica) takeScanPermit(ctx context.Context) (done func(), err error) {
 	const maxRest = 20 * time.Millisecond
 	select {
@@ -144,7 +144,7 @@ func (r *replica) serveChanges(_ context.Context, in []byte, out *proto.Response
 	})
 }
 
-// allChanges reads the swaps from req.since up to the view, if they are few, are within some revisions,
+// allChanges reads the swaps from req.since up to the snapshot, if they are few, are within some revisions,
 // and no slot has come or gone meanwhile.
 func (r *replica) allChanges(v snapshot, req proto.ScanRequest, revisions int64) (all *proto.Page, ok bool) {
 	recent := max(v.table.StableSince, v.rev-revisions) <= req.Since && req.Since <= v.rev

@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 )
 
+// serveTerms gives the Raft term of each replica on this node. barrier.go says what that proves.
 func (s *Server) serveTerms(context.Context, []byte) ([]byte, error) {
 	var reply proto.TermsReply
 	for _, r := range s.replicas.Range {
@@ -22,7 +23,7 @@ func (s *Server) serveTerms(context.Context, []byte) ([]byte, error) {
 	return message.Encode(reply.Fields), nil
 }
 
-// Member is one node's seat in a shard's etcd group. Package quorum provides it.
+// Member is one node's member of a shard's etcd group. Package etcdgroup provides it.
 type Member interface {
 	// Server is nil unless the member has caught up (I8), and is replaced when it rejoins.
 	Server() *etcdgroup.Server
@@ -41,7 +42,7 @@ type Server struct {
 	replicas     sync.Map // cluster.ShardID to *replica
 }
 
-// handler takes the body of a request, and gives out that of the reply.
+// handler decodes the body of a request, and sets the body of the reply.
 type handler func(r *replica, ctx context.Context, in []byte, out *proto.Response) error
 
 // NewServer registers the handlers. The pool must be the node's own.

@@ -13,7 +13,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 )
 
-// A brief view holds up etcd's writes while it lasts. A lengthy one does not, and pays for that by
+// A brief snapshot holds up etcd's writes while it lasts. A lengthy one does not, and pays for that by
 // copying the write buffer.
 const (
 	brief   = etcdgroup.Brief
@@ -22,14 +22,15 @@ const (
 
 var errUnseeded = fmt.Errorf("%w: it is still being set up", proto.ErrNotNow)
 
-// snapshot is this member's copy of the shard at one revision. It is stale unless it follows a barrier.
+// snapshot is an MVCC snapshot: this member's copy of the shard at one revision. It may be stale unless it was
+// taken after a barrier.
 type snapshot struct {
 	txn   etcdgroup.ReadTx
 	rev   int64
 	table *proto.Table
 }
 
-// withSnapshot calls see with a view at rev, or at the latest revision if rev is zero.
+// withSnapshot calls see with a snapshot at rev, or at the latest revision if rev is zero.
 func (r *replica) withSnapshot(mode etcdgroup.ReadMode, rev int64, see func(snapshot) error) error {
 	r.reading.RLock()
 	defer r.reading.RUnlock()
@@ -48,7 +49,7 @@ func (r *replica) withSnapshot(mode etcdgroup.ReadMode, rev int64, see func(snap
 	return see(v)
 }
 
-// withFreshSnapshot calls see with a view that reflects every write acknowledged before the call.
+// withFreshSnapshot calls see with a snapshot that reflects every write acknowledged before the call.
 func (r *replica) withFreshSnapshot(ctx context.Context, mode etcdgroup.ReadMode, see func(snapshot) error) error {
 	if err := r.barrier(ctx); err != nil {
 		return err
@@ -86,7 +87,7 @@ func (r *replica) tableAt(v snapshot) (*proto.Table, error) {
 	return t, nil
 }
 
-// at returns the same view at an earlier revision, for reading keys alone.
+// at returns the same snapshot at an earlier revision, for reading keys alone.
 func (v snapshot) at(rev int64) snapshot { return snapshot{txn: v.txn, rev: rev} }
 
 // walk yields the keys of a span. It takes a few at a time, because etcd's index is locked meanwhile.

@@ -64,7 +64,7 @@ func (r *replica) refuseUnmet(ctx context.Context, req refstore.Txn) (proto.Swap
 	return proto.SwapReply{Verdict: proto.Unmet}, nil
 }
 
-// trySwap takes a turn at the transaction's keys, and proposes it if it still looks right.
+// trySwap locks the transaction's keys, and proposes it if it still looks right.
 func (r *replica) trySwap(ctx context.Context, req refstore.Txn, doomed bool) (proto.SwapReply, error) {
 	// A swap that has been found wanting once most likely is again, and need not queue to be told.
 	if doomed {
@@ -89,7 +89,7 @@ func (r *replica) trySwap(ctx context.Context, req refstore.Txn, doomed bool) (p
 	if !r.commits.Add(p) {
 		return proto.SwapReply{Verdict: proto.Busy}, nil
 	}
-	// The keys stay taken until the batch ends, whatever becomes of the caller.
+	// The keys stay locked until the batch ends, whatever becomes of the caller.
 	<-p.done
 	return p.reply, p.err
 }

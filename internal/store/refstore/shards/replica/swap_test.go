@@ -76,7 +76,7 @@ func TestACrowdTooLargeForAKeysQueueStillHearsThatItLost(t *testing.T) {
 	writers.Wait()
 }
 
-func TestAFloorRaisedAfterASwapWasPlannedStopsIt(t *testing.T) {
+func TestAWatermarkRaisedAfterASwapWasPlannedStopsIt(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1, 1)
 	f, leader := r.NewFixture(), r.leader(1)
@@ -96,7 +96,7 @@ func TestAFloorRaisedAfterASwapWasPlannedStopsIt(t *testing.T) {
 	}
 }
 
-func TestAnEntryThatOutlivesItsReignIsAnswered(t *testing.T) {
+func TestAnEntryThatOutlivesItsTermIsAnswered(t *testing.T) {
 	t.Parallel()
 	leader := newRig(t, 1, 1, 1).leader(1)
 	termCtx, end := context.WithCancel(t.Context())

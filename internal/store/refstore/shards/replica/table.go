@@ -41,7 +41,7 @@ type tableEdit struct {
 	ops           []*pb.RequestOp
 }
 
-// dropMigration ends the shard's move, if it has one. A mover fails at its next write.
+// dropMigration ends the shard's migration, if it has one. A migrator fails at its next write.
 func (e *tableEdit) dropMigration() {
 	e.ops = append(e.ops, put(proto.TaskKey, nil), remove(proto.MigrationKey))
 	for slot := range e.slots {
@@ -77,7 +77,7 @@ func (r *replica) editTable(ctx context.Context, edit func(snapshot, *tableEdit)
 	}
 }
 
-// serveRaise lifts the floors of the owned slots. Those of a frozen one are final, and the caller
+// serveRaise lifts the watermarks of the owned slots. Those of a frozen one are final, and the caller
 // lifts them at its next owner.
 func (r *replica) serveRaise(ctx context.Context, in []byte, out *proto.Response) error {
 	var req proto.RaiseRequest

@@ -21,8 +21,9 @@ const (
 	taskOps = 256
 )
 
-// runTasks seeds the shard, takes the slots that are moving here and purges those that have left, for
-// as long as this member leads. All of it is safe if an old leader is doing the same.
+// runTasks does the leader's background work for as long as this member leads: it seeds a new shard, takes the
+// slots that are migrating here, and purges those that have left. All of it is safe if an old leader is doing the
+// same.
 func (r *replica) runTasks(termCtx context.Context) {
 	var lastWarned time.Time
 	for termCtx.Err() == nil && r.leads() {
@@ -33,7 +34,7 @@ func (r *replica) runTasks(termCtx context.Context) {
 		}
 		routine := termCtx.Err() != nil || errors.Is(err, errOvertaken) || errors.Is(r.explain(err), proto.ErrNotNow)
 		if !routine && time.Since(lastWarned) > time.Minute {
-			r.log.Warn("cannot finish moving slots yet", "err", err)
+			r.log.Warn("cannot finish migrating slots yet", "err", err)
 			lastWarned = time.Now()
 		}
 		wait.For(termCtx, taskRetry)
@@ -93,7 +94,7 @@ func (r *replica) purge(ctx context.Context) error {
 	if slots == (proto.SlotSet{}) {
 		return nil
 	}
-	// Floors may rise meanwhile, but a slot that starts to arrive again ends the purge.
+	// Watermarks may rise meanwhile, but a slot that starts to arrive again ends the purge.
 	stillStale := func(now *proto.Table) error {
 		for slot, s := range first.Slots {
 			if s.State == proto.Stale && now.Slots[slot] != s {
@@ -128,7 +129,8 @@ func (r *replica) purge(ctx context.Context) error {
 	return err
 }
 
-// deleteSlots hands write the deletions of all entries of some slots, which nobody is writing to.
+// deleteSlots deletes every entry of some slots, which nobody is writing to. It passes the deletions to write, a
+// few at a time.
 func (r *replica) deleteSlots(ctx context.Context, slots *proto.SlotSet, write func([]*pb.RequestOp) error) error {
 	return r.walkKeys(ctx, func(keys []*mvccpb.KeyValue) error {
 		var ops []*pb.RequestOp

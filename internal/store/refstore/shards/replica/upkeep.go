@@ -26,7 +26,7 @@ const (
 
 	// A member defragments when this much of its file is free, and that is most of it.
 	defragFreeBytes = 256 << 20
-	// defragLockTTL is how long the others leave a member to it.
+	// defragLockTTL is how long the other members wait after one has taken the lock to defragment.
 	defragLockTTL = 2 * time.Minute
 )
 
@@ -111,7 +111,7 @@ func (r *replica) compact(ctx context.Context, rev int64) error {
 	return r.etcd.Compact(ctx, rev)
 }
 
-// pins are the revisions that long scans have read at lately.
+// pins are the revisions that long scans have read at lately. Compaction keeps them.
 type pins struct {
 	mu sync.Mutex
 	// old and young are the lowest of two periods, or zero.
@@ -164,7 +164,7 @@ func (r *replica) checkQuota(ctx context.Context) error {
 	return r.etcd.ClearOverQuota(ctx)
 }
 
-// defragWatch tells from this member's own clock when the last turn to defragment is over.
+// defragWatch tells from this member's own clock when the lock to defragment has expired.
 type defragWatch sample
 
 func (w *defragWatch) free(now time.Time, lockRev int64) bool {

@@ -63,13 +63,13 @@ var register = porcupine.Model{
 	},
 }
 
-// load is gateways that read, swap, list, raise and survey at random, and a record of what they saw.
+// load is gateways that read, swap, list, raise and scan at random, and a record of what they saw.
 type load struct {
 	t       *testing.T
 	cluster *Cluster
 	began   time.Time
 	Stop    func()
-	// Applied counts acknowledged swaps, and floor is the highest acknowledged floor.
+	// Applied counts acknowledged swaps, and watermark is the highest acknowledged watermark.
 	Applied, watermark atomic.Int64
 
 	mu      sync.Mutex
@@ -126,7 +126,7 @@ func (l *load) ok(err error) bool {
 	return err == nil
 }
 
-// swap reads a key and writes it or deletes it. It also tries a write that its slot's floor must stop.
+// swap reads a key and writes it or deletes it. It also tries a write that its slot's watermark must stop.
 func (l *load) swap(client *shards.Client, key refstore.Key, value string, remove bool) {
 	ctx, began, watermark := context.Background(), l.now(), cluster.Epoch(l.watermark.Load())
 	read := client.Read(ctx, refstore.Query{Key: key})[0]
@@ -167,7 +167,7 @@ func (l *load) swap(client *shards.Client, key refstore.Key, value string, remov
 // list counts as a read of every key, present or not. It takes each of the three ways in turn.
 func (l *load) list(client *shards.Client, way int) {
 	r, began, seen := LoadRange, l.now(), map[refstore.Key]string{}
-	r.HeadBytes, r.Limit = 64*min(way, 1), []int{0, 100, loadKeys}[way]
+	r.HeadBytes, r.Limit, r.Cached = 64*min(way, 1), []int{0, 100, loadKeys}[way], way > 0
 	for e, err := range client.List(context.Background(), r) {
 		if !l.ok(err) {
 			return
@@ -201,7 +201,7 @@ func (l *load) scanShard(client *shards.Client, shard cluster.ShardID) {
 	}
 	for slot, fence := range watermarks {
 		if fence.Packs < watermark {
-			l.t.Errorf("slot %d has floor %d after %d was acknowledged", slot, fence.Packs, watermark)
+			l.t.Errorf("slot %d has watermark %d after %d was acknowledged", slot, fence.Packs, watermark)
 		}
 	}
 	for i := range loadKeys {

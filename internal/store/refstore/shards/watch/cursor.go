@@ -14,7 +14,7 @@ import (
 // cursor is the next place to read in each shard's log. A shard that it lacks is read from its birth.
 type cursor map[cluster.ShardID]place
 
-// place is a mark in the log of one era. A recovery may lose the end of a log, and gives its marks out again.
+// place is a mark in the log of one recovery epoch. A recovery may lose the end of a log, and gives its marks out again.
 type place struct {
 	recoveryEpoch uint64
 	mark          proto.Mark

@@ -13,23 +13,23 @@ import (
 )
 
 const (
-	// muxInterval is the rest between a feed's polls, unless one brought muxBacklog events.
+	// muxInterval is the rest between a multiplexer's polls, unless one brought muxBacklog events.
 	muxInterval = 40 * time.Millisecond
 	muxBacklog  = 128
-	// muxReplies is how many of its latest replies a feed keeps (I7).
+	// muxReplies is how many of its latest replies a multiplexer keeps (I7).
 	muxReplies = 32
-	// muxLinger is how long a feed outlives its last watcher.
+	// muxLinger is how long a multiplexer outlives its last watcher.
 	muxLinger = 2 * proto.WatchPoll
 )
 
-// mux follows one repository in one shard's log, for all the watchers on a node. So a shard's work
-// grows with the nodes that have watchers, and not with the watchers. A feed only saves trips: a
-// watcher that it cannot serve, such as one that has fallen behind, polls the shard itself.
+// mux is a watch multiplexer. It follows one repository in one shard's log for all the watchers on a node, so a
+// shard's work grows with the nodes that have watchers, and not with the watchers. It only saves trips: a watcher
+// that it cannot serve, such as one that has fallen behind, polls the shard itself.
 type mux struct {
 	mu sync.Mutex
 	// replies follow on from each other.
 	replies []muxReply
-	// grown is closed when a reply is added, and is nil once the feed has ended.
+	// grown is closed when a reply is added, and is nil once the multiplexer has ended.
 	grown chan struct{}
 	used  time.Time
 }
@@ -44,7 +44,7 @@ type muxReply struct {
 	*proto.WatchReply
 }
 
-// muxFor returns the feed that covers a range, and starts it if need be.
+// muxFor returns the multiplexer that covers a range, and starts it if need be.
 func (w *Watcher) muxFor(s *conn.Shard, r refstore.Range) *mux {
 	whole := refstore.Range{Kind: r.Kind, Repo: r.Repo, HeadBytes: r.HeadBytes}
 	w.mu.Lock()
@@ -58,7 +58,7 @@ func (w *Watcher) muxFor(s *conn.Shard, r refstore.Range) *mux {
 	return f
 }
 
-// follow fills a feed from now on, until it has no watchers or a poll fails.
+// follow fills a multiplexer from now on, until it has no watchers or a poll fails.
 func (w *Watcher) follow(s *conn.Shard, f *mux, whole refstore.Range) {
 	for from := proto.Mark(0); ; {
 		reply, err := pollShard(context.Background(), s, whole, from)
@@ -80,7 +80,7 @@ func (w *Watcher) follow(s *conn.Shard, f *mux, whole refstore.Range) {
 	f.grown = nil
 }
 
-// add reports whether the feed is still in use.
+// add reports whether the multiplexer is still in use.
 func (f *mux) add(reply muxReply) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -120,7 +120,7 @@ func (f *mux) poll(ctx context.Context, r refstore.Range, from place) *proto.Wat
 		case <-ctx.Done():
 			return nil
 		case <-timeout.C:
-			// Only the shard can say whether a mark that the feed has not reached is a true one.
+			// Only the shard can say whether a mark that the multiplexer has not reached is a true one.
 			if len(replies) == 0 || replies[len(replies)-1].Next < reply.Next {
 				return nil
 			}
@@ -129,7 +129,7 @@ func (f *mux) poll(ctx context.Context, r refstore.Range, from place) *proto.Wat
 	}
 }
 
-// extend adds what a range needs of the feed's next reply to one that began at from, and reports
+// extend adds what a range needs of the multiplexer's next reply to one that began at from, and reports
 // whether it should be sent now.
 func extend(p *proto.WatchReply, shared muxReply, r refstore.Range, from proto.Mark) (ready bool) {
 	// As at the shard, an arrival of slots starts a reply.

@@ -34,7 +34,7 @@ type watch struct {
 	cursor  cursor
 	polling map[cluster.ShardID]bool
 	polled  chan polled
-	// answered are the shards that have borne out the cursor. Their feeds may serve it from then on.
+	// answered are the shards that have borne out the cursor. Their multiplexers may serve it from then on.
 	answered map[cluster.ShardID]bool
 	// held are replies that wait for another shard's earlier changes to the same slots.
 	held []polled
@@ -155,7 +155,7 @@ func (w *watch) run(ctx context.Context, resumed bool, yield func(refstore.Chang
 	}
 }
 
-// deliver yields the held replies whose turn has come, and reports whether the watch goes on.
+// deliver yields the held replies that no longer wait for another shard, and reports whether the watch goes on.
 func (w *watch) deliver(yield func(refstore.Change) bool) (bool, error) {
 	for i := 0; i < len(w.held); i++ {
 		id, reply := w.held[i].shard, w.held[i].reply

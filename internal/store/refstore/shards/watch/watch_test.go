@@ -76,7 +76,7 @@ func TestWatchersOnANodeShareTheirTrips(t *testing.T) {
 			grouptest.Await(t, "a watcher's own change", func() bool { return changes.Load() == round+1 })
 		}
 	}
-	// Each would otherwise make a trip for every change. A busy machine adds a feed's idle ones.
+	// Each would otherwise make a trip for every change. A busy machine adds a multiplexer's idle ones.
 	if trips.Load() > watchers*rounds*3/4 {
 		t.Errorf("%d trips for %d changes", trips.Load(), watchers*rounds)
 	}
@@ -90,7 +90,7 @@ func TestWatchersKeepEachKeyInOrderWhileSlotsMove(t *testing.T) {
 	for _, between := range []func(){
 		func() {},
 		func() { time.Sleep(rand.N(time.Millisecond)) },
-		func() { // This one falls behind every feed.
+		func() { // This one falls behind every multiplexer.
 			select {
 			case <-moved:
 			case <-t.Context().Done():

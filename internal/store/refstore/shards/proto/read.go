@@ -32,16 +32,20 @@ func entryFields(e *refstore.Entry, c *message.Codec) {
 	stateFields(e, c)
 }
 
+// ReadRequest is the body of MethodRead.
 type ReadRequest []refstore.Query
 
+// Fields is the message's schema.
 func (r *ReadRequest) Fields(c *message.Codec) {
 	message.List(c, 1, (*[]refstore.Query)(r), func(q *refstore.Query, c *message.Codec) {
 		message.Nested(c, 1, &q.Key, keyFields)
 		message.Int(c, 2, &q.HeadBytes)
 		message.Int(c, 3, &q.Known)
+		message.Bool(c, 4, &q.Hot)
 	})
 }
 
+// EncodeQueries returns the body of a read.
 func EncodeQueries(queries ReadRequest) []byte {
 	return message.Append(make([]byte, 0, 64*len(queries)), queries.Fields)
 }
@@ -56,6 +60,7 @@ type ReadAnswer struct {
 	Peer  cluster.ShardID
 }
 
+// Fields is the message's schema.
 func (r *ReadReply) Fields(c *message.Codec) {
 	message.List(c, 1, (*[]ReadAnswer)(r), func(a *ReadAnswer, c *message.Codec) {
 		message.Bool(c, 1, &a.Owned)
