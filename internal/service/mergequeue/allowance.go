@@ -29,7 +29,7 @@ var (
 // An allowance is what a change may spend on being merged once.
 type allowance struct {
 	workBytes int64
-	// timeout starts when the change first has to wait for a turn. The usual change never does.
+	// timeout starts when the change first has to wait for a permit. The usual change never does.
 	timeout time.Duration
 	// spent is the answer to a change that needs more.
 	spent error
@@ -58,7 +58,7 @@ func (c *change) allowance() allowance {
 }
 
 // addWithin is add, on a budget of the change's own. Whatever goes wrong, the batch is as it was. A change is
-// costly if it had to wait for a turn, or spent its allowance.
+// costly if it had to wait for a permit, or spent its allowance.
 func (b *batch) addWithin(ctx context.Context, c *change, a allowance) (result push.Result, costly bool) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)

@@ -192,7 +192,7 @@ func (l *Lander) check(ctx context.Context, req push.Request, c *change) (err er
 func (l *Lander) send(ctx context.Context, c *change) push.Result {
 	result, mayLand := l.offerInTurn(ctx, c)
 	if reasonOf(result.Err) == reasonLarge {
-		// The request pays for what the queue spent, and so waits its turn and has its credential checked.
+		// The request pays for what the queue spent, and so waits for a permit and has its credential checked.
 		result.Err = budget.Work(ctx, usualAllowance.workBytes)
 		if result.Err == nil {
 			large, before := *c, mayLand // A queue may still be reading c.

@@ -15,11 +15,11 @@ var (
 	}, []string{"outcome"})
 	queued = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "coppice_land_queue_changes",
-		Help: "Changes in the landing queues of this node.",
+		Help: "Changes in the merge queues of this node.",
 	})
 	swaps = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_land_batches_total",
-		Help: "Batches of changes that the landing queues of this node have landed.",
+		Help: "Batches of changes that the merge queues of this node have landed.",
 	})
 )
 
