@@ -91,7 +91,8 @@ func benchStockCommand() *cobra.Command {
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "git clone http://me:%s@%s/demo.git\n", token, address)
 		server := &http.Server{Handler: handler, ReadHeaderTimeout: time.Minute}
-		defer context.AfterFunc(cmd.Context(), func() { server.Close() })()
+		stopWatching := context.AfterFunc(cmd.Context(), func() { server.Close() })
+		defer stopWatching()
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			return err
 		}

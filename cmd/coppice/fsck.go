@@ -15,8 +15,9 @@ import (
 func fsckCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "fsck REPO",
-		Short: "Prove every tip closed and every pack readable",
-		Long: `Prove every tip closed and every pack readable, while the repository is in use.
+		Short: "Check that every ref has all its objects, and that every pack is readable",
+		Long: `Check that every ref has all its objects, and that every pack is readable.
+The repository stays in use meanwhile.
 
 The node hashes every object, follows every link, and has each copy of each pack read from its disk.
 History that is wrong or cannot be read is a failure. A pack that is only short of a copy is a

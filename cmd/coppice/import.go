@@ -60,9 +60,11 @@ func runImport(cmd *cobra.Command, name, path string) (imported, error) {
 	}
 	url := strings.TrimSuffix(client.URL, "/") + "/" + repo.Name + ".git"
 	target := importer.Target{URL: url, Token: client.Token, Trunk: repo.Trunk}
-	if err := importer.Import(ctx, source, target, cmd.ErrOrStderr()); ctx.Err() != nil {
+	err = importer.Import(ctx, source, target, cmd.ErrOrStderr())
+	if ctx.Err() != nil {
 		return imported{}, errors.New("the import was interrupted; run the same command to resume it")
-	} else if err != nil {
+	}
+	if err != nil {
 		return imported{}, fmt.Errorf("%w\nWhat was imported is kept; run the same command to resume", err)
 	}
 	return imported{URL: url, Trunk: repo.Trunk, Refs: len(source.Refs), Seconds: time.Since(start).Seconds()}, nil

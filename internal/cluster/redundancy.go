@@ -11,10 +11,10 @@ import (
 //
 //  1. The controller waits until every node knows of the change, and then advances the epoch. Packs of
 //     that epoch and later are placed under the new topology.
-//  2. It raises the pack floors to that epoch, and publishes it as Fence. An earlier pack can now
-//     come to be named only if a Writing hold names it already (I5).
-//  3. Each shard's steward repairs the earlier packs. It strikes a slot off Pending when one survey
-//     finds no such hold there, and every such pack on enough nodes in enough zones.
+//  2. It raises the pack watermarks to that epoch, and publishes it as Fence. An earlier pack can now
+//     come to be named only if a write lease names it already (I5).
+//  3. Each shard's maintenance owner repairs the earlier packs. It strikes a slot off Pending when one scan
+//     of the shard finds no such lease there, and every such pack on enough nodes in enough zones.
 //
 // The zero RedundancyCheck is finished, as befits a cluster that has no packs.
 type RedundancyCheck struct {
@@ -46,7 +46,7 @@ func (s *State) SameTopology(other *State) bool {
 	})
 }
 
-// CheckProgress is what stewards last saw of the packs that a RedundancyCheck is about.
+// CheckProgress is what the maintenance owners last saw of the packs that a RedundancyCheck is about.
 type CheckProgress struct {
 	Packs int64 `json:"packs"`
 	// Short packs have yet to be shown to have enough copies.

@@ -9,7 +9,7 @@ import (
 	"pgregory.net/rapid"
 )
 
-// naiveRank is Rendezvous as it is defined. Stored hints are where this says.
+// naiveRank is Rendezvous as it is defined. Stored index entries are where this says.
 func naiveRank(nodes []Node, seed uint64, limit int) []Node {
 	nodes = slices.Clone(nodes)
 	slices.SortFunc(nodes, func(a, b Node) int {

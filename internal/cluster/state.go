@@ -1,6 +1,9 @@
-// Package cluster describes what every node knows without asking: the members, the shards and their
-// slots, the repositories, and the epoch. The catalog group holds the truth, and each node serves from
-// its own copy, so that a push never waits for the catalog group.
+// Package cluster is the cluster's metadata as plain values: the nodes, the shards and their hash slots, the
+// repositories, and the epoch. It does no I/O. It owns the placement rules that every node must compute alike from
+// those values: rendezvous hashing over zones (spread.go) and the owners of refs (affinity.go).
+//
+// The catalog group holds the original, and package catalog gives each node a copy, so that a push never waits for
+// that group. A State is immutable, and may be out of date.
 package cluster
 
 import (
@@ -33,7 +36,7 @@ type Node struct {
 	// Addr is where other nodes call it; URL is where Git clients do.
 	Addr string
 	URL  string
-	// Leaving nodes take no new packs, hints or shards. Dead ones have been silent for so long
+	// Leaving nodes take no new packs, index entries or shards. Dead ones have been silent for so long
 	// that their copies are made again elsewhere.
 	Leaving bool
 	Dead    bool

@@ -25,51 +25,51 @@ import (
 // startGateway opens the node to clients. Every node serves the API and its metrics; only a gateway
 // serves Git.
 func (n *node) startGateway(context.Context) error {
-	nudger := maintain.NewCompactionRequester(n.client, n.catalog)
-	n.history.RequestCompaction = nudger.RequestCompaction
-	n.background(nudger.Run)
+	compactions := maintain.NewCompactionRequester(n.client, n.catalog)
+	n.objectDB.RequestCompaction = compactions.RequestCompaction
+	n.background(compactions.Run)
 
-	homes := &forward.Forwarder{Catalog: n.catalog, RefDB: n.ledger, Client: n.client, Server: n.server, Self: n.self}
-	pusher := push.New(n.history, push.Config{Limits: packfile.DefaultLimits, ScratchDir: n.path(scratchDir), Forwarder: homes})
+	forwarder := &forward.Forwarder{Catalog: n.catalog, RefDB: n.refDB, Client: n.client, Server: n.server, Self: n.self}
+	pusher := push.New(n.objectDB, push.Config{Limits: packfile.DefaultLimits, ScratchDir: n.path(scratchDir), Forwarder: forwarder})
 	quotas := quota.NewMeter(n.catalog)
 	quotas.Serve(n.server)
 	n.background(func(ctx context.Context) { quotas.Run(ctx, n.client) })
-	gate := gateway.New(gateway.Config{
+	gw := gateway.New(gateway.Config{
 		Quotas:          quotas,
 		Catalog:         n.catalog.Catalog,
-		Views:           advertise.New(n.history, n.catalog, n.refs.Down),
+		Views:           advertise.New(n.objectDB, n.catalog, n.refs.Down),
 		Pusher:          pusher,
 		PolicyWatermark: n.refs.PolicyWatermark,
-		Forwarder:       homes,
+		Forwarder:       forwarder,
 		Lander: mergequeue.New(mergequeue.Config{
-			Store: n.history, Pusher: pusher, Catalog: n.catalog, Policy: n.catalog, Client: n.client, Server: n.server,
+			Store: n.objectDB, Pusher: pusher, Catalog: n.catalog, Policy: n.catalog, Client: n.client, Server: n.server,
 		}),
-		Fetcher: fetch.New(n.history, fetch.Config{
+		Fetcher: fetch.New(n.objectDB, fetch.Config{
 			Secret: n.cfg.Secret, PackOrigin: n.cfg.PackURL, Mirror: n.mirror, ScratchDir: n.path(scratchDir),
 			Closing: n.front.closing,
 		}),
 		Activity: activity.New(n.catalog, n.client, n.server),
 	})
 	handler := api.New(api.Config{
-		Catalog: n.catalog.Catalog, Cluster: n.catalog, Gateway: gate,
-		Checker: fsck.New(n.history, n.packNodes, n.catalog),
-		Mender:  mend.New(n.history, n.path(scratchDir)), Bucket: n.bucket.Load(),
-		ObjectDB: n.history, Watcher: n.refs, Draining: n.front.draining,
+		Catalog: n.catalog.Catalog, Cluster: n.catalog, Gateway: gw,
+		Checker: fsck.New(n.objectDB, n.packNodes, n.catalog),
+		Mender:  mend.New(n.objectDB, n.path(scratchDir)), Bucket: n.bucket.Load(),
+		ObjectDB: n.objectDB, Watcher: n.refs, Draining: n.front.draining,
 	})
 	handler = console.Handler(handler)
 	if n.cfg.Roles.Has(cluster.RoleGateway) {
-		handler = gate.Handler(handler)
+		handler = gw.Handler(handler)
 	}
 	n.front.handler.Store(&handler)
 	n.onStop(n.drain)
 	if n.cfg.SSH == "" || !n.cfg.Roles.Has(cluster.RoleGateway) {
 		return nil
 	}
-	return n.startSSH(gate)
+	return n.startSSH(gw)
 }
 
-func (n *node) startSSH(gate *gateway.Gateway) error {
-	server, err := gate.NewSSHServer(n.cfg.Secret)
+func (n *node) startSSH(gw *gateway.Gateway) error {
+	server, err := gw.NewSSHServer(n.cfg.Secret)
 	if err != nil {
 		return err
 	}

@@ -1,5 +1,8 @@
-// Package node is one Coppice process: its configuration, and the wiring of its roles. Parts start
-// from the bottom up, in the order of Run, and stop in the opposite order.
+// Package node is the composition root of a Coppice process. It owns the configuration, the data folder and the
+// node's identity, and wires the other packages together by the node's roles. To see how they fit, read Run.
+//
+// Parts start from the bottom up, in the order of Run, and stop in the opposite order. A node refuses a folder that
+// is another node's or another cluster's, and says that it is ready only once its members of groups have caught up.
 package node
 
 import (
@@ -62,10 +65,10 @@ type node struct {
 	bucket       atomic.Pointer[s3.Bucket]
 	mirror       fetch.Mirror // nil if there is none
 	packs        packstore.Store
-	hints        *index.Client
-	ownHints     atomic.Pointer[index.Server]
-	ledger       *refdb.DB
-	history      *objectdb.Store
+	index        *index.Client
+	indexServer  atomic.Pointer[index.Server]
+	refDB        *refdb.DB
+	objectDB     *objectdb.Store
 	worker       atomic.Pointer[maintain.Worker]
 
 	// wiped means that the pack store had to be made afresh, and rebuilding that it may still lack packs.
@@ -85,20 +88,20 @@ type node struct {
 // Run is a node's whole life. When ctx ends it drains, and returns nil.
 func Run(ctx context.Context, cfg *Config) error {
 	n := &node{cfg: cfg, joined: make(chan struct{}), packsStarted: make(chan struct{}), closeDisk: func() {}}
-	life, fail := context.WithCancelCause(ctx)
+	running, fail := context.WithCancelCause(ctx)
 	n.fail = fail
 	defer n.stop()
 	for _, step := range []func(context.Context) error{
 		n.lock, n.checkFolder, n.listen, n.connect, n.identify, n.startCatalog, n.startClock, n.startRefs, n.join,
-		n.openBucket, n.startPacks, n.startHistory, n.startController, n.startWorker,
+		n.openBucket, n.startPacks, n.openRepositories, n.startController, n.startWorker,
 		n.awaitCatalog, n.startGateway, n.awaitGroups, n.rebuild, n.serve,
 	} {
-		if err := step(life); err != nil {
+		if err := step(running); err != nil {
 			fail(err)
 			break
 		}
 	}
-	switch err := context.Cause(life); {
+	switch err := context.Cause(running); {
 	case errors.Is(err, catalog.ErrRemoved):
 		slog.Info("this node has been removed from the cluster, and stays out of it unless an administrator runs " +
 			"`coppice node admit " + cfg.Name + "`")

@@ -40,16 +40,16 @@ func (n *node) noteWiped() error {
 	return nil
 }
 
-// rebuild gets back the packs and hints that this node should have, so that another's disk can go. If the
+// rebuild gets back the packs and index entries that this node should have, so that another's disk can go. If the
 // node is ready before it has every pack, it goes on, and the cluster's status says so.
-func (n *node) rebuild(life context.Context) error {
+func (n *node) rebuild(running context.Context) error {
 	if !n.cfg.Roles.Has(cluster.RolePacks) || n.catalog.Newcomer() {
 		return os.RemoveAll(n.path(wipedMark))
 	}
-	ctx, timeout := life, wipedTimeout
+	ctx, timeout := running, wipedTimeout
 	if !n.wiped {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(life, rebuildBudget)
+		ctx, cancel = context.WithTimeout(running, rebuildBudget)
 		defer cancel()
 		timeout = rebuildTimeout
 	}
@@ -60,20 +60,20 @@ func (n *node) rebuild(life context.Context) error {
 		n.fetchPacks(ctx, timeout, stopWaiting)
 	})
 	<-waiting.Done()
-	n.ownHints.Load().AwaitReady(ctx, timeout) // The index of commits is slow to rebuild.
-	return life.Err()
+	n.indexServer.Load().AwaitReady(ctx, timeout) // The index of commits is slow to rebuild.
+	return running.Err()
 }
 
-// stillRebuilding reports whether this node may have packs to fetch, or hints to fetch or to hand on.
+// stillRebuilding reports whether this node may have packs to fetch, or index entries to fetch or to hand on.
 func (n *node) stillRebuilding() bool {
-	hints := n.ownHints.Load()
-	return n.rebuilding.Load() || n.cfg.Roles.Has(cluster.RolePacks) && (hints == nil || !hints.Drained())
+	entries := n.indexServer.Load()
+	return n.rebuilding.Load() || n.cfg.Roles.Has(cluster.RolePacks) && (entries == nil || !entries.Drained())
 }
 
-// fetchPacks tries until this node lacks no pack. It calls stalled once it has got nowhere for patience.
+// fetchPacks tries until this node lacks no pack. It calls stalled once it has got nowhere for the timeout.
 func (n *node) fetchPacks(ctx context.Context, timeout time.Duration, stalled func()) {
 	rebuild := maintain.ReplicaRebuild{
-		Self: n.self, Wiped: n.wiped, Catalog: n.catalog, Refs: n.refs, RefDB: n.ledger, Disks: n.packNodes,
+		Self: n.self, Wiped: n.wiped, Catalog: n.catalog, Refs: n.refs, RefDB: n.refDB, Disks: n.packNodes,
 	}
 	var failingSince time.Time
 	for pause := time.Duration(0); wait.For(ctx, pause); {

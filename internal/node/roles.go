@@ -80,11 +80,11 @@ func (n *node) storeReport() (report catalog.StoreReport) {
 	return report
 }
 
-// startPacks reaches the cluster's packs and hints, and keeps a share of them on a pack node.
+// startPacks reaches the cluster's packs and its index, and keeps a share of them on a pack node.
 func (n *node) startPacks(context.Context) error {
 	n.packNodes = nodes.NewClient(n.client, n.catalog, n.self)
 	close(n.packsStarted)
-	n.hints = index.NewClient(n.client, n.catalog, n.self)
+	n.index = index.NewClient(n.client, n.catalog, n.self)
 	if n.cfg.Roles.Has(cluster.RolePacks) {
 		if err := n.noteWiped(); err != nil {
 			return fmt.Errorf("making the pack store: %w", err)
@@ -95,18 +95,18 @@ func (n *node) startPacks(context.Context) error {
 		}
 		n.disk.Store(disk)
 		nodes.Serve(n.server, disk, n.packNodes)
-		hints := index.Serve(n.server, disk.DB(), n.hints)
-		n.ownHints.Store(hints)
-		disk.OnCut(hints.Distrust)
+		entries := index.Serve(n.server, disk.DB(), n.index)
+		n.indexServer.Store(entries)
+		disk.OnCut(entries.Distrust)
 		n.closeDisk = func() {
-			hints.Close()
+			entries.Close()
 			disk.Close()
 		}
 	}
 	n.onStop(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 		defer cancel()
-		n.hints.Flush(ctx)
+		n.index.Flush(ctx)
 	})
 	tiers := packstore.Tiered{Nodes: n.packNodes, Bucket: n.bucket.Load()}
 	cache, err := packstore.NewCache(tiers, packstore.CacheConfig{
@@ -130,22 +130,22 @@ func (n *node) diskUsage() *cluster.DiskUsage {
 	return nil
 }
 
-// startHistory gives the records and packs their meaning.
-func (n *node) startHistory(context.Context) error {
+// openRepositories gives the records and packs their meaning.
+func (n *node) openRepositories(context.Context) error {
 	scratch := n.path(scratchDir)
 	if err := errors.Join(os.RemoveAll(scratch), os.Mkdir(scratch, 0o700)); err != nil {
 		return fmt.Errorf("emptying the scratch folder: %w", err)
 	}
-	n.ledger = refdb.New(n.refs, n.hints, n.catalog)
-	n.history = objectdb.NewStore(n.ledger, n.packs, n.hints, n.cfg.CacheMemoryMiB<<20/3)
-	n.history.Checkouts = checkout.Open(n.path("checkouts"), n.cfg.CheckoutDiskMiB<<20)
+	n.refDB = refdb.New(n.refs, n.index, n.catalog)
+	n.objectDB = objectdb.NewStore(n.refDB, n.packs, n.index, n.cfg.CacheMemoryMiB<<20/3)
+	n.objectDB.Checkouts = checkout.Open(n.path("checkouts"), n.cfg.CheckoutDiskMiB<<20)
 	return nil
 }
 
 func (n *node) startWorker(context.Context) error {
 	if n.cfg.Roles.Has(cluster.RoleWorker) {
 		worker := maintain.New(maintain.Config{
-			Self: n.self, Catalog: n.catalog, Edit: n.catalog.Update, Calls: n.client, Refs: n.refs, ObjectDB: n.history,
+			Self: n.self, Catalog: n.catalog, Edit: n.catalog.Update, Calls: n.client, Refs: n.refs, ObjectDB: n.objectDB,
 			Disks: n.packNodes, Bucket: n.bucket.Load(), ScratchDir: n.path(scratchDir),
 		})
 		n.worker.Store(worker)

@@ -67,16 +67,16 @@ type Agent struct {
 
 // Open loads the cached copy, and answers other nodes from now on. It makes no network call.
 func Open(cfg Config) (*Agent, error) {
-	m := newMirror()
+	m := newReplica()
 	f := &follower{
-		addr: cfg.Self.Addr, seeds: cfg.Peers, client: cfg.Client, mirror: m, cache: cache{path: cfg.CachePath},
+		addr: cfg.Self.Addr, seeds: cfg.Peers, client: cfg.Client, replica: m, cache: cache{path: cfg.CachePath},
 	}
 	if err := f.cache.load(m); err != nil {
 		return nil, err
 	}
 	a := &Agent{
-		Catalog: &Catalog{mirror: m, origin: f}, cfg: cfg, follower: f,
-		leader: &leader{host: cfg.Host, mirror: m, audience: newAudience()},
+		Catalog: &Catalog{replica: m, origin: f}, cfg: cfg, follower: f,
+		leader: &leader{host: cfg.Host, replica: m, followers: newFollowers()},
 	}
 	a.reach = newReach(a)
 	f.uncalled = a.reach.uncalled.Load
@@ -86,7 +86,7 @@ func Open(cfg Config) (*Agent, error) {
 	cfg.Host.Follow(func(g etcdgroup.Group) etcdgroup.Plan { return a.plan(a.State(), g) })
 	rpc.HandleJSON(cfg.Server, methodCommit, a.leader.commit)
 	rpc.HandleJSON(cfg.Server, methodFollow, a.leader.follow)
-	rpc.HandleJSON(cfg.Server, methodNudge, f.nudge)
+	rpc.HandleJSON(cfg.Server, methodAnnounce, f.learnLeader)
 	rpc.HandleJSON(cfg.Server, methodLocate, func(context.Context, struct{}) ([]string, error) {
 		return m.State().CatalogMembers, nil
 	})

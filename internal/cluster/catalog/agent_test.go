@@ -239,20 +239,20 @@ func TestAWipedFounderDoesNotFoundAgain(t *testing.T) {
 func TestARecoveredCatalogGroupDoesNotReuseEpochsOrIDs(t *testing.T) {
 	nodes := startCluster(t, 4)
 	nodes[0].stop()
-	witness := nodes[3]
-	lost := must(witness.CreateRepo(t.Context(), cluster.NewRepo("lost")))
-	epoch := must(witness.AdvanceEpoch(t.Context()))
+	observer := nodes[3]
+	lost := must(observer.CreateRepo(t.Context(), cluster.NewRepo("lost")))
+	epoch := must(observer.AdvanceEpoch(t.Context()))
 	each(nodes[1:3], func(n *testNode) { n.stop() })
 	nodes[0].start()
 	grouptest.Await(t, "the catalog group to be stuck", func() bool {
-		group := witness.Status(t.Context()).Groups[0]
+		group := observer.Status(t.Context()).Groups[0]
 		return group.Health == Stuck && group.Members[0].HasData
 	})
-	if survivor := must(witness.Recover(t.Context(), "catalog")); survivor != "n0" {
+	if survivor := must(observer.Recover(t.Context(), "catalog")); survivor != "n0" {
 		t.Errorf("it recovered from %s", survivor)
 	}
-	next := must(witness.CreateRepo(t.Context(), cluster.NewRepo("next")))
-	if state := witness.State(); state.Repos["lost"] != nil || next.ID <= lost.ID || state.Epoch <= epoch {
+	next := must(observer.CreateRepo(t.Context(), cluster.NewRepo("next")))
+	if state := observer.State(); state.Repos["lost"] != nil || next.ID <= lost.ID || state.Epoch <= epoch {
 		t.Errorf("after repository %d and epoch %d came %v and epoch %d", lost.ID, epoch, state.Repos, state.Epoch)
 	}
 }
@@ -261,7 +261,7 @@ func TestNewerDataIsRefused(t *testing.T) {
 	c := cache{path: filepath.Join(t.TempDir(), "catalog")}
 	must(0, c.rewrite(change{head: head{Format: format + 1}, Whole: true}))
 	c.close()
-	if err := c.load(newMirror()); !errors.Is(err, errNewerFormat) {
+	if err := c.load(newReplica()); !errors.Is(err, errNewerFormat) {
 		t.Errorf("loading gave %v", err)
 	}
 }

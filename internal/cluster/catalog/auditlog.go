@@ -20,7 +20,7 @@ type auditEntry struct {
 
 // auditEntries describes some rows before they are applied. Every change to the catalog passes this way,
 // whoever makes it. The placing of shards and slots is left out, as it is no one's decision.
-func (m *mirror) auditEntries(rows []row) (entries []auditEntry) {
+func (m *replica) auditEntries(rows []row) (entries []auditEntry) {
 	before := m.State()
 	for _, r := range rows {
 		after, err := withRows(before, []row{r})
@@ -49,7 +49,7 @@ func (m *mirror) auditEntries(rows []row) (entries []auditEntry) {
 }
 
 // auditCredential shortens the ID, as the API does. It is a hash of the secret.
-func (m *mirror) auditCredential(id string, value json.RawMessage) (entry auditEntry) {
+func (m *replica) auditCredential(id string, value json.RawMessage) (entry auditEntry) {
 	describe := func(c *auth.Credential) json.RawMessage {
 		if c == nil {
 			return nil

@@ -17,7 +17,7 @@ import (
 // cacheSlackBytes is how much the changes in a cache may outweigh its first line before it is rewritten.
 const cacheSlackBytes = 256 << 10
 
-// cache is a mirror on disk: one change per line, after its checksum, the first of them whole. Its
+// cache is a replica on disk: one change per line, after its checksum, the first of them whole. Its
 // loss costs only a copy from the catalog group, so reading stops at the first line that is damaged.
 type cache struct {
 	path string
@@ -27,12 +27,12 @@ type cache struct {
 
 // Cached returns the State in the cache at path, which is empty if there is none.
 func Cached(path string) (*cluster.State, error) {
-	m := newMirror()
+	m := newReplica()
 	err := (&cache{path: path}).load(m)
 	return m.State(), err
 }
 
-func (c *cache) load(m *mirror) error {
+func (c *cache) load(m *replica) error {
 	text, err := os.ReadFile(c.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("reading the catalog's cache: %w", err)
@@ -55,8 +55,8 @@ func cacheLine(body []byte) []byte {
 	return fmt.Appendf(nil, "%08x %s\n", crc32.ChecksumIEEE(body), body)
 }
 
-// record stores a change that the mirror has just applied.
-func (c *cache) record(m *mirror, applied change) error {
+// record stores a change that the replica has just applied.
+func (c *cache) record(m *replica, applied change) error {
 	if c.file == nil || applied.Whole || c.room <= 0 {
 		return c.rewrite(m.whole())
 	}

@@ -1,9 +1,16 @@
-// Package catalog keeps what the whole cluster must agree on: its nodes, shards, repositories,
-// credentials and epoch. The truth is in the catalog group. Every node has a copy, in memory and on
-// disk, and reads only that, so pushes and fetches go on while the catalog group is down.
+// Package catalog is the cluster's control plane. It owns what the whole cluster must agree on: the nodes, shards,
+// repositories, credentials and epoch. The original is in one Raft group, the catalog group. Every node has a copy,
+// in memory and on disk, and reads only that, so pushes and fetches go on while the catalog group is down.
 //
-// A change is a conditional write at the catalog group's leader. It returns once every node in touch
-// has it, and what travels to each is the change alone (I7).
+// A change is a compare-and-swap at the group's leader. It is applied at most once, and returns when every node
+// in touch has it. Nodes learn of changes by long polling, and are sent only what changed (I7).
+//
+//	catalog.go                  reading and changing the catalog
+//	follower.go, replica.go     how a node keeps its copy; cache.go puts that on disk
+//	leader.go, store.go         how the leader commits changes and hands them out
+//	agent.go                    joining the cluster, and running this node's members of groups
+//	controller.go, place.go     the leader's reconciliation loop: it places shards and replaces dead nodes
+//	status.go, health.go        what `coppice status` says; reach.go decides whether this node is ready
 package catalog
 
 import (
@@ -51,7 +58,7 @@ func refusef(format string, args ...any) error { return Refusal(fmt.Sprintf(form
 
 // Catalog is one node's copy, and the way to change the original.
 type Catalog struct {
-	*mirror
+	*replica
 	origin origin
 	// editing makes this node's updates take turns, which spares them conflicts with each other.
 	editing sync.Mutex
@@ -63,7 +70,7 @@ type Catalog struct {
 type origin interface {
 	// commit applies a proposal at most once, and returns the change that it became.
 	commit(ctx context.Context, p proposal) (change, error)
-	// sync brings the mirror up to date with every commit that has returned.
+	// sync brings the replica up to date with every commit that has returned.
 	sync(ctx context.Context) error
 }
 
@@ -130,7 +137,7 @@ func (c *Catalog) propose(ctx context.Context, p proposal) (change, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeouts.CatalogChange)
 	defer cancel()
 	// A row that cannot be decoded would stop every node from following.
-	if _, err := newMirror().apply(head{}, change{Rows: p.Rows}); err != nil {
+	if _, err := newReplica().apply(head{}, change{Rows: p.Rows}); err != nil {
 		return change{}, err
 	}
 	p.Stamp = rand.Text()
@@ -240,7 +247,7 @@ func (c *Catalog) DeleteCredential(ctx context.Context, id string) error {
 
 // NewMemory returns a Catalog that is its own origin, for tests.
 func NewMemory(state cluster.State) *Catalog {
-	m := newMirror()
+	m := newReplica()
 	for _, repo := range state.Repos {
 		state.LastRepo = max(state.LastRepo, repo.ID)
 	}
@@ -248,12 +255,12 @@ func NewMemory(state cluster.State) *Catalog {
 	if _, err := m.apply(head{}, whole); err != nil {
 		panic(err)
 	}
-	return &Catalog{mirror: m, origin: &memoryOrigin{mirror: m}}
+	return &Catalog{replica: m, origin: &memoryOrigin{replica: m}}
 }
 
 type memoryOrigin struct {
-	mu     sync.Mutex
-	mirror *mirror
+	mu      sync.Mutex
+	replica *replica
 }
 
 func (*memoryOrigin) sync(context.Context) error { return nil }
@@ -261,10 +268,10 @@ func (*memoryOrigin) sync(context.Context) error { return nil }
 func (r *memoryOrigin) commit(_ context.Context, p proposal) (change, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	at := r.mirror.position()
+	at := r.replica.position()
 	next, err := at.next(p)
 	if err == nil {
-		_, err = r.mirror.apply(at, next)
+		_, err = r.replica.apply(at, next)
 	}
 	return next, err
 }

@@ -33,11 +33,11 @@ type Storage struct {
 	Balance func(context.Context, []cluster.ShardID) (owners [cluster.Slots]cluster.ShardID, moved bool, err error)
 	// Drained reports whether a leaving node's packs have all been moved.
 	Drained func(context.Context, cluster.Node) bool
-	// Fence keeps packs from before an epoch from being named, unless a hold names them already.
+	// Fence keeps packs from before an epoch from being named, unless a pin names them already.
 	Fence func(context.Context, cluster.Epoch) error
 }
 
-// controller keeps the cluster in shape during one spell of leading the catalog group. It only edits
+// controller keeps the cluster in shape during one term as leader of the catalog group. It only edits
 // the State, by conditional write, and each group acts on that safely; so it does no harm if a
 // deposed leader's controller runs on for a while.
 type controller struct {
@@ -57,13 +57,13 @@ func (a *Agent) Control(ctx context.Context, storage Storage) {
 			continue
 		}
 		changed := member.Changed()
-		spell, end := context.WithCancel(ctx)
+		term, end := context.WithCancel(ctx)
 		var running sync.WaitGroup
 		if member.Leads() {
-			a.leader.audience.reset()
+			a.leader.followers.reset()
 			c := &controller{Agent: a, storage: storage, since: time.Now(), answered: map[cluster.NodeID]time.Time{}}
-			for _, job := range []func(context.Context){c.nudgeAll, c.steer, c.balance, c.fenceChecks, c.compact} {
-				running.Go(func() { job(spell) })
+			for _, job := range []func(context.Context){c.announceLeader, c.steer, c.balance, c.fenceChecks, c.compact} {
+				running.Go(func() { job(term) })
 			}
 		}
 		select {
@@ -86,19 +86,19 @@ func forEach[T any](items []T, do func(i int, item T)) {
 	_ = calls.Wait()
 }
 
-func (c *controller) nudgeAll(ctx context.Context) {
+func (c *controller) announceLeader(ctx context.Context) {
 	forEach(sortedNodes(c.State()), func(_ int, node cluster.Node) {
 		ctx, cancel := context.WithTimeout(ctx, timeouts.Probe)
 		defer cancel()
-		if _, err := rpc.CallJSON[struct{}](ctx, c.cfg.Client, node.Addr, methodNudge, c.cfg.Self.Addr); err != nil {
-			c.leader.audience.lose(node.Addr)
+		if _, err := rpc.CallJSON[struct{}](ctx, c.cfg.Client, node.Addr, methodAnnounce, c.cfg.Self.Addr); err != nil {
+			c.leader.followers.lose(node.Addr)
 		}
 	})
 }
 
 func (c *controller) steer(ctx context.Context) {
 	steps := []func(context.Context) error{
-		c.markDead, c.dropStillborn, c.addShards, c.markFounded, c.moveMembers, c.release,
+		c.markDead, c.dropUnfoundable, c.addShards, c.markFounded, c.moveMembers, c.release,
 	}
 	for ctx.Err() == nil {
 		changed, pause := c.Changed(), controlEvery
@@ -137,13 +137,13 @@ func (c *controller) addShards(ctx context.Context) error {
 	})
 }
 
-// dropStillborn gives up on the shards that can never be founded, so that others are placed instead.
-func (c *controller) dropStillborn(ctx context.Context) error {
-	if len(stillborn(c.State())) == 0 {
+// dropUnfoundable gives up on the shards that can never be founded, so that others are placed instead.
+func (c *controller) dropUnfoundable(ctx context.Context) error {
+	if len(unfoundable(c.State())) == 0 {
 		return nil
 	}
 	return c.Update(ctx, func(s *cluster.State) error {
-		for _, id := range stillborn(s) {
+		for _, id := range unfoundable(s) {
 			delete(s.Shards, id)
 		}
 		return nil

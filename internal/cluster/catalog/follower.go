@@ -24,26 +24,26 @@ import (
 const (
 	minSearchPause = 10 * time.Millisecond
 	maxSearchPause = 500 * time.Millisecond
-	// strangersAsked is how many other nodes are asked where the catalog group is, if it seems gone.
-	strangersAsked = 2
+	// othersAsked is how many other nodes are asked where the catalog group is, if it seems gone.
+	othersAsked = 2
 )
 
 var errOtherCluster = errors.New("the catalog group belongs to another cluster than this node's data does; " +
 	"check its peers and its folder")
 
-// follower keeps a mirror up to date from the catalog group's leader, and sends it proposals.
+// follower keeps a replica up to date from the catalog group's leader, and sends it proposals.
 type follower struct {
-	addr   string
-	seeds  []string
-	client *rpc.Client
-	mirror *mirror
+	addr    string
+	seeds   []string
+	client  *rpc.Client
+	replica *replica
 	// uncalled reports whether peers have failed to call this node.
 	uncalled func() bool
 
 	// following means that the leader answered when it was last asked for news.
 	following atomic.Bool
 
-	applying sync.Mutex // keeps the cache in the mirror's order
+	applying sync.Mutex // keeps the cache in the replica's order
 	cache    cache
 
 	mu      sync.Mutex
@@ -81,8 +81,8 @@ func (f *follower) run(ctx context.Context) {
 	}
 }
 
-// nudge is a new leader making itself known, in case this node is waiting on one that has frozen.
-func (f *follower) nudge(_ context.Context, leader string) (struct{}, error) {
+// learnLeader takes a new leader's announcement, in case this node is waiting on one that has frozen.
+func (f *follower) learnLeader(_ context.Context, leader string) (struct{}, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.leader != leader && f.endPoll != nil {
@@ -123,12 +123,12 @@ func (f *follower) withLeader(ctx context.Context, try func(leader string) error
 // search asks the catalog group's members who leads. If all those that this node knows have been
 // replaced, any other node can say by whom.
 func (f *follower) search(ctx context.Context) string {
-	state := f.mirror.State()
+	state := f.replica.State()
 	leader := etcdgroup.FindLeader(ctx, f.client, etcdgroup.Catalog, append(slices.Clone(state.CatalogMembers), f.seeds...))
 	if leader == "" {
 		informers := []string{f.advertised(ctx, f.seeds[rand.N(len(f.seeds))])}
 		nodes := slices.Collect(maps.Values(state.Nodes))
-		for range min(strangersAsked, len(nodes)) {
+		for range min(othersAsked, len(nodes)) {
 			informers = append(informers, nodes[rand.N(len(nodes))].Addr)
 		}
 		leader = f.searchThrough(ctx, informers)
@@ -160,7 +160,7 @@ func (f *follower) searchThrough(ctx context.Context, informers []string) string
 		addrs, _ := rpc.CallJSON[[]string](asking, f.client, informer, methodLocate, struct{}{})
 		news = append(news, addrs...)
 	}
-	known := f.mirror.State().CatalogMembers
+	known := f.replica.State().CatalogMembers
 	news = slices.DeleteFunc(news, func(addr string) bool { return slices.Contains(known, addr) })
 	return etcdgroup.FindLeader(ctx, f.client, etcdgroup.Catalog, news)
 }
@@ -168,7 +168,7 @@ func (f *follower) searchThrough(ctx context.Context, informers []string) string
 // fetch asks the leader what has changed, and applies that.
 func (f *follower) fetch(ctx context.Context, leader string, wait bool) error {
 	for {
-		from := f.mirror.position()
+		from := f.replica.position()
 		got, err := f.ask(ctx, leader, question{Addr: f.addr, From: from, Wait: wait, Uncalled: f.uncalled()})
 		for err == nil && got.Rest != nil {
 			var more answer
@@ -179,7 +179,7 @@ func (f *follower) fetch(ctx context.Context, leader string, wait bool) error {
 			return err
 		}
 		applied, err := f.apply(from, got.Change)
-		if applied || err != nil || !got.Change.Whole && f.mirror.position().Revision >= got.Change.Revision {
+		if applied || err != nil || !got.Change.Whole && f.replica.position().Revision >= got.Change.Revision {
 			return err
 		}
 	}
@@ -204,7 +204,7 @@ func (f *follower) ask(ctx context.Context, leader string, q question) (got answ
 func (f *follower) apply(from head, c change) (bool, error) {
 	f.applying.Lock()
 	defer f.applying.Unlock()
-	if own := f.mirror.State().ID; c.Whole && own != "" {
+	if own := f.replica.State().ID; c.Whole && own != "" {
 		theirs, err := withRows(emptyState(), c.Rows)
 		if err != nil {
 			return false, err
@@ -213,14 +213,14 @@ func (f *follower) apply(from head, c change) (bool, error) {
 			return false, fmt.Errorf("%w (%q, not %q)", errOtherCluster, theirs.ID, own)
 		}
 	}
-	applied, err := f.mirror.apply(from, c)
+	applied, err := f.replica.apply(from, c)
 	if applied {
 		if len(c.Rows) > 0 {
-			state := f.mirror.State()
+			state := f.replica.State()
 			deadNodes.Set(countDead(state))
 			pendingSlots.Set(float64(state.Redundancy.Pending.Len()))
 		}
-		if err := f.cache.record(f.mirror, c); err != nil {
+		if err := f.cache.record(f.replica, c); err != nil {
 			slog.Warn("cannot cache the catalog on disk", "error", err)
 		}
 	}

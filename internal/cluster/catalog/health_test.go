@@ -17,7 +17,7 @@ func zoned(replicas int, zones string) *cluster.State {
 	s := emptyState()
 	s.Replicas = replicas
 	grow(s, zones)
-	settle(nil, s)
+	converge(nil, s)
 	return s
 }
 
@@ -167,7 +167,8 @@ func TestANodeThatMissesItsOwnRemovalIsNotReady(t *testing.T) {
 	self, _ := removed.Self()
 	for _, n := range nodes[:3] {
 		rpc.HandleJSON(n.cfg.Server, methodFollow, func(ctx context.Context, q question) (answer, error) {
-			if got, err := n.leader.follow(ctx, q); q.Addr != removed.addr {
+			got, err := n.leader.follow(ctx, q)
+			if q.Addr != removed.addr {
 				return got, err
 			}
 			return answer{}, ErrUnavailable

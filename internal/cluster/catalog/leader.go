@@ -10,11 +10,11 @@ import (
 )
 
 const (
-	methodCommit rpc.Method = "catalog.commit"
-	methodFollow rpc.Method = "catalog.follow"
-	methodLocate rpc.Method = "catalog.locate"
-	methodNudge  rpc.Method = "catalog.nudge"
-	methodPing   rpc.Method = "catalog.ping"
+	methodCommit   rpc.Method = "catalog.commit"
+	methodFollow   rpc.Method = "catalog.follow"
+	methodLocate   rpc.Method = "catalog.locate"
+	methodAnnounce rpc.Method = "catalog.announce"
+	methodPing     rpc.Method = "catalog.ping"
 
 	// pollPeriod is how long the leader holds a node's request when there is nothing to tell. The
 	// requests are the cluster's only heartbeat.
@@ -42,9 +42,9 @@ type answer struct {
 
 // leader serves the catalog, for as long as this node leads the catalog group.
 type leader struct {
-	host     *etcdgroup.Host
-	mirror   *mirror
-	audience audience
+	host      *etcdgroup.Host
+	replica   *replica
+	followers followers
 	// committing makes commits take turns, since each is conditional on the one before.
 	committing sync.Mutex
 }
@@ -63,9 +63,9 @@ func (l *leader) commit(ctx context.Context, p proposal) (change, error) {
 	if err != nil {
 		return change{}, err
 	}
-	l.audience.announce()
+	l.followers.announce()
 	if !p.Advance {
-		l.audience.await(ctx, l.mirror.State(), made.Revision)
+		l.followers.await(ctx, l.replica.State(), made.Revision)
 	}
 	return change{head: made.head}, nil
 }
@@ -113,7 +113,7 @@ func (l *leader) follow(ctx context.Context, q question) (answer, error) {
 		return answer{change{Rows: rows}, rest}, err
 	}
 	if q.Wait {
-		deposed, news := member.Changed(), l.audience.hear(q.Addr, q.From.Revision, q.Uncalled)
+		deposed, news := member.Changed(), l.followers.hear(q.Addr, q.From.Revision, q.Uncalled)
 		if at, _, err := s.head(ctx, false); err == nil && at == q.From {
 			select {
 			case <-news:
@@ -121,7 +121,7 @@ func (l *leader) follow(ctx context.Context, q question) (answer, error) {
 			case <-deposed:
 				return answer{}, errNotLeader
 			case <-ctx.Done():
-				l.audience.lose(q.Addr)
+				l.followers.lose(q.Addr)
 				return answer{}, ctx.Err()
 			}
 		}

@@ -16,7 +16,7 @@ import (
 func (c *controller) markDead(ctx context.Context) error {
 	state := c.State()
 	heard := func(node cluster.Node) time.Time {
-		return slices.MaxFunc([]time.Time{c.leader.audience.lastHeard(node.Addr), c.answered[node.ID]}, time.Time.Compare)
+		return slices.MaxFunc([]time.Time{c.leader.followers.lastHeard(node.Addr), c.answered[node.ID]}, time.Time.Compare)
 	}
 	verdicts := map[cluster.NodeID]bool{}
 	var suspects []cluster.Node

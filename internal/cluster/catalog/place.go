@@ -140,8 +140,8 @@ func (l *layout) addShards() {
 	}
 }
 
-// stillborn returns the shards that lost a member before they were founded, and have no slots.
-func stillborn(s *cluster.State) []cluster.ShardID {
+// unfoundable returns the shards that lost a member before they were founded, and have no slots.
+func unfoundable(s *cluster.State) []cluster.ShardID {
 	return slices.DeleteFunc(shardIDs(s), func(id cluster.ShardID) bool {
 		return s.Shards[id].Founded || slices.Contains(s.Owners[:], id) ||
 			!slices.ContainsFunc(membersOf(s, id), func(node cluster.Node) bool { return node.Dead })

@@ -20,8 +20,8 @@ func addNode(s *cluster.State, zone int) {
 	}
 }
 
-// settle does what the controller would, until it has nothing left to do.
-func settle(t interface{ Fatal(...any) }, s *cluster.State) (moves int) {
+// converge does what the controller would, until it has nothing left to do.
+func converge(t interface{ Fatal(...any) }, s *cluster.State) (moves int) {
 	newLayout(s).addShards()
 	for before := -1; before != moves; {
 		before = moves
@@ -43,13 +43,13 @@ func TestNineNodesMakeThreeShardsThatShareNoMachine(t *testing.T) {
 	s := emptyState()
 	s.Replicas, s.Expect = 3, 9
 	for i := range 9 {
-		settle(t, s)
+		converge(t, s)
 		if len(s.Shards) != 0 {
 			t.Fatalf("shards were placed with %d of 9 nodes", i)
 		}
 		addNode(s, i%3)
 	}
-	if moves := settle(t, s); moves != 0 || len(s.Shards) != 3 {
+	if moves := converge(t, s); moves != 0 || len(s.Shards) != 3 {
 		t.Fatalf("%d shards, after %d moves", len(s.Shards), moves)
 	}
 	seen, slots := map[cluster.NodeID]bool{}, map[cluster.ShardID]int{}
@@ -71,7 +71,7 @@ func TestNewNodesTakeNoMemberOfTheCatalogGroup(t *testing.T) {
 	s.Replicas = 5
 	for i := range 20 {
 		addNode(s, i%5)
-		settle(t, s)
+		converge(t, s)
 	}
 	if !slices.Equal(s.CatalogMembers, []string{"n1", "n2", "n3", "n4", "n5"}) {
 		t.Errorf("it moved to %v", s.CatalogMembers)
@@ -94,7 +94,7 @@ func TestPlacementSettlesOnLiveNodesInAsManyZonesAsItCan(t *testing.T) {
 				node.Dead = !node.Dead
 				s.Nodes[node.ID] = node
 			}
-			settle(t, s)
+			converge(t, s)
 			checkPlacement(t, s)
 		}
 	})
@@ -137,7 +137,7 @@ func TestOnlyAnEmptyShardThatWasNeverFoundedIsGivenUp(t *testing.T) {
 		4: {Members: []cluster.NodeID{1, 2}},
 	}
 	s.Owners[0] = 1
-	if got := stillborn(s); !slices.Equal(got, []cluster.ShardID{4}) {
+	if got := unfoundable(s); !slices.Equal(got, []cluster.ShardID{4}) {
 		t.Errorf("gave up on %v", got)
 	}
 }
@@ -149,7 +149,7 @@ func BenchmarkSteerAThousandNodes(b *testing.B) {
 	for i := range 1000 {
 		addNode(s, i%3)
 	}
-	settle(b, s)
+	converge(b, s)
 	for b.Loop() {
 		for _, g := range groupsOf(s) {
 			newLayout(s).nextMove(g)

@@ -24,8 +24,8 @@ const (
 	minReachPause, maxReachPause = 20 * time.Millisecond, time.Second
 	// reachTimeout is how long checks must fail before the node says so. An election takes far less.
 	reachTimeout = 3 * time.Second
-	// strangersAskedAtOnce is how many nodes a check calls, besides those that share a group (I7).
-	strangersAskedAtOnce = 16
+	// othersAskedAtOnce is how many nodes a check calls, besides those that share a group (I7).
+	othersAskedAtOnce = 16
 )
 
 // reach is a node's watch on whether it is of any use: it must keep up with the catalog if its peers can,
@@ -98,7 +98,7 @@ func (r *reach) check(ctx context.Context) (trouble string) {
 }
 
 // leftBehind reports whether the catalog is moving on without this node, which then hears of no revoked token,
-// and has its pushes refused once the floors rise. While the catalog group is down, no node is left behind.
+// and has its pushes refused once the watermarks rise. While the catalog group is down, no node is left behind.
 func (r *reach) leftBehind(ctx context.Context, state *cluster.State, self cluster.Node) bool {
 	ahead := func(p *pong) bool { return p != nil && p.Following > state.Revision }
 	return !r.follower.following.Load() && slices.ContainsFunc(r.pingAll(ctx, peersOf(state, self)), ahead)
@@ -114,7 +114,7 @@ func (r *reach) reachesPacks(ctx context.Context, state *cluster.State, self clu
 	}
 	nodes := slices.DeleteFunc(sortedNodes(state), func(n cluster.Node) bool { return !n.Roles.Has(cluster.RolePacks) })
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	for i, pong := range r.pingAll(ctx, nodes[:min(len(nodes), strangersAskedAtOnce)]) {
+	for i, pong := range r.pingAll(ctx, nodes[:min(len(nodes), othersAskedAtOnce)]) {
 		if pong != nil {
 			r.packNode = nodes[i].ID
 			return true
@@ -205,15 +205,15 @@ func peersOf(state *cluster.State, self cluster.Node) []cluster.Node {
 			}
 		}
 	}
-	nodes, strangers := sortedNodes(state), 0
+	nodes, others := sortedNodes(state), 0
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	return slices.DeleteFunc(nodes, func(node cluster.Node) bool {
 		if node.ID == self.ID || node.Dead {
 			return true
 		}
 		if !mates[node.ID] {
-			strangers++
+			others++
 		}
-		return !mates[node.ID] && strangers > strangersAskedAtOnce
+		return !mates[node.ID] && others > othersAskedAtOnce
 	})
 }

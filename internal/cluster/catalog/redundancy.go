@@ -12,7 +12,7 @@ import (
 
 // fenceChecks does the first two steps of each cluster.RedundancyCheck.
 func (c *controller) fenceChecks(ctx context.Context) {
-	var next cluster.RedundancyCheck // with the Fence that it is to have, which outlasts a failure to raise the floors
+	var next cluster.RedundancyCheck // with the Fence that it is to have, which outlasts a failure to raise the watermarks
 	for ctx.Err() == nil {
 		changed := c.Changed()
 		if check := c.State().Redundancy; !check.Done() && check.Fence == 0 {

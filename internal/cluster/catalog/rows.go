@@ -48,7 +48,7 @@ type change struct {
 	Rows  []row `json:",omitempty"`
 }
 
-// revisionsPerLeap puts a recovered catalog above the shards' floors of policy, however old its survivor was.
+// revisionsPerLeap puts a recovered catalog above the shards' policy watermarks, however old its survivor was.
 // Below them, no node would serve.
 const revisionsPerLeap = 1 << 20
 

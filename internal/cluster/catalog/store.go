@@ -104,7 +104,8 @@ func (s store) write(ctx context.Context, after head, version int64, c change) (
 		remove(logKey(after.Revision-logChanges), logKey(c.Revision-logChanges)),
 	}
 	for _, r := range c.Rows {
-		if key := []byte(rowPrefix + r.Key); r.Value == nil {
+		key := []byte(rowPrefix + r.Key)
+		if r.Value == nil {
 			ops = append(ops, remove(key, nil))
 		} else {
 			ops = append(ops, put(key, r.Value))

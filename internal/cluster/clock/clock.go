@@ -1,6 +1,6 @@
 // Package clock is cluster time: the time of day as several nodes agree on it, so that no single wrong
 // clock can delete anything. Whatever is stored is stamped with Now, and aged with Since. Timeouts and
-// rests need neither, as they use Go's monotonic clock.
+// pauses need neither, as they use Go's monotonic clock.
 //
 // Each node compares its wall clock with those of two others and takes the median, as NTP does. Between
 // comparisons it counts on with its monotonic clock. With one other node to ask, a disagreement cannot be
@@ -11,10 +11,10 @@
 //	12:00  12:00   15 days on  12:00      12:00
 //	12:00  09:00   (down)      12:00      09:00
 //
-// That leaves a machine whose clocks both stood still, such as a suspended guest. So an agreement carries the
-// epoch in which it was made, and shards refuse a stamp from one that is below their floor (I5).
+// That leaves a machine whose clocks both stood still, such as a suspended virtual machine. So an agreement carries the
+// epoch in which it was made, and shards refuse a stamp from one that is below their watermark (I5).
 //
-// The state is the process's, like the clock that it stands in for. A process that runs no Keeper, such as
+// The state is the process's, like the clock that it stands in for. A process that runs no Synchronizer, such as
 // a test, gets its wall clock.
 package clock
 
@@ -26,13 +26,13 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 )
 
-// keeper is the process's Keeper, or nil.
-var keeper atomic.Pointer[Keeper]
+// synchronizer is the process's Synchronizer, or nil.
+var synchronizer atomic.Pointer[Synchronizer]
 
 // Now is the time to stamp things with. It is not before the true time.
 func Now() time.Time {
-	if k := keeper.Load(); k != nil {
-		_, latest := k.agreed.Load().bounds()
+	if s := synchronizer.Load(); s != nil {
+		_, latest := s.agreed.Load().bounds()
 		return latest
 	}
 	return time.Now()
@@ -40,8 +40,8 @@ func Now() time.Time {
 
 // Earliest is a time that has certainly come. Until this node has heard another's clock, it is the zero time.
 func Earliest() time.Time {
-	if k := keeper.Load(); k != nil {
-		earliest, _ := k.agreed.Load().bounds()
+	if s := synchronizer.Load(); s != nil {
+		earliest, _ := s.agreed.Load().bounds()
 		return earliest
 	}
 	return time.Now()
@@ -50,14 +50,14 @@ func Earliest() time.Time {
 // Since is how old a stamp is at the least. It may be negative.
 func Since(stamp time.Time) time.Duration { return Earliest().Sub(stamp) }
 
-// Stamp is Now for a write that a floor guards. It also returns the epoch that the write relies on, and
-// first compares clocks again if that would be below floor.
-func Stamp(ctx context.Context, floor cluster.Epoch) (time.Time, cluster.Epoch, error) {
-	k := keeper.Load()
-	if k == nil {
+// Stamp is Now for a write that a watermark guards. It also returns the epoch that the write relies on, and
+// first compares clocks again if that would be below the watermark.
+func Stamp(ctx context.Context, watermark cluster.Epoch) (time.Time, cluster.Epoch, error) {
+	s := synchronizer.Load()
+	if s == nil {
 		return time.Now(), 0, nil
 	}
-	a, err := k.agreeIn(ctx, max(floor, 1))
+	a, err := s.agreeIn(ctx, max(watermark, 1))
 	_, latest := a.bounds()
 	return latest, a.epoch, err
 }

@@ -41,7 +41,7 @@ func TestANodeAgesAndStampsNothingOnItsOwnWord(t *testing.T) {
 	server := rpc.NewServer(creds)
 	calls := rpc.NewClient(creds, "self", server)
 	defer calls.Close()
-	defer keeper.Store(nil)
+	defer synchronizer.Store(nil)
 	state := &fixed{Replicas: 3, Epoch: 4, CatalogMembers: []string{"self"}}
 	Start("self", state, calls, server)
 	if _, _, err := Stamp(context.Background(), 0); !errors.Is(err, ErrAlone) || Since(time.Now().Add(-wrong)) > 0 {
@@ -49,9 +49,9 @@ func TestANodeAgesAndStampsNothingOnItsOwnWord(t *testing.T) {
 	}
 
 	state.Replicas = 1 // A lone node has no one to ask.
-	for floor, want := range []cluster.Epoch{4, 4, 4, 4, 4, 5} {
-		if _, epoch, err := Stamp(context.Background(), cluster.Epoch(floor)); epoch != want || err != nil {
-			t.Errorf("above floor %d a stamp relies on epoch %d: %v", floor, epoch, err)
+	for watermark, want := range []cluster.Epoch{4, 4, 4, 4, 4, 5} {
+		if _, epoch, err := Stamp(context.Background(), cluster.Epoch(watermark)); epoch != want || err != nil {
+			t.Errorf("above watermark %d a stamp relies on epoch %d: %v", watermark, epoch, err)
 		}
 	}
 }

@@ -53,13 +53,13 @@ func TestARateHoldsOverTheWholeCluster(t *testing.T) {
 func TestARefusalSaysWhenToTryAgainAndOutlivesTheTally(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		meters := gateways(3, cluster.Quota{RefsPerDay: 24})
-		first, second, heir := meters[0], meters[1], meters[2]
+		first, second, successor := meters[0], meters[1], meters[2]
 		first.Account(agent).Take(Refs, 22)
 		first.exchange(first.add)
 		first.Account(agent).Take(Refs, 1)
-		first.exchange(heir.add)
+		first.exchange(successor.add)
 		second.Account(agent).Take(Refs, 1)
-		second.exchange(heir.add)
+		second.exchange(successor.add)
 
 		refusal, _ := errors.AsType[*Exceeded](second.Account(agent).Take(Refs, 2))
 		if refusal == nil || refusal.Error() != "your credential has reached its limit of 24 new refs a day; try again in 2h0m0s" {
@@ -72,11 +72,11 @@ func TestARefusalSaysWhenToTryAgainAndOutlivesTheTally(t *testing.T) {
 
 		time.Sleep(2 * day)
 		for range 3 {
-			second.exchange(heir.add)
+			second.exchange(successor.add)
 			time.Sleep(2 * day)
 		}
-		heir.exchange(heir.add)
-		if len(second.own.buckets)+len(heir.tally.buckets) > 0 {
+		successor.exchange(successor.add)
+		if len(second.own.buckets)+len(successor.tally.buckets) > 0 {
 			t.Error("empty buckets are kept")
 		}
 	})

@@ -30,7 +30,7 @@ type Client struct {
 	config *tls.Config
 	self   string
 	local  *Server
-	// localInFlight is the cost of the errands that this node is running for itself.
+	// localInFlight is the cost of the asynchronous calls that this node is running for itself.
 	localInFlight atomic.Int64
 
 	open context.Context

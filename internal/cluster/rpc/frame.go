@@ -22,7 +22,7 @@ const (
 	frameFailed  // the handler returned an error
 	frameRefused // the handler was not run
 	framePong
-	frameErrand   // a call that is never cancelled
+	frameAsync    // a call that is never cancelled
 	framePanicked // the handler stopped part of the way through
 )
 

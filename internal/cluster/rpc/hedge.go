@@ -32,7 +32,8 @@ func (t *Timing) estimate() time.Duration {
 // Observe takes how long a caller waited for its answer, hedges included.
 func (t *Timing) Observe(took time.Duration) {
 	p95 := t.estimate()
-	if step := p95 / estimateSteps; took > p95 {
+	step := p95 / estimateSteps
+	if took > p95 {
 		p95 = min(p95+stepsUp*step, timeouts.MaxHedge)
 	} else {
 		p95 = max(p95-step, time.Millisecond)

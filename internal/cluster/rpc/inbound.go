@@ -33,7 +33,7 @@ func (in *inbound) serve() error {
 			return err
 		}
 		switch f.kind {
-		case frameCall, frameErrand:
+		case frameCall, frameAsync:
 			if err := in.answer(f); err != nil {
 				return err
 			}
@@ -94,7 +94,7 @@ func (in *inbound) start(call frame) bool {
 
 func (in *inbound) contextFor(call frame) (context.Context, context.CancelFunc) {
 	switch {
-	case call.kind == frameErrand:
+	case call.kind == frameAsync:
 		return in.link.dead, func() {}
 	case call.timeout == 0:
 		return context.WithCancel(in.link.dead)

@@ -126,10 +126,10 @@ func (l *link) writeQueued() {
 		}
 		l.mu.Unlock()
 
-		l.socket.hold()
+		l.socket.cork()
 		_, err := l.tls.Write(*batch)
 		if err == nil {
-			err = l.socket.release()
+			err = l.socket.uncork()
 		}
 		if err != nil {
 			l.close(err)
@@ -144,41 +144,41 @@ func (l *link) writeQueued() {
 type socket struct {
 	net.Conn
 
-	mu   sync.Mutex
-	held *[]byte // nil unless writes are being gathered
+	mu     sync.Mutex
+	corked *[]byte // nil unless writes are being gathered
 }
 
 func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.held == nil {
+	if s.corked == nil {
 		return s.Conn.Write(p)
 	}
-	*s.held = append(*s.held, p...)
-	if len(*s.held) < writeBytes {
+	*s.corked = append(*s.corked, p...)
+	if len(*s.corked) < writeBytes {
 		return len(p), nil
 	}
 	return len(p), s.flush()
 }
 
-// hold gathers writes until release.
-func (s *socket) hold() {
+// cork gathers writes until uncork.
+func (s *socket) cork() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.held = buffers.Get().(*[]byte)
+	s.corked = buffers.Get().(*[]byte)
 }
 
-func (s *socket) release() error {
+func (s *socket) uncork() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	err := s.flush()
-	buffers.Put(s.held)
-	s.held = nil
+	buffers.Put(s.corked)
+	s.corked = nil
 	return err
 }
 
 func (s *socket) flush() error {
-	_, err := s.Conn.Write(*s.held)
-	*s.held = (*s.held)[:0]
+	_, err := s.Conn.Write(*s.corked)
+	*s.corked = (*s.corked)[:0]
 	return err
 }

@@ -2,25 +2,25 @@ package rpc
 
 import "time"
 
-// watch runs on a timer: often while the peer owes an answer, and otherwise to close an idle link.
+// watch runs on a timer: often while an answer is expected, and otherwise to close an idle link.
 func (out *outbound) watch() {
 	if out.closeIfIdle(out.closeAfter) {
 		return
 	}
 	out.mu.Lock()
 	defer out.mu.Unlock()
-	out.watching = !out.owedSince.IsZero()
+	out.watching = !out.silentSince.IsZero()
 	if !out.watching {
 		out.watchdog.Reset(out.closeAfter)
 		return
 	}
 	// A link is dropped only for an unanswered ping, so a pause of our own is not blamed on the peer.
-	switch silence := time.Since(out.owedSince); {
+	switch silence := time.Since(out.silentSince); {
 	case silence < out.pingAfter:
 		out.watchdog.Reset(out.pingAfter - silence)
 		return
 	case !out.pinged:
-		out.pinged, out.owedSince = true, time.Now().Add(-out.pingAfter)
+		out.pinged, out.silentSince = true, time.Now().Add(-out.pingAfter)
 		out.ping()
 	case silence >= out.dropAfter:
 		out.link.close(errSilent)
@@ -45,7 +45,7 @@ func (out *outbound) suspect() bool {
 	defer out.mu.Unlock()
 	// A peer is not blamed before it has been pinged, unless it has yet to shake hands.
 	asked := out.pinged || !out.dialed()
-	return asked && !out.owedSince.IsZero() && time.Since(out.owedSince) >= out.suspectAfter
+	return asked && !out.silentSince.IsZero() && time.Since(out.silentSince) >= out.suspectAfter
 }
 
 func (out *outbound) dialed() bool {
@@ -67,7 +67,7 @@ func (out *outbound) idleFor() time.Duration {
 	busy := !out.failed()
 	out.mu.Lock()
 	defer out.mu.Unlock()
-	if busy && (len(out.waiting) > 0 || !out.owedSince.IsZero()) {
+	if busy && (len(out.waiting) > 0 || !out.silentSince.IsZero()) {
 		return 0
 	}
 	return time.Since(out.used)

@@ -28,10 +28,10 @@ type outbound struct {
 	used    time.Time
 	// silentSince is when the peer's present silence began to count, or zero if no answer is expected.
 	// A call that gives up leaves it set, so that short timeouts still find a frozen peer.
-	owedSince time.Time
-	pinged    bool
-	watching  bool
-	watchdog  *time.Timer
+	silentSince time.Time
+	pinged      bool
+	watching    bool
+	watchdog    *time.Timer
 }
 
 // awaited is a call that has no answer yet.
@@ -44,7 +44,7 @@ func dial(p *peer, c class) *outbound {
 	now := time.Now()
 	out := &outbound{
 		peer: p, class: c, deadlines: c.deadlines(), ready: make(chan struct{}),
-		waiting: map[uint64]awaited{}, used: now, owedSince: now,
+		waiting: map[uint64]awaited{}, used: now, silentSince: now,
 	}
 	go out.run()
 	return out
@@ -58,7 +58,7 @@ func (out *outbound) run() {
 		return
 	}
 	out.mu.Lock()
-	out.owedSince, out.watchdog = time.Time{}, time.AfterFunc(out.closeAfter, out.watch)
+	out.silentSince, out.watchdog = time.Time{}, time.AfterFunc(out.closeAfter, out.watch)
 	out.mu.Unlock()
 	close(out.ready)
 
@@ -125,9 +125,9 @@ func (out *outbound) receive() error {
 		out.mu.Lock()
 		call, found := out.waiting[f.id]
 		delete(out.waiting, f.id)
-		out.owedSince, out.pinged = time.Time{}, false
+		out.silentSince, out.pinged = time.Time{}, false
 		if len(out.waiting) > 0 {
-			out.owedSince = time.Now()
+			out.silentSince = time.Now()
 		}
 		out.mu.Unlock()
 		if found {
@@ -184,8 +184,8 @@ func (out *outbound) expect(done func([]byte, error)) uint64 {
 	out.lastID++
 	out.waiting[out.lastID] = awaited{done, uptime()}
 	out.used = time.Now()
-	if out.owedSince.IsZero() {
-		out.owedSince = out.used
+	if out.silentSince.IsZero() {
+		out.silentSince = out.used
 	}
 	if !out.watching {
 		out.watching = true

@@ -1,9 +1,17 @@
-// Package rpc carries calls between nodes, by address, over mutual TLS keyed by one cluster secret.
-// Every connection proves the cluster and the node that its caller meant: see Identity.
+// Package rpc is the cluster's remote procedure calls: requests and replies, multiplexed over mutual TLS that is keyed
+// by one cluster secret. It owns the connections between nodes, and each node's judgement of its peers' health.
 //
-// A call runs at most once. It ends in one of four ways that the caller can tell apart (I3): a
-// reply, the handler's own error, ErrNotSent or ErrNoReply. Connections are lazy, capped and shared,
-// and a peer is pinged only while someone is waiting for it or asking about it (I7). See health.go.
+// It guarantees that:
+//
+//   - A call reaches only the cluster and the node that its caller meant (see Identity).
+//   - A call runs at most once, and ends in one of four ways that the caller can tell apart (I3): a reply, the
+//     handler's own error, ErrNotSent (it did not run) or ErrNoReply (it may have).
+//   - An idle cluster is quiet. Connections are made on first use, capped and shared, and a peer is pinged only
+//     while someone is waiting for it or asking about it (I7).
+//
+// A Client has a peer for each address, and a peer has one connection for each class of traffic. A connection is a
+// link, with an outbound at the caller's end and an inbound at the Server's. health.go finds slow peers, liveness.go
+// finds silent ones, and hedge.go hides both from a caller that has several nodes to choose from.
 package rpc
 
 import (

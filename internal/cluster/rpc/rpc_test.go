@@ -191,30 +191,30 @@ func TestASlowHandlerIsNotADeadPeer(t *testing.T) {
 func TestEveryErrandEndsOnceThoughItsPeerComesAndGoes(t *testing.T) {
 	client, server, port := pair(t)
 	near := rpc.NewClient(rpctest.Credentials(t), port.Addr, server)
-	var errands sync.WaitGroup
+	var calls sync.WaitGroup
 	var answered atomic.Int64
 	for i := range 4000 {
-		errands.Add(1)
+		calls.Add(1)
 		req := fmt.Append(nil, i)
 		[]*rpc.Client{client, near}[i%2].Start(port.Addr, "echo", req, func(reply []byte, err error) {
-			defer errands.Done()
+			defer calls.Done()
 			if err == nil && bytes.Equal(reply, req) {
 				answered.Add(1)
 			} else if !errors.Is(err, rpc.ErrNotSent) && !errors.Is(err, rpc.ErrNoReply) {
-				t.Errorf("errand %d ended with %q, %v", i, reply, err)
+				t.Errorf("call %d ended with %q, %v", i, reply, err)
 			}
 		})
 		switch i % 1000 {
 		case 500:
-			errands.Wait()
+			calls.Wait()
 		case 700:
 			server.Close()
 			server = serve(t, port)
 		}
 	}
-	errands.Wait()
+	calls.Wait()
 	if answered.Load() < 501 {
-		t.Errorf("only %d errands were answered", answered.Load())
+		t.Errorf("only %d calls were answered", answered.Load())
 	}
 }
 

@@ -96,7 +96,8 @@ func (s *Server) Serve(l net.Listener) error {
 		return nil
 	}
 	defer s.running.Done()
-	defer context.AfterFunc(s.open, func() { l.Close() })()
+	stopWatching := context.AfterFunc(s.open, func() { l.Close() })
+	defer stopWatching()
 	for {
 		conn, err := l.Accept()
 		switch {
@@ -155,7 +156,8 @@ func (s *Server) serveConn(conn net.Conn) {
 		s.giveAway(l)
 		return
 	}
-	defer context.AfterFunc(s.open, func() { l.close(errClosed) })()
+	stopWatching := context.AfterFunc(s.open, func() { l.close(errClosed) })
+	defer stopWatching()
 	in := &inbound{server: s, link: l, cancels: map[uint64]context.CancelFunc{}}
 	l.close(in.serve())
 }

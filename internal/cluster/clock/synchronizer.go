@@ -26,7 +26,7 @@ const (
 	lookEvery    = 500 * time.Millisecond
 	compareEvery = time.Minute
 	readTimeout  = 2 * time.Second
-	// sparesAsked is how many other nodes are asked if the catalog group's members do not settle it.
+	// sparesAsked is how many other nodes are asked if the catalog group's members do not decide it.
 	sparesAsked = 4
 	// Two clocks agree if they are within tolerance. One that is off by wrongAfter is reported.
 	tolerance  = 100 * time.Millisecond
@@ -41,8 +41,8 @@ var clockError = promauto.NewGauge(prometheus.GaugeOpts{
 	Help: "How far this node's wall clock may be from the time that the cluster agrees on.",
 })
 
-// Keeper keeps one node's cluster time. It writes nothing, and costs two small calls in each epoch.
-type Keeper struct {
+// Synchronizer keeps one node's cluster time. It writes nothing, and costs two small calls in each epoch.
+type Synchronizer struct {
 	self    string
 	catalog cluster.Source
 	calls   *rpc.Client
@@ -53,60 +53,60 @@ type Keeper struct {
 }
 
 // Start makes cluster time the process's, and answers other nodes. self is this node's address.
-func Start(self string, catalog cluster.Source, calls *rpc.Client, server *rpc.Server) *Keeper {
-	k := &Keeper{
+func Start(self string, catalog cluster.Source, calls *rpc.Client, server *rpc.Server) *Synchronizer {
+	s := &Synchronizer{
 		self: self, catalog: catalog, calls: calls,
 		comparing: semaphore.NewWeighted(1), complaints: rate.Sometimes{Interval: time.Hour},
 	}
-	k.agreed.Store(&agreement{})
-	rpc.HandleJSON(server, methodRead, func(context.Context, struct{}) (reading, error) { return k.read(), nil })
-	keeper.Store(k)
-	return k
+	s.agreed.Store(&agreement{})
+	rpc.HandleJSON(server, methodRead, func(context.Context, struct{}) (reading, error) { return s.read(), nil })
+	synchronizer.Store(s)
+	return s
 }
 
 // Run keeps the agreement fresh until ctx ends. If no one answers, the last one stands.
-func (k *Keeper) Run(ctx context.Context) {
+func (s *Synchronizer) Run(ctx context.Context) {
 	for pause := time.Duration(0); wait.For(ctx, pause); pause = lookEvery {
-		if epoch := k.catalog.State().Epoch; k.agreed.Load().epoch < epoch {
-			_, _ = k.agreeIn(ctx, epoch)
-		} else if epoch > 0 && time.Since(k.agreed.Load().at) >= compareEvery {
-			_ = k.compare(ctx, k.agreed.Load().epoch)
+		if epoch := s.catalog.State().Epoch; s.agreed.Load().epoch < epoch {
+			_, _ = s.agreeIn(ctx, epoch)
+		} else if epoch > 0 && time.Since(s.agreed.Load().at) >= compareEvery {
+			_ = s.compare(ctx, s.agreed.Load().epoch)
 		}
 	}
 }
 
 // agreeIn returns an agreement from an epoch or a later one. With an error it returns an earlier one.
-func (k *Keeper) agreeIn(ctx context.Context, epoch cluster.Epoch) (_ *agreement, err error) {
-	if a := k.agreed.Load(); a.epoch >= epoch {
+func (s *Synchronizer) agreeIn(ctx context.Context, epoch cluster.Epoch) (_ *agreement, err error) {
+	if a := s.agreed.Load(); a.epoch >= epoch {
 		return a, nil
 	}
-	if err = k.comparing.Acquire(ctx, 1); err == nil {
-		defer k.comparing.Release(1)
-		if k.agreed.Load().epoch < epoch {
-			err = k.compare(ctx, epoch)
+	if err = s.comparing.Acquire(ctx, 1); err == nil {
+		defer s.comparing.Release(1)
+		if s.agreed.Load().epoch < epoch {
+			err = s.compare(ctx, epoch)
 		}
 	}
-	return k.agreed.Load(), err
+	return s.agreed.Load(), err
 }
 
 // compare makes a new agreement, in an epoch that has begun.
-func (k *Keeper) compare(ctx context.Context, epoch cluster.Epoch) error {
-	state, at := k.catalog.State(), time.Now()
-	votes := k.gather(ctx, state.CatalogMembers, []vote{k.read().vote(at, time.Now())})
+func (s *Synchronizer) compare(ctx context.Context, epoch cluster.Epoch) error {
+	state, at := s.catalog.State(), time.Now()
+	votes := s.gather(ctx, state.CatalogMembers, []vote{s.read().vote(at, time.Now())})
 	if !decisive(votes) {
-		votes = k.gather(ctx, spares(state), votes)
+		votes = s.gather(ctx, spares(state), votes)
 	}
 	if len(votes) == 1 && state.Replicas != 1 {
 		return ErrAlone
 	}
 	a := &agreement{at: at, epoch: max(epoch, state.Epoch)}
 	a.early, a.late = decide(votes)
-	k.agreed.Store(a)
+	s.agreed.Store(a)
 
 	off := max(a.early.Abs(), a.late.Abs())
 	clockError.Set(off.Seconds())
 	if off >= wrongAfter {
-		k.complaints.Do(func() { slog.Warn("this node's clock disagrees with the other nodes'", "by", off) })
+		s.complaints.Do(func() { slog.Warn("this node's clock disagrees with the other nodes'", "by", off) })
 	}
 	return nil
 }
@@ -123,15 +123,15 @@ func spares(state *cluster.State) (addrs []string) {
 }
 
 // gather adds other nodes' votes, until they are decisive or no more will come.
-func (k *Keeper) gather(ctx context.Context, addrs []string, votes []vote) []vote {
+func (s *Synchronizer) gather(ctx context.Context, addrs []string, votes []vote) []vote {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	addrs = slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool { return addr == k.self })
+	addrs = slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool { return addr == s.self })
 	answers := make(chan *vote, len(addrs))
 	for _, addr := range addrs {
 		go func() {
 			sent := time.Now()
-			r, err := rpc.CallJSON[reading](ctx, k.calls, addr, methodRead, struct{}{})
+			r, err := rpc.CallJSON[reading](ctx, s.calls, addr, methodRead, struct{}{})
 			if err != nil {
 				answers <- nil
 				return
@@ -153,9 +153,9 @@ func (k *Keeper) gather(ctx context.Context, addrs []string, votes []vote) []vot
 // reading is a node's wall clock, and the bounds of its cluster time at that moment.
 type reading struct{ Wall, Earliest, Latest time.Time }
 
-func (k *Keeper) read() reading {
+func (s *Synchronizer) read() reading {
 	wall := time.Now().Round(0)
-	if a := k.agreed.Load(); a.epoch > 0 {
+	if a := s.agreed.Load(); a.epoch > 0 {
 		earliest, latest := a.bounds()
 		return reading{wall, earliest, latest}
 	}

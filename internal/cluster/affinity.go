@@ -6,7 +6,8 @@ import (
 	"slices"
 )
 
-// AffinityGroups divides the gateways of one State among its shards. A shard's crew are the homes of its refs.
+// AffinityGroups divides the gateways of one State among its shards. Each ref has one owner in its shard's group, and
+// other gateways forward requests for the ref there, so that its caches are warm and its record is usually local.
 type AffinityGroups struct {
 	state   *State
 	byShard map[ShardID][]Node
@@ -36,28 +37,28 @@ func (s *State) AffinityGroups() *AffinityGroups {
 	return c
 }
 
-// Owner returns the home of a ref in a slot, unless there is no gateway. It goes by the ref's name,
+// Owner returns the owner of a ref in a slot, unless there is no gateway. It goes by the ref's name,
 // since a gateway of a large cluster would have too few slots for its share to be even.
 func (c *AffinityGroups) Owner(slot Slot, ref string) (Node, bool) {
 	return c.OwnerAmong(slot, ref, func(Node) bool { return true })
 }
 
-// OwnerAmong is Owner, but passes over the gateways that are not fit. Their refs spread over the rest of the crew.
+// OwnerAmong is Owner, but passes over the gateways that are not fit. Their refs spread over the rest of the group.
 func (c *AffinityGroups) OwnerAmong(slot Slot, ref string, fit func(Node) bool) (Node, bool) {
-	crew := c.byShard[c.state.Owners[slot]]
-	if len(crew) == 0 {
-		crew = c.all
+	group := c.byShard[c.state.Owners[slot]]
+	if len(group) == 0 {
+		group = c.all
 	}
-	if len(crew) == 0 {
+	if len(group) == 0 {
 		return Node{}, false
 	}
-	hash, size := mix(uint64(crc32.ChecksumIEEE([]byte(ref)))), uint64(len(crew))
-	if home := crew[hash%size]; fit(home) {
-		return home, true
+	hash, size := mix(uint64(crc32.ChecksumIEEE([]byte(ref)))), uint64(len(group))
+	if owner := group[hash%size]; fit(owner) {
+		return owner, true
 	}
-	crew = slices.DeleteFunc(slices.Clone(crew), func(n Node) bool { return !fit(n) })
-	if len(crew) == 0 {
+	group = slices.DeleteFunc(slices.Clone(group), func(n Node) bool { return !fit(n) })
+	if len(group) == 0 {
 		return Node{}, false
 	}
-	return crew[hash/size%uint64(len(crew))], true
+	return group[hash/size%uint64(len(group))], true
 }

@@ -2,17 +2,17 @@ package rpc
 
 import "context"
 
-// Start begins an errand: a short call that nobody waits for in person, and that is never cancelled.
+// Start begins an asynchronous call: a short one that no goroutine waits for, and that is never cancelled.
 // It is for sending to several nodes at once, which it does with no goroutine, context or timer for
 // each. The outcome is as for Call. It goes to done, exactly once, which must not block.
 //
-// An errand has no deadline. It ends when its peer answers or stops answering pings, so a caller
+// The call has no deadline. It ends when its peer answers or stops answering pings, so a caller
 // needs a limit of its own on how long it waits for a peer whose disk hangs.
 func (c *Client) Start(addr string, m Method, req []byte, done func(reply []byte, err error)) {
 	switch {
 	case c.isSelf(addr):
 		c.startLocal(m, req, done)
-	case len(req) >= bulkBytes || !c.peer(addr).connection(quickClass).tryErrand(m, req, done):
+	case len(req) >= bulkBytes || !c.peer(addr).connection(quickClass).tryAsync(m, req, done):
 		go func() { done(c.Call(context.Background(), addr, m, req)) }()
 	}
 }
@@ -31,13 +31,13 @@ func (c *Client) startLocal(m Method, req []byte, done func([]byte, error)) {
 	})
 }
 
-// tryErrand reports false, having done nothing, if the call would have to wait to be sent.
-func (out *outbound) tryErrand(m Method, req []byte, done func([]byte, error)) bool {
+// tryAsync reports false, having done nothing, if the call would have to wait to be sent.
+func (out *outbound) tryAsync(m Method, req []byte, done func([]byte, error)) bool {
 	if !out.connected() {
 		return false
 	}
 	id := out.expect(done)
-	if out.link.dead.Err() == nil && out.link.offer(frame{kind: frameErrand, id: id, method: m, body: req}) == nil {
+	if out.link.dead.Err() == nil && out.link.offer(frame{kind: frameAsync, id: id, method: m, body: req}) == nil {
 		return true
 	}
 	return !out.forget(id) // If it was not there to forget, the link's end has answered it.

@@ -18,8 +18,9 @@ import (
 
 var errNewerFormat = rpc.NewError("catalog.newer_format", "the catalog was written by a newer Coppice; upgrade this node")
 
-// mirror is a node's copy in memory.
-type mirror struct {
+// replica is a node's read-only copy of the catalog, in memory. It is no member of the catalog group: the node's
+// follower feeds it the leader's changes, in order. Each change publishes a new State, so readers need no lock.
+type replica struct {
 	state atomic.Pointer[cluster.State]
 
 	mu          sync.RWMutex
@@ -30,31 +31,31 @@ type mirror struct {
 	advanced time.Time
 }
 
-func newMirror() *mirror {
-	m := &mirror{credentials: map[string]*auth.Credential{}, changed: make(chan struct{})}
+func newReplica() *replica {
+	m := &replica{credentials: map[string]*auth.Credential{}, changed: make(chan struct{})}
 	m.state.Store(emptyState())
 	return m
 }
 
 // State implements cluster.Catalog. Its ID is empty until this node has heard from the catalog group.
-func (m *mirror) State() *cluster.State { return m.state.Load() }
+func (m *replica) State() *cluster.State { return m.state.Load() }
 
 // Changed returns a channel that is closed at the next change. Take it before reading.
-func (m *mirror) Changed() <-chan struct{} {
+func (m *replica) Changed() <-chan struct{} {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	return m.changed
 }
 
 // Credential implements auth.Keyring.
-func (m *mirror) Credential(id string) *auth.Credential {
+func (m *replica) Credential(id string) *auth.Credential {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	return m.credentials[id]
 }
 
 // Credentials returns every credential, oldest first. The caller must not change them.
-func (m *mirror) Credentials() []*auth.Credential {
+func (m *replica) Credentials() []*auth.Credential {
 	m.mu.RLock()
 	all := slices.Collect(maps.Values(m.credentials))
 	m.mu.RUnlock()
@@ -65,7 +66,7 @@ func (m *mirror) Credentials() []*auth.Credential {
 }
 
 // named returns a credential that has a name, and has not expired, other than the one with a given ID.
-func (m *mirror) named(name, exceptID string) *auth.Credential {
+func (m *replica) named(name, exceptID string) *auth.Credential {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	for _, c := range m.credentials {
@@ -76,20 +77,20 @@ func (m *mirror) named(name, exceptID string) *auth.Credential {
 	return nil
 }
 
-func (m *mirror) sinceAdvance() time.Duration {
+func (m *replica) sinceAdvance() time.Duration {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	return time.Since(m.advanced)
 }
 
-func (m *mirror) position() head {
+func (m *replica) position() head {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	return m.head
 }
 
-// apply publishes a change, unless the mirror has moved on from where the change starts.
-func (m *mirror) apply(from head, c change) (applied bool, err error) {
+// apply publishes a change, unless the replica has moved on from where the change starts.
+func (m *replica) apply(from head, c change) (applied bool, err error) {
 	if c.Format > format {
 		return false, errNewerFormat
 	}
@@ -150,8 +151,8 @@ func decodeCredentials(rows []row) (map[string]*auth.Credential, error) {
 	return credentials, nil
 }
 
-// whole returns the change that leads to this mirror from nothing.
-func (m *mirror) whole() change {
+// whole returns the change that leads to this replica from nothing.
+func (m *replica) whole() change {
 	m.mu.RLock()
 	at, state, credentials := m.head, m.State(), slices.Collect(maps.Values(m.credentials))
 	m.mu.RUnlock()
