@@ -20,13 +20,11 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
+
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 const (
-	// Raft replaces a silent leader after 300 to 600 ms. One that answers no call goes sooner: see failure_detector.go.
-	tickMs        = 50
-	electionTicks = 6
-
 	maxRequestBytes = 4 << 20
 	maxTxnOps       = 4096
 	maxLearners     = 5
@@ -116,8 +114,8 @@ func (m *Member) engineConfig(how startOptions) (config.ServerConfig, error) {
 			ServerName: serverName(m.group), MinVersion: tls.VersionTLS13,
 		},
 
-		TickMs:        tickMs,
-		ElectionTicks: electionTicks,
+		TickMs:        uint(timeouts.Tick.Milliseconds()),
+		ElectionTicks: timeouts.ElectionTicks,
 		PreVote:       true,
 		MaxLearners:   maxLearners,
 

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -20,7 +21,6 @@ import (
 //
 // Time is counted in checks, so that a pause of this process is not blamed on the leader.
 const (
-	checkEvery = 20 * time.Millisecond
 	// A leader is called after quietChecks, which outlast a heartbeat, and has answerChecks to answer.
 	quietChecks, answerChecks = 4, 4
 	// Each member stands staggerChecks after the one before it, in case that one is down or behind.
@@ -33,7 +33,7 @@ const (
 
 // detectLeaderFailure runs for as long as the engine does.
 func (m *Member) detectLeaderFailure(ctx context.Context, e *engine) {
-	for quiet := 0; wait.For(ctx, checkEvery); {
+	for quiet := 0; wait.For(ctx, timeouts.LeaderCheck); {
 		leader := e.Lead()
 		quiet++
 		if e.sender.answered.Swap(false) || leader == raft.None || e.leads() {
@@ -72,7 +72,7 @@ func succeeds(outcome <-chan error) bool {
 		select {
 		case err := <-outcome:
 			return err == nil
-		case <-time.After(checkEvery):
+		case <-time.After(timeouts.LeaderCheck):
 		}
 	}
 	return false
@@ -87,7 +87,7 @@ func (m *Member) stand(ctx context.Context, e *engine, leader uint64) {
 		}
 	}
 	_ = e.raft.ForgetLeader(ctx) // It fails only when the engine stops, as Campaign does.
-	if e.campaign(ctx, delay) && wait.For(ctx, voteChecks*checkEvery) {
+	if e.campaign(ctx, delay) && wait.For(ctx, voteChecks*timeouts.LeaderCheck) {
 		e.campaign(ctx, delay)
 	}
 }
@@ -102,7 +102,7 @@ func (e *engine) campaign(ctx context.Context, delay int) (electing bool) {
 		if check >= delay {
 			_ = e.raft.Campaign(ctx)
 		}
-		if !wait.For(ctx, checkEvery) {
+		if !wait.For(ctx, timeouts.LeaderCheck) {
 			break
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/raft/v3/tracker"
 
+	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -20,7 +21,6 @@ const (
 	barrierKey = "\x00barrier"
 	planKey    = "\x00plan"
 
-	handOverTimeout = 2 * time.Second
 	// promoteWithinEntries is how close to the leader a learner must be to get a vote.
 	promoteWithinEntries = 1000
 )
@@ -177,7 +177,7 @@ func (e *engine) canSpare(leaving MemberInfo) bool {
 
 // handOver passes leadership to another voter, and waits until that one leads.
 func (m *Member) handOver(ctx context.Context, e *engine) error {
-	ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeouts.HandOver)
 	defer cancel()
 	for e.leads() {
 		transferee, _ := m.chooseTransferee(ctx, e)
@@ -188,7 +188,7 @@ func (m *Member) handOver(ctx context.Context, e *engine) error {
 		e.raft.TransferLeadership(ctx, uint64(e.MemberID()), transferee.ID)
 		select {
 		case <-changed:
-		case <-time.After(electionTicks * tickMs * time.Millisecond): // Raft has given up on it.
+		case <-time.After(timeouts.Election): // Raft has given up on it.
 		case <-ctx.Done():
 			return fmt.Errorf("handing over leadership: %w", ctx.Err())
 		}
@@ -207,7 +207,7 @@ func (m *Member) chooseTransferee(ctx context.Context, e *engine) (transferee Me
 			slices.ContainsFunc(voters, func(member MemberInfo) bool { return member.ID == r.MemberID && plan.has(member.Addr) })
 	}
 	best := func(r Report) bool { return ideal(r) && !slices.Contains(slow, r.MemberID) }
-	reports := poll(ctx, m.host.client, m.group, []string{m.host.addr}, reportTimeout, best)
+	reports := poll(ctx, m.host.client, m.group, []string{m.host.addr}, timeouts.Probe, best)
 	for _, member := range voters {
 		switch report := reports[member.Addr]; {
 		case best(report):

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -104,7 +105,7 @@ func (m *Member) tryRejoin(ctx context.Context) (how startOptions, err error) {
 
 // collectReports ends at once if it finds a leader.
 func (m *Member) collectReports(ctx context.Context) Reports {
-	return poll(ctx, m.host.client, m.group, append(m.plan().Addrs(), m.host.addr), reportTimeout, leads)
+	return poll(ctx, m.host.client, m.group, append(m.plan().Addrs(), m.host.addr), timeouts.Probe, leads)
 }
 
 func (m *Member) askAdmission(ctx context.Context, leader string) (startOptions, error) {

@@ -6,14 +6,12 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
-const (
-	// reportTimeout is how long a member has to answer before it counts as absent.
-	reportTimeout = time.Second
-	// lastChanceTimeout replaces it before anyone is told that members are missing for good.
-	lastChanceTimeout = 4 * time.Second
-)
+// A member that does not answer within timeouts.Probe is absent. It gets lastChanceFactor times as long before
+// anyone is told that members are missing for good.
+const lastChanceFactor = 4
 
 // Phase is where a member is in its life.
 type Phase string
@@ -57,7 +55,7 @@ type Reports map[string]Report
 
 // Poll asks the nodes at addrs about a group, and then any others that they name.
 func Poll(ctx context.Context, client *rpc.Client, g Group, addrs []string) Reports {
-	return poll(ctx, client, g, addrs, reportTimeout, nil)
+	return poll(ctx, client, g, addrs, timeouts.Probe, nil)
 }
 
 // Examine is Poll that looks again, with a longer timeout, before it finds a group stuck.
@@ -65,12 +63,12 @@ func Examine(ctx context.Context, client *rpc.Client, g Group, addrs []string) R
 	if reports := Poll(ctx, client, g, addrs); !reports.Stuck() {
 		return reports
 	}
-	return poll(ctx, client, g, addrs, lastChanceTimeout, nil)
+	return poll(ctx, client, g, addrs, lastChanceFactor*timeouts.Probe, nil)
 }
 
 // FindLeader returns the address of the first member to claim that it leads, or "".
 func FindLeader(ctx context.Context, client *rpc.Client, g Group, addrs []string) string {
-	return poll(ctx, client, g, addrs, reportTimeout, leads).Leader()
+	return poll(ctx, client, g, addrs, timeouts.Probe, leads).Leader()
 }
 
 func leads(r Report) bool { return r.Leads }

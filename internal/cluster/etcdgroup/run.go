@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -15,9 +16,6 @@ const (
 	// scrubEvery is how often a serving member compares its data with another's again.
 	scrubEvery = 5 * time.Minute
 	tendEvery  = 250 * time.Millisecond
-	// leftBehindAfter is how long a member goes without a leader before it checks whether the group has
-	// moved on without it.
-	leftBehindAfter = 2 * time.Second
 	// withdrawPause lets the requests that hold the server finish before it stops.
 	withdrawPause = 150 * time.Millisecond
 )
@@ -138,7 +136,7 @@ func (m *Member) tend(ctx context.Context, e *engine) {
 			cancel()
 		case e.Lead() != 0:
 			led = time.Now()
-		case time.Since(led) > leftBehindAfter:
+		case time.Since(led) > timeouts.LeftBehind:
 			led = time.Now()
 			if m.isLeftBehind(ctx, e) {
 				m.interrupt(errors.New("the group has moved on without it"))

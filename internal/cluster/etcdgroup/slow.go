@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -20,7 +21,8 @@ import (
 // successor, and chooseTransferee passes it over. Nor can it help to replace that successor, so if slowness
 // follows the lead, elections are as far apart as its probations are long.
 const (
-	judgeEvery = 3 * checkEvery
+	// The leader is judged once in judgeChecks of the failure detector.
+	judgeChecks = 3
 	// Voters are probed until probeFor after the last commit. An idle group loses nothing by a slow leader.
 	probeFor = time.Second
 )
@@ -29,7 +31,7 @@ const (
 func (m *Member) replaceSlowLeaders(ctx context.Context, e *engine) {
 	var committed uint64
 	var committedAt time.Time
-	for wait.For(ctx, judgeEvery) {
+	for wait.For(ctx, judgeChecks*timeouts.LeaderCheck) {
 		if index := e.CommittedIndex(); index != committed {
 			committed, committedAt = index, time.Now()
 		}
@@ -57,7 +59,7 @@ func (m *Member) majorityFindsSlow(ctx context.Context, e *engine, voters Member
 	if !slices.Contains(ours, leader) || slices.Contains(ours, self) {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Probe)
 	defer cancel()
 	others := slices.DeleteFunc(slices.Clone(voters), func(member MemberInfo) bool { return slices.Contains(ours, member.ID) })
 	agrees := make(chan bool, len(others))

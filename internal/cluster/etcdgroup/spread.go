@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -38,7 +39,7 @@ func (m *Member) leaveFullMachine(ctx context.Context, e *engine) {
 // emptierVoter returns the one that should lead in this member's place, if any should. All measure at
 // the same time, so that members which share a machine agree.
 func (m *Member) emptierVoter(ctx context.Context, e *engine) (transferee MemberInfo, ok bool) {
-	ctx, cancel := context.WithTimeout(ctx, loadWindow+reportTimeout)
+	ctx, cancel := context.WithTimeout(ctx, loadWindow+timeouts.Probe)
 	defer cancel()
 	voters, plan := e.members().Voters(), m.plan()
 	loads, errs := make([]float64, len(voters)), make([]error, len(voters))

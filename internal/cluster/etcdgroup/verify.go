@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 const (
@@ -125,7 +127,7 @@ func (e *engine) digest(ctx context.Context, revision int64) (digest, error) {
 
 // catchUp waits until the member has applied everything that was committed before the call.
 func (e *engine) catchUp(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Probe)
 	defer cancel()
 	if e.Lead() == 0 {
 		return errors.New("waiting for a leader")

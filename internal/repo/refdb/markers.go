@@ -15,15 +15,12 @@ import (
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/panics"
+	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wire"
 )
 
-const (
-	// markerTimeout is how long a creation waits for a directory's shard before it looks for a copy.
-	markerTimeout = 250 * time.Millisecond
-	// MarkerCopyTTL is how long the copy of a marker is kept, unless it is renewed.
-	MarkerCopyTTL = 7 * 24 * time.Hour
-)
+// MarkerCopyTTL is how long the copy of a marker is kept, unless it is renewed.
+const MarkerCopyTTL = 7 * 24 * time.Hour
 
 // ClashError reports that a ref cannot be created because another's name is a directory of its own,
 // or the other way round.
@@ -94,7 +91,7 @@ func (db *DB) knownMarker(key refstore.Key) (seen cluster.Epoch, ok bool) {
 //
 // A directory that is new has no copy, and needs its shard: nothing else knows whether a ref has that name.
 func (db *DB) claimDirectory(ctx context.Context, key refstore.Key, forRef string) (cluster.Epoch, error) {
-	brief, cancel := context.WithTimeout(ctx, markerTimeout)
+	brief, cancel := context.WithTimeout(ctx, timeouts.Optional)
 	seen, err := db.placeMarker(brief, key, forRef)
 	cancel()
 	if _, clash := errors.AsType[*ClashError](err); err != nil && !clash {

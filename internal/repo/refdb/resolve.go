@@ -9,14 +9,11 @@ import (
 
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
-const (
-	// resolveWithin bounds how long an update whose outcome is unknown tries to find out.
-	resolveWithin  = 5 * time.Second
-	maxResolveRest = 50 * time.Millisecond
-)
+const maxResolveRest = 50 * time.Millisecond
 
 type outcome int
 
@@ -63,7 +60,7 @@ func (db *DB) commit(ctx context.Context, txn refstore.Txn, u Update, op Op) (re
 	if !errors.Is(err, refstore.ErrUnknown) {
 		return version, found, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, resolveWithin)
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Resolve)
 	defer cancel()
 	for rest := time.Millisecond; ctx.Err() == nil; rest = min(2*rest, maxResolveRest) {
 		if version, found, err = db.swap(ctx, txn); err == nil {

@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wire"
 )
 
@@ -23,8 +24,6 @@ const (
 	copyTTL = time.Second
 	// copyTimeout is how long anyone waits for another ref's shard when a copy would do.
 	copyTimeout = 50 * time.Millisecond
-	// publishTimeout is how long a writer waits for the index entry of its shared line.
-	publishTimeout = 250 * time.Millisecond
 )
 
 // MaxSharedLines is how many of a repository's shared lines SharedLines returns.
@@ -188,7 +187,7 @@ func (db *DB) publish(ctx context.Context, records ...*Record) {
 	if len(entries) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), publishTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeouts.Optional)
 	defer cancel()
 	if err := db.index.Put(ctx, entries...); err != nil {
 		slog.DebugContext(ctx, "the copy of a shared line's record was not saved", "error", err)

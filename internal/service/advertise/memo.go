@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/support/panics"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // memo is a stale-while-revalidate cache of one value: it may be a little old, and is reloaded in the background.
@@ -45,7 +46,7 @@ func (m *memo[T]) get(ctx context.Context, ttl time.Duration, load func(context.
 func (m *memo[T]) reload(loading chan struct{}, generation int, old T, load func(context.Context, T) (T, error)) {
 	release := sync.OnceFunc(func() { close(loading) })
 	defer release()
-	defer time.AfterFunc(timeout, release).Stop()
+	defer time.AfterFunc(timeouts.Listing, release).Stop()
 	ctx, cancel := detached(readTimeout)
 	defer cancel()
 	var value T

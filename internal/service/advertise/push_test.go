@@ -12,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 func TestRepositoryGrowsLargeAndShrinks(t *testing.T) {
@@ -119,7 +120,7 @@ func TestSlowShardIsLeftOutAndWaitedForOnce(t *testing.T) {
 			v, alice := w.gateway(), w.user("alice")
 			v.Use(alice, []string{"refs/heads/others/1"}).Save()
 			w.fail(trunk)
-			for _, allowed := range []time.Duration{2 * timeout, 0} {
+			for _, allowed := range []time.Duration{2 * timeouts.Listing, 0} {
 				start := time.Now()
 				refs, haves := w.forPush(v, alice)
 				if slices.Contains(refs, "main") || !slices.Contains(refs, "others/1") || haves[0] != w.commits[0] {
@@ -130,7 +131,7 @@ func TestSlowShardIsLeftOutAndWaitedForOnce(t *testing.T) {
 				}
 			}
 			w.fail("")
-			time.Sleep(timeout + probeInterval)
+			time.Sleep(timeouts.Listing + probeInterval)
 			if refs, _ := w.forPush(v, alice); !slices.Contains(refs, "main") {
 				t.Errorf("once it is back, shown %v", refs)
 			}

@@ -9,13 +9,11 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
 const (
-	// timeout is how long a listing waits for a shard before it asks whether that shard is down. It spans a
-	// change of leader, because leaving a ref out can cost its owner a refused push.
-	timeout = 750 * time.Millisecond
 	// A shard that is down is probed in the background, and no listing waits for it until it answers, or
 	// until maxSkip has passed.
 	probeInterval = 50 * time.Millisecond
@@ -65,11 +63,11 @@ func (v *Views) tips(ctx context.Context, repo cluster.RepoID, refs []string) ([
 	return tips, ctx.Err()
 }
 
-// whileUp returns a context that ends, once timeout has passed, as soon as the shard of one of some refs is down.
+// whileUp returns a context that ends, once timeouts.Listing has passed, as soon as the shard of one of some refs is down.
 func (v *Views) whileUp(ctx context.Context, repo cluster.RepoID, refs []string) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	down := func(ref string) bool { return v.isDown(shardOf(v.catalog.State(), repo, ref)) }
-	watch := time.AfterFunc(timeout, func() {
+	watch := time.AfterFunc(timeouts.Listing, func() {
 		for !slices.ContainsFunc(refs, down) && wait.For(ctx, probeInterval) {
 		}
 		cancel()

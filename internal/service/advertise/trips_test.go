@@ -9,6 +9,7 @@ import (
 
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // distantGateway is a gateway whose every read of refs, and every call to the index, takes some time. A write
@@ -78,7 +79,7 @@ func TestAFetchByNameWritesTheViewBesideItsReadAndWaitsForBoth(t *testing.T) {
 		w.wantTrips(1, "a fetch", func() { w.wantFetch(v, alice, byName("others/1", tags), "others/1", "refs/tags/v1") })
 
 		// However late the write is, a lease through another gateway finds the ref. A tag is not the tentative member.
-		slow := w.distantGateway(trip, 3*timeout)
+		slow := w.distantGateway(trip, 3*timeouts.Listing)
 		w.wantFetch(slow, alice, byName("others/2"), "others/2")
 		w.wantPush(w.gateway(), alice, "main", "others/1", "others/2")
 		w.wantFetch(slow, alice, byName("v1"), "refs/tags/v1")
@@ -135,10 +136,10 @@ func TestAnAdvertisementTakesOneTripIfTheNodeKnowsTheView(t *testing.T) {
 func TestASlowMachineChangesNothingThatIsAdvertised(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		w.grow(99)
-		alice, slow := w.user("alice"), w.distantGateway(2*timeout, 2*timeout)
+		alice, slow := w.user("alice"), w.distantGateway(2*timeouts.Listing, 2*timeouts.Listing)
 		w.forPush(slow, w.user("bob"))
 		time.Sleep(sizeTTL / 2)
-		other := w.distantGateway(0, 2*timeout)
+		other := w.distantGateway(0, 2*timeouts.Listing)
 		w.serve(other, alice, 42, true)
 		other.Use(alice, []string{"refs/heads/others/1", "refs/heads/others/2"}).Save()
 		w.wantPush(slow, alice, "main", "others/1", "others/2")

@@ -10,7 +10,6 @@ package forward
 import (
 	"context"
 	"runtime"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -19,12 +18,10 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 const (
-	// timeout is how long a gateway waits for an owner before it does the work itself. It waits only silentTimeout if
-	// the owner is found to be slow or down.
-	timeout, silentTimeout = 400 * time.Millisecond, 100 * time.Millisecond
 	// A node works on this many of other gateways' requests at once, for each core. It hands back the rest.
 	forwardedPerCore = 32
 )
@@ -67,9 +64,9 @@ func (f *Forwarder) OwnerOf(repo *cluster.Repo, ref string) string {
 
 // Ask calls an owner, and does not wait long for it.
 func (f *Forwarder) Ask(ctx context.Context, addr string, m rpc.Method, request []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Owner)
 	defer cancel()
-	ctx, stop := rpc.WhileHealthy(ctx, f.Client.Healthy, addr, silentTimeout)
+	ctx, stop := rpc.WhileHealthy(ctx, f.Client.Healthy, addr, timeouts.SilentOwner)
 	defer stop()
 	return f.Client.Call(ctx, addr, m, request)
 }

@@ -38,6 +38,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 const (
@@ -47,10 +48,8 @@ const (
 	landWithin = time.Minute
 	// maxQueuesTried is how many nodes a change is offered to before its own gateway queues it.
 	maxQueuesTried = 3
-	// A queue that has not answered after queueTimeout, and some more for a large change, is passed
-	// over for distrustSpan. One whose node answers nothing at all gets only silentTimeout.
-	queueTimeout          = 2 * time.Second
-	silentTimeout         = 400 * time.Millisecond
+	// A queue that has not answered after timeouts.Queue, and some more for a large change, is passed
+	// over for distrustSpan. One whose node answers nothing at all gets only timeouts.SilentQueue.
 	slowestBytesPerSecond = 4 << 20
 	distrustSpan          = 10 * time.Second
 	// lateTimeout is how long a refusal waits for the queues that were passed over, which may yet land
@@ -229,7 +228,7 @@ func (l *Lander) offerInTurn(ctx context.Context, c *change) (_ push.Result, may
 
 // firstVerdict returns the first landing or refusal, and the offers before it, which may still be open.
 func (l *Lander) firstVerdict(ctx context.Context, c *change) (_ push.Result, passedOver []*offer) {
-	message, timeout := c.encode(), queueTimeout
+	message, timeout := c.encode(), timeouts.Queue
 	if c.large {
 		timeout = landWithin
 	}
@@ -261,7 +260,7 @@ func (l *Lander) offer(ctx context.Context, node cluster.Node, message []byte) *
 	o := &offer{done: make(chan struct{})}
 	go func() {
 		defer close(o.done)
-		ctx, stop := rpc.WhileHealthy(ctx, l.config.Client.Alive, node.Addr, silentTimeout+transferTime(message))
+		ctx, stop := rpc.WhileHealthy(ctx, l.config.Client.Alive, node.Addr, timeouts.SilentQueue+transferTime(message))
 		defer stop()
 		switch reply, err := l.config.Client.Call(ctx, node.Addr, methodLand, message); {
 		case err == nil:

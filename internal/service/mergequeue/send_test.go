@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 func TestAChangeLeavesAFrozenQueueBeforeItsTimeoutIsOver(t *testing.T) {
@@ -21,7 +22,7 @@ func TestAChangeLeavesAFrozenQueueBeforeItsTimeoutIsOver(t *testing.T) {
 	go server.Serve(port.Listen())
 	port.Freeze()
 	defer port.Thaw()
-	ctx, cancel := context.WithTimeout(t.Context(), queueTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), timeouts.Queue)
 	defer cancel()
 	o := New(Config{Client: client}).offer(ctx, cluster.Node{Addr: port.Addr}, nil)
 	<-o.done
@@ -54,7 +55,7 @@ func conflictAfter(t *testing.T, queue rpc.Handler) error {
 
 func TestASlowQueueIsHeardBeforeAConflictIsReported(t *testing.T) {
 	err := conflictAfter(t, func(context.Context, []byte) ([]byte, error) {
-		time.Sleep(queueTimeout + time.Second)
+		time.Sleep(timeouts.Queue + time.Second)
 		return encodeResult(push.Result{Err: &push.Refusal{Reason: push.Conflict, Message: "conflict in a"}}), nil
 	})
 	if reasonOf(err) != push.Conflict {

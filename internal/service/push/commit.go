@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,10 +13,8 @@ import (
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/panics"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
-
-// viewTimeout is how long a push waits for index entries that it can do without.
-const viewTimeout = 500 * time.Millisecond
 
 // commit swaps the ref's record, which is the commit point (I3). No push is acknowledged until its commits
 // are in the index too, since that is how a fetch by id finds them.
@@ -101,7 +98,7 @@ func (p *push) startIndexing(ctx context.Context, u *update, b *build) (wait fun
 		if needed {
 			return p.store.Index.Put(ctx, entries...)
 		}
-		ctx, cancel := context.WithTimeout(ctx, viewTimeout)
+		ctx, cancel := context.WithTimeout(ctx, 2*timeouts.Optional)
 		defer cancel()
 		if err := p.store.Index.Put(ctx, entries...); err != nil {
 			slog.DebugContext(ctx, "the view of a push was not saved", "ref", u.Ref, "error", err)

@@ -5,14 +5,10 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc"
 )
-
-// timeout bounds the wait for nodes that answer pings but whose disks hang.
-const timeout = 5 * time.Second
 
 // ErrUnavailable means that too few of a key's nodes, or of their fallback replicas, are working.
 var ErrUnavailable = errors.New("the index is unavailable")

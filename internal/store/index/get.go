@@ -11,11 +11,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/cluster/rpc"
-)
-
-const (
-	// Get makes do without the nodes that are down after downTimeout, and without any after slowTimeout.
-	downTimeout, slowTimeout = 100 * time.Millisecond, 2 * time.Second
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 type answer struct {
@@ -66,7 +62,7 @@ func (c *Client) get(
 	}
 	req := message.Encode(asked.fields)
 
-	tries := rpc.NewTries[answer](len(unasked), c.gets.HedgeAfter(), timeout, errSlow)
+	tries := rpc.NewTries[answer](len(unasked), c.gets.HedgeAfter(), timeouts.IndexCall, errSlow)
 	defer tries.Stop()
 	answers := tries.Answers
 	poll := poll{limit: max(limit, 0), unheard: slices.Clone(unasked), sets: make([][]Entry, len(keys)), began: tries.Began}
@@ -152,18 +148,18 @@ func (p *poll) note(a answer) {
 // so a quorum of others is no substitute until it can be passed over.
 func (c *Client) awaitsTrusted(p *poll) bool {
 	return p.trusted != 0 && len(p.unheard) > 0 && p.unheard[0].ID == p.trusted &&
-		!c.passesOver(p.unheard[0]) && time.Since(p.began) < slowTimeout
+		!c.passesOver(p.unheard[0]) && time.Since(p.began) < timeouts.IndexSlow
 }
 
 func (c *Client) enough(p *poll, quorum int) bool {
 	switch {
 	case p.decided || p.synced >= quorum || len(p.unheard) == 0:
 		return true
-	case p.answered == 0 || p.answered < quorum && time.Since(p.began) < downTimeout:
+	case p.answered == 0 || p.answered < quorum && time.Since(p.began) < timeouts.IndexDown:
 		return false
 	}
 	alive := func(n cluster.Node) bool { return !c.down(n) }
-	return time.Since(p.began) >= slowTimeout || !slices.ContainsFunc(p.unheard, alive)
+	return time.Since(p.began) >= timeouts.IndexSlow || !slices.ContainsFunc(p.unheard, alive)
 }
 
 // selfFirst is candidates, with this node ahead of the other owners.

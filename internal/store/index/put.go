@@ -8,13 +8,10 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 const (
-	// An overdue Put first tries all of an entry's owners. After that it adds a fallback replica each time, if an
-	// awaited node looks unhealthy. It gives a healthy node fallbackAfter, because readers will ask that node and
-	// not its fallback.
-	fallbackAfter = 2 * time.Second
 	// maxPutBytes bounds the entries in one round of calls.
 	maxPutBytes = 1 << 20
 	// A removal is remembered for the grace period, but at least for minRemovalTTL.
@@ -113,10 +110,14 @@ func (c *Client) reachPassedOver(p *placement, s partition, chosen []cluster.Nod
 
 // put sends each item to as many nodes as it needs, and to more if those fail or are slow. Calls
 // that are left when it returns finish in the background.
+//
+// An overdue Put first tries all of an entry's owners. After that it adds a fallback replica each time, if an
+// awaited node looks unhealthy. It gives a healthy node timeouts.IndexSlow, because readers will ask that node and
+// not its fallback.
 func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 	defer c.postpone(p, slices.Clone(items))
 	rest := c.restLeft(p, items)
-	tries := rpc.NewTries[*delivery](len(items)*len(p.ranking(0)), rest+c.puts.HedgeAfter(), timeout, errSlow)
+	tries := rpc.NewTries[*delivery](len(items)*len(p.ranking(0)), rest+c.puts.HedgeAfter(), timeouts.IndexCall, errSlow)
 	defer tries.Stop()
 	failure := errNoNodes
 	var awaited []*delivery
@@ -154,7 +155,7 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 		case width == 0:
 			width = p.replicas
 			tries.HedgeAfter(c.puts.HedgeAfter())
-		case time.Since(start) >= fallbackAfter || slices.ContainsFunc(awaited, stuck):
+		case time.Since(start) >= timeouts.IndexSlow || slices.ContainsFunc(awaited, stuck):
 			width++
 		}
 	}
@@ -163,7 +164,7 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 // arrived reports whether an item has got as far as its writer waits for.
 func (c *Client) arrived(it *item, awaited []*delivery, start time.Time) bool {
 	askedFirst := func(d *delivery) bool { return d.node.ID == it.askedFirst && !c.passesOver(d.node) }
-	return it.confirmed >= it.needed && (!slices.ContainsFunc(awaited, askedFirst) || time.Since(start) >= slowTimeout)
+	return it.confirmed >= it.needed && (!slices.ContainsFunc(awaited, askedFirst) || time.Since(start) >= timeouts.IndexSlow)
 }
 
 // postpone leaves each item to be sent later to the rest of its nodes.

@@ -41,6 +41,10 @@ var (
 	Quorum time.Duration
 	// Commit is how long a log entry may take before its outcome is called unknown.
 	Commit time.Duration
+	// HandOver bounds a transfer of leadership.
+	HandOver time.Duration
+	// LeftBehind is how long a member goes without a leader before it checks whether the group has moved on without it.
+	LeftBehind time.Duration
 )
 
 // Changes to the catalog.
@@ -54,6 +58,13 @@ var (
 	// Stall is how long a call may go unanswered before the other members are asked whether they can do better.
 	// The call stays with the leader until Failover, even if a follower could take it.
 	Stall, Failover time.Duration
+	// Search bounds the question to all members of who can answer. It leaves time to connect, and for Quorum to pass.
+	// The leader is still chosen if it answers within LeaderGrace of a follower.
+	Search, LeaderGrace time.Duration
+	// Liveness is how long a member that was replaced has to show that it still runs.
+	Liveness time.Duration
+	// Partial is how long a read of many shards waits, if its caller can do with a partial result.
+	Partial time.Duration
 	// Listing is how long a listing waits for a shard before it asks whether that shard is down. It outlasts
 	// an election, because a ref that is left out can cost its owner a refused push.
 	Listing time.Duration
@@ -106,12 +117,18 @@ func SetRoundTrip(roundTrip time.Duration) {
 	LeaderCheck = Tick * 2 / 5
 	Quorum = 1000*ms + 16*extra
 	Commit = 3000*ms + 30*extra
+	HandOver = 2000*ms + 16*extra
+	LeftBehind = 2000*ms + 26*extra
 
 	CatalogCall = 3000*ms + 12*extra
 	CatalogChange = 10000*ms + 24*extra
 
 	Stall = 100*ms + 3*extra
 	Failover = 400*ms + 8*extra
+	Search = Quorum + Probe
+	LeaderGrace = 50*ms + extra
+	Liveness = 250*ms + 3*extra
+	Partial = Quorum
 	Listing = 750*ms + 14*extra
 	ShardDown = 1500*ms + 26*extra
 	ShardCall = 4000*ms + 34*extra

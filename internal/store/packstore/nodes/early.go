@@ -10,6 +10,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // An early commit takes the trip to a pack's replicas off the path of a push.
@@ -30,8 +31,6 @@ import (
 const (
 	// askEvery is how often Await asks for the receipts that have not come by themselves.
 	askEvery = 50 * time.Millisecond
-	// awaitTimeout outlasts the resending of a lost packet.
-	awaitTimeout = 350 * time.Millisecond
 	// keptReceipts is the least number of packs whose receipts a node remembers (I7).
 	keptReceipts = 2048
 )
@@ -73,7 +72,7 @@ func (c *Client) Await(ctx context.Context, lacking packstore.Shortfall) error {
 	if met {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, awaitTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Receipts)
 	defer cancel()
 	ask := time.NewTicker(askEvery)
 	defer ask.Stop()

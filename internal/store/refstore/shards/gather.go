@@ -9,14 +9,12 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
 // A partial listing waits out an election, but hardly waits for a shard that has been down for longer.
-const (
-	partialTimeout = time.Second
-	minPartialWait = 25 * time.Millisecond
-)
+const minPartialWait = 25 * time.Millisecond
 
 // partialResult is one shard's answer to a question about all slots.
 type partialResult struct {
@@ -31,9 +29,9 @@ type partialResult struct {
 // not block, and must send one result. A slot that migrates meanwhile may be in two answers, and then either will
 // do. If it is in none, all the shards are asked again.
 func (c *Client) gather(ctx context.Context, r refstore.Range, ask func(*shard, chan<- partialResult)) ([]partialResult, error) {
-	limit := proto.Timeout
+	limit := timeouts.ShardCall
 	if r.Partial {
-		limit = partialTimeout
+		limit = timeouts.Partial
 	}
 	deadline := time.Now().Add(limit)
 	for try := 1; ; try++ {
@@ -104,7 +102,7 @@ func slotsOutside(r refstore.Range) (outside proto.SlotSet) {
 func partialWait(waiting map[*shard]bool, deadline time.Time) time.Duration {
 	wait := minPartialWait
 	for s := range waiting {
-		wait = max(wait, min(time.Until(deadline), partialTimeout-s.DownFor()))
+		wait = max(wait, min(time.Until(deadline), timeouts.Partial-s.DownFor()))
 	}
 	return wait
 }

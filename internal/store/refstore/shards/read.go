@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore/shards/batch"
 	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // ReadLocal implements refstore.Store.
@@ -76,7 +77,7 @@ func (c *Client) read(ctx context.Context, queries []refstore.Query, direct bool
 	}
 	call := &readCall{
 		client: c, queries: queries, direct: direct,
-		deadline: time.Now().Add(proto.Timeout), answered: make(chan *readPart, len(queries)),
+		deadline: time.Now().Add(timeouts.ShardCall), answered: make(chan *readPart, len(queries)),
 	}
 	for call.send(all, 0); call.pending > 0; call.pending-- {
 		select {

@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -20,7 +21,7 @@ func (c *Client) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, 
 	if err := txn.Check(); err != nil {
 		return refstore.Absent, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, proto.Timeout)
+	ctx, cancel := context.WithTimeout(ctx, timeouts.ShardCall)
 	defer cancel()
 	slot, body := txn.Slot(), proto.EncodeTxn(txn)
 	for try := 1; ; try++ {

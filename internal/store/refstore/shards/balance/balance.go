@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -80,7 +81,7 @@ func awaitStable(ctx context.Context, pool *conn.Pool) (all map[cluster.ShardID]
 		ownerless += balanceInterval
 		if receiving {
 			ownerless = 0
-		} else if ownerless > proto.Timeout {
+		} else if ownerless > timeouts.ShardCall {
 			return nil, waited, errors.New("some slots belong to no shard that this node knows")
 		}
 		if !wait.For(ctx, balanceInterval*time.Duration(1+len(ids)/8)) {

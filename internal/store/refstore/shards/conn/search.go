@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -16,19 +17,9 @@ const (
 	// searchGap spaces the searches of one shard, and leaderGap those made while a follower answers.
 	searchGap = 20 * time.Millisecond
 	leaderGap = 250 * time.Millisecond
-	// searchTimeout leaves time to connect, and for a member's barrier to fail.
-	searchTimeout = proto.BarrierTimeout + time.Second
-	// leaderGrace is how long the leader may answer after a follower, and still be chosen.
-	leaderGrace = 50 * time.Millisecond
-	// followerDelay is how long a stalled call stays with the leader when a follower could take it.
-	followerDelay = 400 * time.Millisecond
-	// livenessTimeout is how long a member that was replaced has to show that it still runs.
-	livenessTimeout = 250 * time.Millisecond
 	// outageTimeout is how long a call waits for a shard whose searches have all failed for longer than
 	// proto.Timeout. It is a circuit breaker: a request may ask a shard several times, and holds a permit meanwhile.
 	outageTimeout = 250 * time.Millisecond
-	// downAfter is how long a shard's searches must fail for it to be down. It outlasts an election with a split vote.
-	downAfter = 1500 * time.Millisecond
 )
 
 // Down reports whether a shard has no quorum: most of its members are not alive, or none has been able to answer
@@ -45,7 +36,7 @@ func (p *Pool) Down(id cluster.ShardID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.wanted = time.Now()
-	return living <= len(members)/2 || !s.failing.IsZero() && time.Since(s.failing) > downAfter
+	return living <= len(members)/2 || !s.failing.IsZero() && time.Since(s.failing) > timeouts.ShardDown
 }
 
 // Locate returns the address of a member that can answer, and waits for one if none is known.
@@ -57,7 +48,7 @@ func (s *Shard) Locate(ctx context.Context) (string, error) {
 			s.mu.Unlock()
 			return addr, nil
 		}
-		if broken == nil && !s.failing.IsZero() && time.Since(s.failing) > proto.Timeout {
+		if broken == nil && !s.failing.IsZero() && time.Since(s.failing) > timeouts.ShardCall {
 			broken = time.After(outageTimeout)
 		}
 		s.wanted = time.Now()
@@ -80,13 +71,13 @@ func (s *Shard) awaitTakeover(ctx context.Context, addr string) bool {
 	for began := time.Now(); ctx.Err() == nil; {
 		s.mu.Lock()
 		other := s.target != addr && s.target != ""
-		if other && (s.targetLeads || time.Since(began) > followerDelay) {
+		if other && (s.targetLeads || time.Since(began) > timeouts.Failover) {
 			s.mu.Unlock()
 			return true
 		}
-		if s.target != "" && time.Since(s.searched) < StallDelay {
+		if s.target != "" && time.Since(s.searched) < timeouts.Stall {
 			s.mu.Unlock()
-			wait.For(ctx, StallDelay/4)
+			wait.For(ctx, timeouts.Stall/4)
 			continue
 		}
 		search := s.startSearch()
@@ -106,10 +97,10 @@ func (s *Shard) outwait(ctx context.Context, addr string) {
 	ctx, stop := rpc.WhileHealthy(ctx, s.Pool.Calls.Healthy, addr, 0)
 	defer stop()
 	for s.Pool.Calls.Healthy(addr) {
-		brief, cancel := context.WithTimeout(ctx, livenessTimeout)
+		brief, cancel := context.WithTimeout(ctx, timeouts.Liveness)
 		_, err := s.Send(brief, addr, proto.MethodPing, nil, proto.Ignored)
 		cancel()
-		if err != nil || !wait.For(ctx, livenessTimeout) {
+		if err != nil || !wait.For(ctx, timeouts.Liveness) {
 			return
 		}
 	}
@@ -164,7 +155,7 @@ func (s *Shard) startSearch() <-chan struct{} {
 		close(s.search)
 		s.search = nil
 		// While calls are failing early, the searches go on without a gap, so that none misses the shard's return.
-		if found.err == nil || time.Since(s.wanted) > proto.Timeout {
+		if found.err == nil || time.Since(s.wanted) > timeouts.ShardCall {
 			s.failing = time.Time{}
 		} else {
 			s.failing = cmp.Or(s.failing, began)
@@ -195,7 +186,7 @@ func (f finding) kind() string {
 // an election the answers come the moment that it ends. A follower is chosen when this node cannot
 // reach the leader and the follower can.
 func (s *Shard) probe() finding {
-	ctx, cancel := context.WithTimeout(context.Background(), searchTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), timeouts.Search)
 	defer cancel()
 	state := s.Pool.Catalog.State()
 	members := state.Shards[s.ID].Members
@@ -217,12 +208,12 @@ func (s *Shard) probe() finding {
 			case f.err == nil && f.leads:
 				return f
 			case f.err == nil && best.err != nil:
-				best, limit = f, time.After(leaderGrace)
+				best, limit = f, time.After(timeouts.LeaderGrace)
 			case best.err != nil:
 				// A member that is silent must not keep the others from being asked again.
 				best.err = f.err
 				if limit == nil && errors.Is(f.err, proto.ErrNotNow) {
-					limit = time.After(proto.BarrierTimeout / 2)
+					limit = time.After(timeouts.Quorum / 2)
 				}
 			}
 		case <-limit:

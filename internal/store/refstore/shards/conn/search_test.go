@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // loneMember is the catalog and the network of a shard of one, which answers any call unless it is down.
@@ -54,7 +55,7 @@ func TestOnlyAnUnbrokenOutageFailsCallsEarly(t *testing.T) {
 			defer time.AfterFunc(lasting, func() { member.down.Store(false) }).Stop()
 			return s.Call(t.Context(), proto.MethodRead, nil, func(*message.Codec) {})
 		}
-		const brief = proto.Timeout * 3 / 4
+		brief := timeouts.ShardCall * 3 / 4
 		openBreaker := func() {
 			t.Helper()
 			for _, lasting := range []time.Duration{time.Hour, brief, brief} {
@@ -79,9 +80,9 @@ func TestOnlyAnUnbrokenOutageFailsCallsEarly(t *testing.T) {
 		}
 
 		openBreaker()
-		time.Sleep(2 * proto.Timeout)
+		time.Sleep(2 * timeouts.ShardCall)
 		before := member.calls.Load()
-		time.Sleep(2 * proto.Timeout)
+		time.Sleep(2 * timeouts.ShardCall)
 		if calls := member.calls.Load() - before; calls > 0 {
 			t.Errorf("with no one waiting, the shard was called %d times", calls)
 		}
@@ -108,16 +109,16 @@ func TestAShardOfLivingMembersIsDownOnceItHasLongHadNoQuorum(t *testing.T) {
 		c := NewPool(member, member)
 		member.down.Store(true)
 		go c.Shard(1).Call(t.Context(), proto.MethodRead, nil, func(*message.Codec) {})
-		time.Sleep(downAfter / 2)
+		time.Sleep(timeouts.ShardDown / 2)
 		if c.Down(1) {
 			t.Error("an election was taken for an outage")
 		}
-		time.Sleep(downAfter)
+		time.Sleep(timeouts.ShardDown)
 		if !c.Down(1) {
 			t.Error("the shard is not down")
 		}
 		member.down.Store(false)
-		time.Sleep(searchTimeout)
+		time.Sleep(timeouts.Search)
 		if c.Down(1) {
 			t.Error("the shard is still down after its return")
 		}
@@ -147,7 +148,7 @@ func TestASwapLeavesAReplacedMemberThatIsKnownToBeSilentAtOnce(t *testing.T) {
 		defer cancel()
 		began := time.Now()
 		err := s.Try(ctx, "the old leader", proto.MethodSwap, nil, proto.Ignored)
-		if took := time.Since(began); !errors.Is(err, rpc.ErrNoReply) || took != StallDelay || network.calls.Load() != 1 {
+		if took := time.Since(began); !errors.Is(err, rpc.ErrNoReply) || took != timeouts.Stall || network.calls.Load() != 1 {
 			t.Errorf("got %v after %v and %d calls", err, took, network.calls.Load())
 		}
 	})

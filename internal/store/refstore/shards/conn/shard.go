@@ -13,11 +13,8 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
-
-// StallDelay is how long a call may go unanswered before the other members are asked whether they can
-// do better. A false alarm costs three empty reads.
-const StallDelay = 100 * time.Millisecond
 
 // Local is a shard's replica on this node, as far as it can be used without a call.
 type Local interface {
@@ -70,7 +67,7 @@ type Shard struct {
 
 // Call repeats an idempotent call until some member answers it, and decodes the answer into reply.
 func (s *Shard) Call(ctx context.Context, m proto.Method, body []byte, reply message.Fields) error {
-	ctx, cancel := context.WithTimeout(ctx, proto.Timeout)
+	ctx, cancel := context.WithTimeout(ctx, timeouts.ShardCall)
 	defer cancel()
 	for {
 		addr, err := s.Locate(ctx)
@@ -91,7 +88,7 @@ func Undone(err error) bool { return errors.Is(err, rpc.ErrNotSent) || errors.Is
 func (s *Shard) Try(ctx context.Context, addr string, m proto.Method, body []byte, reply message.Fields) error {
 	attempt, abandon := context.WithCancel(ctx)
 	defer abandon()
-	stalled := time.AfterFunc(m.Poll+StallDelay, func() {
+	stalled := time.AfterFunc(m.Poll+timeouts.Stall, func() {
 		if !s.awaitTakeover(attempt, addr) {
 			return
 		}

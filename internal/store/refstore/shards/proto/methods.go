@@ -6,10 +6,6 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc"
 )
 
-// Timeout is how long a call waits for a shard that has no quorum, or a slot that has no owner,
-// before it fails with ErrUnavailable.
-const Timeout = 4 * time.Second
-
 // MethodTerms asks a node for the Raft term of each shard that it serves. replica/barrier.go says why.
 const MethodTerms rpc.Method = "refs.terms"
 
@@ -70,10 +66,6 @@ var (
 	// ErrCompacted means that the history asked for is gone.
 	ErrCompacted = rpc.NewError("refs.compacted", "the shard has dropped that part of its history")
 )
-
-// BarrierTimeout is how long a member waits for a quorum before it says that it has none. It
-// outlasts an election.
-const BarrierTimeout = time.Second
 
 // WideKeys is the number of keys from which a read counts as wide. A replica answers wide reads from its read
 // cache.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // A read is linearizable if the member that answers has every write that was acknowledged before the
@@ -44,7 +45,7 @@ func (r *replica) CurrentTerm() proto.MemberTerm {
 // claimLead waits until a leader has applied its commit index, and returns its claim. Any other member
 // makes none.
 func (r *replica) claimLead(ctx context.Context) (proto.LeaderClaim, error) {
-	lead, err := r.etcd.Leadership(ctx, proto.BarrierTimeout)
+	lead, err := r.etcd.Leadership(ctx, timeouts.Quorum)
 	if err != nil {
 		return proto.LeaderClaim{}, fmt.Errorf("%w: %w", proto.ErrNotNow, err)
 	}
@@ -85,7 +86,7 @@ func (r *replica) barrier(ctx context.Context) error {
 
 func (r *replica) readIndex(ctx context.Context) error {
 	slowBarriers.Inc()
-	ctx, cancel := context.WithTimeout(ctx, proto.BarrierTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Quorum)
 	defer cancel()
 	if r.etcd.ReadIndex(ctx) != nil {
 		return fmt.Errorf("%w: it cannot reach a quorum", proto.ErrNotNow)

@@ -20,6 +20,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/store/refstore/shards/shardtest"
 	"coppice.dev/coppice/internal/store/refstore/storetest"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // partition is a gateway on the wrong side of one. It calls a leader that has been replaced and does not
@@ -265,7 +266,7 @@ func TestEveryKindOfReadAsksLeaderAndFollowerAtOnce(t *testing.T) {
 					}
 					select {
 					case <-both:
-					case <-time.After(conn.StallDelay / 2):
+					case <-time.After(timeouts.Stall / 2):
 						early.Store(true)
 					}
 				}

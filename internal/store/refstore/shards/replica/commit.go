@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -24,8 +25,6 @@ const (
 	stepBytes = 128
 	// maxShardWriters bounds the swaps that wait for a log entry (I7).
 	maxShardWriters = 4096
-	// commitTimeout is how long a log entry may take before its outcome is called unknown.
-	commitTimeout = 3 * time.Second
 	// answerGrace lets the answer to an entry that has been applied reach its proposer.
 	answerGrace = 50 * time.Millisecond
 )
@@ -80,7 +79,7 @@ func (r *replica) propose(txn *pb.TxnRequest) (*pb.TxnResponse, error) {
 	if termCtx == nil || (*termCtx).Err() != nil || r.etcd.LeaderID() == 0 {
 		return nil, fmt.Errorf("%w: it knows no leader", proto.ErrNotNow)
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), commitTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), timeouts.Commit)
 	defer cancel()
 	defer context.AfterFunc(*termCtx, func() { r.awaitInherited(ctx); cancel() })()
 	done, err := r.etcd.Txn(ctx, txn)

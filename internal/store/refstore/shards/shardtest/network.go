@@ -7,7 +7,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc"
-	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -58,7 +58,7 @@ func (l network) CallBulk(ctx context.Context, addr string, m rpc.Method, req []
 
 func (l network) Start(addr string, m rpc.Method, req []byte, done func([]byte, error)) {
 	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), proto.Timeout)
+		ctx, cancel := context.WithTimeout(context.Background(), timeouts.ShardCall)
 		defer cancel()
 		done(l.Call(ctx, addr, m, req))
 	}()
