@@ -139,7 +139,7 @@ since each late heartbeat makes them loyal again, short of forcing an election w
 
 ## A stall that was the test's
 
-On two cores, `TestMovesSurviveACrashAtEveryStep` failed with "did not answer in time", and we suspected the quicker elections. But it
+On two cores, `TestMigrationsSurviveACrashAtEveryStep` failed with "did not answer in time", and we suspected the quicker elections. But it
 failed as often before them: 4 runs of 77, against 8 of 141. The test's network lost a call for good and carried later ones, which TCP cannot do.
 If the cut healed before anyone took over, that call waited out its 4 s. With held calls delivered late, 203 runs of 203 passed.
 

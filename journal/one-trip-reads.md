@@ -16,7 +16,7 @@ Commit 0e6bf20 has the first two. `COPPICE_LEADER_ASKS=1` selects the first ther
 
 One shard, 21 gateways, and 5 ms added to each call. The range is of three runs. A sleep that overshoots makes one trip read as 1.2.
 
-    go test -run xx -bench DistantReads -benchtime 3s -cpu 4 ./internal/store/refstore/shards
+    go test -run xx -bench DistantReads -benchtime 3s -cpu 4 ./internal/store/refstore/shards/replica
 
 | Reads a second | The leader asks: trips | calls | The gateway asks: trips | calls |
 |---|---|---|---|---|

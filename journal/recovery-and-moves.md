@@ -11,7 +11,7 @@ stage, left a follower behind, let the move go on, and recovered from that follo
 | the source's release | its copy stayed frozen, and those slots could never move back |
 | the destination's move, or its taking | no owner, for good; and if the source had purged, every ref of the slots was lost |
 
-    go test -run 'ARecoveryAt|ARecoveryFrom|BothEnds' ./internal/store/refstore/shards
+    go test -run 'ARecoveryAt|ARecoveryFrom|BothEnds' ./internal/store/refstore/shards/replica
 
 ## Who mends it
 

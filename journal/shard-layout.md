@@ -62,7 +62,7 @@ With both changes (69fb9a1), 3 million branches peaked at 2.8 GiB on the followe
 All on a machine with a load of 100 on 32 cores, so the times are upper bounds.
 
 - A leader cut off at 3,000 pushes/s, this layer alone, six runs: no call failed, and the longest waits were 350, 420,
-  436, 478, 512 and 676 ms (`go test -run - -bench CutOff -benchtime 9000x -cpu 16 ./internal/store/refstore/shards`).
+  436, 478, 512 and 676 ms (`go test -run - -bench CutOff -benchtime 9000x -cpu 16 ./internal/store/refstore/shards/replica`).
 - Three nodes joining a shard of 3 million branches: each move of 128 slots took 35 to 65 s, and paused them for 7 to
   21 ms. Of 25,947 pushes in one such run none missed; of 8,115 in another one did, and I did not keep the reason.
 - A whole listing of 3 million refs did not end in 60 s. Its pages have since grown fourfold; that is not measured.

@@ -78,7 +78,8 @@ func TestACutOffLeaderDoesNotSayThatNothingHasChanged(t *testing.T) {
 	minority := f
 	minority.Store = r.Beside(1, leader)
 	at := checkpointOf(minority, f.Range())
-	defer r.Isolate(1, leader)()
+	heal := r.Isolate(1, leader)
+	defer heal()
 	f.Set(f.Key("x"), "new")
 	if changes, _, err := minority.Store.Changes(t.Context(), f.Range(), at); !errors.Is(err, refstore.ErrUnavailable) {
 		t.Errorf("the minority has the changes %v, %v", changes, err)

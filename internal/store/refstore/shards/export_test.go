@@ -4,6 +4,8 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 )
 
+// These are for the package's external tests, which are external because package shardtest imports this one.
+
 const RelayMethod = methodRelay
 
 var RelayThreshold = minRelayedGateways

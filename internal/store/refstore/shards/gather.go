@@ -107,7 +107,7 @@ func partialWait(waiting map[*shard]bool, deadline time.Time) time.Duration {
 	return wait
 }
 
-// Raise implements refstore.Store. Watermarks go with a slot when it moves, so it is enough that each
+// Raise implements refstore.Store. Watermarks go with a slot when it migrates, so it is enough that each
 // slot was raised at the shard that then owned it.
 func (c *Client) Raise(ctx context.Context, watermark refstore.Fence) error {
 	ctx, cancel := context.WithCancel(ctx)

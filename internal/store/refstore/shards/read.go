@@ -153,7 +153,10 @@ func (p *readPart) collect(results []refstore.Result) (again []int) {
 	for at, i := range p.indexes {
 		if p.err != nil {
 			results[i].Err = p.err
-		} else if results[i] = p.results[p.places[at]]; errors.Is(results[i].Err, errMoved) {
+			continue
+		}
+		results[i] = p.results[p.places[at]]
+		if errors.Is(results[i].Err, errMoved) {
 			results[i].Err, again = errBetweenOwners, append(again, i)
 		}
 	}

@@ -51,7 +51,8 @@ func TestAHotKeyIsReadFreshThroughARelayOrWithoutOne(t *testing.T) {
 	}
 	grouptest.Await(t, "twenty reads through a relay", func() bool { readsLatest(); return relayed.Load() >= 20 })
 
-	defer r.Isolate(2, 0)()
+	heal := r.Isolate(2, 0)
+	defer heal()
 	for range 20 {
 		readsLatest()
 	}
@@ -65,7 +66,8 @@ func TestARelayThatIsKnownToBeSilentIsNotTried(t *testing.T) {
 	if !shards.PicksRelay(client, 1) {
 		t.Fatal("no relay was picked")
 	}
-	defer r.Isolate(2, 0)()
+	heal := r.Isolate(2, 0)
+	defer heal()
 	if shards.PicksRelay(client, 1) {
 		t.Error("a silent relay was picked")
 	}

@@ -28,15 +28,15 @@ func Run(t *testing.T, store Store, shards ...cluster.ShardID) {
 	}{
 		{"VersionsRiseAndNeverRecur", versionsRise},
 		{"AStaleSwapChangesNothing", staleSwap},
-		{"OneRacerWins", oneRacerWins},
+		{"OneContenderWins", oneContenderWins},
 		{"ReadsAreCutAndSpared", readsAreCut},
 		{"MalformedSwapsAreRefused", malformedSwaps},
 		{"ListsAreOrderedAndBounded", listsAreOrdered},
 		{"ARepeatedListFollowsEveryChange", repeatedList},
 		{"ChangesKeepACopy", changesKeepACopy},
-		{"SurveysAccountForEverySlot", func(f Fixture) { surveys(f, shards) }},
+		{"ShardScansAccountForEverySlot", func(f Fixture) { shardScans(f, shards) }},
 		{"AWatchResumesFromAnyCursor", watchResumes},
-		{"FloorsFenceOldEpochs", watermarksFence},
+		{"WatermarksFenceOldEpochs", watermarksFence},
 	} {
 		t.Run(c.name, func(t *testing.T) { c.run(Fixture{t, store, cluster.RepoID(i + 1)}) })
 	}
@@ -169,12 +169,12 @@ func staleSwap(f Fixture) {
 	}
 }
 
-func oneRacerWins(f Fixture) {
+func oneContenderWins(f Fixture) {
 	start := f.Set(f.Key("x"), "start")
-	var racers sync.WaitGroup
+	var contenders sync.WaitGroup
 	var won, unsure atomic.Int32
 	for i := range 50 {
-		racers.Go(func() {
+		contenders.Go(func() {
 			value := []byte{byte(i)}
 			_, err := f.swap(refstore.Step{Key: start.Key, Expect: start.Version, Put: value})
 			switch _, lost := errors.AsType[*refstore.ConflictError](err); {
@@ -183,13 +183,13 @@ func oneRacerWins(f Fixture) {
 			case err == nil && bytes.Equal(f.Get(start.Key).Value, value):
 				won.Add(1)
 			case !lost:
-				f.Errorf("racer %d: %v", i, err)
+				f.Errorf("contender %d: %v", i, err)
 			}
 		})
 	}
-	racers.Wait()
+	contenders.Wait()
 	if won.Load() > 1 || won.Load()+unsure.Load() == 0 {
-		f.Fatalf("%d racers won", won.Load())
+		f.Fatalf("%d contenders won", won.Load())
 	}
 }
 
@@ -234,7 +234,7 @@ func watermarksFence(f Fixture) {
 		}
 	}
 	if epoch := f.Store.Epoch(); epoch < 7 {
-		f.Errorf("the epoch is %d, below a floor", epoch)
+		f.Errorf("the epoch is %d, below a watermark", epoch)
 	}
 	cases := []refstore.Fence{{Packs: 4}, {Lines: 5}, {Packs: 9, Names: 6}, {Clock: 2}, {Tags: 3}, {Policy: 19}, {}, watermark}
 	for i, relies := range slices.Repeat(cases, 4) {

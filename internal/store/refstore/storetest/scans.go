@@ -88,7 +88,7 @@ func changesKeepACopy(f Fixture) {
 	}
 }
 
-func surveys(f Fixture, shards []cluster.ShardID) {
+func shardScans(f Fixture, shards []cluster.ShardID) {
 	holds := []refstore.Entry{f.Set(f.hold("x"), "held")}
 	all := slices.Concat(holds, f.Fill("b", 50))
 	for kind, want := range map[refstore.Kind][]refstore.Entry{refstore.AnyKind: all, refstore.KindPin: holds} {
@@ -115,7 +115,7 @@ func surveys(f Fixture, shards []cluster.ShardID) {
 		slices.SortFunc(got, byKey)
 		f.Same(got, want, 0)
 		if slots != cluster.Slots {
-			f.Errorf("the surveys cover %d slots", slots)
+			f.Errorf("the scans cover %d slots", slots)
 		}
 	}
 }

@@ -91,7 +91,7 @@ func awaitStable(ctx context.Context, pool *conn.Pool) (all map[cluster.ShardID]
 }
 
 // nextTransfer picks slots to go from the shard with most to spare to the one most in want. Larger
-// shards get the odd slots, so that no slot moves needlessly.
+// shards get the odd slots, so that no slot migrates needlessly.
 func nextTransfer(all map[cluster.ShardID]*proto.Table, active []cluster.ShardID) proto.Transfer {
 	ids := slices.SortedFunc(maps.Keys(all), func(a, b cluster.ShardID) int {
 		return cmp.Or(all[b].Owned.Len()-all[a].Owned.Len(), cmp.Compare(a, b))

@@ -52,7 +52,8 @@ func TestOnlyAnUnbrokenOutageFailsCallsEarly(t *testing.T) {
 		s := NewPool(member, member).Shard(1)
 		callThroughOutage := func(lasting time.Duration) error {
 			member.down.Store(true)
-			defer time.AfterFunc(lasting, func() { member.down.Store(false) }).Stop()
+			end := time.AfterFunc(lasting, func() { member.down.Store(false) })
+			defer end.Stop()
 			return s.Call(t.Context(), proto.MethodRead, nil, func(*message.Codec) {})
 		}
 		brief := timeouts.ShardCall * 3 / 4

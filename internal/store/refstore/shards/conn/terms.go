@@ -46,8 +46,8 @@ func (p *Pool) callForTerms(addr string, waiters []termsWaiter, done func()) {
 	})
 }
 
-// termPoll collects terms from a shard's followers, for one claim.
-type termPoll struct {
+// TermPoll collects terms from a shard's followers, for one claim.
+type TermPoll struct {
 	shard   *Shard
 	heard   []proto.MemberTerm
 	answers chan []proto.MemberTerm
@@ -60,8 +60,8 @@ type termPoll struct {
 
 // PollTerms asks as many followers as are needed, or returns nil if too few are alive. A node asks
 // the same ones until they disappoint it, and slow ones last: ReadIndex would wait for those too.
-func (s *Shard) PollTerms(followers []string, need int) *termPoll {
-	p := &termPoll{shard: s, answers: make(chan []proto.MemberTerm, len(followers)), first: s.firstFollower.Load()}
+func (s *Shard) PollTerms(followers []string, need int) *TermPoll {
+	p := &TermPoll{shard: s, answers: make(chan []proto.MemberTerm, len(followers)), first: s.firstFollower.Load()}
 	local := s.Local()
 	var slow []string
 	for i := range followers {
@@ -83,7 +83,7 @@ func (s *Shard) PollTerms(followers []string, need int) *termPoll {
 	return p
 }
 
-func (p *termPoll) ask(count int) {
+func (p *TermPoll) ask(count int) {
 	for _, addr := range p.spare[:count] {
 		p.shard.Pool.AskTerms(addr, p.answers)
 	}
@@ -92,7 +92,7 @@ func (p *termPoll) ask(count int) {
 
 // Confirms waits until the terms bear out a claim, or it is clear that they will not do so soon. If those
 // that were asked are late, it asks the rest.
-func (p *termPoll) Confirms(ctx context.Context, cl proto.LeaderClaim) bool {
+func (p *TermPoll) Confirms(ctx context.Context, cl proto.LeaderClaim) bool {
 	timing, began := &p.shard.Pool.termTiming, time.Now()
 	confirmed := p.await(ctx, cl, timing.HedgeAfter())
 	if !confirmed && !cl.OutdatedBy(p.heard) && ctx.Err() == nil {
@@ -104,7 +104,7 @@ func (p *termPoll) Confirms(ctx context.Context, cl proto.LeaderClaim) bool {
 	return confirmed
 }
 
-func (p *termPoll) await(ctx context.Context, cl proto.LeaderClaim, limit time.Duration) bool {
+func (p *TermPoll) await(ctx context.Context, cl proto.LeaderClaim, limit time.Duration) bool {
 	var timeout <-chan time.Time
 	for ; !cl.ConfirmedBy(p.heard); p.pending-- {
 		if p.pending == 0 {
@@ -127,7 +127,7 @@ func (p *termPoll) await(ctx context.Context, cl proto.LeaderClaim, limit time.D
 
 // PollFollowers begins a poll for a claim that the member at leader is about to be asked for. The catalog
 // only suggests whom to ask.
-func (s *Shard) PollFollowers(leader string) *termPoll {
+func (s *Shard) PollFollowers(leader string) *TermPoll {
 	state := s.Pool.Catalog.State()
 	members := state.Shards[s.ID].Members
 	addrs := make([]string, len(members))

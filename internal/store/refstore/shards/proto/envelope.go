@@ -39,7 +39,7 @@ func (r *Request) Fields(c *message.Codec) {
 }
 
 // Response is the envelope of every reply, encoded. The body goes in as soon as it is known, while the
-// view that it was read from is open, and the header goes in last.
+// snapshot that it was read from is open, and the header goes in last.
 type Response []byte
 
 // SetBody adds the body.

@@ -7,14 +7,6 @@ import (
 	"coppice.dev/coppice/internal/cluster/message"
 )
 
-// TermsReply answers MethodTerms, with one term for each replica on the node.
-type TermsReply []MemberTerm
-
-// Fields is the message's schema.
-func (r *TermsReply) Fields(c *message.Codec) {
-	message.List(c, 1, (*[]MemberTerm)(r), (*MemberTerm).fields)
-}
-
 // MemberTerm states that a member was in a Raft term. Its zero value states nothing.
 type MemberTerm struct {
 	Shard        cluster.ShardID
@@ -56,4 +48,12 @@ func (cl LeaderClaim) ConfirmedBy(terms []MemberTerm) bool {
 // OutdatedBy reports whether some member has gone on to a later term.
 func (cl LeaderClaim) OutdatedBy(terms []MemberTerm) bool {
 	return slices.ContainsFunc(terms, func(t MemberTerm) bool { return t.Shard == cl.Leader.Shard && t.Term > cl.Leader.Term })
+}
+
+// TermsReply answers MethodTerms, with one term for each replica on the node.
+type TermsReply []MemberTerm
+
+// Fields is the message's schema.
+func (r *TermsReply) Fields(c *message.Codec) {
+	message.List(c, 1, (*[]MemberTerm)(r), (*MemberTerm).fields)
 }

@@ -228,7 +228,8 @@ func TestAClaimIsConfirmedOnlyByAMajorityInItsTerm(t *testing.T) {
 func TestALeaderBehindAPartitionIsNotBelievedByAGatewayThatReachesIt(t *testing.T) {
 	t.Parallel()
 	p := newPartition(t, 3)
-	defer p.Isolate(1, p.old)()
+	heal := p.Isolate(1, p.old)
+	defer heal()
 	p.Cut.Delete(p.addr(p.old)) // Only Raft is cut.
 	p.writeThrough(p.successor)
 	var reply proto.ReadReply

@@ -172,8 +172,9 @@ func BenchmarkLeaderCutOff(b *testing.B) {
 	r.offer(b, 3000, slices.Delete(r.gateways, leader, leader+1))
 }
 
-// BenchmarkDistantReads has 21 gateways read one shard, over links with a round trip of 5 ms, at rates from that of an idle
-// cluster to that of trunk's shard at the target. It reports the mean wait in round trips, and the calls that a read costs.
+// BenchmarkDistantReads has 21 gateways read one shard, over links with a round trip of 5 ms, at rates from that
+// of an idle cluster to that of trunk's shard at the target. It reports the mean wait in round trips, and
+// the calls that a read costs.
 func BenchmarkDistantReads(b *testing.B) {
 	const gateways, trip = 21, 5 * time.Millisecond
 	for _, rate := range []float64{100, 1000, 6000} {

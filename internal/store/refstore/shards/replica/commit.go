@@ -81,7 +81,11 @@ func (r *replica) propose(txn *pb.TxnRequest) (*pb.TxnResponse, error) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), timeouts.Commit)
 	defer cancel()
-	defer context.AfterFunc(*termCtx, func() { r.awaitInherited(ctx); cancel() })()
+	stop := context.AfterFunc(*termCtx, func() {
+		r.awaitInherited(ctx)
+		cancel()
+	})
+	defer stop()
 	done, err := r.etcd.Txn(ctx, txn)
 	switch {
 	case errors.Is(err, etcdgroup.ErrDropped):

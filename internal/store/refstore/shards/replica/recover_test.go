@@ -142,11 +142,11 @@ func (m *mishap) recover() {
 	m.allowed.Store(int32(purged))
 }
 
-// expect fails unless no slot ever has two owners, the refs are as wanted, and slots move as before.
+// expect fails unless no slot ever has two owners, the refs are as wanted, and slots migrate as before.
 func (m *mishap) expect(want []refstore.Entry) {
 	client := m.NewClient()
 	grouptest.Await(m.T, "every slot to have an owner", func() bool {
-		// Slots move only to the destination, so to ask it first cannot see one twice.
+		// Slots migrate only to the destination, so to ask it first cannot see one twice.
 		second, err2 := client.Shard(destination).Report(m.Context())
 		first, err1 := client.Shard(source).Report(m.Context())
 		if err1 != nil || err2 != nil {

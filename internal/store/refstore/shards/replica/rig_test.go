@@ -19,11 +19,6 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func (r *rig) compact(id cluster.ShardID) {
-	etcd := r.leader(id).etcd
-	etcd.Compact(context.Background(), etcd.InternalsForTest().KV().Rev())
-}
-
 // rig is a cluster whose replicas a test can reach into.
 type rig struct{ *shardtest.Cluster }
 
@@ -42,4 +37,9 @@ func (r *rig) leader(id cluster.ShardID) (found *replica) {
 
 func (r *rig) replica(id cluster.ShardID, i int) *replica {
 	return r.Server(id, i).(*Server).replica(id)
+}
+
+func (r *rig) compact(id cluster.ShardID) {
+	etcd := r.leader(id).etcd
+	etcd.Compact(context.Background(), etcd.InternalsForTest().KV().Rev())
 }

@@ -14,15 +14,6 @@ import (
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 )
 
-// serveTerms gives the Raft term of each replica on this node. barrier.go says what that proves.
-func (s *Server) serveTerms(context.Context, []byte) ([]byte, error) {
-	var reply proto.TermsReply
-	for _, r := range s.replicas.Range {
-		reply = append(reply, r.(*replica).CurrentTerm())
-	}
-	return message.Encode(reply.Fields), nil
-}
-
 // Member is one node's member of a shard's etcd group. Package etcdgroup provides it.
 type Member interface {
 	// Server is nil unless the member has caught up (I8), and is replaced when it rejoins.
@@ -133,4 +124,13 @@ func (s *Server) replica(id cluster.ShardID) *replica {
 	found, _ := s.replicas.Load(id)
 	r, _ := found.(*replica)
 	return r
+}
+
+// serveTerms gives the Raft term of each replica on this node. barrier.go says what that proves.
+func (s *Server) serveTerms(context.Context, []byte) ([]byte, error) {
+	var reply proto.TermsReply
+	for _, r := range s.replicas.Range {
+		reply = append(reply, r.(*replica).CurrentTerm())
+	}
+	return message.Encode(reply.Fields), nil
 }

@@ -147,7 +147,8 @@ func TestASwapIsHeldUntilWhatMustComeFirstIsSeen(t *testing.T) {
 	if err := swap(lost); !errors.Is(err, refstore.ErrUnmet) || f.Get(old.Key).Version != old.Version {
 		t.Fatalf("without its copies the swap gave %v, and left %q", err, f.Get(old.Key).Value)
 	}
-	if err := swap(nil); string(f.Get(old.Key).Value) != "new" {
+	err := swap(nil)
+	if string(f.Get(old.Key).Value) != "new" {
 		t.Fatalf("with its copies the swap gave %v", err)
 	}
 	// A writer that lost the reply learns what happened, even from a leader that cannot see the copies.

@@ -47,8 +47,8 @@ func (r *replica) finishTasks(ctx context.Context) error {
 	if errors.Is(err, errUnseeded) {
 		return r.seed()
 	}
-	for moving := true; moving && err == nil; {
-		moving, err = r.advanceMigration(ctx)
+	for migrating := true; migrating && err == nil; {
+		migrating, err = r.advanceMigration(ctx)
 	}
 	if err != nil {
 		return err

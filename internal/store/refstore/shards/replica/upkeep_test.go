@@ -61,7 +61,7 @@ func TestFollowersTakeTurnsToGiveSpaceBack(t *testing.T) {
 		t.Fatal(err)
 	}
 	if a, b := first.etcd.InternalsForTest().Backend().Size(), second.etcd.InternalsForTest().Backend().Size(); a > small || b < small {
-		t.Errorf("the member whose turn it was has %d bytes, and the other %d", a, b)
+		t.Errorf("the member that took the lock has %d bytes, and the other %d", a, b)
 	}
 	r.Cut.Store(r.Groups[1].Nodes[leader].Addr, true)
 	f.Store = r.Beside(1, (leader+1)%3)

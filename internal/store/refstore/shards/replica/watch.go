@@ -34,7 +34,10 @@ func (r *replica) serveWatch(ctx context.Context, in []byte, out *proto.Response
 			reply.RecoveryEpoch = v.table.RecoveryEpoch
 			if ready {
 				reply.Next = proto.MarkAt(v.rev+1, 0)
-			} else if ready, err = r.readEvents(v, req, reply); reply.Next.Rev() <= v.rev {
+				return nil
+			}
+			ready, err = r.readEvents(v, req, reply)
+			if reply.Next.Rev() <= v.rev {
 				rest = time.Millisecond
 			}
 			return err

@@ -18,47 +18,19 @@ import (
 	"coppice.dev/coppice/internal/store/refstore/storetest"
 )
 
-// Balance plays the controller until the slots rest on the active shards.
-func (r *Cluster) Balance(active ...cluster.ShardID) {
-	r.T.Helper()
-	client := r.NewClient()
-	grouptest.Await(r.T, "the slots to rest", func() bool {
-		owners, moved, err := client.Balance(r.T.Context(), active)
-		if err == nil {
-			state := *r.State()
-			state.Owners = owners
-			r.Current.Store(&state)
-		}
-		return err == nil && !moved
-	})
-}
-
-// AwaitPurge waits until the shards hold no key twice.
-func (r *Cluster) AwaitPurge(keys int) {
-	r.T.Helper()
-	client := r.NewClient()
-	grouptest.Await(r.T, "old copies to be purged", func() bool {
-		held := 0
-		for id := range r.Groups {
-			stats, _ := client.Stats(r.T.Context(), id)
-			held += stats.Keys
-		}
-		return held == keys
-	})
-}
-
 // Cluster is real shards on real sockets, with a catalog of its own and a way to meddle with calls.
 type Cluster struct {
-	newServer         func(*rpc.Server, *conn.Pool, refstore.Precondition) Host
-	T                 testing.TB
-	Groups            map[cluster.ShardID]*grouptest.Group
+	newServer func(*rpc.Server, *conn.Pool, refstore.Precondition) Host
+	T         testing.TB
+	Groups    map[cluster.ShardID]*grouptest.Group
+	// Current is the catalog that every node sees.
 	Current           atomic.Pointer[cluster.State]
 	servers, gateways sync.Map // cluster.NodeID to Host, and to the node's *shards.Client
 	running           sync.WaitGroup
 
 	// Cut holds the addresses of the nodes that calls get to neither in nor out.
 	Cut    sync.Map
-	meddle atomic.Pointer[meddler]
+	meddle atomic.Pointer[Meddler]
 	// MemberPrecondition is every member's precondition.
 	MemberPrecondition atomic.Pointer[refstore.Precondition]
 }
@@ -68,7 +40,8 @@ type Host interface {
 	Run(ctx context.Context, id cluster.ShardID, member *etcdgroup.Member)
 }
 
-// Start starts shards of the given size, and spreads the slots over the first owning of them.
+// Start starts count shards of the given size, and spreads the slots over the first owning of them. newServer is
+// replica.NewServer.
 func Start[H Host](
 	t testing.TB, newServer func(*rpc.Server, *conn.Pool, refstore.Precondition) H, count, owning, size int,
 ) *Cluster {
@@ -100,10 +73,13 @@ func Start[H Host](
 	return r
 }
 
+// State implements cluster.Source. It returns Current.
 func (r *Cluster) State() *cluster.State { return r.Current.Load() }
 
+// IDs returns the shards, in order.
 func (r *Cluster) IDs() []cluster.ShardID { return slices.Sorted(maps.Keys(r.Groups)) }
 
+// Serve gives a node that has just started a gateway and a server of its shard.
 func (r *Cluster) Serve(id cluster.ShardID, n *grouptest.Node) {
 	gateway := shards.NewClient(network{r, n.Client, n.Addr}, r)
 	gateway.ServeRelays(n.RPC)
@@ -117,6 +93,7 @@ func (r *Cluster) precondition(ctx context.Context, after []byte) error {
 	return (*r.MemberPrecondition.Load())(ctx, after)
 }
 
+// Restart starts a shard's stopped member again.
 func (r *Cluster) Restart(id cluster.ShardID, i int) {
 	r.Groups[id].Restart(i)
 	r.Serve(id, r.Groups[id].Nodes[i])
@@ -139,6 +116,7 @@ func (r *Cluster) NewClient() *shards.Client {
 	return shards.NewClient(network{r, calls, ""}, r)
 }
 
+// NewFixture returns a repository of a new gateway.
 func (r *Cluster) NewFixture() storetest.Fixture {
 	return storetest.Fixture{T: r.T.(*testing.T), Store: r.NewClient(), Repo: 1}
 }
@@ -147,4 +125,33 @@ func (r *Cluster) NewFixture() storetest.Fixture {
 func (r *Cluster) Server(id cluster.ShardID, i int) Host {
 	server, _ := r.servers.Load(r.Groups[id].Nodes[i].ID)
 	return server.(Host)
+}
+
+// Balance plays the controller until the slots rest on the active shards.
+func (r *Cluster) Balance(active ...cluster.ShardID) {
+	r.T.Helper()
+	client := r.NewClient()
+	grouptest.Await(r.T, "the slots to rest", func() bool {
+		owners, moved, err := client.Balance(r.T.Context(), active)
+		if err == nil {
+			state := *r.State()
+			state.Owners = owners
+			r.Current.Store(&state)
+		}
+		return err == nil && !moved
+	})
+}
+
+// AwaitPurge waits until the shards hold no key twice.
+func (r *Cluster) AwaitPurge(keys int) {
+	r.T.Helper()
+	client := r.NewClient()
+	grouptest.Await(r.T, "old copies to be purged", func() bool {
+		held := 0
+		for id := range r.Groups {
+			stats, _ := client.Stats(r.T.Context(), id)
+			held += stats.Keys
+		}
+		return held == keys
+	})
 }

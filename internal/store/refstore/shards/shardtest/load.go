@@ -26,6 +26,7 @@ const (
 	loadWorkers = 6
 )
 
+// LoadRange holds all the keys that a Load writes.
 var LoadRange = refstore.Range{Kind: refstore.KindRef, Repo: 99}
 
 func loadKey(i int) refstore.Key {
@@ -63,8 +64,8 @@ var register = porcupine.Model{
 	},
 }
 
-// load is gateways that read, swap, list, raise and scan at random, and a record of what they saw.
-type load struct {
+// Load is gateways that read, swap, list, raise and scan at random, and a record of what they saw.
+type Load struct {
 	t       *testing.T
 	cluster *Cluster
 	began   time.Time
@@ -78,8 +79,9 @@ type load struct {
 	Failed  []error
 }
 
-func StartLoad(t *testing.T, r *Cluster, clients ...*shards.Client) *load {
-	l := &load{t: t, cluster: r, began: time.Now()}
+// StartLoad starts a load through the given gateways, or through two new ones. It ends with the test at the latest.
+func StartLoad(t *testing.T, r *Cluster, clients ...*shards.Client) *Load {
+	l := &Load{t: t, cluster: r, began: time.Now()}
 	var workers sync.WaitGroup
 	var stopped atomic.Bool
 	l.Stop = func() { stopped.Store(true); workers.Wait() }
@@ -108,16 +110,16 @@ func StartLoad(t *testing.T, r *Cluster, clients ...*shards.Client) *load {
 	return l
 }
 
-func (l *load) now() int64 { return int64(time.Since(l.began)) }
+func (l *Load) now() int64 { return int64(time.Since(l.began)) }
 
-func (l *load) record(into *[]porcupine.Operation, began int64, a act) {
+func (l *Load) record(into *[]porcupine.Operation, began int64, a act) {
 	op := porcupine.Operation{Input: a, Call: began, Return: l.now()}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	*into = append(*into, op)
 }
 
-func (l *load) ok(err error) bool {
+func (l *Load) ok(err error) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if err != nil {
@@ -127,7 +129,7 @@ func (l *load) ok(err error) bool {
 }
 
 // swap reads a key and writes it or deletes it. It also tries a write that its slot's watermark must stop.
-func (l *load) swap(client *shards.Client, key refstore.Key, value string, remove bool) {
+func (l *Load) swap(client *shards.Client, key refstore.Key, value string, remove bool) {
 	ctx, began, watermark := context.Background(), l.now(), cluster.Epoch(l.watermark.Load())
 	read := client.Read(ctx, refstore.Query{Key: key})[0]
 	if !l.ok(read.Err) {
@@ -165,7 +167,7 @@ func (l *load) swap(client *shards.Client, key refstore.Key, value string, remov
 }
 
 // list counts as a read of every key, present or not. It takes each of the three ways in turn.
-func (l *load) list(client *shards.Client, way int) {
+func (l *Load) list(client *shards.Client, way int) {
 	r, began, seen := LoadRange, l.now(), map[refstore.Key]string{}
 	r.HeadBytes, r.Limit, r.Cached = 64*min(way, 1), []int{0, 100, loadKeys}[way], way > 0
 	for e, err := range client.List(context.Background(), r) {
@@ -182,7 +184,7 @@ func (l *load) list(client *shards.Client, way int) {
 	}
 }
 
-func (l *load) raise(client *shards.Client) {
+func (l *Load) raise(client *shards.Client) {
 	watermark := l.watermark.Load() + 1
 	if l.ok(client.Raise(context.Background(), refstore.Fence{Packs: cluster.Epoch(watermark)})) {
 		l.watermark.Store(watermark)
@@ -190,7 +192,7 @@ func (l *load) raise(client *shards.Client) {
 }
 
 // scanShard counts as a read of every key in the slots that it reports.
-func (l *load) scanShard(client *shards.Client, shard cluster.ShardID) {
+func (l *Load) scanShard(client *shards.Client, shard cluster.ShardID) {
 	began, watermark, seen := l.now(), cluster.Epoch(l.watermark.Load()), map[refstore.Key]string{}
 	watermarks, err := client.ScanShard(context.Background(), shard, refstore.KindRef, func(e refstore.Entry) error {
 		seen[e.Key] = string(e.Value)
@@ -212,14 +214,14 @@ func (l *load) scanShard(client *shards.Client, shard cluster.ShardID) {
 }
 
 // Progress waits until n more swaps have been acknowledged.
-func (l *load) Progress(n int64) {
+func (l *Load) Progress(n int64) {
 	l.t.Helper()
 	goal := l.Applied.Load() + n
 	grouptest.Await(l.t, strconv.Itoa(int(n))+" more swaps", func() bool { return l.Applied.Load() >= goal })
 }
 
 // Check stops the load, and fails unless nothing failed and all that was seen is linearizable.
-func (l *load) Check() {
+func (l *Load) Check() {
 	l.t.Helper()
 	l.Stop()
 	l.list(l.cluster.NewClient(), 0)

@@ -11,9 +11,10 @@ import (
 	"coppice.dev/coppice/internal/support/wait"
 )
 
-// meddler stands between every client and the network. It makes the call with send, or does not.
-type meddler func(ctx context.Context, m rpc.Method, send Sender) ([]byte, error)
+// Meddler stands between every client and the network. It makes the call with send, or does not.
+type Meddler func(ctx context.Context, m rpc.Method, send Sender) ([]byte, error)
 
+// Sender makes the call that a Meddler was given.
 type Sender func(context.Context) ([]byte, error)
 
 // Isolate cuts a node off from everyone, without closing a connection, until heal is called.
@@ -39,9 +40,10 @@ func (r *Cluster) Isolate(id cluster.ShardID, i int) (heal func()) {
 	}
 }
 
-func (r *Cluster) MeddleWith(m meddler) { r.meddle.Store(&m) }
+// MeddleWith passes every later call through m.
+func (r *Cluster) MeddleWith(m Meddler) { r.meddle.Store(&m) }
 
-// network is one node's calls, as the rig lets them through.
+// network is one node's calls, as the cluster lets them through.
 type network struct {
 	cluster *Cluster
 	calls   *rpc.Client

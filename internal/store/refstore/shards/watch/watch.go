@@ -47,17 +47,17 @@ type polled struct {
 }
 
 // Watch implements refstore.Watcher. It waits for a shard that is down, and goes on with the others.
-func (watcher *Watcher) Watch(ctx context.Context, r refstore.Range, from refstore.Cursor) iter.Seq2[refstore.Change, error] {
+func (w *Watcher) Watch(ctx context.Context, r refstore.Range, from refstore.Cursor) iter.Seq2[refstore.Change, error] {
 	return func(yield func(refstore.Change, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		w := &watch{
-			Watcher: watcher, keys: r, polling: map[cluster.ShardID]bool{}, polled: make(chan polled),
+		call := &watch{
+			Watcher: w, keys: r, polling: map[cluster.ShardID]bool{}, polled: make(chan polled),
 			answered: map[cluster.ShardID]bool{},
 		}
-		err := w.begin(ctx, from)
+		err := call.begin(ctx, from)
 		if err == nil {
-			err = w.run(ctx, from != "", func(c refstore.Change) bool { return yield(c, nil) })
+			err = call.run(ctx, from != "", func(c refstore.Change) bool { return yield(c, nil) })
 		}
 		if err != nil {
 			yield(refstore.Change{}, err)
