@@ -13,6 +13,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -134,6 +135,21 @@ func TestChangesComeOnceAndInOrderWhereverEtcdKeepsThem(t *testing.T) {
 			t.Fatalf("read %q (%v), want %q", got, err, want)
 		}
 	}
+
+	// For a moment after a commit the latest changes are in both, which this arranges.
+	backend := s.etcd(0).Backend()
+	backend.ForceCommit()
+	tx := backend.BatchTx()
+	tx.LockOutsideApply()
+	places, stored := tx.UnsafeRange(schema.Key, []byte{0}, []byte{0xff}, 0)
+	for i := len(places) - 2; i < len(places); i++ {
+		tx.UnsafeSeqPut(schema.Key, slices.Clone(places[i]), slices.Clone(stored[i]))
+	}
+	tx.Unlock()
+	if got, err := read(since); err != nil || !slices.Equal(got, want) {
+		t.Fatalf("with two changes in both places, read %q (%v), want %q", got, err, want)
+	}
+
 	s.must(server.Compact(t.Context(), since+1))
 	if _, err := read(since); !errors.Is(err, etcdgroup.ErrCompacted) {
 		t.Errorf("reading compacted changes: %v", err)

@@ -22,7 +22,7 @@ const (
 	Inspecting Phase = "inspecting"
 	// Waiting members take no part in Raft until it is safe to rejoin.
 	Waiting Phase = "waiting"
-	// Entering members have asked a leader to admit them, or been let through, and may start at any time.
+	// Entering members have asked a leader to admit them, or found it safe to start without one, and may start at any time.
 	Entering Phase = "entering"
 	// CatchingUp members vote, but answer no one.
 	CatchingUp Phase = "catching up"

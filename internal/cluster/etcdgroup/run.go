@@ -14,8 +14,8 @@ import (
 const (
 	catchUpPause = 10 * time.Millisecond
 	// scrubEvery is how often a serving member compares its data with another's again.
-	scrubEvery = 5 * time.Minute
-	tendEvery  = 250 * time.Millisecond
+	scrubEvery    = 5 * time.Minute
+	maintainEvery = 250 * time.Millisecond
 	// withdrawPause lets the requests that hold the server finish before it stops.
 	withdrawPause = 150 * time.Millisecond
 )
@@ -39,7 +39,7 @@ func (m *Member) run(ctx context.Context, how startOptions) error {
 
 	tasks, endTasks := context.WithCancel(ctx)
 	var running sync.WaitGroup
-	for _, task := range []func(context.Context, *engine){m.serve, m.tend, m.detectLeaderFailure, m.replaceSlowLeaders, m.leaveFullMachine} {
+	for _, task := range []func(context.Context, *engine){m.serve, m.maintainMembership, m.detectLeaderFailure, m.replaceSlowLeaders, m.leaveFullMachine} {
 		running.Go(func() { task(tasks, e) })
 	}
 	err = m.watch(ctx, e)
@@ -118,11 +118,11 @@ func (m *Member) serve(ctx context.Context, e *engine) {
 	}
 }
 
-// tend does a leader's work on the membership, and has the member rejoin if its disk is
-// full or the group has dropped it.
-func (m *Member) tend(ctx context.Context, e *engine) {
+// maintainMembership does a leader's work on the membership, and has the member rejoin if its disk
+// is full or the group has dropped it.
+func (m *Member) maintainMembership(ctx context.Context, e *engine) {
 	led := time.Now()
-	for wait.For(ctx, tendEvery) {
+	for wait.For(ctx, maintainEvery) {
 		if err := checkRoom(m.host.dir); err != nil {
 			m.interrupt(err)
 		}
