@@ -5,7 +5,10 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/support/wait"
@@ -21,6 +24,9 @@ const (
 	// for as long as each round leaves work for the next. A change of nodes cuts any rest short.
 	restFactor         = 10
 	firstRest, maxRest = 500 * time.Millisecond, time.Minute
+
+	// One more peer is compared at a time for each peersPerComparison, up to maxComparisons.
+	peersPerComparison, maxComparisons = 3, 8
 
 	readyPoll = 20 * time.Millisecond
 )
@@ -121,12 +127,8 @@ func (s *Server) syncWith(ctx context.Context, p *placement, left unheard) {
 				}
 			}
 		}
-		for peer, shared := range byPeer {
-			if err := s.compare(ctx, peer, shared); err != nil {
-				slog.Debug("cannot compare the index with another node's", "node", peer.Name, "error", err)
-				continue
-			}
-			for _, i := range shared {
+		for _, peer := range s.compareAll(ctx, byPeer) {
+			for _, i := range byPeer[peer] {
 				left[i] = slices.DeleteFunc(left[i], func(n cluster.Node) bool { return n.ID == peer.ID })
 			}
 		}
@@ -148,6 +150,28 @@ func (s *Server) syncWith(ctx context.Context, p *placement, left unheard) {
 	if ready {
 		s.ready.Store(true)
 	}
+}
+
+// compareAll returns the peers that answered. It asks several at once only as far as each has a small part of
+// the work, as in a large cluster. Peers that share most partitions would all send the same sets.
+func (s *Server) compareAll(ctx context.Context, byPeer map[cluster.Node][]partition) (answered []cluster.Node) {
+	var mu sync.Mutex
+	var peers errgroup.Group
+	peers.SetLimit(min(1+len(byPeer)/peersPerComparison, maxComparisons))
+	for peer, shared := range byPeer {
+		peers.Go(func() error {
+			if err := s.compare(ctx, peer, shared); err != nil {
+				slog.Debug("cannot compare the index with another node's", "node", peer.Name, "error", err)
+				return nil
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			answered = append(answered, peer)
+			return nil
+		})
+	}
+	_ = peers.Wait() // A peer that fails is left for the next round.
+	return answered
 }
 
 // AwaitReady returns once this node has what every other owner of its partitions had, or has gone for
