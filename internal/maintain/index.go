@@ -105,7 +105,8 @@ func (w *Worker) dropEntries(ctx context.Context, removed []*refdb.Record) error
 	each(ctx, "index", lines, func(ctx context.Context, r *refdb.Record) error {
 		var err error
 		if r.Line.Shared() {
-			err = batch.add(ctx, removal(refdb.SharedEntry(r), now))
+			err = errors.Join(batch.add(ctx, removal(refdb.SharedEntry(r), now)),
+				batch.add(ctx, removal(refdb.SharedNameEntry(r), now)))
 		}
 		return errors.Join(err, w.eachRoot(ctx, r.Locations(), func(id object.ID) error {
 			return batch.add(ctx, removal(objectdb.RootEntry(r.Key.Repo, id, r.Line.Name, now), now))

@@ -92,7 +92,7 @@ func (w *Worker) renewCopies(ctx context.Context, lines []lineKey) bool {
 		} else if err != nil {
 			return err
 		}
-		entry := refdb.SharedEntry(r)
+		entry, name := refdb.SharedEntry(r), refdb.SharedNameEntry(r)
 		stamp, listed := stamps[entry.Member]
 		if !listed {
 			stamp = r.Time
@@ -100,7 +100,7 @@ func (w *Worker) renewCopies(ctx context.Context, lines []lineKey) bool {
 		if repo := w.repo(key.repo); repo != nil && r.Exists() && r.Ref() == repo.Trunk && stamp.Before(began) {
 			stamp = began
 		}
-		entry.Stamp = stamp
-		return w.ObjectDB.Index.Put(ctx, entry)
+		entry.Stamp, name.Stamp = stamp, stamp
+		return w.ObjectDB.Index.Put(ctx, entry, name)
 	})
 }

@@ -130,21 +130,7 @@ func (db *DB) Forget(repo cluster.RepoID, name line.Name) {
 // SharedLines returns copies of the records of a repository's most recently used shared lines. They
 // come from the index, so they may be old, and some may be missing.
 func (db *DB) SharedLines(ctx context.Context, repo cluster.RepoID) ([]*Record, error) {
-	return db.sharedLines(ctx, repo, MaxSharedLines)
-}
-
-// SharedNames names every shared line that the index knows of, the most recently used first.
-func (db *DB) SharedNames(ctx context.Context, repo cluster.RepoID) ([]line.Name, error) {
-	records, err := db.sharedLines(ctx, repo, index.MaxMembers)
-	names := make([]line.Name, len(records))
-	for i, r := range records {
-		names[i] = r.Line.Name
-	}
-	return names, err
-}
-
-func (db *DB) sharedLines(ctx context.Context, repo cluster.RepoID, limit int) ([]*Record, error) {
-	entries, err := db.index.Get(ctx, index.Key{Kind: index.KindShared, Repo: repo}, limit)
+	entries, err := db.index.Get(ctx, index.Key{Kind: index.KindShared, Repo: repo}, MaxSharedLines)
 	var records []*Record
 	for _, entry := range entries {
 		in := wire.NewReader(entry.Value)
@@ -157,6 +143,25 @@ func (db *DB) sharedLines(ctx context.Context, repo cluster.RepoID, limit int) (
 		}
 	}
 	return records, err
+}
+
+// SharedNames names every shared line that the index knows of, the most recently used first.
+func (db *DB) SharedNames(ctx context.Context, repo cluster.RepoID) ([]line.Name, error) {
+	entries, err := db.index.Get(ctx, index.Key{Kind: index.KindSharedName, Repo: repo}, index.MaxMembers)
+	names := make([]line.Name, len(entries))
+	for i, entry := range entries {
+		copy(names[i].ID[:], entry.Member)
+		names[i].Ref = string(entry.Value)
+	}
+	return names, err
+}
+
+// SharedNameEntry is the index entry by which a search finds a shared line.
+func SharedNameEntry(r *Record) index.Entry {
+	return index.Entry{
+		Key:    index.Key{Kind: index.KindSharedName, Repo: r.Key.Repo},
+		Member: string(r.Line.ID[:]), Value: []byte(r.Line.Ref), Stamp: clock.Now(),
+	}
 }
 
 // SharedEntry is the index entry that lets others find a shared line while its shard is down.
@@ -181,7 +186,7 @@ func (db *DB) publish(ctx context.Context, records ...*Record) {
 			db.remember(r)
 		}
 		if r.shared() {
-			entries = append(entries, SharedEntry(r))
+			entries = append(entries, SharedEntry(r), SharedNameEntry(r))
 		}
 	}
 	if len(entries) == 0 {

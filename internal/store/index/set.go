@@ -13,6 +13,9 @@ const (
 	MaxSetBytes = 8 << 20
 	// MaxServed is the most members in a set of KindServed, which gains some with every renewed token.
 	MaxServed = 128
+	// maxCopies is the most in a set of KindShared, whose members are large. A set is one block to Pebble, which
+	// spends time in proportion to a damaged block's size on looking for the flipped bit: half a minute for 1.6 MB.
+	maxCopies = 512
 )
 
 // latestFirst orders entries. It breaks every tie, so that all nodes agree on a winner.

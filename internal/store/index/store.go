@@ -30,8 +30,10 @@ const (
 	KindRoot Kind = 'c'
 	// KindTree maps the id of a root tree that a treeless clone was not sent to commits that have it.
 	KindTree Kind = 'e'
-	// KindShared lists a repository's shared lines, each with a recent copy of its record.
+	// KindShared has recent copies of the records of a repository's most recently used shared lines.
 	KindShared Kind = 's'
+	// KindSharedName names many more of those lines.
+	KindSharedName Kind = 'n'
 	// KindMarker maps a directory of refs to an epoch in which its directory marker was seen to stand.
 	KindMarker Kind = 'm'
 	// KindView maps a user to the refs and trunk commits that they lately used.
@@ -48,10 +50,14 @@ func (k Kind) volatile() bool { return k == KindView || k == KindServed }
 
 // maxMembers bounds a set of this kind.
 func (k Kind) maxMembers() int {
-	if k == KindServed {
+	switch k {
+	case KindServed:
 		return MaxServed
+	case KindShared:
+		return maxCopies
+	default:
+		return MaxMembers
 	}
-	return MaxMembers
 }
 
 // TagEnd ends the hash tag with which the name of a volatile set may begin. As in Redis Cluster, only the tag
