@@ -47,7 +47,10 @@ func (s *shard) listCache(r refstore.Range) *listCache {
 		delete(s.listCaches, victim)
 	}
 	m := &listCache{shard: s, req: firstPage(r), page: new(proto.Page)}
-	m.waiters = batch.Batcher[listWaiter]{MaxInFlight: 1, MaxWaiting: conn.MaxReaders, MaxWeight: conn.MaxReaders, Start: batch.InBackground(m.refresh)}
+	m.waiters = batch.Batcher[listWaiter]{
+		MaxInFlight: 1, MaxWaiting: conn.MaxReaders, MaxWeight: conn.MaxReaders,
+		Start: batch.InBackground(m.refresh),
+	}
 	s.listCaches[r] = m
 	return m
 }

@@ -167,7 +167,10 @@ func (p *readPart) collect(results []refstore.Result) (again []int) {
 type asker func(context.Context, []refstore.Query) ([]refstore.Result, error)
 
 func newReadBatcher(ask asker) batch.Batcher[*readPart] {
-	return batch.Batcher[*readPart]{MaxInFlight: batch.PipelineDepth, MaxWaiting: conn.MaxReaders, MaxWeight: readKeys, Start: batch.InBackground(ask.read)}
+	return batch.Batcher[*readPart]{
+		MaxInFlight: batch.PipelineDepth, MaxWaiting: conn.MaxReaders, MaxWeight: readKeys,
+		Start: batch.InBackground(ask.read),
+	}
 }
 
 // read makes one trip for all the parts.

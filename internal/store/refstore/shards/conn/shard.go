@@ -116,7 +116,9 @@ var errDeposed = fmt.Errorf("%w: it no longer leads", proto.ErrNotNow)
 
 // SendAndConfirm makes a linearizable call in one round trip: it asks followers for their terms while the
 // leader answers. If they do not confirm the leader's claim, the answer is never looked at.
-func (s *Shard) SendAndConfirm(ctx context.Context, addr string, m proto.Method, body []byte, reply message.Fields) (bool, error) {
+func (s *Shard) SendAndConfirm(
+	ctx context.Context, addr string, m proto.Method, body []byte, reply message.Fields,
+) (bool, error) {
 	poll := s.PollFollowers(addr)
 	if poll == nil {
 		return s.Send(ctx, addr, m, body, reply)
@@ -144,7 +146,9 @@ func (s *Shard) Send(ctx context.Context, addr string, m proto.Method, body []by
 }
 
 // exchange sends a request, and opens the envelope of the reply.
-func (s *Shard) exchange(ctx context.Context, addr string, m proto.Method, req proto.Request) (body []byte, h proto.Header, _ error) {
+func (s *Shard) exchange(
+	ctx context.Context, addr string, m proto.Method, req proto.Request,
+) (body []byte, h proto.Header, _ error) {
 	call := s.Pool.Calls.Call
 	if m.Bulk {
 		call = s.Pool.Calls.CallBulk

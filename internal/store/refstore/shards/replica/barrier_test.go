@@ -217,7 +217,8 @@ func TestAClaimIsConfirmedOnlyByAMajorityInItsTerm(t *testing.T) {
 	}
 	for name, second := range map[string]proto.MemberTerm{
 		"nobody": {}, "the same": first, "the leader": cl.Leader, "a learner": {Shard: 1, Member: 99, Term: 5},
-		"a later term": {Shard: 1, Member: 12, Term: 6}, "an earlier term": {Shard: 1, Member: 12, Term: 4}, "another shard": {Shard: 2, Member: 12, Term: 5},
+		"a later term": {Shard: 1, Member: 12, Term: 6}, "an earlier term": {Shard: 1, Member: 12, Term: 4},
+		"another shard": {Shard: 2, Member: 12, Term: 5},
 	} {
 		if cl.ConfirmedBy([]proto.MemberTerm{first, second}) {
 			t.Errorf("one follower and %s confirmed the leader", name)
@@ -234,7 +235,8 @@ func TestALeaderBehindAPartitionIsNotBelievedByAGatewayThatReachesIt(t *testing.
 	p.writeThrough(p.successor)
 	var reply proto.ReadReply
 	query := proto.EncodeQueries([]refstore.Query{{Key: p.key}})
-	if _, err := p.NewClient().Shard(1).SendAndConfirm(t.Context(), p.addr(p.old), proto.MethodRead, query, reply.Fields); !errors.Is(err, proto.ErrNotNow) {
+	_, err := p.NewClient().Shard(1).SendAndConfirm(t.Context(), p.addr(p.old), proto.MethodRead, query, reply.Fields)
+	if !errors.Is(err, proto.ErrNotNow) {
 		t.Errorf("read %+v, %v", reply, err)
 	}
 	if p.readsOld() {

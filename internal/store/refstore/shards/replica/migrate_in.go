@@ -104,7 +104,8 @@ func (r *replica) clear(ctx context.Context, m *migration, source *conn.Shard) e
 }
 
 func (r *replica) copyPage(ctx context.Context, m *migration, source *conn.Shard) error {
-	req := proto.ScanRequest{Span: proto.Span{Start: m.Next, End: proto.AllEntries.End}, Rev: m.Rev, Slots: m.Set(), Limit: proto.MaxPageEntries}
+	rest := proto.Span{Start: m.Next, End: proto.AllEntries.End}
+	req := proto.ScanRequest{Span: rest, Rev: m.Rev, Slots: m.Set(), Limit: proto.MaxPageEntries}
 	p, err := source.Page(ctx, proto.MethodScan, req.Encode())
 	if err != nil {
 		return err

@@ -107,7 +107,8 @@ func (r *replica) serveInquire(ctx context.Context, in []byte, out *proto.Respon
 		return err
 	}
 	now, err := r.editTable(ctx, func(_ snapshot, e *tableEdit) error {
-		if slices.ContainsFunc(e.slots[:], func(s proto.SlotRow) bool { return s.State == proto.Arriving && s.Peer == req.recovered }) {
+		fromRecovered := func(s proto.SlotRow) bool { return s.State == proto.Arriving && s.Peer == req.recovered }
+		if slices.ContainsFunc(e.slots[:], fromRecovered) {
 			e.dropMigration()
 		}
 		return nil

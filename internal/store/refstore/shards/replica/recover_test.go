@@ -57,7 +57,9 @@ func newMishap(t *testing.T) *mishap {
 	m.old = m.Fill("b", 100)
 	m.MeddleWith(func(ctx context.Context, method rpc.Method, send shardtest.Sender) ([]byte, error) {
 		reply, err := send(ctx)
-		at := map[rpc.Method]stage{proto.MethodScan.Name: copying, proto.MethodFollow.Name: following, proto.MethodFreeze.Name: freezing}[method]
+		at := map[rpc.Method]stage{
+			proto.MethodScan.Name: copying, proto.MethodFollow.Name: following, proto.MethodFreeze.Name: freezing,
+		}[method]
 		for err == nil && at != unbegun && m.allowed.Load() <= int32(at) && wait.For(ctx, time.Millisecond) {
 			m.waits.Store(int32(at))
 		}
@@ -315,7 +317,8 @@ func TestARecoveredShardServesNothingUntilItHasHeardFromTheOthersAndThenHasTheir
 func TestSlotsFrozenForAMigrationThatHasBeenDroppedAreOfferedAgain(t *testing.T) {
 	m := newMishap(t)
 	m.advance(freezing)
-	if err := m.NewClient().Shard(destination).Call(t.Context(), proto.MethodInquire, message.Encode((&inquireRequest{source}).fields), proto.Ignored); err != nil {
+	inquiry := message.Encode((&inquireRequest{source}).fields)
+	if err := m.NewClient().Shard(destination).Call(t.Context(), proto.MethodInquire, inquiry, proto.Ignored); err != nil {
 		t.Fatal(err)
 	}
 	m.allowed.Store(int32(purged))

@@ -29,7 +29,8 @@ func TestAHotKeyTakesOnePlaceInTheLog(t *testing.T) {
 	var won, lost, turnedAway atomic.Int32
 	swap := func(step refstore.Step) {
 		reply, err := leader.swap(t.Context(), refstore.Txn{Steps: []refstore.Step{step}})
-		if count := map[proto.Verdict]*atomic.Int32{proto.Applied: &won, proto.Conflict: &lost, proto.Busy: &turnedAway}[reply.Verdict]; count != nil {
+		counts := map[proto.Verdict]*atomic.Int32{proto.Applied: &won, proto.Conflict: &lost, proto.Busy: &turnedAway}
+		if count := counts[reply.Verdict]; count != nil {
 			count.Add(1)
 		} else {
 			t.Errorf("%s, %v", proto.VerdictNames[reply.Verdict], err)
@@ -46,7 +47,8 @@ func TestAHotKeyTakesOnePlaceInTheLog(t *testing.T) {
 	})
 	release()
 	writers.Wait()
-	if entries = leader.etcd.InternalsForTest().CommittedIndex() - entries; won.Load() != 1+bystanders || lost.Load() != maxKeyWriters-1 || entries != 1 {
+	entries = leader.etcd.InternalsForTest().CommittedIndex() - entries
+	if won.Load() != 1+bystanders || lost.Load() != maxKeyWriters-1 || entries != 1 {
 		t.Errorf("%d won and %d lost, in %d log entries", won.Load(), lost.Load(), entries)
 	}
 }

@@ -183,7 +183,8 @@ func (r *replica) fragmented() bool {
 // meanwhile, so only a follower does it, and one at a time. A leader just reuses its free pages.
 func (r *replica) defragment(lockRev int64) error {
 	holder := strconv.AppendUint(nil, r.etcd.ID(), 16)
-	_, err := r.write([]*pb.Compare{unchanged(proto.DefragKey, lockRev)}, put(proto.DefragKey, proto.AddChecksum(proto.DefragKey, holder)))
+	take := put(proto.DefragKey, proto.AddChecksum(proto.DefragKey, holder))
+	_, err := r.write([]*pb.Compare{unchanged(proto.DefragKey, lockRev)}, take)
 	if errors.Is(err, errOvertaken) {
 		return nil
 	} else if err != nil {
