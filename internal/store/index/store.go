@@ -5,9 +5,10 @@
 // each member, so copies agree in whatever order writes reach them. A key hashes to one of 4,096 partitions, and a
 // partition is kept by a few pack nodes, its owners. While an owner is down, a fallback replica takes its writes.
 //
-// The index decides nothing: losing an entry costs time or a retry, never a wrong answer, and all of it can be
-// rebuilt from records and packs. Rebuilding is slow for the entries of commits, on which a fetch by id relies. So
-// a push waits until those are on a quorum, and a node leaves the cluster only once it is drained.
+// The index decides nothing: losing an entry costs time or a retry, never a wrong answer, and each is either
+// rebuilt from records and packs or, like a view, written again as its user works. Rebuilding is slow for
+// the entries of commits, on which a fetch by id relies. So a push waits until those are on a quorum,
+// and a node leaves the cluster only once it is drained.
 //
 // A Client writes (put.go) and reads (get.go). It batches what no one waits for (outbox.go), and sends a node again
 // what that node missed (handoff.go). A Server keeps one node's share (table.go), and compares it with the other
