@@ -17,14 +17,14 @@ const (
 	checkedPerSecond = 10_000
 )
 
-func (t *Server) runExpiry(ctx context.Context) {
+func (s *Server) runExpiry(ctx context.Context) {
 	for wait.For(ctx, expireEvery) {
-		occupied, err := t.table.occupied()
+		occupied, err := s.table.occupied()
 		if err != nil {
 			slog.Warn("cannot look for expired index entries", "error", err)
 		}
 		for _, on := range occupied {
-			seen, err := t.table.expire(on)
+			seen, err := s.table.expire(on)
 			if err != nil {
 				slog.Warn("cannot drop expired index entries", "error", err)
 				break

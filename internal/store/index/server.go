@@ -122,7 +122,8 @@ func (s *Server) get(_ context.Context, body []byte) ([]byte, error) {
 		if !validKey(key) {
 			return nil, message.ErrMalformed
 		}
-		if on := partitionOf(key); i == 0 { // The other keys are on the same partition.
+		if i == 0 { // The other keys are on the same partition.
+			on := partitionOf(key)
 			reply.synced = s.synced[on].Load() && !s.missed.Load() && s.peers.placer.current().owns(s.peers.self, on) &&
 				!(kindOf(key).volatile() && s.demoted.within(demotionTTL))
 		}

@@ -41,11 +41,7 @@ func newTable(db *pebble.DB) *table {
 	})}
 }
 
-func (t *table) lock(key []byte) *sync.Mutex {
-	mu := &t.locks[partitionOf(key)%lockStripes]
-	mu.Lock()
-	return mu
-}
+func (t *table) lockOf(key []byte) *sync.Mutex { return &t.locks[partitionOf(key)%lockStripes] }
 
 // add merges entries into the stored sets. If it is not told to wait for an fsync, one follows soon.
 func (t *table) add(sets []encodedSet, sync bool) error {
@@ -73,7 +69,9 @@ func (t *table) add(sets []encodedSet, sync bool) error {
 }
 
 func (t *table) updateCached(e encodedSet) {
-	defer t.lock(e.key).Unlock()
+	mu := t.lockOf(e.key)
+	mu.Lock()
+	defer mu.Unlock()
 	if cached, ok := t.cache.GetEntryQuietly(string(e.key)); ok {
 		set := cached.Value
 		set.unmerged = append(set.unmerged, e.entries...)
@@ -110,7 +108,9 @@ func (t *table) get(key []byte) (cachedSet, error) {
 	if set, ok := t.cache.GetIfPresent(string(key)); ok && len(set.unmerged) <= maxUnmergedBytes {
 		return set, nil
 	}
-	defer t.lock(key).Unlock()
+	mu := t.lockOf(key)
+	mu.Lock()
+	defer mu.Unlock()
 	if cached, ok := t.cache.GetEntryQuietly(string(key)); ok {
 		set := cached.Value
 		if len(set.unmerged) > maxUnmergedBytes {
@@ -214,7 +214,8 @@ func (t *table) occupied() (occupied []partition, _ error) {
 // drop forgets sets that are spent or that other nodes now hold, unless they have changed.
 func (t *table) drop(sets []encodedSet) error {
 	for _, e := range sets {
-		mu := t.lock(e.key)
+		mu := t.lockOf(e.key)
+		mu.Lock()
 		stored, err := t.stored(e.key)
 		if err == nil && bytes.Equal(stored, e.entries) {
 			err = t.db.Delete(e.key, pebble.NoSync)
