@@ -150,7 +150,7 @@ func (c *controller) dropUnfoundable(ctx context.Context) error {
 	})
 }
 
-func (c *controller) survey(ctx context.Context, g etcdgroup.Group) etcdgroup.Reports {
+func (c *controller) memberReports(ctx context.Context, g etcdgroup.Group) etcdgroup.Reports {
 	return etcdgroup.Poll(ctx, c.cfg.Client, g, c.plan(c.State(), g).Addrs())
 }
 
@@ -190,8 +190,8 @@ func (c *controller) moveMembers(ctx context.Context) error {
 		if !ok || !heard(next.to.ID) {
 			continue
 		}
-		survey := c.survey(ctx, g)
-		if survey.Leader() == "" || !next.from.Dead && !survey.Matches(c.plan(state, g)) {
+		reports := c.memberReports(ctx, g)
+		if reports.Leader() == "" || !next.from.Dead && !reports.Matches(c.plan(state, g)) {
 			continue
 		}
 		err := c.Update(ctx, func(s *cluster.State) error {

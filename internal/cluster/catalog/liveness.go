@@ -95,7 +95,7 @@ func (c *controller) mayNeed(ctx context.Context, node cluster.Node) []string {
 	groups := groupsOf(c.State())
 	names := make([]string, len(groups))
 	forEach(groups, func(i int, g etcdgroup.Group) {
-		if !c.survey(ctx, g).Excludes(node.Addr) {
+		if !c.memberReports(ctx, g).Excludes(node.Addr) {
 			names[i] = etcdgroup.Name(g)
 		}
 	})

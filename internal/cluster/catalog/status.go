@@ -88,7 +88,7 @@ type GroupStatus struct {
 	MajorityHasData bool `json:"majority_has_data"`
 }
 
-// MemberStatus is one member of a group. State is a etcdgroup.Phase, or unreachable.
+// MemberStatus is one member of a group. State is an etcdgroup.Phase, or unreachable.
 type MemberStatus struct {
 	Node    string `json:"node"`
 	State   string `json:"state"`
@@ -274,31 +274,31 @@ func (n NodeStatus) full() bool { return n.Disk != nil && n.Disk.Full }
 
 func (a *Agent) groupStatus(ctx context.Context, state *cluster.State, g etcdgroup.Group) GroupStatus {
 	plan := a.plan(state, g)
-	survey := etcdgroup.Examine(ctx, a.cfg.Client, g, plan.Addrs())
-	leader := survey.Leader()
-	status := GroupStatus{Name: etcdgroup.Name(g), Leader: nameAt(state, leader), Bytes: survey[leader].Bytes}
-	status.MajorityHasData = survey.MajorityHasLogs()
+	reports := etcdgroup.Examine(ctx, a.cfg.Client, g, plan.Addrs())
+	leader := reports.Leader()
+	status := GroupStatus{Name: etcdgroup.Name(g), Leader: nameAt(state, leader), Bytes: reports[leader].Bytes}
+	status.MajorityHasData = reports.MajorityHasLogs()
 	switch {
-	case survey.Matches(plan):
+	case reports.Matches(plan):
 		status.Health = Healthy
 	case leader != "":
 		status.Health = Degraded
-	case survey.Stuck() && !plan.MayFound:
+	case reports.Stuck() && !plan.MayFound:
 		status.Health = Stuck
 	default:
 		status.Health = Down
 	}
 	addrs := plan.Addrs()
-	for _, seat := range survey.Members() {
-		if !slices.Contains(addrs, seat.Addr) {
-			addrs = append(addrs, seat.Addr)
+	for _, member := range reports.Members() {
+		if !slices.Contains(addrs, member.Addr) {
+			addrs = append(addrs, member.Addr)
 		}
 	}
 	for _, addr := range addrs {
-		report := survey[addr]
+		report := reports[addr]
 		status.Members = append(status.Members, MemberStatus{
 			Node: nameAt(state, addr), State: cmp.Or(string(report.Phase), "unreachable"),
-			Voter:   slices.ContainsFunc(survey.Members().Voters(), func(seat etcdgroup.MemberInfo) bool { return seat.Addr == addr }),
+			Voter:   slices.ContainsFunc(reports.Members().Voters(), func(member etcdgroup.MemberInfo) bool { return member.Addr == addr }),
 			HasData: report.MemberID != 0, Problem: report.Problem,
 		})
 	}

@@ -2,7 +2,8 @@
 //
 // Each limit is a leaky bucket. A gateway decides from its own copy of the bucket, so a push makes no call.
 // Once a second it tells one gateway, the tally, what it has added, and learns the level for the whole
-// cluster. So a credential can pass a limit by what each gateway admits in a second, and must then wait for that excess to drain.
+// cluster. So a credential can pass a limit by what each gateway admits in a second, and must then
+// wait for that excess to drain.
 //
 // Nothing is stored. A new tally learns the levels from those who report to it, and a gateway that cannot
 // reach the tally enforces the limits alone. Only a restart of the whole cluster empties the buckets.

@@ -24,9 +24,12 @@ const ElectionTicks = 6
 var (
 	// A peer that owes an answer and stays silent is pinged after Ping. It counts as down after
 	// Silence, and its connection is dropped after Disconnect.
-	Ping, Silence, Disconnect time.Duration
+	Ping       time.Duration
+	Silence    time.Duration
+	Disconnect time.Duration
 	// A hedge leaves between MinHedge and MaxHedge after the first try.
-	MinHedge, MaxHedge time.Duration
+	MinHedge time.Duration
+	MaxHedge time.Duration
 	// Probe is how long a node has to connect and say how it is, before it counts as absent.
 	Probe time.Duration
 )
@@ -34,7 +37,8 @@ var (
 // Raft groups.
 var (
 	// Tick is the interval of Raft's heartbeats. Raft replaces a silent leader after Election, or up to twice that.
-	Tick, Election time.Duration
+	Tick     time.Duration
+	Election time.Duration
 	// LeaderCheck is the interval of the leader failure detector, which acts sooner than Raft does.
 	LeaderCheck time.Duration
 	// Quorum is how long a member waits for a quorum to confirm a read. It outlasts an election.
@@ -50,17 +54,20 @@ var (
 // Changes to the catalog.
 var (
 	// CatalogCall bounds one call to the catalog group's leader, and CatalogChange all the tries of one change.
-	CatalogCall, CatalogChange time.Duration
+	CatalogCall   time.Duration
+	CatalogChange time.Duration
 )
 
 // Calls to a shard.
 var (
 	// Stall is how long a call may go unanswered before the other members are asked whether they can do better.
 	// The call stays with the leader until Failover, even if a follower could take it.
-	Stall, Failover time.Duration
+	Stall    time.Duration
+	Failover time.Duration
 	// Search bounds the question to all members of who can answer. It leaves time to connect, and for Quorum to pass.
 	// The leader is still chosen if it answers within LeaderGrace of a follower.
-	Search, LeaderGrace time.Duration
+	Search      time.Duration
+	LeaderGrace time.Duration
 	// Liveness is how long a member that was replaced has to show that it still runs.
 	Liveness time.Duration
 	// Partial is how long a read of many shards waits, if its caller can do with a partial result.
@@ -80,9 +87,11 @@ var (
 var (
 	// A gateway waits for a branch's owner for Owner, or for SilentOwner if that node is slow or down.
 	// Then it does the work itself.
-	Owner, SilentOwner time.Duration
+	Owner       time.Duration
+	SilentOwner time.Duration
 	// Queue and SilentQueue are the same for the node that runs a merge queue.
-	Queue, SilentQueue time.Duration
+	Queue       time.Duration
+	SilentQueue time.Duration
 	// Receipts is how long a shard waits to hear that a pack is durable. It outlasts the resending of a lost packet.
 	Receipts time.Duration
 	// Optional is how long a push waits for a read or a write that it can do without.
@@ -93,7 +102,8 @@ var (
 var (
 	// A read does without the replicas that are down after IndexDown. After IndexSlow, a read does without
 	// any replica, and a write turns to a fallback replica.
-	IndexDown, IndexSlow time.Duration
+	IndexDown time.Duration
+	IndexSlow time.Duration
 	// IndexCall bounds the wait for nodes that answer pings but whose disks hang.
 	IndexCall time.Duration
 )

@@ -1,0 +1,119 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os/exec"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
+	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/test/devcluster"
+)
+
+// startDistant returns a cluster whose nodes have just started again, with every link between them delayed.
+func startDistant(t *testing.T, roundTrip time.Duration) *devcluster.Cluster {
+	c := devcluster.Start(t, "--round-trip="+roundTrip.String())
+	p := new(proxy)
+	p.setRoundTrip(roundTrip)
+	for _, n := range c.Nodes {
+		must(t, n.Kill())
+	}
+	for _, n := range c.Nodes {
+		advertised := n.Command[slices.Index(n.Command, "--listen")+1]
+		front, err := net.Listen("tcp", advertised)
+		must(t, err)
+		t.Cleanup(func() { front.Close() })
+		spare := grouptest.Listen(t)
+		behind := spare.Addr().String()
+		spare.Close()
+		go p.serve(front, behind)
+		n.Command = append(n.Command, "--advertise", advertised, "--listen", behind)
+		must(t, n.Restart())
+	}
+	for _, n := range c.Nodes {
+		must(t, n.AwaitReady())
+	}
+	return c
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+var electionCounters = regexp.MustCompile(`(?m)^coppice_group_(leader_changes|silent_leaders)_total .*`)
+
+// elections returns each node's counts of new leaders and of leaders that it took for silent.
+func elections(t *testing.T, c *devcluster.Cluster) (counts []string) {
+	for _, n := range c.Nodes {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, n.URL+"/metrics", nil)
+		must(t, err)
+		request.Header.Set("Authorization", "Bearer "+c.Token)
+		response, err := http.DefaultClient.Do(request)
+		must(t, err)
+		text, err := io.ReadAll(response.Body)
+		response.Body.Close()
+		must(t, err)
+		counts = append(counts, electionCounters.FindAllString(string(text), -1)...)
+	}
+	if len(counts) != 2*len(c.Nodes) {
+		t.Fatalf("the nodes count only %q", counts)
+	}
+	return counts
+}
+
+// pushThroughEach has stock Git push a commit through each node, and then requires every group to be healthy.
+func pushThroughEach(c *devcluster.Cluster, dir string) error {
+	for i := range c.Nodes {
+		const script = `git init -q && git -c user.name=A -c user.email=a@example.com commit -q --allow-empty -m a &&
+			git push -q "$0" HEAD:refs/heads/topic`
+		git := exec.Command("sh", "-c", script, c.GitURL(i, "alice", devcluster.Repo))
+		git.Dir = dir
+		git.Env = append(git.Environ(), "GIT_CONFIG_GLOBAL=/dev/null", "GIT_CONFIG_NOSYSTEM=1")
+		if out, err := git.CombinedOutput(); err != nil {
+			return fmt.Errorf("pushing through node %d: %w: %s", i, err, out)
+		}
+	}
+	out, err := c.Coppice("status", "--json")
+	if err != nil {
+		return err
+	}
+	var status catalog.Status
+	if err := json.Unmarshal([]byte(out), &status); err != nil {
+		return err
+	}
+	for _, group := range status.Groups {
+		if group.Health != catalog.Healthy {
+			return fmt.Errorf("%s is %s", group.Name, group.Health)
+		}
+	}
+	return nil
+}
+
+// A busy machine may cause an election at any distance, so this waits for one round of pushes that sees none.
+func TestADistantClusterElectsALeaderAndKeepsIt(t *testing.T) {
+	t.Parallel()
+	c, dir := startDistant(t, timeouts.MaxRoundTrip), t.TempDir()
+	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		before := elections(t, c)
+		err := pushThroughEach(c, dir)
+		after := elections(t, c)
+		if err == nil && slices.Equal(before, after) {
+			return
+		}
+		t.Logf("the round ended with %v, and the counts went from %q to %q", err, before, after)
+		if time.Now().After(deadline) {
+			t.Fatal("no round was free of failures and elections")
+		}
+	}
+}
