@@ -52,7 +52,7 @@ that were yet to be made. We did not separate the causes, so this run says nothi
 
 ## Later: surveys, connections, and 200 nodes under load
 
-The figures are in [docs/performance.md](../docs/performance.md#from-200-nodes-to-1000).
+The figures are in [docs/performance.md](performance-runs.md#from-200-nodes-to-1000).
 
 **Whom a survey asks.** It must find copies that are missing, and copies that nothing names.
 

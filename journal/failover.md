@@ -59,7 +59,7 @@ Six cuts at 4,200 a second, one run of each build on the same machines, which we
 | after (9267d1c) | 0 | 0.93 s | 0 |
 
 So that pair shows that the cause is gone, and not that it cures an overload: these machines had room for it.
-docs/faults.md has the six cases at the target rate.
+[fault-runs.md](fault-runs.md#failover-at-3000-pushes-a-second) has the six cases at the target rate.
 
 **Not done then: quicker elections** ([now done](#halving-the-wait))**.** A leader is replaced in 300 to 600 ms, and that is most of what is left. A shorter timeout
 would have a busy machine depose sound leaders. If two members stand at the same instant the wait doubles, and could pass 1 s.
@@ -119,7 +119,7 @@ a home as soon as that is unhealthy, which is after 150 ms and not 300 to 375. T
 before it has been pinged; it used to be blamed for a pause of the caller's own. A landing queue is left in the same way, but after 400 ms,
 since to leave one makes a later refusal "unknown".
 
-docs/faults.md has the figures: the worst of 24 faults is 0.51 s. What is left is the election's 160 to 220 ms, and working off what arrived meanwhile.
+[fault-runs.md](fault-runs.md#failover-at-3000-pushes-a-second) has the figures: the worst of 24 faults is 0.51 s. What is left is the election's 160 to 220 ms, and working off what arrived meanwhile.
 
 **A wrong guess of the benchmark's.** It first dropped every packet of the victim's ports, and one cut cost 3.2 s, which is when TCP tries again. Linux gives
 one port to several connections, so it probably cut a client off too. It now drops pairs of ports, and that has not recurred.

@@ -91,7 +91,7 @@ nodes and clients kept full. No run that was judged had lost anything. What fail
 | "Healthy" after two joins, by 4 packs of 34,643 | By the log: a survey's chores took 10 s, before the next could see its repairs | The chores wait while slots are being struck off. Waiting only after a repair was not enough |
 | A mirror, silent for 60 s | Dumps showed each entry being looked up in every line that was too long to remember. Besides, five bytes every 5 s is just under `http.lowSpeedLimit=1` | Ids are remembered once 16 lines are searched, and keep-alives come every 2 s |
 
-These were [not enough](../docs/faults.md#the-latest-runs) for three configurations. Chores are no longer put off: [repair has a loop of its own](repair-loop.md).
+These were [not enough](fault-runs.md#the-latest-runs) for three configurations. Chores are no longer put off: [repair has a loop of its own](repair-loop.md).
 
 One more was a landing's "outcome unknown: conflict". A queue that took 2 s had been abandoned, so the next one's refusal proved nothing.
 The first offer now stays open, and a refusal waits for it.

@@ -7,7 +7,7 @@ times Git's CPU, and the tails of pushes and fetches were 1.4 to 3.5 times a tin
 where the index is 1 GB and the cache of blocks 128 MiB. Nearly all that follows comes of one fact: there, **looking for an id
 is a read of every pack**, at about 50 µs a block. Every figure is one run on a machine with a load of 25 to 170 on 32 cores, except
 the last tails.
-The commands are in [performance.md](../docs/performance.md#fetches).
+The commands are in [performance.md](performance-runs.md#fetches).
 
 ## Blobs apart
 

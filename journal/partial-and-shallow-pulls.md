@@ -105,7 +105,7 @@ Other kinds of fetch in the monorepo, 4,000 behind, in one run:
 
     coppice bench monorepo big.git --only 'fetch|pull' --server 'dev --nodes 3 --replicas 1'
 
-[Performance](../docs/performance.md#agents-in-a-monorepo) has the medians. These are the seconds of CPU in each run, two at `ba0561b` and one at
+[Performance](performance-runs.md#agents-in-a-monorepo) has the medians. These are the seconds of CPU in each run, two at `ba0561b` and one at
 `ebd27d4`, with a load of 34 to 96. A fourth run ended when the machine's disk filled.
 
 | | Coppice | Stock Git |

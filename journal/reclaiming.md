@@ -13,7 +13,7 @@ minutes of churn the sweep found 62 GB, and the survey for orphans 10 MB.
 
 So the survey, which reads everything, can be slow. It rests for a time set by how many items it saw, and not by how
 long it took: a timed duty cycle would rest longest just after a hung node had made it slow, which is when it is needed.
-With workers, a push cost 0.12 ms more CPU than without ([figures](../docs/performance.md#churn)).
+With workers, a push cost 0.12 ms more CPU than without ([figures](performance-runs.md#churn)).
 
 ## Repair: same name or new name
 

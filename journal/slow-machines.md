@@ -6,7 +6,7 @@ A dead machine cost half a second, but a slow one could stop the cluster. With o
 half of the pushes through the other eight were refused. Each part of Coppice had its own idea of a bad peer: pings for silence, a list of pack nodes to shun,
 a rest for relays, a leader that timed itself, and hedges after a fixed 50 or 150 ms. None of them saw a disk, and none compared one peer with another.
 
-[The performance page](../docs/performance.md#a-slow-machine) has the method and the final figures. The runs below are of the same ten cases, once each.
+[The performance page](performance-runs.md#a-slow-machine) has the method and the final figures. The runs below are of the same ten cases, once each.
 
 ## Choices
 

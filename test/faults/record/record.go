@@ -117,7 +117,7 @@ func (f *Fault) Spares(op *Op) bool {
 	return f.Start <= op.Start && op.Start < f.End && !slices.Contains(f.Victims, op.Node)
 }
 
-// Violation is a broken promise. Rule names it, as docs/faults.md does.
+// Violation is a broken promise. Rule names it, as docs/fault-rules.md does.
 type Violation struct {
 	Rule, Text string
 }

@@ -1,0 +1,136 @@
+# The journal
+
+Each entry records one decision: the problem, the options that were tried, their numbers, and the wrong guesses. An entry describes the code
+as it was then, and uses the words of its time, which [the table at the end](#old-words) translates. For the code as it is, read [the design](../docs/design.md).
+
+## The data model
+
+- [lines-and-ranks](lines-and-ranks.md): Why a line may repeat objects of its bases, and how ranks keep bases acyclic.
+- [holds-and-floors](holds-and-floors.md): Pins in place of tombstones, and three watermarks in place of one.
+- [cutting-lines](cutting-lines.md): Dropped history is cut from the end of a line, and never from its middle.
+- [directory-markers](directory-markers.md): Creating a ref while its directory's shard is down.
+- [pack-index](pack-index.md): A pack index that is searched where it lies.
+- [ref-log](ref-log.md): Logging an update with the swap that makes it.
+- [log-archive](log-archive.md): Why the ref log's archive is kept in packs.
+
+## Pushes
+
+- [three-trips](three-trips.md): Committing a push in three round trips.
+- [homes](homes.md): Branch owners: building a push where its branch's packs are.
+- [pushed-pack-memory](pushed-pack-memory.md): Checking any pack in bounded memory.
+- [inflate](inflate.md): Why Coppice has an inflater of its own.
+- [uploads](uploads.md): How a stale clone uploads only its change.
+
+## The merge queue
+
+- [tree-merge](tree-merge.md): Landing the tree that Git would.
+- [text-merge](text-merge.md): Merging text exactly as Git does.
+- [wide-folders](wide-folders.md): Landing in a folder of 50,000 entries.
+- [queue-budgets](queue-budgets.md): A budget for each change, so that one cannot hold up the rest.
+
+## Listings
+
+- [views](views.md): What a large repository lists to each caller.
+- [listings](listings.md): Listing everything but the crowd.
+- [full-views](full-views.md): What full views and fetches of nothing cost.
+
+## Fetches
+
+- [small-fetches](small-fetches.md): A small fetch in two round trips.
+- [fetching-by-id](fetching-by-id.md): Serving what was listed, and finding a commit by its id.
+- [dropping-repeats](dropping-repeats.md): Sending each object once, without a set of every object.
+- [shallow-checkouts](shallow-checkouts.md): Serving shallow clones from a cache.
+- [partial-and-shallow-pulls](partial-and-shallow-pulls.md): Cheap pulls in partial and shallow clones.
+- [large-histories](large-histories.md): What changes when pack indexes outgrow the cache.
+- [pack-links](pack-links.md): One link for `packfile-uris`, served by gateways.
+- [stale-copies](stale-copies.md): A cached copy of trunk's record that outlived its packs.
+
+## The ref store and etcd
+
+- [shard-layout](shard-layout.md): What a shard stores, and how it is read.
+- [read-barrier](read-barrier.md): Linearizable reads that do not wait for an fsync.
+- [one-trip-reads](one-trip-reads.md): A linearizable read in one round trip.
+- [sharing-watches](sharing-watches.md): How a node's watchers share one reading of the log.
+- [start-up-gate](start-up-gate.md): The rejoin protocol: why a member catches up before it votes.
+- [gate-watermark](gate-watermark.md): The vote watermark, for a member that has rejoined and has yet to catch up.
+- [recovery-and-moves](recovery-and-moves.md): Recovering a shard while slots migrate.
+- [failover](failover.md): Shortening the wait when a leader fails under load.
+- [etcd-boundary](etcd-boundary.md): Where etcd's public API ends, and what still reaches inside.
+- [other-engines](other-engines.md): Two other storage engines, and why etcd stays.
+
+## Pack storage
+
+- [pack-nodes](pack-nodes.md): What a pack and its index entries cost to store.
+- [segments](segments.md): Small packs in segment files, and not in Pebble.
+- [bucket-or-nodes](bucket-or-nodes.md): Pack nodes, a bucket, or both.
+- [distrusting-the-bucket](distrusting-the-bucket.md): Guarding against a bucket that loses writes, or a wrong address.
+
+## Maintenance
+
+- [merging](merging.md): Which packs to compact.
+- [cold-history](cold-history.md): Compressing cold history by resemblance.
+- [reclaiming](reclaiming.md): Finding garbage without looking at everything.
+- [counting-copies](counting-copies.md): Counting a pack's copies, by node and by zone.
+- [repair-loop](repair-loop.md): Why repair has a loop of its own.
+- [mending](mending.md): Mending a lost pack from a clone.
+- [fsck-waits](fsck-waits.md): What made `fsck` slow.
+
+## The cluster
+
+- [catalog-at-scale](catalog-at-scale.md): One catalog for a thousand nodes.
+- [calls-between-nodes](calls-between-nodes.md): Why calls between nodes do not use gRPC.
+- [messages](messages.md): Messages that can gain a field during a rolling upgrade.
+- [who-calls-whom](who-calls-whom.md): A full mesh of connections, and not relays.
+- [node-identity](node-identity.md): Proving which node answers at an address.
+- [cluster-time](cluster-time.md): Outvoting a wrong clock, and fencing a sleeping node.
+- [healthy](healthy.md): What "healthy" and "ready" mean.
+- [slow-machines](slow-machines.md): One judgement of a peer's health, for machines that are slow and not dead.
+
+## Overload and attacks
+
+- [admission](admission.md): Admission under overload, and when many clients contend for trunk.
+- [budgets](budgets.md): One budget for each request.
+- [kept-memory](kept-memory.md): Bounding the memory that a request keeps while it waits.
+
+## Measuring speed
+
+- [performance-runs](performance-runs.md): Every run that the performance page has reported.
+- [baseline](baseline.md): The first working commit, beside stock Git.
+- [monorepo-baseline](monorepo-baseline.md): What agents cost in a monorepo, at the start.
+- [load-generator](load-generator.md): A load generator that is cheap, and still honest.
+- [counting-trips](counting-trips.md): Counting round trips on one machine.
+- [one-machine](one-machine.md): Where a push's CPU goes on one machine.
+- [wake-ups](wake-ups.md): Why a half-busy cluster spends more CPU on each push.
+- [collector](collector.md): How much room the garbage collector gets.
+- [scaling-out](scaling-out.md): What limits a large cluster.
+
+## Testing
+
+- [fault-runs](fault-runs.md): Earlier fault runs, and the first bugs that they found.
+- [fault-checker](fault-checker.md): Making the fault checker able to fail, and able to finish.
+- [differential-test](differential-test.md): Comparing with Git's own server.
+- [trying-the-deployment](trying-the-deployment.md): Running what is in `deploy/` by hand.
+
+## Old words
+
+| An old entry says | Now |
+|---|---|
+| hint, hint store | index entry, the index |
+| shelf; stand-in; arrears, debt; stray | partition; fallback replica; hinted handoff; misplaced entry |
+| current, whole, settled (of the index); catching up by digests | synced, ready, drained; anti-entropy |
+| hold; floor; marker; trail; draft; life | pin; watermark; directory marker; log tail; pending pack; incarnation |
+| home, guest, crew | branch owner, forwarded request, affinity group |
+| steward, duty, roll call | maintenance owner, and its election |
+| root group | catalog group |
+| landing queue | merge queue |
+| guess, peek; screen; prove; patience; settle a swap | local read; precheck; connectivity check; timeout; resolve |
+| move a ref; move a slot | update; migrate |
+| survey, census; chore | shard scan (of etcd's members: member reports); task |
+| sweep of holds; sweep in a fetch; sweep of hints | expiring pins; exhaustive search; expiry |
+| merging packs; nudge; head and tail of a line; refill | compaction; compaction request; large and small tier; replica rebuild |
+| gate; seat; era; reign; heir | rejoin; member ID; recovery epoch; term; transferee |
+| vigil; courier; echo; witness | leader failure detector; commit notices; stale acknowledgement; term confirmation |
+| recall; mirror (of a shard); feed | read cache; list cache; watch multiplexer |
+| lane; slot (in admission; in a view); room | queue or connection class; permit; cell; memory permit |
+| outline; scout; ladder; racer; flight; shun | line filter; prefetch; have samples; contending client; singleflight; circuit breaker |
+| `ledger`, `history`, `view`, `land`, `home`, `quorum`, `hint` (packages) | `refdb`, `objectdb`, `advertise`, `mergequeue`, `forward`, `etcdgroup`, `index` |

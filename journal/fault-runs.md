@@ -1,0 +1,154 @@
+# Every fault run, and the bugs that they found
+
+These results were on [the fault checker's page](../docs/faults.md), which now gives only the latest. The text is unaltered, so
+"latest" and "open" are as of 3c79dbf, and the words are [the old ones](README.md#old-words).
+
+## Results
+
+### The latest runs
+
+**No run that was judged lost a push or gave a wrong answer, but three configurations are too slow to recover.** Each is `make faults SEED=1 ONLY=...`
+on a machine of 8 cores, which it kept full. `twenty-four` had 30.
+
+| Configuration | Commit | Pushes acknowledged | Faults | Result |
+|---|---|---|---|---|
+| `usual-limits` | 3c79dbf | 78,919 | 48 | passed |
+| `twenty-four` | c5faabe | 86,932 | 48 | passed |
+| `outages`, `lying-bucket`, `one-zone` | c5faabe | 26,426 | 17 | passed |
+| `three`, `trust-disks` | 51188c5 | 228,698 | 96 | `saved`, once each: a mirror timed out. Runs since that change were stopped before they were judged |
+| `nine` | 3c79dbf | not judged | | **`recovery`:** after 30 s, one slot of 1,024 had yet to be shown sound |
+| `five-replicas` | 3c79dbf | not judged | | **`recovery`:** a wiped node was not ready in 30 s |
+| `bucket` | 3c79dbf | not judged | | **`progress`:** a branch with `--ttl 1s` had not expired in 30 s |
+
+On 8 cores, `twenty-four` was also late to recover, and one node took over 30 s to stop.
+
+### Earlier runs
+
+These runs are from before the checker had merges, tags, SSH, tiny limits and the faults from `wrong-node` on.
+On commit 41a2718, **17 runs on one machine found no violation**, in 473,341 acknowledged pushes and 399 faults.
+An hour on separate machines, three small fixes earlier, found none in 4,419,030 pushes, at 1,221 a second.
+[One of the bugs that it found](#bugs-that-it-found) lost acknowledged pushes.
+
+A clean run is evidence, and not proof. The last two bugs each showed in just one full run of a dozen or more, and a seed
+does not repeat the interleaving. The lost ref log was seen once and never reproduced here, so these runs say little about its fix.
+
+### On one machine
+
+Each configuration is `make faults SEED=... ONLY=...`, as root. Three ran at once on a machine of 32 cores, with a load average of 40 to 110.
+
+| On 41a2718 | Seeds | Pushes acknowledged | Faults | Violations |
+|---|---|---|---|---|
+| `three` | 420 | 33,899 | 32 | 0 |
+| `nine` | 201, 405 | 78,984 | 64 | 0 |
+| `twenty-four` | 201, 407 | 99,429 | 64 | 0 |
+| `five-replicas` | 422 | 48,486 | 34 | 0 |
+| `bucket` | 402, 416 | 73,819 | 72 | 0 |
+| `direct` | 45, 408 | 75,222 | 72 | 0 |
+| `outages` | 411 | 6,304 | 3 | 0 |
+| `faultcheck run --nodes 6 --log-rate 30` | 418 | 37,502 | 32 | 0 |
+| `faultcheck run --faults combined --duration 35s`, five times | 64575095 | 19,696 | 26 | 0 |
+
+`scripts/broken-builds` caught all four builds there. These are the runs since d32e85a that came before, less one in
+which the first draft of `outages` failed by its own mistake:
+
+| Commit | Runs | Pushes acknowledged | Faults | Violations, since fixed |
+|---|---|---|---|---|
+| 4006848 | 24: every configuration, and 15 of 35 s | 390,999 | 344 | **1**, `gentle` |
+| 3c06ea7 | 11: all but `outages`, and 5 of 35 s | 262,994 | 228 | **2**, `alive` |
+| 0a9c835 | 6: all but `outages` | 246,914 | 202 | **1**, `alive` |
+| earlier, from d0183e7 | 13: of 2 or 3 minutes, mostly resizes and wipes | 232,296 | 185 | 0 |
+
+### On separate machines
+
+Commit 0a9c835 ran on three virtual machines of 8 cores, one to a zone, about 60% busy, with a grace of 3 s. A fourth ran
+`faultcheck load --rate 2000`, with the usual 200 users and mix. The network was tunnelled, which takes CPU.
+
+**The hour is seven parts, each on a newly founded cluster,** because this load fills a disk of 8 GiB in ten minutes. So it says
+nothing of a cluster's ageing, and three nodes have only one shard. Each part was read back, judged, and passed `coppice fsck`.
+
+| Part | Seconds | Pushes acknowledged | A second, outages included | Faults | Longest time with no ack | Violations |
+|---|---|---|---|---|---|---|
+| 1 | 500 | 615,653 | 1,231 | 7 | 11 s | 0 |
+| 2 | 520 | 653,939 | 1,257 | 8 | 11 s | 0 |
+| 3 | 520 | 641,869 | 1,234 | 8 | 6 s | 0 |
+| 4 | 520 | 634,858 | 1,221 | 8 | 14 s | 0 |
+| 5 | 520 | 615,787 | 1,184 | 8 | 16 s | 0 |
+| 6 | 520 | 633,959 | 1,219 | 7 | 12 s | 0 |
+| 7 | 520 | 622,965 | 1,198 | 8 | 14 s | 0 |
+| **All** | **3,620** | **4,419,030** | **1,221** | **54** | | **0** |
+
+- 17 power losses that drop unsynced writes: 9 of a zone, 1 of two zones, and 7 of all. Five also wiped a disk.
+- 15 partitions of 10 to 20 s: both ways, one way, of one link, and of every node from every other.
+- 7 pauses of 10 or 15 s, and 7 clock jumps of 3 hours or a day. Five jumped ahead before a power loss of all.
+- 5 spells of a disk at 30 operations a second, and 3 of a full disk.
+
+Ready nodes failed or left unknown 160,174 writes, most of them refused as overloaded. One fetch of the read-back outlasted the grace and failed, as it may.
+
+Earlier commits had 8.1 million pushes acknowledged on 3 to 9 such machines, through 140 faults, and lost none. They missed the rate,
+at 828 and 865 a second. The last run with several shards on separate machines was of fbdd82c.
+
+### Failover at 3,000 pushes a second
+
+The target is that when a shard's leader or a pack node is killed, frozen or cut off, no push through a healthy
+gateway fails and none waits over 1 s. `scripts/bench failover` runs six nodes on one machine and pushes through three. The other
+three are the members of trunk's shard, which every advertisement reads, and are the homes and pack nodes of that shard's
+branches. Its leader and then a follower suffer for 2 s. A node is cut off by dropping its packets in the kernel.
+
+These are the longest waits from each fault to the next, in every run of e033a5f at this rate. Each run was one kind of fault
+(`FAULTS=frozen`) on a fresh cluster, on 20 cores of a shared machine with a load average of 41 to 91. None of about 650,000 pushes
+failed, and with no fault the longest wait was 0.06 to 0.12 s.
+
+| | The leader, s | A pack node, s | Two runs before [the changes](failover.md#halving-the-wait), s |
+|---|---|---|---|
+| killed | 0.23, 0.32, **0.39**, 0.26 | 0.20, 0.17, **0.25**, 0.18 | 0.66, 0.51; 0.20, 0.12 |
+| frozen | **0.51**, 0.36, 0.46, 0.34 | 0.20, 0.28, **0.29**, 0.22 | 0.75, 0.80; 0.59, 0.50 |
+| cut off | **0.46**, 0.39, 0.37, 0.43 | **0.24**, 0.21, 0.23, 0.22 | 0.72, 1.01 with 25 failed; 0.66, 0.48 |
+
+One more run of each on 41a2718, on a quieter machine, had no failure either. Killed, frozen and cut off, the leader cost 0.19, 0.33
+and 0.50 s, and a pack node 0.13, 0.20 and 0.21 s.
+
+**It takes spare CPU.** In one run of an earlier build of these changes, other work left the cluster behind before any fault. It
+then refused about a third of the load as overloaded, and waits reached 4.1 s.
+
+This has not been measured on separate machines since 4729c42, which is before homes. There, on 9 virtual machines of 8 cores,
+none of 1,062,620 pushes failed in 27 faults; 26 cost at most 0.79 s, and one frozen pack node 1.06 s.
+
+**A node that is slow, and not silent,** has [figures of its own](performance-runs.md#a-slow-machine). With `slow-network` on five replicas, which adds up to 300 ms,
+pushes through other nodes waited up to 3.8 s in one run on a very busy machine, and all were answered. A change in a landing queue whose node falls silent waits 0.4 s for it.
+
+## Bugs that it found
+
+[The journal](fault-checker.md#what-a-whole-deck-found-once-limits-were-tiny) has the latest nine, which lost nothing. Three more are [open](#the-latest-runs).
+For the earlier ones, each command is `go run ./test/faults/faultcheck run` with these flags. All are fixed.
+
+| Bug | Rule | Flags |
+|---|---|---|
+| A member that came back with an empty disk, or crashed twice in quick succession, was never admitted again | `recovery` | `--seed 4 --faults cut-and-wipe,crash-loop --duration 1m` |
+| While a node was down, creating `x/a` over a directory marker fenced itself on every retry, and failed | `gentle` | `--nodes 9 --seed 3 --faults rolling --duration 1m` |
+| Pebble panicked when a merge deleted spent hints, on every node at once and again at each start (a churn test found it at the same time) | `alive` | `--seed 4 --duration 2m` |
+| A bit flipped in the pack store's `FORMAT` file kept the node down | `recovery` | `--seed 5 --faults flipped-bits --duration 2m` |
+| While the landing queue's node got no replies to its own calls, landings through all other nodes waited | `progress` | `--seed 22 --faults combined --duration 3m` |
+| A data race, when a read of a shard left its batch early | `alive` | `go test -race ./test/faults` |
+| A mirror of 65,000 branches got no byte for over a minute | `saved` | `faultcheck load --rate 1900 --duration 400s` |
+| A shard's leader with a slow network kept the lead, and most pushes through healthy nodes failed | `progress` | `--nodes 5 --replicas 5 --seed 24 --faults slow-network --duration 1m` |
+| Pebble panicked when it met a flipped bit while rewriting a blob file, and `fsck` then hung | `repair` | `--nodes 9 --replicas 5 --seed 22 --faults flipped-bits,amnesia --duration 3m` |
+| A swap that was under way when a shard's lead changed hands was called unknown at once, though the old leader was about to learn its outcome | `gentle` | `--nodes 9 --replicas 5 --seed 22 --faults amnesia,flipped-bits,crash-loop,resize,rolling,blackout --duration 3m`, on a very busy machine |
+| A node that was being removed was never let go, if a pack listed it beside a stand-in | `recovery` | `--nodes 9 --seed 33` |
+| Power losses in the middle of moving a member made it panic, and the node was then forgotten while its shard still needed its vote. Now the gate finishes or discards a half-installed copy, and a node is kept until every group's leader is rid of it | `recovery` | `--nodes 9 --seed 43` |
+| A creation whose reply was lost, and that another then beat, was left "unknown" | `gentle` | `--nodes 9 --seed 33 --faults stutter,resize,pause --duration 2m` |
+| Under load, `fsck` checked about 80 refs a second, and outlasted the patience | `repair` | as in the next row |
+| A node with an empty disk took 37 s to be ready. It copied eight packs at a time, and scanned every record again when one had been reclaimed meanwhile. It now copies 64 lines at a time, and reads just that line's record again. The 37 s has not recurred, with or without that | `recovery` | `--seed 35 --faults amnesia,blackout,crash-loop,full-disk,pause --rate 400 --grace 1s --duration 4m` |
+| A node that had been cut off told every node to fetch its hints again; and the shards' lanes hid an overload from advertisements, so it outlasted the fault | failover | [above](#failover-at-3000-pushes-a-second), near the cluster's limit |
+| A slow leader took over 3 s to give way, and pushes through healthy nodes failed meanwhile | failover | `--nodes 5 --replicas 5 --seed 24 --faults slow-network --duration 1m` |
+| With `--bucket-direct`, a node that had just started opened trunk's packs one by one, and held up its pushes for seconds | `gentle` | `make faults SEED=45 ONLY=direct` |
+| A ref's log showed a creation before the deletion that it followed | `logged` | `--seed 35 --faults amnesia,blackout,crash-loop,full-disk,pause --rate 400 --grace 1s --duration 4m` |
+| A wiped node was ready before it had its hints, and did not ask again a node that had been away, so archived entries of the ref log were lost | `logged` | the same, and `make faults SEED=45 ONLY=direct` |
+| While a majority of a shelf's nodes were away or rolled back, a read of a log came back with a hole | `logged` | `make faults SEED=103 ONLY=twenty-four` |
+| With that fixed, one run in two still had 9 pushes refused in the rolling restart. It follows an outage of the bucket, in which fetches by id piled up, each sweeping every listed line. They now stop at the bucket's first failure, and the one run since has passed | `gentle` | `make faults SEED=45 ONLY=direct` |
+| **Acknowledged pushes were lost.** Stand-ins had left a pack with many copies in one zone and one outside it. Removing that one's node counted copies and not zones, and the zone was then wiped | `saved` | `make faults SEED=201 ONLY=twenty-four` |
+| A ref's log lost a whole life. By our reading of the run, its trail was on two owners of three; one was removed before it had handed its copy on, and the other was wiped | `logged` | `make faults SEED=201 ONLY=nine`, once |
+| With `--bucket-direct`, `fsck` did not finish in 90 s. It read each pack a second time while it held one of two hashing slots | `repair` | `make faults SEED=45 ONLY=direct`, on a very busy machine |
+| After a power loss of all, 19,000 requests failed for a pack that no longer existed. The like was reproduced with a copy of trunk's record that a fast clock had stamped, which beat all later ones. Nothing live was deleted | failed requests | `faultcheck load`, with one node's clock 3 hours ahead, and then a power loss of all |
+| A change for the landing queue failed if its upload stalled past the grace, because trunk was not read again | failed requests | `faultcheck load --rate 2000` on 6 nodes with a grace of 3 s, 2 pushes in 130,000 |
+| An acknowledgement from before a member lost its disk reached a new leader after the gate, and the next heartbeat made Raft panic | `alive` | `--seed 64575095 --faults combined --duration 35s`, 2 runs in 5; first `make faults SEED=402 ONLY=bucket` |
+| A swap whose reply was lost as a shard's lead changed, and that a deletion then beat, was left "unknown" | `gentle` | `make faults SEED=201 ONLY=twenty-four`, once |
