@@ -43,6 +43,9 @@ const (
 	// Only the worst minSlow outliers are slow, or the worst one in peersPerSlow. To avoid a peer makes work for the
 	// others, so in a cluster that is merely busy, avoiding many would make outliers of the rest.
 	minSlow, peersPerSlow = 2, 10
+	// Where there are over twice as many outliers, the slow ones must also lag standOutFactor times as much as
+	// the next, over about smoothedRounds. Otherwise every busy machine would be avoided in its turn.
+	standOutFactor, smoothedRounds = 2, 24
 	// probeEvery is how often a peer is pinged for want of calls. It must be often enough to meet a few
 	// lost packets in a probation.
 	probeEvery = 25 * time.Millisecond
@@ -149,6 +152,10 @@ func (c *Client) endRound(now time.Duration) {
 	}
 	slices.SortFunc(outliers, func(a, b outlier) int { return cmp.Compare(b.smoothed, a.smoothed) })
 	slow := min(len(outliers), max(minSlow, len(c.peers)/peersPerSlow))
+	crowded := len(outliers) > 2*slow
+	for crowded && slow > 0 && outliers[slow-1].smoothed < standOutFactor*outliers[slow].smoothed {
+		slow--
+	}
 	for i, o := range outliers {
 		o.health.setSlow(i < slow, o.addr, *usual)
 	}
@@ -215,7 +222,7 @@ func (r *record) judge(usual lag, compared bool, now time.Duration) (_ time.Dura
 	if r.measured != now || !compared && !r.outlier {
 		return r.smoothed, r.outlier
 	}
-	r.smoothed += (r.last.total() - r.smoothed) / ofRounds
+	r.smoothed += (r.last.total() - r.smoothed) / smoothedRounds
 	limit := lag{lateFactor*usual.waited + lateMargin, lateFactor*usual.reported + lateMargin}
 	if r.outlier {
 		r.serveProbation(r.last.waited <= limit.waited/2 && r.last.reported <= limit.reported/2, now)

@@ -89,6 +89,29 @@ func TestAWorseOutlierTakesThePlaceOfOneOnProbation(t *testing.T) {
 	}
 }
 
+func TestBusyPeersAreNotAvoidedInTurnButOneThatStandsOutIs(t *testing.T) {
+	p := newPanel()
+	// One peer after another lags for long enough to go on probation, and none is ever quick enough to leave it.
+	round := func(busy int) []time.Duration {
+		lags := slices.Repeat([]time.Duration{4 * ms}, 23)
+		lags[busy%23], lags[(busy+8)%23], lags[(busy+16)%23] = 60*ms, 60*ms, 60*ms
+		return lags
+	}
+	for busy := range 3 {
+		p.rounds(lateRounds, round(busy)...)
+	}
+	for busy := 3; busy < 40; busy++ {
+		if slow := p.rounds(lateRounds, round(busy)...); slow != nil {
+			t.Fatalf("%v are slow, though others lag as much", slow)
+		}
+	}
+	lags := round(0)
+	lags[5] = 400 * ms
+	if slow := p.rounds(lateRounds, lags...); !slices.Equal(slow, []int{5}) {
+		t.Errorf("%v are slow", slow)
+	}
+}
+
 func TestProbationNeedsAnswersAndGrowsAfterARelapse(t *testing.T) {
 	p := newPanel()
 	for _, want := range []time.Duration{minProbation, relapseFactor * minProbation, maxProbation, maxProbation} {
