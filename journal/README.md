@@ -55,7 +55,7 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 - [gate-watermark](gate-watermark.md): The vote watermark, for a member that has rejoined and has yet to catch up.
 - [recovery-and-moves](recovery-and-moves.md): Recovering a shard while slots migrate.
 - [failover](failover.md): Shortening the wait when a leader fails under load.
-- [Timeouts from one round trip](timeouts.md): each timeout grows by a number of round trips, and a test keeps them in order.
+- [timeouts](timeouts.md): Each timeout grows by a number of round trips, and a test keeps them in order.
 - [etcd-boundary](etcd-boundary.md): Where etcd's public API ends, and what still reaches inside.
 - [other-engines](other-engines.md): Two other storage engines, and why etcd stays.
 
