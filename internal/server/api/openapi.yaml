@@ -541,7 +541,7 @@ components:
         push_p50: { type: number }
         push_p99: { type: number }
         landings: { type: number }
-        queued: { type: number, description: Changes in landing queues }
+        queued: { type: number, description: Changes in merge queues }
         hot_refs:
           type: array
           items:

@@ -186,7 +186,7 @@ func TestAPanicFailsOneRequestLoudly(t *testing.T) {
 	})
 }
 
-func TestRefPatternsBindPushesAndTheLandingQueue(t *testing.T) {
+func TestRefPatternsBindPushesAndTheMergeQueue(t *testing.T) {
 	onSite(t, func(t *testing.T, s *site) {
 		token := s.Token(auth.Write, func(c *auth.Credential) { c.Refs = []cluster.Pattern{"refs/heads/agents/*"} })
 		for ref, want := range map[string]string{
@@ -297,7 +297,7 @@ func (s stuckRefs) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version
 	return 0, ctx.Err()
 }
 
-func TestRevocationEndsWorkInTheLandingQueue(t *testing.T) {
+func TestRevocationEndsWorkInTheMergeQueue(t *testing.T) {
 	var armed, abandoned atomic.Bool
 	onSiteOf(t, func(c *pushtest.Cluster) *pushtest.Cluster {
 		return c.Gateway(stuckRefs{c.Refs, &armed, &abandoned}, c.Packs)
