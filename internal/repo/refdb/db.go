@@ -134,7 +134,8 @@ func (db *DB) readKeys(ctx context.Context, keys []refstore.Key, unhurried bool)
 }
 
 // query asks for the head of a key, or for all of it if headBytes is zero. If there is a cached copy it
-// returns that, and asks for whatever it takes to keep it fresh.
+// returns that, and asks for whatever it takes to keep it fresh. Only trunks and shared lines have copies,
+// and every gateway reads those, so such a query is marked as hot.
 func (db *DB) query(key refstore.Key, headBytes int) (refstore.Query, *Record) {
 	if c, ok := db.copies.GetIfPresent(key); ok {
 		return refstore.Query{Key: key, Known: c.record.Version, Hot: true}, c.record

@@ -29,7 +29,7 @@
 //	db.go       reading and listing
 //	update.go   creating, moving and deleting a ref
 //	resolve.go  finding out what became of a swap whose reply was lost
-//	pending.go  a pack that no record names yet, and its lease
+//	pending.go  a pack that no record names yet, and the pin that keeps it (a WriteLease)
 //	shared.go   copies of shared lines' records, so that a push need not wait for trunk's shard
 //	markers.go  keeping x and x/y apart
 //	seal.go     the tag seal

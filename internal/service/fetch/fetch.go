@@ -1,7 +1,7 @@
 // Package fetch is the server side of git fetch and git clone, Git's upload-pack. It negotiates with the client, and
 // builds a pack out of the entries that pushes stored. It changes no ref, and owns only caches.
 //
-// Every pack that it sends is closed, holds each object once, and puts bases before their deltas (I6).
+// Every pack that it sends is closed, holds each object once, and puts delta bases before their deltas (I6).
 //
 // A fetch starts in v2.go or v0.go, and has four steps:
 //
@@ -13,7 +13,7 @@
 // There are two ways to plan, and neither searches for deltas. As a rule a fetch copies the spans of lines in the
 // gap, and inflates nothing (copy.go). A shallow client owns no prefix of any line, so its objects are picked by a
 // walk (shallow.go, walk.go, pick.go). That reads no tree of most commits (position.go), and remembers few objects
-// (forget.go).
+// (forget.go). The same walk serves a partial clone that asks for a missing tree or blob.
 //
 // The rest is for special clients. One that lacks only a branch's last push gets a pack made beforehand (bundle.go).
 // A partial clone has some deltas' headers rewritten (offsets.go). A client that asks may download the old part of a
