@@ -133,7 +133,7 @@ func expectCalls(t *testing.T, c *devcluster.Cluster, what string, want calls, p
 var (
 	callsRow = regexp.MustCompile(`coppice_rpc_calls_total{method="(.*)"} (\d+)`)
 	// periodic matches the methods that nodes call by the clock, with or without clients.
-	periodic = regexp.MustCompile(`^(catalog\.(follow|ping|callback)|clock\.read|maintain\.ping|hints\.digests|\w+\.report|refs\.stats)$`)
+	periodic = regexp.MustCompile(`^(catalog\.(follow|ping|callback)|clock\.read|maintain\.ping|index\.digests|\w+\.report|refs\.stats)$`)
 )
 
 // callsServed returns the cluster's totals after a pause, since a command is answered before the last
