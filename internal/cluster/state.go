@@ -75,7 +75,7 @@ type State struct {
 	BucketSerial uint64
 
 	// CatalogMembers is the addresses of the nodes that should hold the catalog group.
-	CatalogMembers []string
+	CatalogMembers []string `json:"Root"` // the name that it is stored under
 	// Expect is the number of nodes to wait for before the first shards are placed.
 	Expect int
 	// LastNode, LastShard and LastRepo are the highest ids ever given out.

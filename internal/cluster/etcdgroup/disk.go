@@ -27,9 +27,11 @@ type Progress struct {
 }
 
 // Membership is a group's members as of entry Applied, in the history of one recovery epoch.
+// Rebuild notes store it, under the names in the tags.
 type Membership struct {
-	RecoveryEpoch, Applied uint64
-	Members                Members `json:"Seats"` // the name that rebuild notes have on disk
+	RecoveryEpoch uint64 `json:"Era"`
+	Applied       uint64
+	Members       Members `json:"Seats"`
 }
 
 // latest returns whichever of two memberships is the later. Before any entry, one with members is.
