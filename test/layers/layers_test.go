@@ -28,8 +28,10 @@ func TestImportsPointDown(t *testing.T) {
 	if err != nil {
 		t.Fatalf("go list: %v", err)
 	}
+	listed := map[int]bool{}
 	for row := range strings.Lines(string(out)) {
 		pkg, imports, _ := strings.Cut(row, " ")
+		listed[layer(pkg)] = true
 		if layer(pkg) < 0 {
 			t.Errorf("%s is in no layer", pkg)
 		}
@@ -40,6 +42,11 @@ func TestImportsPointDown(t *testing.T) {
 			if isEtcdInternal(imported) && pkg != internal+"cluster/etcdgroup" {
 				t.Errorf("%s imports %s, which only etcdgroup may", pkg, imported)
 			}
+		}
+	}
+	for i, name := range layers { // A pattern that matches nothing is no error to go list.
+		if !listed[i] {
+			t.Errorf("no package of %s was listed", name)
 		}
 	}
 }
