@@ -263,7 +263,8 @@ func (g *generator) prepareUpdate(clone, local string) (source, ref string) {
 // makeTag tags a commit, a tree or a file, through up to two annotated tags.
 func (g *generator) makeTag(clone, local string) string {
 	target := g.anyCommit(clone)
-	if files := g.look(clone, "ls-tree", "-rt", "--name-only", target); g.oneIn(3) {
+	files := g.look(clone, "ls-tree", "-rt", "--name-only", target)
+	if g.oneIn(3) {
 		target += ":" + pick(g, append(files, ""))
 	}
 	g.do("%s git tag --force %s %s", clone, local, target)
@@ -345,7 +346,8 @@ func (g *generator) read() {
 		options += " " + g.oneOf("--depth=2", "--filter=blob:none", "--refetch")
 	}
 	what := ""
-	if branch := g.branch(); clone != "mirror" && g.oneIn(3) {
+	branch := g.branch()
+	if clone != "mirror" && g.oneIn(3) {
 		what = g.oneOf(fmt.Sprintf("+%s:refs/remotes/origin/%[1]s", branch), branch, "tag "+pick(g, tagNames),
 			"id:"+g.near(stockRepo, "refs/heads/"+branch)+":refs/remotes/origin/pinned")
 	}

@@ -90,7 +90,8 @@ func (r *run) remove(n *rig.Node, meanwhile func() error) error {
 	staying := r.others([]*rig.Node{n})
 	err := r.expel(n, staying, meanwhile)
 	r.sendTo(staying)
-	if words := n.LastWords(); n.Died() && n.Failed() && !r.excused[n] {
+	words := n.LastWords()
+	if n.Died() && n.Failed() && !r.excused[n] {
 		r.log.Violation("alive", "%s failed while it was being removed: %s", n, words)
 	}
 	n.Terminate(r.Timeout)

@@ -141,12 +141,12 @@ func TestACreationThatWasRefusedCannotLandLate(t *testing.T) {
 }
 
 func TestOnlyNewKindsNeedANewFormatAndNewerOnesAreRefused(t *testing.T) {
-	writing, barred := (&refdb.Record{Kind: refdb.WriteLease}).Encode(), (&refdb.Record{Kind: refdb.AbortedLine}).Encode()
-	if writing[0] != 1 || barred[0] != 2 {
-		t.Errorf("the formats are %d and %d, want 1 and 2", writing[0], barred[0])
+	lease, aborted := (&refdb.Record{Kind: refdb.WriteLease}).Encode(), (&refdb.Record{Kind: refdb.AbortedLine}).Encode()
+	if lease[0] != 1 || aborted[0] != 2 {
+		t.Errorf("the formats are %d and %d, want 1 and 2", lease[0], aborted[0])
 	}
-	barred[0]++
-	_, err := refdb.Decode(refstore.Entry{Version: 1, Value: barred})
+	aborted[0]++
+	_, err := refdb.Decode(refstore.Entry{Version: 1, Value: aborted})
 	if err == nil || !strings.Contains(err.Error(), "upgrade") {
 		t.Errorf("a record from the future gave %v", err)
 	}

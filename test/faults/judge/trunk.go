@@ -41,7 +41,8 @@ func (j *judge) checkTrunk() {
 				continue // it was never sent
 			}
 			attempts[pushed.Change] = append(attempts[pushed.Change], op)
-			if at, landed := t.changes[pushed.Change]; op.Kind == record.Land {
+			if op.Kind == record.Land {
+				at, landed := t.changes[pushed.Change]
 				// A change that was merged is on trunk as it was pushed, so its reply may name that commit.
 				asPushed := op.New == op.Old && t.merged[op.Old]
 				position, present = at, landed && (op.New.IsZero() || at == position || asPushed)

@@ -31,16 +31,16 @@ const Held time.Duration = -1
 // heldPollInterval is how often a flow that is held looks whether its connection is still of use.
 const heldPollInterval = time.Second
 
-// reign is a rule, and a channel that is closed when the next one is set.
-type reign struct {
+// activeRule is a rule, and a channel that is closed when the next one is set.
+type activeRule struct {
 	rule Rule
 	over chan struct{}
 }
 
 // Network is the proxies that stand at the nodes' advertised addresses.
 type Network struct {
-	owner func(l *link, asked time.Time) *Node
-	reign atomic.Pointer[reign]
+	owner   func(l *link, asked time.Time) *Node
+	current atomic.Pointer[activeRule]
 
 	mu        sync.Mutex
 	listeners []net.Listener
@@ -59,12 +59,12 @@ type link struct {
 
 func newNetwork(owner func(l *link, asked time.Time) *Node) *Network {
 	w := &Network{owner: owner, links: map[*link]bool{}}
-	w.reign.Store(&reign{over: make(chan struct{})})
+	w.current.Store(&activeRule{over: make(chan struct{})})
 	return w
 }
 
 // Set replaces the rule. With nil, traffic flows freely.
-func (w *Network) Set(rule Rule) { close(w.reign.Swap(&reign{rule, make(chan struct{})}).over) }
+func (w *Network) Set(rule Rule) { close(w.current.Swap(&activeRule{rule, make(chan struct{})}).over) }
 
 // Reset breaks every connection to or from the nodes, and loses what was on its way.
 func (w *Network) Reset(nodes ...*Node) {
@@ -145,7 +145,7 @@ func (w *Network) carry(l *link, from, to net.Conn) {
 }
 
 func (w *Network) delay(l *link, reply bool) {
-	for now := w.reign.Load(); now.rule != nil && !l.closed.Load(); now = w.reign.Load() {
+	for now := w.current.Load(); now.rule != nil && !l.closed.Load(); now = w.current.Load() {
 		flow := Flow{From: w.dialler(l, time.Now()), To: l.acceptor}
 		if flow.From != nil { // if it has hung up, there is no telling which side it was on
 			if reply {
