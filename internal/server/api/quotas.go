@@ -52,7 +52,8 @@ func (s *server) removeQuota(ctx context.Context, r request) (removed cluster.Qu
 		if at < 0 {
 			return notFound("there is no quota for %.100q; `coppice quota list` shows them", pattern)
 		}
-		removed, state.Quotas = state.Quotas[at], slices.Delete(state.Quotas, at, at+1)
+		removed = state.Quotas[at]
+		state.Quotas = slices.Delete(state.Quotas, at, at+1)
 		return nil
 	})
 	return removed, err
