@@ -55,7 +55,6 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 - [gate-watermark](gate-watermark.md): The vote watermark, for a member that has rejoined and has yet to catch up.
 - [recovery-and-moves](recovery-and-moves.md): Recovering a shard while slots migrate.
 - [failover](failover.md): Shortening the wait when a leader fails under load.
-- [timeouts](timeouts.md): Each timeout grows by a number of round trips, and a test keeps them in order.
 - [etcd-boundary](etcd-boundary.md): Where etcd's public API ends, and what still reaches inside.
 - [other-engines](other-engines.md): Two other storage engines, and why etcd stays.
 
@@ -82,6 +81,7 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 - [calls-between-nodes](calls-between-nodes.md): Why calls between nodes do not use gRPC.
 - [messages](messages.md): Messages that can gain a field during a rolling upgrade.
 - [who-calls-whom](who-calls-whom.md): A full mesh of connections, and not relays.
+- [timeouts](timeouts.md): Deriving timeouts from one round trip that operators can set.
 - [node-identity](node-identity.md): Proving which node answers at an address.
 - [cluster-time](cluster-time.md): Outvoting a wrong clock, and fencing a sleeping node.
 - [healthy](healthy.md): What "healthy" and "ready" mean.
