@@ -134,7 +134,10 @@ func (f *Fetcher) isClosing() bool {
 }
 
 func errNotOurRef(id object.ID) error {
-	return refuse("not our ref %s: no branch or tag of this repository holds that object", id)
+	return &Refusal{
+		Message:   fmt.Sprintf("not our ref %s: no branch or tag of this repository holds that object", id),
+		notOurRef: true,
+	}
 }
 
 // scanFrom advances a cursor until nothing is missing, a store fails, or it has passed as many keys as it may.

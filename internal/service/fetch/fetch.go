@@ -149,7 +149,11 @@ type Served struct {
 }
 
 // Refusal is a request that cannot be served as it stands. Its text is meant for the user.
-type Refusal struct{ Message string }
+type Refusal struct {
+	Message string
+	// notOurRef says that an exhaustive search showed a wanted object not to exist.
+	notOurRef bool
+}
 
 func (r *Refusal) Error() string { return r.Message }
 

@@ -1,6 +1,8 @@
 package fetch
 
 import (
+	"errors"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -30,6 +32,10 @@ var (
 		Name: "coppice_fetch_exhaustive_searches_total",
 		Help: "Exhaustive searches of a repository, for a wanted id that was neither listed nor in the index.",
 	})
+	notOurRefs = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "coppice_fetch_not_our_ref_total",
+		Help: `Fetches that ended in "not our ref", because the repository does not hold a wanted object.`,
+	})
 	replans = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "coppice_fetch_replans_total",
 		Help: "Fetches planned again because compaction had replaced a pack.",
@@ -40,4 +46,11 @@ func countPack(method string, objects, copiedBytes int64) {
 	packsSent.WithLabelValues(method).Inc()
 	objectsSent.Add(float64(objects))
 	bytesCopied.Add(float64(copiedBytes))
+}
+
+// countFailure is given the error that ends a fetch. Searches are no measure of fetches, since one may serve many.
+func countFailure(err error) {
+	if refusal, refused := errors.AsType[*Refusal](err); refused && refusal.notOurRef {
+		notOurRefs.Inc()
+	}
 }

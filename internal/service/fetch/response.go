@@ -69,6 +69,7 @@ func (x *exchange) answer(ctx context.Context, write func(*session) error) (err 
 	}()
 	err = x.reader.Replan(maxAttempts, func() error { return x.attempt(ctx, write) }, x.dropPlan)
 	if err != nil {
+		countFailure(err)
 		x.fail(err)
 	}
 	failure := errors.Join(x.packets.Send(), x.held.Flush())
