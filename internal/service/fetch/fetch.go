@@ -3,9 +3,11 @@
 //
 // Every pack that it sends is closed, holds each object once, and puts delta bases before their deltas (I6).
 //
-// A fetch starts in v2.go or v0.go, and has four steps:
+// A fetch starts in v2.go or v0.go. Both go through response.go, which retries it and reports its errors. It has
+// four steps:
 //
-//  1. It finds the lines that hold its wants (search.go), if need be by an exhaustive search (exhaustive.go).
+//  1. It finds the lines that hold its wants (search.go), if need be by an exhaustive search (exhaustive.go),
+//     which requests may share (absent.go).
 //  2. It learns what the client has (haves.go). What the wants need and the haves do not cover is the gap (gap.go).
 //  3. It makes a plan, which lists where the pack's bytes will come from (plan.go).
 //  4. It sends the plan (send.go).
