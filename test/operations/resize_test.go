@@ -105,14 +105,16 @@ func TestAClusterOfOneMovesToAnotherMachine(t *testing.T) {
 	s := open(t, "--nodes=1", "--replicas=1")
 	stop := s.startWriters()
 	first, second := s.Nodes[0], s.add()
-	s.awaitStatus("the groups to be shared", func(status catalog.Status) bool {
-		return healthy(status) && holdsMember(status, second)
+	s.awaitStatus("both nodes to be healthy", func(status catalog.Status) bool {
+		return healthy(status) && len(status.Nodes) == 2
 	})
 	s.sendTo(second)
 	s.coppice("node", "remove", first.Name)
 	s.await("the first node to leave", func() bool { return first.Signal(0) != nil })
 	s.must(os.RemoveAll(first.Dir))
 	s.Nodes = s.Nodes[1:]
-	s.awaitStatus("health", healthy)
+	s.awaitStatus("the groups to have moved", func(status catalog.Status) bool {
+		return healthy(status) && holdsMember(status, second) && !holdsMember(status, first)
+	})
 	stop()
 }
