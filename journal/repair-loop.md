@@ -52,3 +52,15 @@ On b275aee, `five-replicas` and `bucket` still failed `recovery`, for other reas
 - In `bucket`, a bit was flipped in a Pebble block of 1.6 MB, and the node took 28 s to report it. Before Pebble reports a bad checksum it
   looks for the flipped bit, with up to 327,680 checksums of the whole block. We guess that the block held one large set of hints.
 - In `five-replicas`, five nodes had joined five on a machine of 8 cores. After 30 s every node was still refilling, and two groups were still moving members.
+
+We then made five changes, and kept the first though it was not the cause.
+
+| Found | Change |
+|---|---|
+| That file went on failing reads after it was cut out. An earlier cut had split it into two tables, and the second was taken for a repeated report. | A report is known by its bounds too. A test fails without that. |
+| Only the set of shared lines can grow to 1.6 MB, with 4,096 copies of records. We did not read the block itself. | It keeps 512, and a second set has the names. With long records, a block can still be that large. |
+| A node handed over the index one partition and one owner at a time, and each call waited for a disk. | One round of calls carries 64 partitions. |
+| The catalog group's five members moved one after another to the emptier nodes. | It no longer moves for the sake of load. |
+| A wiped node of 27 compared its index with one peer at a time, and on 8 cores was not ready in 30 s. | It asks up to eight at once. |
+
+With the hand-over and the catalog group mended, `five-replicas` failed at the same fault on 8 cores, at a load average of 37. One member's move took 13 s there.

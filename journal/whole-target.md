@@ -1,0 +1,84 @@
+# The whole target on 24 small machines
+
+**Problem.** The aim is a push p99 under 100 ms at the whole target, on 24 machines of four cores. We took three trips off a push and four off
+a fetch, and on one machine each change paid. This entry is what they did on separate machines. **They ended the misses, and did not bring the p99 near the aim.**
+
+## Set-up
+
+Each run founded a new cluster, with `--grace 30s --cache-memory 1024` in three zones, and made its branches just before the load. Each of six generators of eight cores ran:
+
+    coppice bench URL... --rate 500 --users 7500 --fetches 5 --trunk 0 --queue 66.7 --json
+
+The network is a tunnel that runs on the machines' own cores. It took 22 to 28 cores beside Coppice's 29 to 46, and a machine is full when about
+two thirds of its time is counted as busy. We had four sets of machines, which differed in speed, so **compare figures only within a set**.
+The builds' 100,000 tags are unlisted, so a default fetch now lists none of them. `644e086` lists 64.
+
+## What we tried, in order
+
+Waits are a push's, in ms. Each row is one run.
+
+| Set | Build | Branches | Seconds | p50 | p99 | Calls a second | Note |
+|---|---|---|---|---|---|---|---|
+| A | `1d880fe`, no fetches | 3 million | 30 | 24 | 47 | 39,000 | |
+| A | `1d880fe` | 3 million | 30 | 80 | 323 | 85,000 | before the work on trips |
+| B | `b275aee` | 3 million | 30 | 153 | 618 | 105,000 | 3 pushes missed |
+| B | the same, the leader confirming terms | 3 million | 30 | 149 | 624 | 96,000 | 1 missed |
+| B | `fec3da0`, no peer ever slow | 600,000 | 25 | 38 | 156 | | |
+| B | the same, the leader confirming terms | 600,000 | 25 | 40 | 155 | | |
+| B | `493c806`, at most two peers slow | 600,000 | 25 | 39 | 161 | 65,000 | |
+| B | the same, `GOMAXPROCS=3` | 600,000 | 25 | 45 | 168 | 66,000 | |
+| B | `61cf2b6`, twice the collector's room | 600,000 | 25 | 41 | 211 | 65,000 | |
+| B | the same, with 9 GiB of room | 600,000 | 25 | | about 500 | 68,000 | one generator's seconds |
+| B | `ebd27d4` | 3 million | 130 | 45 | 350 | 67,000 | about 150 in its last seconds |
+
+**The first judgement of health made things worse.** Full machines all pause now and then, so every node found about 11 of its 23 peers slow.
+To avoid a branch's owner triples a request's calls, which made more peers slow. No test on one machine showed it. A cap of two cured that.
+
+**The cap left a second loop.** On set C every peer ended up on probation, and the worst two changed with each round. Each of them was demoted for 4 s, so nearly all were,
+and reads of views rose from 3,400 a second to between 7,500 and 10,300. Now a peer is slow among many outliers only if it lags twice as much as the next.
+With that the reads were 3,600 again, and the p99 of a minute was 368 ms. The build before it had shown seconds of about 470 ms at that age.
+
+**We guessed that the collector was the tail, and took it away to see.** That made the tail three times as long, and cost 30% more CPU. We take it that the
+first touch of a page is dear on these machines. So a larger heap makes the first minute worse, and short runs undersell it. Collections do matter at
+3 million branches. A mark took 500 to 700 ms every 8 s, over two thirds of the live objects were etcd's index, and a node allocated 150 MB a second.
+
+## Before and after
+
+Set C, alternating, with 40 s measured after 10. "After" is `9d6ae74`, which still had the second loop.
+
+| | `644e086` | After |
+|---|---|---|
+| p50, ms | 147, 238, 183 | 95, 127, 103 |
+| p99, ms | 559, a miss, 1,191 | 537, 630, 521 |
+| Pushes missed, of 120,000 | 0, 9,457, 737 | 0, 0, 0 |
+| Calls for a push and its fetches | 27.0, 26.6, 26.6 | 22.2, 22.4, 23.4 |
+| Coppice's cores | 36.7, 36.3, 36.3 | 33.9, 33.5, 34.6 |
+| Largest node, GiB | 1.2 to 1.3 | 2.1 to 2.2 |
+
+Most misses of the second old run were one generator's timeouts, which may be its host's fault.
+
+## More cores, sandboxes and tags
+
+Set D was 24 machines of six cores. The last three rows are one cluster, with the monorepo of 500,000 files, and with the cure for the second loop in an early form.
+
+| Load | Seconds | p50, ms | p99 | Coppice's cores |
+|---|---|---|---|---|
+| The whole target, `9d6ae74` | 70 | 48 | 171 | 39.1 |
+| The whole target in the monorepo | 45 | 39 | 147 | 38.4 |
+| The same, with 30 sparse starts and 60 pulls a second | 45 | 47 | 182 | 45.5 |
+| The same without those, but with 2,000 listed tags | 30 | 5,568 | a miss | |
+
+**Half as many cores again do not meet the aim either,** though the machines were under half busy. We know of no size that meets it on this network.
+
+Sandboxes cost 7 cores and 1.23 times the p99, in one pair of runs. None of their 9,885 operations missed. Git takes seconds of the client's CPU for each,
+so 99% of them sent Git's requests without Git (`--simulate 0.99`).
+
+**With 2,000 listed tags the target is out of reach:** 32% of pushes missed. Each default fetch is then sent 223 kB, which is 3.3 GB a second in all. The generators ran short of
+CPU and memory too, so we cannot say how much of that is the server's. Agents in such a repository should fetch with `--no-tags`.
+
+## What is left to try
+
+- Nearly half of all packets are between clients and gateways, and cannot go. Of the calls, 14,000 a second write to the index and 6,000 confirm terms.
+- A swap takes 15 ms where its commit takes 5.
+- Frames, a listing's reply and Raft's status are a quarter of all that is allocated.
+- Keys that are not in Go's heap would shorten each mark by most of its time. That means Raft over Pebble in place of etcd's store.
