@@ -1,7 +1,9 @@
 package index
 
 import (
+	"bytes"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -51,5 +53,26 @@ func TestRemovedEntriesLeaveTheDiskOnceTheirRemovalsExpire(t *testing.T) {
 	write(removal, 0)
 	if size, _ := db.EstimateDiskUsage(partition(0).firstKey(), partition(partitions).firstKey()); size > 0 {
 		t.Errorf("%d bytes are left", size)
+	}
+}
+
+func TestAnEntryThatArrivesAsItsSetIsDroppedIsKept(t *testing.T) {
+	db, err := pebble.Open(t.TempDir(), &pebble.Options{Merger: Merger})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	s := newTable(db)
+	for i := range 20_000 {
+		key := Key{Kind: KindRoot, Name: fmt.Sprint(i)}.encode()
+		old := []encodedSet{{key, appendEntries(nil, Entry{Member: "old"})}}
+		s.add(old, false)
+		var both sync.WaitGroup
+		both.Go(func() { s.drop(old) })
+		both.Go(func() { s.add([]encodedSet{{key, appendEntries(nil, Entry{Member: "new"})}}, false) })
+		both.Wait()
+		if stored, err := s.stored(key); !bytes.Contains(stored, []byte("new")) {
+			t.Fatalf("set %d is %q: %v", i, stored, err)
+		}
 	}
 }

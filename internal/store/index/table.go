@@ -28,7 +28,9 @@ type table struct {
 	cache *otter.Cache[string, cachedSet]
 	// One of locks is held to fill the cache, and taken by a write after it is in Pebble. So either
 	// the fill sees the write, or the write sees the fill.
-	locks    [lockStripes]sync.Mutex
+	locks [lockStripes]sync.Mutex
+	// writing counts the writes to each partition that are on their way into Pebble. It rises under the lock.
+	writing  [partitions]atomic.Int32
 	unsynced atomic.Bool
 }
 
@@ -56,7 +58,7 @@ func (t *table) add(sets []encodedSet, sync bool) error {
 			t.updateCached(e) // If the disk stalls, the writer goes elsewhere, but GetOne still comes here.
 		}
 	}
-	if err := batch.Commit(&pebble.WriteOptions{Sync: sync}); err != nil {
+	if err := t.commit(batch, sets, sync); err != nil {
 		return err
 	}
 	if !sync {
@@ -66,6 +68,21 @@ func (t *table) add(sets []encodedSet, sync bool) error {
 		t.updateCached(e)
 	}
 	return nil
+}
+
+// commit keeps drop away from the batch's partitions meanwhile. It holds no lock while it waits for the disk.
+func (t *table) commit(batch *pebble.Batch, sets []encodedSet, sync bool) error {
+	for _, e := range sets {
+		mu := t.lockOf(e.key)
+		mu.Lock()
+		t.writing[partitionOf(e.key)].Add(1)
+		mu.Unlock()
+	}
+	err := batch.Commit(&pebble.WriteOptions{Sync: sync})
+	for _, e := range sets {
+		t.writing[partitionOf(e.key)].Add(-1)
+	}
+	return err
 }
 
 func (t *table) updateCached(e encodedSet) {
@@ -211,13 +228,14 @@ func (t *table) occupied() (occupied []partition, _ error) {
 	return occupied, iter.Close()
 }
 
-// drop forgets sets that are spent or that other nodes now hold, unless they have changed.
+// drop forgets sets that are spent or that other nodes now hold, unless they have changed or may be about to.
 func (t *table) drop(sets []encodedSet) error {
 	for _, e := range sets {
 		mu := t.lockOf(e.key)
 		mu.Lock()
+		quiet := t.writing[partitionOf(e.key)].Load() == 0
 		stored, err := t.stored(e.key)
-		if err == nil && bytes.Equal(stored, e.entries) {
+		if err == nil && quiet && bytes.Equal(stored, e.entries) {
 			err = t.db.Delete(e.key, pebble.NoSync)
 			t.cache.Invalidate(string(e.key))
 		}
