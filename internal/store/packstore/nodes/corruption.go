@@ -32,7 +32,8 @@ func (d *Disk) scrubSoon() {
 // containCorruption cuts corrupt tables out of the tree, where they would fail every compaction and
 // in the end stop all writes. What they held is then missing, until salvage or repair brings it back.
 func (d *Disk) containCorruption(ctx context.Context) {
-	for last := ""; ; {
+	cut := map[string]bool{}
+	for {
 		select {
 		case <-ctx.Done():
 			return
@@ -40,13 +41,11 @@ func (d *Disk) containCorruption(ctx context.Context) {
 			// A read that began before the cut may report the table again. A second cut would take the
 			// copies that were repaired since. But a cut may split a file into two tables, so its path is not enough.
 			table := fmt.Sprint(info.Path, info.Bounds.Start, info.Bounds.End.Key)
-			if table == last {
+			if cut[table] {
 				continue
 			}
 			err := d.cutOut(ctx, info)
-			if err == nil {
-				last = table
-			}
+			cut[table] = err == nil
 			slog.Error("dropping a corrupt part of the pack store, to be rebuilt from other nodes",
 				"error", errors.Join(info.Details, err))
 			d.scrubSoon()
