@@ -152,3 +152,18 @@ For the earlier ones, each command is `go run ./test/faults/faultcheck run` with
 | A change for the landing queue failed if its upload stalled past the grace, because trunk was not read again | failed requests | `faultcheck load --rate 2000` on 6 nodes with a grace of 3 s, 2 pushes in 130,000 |
 | An acknowledgement from before a member lost its disk reached a new leader after the gate, and the next heartbeat made Raft panic | `alive` | `--seed 64575095 --faults combined --duration 35s`, 2 runs in 5; first `make faults SEED=402 ONLY=bucket` |
 | A swap whose reply was lost as a shard's lead changed, and that a deletion then beat, was left "unknown" | `gentle` | `make faults SEED=201 ONLY=twenty-four`, once |
+
+## The first runs with tiny limits
+
+Each is `make faults SEED=1 ONLY=...` on a machine of 8 cores, which it kept full; `twenty-four` had 30. No run that was judged lost a push or gave a wrong answer,
+but **three configurations were too slow to recover**.
+
+| Configuration | Commit | Pushes acknowledged | Faults | Result |
+|---|---|---|---|---|
+| `usual-limits` | 3c79dbf | 78,919 | 48 | passed |
+| `twenty-four` | c5faabe | 86,932 | 48 | passed. On 8 cores it was **late to recover**, and one node took over 30 s to stop |
+| `outages`, `lying-bucket`, `one-zone` | c5faabe | 26,426 | 17 | passed |
+| `three`, `trust-disks` | 51188c5 | 228,698 | 96 | **`saved`**, once each: a mirror timed out |
+| `nine` | 3c79dbf | not judged | | **`recovery`:** after 30 s, one slot of 1,024 had yet to be shown sound |
+| `five-replicas` | 3c79dbf | not judged | | **`recovery`:** a wiped node was not ready in 30 s. It failed that rule again at b275aee |
+| `bucket` | 3c79dbf | not judged | | **`progress`:** a branch with `--ttl 1s` had not expired in 30 s. At b275aee it failed **`recovery`** |

@@ -64,3 +64,9 @@ We then made five changes, and kept the first though it was not the cause.
 | A wiped node of 27 compared its index with one peer at a time, and on 8 cores was not ready in 30 s. | It asks up to eight at once. |
 
 With the hand-over and the catalog group mended, `five-replicas` failed at the same fault on 8 cores, at a load average of 37. One member's move took 13 s there.
+
+A reader of those changes found an older race: a write reached Pebble outside the lock under which a set is compared and deleted. A test lost an entry within 250 tries, and
+a set is now kept while its partition has a write under way. The smaller set has a cost that we accepted. Removals count towards its 512, so if that many shared
+lines are reclaimed while trunk is idle, trunk's copy is gone until trunk next changes.
+
+On bedbb9b, `bucket` failed a third rule: after 25 minutes of load, `fsck` took over 90 s on 8 full cores. We have not looked into that.

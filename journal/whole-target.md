@@ -57,6 +57,22 @@ Set C, alternating, with 40 s measured after 10. "After" is `9d6ae74`, which sti
 
 Most misses of the second old run were one generator's timeouts, which may be its host's fault.
 
+## Thirty minutes
+
+One run of `bedbb9b` on set C, with both loops cured. **The p50 was 140 ms and the p99 808 ms, and 194 of 5,400,859 pushes missed.** No answer was wrong.
+193 of those misses were fetches of trunk that come before a push, nearly all refused for overload, in bursts from the 18th minute to the 20th. In the other, a user's own branch was not advertised.
+8,558 of 25 million fetches missed, and none of 11,931 landings. Near the end a push and its fetches made 22.7 calls, Coppice took 36.6 cores, and the largest node had 2.8 GiB.
+
+| Minutes | 0-3 | 3-6 | 6-9 | 9-12 | 12-15 | 15-18 | 18-21 | 21-24 | 24-27 | 27-30 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Mean of each second's p99, ms, at one generator | 340 | 425 | 499 | 688 | 725 | 665 | 748 | 504 | 500 | 449 |
+
+**The tail was higher at the end than at the start,** and we have not separated two causes. The hosts took CPU from the machines: 35% from one in the 13th minute, and
+from 0 to 23% in the 20th. And the work grew: reads of packs doubled to 8,000 a second, and the index's expiry, which reads every entry, reached 3% of the CPU.
+
+**An empty request is itself slow there.** During that run, `GET /healthz` from a generator took 3.4 ms at p50 and 73 ms at p99, or 7.0 and 88 ms on a new connection.
+That includes its wait at a busy node. A push makes its own two requests and five more trips.
+
 ## More cores, sandboxes and tags
 
 Set D was 24 machines of six cores. The last three rows are one cluster, with the monorepo of 500,000 files, and with the cure for the second loop in an early form.
