@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/maypok86/otter/v2"
 
@@ -86,14 +87,23 @@ type Line struct {
 	packs  []*pack.Reader
 }
 
-// Open returns an open line that is at least as long as l.
+// Open returns an open line that holds all that l does. One request may meet copies of a record of several ages.
 func (r *Reader) Open(l *line.Line) *Line {
 	open := r.lines[l.ID]
-	if open == nil || open.Len() < l.Len() || open.Rank < l.Rank {
+	if open == nil || open.Len() < l.Len() || open.Rank < l.Rank || open.Len() == l.Len() && borrowsMore(l, open.Line) {
 		open = &Line{Line: l, reader: r, packs: make([]*pack.Reader, len(l.Packs))}
 		r.lines[l.ID] = open
 	}
 	return open
+}
+
+// borrowsMore reports whether l has a base, or more of one, that another copy of the line lacks. A fast-forward to a
+// commit that can be borrowed changes nothing else.
+func borrowsMore(l, other *line.Line) bool {
+	return slices.ContainsFunc(l.Bases, func(base line.Base) bool {
+		known, _ := other.Base(base.ID)
+		return known.Position < base.Position
+	})
 }
 
 // OpenPending opens a line that no record has yet, such as one with the bases that a push is giving it.

@@ -2,6 +2,7 @@ package fetch_test
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -147,4 +148,58 @@ func TestAListedRecordWhosePacksAreGoneIsReadAgain(t *testing.T) {
 		}
 		w.newClone().fetchRefs(topic)
 	})
+}
+
+// A fast-forward to a commit that can be borrowed gives a line another base, or more of one, and no new position. A
+// fetch may meet the line as it was, in the record that the node has just listed, and as it is now.
+func TestAFetchIsClosedThoughAListedBranchHasSinceBorrowedMore(t *testing.T) {
+	const staging, develop = "refs/heads/staging", "refs/heads/develop"
+	for _, listed := range []bool{false, true} {
+		for _, depth := range []int{0, 1} {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t, 0)
+				w.SetGrace(time.Hour)
+				old := w.edit(trunk, "README", 0)
+				w.push(staging, old, old)
+				tip := w.commit(develop, pushtest.Files{"too large to copy": noise(3 << 19)}, old)
+				if listed {
+					w.listByName(staging)
+				}
+				w.push(staging, tip, tip)
+				w.newClone().fetch(protocol.FetchRequest{Wants: w.listed(trunk, staging), Depth: depth})
+			})
+		}
+	}
+}
+
+// The record that was listed still calls its line private, while another line that the fetch reads names it as a base.
+func TestAFetchIsClosedThoughAListedBranchHasSinceBeenMerged(t *testing.T) {
+	const release, develop = "refs/heads/release", "refs/heads/develop"
+	for _, merged := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 0)
+			w.SetGrace(time.Hour)
+			base := w.edit(trunk, "README", 0)
+			w.commit(release, pushtest.Files{"release": "1"}, base)
+			w.share(release)
+			w.commit(develop, pushtest.Files{"develop": "1"}, w.tips[release])
+			w.share(develop)
+			c := w.newClone()
+			c.fetchRefs(develop)
+
+			many := pushtest.Files{} // too many to remember
+			for i := range 13000 {
+				many[fmt.Sprint("many/", i%100, "/", i)] = fmt.Sprint(i)
+			}
+			w.commit(develop, many, w.tips[develop])
+			w.commit(topic, pushtest.Files{"too large to copy": noise(1<<20 + 1<<16)}, base)
+			w.listByName(topic)
+			wants := w.listed(develop, topic)
+			if merged {
+				merge := w.author.CommitTree(w.treeOf(w.tips[develop]), w.tips[develop], w.tips[topic])
+				w.Push(develop, merge, w.author.PackOf(merge))
+			}
+			c.fetch(protocol.FetchRequest{Wants: wants})
+		})
+	}
 }

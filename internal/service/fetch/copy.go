@@ -54,6 +54,8 @@ type copier struct {
 	extraRoom int64
 	indexed   objectdb.Scope
 	isIndexed map[line.ID]bool
+
+	receipt receipt
 }
 
 // stretch is the part of a span that one pack holds.
@@ -83,7 +85,7 @@ func (s *session) planCopy(ctx context.Context) (*plan, error) {
 
 func (s *session) copyGap(ctx context.Context, extraRoom int64) (*plan, error) {
 	c := copier{plan: s.newPlan("copy"), usage: s.usage, gap: &s.gap, filter: s.filter, remembered: set{}, extraRoom: extraRoom}
-	c.thin, c.whole = s.thin, len(s.gap.covered) == 0
+	c.thin, c.whole, c.receipt = s.thin, len(s.gap.covered) == 0, newReceipt(s.wants)
 	if c.whole {
 		c.numbers = nil // The pack will not be thin.
 	}
@@ -101,6 +103,9 @@ func (s *session) copyGap(ctx context.Context, extraRoom int64) (*plan, error) {
 		}
 	}
 	if _, err := c.addSpans(ctx, spans); err != nil {
+		return nil, err
+	}
+	if err := c.checkWants(ctx, s.wants); err != nil {
 		return nil, err
 	}
 	return c.plan, c.addFilteredWants(ctx, s.wants)
@@ -178,7 +183,11 @@ func (c *copier) addSpan(ctx context.Context, span objectdb.Span, rest int64) er
 	}
 	if !remember && c.thin && !c.whole {
 		for _, base := range span.Line.Bases {
-			c.index(base.ID) // its deltas may lean on any of them
+			// Its deltas may lean on any base that they need, and the gap has those as shared lines, which are planned
+			// by now. A base that it has from an older record, as a private line, is still to come.
+			if known, needed := c.gap.prefix(base.ID); needed && known.Line.Shared() {
+				c.index(base.ID)
+			}
 		}
 	}
 	onlyRoots, err := c.omitsAllButRoots(ctx, span, count)
@@ -210,6 +219,9 @@ func (c *copier) addSpan(ctx context.Context, span objectdb.Span, rest int64) er
 				return err
 			}
 		}
+	}
+	if asItLies && !remember {
+		c.receipt.copied = line.Mark{Line: span.Line.ID, Position: span.Last}
 	}
 	if !remember && rest > 0 {
 		c.index(span.Line.ID)
@@ -269,12 +281,14 @@ func (c *copier) addEntry(ctx context.Context, e objectdb.Entry, remember bool) 
 	if err != nil {
 		return err
 	}
+	delete(c.receipt.awaited, e.ID)
 	if !usable {
 		c.encode(encoding{scope: objectdb.Scope{{Line: e.Line, After: e.Position - 1, Last: e.Position}}, id: e.ID})
 		return nil
 	}
 	if remember && !base.IsZero() {
 		c.remembered.add(base)
+		delete(c.receipt.awaited, base)
 	}
 	c.copyEntry(e, base)
 	return nil

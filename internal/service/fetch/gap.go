@@ -3,6 +3,7 @@ package fetch
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"slices"
 
@@ -30,6 +31,9 @@ func newGap() gap { return gap{at: map[line.ID]int{}, covered: map[line.ID]line.
 // need adds a frontier over a line and its bases.
 func (g *gap) need(ctx context.Context, l *objectdb.Line, needs line.Frontier) error {
 	scope, err := l.Within(ctx, needs)
+	if err != nil {
+		return err
+	}
 	for _, span := range scope {
 		i, ok := g.at[span.Line.ID]
 		if !ok {
@@ -42,7 +46,12 @@ func (g *gap) need(ctx context.Context, l *objectdb.Line, needs line.Frontier) e
 		}
 		known.Last = max(known.Last, span.Last)
 	}
-	return err
+	for _, m := range needs {
+		if span, _ := g.prefix(m.Line); span.Last < m.Position {
+			return fmt.Errorf("%w: the record of %s does not lead to position %d of line %s", errShortPlan, l.Ref, m.Position, m.Line)
+		}
+	}
+	return nil
 }
 
 func (g *gap) cover(covers line.Frontier) {
