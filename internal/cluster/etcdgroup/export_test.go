@@ -72,6 +72,7 @@ func RaftField[T any](name string) { raftField[T](name) }
 var (
 	Inspect        = inspect
 	KnowsCommitted = knowsCommitted
+	RecoverAt      = recoverAt
 )
 
 const WALSegmentBytes = walSegmentBytes

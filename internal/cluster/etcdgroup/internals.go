@@ -360,9 +360,12 @@ func (p *Progress) readRow(bucket, key, value []byte) error {
 
 // beginRecoveryEpoch marks all of a stopped member's log as committed, in a new recovery epoch. etcd would drop the
 // entries that this member never heard were committed, and those may have been acknowledged.
-func beginRecoveryEpoch(dir string) error {
+//
+// If the database is ahead of the log, the log begins again at a snapshot of the database. To fill the gap with empty
+// entries would not do, since newcomers would be sent those in place of the writes.
+func beginRecoveryEpoch(dir string, leastEpoch uint64) error {
 	var p Progress
-	if err := p.readLog(dir); err != nil {
+	if err := errors.Join(p.readLog(dir), p.readDatabase(dir)); err != nil {
 		return err
 	}
 	snapshot, err := lastSnapshot(dir)
@@ -378,5 +381,16 @@ func beginRecoveryEpoch(dir string) error {
 	if _, _, _, err := log.ReadAll(); err != nil {
 		return fmt.Errorf("reading the log: %w", err)
 	}
-	return log.Save(&raftpb.HardState{Term: new((recoveryEpoch(p.Term) + 1) << electionBits), Commit: &p.Last.Index}, nil)
+	if p.Applied > p.Last.Index {
+		var members raftpb.ConfState // etcd reads it only for whom to remove.
+		for _, member := range p.Members {
+			members.Voters = append(members.Voters, member.ID)
+		}
+		p.Last = entryID{p.Term, p.Applied}
+		if err := log.SaveSnapshot(&walpb.Snapshot{Term: &p.Last.Term, Index: &p.Last.Index, ConfState: &members}); err != nil {
+			return fmt.Errorf("cutting the log: %w", err)
+		}
+	}
+	epoch := max(recoveryEpoch(p.Term)+1, leastEpoch)
+	return log.Save(&raftpb.HardState{Term: new(epoch << electionBits), Commit: &p.Last.Index}, nil)
 }

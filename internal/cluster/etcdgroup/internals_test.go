@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
@@ -204,11 +205,12 @@ func TestARecoveryKeepsAnUncommittedEntryAndRaisesTheTerm(t *testing.T) {
 	s.acked++
 
 	s.launchAlone(leader)
-	_, err = etcdgroup.Recover(t.Context(), s.Nodes[leader].Client, s.ID, s.Plan().Addrs())
+	now := time.Now()
+	_, err = etcdgroup.RecoverAt(t.Context(), s.Nodes[leader].Client, s.ID, s.Plan().Addrs(), now)
 	s.must(err)
 	s.check(leader)
 	s.write(1)
-	if epoch := s.Nodes[leader].Member.Server().RecoveryEpoch(); epoch != 1 {
+	if epoch := s.Nodes[leader].Member.Server().RecoveryEpoch(); epoch != uint64(now.Unix()) {
 		t.Errorf("the recovery epoch is %d", epoch)
 	}
 }

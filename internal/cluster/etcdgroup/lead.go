@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -54,8 +52,7 @@ func (m *Member) admit(ctx context.Context, a applicant) (admission, error) {
 	if err := e.commitBarrier(ctx); err != nil {
 		return admission{}, fmt.Errorf("committing without the applicant: %w", err)
 	}
-	wasMember := e.Cluster().Member(types.ID(a.MemberID)) != nil || e.IsIDRemoved(a.MemberID)
-	redundant := wasMember && recoveryEpoch(a.Term) == recoveryEpoch(e.appliedTerm())
+	redundant := e.holds(a)
 	if _, isMember := e.members().at(a.Addr); !isMember {
 		if plan := m.plan(); !plan.has(a.Addr) || !e.adopt(ctx, plan) {
 			return admission{Redundant: redundant}, nil
@@ -106,7 +103,7 @@ func (m *Member) forgetProgress(ctx context.Context, e *engine, member MemberInf
 
 func (e *engine) addLearner(ctx context.Context, addr string) error {
 	_, err := e.AddMember(ctx, membership.Member{
-		ID:             types.ID(rand.Uint64() | 1),
+		ID:             newMemberID(e.appliedTerm()),
 		RaftAttributes: membership.RaftAttributes{PeerURLs: []string{peerURL(addr)}, IsLearner: true},
 		Attributes:     membership.Attributes{Name: addr},
 	})

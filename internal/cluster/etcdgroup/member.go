@@ -28,7 +28,7 @@ type Member struct {
 	leader  atomic.Pointer[knownLeader]
 	leaving atomic.Bool
 	// refounding asks the next rejoin to start this member as the whole group.
-	refounding atomic.Bool
+	refounding atomic.Pointer[refounding]
 
 	cancel     context.CancelFunc
 	done       chan struct{}

@@ -3,7 +3,11 @@ package etcdgroup
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
 
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/support/wait"
@@ -13,8 +17,36 @@ import (
 // that its history outranks whatever the lost members hold, should they return.
 const electionBits = 32
 
-// recoveryEpoch counts the recoveries that a group has been through by a term.
+// recoveryEpoch names the last recovery that a group has been through by a term, and is zero before the first.
 func recoveryEpoch(term uint64) uint64 { return term >> electionBits }
+
+// epochAt is the least recovery epoch for a recovery at a time. No disk can order two recoveries that know nothing
+// of each other, so the clock does. A wrong one can let the earlier history win, but gets neither deleted: see holds.
+func epochAt(now time.Time) uint64 {
+	const latestSecond = 1<<(64-electionBits) - 1<<20 // This leaves room for recoveries that add one.
+	if second := now.Unix(); second > 0 && second < latestSecond {
+		return uint64(second)
+	}
+	return 1
+}
+
+// newMemberID returns a random ID that shows, as a term does, in which recovery epoch it was given.
+func newMemberID(term uint64) types.ID {
+	return types.ID(recoveryEpoch(term)<<electionBits | uint64(rand.Uint32()) | 1)
+}
+
+// holds reports whether the group has all that was ever committed on an applicant's disk. Two recoveries may
+// share an epoch, so after one the disk must also name a member that joined this history since.
+func (e *engine) holds(a applicant) bool {
+	epoch := recoveryEpoch(e.appliedTerm())
+	known := func(id uint64) bool { return e.Cluster().Member(types.ID(id)) != nil || e.IsIDRemoved(id) }
+	joinedSince := func(member MemberInfo) bool { return known(member.ID) && recoveryEpoch(member.ID) == epoch }
+	named := a.Members
+	if a.Doubtful { // Its membership may be a rebuild note's, and not the disk's.
+		named = Members{{ID: a.MemberID}}
+	}
+	return known(a.MemberID) && recoveryEpoch(a.Term) == epoch && (epoch == 0 || slices.ContainsFunc(named, joinedSince))
+}
 
 // ErrNoSurvivor means that no reachable member has any of a group's data.
 var ErrNoSurvivor = errors.New("no reachable member has the group's data; restore it from a backup")
@@ -48,6 +80,10 @@ func (s Reports) Stuck() bool {
 // that member's address. Writes that only the unreachable members hold are lost. The other members
 // of the plan then join it afresh.
 func Recover(ctx context.Context, client *rpc.Client, g Group, addrs []string) (string, error) {
+	return recoverAt(ctx, client, g, addrs, time.Now())
+}
+
+func recoverAt(ctx context.Context, client *rpc.Client, g Group, addrs []string, now time.Time) (string, error) {
 	reports := Examine(ctx, client, g, addrs)
 	candidates := reports.withLogs()
 	switch {
@@ -58,18 +94,21 @@ func Recover(ctx context.Context, client *rpc.Client, g Group, addrs []string) (
 	}
 	// Of equal logs this takes the first, so that two operators at once choose the same.
 	best := slices.MaxFunc(candidates, func(a, b MemberInfo) int { return reports[a.Addr].Last.compare(reports[b.Addr].Last) })
-	_, err := ask[struct{}](ctx, client, best.Addr, g, methodRefound, struct{}{})
+	_, err := ask[struct{}](ctx, client, best.Addr, g, methodRefound, refounding{epochAt(now)})
 	return best.Addr, err
 }
 
+// refounding asks a member to start again as the whole group.
+type refounding struct{ LeastEpoch uint64 }
+
 // refound has the member start again as the whole group, and waits until it serves.
-func (m *Member) refound(ctx context.Context, _ struct{}) (struct{}, error) {
+func (m *Member) refound(ctx context.Context, request refounding) (struct{}, error) {
 	m.log.Warn("an operator is restarting the group from this member alone")
-	m.refounding.Store(true)
-	defer m.refounding.Store(false)
-	for m.refounding.Load() && wait.For(ctx, minRejoinPause) {
+	m.refounding.Store(&request)
+	defer m.refounding.Store(nil)
+	for m.refounding.Load() != nil && wait.For(ctx, minRejoinPause) {
 		switch e := m.engine.Load(); {
-		case e == nil || !m.refounding.Load():
+		case e == nil || m.refounding.Load() == nil:
 		case e.Lead() != 0:
 			return struct{}{}, ErrNotStuck
 		default:

@@ -41,9 +41,9 @@ var (
 func (m *Member) rejoin(ctx context.Context) (startOptions, error) {
 	m.inspectDisk()
 	for pause := time.Duration(0); wait.For(ctx, pause); pause = min(max(pause*5/4, minRejoinPause), maxRejoinPause) {
-		if m.refounding.Swap(false) {
+		if request := m.refounding.Swap(nil); request != nil {
 			m.setPhase(Entering, nil)
-			return startOptions{alone: true}, beginRecoveryEpoch(m.dir)
+			return startOptions{alone: true}, beginRecoveryEpoch(m.dir, request.LeastEpoch)
 		}
 		how, err := m.tryRejoin(ctx)
 		if err == nil || errors.Is(err, errRemoved) {

@@ -91,7 +91,7 @@ func (s *Server) KeepOpen() (release func(), ok bool) {
 	}
 }
 
-// RecoveryEpoch counts the recoveries that the member's data has been through.
+// RecoveryEpoch names the last recovery that the member's data has been through. It rises with each, from zero.
 func (s *Server) RecoveryEpoch() uint64 { return recoveryEpoch(s.e.appliedTerm()) }
 
 // Txn puts a transaction through the log, and returns once this member has applied it.

@@ -87,7 +87,7 @@ func (s SlotRow) Same(other SlotRow) bool {
 // watermarks with one comparison. It is immutable once decoded.
 type Table struct {
 	Slots [cluster.Slots]SlotRow
-	// RecoveryEpoch counts the times that an operator has recovered the shard from a minority.
+	// RecoveryEpoch rises each time that an operator recovers the shard from a minority.
 	RecoveryEpoch uint64
 
 	// Rev is the revision that wrote it, and the rest is derived from Slots.
