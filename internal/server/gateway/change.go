@@ -26,6 +26,10 @@ const (
 	optionLenient = "lenient"
 )
 
+// errPrunesUnseen answers each deletion of a push that has asked to delete a canary.
+var errPrunesUnseen = Problemf(http.StatusConflict, "nothing was deleted, because --mirror and --prune need every ref to be listed, "+
+	"and some were not; add /~ or /~/PREFIX to the URL, and FETCH from it first, since a push there deletes all that your clone lacks")
+
 // change is some updates of refs, from a push or from the API.
 type change struct {
 	updates []protocol.Update
@@ -61,8 +65,12 @@ func (g *Gateway) Swap(ctx context.Context, c *Call, update protocol.Update) (pr
 // update applies the updates that the caller may make, and returns a result for every one, in order.
 func (g *Gateway) update(ctx context.Context, t *ticket, ch change) []push.Result {
 	c, results := t.call, make([]push.Result, len(ch.updates))
+	prunes := slices.ContainsFunc(ch.updates, func(u protocol.Update) bool { return u.New.IsZero() && advertise.IsCanary(u.Ref) })
 	for i, u := range ch.updates {
 		results[i] = push.Result{Ref: u.Ref, Err: ch.permit(c, u)}
+		if prunes && u.New.IsZero() {
+			results[i].Err = errPrunesUnseen
+		}
 	}
 	permitted := unrefused(results)
 	err := panics.Guard(func() error { return g.updatePermitted(ctx, t, ch, results) })
@@ -142,6 +150,8 @@ func (ch *change) permit(c *Call, u protocol.Update) error {
 	case ch.atomic && len(ch.updates) > 1:
 		return Problemf(http.StatusUnprocessableEntity,
 			"several refs cannot be updated atomically, so nothing was changed; push without --atomic")
+	case advertise.IsCanary(u.Ref):
+		return Problemf(http.StatusUnprocessableEntity, "this name is kept for the server's own use; choose another")
 	case !c.Who.MayChange(c.Repo.ID, u.Ref):
 		return Problemf(http.StatusForbidden, "your token or key may change only the refs that match %v", c.Who.Refs)
 	}

@@ -12,12 +12,13 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/panics"
 )
 
 const (
-	// maxListedBytes keeps a push advertisement under 64 KiB, with maxHaves, however long its names are.
-	maxListedBytes = 46 << 10
+	// maxListedBytes keeps a push advertisement under 64 KiB, with its haves and canaries, however long its names are.
+	maxListedBytes = 46<<10 - 2*maxCanaryBytes
 	refLineBytes   = 46
 	// absentTTL is how long a view keeps a ref that does not exist, as its push may still be under way.
 	absentTTL = time.Minute
@@ -27,7 +28,7 @@ const (
 
 // PushListing is what a pusher is shown.
 type PushListing struct {
-	// Refs are in name order. They end with an error if the URL's scope could not be listed in full.
+	// Refs are in name order, canaries included. They end with an error if the URL's scope could not be listed in full.
 	Refs iter.Seq2[refdb.Tip, error]
 	// Haves are commits that the pusher need not send, nor anything that they reach.
 	Haves []object.ID
@@ -39,29 +40,45 @@ func (v *Views) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 	s, seen := v.stateOf(c.Repo), &servedSets{views: v, caller: c, view: v.viewOf(c)}
 	var tips []refdb.Tip
 	var scope []string
+	var doubtful folders
 	if c.Scope != "" {
 		scope = []string{c.Scope}
 	}
-	err := errLarge
-	if c.Scope == allRefs {
-		err = nil
-	} else if !v.isLarge(ctx, s, sizeTTL) {
+	if c.Scope != allRefs {
+		var err error
+		if tips, doubtful, err = v.pushTips(ctx, s, seen); err != nil {
+			return PushListing{}, err
+		}
+	}
+	haves := v.haves(ctx, s, seen, tips)
+	refs := tipsOf(v.merged(ctx, s.ID, interleave(nil, tips), scope))
+	return PushListing{Refs: withCanaries(refs, doubtful.canaries(c.Scope, tips, haves)), Haves: haves}, nil
+}
+
+// pushTips returns the refs that a push is shown whatever its URL's scope, and the folders that need a canary.
+func (v *Views) pushTips(ctx context.Context, s *repoState, seen *servedSets) (tips []refdb.Tip, doubtful folders, err error) {
+	err = errLarge
+	if !v.isLarge(ctx, s, sizeTTL) {
 		seen.read(ctx)
 		tips, err = v.allTips(ctx, s, true)
 	}
-	if errors.Is(err, errLarge) {
-		tips, err = v.viewTips(ctx, s, seen)
-	} else if err == nil {
-		members, _ := seen.read(ctx)
-		tips = slices.DeleteFunc(tips, func(tip refdb.Tip) bool {
-			return s.unlisted.Contains(tip.Ref) && !slices.ContainsFunc(members, func(e index.Entry) bool { return refOf(e) == tip.Ref })
-		})
+	switch {
+	case errors.Is(err, errLarge):
+		if tips, err = v.viewTips(ctx, s, seen); err != nil {
+			return nil, nil, err
+		}
+		return tips, v.doubtfulFolders(ctx, s, tips), nil
+	case errors.Is(err, refstore.ErrPartial):
+		doubtful = v.doubtfulFolders(ctx, s, tips)
+	case err != nil:
+		return nil, nil, err
+	default:
+		doubtful = s.unlistedFolders(tips, seen.caller.Scope)
 	}
-	if err != nil {
-		return PushListing{}, err
-	}
-	refs := tipsOf(v.merged(ctx, s.ID, interleave(nil, tips), scope))
-	return PushListing{Refs: refs, Haves: v.haves(ctx, s, seen, tips)}, nil
+	members, _ := seen.read(ctx)
+	return slices.DeleteFunc(tips, func(tip refdb.Tip) bool {
+		return s.unlisted.Contains(tip.Ref) && !slices.ContainsFunc(members, func(e index.Entry) bool { return refOf(e) == tip.Ref })
+	}), doubtful, nil
 }
 
 // viewTips reads trunk and the refs of a view, and returns in name order the ones that exist. It starts on

@@ -93,7 +93,7 @@ func TestAdvertisementIsBoundedWhateverTheNames(t *testing.T) {
 		w.create(refs...)
 		v := w.gateway()
 		v.Use(w.user("alice"), refs).Save()
-		shown, _ := w.forPush(v, w.user("alice"))
+		shown, _ := w.advertised(v, w.user("alice"))
 		bytes := maxHaves*51 + len(shown)*(refLineBytes+len(branches)) + len(strings.Join(shown, ""))
 		if bytes > 63<<10 || len(shown) < baseRefs {
 			t.Errorf("%d refs take %d bytes", len(shown), bytes)
@@ -223,5 +223,46 @@ func TestReadOnlyTokenKeepsNoView(t *testing.T) {
 		if got.gets+got.puts > 0 {
 			t.Errorf("it cost %+v", got)
 		}
+	})
+}
+
+func (w *world) wantCanaries(v *Views, c Caller, folders ...string) {
+	w.t.Helper()
+	shown, _ := w.advertised(v, c)
+	var got []string
+	for _, ref := range shown {
+		if folder, ok := strings.CutSuffix(ref, canaryName); ok {
+			got = append(got, folder)
+		}
+	}
+	if !slices.Equal(got, folders) {
+		w.t.Errorf("the canaries are in %q; want %q", got, folders)
+	}
+}
+
+func TestEachFolderThatAPushMayNotSeeInFullHasACanary(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		w.setPolicy(func(l *cluster.Listing) { l.Unlist(cluster.Unlisted{Prefix: "refs/heads/agents/"}) })
+		v, alice, scoped := w.gateway(), w.user("alice"), w.user("alice")
+		scoped.Scope = "refs/heads/agents/"
+		w.wantCanaries(v, alice)
+
+		w.fail("refs/heads/others/0")
+		w.wantCanaries(v, alice, "", "agents/", "others/", tags)
+		w.fail("")
+
+		w.create("refs/heads/agents/7/task")
+		v.Use(alice, []string{"refs/heads/agents/7/task"}).Save()
+		w.wantCanaries(v, alice, "", "agents/7/", "agents/")
+		w.wantCanaries(v, scoped)
+
+		for i := range w.Repo.Listing.Limit {
+			w.create(fmt.Sprint("refs/heads/agents/8/", i))
+		}
+		w.create("refs/notes/commits")
+		w.wantCanaries(w.gateway(), alice, "", "agents/7/", "agents/", "others/", "refs/notes/", tags)
+		w.wantCanaries(w.gateway(), scoped, "", "others/", "refs/notes/", tags)
+		scoped.Scope = allRefs
+		w.wantCanaries(v, scoped)
 	})
 }

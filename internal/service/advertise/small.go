@@ -26,7 +26,7 @@ const (
 var errLarge = errors.New("the repository is large")
 
 // allTips reads every ref of a repository that is thought to be small. If it may be partial it leaves
-// out the refs of slow shards, unless the cluster has no others.
+// out the refs of slow shards, unless the cluster has no others, and returns the rest with refstore.ErrPartial.
 func (v *Views) allTips(ctx context.Context, s *repoState, partial bool) ([]refdb.Tip, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
@@ -34,11 +34,16 @@ func (v *Views) allTips(ctx context.Context, s *repoState, partial bool) ([]refd
 	most := min(smallRefs, s.Listing.Limit)
 	tips := make([]refdb.Tip, 0, s.lastCount.Load()+1)
 	all := refstore.Range{Repo: s.ID, Prefix: allRefs, Limit: most + 1, Partial: partial, Cached: true}
+	var short error
 	for tip, err := range v.refDB.List(ctx, all) {
-		if err != nil {
+		switch {
+		case errors.Is(err, refstore.ErrPartial):
+			short = err
+		case err != nil:
 			return nil, fmt.Errorf("listing refs: %w", err)
+		default:
+			tips = append(tips, tip)
 		}
-		tips = append(tips, tip)
 	}
 	if len(tips) > most {
 		s.large.set(true)
@@ -49,14 +54,17 @@ func (v *Views) allTips(ctx context.Context, s *repoState, partial bool) ([]refd
 		s.large.set(false)
 		s.lastCount.Store(int64(len(tips)))
 	}
-	return tips, nil
+	if short == nil {
+		s.folders.set(folders{}.addTips(tips).widest(s.folders.cached()))
+	}
+	return tips, short
 }
 
 func (v *Views) isLarge(ctx context.Context, s *repoState, ttl time.Duration) bool {
 	return s.large.get(ctx, ttl, func(ctx context.Context, wasLarge bool) (bool, error) {
 		_, err := v.allTips(ctx, s, !wasLarge)
-		if errors.Is(err, errLarge) {
-			return true, nil
+		if large := errors.Is(err, errLarge); large || errors.Is(err, refstore.ErrPartial) {
+			return large, nil
 		}
 		return false, err
 	})

@@ -7,7 +7,8 @@
 // of refs that took them there is unlisted (unlist.go, crowd.go).
 //
 // A push is shown trunk and the view, or the listed refs if the repository is small (push.go). It is also shown some
-// trunk commits that the caller may have, so that it uploads little (haves.go, served.go).
+// trunk commits that the caller may have, so that it uploads little (haves.go, served.go). Where it is not
+// shown every ref, a canary gives away a push that would prune (canary.go).
 //
 // The package guarantees that:
 //
@@ -107,6 +108,7 @@ type repoState struct {
 
 	large     memo[bool]
 	lastCount atomic.Int64
+	folders   memo[folders]
 	// denseSamples are built only for callers who share a user name.
 	samples, denseSamples memo[haveSamples]
 }

@@ -173,7 +173,7 @@ func (s shardedStore) Read(ctx context.Context, queries ...refstore.Query) []ref
 
 func (s shardedStore) List(ctx context.Context, r refstore.Range) iter.Seq2[refstore.Entry, error] {
 	return func(yield func(refstore.Entry, error) bool) {
-		limit := r.Limit
+		limit, short := r.Limit, false
 		r.Limit = 0
 		for entry, err := range s.Store.List(ctx, r) {
 			if s.w.reaches(entry.Key) {
@@ -181,10 +181,13 @@ func (s shardedStore) List(ctx context.Context, r refstore.Range) iter.Seq2[refs
 				if !yield(entry, err) || limit == 0 {
 					return
 				}
-			} else if !r.Partial {
+			} else if short = true; !r.Partial {
 				yield(refstore.Entry{}, refstore.ErrUnavailable)
 				return
 			}
+		}
+		if short {
+			yield(refstore.Entry{}, refstore.ErrPartial)
 		}
 	}
 }
@@ -215,7 +218,8 @@ func names(tips iter.Seq2[refdb.Tip, error]) (refs []string, _ error) {
 	return refs, nil
 }
 
-func (w *world) forPush(v *Views, c Caller) (refs []string, haves []object.ID) {
+// advertised returns all the names that a push is shown.
+func (w *world) advertised(v *Views, c Caller) (refs []string, haves []object.ID) {
 	w.t.Helper()
 	listing, err := v.ForPush(w.t.Context(), c)
 	if err == nil {
@@ -225,6 +229,13 @@ func (w *world) forPush(v *Views, c Caller) (refs []string, haves []object.ID) {
 		w.t.Fatal(err)
 	}
 	return refs, listing.Haves
+}
+
+// forPush is advertised, without the canaries.
+func (w *world) forPush(v *Views, c Caller) (refs []string, haves []object.ID) {
+	w.t.Helper()
+	refs, haves = w.advertised(v, c)
+	return slices.DeleteFunc(refs, func(ref string) bool { return IsCanary(branches + ref) }), haves
 }
 
 func (w *world) forFetch(v *Views, c Caller, prefixes ...string) ([]string, error) {

@@ -40,7 +40,7 @@ type Store interface {
 	Swap(ctx context.Context, txn Txn) (Version, error)
 
 	// List yields the entries of a range in name order, in bounded memory. It accounts for every
-	// slot, and yields an error rather than come back short, unless the range is Partial.
+	// slot, and yields an error rather than come back short. A Partial range yields what it can before that.
 	List(ctx context.Context, r Range) iter.Seq2[Entry, error]
 
 	// Changes returns what has been swapped in a range since a checkpoint, up to every swap that was
@@ -115,7 +115,7 @@ type Range struct {
 	// fetch only what has changed. The answer is the same, and as fresh. Only a first page can be kept, so
 	// Cached has no effect with After or Except, or without a Limit of at most a few thousand.
 	Cached bool
-	// Partial leaves out the shards that are slow or down, instead of failing.
+	// Partial leaves out the shards that are slow or down. If there are any, the listing ends with ErrPartial.
 	Partial bool
 }
 
@@ -176,6 +176,8 @@ var (
 	ErrUnknown = errors.New("outcome unknown")
 	// ErrUnavailable means that a shard could not be reached, and nothing was written.
 	ErrUnavailable = errors.New("ref shard unavailable")
+	// ErrPartial follows the entries of a Partial range, if those of some shard are missing.
+	ErrPartial = errors.New("some shards were left out")
 	// ErrUnmet means that the shard did not see what had to come before a swap, and nothing was written.
 	ErrUnmet = errors.New("what the write had to wait for did not come")
 	// ErrBusy means that too many writers wait for one key or shard, and nothing was written.

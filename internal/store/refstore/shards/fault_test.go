@@ -62,7 +62,17 @@ func TestAShardThatIsDownFailsOnlyItsOwnKeysAndWholeListings(t *testing.T) {
 	f.Same(read, live, 0)
 	partial := f.Range()
 	partial.Partial = true
-	f.Same(f.List(partial), live, 0)
+	var listed []refstore.Entry
+	var last error
+	for e, err := range f.Store.List(t.Context(), partial) {
+		if last = err; err == nil {
+			listed = append(listed, e)
+		}
+	}
+	f.Same(listed, live, 0)
+	if !errors.Is(last, refstore.ErrPartial) {
+		t.Errorf("a partial listing ended with %v", last)
+	}
 	oneSlot := f.Range()
 	oneSlot.Prefix = live[0].Key.Name + "\x00"
 	f.Same(f.List(oneSlot), nil, 0)

@@ -43,7 +43,7 @@ func (c *Client) gather(ctx context.Context, r refstore.Range, ask func(*shard, 
 			continue
 		}
 		if r.Partial {
-			return results, nil
+			return results, refstore.ErrPartial
 		}
 		if err == nil {
 			err = errBetweenOwners

@@ -3,8 +3,10 @@ package shards
 import (
 	"container/heap"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -29,10 +31,17 @@ func (c *Client) List(ctx context.Context, r refstore.Range) iter.Seq2[refstore.
 		for i, part := range results {
 			scans[i] = &scan{partialResult: part, req: req, rest: part.page.Entries, partial: r.Partial}
 		}
-		if err == nil {
-			err = scans.merge(ctx, r.Limit, func(e refstore.Entry) bool { return yield(e, nil) })
+		short, wanted := errors.Is(err, refstore.ErrPartial), true
+		if err == nil || short {
+			err = scans.merge(ctx, r.Limit, func(e refstore.Entry) bool {
+				wanted = yield(e, nil)
+				return wanted
+			})
 		}
-		if err != nil {
+		if err == nil && (short || slices.ContainsFunc(scans, func(s *scan) bool { return s.cutShort })) {
+			err = refstore.ErrPartial
+		}
+		if err != nil && wanted {
 			yield(refstore.Entry{}, err)
 		}
 	}
@@ -88,8 +97,9 @@ func (c *Client) ScanShard(
 // scan walks through one shard's part of a listing, a page at a time.
 type scan struct {
 	partialResult
-	req     proto.ScanRequest
-	partial bool
+	req proto.ScanRequest
+	// A partial scan is cutShort by a page that fails, where another would fail.
+	partial, cutShort bool
 
 	entry refstore.Entry
 	rest  []refstore.Entry
@@ -111,6 +121,7 @@ func (s *scan) advance(ctx context.Context) (bool, error) {
 		s.req.Limit = min(4*s.req.Limit, proto.MaxPageEntries)
 		p, err := s.shard.Page(ctx, proto.MethodScan, s.req.Encode())
 		if err != nil && s.partial {
+			s.cutShort = true
 			return false, nil
 		} else if err != nil {
 			return false, fmt.Errorf("listing shard %d: %w", s.shard.ID, err)
