@@ -18,7 +18,12 @@ import (
 	"coppice.dev/coppice/internal/service/push/pushtest"
 )
 
-const trunk = pushtest.Trunk
+const (
+	trunk   = pushtest.Trunk
+	develop = "refs/heads/develop"
+	release = "refs/heads/release"
+	topic   = "refs/heads/topic"
+)
 
 type world struct {
 	*pushtest.Cluster
@@ -34,6 +39,16 @@ func newWorld(t *testing.T) *world {
 	w := &world{Cluster: pushtest.NewCluster(t), t: t, client: pushtest.NewClient(), tips: map[string]object.ID{}}
 	w.push(trunk, w.commit())
 	return w
+}
+
+// eitherWay runs a scene without some circumstance, as a control, and with it.
+func eitherWay(t *testing.T, circumstance string, scene func(w *world, so bool)) {
+	t.Helper()
+	for _, so := range []bool{false, true} {
+		t.Run(fmt.Sprint(circumstance, "=", so), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { scene(newWorld(t), so) })
+		})
+	}
 }
 
 // commit changes one of a few files to one of a few texts, so that objects recur.
@@ -65,6 +80,21 @@ func (w *world) push(ref string, tip object.ID) {
 			return w.client.Object(id).Type != object.TypeCommit
 		})
 	}
+}
+
+// share opens a ref's line to borrowers, as a push would if the line were large.
+func (w *world) share(ref string) {
+	w.t.Helper()
+	if _, err := w.Store.RefDB.Share(w.t.Context(), w.Repo.ID, w.Record(ref).Line.Name); err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+// pushOnto is push for a client that knows the server to have some other commits.
+func (w *world) pushOnto(ref string, tip object.ID, haves ...object.ID) {
+	w.t.Helper()
+	w.Push(ref, tip, w.client.Pack(tip, haves...))
+	w.tips[ref] = tip
 }
 
 // grow makes a history with merges in both directions, and branches from all over it.
@@ -127,6 +157,15 @@ func (w *world) mend() error {
 		}
 	}
 	return nil
+}
+
+// expectMended mends from a clone that has everything.
+func (w *world) expectMended() {
+	w.t.Helper()
+	if err := w.mend(); err != nil {
+		w.t.Fatal(err)
+	}
+	w.expectSound()
 }
 
 // expectSound checks what fsck does not: that no line holds an object twice, and that each root reaches all
@@ -202,10 +241,7 @@ func TestAnyRunOfAnyLineIsMendedInPlace(t *testing.T) {
 					}
 				}
 				w.lose(lost...)
-				if err := w.mend(); err != nil {
-					t.Fatal(err)
-				}
-				w.expectSound()
+				w.expectMended()
 				w.Cluster = w.Gateway(w.Refs, w.Packs)
 				w.grow(random, 5)
 				w.expectSound()
@@ -260,5 +296,76 @@ func TestAnIncompleteCloneChangesNothing(t *testing.T) {
 		if !errors.Is(err, mend.ErrCannot) || w.Record(trunk).Line.FirstLost() == nil {
 			t.Errorf("got %v", err)
 		}
+	})
+}
+
+// Trunk has a copy of d1, and develop has merged trunk back. So d1 might have been borrowed, and so might a.
+//
+//	develop as pushed     d1 d2 y m n     the tag borrows position 1
+//	a wrong guess         a  y d2 m n
+func TestACommitThatATagBorrowsStaysOnItsLine(t *testing.T) {
+	t.Parallel()
+	eitherWay(t, "mergedBack", func(w *world, mergedBack bool) {
+		a := w.tips[trunk]
+		d1 := w.commit(a)
+		w.push(develop, d1)
+		w.share(develop)
+		w.pushOnto("refs/tags/v1", d1, d1)
+		w.push(trunk, w.commit(w.commit(a), d1))
+
+		w.push(develop, w.commit(d1))
+		w.push(develop, w.commit(w.commit(a), w.tips[develop])) // as `git pull` merges
+		if mergedBack {
+			w.push(develop, w.commit(w.tips[develop], w.tips[trunk]))
+		}
+		w.lose(w.Record(develop).Line.Packs...)
+		w.expectMended()
+	})
+}
+
+// Release begins at p, which it borrows from trunk. When it merges develop it cannot borrow from an equal
+// rank, and so copies p along with its child.
+func TestAMendedCommitNeedsNoLaterCopyOfItsParent(t *testing.T) {
+	t.Parallel()
+	eitherWay(t, "merged", func(w *world, merged bool) {
+		p := w.commit(w.tips[trunk])
+		w.push(develop, p)
+		w.share(develop)
+		w.push(trunk, p)
+		w.push(release, w.commit(p))
+		w.share(release)
+
+		w.push(develop, w.commit(p))
+		if merged {
+			w.pushOnto(release, w.commit(w.tips[release], w.tips[develop]), w.tips[release], w.tips[develop])
+		}
+		w.lose(w.Record(release).Line.Packs[0])
+		w.expectMended()
+	})
+}
+
+// A delta notes the position of its base, and not the line. Here that is position 2 of the line that trunk was
+// forced off, and position 2 of its present line is lost.
+func TestATrunkThatWasOnceForcedIsMended(t *testing.T) {
+	t.Parallel()
+	eitherWay(t, "forced", func(w *world, forced bool) {
+		files := pushtest.Files{}
+		for i := range 20 {
+			files[fmt.Sprint("wide/file", i)] = fmt.Sprint(i)
+		}
+		start := w.client.Commit(files, w.tips[trunk])
+		w.push(trunk, start)
+		if forced {
+			w.push(trunk, w.commit(start))
+			w.push(trunk, start)
+		}
+		kept := len(w.Record(trunk).Line.Packs)
+
+		w.push(trunk, w.commit(w.commit(start)))
+		side := w.commit(start)
+		w.push(trunk, w.commit(w.tips[trunk], side))
+		w.pushOnto(topic, w.client.Commit(pushtest.Files{"wide/file7": "changed"}, side), side)
+		w.lose(w.Record(trunk).Line.Packs[kept:]...)
+		w.expectMended()
 	})
 }

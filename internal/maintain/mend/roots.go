@@ -44,13 +44,17 @@ type bounds struct{ earliest, latest line.Position }
 // findRoots returns the gap's roots, parents first, in the order that one push of them all would give.
 //
 // A commit that a base has was, as a rule, borrowed. But the line may have copied it before it took that
-// base, and the walk then finds too few. Such copies are the oldest, so the first borrowed commit that the
-// walk met is taken for one, until the count is right.
+// base. That is certain if a claim can find it nowhere else. If the walk still finds too few, there were more
+// copies. Those are the oldest, so the first borrowed commit that the walk met is taken for one, until the count
+// is right.
 func (g *gap) findRoots(ctx context.Context) ([]*root, error) {
-	copied := map[object.ID]bool{}
+	wants, copied := g.wants(), map[object.ID]bool{}
+	for _, id := range wants {
+		copied[id] = true
+	}
 	for size := int(g.last - g.after); ; {
 		w := walk{gap: g, copied: copied, met: map[object.ID]*root{}}
-		for _, id := range slices.Concat(g.wants(), g.followers) {
+		for _, id := range slices.Concat(wants, g.followers) {
 			if err := w.descend(ctx, id); err != nil {
 				return nil, err
 			}
@@ -112,12 +116,19 @@ func (w *walk) descend(ctx context.Context, id object.ID) error {
 	}
 }
 
+// survivor looks for a parent that is not in the gap. A line holds each object once, so a parent that the line
+// has after the gap was borrowed here.
 func (w *walk) survivor(ctx context.Context, id object.ID) (objectdb.Root, bool, error) {
-	r, found, err := w.survivors().FindRoot(ctx, id)
-	if found || err != nil || w.copied[id] {
-		return r, found, err
+	own, onLine, err := w.survivors().FindRoot(ctx, id)
+	if err != nil || onLine && own.Position <= w.after || !onLine && w.copied[id] {
+		return own, onLine, err
 	}
-	if r, found, err = w.bases.FindRoot(ctx, id); found && w.firstBorrowed.IsZero() {
+	r, found, err := w.bases.FindRoot(ctx, id)
+	switch {
+	case err != nil:
+	case onLine && (!found || w.copied[id]):
+		err = cannot("%s is needed before the position that holds it", id)
+	case found && !onLine && w.firstBorrowed.IsZero():
 		w.firstBorrowed = id
 	}
 	return r, found, err

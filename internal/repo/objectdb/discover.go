@@ -1,6 +1,7 @@
 package objectdb
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -88,7 +89,7 @@ func (r *Reader) TipRoot(ctx context.Context, record *refdb.Record) (Root, error
 	}
 	root, found, err := scope.FindRoot(ctx, record.Tip)
 	if err == nil && !found {
-		err = errors.New("the tip of " + record.Ref() + " is not on its line")
+		err = cmp.Or(scope.Intact(), errors.New("the tip of "+record.Ref()+" is not on its line"))
 	}
 	return root, err
 }

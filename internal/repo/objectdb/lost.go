@@ -2,6 +2,7 @@ package objectdb
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 
 	"coppice.dev/coppice/internal/repo/line"
@@ -27,6 +28,9 @@ func (s *Store) NoteReadBack(ctx context.Context, name line.Name, k line.Pack, o
 	}
 	return lost, nil
 }
+
+// NoCopy reports whether a read failed for want of any copy of a pack, be that pack known to be lost or not.
+func NoCopy(err error) bool { return errors.Is(err, line.ErrLost) || packstore.NoCopy(err) }
 
 // Intact fails with line.ErrLost if any of the scope is in a pack that is known to be lost.
 func (s Scope) Intact() error {

@@ -106,12 +106,8 @@ func (e Entry) needed(ctx context.Context) (Scope, error) {
 func (s Scope) findBase(ctx context.Context, delta Entry, id object.ID) (Entry, bool, error) {
 	for i, span := range s {
 		if at := delta.BaseAt; at > span.After && at <= span.Last {
-			p, err := span.Line.Pack(ctx, span.Line.PackAt(at))
-			if err != nil {
-				return Entry{}, false, err
-			}
-			if e, found, err := p.FindEntryAt(ctx, id, delta.Type, at); found || err != nil {
-				return Entry{e, span.Line, p}, found, err
+			if e, found, err := span.Line.findEntryAt(ctx, id, delta.Type, at); found || err != nil {
+				return e, found, err
 			}
 		}
 		if e, found, err := s[i:i+1].FindEntry(ctx, id); found || err != nil {
@@ -119,6 +115,20 @@ func (s Scope) findBase(ctx context.Context, delta Entry, id object.ID) (Entry, 
 		}
 	}
 	return Entry{}, false, nil
+}
+
+// findEntryAt tries one position. A delta does not say which line it means, so a lost pack is no error here.
+func (l *Line) findEntryAt(ctx context.Context, id object.ID, t object.Type, at line.Position) (Entry, bool, error) {
+	index := l.PackAt(at)
+	if l.Packs[index].Lost {
+		return Entry{}, false, nil
+	}
+	p, err := l.Pack(ctx, index)
+	if err != nil {
+		return Entry{}, false, err
+	}
+	e, found, err := p.FindEntryAt(ctx, id, t, at)
+	return Entry{e, l, p}, found, err
 }
 
 // On returns the entry as another Reader would have found it, for use on that Reader's goroutine.

@@ -134,37 +134,48 @@ func (s Scope) FindEntries(ctx context.Context, ids []object.ID) (map[object.ID]
 	return all, nil
 }
 
-// search tries the packs of each span, newest first, as most lookups are for recent things.
-func (s Scope) search(ctx context.Context, try func(*Line, *pack.Reader) (line.Position, bool, error)) (bool, error) {
+// probe looks for something in one pack, and returns its position.
+type probe func(*Line, *pack.Reader) (at line.Position, found bool, _ error)
+
+// search tries each span in turn.
+func (s Scope) search(ctx context.Context, try probe) (bool, error) {
 	for _, span := range s {
-		if span.After >= span.Last {
-			continue
-		}
-		opener := opener{Span: span}
-		for i := span.Line.PackAt(span.Last); span.has(i); i-- {
-			if span.Line.skips(i) {
-				continue
-			}
-			if err := budget.Work(ctx, budget.StepBytes); err != nil {
-				return false, err
-			}
-			p, err := opener.open(ctx, i)
-			if err != nil {
-				return false, err
-			}
-			at, ok, err := try(span.Line, p)
-			if err != nil {
-				return false, err
-			}
-			if ok && at > span.After && at <= span.Last {
-				return true, nil
-			}
-			if ok {
-				break // a line holds each object once
-			}
+		if found, err := span.search(ctx, try); found || err != nil {
+			return found, err
 		}
 	}
 	return false, nil
+}
+
+// search tries the span's packs, newest first, as most lookups are for recent things. A line holds each object
+// once, so a pack with no copy matters only if no other pack has the object.
+func (s Span) search(ctx context.Context, try probe) (found bool, unread error) {
+	if s.After >= s.Last {
+		return false, nil
+	}
+	opener := opener{Span: s}
+	for i := s.Line.PackAt(s.Last); s.has(i); i-- {
+		if s.Line.skips(i) {
+			continue
+		}
+		if err := budget.Work(ctx, budget.StepBytes); err != nil {
+			return false, err
+		}
+		var at line.Position
+		p, err := opener.open(ctx, i)
+		if err == nil {
+			at, found, err = try(s.Line, p)
+		}
+		switch {
+		case NoCopy(err):
+			unread = err
+		case err != nil:
+			return false, err
+		case found:
+			return at > s.After && at <= s.Last, nil
+		}
+	}
+	return false, unread
 }
 
 // ParentRoots returns the root's parents, in order.

@@ -62,7 +62,12 @@ func (s *session) addHave(root objectdb.Root) {
 
 // matchHave looks on every line that has a gap, as several may hold the commit, and past what is
 // wanted of them, as the client may be ahead.
+//
+// A have that is not found only makes the pack larger, so no lost pack fails the search. If the fetch needs that
+// pack, its plan will say so.
 func (s *session) matchHave(ctx context.Context, id object.ID) error {
+	s.reader.SkipLost = true
+	defer func() { s.reader.SkipLost = false }()
 	lines := s.gap.needed
 	if len(lines) > manyLines {
 		if err := s.indexPrivateRoots(ctx); err != nil {
@@ -78,7 +83,7 @@ func (s *session) matchHave(ctx context.Context, id object.ID) error {
 			}
 		}
 		span.Last = max(span.Last, span.Line.Visible())
-		if root, found, err := (objectdb.Scope{span}).FindRoot(ctx, id); err != nil {
+		if root, found, err := (objectdb.Scope{span}).FindRoot(ctx, id); err != nil && !objectdb.NoCopy(err) {
 			return err
 		} else if found {
 			s.addHave(root)
@@ -88,14 +93,14 @@ func (s *session) matchHave(ctx context.Context, id object.ID) error {
 }
 
 // indexPrivateRoots maps each root of the wanted private lines, which are short, to those that hold
-// it. The shared lines, which must be asked about every have, go under the zero id.
+// it. Lines that are shared or have lost packs must be asked about every have, and go under the zero id.
 func (s *session) indexPrivateRoots(ctx context.Context) error {
 	if s.privateRoots != nil {
 		return nil
 	}
 	index, private := map[object.ID][]objectdb.Span{}, objectdb.Scope{}
 	for _, span := range s.gap.needed {
-		if span.Line.Shared() {
+		if span.Line.Shared() || span.Line.Intact(span.Last) != nil {
 			index[object.ID{}] = append(index[object.ID{}], span)
 		} else if span.Last > 0 {
 			private = append(private, span)
@@ -140,6 +145,7 @@ func (s *session) lookFurther(ctx context.Context, unknown, common []object.ID) 
 		common = append(common, root.ID)
 		return true, nil
 	})
+	search.optional = true
 	ifWorth := func(bytes int64, step step) step {
 		return func(ctx context.Context) error {
 			if !s.worthLooking(bytes) {
@@ -174,7 +180,9 @@ func (s *session) ready(ctx context.Context) (bool, error) {
 			continue
 		}
 		first, err := span.Line.Root(ctx, 1)
-		if err != nil {
+		if objectdb.NoCopy(err) {
+			return false, nil // Only a later have can spare the fetch that pack.
+		} else if err != nil {
 			return false, err
 		}
 		if first.Type == object.TypeCommit && first.Time <= oldest {

@@ -34,6 +34,8 @@ type search struct {
 	accept func(want) (bool, error)
 	// content says that trees and blobs will do.
 	content bool
+	// optional says that the request can do without what is not found.
+	optional bool
 	// failure is the last error that left part of a step undone.
 	failure error
 	// searched holds how much of each line has been tried.
@@ -68,14 +70,18 @@ func (s *search) run(ctx context.Context, steps ...step) error {
 
 // tolerate notes an error and returns nil, if another line or step may yet make up for it.
 func (s *search) tolerate(ctx context.Context, err error) error {
-	if err == nil || ctx.Err() != nil || s.usage.refused != nil ||
-		errors.Is(err, packstore.ErrGone) || errors.Is(err, budget.ErrSpent) {
+	outdated := errors.Is(err, packstore.ErrGone) && !(s.optional && packstore.NoCopy(err))
+	if err == nil || ctx.Err() != nil || s.usage.refused != nil || outdated || errors.Is(err, budget.ErrSpent) {
 		return err
 	}
-	if !s.bucketFailed() {
-		s.failure = err
-	}
+	s.note(err)
 	return nil
+}
+
+func (s *search) note(failure error) {
+	if !s.bucketFailed() {
+		s.failure = failure
+	}
 }
 
 // remaining returns the missing ids. The slice stays as it is when some are found.
@@ -183,7 +189,7 @@ func (s *search) onLines(
 			if err == nil {
 				err = try(ctx, record)
 			}
-			if err := s.tolerate(ctx, s.unlessReclaimed(ctx, record, err)); err != nil {
+			if err := s.tolerate(ctx, s.unlessPinned(ctx, record, err)); err != nil {
 				return err
 			}
 			if many {
@@ -205,14 +211,16 @@ func (s *search) prefetch(ctx context.Context, records []*refdb.Record) {
 	_ = openPacks(ctx, spans)
 }
 
-// unlessReclaimed drops the error of a pinned line whose grace period ended while it was being searched.
-func (s *search) unlessReclaimed(ctx context.Context, record *refdb.Record, err error) error {
-	if errors.Is(err, packstore.ErrGone) && !record.Exists() {
-		if _, now := s.reader.RefDB.Line(ctx, s.Repo.ID, record.Line.Name); errors.Is(now, refdb.ErrNoLine) {
-			return nil
-		}
+// unlessPinned lets a search go on past a pinned line that has a pack gone. If the line's grace period ended while
+// it was being searched, nothing was missed. Otherwise the pack may be lost, and no ref need rest on it.
+func (s *search) unlessPinned(ctx context.Context, record *refdb.Record, err error) error {
+	if !errors.Is(err, packstore.ErrGone) || record.Exists() {
+		return err
 	}
-	return err
+	if _, now := s.reader.RefDB.Line(ctx, s.Repo.ID, record.Line.Name); !errors.Is(now, refdb.ErrNoLine) {
+		s.note(err)
+	}
+	return nil
 }
 
 // on searches a record's line and its bases.

@@ -2,6 +2,7 @@ package push
 
 import (
 	"context"
+	"errors"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
@@ -181,7 +182,9 @@ func (g *graph) isFastForward(ctx context.Context, tip *node, current *refdb.Rec
 		return false, nil
 	}
 	old, err := g.reader.TipRoot(ctx, current)
-	if err != nil {
+	if errors.Is(err, line.ErrLost) {
+		return false, nil // A force-push is the way off a lost pack.
+	} else if err != nil {
 		return false, err
 	}
 	for _, root := range elsewhere {
