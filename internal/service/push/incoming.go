@@ -68,7 +68,7 @@ func (p *push) readPack(ctx context.Context, own *line.Line) error {
 		return err
 	}
 	defer budget.Release(ctx, received.ResolveBytes())
-	bases := &thinBases{push: p, reader: p.store.NewReader(p.Repo), own: own}
+	bases := &thinBases{push: p, reader: p.store.NewReader(p.Repo), own: own, began: time.Now()}
 	if err := bases.resolveMany(ctx, received); err != nil {
 		return err
 	}
@@ -195,6 +195,8 @@ type thinBases struct {
 	push   *push
 	reader *objectdb.Reader
 	own    *line.Line
+	// began is the time by which cached bases are judged, so that one which was given out can be read again.
+	began time.Time
 
 	mu sync.Mutex
 	// stored is opened at the first base that is not cached.
@@ -216,7 +218,7 @@ const (
 func (t *thinBases) within(r reach) packfile.BaseFunc {
 	return func(ctx context.Context, id object.ID) (object.Type, []byte, error) {
 		// The cache also has objects that no ref reaches any more, which a delta would give out.
-		if o, ok := t.reader.Cached(id); ok && time.Since(o.Vouched) < t.reader.RefDB.Grace()/4 {
+		if o, ok := t.reader.Cached(id); ok && t.began.Sub(o.Vouched) < t.reader.RefDB.Grace()/4 {
 			return o.Type, o.Data, nil
 		}
 		o, err := t.read(ctx, id, r)
@@ -270,16 +272,20 @@ func (t *thinBases) lookUp(ctx context.Context, id object.ID, r reach) (objectdb
 	return o, err
 }
 
+// discovering marks the context in which discoverParents reads the pack's commits. One of those may rest on a base
+// that is missing too, and must then fail instead of starting the same search again.
+type discovering struct{}
+
 // discoverParents opens the lines of the commits that the pack builds on, as a base that is on
 // neither trunk nor the ref's own line comes from one of those. It reports whether it did so now.
 func (t *thinBases) discoverParents(ctx context.Context, r reach) bool {
 	t.mu.Lock()
 	done := t.discovered || r < parentsLines && !t.restarted
 	t.mu.Unlock()
-	if done {
+	if done || ctx.Value(discovering{}) != nil {
 		return false
 	}
-	parents := t.push.incoming.parents(ctx)
+	parents := t.push.incoming.parents(context.WithValue(ctx, discovering{}, true))
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.discovered = true
