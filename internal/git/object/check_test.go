@@ -114,6 +114,43 @@ func TestChecksRefuseWhatFsckRefuses(t *testing.T) {
 	}
 }
 
+// Git's check names none of these, or not on every machine, and yet a clone dies of each.
+func TestObjectsThatStopAPackFromBeingIndexedAreRefused(t *testing.T) {
+	submoduleAt := func(url string) []checkCase { return asGitmodules("[submodule \"lib\"]\n\turl = " + url + "\n") }
+	file := checkCase{typ: TypeBlob, data: []byte("text")}
+	tagNamed := func(name string) []checkCase {
+		return []checkCase{{typ: TypeTag, data: fmt.Appendf(nil, "object %s\ntype blob\ntag %s\n", file.id(), name)}, file}
+	}
+	for _, test := range []struct {
+		objects []checkCase
+		refused bool
+	}{
+		{tagNamed("x"), false},
+		{tagNamed(""), true},
+		{submoduleAt("https://example.com/lib"), false},
+		{submoduleAt("https://\xffexample.com/lib"), true},
+	} {
+		c := test.objects[0]
+		if err := check(c); (err != nil) != test.refused {
+			t.Errorf("%q: refused should be %v, and we say %v", c.data, test.refused, err)
+		}
+		if test.refused {
+			continue
+		}
+		if complaints := fsck(t, test.objects); len(complaints) > 0 {
+			t.Errorf("%q: Git says %v", c.data, complaints)
+		}
+	}
+
+	// Not even a lenient push may store what Git cannot parse.
+	if _, err := ParseTag(tagNamed("")[0].data); err == nil {
+		t.Error("a tag of 63 bytes was parsed")
+	}
+	if _, err := ParseCommit([]byte(commitStart + "parent " + someID + "\n")); err == nil {
+		t.Error("a commit that ends with its parent was parsed")
+	}
+}
+
 // scramble joins random pieces.
 func scramble(random *rand.Rand, most int, pieces ...string) (text string) {
 	for range 1 + random.IntN(most) {

@@ -31,7 +31,7 @@ func ParseCommit(data []byte) (Commit, error) {
 	for bytes.HasPrefix(rest, []byte("parent ")) {
 		value, rest, _ = cutField(rest, "parent ")
 		parent, err := ParseID(value)
-		if err != nil {
+		if err != nil || len(rest) == 0 { // Git reads no commit that ends with a parent.
 			return Commit{}, errors.New("the commit has a malformed parent")
 		}
 		c.Parents = append(c.Parents, parent)

@@ -1,6 +1,8 @@
 package object
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +11,10 @@ import (
 // CheckGitmodules reports why a blob must not be served as .gitmodules, if there is a reason: a
 // setting that would make a recursive clone run a command, leak a password or write elsewhere.
 func CheckGitmodules(blob []byte) error {
+	// Where bytes are signed, Git's check takes this one for the end of the file, and elsewhere for data.
+	if bytes.IndexByte(blob, 0xff) >= 0 {
+		return errors.New(".gitmodules has the byte 0xff, which Git does not read alike everywhere; write it in UTF-8")
+	}
 	for variable, value := range settings(blob) {
 		rest, ok := strings.CutPrefix(variable, "submodule.")
 		dot := strings.LastIndexByte(rest, '.')

@@ -2,6 +2,9 @@ package object
 
 import "errors"
 
+// minTagBytes is the size of the shortest tag that Git reads.
+const minTagBytes = 64
+
 // Tag is a parsed annotated tag.
 type Tag struct {
 	Target ID
@@ -26,7 +29,7 @@ func ParseTag(data []byte) (Tag, error) {
 		return Tag{}, errors.New("the tag does not give a known type for its target")
 	}
 	name, rest, ok := cutField(rest, "tag ")
-	if !ok {
+	if !ok || len(data) < minTagBytes { // Only one with an empty name can be so short.
 		return Tag{}, errors.New("the tag has no name")
 	}
 	tagger, _, hasTagger := cutField(rest, "tagger ")
