@@ -147,12 +147,20 @@ func (t *ticket) startBudget(ctx context.Context, limits budget.Limits) (_ conte
 // after the last of the body has been read.
 func (t *ticket) watch(ctx context.Context, cancel context.CancelCauseFunc) {
 	for ok := true; ok; ok = wait.For(ctx, recheckInterval) {
-		if err := auth.Recheck(t.gateway.Catalog, t.call.Who); errors.Is(err, auth.ErrUnrecognised) {
-			cancel(unauthorized(err))
+		if err := t.revoked(); err != nil {
+			cancel(err)
 		} else if hasHungUp(connOf(ctx)) {
 			cancel(nil)
 		}
 	}
+}
+
+// revoked returns an error if the request's credential has been revoked.
+func (t *ticket) revoked() error {
+	if err := auth.Recheck(t.gateway.Catalog, t.call.Who); errors.Is(err, auth.ErrUnrecognised) {
+		return unauthorized(err)
+	}
+	return nil
 }
 
 // explain returns why a request was cancelled, if that is what ended its work.

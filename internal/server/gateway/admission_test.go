@@ -16,7 +16,9 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
 )
@@ -70,6 +72,62 @@ func TestSlowLorisIsCutOffAndHoldsUpNoOne(t *testing.T) {
 		s.servesAtOnce("refs/heads/topic")
 		lorises.Wait()
 	})
+}
+
+// A push that only deletes has no pack, and takes the permits of a short request. Its body may go on all the same.
+func TestADrippingDeletionKeepsNoPermitAndEndsWithItsCredential(t *testing.T) {
+	for _, ref := range []func(i int) string{
+		func(int) string { return pushtest.Trunk },
+		func(int) string { return "refs/for/main" },
+		func(i int) string { return fmt.Sprint("refs/heads/agents/", i) }, // more than a node has permits
+	} {
+		onSite(t, func(t *testing.T, s *site) {
+			var ids []string
+			var dripping atomic.Int64
+			ctx, leave := context.WithCancel(t.Context())
+			defer leave()
+			for range 3 {
+				token := s.Token(auth.Write, func(c *auth.Credential) { ids = append(ids, c.ID) })
+				for range 400 {
+					request := protocol.PushRequest{
+						Updates:      []protocol.Update{{Ref: ref(int(dripping.Add(1))), Old: object.ID{1}}},
+						Capabilities: protocol.Capabilities{"report-status", "side-band-64k", "push-options"},
+					}
+					if request.Updates[0].Ref == "refs/for/main" {
+						request.Options = []string{"merge", "squash"} // It is refused before the queue sees it.
+					}
+					in, out := io.Pipe()
+					go func() {
+						defer out.Close()
+						w := protocol.NewWriter(out)
+						request.Write(w)
+						for err := w.Send(); err == nil && ctx.Err() == nil; _, err = out.Write(make([]byte, 8<<10)) {
+							time.Sleep(5 * time.Second)
+						}
+					}()
+					go func() {
+						s.push("dripper", token, in)
+						dripping.Add(-1)
+					}()
+				}
+			}
+			time.Sleep(7 * time.Second) // Any that got no permit have been refused by now.
+			s.servesAtOnce("refs/heads/topic")
+			s.servesAtOnce("refs/for/main")
+			next := s.pushOf(pushtest.Trunk, s.Cluster.Record(pushtest.Trunk).Tip, "bystander")
+			if outcome := s.push("bystander", s.writer, bytes.NewReader(next)); outcome != "ok" || dripping.Load() != 1200 {
+				t.Errorf("beside %d dripping requests, a push to trunk got %q", dripping.Load(), outcome)
+			}
+
+			for _, id := range ids {
+				s.Catalog.DeleteCredential(t.Context(), id)
+			}
+			time.Sleep(10 * time.Second)
+			if left := dripping.Load(); left > 0 {
+				t.Errorf("%d requests outlived their tokens", left)
+			}
+		})
+	}
 }
 
 func TestStrangerWhoDoesNotReadIsCutOff(t *testing.T) {

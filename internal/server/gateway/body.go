@@ -23,7 +23,10 @@ var bodyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 // readBody gives an exchange its input. A short body is read now, before the request is admitted,
 // so that a slow client holds up no one.
 func (g *Gateway) readBody(x *exchange, r *http.Request, control *http.ResponseController) error {
-	body := &pacedReader{allowance: allowance{limit: httpStallLimit, setDeadline: control.SetReadDeadline}, r: r.Body}
+	body := &pacedReader{
+		allowance: allowance{limit: httpStallLimit, setDeadline: control.SetReadDeadline},
+		r:         r.Body, revoked: x.ticket.revoked,
+	}
 	size := r.ContentLength
 	charge := max(0, size-freeBufferedBytes)
 	if size >= 0 && size <= maxBufferedBytes && g.admission.buffers.TryAcquire(charge) {

@@ -34,11 +34,18 @@ func (a *allowance) transfer(move func([]byte) (int, error), p []byte) (int, err
 // pacedReader reads from a client that must keep up. Its errors are the client's own doing.
 type pacedReader struct {
 	allowance
-	r   io.Reader
-	err error
+	r io.Reader
+	// revoked, if not nil, returns an error once the client's credential has been revoked.
+	revoked func() error
+	err     error
 }
 
 func (r *pacedReader) Read(p []byte) (n int, err error) {
+	if r.err == nil && r.revoked != nil {
+		if r.err = r.revoked(); r.err != nil {
+			_ = r.setDeadline(time.Now()) // as for a client that has stalled
+		}
+	}
 	if r.err != nil {
 		return 0, r.err
 	}

@@ -45,6 +45,7 @@ func (g *Gateway) receivePack(ctx context.Context, x *exchange) error {
 	ch.resent = func(objects, bytes int64) { resent, resentBytes = objects, bytes }
 	results := g.update(ctx, &x.ticket, ch)
 	alive.stop()
+	x.ticket.end() // A push with no pack has a short request's permits, though its body may go on.
 	x.finishReading()
 	x.releaseShared()
 	if resent >= manyResent || resentBytes >= manyResentBytes {
