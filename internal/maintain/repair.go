@@ -148,13 +148,14 @@ func (w *Worker) enough(ids []cluster.NodeID) bool {
 	return len(ids) >= state.Replicas && state.Zones(ids) >= w.minZones.Of(state, (*cluster.State).MinZones)
 }
 
-// copyToLacking copies a pack to the nodes that it lists, and that lack it. One that is full is to be replaced.
+// copyToLacking copies a pack to the nodes that it lists, and that lack it. One that is full, or whose file
+// system is too damaged to take the pack, is to be replaced.
 func (w *Worker) copyToLacking(ctx context.Context, fix *repair) {
 	for _, id := range fix.lacking {
 		err := w.Disks.CopyTo(ctx, id, fix.pack.Location)
 		if err == nil {
 			fix.sound = append(fix.sound, id)
-		} else if errors.Is(err, packstore.ErrFull) {
+		} else if errors.Is(err, packstore.ErrFull) || errors.Is(err, packstore.ErrDamaged) {
 			fix.departing = append(fix.departing, id)
 		}
 		fix.failure = errors.Join(fix.failure, err)

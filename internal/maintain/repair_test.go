@@ -118,6 +118,24 @@ func TestADeadNodesCopiesAreMadeElsewhere(t *testing.T) {
 	}
 }
 
+// badFileSystem is pack nodes of which the first can put no file in the place of a damaged one.
+type badFileSystem struct{ Disks }
+
+func (d badFileSystem) CopyTo(ctx context.Context, id cluster.NodeID, at packstore.Location) error {
+	if id == 1 {
+		return packstore.ErrDamaged
+	}
+	return d.Disks.CopyTo(ctx, id, at)
+}
+
+func TestANodeThatCannotReplaceItsDamagedCopyIsReplacedForThatPack(t *testing.T) {
+	f := newFarm(t, "abc")
+	f.nodes.Add("a")
+	f.owner.Disks = badFileSystem{f.owner.Disks}
+	f.nodes.Packs.DeleteOn(t.Context(), 1, f.Record(trunk).Line.Packs[0].Name)
+	f.expectRepair()
+}
+
 func TestNodesMayAllLeaveAtOnce(t *testing.T) {
 	f := newFarm(t, "abc")
 	f.nodes.Add("abc")

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -44,17 +43,21 @@ func (d *Disk) readOrMark(head []byte, want Copy, first int64, count int) ([]byt
 		return nil, err
 	}
 	if err == nil && !e.Damaged {
-		e.Damaged = true
-		damagedCopies.Inc()
 		slog.Warn("found a damaged copy of a pack; it will be repaired from another",
-			"pack", e.Name, "error", errors.Join(cause, d.setEntry(e, pebble.Sync)))
+			"pack", e.Name, "error", errors.Join(cause, d.markDamaged(e), d.db.LogData(nil, pebble.Sync)))
 	}
 	return nil, fmt.Errorf("%w: %w", packstore.ErrDamaged, cause)
 }
 
+func (d *Disk) markDamaged(e entry) error {
+	e.Damaged = true
+	damagedCopies.Inc()
+	return d.setEntry(e)
+}
+
 func isDamage(err error) bool {
 	return errors.Is(err, packstore.ErrDamaged) || pebble.IsCorruptionError(err) ||
-		errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO)
+		errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || segments.BadFile(err)
 }
 
 func (d *Disk) readBytes(head []byte, c Copy, first int64, count int) (_ []byte, err error) {

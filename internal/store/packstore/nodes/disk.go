@@ -37,6 +37,9 @@ type Disk struct {
 	segments *segments.Log
 	// indexLost is set while the segments may hold packs that the index lacks.
 	indexLost atomic.Bool
+	// editing puts the changes of the index in one order, and guards its fingerprint.
+	editing     sync.Mutex
+	fingerprint uint64
 
 	// changing is held to replace, mark, move or delete a copy. A first write needs no lock.
 	changing sync.Mutex
@@ -70,8 +73,6 @@ func OpenDisk(dir string, merger *pebble.Merger) (*Disk, error) {
 
 	ctx, stop := context.WithCancel(context.Background())
 	d.stop = stop
-	atOpening := d.db.NewSnapshot()
-	d.tasks.Go(func() { d.count(ctx, atOpening) })
 	d.every(ctx, spaceCheckEvery, d.checkSpace)
 	d.every(ctx, uploadIdleLimit/4, func() { d.expireUploads(uploadIdleLimit) })
 	d.tasks.Go(func() { d.keepReclaimed(ctx) })

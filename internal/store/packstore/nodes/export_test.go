@@ -12,6 +12,8 @@ func (d *Disk) StopTasks() {
 
 func (d *Disk) Reclaim(ctx context.Context) error { return d.reclaim(ctx) }
 
+func (d *Disk) Salvage(ctx context.Context) error { return d.salvage(ctx) }
+
 // Fill stops the Disk's tasks, and has it believe that it is nearly full.
 func (d *Disk) Fill() {
 	d.StopTasks()

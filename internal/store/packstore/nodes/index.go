@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"log/slog"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -56,8 +54,9 @@ func readPlace(r *wire.Reader) segments.Place {
 	return segments.Place{Segment: r.Uint(), Offset: int64(r.Uint())}
 }
 
-func (d *Disk) setEntry(e entry, sync *pebble.WriteOptions) error {
-	return d.db.Set(indexKey(e.Name), e.encode(), sync)
+// setEntry leaves the fsync to its caller.
+func (d *Disk) setEntry(e entry) error {
+	return d.editIndex(func(edit *indexEdit) { edit.set(e) })
 }
 
 func (d *Disk) lookUp(name packstore.Name) (entry, error) {
@@ -79,40 +78,36 @@ func (d *Disk) stat(name packstore.Name) (Copy, error) {
 }
 
 // list returns the copies in a slot that come after a name.
-func (d *Disk) list(slot cluster.Slot, after packstore.Name, limit int) ([]Copy, error) {
+func (d *Disk) list(slot cluster.Slot, after packstore.Name, limit int) (copies []Copy, _ error) {
 	after.Slot = slot
-	iter, err := d.db.NewIter(&pebble.IterOptions{
-		LowerBound: append(indexKey(after), 0),
-		UpperBound: indexKey(packstore.Name{Slot: slot + 1}),
+	err := d.walk(append(indexKey(after), 0), indexKey(packstore.Name{Slot: slot + 1}), func(e entry) bool {
+		if len(copies) < limit {
+			copies = append(copies, e.Copy)
+		}
+		return len(copies) < limit
 	})
-	if err != nil {
-		return nil, err
-	}
-	var copies []Copy
-	for iter.First(); iter.Valid() && len(copies) < limit; iter.Next() {
-		copies = append(copies, parseEntry(iter.Key(), iter.Value()).Copy)
-	}
-	return copies, iter.Close()
-}
-
-// count adds the copies that were there at opening to the running totals.
-func (d *Disk) count(ctx context.Context, atOpening *pebble.Snapshot) {
-	defer atOpening.Close()
-	if err := eachEntry(ctx, atOpening, func(e entry) { d.account(1, e.Size) }); err != nil && ctx.Err() == nil {
-		slog.Warn("cannot count the packs on this node", "error", err)
-	}
+	return copies, err
 }
 
 // eachEntry visits the whole index, or fails.
-func eachEntry(ctx context.Context, db pebble.Reader, visit func(entry)) error {
-	iter, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{indexPrefix}, UpperBound: []byte{indexPrefix + 1}})
+func (d *Disk) eachEntry(ctx context.Context, visit func(entry)) error {
+	err := d.walk([]byte{indexPrefix}, []byte{indexPrefix + 1}, func(e entry) bool {
+		visit(e)
+		return ctx.Err() == nil
+	})
+	return errors.Join(err, ctx.Err())
+}
+
+// walk visits the entries from one key up to another, for as long as visit wants more.
+func (d *Disk) walk(from, to []byte, visit func(entry) (more bool)) error {
+	iter, err := d.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
 	if err != nil {
 		return err
 	}
-	for iter.First(); iter.Valid() && ctx.Err() == nil; iter.Next() {
-		visit(parseEntry(iter.Key(), iter.Value()))
+	for iter.First(); iter.Valid() && visit(parseEntry(iter.Key(), iter.Value())); {
+		iter.Next()
 	}
-	return errors.Join(iter.Close(), ctx.Err())
+	return iter.Close()
 }
 
 func (d *Disk) account(packs, bytes int64) {
@@ -149,11 +144,11 @@ func (d *Disk) unlist(names []packstore.Name) error {
 
 func (d *Disk) remove(c Copy) error {
 	if !c.small() {
-		if err := os.Remove(d.filePath(c.Name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := os.Remove(d.filePath(c.Name)); err != nil && !isDamage(err) {
 			return err
 		}
 	}
-	if err := d.db.Delete(indexKey(c.Name), pebble.NoSync); err != nil {
+	if err := d.editIndex(func(edit *indexEdit) { edit.remove(c.Name) }); err != nil {
 		return err
 	}
 	d.discard(c)

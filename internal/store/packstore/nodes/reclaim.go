@@ -109,7 +109,7 @@ func (d *Disk) tallySegments(ctx context.Context) ([]tally, error) {
 	for i, s := range finished {
 		tallies[i].Segment, byNumber[s.Number] = s, &tallies[i]
 	}
-	return tallies, eachEntry(ctx, d.db, func(e entry) {
+	return tallies, d.eachEntry(ctx, func(e entry) {
 		if t := byNumber[e.at.Segment]; t != nil {
 			t.packs, t.liveBytes = t.packs+1, t.liveBytes+segments.Bytes(e.Size)
 		}
@@ -122,7 +122,7 @@ func (d *Disk) clear(ctx context.Context, sparse []tally) error {
 	for _, t := range sparse {
 		left[t.Number] = make([]entry, 0, t.packs)
 	}
-	err := eachEntry(ctx, d.db, func(e entry) {
+	err := d.eachEntry(ctx, func(e entry) {
 		if entries, ok := left[e.at.Segment]; ok {
 			left[e.at.Segment] = append(entries, e)
 		}
@@ -187,7 +187,7 @@ func (d *Disk) move(records []segments.Record, from []segments.Place) error {
 		movedBytes.Add(float64(r.Size))
 		e, err := d.lookUp(r.Name)
 		if err == nil && e.at == from[i] {
-			err = d.setEntry(entryOf(r), pebble.NoSync)
+			err = d.setEntry(entryOf(r))
 		}
 		if err != nil && !errors.Is(err, packstore.ErrGone) {
 			return err

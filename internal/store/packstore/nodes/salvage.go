@@ -6,8 +6,7 @@ import (
 	"errors"
 	"os"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/segments"
 )
 
@@ -43,14 +42,21 @@ func (d *Disk) indexUnlisted(ctx context.Context) error {
 		return err
 	}
 	end := segments.Place{Segment: finished[len(finished)-1].Number + 1}
-	err = d.segments.Replay(ctx, segments.Place{}, end, func(r segments.Record) error {
-		return d.ifUnlisted(r.Name, func() error {
-			d.account(1, r.Size)
-			return d.setEntry(entryOf(r), pebble.NoSync)
-		})
-	})
-	if err != nil {
+	if err := d.segments.Replay(ctx, segments.Place{}, end, d.relist); err != nil {
 		return err
 	}
-	return d.db.LogData(nil, pebble.Sync)
+	return d.db.Flush() // A log that was cut short would lose these entries for good, since no replay reaches them.
+}
+
+// relist has the index name a sound record, unless it has a sound copy of that pack.
+func (d *Disk) relist(r segments.Record) error {
+	d.changing.Lock()
+	defer d.changing.Unlock()
+	switch c, err := d.stat(r.Name); {
+	case errors.Is(err, packstore.ErrGone):
+		d.account(1, r.Size)
+	case err != nil || !c.Damaged:
+		return err
+	}
+	return d.setEntry(entryOf(r))
 }

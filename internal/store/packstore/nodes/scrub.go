@@ -11,11 +11,11 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/time/rate"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/packstore/segments"
 )
 
 const (
@@ -50,25 +50,26 @@ func (d *Disk) keepScrubbed(ctx context.Context) {
 	}
 }
 
-// scrub reads every copy, and marks the damaged ones. It also sees to files that the index lacks.
-func (d *Disk) scrub(ctx context.Context, pace *rate.Limiter) error {
+// scrub reads every copy, and marks the damaged ones. It goes on past one that it cannot read for another reason, and
+// returns the first such failure at the end. It also sees to files that the index lacks.
+func (d *Disk) scrub(ctx context.Context, pace *rate.Limiter) (failure error) {
 	for slot := range cluster.Slot(cluster.Slots) {
 		for after, more := (packstore.Name{}), true; more; {
 			copies, err := d.list(slot, after, scrubPageCopies)
-			if err != nil {
+			if err = cmp.Or(err, ctx.Err()); err != nil {
 				return err
 			}
 			for _, c := range copies {
 				err := d.verify(ctx, c, pace)
-				if err != nil && !errors.Is(err, packstore.ErrDamaged) && !errors.Is(err, packstore.ErrGone) {
-					return err
+				if !errors.Is(err, packstore.ErrDamaged) && !errors.Is(err, packstore.ErrGone) {
+					failure = cmp.Or(failure, err)
 				}
 				after = c.Name
 			}
 			more = len(copies) == scrubPageCopies
 		}
 	}
-	return d.listUnlistedFiles(ctx)
+	return cmp.Or(d.listUnlistedFiles(ctx), failure)
 }
 
 func unpaced() *rate.Limiter { return rate.NewLimiter(rate.Inf, 0) }
@@ -94,6 +95,9 @@ func (d *Disk) verify(ctx context.Context, c Copy, pace *rate.Limiter) error {
 // file is whole before it has its name, and if nothing needs it, workers will delete it.
 func (d *Disk) listUnlistedFiles(ctx context.Context) error {
 	return filepath.WalkDir(d.path(filesDir), func(path string, file fs.DirEntry, err error) error {
+		if segments.BadFile(err) {
+			return nil // Other folders may be sound.
+		}
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
@@ -112,7 +116,7 @@ func (d *Disk) listUnlistedFiles(ctx context.Context) error {
 				return os.Remove(path) // It was cut short.
 			}
 			d.account(1, c.Size)
-			return d.setEntry(entry{Copy: c}, pebble.NoSync)
+			return d.setEntry(entry{Copy: c})
 		})
 	})
 }

@@ -64,29 +64,27 @@ func (d *Disk) replace(name packstore.Name, size int64, checksummed []byte) erro
 
 // indexRecords is the segments' Index.
 func (d *Disk) indexRecords(records []segments.Record, end segments.Place) error {
-	batch := d.db.NewBatch()
-	defer batch.Close()
-	for _, r := range records {
-		if !r.Moved {
-			_ = batch.Set(indexKey(r.Name), entryOf(r).encode(), nil) // Only an indexed batch can fail to grow.
+	return d.editIndex(func(edit *indexEdit) {
+		for _, r := range records {
+			if !r.Moved {
+				edit.set(entryOf(r))
+			}
 		}
-	}
-	_ = batch.Set(indexedKey, appendPlace(nil, end), nil)
-	return batch.Commit(pebble.NoSync)
+		edit.setIndexed(end)
+	})
 }
 
 func entryOf(r segments.Record) entry { return entry{Copy{Name: r.Name, Size: r.Size}, r.At} }
 
-// openSegments indexes the packs that a crash kept from the index. If it cannot tell which those
-// are, Pebble was damaged, and it leaves every segment to salvage.
+// openSegments indexes the packs that a crash kept from the index, and then audits it. If it cannot tell which
+// those packs are, Pebble was damaged, and it leaves every segment to salvage.
 func (d *Disk) openSegments() error {
 	var indexed segments.Place
-	value, closer, err := d.db.Get(indexedKey)
-	known := err == nil
-	if known {
-		indexed = readPlace(wire.NewReader(value))
-		closer.Close()
-	} else if !errors.Is(err, pebble.ErrNotFound) && !isDamage(err) {
+	known, err := d.readOwn(indexedKey, func(r *wire.Reader) { indexed = readPlace(r) })
+	if err == nil {
+		_, err = d.readOwn(fingerprintKey, func(r *wire.Reader) { d.fingerprint = r.Uint() })
+	}
+	if err != nil {
 		return err
 	}
 	var end segments.Place
@@ -102,10 +100,26 @@ func (d *Disk) openSegments() error {
 		}
 	}
 	err = d.segments.Replay(context.Background(), indexed, end, func(r segments.Record) error {
-		return d.setEntry(entryOf(r), pebble.NoSync)
+		return d.setEntry(entryOf(r))
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		err = d.audit()
 	}
-	return d.db.Set(indexedKey, appendPlace(nil, end), pebble.Sync)
+	if err == nil {
+		err = d.editIndex(func(edit *indexEdit) { edit.setIndexed(end) })
+	}
+	return cmp.Or(err, d.db.LogData(nil, pebble.Sync))
+}
+
+// readOwn reads one of the keys that describe the index, and reports whether Pebble still has it.
+func (d *Disk) readOwn(key []byte, parse func(*wire.Reader)) (found bool, _ error) {
+	value, closer, err := d.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) || isDamage(err) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer closer.Close()
+	parse(wire.NewReader(value))
+	return true, nil
 }

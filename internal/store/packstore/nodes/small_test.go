@@ -2,9 +2,11 @@ package nodes_test
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 
@@ -240,4 +242,80 @@ func TestRepairsThatRaceCountOneCopy(t *testing.T) {
 	if usage, err := n.Disk.Usage(); err != nil || usage.Packs != packs || usage.PackBytes != packs*small {
 		t.Errorf("%d packs count as %+v (%v)", packs, usage, err)
 	}
+}
+
+// Pebble takes damage to its MANIFEST or to a log for the end of that file, and opens without some of its writes.
+func TestNoHarmToPebblesOwnFilesCostsALoneNodeAPack(t *testing.T) {
+	t.Parallel()
+	harms := map[string]func(string) error{"Missing": os.Remove}
+	for _, back := range []int64{0, 10, 100, 200, 400, 800, 1 << 20} {
+		harms[fmt.Sprint("CutBy", back)] = cutBy(back)
+	}
+	for _, back := range []int{10, 200} {
+		harms[fmt.Sprint("Flipped", back)] = func(path string) error {
+			content, err := os.ReadFile(path)
+			if len(content) == 0 {
+				return err
+			}
+			content[max(0, len(content)-back)] ^= 1
+			return os.WriteFile(path, content, 0o600)
+		}
+	}
+	for _, pattern := range []string{"MANIFEST-*", "*.log", "marker.manifest.*"} {
+		for name, harm := range harms {
+			if pattern == "marker.manifest.*" && name != "Missing" {
+				continue // It is empty.
+			}
+			t.Run(pattern+name, func(t *testing.T) {
+				c, data := start(t, "a", 1), storetest.Random(1000)
+				n := c.Nodes[0]
+				// Some entries end up in tables, some in the log, and one is of a pack that has moved.
+				n.Disk.StopTasks()
+				kept := mostlyDeleted(t, c.Packs, data, 10)
+				n.Disk.DB().Flush()
+				for round := range 3 {
+					kept = append(kept, storetest.Put(t, c.Packs, data))
+					if err := n.Disk.Reclaim(t.Context()); err != nil {
+						t.Fatal(err)
+					}
+					if round == 0 {
+						n.Disk.DB().Flush()
+					}
+				}
+				n.Stop()
+				harmFiles(t, n, filepath.Join("pebble", pattern), harm)
+				n.Start()
+				n.Disk.StopTasks()
+				if err := errors.Join(n.Disk.Salvage(t.Context()), n.Disk.Reclaim(t.Context())); err != nil {
+					t.Fatal(err)
+				}
+				for _, at := range kept {
+					if len(holders(t, at, n)) == 0 {
+						t.Errorf("%s is lost", at.Name)
+					}
+				}
+			})
+		}
+	}
+}
+
+// That is what a log does which is cut short between the move of a pack and its new entry.
+func TestAPackIsFoundAgainIfTheIndexForgetsThatItMoved(t *testing.T) {
+	c, data := start(t, "a", 1), storetest.Random(1000)
+	n := c.Nodes[0]
+	n.Disk.StopTasks()
+	at := mostlyDeleted(t, c.Packs, data, 10)[0]
+	key := at.Name.Key()
+	value, closer, err := n.Disk.DB().Get(append([]byte("p"), key[:]...))
+	if err != nil {
+		t.Fatal(err)
+	}
+	before := slices.Clone(value)
+	closer.Close()
+	if err := errors.Join(n.Disk.Reclaim(t.Context()), n.Disk.DB().Set(append([]byte("p"), key[:]...), before, nil)); err != nil {
+		t.Fatal(err)
+	}
+	n.Stop()
+	n.Start()
+	rpctest.Eventually(t, "the pack is back", func() bool { return len(holders(t, at, n)) == 1 })
 }

@@ -61,7 +61,8 @@ func (c *Client) Verify(ctx context.Context, id cluster.NodeID, at packstore.Loc
 }
 
 // CopyTo returns once a node has a sound and durable copy of a pack, under the same name. The node
-// fetches it from at.Nodes, if it needs to. It gives packstore.ErrGone only if every one of those says so.
+// fetches it from at.Nodes, if it needs to. It gives packstore.ErrGone only if every one of those says so, and
+// packstore.ErrDamaged only if the node has a damaged copy that it cannot replace.
 func (c *Client) CopyTo(ctx context.Context, id cluster.NodeID, at packstore.Location) error {
 	return c.ask(ctx, id, methodCopy, at)
 }

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -210,5 +212,124 @@ func TestSparesAreHealthyAndInTheMissingZone(t *testing.T) {
 	c.Packs.Stat(t.Context(), 4, packstore.Name{})
 	if got := c.Packs.Spares([]cluster.NodeID{1, 3}); !slices.Equal(got, []cluster.NodeID{5, 2}) {
 		t.Errorf("got %v", got)
+	}
+}
+
+// harmFiles changes all of a stopped node's files that match a pattern.
+func harmFiles(t *testing.T, n *nodestest.Node, pattern string, harm func(path string) error) {
+	t.Helper()
+	paths, _ := filepath.Glob(filepath.Join(n.Dir, pattern))
+	if len(paths) == 0 {
+		t.Fatalf("there is no %s", pattern)
+	}
+	for _, path := range paths {
+		if err := harm(path); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// cutBy returns what takes some bytes off the end of a file.
+func cutBy(bytes int64) func(path string) error {
+	return func(path string) error {
+		info, err := os.Stat(path)
+		if err != nil {
+			return err
+		}
+		return os.Truncate(path, max(0, info.Size()-bytes))
+	}
+}
+
+// listsAsSound reports what rebuilds and repair would be told of a copy. It does not read the copy.
+func listsAsSound(t *testing.T, n *nodestest.Node, at packstore.Location) bool {
+	t.Helper()
+	copies, err := n.Packs.Stat(t.Context(), n.ID, at.Name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return len(copies) == 1 && !copies[0].Damaged
+}
+
+func TestANodeKnowsAtItsStartWhichOfItsFilesAreMissingOrCutShort(t *testing.T) {
+	for name, harm := range map[string]func(string) error{
+		"Intact": cutBy(0), "Missing": os.Remove, "Empty": cutBy(2 * large), "OneByteShort": cutBy(1),
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, "ab", 2)
+			n := c.Nodes[0]
+			packs := []packstore.Location{
+				putEverywhere(t, c, storetest.Random(small)), putEverywhere(t, c, storetest.Random(2<<20)),
+			}
+			n.Stop()
+			harmFiles(t, n, "segments/*", harm)
+			harmFiles(t, n, "files/*/*", harm)
+			n.Start()
+			for _, at := range packs {
+				if sound := listsAsSound(t, n, at); sound != (name == "Intact") {
+					t.Errorf("the pack of %d bytes is listed as sound: %v", at.Size, sound)
+				}
+				rpctest.Eventually(t, "it is repaired", func() bool { return n.Packs.CopyTo(t.Context(), n.ID, at) == nil })
+				if len(holders(t, at, n)) == 0 {
+					t.Errorf("the pack of %d bytes is unsound after its repair", at.Size)
+				}
+			}
+		})
+	}
+}
+
+// ext4 and XFS report damage to their own structures as EUCLEAN or EBADMSG, and not as EIO.
+func TestACopyWhoseInodeIsDamagedIsNotListedAsSound(t *testing.T) {
+	for name, harm := range map[string]string{"Data": "zap_block -p 255 -f %s 1", "Inode": "sif %s block[0] 0"} {
+		t.Run(name, func(t *testing.T) {
+			c, image := start(t, "abc", 3), filepath.Join(t.TempDir(), "disk")
+			n := c.Nodes[0]
+			run := func(command ...string) {
+				if out, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
+					t.Skipf("this test needs root and e2fsprogs: %s: %v: %s", command[0], err, out)
+				}
+			}
+			n.Stop()
+			run("mkfs.ext4", "-q", "-Jsize=16", image, "2G")
+			run("mount", "-o", "loop,errors=continue", image, n.Dir)
+			t.Cleanup(func() {
+				n.Stop()
+				exec.Command("umount", "--lazy", n.Dir).Run()
+			})
+			n.Start()
+			at := storetest.Put(t, c.Nodes[1].Packs, storetest.Random(2<<20))
+			rpctest.Eventually(t, "the copy arrives", func() bool { return n.Packs.CopyTo(t.Context(), n.ID, at) == nil })
+			files, _ := filepath.Glob(filepath.Join(n.Dir, "files", "*", "*"))
+			n.Stop()
+			run("umount", n.Dir)
+			run("debugfs", "-w", "-R", fmt.Sprintf(harm, strings.TrimPrefix(files[0], n.Dir)), image)
+			run("mount", "-o", "loop,errors=continue", image, n.Dir)
+			n.Start()
+
+			if err := n.Disk.Scrub(t.Context()); err != nil || listsAsSound(t, n, at) {
+				t.Errorf("after a scrub that ended in %v, the copy is listed as sound: %v", err, listsAsSound(t, n, at))
+			}
+			rpctest.Eventually(t, "the node replaces the copy, or says that it cannot", func() bool {
+				err := n.Packs.CopyTo(t.Context(), n.ID, at)
+				return err == nil || errors.Is(err, packstore.ErrDamaged)
+			})
+		})
+	}
+}
+
+func TestAScrubGoesOnPastACopyThatItCannotOpenAndDoesNotMarkIt(t *testing.T) {
+	c, data := start(t, "a", 1), storetest.Random(small)
+	n := c.Nodes[0]
+	first, err := storetest.TryPut(t.Context(), c.Packs, packstore.NewName(1, 0, 1), storetest.Random(2<<20))
+	if err != nil {
+		t.Fatal(err)
+	}
+	later := storetest.Put(t, c.Packs, data)
+	flip(t, n, data[100:130])
+	harmFiles(t, n, "files/*/*", func(path string) error { return errors.Join(os.Remove(path), os.Symlink(path, path)) })
+	if err := n.Disk.Scrub(t.Context()); err == nil {
+		t.Error("the scrub did not say that it had left a copy out")
+	}
+	if !listsAsSound(t, n, first) || listsAsSound(t, n, later) {
+		t.Error("the scrub did not mark just the damaged copy")
 	}
 }

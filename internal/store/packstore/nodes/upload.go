@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/packstore/segments"
 )
 
 const (
@@ -67,7 +68,10 @@ func (d *Disk) finish(u upload, size int64) error {
 	if err := errors.Join(expectSize(f, packstore.ChecksummedSize(size)), f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	if err := d.install(u, size); err != nil {
+	if err := d.install(u, size); segments.BadFile(err) {
+		// The pack can have no other path here, so repair must turn to another node.
+		return fmt.Errorf("%w, and cannot be replaced until the file system is checked: %w", packstore.ErrDamaged, err)
+	} else if err != nil {
 		return err
 	}
 	return d.flush(Copy{Name: u.name, Size: size})
@@ -94,7 +98,7 @@ func (d *Disk) install(u upload, size int64) error {
 	if _, err := d.stat(u.name); err != nil {
 		d.account(1, size)
 	}
-	return d.setEntry(entry{Copy: Copy{Name: u.name, Size: size}}, pebble.NoSync)
+	return d.setEntry(entry{Copy: Copy{Name: u.name, Size: size}})
 }
 
 func (d *Disk) abort(u upload) { os.Remove(d.uploadPath(u)) }

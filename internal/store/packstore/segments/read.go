@@ -1,8 +1,10 @@
 package segments
 
 import (
+	"errors"
 	"os"
 	"sync"
+	"syscall"
 )
 
 // openSegments are kept open for reading. Most reads are of the newest few, and opening a file costs
@@ -51,4 +53,10 @@ func (r *reader) replace(segment uint64, file *os.File) {
 		r.file.Close()
 	}
 	r.segment, r.file = segment, file
+}
+
+// BadFile reports whether an error is the system's word that a file is damaged, in its data or in the file system's
+// record of it. Other errors, such as a want of descriptors or of permission, say nothing about the file.
+func BadFile(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, errCorrupt)
 }

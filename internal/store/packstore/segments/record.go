@@ -9,7 +9,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"syscall"
 
 	"coppice.dev/coppice/internal/store/packstore"
 )
@@ -92,7 +91,7 @@ func (l *Log) replaySegment(at Place, size int64, found func(Record) error) erro
 	in := bufio.NewReaderSize(io.NewSectionReader(f, at.Offset, size-at.Offset), MaxPackBytes)
 	for r := new(Record); ; at.Offset += Bytes(r.Size) {
 		switch err := r.read(in); {
-		case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, syscall.EIO):
+		case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF), BadFile(err):
 			return nil
 		case err != nil:
 			return err

@@ -65,7 +65,7 @@ func Open(dir string, indexed Place, index Index) (*Log, Place, error) {
 
 func (l *Log) path(segment uint64) string { return filepath.Join(l.dir, fmt.Sprintf("%012d", segment)) }
 
-// list returns the segments in order.
+// list returns the segments in order, but for those that the file system has lost track of.
 func (l *Log) list() (all []Segment, _ error) {
 	entries, err := os.ReadDir(l.dir)
 	if err != nil {
@@ -77,7 +77,9 @@ func (l *Log) list() (all []Segment, _ error) {
 			continue
 		}
 		info, err := entry.Info()
-		if err != nil {
+		if BadFile(err) {
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		all = append(all, Segment{number, info.Size()})

@@ -2,6 +2,11 @@
 
 package segments
 
-import "os"
+import (
+	"os"
+	"syscall"
+)
+
+const errCorrupt = syscall.EIO
 
 func syncData(f *os.File) error { return f.Sync() }
