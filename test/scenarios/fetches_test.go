@@ -1,8 +1,13 @@
 package scenarios
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"os"
 	"path/filepath"
 	"strings"
@@ -132,4 +137,53 @@ func TestEveryKindOfFetchGoesOnThroughChurnAndACrash(t *testing.T) {
 
 func toldOfReclaiming(err error) bool {
 	return strings.Contains(err.Error(), "no longer exists") || strings.Contains(err.Error(), "not our ref")
+}
+
+// A clone that borrows from a local cache sends haves. Like any clone of one branch, it never goes back for a tag.
+func TestACloneWithAReferenceGetsTheTagsThatItWasListed(t *testing.T) {
+	t.Parallel()
+	c := devcluster.Start(t)
+	// Like a load balancer, this sends a listing to one node and the fetch that follows it to another.
+	balancer := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		body, _ := io.ReadAll(r.In.Body)
+		r.Out.Body, r.Out.GetBody = io.NopCloser(bytes.NewReader(body)), nil
+		node := c.Nodes[0]
+		if r.In.Method == http.MethodPost && !bytes.Contains(body, []byte("command=ls-refs")) {
+			node = c.Nodes[1]
+		}
+		r.Out.URL.Scheme, r.Out.URL.Host, _ = strings.Cut(node.URL, "://")
+	}})
+	defer balancer.Close()
+
+	for repo, scope := range map[string]string{"new-tag": "", "unlisted-tag": "/~"} {
+		_, err := c.Coppice("repo", "create", repo)
+		if err == nil && scope != "" {
+			_, err = c.Coppice("policy", "config", repo, "--unlist", "refs/tags/")
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		author, ci := gittest.New(t), gittest.New(t)
+		for _, version := range []string{"one", "two"} {
+			author.Write("README", []byte(version))
+			author.Commit()
+			author.Run("push", "--quiet", c.GitURL(0, "author", repo), "main")
+			if version == "one" {
+				ci.Run("clone", "--quiet", "--bare", c.GitURL(1, "ci", repo), "cache")
+			}
+		}
+		// The node that will send the pack has just listed the tip by name, and the tags as they were.
+		author.Run("tag", "--message=The first release", "v1")
+		ci.Run("fetch", "--quiet", c.GitURL(1, "ci", repo), "main")
+		author.Run("push", "--quiet", c.GitURL(0, "author", repo), "v1")
+
+		remote := strings.Replace(c.GitURL(0, "ci", repo), strings.TrimPrefix(c.Nodes[0].URL, "http://"), balancer.Listener.Addr().String(), 1)
+		ci.Run("clone", "--quiet", "--single-branch", "--reference=cache", remote+scope, "borrowing")
+		ci.Run("clone", "--quiet", "--single-branch", remote+scope, "plain")
+		for _, clone := range []string{"borrowing", "plain"} {
+			if tags := ci.Run("-C", clone, "tag"); tags != "v1" {
+				t.Errorf("the %s clone of %s has the tags %q", clone, repo, tags)
+			}
+		}
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/advertise"
 	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/service/forward"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -148,6 +149,9 @@ func (g *Gateway) fetchAtOwner(ctx context.Context, x *exchange, req fetch.Reque
 	if len(args.Wants) != 1 || args.Deepens() || len(args.Haves) == 0 || len(args.Haves)+len(args.Shallows) > maxForwardedHaves {
 		return false
 	}
+	if args.IncludeTag && x.Scope != "" {
+		return false // Its URL may list tags that the owner would leave out.
+	}
 	ref := g.Fetcher.RefOf(ctx, x.Repo, args.Wants[0])
 	if ref == "" {
 		return false
@@ -194,7 +198,7 @@ func (g *Gateway) serveForwardedFetch(ctx context.Context, request []byte) ([]by
 	for _, id := range req.Args.Wants {
 		g.Fetcher.NoteListed(repo, refdb.Tip{Ref: asked.branch.Ref, ID: id})
 	}
-	req.Tags = func(ctx context.Context, _ bool) ([]refdb.Tip, error) { return g.Views.Tags(ctx, repo), nil }
+	req.Tags = func(ctx context.Context) ([]refdb.Tip, error) { return g.Views.Tags(ctx, advertise.Caller{Repo: repo}) }
 	// Only the gateway that asked can read the caller's view, or add to it.
 	needsView := false
 	req.Listed = func(context.Context) iter.Seq2[refdb.Tip, error] {

@@ -70,13 +70,8 @@ func (g *Gateway) fetchRequest(ctx context.Context, x *exchange, args *protocol.
 	req := fetch.Request{
 		ID: x.ID, Repo: x.Repo, Args: args, Caller: x.caller(), Origin: x.origin, Flush: x.out.flush,
 		Listed: func(ctx context.Context) iter.Seq2[refdb.Tip, error] { return g.Views.Listed(ctx, x.Caller) },
-		Tags: func(ctx context.Context, current bool) ([]refdb.Tip, error) {
-			if current {
-				return g.Views.CurrentTags(ctx, x.Caller)
-			}
-			return g.Views.Tags(ctx, x.Repo), nil
-		},
-		Long: x.ticket.becomeLong,
+		Tags:   func(ctx context.Context) ([]refdb.Tip, error) { return g.Views.Tags(ctx, x.Caller) },
+		Long:   x.ticket.becomeLong,
 	}
 	// A clone is told even if no one seems to be watching.
 	clone := len(args.Haves) == 0 && args.Filter == "" && len(args.Wants) > 0

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/index"
@@ -18,8 +17,6 @@ import (
 const (
 	// A request that has waited longWait for a refresh is waiting for a shard that is in trouble.
 	longWait = 25 * time.Millisecond
-	// tagsTTL is how old the tags may be that a fetch includes unasked.
-	tagsTTL = time.Second
 	// namesPerRead bounds what one request adds to a batch that others wait for.
 	namesPerRead = 1024
 )
@@ -214,34 +211,25 @@ func (v *Views) trunkTip(ctx context.Context, s *repoState, tips []refdb.Tip, do
 	return &tips[0], nil
 }
 
-// Tags returns the annotated tags that a repository lists, as they were a moment ago, ordered by what they
-// point at. Callers share them.
-func (v *Views) Tags(ctx context.Context, repo *cluster.Repo) []refdb.Tip {
-	s := v.stateOf(repo)
-	return s.tags.get(ctx, tagsTTL, func(ctx context.Context, old []refdb.Tip) ([]refdb.Tip, error) {
+// Tags returns the annotated tags that the caller's URL lists now, ordered by what they point at. Callers share them.
+func (v *Views) Tags(ctx context.Context, c Caller) ([]refdb.Tip, error) {
+	s := v.stateOf(c.Repo)
+	var annotated []refdb.Tip
+	if !s.hidesAll(tags) {
 		listing, err := v.refreshTags(s).wait(ctx)
 		if err != nil {
-			return old, err
+			return nil, err
 		}
-		return listing.annotated, nil
-	})
-}
-
-// CurrentTags is Tags as of now, at the cost of a refresh, and with the unlisted tags that the caller's URL lists.
-func (v *Views) CurrentTags(ctx context.Context, c Caller) ([]refdb.Tip, error) {
-	s := v.stateOf(c.Repo)
-	listing, err := v.refreshTags(s).wait(ctx)
-	if err != nil {
-		return nil, err
+		annotated = listing.annotated
 	}
 	prefix := c.Scope
 	if prefix != "" && strings.HasPrefix(tags, prefix) {
 		prefix = tags
 	}
 	if !strings.HasPrefix(prefix, tags) || !s.hidesAny(prefix) {
-		return listing.annotated, nil
+		return annotated, nil
 	}
-	annotated := slices.Clone(listing.annotated)
+	annotated = slices.Clone(annotated)
 	for tip, err := range v.refDB.List(ctx, refstore.Range{Repo: s.ID, Prefix: prefix}) {
 		if err == nil {
 			err = budget.Work(ctx, len(tip.Ref))

@@ -73,7 +73,6 @@ func (v *Views) runRefreshes(s *repoState) {
 			f.listing = s.refresher.listing
 			f.trunk = f.listing.tip(s.Trunk)
 			v.setListedRefs(s, int64(f.listing.refs))
-			s.tags.set(f.listing.annotated)
 		}
 		close(f.done)
 	}

@@ -49,7 +49,6 @@ func (v *Views) refreshTags(s *repoState) *refresh {
 		f.listing = v.underSeal(s, seal)
 		if f.listing != nil && trunk.Err == nil {
 			f.trunk = trunk
-			s.tags.set(f.listing.annotated) // so that the fetch which follows reads nothing
 			return
 		}
 		if all == nil || seal.Kind != refdb.Unsealed {

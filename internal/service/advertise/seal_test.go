@@ -51,7 +51,7 @@ func TestSealedTagsAreListedWithoutAskingTheirShards(t *testing.T) {
 	})
 }
 
-func TestAnnotatedTagsAreOrderedByWhatTheyPointAtAndCostAFetchNoRead(t *testing.T) {
+func TestAnnotatedTagsAreOrderedByWhatTheyPointAtAndCostAFetchOneReadOfTheSeal(t *testing.T) {
 	inWorld(t, 0, func(w *world) {
 		w.grow(9)
 		for i, commit := range w.commits {
@@ -61,11 +61,12 @@ func TestAnnotatedTagsAreOrderedByWhatTheyPointAtAndCostAFetchNoRead(t *testing.
 		v := w.gateway()
 		w.awaitSeal(v)
 		got := w.costOf(func() {
-			if annotated := v.Tags(w.t.Context(), w.Repo); len(annotated) != 10 || !slices.IsSortedFunc(annotated, refdb.ByPeeled) {
-				t.Errorf("the tags are %v", annotated)
+			annotated, err := v.Tags(w.t.Context(), w.user("reader"))
+			if len(annotated) != 10 || !slices.IsSortedFunc(annotated, refdb.ByPeeled) {
+				t.Errorf("the tags are %v: %v", annotated, err)
 			}
 		})
-		if got != (cost{}) {
+		if got != (cost{reads: 1, shards: 1}) {
 			t.Errorf("just after a listing they cost %+v", got)
 		}
 	})

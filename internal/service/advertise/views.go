@@ -104,7 +104,6 @@ type repoState struct {
 	reviews   reviews
 	// listedRefs is the length of the last listing, and uncounted how many refs this node has added since.
 	listedRefs, uncounted atomic.Int64
-	tags                  memo[[]refdb.Tip]
 
 	large     memo[bool]
 	lastCount atomic.Int64

@@ -166,11 +166,9 @@ func (f *Fetcher) ServeBundle(ctx context.Context, w io.Writer, request Request)
 	if b == nil || !b.fits(args) {
 		return false
 	}
-	if args.IncludeTag && request.Tags != nil {
-		tags, _ := request.Tags(ctx, false) // Git goes back for a tag that it was not sent.
-		if slices.ContainsFunc(b.commits, func(id object.ID) bool { return len(tagsAt(tags, id)) > 0 }) {
-			return false
-		}
+	tags, err := request.offeredTags(ctx)
+	if err != nil || slices.ContainsFunc(b.commits, func(id object.ID) bool { return len(tagsAt(tags, id)) > 0 }) {
+		return false
 	}
 	packets := protocol.NewWriter(w)
 	if !args.Done {

@@ -102,6 +102,11 @@ func (s *session) copyGap(ctx context.Context, extraRoom int64) (*plan, error) {
 			return nil, err
 		}
 	}
+	if s.linked.Line != nil {
+		if err := c.repeatAttributes(ctx, s.linked, spans); err != nil {
+			return nil, err
+		}
+	}
 	if _, err := c.addSpans(ctx, spans); err != nil {
 		return nil, err
 	}

@@ -87,7 +87,7 @@ func (s signer) check(path string) (b bulk, expires time.Time, ok bool) {
 	return b, expires, in.Done() == nil
 }
 
-// Download answers a GET or HEAD of a link that a fetch gave out, in whole or by ranges.
+// Download answers a GET or HEAD of a link that a fetch gave out, whole or one range of it.
 func (f *Fetcher) Download(w http.ResponseWriter, r *http.Request) {
 	b, expires, ok := f.signer.check(r.URL.Path)
 	if !ok || clock.Now().After(expires) {
@@ -118,6 +118,12 @@ func (f *Fetcher) Download(w http.ResponseWriter, r *http.Request) {
 	header.Set("ETag", `"`+b.hash()+`"`)
 	header.Set("Cache-Control", fmt.Sprintf("public, immutable, max-age=%d", expires.Sub(clock.Now())/time.Second))
 	downloadsServed.Inc()
+	// Git asks for one range at most, and HTTP lets a server answer several with the whole. ServeContent would read
+	// several on a goroutine that can outlive the response.
+	if strings.Contains(r.Header.Get("Range"), ",") {
+		r = r.Clone(r.Context())
+		r.Header.Del("Range")
+	}
 	http.ServeContent(w, r, "", time.Time{}, pacedContent{content, control})
 }
 

@@ -128,9 +128,8 @@ type Request struct {
 	// Listed yields every ref that the caller's URL lists. It is asked when many ids are wanted, or when
 	// cheaper ways to find one have failed.
 	Listed func(context.Context) iter.Seq2[refdb.Tip, error]
-	// Tags returns the annotated tags that the caller would be shown, ordered by refdb.ByPeeled. Unless
-	// current, they may be stale.
-	Tags func(ctx context.Context, current bool) ([]refdb.Tip, error)
+	// Tags returns the annotated tags that the caller would be shown now, ordered by refdb.ByPeeled.
+	Tags func(context.Context) ([]refdb.Tip, error)
 	// Long is called when the answer turns out to take a while, and before it waits for other fetches.
 	Long func(context.Context) error
 	// Flush sends what the writer holds back, for a client that must see it before the answer is complete.
@@ -179,6 +178,8 @@ type session struct {
 	haves []objectdb.Root
 	// boundary is set if the client is shallow, or asks to be.
 	boundary *boundary
+	// linked is the prefix that the client will download from a link, if any. The gap counts it as covered.
+	linked objectdb.Span
 
 	// privateRoots is filled in at its first use.
 	privateRoots map[object.ID][]objectdb.Span

@@ -22,6 +22,7 @@ import (
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 const topic = "refs/heads/topic"
@@ -208,6 +209,25 @@ func TestTagsOfSentCommitsAreIncluded(t *testing.T) {
 			t.Errorf("at depth %d, the wrong tags came", depth)
 		}
 	}
+}
+
+// A request with haves may be a clone with a reference, which does not go back for a tag.
+func TestAFetchFailsRatherThanLeaveOutATagThatCannotBeRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0)
+		w.SetGrace(time.Hour)
+		base := w.edit(trunk, "README", 0)
+		tip := w.commit(topic, pushtest.Files{"mine": "1"}, base)
+		w.listByName(topic)
+		request := w.request(&protocol.FetchRequest{
+			Wants: []object.ID{tip}, Haves: []object.ID{base}, ThinPack: true, IncludeTag: true, Done: true,
+		})
+		request.Tags = func(context.Context) ([]refdb.Tip, error) { return nil, refstore.ErrUnavailable }
+		_, err := w.fetcher.ServeV2(t.Context(), io.Discard, request)
+		if !errors.Is(err, refstore.ErrUnavailable) || w.fetcher.ServeBundle(t.Context(), io.Discard, request) {
+			t.Errorf("it ended in %v, or was sent a bundle", err)
+		}
+	})
 }
 
 func TestPushNegotiationFindsCommitsOnAnyBranch(t *testing.T) {

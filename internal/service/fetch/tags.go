@@ -10,20 +10,16 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 )
 
-// mayBeClone reports whether the client may be cloning. A fetch goes back for any tag that it was not sent,
-// so there a stale list of tags or a failed read costs only time. A clone of one branch silently does without.
-func (s *session) mayBeClone() bool { return len(s.Args.Haves) == 0 }
+// A fetch goes back for any tag that it was not sent, but a clone of one branch silently does without. The server
+// cannot tell the two apart, since a clone with a reference sends haves. So the tags must be current, and a failure
+// to read one fails the request.
 
 // offeredTags returns the listed tags, if the client would take them. They are shared, and may be thousands.
-func (s *session) offeredTags(ctx context.Context) ([]refdb.Tip, error) {
-	if !s.Args.IncludeTag || s.Tags == nil {
+func (r *Request) offeredTags(ctx context.Context) ([]refdb.Tip, error) {
+	if !r.Args.IncludeTag || r.Tags == nil {
 		return nil, nil
 	}
-	listed, err := s.Tags(ctx, s.mayBeClone())
-	if err != nil && s.mayBeClone() {
-		return nil, err
-	}
-	return listed, nil
+	return r.Tags(ctx)
 }
 
 // tagsAt returns the offered tags that point at an object.
@@ -52,18 +48,21 @@ func (s *session) tagsOf(ctx context.Context, tags []refdb.Tip, sent func(object
 		}
 	}
 	for record, err := range s.records(ctx, refs) {
-		if err != nil && s.mayBeClone() {
+		if err != nil {
 			return nil, err
 		}
-		if err == nil && record.Exists() && !record.Peeled.IsZero() && sent(record.Peeled) {
+		if record.Exists() && !record.Peeled.IsZero() && sent(record.Peeled) {
 			wants = append(wants, s.wantTip(record))
 		}
 	}
 	return wants, nil
 }
 
-// includeTagsOfGap widens the gap by the tags of the commits in it.
+// includeTagsOfGap widens the gap by the tags of the commits in it, unless that has been done.
 func (s *session) includeTagsOfGap(ctx context.Context) error {
+	if s.linked.Line != nil {
+		return nil // It was done before the bulk left the gap.
+	}
 	tags, err := s.offeredTags(ctx)
 	if len(tags) == 0 {
 		return err

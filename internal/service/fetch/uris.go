@@ -10,8 +10,12 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/limit"
 	"coppice.dev/coppice/internal/support/panics"
 )
@@ -21,6 +25,9 @@ const (
 	checksumTimeout = 2 * time.Second
 	checksumTTL     = 7 * 24 * time.Hour
 	maxChecksums    = 256
+
+	// treeBytesPerEarned is how many bytes of a tree count as one that the client has read.
+	treeBytesPerEarned = 16
 )
 
 // A bulk ends with the last pack that is at least minBulkPackBytes, and one part in bulkShare of
@@ -31,30 +38,98 @@ type checksum = [sha1.Size]byte
 
 // offerBulk takes the old part of a clone out of the gap, if the client asked to download packs, and
 // returns the line that tells it where. Git indexes the rest first, so that must not lean on the bulk.
-func (f *Fetcher) offerBulk(ctx context.Context, s *session) string {
+func (f *Fetcher) offerBulk(ctx context.Context, s *session) (string, error) {
 	origin := cmp.Or(f.packOrigin, s.Origin)
 	scheme, _, _ := strings.Cut(origin, ":")
 	if f.signer == nil || origin == "" || !slices.Contains(s.Args.URIProtocols, scheme) ||
 		s.needsWalk() || s.boundary != nil || s.filter != (filter{}) {
-		return ""
+		return "", nil
 	}
 	// Only a prefix of a line with no bases is self-contained. Such lines come first.
 	spans := s.gap.spans()
 	if len(spans) == 0 || spans[0].After > 0 || len(spans[0].Line.Bases) > 0 {
-		return ""
+		return "", nil
 	}
 	packs := stablePacks(spans[0].Line.Packs, spans[0].Last)
 	if len(packs) == 0 {
-		return ""
+		return "", nil
 	}
 	b := newBulk(packs)
 	var known bool
 	if b.checksum, known = f.checksumOf(ctx, b); !known {
-		return ""
+		return "", nil
 	}
-	s.gap.cover(line.Frontier{{Line: spans[0].Line.ID, Position: packs[len(packs)-1].Last}})
+	if err := s.includeTagsOfGap(ctx); err != nil {
+		return "", err
+	}
+	s.linked = objectdb.Span{Line: spans[0].Line, Last: packs[len(packs)-1].Last}
+	s.gap.cover(line.Frontier{{Line: s.linked.Line.ID, Position: s.linked.Last}})
 	s.thin = false
-	return b.hash() + " " + cmp.Or(f.mirrorLink(ctx, s, b), origin+f.signer.link(b, clock.Now()))
+	return b.hash() + " " + cmp.Or(f.mirrorLink(ctx, s, b), origin+f.signer.link(b, clock.Now())), nil
+}
+
+// repeatAttributes adds to the plan each .gitattributes of the bulk that a tree of some spans names. A client that
+// checks what it fetches reads those as it indexes the spans, before it has the bulk. The server cannot see whether
+// it will. An object may be in both packs.
+func (c *copier) repeatAttributes(ctx context.Context, linked objectdb.Span, spans objectdb.Scope) error {
+	return eachSpan(ctx, spans, func(span objectdb.Span) error {
+		stretches, _, err := locate(ctx, span)
+		if err != nil {
+			return err
+		}
+		for _, part := range stretches {
+			part.Blobs = pack.Run{}
+			for e, err := range part.pack.Entries(ctx, part.Extent) {
+				if err == nil && e.Type == object.TypeTree {
+					err = c.repeatAttributesOf(ctx, objectdb.Scope{linked}, objectdb.Entry{Entry: e, Line: span.Line, Pack: part.pack})
+				}
+				if err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}
+
+func (c *copier) repeatAttributesOf(ctx context.Context, linked objectdb.Scope, tree objectdb.Entry) error {
+	// The client will have to rebuild the tree too, so its size pays for the longest chain of deltas.
+	budget.Earn(ctx, earnedPerEntry+len(linked[0].Line.Packs)+int(tree.Size)/treeBytesPerEarned)
+	files, err := attributesIn(ctx, tree)
+	if err != nil {
+		return err
+	}
+	for _, id := range files {
+		if c.remembered.has(id) {
+			continue
+		}
+		if _, found, err := linked.FindEntry(ctx, id); err != nil {
+			return err
+		} else if found {
+			c.remembered.add(id)
+			delete(c.receipt.awaited, id)
+			c.encode(encoding{scope: linked, id: id})
+		}
+	}
+	return c.usage.spend(ctx)
+}
+
+func attributesIn(ctx context.Context, tree objectdb.Entry) (files []object.ID, _ error) {
+	data, err := tree.Load(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer budget.Release(ctx, len(data))
+	if err := budget.Work(ctx, len(data)); err != nil {
+		return nil, err
+	}
+	err = object.Added(data, nil, func(e object.TreeEntry, _ []object.TreeEntry) error {
+		if e.IsGitattributes() {
+			files = append(files, e.ID)
+		}
+		return nil
+	})
+	return files, err
 }
 
 func (f *Fetcher) mirrorLink(ctx context.Context, s *session, b bulk) string {

@@ -71,6 +71,16 @@ func TestLinkAndInlinePackEachStandAlone(t *testing.T) {
 	}
 }
 
+// Several ranges would be read on a goroutine that can outlive the response, and crash the node if the client left.
+func TestSeveralRangesOfALinkAreAnsweredWithTheWhole(t *testing.T) {
+	w := linkedWorld(t)
+	_, link, _ := w.askForLink()
+	got := w.download(link, "bytes=0-0,2-2")
+	if got.Code != http.StatusOK || !bytes.Equal(got.Body.Bytes(), w.download(link, "").Body.Bytes()) {
+		t.Errorf("they were answered with %d, and %d bytes", got.Code, got.Body.Len())
+	}
+}
+
 func TestLinksAreSharedSignedAndExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := linkedWorld(t)

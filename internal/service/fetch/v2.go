@@ -19,7 +19,10 @@ func (f *Fetcher) ServeV2(ctx context.Context, w io.Writer, request Request) (Se
 		if ready, err := x.acknowledge(ctx, s); err != nil || !ready {
 			return err
 		}
-		link := f.offerBulk(ctx, s)
+		link, err := f.offerBulk(ctx, s)
+		if err != nil {
+			return err
+		}
 		return x.sendPack(ctx, s, protocol.Sideband64K, func() { x.writeSections(s, link) })
 	})
 	return x.served, err

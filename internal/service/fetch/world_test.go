@@ -58,7 +58,7 @@ func (w *world) request(args *protocol.FetchRequest) fetch.Request {
 	return fetch.Request{
 		Repo: w.Repo, Args: args,
 		Listed: func(ctx context.Context) iter.Seq2[refdb.Tip, error] { return list(ctx, "refs/") },
-		Tags: func(ctx context.Context, _ bool) (tags []refdb.Tip, _ error) {
+		Tags: func(ctx context.Context) (tags []refdb.Tip, _ error) {
 			for tip, err := range list(ctx, "refs/tags/") {
 				if !must(tip, err).Peeled.IsZero() {
 					tags = append(tags, tip)
