@@ -60,8 +60,17 @@ func opposite(side int) int { return sideOurs + sideTheirs - side }
 // The usual merge reads only the trees that both sides changed. It looks for renames only if a side
 // removed something that the other touched, and then merges a second time with the renames in place.
 func Trees(ctx context.Context, objects Objects, base, ours, theirs, checkedOut object.ID) (object.ID, []Conflict, error) {
-	m := &treeMerge{objects: objects, roots: [3]object.ID{base, ours, theirs}}
-	m.attributes = newAttributes(objects, checkedOut)
+	return (&treeMerge{objects: objects, roots: [3]object.ID{base, ours, theirs}}).run(ctx, checkedOut)
+}
+
+// TreesFavouringOurs is like Trees with Git's "-X ours": where the sides changed the same lines or the same file in ways
+// that do not agree, it keeps ours. Only renames, and a file in the place of a folder, can still conflict.
+func TreesFavouringOurs(ctx context.Context, objects Objects, base, ours, theirs, checkedOut object.ID) (object.ID, []Conflict, error) {
+	return (&treeMerge{objects: objects, roots: [3]object.ID{base, ours, theirs}, favourOurs: true}).run(ctx, checkedOut)
+}
+
+func (m *treeMerge) run(ctx context.Context, checkedOut object.ID) (object.ID, []Conflict, error) {
+	m.attributes = newAttributes(m.objects, checkedOut)
 	tree, err := m.folder(ctx, "", m.roots)
 	if err == nil && len(m.removals) > 0 {
 		removals := m.removals
@@ -77,7 +86,7 @@ func Trees(ctx context.Context, objects Objects, base, ours, theirs, checkedOut 
 		slices.SortStableFunc(m.conflicts, func(a, b Conflict) int { return strings.Compare(a.Path, b.Path) })
 		return object.ID{}, slices.CompactFunc(m.conflicts, func(a, b Conflict) bool { return a.Path == b.Path }), nil
 	case tree.IsZero():
-		tree, err = objects.Write(ctx, object.TypeTree, []byte{}, Version{})
+		tree, err = m.objects.Write(ctx, object.TypeTree, []byte{}, Version{})
 	}
 	return tree, nil, err
 }
@@ -86,6 +95,7 @@ type treeMerge struct {
 	objects    Objects
 	roots      [3]object.ID
 	attributes *attributes
+	favourOurs bool
 
 	conflicts []Conflict
 	removals  []removal
@@ -111,6 +121,13 @@ type removal struct {
 
 func (m *treeMerge) conflict(path, why string) {
 	m.conflicts = append(m.conflicts, Conflict{path, why})
+}
+
+// disagree notes a conflict within one file.
+func (m *treeMerge) disagree(path, why string) {
+	if !m.favourOurs {
+		m.conflict(path, why)
+	}
 }
 
 // trivial merges values of which at most one side changed, or both alike.
@@ -186,7 +203,7 @@ func (m *treeMerge) file(ctx context.Context, path string, sides [3]entry) (entr
 	}
 	mode, ok := trivial([3]object.Mode{base.mode, ours.mode, theirs.mode})
 	if !ok || !ours.regular() || !theirs.regular() { // Links and submodules are not merged.
-		m.conflict(path, "")
+		m.disagree(path, "")
 		return ours, nil
 	}
 	id, ok := trivial(idsOf(sides))
@@ -207,10 +224,10 @@ func (m *treeMerge) text(ctx context.Context, path string, ids [3]object.ID) (ob
 	case err != nil:
 		return ours, err
 	case driver == unset || driver == "binary":
-		m.conflict(path, ".gitattributes forbids merging it")
+		m.disagree(path, ".gitattributes forbids merging it")
 		return ours, nil
 	case !slices.Contains([]string{unspecified, set, "text", "union"}, driver):
-		m.conflict(path, ".gitattributes names a merge driver, which only you can run")
+		m.disagree(path, ".gitattributes names a merge driver, which only you can run")
 		return ours, nil
 	}
 	var texts [3][]byte
@@ -218,13 +235,13 @@ func (m *treeMerge) text(ctx context.Context, path string, ids [3]object.ID) (ob
 		text, ok, err := readBlob(ctx, m.objects, id)
 		texts[side] = text
 		if !ok {
-			m.conflict(path, "too large to merge here")
+			m.disagree(path, "too large to merge here")
 			return ours, err
 		}
 	}
-	merged, steps, ok := mergeLines(texts[sideBase], texts[sideOurs], texts[sideTheirs])
+	merged, steps, ok := mergeLines(texts[sideBase], texts[sideOurs], texts[sideTheirs], m.favourOurs)
 	if err := m.objects.Work(ctx, steps); err != nil || !ok {
-		m.conflict(path, "")
+		m.disagree(path, "")
 		return ours, err
 	}
 	return m.objects.Write(ctx, object.TypeBlob, merged, Version{ours, texts[sideOurs]})

@@ -56,7 +56,7 @@ func (m *treeMerge) followRenames(ctx context.Context, removals []removal) error
 			m.conflict(r.path, whyRenamedTwice)
 		case !moved[other].exists():
 			m.conflict(r.path, whyDeleted)
-		case moved[other].regular() != moved[side].regular():
+		case moved[other].mode != moved[side].mode && !(moved[other].regular() && moved[side].regular()): // distinct types
 			m.conflict(r.path, "")
 		default:
 			m.place(r.path, renamedFile{})

@@ -22,8 +22,8 @@ const (
 
 // mergeLines returns base with both ours' and theirs' changes, and how many lines it compared. It aligns
 // lines as Git's histogram diff does, so it finds the same conflicts and otherwise the same result. It is
-// not ok if the changes conflict, or if a text is binary or would pass the bounds above (I7).
-func mergeLines(base, ours, theirs []byte) (merged []byte, steps int, ok bool) {
+// not ok if the changes conflict and ours are not favoured, or if a text is binary or would pass the bounds above (I7).
+func mergeLines(base, ours, theirs []byte, favourOurs bool) (merged []byte, steps int, ok bool) {
 	if !mergeable(base) || !mergeable(ours) || !mergeable(theirs) {
 		return nil, 0, false
 	}
@@ -36,7 +36,7 @@ func mergeLines(base, ours, theirs []byte) (merged []byte, steps int, ok bool) {
 	if differ.exhausted() {
 		return nil, differ.steps, false
 	}
-	lines, ok := combine(original, us, them)
+	lines, ok := combine(original, us, them, favourOurs)
 	return d.join(lines), differ.steps + newLineSteps*len(d.texts), ok
 }
 
@@ -65,7 +65,7 @@ func (s *side) absorb(end *int) bool {
 
 // combine gathers hunks that touch into regions. A region conflicts if both sides changed it, and not
 // to the same lines.
-func combine(base []line, us, them side) (merged []line, ok bool) {
+func combine(base []line, us, them side, favourOurs bool) (merged []line, ok bool) {
 	done := 0
 	for len(us.hunks)+len(them.hunks) > 0 {
 		start := len(base)
@@ -82,7 +82,7 @@ func combine(base []line, us, them side) (merged []line, ok bool) {
 		theirs := them.lines[start+themBefore.shift : end+them.shift]
 		if len(us.hunks) == len(usBefore.hunks) {
 			ours = theirs
-		} else if len(them.hunks) < len(themBefore.hunks) && !slices.Equal(ours, theirs) {
+		} else if len(them.hunks) < len(themBefore.hunks) && !slices.Equal(ours, theirs) && !favourOurs {
 			return nil, false
 		}
 		merged, done = append(append(merged, base[done:start]...), ours...), end

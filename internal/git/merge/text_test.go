@@ -18,7 +18,7 @@ func mergeText(base, ours, theirs []byte) ([]byte, bool) {
 	if merged, ok := trivial([3]string{string(base), string(ours), string(theirs)}); ok {
 		return []byte(merged), true
 	}
-	merged, _, ok := mergeLines(base, ours, theirs)
+	merged, _, ok := mergeLines(base, ours, theirs, false)
 	return merged, ok
 }
 

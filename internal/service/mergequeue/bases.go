@@ -48,6 +48,60 @@ func (b *batch) baseTree(ctx context.Context, ids []object.ID, checkedOut object
 	return tree, nil
 }
 
+var errLandedConflict = &push.Refusal{Reason: push.Conflict, Message: "commits under this change have landed, " +
+	"and conflict with what the branch has since made of them; pull, git reset --soft to the branch's tip, commit and push again"}
+
+// withOvertaken adds to a base what a landed commit still brings to the change.
+//
+// The author has merged the branch, which had the queue's copy of that commit. Git did not know that the one stood for the
+// other, so it brought back whatever the branch had undone since. That is not the change's own work, and must not land
+// again. But where the two disagreed the author had to choose, and what was chosen is the change's own.
+func (l *landing) withOvertaken(ctx context.Context, base, id, checkedOut object.ID) (object.ID, error) {
+	landed, err := l.commit(ctx, id)
+	if err != nil {
+		return base, err
+	}
+	forks, err := l.forks(ctx, landed)
+	if err != nil {
+		return base, err
+	}
+	fork, err := l.baseTree(ctx, forks, checkedOut)
+	if err != nil {
+		return base, err
+	}
+	base, conflicts, err := merge.TreesFavouringOurs(ctx, l, fork, base, landed.Tree, checkedOut)
+	if len(conflicts) > 0 {
+		return base, errLandedConflict
+	}
+	return base, err
+}
+
+// forks returns the latest ancestors of a pushed commit that the branch has as themselves. Unlike mergeBases,
+// it walks none of the branch's own history.
+func (l *landing) forks(ctx context.Context, from commit) (forks []object.ID, err error) {
+	seen := map[object.ID]bool{}
+	for stack := slices.Clone(from.Parents); len(stack) > 0 && err == nil; {
+		id := stack[len(stack)-1]
+		stack = stack[:len(stack)-1]
+		if seen[id] {
+			continue
+		}
+		seen[id] = true
+		if _, met := l.met[id]; !met {
+			if l.met[id], err = l.find(ctx, id, nil); err != nil {
+				return nil, err
+			}
+		}
+		if on := l.met[id]; on != nil && on.id == id {
+			forks, err = l.met.latest(ctx, forks, id)
+			continue
+		}
+		from, err = l.commit(ctx, id)
+		stack = append(stack, from.Parents...)
+	}
+	return forks, err
+}
+
 func byTime(a, b commit) int { return cmp.Compare(a.Time, b.Time) }
 
 // mergeBases returns the latest commits that are ancestors both of one of ours and of theirs. It marks

@@ -26,6 +26,8 @@ type landing struct {
 	todo []commit
 	// bases are the latest ancestors of the change that have. There are several only if it has merges.
 	bases []object.ID
+	// overtaken are ancestors that would be bases, if a base did not reach the queue's copies of them.
+	overtaken []object.ID
 
 	// These join the batch's own only if the whole change applies.
 	tip     object.ID
@@ -181,6 +183,9 @@ func (l *landing) mergeWhole(ctx context.Context) (tree object.ID, changed bool,
 		return tree, false, err
 	}
 	base, err := l.baseTree(ctx, l.bases, onto.Tree)
+	for i := 0; i < len(l.overtaken) && err == nil; i++ {
+		base, err = l.withOvertaken(ctx, base, l.overtaken[i], onto.Tree)
+	}
 	if err != nil {
 		return tree, false, err
 	}

@@ -77,7 +77,7 @@ func (l *landing) sort(ctx context.Context, c *change) (*onBranch, error) {
 	for _, pushed := range l.todo {
 		for _, parent := range pushed.Parents {
 			if met[parent] != nil && !behind[parent] {
-				if err := l.addBase(ctx, met, parent); err != nil {
+				if err := l.addBase(ctx, parent); err != nil {
 					return nil, err
 				}
 			}
@@ -117,22 +117,36 @@ func (l *landing) lookUp(ctx context.Context, c *change) ([]commit, sightings, e
 	return commits, met, nil
 }
 
-// addBase takes a landed commit as a base, keeping only those bases that no other includes.
-func (l *landing) addBase(ctx context.Context, met sightings, id object.ID) (failure error) {
-	includes := func(a, b object.ID) bool {
-		if a == b || met.itself(a) == nil || met[b].root == nil || failure != nil {
-			return a == b
+// addBase takes a landed commit as a base.
+func (l *landing) addBase(ctx context.Context, id object.ID) (err error) {
+	candidates := append(slices.Clone(l.bases), id)
+	if l.bases, err = l.met.latest(ctx, l.bases, id); err != nil {
+		return err
+	}
+	for _, id := range candidates {
+		if l.met[id].id != id && !slices.Contains(l.bases, id) && !slices.Contains(l.overtaken, id) {
+			l.overtaken = append(l.overtaken, id)
 		}
-		var reaches bool
-		reaches, failure = met.itself(a).Reaches(ctx, *met[b].root)
-		return reaches
 	}
-	if !slices.ContainsFunc(l.bases, func(base object.ID) bool { return includes(base, id) }) {
-		l.bases = append(slices.DeleteFunc(l.bases, func(base object.ID) bool { return includes(id, base) }), id)
-	}
-	if failure == nil && len(l.bases) > maxBases {
+	if len(l.bases)+len(l.overtaken) > maxBases {
 		return &push.Refusal{Reason: push.Conflict, Message: fmt.Sprintf(
 			"this change merges over %d others that have landed; pull and push again", maxBases)}
 	}
-	return failure
+	return nil
+}
+
+// latest adds a landed commit to some others, and keeps only those that no other includes.
+func (s sightings) latest(ctx context.Context, others []object.ID, id object.ID) (_ []object.ID, failure error) {
+	includes := func(a, b object.ID) bool {
+		if a == b || s.itself(a) == nil || s[b].root == nil || failure != nil {
+			return a == b
+		}
+		var reaches bool
+		reaches, failure = s.itself(a).Reaches(ctx, *s[b].root)
+		return reaches
+	}
+	if !slices.ContainsFunc(others, func(other object.ID) bool { return includes(other, id) }) {
+		others = append(slices.DeleteFunc(others, func(other object.ID) bool { return includes(id, other) }), id)
+	}
+	return others, failure
 }

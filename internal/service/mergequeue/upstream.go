@@ -2,6 +2,7 @@ package mergequeue
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"github.com/maypok86/otter/v2"
@@ -123,7 +124,8 @@ func (b *batch) eachStoredPatch(ctx context.Context, span objectdb.Span, visit f
 	return nil
 }
 
-// alreadyTaken returns the commits of the change whose patches the branch has in commits that the change lacks.
+// alreadyTaken returns the commits of the change whose patches the branch has taken since the two forked. They
+// forked where the change's latest landed ancestor is on the branch, as itself or as the queue's copy.
 func (l *landing) alreadyTaken(ctx context.Context) (map[object.ID]bool, error) {
 	taken, pushed := map[object.ID]bool{}, map[uint64][]*patch{}
 	if on := l.met[l.tip]; on != nil && on.id == l.tip {
@@ -151,7 +153,8 @@ func (l *landing) alreadyTaken(ctx context.Context) (map[object.ID]bool, error) 
 		return nil
 	}
 
-	for _, id := range l.batch.commits {
+	batched, stored := l.sinceFork()
+	for _, id := range batched {
 		p, err := l.patchOf(ctx, id)
 		if err == nil {
 			err = compare(p)
@@ -160,18 +163,28 @@ func (l *landing) alreadyTaken(ctx context.Context) (map[object.ID]bool, error) 
 			return nil, err
 		}
 	}
-	var covered line.Frontier
-	for id := range l.met {
-		if root := l.met.itself(id); root != nil {
-			covered = covered.Join(root.Covers)
-		}
-	}
-	for _, span := range l.stored.Beyond(covered) {
+	for _, span := range stored {
 		if err := l.eachStoredPatch(ctx, span, compare); err != nil {
 			return nil, err
 		}
 	}
 	return taken, nil
+}
+
+// sinceFork returns the commits of the batch, and the stored ones, that may have come since the change forked.
+func (l *landing) sinceFork() (batched []object.ID, stored objectdb.Scope) {
+	batched, stored = l.batch.commits, l.stored
+	var covered line.Frontier
+	for id, on := range l.met {
+		switch {
+		case on == nil:
+		case on.root != nil:
+			covered = covered.Join(on.root.Covers)
+		case on.id != id: // A copy is made on the tip, and so reaches all that came before it.
+			batched, stored = batched[slices.Index(batched, on.id)+1:], nil
+		}
+	}
+	return batched, stored.Beyond(covered)
 }
 
 func (l *landing) samePatch(ctx context.Context, a, b *patch) (bool, error) {
@@ -196,24 +209,38 @@ func (l *landing) samePatch(ctx context.Context, a, b *patch) (bool, error) {
 	return first == second && err == nil, err
 }
 
-// onlyUpstream reports whether the branch reaches a commit, and the change does not.
+// onlyUpstream reports whether the branch reaches a commit that is not of the change's own past, and is no copy of that past.
 func (l *landing) onlyUpstream(ctx context.Context, id object.ID) (bool, error) {
-	if on := l.met[id]; on != nil && on.id == id {
-		return false, nil
+	root, stored, err := l.stored.FindRoot(ctx, id)
+	if err != nil {
+		return false, err
+	}
+	for _, original := range slices.Concat([]object.ID{id}, root.Landed, l.landed[id]) {
+		if past, err := l.builtOn(ctx, original); past || err != nil {
+			return false, err
+		}
+	}
+	if !stored || l.batch.became[id] == id {
+		return true, nil // The batch has it.
+	}
+	return l.start.Reaches(ctx, root)
+}
+
+// builtOn reports whether a commit is an ancestor of the change, or of the queue's copy of one.
+func (l *landing) builtOn(ctx context.Context, id object.ID) (bool, error) {
+	if l.met[id] != nil {
+		return true, nil
 	}
 	root, stored, err := l.stored.FindRoot(ctx, id)
 	if !stored {
-		return err == nil, err // The batch made it.
+		return false, err
 	}
-	for ancestor := range l.met {
-		if from := l.met.itself(ancestor); from != nil {
-			if reaches, err := from.Reaches(ctx, root); reaches || err != nil {
-				return false, err
+	for _, on := range l.met {
+		if on != nil && on.root != nil {
+			if reaches, err := on.root.Reaches(ctx, root); reaches || err != nil {
+				return reaches, err
 			}
 		}
 	}
-	if l.batch.became[id] == id {
-		return true, nil
-	}
-	return l.start.Reaches(ctx, root)
+	return false, nil
 }
