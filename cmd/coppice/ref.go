@@ -68,14 +68,14 @@ func refSetCommand() *cobra.Command {
 			return api.Update{}, err
 		}
 		return call[api.Update](cmd, http.MethodPut, refPath(args[0], "", args[1]), swap)
-	}, showUpdate)
+	}, showSwap)
 }
 
 func refDeleteCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "delete REPO REF OLD", Short: "Delete a ref if its tip is OLD", Args: cobra.ExactArgs(3)}
 	return printing(cmd, func(args []string) (api.Update, error) {
 		return call[api.Update](cmd, http.MethodDelete, refPath(args[0], "", args[1])+"?old="+url.QueryEscape(args[2]), nil)
-	}, showUpdate)
+	}, showSwap)
 }
 
 func refLogCommand() *cobra.Command {
@@ -118,8 +118,20 @@ func refRestoreCommand() *cobra.Command {
 			}
 		}
 		return call[api.Update](cmd, http.MethodPost, repoPath(args[0], "/restore"), asked)
-	}, showUpdate)
+	}, showSwap)
 }
 
 // showUpdate prints an update as Git gives it to a hook.
 func showUpdate(w io.Writer, u api.Update) { fmt.Fprintln(w, u.Old, u.New, u.Ref) }
+
+// showSwap prints the answer to a compare-and-swap, which may have found nothing to do.
+func showSwap(w io.Writer, u api.Update) {
+	switch {
+	case u.Old != u.New:
+		showUpdate(w, u)
+	case u.New.IsZero():
+		fmt.Fprintf(w, "Nothing was changed: there is no %s.\n", u.Ref)
+	default:
+		fmt.Fprintf(w, "Nothing was changed: %s is at %v, and has what was asked for already.\n", u.Ref, u.New)
+	}
+}

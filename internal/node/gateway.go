@@ -40,6 +40,7 @@ func (n *node) startGateway(context.Context) error {
 		Views:           advertise.New(n.objectDB, n.catalog, n.refs.Down),
 		Pusher:          pusher,
 		PolicyWatermark: n.refs.PolicyWatermark,
+		Touch:           n.refs.Touch,
 		Forwarder:       forwarder,
 		Lander: mergequeue.New(mergequeue.Config{
 			Store: n.objectDB, Pusher: pusher, Catalog: n.catalog, Policy: n.catalog, Client: n.client, Server: n.server,

@@ -9,11 +9,13 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"testing"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/test/devcluster"
 )
 
 // Each request here is within every limit. The harm is in what many of them keep, while they wait for
@@ -238,4 +240,21 @@ func deltasOn(base []byte, count int) []byte {
 	}
 	w.Close()
 	return pack.Bytes()
+}
+
+// The log is paced by lines, so a client must not choose how long they are. Nor is a client's "ERR" line a failure of
+// the server, whose lines are allowed five times as often as refusals.
+func TestAReaderCannotFillTheLogWithLongLines(t *testing.T) {
+	const requests, maxLineBytes = 200, 4 << 10
+	c := devcluster.Start(t, "--nodes=1", "--replicas=1")
+	s := newSite(t, c, "log").as("--read")
+	for _, word := range []string{"BAD ", "ERR "} {
+		line, before := append([]byte(word), bytes.Repeat([]byte{1}, 65000)...), len(c.Logs())
+		for range requests {
+			_, _ = s.ask(t.Context(), 0, "git-upload-pack", fmt.Appendf(nil, "%04x%s0000", 4+len(line), line))
+		}
+		if grown := len(c.Logs()) - before; grown > requests*maxLineBytes {
+			t.Errorf("%d requests that began with %q put %d MiB in the log", requests, word, grown>>20)
+		}
+	}
 }

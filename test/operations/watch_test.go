@@ -3,12 +3,14 @@ package operations
 import (
 	"encoding/json"
 	"maps"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/server/api"
@@ -77,4 +79,52 @@ func TestAWatchMissesNothingThoughNodesFreezeAndCrash(t *testing.T) {
 		}
 		return len(tips) > 0 && maps.Equal(s.replay(printed()), tips)
 	})
+}
+
+// The gateway's peers are paused, which to the gateway is the same as being cut off while they go on taking pushes.
+// Its stream must end or fall silent, since nothing else tells a consumer to resume through another node.
+func TestACutOffGatewayDoesNotKeepItsWatchers(t *testing.T) {
+	s := open(t)
+	peers, gateway := s.Nodes[:3:3], s.add("--roles=gateway")
+	s.await("the gateway", gateway.Ready)
+	req, err := http.NewRequestWithContext(t.Context(), http.MethodGet, gateway.URL+"/api/v1/repos/demo/events", nil)
+	s.must(err)
+	req.Header.Set("Authorization", "Bearer "+s.Token)
+	resp, err := http.DefaultClient.Do(req)
+	s.must(err)
+	defer resp.Body.Close()
+	events := make(chan api.Event, 1024)
+	go func() {
+		defer close(events)
+		for event, err := range api.ReadEvents(resp.Body) {
+			if err == nil {
+				events <- event
+			}
+		}
+	}()
+	// staysFor reports whether a consumer that does as docs/users.md says would stay with the stream for so long.
+	staysFor := func(span time.Duration) bool {
+		for until := time.Now().Add(span); time.Now().Before(until); {
+			select {
+			case _, open := <-events:
+				if !open {
+					return false
+				}
+			case <-time.After(api.SilenceLimit):
+				return false
+			}
+		}
+		return true
+	}
+	for range 4 { // The first event and three heartbeats outlast the span in which a node must hear from a shard.
+		if _, open := <-events; !open {
+			t.Fatal("the control: the stream of a quiet repository did not last")
+		}
+	}
+
+	s.each(peers, func(n *devcluster.Node) error { return n.Signal(syscall.SIGSTOP) })
+	defer s.each(peers, func(n *devcluster.Node) error { return n.Signal(syscall.SIGCONT) })
+	if staysFor(time.Minute) {
+		t.Errorf("a gateway that has heard from no shard for a minute (ready: %v) still sends heartbeats", gateway.Ready())
+	}
 }

@@ -161,16 +161,35 @@ func (im *importer) push(ctx context.Context, refs ...Ref) error {
 		"--push-option=lenient", im.URL,
 	}
 	for _, ref := range refs {
-		args = append(args, ref.ID+":"+ref.Name)
+		if twin := im.takenFor(ref.Name); twin != "" {
+			return fmt.Errorf("%s cannot be pushed, since Git would take it for %s, which the server has; "+
+				"rename that one in the source, and delete it on the server", ref.Name, twin)
+		}
+		args = append(args, ref.ID+"^{object}:"+ref.Name) // Git would take a bare id for a branch of that name.
 	}
 	for try := 1; ; try++ {
 		_, err := im.remote(ctx, args...)
+		if err == nil {
+			for _, ref := range refs {
+				im.there[ref.Name] = ref.ID
+			}
+		}
 		if err == nil || try == maxTries || ctx.Err() != nil || strings.Contains(err.Error(), "[rejected]") {
 			return err
 		}
 		fmt.Fprintln(im.progress, "a push failed, and is being tried again")
 		time.Sleep(time.Duration(try) * retryPause)
 	}
+}
+
+// takenFor returns another ref of the server's that Git would push to in place of the one named, if there is one.
+func (im *importer) takenFor(name string) string {
+	for _, prefix := range []string{"refs/", "refs/heads/", "refs/tags/", "refs/remotes/"} {
+		if im.there[prefix+name] != "" {
+			return prefix + name
+		}
+	}
+	return ""
 }
 
 // remote runs a command that talks to the server. The token stays off the command line, where

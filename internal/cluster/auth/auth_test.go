@@ -4,8 +4,10 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/rsa"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -173,4 +175,37 @@ func FuzzCheck(f *testing.F) {
 			t.Fatal("an empty keyring let someone in")
 		}
 	})
+}
+
+// An issuer that is already refusing us is the one that must not be called again for every forged token.
+func TestForgedTokensCallAFailingIssuerSeldom(t *testing.T) {
+	for _, failing := range []string{"/keys", "/.well-known/openid-configuration"} {
+		var calls atomic.Int64
+		issuer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if calls.Add(1); r.URL.Path == failing {
+				http.Error(w, "slow down", http.StatusTooManyRequests)
+				return
+			}
+			w.Header().Set("Content-Type", "application/json")
+			fmt.Fprintf(w, `{"issuer": "http://%s", "jwks_uri": "http://%[1]s/keys"}`, r.Host)
+		}))
+		defer issuer.Close()
+		record, err := NewTrust(Trust{issuer.URL, "coppice", map[string]cluster.Pattern{"sub": "*"}}, "ci", Grant{Access: Read, Repo: 1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		keys, part := ring{}, func(text string) string { return base64.RawURLEncoding.EncodeToString([]byte(text)) }
+		keys.add(record)
+		forged := part(`{"alg":"RS256"}`) + "." + part(fmt.Sprintf(`{"iss":%q,"aud":"coppice","exp":9999999999}`, issuer.URL)) + "." + part("forged")
+
+		checker, began := NewChecker(keys), time.Now()
+		for time.Since(began) < 2*issuerInterval {
+			if _, err := checker.Check(t.Context(), "job", forged); err == nil {
+				t.Fatal("a forged token was accepted")
+			}
+		}
+		if calls.Load() > issuerBurst+int64(time.Since(began)/issuerInterval) {
+			t.Errorf("while %s failed, a forger had us call the issuer %d times in %v", failing, calls.Load(), time.Since(began))
+		}
+	}
 }

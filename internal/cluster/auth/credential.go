@@ -92,11 +92,30 @@ func CheckToken(ring Keyring, user, secret string) (Identity, error) {
 // Recheck reports whether the credential behind an identity still stands. Whatever outlasts a
 // request, such as an SSH connection or a stream of events, calls it again and again.
 func Recheck(ring Keyring, who Identity) error {
-	if !who.Expires.IsZero() && clock.Now().After(who.Expires) {
+	switch {
+	case who.Issue().Revoked(ring):
+		return ErrUnrecognised
+	case !who.Expires.IsZero() && clock.Now().After(who.Expires):
 		return ErrExpired
 	}
-	_, err := ring.Credential(who.ID).identify(who.User)
-	return err
+	return nil
+}
+
+// Issue names one record of a credential. A key or a trust that is revoked and added again, perhaps with fewer
+// rights, has the same ID but is another issue.
+type Issue struct {
+	ID string
+	// Created is the record's, in nanoseconds.
+	Created int64
+}
+
+// Issue names this very record.
+func (c *Credential) Issue() Issue { return Issue{c.ID, c.Created.UnixNano()} }
+
+// Revoked reports whether the record is gone.
+func (i Issue) Revoked(ring Keyring) bool {
+	c := ring.Credential(i.ID)
+	return c == nil || c.Issue() != i
 }
 
 // digest is the ID of the credential that these bytes prove. Secrets are long and random, so a fast
@@ -120,5 +139,5 @@ func (c *Credential) identify(user string) (Identity, error) {
 	case c.Expired():
 		return Identity{}, ErrExpired
 	}
-	return Identity{ID: c.ID, Name: c.Name, User: user, Grant: c.Grant, Expires: c.Expires}, nil
+	return Identity{ID: c.ID, Name: c.Name, User: user, Grant: c.Grant, Created: c.Created, Expires: c.Expires}, nil
 }

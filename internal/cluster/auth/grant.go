@@ -115,9 +115,12 @@ type Identity struct {
 	// Subject is who the issuer of a signed token says that its holder is.
 	Subject string
 	Grant
-	// Expires, if set, is when the proof runs out.
-	Expires time.Time
+	// Created is when the credential's record was made. Expires, if set, is when the proof runs out.
+	Created, Expires time.Time
 }
+
+// Issue names the record that gave the caller these rights.
+func (who Identity) Issue() Issue { return Issue{who.ID, who.Created.UnixNano()} }
 
 // Person is the best name that there is for the holder of the credential: a verified one, if there is one.
 func (who Identity) Person() string { return cmp.Or(who.Subject, who.User) }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/url"
@@ -88,8 +89,10 @@ func (t *Trust) accepts(c claims) error {
 // Checker checks both kinds of token: the cluster's own, and those of trusted issuers. It calls an
 // issuer only for its keys, and only when it meets one that it has not seen.
 type Checker struct {
-	ring     Keyring
-	issuers  *otter.Cache[string, *oidc.IDTokenVerifier]
+	ring    Keyring
+	issuers *otter.Cache[string, *oidc.IDTokenVerifier]
+	// paces outlive the verifiers, since a discovery that fails leaves none.
+	paces    *otter.Cache[string, *rate.Limiter]
 	verified *otter.Cache[string, verifiedToken]
 }
 
@@ -104,6 +107,7 @@ func NewChecker(ring Keyring) *Checker {
 	return &Checker{
 		ring:     ring,
 		issuers:  otter.Must(&otter.Options[string, *oidc.IDTokenVerifier]{MaximumSize: maxIssuers}),
+		paces:    otter.Must(&otter.Options[string, *rate.Limiter]{MaximumSize: maxIssuers}),
 		verified: otter.Must(&otter.Options[string, verifiedToken]{MaximumSize: maxVerifiedTokens}),
 	}
 }
@@ -170,9 +174,9 @@ func (c *Checker) trustFor(token claims) *Credential {
 
 // verify checks a token's signature and times, and returns when it expires.
 func (c *Checker) verify(ctx context.Context, issuer, token string) (time.Time, error) {
-	verifier, err := c.issuers.Get(ctx, issuer, otter.LoaderFunc[string, *oidc.IDTokenVerifier](discover))
+	verifier, err := c.issuers.Get(ctx, issuer, otter.LoaderFunc[string, *oidc.IDTokenVerifier](c.discover))
 	if err != nil {
-		return time.Time{}, fmt.Errorf("cannot reach the token's issuer: %w", err)
+		return time.Time{}, errors.New("the token's issuer cannot be reached; try again shortly")
 	}
 	verified, err := verifier.Verify(ctx, token)
 	if _, expired := errors.AsType[*oidc.TokenExpiredError](err); expired {
@@ -183,11 +187,14 @@ func (c *Checker) verify(ctx context.Context, issuer, token string) (time.Time, 
 	return verified.Expiry, nil
 }
 
-func discover(ctx context.Context, issuer string) (*oidc.IDTokenVerifier, error) {
-	paced := pacedTransport{rate.NewLimiter(rate.Every(issuerInterval), issuerBurst)}
+func (c *Checker) discover(ctx context.Context, issuer string) (*oidc.IDTokenVerifier, error) {
+	pace, _ := c.paces.SetIfAbsent(issuer, rate.NewLimiter(rate.Every(issuerInterval), issuerBurst))
+	paced := pacedTransport{pace}
 	ctx = oidc.ClientContext(context.WithoutCancel(ctx), &http.Client{Timeout: issuerTimeout, Transport: paced})
 	provider, err := oidc.NewProvider(ctx, issuer)
 	if err != nil {
+		// The error quotes the issuer's answer, which is not for a stranger to see.
+		slog.Warn("cannot reach a trusted issuer", "issuer", issuer, "error", fmt.Sprintf("%.300v", err))
 		return nil, err
 	}
 	// The audience has already selected the Trust.

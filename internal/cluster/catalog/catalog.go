@@ -45,6 +45,8 @@ var (
 	ErrNotFound = errors.New("not found")
 	// ErrUnavailable means that the catalog group did not answer. A change may still have been made.
 	ErrUnavailable = errors.New("the catalog group is unavailable; see `coppice status`")
+	// ErrRevoked means that a change was refused, because its author's credential had been revoked.
+	ErrRevoked = rpc.NewError("catalog.revoked", "the credential has been revoked")
 
 	errConflict = rpc.NewError("catalog.conflict", "the catalog changed meanwhile")
 )
@@ -81,12 +83,22 @@ type proposal struct {
 	// Base is a revision from before the proposal was first sent.
 	Base int64
 	Rows []row
+	// By, if not nil, is a credential that must still stand when the change is committed.
+	By *auth.Issue `json:",omitempty"`
 	// Edits means that Rows were worked out from the State at Base, which must still stand.
 	Edits bool `json:",omitempty"`
 	// Advance raises the epoch. No one waits for that to spread.
 	Advance bool `json:",omitempty"`
 	// Leap raises the revision and the epoch, after a recovery that may have set them back.
 	Leap int64 `json:",omitempty"`
+}
+
+type authorKey struct{}
+
+// OnBehalfOf returns a context whose changes fail with ErrRevoked once a credential has been revoked. The leader
+// checks that as it commits, so it holds however long the request or its node is held up.
+func OnBehalfOf(ctx context.Context, credential auth.Issue) context.Context {
+	return context.WithValue(ctx, authorKey{}, &credential)
 }
 
 // Sync makes this node's copy reflect every change that returned before the call.
@@ -141,12 +153,13 @@ func (c *Catalog) propose(ctx context.Context, p proposal) (change, error) {
 		return change{}, err
 	}
 	p.Stamp = rand.Text()
+	p.By, _ = ctx.Value(authorKey{}).(*auth.Issue)
 	if !p.Edits {
 		p.Base = c.State().Revision
 	}
 	entries := c.auditEntries(p.Rows)
 	made, err := c.origin.commit(ctx, p)
-	if !errors.Is(err, errConflict) {
+	if !errors.Is(err, errConflict) && !errors.Is(err, ErrRevoked) {
 		for _, entry := range entries {
 			entry.record(ctx, err)
 		}
@@ -234,7 +247,8 @@ func (c *Catalog) AddCredential(ctx context.Context, credential auth.Credential)
 		err = taken()
 	}
 	if err != nil {
-		return cmp.Or(c.DeleteCredential(context.WithoutCancel(ctx), credential.ID), err)
+		undoing := context.WithValue(context.WithoutCancel(ctx), authorKey{}, nil) // whatever has become of the author
+		return cmp.Or(c.DeleteCredential(undoing, credential.ID), err)
 	}
 	return nil
 }
@@ -268,6 +282,9 @@ func (*memoryOrigin) sync(context.Context) error { return nil }
 func (r *memoryOrigin) commit(_ context.Context, p proposal) (change, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if p.By != nil && p.By.Revoked(r.replica) {
+		return change{}, ErrRevoked
+	}
 	at := r.replica.position()
 	next, err := at.next(p)
 	if err == nil {

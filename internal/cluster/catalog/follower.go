@@ -103,7 +103,7 @@ func (f *follower) withLeader(ctx context.Context, try func(leader string) error
 		}
 		if leader != "" {
 			err := try(leader)
-			if err == nil || errors.Is(err, errConflict) ||
+			if err == nil || errors.Is(err, errConflict) || errors.Is(err, ErrRevoked) ||
 				errors.Is(err, errOtherCluster) || errors.Is(err, errNewerFormat) {
 				return err
 			}

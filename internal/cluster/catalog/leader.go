@@ -92,6 +92,10 @@ func (l *leader) write(ctx context.Context, p proposal) (change, error) {
 				return made, nil
 			}
 		}
+		// The write is conditional on the head, which a revocation would move.
+		if err := s.requireStanding(ctx, p.By); err != nil {
+			return change{}, err
+		}
 		next, err := at.next(p)
 		if err != nil {
 			return change{}, err

@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 )
 
@@ -67,6 +68,22 @@ func (s store) since(ctx context.Context, from head) (change, bool, error) {
 		merged.head, merged.Rows = next.head, append(merged.Rows, next.Rows...)
 	}
 	return merged, true, nil
+}
+
+// requireStanding fails with ErrRevoked if a credential is given, and its row is gone.
+func (s store) requireStanding(ctx context.Context, issue *auth.Issue) error {
+	if issue == nil {
+		return nil
+	}
+	reply, err := s.etcd.Range(ctx, &pb.RangeRequest{Key: []byte(rowPrefix + credentialPrefix + issue.ID), Serializable: true})
+	var stored auth.Credential
+	if err == nil && len(reply.Kvs) > 0 {
+		err = json.Unmarshal(reply.Kvs[0].Value, &stored)
+	}
+	if err == nil && stored.Issue() != *issue {
+		return ErrRevoked
+	}
+	return err
 }
 
 // cursor is a place in a whole copy.

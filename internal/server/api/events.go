@@ -112,7 +112,7 @@ func (s *server) relay(r request, changes <-chan watched, out *eventWriter) erro
 			return gateway.Problemf(http.StatusServiceUnavailable, "this node is stopping; resume from your cursor")
 		}
 		update, err := updateOf(next.change)
-		if err = cmp.Or(next.err, err, s.Gateway.Recheck(r.Call)); err != nil || !open {
+		if err = cmp.Or(next.err, err, s.mayGoOn(r)); err != nil || !open {
 			return err
 		}
 		out.cursor = cmp.Or(next.change.Cursor, out.cursor)
@@ -125,6 +125,16 @@ func (s *server) relay(r request, changes <-chan watched, out *eventWriter) erro
 			return nil
 		}
 	}
+}
+
+// mayGoOn fails if a stream's credential no longer stands, or if this node is cut off. A heartbeat would then say
+// that nothing has happened, and keep the consumer from moving to a node that knows.
+func (s *server) mayGoOn(r request) error {
+	ctx := r.http.Context()
+	if s.Gateway.BeginRead(ctx) != nil {
+		return gateway.Problemf(http.StatusServiceUnavailable, "this node reaches no shard; resume from your cursor on another")
+	}
+	return cmp.Or(s.Gateway.Confirm(ctx, r.Call), s.Gateway.Recheck(r.Call))
 }
 
 func updateOf(change refstore.Change) (Update, error) {

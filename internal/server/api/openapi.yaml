@@ -506,7 +506,7 @@ components:
       description: The repositories
       content: { application/json: { schema: { $ref: "#/components/schemas/Repos" } } }
     Update:
-      description: The update that was made
+      description: The update that was made. Its ids are equal if this call moved nothing, because the ref was already as asked.
       content: { application/json: { schema: { $ref: "#/components/schemas/Update" } } }
 
   schemas:

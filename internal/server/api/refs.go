@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"strconv"
 	"strings"
 	"time"
@@ -10,8 +11,11 @@ import (
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/repo/reflog"
+	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -43,7 +47,7 @@ type Swap struct {
 	New object.ID `json:"new"`
 }
 
-// Update is a move of a ref. Old is zero if it was created, and New if it was deleted.
+// Update is a move of a ref. Old is zero if it was created, and New if it was deleted. They are equal if nothing moved.
 type Update struct {
 	Ref string    `json:"ref"`
 	Old object.ID `json:"old"`
@@ -182,21 +186,56 @@ func (s *server) restoreRef(ctx context.Context, r request) (Update, error) {
 		return Update{}, err
 	}
 	if asked.To.IsZero() {
-		var latest time.Time
-		for hold, err := range s.ObjectDB.RefDB.Pins(ctx, r.Repo.ID, asked.Ref) {
-			if err != nil {
-				return Update{}, err
-			}
-			if hold.Discarded && hold.Time.After(latest) {
-				asked.To, latest = hold.Tip, hold.Time
-			}
+		pin, err := s.lastDiscarded(ctx, r, asked.Ref)
+		if err != nil {
+			return Update{}, err
 		}
-	}
-	if asked.To.IsZero() {
-		return Update{}, notFound("%s was not force-pushed or deleted within the grace period of %v",
-			asked.Ref, s.Catalog.State().Grace)
+		if back, err := s.hasBack(ctx, r, current, pin); back || err != nil {
+			return Update{asked.Ref, current.Tip, current.Tip}, cmp.Or(err, s.Gateway.Confirm(ctx, r.Call))
+		}
+		asked.To = pin.Tip
 	}
 	return s.swap(ctx, r, Update{asked.Ref, current.Tip, asked.To})
+}
+
+// lastDiscarded returns the pin of a ref's last force-push or deletion within the grace period. An older pin
+// stays for as long as another ref borrows its line.
+func (s *server) lastDiscarded(ctx context.Context, r request, ref string) (last *refdb.Record, _ error) {
+	grace := s.Catalog.State().Grace
+	for pin, err := range s.ObjectDB.RefDB.Pins(ctx, r.Repo.ID, ref) {
+		if err != nil {
+			return nil, err
+		}
+		if pin.Discarded && clock.Since(pin.Time) < grace && (last == nil || pin.Time.After(last.Time)) {
+			last = pin
+		}
+	}
+	if last == nil || last.Tip.IsZero() {
+		return nil, notFound("%s was not force-pushed or deleted within the grace period of %v", ref, grace)
+	}
+	return last, nil
+}
+
+// hasBack reports whether a branch has got back what a pin keeps, so that to restore it would only drop later commits.
+// History that is lost has not come back, and restoring is a way out from that.
+func (s *server) hasBack(ctx context.Context, r request, current, pin *refdb.Record) (bool, error) {
+	if !current.Exists() || strings.HasPrefix(current.Ref(), "refs/tags/") {
+		return false, nil
+	}
+	reader := s.ObjectDB.NewReader(r.Repo)
+	tip, err := reader.TipRoot(ctx, current)
+	var old objectdb.Root
+	if err == nil {
+		old, err = reader.TipRoot(ctx, pin)
+	}
+	var reaches bool
+	if err == nil {
+		reaches, err = tip.Reaches(ctx, old)
+	}
+	if errors.Is(err, line.ErrLost) || packstore.NoCopy(err) && !errors.Is(err, packstore.ErrGone) {
+		return false, nil
+	}
+	return reaches, err
 }
 
 func (s *server) readLog(ctx context.Context, r request) (Log, error) {

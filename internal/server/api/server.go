@@ -3,6 +3,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"log/slog"
@@ -61,6 +62,7 @@ type request struct {
 	*gateway.Call
 	http    *http.Request
 	gateway *gateway.Gateway
+	route   route
 }
 
 // handler writes an answer, unless it fails before it has begun to.
@@ -76,12 +78,16 @@ type Error struct {
 func (e *Error) Error() string { return e.Message + " (request " + e.RequestID + ")" }
 
 func (s *server) serve(route route, w http.ResponseWriter, httpRequest *http.Request) {
-	r := request{gateway.NewCall("api", httpRequest.RemoteAddr), httpRequest, s.Gateway}
+	r := request{gateway.NewCall("api", httpRequest.RemoteAddr), httpRequest, s.Gateway, route}
 	w.Header().Set("X-Request-Id", r.ID)
 	w.Header().Set("Cache-Control", "no-store")
 	err := s.admit(r, route.access)
 	if err == nil && route.editsCatalog() {
 		err = s.admitAfresh(r)
+		r.http = r.http.WithContext(catalog.OnBehalfOf(r.http.Context(), r.Who.Issue()))
+	}
+	if err == nil && route.readsRepo() {
+		err = s.Gateway.BeginRead(r.http.Context())
 	}
 	if err == nil {
 		r.http = r.http.WithContext(audit.WithActor(r.http.Context(), r.Actor()))
@@ -137,6 +143,9 @@ func document[T any](answer func(context.Context, request) (T, error)) handler {
 		var body T
 		err := r.gateway.Admit(ctx, r.Call, func(ctx context.Context) (err error) {
 			body, err = answer(ctx, r)
+			if r.route.reads() {
+				return cmp.Or(r.gateway.Confirm(ctx, r.Call), err)
+			}
 			return err
 		})
 		if err == nil {

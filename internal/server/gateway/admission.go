@@ -157,8 +157,8 @@ func (t *ticket) watch(ctx context.Context, cancel context.CancelCauseFunc) {
 
 // revoked returns an error if the request's credential has been revoked.
 func (t *ticket) revoked() error {
-	if err := auth.Recheck(t.gateway.Catalog, t.call.Who); errors.Is(err, auth.ErrUnrecognised) {
-		return unauthorized(err)
+	if t.call.Who.Issue().Revoked(t.gateway.Catalog) {
+		return errRevoked
 	}
 	return nil
 }

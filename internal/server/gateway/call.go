@@ -108,6 +108,9 @@ func (c *Call) Actor() audit.Actor {
 	return audit.Actor{Name: c.Who.Name, Credential: auth.ShortID(c.Who.ID), Subject: c.Who.Subject, From: c.from, Request: c.ID}
 }
 
+// maxLoggedErrorBytes bounds an error in the log, since it may quote the client (I7).
+const maxLoggedErrorBytes = 1 << 10
+
 // log leaves out the user name, because people put tokens there. An error may quote one that was
 // put anywhere else.
 func (c *Call) log(ctx context.Context, level slog.Level, outcome string, err error) {
@@ -119,7 +122,8 @@ func (c *Call) log(ctx context.Context, level slog.Level, outcome string, err er
 		attrs = append(attrs, "repo", c.Repo.Name)
 	}
 	if err != nil {
-		attrs = append(attrs, "err", auth.Redact(err.Error()))
+		text := auth.Redact(err.Error())
+		attrs = append(attrs, "err", text[:min(len(text), maxLoggedErrorBytes)])
 	}
 	slog.Log(ctx, level, "request "+outcome, attrs...)
 }
@@ -183,6 +187,30 @@ func (g *Gateway) recheckAt(ctx context.Context, c *Call, revision int64) (*clus
 	}
 	return state, g.Recheck(c) // Credentials are never older than a state that was read before them.
 }
+
+// BeginRead refuses a read on a node that is cut off, and so cannot know who has been revoked.
+func (g *Gateway) BeginRead(ctx context.Context) error {
+	if g.Touch == nil {
+		return nil
+	}
+	return g.Touch(ctx)
+}
+
+// Confirm must come after a read, and before its answer. The shard's reply that brought a tip has also told of every
+// revocation before that tip was pushed. Expiry does not count, or a short token could never finish a clone.
+func (g *Gateway) Confirm(ctx context.Context, c *Call) error {
+	if g.PolicyWatermark != nil {
+		if _, err := g.Catalog.Reach(ctx, g.PolicyWatermark()); err != nil {
+			return errBehind
+		}
+	}
+	if c.Who.Issue().Revoked(g.Catalog) {
+		return errRevoked
+	}
+	return nil
+}
+
+var errRevoked = Problemf(http.StatusUnauthorized, "%v; ask an administrator for a new one", auth.ErrUnrecognised)
 
 func unauthorized(err error) error {
 	switch {

@@ -47,6 +47,7 @@ type change struct {
 
 // Swap updates a ref between objects that the repository has, as a push would and by the same rules.
 // It returns the update that was made, which for a change to the merge queue is that of its branch.
+// Its ids are equal if the ref was already as asked.
 func (g *Gateway) Swap(ctx context.Context, c *Call, update protocol.Update) (protocol.Update, error) {
 	t := ticket{gateway: g, call: c}
 	defer t.end()
@@ -57,9 +58,9 @@ func (g *Gateway) Swap(ctx context.Context, c *Call, update protocol.Update) (pr
 		return update, Problemf(http.StatusConflict, "%s is not where you expected; read it again", update.Ref)
 	}
 	if branch, landing := mergequeue.Target(update.Ref); landing {
-		update = protocol.Update{Ref: branch, Old: result.Old, New: result.New}
+		update.Ref = branch
 	}
-	return update, result.Err
+	return protocol.Update{Ref: update.Ref, Old: result.Old, New: result.New}, result.Err
 }
 
 // update applies the updates that the caller may make, and returns a result for every one, in order.
@@ -77,6 +78,9 @@ func (g *Gateway) update(ctx context.Context, t *ticket, ch change) []push.Resul
 	for _, i := range permitted {
 		if err != nil {
 			results[i].Err = err
+		}
+		if results[i].Err == nil && results[i].Old == results[i].New { // With no swap, it was only a read.
+			results[i].Err = g.Confirm(ctx, c)
 		}
 		results[i].Err = explain(ctx, results[i].Err)
 		if g.Activity != nil {
@@ -184,6 +188,7 @@ func (ch *change) admit(ctx context.Context, t *ticket, ref string) error {
 func (g *Gateway) pushRequest(c *Call, ch change) push.Request {
 	return push.Request{
 		Repo: c.Repo, Pusher: c.Who.Name, User: c.Who.Person(), Scope: c.Scope, Commands: ch.updates,
+		Credential: c.Who.Issue(), Admin: c.Who.Access == auth.Admin,
 		Pack: ch.pack, Upload: ch.upload, Received: ch.received, Resent: ch.resent,
 		Nearby: func(ctx context.Context) []string { return g.Views.Nearby(ctx, c.Caller) },
 		Recheck: func(ctx context.Context, revision int64) (*cluster.State, error) {

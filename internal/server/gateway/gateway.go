@@ -8,6 +8,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -61,6 +62,8 @@ type Config struct {
 	Quotas  *quota.Meter
 	// PolicyWatermark, if not nil, is the oldest revision of the catalog that the shards are known to accept.
 	PolicyWatermark func() int64
+	// Touch, if not nil, fails unless a shard has lately been heard from, and so PolicyWatermark is recent.
+	Touch func(context.Context) error
 	// Forwarder, if not nil, shares the work of fetches with other gateways.
 	Forwarder *forward.Forwarder
 	// Activity, if not nil, is told of each attempt to update a ref.
@@ -129,7 +132,16 @@ func (x *exchange) run(ctx context.Context, work func(context.Context) error) (e
 	ctx, end := x.ticket.startBudget(ctx, limits)
 	defer end()
 	x.out.ctx = ctx
-	return explain(ctx, work(ctx))
+	if x.op == opPush { // Its swaps are refused to a revoked credential, and whatever it did must be told.
+		return explain(ctx, work(ctx))
+	}
+	if err := x.ticket.gateway.BeginRead(ctx); err != nil {
+		return explain(ctx, err)
+	}
+	x.out.confirm = func() error { return x.ticket.gateway.Confirm(ctx, x.Call) }
+	defer func() { x.out.confirm = nil }()
+	err = explain(ctx, work(ctx))
+	return cmp.Or(x.out.vet(), err)
 }
 
 // releaseShared gives back the permits and memory that other requests may be waiting for.

@@ -24,6 +24,8 @@ type output struct {
 	ticket *ticket
 	// client takes the answer. It sends whatever it is given at once.
 	client io.Writer
+	// confirm, if not nil, says whether the client may still be told what has been read for it.
+	confirm func() error
 
 	// header is that of an HTTP answer whose client accepts gzip, and gzip is set if the answer is so encoded.
 	header http.Header
@@ -72,13 +74,25 @@ func (o *output) flush() error {
 
 // send is flush for a few bytes, which cannot keep a request waiting for its client.
 func (o *output) send() error {
-	if o.err == nil && o.len > 0 {
+	if o.vet() == nil && o.err == nil && o.len > 0 {
 		o.begun = true
 		_, o.err = o.client.Write(o.buf[:o.len])
 		budget.Earn(o.ctx, o.len)
 	}
 	o.len = 0
 	return o.err
+}
+
+// vet drops what is held, and fails the answer, if the client may no longer have it.
+func (o *output) vet() error {
+	if o.confirm == nil || o.len == 0 {
+		return nil
+	}
+	err := o.confirm()
+	if err != nil {
+		o.len, o.err = 0, err
+	}
+	return err
 }
 
 // held returns the part of the answer that has not been sent.

@@ -69,7 +69,12 @@ func problemFrom(err error) *Problem {
 	if exceeded, ok := errors.AsType[*quota.Exceeded](err); ok {
 		return &Problem{http.StatusTooManyRequests, exceeded.Error()}
 	}
+	if _, ok := errors.AsType[*protocol.RemoteError](err); ok {
+		return Problemf(http.StatusBadRequest, "the request reports an error of the client's own")
+	}
 	switch {
+	case errors.Is(err, catalog.ErrRevoked):
+		return errRevoked
 	case errors.Is(err, refstore.ErrUnknown):
 		return errUnknown
 	case errors.Is(err, panics.ErrPanic):

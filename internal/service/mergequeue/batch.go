@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/objectdb"
@@ -94,7 +95,7 @@ func (l *Lander) recheck(ctx context.Context, watermark int64, tickets []*ticket
 		if t.result.Err != nil || repo == nil { // The push refuses a repository that is gone.
 			continue
 		}
-		if l.config.Policy.Credential(t.caller.Credential) == nil {
+		if (auth.Issue{ID: t.caller.Credential, Created: t.issued}).Revoked(l.config.Policy) {
 			return nil, &push.Refusal{Reason: push.Policy, Message: "your token or key was revoked while the change waited"}
 		}
 		if err := push.MayPush(repo, t.ref, t.pusher); err != nil {

@@ -145,7 +145,7 @@ func (l *Lander) Land(ctx context.Context, req push.Request, style Style, checke
 	start := time.Now()
 	target, _ := Target(req.Commands[0].Ref)
 	c := &change{repo: req.Repo, ref: target, style: style, pusher: req.Pusher, user: req.User, tip: req.Commands[0].New}
-	c.caller = budget.CallerOf(ctx)
+	c.caller, c.issued = budget.CallerOf(ctx), req.Credential.Created
 	result := push.Result{Err: l.check(ctx, req, c)}
 	checked()
 	if result.Err == nil {
@@ -312,8 +312,8 @@ type change struct {
 	// caller is whose share of the node the merge takes.
 	caller admit.Caller
 	tip    object.ID
-	// revision is that of a catalog which had the caller's credential.
-	revision int64
+	// issued says which issue of the caller's credential sent it, and revision is that of a catalog which had that.
+	issued, revision int64
 	// commits are those that the branch lacked, parents first, and pack is what they add to it.
 	commits []object.ID
 	pack    []byte

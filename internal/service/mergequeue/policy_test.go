@@ -3,6 +3,7 @@ package mergequeue
 import (
 	"context"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
@@ -27,7 +28,7 @@ func (l *laggard) Credential(string) *auth.Credential {
 	if l.revoked {
 		return nil
 	}
-	return &auth.Credential{}
+	return &auth.Credential{Created: time.Unix(0, 0)}
 }
 
 func TestAQueueThatHasNotHeardOfARevocationLandsNothingForIt(t *testing.T) {

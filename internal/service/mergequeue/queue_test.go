@@ -226,3 +226,21 @@ func TestOneCredentialCannotFillTheQueuesForOthers(t *testing.T) {
 		t.Errorf("with %d queued, another's change got %v", qs.changes, err)
 	}
 }
+
+func TestAnEditThatIsLandedAndUndoneLandsAgain(t *testing.T) {
+	for landedBefore := range 3 {
+		s := newSite(t, files{"flag": "off"})
+		s.land(s.git.Commit(files{"b": "1"}, s.first), Rebase)
+		var requests []push.Request
+		tip := s.first
+		for i, flag := range []string{"on", "off", "on"} {
+			if tip = s.git.Commit(files{"flag": flag}, tip); i < landedBefore {
+				s.land(tip, Rebase)
+			} else {
+				requests = append(requests, s.request(tip))
+			}
+		}
+		s.together(requests...)
+		s.want(6, files{"flag": "on", "ahead": "1", "b": "1"})
+	}
+}

@@ -2,7 +2,6 @@ package push
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 
 	"golang.org/x/sync/errgroup"
@@ -11,20 +10,22 @@ import (
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/reflog"
 	"coppice.dev/coppice/internal/store/index"
-	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/panics"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
-// commit swaps the ref's record, which is the commit point (I3). No push is acknowledged until its commits
-// are in the index too, since that is how a fetch by id finds them.
+// commit swaps the ref's record, which is the commit point (I3). The commits go into the index first,
+// since that is how they are found by id, and the gateway may not outlive its swap.
 func (p *push) commit(ctx context.Context, u *update, b *build) error {
 	watch := startWatch()
 	if b.indexed == nil {
 		b.indexed = p.startIndexing(ctx, u, b)
-	} else if b.PendingPack.Shortfall() == nil {
-		// The entries have had as long as the pack's copies, so waiting for them first costs no trip.
-		if err := b.indexed(); err != nil {
+	}
+	if err := b.indexed(); err != nil {
+		return err
+	}
+	if !u.current.Exists() && !u.New.IsZero() {
+		if err := p.refuseNamesake(ctx, u.Ref); err != nil {
 			return err
 		}
 	}
@@ -57,20 +58,11 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 	for _, id := range b.roots {
 		p.incoming.place(id, record.Line)
 	}
-
-	if err := b.indexed(); err != nil {
-		return notIndexed(err)
-	}
 	if b.PendingPack != nil {
 		watch.lap(stageSwap)
 		p.store.Tidy(ctx, record)
 	}
 	return nil
-}
-
-// notIndexed is the answer for a ref that has moved, and so has not failed, but cannot be acknowledged.
-func notIndexed(cause error) error {
-	return fmt.Errorf("%w: the commits are not in the index: %s", refstore.ErrUnknown, cause.Error())
 }
 
 // startIndexing begins to write the index entries of a build's roots, and with them the caller's own.
@@ -106,17 +98,4 @@ func (p *push) startIndexing(ctx context.Context, u *update, b *build) (wait fun
 		return nil
 	})
 	return saving.Wait
-}
-
-// indexReplayed writes the entry of a tip that a small push finds in place. The push may be a replay of
-// one that moved the ref and did not live to see the index written.
-func (p *push) indexReplayed(ctx context.Context, u *update) error {
-	r := u.current
-	if !p.alone() || !r.Exists() || r.Line.Len() == 0 || u.Ref == p.Repo.Trunk {
-		return nil
-	}
-	if err := p.store.Index.Put(ctx, objectdb.RootEntry(p.Repo.ID, r.Tip, r.Line.Name, clock.Now())); err != nil {
-		return notIndexed(err)
-	}
-	return nil
 }

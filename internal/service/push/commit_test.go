@@ -144,26 +144,22 @@ func TestAPushWhoseReplyIsLostDoesNotApplyAgainOnceForcesRestoreItsOldTip(t *tes
 	})
 }
 
-func TestNeitherAPushNorItsReplayIsAcknowledgedWithoutItsIndexEntry(t *testing.T) {
+func TestNoRefMovesWithoutItsIndexEntry(t *testing.T) {
 	optimistically(t, func(t *testing.T, c *Cluster, git *Client, _ object.ID, through func(refstore.Store) *Cluster) {
 		gateway := through(c.Refs)
 		gateway.Store.Index = unwritable{c.Index}
+		tries := 0
 		untilEarly(t, gateway, git, func(tip object.ID, pack []byte, err error) bool {
-			moved := c.Record(topic).Tip == tip
-			if _, refused := errors.AsType[*push.Refusal](err); err == nil || refused || moved != errors.Is(err, refstore.ErrUnknown) {
+			_, refused := errors.AsType[*push.Refusal](err)
+			if moved := c.Record(topic).Tip == tip; err == nil || refused || moved || errors.Is(err, refstore.ErrUnknown) {
 				t.Fatalf("with no index the push gave %v, and moved=%v", err, moved)
-			}
-			if !moved {
-				return false
-			}
-			if err := gateway.Try(topic, tip, pack); !errors.Is(err, refstore.ErrUnknown) {
-				t.Errorf("with no index its replay gave %v", err)
 			}
 			c.Push(topic, tip, pack)
 			if _, found, err := c.Store.NewReader(c.Repo).Discover(t.Context(), tip); !found {
-				t.Errorf("the replay was acknowledged, and its commit is not in the index (%v)", err)
+				t.Errorf("the repeat was acknowledged, and its commit is not in the index (%v)", err)
 			}
-			return true
+			tries++
+			return tries == 10
 		})
 	})
 }

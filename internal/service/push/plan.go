@@ -62,6 +62,7 @@ func (pl *plan) chooseLine(ctx context.Context, tip *node, u *update) (*line.Lin
 		return line.New(u.Ref), nil
 	}
 	forward, err := pl.isFastForward(ctx, tip, u.current)
+	forward = forward && !strings.HasPrefix(u.Ref, tagsPrefix) // Git moves a tag only with --force.
 	own, rule := u.current.Line, pl.push.Repo.RuleFor(u.Ref)
 	switch {
 	case err != nil:

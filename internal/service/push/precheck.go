@@ -148,7 +148,7 @@ func (p *push) compare(ctx context.Context, u *update) {
 	case p.CreateOnly && exists && (u.current.Tip != u.New || u.current.Pusher != p.author()):
 		u.finish(refuse(Exists, "the ref already exists, and -o create-only was given"))
 	case u.current.Tip == u.New:
-		u.finish(p.indexReplayed(ctx, u))
+		u.finish(nil)
 	case u.current.Tip == u.Old:
 	case !exists:
 		u.finish(errStaleInfo)

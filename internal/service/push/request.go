@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/git/protocol"
@@ -16,7 +17,10 @@ type Request struct {
 	Repo *cluster.Repo
 	// Pusher is the name of the caller's token, and User the name that they gave with it.
 	Pusher, User string
-	Commands     []protocol.Update
+	// Credential is the record of that token, and Admin says that it is an administrator's.
+	Credential auth.Issue
+	Admin      bool
+	Commands   []protocol.Update
 	// Pack is a pack that is all in memory. Upload is one that is still arriving, at its sender's pace,
 	// and is not read unless some ref may need it. Both are nil if no pack was sent.
 	Pack   []byte

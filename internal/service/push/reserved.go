@@ -1,11 +1,13 @@
 package push
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/repo/refdb"
 )
 
 // RefuseReserved gives an error to each result that has none, if only an administrator may change its ref.
@@ -13,6 +15,8 @@ import (
 //
 //   - refs/replace/X makes Git show another object in place of X.
 //   - refs/heads/HEAD collides with every clone's origin/HEAD, and refs/tags/HEAD makes HEAD ambiguous.
+//   - Git looks even for a full name under refs/, refs/heads/, refs/tags/ and refs/remotes/, so
+//     refs/refs/for/main would swallow every change for the merge queue.
 //   - Git takes a short name for a tag before a branch, so with refs/tags/main, "git pull origin main"
 //     pulls the tag. That matters for trunk and for protected branches. Others may share a name.
 //   - On macOS and Windows, a clone stores refs/heads/Main in the same file as refs/heads/main.
@@ -55,9 +59,13 @@ func isReserved(ref string) bool {
 		rest, ok := strings.CutPrefix(ref, name)
 		return ok && (rest == "" || rest[0] == '/')
 	}
-	return within("refs/replace") || within("refs/heads/head") || within("refs/heads/refs") || within("refs/tags/refs") ||
+	return within("refs/replace") || within("refs/heads/head") ||
+		within("refs/refs") || within("refs/heads/refs") || within("refs/tags/refs") || within("refs/remotes/refs") ||
 		ref == "refs/tags/head" || ref == "refs/tags/origin" || ref == "refs/tags/origin/head"
 }
+
+// branchAliases are what people put before a branch's name.
+var branchAliases = []string{"heads/", "origin/", "remotes/origin/", ""}
 
 // shadowed returns trunk or the protected branch for which Git would take a ref, if there may be one. Git
 // tries a name under refs/ and refs/tags/ first, and people also call a branch heads/X or origin/X.
@@ -69,7 +77,7 @@ func shadowed(repo *cluster.Repo, ref string) (string, bool) {
 		return "", false
 	}
 	name := strings.TrimPrefix(strings.TrimPrefix(ref, "refs/"), "tags/")
-	for _, alias := range []string{"heads/", "origin/", "remotes/origin/", ""} {
+	for _, alias := range branchAliases {
 		rest, ok := strings.CutPrefix(name, alias)
 		if branch := headsPrefix + rest; ok && strings.EqualFold(branch, repo.Trunk) {
 			return repo.Trunk, true
@@ -78,6 +86,58 @@ func shadowed(repo *cluster.Repo, ref string) (string, bool) {
 		}
 	}
 	return "", false
+}
+
+// refuseNamesake refuses to create a ref if Git could take it for a protected one that exists, or the other way round.
+// An administrator may give a protected ref a namesake, but may not overlook one that is there first.
+//
+// It comes just before the swap, since a client can hold a push open for as long as it likes.
+func (p *push) refuseNamesake(ctx context.Context, ref string) error {
+	others := standIns(p.Repo, ref)
+	if !p.Admin {
+		others = append(others, stoodInFor(p.Repo, ref)...)
+	}
+	if len(others) == 0 {
+		return nil
+	}
+	records, errs := p.store.RefDB.ReadAll(ctx, p.Repo.ID, append(others, ref))
+	if err := cmp.Or(errs...); err != nil || records[len(others)].Exists() {
+		return err
+	}
+	if at := slices.IndexFunc(records, (*refdb.Record).Exists); at >= 0 {
+		return refuse(Policy, "%s exists, and Git would confuse the two, of which one is protected; "+
+			"choose another name, or have that one deleted", others[at])
+	}
+	return nil
+}
+
+// standIns returns the refs that Git may take for a ref, if that is protected. Only an administrator can have made trunk's.
+func standIns(repo *cluster.Repo, ref string) (others []string) {
+	if ref == repo.Trunk || !repo.RuleFor(ref).Protects() {
+		return nil
+	}
+	if name, ok := strings.CutPrefix(ref, tagsPrefix); ok {
+		others = []string{"refs/" + name, headsPrefix + name} // "git clone --branch" tries a branch first.
+	} else if name, ok := strings.CutPrefix(ref, headsPrefix); ok {
+		others = []string{"refs/" + name}
+		for _, alias := range branchAliases {
+			others = append(others, tagsPrefix+alias+name)
+		}
+	}
+	return others
+}
+
+// stoodInFor returns the protected refs for which Git may take a ref.
+func stoodInFor(repo *cluster.Repo, ref string) (others []string) {
+	if branch, ok := shadowed(repo, ref); ok {
+		others = append(others, branch)
+	}
+	for _, prefix := range []string{headsPrefix, "refs/"} {
+		if name, ok := strings.CutPrefix(ref, prefix); ok && ref != repo.Trunk && repo.RuleFor(tagsPrefix+name).Protects() {
+			others = append(others, tagsPrefix+name)
+		}
+	}
+	return others
 }
 
 func errShadows(branch string) error {

@@ -29,6 +29,7 @@ type Pool struct {
 	shards            sync.Map // cluster.ShardID to *Shard
 	termCalls         sync.Map // a node's address to the batcher of calls for its terms
 	termTiming        rpc.Timing
+	touches           touches
 }
 
 // NewPool returns a pool for the shards that the catalog lists.

@@ -44,6 +44,8 @@ var (
 	MethodRaise = Method{Name: "refs.raise"}
 	// MethodReport reads the slot table.
 	MethodReport = Method{Name: "refs.report"}
+	// MethodTouch asks for nothing but the watermarks that come with every reply.
+	MethodTouch = Method{Name: "refs.touch"}
 	// MethodStats describes the shard.
 	MethodStats = Method{Name: "refs.stats", Poll: time.Second}
 	// MethodReceive has a destination start a migration.

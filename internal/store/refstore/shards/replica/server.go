@@ -49,6 +49,7 @@ func NewServer(calls *rpc.Server, pool *conn.Pool, precondition refstore.Precond
 		proto.MethodWatch:   (*replica).serveWatch,
 		proto.MethodRaise:   (*replica).serveRaise,
 		proto.MethodReport:  (*replica).serveReport,
+		proto.MethodTouch:   (*replica).serveTouch,
 		proto.MethodStats:   (*replica).serveStats,
 		proto.MethodReceive: (*replica).serveReceive,
 		proto.MethodFollow:  (*replica).serveFollow,

@@ -30,6 +30,10 @@ func (r *replica) serveStats(ctx context.Context, _ []byte, out *proto.Response)
 	return nil
 }
 
+func (r *replica) serveTouch(ctx context.Context, _ []byte, _ *proto.Response) error {
+	return r.withFreshSnapshot(ctx, brief, func(snapshot) error { return nil })
+}
+
 // keyCount is the last count of a shard's keys.
 type keyCount struct {
 	mu       sync.Mutex

@@ -1,0 +1,13 @@
+# Commits whose index entries were never written were said not to be in the repository
+
+**How it showed.** A gateway lost the index as it sent a swap. The ref moved, and later its commits could be neither tagged nor
+restored.
+
+**Cause.** A small push wrote its entries beside the swap, and a replay wrote only the tip's.
+
+**Fix.** The entries are on a quorum before the swap, on every path. The code for an unknown outcome and for replays is gone.
+
+**Cost.** Up to one more round trip for a small push.
+
+**Test.** `TestCommitsWhoseIndexEntriesWereNeverWrittenAreStillInTheRepository` in `internal/server/api`, and
+`TestNoRefMovesWithoutItsIndexEntry` in `internal/service/push`.

@@ -1,0 +1,12 @@
+# A writer's ref `refs/refs/for/main` swallowed everyone's changes for the merge queue
+
+**How it showed.** Pushes to `refs/for/main` succeeded, moved that ref, and landed nothing.
+
+**Cause.** Git looks for a destination under all its rules, even one that is given in full. Two of the four namespaces were not
+reserved.
+
+**Fix.** `refs/refs` and `refs/remotes/refs` are reserved too.
+
+**Cost.** None.
+
+**Test.** `doubled-refs-prefix.txtar` in `test/scenarios/testdata`.
