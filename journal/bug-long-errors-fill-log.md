@@ -4,7 +4,7 @@
 
 **Cause.** The log was bounded in lines and not in their length.
 
-**Fix.** An error is cut to 1 KiB, and a client's own error is a bad request.
+**Fix.** An error is cut to 768 bytes, and a client's own error is a bad request.
 
 **Cost.** None.
 

@@ -136,6 +136,7 @@ func TestPolicyIsReplacedByCompareAndSwap(t *testing.T) {
 
 func TestRefsMoveOnlyByCompareAndSwapAndAreLogged(t *testing.T) {
 	n := start(t, nil)
+	n.Catalog.Update(t.Context(), func(s *cluster.State) error { s.Grace = time.Hour; return nil })
 	n.Catalog.UpdateRepo(t.Context(), "demo", func(r *cluster.Repo) error { r.Listing.Limit, r.LogRetention = 1, day; return nil })
 	second := n.Client.Commit(pushtest.Files{"a": "b"}, n.First)
 	n.Cluster.Push(pushtest.Trunk, second, n.Client.Pack(second, n.First))

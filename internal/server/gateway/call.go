@@ -109,7 +109,7 @@ func (c *Call) Actor() audit.Actor {
 }
 
 // maxLoggedErrorBytes bounds an error in the log, since it may quote the client (I7).
-const maxLoggedErrorBytes = 1 << 10
+const maxLoggedErrorBytes = 768
 
 // log leaves out the user name, because people put tokens there. An error may quote one that was
 // put anywhere else.
