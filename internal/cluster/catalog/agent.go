@@ -78,7 +78,7 @@ func Open(cfg Config) (*Agent, error) {
 		Catalog: &Catalog{replica: m, origin: f}, cfg: cfg, follower: f,
 		leader: &leader{host: cfg.Host, replica: m, followers: newFollowers()},
 	}
-	a.reach = newReach(a)
+	a.reach, a.trusting = newReach(a), a.trustingNodes
 	f.uncalled = a.reach.uncalled.Load
 	a.cachedCheck = a.State().Redundancy.Since
 	cached, _ := a.Self()

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"coppice.dev/coppice/internal/cluster"
 )
@@ -23,6 +24,8 @@ type cache struct {
 	path string
 	file *os.File // nil if the next write must be a whole one
 	room int      // the bytes that may still be appended
+	// revision is that of the last change to have been stored.
+	revision atomic.Int64
 }
 
 // Cached returns the State in the cache at path, which is empty if there is none.
@@ -47,6 +50,7 @@ func (c *cache) load(m *replica) error {
 		if _, err := m.apply(m.position(), next); err != nil {
 			return err
 		}
+		c.revision.Store(next.Revision)
 	}
 	return nil
 }

@@ -62,6 +62,8 @@ func refusef(format string, args ...any) error { return Refusal(fmt.Sprintf(form
 type Catalog struct {
 	*replica
 	origin origin
+	// trusting names the nodes whose disks may still say that disks are trusted. It is nil if there are no nodes to ask.
+	trusting func(context.Context) []string
 	// editing makes this node's updates take turns, which spares them conflicts with each other.
 	editing sync.Mutex
 	// advancing lets one call of NextEpoch at a time advance the epoch, for all that are waiting.

@@ -222,6 +222,8 @@ func (f *follower) apply(from head, c change) (bool, error) {
 		}
 		if err := f.cache.record(f.replica, c); err != nil {
 			slog.Warn("cannot cache the catalog on disk", "error", err)
+		} else {
+			f.cache.revision.Store(c.Revision)
 		}
 	}
 	return applied, err

@@ -11,10 +11,14 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 // ErrInvalid means that a setting cannot have the value.
 var ErrInvalid = errors.New("invalid value")
+
+const trustDisks = "trust-disks"
 
 // settingTable describes every field of cluster.Settings. The API, the command line and the check of
 // each node's flags all follow from it.
@@ -23,7 +27,7 @@ var settingTable = []settingRow{
 		func(s *cluster.Settings) *time.Duration { return &s.Grace }, parseDuration),
 	setting("replace-after", "10m", "how long a node may be silent before it is replaced",
 		func(s *cluster.Settings) *time.Duration { return &s.ReplaceAfter }, parseDuration),
-	setting("trust-disks", "false", "let a majority of intact disks resume a group; only if none is ever rolled back",
+	setting(trustDisks, "false", "let a majority of intact disks resume a group; only if none is ever rolled back",
 		func(s *cluster.Settings) *bool { return &s.TrustDisks }, parseBool),
 	setting("bucket", "", "the S3 address at which bulk history is kept",
 		func(s *cluster.Settings) *string { return &s.Bucket }, parseBucket),
@@ -93,7 +97,8 @@ func (c *Catalog) Settings() (all []Setting) {
 	return all
 }
 
-// Set changes a setting, or fails with ErrNotFound or ErrInvalid.
+// Set changes a setting, or fails with ErrNotFound or ErrInvalid. It returns a Refusal if trust-disks has been turned
+// off, and some node may not know.
 func (c *Catalog) Set(ctx context.Context, name, value string) (Setting, error) {
 	i := slices.IndexFunc(settingTable, func(row settingRow) bool { return row.name == name })
 	if i < 0 {
@@ -107,7 +112,32 @@ func (c *Catalog) Set(ctx context.Context, name, value string) (Setting, error) 
 		}
 		return err
 	})
+	if err == nil && name == trustDisks && value == "false" && c.trusting != nil {
+		if names := c.trusting(ctx); len(names) > 0 {
+			err = refusef("the change is saved, but %s may not have it, and would still trust an old disk; restore no node "+
+				"until this command succeeds, which it will once every node is back or has been removed", list(names, "and"))
+		}
+	}
 	return Setting{name, value, row.help}, err
+}
+
+// trustingNodes waits a moment for the nodes that can be members to store this node's copy, and names those that do not.
+func (a *Agent) trustingNodes(ctx context.Context) []string {
+	state, began := a.State(), time.Now()
+	nodes := slices.DeleteFunc(sortedNodes(state), func(node cluster.Node) bool {
+		return !node.Roles.Has(cluster.RoleRefs) && !slices.Contains(state.CatalogMembers, node.Addr)
+	})
+	names := make([]string, len(nodes))
+	forEach(nodes, func(i int, node cluster.Node) {
+		names[i] = node.Name
+		for pause := time.Duration(0); time.Since(began) < timeouts.CatalogCall && wait.For(ctx, pause); pause = maxSearchPause {
+			if pong := a.ping(ctx, node); pong != nil && pong.Stored >= state.Revision && !pong.TrustsDisks {
+				names[i] = ""
+				return
+			}
+		}
+	})
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
 }
 
 // Flags is what one node's configuration says of the cluster's settings: values by name, in the form

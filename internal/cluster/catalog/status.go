@@ -120,6 +120,9 @@ type pong struct {
 	Trouble string `json:",omitempty"`
 	// Following is the revision of its catalog, or zero if it is not hearing from the catalog group.
 	Following int64
+	// Stored is the revision of the catalog on its disk, and TrustsDisks is that setting as it has it.
+	Stored      int64
+	TrustsDisks bool `json:",omitempty"`
 	// Redundancy is the latest check that it knows of, and Progress its share of that.
 	Redundancy int64
 	Progress   cluster.CheckProgress
@@ -138,6 +141,7 @@ func (a *Agent) pong(context.Context, struct{}) (pong, error) {
 	reply := pong{
 		Ready: a.ready(), Leaving: self.Leaving, Redundancy: state.Redundancy.Since,
 		Version: cfg.Version, Members: len(cfg.Host.Members()), Flags: cfg.Flags,
+		Stored: a.follower.cache.revision.Load(), TrustsDisks: state.TrustDisks,
 		Rebuilding: cfg.Rebuilding != nil && cfg.Rebuilding(), Stopping: cfg.Stopping != nil && cfg.Stopping(),
 	}
 	if a.follower.following.Load() {

@@ -1,9 +1,11 @@
 package etcdgroup
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -39,35 +41,41 @@ func discard(dir string) error {
 	return os.RemoveAll(trash)
 }
 
-// A rebuild note lies beside a member's folder from before that is cleared until the member has caught up.
-// It keeps half a copy from passing for an intact disk. And it holds the membership, which the cleared
-// disk may have been the only one within reach to know: the others could be old disks and former members.
+// A rebuild note lies beside a member's folder from before that is cleared until the member has caught up, and for good
+// if the member has left. It keeps half a copy from passing for an intact disk. And it holds the membership, which the
+// cleared disk may have been the only one within reach to know: the others could be old disks and former members.
 func rebuildNote(dir string) string { return dir + ".refilling" }
 
-func beginRebuild(dir string, known Membership) error {
-	text, err := json.Marshal(known)
+func noteLine(body []byte) []byte { return fmt.Appendf(nil, "%08x %s", crc32.ChecksumIEEE(body), body) }
+
+// writeNote replaces the note in one step, as a crash sees it.
+func writeNote(dir string, known Membership) error {
+	body, err := json.Marshal(known)
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(rebuildNote(dir), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := os.OpenFile(rebuildNote(dir)+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(text)
-	return errors.Join(err, file.Sync(), file.Close(), syncFolders(filepath.Dir(dir)))
+	_, err = file.Write(noteLine(body))
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(file.Name(), rebuildNote(dir)), syncFolders(filepath.Dir(dir)))
 }
 
-// readRebuild reports whether there is a note, and returns as much of it as can be read.
-func readRebuild(dir string) (known Membership, rebuilding bool) {
+// readNote reports whether there is a note, and returns its membership unless that is damaged.
+func readNote(dir string) (known Membership, exists bool) {
 	text, err := os.ReadFile(rebuildNote(dir))
-	if json.Unmarshal(text, &known) != nil {
+	if _, body, _ := bytes.Cut(text, []byte(" ")); !bytes.Equal(text, noteLine(body)) || json.Unmarshal(body, &known) != nil {
 		known = Membership{}
 	}
 	return known, !errors.Is(err, fs.ErrNotExist)
 }
 
-// endRebuild cannot fail, since a note that stays costs only a wait for every voter.
-func endRebuild(dir string) {
+// removeNote cannot fail, since a note that stays costs only a wait for every voter.
+func removeNote(dir string) {
 	if os.Remove(rebuildNote(dir)) == nil {
 		_ = syncFolders(filepath.Dir(dir))
 	}

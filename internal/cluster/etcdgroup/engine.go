@@ -73,7 +73,9 @@ func (m *Member) startEngine(how startOptions) (e *engine, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
-	e = &engine{EtcdServer: server, raft: *raftNodeOf(server), sender: interceptMessages(server, how.mark, m.interrupt)}
+	e = &engine{EtcdServer: server}
+	e.interceptElections(how.mark)
+	e.sender = interceptMessages(server, how.mark, m.interrupt)
 	e.public = &Server{e}
 	server.Start()
 	e.peers = e.listingOnlyAsLeader(etcdhttp.NewPeerHandler(cfg.Logger, server))

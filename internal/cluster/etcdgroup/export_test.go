@@ -4,6 +4,7 @@ import (
 	"context"
 
 	dto "github.com/prometheus/client_model/go"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 
 	"coppice.dev/coppice/internal/cluster/rpc"
 )
@@ -36,6 +37,35 @@ func (h *Host) ClaimSlow(members func() []uint64) {
 func (m *Member) Stand(ctx context.Context) {
 	e := m.engine.Load()
 	m.stand(ctx, e, e.Lead())
+}
+
+// Position counts the voters that a running member's Raft has come to, and says where its log ends.
+func (m *Member) Position() (voters int, last uint64) {
+	if e := m.engine.Load(); e != nil {
+		return len(e.raft.Status().Config.Voters.IDs()), e.lastEntry().Index
+	}
+	return 0, 0
+}
+
+// Deafen keeps the other members' Raft messages from a running member, until it stops.
+func (m *Member) Deafen() { m.engine.Load().sender.Pause() }
+
+// PauseBeforeGuard makes an etcd of a member that has yet to rejoin, and calls pause before it posts the guard. It returns
+// the leader that Raft had heard from by then.
+func (m *Member) PauseBeforeGuard(pause func()) (leader uint64, err error) {
+	cfg, err := m.engineConfig(startOptions{})
+	if err != nil {
+		return 0, err
+	}
+	server, err := etcdserver.NewServer(cfg)
+	if err != nil {
+		return 0, err
+	}
+	pause()
+	leader = (*raftNodeOf(server)).Status().Lead
+	server.Start()
+	server.HardStop()
+	return leader, nil
 }
 
 // Suspicions counts those of all members in the process.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
@@ -90,4 +91,151 @@ func TestAWipedMemberDoesNotElectThoseWhoMissedAReplacement(t *testing.T) {
 			s.check(b)
 		})
 	}
+}
+
+// Node 2 is replaced and stays off. Node 1 is replaced and drops its data. The disk of node 0 is then put back from before
+// both. The three are the whole of the old membership, and two have logs, so node 1 must say what it knows.
+func TestAFormerMemberSaysWhoStayed(t *testing.T) {
+	s := begin(t, 3)
+	rollBack := s.backUp(0)
+	s.Stop(2)
+	for _, i := range []int{2, 1} {
+		successor := s.Replace(i)
+		grouptest.Await(t, "the replacement", func() bool { return s.reports(successor).Matches(s.Plan()) })
+	}
+	<-s.Nodes[1].Member.Done()
+	s.write(5)
+
+	s.stop(0, 3, 4)
+	rollBack()
+	s.launch(0, 2)
+	s.staysDown(0)
+	s.Stop(1) // It knows after a restart too.
+	s.Launch(1)
+	s.staysDown(0)
+	s.launch(3, 4)
+	s.check(0, 3, 4)
+}
+
+// recoverFrom makes node i the only voter, once the others are stopped.
+func (s *story) recoverFrom(i int) {
+	s.t.Helper()
+	grouptest.Await(s.t, "the group to be stuck", func() bool { return s.reports(i).Stuck() })
+	_, err := etcdgroup.Recover(s.t.Context(), s.Nodes[i].Client, s.ID, s.Plan().Addrs())
+	s.must(err)
+}
+
+func (s *story) awaitVoters(count int) {
+	s.t.Helper()
+	grouptest.Await(s.t, fmt.Sprint(count, " voters"), func() bool {
+		reports := s.reports(0)
+		return len(reports[reports.Leader()].Members.Voters()) == count
+	})
+}
+
+// After a recovery the group grows from one voter. A minority of its disks are put back from that time, and start first.
+// With any member that has been away since, they are all the voters that they know of.
+func TestOldDisksOfAGroupThatHasGrownWaitForItsPlan(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ size, voters, old int }{
+		"the only voter": {3, 1, 1}, "two voters of five": {5, 2, 2}, "two of three voters of five": {5, 3, 2},
+	} {
+		for _, trusted := range []bool{false, true} {
+			if trusted && c.voters > c.old {
+				continue // The operator is told that a member which is away may still trust disks.
+			}
+			t.Run(fmt.Sprint(name, ", trusted then: ", trusted), func(t *testing.T) {
+				s := begin(t, c.size)
+				if trusted {
+					s.TrustDisks()
+				}
+				all := []int{0, 1, 2, 3, 4}[:c.size]
+				s.stop(all[1:]...)
+				s.recoverFrom(0)
+				s.launch(all[1:c.voters]...)
+				s.awaitVoters(c.voters)
+				s.check(all[:c.voters]...)
+				s.stop(all...)
+				var rollBacks []func()
+				for i := range c.voters { // The others stand for members that were cut off from now on.
+					rollBacks = append(rollBacks, s.copyDisk(i))
+				}
+
+				s.launch(all...)
+				s.awaitVoters(c.size)
+				s.stop(all[c.old:c.voters]...)
+				s.write(5)
+				s.stop(all...)
+				for _, rollBack := range rollBacks {
+					rollBack()
+				}
+				s.launch(all[:c.voters]...)
+				s.staysDown(all[:c.voters]...)
+				s.DistrustDisks()
+				s.launch(all[c.voters:]...)
+				s.check(all...)
+			})
+		}
+	}
+}
+
+// A log from before a recovery would be caught up through the time when its member was the only voter.
+func TestALogFromBeforeARecoveryWaitsForALeader(t *testing.T) {
+	s := begin(t, 3)
+	rollBack := s.backUp(0)
+	s.stop(1, 2)
+	s.recoverFrom(0)
+	s.launch(1, 2)
+	s.awaitVoters(3)
+	s.write(5)
+	s.stop(0, 1, 2)
+	rollBack()
+
+	// Node 2 reports, but never starts, so there is no leader without node 0.
+	claimed := s.launchAlone(2)
+	s.Stop(2)
+	silence := s.impersonate(2, claimed)
+	s.launch(0, 1)
+	grouptest.Await(t, "node 1 to start", func() bool { return s.reports(1)[s.Nodes[1].Addr].Phase == etcdgroup.CatchingUp })
+	time.Sleep(time.Second)
+	if phase := s.reports(0)[s.Nodes[0].Addr].Phase; phase != etcdgroup.Waiting {
+		t.Errorf("the old disk is %s", phase)
+	}
+	silence()
+	s.Launch(2)
+	s.check(0, 1, 2)
+}
+
+// An empty disk is sent a short log from its start, a megabyte at a time. The member is cut off in the stretch in which
+// it was the only voter.
+func TestAMemberThatIsTheOnlyVoterOfAPastStretchDoesNotStand(t *testing.T) {
+	s := begin(t, 3)
+	s.stop(1, 2)
+	s.recoverFrom(0)
+	aloneFrom := s.etcd(0).AppliedIndex()
+	for range 20 {
+		_, err := s.etcd(0).Put(t.Context(), &pb.PutRequest{Key: []byte("bulk"), Value: make([]byte, 1<<20)})
+		s.must(err)
+	}
+	s.launch(1, 2)
+	s.awaitVoters(3)
+	s.write(5)
+	s.Stop(0)
+	s.wipe(0)
+	s.Launch(0)
+
+	member := s.Nodes[0].Member
+	for end := time.Now().Add(time.Minute); member.Server() == nil && time.Now().Before(end); time.Sleep(100 * time.Microsecond) {
+		if _, last := member.Position(); last > aloneFrom {
+			member.Deafen()
+			break
+		}
+	}
+	for end := time.Now().Add(2 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		if voters, _ := member.Position(); voters == 1 && s.reports(0)[s.Nodes[0].Addr].Leads {
+			t.Fatal("a member that lacks acknowledged writes has elected itself")
+		}
+	}
+	s.Restart(0)
+	s.check(0, 1, 2)
 }

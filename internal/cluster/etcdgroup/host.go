@@ -118,15 +118,18 @@ func (h *Host) forget(g Group) {
 func (h *Host) groupDir(g Group) string { return filepath.Join(h.dir, Name(g)) }
 
 // report answers for a group that this node has never heard of too: a node that lost its disk may
-// not know which groups are waiting for it to say so.
+// not know which groups are waiting for it to say so. For one that it has left, it says who stayed.
 func (h *Host) report(_ context.Context, g Group) (Report, error) {
 	report := Report{Phase: Waiting}
 	if m := h.Member(g); m != nil {
 		report = m.report()
 	} else if h.Stores(g) {
 		report.Phase = Inspecting
+	} else {
+		report.Membership, report.Rebuilding = readNote(h.groupDir(g))
 	}
-	report.Founded = !h.plan(g).MayFound
+	report.Plan = h.plan(g)
+	report.Founded = !report.Plan.MayFound
 	return report, nil
 }
 

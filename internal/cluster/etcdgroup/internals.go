@@ -12,6 +12,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"reflect"
 	"slices"
@@ -45,23 +46,31 @@ var (
 	raftNodeOf  = raftField[raft.Node]("Node")
 	raftLogOf   = raftField[*raft.MemoryStorage]("raftStorage")
 	transportOf = raftField[rafthttp.Transporter]("transport")
+	streamsOf   = field[rafthttp.Transport, http.RoundTripper]("streamRt")
 )
 
-// raftField returns the way to a field of EtcdServer.r. It panics unless that field exists and is a T, so a
-// program built with an etcd that differs does not start.
 func raftField[T any](name string) func(*etcdserver.EtcdServer) *T {
-	outer, _ := reflect.TypeFor[etcdserver.EtcdServer]().FieldByName("r")
-	if outer.Type == nil || outer.Type.Kind() != reflect.Struct {
-		panic("etcdgroup: this etcd has no struct EtcdServer.r")
+	return field[etcdserver.EtcdServer, T]("r", name)
+}
+
+// field returns the way to a field of an S, through the structs that are named before it. It panics unless that field
+// exists and is a T, so a program built with an etcd that differs does not start.
+func field[S, T any](names ...string) func(*S) *T {
+	at, path := reflect.TypeFor[S](), []int(nil)
+	for _, name := range names {
+		var found reflect.StructField
+		if at.Kind() == reflect.Struct {
+			found, _ = at.FieldByName(name)
+		}
+		if found.Type == nil {
+			panic(fmt.Sprintf("etcdgroup: in this etcd %v has no field %s", at, name))
+		}
+		at, path = found.Type, append(path, found.Index...)
 	}
-	inner, _ := outer.Type.FieldByName(name)
-	if want := reflect.TypeFor[T](); inner.Type != want {
-		panic(fmt.Sprintf("etcdgroup: in this etcd the type of EtcdServer.r.%s is %v, not %v", name, inner.Type, want))
+	if want := reflect.TypeFor[T](); at != want {
+		panic(fmt.Sprintf("etcdgroup: in this etcd the type of the field %v is %v, not %v", names, at, want))
 	}
-	path := slices.Concat(outer.Index, inner.Index)
-	return func(server *etcdserver.EtcdServer) *T {
-		return (*T)(reflect.ValueOf(server).Elem().FieldByIndex(path).Addr().UnsafePointer())
-	}
+	return func(s *S) *T { return (*T)(reflect.ValueOf(s).Elem().FieldByIndex(path).Addr().UnsafePointer()) }
 }
 
 // lastEntry returns the end of the log, which etcd adds to after its fsync and before its acknowledgement.
@@ -92,23 +101,45 @@ func (s *Server) InternalsForTest() Internals {
 // etcd has no hook for them, so its transport is wrapped in both directions. This assumes that every vote and
 // acknowledgement passes through Send, and every incoming message through Process. It also assumes that a
 // heartbeat's commit index may be lowered, since Raft never moves its own back.
+//
+// etcd starts its transport before it can be wrapped. Messages come in by the peer handler, which is not served until
+// then, and by the streams that the transport dials. So a stream is granted only if it is dialled with guardedHeader.
 
 // interceptMessages must be called before the server starts.
 func interceptMessages(server *etcdserver.EtcdServer, mark watermark, interrupt func(error)) *sender {
-	field := transportOf(server)
-	transport := (*field).(*rafthttp.Transport)
+	slot := transportOf(server)
+	transport := (*slot).(*rafthttp.Transport)
 	guard := &staleAckGuard{Raft: transport.Raft, mark: mark, interrupt: interrupt}
 	// The transport has begun to dial, and each peer keeps the receiver that it began with. So they begin again.
 	transport.RemoveAllPeers()
 	transport.Raft = guard
+	*streamsOf(transport) = guardedDialer{*streamsOf(transport)}
 	for _, member := range server.Cluster().Members() {
 		if member.ID != server.MemberID() {
 			transport.AddPeer(member.ID, member.PeerURLs)
 		}
 	}
 	out := &sender{Transporter: transport, guard: guard, mark: mark, held: map[uint64]*raftpb.Message{}}
-	*field = out
+	*slot = out
 	return out
+}
+
+// guardedDialer dials the streams of a member whose guard is posted.
+type guardedDialer struct{ http.RoundTripper }
+
+// RoundTrip implements http.RoundTripper.
+func (d guardedDialer) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.Header.Set(guardedHeader, "true")
+	return d.RoundTripper.RoundTrip(r)
+}
+
+// interceptElections must be called before interceptMessages. It assumes that Raft stands only at a Tick, in Campaign,
+// or at the word of a leader that has brought it up to date.
+func (e *engine) interceptElections(mark watermark) {
+	slot := raftNodeOf(e.EtcdServer)
+	e.raft = &loneVoterGuard{Node: *slot, caughtUp: func() bool { return e.lastEntry().compare(mark.Log) >= 0 }}
+	*slot = e.raft
 }
 
 // Process implements rafthttp.Raft.

@@ -40,6 +40,17 @@ func TestAFieldOfEtcdsThatIsRenamedOrRetypedIsRefused(t *testing.T) {
 	}
 }
 
+func TestRaftHearsNothingBeforeTheGuardIsPosted(t *testing.T) {
+	s := begin(t, 3)
+	i := (s.Leader() + 1) % 3
+	s.Stop(i)
+	leader, err := s.Nodes[i].Member.PauseBeforeGuard(func() { time.Sleep(time.Second) })
+	s.must(err)
+	if leader != raft.None {
+		t.Error("a leader's message has reached Raft, whatever the watermark says")
+	}
+}
+
 func TestRaftTrustsAHeartbeatsCommitIndexButNeverLowersItsOwn(t *testing.T) {
 	log := raft.NewMemoryStorage()
 	err := log.ApplySnapshot(&raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{

@@ -36,6 +36,8 @@ type applicant struct {
 // admission is a leader's answer. It has no Members if the applicant is not one.
 type admission struct {
 	Membership
+	// Without is the membership, for an applicant that is not in it.
+	Without  Membership
 	Mark     watermark
 	KeepDisk bool
 	// Redundant means that the group has all that was ever committed on the applicant's disk.
@@ -55,7 +57,7 @@ func (m *Member) admit(ctx context.Context, a applicant) (admission, error) {
 	redundant := e.holds(a)
 	if _, isMember := e.members().at(a.Addr); !isMember {
 		if plan := m.plan(); !plan.has(a.Addr) || !e.adopt(ctx, plan) {
-			return admission{Redundant: redundant}, nil
+			return admission{Without: e.membership(), Redundant: redundant}, nil
 		}
 		if err := e.addLearner(ctx, a.Addr); err != nil {
 			return admission{}, err
@@ -72,7 +74,8 @@ func (m *Member) admit(ctx context.Context, a applicant) (admission, error) {
 	if progress.Match > 0 && (!keep || a.Last.Term != term || a.Last.Index < progress.Match) {
 		return admission{}, m.forgetProgress(ctx, e, member)
 	}
-	return admission{current, watermark{term, entryID{term, status.GetCommit()}}, keep, redundant}, nil
+	mark := watermark{term, entryID{term, status.GetCommit()}}
+	return admission{Membership: current, Mark: mark, KeepDisk: keep, Redundant: redundant}, nil
 }
 
 // commitBarrier gives up when this member stops leading, as it will if it needs the applicant for a quorum.

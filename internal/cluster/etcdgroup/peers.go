@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"strings"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
@@ -13,6 +14,9 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/support/panics"
 )
+
+// guardedHeader says that the member which dials a stream is ready to drop what its watermark forbids.
+const guardedHeader = "Coppice-Guarded"
 
 // peerServer serves etcd's HTTP traffic on connections that the rpc server has authenticated.
 type peerServer struct {
@@ -35,7 +39,7 @@ func servePeers(server *rpc.Server, addr string, handlerFor func(serverName stri
 				// Hanging up makes the caller look its address up again.
 				w.Header().Set("Connection", "close")
 				http.Error(w, rpc.ErrMisdirected.Error(), http.StatusMisdirectedRequest)
-			case handler == nil:
+			case handler == nil || strings.HasPrefix(r.URL.Path, rafthttp.RaftStreamPrefix) && r.Header.Get(guardedHeader) == "":
 				http.Error(w, errNotRunning.Error(), http.StatusServiceUnavailable)
 			default:
 				serveGuarded(handler, deadlineWriter{w, http.NewResponseController(w)}, r)

@@ -63,17 +63,13 @@ func (s Reports) Stuck() bool {
 		}
 	}
 	voters := s.Members().Voters()
-	var answered, running int
+	var running int
 	for _, member := range voters {
-		report, ok := s[member.Addr]
-		if ok {
-			answered++
-		}
-		if report.running() || report.Phase == Entering {
+		if report := s[member.Addr]; report.running() || report.Phase == Entering {
 			running++
 		}
 	}
-	return running < voters.quorum() && (answered < len(voters) || !s.MajorityHasLogs())
+	return running < voters.quorum() && (s.absent(s.witnesses()) != nil || !s.MajorityHasLogs())
 }
 
 // Recover restarts a stuck group from the most up-to-date member that can be reached, and returns
@@ -85,7 +81,7 @@ func Recover(ctx context.Context, client *rpc.Client, g Group, addrs []string) (
 
 func recoverAt(ctx context.Context, client *rpc.Client, g Group, addrs []string, now time.Time) (string, error) {
 	reports := Examine(ctx, client, g, addrs)
-	candidates := reports.withLogs()
+	candidates := slices.DeleteFunc(reports.Members().Voters(), func(voter MemberInfo) bool { return !reports.ownsLog(voter) })
 	switch {
 	case !reports.Stuck():
 		return "", ErrNotStuck

@@ -34,8 +34,8 @@ var (
 // leaves every earlier write on a quorum of the others. The watermark is that write.
 //
 // If not, some acknowledged write may be on one sound disk only, and that may be any disk. So the
-// member waits to hear from every voter, and the watermark is the best of them. An operator who
-// trusts disks spares an intact member that wait.
+// member waits to hear from every voter, and from those that may have become voters, and the watermark
+// is the best of their logs. If the operator trusts disks, an intact member waits only for a majority.
 //
 // If no member has ever been in an election, and the plan allows it, they found the group.
 func (m *Member) rejoin(ctx context.Context) (startOptions, error) {
@@ -66,7 +66,7 @@ func (m *Member) inspectDisk() {
 		damaged.Inc()
 		progress = Progress{}
 	}
-	known, rebuilding := readRebuild(m.dir)
+	known, rebuilding := readNote(m.dir)
 	progress.Membership = latest(progress.Membership, known)
 	m.whileStopped = Report{Phase: Waiting, Progress: progress, Damaged: err != nil, Rebuilding: rebuilding}
 }
@@ -87,7 +87,7 @@ func (m *Member) tryRejoin(ctx context.Context) (how startOptions, err error) {
 		// This member was stopped while founding the group.
 	case reports.unborn():
 		err = cmp.Or(reports.absent(plan.Addrs()), errLost)
-	case plan.TrustDisks && !reports[self].Rebuilding && reports.hasLogAt(self):
+	case reports.trusted() && !reports[self].Rebuilding && reports.hasLogAt(self):
 		// It starts as in plain Raft.
 	default:
 		// The first round of reports shows that no leader is left to count what this disk once acknowledged.
@@ -120,13 +120,15 @@ func (m *Member) askAdmission(ctx context.Context, leader string) (startOptions,
 	case verdict.Members == nil && m.plan().has(m.host.addr):
 		return startOptions{}, errors.New("the leader does not expect this node yet")
 	case verdict.Members == nil:
-		endRebuild(m.dir)
+		if err := writeNote(m.dir, verdict.Without); err != nil {
+			return startOptions{}, err
+		}
 		return startOptions{}, errors.Join(errRemoved, m.clear(own, verdict.Redundant))
 	case verdict.KeepDisk:
 		return startOptions{mark: verdict.Mark}, nil
 	}
 	m.log.Info("taking a fresh copy of the group's data")
-	if err := beginRebuild(m.dir, verdict.Membership); err != nil {
+	if err := writeNote(m.dir, verdict.Membership); err != nil {
 		return startOptions{}, err
 	}
 	if err := m.clear(own, verdict.Redundant); err != nil {
@@ -149,9 +151,16 @@ func (s Reports) unborn() bool {
 	return true
 }
 
+// trusted reports whether the operator trusts disks. An old disk brings back the old setting, so that is taken from the
+// latest plan, and only once so many members have reported that one of their disks is sound.
+func (s Reports) trusted() bool {
+	plan := s.plan()
+	return plan.TrustDisks && s.MajorityHasLogs() && len(s.withLogs()) > len(plan.Peers)/2
+}
+
 // mayResume says whether a member may start with no leader to admit it.
 func (s Reports) mayResume(self string) error {
-	switch err := s.absent(s.Members().Voters().addrs()); {
+	switch err := s.absent(s.witnesses()); {
 	case err != nil:
 		return err
 	case !s.MajorityHasLogs():

@@ -77,9 +77,15 @@ func (s *story) dir(i int) string { return filepath.Join(s.Nodes[i].Dir, etcdgro
 // backUp copies a node's disk, and returns what puts the copy back.
 func (s *story) backUp(i int) (rollBack func()) {
 	s.Stop(i)
+	rollBack = s.copyDisk(i)
+	s.Restart(i)
+	return rollBack
+}
+
+// copyDisk is backUp for a node that is stopped, and stays so.
+func (s *story) copyDisk(i int) (rollBack func()) {
 	saved := s.t.TempDir()
 	s.must(os.CopyFS(saved, os.DirFS(s.dir(i))))
-	s.Restart(i)
 	return func() {
 		s.wipe(i)
 		s.must(os.CopyFS(s.dir(i), os.DirFS(saved)))

@@ -1,6 +1,7 @@
 package etcdgroup
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -36,6 +37,8 @@ type Report struct {
 	// Stopping members should not be given the lead.
 	Stopping bool `json:",omitempty"`
 	Progress
+	// Plan is what the node's copy of the catalog says of the group. It may be as old as the node's disk.
+	Plan Plan
 	// Founded means that the node knows the group to have run, whether or not it has any of its data.
 	Founded bool `json:",omitempty"`
 	// Damaged means that the member has files, but cannot use them.
@@ -118,6 +121,9 @@ func poll(
 		for _, member := range a.report.Members {
 			call(member.Addr)
 		}
+		for _, addr := range a.report.Plan.witnesses(a.report.Members) {
+			call(addr)
+		}
 	}
 	return reports
 }
@@ -143,6 +149,19 @@ func (s Reports) membership() (known Membership) {
 	return known
 }
 
+// plan returns the latest plan that any node knows.
+func (s Reports) plan() (known Plan) {
+	for _, report := range s {
+		if cmp.Or(cmp.Compare(known.Revision, report.Plan.Revision), cmp.Compare(len(known.Peers), len(report.Plan.Peers))) < 0 {
+			known = report.Plan
+		}
+	}
+	return known
+}
+
+// witnesses returns the addresses that must all report before the group resumes.
+func (s Reports) witnesses() []string { return s.plan().witnesses(s.Members()) }
+
 // Matches reports whether the group's members are exactly those planned, and all vote and serve.
 func (s Reports) Matches(plan Plan) bool {
 	members := s[s.Leader()].Members
@@ -158,13 +177,27 @@ func (s Reports) Excludes(addr string) bool {
 	return leader != "" && !isMember
 }
 
-// HasLog reports whether a member answered, and has a log that belongs to its member ID. An old
-// log in which the member is the only voter does not count: it needs no message to elect itself, so no
-// watermark could stop it.
+// HasLog reports whether a member answered, and has a log that belongs to its member ID and is safe to start from.
 func (s Reports) HasLog(member MemberInfo) bool {
-	report := s[member.Addr]
-	outgrown := len(report.Members.Voters()) == 1 && report.Last.Index < s.membership().Applied
-	return report.MemberID == member.ID && !outgrown
+	return s.ownsLog(member) && !s.outgrown(s[member.Addr])
+}
+
+func (s Reports) ownsLog(member MemberInfo) bool { return s[member.Addr].MemberID == member.ID }
+
+// outgrown reports whether a log is behind, and might make its member the only voter before it has caught up. Such a
+// member needs no message to elect itself, so no watermark could stop it. It waits for a leader, which clears its disk.
+func (s Reports) outgrown(report Report) bool {
+	known := s.membership()
+	switch {
+	case recoveryEpoch(report.Term) < known.RecoveryEpoch:
+		return true // What it has missed begins with a recovery, which leaves one voter.
+	case report.Rebuilding && report.Last.Index < report.Applied:
+		return true // It reports the members in its note, and its log may have others.
+	case len(report.Members.Voters()) != 1:
+		return false
+	}
+	ahead := func(voter MemberInfo) bool { return s.ownsLog(voter) && s[voter.Addr].Last.compare(report.Last) > 0 }
+	return report.Last.Index < known.Applied || slices.ContainsFunc(known.Members.Voters(), ahead)
 }
 
 // withLogs returns the voters that have their logs.

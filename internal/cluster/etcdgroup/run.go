@@ -108,7 +108,7 @@ func (m *Member) serve(ctx context.Context, e *engine) {
 			pause = min(pause+catchUpPause, maxRejoinPause)
 		default:
 			_ = os.Remove(unprovenMark(m.dir)) // A mark that stays costs only a copy.
-			endRebuild(m.dir)
+			removeNote(m.dir)
 			m.serving.Store(e)
 			notServing.Dec()
 			m.notify()

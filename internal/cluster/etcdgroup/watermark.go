@@ -2,7 +2,9 @@ package etcdgroup
 
 import (
 	"cmp"
+	"context"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -41,6 +43,32 @@ func (w watermark) forbids(m *raftpb.Message) bool {
 	default:
 		return false
 	}
+}
+
+// loneVoterGuard enforces the watermark where there is no message to drop. A member that catches up from the log goes
+// through each past membership, and may have been the only voter of one. So there its clock stands still.
+type loneVoterGuard struct {
+	raft.Node
+	caughtUp func() bool
+}
+
+func (g *loneVoterGuard) mayStand() bool {
+	return g.caughtUp() || len(g.Status().Config.Voters.IDs()) != 1
+}
+
+// Tick implements raft.Node.
+func (g *loneVoterGuard) Tick() {
+	if g.mayStand() {
+		g.Node.Tick()
+	}
+}
+
+// Campaign implements raft.Node.
+func (g *loneVoterGuard) Campaign(ctx context.Context) error {
+	if !g.mayStand() {
+		return nil
+	}
+	return g.Node.Campaign(ctx)
 }
 
 func (w watermark) reaches(other watermark) bool {

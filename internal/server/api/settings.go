@@ -40,5 +40,8 @@ func (s *server) changeSetting(ctx context.Context, r request) (catalog.Setting,
 	case errors.Is(err, catalog.ErrInvalid):
 		err = invalid("%.300v", err)
 	}
+	if refusal, ok := errors.AsType[catalog.Refusal](err); ok {
+		err = conflict("%v", refusal)
+	}
 	return setting, err
 }

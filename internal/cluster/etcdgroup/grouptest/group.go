@@ -105,6 +105,13 @@ func (g *Group) TrustDisks() {
 	g.plan.TrustDisks = true
 }
 
+// DistrustDisks turns that setting off again.
+func (g *Group) DistrustDisks() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.plan.TrustDisks = false
+}
+
 // Replace starts a new node in the place of node i, and returns its index.
 func (g *Group) Replace(i int) int {
 	listener := g.addNode(g.Nodes[len(g.Nodes)-1].ID + 1)
