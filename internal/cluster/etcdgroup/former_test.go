@@ -117,14 +117,6 @@ func TestAFormerMemberSaysWhoStayed(t *testing.T) {
 	s.check(0, 3, 4)
 }
 
-// recoverFrom makes node i the only voter, once the others are stopped.
-func (s *story) recoverFrom(i int) {
-	s.t.Helper()
-	grouptest.Await(s.t, "the group to be stuck", func() bool { return s.reports(i).Stuck() })
-	_, err := etcdgroup.Recover(s.t.Context(), s.Nodes[i].Client, s.ID, s.Plan().Addrs())
-	s.must(err)
-}
-
 func (s *story) awaitVoters(count int) {
 	s.t.Helper()
 	grouptest.Await(s.t, fmt.Sprint(count, " voters"), func() bool {
@@ -151,7 +143,7 @@ func TestOldDisksOfAGroupThatHasGrownWaitForItsPlan(t *testing.T) {
 				}
 				all := []int{0, 1, 2, 3, 4}[:c.size]
 				s.stop(all[1:]...)
-				s.recoverFrom(0)
+				s.recoverAt(time.Now(), 0)
 				s.launch(all[1:c.voters]...)
 				s.awaitVoters(c.voters)
 				s.check(all[:c.voters]...)
@@ -184,7 +176,7 @@ func TestALogFromBeforeARecoveryWaitsForALeader(t *testing.T) {
 	s := begin(t, 3)
 	rollBack := s.backUp(0)
 	s.stop(1, 2)
-	s.recoverFrom(0)
+	s.recoverAt(time.Now(), 0)
 	s.launch(1, 2)
 	s.awaitVoters(3)
 	s.write(5)
@@ -211,7 +203,7 @@ func TestALogFromBeforeARecoveryWaitsForALeader(t *testing.T) {
 func TestAMemberThatIsTheOnlyVoterOfAPastStretchDoesNotStand(t *testing.T) {
 	s := begin(t, 3)
 	s.stop(1, 2)
-	s.recoverFrom(0)
+	s.recoverAt(time.Now(), 0)
 	aloneFrom := s.etcd(0).AppliedIndex()
 	for range 20 {
 		_, err := s.etcd(0).Put(t.Context(), &pb.PutRequest{Key: []byte("bulk"), Value: make([]byte, 1<<20)})

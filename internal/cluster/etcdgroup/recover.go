@@ -105,10 +105,10 @@ func (m *Member) refound(ctx context.Context, request refounding) (struct{}, err
 	for m.refounding.Load() != nil && wait.For(ctx, minRejoinPause) {
 		switch e := m.engine.Load(); {
 		case e == nil || m.refounding.Load() == nil:
-		case e.Lead() != 0:
-			return struct{}{}, ErrNotStuck
-		default:
+		case e.Lead() == 0:
 			m.interrupt(errors.New("an operator is recovering the group"))
+		case e.catchUp(ctx) == nil: // Otherwise it has yet to notice that its leader is gone.
+			return struct{}{}, ErrNotStuck
 		}
 	}
 	for m.Server() == nil && wait.For(ctx, minRejoinPause) {
