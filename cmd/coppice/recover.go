@@ -88,7 +88,8 @@ func describeLoss(group catalog.GroupStatus) string {
 		"held are gone. If the disk that is left is an old copy, all the branches that have moved to this shard " +
 		"since may vanish."
 	if group.Name == "catalog" {
-		loss = "New repositories and tokens may vanish, and revoked tokens and old policies may return."
+		loss = "It keeps all that any running node has heard of, so start every node that you still have. Otherwise " +
+			"new nodes, shards, repositories and tokens may vanish, and revoked tokens and old policies may return."
 	}
 	switch {
 	case len(present) == 0:

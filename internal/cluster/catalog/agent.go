@@ -63,6 +63,10 @@ type Agent struct {
 	cachedCheck int64
 	// newID is the last ID that this node proposed for itself.
 	newID atomic.Uint32
+
+	meeting sync.Mutex
+	// strangers are the addresses of nodes that have introduced themselves, and that the copy lacks.
+	strangers map[string]bool
 }
 
 // Open loads the cached copy, and answers other nodes from now on. It makes no network call.
@@ -75,7 +79,7 @@ func Open(cfg Config) (*Agent, error) {
 		return nil, err
 	}
 	a := &Agent{
-		Catalog: &Catalog{replica: m, origin: f}, cfg: cfg, follower: f,
+		Catalog: &Catalog{replica: m, origin: f}, cfg: cfg, follower: f, strangers: map[string]bool{},
 		leader: &leader{host: cfg.Host, replica: m, followers: newFollowers()},
 	}
 	a.reach, a.trusting = newReach(a), a.trustingNodes
@@ -91,6 +95,8 @@ func Open(cfg Config) (*Agent, error) {
 		return m.State().CatalogMembers, nil
 	})
 	rpc.HandleJSON(cfg.Server, methodPing, a.pong)
+	rpc.HandleJSON(cfg.Server, methodIntroduce, a.meet)
+	rpc.HandleJSON(cfg.Server, methodCopy, a.giveCopy)
 	return a, nil
 }
 
@@ -99,6 +105,8 @@ func (a *Agent) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	running.Go(func() { a.follower.run(ctx) })
 	running.Go(func() { a.reach.watch(ctx) })
+	running.Go(func() { a.introduceWhileLeaderless(ctx) })
+	running.Go(func() { a.finishRecoveries(ctx) })
 	a.host(ctx, func(*cluster.State) []etcdgroup.Group { return []etcdgroup.Group{etcdgroup.Catalog} }, nil)
 	running.Wait()
 	a.follower.applying.Lock()

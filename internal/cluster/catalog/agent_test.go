@@ -236,27 +236,6 @@ func TestAWipedFounderDoesNotFoundAgain(t *testing.T) {
 	}
 }
 
-func TestARecoveredCatalogGroupDoesNotReuseEpochsOrIDs(t *testing.T) {
-	nodes := startCluster(t, 4)
-	nodes[0].stop()
-	observer := nodes[3]
-	lost := must(observer.CreateRepo(t.Context(), cluster.NewRepo("lost")))
-	epoch := must(observer.AdvanceEpoch(t.Context()))
-	each(nodes[1:3], func(n *testNode) { n.stop() })
-	nodes[0].start()
-	grouptest.Await(t, "the catalog group to be stuck", func() bool {
-		group := observer.Status(t.Context()).Groups[0]
-		return group.Health == Stuck && group.Members[0].HasData
-	})
-	if survivor := must(observer.Recover(t.Context(), "catalog")); survivor != "n0" {
-		t.Errorf("it recovered from %s", survivor)
-	}
-	next := must(observer.CreateRepo(t.Context(), cluster.NewRepo("next")))
-	if state := observer.State(); state.Repos["lost"] != nil || next.ID <= lost.ID || state.Epoch <= epoch {
-		t.Errorf("after repository %d and epoch %d came %v and epoch %d", lost.ID, epoch, state.Repos, state.Epoch)
-	}
-}
-
 func TestNewerDataIsRefused(t *testing.T) {
 	c := cache{path: filepath.Join(t.TempDir(), "catalog")}
 	must(0, c.rewrite(change{head: head{Format: format + 1}, Whole: true}))

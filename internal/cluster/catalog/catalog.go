@@ -10,6 +10,7 @@
 //	leader.go, store.go         how the leader commits changes and hands them out
 //	agent.go                    joining the cluster, and running this node's members of groups
 //	controller.go, place.go     the leader's reconciliation loop: it places shards and replaces dead nodes
+//	recover.go, survey.go       restarting a stuck group, and finding the latest copy when there is no leader
 //	status.go, health.go        what `coppice status` says; reach.go decides whether this node is ready
 package catalog
 
@@ -91,8 +92,6 @@ type proposal struct {
 	Edits bool `json:",omitempty"`
 	// Advance raises the epoch. No one waits for that to spread.
 	Advance bool `json:",omitempty"`
-	// Leap raises the revision and the epoch, after a recovery that may have set them back.
-	Leap int64 `json:",omitempty"`
 }
 
 type authorKey struct{}

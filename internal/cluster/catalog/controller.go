@@ -239,7 +239,7 @@ func (c *controller) balance(ctx context.Context) {
 // compact drops etcd's history of the catalog group, all but what a node may still be copying from.
 func (c *controller) compact(ctx context.Context) {
 	for previous := int64(0); wait.For(ctx, compactEvery); {
-		if s, _, err := c.leader.store(); err == nil {
+		if s, _, err := c.leader.store(ctx); err == nil {
 			if previous > 0 {
 				_ = s.etcd.Compact(ctx, previous) // The next will do.
 			}

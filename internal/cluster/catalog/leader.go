@@ -49,7 +49,16 @@ type leader struct {
 	committing sync.Mutex
 }
 
-func (l *leader) store() (store, *etcdgroup.Member, error) {
+// store fails unless this node leads, and any recovery of the group is finished.
+func (l *leader) store(ctx context.Context) (store, *etcdgroup.Member, error) {
+	s, member, err := l.rawStore()
+	if err == nil && s.recovering(ctx) {
+		return store{}, nil, errNotLeader
+	}
+	return s, member, err
+}
+
+func (l *leader) rawStore() (store, *etcdgroup.Member, error) {
 	if member := l.host.Member(etcdgroup.Catalog); member != nil && member.Leads() {
 		if etcd := member.Server(); etcd != nil {
 			return store{etcd}, member, nil
@@ -74,7 +83,7 @@ func (l *leader) write(ctx context.Context, p proposal) (change, error) {
 	l.committing.Lock()
 	defer l.committing.Unlock()
 	for {
-		s, _, err := l.store()
+		s, _, err := l.store(ctx)
 		if err != nil {
 			return change{}, err
 		}
@@ -107,7 +116,7 @@ func (l *leader) write(ctx context.Context, p proposal) (change, error) {
 }
 
 func (l *leader) follow(ctx context.Context, q question) (answer, error) {
-	s, member, err := l.store()
+	s, member, err := l.store(ctx)
 	if err != nil {
 		return answer{}, err
 	}
@@ -129,7 +138,7 @@ func (l *leader) follow(ctx context.Context, q question) (answer, error) {
 				return answer{}, ctx.Err()
 			}
 		}
-		if s, _, err = l.store(); err != nil {
+		if s, _, err = l.store(ctx); err != nil {
 			return answer{}, err
 		}
 		if c, ok, err := s.since(ctx, q.From); ok || err != nil {

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -39,6 +40,15 @@ type head struct {
 	// Edited is the last revision that changed the State, the epoch aside.
 	Edited int64
 	Epoch  cluster.Epoch
+	// LeaptIn is the group's recovery epoch as of its last leap. Recovery is the highest that this history has had,
+	// which is the same unless a clock was wrong.
+	LeaptIn  uint64 `json:",omitempty"`
+	Recovery uint64 `json:",omitempty"`
+}
+
+// after orders copies. By revision alone, a history that a later recovery gave up could pass for the latest.
+func (h head) after(other head) bool {
+	return cmp.Or(cmp.Compare(h.Recovery, other.Recovery), cmp.Compare(h.Revision, other.Revision)) > 0
 }
 
 // change is the rows that lead to a head: from the one before, or if Whole, from nothing.
@@ -48,18 +58,14 @@ type change struct {
 	Rows  []row `json:",omitempty"`
 }
 
-// revisionsPerLeap puts a recovered catalog above the shards' policy watermarks, however old its survivor was.
-// Below them, no node would serve.
-const revisionsPerLeap = 1 << 20
-
 // next returns the change that a proposal makes at this head.
 func (h head) next(p proposal) (change, error) {
 	if p.Edits && (h.Edited > p.Base || h.Revision < p.Base) {
 		return change{}, errConflict
 	}
 	h.Format, h.Stamp = format, p.Stamp
-	h.Revision += 1 + p.Leap*revisionsPerLeap
-	h.Epoch = max(h.Epoch, 1) + cluster.Epoch(p.Leap)
+	h.Revision++
+	h.Epoch = max(h.Epoch, 1)
 	if p.Advance {
 		h.Epoch++
 	}
@@ -79,6 +85,7 @@ func encode(value any) json.RawMessage {
 
 func credentialRow(c auth.Credential) row { return row{credentialPrefix + c.ID, encode(c)} }
 
+// stateRows returns the settings first.
 func stateRows(s *cluster.State) []row {
 	settings := *s
 	settings.Revision, settings.Epoch, settings.Nodes, settings.Shards, settings.Repos = 0, 0, nil, nil, nil
@@ -117,21 +124,26 @@ func editRows(base *cluster.State, edit func(*cluster.State) error) ([]row, erro
 	if !draft.SameTopology(base) {
 		draft.BeginRedundancyCheck()
 	}
+	return difference(before, stateRows(draft)), nil
+}
+
+// difference returns the rows that turn one set into another: the deletions, and then the rest in their order.
+func difference(before, after []row) []row {
 	gone := make(map[string][]byte, len(before))
 	for _, r := range before {
 		gone[r.Key] = r.Value
 	}
-	var changed []row
-	for _, r := range stateRows(draft) {
+	var changed, deleted []row
+	for _, r := range after {
 		if !bytes.Equal(gone[r.Key], r.Value) {
 			changed = append(changed, r)
 		}
 		delete(gone, r.Key)
 	}
 	for key := range gone {
-		changed = append(changed, row{Key: key})
+		deleted = append(deleted, row{Key: key})
 	}
-	return changed, nil
+	return append(deleted, changed...)
 }
 
 // withRows returns base with the rows applied. It copies only the maps that they touch.

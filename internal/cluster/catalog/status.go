@@ -202,7 +202,13 @@ func sortedNodes(s *cluster.State) []cluster.Node {
 }
 
 // Status asks every node and group how it is. It needs no quorum anywhere.
-func (a *Agent) Status(ctx context.Context) Status { return a.status(ctx, a.State()) }
+func (a *Agent) Status(ctx context.Context) Status {
+	latest := a.replica
+	if !a.follower.following.Load() {
+		latest, _ = a.survey(ctx, latest) // It gives the best that it has found.
+	}
+	return a.status(ctx, latest.State())
+}
 
 func (a *Agent) status(ctx context.Context, state *cluster.State) Status {
 	status := Status{Replicas: state.Replicas, Epoch: state.Epoch}

@@ -1,0 +1,188 @@
+package catalog
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	mathrand "math/rand/v2"
+	"slices"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
+	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+// Even the latest copy may lack the last changes, or with every node's disk old, many. So a recovered catalog leaps
+// over whatever may have been given out, and gives out nothing twice (I5).
+const (
+	// revisionLeap puts it above the shards' policy watermarks. Below them, no node would serve.
+	revisionLeap = 1 << 30
+	// epochLeap is a year of advances.
+	epochLeap = 1 << 20
+	// Repositories leap by up to twice repoLeap, at random, so that two recoveries from one history give different ids.
+	repoLeap = 1 << 20
+	nodeLeap = 1000
+)
+
+// These bound the rows in one write of a recovery, and in one reply to a survey (I7).
+const (
+	batchRows  = 1024
+	batchBytes = 512 << 10
+)
+
+// Recover restarts a stuck group from its most up-to-date reachable member, and returns that node's
+// name. Writes that only the unreachable members hold are lost, but of the catalog only those that no running node has.
+func (a *Agent) Recover(ctx context.Context, group string) (string, error) {
+	latest := a.replica
+	if !a.follower.following.Load() {
+		awaitIntroductions(ctx)
+		var err error
+		if latest, err = a.survey(ctx, latest); err != nil {
+			return "", err
+		}
+	}
+	state := latest.State()
+	groups := groupsOf(state)
+	i := slices.IndexFunc(groups, func(g etcdgroup.Group) bool { return etcdgroup.Name(g) == group })
+	if i < 0 {
+		return "", fmt.Errorf("group %s %w", group, ErrNotFound)
+	}
+	survivor, err := etcdgroup.Recover(ctx, a.cfg.Client, groups[i], a.plan(state, groups[i]).Addrs())
+	if errors.Is(err, etcdgroup.ErrNoSurvivor) { // A member that was replaced while it was down still has its data.
+		var everyone []string
+		for _, node := range state.Nodes {
+			everyone = append(everyone, node.Addr)
+		}
+		survivor, err = etcdgroup.Recover(ctx, a.cfg.Client, groups[i], everyone)
+	}
+	if err == nil && groups[i] == etcdgroup.Catalog {
+		err = a.origin.sync(ctx)
+	}
+	return nameAt(state, survivor), err
+}
+
+// finishRecoveries makes the first writes of a recovered catalog group, whenever this node leads one.
+func (a *Agent) finishRecoveries(ctx context.Context) {
+	for wait.For(ctx, timeouts.Probe/4) {
+		s, _, err := a.leader.rawStore()
+		if err != nil || !s.recovering(ctx) {
+			continue
+		}
+		awaitIntroductions(ctx)
+		if err := a.finishRecovery(ctx, s); err != nil && ctx.Err() == nil {
+			slog.Warn("cannot finish the recovery of the catalog group yet", "error", err)
+		}
+	}
+}
+
+// recovering reports whether the group has been recovered, and has yet to leap. It then serves nothing.
+func (s store) recovering(ctx context.Context) bool {
+	epoch := s.etcd.RecoveryEpoch()
+	if epoch == 0 {
+		return false
+	}
+	at, _, err := s.head(ctx, false)
+	return err != nil || at.LeaptIn != epoch
+}
+
+// finishRecovery replaces the group's rows with those of the latest copy, and leaps. The head changes last, so if
+// this is cut short, the next leader does it all again.
+func (a *Agent) finishRecovery(ctx context.Context, s store) error {
+	stored, version, err := s.whole(ctx)
+	if err != nil || stored.LeaptIn == s.etcd.RecoveryEpoch() {
+		return err
+	}
+	latest, err := replicaOf(stored)
+	if err == nil {
+		latest, err = a.survey(ctx, latest)
+	}
+	if err != nil {
+		return err
+	}
+	whole := latest.whole()
+	if own := a.position(); whole.after(own) { // The node that had it may not be there for a second try.
+		if _, err := a.follower.apply(own, whole); err != nil {
+			return err
+		}
+	}
+	leapt, err := whole.leap(s.etcd.RecoveryEpoch())
+	if err != nil {
+		return err
+	}
+	all := batches(difference(stored.Rows, leapt.Rows))
+	for _, rows := range all[:len(all)-1] {
+		if version, err = s.overwrite(ctx, stored.head, version, change{head: stored.head, Rows: rows}); err != nil {
+			return err
+		}
+	}
+	slog.Warn("recovering the catalog", "revision", whole.Revision, "survivor's revision", stored.Revision)
+	_, err = s.overwrite(ctx, stored.head, version, change{head: leapt.head, Rows: all[len(all)-1]})
+	return err
+}
+
+// whole returns all that the group holds, and the version of its head.
+func (s store) whole(ctx context.Context) (whole change, version int64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeouts.CatalogChange)
+	defer cancel()
+	whole.Whole = true
+	whole.head, version, err = s.head(ctx, true)
+	for rest := (&cursor{Version: version}); err == nil && rest != nil; {
+		var rows []row
+		rows, rest, err = s.page(ctx, *rest)
+		whole.Rows = append(whole.Rows, rows...)
+	}
+	return whole, version, err
+}
+
+// overwrite is write for a recovery, which has no rival. It returns the head's new version.
+func (s store) overwrite(ctx context.Context, after head, version int64, c change) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeouts.CatalogChange)
+	defer cancel()
+	written, err := s.write(ctx, after, version, c)
+	if err != nil {
+		return 0, err
+	}
+	if !written {
+		return 0, errConflict
+	}
+	_, version, err = s.head(ctx, false)
+	return version, err
+}
+
+// leap returns a whole catalog as it is after a recovery. Every edit that was begun before conflicts with it.
+func (c change) leap(recoveryEpoch uint64) (change, error) {
+	state, err := withRows(emptyState(), c.Rows)
+	if err != nil {
+		return change{}, err
+	}
+	c.Format, c.Stamp = format, rand.Text()
+	c.Recovery, c.LeaptIn = max(c.Recovery, recoveryEpoch), recoveryEpoch
+	c.Revision += revisionLeap
+	c.Epoch += epochLeap
+	if state.ID == "" { // The cluster has yet to be founded, by an edit.
+		return c, nil
+	}
+	c.Edited = c.Revision
+	state.LastNode += nodeLeap
+	state.LastShard += nodeLeap
+	state.LastRepo += repoLeap + mathrand.N[cluster.RepoID](repoLeap)
+	c.Rows = slices.DeleteFunc(slices.Clone(c.Rows), func(r row) bool { return r.Key == settingsKey })
+	c.Rows = append(c.Rows, stateRows(state)[0])
+	return c, nil
+}
+
+// batches splits rows into one batch or more.
+func batches(rows []row) (all [][]row) {
+	first, size := 0, 0
+	for i, r := range rows {
+		size += len(r.Key) + len(r.Value)
+		if i > first && (size > batchBytes || i-first == batchRows) {
+			all = append(all, rows[first:i])
+			first, size = i, len(r.Key)+len(r.Value)
+		}
+	}
+	return append(all, rows[first:])
+}

@@ -1,0 +1,167 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
+	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
+)
+
+func stop(nodes ...*testNode) { each(nodes, func(n *testNode) { n.stop() }) }
+
+// add has one more node join the cluster.
+func (n *testNode) add(name string) *testNode {
+	listener := grouptest.Listen(n.t)
+	added := &testNode{t: n.t, name: name, addr: listener.Addr().String(), dir: n.t.TempDir(), peers: n.peers}
+	added.serve(listener)
+	n.t.Cleanup(func() { added.stop() })
+	added.join()
+	return added
+}
+
+// awaitStuck waits until this node finds the catalog group stuck, with so many members that have its data.
+func (n *testNode) awaitStuck(withData int) {
+	grouptest.Await(n.t, "the catalog group to be stuck", func() bool {
+		group := n.Status(n.t.Context()).Groups[0]
+		return group.Health == Stuck && len(slices.DeleteFunc(group.Members, func(m MemberStatus) bool { return !m.HasData })) == withData
+	})
+}
+
+// awaitVoters waits until the catalog group's voters are these nodes.
+func awaitVoters(nodes ...*testNode) {
+	n := nodes[0]
+	grouptest.Await(n.t, "the catalog group's voters to change", func() bool {
+		reports := etcdgroup.Poll(n.t.Context(), n.cfg.Client, etcdgroup.Catalog, []string{n.addr})
+		voters := reports.Members().Voters()
+		return len(voters) == len(nodes) && !slices.ContainsFunc(nodes, func(n *testNode) bool {
+			return !slices.ContainsFunc(voters, func(m etcdgroup.MemberInfo) bool { return m.Addr == n.addr }) ||
+				len(reports[n.addr].Members.Voters()) != len(nodes)
+		})
+	})
+}
+
+// No node is left that knows what the survivor missed, and the operator's command ends as soon as the group runs.
+func TestARecoveredCatalogGroupDoesNotReuseEpochsOrIDs(t *testing.T) {
+	nodes := startCluster(t, 3)
+	survivor := nodes[0]
+	survivor.stop()
+	lost := must(nodes[1].CreateRepo(t.Context(), cluster.NewRepo("lost")))
+	var epoch cluster.Epoch
+	for range 1200 { // ten hours' worth
+		epoch = must(nodes[1].AdvanceEpoch(t.Context()))
+	}
+	revision := nodes[1].State().Revision
+	stop(nodes[1:]...)
+	survivor.start()
+	survivor.awaitStuck(1)
+
+	go etcdgroup.Recover(t.Context(), survivor.cfg.Client, etcdgroup.Catalog, survivor.peers)
+	grouptest.Await(t, "a repository to be made", func() bool {
+		_, _ = survivor.CreateRepo(t.Context(), cluster.NewRepo("next"))
+		return survivor.State().Repos["next"] != nil
+	})
+	state := survivor.State()
+	if state.Repos["lost"] != nil || state.Repos["next"].ID <= lost.ID || state.Epoch <= epoch || state.Revision <= revision {
+		t.Errorf("after repository %d, epoch %d and revision %d came %+v, %d and %d",
+			lost.ID, epoch, revision, state.Repos["next"], state.Epoch, state.Revision)
+	}
+}
+
+// The survivor has missed megabytes, more than etcd takes in one write, and has never heard of the node that has them.
+func TestTheCatalogIsRecoveredFromTheLatestCopyOnAnyNode(t *testing.T) {
+	nodes := startCluster(t, 3)
+	survivor := nodes[0]
+	must(0, survivor.PutCredential(t.Context(), token("revoked")))
+	survivor.stop()
+	newcomer := nodes[1].add("newcomer")
+	const repos = 12
+	for i := range repos {
+		repo := cluster.NewRepo(fmt.Sprint("large-", i))
+		for j := range 1000 {
+			repo.Rules = append(repo.Rules, cluster.Rule{Refs: cluster.Pattern(fmt.Sprint("refs/heads/", strings.Repeat("x", 180), j))})
+		}
+		must(newcomer.CreateRepo(t.Context(), repo))
+	}
+	must(0, newcomer.DeleteCredential(t.Context(), "revoked"))
+	epoch := must(newcomer.AdvanceEpoch(t.Context()))
+	stop(nodes[1:]...)
+	survivor.start()
+	survivor.awaitStuck(1)
+	grouptest.Await(t, "the survivor's status to show the newcomer", func() bool { return len(survivor.Status(t.Context()).Nodes) == 4 })
+	if from := must(survivor.Recover(t.Context(), "catalog")); from != survivor.name {
+		t.Errorf("it recovered from %s", from)
+	}
+
+	next := must(survivor.CreateRepo(t.Context(), cluster.NewRepo("next")))
+	for _, n := range []*testNode{survivor, newcomer} {
+		must(0, n.Sync(t.Context()))
+		state := n.State()
+		if len(state.Repos) != repos+1 || len(state.Nodes) != 4 || n.Credential("revoked") != nil || next.ID <= repos || state.Epoch <= epoch {
+			t.Errorf("%s has %d repositories, the last with id %d, %d nodes, epoch %d, and the revoked token %v",
+				n.name, len(state.Repos), next.ID, len(state.Nodes), state.Epoch, n.Credential("revoked"))
+		}
+	}
+}
+
+// A member that was replaced while it was down is switched on in a disaster, and is the one that is asked.
+func TestARecoveryStartsFromAFormerMemberOnlyForWantOfItsSuccessor(t *testing.T) {
+	t.Parallel()
+	for _, want := range []string{"successor", "n2"} {
+		t.Run(want, func(t *testing.T) {
+			nodes := startCluster(t, 4)
+			former := nodes[2]
+			former.stop()
+			successor := nodes[0].add("successor")
+			must(0, successor.Update(t.Context(), func(s *cluster.State) error { s.CatalogMembers[2] = successor.addr; return nil }))
+			awaitVoters(nodes[0], nodes[1], successor)
+			must(nodes[3].CreateRepo(t.Context(), cluster.NewRepo("kept")))
+			stop(nodes[:2]...)
+			withData := 1
+			if want != successor.name {
+				successor.stop()
+				withData = 0
+			}
+			former.start()
+			grouptest.Await(t, "the former member to read its disk", func() bool {
+				return etcdgroup.Poll(t.Context(), former.cfg.Client, etcdgroup.Catalog, former.peers)[former.addr].MemberID != 0
+			})
+			nodes[3].awaitStuck(withData)
+			if from := must(former.Recover(t.Context(), "catalog")); from != want || former.State().Repos["kept"] == nil {
+				t.Errorf("it recovered from %s, and has the repositories %v", from, former.State().Repos)
+			}
+		})
+	}
+}
+
+// The survivor of a first recovery is back for a third. Its copy has the highest revision, but the second gave it up.
+func TestACopyOfAHistoryThatWasGivenUpReplacesNoOther(t *testing.T) {
+	nodes := startCluster(t, 3)
+	must(0, nodes[0].PutCredential(t.Context(), token("stolen")))
+	stop(nodes[1:]...)
+	nodes[0].awaitStuck(1)
+	must(nodes[0].Recover(t.Context(), "catalog"))
+	for range 50 {
+		must(nodes[0].AdvanceEpoch(t.Context()))
+	}
+	nodes[0].stop()
+
+	each(nodes[1:], (*testNode).start)
+	nodes[1].awaitStuck(2)
+	must(nodes[1].Recover(t.Context(), "catalog"))
+	awaitVoters(nodes[1:]...)
+	must(nodes[1].CreateRepo(t.Context(), cluster.NewRepo("real")))
+	must(0, nodes[1].DeleteCredential(t.Context(), "stolen"))
+	stop(nodes[1:]...)
+
+	nodes[1].start()
+	nodes[0].start()
+	nodes[1].awaitStuck(2)
+	must(nodes[1].Recover(t.Context(), "catalog"))
+	if repos := nodes[1].State().Repos; repos["real"] == nil || nodes[1].Credential("stolen") != nil {
+		t.Errorf("the catalog has the repositories %v, and the revoked token %v", repos, nodes[1].Credential("stolen"))
+	}
+}
