@@ -29,7 +29,7 @@ data, unless one of their disks was put back from an older copy.
 Be sure that the missing nodes are off, and not merely out of reach: if they are a working majority
 somewhere else, this makes two clusters.
 
-A recovered shard serves once every other shard has told it which slots have moved.`,
+A recovered shard serves once it has heard from the catalog group and every other shard.`,
 	}
 	accepted := cmd.Flags().Bool("accept-loss", false, "go ahead, though acknowledged changes may be lost")
 	return printing(cmd, func(names []string) (recovered []api.Recovered, err error) {

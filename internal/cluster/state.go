@@ -69,6 +69,10 @@ type State struct {
 	Replicas int
 	Settings
 	Epoch Epoch
+	// Recovered is the epoch that began when a shard was last recovered. What anyone read of a shard before then
+	// may have been undone. MarkersRestored is what Recovered was when every directory last had its marker.
+	Recovered       Epoch `json:",omitempty"`
+	MarkersRestored Epoch `json:",omitempty"`
 
 	// BucketSerial is at least the serial number of the marker in the bucket, unless the cluster was restored
 	// from older folders. It is zero until the bucket is first used.

@@ -32,6 +32,7 @@ func (n *node) startRefs(context.Context) error {
 	n.refs = shards.NewClient(n.client, n.catalog)
 	n.refs.ServeRelays(n.server)
 	server := replica.NewServer(n.server, n.refs.Pool, n.awaitDurable)
+	server.NoteRecovery = n.catalog.NoteRecovery
 	n.background(func(ctx context.Context) {
 		var serving sync.WaitGroup
 		defer serving.Wait()
@@ -165,7 +166,8 @@ func (n *node) checkProgress() cluster.CheckProgress {
 func (n *node) startController(context.Context) error {
 	storage := catalog.Storage{
 		Balance: n.refs.Balance, Drained: maintain.NewDrains(n.refs, n.catalog).Drained,
-		Fence: func(ctx context.Context, epoch cluster.Epoch) error { return maintain.FenceWriters(ctx, n.refs, epoch) },
+		Fence:          func(ctx context.Context, epoch cluster.Epoch) error { return maintain.FenceWriters(ctx, n.refs, epoch) },
+		RestoreMarkers: n.refDB.RestoreMarkers,
 	}
 	n.background(func(ctx context.Context) { n.catalog.Control(ctx, storage) })
 	return nil

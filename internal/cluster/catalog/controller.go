@@ -35,6 +35,8 @@ type Storage struct {
 	Drained func(context.Context, cluster.Node) bool
 	// Fence keeps packs from before an epoch from being named, unless a pin names them already.
 	Fence func(context.Context, cluster.Epoch) error
+	// RestoreMarkers gives a marker to each directory of a repository's refs that has none.
+	RestoreMarkers func(context.Context, cluster.RepoID) error
 }
 
 // controller keeps the cluster in shape during one term as leader of the catalog group. It only edits
@@ -62,7 +64,7 @@ func (a *Agent) Control(ctx context.Context, storage Storage) {
 		if member.Leads() {
 			a.leader.followers.reset()
 			c := &controller{Agent: a, storage: storage, since: time.Now(), answered: map[cluster.NodeID]time.Time{}}
-			for _, job := range []func(context.Context){c.announceLeader, c.steer, c.balance, c.fenceChecks, c.compact} {
+			for _, job := range []func(context.Context){c.announceLeader, c.steer, c.balance, c.fenceChecks, c.restoreMarkers, c.compact} {
 				running.Go(func() { job(term) })
 			}
 		}

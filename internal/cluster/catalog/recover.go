@@ -64,6 +64,43 @@ func (a *Agent) Recover(ctx context.Context, group string) (string, error) {
 	return nameAt(state, survivor), err
 }
 
+// NoteRecovery begins the epoch that follows a shard's recovery, and returns a State that records it.
+func (c *Catalog) NoteRecovery(ctx context.Context) (*cluster.State, error) {
+	epoch, err := c.AdvanceEpoch(ctx)
+	if err == nil {
+		err = c.Update(ctx, func(s *cluster.State) error { s.Recovered = max(s.Recovered, epoch); return nil })
+	}
+	if err == nil {
+		err = c.Sync(ctx)
+	}
+	return c.State(), err
+}
+
+// restoreMarkers has every repository's markers made again after each recovery of a shard.
+func (c *controller) restoreMarkers(ctx context.Context) {
+	for wait.For(ctx, controlEvery) {
+		state := c.State()
+		if state.MarkersRestored >= state.Recovered {
+			continue
+		}
+		var err error
+		for _, repo := range state.Repos {
+			if err = c.storage.RestoreMarkers(ctx, repo.ID); err != nil {
+				break
+			}
+		}
+		if err == nil {
+			err = c.Update(ctx, func(s *cluster.State) error {
+				s.MarkersRestored = max(s.MarkersRestored, state.Recovered)
+				return nil
+			})
+		}
+		if err != nil && ctx.Err() == nil {
+			slog.Warn("cannot restore the markers of directories yet", "error", err)
+		}
+	}
+}
+
 // finishRecoveries makes the first writes of a recovered catalog group, whenever this node leads one.
 func (a *Agent) finishRecoveries(ctx context.Context) {
 	for wait.For(ctx, timeouts.Probe/4) {

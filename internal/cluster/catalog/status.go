@@ -345,9 +345,13 @@ func adviseOnStuck(group GroupStatus) string {
 			missing = append(missing, member.Node)
 		}
 	}
-	return fmt.Sprintf("%s is waiting for the data of %s, and resumes by itself, with nothing lost, once that is back. "+
+	advice := fmt.Sprintf("%s is waiting for the data of %s, and resumes by itself, with nothing lost, once that is back. "+
 		"Only if it is gone for good, run `coppice recover %[1]s`, which says what may be lost.",
 		group.Name, cmp.Or(list(missing, "and"), "its missing members"))
+	if group.Name == etcdgroup.Name(etcdgroup.Catalog) {
+		advice += " Until then a shard that has been recovered serves nothing."
+	}
+	return advice
 }
 
 func advise(state *cluster.State, status Status) (advice []string) {

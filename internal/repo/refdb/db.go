@@ -137,7 +137,7 @@ func (db *DB) readKeys(ctx context.Context, keys []refstore.Key, unhurried bool)
 // returns that, and asks for whatever it takes to keep it fresh. Only trunks and shared lines have copies,
 // and every gateway reads those, so such a query is marked as hot.
 func (db *DB) query(key refstore.Key, headBytes int) (refstore.Query, *Record) {
-	if c, ok := db.copies.GetIfPresent(key); ok {
+	if c, ok := db.copies.GetIfPresent(key); ok && !db.void(c.record) {
 		return refstore.Query{Key: key, Known: c.record.Version, Hot: true}, c.record
 	}
 	return refstore.Query{Key: key, HeadBytes: headBytes}, nil

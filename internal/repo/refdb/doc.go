@@ -33,6 +33,7 @@
 //	shared.go   copies of shared lines' records, so that a push need not wait for trunk's shard
 //	markers.go  keeping x and x/y apart
 //	seal.go     the tag seal
+//	recovery.go what may no longer be believed once a shard has been recovered
 //	rewrite.go  changing a line's packs, for compaction and repair
 //	retire.go   the steps by which a worker removes a record
 //	archive.go  the records of the ref log's archives

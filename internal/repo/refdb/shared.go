@@ -38,7 +38,7 @@ type recent struct {
 func (db *DB) remember(r *Record) {
 	now := time.Now()
 	db.copies.Compute(r.Key, func(old *recent, found bool) (*recent, otter.ComputeOp) {
-		if found && r.Version != refstore.Absent && r.Version < old.record.Version {
+		if db.void(r) || found && !db.void(old.record) && r.Version != refstore.Absent && r.Version < old.record.Version {
 			return old, otter.CancelOp
 		}
 		return &recent{r, now}, otter.WriteOp
@@ -86,7 +86,7 @@ func (db *DB) recent(
 ) (*Record, error) {
 	var spare *Record
 	for _, key := range keys {
-		if c, ok := db.copies.GetIfPresent(key); ok && usable(c.record) {
+		if c, ok := db.copies.GetIfPresent(key); ok && !db.void(c.record) && usable(c.record) {
 			spare = c.record
 			if time.Since(c.checked) < copyTTL {
 				return spare, nil
@@ -114,7 +114,7 @@ func (db *DB) recent(
 func (db *DB) bestCopy(ctx context.Context, repo cluster.RepoID, best *Record, usable func(*Record) bool) *Record {
 	indexed, _ := db.SharedLines(ctx, repo) // without the index there is still best, or the shard
 	for _, r := range indexed {
-		if usable(r) && (best == nil || r.Version > best.Version) {
+		if !db.void(r) && usable(r) && (best == nil || r.Version > best.Version) {
 			best = r
 		}
 	}
@@ -212,10 +212,12 @@ func (db *DB) Share(ctx context.Context, repo cluster.RepoID, name line.Name) (*
 }
 
 // borrow returns an epoch in which a base was open to borrowers. All of a ref's line is, even what
-// the copy at hand is too old to have.
+// the copy at hand is too old to have, unless the line has ended.
 func (db *DB) borrow(ctx context.Context, repo cluster.RepoID, base line.Base) (cluster.Epoch, error) {
 	watermark := db.watermark.Load().Lines
-	open := func(r *Record) bool { return r.Exists() || r.Line.Visible() >= base.Position }
+	open := func(r *Record) bool {
+		return r.Exists() && !db.Ended(r.Line) || r.shared() && r.Line.Visible() >= base.Position
+	}
 	r, err := db.recentLine(ctx, repo, base.Name, func(r *Record) bool { return r.Seen >= watermark && open(r) })
 	if err != nil {
 		return 0, err

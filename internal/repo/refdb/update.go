@@ -168,7 +168,9 @@ func (db *DB) prepare(ctx context.Context, u Update, op Op, current, marker *Rec
 		// back with packs that are being reclaimed. The line's pin stops it, until the watermark does.
 		txn.Steps = append(txn.Steps, refstore.Step{Key: pinKey(repo, ref, built.ID)})
 		txn.Steps = append(txn.Steps, refstore.Step{Key: marker.Key, Expect: marker.Version, Delete: marker.Kind == DirMarker})
-		txn.Relies.Names, err = db.claimDirectories(ctx, repo, ref)
+		if err = db.checkUnmarked(ctx, marker); err == nil {
+			txn.Relies.Names, err = db.claimDirectories(ctx, repo, ref)
+		}
 	}
 	return txn, written, err
 }
@@ -192,6 +194,8 @@ func (db *DB) Enforce(ctx context.Context, revision int64) error {
 func (db *DB) buildLine(ctx context.Context, u Update, current *Record, txn *refstore.Txn) (*line.Line, error) {
 	built := *u.Line
 	switch {
+	case current.has(built.Name) && db.Ended(current.Line):
+		return nil, ErrOutdated
 	case current.has(built.Name):
 		if err := current.Line.Intact(current.Line.Len()); err != nil {
 			return nil, err
@@ -207,7 +211,7 @@ func (db *DB) buildLine(ctx context.Context, u Update, current *Record, txn *ref
 		txn.Relies.Packs = built.Born
 	}
 	for _, base := range built.Bases {
-		if current.Exists() {
+		if current.Exists() && !db.Ended(current.Line) {
 			if named, _ := current.Line.Base(base.ID); named.Position >= base.Position {
 				continue
 			}

@@ -46,7 +46,10 @@ func (v *Views) haves(ctx context.Context, s *repoState, seen *servedSets, liste
 		samples = kept.get(ctx, samplesTTL, load)
 	}
 
-	served := seen.servedOn(trunk.Line.ID)
+	var served []object.ID
+	if !v.refDB.Ended(trunk.Line) { // or else a recovery may have lost them
+		served = seen.servedOn(trunk.Line.ID)
+	}
 	haves := make([]object.ID, 0, min(1+len(served)+len(samples.commits), maxHaves))
 	// The record may be a copy from before the tip that is listed.
 	if !slices.ContainsFunc(listed, func(tip refdb.Tip) bool { return tip.Ref == s.Trunk && tip.ID == trunk.Tip }) {

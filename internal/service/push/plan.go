@@ -74,6 +74,8 @@ func (pl *plan) chooseLine(ctx context.Context, tip *node, u *update) (*line.Lin
 	case !forward:
 		pl.forced = true
 		return line.New(u.Ref), nil
+	case pl.reader.RefDB.Ended(own):
+		return line.New(u.Ref), nil
 	case !own.Shared() && own.Len() > 0 && tip.on != nil && tip.on.Shared():
 		return line.New(u.Ref), nil // it was merged, and a base now holds all that its packs do
 	}

@@ -161,3 +161,28 @@ func TestAPushIsNotChargedForTheRebuildThatItIsAskedFor(t *testing.T) {
 	}
 	c.Check(git, topic)
 }
+
+func TestAfterARecoveryEachRefBeginsOneNewLine(t *testing.T) {
+	c, git, first := start(t)
+	tips := map[string]object.ID{}
+	for ref, text := range map[string]string{Trunk: "trunk", "refs/heads/small": "small", "refs/heads/large": noise(1, 2<<20)} {
+		tips[ref] = git.Commit(Files{"file": text}, first)
+		c.Push(ref, tips[ref], git.Pack(tips[ref], first))
+	}
+	c.Recover()
+	for ref, tip := range tips {
+		lines := []line.ID{c.Record(ref).Line.ID}
+		for i := range 2 {
+			next := git.Commit(Files{"more": Text(i)}, tip)
+			r := c.Push(ref, next, git.Pack(next, tip))
+			tip, lines = next, append(lines, r.Line.ID)
+			if stored := r.Line.Bytes(r.Line.Len()); stored > 1<<20 {
+				t.Errorf("the new line of %s has copied %d bytes", ref, stored)
+			}
+		}
+		if lines[0] == lines[1] || lines[1] != lines[2] {
+			t.Errorf("%s had the lines %v", ref, lines)
+		}
+		c.Check(git, ref)
+	}
+}

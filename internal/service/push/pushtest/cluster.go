@@ -30,10 +30,11 @@ type Cluster struct {
 	Index *index.Memory
 	Repo  *cluster.Repo
 
-	Store  *objectdb.Store
-	Pusher *push.Pusher
-	t      testing.TB
-	grace  *time.Duration
+	Store     *objectdb.Store
+	Pusher    *push.Pusher
+	t         testing.TB
+	grace     *time.Duration
+	recovered *cluster.Epoch
 }
 
 // NewCluster returns an empty Cluster.
@@ -41,7 +42,7 @@ func NewCluster(t testing.TB) *Cluster {
 	c := &Cluster{
 		Refs: refstore.NewMemory(), Packs: packstore.NewMemory(), Index: index.NewMemory(),
 		Repo: &cluster.Repo{ID: 1, Name: "demo", Trunk: Trunk, Listing: cluster.NewRepo("").Listing},
-		t:    t, grace: new(time.Duration),
+		t:    t, grace: new(time.Duration), recovered: new(cluster.Epoch),
 	}
 	return c.Gateway(c.Refs, c.Packs)
 }
@@ -59,12 +60,30 @@ func (c *Cluster) Gateway(refs refstore.Store, packs packstore.Store) *Cluster {
 // State makes the Cluster a cluster.Catalog.
 func (c *Cluster) State() *cluster.State {
 	state := &cluster.State{Revision: 1, Epoch: c.Refs.Epoch(), Repos: map[string]*cluster.Repo{c.Repo.Name: c.Repo}}
-	state.Grace = *c.grace
+	state.Grace, state.Recovered = *c.grace, *c.recovered
 	return state
 }
 
 // SetGrace sets the grace period, which is zero at first.
 func (c *Cluster) SetGrace(grace time.Duration) { *c.grace = grace }
+
+// Recover puts back some earlier entries, and then fences as a recovered shard does. It restores no markers.
+func (c *Cluster) Recover(earlier ...refstore.Entry) {
+	c.t.Helper()
+	ctx := context.Background()
+	for _, e := range earlier {
+		now := c.Refs.Read(ctx, refstore.Query{Key: e.Key})[0]
+		step := refstore.Step{Key: e.Key, Expect: now.Version, Put: e.Value, Delete: e.Value == nil}
+		if _, err := c.Refs.Swap(ctx, refstore.Txn{Steps: []refstore.Step{step}}); err != nil {
+			c.t.Fatal(err)
+		}
+	}
+	epoch := c.Refs.Advance()
+	*c.recovered = epoch
+	if err := c.Refs.Raise(ctx, refstore.Fence{Packs: epoch, Lines: epoch, Names: epoch, Tags: epoch}); err != nil {
+		c.t.Fatal(err)
+	}
+}
 
 // AdvanceEpoch makes the Cluster a cluster.Catalog.
 func (c *Cluster) AdvanceEpoch(context.Context) (cluster.Epoch, error) { return c.Refs.Advance(), nil }

@@ -146,7 +146,8 @@ func (r *replica) flip(ctx context.Context, m *migration, source *conn.Shard) er
 	err = r.conclude(ctx, m, func(e *tableEdit) {
 		e.ops = []*pb.RequestOp{put(proto.TaskKey, nil), m.put()}
 		for slot, generation := range m.Slots {
-			e.slots[slot] = proto.SlotRow{State: proto.Owned, Generation: generation + 1, Watermark: last.Table.Slots[slot].Watermark}
+			watermark := e.slots[slot].Watermark.Max(last.Table.Slots[slot].Watermark) // A recovery may have raised it since.
+			e.slots[slot] = proto.SlotRow{State: proto.Owned, Generation: generation + 1, Watermark: watermark}
 		}
 	})
 	if err == nil {

@@ -10,10 +10,16 @@ import (
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 )
 
-// inquireRequest names the recovered shard that asks.
-type inquireRequest struct{ recovered cluster.ShardID }
+// inquireRequest names the recovered shard that asks, and the watermarks that its recovery calls for.
+type inquireRequest struct {
+	recovered cluster.ShardID
+	raise     proto.RaiseRequest
+}
 
-func (r *inquireRequest) fields(c *message.Codec) { message.Int(c, 1, &r.recovered) }
+func (r *inquireRequest) fields(c *message.Codec) {
+	message.Int(c, 1, &r.recovered)
+	message.Embed(c, 2, r.raise.Fields)
+}
 
 // recoveryLeap is more generations than the lost ends of some shards' logs could have given a slot.
 const recoveryLeap = 64

@@ -7,10 +7,11 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/message"
+	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 )
 
-var errRecovering = fmt.Errorf("%w: it was recovered, and must first hear from every other shard", proto.ErrNotNow)
+var errRecovering = fmt.Errorf("%w: it was recovered, and must first hear from the catalog group and every other shard", proto.ErrNotNow)
 
 func (r *replica) recoveryEpoch() uint64 { return r.etcd.RecoveryEpoch() }
 
@@ -25,14 +26,18 @@ func (r *replica) recovering() bool {
 	return !current
 }
 
-// finishRecovery gives every slot one owner again after a recovery. The other shards' parts come first, so
-// that if this member fails meanwhile, the next does it all again.
+// finishRecovery fences every writer that read the shard before a recovery, and gives every slot one owner again.
+// The other shards' parts come first, so that if this member fails meanwhile, the next does it all again.
 func (r *replica) finishRecovery(ctx context.Context) error {
 	err := r.withFreshSnapshot(ctx, brief, func(snapshot) error { return nil })
 	if err != nil || !r.recovering() {
 		return err
 	}
-	all, err := r.inquireUntilStill(ctx)
+	fence, err := r.beginFence(ctx)
+	if err != nil {
+		return err
+	}
+	all, err := r.inquireUntilStill(ctx, fence)
 	if err != nil {
 		return err
 	}
@@ -59,9 +64,35 @@ func (r *replica) finishRecovery(ctx context.Context) error {
 				yield(&e.slots[slot], owner, all[owner].Slots[slot].Generation)
 			}
 		}
+		e.raiseAll(fence)
 		return err
 	})
 	return err
+}
+
+// beginFence returns the watermarks that refuse whatever was built on the shard's lost writes, or by a node that has
+// not heard of the recovery. It also brings the node's list of shards up to date.
+//
+// It begins one epoch however often the recovery is tried again, since each ends every line in the cluster.
+func (r *replica) beginFence(ctx context.Context) (refstore.Fence, error) {
+	if fence := r.recoveryFence.Load(); fence != nil {
+		return *fence, nil
+	}
+	state, err := r.noteRecovery(ctx)
+	if err != nil {
+		return refstore.Fence{}, err
+	}
+	epoch := state.Recovered
+	fence := refstore.Fence{Packs: epoch, Lines: epoch, Names: epoch, Clock: epoch, Tags: epoch, Policy: state.Revision}
+	r.recoveryFence.Store(&fence)
+	return fence, nil
+}
+
+// raiseAll lifts the watermarks of every slot, and so of both ends of one that is migrating.
+func (e *tableEdit) raiseAll(to refstore.Fence) {
+	for slot := range e.slots {
+		e.slots[slot].Watermark = e.slots[slot].Watermark.Max(to)
+	}
 }
 
 // yield points a row at the slot's new owner. A frozen row waits to be released as usual.
@@ -75,8 +106,8 @@ func yield(s *proto.SlotRow, owner cluster.ShardID, generation uint32) {
 }
 
 // inquireUntilStill asks until two rounds agree, which shows that they are of one moment.
-func (r *replica) inquireUntilStill(ctx context.Context) (tables, error) {
-	req := message.Encode((&inquireRequest{r.id}).fields)
+func (r *replica) inquireUntilStill(ctx context.Context, fence refstore.Fence) (tables, error) {
+	req := message.Encode((&inquireRequest{r.id, proto.RaiseRequest{Watermark: fence}}).fields)
 	for last := tables(nil); ; {
 		now := tables{}
 		for id, shard := range r.pool.Catalog.State().Shards {
@@ -111,6 +142,7 @@ func (r *replica) serveInquire(ctx context.Context, in []byte, out *proto.Respon
 		if slices.ContainsFunc(e.slots[:], fromRecovered) {
 			e.dropMigration()
 		}
+		e.raiseAll(req.raise.Watermark)
 		return nil
 	})
 	if err == nil {

@@ -16,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/store/refstore/shards/shardtest"
 	"coppice.dev/coppice/internal/store/refstore/storetest"
@@ -46,13 +47,21 @@ type mishap struct {
 	storetest.Fixture
 	old             []refstore.Entry
 	allowed, waits  atomic.Int32
+	noted           atomic.Int32 // the recoveries that the catalog was told of
 	survivors       map[cluster.ShardID]int
 	highestVersions map[refstore.Key]refstore.Version
 }
 
 func newMishap(t *testing.T) *mishap {
 	t.Parallel()
-	m := &mishap{rig: newRig(t, 2, 1, 3), survivors: map[cluster.ShardID]int{}}
+	m := &mishap{survivors: map[cluster.ShardID]int{}}
+	m.rig = &rig{shardtest.Start(t, func(calls *rpc.Server, pool *conn.Pool, precondition refstore.Precondition) *Server {
+		server := NewServer(calls, pool, precondition)
+		server.NoteRecovery = func(context.Context) (*cluster.State, error) {
+			return &cluster.State{Recovered: cluster.Epoch(m.noted.Add(1))}, nil
+		}
+		return server
+	}, 2, 1, 3)}
 	m.Fixture = m.NewFixture()
 	m.old = m.Fill("b", 100)
 	m.MeddleWith(func(ctx context.Context, method rpc.Method, send shardtest.Sender) ([]byte, error) {
@@ -308,16 +317,23 @@ func TestARecoveredShardServesNothingUntilItHasHeardFromTheOthersAndThenHasTheir
 
 	heard.Store(true)
 	m.expect(m.old)
-	now, err := client.Shard(source).Report(t.Context())
-	if err != nil || now.Table.Slots[cluster.Slots-1].Watermark != watermark {
-		t.Errorf("a slot that it kept has lost its watermark: %v", err)
+	// However long it waited, it began one epoch, which is the first.
+	watermark = watermark.Max(refstore.Fence{Lines: 1, Names: 1, Clock: 1, Tags: 1})
+	for id, slot := range map[cluster.ShardID]cluster.Slot{source: cluster.Slots - 1, destination: 0} {
+		now, err := client.Shard(id).Report(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := now.Table.Slots[slot].Watermark; got != watermark {
+			t.Errorf("a slot of shard %d has the watermarks %+v", id, got)
+		}
 	}
 }
 
 func TestSlotsFrozenForAMigrationThatHasBeenDroppedAreOfferedAgain(t *testing.T) {
 	m := newMishap(t)
 	m.advance(freezing)
-	inquiry := message.Encode((&inquireRequest{source}).fields)
+	inquiry := message.Encode((&inquireRequest{recovered: source}).fields)
 	if err := m.NewClient().Shard(destination).Call(t.Context(), proto.MethodInquire, inquiry, proto.Ignored); err != nil {
 		t.Fatal(err)
 	}

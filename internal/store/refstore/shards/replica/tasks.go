@@ -34,7 +34,7 @@ func (r *replica) runTasks(termCtx context.Context) {
 		}
 		routine := termCtx.Err() != nil || errors.Is(err, errOvertaken) || errors.Is(r.explain(err), proto.ErrNotNow)
 		if !routine && time.Since(lastWarned) > time.Minute {
-			r.log.Warn("cannot finish migrating slots yet", "err", err)
+			r.log.Warn("cannot finish a recovery or a migration of slots yet", "err", err)
 			lastWarned = time.Now()
 		}
 		wait.For(termCtx, taskRetry)

@@ -1,0 +1,52 @@
+package refdb_test
+
+import (
+	"errors"
+	"testing"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+func TestAnUpdateThatWasBuiltBeforeARecoveryTakesNoLostPosition(t *testing.T) {
+	c, git := pushtest.NewCluster(t), pushtest.NewClient()
+	first := git.Commit(pushtest.Files{"a": "kept"})
+	second := git.Commit(pushtest.Files{"a": "lost"}, first)
+	kept := c.Push(pushtest.Trunk, first, git.Pack(first))
+	lost := c.Push(pushtest.Trunk, second, git.Pack(second, first))
+	c.Recover(refstore.Entry{Key: kept.Key, Value: kept.Encode()})
+
+	borrowing := func(position line.Position) refdb.Update {
+		l := line.New(topic)
+		l.Bases = []line.Base{{Name: lost.Line.Name, Rank: lost.Line.Rank, Position: position, Covered: position}}
+		return refdb.Update{From: c.Record(topic), Tip: object.ID{1}, Line: l}
+	}
+	if _, err := c.Store.RefDB.Update(t.Context(), borrowing(2)); !errors.Is(err, refdb.ErrOutdated) {
+		t.Errorf("borrowing a lost position gave %v", err)
+	}
+	onward := refdb.Update{From: c.Record(pushtest.Trunk), Tip: object.ID{1}, Line: kept.Line}
+	if _, err := c.Store.RefDB.Update(t.Context(), onward); !errors.Is(err, refdb.ErrOutdated) {
+		t.Errorf("going on with the same line gave %v", err)
+	}
+	_, err := c.Store.RefDB.Update(t.Context(), borrowing(1))
+	must(t, err)
+}
+
+func TestADirectoryWhoseMarkerARecoveryLostKeepsItsName(t *testing.T) {
+	const directory = "refs/heads/team"
+	c := pushtest.NewCluster(t)
+	must(t, move(c, directory+"/topic", 1))
+	marker := refstore.Key{Kind: refstore.KindMarker, Repo: c.Repo.ID, Name: directory}
+	c.Recover(refstore.Entry{Key: marker})
+	if _, clash := errors.AsType[*refdb.ClashError](move(c, directory, 1)); !clash {
+		t.Error("a ref took the directory's name before its marker was restored")
+	}
+	must(t, move(c, topic, 1))
+	must(t, c.Store.RefDB.RestoreMarkers(t.Context(), c.Repo.ID))
+	if got := c.Refs.Read(t.Context(), refstore.Query{Key: marker})[0]; got.Version == refstore.Absent {
+		t.Errorf("the marker is not back: %v", got.Err)
+	}
+}
