@@ -77,6 +77,10 @@ func (p *Received) inflateDelta(n number) ([]byte, error) {
 func (p *Received) chargeRebuild(ctx context.Context, n number) error {
 	r := p.index.at(n)
 	bytes := max(r.size+int64(r.deltaBytes), minStepBytes)
+	if n <= p.entries { // A stream may be far longer than what it holds.
+		start, end := p.stream(n)
+		bytes = max(bytes, end-start)
+	}
 	if p.rebuilt.Add(bytes)/rebuildFactor > p.limits.allowance(p.end) {
 		return errBomb
 	}

@@ -89,7 +89,7 @@ func TestDiffIsAsCompactAsGitsAndGitAppliesIt(t *testing.T) {
 			continue
 		}
 		entries = append(entries, AppendDelta(nil, e.Base, delta))
-		ours, gits = ours+len(delta), gits+int(p.header(e).Size)
+		ours, gits = ours+len(delta), gits+int(p.Header(e).Size)
 	}
 	t.Logf("our deltas take %d bytes, and Git's %d", ours, gits)
 	if ours == 0 || ours > gits*102/100 {

@@ -145,7 +145,7 @@ func (p *Received) entry(n number) Entry {
 // WriteEntry writes e with its compressed bytes as they were sent. A delta names its base by id, so
 // what is written means the same anywhere.
 func (p *Received) WriteEntry(w io.Writer, e Entry) error {
-	if _, err := w.Write(AppendHeader(make([]byte, 0, MaxHeaderBytes), p.header(e))); err != nil {
+	if _, err := w.Write(AppendHeader(make([]byte, 0, MaxHeaderBytes), p.Header(e))); err != nil {
 		return err
 	}
 	start, end := p.stream(e.number)
@@ -155,10 +155,11 @@ func (p *Received) WriteEntry(w io.Writer, e Entry) error {
 // StoredBytes returns how many bytes WriteEntry writes.
 func (p *Received) StoredBytes(e Entry) int64 {
 	start, end := p.stream(e.number)
-	return int64(len(AppendHeader(make([]byte, 0, MaxHeaderBytes), p.header(e)))) + end - start
+	return int64(len(AppendHeader(make([]byte, 0, MaxHeaderBytes), p.Header(e)))) + end - start
 }
 
-func (p *Received) header(e Entry) Header {
+// Header returns the header that WriteEntry writes.
+func (p *Received) Header(e Entry) Header {
 	if r := p.index.at(e.number); r.base != 0 {
 		return Header{Base: e.Base, Size: int64(r.deltaBytes)}
 	}

@@ -2,6 +2,7 @@ package objectdb
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -19,6 +20,11 @@ const (
 
 	// copiesPerInflation is how many bytes a delta copies for the work of inflating one.
 	copiesPerInflation = 4
+
+	// An entry of up to keptEntryBytes is read along with its header, and not again.
+	keptEntryBytes = 16 << 10
+	// spareBytes is held beyond what an object needs, so that the usual chain is followed only once.
+	spareBytes = 128 << 10
 )
 
 // An object that took longChainDeltas to rebuild is kept whole in Checkouts, so that its later
@@ -51,96 +57,178 @@ func (e Entry) AppendWhole(ctx context.Context, dst []byte) ([]byte, error) {
 }
 
 // rebuild returns the entry's object, and how many deltas it had to apply.
+//
+// What memory that takes is known only once the chain has been followed, since an earlier version or a delta may be far
+// larger than the object. If it is more than has been held, rebuild lets go of all that it has and begins again.
 func (e Entry) rebuild(ctx context.Context) (o Object, deltas int, err error) {
-	if o, ok := e.Line.reader.Cached(e.ID); ok {
+	r := e.Line.reader
+	if o, ok := r.Cached(e.ID); ok {
 		return o, 0, budget.Work(ctx, len(o.Data)/copiesPerInflation)
 	}
-	err = budget.While(ctx, 2*e.Size, func() error { // the object, and either its base or its stored bytes
-		o, deltas, err = e.followChain(ctx)
-		return err
-	})
-	return o, deltas, err
-}
-
-// followChain is rebuild for an object that is not cached.
-func (e Entry) followChain(ctx context.Context) (_ Object, deltas int, err error) {
-	r := e.Line.reader
-	// held is the memory that the chain needs beyond what its caller allowed for.
-	var held, deltaBytes int64
-	defer func() { budget.Release(ctx, held) }()
-	var chain []step
-	data, done := r.checkedOut(e.ID)
-	for at := e; !done; {
-		if more := deltaBytes + 2*(at.Size-e.Size) - held; more > 0 {
-			if err = budget.Hold(ctx, more); err != nil {
-				break
+	var data []byte
+	for held, needed := int64(-1), 2*e.Size; err == nil && needed > held; {
+		held = needed + spareBytes
+		err = budget.While(ctx, held, func() error {
+			c, err := e.followChain(ctx, held)
+			if err != nil {
+				return err
 			}
-			held += more
-		}
-		var base object.ID
-		if data, base, err = at.Inflate(ctx); err != nil || base.IsZero() {
-			if err == nil && len(chain) > 0 && isWideTree(at.Type, at.Size) { // Its other versions rest on it too.
-				r.Cache(at.ID, objectOf(at.Entry, data))
+			needed, deltas = c.memoryBytes(), len(c.deltas)
+			if needed <= held {
+				data, err = c.apply(ctx)
 			}
-			break
-		}
-		deltaBytes += int64(len(data))
-		chain = append(chain, step{at.Entry, data})
-		if data, done = r.atHand(base); !done {
-			if at, err = at.FindBase(ctx, base); err != nil {
-				break
-			}
-		}
-	}
-	slices.Reverse(chain)
-	if err == nil && len(chain) > 1 && isWideTree(e.Type, e.Size) {
-		data, err = e.composeChain(ctx, data, chain)
-	} else if err == nil {
-		data, err = e.applyChain(ctx, data, chain)
+			return err
+		})
 	}
 	if err != nil {
 		return Object{}, 0, err
 	}
-	o := objectOf(e.Entry, data)
+	o = objectOf(e.Entry, data)
 	r.Cache(e.ID, o)
-	return o, len(chain), nil
+	return o, deltas, nil
+}
+
+// chain is the way to an object: a base, and the deltas to apply to it in turn. Nothing is inflated until it is applied,
+// so a chain of any length needs memory for only a few versions.
+type chain struct {
+	reader *Reader
+	// The base is one of three: an object that is cached, an entry of the Checkouts, or a whole entry of a pack.
+	cached, checkedOut []byte
+	whole              *Entry
+	deltas             []step
+	// largest is the size of the largest version or delta, and keptBytes that of the entries which have been read.
+	largest, keptBytes int64
 }
 
 // step is one delta of a chain.
 type step struct {
-	pack.Entry
-	delta []byte
+	Entry
+	deltaBytes int64
+	// stored is the entry's bytes, if those came with its header.
+	stored []byte
 }
 
-// applyChain makes each version on the way from a base to the entry.
-func (e Entry) applyChain(ctx context.Context, data []byte, chain []step) (_ []byte, err error) {
-	for _, s := range chain {
-		if err := budget.Work(ctx, s.Size/copiesPerInflation); err != nil {
+// followChain reads the header of each delta from the entry down to a base. It passes over a checkout of over maxBytes.
+func (e Entry) followChain(ctx context.Context, maxBytes int64) (chain, error) {
+	c := chain{reader: e.Line.reader}
+	for at, done := e, c.startAtCheckout(e.ID, maxBytes); !done; {
+		c.largest = max(c.largest, at.Size)
+		if at.Depth == 0 {
+			c.whole = new(at)
+			break
+		}
+		start, header, err := at.readStart(ctx, keptEntryBytes)
+		if err != nil {
+			return chain{}, err
+		}
+		s := step{Entry: at, deltaBytes: header.Size}
+		if int64(len(start)) == at.End-at.Offset && c.keptBytes < spareBytes/2 {
+			s.stored, c.keptBytes = start, c.keptBytes+int64(len(start))
+		}
+		c.deltas, c.largest = append(c.deltas, s), max(c.largest, header.Size)
+
+		if o, ok := c.reader.Cached(header.Base); ok {
+			c.cached = o.Data
+			break
+		}
+		if done = c.startAtCheckout(header.Base, maxBytes); !done {
+			if at, err = at.FindBase(ctx, header.Base); err != nil {
+				return chain{}, err
+			}
+		}
+	}
+	slices.Reverse(c.deltas)
+	return c, nil
+}
+
+// startAtCheckout makes an object the chain's base if the Checkouts have it, in at most maxBytes.
+func (c *chain) startAtCheckout(id object.ID, maxBytes int64) bool {
+	if c.reader.Checkouts == nil {
+		return false
+	}
+	entry, ok := c.reader.Checkouts.GetUpTo(checkout.Key{Repo: c.reader.Repo.ID, ID: id}, nil, maxBytes)
+	header, _, err := packfile.ParseHeader(entry)
+	if !ok || err != nil {
+		return false
+	}
+	c.checkedOut, c.largest = entry, max(c.largest, header.Size)
+	return true
+}
+
+// memoryBytes allows for a version, either the next or its own stored bytes, and the deltas between the two.
+func (c *chain) memoryBytes() int64 {
+	var deltaBytes int64
+	for _, s := range c.deltas {
+		deltaBytes += s.deltaBytes
+	}
+	return 2*c.largest + min(deltaBytes, c.batchBytes()) + c.keptBytes
+}
+
+// batchBytes bounds the deltas that are applied together.
+func (c *chain) batchBytes() int64 { return c.largest / 8 }
+
+// apply returns the chain's last version. It makes each earlier one that the cache could keep. The deltas of larger ones
+// are composed, so that many small edits of a large object copy it once.
+func (c *chain) apply(ctx context.Context) ([]byte, error) {
+	data, err := c.base(ctx)
+	for rest := c.deltas; len(rest) > 0 && err == nil; {
+		count, bytes := 1, rest[0].deltaBytes
+		for ; count < len(rest) && rest[count-1].Size > MaxCachedObjectBytes; count++ {
+			bytes += rest[count].deltaBytes
+			if bytes > c.batchBytes() {
+				break
+			}
+		}
+		made := rest[count-1]
+		data, err = applyBatch(ctx, data, rest[:count])
+		rest = rest[count:]
+		if err == nil && len(rest) > 0 && made.Type == object.TypeTree { // a walk comes back to these
+			c.reader.Cache(made.ID, objectOf(made.Entry.Entry, data))
+		}
+	}
+	return data, err
+}
+
+func (c *chain) base(ctx context.Context) (data []byte, err error) {
+	switch e := c.whole; {
+	case c.checkedOut != nil:
+		data, _, err = inflate(c.checkedOut)
+		c.checkedOut = nil
+	case e != nil:
+		var base object.ID
+		if data, base, err = e.Inflate(ctx); !base.IsZero() {
+			return nil, e.damaged(errors.New("the index is wrong about whether it is a delta"))
+		}
+		if err == nil && len(c.deltas) > 0 && isWideTree(e.Type, e.Size) { // Its other versions rest on it too.
+			c.reader.Cache(e.ID, objectOf(e.Entry, data))
+		}
+	default:
+		data = c.cached
+	}
+	return data, err
+}
+
+// applyBatch makes only the last version of some consecutive steps.
+func applyBatch(ctx context.Context, base []byte, steps []step) (data []byte, err error) {
+	deltas := make([][]byte, len(steps))
+	for i, s := range steps {
+		if deltas[i], _, err = s.inflateStored(ctx, s.stored); err != nil {
 			return nil, err
 		}
-		if data, err = packfile.ApplyDelta(data, s.delta); err != nil {
-			return nil, fmt.Errorf("%w: entry %s: %s", pack.ErrDamaged, s.ID, err.Error())
-		}
-		if s.Type == object.TypeTree && s.ID != e.ID { // a walk comes back to these
-			e.Line.reader.Cache(s.ID, objectOf(s.Entry, data))
-		}
-	}
-	return data, nil
-}
-
-// composeChain makes only the last version, since the cache has no room for the others.
-func (e Entry) composeChain(ctx context.Context, base []byte, chain []step) ([]byte, error) {
-	deltas := make([][]byte, len(chain))
-	for i, s := range chain {
-		deltas[i] = s.delta
 	}
 	var spent error
-	data, err := packfile.ApplyChain(base, deltas, func(bytes int64) error {
+	work := func(bytes int64) error {
 		spent = budget.Work(ctx, bytes/copiesPerInflation)
 		return spent
-	})
+	}
+	last := steps[len(steps)-1]
+	if len(steps) > 1 {
+		data, err = packfile.ApplyChain(base, deltas, work)
+	} else if err = work(last.Size); err == nil {
+		data, err = packfile.ApplyDelta(base, deltas[0])
+	}
 	if err != nil && spent == nil {
-		return nil, fmt.Errorf("%w: the deltas of %s: %s", pack.ErrDamaged, e.ID, err.Error())
+		return nil, last.damaged(err)
 	}
 	return data, err
 }
@@ -149,30 +237,17 @@ func objectOf(e pack.Entry, data []byte) Object {
 	return Object{Type: e.Type, Data: data, Depth: e.Depth, Position: e.Position}
 }
 
-func (r *Reader) atHand(id object.ID) ([]byte, bool) {
-	if o, ok := r.Cached(id); ok {
-		return o.Data, true
-	}
-	return r.checkedOut(id)
-}
-
-func (r *Reader) checkedOut(id object.ID) ([]byte, bool) {
-	if r.Checkouts == nil {
-		return nil, false
-	}
-	entry, ok := r.Checkouts.Get(checkout.Key{Repo: r.Repo.ID, ID: id}, nil)
-	if !ok {
-		return nil, false
-	}
-	data, _, err := inflate(entry)
-	return data, err == nil
-}
-
 // Inflate returns the entry's content or delta, and its base if it is a delta.
 func (e Entry) Inflate(ctx context.Context) ([]byte, object.ID, error) {
-	stored, err := e.Pack.Bytes(ctx, e.Offset, e.End)
-	if err != nil {
-		return nil, object.ID{}, err
+	return e.inflateStored(ctx, nil)
+}
+
+// inflateStored is Inflate for a caller who may have the entry's bytes.
+func (e Entry) inflateStored(ctx context.Context, stored []byte) (_ []byte, _ object.ID, err error) {
+	if stored == nil {
+		if stored, err = e.Pack.Bytes(ctx, e.Offset, e.End); err != nil {
+			return nil, object.ID{}, err
+		}
 	}
 	header, _, _ := packfile.ParseHeader(stored) // If it is damaged, inflate says so.
 	if err := budget.Work(ctx, header.Size+budget.StepBytes); err != nil {
@@ -180,9 +255,13 @@ func (e Entry) Inflate(ctx context.Context) ([]byte, object.ID, error) {
 	}
 	data, base, err := inflate(stored)
 	if err != nil {
-		return nil, object.ID{}, fmt.Errorf("%w: entry %s: %s", pack.ErrDamaged, e.ID, err.Error())
+		return nil, object.ID{}, e.damaged(err)
 	}
 	return data, base, nil
+}
+
+func (e Entry) damaged(fault error) error {
+	return fmt.Errorf("%w: entry %s: %s", pack.ErrDamaged, e.ID, fault.Error())
 }
 
 func inflate(entry []byte) (data []byte, base object.ID, err error) {

@@ -62,15 +62,30 @@ func (e Entry) Copy(ctx context.Context, w io.Writer) error {
 
 // Base returns the id of the object that the entry is a delta against, or zero if it is whole.
 func (e Entry) Base(ctx context.Context) (object.ID, error) {
+	header, err := e.Header(ctx)
+	return header.Base, err
+}
+
+// Header returns the entry's header.
+func (e Entry) Header(ctx context.Context) (packfile.Header, error) {
 	if e.Depth == 0 {
-		return object.ID{}, nil
+		return packfile.Header{Type: e.Type, Size: e.Size}, nil
 	}
-	start, err := e.Pack.Bytes(ctx, e.Offset, min(e.End, e.Offset+packfile.MaxHeaderBytes))
+	_, header, err := e.readStart(ctx, packfile.MaxHeaderBytes)
+	return header, err
+}
+
+// readStart returns up to so many of the entry's first bytes, and the header that is in them.
+func (e Entry) readStart(ctx context.Context, maxBytes int64) ([]byte, packfile.Header, error) {
+	start, err := e.Pack.Bytes(ctx, e.Offset, min(e.End, e.Offset+maxBytes))
 	if err != nil {
-		return object.ID{}, err
+		return nil, packfile.Header{}, err
 	}
 	header, _, err := packfile.ParseHeader(start)
-	return header.Base, err
+	if err != nil {
+		return nil, packfile.Header{}, e.damaged(err)
+	}
+	return start, header, nil
 }
 
 // FindBase returns the entry of the object that e is a delta against. A line may repeat an object of

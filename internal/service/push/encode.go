@@ -23,6 +23,9 @@ var (
 	maxWholeTreeBytes = limit.Of[int64](16<<10, 256)
 	// maxKeptBytes is how much of a push is kept inflated for the next one to build on.
 	maxKeptBytes = limit.Of[int64](8<<20, 2<<10)
+	// maxChainBytes bounds a delta's size times its depth. So the larger the deltas, the shorter their chain, and no chain
+	// is too much work for one request to read.
+	maxChainBytes = limit.Of[int64](256<<20, 16<<10)
 )
 
 // origin is an object's entry in the pushed pack or on another line.
@@ -31,23 +34,35 @@ type origin struct {
 	size int64
 	sent bool
 	// base is zero if the entry is whole.
-	base       object.ID
-	entryBytes int64
-	copyTo     func(context.Context, io.Writer) error
+	base object.ID
+	// The entry has entryBytes, and inflates to an object or a delta of inflatedBytes.
+	entryBytes, inflatedBytes int64
+	copyTo                    func(context.Context, io.Writer) error
+}
+
+// wasteful reports whether the entry is longer than any sensible encoder makes one. A zlib stream may hold any number of
+// empty blocks, and a delta may spend eight bytes on each byte that it copies. Such an entry is never stored as it came,
+// so whoever reads an object can go by its size, and whoever pushes it first cannot make it costly for others.
+func (o origin) wasteful() bool {
+	exceeds := func(got, content int64) bool {
+		const framingBytes = 64
+		return got > content+content/4+framingBytes
+	}
+	return exceeds(o.entryBytes, o.inflatedBytes) || exceeds(o.inflatedBytes, o.size)
 }
 
 func (s *stored) locate(ctx context.Context, id object.ID) (origin, error) {
 	in := s.push.incoming
 	if e, ok := in.find(id); ok {
 		copyTo := func(_ context.Context, w io.Writer) error { return in.pack.WriteEntry(w, e) }
-		return origin{e.Type, e.Size, true, e.Base, in.pack.StoredBytes(e), copyTo}, nil
+		return origin{e.Type, e.Size, true, e.Base, in.pack.StoredBytes(e), in.pack.Header(e).Size, copyTo}, nil
 	}
 	e, found, err := s.findEntry(ctx, id)
 	if !found {
 		return origin{}, missing(id, err)
 	}
-	base, err := e.Base(ctx)
-	return origin{e.Type, e.Size, false, base, e.End - e.Offset, e.Copy}, err
+	header, err := e.Header(ctx)
+	return origin{e.Type, e.Size, false, header.Base, e.End - e.Offset, header.Size, e.Copy}, err
 }
 
 // sink takes entries as a pack.Writer does.
@@ -108,6 +123,7 @@ func (en *encoder) write(ctx context.Context, a *addition, waiting int) error {
 	if err != nil {
 		return err
 	}
+	usable = usable && !a.wasteful() && int64(depth)*a.inflatedBytes <= maxChainBytes
 	var entry []byte
 	if !usable || en.worthDiffing(a) {
 		var newDepth uint8
@@ -136,7 +152,11 @@ func (en *encoder) write(ctx context.Context, a *addition, waiting int) error {
 
 // store writes a new entry for an object or, if that is nil, the one that the object came in.
 func (en *encoder) store(ctx context.Context, a *addition, entry []byte) error {
-	if err := budget.Write(ctx, cmp.Or(int64(len(entry)), a.entryBytes)); err != nil {
+	charged := cmp.Or(int64(len(entry)), a.entryBytes)
+	if charged > a.entryBytes && a.sent && !a.base.IsZero() && en.push.expansionBytes.Add(-a.size) >= 0 {
+		charged = a.entryBytes
+	}
+	if err := budget.Write(ctx, charged); err != nil {
 		return err
 	}
 	if entry == nil {
@@ -203,11 +223,6 @@ func (en *encoder) reencode(ctx context.Context, a *addition, usable bool) ([]by
 	if usable && a.size > maxDiffBytes {
 		return nil, 0, nil
 	}
-	held := a.size + min(a.size, maxDiffBytes) // the object, and its previous version
-	if err := budget.Hold(ctx, held); err != nil {
-		return nil, 0, err
-	}
-	defer budget.Release(ctx, held)
 	if err := budget.Work(ctx, a.size); err != nil {
 		return nil, 0, err
 	}
@@ -218,11 +233,27 @@ func (en *encoder) reencode(ctx context.Context, a *addition, usable bool) ([]by
 	case entry != nil:
 		return entry, depth, nil
 	}
-	data, err := en.content(ctx, a.id)
-	if err != nil {
-		return nil, 0, err
+	entry, err = en.whole(ctx, a)
+	return entry, 0, err
+}
+
+// whole returns an entry that is no delta. It holds no memory until the object has been read, which may need most of
+// the budget.
+func (en *encoder) whole(ctx context.Context, a *addition) ([]byte, error) {
+	if limit := en.push.pusher.config.Limits.ObjectBytes; a.size > limit {
+		return nil, refuse(BadPack, "object %s is over %d MiB, and is compressed to more than its own size; "+
+			"run git repack -adF", a.id, limit>>20)
 	}
-	return packfile.AppendWhole(nil, a.t, data), 0, nil
+	data, err := en.hold(ctx, a.id)
+	if err != nil {
+		return nil, err
+	}
+	defer budget.Release(ctx, len(data))
+	if err := budget.Hold(ctx, a.size); err != nil {
+		return nil, err
+	}
+	defer budget.Release(ctx, a.size)
+	return packfile.AppendWhole(nil, a.t, data), nil
 }
 
 // diff returns a delta entry against the object's previous version, or nil if that will not do.
@@ -238,6 +269,11 @@ func (en *encoder) diff(ctx context.Context, a *addition) ([]byte, uint8, error)
 	if entry, prefetched := en.deltas[[2]object.ID{a.id, base}]; prefetched {
 		return entry, depth, nil
 	}
+	held := 2 * a.size // the object, and its previous version
+	if err := budget.Hold(ctx, held); err != nil {
+		return nil, 0, err
+	}
+	defer budget.Release(ctx, held)
 	previous, err := en.contentUpTo(ctx, base, maxDiffBytes)
 	if previous == nil || err != nil {
 		return nil, 0, err

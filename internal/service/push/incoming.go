@@ -76,10 +76,15 @@ func (p *push) readPack(ctx context.Context, own *line.Line) error {
 	if err != nil {
 		return err
 	}
+	var deltaResults int64
 	for e := range received.All() {
 		p.unneeded.Add(1)
 		p.unneededBytes.Add(received.StoredBytes(e))
+		if !e.Base.IsZero() {
+			deltaResults += e.Size
+		}
 	}
+	p.expansionBytes.Store(min(deltaResults, limits.InflatedBytes))
 	return budget.Hold(ctx, planningBytes(received)) // until the request ends
 }
 
@@ -105,6 +110,9 @@ type meteredPack struct {
 func (m *meteredPack) Read(p []byte) (int, error) {
 	n, err := m.sent.Read(p)
 	budget.Earn(m.ctx, n)
+	if spent := budget.Work(m.ctx, n); spent != nil { // A stream may go on for long and inflate to nothing.
+		return 0, spent
+	}
 	return n, err
 }
 

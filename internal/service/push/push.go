@@ -87,6 +87,9 @@ type push struct {
 	locked *refstore.Key
 	// copiedBytes counts what its refs have set out to copy from private lines.
 	copiedBytes atomic.Int64
+	// expansionBytes is how much of what came as deltas may yet be stored whole at no cost to the budget. The pack's own
+	// limits have admitted those objects, and it is not the client's choice that they be stored so.
+	expansionBytes atomic.Int64
 	// unneeded and unneededBytes count the objects of the pack, less those that new commits have been found to add.
 	unneeded, unneededBytes atomic.Int64
 }

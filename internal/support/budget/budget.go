@@ -45,7 +45,7 @@ type Limits struct {
 
 // The budgets. Memory allows for a delta, its base and its result, of the largest size that a push may have.
 var (
-	// Push allows one object of that size to be stored whole, though it came as a small delta.
+	// Push allows one object of that size to be copied from another line, though nothing was sent.
 	Push = Limits{WorkBytes: 4 << 30, MemoryBytes: hugeBytes, WrittenBytes: 160 << 20, WorkRatio: 2048, WrittenRatio: 256}
 	// Fetch allows every tree of a huge checkout to be rebuilt before the first byte is sent.
 	Fetch = Limits{WorkBytes: 64 << 30, MemoryBytes: hugeBytes, WorkRatio: 2048}

@@ -1,0 +1,215 @@
+package push_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/adler32"
+	"strings"
+	"testing"
+
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/service/push"
+	. "coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/support/budget"
+)
+
+// shrink changes a limit until the test ends.
+func shrink(t *testing.T, limit *int64, to int64) {
+	was := *limit
+	*limit = to
+	t.Cleanup(func() { *limit = was })
+}
+
+// tryWithin is Cluster.Try on a budget.
+func tryWithin(t *testing.T, limits budget.Limits, c *Cluster, ref string, to object.ID, pack []byte) error {
+	ctx, spending := budget.Start(t.Context(), budget.Request{Limits: limits})
+	defer spending.End()
+	return c.Pusher.Push(ctx, c.Request(ref, c.Record(ref).Tip, to, pack))[0].Err
+}
+
+// coldEntry finds an object of a ref through a gateway with nothing cached.
+func coldEntry(t *testing.T, c *Cluster, ref string, id object.ID) objectdb.Entry {
+	t.Helper()
+	scope, err := c.Gateway(c.Refs, c.Packs).Store.NewReader(c.Repo).Open(c.Record(ref).Line).Closure(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	e, err := scope.Entry(t.Context(), id)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return e
+}
+
+func wholeEntry(git *Client, id object.ID) []byte {
+	return packfile.AppendWhole(nil, git.Object(id).Type, git.Object(id).Data)
+}
+
+// prefixDelta copies what two objects start with, stepBytes at a time, and inserts the rest.
+func prefixDelta(base, target []byte, stepBytes int) []byte {
+	delta := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(len(base))), uint64(len(target)))
+	at := 0
+	for ; at+stepBytes <= min(len(base), len(target)) && bytes.Equal(base[at:at+stepBytes], target[at:at+stepBytes]); at += stepBytes {
+		delta = append(binary.LittleEndian.AppendUint32(append(delta, 0xff), uint32(at)), byte(stepBytes), byte(stepBytes>>8), 0)
+	}
+	for ; at < len(target); at += 127 {
+		piece := target[at:min(at+127, len(target))]
+		delta = append(append(delta, byte(len(piece))), piece...)
+	}
+	return delta
+}
+
+// padded is an entry whose zlib stream starts with so many empty blocks.
+func padded(header packfile.Header, data []byte, emptyBlocks int) []byte {
+	header.Size = int64(len(data))
+	entry := append(packfile.AppendHeader(nil, header), 0x78, 0x01)
+	entry = append(append(entry, bytes.Repeat([]byte{0, 0, 0, 0xff, 0xff}, emptyBlocks)...), 1)
+	entry = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16(entry, uint16(len(data))), ^uint16(len(data)))
+	return binary.BigEndian.AppendUint32(append(entry, data...), adler32.Checksum(data))
+}
+
+// Git sends the older of two versions as a delta against the newer, so the server must store it whole.
+func TestSmallEditsOfALargeFileCanBePushedTogether(t *testing.T) {
+	c, git := NewCluster(t), NewClient()
+	file := bytes.Repeat([]byte(noise(1, 4<<10)), 120<<20/(4<<10))
+	version := func(ending string, parents ...object.ID) (commit, tree, blob object.ID) {
+		blob = git.Add(object.TypeBlob, append(file[:len(file):len(file)], ending...))
+		tree = git.Add(object.TypeTree, object.AppendEntry(nil, object.TreeEntry{Mode: object.ModeFile, Name: []byte("data"), ID: blob}), blob)
+		return git.CommitTree(tree, parents...), tree, blob
+	}
+	against := func(base, id object.ID) []byte {
+		return packfile.AppendDelta(nil, base, prefixDelta(git.Object(base).Data, git.Object(id).Data, 1<<15))
+	}
+	first, _, stored := version("first")
+	if err := tryWithin(t, budget.Push, c, Trunk, first, git.Pack(first)); err != nil {
+		t.Fatal(err)
+	}
+	second, secondTree, older := version("second", first)
+	tip, tipTree, newer := version("third", second)
+	pack := packOf(wholeEntry(git, tip), wholeEntry(git, second), wholeEntry(git, tipTree), wholeEntry(git, secondTree),
+		against(stored, newer), against(newer, older))
+
+	// That takes none of the allowance for copies, which a few more edits or files would pass.
+	limits := budget.Push
+	limits.WrittenBytes, limits.WrittenRatio = 0, 2
+	if err := tryWithin(t, limits, c, Trunk, tip, pack); err != nil {
+		t.Fatalf("two small edits are refused: %v", err)
+	}
+}
+
+// pushVersions gives trunk one commit for each version of an object, which is sent as a delta against the one before.
+func pushVersions(t *testing.T, c *Cluster, git *Client, typ object.Type, versions [][]byte) (ids []object.ID) {
+	mode := map[object.Type]object.Mode{object.TypeBlob: object.ModeFile, object.TypeTree: object.ModeTree}[typ]
+	for i, data := range versions {
+		ids = append(ids, git.Add(typ, data))
+		entry := wholeEntry(git, ids[i])
+		if i > 0 {
+			entry = packfile.AppendDelta(nil, ids[i-1], prefixDelta(versions[i-1], data, 1<<10))
+		}
+		top := git.Add(object.TypeTree, object.AppendEntry(nil, object.TreeEntry{Mode: mode, Name: []byte("x"), ID: ids[i]}), ids[i])
+		tip := git.CommitTree(top, c.Record(Trunk).Tip)
+		if err := tryWithin(t, budget.Push, c, Trunk, tip, packOf(wholeEntry(git, tip), wholeEntry(git, top), entry)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return ids
+}
+
+// halfChanged returns versions of a folder, which will do as a file too. Each has another second half.
+func halfChanged(git *Client, count, size int) (versions [][]byte) {
+	file := git.Add(object.TypeBlob, []byte("c"))
+	for version := range count {
+		var data []byte
+		for i := 0; len(data) < size; i++ {
+			name := fmt.Appendf(nil, "%06d-%03d%s", i, version*(2*len(data)/size), strings.Repeat("x", 200))
+			data = object.AppendEntry(data, object.TreeEntry{Mode: object.ModeFile, Name: name, ID: file})
+		}
+		versions = append(versions, data)
+	}
+	return versions
+}
+
+// The budget's memory is three and a half times the largest object, so that must do whatever the chain.
+func TestAChainOfLargeDeltasIsReadInTheMemoryOfAFewVersions(t *testing.T) {
+	const size = 9 << 18
+	for _, typ := range []object.Type{object.TypeBlob, object.TypeTree} {
+		c, git, _ := start(t)
+		versions := halfChanged(git, 8, size)
+		versions = append(versions, versions[0][:bytes.IndexByte(versions[0], 0)+1+object.IDBytes])
+		ids := pushVersions(t, c, git, typ, versions)
+		for i := len(ids) - 2; i < len(ids); i++ {
+			e := coldEntry(t, c, Trunk, ids[i])
+			read := func(memoryBytes int64) ([]byte, error) {
+				ctx, spending := budget.Start(t.Context(), budget.Request{Limits: budget.Limits{WorkBytes: 1 << 30, MemoryBytes: memoryBytes}})
+				defer spending.End()
+				return e.Load(ctx)
+			}
+			if _, err := read(size); err == nil {
+				t.Errorf("version %d of a %s was read in less memory than its chain needs", i, typ)
+			}
+			if data, err := read(size * 7 / 2); err != nil || !bytes.Equal(data, versions[i]) || int(e.Depth) != i {
+				t.Errorf("version %d of a %s, at depth %d, was read as %d bytes: %v", i, typ, e.Depth, len(data), err)
+			}
+		}
+	}
+}
+
+func TestNoChainOfALargeFileIsMuchWorkToRead(t *testing.T) {
+	const size, edits = 9 << 18, 13
+	shrink(t, push.MaxChainBytes, 2*size) // as it is to the largest file
+	for _, changedBytes := range []int{100, size * 3 / 4} {
+		c, git, _ := start(t)
+		var versions [][]byte
+		for i := range edits {
+			versions = append(versions, append(make([]byte, size-changedBytes), bytes.Repeat([]byte{byte(i + 1)}, changedBytes)...))
+		}
+		ids := pushVersions(t, c, git, object.TypeBlob, versions)
+		e := coldEntry(t, c, Trunk, ids[edits-1])
+		ctx, spending := budget.Start(t.Context(), budget.Request{Limits: budget.Limits{WorkBytes: 3.5 * size, MemoryBytes: 3 * size}})
+		if o, err := e.Object(ctx); err != nil || !bytes.Equal(o.Data, versions[edits-1]) {
+			t.Errorf("with %d bytes in each change, the last version was read as %d bytes: %v", changedBytes, len(o.Data), err)
+		}
+		spending.End()
+		if changedBytes == 100 && e.Depth != edits-1 {
+			t.Errorf("the chain of small edits was cut, to a depth of %d", e.Depth)
+		}
+	}
+}
+
+// Whoever first pushes a commit decides its stored bytes, which trunk may later copy and every reader must inflate.
+func TestAWastefulEntryIsNotStoredAsItCame(t *testing.T) {
+	const emptyBlocks = 20_000
+	_, git, first := start(t)
+	old, blob := git.Add(object.TypeBlob, []byte(Text("hello"))), git.Add(object.TypeBlob, []byte(Text("changed")))
+	tree := git.Tree(Files{"README": Text("changed")})
+	tip := git.CommitTree(tree, first)
+	paddedWhole := func(id object.ID) []byte {
+		return padded(packfile.Header{Type: git.Object(id).Type}, git.Object(id).Data, emptyBlocks)
+	}
+	before, after := git.Object(old).Data, git.Object(blob).Data
+	for name, entries := range map[string][][]byte{
+		"none":            {wholeEntry(git, tip), wholeEntry(git, tree), wholeEntry(git, blob)},
+		"padded commit":   {paddedWhole(tip), wholeEntry(git, tree), wholeEntry(git, blob)},
+		"padded tree":     {wholeEntry(git, tip), paddedWhole(tree), wholeEntry(git, blob)},
+		"padded blob":     {wholeEntry(git, tip), wholeEntry(git, tree), paddedWhole(blob)},
+		"padded delta":    {wholeEntry(git, tip), wholeEntry(git, tree), padded(packfile.Header{Base: old}, packfile.Diff(before, after), 1000)},
+		"bytewise copies": {wholeEntry(git, tip), wholeEntry(git, tree), packfile.AppendDelta(nil, old, prefixDelta(before, after, 1))},
+	} {
+		c, _, _ := start(t)
+		c.Push(topic, tip, packOf(entries...))
+		c.Push(Trunk, tip, git.PackOf())
+		for _, ref := range []string{topic, Trunk} {
+			c.Check(git, ref)
+			for _, id := range []object.ID{tip, tree, blob} {
+				e := coldEntry(t, c, ref, id)
+				if header, err := e.Header(t.Context()); err != nil || e.End-e.Offset > 1<<10 || header.Size > e.Size {
+					t.Errorf("%s: on %s, a %s of %d bytes is stored in %d, which inflate to %d (%v)",
+						name, ref, e.Type, e.Size, e.End-e.Offset, header.Size, err)
+				}
+			}
+		}
+	}
+}
