@@ -209,3 +209,37 @@ func TestForgedTokensCallAFailingIssuerSeldom(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyThatItsIssuerWithdrawsStopsWorking(t *testing.T) {
+	defer func(usual time.Duration) { issuerKeysSpan = usual }(issuerKeysSpan)
+	issuerKeysSpan = 50 * time.Millisecond
+	stolen, _ := rsa.GenerateKey(rand.Reader, 2048)
+	next, _ := rsa.GenerateKey(rand.Reader, 2048)
+	var issuer atomic.Pointer[oidctest.Server]
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { issuer.Load().ServeHTTP(w, r) }))
+	defer server.Close()
+	publish := func(key *rsa.PrivateKey) {
+		s := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: key.Public(), KeyID: "k", Algorithm: oidc.RS256}}}
+		s.SetIssuer(server.URL)
+		issuer.Store(s)
+	}
+	sign := func(subject string) string {
+		body, _ := json.Marshal(claims{"iss": server.URL, "aud": "coppice", "sub": subject, "exp": time.Now().Add(time.Hour).Unix()})
+		return oidctest.SignIDToken(stolen, "k", oidc.RS256, string(body))
+	}
+	record, _ := NewTrust(Trust{server.URL, "coppice", map[string]cluster.Pattern{"sub": "*"}}, "ci", Grant{Access: Read, Repo: 1})
+	keys := ring{}
+	keys.add(record)
+	checker, seen := NewChecker(keys), sign("seen")
+	publish(stolen)
+	if _, err := checker.Check(t.Context(), "job", seen); err != nil {
+		t.Fatal(err)
+	}
+	publish(next)
+	time.Sleep(2 * issuerKeysSpan)
+	for _, token := range []string{seen, sign("new")} {
+		if who, err := checker.Check(t.Context(), "job", token); err == nil {
+			t.Errorf("the token %q outlived the key that signed it", who.Subject)
+		}
+	}
+}

@@ -30,6 +30,10 @@ const (
 	issuerBurst, issuerInterval = 4, time.Second
 )
 
+// issuerKeysSpan is how long an issuer's keys, and then a signature that they bore out, are believed. An issuer withdraws a
+// key that was stolen, and tells no one.
+var issuerKeysSpan = 10 * time.Minute
+
 // Trust accepts the short-lived tokens that an OpenID Connect issuer, such as a CI system, signs.
 // The issuer and audience select the Trust, so each set of permissions has its own audience.
 type Trust struct {
@@ -87,7 +91,7 @@ func (t *Trust) accepts(c claims) error {
 }
 
 // Checker checks both kinds of token: the cluster's own, and those of trusted issuers. It calls an
-// issuer only for its keys, and only when it meets one that it has not seen.
+// issuer only for its keys, when it meets one that it has not seen or they have grown old.
 type Checker struct {
 	ring    Keyring
 	issuers *otter.Cache[string, *oidc.IDTokenVerifier]
@@ -105,10 +109,14 @@ type verifiedToken struct {
 // NewChecker checks tokens against ring.
 func NewChecker(ring Keyring) *Checker {
 	return &Checker{
-		ring:     ring,
-		issuers:  otter.Must(&otter.Options[string, *oidc.IDTokenVerifier]{MaximumSize: maxIssuers}),
-		paces:    otter.Must(&otter.Options[string, *rate.Limiter]{MaximumSize: maxIssuers}),
-		verified: otter.Must(&otter.Options[string, verifiedToken]{MaximumSize: maxVerifiedTokens}),
+		ring: ring,
+		issuers: otter.Must(&otter.Options[string, *oidc.IDTokenVerifier]{
+			MaximumSize: maxIssuers, ExpiryCalculator: otter.ExpiryWriting[string, *oidc.IDTokenVerifier](issuerKeysSpan),
+		}),
+		paces: otter.Must(&otter.Options[string, *rate.Limiter]{MaximumSize: maxIssuers}),
+		verified: otter.Must(&otter.Options[string, verifiedToken]{
+			MaximumSize: maxVerifiedTokens, ExpiryCalculator: otter.ExpiryWriting[string, verifiedToken](issuerKeysSpan),
+		}),
 	}
 }
 

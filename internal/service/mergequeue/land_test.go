@@ -12,6 +12,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -310,4 +311,54 @@ func TestAMergedTreeIsWrittenWithTodaysModes(t *testing.T) {
 	}
 	s.land(s.Record("refs/heads/old").Tip, Merge)
 	s.want(4, files{"a": "0", "d/f": "0", "y": "0"})
+}
+
+func TestACopyThatABranchOnlyBorrowsDoesNotHideOneThatItReaches(t *testing.T) {
+	s := newSite(t, files{"a": "0"})
+	landOn := func(branch string, tip object.ID, style Style) push.Result {
+		req := s.Request("refs/for/"+branch, object.ID{}, tip, s.git.Pack(tip, s.first))
+		result := s.lander.Land(t.Context(), req, style, func() {})
+		if result.Err != nil {
+			t.Fatal(result.Err)
+		}
+		return result
+	}
+	fix, side, release := s.git.Commit(files{"fix": "1"}, s.first), s.git.Commit(files{"side": "1"}, s.first), s.git.Commit(files{"r": "1"}, s.first)
+	s.Push("refs/heads/release", release, s.git.Pack(release, s.first))
+	landOn("release", fix, Rebase)
+	landOn("release", side, Merge) // On the release's line it comes after the copy of the fix, which it does not reach.
+	if _, err := s.Store.RefDB.Share(t.Context(), s.Repo.ID, s.Record("refs/heads/release").Line.Name); err != nil {
+		t.Fatal(err)
+	}
+	s.land(s.git.Commit(files{"b": "1"}, s.first), Rebase)
+	undone := s.git.CommitTree(s.git.Tree(files{"a": "0"}), s.land(fix, Rebase), side)
+	s.Push("refs/heads/both", undone, s.git.PackOf(undone))
+
+	if again := landOn("both", fix, Squash); again.Old != again.New {
+		t.Error("a commit that had landed, and been undone, landed again")
+	}
+}
+
+func TestAChangeWhoseBaseIsForcedAwayWhileItWaitsIsToldSo(t *testing.T) {
+	s := newSite(t, files{"a": "0"})
+	s.Repo.Rules = nil
+	second := s.git.Commit(files{"b": pushtest.Text(1)}, s.first)
+	s.Push(pushtest.Trunk, second, s.git.Pack(second, s.first))
+	tip := s.git.Commit(files{"b": pushtest.Text(1) + "more"}, second)
+	blob := func(text string) object.ID { return s.git.Add(object.TypeBlob, []byte(text)) }
+	entries := packfile.AppendDelta(nil, blob(pushtest.Text(1)), packfile.Diff([]byte(pushtest.Text(1)), []byte(pushtest.Text(1)+"more")))
+	var thin bytes.Buffer
+	w := packfile.NewWriter(&thin, 1)
+	w.Write(entries)
+	w.Close()
+
+	s.Push(pushtest.Trunk, s.first, nil)
+	other := s.Gateway(s.Refs, s.Packs)
+	b, err := s.lander.openBatch(t.Context(), other.Store.NewReader(s.Repo), pushtest.Trunk)
+	if err == nil {
+		_, _, err = b.add(t.Context(), &change{ref: pushtest.Trunk, tip: tip, commits: []object.ID{tip}, pack: thin.Bytes()})
+	}
+	if reasonOf(err) != push.Conflict || !strings.Contains(err.Error(), "force-push") {
+		t.Errorf("the change ended in %v", err)
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/limit"
 )
@@ -101,7 +102,7 @@ func (o *objects) Size(ctx context.Context, id object.ID) (int64, error) {
 	if cached, ok := o.reader.Cached(id); ok {
 		return int64(len(cached.Data)), nil
 	}
-	e, err := o.stored.Entry(ctx, id)
+	e, err := o.entry(ctx, id)
 	return e.Size, err
 }
 
@@ -128,7 +129,7 @@ func (o *objects) readStored(ctx context.Context, id object.ID, hold bool) (obje
 	if cached, ok := o.reader.Cached(id); ok {
 		return cached, nil
 	}
-	e, err := o.stored.Entry(ctx, id)
+	e, err := o.entry(ctx, id)
 	if err == nil && hold {
 		err = budget.Hold(ctx, e.Size)
 	}
@@ -136,6 +137,18 @@ func (o *objects) readStored(ctx context.Context, id object.ID, hold bool) (obje
 		return objectdb.Object{}, err
 	}
 	return e.Object(ctx)
+}
+
+var errRewritten = &push.Refusal{Reason: push.Conflict,
+	Message: "this change builds on something that its branch no longer has, as after a force-push; fetch, rebase and push again"}
+
+// entry finds a stored object. A change leaves out whatever the branch had when the change was checked, which was earlier.
+func (o *objects) entry(ctx context.Context, id object.ID) (objectdb.Entry, error) {
+	e, found, err := o.stored.FindEntry(ctx, id)
+	if err == nil && !found {
+		err = errRewritten
+	}
+	return e, err
 }
 
 func (o *objects) received(id object.ID) (*packfile.Received, packfile.Entry, bool) {

@@ -27,17 +27,21 @@ func (b *batch) find(ctx context.Context, id object.ID, covered line.Frontier) (
 		return &onBranch{id: became}, nil
 	}
 	scope := b.stored.Beyond(covered)
-	for _, find := range []func(context.Context, object.ID) (objectdb.Root, bool, error){scope.FindRoot, scope.FindLanded} {
-		root, found, err := find(ctx, id)
-		if found {
-			// A base may hold commits that a force-push left behind.
-			found, err = b.start.Reaches(ctx, root)
-		}
-		if err != nil {
-			return nil, err
-		}
-		if found {
-			return &onBranch{id: root.ID, root: &root}, nil
+	for _, find := range []func(objectdb.Scope, context.Context, object.ID) (objectdb.Root, bool, error){
+		objectdb.Scope.FindRoot, objectdb.Scope.FindLanded,
+	} {
+		// A base may hold commits that the branch does not reach, so one line's copy must not hide another's.
+		for _, span := range scope {
+			root, found, err := find(objectdb.Scope{span}, ctx, id)
+			if found {
+				found, err = b.start.Reaches(ctx, root)
+			}
+			if err != nil {
+				return nil, err
+			}
+			if found {
+				return &onBranch{id: root.ID, root: &root}, nil
+			}
 		}
 	}
 	return nil, nil
