@@ -2,19 +2,24 @@ package gateway
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/cluster/quota"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/advertise"
 	"coppice.dev/coppice/internal/service/mergequeue"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/panics"
 )
@@ -197,38 +202,62 @@ func (g *Gateway) pushRequest(c *Call, ch change) push.Request {
 	}
 }
 
-// apply hands updates to package push, and keeps the caller's view in step. A ref joins the view
-// whatever becomes of its update, so that after a refusal the next try is shown its tip.
+// apply hands updates to package push, and keeps the caller's view in step.
 func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
 	refs := make([]string, len(ch.updates))
 	for i, u := range ch.updates {
 		refs[i] = u.Ref
 	}
-	var used *advertise.Change
-	dropped := len(refs) == 1 && ch.updates[0].New.IsZero() && !ch.updates[0].Old.IsZero()
-	if dropped {
-		used = g.Views.Drop(c.Caller, refs[0])
-	} else {
-		used = g.Views.Use(c.Caller, refs)
-	}
 	req := g.pushRequest(c, ch)
 	req.CreateOnly = slices.Contains(ch.options, optionCreateOnly)
 	req.Lenient = slices.Contains(ch.options, optionLenient) && c.Who.Access == auth.Admin
 	req.Strict = func(ctx context.Context) bool { return ch.exact || g.Views.Strict(ctx, c.Caller, refs) }
-	req.IndexEntries = func(string) []index.Entry { return used.Take() }
-	results := g.Pusher.Push(ctx, req)
-	used.Save()
-	if dropped && results[0].Err != nil {
-		g.Views.Use(c.Caller, refs).Save()
+	began, inView := clock.Now(), false
+	if len(refs) == 1 {
+		req.PutIndex = func(ctx context.Context, entries ...index.Entry) error {
+			err := g.Views.UseWith(ctx, c.Caller, ch.updates[0], entries)
+			inView = err == nil
+			return err
+		}
 	}
+	results := g.Pusher.Push(ctx, req)
 	var updated []protocol.Update
 	for _, result := range results {
 		if result.Err == nil && result.Old != result.New {
 			updated = append(updated, protocol.Update{Ref: result.Ref, Old: result.Old, New: result.New})
 		}
 	}
+	if !inView {
+		g.updateView(ctx, c, results, began)
+	}
 	g.Views.NotePushed(ctx, c.Caller, updated)
 	return results
+}
+
+// updateView takes the refs that a push deleted out of the caller's view, and adds those that it left in place. A view
+// has room for only some, so those go first that were refused for not being in it, and then those that moved.
+func (g *Gateway) updateView(ctx context.Context, c *Call, results []push.Result, began time.Time) {
+	var deleted, unlisted, moved, unmoved []string
+	for _, result := range results {
+		switch {
+		case reasonOf(result.Err) == push.Unlisted:
+			unlisted = append(unlisted, result.Ref)
+		case result.Err == nil && result.New.IsZero():
+			deleted = append(deleted, result.Ref)
+		case result.Err == nil && result.Old == result.New:
+			unmoved = append(unmoved, result.Ref)
+		case result.Err == nil, errors.Is(result.Err, refstore.ErrUnknown) && !result.New.IsZero():
+			moved = append(moved, result.Ref)
+		}
+	}
+	g.Views.Drop(ctx, c.Caller, deleted, began)
+	err := g.Views.Use(c.Caller, slices.Concat(unlisted, moved, unmoved)).Save()
+	for i, result := range results {
+		if err != nil && result.Err == nil && !result.New.IsZero() {
+			// The ref has moved, so the push has not failed. A repeat will add it to the view.
+			results[i].Err = fmt.Errorf("%w: the view was not saved: %s", refstore.ErrUnknown, err.Error())
+		}
+	}
 }
 
 // land hands a change to the merge queue, and gives up its permits while it waits there.

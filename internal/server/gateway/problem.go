@@ -91,7 +91,7 @@ func problemFrom(err error) *Problem {
 	case errors.Is(err, advertise.ErrTooMany):
 		return Problemf(http.StatusConflict, "%v: an administrator must unlist some with `coppice policy config REPO "+
 			"--unlist PREFIX`; until then, fetch by name with --no-tags, or add /~ to the URL", advertise.ErrTooMany)
-	case errors.Is(err, advertise.ErrIncomplete) && errors.Is(err, refstore.ErrUnavailable):
+	case errors.Is(err, advertise.ErrIncomplete) && (errors.Is(err, refstore.ErrUnavailable) || errors.Is(err, index.ErrUnavailable)):
 		return Problemf(http.StatusServiceUnavailable, "part of the cluster cannot be reached, so %v; "+
 			"try again shortly, or fetch by name with --no-tags", advertise.ErrIncomplete)
 	case errors.Is(err, context.Canceled):

@@ -83,6 +83,9 @@ func (g *Gateway) report(
 	}
 	if len(unlisted) > 0 {
 		advice := "Among many refs, a push is shown only those that you lately pushed or fetched by name.\n"
+		if len(unlisted) > 1 {
+			advice += "To be shown them all at once, add /~ or /~/PREFIX to the URL.\n"
+		}
 		if g.Views.Promote(x.Caller, unlisted) {
 			advice += "Too many clients share your user name for that to work well: give each its own.\n"
 		}

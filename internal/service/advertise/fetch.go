@@ -110,14 +110,11 @@ func (f *refresh) waitLong(ctx context.Context, long func(context.Context) error
 }
 
 // useNamed returns the refs that a query asks for exactly, once they are in the caller's view. The client's next
-// command may reach another gateway, so the write must be waited for. But a lone name is nearly always a branch
-// that exists, so that write starts beside the read.
+// command may reach another gateway, so the write must be waited for. It follows the read, so that a name which
+// does not exist leaves nothing behind.
 func (v *Views) useNamed(ctx context.Context, c Caller, q *query, hooks FetchHooks) ([]refdb.Tip, error) {
 	read := func(refs []string) ([]refdb.Tip, error) { return v.neededTips(ctx, c.Repo.ID, refs) }
-	likely := q.likelyRef()
-	added := v.addTentative(c, likely)
-	defer added.awaitSave()
-	if likely != "" && hooks.ReadNamed != nil {
+	if likely := q.likelyRef(); likely != "" && hooks.ReadNamed != nil {
 		read = func(refs []string) ([]refdb.Tip, error) { return hooks.ReadNamed(ctx, likely, refs) }
 	}
 	tips, err := namedTips(ctx, q, read)
@@ -125,17 +122,11 @@ func (v *Views) useNamed(ctx context.Context, c Caller, q *query, hooks FetchHoo
 		return nil, err
 	}
 	tips = existing(tips)
-	if _, found := search(tips, likely); !found {
-		added.withdraw()
+	refs := make([]string, len(tips))
+	for i, tip := range tips {
+		refs[i] = tip.Ref
 	}
-	var others []string
-	for _, tip := range tips {
-		if tip.Ref != likely {
-			others = append(others, tip.Ref)
-		}
-	}
-	v.use(c, others, clock.Now(), index.One).Save()
-	return tips, nil
+	return tips, v.use(c, refs, clock.Now(), index.Unhurried).Save()
 }
 
 // namedTips returns the refs that a query asks for exactly, whether or not they exist.
@@ -181,7 +172,10 @@ func (v *Views) ownTips(ctx context.Context, c Caller, s *repoState, prefixes []
 	if !hasAnyPrefix(branches, prefixes) || !slices.ContainsFunc(prefixes, s.hidesAny) {
 		return nil, nil
 	}
-	members, hot := v.read(ctx, v.viewOf(c))
+	members, hot, err := v.readWhole(ctx, v.viewOf(c))
+	if err != nil {
+		return nil, err
+	}
 	tips, _, err := shownTips(members, hot, func(refs []string) ([]refdb.Tip, error) {
 		refs = slices.DeleteFunc(refs, func(ref string) bool { return !hasAnyPrefix(ref, prefixes) || !s.unlisted.Contains(ref) })
 		if len(refs) == 0 {

@@ -77,7 +77,7 @@ func (v *Views) pushTips(ctx context.Context, s *repoState, seen *servedSets) (t
 	}
 	members, _ := seen.read(ctx)
 	return slices.DeleteFunc(tips, func(tip refdb.Tip) bool {
-		return s.unlisted.Contains(tip.Ref) && !slices.ContainsFunc(members, func(e index.Entry) bool { return refOf(e) == tip.Ref })
+		return s.unlisted.Contains(tip.Ref) && !slices.ContainsFunc(members, func(e index.Entry) bool { return e.Member == tip.Ref })
 	}), doubtful, nil
 }
 
@@ -128,7 +128,7 @@ func (v *Views) viewTips(ctx context.Context, s *repoState, seen *servedSets) ([
 		if tip.Err != nil {
 			leftOut.Inc()
 		} else if !exists(tip) {
-			if at := slices.IndexFunc(old, func(e index.Entry) bool { return refOf(e) == tip.Ref }); at >= 0 {
+			if at := slices.IndexFunc(old, func(e index.Entry) bool { return e.Member == tip.Ref }); at >= 0 {
 				dropped = append(dropped, old[at])
 			}
 		}
@@ -181,13 +181,13 @@ func (r *earlyRead) appendTips(tips []refdb.Tip, refs []string) ([]refdb.Tip, er
 // Nearby names refs that the caller was shown, and so may have left objects out of a push for.
 func (v *Views) Nearby(ctx context.Context, c Caller) (refs []string) {
 	s := v.stateOf(c.Repo)
-	members, _ := v.read(ctx, v.viewOf(c))
+	members, _, _ := v.read(ctx, v.viewOf(c), index.FromQuorum) // The push will say what it could not find.
 	refs, older := listed(members, false)
 	refs = append(refs, refsOf(older)...)
 	if v.isLarge(ctx, s, sizeTTL) {
 		return append(refs, s.Trunk)
 	}
-	tips, _ := v.allTips(ctx, s, true) // The push will say what it could not find.
+	tips, _ := v.allTips(ctx, s, true)
 	for _, tip := range tips {
 		refs = append(refs, tip.Ref)
 	}

@@ -43,7 +43,7 @@ func TestPushCostsOneReadOfTheViewAndOneTripToEachShard(t *testing.T) {
 		w.forPush(v, alice)
 		push := func() {
 			w.forPush(v, alice)
-			v.Use(alice, mine).Save()
+			v.UseWith(w.t.Context(), alice, protocol.Update{Ref: mine[0], Old: w.commits[0]}, nil)
 			v.NotePushed(w.t.Context(), alice, []protocol.Update{{Ref: mine[0], New: w.commits[0]}})
 		}
 		if got, want := w.costOf(push), (cost{reads: 1, shards: 1, gets: 1, puts: 1}); got != want {

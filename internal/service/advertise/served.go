@@ -54,7 +54,7 @@ const (
 func (v *Views) Served(ctx context.Context, c Caller, commit object.ID, on line.ID, cloned bool) {
 	w, value := v.copyOf(c), servedValue(c, commit, on)
 	if c.Who.Allows(c.Repo.ID, auth.Write) {
-		v.serve(ctx, c, w, value, cloned).Save()
+		_ = v.serve(ctx, c, w, value, cloned).Save() // It fails only for an unlisted ref.
 	} else {
 		inBackground(func(ctx context.Context) error { return v.serveReader(ctx, c, w, value, cloned) })
 	}
@@ -83,22 +83,25 @@ func inBackground(remember func(context.Context) error) {
 func (v *Views) serve(ctx context.Context, c Caller, w *view, value []byte, cloned bool) *Change {
 	var members []index.Entry
 	if cloned {
-		members, _ = v.read(ctx, w)
+		members, _, _ = v.read(ctx, w, index.FromQuorum) // Without them, the first cell will do.
 	}
 	own := index.Entry{Key: w.key, Value: value, TTL: viewTTL, Stamp: clock.Now()}
 	own.Member = chooseCell(members, "", value, cloned, servedCells)
 	named := own
 	named.Key, named.Member = w.named, holderOf(c)+own.Member
-	return v.change(w, []index.Entry{own, named}, index.One)
+	if w.has(own, baseRefs/2) {
+		return nil
+	}
+	return v.change(w, []index.Entry{own, named}, index.Unhurried)
 }
 
 // serveReader notes a commit in the name's set alone. A fleet of readers under one name is served the
 // same tip many times over, and writes it once a second.
 func (v *Views) serveReader(ctx context.Context, c Caller, w *view, value []byte, cloned bool) error {
 	if cloned {
-		v.read(ctx, w)
+		_, _, _ = v.read(ctx, w, index.FromQuorum) // as in serve
 	}
-	e := index.Entry{Key: w.named, Value: value, TTL: viewTTL, Stamp: clock.Now(), Consistency: index.One}
+	e := index.Entry{Key: w.named, Value: value, TTL: viewTTL, Stamp: clock.Now(), Consistency: index.Unhurried}
 	w.mu.Lock()
 	e.Member = chooseCell(w.served, holderOf(c), value, cloned, servedCells)
 	last := w.lastServed
@@ -118,8 +121,8 @@ func (v *Views) serveAddress(ctx context.Context, c Caller, w *view, value []byt
 	e := index.Entry{Key: w.atAddress(c), Value: value, TTL: addressTTL, Stamp: clock.Now(), Consistency: index.Async}
 	var members []index.Entry
 	if cloned {
-		members, _ = v.index.GetOne(ctx, e.Key, index.MaxServed) // Without them, the first cell will do.
-		e.Consistency = index.One
+		members, _ = v.index.GetTagged(ctx, index.FromQuorum, index.MaxServed, e.Key) // Without them, the first cell will do.
+		e.Consistency = index.Unhurried
 	}
 	e.Member = chooseCell(members, holderOf(c), value, cloned, cloneCellsAtAddress)
 	return v.index.Put(ctx, e)
@@ -194,7 +197,7 @@ func (r *servedSets) read(ctx context.Context) (members []index.Entry, hot bool)
 		return r.members, r.hot
 	}
 	r.begun = true
-	r.members, r.hot = r.views.read(ctx, r.view)
+	r.members, r.hot, _ = r.views.read(ctx, r.view, index.FromQuorum) // A ref that is not shown is safe from a push.
 	r.view.mu.Lock()
 	r.named = r.view.served
 	r.view.mu.Unlock()
@@ -202,7 +205,7 @@ func (r *servedSets) read(ctx context.Context) (members []index.Entry, hot bool)
 	if r.shared && r.caller.Address != "" {
 		r.reading.Go(func() {
 			_ = panics.Guard(func() (err error) { // The have samples are left.
-				r.atAddress, err = r.views.index.GetOne(ctx, r.view.atAddress(r.caller), maxServedAtAddress)
+				r.atAddress, err = r.views.index.GetTagged(ctx, index.FromQuorum, maxServedAtAddress, r.view.atAddress(r.caller))
 				return err
 			})
 		})

@@ -53,11 +53,11 @@ func (d distantIndex) Put(ctx context.Context, entries ...index.Entry) error {
 	return d.Store.Put(ctx, entries...)
 }
 
-func (d distantIndex) GetOne(ctx context.Context, key index.Key, limit int, others ...index.Key) ([]index.Entry, error) {
+func (d distantIndex) GetTagged(ctx context.Context, width index.Width, limit int, keys ...index.Key) ([]index.Entry, error) {
 	if err := travel(ctx, d.trip); err != nil {
 		return nil, err
 	}
-	return d.Store.GetOne(ctx, key, limit, others...)
+	return d.Store.GetTagged(ctx, width, limit, keys...)
 }
 
 const trip = 10 * time.Millisecond
@@ -71,14 +71,14 @@ func (w *world) wantTrips(want int, what string, work func()) {
 	}
 }
 
-func TestAFetchByNameWritesTheViewBesideItsReadAndWaitsForBoth(t *testing.T) {
+func TestAFetchByNameWaitsForItsWriteToTheView(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		w.create("refs/tags/v1")
 		v, alice := w.distantGateway(trip, trip), w.user("alice")
 		w.awaitSeal(v)
-		w.wantTrips(1, "a fetch", func() { w.wantFetch(v, alice, byName("others/1", tags), "others/1", "refs/tags/v1") })
+		w.wantTrips(2, "a fetch", func() { w.wantFetch(v, alice, byName("others/1", tags), "others/1", "refs/tags/v1") })
 
-		// However late the write is, a lease through another gateway finds the ref. A tag is not the tentative member.
+		// However late the write is, a lease through another gateway finds the ref.
 		slow := w.distantGateway(trip, 3*timeouts.Listing)
 		w.wantFetch(slow, alice, byName("others/2"), "others/2")
 		w.wantPush(w.gateway(), alice, "main", "others/1", "others/2")
@@ -128,7 +128,7 @@ func TestAnAdvertisementTakesOneTripIfTheNodeKnowsTheView(t *testing.T) {
 		other := w.gateway()
 		other.Use(alice, []string{"refs/heads/others/2"}).Save()
 		w.forPush(other, alice)
-		other.Drop(alice, "refs/heads/others/1").Save()
+		other.Drop(w.t.Context(), alice, []string{"refs/heads/others/1"}, time.Now())
 		w.wantTrips(2, "one from an outdated copy", func() { w.wantPush(v, alice, "main", "others/2") })
 	})
 }
@@ -155,9 +155,13 @@ func TestNoNumberOfAbsentNamesFillsTheView(t *testing.T) {
 		v, alice := w.gateway(), w.user("alice")
 		v.Use(alice, []string{"refs/heads/others/1"}).Save()
 		w.wantFetch(v, alice, byName("others/2"), "others/2")
+		puts := w.Index.Counts().Puts
 		for i := range 2 * maxMembers {
 			time.Sleep(trip)
 			w.wantFetch(v, alice, byName(fmt.Sprint("not-yet-", i)))
+		}
+		if w.Index.Counts().Puts > puts {
+			t.Error("names that do not exist were stored")
 		}
 		w.wantPush(w.gateway(), alice, "main", "others/1", "others/2")
 	})

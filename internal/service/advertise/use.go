@@ -10,11 +10,15 @@ import (
 	"coppice.dev/coppice/internal/store/index"
 )
 
-// promoteSpan is how long a refused ref stays at the top of a hot view.
-const promoteSpan = 10 * time.Second
+const (
+	// promoteSpan is how long a refused ref stays at the top of a hot view.
+	promoteSpan = 10 * time.Second
+	// The stamps of one request's refs are rankStep apart, which keeps them in order.
+	rankStep = time.Nanosecond
+)
 
-// Use adds refs to the caller's view. The Change must be saved before the client is answered, so that
-// its next command finds them listed through any gateway.
+// Use adds refs that exist to the caller's view, the first on top. The Change must be saved before the client is
+// answered, so that its next command finds them listed through any gateway.
 func (v *Views) Use(c Caller, refs []string) *Change {
 	return v.use(c, refs, clock.Now(), index.Quorum)
 }
@@ -32,36 +36,54 @@ func (v *Views) use(c Caller, refs []string, stamp time.Time, consistency index.
 			}
 		}
 		entries = append(entries, index.Entry{Key: w.key, Member: ref, Stamp: stamp, TTL: viewTTL})
+		stamp = stamp.Add(-rankStep)
 	}
 	if len(entries) == 0 {
 		return nil
 	}
-	return v.change(w, entries, consistency)
+	change := v.change(w, entries, consistency)
+	if change != nil {
+		change.needed = slices.ContainsFunc(refs, v.stateOf(c.Repo).unlisted.Contains)
+	}
+	return change
 }
 
-// Drop takes a ref that is being deleted out of the caller's view, so that their listings stop asking
-// its shard about it. If the ref turns out to stay, the caller must Use it again.
-func (v *Views) Drop(c Caller, ref string) *Change {
+// UseWith adds the ref of an update that is about to be made to the caller's view, in the same calls as some other
+// entries of the index. A zero old id shows that the ref was not in the view, whatever this gateway's copy says.
+func (v *Views) UseWith(ctx context.Context, c Caller, u protocol.Update, others []index.Entry) error {
 	w := v.viewOf(c)
-	if w == nil {
-		return nil
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	isRef := func(e index.Entry) bool { return refOf(e) == ref }
-	var removals []index.Entry
-	for _, e := range w.members {
-		if isRef(e) {
-			removals = append(removals, w.removal(e))
+	if w != nil && (u.Old.IsZero() || !w.has(index.Entry{Member: u.Ref, Stamp: clock.Now()}, 1)) {
+		if change := v.Use(c, []string{u.Ref}); change != nil {
+			others = slices.Concat(change.entries, others)
 		}
 	}
-	if removals == nil || clock.Now().Before(w.hotUntil) {
-		return nil // A later listing will find it absent, and discard it.
+	return v.index.Put(ctx, others...)
+}
+
+// Drop takes refs out of the caller's view, so that they take no other's place. The push that deleted them began
+// at a given time. A ref that has been used since then may have been made again, and stays.
+func (v *Views) Drop(ctx context.Context, c Caller, refs []string, began time.Time) {
+	if len(refs) == 0 {
+		return
 	}
-	change := &Change{views: v, view: w}
-	change.entries.Store(&removals)
-	w.members = slices.DeleteFunc(slices.Clone(w.members), isRef)
-	return change
+	w := v.viewOf(c)
+	members, hot, _ := v.read(ctx, w, index.FromQuorum) // A later listing discards any that this misses.
+	if hot {
+		return
+	}
+	slices.Sort(refs)
+	change := Change{views: v}
+	for _, e := range members {
+		if _, deleted := slices.BinarySearch(refs, e.Member); deleted && e.Stamp.Before(began) {
+			change.entries = append(change.entries, w.removal(e))
+		}
+	}
+	_ = change.Save() // It is not needed, so it cannot fail.
+	if w != nil {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.readAt = time.Time{} // The copy must not excuse the next write.
+	}
 }
 
 // Promote keeps refs whose push was refused at the top of a hot view, long enough for another try. It reports whether
@@ -75,7 +97,7 @@ func (v *Views) Promote(c Caller, refs []string) bool {
 	hot := clock.Now().Before(w.hotUntil)
 	w.mu.Unlock()
 	if hot {
-		v.use(c, refs, clock.Now().Add(promoteSpan), index.Quorum).Save()
+		_ = v.use(c, refs, clock.Now().Add(promoteSpan), index.Quorum).Save() // The next try would be refused too.
 	}
 	return hot
 }

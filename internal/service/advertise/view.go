@@ -14,7 +14,8 @@ import (
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/index"
-	"coppice.dev/coppice/internal/support/panics"
+	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 const (
@@ -22,14 +23,14 @@ const (
 	baseRefs   = 16
 	maxRefs    = 128
 	recentSpan = 5 * time.Minute
-	// A ref may be a member twice: by its name, and as a tentative member.
+	// A read takes more members than a view lists, since some may be refs that others have deleted.
 	maxMembers = 2*maxRefs + 2*servedCells
 	// viewTTL is when an unused member is forgotten, so that users who have left take no space.
 	viewTTL = 90 * 24 * time.Hour
 	// tombstoneTTL outlasts the repair of a node that missed a removal.
 	tombstoneTTL = time.Minute
 
-	// Using a ref again writes nothing if a copy younger than copyTTL shows it near the top of the
+	// Moving a ref again writes nothing if a copy younger than copyTTL shows it as the latest in the
 	// view, with a stamp younger than stampTTL.
 	copyTTL  = time.Second
 	stampTTL = time.Minute
@@ -45,6 +46,9 @@ const (
 
 // view is a gateway's copy of one caller's view, which is stored as one set in the index. The set has two kinds of
 // member: the names of refs that the caller used, and cells that hold the trunk commits that the caller was served.
+//
+// A view says what a listing covers, and so what `git fetch --prune` deletes. So it is written to a quorum before the
+// client is answered, and read from one.
 //
 // An advertisement reads the set, and so replaces the copy. A push or a fetch by name adds to both. The copy serves
 // to skip a write that would change nothing, and to predict which refs the next read will name. Only while the view
@@ -64,6 +68,9 @@ type view struct {
 	pending  []index.Entry
 	flushing bool
 	hotUntil time.Time
+	// countedBytes is how much of the copy has been added to generationBytes.
+	countedBytes    int64
+	generationBytes *atomic.Int64
 }
 
 // viewOf returns nil for a caller who cannot push, and so needs no view.
@@ -84,41 +91,57 @@ func (v *Views) copyOf(c Caller) *view {
 	return v.copies.of(index.Key{Kind: index.KindView, Repo: c.Repo.ID, Name: name}, named)
 }
 
-// read returns the view's members as they are now, and whether it is hot.
-func (v *Views) read(ctx context.Context, w *view) (members []index.Entry, hot bool) {
+// read returns the view's members as they are now, and whether it is hot. With an error, some may be missing.
+func (v *Views) read(ctx context.Context, w *view, width index.Width) (members []index.Entry, hot bool, _ error) {
 	if w == nil {
-		return nil, false
+		return nil, false, nil
 	}
 	w.mu.Lock()
 	now := clock.Now()
 	if members, hot = w.members, now.Before(w.hotUntil); hot && now.Sub(w.readAt) < hotInterval {
 		w.mu.Unlock()
-		return members, true
+		return members, true, nil
 	}
 	if hot {
 		w.readAt = now // The others carry on with the copy meanwhile.
 	}
 	w.mu.Unlock()
 
-	stored, err := v.index.GetOne(ctx, w.key, maxMembers, w.named)
-	if err != nil {
-		return members, hot
+	stored, err := v.index.GetTagged(ctx, width, maxMembers, w.key, w.named)
+	if err != nil && len(stored) == 0 {
+		return members, hot, err
 	}
+	stored = slices.Clone(stored)
 	own := 0
-	for own < len(stored) && stored[own].Key.Kind == index.KindView {
-		own++
+	for i, e := range stored {
+		stored[i].Member, stored[i].Value = strings.Clone(e.Member), slices.Clone(e.Value) // or they would keep whole replies
+		if e.Key.Kind == index.KindView {
+			own++
+		}
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.members, w.served, w.readAt = stored[:own:own], stored[own:], now
+	w.members, w.served, w.readAt = stored[:own:own], slices.Clone(stored[own:]), now
 	if hot {
 		w.add(slices.DeleteFunc(slices.Clone(w.pending), func(e index.Entry) bool { return e.Removed }))
 	}
-	hot = w.checkHot(now)
-	return w.members, hot
+	w.count()
+	return w.members, w.checkHot(now), err
 }
 
-// add puts entries among the members, in their place.
+// readWhole is read for a fetch's listing, which must not lack a member. It waits a while for an index that is catching up.
+func (v *Views) readWhole(ctx context.Context, w *view) (members []index.Entry, hot bool, err error) {
+	for until := time.Now().Add(timeouts.ShardCall); ; {
+		if members, hot, err = v.read(ctx, w, index.FromAll); err == nil {
+			return members, hot, nil
+		}
+		if time.Now().After(until) || !wait.For(ctx, probeInterval) {
+			return nil, false, incomplete(err)
+		}
+	}
+}
+
+// add puts entries among the members, in their place. They are not yet known to be on a quorum.
 func (w *view) add(entries []index.Entry) {
 	members := slices.DeleteFunc(slices.Clone(w.members), func(old index.Entry) bool {
 		return slices.ContainsFunc(entries, func(e index.Entry) bool { return e.Member == old.Member })
@@ -128,6 +151,7 @@ func (w *view) add(entries []index.Entry) {
 			continue
 		}
 		at, _ := slices.BinarySearchFunc(members, e, func(a, b index.Entry) int { return b.Stamp.Compare(a.Stamp) })
+		e.Consistency = index.Async
 		members = slices.Insert(members, at, e)
 	}
 	w.members = members[:min(len(members), maxMembers)]
@@ -136,7 +160,7 @@ func (w *view) add(entries []index.Entry) {
 func (w *view) checkHot(now time.Time) bool {
 	requests := 0
 	for i := 0; i < len(w.members) && now.Sub(w.members[i].Stamp) < hotSpan; i++ {
-		if i == 0 || !w.members[i].Stamp.Equal(w.members[i-1].Stamp) {
+		if i == 0 || w.members[i-1].Stamp.Sub(w.members[i].Stamp) > rankStep {
 			requests++
 		}
 	}
@@ -146,68 +170,56 @@ func (w *view) checkHot(now time.Time) bool {
 	return now.Before(w.hotUntil)
 }
 
-// hasNearTop reports whether e is near the top of the view already, with a stamp younger than ttl. What this
-// gateway has added since it read the view does not count, as that write may still be on its way.
-func (w *view) hasNearTop(e index.Entry, ttl time.Duration) bool {
-	return e.Stamp.Sub(w.readAt) < copyTTL &&
-		slices.ContainsFunc(w.members[:min(len(w.members), baseRefs/2)], func(old index.Entry) bool {
-			return (old.Member == e.Member || old.Member == refOf(e)) && slices.Equal(old.Value, e.Value) &&
-				e.Stamp.Sub(old.Stamp) < ttl && !old.Stamp.After(w.readAt)
-		})
+// has reports whether a fresh copy shows e on a quorum already, with a young stamp, and among the latest few members of
+// its kind. There is then no need to write it.
+func (w *view) has(e index.Entry, latest int) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, old := range w.members {
+		if isRef(old) != isRef(e) {
+			continue
+		}
+		if old.Member == e.Member && old.Consistency == index.Quorum && slices.Equal(old.Value, e.Value) &&
+			e.Stamp.Sub(old.Stamp) < stampTTL && e.Stamp.Sub(w.readAt) < copyTTL {
+			viewWrites.skipped.Inc()
+			return true
+		}
+		if latest--; latest == 0 {
+			break
+		}
+	}
+	return false
 }
+
+func isRef(member index.Entry) bool { return strings.HasPrefix(member.Member, allRefs) }
 
 // Change is a change to a view that has yet to be saved. A nil Change changes nothing.
 type Change struct {
 	views   *Views
-	view    *view
-	entries atomic.Pointer[[]index.Entry]
+	entries []index.Entry
+	// needed says that it adds an unlisted ref. To lose any other change costs at most a refused push.
+	needed bool
 }
 
-// Take returns the Change's entries the first time, for a caller who will save them along with its own.
-func (c *Change) Take() []index.Entry {
-	if c != nil {
-		if entries := c.entries.Swap(nil); entries != nil {
-			return *entries
-		}
-	}
-	return nil
-}
-
-// Save returns once every gateway can see the Change, unless it was taken or the index is unavailable.
-func (c *Change) Save() {
-	if entries := c.Take(); entries != nil {
-		c.views.save(c.view, entries)
-	}
-}
-
-// saveBeside starts Save, and returns a function that waits for it.
-func (c *Change) saveBeside() (wait func()) {
+// Save returns once every gateway can see the Change. It fails only if a fetch's listing could lack a ref without it.
+func (c *Change) Save() error {
 	if c == nil {
-		return func() {}
+		return nil
 	}
-	var saving sync.WaitGroup
-	saving.Go(func() {
-		defer panics.Catch(nil)
-		c.Save()
-	})
-	return saving.Wait
+	err := c.views.index.Put(context.Background(), c.entries...)
+	if err != nil && !c.needed {
+		slog.Debug("a view was not saved", "err", err)
+		return nil
+	}
+	return err
 }
 
 // change adds entries to the copy of a view, and returns what has to be saved now, if anything. Entries for
-// other sets are saved, put off or skipped along with the view's own.
+// other sets are saved or put off along with the view's own.
 func (v *Views) change(w *view, entries []index.Entry, consistency index.Consistency) *Change {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	hasAll := func(ttl time.Duration) bool {
-		return !slices.ContainsFunc(entries, func(e index.Entry) bool { return e.Key == w.key && !w.hasNearTop(e, ttl) })
-	}
-	if hasAll(stampTTL) {
-		viewWrites.skipped.Inc()
-		return nil
-	}
-	if hasAll(viewTTL) && len(w.pending) == 0 {
-		consistency = index.Async // Only the stamps are new.
-	}
+	defer w.count()
 	for i := range entries {
 		entries[i].Consistency = consistency
 	}
@@ -224,26 +236,15 @@ func (v *Views) change(w *view, entries []index.Entry, consistency index.Consist
 	}
 	viewWrites.sent.Inc()
 	w.pending = nil
-	c := &Change{views: v, view: w}
-	c.entries.Store(&batch)
-	return c
+	return &Change{views: v, entries: batch}
 }
 
 func (v *Views) flush(w *view) {
 	w.mu.Lock()
-	batch := w.pending
+	change := Change{views: v, entries: w.pending}
 	w.pending, w.flushing = nil, false
 	w.mu.Unlock()
-	v.save(w, batch)
-}
-
-func (v *Views) save(w *view, batch []index.Entry) {
-	if err := v.index.Put(context.Background(), batch...); err != nil {
-		slog.Debug("a view was not saved", "err", err)
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		w.readAt = time.Time{} // The copy must not excuse the next write.
-	}
+	_ = change.Save() // It is not needed, so it cannot fail.
 }
 
 // listed returns the refs that a view shows, and those that have dropped out of it.
@@ -253,18 +254,11 @@ func listed(members []index.Entry, hot bool) (shown []string, dropped []index.En
 		limit = hotRefs
 	}
 	shown = make([]string, 0, min(len(members), limit)+1) // with room for trunk
-	named := make([]string, 0, baseRefs)                  // the shown refs that are not tentative
 	for _, e := range members {
-		ref := refOf(e)
-		isTentative := ref != e.Member
 		switch {
-		case !strings.HasPrefix(ref, allRefs):
-		case isTentative && slices.Contains(named, ref), !isTentative && slices.Contains(shown, ref):
+		case !isRef(e):
 		case len(shown) < baseRefs, len(shown) < limit && now.Sub(e.Stamp) < recentSpan:
-			shown = append(shown, ref)
-			if !isTentative {
-				named = append(named, ref)
-			}
+			shown = append(shown, e.Member)
 		case !hot:
 			dropped = append(dropped, e)
 		}
@@ -293,11 +287,9 @@ func shownTips(
 	more, err := read(refsOf(older))
 	slices.SortFunc(more, byRef)
 	for _, e := range older {
-		switch at, found := search(more, refOf(e)); {
-		case slices.ContainsFunc(tips, func(tip refdb.Tip) bool { return tip.Ref == refOf(e) }):
-		case found && room > 0 && !absent(more[at]):
+		if at, found := search(more, e.Member); found && room > 0 && !absent(more[at]) {
 			tips, room = append(tips, more[at]), room-1
-		default:
+		} else {
 			dropped = append(dropped, e)
 		}
 	}
@@ -307,7 +299,7 @@ func shownTips(
 func refsOf(members []index.Entry) []string {
 	refs := make([]string, len(members))
 	for i, e := range members {
-		refs[i] = refOf(e)
+		refs[i] = e.Member
 	}
 	return refs
 }
@@ -343,13 +335,14 @@ func (w *view) discard(members []index.Entry) {
 	for i, e := range members {
 		w.pending[i] = w.removal(e)
 	}
+	w.count()
 }
 
 // removal is stamped just after what it removes, so that it loses to any later use of the ref, whatever
 // the clocks say.
 func (w *view) removal(e index.Entry) index.Entry {
 	return index.Entry{
-		Key: w.key, Member: e.Member, Removed: true, Consistency: index.One,
+		Key: w.key, Member: e.Member, Removed: true, Consistency: index.Unhurried,
 		Stamp: e.Stamp.Add(time.Nanosecond), TTL: clock.Now().Sub(e.Stamp) + tombstoneTTL,
 	}
 }

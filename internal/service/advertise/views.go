@@ -13,9 +13,8 @@
 // The package guarantees that:
 //
 //   - No listing costs more with more unlisted refs, unless it asked for them (I7).
-//   - A view is kept in the index, and may be a moment old. A tip never is: it is read for the
-//     request that shows it (I4).
-//   - A fetch's listing is complete or fails, while a push's leaves out what it cannot read.
+//   - A tip is read for the request that shows it (I4).
+//   - A fetch's listing is complete, view and all, or fails. A push's leaves out what it cannot read.
 package advertise
 
 import (

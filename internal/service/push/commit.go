@@ -2,7 +2,6 @@ package push
 
 import (
 	"context"
-	"log/slog"
 
 	"golang.org/x/sync/errgroup"
 
@@ -11,7 +10,6 @@ import (
 	"coppice.dev/coppice/internal/repo/reflog"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/support/panics"
-	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // commit swaps the ref's record, which is the commit point (I3). The commits go into the index first,
@@ -65,37 +63,25 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 	return nil
 }
 
-// startIndexing begins to write the index entries of a build's roots, and with them the caller's own.
-// It returns the function that waits for both, which fails only if there are entries.
+// startIndexing begins to write the index entries of a build's roots, and returns the function that waits for them.
 func (p *push) startIndexing(ctx context.Context, u *update, b *build) (wait func() error) {
-	var entries []index.Entry
-	if p.IndexEntries != nil {
-		entries = p.IndexEntries(u.Ref)
-	}
-	needed := len(b.roots) > 0 && u.Ref != p.Repo.Trunk
-	if needed {
-		now, writtenWith := clock.Now(), objectdb.WrittenWith(b.PendingPack.Location().Name)
-		for _, id := range b.roots {
-			entry := objectdb.RootEntry(p.Repo.ID, id, b.Line.Name, now)
-			entry.Value = writtenWith
-			entries = append(entries, entry)
-		}
-	}
-	if len(entries) == 0 {
+	if len(b.roots) == 0 || u.Ref == p.Repo.Trunk {
 		return func() error { return nil }
+	}
+	now, writtenWith := clock.Now(), objectdb.WrittenWith(b.PendingPack.Location().Name)
+	entries := make([]index.Entry, len(b.roots))
+	for i, id := range b.roots {
+		entries[i] = objectdb.RootEntry(p.Repo.ID, id, b.Line.Name, now)
+		entries[i].Value = writtenWith
+	}
+	put := p.PutIndex
+	if put == nil {
+		put = p.store.Index.Put
 	}
 	var saving errgroup.Group
 	saving.Go(func() (err error) {
 		defer panics.Catch(&err)
-		if needed {
-			return p.store.Index.Put(ctx, entries...)
-		}
-		ctx, cancel := context.WithTimeout(ctx, 2*timeouts.Optional)
-		defer cancel()
-		if err := p.store.Index.Put(ctx, entries...); err != nil {
-			slog.DebugContext(ctx, "the view of a push was not saved", "ref", u.Ref, "error", err)
-		}
-		return nil
+		return put(ctx, entries...)
 	})
 	return saving.Wait
 }

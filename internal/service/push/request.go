@@ -49,8 +49,9 @@ type Request struct {
 	// Recheck, if not nil, is called before each swap. It returns a state of the catalog that is at least at
 	// revision watermark, or fails if the caller's credential no longer stands in it.
 	Recheck func(ctx context.Context, watermark int64) (*cluster.State, error)
-	// IndexEntries, if not nil, gives index entries to save along with the change to a ref.
-	IndexEntries func(ref string) []index.Entry
+	// PutIndex, if not nil, takes the place of the index's Put for the entries of new commits. So the caller can
+	// send entries of its own in the same calls.
+	PutIndex func(context.Context, ...index.Entry) error
 	// Resent, if not nil, is told how much of a pack that was accepted came with no new commit.
 	Resent func(objects, bytes int64)
 }

@@ -91,6 +91,7 @@ func (s *Server) startOver() bool {
 	s.drained.Store(nil)
 	s.damaged.Store(false)
 	s.ready.Store(false)
+	s.table.noteReady(false)
 	s.missed.Store(true)
 	return true
 }
@@ -134,11 +135,12 @@ func (s *Server) syncWith(ctx context.Context, p *placement, left unheard) {
 		}
 	}
 	ready := slices.ContainsFunc(p.nodes, s.isSelf)
+	intact := s.ready.Load() || s.peers.placer.catalog.State().TrustDisks && s.table.wasReady()
 	for i, nodes := range left {
 		// Every index entry is on a quorum, so nodes that make none cannot be hiding one. But a node that has just
-		// started may have been of that quorum, and have lost its disk since (I8).
+		// started may have been of that quorum, and have lost its disk since (I8), unless the operator vouches for that.
 		owner := func(n cluster.Node) bool { return p.owns(n.ID, i) }
-		if p.couldBeQuorum(nodes) || !s.ready.Load() && slices.ContainsFunc(nodes, owner) {
+		if p.couldBeQuorum(nodes) || !intact && slices.ContainsFunc(nodes, owner) {
 			ready = false
 		} else {
 			s.synced[i].Store(true)
@@ -147,7 +149,8 @@ func (s *Server) syncWith(ctx context.Context, p *placement, left unheard) {
 			delete(left, i)
 		}
 	}
-	if ready {
+	if ready && !s.ready.Load() {
+		s.table.noteReady(true)
 		s.ready.Store(true)
 	}
 }

@@ -15,7 +15,7 @@ type cachedSet struct{ merged, unmerged []byte }
 
 func (c cachedSet) bytes() int { return len(c.merged) + len(c.unmerged) }
 
-// all yields what merge would make of both parts, untrimmed, in one pass.
+// all yields what merge would make of both parts, in one pass.
 func (c cachedSet) all(yield func(Entry) bool) {
 	news, _ := decodeEntries(make([]Entry, 0, len(c.unmerged)/usualEntryBytes), c.unmerged)
 	news = merge(news)
@@ -55,10 +55,10 @@ func (c cachedSet) all(yield func(Entry) bool) {
 func (c cachedSet) merge(kind Kind) cachedSet {
 	merged, now, room := make([]byte, 0, c.bytes()), clock.Earliest(), setRoom{}
 	for e := range c.all {
-		if e.Removed && (kind.volatile() || e.expired(now)) {
+		if e.Removed && (kind.tagged() || e.expired(now)) {
 			continue
 		}
-		if !room.take(e) || room.members > kind.maxMembers() {
+		if !room.take(kind, e) {
 			break
 		}
 		merged = appendEntries(merged, e)

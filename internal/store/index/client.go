@@ -38,21 +38,26 @@ func NewClient(calls *rpc.Client, catalog cluster.Source, self cluster.NodeID) *
 	return &Client{calls: calls, placer: placer{catalog: catalog}, self: self, slow: calls.Slow}
 }
 
-// candidates returns the nodes for a partition in the order that readers and writers both try them: the
-// healthy before the rest. So the two meet, even among fallback replicas.
-func (c *Client) candidates(p *placement, s partition) []cluster.Node {
-	return ranked(p, s, c.unhealthy)
+// candidates returns the nodes for a key in the order that readers and writers both try them: the healthy
+// before the rest. So the two meet, even among fallback replicas. But a fallback replica's answer does not count for
+// the reader of a tagged set, who may judge health otherwise than its writer did, so there a slow owner comes first.
+func (c *Client) candidates(p *placement, key []byte) []cluster.Node {
+	s := partitionOf(key)
+	if !slices.ContainsFunc(p.owners(s), c.unhealthy) {
+		return p.ranking(s)
+	}
+	nodes := putLast(p.ranking(s), c.unhealthy)
+	if kindOf(key).tagged() {
+		nodes = putLast(nodes, func(n cluster.Node) bool { return !p.owns(n.ID, s) || c.down(n) })
+	}
+	return nodes
 }
 
-// ranked returns the nodes for a partition, with some of them put last.
-func ranked(p *placement, s partition, last func(cluster.Node) bool) []cluster.Node {
-	ranking := p.ranking(s)
-	if !slices.ContainsFunc(p.owners(s), last) {
-		return ranking
-	}
+// putLast returns some nodes in their order, but with those that it selects after the others.
+func putLast(nodes []cluster.Node, selects func(cluster.Node) bool) []cluster.Node {
 	var first, rest []cluster.Node
-	for _, node := range ranking {
-		if last(node) {
+	for _, node := range nodes {
+		if selects(node) {
 			rest = append(rest, node)
 		} else {
 			first = append(first, node)

@@ -74,7 +74,7 @@ func hasItsEntry(t *testing.T, store index.Store, key index.Key) bool {
 // sets counts the sets on some nodes' disks.
 func sets(nodes ...*nodestest.Node) (n int) {
 	for _, node := range nodes {
-		iter, _ := node.Disk.DB().NewIter(&pebble.IterOptions{LowerBound: []byte("h"), UpperBound: []byte("i")})
+		iter, _ := node.Disk.DB().NewIter(&pebble.IterOptions{LowerBound: []byte("h"), UpperBound: []byte("h\x10")})
 		for iter.First(); iter.Valid(); iter.Next() {
 			n++
 		}
@@ -98,7 +98,7 @@ func TestPutMakesOneCallToEachNodeThatItWaitsFor(t *testing.T) {
 			return nil, nil
 		})
 	}
-	for consistency, want := range map[index.Consistency]int64{index.Quorum: 2, index.One: 1, index.Async: 0} {
+	for consistency, want := range map[index.Consistency]int64{index.Quorum: 2, index.Unhurried: 2, index.Async: 0} {
 		// A put that a busy machine holds up calls more nodes.
 		rpctest.Eventually(t, fmt.Sprint("a put of consistency ", consistency, " makes ", want, " calls"), func() bool {
 			store, entry := client(c), index.Entry{Key: key(0), Member: "m", Consistency: consistency}
@@ -110,7 +110,7 @@ func TestPutMakesOneCallToEachNodeThatItWaitsFor(t *testing.T) {
 	}
 }
 
-func TestEntriesAtOneShareCallsAndEachPutWaitsForItsOwn(t *testing.T) {
+func TestUnhurriedEntriesShareCallsAndEachPutWaitsForItsOwn(t *testing.T) {
 	t.Parallel()
 	const puts = 50
 	var mu sync.Mutex
@@ -130,10 +130,10 @@ func TestEntriesAtOneShareCallsAndEachPutWaitsForItsOwn(t *testing.T) {
 		for range puts {
 			writers.Go(func() {
 				member := rand.Text()
-				put(t, store, index.Entry{Key: index.Key{Kind: index.KindView}, Member: member, Consistency: index.One})
+				put(t, store, index.Entry{Key: index.Key{Kind: index.KindView}, Member: member, Consistency: index.Unhurried})
 				mu.Lock()
 				defer mu.Unlock()
-				if !slices.ContainsFunc(received, func(req []byte) bool { return bytes.Contains(req, []byte(member)) }) {
+				if bytes.Count(bytes.Join(received, nil), []byte(member)) < 2 {
 					t.Error("a put returned before its entry had arrived")
 				}
 			})
@@ -147,54 +147,104 @@ func TestEntriesAtOneShareCallsAndEachPutWaitsForItsOwn(t *testing.T) {
 	})
 }
 
-func TestGetOneWaitsForTheOneNodeThatHasAnEntryAtOne(t *testing.T) {
-	t.Parallel()
-	var calls atomic.Int64
-	c := nodestest.Start(t, nodestest.Config{Zones: "abc", Replicas: 3})
-	for _, n := range c.Nodes {
-		n.Server.Handle("index.get", func(context.Context, []byte) ([]byte, error) {
-			if calls.Add(1) == 1 {
-				time.Sleep(400 * time.Millisecond) // which is longer than any hedge waits
-				calls.CompareAndSwap(1, -100)
-			}
-			return nil, nil
-		})
-	}
-	// A busy machine may make the node look unhealthy.
-	rpctest.Eventually(t, "no other node is asked meanwhile", func() bool {
-		calls.Store(0)
-		client(c).GetOne(t.Context(), index.Key{Kind: index.KindView}, 1)
-		return calls.Load() < 0
+// requireView lets a read of a view fail, and be tried again, but never come back without its latest member.
+func requireView(t *testing.T, store index.Store, width index.Width, view index.Key, latest string) {
+	t.Helper()
+	rpctest.Eventually(t, "a view can be read", func() bool {
+		got, err := store.GetTagged(t.Context(), width, 1, view)
+		if err == nil && (len(got) == 0 || got[0].Member != latest) {
+			t.Fatalf("view %s lacks %s: %v", view.Name, latest, got)
+		}
+		return err == nil
 	})
+}
+
+// views returns an entry for each of enough views that every node is the first owner of some.
+func views(member int, consistency index.Consistency) (entries []index.Entry) {
+	for i := range 24 {
+		view := index.Key{Kind: index.KindView, Name: fmt.Sprint(i)}
+		entries = append(entries, index.Entry{Key: view, Member: fmt.Sprint(member), Stamp: at(member), Consistency: consistency})
+	}
+	return entries
+}
+
+func requireViews(t *testing.T, store index.Store, width index.Width, entries []index.Entry) {
+	t.Helper()
+	for _, e := range entries {
+		requireView(t, store, width, e.Key, e.Member)
+	}
 }
 
 // Nodes judge each other's health separately. Here one client finds an owner slow, and the other does not.
 func TestAViewIsSeenThoughClientsDisagreeOnWhoIsSlow(t *testing.T) {
-	c := start(t, "abc", 3)
-	time.Sleep(time.Second) // Let the round that follows a start go by, or no reader would trust any owner.
-	owner := c.State().Nodes[c.Nodes[0].ID]
+	c := startIndex(t, "abc").Cluster
 	trusting, wary := client(c), client(c)
 	index.JudgeSlow(trusting, "")
-	index.JudgeSlow(wary, owner.Addr)
-	index.WithholdHandoff(wary, owner.ID) // as if each read came a moment after its write
+	index.JudgeSlow(wary, c.Nodes[0].Addr)
+	index.WithholdHandoff(wary, c.Nodes[0].ID) // as if each read came a moment after its write
 	writes := 0
-	seen := func(writer, reader *index.Client, consistency index.Consistency) bool {
-		for i := range 12 {
-			writes++
-			key := index.Key{Kind: index.KindView, Name: fmt.Sprint(i)}
-			put(t, writer, index.Entry{Key: key, Member: fmt.Sprint(writes), Stamp: at(writes), Consistency: consistency})
-			if got, _ := reader.GetOne(t.Context(), key, 1); len(got) == 0 || got[0].Member != fmt.Sprint(writes) {
-				return false
-			}
-		}
-		return true
-	}
-	// A busy machine can make a node look dead, and then a write may be missed.
-	for _, consistency := range []index.Consistency{index.Quorum, index.One} {
+	for _, consistency := range []index.Consistency{index.Quorum, index.Unhurried} {
 		for _, pair := range [][2]*index.Client{{wary, trusting}, {trusting, wary}} {
-			rpctest.Eventually(t, "every write is seen", func() bool { return index.PassesOver(wary, owner) && seen(pair[0], pair[1], consistency) })
+			writes++
+			entries := views(writes, consistency)
+			put(t, pair[0], entries...)
+			requireViews(t, pair[1], index.FromQuorum, entries)
 		}
 	}
+}
+
+func TestAViewIsSeenThoughAnOwnerMissedItAndItsWriterIsGone(t *testing.T) {
+	c := startIndex(t, "abc").Cluster
+	for i, paused := range c.Nodes {
+		writer, entries := client(c), views(i, index.Quorum)
+		index.WithholdHandoff(writer, paused.ID)
+		paused.Freeze()
+		rpctest.Eventually(t, "the node is found silent", func() bool {
+			_, err := c.Calls.Call(t.Context(), paused.Addr, "any", nil)
+			return err != nil && !c.Calls.Alive(paused.Addr)
+		})
+		put(t, writer, entries...)
+		paused.Thaw()
+		rpctest.Eventually(t, "the node is back", func() bool { return c.Calls.Alive(paused.Addr) })
+		requireViews(t, client(c), index.FromQuorum, entries)
+	}
+}
+
+func TestAReadOfAllOwnersSeesWhatOnlyOneHasAndSaysSo(t *testing.T) {
+	c := startIndex(t, "abc").Cluster
+	for i, n := range c.Nodes {
+		alone := *c.State()
+		alone.Nodes = map[cluster.NodeID]cluster.Node{n.ID: alone.Nodes[n.ID]}
+		entries := views(i, index.Quorum)
+		put(t, index.NewClient(c.Calls, outdatedCatalog{&alone}, 0), entries...)
+		for _, e := range entries {
+			// On a busy machine the node may look unhealthy.
+			rpctest.Eventually(t, "the entry is seen, as on no quorum", func() bool {
+				got, _ := client(c).GetTagged(t.Context(), index.FromAll, 1, e.Key)
+				return len(got) == 1 && got[0].Member == e.Member && got[0].Consistency == index.Async
+			})
+		}
+	}
+}
+
+func TestARestartedNodeCountsWithoutTheThirdOnlyIfItsDiskIsTrusted(t *testing.T) {
+	c, entries := startIndex(t, "abc").Cluster, views(0, index.Quorum)
+	put(t, client(c), entries...)
+	requireIncomplete := func() {
+		t.Helper()
+		time.Sleep(time.Second) // Let the round that follows a start go by.
+		if got, err := client(c).GetTagged(t.Context(), index.FromAll, 1, entries[0].Key); !errors.Is(err, index.ErrUnavailable) {
+			t.Fatalf("one synced node's answer passed for the whole view: %v, %v", got, err)
+		}
+	}
+	c.Nodes[0].Stop()
+	c.Nodes[1].Stop()
+	c.Nodes[1].Start()
+	requireIncomplete()
+	c.Update(func(s *cluster.State) { s.TrustDisks = true })
+	requireViews(t, client(c), index.FromAll, entries)
+	c.Nodes[1].Wipe()
+	requireIncomplete()
 }
 
 func TestEntriesOfEveryConsistencyReachAllTheirNodes(t *testing.T) {
@@ -207,23 +257,15 @@ func TestEntriesOfEveryConsistencyReachAllTheirNodes(t *testing.T) {
 	awaitSets(t, 3*keys, c.Nodes...)
 }
 
-func TestGetOneSeesAQuorumEntryWhicheverNodeHasDiedSince(t *testing.T) {
-	c := start(t, "abc", 3)
-	for i, n := range c.Nodes {
-		writer, entries := client(c), many()
-		for j := range entries {
-			entries[j].Member, entries[j].Stamp = fmt.Sprint(i), at(i)
-		}
+func TestAViewIsSeenWhicheverNodeHasDiedSince(t *testing.T) {
+	a := startIndex(t, "abc")
+	for i, n := range a.Nodes {
+		writer, entries := client(a.Cluster), views(i, index.Unhurried)
 		put(t, writer, entries...)
-		writer.Flush(t.Context()) // or a hedge on a busy machine might have passed over the second node
 		n.Stop()
-		reader := client(c)
-		for j := range keys {
-			if got, err := reader.GetOne(t.Context(), key(j), 1); len(got) != 1 || got[0].Member != fmt.Sprint(i) {
-				t.Fatalf("without node %d, GetOne of key %d saw %v, %v", i, j, got, err)
-			}
-		}
+		requireViews(t, client(a.Cluster), index.FromQuorum, entries)
 		n.Start()
+		a.awaitDrained(n)
 	}
 }
 
@@ -343,31 +385,30 @@ func TestEveryWriterOfAHotSetReadsItsOwnWrite(t *testing.T) {
 	expect(t, index.NewClient(c.Nodes[0].Calls, c, 1), hot, 9, want)
 }
 
-func TestTheWriterOfAViewWaitsForTheNodeThatReadersAsk(t *testing.T) {
+func TestTheWriterOfAViewWaitsForAnOwnerThatIsOnlySlow(t *testing.T) {
 	t.Parallel()
-	c := nodestest.Start(t, nodestest.Config{Zones: "abc", Replicas: 3})
-	var askedFirst, stored atomic.Uint32
+	c := nodestest.Start(t, nodestest.Config{Zones: "abcabc", Replicas: 3})
+	view := index.Key{Kind: index.KindView, Name: "alice"}
+	owners := index.Owners(client(c), view)
+	var stored atomic.Bool
 	for _, n := range c.Nodes {
-		n.Server.Handle("index.get", func(context.Context, []byte) ([]byte, error) {
-			askedFirst.CompareAndSwap(0, uint32(n.ID))
-			return []byte{1}, nil
-		})
 		n.Server.Handle("index.put", func(context.Context, []byte) ([]byte, error) {
-			if uint32(n.ID) == askedFirst.Load() {
-				time.Sleep(120 * time.Millisecond) // long enough for the others to make a quorum
-				stored.Add(1)
+			if n.ID == owners[1].ID {
+				time.Sleep(400 * time.Millisecond) // long enough for a fallback replica to make a quorum
+				stored.Store(true)
 			}
 			return nil, nil
 		})
+		if n.ID == owners[0].ID {
+			n.Stop()
+		}
 	}
-	store, view := client(c), index.Key{Kind: index.KindView, Name: "alice"}
 	// On a busy machine the writer's timeout may pass.
-	rpctest.Eventually(t, "a put outlasts the slow node", func() bool {
-		time.Sleep(200 * time.Millisecond)
-		askedFirst.Store(0)
-		stored.Store(0)
-		store.GetOne(t.Context(), view, 1)
-		put(t, store, index.Entry{Key: view, Member: "m"})
-		return stored.Load() == 1
+	rpctest.Eventually(t, "a put outlasts the slow owner", func() bool {
+		stored.Store(false)
+		put(t, client(c), index.Entry{Key: view, Member: "m"})
+		waited := stored.Load()
+		rpctest.Eventually(t, "the slow owner has it", stored.Load)
+		return waited
 	})
 }

@@ -26,7 +26,7 @@ func (k Key) encode() []byte {
 	key = append(key, keyPrefix, 0, 0, byte(k.Kind))
 	key = append(binary.BigEndian.AppendUint32(key, uint32(k.Repo)), k.Name...)
 	hashed := key[3:]
-	if tagBytes := strings.Index(k.Name, TagEnd); tagBytes >= 0 && k.Kind.volatile() {
+	if tagBytes := strings.Index(k.Name, TagEnd); tagBytes >= 0 && k.Kind.tagged() {
 		hashed = key[4 : keyHeadBytes+tagBytes]
 	}
 	binary.BigEndian.PutUint16(key[1:], uint16(crc32.ChecksumIEEE(hashed)%partitions))

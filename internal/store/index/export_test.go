@@ -9,8 +9,6 @@ import (
 // JudgeSlow has a client find one node slow, and no other.
 func JudgeSlow(c *Client, slow string) { c.slow = func(addr string) bool { return addr == slow } }
 
-var PassesOver = (*Client).passesOver
-
 // WithholdHandoff has a client never send a node what it has missed, nor tell it so.
 func WithholdHandoff(c *Client, id cluster.NodeID) {
 	h := &c.outbox(id).handoff
@@ -23,4 +21,9 @@ func WithholdHandoff(c *Client, id cluster.NodeID) {
 			return
 		}
 	}
+}
+
+// Owners returns the nodes that should keep a set.
+func Owners(c *Client, key Key) []cluster.Node {
+	return c.placer.current().owners(partitionOf(key.encode()))
 }

@@ -28,9 +28,8 @@ type poll struct {
 	sets [][]Entry
 	// A node that may lack entries, such as one back with an old disk, answers but is not synced (I8).
 	answered, synced int
-	// The answer of the trusted node, if it is synced, has decided the poll.
-	trusted cluster.NodeID
-	decided bool
+	// wanted are the nodes that are waited for while they are healthy, even once there is a quorum.
+	wanted  []cluster.Node
 	began   time.Time
 	hedges  int
 	failure error
@@ -39,22 +38,22 @@ type poll struct {
 // Get implements Store.
 func (c *Client) Get(ctx context.Context, key Key, limit int) ([]Entry, error) {
 	p := c.placer.current()
-	return c.get(ctx, []Key{key}, limit, c.selfFirst(p, partitionOf(key.encode())), p.quorum(), false)
+	return c.get(ctx, []Key{key}, limit, c.selfFirst(p, key.encode()), p.quorum(), nil)
 }
 
-// GetOne implements Store.
-func (c *Client) GetOne(ctx context.Context, key Key, limit int, others ...Key) ([]Entry, error) {
-	p := c.placer.current()
-	nodes := ranked(p, partitionOf(key.encode()), c.passesOver)
-	keys := append([]Key{key}, others...)
-	trusted := len(nodes) > 0 && !c.outbox(nodes[0].ID).handoff.inDoubt()
-	return c.get(ctx, keys, limit, nodes, p.quorum(), trusted)
+// GetTagged implements Store.
+func (c *Client) GetTagged(ctx context.Context, width Width, limit int, keys ...Key) ([]Entry, error) {
+	p, first := c.placer.current(), keys[0].encode()
+	var wanted []cluster.Node
+	if width == FromAll {
+		wanted = p.owners(partitionOf(first))
+	}
+	return c.get(ctx, keys, limit, c.candidates(p, first), p.quorum(), wanted)
 }
 
-// get asks nodes in order, until a quorum of them that are synced have answered. If it may
-// trust the first, it asks that one alone for as long as it has hope of it.
+// get asks nodes in order, until a quorum of them that are synced have answered.
 func (c *Client) get(
-	ctx context.Context, keys []Key, limit int, unasked []cluster.Node, quorum int, trustFirst bool,
+	ctx context.Context, keys []Key, limit int, unasked []cluster.Node, quorum int, wanted []cluster.Node,
 ) ([]Entry, error) {
 	asked := getRequest{limit: uint64(max(limit, 0))}
 	for _, key := range keys {
@@ -65,15 +64,9 @@ func (c *Client) get(
 	tries := rpc.NewTries[answer](len(unasked), c.gets.HedgeAfter(), timeouts.IndexCall, errSlow)
 	defer tries.Stop()
 	answers := tries.Answers
-	poll := poll{limit: max(limit, 0), unheard: slices.Clone(unasked), sets: make([][]Entry, len(keys)), began: tries.Began}
-	if trustFirst {
-		poll.trusted = unasked[0].ID
-	}
+	poll := poll{limit: max(limit, 0), unheard: slices.Clone(unasked), sets: make([][]Entry, len(keys)), wanted: wanted, began: tries.Began}
 	for !c.enough(&poll, quorum) {
-		width := quorum + poll.hedges
-		if c.awaitsTrusted(&poll) {
-			width = 1
-		}
+		width := max(quorum+poll.hedges, len(wanted))
 		for len(unasked) > 0 && poll.synced+len(poll.unheard)-len(unasked) < width {
 			id := unasked[0].ID
 			c.calls.Start(unasked[0].Addr, methodGet, req, func(reply []byte, err error) {
@@ -94,16 +87,19 @@ func (c *Client) get(
 	if poll.answered == 0 {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, cmp.Or(poll.failure, errNoNodes))
 	}
-	if keys[0].Kind == KindRoot && poll.synced < quorum {
-		// A push would take a missing entry for proof that no ref has the commit.
-		return poll.members(keys), ErrIncomplete
+	if kind := keys[0].Kind; (kind == KindRoot || kind.tagged()) && poll.synced < quorum {
+		// A push would take a missing entry for proof that no ref has the commit, and a listing would leave out a ref.
+		return poll.members(keys, quorum), ErrIncomplete
 	}
-	return poll.members(keys), nil
+	return poll.members(keys, quorum), nil
 }
 
 // members returns the live members of each set in turn.
-func (p *poll) members(keys []Key) (all []Entry) {
+func (p *poll) members(keys []Key, quorum int) (all []Entry) {
 	for i, set := range p.sets {
+		if keys[i].Kind.tagged() {
+			markMinorities(set, quorum)
+		}
 		if p.answered > 1 { // One node's answer is a set already.
 			set = merge(set)
 		}
@@ -118,6 +114,21 @@ func (p *poll) members(keys []Key) (all []Entry) {
 		}
 	}
 	return all
+}
+
+// markMinorities sorts what several nodes answered, and gives Async to the entries that no quorum of them had.
+func markMinorities(heard []Entry, quorum int) {
+	slices.SortFunc(heard, latestFirst)
+	for len(heard) > 0 {
+		copies := 1
+		for copies < len(heard) && latestFirst(heard[0], heard[copies]) == 0 {
+			copies++
+		}
+		for i := 0; i < copies && copies < quorum; i++ {
+			heard[i].Consistency = Async
+		}
+		heard = heard[copies:]
+	}
 }
 
 func (p *poll) note(a answer) {
@@ -140,21 +151,16 @@ func (p *poll) note(a answer) {
 	p.answered++
 	if reply.synced {
 		p.synced++
-		p.decided = p.decided || a.from == p.trusted
 	}
 }
 
-// awaitsTrusted reports whether the trusted node may yet answer. It alone has the latest entries of consistency One,
-// so a quorum of others is no substitute until it can be passed over.
-func (c *Client) awaitsTrusted(p *poll) bool {
-	return p.trusted != 0 && len(p.unheard) > 0 && p.unheard[0].ID == p.trusted &&
-		!c.passesOver(p.unheard[0]) && time.Since(p.began) < timeouts.IndexSlow
-}
-
 func (c *Client) enough(p *poll, quorum int) bool {
+	awaited := func(n cluster.Node) bool { return slices.Contains(p.unheard, n) && !c.unhealthy(n) }
 	switch {
-	case p.decided || p.synced >= quorum || len(p.unheard) == 0:
+	case len(p.unheard) == 0:
 		return true
+	case p.synced >= quorum:
+		return !slices.ContainsFunc(p.wanted, awaited) || time.Since(p.began) >= timeouts.IndexSlow
 	case p.answered == 0 || p.answered < quorum && time.Since(p.began) < timeouts.IndexDown:
 		return false
 	}
@@ -163,10 +169,10 @@ func (c *Client) enough(p *poll, quorum int) bool {
 }
 
 // selfFirst is candidates, with this node ahead of the other owners.
-func (c *Client) selfFirst(p *placement, s partition) []cluster.Node {
-	nodes := c.candidates(p, s)
+func (c *Client) selfFirst(p *placement, key []byte) []cluster.Node {
+	nodes := c.candidates(p, key)
 	i := slices.IndexFunc(nodes, func(n cluster.Node) bool { return n.ID == c.self })
-	if i > 0 && p.owns(c.self, s) {
+	if i > 0 && p.owns(c.self, partitionOf(key)) {
 		return slices.Concat(nodes[i:i+1], nodes[:i], nodes[i+1:])
 	}
 	return nodes

@@ -18,8 +18,6 @@ const (
 	// maxHandoffAge keeps a late entry from outliving the memory of its removal.
 	maxHandoffAge = minRemovalTTL
 	replayEvery   = 50 * time.Millisecond
-	// doubtFor is how long other writers may take to notice that a node is back, and replay their handoffs too.
-	doubtFor = 5 * time.Second
 )
 
 // handoff holds the entries that a node should have had from this Client, and did not get.
@@ -31,7 +29,6 @@ type handoff struct {
 	entries   [][]byte
 	bytes     int
 	replaying bool
-	replayed  time.Time
 }
 
 // keepForHandoff keeps entries for a node until it takes them.
@@ -77,7 +74,7 @@ func (h *handoff) nextCall() []byte {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if len(h.entries) == 0 {
-		h.entries, h.replaying, h.replayed = nil, false, time.Now()
+		h.entries, h.replaying = nil, false
 		return nil
 	}
 	req := putRequest{}.encode(min(h.bytes, pageBytes))
@@ -86,11 +83,4 @@ func (h *handoff) nextCall() []byte {
 		h.bytes -= len(h.entries[0])
 	}
 	return req
-}
-
-// inDoubt reports whether the node may lack entries, this writer's or another's, and not know it.
-func (h *handoff) inDoubt() bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.forgotten.Load() || h.replaying || time.Since(h.replayed) < doubtFor
 }

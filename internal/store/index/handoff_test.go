@@ -88,20 +88,15 @@ func TestANodeThatMissedTooMuchIsToldToCatchUp(t *testing.T) {
 	})
 }
 
-func TestGetOneDoesNotRestOnANodeWithAHandoffPending(t *testing.T) {
-	c, listeners, gets := listen(t)
-	store := client(c)
-	for _, l := range listeners {
-		l.deaf.Store(true)
-	}
-	_ = store.Put(t.Context(), lost)
-	store.Flush(t.Context())
-	// The Put may have given up before the first node's call failed.
-	rpctest.Eventually(t, "a quorum is asked", func() bool {
-		gets.Store(0)
-		_, err := store.GetOne(t.Context(), lost.Key, 1)
-		return err == nil && gets.Load() >= 2
+func TestNoReadOfAViewRestsOnOneNode(t *testing.T) {
+	c, _, gets := listen(t)
+	rpctest.Eventually(t, "a view can be read", func() bool {
+		_, err := client(c).GetTagged(t.Context(), index.FromQuorum, 1, index.Key{Kind: index.KindView})
+		return err == nil
 	})
+	if gets.Load() < 2 {
+		t.Error("no quorum was asked")
+	}
 }
 
 func TestEntriesForASlowOwnerShareCalls(t *testing.T) {

@@ -32,26 +32,25 @@ func (m *Memory) Counts() Counts {
 func (m *Memory) Put(_ context.Context, entries ...Entry) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.counts.Puts++
+	m.counts.Puts += min(len(entries), 1)
 	for _, e := range entries {
 		e.Consistency = Quorum
-		set := merge(append(m.sets[e.Key], e))
-		m.sets[e.Key] = set[:min(len(set), e.Key.Kind.maxMembers())]
+		m.sets[e.Key] = trim(e.Key.Kind, merge(append(m.sets[e.Key], e)))
 	}
 	return nil
 }
 
 // Get implements Store.
 func (m *Memory) Get(ctx context.Context, key Key, limit int) ([]Entry, error) {
-	return m.GetOne(ctx, key, limit)
+	return m.GetTagged(ctx, FromQuorum, limit, key)
 }
 
-// GetOne implements Store.
-func (m *Memory) GetOne(_ context.Context, key Key, limit int, others ...Key) (entries []Entry, _ error) {
+// GetTagged implements Store.
+func (m *Memory) GetTagged(_ context.Context, _ Width, limit int, keys ...Key) (entries []Entry, _ error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.counts.Gets++
-	for _, key := range append([]Key{key}, others...) {
+	for _, key := range keys {
 		entries = append(entries, live(slices.Clone(m.sets[key]), min(limit, key.Kind.maxMembers()), clock.Earliest())...)
 	}
 	return entries, nil

@@ -35,8 +35,7 @@ func (m *setMerger) MergeNewer(value []byte) error {
 
 func (m *setMerger) Finish(includesBase bool) ([]byte, io.Closer, error) {
 	encoded, err := recode(m.encoded, func(entries []Entry) []Entry {
-		set, now := merge(entries), clock.Earliest()
-		set = set[:min(len(set), m.kind.maxMembers())]
+		set, now := trim(m.kind, merge(entries)), clock.Earliest()
 		// Until the whole set is in view, an expired entry may still be hiding an earlier one.
 		return slices.DeleteFunc(set, func(e Entry) bool { return includesBase && e.expired(now) })
 	})

@@ -9,8 +9,7 @@ import (
 
 // Keys and entries travel in their stored forms.
 const (
-	methodPut     rpc.Method = "index.put" // putRequest, putReply
-	methodDemote  rpc.Method = "index.demote"
+	methodPut     rpc.Method = "index.put"     // putRequest
 	methodGet     rpc.Method = "index.get"     // getRequest, getReply
 	methodDigests rpc.Method = "index.digests" // partitionList, digestList
 	methodPage    rpc.Method = "index.page"    // pageRequest, page
@@ -48,10 +47,6 @@ func (r *putRequest) fields(c *message.Codec) {
 func (r putRequest) encode(bytes int) []byte {
 	return message.Append(make([]byte, 0, 4+bytes), r.fields)
 }
-
-type putReply struct{ demoted bool }
-
-func (r *putReply) fields(c *message.Codec) { message.Bool(c, 1, &r.demoted) }
 
 func storedFields(b *[]byte, c *message.Codec) { message.Bytes(c, 1, b) }
 

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/cluster/message"
 )
 
 const (
@@ -23,10 +22,8 @@ const (
 	maxPostponedBytes  = 32 << 10
 	delayPerNode       = 25 * time.Millisecond
 	minDelay, maxDelay = 250 * time.Millisecond, 5 * time.Second
-	// maxPassedOverDelay has a demoted owner get what it missed before its demotion ends.
-	maxPassedOverDelay = (demotionTTL - demotionUse) / 2
 
-	// Every fetch by name writes an entry of consistency One, and those would be most of a cluster's calls. So, as
+	// Every fetch by name writes an Unhurried entry, and those would be most of a cluster's calls. So, as
 	// in Nagle's algorithm, one leaves at once only if its node has not been called lately: within restPerNode for
 	// each node of the cluster. Otherwise it waits out that rest, or rides with a push's call.
 	restPerNode, maxCallRest = 2500 * time.Microsecond, 60 * time.Millisecond
@@ -36,9 +33,8 @@ var errBacklog = errors.New("a node is too far behind")
 
 // outbox holds what this Client has yet to send to one node, and what it knows of that node.
 type outbox struct {
-	backlog  atomic.Int64
-	handoff  handoff
-	demotion demotion
+	backlog atomic.Int64
+	handoff handoff
 
 	mu sync.Mutex
 	// postponed entries ride with the next call to the node. due is set while there are some.
@@ -71,18 +67,24 @@ func (box *outbox) takePostponed() (entries []byte, riders []func(error)) {
 
 // restLeft returns how long some items may wait to share a call, which is not at all if any is Quorum.
 func (c *Client) restLeft(p *placement, items []*item) time.Duration {
-	first := slices.IndexFunc(items, func(it *item) bool { return it.consistency == One && len(it.untried) > 0 })
-	if first < 0 || slices.ContainsFunc(items, func(it *item) bool { return it.consistency == Quorum }) {
+	if slices.ContainsFunc(items, func(it *item) bool { return it.consistency == Quorum }) {
 		return 0
 	}
-	node := items[first].untried[0]
-	if node.ID == c.self {
-		return 0
+	var left time.Duration
+	for _, it := range items {
+		for _, node := range it.untried[:min(it.needed, len(it.untried))] {
+			if node.ID != c.self {
+				left = max(left, min(restPerNode*time.Duration(len(p.nodes)), maxCallRest)-c.outbox(node.ID).sinceSent())
+			}
+		}
 	}
-	box := c.outbox(node.ID)
+	return left
+}
+
+func (box *outbox) sinceSent() time.Duration {
 	box.mu.Lock()
 	defer box.mu.Unlock()
-	return max(0, min(restPerNode*time.Duration(len(p.nodes)), maxCallRest)-time.Since(box.sent))
+	return time.Since(box.sent)
 }
 
 // postponement is how long an entry that no one waits for may wait for a call.
@@ -91,7 +93,7 @@ func (p *placement) postponement() time.Duration {
 }
 
 // sendWithin leaves entries for the next call to a node, and makes that call itself if none has left after a delay.
-// If done is set, it gets the call's outcome.
+// If done is set, the call waits for an fsync, and done gets its outcome.
 func (c *Client) sendWithin(delay time.Duration, node cluster.Node, entries []byte, done func(error)) {
 	box := c.outbox(node.ID)
 	box.mu.Lock()
@@ -122,14 +124,11 @@ func (c *Client) send(node cluster.Node, entries []byte, sync bool, done func(er
 		return
 	}
 	resync := box.handoff.forgotten.Load() && box.handoff.forgotten.Swap(false)
-	req := putRequest{resync: resync, sync: sync}.encode(len(postponed) + len(entries))
+	req := putRequest{resync: resync, sync: sync || len(riders) > 0}.encode(len(postponed) + len(entries))
 	head := len(req)
 	req = append(append(req, postponed...), entries...)
 	cost := int64(len(req) + putOverheadBytes)
-	sent := func(body []byte, err error) {
-		if reply := new(putReply); err == nil && message.Decode(body, reply.fields) == nil {
-			box.demotion.reported.Store(reply.demoted)
-		}
+	sent := func(_ []byte, err error) {
 		box.backlog.Add(-cost)
 		if err != nil {
 			missedPuts.Inc()

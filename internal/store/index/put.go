@@ -25,16 +25,19 @@ type item struct {
 	// untried are the nodes left to try, best first.
 	untried                    []cluster.Node
 	needed, pending, confirmed int
-	sync                       bool
 	// zones are those of the confirmations that count, and minZones how many there must be.
 	zones    []string
 	minZones int
-	// askedFirst is the node that GetOne asks, if the entry is read that way.
-	askedFirst cluster.NodeID
+	// owners is set for an entry whose readers count only those, and atOwners is how many of them have confirmed.
+	owners   []cluster.Node
+	atOwners int
 }
 
 // confirm counts a node's copy, unless that would let a quorum be made in too few zones.
 func (it *item) confirm(node cluster.Node) {
+	if slices.Contains(it.owners, node) {
+		it.atOwners++
+	}
 	if len(it.zones) < it.minZones && !slices.Contains(it.zones, node.Zone) {
 		it.zones = append(it.zones, node.Zone)
 	} else if missing := it.minZones - len(it.zones); missing > 0 && it.confirmed+missing >= it.needed {
@@ -72,19 +75,13 @@ func (c *Client) newItem(p *placement, entry Entry) *item {
 	}
 	e := encodedSet{key: entry.Key.encode(), entries: appendEntries(make([]byte, 0, len(entry.Member)+len(entry.Value)+32), entry)}
 	s := partitionOf(e.key)
-	last := c.unhealthy
-	if entry.Key.Kind.volatile() {
-		last = c.passesOver
-	}
-	it := &item{consistency: entry.Consistency, untried: ranked(p, s, last)}
+	it := &item{consistency: entry.Consistency, untried: c.candidates(p, e.key)}
 	it.encoded = putRequest{sets: []encodedSet{e}}.encode(len(e.key) + len(e.entries) + 8)
-	it.needed = [...]int{Quorum: p.quorum(), One: 1, Async: 0}[entry.Consistency]
-	it.sync = entry.Consistency == Quorum && !entry.Key.Kind.volatile()
-	if it.sync {
-		it.minZones = p.minZones
+	if entry.Consistency != Async {
+		it.needed, it.minZones = p.quorum(), p.minZones
 	}
-	if entry.Key.Kind.volatile() && len(it.untried) > 0 {
-		it.askedFirst = it.untried[0].ID
+	if entry.Key.Kind.tagged() {
+		it.owners = p.owners(s)
 	}
 	c.reachPassedOver(p, s, it.untried[:min(len(it.untried), p.replicas)], it.encoded)
 	return it
@@ -103,7 +100,7 @@ func (c *Client) reachPassedOver(p *placement, s partition, chosen []cluster.Nod
 		if c.down(owner) || len(passedOver) >= p.quorum() {
 			c.keepForHandoff(owner, encoded)
 		} else {
-			c.sendWithin(min(p.postponement(), maxPassedOverDelay), owner, encoded, nil)
+			c.sendWithin(p.postponement(), owner, encoded, nil)
 		}
 	}
 }
@@ -149,8 +146,6 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 			d.count()
 			if d.err != nil {
 				failure = d.err
-			} else if c.outbox(d.node.ID).demotion.reported.Load() {
-				d.widen()
 			}
 		case width == 0:
 			width = p.replicas
@@ -161,10 +156,12 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 	}
 }
 
-// arrived reports whether an item has got as far as its writer waits for.
+// arrived reports whether an item has got as far as its writer waits for. If its readers count only owners, a
+// fallback replica stands in only for one that is down, or has had timeouts.IndexSlow.
 func (c *Client) arrived(it *item, awaited []*delivery, start time.Time) bool {
-	askedFirst := func(d *delivery) bool { return d.node.ID == it.askedFirst && !c.passesOver(d.node) }
-	return it.confirmed >= it.needed && (!slices.ContainsFunc(awaited, askedFirst) || time.Since(start) >= timeouts.IndexSlow)
+	toOwner := func(d *delivery) bool { return slices.Contains(it.owners, d.node) && !c.down(d.node) }
+	return it.confirmed >= it.needed &&
+		(it.atOwners >= it.needed || !slices.ContainsFunc(awaited, toOwner) || time.Since(start) >= timeouts.IndexSlow)
 }
 
 // postpone leaves each item to be sent later to the rest of its nodes.
@@ -181,7 +178,7 @@ func (c *Client) postpone(p *placement, items []*item) {
 func (c *Client) deliver(d *delivery, within time.Duration, results chan<- *delivery) {
 	entries, sync := make([]byte, 0, len(d.items)*len(d.items[0].encoded)), false
 	for _, it := range d.items {
-		entries, sync = append(entries, it.encoded...), sync || it.sync
+		entries, sync = append(entries, it.encoded...), sync || it.consistency != Async
 	}
 	done := func(err error) {
 		d.err = err
@@ -209,16 +206,6 @@ func plan(items []*item, width int) []*delivery {
 		}
 	}
 	return deliveries
-}
-
-// widen has the entries of consistency One that reached a demoted owner go to the next as well, since some readers
-// ask that first.
-func (d *delivery) widen() {
-	for _, it := range d.items {
-		if it.consistency == One && it.askedFirst == d.node.ID && len(it.untried) > 0 {
-			it.needed, it.askedFirst = it.needed+1, 0
-		}
-	}
 }
 
 // count adds the outcome of the call to its items.

@@ -43,8 +43,6 @@ type Server struct {
 	drained atomic.Pointer[placement]
 	// missed is set when this node is known to lack some entries, and damaged if it once had them.
 	missed, damaged atomic.Bool
-	// demoted is when a client last said that it may pass this node over.
-	demoted moment
 	// misplaced is set when this node may hold entries that belong elsewhere.
 	misplaced atomic.Bool
 	// late counts the durable puts of misplaced entries during a redundancy check, and lateMoved those since moved.
@@ -62,10 +60,6 @@ func Serve(calls *rpc.Server, db *pebble.DB, peers *Client) *Server {
 	s := &Server{table: newTable(db), peers: peers, stop: stop}
 	s.fetched.Store(new(time.Now()))
 	calls.Handle(methodPut, s.put)
-	calls.Handle(methodDemote, func(context.Context, []byte) ([]byte, error) {
-		s.demoted.set(time.Now())
-		return nil, nil
-	})
 	calls.Handle(methodGet, s.get)
 	calls.Handle(methodDigests, s.digests)
 	calls.Handle(methodPage, s.page)
@@ -108,8 +102,7 @@ func (s *Server) put(_ context.Context, body []byte) ([]byte, error) {
 			s.late.Add(1)
 		}
 	}
-	reply := putReply{demoted: s.demoted.within(demotionTTL)}
-	return message.Append(nil, reply.fields), err
+	return nil, err
 }
 
 func (s *Server) get(_ context.Context, body []byte) ([]byte, error) {
@@ -124,8 +117,7 @@ func (s *Server) get(_ context.Context, body []byte) ([]byte, error) {
 		}
 		if i == 0 { // The other keys are on the same partition.
 			on := partitionOf(key)
-			reply.synced = s.synced[on].Load() && !s.missed.Load() && s.peers.placer.current().owns(s.peers.self, on) &&
-				!(kindOf(key).volatile() && s.demoted.within(demotionTTL))
+			reply.synced = s.synced[on].Load() && !s.missed.Load() && s.peers.placer.current().owns(s.peers.self, on)
 		}
 		head, err := s.table.appendHead(nil, key, min(int(min(req.limit, MaxMembers)), kindOf(key).maxMembers()))
 		if err != nil {

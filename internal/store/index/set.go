@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// These bound a set, removed members included (I7).
+// These bound a set (I7). Removed members count, except in a view.
 const (
 	MaxMembers  = 4096
 	MaxSetBytes = 8 << 20
@@ -16,6 +16,8 @@ const (
 	// maxCopies is the most in a set of KindShared, whose members are large. A set is one block to Pebble, which
 	// spends time in proportion to a damaged block's size on looking for the flipped bit: half a minute for 1.6 MB.
 	maxCopies = 512
+	// maxViewRemovals is how many a view remembers. To forget one at worst brings back the name of a ref that is gone.
+	maxViewRemovals = 1024
 )
 
 // latestFirst orders entries. It breaks every tie, so that all nodes agree on a winner.
@@ -42,30 +44,32 @@ func merge(entries []Entry) []Entry {
 	}
 	slices.SortFunc(entries, latestFirst)
 	seen := map[string]bool{}
-	entries = slices.DeleteFunc(entries, func(e Entry) bool {
+	return slices.DeleteFunc(entries, func(e Entry) bool {
 		beaten := seen[e.Member]
 		seen[e.Member] = true
 		return beaten
 	})
-	return trim(entries)
 }
 
-func trim(set []Entry) []Entry {
+// trim keeps, in place, the latest entries of a set that fit its bounds.
+func trim(kind Kind, set []Entry) []Entry {
 	var room setRoom
-	for i, e := range set {
-		if !room.take(e) {
-			return set[:i]
+	removals := 0
+	return slices.DeleteFunc(set, func(e Entry) bool {
+		if e.Removed && kind == KindView {
+			removals++
+			return removals > maxViewRemovals
 		}
-	}
-	return set
+		return !room.take(kind, e)
+	})
 }
 
 // setRoom is how much of a set's bounds has been used.
 type setRoom struct{ members, bytes int }
 
-func (r *setRoom) take(e Entry) bool {
+func (r *setRoom) take(kind Kind, e Entry) bool {
 	r.members, r.bytes = r.members+1, r.bytes+len(e.Member)+len(e.Value)
-	return r.members <= MaxMembers && r.bytes <= MaxSetBytes
+	return r.members <= kind.maxMembers() && r.bytes <= MaxSetBytes
 }
 
 // live keeps, in place, the first members of a set that are alive.

@@ -5,10 +5,9 @@
 // each member, so copies agree in whatever order writes reach them. A key hashes to one of 4,096 partitions, and a
 // partition is kept by a few pack nodes, its owners. While an owner is down, a fallback replica takes its writes.
 //
-// The index decides nothing: losing an entry costs time or a retry, never a wrong answer, and each is either
-// rebuilt from records and packs or, like a view, written again as its user works. Rebuilding is slow for
-// the entries of commits, on which a fetch by id relies. So a push waits until those are on a quorum,
-// and a node leaves the cluster only once it is drained.
+// The index decides no ref's tip. Most entries are hints, which can be rebuilt from records and packs. That is slow
+// for the entries of commits, on which a fetch by id relies, and impossible for views, which say what a listing covers.
+// So those are written to a quorum and read from one, and a node leaves the cluster only once it is drained.
 //
 // A Client writes (put.go) and reads (get.go). It batches what no one waits for (outbox.go), and sends a node again
 // what that node missed (handoff.go). A Server keeps one node's share (table.go), and compares it with the other
@@ -45,9 +44,8 @@ const (
 	KindChecksum Kind = 'k'
 )
 
-// volatile reports whether entries of this kind are read from one node, and wait for no fsync. Every fetch writes
-// one, and the worst that losing one does is to make a push try twice.
-func (k Kind) volatile() bool { return k == KindView || k == KindServed }
+// tagged reports whether sets of this kind are placed by a hash tag, and read by GetTagged.
+func (k Kind) tagged() bool { return k == KindView || k == KindServed }
 
 // maxMembers bounds a set of this kind.
 func (k Kind) maxMembers() int {
@@ -61,7 +59,7 @@ func (k Kind) maxMembers() int {
 	}
 }
 
-// TagEnd ends the hash tag with which the name of a volatile set may begin. As in Redis Cluster, only the tag
+// TagEnd ends the hash tag with which the name of a view or a served set may begin. As in Redis Cluster, only the tag
 // is hashed, so the sets that share one are on the same nodes, and one call reads or writes them all.
 const TagEnd = "\x00"
 
@@ -82,7 +80,7 @@ type Entry struct {
 	TTL time.Duration
 	// Removed cancels earlier entries for the member, and is never returned by Get.
 	Removed bool
-	// Consistency is for Put, and is not stored.
+	// Consistency is for Put, and is not stored. GetTagged gives Async to an entry that it did not find on a quorum.
 	Consistency Consistency
 }
 
@@ -93,10 +91,21 @@ type Consistency byte
 const (
 	// Quorum puts an entry on a quorum, so every later read sees it though a minority fails.
 	Quorum Consistency = iota
-	// One puts it on the node that readers ask first. It may wait some milliseconds to share a call.
-	One
+	// Unhurried is Quorum, but may wait some milliseconds to share its calls.
+	Unhurried
 	// Async leaves it only in the writer's memory.
 	Async
+)
+
+// Width says how many of a set's owners a read waits for.
+type Width byte
+
+const (
+	// FromQuorum meets every write that a quorum of the owners took.
+	FromQuorum Width = iota
+	// FromAll waits for the other healthy owners too. So it also meets a write that one owner took with fallback
+	// replicas, before those have handed it back.
+	FromAll
 )
 
 // Store is the index of a whole cluster.
@@ -109,7 +118,7 @@ type Store interface {
 	// number of members, and drops the oldest.
 	Get(ctx context.Context, key Key, limit int) ([]Entry, error)
 
-	// GetOne is Get, for volatile sets that share a hash tag, with the answer of one node if that is quick.
-	// It can miss an entry whose writer could not reach that node. The members of each set follow the last's.
-	GetOne(ctx context.Context, key Key, limit int, others ...Key) ([]Entry, error)
+	// GetTagged is Get for sets that share a hash tag. The members of each set follow the last's. They come
+	// with ErrIncomplete if no quorum of synced owners answered.
+	GetTagged(ctx context.Context, width Width, limit int, keys ...Key) ([]Entry, error)
 }

@@ -96,20 +96,29 @@ func contract(t *testing.T, store index.Store) {
 		put(t, store, index.Entry{Key: key, Member: "removed", Stamp: now.Add(time.Second)})
 		expect(t, store, key, 9, "removed= kept=")
 	})
-	t.Run("GetOneReadsSetsThatShareATag", func(t *testing.T) {
+	t.Run("GetTaggedReadsSetsThatShareATag", func(t *testing.T) {
 		for user := range 20 {
 			served := index.Key{Kind: index.KindServed, Name: fmt.Sprint(user, index.TagEnd)}
 			view := index.Key{Kind: index.KindView, Name: served.Name + "token"}
-			entries := []index.Entry{{Key: view, Member: "ref", Stamp: at(0), Consistency: index.One}}
+			entries := []index.Entry{{Key: view, Member: "ref", Stamp: at(0)}}
 			for i := range index.MaxServed + 5 {
-				entries = append(entries, index.Entry{Key: served, Member: fmt.Sprint(i), Stamp: at(i), Consistency: index.One})
+				entries = append(entries, index.Entry{Key: served, Member: fmt.Sprint(i), Stamp: at(i)})
 			}
 			put(t, store, entries...)
-			got, err := store.GetOne(t.Context(), view, index.MaxMembers, served)
+			got, err := store.GetTagged(t.Context(), index.FromQuorum, index.MaxMembers, view, served)
 			if len(got) != 1+index.MaxServed || got[0].Key != view || got[1].Key != served || got[len(got)-1].Member != "5" {
 				t.Fatalf("got %d members, %v", len(got), err)
 			}
 		}
+	})
+	t.Run("RemovalsTakeNoRoomInAView", func(t *testing.T) {
+		key := index.Key{Kind: index.KindView, Name: t.Name()}
+		entries := []index.Entry{{Key: key, Member: "kept", Stamp: at(0)}}
+		for i := range index.MaxMembers + 5 {
+			entries = append(entries, index.Entry{Key: key, Member: fmt.Sprint(i), Stamp: time.Now(), Removed: true})
+		}
+		put(t, store, entries...)
+		expect(t, store, key, 9, "kept=")
 	})
 	t.Run("ASetDropsItsOldestMembers", func(t *testing.T) {
 		key := index.Key{Kind: index.KindView, Name: t.Name()}

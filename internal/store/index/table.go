@@ -3,6 +3,7 @@ package index
 import (
 	"bytes"
 	"errors"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -54,9 +55,6 @@ func (t *table) add(sets []encodedSet, sync bool) error {
 			return err // It would fail every compaction that met it.
 		}
 		_ = batch.Merge(e.key, e.entries, nil) // Only an indexed batch can fail to grow.
-		if kindOf(e.key).volatile() {
-			t.updateCached(e) // If the disk stalls, the writer goes elsewhere, but GetOne still comes here.
-		}
 	}
 	if err := t.commit(batch, sets, sync); err != nil {
 		return err
@@ -141,7 +139,7 @@ func (t *table) get(key []byte) (cachedSet, error) {
 		return cachedSet{}, err
 	}
 	merged, err := recode(stored, merge)
-	if err == nil && (len(merged) > 0 || kindOf(key).volatile()) {
+	if err == nil && (len(merged) > 0 || kindOf(key).tagged()) {
 		t.cache.Set(string(key), cachedSet{merged: merged})
 	}
 	return cachedSet{merged: merged}, err
@@ -245,6 +243,24 @@ func (t *table) drop(sets []encodedSet) error {
 		}
 	}
 	return nil
+}
+
+// readyKey follows every set. It is there from when a disk has caught up until that disk is found damaged.
+var readyKey = partition(partitions).firstKey()
+
+func (t *table) wasReady() bool {
+	value, err := t.stored(readyKey)
+	return err == nil && len(value) > 0
+}
+
+func (t *table) noteReady(ready bool) {
+	var value []byte
+	if ready {
+		value = []byte{1}
+	}
+	if err := t.db.Set(readyKey, value, pebble.Sync); err != nil {
+		slog.Warn("cannot note whether the index has caught up", "error", err)
+	}
 }
 
 func (t *table) sync() error { return t.db.LogData(nil, pebble.Sync) }

@@ -1,0 +1,93 @@
+package advertise
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/store/index"
+)
+
+// lameIndex has no quorum: a write fails though it reaches one node, and a read has only that node's answer.
+type lameIndex struct{ index.Store }
+
+func (l lameIndex) Put(ctx context.Context, entries ...index.Entry) error {
+	return errors.Join(l.Store.Put(ctx, entries...), index.ErrUnavailable)
+}
+
+func (l lameIndex) GetTagged(ctx context.Context, width index.Width, limit int, keys ...index.Key) ([]index.Entry, error) {
+	entries, _ := l.Store.GetTagged(ctx, width, limit, keys...)
+	for i := range entries {
+		entries[i].Consistency = index.Async
+	}
+	return entries, index.ErrIncomplete
+}
+
+func TestWithoutAQuorumOnlyWhatNeedsTheViewFails(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		v, alice := w.gateway(), w.user("alice")
+		w.create("refs/tags/v1")
+		v.index = lameIndex{w.Index}
+		w.wantFetch(v, alice, byName("v1", tags), "refs/tags/v1")
+		if got, err := w.forFetch(v, alice, branches); !errors.Is(err, ErrIncomplete) {
+			t.Errorf("a listing came back as %v, %v", got, err)
+		}
+		time.Sleep(trip)
+		if _, err := w.forFetch(v, alice, byName("others/1")...); !errors.Is(err, index.ErrUnavailable) {
+			t.Errorf("a fetch of an unlisted branch ended with %v", err)
+		}
+		w.wantPush(v, alice, "main", "others/1", "refs/tags/v1")
+
+		// The copy has the branch on top, but one node's word excuses no write.
+		v.index = w.Index
+		update := protocol.Update{Ref: "refs/heads/others/1", Old: w.commits[0]}
+		if got := w.costOf(func() { v.UseWith(w.t.Context(), alice, update, nil) }); got.puts != 1 {
+			t.Errorf("a push costs %+v", got)
+		}
+	})
+}
+
+func TestARefThatIsDeletedAndMadeAgainIsInTheView(t *testing.T) {
+	const ref = "refs/heads/others/1"
+	for name, makeAgain := range map[string]func(w *world, v *Views, c Caller){
+		"by a push":   func(w *world, v *Views, c Caller) { v.UseWith(w.t.Context(), c, protocol.Update{Ref: ref}, nil) },
+		"and fetched": func(w *world, v *Views, c Caller) { w.forFetch(v, c, byName(ref)...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 30, func(w *world) {
+				advertiser, receiver, alice := w.gateway(), w.gateway(), w.user("alice")
+				receiver.Use(alice, []string{ref}).Save()
+				w.wantPush(advertiser, alice, "main", "others/1")
+				time.Sleep(trip)
+				began := time.Now()
+				receiver.Drop(t.Context(), alice, []string{ref}, began)
+				w.wantPush(w.gateway(), alice, "main")
+
+				time.Sleep(trip)
+				makeAgain(w, advertiser, alice)
+				receiver.Drop(t.Context(), alice, []string{ref}, began) // as if the deletion had been held up
+				w.wantFetch(w.gateway(), alice, []string{branches}, "main", "others/1")
+			})
+		})
+	}
+}
+
+func TestCopiesOfViewsAreBoundedInBytes(t *testing.T) {
+	inWorld(t, 0, func(w *world) {
+		var refs []string
+		for i := range maxRefs {
+			refs = append(refs, fmt.Sprint(branches, i, strings.Repeat("/nnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnnn", 12)))
+		}
+		v := w.gateway()
+		for user := range maxNewCopies {
+			v.Use(w.user(fmt.Sprint(user)), refs)
+		}
+		if bytes := (len(v.copies.new) + len(v.copies.old)) * len(strings.Join(refs, "")); bytes > 2*maxGenerationBytes {
+			t.Errorf("the copies have %d MiB of names", bytes>>20)
+		}
+	})
+}

@@ -1,0 +1,14 @@
+# A branch that was deleted and at once pushed again was left out of its pusher's listings
+
+**How it showed.** Behind a load balancer, with no fault, if the two pushes came within a second.
+
+**Cause.** A gateway skipped the write because its copy of the view still had the ref, which another gateway had since
+removed.
+
+**Fix.** A creation and a fetch by name always write. An update skips the write only if a quorum has just shown the ref
+as the view's latest. A deletion removes the ref once it has succeeded, and spares a later use.
+
+**Cost.** A deletion reads and writes the view after its swap, which is two trips more. A user who alternates between
+branches writes the view at each push.
+
+**Test.** `TestARefThatIsDeletedAndMadeAgainIsInTheView` in `internal/service/advertise`.
