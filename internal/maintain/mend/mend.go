@@ -12,6 +12,7 @@
 //
 // The order matters because other roots name positions in the gap. One that covers position p tells a fetch
 // that its client has everything up to p, and one that needs p is closed only if its parents are no later.
+// Package refdb fences the writers who would name them by the old order.
 package mend
 
 import (
@@ -127,7 +128,21 @@ func (m *Mender) open(ctx context.Context, repo *cluster.Repo, name line.Name, s
 	if err := g.bases.Intact(); err != nil {
 		return nil, cannot("what it rests on must be mended first (%v)", err)
 	}
+	if sent != nil && r.Line.Shared() {
+		if err := m.store.RefDB.FenceBorrowers(ctx); err != nil {
+			return nil, err
+		}
+	}
 	return g, g.gatherClaims(ctx)
+}
+
+// mending is what must still be so when the new pack takes the place of the run.
+func (g *gap) mending() *refdb.Mending {
+	bases := g.bases.Dated(g.line.Bases)
+	for i, base := range bases {
+		bases[i].Position = g.bound.At(base.ID)
+	}
+	return &refdb.Mending{Mends: g.line.Mends, Bases: bases}
 }
 
 // tipOf returns none for a line that has been cut.
@@ -193,7 +208,7 @@ func (m *Mender) Mend(ctx context.Context, repo *cluster.Repo, name line.Name, u
 	if roots, err = g.order(ctx, roots); err != nil {
 		return false, err
 	}
-	rewrite := refdb.Rewrite{Line: name, Run: g.run}
+	rewrite := refdb.Rewrite{Line: name, Run: g.run, Mending: g.mending()}
 	if g.last < g.run[len(g.run)-1].Last {
 		rewrite.TrimAfter = g.last
 	}

@@ -1,6 +1,8 @@
 package line
 
 import (
+	"slices"
+
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/wire"
@@ -53,6 +55,28 @@ func Decode(r *wire.Reader, repo cluster.RepoID, slot cluster.Slot, ref string) 
 		after = last
 	}
 	return l
+}
+
+// HasMends reports whether EncodeMends has anything to say. For nearly every line it has not.
+func (l *Line) HasMends() bool {
+	return l.Mends > 0 || slices.ContainsFunc(l.Bases, func(b Base) bool { return b.Mends > 0 })
+}
+
+// EncodeMends writes what Encode leaves out.
+func (l *Line) EncodeMends(w *wire.Writer) {
+	w.Uint(uint64(l.Mends))
+	w.Uint(uint64(l.Mended))
+	for _, b := range l.Bases {
+		w.Uint(uint64(b.Mends))
+	}
+}
+
+// DecodeMends is the inverse of EncodeMends, for a line that has just been decoded.
+func (l *Line) DecodeMends(r *wire.Reader) {
+	l.Mends, l.Mended = uint32(r.Uint()), Position(r.Uint())
+	for i := range l.Bases {
+		l.Bases[i].Mends = uint32(r.Uint())
+	}
 }
 
 // EncodeLocation writes where a pack is, less its repository and slot.

@@ -44,6 +44,8 @@ type Base struct {
 	// Covered is how much of the base the borrower's tip is known to reach. The rest may hold side
 	// branches that it does not, and is called surplus.
 	Covered Position
+	// Mends is the count of that line when the borrower last looked at it. An older copy of the line will not do.
+	Mends uint32
 }
 
 // Pack holds the positions of a line after After, up to Last.
@@ -69,6 +71,11 @@ type Line struct {
 	Cold Position
 	// Hidden counts the last positions, which no ref reaches any more and which are on their way out.
 	Hidden Position
+	// Mends counts the times that lost packs have been mended or found again. Mending may put roots in another
+	// order, so what was learned of positions under one count may be untrue under the next.
+	Mends uint32
+	// Mended is the last position that has ever been mended.
+	Mended Position
 }
 
 // New returns an empty, private line for a ref.
@@ -181,6 +188,9 @@ func (l *Line) Replace(run []Pack, with packstore.Location) (*Line, bool) {
 		return nil, false
 	}
 	next := *l
+	if slices.ContainsFunc(l.Packs[i:i+len(run)], func(k Pack) bool { return k.Lost }) {
+		next.Mends++
+	}
 	compacted := Pack{Location: with, After: run[0].After, Last: run[len(run)-1].Last}
 	next.Packs = slices.Concat(l.Packs[:i], []Pack{compacted}, l.Packs[i+len(run):])
 	return &next, true

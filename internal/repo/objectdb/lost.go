@@ -3,11 +3,17 @@ package objectdb
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"slices"
 
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/store/packstore"
 )
+
+// errMended stops a Reader that has met copies of a line from before and after a mend, which may disagree about
+// positions.
+var errMended = fmt.Errorf("%w: its line has been mended", packstore.ErrGone)
 
 // NoteReadBack takes the outcome of reading all of a pack, and has its record say whether it is lost. It
 // returns any outcome that shows neither. A pack is deleted only after its line has let it go (I5), so one
@@ -40,6 +46,17 @@ func (s Scope) Intact() error {
 		}
 	}
 	return nil
+}
+
+// Dated returns some bases, each with the count of mends that its line has in the scope.
+func (s Scope) Dated(bases []line.Base) (dated []line.Base) {
+	for _, base := range bases {
+		if i := slices.IndexFunc(s, func(span Span) bool { return span.Line.ID == base.ID }); i >= 0 {
+			base.Mends = s[i].Line.Mends
+		}
+		dated = append(dated, base)
+	}
+	return dated
 }
 
 // skips reports whether a search passes over one of the line's packs.

@@ -68,6 +68,8 @@ type Reader struct {
 	SkipLost bool
 	packs    packstore.Store
 	lines    map[line.ID]*Line
+	// failure fails every read until a Restart.
+	failure error
 }
 
 // NewReader returns a Reader of a repository.
@@ -90,6 +92,9 @@ type Line struct {
 // Open returns an open line that holds all that l does. One request may meet copies of a record of several ages.
 func (r *Reader) Open(l *line.Line) *Line {
 	open := r.lines[l.ID]
+	if open != nil && open.Mends != l.Mends {
+		r.failure = errMended
+	}
 	if open == nil || open.Len() < l.Len() || open.Rank < l.Rank || open.Len() == l.Len() && borrowsMore(l, open.Line) {
 		open = &Line{Line: l, reader: r, packs: make([]*pack.Reader, len(l.Packs))}
 		r.lines[l.ID] = open
@@ -117,7 +122,7 @@ func (r *Reader) OpenPending(l *line.Line) *Line {
 
 // OpenBase opens the line that a base is on. It may be longer than the base.
 func (r *Reader) OpenBase(ctx context.Context, base line.Base) (*Line, error) {
-	if open := r.lines[base.ID]; open != nil && open.Len() >= base.Position && open.Shared() {
+	if open := r.lines[base.ID]; open != nil && open.Len() >= base.Position && open.Shared() && open.Mends >= base.Mends {
 		return open, nil
 	}
 	record, err := r.RefDB.Base(ctx, r.Repo.ID, base)
@@ -133,6 +138,9 @@ func (r *Reader) OpenBase(ctx context.Context, base line.Base) (*Line, error) {
 
 // Pack opens one of the line's packs.
 func (l *Line) Pack(ctx context.Context, index int) (p *pack.Reader, err error) {
+	if l.reader.failure != nil {
+		return nil, l.reader.failure
+	}
 	if l.packs[index] == nil {
 		l.packs[index], err = pack.Open(ctx, l.reader.packs, l.Packs[index].Location)
 	}

@@ -38,4 +38,5 @@ func (r *Reader) Restart() {
 		r.RefDB.Forget(r.Repo.ID, l.Name)
 	}
 	clear(r.lines)
+	r.failure = nil
 }

@@ -55,6 +55,9 @@ func (l *Line) Within(ctx context.Context, f line.Frontier) (Scope, error) {
 		}
 		scope = append(scope, Span{Line: open, Last: base.Position})
 	}
+	if l.reader.failure != nil {
+		return nil, l.reader.failure
+	}
 	return scope, nil
 }
 

@@ -16,6 +16,7 @@
 //
 //	Packs   its pending pack was begun, and so has not been taken for an orphan
 //	Lines   each new base was open to borrowers
+//	Mends   each base was intact, and had not been mended since the writer read it
 //	Names   each directory of a new ref had its marker
 //	Tags    the tag seal was broken
 //
@@ -35,6 +36,7 @@
 //	seal.go     the tag seal
 //	recovery.go what may no longer be believed once a shard has been recovered
 //	rewrite.go  changing a line's packs, for compaction and repair
+//	mend.go     keeping writers off the positions that mending is to rebuild
 //	retire.go   the steps by which a worker removes a record
 //	archive.go  the records of the ref log's archives
 package refdb

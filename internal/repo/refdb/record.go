@@ -16,7 +16,7 @@ import (
 
 const (
 	// format is the newest that this program reads. A record is written in the oldest that can hold it.
-	format = 2
+	format = 3
 	// HeadBytes is the part of a stored record that a listing needs.
 	HeadBytes = 2 + 2*object.IDBytes
 	// recentOps is how many updates a record remembers, to resolve a swap whose reply was lost (I3).
@@ -117,6 +117,9 @@ func (r *Record) Locations() []packstore.Location {
 }
 
 func (r *Record) format() byte {
+	if r.Line != nil && r.Line.HasMends() {
+		return 3
+	}
 	if r.Kind >= AbortedLine || len(r.LogTail) > 0 {
 		return 2
 	}
@@ -140,7 +143,7 @@ func (r *Record) Encode() []byte {
 		for _, op := range r.Ops {
 			w.Fixed(op[:])
 		}
-		r.Line.Encode(&w)
+		r.encodeLine(&w)
 		w.Fixed(r.LogTail)
 	case ReplacedPacks, WriteLease:
 		w.Len(len(r.Packs))
@@ -148,7 +151,7 @@ func (r *Record) Encode() []byte {
 			line.EncodeLocation(&w, at)
 		}
 	case Archive:
-		r.Line.Encode(&w)
+		r.encodeLine(&w)
 		w.Fixed(r.LogTail)
 	case LogTail:
 		w.Fixed(r.LogTail)
@@ -157,6 +160,20 @@ func (r *Record) Encode() []byte {
 	case Absent, DirMarker, Sealed, Unsealed:
 	}
 	return w
+}
+
+func (r *Record) encodeLine(w *wire.Writer) {
+	r.Line.Encode(w)
+	if r.Line.HasMends() {
+		r.Line.EncodeMends(w)
+	}
+}
+
+func (r *Record) decodeLine(in *wire.Reader, format byte) {
+	r.Line = line.Decode(in, r.Key.Repo, r.Key.Slot(), r.Ref())
+	if format >= 3 {
+		r.Line.DecodeMends(in)
+	}
 }
 
 // decodeHead reads the first HeadBytes of a record.
@@ -193,7 +210,7 @@ func Decode(e refstore.Entry) (*Record, error) {
 		for i := range r.Ops {
 			in.Fixed(r.Ops[i][:])
 		}
-		r.Line = line.Decode(in, e.Key.Repo, e.Key.Slot(), r.Ref())
+		r.decodeLine(in, e.Value[0])
 		if in.More() {
 			r.LogTail = bytes.Clone(in.Rest())
 		}
@@ -203,7 +220,7 @@ func Decode(e refstore.Entry) (*Record, error) {
 			r.Packs[i] = line.DecodeLocation(in, e.Key.Repo, e.Key.Slot())
 		}
 	case Archive:
-		r.Line = line.Decode(in, e.Key.Repo, e.Key.Slot(), r.Ref())
+		r.decodeLine(in, e.Value[0])
 		r.LogTail = bytes.Clone(in.Rest())
 	case LogTail:
 		r.LogTail = bytes.Clone(in.Rest())

@@ -22,6 +22,8 @@ type Rewrite struct {
 	Cold bool
 	// TrimAfter, if not zero, is where the line has been cut, and where the new pack ends.
 	TrimAfter line.Position
+	// Mending, if not nil, says that Run is lost, and that the new pack was made without it.
+	Mending *Mending
 }
 
 // Rewrite puts a committed pending pack in place of a run of a line's packs, which go into a ReplacedPacks pin.
@@ -44,11 +46,20 @@ func (db *DB) Rewrite(ctx context.Context, rewrite Rewrite, pending *PendingPack
 			next = next.Trim()
 		}
 		pin := replacedPin(repo, name.Ref, r.Line.Packs[r.Line.PackAt(run[0].Last):][:len(run)])
+		txn := &refstore.Txn{Steps: []refstore.Step{pin}}
+		if rewrite.Mending != nil {
+			if r.Line.Mends != rewrite.Mending.Mends {
+				return nil, ErrOutdated
+			}
+			if err := db.relyOnOrder(ctx, repo, rewrite.Mending.Bases, db.epoch(), txn); err != nil {
+				return nil, err
+			}
+			next.Mended = max(next.Mended, run[len(run)-1].Last)
+		}
 		r.Line = next
 		if rewrite.Cold {
 			next.Cold = max(next.Cold, run[len(run)-1].Last)
 		}
-		txn := &refstore.Txn{Steps: []refstore.Step{pin}}
 		pending.guard(txn)
 		return txn, nil
 	})
@@ -105,8 +116,7 @@ func (db *DB) SetLost(ctx context.Context, name line.Name, k line.Pack, lost boo
 		case r.Line.Packs[i].Lost == lost:
 			return nil, nil
 		}
-		r.Line = new(*r.Line)
-		r.Line.Packs = slices.Clone(r.Line.Packs)
+		r.Line, _ = r.Line.Replace(r.Line.Packs[i:i+1], r.Line.Packs[i].Location)
 		r.Line.Packs[i].Lost = lost
 		return &refstore.Txn{}, nil
 	})

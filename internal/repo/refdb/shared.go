@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// copyTTL is how long a copy of a shared line's record is used before it is read again. An old
-	// copy is never wrong about a position; it may name packs that have since been compacted or cut away.
+	// copyTTL is how long a copy of a shared line's record is used before it is read again. An old copy is
+	// wrong about no position, unless that was mended; it may name packs that have since been compacted or cut away.
 	copyTTL = time.Second
 	// copyTimeout is how long anyone waits for another ref's shard when a copy would do.
 	copyTimeout = 50 * time.Millisecond
@@ -60,10 +60,10 @@ func (db *DB) Trunk(ctx context.Context, repo *cluster.Repo) (*Record, error) {
 }
 
 // Base returns a recent record of the line that a base is on, without waiting long for its shard. A
-// copy will do only if it is new enough to have the base's positions and the line's rank.
+// copy will do only if it is new enough to have the base's positions, in the borrower's order, and the line's rank.
 func (db *DB) Base(ctx context.Context, repo cluster.RepoID, base line.Base) (*Record, error) {
 	suffices := func(r *Record) bool { return r.shared() && r.Line.Len() >= base.Position }
-	r, err := db.recentLine(ctx, repo, base.Name, suffices)
+	r, err := db.recentLine(ctx, repo, base.Name, func(r *Record) bool { return suffices(r) && r.Line.Mends >= base.Mends })
 	if err == nil && !suffices(r) {
 		return nil, ErrNoLine // it has been cut
 	}

@@ -27,15 +27,21 @@ const (
 )
 
 type patchCache struct {
-	// Lines only grow, and their ids are never reused, so a block is never out of date.
-	blocks *otter.Cache[line.Mark, *[blockPositions]atomic.Pointer[patch]]
+	// Lines only grow, and their ids are never reused, so only a mend puts a block out of date.
+	blocks *otter.Cache[blockKey, *[blockPositions]atomic.Pointer[patch]]
 	// recent carries patches over from the batch that made their commits, when the trees were at hand.
 	recent *otter.Cache[object.ID, *patch]
 }
 
+// blockKey is where a block begins, and its line's count of mends.
+type blockKey struct {
+	line.Mark
+	mends uint32
+}
+
 func newPatchCache() *patchCache {
 	return &patchCache{
-		blocks: otter.Must(&otter.Options[line.Mark, *[blockPositions]atomic.Pointer[patch]]{MaximumSize: maxCachedBlocks}),
+		blocks: otter.Must(&otter.Options[blockKey, *[blockPositions]atomic.Pointer[patch]]{MaximumSize: maxCachedBlocks}),
 		recent: otter.Must(&otter.Options[object.ID, *patch]{MaximumSize: maxQueuedChanges}),
 	}
 }
@@ -100,7 +106,7 @@ func (b *batch) patchAt(ctx context.Context, on *objectdb.Line, at line.Position
 // eachStoredPatch visits the patches of a span.
 func (b *batch) eachStoredPatch(ctx context.Context, span objectdb.Span, visit func(*patch) error) error {
 	for at := span.After + 1; at <= span.Last; {
-		key := line.Mark{Line: span.Line.ID, Position: at - at%blockPositions}
+		key := blockKey{line.Mark{Line: span.Line.ID, Position: at - at%blockPositions}, span.Line.Mends}
 		block, ok := b.patches.blocks.GetIfPresent(key)
 		if !ok {
 			block, _ = b.patches.blocks.SetIfAbsent(key, new([blockPositions]atomic.Pointer[patch]))

@@ -1,8 +1,8 @@
 package proto
 
 import (
-	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/message"
@@ -104,8 +104,15 @@ func (t *Table) Encode() []byte {
 	for _, s := range &t.Slots {
 		s.write(&w)
 	}
-	if t.RecoveryEpoch > 0 {
+	// What only a recovery or a mend sets comes last, and is left out until then.
+	mended := slices.ContainsFunc(t.Slots[:], func(s SlotRow) bool { return s.Watermark.Mends > 0 })
+	if t.RecoveryEpoch > 0 || mended {
 		w.Uint(t.RecoveryEpoch)
+	}
+	if mended {
+		for _, s := range &t.Slots {
+			w.Uint(uint64(s.Watermark.Mends))
+		}
 	}
 	return w
 }
@@ -124,11 +131,20 @@ func (t *Table) SameSlots(other *Table) bool {
 func DecodeTable(b []byte) (*Table, error) {
 	r, t := wire.NewReader(b), new(Table)
 	for slot := range &t.Slots {
-		s := readSlotRow(r)
-		t.Slots[slot], t.Highest = s, t.Highest.Max(s.Watermark)
+		t.Slots[slot] = readSlotRow(r)
+	}
+	if r.More() {
+		t.RecoveryEpoch = r.Uint()
+	}
+	mended := r.More()
+	for slot := range &t.Slots {
+		watermark := &t.Slots[slot].Watermark
+		if mended {
+			watermark.Mends = cluster.Epoch(r.Uint())
+		}
+		t.Highest = t.Highest.Max(*watermark)
 	}
 	t.Owned = t.With(Owned)
-	t.RecoveryEpoch, _ = binary.Uvarint(r.Rest())
 	return t, r.Err()
 }
 

@@ -83,7 +83,10 @@ func (r *replica) beginFence(ctx context.Context) (refstore.Fence, error) {
 		return refstore.Fence{}, err
 	}
 	epoch := state.Recovered
-	fence := refstore.Fence{Packs: epoch, Lines: epoch, Names: epoch, Clock: epoch, Tags: epoch, Policy: state.Revision}
+	fence := refstore.Fence{
+		Packs: epoch, Lines: epoch, Names: epoch, Clock: epoch, Tags: epoch, Mends: epoch,
+		Policy: state.Revision,
+	}
 	r.recoveryFence.Store(&fence)
 	return fence, nil
 }

@@ -1,0 +1,66 @@
+package refdb
+
+import (
+	"context"
+	"errors"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// Mending may put the roots of a lost pack in another order, which suits every record that its scan has found. So
+// no other record may come to name those positions by the old order. The steps are those of a deletion (I5):
+//
+//	mark    the pack is marked as lost, and no writer who sees that rests on it
+//	fence   FenceBorrowers stops those who looked earlier
+//	scan    finds those who came before the fence
+//	swap    a Rewrite, which fails if the mark has been off meanwhile
+//
+// The swap raises the line's count of mends, as does taking the mark off. A writer who is fenced looks again, and
+// builds its change again if the count is not the one that it knew.
+
+// Mending is what the mending of a line went by.
+type Mending struct {
+	// Mends is the line's count, in a record from before the fence that had the mark.
+	Mends uint32
+	// Bases are those that the new pack rests on.
+	Bases []line.Base
+}
+
+// FenceBorrowers returns once no update can be applied whose writer has not looked at its bases since the call
+// began. It needs the catalog group and every shard.
+func (db *DB) FenceBorrowers(ctx context.Context) error {
+	epoch, err := db.catalog.NextEpoch(ctx)
+	if err != nil {
+		return err
+	}
+	return db.store.Raise(ctx, refstore.Fence{Mends: epoch})
+}
+
+// relyOnOrder checks that some bases are as their borrower knew them, by copies from the epoch since or later, and
+// notes in txn how old those were. That goes for a base which the record names already, since each new root says
+// how much of it it covers.
+func (db *DB) relyOnOrder(
+	ctx context.Context, repo cluster.RepoID, bases []line.Base, since cluster.Epoch, txn *refstore.Txn,
+) error {
+	for _, base := range bases {
+		if base.Position == 0 {
+			continue
+		}
+		r, err := db.recentLine(ctx, repo, base.Name, func(r *Record) bool {
+			return r.shared() && r.Seen >= since && r.Line.Mends == base.Mends && r.Line.Len() >= base.Position
+		})
+		switch {
+		case errors.Is(err, ErrNoLine), err == nil && r.Line.Mends != base.Mends:
+			return ErrOutdated
+		case err != nil:
+			return asUnavailable(err)
+		}
+		if err := r.Line.Intact(base.Position); err != nil {
+			return err
+		}
+		txn.Relies.Mends = oldest(txn.Relies.Mends, r.Seen)
+	}
+	return nil
+}

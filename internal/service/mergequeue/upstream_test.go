@@ -1,0 +1,46 @@
+package mergequeue
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"coppice.dev/coppice/internal/maintain/fsck"
+	"coppice.dev/coppice/internal/maintain/mend"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+)
+
+// Trunk took a patch in p, and reverted it in r. A change that forks at y makes the same patch again.
+//
+//	pushed   a p r y m
+//	mended   a y p r m
+func TestARevertedPatchIsLeftOutThoughMendingHasMovedIt(t *testing.T) {
+	for _, restarted := range []bool{true, false} {
+		t.Run(fmt.Sprint("restarted=", restarted), func(t *testing.T) {
+			s, ctx := newSite(t, files{"a": "0"}), t.Context()
+			rules := s.Repo.Rules
+			s.Repo.Rules = nil
+			r := s.git.Commit(files{"a": "0"}, s.git.Commit(files{"a": "1"}, s.first))
+			y := s.git.Commit(files{"y": "1"}, s.first)
+			m := s.git.Commit(nil, y, r)
+			s.Push(pushtest.Trunk, r, s.git.Pack(r, s.first))
+			lost := s.Push(pushtest.Trunk, m, s.git.Pack(m, r)).Line
+			s.Repo.Rules = rules
+			s.land(s.git.Commit(files{"b": "1"}, s.first), Rebase)
+
+			s.Packs.Delete(ctx, lost.Packs[1].Location, lost.Packs[2].Location)
+			fresh := s.Gateway(s.Refs, s.Packs).Store
+			fsck.New(fresh, nil, s).Check(ctx, s.Repo, func(fsck.Report) {})
+			clone := bytes.NewReader(s.git.PackOf(s.git.Reachable(m)...))
+			if _, err := mend.New(fresh, t.TempDir()).Mend(ctx, s.Repo, lost.Name, clone); err != nil {
+				t.Fatal(err)
+			}
+			if restarted {
+				s.lander = New(Config{Store: s.Store, Pusher: s.Pusher})
+			}
+
+			s.land(s.git.Commit(files{"c": "1"}, s.git.Commit(files{"a": "1"}, y)), Rebase)
+			s.want(5, files{"a": "0", "b": "1", "c": "1", "y": "1"})
+		})
+	}
+}
