@@ -5,8 +5,9 @@ no fence stopped its writers (I5).
 
 **Cause.** The leap was 1,000 epochs, and workers advance the epoch every 30 s.
 
-**Fix.** The recovery starts from the latest copy on any node, and leaps by about a million epochs, which is a year.
+**Fix.** The recovery starts from the latest copy on any node, and leaps by about a million epochs, which is a year, and
+to at least the time in seconds.
 
-**Cost.** None.
+**Cost.** After a recovery, a stored epoch takes five bytes.
 
 **Test.** `TestARecoveredCatalogGroupDoesNotReuseEpochsOrIDs` in `internal/cluster/catalog`.

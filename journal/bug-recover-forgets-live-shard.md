@@ -8,12 +8,12 @@ node had.
 
 **Fix.** A copy holds only what was committed, so the latest is the truth. A recovered group serves nothing until its
 leader has surveyed the nodes and written that copy, in batches, with the head last. Nodes that have no leader keep
-introducing themselves, since the survivor may know none of them. Copies are ordered by recovery before revision, or a
-history that was given up could win. A copy on a node that is off is still lost, so the guide says to start every node
-first.
+introducing themselves, since the survivor may know none of them. The revision leaps to the time of the recovery, or a
+history that was given up could pass for the latest. A copy on a node that is off is still lost, so the guide says to
+start every node first.
 
-**Cost.** The catalog group's recovery takes 4 s longer. Two new calls, and two new fields in the catalog's head. While
-the catalog group has no leader, each node makes a few calls a second, and `status` asks every node twice.
+**Cost.** The catalog group's recovery takes 4 s longer. Two new calls, and a new field in the catalog's head. While the
+catalog group has no leader, each node makes a few calls a second, and `status` asks every node twice.
 
 **Test.** `TestTheCatalogIsRecoveredFromTheLatestCopyOnAnyNode` and `TestACopyOfAHistoryThatWasGivenUpReplacesNoOther`
 in `internal/cluster/catalog`.

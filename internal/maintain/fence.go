@@ -44,5 +44,6 @@ func (f *fence) advance(ctx context.Context) (time.Duration, error) {
 
 // age is roughly how long ago an epoch was current.
 func (w *Worker) age(epoch cluster.Epoch) time.Duration {
-	return time.Duration(max(w.Refs.Epoch(), epoch)-epoch) * w.pace().tick()
+	const mostTicks = 1 << 20 // A recovery may leap by more than a Duration can hold.
+	return time.Duration(min(max(w.Refs.Epoch(), epoch)-epoch, mostTicks)) * w.pace().tick()
 }

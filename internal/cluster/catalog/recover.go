@@ -17,9 +17,12 @@ import (
 
 // Even the latest copy may lack the last changes, or with every node's disk old, many. So a recovered catalog leaps
 // over whatever may have been given out, and gives out nothing twice (I5).
+//
+// The revision and the epoch also keep up with the recovery epoch, which is a time in seconds. That puts them above
+// those of an earlier recovery from another member, though no copy of that history can be reached.
 const (
 	// revisionLeap puts it above the shards' policy watermarks. Below them, no node would serve.
-	revisionLeap = 1 << 30
+	revisionLeap = 1 << 20
 	// epochLeap is a year of advances.
 	epochLeap = 1 << 20
 	// Repositories leap by up to twice repoLeap, at random, so that two recoveries from one history give different ids.
@@ -140,7 +143,7 @@ func (a *Agent) finishRecovery(ctx context.Context, s store) error {
 		return err
 	}
 	whole := latest.whole()
-	if own := a.position(); whole.after(own) { // The node that had it may not be there for a second try.
+	if own := a.position(); whole.Revision > own.Revision { // The node that had it may not be there for a second try.
 		if _, err := a.follower.apply(own, whole); err != nil {
 			return err
 		}
@@ -195,10 +198,9 @@ func (c change) leap(recoveryEpoch uint64) (change, error) {
 	if err != nil {
 		return change{}, err
 	}
-	c.Format, c.Stamp = format, rand.Text()
-	c.Recovery, c.LeaptIn = max(c.Recovery, recoveryEpoch), recoveryEpoch
-	c.Revision += revisionLeap
-	c.Epoch += epochLeap
+	c.Format, c.Stamp, c.LeaptIn = format, rand.Text(), recoveryEpoch
+	c.Revision = max(c.Revision+revisionLeap, int64(recoveryEpoch)*revisionLeap)
+	c.Epoch = max(c.Epoch+epochLeap, cluster.Epoch(recoveryEpoch))
 	if state.ID == "" { // The cluster has yet to be founded, by an edit.
 		return c, nil
 	}

@@ -137,7 +137,7 @@ func TestARecoveryStartsFromAFormerMemberOnlyForWantOfItsSuccessor(t *testing.T)
 	}
 }
 
-// The survivor of a first recovery is back for a third. Its copy has the highest revision, but the second gave it up.
+// The survivor of a first recovery is back for a third. Its history had more changes, but the second gave it up.
 func TestACopyOfAHistoryThatWasGivenUpReplacesNoOther(t *testing.T) {
 	nodes := startCluster(t, 3)
 	must(0, nodes[0].PutCredential(t.Context(), token("stolen")))
@@ -147,11 +147,15 @@ func TestACopyOfAHistoryThatWasGivenUpReplacesNoOther(t *testing.T) {
 	for range 50 {
 		must(nodes[0].AdvanceEpoch(t.Context()))
 	}
+	givenUp := nodes[0].State()
 	nodes[0].stop()
 
 	each(nodes[1:], (*testNode).start)
 	nodes[1].awaitStuck(2)
 	must(nodes[1].Recover(t.Context(), "catalog"))
+	if state := nodes[1].State(); state.Revision <= givenUp.Revision {
+		t.Errorf("the revision went back from %d to %d", givenUp.Revision, state.Revision)
+	}
 	awaitVoters(nodes[1:]...)
 	must(nodes[1].CreateRepo(t.Context(), cluster.NewRepo("real")))
 	must(0, nodes[1].DeleteCredential(t.Context(), "stolen"))

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -40,15 +39,8 @@ type head struct {
 	// Edited is the last revision that changed the State, the epoch aside.
 	Edited int64
 	Epoch  cluster.Epoch
-	// LeaptIn is the group's recovery epoch as of its last leap. Recovery is the highest that this history has had,
-	// which is the same unless a clock was wrong.
-	LeaptIn  uint64 `json:",omitempty"`
-	Recovery uint64 `json:",omitempty"`
-}
-
-// after orders copies. By revision alone, a history that a later recovery gave up could pass for the latest.
-func (h head) after(other head) bool {
-	return cmp.Or(cmp.Compare(h.Recovery, other.Recovery), cmp.Compare(h.Revision, other.Revision)) > 0
+	// LeaptIn is the group's recovery epoch as of its last leap.
+	LeaptIn uint64 `json:",omitempty"`
 }
 
 // change is the rows that lead to a head: from the one before, or if Whole, from nothing.

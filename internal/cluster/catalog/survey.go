@@ -97,7 +97,7 @@ func (a *Agent) survey(ctx context.Context, best *replica) (*replica, error) {
 		holder, latest := "", best.position()
 		for i, got := range a.introduceTo(ctx, addrs) {
 			heardOf = append(heardOf, got.Strangers...)
-			if got.Cluster == best.State().ID && got.Head.after(latest) {
+			if got.Cluster == best.State().ID && got.Head.Revision > latest.Revision {
 				holder, latest = addrs[i], got.Head
 			}
 		}
