@@ -1,20 +1,24 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/node"
 	"coppice.dev/coppice/internal/server/api"
 )
 
 func recoverCommand() *cobra.Command {
+	var cfg node.Config
 	cmd := &cobra.Command{
 		Use:   "recover [GROUP...]",
 		Short: "Restart stuck groups without their lost members, accepting possible loss",
@@ -29,9 +33,13 @@ data, unless one of their disks was put back from an older copy.
 Be sure that the missing nodes are off, and not merely out of reach: if they are a working majority
 somewhere else, this makes two clusters.
 
+While the catalog group is down, nothing can show that a token has not been revoked. So this then
+needs the cluster's secret too, from --secret-file, COPPICE_SECRET_FILE or COPPICE_SECRET.
+
 A recovered shard serves once it has heard from the catalog group and every other shard.`,
 	}
 	accepted := cmd.Flags().Bool("accept-loss", false, "go ahead, though acknowledged changes may be lost")
+	cmd.Flags().StringVar(&cfg.SecretFile, "secret-file", "", "the `file` that holds the cluster's secret")
 	return printing(cmd, func(names []string) (recovered []api.Recovered, err error) {
 		groups, err := stuckGroups(cmd, names)
 		if err != nil {
@@ -43,8 +51,16 @@ A recovered shard serves once it has heard from the catalog group and every othe
 		if !*accepted {
 			return nil, errors.New("nothing was changed; to go ahead, add --accept-loss")
 		}
+		var request api.Recovery
+		cfg.SecretFile, cfg.Secret = cmp.Or(cfg.SecretFile, os.Getenv("COPPICE_SECRET_FILE")), os.Getenv("COPPICE_SECRET")
+		if cfg.SecretFile != "" || cfg.Secret != "" {
+			if err := cfg.LoadSecret(); err != nil {
+				return nil, err
+			}
+			request.Key = node.RecoveryKey(cfg.Secret)
+		}
 		for _, group := range groups {
-			done, err := call[api.Recovered](cmd, http.MethodPost, "/groups/"+group.Name+"/recover", nil)
+			done, err := call[api.Recovered](cmd, http.MethodPost, "/groups/"+group.Name+"/recover", request)
 			if err != nil {
 				return nil, fmt.Errorf("recovering %s: %w", group.Name, err)
 			}

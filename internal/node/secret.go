@@ -28,10 +28,15 @@ func (c *Config) LoadSecret() error {
 
 // AdminToken returns the token that a cluster is founded with. It follows from the secret, so it
 // needs no safe place of its own, but it does not reveal the secret, and can be revoked like any other.
-func AdminToken(secret string) string {
-	key, err := hkdf.Key(sha256.New, []byte(secret), nil, "coppice first token", 20)
+func AdminToken(secret string) string { return "cop_" + derive(secret, "coppice first token") }
+
+// RecoveryKey shows that whoever asks for a recovery has the secret. It is no token, so it cannot leak as one does.
+func RecoveryKey(secret string) string { return derive(secret, "coppice recovery") }
+
+func derive(secret, purpose string) string {
+	key, err := hkdf.Key(sha256.New, []byte(secret), nil, purpose, 20)
 	if err != nil {
 		panic(err) // Only a length beyond what the hash allows is refused.
 	}
-	return "cop_" + base32.StdEncoding.EncodeToString(key)
+	return base32.StdEncoding.EncodeToString(key)
 }

@@ -102,7 +102,11 @@ func (c *Cluster) GitURL(node int, user, repo string) string {
 
 // Env is what the command line needs to administer the cluster through its first node.
 func (c *Cluster) Env() []string {
-	return []string{"COPPICE_URL=" + c.Nodes[0].URL, "COPPICE_TOKEN=" + c.Token}
+	env := []string{"COPPICE_URL=" + c.Nodes[0].URL, "COPPICE_TOKEN=" + c.Token}
+	if c.scratch != "" {
+		env = append(env, "COPPICE_SECRET_FILE="+filepath.Join(c.Dir(), "secret"))
+	}
+	return env
 }
 
 // Coppice runs an administrative command, and returns what it printed.

@@ -3,6 +3,7 @@ package operations
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -188,5 +189,41 @@ func TestARecoveryKeepsAShardThatItsSurvivorNeverHeardOf(t *testing.T) {
 		if !strings.Contains(listed, tip+"\t"+ref) {
 			t.Errorf("%s is gone, though every member of its shard was up", ref)
 		}
+	}
+}
+
+// The token is revoked while n1 is down, and after a power cut n1 is the first to start.
+func TestATokenAloneCannotRecoverTheCatalogThatHasIt(t *testing.T) {
+	s := open(t, "--drain=0s")
+	all, first, others := s.Nodes, s.Nodes[0], s.Nodes[1:]
+	thief := devcluster.Cluster{Token: s.coppice("token", "create", "--admin", "--name", "stolen"), Nodes: all}
+	s.await("n1 to have the token", func() bool { _, err := thief.Coppice("status"); return err == nil })
+	s.must(first.Stop())
+	s.Nodes = others
+	s.await("the revocation", func() bool {
+		_, err := s.Coppice("token", "revoke", "stolen")
+		return err == nil || strings.Contains(err.Error(), "no token has that id")
+	})
+	author := gittest.New(t)
+	tip := author.Commit()
+	author.Run("push", s.GitURL(0, "author", devcluster.Repo), "HEAD:refs/heads/later")
+	s.Nodes = all
+	s.loseAllBut(first, others...)
+
+	guess := filepath.Join(t.TempDir(), "secret")
+	s.must(os.WriteFile(guess, []byte(strings.Repeat("guess", 10)), 0o600))
+	for _, args := range [][]string{{"catalog"}, {"shard-1"}, {"--secret-file", guess}} {
+		_, err := thief.Coppice(append([]string{"recover", "--accept-loss"}, args...)...)
+		if err == nil || !strings.Contains(err.Error(), "cluster's secret") {
+			t.Errorf("recover %s gave: %v", args, err)
+		}
+	}
+	s.restart(others...)
+	s.awaitStatus("health", healthy)
+	if listed := author.Run("ls-remote", s.GitURL(1, "author", devcluster.Repo), "later"); !strings.HasPrefix(listed, tip) {
+		t.Error("an acknowledged push is gone, though every disk is intact")
+	}
+	if _, err := thief.Coppice("token", "create", "--admin", "--name", "back-door"); err == nil {
+		t.Error("the revoked token has made an administrator's token")
 	}
 }

@@ -2,11 +2,14 @@ package api
 
 import (
 	"context"
+	"crypto/subtle"
 	"errors"
+	"net/http"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
+	"coppice.dev/coppice/internal/server/gateway"
 	"coppice.dev/coppice/internal/support/audit"
 )
 
@@ -40,6 +43,13 @@ type Reservation struct {
 // Admitted is a removed node that may join again.
 type Admitted struct {
 	Node string `json:"node"`
+}
+
+// Recovery asks for a stuck group to be restarted. A node's own copy of the catalog cannot allow that: it may have
+// missed the token's revocation, which the recovery could then undo. So either the catalog group vouches for the
+// token, or Key shows that the caller has the cluster's secret.
+type Recovery struct {
+	Key string `json:"key,omitempty"`
 }
 
 // Recovered is a group that runs again, from the copy on one node.
@@ -99,6 +109,9 @@ func (s *server) admitNode(ctx context.Context, r request) (Admitted, error) {
 }
 
 func (s *server) recoverGroup(ctx context.Context, r request) (Recovered, error) {
+	if err := s.admitRecovery(r); err != nil {
+		return Recovered{}, err
+	}
 	group := r.http.PathValue("group")
 	survivor, err := s.Cluster.Recover(ctx, group)
 	switch {
@@ -109,4 +122,25 @@ func (s *server) recoverGroup(ctx context.Context, r request) (Recovered, error)
 	}
 	audit.Record(ctx, "recover", "group", group, err, "survivor", survivor)
 	return Recovered{group, survivor}, err
+}
+
+func (s *server) admitRecovery(r request) error {
+	var asked Recovery
+	if r.http.ContentLength != 0 {
+		if err := r.decode(&asked); err != nil {
+			return err
+		}
+	}
+	if asked.Key != "" {
+		if subtle.ConstantTimeCompare([]byte(asked.Key), []byte(s.RecoveryKey)) != 1 {
+			return gateway.Problemf(http.StatusForbidden, "that is not this cluster's secret")
+		}
+		return nil
+	}
+	err := s.admitAfresh(r)
+	if errors.Is(err, catalog.ErrUnavailable) {
+		return gateway.Problemf(http.StatusForbidden, "the catalog group cannot say whether the token still stands, "+
+			"so this needs the cluster's secret: run `coppice recover` with --secret-file")
+	}
+	return err
 }

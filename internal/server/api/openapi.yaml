@@ -407,6 +407,15 @@ paths:
     post:
       operationId: recoverGroup
       summary: Restart a stuck group (admin). Changes that only its unreachable members hold are lost.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                key:
+                  type: string
+                  description: Needed while the catalog group is down. `coppice recover` derives it from the cluster's secret.
       responses:
         "200": { $ref: "#/components/responses/Recovered" }
         default: { $ref: "#/components/responses/Error" }

@@ -17,7 +17,7 @@ type route struct {
 }
 
 // editsCatalog reports whether a route is an administrator's change. A check and a recovery are left
-// out, as they must work without the catalog group.
+// out, as they must work without the catalog group. A recovery has a safeguard of its own.
 func (r route) editsCatalog() bool {
 	exempt := strings.HasSuffix(r.pattern, "/fsck") || strings.HasSuffix(r.pattern, "/recover")
 	return r.access == auth.Admin && !strings.HasPrefix(r.pattern, "GET ") && !exempt
