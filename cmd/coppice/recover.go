@@ -36,11 +36,16 @@ somewhere else, this makes two clusters.
 While the catalog group is down, nothing can show that a token has not been revoked. So this then
 needs the cluster's secret too, from --secret-file, COPPICE_SECRET_FILE or COPPICE_SECRET.
 
-A recovered shard serves once it has heard from the catalog group and every other shard.`,
+A recovered shard serves once it has heard from the catalog group and every other shard. If its disk
+is older than the arrival of some slots, it also waits for --give-up-slots, and ` + "`coppice status`" + ` says so.`,
 	}
 	accepted := cmd.Flags().Bool("accept-loss", false, "go ahead, though acknowledged changes may be lost")
+	giveUp := cmd.Flags().Bool("give-up-slots", false, "let one recovered shard serve without the refs of its lost slots")
 	cmd.Flags().StringVar(&cfg.SecretFile, "secret-file", "", "the `file` that holds the cluster's secret")
 	return printing(cmd, func(names []string) (recovered []api.Recovered, err error) {
+		if *giveUp {
+			return giveUpSlots(cmd, names, *accepted)
+		}
 		groups, err := stuckGroups(cmd, names)
 		if err != nil {
 			return nil, err
@@ -69,10 +74,25 @@ A recovered shard serves once it has heard from the catalog group and every othe
 		return recovered, nil
 	}, func(w io.Writer, recovered []api.Recovered) {
 		for _, done := range recovered {
-			fmt.Fprintf(w, "%s is running again, from the copy on %s.\n", done.Group, done.Survivor)
+			if done.SlotsGivenUp > 0 {
+				fmt.Fprintf(w, "%s will serve again, without the refs of %d slots.\n", done.Group, done.SlotsGivenUp)
+			} else {
+				fmt.Fprintf(w, "%s is running again, from the copy on %s.\n", done.Group, done.Survivor)
+			}
 		}
-		fmt.Fprintln(w, "Next: replace the lost nodes, and run `coppice fsck` on each repository.")
+		fmt.Fprintln(w, "Next: see `coppice status`, replace the lost nodes, and run `coppice fsck` on each repository.")
 	})
+}
+
+func giveUpSlots(cmd *cobra.Command, names []string, accepted bool) ([]api.Recovered, error) {
+	if len(names) != 1 {
+		return nil, errors.New("--give-up-slots needs the name of one shard; see `coppice status`")
+	}
+	if !accepted {
+		return nil, errors.New("every ref in those slots, however old, may vanish; to go ahead, add --accept-loss")
+	}
+	done, err := call[api.Recovered](cmd, http.MethodPost, "/groups/"+names[0]+"/give-up-slots", nil)
+	return []api.Recovered{done}, err
 }
 
 func stuckGroups(cmd *cobra.Command, names []string) ([]catalog.GroupStatus, error) {
@@ -101,8 +121,7 @@ func describeLoss(group catalog.GroupStatus) string {
 	}
 	here, gone := strings.Join(present, " and "), strings.Join(missing, " and ")
 	loss := "Branches on this shard may go back to earlier tips, vanish or return, and packs that only those nodes " +
-		"held are gone. If the disk that is left is an old copy, all the branches that have moved to this shard " +
-		"since may vanish."
+		"held are gone."
 	if group.Name == "catalog" {
 		loss = "It keeps all that any running node has heard of, so start every node that you still have. Otherwise " +
 			"new nodes, shards, repositories and tokens may vanish, and revoked tokens and old policies may return."

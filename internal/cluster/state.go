@@ -57,7 +57,19 @@ type Shard struct {
 	Members []NodeID
 	// Founded is set once the group has run. From then on, empty disks never start it afresh.
 	Founded bool
+	Loss    SlotLoss `json:",omitzero"`
 }
+
+// SlotLoss is what a shard found after its last recovery: that no shard had a complete copy of so many slots. Those
+// would seem empty, so the shard serves nothing until an operator has given them up.
+type SlotLoss struct {
+	RecoveryEpoch uint64
+	Slots         int
+	GivenUp       bool
+}
+
+// Pending reports whether the shard waits for an operator.
+func (l SlotLoss) Pending() bool { return l.Slots > 0 && !l.GivenUp }
 
 // State is one moment of the catalog group's contents. It is immutable once published.
 type State struct {

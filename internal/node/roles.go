@@ -32,7 +32,7 @@ func (n *node) startRefs(context.Context) error {
 	n.refs = shards.NewClient(n.client, n.catalog)
 	n.refs.ServeRelays(n.server)
 	server := replica.NewServer(n.server, n.refs.Pool, n.awaitDurable)
-	server.NoteRecovery = n.catalog.NoteRecovery
+	server.Recoveries = n.catalog
 	n.background(func(ctx context.Context) {
 		var serving sync.WaitGroup
 		defer serving.Wait()

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
 )
 
 // judge sets the health of the whole from what its nodes and groups said. Healthy means that a minority of
@@ -22,6 +23,7 @@ func (s *Status) judge(state *cluster.State) {
 		return
 	}
 	s.checkNodes()
+	s.checkSlots(state)
 	s.checkPacks(state)
 	s.checkZones(state)
 	s.warnOfLastQuorums(state)
@@ -43,6 +45,16 @@ func (s *Status) checkNodes() {
 			s.Health = worse(s.Health, Degraded)
 		case node.State == "rebuilding":
 			s.Health = worse(s.Health, Repairing)
+		}
+	}
+}
+
+func (s *Status) checkSlots(state *cluster.State) {
+	for _, id := range shardIDs(state) {
+		if loss := state.Shards[id].Loss; loss.Pending() {
+			s.note(Down, "%s serves nothing. It was recovered from a disk that is older than the arrival of %d of the %d slots, "+
+				"and no shard has their refs. If no later disk is left, run `coppice recover %[1]s --give-up-slots`.",
+				etcdgroup.Name(id), loss.Slots, cluster.Slots)
 		}
 	}
 }

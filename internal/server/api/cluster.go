@@ -55,7 +55,9 @@ type Recovery struct {
 // Recovered is a group that runs again, from the copy on one node.
 type Recovered struct {
 	Group    string `json:"group"`
-	Survivor string `json:"survivor"`
+	Survivor string `json:"survivor,omitempty"`
+	// SlotsGivenUp is set in place of Survivor once the group has been let serve without its lost slots.
+	SlotsGivenUp int `json:"slots_given_up,omitempty"`
 }
 
 func (s *server) status(ctx context.Context, _ request) (catalog.Status, error) {
@@ -121,7 +123,7 @@ func (s *server) recoverGroup(ctx context.Context, r request) (Recovered, error)
 		return Recovered{}, conflict("%v", err)
 	}
 	audit.Record(ctx, "recover", "group", group, err, "survivor", survivor)
-	return Recovered{group, survivor}, err
+	return Recovered{Group: group, Survivor: survivor}, err
 }
 
 func (s *server) admitRecovery(r request) error {
@@ -143,4 +145,14 @@ func (s *server) admitRecovery(r request) error {
 			"so this needs the cluster's secret: run `coppice recover` with --secret-file")
 	}
 	return err
+}
+
+func (s *server) giveUpSlots(ctx context.Context, r request) (Recovered, error) {
+	group := r.http.PathValue("group")
+	slots, err := s.Catalog.GiveUpSlots(ctx, group)
+	if refusal, ok := errors.AsType[catalog.Refusal](err); ok {
+		return Recovered{}, conflict("%v", refusal)
+	}
+	audit.Record(ctx, "give up slots", "group", group, err, "slots", slots)
+	return Recovered{Group: group, SlotsGivenUp: slots}, err
 }

@@ -419,6 +419,15 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Recovered" }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/groups/{group}/give-up-slots:
+    parameters:
+      - { name: group, in: path, required: true, description: shard-N, schema: { type: string } }
+    post:
+      operationId: giveUpSlots
+      summary: Let a recovered shard serve without the slots that no shard has (admin). Their refs are lost.
+      responses:
+        "200": { $ref: "#/components/responses/Recovered" }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/bucket/adopt:
     post:
       operationId: adoptBucket
@@ -480,10 +489,12 @@ components:
       description: Whether the node is leaving
       content: { application/json: { schema: { type: object, properties: { node: { type: string }, leaving: { type: boolean } } } } }
     Recovered:
-      description: The group, and the node whose copy it now runs from
+      description: The group, and the node whose copy it now runs from, or the number of slots that it has given up
       content:
         application/json:
-          schema: { type: object, properties: { group: { type: string }, survivor: { type: string } } }
+          schema:
+            type: object
+            properties: { group: { type: string }, survivor: { type: string }, slots_given_up: { type: integer } }
     Credential:
       description: The credential
       content: { application/json: { schema: { $ref: "#/components/schemas/Credential" } } }

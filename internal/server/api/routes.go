@@ -85,6 +85,7 @@ func (s *server) routes() []route {
 		{"GET /api/v1/nodes/{node}/can-stop", auth.Admin, document(s.canStopNode)},
 		{"POST /api/v1/nodes/{node}/can-stop", auth.Admin, document(s.reserveNode)},
 		{"POST /api/v1/groups/{group}/recover", auth.Admin, document(s.recoverGroup)},
+		{"POST /api/v1/groups/{group}/give-up-slots", auth.Admin, document(s.giveUpSlots)},
 		{"POST /api/v1/bucket/adopt", auth.Admin, document(s.adoptBucket)},
 
 		// Metrics name no repository, ref or user, so a scraper can do with the weakest token.

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -12,6 +14,16 @@ import (
 )
 
 var errRecovering = fmt.Errorf("%w: it was recovered, and must first hear from the catalog group and every other shard", proto.ErrNotNow)
+
+var errSlotsLost = errors.New("no shard has a complete copy of some slots; see `coppice status`")
+
+// Recoveries is the catalog's part in a shard's recovery. A *catalog.Catalog is one.
+type Recoveries interface {
+	// NoteRecovery begins an epoch, and returns a State that has it as Recovered.
+	NoteRecovery(context.Context) (*cluster.State, error)
+	// NoteLoss records how many slots are lost, and reports whether the shard may serve without them.
+	NoteLoss(context.Context, cluster.ShardID, cluster.SlotLoss) (bool, error)
+}
 
 func (r *replica) recoveryEpoch() uint64 { return r.etcd.RecoveryEpoch() }
 
@@ -42,6 +54,10 @@ func (r *replica) finishRecovery(ctx context.Context) error {
 		return err
 	}
 	s := all.afterRecovery(r.id)
+	loss := cluster.SlotLoss{RecoveryEpoch: r.recoveryEpoch(), Slots: s.lost}
+	if mayServe, err := r.recoveries.NoteLoss(ctx, r.id, loss); !mayServe {
+		return cmp.Or(err, errSlotsLost)
+	}
 	for id, c := range s.claims {
 		if id == r.id {
 			continue
@@ -51,7 +67,7 @@ func (r *replica) finishRecovery(ctx context.Context) error {
 		}
 	}
 	if s.lost > 0 {
-		r.log.Error("no shard has a complete copy of some slots; push their missing branches again", "slots", s.lost)
+		r.log.Error("an operator has given up some slots; push their missing branches again", "slots", s.lost)
 	}
 	_, err = r.editTable(ctx, func(v snapshot, e *tableEdit) error {
 		if v.table.Rev != all[r.id].Rev {
@@ -78,7 +94,7 @@ func (r *replica) beginFence(ctx context.Context) (refstore.Fence, error) {
 	if fence := r.recoveryFence.Load(); fence != nil {
 		return *fence, nil
 	}
-	state, err := r.noteRecovery(ctx)
+	state, err := r.recoveries.NoteRecovery(ctx)
 	if err != nil {
 		return refstore.Fence{}, err
 	}

@@ -16,7 +16,6 @@ import (
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/refstore"
-	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 	"coppice.dev/coppice/internal/store/refstore/shards/shardtest"
 	"coppice.dev/coppice/internal/store/refstore/storetest"
@@ -47,21 +46,13 @@ type mishap struct {
 	storetest.Fixture
 	old             []refstore.Entry
 	allowed, waits  atomic.Int32
-	noted           atomic.Int32 // the recoveries that the catalog was told of
 	survivors       map[cluster.ShardID]int
 	highestVersions map[refstore.Key]refstore.Version
 }
 
 func newMishap(t *testing.T) *mishap {
 	t.Parallel()
-	m := &mishap{survivors: map[cluster.ShardID]int{}}
-	m.rig = &rig{shardtest.Start(t, func(calls *rpc.Server, pool *conn.Pool, precondition refstore.Precondition) *Server {
-		server := NewServer(calls, pool, precondition)
-		server.NoteRecovery = func(context.Context) (*cluster.State, error) {
-			return &cluster.State{Recovered: cluster.Epoch(m.noted.Add(1))}, nil
-		}
-		return server
-	}, 2, 1, 3)}
+	m := &mishap{rig: newRig(t, 2, 1, 3), survivors: map[cluster.ShardID]int{}}
 	m.Fixture = m.NewFixture()
 	m.old = m.Fill("b", 100)
 	m.MeddleWith(func(ctx context.Context, method rpc.Method, send shardtest.Sender) ([]byte, error) {
@@ -151,6 +142,18 @@ func (m *mishap) recover() {
 		})
 	}
 	m.allowed.Store(int32(purged))
+}
+
+// giveUpSlots waits until a shard has found the migration's slots lost, and requires their refs to fail until then.
+func (m *mishap) giveUpSlots(id cluster.ShardID) {
+	grouptest.Await(m.T, "the loss to be noted", func() bool { return m.catalog.State().Shards[id].Loss.Pending() })
+	lost := m.old[slices.IndexFunc(m.old, func(e refstore.Entry) bool { return e.Key.Slot() < cluster.Slots/2 })]
+	if got := m.NewClient().Read(m.Context(), refstore.Query{Key: lost.Key})[0]; got.Err == nil {
+		m.Errorf("a ref of a lost slot was read as %+v", got)
+	}
+	if slots, err := m.catalog.GiveUpSlots(m.Context(), etcdgroup.Name(id)); err != nil || slots != cluster.Slots/2 {
+		m.Fatalf("%d slots were given up: %v", slots, err)
+	}
 }
 
 // expect fails unless no slot ever has two owners, the refs are as wanted, and slots migrate as before.
@@ -270,9 +273,9 @@ func TestARecoveryFromADiskOlderThanAWholeMigration(t *testing.T) {
 		knows  stage
 		loses  bool
 	}{
-		"the source gives the slots up again":     {source, unbegun, false},
-		"the destination keeps what it has":       {destination, following, false},
-		"slots that no one has come back as none": {destination, unbegun, true},
+		"the source gives the slots up again": {source, unbegun, false},
+		"the destination keeps what it has":   {destination, following, false},
+		"slots that no one has are given up":  {destination, unbegun, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newMishap(t)
@@ -282,6 +285,9 @@ func TestARecoveryFromADiskOlderThanAWholeMigration(t *testing.T) {
 			m.scribble()
 			restore()
 			m.recover()
+			if c.loses || c.knows != unbegun {
+				m.giveUpSlots(c.victim)
+			}
 			m.expect(slices.DeleteFunc(m.old, func(e refstore.Entry) bool { return c.loses && e.Key.Slot() < cluster.Slots/2 }))
 		})
 	}
@@ -317,8 +323,8 @@ func TestARecoveredShardServesNothingUntilItHasHeardFromTheOthersAndThenHasTheir
 
 	heard.Store(true)
 	m.expect(m.old)
-	// However long it waited, it began one epoch, which is the first.
-	watermark = watermark.Max(refstore.Fence{Lines: 1, Names: 1, Clock: 1, Tags: 1})
+	// However long it waited, it began one epoch, which is the second.
+	watermark = watermark.Max(refstore.Fence{Lines: 2, Names: 2, Clock: 2, Tags: 2, Mends: 2, Policy: m.catalog.State().Revision})
 	for id, slot := range map[cluster.ShardID]cluster.Slot{source: cluster.Slots - 1, destination: 0} {
 		now, err := client.Shard(id).Report(t.Context())
 		if err != nil {

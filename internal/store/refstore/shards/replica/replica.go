@@ -24,7 +24,7 @@ type replica struct {
 	etcd         *etcdgroup.Server
 	pool         *conn.Pool
 	precondition refstore.Precondition
-	noteRecovery func(context.Context) (*cluster.State, error)
+	recoveries   Recoveries
 	log          *slog.Logger
 
 	// recoveryFence is set once this replica has told the catalog of its shard's recovery.
@@ -58,7 +58,7 @@ type replica struct {
 func newReplica(id cluster.ShardID, member Member, etcd *etcdgroup.Server, server *Server) *replica {
 	r := &replica{
 		id: id, member: member, etcd: etcd,
-		pool: server.pool, precondition: server.precondition, noteRecovery: server.NoteRecovery, log: slog.With("shard", id),
+		pool: server.pool, precondition: server.precondition, recoveries: server.Recoveries, log: slog.With("shard", id),
 		writers:  keyLocks{locks: map[refstore.Key]*keyLock{}},
 		scanning: make(chan struct{}, 1), wake: make(chan struct{}, 1),
 	}

@@ -8,7 +8,11 @@ import (
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
+	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/shardtest"
 )
 
@@ -20,10 +24,24 @@ func TestMain(m *testing.M) {
 }
 
 // rig is a cluster whose replicas a test can reach into.
-type rig struct{ *shardtest.Cluster }
+type rig struct {
+	*shardtest.Cluster
+	// catalog is told of recoveries.
+	catalog *catalog.Catalog
+}
 
 func newRig(t testing.TB, count, owning, size int) *rig {
-	return &rig{shardtest.Start(t, NewServer, count, owning, size)}
+	shards := map[cluster.ShardID]cluster.Shard{}
+	for i := range count {
+		shards[cluster.ShardID(i+1)] = cluster.Shard{}
+	}
+	r := &rig{catalog: catalog.NewMemory(cluster.State{Shards: shards})}
+	r.Cluster = shardtest.Start(t, func(calls *rpc.Server, pool *conn.Pool, precondition refstore.Precondition) *Server {
+		server := NewServer(calls, pool, precondition)
+		server.Recoveries = r.catalog
+		return server
+	}, count, owning, size)
+	return r
 }
 
 // leader returns the replica that leads a shard.

@@ -28,9 +28,8 @@ type Member interface {
 
 // Server answers for the shards that one node hosts.
 type Server struct {
-	// NoteRecovery tells the catalog that a shard has been recovered, and returns the State that records it.
-	// Set it before Run, unless nothing is built on the shards.
-	NoteRecovery func(context.Context) (*cluster.State, error)
+	// Recoveries must be set before Run, if any shard may be recovered.
+	Recoveries Recoveries
 
 	pool         *conn.Pool
 	precondition refstore.Precondition
@@ -43,7 +42,6 @@ type handler func(r *replica, ctx context.Context, in []byte, out *proto.Respons
 // NewServer registers the handlers. The pool must be the node's own.
 func NewServer(calls *rpc.Server, pool *conn.Pool, precondition refstore.Precondition) *Server {
 	s := &Server{pool: pool, precondition: precondition}
-	s.NoteRecovery = func(context.Context) (*cluster.State, error) { return new(cluster.State), nil }
 	for m, h := range map[proto.Method]handler{
 		proto.MethodRead:    (*replica).serveRead,
 		proto.MethodSwap:    (*replica).serveSwap,
