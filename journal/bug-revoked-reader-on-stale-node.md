@@ -10,7 +10,7 @@ that is served from caches asks no shard.
 needs some shard to have answered the node within 5 s, and a busy node asks ahead of time.
 
 **Cost.** A node that reaches no shard serves no reads, where it once served some from its caches. A node asks a shard every 2.5 s
-while it is busy, by a new call, and the first read on an idle node waits for that. For 5 s a node that is cut off can still serve
+while it is busy, by a new call, and the first push or fetch on an idle node waits for that. For 5 s a node that is cut off can still serve
 what it has cached.
 
 **Test.** `TestAWakingNodeShowsARevokedReaderNothingNewer` and `TestACutOffNodeServesARevokedReaderNoPack` in `test/operations`.

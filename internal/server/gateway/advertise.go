@@ -55,6 +55,9 @@ func send(w *protocol.Writer, err error) error {
 }
 
 func (g *Gateway) advertisePush(ctx context.Context, x *exchange, w *protocol.Writer) (err error) {
+	if err := g.BeginRead(ctx); err != nil {
+		return err
+	}
 	g.contention.beforeAdvertising(ctx, x.Call)
 	if x.Scope == "" {
 		err = x.ticket.enterNode(ctx, admit.New)

@@ -189,6 +189,7 @@ func (g *Gateway) recheckAt(ctx context.Context, c *Call, revision int64) (*clus
 }
 
 // BeginRead refuses a read on a node that is cut off, and so cannot know who has been revoked.
+// A fetch's listing does without it, since that always asks a shard.
 func (g *Gateway) BeginRead(ctx context.Context) error {
 	if g.Touch == nil {
 		return nil

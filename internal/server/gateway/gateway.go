@@ -135,9 +135,6 @@ func (x *exchange) run(ctx context.Context, work func(context.Context) error) (e
 	if x.op == opPush { // Its swaps are refused to a revoked credential, and whatever it did must be told.
 		return explain(ctx, work(ctx))
 	}
-	if err := x.ticket.gateway.BeginRead(ctx); err != nil {
-		return explain(ctx, err)
-	}
 	x.out.confirm = func() error { return x.ticket.gateway.Confirm(ctx, x.Call) }
 	defer func() { x.out.confirm = nil }()
 	err = explain(ctx, work(ctx))

@@ -34,6 +34,9 @@ func (g *Gateway) serveCommand(ctx context.Context, x *exchange) error {
 			return cutShort(err)
 		}
 		x.finishReading()
+		if err := g.BeginRead(ctx); err != nil {
+			return err
+		}
 		if err := x.ticket.enterNode(ctx, admit.Begun); err != nil {
 			return err
 		}
@@ -53,6 +56,9 @@ func (g *Gateway) uploadPackV0(ctx context.Context, x *exchange) error {
 	args, err := protocol.ReadWants(in)
 	if err != nil || len(args.Wants) == 0 {
 		return ignoreEOF(cutShort(err))
+	}
+	if err := g.BeginRead(ctx); err != nil {
+		return err
 	}
 	if x.buffered {
 		err = x.ticket.enterNode(ctx, admit.Begun)
