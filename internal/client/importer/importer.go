@@ -156,9 +156,13 @@ func (im *importer) steps(ctx context.Context, branch Ref) ([]string, error) {
 
 // push tries again after a failure, as a repeated push is harmless, but not after a refusal.
 func (im *importer) push(ctx context.Context, refs ...Ref) error {
+	url := im.URL
+	if slices.ContainsFunc(refs, func(ref Ref) bool { return im.there[ref.Name] != "" }) {
+		url += "/~" // A push may be refused a ref that it is not shown.
+	}
 	args := []string{
 		"push", "--quiet", "--no-verify", "--no-follow-tags", "--no-signed", "--recurse-submodules=no",
-		"--push-option=lenient", im.URL,
+		"--push-option=lenient", url,
 	}
 	for _, ref := range refs {
 		if twin := im.takenFor(ref.Name); twin != "" {

@@ -18,7 +18,7 @@ func NewKey(line, name string, grant Grant) (Credential, error) {
 		return Credential{}, errors.New("give a plain SSH public key: certificates and options are not enforced")
 	}
 	if name == "" {
-		name = comment
+		name = strings.ReplaceAll(comment, ":", "-") // No name may have a colon.
 	}
 	c := newCredential(KindKey, string(key.Marshal()), name, grant)
 	c.PublicKey = strings.TrimSpace(string(ssh.MarshalAuthorizedKey(key)))

@@ -103,6 +103,7 @@ func TestCredentialsAreCreatedListedAndRevoked(t *testing.T) {
 	}
 	n.want(400, n.admin, "POST", "/tokens", map[string]any{"access": "write", "repo": "app", "ref": []string{"x"}}, nil)
 	n.want(400, n.admin, "POST", "/tokens", map[string]any{"access": "write"}, nil)
+	n.want(400, n.admin, "POST", "/tokens", map[string]any{"access": "read", "repo": "app", "name": "ci:bot"}, nil)
 	n.want(200, n.admin, "DELETE", "/tokens/"+made.ID, nil, nil)
 	n.want(401, made.Token, "GET", "/whoami", nil, nil)
 	n.want(409, n.admin, "DELETE", "/tokens/admin", nil, nil)
@@ -117,6 +118,12 @@ func TestCredentialsAreCreatedListedAndRevoked(t *testing.T) {
 	asked.Name = "builds"
 	n.want(200, n.admin, "POST", "/trusts", asked, nil)
 	n.want(200, n.admin, "DELETE", "/trusts/builds", nil, nil)
+
+	asked.Name, asked.PublicKey = "", strings.Replace(asked.PublicKey, "Hh8g", "Hh8h ci:laptop", 1)
+	n.want(200, n.admin, "POST", "/keys", asked, &made)
+	if made.Name != "ci-laptop" {
+		t.Errorf("a key is named %q after its comment", made.Name)
+	}
 }
 
 func TestPolicyIsReplacedByCompareAndSwap(t *testing.T) {

@@ -152,6 +152,9 @@ func (s *server) checkNew(c *auth.Credential) error {
 	if len(c.Name) > maxNameBytes || strings.ContainsFunc(c.Name, unicode.IsControl) {
 		return invalid("a name is at most %d printable characters", maxNameBytes)
 	}
+	if strings.Contains(c.Name, ":") {
+		return invalid("a name may not have a colon, since the ref log puts one between that name and the user's")
+	}
 	if old := s.Catalog.Credential(c.ID); old != nil {
 		return conflict("that %s is already in use as %s; revoke %s first", c.Kind, old.Name, auth.ShortID(old.ID))
 	}

@@ -129,8 +129,20 @@ func (c *crowdFinder) suspects(byTime []countedRef) (suspects crowd, lately int,
 
 // arePeers reports whether two credentials are confined to the same prefixes, as a token and its successor are.
 func (c *crowdFinder) arePeers(a, b string) bool {
+	return c.isConfined(a) && slices.Equal(c.patterns[a], c.patterns[b])
+}
+
+// isConfined reports whether a credential has patterns, and none that holds all branches or all tags.
+func (c *crowdFinder) isConfined(maker string) bool {
 	wide := func(pattern cluster.Pattern) bool { return isWide(literal(pattern)) }
-	return len(c.patterns[a]) > 0 && slices.Equal(c.patterns[a], c.patterns[b]) && !slices.ContainsFunc(c.patterns[a], wide)
+	return len(c.patterns[maker]) > 0 && !slices.ContainsFunc(c.patterns[maker], wide)
+}
+
+// atMercyOf reports whether a ref is within the patterns of a confined credential that made a crowd.
+func (c *crowdFinder) atMercyOf(found crowd, ref string) bool {
+	return slices.ContainsFunc(found.makers, func(maker string) bool {
+		return c.isConfined(maker) && slices.ContainsFunc(c.patterns[maker], func(p cluster.Pattern) bool { return p.Match(ref) })
+	})
 }
 
 // isWide reports whether a prefix holds all branches or all tags.

@@ -42,6 +42,7 @@ var (
 	tokens = map[string][]cluster.Pattern{
 		"agents": {"refs/heads/agents/*"}, "a": {"refs/heads/a*"}, "seven": {"refs/heads/agents/7/*"},
 		"rotated": {"refs/heads/agents/*"}, "mallory": {"refs/heads/people/mallory/*"}, "ci": {"refs/tags/*"},
+		"bots": {"refs/heads/agents/7/*-bot"},
 	}
 )
 
@@ -236,4 +237,22 @@ func TestListingWithNoCrowdIsWholeUpToItsCeilingAndThenFails(t *testing.T) {
 		w.setPolicy(func(l *cluster.Listing) { l.Forget("refs/heads/kept/") })
 		w.wantFetch(v, w.user("carol"), []string{branches}, "main")
 	})
+}
+
+// A token that is now revoked left refs with long names, and its successor makes a crowd among them.
+func TestAConfinedCrowdIsUnlistedAtTheCeilingThoughItsExceptionsDoNotFit(t *testing.T) {
+	long := strings.Repeat("/"+strings.Repeat("n", 220), 2)
+	for maker, mayDeleteThem := range map[string]bool{"seven": true, "bots": false} {
+		inSmallWorld(t, func(w *world) {
+			w.setPolicy(func(l *cluster.Listing) { l.ListAlways(branches + strings.Repeat("x", cluster.MaxListingBytes-reservedBytes-4<<10)) })
+			v := w.gateway()
+			v.minCeiling = 0
+			w.push(nil, batch{"revoked", "agents/7/%[1]d" + long, 100})
+			w.push(nil, batch{maker, "agents/7/%[1]d-bot", 1000})
+			got, err := w.forFetch(v, w.user("bob"), branches)
+			if mayDeleteThem && (err != nil || len(got) < 2) || !mayDeleteThem && err == nil && len(got) <= 100 {
+				t.Errorf("after a crowd by %s, %d refs are listed: %v", maker, len(got), err)
+			}
+		})
+	}
 }

@@ -131,8 +131,7 @@ func (v *Views) useNamed(ctx context.Context, c Caller, q *query, hooks FetchHoo
 
 // namedTips returns the refs that a query asks for exactly, whether or not they exist.
 func namedTips(ctx context.Context, q *query, read func(refs []string) ([]refdb.Tip, error)) ([]refdb.Tip, error) {
-	slices.Sort(q.upstreams)
-	refs := slices.Clone(q.upstreams)
+	var refs []string
 	fallbacks := map[string][]string{}
 	for _, name := range q.names {
 		first, fallback := candidates(name)
@@ -140,6 +139,9 @@ func namedTips(ctx context.Context, q *query, read func(refs []string) ([]refdb.
 		if fallback != nil {
 			fallbacks[name] = fallback
 		}
+	}
+	if q.upstream != "" && !slices.Contains(refs, q.upstream) {
+		refs = append(refs, q.upstream)
 	}
 	var found []refdb.Tip
 	for len(refs) > 0 {
@@ -153,14 +155,14 @@ func namedTips(ctx context.Context, q *query, read func(refs []string) ([]refdb.
 		}
 		refs, found = refs[len(batch):], append(found, tips...)
 		for _, tip := range tips {
-			switch _, upstream := slices.BinarySearch(q.upstreams, tip.Ref); {
-			case exists(tip):
-			case upstream:
-				q.complete = append(q.complete, tip.Ref)
-			default:
-				refs = append(refs, fallbacks[tip.Ref]...)
-				delete(fallbacks, tip.Ref)
+			if exists(tip) {
+				continue
 			}
+			if tip.Ref == q.upstream {
+				q.complete = append(q.complete, tip.Ref)
+			}
+			refs = append(refs, fallbacks[tip.Ref]...)
+			delete(fallbacks, tip.Ref)
 		}
 	}
 	return found, nil

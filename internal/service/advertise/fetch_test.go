@@ -69,6 +69,26 @@ func TestWhatEachCommandIsShown(t *testing.T) {
 	})
 }
 
+func TestAGlobIsToldFromAnUpstreamByItsPlace(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		const release, v1 = "refs/heads/release", "refs/tags/v1"
+		w.create(release, release+"-1", v1, v1+".0")
+		w.setPolicy(func(l *cluster.Listing) { l.Unlist(cluster.Unlisted{Prefix: v1}) })
+		v, reader := w.gateway(), w.user("ci")
+		reader.Who.Access = auth.Read
+		w.wantFetch(v, reader, append([]string{release}, byName("release")...), "release", "release-1")
+		w.wantFetch(v, reader, byName("release", release, release), "release", "release-1")
+		w.wantFetch(v, reader, []string{branches, v1}, "main", v1, v1+".0")
+		w.wantFetch(v, reader, []string{branches, release, trunk, tags}, "main", "release", "release-1")
+		w.wantFetch(v, reader, []string{branches, release, tags, tags}, "main", "release", "release-1")
+		w.wantFetch(v, reader, []string{branches, release, tags, head}, head, "main", "release")
+
+		// A single-branch clone repeats its branch as the upstream, and its pull needs no other shard.
+		w.fail(trunk)
+		w.wantFetch(v, reader, byName(release, release), "release")
+	})
+}
+
 func TestCompleteListingsFailRatherThanComeShort(t *testing.T) {
 	inWorld(t, 100, func(w *world) {
 		v, plain, scoped := w.gateway(), w.user("alice"), w.user("alice")
@@ -222,7 +242,7 @@ func FuzzParseQuery(f *testing.F) {
 	f.Fuzz(func(t *testing.T, joined, scope string) {
 		prefixes := strings.Fields(joined)
 		q := parseQuery(prefixes, scope)
-		for _, prefix := range slices.Concat(q.complete, q.upstreams, q.wide) {
+		for _, prefix := range slices.Concat(q.complete, strings.Fields(q.upstream), q.wide) {
 			if !strings.HasPrefix(prefix, allRefs) {
 				t.Errorf("%q would be looked up", prefix)
 			}

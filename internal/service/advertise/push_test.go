@@ -1,6 +1,7 @@
 package advertise
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
@@ -137,6 +139,38 @@ func TestSlowShardIsLeftOutAndWaitedForOnce(t *testing.T) {
 			}
 		})
 	}
+}
+
+// ownerlessSlot fails the reads of one slot, as the store does between a migration's freeze and its take.
+type ownerlessSlot struct {
+	refstore.Store
+	slot cluster.Slot
+}
+
+func (s ownerlessSlot) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
+	results := s.Store.Read(ctx, queries...)
+	for i, query := range queries {
+		if query.Key.Slot() == s.slot {
+			results[i] = refstore.Result{Err: refstore.ErrUnavailable}
+		}
+	}
+	return results
+}
+
+func TestASlotThatDoesNotAnswerHidesNoOtherOfItsShard(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		repo, bobs, alices := w.Repo.ID, "refs/heads/others/1", "refs/heads/others/1"
+		for i := 0; shardOf(w.state, repo, alices) != shardOf(w.state, repo, bobs) || slotOf(repo, alices) == slotOf(repo, bobs); i++ {
+			alices = fmt.Sprint("refs/heads/alice-", i)
+		}
+		w.create(alices)
+		v := New(w.Gateway(ownerlessSlot{shardedStore{w.Refs, w}, slotOf(repo, bobs)}, w.Packs).Store, w, w.isDown)
+		v.Use(w.user("alice"), []string{alices}).Save()
+		v.Use(w.user("bob"), []string{bobs}).Save()
+		w.wantPush(v, w.user("bob"), "main")
+		w.wantPush(v, w.user("alice"), alices[len(branches):], "main")
+		time.Sleep(maxSkip) // The probe ends.
+	})
 }
 
 func TestHavesHoldWhatWasServedAndSamples(t *testing.T) {

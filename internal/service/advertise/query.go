@@ -20,27 +20,30 @@ type query struct {
 	head bool
 	// names were asked for by the user, and may be short.
 	names []string
-	// upstreams came beside all branches, as a current branch's upstream does. One that is not a ref
-	// may be the start of a glob.
-	upstreams []string
+	// upstream, if set, is where Git puts the current branch's upstream. If it is not a ref, it may be the start of a glob.
+	upstream string
 	// wide prefixes are sent by routine commands, and are answered with the listed refs and the view.
 	wide []string
 	// complete prefixes are answered in full.
 	complete []string
 }
 
+// parseQuery takes each prefix for a glob's, unless it is one of the forms of a name, or may be an upstream.
 func parseQuery(prefixes []string, scope string) (q query) {
 	if len(prefixes) == 0 {
 		q.head, q.wide = true, []string{allRefs}
 	}
-	unexplained := make(map[string]bool, len(prefixes))
+	times := make(map[string]int, len(prefixes))
 	for _, prefix := range prefixes {
-		unexplained[prefix] = true
+		times[prefix]++
 	}
+	last := lastRefspec(prefixes)
+	mayBeUpstream := strings.HasPrefix(last, branches) && !strings.HasSuffix(last, "/")
+	repeated := times[last] > 1
 	for _, prefix := range prefixes {
-		if name, ok := lastForm(prefix); ok && unexplained[prefix] && unexplained[tags+name] {
+		if name, ok := lastForm(prefix); ok && times[prefix] > 0 && times[tags+name] > 0 {
 			for _, form := range forms {
-				delete(unexplained, form[0]+name+form[1])
+				times[form[0]+name+form[1]]--
 			}
 			if name == head {
 				q.head = true
@@ -49,11 +52,14 @@ func parseQuery(prefixes []string, scope string) (q query) {
 			}
 		}
 	}
-	allBranches := unexplained[branches]
+	// An upstream is one of all the branches, or repeats a name.
+	if mayBeUpstream && times[last] == 1 && (repeated || times[branches] > 0) {
+		q.upstream, times[last] = last, 0
+	}
 	for _, prefix := range prefixes {
-		if unexplained[prefix] {
-			q.add(prefix, allBranches)
-			delete(unexplained, prefix)
+		if times[prefix] > 0 {
+			q.add(prefix)
+			times[prefix] = 0
 		}
 	}
 	if scope != "" {
@@ -61,6 +67,19 @@ func parseQuery(prefixes []string, scope string) (q query) {
 	}
 	q.wide = slices.DeleteFunc(q.wide, func(prefix string) bool { return hasAnyPrefix(prefix, q.complete) })
 	return q
+}
+
+// lastRefspec returns the last prefix, but for those that Git adds to any fetch. An upstream follows every refspec.
+func lastRefspec(prefixes []string) string {
+	for _, added := range []string{head, tags, head} {
+		if len(prefixes) > 0 && prefixes[len(prefixes)-1] == added {
+			prefixes = prefixes[:len(prefixes)-1]
+		}
+	}
+	if len(prefixes) == 0 {
+		return ""
+	}
+	return prefixes[len(prefixes)-1]
 }
 
 func lastForm(prefix string) (name string, ok bool) {
@@ -71,7 +90,7 @@ func lastForm(prefix string) (name string, ok bool) {
 	return "", false
 }
 
-func (q *query) add(prefix string, allBranches bool) {
+func (q *query) add(prefix string) {
 	q.head = q.head || strings.HasPrefix(head, prefix)
 	switch {
 	case prefix == branches || prefix == tags:
@@ -79,8 +98,6 @@ func (q *query) add(prefix string, allBranches bool) {
 	case strings.HasPrefix(allRefs, prefix):
 		q.complete = append(q.complete, allRefs)
 	case !strings.HasPrefix(prefix, allRefs):
-	case allBranches && !strings.HasSuffix(prefix, "/"):
-		q.upstreams = append(q.upstreams, prefix)
 	default:
 		q.complete = append(q.complete, prefix)
 	}
@@ -111,14 +128,14 @@ func candidates(name string) (first, fallback []string) {
 
 // likelyRef returns the ref that a query for one name most likely means, or "" for any other query.
 func (q *query) likelyRef() string {
-	if len(q.names) != 1 || len(q.upstreams) > 0 {
+	if len(q.names) != 1 {
 		return ""
 	}
 	ref := q.names[0]
 	if !strings.HasPrefix(ref, allRefs) {
 		ref = branches + ref
 	}
-	if protocol.CheckRefName(ref) != nil {
+	if protocol.CheckRefName(ref) != nil || q.upstream != "" && q.upstream != ref {
 		return ""
 	}
 	return ref

@@ -2,6 +2,7 @@ package advertise
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -14,13 +15,13 @@ import (
 )
 
 const (
-	// A shard that is down is probed in the background, and no listing waits for it until it answers, or
+	// A shard or a slot that is down is probed in the background, and no listing waits for it until it answers, or
 	// until maxSkip has passed.
 	probeInterval = 50 * time.Millisecond
 	maxSkip       = 5 * time.Minute
 )
 
-// tips reads the tips of refs, and gives an Err to those whose shard is down. A shard that is only slow is
+// tips reads the tips of refs, and gives an Err to those that cannot be read. A shard that is only slow is
 // waited for, so that what a client is shown does not depend on how busy some machine is. It fails only if
 // the cluster has no other shard, since the caller could then do nothing with the answer.
 func (v *Views) tips(ctx context.Context, repo cluster.RepoID, refs []string) ([]refdb.Tip, error) {
@@ -34,7 +35,8 @@ func (v *Views) tips(ctx context.Context, repo cluster.RepoID, refs []string) ([
 	tips := make([]refdb.Tip, 0, len(refs)+1)
 	for refs = slices.Clone(refs); ctx.Err() == nil; {
 		refs = slices.DeleteFunc(refs, func(ref string) bool {
-			_, skipped := v.skipped.Load(shardOf(state, repo, ref))
+			slot := slotOf(repo, ref)
+			skipped := v.isSkipped(slot) || v.isSkipped(state.Owners[slot])
 			if skipped {
 				tips = append(tips, refdb.Tip{Ref: ref, Err: refstore.ErrUnavailable})
 			}
@@ -49,12 +51,15 @@ func (v *Views) tips(ctx context.Context, repo cluster.RepoID, refs []string) ([
 		stop()
 		for _, tip := range answers {
 			if tip.Err != nil && ctx.Err() == nil {
-				shard := shardOf(state, repo, tip.Ref)
-				if interrupted && !v.isDown(shard) {
+				switch shard := shardOf(state, repo, tip.Ref); {
+				case v.isDown(shard):
+					v.skipUntilBack(shard, repo, tip.Ref, func() bool { return v.isDown(shard) })
+				case interrupted:
 					again = append(again, tip.Ref)
 					continue
+				case errors.Is(tip.Err, refstore.ErrUnavailable): // as between the two steps of a migration
+					v.skipUntilBack(slotOf(repo, tip.Ref), repo, tip.Ref, func() bool { return true })
 				}
-				v.skipUntilBack(shard, repo, tip.Ref)
 			}
 			tips = append(tips, tip)
 		}
@@ -88,22 +93,31 @@ func (v *Views) neededTips(ctx context.Context, repo cluster.RepoID, refs []stri
 	return tips, nil
 }
 
-func shardOf(state *cluster.State, repo cluster.RepoID, ref string) cluster.ShardID {
-	return state.Owners[refstore.Key{Kind: refstore.KindRef, Repo: repo, Name: ref}.Slot()]
+func slotOf(repo cluster.RepoID, ref string) cluster.Slot {
+	return refstore.Key{Kind: refstore.KindRef, Repo: repo, Name: ref}.Slot()
 }
 
-// skipUntilBack has listings do without a shard until it answers for ref.
-func (v *Views) skipUntilBack(shard cluster.ShardID, repo cluster.RepoID, ref string) {
-	if _, known := v.skipped.LoadOrStore(shard, true); known {
+func shardOf(state *cluster.State, repo cluster.RepoID, ref string) cluster.ShardID {
+	return state.Owners[slotOf(repo, ref)]
+}
+
+func (v *Views) isSkipped(shardOrSlot any) bool {
+	_, skipped := v.skipped.Load(shardOrSlot)
+	return skipped
+}
+
+// skipUntilBack has listings do without a shard or a slot, while it is down and gives no answer about ref.
+func (v *Views) skipUntilBack(shardOrSlot any, repo cluster.RepoID, ref string, down func() bool) {
+	if _, known := v.skipped.LoadOrStore(shardOrSlot, true); known {
 		return
 	}
 	go func() {
-		defer v.skipped.Delete(shard)
-		for until := time.Now().Add(maxSkip); time.Now().Before(until); time.Sleep(probeInterval) {
+		defer v.skipped.Delete(shardOrSlot)
+		for until := time.Now().Add(maxSkip); time.Now().Before(until) && down(); time.Sleep(probeInterval) {
 			ctx, cancel := detached(readTimeout)
 			err := v.refDB.Tips(ctx, repo, []string{ref})[0].Err
 			cancel()
-			if err == nil {
+			if !errors.Is(err, refstore.ErrUnavailable) {
 				return
 			}
 		}

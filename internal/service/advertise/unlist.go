@@ -24,6 +24,8 @@ const (
 	reviewRestFactor = 50
 	// A node counts the listed refs whenever its pushes have created this share of the limit.
 	recountShare = 100
+	// Exceptions leave reservedBytes of a policy free, and narrow prefixes half of that. So there is room for a later crowd.
+	reservedBytes = 32 << 10
 )
 
 // reviews paces one node's searches for a crowd to unlist, under one policy. Any node may search, and
@@ -117,12 +119,20 @@ func (v *Views) review(ctx context.Context, s *repoState) error {
 	if len(c.refs) <= c.limit {
 		return nil
 	}
+	if s.Listing.Bytes() > cluster.MaxListingBytes-reservedBytes/2 {
+		c.prefixes = maxNarrowPrefixes
+	}
 	var verdict []cluster.Unlisted
+	draft := s.Listing
 	for _, found := range c.crowds() {
-		u, err := v.unlisting(ctx, s, found)
+		draft.Unlist(cluster.Unlisted{Prefix: found.prefix})
+		room := cluster.MaxListingBytes - reservedBytes - draft.Bytes()
+		mayHide := func(ref string) bool { return len(c.refs) > s.ceiling && c.atMercyOf(found, ref) }
+		u, err := v.unlisting(ctx, s, found, room, mayHide)
 		if err != nil {
 			return err
 		}
+		draft.Unlist(u)
 		verdict = append(verdict, u)
 	}
 	if len(verdict) == 0 {
@@ -150,10 +160,15 @@ func (v *Views) patterns(s *repoState) map[string][]cluster.Pattern {
 	return patterns
 }
 
-// unlisting returns the rule for a crowd, with an exception for each ref that merely shares its prefix.
-// It reads those refs itself, since a review stops at the ceiling.
-func (v *Views) unlisting(ctx context.Context, s *repoState, found crowd) (cluster.Unlisted, error) {
-	u, refs, bytes := cluster.Unlisted{Prefix: found.prefix}, 0, 0
+// unlisting returns the rule for a crowd, with an exception for each ref that merely shares its prefix, within so many
+// bytes of room. It reads those refs itself, since a review stops at the ceiling.
+//
+// Past the ceiling every listing fails until the crowd is unlisted. So a ref that the crowd's makers could as well
+// delete may then be hidden, if half the room is not enough for all such refs.
+func (v *Views) unlisting(
+	ctx context.Context, s *repoState, found crowd, room int, mayHide func(ref string) bool,
+) (cluster.Unlisted, error) {
+	u, refs, hidden, spare := cluster.Unlisted{Prefix: found.prefix}, 0, 0, room/2
 	for record, err := range v.refDB.Records(ctx, s.listedRange(found.prefix)) {
 		if err != nil {
 			return u, err
@@ -161,10 +176,13 @@ func (v *Views) unlisting(ctx context.Context, s *repoState, found crowd) (clust
 		switch ref := s.counted(record); {
 		case found.includes(ref):
 			refs++
-		case ref.name != s.Trunk && (ref.maker != "" || s.exempt[ref.name]):
-			if u.Except, bytes = append(u.Except, ref.name), bytes+len(ref.name); bytes > cluster.MaxListingBytes {
-				return u, errPolicyFull
-			}
+		case ref.name == s.Trunk || ref.maker == "" && !s.exempt[ref.name]:
+		case mayHide(ref.name) && len(ref.name) > min(spare, room):
+			hidden++
+		case len(ref.name) > room:
+			return u, errPolicyFull
+		default:
+			u.Except, room, spare = append(u.Except, ref.name), room-len(ref.name), spare-len(ref.name)
 		}
 	}
 	by := "many credentials"
@@ -172,6 +190,9 @@ func (v *Views) unlisting(ctx context.Context, s *repoState, found crowd) (clust
 		by = strings.Join(found.makers, ", ")
 	}
 	u.Reason = fmt.Sprintf("%d refs by %.100s, %s", refs, by, clock.Now().UTC().Format(time.DateOnly))
+	if hidden > 0 {
+		u.Reason += fmt.Sprintf(", and %d by others that did not fit as exceptions", hidden)
+	}
 	return u, nil
 }
 

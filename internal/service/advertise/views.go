@@ -74,7 +74,7 @@ type Views struct {
 
 	repos  *otter.Cache[cluster.RepoID, *repoState]
 	copies copies
-	// skipped holds the id of each shard that failed the last read, so that one listing waits for it and not each.
+	// skipped holds each cluster.ShardID or cluster.Slot that failed the last read, so that one listing waits for it and not each.
 	skipped sync.Map
 }
 

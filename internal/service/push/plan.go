@@ -8,6 +8,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/refdb"
 )
 
 // plan is where a change goes: the line, and the roots to append to it.
@@ -63,12 +64,13 @@ func (pl *plan) chooseLine(ctx context.Context, tip *node, u *update) (*line.Lin
 	}
 	forward, err := pl.isFastForward(ctx, tip, u.current)
 	forward = forward && !strings.HasPrefix(u.Ref, tagsPrefix) // Git moves a tag only with --force.
+	if err == nil && u.Old.IsZero() {
+		err = pl.admitUnshown(ctx, u.current, forward)
+	}
 	own, rule := u.current.Line, pl.push.Repo.RuleFor(u.Ref)
 	switch {
 	case err != nil:
 		return nil, err
-	case !forward && u.Old.IsZero():
-		return nil, errUnlisted
 	case !forward && rule.NoForce:
 		return nil, pl.push.refuseForce(rule)
 	case !forward:
@@ -80,6 +82,31 @@ func (pl *plan) chooseLine(ctx context.Context, tip *node, u *update) (*line.Lin
 		return line.New(u.Ref), nil // it was merged, and a base now holds all that its packs do
 	}
 	return own, nil
+}
+
+// admitUnshown decides on a push with a zero old id, to a branch that exists and that its caller pushed last.
+//
+// A plain push to a branch that it was not shown sends the same bytes as a lease that says "only if it does not exist".
+// To refuse both would refuse most pushes of a fleet that shares a user name. So the push lands if it is a fast-forward
+// from a commit that only this branch has: whoever built on that knew of the branch, and is not out to create it.
+func (pl *plan) admitUnshown(ctx context.Context, current *refdb.Record, forward bool) error {
+	if !forward || current.Line.Shared() {
+		return errUnlisted
+	}
+	old, err := pl.reader.TipRoot(ctx, current)
+	if err != nil {
+		return err
+	}
+	// The index names the other branches that have a copy. It does not name trunk, which is in scope.
+	holders, err := pl.reader.IndexedLines(ctx, old.ID)
+	if err != nil || old.Line.ID != current.Line.ID || slices.ContainsFunc(holders, func(n line.Name) bool { return n.Ref != current.Ref() }) {
+		return errUnlisted
+	}
+	_, elsewhere, err := pl.scope.Beyond(old.Covers.With(current.Line.ID, current.Line.Len())).FindRoot(ctx, old.ID)
+	if elsewhere {
+		return errUnlisted
+	}
+	return err
 }
 
 // order appends the roots that the line lacks, parents first.

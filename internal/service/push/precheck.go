@@ -158,11 +158,13 @@ func (p *push) compare(ctx context.Context, u *update) {
 		u.finish(errUnlisted)
 	case strings.HasPrefix(u.Ref, tagsPrefix):
 		u.finish(errUnlistedTag)
+	case u.current.Pusher != p.author():
+		u.finish(errUnlisted)
 	}
-	// What is left is either up to date, or a push to an unlisted ref that may be a fast-forward.
+	// What is left is either up to date, or a push to an unlisted branch that the build may let pass: see admitUnshown.
 }
 
-var errUnlisted = &Refusal{Unlisted, "this ref exists but was not listed to you, so only a fast-forward is accepted; " +
+var errUnlisted = &Refusal{Unlisted, "this ref exists but was not listed to you, so Git could not check your push against it; " +
 	"it is listed from now on, so run the same command again"}
 
 // Git moves a tag only with --force, and the wire does not say whether that was given.
