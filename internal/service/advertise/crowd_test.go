@@ -244,7 +244,9 @@ func TestAConfinedCrowdIsUnlistedAtTheCeilingThoughItsExceptionsDoNotFit(t *test
 	long := strings.Repeat("/"+strings.Repeat("n", 220), 2)
 	for maker, mayDeleteThem := range map[string]bool{"seven": true, "bots": false} {
 		inSmallWorld(t, func(w *world) {
-			w.setPolicy(func(l *cluster.Listing) { l.ListAlways(branches + strings.Repeat("x", cluster.MaxListingBytes-reservedBytes-4<<10)) })
+			w.setPolicy(func(l *cluster.Listing) {
+				l.ListAlways(branches + strings.Repeat("x", cluster.MaxListingBytes-reservedBytes-4<<10))
+			})
 			v := w.gateway()
 			v.minCeiling = 0
 			w.push(nil, batch{"revoked", "agents/7/%[1]d" + long, 100})
