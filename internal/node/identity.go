@@ -30,6 +30,8 @@ const (
 	identityFile = "identity"
 	// identityCopies is how often that file repeats its one line, so that it outlives flipped bits.
 	identityCopies = 16
+	// folderFormat is the version of all that a node's folder holds.
+	folderFormat = 1
 
 	minIdentifyPause, maxIdentifyPause = 10 * time.Millisecond, 500 * time.Millisecond
 )
@@ -37,16 +39,21 @@ const (
 // identity says whose a folder is. The cluster is recorded before anything else is stored there, and
 // the node once the cluster has accepted its name and address.
 type identity struct {
+	Format  int
 	Cluster string
 	// Founding lasts until the node has joined. Without it, empty disks never found a catalog group.
 	Founding   bool   `json:",omitempty"`
 	Name, Addr string `json:",omitempty"`
 }
 
-// checkFolder refuses another node's folder, before anything in it is opened.
+// checkFolder refuses another node's folder, or another release's, before anything in it is opened.
 func (n *node) checkFolder(context.Context) (err error) {
 	if n.identity, err = readIdentity(n.path(identityFile)); err != nil {
 		return badKey("dir", "%w", err)
+	}
+	if own := n.identity; own.Cluster != "" && own.Format != folderFormat {
+		return badKey("dir", "%s is in format %d, and has not been touched: this release reads only format %d, so run the "+
+			"release that wrote it, and import its repositories into a new cluster", n.cfg.Dir, own.Format, folderFormat)
 	}
 	if own := n.identity; own.Name != "" && (own.Name != n.cfg.Name || own.Addr != n.cfg.Advertise) {
 		return badKey("dir", "%s belongs to node %s at %s, and has not been touched: a node keeps its name and "+
@@ -206,6 +213,7 @@ func (n *node) askPeers(ctx context.Context) (poll peerPoll) {
 
 // assume records an identity in the folder, and only then proves it to other nodes.
 func (n *node) assume(own identity) error {
+	own.Format = folderFormat
 	if own != n.identity {
 		if err := writeIdentity(n.path(identityFile), own); err != nil {
 			return fmt.Errorf("recording the node's identity: %w", err)

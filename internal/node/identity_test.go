@@ -49,6 +49,18 @@ func TestOneStaleAddressDoesNotChooseTheCluster(t *testing.T) {
 	}
 }
 
+func TestAFolderInAnotherFormatIsRefused(t *testing.T) {
+	for format, refused := range map[int]bool{folderFormat - 1: true, folderFormat: false, folderFormat + 1: true} {
+		n := &node{cfg: &Config{Dir: t.TempDir()}}
+		if err := writeIdentity(n.path(identityFile), identity{Format: format, Cluster: "ours"}); err != nil {
+			t.Fatal(err)
+		}
+		if err := n.checkFolder(t.Context()); refused != (err != nil) {
+			t.Errorf("in format %d: %v", format, err)
+		}
+	}
+}
+
 func TestAnIdentityOutlivesAFlippedBit(t *testing.T) {
 	path, own := filepath.Join(t.TempDir(), identityFile), identity{Cluster: "ours", Name: "n1", Addr: "git1:7700"}
 	if err := writeIdentity(path, own); err != nil {

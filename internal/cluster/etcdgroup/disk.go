@@ -49,14 +49,7 @@ func inspect(dir string) (p Progress, err error) {
 	if !wal.Exist(datadir.ToWALDir(dir)) {
 		return Progress{}, nil
 	}
-	// The database is mapped into memory and has no checksums, so damage can show as a fault.
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if cause := recover(); cause != nil {
-			p, err = Progress{}, fmt.Errorf("%v", cause)
-		}
-	}()
-	if err := errors.Join(finishCopy(dir), p.readLog(dir), p.readDatabase(dir)); err != nil {
+	if err := withoutFaults(func() error { return errors.Join(finishCopy(dir), p.readLog(dir), p.readDatabase(dir)) }); err != nil {
 		return Progress{}, err
 	}
 	switch {
@@ -71,6 +64,18 @@ func inspect(dir string) (p Progress, err error) {
 		p.Applied = p.Last.Index
 	}
 	return p, nil
+}
+
+// withoutFaults turns a panic into an error. A database is mapped into memory, and nothing vouches for the structure of
+// its pages, so damage can show as a fault.
+func withoutFaults(read func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%v", cause)
+		}
+	}()
+	return read()
 }
 
 // A disk is marked unproven from each start until the member has been seen to match another. If the

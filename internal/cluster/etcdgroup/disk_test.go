@@ -1,6 +1,7 @@
 package etcdgroup_test
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -26,6 +27,22 @@ func (s *story) hollow(i int) {
 			return err
 		}
 		return tx.DeleteBucket(schema.Key.Name())
+	}))
+}
+
+// dropRow takes from a stopped node's database the row that holds a text, which only a digest can show.
+func (s *story) dropRow(i int, text []byte) {
+	db, err := bolt.Open(datadir.ToBackendFileName(s.dir(i)), 0o600, nil)
+	s.must(err)
+	defer db.Close()
+	s.must(db.Update(func(tx *bolt.Tx) error {
+		rows := tx.Bucket(schema.Key.Name()).Cursor()
+		for place, row := rows.First(); place != nil; place, row = rows.Next() {
+			if bytes.Contains(row, text) {
+				return rows.Delete()
+			}
+		}
+		return fmt.Errorf("the database does not hold %q", text)
 	}))
 }
 

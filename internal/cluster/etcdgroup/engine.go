@@ -43,6 +43,10 @@ type engine struct {
 	peers  http.Handler
 	public *Server
 
+	// damaged is raised by a read that meets a damaged row, and refusedCopies has the sender of a damaged copy.
+	damaged       signal
+	refusedCopies chan uint64
+
 	// inUse is held by long reads, which end once stopping is set.
 	inUse    sync.RWMutex
 	stopping atomic.Bool
@@ -73,9 +77,13 @@ func (m *Member) startEngine(how startOptions) (e *engine, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
-	e = &engine{EtcdServer: server}
+	e = &engine{EtcdServer: server, damaged: make(signal, 1), refusedCopies: make(chan uint64, 1)}
+	if err := interceptDatabase(server, e.damaged); err != nil {
+		server.Cleanup()
+		return nil, fmt.Errorf("reading the database: %w", err)
+	}
 	e.interceptElections(how.mark)
-	e.sender = interceptMessages(server, how.mark, m.interrupt)
+	e.sender = interceptMessages(server, how.mark, m.interrupt, e.refusedCopies)
 	e.public = &Server{e}
 	server.Start()
 	e.peers = e.listingOnlyAsLeader(etcdhttp.NewPeerHandler(cfg.Logger, server))
@@ -145,6 +153,8 @@ func (e *engine) stop() {
 }
 
 func (e *engine) leads() bool { return e.Leader() == e.MemberID() }
+
+func (e *engine) isOnlyVoter() bool { return e.members().hasOnlyVoter(uint64(e.MemberID())) }
 
 func (e *engine) members() Members { return membersOf(e.Cluster().Members()) }
 

@@ -105,4 +105,11 @@ var (
 	RecoverAt      = recoverAt
 )
 
-const WALSegmentBytes = walSegmentBytes
+func InspectDatabase(dir string) error {
+	return withoutFaults(func() error { return new(Progress).readDatabase(dir) })
+}
+
+const (
+	CatchUpEntries  = catchUpEntries
+	WALSegmentBytes = walSegmentBytes
+)

@@ -16,12 +16,13 @@ import (
 )
 
 const (
-	methodReport  rpc.Method = "group.report"
-	methodAdmit   rpc.Method = "group.admit"
-	methodDigest  rpc.Method = "group.digest"
-	methodSlow    rpc.Method = "group.slow"
-	methodLoad    rpc.Method = "group.load"
-	methodRefound rpc.Method = "group.refound"
+	methodReport    rpc.Method = "group.report"
+	methodAdmit     rpc.Method = "group.admit"
+	methodDigest    rpc.Method = "group.digest"
+	methodSlow      rpc.Method = "group.slow"
+	methodLoad      rpc.Method = "group.load"
+	methodRefound   rpc.Method = "group.refound"
+	methodReinspect rpc.Method = "group.reinspect"
 )
 
 var errNotRunning = errors.New("that member is not running")
@@ -54,6 +55,7 @@ func NewHost(dir, addr string, creds *rpc.Credentials, server *rpc.Server, clien
 	handle(h, server, methodSlow, (*Member).slowVoters)
 	handle(h, server, methodLoad, (*Member).machineLoad)
 	handle(h, server, methodRefound, (*Member).refound)
+	handle(h, server, methodReinspect, (*Member).reinspect)
 	return h, nil
 }
 

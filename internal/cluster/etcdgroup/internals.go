@@ -16,6 +16,7 @@ import (
 	"os"
 	"reflect"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
@@ -26,6 +27,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
+	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
@@ -59,6 +62,9 @@ func field[S, T any](names ...string) func(*S) *T {
 	at, path := reflect.TypeFor[S](), []int(nil)
 	for _, name := range names {
 		var found reflect.StructField
+		if at.Kind() == reflect.Pointer {
+			at = at.Elem()
+		}
 		if at.Kind() == reflect.Struct {
 			found, _ = at.FieldByName(name)
 		}
@@ -106,10 +112,10 @@ func (s *Server) InternalsForTest() Internals {
 // then, and by the streams that the transport dials. So a stream is granted only if it is dialled with guardedHeader.
 
 // interceptMessages must be called before the server starts.
-func interceptMessages(server *etcdserver.EtcdServer, mark watermark, interrupt func(error)) *sender {
+func interceptMessages(server *etcdserver.EtcdServer, mark watermark, interrupt func(error), refused chan<- uint64) *sender {
 	slot := transportOf(server)
 	transport := (*slot).(*rafthttp.Transport)
-	guard := &staleAckGuard{Raft: transport.Raft, mark: mark, interrupt: interrupt}
+	guard := &staleAckGuard{Raft: copyGuard{transport.Raft, server.Cfg.DataDir, refused}, mark: mark, interrupt: interrupt}
 	// The transport has begun to dial, and each peer keeps the receiver that it began with. So they begin again.
 	transport.RemoveAllPeers()
 	transport.Raft = guard
@@ -209,6 +215,9 @@ func (tx ReadTx) Range(start, end []byte, options RangeOptions) ([]*mvccpb.KeyVa
 	if err != nil {
 		return nil, err
 	}
+	if slices.ContainsFunc(found.KVs, isStandIn) {
+		return nil, ErrCorrupt
+	}
 	return found.KVs, nil
 }
 
@@ -226,10 +235,10 @@ type Change struct {
 // This assumes that etcd stores each change as an mvccpb.KeyValue under its revision, so that they are one
 // sequential read, and that any which it returns twice come after all the rest.
 func (s *Server) Changes(tx ReadTx, since, until int64, visit func(Change) error) error {
-	backend := s.e.Backend()
-	raw := backend.ConcurrentReadTx()
+	database := s.e.Backend()
+	raw := database.ConcurrentReadTx()
 	defer raw.RUnlock()
-	if backend != s.e.Backend() {
+	if database != s.e.Backend() {
 		return ErrRestoring
 	}
 	if since < tx.txn.FirstRev() {
@@ -238,14 +247,23 @@ func (s *Server) Changes(tx ReadTx, since, until int64, visit func(Change) error
 	bound := func(rev int64) []byte { return mvcc.RevToBytes(mvcc.Revision{Main: rev}, mvcc.NewRevBytes()) }
 	places, stored := raw.UnsafeRange(schema.Key, bound(since+1), bound(until+1), 0)
 
-	c := Change{Revision: since}
+	c := Change{Revision: max(since, 1)}
 	for i, place := range places {
+		if !isSound(place, stored[i]) {
+			s.e.damaged.raise()
+			return ErrCorrupt
+		}
 		// What etcd has just committed can come twice, from its database and then from its buffer.
 		if i > 0 && bytes.Compare(place, places[i-1]) <= 0 {
 			break
 		}
+		previous := c
 		if err := c.parse(place, stored[i]); err != nil {
 			return err
+		}
+		if !c.follows(previous) { // The search for the first place has passed over a damaged one.
+			s.e.damaged.raise()
+			return ErrCorrupt
 		}
 		if err := visit(c); err != nil {
 			return err
@@ -253,10 +271,14 @@ func (s *Server) Changes(tx ReadTx, since, until int64, visit func(Change) error
 	}
 	// Every revision but the first has a change. If some are missing, this is the database that a
 	// snapshot is replacing.
-	if max(c.Revision, 1) != until {
+	if c.Revision != until {
 		return ErrRestoring
 	}
 	return nil
+}
+
+func (c *Change) follows(previous Change) bool {
+	return c.Revision == previous.Revision+1 && c.Number == 0 || c.Revision == previous.Revision && c.Number == previous.Number+1
 }
 
 // parse picks two fields out of an mvccpb.KeyValue without copying, since most changes are of no interest to the reader.
@@ -316,6 +338,19 @@ func finishCopy(dir string) error {
 	return syncFolders(datadir.ToSnapDir(dir))
 }
 
+// inspectCopy reads all of a copy that has come from the leader, and removes it if it is damaged. This assumes that etcd
+// stores a copy before it passes on the message that came with it.
+func inspectCopy(dir string, index uint64) error {
+	received, err := snap.New(zap.NewNop(), datadir.ToSnapDir(dir)).DBFilePath(index)
+	if err != nil {
+		return nil //nolint:nilerr // An earlier message has put the same copy in place.
+	}
+	if err := withoutFaults(func() error { return new(Progress).readDatabaseAt(received) }); err != nil {
+		return errors.Join(err, os.Remove(received))
+	}
+	return nil
+}
+
 func lastSnapshot(dir string) (*walpb.Snapshot, error) {
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), datadir.ToWALDir(dir))
 	if err != nil || len(snapshots) == 0 {
@@ -352,12 +387,17 @@ func (p *Progress) readLog(dir string) error {
 }
 
 func (p *Progress) readDatabase(dir string) error {
-	db, err := bolt.Open(datadir.ToBackendFileName(dir), 0, &bolt.Options{ReadOnly: true, Timeout: time.Second})
+	return p.readDatabaseAt(datadir.ToBackendFileName(dir))
+}
+
+func (p *Progress) readDatabaseAt(path string) error {
+	db, err := bolt.Open(path, 0, &bolt.Options{ReadOnly: true, Timeout: time.Second})
 	if err != nil {
 		return fmt.Errorf("opening the database: %w", err)
 	}
 	defer db.Close()
-	return db.View(func(tx *bolt.Tx) error {
+	found := contents{Progress: p, damaged: map[string]bool{}}
+	err = db.View(func(tx *bolt.Tx) error {
 		return tx.ForEach(func(name []byte, bucket *bolt.Bucket) error {
 			var previous []byte
 			return bucket.ForEach(func(key, value []byte) error {
@@ -366,25 +406,84 @@ func (p *Progress) readDatabase(dir string) error {
 					return errors.New("the database is out of order")
 				}
 				previous = key
-				return p.readRow(name, key, value)
+				return found.readRow(name, key, value)
 			})
 		})
 	})
+	return cmp.Or(err, found.check())
 }
 
-func (p *Progress) readRow(bucket, key, value []byte) error {
+// contents is what a scan of a database has found.
+type contents struct {
+	*Progress
+	// appliedChecksum is stored beside Applied.
+	appliedChecksum []byte
+	// revision is that of the last change, and compacted the one before which history has been dropped.
+	revision, compacted int64
+	// damaged has the keys whose latest rows are damaged, and nameless counts the damaged rows whose keys are unknown.
+	damaged  map[string]bool
+	nameless int
+}
+
+func (c *contents) readRow(bucket, key, value []byte) error {
+	inMeta := func(name []byte) bool { return bytes.Equal(bucket, schema.Meta.Name()) && bytes.Equal(key, name) }
 	switch {
 	case bytes.Equal(bucket, schema.Key.Name()):
-		return proto.Unmarshal(value, &mvccpb.KeyValue{})
-	case bytes.Equal(bucket, schema.Meta.Name()) && bytes.Equal(key, schema.MetaConsistentIndexKeyName):
-		p.Applied = binary.BigEndian.Uint64(value)
+		return c.readChange(key, value)
 	case bytes.Equal(bucket, schema.Members.Name()):
-		var member membership.Member
-		if err := json.Unmarshal(value, &member); err != nil {
-			return err
-		}
-		p.Members = append(p.Members, membersOf([]*membership.Member{&member})...)
-		slices.SortFunc(p.Members, func(a, b MemberInfo) int { return cmp.Compare(a.ID, b.ID) })
+		return c.readMember(key, value)
+	case inMeta(schema.MetaConsistentIndexKeyName):
+		c.Applied = binary.BigEndian.Uint64(value)
+	case inMeta(appliedChecksumKey):
+		c.appliedChecksum = bytes.Clone(value)
+	case inMeta(schema.ScheduledCompactKeyName), inMeta(schema.FinishedCompactKeyName):
+		c.compacted = max(c.compacted, mvcc.BytesToRev(value).Main)
+	}
+	return nil
+}
+
+func (c *contents) readChange(place, row []byte) error {
+	var change mvccpb.KeyValue
+	if err := proto.Unmarshal(row, &change); err != nil {
+		return err
+	}
+	c.revision = mvcc.BytesToRev(place).Main
+	switch {
+	case isSound(place, row):
+		delete(c.damaged, string(change.Key))
+	case belongsTo(place, row, change.Key):
+		c.damaged[string(change.Key)] = true
+	default:
+		c.nameless++
+	}
+	return nil
+}
+
+// readMember needs no checksum. A row gives the member's ID and address twice, and "isLearner" is spelt right or not at all.
+func (c *contents) readMember(key, row []byte) error {
+	var member membership.Member
+	if err := json.Unmarshal(row, &member); err != nil {
+		return err
+	}
+	again, err := json.Marshal(member)
+	if err != nil || !bytes.Equal(again, row) || !bytes.Equal(key, schema.BackendMemberKey(member.ID)) ||
+		!slices.Equal(member.PeerURLs, []string{peerURL(member.Name)}) {
+		return fmt.Errorf("the row of a member is damaged: %q", row)
+	}
+	c.Members = append(c.Members, membersOf([]*membership.Member{&member})...)
+	slices.SortFunc(c.Members, func(a, b MemberInfo) int { return cmp.Compare(a.ID, b.ID) })
+	return nil
+}
+
+func (c *contents) check() error {
+	damagedRows := len(c.damaged) + c.nameless
+	switch {
+	case !bytes.Equal(c.appliedChecksum, checksumOfApplied(c.Applied)):
+		return errors.New("the index of the last entry applied fails its checksum")
+	case c.compacted > max(c.revision, 1): // A compaction keeps the changes of its own revision.
+		return errors.New("the database is compacted beyond its last change")
+	case damagedRows > 0 && !c.Members.hasOnlyVoter(c.MemberID):
+		return fmt.Errorf("%d rows fail their checksums", damagedRows)
 	}
 	return nil
 }
@@ -424,4 +523,139 @@ func beginRecoveryEpoch(dir string, leastEpoch uint64) error {
 	}
 	epoch := max(recoveryEpoch(p.Term)+1, leastEpoch)
 	return log.Save(&raftpb.HardState{Term: new(epoch << electionBits), Commit: &p.Last.Index}, nil)
+}
+
+// 6. Checksums.
+//
+// etcd has no hook for its database either, so its store is given a wrapper, which adds and verifies the checksums of
+// checksum.go. This assumes that the store writes every change with UnsafeSeqPut, looks one up with no end to the
+// range, and scans them only as it is restored. It also assumes that every commit saves the applied index by UnsafeSave.
+var (
+	storeOf   = field[etcdserver.EtcdServer, mvcc.WatchableKV]("kv")
+	indexerOf = field[etcdserver.EtcdServer, cindex.ConsistentIndexer]("beHooks", "indexer")
+)
+
+// interceptDatabase must be called before the server starts.
+func interceptDatabase(server *etcdserver.EtcdServer, damaged signal) error {
+	committing := server.Backend().BatchTx()
+	committing.Lock()
+	*indexerOf(server) = checkedIndexer{*indexerOf(server)}
+	committing.Unlock()
+	*storeOf(server) = checkedStore{server.KV(), damaged}
+	return server.KV().Restore(server.Backend())
+}
+
+// checkedStore wraps each database that etcd gives its store: the member's own, and then any copy from a leader.
+type checkedStore struct {
+	mvcc.WatchableKV
+	damaged signal
+}
+
+// Restore implements mvcc.KV. The database has been inspected, so a damaged row is one that has been replaced, or
+// else an only voter's. This member drops its history, rather than keep that for a reader to meet.
+func (s checkedStore) Restore(database backend.Backend) error {
+	checked := &checkedBackend{Backend: database, damaged: s.damaged}
+	if err := s.WatchableKV.Restore(checked); err != nil || !checked.scannedDamage.Load() {
+		return err
+	}
+	if _, err := s.Compact(traceutil.TODO(), s.Rev()); !errors.Is(err, ErrCompacted) {
+		return err
+	}
+	return nil
+}
+
+type checkedBackend struct {
+	backend.Backend
+	damaged       signal
+	scannedDamage atomic.Bool
+}
+
+func (b *checkedBackend) ReadTx() backend.ReadTx { return checkedReadTx{b.Backend.ReadTx(), b} }
+
+func (b *checkedBackend) ConcurrentReadTx() backend.ReadTx {
+	return checkedReadTx{b.Backend.ConcurrentReadTx(), b}
+}
+
+func (b *checkedBackend) BatchTx() backend.BatchTx { return checkedBatchTx{b.Backend.BatchTx(), b} }
+
+// lookUp returns the change at a place, or else a stand-in for it, since etcd can take no error here. A stand-in has no
+// key, by which readers know it. It has the right revision, so the member decides conditions on that as the others do.
+func (b *checkedBackend) lookUp(tx backend.UnsafeReader, place []byte) (places, changes [][]byte) {
+	places, rows := tx.UnsafeRange(schema.Key, place, nil, 0)
+	if len(rows) == 1 && isSound(place, rows[0]) {
+		rows[0] = rows[0][:len(rows[0])-trailerBytes]
+		return places, rows
+	}
+	b.damaged.raise()
+	standIn, _ := proto.Marshal(&mvccpb.KeyValue{ModRevision: mvcc.BytesToRev(place).Main}) // A number cannot fail to encode.
+	return [][]byte{place}, [][]byte{standIn}
+}
+
+func isStandIn(kv *mvccpb.KeyValue) bool { return len(kv.Key) == 0 }
+
+func isChanges(bucket backend.Bucket) bool { return bucket.ID() == schema.Key.ID() }
+
+type checkedReadTx struct {
+	backend.ReadTx
+	of *checkedBackend
+}
+
+func (tx checkedReadTx) UnsafeRange(bucket backend.Bucket, start, end []byte, limit int64) (keys, values [][]byte) {
+	if isChanges(bucket) && end == nil {
+		return tx.of.lookUp(tx.ReadTx, start)
+	}
+	keys, values = tx.ReadTx.UnsafeRange(bucket, start, end, limit)
+	for i := range keys {
+		if isChanges(bucket) && !isSound(keys[i], values[i]) {
+			tx.of.scannedDamage.Store(true)
+		}
+	}
+	return keys, values
+}
+
+type checkedBatchTx struct {
+	backend.BatchTx
+	of *checkedBackend
+}
+
+func (tx checkedBatchTx) UnsafeRange(bucket backend.Bucket, start, end []byte, limit int64) (keys, values [][]byte) {
+	if isChanges(bucket) && end == nil {
+		return tx.of.lookUp(tx.BatchTx, start)
+	}
+	return tx.BatchTx.UnsafeRange(bucket, start, end, limit) // A compaction reads only the places.
+}
+
+func (tx checkedBatchTx) UnsafeSeqPut(bucket backend.Bucket, place, value []byte) {
+	if isChanges(bucket) {
+		var change Change
+		_ = change.parse(place, value) // etcd has just encoded it.
+		value = withChecksums(place, change.Key, value)
+	}
+	tx.BatchTx.UnsafeSeqPut(bucket, place, value)
+}
+
+// checkedIndexer stores a checksum beside the index of the last entry applied. etcd skips every entry up to that one.
+type checkedIndexer struct{ cindex.ConsistentIndexer }
+
+var appliedChecksumKey = []byte("checksum_of_applied")
+
+func (c checkedIndexer) UnsafeSave(tx backend.UnsafeReadWriter) {
+	c.ConsistentIndexer.UnsafeSave(indexWriter{tx})
+}
+
+type indexWriter struct{ backend.UnsafeReadWriter }
+
+func (tx indexWriter) UnsafePut(bucket backend.Bucket, key, value []byte) {
+	tx.UnsafeReadWriter.UnsafePut(bucket, key, value)
+	if bytes.Equal(key, schema.MetaConsistentIndexKeyName) {
+		tx.UnsafeReadWriter.UnsafePut(bucket, appliedChecksumKey, checksumOfApplied(binary.BigEndian.Uint64(value)))
+	}
+}
+
+// checksumOfApplied is empty for zero, which etcd does not store.
+func checksumOfApplied(index uint64) []byte {
+	if index == 0 {
+		return nil
+	}
+	return appendChecksum(nil, appliedChecksumKey, binary.BigEndian.AppendUint64(nil, index))
 }

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -30,9 +32,10 @@ type Member struct {
 	// refounding asks the next rejoin to start this member as the whole group.
 	refounding atomic.Pointer[refounding]
 
-	cancel     context.CancelFunc
-	done       chan struct{}
-	interrupts chan error
+	cancel       context.CancelFunc
+	done         chan struct{}
+	interrupts   chan error
+	warnOfDamage rate.Sometimes
 
 	mu           sync.Mutex
 	changed      chan struct{}
@@ -53,6 +56,7 @@ func startMember(h *Host, g Group) *Member {
 		cancel: cancel, done: make(chan struct{}), changed: make(chan struct{}),
 		whileStopped: Report{Phase: Inspecting},
 		interrupts:   make(chan error, 1),
+		warnOfDamage: rate.Sometimes{Interval: time.Minute},
 	}
 	go m.live(ctx)
 	return m
@@ -107,8 +111,13 @@ func (m *Member) Changed() <-chan struct{} {
 func (m *Member) Done() <-chan struct{} { return m.done }
 
 // Distrust reports that the member's database returned something that was never written. The member
-// stops answering, and is copied afresh from the others.
+// stops answering, and is copied afresh from the others. An only voter has no others, and serves whatever is sound.
 func (m *Member) Distrust(why error) {
+	if e := m.engine.Load(); e != nil && e.isOnlyVoter() {
+		damaged.Inc()
+		m.warnOfDamage.Do(func() { m.log.Error("the only copy of a record is damaged; restore a backup", "error", why) })
+		return
+	}
 	m.mu.Lock()
 	m.distrusted = true
 	m.mu.Unlock()

@@ -94,3 +94,8 @@ func (s Members) Voters() Members {
 }
 
 func (s Members) quorum() int { return len(s.Voters())/2 + 1 }
+
+func (s Members) hasOnlyVoter(id uint64) bool {
+	voters := s.Voters()
+	return len(voters) == 1 && voters[0].ID == id
+}

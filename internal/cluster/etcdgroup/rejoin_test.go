@@ -154,6 +154,9 @@ var damages = map[string]func(s *story, i int) func(){
 	"flipped database": func(s *story, i int) func() {
 		return func() { s.flip(i, "member/snap/db", value(1)) }
 	},
+	"database without a row": func(s *story, i int) func() {
+		return func() { s.dropRow(i, value(1)) }
+	},
 	"truncated database": func(s *story, i int) func() {
 		return func() { s.must(os.Truncate(filepath.Join(s.dir(i), "member/snap/db"), 9000)) }
 	},

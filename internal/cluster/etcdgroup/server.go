@@ -33,8 +33,8 @@ var (
 	ErrFutureRevision = mvcc.ErrFutureRev
 	// ErrRestoring means that the member's database is being replaced by the leader's.
 	ErrRestoring = errors.New("it is loading a snapshot")
-	// ErrCorrupt means that the database holds something that was never written. See Member.Distrust.
-	ErrCorrupt = errors.New("a stored change cannot be decoded")
+	// ErrCorrupt means that the database holds something that was never written. The member then distrusts itself.
+	ErrCorrupt = errors.New("a row of its database fails its checksum")
 	// ErrBehind means that a leader did not apply its committed entries in time.
 	ErrBehind = errors.New("it is behind with its log")
 )
@@ -101,7 +101,11 @@ func (s *Server) Txn(ctx context.Context, txn *pb.TxnRequest) (*pb.TxnResponse, 
 
 // Range is etcd's own read, which is linearizable unless the request says Serializable. Read costs less.
 func (s *Server) Range(ctx context.Context, keys *pb.RangeRequest) (*pb.RangeResponse, error) {
-	return s.e.Range(ctx, keys)
+	reply, err := s.e.Range(ctx, keys)
+	if slices.ContainsFunc(reply.GetKvs(), isStandIn) {
+		return nil, ErrCorrupt
+	}
+	return reply, err
 }
 
 // Compact has every member drop the history before a revision, unless that is gone already.

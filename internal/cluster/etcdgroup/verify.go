@@ -25,7 +25,7 @@ type digest struct {
 	Sum      uint64
 }
 
-// verify compares this member's data with the others', because etcd's database has no checksums.
+// verify compares this member's data with the others', because no checksum shows a row that is missing or out of date.
 // One that agrees is proof enough. Two that differ from it, but agree with each other, condemn it.
 func (m *Member) verify(ctx context.Context, e *engine) error {
 	ctx, cancel := context.WithTimeout(ctx, digestTimeout)
@@ -33,7 +33,7 @@ func (m *Member) verify(ctx context.Context, e *engine) error {
 	if err := e.catchUp(ctx); err != nil {
 		return err
 	}
-	if len(e.members().Voters()) == 1 && !e.IsLearner() {
+	if e.isOnlyVoter() {
 		return nil
 	}
 	var revision int64 // The first member to answer chooses it.

@@ -90,8 +90,8 @@ func VersionAt(generation uint32, rev int64) refstore.Version {
 	return refstore.Version(generation)<<revisionBits | refstore.Version(rev)
 }
 
-// A stored value is a checksum of the key and all that follows, the format, and the body. etcd's
-// database has no checksums of its own.
+// A stored value is a checksum of the key and all that follows, the format, and the body. The checksum goes with
+// the value from the member that plans a write to each that reads it, and so covers memory as well as disks.
 const checksumBytes, frameBytes = 4, 5
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

@@ -56,8 +56,6 @@ func (r *replica) readLog(v snapshot, since int64, visit func(change) error) (in
 		return c.rev - 1, nil
 	case errors.Is(err, etcdgroup.ErrRestoring):
 		return 0, fmt.Errorf("%w: %w", proto.ErrNotNow, err)
-	case errors.Is(err, etcdgroup.ErrCorrupt):
-		return 0, proto.ErrCorrupt
 	case err != nil:
 		return 0, err
 	}

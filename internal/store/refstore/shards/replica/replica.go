@@ -149,6 +149,8 @@ func (r *replica) explain(err error) error {
 		return proto.ErrCompacted
 	case errors.Is(err, etcdgroup.ErrFutureRevision):
 		return fmt.Errorf("%w: it is behind the member that began the scan", proto.ErrNotNow)
+	case errors.Is(err, etcdgroup.ErrCorrupt):
+		return fmt.Errorf("%w: %w", proto.ErrNotNow, err)
 	case errors.Is(err, proto.ErrCorrupt):
 		r.member.Distrust(err)
 		return fmt.Errorf("%w: %w", proto.ErrNotNow, err)

@@ -1,0 +1,274 @@
+package etcdgroup_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
+	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
+)
+
+// rows returns the rows of a running node's bucket, each as its file holds it: the key, and then the value.
+func (s *story) rows(i int, bucket backend.Bucket) (rows [][]byte) {
+	database := s.etcd(i).Backend()
+	database.ForceCommit()
+	tx := database.ConcurrentReadTx()
+	defer tx.RUnlock()
+	s.must(tx.UnsafeForEach(bucket, func(key, value []byte) error {
+		rows = append(rows, slices.Concat(key, value))
+		return nil
+	}))
+	return rows
+}
+
+func (s *story) database(i int) string { return datadir.ToBackendFileName(s.dir(i)) }
+
+// flipEach flips each bit of a row in turn, and calls check while it is flipped.
+func (s *story) flipEach(i int, row []byte, check func(bit int)) {
+	overwrite := grouptest.Find(s.t, s.database(i), row)
+	defer overwrite(row)
+	for bit := range 8 * len(row) {
+		flipped := bytes.Clone(row)
+		flipped[bit/8] ^= 1 << (bit % 8)
+		overwrite(flipped)
+		check(bit)
+	}
+}
+
+// flipRunning changes the last bit of some text in the database of a node that is running.
+func (s *story) flipRunning(i int, text []byte) {
+	s.awaitApplied(i)
+	s.etcd(i).Backend().ForceCommit()
+	flipped := bytes.Clone(text)
+	flipped[len(flipped)-1] ^= 1
+	grouptest.Find(s.t, s.database(i), text)(flipped)
+}
+
+func (s *story) awaitApplied(i int) {
+	grouptest.Await(s.t, "a member to apply every write", func() bool {
+		return s.Nodes[i].Member.Server().ReadIndex(s.t.Context()) == nil
+	})
+}
+
+// apply has the leader apply a transaction, which must do no harm if it is applied twice.
+func (s *story) apply(txn *pb.TxnRequest) {
+	grouptest.Await(s.t, "a write", func() bool {
+		ctx, cancel := context.WithTimeout(s.t.Context(), 5*time.Second)
+		defer cancel()
+		server := s.Nodes[s.Leader()].Member.Server()
+		if server == nil {
+			return false
+		}
+		_, err := server.Txn(ctx, txn)
+		return err == nil
+	})
+}
+
+func putting(key, value string) *pb.TxnRequest {
+	put := &pb.PutRequest{Key: []byte(key), Value: []byte(value)}
+	return &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: put}}}}
+}
+
+func deleting(key string) *pb.TxnRequest {
+	remove := &pb.DeleteRangeRequest{Key: []byte(key)}
+	return &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: remove}}}}
+}
+
+// awaitCopy waits until a node has set its data aside, and serves a fresh copy.
+func (s *story) awaitCopy(i int) {
+	grouptest.Await(s.t, "the damaged data to be set aside", func() bool { return len(s.aside(i)) > 0 })
+	s.check(i)
+}
+
+func TestNoFlippedBitOfARunningMembersRowIsBelieved(t *testing.T) {
+	s := begin(t, 1)
+	s.apply(putting("gone", "soon"))
+	s.apply(deleting("gone"))
+	s.write(1)
+	server := s.Nodes[0].Member.Server()
+	reads := map[string]func() (string, error){
+		"etcd's range": func() (string, error) {
+			reply, err := server.Range(t.Context(), &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("z"), Serializable: true})
+			return fmt.Sprint(reply.GetKvs()), err
+		},
+		"a transaction's range": func() (string, error) {
+			tx := server.Read(etcdgroup.Brief)
+			defer tx.End()
+			found, err := tx.Range([]byte("a"), []byte("z"), etcdgroup.RangeOptions{})
+			return fmt.Sprint(found), err
+		},
+		"the changes": func() (all string, err error) {
+			tx := server.Read(etcdgroup.Lengthy)
+			defer tx.End()
+			err = server.Changes(tx, 2, tx.Revision(), func(c etcdgroup.Change) error { all += fmt.Sprint(c); return nil })
+			return all, err
+		},
+	}
+	rows, want := s.rows(0, schema.Key), map[string]string{}
+	for name, read := range reads {
+		var err error
+		want[name], err = read()
+		s.must(err)
+	}
+	for _, row := range rows {
+		s.flipEach(0, row, func(bit int) {
+			for name, read := range reads {
+				got, err := read()
+				if refused := errors.Is(err, etcdgroup.ErrCorrupt) || errors.Is(err, etcdgroup.ErrRestoring); !refused && got != want[name] {
+					t.Fatalf("with bit %d of %q flipped, %s gives %s (%v), and not %s", bit, row, name, got, err, want[name])
+				}
+			}
+		})
+	}
+	// There is no other member to copy from, so this one has gone on serving.
+	s.write(1)
+	s.check(0)
+}
+
+func TestNoFlippedBitOfAStoppedMembersRowIsBelieved(t *testing.T) {
+	s := begin(t, 3)
+	s.apply(putting("gone", "soon"))
+	s.apply(deleting("gone"))
+	s.awaitApplied(0)
+	changes := s.rows(0, schema.Key)
+	rows := append(s.rows(0, schema.Members), changes[0], changes[len(changes)-1])
+	s.stop(0, 1, 2)
+	s.must(etcdgroup.InspectDatabase(s.dir(0)))
+	rows = append(rows, []byte("consistent_index\x00\x00\x00\x00\x00\x00\x00"))
+	for _, row := range rows {
+		s.flipEach(0, row, func(bit int) {
+			if etcdgroup.InspectDatabase(s.dir(0)) == nil {
+				t.Fatalf("bit %d of %q can flip unseen", bit, row)
+			}
+		})
+	}
+}
+
+// etcd skips every entry up to the one that its database names as applied.
+func TestAMemberWhoseAppliedIndexHasFlippedSkipsNoWrite(t *testing.T) {
+	s := begin(t, 3)
+	s.stop(0, 1, 2)
+	s.flip(2, "member/snap/db", []byte("consistent_index\x00\x00\x00\x00\x00"))
+	s.launch(0, 1, 2)
+	s.check(0, 1, 2)
+	s.write(3)
+	s.awaitApplied(2)
+	s.check(2)
+}
+
+// Each member decides a condition from its own disk.
+func TestAFollowerThatMeetsADamagedRevisionIsCopiedAfresh(t *testing.T) {
+	s := begin(t, 3)
+	victim := (s.Leader() + 1) % 3
+	s.awaitApplied(victim)
+	found, err := s.Nodes[victim].Member.Server().Range(t.Context(), &pb.RangeRequest{Key: key(0), Serializable: true})
+	s.must(err)
+	// A key is followed by the tag and value of the revision that created it, and those of the one that last wrote it.
+	revision := found.Kvs[0].ModRevision
+	s.flipRunning(victim, append(key(0), 2<<3, byte(found.Kvs[0].CreateRevision), 3<<3, byte(revision)))
+
+	txn := putting(string(key(s.acked)), string(value(s.acked)))
+	txn.Compare = []*pb.Compare{{Key: key(0), Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: revision}}}
+	s.apply(txn)
+	s.acked++
+	s.awaitCopy(victim)
+}
+
+// A copy of a damaged disk would be a second witness against the sound one.
+func TestADamagedLeaderIsNotCopied(t *testing.T) {
+	t.Parallel()
+	for name, restarts := range map[string]bool{"while it runs": false, "after a power cut": true} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, 3)
+			s.Stop(2)
+			var writers sync.WaitGroup
+			for range 100 {
+				writers.Go(func() {
+					for range etcdgroup.CatchUpEntries/100 + 5 {
+						s.apply(deleting("absent"))
+					}
+				})
+			}
+			writers.Wait()
+			leader := s.Leader()
+			if restarts {
+				s.Stop(1 - leader)
+				ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+				defer cancel()
+				s.etcd(leader).Txn(ctx, deleting("absent")) // It fails, and leaves this log the longest.
+				s.Stop(leader)
+				s.flip(leader, "member/snap/db", value(1))
+				s.launch(0, 1)
+			} else {
+				s.flipRunning(leader, value(1))
+			}
+			s.Launch(2)
+			s.check(2, 1-leader)
+			if len(s.aside(2)) > 0 || len(s.aside(1-leader)) > 0 {
+				t.Error("a member with a sound disk gave up its data")
+			}
+		})
+	}
+}
+
+func TestDamageThatHasBeenReplacedIsHarmless(t *testing.T) {
+	s := begin(t, 3)
+	s.apply(putting("x", "replaced by and by"))
+	s.apply(putting("x", "the latest"))
+	s.awaitApplied(0)
+	s.stop(0, 1, 2)
+	s.flip(0, "member/snap/db", []byte("replaced by and by"))
+	s.wipe(1)
+	s.wipe(2)
+	s.launchAlone(0)
+	_, err := etcdgroup.Recover(t.Context(), s.Nodes[0].Client, s.ID, s.Plan().Addrs())
+	s.must(err)
+	s.launch(1, 2)
+	s.check(0, 1, 2)
+
+	server := s.Nodes[0].Member.Server()
+	tx := server.Read(etcdgroup.Lengthy)
+	defer tx.End()
+	if err := server.Changes(tx, 1, tx.Revision(), func(etcdgroup.Change) error { return nil }); !errors.Is(err, etcdgroup.ErrCompacted) {
+		t.Errorf("reading the damaged history: %v", err)
+	}
+}
+
+func TestAnOnlyVoterServesWhatIsSound(t *testing.T) {
+	s := begin(t, 1)
+	s.Stop(0)
+	s.flip(0, "member/snap/db", value(1))
+	s.Restart(0)
+	for n, want := range []error{nil, etcdgroup.ErrCorrupt, nil} {
+		if _, err := s.Nodes[0].Member.Server().Range(t.Context(), &pb.RangeRequest{Key: key(n)}); !errors.Is(err, want) {
+			t.Errorf("reading %s: %v", key(n), err)
+		}
+	}
+	s.write(1)
+}
+
+func TestADatabaseThatIsCompactedUpToADeletionIsSound(t *testing.T) {
+	s := begin(t, 1)
+	s.apply(putting("gone", "soon"))
+	s.apply(deleting("gone"))
+	_, err := s.etcd(0).Compact(t.Context(), &pb.CompactionRequest{Revision: s.etcd(0).KV().Rev(), Physical: true})
+	s.must(err)
+	s.Stop(0)
+	s.must(etcdgroup.InspectDatabase(s.dir(0)))
+	s.flip(0, "member/snap/db", []byte("finishedCompactRev\x00\x00\x00\x00\x00"))
+	if err := etcdgroup.InspectDatabase(s.dir(0)); err == nil || !strings.Contains(err.Error(), "compacted") {
+		t.Errorf("with a compaction far in the future: %v", err)
+	}
+}

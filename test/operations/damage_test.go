@@ -1,0 +1,126 @@
+package operations
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/catalog"
+	"coppice.dev/coppice/internal/cluster/etcdgroup"
+	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
+	"coppice.dev/coppice/internal/git/gittest"
+	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/test/devcluster"
+)
+
+// leaderHolding returns a group's leader and its database, once that file holds a text. etcd writes it a moment late.
+func (s *site) leaderHolding(group int, text []byte) (leader *devcluster.Node, path string, data []byte) {
+	name := s.awaitStatus("health", healthy).Groups[group].Leader
+	leader = s.Nodes[slices.IndexFunc(s.Nodes, func(n *devcluster.Node) bool { return n.Name == name })]
+	path = filepath.Join(leader.Dir, "groups", etcdgroup.Name(etcdgroup.Group(group)), "member/snap/db")
+	s.await("the database to hold "+string(text), func() bool {
+		data, _ = os.ReadFile(path)
+		return bytes.Contains(data, text)
+	})
+	return leader, path, data
+}
+
+// pushNewCommit pushes a new commit until it is acknowledged, and returns its id.
+func (s *site) pushNewCommit(author *gittest.Repo, node int, ref string) string {
+	author.Write("file", fmt.Appendln(nil, time.Now()))
+	tip := author.Commit()
+	s.await("a push to "+ref, func() bool {
+		_, err := author.Try(nil, "push", s.GitURL(node, "author", devcluster.Repo), "HEAD:"+ref)
+		return err == nil
+	})
+	return tip
+}
+
+// requireListed requires the first full listing that a node gives to have some tips, by their refs.
+func (s *site) requireListed(reader *gittest.Repo, node int, tips map[string]string) {
+	s.t.Helper()
+	var listed []byte
+	s.await("a listing", func() bool {
+		var err error
+		listed, err = reader.Try(nil, "ls-remote", s.GitURL(node, "reader", devcluster.Repo)+"/~")
+		return err == nil
+	})
+	for ref, tip := range tips {
+		if !strings.Contains(string(listed), tip+"\t"+ref) {
+			s.t.Fatalf("%s was acknowledged at %s, and the listing is:\n%s", ref, tip, listed)
+		}
+	}
+}
+
+// The damaged name belongs to another shard, so a scan that believed it would pass over the record, and a worker would
+// take its pack for an orphan.
+func TestABranchOutlivesAFlippedBitInOneCopyOfItsName(t *testing.T) {
+	s := open(t, "--nodes=6", "--grace=2s")
+	author, key := gittest.New(t), refstore.Key{Kind: refstore.KindRef, Repo: 1, Name: "refs/heads/a-quiet-branch"}
+	tips := map[string]string{key.Name: s.pushNewCommit(author, 0, key.Name)}
+	shardOf := func(key refstore.Key) int { return 1 + int(key.Slot())*2/cluster.Slots }
+	damaged := key
+	for at := len("refs/heads/"); shardOf(damaged) == shardOf(key); at++ {
+		damaged.Name = key.Name[:at] + string(key.Name[at]^1) + key.Name[at+1:]
+	}
+	leader, path, _ := s.leaderHolding(shardOf(key), proto.EncodeKey(key))
+	grouptest.Find(t, path, proto.EncodeKey(key))(proto.EncodeKey(damaged))
+
+	s.await("the damaged copy to be set aside", func() bool {
+		s.requireListed(author, 0, tips)
+		_, err := os.Stat(filepath.Join(leader.Dir, "groups/aside"))
+		return err == nil
+	})
+	s.awaitStatus("the copy to be replaced", func(status catalog.Status) bool {
+		return status.Groups[shardOf(key)].Health == catalog.Healthy
+	})
+	author.Run("clone", "--branch=a-quiet-branch", s.GitURL(1, "reader", devcluster.Repo), t.TempDir())
+}
+
+// A leader that believed the revision would apply a swap that the others refuse, and every later one.
+func TestPushesOutliveALeaderWithAFlippedBitInARevision(t *testing.T) {
+	s := open(t, "--drain=0s")
+	author, tips := gittest.New(t), map[string]string{}
+	push := func(ref string) { tips[ref] = s.pushNewCommit(author, 0, ref) }
+	push("refs/heads/main")
+	push("refs/heads/damaged")
+
+	// A key is followed by the tag and value of the revision that created it, and those of the one that last wrote it.
+	sound := append(proto.EncodeKey(refstore.Key{Kind: refstore.KindRef, Repo: 1, Name: "refs/heads/damaged"}), 2<<3)
+	leader, path, data := s.leaderHolding(1, sound)
+	rest := data[bytes.Index(data, sound)+len(sound):]
+	_, width := binary.Uvarint(rest)
+	sound = append(sound, rest[:width+2]...)
+	damaged := bytes.Clone(sound)
+	damaged[len(damaged)-1] ^= 1
+	grouptest.Find(t, path, sound)(damaged)
+
+	push("refs/heads/damaged")
+	for range 3 {
+		push("refs/heads/main")
+	}
+	s.must(leader.Kill())
+	s.requireListed(author, (slices.Index(s.Nodes, leader)+1)%3, tips)
+}
+
+func TestANewNodeIsNotGivenADamagedRowOfTheCatalog(t *testing.T) {
+	s := open(t, "--drain=0s")
+	author, sound := gittest.New(t), []byte(`{"id":1,"name":"demo"`)
+	tips := map[string]string{"refs/heads/main": s.pushNewCommit(author, 0, "refs/heads/main")}
+	_, path, _ := s.leaderHolding(0, sound)
+	grouptest.Find(t, path, sound)([]byte(`{"id":3`))
+
+	s.add("--roles=gateway")
+	s.awaitStatus("health", healthy)
+	s.requireListed(author, 3, tips)
+	tips["refs/heads/main"] = s.pushNewCommit(author, 3, "refs/heads/main")
+	s.requireListed(author, 0, tips)
+}
