@@ -128,7 +128,8 @@ func describeLoss(group catalog.GroupStatus) string {
 	}
 	switch {
 	case len(present) == 0:
-		return group.Name + " cannot be recovered: no member that answers has its data. Bring one back, or restore a backup."
+		return group.Name + " cannot be recovered: no member that answers has its data. Bring one back, or restore a backup. " +
+			"Failing those, --accept-loss tries any former member that has kept its data, however old."
 	case group.MajorityHasData:
 		return fmt.Sprintf("%s will lose nothing: %s are a majority, and between them have every acknowledged change. "+
 			"That is so unless one of their disks was put back from an older copy, which Coppice cannot tell.",

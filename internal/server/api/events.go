@@ -85,7 +85,8 @@ func (s *server) watch(ctx context.Context, r request, prefix string, changes ch
 		switch {
 		case errors.Is(err, refstore.ErrTooOld):
 			err = gateway.Problemf(http.StatusGone,
-				"updates since your cursor have expired, or were undone by a recovery: watch again without it, then list the refs")
+				"updates since your cursor have expired, or were undone by a recovery or a restore: "+
+					"watch again without it, then list the refs")
 		case errors.Is(err, refstore.ErrBadCursor):
 			err = invalid("that is not a cursor from this stream")
 		}

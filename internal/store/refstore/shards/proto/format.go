@@ -28,6 +28,9 @@ var (
 	// TaskKey is written first by every transaction that copies or purges entries, which tells
 	// readers of the log that no ref has changed.
 	TaskKey = []byte("c/chore")
+	// WriterKey holds a random number, which each run of a member replaces as it first commits swaps. The restore of
+	// a backup gives revisions and terms out again, but never these numbers, so they tell the two histories apart.
+	WriterKey = []byte("c/writer")
 	// DefragKey is the lock that lets one member at a time defragment.
 	DefragKey = []byte("c/defrag")
 )

@@ -22,6 +22,8 @@ type WatchRequest struct {
 	Span
 	From      Mark
 	HeadBytes int
+	// Writer is what WriterKey held at From, in the history that the caller has seen.
+	Writer uint64
 }
 
 // Fields is the message's schema.
@@ -30,6 +32,7 @@ func (q *WatchRequest) Fields(c *message.Codec) {
 	message.Bytes(c, 2, &q.End)
 	message.Int(c, 3, &q.From)
 	message.Int(c, 4, &q.HeadBytes)
+	message.Int(c, 5, &q.Writer)
 }
 
 // Event is a change, and the mark that follows it.
@@ -44,6 +47,8 @@ type WatchReply struct {
 	Next   Mark
 	// RecoveryEpoch is that of the log that the marks are in.
 	RecoveryEpoch uint64
+	// Writer is what WriterKey held at Next, and at the mark of every event.
+	Writer uint64
 	// If Source is set, slots arrived from that shard before the first event, and its log must be
 	// read up to SourceMark first.
 	Source     cluster.ShardID
@@ -61,4 +66,5 @@ func (p *WatchReply) Fields(c *message.Codec) {
 	message.Int(c, 3, &p.RecoveryEpoch)
 	message.Int(c, 4, &p.Source)
 	message.Int(c, 5, &p.SourceMark)
+	message.Int(c, 6, &p.Writer)
 }

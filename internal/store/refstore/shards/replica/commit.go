@@ -47,13 +47,20 @@ func (p *plan) Weight() int { return p.bytes }
 // commit makes one log entry of many swaps, each of which succeeds or fails alone. etcd decides all
 // their conditions before it writes, which is sound because no two share a key.
 func (r *replica) commit(plans []*plan) {
-	tableRev, ops := plans[0].tableRev, make([]*pb.RequestOp, len(plans))
-	for i, p := range plans {
+	tableRev, ops := plans[0].tableRev, make([]*pb.RequestOp, 0, 1+len(plans))
+	if signature := r.signature.Load(); signature != nil {
+		ops = append(ops, signature)
+	}
+	first := len(ops)
+	for _, p := range plans {
 		tableRev = min(tableRev, p.tableRev)
-		ops[i] = &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: p.txn}}
+		ops = append(ops, &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: p.txn}})
 	}
 	began := time.Now()
 	done, err := r.propose(&pb.TxnRequest{Compare: []*pb.Compare{unchanged(proto.TableKey, tableRev)}, Success: ops})
+	if first > 0 && done.GetSucceeded() {
+		r.signature.Store(nil)
+	}
 	commitSeconds.Observe(time.Since(began).Seconds())
 	commitSwaps.Observe(float64(len(plans)))
 	for i, p := range plans {
@@ -64,7 +71,7 @@ func (r *replica) commit(plans []*plan) {
 			p.reply.Verdict = proto.Busy
 		case err != nil:
 			p.reply.Verdict = proto.Unknown
-		case !done.Succeeded || !done.Responses[i].GetResponseTxn().Succeeded:
+		case !done.Succeeded || !done.Responses[first+i].GetResponseTxn().Succeeded:
 			p.reply.Verdict = proto.Overtaken
 		default:
 			p.reply = proto.SwapReply{Verdict: proto.Applied, Version: proto.VersionAt(p.generation, done.Header.Revision)}

@@ -245,6 +245,59 @@ func TestACursorFromBeforeARecoveryIsTooOld(t *testing.T) {
 	}
 }
 
+// A restore gives revisions out again in the same recovery epoch, and Raft's terms too.
+func TestACursorOutlastsAPowerCutAndIsRefusedAfterARestore(t *testing.T) {
+	t.Parallel()
+	for name, restored := range map[string]bool{"a power cut": false, "a restore": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 1, 1, 1)
+			f, node, backup := r.NewFixture(), r.Groups[1].Nodes[0], t.TempDir()
+			restart := func() {
+				r.Restart(1, 0)
+				r.leader(1)
+				f.Store = r.NewClient()
+			}
+			kept := f.Fill("kept", 2)
+			r.Groups[1].Stop(0)
+			if err := os.CopyFS(backup, os.DirFS(node.Dir)); err != nil {
+				t.Fatal(err)
+			}
+			restart()
+			for i := range 8 {
+				f.Set(kept[0].Key, fmt.Sprint("undone-", i))
+			}
+			cursor := f.Now()
+			r.Groups[1].Stop(0)
+			if restored {
+				node.Dir = backup
+			}
+			restart()
+			const later = 24
+			for i := range later {
+				f.Set(kept[1].Key, fmt.Sprint("later-", i))
+			}
+
+			// Each cursor on the way must do too.
+			for i := range later {
+				for c, err := range f.Store.Watch(t.Context(), f.Range(), cursor) {
+					if err == nil && c.Idle() {
+						continue
+					}
+					if restored && errors.Is(err, refstore.ErrTooOld) {
+						return
+					}
+					if restored || err != nil || string(c.Value) != fmt.Sprint("later-", i) {
+						t.Fatalf("event %d is %q, %v", i, c.Value, err)
+					}
+					cursor = c.Cursor
+					break
+				}
+			}
+		})
+	}
+}
+
 func TestBothEndsOfAMigrationMayBeRecoveredAtOnce(t *testing.T) {
 	t.Parallel()
 	for _, knows := range []struct{ source, destination stage }{{unbegun, taken}, {freezing, unbegun}, {following, freezing}} {

@@ -2,11 +2,15 @@ package replica
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
@@ -46,6 +50,8 @@ type replica struct {
 	writers   keyLocks
 	commits   batch.Batcher[*plan]
 	full      atomic.Bool
+	// signature is the write to proto.WriterKey that goes with each commit, until one has been applied.
+	signature atomic.Pointer[pb.RequestOp]
 
 	// scanning admits one page of a long scan at a time.
 	scanning chan struct{}
@@ -62,6 +68,7 @@ func newReplica(id cluster.ShardID, member Member, etcd *etcdgroup.Server, serve
 		writers:  keyLocks{locks: map[refstore.Key]*keyLock{}},
 		scanning: make(chan struct{}, 1), wake: make(chan struct{}, 1),
 	}
+	r.signature.Store(put(proto.WriterKey, proto.AddChecksum(proto.WriterKey, binary.BigEndian.AppendUint64(nil, rand.Uint64()))))
 	r.commits = batch.Batcher[*plan]{
 		MaxInFlight: batch.PipelineDepth, MinGap: minCommitGap,
 		MaxWaiting: maxShardWriters, MaxWeight: commitBytes, Start: batch.InBackground(r.commit),

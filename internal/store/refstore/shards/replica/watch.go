@@ -2,7 +2,9 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"encoding/binary"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster/message"
@@ -24,17 +26,18 @@ func (r *replica) serveWatch(ctx context.Context, in []byte, out *proto.Response
 	if err := r.barrier(ctx); err != nil {
 		return err
 	}
-	reply := &proto.WatchReply{Next: req.From}
+	reply := &proto.WatchReply{Next: req.From, Writer: req.Writer}
 	for deadline := time.Now().Add(proto.WatchPoll); ctx.Err() == nil; {
 		ready, rest := req.From == 0, watchInterval
 		err := r.withSnapshot(lengthy, 0, func(v snapshot) (err error) {
-			if req.From.Rev() > v.rev+1 {
-				return proto.ErrCompacted // it is from a history that a recovery has lost
-			}
 			reply.RecoveryEpoch = v.table.RecoveryEpoch
 			if ready {
 				reply.Next = proto.MarkAt(v.rev+1, 0)
-				return nil
+				reply.Writer, err = v.writerAt(reply.Next)
+				return err
+			}
+			if writer, err := v.writerAt(reply.Next); err != nil || writer != reply.Writer {
+				return cmp.Or(err, errOtherHistory)
 			}
 			ready, err = r.readEvents(v, req, reply)
 			if reply.Next.Rev() <= v.rev {
@@ -54,12 +57,36 @@ func (r *replica) serveWatch(ctx context.Context, in []byte, out *proto.Response
 	return proto.ErrNotNow
 }
 
+// errOtherHistory refuses a mark from a history that a recovery, or the restore of a backup, has undone.
+var errOtherHistory = proto.ErrCompacted
+
+// writerAt returns what proto.WriterKey held at a mark. It is the first key that its revision writes.
+func (v snapshot) writerAt(mark proto.Mark) (uint64, error) {
+	rev := (mark - 1).Rev()
+	if rev > v.rev {
+		return 0, errOtherHistory
+	}
+	stored, written, err := v.at(max(rev, 1)).control(proto.WriterKey)
+	if written == 0 || err != nil {
+		return 0, err
+	}
+	return binary.BigEndian.Uint64(stored), nil
+}
+
 // readEvents adds to the reply from its mark on, and reports whether it should be sent now.
 func (r *replica) readEvents(v snapshot, req proto.WatchRequest, reply *proto.WatchReply) (ready bool, err error) {
 	size := 0
 	reached, err := r.readLog(v, reply.Next.Rev()-1, func(c change) error {
 		if c.number == 0 && size >= proto.PageBytes {
 			return errEnough
+		}
+		if bytes.Equal(c.key, proto.WriterKey) {
+			if len(reply.Events) > 0 {
+				return errEnough // All the events of a reply have one writer.
+			}
+			var err error
+			reply.Writer, err = v.writerAt(proto.MarkAt(c.rev, 1))
+			return err
 		}
 		if bytes.Equal(c.key, proto.MigrationKey) && !c.deleted {
 			m, err := decodeMigration(c.value)

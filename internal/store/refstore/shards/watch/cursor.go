@@ -15,9 +15,16 @@ import (
 type cursor map[cluster.ShardID]place
 
 // place is a mark in the log of one recovery epoch. A recovery may lose the end of a log, and gives its marks out again.
+// So does the restore of a backup, which the writer tells: see proto.WriterKey.
 type place struct {
 	recoveryEpoch uint64
 	mark          proto.Mark
+	writer        uint64
+}
+
+// placeIn returns the place of a mark that a reply has given.
+func placeIn(reply *proto.WatchReply, mark proto.Mark) place {
+	return place{reply.RecoveryEpoch, mark, reply.Writer}
 }
 
 func (c cursor) encode() refstore.Cursor {
@@ -27,6 +34,7 @@ func (c cursor) encode() refstore.Cursor {
 		w.Uint(uint64(id))
 		w.Uint(c[id].recoveryEpoch)
 		w.Uint(uint64(c[id].mark))
+		w.Uint(c[id].writer)
 	}
 	return refstore.Cursor(base64.RawURLEncoding.EncodeToString(w))
 }
@@ -38,7 +46,7 @@ func decodeCursor(text refstore.Cursor) (cursor, error) {
 		return nil, refstore.ErrBadCursor
 	}
 	for range r.Len() {
-		c[cluster.ShardID(r.Uint())] = place{r.Uint(), max(proto.Mark(r.Uint()), proto.MarkAt(1, 0))}
+		c[cluster.ShardID(r.Uint())] = place{r.Uint(), max(proto.Mark(r.Uint()), proto.MarkAt(1, 0)), r.Uint()}
 	}
 	if r.Done() != nil {
 		return nil, refstore.ErrBadCursor

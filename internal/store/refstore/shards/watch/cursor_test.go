@@ -9,7 +9,7 @@ import (
 )
 
 func FuzzCursor(f *testing.F) {
-	f.Add(string(cursor{1: {0, proto.MarkAt(5, 2)}, 7: {1, proto.MarkAt(1, 0)}}.encode()))
+	f.Add(string(cursor{1: {0, proto.MarkAt(5, 2), 9}, 7: {1, proto.MarkAt(1, 0), 0}}.encode()))
 	f.Fuzz(func(t *testing.T, text string) {
 		c, err := decodeCursor(refstore.Cursor(text))
 		if err != nil {

@@ -60,12 +60,12 @@ func (w *Watcher) muxFor(s *conn.Shard, r refstore.Range) *mux {
 
 // follow fills a multiplexer from now on, until it has no watchers or a poll fails.
 func (w *Watcher) follow(s *conn.Shard, f *mux, whole refstore.Range) {
-	for from := proto.Mark(0); ; {
+	for from := (place{}); ; {
 		reply, err := pollShard(context.Background(), s, whole, from)
-		if err != nil || from != 0 && !f.add(muxReply{from, reply}) {
+		if err != nil || from.mark != 0 && !f.add(muxReply{from.mark, reply}) {
 			break
 		}
-		from = reply.Next
+		from = placeIn(reply, reply.Next)
 		if len(reply.Events) < muxBacklog {
 			time.Sleep(muxInterval)
 		}
@@ -100,7 +100,8 @@ func (f *mux) latest() ([]muxReply, <-chan struct{}) {
 
 // poll answers as the shard would, or returns nil if it cannot.
 func (f *mux) poll(ctx context.Context, r refstore.Range, from place) *proto.WatchReply {
-	reply, timeout := &proto.WatchReply{RecoveryEpoch: from.recoveryEpoch, Next: from.mark}, time.NewTimer(muxLinger)
+	reply := &proto.WatchReply{RecoveryEpoch: from.recoveryEpoch, Next: from.mark, Writer: from.writer}
+	timeout := time.NewTimer(muxLinger)
 	defer timeout.Stop()
 	for {
 		replies, grown := f.latest()
@@ -108,7 +109,7 @@ func (f *mux) poll(ctx context.Context, r refstore.Range, from place) *proto.Wat
 			return nil
 		}
 		for _, shared := range replies {
-			if shared.RecoveryEpoch != from.recoveryEpoch {
+			if shared.RecoveryEpoch != from.recoveryEpoch || shared.Next > reply.Next && shared.Writer != from.writer {
 				return nil
 			}
 			if shared.Next > reply.Next && extend(reply, shared, r, from.mark) {

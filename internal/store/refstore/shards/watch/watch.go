@@ -81,7 +81,7 @@ func (w *watch) begin(ctx context.Context, from refstore.Cursor) (err error) {
 			if p.err != nil {
 				return p.err
 			}
-			w.cursor[p.shard], w.answered[p.shard] = place{p.reply.RecoveryEpoch, p.reply.Next}, true
+			w.cursor[p.shard], w.answered[p.shard] = placeIn(p.reply, p.reply.Next), true
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -90,8 +90,9 @@ func (w *watch) begin(ctx context.Context, from refstore.Cursor) (err error) {
 }
 
 // pollShard returns the changes to a range from a mark on, or with none the mark of the present.
-func pollShard(ctx context.Context, s *conn.Shard, r refstore.Range, from proto.Mark) (*proto.WatchReply, error) {
-	req, reply := proto.WatchRequest{Span: proto.SpanOf(r), From: from, HeadBytes: r.HeadBytes}, new(proto.WatchReply)
+func pollShard(ctx context.Context, s *conn.Shard, r refstore.Range, from place) (*proto.WatchReply, error) {
+	req := proto.WatchRequest{Span: proto.SpanOf(r), From: from.mark, HeadBytes: r.HeadBytes, Writer: from.writer}
+	reply := new(proto.WatchReply)
 	if err := s.Call(ctx, proto.MethodWatch, message.Encode(req.Fields), reply.Fields); err != nil {
 		return nil, err
 	}
@@ -107,7 +108,7 @@ func (w *watch) poll(ctx context.Context, id cluster.ShardID, from place, maySha
 		p.reply = w.muxFor(s, w.keys).poll(ctx, w.keys, from)
 	}
 	if p.reply == nil {
-		p.reply, p.err = pollShard(ctx, s, w.keys, from.mark)
+		p.reply, p.err = pollShard(ctx, s, w.keys, from)
 	}
 	select {
 	case w.polled <- p:
@@ -126,14 +127,16 @@ func (w *watch) run(ctx context.Context, resumed bool, yield func(refstore.Chang
 		for id := range w.pool.Catalog.State().Shards {
 			if !w.polling[id] {
 				w.polling[id] = true
-				go w.poll(ctx, id, place{w.cursor[id].recoveryEpoch, max(w.cursor[id].mark, proto.MarkAt(1, 0))}, w.answered[id])
+				from := w.cursor[id]
+				from.mark = max(from.mark, proto.MarkAt(1, 0))
+				go w.poll(ctx, id, from, w.answered[id])
 			}
 		}
 		select {
 		case p := <-w.polled:
 			switch {
 			case errors.Is(p.err, proto.ErrCompacted):
-				return fmt.Errorf("%w: shards keep their changes for %v", refstore.ErrTooOld, proto.History)
+				return fmt.Errorf("%w: shards keep their changes for %v, and not across a restore", refstore.ErrTooOld, proto.History)
 			case errors.Is(p.err, refstore.ErrUnavailable) && ctx.Err() == nil:
 				w.polling[p.shard] = false
 			case p.err != nil:
@@ -166,13 +169,13 @@ func (w *watch) deliver(yield func(refstore.Change) bool) (bool, error) {
 			continue
 		}
 		for _, e := range reply.Events {
-			w.cursor[id] = place{reply.RecoveryEpoch, e.Next}
+			w.cursor[id] = placeIn(reply, e.Next)
 			if !yield(refstore.Change{Entry: e.After, Before: e.Before, Cursor: w.cursor.encode()}) {
 				return false, nil
 			}
 		}
 		advanced := w.cursor[id].mark != reply.Next && len(reply.Events) == 0
-		w.cursor[id], w.polling[id] = place{reply.RecoveryEpoch, reply.Next}, false
+		w.cursor[id], w.polling[id] = placeIn(reply, reply.Next), false
 		if advanced && !yield(refstore.Change{Cursor: w.cursor.encode()}) {
 			return false, nil
 		}
