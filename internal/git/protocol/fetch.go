@@ -12,6 +12,8 @@ const (
 	maxFetchBytes = 160 << 20
 	// maxExclusions bounds the names of --shallow-exclude, each of which takes several reads to resolve.
 	maxExclusions = 256
+	// maxURIProtocols is far more than there are.
+	maxURIProtocols = 16
 
 	// InfiniteDepth is the Depth of "git fetch --unshallow".
 	InfiniteDepth = 1<<31 - 1
@@ -80,11 +82,14 @@ func (f *FetchRequest) addArgument(line []byte) (err error) {
 		if len(f.DeepenNot) == maxExclusions {
 			return malformed("the fetch excludes too many refs; give --shallow-exclude at most %d", maxExclusions)
 		}
+		if len(value) > MaxRefNameBytes {
+			return malformed("--shallow-exclude takes the name of a ref, which has at most %d bytes", MaxRefNameBytes)
+		}
 		f.DeepenNot = append(f.DeepenNot, string(value))
 	case "filter":
 		f.Filter = string(value)
 	case "packfile-uris":
-		f.URIProtocols = strings.Split(string(value), ",")
+		f.URIProtocols = strings.SplitN(string(value), ",", maxURIProtocols)
 	default:
 		if !f.setFlag(string(line)) {
 			return malformed("fetch has no argument %.100q", line)

@@ -24,7 +24,8 @@ func (c *Command) LsRefs() (*LsRefsRequest, error) {
 func (l *LsRefsRequest) addArgument(line []byte) error {
 	switch key, value := cutWord(line); string(key) {
 	case "ref-prefix":
-		l.Prefixes = append(l.Prefixes, string(value))
+		// What is left of a long prefix matches no ref either.
+		l.Prefixes = append(l.Prefixes, string(value[:min(len(value), 2*MaxRefNameBytes)]))
 	case "symrefs":
 		l.Symrefs = true
 	case "peel":

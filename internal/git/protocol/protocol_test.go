@@ -180,3 +180,13 @@ func FuzzReplies(f *testing.F) {
 		_, _ = io.Copy(io.Discard, NewSidebandReader(decode(reply), io.Discard))
 	})
 }
+
+func TestAPrefixThatNoRefCanHaveIsCutShort(t *testing.T) {
+	var l LsRefsRequest
+	if err := l.addArgument([]byte("ref-prefix " + strings.Repeat("n", 64_000))); err != nil {
+		t.Fatal(err)
+	}
+	if bytes := len(l.Prefixes[0]); bytes <= MaxRefNameBytes || bytes > 2*MaxRefNameBytes {
+		t.Errorf("%d bytes of it are kept", bytes)
+	}
+}

@@ -40,6 +40,8 @@ type Source interface {
 	Load(ctx context.Context, id object.ID) ([]byte, error)
 	// Long is called when the work turns out to take a while.
 	Long(ctx context.Context) error
+	// Keep is called before memory is taken that lasts as long as the Checkout.
+	Keep(ctx context.Context, bytes int) error
 }
 
 // builder adds the rows of one kind that some trees lack. It goes a level at a time, in batches, and never

@@ -74,7 +74,7 @@ func (c *Checkout) Add(ctx context.Context, source Source, trees []object.ID, bl
 		if k == kindStructure {
 			sizeLimit = math.MaxInt64
 		}
-		if err := c.mark(ctx, roots, sizeLimit); err != nil {
+		if err := c.mark(ctx, source, roots, sizeLimit); err != nil {
 			return err
 		}
 	}
@@ -96,9 +96,9 @@ func (c *Checkout) addresses(to []address, k kind, ids []object.ID) ([]address, 
 func (c *Checkout) errDamaged() error { return fmt.Errorf("%w: %s is damaged", ErrUnavailable, c.path) }
 
 // mark marks the rows that some reach, but for the objects of sizeLimit bytes or more.
-func (c *Checkout) mark(ctx context.Context, roots []address, sizeLimit int64) error {
+func (c *Checkout) mark(ctx context.Context, source Source, roots []address, sizeLimit int64) error {
 	more := int(c.end())/64 + 1 - len(c.marks)
-	if err := budget.Keep(ctx, 8*more); err != nil {
+	if err := source.Keep(ctx, 8*more); err != nil {
 		return err
 	}
 	c.marks = append(c.marks, make([]uint64, more)...)

@@ -39,6 +39,8 @@ const (
 	downloadPermits     = 512
 	bucketPermits       = 512
 	apiPermits          = 64
+	// One credential may have as many streamed requests open as can upload and download at once.
+	streamPermits = uploadPermits + downloadPermits
 
 	// recheckInterval is how long a request may outlive its client or its credential.
 	recheckInterval = 250 * time.Millisecond
@@ -81,6 +83,7 @@ type admission struct {
 
 	node, uploads, downloads, bucket, api *admit.Queues[struct{}]
 
+	streams *admit.Queues[string]
 	buffers *semaphore.Weighted
 }
 
@@ -96,6 +99,7 @@ func newAdmission() *admission {
 		downloads:     admit.NewQueues[struct{}]("download", downloadPermits, maxWaiting),
 		bucket:        admit.NewQueues[struct{}]("bucket", bucketPermits, maxWaiting),
 		api:           admit.NewQueues[struct{}]("api", apiPermits, maxWaiting),
+		streams:       admit.NewQueues[string]("credential_stream", streamPermits, maxWaiting),
 		buffers:       semaphore.NewWeighted(bufferBudgetBytes),
 	}
 }

@@ -7,10 +7,12 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/klauspost/compress/gzip"
 
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/budget"
 )
 
@@ -22,11 +24,12 @@ var bodyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // readBody gives an exchange its input. A short body is read now, before the request is admitted,
 // so that a slow client holds up no one.
-func (g *Gateway) readBody(x *exchange, r *http.Request, control *http.ResponseController) error {
+func (g *Gateway) readBody(ctx context.Context, x *exchange, r *http.Request, control *http.ResponseController) error {
 	body := &pacedReader{
 		allowance: allowance{limit: httpStallLimit, setDeadline: control.SetReadDeadline},
 		r:         r.Body, revoked: x.ticket.revoked,
 	}
+	x.in = body
 	size := r.ContentLength
 	charge := max(0, size-freeBufferedBytes)
 	if size >= 0 && size <= maxBufferedBytes && g.admission.buffers.TryAcquire(charge) {
@@ -41,7 +44,15 @@ func (g *Gateway) readBody(x *exchange, r *http.Request, control *http.ResponseC
 		if _, err := buf.ReadFrom(body); err != nil {
 			return err
 		}
-	} else {
+	}
+	if !x.buffered || x.encoded {
+		began := time.Now()
+		if err := x.admitStream(ctx); err != nil {
+			return err
+		}
+		body.queuedFor(time.Since(began))
+	}
+	if !x.buffered {
 		x.in = bufio.NewReaderSize(body, uploadReadBytes)
 	}
 	switch encoding := r.Header.Get("Content-Encoding"); encoding {
@@ -57,6 +68,14 @@ func (g *Gateway) readBody(x *exchange, r *http.Request, control *http.ResponseC
 	default:
 		return Problemf(http.StatusUnsupportedMediaType, "a request cannot be encoded as %.32q", encoding)
 	}
+}
+
+// admitStream bounds a credential's requests whose size is not known until they have been read (I7). Each may keep
+// its buffers and some MiB before it meets any other queue, and one connection can carry hundreds. This permit comes
+// before all others, and lasts until the request ends.
+func (x *exchange) admitStream(ctx context.Context) (err error) {
+	x.leaveStream, err = x.ticket.gateway.admission.streams.Enter(ctx, x.Who.ID, x.caller(), admit.Bulk)
+	return err
 }
 
 // A request takes about so many bytes of memory for each byte of its lines, until it is answered.

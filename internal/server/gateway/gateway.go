@@ -103,7 +103,9 @@ type exchange struct {
 	encoded bool
 	// releaseInput, if set, gives back the memory of a buffered request.
 	releaseInput func()
-	out          output
+	// leaveStream is set if the request has a permit from admitStream.
+	leaveStream func()
+	out         output
 
 	// stateless is set over HTTP, where each round of a negotiation is a request of its own.
 	stateless bool
@@ -153,6 +155,9 @@ func (x *exchange) releaseShared() {
 func (x *exchange) close() {
 	x.releaseShared()
 	x.out.release()
+	if x.leaveStream != nil {
+		x.leaveStream()
+	}
 }
 
 // finishReading consumes the rest of an HTTP request. If it is answered sooner, Git sends what is

@@ -146,7 +146,7 @@ func (g *Gateway) exchangeHTTP(
 		x.buffered = true
 		return g.advertise(ctx, x, route.service, version)
 	}
-	switch err := g.readBody(x, r, control); {
+	switch err := g.readBody(ctx, x, r, control); {
 	case err != nil && route.service == servicePush:
 		return x.tellOnSideband(err)
 	case err != nil:

@@ -19,6 +19,10 @@ type allowance struct {
 	setDeadline func(time.Time) error
 }
 
+// queuedFor uses up most of the allowance of a client that has had time to send before it was read. So a queue of
+// clients that drip drains quickly, while any other has its bytes ready and earns the allowance back.
+func (a *allowance) queuedFor(wait time.Duration) { a.spent = min(a.spent+wait, a.limit*3/4) }
+
 func (a *allowance) transfer(move func([]byte) (int, error), p []byte) (int, error) {
 	start := time.Now()
 	_ = a.setDeadline(start.Add(a.limit - a.spent)) // It fails only if the transfer will.

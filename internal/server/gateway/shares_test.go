@@ -52,3 +52,35 @@ func TestFewUnfinishedRequestsAreReadFarAndAnotherCredentialsStillIs(t *testing.
 		sending.Wait()
 	})
 }
+
+func TestOneCredentialHasABoundedNumberOfStreamedRequestsOpen(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		const clients, bound = 900, 768
+		wants := "0012command=fetch\n0001" + strings.Repeat("0032want "+s.First.String()+"\n", 200)
+		var read atomic.Int64
+		var sending sync.WaitGroup
+		var conns []net.Conn
+		for range clients {
+			conn := s.open(uploadPack, "Content-Length: 9999999")
+			conns = append(conns, conn)
+			sending.Go(func() {
+				if _, err := io.WriteString(conn, wants); err == nil {
+					read.Add(1)
+				}
+			})
+		}
+		synctest.Wait()
+		if read.Load() != bound {
+			t.Errorf("%d of %d were read into memory", read.Load(), clients)
+		}
+		s.servesAtOnce("refs/heads/short")
+		streamed := io.MultiReader(bytes.NewReader(s.pushOf("refs/heads/x", object.ID{}, "x")))
+		if outcome := s.push("", s.Token(auth.Write), streamed); outcome != "ok" {
+			t.Errorf("another credential's streamed push got %q", outcome)
+		}
+		for _, conn := range conns {
+			conn.Close()
+		}
+		sending.Wait()
+	})
+}

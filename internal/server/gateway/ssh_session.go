@@ -146,6 +146,9 @@ func (c *session) exchange(ctx context.Context, op string, serve func(context.Co
 		err = c.locate(call, c.repo, access)
 	}
 	if err == nil {
+		err = x.admitStream(ctx)
+	}
+	if err == nil {
 		err = x.run(ctx, func(ctx context.Context) error { return serve(ctx, x) })
 	} else if op == opPush {
 		err = x.tellOnSideband(err)

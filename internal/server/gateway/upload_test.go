@@ -55,3 +55,19 @@ func TestAFloodOfExclusionsIsRefusedBeforeAnythingIsRead(t *testing.T) {
 		}
 	})
 }
+
+// Names become keys, which are copied into batches that other requests share.
+func TestANameThatIsTooLongForAnyRefIsNotExcludedAndListsNothing(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		name := "refs/heads/" + strings.Repeat("n", 64_000)
+		fetch := protocol.FetchRequest{Wants: []object.ID{s.First}, DeepenNot: []string{name}}
+		before := s.Cluster.Refs.Counts()
+		if answer := s.command(fetch.Write); !strings.Contains(answer, "at most 512 bytes") || s.Cluster.Refs.Counts() != before {
+			t.Errorf("after %d reads the answer was %.100q", s.Cluster.Refs.Counts().Reads-before.Reads, answer)
+		}
+		listing := protocol.LsRefsRequest{Prefixes: []string{name}}
+		if answer := s.command(func(w *protocol.Writer) { listing.Write(w, nil) }); answer != "0000" {
+			t.Errorf("the listing was %.100q", answer)
+		}
+	})
+}

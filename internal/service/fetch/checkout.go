@@ -139,6 +139,8 @@ type packSource struct {
 
 func (s *packSource) Long(ctx context.Context) error { return s.usage.beLong(ctx) }
 
+func (s *packSource) Keep(ctx context.Context, bytes int) error { return s.usage.keep(ctx, bytes) }
+
 func (s *packSource) Load(ctx context.Context, id object.ID) ([]byte, error) {
 	return s.scope.Load(ctx, id)
 }

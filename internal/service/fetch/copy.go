@@ -1,13 +1,14 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
-	"errors"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/pack"
+	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/limit"
 )
 
@@ -19,14 +20,12 @@ const (
 )
 
 var (
-	// Past maxIDs remembered ids the fetch is refused (I7).
-	maxIDs int64 = 8 << 20
 	// smallSpanEntries is the size up to which a span's ids are always remembered.
 	smallSpanEntries = limit.Of[int64](4096, 8)
 	// Past roomyIDs only small spans are remembered.
 	roomyIDs = limit.Of[int64](1<<20, 64)
-	// Every later entry is looked up in each line that is not remembered, so past this many the ids get
-	// up to half of maxIDs. If the short lines then do not fit, the plan is made again without that.
+	// Every later entry is looked up in each line that is not remembered, so past this many roomyIDs
+	// no longer counts.
 	fewIndexedLines = limit.Of(16, 3)
 )
 
@@ -49,11 +48,11 @@ type copier struct {
 	// thin says that deltas may lean on what is covered. whole says that nothing is.
 	thin, whole bool
 
-	remembered set
-	// extraRoom is how many ids may be remembered of long spans, once many lines are indexed.
-	extraRoom int64
-	indexed   objectdb.Scope
-	isIndexed map[line.ID]bool
+	remembered *idSet
+	indexed    objectdb.Scope
+	isIndexed  map[line.ID]bool
+	// indexedPacks is how many packs a lookup in indexed may search.
+	indexedPacks int
 
 	receipt receipt
 }
@@ -76,15 +75,13 @@ func (s *session) planCopy(ctx context.Context) (*plan, error) {
 	if err := s.includeTagsOfGap(ctx); err != nil {
 		return nil, err
 	}
-	p, err := s.copyGap(ctx, maxIDs/2)
-	if errors.Is(err, errTooLarge) {
-		return s.copyGap(ctx, 0)
-	}
-	return p, err
+	remembered := newIDSet(s.fetcher.scratchDir)
+	p, err := s.copyGap(ctx, remembered)
+	return p, cmp.Or(remembered.close(), err)
 }
 
-func (s *session) copyGap(ctx context.Context, extraRoom int64) (*plan, error) {
-	c := copier{plan: s.newPlan("copy"), usage: s.usage, gap: &s.gap, filter: s.filter, remembered: set{}, extraRoom: extraRoom}
+func (s *session) copyGap(ctx context.Context, remembered *idSet) (*plan, error) {
+	c := copier{plan: s.newPlan("copy"), usage: s.usage, gap: &s.gap, filter: s.filter, remembered: remembered}
 	c.thin, c.whole, c.receipt = s.thin, len(s.gap.covered) == 0, newReceipt(s.wants)
 	if c.whole {
 		c.numbers = nil // The pack will not be thin.
@@ -174,11 +171,8 @@ func (c *copier) addSpan(ctx context.Context, span objectdb.Span, rest int64) er
 	if err != nil {
 		return err
 	}
-	room := roomyIDs
-	if len(c.indexed) >= fewIndexedLines {
-		room = max(room, c.extraRoom)
-	}
-	remember := count <= smallSpanEntries || count <= lookupCost*rest && int64(len(c.remembered))+count <= room
+	roomy := c.remembered.count+count <= roomyIDs || len(c.indexed) >= fewIndexedLines
+	remember := count <= smallSpanEntries || count <= lookupCost*rest && roomy
 	// A blob that is wanted from so long a line is left to addFilteredWants.
 	noBlobs := c.filter == filter{blobs: true} && span.Line.Shared() && count > smallSpanEntries
 	asItLies := c.objects == 0 && c.numbers == nil && (c.filter == filter{} || noBlobs) &&
@@ -213,6 +207,8 @@ func (c *copier) addSpan(ctx context.Context, span objectdb.Span, rest int64) er
 		if onlyRoots {
 			entries = part.pack.RootEntries(ctx, span.After, span.Last)
 		}
+		// The client has read nothing yet. So each entry pays for its own lookups, and size alone spends no budget.
+		budget.Earn(ctx, int(part.Count())*(earnedPerEntry+c.indexedPacks+len(span.Line.Packs)))
 		for e, err := range entries {
 			if err == nil {
 				err = c.usage.spend(ctx)
@@ -230,9 +226,6 @@ func (c *copier) addSpan(ctx context.Context, span objectdb.Span, rest int64) er
 	}
 	if !remember && rest > 0 {
 		c.index(span.Line.ID)
-	}
-	if int64(len(c.remembered)) > maxIDs {
-		return errTooLarge
 	}
 	return nil
 }
@@ -263,6 +256,7 @@ func (c *copier) index(id line.ID) {
 		c.isIndexed = map[line.ID]bool{}
 	}
 	c.indexed, c.isIndexed[id] = append(c.indexed, span), true
+	c.indexedPacks += len(span.Line.Packs)
 }
 
 func (c *copier) addEntry(ctx context.Context, e objectdb.Entry, remember bool) error {
@@ -280,7 +274,9 @@ func (c *copier) addEntry(ctx context.Context, e objectdb.Entry, remember bool) 
 		}
 	}
 	if remember || excluded {
-		c.remembered.add(e.ID)
+		if err := c.remember(e.ID); err != nil {
+			return err
+		}
 	}
 	base, usable, err := c.baseOf(ctx, e, remember)
 	if err != nil {
@@ -292,11 +288,16 @@ func (c *copier) addEntry(ctx context.Context, e objectdb.Entry, remember bool) 
 		return nil
 	}
 	if remember && !base.IsZero() {
-		c.remembered.add(base)
-		delete(c.receipt.awaited, base)
+		err = c.remember(base)
 	}
 	c.copyEntry(e, base)
-	return nil
+	return err
+}
+
+// remember notes an object that the client will have, and that must not be sent from now on.
+func (c *copier) remember(id object.ID) error {
+	delete(c.receipt.awaited, id)
+	return c.remembered.add(id)
 }
 
 // baseOf reports whether the client can use an entry as it is stored. It reads the id of the entry's

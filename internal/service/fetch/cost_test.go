@@ -271,6 +271,69 @@ func TestMirrorOfLongLinesLeavesRoomForTheShortOnes(t *testing.T) {
 	w.newClone().fetchRefs(w.refs("refs/")...)
 }
 
+// A mirror is the backup of a repository, however many objects its branches have together, or repeat of each other.
+func TestAMirrorMayHaveMoreIDsThanFitInMemory(t *testing.T) {
+	const inMemory = 400
+	w := newWorld(t, 0)
+	base := w.edit(trunk, "README", 0)
+	for i := range inMemory {
+		w.commit(fmt.Sprint("refs/heads/topic-", i), pushtest.Files{"own": fmt.Sprint(i), "repeated": fmt.Sprint("r", i%150)}, base)
+	}
+	fetch.SetCopyMemory(t, inMemory)
+	w.newClone().fetchRefs(w.refs("refs/")...)
+
+	w.fetcher = fetch.New(w.Store, fetch.Config{ScratchDir: filepath.Join(t.TempDir(), "missing")})
+	if _, err := w.ask(&protocol.FetchRequest{Wants: w.listed(w.refs("refs/")...), Done: true}); err == nil {
+		t.Error("with nowhere to put its ids, the mirror was served all the same")
+	}
+}
+
+// addFiles pushes a commit that has so many new files, and no others.
+func (w *world) addFiles(ref string, count int, parents ...object.ID) object.ID {
+	files := pushtest.Files{}
+	for i := range count {
+		files[fmt.Sprint(i)] = fmt.Sprint(ref, parents, i)
+	}
+	return w.push(ref, w.author.CommitTree(w.author.Tree(files), parents...), parents...)
+}
+
+// The budget and the history are a thousandth of their real size. So trunk has 24 million objects, in the 20 packs
+// that compaction leaves, and 4 million more come after them.
+func TestSizeAloneDoesNotSpendTheBudgetOfAClone(t *testing.T) {
+	const scale = 1024
+	for name, grow := range map[string]func(w *world, tip object.ID){
+		"on trunk": func(w *world, tip object.ID) { w.addFiles(trunk, 4200, tip) },
+		"on trunk, after a force-push": func(w *world, tip object.ID) {
+			w.addFiles(trunk, 1, tip)
+			w.addFiles(trunk, 4200, w.addFiles(trunk, 2, tip))
+		},
+		"on branches": func(w *world, tip object.ID) {
+			for i := range 100 {
+				w.addFiles(fmt.Sprint("refs/heads/topic-", i), 40, tip)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 0)
+			tip := w.addFiles(trunk, 1200)
+			for range 19 {
+				tip = w.addFiles(trunk, 1200, tip)
+			}
+			grow(w, tip)
+
+			limits := budget.Fetch
+			limits.WorkBytes /= scale
+			ctx, spending := budget.Start(t.Context(), budget.Request{Limits: limits})
+			defer spending.End()
+			args := &protocol.FetchRequest{Wants: w.listed(w.refs("refs/")...), ThinPack: true, Done: true}
+			if _, err := w.fetcher.ServeV2(ctx, io.Discard, w.request(args)); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
 func TestDistanceAloneDoesNotSpendTheBudgetOfAShallowFetch(t *testing.T) {
 	w := newWorld(t, 0)
 	old := w.edit(trunk, "README", 0)

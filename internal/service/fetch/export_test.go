@@ -21,6 +21,12 @@ func SetCopyMemory(t *testing.T, ids int64) {
 	setLimit(t, &fewIndexedLines, 1)
 }
 
+// SetLargePlanItems sets how many items make a plan large, and has every plan moved to a file.
+func SetLargePlanItems(t *testing.T, items int) {
+	setLimit(t, &largePlanItems, items)
+	setLimit(t, &maxKeptPieces, 0)
+}
+
 // SetResendAllowance sets how many bytes a walk sends before it finds out whether the client has them.
 func SetResendAllowance(t *testing.T, bytes int64) { setLimit(t, &resendAllowanceBytes, bytes) }
 

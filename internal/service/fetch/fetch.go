@@ -223,10 +223,10 @@ func (s *session) plan(ctx context.Context) (p *plan, err error) {
 	}
 	err = s.flushIndex(ctx)
 	if err == nil {
-		err = p.dropNumbers(ctx)
+		err = p.spillIfLarge(ctx, s.usage, s.fetcher.scratchDir)
 	}
 	if err == nil {
-		err = p.spillIfLarge(ctx, s.fetcher.scratchDir)
+		err = s.usage.settle(ctx, p.dropNumbers())
 	}
 	if err != nil {
 		p.close()

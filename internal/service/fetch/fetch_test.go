@@ -13,6 +13,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/checkout"
@@ -23,6 +25,8 @@ import (
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/admit"
+	"coppice.dev/coppice/internal/support/budget"
 )
 
 const topic = "refs/heads/topic"
@@ -324,6 +328,58 @@ func TestLargePlansMakeWayAndGiveBackTheirPermits(t *testing.T) {
 			t.Errorf("request %d made way %d times, and its result was %+v", i, madeWay, served)
 		}
 		leave()
+	}
+}
+
+// A fetch with many wants has its permit for kept memory before it waits to be a large planner. If a planner waited
+// for such a permit, they would wait for each other.
+func TestAFetchThatWaitsForMemoryIsNoLongerAPlanner(t *testing.T) {
+	const hugeKeptBytes, credentialPermits = 16 << 20, 2
+	w := newWorld(t, 0)
+	old := w.edit(trunk, "README", 0)
+	tip := w.addFiles(trunk, 100, old)
+	fetch.SetLargePlanItems(t, 32)
+	for name, args := range map[string]protocol.FetchRequest{
+		"offsets":  {Haves: []object.ID{old}, Filter: "blob:limit=1m", ThinPack: true, OfsDelta: true},
+		"a walk":   {Haves: []object.ID{old}, Shallows: []object.ID{old}},
+		"checkout": {Shallows: slices.Repeat([]object.ID{old}, 32), Depth: 1},
+	} {
+		args.Wants, args.Done = []object.ID{tip}, true
+		caller, waiting := admit.Caller{Credential: name}, make(chan bool, 16)
+		// start returns a fetch that has kept some memory.
+		start := func(args protocol.FetchRequest, keptBytes int) (serve func() error) {
+			ctx, spending := budget.Start(t.Context(), budget.Request{Caller: caller, Limits: budget.Fetch})
+			must(0, budget.Keep(ctx, keptBytes))
+			spending.BeforeWait = func(context.Context) error {
+				waiting <- true
+				return nil
+			}
+			return func() error {
+				defer spending.End()
+				request := w.request(&args)
+				request.Caller = caller
+				_, err := w.fetcher.ServeV2(ctx, io.Discard, request)
+				waiting <- false
+				return err
+			}
+		}
+		var wide []func() error
+		var all errgroup.Group
+		for range credentialPermits {
+			wide = append(wide, start(protocol.FetchRequest{Wants: slices.Repeat(args.Wants, 32), Done: true}, hugeKeptBytes+1))
+		}
+		for range credentialPermits {
+			all.Go(start(args, hugeKeptBytes))
+			if waited := <-waiting; !waited {
+				t.Fatalf("with %s, a fetch ended without waiting for memory", name)
+			}
+		}
+		for _, serve := range wide {
+			all.Go(serve)
+		}
+		if err := all.Wait(); err != nil {
+			t.Errorf("with %s: %v", name, err)
+		}
 	}
 }
 

@@ -7,8 +7,8 @@ import (
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
-	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/wire"
 )
 
 // Stored deltas name their bases by id. To complete a thin pack, Git in a partial clone fetches lazily every
@@ -17,7 +17,7 @@ import (
 // comes with it is named by offset. For that the plan notes each entry's length and the number of its base,
 // and the sender notes where each entry starts.
 
-// maxNumberedEntries bounds a pack with offsets, at about 60 bytes an entry while it is planned and 16 while it
+// maxNumberedEntries bounds a pack with offsets, at about 60 bytes an entry while it is planned and 12 while it
 // is sent (I7). A larger one is not thin.
 var maxNumberedEntries = limit.Of(1<<20, 48)
 
@@ -32,32 +32,27 @@ func (s *session) newPlan(method string) *plan {
 	return p
 }
 
-// link describes one entry of a pack with offsets.
-type link struct {
-	// base, unless it is zero, is the number of the entry that this one is a delta against.
-	base uint32
-	// bytes is the length of a stored entry.
-	bytes uint32
-}
-
-// number notes the next entry, if the client needs offsets.
+// number notes the next entry, if the client needs offsets. Its link is two varints: the number of the entry that it is
+// a delta against, or zero, and its length if it is stored.
 func (p *plan) number(id, base object.ID, bytes int64) {
 	if p.numbers != nil {
-		p.links = append(p.links, link{p.numbers[base], uint32(bytes)})
-		p.numbers[id] = uint32(len(p.links))
+		p.links.Uint(uint64(p.numbers[base]))
+		p.links.Int(bytes)
+		p.numbered++
+		p.numbers[id] = p.numbered
 	}
 }
 
-// dropNumbers frees what only planning needs, and has the budget allow for the links and the sender's offsets.
-func (p *plan) dropNumbers(ctx context.Context) error {
+// dropNumbers frees what only planning needs. It returns the size of the links and of the sender's offsets.
+func (p *plan) dropNumbers() (keptBytes int) {
 	p.numbers = nil
-	return budget.Keep(ctx, 16*len(p.links))
+	return len(p.links) + 8*int(p.numbered)
 }
 
 // offsetWriter passes entries on, and rewrites the header of each delta whose base is an earlier entry.
 type offsetWriter struct {
 	out     io.Writer
-	links   []link
+	links   *wire.Reader
 	written int64
 	starts  []int64
 	// distance is how far back the base of the current entry starts. It is zero once the header has gone.
@@ -67,12 +62,12 @@ type offsetWriter struct {
 
 // start begins the next entry, and returns its length if it is stored.
 func (w *offsetWriter) start() int64 {
-	next := w.links[len(w.starts)]
+	base, bytes := w.links.Uint(), w.links.Int()
 	w.starts = append(w.starts, w.written)
-	if next.base > 0 {
-		w.distance, w.header = w.written-w.starts[next.base-1], w.header[:0]
+	if base > 0 {
+		w.distance, w.header = w.written-w.starts[base-1], w.header[:0]
 	}
-	return int64(next.bytes)
+	return bytes
 }
 
 // copyRun sends the entries of a piece one by one.

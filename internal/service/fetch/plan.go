@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/wire"
 )
 
 var (
@@ -33,8 +34,9 @@ type plan struct {
 	pieces []piece
 	// numbers holds each object's place in links, from 1, if deltas are to name their bases by offset (offsets.go).
 	// Once the plan is made, only links are left to say so.
-	numbers map[object.ID]uint32
-	links   []link
+	numbers  map[object.ID]uint32
+	links    wire.Writer
+	numbered uint32
 }
 
 // piece is a run of stored entries, or else one object to encode.
@@ -84,7 +86,7 @@ func (p *plan) write(ctx context.Context, w io.Writer, encoder *encoder) error {
 		}
 	}
 	if p.links != nil {
-		s.offsets = &offsetWriter{out: out, links: p.links, starts: make([]int64, 0, p.objects)}
+		s.offsets = &offsetWriter{out: out, links: wire.NewReader(p.links), starts: make([]int64, 0, p.objects)}
 		s.out = s.offsets
 	}
 	s.sequential = p.copiedBytes > sequentialBytes

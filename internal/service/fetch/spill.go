@@ -48,12 +48,12 @@ func (t *table[T]) number(value T) uint64 {
 }
 
 // spillIfLarge moves the pieces to a file in dir. The caller must close the plan.
-func (p *plan) spillIfLarge(ctx context.Context, dir string) error {
+func (p *plan) spillIfLarge(ctx context.Context, usage *usage, dir string) error {
 	if len(p.pieces) <= maxKeptPieces {
 		return nil
 	}
 	const pieceBytes = 64
-	if err := budget.KeepOnDisk(ctx, pieceBytes*len(p.pieces)); err != nil {
+	if err := usage.keep(ctx, pieceBytes*len(p.pieces)/budget.DiskPerMemory); err != nil {
 		return err
 	}
 	if p.spill == nil {

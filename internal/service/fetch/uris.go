@@ -103,12 +103,13 @@ func (c *copier) repeatAttributesOf(ctx context.Context, linked objectdb.Scope, 
 		if c.remembered.has(id) {
 			continue
 		}
-		if _, found, err := linked.FindEntry(ctx, id); err != nil {
-			return err
-		} else if found {
-			c.remembered.add(id)
-			delete(c.receipt.awaited, id)
+		_, found, err := linked.FindEntry(ctx, id)
+		if found {
 			c.encode(encoding{scope: linked, id: id})
+			err = c.remember(id)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return c.usage.spend(ctx)

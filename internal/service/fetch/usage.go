@@ -41,6 +41,8 @@ type usage struct {
 	items   int
 	// leavePlanners is set while the answer is one of them.
 	leavePlanners func()
+	// owedBytes are kept, and not yet charged to the budget.
+	owedBytes int
 }
 
 // work draws some steps from the request's budget.
@@ -89,10 +91,27 @@ func (s *usage) beLarge(ctx context.Context) error {
 	return err
 }
 
+// keep is budget.Keep, but a large planner pays only when it settles. A request with many ids has a permit for kept
+// memory before it waits to be a planner, so no planner may wait for such a permit.
+func (s *usage) keep(ctx context.Context, bytes int) error {
+	if s.leavePlanners != nil {
+		s.owedBytes += bytes
+		return nil
+	}
+	return budget.Keep(ctx, bytes)
+}
+
+// settle ends the planning, and then keeps what is owed and some bytes more.
+func (s *usage) settle(ctx context.Context, bytes int) error {
+	bytes += s.owedBytes
+	s.release()
+	return budget.Keep(ctx, bytes)
+}
+
 // release lets the next large plan be made.
 func (s *usage) release() {
 	if s.leavePlanners != nil {
 		s.leavePlanners()
 	}
-	s.items, s.leavePlanners = 0, nil
+	s.items, s.leavePlanners, s.owedBytes = 0, nil, 0
 }

@@ -212,8 +212,8 @@ func (w *walker) mayCopy(span objectdb.Span) bool {
 
 // copyPrefix sends such a span as a full clone would be sent it, since it is closed and holds all its bases.
 func (w *walker) copyPrefix(ctx context.Context, span objectdb.Span) error {
-	c := copier{plan: w.plan, usage: w.usage, filter: w.filter, thin: true, remembered: set{}}
-	if err := c.addSpan(ctx, span, 0); err != nil {
+	c := copier{plan: w.plan, usage: w.usage, filter: w.filter, thin: true, remembered: newIDSet(w.encoder.scratchDir)}
+	if err := cmp.Or(c.addSpan(ctx, span, 0), c.remembered.close()); err != nil {
 		return err
 	}
 	sent := w.memory.of(span.Line)
@@ -255,7 +255,7 @@ func (w *walker) sendPosition(ctx context.Context, l *objectdb.Line, at line.Pos
 	if err := w.forgetIfMany(ctx, root); err != nil {
 		return err
 	}
-	return w.spillIfLarge(ctx, w.encoder.scratchDir)
+	return w.spillIfLarge(ctx, w.usage, w.encoder.scratchDir)
 }
 
 // pickRoot picks a root and what it adds to its parents, all of which the client will have by then.

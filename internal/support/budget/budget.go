@@ -179,10 +179,12 @@ func Keep[N int | int64](ctx context.Context, bytes N) error {
 	return b.take(ctx, &b.kept, int64(bytes))
 }
 
+// DiskPerMemory is how many bytes of a temporary file count as one of memory.
+const DiskPerMemory = 16
+
 // KeepOnDisk is Keep for a temporary file.
 func KeepOnDisk[N int | int64](ctx context.Context, bytes N) error {
-	const diskPerMemory = 16
-	return Keep(ctx, bytes/diskPerMemory)
+	return Keep(ctx, bytes/DiskPerMemory)
 }
 
 // Load waits for memory before it calls read, which may use so many bytes. Unless it fails, the caller must
