@@ -18,9 +18,7 @@ None was seen in a run. Each has a test that fails without its fix.
 
 ## Not done
 
-**Fencing at every start.** A node cannot tell that its disk is old, so a rollback has the same gap as a wipe had: a writer must be
-frozen between its pack and its swap, for less than the floors trail, while all its copies are rolled back. Closing it would have
-every restart need the root group, and make slow pushes write their packs again in a rolling restart.
+**Fencing at every start** was left out here, and [done later](bug-frozen-writer-old-disks.md).
 
 **Degraded while any pack is short.** A write that one node missed has a quorum and no more until the next survey. It still
 survives any one minority, and a refill restores what a wipe took. So the status leaves that to the metric.

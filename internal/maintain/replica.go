@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/line"
@@ -14,14 +15,19 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/nodes"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
+
+// A node that is starting waits for a rebuild that gets nowhere for rebuildPatience, as when all start at once.
+// If its disk is empty, it waits for wipedPatience.
+const rebuildPatience, wipedPatience = 3 * time.Second, 20 * time.Second
 
 // ReplicaRebuild has a pack node that has just started fetch the packs that records expect of it and that it
 // lacks. Workers would get to them too; but whoever is about to stop the next node needs to know that
 // it has been done.
 type ReplicaRebuild struct {
 	Self cluster.NodeID
-	// Wiped says that the node came back with an empty disk.
+	// Wiped says that the node came back with an empty disk. Any other may be old, and the node cannot tell.
 	Wiped   bool
 	Catalog cluster.Catalog
 	Refs    refstore.Store
@@ -29,12 +35,21 @@ type ReplicaRebuild struct {
 	Disks   *nodes.Client
 
 	copied atomic.Int64
-	// watermark is zero until the writes that began before the wipe have been fenced.
-	watermark cluster.Epoch
+	// epoch began after the node started, or is zero. Once fenced is set, the writes from before it have been stopped.
+	epoch  cluster.Epoch
+	fenced bool
 }
 
-// Run returns how many packs it fetched, not counting those that were written since the wipe. Under load some
-// of those are always on their way, so they are no sign of progress.
+// Patience is how long the node puts off being ready for a shard or a node that is down.
+func (b *ReplicaRebuild) Patience() time.Duration {
+	if b.Wiped {
+		return wipedPatience
+	}
+	return rebuildPatience
+}
+
+// Run returns how many packs it fetched, not counting those that may have been written since the start. Under load
+// some of those are always on their way, so they are no sign of progress.
 //
 // It scans the records once, unless they are too many to remember: what is written after that is sent to this
 // node as to any other.
@@ -42,9 +57,13 @@ func (b *ReplicaRebuild) Run(ctx context.Context) (copied int64, err error) {
 	unfinished := b.fence(ctx)
 	for more := true; more && err == nil; {
 		var short findings[lineKey]
+		var silent findings[*refdb.Record]
 		_, err = scanAllShards(ctx, b.Refs, b.Catalog.State(), func(r *refdb.Record) error {
-			if r.Kind == refdb.WriteLease && r.Packs[0].Name.Epoch < b.watermark {
-				unfinished = fmt.Errorf("a write to %s may be counting on a copy that was wiped", r.Ref())
+			if b.fenced && r.Kind == refdb.WriteLease && r.Packs[0].Name.Epoch < b.epoch {
+				unfinished = fmt.Errorf("a write to %s may be counting on a copy that this node has lost", r.Ref())
+				if eager.served(r) {
+					silent.add(r)
+				}
 			}
 			lacking, err := b.lacking(ctx, r.Line)
 			if len(lacking) > 0 {
@@ -52,6 +71,8 @@ func (b *ReplicaRebuild) Run(ctx context.Context) (copied int64, err error) {
 			}
 			return err
 		})
+		// Workers would wait a minute for these, whose writer may well have been this node.
+		each(ctx, "remove", silent.items, func(ctx context.Context, r *refdb.Record) error { return b.RefDB.Remove(ctx, r) })
 		// Copies share their fsyncs, and a node that is not ready has nothing better to do.
 		if failed := len(short.items) - eachAtMost(ctx, smallRepairLines, "replica_rebuild", short.items, b.fill); failed > 0 {
 			err = cmp.Or(err, ctx.Err(), fmt.Errorf("%d lines have a pack that no node can give", failed))
@@ -61,19 +82,25 @@ func (b *ReplicaRebuild) Run(ctx context.Context) (copied int64, err error) {
 	return b.copied.Swap(0), cmp.Or(err, unfinished)
 }
 
-// fence stops the writers that counted a copy on the disk that was wiped, and have yet to swap. Their
+// fence stops the writers that counted a copy which the disk may have lost, and that have yet to swap. Their
 // packs would escape the scan, and be published with fewer copies than a quorum (I2). They write again.
+//
+// It gives up soon on a group that is down, since the copying need not wait for it.
 func (b *ReplicaRebuild) fence(ctx context.Context) error {
-	if !b.Wiped || b.watermark != 0 {
+	if b.fenced {
 		return nil
 	}
-	epoch, err := b.Catalog.AdvanceEpoch(ctx)
-	if err != nil {
-		return err
+	ctx, cancel := context.WithTimeout(ctx, timeouts.CatalogCall)
+	defer cancel()
+	if b.epoch == 0 {
+		epoch, err := b.Catalog.AdvanceEpoch(ctx)
+		if err != nil {
+			return err
+		}
+		b.epoch = epoch
 	}
-	if err = FenceWriters(ctx, b.Refs, epoch); err == nil {
-		b.watermark = epoch
-	}
+	err := FenceWriters(ctx, b.Refs, b.epoch)
+	b.fenced = err == nil
 	return err
 }
 
@@ -117,7 +144,7 @@ func (b *ReplicaRebuild) fill(ctx context.Context, key lineKey) error {
 				lost = fmt.Errorf("pack %s of %s: %w", at.Name, key.Ref, failure)
 			} else if failure = b.Disks.CopyTo(ctx, b.Self, at); failure != nil {
 				failures[at.Name] = failure
-			} else if b.watermark == 0 || at.Name.Epoch < b.watermark {
+			} else if at.Name.Epoch < b.epoch {
 				b.copied.Add(1)
 			}
 		}

@@ -91,15 +91,37 @@ func (f *farm) pendingUpdate() refdb.Update {
 	return refdb.Update{From: r, Tip: f.root, Line: r.Line, PendingPack: d, Positions: 1}
 }
 
-func TestAWriterThatWasFrozenThroughAWipeCannotPublishItsPack(t *testing.T) {
+// An old disk has forgotten a copy just as an empty one has. No record names the pack, so no rebuild fetches it.
+func TestAWriterThatWasFrozenWhileADiskWasWipedOrRolledBackCannotPublishItsPack(t *testing.T) {
+	for name, wiped := range map[string]bool{"Wiped": true, "RolledBack": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFarm(t, "abc")
+			update := f.pendingUpdate()
+			update.PendingPack.Close() // It takes no pin, as if it were frozen.
+			update.PendingPack = refdb.CommittedElsewhere(update.PendingPack.Location(), nil)
+			rebuild := f.wipe(f.Refs)
+			rebuild.Wiped = wiped
+			rpctest.Eventually(t, "the node is rebuilt", func() bool { _, err := rebuild.Run(t.Context()); return err == nil })
+			if _, err := f.Store.RefDB.Update(t.Context(), update); !errors.Is(err, refdb.ErrOutdated) {
+				t.Errorf("a swap that counted on the lost copy ended in %v", err)
+			}
+		})
+	}
+}
+
+func TestAReplicaRebuildDropsTheLeaseOfAWriterThatHasFallenSilent(t *testing.T) {
+	t.Parallel()
 	f := newFarm(t, "abc")
 	update := f.pendingUpdate()
-	update.PendingPack.Close() // It takes no pin, as if it were frozen.
-	update.PendingPack = refdb.CommittedElsewhere(update.PendingPack.Location(), nil)
+	rpctest.Eventually(t, "the pending pack has a pin", func() bool {
+		return slices.ContainsFunc(f.records(), func(r *refdb.Record) bool { return r.Kind == refdb.WriteLease })
+	})
+	update.PendingPack.Close()
 	rebuild := f.wipe(f.Refs)
 	rpctest.Eventually(t, "the node is rebuilt", func() bool { _, err := rebuild.Run(t.Context()); return err == nil })
 	if _, err := f.Store.RefDB.Update(t.Context(), update); !errors.Is(err, refdb.ErrOutdated) {
-		t.Errorf("a swap that counted on the wiped disk ended in %v", err)
+		t.Errorf("a swap that counted on the lost copy ended in %v", err)
 	}
 }
 

@@ -14,13 +14,7 @@ import (
 )
 
 const (
-	// rebuildBudget is how long a node that still has its disk puts off being ready, to look for packs that
-	// it missed. That takes a scan of every record, which a rolling restart of a large cluster cannot wait for.
-	rebuildBudget = 10 * time.Second
-	// It waits a little for a shard or a node that is down, as when all start at once; longer, if it is empty.
-	rebuildTimeout = 3 * time.Second
-	wipedTimeout   = 20 * time.Second
-	// Between tries it rests for a quarter of the time that they have been failing, within these bounds.
+	// Between tries a rebuild rests for a quarter of the time that they have been failing, within these bounds.
 	minRebuildPause, maxRebuildPause = 200 * time.Millisecond, 5 * time.Minute
 
 	// wipedMark is a file that is there from before an empty pack store is made until it has been rebuilt.
@@ -40,27 +34,24 @@ func (n *node) noteWiped() error {
 	return nil
 }
 
-// rebuild gets back the packs and index entries that this node should have, so that another's disk can go. If the
-// node is ready before it has every pack, it goes on, and the cluster's status says so.
+// rebuild gets back the packs and index entries that this node should have, so that another's disk can go (I8). It
+// waits for as long as that is getting somewhere. If not, the node becomes ready and goes on trying, and the cluster's
+// status says so.
 func (n *node) rebuild(running context.Context) error {
 	if !n.cfg.Roles.Has(cluster.RolePacks) || n.catalog.Newcomer() {
 		return os.RemoveAll(n.path(wipedMark))
 	}
-	ctx, timeout := running, wipedTimeout
-	if !n.wiped {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(running, rebuildBudget)
-		defer cancel()
-		timeout = rebuildTimeout
+	rebuild := &maintain.ReplicaRebuild{
+		Self: n.self, Wiped: n.wiped, Catalog: n.catalog, Refs: n.refs, RefDB: n.refDB, Disks: n.packNodes,
 	}
-	waiting, stopWaiting := context.WithCancel(ctx)
+	waiting, stopWaiting := context.WithCancel(running)
 	n.rebuilding.Store(true)
 	n.background(func(ctx context.Context) {
 		defer stopWaiting()
-		n.fetchPacks(ctx, timeout, stopWaiting)
+		n.fetchPacks(ctx, rebuild, stopWaiting)
 	})
 	<-waiting.Done()
-	n.indexServer.Load().AwaitReady(ctx, timeout) // The index of commits is slow to rebuild.
+	n.indexServer.Load().AwaitReady(running, rebuild.Patience()) // The index of commits is slow to rebuild.
 	return running.Err()
 }
 
@@ -70,11 +61,8 @@ func (n *node) stillRebuilding() bool {
 	return n.rebuilding.Load() || n.cfg.Roles.Has(cluster.RolePacks) && (entries == nil || !entries.Drained())
 }
 
-// fetchPacks tries until this node lacks no pack. It calls stalled once it has got nowhere for the timeout.
-func (n *node) fetchPacks(ctx context.Context, timeout time.Duration, stalled func()) {
-	rebuild := maintain.ReplicaRebuild{
-		Self: n.self, Wiped: n.wiped, Catalog: n.catalog, Refs: n.refs, RefDB: n.refDB, Disks: n.packNodes,
-	}
+// fetchPacks tries until this node lacks no pack. It calls stalled once the rebuild's patience has run out.
+func (n *node) fetchPacks(ctx context.Context, rebuild *maintain.ReplicaRebuild, stalled func()) {
 	var failingSince time.Time
 	for pause := time.Duration(0); wait.For(ctx, pause); {
 		copied, err := rebuild.Run(ctx)
@@ -90,7 +78,7 @@ func (n *node) fetchPacks(ctx context.Context, timeout time.Duration, stalled fu
 			return
 		}
 		failing := time.Since(failingSince)
-		if failing > timeout && ctx.Err() == nil {
+		if failing > rebuild.Patience() && ctx.Err() == nil {
 			slog.Info("this node may still lack packs, and will look again", "reason", err)
 			stalled()
 		}

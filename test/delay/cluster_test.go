@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"testing"
@@ -21,6 +22,11 @@ import (
 // startDistant returns a cluster whose nodes have just started again, with every link between them delayed.
 func startDistant(t *testing.T, roundTrip time.Duration) *devcluster.Cluster {
 	c := devcluster.Start(t, "--round-trip="+roundTrip.String())
+	restartBehindProxy(t, c, roundTrip)
+	return c
+}
+
+func restartBehindProxy(t *testing.T, c *devcluster.Cluster, roundTrip time.Duration) *proxy {
 	p := new(proxy)
 	p.setRoundTrip(roundTrip)
 	for _, n := range c.Nodes {
@@ -41,7 +47,7 @@ func startDistant(t *testing.T, roundTrip time.Duration) *devcluster.Cluster {
 	for _, n := range c.Nodes {
 		must(t, n.AwaitReady())
 	}
-	return c
+	return p
 }
 
 func must(t *testing.T, err error) {
@@ -115,5 +121,32 @@ func TestADistantClusterElectsALeaderAndKeepsIt(t *testing.T) {
 		if time.Now().After(deadline) {
 			t.Fatal("no round was free of failures and elections")
 		}
+	}
+}
+
+// The delay makes a modest pack take as long to copy as a few gigabytes would, at a round trip for each MiB.
+func TestANodeWithAnOldDiskIsNotReadyUntilItHasCopiedItsPacks(t *testing.T) {
+	t.Parallel()
+	c := devcluster.Start(t, "--round-trip="+timeouts.MaxRoundTrip.String(), "--drain=0s")
+	p, n := restartBehindProxy(t, c, 0), c.Nodes[2]
+	push := exec.Command("sh", "-ec", `git init -q; git config core.compression 0; head -c 50M /dev/urandom >file; git add file
+		git -c user.name=A -c user.email=a@example.com commit -qm a; git push -q "$0" HEAD:refs/heads/main`,
+		c.GitURL(0, "alice", devcluster.Repo))
+	push.Dir = t.TempDir()
+	push.Env = append(push.Environ(), "GIT_CONFIG_GLOBAL=/dev/null", "GIT_CONFIG_NOSYSTEM=1")
+	must(t, n.Kill()) // So its disk is from before the push.
+	if out, err := push.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+
+	p.setRoundTrip(timeouts.MaxRoundTrip)
+	must(t, n.Restart())
+	for deadline := time.Now().Add(3 * time.Minute); !n.Ready(); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the node is never ready")
+		}
+	}
+	if packs, _ := filepath.Glob(filepath.Join(n.Dir, "packs", "files", "*", "*")); len(packs) == 0 {
+		t.Error("the node says that it is ready, and lacks the pack of an acknowledged push")
 	}
 }
