@@ -113,6 +113,12 @@ type State struct {
 	Repos map[string]*Repo
 }
 
+// Unheard reports whether a node joined after this moment. Ids only rise, so any other that is not in Nodes has left.
+func (s *State) Unheard(id NodeID) bool {
+	_, known := s.Nodes[id]
+	return !known && id > s.LastNode
+}
+
 // Source is a node's copy of the catalog group, for those who only read it.
 type Source interface {
 	// State returns the latest copy, without any network call.

@@ -12,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/packstore/nodes"
 	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
 	"coppice.dev/coppice/internal/store/refstore"
 )
@@ -40,7 +41,8 @@ func newFarm(t *testing.T, zones string) *farm {
 
 func (f *farm) State() *cluster.State {
 	state := f.world.State()
-	state.Replicas, state.Nodes = 3, f.nodes.State().Nodes
+	members := f.nodes.State()
+	state.Replicas, state.Nodes, state.LastNode = 3, members.Nodes, members.LastNode
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	state.Redundancy = f.redundancy
@@ -273,4 +275,37 @@ func TestCopiesThatWereWipedBeforeTheyWereListedDoNotReplaceTheLeavingNodes(t *t
 	if report := f.check(); !report.OK || report.ShortPacks > 0 {
 		t.Errorf("fsck says %+v", report)
 	}
+}
+
+// behind is the catalog of a node that has stopped following the catalog group.
+type behind struct {
+	cluster.Catalog
+	state *cluster.State
+}
+
+func (b behind) State() *cluster.State { return b.state }
+
+// Such a worker still answers the others, and so stays its shards' maintenance owner.
+func TestAWorkerLeavesAloneAPackOnNodesThatItHasYetToHearOf(t *testing.T) {
+	f := newFarm(t, "abc")
+	old := behind{f, f.State()}
+	f.nodes.Add("abc")
+	for _, n := range f.nodes.Nodes[:3] {
+		f.change(n.ID, func(n *cluster.Node) { n.Leaving = true })
+	}
+	f.grow(trunk, 1)
+	before := f.Record(trunk)
+
+	disks := nodes.NewClient(f.nodes.Calls, old, 0)
+	store := f.Gateway(f.Refs, disks).Store
+	f.owner = newShardOwner(New(Config{Catalog: old, Edit: f.edit, Refs: f.Refs, ObjectDB: store, Disks: disks}), 1)
+	f.repairer = newRepairer(f.owner.Worker, 1)
+	f.scanUntil("a scan is over", func() bool { return true })
+	if report := fsck.New(store, disks, old).Check(t.Context(), f.Repo, func(fsck.Report) {}); report.OK || report.LostPacks > 0 {
+		t.Errorf("of a pack that it cannot reach, fsck says %+v", report)
+	}
+	if after := f.Record(trunk); after.Version != before.Version {
+		t.Errorf("trunk's packs went from %+v to %+v", before.Line.Packs, after.Line.Packs)
+	}
+	f.grow(trunk, 1)
 }

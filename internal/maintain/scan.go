@@ -159,7 +159,7 @@ func (scan *shardScan) checkLost(l *line.Line) {
 		}
 		stock := scan.inventory.packs[k.Name]
 		unheard := slices.ContainsFunc(k.Nodes, func(id cluster.NodeID) bool {
-			return listable(scan.state.Nodes[id]) && !scan.inventory.heard[id]
+			return scan.mayAnswer(id) && !scan.inventory.heard[id]
 		})
 		found := stock != nil && len(stock.sound) > 0
 		missing := !found && !unheard && k.Name.Epoch < scan.inventory.epoch

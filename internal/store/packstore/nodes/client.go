@@ -22,6 +22,8 @@ const (
 	deleteGrace = time.Second
 )
 
+var errLeft = errors.New("has left the cluster")
+
 // Client is the packstore.Store of a cluster's pack nodes.
 type Client struct {
 	calls   *rpc.Client
@@ -63,11 +65,15 @@ func (c *Client) load(id cluster.NodeID) *load {
 }
 
 func (c *Client) node(id cluster.NodeID) (cluster.Node, error) {
-	node, ok := c.catalog.State().Nodes[id]
-	if !ok {
-		return node, fmt.Errorf("node %d is not a known member", id)
+	state := c.catalog.State()
+	switch node, known := state.Nodes[id]; {
+	case known:
+		return node, nil
+	case state.Unheard(id):
+		return node, fmt.Errorf("node %d is newer than this node's copy of the catalog", id)
+	default:
+		return node, fmt.Errorf("node %d %w", id, errLeft)
 	}
-	return node, nil
 }
 
 // call makes a call that should be quick.

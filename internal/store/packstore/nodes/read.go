@@ -69,7 +69,7 @@ func (c *Client) readChunk(
 // mayHave reports whether a node whose answer failed has neither said that it has no sound copy, nor been
 // given up on.
 func (a answer) mayHave(failure error) bool {
-	givenUp := a.from.ID == 0 || a.from.Dead
+	givenUp := errors.Is(failure, errLeft) || a.from.Dead
 	return !givenUp && !errors.Is(failure, packstore.ErrGone) && !errors.Is(failure, packstore.ErrDamaged)
 }
 

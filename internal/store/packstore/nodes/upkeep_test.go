@@ -333,3 +333,14 @@ func TestAScrubGoesOnPastACopyThatItCannotOpenAndDoesNotMarkIt(t *testing.T) {
 		t.Error("the scrub did not mark just the damaged copy")
 	}
 }
+
+func TestANodeThatHasLeftHasNoCopyButOneThatIsNotKnownYetMay(t *testing.T) {
+	c := start(t, "ab", 1)
+	c.Update(func(s *cluster.State) { delete(s.Nodes, 2) })
+	for id, lost := range map[cluster.NodeID]bool{2: true, 3: false} {
+		at := packstore.Location{Name: packstore.NewName(1, 7, 1), Size: 1, Nodes: []cluster.NodeID{id}}
+		if _, err := c.Packs.ReadBlocks(t.Context(), at, 0, 1); err == nil || packstore.NoCopy(err) != lost {
+			t.Errorf("a read from node %d gave %v", id, err)
+		}
+	}
+}

@@ -83,6 +83,7 @@ func (c *Cluster) Add(zones string) {
 			n := &Node{ID: id, Dir: c.t.TempDir(), Port: rpctest.NewPort(c.t), cluster: c}
 			c.Nodes = append(c.Nodes, n)
 			c.t.Cleanup(n.Stop)
+			state.LastNode = id
 			state.Nodes[n.ID] = cluster.Node{
 				ID: n.ID, Name: fmt.Sprint("n", n.ID), Zone: string(zone), Roles: cluster.RolePacks, Addr: n.Addr,
 			}
