@@ -32,11 +32,17 @@ const (
 	methodDelete rpc.Method = "packs.delete" // nameList
 )
 
-// These are rare, and take a Location as JSON.
+// These are rare, and take JSON.
 const (
-	methodCopy   rpc.Method = "packs.copy"
-	methodVerify rpc.Method = "packs.verify"
+	methodCopy   rpc.Method = "packs.copy"   // copyRequest
+	methodVerify rpc.Method = "packs.verify" // packstore.Location
 )
+
+type copyRequest struct {
+	packstore.Location
+	// Own says that the node is asking itself, as its replica rebuild does.
+	Own bool
+}
 
 func init() {
 	rpc.RegisterError("packs.gone", packstore.ErrGone)

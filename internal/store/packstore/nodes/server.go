@@ -18,6 +18,8 @@ const maxListCopies = 1 << 16
 // maxPackBytes is as much as 32 bits can number the blocks of.
 const maxPackBytes = packstore.BlockBytes << 32
 
+var errLeaving = errors.New("it is leaving the cluster, and takes no new packs")
+
 type server struct {
 	disk  *Disk
 	peers *Client
@@ -34,11 +36,14 @@ func Serve(calls *rpc.Server, disk *Disk, peers *Client) {
 	calls.Handle(methodList, s.list)
 	calls.Handle(methodStat, s.stat)
 	calls.Handle(methodDelete, s.delete)
-	rpc.HandleJSON(calls, methodCopy, func(ctx context.Context, at packstore.Location) (struct{}, error) {
-		err := s.copy(ctx, at)
+	rpc.HandleJSON(calls, methodCopy, func(ctx context.Context, req copyRequest) (struct{}, error) {
+		if !req.Own && s.leaving() {
+			return struct{}{}, errLeaving
+		}
+		err := s.copy(ctx, req.Location)
 		if errors.Is(err, errSomeSilent) {
 			// Repair is wanted just when copies are lost, so here a majority's word is not enough.
-			err = unavailable("no copy of pack "+at.Name.String()+" can be read", []error{errSomeSilent})
+			err = unavailable("no copy of pack "+req.Name.String()+" can be read", []error{errSomeSilent})
 		}
 		return struct{}{}, err
 	})
@@ -61,7 +66,14 @@ func decoded(serve func(request) ([]byte, error)) rpc.Handler {
 	}
 }
 
+// leaving reports whether this node knows that it is being removed. From then on it takes no pack from another node,
+// whose catalog may be old. So whatever it did take was begun before the fence of its drain (I2).
+func (s server) leaving() bool { return s.peers.catalog.State().Nodes[s.peers.self].Leaving }
+
 func (s server) put(req request) ([]byte, error) {
+	if s.leaving() {
+		return nil, errLeaving
+	}
 	err := s.disk.put(req.name, req.size, req.checksummed)
 	if err == nil {
 		s.peers.receipts.add(req.name, s.peers.self)
@@ -70,6 +82,9 @@ func (s server) put(req request) ([]byte, error) {
 }
 
 func (s server) append(req request) ([]byte, error) {
+	if req.first == 0 && len(req.checksummed) > 0 && s.leaving() {
+		return nil, errLeaving
+	}
 	return nil, s.disk.append(upload{name: req.name, id: req.upload}, req.first, req.checksummed)
 }
 

@@ -57,14 +57,14 @@ func (c *Client) DeleteOn(ctx context.Context, id cluster.NodeID, names ...packs
 
 // Verify has a node read all of its copy. A bad one gives packstore.ErrGone or packstore.ErrDamaged.
 func (c *Client) Verify(ctx context.Context, id cluster.NodeID, at packstore.Location) error {
-	return c.ask(ctx, id, methodVerify, at)
+	return c.ask(ctx, id, methodVerify, at, at.Size)
 }
 
 // CopyTo returns once a node has a sound and durable copy of a pack, under the same name. The node
 // fetches it from at.Nodes, if it needs to. It gives packstore.ErrGone only if every one of those says so, and
 // packstore.ErrDamaged only if the node has a damaged copy that it cannot replace.
 func (c *Client) CopyTo(ctx context.Context, id cluster.NodeID, at packstore.Location) error {
-	return c.ask(ctx, id, methodCopy, at)
+	return c.ask(ctx, id, methodCopy, copyRequest{at, id == c.self}, at.Size)
 }
 
 func (c *Client) askForCopies(ctx context.Context, id cluster.NodeID, m rpc.Method, req []byte) ([]Copy, error) {
@@ -83,14 +83,14 @@ func (c *Client) askForCopies(ctx context.Context, id cluster.NodeID, m rpc.Meth
 
 // ask makes a call about a whole pack. Its bound keeps a node that answers pings, but whose store
 // hangs, from stalling repair or a check for ever.
-func (c *Client) ask(ctx context.Context, id cluster.NodeID, m rpc.Method, at packstore.Location) error {
+func (c *Client) ask(ctx context.Context, id cluster.NodeID, m rpc.Method, req any, packBytes int64) error {
 	const slowestBytesPerSecond = 1 << 20
-	ctx, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(at.Size/slowestBytesPerSecond)*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(packBytes/slowestBytesPerSecond)*time.Second)
 	defer cancel()
 	node, err := c.node(id)
 	if err != nil {
 		return err
 	}
-	_, err = rpc.CallJSON[struct{}](ctx, c.calls, node.Addr, m, at)
+	_, err = rpc.CallJSON[struct{}](ctx, c.calls, node.Addr, m, req)
 	return blame(node, err)
 }

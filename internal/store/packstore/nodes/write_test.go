@@ -248,3 +248,39 @@ func TestDeletionsDoNotWaitForAFrozenNode(t *testing.T) {
 		rpctest.Eventually(t, "the others delete it", func() bool { return len(holders(t, at, c.Nodes[:2]...)) == 0 })
 	}
 }
+
+// oldCatalog is that of a gateway which cannot follow the catalog group.
+type oldCatalog struct{ state *cluster.State }
+
+func (c oldCatalog) State() *cluster.State { return c.state }
+
+// The node may exit at any moment once its drain has found that no record lists it.
+func TestNoWriteCountsOnANodeThatKnowsThatItIsLeaving(t *testing.T) {
+	c := start(t, "abc", 3)
+	behind, leaving := nodes.NewClient(c.Calls, oldCatalog{c.State()}, 0), c.Nodes[0]
+	listed := putEverywhere(t, c, storetest.Random(small))
+	c.Packs.DeleteOn(t.Context(), leaving.ID, listed.Name)
+	c.Update(func(s *cluster.State) {
+		n := s.Nodes[leaving.ID]
+		n.Leaving = true
+		s.Nodes[leaving.ID] = n
+	})
+	for _, size := range []int{small, 2 << 20} {
+		at := storetest.Put(t, behind, storetest.Random(size))
+		if held := holders(t, at, c.Nodes...); !slices.Equal(held, []cluster.NodeID{2, 3}) {
+			t.Errorf("a pack of %d bytes is on %v", size, held)
+		}
+	}
+	c.Nodes[2].Stop()
+	for _, size := range []int{small, 2 << 20} {
+		if err := tryPut(t, behind, size); !errors.Is(err, packstore.ErrUnavailable) {
+			t.Errorf("with one node left that is staying, a pack of %d bytes gave %v", size, err)
+		}
+	}
+	if err := behind.CopyTo(t.Context(), leaving.ID, listed); err == nil {
+		t.Error("repair may count on the node")
+	}
+	rpctest.Eventually(t, "the node's own rebuild fetches a pack", func() bool {
+		return leaving.Packs.CopyTo(t.Context(), leaving.ID, listed) == nil
+	})
+}
