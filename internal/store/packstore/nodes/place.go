@@ -2,6 +2,7 @@ package nodes
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -77,9 +78,12 @@ func (l *layout) durable(confirmed []cluster.Node) bool {
 
 // next returns the best node to add to those taken: a healthy one, in the zone that has fewest of
 // the holders. Among equals this node comes first, and then any other.
-func (c *Client) next(l *layout, taken, holders []cluster.Node) (best cluster.Node, ok bool) {
-	const unwell = 1 << 10
-	bestCost := 2 * unwell
+//
+// Sure are the holders that are counted on. While they are in too few zones, a node that would add one comes before
+// all that would not, even if it is slow: no number of those could make the pack durable.
+func (c *Client) next(l *layout, taken, holders, sure []cluster.Node) (best cluster.Node, ok bool) {
+	const unwell, useless = 1 << 10, 1 << 11
+	bestCost, narrow := math.MaxInt, cluster.CountZones(sure) < l.minZones
 	consider := func(n cluster.Node) {
 		if bestCost == 0 || slices.ContainsFunc(taken, func(m cluster.Node) bool { return m.ID == n.ID }) {
 			return
@@ -90,8 +94,14 @@ func (c *Client) next(l *layout, taken, holders []cluster.Node) (best cluster.No
 				cost++
 			}
 		}
+		if narrow && slices.ContainsFunc(sure, func(m cluster.Node) bool { return m.Zone == n.Zone }) {
+			cost += useless
+		}
 		if cost < bestCost && !c.willing(n) {
 			cost += unwell
+			if narrow && c.unable(n) {
+				cost |= useless
+			}
 		}
 		if cost < bestCost {
 			best, bestCost, ok = n, cost, true
@@ -122,7 +132,7 @@ func (c *Client) unable(n cluster.Node) bool {
 func (c *Client) extend(l *layout, holders []cluster.Node, size int) []cluster.Node {
 	holders = slices.Grow(holders, max(0, size-len(holders)))
 	for len(holders) < size {
-		n, ok := c.next(l, holders, holders)
+		n, ok := c.next(l, holders, holders, holders)
 		if !ok {
 			break
 		}

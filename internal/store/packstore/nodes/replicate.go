@@ -87,7 +87,7 @@ func (r *replication) tryAnother() bool {
 	if len(r.tried) >= r.maxTries() {
 		return false
 	}
-	node, ok := r.client.next(r.layout, r.tried, slices.Concat(r.confirmed, r.pending))
+	node, ok := r.client.next(r.layout, r.tried, slices.Concat(r.confirmed, r.pending), r.confirmed)
 	if ok {
 		fallbacks.Inc()
 		r.tried, r.pending = append(r.tried, node), append(r.pending, node)

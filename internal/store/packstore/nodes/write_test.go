@@ -284,3 +284,40 @@ func TestNoWriteCountsOnANodeThatKnowsThatItIsLeaving(t *testing.T) {
 		return leaving.Packs.CopyTo(t.Context(), leaving.ID, listed) == nil
 	})
 }
+
+// Nodes in distant zones are slow for good, compared with the many that are near. They store and answer all the same.
+func TestAPackAndItsRepairReachASecondZoneWhoseNodesAreAllSlow(t *testing.T) {
+	for name, test := range map[string]struct {
+		slow int
+		harm func(*nodestest.Node)
+	}{
+		"NoneIsSlow":            {0, func(*nodestest.Node) {}},
+		"BothAreSlow":           {2, func(*nodestest.Node) {}},
+		"OneIsSlowAndOneIsDown": {1, (*nodestest.Node).Stop},
+		"BothAreSlowAndOneDies": {2, (*nodestest.Node).Freeze},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, strings.Repeat("a", 12)+"bc", 3)
+			slow := c.Nodes[12:][:test.slow]
+			for _, n := range slow {
+				go n.Server.TimeDisk(func() { <-t.Context().Done() })
+			}
+			rpctest.Eventually(t, "the distant nodes are judged slow", func() bool {
+				for _, n := range c.Nodes {
+					c.Calls.Probe(n.Addr)
+				}
+				return !slices.ContainsFunc(slow, func(n *nodestest.Node) bool { return !c.Calls.Slow(n.Addr) })
+			})
+			test.harm(c.Nodes[13])
+			for _, size := range []int{small, 2 << 20} {
+				if at := storetest.Put(t, c.Packs, storetest.Random(size)); c.State().Zones(at.Nodes) < 2 {
+					t.Errorf("a pack of %d bytes is on %v", size, at.Nodes)
+				}
+			}
+			rpctest.Eventually(t, "the first spare is in another zone", func() bool {
+				spares := c.Packs.Spares([]cluster.NodeID{1, 2, 3})
+				return len(spares) > 0 && spares[0] > 12
+			})
+		})
+	}
+}
