@@ -2,6 +2,7 @@ package maintain
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
 	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/wait"
@@ -160,4 +162,48 @@ func TestAScanNoticesALostPackAndItsReturn(t *testing.T) {
 		time.Sleep(ages)
 		w.Push(trunk, tip, w.client.Pack(tip))
 	})
+}
+
+// moving is a catalog in which the bucket has an address, and a revision.
+type moving struct {
+	cluster.Catalog
+	bucket   string
+	revision int64
+}
+
+func (m *moving) State() *cluster.State {
+	state := m.Catalog.State()
+	state.Bucket, state.Revision = m.bucket, m.revision
+	return state
+}
+
+func TestAPackThatWentToTheOldBucketIsNotPublishedAfterAMove(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		moved, heard bool
+		want         error
+	}{
+		"NoMove":               {},
+		"TheWorkerHasHeard":    {true, true, refdb.ErrOutdated},
+		"TheWorkerHasNotHeard": {true, false, refdb.ErrOutdated},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t) // whose packs have no nodes, as if they were in a bucket
+			catalog, l := &moving{w, "s3://old", 7}, w.Record(trunk).Line
+			db := refdb.New(w.Refs, w.Index, catalog)
+			pending := db.NewPendingPack(t.Context(), w.Packs, w.Repo.ID, trunk)
+			defer pending.Close()
+			pending.Write([]byte("a pack"))
+			pending.Commit()
+			if test.moved {
+				db.Enforce(t.Context(), 8)
+			}
+			if test.heard {
+				catalog.bucket, catalog.revision = "s3://new", 8
+			}
+			if _, err := db.Rewrite(t.Context(), refdb.Rewrite{Line: l.Name, Run: l.Packs}, pending); !errors.Is(err, test.want) {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
 }

@@ -22,6 +22,8 @@ type PendingPack struct {
 	packstore.Writer
 	at        packstore.Location
 	shortfall packstore.Shortfall
+	// bucket is the address that the cluster's bucket had when the pack was begun.
+	bucket string
 
 	mu      sync.Mutex
 	renewal *time.Timer // nil once renewals have stopped
@@ -31,7 +33,8 @@ type PendingPack struct {
 // NewPendingPack begins a pack for a line of a ref. The caller must Close it.
 func (db *DB) NewPendingPack(ctx context.Context, packs packstore.Store, repo cluster.RepoID, ref string) *PendingPack {
 	name := packstore.NewName(repo, refKey(repo, ref).Slot(), db.epoch())
-	p := &PendingPack{Writer: packs.Create(ctx, name), at: packstore.Location{Name: name}}
+	p := &PendingPack{at: packstore.Location{Name: name}, bucket: db.catalog.State().Bucket}
+	p.Writer = packs.Create(ctx, name)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.renewal = time.AfterFunc(RenewEvery, func() { db.renew(ctx, p, name, pinKey(repo, ref, name.Nonce)) })

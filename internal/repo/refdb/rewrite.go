@@ -61,8 +61,22 @@ func (db *DB) Rewrite(ctx context.Context, rewrite Rewrite, pending *PendingPack
 			next.Cold = max(next.Cold, run[len(run)-1].Last)
 		}
 		pending.guard(txn)
-		return txn, nil
+		return txn, db.guardBucket(txn, pending)
 	})
+}
+
+// guardBucket makes a transaction fail if its pack went to a bucket that the cluster has since moved from. A location
+// does not say which bucket it means. A move raises the policy watermark, which stops a writer that has not heard.
+func (db *DB) guardBucket(txn *refstore.Txn, pending *PendingPack) error {
+	if !pending.at.InBucket() {
+		return nil
+	}
+	state := db.catalog.State()
+	if state.Bucket != pending.bucket {
+		return ErrOutdated
+	}
+	txn.Relies.Policy = state.Revision
+	return nil
 }
 
 // replacedPin is the step that keeps packs which a line is losing, for the sake of slow readers.
