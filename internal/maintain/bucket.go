@@ -56,7 +56,8 @@ func newBucketOwner(s *shardOwner) *bucketOwner {
 
 // needsBucket reports whether reclaiming a pin would call the bucket.
 func (w *Worker) needsBucket(r *refdb.Record) bool {
-	return w.Bucket != nil && r.Kind != refdb.WriteLease && slices.ContainsFunc(r.Locations(), packstore.Location.InBucket)
+	return w.Bucket != nil && r.Kind != refdb.WriteLease &&
+		(r.Successor != nil || slices.ContainsFunc(r.Locations(), packstore.Location.InBucket))
 }
 
 func (b *bucketOwner) expireBucketPins(ctx context.Context) (time.Duration, error) {
@@ -125,11 +126,15 @@ type linePack struct {
 	pack line.Pack
 }
 
-// readBack reads a pack back, and has its record say whether it is lost.
+// readBack reads a pack back, and has its record say whether it is lost. If the bucket has lost it, it is made again
+// if it can be.
 func (w *Worker) readBack(ctx context.Context, p linePack) error {
-	err := packstore.ReadBack(ctx, w.ObjectDB.Packs, p.pack.Location, func([][]byte) {})
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	outcome := packstore.ReadBack(ctx, w.ObjectDB.Packs, p.pack.Location, func([][]byte) {})
+	brief, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	_, err = w.ObjectDB.NoteReadBack(ctx, p.line, p.pack, err)
+	lost, err := w.ObjectDB.NoteReadBack(brief, p.line, p.pack, outcome)
+	if lost && p.pack.InBucket() {
+		return w.remake(ctx, p)
+	}
 	return err
 }

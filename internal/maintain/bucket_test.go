@@ -13,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
+	"coppice.dev/coppice/internal/maintain/fsck"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
@@ -206,4 +207,86 @@ func TestAPackThatWentToTheOldBucketIsNotPublishedAfterAMove(t *testing.T) {
 			}
 		})
 	}
+}
+
+// awaitBucket waits until a ref's line ends with a pack in the bucket, and returns that pack.
+func (w tieredWorld) awaitBucket(ref string) packstore.Location {
+	for {
+		if packs := w.Record(ref).Line.Packs; packs[len(packs)-1].InBucket() {
+			return packs[len(packs)-1].Location
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+// soundDisks vouches for every copy. A small pack is read back all the same.
+type soundDisks struct{}
+
+func (soundDisks) Verify(context.Context, cluster.NodeID, packstore.Location) error { return nil }
+
+func (w tieredWorld) check() fsck.Report {
+	return fsck.New(w.Store, soundDisks{}, w).Check(w.t.Context(), w.Repo, func(fsck.Report) {})
+}
+
+func TestAPackThatTheBucketLosesSoonIsMadeAgainFromThoseThatItReplaced(t *testing.T) {
+	t.Parallel()
+	const topic = "refs/heads/topic"
+	for name, harm := range map[string]func(tieredWorld, packstore.Location){
+		"ItIsKept": func(tieredWorld, packstore.Location) {},
+		"NoOneNotices": func(w tieredWorld, at packstore.Location) {
+			w.bucket.Delete(w.t.Context(), at)
+		},
+		"FsckNotices": func(w tieredWorld, at packstore.Location) {
+			w.bucket.Delete(w.t.Context(), at)
+			w.check()
+		},
+		"TheBucketIsDownMeanwhile": func(w tieredWorld, at packstore.Location) {
+			w.bucket.Delete(w.t.Context(), at)
+			w.bucket.refusing.Store(true)
+			time.Sleep(ages)
+			w.bucket.refusing.Store(false)
+		},
+		"ItsOwnSuccessorIsLostToo": func(w tieredWorld, at packstore.Location) {
+			time.Sleep(grace / 2)
+			l := w.Record(topic).Line
+			if _, err := w.Store.Compact(w.t.Context(), l.Name, l.Packs, w.bucket); err != nil {
+				w.t.Fatal(err)
+			}
+			w.bucket.Delete(w.t.Context(), at, w.awaitBucket(topic))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inTieredWorld(t, func(w tieredWorld) {
+				w.grow(topic, 2)
+				harm(w, w.awaitBucket(topic))
+				time.Sleep(2 * ages)
+				if report, left := w.check(), w.nodes.Names(); !report.OK || len(left) > 0 {
+					w.t.Errorf("the nodes have %d packs left, and fsck says %+v", len(left), report.Failures)
+				}
+			})
+		})
+	}
+}
+
+// That is how a pack looks in a move of the bucket, if the nodes that had its predecessors have been removed.
+func TestAPackThatIsAbsentForAWhileIsNotGivenUpForPredecessorsThatAreGone(t *testing.T) {
+	t.Parallel()
+	inTieredWorld(t, func(w tieredWorld) {
+		const topic = "refs/heads/topic"
+		w.grow(topic, 1)
+		old := w.Record(topic).Locations()
+		at := w.awaitBucket(topic)
+		blocks, _ := w.bucket.ReadBlocks(t.Context(), at, 0, int(at.Blocks()))
+		w.bucket.Delete(t.Context(), at)
+		w.nodes.Delete(t.Context(), old...)
+		time.Sleep(ages)
+
+		again := w.bucket.Memory.Create(t.Context(), at.Name)
+		again.Write(slices.Concat(blocks...))
+		again.Commit()
+		time.Sleep(ages)
+		if report := w.check(); !report.OK {
+			w.t.Errorf("fsck says %+v", report.Failures)
+		}
+	})
 }

@@ -41,6 +41,9 @@ func (s *shardOwner) expirePins(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		return pace.tick(), err
 	}
+	if s.inBucket {
+		due.items = s.spareLastCopies(ctx, due.items)
+	}
 	bySlot := map[cluster.Slot][]*refdb.Record{}
 	for _, r := range s.spareCopies(ctx, due.items) {
 		if slot := r.Key.Slot(); unrepeatable(r, watermarks[slot]) {

@@ -71,7 +71,7 @@ func (db *DB) SwapArchive(ctx context.Context, a Archiving) error {
 		return slices.ContainsFunc(a.To.Line.Packs, func(kept line.Pack) bool { return kept.Name == k.Name })
 	})
 	if len(replaced) > 0 {
-		txn.Steps = append(txn.Steps, replacedPin(a.From.Key.Repo, a.From.Ref(), replaced))
+		txn.Steps = append(txn.Steps, replacedPin(a.From.Key.Repo, a.From.Ref(), replaced).put())
 	}
 	a.PendingPack.guard(&txn)
 	_, _, err := db.swap(ctx, txn)

@@ -94,8 +94,16 @@ type Record struct {
 
 	// Packs are those of a ReplacedPacks pin or a WriteLease.
 	Packs []packstore.Location
+	// Successor is set on a ReplacedPacks pin if the pack that took the place of Packs is in the bucket.
+	Successor *Successor
 	// Born is the epoch of the line that an AbortedLine stops.
 	Born cluster.Epoch
+}
+
+// Successor is a pack in the bucket, and the line of the same ref for which it was written.
+type Successor struct {
+	packstore.Location
+	Line line.ID
 }
 
 // Exists reports whether the record is that of a ref.
@@ -117,7 +125,7 @@ func (r *Record) Locations() []packstore.Location {
 }
 
 func (r *Record) format() byte {
-	if r.Line != nil && r.Line.HasMends() {
+	if r.Line != nil && r.Line.HasMends() || r.Successor != nil {
 		return 3
 	}
 	if r.Kind >= AbortedLine || len(r.LogTail) > 0 {
@@ -149,6 +157,10 @@ func (r *Record) Encode() []byte {
 		w.Len(len(r.Packs))
 		for _, at := range r.Packs {
 			line.EncodeLocation(&w, at)
+		}
+		if r.Successor != nil {
+			line.EncodeLocation(&w, r.Successor.Location)
+			w.Fixed(r.Successor.Line[:])
 		}
 	case Archive:
 		r.encodeLine(&w)
@@ -218,6 +230,10 @@ func Decode(e refstore.Entry) (*Record, error) {
 		r.Packs = make([]packstore.Location, in.Len())
 		for i := range r.Packs {
 			r.Packs[i] = line.DecodeLocation(in, e.Key.Repo, e.Key.Slot())
+		}
+		if in.More() {
+			r.Successor = &Successor{Location: line.DecodeLocation(in, e.Key.Repo, e.Key.Slot())}
+			in.Fixed(r.Successor.Line[:])
 		}
 	case Archive:
 		r.decodeLine(in, e.Value[0])

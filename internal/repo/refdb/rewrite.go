@@ -46,7 +46,10 @@ func (db *DB) Rewrite(ctx context.Context, rewrite Rewrite, pending *PendingPack
 			next = next.Trim()
 		}
 		pin := replacedPin(repo, name.Ref, r.Line.Packs[r.Line.PackAt(run[0].Last):][:len(run)])
-		txn := &refstore.Txn{Steps: []refstore.Step{pin}}
+		if pending.at.InBucket() && rewrite.Mending == nil {
+			pin.Successor = &Successor{pending.at, name.ID}
+		}
+		txn := &refstore.Txn{Steps: []refstore.Step{pin.put()}}
 		if rewrite.Mending != nil {
 			if r.Line.Mends != rewrite.Mending.Mends {
 				return nil, ErrOutdated
@@ -79,13 +82,13 @@ func (db *DB) guardBucket(txn *refstore.Txn, pending *PendingPack) error {
 	return nil
 }
 
-// replacedPin is the step that keeps packs which a line is losing, for the sake of slow readers.
-func replacedPin(repo cluster.RepoID, ref string, packs []line.Pack) refstore.Step {
-	pin := Record{Key: pinKey(repo, ref, line.NewID()), Kind: ReplacedPacks, Time: clock.Now()}
+// replacedPin keeps packs which a line is losing, for the sake of slow readers.
+func replacedPin(repo cluster.RepoID, ref string, packs []line.Pack) *Record {
+	pin := &Record{Key: pinKey(repo, ref, line.NewID()), Kind: ReplacedPacks, Time: clock.Now()}
 	for _, k := range packs {
 		pin.Packs = append(pin.Packs, k.Location)
 	}
-	return pin.put()
+	return pin
 }
 
 // Relocation gives a pack of a line other nodes.

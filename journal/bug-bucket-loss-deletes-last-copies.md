@@ -1,0 +1,16 @@
+# Workers deleted the nodes' copies of history that the bucket had lost
+
+**How it showed.** A branch moved to the bucket, which served the read-back and then lost the object. `fsck` marked the
+pack as lost. The nodes still had the packs that it had replaced, and a grace period later a worker deleted them.
+
+**Cause.** The pin of replaced packs expired by its age alone, and did not say what had taken their place.
+
+**Fix.** The pin names its successor, if that is in the bucket, and stays until the successor has been read back again.
+A lost successor is made again from the pin's packs, which are read in full first. To swap the old packs back in unread
+was tried, and destroys a pack that is only absent for a while, if the old copies are gone.
+
+**Cost.** Each upload is downloaded once more. Replaced packs stay on the nodes while the bucket is out of order. Such a
+pin is written in format 3, which an older binary refuses to read.
+
+**Test.** `TestAPackThatTheBucketLosesSoonIsMadeAgainFromThoseThatItReplaced` and
+`TestAPackThatIsAbsentForAWhileIsNotGivenUpForPredecessorsThatAreGone` in `internal/maintain`.
