@@ -45,6 +45,15 @@ func (noDisks) Spares([]cluster.NodeID) []cluster.NodeID { return nil }
 type badBucket struct {
 	processPacks
 	slow, refusing atomic.Bool
+	// unrenewable keeps its marker as it is.
+	unrenewable atomic.Bool
+}
+
+func (b *badBucket) Renew(context.Context) error {
+	if b.unrenewable.Load() {
+		return packstore.ErrBucket
+	}
+	return nil
 }
 
 func (b *badBucket) Problem() error {
@@ -245,6 +254,12 @@ func TestAPackThatTheBucketLosesSoonIsMadeAgainFromThoseThatItReplaced(t *testin
 			w.bucket.refusing.Store(true)
 			time.Sleep(ages)
 			w.bucket.refusing.Store(false)
+		},
+		"OlderFoldersThatTheMarkerCouldNotStopDeleteIt": func(w tieredWorld, at packstore.Location) {
+			w.bucket.unrenewable.Store(true)
+			time.Sleep(ages)
+			w.bucket.Delete(w.t.Context(), at)
+			w.bucket.unrenewable.Store(false)
 		},
 		"ItsOwnSuccessorIsLostToo": func(w tieredWorld, at packstore.Location) {
 			time.Sleep(grace / 2)

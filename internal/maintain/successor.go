@@ -42,6 +42,16 @@ func (w *Worker) spareLastCopies(ctx context.Context, pins []*refdb.Record) []*r
 		}
 		return err
 	})
+	if len(released) == 0 {
+		return plain
+	}
+	// Folders from before their swaps would take the successors for orphans, so the marker must be ahead of those.
+	brief, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if err := w.Bucket.Renew(brief); err != nil {
+		note(ctx, "bucket_marker", err)
+		return plain
+	}
 	return append(plain, released...)
 }
 

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/store/packstore"
 )
@@ -18,6 +20,8 @@ const (
 	// no more requests than a small one.
 	checkEvery, checkEveryPerNode = 2 * time.Second, 20 * time.Millisecond
 	checkTimeout                  = 5 * time.Second
+	// A node's uploads are renewEveryPerNode apart for each node of the cluster, since each writes to the catalog.
+	renewEveryPerNode = 20 * time.Millisecond
 	// badWriteMemory ends the report of a bad upload on a node that has nothing more to upload.
 	badWriteMemory = 10 * time.Minute
 )
@@ -37,7 +41,8 @@ type Catalog interface {
 // Bucket is the cluster's bucket, wherever its settings say that is. It writes and deletes only while
 // the marker there is in order; see marker.go. It is safe for concurrent use.
 type Bucket struct {
-	catalog Catalog
+	catalog  Catalog
+	renewals *rate.Limiter
 
 	mu sync.Mutex
 	// store is open at address, and problem is what the last check found there.
@@ -47,7 +52,9 @@ type Bucket struct {
 }
 
 // NewBucket returns a Bucket that can read at once, and can write once Run has checked the marker.
-func NewBucket(catalog Catalog) *Bucket { return &Bucket{catalog: catalog} }
+func NewBucket(catalog Catalog) *Bucket {
+	return &Bucket{catalog: catalog, renewals: rate.NewLimiter(rate.Inf, 1)}
+}
 
 // openFor opens a folder named for the cluster. Workers delete whatever their own records do not name,
 // so two clusters that were given one address must never see each other's packs.
@@ -168,7 +175,30 @@ func (b *Bucket) Create(ctx context.Context, name packstore.Name) packstore.Writ
 	if err != nil {
 		return &writer{err: err}
 	}
-	return store.Create(ctx, name)
+	return markedWriter{store.Create(ctx, name), ctx, b}
+}
+
+// markedWriter renews the marker before it commits a pack. Folders from before the upload are then older than the marker.
+type markedWriter struct {
+	packstore.Writer
+	ctx    context.Context
+	bucket *Bucket
+}
+
+func (w markedWriter) Commit() (packstore.Location, error) {
+	at, err := w.Writer.Commit()
+	if err != nil {
+		return at, err
+	}
+	b := w.bucket
+	b.renewals.SetLimit(rate.Every(time.Duration(len(b.catalog.State().Nodes)) * renewEveryPerNode))
+	if err = b.renewals.Wait(w.ctx); err == nil {
+		err = b.Renew(w.ctx)
+	}
+	if err != nil {
+		return packstore.Location{}, unavailable(fmt.Errorf("renewing the marker after an upload: %w", err))
+	}
+	return at, nil
 }
 
 // ReadBlocks implements packstore.Store. Only a bucket with the marker can say that a pack is gone: any

@@ -7,6 +7,9 @@ package s3
 // The serial number rises first in the catalog and then in the marker, and only while the marker's is no
 // higher than the catalog's. So the marker is ahead only if the catalog went back, and it then stays
 // ahead, however long the cluster runs, until an operator calls Adopt.
+//
+// It rises at intervals, and also between each upload and its swap. A backup from just between those two looks like a
+// power cut, so it rises once more before a worker deletes the packs that the upload replaced.
 
 import (
 	"cmp"
@@ -68,8 +71,13 @@ func (s *Store) writeMarker(ctx context.Context, m marker) error {
 // verify returns the marker, and fails unless it is in order.
 func (b *Bucket) verify(ctx context.Context, store *Store) (marker, error) {
 	m, err := store.readMarker(ctx, b.catalog.State())
-	if err == nil && m.Serial > b.catalog.State().BucketSerial {
-		err = unavailable(errAhead)
+	ahead := func() bool { return err == nil && m.Serial > b.catalog.State().BucketSerial }
+	if ahead() {
+		// Another node may have just renewed it. An empty change brings this node's catalog up to date.
+		_ = b.catalog.Update(ctx, func(*cluster.State) error { return nil })
+	}
+	if ahead() {
+		return m, unavailable(errAhead)
 	}
 	return m, err
 }

@@ -71,10 +71,7 @@ func aRestoredClusterDeletesNothing(t *testing.T, engine *seaweed.Engine, _ *s3.
 	bucket := runBucket(t, live)
 	awaitProblem(t, bucket, "")
 	backup := &catalog{state: *live.State()}
-	if err := bucket.Renew(t.Context()); err != nil {
-		t.Fatal(err)
-	}
-	newer := storetest.Put(t, bucket, []byte("newer"))
+	newer := storetest.Put(t, bucket, []byte("newer")) // No timer has renewed the marker since the backup.
 
 	restored := runBucket(t, backup)
 	expectReadOnly(t, restored, newer)
