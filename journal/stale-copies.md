@@ -43,8 +43,8 @@ Only the last was built.
   those that name one. That is one read of hints for each shard, repository and tick, and as a rule no write (`b526ab3`).
 
 What is left: after a fast clock a copy can lack trunk's commits since the last survey, so while the shard is down a push
-on top of those is told to try again. A writer that pauses for a grace period between its swap and its hint can put an old
-copy back, until the next push to trunk or the next survey.
+on top of those is told to try again. A writer that paused between its swap and its hint could put an old copy back, which was
+[mended later](bug-late-copy-of-trunk.md).
 
 ## The stalled landing
 

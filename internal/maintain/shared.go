@@ -15,8 +15,13 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 )
 
-// copyTimeout is how long past its grace a pin waits for a copy that names its packs to be renewed.
-const copyTimeout = 5 * time.Minute
+const (
+	// copyTimeout is how long past its grace a pin waits for a copy that names its packs to be renewed.
+	copyTimeout = 5 * time.Minute
+	// A swap that takes longer than longestUsualSwap may have its copy lose to a renewal of the record before it, until
+	// the next renewal.
+	longestUsualSwap = time.Second
+)
 
 // spareCopies renews the copies of shared lines that name a pack of some pins, and returns the pins
 // that may now be removed. A copy is all there is while its line's shard is down, and a compaction does not
@@ -63,9 +68,10 @@ func (w *Worker) renewCopiesOf(ctx context.Context, repo cluster.RepoID, packs m
 // reports whether it renewed them all.
 //
 // Readers see only the latest few, so renewing must not change their order, except to put trunk first.
-// Each is stamped with a time before its record was read, so it loses to the entry of any later change.
+// Each is stamped with a time well before its record was read, so it loses to the entry of any later change, which
+// is stamped as its swap begins.
 func (w *Worker) renewCopies(ctx context.Context, lines []lineKey) bool {
-	began, stamps, asked := clock.Now(), map[string]time.Time{}, map[index.Key]bool{}
+	began, stamps, asked := clock.Now().Add(-longestUsualSwap), map[string]time.Time{}, map[index.Key]bool{}
 	for _, key := range lines {
 		set := index.Key{Kind: index.KindShared, Repo: key.repo}
 		if asked[set] {

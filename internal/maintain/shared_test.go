@@ -10,6 +10,7 @@ import (
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // readOnly is an index that cannot be written.
@@ -74,5 +75,35 @@ func TestPacksWaitAWhileForACopyThatCannotBeRenewed(t *testing.T) {
 		if !w.reclaims(replaced, readOnly{w.Index}) {
 			t.Error("a replaced pack is kept for as long as the index is down")
 		}
+	})
+}
+
+// frozenAfterSwap is the ref store of a gateway that is paused just as its swap has been applied.
+type frozenAfterSwap struct {
+	*refstore.Memory
+	thaw chan struct{}
+}
+
+func (s frozenAfterSwap) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+	version, err := s.Memory.Swap(ctx, txn)
+	<-s.thaw
+	return version, err
+}
+
+func TestAWriterThatWasPausedAfterItsSwapPutsNoOldCopyOfTrunkBack(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		refs, second := frozenAfterSwap{w.Refs, make(chan struct{})}, w.client.Commit(pushtest.Files{"second": "file"}, w.root)
+		go w.Gateway(refs, w.Packs).Try(trunk, second, w.client.Pack(second, w.root))
+		time.Sleep(100 * time.Millisecond)
+		w.tips[trunk] = second
+		w.grow(trunk, 2)
+		replaced := w.compactTrunk(w.Index)
+		time.Sleep(grace)
+		if !w.reclaims(replaced, w.Index) {
+			t.Error("a replaced pack is kept past its grace")
+		}
+		close(refs.thaw)
+		time.Sleep(time.Second)
+		w.branchWithoutTrunksShard()
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -57,11 +58,12 @@ func (db *DB) Cut(ctx context.Context, marked *Record) (dropped []line.Pack, err
 // replace swaps the record that was read for r, once.
 func (db *DB) replace(ctx context.Context, r Record) (_ *Record, err error) {
 	r.Seen = db.epoch()
+	began := clock.Now()
 	r.Version, _, err = db.swap(ctx, refstore.Txn{Steps: []refstore.Step{r.put()}})
 	if err != nil {
 		return nil, err
 	}
-	db.publish(ctx, &r)
+	db.publish(ctx, began, &r)
 	return &r, nil
 }
 

@@ -178,15 +178,18 @@ func SharedEntry(r *Record) index.Entry {
 	}
 }
 
-// publish makes records that were just written known: to this node, and if shared, to all.
-func (db *DB) publish(ctx context.Context, records ...*Record) {
+// publish makes records that were just written known: to this node, and if shared, to all. Their copies are stamped
+// with a time before the swap. So they lose to those of every later swap, however long this writer has been paused.
+func (db *DB) publish(ctx context.Context, beforeSwap time.Time, records ...*Record) {
 	var entries []index.Entry
 	for _, r := range records {
 		if _, cached := db.copies.GetIfPresent(r.Key); cached || r.shared() {
 			db.remember(r)
 		}
 		if r.shared() {
-			entries = append(entries, SharedEntry(r), SharedNameEntry(r))
+			entry, name := SharedEntry(r), SharedNameEntry(r)
+			entry.Stamp, name.Stamp = beforeSwap, beforeSwap
+			entries = append(entries, entry, name)
 		}
 	}
 	if len(entries) == 0 {

@@ -71,6 +71,7 @@ func (db *DB) Update(ctx context.Context, u Update) (*Record, error) {
 		if err != nil {
 			return nil, err
 		}
+		began := clock.Now()
 		version, found, err := db.commit(ctx, txn, u, op)
 		var fenced *refstore.FencedError
 		switch {
@@ -83,7 +84,7 @@ func (db *DB) Update(ctx context.Context, u Update) (*Record, error) {
 			if !written[0].Exists() {
 				written[0].Version = refstore.Absent
 			}
-			db.publish(ctx, written...)
+			db.publish(ctx, began, written...)
 			return written[0], nil
 		case errors.As(err, &fenced):
 			if u.PendingPack != nil && !fenced.Watermark.Admits(refstore.Fence{Packs: txn.Relies.Packs}) {
