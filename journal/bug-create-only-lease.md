@@ -11,5 +11,6 @@ neither trunk nor another branch has. [That case](bug-lease-on-own-work.md) stay
 
 **Cost.** Any other fast-forward of a branch that was not shown is refused once. Those that land cost one more read of
 the index.
+`coppice import` moves existing refs through the `/~` URL, so that it is not refused.
 
-**Test.** `test/scenarios/testdata/create-only-lease.txtar`.
+**Test.** `test/scenarios/testdata/create-only-lease.txtar`, and `import-catches-up.txtar` beside it.
