@@ -11,4 +11,4 @@ and 100% of the plain pushes of fleets under one user name: 400 agents at 50 pus
 
 **Cost.** None. The remedy is `-o create-only`.
 
-**Test.** `test/scenarios/testdata/create-only-lease-on-own-work.txtar`, which is expected to fail.
+**Test.** `test/scenarios/testdata/lease-on-own-work.txtar`, which is expected to fail.
