@@ -76,7 +76,9 @@ func (p *push) buildHere(ctx context.Context, reader *objectdb.Reader, u *update
 	if err != nil {
 		return err
 	}
-	pl, err := p.plan(ctx, s, u)
+	g := newGraph(s)
+	defer g.reset(ctx)
+	pl, err := g.plan(ctx, u)
 	if err != nil {
 		return err
 	}

@@ -3,13 +3,16 @@ package push_test
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/adler32"
+	"slices"
 	"strings"
 	"testing"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
+	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/service/push"
 	. "coppice.dev/coppice/internal/service/push/pushtest"
@@ -212,4 +215,83 @@ func TestAWastefulEntryIsNotStoredAsItCame(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Each of these pushes is small in commits and in objects, by which a plan's memory is first reckoned.
+func TestAPlanIsChargedForWhatItKeeps(t *testing.T) {
+	const commits, lenders, files = 2000, 20, 2000
+	limits := budget.Push
+	limits.MemoryBytes = 2 << 20
+	chain := func(git *Client, tip object.ID, parents int) object.ID {
+		tree := git.Tree(Files{"docs/c": "c"})
+		for range commits {
+			tip = git.CommitTree(tree, slices.Repeat([]object.ID{tip}, parents)...)
+		}
+		return tip
+	}
+	for name, set := range map[string]func(c *Cluster, git *Client, first object.ID, many int) (tip object.ID, haves []object.ID){
+		"Parents": func(_ *Cluster, git *Client, first object.ID, many int) (object.ID, []object.ID) {
+			return chain(git, first, many), []object.ID{first}
+		},
+		"Bases": func(c *Cluster, git *Client, first object.ID, many int) (_ object.ID, tips []object.ID) {
+			for i := range many {
+				tips = append(tips, edits(git, first, "README", 1))
+				ref := fmt.Sprint("refs/heads/lender-", i)
+				if _, err := c.Store.RefDB.Share(t.Context(), c.Repo.ID, c.Push(ref, tips[i], git.Pack(tips[i], first)).Line.Name); err != nil {
+					t.Fatal(err)
+				}
+			}
+			return chain(git, git.Commit(nil, tips...), 1), tips
+		},
+		"PreviousVersions": func(c *Cluster, git *Client, first object.ID, many int) (_ object.ID, tips []object.ID) {
+			version := func(content string) object.ID {
+				all := Files{}
+				for i := range files {
+					all[fmt.Sprint(i%50, "/", i)] = content + fmt.Sprint(i)
+				}
+				return git.Tree(all)
+			}
+			old := version("old")
+			for i := range 4 * many { // Each parent has the same files, in folders of its own.
+				all := Files{}
+				for j := range files {
+					all[fmt.Sprint(j%50, "/", j)] = fmt.Sprint("old", j)
+					all[fmt.Sprint(j%50, "/own")] = fmt.Sprint(i)
+				}
+				tips = append(tips, git.CommitTree(git.Tree(all), first))
+			}
+			all := git.CommitTree(old, tips...)
+			c.Push(Trunk, all, git.Pack(all, first))
+			return git.CommitTree(version("new"), tips...), tips
+		},
+	} {
+		for _, many := range []int{1, lenders} {
+			c, git, first := start(t)
+			tip, haves := set(c, git, first, many)
+			if err := tryWithin(t, limits, c, topic, tip, git.Pack(tip, haves...)); errors.Is(err, budget.ErrSpent) != (many > 1) || many == 1 && err != nil {
+				t.Errorf("%s, %d: got %v", name, many, err)
+			}
+		}
+	}
+}
+
+// Tags that were planned side by side would each keep the whole history in memory, and each store it.
+func TestTagsOfOneNewHistoryAreNotPlannedAtOnce(t *testing.T) {
+	c, git, first := start(t)
+	tip := edits(git, first, "src/a", 300)
+	ids := slices.DeleteFunc(git.Reachable(tip), func(id object.ID) bool { return slices.Contains(git.Reachable(first), id) })
+	var updates []protocol.Update
+	for i := range 16 {
+		tag := git.Tag(fmt.Sprint("v", i), tip)
+		ids, updates = append(ids, tag), append(updates, protocol.Update{Ref: fmt.Sprint("refs/tags/v", i), New: tag})
+	}
+	pushAll(t, c, git.PackOf(ids...), updates...)
+	positions := 0
+	for _, u := range updates {
+		positions += int(c.Record(u.Ref).Line.Len())
+	}
+	if positions != 300+len(updates) {
+		t.Errorf("300 commits and %d tags were stored at %d positions", len(updates), positions)
+	}
+	c.Check(git, updates[15].Ref)
 }

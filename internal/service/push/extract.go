@@ -49,7 +49,8 @@ func (p *push) extract(ctx context.Context, reader *objectdb.Reader, u *update, 
 	if err != nil {
 		return err
 	}
-	pl := &plan{graph: &graph{stored: s, nodes: map[object.ID]*node{}}, line: u.current.Line, asItIs: true}
+	pl := &plan{graph: newGraph(s), line: u.current.Line, asItIs: true}
+	defer pl.reset(ctx)
 	if !u.current.Exists() {
 		pl.line = line.New(u.Ref)
 	} else if pl.start, err = reader.TipRoot(ctx, u.current); err != nil {

@@ -15,6 +15,13 @@ import (
 // maxParents bounds what every later walk pays for one commit. The widest merge in Linux has 66.
 const maxParents = 256
 
+// A plan keeps about so much memory for a root, for each of its parents, and for each mark of its frontiers. The first
+// figure allows for usualParents and usualMarks.
+const (
+	nodeBytes, parentBytes, markBytes = 512, 64, 48
+	usualParents, usualMarks          = 2, 4
+)
+
 // node is a root that the new tip reaches.
 type node struct {
 	pack.Root
@@ -28,6 +35,37 @@ type node struct {
 type graph struct {
 	*stored
 	nodes map[object.ID]*node
+	// heldBytes is the memory that has been held for the graph and its plan, beyond the pack's planningBytes.
+	heldBytes int
+}
+
+func newGraph(s *stored) *graph { return &graph{stored: s, nodes: map[object.ID]*node{}} }
+
+// charge holds memory until the graph is reset. It is for whatever a client can make larger than is usual.
+func (g *graph) charge(ctx context.Context, bytes int) error {
+	if bytes <= 0 {
+		return nil
+	}
+	err := budget.Hold(ctx, bytes)
+	if err == nil {
+		g.heldBytes += bytes
+	}
+	return err
+}
+
+// reset empties the graph, and releases its memory.
+func (g *graph) reset(ctx context.Context) {
+	budget.Release(ctx, g.heldBytes)
+	g.nodes, g.heldBytes = map[object.ID]*node{}, 0
+}
+
+// unusualBytes is the memory that a root takes beyond nodeBytes.
+func unusualBytes(root pack.Root) int {
+	return parentBytes*max(0, len(root.Parents)+len(root.Landed)-usualParents) + frontierBytes(root)
+}
+
+func frontierBytes(root pack.Root) int {
+	return markBytes * max(0, len(root.Needs)+len(root.Covers)-usualMarks)
 }
 
 // node returns a root, having found out whether it is stored.
@@ -76,12 +114,18 @@ func (g *graph) load(ctx context.Context, id object.ID) (n *node, sent bool, err
 			return nil, false, err
 		}
 	} else if e, ok := in.find(id); ok {
-		n, err = g.parse(ctx, id, e.Type)
+		if n, err = g.parse(ctx, id, e.Type); err == nil {
+			err = g.charge(ctx, unusualBytes(n.Root))
+		}
 		return n, err == nil, err
 	}
 	root, found, err := g.findRoot(ctx, id)
 	if found {
-		return &node{Root: root.Root, on: root.Line}, false, nil
+		bytes := unusualBytes(root.Root)
+		if _, sent := in.find(id); !sent {
+			bytes += nodeBytes
+		}
+		return &node{Root: root.Root, on: root.Line}, false, g.charge(ctx, bytes)
 	}
 	if err == nil { // a ref may point straight at a tree or a blob
 		var e objectdb.Entry
@@ -148,11 +192,12 @@ func (g *graph) recognise(ctx context.Context, n *node) error {
 		covered = covered.Join(parent.Covers)
 	}
 	root, found, err := g.scope.Beyond(covered).FindRoot(ctx, n.ID)
-	if found {
-		n.Root, n.on = root.Root, root.Line
-		g.push.incoming.place(n.ID, root.Line.Line)
+	if !found {
+		return err
 	}
-	return err
+	n.Root, n.on = root.Root, root.Line
+	g.push.incoming.place(n.ID, root.Line.Line)
+	return g.charge(ctx, frontierBytes(n.Root))
 }
 
 // isFastForward reports whether tip descends from the ref's current one.

@@ -88,12 +88,12 @@ func (p *push) readPack(ctx context.Context, own *line.Line) error {
 	return budget.Hold(ctx, planningBytes(received)) // until the request ends
 }
 
-// planningBytes is about how much memory it takes to plan and encode a pack.
+// planningBytes is about how much memory it takes to plan and encode a pack, unless its commits are unusual.
 func planningBytes(sent *packfile.Received) (bytes int) {
-	const commitBytes, otherBytes = 512, 96
+	const otherBytes = 96
 	for e := range sent.All() {
-		if e.Type == object.TypeCommit {
-			bytes += commitBytes
+		if e.Type == object.TypeCommit || e.Type == object.TypeTag {
+			bytes += nodeBytes
 		} else {
 			bytes += otherBytes
 		}
@@ -141,10 +141,18 @@ func (in *incoming) hold(ctx context.Context, e packfile.Entry) ([]byte, error) 
 	return budget.Load(ctx, in.pack.ContentBytes(e), func() ([]byte, error) { return in.pack.Content(ctx, e) })
 }
 
-// brings reports whether id is a commit of the pack that no ref has stored yet.
-func (in *incoming) brings(id object.ID) bool {
+// brings reports whether id leads to more of the pack that no ref has stored yet: it is such a commit or tree, or a tag
+// of one or of another tag.
+func (in *incoming) brings(ctx context.Context, id object.ID) bool {
 	e, ok := in.find(id)
-	return ok && e.Type == object.TypeCommit && in.placeOf(id) == nil
+	if ok && e.Type == object.TypeTag && in.placeOf(id) == nil {
+		// What is wrong with a tag is reported when the push comes to use it.
+		data, _ := in.hold(ctx, e)
+		tag, _ := object.ParseTag(data)
+		budget.Release(ctx, len(data))
+		e, ok = in.find(tag.Target)
+	}
+	return ok && e.Type != object.TypeBlob && in.placeOf(e.ID) == nil
 }
 
 // parents returns the commits that the pack builds on and does not hold.

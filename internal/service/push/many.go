@@ -15,7 +15,8 @@ const maxParallelRefs = 32
 
 // applyMany applies several refs so that history which they share is stored once: trunk goes first,
 // then one at a time the refs that bring new commits, then one ref for each other tip, then the rest.
-// Deletions go before all of these, so that one push can replace x/y with x.
+// So only one plan at a time is as large as the pack. Deletions go before all of these, so that one push can
+// replace x/y with x.
 func (p *push) applyMany(ctx context.Context, updates []*update) {
 	p.incoming.placed = map[object.ID]*line.Line{}
 	if err := p.receive(ctx, updates[0].current.Line); err != nil {
@@ -35,8 +36,8 @@ func (p *push) applyMany(ctx context.Context, updates []*update) {
 	}{
 		{func(u *update) bool { return u.New.IsZero() }, true},
 		{func(u *update) bool { return u.Ref == p.Repo.Trunk }, false},
-		{func(u *update) bool { return strings.HasPrefix(u.Ref, headsPrefix) && p.incoming.brings(u.New) }, false},
-		{func(u *update) bool { return p.incoming.brings(u.New) }, false},
+		{func(u *update) bool { return strings.HasPrefix(u.Ref, headsPrefix) && p.incoming.brings(ctx, u.New) }, false},
+		{func(u *update) bool { return p.incoming.brings(ctx, u.New) }, false},
 		{firstAtItsTip, true},
 		{func(*update) bool { return true }, true},
 	}

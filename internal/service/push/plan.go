@@ -32,8 +32,7 @@ type plan struct {
 }
 
 // plan works out the change that moves a ref to its new tip, or refuses it.
-func (p *push) plan(ctx context.Context, s *stored, u *update) (*plan, error) {
-	g := &graph{stored: s, nodes: map[object.ID]*node{}}
+func (g *graph) plan(ctx context.Context, u *update) (*plan, error) {
 	tip, err := g.node(ctx, u.New)
 	if err != nil {
 		return nil, err
@@ -41,7 +40,7 @@ func (p *push) plan(ctx context.Context, s *stored, u *update) (*plan, error) {
 	if tip.Type != object.TypeCommit && strings.HasPrefix(u.Ref, headsPrefix) {
 		return nil, refuse(BadName, "a branch must point to a commit, and %s is a %s", tip.ID, tip.Type)
 	}
-	pl := &plan{graph: g, trunk: u.Ref == p.Repo.Trunk}
+	pl := &plan{graph: g, trunk: u.Ref == g.push.Repo.Trunk}
 	if pl.line, err = pl.chooseLine(ctx, tip, u); err != nil {
 		return nil, err
 	}
@@ -150,6 +149,9 @@ func (pl *plan) order(ctx context.Context, tip *node) error {
 		last++
 		// The tip reaches the whole line, even if it reached the old tip through another line's copy.
 		pl.append(top.node, last, top.entered, len(stack) == 0)
+		if err := pl.charge(ctx, frontierBytes(top.Root)); err != nil {
+			return err
+		}
 	}
 	return nil
 }
