@@ -5,12 +5,36 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/support/panics"
 )
 
 // coldOpen is how long it takes, at the least, to open a pack of the bucket that no cache has.
 const coldOpen = 5 * time.Millisecond
+
+// parallelOpens is how many lines OpenPacks works on at once.
+const parallelOpens = 16
+
+// OpenPacks opens the packs of many lines side by side, ahead of a search that would wait for each in turn. The scope
+// must name each line once.
+func (s Scope) OpenPacks(ctx context.Context) {
+	var opening errgroup.Group
+	opening.SetLimit(parallelOpens)
+	for _, span := range s {
+		opening.Go(func() error {
+			defer panics.Catch(nil)
+			for i := span.Line.PackAt(span.Last); span.After < span.Last && span.has(i) && ctx.Err() == nil; i-- {
+				if !span.Line.skips(i) {
+					_, _ = span.Line.Pack(ctx, i) // The search meets a failure again, if it gets so far.
+				}
+			}
+			return nil
+		})
+	}
+	_ = opening.Wait()
+}
 
 // opener opens a span's packs for a search, from the newest back. A node that has just started has none
 // of them cached, and would make dozens of trips to the bucket in a row, with every push behind it. So

@@ -46,11 +46,11 @@ func (pl *plan) prefetch(ctx context.Context) (next func() deltas, stop func()) 
 	var done [prefetchers]chan deltas
 	for first := range done {
 		done[first] = make(chan deltas, prefetchedRoots/prefetchers)
+		s := pl.copyFor(pl.push.store.NewReader(pl.push.Repo))
 		running.Go(func() {
 			defer close(done[first])
 			defer panics.Catch(nil)
-			s, err := pl.push.openStored(ctx, pl.push.store.NewReader(pl.push.Repo), pl.own)
-			for i := first; i < len(pl.roots) && err == nil; i += prefetchers {
+			for i := first; i < len(pl.roots); i += prefetchers {
 				pf := prefetcher{stored: s, made: deltas{}}
 				pf.object(ctx, pl.roots[i].Tree, pl.parentTrees(pl.roots[i]), 0)
 				select {

@@ -1,8 +1,10 @@
 package push_test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"coppice.dev/coppice/internal/git/object"
@@ -184,5 +186,62 @@ func TestAfterARecoveryEachRefBeginsOneNewLine(t *testing.T) {
 			t.Errorf("%s had the lines %v", ref, lines)
 		}
 		c.Check(git, ref)
+	}
+}
+
+// The pusher is shown every branch, as in any repository of up to 10,000 refs. None of the others has to do with the push.
+func TestAPushReadsNoBranchesThatItDoesNotBuildOn(t *testing.T) {
+	// A scene returns the commit to build on, and the new tip. Its pushes go through c, and the last one through gateway.
+	type scene func(c, gateway *Cluster, git *Client, first object.ID) (base, tip object.ID)
+	onABranch := func(commits int) scene {
+		return func(c, _ *Cluster, git *Client, first object.ID) (base, tip object.ID) {
+			base = git.Commit(Files{"logo": strings.Repeat("old picture ", 50)}, first)
+			c.Push("refs/heads/part-1", base, git.Pack(base, first))
+			// The new logo is nothing like the old, so the thin pack has no delta against that.
+			return base, edits(git, git.Commit(Files{"logo": strings.Repeat("0123456789", 50)}, base), "src/a", commits-1)
+		}
+	}
+	for name, set := range map[string]scene{
+		"FiftyCommitsOnABranch":    onABranch(50), // the control
+		"AHundredCommitsOnABranch": onABranch(100),
+		"OneCommitOnAFormerTrunk": func(c, _ *Cluster, git *Client, first object.ID) (base, tip object.ID) {
+			base, forced := edits(git, first, "dropped", 1), git.Commit(Files{"forced": "1"})
+			c.Push(Trunk, base, git.Pack(base, first))
+			c.Push(Trunk, forced, git.Pack(forced))
+			return base, edits(git, base, "mine", 1)
+		},
+		"OneCommitOnATrunkThatHasJustMoved": func(c, gateway *Cluster, git *Client, first object.ID) (base, tip object.ID) {
+			base, earlier := edits(git, first, "news", 1), edits(git, first, "earlier", 1)
+			gateway.Push("refs/heads/earlier", earlier, git.Pack(earlier, first)) // It now has a copy of trunk's record.
+			c.Push(Trunk, base, git.Pack(base, first))
+			return base, edits(git, base, "mine", 1)
+		},
+	} {
+		cost := func(t *testing.T, others int) (records, packs int) {
+			c, git, first := start(t)
+			var shown []string
+			for i := range others {
+				ref, tip := fmt.Sprint("refs/heads/other-", i), edits(git, first, "other", 1)
+				c.Push(ref, tip, git.Pack(tip, first))
+				shown = append(shown, ref)
+			}
+			gateway := c.Gateway(c.Refs, c.Packs)
+			base, tip := set(c, gateway, git, first)
+			request := gateway.Request("refs/heads/part-2", object.ID{}, tip, git.Pack(tip, base))
+			request.Nearby = func(context.Context) []string { return append(shown, "refs/heads/part-1") }
+			records, packs = -c.Refs.Counts().Keys, -c.Packs.Counts().Reads
+			if err := gateway.Pusher.Push(t.Context(), request)[0].Err; err != nil {
+				t.Fatal(err)
+			}
+			defer c.Check(git, "refs/heads/part-2")
+			return records + c.Refs.Counts().Keys, packs + c.Packs.Counts().Reads
+		}
+		t.Run(name, func(t *testing.T) {
+			fewRecords, fewPacks := cost(t, 10)
+			if records, packs := cost(t, 500); records > fewRecords+20 || packs > fewPacks+20 {
+				t.Errorf("beside 10 other branches the push read %d records and %d packs, and beside 500 it read %d and %d",
+					fewRecords, fewPacks, records, packs)
+			}
+		})
 	}
 }

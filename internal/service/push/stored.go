@@ -25,7 +25,10 @@ type stored struct {
 	scope objectdb.Scope
 	own   *line.Line
 
-	widened, hasParents bool
+	// These say which further lines have been taken in.
+	hasTrunks, hasParents, widened bool
+	// fixed keeps findEntry to the lines at hand.
+	fixed bool
 	// failure is why some line could not be opened. It matters only if something is missing.
 	failure error
 }
@@ -42,6 +45,17 @@ func (p *push) openStored(ctx context.Context, reader *objectdb.Reader, own *lin
 		s.note(s.add(ctx, trunk.Line))
 	}
 	return s, nil
+}
+
+// copyFor returns the lines at hand, and no way to take in more, for use on another goroutine.
+func (s *stored) copyFor(reader *objectdb.Reader) *stored {
+	reader.SkipLost = true
+	other := &stored{push: s.push, reader: reader, own: s.own, fixed: true}
+	for _, span := range s.scope {
+		span.Line = reader.Open(span.Line.Line)
+		other.scope = append(other.scope, span)
+	}
+	return other
 }
 
 func (s *stored) note(err error) {
@@ -111,6 +125,7 @@ func (s *stored) widen(ctx context.Context) bool {
 			s.note(s.add(ctx, record.Line))
 		}
 	}
+	s.scope.OpenPacks(ctx)
 	return true
 }
 
@@ -128,7 +143,36 @@ func (s *stored) addParents(ctx context.Context) bool {
 	return true
 }
 
-// findRoot looks for a commit or tag: on the lines at hand, then where the index says, then widely.
+// addTrunks takes in trunk as it is now, and the lines that it has left. Their roots are not in the index, and they may
+// have dropped out of the most recent shared lines. It reports false if it did so before.
+func (s *stored) addTrunks(ctx context.Context) bool {
+	if s.hasTrunks {
+		return false
+	}
+	s.hasTrunks = true
+	repo := s.push.Repo
+	trunk, err := s.reader.RefDB.Read(ctx, repo.ID, repo.Trunk)
+	if err == nil && trunk.Exists() {
+		err = s.add(ctx, trunk.Line)
+	}
+	s.note(err)
+	names, err := s.reader.RefDB.SharedNames(ctx, repo.ID)
+	s.note(err)
+	names = slices.DeleteFunc(names, func(name line.Name) bool { return name.Ref != repo.Trunk })
+	records, errs := s.reader.RefDB.Lines(ctx, repo.ID, names)
+	for i, err := range errs {
+		if err == nil {
+			err = s.add(ctx, records[i].Line)
+		}
+		if !errors.Is(err, refdb.ErrNoLine) {
+			s.note(err)
+		}
+	}
+	return true
+}
+
+// findRoot looks for a commit or tag: on the lines at hand, then where the index says, then on trunk's lines, and only
+// then widely, which costs more with more branches (I7).
 func (s *stored) findRoot(ctx context.Context, id object.ID) (objectdb.Root, bool, error) {
 	root, found, err := s.scope.FindRoot(ctx, id)
 	if found || err != nil {
@@ -142,44 +186,26 @@ func (s *stored) findRoot(ctx context.Context, id object.ID) (objectdb.Root, boo
 		}
 	}
 	s.note(err)
-	if s.widen(ctx) {
-		if root, found, err = s.scope.FindRoot(ctx, id); found || err != nil {
-			return root, found, err
+	for _, addMore := range []func(context.Context) bool{s.addTrunks, s.widen} {
+		if addMore(ctx) {
+			if root, found, err = s.scope.FindRoot(ctx, id); found || err != nil {
+				return root, found, err
+			}
 		}
 	}
-	return s.findOnFormerTrunks(ctx, id)
+	return objectdb.Root{}, false, s.failure
 }
 
-// findOnFormerTrunks searches the lines that trunk has been forced off. Their roots are not in the index,
-// and they may have dropped out of the most recent shared lines.
-func (s *stored) findOnFormerTrunks(ctx context.Context, id object.ID) (objectdb.Root, bool, error) {
-	repo := s.push.Repo
-	names, err := s.reader.RefDB.SharedNames(ctx, repo.ID)
-	s.note(err)
-	names = slices.DeleteFunc(names, func(name line.Name) bool { return name.Ref != repo.Trunk })
-	records, errs := s.reader.RefDB.Lines(ctx, repo.ID, names)
-	for i, err := range errs {
-		if err == nil {
-			err = s.add(ctx, records[i].Line)
-		}
-		if !errors.Is(err, refdb.ErrNoLine) {
-			s.note(err)
-		}
-	}
-	root, found, err := s.scope.FindRoot(ctx, id)
-	if !found && err == nil {
-		err = s.failure
-	}
-	return root, found, err
-}
-
-// findEntry looks for any object: on the lines at hand, then widely.
+// findEntry looks for any object: on the lines at hand, then on those of the pack's parents, then widely.
 func (s *stored) findEntry(ctx context.Context, id object.ID) (objectdb.Entry, bool, error) {
 	e, found, err := s.scope.FindEntry(ctx, id)
-	if !found && err == nil && s.widen(ctx) {
-		e, found, err = s.scope.FindEntry(ctx, id)
+	if s.fixed {
+		return e, found, err
 	}
 	if !found && err == nil && s.addParents(ctx) {
+		e, found, err = s.scope.FindEntry(ctx, id)
+	}
+	if !found && err == nil && s.widen(ctx) {
 		e, found, err = s.scope.FindEntry(ctx, id)
 	}
 	if !found && err == nil && s.push.Scope != "" {
