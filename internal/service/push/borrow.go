@@ -26,7 +26,15 @@ var (
 	// Otherwise the eighth force-push of trunk would copy all since the seventh.
 	spareBases    = limit.Of(57, 2)
 	hugeLineBytes = limit.Of[int64](64<<20, 8<<10)
+
+	// A ref leaves its shared line rather than copy muchCopyBytes, which is most of what a push may write. Each root counts
+	// for at least minRootBytes, since it takes work too.
+	muchCopyBytes = limit.Of[int64](128<<20, 16<<10)
+	minRootBytes  = limit.Of[int64](4<<10, 0)
 )
+
+// errMuchToCopy ends a wary plan.
+var errMuchToCopy = errors.New("the plan copies too much")
 
 // errSurplus says that a root can be borrowed only along with history that the line must not carry.
 var errSurplus = errors.New("the base has surplus")
@@ -45,6 +53,23 @@ func (pl *plan) rely(ctx context.Context, n *node) (bool, error) {
 		return pl.borrowCopy(ctx, n)
 	}
 	return borrowed, err
+}
+
+// countCopy counts a root that a wary plan is about to append, if it is stored already.
+func (pl *plan) countCopy(ctx context.Context, n *node) error {
+	if !pl.wary || n.on == nil {
+		return nil
+	}
+	from, err := n.on.Pack(ctx, n.on.PackAt(n.Position))
+	if err != nil {
+		return err
+	}
+	entries, err := from.Extent(ctx, n.Position-1, n.Position)
+	pl.rootBytes += max(entries.Bytes(), minRootBytes)
+	if err == nil && pl.rootBytes > muchCopyBytes {
+		err = errMuchToCopy
+	}
+	return err
 }
 
 // borrowCopy borrows a root from a line that has already had to copy it, if there is one. So many refs
@@ -148,7 +173,7 @@ func (pl *plan) maxBases(from *line.Line, upTo line.Position) int {
 	if !pl.trunk && !pl.line.Shared() {
 		bound, spare = maxPrivateBases, spare || from.Ref == pl.push.Repo.Trunk // whatever bases trunk has
 	}
-	if spare {
+	if spare || pl.wary && !pl.line.Shared() { // The second is a new line, which is there to spare a large copy.
 		return bound + spareBases
 	}
 	return bound

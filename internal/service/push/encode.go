@@ -152,11 +152,7 @@ func (en *encoder) write(ctx context.Context, a *addition, waiting int) error {
 
 // store writes a new entry for an object or, if that is nil, the one that the object came in.
 func (en *encoder) store(ctx context.Context, a *addition, entry []byte) error {
-	charged := cmp.Or(int64(len(entry)), a.entryBytes)
-	if charged > a.entryBytes && a.sent && !a.base.IsZero() && en.push.expansionBytes.Add(-a.size) >= 0 {
-		charged = a.entryBytes
-	}
-	if err := budget.Write(ctx, charged); err != nil {
+	if err := budget.Write(ctx, en.chargeFor(a, cmp.Or(int64(len(entry)), a.entryBytes))); err != nil {
 		return err
 	}
 	if entry == nil {
@@ -164,6 +160,17 @@ func (en *encoder) store(ctx context.Context, a *addition, entry []byte) error {
 	}
 	_, err := en.out.Write(entry)
 	return err
+}
+
+// chargeFor returns how many of the bytes that are stored for an object count against the budget.
+func (en *encoder) chargeFor(a *addition, bytes int64) int64 {
+	switch {
+	case en.outOfBases && !a.sent: // Trunk takes each object once.
+		return 0
+	case bytes > a.entryBytes && a.sent && !a.base.IsZero() && en.push.expansionBytes.Add(-a.size) >= 0:
+		return a.entryBytes
+	}
+	return bytes
 }
 
 // positionOf returns where the base of a delta is, as far as that is known.

@@ -1,7 +1,9 @@
 package push
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -29,10 +31,36 @@ type plan struct {
 	copying line.Frontier
 	// refused holds the lines that could not be borrowed for their surplus.
 	refused []line.ID
+	// wary ends the plan once the roots that it copies, which have rootBytes, pass muchCopyBytes.
+	wary      bool
+	rootBytes int64
+	// outOfBases says that the line is trunk's and has too little room for more bases, so that it has no choice but to copy.
+	outOfBases bool
 }
+
+// An approach is one way to plan the fast-forward of a shared line. Such a line must copy what it merges from any other
+// that is not of a lower rank, and that may be more than a push can write. A new line has no rank yet, so it can
+// borrow both. But each such move costs two bases.
+type approach int
+
+const (
+	copyLittle approach = iota
+	moveToNewLine
+	copyAll
+)
 
 // plan works out the change that moves a ref to its new tip, or refuses it.
 func (g *graph) plan(ctx context.Context, u *update) (*plan, error) {
+	for how := copyLittle; ; how++ {
+		pl, err := g.planBy(ctx, u, how)
+		if !errors.Is(err, errMuchToCopy) {
+			return pl, err
+		}
+		g.reset(ctx)
+	}
+}
+
+func (g *graph) planBy(ctx context.Context, u *update, how approach) (*plan, error) {
 	tip, err := g.node(ctx, u.New)
 	if err != nil {
 		return nil, err
@@ -44,6 +72,11 @@ func (g *graph) plan(ctx context.Context, u *update) (*plan, error) {
 	if pl.line, err = pl.chooseLine(ctx, tip, u); err != nil {
 		return nil, err
 	}
+	if pl.line.Shared() {
+		if err := pl.take(ctx, how, u); err != nil {
+			return nil, err
+		}
+	}
 	if err := pl.order(ctx, tip); err != nil {
 		return nil, err
 	}
@@ -54,6 +87,24 @@ func (g *graph) plan(ctx context.Context, u *update) (*plan, error) {
 	}
 	pl.peeled, err = g.peel(ctx, tip)
 	return pl, err
+}
+
+// take readies the plan of a shared line's fast-forward for an approach.
+func (pl *plan) take(ctx context.Context, how approach, u *update) error {
+	pl.wary = how != copyAll
+	pl.outOfBases = pl.trunk && how == copyAll && len(pl.line.Bases) > spareBases
+	if how != moveToNewLine {
+		return nil
+	}
+	pl.line = line.New(u.Ref)
+	old, err := pl.node(ctx, u.current.Tip)
+	if err != nil {
+		return err
+	}
+	if old.planned, err = pl.rely(ctx, old); err == nil && !old.planned {
+		err = errMuchToCopy
+	}
+	return err
 }
 
 // chooseLine returns the ref's own line for a fast-forward, and otherwise a new one.
@@ -125,6 +176,7 @@ func (pl *plan) order(ctx context.Context, tip *node) error {
 			n.planned, err = pl.rely(ctx, n)
 			if !n.planned {
 				stack = append(stack, frame{node: n, entered: last})
+				err = cmp.Or(err, pl.countCopy(ctx, n))
 			}
 		}
 		return err

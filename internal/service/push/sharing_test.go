@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/line"
@@ -244,4 +245,71 @@ func TestAPushReadsNoBranchesThatItDoesNotBuildOn(t *testing.T) {
 			}
 		})
 	}
+}
+
+// withLittleToWrite scales down what a push may write, and returns a way to push within that. A file of largeBytes is
+// too much to copy.
+func withLittleToWrite(t *testing.T, c *Cluster) (mustPush func(ref string, to object.ID, pack []byte) *line.Line) {
+	shrink(t, push.MuchCopyBytes, 1280<<10)
+	limits := budget.Push
+	limits.WrittenBytes = 1600 << 10
+	return func(ref string, to object.ID, pack []byte) *line.Line {
+		t.Helper()
+		if err := tryWithin(t, limits, c, ref, to, pack); err != nil {
+			t.Fatalf("push to %s: %v", ref, err)
+		}
+		return c.Record(ref).Line
+	}
+}
+
+const largeBytes = 1700 << 10
+
+// Git sends nothing but the merge commit, and there are no smaller parts to try.
+func TestTrunkCanMergeAnyNumberOfLargeBranches(t *testing.T) {
+	c, git, tip := start(t)
+	c.Repo.Rules = []cluster.Rule{{Refs: Trunk, NoForce: true}}
+	mustPush := withLittleToWrite(t, c)
+	merge := func(i, bytes int) *line.Line {
+		side := git.CommitTree(git.Tree(Files{"asset": noise(byte(i), bytes)}), tip)
+		mustPush(fmt.Sprint(topic, i), side, git.Pack(side, tip))
+		tip = git.CommitTree(git.Tree(Files{"asset": noise(byte(i), bytes)}), tip, side)
+		return mustPush(Trunk, tip, git.PackOf(tip))
+	}
+	if before, l := c.Record(Trunk).Line, merge(0, 1200<<10); l.ID != before.ID || len(l.Bases) > 0 {
+		t.Errorf("trunk did not copy what it could afford to, and has the bases %+v", l.Bases)
+	}
+	if l := merge(1, largeBytes); line.Size(l.Packs) > 1<<10 {
+		t.Errorf("trunk copied %d bytes", line.Size(l.Packs))
+	}
+	for i := 2; i < 36; i++ { // more often than trunk may have bases
+		if l := merge(i, largeBytes); len(l.Bases) > 64 {
+			t.Fatalf("trunk has %d bases", len(l.Bases))
+		}
+	}
+	c.Check(git, Trunk)
+
+	// Others can still build on it.
+	next := edits(git, tip, "mine", 1)
+	if l := mustPush(topic, next, git.Pack(next, tip)); l.Len() != 1 {
+		t.Errorf("a branch of trunk has %d positions", l.Len())
+	}
+}
+
+// After the force-push, trunk's line no longer has a lower rank than the branch's.
+func TestASharedBranchCanMergeATrunkThatWasForced(t *testing.T) {
+	c, git, first := start(t)
+	mustPush := withLittleToWrite(t, c)
+	release := edits(git, first, "notes", 1)
+	if _, err := c.Store.RefDB.Share(t.Context(), c.Repo.ID, mustPush(topic, release, git.Pack(release, first)).Name); err != nil {
+		t.Fatal(err)
+	}
+	secret, large := edits(git, first, "secret", 1), git.Commit(Files{"asset": noise(1, largeBytes)}, first)
+	mustPush(Trunk, secret, git.Pack(secret, first))
+	mustPush(Trunk, large, git.Pack(large, first))
+
+	merge := git.Commit(nil, release, large)
+	if l := mustPush(topic, merge, git.Pack(merge, release, large)); l.Len() != 1 {
+		t.Errorf("the branch has %d positions", l.Len())
+	}
+	c.Check(git, topic)
 }
