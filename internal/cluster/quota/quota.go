@@ -87,6 +87,11 @@ func (b *buckets) drain() {
 	b.drained = now
 }
 
+func (b *buckets) add(r Resource, amount int64) {
+	b.Levels[r] = max(0, b.Levels[r]+float64(amount))
+	b.Unreported[r] += float64(amount)
+}
+
 // table holds buckets by the ID of their credential.
 type table struct {
 	mu      sync.Mutex
@@ -130,6 +135,20 @@ func (a *Account) Check(r Resource, amount int64) error { return a.use(r, amount
 // Take is Check, and counts the amount if there is room. A negative one gives back what was taken.
 func (a *Account) Take(r Resource, amount int64) error { return a.use(r, amount, true) }
 
+// Overdraw counts an amount whether or not there is room. It is for what cannot be known or split beforehand. The
+// credential's next requests wait for the excess to drain.
+func (a *Account) Overdraw(r Resource, amount int64) {
+	if a == nil || amount <= 0 {
+		return
+	}
+	if _, rate := limitOf(a.quota, r); rate == 0 {
+		return
+	}
+	a.table.mu.Lock()
+	defer a.table.mu.Unlock()
+	a.table.current(a.id, a.quota).add(r, amount)
+}
+
 func (a *Account) use(r Resource, amount int64, take bool) error {
 	if a == nil || amount == 0 {
 		return nil
@@ -147,8 +166,7 @@ func (a *Account) use(r Resource, amount int64, take bool) error {
 	case amount > 0 && excess > 0:
 		return &Exceeded{a.quota, r, time.Duration(math.Ceil(excess/rate)) * time.Second}
 	case take:
-		b.Levels[r] = max(0, b.Levels[r]+float64(amount))
-		b.Unreported[r] += float64(amount)
+		b.add(r, amount)
 	}
 	return nil
 }

@@ -23,6 +23,7 @@ type Writer struct {
 	positionRows              []byte
 	notes                     wire.Writer
 	rootIDRows                []idRow
+	size                      int64
 }
 
 type entryIndex struct {
@@ -95,13 +96,18 @@ func (w *Writer) Close() error {
 			tail = row.append(tail)
 		}
 	}
+	w.size = w.dataBytes
 	for _, section := range [][]byte{w.blobIndex.rows, w.structureIndex.rows, w.positionRows, w.notes, w.append(tail)} {
 		if _, err := w.out.Write(section); err != nil {
 			return err
 		}
+		w.size += int64(len(section))
 	}
 	return nil
 }
+
+// Size is the length of the pack, once it is closed.
+func (w *Writer) Size() int64 { return w.size }
 
 // Discard frees the Writer's file. It does nothing after Close.
 func (w *Writer) Discard() { w.structure.release() }

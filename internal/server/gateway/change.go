@@ -46,6 +46,7 @@ type change struct {
 	// The rest are as in a push.Request.
 	pack     []byte
 	upload   io.Reader
+	quota    push.Quota
 	received func()
 	resent   func(objects, bytes int64)
 }
@@ -102,7 +103,7 @@ func (g *Gateway) updatePermitted(ctx context.Context, t *ticket, ch change, res
 		return nil
 	}
 	account := g.Quotas.Account(t.call.Who)
-	if err := ch.charge(account); err != nil {
+	if err := ch.charge(account, int64(len(open))); err != nil {
 		return err
 	}
 	if err := ch.admit(ctx, t, results[open[0]].Ref); err != nil {
@@ -129,6 +130,7 @@ func (g *Gateway) updatePermitted(ctx context.Context, t *ticket, ch change, res
 	}
 	applied := g.apply(ctx, t.call, ch)
 	_ = account.Take(quota.Refs, created(applied)-asked) // It gives back what was not used, and cannot fail.
+	account.Overdraw(quota.Bytes, moved(applied)*refUpdateBytes)
 	for k, result := range applied {
 		results[open[k]] = result
 	}
@@ -194,7 +196,7 @@ func (g *Gateway) pushRequest(c *Call, ch change) push.Request {
 	return push.Request{
 		Repo: c.Repo, Pusher: c.Who.Name, User: c.Who.Person(), Scope: c.Scope, Commands: ch.updates,
 		Credential: c.Who.Issue(), Admin: c.Who.Access == auth.Admin,
-		Pack: ch.pack, Upload: ch.upload, Received: ch.received, Resent: ch.resent,
+		Pack: ch.pack, Upload: ch.upload, Quota: ch.quota, Received: ch.received, Resent: ch.resent,
 		Nearby: func(ctx context.Context) []string { return g.Views.Nearby(ctx, c.Caller) },
 		Recheck: func(ctx context.Context, revision int64) (*cluster.State, error) {
 			return g.recheckAt(ctx, c, revision)

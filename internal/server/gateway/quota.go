@@ -2,26 +2,43 @@ package gateway
 
 import (
 	"io"
+	"slices"
+	"sync"
 
 	"coppice.dev/coppice/internal/cluster/quota"
+	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/push"
 )
 
-// charge counts a change against its credential's quota, or refuses it. An upload is counted as it arrives.
-func (ch *change) charge(account *quota.Account) error {
+// refUpdateBytes is about what the update of one ref leaves in its shard and its log.
+const refUpdateBytes = 1 << 10
+
+// charge counts a change to so many refs against its credential's quota, or refuses it. Each ref counts as a push. An
+// upload is counted as it arrives.
+func (ch *change) charge(account *quota.Account, refs int64) error {
 	if account == nil {
 		return nil
 	}
-	if err := account.Check(quota.Bytes, int64(len(ch.pack))); err != nil {
+	sent, room := int64(len(ch.pack)), int64(len(ch.pack))
+	if slices.ContainsFunc(ch.updates, func(u protocol.Update) bool { return !u.New.IsZero() }) {
+		room = max(room, 1) // Only deletions go on once the bytes are spent.
+	}
+	if err := account.Check(quota.Bytes, room); err != nil {
 		return err
 	}
 	if err := account.Take(quota.Pushes, 1); err != nil {
 		return err
 	}
-	if ch.upload != nil {
-		ch.upload = &chargedReader{r: ch.upload, account: account}
+	if err := account.Take(quota.Bytes, sent); err != nil {
+		return err
 	}
-	return account.Take(quota.Bytes, int64(len(ch.pack)))
+	account.Overdraw(quota.Pushes, refs-1)
+	bytes := &byteQuota{account: account, upload: ch.upload, prepaid: sent}
+	ch.quota = bytes
+	if ch.upload != nil {
+		ch.upload = bytes
+	}
+	return nil
 }
 
 // creations counts the refs that a change may create.
@@ -44,15 +61,42 @@ func created(results []push.Result) (count int64) {
 	return count
 }
 
-type chargedReader struct {
-	r       io.Reader
-	account *quota.Account
+// moved counts the refs that a change did move.
+func moved(results []push.Result) (count int64) {
+	for _, result := range results {
+		if result.Err == nil && result.Old != result.New {
+			count++
+		}
+	}
+	return count
 }
 
-func (c *chargedReader) Read(p []byte) (int, error) {
-	n, err := c.r.Read(p)
-	if exceeded := c.account.Take(quota.Bytes, int64(n)); exceeded != nil {
+// byteQuota charges one push for what it sends or what it stores, whichever is more.
+type byteQuota struct {
+	account *quota.Account
+	upload  io.Reader
+
+	mu sync.Mutex
+	// prepaid is what has been sent, less what has been stored.
+	prepaid int64
+}
+
+func (q *byteQuota) Read(p []byte) (int, error) {
+	n, err := q.upload.Read(p)
+	if exceeded := q.account.Take(quota.Bytes, int64(n)); exceeded != nil {
 		return 0, exceeded
 	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.prepaid += int64(n)
 	return n, err
+}
+
+func (q *byteQuota) MayStore() error { return q.account.Check(quota.Bytes, 1) }
+
+func (q *byteQuota) Stored(bytes int64) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.account.Overdraw(quota.Bytes, bytes-q.prepaid)
+	q.prepaid = max(0, q.prepaid-bytes)
 }

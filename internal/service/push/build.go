@@ -105,6 +105,9 @@ func (p *push) buildHere(ctx context.Context, reader *objectdb.Reader, u *update
 	}
 	watch.lap(stageCheck)
 
+	if err := p.chargeQuota(out.Size()); err != nil {
+		return err
+	}
 	if !p.forwarded { // The gateway must see the index written, so the gateway writes it.
 		b.indexed = p.startIndexing(ctx, u, b)
 	}
@@ -121,6 +124,18 @@ func (p *push) buildHere(ctx context.Context, reader *objectdb.Reader, u *update
 		reader.Cache(id, o)
 	}
 	return nil
+}
+
+// chargeQuota is called before a pack is committed. So however many pushes run at once, only one passes the quota.
+func (p *push) chargeQuota(bytes int64) error {
+	if p.Quota == nil {
+		return nil
+	}
+	err := p.Quota.MayStore()
+	if err == nil {
+		p.Quota.Stored(bytes)
+	}
+	return err
 }
 
 // unlessMoved returns ErrMoved in place of a complaint about missing objects if the ref has moved,

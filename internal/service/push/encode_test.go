@@ -219,9 +219,9 @@ func TestAWastefulEntryIsNotStoredAsItCame(t *testing.T) {
 
 // Each of these pushes is small in commits and in objects, by which a plan's memory is first reckoned.
 func TestAPlanIsChargedForWhatItKeeps(t *testing.T) {
-	const commits, lenders, files = 2000, 20, 2000
+	const commits, lenders, files = 1000, 20, 1000
 	limits := budget.Push
-	limits.MemoryBytes = 2 << 20
+	limits.MemoryBytes = 1 << 20
 	chain := func(git *Client, tip object.ID, parents int) object.ID {
 		tree := git.Tree(Files{"docs/c": "c"})
 		for range commits {

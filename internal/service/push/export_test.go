@@ -1,4 +1,4 @@
 package push
 
 // Limits that tests shrink, to reach with little data what only much would.
-var MaxChainBytes, MuchCopyBytes = &maxChainBytes, &muchCopyBytes
+var MaxChainBytes, MaxCopyBytes, MuchCopyBytes = &maxChainBytes, &maxCopyBytes, &muchCopyBytes

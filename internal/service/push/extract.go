@@ -27,6 +27,9 @@ func (s *Pusher) Extract(ctx context.Context, req Request) ([]object.ID, []byte,
 		out = &entries{ctx: ctx}
 		return p.extract(ctx, reader, u, out)
 	}, nil)
+	if err == nil {
+		err = p.chargeQuota(int64(len(out.data))) // The merge queue will store about as much.
+	}
 	if err != nil {
 		return nil, nil, refuseInvalid(err)
 	}

@@ -30,6 +30,9 @@ func (p *push) ownerOf(u *update) string {
 // forward has the branch's owner build an update, and gives the update the record that the owner built on.
 // The owner sends no swap, so however late it acts, it can leave only an orphan.
 func (p *push) forward(ctx context.Context, owner string, u *update, b *build) error {
+	if err := p.chargeQuota(0); err != nil { // Afterwards it is too late to refuse what the owner has stored.
+		return err
+	}
 	watch := startWatch()
 	req := buildRequest{branch: forward.BranchOf(p.Repo, u.Ref), old: u.Old, new: u.New, onto: u.Old, pack: p.Pack}
 	if u.current != nil {
@@ -39,6 +42,9 @@ func (p *push) forward(ctx context.Context, owner string, u *update, b *build) e
 	reply, err := p.pusher.config.Forwarder.Ask(ctx, owner, methodBuild, encoded)
 	if err == nil {
 		err = p.decodeBuilt(reply, u, b)
+	}
+	if err == nil && p.Quota != nil && b.PendingPack != nil {
+		p.Quota.Stored(b.PendingPack.Location().Size)
 	}
 	// An owner gives no reasons, and its catalog may be behind. Building here finds the right refusal.
 	if err != nil || b.Forced && p.Repo.RuleFor(u.Ref).NoForce {
@@ -63,8 +69,10 @@ func (s *Pusher) serveBuild(ctx context.Context, encoded []byte) ([]byte, error)
 	p := s.begin(Request{Repo: repo, Commands: []protocol.Update{u.Update}, Pack: req.pack})
 	p.forwarded = true
 	defer p.close()
-	// Work that turns out to be long goes back to the gateway, which knows whose it is.
-	ctx, spent := budget.Start(ctx, budget.Request{Limits: budget.Light})
+	// Work that turns out to be long, or to store much, goes back to the gateway, which knows whose it is.
+	limits := budget.Light
+	limits.WrittenBytes = 2 * (int64(len(req.pack)) + maxCopyBytes)
+	ctx, spent := budget.Start(ctx, budget.Request{Limits: limits})
 	defer spent.End()
 
 	u.current = p.readLocally(u.Ref, req.onto)

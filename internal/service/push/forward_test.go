@@ -1,6 +1,8 @@
 package push_test
 
 import (
+	"errors"
+	"fmt"
 	"net"
 	"testing"
 	"time"
@@ -79,6 +81,38 @@ func TestAGatewayBuildsWhatItsOwnerCannot(t *testing.T) {
 		t.Fatal(err)
 	}
 	owner.Check(git, topic)
+}
+
+// tally is a Quota that lets one pack be stored.
+type tally struct{ bytes int64 }
+
+var errOverQuota = errors.New("over quota")
+
+func (q *tally) Stored(bytes int64) { q.bytes += bytes }
+
+func (q *tally) MayStore() error {
+	if q.bytes > 0 {
+		return errOverQuota
+	}
+	return nil
+}
+
+func TestAQuotaCountsWhatAnOwnerStores(t *testing.T) {
+	owner, git, first := start(t)
+	gateway := owner.Gateway(owner.Refs, owner.Packs)
+	connect(t, gateway, owner)
+	var quota tally
+	for i, want := range []error{nil, errOverQuota} {
+		tip := edits(git, first, "src/a", 1)
+		req := gateway.Request(fmt.Sprint(topic, i), zero, tip, git.Pack(tip, first))
+		req.Quota = &quota
+		if err := gateway.Pusher.Push(t.Context(), req)[0].Err; !errors.Is(err, want) {
+			t.Errorf("push %d got %v", i, err)
+		}
+	}
+	if stored := storedBytes(owner, topic+"0"); quota.bytes != stored {
+		t.Errorf("%d bytes were stored, and %d counted", stored, quota.bytes)
+	}
 }
 
 func TestALandingIsRememberedOnABranchThatHasAnOwner(t *testing.T) {

@@ -52,6 +52,8 @@ type Request struct {
 	// PutIndex, if not nil, takes the place of the index's Put for the entries of new commits. So the caller can
 	// send entries of its own in the same calls.
 	PutIndex func(context.Context, ...index.Entry) error
+	// Quota, if not nil, is charged for each pack that the push stores.
+	Quota Quota
 	// Resent, if not nil, is told how much of a pack that was accepted came with no new commit.
 	Resent func(objects, bytes int64)
 }
@@ -60,6 +62,14 @@ type Request struct {
 type Step struct {
 	Tip          object.ID
 	Pusher, User string
+}
+
+// A Quota bounds what a caller's pushes store, which may be far more than they send. It must be safe for concurrent use.
+type Quota interface {
+	// MayStore fails once the caller has passed the quota.
+	MayStore() error
+	// Stored counts bytes, whether or not they fit.
+	Stored(bytes int64)
 }
 
 // Result is what became of one ref.

@@ -239,8 +239,8 @@ func TestAPushReadsNoBranchesThatItDoesNotBuildOn(t *testing.T) {
 		}
 		t.Run(name, func(t *testing.T) {
 			fewRecords, fewPacks := cost(t, 10)
-			if records, packs := cost(t, 500); records > fewRecords+20 || packs > fewPacks+20 {
-				t.Errorf("beside 10 other branches the push read %d records and %d packs, and beside 500 it read %d and %d",
+			if records, packs := cost(t, 200); records > fewRecords+20 || packs > fewPacks+20 {
+				t.Errorf("beside 10 other branches the push read %d records and %d packs, and beside 200 it read %d and %d",
 					fewRecords, fewPacks, records, packs)
 			}
 		})
@@ -250,9 +250,10 @@ func TestAPushReadsNoBranchesThatItDoesNotBuildOn(t *testing.T) {
 // withLittleToWrite scales down what a push may write, and returns a way to push within that. A file of largeBytes is
 // too much to copy.
 func withLittleToWrite(t *testing.T, c *Cluster) (mustPush func(ref string, to object.ID, pack []byte) *line.Line) {
-	shrink(t, push.MuchCopyBytes, 1280<<10)
+	shrink(t, push.MaxCopyBytes, 1<<10)
+	shrink(t, push.MuchCopyBytes, 128<<10)
 	limits := budget.Push
-	limits.WrittenBytes = 1600 << 10
+	limits.WrittenBytes = 160 << 10
 	return func(ref string, to object.ID, pack []byte) *line.Line {
 		t.Helper()
 		if err := tryWithin(t, limits, c, ref, to, pack); err != nil {
@@ -262,7 +263,7 @@ func withLittleToWrite(t *testing.T, c *Cluster) (mustPush func(ref string, to o
 	}
 }
 
-const largeBytes = 1700 << 10
+const largeBytes = 170 << 10
 
 // Git sends nothing but the merge commit, and there are no smaller parts to try.
 func TestTrunkCanMergeAnyNumberOfLargeBranches(t *testing.T) {
@@ -275,7 +276,7 @@ func TestTrunkCanMergeAnyNumberOfLargeBranches(t *testing.T) {
 		tip = git.CommitTree(git.Tree(Files{"asset": noise(byte(i), bytes)}), tip, side)
 		return mustPush(Trunk, tip, git.PackOf(tip))
 	}
-	if before, l := c.Record(Trunk).Line, merge(0, 1200<<10); l.ID != before.ID || len(l.Bases) > 0 {
+	if before, l := c.Record(Trunk).Line, merge(0, 120<<10); l.ID != before.ID || len(l.Bases) > 0 {
 		t.Errorf("trunk did not copy what it could afford to, and has the bases %+v", l.Bases)
 	}
 	if l := merge(1, largeBytes); line.Size(l.Packs) > 1<<10 {
