@@ -75,6 +75,16 @@ func (n *node) checkAddress(ctx context.Context) error {
 	return nil
 }
 
+// yieldAddress stops this node, with no drain, once it learns that a copy of it was started while it did not answer.
+func (n *node) yieldAddress(ctx context.Context) {
+	select {
+	case <-n.client.Superseded():
+		n.ready.Store(false)
+		n.fail(rpc.ErrSuperseded)
+	case <-ctx.Done():
+	}
+}
+
 // identify finds out which cluster this node is of. Until then it makes no call and answers none.
 func (n *node) identify(ctx context.Context) error {
 	cached, err := catalog.Cached(n.path(catalogFile))

@@ -1,7 +1,7 @@
 // Package node is the composition root of a Coppice process. It owns the configuration, the data folder and the
-// node's identity, and wires the other packages together by the node's roles. To see how they fit, read Run.
+// node's identity, and wires the other packages together by the node's roles. To see how they fit, read run.
 //
-// Parts start from the bottom up, in the order of Run, and stop in the opposite order. A node refuses a folder that
+// Parts start from the bottom up, in the order of run, and stop in the opposite order. A node refuses a folder that
 // is another node's or another cluster's, and says that it is ready only once its members of groups have caught up.
 package node
 
@@ -45,7 +45,7 @@ const (
 // catalogFile holds the cached copy of the catalog.
 const catalogFile = "catalog"
 
-// node is the parts of a process. Each is set by the step of Run that starts it.
+// node is the parts of a process. Each is set by the step of run that starts it.
 type node struct {
 	cfg      *Config
 	self     cluster.NodeID
@@ -87,6 +87,18 @@ type node struct {
 
 // Run is a node's whole life. When ctx ends it drains, and returns nil.
 func Run(ctx context.Context, cfg *Config) error {
+	for {
+		// Every part of a node depends on who it is. One that was superseded goes no further while its successor answers.
+		err := run(ctx, cfg)
+		if !errors.Is(err, catalog.ErrStaleID) && !errors.Is(err, rpc.ErrSuperseded) {
+			return err
+		}
+		slog.Warn("starting again", "reason", err)
+		wait.For(ctx, joinPause)
+	}
+}
+
+func run(ctx context.Context, cfg *Config) error {
 	n := &node{cfg: cfg, joined: make(chan struct{}), packsStarted: make(chan struct{}), closeDisk: func() {}}
 	running, fail := context.WithCancelCause(ctx)
 	n.fail = fail
@@ -156,6 +168,7 @@ func (n *node) connect(ctx context.Context) (err error) {
 	n.onStop(n.client.Close)
 	n.onStop(func() { n.closeDisk() })
 	n.onStop(n.server.Close)
+	n.background(n.yieldAddress)
 	n.background(n.timeDisk)
 	n.background(n.watchCores)
 	n.background(admit.MeasureCores)
@@ -276,8 +289,8 @@ func (n *node) serve(ctx context.Context) error {
 	slog.Info("ready", "id", n.self, "url", n.cfg.PublicURL)
 	for {
 		changed := n.catalog.Changed()
-		if _, ok := n.catalog.State().Nodes[n.self]; !ok {
-			return catalog.ErrRemoved
+		if err := n.catalog.CheckID(n.self); err != nil {
+			return err
 		}
 		select {
 		case <-changed:

@@ -11,11 +11,16 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
+	"coppice.dev/coppice/internal/git/gittest"
+	"coppice.dev/coppice/internal/support/wait"
 	"coppice.dev/coppice/test/devcluster"
 )
 
@@ -66,7 +71,8 @@ func TestAWipedNodeWithNoPeersIsKeptApart(t *testing.T) {
 	s.must(os.RemoveAll(outsider.Dir))
 	command, peers := outsider.Command, slices.Index(outsider.Command, "--peers")
 	outsider.Command = append(slices.Delete(slices.Clone(command), peers, peers+2), "--expect=1")
-	s.restart(outsider)
+	s.must(outsider.Restart())
+	s.awaitReadyz(outsider, "takes it for one of its own")
 	s.awaitProgress()
 	if status := s.awaitStatus("an answer", anyStatus); status.Nodes[2].State != "unreachable" {
 		t.Errorf("a node of another cluster is taken for %s, and %s", outsider.Name, status.Nodes[2].State)
@@ -169,6 +175,143 @@ func TestACopyOfAFolderIsNotTouchedUnderAnotherIdentity(t *testing.T) {
 	if err == nil || !strings.Contains(out, "already runs") || !maps.Equal(before, s.contents(twin)) {
 		t.Errorf("beside the original, the copy ended with %v:\n%s", err, out)
 	}
+}
+
+func TestAPausedNodeStopsOnceACopyHasTakenItsPlace(t *testing.T) {
+	s := open(t, "--drain=0s")
+	s.sendTo(s.Nodes[:2]...)
+	stop := s.startWriters()
+	original, addr := s.Nodes[2], flagOf(s.Nodes[2], "--listen")
+	var target atomic.Pointer[string]
+	target.Store(new(s.spareAddr()))
+	s.must(original.Stop())
+	s.forward(addr, &target)
+	twin := *original
+	original.Command = append(slices.Clone(twin.Command), "--advertise", addr, "--listen", *target.Load())
+	s.restart(original)
+	s.awaitStatus("health", healthy)
+
+	s.must(original.Signal(syscall.SIGSTOP))
+	target.Store(new(s.spareAddr()))
+	front := s.spareAddr()
+	twin.Dir, twin.URL = s.t.TempDir(), "http://"+front
+	twin.Command = append(twin.Command, "--dir", twin.Dir, "--advertise", addr, "--listen", *target.Load(), "--http", front, "--ssh=")
+	s.must(os.CopyFS(twin.Dir, os.DirFS(original.Dir)))
+	s.Nodes = append(s.Nodes, &twin)
+	s.restart(&twin)
+	s.awaitProgress()
+
+	s.must(original.Signal(syscall.SIGCONT))
+	s.await("the original to stop", func() bool { return original.Signal(0) != nil })
+	original.PID = 0
+	if !strings.Contains(s.Logs(), "already runs") {
+		t.Error("the original did not say why it stopped")
+	}
+	s.awaitStatus("health", healthy)
+	stop()
+}
+
+// supervise starts a node whenever it has failed, as the unit in deploy does.
+func (s *site) supervise(n *devcluster.Node, flags ...string) {
+	ctx := s.t.Context()
+	var supervisor sync.WaitGroup
+	supervisor.Go(func() {
+		for exec.CommandContext(ctx, n.Command[0], slices.Concat(n.Command[1:], flags)...).Run() != nil && wait.For(ctx, time.Second) {
+		}
+	})
+	s.t.Cleanup(supervisor.Wait)
+}
+
+// The new machine has a name of its own, so the cluster refuses it.
+func TestANodeThatIsRefusedAnAddressIsNoSignOfLifeThere(t *testing.T) {
+	s := open(t, "--replace-after=10s")
+	lost := s.Nodes[2]
+	s.add("--zone=z3")
+	s.awaitStatus("health, with a spare", func(status catalog.Status) bool { return healthy(status) && len(status.Nodes) == 4 })
+	s.must(lost.Kill())
+	s.must(os.RemoveAll(lost.Dir))
+	if out, err := s.runToExit(lost, "--name=new-host"); err == nil || !strings.Contains(out, "coppice node remove") {
+		t.Fatalf("at another's address, the node ended with %v:\n%s", err, out)
+	}
+	if _, err := os.Stat(filepath.Join(lost.Dir, "groups", "catalog")); err == nil {
+		t.Error("it has run the lost node's member")
+	}
+	s.supervise(lost, "--name=new-host")
+	s.coppice("node", "remove", lost.Name)
+	s.awaitStatus("its replacement", func(status catalog.Status) bool { return !holdsMember(status, lost) })
+}
+
+// Its copy of the catalog still lists it, under the ID that it had.
+func TestANodeThatWasRemovedWhileDownJoinsWithItsFolderOnceAdmitted(t *testing.T) {
+	s := open(t, "--nodes=4", "--grace=2s")
+	n := s.Nodes[3]
+	s.must(n.Kill())
+	s.coppice("node", "remove", n.Name)
+	s.awaitStatus("three nodes", func(status catalog.Status) bool { return len(status.Nodes) == 3 })
+	s.coppice("node", "admit", n.Name)
+	s.must(n.Restart())
+	s.awaitStatus("four nodes", func(status catalog.Status) bool {
+		if n.Signal(0) != nil {
+			t.Fatal("the node has exited")
+		}
+		return healthy(status) && len(status.Nodes) == 4
+	})
+}
+
+// The founders share one zone of three. It is lost, and each is replaced with its old peers and an empty folder.
+func TestEmptyNodesThatAnotherClusterCallsServeNoOne(t *testing.T) {
+	s := open(t, "--drain=0s")
+	founders := s.Nodes
+	for _, n := range founders[1:] {
+		s.restartWith(n, "--zone=z1")
+	}
+	s.add("--zone=z2")
+	s.add("--zone=z3")
+	s.awaitStatus("health in three zones", func(status catalog.Status) bool { return healthy(status) && len(status.Nodes) == 5 })
+	s.cutPower(founders...)
+	s.each(founders, func(n *devcluster.Node) error { return os.RemoveAll(n.Dir) })
+	s.each(founders, (*devcluster.Node).Restart)
+	for _, n := range founders {
+		s.awaitReadyz(n, "takes it for one of its own")
+	}
+	s.requireRefusal("takes it for one of its own", "repo", "create", devcluster.Repo)
+	author := gittest.New(t)
+	author.Commit()
+	s.requireRefusal("takes it for one of its own", "import", devcluster.Repo, author.Dir)
+}
+
+// The cluster is recovered from n1, and moves to new machines. Then n1 loses its disk too, and all three are switched on.
+func TestTheNodesThatARecoveryLeftBehindAreCalledBack(t *testing.T) {
+	s := open(t, "--drain=0s", "--replace-after=5s")
+	first := s.Nodes
+	survivor, left := first[0], first[1:]
+	author := gittest.New(t)
+	s.pushTo(0, author)
+	s.restartWith(survivor) // Once it is ready, it has that push.
+	s.cutPower(left...)
+	s.awaitStatus("every group to be stuck", stuck)
+	s.coppice("recover", "--accept-loss")
+	wholeWithout := func(gone ...*devcluster.Node) {
+		s.awaitStatus("whole groups on the new nodes", func(status catalog.Status) bool {
+			return !slices.ContainsFunc(gone, func(n *devcluster.Node) bool { return holdsMember(status, n) }) &&
+				status.Repair == nil && status.Groups[0].Health == catalog.Healthy && status.Groups[1].Health == catalog.Healthy
+		})
+	}
+	s.add("--zone=z2")
+	s.add("--zone=z3")
+	wholeWithout(left...)
+	s.add("--zone=z1")
+	all := s.Nodes
+	s.must(survivor.Kill())
+	s.Nodes = all[3:]
+	wholeWithout(survivor)
+	s.Nodes = all
+	tip := s.pushTo(3, author)
+
+	s.must(os.RemoveAll(survivor.Dir))
+	s.restart(first...)
+	s.requireTrunk(author, tip, 0, 1, 2)
+	s.requireTrunk(author, s.pushTo(0, author), 3)
 }
 
 func TestARemovedNodeStaysOutUntilItIsAdmitted(t *testing.T) {

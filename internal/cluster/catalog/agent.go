@@ -16,8 +16,13 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc"
 )
 
-// ErrRemoved means that the cluster has let this node go.
-var ErrRemoved = errors.New("this node has been removed from the cluster")
+var (
+	// ErrRemoved means that the cluster has let this node go.
+	ErrRemoved = errors.New("this node has been removed from the cluster")
+	// ErrStaleID means that the cluster no longer knows this node by the ID in its cached copy, but does not keep it out.
+	// The cache is fresh by then, so the node joins if it starts again.
+	ErrStaleID = errors.New("the cluster has forgotten this node, which must join as a new one")
+)
 
 // Config is what an Agent needs.
 type Config struct {
@@ -57,6 +62,7 @@ type Agent struct {
 	follower *follower
 	leader   *leader
 	reach    *reach
+	opened   time.Time
 	// cachedID is who this node was when it last ran, or zero.
 	cachedID cluster.NodeID
 	// cachedCheck is the last redundancy check that it knew of then.
@@ -79,11 +85,14 @@ func Open(cfg Config) (*Agent, error) {
 		return nil, err
 	}
 	a := &Agent{
-		Catalog: &Catalog{replica: m, origin: f}, cfg: cfg, follower: f, strangers: map[string]bool{},
+		Catalog: &Catalog{replica: m, origin: f}, cfg: cfg, follower: f, opened: time.Now(), strangers: map[string]bool{},
 		leader: &leader{host: cfg.Host, replica: m, followers: newFollowers()},
 	}
-	a.reach, a.trusting = newReach(a), a.trustingNodes
-	f.uncalled = a.reach.uncalled.Load
+	a.agent, a.reach = a, newReach(a)
+	f.uncalled = func() bool {
+		_, listed := a.Self() // If not, the address may be that of a lost node, for which this one must not pass.
+		return !listed || a.reach.uncalled.Load()
+	}
 	a.cachedCheck = a.State().Redundancy.Since
 	cached, _ := a.Self()
 	a.cachedID = cached.ID
@@ -146,8 +155,19 @@ func (a *Agent) host(ctx context.Context, groups func(*cluster.State) []etcdgrou
 	}
 }
 
+// belongs reports whether this node should be in a group. Groups know their members by address, so only a founder goes
+// by that alone. Any other node first makes sure that the address is not another's.
 func (a *Agent) belongs(state *cluster.State, g etcdgroup.Group) bool {
-	return slices.Contains(a.plan(state, g).Addrs(), a.cfg.Self.Addr)
+	self := a.cfg.Self
+	if !slices.Contains(a.plan(state, g).Addrs(), self.Addr) || state.ID == "" && !a.cfg.Founding {
+		return false
+	}
+	for _, node := range state.Nodes {
+		if node.Addr == self.Addr {
+			return node.Name == self.Name
+		}
+	}
+	return true
 }
 
 func (a *Agent) plan(state *cluster.State, g etcdgroup.Group) etcdgroup.Plan {
@@ -234,7 +254,7 @@ func (a *Agent) found(ctx context.Context) error {
 
 func (a *Agent) enrol(s *cluster.State) error {
 	self := a.cfg.Self
-	if slices.Contains(s.Removed, cluster.Tombstone{Name: self.Name, Addr: self.Addr}) {
+	if a.isRemoved(s) {
 		return ErrRemoved
 	}
 	for _, node := range s.Nodes {
@@ -252,7 +272,7 @@ func (a *Agent) enrol(s *cluster.State) error {
 		}
 	}
 	if a.cachedID != 0 && self.ID != a.cachedID {
-		return ErrRemoved
+		return ErrStaleID
 	}
 	if self.ID == 0 {
 		s.LastNode++
@@ -265,6 +285,22 @@ func (a *Agent) enrol(s *cluster.State) error {
 		s.BeginRedundancyCheck() // Its copy was old, and it may have placed packs by that.
 	}
 	return nil
+}
+
+// CheckID returns ErrRemoved or ErrStaleID unless the copy has the ID under which this node runs.
+func (a *Agent) CheckID(id cluster.NodeID) error {
+	state := a.State()
+	switch _, listed := state.Nodes[id]; {
+	case listed:
+		return nil
+	case a.isRemoved(state):
+		return ErrRemoved
+	}
+	return ErrStaleID
+}
+
+func (a *Agent) isRemoved(s *cluster.State) bool {
+	return slices.Contains(s.Removed, cluster.Tombstone{Name: a.cfg.Self.Name, Addr: a.cfg.Self.Addr})
 }
 
 func nodeNamed(s *cluster.State, name string) (cluster.Node, bool) {

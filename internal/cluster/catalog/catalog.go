@@ -63,8 +63,8 @@ func refusef(format string, args ...any) error { return Refusal(fmt.Sprintf(form
 type Catalog struct {
 	*replica
 	origin origin
-	// trusting names the nodes whose disks may still say that disks are trusted. It is nil if there are no nodes to ask.
-	trusting func(context.Context) []string
+	// agent is nil if there are no nodes, as in NewMemory.
+	agent *Agent
 	// editing makes this node's updates take turns, which spares them conflicts with each other.
 	editing sync.Mutex
 	// advancing lets one call of NextEpoch at a time advance the epoch, for all that are waiting.
@@ -196,8 +196,13 @@ func (c *Catalog) NextEpoch(ctx context.Context) (cluster.Epoch, error) {
 	return c.AdvanceEpoch(ctx)
 }
 
-// CreateRepo gives the repository an id and stores it, or fails with ErrExists.
+// CreateRepo gives the repository an id and stores it, or fails with ErrExists or a Refusal.
 func (c *Catalog) CreateRepo(ctx context.Context, repo cluster.Repo) (*cluster.Repo, error) {
+	if c.agent != nil {
+		if err := c.agent.mayCreateRepo(ctx); err != nil {
+			return nil, err
+		}
+	}
 	err := c.Update(ctx, func(s *cluster.State) error {
 		if s.Repos[repo.Name] != nil {
 			return fmt.Errorf("repository %s %w", repo.Name, ErrExists)

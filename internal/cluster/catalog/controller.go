@@ -18,6 +18,8 @@ import (
 
 const (
 	controlEvery = time.Second
+	// announceEvery is how often the leader calls a node that does not poll it.
+	announceEvery = 500 * time.Millisecond
 	// foundingEvery replaces controlEvery while a shard is being founded.
 	foundingEvery = 100 * time.Millisecond
 	// balanceEvery is how often the slots are checked when nothing suggests that they should move.
@@ -88,14 +90,28 @@ func forEach[T any](items []T, do func(i int, item T)) {
 	_ = calls.Wait()
 }
 
+// announceLeader tells every node who leads, and then goes on telling those that do not poll, and those that were removed
+// last. Such a node may know no member that is left. Or its address may have passed to one that is founding a cluster.
 func (c *controller) announceLeader(ctx context.Context) {
-	forEach(sortedNodes(c.State()), func(_ int, node cluster.Node) {
-		ctx, cancel := context.WithTimeout(ctx, timeouts.Probe)
-		defer cancel()
-		if _, err := rpc.CallJSON[struct{}](ctx, c.cfg.Client, node.Addr, methodAnnounce, c.cfg.Self.Addr); err != nil {
-			c.leader.followers.lose(node.Addr)
+	for pause := time.Duration(0); wait.For(ctx, pause); pause = announceEvery {
+		state, news := c.State(), announcement{c.cfg.Self.Addr, c.position().Recovery}
+		var silent []string
+		for _, node := range state.Nodes {
+			if pause == 0 || !c.leader.followers.inTouch(node.Addr) {
+				silent = append(silent, node.Addr)
+			}
 		}
-	})
+		for _, removed := range state.Removed[max(len(state.Removed)-maxFanOut, 0):] {
+			silent = append(silent, removed.Addr)
+		}
+		forEach(silent, func(_ int, addr string) {
+			ctx, cancel := context.WithTimeout(ctx, timeouts.Probe)
+			defer cancel()
+			if _, err := rpc.CallJSON[struct{}](ctx, c.cfg.Client, addr, methodAnnounce, news); err != nil && pause == 0 {
+				c.leader.followers.lose(addr)
+			}
+		})
+	}
 }
 
 func (c *controller) steer(ctx context.Context) {

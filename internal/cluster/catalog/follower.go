@@ -81,12 +81,19 @@ func (f *follower) run(ctx context.Context) {
 	}
 }
 
-// learnLeader takes a new leader's announcement, in case this node is waiting on one that has frozen.
-func (f *follower) learnLeader(_ context.Context, leader string) (struct{}, error) {
+// announcement says who leads, and the last recovery that its copy has been through.
+type announcement struct {
+	Leader   string
+	Recovery uint64
+}
+
+// learnLeader takes a leader's announcement, in case this node is waiting on one that has frozen or is gone. It does not
+// turn to a group that a recovery has left behind.
+func (f *follower) learnLeader(_ context.Context, news announcement) (struct{}, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.leader != leader && f.endPoll != nil {
-		f.leader = leader
+	if f.leader != news.Leader && f.endPoll != nil && news.Recovery >= f.replica.position().Recovery {
+		f.leader = news.Leader
 		f.endPoll()
 	}
 	return struct{}{}, nil

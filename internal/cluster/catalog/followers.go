@@ -88,6 +88,13 @@ func (f *followers) lastHeard(addr string) time.Time {
 	return f.known[addr].heard
 }
 
+// inTouch reports whether a node has a poll open, or is about to open the next.
+func (f *followers) inTouch(addr string) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return !f.known[addr].lost && time.Since(f.known[addr].heard) < pollPeriod+timeouts.Probe
+}
+
 func (f *followers) announce() {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -51,7 +52,31 @@ func newReach(a *Agent) *reach {
 }
 
 // Trouble says why this node should be sent no clients, even if it has caught up. It is usually empty.
-func (a *Agent) Trouble() string { return *a.reach.trouble.Load() }
+func (a *Agent) Trouble() string { return cmp.Or(a.rivalry(), *a.reach.trouble.Load()) }
+
+// rivalry says why this cluster may have been founded by mistake, or nothing. Empty nodes cannot tell that they have taken
+// the place of another cluster's, except that the other, which has their secret, goes on calling them. A cluster that has
+// no repository loses nothing by standing back. To join the caller would let an old cluster capture a new one.
+func (a *Agent) rivalry() string {
+	caller, called := a.cfg.Server.Stranger()
+	if !called || len(a.State().Repos) > 0 {
+		return ""
+	}
+	return fmt.Sprintf("it is of a new cluster with no repository, and %s, of another cluster, takes it for one of its own nodes; "+
+		"to join that cluster, move this node's folder aside and give it peers that are running; to keep the new one, run "+
+		"`coppice node remove` and then `coppice node admit` on the other, or give the new one its own secret", caller.Addr)
+}
+
+// mayCreateRepo refuses the first repository of a cluster that may have been founded by mistake.
+func (a *Agent) mayCreateRepo(ctx context.Context) error {
+	if len(a.State().Repos) == 0 && !wait.For(ctx, max(2*announceEvery-time.Since(a.opened), 0)) {
+		return ctx.Err()
+	}
+	if why := a.rivalry(); why != "" {
+		return refusef("this node is not ready: %s", why)
+	}
+	return nil
+}
 
 func (r *reach) watch(ctx context.Context) {
 	var failingSince time.Time

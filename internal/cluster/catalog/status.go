@@ -112,6 +112,7 @@ func (g GroupStatus) spareVoters() int {
 
 // pong is what a node says of itself.
 type pong struct {
+	Name       string
 	Ready      bool
 	Rebuilding bool
 	Stopping   bool
@@ -139,7 +140,7 @@ func (a *Agent) pong(context.Context, struct{}) (pong, error) {
 	cfg, state := a.cfg, a.State() // first, so that what the node says of its rebuild takes that into account
 	self, _ := nodeNamed(state, cfg.Self.Name)
 	reply := pong{
-		Ready: a.ready(), Leaving: self.Leaving, Redundancy: state.Redundancy.Since,
+		Name: cfg.Self.Name, Ready: a.ready(), Leaving: self.Leaving, Redundancy: state.Redundancy.Since,
 		Version: cfg.Version, Members: len(cfg.Host.Members()), Flags: cfg.Flags,
 		Stored: a.follower.cache.revision.Load(), TrustsDisks: state.TrustDisks,
 		Rebuilding: cfg.Rebuilding != nil && cfg.Rebuilding(), Stopping: cfg.Stopping != nil && cfg.Stopping(),
@@ -169,6 +170,9 @@ func (a *Agent) ping(ctx context.Context, node cluster.Node) *pong {
 	ctx, cancel := context.WithTimeout(ctx, timeouts.Probe)
 	defer cancel()
 	reply, _ := rpc.CallJSON[*pong](ctx, a.cfg.Client, node.Addr, methodPing, struct{}{})
+	if reply != nil && reply.Name != "" && reply.Name != node.Name {
+		return nil // It is a node that is about to be refused this address.
+	}
 	return reply
 }
 

@@ -83,7 +83,7 @@ func (m *Member) startEngine(how startOptions) (e *engine, err error) {
 		return nil, fmt.Errorf("reading the database: %w", err)
 	}
 	e.interceptElections(how.mark)
-	e.sender = interceptMessages(server, how.mark, m.interrupt, e.refusedCopies)
+	e.sender = interceptMessages(server, m.host.creds, how.mark, m.interrupt, e.refusedCopies)
 	e.public = &Server{e}
 	server.Start()
 	e.peers = e.listingOnlyAsLeader(etcdhttp.NewPeerHandler(cfg.Logger, server))

@@ -231,3 +231,28 @@ func TestAMemberThatIsTheOnlyVoterOfAPastStretchDoesNotStand(t *testing.T) {
 	s.Restart(0)
 	s.check(0, 1, 2)
 }
+
+// Two members that a recovery left behind resume the old group while its survivor is away.
+func TestAGroupThatARecoveryLeftBehindYieldsToIt(t *testing.T) {
+	s := begin(t, 3)
+	s.catchUp(0, 1, 2)
+	s.stop(1, 2)
+	s.recoverAt(time.Now(), 0)
+	s.write(5)
+	recovered := s.reports(0)[s.Nodes[0].Addr]
+	s.Stop(0)
+	s.TrustDisks()
+	s.launch(1, 2)
+	s.AwaitServing(1)
+	s.AwaitServing(2)
+
+	recovered.Phase, recovered.Leads = etcdgroup.Serving, true
+	silence := s.impersonate(0, recovered)
+	grouptest.Await(t, "the old group to stop", func() bool {
+		return s.Nodes[1].Member.Server() == nil && s.Nodes[2].Member.Server() == nil
+	})
+	s.DistrustDisks()
+	silence()
+	s.Launch(0)
+	s.check(0, 1, 2)
+}

@@ -33,6 +33,7 @@ type Host struct {
 	dir    string
 	addr   string
 	client *rpc.Client
+	creds  *rpc.Credentials
 	certs  rpc.Files
 	peers  *peerServer
 	server *rpc.Server
@@ -48,7 +49,7 @@ func NewHost(dir, addr string, creds *rpc.Credentials, server *rpc.Server, clien
 	if err != nil {
 		return nil, fmt.Errorf("writing credentials for etcd: %w", err)
 	}
-	h := &Host{dir: dir, addr: addr, client: client, server: server, certs: certs, members: map[Group]*Member{}}
+	h := &Host{dir: dir, addr: addr, client: client, server: server, creds: creds, certs: certs, members: map[Group]*Member{}}
 	h.peers = servePeers(server, addr, h.peerHandler)
 	handle(h, server, methodAdmit, (*Member).admit)
 	handle(h, server, methodDigest, (*Member).digestNow)

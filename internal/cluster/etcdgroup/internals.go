@@ -39,6 +39,8 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+
+	"coppice.dev/coppice/internal/cluster/rpc"
 )
 
 // 1. Unexported fields.
@@ -112,14 +114,16 @@ func (s *Server) InternalsForTest() Internals {
 // then, and by the streams that the transport dials. So a stream is granted only if it is dialled with guardedHeader.
 
 // interceptMessages must be called before the server starts.
-func interceptMessages(server *etcdserver.EtcdServer, mark watermark, interrupt func(error), refused chan<- uint64) *sender {
+func interceptMessages(
+	server *etcdserver.EtcdServer, creds *rpc.Credentials, mark watermark, interrupt func(error), refused chan<- uint64,
+) *sender {
 	slot := transportOf(server)
 	transport := (*slot).(*rafthttp.Transport)
 	guard := &staleAckGuard{Raft: copyGuard{transport.Raft, server.Cfg.DataDir, refused}, mark: mark, interrupt: interrupt}
 	// The transport has begun to dial, and each peer keeps the receiver that it began with. So they begin again.
 	transport.RemoveAllPeers()
 	transport.Raft = guard
-	*streamsOf(transport) = guardedDialer{*streamsOf(transport)}
+	*streamsOf(transport) = guardedDialer{*streamsOf(transport), creds}
 	for _, member := range server.Cluster().Members() {
 		if member.ID != server.MemberID() {
 			transport.AddPeer(member.ID, member.PeerURLs)
@@ -130,14 +134,21 @@ func interceptMessages(server *etcdserver.EtcdServer, mark watermark, interrupt 
 	return out
 }
 
-// guardedDialer dials the streams of a member whose guard is posted.
-type guardedDialer struct{ http.RoundTripper }
+// guardedDialer dials the streams of a member whose guard is posted. A stream ends if its process is superseded.
+type guardedDialer struct {
+	http.RoundTripper
+	creds *rpc.Credentials
+}
 
 // RoundTrip implements http.RoundTripper.
 func (d guardedDialer) RoundTrip(r *http.Request) (*http.Response, error) {
 	r = r.Clone(r.Context())
 	r.Header.Set(guardedHeader, "true")
-	return d.RoundTripper.RoundTrip(r)
+	response, err := d.RoundTripper.RoundTrip(r)
+	if err == nil {
+		response.Body = d.creds.Vet(*response.TLS, response.Body)
+	}
+	return response, err
 }
 
 // interceptElections must be called before interceptMessages. It assumes that Raft stands only at a Tick, in Campaign,

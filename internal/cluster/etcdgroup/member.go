@@ -31,6 +31,8 @@ type Member struct {
 	leaving atomic.Bool
 	// refounding asks the next rejoin to start this member as the whole group.
 	refounding atomic.Pointer[refounding]
+	// resumable is when the rejoin found that every witness had reported. Only the rejoin uses it.
+	resumable time.Time
 
 	cancel       context.CancelFunc
 	done         chan struct{}

@@ -18,11 +18,14 @@ const (
 	minRejoinPause = 20 * time.Millisecond
 	maxRejoinPause = 500 * time.Millisecond
 	admitTimeout   = 5 * time.Second
+	// newsProbes times timeouts.Probe is enough for two rounds of calls by the catalog's leader.
+	newsProbes = 3
 )
 
 var (
 	errRemoved       = errors.New("this node is no longer in the group")
 	errLost          = errors.New("too few members have the group's data")
+	errAwaitNews     = errors.New("a member has no data; waiting a moment for word that the group has moved elsewhere")
 	errAwaitElection = errors.New("waiting for the members that have the group's data to elect a leader")
 )
 
@@ -40,6 +43,7 @@ var (
 // If no member has ever been in an election, and the plan allows it, they found the group.
 func (m *Member) rejoin(ctx context.Context) (startOptions, error) {
 	m.inspectDisk()
+	m.resumable = time.Time{}
 	for pause := time.Duration(0); wait.For(ctx, pause); pause = min(max(pause*5/4, minRejoinPause), maxRejoinPause) {
 		if request := m.refounding.Swap(nil); request != nil {
 			m.setPhase(Entering, nil)
@@ -92,7 +96,7 @@ func (m *Member) tryRejoin(ctx context.Context) (how startOptions, err error) {
 	default:
 		// The first round of reports shows that no leader is left to count what this disk once acknowledged.
 		// So the second, unlike the first, sees every write that did.
-		if err = reports.mayResume(self); err == nil {
+		if err = m.awaitNews(reports, reports.mayResume(self)); err == nil {
 			reports = m.collectReports(ctx)
 			how.mark, err = reports.watermark(), reports.mayResume(self)
 		}
@@ -101,6 +105,24 @@ func (m *Member) tryRejoin(ctx context.Context) (how startOptions, err error) {
 		m.setPhase(Entering, nil)
 	}
 	return how, err
+}
+
+// awaitNews passes on why a member may not resume, and adds one reason. A node that has no log may have lost the only word
+// within reach of a recovery or a replacement. If the group lives on elsewhere, then the catalog's leader is calling these
+// nodes. So they give it time to bring them a later plan.
+func (m *Member) awaitNews(reports Reports, refusal error) error {
+	if refusal != nil {
+		m.resumable = time.Time{}
+		return refusal
+	}
+	if m.resumable.IsZero() {
+		m.resumable = time.Now()
+	}
+	lacksLog := func(addr string) bool { return !reports.hasLogAt(addr) }
+	if slices.ContainsFunc(reports.witnesses(), lacksLog) && time.Since(m.resumable) < newsProbes*timeouts.Probe {
+		return errAwaitNews
+	}
+	return nil
 }
 
 // collectReports ends at once if it finds a leader.

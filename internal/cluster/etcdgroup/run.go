@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"sync"
 	"time"
+
+	"go.etcd.io/raft/v3/tracker"
 
 	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
@@ -41,7 +44,7 @@ func (m *Member) run(ctx context.Context, how startOptions) error {
 	var running sync.WaitGroup
 	for _, task := range []func(context.Context, *engine){
 		m.serve, m.maintainMembership, m.detectLeaderFailure, m.replaceSlowLeaders, m.leaveFullMachine,
-		m.leaveDamagedDisk, m.reportDamagedCopies,
+		m.yieldToRecovery, m.leaveDamagedDisk, m.reportDamagedCopies,
 	} {
 		running.Go(func() { task(tasks, e) })
 	}
@@ -144,6 +147,26 @@ func (m *Member) maintainMembership(ctx context.Context, e *engine) {
 			if m.isLeftBehind(ctx, e) {
 				m.interrupt(errors.New("the group has moved on without it"))
 			}
+		}
+	}
+}
+
+// yieldToRecovery has a leader rejoin if a planned node leads a later recovery of the group. Members that a recovery left
+// behind can resume by themselves behind a partition, and would otherwise go on beside the real group for ever.
+func (m *Member) yieldToRecovery(ctx context.Context, e *engine) {
+	for wait.For(ctx, timeouts.LeftBehind) {
+		if !e.leads() {
+			continue
+		}
+		members, progress := e.members(), e.raft.Status().Progress
+		strangers := slices.DeleteFunc(m.plan().Addrs(), func(addr string) bool {
+			member, _ := members.at(addr)
+			return addr == m.host.addr || progress[member.ID].State == tracker.StateReplicate
+		})
+		later := func(r Report) bool { return r.Leads && recoveryEpoch(r.Term) > recoveryEpoch(e.appliedTerm()) }
+		reports := poll(ctx, m.host.client, m.group, strangers, timeouts.Probe, later)
+		if later(reports[reports.Leader()]) {
+			m.interrupt(errors.New("the group has been recovered without it"))
 		}
 	}
 }

@@ -33,8 +33,10 @@ type Client struct {
 	// localInFlight is the cost of the asynchronous calls that this node is running for itself.
 	localInFlight atomic.Int64
 
-	open context.Context
-	shut context.CancelFunc
+	open       context.Context
+	shut       context.CancelFunc
+	superseded context.Context
+	supersede  context.CancelFunc
 
 	mu    sync.RWMutex
 	peers map[string]*peer
@@ -51,6 +53,7 @@ type Client struct {
 func NewClient(creds *Credentials, self string, local *Server) *Client {
 	c := &Client{creds: creds, config: linkConfig(creds), self: self, local: local, peers: map[string]*peer{}}
 	c.open, c.shut = context.WithCancel(context.Background())
+	c.superseded, c.supersede = context.WithCancel(context.Background())
 	return c
 }
 

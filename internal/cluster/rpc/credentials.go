@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	mathrand "math/rand/v2"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -43,6 +44,9 @@ type Credentials struct {
 	authority             *x509.Certificate
 	authorityKey, nodeKey ed25519.PrivateKey
 	current               atomic.Pointer[certified]
+	// serial names this process, and roster is the others that it has met.
+	serial int64
+	roster roster
 }
 
 type certified struct {
@@ -69,13 +73,14 @@ func NewCredentials(secret string) (*Credentials, error) {
 	if authority, err = sign(authority, authority, authorityKey, authorityKey); err != nil {
 		return nil, err
 	}
-	c := &Credentials{authority: authority, authorityKey: authorityKey, nodeKey: nodeKey}
+	c := &Credentials{authority: authority, authorityKey: authorityKey, nodeKey: nodeKey, serial: 2 + mathrand.Int64N(1<<62)}
+	c.roster.met = map[string][]*process{}
 	return c, c.Assume(Identity{})
 }
 
 // Assume makes every later connection prove this identity.
 func (c *Credentials) Assume(id Identity) error {
-	node := template(2, ServerName)
+	node := template(c.serial, ServerName)
 	node.DNSNames, node.URIs = []string{ServerName, "*." + ServerName}, []*url.URL{id.uri()}
 	node.KeyUsage = x509.KeyUsageDigitalSignature
 	node.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}

@@ -19,6 +19,7 @@ var (
 	errBusy     = errors.New("too much work in flight")
 	errSilent   = errors.New("peer stopped answering")
 	errIdle     = errors.New("connection was idle")
+	errOutlived = errors.New("a later process has been met at that address")
 	errTooLarge = fmt.Errorf("message is over %d bytes", MaxMessageBytes)
 )
 

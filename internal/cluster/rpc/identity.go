@@ -12,6 +12,9 @@ import (
 // ErrMisdirected means that an address led to another node, or another cluster, than the caller meant.
 var ErrMisdirected = errors.New("the address leads to the wrong node")
 
+// identifyName is the server name of a handshake that is made only to Identify.
+const identifyName = "identify." + ServerName
+
 // Identity is what a node's certificate says of it. Both ends compare identities as soon as TLS has
 // shaken hands, so the check costs no round trip, and no byte of a call reaches the wrong node.
 type Identity struct {
@@ -32,8 +35,10 @@ func (id Identity) uri() *url.URL {
 }
 
 // identityOf returns who is at the other end of an authenticated connection.
-func identityOf(conn *tls.Conn) Identity {
-	uris := conn.ConnectionState().PeerCertificates[0].URIs
+func identityOf(conn *tls.Conn) Identity { return identityIn(conn.ConnectionState()) }
+
+func identityIn(conn tls.ConnectionState) Identity {
+	uris := conn.PeerCertificates[0].URIs
 	if len(uris) == 0 {
 		return Identity{}
 	}
@@ -75,7 +80,9 @@ func (c *Client) Misconfiguration(addr string) error {
 // Identify shakes hands with the node at addr, whatever its cluster, and says who that is. If the node
 // advertises another address, Identify returns ErrMisdirected beside its identity.
 func (c *Client) Identify(ctx context.Context, addr string) (Identity, error) {
-	l, err := c.shakeHands(ctx, addr)
+	config := c.config.Clone()
+	config.ServerName = identifyName
+	l, err := shakeHands(ctx, addr, config)
 	if err != nil {
 		return Identity{}, err
 	}

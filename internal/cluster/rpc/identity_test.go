@@ -3,6 +3,7 @@ package rpc_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -50,6 +51,60 @@ func TestACallReachesOnlyTheNodeThatWasMeant(t *testing.T) {
 		_, err := client.Call(t.Context(), port.Addr, "count", nil)
 		return err == nil
 	})
+}
+
+func TestOnlyTheLatestProcessAtAnAddressIsHeard(t *testing.T) {
+	port, shared := rpctest.NewPort(t), rpctest.NewPort(t)
+	echo := func(_ context.Context, request []byte) ([]byte, error) { return request, nil }
+	start := func(at *rpctest.Port) *rpc.Client {
+		creds := credentialsOf(t, rpc.Identity{Cluster: "ours", Addr: at.Addr})
+		server := rpc.NewServer(creds)
+		server.Handle("echo", echo)
+		server.Handle("who", func(context.Context, []byte) ([]byte, error) { return fmt.Appendf(nil, "%p", creds), nil })
+		go server.Serve(at.Listen())
+		client := rpc.NewClient(creds, at.Addr, server)
+		t.Cleanup(func() { client.Close(); server.Close() })
+		return client
+	}
+	call := func(from *rpc.Client, addr string, method rpc.Method) (string, error) {
+		reply, err := from.Call(t.Context(), addr, method, nil)
+		return string(reply), err
+	}
+	peer, original := start(port), start(shared)
+	first, err := call(peer, shared.Addr, "who")
+	if _, echoed := call(original, port.Addr, "echo"); err != nil || echoed != nil {
+		t.Fatal(err, echoed)
+	}
+
+	// A copy that only looks around supersedes no one.
+	twin := start(shared)
+	if _, err := twin.Identify(t.Context(), port.Addr); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := call(original, port.Addr, "echo"); err != nil {
+		t.Fatal(err)
+	}
+
+	// The original still runs, with a connection open in each direction.
+	if _, err := call(twin, port.Addr, "echo"); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := call(original, port.Addr, "echo"); !errors.Is(err, rpc.ErrNotSent) {
+		t.Fatalf("the original's call ended with %v", err)
+	}
+	<-original.Superseded()
+	rpctest.Eventually(t, "the copy answers", func() bool {
+		who, err := call(peer, shared.Addr, "who")
+		if who == first {
+			t.Error("the original's answer was taken")
+		}
+		return err == nil
+	})
+	select {
+	case <-twin.Superseded():
+		t.Error("the copy was told to stop")
+	default:
+	}
 }
 
 func TestAPanicFailsOneCallWithAnUnknownOutcome(t *testing.T) {

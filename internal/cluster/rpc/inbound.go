@@ -18,6 +18,7 @@ const (
 type inbound struct {
 	server *Server
 	link   *link
+	caller *process
 
 	mu       sync.Mutex
 	cancels  map[uint64]context.CancelFunc
@@ -51,6 +52,8 @@ func (in *inbound) serve() error {
 func (in *inbound) answer(call frame) error {
 	var reply frame
 	switch {
+	case in.caller.superseded.Load():
+		reply = refusal(ErrSuperseded)
 	case in.server.isInline(call.method):
 		reply = in.server.run(in.link.dead, call.method, call.body)
 	case in.start(call):

@@ -143,10 +143,14 @@ func (l *link) writeQueued() {
 // socket sits under TLS, which left to itself makes a system call for every 16 KiB record that it writes.
 type socket struct {
 	net.Conn
+	// from, if it is set before the first read after the handshake, ends the reading once it is superseded.
+	from *process
 
 	mu     sync.Mutex
 	corked *[]byte // nil unless writes are being gathered
 }
+
+func (s *socket) Read(p []byte) (int, error) { return s.from.read(s.Conn, p) }
 
 func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()

@@ -85,7 +85,7 @@ func (out *outbound) run() {
 // link to the wrong node is never kept, so calls go through as soon as the address is right.
 func (out *outbound) connect() (*link, error) {
 	client, addr := out.peer.client, out.peer.addr
-	l, err := client.shakeHands(client.open, addr)
+	l, err := shakeHands(client.open, addr, client.config)
 	if errors.Is(err, ErrWrongSecret) {
 		out.peer.warn(err)
 	}
@@ -95,7 +95,11 @@ func (out *outbound) connect() (*link, error) {
 	theirs := identityOf(l.tls)
 	err = cmp.Or(theirs.checkAddr(addr), theirs.checkCluster(client.creds.cluster()))
 	if err == nil {
-		return l, nil
+		l.socket.from = client.creds.meet(l.tls.ConnectionState())
+		if !l.socket.from.superseded.Load() {
+			return l, nil
+		}
+		err = errOutlived
 	}
 	l.close(err)
 	if errors.Is(err, ErrMisdirected) {
@@ -105,14 +109,14 @@ func (out *outbound) connect() (*link, error) {
 	return nil, err
 }
 
-func (c *Client) shakeHands(ctx context.Context, addr string) (*link, error) {
+func shakeHands(ctx context.Context, addr string, config *tls.Config) (*link, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}
-	l, err := newLink(ctx, conn, tls.Client, c.config)
+	l, err := newLink(ctx, conn, tls.Client, config)
 	return l, explainHandshake(err)
 }
 
@@ -121,6 +125,9 @@ func (out *outbound) receive() error {
 		f, err := readFrame(out.link.in)
 		if err != nil {
 			return err
+		}
+		if f.kind == frameRefused && errors.Is(decodeError(f.body), ErrSuperseded) {
+			out.peer.client.supersede()
 		}
 		out.mu.Lock()
 		call, found := out.waiting[f.id]

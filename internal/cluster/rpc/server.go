@@ -23,6 +23,8 @@ const (
 	// maxIdleWorkers bounds the goroutines that are kept, with their grown stacks, for the next call.
 	maxIdleWorkers = 128
 	acceptPause    = 50 * time.Millisecond
+	// strangerMemory outlasts a restart of the cluster that calls.
+	strangerMemory = time.Minute
 )
 
 // Server runs the handlers of one node.
@@ -32,6 +34,7 @@ type Server struct {
 	config   *tls.Config
 	handlers sync.Map // Method to *handler
 	divert   atomic.Pointer[func(*tls.Conn)]
+	stranger atomic.Pointer[visit]
 	machine  machineLag
 
 	work        chan func()
@@ -148,30 +151,51 @@ func (s *Server) serveConn(conn net.Conn) {
 		failedHandshakes.Inc()
 		return
 	}
+	if l.tls.ConnectionState().ServerName == identifyName {
+		l.close(errClosed)
+		return
+	}
 	if caller := identityOf(l.tls); caller.Cluster != s.creds.cluster() {
 		s.turnAway(l, caller)
 		return
 	}
+	caller := s.creds.meet(l.tls.ConnectionState())
 	if l.tls.ConnectionState().NegotiatedProtocol != protocol {
+		l.socket.from = caller
 		s.giveAway(l)
 		return
 	}
 	stopWatching := context.AfterFunc(s.open, func() { l.close(errClosed) })
 	defer stopWatching()
-	in := &inbound{server: s, link: l, cancels: map[uint64]context.CancelFunc{}}
+	in := &inbound{server: s, link: l, caller: caller, cancels: map[uint64]context.CancelFunc{}}
 	l.close(in.serve())
 }
 
-// turnAway hangs up on a node of another cluster. One that has no cluster yet came only to Identify.
+// turnAway hangs up on a node of another cluster.
 func (s *Server) turnAway(l *link, caller Identity) {
 	l.close(errClosed)
 	if own := s.creds.cluster(); own != "" && caller.Cluster != "" {
+		s.stranger.Store(&visit{caller, time.Now()})
 		misdirected.Inc()
 		s.warning.Do(func() {
 			slog.Error("a node of another cluster calls this one; check the peers and addresses of both",
 				"caller", caller.Addr, "its_cluster", caller.Cluster, "this_cluster", own)
 		})
 	}
+}
+
+// visit is a call that was turned away.
+type visit struct {
+	caller Identity
+	at     time.Time
+}
+
+// Stranger returns a node of another cluster that has the secret and has lately tried to call this one, if there is any.
+func (s *Server) Stranger() (Identity, bool) {
+	if last := s.stranger.Load(); last != nil && time.Since(last.at) < strangerMemory {
+		return last.caller, true
+	}
+	return Identity{}, false
 }
 
 func (s *Server) giveAway(l *link) {

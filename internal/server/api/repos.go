@@ -53,6 +53,9 @@ func (s *server) createRepo(ctx context.Context, r request) (Repo, error) {
 	if errors.Is(err, catalog.ErrExists) {
 		return Repo{}, conflict("the repository %s already exists", repo.Name)
 	}
+	if refusal, ok := errors.AsType[catalog.Refusal](err); ok {
+		return Repo{}, conflict("%v", refusal)
+	}
 	return Repo{repo.Name, repo.Trunk}, err
 }
 
