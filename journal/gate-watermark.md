@@ -32,7 +32,7 @@ and its argument about surveys taken at different moments.
 | an intact disk discarded, and another rolled back | 1,303,806 |
 | trusted disks, one wiped | 16,493 |
 
-    COPPICE_LONG=1 go test ./test/model -run Gate -v      # prints the shortest story for each broken variant
+    COPPICE_LONG=1 go test ./test/model -run 'Rejoin|Designs|Membership' -v   # prints the shortest story for each broken variant
 
 ## Size
 
@@ -57,9 +57,26 @@ The total also has `trust-disks`, setting data aside, and the check of who Raft'
 - **A watermark can outlive its log.** If the best log's holder dies before an election, the others can vote for no one. Found by
   reasoning. They now return to the gate, where `status` calls them stuck, as it did before.
 
+## Old memberships
+
+The model first left out recovery, a lone voter and a second replacement, and the gate had a bug in each: see
+[an only voter's disk](bug-sole-voter-old-disk.md), [its replay](bug-sole-voter-replay.md), [former members](bug-former-members-resume.md)
+and [trust](bug-trust-disks-comes-back.md). `test/model/history_test.go` now has them, with a variant that fails for each rule.
+It found [one more](bug-learner-ahead-of-voters.md) at once.
+
+| Case | States |
+|---|---|
+| a group grows again after a recovery; with a disk that was once trusted; with two crashes | 141,510; 147,084; 261,940 |
+| a second replacement | 126,015 |
+| two bad disks of five; with two entries | 255,568; 9,150,295 |
+| two bad disks of a group that grew from one voter to five | 36,872 |
+
 ## Not covered
 
 The model's surveys and elections are single steps. By reasoning, one survey is not enough with five voters, since a leader may
-commit on a lost disk's old acknowledgement while it is under way; so the gate takes two. Recovery is not modelled, and nor are
-two bad disks of five. A member that replays a log through a moment when it was the only voter, as after a recovery, could elect itself
-if it were cut off at just that entry. etcd starts its transport a moment before the guard is posted.
+commit on a lost disk's old acknowledgement while it is under way; so the gate takes two. The model's plan never changes while a
+group grows, and it has one recovery at most.
+
+No gate can stop a whole former membership that knows nothing of the present one, such as an old disk, an emptied former member and
+one that has been off since before either. Their reports are those of a group that has lost one disk, which must resume. Only
+[a call from the present members](bug-old-majority-resumes.md) can tell them.

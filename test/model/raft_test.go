@@ -13,6 +13,9 @@ import (
 
 const maxMembers, maxEntries = 6, 5
 
+// electionBits is the part of a term that counts elections. The part above is the recovery epoch.
+const electionBits = 3
+
 // memberSet is a set of members. A is the first leader.
 type memberSet uint8
 
@@ -114,12 +117,12 @@ func (d *design) campaign(w *world, i int, yield func(step)) {
 	if m.leads || m.empty || !voters.has(i) {
 		return
 	}
-	for term := m.term + 1; term <= d.terms; term++ {
+	for term := m.term + 1; term%(1<<electionBits) <= d.terms; term++ {
 		var willing memberSet
 		for j := range maxMembers {
 			voter := &w.members[j]
 			if voters.has(j) && w.linked(i, j) && voter.term < term && voter.log.end() <= m.log.end() &&
-				d.mayVote(voter, i == j, term, m.log.end()) {
+				d.mayVote(voter, i == j, voters, term, m.log.end()) {
 				willing |= 1 << j
 			}
 		}
@@ -146,6 +149,7 @@ func (d *design) lead(w *world, i int, yield func(step)) {
 		propose := func(toggles memberSet, words string) {
 			next := *w
 			next.members[i].log = m.log.with(entry{m.term, toggles})
+			d.commit(&next, i) // A lone voter needs no one.
 			yield(step{next, words, i, int(toggles)})
 		}
 		propose(0, "proposes a write%.0d")

@@ -10,7 +10,7 @@ import (
 )
 
 // This file is the rejoin of internal/cluster/etcdgroup, with the designs that it was chosen from. Collecting the members'
-// reports is one step. Recovery by an operator, and messages that outlive their sender's disk, are left out.
+// reports is one step. Messages that outlive their sender's disk are left out. history_test.go has more cases.
 
 // b is the one member that can be given a new member ID.
 const b = 1
@@ -24,12 +24,17 @@ type design struct {
 
 	// Each of these leaves out a part of the watermark's design.
 	noBarrier, noTerm, noLog, noOwnVote, majorityWillDo, noNote bool
+	// Each of these leaves out or weakens a rule about old memberships.
+	noPlan, planForMinority, noFormerNote, noLoneGuard, noLearners, allButOneWillDo bool
+	// onceTrusted has a disk that is rolled back say that disks are trusted. The next two take too few disks' word for it.
+	onceTrusted, ownWord, votersWord bool
 	// trust lets a disk that is not empty start at once. With forgetsEmptiness, so does one that is half rebuilt.
 	trust, forgetsEmptiness bool
 
 	voters                  int
 	terms, entries, crashes uint8
 	wipes, rollbacks        bool
+	twoBadDisks             bool
 	// sturdy members never crash.
 	sturdy memberSet
 	// discards lets a leader give B a fresh copy though its disk is intact, as after two crashes in a row.
@@ -40,11 +45,21 @@ type design struct {
 	missed   memberSet
 	// deposed has the first of those believe that it still leads, in the term before the replacement.
 	deposed bool
+
+	// past makes the world in which the search starts, if there is a longer history. That has so many member IDs in all,
+	// of which the first voters were the group before it, and the planned are to be in the end.
+	past    func(*world)
+	members int
+	planned memberSet
+	// recovered means that the last two member IDs are for the nodes of the two before.
+	recovered bool
 }
 
 // rejoinState is what the rejoin adds to a member.
 type rejoinState struct {
 	stopped, empty, incomplete bool
+	// trusting is the setting that an old disk has brought back.
+	trusting bool
 	// noted is how much of the committed log the membership in its rebuild note reflects.
 	noted uint8
 	// barrier is the write that a leader has proposed since the member stopped.
@@ -73,12 +88,20 @@ func (m *member) tidy() {
 }
 
 // The member IDs after the voters' are the spare's, and a new one for B.
-func (d *design) spare() memberSet     { return 1 << d.voters }
-func (d *design) successor() memberSet { return d.spare() << 1 }
-func (d *design) leaver() memberSet    { return d.spare() >> 1 }
+func (d *design) spare() memberSet  { return 1 << d.voters }
+func (d *design) leaver() memberSet { return d.spare() >> 1 }
+
+func (d *design) successor() memberSet {
+	if !d.newID {
+		return 0
+	}
+	return d.spare() << 1
+}
 
 func (d *design) size() int {
 	switch {
+	case d.members != 0:
+		return d.members
 	case d.newID:
 		return d.voters + 2
 	case d.replaces:
@@ -88,6 +111,10 @@ func (d *design) size() int {
 }
 
 func (d *design) start() (w world) {
+	if d.past != nil {
+		d.past(&w)
+		return w
+	}
 	term := uint8(1)
 	if d.deposed {
 		term++
@@ -120,6 +147,11 @@ func (d *design) nextChange(w *world, leader *member) memberSet {
 	case d.newID && done.has(b) && done&d.successor() == 0 && w.members[d.voters+1].log == leader.log:
 		return d.successor()
 	}
+	for i := d.voters; d.recovered && i < d.size(); i++ {
+		if !done.has(i) && w.members[i].log == leader.log {
+			return 1 << i
+		}
+	}
 	return 0
 }
 
@@ -130,7 +162,10 @@ func (w *world) linked(i, j int) bool {
 
 func (d *design) mayFollow(m *member, term uint8) bool { return d.noTerm || term >= m.markTerm }
 
-func (d *design) mayVote(m *member, forItself bool, term uint8, log entryID) bool {
+func (d *design) mayVote(m *member, forItself bool, voters memberSet, term uint8, log entryID) bool {
+	if voters.count() == 1 { // There is no message to drop.
+		return d.noLoneGuard || log >= m.markLog
+	}
 	return forItself && d.noOwnVote || (d.noTerm || term > m.markTerm) && (d.noLog || log >= m.markLog)
 }
 
@@ -147,6 +182,7 @@ func (d *design) steps(w *world, visit func(step)) {
 	for i := range d.size() {
 		if m := &w.members[i]; m.stopped {
 			d.admit(w, i, yield)
+			d.leave(w, i, yield)
 			d.resume(w, i, yield)
 			continue
 		} else if m.leads {
@@ -157,7 +193,8 @@ func (d *design) steps(w *world, visit func(step)) {
 	}
 }
 
-// crash stops a member. One disk in a run may also be wiped, or put back to any state that it has had.
+// crash stops a member. One disk in a run, or two, may also be wiped, or put back to any state that it has had, so long as
+// those are a minority.
 func (d *design) crash(w *world, i int, yield func(step)) {
 	if w.crashes == d.crashes || d.sturdy.has(i) {
 		return
@@ -166,14 +203,17 @@ func (d *design) crash(w *world, i int, yield func(step)) {
 	m := &next.members[i]
 	next.crashes++
 	m.follow(m.term)
-	m.rejoinState = rejoinState{stopped: true, empty: m.empty, incomplete: m.incomplete && !d.forgetsEmptiness, noted: m.noted}
+	m.rejoinState = rejoinState{
+		stopped: true, empty: m.empty, incomplete: m.incomplete && !d.forgetsEmptiness, noted: m.noted, trusting: m.trusting,
+	}
 	yield(step{next, "crashes%.0d", i, 0})
 	next.badDisks++
-	if next.badDisks > 1 {
+	voters := d.votersOf(&member{log: w.committed, applied: w.committed.length})
+	if next.badDisks > 1 && !d.twoBadDisks || int(next.badDisks) > voters.count()-voters.quorum() {
 		return
 	}
 	for length := uint8(0); d.rollbacks && length <= before.log.length; length++ {
-		m.log, m.noted = before.log.prefix(length), 0
+		m.log, m.noted, m.trusting = before.log.prefix(length), 0, d.onceTrusted
 		// A disk that holds a change of membership knew all the entries before that to be committed.
 		var known uint8
 		for index, e := range m.log.entries[:length] {
@@ -258,16 +298,105 @@ func (d *design) admit(w *world, i int, yield func(step)) {
 	}
 }
 
+// leave has a leader turn away a member that has been replaced, or left out by a recovery. The latter's node then joins.
+func (d *design) leave(w *world, i int, yield func(step)) {
+	for j := range d.size() {
+		leader, next := &w.members[j], *w
+		if d.past == nil || !leader.leads || w.members[i].empty || d.planned.has(i) || d.votersOf(leader).has(i) {
+			continue
+		}
+		d.clear(&next.members[i], leader)
+		if d.noFormerNote {
+			next.members[i].noted = 0
+		}
+		if d.recovered {
+			d.rejoin(&next, i+2, 0, leader.term, leader.log.prefix(leader.applied).end())
+		}
+		yield(step{next, "is turned away in term %d", i, int(leader.term)})
+	}
+}
+
+// survey is what the reports of some members show.
+type survey struct {
+	// heard have reported, voters are the latest that any of those knows, and withLogs are the voters whose logs count.
+	heard, voters, withLogs memberSet
+}
+
+func (d *design) survey(w *world, heard memberSet) survey {
+	latest, epoch := member{log: w.committed}, uint8(0)
+	for j := range d.size() {
+		if m := &w.members[j]; heard.has(j) {
+			latest.applied, epoch = max(latest.applied, m.applied, m.noted), max(epoch, m.term>>electionBits)
+		}
+	}
+	s := survey{heard: heard, voters: d.votersOf(&latest)}
+	for j := range d.size() {
+		m := &w.members[j]
+		outgrown := m.term>>electionBits < epoch ||
+			m.stopped && m.log.length < m.noted ||
+			d.votersOf(m).count() == 1 && m.log.length < latest.applied
+		if (s.voters & heard).has(j) && !m.empty && !outgrown {
+			s.withLogs |= 1 << j
+		}
+	}
+	return s
+}
+
+// isWhole reports whether a set has both member IDs of each node, or neither.
+func (d *design) isWhole(s memberSet) bool { return !d.recovered || s>>1&0b11 == s>>3&0b11 }
+
+// heardEnough reports whether every witness has reported.
+func (d *design) heardEnough(s survey) bool {
+	witnesses, short := s.voters, s.voters.count() < d.planned.count()
+	if d.planForMinority {
+		short = s.voters.count() < d.planned.quorum()
+	}
+	if short && !d.noPlan {
+		witnesses |= d.planned
+	}
+	absent := (witnesses &^ s.heard).count()
+	return absent == 0 || d.allButOneWillDo && absent == 1 || d.majorityWillDo && s.heard.decides(s.voters)
+}
+
+// overtaken reports whether a group that is growing has a learner whose log is better than any voter's.
+func (d *design) overtaken(w *world, s survey) bool {
+	best := func(among memberSet) (end entryID) {
+		for j := range d.size() {
+			if among.has(j) && !w.members[j].empty {
+				end = max(end, w.members[j].log.end())
+			}
+		}
+		return end
+	}
+	return !d.noLearners && s.voters.count() < d.planned.count() && best(s.heard&d.planned&^s.voters) > best(s.withLogs)
+}
+
+// trusted reports whether enough members have reported, and none has a later word than that disks are trusted.
+func (d *design) trusted(w *world, i int, s survey) bool {
+	if d.ownWord {
+		return w.members[i].trusting
+	}
+	for j := range d.size() {
+		if s.heard.has(j) && !w.members[j].trusting && !w.members[j].empty {
+			return false
+		}
+	}
+	return s.withLogs.decides(s.voters) && (d.votersWord || s.withLogs.count() > d.planned.count()/2)
+}
+
 // resume is the way to rejoin when none of those who answer leads.
 func (d *design) resume(w *world, i int, yield func(step)) {
 	m := &w.members[i]
 	if m.empty || d.successor().has(i) {
 		return
 	}
-	if d.trust && !m.incomplete {
+	trust := func() {
 		next := *w
 		d.rejoin(&next, i, 0, 0, 0)
 		yield(step{next, "is trusted%.0d", i, 0})
+	}
+	if d.trust && !m.incomplete {
+		trust()
 		return
 	}
 	var leaderless memberSet
@@ -277,35 +406,38 @@ func (d *design) resume(w *world, i int, yield func(step)) {
 		}
 	}
 	for heard := leaderless; heard != 0; heard = (heard - 1) & leaderless {
-		latest := member{log: w.committed}
-		for j := range d.size() {
-			if heard.has(j) {
-				latest.applied = max(latest.applied, w.members[j].applied, w.members[j].noted)
-			}
-		}
-		voters := d.votersOf(&latest)
-		enough := voters&^heard == 0 || d.majorityWillDo && heard.decides(voters)
-		if !heard.has(i) || !voters.has(i) || !enough {
+		if !heard.has(i) || !d.isWhole(heard) {
 			continue
 		}
-		var term uint8
-		var best entryID
-		var ahead int
-		for j := range d.size() {
-			if other := &w.members[j]; (voters & heard).has(j) && !other.empty {
-				term, best = max(term, other.term), max(best, other.log.end())
-				outranks := other.log.end() > m.log.end() || other.log.end() == m.log.end() && j < i
-				if j != i && (!other.stopped || outranks) {
-					ahead++
-				}
+		switch s := d.survey(w, heard); {
+		case !s.withLogs.has(i):
+		case d.trusted(w, i, s):
+			trust()
+		case d.heardEnough(s) && !d.overtaken(w, s):
+			d.startWithoutLeader(w, i, s, yield)
+		}
+	}
+}
+
+func (d *design) startWithoutLeader(w *world, i int, s survey, yield func(step)) {
+	m := &w.members[i]
+	var term uint8
+	var best entryID
+	var ahead int
+	for j := range d.size() {
+		if other := &w.members[j]; s.withLogs.has(j) {
+			term, best = max(term, other.term), max(best, other.log.end())
+			outranks := other.log.end() > m.log.end() || other.log.end() == m.log.end() && j < i
+			if j != i && (!other.stopped || outranks) {
+				ahead++
 			}
 		}
-		// With no watermark, only a quorum may start, so that no one is elected without the best log's vote.
-		if d.watermark || ahead < voters.quorum() {
-			next := *w
-			d.rejoin(&next, i, voters, term, best)
-			yield(step{next, "starts with no leader, having heard the set %06b", i, int(heard)})
-		}
+	}
+	// With no watermark, only a quorum may start, so that no one is elected without the best log's vote.
+	if d.watermark || ahead < s.voters.quorum() {
+		next := *w
+		d.rejoin(&next, i, s.voters, term, best)
+		yield(step{next, "starts with no leader, having heard the set %06b", i, int(s.heard)})
 	}
 }
 
@@ -362,6 +494,10 @@ func TestARejoinLosesNoWrite(t *testing.T) {
 			"a new member ID": former.with(newID, func(d *design) { d.sturdy = ^memberSet(1 << b) }),
 		})
 	}
+	requireSafe(t, designs)
+}
+
+func requireSafe(t *testing.T, designs map[string]design) {
 	for name, d := range designs {
 		t.Run(name, func(t *testing.T) {
 			worlds, story := d.search(losesAnEntry)
@@ -400,6 +536,10 @@ func TestOtherDesignsLoseWrites(t *testing.T) {
 		designs["no rebuild note"] = former.with(watermark, discarding, func(d *design) { d.noNote = true })
 		designs["a new member ID and a discarded disk"] = former.with(newID, discarding, func(d *design) { d.entries = 4 })
 	}
+	requireFlawed(t, designs)
+}
+
+func requireFlawed(t *testing.T, designs map[string]design) {
 	for name, d := range designs {
 		t.Run(name, func(t *testing.T) {
 			worlds, story := d.search(losesAnEntry)

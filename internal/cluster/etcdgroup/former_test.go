@@ -256,3 +256,20 @@ func TestAGroupThatARecoveryLeftBehindYieldsToIt(t *testing.T) {
 	s.Launch(0)
 	s.check(0, 1, 2)
 }
+
+// The leader A gave C its vote, and committed with C. B and C have the change in their logs, but have not applied it.
+func TestAGrowingGroupDoesNotResumeBehindALearner(t *testing.T) {
+	members := etcdgroup.Members{{ID: 1, Addr: "a"}, {ID: 2, Addr: "b"}, {ID: 3, Addr: "c", Learner: true}}
+	plan := etcdgroup.Plan{Peers: []etcdgroup.Peer{{Addr: "a"}, {Addr: "b"}, {Addr: "c"}}}
+	for learnersLast, stuck := range map[uint64]bool{9: false, 10: true} {
+		reports := etcdgroup.Reports{}
+		for i, last := range []uint64{8, 9, learnersLast} {
+			report := etcdgroup.Report{Phase: etcdgroup.Waiting, Plan: plan}
+			report.MemberID, report.Members, report.Applied, report.Last.Index = members[i].ID, members, 8, last
+			reports[members[i].Addr] = report
+		}
+		if reports.Stuck() != stuck || reports.MajorityHasLogs() == stuck {
+			t.Errorf("with the learner at entry %d, and the best voter at 9, stuck is %v", learnersLast, reports.Stuck())
+		}
+	}
+}

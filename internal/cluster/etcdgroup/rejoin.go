@@ -176,8 +176,8 @@ func (s Reports) unborn() bool {
 // trusted reports whether the operator trusts disks. An old disk brings back the old setting, so that is taken from the
 // latest plan, and only once so many members have reported that one of their disks is sound.
 func (s Reports) trusted() bool {
-	plan := s.plan()
-	return plan.TrustDisks && s.MajorityHasLogs() && len(s.withLogs()) > len(plan.Peers)/2
+	plan, logs := s.plan(), len(s.withLogs())
+	return plan.TrustDisks && logs >= s.Members().quorum() && logs > len(plan.Peers)/2
 }
 
 // mayResume says whether a member may start with no leader to admit it.

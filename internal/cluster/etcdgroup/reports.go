@@ -193,11 +193,8 @@ func (s Reports) outgrown(report Report) bool {
 		return true // What it has missed begins with a recovery, which leaves one voter.
 	case report.Rebuilding && report.Last.Index < report.Applied:
 		return true // It reports the members in its note, and its log may have others.
-	case len(report.Members.Voters()) != 1:
-		return false
 	}
-	ahead := func(voter MemberInfo) bool { return s.ownsLog(voter) && s[voter.Addr].Last.compare(report.Last) > 0 }
-	return report.Last.Index < known.Applied || slices.ContainsFunc(known.Members.Voters(), ahead)
+	return len(report.Members.Voters()) == 1 && report.Last.Index < known.Applied
 }
 
 // withLogs returns the voters that have their logs.
@@ -210,6 +207,17 @@ func (s Reports) hasLogAt(addr string) bool {
 	return ok
 }
 
-// MajorityHasLogs reports whether a majority of the voters answered with their logs. If none of those has been
-// rolled back, the best of them has every acknowledged write.
-func (s Reports) MajorityHasLogs() bool { return len(s.withLogs()) >= s.Members().quorum() }
+// MajorityHasLogs reports whether a majority of the voters answered with their logs, and no learner has overtaken them.
+// If none of those has been rolled back, the best of them has every acknowledged write.
+func (s Reports) MajorityHasLogs() bool {
+	return len(s.withLogs()) >= s.Members().quorum() && !s.overtaken()
+}
+
+// overtaken reports whether a group that is growing has a learner whose log is better than any voter's. That learner may
+// have been given its vote, and have committed with the leader, when only the leader had applied the change.
+func (s Reports) overtaken() bool {
+	members, best := s.Members(), s.watermark().Log
+	return len(members.Voters()) < len(s.plan().Peers) && slices.ContainsFunc(members, func(member MemberInfo) bool {
+		return member.Learner && s.ownsLog(member) && s[member.Addr].Last.compare(best) > 0
+	})
+}
