@@ -3,6 +3,7 @@ package faults
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"slices"
@@ -85,8 +86,24 @@ func (r *run) forgetPeers(victims []*rig.Node) (func() error, error) {
 		_, err := r.emptyDisks(victims)
 		return err
 	}
-	err := errors.Join(wipeAndStart(rig.Slip{NoPeers: true, Flags: []string{"--expect=1"}}), each(victims, r.awaitReady))
+	err := errors.Join(wipeAndStart(rig.Slip{NoPeers: true, Flags: []string{"--expect=1"}}), each(victims, r.awaitStandingBack))
 	return func() error { return wipeAndStart(rig.Slip{}) }, err
+}
+
+// awaitStandingBack waits until a node has founded a cluster, has done all that it takes to be ready, and says that it is
+// not because the real cluster calls it.
+func (r *run) awaitStandingBack(n *rig.Node) error {
+	return r.broke("recovery", r.await(r.Timeout, func() error {
+		response, err := (&http.Client{Timeout: time.Second}).Get(n.URL + "/readyz")
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		if words, _ := io.ReadAll(response.Body); !strings.Contains(string(words), "takes it for one of its own") {
+			return fmt.Errorf("%s has founded a cluster by mistake, and says: %s", n, words)
+		}
+		return nil
+	}))
 }
 
 // mistypeSettings restarts the victims with flags that disagree with the cluster's settings, which must stay as they are.

@@ -92,7 +92,7 @@ type announcement struct {
 func (f *follower) learnLeader(_ context.Context, news announcement) (struct{}, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.leader != news.Leader && f.endPoll != nil && news.Recovery >= f.replica.position().Recovery {
+	if f.leader != news.Leader && f.endPoll != nil && news.Recovery >= f.replica.position().LeaptIn {
 		f.leader = news.Leader
 		f.endPoll()
 	}
