@@ -7,7 +7,7 @@ disks, and n1 with an empty one. They resumed the old groups, trunk went back, a
 announced itself once in a term.
 
 **Fix.** The catalog's leader keeps calling the nodes that do not poll, and the last 64 to be removed. A group that would
-resume with a voter that has no log first waits 3 s for such a call. Behind a partition the old nodes cannot be told from a
+resume with a voter that has no log first waits for the nodes of the latest plan, and 3 s for such a call. Behind a partition the old nodes cannot be told from a
 group that has lost one disk, which must resume. There a leader stops once a planned node leads a later recovery, and its
 data is set aside.
 

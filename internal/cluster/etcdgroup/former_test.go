@@ -11,6 +11,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // link pauses or resumes one member's traffic with another. etcd's CutPeer panics if a member that once
@@ -97,7 +98,7 @@ func TestAWipedMemberDoesNotElectThoseWhoMissedAReplacement(t *testing.T) {
 // both. The three are the whole of the old membership, and two have logs, so node 1 must say what it knows.
 func TestAFormerMemberSaysWhoStayed(t *testing.T) {
 	s := begin(t, 3)
-	rollBack := s.backUp(0)
+	rollBack, first := s.backUp(0), s.Plan()
 	s.Stop(2)
 	for _, i := range []int{2, 1} {
 		successor := s.Replace(i)
@@ -108,11 +109,14 @@ func TestAFormerMemberSaysWhoStayed(t *testing.T) {
 
 	s.stop(0, 3, 4)
 	rollBack()
+	present := s.Plan()
+	s.SetPlan(first)
 	s.launch(0, 2)
 	s.staysDown(0)
 	s.Stop(1) // It knows after a restart too.
 	s.Launch(1)
 	s.staysDown(0)
+	s.SetPlan(present)
 	s.launch(3, 4)
 	s.check(0, 3, 4)
 }
@@ -270,6 +274,45 @@ func TestAGrowingGroupDoesNotResumeBehindALearner(t *testing.T) {
 		}
 		if reports.Stuck() != stuck || reports.MajorityHasLogs() == stuck {
 			t.Errorf("with the learner at entry %d, and the best voter at 9, stuck is %v", learnersLast, reports.Stuck())
+		}
+	}
+}
+
+// moveAway recovers the group from node 0, and moves it to new nodes, which then stop. Node 0 gets a new disk.
+func (s *story) moveAway() {
+	s.stop(1, 2)
+	s.recoverAt(time.Now(), 0)
+	s.Replace(1)
+	successor := s.Replace(2)
+	s.awaitVoters(3)
+	s.Replace(0)
+	<-s.Nodes[0].Member.Done()
+	grouptest.Await(s.t, "the move", func() bool { return s.reports(successor).Matches(s.Plan()) })
+	s.write(5)
+	s.stop(0, 3, 4, 5)
+	s.Nodes[0].Dir = s.t.TempDir()
+}
+
+func TestMembersThatLackALogWaitForTheNodesOfALaterPlan(t *testing.T) {
+	s := begin(t, 3)
+	s.moveAway()
+	s.launch(0, 1, 2)
+	s.staysDown(0, 1, 2)
+	s.launch(3, 4, 5)
+	s.check(3, 4, 5)
+}
+
+// Nothing tells these three from a group in which one disk was emptied during a power cut.
+func TestMembersThatNothingCanTellOfARecoveryDoNotResume(t *testing.T) {
+	knownbug.Expect(t, "old-majority-out-of-reach", "has resumed the old group")
+	s := begin(t, 3)
+	first := s.Plan()
+	s.moveAway()
+	s.SetPlan(first)
+	s.launch(0, 1, 2)
+	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		if s.Nodes[1].Member.Server() != nil {
+			t.Fatal("a member that lacks acknowledged writes has resumed the old group")
 		}
 	}
 }

@@ -51,16 +51,6 @@ func (p Plan) Addrs() []string {
 	return addrs
 }
 
-// witnesses returns the addresses from which a group with these members must hear before it resumes. Those are its
-// voters, unless they are fewer than planned, as after a recovery. Then the group may since have grown, and have
-// committed writes of which no sound disk among them knows. Only the nodes that were to join can say that it has not.
-func (p Plan) witnesses(members Members) []string {
-	if voters := members.Voters(); len(voters) == 0 || len(voters) >= len(p.Peers) {
-		return voters.addrs()
-	}
-	return slices.Compact(slices.Sorted(slices.Values(append(p.Addrs(), members.addrs()...))))
-}
-
 // MemberInfo is one member in a group's actual membership.
 type MemberInfo struct {
 	// ID is Raft's member ID. A disk belongs to one ID for good.

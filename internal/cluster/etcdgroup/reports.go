@@ -121,7 +121,7 @@ func poll(
 		for _, member := range a.report.Members {
 			call(member.Addr)
 		}
-		for _, addr := range a.report.Plan.witnesses(a.report.Members) {
+		for _, addr := range a.report.Plan.Addrs() {
 			call(addr)
 		}
 	}
@@ -159,8 +159,16 @@ func (s Reports) plan() (known Plan) {
 	return known
 }
 
-// witnesses returns the addresses that must all report before the group resumes.
-func (s Reports) witnesses() []string { return s.plan().witnesses(s.Members()) }
+// witnesses returns the addresses that must all report before the group resumes. Those are its voters, if they have as
+// many logs as the plan has nodes. If not, as after a recovery, the group may since have grown or moved, and have
+// committed writes of which no sound disk among them knows. Only the nodes that were to join can say that it has not.
+func (s Reports) witnesses() []string {
+	members, plan := s.Members(), s.plan()
+	if len(members) == 0 || len(s.withLogs()) >= len(plan.Peers) {
+		return members.Voters().addrs()
+	}
+	return slices.Compact(slices.Sorted(slices.Values(append(plan.Addrs(), members.addrs()...))))
+}
 
 // Matches reports whether the group's members are exactly those planned, and all vote and serve.
 func (s Reports) Matches(plan Plan) bool {

@@ -98,6 +98,13 @@ func (g *Group) Plan() etcdgroup.Plan {
 	return g.plan
 }
 
+// SetPlan puts back an earlier plan, as the copies of the catalog on old disks would.
+func (g *Group) SetPlan(plan etcdgroup.Plan) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.plan = plan
+}
+
 // TrustDisks is the operator's setting of that name.
 func (g *Group) TrustDisks() {
 	g.mu.Lock()
