@@ -14,9 +14,19 @@ import (
 var errBasesConflict = &push.Refusal{Reason: push.Conflict,
 	Message: "this change and its branch have several merge bases, which conflict; pull and push again"}
 
+// maxCrossings bounds how often the merge bases of merge bases may again be several, and so the depth of a recursion.
+var maxCrossings = 4096
+
 // baseTree returns the tree that a merge compares its sides with. Where there are several merge bases, that
 // is their own merge, oldest first, as in Git. Git carries on if they conflict, and Coppice does not.
-func (b *batch) baseTree(ctx context.Context, ids []object.ID, checkedOut object.ID) (tree object.ID, err error) {
+func (b *batch) baseTree(ctx context.Context, ids []object.ID, checkedOut object.ID) (object.ID, error) {
+	return b.mergeOfBases(ctx, ids, checkedOut, 0)
+}
+
+func (b *batch) mergeOfBases(ctx context.Context, ids []object.ID, checkedOut object.ID, crossings int) (tree object.ID, err error) {
+	if crossings > maxCrossings {
+		return tree, errTooCostly
+	}
 	bases := make([]commit, len(ids))
 	for i, id := range ids {
 		if bases[i], err = b.commit(ctx, id); err != nil {
@@ -33,7 +43,7 @@ func (b *batch) baseTree(ctx context.Context, ids []object.ID, checkedOut object
 		if err != nil {
 			return tree, err
 		}
-		ancestor, err := b.baseTree(ctx, common, checkedOut)
+		ancestor, err := b.mergeOfBases(ctx, common, checkedOut, crossings+1)
 		if err != nil {
 			return tree, err
 		}

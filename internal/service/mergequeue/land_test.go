@@ -248,6 +248,25 @@ func TestAChangeWithTwoMergeBasesDoesNotBringBackADeletedFile(t *testing.T) {
 	}
 }
 
+func TestTheMergeOfMergeBasesHasABoundOnItsDepth(t *testing.T) {
+	was := maxCrossings
+	maxCrossings = 8
+	defer func() { maxCrossings = was }()
+	for crossings, want := range map[int]error{4: nil, 16: errTooCostly} {
+		s := newSite(t, files{"a": "0"})
+		s.Repo.Rules = nil
+		left, right := s.git.Commit(files{"b": "1"}, s.first), s.git.Commit(files{"c": "1"}, s.first)
+		for range crossings {
+			left, right = s.git.Commit(nil, left, right), s.git.Commit(nil, right, left)
+		}
+		ours := s.git.Commit(files{"a": "1"}, left, right)
+		s.Push(pushtest.Trunk, ours, s.git.Pack(ours, s.first))
+		if err := s.try(s.git.Commit(files{"d": "1"}, right, left), Merge).Err; !errors.Is(err, want) {
+			t.Errorf("after %d crossings, a change got %v", crossings, err)
+		}
+	}
+}
+
 func TestAChangeThatMergedTrunkIsComparedWithWhatItMerged(t *testing.T) {
 	s := newSite(t, files{"a": "0"})
 	merged := s.land(s.git.Commit(files{"a": "1"}, s.first), Rebase)
