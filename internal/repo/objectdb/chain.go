@@ -83,7 +83,7 @@ func (e Entry) rebuild(ctx context.Context) (o Object, deltas int, err error) {
 	if err != nil {
 		return Object{}, 0, err
 	}
-	o = objectOf(e.Entry, data)
+	o = e.objectOf(data)
 	r.Cache(e.ID, o)
 	return o, deltas, nil
 }
@@ -183,7 +183,7 @@ func (c *chain) apply(ctx context.Context) ([]byte, error) {
 		data, err = applyBatch(ctx, data, rest[:count])
 		rest = rest[count:]
 		if err == nil && len(rest) > 0 && made.Type == object.TypeTree { // a walk comes back to these
-			c.reader.Cache(made.ID, objectOf(made.Entry.Entry, data))
+			c.reader.Cache(made.ID, made.objectOf(data))
 		}
 	}
 	return data, err
@@ -200,7 +200,7 @@ func (c *chain) base(ctx context.Context) (data []byte, err error) {
 			return nil, e.damaged(errors.New("the index is wrong about whether it is a delta"))
 		}
 		if err == nil && len(c.deltas) > 0 && isWideTree(e.Type, e.Size) { // Its other versions rest on it too.
-			c.reader.Cache(e.ID, objectOf(e.Entry, data))
+			c.reader.Cache(e.ID, e.objectOf(data))
 		}
 	default:
 		data = c.cached
@@ -233,8 +233,8 @@ func applyBatch(ctx context.Context, base []byte, steps []step) (data []byte, er
 	return data, err
 }
 
-func objectOf(e pack.Entry, data []byte) Object {
-	return Object{Type: e.Type, Data: data, Depth: e.Depth, Position: e.Position}
+func (e Entry) objectOf(data []byte) Object {
+	return Object{Type: e.Type, Data: data, Line: e.Line.ID, Depth: e.Depth, Position: e.Position}
 }
 
 // Inflate returns the entry's content or delta, and its base if it is a delta.

@@ -25,8 +25,9 @@ var MaxCachedObjectBytes = limit.Of[int64](2<<20, 1<<10)
 type Object struct {
 	Type object.Type
 	Data []byte
-	// Depth and Position are those of the entry it was read from or written to. Another line's copy
+	// Line, Depth and Position are those of the entry it was read from or written to. Another line's copy
 	// may differ.
+	Line     line.ID
 	Depth    uint8
 	Position line.Position
 	// Vouched is when a push last stored the object or found it on a line. It is zero if none has.

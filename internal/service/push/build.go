@@ -19,6 +19,8 @@ type build struct {
 	refdb.Update
 	// roots are the commits and tags that PendingPack adds to the line.
 	roots []object.ID
+	// kept is those of its objects that the next push is likely to need.
+	kept map[object.ID]objectdb.Object
 	// indexed waits for the writes to the index, and is nil until those have begun.
 	indexed func() error
 }
@@ -99,8 +101,7 @@ func (p *push) buildHere(ctx context.Context, reader *objectdb.Reader, u *update
 	b.PendingPack = p.store.RefDB.NewPendingPack(ctx, p.store.Packs, p.Repo.ID, u.Ref)
 	out := pack.NewWriter(b.PendingPack, pl.line.Len(), p.pusher.config.ScratchDir)
 	defer out.Discard()
-	kept, err := pl.encode(ctx, out)
-	if err != nil {
+	if b.kept, err = pl.encode(ctx, out); err != nil {
 		return err
 	}
 	watch.lap(stageCheck)
@@ -120,10 +121,15 @@ func (p *push) buildHere(ctx context.Context, reader *objectdb.Reader, u *update
 		return err
 	}
 	watch.lap(stageStore)
-	for id, o := range kept {
+	return nil
+}
+
+// cacheKept leaves the new objects for the next push to build on.
+func (p *push) cacheKept(b *build) {
+	reader := p.store.NewReader(p.Repo)
+	for id, o := range b.kept {
 		reader.Cache(id, o)
 	}
-	return nil
 }
 
 // chargeQuota is called before a pack is committed. So however many pushes run at once, only one passes the quota.

@@ -58,6 +58,7 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 	}
 	if b.PendingPack != nil {
 		watch.lap(stageSwap)
+		p.cacheKept(b)
 		p.store.Tidy(ctx, record)
 	}
 	return nil

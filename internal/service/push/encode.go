@@ -205,7 +205,7 @@ func (en *encoder) depthAsIs(ctx context.Context, a *addition, waiting int) (uin
 func (en *encoder) depthOver(ctx context.Context, a *addition, base object.ID) (uint8, bool, error) {
 	// A previous version is known to be on the line, so a cached depth saves looking it up.
 	if !en.known[base].exists() && slices.Contains(a.previous, base) {
-		if o, ok := en.reader.Cached(base); ok {
+		if o, ok := en.reader.Cached(base); ok && en.restsOn(o.Line) {
 			return o.Depth + 1, o.Depth < pack.MaxDepth, nil
 		}
 	}
@@ -214,6 +214,14 @@ func (en *encoder) depthOver(ctx context.Context, a *addition, base object.ID) (
 		return 0, false, err
 	}
 	return f.depth + 1, f.pending == 0 && f.depth < pack.MaxDepth, nil
+}
+
+// restsOn reports whether a new delta's base will be read from a line, if that line has a copy. Any other copy may be
+// less deep, and to go by that would let a chain grow without end. So may a base's, if the line repeats the object.
+// Trunk does not run that risk, which others run to spare the usual push a lookup.
+func (en *encoder) restsOn(id line.ID) bool {
+	_, isBase := en.line.Base(id)
+	return id == en.line.ID || isBase && !en.trunk
 }
 
 // worthDiffing reports whether the previous version may be a better base than the client's choice.
@@ -307,7 +315,9 @@ func (en *encoder) keep(a *addition, depth uint8) {
 		return
 	}
 	if data, ok := en.push.incoming.pack.AtHand(a.id); ok {
-		en.kept[a.id] = objectdb.Object{Type: a.t, Data: data, Depth: depth, Position: en.at, Vouched: time.Now()}
+		en.kept[a.id] = objectdb.Object{
+			Type: a.t, Data: data, Line: en.line.ID, Depth: depth, Position: en.at, Vouched: time.Now(),
+		}
 		en.keptBytes += a.size
 	}
 }

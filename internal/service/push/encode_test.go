@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/service/push"
 	. "coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/support/budget"
@@ -27,10 +28,10 @@ func shrink(t *testing.T, limit *int64, to int64) {
 }
 
 // tryWithin is Cluster.Try on a budget.
-func tryWithin(t *testing.T, limits budget.Limits, c *Cluster, ref string, to object.ID, pack []byte) error {
+func tryWithin(t *testing.T, limits budget.Limits, c *Cluster, ref string, to object.ID, sent []byte) error {
 	ctx, spending := budget.Start(t.Context(), budget.Request{Limits: limits})
 	defer spending.End()
-	return c.Pusher.Push(ctx, c.Request(ref, c.Record(ref).Tip, to, pack))[0].Err
+	return c.Pusher.Push(ctx, c.Request(ref, c.Record(ref).Tip, to, sent))[0].Err
 }
 
 // coldEntry finds an object of a ref through a gateway with nothing cached.
@@ -92,13 +93,13 @@ func TestSmallEditsOfALargeFileCanBePushedTogether(t *testing.T) {
 	}
 	second, secondTree, older := version("second", first)
 	tip, tipTree, newer := version("third", second)
-	pack := packOf(wholeEntry(git, tip), wholeEntry(git, second), wholeEntry(git, tipTree), wholeEntry(git, secondTree),
+	sent := packOf(wholeEntry(git, tip), wholeEntry(git, second), wholeEntry(git, tipTree), wholeEntry(git, secondTree),
 		against(stored, newer), against(newer, older))
 
 	// That takes none of the allowance for copies, which a few more edits or files would pass.
 	limits := budget.Push
 	limits.WrittenBytes, limits.WrittenRatio = 0, 2
-	if err := tryWithin(t, limits, c, Trunk, tip, pack); err != nil {
+	if err := tryWithin(t, limits, c, Trunk, tip, sent); err != nil {
 		t.Fatalf("two small edits are refused: %v", err)
 	}
 }
@@ -294,4 +295,25 @@ func TestTagsOfOneNewHistoryAreNotPlannedAtOnce(t *testing.T) {
 		t.Errorf("300 commits and %d tags were stored at %d positions", len(updates), positions)
 	}
 	c.Check(git, updates[15].Ref)
+}
+
+// The cache has an object's depth on whichever line stored it last.
+func TestACopyOnAnotherLineDoesNotLengthenAChain(t *testing.T) {
+	c, git, tip := start(t)
+	var blob object.ID
+	for i := range 2 * int(pack.MaxDepth) {
+		next := git.Commit(Files{"README": Text(i)}, tip)
+		c.Push(Trunk, next, git.Pack(next, tip))
+		tip, blob = next, git.Add(object.TypeBlob, []byte(Text(i)))
+		whole := git.Commit(Files{"README": Text(i)})
+		c.Push(fmt.Sprint(topic, i), whole, git.Pack(whole))
+	}
+	deltas := 0
+	for e := coldEntry(t, c, Trunk, blob); e.Depth > 0; deltas++ {
+		base, _ := e.Base(t.Context())
+		e = coldEntry(t, c, Trunk, base)
+	}
+	if deltas > int(pack.MaxDepth) {
+		t.Errorf("the last version rests on %d deltas", deltas)
+	}
 }

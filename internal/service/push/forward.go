@@ -87,6 +87,7 @@ func (s *Pusher) serveBuild(ctx context.Context, encoded []byte) ([]byte, error)
 	if err := p.build(ctx, p.store.NewReader(repo), u, &b); err != nil {
 		return nil, err
 	}
+	p.cacheKept(&b) // An owner is not told what becomes of the swap.
 	return p.encodeBuilt(u, &b), nil
 }
 
