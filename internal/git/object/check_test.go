@@ -265,6 +265,26 @@ func TestHostileGitmodulesAreRefused(t *testing.T) {
 	}
 }
 
+// The Git at hand may be too old to refuse these.
+func TestASubmoduleURLThatRecentGitCannotNormaliseIsRefused(t *testing.T) {
+	for refused, urls := range map[bool][]string{
+		false: {
+			"https://example.com", "https://user:p%40ss@my_host.example:0443/a%20b/é/../c.git?x", "http://[::1]:80/", "http://[::1]",
+			"http://example.com:/a", "https::ftp://example.com/a", "git@example.com:user/lib", "ssh://example.com:user/lib",
+		},
+		true: {
+			"https://example.com:user/lib", "https://example.com:0/", "https://example.com:65536/", "https://:80/a", "https://a@b@c/",
+			"https://exa mple.com/", "https://é.com/", "https://example.com/100%", "https://example.com/a/./../%2e./b", "http::1://a/",
+		},
+	} {
+		for _, url := range urls {
+			if err := CheckGitmodules([]byte("[submodule \"a\"]\nurl = " + url + "\n")); (err != nil) != refused {
+				t.Errorf("%s: refused should be %v, and we say %v", url, refused, err)
+			}
+		}
+	}
+}
+
 func TestRandomGitmodulesAreParsedAsGitParsesThem(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	var cases []checkCase

@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"net/url"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -38,44 +41,66 @@ func isSeparator(r rune) bool { return r == '/' || r == '\\' }
 
 // isSafeURL refuses what could pass for an option, inject a line into a credential helper's input,
 // or name no host, which some helpers take to match every host.
-func isSafeURL(url string) bool {
-	if strings.HasPrefix(url, "-") {
+func isSafeURL(address string) bool {
+	if strings.HasPrefix(address, "-") {
 		return false
 	}
-	if rest, climbs := trimRelative(url); rest != url || strings.HasPrefix(url, "git://") {
+	if rest, climbs := trimRelative(address); rest != address || strings.HasPrefix(address, "git://") {
 		replacesHost := climbs && (strings.HasPrefix(rest, ":") || strings.HasPrefix(rest, "/"))
-		return !replacesHost && !hidesNewline(url)
+		return !replacesHost && !hidesNewline(address)
 	}
 	for _, scheme := range []string{"http", "https", "ftp", "ftps"} {
-		if inner, ok := strings.CutPrefix(url, scheme+"::"); ok || strings.HasPrefix(url, scheme+"://") {
-			return hasHost(inner) && !hidesNewline(inner)
+		if inner, ok := strings.CutPrefix(address, scheme+"::"); ok || strings.HasPrefix(address, scheme+"://") {
+			return isWellFormed(inner) && !hidesNewline(inner)
 		}
 	}
 	return true
 }
 
 // trimRelative drops every leading "./" and "../", and reports whether there was one of the latter.
-func trimRelative(url string) (rest string, climbs bool) {
+func trimRelative(address string) (rest string, climbs bool) {
 	for {
 		switch {
-		case strings.HasPrefix(url, "../"), strings.HasPrefix(url, `..\`):
-			url, climbs = url[3:], true
-		case strings.HasPrefix(url, "./"), strings.HasPrefix(url, `.\`):
-			url = url[2:]
+		case strings.HasPrefix(address, "../"), strings.HasPrefix(address, `..\`):
+			address, climbs = address[3:], true
+		case strings.HasPrefix(address, "./"), strings.HasPrefix(address, `.\`):
+			address = address[2:]
 		default:
-			return url, climbs
+			return address, climbs
 		}
 	}
 }
 
-func hasHost(url string) bool {
-	scheme, host, _ := strings.Cut(url, "://")
-	if end := strings.IndexAny(host, "/?#"); end >= 0 {
-		host = host[:end]
+// urlParts captures a URL's host and port together, and its path.
+var urlParts = regexp.MustCompile(`^[a-zA-Z][a-zA-Z0-9+.-]*://(?:[^@/?#]*@)?([\w.\[\]-][\w.:\[\]-]*)(/[^?#]*)?(?:[?#]|$)`)
+
+// isWellFormed reports whether Git can normalise a URL, as its check has required since version 2.44. Earlier versions
+// ask only for a host.
+func isWellFormed(address string) bool {
+	parts := urlParts.FindStringSubmatch(address)
+	if _, err := url.PathUnescape(address); err != nil || parts == nil {
+		return false
 	}
-	return scheme != "" && host[strings.IndexByte(host, '@')+1:] != ""
+	host, path := parts[1], parts[2]
+	if end := strings.LastIndexAny(host, ":]"); end >= 0 && host[end] == ':' && end+1 < len(host) {
+		if port, err := strconv.ParseUint(host[end+1:], 10, 16); err != nil || port == 0 {
+			return false
+		}
+	}
+	depth := 0
+	for escaped := range strings.SplitSeq(strings.TrimPrefix(path, "/"), "/") {
+		switch name, _ := url.PathUnescape(escaped); {
+		case name == ".." && depth == 0:
+			return false
+		case name == "..":
+			depth--
+		case name != ".":
+			depth++
+		}
+	}
+	return true
 }
 
-func hidesNewline(url string) bool {
-	return strings.Contains(url, "\n") || strings.Contains(strings.ToLower(url), "%0a")
+func hidesNewline(address string) bool {
+	return strings.Contains(address, "\n") || strings.Contains(strings.ToLower(address), "%0a")
 }
