@@ -25,7 +25,7 @@ var removalsPerBatch = limit.Of(256, 2)
 func (s *shardOwner) expirePins(ctx context.Context) (time.Duration, error) {
 	pace, began, pins := s.pace(), time.Now(), 0
 	var due findings[*refdb.Record]
-	logs := newLogWork(s.Catalog.State())
+	logs, leases := newLogWork(s.Catalog.State()), s.ObjectDB.RefDB.ReadLeases()
 	watermarks, err := s.Refs.ScanShard(ctx, s.shard, refstore.KindPin, func(e refstore.Entry) error {
 		// A pin that cannot be read is left alone here, and reported by the scan.
 		r, err := refdb.Decode(e)
@@ -33,7 +33,7 @@ func (s *shardOwner) expirePins(ctx context.Context) (time.Duration, error) {
 			return nil
 		}
 		pins++
-		if err == nil && pace.served(r) && s.needsBucket(r) == s.inBucket {
+		if err == nil && pace.served(r) && s.needsBucket(r) == s.inBucket && !isBeingRead(ctx, leases, r.Locations()) {
 			due.add(r)
 		}
 		return nil
@@ -93,6 +93,12 @@ func (p pace) served(r *refdb.Record) bool {
 		return clock.Since(r.Time) >= p.watermarkLag()
 	}
 	return clock.Since(r.Time) >= p.grace && (r.Line == nil || !r.Line.Shared())
+}
+
+// isBeingRead reports whether a slow reader may still need any of some packs.
+func isBeingRead(ctx context.Context, leases *refdb.ReadLeases, packs []packstore.Location) bool {
+	leased, err := leases.Cover(ctx, packs)
+	return leased || err != nil
 }
 
 // unrepeatable reports whether the watermark has taken over a pin's job of stopping a late send of the

@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -150,14 +151,14 @@ func (t *retirement) removeMarked(ctx context.Context, u *uses) {
 	}
 	var groups [][]*refdb.Record
 	var cuts []*refdb.Record
-	removing := map[refstore.Key]bool{}
+	removing, leases := map[refstore.Key]bool{}, t.ObjectDB.RefDB.ReadLeases()
 	for _, r := range t.marked {
 		fenced := namesFenced
 		if r.Kind != refdb.DirMarker {
 			fenced = linesFenced
 		}
 		switch {
-		case !fenced || u.include(r):
+		case !fenced || u.include(r) || isBeingRead(ctx, leases, hiddenPacks(r)):
 		case r.Line != nil && r.Line.Visible() > 0:
 			cuts, removing[r.Key] = append(cuts, r), true
 		case unrepeatable(r, u.watermarks[r.Key.Slot()]):
@@ -168,6 +169,14 @@ func (t *retirement) removeMarked(ctx context.Context, u *uses) {
 	u.idle = slices.DeleteFunc(u.idle, func(r *refdb.Record) bool { return removing[r.Key] })
 	t.reclaim(ctx, groups)
 	each(ctx, "cut", cuts, t.cut)
+}
+
+// hiddenPacks returns the packs that would go with a marked record's hidden part.
+func hiddenPacks(r *refdb.Record) []packstore.Location {
+	if r.Line == nil || r.Line.Visible() == 0 {
+		return r.Locations()
+	}
+	return r.Locations()[r.Line.PackAt(r.Line.Visible())+1:]
 }
 
 // markUnused marks the next batch, and fences the writers that have not seen the marks.

@@ -68,6 +68,8 @@ type Reader struct {
 	SkipLost bool
 	packs    packstore.Store
 	lines    map[line.ID]*Line
+	// opened has every copy of a line that has been opened, since a plan may rest on several. It only grows.
+	opened []*line.Line
 	// failure fails every read until a Restart.
 	failure error
 }
@@ -97,7 +99,7 @@ func (r *Reader) Open(l *line.Line) *Line {
 	}
 	if open == nil || open.Len() < l.Len() || open.Rank < l.Rank || open.Len() == l.Len() && borrowsMore(l, open.Line) {
 		open = &Line{Line: l, reader: r, packs: make([]*pack.Reader, len(l.Packs))}
-		r.lines[l.ID] = open
+		r.lines[l.ID], r.opened = open, append(r.opened, l)
 	}
 	return open
 }

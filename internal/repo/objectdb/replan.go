@@ -1,6 +1,7 @@
 package objectdb
 
 import (
+	"context"
 	"errors"
 
 	"coppice.dev/coppice/internal/store/packstore"
@@ -38,5 +39,20 @@ func (r *Reader) Restart() {
 		r.RefDB.Forget(r.Repo.ID, l.Name)
 	}
 	clear(r.lines)
-	r.failure = nil
+	r.opened, r.failure = nil, nil
+}
+
+// LeaseIfSlow keeps the packs of the lines that are open from being deleted, for a request that can no longer plan
+// again. It leaves out what is hidden, so that no chain of readers can keep that for ever.
+func (r *Reader) LeaseIfSlow(ctx context.Context) (end func()) {
+	opened := r.opened
+	return r.RefDB.LeaseIfSlow(ctx, r.Repo.ID, func(yield func(packstore.Name) bool) {
+		for _, l := range opened {
+			for _, k := range l.Packs {
+				if k.After < l.Visible() && !yield(k.Name) {
+					return
+				}
+			}
+		}
+	})
 }

@@ -16,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/service/forward"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/limit"
 )
@@ -135,12 +136,15 @@ type fetchRequest struct {
 	branch  forward.Branch
 	notice  string
 	command []byte
+	caller  admit.Caller
 }
 
 func (r *fetchRequest) fields(c *message.Codec) {
 	message.Embed(c, 1, r.branch.Fields)
 	message.Text(c, 2, &r.notice)
 	message.Bytes(c, 3, &r.command)
+	message.Text(c, 4, &r.caller.Credential)
+	message.Text(c, 5, &r.caller.User)
 }
 
 // fetchAtOwner has a plain fetch of one branch answered by the branch's owner, and reports whether it was.
@@ -165,7 +169,7 @@ func (g *Gateway) fetchAtOwner(ctx context.Context, x *exchange, req fetch.Reque
 	args.Write(packets)
 	_ = packets.Send() // A buffer takes anything.
 
-	request := fetchRequest{forward.BranchOf(x.Repo, ref), req.Notice, command.Bytes()}
+	request := fetchRequest{forward.BranchOf(x.Repo, ref), req.Notice, command.Bytes(), req.Caller}
 	reply, err := g.Forwarder.Ask(ctx, addr, methodFetch, message.Encode(request.fields))
 	var answer shortAnswer
 	if err != nil || message.Decode(reply, answer.fields) != nil {
@@ -187,7 +191,7 @@ func (g *Gateway) serveForwardedFetch(ctx context.Context, request []byte) ([]by
 	if err != nil {
 		return nil, err
 	}
-	req := fetch.Request{Repo: repo, Notice: asked.notice}
+	req := fetch.Request{Repo: repo, Caller: asked.caller, Notice: asked.notice}
 	command, err := protocol.ReadCommand(protocol.NewReader(bytes.NewReader(asked.command)))
 	if err == nil {
 		req.Args, err = command.Fetch()

@@ -16,12 +16,11 @@ import (
 // To show that an object does not exist takes an exhaustive search of the repository, and one search does for many
 // objects. So a request that finds another searching on its node waits for the next shared search, which looks for
 // all that the waiting requests lack. That search begins after they did, so its answer is as good as their own. It
-// then rests for as long as it took, which bounds what any number of mistyped ids can cost.
+// runs for as long as any of them waits, and then rests for as long as it took, which bounds what any number of
+// mistyped ids can cost.
 const (
-	maxSharedIDs = 256
-	// sharedSearchTimeout bounds a shared search, which belongs to no request.
-	sharedSearchTimeout = 30 * time.Second
-	maxSearchRestarts   = 8
+	maxSharedIDs      = 256
+	maxSearchRestarts = 8
 )
 
 // sharedSearches are the shared exhaustive searches of one node.
@@ -38,6 +37,9 @@ type sharedSearches struct {
 type sharedSearch struct {
 	ids  set
 	done chan struct{}
+	// waiters counts the requests that want its answer. The last to leave cancels it.
+	waiters int
+	cancel  context.CancelFunc
 	// absent holds the ids that do not exist. It is empty if the search did not reach its end.
 	absent set
 }
@@ -52,6 +54,7 @@ func (s *search) askSharedSearch(ctx context.Context) error {
 	if batch == nil {
 		return nil
 	}
+	defer s.fetcher.leaveSharedSearch(s.Repo, batch)
 	select {
 	case <-batch.done:
 	case <-s.fetcher.closing:
@@ -72,10 +75,11 @@ func (f *Fetcher) joinSharedSearch(repo *cluster.Repo, ids []object.ID) *sharedS
 	defer shared.mu.Unlock()
 	batch := shared.next[repo.ID]
 	if batch == nil && shared.active.Load() > 0 {
-		batch = &sharedSearch{ids: set{}, done: make(chan struct{})}
+		ctx, cancel := context.WithCancel(context.Background())
+		batch = &sharedSearch{ids: set{}, done: make(chan struct{}), cancel: cancel}
 		shared.next[repo.ID] = batch
 		shared.active.Add(1)
-		go f.runSharedSearch(repo, batch)
+		go f.runSharedSearch(ctx, repo, batch)
 	}
 	if batch == nil || len(batch.ids) >= maxSharedIDs {
 		return nil
@@ -83,29 +87,50 @@ func (f *Fetcher) joinSharedSearch(repo *cluster.Repo, ids []object.ID) *sharedS
 	for _, id := range ids {
 		batch.ids.add(id)
 	}
+	batch.waiters++
 	return batch
 }
 
-func (f *Fetcher) runSharedSearch(repo *cluster.Repo, batch *sharedSearch) {
+func (f *Fetcher) leaveSharedSearch(repo *cluster.Repo, batch *sharedSearch) {
+	shared := &f.shared
+	shared.mu.Lock()
+	defer shared.mu.Unlock()
+	batch.waiters--
+	if batch.waiters == 0 {
+		batch.cancel()
+		shared.closeToOthers(repo, batch)
+	}
+}
+
+// closeToOthers needs mu.
+func (s *sharedSearches) closeToOthers(repo *cluster.Repo, batch *sharedSearch) {
+	if s.next[repo.ID] == batch {
+		delete(s.next, repo.ID)
+	}
+}
+
+func (f *Fetcher) runSharedSearch(ctx context.Context, repo *cluster.Repo, batch *sharedSearch) {
 	shared := &f.shared
 	defer shared.active.Add(-1)
-	shared.running <- struct{}{}
+	select {
+	case shared.running <- struct{}{}:
+	case <-ctx.Done():
+		return
+	}
 	defer func() { <-shared.running }()
 	shared.mu.Lock()
-	delete(shared.next, repo.ID)
+	shared.closeToOthers(repo, batch)
 	shared.mu.Unlock()
 
 	began := time.Now()
-	batch.absent = f.findAbsent(repo, slices.Collect(maps.Keys(batch.ids)))
+	batch.absent = f.findAbsent(ctx, repo, slices.Collect(maps.Keys(batch.ids)))
 	close(batch.done)
 	time.Sleep(time.Since(began))
 }
 
 // findAbsent returns those of some ids that no record's line holds, or none if it cannot tell.
-func (f *Fetcher) findAbsent(repo *cluster.Repo, ids []object.ID) set {
+func (f *Fetcher) findAbsent(ctx context.Context, repo *cluster.Repo, ids []object.ID) set {
 	defer panics.Catch(nil)
-	ctx, cancel := context.WithTimeout(context.Background(), sharedSearchTimeout)
-	defer cancel()
 	session := &session{Request: Request{Repo: repo}, fetcher: f, reader: f.store.NewReader(repo), usage: &usage{}}
 	s := session.newSearch(ids, func(want) (bool, error) { return true, nil })
 	s.content, s.releasePermit = true, func() {}

@@ -44,6 +44,14 @@ func (b bulk) name() string {
 	return string(hash.Sum(nil))
 }
 
+func (b bulk) packNames(yield func(packstore.Name) bool) {
+	for _, at := range b.packs {
+		if !yield(at.Name) {
+			return
+		}
+	}
+}
+
 // bulkReader reads a bulk from any offset.
 type bulkReader struct {
 	ctx             context.Context

@@ -113,6 +113,8 @@ func (f *Fetcher) Download(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "the pack cannot be read just now; fetch again", http.StatusServiceUnavailable)
 		return
 	}
+	endLease := f.store.RefDB.LeaseIfSlow(r.Context(), b.packs[0].Name.Repo, b.packNames)
+	defer endLease()
 	header := w.Header()
 	header.Set("Content-Type", "application/x-git-packed-objects")
 	header.Set("ETag", `"`+b.hash()+`"`)

@@ -221,7 +221,10 @@ func (s *session) plan(ctx context.Context) (p *plan, err error) {
 	if err != nil {
 		return nil, err
 	}
-	err = s.flushIndex(ctx)
+	err = s.noteWantedRefs(ctx)
+	if err == nil {
+		err = s.flushIndex(ctx)
+	}
 	if err == nil {
 		err = p.spillIfLarge(ctx, s.usage, s.fetcher.scratchDir)
 	}

@@ -10,11 +10,15 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/budget"
 )
 
@@ -83,6 +87,55 @@ func TestPartialCloneFindsWhatADeletedTopicLeftToAnotherBranch(t *testing.T) {
 		w.push(topic, object.ID{})
 		w.reclaim(topic)
 		c.fill(w.treeOf(tip))
+	}
+}
+
+// crowd adds more unlisted refs than one request scans. They sort before any other.
+func (w *world) crowd() {
+	const scanned = 10 // in place of 32,768
+	fetch.SetMaxScannedKeys(w.t, scanned)
+	for i := range 2 * scanned {
+		w.Push(fmt.Sprint(agents, "a/", i), w.tips[trunk], w.author.PackOf())
+	}
+}
+
+func TestPartialCloneOfACrowdedRepositoryFindsTheFilesOfAQuietSharedBranch(t *testing.T) {
+	const quiet = agents + "quiet"
+	w := newWorld(t, 0)
+	base := w.edit(trunk, "README", 0)
+	w.crowd()
+	tip := w.commit(quiet, pushtest.Files{"file": "quiet"}, base)
+	w.share(quiet)
+	for i := range index.MaxMembers { // Other lines are shared, and push its name out of the index.
+		later := refdb.SharedNameEntry(w.Record(quiet))
+		later.Member, later.Stamp = fmt.Sprint(i), later.Stamp.Add(time.Second)
+		must(0, w.Index.Put(t.Context(), later))
+	}
+	for _, asker := range []admit.Caller{{Credential: "old", User: "other"}, {Credential: "renewed", User: "ci"}} {
+		c := w.newClone()
+		c.filter, w.caller = "blob:none", admit.Caller{Credential: "old", User: "ci"}
+		c.fetchRefs(quiet)
+		w.caller = asker
+		c.fill(w.treeOf(tip))
+	}
+}
+
+func TestPartialCloneOfACrowdedRepositoryFindsWhatADeletedTopicLeftToAnotherBranch(t *testing.T) {
+	const stacked = agents + "stacked"
+	for _, filter := range []string{"blob:none", "tree:0"} {
+		w := newWorld(t, 0)
+		base := w.edit(trunk, "README", 0)
+		w.crowd()
+		tip := w.commit(topic, pushtest.Files{"dir/mine": "1"}, base)
+		w.commit(stacked, pushtest.Files{"more": "1"}, tip) // It copies the topic, which is small.
+		w.share(topic)
+		c := w.newClone()
+		c.filter = filter
+		c.fetchRefs(topic)
+		w.push(topic, object.ID{})
+		w.reclaim(topic)
+		c.fetchRefs(stacked)
+		c.fill(w.treeOf(w.tips[stacked]), w.treeOf(tip))
 	}
 }
 
@@ -166,6 +219,39 @@ func TestDeepeningLeavesTheBoundaryOfADeletedBranch(t *testing.T) {
 		if len(c.shallow) != 1 || !c.shallow[tip] {
 			t.Errorf("the boundary moved to %v", c.shallow)
 		}
+	}
+}
+
+func TestDeepeningMovesTheBoundaryOfABranchThatWasStackedOnADeletedOne(t *testing.T) {
+	for name, test := range map[string]struct {
+		stacked             string
+		crowded, sameCaller bool
+	}{
+		"unlisted":                    {stacked: agents + "stacked"},
+		"listed, behind a crowd":      {stacked: "refs/heads/stacked", crowded: true},
+		"the caller's, among a crowd": {stacked: agents + "stacked", crowded: true, sameCaller: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 0)
+			base := w.edit(trunk, "README", 0)
+			if test.crowded {
+				w.crowd()
+			}
+			w.push(topic, base, base)
+			next, edge := w.edit(topic, "notes", 0), w.edit(topic, "notes", 1)
+			w.share(topic)
+			w.commit(test.stacked, pushtest.Files{"more": "1"}, edge)
+			w.push(topic, object.ID{})
+			c := w.newClone()
+			c.fetch(protocol.FetchRequest{Wants: w.listed(test.stacked), Depth: 2})
+			if !test.sameCaller {
+				w.caller.Credential = "another"
+			}
+			c.fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: 1, DeepenRelative: true})
+			if c.shallow[edge] || !c.shallow[next] {
+				t.Error("it was not deepened")
+			}
+		})
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/admit"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 // bucketDown fails to read every pack but one, which stands for those that are cached.
@@ -204,6 +205,38 @@ func TestSearchesForWhatDoesNotExistAreShared(t *testing.T) {
 		}
 		time.Sleep(time.Minute) // The last shared search has its rest.
 	})
+}
+
+func TestASharedSearchRunsToItsEndHoweverSlowItIs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requests = 20
+		w := newWorld(t, 0)
+		w.edit(trunk, "README", 0)
+		w.fetcher = fetch.New(w.Gateway(stalledLists{w.Refs}, w.Packs).Store, fetch.Config{})
+		var all sync.WaitGroup
+		for i := range requests {
+			all.Go(func() {
+				time.Sleep(time.Duration(i) * time.Millisecond)
+				request := w.request(&protocol.FetchRequest{Wants: []object.ID{{1, byte(i)}}, Done: true})
+				request.Listed = nil
+				if _, err := w.fetcher.ServeV2(t.Context(), io.Discard, request); !strings.Contains(fmt.Sprint(err), "not our ref") {
+					t.Errorf("request %d: %v", i, err)
+				}
+			})
+		}
+		all.Wait()
+		time.Sleep(time.Hour) // The shared search has its rest.
+	})
+}
+
+// stalledLists takes a minute over each listing.
+type stalledLists struct{ refstore.Store }
+
+func (s stalledLists) List(ctx context.Context, r refstore.Range) iter.Seq2[refstore.Entry, error] {
+	if !wait.For(ctx, time.Minute) {
+		return func(yield func(refstore.Entry, error) bool) { yield(refstore.Entry{}, ctx.Err()) }
+	}
+	return s.Store.List(ctx, r)
 }
 
 func TestAClosingNodeEndsItsSearchesOfTheWholeRepository(t *testing.T) {

@@ -34,6 +34,8 @@ func (x *exchange) sendPack(ctx context.Context, s *session, framing protocol.Fr
 		return err
 	}
 	defer p.close()
+	endLease := s.reader.LeaseIfSlow(ctx)
+	defer endLease()
 	begin()
 	if err := p.write(ctx, x.band, x.encoder); err != nil {
 		return err

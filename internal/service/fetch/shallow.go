@@ -3,6 +3,7 @@ package fetch
 import (
 	"context"
 	"errors"
+	"iter"
 	"slices"
 
 	"coppice.dev/coppice/internal/git/object"
@@ -10,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/budget"
 )
 
@@ -233,8 +235,8 @@ func (s *session) shallowRoots(
 type liveness struct {
 	*session
 	// pinned says of each line that was asked about whether its ref has left it.
-	pinned         map[line.ID]bool
-	wanted, listed *ancestry
+	pinned       map[line.ID]bool
+	wanted, live *ancestry
 }
 
 func (l *liveness) reaches(ctx context.Context, root objectdb.Root) (bool, error) {
@@ -259,14 +261,14 @@ func (l *liveness) reaches(ctx context.Context, root objectdb.Root) (bool, error
 	if pinned := l.pinned[root.Line.ID]; !pinned || !root.Line.Shared() {
 		return !pinned, nil
 	}
-	if l.listed == nil {
-		tips, err := l.listedRoots(ctx)
+	if l.live == nil {
+		tips, err := l.tipRoots(ctx)
 		if err != nil {
 			return false, err
 		}
-		l.listed = newAncestry(tips, nil)
+		l.live = newAncestry(tips, nil)
 	}
-	return l.listed.reaches(ctx, root)
+	return l.live.reaches(ctx, root)
 }
 
 // isPinned reports whether a line's ref has left it.
@@ -278,15 +280,42 @@ func (s *session) isPinned(ctx context.Context, l *objectdb.Line) (bool, error) 
 	return err == nil && !record.Exists(), err
 }
 
-func (s *session) listedRoots(ctx context.Context) ([]objectdb.Root, error) {
-	var refs []string
-	for tip, err := range s.listing(ctx) {
-		if err != nil {
-			return nil, err
+// someRefs names as many refs as one request scans. Those that the caller has fetched or is listed come first,
+// so that no crowd hides them.
+func (s *session) someRefs(ctx context.Context) (refs []string, _ error) {
+	noted, err := s.notedLines(ctx, shallowClone)
+	if err != nil {
+		return nil, err
+	}
+	fetched := func(yield func(refdb.Tip, error) bool) {
+		for _, name := range noted {
+			if !yield(refdb.Tip{Ref: name.Ref}, nil) {
+				return
+			}
 		}
-		if refs = append(refs, tip.Ref); len(refs) == maxScannedKeys {
-			break
+	}
+	named := map[string]bool{}
+	all := s.reader.RefDB.List(ctx, refstore.Range{Repo: s.Repo.ID, Limit: maxScannedKeys})
+	for _, tips := range []iter.Seq2[refdb.Tip, error]{fetched, s.listing(ctx), all} {
+		for tip, err := range tips {
+			if err != nil {
+				return nil, err
+			}
+			if !named[tip.Ref] {
+				refs, named[tip.Ref] = append(refs, tip.Ref), true
+			}
+			if len(refs) == maxScannedKeys {
+				return refs, nil
+			}
 		}
+	}
+	return refs, nil
+}
+
+func (s *session) tipRoots(ctx context.Context) ([]objectdb.Root, error) {
+	refs, err := s.someRefs(ctx)
+	if err != nil {
+		return nil, err
 	}
 	var roots []objectdb.Root
 	for record, err := range s.records(ctx, refs) {
@@ -294,11 +323,11 @@ func (s *session) listedRoots(ctx context.Context) ([]objectdb.Root, error) {
 			return nil, err
 		}
 		if record.Exists() {
-			root, err := s.reader.TipRoot(ctx, record)
-			if err != nil {
+			if root, err := s.reader.TipRoot(ctx, record); err == nil {
+				roots = append(roots, root)
+			} else if !objectdb.NoCopy(err) { // Another branch's lost pack must not fail this fetch.
 				return nil, err
 			}
-			roots = append(roots, root)
 		}
 	}
 	return roots, nil

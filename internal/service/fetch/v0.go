@@ -19,10 +19,11 @@ const maxCommon = 1 << 16
 func (f *Fetcher) ServeV0(
 	ctx context.Context, w io.Writer, r *protocol.Reader, request Request, stateless bool,
 ) (Served, error) {
-	n := negotiation{exchange: f.newExchange(w, request), boundaryDue: request.Args.Deepens()}
+	n := negotiation{exchange: f.newExchange(w, request), stateless: stateless, boundaryDue: request.Args.Deepens()}
+	tellBoundary := func(s *session) error { return n.tellBoundary(ctx, s) }
 	// Over SSH the client waits for its boundary. Over HTTP the body must be read before any answer.
 	if n.boundaryDue && !stateless {
-		if err := n.answer(ctx, n.writeBoundary); err != nil {
+		if err := n.answer(ctx, tellBoundary); err != nil {
 			return Served{}, err
 		}
 		n.boundaryDue = false
@@ -34,7 +35,7 @@ func (f *Fetcher) ServeV0(
 			}
 		}
 		if err := request.Args.ReadHaves(r); errors.Is(err, io.EOF) {
-			return Served{}, n.answer(ctx, n.writeBoundary)
+			return Served{}, n.answer(ctx, tellBoundary)
 		} else if err != nil {
 			return Served{}, err
 		}
@@ -48,18 +49,19 @@ func (f *Fetcher) ServeV0(
 // negotiation is what version 0 remembers from round to round.
 type negotiation struct {
 	*exchange
-	boundaryDue bool
+	stateless, boundaryDue bool
+	// told is the digest of the boundary that the client goes by, if that is known and could move (told.go).
+	told string
 	// common are the haves acknowledged so far, which toldOf has been offered.
 	common []object.ID
 	toldOf *session
 }
 
-func (n *negotiation) writeBoundary(s *session) error {
+func (n *negotiation) writeBoundary(s *session) {
 	if n.boundaryDue {
 		s.boundary.write(n.packets)
 		n.packets.Flush()
 	}
-	return nil
 }
 
 func (n *negotiation) round(ctx context.Context, s *session) error {
@@ -83,26 +85,29 @@ func (n *negotiation) round(ctx context.Context, s *session) error {
 			return err
 		}
 	}
-	if err := n.writeBoundary(s); err != nil {
-		return err
+	last := s.Args.Done || ready && s.Args.Capabilities.Has("no-done")
+	if last {
+		if err := n.checkBoundary(ctx, s); err != nil {
+			return err
+		}
 	}
-	if !n.acknowledge(s.Args, found, common, ready) {
+	n.writeBoundary(s)
+	n.acknowledge(s.Args, found, common, ready, last)
+	if !last {
 		n.common = common
 		return nil
 	}
 	return n.sendPack(ctx, s, s.Args.Capabilities.Framing(), func() {})
 }
 
-// acknowledge answers a round in whichever of the three dialects the client chose, and reports
-// whether the pack follows.
-func (n *negotiation) acknowledge(args *protocol.FetchRequest, found, common []object.ID, ready bool) bool {
+// acknowledge answers a round in whichever of the three dialects the client chose. The pack follows the last.
+func (n *negotiation) acknowledge(args *protocol.FetchRequest, found, common []object.ID, ready, last bool) {
 	word := ""
 	if args.Capabilities.Has("multi_ack_detailed") {
 		word = "common"
 	} else if args.Capabilities.Has("multi_ack") {
 		word = "continue"
 	}
-	last := args.Done || ready && args.Capabilities.Has("no-done")
 	switch {
 	case len(common) == 0:
 		n.packets.Line("NAK")
@@ -124,5 +129,4 @@ func (n *negotiation) acknowledge(args *protocol.FetchRequest, found, common []o
 			n.packets.IDLine("ACK", common[len(common)-1])
 		}
 	}
-	return last
 }

@@ -65,10 +65,10 @@ func (s *session) resolveWants(ctx context.Context) error {
 func (s *search) stepsForWants() []step {
 	switch {
 	case len(s.missing) <= fewIDs:
-		return []step{s.onNamedRefs, s.onTrunk, s.inIndex, s.onLatestTrunk, s.onSharedLines, s.amongTips, s.onListedLines}
+		return []step{s.onNamedRefs, s.onTrunk, s.inIndex, s.onLatestTrunk, s.onSharedLines, s.amongTips, s.onNotedRefs, s.onListedLines}
 	case s.Args.Filter != "" && len(s.Args.Haves) == 0: // most likely the files of a checkout
-		return []step{s.onTrunk, s.onLatestTrunk, s.amongTips, s.onSharedLines, s.inIndex, s.onListedLines}
+		return []step{s.onTrunk, s.onLatestTrunk, s.amongTips, s.onSharedLines, s.inIndex, s.onNotedRefs, s.onListedLines}
 	default:
-		return []step{s.onNamedRefs, s.amongTips, s.onTrunk, s.onLatestTrunk, s.inIndex, s.onSharedLines, s.onListedLines}
+		return []step{s.onNamedRefs, s.amongTips, s.onTrunk, s.onLatestTrunk, s.inIndex, s.onSharedLines, s.onNotedRefs, s.onListedLines}
 	}
 }

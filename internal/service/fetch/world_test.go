@@ -18,6 +18,7 @@ import (
 	"coppice.dev/coppice/internal/service/fetch"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/limit"
 )
 
@@ -34,6 +35,8 @@ type world struct {
 	fetcher *fetch.Fetcher
 	tips    map[string]object.ID
 	rand    *rand.Rand
+	// caller makes every request.
+	caller admit.Caller
 }
 
 func newWorld(t *testing.T, seed uint64) *world {
@@ -56,7 +59,7 @@ func (w *world) request(args *protocol.FetchRequest) fetch.Request {
 		}
 	}
 	return fetch.Request{
-		Repo: w.Repo, Args: args,
+		Repo: w.Repo, Args: args, Caller: w.caller,
 		Listed: func(ctx context.Context) iter.Seq2[refdb.Tip, error] { return list(ctx, "refs/") },
 		Tags: func(ctx context.Context) (tags []refdb.Tip, _ error) {
 			for tip, err := range list(ctx, "refs/tags/") {

@@ -42,6 +42,12 @@ const (
 	KindServed Kind = 'u'
 	// KindChecksum maps a run of packs to the checksum of the Git pack that they make.
 	KindChecksum Kind = 'k'
+	// KindBoundary maps a request to deepen, in version 0, to the boundaries that it was told and has yet to be sent.
+	KindBoundary Kind = 'b'
+	// KindFetched maps a credential or a user name to the refs that it has fetched with a filter or a depth.
+	KindFetched Kind = 'f'
+	// KindReadLease maps a slot to the packs that slow fetches are reading.
+	KindReadLease Kind = 'r'
 )
 
 // tagged reports whether sets of this kind are placed by a hash tag, and read by GetTagged.
@@ -114,7 +120,7 @@ type Store interface {
 	Put(ctx context.Context, entries ...Entry) error
 
 	// Get returns at most limit members of a set, latest first. It makes do with one node's answer
-	// if a quorum is slow, and for KindRoot it then returns ErrIncomplete too. A set keeps a bounded
+	// if a quorum is slow, and for KindRoot and KindBoundary it then returns ErrIncomplete too. A set keeps a bounded
 	// number of members, and drops the oldest.
 	Get(ctx context.Context, key Key, limit int) ([]Entry, error)
 

@@ -1,0 +1,94 @@
+package fetch_test
+
+import (
+	"bytes"
+	"io"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"coppice.dev/coppice/internal/git/gittest"
+	"coppice.dev/coppice/internal/git/object"
+)
+
+// twoBranches has a trunk and a topic that each have four commits of their own.
+func twoBranches(t *testing.T) *world {
+	w := newWorld(t, 0)
+	w.push(topic, w.edit(trunk, "README", 0), w.tips[trunk])
+	for version := range 4 {
+		w.edit(trunk, "README", version+1)
+		w.edit(topic, "notes", version)
+	}
+	return w
+}
+
+// cloneInVersion0 fetches each branch's tip over HTTP. Its next fetch waits for between, if that is not nil,
+// once it has been told its boundary.
+func (w *world) cloneInVersion0(between func()) *gittest.Repo {
+	var posts atomic.Int64
+	posts.Store(2)
+	node := must(url.Parse(w.serveHTTP()))
+	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		body := must(io.ReadAll(r.In.Body))
+		r.Out.Body, r.Out.URL.Scheme, r.Out.URL.Host = io.NopCloser(bytes.NewReader(body)), node.Scheme, node.Host
+		if len(body) > 0 && posts.Add(1) == 2 && between != nil {
+			between()
+		}
+	}})
+	w.t.Cleanup(proxy.Close)
+	client := gittest.New(w.t)
+	client.Run("config", "protocol.version", "0")
+	client.Run("remote", "add", "origin", proxy.URL+node.Path)
+	client.Run("fetch", "--quiet", "--depth=1", "origin")
+	posts.Store(0)
+	return client
+}
+
+// deepenTrunk fails the test if the clone is left unsound, whether or not the fetch succeeds.
+func deepenTrunk(client *gittest.Repo) error {
+	_, err := client.Try(nil, "fetch", "--quiet", "--deepen=1", "origin", "main")
+	client.Run("log", "--all")
+	client.Run("fsck", "--full")
+	return err
+}
+
+func TestADeepenInVersion0IsRefusedIfItsBoundaryMovesAndCanBeRunAgain(t *testing.T) {
+	w := twoBranches(t)
+	if err := deepenTrunk(w.cloneInVersion0(nil)); err != nil {
+		t.Fatal(err)
+	}
+	client := w.cloneInVersion0(func() { w.push(topic, object.ID{}) })
+	if err := deepenTrunk(client); err == nil || !strings.Contains(err.Error(), "moved the shallow boundary") {
+		t.Errorf("with a branch deleted between its requests, the fetch ended in %v", err)
+	}
+	if err := deepenTrunk(client); err != nil || client.Run("rev-list", "--count", "origin/main") != "2" {
+		t.Errorf("the next fetch did not deepen trunk: %v", err)
+	}
+}
+
+func TestALikeDeepenInVersion0DoesNotHideThatTheBoundaryHasMoved(t *testing.T) {
+	w := twoBranches(t)
+	twin := w.cloneInVersion0(nil)
+	client := w.cloneInVersion0(func() {
+		w.push(topic, object.ID{})
+		_, _ = twin.Try(nil, "fetch", "--quiet", "--deepen=1", "origin", "main")
+	})
+	if err := deepenTrunk(client); err == nil {
+		t.Error("the fetch succeeded")
+	}
+	twin.Run("fsck", "--full")
+}
+
+// Git wants only the branches that have moved, if any has.
+func TestADeepenInVersion0ReachesABranchThatHasNotMoved(t *testing.T) {
+	w := twoBranches(t)
+	client := w.cloneInVersion0(nil)
+	w.edit(topic, "notes", "later")
+	client.Run("fetch", "--quiet", "--deepen=2", "origin")
+	if commits := client.Run("rev-list", "--count", "origin/main"); commits != "3" {
+		t.Errorf("after --depth=1 and --deepen=2, main has %s commits", commits)
+	}
+}
