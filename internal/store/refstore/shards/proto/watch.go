@@ -53,6 +53,24 @@ type WatchReply struct {
 	// read up to SourceMark first.
 	Source     cluster.ShardID
 	SourceMark Mark
+	// Holding is the shard's at the mark of the present, if that was asked for.
+	Holding Holding
+}
+
+// Holding sums up a shard's table, so that it changes whenever a slot comes or goes. Slots counts those that the shard
+// owns. Generations adds up those of all its rows, and so rises even if a slot comes and goes again.
+type Holding struct {
+	Slots       int
+	Generations uint64
+}
+
+// Holding sums up the table.
+func (t *Table) Holding() Holding {
+	h := Holding{Slots: t.Owned.Len()}
+	for _, s := range &t.Slots {
+		h.Generations += uint64(s.Generation)
+	}
+	return h
 }
 
 // Fields is the message's schema.
@@ -67,4 +85,6 @@ func (p *WatchReply) Fields(c *message.Codec) {
 	message.Int(c, 4, &p.Source)
 	message.Int(c, 5, &p.SourceMark)
 	message.Int(c, 6, &p.Writer)
+	message.Int(c, 7, &p.Holding.Slots)
+	message.Int(c, 8, &p.Holding.Generations)
 }

@@ -32,7 +32,7 @@ func (r *replica) serveWatch(ctx context.Context, in []byte, out *proto.Response
 		err := r.withSnapshot(lengthy, 0, func(v snapshot) (err error) {
 			reply.RecoveryEpoch = v.table.RecoveryEpoch
 			if ready {
-				reply.Next = proto.MarkAt(v.rev+1, 0)
+				reply.Next, reply.Holding = proto.MarkAt(v.rev+1, 0), v.table.Holding()
 				reply.Writer, err = v.writerAt(reply.Next)
 				return err
 			}

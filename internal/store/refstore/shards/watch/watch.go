@@ -5,14 +5,24 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/wait"
+)
+
+// A watch asks the shards for their marks up to maxOpeningRounds times (I7). While slots have no owner it pauses between
+// rounds, by openingPause longer each time.
+const (
+	maxOpeningRounds = 32
+	openingPause     = 20 * time.Millisecond
 )
 
 // Watcher is a refstore.Watcher for all the watches of one node.
@@ -65,13 +75,38 @@ func (w *Watcher) Watch(ctx context.Context, r refstore.Range, from refstore.Cur
 	}
 }
 
+// begin finds the cursor. Each shard gives the mark of a present of its own. If a slot's source were marked before a move
+// and its destination after, the changes between would be skipped. So it asks until two rounds show that no slot moved.
 func (w *watch) begin(ctx context.Context, from refstore.Cursor) (err error) {
 	if from != "" {
 		w.cursor, err = decodeCursor(from)
 		return err
 	}
+	var last map[cluster.ShardID]proto.Holding
+	for tries := range maxOpeningRounds {
+		now, err := w.markPresent(ctx)
+		if err != nil {
+			return err
+		}
+		slots := 0
+		for _, holding := range now {
+			slots += holding.Slots
+		}
+		switch {
+		case slots != cluster.Slots: // Some are between owners, or at a shard that this node has yet to hear of.
+			wait.For(ctx, time.Duration(tries+1)*openingPause)
+		case maps.Equal(now, last):
+			return nil
+		}
+		last = now
+	}
+	return fmt.Errorf("%w: slots are moving between shards", refstore.ErrUnavailable)
+}
+
+// markPresent puts the cursor at the end of each shard's log, and returns what they hold there.
+func (w *watch) markPresent(ctx context.Context) (map[cluster.ShardID]proto.Holding, error) {
+	shards, holdings := w.pool.Catalog.State().Shards, map[cluster.ShardID]proto.Holding{}
 	w.cursor = cursor{}
-	shards := w.pool.Catalog.State().Shards
 	for id := range shards {
 		go w.poll(ctx, id, place{}, false)
 	}
@@ -79,14 +114,15 @@ func (w *watch) begin(ctx context.Context, from refstore.Cursor) (err error) {
 		select {
 		case p := <-w.polled:
 			if p.err != nil {
-				return p.err
+				return nil, p.err
 			}
 			w.cursor[p.shard], w.answered[p.shard] = placeIn(p.reply, p.reply.Next), true
+			holdings[p.shard] = p.reply.Holding
 		case <-ctx.Done():
-			return ctx.Err()
+			return nil, ctx.Err()
 		}
 	}
-	return nil
+	return holdings, nil
 }
 
 // pollShard returns the changes to a range from a mark on, or with none the mark of the present.

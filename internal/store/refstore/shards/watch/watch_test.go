@@ -109,3 +109,76 @@ func TestWatchersKeepEachKeyInOrderWhileSlotsMove(t *testing.T) {
 		grouptest.Await(t, "every change", func() bool { return changes.Load() >= l.Applied.Load() })
 	}
 }
+
+// Either shard may be the first to answer, so the key goes there and back while the call to the other is delayed.
+func TestAWatchThatOpensWhileSlotsMoveSkipsNoChange(t *testing.T) {
+	t.Parallel()
+	r := shardtest.Start(t, replica.NewServer, 2, 2, 1)
+	r.Balance(1)
+	f, client := r.NewFixture(), r.NewClient()
+	key := f.Set(f.Key("topic"), "0").Key
+	var calls atomic.Int32
+	answered, release := make(chan struct{}), make(chan struct{})
+	r.MeddleWith(func(ctx context.Context, m rpc.Method, send shardtest.Sender) ([]byte, error) {
+		if m == proto.MethodWatch.Name && calls.Add(1) == 1 {
+			defer close(answered)
+		} else if m == proto.MethodWatch.Name {
+			select {
+			case <-release:
+			case <-ctx.Done():
+			}
+		}
+		return send(ctx)
+	})
+	changes := make(chan refstore.Change, 1024)
+	go func() {
+		defer close(changes)
+		for t.Context().Err() == nil { // On a busy machine the delay may make the opening fail.
+			for c, err := range client.Watch(t.Context(), f.Range(), "") {
+				if err == nil {
+					changes <- c
+				}
+			}
+		}
+	}()
+
+	<-answered
+	f.Set(key, "1")
+	r.Balance(2)
+	f.Set(key, "2")
+	r.Balance(1)
+	f.Set(key, "3")
+	close(release)
+	<-changes // The watch is in place.
+	f.Set(key, "4")
+	r.Balance(2) // This brings out whatever the other shard has from before.
+	f.Set(key, "5")
+
+	for last := ""; last != "5"; {
+		if c := <-changes; !c.Idle() {
+			if last != "" && string(c.Before.Value) != last {
+				t.Fatalf("after the change to %s came the one from %s to %s", last, c.Before.Value, c.Value)
+			}
+			last = string(c.Value)
+		}
+	}
+}
+
+func TestAWatchDoesNotOpenOnANodeThatHasNotHeardOfAShard(t *testing.T) {
+	t.Parallel()
+	r := shardtest.Start(t, replica.NewServer, 2, 2, 1)
+	current, outdated := r.State(), *r.State()
+	outdated.Shards = map[cluster.ShardID]cluster.Shard{1: current.Shards[1]}
+	r.Current.Store(&outdated)
+	var calls atomic.Int32
+	r.MeddleWith(func(ctx context.Context, m rpc.Method, send shardtest.Sender) ([]byte, error) {
+		if m == proto.MethodWatch.Name && calls.Add(1) == 4 {
+			r.Current.Store(current)
+		}
+		return send(ctx)
+	})
+	startWatcher(t, r.NewClient(), shardtest.LoadRange, func() {})
+	if r.State() != current {
+		t.Error("it opened with half of the slots")
+	}
+}
