@@ -3,7 +3,9 @@ package reflog_test
 import (
 	"context"
 	"fmt"
+	"iter"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -159,6 +161,39 @@ func TestACreationIsLoggedAfterALifeOfTheRefThatOvertookIt(t *testing.T) {
 	w.expectLog(w.wanted)
 	w.toggle(40)
 	remove()
+	w.expectLog(w.wanted)
+}
+
+// lateLister is the records as seen by a reader whose listings something overtakes.
+type lateLister overtaken
+
+func (l lateLister) List(ctx context.Context, r refstore.Range) iter.Seq2[refstore.Entry, error] {
+	l.meanwhile()
+	return l.Store.List(ctx, r)
+}
+
+func TestALogIsInOrderThoughItsRefComesAndGoesWhileItIsRead(t *testing.T) {
+	w := newWorld(t)
+	move := func(to ...object.ID) {
+		for _, tip := range to {
+			time.Sleep(time.Millisecond) // Only their times order two lives of a ref.
+			if err := w.move(w.Cluster, tip); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	move(w.tips[0])
+	slow := w.Gateway(lateLister{w.Refs, sync.OnceFunc(func() { move(object.ID{}, w.tips[1], object.ID{}) })}, w.Packs)
+	got, err := reflog.Read(t.Context(), slow.Store, w.Repo, topic, time.Now().Add(time.Minute), 100)
+	if err != nil || len(got) == 0 {
+		t.Fatal(got, err)
+	}
+	// The read may end at any of the updates, but has all before that one, latest first.
+	for i, e := range got {
+		if want := w.wanted[len(got)-1-i]; e.Old != want.Old || e.New != want.New {
+			t.Errorf("entry %d is from %.7s to %.7s, and should be from %.7s to %.7s", i, e.Old, e.New, want.Old, want.New)
+		}
+	}
 	w.expectLog(w.wanted)
 }
 

@@ -51,7 +51,8 @@ func (s *selection) latest() (selected []Entry) {
 	incarnations := slices.SortedFunc(maps.Keys(s.incarnations), func(a, b int64) int {
 		return cmp.Or(s.incarnations[b][0].Time.Compare(s.incarnations[a][0].Time), cmp.Compare(b, a))
 	})
-	if i := slices.Index(incarnations, s.present); i > 0 {
+	// What was read after the ref's record may show that its incarnation has ended since.
+	if i := slices.Index(incarnations, s.present); i > 0 && !s.incarnations[s.present][0].New.IsZero() {
 		incarnations = slices.Insert(slices.Delete(incarnations, i, i+1), 0, s.present)
 	}
 	var next time.Time
