@@ -87,7 +87,8 @@ func (e *engine) commitBarrier(ctx context.Context) error {
 		}
 		cancel()
 	}()
-	_, err := e.Put(ctx, &pb.PutRequest{Key: []byte(barrierKey)})
+	// A deletion goes through the log even while the group is over its quota.
+	_, err := e.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: []byte(barrierKey)})
 	return err
 }
 

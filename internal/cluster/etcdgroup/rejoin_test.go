@@ -239,6 +239,15 @@ func TestAnIntactRestartCausesNoElection(t *testing.T) {
 	t.Fatal("every restart of a follower changed the term")
 }
 
+func TestAMemberRejoinsAGroupThatIsOverItsQuota(t *testing.T) {
+	s := begin(t, 3)
+	grouptest.Await(t, "the alarm", func() bool {
+		_, err := s.etcd(0).Alarm(t.Context(), &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: 1, Alarm: pb.AlarmType_NOSPACE})
+		return err == nil
+	})
+	s.Restart((s.Leader() + 1) % 3)
+}
+
 func TestAGroupThatLostEveryDiskIsNotFoundedAgain(t *testing.T) {
 	s := begin(t, 3)
 	for i := range 3 {

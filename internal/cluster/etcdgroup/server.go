@@ -183,17 +183,23 @@ func (s *Server) Size() (used, file int64) {
 	return backend.SizeInUse(), backend.Size()
 }
 
-// OverQuota reports whether this member's file has reached QuotaBytes. The group then refuses every write
+// OverQuota reports whether some member's file has reached QuotaBytes. The group then refuses every write
 // until ClearOverQuota is called.
-func (s *Server) OverQuota() bool {
-	return slices.ContainsFunc(s.e.Alarms(), func(alarm *pb.AlarmMember) bool {
-		return alarm.Alarm == pb.AlarmType_NOSPACE && alarm.MemberID == s.ID()
-	})
+func (s *Server) OverQuota() bool { return slices.ContainsFunc(s.e.Alarms(), isOverQuota) }
+
+// ClearOverQuota lets the group write again. It lifts every member's alarm, since the one that raised it may be gone.
+// A member that is still full raises its own again at the next write.
+func (s *Server) ClearOverQuota(ctx context.Context) error {
+	for _, alarm := range s.e.Alarms() {
+		if !isOverQuota(alarm) {
+			continue
+		}
+		request := &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm}
+		if _, err := s.e.Alarm(ctx, request); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// ClearOverQuota tells the group that this member has room again.
-func (s *Server) ClearOverQuota(ctx context.Context) error {
-	request := &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: s.ID(), Alarm: pb.AlarmType_NOSPACE}
-	_, err := s.e.Alarm(ctx, request)
-	return err
-}
+func isOverQuota(alarm *pb.AlarmMember) bool { return alarm.Alarm == pb.AlarmType_NOSPACE }

@@ -142,8 +142,8 @@ func (p *pins) oldest() int64 {
 	return oldest
 }
 
-// checkQuota refuses new keys well before etcd would refuse everything, and lifts etcd's alarm once
-// this member has room again.
+// checkQuota refuses new keys well before etcd would refuse everything, and lifts etcd's alarm if
+// this member has room.
 func (r *replica) checkQuota(ctx context.Context) error {
 	const fullBytes, roomBytes = etcdgroup.QuotaBytes / 4 * 3, etcdgroup.QuotaBytes / 10 * 9
 	used, file := r.etcd.Size()

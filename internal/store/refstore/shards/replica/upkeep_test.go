@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
@@ -84,4 +86,34 @@ func TestAFullShardTakesNoNewKeysButStillChangesAndDeletes(t *testing.T) {
 		t.Fatal(err)
 	}
 	f.Set(f.Key("y"), "room again")
+}
+
+func TestAShardTakesWritesAgainWhateverBecomesOfTheMemberThatWasOverItsQuota(t *testing.T) {
+	t.Parallel()
+	for name, fate := range map[string]func(r *rig, member int){
+		"it runs on":  func(*rig, int) {},
+		"it restarts": func(r *rig, member int) { r.Restart(1, member) },
+		"it dies":     func(r *rig, member int) { r.Groups[1].Stop(member) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 1, 1, 3)
+			f, member := r.NewFixture(), (r.Groups[1].Leader()+1)%3
+			// This is the request that etcd makes for a member whose file has reached the quota.
+			etcd := r.Groups[1].Nodes[member].Member.Server()
+			alarm := &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: etcd.ID(), Alarm: pb.AlarmType_NOSPACE}
+			grouptest.Await(t, "the alarm", func() bool {
+				_, err := etcd.InternalsForTest().Alarm(t.Context(), alarm)
+				return err == nil
+			})
+			fate(r, member)
+
+			grouptest.Await(t, "a write", func() bool {
+				time.Sleep(100 * time.Millisecond)
+				create := refstore.Txn{Steps: []refstore.Step{{Key: f.Key(time.Now().String()), Put: []byte("value")}}}
+				_, err := f.Store.Swap(t.Context(), create)
+				return err == nil
+			})
+		})
+	}
 }
