@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -18,6 +19,8 @@ const (
 	probeFile  = "disk-probe"
 	probeBytes = 4096
 	probeEvery = 100 * time.Millisecond
+	// A disk has failed once a probe has hung, or probes have failed, for diskTimeout.
+	diskTimeout = 5 * time.Second
 	// timeSlice is about how long Linux lets a thread keep a core that others want.
 	timeSlice = 4 * time.Millisecond
 )
@@ -33,9 +36,18 @@ func (n *node) timeDisk(ctx context.Context) {
 	defer file.Close()
 	block := make([]byte, probeBytes)
 	for wait.For(ctx, probeEvery) {
-		// The stores find a disk that fails, and say so.
-		n.server.TimeDisk(func() { _, _ = file.WriteAt(block, 0) })
+		n.diskOwes.CompareAndSwap(nil, new(time.Now()))
+		n.server.TimeDisk(func() { _, err = file.WriteAt(block, 0) })
+		if err == nil || errors.Is(err, syscall.ENOSPC) { // The stores find a disk that is full, and say so.
+			n.diskOwes.Store(nil)
+		}
 	}
+}
+
+// diskFailed reports whether the disk has stopped taking writes. Such a node still answers pings at once.
+func (n *node) diskFailed() bool {
+	since := n.diskOwes.Load()
+	return since != nil && time.Since(*since) > diskTimeout
 }
 
 // watchCores keeps estimating the wait for a core, from the threads on the whole machine that could run.

@@ -75,6 +75,9 @@ type node struct {
 	wiped      bool
 	rebuilding atomic.Bool
 
+	// diskOwes is when the disk was asked for a write that it has yet to make, or nil.
+	diskOwes atomic.Pointer[time.Time]
+
 	front  *front
 	joined chan struct{}
 	ready  atomic.Bool
@@ -199,7 +202,7 @@ func (n *node) startCatalog(context.Context) (err error) {
 		Peers: cfg.seeds(), Expect: cfg.Expect, Flags: cfg.Settings(),
 		Admin:   auth.NewToken(AdminToken(cfg.Secret), "admin", auth.Grant{Access: auth.Admin}),
 		Version: Version(), Ready: n.ready.Load, Rebuilding: n.stillRebuilding, Disk: n.diskUsage,
-		Stopping: n.front.stopping, Progress: n.checkProgress, Store: n.storeReport,
+		Stopping: n.front.stopping, Progress: n.checkProgress, Store: n.storeReport, DiskFailed: n.diskFailed,
 		CachePath: n.path(catalogFile), Host: n.host, Server: n.server, Client: n.client,
 	})
 	if err == nil {

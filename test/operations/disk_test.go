@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/test/devcluster"
 )
 
@@ -21,6 +22,54 @@ func (s *site) shrinkDisk(n *devcluster.Node, size string) {
 	}
 	s.t.Cleanup(func() { _ = exec.Command("umount", "--lazy", n.Dir).Run() })
 	s.restart(n)
+}
+
+// freezableDisk gives a node a new, empty file system of its own, and returns what makes every write to that hang, and
+// go on again. It skips the test if none can be mounted.
+func (s *site) freezableDisk(n *devcluster.Node) (freeze, thaw func() error) {
+	image := filepath.Join(s.t.TempDir(), "disk")
+	freeze = func() error { return exec.Command("fsfreeze", "--freeze", n.Dir).Run() }
+	thaw = func() error { return exec.Command("fsfreeze", "--unfreeze", n.Dir).Run() }
+	s.must(n.Kill())
+	s.must(os.RemoveAll(n.Dir))
+	s.must(os.Mkdir(n.Dir, 0o700))
+	for _, command := range [][]string{{"mkfs.ext4", "-q", "-Jsize=16", image, "2G"}, {"mount", "-o", "loop", image, n.Dir}} {
+		if out, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
+			s.t.Skipf("cannot mount a disk: %v: %s", err, out)
+		}
+	}
+	s.t.Cleanup(func() {
+		_ = thaw() // It need not be frozen.
+		_ = exec.Command("umount", "--lazy", n.Dir).Run()
+	})
+	s.restart(n)
+	return freeze, thaw
+}
+
+// A node whose disk takes no write is of no use to a quorum, however promptly it answers pings.
+func TestANodeWhoseDiskHangsIsNotCountedOn(t *testing.T) {
+	s := open(t, "--drain=0s")
+	freeze, thaw := s.freezableDisk(s.Nodes[2])
+	mayStop := func(name string) func() bool {
+		return func() bool {
+			_, err := s.Coppice("node", "can-stop", name)
+			return err == nil
+		}
+	}
+	s.await("leave to stop n2", mayStop("n2"))
+
+	s.must(freeze())
+	status := s.awaitStatus("the disk to be noticed", func(status catalog.Status) bool {
+		return strings.Contains(strings.Join(status.Advice, " "), "n3 is not ready: its disk")
+	})
+	if healthy(status) || s.Nodes[2].Ready() || mayStop("n2")() {
+		t.Errorf("n3 is still counted on:\n%s", s.coppice("status"))
+	}
+	s.await("leave to stop n3", mayStop("n3"))
+
+	s.must(thaw())
+	s.awaitStatus("health", healthy)
+	s.await("leave to stop n2", mayStop("n2"))
 }
 
 func TestAPushThatIsLargerThanADiskLeavesItsNodeInItsGroups(t *testing.T) {

@@ -44,6 +44,7 @@ type Config struct {
 	Ready      func() bool
 	Rebuilding func() bool
 	Stopping   func() bool
+	DiskFailed func() bool
 	Progress   func() cluster.CheckProgress
 	Disk       func() *cluster.DiskUsage
 	Store      func() StoreReport

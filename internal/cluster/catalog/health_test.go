@@ -106,6 +106,23 @@ func TestANodeMayBeStoppedOnlyAsPartOfAMinority(t *testing.T) {
 	}
 }
 
+func TestAVoterOnANodeThatIsGoingIsNotOneToSpare(t *testing.T) {
+	state := zoned(3, "abcabc")
+	for id := range cluster.NodeID(3) {
+		editNode(state, id+1, func(n *cluster.Node) { n.Roles = cluster.RoleRefs })
+	}
+	for second, counts := range map[string]bool{"ready": true, "rebuilding": true, "stopping": false, "cut off": false} {
+		status := found(state)
+		status.Nodes[1].State = second
+		if got := status.objections(state, state.Nodes[1]); (got == nil) != counts {
+			t.Errorf("with n2 %s, the objections to stopping n1 are %q", second, got)
+		}
+		if got := status.objections(state, state.Nodes[2]); got != nil {
+			t.Errorf("with n2 %s, the objections to stopping it are %q", second, got)
+		}
+	}
+}
+
 func TestARedundancyCheckIsNotFencedWhileANodeMayPlacePacksByAnOlderTopology(t *testing.T) {
 	nodes := startCluster(t, 4)
 	n, outdated := nodes[0], nodes[3]

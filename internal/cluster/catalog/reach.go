@@ -29,8 +29,8 @@ const (
 	othersAskedAtOnce = 16
 )
 
-// reach is a node's watch on whether it is of any use: it must keep up with the catalog if its peers can,
-// it must reach some shard and some pack node, and its peers must reach it. One shard or pack node is enough,
+// reach is a node's watch on whether it is of any use: its disk must work, it must keep up with the catalog if its
+// peers can, it must reach some shard and some pack node, and its peers must reach it. One shard or pack node is enough,
 // or the loss of one would take every node out of the load balancer.
 type reach struct {
 	*Agent
@@ -52,7 +52,16 @@ func newReach(a *Agent) *reach {
 }
 
 // Trouble says why this node should be sent no clients, even if it has caught up. It is usually empty.
-func (a *Agent) Trouble() string { return cmp.Or(a.rivalry(), *a.reach.trouble.Load()) }
+func (a *Agent) Trouble() string {
+	return cmp.Or(a.diskTrouble(), a.rivalry(), *a.reach.trouble.Load())
+}
+
+func (a *Agent) diskTrouble() string {
+	if a.cfg.DiskFailed != nil && a.cfg.DiskFailed() {
+		return "its disk has stopped taking writes"
+	}
+	return ""
+}
 
 // rivalry says why this cluster may have been founded by mistake, or nothing. Empty nodes cannot tell that they have taken
 // the place of another cluster's, except that the other, which has their secret, goes on calling them. A cluster that has
@@ -106,7 +115,9 @@ func (r *reach) watch(ctx context.Context) {
 func (r *reach) check(ctx context.Context) (trouble string) {
 	self, joined := r.Self()
 	state := r.State()
-	switch {
+	switch disk := r.diskTrouble(); {
+	case disk != "":
+		return disk
 	case joined && r.leftBehind(ctx, state, self):
 		return "it cannot follow the catalog group, though its peers can; it may have been removed"
 	case !joined || !r.reachesShard(ctx, state):

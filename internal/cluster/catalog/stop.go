@@ -84,7 +84,7 @@ func (s *Status) objections(state *cluster.State, node cluster.Node) (reasons []
 		case i < 0:
 		case group.Leader == "":
 			reasons = append(reasons, group.Name+" has no leader")
-		case group.Members[i].Voter && group.Members[i].serves() && group.spareVoters() < 1:
+		case group.Members[i].Voter && group.Members[i].serves() && !s.keepsQuorumWithout(group, node):
 			reasons = append(reasons, group.Name+" would lose its quorum")
 		}
 	}
@@ -98,6 +98,17 @@ func (s *Status) objections(state *cluster.State, node cluster.Node) (reasons []
 		reasons = append(reasons, "no other gateway is ready")
 	}
 	return reasons
+}
+
+// keepsQuorumWithout counts only the voters that will stay. A member still serves while its node drains, and says that it
+// does while its node's disk hangs.
+func (s *Status) keepsQuorumWithout(group GroupStatus, node cluster.Node) bool {
+	voters := group.voters()
+	majority := len(voters)/2 + 1
+	return majority <= len(slices.DeleteFunc(voters, func(m MemberStatus) bool {
+		failing := func(n NodeStatus) bool { return n.Name == m.Node && (n.State == "stopping" || n.State == "cut off") }
+		return m.Node == node.Name || !m.serves() || slices.ContainsFunc(s.Nodes, failing)
+	}))
 }
 
 // packObjections rests on the redundancy check, by which every pack outlasts a minority of the nodes that take packs,
