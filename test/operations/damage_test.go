@@ -74,11 +74,13 @@ func TestABranchOutlivesAFlippedBitInOneCopyOfItsName(t *testing.T) {
 	leader, path, _ := s.leaderHolding(shardOf(key), proto.EncodeKey(key))
 	grouptest.Find(t, path, proto.EncodeKey(key))(proto.EncodeKey(damaged))
 
-	s.await("the damaged copy to be set aside", func() bool {
+	// If the lead has moved, nothing need read the damage. Otherwise workers have time to look for orphans.
+	for until := time.Now().Add(20 * time.Second); time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
 		s.requireListed(author, 0, tips)
-		_, err := os.Stat(filepath.Join(leader.Dir, "groups/aside"))
-		return err == nil
-	})
+		if _, err := os.Stat(filepath.Join(leader.Dir, "groups/aside")); err == nil {
+			break
+		}
+	}
 	s.awaitStatus("the copy to be replaced", func(status catalog.Status) bool {
 		return status.Groups[shardOf(key)].Health == catalog.Healthy
 	})

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
@@ -19,6 +20,8 @@ import (
 //	place -> key, revisions, value | tag | checksum of place and key | checksum of place and all that precedes
 //
 // The first tells whose a damaged row is. If a later row has replaced it, the damage is harmless, and is compacted away.
+//
+// A damaged page can also hide rows, or lead to an old page with rows that are gone. A tally of the places shows that.
 const (
 	checksumField = 1000
 	checksumBytes = 4
@@ -56,3 +59,10 @@ func belongsTo(place, row, key []byte) bool {
 	end := len(row) - checksumBytes
 	return len(row) >= trailerBytes && isChecksum(row[end-checksumBytes:end], place, key)
 }
+
+// tally is a checksum of a set of places, or of other keys.
+type tally uint64
+
+func (t *tally) add(place []byte)    { *t += tally(xxhash.Sum64(place)) }
+func (t *tally) remove(place []byte) { *t -= tally(xxhash.Sum64(place)) }
+func (t *tally) encode() []byte      { return binary.BigEndian.AppendUint64(nil, uint64(*t)) }

@@ -28,7 +28,7 @@ func (s signal) raise() {
 func (m *Member) leaveDamagedDisk(ctx context.Context, e *engine) {
 	for {
 		select {
-		case <-e.damaged:
+		case <-e.store.damaged:
 			m.Distrust(ErrCorrupt)
 		case <-ctx.Done():
 			return

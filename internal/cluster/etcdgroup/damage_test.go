@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -50,15 +51,25 @@ func (s *story) flipEach(i int, row []byte, check func(bit int)) {
 // flipRunning changes the last bit of some text in the database of a node that is running.
 func (s *story) flipRunning(i int, text []byte) {
 	s.awaitApplied(i)
-	s.etcd(i).Backend().ForceCommit()
+	release := s.holdCommits(i)
+	defer release()
 	flipped := bytes.Clone(text)
 	flipped[len(flipped)-1] ^= 1
 	grouptest.Find(s.t, s.database(i), text)(flipped)
 }
 
+// holdCommits puts a running node's writes in its file, and keeps them from moving there until release is called.
+func (s *story) holdCommits(i int) (release func()) {
+	database := s.etcd(i).Backend()
+	database.ForceCommit()
+	database.BatchTx().Lock()
+	return database.BatchTx().Unlock
+}
+
 func (s *story) awaitApplied(i int) {
 	grouptest.Await(s.t, "a member to apply every write", func() bool {
-		return s.Nodes[i].Member.Server().ReadIndex(s.t.Context()) == nil
+		server := s.Nodes[i].Member.Server()
+		return server != nil && server.ReadIndex(s.t.Context()) == nil
 	})
 }
 
@@ -86,6 +97,19 @@ func deleting(key string) *pb.TxnRequest {
 	return &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: remove}}}}
 }
 
+// outrunTheLog writes so many entries that a member which has missed them needs a copy of the database.
+func (s *story) outrunTheLog() {
+	var writers sync.WaitGroup
+	for range 100 {
+		writers.Go(func() {
+			for range etcdgroup.CatchUpEntries/100 + 5 {
+				s.apply(deleting("absent"))
+			}
+		})
+	}
+	writers.Wait()
+}
+
 // awaitCopy waits until a node has set its data aside, and serves a fresh copy.
 func (s *story) awaitCopy(i int) {
 	grouptest.Await(s.t, "the damaged data to be set aside", func() bool { return len(s.aside(i)) > 0 })
@@ -95,9 +119,17 @@ func (s *story) awaitCopy(i int) {
 func TestNoFlippedBitOfARunningMembersRowIsBelieved(t *testing.T) {
 	s := begin(t, 1)
 	s.apply(putting("gone", "soon"))
-	s.apply(deleting("gone"))
+	both := putting("here", "to stay")
+	both.Success = append(both.Success, deleting("gone").Success...)
+	s.apply(both)
 	s.write(1)
 	server := s.Nodes[0].Member.Server()
+	changes := func(spared int64) (all string, err error) {
+		tx := server.Read(etcdgroup.Lengthy)
+		defer tx.End()
+		err = server.Changes(tx, 2, tx.Revision()-spared, func(c etcdgroup.Change) error { all += fmt.Sprint(c); return nil })
+		return all, err
+	}
 	reads := map[string]func() (string, error){
 		"etcd's range": func() (string, error) {
 			reply, err := server.Range(t.Context(), &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("z"), Serializable: true})
@@ -109,12 +141,8 @@ func TestNoFlippedBitOfARunningMembersRowIsBelieved(t *testing.T) {
 			found, err := tx.Range([]byte("a"), []byte("z"), etcdgroup.RangeOptions{})
 			return fmt.Sprint(found), err
 		},
-		"the changes": func() (all string, err error) {
-			tx := server.Read(etcdgroup.Lengthy)
-			defer tx.End()
-			err = server.Changes(tx, 2, tx.Revision(), func(c etcdgroup.Change) error { all += fmt.Sprint(c); return nil })
-			return all, err
-		},
+		"the latest changes": func() (string, error) { return changes(0) },
+		"earlier changes":    func() (string, error) { return changes(1) },
 	}
 	rows, want := s.rows(0, schema.Key), map[string]string{}
 	for name, read := range reads {
@@ -122,16 +150,19 @@ func TestNoFlippedBitOfARunningMembersRowIsBelieved(t *testing.T) {
 		want[name], err = read()
 		s.must(err)
 	}
+	release := sync.OnceFunc(s.holdCommits(0))
+	defer release()
 	for _, row := range rows {
 		s.flipEach(0, row, func(bit int) {
 			for name, read := range reads {
 				got, err := read()
-				if refused := errors.Is(err, etcdgroup.ErrCorrupt) || errors.Is(err, etcdgroup.ErrRestoring); !refused && got != want[name] {
+				if !errors.Is(err, etcdgroup.ErrCorrupt) && (err != nil || got != want[name]) {
 					t.Fatalf("with bit %d of %q flipped, %s gives %s (%v), and not %s", bit, row, name, got, err, want[name])
 				}
 			}
 		})
 	}
+	release()
 	// There is no other member to copy from, so this one has gone on serving.
 	s.write(1)
 	s.check(0)
@@ -143,7 +174,11 @@ func TestNoFlippedBitOfAStoppedMembersRowIsBelieved(t *testing.T) {
 	s.apply(deleting("gone"))
 	s.awaitApplied(0)
 	changes := s.rows(0, schema.Key)
-	rows := append(s.rows(0, schema.Members), changes[0], changes[len(changes)-1])
+	slices.Reverse(changes) // A write that was tried twice has left a row that is replaced.
+	rows := s.rows(0, schema.Members)
+	for _, text := range [][]byte{value(0), []byte("gone")} {
+		rows = append(rows, changes[slices.IndexFunc(changes, func(row []byte) bool { return bytes.Contains(row, text) })])
+	}
 	s.stop(0, 1, 2)
 	s.must(etcdgroup.InspectDatabase(s.dir(0)))
 	rows = append(rows, []byte("consistent_index\x00\x00\x00\x00\x00\x00\x00"))
@@ -153,6 +188,51 @@ func TestNoFlippedBitOfAStoppedMembersRowIsBelieved(t *testing.T) {
 				t.Fatalf("bit %d of %q can flip unseen", bit, row)
 			}
 		})
+	}
+}
+
+// The first bytes of a page say how many rows it has, and where each is.
+func TestNoFlippedBitOfAPageHidesARow(t *testing.T) {
+	s := begin(t, 3)
+	for n := range 40 {
+		s.apply(putting(fmt.Sprint("filler-", n%30), strings.Repeat("x", 200)))
+	}
+	s.awaitApplied(0)
+	_, err := s.etcd(0).Compact(t.Context(), &pb.CompactionRequest{Revision: s.etcd(0).KV().Rev(), Physical: true})
+	s.must(err)
+	s.stop(0, 1, 2)
+	want := s.storedChanges(0)
+	file, err := os.OpenFile(s.database(0), os.O_RDWR, 0)
+	s.must(err)
+	defer file.Close()
+
+	const headBytes = 16 + 2*16 // a header and two elements
+	for _, page := range s.pagesOfChanges(0) {
+		for bit := range int64(8 * headBytes) {
+			sound := []byte{0}
+			_, err := file.ReadAt(sound, page+bit/8)
+			s.must(err)
+			_, err = file.WriteAt([]byte{sound[0] ^ 1<<(bit%8)}, page+bit/8)
+			s.must(err)
+			if etcdgroup.InspectDatabase(s.dir(0)) == nil && !slices.Equal(s.storedChanges(0), want) {
+				t.Fatalf("bit %d of the page at %d can flip unseen", bit, page)
+			}
+			_, err = file.WriteAt(sound, page+bit/8)
+			s.must(err)
+		}
+	}
+}
+
+func TestAMemberThatHasLostSightOfAnotherIsCopiedAfresh(t *testing.T) {
+	s := begin(t, 3)
+	s.Stop(0)
+	s.write(1)
+	s.stop(1, 2)
+	s.dropRow(0, schema.Members, []byte(s.Nodes[2].Addr))
+	s.launch(0, 1, 2)
+	s.check(0, 1, 2)
+	if members := s.etcd(0).Cluster().Members(); len(members) != 3 {
+		t.Errorf("it serves, and its members are %v", members)
 	}
 }
 
@@ -193,15 +273,7 @@ func TestADamagedLeaderIsNotCopied(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := begin(t, 3)
 			s.Stop(2)
-			var writers sync.WaitGroup
-			for range 100 {
-				writers.Go(func() {
-					for range etcdgroup.CatchUpEntries/100 + 5 {
-						s.apply(deleting("absent"))
-					}
-				})
-			}
-			writers.Wait()
+			s.outrunTheLog()
 			leader := s.Leader()
 			if restarts {
 				s.Stop(1 - leader)
@@ -270,5 +342,33 @@ func TestADatabaseThatIsCompactedUpToADeletionIsSound(t *testing.T) {
 	s.flip(0, "member/snap/db", []byte("finishedCompactRev\x00\x00\x00\x00\x00"))
 	if err := etcdgroup.InspectDatabase(s.dir(0)); err == nil || !strings.Contains(err.Error(), "compacted") {
 		t.Errorf("with a compaction far in the future: %v", err)
+	}
+}
+
+// A wrong tally would condemn every member at once, after a power cut.
+func TestADatabaseIsSoundWhereverACompactionIsCutShort(t *testing.T) {
+	s := begin(t, 1)
+	for round := range 6 {
+		for range 3 {
+			many := new(pb.TxnRequest)
+			for n := range 1000 {
+				many.Success = append(many.Success, putting(fmt.Sprint("filler-", n), "x").Success...)
+			}
+			s.apply(many)
+			s.apply(deleting("filler-1"))
+		}
+		for _, spared := range []int64{2, 0} {
+			_, err := s.etcd(0).Compact(t.Context(), &pb.CompactionRequest{Revision: s.etcd(0).KV().Rev() - spared, Physical: round%3 == 2})
+			s.must(err)
+		}
+		if round%2 == 0 {
+			s.write(1)
+			s.must(s.Nodes[0].Member.Server().Defragment())
+		}
+		for range 2 { // The second run may resume the compaction.
+			s.Stop(0)
+			s.must(etcdgroup.InspectDatabase(s.dir(0)))
+			s.Restart(0)
+		}
 	}
 }

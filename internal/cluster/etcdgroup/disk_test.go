@@ -2,12 +2,14 @@ package etcdgroup_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
 	bolt "go.etcd.io/bbolt"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -30,13 +32,13 @@ func (s *story) hollow(i int) {
 	}))
 }
 
-// dropRow takes from a stopped node's database the row that holds a text, which only a digest can show.
-func (s *story) dropRow(i int, text []byte) {
+// dropRow takes from a stopped node's database the row that holds a text.
+func (s *story) dropRow(i int, bucket backend.Bucket, text []byte) {
 	db, err := bolt.Open(datadir.ToBackendFileName(s.dir(i)), 0o600, nil)
 	s.must(err)
 	defer db.Close()
 	s.must(db.Update(func(tx *bolt.Tx) error {
-		rows := tx.Bucket(schema.Key.Name()).Cursor()
+		rows := tx.Bucket(bucket.Name()).Cursor()
 		for place, row := rows.First(); place != nil; place, row = rows.Next() {
 			if bytes.Contains(row, text) {
 				return rows.Delete()
@@ -44,6 +46,38 @@ func (s *story) dropRow(i int, text []byte) {
 		}
 		return fmt.Errorf("the database does not hold %q", text)
 	}))
+}
+
+// viewDatabase reads a stopped node's database.
+func (s *story) viewDatabase(i int, view func(tx *bolt.Tx) error) {
+	db, err := bolt.Open(datadir.ToBackendFileName(s.dir(i)), 0, &bolt.Options{ReadOnly: true})
+	s.must(err)
+	defer db.Close()
+	s.must(db.View(view))
+}
+
+func (s *story) storedChanges(i int) (rows []string) {
+	s.viewDatabase(i, func(tx *bolt.Tx) error {
+		return tx.Bucket(schema.Key.Name()).ForEach(func(place, row []byte) error {
+			rows = append(rows, string(place)+string(row))
+			return nil
+		})
+	})
+	return rows
+}
+
+// pagesOfChanges returns where the root of the changes is in a stopped node's database, and where its first leaf is.
+func (s *story) pagesOfChanges(i int) (offsets []int64) {
+	data, err := os.ReadFile(datadir.ToBackendFileName(s.dir(i)))
+	s.must(err)
+	s.viewDatabase(i, func(tx *bolt.Tx) error {
+		const firstChildAt = 16 + 8
+		pageBytes := int64(tx.DB().Info().PageSize)
+		root := int64(tx.Bucket(schema.Key.Name()).Root()) * pageBytes
+		offsets = []int64{root, int64(binary.NativeEndian.Uint64(data[root+firstChildAt:])) * pageBytes}
+		return nil
+	})
+	return offsets
 }
 
 // launchAlone launches a node of a stopped group, and returns what it makes of its disk.

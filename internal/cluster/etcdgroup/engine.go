@@ -42,9 +42,9 @@ type engine struct {
 	sender *sender
 	peers  http.Handler
 	public *Server
+	store  *checkedStore
 
-	// damaged is raised by a read that meets a damaged row, and refusedCopies has the sender of a damaged copy.
-	damaged       signal
+	// refusedCopies has the sender of a damaged copy.
 	refusedCopies chan uint64
 
 	// inUse is held by long reads, which end once stopping is set.
@@ -77,8 +77,8 @@ func (m *Member) startEngine(how startOptions) (e *engine, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
-	e = &engine{EtcdServer: server, damaged: make(signal, 1), refusedCopies: make(chan uint64, 1)}
-	if err := interceptDatabase(server, e.damaged); err != nil {
+	e = &engine{EtcdServer: server, refusedCopies: make(chan uint64, 1)}
+	if e.store, err = interceptDatabase(server); err != nil {
 		server.Cleanup()
 		return nil, fmt.Errorf("reading the database: %w", err)
 	}

@@ -12,6 +12,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"os"
 	"reflect"
@@ -246,44 +247,46 @@ type Change struct {
 // This assumes that etcd stores each change as an mvccpb.KeyValue under its revision, so that they are one
 // sequential read, and that any which it returns twice come after all the rest.
 func (s *Server) Changes(tx ReadTx, since, until int64, visit func(Change) error) error {
-	database := s.e.Backend()
-	raw := database.ConcurrentReadTx()
-	defer raw.RUnlock()
-	if database != s.e.Backend() {
+	// etcd's own Backend would wait for a restore, which waits for the transaction.
+	database := s.e.store.database.Load()
+	switch {
+	case database == nil:
 		return ErrRestoring
-	}
-	if since < tx.txn.FirstRev() {
+	case since < tx.txn.FirstRev():
 		return ErrCompacted
 	}
+	raw := database.Backend.ConcurrentReadTx()
+	defer raw.RUnlock()
+	// A damaged place can end the range early. So that goes on to the next revision, or else has no end.
 	bound := func(rev int64) []byte { return mvcc.RevToBytes(mvcc.Revision{Main: rev}, mvcc.NewRevBytes()) }
-	places, stored := raw.UnsafeRange(schema.Key, bound(since+1), bound(until+1), 0)
+	end, last := bound(until+2), until+1
+	if until == tx.Revision() {
+		end, last = []byte{0xff}, until
+	}
+	places, stored := raw.UnsafeRange(schema.Key, bound(since+1), end, 0)
 
-	c := Change{Revision: max(since, 1)}
+	c := Change{Revision: max(since, 1)} // Every revision but the first has a change.
 	for i, place := range places {
 		if !isSound(place, stored[i]) {
-			s.e.damaged.raise()
-			return ErrCorrupt
+			return database.fail()
 		}
 		// What etcd has just committed can come twice, from its database and then from its buffer.
 		if i > 0 && bytes.Compare(place, places[i-1]) <= 0 {
 			break
 		}
 		previous := c
-		if err := c.parse(place, stored[i]); err != nil {
-			return err
+		if c.parse(place, stored[i]) != nil || !c.follows(previous) {
+			return database.fail()
 		}
-		if !c.follows(previous) { // The search for the first place has passed over a damaged one.
-			s.e.damaged.raise()
-			return ErrCorrupt
+		if c.Revision > until {
+			break
 		}
 		if err := visit(c); err != nil {
 			return err
 		}
 	}
-	// Every revision but the first has a change. If some are missing, this is the database that a
-	// snapshot is replacing.
-	if c.Revision != until {
-		return ErrRestoring
+	if c.Revision < last {
+		return database.fail()
 	}
 	return nil
 }
@@ -323,8 +326,8 @@ func (s *Server) Defragment() error { return s.e.Backend().Defrag() }
 // 5. The files of a stopped member.
 //
 // A member must know what its disk holds before it starts, and etcd can say only once it has started and voted.
-// This assumes etcd's buckets and their encodings, and that a forced new cluster keeps the term and the committed
-// entries that it finds in the log.
+// This assumes etcd's buckets and their encodings, the headers of bbolt's pages (pages.go), and that a forced new
+// cluster keeps the term and the committed entries that it finds in the log.
 
 // etcd's default is 64 MiB, and a node may have many members. It is exported "so that tests can" set it.
 func init() { wal.SegmentSizeBytes = walSegmentBytes }
@@ -407,9 +410,21 @@ func (p *Progress) readDatabaseAt(path string) error {
 		return fmt.Errorf("opening the database: %w", err)
 	}
 	defer db.Close()
+	file, err := os.Open(path)
+	if err != nil {
+		return fmt.Errorf("opening the database: %w", err)
+	}
+	defer file.Close()
 	found := contents{Progress: p, damaged: map[string]bool{}}
 	err = db.View(func(tx *bolt.Tx) error {
+		pages := newPageWalk(file, tx)
+		if err := pages.check(tx.Cursor().Bucket()); err != nil {
+			return err
+		}
 		return tx.ForEach(func(name []byte, bucket *bolt.Bucket) error {
+			if err := pages.check(bucket); err != nil {
+				return err
+			}
 			var previous []byte
 			return bucket.ForEach(func(key, value []byte) error {
 				// A search goes through the inner pages, which a scan hardly reads.
@@ -427,13 +442,17 @@ func (p *Progress) readDatabaseAt(path string) error {
 // contents is what a scan of a database has found.
 type contents struct {
 	*Progress
-	// appliedChecksum is stored beside Applied.
+	// appliedChecksum is stored beside Applied, and also covers memberKeys.
 	appliedChecksum []byte
+	memberKeys      tally
 	// revision is that of the last change, and compacted the one before which history has been dropped.
 	revision, compacted int64
 	// damaged has the keys whose latest rows are damaged, and nameless counts the damaged rows whose keys are unknown.
 	damaged  map[string]bool
 	nameless int
+	// storedTally, if there is one, is what tally should come to.
+	tally       tally
+	storedTally []byte
 }
 
 func (c *contents) readRow(bucket, key, value []byte) error {
@@ -447,6 +466,8 @@ func (c *contents) readRow(bucket, key, value []byte) error {
 		c.Applied = binary.BigEndian.Uint64(value)
 	case inMeta(appliedChecksumKey):
 		c.appliedChecksum = bytes.Clone(value)
+	case inMeta(tallyKey):
+		c.storedTally = bytes.Clone(value)
 	case inMeta(schema.ScheduledCompactKeyName), inMeta(schema.FinishedCompactKeyName):
 		c.compacted = max(c.compacted, mvcc.BytesToRev(value).Main)
 	}
@@ -459,6 +480,7 @@ func (c *contents) readChange(place, row []byte) error {
 		return err
 	}
 	c.revision = mvcc.BytesToRev(place).Main
+	c.tally.add(place)
 	switch {
 	case isSound(place, row):
 		delete(c.damaged, string(change.Key))
@@ -470,7 +492,7 @@ func (c *contents) readChange(place, row []byte) error {
 	return nil
 }
 
-// readMember needs no checksum. A row gives the member's ID and address twice, and "isLearner" is spelt right or not at all.
+// readMember needs no checksum of the row, which gives the member's ID and address twice, and "isLearner" is spelt right or not at all.
 func (c *contents) readMember(key, row []byte) error {
 	var member membership.Member
 	if err := json.Unmarshal(row, &member); err != nil {
@@ -481,22 +503,29 @@ func (c *contents) readMember(key, row []byte) error {
 		!slices.Equal(member.PeerURLs, []string{peerURL(member.Name)}) {
 		return fmt.Errorf("the row of a member is damaged: %q", row)
 	}
+	c.memberKeys.add(key)
 	c.Members = append(c.Members, membersOf([]*membership.Member{&member})...)
 	slices.SortFunc(c.Members, func(a, b MemberInfo) int { return cmp.Compare(a.ID, b.ID) })
 	return nil
 }
 
 func (c *contents) check() error {
-	damagedRows := len(c.damaged) + c.nameless
-	switch {
-	case !bytes.Equal(c.appliedChecksum, checksumOfApplied(c.Applied)):
-		return errors.New("the index of the last entry applied fails its checksum")
+	var damage error
+	switch rows := len(c.damaged) + c.nameless; {
+	case !bytes.Equal(c.appliedChecksum, checksumOfApplied(c.Applied, c.memberKeys)):
+		return errors.New("the index of the last entry applied, or the list of members, fails its checksum")
 	case c.compacted > max(c.revision, 1): // A compaction keeps the changes of its own revision.
 		return errors.New("the database is compacted beyond its last change")
-	case damagedRows > 0 && !c.Members.hasOnlyVoter(c.MemberID):
-		return fmt.Errorf("%d rows fail their checksums", damagedRows)
+	case rows > 0:
+		damage = fmt.Errorf("%d rows fail their checksums", rows)
+	case len(c.storedTally) > 0 && !bytes.Equal(c.storedTally, c.tally.encode()):
+		damage = errors.New("the database has lost rows, or gained some")
 	}
-	return nil
+	if damage != nil && c.Members.hasOnlyVoter(c.MemberID) {
+		slog.Error("the only copy of a group's data is damaged; restore a backup", "error", damage)
+		return nil
+	}
+	return damage
 }
 
 // beginRecoveryEpoch marks all of a stopped member's log as committed, in a new recovery epoch. etcd would drop the
@@ -540,33 +569,42 @@ func beginRecoveryEpoch(dir string, leastEpoch uint64) error {
 //
 // etcd has no hook for its database either, so its store is given a wrapper, which adds and verifies the checksums of
 // checksum.go. This assumes that the store writes every change with UnsafeSeqPut, looks one up with no end to the
-// range, and scans them only as it is restored. It also assumes that every commit saves the applied index by UnsafeSave.
+// range, scans them as it is restored, and deletes them only in a compaction. It also assumes that every commit
+// saves the applied index by UnsafeSave.
 var (
 	storeOf   = field[etcdserver.EtcdServer, mvcc.WatchableKV]("kv")
 	indexerOf = field[etcdserver.EtcdServer, cindex.ConsistentIndexer]("beHooks", "indexer")
 )
 
 // interceptDatabase must be called before the server starts.
-func interceptDatabase(server *etcdserver.EtcdServer, damaged signal) error {
+func interceptDatabase(server *etcdserver.EtcdServer) (*checkedStore, error) {
 	committing := server.Backend().BatchTx()
 	committing.Lock()
 	*indexerOf(server) = checkedIndexer{*indexerOf(server)}
 	committing.Unlock()
-	*storeOf(server) = checkedStore{server.KV(), damaged}
-	return server.KV().Restore(server.Backend())
+	store := &checkedStore{WatchableKV: server.KV(), damaged: make(signal, 1)}
+	*storeOf(server) = store
+	return store, store.Restore(server.Backend())
 }
 
 // checkedStore wraps each database that etcd gives its store: the member's own, and then any copy from a leader.
 type checkedStore struct {
 	mvcc.WatchableKV
+	// database is nil during a restore, which cannot end while a transaction is open.
+	database atomic.Pointer[checkedBackend]
+	// damaged is raised by a read that meets a damaged row.
 	damaged signal
 }
 
 // Restore implements mvcc.KV. The database has been inspected, so a damaged row is one that has been replaced, or
 // else an only voter's. This member drops its history, rather than keep that for a reader to meet.
-func (s checkedStore) Restore(database backend.Backend) error {
+func (s *checkedStore) Restore(database backend.Backend) error {
 	checked := &checkedBackend{Backend: database, damaged: s.damaged}
-	if err := s.WatchableKV.Restore(checked); err != nil || !checked.scannedDamage.Load() {
+	s.database.Store(nil)
+	defer s.database.Store(checked)
+	err := s.WatchableKV.Restore(checked)
+	checked.restored.Store(true)
+	if err != nil || !checked.scannedDamage {
 		return err
 	}
 	if _, err := s.Compact(traceutil.TODO(), s.Rev()); !errors.Is(err, ErrCompacted) {
@@ -577,8 +615,21 @@ func (s checkedStore) Restore(database backend.Backend) error {
 
 type checkedBackend struct {
 	backend.Backend
-	damaged       signal
-	scannedDamage atomic.Bool
+	damaged signal
+	// restored is set after the scan by which the store builds its index, and scannedDamage by that scan.
+	restored      atomic.Bool
+	scannedDamage bool
+
+	// The lock of the BatchTx guards these. tally is stored whenever it has changed. compacting is the revision of a
+	// compaction that is under way.
+	tally      tally
+	changed    bool
+	compacting []byte
+}
+
+func (b *checkedBackend) fail() error {
+	b.damaged.raise()
+	return ErrCorrupt
 }
 
 func (b *checkedBackend) ReadTx() backend.ReadTx { return checkedReadTx{b.Backend.ReadTx(), b} }
@@ -616,9 +667,10 @@ func (tx checkedReadTx) UnsafeRange(bucket backend.Bucket, start, end []byte, li
 		return tx.of.lookUp(tx.ReadTx, start)
 	}
 	keys, values = tx.ReadTx.UnsafeRange(bucket, start, end, limit)
-	for i := range keys {
-		if isChanges(bucket) && !isSound(keys[i], values[i]) {
-			tx.of.scannedDamage.Store(true)
+	if isChanges(bucket) && !tx.of.restored.Load() {
+		for i, place := range keys {
+			tx.of.tally.add(place)
+			tx.of.scannedDamage = tx.of.scannedDamage || !isSound(place, values[i])
 		}
 	}
 	return keys, values
@@ -640,12 +692,46 @@ func (tx checkedBatchTx) UnsafeSeqPut(bucket backend.Bucket, place, value []byte
 	if isChanges(bucket) {
 		var change Change
 		_ = change.parse(place, value) // etcd has just encoded it.
-		value = withChecksums(place, change.Key, value)
+		value, tx.of.changed = withChecksums(place, change.Key, value), true
+		tx.of.tally.add(place)
 	}
 	tx.BatchTx.UnsafeSeqPut(bucket, place, value)
 }
 
-// checkedIndexer stores a checksum beside the index of the last entry applied. etcd skips every entry up to that one.
+func (tx checkedBatchTx) UnsafeDelete(bucket backend.Bucket, place []byte) {
+	if isChanges(bucket) {
+		tx.of.tally.remove(place)
+	}
+	tx.BatchTx.UnsafeDelete(bucket, place)
+}
+
+func (tx checkedBatchTx) UnsafePut(bucket backend.Bucket, key, value []byte) {
+	switch b := tx.of; {
+	case bytes.Equal(key, schema.ScheduledCompactKeyName):
+		b.compacting, b.changed = value, true
+	case bytes.Equal(key, schema.FinishedCompactKeyName) && bytes.Equal(value, b.compacting):
+		b.compacting, b.changed = nil, true
+	}
+	tx.BatchTx.UnsafePut(bucket, key, value)
+}
+
+var tallyKey = []byte("tally_of_changes")
+
+// Unlock stores the tally. There is none during a compaction, which etcd resumes at a start before it can be intercepted.
+func (tx checkedBatchTx) Unlock() {
+	if b := tx.of; b.changed {
+		var stored []byte
+		if b.compacting == nil {
+			stored = b.tally.encode()
+		}
+		tx.BatchTx.UnsafePut(schema.Meta, tallyKey, stored)
+		b.changed = false
+	}
+	tx.BatchTx.Unlock()
+}
+
+// checkedIndexer stores a checksum of the index of the last entry applied, up to which etcd skips every entry, and of
+// who the members were then.
 type checkedIndexer struct{ cindex.ConsistentIndexer }
 
 var appliedChecksumKey = []byte("checksum_of_applied")
@@ -658,15 +744,21 @@ type indexWriter struct{ backend.UnsafeReadWriter }
 
 func (tx indexWriter) UnsafePut(bucket backend.Bucket, key, value []byte) {
 	tx.UnsafeReadWriter.UnsafePut(bucket, key, value)
-	if bytes.Equal(key, schema.MetaConsistentIndexKeyName) {
-		tx.UnsafeReadWriter.UnsafePut(bucket, appliedChecksumKey, checksumOfApplied(binary.BigEndian.Uint64(value)))
+	if !bytes.Equal(key, schema.MetaConsistentIndexKeyName) {
+		return
 	}
+	var memberKeys tally
+	_ = tx.UnsafeForEach(schema.Members, func(key, _ []byte) error { // It fails only if this does.
+		memberKeys.add(key)
+		return nil
+	})
+	tx.UnsafeReadWriter.UnsafePut(bucket, appliedChecksumKey, checksumOfApplied(binary.BigEndian.Uint64(value), memberKeys))
 }
 
 // checksumOfApplied is empty for zero, which etcd does not store.
-func checksumOfApplied(index uint64) []byte {
+func checksumOfApplied(index uint64, memberKeys tally) []byte {
 	if index == 0 {
 		return nil
 	}
-	return appendChecksum(nil, appliedChecksumKey, binary.BigEndian.AppendUint64(nil, index))
+	return appendChecksum(nil, memberKeys.encode(), binary.BigEndian.AppendUint64(nil, index))
 }

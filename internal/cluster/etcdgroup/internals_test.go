@@ -168,6 +168,32 @@ func TestChangesComeOnceAndInOrderWhereverEtcdKeepsThem(t *testing.T) {
 	}
 }
 
+// A restore waits for every transaction, so no transaction may wait for it.
+func TestChangesAreRefusedWhileACopyIsPutInPlace(t *testing.T) {
+	s := begin(t, 3)
+	i := (s.Leader() + 1) % 3
+	server, follower := s.Nodes[i].Member.Server(), s.etcd(i)
+	s.awaitApplied(i)
+	follower.PauseSending()
+	s.outrunTheLog()
+
+	tx := server.Read(etcdgroup.Lengthy)
+	defer tx.End()
+	follower.ResumeSending()
+	refused := make(chan struct{})
+	go func() {
+		defer close(refused)
+		for server.Changes(tx, 1, tx.Revision(), func(etcdgroup.Change) error { return nil }) == nil && t.Context().Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+	}()
+	select {
+	case <-refused:
+	case <-time.After(time.Minute):
+		t.Error("the changes were not refused")
+	}
+}
+
 func TestAStoppedMembersFilesSayWhatItsServerDid(t *testing.T) {
 	s := begin(t, 1)
 	committed := s.Nodes[0].Member.Server().CommitIndex()

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
@@ -155,7 +156,12 @@ var damages = map[string]func(s *story, i int) func(){
 		return func() { s.flip(i, "member/snap/db", value(1)) }
 	},
 	"database without a row": func(s *story, i int) func() {
-		return func() { s.dropRow(i, value(1)) }
+		return func() { s.dropRow(i, schema.Key, value(1)) }
+	},
+	"database that has gone astray": func(s *story, i int) func() { // Only a digest shows this.
+		s.awaitApplied(i)
+		s.etcd(i).KV().Put(key(1), []byte("what no other member has"), 0)
+		return func() {}
 	},
 	"truncated database": func(s *story, i int) func() {
 		return func() { s.must(os.Truncate(filepath.Join(s.dir(i), "member/snap/db"), 9000)) }

@@ -25,7 +25,7 @@ type digest struct {
 	Sum      uint64
 }
 
-// verify compares this member's data with the others', because no checksum shows a row that is missing or out of date.
+// verify compares this member's data with the others', because no checksum shows a member that has gone astray.
 // One that agrees is proof enough. Two that differ from it, but agree with each other, condemn it.
 func (m *Member) verify(ctx context.Context, e *engine) error {
 	ctx, cancel := context.WithTimeout(ctx, digestTimeout)

@@ -19,12 +19,17 @@ func Find(t testing.TB, path string, text []byte) (overwrite func(with []byte)) 
 		offsets = append(offsets, int64(at))
 	}
 	return func(with []byte) {
-		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		file, err := os.OpenFile(path, os.O_RDWR, 0)
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer file.Close()
+		defer func() { text = bytes.Clone(with) }()
 		for _, offset := range offsets {
+			found := make([]byte, len(text))
+			if _, err := file.ReadAt(found, offset); err != nil || !bytes.Equal(found, text) {
+				continue // The page has been used again.
+			}
 			if _, err := file.WriteAt(with, offset); err != nil {
 				t.Fatal(err)
 			}
