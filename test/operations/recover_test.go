@@ -134,7 +134,10 @@ func TestNoPushRestsOnWhatAnotherShardHasLost(t *testing.T) {
 			other.Run("push", url("other"), "HEAD:"+ref)
 		} else if strings.HasPrefix(ref, "refs/heads/topic-") {
 			if _, err := author.Try(nil, "push", url("author"), "HEAD:"+ref); err != nil {
-				other.Run("push", url("other"), ":"+ref) // as the guide says
+				if !strings.Contains(err.Error(), "coppice fsck") {
+					t.Errorf("the refusal does not say what to do: %v", err)
+				}
+				other.Run("push", url("other"), ":"+ref)
 			} else if _, err := gittest.New(t).Try(nil, "fetch", url("reader"), ref); err != nil {
 				t.Errorf("a push to %s was acknowledged after the recovery, and cannot be fetched: %v", ref, err)
 			}

@@ -12,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/quota"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/advertise"
 	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/store/index"
@@ -99,6 +100,9 @@ func problemFrom(err error) *Problem {
 	case errors.Is(err, line.ErrLost), packstore.NoCopy(err) && !errors.Is(err, packstore.ErrGone):
 		return Problemf(http.StatusInternalServerError, "%v, and nothing was changed; keep your clone, and ask "+
 			"the operator to run `coppice fsck` and `coppice mend`", line.ErrLost)
+	case errors.Is(err, refdb.ErrNoLine):
+		return Problemf(http.StatusInternalServerError, "a branch rests on history that is no longer stored, and nothing was changed; "+
+			"if this persists, keep your clone: `coppice fsck` names the branches to delete and push again")
 	case errors.Is(err, packstore.ErrFull), errors.Is(err, space.ErrFull):
 		return Problemf(http.StatusInsufficientStorage,
 			"the server has too little disk space for this push, and nothing was changed; "+
