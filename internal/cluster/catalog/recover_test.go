@@ -125,11 +125,11 @@ func TestARecoveryStartsFromAFormerMemberOnlyForWantOfItsSuccessor(t *testing.T)
 				successor.stop()
 				withData = 0
 			}
+			nodes[3].awaitStuck(withData) // or else a last leader could tell the former member
 			former.start()
 			grouptest.Await(t, "the former member to read its disk", func() bool {
 				return etcdgroup.Poll(t.Context(), former.cfg.Client, etcdgroup.Catalog, former.peers)[former.addr].MemberID != 0
 			})
-			nodes[3].awaitStuck(withData)
 			if from := must(former.Recover(t.Context(), "catalog")); from != want || former.State().Repos["kept"] == nil {
 				t.Errorf("it recovered from %s, and has the repositories %v", from, former.State().Repos)
 			}
