@@ -3,6 +3,7 @@ package etcdgroup_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -297,7 +298,13 @@ func TestMembersThatLackALogWaitForTheNodesOfALaterPlan(t *testing.T) {
 	s := begin(t, 3)
 	s.moveAway()
 	s.launch(0, 1, 2)
-	s.staysDown(0, 1, 2)
+	grouptest.Await(t, "the old members to be seen as stuck", func() bool {
+		reports := etcdgroup.Poll(t.Context(), s.Nodes[1].Client, s.ID, []string{s.Nodes[1].Addr})
+		if reports.Leader() != "" {
+			t.Fatal("they have resumed the old group")
+		}
+		return len(reports) == 3 && reports.Stuck() && strings.Contains(reports[s.Nodes[1].Addr].Problem, s.Nodes[3].Addr)
+	})
 	s.launch(3, 4, 5)
 	s.check(3, 4, 5)
 }
