@@ -26,7 +26,7 @@ closure and every claim of covering. It corrected two wrong guesses:
 **Limits.**
 
 - Where a line and its borrower have both lost packs, the guess can be wrong. Mending the borrower then fails, and says so; it can be deleted and
-  pushed again. If the clone lacks that borrower's lost commits, its later roots' covers are not taken into account, and `fsck` does not check covers.
-- Which commits a line had copied, though a base has them now, is a guess too. It is checked against the count and the borrowers' needs.
-- Mending a shared line reads the roots of every line that borrows from the gap, twice. That has not been timed at scale.
+  pushed again. [Until then its frontiers are in doubt](bug-mend-guesses-order.md).
+- Which commits a line had copied, though a base has them now, is a guess too. The index advises, and the count and every claim check it.
+- Mending a shared line reads the roots of every line that borrows from the gap, three times. That has not been timed at scale.
 - A gap must fit in one upload, of 16 GiB and 4 million objects.

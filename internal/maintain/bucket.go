@@ -120,6 +120,9 @@ func (inv *inventory) lacksInBucket(at packstore.Location) bool {
 	return inv.withBucket && at.Name.Epoch < inv.epoch && (stock == nil || stock.size != at.Size)
 }
 
+// foundTimeout bounds the check of a lost pack that has come back, which may read every line that borrows it.
+const foundTimeout = 10 * time.Minute
+
 // linePack is a pack, and the line that names it.
 type linePack struct {
 	line line.Name
@@ -130,7 +133,11 @@ type linePack struct {
 // if it can be.
 func (w *Worker) readBack(ctx context.Context, p linePack) error {
 	outcome := packstore.ReadBack(ctx, w.ObjectDB.Packs, p.pack.Location, func([][]byte) {})
-	brief, cancel := context.WithTimeout(ctx, callTimeout)
+	timeout := callTimeout
+	if outcome == nil && p.pack.Lost {
+		timeout = foundTimeout
+	}
+	brief, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	lost, err := w.ObjectDB.NoteReadBack(brief, p.line, p.pack, outcome)
 	if lost && p.pack.InBucket() {

@@ -1,68 +1,49 @@
 package mend
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
-	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/packstore"
-	"coppice.dev/coppice/internal/support/panics"
 )
-
-// linesAtOnce is how many borrowers are read at a time.
-const linesAtOnce = 32
 
 // claim is what a surviving root, or a ref's tip, says about the gap.
 type claim struct {
 	// orphaned is its parents that are in no surviving pack. They are within needs.
 	orphaned []object.ID
 	needs    line.Frontier
-	// covers, unless it is zero, is a position up to which they reach everything.
+	// covers, unless it is zero, is a position within the gap up to which its parents reach everything.
 	covers line.Position
+	// surviving, if so, is its other parents. They may reach some of the gap, or copies of it on other lines.
+	surviving []objectdb.Root
 	// certain means that they are in this gap, since needs includes no other.
 	certain bool
 	// ownLost, if not, is the last lost position that it needs of its own line.
 	ownLost line.Position
+	// ofTrunk says that the claim is trunk's, which could not be deleted and pushed again if it proved untrue.
+	ofTrunk bool
 	loans   []loan
 }
 
 // gatherClaims reads the gap's line, and every line that borrows some of the gap.
 func (g *gap) gatherClaims(ctx context.Context) (err error) {
-	if g.claims, err = g.claimsOf(ctx, g.record); err != nil || !g.line.Shared() {
+	if g.claims, err = g.claimsOf(ctx, g.record); err != nil {
 		return err
 	}
 	var mu sync.Mutex
-	readers, ctx := errgroup.WithContext(ctx)
-	readers.SetLimit(linesAtOnce)
-	for r, err := range g.store.RefDB.Scan(ctx, g.record.Key.Repo) {
-		if err != nil {
-			return cmp.Or(readers.Wait(), err)
-		}
-		if !hasHistory(r) {
-			continue
-		}
-		if base, _ := r.Line.Base(g.line.ID); base.Position <= g.after {
-			continue
-		}
-		readers.Go(func() (err error) {
-			defer panics.Catch(&err)
-			claims, err := g.claimsOf(ctx, r)
-			mu.Lock()
-			defer mu.Unlock()
-			g.claims = append(g.claims, claims...)
-			return err
-		})
-	}
-	return readers.Wait()
+	return g.store.EachBorrower(ctx, g.record, g.after, func(ctx context.Context, r *refdb.Record) error {
+		claims, err := g.claimsOf(ctx, r)
+		mu.Lock()
+		defer mu.Unlock()
+		g.claims = append(g.claims, claims...)
+		return err
+	})
 }
 
 // claimsOf returns those of one record. It may be the first to find that some other pack is lost, or was
@@ -71,7 +52,8 @@ func (g *gap) claimsOf(ctx context.Context, r *refdb.Record) ([]*claim, error) {
 	for tries := 1; ; tries++ {
 		reader := g.reader(g.line.Repo())
 		l := reader.Open(r.Line)
-		claims, err := g.readClaims(ctx, l, tipOf(r))
+		claims, err := g.readClaims(ctx, l, r)
+		l.Release()
 		failure, unreadable := errors.AsType[*packstore.NoCopyError](err)
 		if !unreadable || tries == line.MaxPacks {
 			return claims, err
@@ -93,10 +75,11 @@ func (g *gap) claimsOf(ctx context.Context, r *refdb.Record) ([]*claim, error) {
 	}
 }
 
-func (g *gap) readClaims(ctx context.Context, l *objectdb.Line, tip []object.ID) (claims []*claim, _ error) {
+func (g *gap) readClaims(ctx context.Context, l *objectdb.Line, r *refdb.Record) (claims []*claim, _ error) {
 	examine := func(root objectdb.Root) error {
 		c, err := g.claimOf(ctx, root)
 		if c != nil {
+			c.ofTrunk = r.Exists() && r.Ref() == l.Repo().Trunk
 			claims = append(claims, c)
 		}
 		return err
@@ -105,21 +88,26 @@ func (g *gap) readClaims(ctx context.Context, l *objectdb.Line, tip []object.ID)
 		if k.Lost || l.ID == g.line.ID && k.Last <= g.after {
 			continue
 		}
-		var previous object.ID
+		var previous objectdb.Root
 		for at := k.After + 1; at <= min(k.Last, l.Visible()); at++ {
 			root, err := l.Root(ctx, at)
-			// A root whose only parent is the one before it claims no more than that does.
-			if err == nil && (g.mayHaveLoans(root) || !slices.Equal(root.Parents, []object.ID{previous})) {
+			if err == nil && (g.mayHaveLoans(root) || !g.merelyFollows(root, previous)) {
 				err = examine(root)
 			}
 			if err != nil {
 				return nil, err
 			}
-			previous = root.ID
+			previous = root
 		}
 	}
-	err := examine(objectdb.Root{Root: pack.Root{Parents: tip, Needs: l.Needs(), Covers: l.Covers()}, Line: l})
+	err := examine(l.AsRoot(r.Tip))
 	return claims, err
+}
+
+// merelyFollows reports whether a root claims no more than the one before it does.
+func (g *gap) merelyFollows(root, previous objectdb.Root) bool {
+	covers := root.Covers.At(g.line.ID)
+	return slices.Equal(root.Parents, []object.ID{previous.ID}) && (covers >= g.last || covers == previous.Covers.At(g.line.ID))
 }
 
 func (g *gap) mayHaveLoans(root objectdb.Root) bool {
@@ -136,7 +124,10 @@ func (g *gap) claimOf(ctx context.Context, root objectdb.Root) (*claim, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &claim{needs: root.Needs, covers: root.Covers.At(g.line.ID), certain: g.isOnlyGap(needed)}
+	c := &claim{needs: root.Needs, certain: g.isOnlyGap(needed)}
+	if covers := root.Covers.At(g.line.ID); covers > g.after && covers < g.last {
+		c.covers = covers
+	}
 	for _, k := range root.Line.Packs {
 		if k.Lost && k.After < root.Needs.At(root.Line.ID) {
 			c.ownLost = k.Last
@@ -149,13 +140,15 @@ func (g *gap) claimOf(ctx context.Context, root objectdb.Root) (*claim, error) {
 		case !found:
 			c.orphaned = append(c.orphaned, id)
 		case parent.Covers.At(g.line.ID) >= c.covers:
-			c.covers = 0 // It is that parent's claim.
+			c.covers, c.surviving = 0, nil // It is that parent's claim.
+		default:
+			c.surviving = append(c.surviving, parent)
 		}
 	}
 	if c.certain && g.mayHaveLoans(root) {
 		c.loans, err = g.loansOf(ctx, root, needed)
 	}
-	if len(c.orphaned)+len(c.loans) == 0 {
+	if len(c.orphaned)+len(c.loans) == 0 && c.covers == 0 {
 		return nil, err
 	}
 	return c, err
@@ -177,7 +170,7 @@ func (g *gap) wants() []object.ID { return g.orphans(func(c *claim) bool { retur
 
 // bearsOnOrder reports whether a claim that comes by way of another gap names a position within this one.
 func (g *gap) bearsOnOrder(c *claim) bool {
-	return !c.certain && (c.needs.At(g.line.ID) < g.last || c.covers > g.after && c.covers < g.last)
+	return !c.certain && (c.needs.At(g.line.ID) < g.last || c.covers > 0)
 }
 
 func (g *gap) orphans(of func(*claim) bool) (ids []object.ID) {

@@ -7,8 +7,11 @@
 //	loans.go   and which of its trees and blobs they use
 //	roots.go   walk the clone's history from those commits, down to what has survived
 //	rules.go   turn the claims into rules about the commits that this finds
+//	reach.go   which may mean following them through other lines' copies
 //	order.go   put the commits in an order that keeps to the rules
 //	write.go   write them as one pack, which replaces the run as a compaction would
+//
+// Some of this is guesswork, so every claim is checked against the new pack before that is published.
 //
 // The order matters because other roots name positions in the gap. One that covers position p tells a fetch
 // that its client has everything up to p, and one that needs p is closed only if its parents are no later.
@@ -92,6 +95,9 @@ type gap struct {
 	claims    []*claim
 	// sent is the clone's objects, once it has sent them.
 	sent *packfile.Received
+	// byID holds the gap's roots, once they have been found, and firstCopies where other lines begin to have them.
+	byID        map[object.ID]*root
+	firstCopies map[line.ID]line.Position
 }
 
 // open returns nil if the line has no gap.
@@ -101,6 +107,7 @@ func (m *Mender) open(ctx context.Context, repo *cluster.Repo, name line.Name, s
 		return nil, err
 	}
 	g := &gap{store: m.store.Aside(objectCacheBytes), record: r, run: r.Line.FirstLost(), sent: sent}
+	g.firstCopies = map[line.ID]line.Position{}
 	g.line = g.reader(repo).Open(r.Line)
 	g.after, g.last = g.run[0].After, g.run[len(g.run)-1].Last
 	if g.last > r.Line.Visible() && r.Retiring {
@@ -208,13 +215,7 @@ func (m *Mender) Mend(ctx context.Context, repo *cluster.Repo, name line.Name, u
 	if roots, err = g.order(ctx, roots); err != nil {
 		return false, err
 	}
-	rewrite := refdb.Rewrite{Line: name, Run: g.run, Mending: g.mending()}
-	if g.last < g.run[len(g.run)-1].Last {
-		rewrite.TrimAfter = g.last
-	}
-	r, err := m.store.Rewrite(ctx, rewrite, m.store.Packs, func(out io.Writer) error {
-		return g.write(ctx, out, roots, m.scratchDir)
-	})
+	r, err := m.fill(ctx, g, roots)
 	if err != nil {
 		return false, err
 	}
@@ -222,4 +223,29 @@ func (m *Mender) Mend(ctx context.Context, repo *cluster.Repo, name line.Name, u
 		m.store.RefDB.AwaitCopies(ctx)
 	}
 	return r.Line.Intact(r.Line.Visible()) != nil, nil
+}
+
+// fill writes the gap's pack, and publishes it if all that rests on the gap is then true.
+func (m *Mender) fill(ctx context.Context, g *gap, roots []*root) (*refdb.Record, error) {
+	pending := m.store.RefDB.NewPendingPack(ctx, m.store.Packs, g.record.Key.Repo, g.line.Ref)
+	defer pending.Close()
+	if err := g.write(ctx, pending, roots, m.scratchDir); err != nil {
+		return nil, err
+	}
+	at, err := pending.Commit()
+	if err != nil {
+		return nil, err
+	}
+	rewrite, trial := refdb.Rewrite{Line: g.line.Name, Run: g.run, Mending: g.mending()}, *g.record
+	trial.Line, _ = trial.Line.Replace(g.run, at)
+	trial.Line.Mended = max(trial.Line.Mended, g.last)
+	if g.last < g.run[len(g.run)-1].Last {
+		rewrite.TrimAfter, trial.Line = g.last, trial.Line.Trim()
+	}
+	if err := g.store.CheckOrder(ctx, &trial, g.after, true); errors.Is(err, objectdb.ErrReordered) {
+		return nil, cannot("%v", err)
+	} else if err != nil {
+		return nil, err
+	}
+	return m.store.Publish(ctx, rewrite, pending)
 }

@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"container/heap"
 	"context"
+	"errors"
 	"slices"
 
 	"coppice.dev/coppice/internal/git/object"
 )
+
+var errNoOrder = cannot("no order of its commits suits all the refs that rest on them")
 
 // order gives the roots their positions, and returns them in that order.
 //
@@ -20,43 +23,53 @@ func (g *gap) order(ctx context.Context, roots []*root) ([]*root, error) {
 	if err != nil {
 		return nil, err
 	}
-	ordered, ok := g.satisfy(roots, rules)
-	if !ok {
-		return nil, cannot("no order of its commits suits all the refs that rest on them")
+	ordered, err := g.satisfy(ctx, roots, rules)
+	if err != nil {
+		return nil, err
 	}
 	for i := slices.IndexFunc(guesses, rule.broken); i >= 0; i = slices.IndexFunc(guesses, rule.broken) {
 		bounds := make([]bounds, len(roots))
 		for i, r := range roots {
 			bounds[i] = r.bounds
 		}
-		guesses[i].constrain(roots)
-		guesses = slices.Delete(guesses, i, i+1)
-		if ordered, ok = g.satisfy(roots, rules); !ok {
+		if _, err = g.constrain(ctx, roots, guesses[i]); err == nil {
+			ordered, err = g.satisfy(ctx, roots, rules)
+		}
+		if errors.Is(err, errNoOrder) {
 			for i, r := range roots {
 				r.bounds = bounds[i]
 			}
-			ordered, _ = g.satisfy(roots, rules)
+			ordered, err = g.satisfy(ctx, roots, rules)
 		}
+		if err != nil {
+			return nil, err
+		}
+		guesses = slices.Delete(guesses, i, i+1)
 	}
 	return ordered, nil
 }
 
-// satisfy returns an order that keeps to the rules, and to the constraints so far, or reports false.
-func (g *gap) satisfy(roots []*root, rules []rule) ([]*root, bool) {
+// satisfy returns an order that keeps to the rules, and to the constraints so far.
+func (g *gap) satisfy(ctx context.Context, roots []*root, rules []rule) ([]*root, error) {
 	for {
 		ordered, ok := g.schedule(roots)
 		if !ok {
-			return nil, false
+			return nil, errNoOrder
 		}
 		g.noteCovers(ordered)
 		changed := false
 		for _, rule := range rules {
-			if rule.broken() && rule.constrain(roots) {
-				changed = true
+			if !rule.broken() {
+				continue
 			}
+			more, err := g.constrain(ctx, roots, rule)
+			if err != nil {
+				return nil, err
+			}
+			changed = changed || more
 		}
 		if !changed {
-			return ordered, true
+			return ordered, nil
 		}
 	}
 }

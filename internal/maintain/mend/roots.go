@@ -45,8 +45,7 @@ type bounds struct{ earliest, latest line.Position }
 //
 // A commit that a base has was, as a rule, borrowed. But the line may have copied it before it took that
 // base. That is certain if a claim can find it nowhere else. If the walk still finds too few, there were more
-// copies. Those are the oldest, so the first borrowed commit that the walk met is taken for one, until the count
-// is right.
+// copies, and one borrowed commit after another is taken for one, until the count is right.
 func (g *gap) findRoots(ctx context.Context) ([]*root, error) {
 	wants, copied := g.wants(), map[object.ID]bool{}
 	for _, id := range wants {
@@ -62,19 +61,35 @@ func (g *gap) findRoots(ctx context.Context) ([]*root, error) {
 		switch {
 		case len(w.roots) == size:
 			return w.roots, nil
-		case len(w.roots) > size || w.firstBorrowed.IsZero():
+		case len(w.roots) > size || len(w.borrowed) == 0:
 			return nil, cannot("%d commits were lost, and the clone's history has %d in their place", size, len(w.roots))
 		}
-		copied[w.firstBorrowed] = true
+		copied[g.likeliestCopy(ctx, w.borrowed)] = true
 	}
+}
+
+// likeliestCopy chooses among some commits that a base has. The index names the line for each that it held, unless
+// the line is trunk's. Failing that it is the first, as copies are older than the bases that they stood in for.
+func (g *gap) likeliestCopy(ctx context.Context, borrowed []object.ID) object.ID {
+	if g.line.Ref == g.line.Repo().Trunk {
+		return borrowed[0]
+	}
+	reader := g.reader(g.line.Repo())
+	for _, id := range borrowed {
+		if names, _ := reader.IndexedLines(ctx, id); slices.Contains(names, g.line.Name) { // It is only advice.
+			return id
+		}
+	}
+	return borrowed[0]
 }
 
 type walk struct {
 	*gap
-	copied        map[object.ID]bool
-	met           map[object.ID]*root
-	roots         []*root
-	firstBorrowed object.ID
+	copied map[object.ID]bool
+	met    map[object.ID]*root
+	roots  []*root
+	// borrowed is the commits that were found on a base, and might have been in the gap.
+	borrowed []object.ID
 }
 
 // descend adds the roots that an id reaches, depth first.
@@ -128,8 +143,8 @@ func (w *walk) survivor(ctx context.Context, id object.ID) (objectdb.Root, bool,
 	case err != nil:
 	case onLine && (!found || w.copied[id]):
 		err = cannot("%s is needed before the position that holds it", id)
-	case found && !onLine && w.firstBorrowed.IsZero():
-		w.firstBorrowed = id
+	case found && !onLine:
+		w.borrowed = append(w.borrowed, id)
 	}
 	return r, found, err
 }

@@ -18,6 +18,8 @@ var errMended = fmt.Errorf("%w: its line has been mended", packstore.ErrGone)
 // NoteReadBack takes the outcome of reading all of a pack, and has its record say whether it is lost. It
 // returns any outcome that shows neither. A pack is deleted only after its line has let it go (I5), so one
 // that had no copy, and that its line names afterwards, was not merely reclaimed.
+//
+// A pack that has come back stays marked, and the error is ErrReordered, if it no longer fits its bases.
 func (s *Store) NoteReadBack(ctx context.Context, name line.Name, k line.Pack, outcome error) (lost bool, _ error) {
 	lost = packstore.NoCopy(outcome)
 	if outcome != nil && !lost {
@@ -25,6 +27,11 @@ func (s *Store) NoteReadBack(ctx context.Context, name line.Name, k line.Pack, o
 	}
 	if lost == k.Lost {
 		return lost, nil
+	}
+	if !lost {
+		if err := s.checkFound(ctx, name, k); err != nil {
+			return false, err
+		}
 	}
 	if err := s.RefDB.SetLost(ctx, name, k, lost); err != nil {
 		return false, err

@@ -37,6 +37,11 @@ func (s *Store) Rewrite(
 	if _, err := pending.Commit(); err != nil {
 		return nil, err
 	}
+	return s.Publish(ctx, rewrite, pending)
+}
+
+// Publish is the last step of Rewrite, for a pack that is committed.
+func (s *Store) Publish(ctx context.Context, rewrite refdb.Rewrite, pending *refdb.PendingPack) (*refdb.Record, error) {
 	for try := 1; ; try++ {
 		record, err := s.RefDB.Rewrite(ctx, rewrite, pending)
 		if try == rewriteTries || !errors.Is(err, refstore.ErrBusy) {

@@ -112,9 +112,9 @@ func (db *DB) Relocate(ctx context.Context, name line.Name, relocations ...Reloc
 	return db.amendLine(ctx, relocations[0].Pack.Name.Repo, name, nil, func(r *Record) (txn *refstore.Txn, _ error) {
 		for _, rel := range relocations {
 			if i := packOn(r.Line, rel.Pack.Name, rel.Pack.Nodes); i >= 0 {
-				moved := rel.Pack.Location
-				moved.Nodes = rel.To
-				r.Line, _ = r.Line.Replace(r.Line.Packs[i:i+1], moved)
+				r.Line = new(*r.Line)
+				r.Line.Packs = slices.Clone(r.Line.Packs)
+				r.Line.Packs[i].Nodes = rel.To
 				txn = &refstore.Txn{}
 			}
 		}

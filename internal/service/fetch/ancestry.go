@@ -80,6 +80,9 @@ func (a *ancestry) reaches(ctx context.Context, root objectdb.Root) (bool, error
 			return false, err
 		}
 		for _, parent := range parents {
+			if parent.Covers, err = parent.SureCovers(ctx); err != nil {
+				return false, err
+			}
 			a.add(parent)
 		}
 	}

@@ -1,0 +1,226 @@
+package objectdb
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/pack"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/support/panics"
+)
+
+// Mending may put a line's roots in another order, and keeps true what other roots need and cover of that line. But
+// it cannot always tell what a root reaches if that root rests on a second lost pack. So the frontiers of such a root
+// are in doubt. Readers allow for that while the second pack is marked as lost, and the mark comes off only once
+// CheckOrder has passed.
+
+// linesAtOnce is how many lines EachBorrower visits at a time.
+const linesAtOnce = 32
+
+// ErrReordered means that what a root needs or covers is untrue of a line as that has been mended.
+var ErrReordered = errors.New("it does not fit the order in which its history was mended")
+
+// SureCovers returns the root's covers, less any that are in doubt of the lines that are open.
+func (r Root) SureCovers(ctx context.Context) (line.Frontier, error) {
+	open := r.Line.reader.lines
+	mended := func(m line.Mark) bool {
+		return m != r.Mark() && open[m.Line] != nil && m.Position < open[m.Line].Mended
+	}
+	outdated := func(b line.Base) bool { return open[b.ID] != nil && open[b.ID].Mends < b.Mends }
+	if !slices.ContainsFunc(r.Covers, mended) && !slices.ContainsFunc(r.Line.Bases, outdated) {
+		return r.Covers, nil
+	}
+	scope, err := r.Closure(ctx) // This also finds out a Reader that has opened the old order.
+	if err != nil || scope.Intact() == nil {
+		return r.Covers, err
+	}
+	return slices.DeleteFunc(slices.Clone(r.Covers), mended), nil
+}
+
+// Doubted takes the closure of a line that has some bases. It returns the mended positions beyond it, to which
+// something that the line reaches may have moved.
+func (s Scope) Doubted(bases []line.Base) (doubted Scope) {
+	if s.Intact() == nil {
+		return nil
+	}
+	for _, span := range s.mendedSince(bases) {
+		if last := min(span.Line.Mended, span.Line.Visible()); span.Last < last {
+			doubted = append(doubted, Span{span.Line, span.Last, last})
+		}
+	}
+	return doubted
+}
+
+// mendedSince returns the spans whose lines may have been reordered since a borrower last looked at them.
+func (s Scope) mendedSince(bases []line.Base) Scope {
+	return slices.DeleteFunc(slices.Clone(s), func(span Span) bool {
+		outdated := func(b line.Base) bool { return b.ID == span.Line.ID && b.Mends != span.Line.Mends }
+		return span.Line.Mended == 0 || !slices.ContainsFunc(bases, outdated)
+	})
+}
+
+// CheckOrder fails with ErrReordered unless what the root needs and covers of mended lines is true. It takes the word
+// of the root's ancestors. A Reader that skips lost packs passes any root that rests on one.
+func (r Root) CheckOrder(ctx context.Context) error {
+	scope, err := r.Closure(ctx)
+	mended := func(span Span) bool { return span.Line.Mended > 0 && r.Covers.At(span.Line.ID) <= span.Line.Mended }
+	if err != nil || !slices.ContainsFunc(scope, mended) || r.Line.reader.SkipLost && scope.Intact() != nil {
+		return err
+	}
+	parents := make([]Root, len(r.Parents))
+	for i, id := range r.Parents {
+		var found bool
+		if parents[i], found, err = scope.FindRoot(ctx, id); !found {
+			return cmp.Or(err, fmt.Errorf("%w: %s is beyond what it needs", ErrReordered, id))
+		}
+	}
+	for _, span := range scope {
+		if span.Last == 0 || !mended(span) {
+			continue
+		}
+		last, err := span.Line.Root(ctx, span.Last)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(last.Needs, func(m line.Mark) bool { return !r.Needs.Includes(m) }) {
+			return fmt.Errorf("%w: %s needs more than it does", ErrReordered, last.ID)
+		}
+		if err := r.checkCovers(ctx, span.Line, parents); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkCovers goes back along a line, from the last position that the root covers to the first that it need not
+// be shown to reach.
+func (r Root) checkCovers(ctx context.Context, l *Line, parents []Root) error {
+	var covered line.Position
+	reached := map[object.ID]bool{r.ID: true}
+	reach := func(root Root) {
+		covered, reached[root.ID] = max(covered, root.Covers.At(l.ID)), true
+		for _, id := range root.Parents {
+			reached[id] = true
+		}
+	}
+	for _, parent := range parents {
+		reach(parent)
+	}
+	for at := r.Covers.At(l.ID); at > covered; at-- {
+		root, err := l.Root(ctx, at)
+		for i := 0; i < len(parents) && err == nil && !reached[root.ID]; i++ {
+			reached[root.ID], err = parents[i].Reaches(ctx, root)
+		}
+		switch {
+		case err != nil:
+			return err
+		case !reached[root.ID]:
+			return fmt.Errorf("%w: it is said to cover %s, which it does not reach", ErrReordered, root.ID)
+		case root.ID != r.ID:
+			reach(root)
+		}
+	}
+	return nil
+}
+
+// AsRoot returns what a record says of its tip, in the form of a root that has the tip as its parent.
+func (l *Line) AsRoot(tip object.ID) Root {
+	if tip.IsZero() { // The line has been cut.
+		return Root{pack.Root{Needs: l.Needs()}, l}
+	}
+	return Root{pack.Root{Parents: []object.ID{tip}, Needs: l.Needs(), Covers: l.Covers()}, l}
+}
+
+// CheckOrder checks all that rests on a record's line after some position: its own roots, and its borrowers'. The line
+// need not be published yet. Roots that cannot be checked, since they rest on a lost pack, are passed over.
+func (s *Store) CheckOrder(ctx context.Context, r *refdb.Record, after line.Position, skipLost bool) error {
+	check := func(ctx context.Context, record *refdb.Record, after line.Position) error {
+		reader := s.NewReader(&cluster.Repo{ID: r.Key.Repo})
+		reader.SkipLost = skipLost
+		reader.Open(r.Line)
+		err := reader.Open(record.Line).checkOrder(ctx, after, record.Tip)
+		if errors.Is(err, ErrReordered) && !record.Exists() {
+			return fmt.Errorf("an earlier history of %s, kept for a grace period: %w", record.Ref(), err)
+		} else if err != nil {
+			return fmt.Errorf("%s: %w", record.Ref(), err)
+		}
+		return nil
+	}
+	if err := check(ctx, r, after); err != nil {
+		return err
+	}
+	return s.EachBorrower(ctx, r, after, func(ctx context.Context, borrower *refdb.Record) error {
+		return check(ctx, borrower, 0)
+	})
+}
+
+func (l *Line) checkOrder(ctx context.Context, after line.Position, tip object.ID) error {
+	for at := after + 1; at <= l.Visible(); at++ {
+		if l.skips(l.PackAt(at)) {
+			return nil
+		}
+		root, err := l.Root(ctx, at)
+		if errors.Is(err, line.ErrLost) {
+			return nil // All the rest is checked when that pack is back.
+		} else if err == nil {
+			err = root.CheckOrder(ctx)
+		}
+		if err != nil && !errors.Is(err, line.ErrLost) {
+			return err
+		}
+	}
+	if err := l.AsRoot(tip).CheckOrder(ctx); !errors.Is(err, line.ErrLost) {
+		return err
+	}
+	return nil
+}
+
+// EachBorrower visits, several at a time, the records whose lines borrow a record's line past some position.
+func (s *Store) EachBorrower(
+	ctx context.Context, of *refdb.Record, after line.Position, visit func(context.Context, *refdb.Record) error,
+) error {
+	if !of.Line.Shared() {
+		return nil
+	}
+	visits, ctx := errgroup.WithContext(ctx)
+	visits.SetLimit(linesAtOnce)
+	for r, err := range s.RefDB.Scan(ctx, of.Key.Repo) {
+		if err != nil {
+			return cmp.Or(visits.Wait(), err)
+		}
+		if r.Line == nil {
+			continue
+		}
+		if base, _ := r.Line.Base(of.Line.ID); base.Position > after {
+			visits.Go(func() (err error) {
+				defer panics.Catch(&err)
+				return visit(ctx, r)
+			})
+		}
+	}
+	return visits.Wait()
+}
+
+// checkFound is CheckOrder for a pack of which a copy has come back, if a base of its line has been mended meanwhile.
+func (s *Store) checkFound(ctx context.Context, name line.Name, k line.Pack) error {
+	r, err := s.RefDB.Line(ctx, k.Name.Repo, name)
+	if err != nil {
+		return err
+	}
+	for _, base := range r.Line.Bases {
+		s.RefDB.Forget(k.Name.Repo, base.Name)
+	}
+	scope, err := s.NewReader(&cluster.Repo{ID: k.Name.Repo}).Open(r.Line).Closure(ctx)
+	if err != nil || len(scope.mendedSince(r.Line.Bases)) == 0 {
+		return err
+	}
+	return s.CheckOrder(ctx, r, k.After, false)
+}
