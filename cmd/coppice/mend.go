@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -23,6 +24,7 @@ func mendCommand() *cobra.Command {
 
 Only the commits that were lost are sent. No ref moves, so the clone need not be up to date, and need not
 have the branches that merely rest on them. If no one clone has all that was lost, run this with each.
+No clone has the ref log, so any part of that which no node has is given up.
 It ends by checking the repository as ` + "`coppice fsck`" + ` does, and fails unless that passes.`,
 		Args: cobra.ExactArgs(2),
 	}
@@ -41,9 +43,10 @@ func runMend(cmd *cobra.Command, repo, path string) (report fsck.Report, _ error
 	// A check cannot see past a lost pack to the lines that borrow it, so the two take turns.
 	for checked := false; ; checked = true {
 		mended, err := mendLost(cmd, client, repo, source)
-		if checked && mended == 0 {
+		givenUp, refusal := giveUpLog(cmd, client, repo)
+		if checked && mended+givenUp == 0 {
 			showReport(cmd.ErrOrStderr(), report)
-			return report, errors.Join(err, fmt.Errorf("%s is still damaged; try another clone, or give up what "+
+			return report, errors.Join(err, refusal, fmt.Errorf("%s is still damaged; try another clone, or give up what "+
 				"is lost by deleting those refs or force-pushing them", repo))
 		}
 		if report, err = followCheck(cmd, repo); err != nil || report.OK {
@@ -71,6 +74,25 @@ func mendLost(cmd *cobra.Command, client *api.Client, repo string, source *impor
 		}
 	}
 	return mended, failure
+}
+
+// giveUpLog gives up the lost packs of the ref log, and returns how many those were.
+func giveUpLog(cmd *cobra.Command, client *api.Client, repo string) (int, error) {
+	var given api.GivenUp
+	if err := client.Do(cmd.Context(), http.MethodDelete, repoPath(repo, "/lost/log"), nil, &given); err != nil {
+		return 0, err
+	}
+	for _, period := range given.Periods {
+		when := "up to " + period.To.UTC().Format(time.RFC3339)
+		if !period.From.IsZero() {
+			when = "from about " + period.From.UTC().Format(time.RFC3339) + " " + when
+		}
+		fmt.Fprintf(cmd.ErrOrStderr(), "gave up a lost part of the ref log: some refs' entries %s\n", when)
+	}
+	if given.Refusal != "" {
+		return len(given.Periods), errors.New(given.Refusal)
+	}
+	return len(given.Periods), nil
 }
 
 func mendLine(ctx context.Context, client *api.Client, path string, source *importer.Source) error {

@@ -54,7 +54,7 @@ func (n *node) startGateway(context.Context) error {
 	handler := api.New(api.Config{
 		Catalog: n.catalog.Catalog, Cluster: n.catalog, Gateway: gw,
 		Checker: fsck.New(n.objectDB, n.packNodes, n.catalog),
-		Mender:  mend.New(n.objectDB, n.path(scratchDir)), Bucket: n.bucket.Load(),
+		Mender:  mend.New(n.objectDB, n.path(scratchDir)), Disks: n.packNodes, Bucket: n.bucket.Load(),
 		ObjectDB: n.objectDB, Watcher: n.refs, Draining: n.front.draining, RecoveryKey: RecoveryKey(n.cfg.Secret),
 	})
 	handler = console.Handler(handler)

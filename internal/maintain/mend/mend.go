@@ -16,6 +16,8 @@
 // The order matters because other roots name positions in the gap. One that covers position p tells a fetch
 // that its client has everything up to p, and one that needs p is closed only if its parents are no later.
 // Package refdb fences the writers who would name them by the old order.
+//
+// A lost pack of the ref log cannot be rebuilt, and is given up (log.go).
 package mend
 
 import (

@@ -42,6 +42,19 @@ type Mended struct {
 	More bool `json:"more"`
 }
 
+// GivenUp is the packs of the ref log that were given up. Each held some refs' entries from one period.
+type GivenUp struct {
+	Periods []Period `json:"periods"`
+	// Refusal says why some lost pack was not given up, if so.
+	Refusal string `json:"refusal,omitempty"`
+}
+
+// Period is a span of time. It has no From if it goes back as far as the log does.
+type Period struct {
+	From time.Time `json:"from,omitzero"`
+	To   time.Time `json:"to"`
+}
+
 // Bucket is the cluster's bucket. An *s3.Bucket is one.
 type Bucket interface {
 	Adopt(ctx context.Context) error
@@ -102,6 +115,18 @@ func (s *server) readWanted(ctx context.Context, r request) (Wanted, error) {
 func (s *server) mendLine(ctx context.Context, r request) (Mended, error) {
 	more, err := s.Mender.Mend(ctx, r.Repo, lineInPath(r), r.http.Body)
 	return Mended{more}, err
+}
+
+func (s *server) giveUpLog(ctx context.Context, r request) (GivenUp, error) {
+	missing, err := s.Mender.GiveUpLog(ctx, r.Repo, s.Catalog.State(), s.Disks)
+	given := GivenUp{Periods: make([]Period, len(missing))}
+	for i, period := range missing {
+		given.Periods[i] = Period(period)
+	}
+	if err != nil && len(missing) > 0 { // The caller must still hear of those.
+		given.Refusal, err = err.Error(), nil
+	}
+	return given, err
 }
 
 func (s *server) adoptBucket(ctx context.Context, _ request) (struct{}, error) {

@@ -224,6 +224,26 @@ paths:
           description: Whether the line has another such run.
           content: { application/json: { schema: { type: object, properties: { more: { type: boolean } } } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/repos/{repo}/lost/log:
+    parameters: [{ $ref: "#/components/parameters/repo" }]
+    delete:
+      operationId: giveUpLog
+      summary: Give up the lost packs of the ref log, but for any that a silent node may still have (admin)
+      responses:
+        "200":
+          description: The period of each pack that was given up, and why the rest were not, if there are any.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  periods:
+                    type: array
+                    items:
+                      type: object
+                      properties: { from: { type: string, format: date-time }, to: { type: string, format: date-time } }
+                  refusal: { type: string }
+        default: { $ref: "#/components/responses/Error" }
 
   /api/v1/tokens:
     get:

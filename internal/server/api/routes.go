@@ -60,6 +60,7 @@ func (s *server) routes() []route {
 		{"GET /api/v1/repos/{repo}/lost", auth.Admin, untimed(s.listLost)},
 		{"GET /api/v1/repos/{repo}/lost/{line}/refs/{ref...}", auth.Admin, untimed(s.readWanted)},
 		{"PUT /api/v1/repos/{repo}/lost/{line}/refs/{ref...}", auth.Admin, untimed(s.mendLine)},
+		{"DELETE /api/v1/repos/{repo}/lost/log", auth.Admin, untimed(s.giveUpLog)},
 
 		{"GET /api/v1/tokens", auth.Admin, s.listCredentials(auth.KindToken)},
 		{"POST /api/v1/tokens", auth.Admin, s.createCredential(auth.KindToken)},

@@ -34,6 +34,7 @@ type Config struct {
 	Catalog  *catalog.Catalog
 	Checker  *fsck.Checker
 	Mender   *mend.Mender
+	Disks    fsck.Disks
 	Bucket   Bucket
 	Cluster  Cluster
 	Gateway  *gateway.Gateway
