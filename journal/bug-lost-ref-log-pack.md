@@ -6,7 +6,7 @@ delete the "ref" `~log/1070`. The cluster stayed "repairing" until the log's ret
 **Cause.** No clone has the log, and only age took a pack out of an archive. Repair, rebuilding and draining all waited
 for it.
 
-**Fix.** `coppice mend` gives up such a pack, by a request of its own, and says which period it held. A pack is also
+**Fix.** `coppice mend` gives up such a pack, by a request of its own, and says how far it went. A pack is also
 marked as lost while its nodes are merely dead, so no worker does this, and nor does an import. Each node that the pack
 lists must first deny having it, unless the operator is removing that node.
 

@@ -13,9 +13,8 @@ shared lines would have made a push to any branch wait for its bases' shards whe
 reader that meets both orders starts again.
 
 **Cost.** A gateway that forwards a push now needs a recent copy of each base's record too. Until the index's copies are
-renewed after a mend, a push needs the shards of its bases. Mending a shared line needs the catalog group. A record that
-has or borrows a mended line has format 3, and a shard's table gains a column at the first mend. Older folders are read
-as they are.
+renewed after a mend, a push needs the shards of its bases. Mending a shared line needs the catalog group. The stored
+format changes: a line has two more bytes, and a base and a slot's row one more each.
 
 **Test.** The tests in `internal/maintain/mend/fence_test.go`, such as
 `TestAPushThatIsPausedWhileTrunkIsMendedGoesByTheNewOrder`.

@@ -82,17 +82,14 @@ func giveUpLog(cmd *cobra.Command, client *api.Client, repo string) (int, error)
 	if err := client.Do(cmd.Context(), http.MethodDelete, repoPath(repo, "/lost/log"), nil, &given); err != nil {
 		return 0, err
 	}
-	for _, period := range given.Periods {
-		when := "up to " + period.To.UTC().Format(time.RFC3339)
-		if !period.From.IsZero() {
-			when = "from about " + period.From.UTC().Format(time.RFC3339) + " " + when
-		}
-		fmt.Fprintf(cmd.ErrOrStderr(), "gave up a lost part of the ref log: some refs' entries %s\n", when)
+	for _, upTo := range given.UpTo {
+		fmt.Fprintf(cmd.ErrOrStderr(), "gave up a lost part of the ref log, with some entries from before %s\n",
+			upTo.UTC().Format(time.RFC3339))
 	}
 	if given.Refusal != "" {
-		return len(given.Periods), errors.New(given.Refusal)
+		return len(given.UpTo), errors.New(given.Refusal)
 	}
-	return len(given.Periods), nil
+	return len(given.UpTo), nil
 }
 
 func mendLine(ctx context.Context, client *api.Client, path string, source *importer.Source) error {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/maintain/fsck"
@@ -21,11 +22,11 @@ import (
 // maxDropTries is how often a pack is taken out of an archive that workers keep changing.
 const maxDropTries = 8
 
-// GiveUpLog drops the lost packs of a repository's ref log, and returns the periods from which some refs' entries
-// are now missing. It leaves any pack that a silent member of the cluster may still have, and then fails.
+// GiveUpLog drops the lost packs of a repository's ref log, and returns for each a time up to which it
+// held some refs' entries. It leaves any pack that a silent member of the cluster may have, and then fails.
 func (m *Mender) GiveUpLog(
 	ctx context.Context, repo *cluster.Repo, state *cluster.State, disks fsck.Disks,
-) (missing []reflog.Period, refusal error) {
+) (missing []time.Time, refusal error) {
 	var lost []line.Pack
 	for r, err := range m.store.RefDB.Archives(ctx, repo.ID) {
 		if err != nil {
@@ -40,11 +41,11 @@ func (m *Mender) GiveUpLog(
 			refusal = cmp.Or(refusal, err)
 			continue
 		}
-		period, err := m.drop(ctx, k)
+		upTo, err := m.drop(ctx, k)
 		if err != nil {
 			return missing, err
 		}
-		missing = append(missing, period)
+		missing = append(missing, upTo)
 	}
 	return missing, refusal
 }
@@ -72,11 +73,11 @@ func (m *Mender) isGone(ctx context.Context, at packstore.Location, state *clust
 }
 
 // drop takes a pack out of its archive, if it is still lost there and lists the same nodes.
-func (m *Mender) drop(ctx context.Context, k line.Pack) (reflog.Period, error) {
+func (m *Mender) drop(ctx context.Context, k line.Pack) (time.Time, error) {
 	for range maxDropTries {
 		archive, err := m.store.RefDB.Archive(ctx, k.Name.Repo, k.Name.Slot)
 		if err != nil {
-			return reflog.Period{}, err
+			return time.Time{}, err
 		}
 		i := slices.IndexFunc(archive.Line.Packs, func(now line.Pack) bool {
 			return now.Name == k.Name && now.Lost && slices.Equal(now.Nodes, k.Nodes)
@@ -84,10 +85,10 @@ func (m *Mender) drop(ctx context.Context, k line.Pack) (reflog.Period, error) {
 		if i < 0 {
 			break
 		}
-		missing, err := reflog.Drop(ctx, m.store.RefDB, archive, i)
+		upTo, err := reflog.Drop(ctx, m.store.RefDB, archive, i)
 		if _, conflict := errors.AsType[*refstore.ConflictError](err); !conflict {
-			return missing, err
+			return upTo, err
 		}
 	}
-	return reflog.Period{}, refdb.ErrOutdated
+	return time.Time{}, refdb.ErrOutdated
 }

@@ -67,12 +67,16 @@ func TestALostPackOfTheLogIsGivenUpOnlyIfNoMemberMayHaveIt(t *testing.T) {
 				readLog := func() ([]reflog.Entry, error) {
 					return reflog.Read(t.Context(), w.Store, w.Repo, topic, time.Now(), 1000)
 				}
-				packs := w.archiveInPacks().Line.Packs
+				archive := w.archiveInPacks().Line
 				whole, _ := readLog()
-				if bringBack := w.loseForNow(packs[1]); c.found {
+				if bringBack := w.loseForNow(archive.Packs[1]); c.found {
 					bringBack()
 				}
-				node := cluster.Node{ID: packs[1].Nodes[0], Name: "n1", Leaving: c.leaving}
+				node := cluster.Node{ID: 1, Name: "n1", Leaving: c.leaving}
+				listing := refdb.Relocation{Pack: archive.Packs[1], To: []cluster.NodeID{node.ID}}
+				if _, err := w.Store.RefDB.Relocate(t.Context(), archive.Name, listing); err != nil {
+					t.Fatal(err)
+				}
 				state := &cluster.State{Nodes: map[cluster.NodeID]cluster.Node{node.ID: node}}
 
 				missing, err := mend.New(w.Store, "").GiveUpLog(t.Context(), w.Repo, state, answering{c.answer})
@@ -81,18 +85,18 @@ func TestALostPackOfTheLogIsGivenUpOnlyIfNoMemberMayHaveIt(t *testing.T) {
 				} else if refused {
 					return
 				}
-				if c.givenUp {
-					whole = slices.DeleteFunc(whole, func(e reflog.Entry) bool {
-						return e.Time.After(missing[0].From) && e.Time.Before(missing[0].To)
-					})
-				}
 				left, err := readLog()
+				if err != nil || (len(left) < len(whole)) != c.givenUp || left[len(left)-1] != whole[len(whole)-1] {
+					t.Fatalf("of %d entries %d are left, which should include the oldest (%v)", len(whole), len(left), err)
+				}
 				for _, e := range whole {
-					if !slices.Contains(left, e) {
-						t.Fatalf("the entry of %v is missing too (%v)", e.Time, err)
+					if !slices.Contains(left, e) && !e.Time.Before(missing[0]) {
+						t.Errorf("the entry of %v is missing, and none from %v on should be", e.Time, missing[0])
 					}
 				}
-				w.expectFsckToPass()
+				if c.givenUp {
+					w.expectFsckToPass()
+				}
 			})
 		})
 	}

@@ -96,7 +96,7 @@ func TestWhatABranchCoversByWayOfCopiesStaysCovered(t *testing.T) {
 func TestABranchThatTheCloneLackedMisleadsNoFetch(t *testing.T) {
 	t.Parallel()
 	const child = "refs/heads/child"
-	for _, end := range []string{"mended", "found", "unmarked"} {
+	for _, end := range []string{"mended", "found", "rewritten", "unmarked"} {
 		for _, at := range []string{"a", "c", "x"} {
 			t.Run(end+"/"+at, func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
@@ -132,9 +132,13 @@ func TestABranchThatTheCloneLackedMisleadsNoFetch(t *testing.T) {
 							t.Fatal(err)
 						}
 						expectFetches()
-					case "found":
+					case "found", "rewritten":
 						bringBack()
-						w.check()
+						if l := w.Record(topic).Line; end == "found" {
+							w.check()
+						} else if _, err := w.Store.Compact(t.Context(), l.Name, l.Packs[:1], w.Packs); err != nil {
+							t.Fatal(err)
+						}
 						if !w.expectClosedFetch(w.Gateway(w.Refs, w.Packs), child, "") {
 							t.Error("the branch cannot be fetched, though its pack is back")
 						}

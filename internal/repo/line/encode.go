@@ -1,8 +1,6 @@
 package line
 
 import (
-	"slices"
-
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/wire"
@@ -16,6 +14,8 @@ func (l *Line) Encode(w *wire.Writer) {
 	w.Uint(uint64(l.Rank))
 	w.Uint(uint64(l.Cold))
 	w.Uint(uint64(l.Hidden))
+	w.Uint(uint64(l.Mends))
+	w.Uint(uint64(l.Mended))
 	w.Len(len(l.Bases))
 	for _, b := range l.Bases {
 		w.Text(b.Ref)
@@ -23,6 +23,7 @@ func (l *Line) Encode(w *wire.Writer) {
 		w.Uint(uint64(b.Rank))
 		w.Uint(uint64(b.Position))
 		w.Uint(uint64(b.Position - b.Covered))
+		w.Uint(uint64(b.Mends))
 	}
 	w.Len(len(l.Packs))
 	for _, k := range l.Packs {
@@ -39,13 +40,14 @@ func Decode(r *wire.Reader, repo cluster.RepoID, slot cluster.Slot, ref string) 
 	l.Born = cluster.Epoch(r.Uint())
 	l.Rank = Rank(r.Uint())
 	l.Cold, l.Hidden = Position(r.Uint()), Position(r.Uint())
+	l.Mends, l.Mended = uint32(r.Uint()), Position(r.Uint())
 	l.Bases = make([]Base, r.Len())
 	for i := range l.Bases {
 		b := &l.Bases[i]
 		b.Ref = r.Text()
 		r.Fixed(b.ID[:])
 		b.Rank, b.Position = Rank(r.Uint()), Position(r.Uint())
-		b.Covered = b.Position - Position(r.Uint())
+		b.Covered, b.Mends = b.Position-Position(r.Uint()), uint32(r.Uint())
 	}
 	l.Packs = make([]Pack, r.Len())
 	var after Position
@@ -55,28 +57,6 @@ func Decode(r *wire.Reader, repo cluster.RepoID, slot cluster.Slot, ref string) 
 		after = last
 	}
 	return l
-}
-
-// HasMends reports whether EncodeMends has anything to say. For nearly every line it has not.
-func (l *Line) HasMends() bool {
-	return l.Mends > 0 || slices.ContainsFunc(l.Bases, func(b Base) bool { return b.Mends > 0 })
-}
-
-// EncodeMends writes what Encode leaves out.
-func (l *Line) EncodeMends(w *wire.Writer) {
-	w.Uint(uint64(l.Mends))
-	w.Uint(uint64(l.Mended))
-	for _, b := range l.Bases {
-		w.Uint(uint64(b.Mends))
-	}
-}
-
-// DecodeMends is the inverse of EncodeMends, for a line that has just been decoded.
-func (l *Line) DecodeMends(r *wire.Reader) {
-	l.Mends, l.Mended = uint32(r.Uint()), Position(r.Uint())
-	for i := range l.Bases {
-		l.Bases[i].Mends = uint32(r.Uint())
-	}
 }
 
 // EncodeLocation writes where a pack is, less its repository and slot.

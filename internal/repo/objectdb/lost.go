@@ -29,7 +29,7 @@ func (s *Store) NoteReadBack(ctx context.Context, name line.Name, k line.Pack, o
 		return lost, nil
 	}
 	if !lost {
-		if err := s.checkFound(ctx, name, k); err != nil {
+		if err := s.checkFound(ctx, name, []line.Pack{k}, k.Location); err != nil {
 			return false, err
 		}
 	}

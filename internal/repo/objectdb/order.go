@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/panics"
 )
 
@@ -209,18 +210,25 @@ func (s *Store) EachBorrower(
 	return visits.Wait()
 }
 
-// checkFound is CheckOrder for a pack of which a copy has come back, if a base of its line has been mended meanwhile.
-func (s *Store) checkFound(ctx context.Context, name line.Name, k line.Pack) error {
-	r, err := s.RefDB.Line(ctx, k.Name.Repo, name)
+// checkFound is CheckOrder for a run of lost packs whose positions are now to be had at some location. There is nothing
+// to check unless a base of the line has been mended meanwhile.
+func (s *Store) checkFound(ctx context.Context, name line.Name, run []line.Pack, at packstore.Location) error {
+	current, err := s.RefDB.Line(ctx, at.Name.Repo, name)
 	if err != nil {
 		return err
 	}
-	for _, base := range r.Line.Bases {
-		s.RefDB.Forget(k.Name.Repo, base.Name)
+	found, named := current.Line.Replace(run, at)
+	if !named {
+		return refdb.ErrOutdated
 	}
-	scope, err := s.NewReader(&cluster.Repo{ID: k.Name.Repo}).Open(r.Line).Closure(ctx)
+	r := *current
+	r.Line = found
+	for _, base := range r.Line.Bases {
+		s.RefDB.Forget(at.Name.Repo, base.Name)
+	}
+	scope, err := s.NewReader(&cluster.Repo{ID: at.Name.Repo}).Open(r.Line).Closure(ctx)
 	if err != nil || len(scope.mendedSince(r.Line.Bases)) == 0 {
 		return err
 	}
-	return s.CheckOrder(ctx, r, k.After, false)
+	return s.CheckOrder(ctx, &r, run[0].After, false)
 }

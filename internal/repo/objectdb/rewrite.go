@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"slices"
 	"time"
 
 	"coppice.dev/coppice/internal/repo/line"
@@ -34,8 +35,16 @@ func (s *Store) Rewrite(
 	if err := write(pending); err != nil {
 		return nil, err
 	}
-	if _, err := pending.Commit(); err != nil {
+	at, err := pending.Commit()
+	if err != nil {
 		return nil, err
+	}
+	if slices.ContainsFunc(rewrite.Run, func(k line.Pack) bool { return k.Lost }) {
+		err := s.checkFound(ctx, rewrite.Line, rewrite.Run, at)
+		rewrite.StillLost = errors.Is(err, ErrReordered)
+		if err != nil && !rewrite.StillLost {
+			return nil, err
+		}
 	}
 	return s.Publish(ctx, rewrite, pending)
 }

@@ -125,7 +125,7 @@ func (r *Record) Locations() []packstore.Location {
 }
 
 func (r *Record) format() byte {
-	if r.Line != nil && r.Line.HasMends() || r.Successor != nil {
+	if r.Successor != nil {
 		return 3
 	}
 	if r.Kind >= AbortedLine || len(r.LogTail) > 0 {
@@ -151,7 +151,7 @@ func (r *Record) Encode() []byte {
 		for _, op := range r.Ops {
 			w.Fixed(op[:])
 		}
-		r.encodeLine(&w)
+		r.Line.Encode(&w)
 		w.Fixed(r.LogTail)
 	case ReplacedPacks, WriteLease:
 		w.Len(len(r.Packs))
@@ -163,7 +163,7 @@ func (r *Record) Encode() []byte {
 			w.Fixed(r.Successor.Line[:])
 		}
 	case Archive:
-		r.encodeLine(&w)
+		r.Line.Encode(&w)
 		w.Fixed(r.LogTail)
 	case LogTail:
 		w.Fixed(r.LogTail)
@@ -172,20 +172,6 @@ func (r *Record) Encode() []byte {
 	case Absent, DirMarker, Sealed, Unsealed:
 	}
 	return w
-}
-
-func (r *Record) encodeLine(w *wire.Writer) {
-	r.Line.Encode(w)
-	if r.Line.HasMends() {
-		r.Line.EncodeMends(w)
-	}
-}
-
-func (r *Record) decodeLine(in *wire.Reader, format byte) {
-	r.Line = line.Decode(in, r.Key.Repo, r.Key.Slot(), r.Ref())
-	if format >= 3 {
-		r.Line.DecodeMends(in)
-	}
 }
 
 // decodeHead reads the first HeadBytes of a record.
@@ -222,7 +208,7 @@ func Decode(e refstore.Entry) (*Record, error) {
 		for i := range r.Ops {
 			in.Fixed(r.Ops[i][:])
 		}
-		r.decodeLine(in, e.Value[0])
+		r.Line = line.Decode(in, e.Key.Repo, e.Key.Slot(), r.Ref())
 		if in.More() {
 			r.LogTail = bytes.Clone(in.Rest())
 		}
@@ -236,7 +222,7 @@ func Decode(e refstore.Entry) (*Record, error) {
 			in.Fixed(r.Successor.Line[:])
 		}
 	case Archive:
-		r.decodeLine(in, e.Value[0])
+		r.Line = line.Decode(in, e.Key.Repo, e.Key.Slot(), r.Ref())
 		r.LogTail = bytes.Clone(in.Rest())
 	case LogTail:
 		r.LogTail = bytes.Clone(in.Rest())

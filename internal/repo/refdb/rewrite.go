@@ -24,6 +24,8 @@ type Rewrite struct {
 	TrimAfter line.Position
 	// Mending, if not nil, says that Run is lost, and that the new pack was made without it.
 	Mending *Mending
+	// StillLost keeps the mark of a lost Run on the new pack, which does not fit bases that have been mended meanwhile.
+	StillLost bool
 }
 
 // Rewrite puts a committed pending pack in place of a run of a line's packs, which go into a ReplacedPacks pin.
@@ -39,6 +41,7 @@ func (db *DB) Rewrite(ctx context.Context, rewrite Rewrite, pending *PendingPack
 		if !ok {
 			return nil, ErrOutdated
 		}
+		next.Packs[next.PackAt(run[0].Last)].Lost = rewrite.StillLost
 		if rewrite.TrimAfter != 0 {
 			if r.Retiring || r.Line.Visible() != rewrite.TrimAfter {
 				return nil, ErrOutdated

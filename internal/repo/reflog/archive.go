@@ -122,21 +122,15 @@ func Expire(ctx context.Context, db *refdb.DB, repo *cluster.Repo, revision int6
 	return db.SwapArchive(ctx, refdb.Archiving{From: from, To: &to, Policy: revision})
 }
 
-// Period is a span of time. From is zero if it goes back as far as the log does.
-type Period struct{ From, To time.Time }
-
-// Drop takes one pack out of an archive, whose entries are then missing from the log. It returns when those were.
-func Drop(ctx context.Context, db *refdb.DB, from *refdb.Record, index int) (missing Period, _ error) {
+// Drop takes one pack out of an archive, whose entries are then missing from the log. None is later than upTo.
+func Drop(ctx context.Context, db *refdb.DB, from *refdb.Record, index int) (upTo time.Time, _ error) {
 	to, kept, dropped := *from, *from.Line, from.Line.Packs[index]
 	kept.Packs = slices.Delete(slices.Clone(kept.Packs), index, index+1)
 	if index < len(kept.Packs) {
 		kept.Packs[index].After = dropped.After
 	}
-	to.Line, missing.To = &kept, endOf(dropped)
-	if index > 0 {
-		missing.From = endOf(kept.Packs[index-1])
-	}
-	return missing, db.SwapArchive(ctx, refdb.Archiving{From: from, To: &to})
+	to.Line = &kept
+	return endOf(dropped), db.SwapArchive(ctx, refdb.Archiving{From: from, To: &to})
 }
 
 // addArchive reads a ref's log tails from its archive, latest first, for as long as they may matter.

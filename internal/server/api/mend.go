@@ -42,17 +42,12 @@ type Mended struct {
 	More bool `json:"more"`
 }
 
-// GivenUp is the packs of the ref log that were given up. Each held some refs' entries from one period.
+// GivenUp is the packs of the ref log that were given up.
 type GivenUp struct {
-	Periods []Period `json:"periods"`
+	// UpTo has, for each, a time up to which it held some refs' entries.
+	UpTo []time.Time `json:"up_to"`
 	// Refusal says why some lost pack was not given up, if so.
 	Refusal string `json:"refusal,omitempty"`
-}
-
-// Period is a span of time. It has no From if it goes back as far as the log does.
-type Period struct {
-	From time.Time `json:"from,omitzero"`
-	To   time.Time `json:"to"`
 }
 
 // Bucket is the cluster's bucket. An *s3.Bucket is one.
@@ -119,10 +114,7 @@ func (s *server) mendLine(ctx context.Context, r request) (Mended, error) {
 
 func (s *server) giveUpLog(ctx context.Context, r request) (GivenUp, error) {
 	missing, err := s.Mender.GiveUpLog(ctx, r.Repo, s.Catalog.State(), s.Disks)
-	given := GivenUp{Periods: make([]Period, len(missing))}
-	for i, period := range missing {
-		given.Periods[i] = Period(period)
-	}
+	given := GivenUp{UpTo: append([]time.Time{}, missing...)}
 	if err != nil && len(missing) > 0 { // The caller must still hear of those.
 		given.Refusal, err = err.Error(), nil
 	}

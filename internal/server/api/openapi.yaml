@@ -231,17 +231,13 @@ paths:
       summary: Give up the lost packs of the ref log, but for any that a silent node may still have (admin)
       responses:
         "200":
-          description: The period of each pack that was given up, and why the rest were not, if there are any.
+          description: For each pack that was given up, a time up to which it held entries; and why any others were not.
           content:
             application/json:
               schema:
                 type: object
                 properties:
-                  periods:
-                    type: array
-                    items:
-                      type: object
-                      properties: { from: { type: string, format: date-time }, to: { type: string, format: date-time } }
+                  up_to: { type: array, items: { type: string, format: date-time } }
                   refusal: { type: string }
         default: { $ref: "#/components/responses/Error" }
 

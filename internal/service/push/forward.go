@@ -131,9 +131,6 @@ func (r *buildReply) fields(c *message.Codec) {
 func (p *push) encodeBuilt(u *update, b *build) []byte {
 	var storedLine, location wire.Writer
 	b.Line.Encode(&storedLine)
-	if b.Line.HasMends() {
-		b.Line.EncodeMends(&storedLine)
-	}
 	if b.PendingPack != nil {
 		line.EncodeLocation(&location, b.PendingPack.Location())
 	}
@@ -151,9 +148,6 @@ func (p *push) decodeBuilt(body []byte, u *update, b *build) error {
 	from, err := refdb.Decode(reply.from)
 	storedLine, location := wire.NewReader(reply.line), wire.NewReader(reply.location)
 	b.Line, b.Positions = line.Decode(storedLine, key.Repo, key.Slot(), key.Name), len(b.roots)
-	if storedLine.More() {
-		b.Line.DecodeMends(storedLine)
-	}
 	if b.Positions > 0 {
 		b.PendingPack = refdb.CommittedElsewhere(line.DecodeLocation(location, key.Repo, key.Slot()), reply.shortfall)
 	}

@@ -1,8 +1,8 @@
 package proto
 
 import (
+	"encoding/binary"
 	"math/bits"
-	"slices"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/message"
@@ -60,12 +60,15 @@ func writeFence(w *wire.Writer, f refstore.Fence) {
 	w.Uint(uint64(f.Names))
 	w.Uint(uint64(f.Clock))
 	w.Uint(uint64(f.Tags))
+	w.Uint(uint64(f.Mends))
 	w.Int(f.Policy)
 }
 
 func readFence(r *wire.Reader) refstore.Fence {
 	epoch := func() cluster.Epoch { return cluster.Epoch(r.Uint()) }
-	return refstore.Fence{Packs: epoch(), Lines: epoch(), Names: epoch(), Clock: epoch(), Tags: epoch(), Policy: r.Int()}
+	return refstore.Fence{
+		Packs: epoch(), Lines: epoch(), Names: epoch(), Clock: epoch(), Tags: epoch(), Mends: epoch(), Policy: r.Int(),
+	}
 }
 
 // Fields is a row as it is sent. The functions above are for a row as it is stored.
@@ -104,15 +107,8 @@ func (t *Table) Encode() []byte {
 	for _, s := range &t.Slots {
 		s.write(&w)
 	}
-	// What only a recovery or a mend sets comes last, and is left out until then.
-	mended := slices.ContainsFunc(t.Slots[:], func(s SlotRow) bool { return s.Watermark.Mends > 0 })
-	if t.RecoveryEpoch > 0 || mended {
+	if t.RecoveryEpoch > 0 {
 		w.Uint(t.RecoveryEpoch)
-	}
-	if mended {
-		for _, s := range &t.Slots {
-			w.Uint(uint64(s.Watermark.Mends))
-		}
 	}
 	return w
 }
@@ -131,20 +127,11 @@ func (t *Table) SameSlots(other *Table) bool {
 func DecodeTable(b []byte) (*Table, error) {
 	r, t := wire.NewReader(b), new(Table)
 	for slot := range &t.Slots {
-		t.Slots[slot] = readSlotRow(r)
-	}
-	if r.More() {
-		t.RecoveryEpoch = r.Uint()
-	}
-	mended := r.More()
-	for slot := range &t.Slots {
-		watermark := &t.Slots[slot].Watermark
-		if mended {
-			watermark.Mends = cluster.Epoch(r.Uint())
-		}
-		t.Highest = t.Highest.Max(*watermark)
+		s := readSlotRow(r)
+		t.Slots[slot], t.Highest = s, t.Highest.Max(s.Watermark)
 	}
 	t.Owned = t.With(Owned)
+	t.RecoveryEpoch, _ = binary.Uvarint(r.Rest())
 	return t, r.Err()
 }
 
