@@ -97,6 +97,9 @@ func deleting(key string) *pb.TxnRequest {
 	return &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: remove}}}}
 }
 
+// outgrowAPage gives the changes pages of their own. bbolt may read a bucket that is smaller from a copy in memory.
+func (s *story) outgrowAPage() { s.apply(putting("filler", strings.Repeat("x", os.Getpagesize()))) }
+
 // outrunTheLog writes so many entries that a member which has missed them needs a copy of the database.
 func (s *story) outrunTheLog() {
 	var writers sync.WaitGroup
@@ -118,6 +121,7 @@ func (s *story) awaitCopy(i int) {
 
 func TestNoFlippedBitOfARunningMembersRowIsBelieved(t *testing.T) {
 	s := begin(t, 1)
+	s.outgrowAPage()
 	s.apply(putting("gone", "soon"))
 	both := putting("here", "to stay")
 	both.Success = append(both.Success, deleting("gone").Success...)
@@ -127,18 +131,21 @@ func TestNoFlippedBitOfARunningMembersRowIsBelieved(t *testing.T) {
 	changes := func(spared int64) (all string, err error) {
 		tx := server.Read(etcdgroup.Lengthy)
 		defer tx.End()
-		err = server.Changes(tx, 2, tx.Revision()-spared, func(c etcdgroup.Change) error { all += fmt.Sprint(c); return nil })
+		err = server.Changes(tx, 2, tx.Revision()-spared, func(c etcdgroup.Change) error {
+			all += fmt.Sprintln(c.Revision, c.Number, string(c.Key), string(c.Value), c.Deleted)
+			return nil
+		})
 		return all, err
 	}
 	reads := map[string]func() (string, error){
 		"etcd's range": func() (string, error) {
-			reply, err := server.Range(t.Context(), &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("z"), Serializable: true})
+			reply, err := server.Range(t.Context(), &pb.RangeRequest{Key: []byte("g"), RangeEnd: []byte("z"), Serializable: true})
 			return fmt.Sprint(reply.GetKvs()), err
 		},
 		"a transaction's range": func() (string, error) {
 			tx := server.Read(etcdgroup.Brief)
 			defer tx.End()
-			found, err := tx.Range([]byte("a"), []byte("z"), etcdgroup.RangeOptions{})
+			found, err := tx.Range([]byte("g"), []byte("z"), etcdgroup.RangeOptions{})
 			return fmt.Sprint(found), err
 		},
 		"the latest changes": func() (string, error) { return changes(0) },
@@ -150,17 +157,21 @@ func TestNoFlippedBitOfARunningMembersRowIsBelieved(t *testing.T) {
 		want[name], err = read()
 		s.must(err)
 	}
-	release := sync.OnceFunc(s.holdCommits(0))
+	release, refusals := sync.OnceFunc(s.holdCommits(0)), 0
 	defer release()
-	for _, row := range rows {
+	for _, row := range slices.DeleteFunc(rows, func(row []byte) bool { return bytes.Contains(row, []byte("filler")) }) {
 		s.flipEach(0, row, func(bit int) {
 			for name, read := range reads {
-				got, err := read()
-				if !errors.Is(err, etcdgroup.ErrCorrupt) && (err != nil || got != want[name]) {
+				if got, err := read(); errors.Is(err, etcdgroup.ErrCorrupt) {
+					refusals++
+				} else if err != nil || got != want[name] {
 					t.Fatalf("with bit %d of %q flipped, %s gives %s (%v), and not %s", bit, row, name, got, err, want[name])
 				}
 			}
 		})
+	}
+	if refusals < 8*len(rows[0]) {
+		t.Errorf("only %d reads met the damage", refusals)
 	}
 	release()
 	// There is no other member to copy from, so this one has gone on serving.
@@ -251,6 +262,7 @@ func TestAMemberWhoseAppliedIndexHasFlippedSkipsNoWrite(t *testing.T) {
 // Each member decides a condition from its own disk.
 func TestAFollowerThatMeetsADamagedRevisionIsCopiedAfresh(t *testing.T) {
 	s := begin(t, 3)
+	s.outgrowAPage()
 	victim := (s.Leader() + 1) % 3
 	s.awaitApplied(victim)
 	found, err := s.Nodes[victim].Member.Server().Range(t.Context(), &pb.RangeRequest{Key: key(0), Serializable: true})
