@@ -94,29 +94,31 @@ func (t *Trust) accepts(c claims) error {
 // issuer only for its keys, when it meets one that it has not seen or they have grown old.
 type Checker struct {
 	ring    Keyring
-	issuers *otter.Cache[string, *oidc.IDTokenVerifier]
+	issuers *otter.Cache[string, issuerKeys]
 	// paces outlive the verifiers, since a discovery that fails leaves none.
 	paces    *otter.Cache[string, *rate.Limiter]
 	verified *otter.Cache[string, verifiedToken]
 }
 
+// issuerKeys verifies by keys that are no older than read.
+type issuerKeys struct {
+	*oidc.IDTokenVerifier
+	read time.Time
+}
+
 // verifiedToken spares checking one signature for each of a job's requests.
 type verifiedToken struct {
-	claims  claims
-	expires time.Time
+	claims           claims
+	checked, expires time.Time
 }
 
 // NewChecker checks tokens against ring.
 func NewChecker(ring Keyring) *Checker {
 	return &Checker{
-		ring: ring,
-		issuers: otter.Must(&otter.Options[string, *oidc.IDTokenVerifier]{
-			MaximumSize: maxIssuers, ExpiryCalculator: otter.ExpiryWriting[string, *oidc.IDTokenVerifier](issuerKeysSpan),
-		}),
-		paces: otter.Must(&otter.Options[string, *rate.Limiter]{MaximumSize: maxIssuers}),
-		verified: otter.Must(&otter.Options[string, verifiedToken]{
-			MaximumSize: maxVerifiedTokens, ExpiryCalculator: otter.ExpiryWriting[string, verifiedToken](issuerKeysSpan),
-		}),
+		ring:     ring,
+		issuers:  otter.Must(&otter.Options[string, issuerKeys]{MaximumSize: maxIssuers}),
+		paces:    otter.Must(&otter.Options[string, *rate.Limiter]{MaximumSize: maxIssuers}),
+		verified: otter.Must(&otter.Options[string, verifiedToken]{MaximumSize: maxVerifiedTokens}),
 	}
 }
 
@@ -127,7 +129,8 @@ func (c *Checker) Check(ctx context.Context, user, token string) (Identity, erro
 	}
 	key := digest(KindTrust, token)
 	known, seen := c.verified.GetIfPresent(key)
-	if !seen {
+	if !seen || time.Since(known.checked) > issuerKeysSpan {
+		seen, known.checked = false, time.Now()
 		known.claims = unverifiedClaims(token)
 	}
 	// The record is looked up first and every time, so that a stranger cannot make us call an
@@ -182,7 +185,10 @@ func (c *Checker) trustFor(token claims) *Credential {
 
 // verify checks a token's signature and times, and returns when it expires.
 func (c *Checker) verify(ctx context.Context, issuer, token string) (time.Time, error) {
-	verifier, err := c.issuers.Get(ctx, issuer, otter.LoaderFunc[string, *oidc.IDTokenVerifier](c.discover))
+	if keys, ok := c.issuers.GetIfPresent(issuer); ok && time.Since(keys.read) > issuerKeysSpan {
+		c.issuers.Invalidate(issuer)
+	}
+	verifier, err := c.issuers.Get(ctx, issuer, otter.LoaderFunc[string, issuerKeys](c.discover))
 	if err != nil {
 		return time.Time{}, errors.New("the token's issuer cannot be reached; try again shortly")
 	}
@@ -195,7 +201,7 @@ func (c *Checker) verify(ctx context.Context, issuer, token string) (time.Time, 
 	return verified.Expiry, nil
 }
 
-func (c *Checker) discover(ctx context.Context, issuer string) (*oidc.IDTokenVerifier, error) {
+func (c *Checker) discover(ctx context.Context, issuer string) (issuerKeys, error) {
 	pace, _ := c.paces.SetIfAbsent(issuer, rate.NewLimiter(rate.Every(issuerInterval), issuerBurst))
 	paced := pacedTransport{pace}
 	ctx = oidc.ClientContext(context.WithoutCancel(ctx), &http.Client{Timeout: issuerTimeout, Transport: paced})
@@ -203,10 +209,10 @@ func (c *Checker) discover(ctx context.Context, issuer string) (*oidc.IDTokenVer
 	if err != nil {
 		// The error quotes the issuer's answer, which is not for a stranger to see.
 		slog.Warn("cannot reach a trusted issuer", "issuer", issuer, "error", fmt.Sprintf("%.300v", err))
-		return nil, err
+		return issuerKeys{}, err
 	}
 	// The audience has already selected the Trust.
-	return provider.Verifier(&oidc.Config{SkipClientIDCheck: true, Now: clock.Now}), nil
+	return issuerKeys{provider.Verifier(&oidc.Config{SkipClientIDCheck: true, Now: clock.Now}), time.Now()}, nil
 }
 
 // pacedTransport spaces out the calls to an issuer. Every forged token has its keys read again, so
