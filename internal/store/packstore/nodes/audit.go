@@ -96,6 +96,7 @@ func (d *Disk) audit() error {
 	}
 	if a.marked > 0 {
 		slog.Error("some packs' files are missing or cut short; they will be fetched from other nodes", "packs", a.marked)
+		d.scrubSoon() // Others may have kept their length, and lost their contents.
 	}
 	if a.found == d.fingerprint {
 		return nil

@@ -269,17 +269,15 @@ func TestNoHarmToPebblesOwnFilesCostsALoneNodeAPack(t *testing.T) {
 			t.Run(pattern+name, func(t *testing.T) {
 				c, data := start(t, "a", 1), storetest.Random(1000)
 				n := c.Nodes[0]
-				// Some entries end up in tables, some in the log, and one is of a pack that has moved.
-				n.Disk.StopTasks()
+				// Each start moves the entries from Pebble's log to a table, and the first pack moves to another segment.
 				kept := mostlyDeleted(t, c.Packs, data, 10)
-				n.Disk.DB().Flush()
-				for round := range 3 {
-					kept = append(kept, storetest.Put(t, c.Packs, data))
-					if err := n.Disk.Reclaim(t.Context()); err != nil {
+				for range 2 {
+					n.Stop()
+					n.Start()
+					kept = append(kept, storetest.Put(t, n.Packs, data))
+					n.Disk.StopTasks()
+					if err := errors.Join(n.Disk.Salvage(t.Context()), n.Disk.Reclaim(t.Context())); err != nil {
 						t.Fatal(err)
-					}
-					if round == 0 {
-						n.Disk.DB().Flush()
 					}
 				}
 				n.Stop()
