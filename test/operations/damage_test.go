@@ -117,7 +117,8 @@ func TestANewNodeIsNotGivenADamagedRowOfTheCatalog(t *testing.T) {
 	s := open(t, "--drain=0s")
 	author, sound := gittest.New(t), []byte(`{"id":1,"name":"demo"`)
 	tips := map[string]string{"refs/heads/main": s.pushNewCommit(author, 0, "refs/heads/main")}
-	_, path, _ := s.leaderHolding(0, sound)
+	s.coppice("repo", "create", "later") // etcd reads its latest writes from memory.
+	_, path, _ := s.leaderHolding(0, []byte(`"name":"later"`))
 	grouptest.Find(t, path, sound)([]byte(`{"id":3`))
 
 	s.add("--roles=gateway")
