@@ -7,8 +7,9 @@ its author's. `fsck` passed, and whoever had the branch was sent packs of trunk 
 order. The branch's surviving roots still said what they covered of the old one. Nothing checked covers.
 
 **Fix.** A line notes how far it has been mended. A fetch ignores what a have covers of that, while the have rests on a
-lost pack. Before its swap, a mend checks what every root that rests on it needs and covers, against the new pack, and
-refuses if that is untrue. `fsck` makes the same check. A mend refuses to drop a claim of trunk's own.
+lost pack. Before its swap, a mend checks what every root that rests on it needs and covers, and the objects that it
+uses, against the new pack, and refuses if that is untrue. `fsck` now checks covers too. A mend refuses to drop a claim
+of trunk's own.
 
 **Cost.** Such a branch must be deleted and pushed again. A mend reads its borrowers a third time, and `fsck` looks up
 the parents of roots that rest on mended positions.

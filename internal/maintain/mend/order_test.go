@@ -173,6 +173,38 @@ func TestABranchThatTheCloneLackedMisleadsNoFetch(t *testing.T) {
 	}
 }
 
+// Topic begins at y, and its surviving commit uses a blob of b, which it needs and does not reach.
+//
+//	pushed   a b y m z n
+//	mended   a z y b m n
+func TestABranchStaysInDoubtIfABlobThatItUsesHasMoved(t *testing.T) {
+	t.Parallel()
+	eitherWay(t, "found", func(w *world, found bool) {
+		a, lent := w.tips[trunk], pushtest.Files{"lent": "text"}
+		b, y := w.client.Commit(lent, a), w.commit(a)
+		w.push(trunk, b)
+		w.push(trunk, w.commit(y, b))
+		w.push(trunk, w.commit(w.commit(a), w.tips[trunk]))
+		w.pushOnto(topic, w.commit(y), y)
+		w.pushOnto(topic, w.client.Commit(lent, w.tips[topic]), w.tips[topic], b)
+
+		bringBack := w.loseForNow(w.Record(topic).Line.Packs[0])
+		w.lose(w.Record(trunk).Line.Packs[1:]...)
+		if err := w.mendThrough(w.Gateway(w.Refs, w.Packs), trunk, w.tips[trunk]); err != nil {
+			w.t.Fatal(err)
+		}
+		if found {
+			bringBack()
+		}
+		if err := w.mend(); !errors.Is(err, mend.ErrCannot) {
+			w.t.Errorf("mending the branch gave %v", err)
+		}
+		if served := w.expectClosedFetch(w.Gateway(w.Refs, w.Packs), topic, ""); served != found {
+			w.t.Errorf("whether the branch is served: %v", served)
+		}
+	})
+}
+
 // Trunk has two gaps. The side commit s2 survives, and only the lost s1 tells why it covers position 3.
 //
 //	pushed   a (b c x y m) n (s1 o) s2 p     s1 is a child of c

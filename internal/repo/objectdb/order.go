@@ -132,6 +132,63 @@ func (r Root) checkCovers(ctx context.Context, l *Line, parents []Root) error {
 	return nil
 }
 
+// checkUses fails with ErrReordered if the root's entries link to, or have a delta against, an object beyond what it
+// needs. That can be only where it needs more of a mended base than it covers.
+func (r Root) checkUses(ctx context.Context) error {
+	scope, err := r.Closure(ctx)
+	surplus := func(span Span) bool { return r.Covers.At(span.Line.ID) < span.Last && span.Last < span.Line.Mended }
+	if err != nil || !slices.ContainsFunc(scope[1:], surplus) || r.Line.reader.SkipLost && scope.Intact() != nil {
+		return err
+	}
+	use := func(id object.ID) error {
+		if id.IsZero() {
+			return nil
+		}
+		if _, found, err := scope.FindEntry(ctx, id); found || err != nil {
+			return err
+		}
+		return fmt.Errorf("%w: %s is beyond what it needs", ErrReordered, id)
+	}
+	p, err := r.Line.Pack(ctx, r.Line.PackAt(r.Position))
+	if err != nil {
+		return err
+	}
+	extent, err := p.Extent(ctx, r.Position-1, r.Position)
+	if err != nil {
+		return err
+	}
+	for e, err := range p.Entries(ctx, extent) {
+		if err == nil {
+			err = Entry{e, r.Line, p}.eachUse(ctx, use)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return use(r.Tree)
+}
+
+// eachUse visits the base of the entry's delta, which is zero if it has none, and then all that it links to if it is a tree.
+func (e Entry) eachUse(ctx context.Context, use func(object.ID) error) error {
+	base, err := e.Base(ctx)
+	if err == nil {
+		err = use(base)
+	}
+	if err != nil || e.Type != object.TypeTree {
+		return err
+	}
+	tree, err := e.Object(ctx)
+	if err != nil {
+		return err
+	}
+	return object.Added(tree.Data, nil, func(link object.TreeEntry, _ []object.TreeEntry) error {
+		if link.Mode.Type() == object.TypeCommit {
+			return nil // a submodule
+		}
+		return use(link.ID)
+	})
+}
+
 // AsRoot returns what a record says of its tip, in the form of a root that has the tip as its parent.
 func (l *Line) AsRoot(tip object.ID) Root {
 	if tip.IsZero() { // The line has been cut.
@@ -173,6 +230,9 @@ func (l *Line) checkOrder(ctx context.Context, after line.Position, tip object.I
 			return nil // All the rest is checked when that pack is back.
 		} else if err == nil {
 			err = root.CheckOrder(ctx)
+		}
+		if err == nil {
+			err = root.checkUses(ctx)
 		}
 		if err != nil && !errors.Is(err, line.ErrLost) {
 			return err
