@@ -22,14 +22,17 @@ func (g *game) excuse(s step, owned, before set, r pair[result]) string {
 	if g.skew != 0 && s.has("--shallow-exclude") && g.excludedByDate(s, before, shallow, r) {
 		return "misjudged --shallow-exclude because of wrong dates"
 	}
+	// The stock twin dies before it updates any ref, so it cannot show a ref that the client itself rejects.
+	served := r.coppice.ok() || r.coppice.code == 1 && r.coppice.rejections() > 0 && !mentions(r.coppice.stderr, "fatal:", "error:")
+	if strings.Contains(r.stock.stderr, "error in object: unshallow") && served {
+		return "unshallowed a commit that the client lacks"
+	}
 	if !r.coppice.ok() && r.coppice.code != r.stock.code {
 		return ""
 	}
 	onlyCoppice, onlyStock := shallow.coppice.without(shallow.stock), shallow.stock.without(shallow.coppice)
 	isReached := func(id string) bool { return g.reached[id] }
 	switch {
-	case strings.Contains(r.stock.stderr, "error in object: unshallow") && r.coppice.ok():
-		return "unshallowed a commit that the client lacks"
 	case strings.Contains(r.stock.stderr, "did not send all necessary objects") && r.coppice.ok() &&
 		strings.Contains(g.coppice.gitFile(s.clone, "config"), "promisor"):
 		// It takes a partial clone to own every file of the commits that it has.
