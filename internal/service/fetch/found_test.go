@@ -20,6 +20,7 @@ import (
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // agents is a prefix that the world's listings leave out, as a large repository's do.
@@ -106,11 +107,12 @@ func TestPartialCloneOfACrowdedRepositoryFindsTheFilesOfAQuietSharedBranch(t *te
 	w.crowd()
 	tip := w.commit(quiet, pushtest.Files{"file": "quiet"}, base)
 	w.share(quiet)
-	for i := range index.MaxMembers { // Other lines are shared, and push its name out of the index.
-		later := refdb.SharedNameEntry(w.Record(quiet))
-		later.Member, later.Stamp = fmt.Sprint(i), later.Stamp.Add(time.Second)
-		must(0, w.Index.Put(t.Context(), later))
+	// Other lines are shared, and push its name out of the index.
+	others := slices.Repeat([]index.Entry{refdb.SharedNameEntry(w.Record(quiet))}, index.MaxMembers)
+	for i := range others {
+		others[i].Member, others[i].Stamp = fmt.Sprint(i), others[i].Stamp.Add(time.Second)
 	}
+	must(0, w.Index.Put(t.Context(), others...))
 	for _, asker := range []admit.Caller{{Credential: "old", User: "other"}, {Credential: "renewed", User: "ci"}} {
 		c := w.newClone()
 		c.filter, w.caller = "blob:none", admit.Caller{Credential: "old", User: "ci"}
@@ -120,23 +122,37 @@ func TestPartialCloneOfACrowdedRepositoryFindsTheFilesOfAQuietSharedBranch(t *te
 	}
 }
 
-func TestPartialCloneOfACrowdedRepositoryFindsWhatADeletedTopicLeftToAnotherBranch(t *testing.T) {
+// cloneOfAnOrphanedStack returns a partial clone of a branch whose files it was denied as those of a shared topic,
+// which has since been reclaimed.
+func cloneOfAnOrphanedStack(t *testing.T, filter string) (c *clone, trees []object.ID) {
 	const stacked = agents + "stacked"
+	w := newWorld(t, 0)
+	base := w.edit(trunk, "README", 0)
+	w.crowd()
+	tip := w.commit(topic, pushtest.Files{"dir/mine": "1"}, base)
+	w.commit(stacked, pushtest.Files{"more": "1"}, tip) // It copies the topic, which is small.
+	w.share(topic)
+	c = w.newClone()
+	c.filter = filter
+	c.fetchRefs(topic)
+	w.push(topic, object.ID{})
+	w.reclaim(topic)
+	c.fetchRefs(stacked)
+	return c, []object.ID{w.treeOf(w.tips[stacked]), w.treeOf(tip)}
+}
+
+func TestPartialCloneOfACrowdedRepositoryFindsWhatADeletedTopicLeftToAnotherBranch(t *testing.T) {
 	for _, filter := range []string{"blob:none", "tree:0"} {
-		w := newWorld(t, 0)
-		base := w.edit(trunk, "README", 0)
-		w.crowd()
-		tip := w.commit(topic, pushtest.Files{"dir/mine": "1"}, base)
-		w.commit(stacked, pushtest.Files{"more": "1"}, tip) // It copies the topic, which is small.
-		w.share(topic)
-		c := w.newClone()
-		c.filter = filter
-		c.fetchRefs(topic)
-		w.push(topic, object.ID{})
-		w.reclaim(topic)
-		c.fetchRefs(stacked)
-		c.fill(w.treeOf(w.tips[stacked]), w.treeOf(tip))
+		c, trees := cloneOfAnOrphanedStack(t, filter)
+		c.fill(trees...)
 	}
+}
+
+func TestPartialCloneAmongACrowdFindsItsFilesUnderNewNames(t *testing.T) {
+	knownbug.Expect(t, "clone-under-new-names", "is not in the index of commits")
+	c, trees := cloneOfAnOrphanedStack(t, "blob:none")
+	c.caller = admit.Caller{Credential: "renewed", User: "renamed"}
+	c.fill(trees...)
 }
 
 func TestUnlistedCommitIsFoundThoughItsIndexEntryIsLost(t *testing.T) {
@@ -222,6 +238,29 @@ func TestDeepeningLeavesTheBoundaryOfADeletedBranch(t *testing.T) {
 	}
 }
 
+// deepenAnOrphanedStack has a shallow clone of a branch, which was stacked on one that is gone, deepen by way of trunk.
+func deepenAnOrphanedStack(t *testing.T, stacked string, crowded, sameCaller bool) {
+	w := newWorld(t, 0)
+	base := w.edit(trunk, "README", 0)
+	if crowded {
+		w.crowd()
+	}
+	w.push(topic, base, base)
+	next, edge := w.edit(topic, "notes", 0), w.edit(topic, "notes", 1)
+	w.share(topic)
+	w.commit(stacked, pushtest.Files{"more": "1"}, edge)
+	w.push(topic, object.ID{})
+	c := w.newClone()
+	c.fetch(protocol.FetchRequest{Wants: w.listed(stacked), Depth: 2})
+	if !sameCaller {
+		w.caller = admit.Caller{Credential: "renewed", User: "renamed"}
+	}
+	c.fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: 1, DeepenRelative: true})
+	if c.shallow[edge] || !c.shallow[next] {
+		t.Error("the branch was not deepened")
+	}
+}
+
 func TestDeepeningMovesTheBoundaryOfABranchThatWasStackedOnADeletedOne(t *testing.T) {
 	for name, test := range map[string]struct {
 		stacked             string
@@ -231,28 +270,13 @@ func TestDeepeningMovesTheBoundaryOfABranchThatWasStackedOnADeletedOne(t *testin
 		"listed, behind a crowd":      {stacked: "refs/heads/stacked", crowded: true},
 		"the caller's, among a crowd": {stacked: agents + "stacked", crowded: true, sameCaller: true},
 	} {
-		t.Run(name, func(t *testing.T) {
-			w := newWorld(t, 0)
-			base := w.edit(trunk, "README", 0)
-			if test.crowded {
-				w.crowd()
-			}
-			w.push(topic, base, base)
-			next, edge := w.edit(topic, "notes", 0), w.edit(topic, "notes", 1)
-			w.share(topic)
-			w.commit(test.stacked, pushtest.Files{"more": "1"}, edge)
-			w.push(topic, object.ID{})
-			c := w.newClone()
-			c.fetch(protocol.FetchRequest{Wants: w.listed(test.stacked), Depth: 2})
-			if !test.sameCaller {
-				w.caller.Credential = "another"
-			}
-			c.fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: 1, DeepenRelative: true})
-			if c.shallow[edge] || !c.shallow[next] {
-				t.Error("it was not deepened")
-			}
-		})
+		t.Run(name, func(t *testing.T) { deepenAnOrphanedStack(t, test.stacked, test.crowded, test.sameCaller) })
 	}
+}
+
+func TestShallowCloneAmongACrowdIsDeepenedUnderNewNames(t *testing.T) {
+	knownbug.Expect(t, "clone-under-new-names", "was not deepened")
+	deepenAnOrphanedStack(t, agents+"stacked", true, false)
 }
 
 func TestExclusionsCostOneReadHoweverOftenTheyAreRepeated(t *testing.T) {
