@@ -19,6 +19,8 @@ const (
 	// until maxSkip has passed.
 	probeInterval = 50 * time.Millisecond
 	maxSkip       = 5 * time.Minute
+	// A listing gives up on a shard that is down at downProbes probes in a row. Overloaded nodes often miss one.
+	downProbes = 10
 )
 
 // tips reads the tips of refs, and gives an Err to those that cannot be read. A shard that is only slow is
@@ -68,12 +70,16 @@ func (v *Views) tips(ctx context.Context, repo cluster.RepoID, refs []string) ([
 	return tips, ctx.Err()
 }
 
-// whileUp returns a context that ends, once timeouts.Listing has passed, as soon as the shard of one of some refs is down.
+// whileUp returns a context that ends, once timeouts.Listing has passed, if the shard of one of some refs stays down.
 func (v *Views) whileUp(ctx context.Context, repo cluster.RepoID, refs []string) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	down := func(ref string) bool { return v.isDown(shardOf(v.catalog.State(), repo, ref)) }
 	watch := time.AfterFunc(timeouts.Listing, func() {
-		for !slices.ContainsFunc(refs, down) && wait.For(ctx, probeInterval) {
+		for inARow := 0; inARow < downProbes && wait.For(ctx, probeInterval); {
+			inARow++
+			if !slices.ContainsFunc(refs, down) {
+				inARow = 0
+			}
 		}
 		cancel()
 	})

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/timeouts"
@@ -146,6 +147,15 @@ func TestASlowMachineChangesNothingThatIsAdvertised(t *testing.T) {
 		w.wantHave(slow, alice, 42, true)
 
 		w.fail("refs/heads/others/2")
+		w.wantPush(slow, alice, "main", "others/1")
+	})
+}
+
+func TestASlowShardThatSeemsDownNowAndThenIsWaitedFor(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		alice, slow := w.user("alice"), w.distantGateway(4*timeouts.Listing, 0)
+		slow.isDown = func(cluster.ShardID) bool { return time.Now().UnixMilli()%400 < 300 }
+		slow.Use(alice, []string{"refs/heads/others/1"}).Save()
 		w.wantPush(slow, alice, "main", "others/1")
 	})
 }
