@@ -5,7 +5,7 @@ first and served the old tip. The two sound members then joined it and gave up t
 
 **Cause.** The rejoin waited for the voters that the reports named, and the only report was the old disk's own.
 
-**Fix.** If the known voters are fewer than the plan has, every planned node and learner must report too (`Plan.witnesses`),
+**Fix.** If the known voters are fewer than the plan has, every planned node and learner must report too (`Reports.witnesses`),
 and `Stuck` goes by the same list. To ask this only of a minority of the plan is not enough: of three voters that grow to
 five, two can be old and the third cut off throughout.
 
