@@ -64,32 +64,61 @@ var errLandedConflict = &push.Refusal{Reason: push.Conflict, Message: "commits u
 // withOvertaken adds to a base what a landed commit still brings to the change.
 //
 // The author has merged the branch, which had the queue's copy of that commit. Git did not know that the one stood for the
-// other, so it brought back whatever the branch had undone since. That is not the change's own work, and must not land
-// again. But where the two disagreed the author had to choose, and what was chosen is the change's own.
+// other, so it brought back whatever the branch had undone by then. That is not the change's own work, and must not land
+// again. But where the two disagreed the author had to choose, and what was chosen is the change's own. And Git did follow
+// what the branch undid between two of the author's merges, so each merge is repeated in turn.
 func (l *landing) withOvertaken(ctx context.Context, base, id, checkedOut object.ID) (object.ID, error) {
 	landed, err := l.commit(ctx, id)
 	if err != nil {
 		return base, err
 	}
-	forks, err := l.forks(ctx, landed)
-	if err != nil {
-		return base, err
+	var forks, versions []object.ID
+	seen := map[object.ID]bool{}
+	for _, pushed := range append([]commit{landed}, l.mergesSince(id)...) {
+		if forks, err = l.addForks(ctx, forks, pushed, seen); err != nil {
+			return base, err
+		}
+		version, err := l.baseTree(ctx, forks, checkedOut)
+		if err != nil {
+			return base, err
+		}
+		versions = append(versions, version)
 	}
-	fork, err := l.baseTree(ctx, forks, checkedOut)
-	if err != nil {
-		return base, err
+	versions = append(versions, base)
+	tree := landed.Tree
+	for i := 1; i < len(versions) && err == nil; i++ {
+		var conflicts []merge.Conflict
+		if tree, conflicts, err = merge.TreesFavouringOurs(ctx, l, versions[i-1], versions[i], tree, checkedOut); len(conflicts) > 0 {
+			err = errLandedConflict
+		}
 	}
-	base, conflicts, err := merge.TreesFavouringOurs(ctx, l, fork, base, landed.Tree, checkedOut)
-	if len(conflicts) > 0 {
-		return base, errLandedConflict
-	}
-	return base, err
+	return tree, err
 }
 
-// forks returns the latest ancestors of a pushed commit that the branch has as themselves. Unlike mergeBases,
-// it walks none of the branch's own history.
-func (l *landing) forks(ctx context.Context, from commit) (forks []object.ID, err error) {
-	seen := map[object.ID]bool{}
+// mergesSince returns the merges on one path from a landed commit to the change's tip, oldest first.
+func (l *landing) mergesSince(landed object.ID) (merges []commit) {
+	descends := map[object.ID]bool{landed: true}
+	onPath := func(id object.ID) bool { return descends[id] }
+	for _, pushed := range l.todo {
+		descends[pushed.id] = slices.ContainsFunc(pushed.Parents, onPath)
+	}
+	next := l.last().id
+	for _, pushed := range slices.Backward(l.todo) {
+		if pushed.id != next {
+			continue
+		}
+		if len(pushed.Parents) > 1 {
+			merges = append(merges, pushed)
+		}
+		next = pushed.Parents[slices.IndexFunc(pushed.Parents, onPath)]
+	}
+	slices.Reverse(merges)
+	return merges
+}
+
+// addForks adds the latest ancestors of a pushed commit that the branch has as themselves, and passes over those that it
+// has seen. Unlike mergeBases, it walks none of the branch's own history.
+func (l *landing) addForks(ctx context.Context, forks []object.ID, from commit, seen map[object.ID]bool) (_ []object.ID, err error) {
 	for stack := slices.Clone(from.Parents); len(stack) > 0 && err == nil; {
 		id := stack[len(stack)-1]
 		stack = stack[:len(stack)-1]
