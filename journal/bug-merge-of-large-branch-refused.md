@@ -10,8 +10,11 @@ merged, and a push may write only 160 MiB more than it earns.
 borrows the old one and the lender. If that would copy as much, the first plan stands. Trunk runs out of bases after 32
 such merges, and its copies are then not charged. To charge for no copy at all would let any tiny push store gigabytes.
 
+At first only the plans of shared lines stopped so. But a few such merges take a line past its usual bound on bases, and the new line
+that a force-push or a recovery calls for then copied all the lines before it, and was refused. Now any plan stops, and takes more bases.
+
 **Cost.** Each such merge gives the ref two more bases. Whoever may push to a trunk that is out of bases can make it
 copy a branch of any size.
 
-**Test.** `TestTrunkCanMergeAnyNumberOfLargeBranches` and `TestASharedBranchCanMergeATrunkThatWasForced` in
-`internal/service/push`.
+**Test.** `TestTrunkCanMergeAnyNumberOfLargeBranches`, `TestASharedBranchCanMergeATrunkThatWasForced` and
+`TestABranchThatHasMergedLargeOnesCanStillTakeANewLine` in `internal/service/push`.

@@ -27,7 +27,7 @@ var (
 	spareBases    = limit.Of(57, 2)
 	hugeLineBytes = limit.Of[int64](64<<20, 8<<10)
 
-	// A ref leaves its shared line rather than copy muchCopyBytes, which is most of what a push may write. Each root counts
+	// A plan tries another approach rather than copy muchCopyBytes, which is most of what a push may write. Each root counts
 	// for at least minRootBytes, since it takes work too.
 	muchCopyBytes = limit.Of[int64](128<<20, 16<<10)
 	minRootBytes  = limit.Of[int64](4<<10, 0)
@@ -173,7 +173,7 @@ func (pl *plan) maxBases(from *line.Line, upTo line.Position) int {
 	if !pl.trunk && !pl.line.Shared() {
 		bound, spare = maxPrivateBases, spare || from.Ref == pl.push.Repo.Trunk // whatever bases trunk has
 	}
-	if spare || pl.wary && !pl.line.Shared() { // The second is a new line, which is there to spare a large copy.
+	if spare || pl.spare {
 		return bound + spareBases
 	}
 	return bound

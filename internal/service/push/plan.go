@@ -34,18 +34,20 @@ type plan struct {
 	// wary ends the plan once the roots that it copies, which have rootBytes, pass muchCopyBytes.
 	wary      bool
 	rootBytes int64
+	// spare lets the line pass its bound on bases.
+	spare bool
 	// outOfBases says that the line is trunk's and has too little room for more bases, so that it has no choice but to copy.
 	outOfBases bool
 }
 
-// An approach is one way to plan the fast-forward of a shared line. Such a line must copy what it merges from any other
-// that is not of a lower rank, and that may be more than a push can write. A new line has no rank yet, so it can
-// borrow both. But each such move costs two bases.
+// An approach is one way to plan a change. A line copies what it may not borrow, and that may be more than a push can write.
+// It then takes spare bases. A shared line cannot borrow from any other that is not of a lower rank, so its ref must first
+// move to a new line, which has no rank yet. Each such move costs two bases.
 type approach int
 
 const (
 	copyLittle approach = iota
-	moveToNewLine
+	borrowMore
 	copyAll
 )
 
@@ -72,10 +74,8 @@ func (g *graph) planBy(ctx context.Context, u *update, how approach) (*plan, err
 	if pl.line, err = pl.chooseLine(ctx, tip, u); err != nil {
 		return nil, err
 	}
-	if pl.line.Shared() {
-		if err := pl.take(ctx, how, u); err != nil {
-			return nil, err
-		}
+	if err := pl.take(ctx, how, u); err != nil {
+		return nil, err
 	}
 	if err := pl.order(ctx, tip); err != nil {
 		return nil, err
@@ -89,11 +89,12 @@ func (g *graph) planBy(ctx context.Context, u *update, how approach) (*plan, err
 	return pl, err
 }
 
-// take readies the plan of a shared line's fast-forward for an approach.
+// take readies the plan for an approach.
 func (pl *plan) take(ctx context.Context, how approach, u *update) error {
 	pl.wary = how != copyAll
-	pl.outOfBases = pl.trunk && how == copyAll && len(pl.line.Bases) > spareBases
-	if how != moveToNewLine {
+	pl.spare = how == borrowMore || how == copyAll && !pl.line.Shared()
+	pl.outOfBases = pl.trunk && how == copyAll && u.current.Exists() && len(u.current.Line.Bases) > spareBases
+	if how != borrowMore || !pl.line.Shared() {
 		return nil
 	}
 	pl.line = line.New(u.Ref)

@@ -251,6 +251,7 @@ func TestAPushReadsNoBranchesThatItDoesNotBuildOn(t *testing.T) {
 // too much to copy.
 func withLittleToWrite(t *testing.T, c *Cluster) (mustPush func(ref string, to object.ID, pack []byte) *line.Line) {
 	shrink(t, push.MaxCopyBytes, 1<<10)
+	shrink(t, push.HugeLineBytes, 64<<10)
 	shrink(t, push.MuchCopyBytes, 128<<10)
 	limits := budget.Push
 	limits.WrittenBytes = 160 << 10
@@ -293,6 +294,38 @@ func TestTrunkCanMergeAnyNumberOfLargeBranches(t *testing.T) {
 	next := edits(git, tip, "mine", 1)
 	if l := mustPush(topic, next, git.Pack(next, tip)); l.Len() != 1 {
 		t.Errorf("a branch of trunk has %d positions", l.Len())
+	}
+}
+
+// Each merge leaves a line behind that is small enough to copy, though all of them together are not.
+func TestABranchThatHasMergedLargeOnesCanStillTakeANewLine(t *testing.T) {
+	for _, test := range []struct {
+		ref    string
+		merges int
+	}{{Trunk, 8}, {Trunk, 33}, {topic, 20}} {
+		c, git, tip := start(t)
+		mustPush := withLittleToWrite(t, c)
+		extend := func(files Files) {
+			next := git.Commit(files, tip)
+			mustPush(test.ref, next, git.Pack(next, tip))
+			tip = next
+		}
+		for i := range test.merges {
+			extend(Files{"work": noise(byte(100+i), 50<<10)})
+			side := git.Commit(Files{"asset": noise(byte(i), largeBytes)}, tip)
+			mustPush(fmt.Sprint(topic, i), side, git.Pack(side, tip))
+			if _, err := c.Store.RefDB.Share(t.Context(), c.Repo.ID, c.Record(test.ref).Line.Name); err != nil {
+				t.Fatal(err)
+			}
+			tip = git.Commit(Files{"asset": noise(byte(i), largeBytes)}, tip, side)
+			mustPush(test.ref, tip, git.PackOf(tip))
+		}
+		mistake := edits(git, tip, "secret", 1)
+		mustPush(test.ref, mistake, git.Pack(mistake, tip))
+		extend(Files{"forced": "1"})
+		c.Recover()
+		extend(Files{"recovered": "1"})
+		c.Check(git, test.ref)
 	}
 }
 
