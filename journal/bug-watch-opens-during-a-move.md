@@ -7,10 +7,12 @@ no error.
 destination after, the arrival was behind the cursor, and so were the changes that followed it.
 
 **Fix.** A mark comes with the number of the shard's slots and the sum of their generations, which change if a slot
-comes or goes. A watch takes marks until two rounds agree and account for every slot.
+comes or goes. A watch takes marks until two rounds agree and account for every slot. That was not enough on a node
+which had not heard of a shard that slots had since left: the watch later gave that shard's old changes as new. So a
+table also records the newest shard that it has traded with, and the node must have heard of that.
 
 **Cost.** One more round trip to open a watch with no cursor. If slots keep moving for 32 rounds, the opening fails as
-unavailable. The reply has two new fields.
+unavailable. The reply has three new fields, and a shard's table has one.
 
 **Test.** `TestAWatchThatOpensWhileSlotsMoveSkipsNoChange` and `TestAWatchDoesNotOpenOnANodeThatHasNotHeardOfAShard` in
 `internal/store/refstore/shards/watch/watch_test.go`.

@@ -1,7 +1,6 @@
 package proto
 
 import (
-	"encoding/binary"
 	"math/bits"
 
 	"coppice.dev/coppice/internal/cluster"
@@ -92,6 +91,8 @@ type Table struct {
 	Slots [cluster.Slots]SlotRow
 	// RecoveryEpoch rises each time that an operator recovers the shard from a minority.
 	RecoveryEpoch uint64
+	// NewestPeer is the highest Peer that a row has ever had.
+	NewestPeer cluster.ShardID
 
 	// Rev is the revision that wrote it, and the rest is derived from Slots.
 	Rev     int64
@@ -107,9 +108,8 @@ func (t *Table) Encode() []byte {
 	for _, s := range &t.Slots {
 		s.write(&w)
 	}
-	if t.RecoveryEpoch > 0 {
-		w.Uint(t.RecoveryEpoch)
-	}
+	w.Uint(t.RecoveryEpoch)
+	w.Uint(uint64(t.NewestPeer))
 	return w
 }
 
@@ -131,7 +131,7 @@ func DecodeTable(b []byte) (*Table, error) {
 		t.Slots[slot], t.Highest = s, t.Highest.Max(s.Watermark)
 	}
 	t.Owned = t.With(Owned)
-	t.RecoveryEpoch, _ = binary.Uvarint(r.Rest())
+	t.RecoveryEpoch, t.NewestPeer = r.Uint(), cluster.ShardID(r.Uint())
 	return t, r.Err()
 }
 

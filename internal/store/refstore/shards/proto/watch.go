@@ -62,11 +62,12 @@ type WatchReply struct {
 type Holding struct {
 	Slots       int
 	Generations uint64
+	NewestPeer  cluster.ShardID
 }
 
 // Holding sums up the table.
 func (t *Table) Holding() Holding {
-	h := Holding{Slots: t.Owned.Len()}
+	h := Holding{Slots: t.Owned.Len(), NewestPeer: t.NewestPeer}
 	for _, s := range &t.Slots {
 		h.Generations += uint64(s.Generation)
 	}
@@ -87,4 +88,5 @@ func (p *WatchReply) Fields(c *message.Codec) {
 	message.Int(c, 6, &p.Writer)
 	message.Int(c, 7, &p.Holding.Slots)
 	message.Int(c, 8, &p.Holding.Generations)
+	message.Int(c, 9, &p.Holding.NewestPeer)
 }

@@ -65,7 +65,10 @@ func (r *replica) editTable(ctx context.Context, edit func(snapshot, *tableEdit)
 		if err != nil || e.slots == before.Table.Slots && e.recoveryEpoch == before.Table.RecoveryEpoch && len(e.ops) == 0 {
 			return before, err
 		}
-		after := &proto.Table{Slots: e.slots, RecoveryEpoch: e.recoveryEpoch}
+		after := &proto.Table{Slots: e.slots, RecoveryEpoch: e.recoveryEpoch, NewestPeer: before.Table.NewestPeer}
+		for _, s := range &after.Slots {
+			after.NewestPeer = max(after.NewestPeer, s.Peer)
+		}
 		conditions := append(e.conditions, unchanged(proto.TableKey, before.Table.Rev))
 		rev, err := r.write(conditions, append(e.ops, putTable(after))...)
 		if err == nil {

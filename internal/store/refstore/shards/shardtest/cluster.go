@@ -55,7 +55,7 @@ func Start[H Host](
 		for _, n := range r.Groups[id].Nodes {
 			state.Nodes[n.ID], shard.Members = cluster.Node{ID: n.ID, Addr: n.Addr}, append(shard.Members, n.ID)
 		}
-		state.Shards[id] = shard
+		state.Shards[id], state.LastShard = shard, id
 	}
 	for slot := range state.Owners {
 		state.Owners[slot] = cluster.ShardID(1 + slot%owning)

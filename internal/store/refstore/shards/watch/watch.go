@@ -84,16 +84,13 @@ func (w *watch) begin(ctx context.Context, from refstore.Cursor) (err error) {
 	}
 	var last map[cluster.ShardID]proto.Holding
 	for tries := range maxOpeningRounds {
-		now, err := w.markPresent(ctx)
+		state := w.pool.Catalog.State()
+		now, err := w.markPresent(ctx, state)
 		if err != nil {
 			return err
 		}
-		slots := 0
-		for _, holding := range now {
-			slots += holding.Slots
-		}
 		switch {
-		case slots != cluster.Slots: // Some are between owners, or at a shard that this node has yet to hear of.
+		case !isWhole(now, state):
 			wait.For(ctx, time.Duration(tries+1)*openingPause)
 		case maps.Equal(now, last):
 			return nil
@@ -103,14 +100,27 @@ func (w *watch) begin(ctx context.Context, from refstore.Cursor) (err error) {
 	return fmt.Errorf("%w: slots are moving between shards", refstore.ErrUnavailable)
 }
 
+// isWhole reports whether every slot has an owner, and the node has heard of every shard that ever had one. A shard with no
+// place in the cursor is read from the start of its log.
+func isWhole(holdings map[cluster.ShardID]proto.Holding, state *cluster.State) bool {
+	slots := 0
+	for _, holding := range holdings {
+		if holding.NewestPeer > state.LastShard {
+			return false
+		}
+		slots += holding.Slots
+	}
+	return slots == cluster.Slots
+}
+
 // markPresent puts the cursor at the end of each shard's log, and returns what they hold there.
-func (w *watch) markPresent(ctx context.Context) (map[cluster.ShardID]proto.Holding, error) {
-	shards, holdings := w.pool.Catalog.State().Shards, map[cluster.ShardID]proto.Holding{}
+func (w *watch) markPresent(ctx context.Context, state *cluster.State) (map[cluster.ShardID]proto.Holding, error) {
+	holdings := map[cluster.ShardID]proto.Holding{}
 	w.cursor = cursor{}
-	for id := range shards {
+	for id := range state.Shards {
 		go w.poll(ctx, id, place{}, false)
 	}
-	for range shards {
+	for range state.Shards {
 		select {
 		case p := <-w.polled:
 			if p.err != nil {

@@ -164,21 +164,28 @@ func TestAWatchThatOpensWhileSlotsMoveSkipsNoChange(t *testing.T) {
 	}
 }
 
+// Once the node had heard, the watch would read that shard's log from the start, and give old changes as new.
 func TestAWatchDoesNotOpenOnANodeThatHasNotHeardOfAShard(t *testing.T) {
 	t.Parallel()
-	r := shardtest.Start(t, replica.NewServer, 2, 2, 1)
-	current, outdated := r.State(), *r.State()
-	outdated.Shards = map[cluster.ShardID]cluster.Shard{1: current.Shards[1]}
-	r.Current.Store(&outdated)
-	var calls atomic.Int32
-	r.MeddleWith(func(ctx context.Context, m rpc.Method, send shardtest.Sender) ([]byte, error) {
-		if m == proto.MethodWatch.Name && calls.Add(1) == 4 {
-			r.Current.Store(current)
-		}
-		return send(ctx)
-	})
-	startWatcher(t, r.NewClient(), shardtest.LoadRange, func() {})
-	if r.State() != current {
-		t.Error("it opened with half of the slots")
+	for name, active := range map[string][]cluster.ShardID{"that has slots": {1, 2}, "that slots have left": {1}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := shardtest.Start(t, replica.NewServer, 2, 2, 1)
+			r.Balance(active...)
+			current, outdated := r.State(), *r.State()
+			outdated.Shards, outdated.LastShard = map[cluster.ShardID]cluster.Shard{1: current.Shards[1]}, 1
+			r.Current.Store(&outdated)
+			var calls atomic.Int32
+			r.MeddleWith(func(ctx context.Context, m rpc.Method, send shardtest.Sender) ([]byte, error) {
+				if m == proto.MethodWatch.Name && calls.Add(1) == 4 {
+					r.Current.Store(current)
+				}
+				return send(ctx)
+			})
+			startWatcher(t, r.NewClient(), shardtest.LoadRange, func() {})
+			if r.State() != current {
+				t.Error("it opened without that shard")
+			}
+		})
 	}
 }
