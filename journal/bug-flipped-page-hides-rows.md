@@ -8,10 +8,12 @@ of its membership, etcd ended the process.
 
 **Fix.** Each write stores a tally of the rows' places, and each commit one of the members. Both are verified at a start
 and in a copy. A read of the log must find its changes without a gap. To put the membership in the digest did not help,
-since etcd panics first.
+since etcd panics first. The first fix stored no tally during a compaction, and each commit tallied whichever members it
+found, so it vouched for the loss of one. Now etcd resumes a compaction only beneath the wrapper, and a member counts
+until it is listed as removed.
 
-**Cost.** One more small write for each entry that changes something. There is no tally of places while a compaction is
-under way, so then only a digest shows such damage.
+**Cost.** One more small write for each entry that changes something.
 
-**Test.** `TestNoFlippedBitOfAPageHidesARow` and `TestAMemberThatHasLostSightOfAnotherIsCopiedAfresh` in
+**Test.** `TestNoFlippedBitOfAPageHidesARow`, `TestARowCannotBeLostUnseenDuringACompaction`,
+`TestAMemberThatHasLostSightOfAnotherIsCopiedAfresh` and `TestAMemberThatLosesSightOfOthersWhileItRunsIsCopiedAfresh` in
 `internal/cluster/etcdgroup/damage_test.go`.

@@ -92,6 +92,15 @@ func putting(key, value string) *pb.TxnRequest {
 	return &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: put}}}}
 }
 
+// puttingMany writes as many rows as etcd compacts at a time.
+func puttingMany() *pb.TxnRequest {
+	many := new(pb.TxnRequest)
+	for n := range 1000 {
+		many.Success = append(many.Success, putting(fmt.Sprint("filler-", n), "x").Success...)
+	}
+	return many
+}
+
 func deleting(key string) *pb.TxnRequest {
 	remove := &pb.DeleteRangeRequest{Key: []byte(key)}
 	return &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: remove}}}}
@@ -247,6 +256,28 @@ func TestAMemberThatHasLostSightOfAnotherIsCopiedAfresh(t *testing.T) {
 	}
 }
 
+// Each commit stores a new checksum of the members, which must not vouch for what a damaged page has left of them.
+func TestAMemberThatLosesSightOfOthersWhileItRunsIsCopiedAfresh(t *testing.T) {
+	s := begin(t, 3)
+	s.awaitApplied(0)
+	database := s.etcd(0).Backend()
+	database.ForceCommit()
+	others := [][]byte{schema.BackendMemberKey(s.etcd(1).MemberID()), schema.BackendMemberKey(s.etcd(2).MemberID())}
+	tx := database.BatchTx()
+	tx.Lock()
+	for _, other := range others {
+		tx.UnsafeDelete(schema.Members, other)
+	}
+	tx.Unlock()
+	s.write(1)
+	s.Stop(0)
+	if etcdgroup.InspectDatabase(s.dir(0)) == nil {
+		t.Fatal("it would start as the only voter")
+	}
+	s.Launch(0)
+	s.awaitCopy(0)
+}
+
 // etcd skips every entry up to the one that its database names as applied.
 func TestAMemberWhoseAppliedIndexHasFlippedSkipsNoWrite(t *testing.T) {
 	s := begin(t, 3)
@@ -343,6 +374,66 @@ func TestAnOnlyVoterServesWhatIsSound(t *testing.T) {
 	s.write(1)
 }
 
+// A ref that looked absent would have its packs taken for orphans.
+func TestAnOnlyVoterThatCannotTellWhatItHasLostDoesNotServe(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(s *story){
+		"a key": func(s *story) { s.flip(0, "member/snap/db", []byte("key-")) },
+		"a row": func(s *story) { s.dropRow(0, schema.Key, value(1)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, 1)
+			s.Stop(0)
+			repair := s.copyDisk(0)
+			damage(s)
+			s.Launch(0)
+			s.staysDown(0)
+			if !s.Nodes[0].Host.Stores(s.ID) {
+				t.Error("it has given up the only copy")
+			}
+			s.Stop(0)
+			repair()
+			s.Launch(0)
+			s.check(0)
+		})
+	}
+}
+
+func TestARowCannotBeLostUnseenDuringACompaction(t *testing.T) {
+	s := begin(t, 1)
+	for range 10 {
+		s.apply(puttingMany())
+	}
+	s.must(s.Nodes[0].Member.Server().Compact(t.Context(), s.etcd(0).KV().Rev()))
+	snapshot, file := s.etcd(0).Backend().Snapshot(), new(bytes.Buffer)
+	_, err := snapshot.WriteTo(file)
+	s.must(errors.Join(err, snapshot.Close()))
+	s.Stop(0)
+	s.must(os.WriteFile(s.database(0), file.Bytes(), 0o600))
+	s.must(etcdgroup.InspectDatabase(s.dir(0)))
+	s.dropRow(0, schema.Key, value(1))
+	if etcdgroup.InspectDatabase(s.dir(0)) == nil {
+		t.Error("the loss is not seen")
+	}
+}
+
+func TestACompactionThatIsCutShortIsResumed(t *testing.T) {
+	s := begin(t, 1)
+	for range 40 {
+		s.apply(puttingMany())
+	}
+	compacted := s.etcd(0).KV().Rev()
+	s.must(s.Nodes[0].Member.Server().Compact(t.Context(), compacted))
+	s.Restart(0)
+	old := &pb.RangeRequest{Key: []byte("filler-0"), Revision: compacted - 1}
+	if _, err := s.Nodes[0].Member.Server().Range(t.Context(), old); !errors.Is(err, etcdgroup.ErrCompacted) {
+		t.Errorf("reading what was to be compacted: %v", err)
+	}
+	grouptest.Await(t, "the old rows to go", func() bool { return len(s.rows(0, schema.Key)) < 2*len(puttingMany().Success) })
+	s.Stop(0)
+	s.must(etcdgroup.InspectDatabase(s.dir(0)))
+}
+
 func TestADatabaseThatIsCompactedUpToADeletionIsSound(t *testing.T) {
 	s := begin(t, 1)
 	s.apply(putting("gone", "soon"))
@@ -362,11 +453,7 @@ func TestADatabaseIsSoundWhereverACompactionIsCutShort(t *testing.T) {
 	s := begin(t, 1)
 	for round := range 6 {
 		for range 3 {
-			many := new(pb.TxnRequest)
-			for n := range 1000 {
-				many.Success = append(many.Success, putting(fmt.Sprint("filler-", n), "x").Success...)
-			}
-			s.apply(many)
+			s.apply(puttingMany())
 			s.apply(deleting("filler-1"))
 		}
 		for _, spared := range []int64{2, 0} {

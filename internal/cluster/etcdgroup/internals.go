@@ -17,6 +17,7 @@ import (
 	"os"
 	"reflect"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -447,12 +448,9 @@ type contents struct {
 	memberKeys      tally
 	// revision is that of the last change, and compacted the one before which history has been dropped.
 	revision, compacted int64
-	// damaged has the keys whose latest rows are damaged, and nameless counts the damaged rows whose keys are unknown.
-	damaged  map[string]bool
-	nameless int
-	// storedTally, if there is one, is what tally should come to.
-	tally       tally
-	storedTally []byte
+	// damaged has the keys whose latest rows are damaged.
+	damaged            map[string]bool
+	tally, storedTally tally
 }
 
 func (c *contents) readRow(bucket, key, value []byte) error {
@@ -467,8 +465,8 @@ func (c *contents) readRow(bucket, key, value []byte) error {
 	case inMeta(appliedChecksumKey):
 		c.appliedChecksum = bytes.Clone(value)
 	case inMeta(tallyKey):
-		c.storedTally = bytes.Clone(value)
-	case inMeta(schema.ScheduledCompactKeyName), inMeta(schema.FinishedCompactKeyName):
+		c.storedTally = tally(binary.BigEndian.Uint64(value))
+	case inMeta(compactionKey), inMeta(schema.FinishedCompactKeyName):
 		c.compacted = max(c.compacted, mvcc.BytesToRev(value).Main)
 	}
 	return nil
@@ -487,7 +485,7 @@ func (c *contents) readChange(place, row []byte) error {
 	case belongsTo(place, row, change.Key):
 		c.damaged[string(change.Key)] = true
 	default:
-		c.nameless++
+		return errors.New("a row is damaged, and its key with it")
 	}
 	return nil
 }
@@ -509,19 +507,21 @@ func (c *contents) readMember(key, row []byte) error {
 	return nil
 }
 
+// check lets an only voter start with damaged rows if it knows their keys, since it then refuses to read just those.
+// After any other damage, some key would look absent, or would have an old value.
 func (c *contents) check() error {
-	var damage error
-	switch rows := len(c.damaged) + c.nameless; {
+	switch {
 	case !bytes.Equal(c.appliedChecksum, checksumOfApplied(c.Applied, c.memberKeys)):
 		return errors.New("the index of the last entry applied, or the list of members, fails its checksum")
 	case c.compacted > max(c.revision, 1): // A compaction keeps the changes of its own revision.
 		return errors.New("the database is compacted beyond its last change")
-	case rows > 0:
-		damage = fmt.Errorf("%d rows fail their checksums", rows)
-	case len(c.storedTally) > 0 && !bytes.Equal(c.storedTally, c.tally.encode()):
-		damage = errors.New("the database has lost rows, or gained some")
+	case c.tally != c.storedTally:
+		return errors.New("the database has lost rows, or gained some")
+	case len(c.damaged) == 0:
+		return nil
 	}
-	if damage != nil && c.Members.hasOnlyVoter(c.MemberID) {
+	damage := fmt.Errorf("%d rows fail their checksums", len(c.damaged))
+	if c.Members.hasOnlyVoter(c.MemberID) {
 		slog.Error("the only copy of a group's data is damaged; restore a backup", "error", damage)
 		return nil
 	}
@@ -570,7 +570,7 @@ func beginRecoveryEpoch(dir string, leastEpoch uint64) error {
 // etcd has no hook for its database either, so its store is given a wrapper, which adds and verifies the checksums of
 // checksum.go. This assumes that the store writes every change with UnsafeSeqPut, looks one up with no end to the
 // range, scans them as it is restored, and deletes them only in a compaction. It also assumes that every commit
-// saves the applied index by UnsafeSave.
+// saves the applied index by UnsafeSave, and that a member's row is deleted only as the member is listed as removed.
 var (
 	storeOf   = field[etcdserver.EtcdServer, mvcc.WatchableKV]("kv")
 	indexerOf = field[etcdserver.EtcdServer, cindex.ConsistentIndexer]("beHooks", "indexer")
@@ -580,7 +580,7 @@ var (
 func interceptDatabase(server *etcdserver.EtcdServer) (*checkedStore, error) {
 	committing := server.Backend().BatchTx()
 	committing.Lock()
-	*indexerOf(server) = checkedIndexer{*indexerOf(server)}
+	*indexerOf(server) = &checkedIndexer{ConsistentIndexer: *indexerOf(server)}
 	committing.Unlock()
 	store := &checkedStore{WatchableKV: server.KV(), damaged: make(signal, 1)}
 	*storeOf(server) = store
@@ -620,11 +620,9 @@ type checkedBackend struct {
 	restored      atomic.Bool
 	scannedDamage bool
 
-	// The lock of the BatchTx guards these. tally is stored whenever it has changed. compacting is the revision of a
-	// compaction that is under way.
-	tally      tally
-	changed    bool
-	compacting []byte
+	// The lock of the BatchTx guards these. tally is stored whenever it has changed.
+	tally   tally
+	changed bool
 }
 
 func (b *checkedBackend) fail() error {
@@ -666,7 +664,7 @@ func (tx checkedReadTx) UnsafeRange(bucket backend.Bucket, start, end []byte, li
 	if isChanges(bucket) && end == nil {
 		return tx.of.lookUp(tx.ReadTx, start)
 	}
-	keys, values = tx.ReadTx.UnsafeRange(bucket, start, end, limit)
+	keys, values = tx.ReadTx.UnsafeRange(bucket, storedKey(start), end, limit)
 	if isChanges(bucket) && !tx.of.restored.Load() {
 		for i, place := range keys {
 			tx.of.tally.add(place)
@@ -701,58 +699,84 @@ func (tx checkedBatchTx) UnsafeSeqPut(bucket backend.Bucket, place, value []byte
 func (tx checkedBatchTx) UnsafeDelete(bucket backend.Bucket, place []byte) {
 	if isChanges(bucket) {
 		tx.of.tally.remove(place)
+		tx.of.changed = true
 	}
 	tx.BatchTx.UnsafeDelete(bucket, place)
 }
 
 func (tx checkedBatchTx) UnsafePut(bucket backend.Bucket, key, value []byte) {
-	switch b := tx.of; {
-	case bytes.Equal(key, schema.ScheduledCompactKeyName):
-		b.compacting, b.changed = value, true
-	case bytes.Equal(key, schema.FinishedCompactKeyName) && bytes.Equal(value, b.compacting):
-		b.compacting, b.changed = nil, true
-	}
-	tx.BatchTx.UnsafePut(bucket, key, value)
+	tx.BatchTx.UnsafePut(bucket, storedKey(key), value)
 }
 
-var tallyKey = []byte("tally_of_changes")
+var tallyKey, compactionKey = []byte("tally_of_changes"), []byte("compaction")
 
-// Unlock stores the tally. There is none during a compaction, which etcd resumes at a start before it can be intercepted.
+// storedKey renames etcd's note of the compaction that it last began. etcd would resume that as it starts, before the wrapper
+// is there to tally what is deleted. Now only the wrapper's restore finds the note.
+func storedKey(key []byte) []byte {
+	if bytes.Equal(key, schema.ScheduledCompactKeyName) {
+		return compactionKey
+	}
+	return key
+}
+
+// Unlock stores the tally.
 func (tx checkedBatchTx) Unlock() {
-	if b := tx.of; b.changed {
-		var stored []byte
-		if b.compacting == nil {
-			stored = b.tally.encode()
-		}
-		tx.BatchTx.UnsafePut(schema.Meta, tallyKey, stored)
-		b.changed = false
+	if tx.of.changed {
+		tx.BatchTx.UnsafePut(schema.Meta, tallyKey, tx.of.tally.encode())
+		tx.of.changed = false
 	}
 	tx.BatchTx.Unlock()
 }
 
 // checkedIndexer stores a checksum of the index of the last entry applied, up to which etcd skips every entry, and of
 // who the members were then.
-type checkedIndexer struct{ cindex.ConsistentIndexer }
+type checkedIndexer struct {
+	cindex.ConsistentIndexer
+
+	// members has the keys of the members that a database should hold. For a moment after a restore, two databases commit.
+	mu       sync.Mutex
+	database backend.UnsafeReadWriter
+	members  map[string]bool
+}
 
 var appliedChecksumKey = []byte("checksum_of_applied")
 
-func (c checkedIndexer) UnsafeSave(tx backend.UnsafeReadWriter) {
-	c.ConsistentIndexer.UnsafeSave(indexWriter{tx})
+func (c *checkedIndexer) UnsafeSave(tx backend.UnsafeReadWriter) {
+	c.ConsistentIndexer.UnsafeSave(indexWriter{tx, c.tallyMembers(tx)})
 }
 
-type indexWriter struct{ backend.UnsafeReadWriter }
+// tallyMembers counts a member from when its row is first seen until it is listed as removed. To count the rows that are
+// found now would vouch for a damaged page.
+func (c *checkedIndexer) tallyMembers(database backend.UnsafeReadWriter) (memberKeys tally) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.database != database {
+		c.database, c.members = database, map[string]bool{}
+	}
+	_ = database.UnsafeForEach(schema.Members, func(key, _ []byte) error { // It fails only if this does.
+		c.members[string(key)] = true
+		return nil
+	})
+	for key := range c.members {
+		if removed, _ := database.UnsafeRange(schema.MembersRemoved, []byte(key), nil, 0); len(removed) > 0 {
+			delete(c.members, key)
+		} else {
+			memberKeys.add([]byte(key))
+		}
+	}
+	return memberKeys
+}
+
+type indexWriter struct {
+	backend.UnsafeReadWriter
+	memberKeys tally
+}
 
 func (tx indexWriter) UnsafePut(bucket backend.Bucket, key, value []byte) {
 	tx.UnsafeReadWriter.UnsafePut(bucket, key, value)
-	if !bytes.Equal(key, schema.MetaConsistentIndexKeyName) {
-		return
+	if bytes.Equal(key, schema.MetaConsistentIndexKeyName) {
+		tx.UnsafeReadWriter.UnsafePut(bucket, appliedChecksumKey, checksumOfApplied(binary.BigEndian.Uint64(value), tx.memberKeys))
 	}
-	var memberKeys tally
-	_ = tx.UnsafeForEach(schema.Members, func(key, _ []byte) error { // It fails only if this does.
-		memberKeys.add(key)
-		return nil
-	})
-	tx.UnsafeReadWriter.UnsafePut(bucket, appliedChecksumKey, checksumOfApplied(binary.BigEndian.Uint64(value), memberKeys))
 }
 
 // checksumOfApplied is empty for zero, which etcd does not store.
