@@ -9,6 +9,6 @@ though a node had not heard of the change.
 **Fix.** The setting is taken from the latest plan in the reports, once a majority have reported with logs. Turning it off
 saves the change, but fails until every node that can be a member has stored it.
 
-**Cost.** None in starting, as no leader could be elected sooner. The command fails while such a node is down.
+**Cost.** A start on trust without some voter [waits 3 s](bug-waiting-members-unheard.md). The command fails while such a node is down.
 
 **Test.** `TestARestoredFolderDoesNotBringBackTrustInDisks` in `test/operations/trust_test.go`.

@@ -115,6 +115,39 @@ func TestARestoredFolderDoesNotBringBackTrustInDisks(t *testing.T) {
 	s.requireTrunk(author, tip, 0, 1, 2)
 }
 
+// The removed node never hears that the setting is off. With the restored folder it is a majority of the old membership.
+func TestARemovedMemberAndARestoredFolderHearOfTheMemberThatWaits(t *testing.T) {
+	s := open(t, "--drain=0s")
+	restored, sound, removed := s.Nodes[0], s.Nodes[1], s.Nodes[2]
+	author := gittest.New(t)
+	s.pushTo(0, author)
+	s.coppice("settings", "set", "trust-disks", "true")
+	s.must(restored.Stop())
+	restore := s.backUp(restored)
+	s.restart(restored)
+	successor := s.add("--zone=z3")
+	s.must(removed.Kill())
+	s.coppice("node", "remove", removed.Name)
+	s.awaitStatus("its replacement", func(status catalog.Status) bool { return healthy(status) && !holdsMember(status, removed) })
+	s.await("every node to distrust disks", func() bool {
+		_, err := s.Coppice("settings", "set", "trust-disks", "false")
+		return err == nil
+	})
+	tip := s.pushTo(0, author)
+
+	s.cutPower(restored, sound, successor)
+	restore()
+	s.each([]*devcluster.Node{successor, restored}, (*devcluster.Node).Restart)
+	s.awaitReadyz(successor, "catalog group")
+	s.awaitStatus("every group to be stuck", stuck)
+	s.must(removed.Restart())
+	s.neverGoesBack(0, author, tip)
+	s.must(removed.Kill())
+	s.restart(sound)
+	s.awaitStatus("health", healthy)
+	s.requireTrunk(author, tip, 0, 1, 3)
+}
+
 // The copy is a majority of the voters that it knows, and says that disks are trusted.
 func TestAFolderFromJustAfterARecoveryDoesNotResumeAlone(t *testing.T) {
 	s := open(t, "--drain=0s")

@@ -111,5 +111,6 @@ func InspectDatabase(dir string) error {
 
 const (
 	CatchUpEntries  = catchUpEntries
+	NewsProbes      = newsProbes
 	WALSegmentBytes = walSegmentBytes
 )

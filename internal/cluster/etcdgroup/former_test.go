@@ -309,6 +309,32 @@ func TestMembersThatLackALogWaitForTheNodesOfALaterPlan(t *testing.T) {
 	s.check(3, 4, 5)
 }
 
+// The group is recovered from node 0, and nodes 3 and 4 join it. The power is cut, and node 0 gets a new disk. Node 3 waits
+// for it, and nodes 1 and 2 have never heard of node 3.
+func TestFormerMembersHearOfAMemberThatWaitsForTheirPeer(t *testing.T) {
+	s := begin(t, 3)
+	first := s.Plan()
+	s.stop(1, 2)
+	s.recoverAt(time.Now(), 0)
+	s.Replace(1)
+	s.Replace(2)
+	s.awaitVoters(3)
+	s.write(5)
+	s.catchUp(3, 4)
+	s.stop(0, 3, 4)
+	s.Nodes[0].Dir = s.t.TempDir()
+	present := s.Plan()
+	s.SetPlan(first)
+
+	s.launch(0, 3)
+	grouptest.Await(t, "the empty node to lead a poll to node 3", func() bool { return s.reports(0)[s.Nodes[3].Addr].MemberID != 0 })
+	s.launch(1, 2)
+	s.staysDown(0, 1, 2)
+	s.SetPlan(present)
+	s.Launch(4)
+	s.check(0, 3, 4)
+}
+
 // Nothing tells these three from a group in which one disk was emptied during a power cut.
 func TestMembersThatNothingCanTellOfARecoveryDoNotResume(t *testing.T) {
 	knownbug.Expect(t, "old-majority-out-of-reach", "has resumed the old group")
@@ -317,9 +343,31 @@ func TestMembersThatNothingCanTellOfARecoveryDoNotResume(t *testing.T) {
 	s.moveAway()
 	s.SetPlan(first)
 	s.launch(0, 1, 2)
+	s.neverResumes(1)
+}
+
+// Node 2 is replaced while it is off, and node 0 is restored from before that. Both copies of the catalog trust disks, and
+// nothing tells these two from a group that does, and has lost its third member.
+func TestAFormerMemberAndAnOldDiskThatNothingCanReachDoNotResumeOnTrust(t *testing.T) {
+	knownbug.Expect(t, "old-majority-out-of-reach", "has resumed the old group")
+	s := begin(t, 3)
+	rollBack, first := s.backUp(0), s.Plan()
+	s.Stop(2)
+	successor := s.Replace(2)
+	grouptest.Await(t, "the replacement", func() bool { return s.reports(successor).Matches(s.Plan()) })
+	s.write(5)
+	s.stop(0, 1, successor)
+	rollBack()
+	s.SetPlan(first)
+	s.TrustDisks()
+	s.launch(0, 2)
+	s.neverResumes(2)
+}
+
+func (s *story) neverResumes(i int) {
 	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
-		if s.Nodes[1].Member.Server() != nil {
-			t.Fatal("a member that lacks acknowledged writes has resumed the old group")
+		if s.Nodes[i].Member.Server() != nil {
+			s.t.Fatal("a member that lacks acknowledged writes has resumed the old group")
 		}
 	}
 }

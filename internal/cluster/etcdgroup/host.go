@@ -11,12 +11,14 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster/rpc"
 )
 
 const (
 	methodReport    rpc.Method = "group.report"
+	methodCall      rpc.Method = "group.call"
 	methodAdmit     rpc.Method = "group.admit"
 	methodDigest    rpc.Method = "group.digest"
 	methodSlow      rpc.Method = "group.slow"
@@ -41,6 +43,8 @@ type Host struct {
 
 	mu      sync.Mutex
 	members map[Group]*Member
+	// called is when each group's members last called, by their addresses.
+	called map[Group]map[string]time.Time
 }
 
 // NewHost returns a Host that keeps its groups under dir, and that others reach at addr.
@@ -49,7 +53,10 @@ func NewHost(dir, addr string, creds *rpc.Credentials, server *rpc.Server, clien
 	if err != nil {
 		return nil, fmt.Errorf("writing credentials for etcd: %w", err)
 	}
-	h := &Host{dir: dir, addr: addr, client: client, server: server, creds: creds, certs: certs, members: map[Group]*Member{}}
+	h := &Host{
+		dir: dir, addr: addr, client: client, server: server, creds: creds, certs: certs,
+		members: map[Group]*Member{}, called: map[Group]map[string]time.Time{},
+	}
 	h.peers = servePeers(server, addr, h.peerHandler)
 	handle(h, server, methodAdmit, (*Member).admit)
 	handle(h, server, methodDigest, (*Member).digestNow)
@@ -65,6 +72,7 @@ func NewHost(dir, addr string, creds *rpc.Credentials, server *rpc.Server, clien
 func (h *Host) Follow(plan func(Group) Plan) {
 	h.plan = plan
 	rpc.HandleJSON(h.server, methodReport, h.report)
+	rpc.HandleJSON(h.server, methodCall, h.noteCaller)
 }
 
 // Run starts this node's member of a group in the background, unless it is running already.
@@ -131,7 +139,7 @@ func (h *Host) report(_ context.Context, g Group) (Report, error) {
 	} else {
 		report.Membership, report.Rebuilding = readNote(h.groupDir(g))
 	}
-	report.Plan = h.plan(g)
+	report.Plan, report.Callers = h.plan(g), h.callers(g)
 	report.Founded = !report.Plan.MayFound
 	return report, nil
 }

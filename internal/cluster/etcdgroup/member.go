@@ -148,6 +148,10 @@ func (m *Member) live(ctx context.Context) {
 	defer m.host.forget(m.group)
 	notServing.Inc()
 	defer notServing.Dec()
+	var calling sync.WaitGroup
+	defer calling.Wait()
+	defer m.cancel()
+	calling.Go(func() { m.callWhileLeaderless(ctx) })
 	for ctx.Err() == nil {
 		how, err := m.rejoin(ctx)
 		if errors.Is(err, errRemoved) {

@@ -18,14 +18,14 @@ const (
 	minRejoinPause = 20 * time.Millisecond
 	maxRejoinPause = 500 * time.Millisecond
 	admitTimeout   = 5 * time.Second
-	// newsProbes times timeouts.Probe is enough for two rounds of calls by the catalog's leader.
+	// newsProbes times timeouts.Probe is enough for two rounds of calls by the catalog's leader, or by a member.
 	newsProbes = 3
 )
 
 var (
 	errRemoved       = errors.New("this node is no longer in the group")
 	errLost          = errors.New("too few members have the group's data")
-	errAwaitNews     = errors.New("a member has no data; waiting a moment for word that the group has moved elsewhere")
+	errAwaitNews     = errors.New("a member is absent or has no data; waiting a moment for word that the group has moved elsewhere")
 	errAwaitElection = errors.New("waiting for the members that have the group's data to elect a leader")
 )
 
@@ -92,7 +92,7 @@ func (m *Member) tryRejoin(ctx context.Context) (how startOptions, err error) {
 	case reports.unborn():
 		err = cmp.Or(reports.absent(plan.Addrs()), errLost)
 	case reports.trusted() && !reports[self].Rebuilding && reports.hasLogAt(self):
-		// It starts as in plain Raft.
+		err = m.awaitNews(reports, nil) // Then it starts as in plain Raft.
 	default:
 		// The first round of reports shows that no leader is left to count what this disk once acknowledged.
 		// So the second, unlike the first, sees every write that did.
@@ -107,9 +107,9 @@ func (m *Member) tryRejoin(ctx context.Context) (how startOptions, err error) {
 	return how, err
 }
 
-// awaitNews passes on why a member may not resume, and adds one reason. A node that has no log may have lost the only word
-// within reach of a recovery or a replacement. If the group lives on elsewhere, then the catalog's leader is calling these
-// nodes. So they give it time to bring them a later plan.
+// awaitNews passes on why a member may not resume, and adds one reason. A node that reports no log may have had the only word
+// within reach of a recovery or a replacement. If the group lives on elsewhere, then its members or the catalog's leader are
+// calling these nodes. So they give that call time to come.
 func (m *Member) awaitNews(reports Reports, refusal error) error {
 	if refusal != nil {
 		m.resumable = time.Time{}

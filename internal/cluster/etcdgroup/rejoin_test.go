@@ -17,6 +17,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 // story is a group, and the writes that it has acknowledged.
@@ -131,10 +132,10 @@ func (s *story) reports(from int) etcdgroup.Reports {
 	return etcdgroup.Poll(s.t.Context(), s.Nodes[from].Client, s.ID, s.Plan().Addrs())
 }
 
-// staysDown requires the nodes not to start for several times as long as an election takes.
+// staysDown requires the nodes not to start for as long as they would wait for news, and several elections more.
 func (s *story) staysDown(nodes ...int) {
 	s.t.Helper()
-	time.Sleep(2 * time.Second)
+	time.Sleep(etcdgroup.NewsProbes*timeouts.Probe + 2*time.Second)
 	reports := s.reports(nodes[0])
 	for _, i := range nodes {
 		if phase := reports[s.Nodes[i].Addr].Phase; phase == etcdgroup.Serving || phase == etcdgroup.CatchingUp {

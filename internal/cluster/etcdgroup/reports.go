@@ -39,6 +39,8 @@ type Report struct {
 	Progress
 	// Plan is what the node's copy of the catalog says of the group. It may be as old as the node's disk.
 	Plan Plan
+	// Callers are the addresses of members that have lately had no leader, and take the node for a peer.
+	Callers []string `json:",omitempty"`
 	// Founded means that the node knows the group to have run, whether or not it has any of its data.
 	Founded bool `json:",omitempty"`
 	// Damaged means that the member has files, but cannot use them.
@@ -118,10 +120,7 @@ func poll(
 		if enough != nil && enough(a.report) {
 			break
 		}
-		for _, member := range a.report.Members {
-			call(member.Addr)
-		}
-		for _, addr := range a.report.Plan.Addrs() {
+		for _, addr := range slices.Concat(a.report.Members.addrs(), a.report.Plan.Addrs(), a.report.Callers) {
 			call(addr)
 		}
 	}
