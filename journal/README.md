@@ -113,6 +113,11 @@ as it was then, and uses the words of its time, which [the table at the end](#ol
 - [differential-test](differential-test.md): Comparing with Git's own server.
 - [trying-the-deployment](trying-the-deployment.md): Running what is in `deploy/` by hand.
 
+## Bugs
+
+Each file `bug-NAME.md` is one bug: how it showed, its cause, its fix, what that cost, and the test that shows it.
+Those that are still open are under [Known issues](../README.md#known-issues).
+
 ## Old words
 
 | An old entry says | Now |
