@@ -9,6 +9,7 @@ whichever copy was stored or read last, on any line.
 
 **Fix.** The cache notes the line. A push goes by it only if that is its own line or, except on trunk, one of its bases.
 New objects are cached after the swap, so a push that loses leaves no false depth, unless a branch's owner built it.
+To trust a base's copy outright still let a branch's chain grow, if the base took each version whole, so the line's own packs are searched first.
 
 **Cost.** A push makes one more lookup for each changed object whose cached copy is another line's.
 

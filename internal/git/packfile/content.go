@@ -32,20 +32,25 @@ func (p *Received) content(ctx context.Context, n number) (data []byte, err erro
 		break
 	}
 	for _, n := range slices.Backward(deltas) {
-		if err := p.chargeRebuild(ctx, n); err != nil {
-			return nil, err
-		}
-		delta, err := p.inflateDelta(n)
-		if err != nil {
-			return nil, err
-		}
-		collectBefore(p.index.at(n).size)
-		if data, err = ApplyDelta(data, delta); err != nil {
+		if data, err = p.rebuild(ctx, n, data); err != nil {
 			return nil, err
 		}
 		p.cache.put(n, data)
 	}
 	return data, nil
+}
+
+// rebuild applies a record's delta to its base.
+func (p *Received) rebuild(ctx context.Context, n number, base []byte) ([]byte, error) {
+	if err := p.chargeRebuild(ctx, n); err != nil {
+		return nil, err
+	}
+	delta, err := p.inflateDelta(n)
+	if err != nil {
+		return nil, err
+	}
+	collectBefore(p.index.at(n).size)
+	return ApplyDelta(base, delta)
 }
 
 // load reads an object that is not a delta: a whole entry, or a base from outside the pack.

@@ -182,6 +182,16 @@ func (p *Received) Content(ctx context.Context, e Entry) ([]byte, error) {
 	return p.content(ctx, e.number)
 }
 
+// BaseContent is Content for the base of an entry that is a delta.
+func (p *Received) BaseContent(ctx context.Context, e Entry) ([]byte, error) {
+	return p.content(ctx, p.index.at(e.number).base)
+}
+
+// ContentOn is Content for a caller who has the entry's BaseContent.
+func (p *Received) ContentOn(ctx context.Context, e Entry, base []byte) ([]byte, error) {
+	return p.rebuild(ctx, e.number, base)
+}
+
 // AtHand returns an object of the pack as Content would, but only if that takes no inflating.
 func (p *Received) AtHand(id object.ID) ([]byte, bool) { return p.cache.get(*p.index.cell(id)) }
 

@@ -44,12 +44,15 @@ type checker struct {
 type fact struct {
 	t     object.Type
 	depth uint8
+	class sizeClass
 	at    line.Position
 	// pending is the object's place in added, counting from 1, until it has been written.
 	pending uint32
 }
 
-func factOf(e objectdb.Entry) fact { return fact{t: e.Type, depth: e.Depth, at: e.Position} }
+func factOf(e objectdb.Entry) fact {
+	return fact{t: e.Type, depth: e.Depth, class: classOf(e.Size), at: e.Position}
+}
 
 // exists is false for the fact about an object that has not been met.
 func (f fact) exists() bool { return f.t != 0 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -26,7 +27,17 @@ var (
 	// maxChainBytes bounds a delta's size times its depth. So the larger the deltas, the shorter their chain, and no chain
 	// is too much work for one request to read.
 	maxChainBytes = limit.Of[int64](256<<20, 16<<10)
+	// firstClassBytes is the size at which the lowest sizeClass ends.
+	firstClassBytes int64 = 64 << 10
 )
+
+// A sizeClass is 0 for a small object, and one more for each factor of four. No delta rests on an object of a
+// higher class than its own, since whoever reads the delta must first read that object.
+type sizeClass uint8
+
+func classOf(size int64) sizeClass {
+	return sizeClass((bits.Len64(uint64(size/firstClassBytes)) + 1) / 2)
+}
 
 // origin is an object's entry in the pushed pack or on another line.
 type origin struct {
@@ -83,6 +94,9 @@ type encoder struct {
 	// kept holds the new objects that the next push is likely to need.
 	kept      map[object.ID]objectdb.Object
 	keptBytes int64
+	// split is the large object of which the last to be stored whole was a piece, and splitID is its id.
+	split   []byte
+	splitID object.ID
 }
 
 // encode checks and writes each root of the plan.
@@ -94,6 +108,7 @@ func (pl *plan) encode(ctx context.Context, out sink) (kept map[object.ID]object
 	}
 	nextDeltas, stop := pl.prefetch(ctx)
 	defer stop()
+	defer en.dropSplit(ctx)
 	for _, root := range pl.roots {
 		en.at, en.deltas = root.Position, nextDeltas()
 		added, err := en.checkConnectivity(ctx, root)
@@ -108,6 +123,7 @@ func (pl *plan) encode(ctx context.Context, out sink) (kept map[object.ID]object
 				return nil, err
 			}
 		}
+		en.dropSplit(ctx)
 	}
 	return en.kept, en.out.Close()
 }
@@ -145,7 +161,7 @@ func (en *encoder) write(ctx context.Context, a *addition, waiting int) error {
 	}
 	en.out.StartEntry(row)
 	err = en.store(ctx, a, entry)
-	en.known[a.id] = fact{t: a.t, depth: depth, at: en.at}
+	en.known[a.id] = fact{t: a.t, depth: depth, class: classOf(a.size), at: en.at}
 	en.keep(a, depth)
 	return err
 }
@@ -203,25 +219,30 @@ func (en *encoder) depthAsIs(ctx context.Context, a *addition, waiting int) (uin
 
 // depthOver returns the depth of a delta against base, and whether the line may hold one here.
 func (en *encoder) depthOver(ctx context.Context, a *addition, base object.ID) (uint8, bool, error) {
-	// A previous version is known to be on the line, so a cached depth saves looking it up.
-	if !en.known[base].exists() && slices.Contains(a.previous, base) {
-		if o, ok := en.reader.Cached(base); ok && en.restsOn(o.Line) {
-			return o.Depth + 1, o.Depth < pack.MaxDepth, nil
-		}
-	}
-	f, err := en.held(ctx, en.needed, base)
+	f, err := en.baseOf(ctx, a, base)
 	if !f.exists() {
 		return 0, false, err
 	}
-	return f.depth + 1, f.pending == 0 && f.depth < pack.MaxDepth, nil
+	return f.depth + 1, f.pending == 0 && f.depth < pack.MaxDepth && f.class <= classOf(a.size), nil
 }
 
-// restsOn reports whether a new delta's base will be read from a line, if that line has a copy. Any other copy may be
-// less deep, and to go by that would let a chain grow without end. So may a base's, if the line repeats the object.
-// Trunk does not run that risk, which others run to spare the usual push a lookup.
-func (en *encoder) restsOn(id line.ID) bool {
-	_, isBase := en.line.Base(id)
-	return id == en.line.ID || isBase && !en.trunk
+// baseOf returns what is known of the copy from which a new delta's base will be read. Any other copy may be less deep,
+// and to go by that would let a chain grow without end.
+func (en *encoder) baseOf(ctx context.Context, a *addition, base object.ID) (fact, error) {
+	// A previous version is known to be on the line or its bases, so the cache can save looking it up.
+	o, cached := en.reader.Cached(base)
+	if !cached || en.known[base].exists() || !slices.Contains(a.previous, base) {
+		return en.held(ctx, en.needed, base)
+	}
+	if _, isBase := en.line.Base(o.Line); isBase && !en.trunk {
+		// The line may repeat the object. So may another of its bases, which is a risk that trunk does not run.
+		if f, err := en.held(ctx, en.needed[:1], base); f.exists() || err != nil {
+			return f, err
+		}
+	} else if o.Line != en.line.ID {
+		return en.held(ctx, en.needed, base)
+	}
+	return fact{t: o.Type, depth: o.Depth, class: classOf(int64(len(o.Data)))}, nil
 }
 
 // worthDiffing reports whether the previous version may be a better base than the client's choice.
@@ -241,6 +262,11 @@ func (en *encoder) reencode(ctx context.Context, a *addition, usable bool) ([]by
 	if err := budget.Work(ctx, a.size); err != nil {
 		return nil, 0, err
 	}
+	if !usable && en.split != nil && a.base == en.splitID { // There may be no memory for a diff beside that.
+		entry, err := en.whole(ctx, a)
+		return entry, 0, err
+	}
+	en.dropSplit(ctx)
 	entry, depth, err := en.diff(ctx, a)
 	switch {
 	case err != nil, usable && (entry == nil || int64(len(entry)) >= a.entryBytes):
@@ -259,7 +285,7 @@ func (en *encoder) whole(ctx context.Context, a *addition) ([]byte, error) {
 		return nil, refuse(BadPack, "object %s is over %d MiB, and is compressed to more than its own size; "+
 			"run git repack -adF", a.id, limit>>20)
 	}
-	data, err := en.hold(ctx, a.id)
+	data, err := en.holdPiece(ctx, a)
 	if err != nil {
 		return nil, err
 	}
@@ -269,6 +295,30 @@ func (en *encoder) whole(ctx context.Context, a *addition) ([]byte, error) {
 	}
 	defer budget.Release(ctx, a.size)
 	return packfile.AppendWhole(nil, a.t, data), nil
+}
+
+// holdPiece is hold for an object that may have come as a delta on a much larger one. It keeps that base, since Git sends
+// every piece of a file that was split as such a delta.
+func (en *encoder) holdPiece(ctx context.Context, a *addition) (_ []byte, err error) {
+	in := en.push.incoming
+	e, sent := in.find(a.id)
+	if !sent || classOf(in.pack.ContentBytes(e)) == classOf(e.Size) {
+		en.dropSplit(ctx)
+		return en.hold(ctx, a.id)
+	}
+	if en.splitID != e.Base {
+		en.split, err = budget.Load(ctx, in.pack.ContentBytes(e), func() ([]byte, error) { return in.pack.BaseContent(ctx, e) })
+		if err != nil {
+			return nil, err
+		}
+		en.splitID = e.Base
+	}
+	return budget.Load(ctx, e.Size, func() ([]byte, error) { return in.pack.ContentOn(ctx, e, en.split) })
+}
+
+func (en *encoder) dropSplit(ctx context.Context) {
+	budget.Release(ctx, len(en.split))
+	en.split, en.splitID = nil, object.ID{}
 }
 
 // diff returns a delta entry against the object's previous version, or nil if that will not do.

@@ -102,6 +102,25 @@ func TestSmallEditsOfALargeFileCanBePushedTogether(t *testing.T) {
 	if err := tryWithin(t, limits, c, Trunk, tip, sent); err != nil {
 		t.Fatalf("two small edits are refused: %v", err)
 	}
+
+	// The pieces of a file that is split must be stored whole too, and there is no work to spare for reading it for each.
+	var entries [][]byte
+	pieces := Files{}
+	for i := range 40 {
+		piece := file[:1<<20+i]
+		pieces[fmt.Sprint(i)] = string(piece)
+		entries = append(entries, against(stored, git.Add(object.TypeBlob, piece)))
+	}
+	top := git.Tree(pieces)
+	tip = git.CommitTree(top, tip)
+	if err := tryWithin(t, budget.Push, c, Trunk, tip, packOf(append(entries, wholeEntry(git, tip), wholeEntry(git, top))...)); err != nil {
+		t.Fatalf("the pieces are refused: %v", err)
+	}
+	for _, piece := range pieces {
+		if o, err := coldEntry(t, c, Trunk, git.Add(object.TypeBlob, []byte(piece))).Object(t.Context()); err != nil || string(o.Data) != piece {
+			t.Fatalf("a piece of %d bytes was read as %d: %v", len(piece), len(o.Data), err)
+		}
+	}
 }
 
 // pushVersions gives trunk one commit for each version of an object, which is sent as a delta against the one before.
@@ -139,6 +158,7 @@ func halfChanged(git *Client, count, size int) (versions [][]byte) {
 // The budget's memory is three and a half times the largest object, so that must do whatever the chain.
 func TestAChainOfLargeDeltasIsReadInTheMemoryOfAFewVersions(t *testing.T) {
 	const size = 9 << 18
+	shrink(t, push.FirstClassBytes, 2*size) // so that the last version, which is small, is a delta too
 	for _, typ := range []object.Type{object.TypeBlob, object.TypeTree} {
 		c, git, _ := start(t)
 		versions := halfChanged(git, 8, size)
@@ -297,23 +317,52 @@ func TestTagsOfOneNewHistoryAreNotPlannedAtOnce(t *testing.T) {
 	c.Check(git, updates[15].Ref)
 }
 
-// The cache has an object's depth on whichever line stored it last.
+// The cache has an object's depth on whichever line stored it last. That may be a base, whose objects a line can repeat.
 func TestACopyOnAnotherLineDoesNotLengthenAChain(t *testing.T) {
-	c, git, tip := start(t)
-	var blob object.ID
-	for i := range 2 * int(pack.MaxDepth) {
-		next := git.Commit(Files{"README": Text(i)}, tip)
-		c.Push(Trunk, next, git.Pack(next, tip))
-		tip, blob = next, git.Add(object.TypeBlob, []byte(Text(i)))
-		whole := git.Commit(Files{"README": Text(i)})
-		c.Push(fmt.Sprint(topic, i), whole, git.Pack(whole))
+	for _, ref := range []string{Trunk, topic} {
+		c, git, tip := start(t)
+		var blob object.ID
+		for i := range 2 * int(pack.MaxDepth) {
+			next := git.Commit(Files{"README": Text(i)}, tip)
+			c.Push(ref, next, git.Pack(next, tip))
+			tip, blob = next, git.Add(object.TypeBlob, []byte(Text(i)))
+			tree := git.Tree(Files{"README": Text(i)})
+			other, whole := fmt.Sprint(topic, i), git.CommitTree(tree)
+			if ref != Trunk {
+				other, whole = Trunk, git.CommitTree(tree, c.Record(Trunk).Tip)
+			}
+			c.Push(other, whole, git.PackOf(whole, tree, blob))
+		}
+		deltas := 0
+		for e := coldEntry(t, c, ref, blob); e.Depth > 0; deltas++ {
+			base, _ := e.Base(t.Context())
+			e = coldEntry(t, c, ref, base)
+		}
+		if deltas > int(pack.MaxDepth) {
+			t.Errorf("on %s, the last version rests on %d deltas", ref, deltas)
+		}
 	}
-	deltas := 0
-	for e := coldEntry(t, c, Trunk, blob); e.Depth > 0; deltas++ {
-		base, _ := e.Base(t.Context())
-		e = coldEntry(t, c, Trunk, base)
-	}
-	if deltas > int(pack.MaxDepth) {
-		t.Errorf("the last version rests on %d deltas", deltas)
+}
+
+// Hundreds of tiny files that each rested on a huge one would be more work than a shallow clone may do.
+func TestASmallObjectIsLittleWorkToReadWhateverItCameAsADeltaOf(t *testing.T) {
+	file := []byte(noise(1, 3<<20))
+	for _, shrinks := range []func(int) int{func(int) int { return 1 << 10 }, func(size int) int { return size / 3 * 2 }} {
+		versions := [][]byte{file, file[:len(file)-1]}
+		for size := len(file); size > 1<<10; {
+			size = shrinks(size)
+			versions = append(versions, file[:size])
+		}
+		c, git, _ := start(t)
+		ids := pushVersions(t, c, git, object.TypeBlob, versions)
+		if e := coldEntry(t, c, Trunk, ids[1]); e.Depth != 1 {
+			t.Errorf("a file that lost one byte is stored at depth %d", e.Depth)
+		}
+		e := coldEntry(t, c, Trunk, ids[len(ids)-1])
+		ctx, spending := budget.Start(t.Context(), budget.Request{Limits: budget.Limits{WorkBytes: 1 << 20, MemoryBytes: 16 << 20}})
+		if _, err := e.Object(ctx); err != nil {
+			t.Errorf("the last of %d versions has %d bytes, and %v", len(versions), e.Size, err)
+		}
+		spending.End()
 	}
 }

@@ -1,4 +1,7 @@
 package push
 
 // Limits that tests shrink, to reach with little data what only much would.
-var MaxChainBytes, MaxCopyBytes, MuchCopyBytes, HugeLineBytes = &maxChainBytes, &maxCopyBytes, &muchCopyBytes, &hugeLineBytes
+var (
+	MaxChainBytes, FirstClassBytes             = &maxChainBytes, &firstClassBytes
+	MaxCopyBytes, MuchCopyBytes, HugeLineBytes = &maxCopyBytes, &muchCopyBytes, &hugeLineBytes
+)
