@@ -254,7 +254,7 @@ func withLittleToWrite(t *testing.T, c *Cluster) (mustPush func(ref string, to o
 	shrink(t, push.HugeLineBytes, 64<<10)
 	shrink(t, push.MuchCopyBytes, 128<<10)
 	limits := budget.Push
-	limits.WrittenBytes = 160 << 10
+	limits.WrittenBytes, limits.WrittenRatio = 160<<10, 2
 	return func(ref string, to object.ID, pack []byte) *line.Line {
 		t.Helper()
 		if err := tryWithin(t, limits, c, ref, to, pack); err != nil {
