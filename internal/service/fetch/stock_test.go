@@ -67,7 +67,13 @@ func (tw *twins) fetch(args ...string) {
 	tw.t.Helper()
 	args = append([]string{"fetch", "--quiet", "--no-auto-maintenance", "--prune"}, args...)
 	_, theirErr := tw.theirs.Try(nil, args...)
-	if _, err := tw.ours.Try(nil, args...); (err == nil) != (theirErr == nil) {
+	_, err := tw.ours.Try(nil, args...)
+	if err == nil && theirErr != nil && strings.Contains(theirErr.Error(), "error in object: unshallow") {
+		// With --shallow-exclude, Git's server can make a boundary of a commit that it does not send.
+		tw.ours.Run("fsck", "--full")
+		tw.t.Skip("Git's own server unshallowed a commit that its client lacks, so the twins can no longer be compared")
+	}
+	if (err == nil) != (theirErr == nil) {
 		tw.t.Fatalf("with Coppice: %v\nwith Git: %v", err, theirErr)
 	}
 	if ours, theirs := state(tw.ours), state(tw.theirs); ours != theirs {
