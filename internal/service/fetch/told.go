@@ -23,12 +23,19 @@ import (
 // first leaves a note of its boundary in the index, under a hash of all that every round repeats. The last takes one
 // note away, and gets its pack only if no note names another boundary. Where like requests were told different
 // boundaries, none can be shown to be safe, and all are refused until the notes expire.
+//
+// A request is sent again if its connection dies before any answer. So a note that is taken leaves a stub, and a last
+// request that finds no note goes by the stubs.
 
 // toldTTL is how long a note of a boundary waits for its fetch's last round.
 const toldTTL = 10 * time.Minute
 
-var errBoundaryMoved = refuse("a ref changed during the fetch, which moved the shallow boundary; " +
-	"run the same command again, or run it with protocol.version=2")
+var (
+	errBoundaryMoved = refuse("a ref changed during the fetch, which moved the shallow boundary; " +
+		"run the same command again, or run it with protocol.version=2")
+	errBoundariesDiffer = refuse("a ref has moved the shallow boundary since a fetch like this one began; "+
+		"run the command with protocol.version=2, or again in %.0f minutes", toldTTL.Minutes())
+)
 
 // dependsOnRefs reports whether the same request can be given another boundary later.
 func dependsOnRefs(args *protocol.FetchRequest) bool {
@@ -108,10 +115,21 @@ func (s *session) takeNote(ctx context.Context) (string, error) {
 	if err != nil || len(notes) == 0 {
 		return "", err
 	}
+	if untaken := slices.DeleteFunc(slices.Clone(notes), isStub); len(untaken) > 0 {
+		notes = untaken
+	}
 	oldest := notes[len(notes)-1]
-	if slices.ContainsFunc(notes, func(note index.Entry) bool { return !slices.Equal(note.Value, oldest.Value) }) {
-		return "", errBoundaryMoved
+	told := string(oldest.Value)
+	if slices.ContainsFunc(notes, func(note index.Entry) bool { return string(note.Value) != told }) {
+		return "", errBoundariesDiffer
+	}
+	if isStub(oldest) {
+		return told, nil
 	}
 	removal := index.Entry{Key: oldest.Key, Member: oldest.Member, Stamp: oldest.Stamp.Add(time.Millisecond), TTL: toldTTL, Removed: true}
-	return string(oldest.Value), s.reader.Index.Put(ctx, removal)
+	stub := index.Entry{Key: oldest.Key, Member: told, Value: oldest.Value, Stamp: clock.Now(), TTL: toldTTL}
+	return told, s.reader.Index.Put(ctx, stub, removal)
 }
+
+// isStub reports whether an entry is what taken notes have left. It is named by its boundary, so like notes share one.
+func isStub(note index.Entry) bool { return note.Member == string(note.Value) }

@@ -3,6 +3,7 @@ package fetch_test
 import (
 	"bytes"
 	"io"
+	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
@@ -28,14 +29,23 @@ func twoBranches(t *testing.T) *world {
 // cloneInVersion0 fetches each branch's tip over HTTP. Its next fetch waits for between, if that is not nil,
 // once it has been told its boundary.
 func (w *world) cloneInVersion0(between func()) *gittest.Repo {
+	return w.cloneThrough(func(*http.Request, []byte) {
+		if between != nil {
+			between()
+		}
+	})
+}
+
+// cloneThrough is cloneInVersion0 for a between that takes the request which is held up, and its body.
+func (w *world) cloneThrough(between func(*http.Request, []byte)) *gittest.Repo {
 	var posts atomic.Int64
 	posts.Store(2)
 	node := must(url.Parse(w.serveHTTP()))
 	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
 		body := must(io.ReadAll(r.In.Body))
 		r.Out.Body, r.Out.URL.Scheme, r.Out.URL.Host = io.NopCloser(bytes.NewReader(body)), node.Scheme, node.Host
-		if len(body) > 0 && posts.Add(1) == 2 && between != nil {
-			between()
+		if len(body) > 0 && posts.Add(1) == 2 {
+			between(r.Out, body)
 		}
 	}})
 	w.t.Cleanup(proxy.Close)
@@ -80,6 +90,42 @@ func TestALikeDeepenInVersion0DoesNotHideThatTheBoundaryHasMoved(t *testing.T) {
 		t.Error("the fetch succeeded")
 	}
 	twin.Run("fsck", "--full")
+}
+
+// Git's curl sends a request again if its connection dies before any answer, and so do some load balancers.
+func TestADeepenInVersion0IsCheckedThoughItsLastRequestIsSentTwice(t *testing.T) {
+	w := twoBranches(t)
+	client := w.cloneThrough(func(r *http.Request, body []byte) {
+		lost := must(http.NewRequestWithContext(t.Context(), r.Method, r.URL.String(), bytes.NewReader(body)))
+		lost.Header = r.Header
+		answer := must(http.DefaultClient.Do(lost))
+		must(io.Copy(io.Discard, answer.Body))
+		answer.Body.Close()
+		w.push(topic, object.ID{})
+	})
+	if err := deepenTrunk(client); err == nil || !strings.Contains(err.Error(), "moved the shallow boundary") {
+		t.Errorf("the fetch ended in %v", err)
+	}
+	if err := deepenTrunk(client); err != nil {
+		t.Errorf("the next fetch ended in %v", err)
+	}
+}
+
+// The server cannot tell a fetch that was interrupted from one that is slow, and may yet ask for its pack.
+func TestADeepenInVersion0AfterAnInterruptedOneIsToldWhatWillWork(t *testing.T) {
+	w := twoBranches(t)
+	client := w.cloneThrough(func(r *http.Request, _ []byte) { r.URL.Scheme = "unreachable" })
+	if err := deepenTrunk(client); err == nil {
+		t.Fatal("the fetch was not interrupted")
+	}
+	w.push(topic, object.ID{})
+	if err := deepenTrunk(client); err == nil || !strings.Contains(err.Error(), "protocol.version=2, or again in 10 minutes") {
+		t.Errorf("the next fetch ended in %v", err)
+	}
+	client.Run("config", "protocol.version", "2")
+	if err := deepenTrunk(client); err != nil {
+		t.Error(err)
+	}
 }
 
 // Git wants only the branches that have moved, if any has.
