@@ -12,5 +12,6 @@ was tried, and destroys a pack that is only absent for a while, if the old copie
 **Cost.** Each upload is downloaded once more. Replaced packs stay on the nodes while the bucket is out of order. Such a
 pin is written in format 3, which an older binary refuses to read.
 
-**Test.** `TestAPackThatTheBucketLosesSoonIsMadeAgainFromThoseThatItReplaced` and
+**Test.** `TestAPackThatTheBucketLosesSoonIsMadeAgainFromThoseThatItReplaced`,
+`TestATrimmedPackThatTheBucketLosesSoonIsMadeAgain` and
 `TestAPackThatIsAbsentForAWhileIsNotGivenUpForPredecessorsThatAreGone` in `internal/maintain`.

@@ -7,7 +7,7 @@ Then the branch's copy came back. Fetches of the branch, and by whoever had it, 
 
 **Fix.** If a base has been mended since, the mark comes off only after the check that a mend makes. Meanwhile a fetch
 of the branch is sent all that was mended, so its owner can fetch it, delete it and push it again. A repair that moves
-the pack's copies leaves the mark alone.
+the pack's copies leaves the mark alone. [Four ways past that check](bug-found-pack-escapes-the-check.md) were closed later.
 
 **Cost.** A pack that a repair has copied stays marked until the next scan.
 

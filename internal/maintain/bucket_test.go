@@ -305,3 +305,33 @@ func TestAPackThatIsAbsentForAWhileIsNotGivenUpForPredecessorsThatAreGone(t *tes
 		}
 	})
 }
+
+func TestATrimmedPackThatTheBucketLosesSoonIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	inTieredWorld(t, func(w tieredWorld) {
+		const topic = "refs/heads/topic"
+		first := w.grow(topic, 1)
+		w.grow(topic, 2)
+		w.share(topic)
+		w.point("refs/tags/v1", first)
+		time.Sleep(ages)
+		l := w.Record(topic).Line
+		w.remove(topic)
+		for l.Len() > 1 {
+			time.Sleep(100 * time.Millisecond)
+			r, err := w.Store.RefDB.Line(w.t.Context(), w.Repo.ID, l.Name)
+			if err != nil {
+				w.t.Fatal(err)
+			}
+			l = r.Line
+		}
+		if !l.Packs[0].InBucket() {
+			w.t.Fatal("the trimmed pack is not in the bucket")
+		}
+		w.bucket.Delete(w.t.Context(), l.Packs[0].Location)
+		time.Sleep(2 * ages)
+		if report := w.check(); !report.OK {
+			w.t.Errorf("fsck says %+v", report.Failures)
+		}
+	})
+}

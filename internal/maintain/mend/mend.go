@@ -244,7 +244,7 @@ func (m *Mender) fill(ctx context.Context, g *gap, roots []*root) (*refdb.Record
 	if g.last < g.run[len(g.run)-1].Last {
 		rewrite.TrimAfter, trial.Line = g.last, trial.Line.Trim()
 	}
-	if err := g.store.CheckOrder(ctx, &trial, g.after, true); errors.Is(err, objectdb.ErrReordered) {
+	if err := g.store.CheckOrder(ctx, &trial, g.after); errors.Is(err, objectdb.ErrReordered) {
 		return nil, cannot("%v", err)
 	} else if err != nil {
 		return nil, err

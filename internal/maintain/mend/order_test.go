@@ -145,8 +145,8 @@ func TestABranchThatTheCloneLackedMisleadsNoFetch(t *testing.T) {
 						expectFetches()
 					case "unmarked": // Fsck must not need the mark to tell.
 						bringBack()
-						l := w.Record(topic).Line
-						if err := w.Store.RefDB.SetLost(t.Context(), l.Name, l.Packs[0], false); err != nil {
+						r := w.Record(topic)
+						if _, err := w.Store.RefDB.MarkFound(t.Context(), r, r.Line.Packs[0]); err != nil {
 							t.Fatal(err)
 						}
 					}

@@ -71,7 +71,7 @@ type Line struct {
 	Cold Position
 	// Hidden counts the last positions, which no ref reaches any more and which are on their way out.
 	Hidden Position
-	// Mends counts the times that lost packs have been mended or found again. Mending may put roots in another
+	// Mends rises when lost packs are mended or found again, and to stop a mend. Mending may put roots in another
 	// order, so what was learned of positions under one count may be untrue under the next.
 	Mends uint32
 	// Mended is the last position that has ever been mended.

@@ -29,16 +29,13 @@ func (s *Store) NoteReadBack(ctx context.Context, name line.Name, k line.Pack, o
 		return lost, nil
 	}
 	if !lost {
-		if err := s.checkFound(ctx, name, []line.Pack{k}, k.Location); err != nil {
-			return false, err
-		}
-	}
-	if err := s.RefDB.SetLost(ctx, name, k, lost); err != nil {
+		_, err := s.unmark(ctx, name, k)
 		return false, err
 	}
-	if lost {
-		slog.ErrorContext(ctx, "a pack is lost; `coppice mend` rebuilds it from a clone", "ref", name.Ref, "error", outcome)
+	if err := s.RefDB.MarkLost(ctx, name, k); err != nil {
+		return false, err
 	}
+	slog.ErrorContext(ctx, "a pack is lost; `coppice mend` rebuilds it from a clone", "ref", name.Ref, "error", outcome)
 	return lost, nil
 }
 

@@ -14,14 +14,13 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/panics"
 )
 
 // Mending may put a line's roots in another order, and keeps true what other roots need and cover of that line. But
 // it cannot always tell what a root reaches if that root rests on a second lost pack. So the frontiers of such a root
 // are in doubt. Readers allow for that while the second pack is marked as lost, and the mark comes off only once
-// CheckOrder has passed.
+// they have been checked (found.go).
 
 // linesAtOnce is how many lines EachBorrower visits at a time.
 const linesAtOnce = 32
@@ -198,19 +197,14 @@ func (l *Line) AsRoot(tip object.ID) Root {
 }
 
 // CheckOrder checks all that rests on a record's line after some position: its own roots, and its borrowers'. The line
-// need not be published yet. Roots that cannot be checked, since they rest on a lost pack, are passed over.
-func (s *Store) CheckOrder(ctx context.Context, r *refdb.Record, after line.Position, skipLost bool) error {
+// need not be published yet. Roots that rest on a pack which is marked as lost are passed over.
+func (s *Store) CheckOrder(ctx context.Context, r *refdb.Record, after line.Position) error {
 	check := func(ctx context.Context, record *refdb.Record, after line.Position) error {
 		reader := s.NewReader(&cluster.Repo{ID: r.Key.Repo})
-		reader.SkipLost = skipLost
+		reader.SkipLost = true
 		reader.Open(r.Line)
-		err := reader.Open(record.Line).checkOrder(ctx, after, record.Tip)
-		if errors.Is(err, ErrReordered) && !record.Exists() {
-			return fmt.Errorf("an earlier history of %s, kept for a grace period: %w", record.Ref(), err)
-		} else if err != nil {
-			return fmt.Errorf("%s: %w", record.Ref(), err)
-		}
-		return nil
+		_, err := reader.checkOrder(ctx, record, after)
+		return err
 	}
 	if err := check(ctx, r, after); err != nil {
 		return err
@@ -220,14 +214,26 @@ func (s *Store) CheckOrder(ctx context.Context, r *refdb.Record, after line.Posi
 	})
 }
 
-func (l *Line) checkOrder(ctx context.Context, after line.Position, tip object.ID) error {
+// checkOrder checks a record's roots after some position, and its tip. With an error it returns how far it got, which
+// is zero for a line that has no root.
+func (r *Reader) checkOrder(ctx context.Context, record *refdb.Record, after line.Position) (line.Position, error) {
+	at, err := r.Open(record.Line).checkOrder(ctx, after, record.Tip)
+	if errors.Is(err, ErrReordered) && !record.Exists() {
+		return at, fmt.Errorf("an earlier history of %s, kept for a grace period: %w", record.Ref(), err)
+	} else if err != nil {
+		return at, fmt.Errorf("%s: %w", record.Ref(), err)
+	}
+	return 0, nil
+}
+
+func (l *Line) checkOrder(ctx context.Context, after line.Position, tip object.ID) (line.Position, error) {
 	for at := after + 1; at <= l.Visible(); at++ {
 		if l.skips(l.PackAt(at)) {
-			return nil
+			return 0, nil
 		}
 		root, err := l.Root(ctx, at)
 		if errors.Is(err, line.ErrLost) {
-			return nil // All the rest is checked when that pack is back.
+			return 0, nil // All the rest is checked when that pack is back.
 		} else if err == nil {
 			err = root.CheckOrder(ctx)
 		}
@@ -235,13 +241,13 @@ func (l *Line) checkOrder(ctx context.Context, after line.Position, tip object.I
 			err = root.checkUses(ctx)
 		}
 		if err != nil && !errors.Is(err, line.ErrLost) {
-			return err
+			return at, err
 		}
 	}
 	if err := l.AsRoot(tip).CheckOrder(ctx); !errors.Is(err, line.ErrLost) {
-		return err
+		return l.Visible(), err
 	}
-	return nil
+	return 0, nil
 }
 
 // EachBorrower visits, several at a time, the records whose lines borrow a record's line past some position.
@@ -268,27 +274,4 @@ func (s *Store) EachBorrower(
 		}
 	}
 	return visits.Wait()
-}
-
-// checkFound is CheckOrder for a run of lost packs whose positions are now to be had at some location. There is nothing
-// to check unless a base of the line has been mended meanwhile.
-func (s *Store) checkFound(ctx context.Context, name line.Name, run []line.Pack, at packstore.Location) error {
-	current, err := s.RefDB.Line(ctx, at.Name.Repo, name)
-	if err != nil {
-		return err
-	}
-	found, named := current.Line.Replace(run, at)
-	if !named {
-		return refdb.ErrOutdated
-	}
-	r := *current
-	r.Line = found
-	for _, base := range r.Line.Bases {
-		s.RefDB.Forget(at.Name.Repo, base.Name)
-	}
-	scope, err := s.NewReader(&cluster.Repo{ID: at.Name.Repo}).Open(r.Line).Closure(ctx)
-	if err != nil || len(scope.mendedSince(r.Line.Bases)) == 0 {
-		return err
-	}
-	return s.CheckOrder(ctx, &r, run[0].After, false)
 }

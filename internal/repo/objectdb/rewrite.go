@@ -39,14 +39,17 @@ func (s *Store) Rewrite(
 	if err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(rewrite.Run, func(k line.Pack) bool { return k.Lost }) {
-		err := s.checkFound(ctx, rewrite.Line, rewrite.Run, at)
-		rewrite.StillLost = errors.Is(err, ErrReordered)
-		if err != nil && !rewrite.StillLost {
-			return nil, err
+	r, err := s.Publish(ctx, rewrite, pending)
+	if err != nil {
+		return nil, err
+	}
+	// The new pack has the mark of a lost run. If that stays on now, a scan tries again.
+	if i := slices.IndexFunc(r.Line.Packs, func(k line.Pack) bool { return k.Name == at.Name && k.Lost }); i >= 0 {
+		if unmarked, err := s.unmark(ctx, rewrite.Line, r.Line.Packs[i]); err == nil {
+			return unmarked, nil
 		}
 	}
-	return s.Publish(ctx, rewrite, pending)
+	return r, nil
 }
 
 // Publish is the last step of Rewrite, for a pack that is committed.

@@ -19,6 +19,10 @@ import (
 //
 // The swap raises the line's count of mends, as does taking the mark off. A writer who is fenced looks again, and
 // builds its change again if the count is not the one that it knew.
+//
+// The scan passes over roots that rest on a second marked pack, so that mark must not come off between the scan and
+// the swap. Whoever finds such a pack calls InterruptMends, which stops a mend that began earlier, and then checks the
+// roots. The fence of a mend that begins later stops MarkFound.
 
 // Mending is what the mending of a line went by.
 type Mending struct {
@@ -36,6 +40,24 @@ func (db *DB) FenceBorrowers(ctx context.Context) error {
 		return err
 	}
 	return db.store.Raise(ctx, refstore.Fence{Mends: epoch})
+}
+
+// InterruptMends returns once no mend can be published that began before some records of its line were read.
+func (db *DB) InterruptMends(ctx context.Context, records []*Record) error {
+	for _, read := range records {
+		_, err := db.amendLine(ctx, read.Key.Repo, read.Line.Name, nil, func(r *Record) (*refstore.Txn, error) {
+			if r.Line.Mends != read.Line.Mends {
+				return nil, nil
+			}
+			r.Line = new(*r.Line)
+			r.Line.Mends++
+			return &refstore.Txn{}, nil
+		})
+		if err != nil && !errors.Is(err, ErrNoLine) {
+			return err
+		}
+	}
+	return nil
 }
 
 // relyOnOrder checks that some bases are as their borrower knew them, by copies from the epoch since or later, and

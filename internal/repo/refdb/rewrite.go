@@ -22,10 +22,9 @@ type Rewrite struct {
 	Cold bool
 	// TrimAfter, if not zero, is where the line has been cut, and where the new pack ends.
 	TrimAfter line.Position
-	// Mending, if not nil, says that Run is lost, and that the new pack was made without it.
+	// Mending, if not nil, says that Run is lost, and that the new pack was made without it. Otherwise the new pack
+	// is marked as lost if any of Run is.
 	Mending *Mending
-	// StillLost keeps the mark of a lost Run on the new pack, which does not fit bases that have been mended meanwhile.
-	StillLost bool
 }
 
 // Rewrite puts a committed pending pack in place of a run of a line's packs, which go into a ReplacedPacks pin.
@@ -41,14 +40,16 @@ func (db *DB) Rewrite(ctx context.Context, rewrite Rewrite, pending *PendingPack
 		if !ok {
 			return nil, ErrOutdated
 		}
-		next.Packs[next.PackAt(run[0].Last)].Lost = rewrite.StillLost
+		replaced := r.Line.Packs[r.Line.PackAt(run[0].Last):][:len(run)]
+		marked := slices.ContainsFunc(replaced, func(k line.Pack) bool { return k.Lost })
+		next.Packs[next.PackAt(run[0].Last)].Lost = marked && rewrite.Mending == nil
 		if rewrite.TrimAfter != 0 {
 			if r.Retiring || r.Line.Visible() != rewrite.TrimAfter {
 				return nil, ErrOutdated
 			}
 			next = next.Trim()
 		}
-		pin := replacedPin(repo, name.Ref, r.Line.Packs[r.Line.PackAt(run[0].Last):][:len(run)])
+		pin := replacedPin(repo, name.Ref, replaced)
 		if pending.at.InBucket() && rewrite.Mending == nil {
 			pin.Successor = &Successor{pending.at, name.ID}
 		}
@@ -125,22 +126,39 @@ func (db *DB) Relocate(ctx context.Context, name line.Name, relocations ...Reloc
 	})
 }
 
-// SetLost records whether a pack of a line is lost. It fails with ErrOutdated if the pack has left the line,
+// MarkLost records that a pack of a line is lost. It fails with ErrOutdated if the pack has left the line,
 // or its copies have moved.
-func (db *DB) SetLost(ctx context.Context, name line.Name, k line.Pack, lost bool) error {
+func (db *DB) MarkLost(ctx context.Context, name line.Name, k line.Pack) error {
 	_, err := db.amendLine(ctx, k.Name.Repo, name, nil, func(r *Record) (*refstore.Txn, error) {
-		i := packOn(r.Line, k.Name, k.Nodes)
-		switch {
-		case i < 0:
-			return nil, ErrOutdated
-		case r.Line.Packs[i].Lost == lost:
-			return nil, nil
-		}
-		r.Line, _ = r.Line.Replace(r.Line.Packs[i:i+1], r.Line.Packs[i].Location)
-		r.Line.Packs[i].Lost = lost
-		return &refstore.Txn{}, nil
+		return setLost(r, k, true, refstore.Fence{})
 	})
 	return err
+}
+
+// MarkFound is the opposite of MarkLost, for a caller that has read the line's record and then checked what rests on
+// the pack. It fails too if a mend has begun since that read, or the line's earlier packs have been replaced.
+func (db *DB) MarkFound(ctx context.Context, checked *Record, k line.Pack) (*Record, error) {
+	earlier := checked.Line.Packs[:checked.Line.PackAt(k.Last)]
+	sameName := func(a, b line.Pack) bool { return a.Name == b.Name }
+	return db.amendLine(ctx, k.Name.Repo, checked.Line.Name, nil, func(r *Record) (*refstore.Txn, error) {
+		if len(r.Line.Packs) < len(earlier) || !slices.EqualFunc(r.Line.Packs[:len(earlier)], earlier, sameName) {
+			return nil, ErrOutdated
+		}
+		return setLost(r, k, false, refstore.Fence{Mends: checked.Seen})
+	})
+}
+
+func setLost(r *Record, k line.Pack, lost bool, relies refstore.Fence) (*refstore.Txn, error) {
+	i := packOn(r.Line, k.Name, k.Nodes)
+	switch {
+	case i < 0:
+		return nil, ErrOutdated
+	case r.Line.Packs[i].Lost == lost:
+		return nil, nil
+	}
+	r.Line, _ = r.Line.Replace(r.Line.Packs[i:i+1], r.Line.Packs[i].Location)
+	r.Line.Packs[i].Lost = lost
+	return &refstore.Txn{Relies: relies}, nil
 }
 
 // AwaitCopies waits until every node that can reach a shared line's shard goes by what is now written there.
