@@ -2,6 +2,7 @@ package mend_test
 
 import (
 	"errors"
+	"math/rand/v2"
 	"testing"
 
 	"coppice.dev/coppice/internal/git/object"
@@ -112,4 +113,28 @@ func TestNoMarkComesOffUncheckedWhileABaseIsBeingMended(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each finder interrupts any mend of trunk, and must not trip up the others by that.
+func TestOneCheckFindsAllThePacksThatComeBackTogether(t *testing.T) {
+	t.Parallel()
+	eitherWay(t, "onceMended", func(w *world, onceMended bool) {
+		w.grow(rand.New(rand.NewPCG(1, 1)), 60)
+		if onceMended {
+			w.lose(w.Record(trunk).Line.Packs...)
+			w.expectMended()
+			w.Cluster = w.Gateway(w.Refs, w.Packs)
+			w.grow(rand.New(rand.NewPCG(2, 1)), 20)
+		}
+		for ref := range w.tips {
+			l := w.Record(ref).Line
+			for _, k := range l.Packs {
+				if err := w.Store.RefDB.MarkLost(w.t.Context(), l.Name, k); err != nil {
+					w.t.Fatal(err)
+				}
+			}
+		}
+		w.expectFsckToPass()
+		w.expectSound()
+	})
 }
