@@ -3,6 +3,7 @@ package etcdgroup_test
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	bolt "go.etcd.io/bbolt"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
@@ -239,6 +241,32 @@ func TestNoFlippedBitOfAPageHidesARow(t *testing.T) {
 			}
 			_, err = file.WriteAt(sound, page+bit/8)
 			s.must(err)
+		}
+	}
+}
+
+func TestASmallBucketThatIsNoLeafIsNotRead(t *testing.T) {
+	s := begin(t, 1)
+	s.Stop(0)
+	// A bucket's name is followed by its root and its sequence, and then by the number and the kind of its page.
+	const leaf = 2
+	withKind := func(kind uint16) []byte {
+		return binary.NativeEndian.AppendUint16(slices.Concat(schema.Alarm.Name(), make([]byte, 3*8)), kind)
+	}
+	overwrite := grouptest.Find(t, s.database(0), withKind(leaf))
+	file, err := os.Open(s.database(0))
+	s.must(err)
+	defer file.Close()
+	for bit := range 16 {
+		overwrite(withKind(leaf ^ 1<<bit))
+		s.viewDatabase(0, func(tx *bolt.Tx) error {
+			if etcdgroup.CheckPages(file, tx.Bucket(schema.Alarm.Name())) == nil {
+				return fmt.Errorf("with bit %d flipped, reading it would take all of the machine's memory", bit)
+			}
+			return nil
+		})
+		if etcdgroup.InspectDatabase(s.dir(0)) == nil {
+			t.Errorf("bit %d can flip unseen", bit)
 		}
 	}
 }

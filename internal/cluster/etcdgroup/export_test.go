@@ -2,8 +2,10 @@ package etcdgroup
 
 import (
 	"context"
+	"io"
 
 	dto "github.com/prometheus/client_model/go"
+	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
 	"coppice.dev/coppice/internal/cluster/rpc"
@@ -107,6 +109,10 @@ var (
 
 func InspectDatabase(dir string) error {
 	return withoutFaults(func() error { return new(Progress).readDatabase(dir) })
+}
+
+func CheckPages(file io.ReaderAt, bucket *bolt.Bucket) error {
+	return newPageWalk(file, bucket.Tx()).check(bucket)
 }
 
 const (

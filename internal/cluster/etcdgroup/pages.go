@@ -2,6 +2,7 @@ package etcdgroup
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 
@@ -28,9 +29,13 @@ func newPageWalk(file io.ReaderAt, tx *bolt.Tx) *pageWalk {
 	return &pageWalk{file, pageBytes, make([]bool, tx.Size()/pageBytes)}
 }
 
-// check walks the pages of a bucket, but not those of the buckets in it. A small bucket has none of its own.
+// check walks the pages of a bucket, but not those of the buckets in it. A small bucket is one leaf, which lies
+// inside a page of its parent.
 func (w *pageWalk) check(bucket *bolt.Bucket) error {
 	if bucket.Root() == 0 {
+		if bucket.Stats().InlineBucketInuse == 0 { // This counts only a leaf. bbolt takes anything else for its own child.
+			return errors.New("a small bucket is not a leaf")
+		}
 		return nil
 	}
 	for pages := []uint64{uint64(bucket.Root())}; len(pages) > 0; {
