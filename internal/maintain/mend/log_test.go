@@ -89,6 +89,11 @@ func TestALostPackOfTheLogIsGivenUpOnlyIfNoMemberMayHaveIt(t *testing.T) {
 				if err != nil || (len(left) < len(whole)) != c.givenUp || left[len(left)-1] != whole[len(whole)-1] {
 					t.Fatalf("of %d entries %d are left, which should include the oldest (%v)", len(whole), len(left), err)
 				}
+				for _, e := range left {
+					if !slices.Contains(whole, e) {
+						t.Errorf("the log now has %+v, which it never had", e)
+					}
+				}
 				for _, e := range whole {
 					if !slices.Contains(left, e) && !e.Time.Before(missing[0]) {
 						t.Errorf("the entry of %v is missing, and none from %v on should be", e.Time, missing[0])
