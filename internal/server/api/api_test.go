@@ -2,8 +2,10 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
@@ -123,6 +125,28 @@ func TestCredentialsAreCreatedListedAndRevoked(t *testing.T) {
 	n.want(200, n.admin, "POST", "/keys", asked, &made)
 	if made.Name != "ci-laptop" {
 		t.Errorf("a key is named %q after its comment", made.Name)
+	}
+}
+
+func TestAnAdministratorsLongCallEndsWithItsToken(t *testing.T) {
+	n := start(t, nil)
+	for _, revoked := range []bool{false, true} {
+		token := n.Token(auth.Admin)
+		var bodyErr error
+		handle := untimed(func(ctx context.Context, r request) (string, error) {
+			if revoked {
+				n.Catalog.DeleteCredential(ctx, r.Who.ID)
+			}
+			_, bodyErr = io.ReadAll(r.http.Body)
+			return "read since", nil
+		})
+		asked, answer := httptest.NewRequest(http.MethodPut, "/", strings.NewReader("a pack")), httptest.NewRecorder()
+		asked.Header.Set("Authorization", "Bearer "+token)
+		s := &server{Config: Config{Catalog: n.Catalog, Gateway: n.Gateway.Gateway}}
+		s.serve(route{"PUT /", auth.Admin, handle}, answer, asked)
+		if (bodyErr != nil) != revoked || strings.Contains(answer.Body.String(), "read since") == revoked {
+			t.Errorf("revoked=%v: the body was read with %v, and the answer is %s", revoked, bodyErr, answer.Body)
+		}
 	}
 }
 

@@ -177,6 +177,9 @@ func send(w http.ResponseWriter, status int, body any) {
 	}
 }
 
+// confirm fails if the caller may no longer be told what has been read for them.
+func (r request) confirm() error { return r.gateway.Confirm(r.http.Context(), r.Call) }
+
 // decode reads the request's body. It refuses unknown fields: a misspelt limit must not be ignored.
 func (r request) decode(into any) error {
 	decoder := json.NewDecoder(http.MaxBytesReader(nil, r.http.Body, maxBodyBytes))

@@ -117,8 +117,8 @@ func (g *Gateway) serveForwardedList(ctx context.Context, request []byte) ([]byt
 	if reply.tips, err = g.Fetcher.ReadNamed(ctx, repo, asked.refs); err != nil {
 		return nil, err
 	}
-	if g.PolicyWatermark != nil && asked.revision < g.PolicyWatermark() {
-		return nil, forward.ErrDeclined // The gateway may have missed a revocation, and must hear that from the shard.
+	if g.mayHaveMissedRevocation(asked.revision) {
+		return nil, forward.ErrDeclined
 	}
 	for _, tip := range reply.tips {
 		if tip.Ref != asked.branch.Ref || tip.ID == asked.bundled {
@@ -131,12 +131,20 @@ func (g *Gateway) serveForwardedList(ctx context.Context, request []byte) ([]byt
 	return message.Append(make([]byte, 0, reply.bundle.Bytes()+listReplyBytes), reply.fields), nil
 }
 
+// mayHaveMissedRevocation reports whether a gateway's catalog is too old for it to be given what has just been read.
+// It must then ask the shard itself, and so hear of that.
+func (g *Gateway) mayHaveMissedRevocation(revision int64) bool {
+	return g.PolicyWatermark != nil && revision < g.PolicyWatermark()
+}
+
 // fetchRequest asks an owner to answer a fetch command, which is in Git's own protocol.
 type fetchRequest struct {
 	branch  forward.Branch
 	notice  string
 	command []byte
 	caller  admit.Caller
+	// revision is as in a listRequest.
+	revision int64
 }
 
 func (r *fetchRequest) fields(c *message.Codec) {
@@ -145,6 +153,7 @@ func (r *fetchRequest) fields(c *message.Codec) {
 	message.Bytes(c, 3, &r.command)
 	message.Text(c, 4, &r.caller.Credential)
 	message.Text(c, 5, &r.caller.User)
+	message.Int(c, 6, &r.revision)
 }
 
 // fetchAtOwner has a plain fetch of one branch answered by the branch's owner, and reports whether it was.
@@ -169,7 +178,7 @@ func (g *Gateway) fetchAtOwner(ctx context.Context, x *exchange, req fetch.Reque
 	args.Write(packets)
 	_ = packets.Send() // A buffer takes anything.
 
-	request := fetchRequest{forward.BranchOf(x.Repo, ref), req.Notice, command.Bytes(), req.Caller}
+	request := fetchRequest{forward.BranchOf(x.Repo, ref), req.Notice, command.Bytes(), req.Caller, g.Catalog.State().Revision}
 	reply, err := g.Forwarder.Ask(ctx, addr, methodFetch, message.Encode(request.fields))
 	var answer shortAnswer
 	if err != nil || message.Decode(reply, answer.fields) != nil {
@@ -212,7 +221,7 @@ func (g *Gateway) serveForwardedFetch(ctx context.Context, request []byte) ([]by
 	req.Long = func(context.Context) error { return forward.ErrDeclined }
 	var answer shortAnswer
 	served, err := g.Fetcher.ServeV2(ctx, &answer, req)
-	if needsView || !served.Trunk.IsZero() {
+	if needsView || !served.Trunk.IsZero() || g.mayHaveMissedRevocation(asked.revision) {
 		return nil, forward.ErrDeclined
 	}
 	return message.Encode(answer.fields), err

@@ -208,3 +208,16 @@ func TestAGatewayThatMayHaveMissedARevocationAsksTheShardItself(t *testing.T) {
 		t.Error("the owner answered for it")
 	}
 }
+
+func TestAnOwnerAnswersNoFetchForAGatewayThatMayHaveMissedARevocation(t *testing.T) {
+	p := newPair(t)
+	clone := p.clone()
+	p.fetchAtOwner(clone, 2)
+	p.watermark.Store(p.Catalog.State().Revision + 1)
+	p.push()
+	before := p.touched.Load()
+	clone.Run("fetch", "--no-tags", p.url, p.tip.String()) // which needs no listing of the branch
+	if p.touched.Load() == before {
+		t.Error("the owner answered for it")
+	}
+}
