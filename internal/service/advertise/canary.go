@@ -19,7 +19,8 @@ import (
 //
 // So an advertisement that is not complete has *canaries*: refs that do not exist, and that no clone has. Only a
 // pruning push asks to delete one, and the gateway then refuses all of that push's deletions. A glob such as
-// refs/heads/stale/* matches only what is in its folder, so each folder has a canary of its own.
+// refs/heads/stale/* matches only what is in its folder, so each folder has a canary of its own. So has each
+// unlisted ref that is shown, since the clone may lack it: any glob that ends in * and matches NAME matches NAME/x too.
 
 const (
 	// canaryName is the last part of every canary's name. No ref may have it.
@@ -116,6 +117,24 @@ func (s *repoState) unlistedFolders(all []refdb.Tip, scope string) (found folder
 }
 
 func inScope(name, scope string) bool { return scope != "" && strings.HasPrefix(name, scope) }
+
+// addUnlisted appends a folder that is named after each unlisted ref.
+func (f folders) addUnlisted(s *repoState, shown []refdb.Tip) folders {
+	for _, tip := range shown {
+		if s.unlisted.Contains(tip.Ref) {
+			f = append(f, tip.Ref+"/")
+		}
+	}
+	return f
+}
+
+// shownBytes is the room that a ref takes in an advertisement, with any canary of its own.
+func (s *repoState) shownBytes(ref string) int {
+	if s.unlisted.Contains(ref) {
+		return 2*(refLineBytes+len(ref)) + len("/"+canaryName)
+	}
+	return refLineBytes + len(ref)
+}
 
 // canaries returns, in name order, a canary for each folder that the URL's scope does not list in full. Some clients
 // look up the ids that they are shown, so a canary has one that is shown anyway, if there is any.

@@ -52,7 +52,8 @@ func (v *Views) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 	}
 	haves := v.haves(ctx, s, seen, tips)
 	refs := tipsOf(v.merged(ctx, s.ID, interleave(nil, tips), scope))
-	return PushListing{Refs: withCanaries(refs, doubtful.canaries(c.Scope, tips, haves)), Haves: haves}, nil
+	canaries := doubtful.addUnlisted(s, tips).canaries(c.Scope, tips, haves)
+	return PushListing{Refs: withCanaries(refs, canaries), Haves: haves}, nil
 }
 
 // pushTips returns the refs that a push is shown whatever its URL's scope, and the folders that need a canary.
@@ -101,7 +102,7 @@ func (v *Views) viewTips(ctx context.Context, s *repoState, seen *servedSets) ([
 	bytes := refLineBytes + len(s.Trunk)
 	tips, dropped, err := shownTips(members, hot, func(refs []string) ([]refdb.Tip, error) {
 		refs = append(slices.DeleteFunc(refs, func(ref string) bool {
-			bytes += refLineBytes + len(ref)
+			bytes += s.shownBytes(ref)
 			return bytes > maxListedBytes || ref == s.Trunk
 		}), later...)
 		later = nil

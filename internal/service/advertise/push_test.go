@@ -287,14 +287,14 @@ func TestEachFolderThatAPushMayNotSeeInFullHasACanary(t *testing.T) {
 
 		w.create("refs/heads/agents/7/task")
 		v.Use(alice, []string{"refs/heads/agents/7/task"}).Save()
-		w.wantCanaries(v, alice, "", "agents/7/", "agents/")
+		w.wantCanaries(v, alice, "", "agents/7/", "agents/7/task/", "agents/")
 		w.wantCanaries(v, scoped)
 
 		for i := range w.Repo.Listing.Limit {
 			w.create(fmt.Sprint("refs/heads/agents/8/", i))
 		}
 		w.create("refs/notes/commits")
-		w.wantCanaries(w.gateway(), alice, "", "agents/7/", "agents/", "others/", "refs/notes/", tags)
+		w.wantCanaries(w.gateway(), alice, "", "agents/7/", "agents/7/task/", "agents/", "others/", "refs/notes/", tags)
 		w.wantCanaries(w.gateway(), scoped, "", "others/", "refs/notes/", tags)
 		scoped.Scope = allRefs
 		w.wantCanaries(v, scoped)

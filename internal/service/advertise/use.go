@@ -8,6 +8,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 const (
@@ -15,6 +16,8 @@ const (
 	promoteSpan = 10 * time.Second
 	// The stamps of one request's refs are rankStep apart, which keeps them in order.
 	rankStep = time.Nanosecond
+	// maxSkew is how far apart two nodes' clocks may be, and still count as agreeing.
+	maxSkew = 100 * time.Millisecond
 )
 
 // Use adds refs that exist to the caller's view, the first on top. The Change must be saved before the client is
@@ -78,12 +81,15 @@ func (v *Views) Drop(ctx context.Context, c Caller, refs []string, began time.Ti
 			change.entries = append(change.entries, w.removal(e))
 		}
 	}
-	_ = change.Save() // It is not needed, so it cannot fail.
-	if w != nil {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		w.readAt = time.Time{} // The copy must not excuse the next write.
+	if len(change.entries) == 0 {
+		return
 	}
+	_ = change.Save() // It is not needed, so it cannot fail.
+	w.mu.Lock()
+	w.readAt = time.Time{} // The copy must not excuse the next write.
+	w.mu.Unlock()
+	// The client may make the ref again through a node whose clock is behind, and that stamp must still be the later.
+	wait.For(ctx, maxSkew-clock.Now().Sub(change.entries[0].Stamp))
 }
 
 // Promote keeps refs whose push was refused at the top of a hot view, long enough for another try. It reports whether

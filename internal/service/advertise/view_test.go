@@ -64,16 +64,28 @@ func TestARefThatIsDeletedAndMadeAgainIsInTheView(t *testing.T) {
 				w.wantPush(advertiser, alice, "main", "others/1")
 				time.Sleep(trip)
 				began := time.Now()
-				receiver.Drop(t.Context(), alice, []string{ref}, began)
+				receiver.Drop(w.t.Context(), alice, []string{ref}, began)
 				w.wantPush(w.gateway(), alice, "main")
 
 				time.Sleep(trip)
 				makeAgain(w, advertiser, alice)
-				receiver.Drop(t.Context(), alice, []string{ref}, began) // as if the deletion had been held up
+				receiver.Drop(w.t.Context(), alice, []string{ref}, began) // as if the deletion had been held up
 				w.wantFetch(w.gateway(), alice, []string{branches}, "main", "others/1")
 			})
 		})
 	}
+}
+
+func TestARefThatIsMadeAgainByASlowerClockIsInTheView(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		v, alice, refs := w.gateway(), w.user("alice"), []string{"refs/heads/others/1"}
+		v.Use(alice, refs).Save()
+		time.Sleep(trip)
+		v.Drop(w.t.Context(), alice, refs, time.Now())
+		time.Sleep(trip)
+		w.gateway().use(alice, refs, time.Now().Add(-100*time.Millisecond), index.Quorum).Save()
+		w.wantFetch(w.gateway(), alice, []string{branches}, "main", "others/1")
+	})
 }
 
 func TestCopiesOfViewsAreBoundedInBytes(t *testing.T) {

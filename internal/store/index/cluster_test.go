@@ -18,6 +18,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 const keys = 200
@@ -210,19 +211,70 @@ func TestAViewIsSeenThoughAnOwnerMissedItAndItsWriterIsGone(t *testing.T) {
 	}
 }
 
+// putOnly gives entries to one node, and to no other.
+func putOnly(t *testing.T, c *nodestest.Cluster, n *nodestest.Node, entries ...index.Entry) {
+	t.Helper()
+	alone := *c.State()
+	alone.Nodes = map[cluster.NodeID]cluster.Node{n.ID: alone.Nodes[n.ID]}
+	put(t, index.NewClient(c.Calls, outdatedCatalog{&alone}, 0), entries...)
+}
+
 func TestAReadOfAllOwnersSeesWhatOnlyOneHasAndSaysSo(t *testing.T) {
 	c := startIndex(t, "abc").Cluster
 	for i, n := range c.Nodes {
-		alone := *c.State()
-		alone.Nodes = map[cluster.NodeID]cluster.Node{n.ID: alone.Nodes[n.ID]}
 		entries := views(i, index.Quorum)
-		put(t, index.NewClient(c.Calls, outdatedCatalog{&alone}, 0), entries...)
+		putOnly(t, c, n, entries...)
 		for _, e := range entries {
 			// On a busy machine the node may look unhealthy.
 			rpctest.Eventually(t, "the entry is seen, as on no quorum", func() bool {
 				got, _ := client(c).GetTagged(t.Context(), index.FromAll, 1, e.Key)
 				return len(got) == 1 && got[0].Member == e.Member && got[0].Consistency == index.Async
 			})
+		}
+	}
+}
+
+// strandView leaves an entry where a write does while two of its owners are paused: on the third, and on a fallback
+// replica, which it returns. The third owner has since gone down, so nothing is handed back.
+func strandView(t *testing.T, c *nodestest.Cluster, entry index.Entry) *nodestest.Node {
+	ranking := index.Ranking(client(c), entry.Key)
+	ranked := func(at int) *nodestest.Node {
+		return c.Nodes[slices.IndexFunc(c.Nodes, func(n *nodestest.Node) bool { return n.ID == ranking[at].ID })]
+	}
+	third, fallback := ranked(2), ranked(len(ranking)-1)
+	putOnly(t, c, third, entry)
+	third.Stop()
+	rpctest.Eventually(t, "the owner is found down", func() bool {
+		_, err := fallback.Calls.Call(t.Context(), third.Addr, "any", nil)
+		return err != nil && !fallback.Calls.Alive(third.Addr)
+	})
+	putOnly(t, c, fallback, entry)
+	return fallback
+}
+
+func TestAReadOfAllSeesWhatOnlyAFallbackReplicaCanShow(t *testing.T) {
+	c, entry := startIndex(t, "abcabc").Cluster, views(0, index.Quorum)[0]
+	strandView(t, c, entry)
+	reader := client(c)
+	index.JudgeSlow(reader, "")
+	// One read may come upon it by chance, and on a busy machine the node may seem down.
+	rpctest.Eventually(t, "every read sees the entry", func() bool {
+		for range 20 {
+			if got, _ := reader.GetTagged(t.Context(), index.FromAll, 1, entry.Key); len(got) == 0 {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+func TestAReadOfAViewFailsIfEveryCopyOfAWriteIsDown(t *testing.T) {
+	knownbug.Expect(t, "view-with-every-copy-down", "passed for the whole view")
+	c, entry := startIndex(t, "abcabc").Cluster, views(0, index.Quorum)[0]
+	strandView(t, c, entry).Stop()
+	for range 20 { // On a busy machine a read may fail by chance.
+		if got, err := client(c).GetTagged(t.Context(), index.FromAll, 1, entry.Key); err == nil {
+			t.Fatalf("%d members passed for the whole view", len(got))
 		}
 	}
 }
@@ -389,7 +441,7 @@ func TestTheWriterOfAViewWaitsForAnOwnerThatIsOnlySlow(t *testing.T) {
 	t.Parallel()
 	c := nodestest.Start(t, nodestest.Config{Zones: "abcabc", Replicas: 3})
 	view := index.Key{Kind: index.KindView, Name: "alice"}
-	owners := index.Owners(client(c), view)
+	owners := index.Ranking(client(c), view)
 	var stored atomic.Bool
 	for _, n := range c.Nodes {
 		n.Server.Handle("index.put", func(context.Context, []byte) ([]byte, error) {

@@ -23,7 +23,7 @@ func WithholdHandoff(c *Client, id cluster.NodeID) {
 	}
 }
 
-// Owners returns the nodes that should keep a set.
-func Owners(c *Client, key Key) []cluster.Node {
-	return c.placer.current().owners(partitionOf(key.encode()))
+// Ranking returns the nodes that should keep a set, and after them its fallback replicas.
+func Ranking(c *Client, key Key) []cluster.Node {
+	return c.placer.current().ranking(partitionOf(key.encode()))
 }

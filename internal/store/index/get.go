@@ -46,7 +46,7 @@ func (c *Client) GetTagged(ctx context.Context, width Width, limit int, keys ...
 	p, first := c.placer.current(), keys[0].encode()
 	var wanted []cluster.Node
 	if width == FromAll {
-		wanted = p.owners(partitionOf(first))
+		wanted = p.ranking(partitionOf(first))
 	}
 	return c.get(ctx, keys, limit, c.candidates(p, first), p.quorum(), wanted)
 }

@@ -103,14 +103,14 @@ const (
 	Async
 )
 
-// Width says how many of a set's owners a read waits for.
+// Width says how many of a set's nodes a read waits for.
 type Width byte
 
 const (
 	// FromQuorum meets every write that a quorum of the owners took.
 	FromQuorum Width = iota
-	// FromAll waits for the other healthy owners too. So it also meets a write that one owner took with fallback
-	// replicas, before those have handed it back.
+	// FromAll waits for the other healthy owners too, and for the healthy fallback replicas. So it also meets a write
+	// that those took, before they have handed it back.
 	FromAll
 )
 
