@@ -46,7 +46,13 @@ func (v *Views) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 	}
 	if c.Scope != allRefs {
 		var err error
-		if tips, doubtful, err = v.pushTips(ctx, s, seen); err != nil {
+		if tips, doubtful, err = v.pushTips(ctx, s, seen); err == nil && v.reachesNoShard() {
+			// Shards are left out so that pushes to the others can go on. If there are no others, wait as any read does.
+			if _, err = v.refDB.Read(ctx, s.ID, s.Trunk); err == nil {
+				tips, doubtful, err = v.pushTips(ctx, s, seen)
+			}
+		}
+		if err != nil {
 			return PushListing{}, err
 		}
 	}
@@ -54,6 +60,16 @@ func (v *Views) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 	refs := tipsOf(v.merged(ctx, s.ID, interleave(nil, tips), scope))
 	canaries := doubtful.addUnlisted(s, tips).canaries(c.Scope, tips, haves)
 	return PushListing{Refs: withCanaries(refs, canaries), Haves: haves}, nil
+}
+
+func (v *Views) reachesNoShard() bool {
+	shards := v.catalog.State().Shards
+	for shard := range shards {
+		if !v.isDown(shard) {
+			return false
+		}
+	}
+	return len(shards) > 0
 }
 
 // pushTips returns the refs that a push is shown whatever its URL's scope, and the folders that need a canary.

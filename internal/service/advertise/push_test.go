@@ -2,6 +2,7 @@ package advertise
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -169,6 +170,23 @@ func TestASlotThatDoesNotAnswerHidesNoOtherOfItsShard(t *testing.T) {
 		v.Use(w.user("bob"), []string{bobs}).Save()
 		w.wantPush(v, w.user("bob"), "main")
 		w.wantPush(v, w.user("alice"), alices[len(branches):], "main")
+		time.Sleep(maxSkip) // The probe ends.
+	})
+}
+
+// cutOff is the store of a node that reaches no shard.
+type cutOff struct{ refstore.Store }
+
+func (cutOff) Read(_ context.Context, queries ...refstore.Query) []refstore.Result {
+	return slices.Repeat([]refstore.Result{{Err: refstore.ErrUnavailable}}, len(queries))
+}
+
+func TestANodeThatReachesNoShardShowsAPushNothing(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		v := New(w.Gateway(cutOff{w.Refs}, w.Packs).Store, w, func(cluster.ShardID) bool { return true })
+		if _, err := v.ForPush(w.t.Context(), w.user("alice")); !errors.Is(err, refstore.ErrUnavailable) {
+			t.Errorf("the advertisement ended in %v", err)
+		}
 		time.Sleep(maxSkip) // The probe ends.
 	})
 }
