@@ -9,10 +9,11 @@ deleted the newer pack as an orphan, so the newer folders, once put back, had lo
 swap cannot be told from a power cut. So the marker is renewed again before the replaced packs are deleted, and until
 then the newer folders can [make the pack again](bug-bucket-loss-deletes-last-copies.md). Never to delete an orphan from
 before a cold start would leak uploads at each power cut, and would not stop the older folders from compacting packs
-that the newer ones name.
+that the newer ones name. An upload whose renewal fails is deleted at once. At first it was not, so every retry during
+an outage of the catalog group left another orphan.
 
 **Cost.** A write to the catalog and two requests for each upload. The whole cluster moves at most 50 packs a second to
 the bucket, and none while the catalog group is down.
 
-**Test.** `aRestoredClusterDeletesNothing` in `internal/store/packstore/s3`, and
+**Test.** `aRestoredClusterDeletesNothing` and `anUnmarkedUploadLeavesNoOrphan` in `internal/store/packstore/s3`, and
 `TestAPackThatTheBucketLosesSoonIsMadeAgainFromThoseThatItReplaced` in `internal/maintain`.

@@ -175,7 +175,7 @@ func (b *Bucket) Create(ctx context.Context, name packstore.Name) packstore.Writ
 	if err != nil {
 		return &writer{err: err}
 	}
-	return markedWriter{store.Create(ctx, name), ctx, b}
+	return markedWriter{store.Create(ctx, name), ctx, b, store}
 }
 
 // markedWriter renews the marker before it commits a pack. Folders from before the upload are then older than the marker.
@@ -183,6 +183,7 @@ type markedWriter struct {
 	packstore.Writer
 	ctx    context.Context
 	bucket *Bucket
+	store  *Store
 }
 
 func (w markedWriter) Commit() (packstore.Location, error) {
@@ -196,6 +197,8 @@ func (w markedWriter) Commit() (packstore.Location, error) {
 		err = b.Renew(w.ctx)
 	}
 	if err != nil {
+		// Its writer will try again, and no scan deletes an orphan while the catalog group is down.
+		_ = w.store.Delete(w.ctx, at)
 		return packstore.Location{}, unavailable(fmt.Errorf("renewing the marker after an upload: %w", err))
 	}
 	return at, nil

@@ -19,6 +19,8 @@ import (
 type catalog struct {
 	mu    sync.Mutex
 	state cluster.State
+	// down is the error of every update, while the catalog group is down.
+	down error
 }
 
 func newCatalog(t *testing.T, engine *seaweed.Engine) *catalog {
@@ -37,6 +39,9 @@ func (c *catalog) Changed() <-chan struct{} { return nil }
 func (c *catalog) Update(_ context.Context, change func(*cluster.State) error) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.down != nil {
+		return c.down
+	}
 	return change(&c.state)
 }
 
@@ -83,6 +88,23 @@ func aRestoredClusterDeletesNothing(t *testing.T, engine *seaweed.Engine, _ *s3.
 	}
 	if _, err := restored.ReadBlocks(t.Context(), newer, 0, 1); !packstore.NoCopy(err) {
 		t.Errorf("a deleted pack gave %v", err)
+	}
+}
+
+// A worker tries again and again, and no orphan is deleted until the catalog group is back.
+func anUnmarkedUploadLeavesNoOrphan(t *testing.T, engine *seaweed.Engine, _ *s3.Store) {
+	c := newCatalog(t, engine)
+	bucket := runBucket(t, c)
+	awaitProblem(t, bucket, "")
+	c.mu.Lock()
+	c.down = errors.New("no leader")
+	c.mu.Unlock()
+	name := packstore.NewName(1, 7, 1)
+	if _, err := storetest.TryPut(t.Context(), bucket, name, []byte("x")); !errors.Is(err, packstore.ErrBucket) {
+		t.Errorf("the upload gave %v", err)
+	}
+	if left, err := bucket.List(t.Context(), name.Slot, packstore.Name{}, 1); len(left) > 0 || err != nil {
+		t.Errorf("the bucket has %v (%v)", left, err)
 	}
 }
 

@@ -58,6 +58,7 @@ func TestSeaweedFS(t *testing.T) {
 		"Contract":                         func(t *testing.T, _ *seaweed.Engine, s *s3.Store) { storetest.Run(t, s) },
 		"ListingPagesThroughOneSlot":       listingPagesThroughOneSlot,
 		"ARestoredClusterDeletesNothing":   aRestoredClusterDeletesNothing,
+		"AnUnmarkedUploadLeavesNoOrphan":   anUnmarkedUploadLeavesNoOrphan,
 		"AWrongAddressIsNotAnEmptyBucket":  aWrongAddressIsNotAnEmptyBucket,
 		"AnObjectsBytesAreEnough":          anObjectsBytesAreEnough,
 		"AnUploadThatIsNotKeptFails":       anUploadThatIsNotKeptFails,
