@@ -7,12 +7,14 @@ write.
 **Cause.** Every report still called C a learner, and the watermark is the best log among voters. With a full group that is
 enough, since any quorum of the next membership has a sound voter of the last.
 
-**Fix.** A group with fewer voters than its plan does not resume while a learner's log is better than every voter's
-(`Reports.overtaken`). It is stuck, and `recover` says that it may lose something. To raise the watermark to that log would
-leave a group in which no one can be elected.
+**Fix.** A group with fewer voters than its plan does not resume while a learner's log is better than every voter's,
+and has a change of membership that no one has applied (`Reports.overtaken`). It is stuck, and `recover` says that it may lose something. To raise the watermark to that log would
+leave a group in which no one can be elected. A first form went by the length of the log alone. But a leader sends an entry
+before it stores it, so then any crash under load could stop a growing group, or a group of one that was being moved.
 
-**Cost.** A power cut while a learner joins such a group needs `recover` again, if the learner had stored an entry that the
-leader had not.
+**Cost.** A power cut at the moment when such a group changes its membership needs `recover` again, if a learner had stored
+an entry that the leader had not.
 
-**Test.** `TestAGrowingGroupDoesNotResumeBehindALearner` in `internal/cluster/etcdgroup/former_test.go`;
+**Test.** `TestAGrowingGroupDoesNotResumeBehindALearner` and
+`TestALearnerThatIsAheadStopsItsGroupOnlyByAChangeOfMembership` in `internal/cluster/etcdgroup/former_test.go`;
 `TestEachRuleAboutOldMembershipsIsNeeded` in `test/model/history_test.go`.

@@ -66,7 +66,7 @@ It found [one more](bug-learner-ahead-of-voters.md) at once.
 
 | Case | States |
 |---|---|
-| a group grows again after a recovery; with a disk that was once trusted; with two crashes | 141,510; 147,084; 261,940 |
+| a group grows again after a recovery; with a disk that was once trusted; with two crashes | 141,510; 147,084; 256,658 |
 | a second replacement | 126,015 |
 | two bad disks of five; with two entries | 255,568; 9,150,295 |
 | two bad disks of a group that grew from one voter to five | 36,872 |

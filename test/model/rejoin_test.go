@@ -320,6 +320,8 @@ func (d *design) leave(w *world, i int, yield func(step)) {
 type survey struct {
 	// heard have reported, voters are the latest that any of those knows, and withLogs are the voters whose logs count.
 	heard, voters, withLogs memberSet
+	// applied is how much of the log those voters reflect.
+	applied uint8
 }
 
 func (d *design) survey(w *world, heard memberSet) survey {
@@ -329,7 +331,7 @@ func (d *design) survey(w *world, heard memberSet) survey {
 			latest.applied, epoch = max(latest.applied, m.applied, m.noted), max(epoch, m.term>>electionBits)
 		}
 	}
-	s := survey{heard: heard, voters: d.votersOf(&latest)}
+	s := survey{heard: heard, voters: d.votersOf(&latest), applied: latest.applied}
 	for j := range d.size() {
 		m := &w.members[j]
 		outgrown := m.term>>electionBits < epoch ||
@@ -358,7 +360,8 @@ func (d *design) heardEnough(s survey) bool {
 	return absent == 0 || d.allButOneWillDo && absent == 1 || d.majorityWillDo && s.heard.decides(s.voters)
 }
 
-// overtaken reports whether a group that is growing has a learner whose log is better than any voter's.
+// overtaken reports whether a group that is growing has a learner whose log is better than any voter's, and has a
+// change of membership that no one has applied.
 func (d *design) overtaken(w *world, s survey) bool {
 	best := func(among memberSet) (end entryID) {
 		for j := range d.size() {
@@ -368,7 +371,15 @@ func (d *design) overtaken(w *world, s survey) bool {
 		}
 		return end
 	}
-	return !d.noLearners && s.voters.count() < d.planned.count() && best(s.heard&d.planned&^s.voters) > best(s.withLogs)
+	var changed memberSet
+	for j := range d.size() {
+		for index, e := range w.members[j].log.entries[:w.members[j].log.length] {
+			if e.toggles != 0 && index >= int(s.applied) {
+				changed |= 1 << j
+			}
+		}
+	}
+	return !d.noLearners && s.voters.count() < d.planned.count() && best(s.heard&changed&d.planned&^s.voters) > best(s.withLogs)
 }
 
 // trusted reports whether enough members have reported, and none has a later word than that disks are trusted.

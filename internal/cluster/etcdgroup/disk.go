@@ -23,6 +23,8 @@ type Progress struct {
 	MemberID uint64
 	Term     uint64
 	Last     entryID
+	// LastChange is an index after which a learner's log has no change of membership.
+	LastChange uint64 `json:",omitempty"`
 	Membership
 }
 

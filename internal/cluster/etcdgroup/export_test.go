@@ -2,11 +2,16 @@ package etcdgroup
 
 import (
 	"context"
+	"errors"
 	"io"
 
 	dto "github.com/prometheus/client_model/go"
 	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
 
 	"coppice.dev/coppice/internal/cluster/rpc"
 )
@@ -27,6 +32,17 @@ func (h *Host) DelayReports(wait func()) {
 	rpc.HandleJSON(h.server, methodReport, func(ctx context.Context, g Group) (Report, error) {
 		wait()
 		return h.report(ctx, g)
+	})
+}
+
+// ClaimCatchingUp has the Host's members say that they are catching up, when they serve.
+func (h *Host) ClaimCatchingUp() {
+	rpc.HandleJSON(h.server, methodReport, func(ctx context.Context, g Group) (Report, error) {
+		report, err := h.report(ctx, g)
+		if report.Phase == Serving {
+			report.Phase = CatchingUp
+		}
+		return report, err
 	})
 }
 
@@ -106,6 +122,25 @@ var (
 	KnowsCommitted = knowsCommitted
 	RecoverAt      = recoverAt
 )
+
+// AppendToLog gives a stopped member one more entry, as a leader does that loses power before it has stored it.
+func AppendToLog(dir string, kind raftpb.EntryType) error {
+	own, err := inspect(dir)
+	if err != nil {
+		return err
+	}
+	snapshot, err := lastSnapshot(dir)
+	if err != nil {
+		return err
+	}
+	log, err := wal.Open(zap.NewNop(), datadir.ToWALDir(dir), snapshot)
+	if err != nil {
+		return err
+	}
+	_, state, _, err := log.ReadAll()
+	next := &raftpb.Entry{Term: &own.Last.Term, Index: new(own.Last.Index + 1), Type: &kind}
+	return errors.Join(err, log.Save(state, []*raftpb.Entry{next}), log.Close())
+}
 
 func InspectDatabase(dir string) error {
 	return withoutFaults(func() error { return new(Progress).readDatabase(dir) })

@@ -9,6 +9,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
@@ -271,11 +272,38 @@ func TestAGrowingGroupDoesNotResumeBehindALearner(t *testing.T) {
 		for i, last := range []uint64{8, 9, learnersLast} {
 			report := etcdgroup.Report{Phase: etcdgroup.Waiting, Plan: plan}
 			report.MemberID, report.Members, report.Applied, report.Last.Index = members[i].ID, members, 8, last
+			report.LastChange = 9
 			reports[members[i].Addr] = report
 		}
 		if reports.Stuck() != stuck || reports.MajorityHasLogs() == stuck {
 			t.Errorf("with the learner at entry %d, and the best voter at 9, stuck is %v", learnersLast, reports.Stuck())
 		}
+	}
+}
+
+// A leader sends an entry before it has stored it, so a power cut can leave a learner ahead. Only a change of membership
+// can have made that learner a voter.
+func TestALearnerThatIsAheadStopsItsGroupOnlyByAChangeOfMembership(t *testing.T) {
+	t.Parallel()
+	for kind, stuck := range map[raftpb.EntryType]bool{raftpb.EntryNormal: false, raftpb.EntryConfChange: true} {
+		t.Run(kind.String(), func(t *testing.T) {
+			s := begin(t, 3)
+			s.stop(1, 2)
+			s.recoverAt(time.Now(), 0)
+			s.Launch(1)
+			s.Nodes[1].Host.ClaimCatchingUp() // So it gets no vote.
+			s.AwaitServing(1)
+			s.write(3)
+			s.awaitApplied(1)
+			s.stop(0, 1)
+			s.must(etcdgroup.AppendToLog(s.dir(1), kind))
+			s.launch(0, 1, 2)
+			if stuck {
+				s.staysDown(0)
+			} else {
+				s.check(0, 1, 2)
+			}
+		})
 	}
 }
 

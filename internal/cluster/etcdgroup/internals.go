@@ -122,6 +122,7 @@ func interceptMessages(
 	slot := transportOf(server)
 	transport := (*slot).(*rafthttp.Transport)
 	guard := &staleAckGuard{Raft: copyGuard{transport.Raft, server.Cfg.DataDir, refused}, mark: mark, interrupt: interrupt}
+	guard.changed, _ = (*raftLogOf(server)).LastIndex() // It never fails.
 	// The transport has begun to dial, and each peer keeps the receiver that it began with. So they begin again.
 	transport.RemoveAllPeers()
 	transport.Raft = guard
@@ -168,6 +169,9 @@ func (g *staleAckGuard) Process(ctx context.Context, m *raftpb.Message) error {
 	}
 	if m.GetType() == raftpb.MsgHeartbeat {
 		m.Commit = new(g.mayCommit(m))
+	}
+	if index := max(lastChangeIn(m.GetEntries()), m.GetSnapshot().GetMetadata().GetIndex()); index > 0 {
+		g.noteChange(index)
 	}
 	return g.Raft.Process(ctx, m)
 }
@@ -390,7 +394,7 @@ func (p *Progress) readLog(dir string) error {
 		return fmt.Errorf("reading the log: %w", err)
 	}
 	p.MemberID, p.Term, p.RecoveryEpoch = owner.GetNodeID(), state.GetTerm(), recoveryEpoch(state.GetTerm())
-	p.Last = entryID{snapshot.GetTerm(), snapshot.GetIndex()}
+	p.Last, p.LastChange = entryID{snapshot.GetTerm(), snapshot.GetIndex()}, max(snapshot.GetIndex(), lastChangeIn(entries))
 	if len(entries) > 0 {
 		last := entries[len(entries)-1]
 		p.Last = entryID{last.GetTerm(), last.GetIndex()}
@@ -399,6 +403,16 @@ func (p *Progress) readLog(dir string) error {
 		return errors.New("the log ends before its last commit")
 	}
 	return nil
+}
+
+// lastChangeIn returns the index of the last change of membership among some entries, or zero.
+func lastChangeIn(entries []*raftpb.Entry) (index uint64) {
+	for _, entry := range entries {
+		if entry.GetType() != raftpb.EntryNormal {
+			index = entry.GetIndex()
+		}
+	}
+	return index
 }
 
 func (p *Progress) readDatabase(dir string) error {

@@ -206,7 +206,7 @@ func (m *Member) report() Report {
 	report = Report{
 		Phase: CatchingUp, Problem: report.Problem, Leads: e.leads(), Stopping: m.leaving.Load(),
 		Progress: Progress{
-			MemberID: uint64(e.MemberID()), Term: e.raft.Status().GetTerm(), Last: e.lastEntry(),
+			MemberID: uint64(e.MemberID()), Term: e.raft.Status().GetTerm(), Last: e.lastEntry(), LastChange: e.sender.guard.lastChange(),
 			Membership: latest(e.membership(), report.Membership), // It may have yet to apply what it knew when it rejoined.
 		},
 	}

@@ -220,11 +220,13 @@ func (s Reports) MajorityHasLogs() bool {
 	return len(s.withLogs()) >= s.Members().quorum() && !s.overtaken()
 }
 
-// overtaken reports whether a group that is growing has a learner whose log is better than any voter's. That learner may
-// have been given its vote, and have committed with the leader, when only the leader had applied the change.
+// overtaken reports whether a group that is growing has a learner whose log is better than any voter's, and has a
+// change of membership that no one has applied. That learner may have been given its vote, and have committed with the
+// leader, whose disk has since forgotten both.
 func (s Reports) overtaken() bool {
-	members, best := s.Members(), s.watermark().Log
-	return len(members.Voters()) < len(s.plan().Peers) && slices.ContainsFunc(members, func(member MemberInfo) bool {
-		return member.Learner && s.ownsLog(member) && s[member.Addr].Last.compare(best) > 0
+	known, best := s.membership(), s.watermark().Log
+	return len(known.Members.Voters()) < len(s.plan().Peers) && slices.ContainsFunc(known.Members, func(member MemberInfo) bool {
+		report := s[member.Addr]
+		return member.Learner && s.ownsLog(member) && report.Last.compare(best) > 0 && report.LastChange > known.Applied
 	})
 }

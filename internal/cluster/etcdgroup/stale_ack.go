@@ -16,7 +16,7 @@ var errStaleAck = errors.New("the leader believes that it has entries which it h
 // admission's own write has. But Raft takes a heartbeat's word for what its log holds, and panics if the
 // log is shorter, and the leader never sends those entries again. So the guard lets a heartbeat commit only what
 // this run has acknowledged, and has the member rejoin if the leader stays mistaken (I8).
-// Since every message passes it, it also drops those that the watermark forbids.
+// Since every message passes it, it also drops those that the watermark forbids, and notes changes of membership.
 type staleAckGuard struct {
 	rafthttp.Raft
 	mark      watermark
@@ -27,6 +27,20 @@ type staleAckGuard struct {
 	mu sync.Mutex
 	// In the latest term, this run has acknowledged up to acked, and the leader has said that it holds claimed.
 	term, acked, claimed uint64
+	// changed is an index after which no leader has sent a change of membership.
+	changed uint64
+}
+
+func (g *staleAckGuard) noteChange(index uint64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.changed = max(g.changed, index)
+}
+
+func (g *staleAckGuard) lastChange() uint64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.changed
 }
 
 func (g *staleAckGuard) mayCommit(heartbeat *raftpb.Message) uint64 {
