@@ -31,7 +31,8 @@ type verification struct {
 	sound atomic.Uint64
 }
 
-// verificationOf takes the id of a line, or the name of a lost pack for the part of its line that comes before.
+// verificationOf takes the id of a line, the name of a lost pack for the part of its line that comes before, or the name
+// of a severed line for the part that is sound.
 func (k *check) verificationOf(key any) *verification {
 	p, _ := k.verifications.LoadOrStore(key, &verification{})
 	return p.(*verification)
@@ -73,7 +74,7 @@ func (k *check) verifyBases(ctx context.Context, r *refdb.Record) error {
 			return fmt.Errorf("its base on %s is not of a lower rank", base.Ref)
 		}
 		err := k.verifyBase(ctx, base)
-		if err != nil && k.verifyPrefix(ctx, base) {
+		if err != nil && (k.verifyPrefix(ctx, base) || k.verifyUnsevered(ctx, base)) {
 			continue
 		}
 		if errors.Is(err, refdb.ErrNoLine) || errors.Is(err, errReclaimed) {
@@ -129,6 +130,27 @@ func (k *check) verifyPrefix(ctx context.Context, base line.Base) bool {
 	prefix.Line.Packs = r.Line.Packs[:r.Line.PackAt(lost.Last)]
 	prefix.Line.Hidden = lost.After - min(lost.After, r.Line.Visible())
 	p := k.verificationOf(lost.Name)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return k.extend(ctx, p, &prefix, base.Position) == nil
+}
+
+// verifyUnsevered reports whether a base is sound, though a later part of its line is severed.
+func (k *check) verifyUnsevered(ctx context.Context, base line.Base) bool {
+	r, err := k.line(ctx, base.Name)
+	if err != nil || r.Line.Rank != base.Rank {
+		return false
+	}
+	sound, err := k.objects.NewReader(k.repo).Open(r.Line).Unsevered(ctx)
+	if err != nil || sound.Line == r.Line || sound.Visible() < base.Position {
+		return false
+	}
+	prefix := *r
+	prefix.Line, _ = sound.Cut()
+	if k.verifyBases(ctx, &prefix) != nil {
+		return false
+	}
+	p := k.verificationOf(base.Name)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return k.extend(ctx, p, &prefix, base.Position) == nil

@@ -58,7 +58,10 @@ func (g *gap) claimsOf(ctx context.Context, r *refdb.Record) ([]*claim, error) {
 		if !unreadable || tries == line.MaxPacks {
 			return claims, err
 		}
-		closure, _ := l.Closure(ctx) // Any failure here or below comes up again.
+		closure, err := l.Closure(ctx)
+		if err != nil { // Any failure here or below comes up again.
+			closure = objectdb.Scope{l.Whole()}
+		}
 		for _, span := range closure {
 			for _, k := range span.Line.Packs {
 				if k.Name == failure.Name {
@@ -76,6 +79,12 @@ func (g *gap) claimsOf(ctx context.Context, r *refdb.Record) ([]*claim, error) {
 }
 
 func (g *gap) readClaims(ctx context.Context, l *objectdb.Line, r *refdb.Record) (claims []*claim, _ error) {
+	tip := r.Tip
+	if sound, err := l.Unsevered(ctx); err != nil {
+		return nil, err
+	} else if sound != l {
+		l, tip = sound, object.ID{}
+	}
 	examine := func(root objectdb.Root) error {
 		c, err := g.claimOf(ctx, root)
 		if c != nil {
@@ -100,7 +109,7 @@ func (g *gap) readClaims(ctx context.Context, l *objectdb.Line, r *refdb.Record)
 			previous = root
 		}
 	}
-	err := examine(l.AsRoot(r.Tip))
+	err := examine(l.AsRoot(tip))
 	return claims, err
 }
 

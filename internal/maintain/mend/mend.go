@@ -63,7 +63,7 @@ func New(store *objectdb.Store, scratchDir string) *Mender { return &Mender{stor
 func hasHistory(r *refdb.Record) bool { return r.Kind == refdb.Live || r.Kind == refdb.FormerLine }
 
 // Damaged returns the records whose lines have lost packs, each after its bases. A line that is kept only for
-// its grace period, and that no one can borrow, is left out.
+// its grace period, and that no one can borrow, is left out. So is one whose lost packs are all in its severed part.
 func (m *Mender) Damaged(ctx context.Context, repo *cluster.Repo) ([]*refdb.Record, error) {
 	var lines []*refdb.Record
 	for r, err := range m.store.RefDB.Scan(ctx, repo.ID) {
@@ -71,7 +71,9 @@ func (m *Mender) Damaged(ctx context.Context, repo *cluster.Repo) ([]*refdb.Reco
 			return nil, err
 		}
 		if hasHistory(r) && r.Line.Intact(r.Line.Visible()) != nil && (r.Line.Shared() || r.Exists() && len(lines) < maxDamaged) {
-			lines = append(lines, r)
+			if sound, err := m.store.NewReader(repo).Open(r.Line).Unsevered(ctx); err != nil || sound.Intact(sound.Visible()) != nil {
+				lines = append(lines, r)
+			}
 		}
 	}
 	rank := func(r *refdb.Record) line.Rank { return cmp.Or(r.Line.Rank, math.MaxUint32) }

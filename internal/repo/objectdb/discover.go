@@ -49,7 +49,7 @@ func (r *Reader) IndexedLines(ctx context.Context, id object.ID) ([]line.Name, e
 	return names, err
 }
 
-// Discover looks for a root on its IndexedLines.
+// Discover looks for a root on its IndexedLines, and passes over any copy that is severed.
 func (r *Reader) Discover(ctx context.Context, id object.ID) (Root, bool, error) {
 	names, failure := r.IndexedLines(ctx, id)
 	for size := 1; len(names) > 0; size = linesPerRead { // The first nearly always holds it.
@@ -59,7 +59,8 @@ func (r *Reader) Discover(ctx context.Context, id object.ID) (Root, bool, error)
 			if err == nil {
 				var root Root
 				var found bool
-				if root, found, err = (Scope{r.Open(records[i].Line).Whole()}).FindRoot(ctx, id); found {
+				root, found, err = Scope{r.Open(records[i].Line).Whole()}.FindRoot(ctx, id)
+				if found && !root.Line.lacks(ctx, root.Needs) {
 					return root, true, nil
 				}
 			}

@@ -28,6 +28,9 @@ func (s *Store) unmark(ctx context.Context, name line.Name, k line.Pack) (*refdb
 	if !named {
 		return nil, refdb.ErrOutdated
 	}
+	if err := s.checkUndoneMend(ctx, r); err != nil {
+		return nil, err
+	}
 	trial := *r
 	trial.Line = found
 	// The first check spares a mend of the damaged lines from being interrupted for nothing, scan after scan.

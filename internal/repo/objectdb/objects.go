@@ -2,6 +2,7 @@ package objectdb
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/pack"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/limit"
 )
@@ -109,9 +111,12 @@ func (e Entry) FindBase(ctx context.Context, id object.ID) (Entry, error) {
 // needed returns a scope that includes all that the entry may rest on.
 func (e Entry) needed(ctx context.Context) (Scope, error) {
 	if e.Position <= e.Line.Visible() {
-		return e.Line.Closure(ctx)
+		if scope, err := e.Line.Closure(ctx); !errors.Is(err, refdb.ErrNoLine) {
+			return scope, err
+		}
 	}
-	root, err := e.Line.Root(ctx, e.Position) // a slow writer borrowed it just as it was hidden
+	// A slow writer borrowed it just as it was hidden, or a recovery has lost a base that only later roots may need.
+	root, err := e.Line.Root(ctx, e.Position)
 	if err != nil {
 		return nil, err
 	}

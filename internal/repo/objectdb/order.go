@@ -227,6 +227,11 @@ func (r *Reader) checkOrder(ctx context.Context, record *refdb.Record, after lin
 }
 
 func (l *Line) checkOrder(ctx context.Context, after line.Position, tip object.ID) (line.Position, error) {
+	if sound, err := l.Unsevered(ctx); err != nil {
+		return 0, err
+	} else if sound != l {
+		l, tip = sound, object.ID{}
+	}
 	for at := after + 1; at <= l.Visible(); at++ {
 		if l.skips(l.PackAt(at)) {
 			return 0, nil

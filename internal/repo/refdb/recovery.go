@@ -19,14 +19,15 @@ import (
 //   - A line that was born before then has ended, so that a lost position never comes to name another root.
 //   - Until the markers have been restored, the lack of one does not show that a name is free.
 
-func (db *DB) recovered() cluster.Epoch { return db.catalog.State().Recovered }
+// Recovered is the epoch that began with the last recovery of a shard, or zero.
+func (db *DB) Recovered() cluster.Epoch { return db.catalog.State().Recovered }
 
 // void reports whether a recovery may have undone what a copy says.
-func (db *DB) void(r *Record) bool { return r.Seen < db.recovered() }
+func (db *DB) void(r *Record) bool { return r.Seen < db.Recovered() }
 
 // Ended reports whether a recovery may have cut a line short. Such a line never grows again, and the next update
 // of its ref begins a new one.
-func (db *DB) Ended(l *line.Line) bool { return l.Born < db.recovered() }
+func (db *DB) Ended(l *line.Line) bool { return l.Born < db.Recovered() }
 
 // checkUnmarked looks for a ref below a name that is about to be taken, if the name's marker may have been lost.
 func (db *DB) checkUnmarked(ctx context.Context, marker *Record) error {

@@ -22,6 +22,8 @@ const maxMadeBytes = 64 << 20
 type batch struct {
 	objects
 	patches *patchCache
+	// recovered is the last recovery that the node knew of before it read the branch.
+	recovered cluster.Epoch
 	// start is the branch's tip. It is empty for a new trunk.
 	start objectdb.Root
 
@@ -128,8 +130,8 @@ func whileAnyWaits(tickets []*ticket) (context.Context, func()) {
 func (l *Lander) openBatch(ctx context.Context, reader *objectdb.Reader, ref string) (*batch, error) {
 	b := &batch{
 		objects: objects{reader: reader, made: map[object.ID][]byte{}},
-		patches: l.patches,
-		landed:  map[object.ID][]object.ID{}, became: map[object.ID]object.ID{},
+		patches: l.patches, recovered: reader.RefDB.Recovered(),
+		landed: map[object.ID][]object.ID{}, became: map[object.ID]object.ID{},
 	}
 	record, err := reader.RefDB.Read(ctx, reader.Repo.ID, ref)
 	switch {

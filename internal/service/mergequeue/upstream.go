@@ -7,6 +7,7 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/merge"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
@@ -33,10 +34,11 @@ type patchCache struct {
 	recent *otter.Cache[object.ID, *patch]
 }
 
-// blockKey is where a block begins, and its line's count of mends.
+// blockKey is where a block begins, and its line's count of mends. A recovery may set that count back.
 type blockKey struct {
 	line.Mark
-	mends uint32
+	mends     uint32
+	recovered cluster.Epoch
 }
 
 func newPatchCache() *patchCache {
@@ -106,7 +108,7 @@ func (b *batch) patchAt(ctx context.Context, on *objectdb.Line, at line.Position
 // eachStoredPatch visits the patches of a span.
 func (b *batch) eachStoredPatch(ctx context.Context, span objectdb.Span, visit func(*patch) error) error {
 	for at := span.After + 1; at <= span.Last; {
-		key := blockKey{line.Mark{Line: span.Line.ID, Position: at - at%blockPositions}, span.Line.Mends}
+		key := blockKey{line.Mark{Line: span.Line.ID, Position: at - at%blockPositions}, span.Line.Mends, b.recovered}
 		block, ok := b.patches.blocks.GetIfPresent(key)
 		if !ok {
 			block, _ = b.patches.blocks.SetIfAbsent(key, new([blockPositions]atomic.Pointer[patch]))

@@ -7,7 +7,9 @@ import (
 
 	"coppice.dev/coppice/internal/maintain/fsck"
 	"coppice.dev/coppice/internal/maintain/mend"
+	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // Trunk took a patch in p, and reverted it in r. A change that forks at y makes the same patch again.
@@ -43,4 +45,40 @@ func TestARevertedPatchIsLeftOutThoughMendingHasMovedIt(t *testing.T) {
 			s.want(5, files{"a": "0", "b": "1", "c": "1", "y": "1"})
 		})
 	}
+}
+
+// As above, but a recovery undoes the mend and the packs are found, so the line has the same count of mends again.
+//
+//	pushed   a y p r m
+//	mended   a p r y m
+func TestARevertedPatchIsLeftOutThoughARecoveryHasUndoneAMend(t *testing.T) {
+	s, ctx := newSite(t, files{"a": "0"}), t.Context()
+	rules := s.Repo.Rules
+	s.Repo.Rules = nil
+	r := s.git.Commit(files{"a": "0"}, s.git.Commit(files{"a": "1"}, s.first))
+	y := s.git.Commit(files{"y": "1"}, s.first)
+	m := s.git.Commit(files{"y": "1"}, r, y)
+	s.Push(pushtest.Trunk, y, s.git.Pack(y, s.first))
+	lost := s.Push(pushtest.Trunk, m, s.git.Pack(m, y)).Line
+	s.Repo.Rules = rules
+	markLost := func(k line.Pack) {
+		if err := s.Store.RefDB.MarkLost(ctx, lost.Name, k); err != nil {
+			t.Fatal(err)
+		}
+	}
+	markLost(lost.Packs[1])
+	earlier := s.Record(pushtest.Trunk)
+	markLost(lost.Packs[2])
+	clone := bytes.NewReader(s.git.PackOf(s.git.Reachable(m)...))
+	if _, err := mend.New(s.Store, t.TempDir()).Mend(ctx, s.Repo, lost.Name, clone); err != nil {
+		t.Fatal(err)
+	}
+	s.land(s.git.Commit(files{"b": "1"}, s.first), Rebase)
+	s.Recover(refstore.Entry{Key: earlier.Key, Value: earlier.Encode()})
+	if _, err := s.Store.NoteReadBack(ctx, lost.Name, earlier.Line.Packs[1], nil); err != nil {
+		t.Fatal(err)
+	}
+
+	s.land(s.git.Commit(files{"c": "1"}, s.git.Commit(files{"a": "1"}, y)), Rebase)
+	s.want(5, files{"a": "0", "c": "1", "y": "1"})
 }

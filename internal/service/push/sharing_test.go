@@ -4,15 +4,18 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/maintain/fsck"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/service/push"
 	. "coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/budget"
 )
 
@@ -346,4 +349,45 @@ func TestASharedBranchCanMergeATrunkThatWasForced(t *testing.T) {
 		t.Errorf("the branch has %d positions", l.Len())
 	}
 	c.Check(git, topic)
+}
+
+// Topic merges a commit of trunk, which a recovery loses, and copies one of side. Stacked borrows only what
+// topic had before that.
+func TestWhatARecoveryHasSeveredHarmsNoOtherRefAndCanBePushedAgain(t *testing.T) {
+	const stacked, side = "refs/heads/stacked", "refs/heads/side"
+	c, git, first := start(t)
+	commit := func(ref string, change Files, parents ...object.ID) object.ID {
+		tip := git.Commit(change, parents...)
+		c.Push(ref, tip, git.Pack(tip, parents...))
+		return tip
+	}
+	first = commit(Trunk, Files{"edited": Text(1)}, first)
+	kept := c.Record(Trunk)
+	early := commit(topic, Files{"edited": Text(2), "large": noise(1, 2<<20)}, first)
+	above := commit(stacked, Files{"stacked": "1"}, early)
+	lost, aside := commit(Trunk, Files{"lost": "1"}, first), commit(side, Files{"side": "1"}, first)
+	late := commit(topic, nil, early, lost, aside)
+	c.Recover(refstore.Entry{Key: kept.Key, Value: kept.Encode()})
+	c.Check(git, stacked)
+
+	check := func(broken ...string) {
+		t.Helper()
+		var found []string
+		for _, finding := range fsck.New(c.Store, nil, c).Check(t.Context(), c.Repo, func(fsck.Report) {}).Failures {
+			found = append(found, finding.Ref)
+		}
+		if !slices.Equal(found, broken) {
+			t.Errorf("fsck names %q, and should name %q", found, broken)
+		}
+	}
+	check(topic)
+	c.Push(topic, object.ID{}, nil)
+	commit("refs/heads/beside", Files{"beside": "1"}, aside)
+	c.Push(Trunk, lost, git.Pack(lost, first))
+	merge := git.Commit(nil, above, late)
+	c.Push(stacked, merge, git.Pack(merge, above, lost, aside))
+	c.Push(topic, late, nil)
+	c.Check(git, stacked)
+	c.Check(git, topic)
+	check()
 }

@@ -64,15 +64,20 @@ func (s *stored) note(err error) {
 	}
 }
 
-// add takes in a line and its bases.
+// add takes in a line and its bases. It leaves out what is severed, unless that is the ref's own.
 func (s *stored) add(ctx context.Context, l *line.Line) error {
-	closure, err := s.reader.Open(l).Closure(ctx)
+	open := s.reader.Open(l)
+	closure, err := open.Closure(ctx)
+	if errors.Is(err, refdb.ErrNoLine) && l != s.own {
+		s.note(err)
+		closure, err = open.Within(ctx, s.unsevered(ctx, open).Needs())
+	}
 	if err != nil {
 		return err
 	}
 	for _, span := range closure {
-		whole := span.Line.Whole()
-		whole.Last = max(whole.Last, span.Last) // what is borrowed is there to build on, even if hidden
+		// What is borrowed is there to build on, even if hidden.
+		whole := objectdb.Span{Line: span.Line, Last: max(s.unsevered(ctx, span.Line).Visible(), span.Last)}
 		s.note(span.Line.Intact(whole.Last))
 		if s.own != nil && span.Line.ID == s.own.ID {
 			// Whatever follows the record that the push is built on is not the ref's yet.
@@ -89,6 +94,12 @@ func (s *stored) add(ctx context.Context, l *line.Line) error {
 		}
 	}
 	return nil
+}
+
+func (s *stored) unsevered(ctx context.Context, l *objectdb.Line) *objectdb.Line {
+	sound, err := l.Unsevered(ctx)
+	s.note(err)
+	return sound
 }
 
 // widen takes in every other line that the caller may have left objects out for: trunk as it is
