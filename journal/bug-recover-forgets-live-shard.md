@@ -10,10 +10,11 @@ node had.
 leader has surveyed the nodes and written that copy, in batches, with the head last. Nodes that have no leader keep
 introducing themselves, since the survivor may know none of them. The revision leaps to the time of the recovery, or a
 history that was given up could pass for the latest. A copy on a node that is off is still lost, so the guide says to
-start every node first.
+start every node first. At first a node that paused for a second during the leader's survey was lost too, so the node
+that takes the command now keeps the copy that its own survey found.
 
 **Cost.** The catalog group's recovery takes 4 s longer. Two new calls, and a new field in the catalog's head. While the
 catalog group has no leader, each node makes a few calls a second, and `status` asks every node twice.
 
-**Test.** `TestTheCatalogIsRecoveredFromTheLatestCopyOnAnyNode` and `TestACopyOfAHistoryThatWasGivenUpReplacesNoOther`
-in `internal/cluster/catalog`.
+**Test.** `TestTheCatalogIsRecoveredFromTheLatestCopyOnAnyNode`, `TestARecoveryKeepsTheCopyThatItFoundAsItBegan` and
+`TestACopyOfAHistoryThatWasGivenUpReplacesNoOther` in `internal/cluster/catalog`.

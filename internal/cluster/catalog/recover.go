@@ -43,7 +43,10 @@ func (a *Agent) Recover(ctx context.Context, group string) (string, error) {
 	if !a.follower.following.Load() {
 		awaitIntroductions(ctx)
 		var err error
-		if latest, err = a.survey(ctx, latest); err != nil {
+		if latest, err = a.survey(ctx, latest); err == nil && group == etcdgroup.Name(etcdgroup.Catalog) {
+			err = a.keepIfLater(latest.whole())
+		}
+		if err != nil {
 			return "", err
 		}
 	}
@@ -180,10 +183,8 @@ func (a *Agent) finishRecovery(ctx context.Context, s store) error {
 		return err
 	}
 	whole := latest.whole()
-	if own := a.position(); whole.Revision > own.Revision { // The node that had it may not be there for a second try.
-		if _, err := a.follower.apply(own, whole); err != nil {
-			return err
-		}
+	if err := a.keepIfLater(whole); err != nil {
+		return err
 	}
 	leapt, err := whole.leap(s.etcd.RecoveryEpoch())
 	if err != nil {
@@ -197,6 +198,14 @@ func (a *Agent) finishRecovery(ctx context.Context, s store) error {
 	}
 	slog.Warn("recovering the catalog", "revision", whole.Revision, "survivor's revision", stored.Revision)
 	_, err = s.overwrite(ctx, stored.head, version, change{head: leapt.head, Rows: all[len(all)-1]})
+	return err
+}
+
+// keepIfLater makes a copy this node's own, since the node that had it may not answer the next survey.
+func (a *Agent) keepIfLater(whole change) (err error) {
+	if own := a.position(); whole.Revision > own.Revision {
+		_, err = a.follower.apply(own, whole)
+	}
 	return err
 }
 

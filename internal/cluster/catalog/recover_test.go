@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
+	"coppice.dev/coppice/internal/cluster/rpc"
 )
 
 func stop(nodes ...*testNode) { each(nodes, func(n *testNode) { n.stop() }) }
@@ -167,5 +170,27 @@ func TestACopyOfAHistoryThatWasGivenUpReplacesNoOther(t *testing.T) {
 	must(nodes[1].Recover(t.Context(), "catalog"))
 	if repos := nodes[1].State().Repos; repos["real"] == nil || nodes[1].Credential("stolen") != nil {
 		t.Errorf("the catalog has the repositories %v, and the revoked token %v", repos, nodes[1].Credential("stolen"))
+	}
+}
+
+// The only node that has the latest copy falls silent as soon as the group runs, so the new leader cannot ask it.
+func TestARecoveryKeepsTheCopyThatItFoundAsItBegan(t *testing.T) {
+	nodes := startCluster(t, 4)
+	survivor, holder := nodes[0], nodes[3]
+	must(0, survivor.PutCredential(t.Context(), token("revoked")))
+	survivor.stop()
+	must(0, holder.DeleteCredential(t.Context(), "revoked"))
+	stop(nodes[1:3]...)
+	survivor.start()
+	survivor.awaitStuck(1)
+	rpc.HandleJSON(holder.cfg.Server, methodIntroduce, func(ctx context.Context, addr string) (introduction, error) {
+		if _, _, err := survivor.leader.rawStore(); err == nil {
+			return introduction{}, errors.New("paused")
+		}
+		return holder.meet(ctx, addr)
+	})
+	must(survivor.Recover(t.Context(), "catalog"))
+	if survivor.Credential("revoked") != nil {
+		t.Error("the revoked token is back")
 	}
 }
