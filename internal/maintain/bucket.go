@@ -132,6 +132,11 @@ type linePack struct {
 // readBack reads a pack back, and has its record say whether it is lost. If the bucket has lost it, it is made again
 // if it can be.
 func (w *Worker) readBack(ctx context.Context, p linePack) error {
+	// A scan and the expiry of a pin may both find the loss, and each would make the pack again.
+	if _, ok := w.readingBack.TryLock(p.pack.Name); !ok {
+		return nil
+	}
+	defer w.readingBack.Unlock(p.pack.Name)
 	outcome := packstore.ReadBack(ctx, w.ObjectDB.Packs, p.pack.Location, func([][]byte) {})
 	timeout := callTimeout
 	if outcome == nil && p.pack.Lost {

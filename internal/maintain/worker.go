@@ -12,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/nodes"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/keylock"
 )
 
 // Disks is the copies that pack nodes hold. *nodes.Client is one.
@@ -57,6 +58,8 @@ type Worker struct {
 	small, large, cold *rewriteQueue
 	// repairers is the set of those at work here.
 	repairers sync.Map
+	// readingBack holds the packs that are being read back.
+	readingBack keylock.Locks[packstore.Name]
 	// lost holds, for each shard whose maintenance this worker owns, how many packs are lost.
 	lost sync.Map
 	// rebuilding holds the lines of refs that pusher is to give new ones.
