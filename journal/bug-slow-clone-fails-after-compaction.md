@@ -7,7 +7,9 @@ failed at every try.
 
 **Fix.** A slow fetch or download takes a read lease on its packs, in the index, and workers delete no leased pack. That
 covers a branch which is deleted or forced during a mirror too. To lease all that was replaced since some time would be
-simpler, but any reader could then keep a day of the whole repository's churn.
+simpler, but any reader could then keep a day of the whole repository's churn. A pin that stays is hidden
+instead, at first only 50,000 in a round, so a slow mirror could keep the rest fetchable past two grace periods. A round
+that hides so many is now repeated at once.
 
 **Cost.** A slow reader keeps its packs for up to 24 grace periods, and writes an entry for each four times in a period.
 A worker reads one set for each repository with pins that are due, and one for each slot while there are leases. It

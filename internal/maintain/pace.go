@@ -21,15 +21,15 @@ const (
 	// These are what it counts as to ask a node, which in a large cluster takes a new connection, and
 	// to check a line's index entries.
 	scannedPerNode, scannedPerLookup = 100, 50
-	// maxFindings bounds the work of each kind that a scan takes on (I7). One that finds more is
-	// repeated without a rest.
-	maxFindings = 50_000
 	// sideBySide is how many small tasks of one scan are under way at a time. They mostly wait, and
 	// they must keep up with pushes even when every call is slow.
 	sideBySide = 64
 	// callTimeout bounds a step that should be quick, so that a hung node stalls no loop.
 	callTimeout = 10 * time.Second
 )
+
+// maxFindings bounds the work of each kind that a scan takes on (I7). One that finds more is repeated without a rest.
+var maxFindings = 50_000
 
 // complaints keeps an outage, in which every task fails, from flooding the log.
 var complaints = rate.Sometimes{Interval: 5 * time.Second}

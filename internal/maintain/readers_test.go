@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -93,6 +94,33 @@ func TestASlowCloneOutlastsCompactionsAndDeletionsAndKeepsOnlyItsOwnPacks(t *tes
 		time.Sleep(ages)
 		w.expectSound()
 		w.expectClean()
+	})
+}
+
+// Pins that stay must be hidden instead, and a slow mirror may keep more of them than one scan takes on.
+func TestAllThatASlowMirrorKeepsIsHiddenInTwoGracePeriods(t *testing.T) {
+	const branches = 40
+	defer func(usual int) { maxFindings = usual }(maxFindings)
+	maxFindings = branches / 5
+	inWorldWithReaders(t, func(t *testing.T, w *world) {
+		wants := []object.ID{w.growLarge(trunk, w.root)}
+		for i := range branches {
+			wants = append(wants, w.grow(fmt.Sprint("refs/heads/topic-", i), 1))
+		}
+		client := newSlowClient(func() {
+			for i := range branches {
+				w.remove(fmt.Sprint("refs/heads/topic-", i))
+			}
+			time.Sleep(2 * grace)
+			for i, dropped := range wants[1:] {
+				if err := w.fetch(t.Context(), io.Discard, protocol.FetchRequest{Wants: []object.ID{dropped}}); err == nil {
+					t.Errorf("after two grace periods, a new fetch is given topic-%d", i)
+				}
+			}
+		})
+		if err := w.fetch(t.Context(), client, protocol.FetchRequest{Wants: wants}); err != nil {
+			t.Error(err)
+		}
 	})
 }
 
