@@ -58,6 +58,10 @@ func TestOtherClientsCloneFetchAndPush(t *testing.T) {
 			if _, err := cluster.Coppice("repo", "create", c.name); err != nil {
 				t.Fatal(err)
 			}
+			// The client's own branch is unlisted, so its later pushes are shown canaries.
+			if _, err := cluster.Coppice("policy", "config", c.name, "--unlist", "mine"); err != nil {
+				t.Fatal(err)
+			}
 			client := func(args ...string) { run(t, ".", append([]string{program}, args...)...) }
 			exercise(t, client, cluster.GitURL(0, "alice", c.name), cluster.GitURL(1, "bob", c.name), c.shallow)
 		})

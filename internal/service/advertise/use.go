@@ -89,7 +89,7 @@ func (v *Views) Drop(ctx context.Context, c Caller, refs []string, began time.Ti
 	w.readAt = time.Time{} // The copy must not excuse the next write.
 	w.mu.Unlock()
 	// The client may make the ref again through a node whose clock is behind, and that stamp must still be the later.
-	wait.For(ctx, maxSkew-clock.Now().Sub(change.entries[0].Stamp))
+	wait.For(ctx, maxSkew-max(0, clock.Now().Sub(change.entries[0].Stamp)))
 }
 
 // Promote keeps refs whose push was refused at the top of a hot view, long enough for another try. It reports whether

@@ -10,6 +10,7 @@ import (
 
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // lameIndex has no quorum: a write fails though it reaches one node, and a read has only that node's answer.
@@ -84,6 +85,19 @@ func TestARefThatIsMadeAgainByASlowerClockIsInTheView(t *testing.T) {
 		v.Drop(w.t.Context(), alice, refs, time.Now())
 		time.Sleep(trip)
 		w.gateway().use(alice, refs, time.Now().Add(-100*time.Millisecond), index.Quorum).Save()
+		w.wantFetch(w.gateway(), alice, []string{branches}, "main", "others/1")
+	})
+}
+
+// While only two nodes answer, and one's clock is a day ahead, cluster time is a day ahead.
+func TestAViewRecoversFromAClockThatWasAhead(t *testing.T) {
+	knownbug.Expect(t, "view-stamped-ahead", `lists \[main\]`)
+	inWorld(t, 30, func(w *world) {
+		alice, refs, ahead := w.user("alice"), []string{"refs/heads/others/1"}, time.Now().Add(24*time.Hour)
+		w.gateway().use(alice, refs, ahead, index.Quorum).Save()
+		w.gateway().Drop(w.t.Context(), alice, refs, ahead.Add(time.Second))
+		time.Sleep(time.Hour)
+		w.gateway().Use(alice, refs).Save()
 		w.wantFetch(w.gateway(), alice, []string{branches}, "main", "others/1")
 	})
 }
