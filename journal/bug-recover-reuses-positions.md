@@ -9,7 +9,8 @@ already there.
 **Fix.** A recovery is a fence. Before the shard serves, it begins an epoch, notes that in the catalog, and raises every
 slot's watermarks. A line that was born earlier never grows again, and a borrower checks its length. The watermarks
 travel with the shard's inquiries, since another shard that is recovering takes no other call. The epoch is begun once,
-and not at each try.
+and not at each try. At first a worker with an old catalog could still rebuild a ref onto a lost position, so now every
+swap checks the length of every base.
 
 **Cost.** Each ref begins one new line after a recovery. A recovered shard serves nothing without the catalog group. The
 catalog and the inquiry have new fields.

@@ -74,7 +74,7 @@ func (db *DB) relyOnOrder(
 			return r.shared() && r.Seen >= since && r.Line.Mends == base.Mends && r.Line.Len() >= base.Position
 		})
 		switch {
-		case errors.Is(err, ErrNoLine), err == nil && r.Line.Mends != base.Mends:
+		case errors.Is(err, ErrNoLine), err == nil && (r.Line.Mends != base.Mends || r.Line.Len() < base.Position):
 			return ErrOutdated
 		case err != nil:
 			return asUnavailable(err)

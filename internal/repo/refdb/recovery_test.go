@@ -4,12 +4,22 @@ import (
 	"errors"
 	"testing"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
 )
+
+// unaware is the catalog of a node that has learned a recovery's epoch from a watermark, and no more.
+type unaware struct{ *pushtest.Cluster }
+
+func (u unaware) State() *cluster.State {
+	state := u.Cluster.State()
+	state.Recovered = 0
+	return state
+}
 
 func TestAnUpdateThatWasBuiltBeforeARecoveryTakesNoLostPosition(t *testing.T) {
 	c, git := pushtest.NewCluster(t), pushtest.NewClient()
@@ -26,6 +36,10 @@ func TestAnUpdateThatWasBuiltBeforeARecoveryTakesNoLostPosition(t *testing.T) {
 	}
 	if _, err := c.Store.RefDB.Update(t.Context(), borrowing(2)); !errors.Is(err, refdb.ErrOutdated) {
 		t.Errorf("borrowing a lost position gave %v", err)
+	}
+	worker := refdb.New(c.Refs, c.Index, unaware{c})
+	if _, err := worker.Update(t.Context(), borrowing(2)); !errors.Is(err, refdb.ErrOutdated) {
+		t.Errorf("borrowing it through a node that has not heard of the recovery gave %v", err)
 	}
 	onward := refdb.Update{From: c.Record(pushtest.Trunk), Tip: object.ID{1}, Line: kept.Line}
 	if _, err := c.Store.RefDB.Update(t.Context(), onward); !errors.Is(err, refdb.ErrOutdated) {
