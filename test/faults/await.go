@@ -99,10 +99,12 @@ func (r *run) awaitMajority(victims []*rig.Node) error {
 // awaitRepair waits until `coppice fsck` finds every copy in place. Until then, harming another disk
 // would be a fault of the majority.
 func (r *run) awaitRepair() error {
-	if err := r.awaitRepairOf(repo); err != nil {
-		return err
+	for _, name := range []string{repo, rewrittenRepo, storiesRepo} {
+		if err := r.awaitRepairOf(name); err != nil {
+			return err
+		}
 	}
-	return r.awaitRepairOf(rewrittenRepo)
+	return nil
 }
 
 func (r *run) awaitRepairOf(repo string) error {

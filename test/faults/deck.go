@@ -44,7 +44,7 @@ func faults() (all []fault) {
 		fault{name: "supervisor", play: (*run).supervise},
 		fault{name: "wrong-zone", play: (*run).mislabel},
 		fault{name: "wrong-clock", play: (*run).skewClocks},
-		fault{name: "forbid", play: (*run).forbid},
+		fault{name: "forbid", play: (*run).forbidAndRevoke},
 		fault{name: "two-down", play: (*run).twoDown, needs: trustedDisks},
 	)
 }

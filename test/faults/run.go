@@ -24,11 +24,12 @@ import (
 	"coppice.dev/coppice/test/seaweed"
 )
 
-// A run has two repositories. The trunk of the first only grows, and is landed on. That of the second is
-// force-pushed. Each has a recorder, whose name its refs bear.
+// A run has three repositories. The trunk of the first only grows, and is landed on. That of the second is
+// force-pushed. Each has a recorder, whose name its refs bear. The third is for workload.Stories.
 const (
 	repo, recorder = "checked", "local"
 	rewrittenRepo  = "rewritten"
+	storiesRepo    = "stories"
 )
 
 // TinyLimits is the variable that makes a node take, with small inputs, the paths that large ones do.
@@ -67,6 +68,7 @@ type run struct {
 	cluster *rig.Cluster
 	// load works on repo, and rewriter on rewrittenRepo.
 	load, rewriter *workload.Load
+	stories        workload.Stories
 	played         int // how many faults are over
 	log            *record.Writer
 	// excused nodes have a disk so bad that they may stop.
@@ -131,6 +133,7 @@ func (r *run) play(deck []fault) error {
 	var loads sync.WaitGroup
 	loads.Go(func() { r.load.Run(loading) })
 	loads.Go(func() { r.rewriter.Run(loading) })
+	loads.Go(func() { r.stories.Run(loading) })
 	err := r.deal(deck)
 	stop()
 	if err != nil { // whatever went wrong, see what survived it
@@ -167,6 +170,8 @@ func (r *run) prepare() error {
 		{"repo", "create", rewrittenRepo, "--trunk", trunk},
 		{"policy", "config", rewrittenRepo, "--list=refs/"},
 		{"policy", "set", rewrittenRepo, trunk, "--allow-force"},
+		{"repo", "create", storiesRepo},
+		{"policy", "config", storiesRepo, "--unlist=" + workload.StoryPrefix},
 	}
 	if r.TrustDisks {
 		commands = append(commands, []string{"settings", "set", "trust-disks", "true"})
@@ -179,12 +184,13 @@ func (r *run) prepare() error {
 	c := r.Load
 	c.URLs, c.Token, c.Dir, c.Log = urls(r.cluster.Nodes), r.cluster.Token, r.Cluster.Dir, r.log
 	c.Grace, c.Stall, c.Timeout = r.Grace, 3*r.Grace, r.Timeout
-	rewriting := c
+	rewriting, telling := c, c
 	c.Repo, c.Name, c.Unlisted, c.SSH, c.SSHKey = repo, recorder, large, rig.SSH, key
 	rewriting.Repo, rewriting.Name, rewriting.Rewrites = rewrittenRepo, rewrittenRepo, true
 	rewriting.Rate, rewriting.TrunkRate, rewriting.LogRate, rewriting.Stock = c.Rate/10, min(c.TrunkRate, 2), c.LogRate/10, min(c.Stock, 1)
-	r.load, r.rewriter = workload.New(c), workload.New(rewriting)
-	return errors.Join(r.load.Prepare(r.ctx), r.rewriter.Prepare(r.ctx))
+	telling.Repo, telling.Name, telling.Rate = storiesRepo, storiesRepo, c.Rate/40
+	r.load, r.rewriter, r.stories = workload.New(c), workload.New(rewriting), workload.NewStories(telling)
+	return errors.Join(r.load.Prepare(r.ctx), r.rewriter.Prepare(r.ctx), r.stories.Prepare(r.ctx))
 }
 
 // deal plays the faults in an order that the seed decides, and lets the cluster recover after each.
@@ -233,6 +239,7 @@ func (r *run) finish() error {
 	var loads sync.WaitGroup
 	loads.Go(func() { r.load.Finish(r.ctx) })
 	loads.Go(func() { r.rewriter.Finish(r.ctx) })
+	loads.Go(func() { r.stories.Finish(r.ctx) })
 	loads.Wait()
 	return r.awaitRepair()
 }
@@ -241,6 +248,7 @@ func (r *run) finish() error {
 func (r *run) sendTo(nodes []*rig.Node) {
 	r.load.SetNodes(urls(nodes))
 	r.rewriter.SetNodes(urls(nodes))
+	r.stories.SetNodes(urls(nodes))
 }
 
 func (r *run) say(format string, args ...any) {

@@ -173,6 +173,13 @@ func (r *run) twoDown() error {
 	return errors.Join(err, starter(dead)())
 }
 
+// hide freezes nodes, or less often cuts them off.
+func (r *run) hide(victims []*rig.Node) (end func() error) {
+	begin := []func(*run, []*rig.Node) (func() error, error){(*run).pause, (*run).pause, isolate.begin}[r.random.IntN(3)]
+	end, _ = begin(r, victims) // none of them fails
+	return end
+}
+
 // forbid freezes a node, or cuts it off, and has a rule against force-pushes and deletions acknowledged
 // meanwhile. Requests that break the rule then wait for the node, and race the news when it returns.
 func (r *run) forbid() error {
@@ -185,8 +192,7 @@ func (r *run) forbid() error {
 	victim := r.minority()[:1]
 	rest := r.others(victim)
 	return r.span(record.Fault{Name: "forbid"}, victim, func() error {
-		hide := []func(*run, []*rig.Node) (func() error, error){(*run).pause, (*run).pause, isolate.begin}[r.random.IntN(3)]
-		end, _ := hide(r, victim) // none of them fails
+		end := r.hide(victim)
 		err := r.await(r.Timeout, func() error {
 			_, err := r.cluster.Coppice(r.ctx, rest[0], "policy", "set", repo, recorder+"/"+group+"/*", "--no-force", "--no-delete")
 			return err
@@ -199,4 +205,40 @@ func (r *run) forbid() error {
 		}
 		return errors.Join(r.broke("progress", err), end())
 	})
+}
+
+// revoke is like forbid, but what the node sleeps through is the revocation of a token that it knows. Another
+// token is revoked first, while the cluster is whole and so is quick to acknowledge that.
+func (r *run) revoke() error {
+	first, firstErr := r.stories.NewStolenToken(r.ctx)
+	token, err := r.stories.NewStolenToken(r.ctx)
+	if err := errors.Join(firstErr, err); err != nil {
+		return r.broke("progress", err)
+	}
+	victim := r.minority()[:1]
+	rest := r.others(victim)
+	if err := r.await(r.Timeout, func() error { return first.Revoke(r.ctx, rest[0].URL) }); err != nil {
+		return r.broke("progress", err)
+	}
+	return r.span(record.Fault{Name: "revoke"}, victim, func() error {
+		end := r.hide(victim)
+		err := r.await(r.Timeout, func() error { return token.Revoke(r.ctx, rest[0].URL) })
+		var attack sync.WaitGroup
+		defer attack.Wait()
+		if err == nil {
+			attack.Go(func() { token.Attack(r.ctx, urls(slices.Concat(slices.Repeat(victim, 8), rest))) })
+			r.blink()
+		}
+		return errors.Join(r.broke("progress", err), end())
+	})
+}
+
+func (r *run) forbidAndRevoke() error {
+	if err := r.forbid(); err != nil {
+		return err
+	}
+	if err := r.recover(); err != nil {
+		return err
+	}
+	return r.revoke()
 }

@@ -60,7 +60,7 @@ func (r *run) leadToStranger(victims []*rig.Node) (func() error, error) {
 		return nil, err
 	}
 	dismiss := func() error { return errors.Join(stranger.Close(), os.RemoveAll(stranger.Dir)) }
-	for _, name := range []string{repo, rewrittenRepo} {
+	for _, name := range []string{repo, rewrittenRepo, storiesRepo} {
 		err = errors.Join(err, r.await(r.Timeout, func() error {
 			if err := each(stranger.Nodes, ready); err != nil {
 				return err

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -26,6 +27,7 @@ type client struct {
 	*Load
 	node  *node
 	user  string
+	token string // if it is not the load's
 	due   time.Time
 	final bool
 	// sticky says that all the requests of one fetch must go to the same node.
@@ -63,7 +65,7 @@ func (c client) call(ctx context.Context, method, path string, header http.Heade
 		return nil, err
 	}
 	request.Header = header
-	request.SetBasicAuth(c.user, c.Token)
+	request.SetBasicAuth(c.user, cmp.Or(c.token, c.Token))
 	response, err := c.http.Do(request)
 	if err != nil {
 		return nil, err
@@ -108,8 +110,10 @@ func (c client) end(op *record.Op, err error) bool {
 			op.Outcome = record.Failed
 		}
 	}
-	c.Log.Op(op)
-	c.tell(op)
+	if !c.unrecorded {
+		c.Log.Op(op)
+		c.tell(op)
+	}
 	return op.Outcome == record.OK
 }
 

@@ -64,6 +64,7 @@ type Load struct {
 	graph          *graph
 	branches, tags *branches
 	trunkRef       string
+	unrecorded     bool                   // only violations and commits go into the record
 	trunk          atomic.Pointer[commit] // the newest that was fetched
 	changes        atomic.Int64
 	nodes          atomic.Pointer[[]*node]
