@@ -7,16 +7,16 @@ own server (2.39) has the same flaw.
 **Cause.** Which shallow commits move depends on what the refs reach, and each request worked that out anew. The client
 goes by the first answer, and the pack was planned from the last.
 
-**Fix.** The first request leaves a note of its boundary in the index. The last takes one away, and is refused if any
-note names another boundary, so a like request cannot hide the change. At first a last request that was sent twice, as
-curl does when a connection dies, found no note and was not checked. So a taken note leaves a stub. Over SSH, a fetch
-that plans again is checked too. To move only the commits that the wants reach would be wrong, since Git wants only the
-branches that have moved.
+**Fix.** The first request leaves a note of its boundary in the index. Each later one renews the note, and is refused if
+any note names another boundary, or if Git's note is gone. At first the last request took its note away, so that a
+refused fetch could be run again at once. But curl sends a request twice if its connection dies, and the second then
+went by no note, or by a like fetch's. Over SSH, a fetch that plans again is checked too. To move only the commits that
+the wants reach would be wrong, since Git wants only the branches that have moved.
 
-**Cost.** Two writes and a read of the index for a `--deepen`, `--unshallow` or `--shallow-exclude` in version 0 over
-HTTP, which now needs a quorum of it. If like requests of one user straddle a change, even one that was interrupted,
-that request is refused for 10 minutes, and is told so. A negotiation that takes longer than that is not checked. Nor is
-a request that is sent again after both a change and the start of a like fetch, whose note it then takes.
+**Cost.** A write and a read of the index in each round of a `--deepen`, `--unshallow` or `--shallow-exclude` in version
+0 over HTTP, which now needs a quorum of it. If like requests of one user straddle a change, even one that has ended or
+was refused, that request is refused for up to 10 minutes, and is told so. A fetch that stands still for longer is
+refused, [with one exception](bug-stalled-deepen-taken-for-another.md).
 
 **Test.** `TestADeepenInVersion0IsRefusedIfItsBoundaryMovesAndCanBeRunAgain` and the tests beside it, in
 `internal/service/fetch`.

@@ -2,8 +2,8 @@ package fetch
 
 import (
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
+	"regexp"
 	"slices"
 	"time"
 
@@ -20,22 +20,22 @@ import (
 // that it fetched, and be left with commits whose parents never came. So the pack is refused if the boundary has moved.
 //
 // Over HTTP each round is a request of its own, to any node, and nothing in it says which answer it follows. So the
-// first leaves a note of its boundary in the index, under a hash of all that every round repeats. The last takes one
-// note away, and gets its pack only if no note names another boundary. Where like requests were told different
-// boundaries, none can be shown to be safe, and all are refused until the notes expire.
-//
-// A request is sent again if its connection dies before any answer. So a note that is taken leaves a stub, and a last
-// request that finds no note goes by the stubs.
+// first leaves a note of its boundary in the index, under a hash of all that every round repeats. A later round goes on
+// only if no note names another boundary, and then renews the note. Where like requests were told different
+// boundaries, none can be shown to be safe, and all are refused until the older notes expire. A note must outlast even
+// its fetch's last round, since a request is sent again if its connection dies before any answer.
 
-// toldTTL is how long a note of a boundary waits for its fetch's last round.
+// toldTTL is how long a note of a boundary waits for its fetch's next round.
 const toldTTL = 10 * time.Minute
 
 var (
-	errBoundaryMoved = refuse("a ref changed during the fetch, which moved the shallow boundary; " +
-		"run the same command again, or run it with protocol.version=2")
-	errBoundariesDiffer = refuse("a ref has moved the shallow boundary since a fetch like this one began; "+
+	errBoundaryMoved = refuse("a ref has moved the shallow boundary since this fetch, or one like it, began; "+
 		"run the command with protocol.version=2, or again in %.0f minutes", toldTTL.Minutes())
+	errBoundaryForgotten = refuse("the server no longer knows which shallow boundary this fetch was told; run the command again")
 )
+
+// stockAgent matches Git itself, which always asks for its boundary first. Some libraries ask for their pack at once.
+var stockAgent = regexp.MustCompile(`^git/\d`)
 
 // dependsOnRefs reports whether the same request can be given another boundary later.
 func dependsOnRefs(args *protocol.FetchRequest) bool {
@@ -85,8 +85,7 @@ func (n *negotiation) tellBoundary(ctx context.Context, s *session) error {
 	if n.boundaryDue && dependsOnRefs(s.Args) {
 		n.told = s.boundary.digest()
 		if n.stateless {
-			note := index.Entry{Key: s.toldKey(), Member: rand.Text(), Value: []byte(n.told), Stamp: clock.Now(), TTL: toldTTL}
-			if err := s.reader.Index.Put(ctx, note); err != nil {
+			if err := s.leaveNote(ctx); err != nil {
 				return err
 			}
 		}
@@ -95,41 +94,35 @@ func (n *negotiation) tellBoundary(ctx context.Context, s *session) error {
 	return nil
 }
 
-// checkBoundary fails unless the pack is about to be planned for the boundary that the client was told.
-func (n *negotiation) checkBoundary(ctx context.Context, s *session) (err error) {
-	if !s.Args.Deepens() || !dependsOnRefs(s.Args) {
+// checkBoundary fails unless the session's boundary is the one that the client was told.
+func (n *negotiation) checkBoundary(ctx context.Context, s *session) error {
+	switch {
+	case !s.Args.Deepens() || !dependsOnRefs(s.Args):
 		return nil
-	}
-	if n.stateless && n.told == "" {
-		n.told, err = s.takeNote(ctx)
-	}
-	if err == nil && n.told != "" && n.told != s.boundary.digest() {
+	case n.stateless:
+		return s.checkNotes(ctx)
+	case n.told != s.boundary.digest():
 		return errBoundaryMoved
 	}
-	return err
+	return nil
 }
 
-// takeNote returns the digest of the boundary that the client was told. There is none if it asks for its pack at once.
-func (s *session) takeNote(ctx context.Context) (string, error) {
-	notes, err := s.reader.Index.Get(ctx, s.toldKey(), index.MaxMembers)
-	if err != nil || len(notes) == 0 {
-		return "", err
-	}
-	if untaken := slices.DeleteFunc(slices.Clone(notes), isStub); len(untaken) > 0 {
-		notes = untaken
-	}
-	oldest := notes[len(notes)-1]
-	told := string(oldest.Value)
-	if slices.ContainsFunc(notes, func(note index.Entry) bool { return string(note.Value) != told }) {
-		return "", errBoundariesDiffer
-	}
-	if isStub(oldest) {
-		return told, nil
-	}
-	removal := index.Entry{Key: oldest.Key, Member: oldest.Member, Stamp: oldest.Stamp.Add(time.Millisecond), TTL: toldTTL, Removed: true}
-	stub := index.Entry{Key: oldest.Key, Member: told, Value: oldest.Value, Stamp: clock.Now(), TTL: toldTTL}
-	return told, s.reader.Index.Put(ctx, stub, removal)
+func (s *session) leaveNote(ctx context.Context) error {
+	return s.reader.Index.Put(ctx, index.Entry{Key: s.toldKey(), Member: s.boundary.digest(), Stamp: clock.Now(), TTL: toldTTL})
 }
 
-// isStub reports whether an entry is what taken notes have left. It is named by its boundary, so like notes share one.
-func isStub(note index.Entry) bool { return note.Member == string(note.Value) }
+func (s *session) checkNotes(ctx context.Context) error {
+	notes, err := s.reader.Index.Get(ctx, s.toldKey(), 2)
+	agent, _ := s.Args.Capabilities.Value("agent")
+	switch {
+	case err != nil:
+		return err
+	case len(notes) == 0 && stockAgent.MatchString(agent):
+		return errBoundaryForgotten
+	case len(notes) == 0:
+		return nil
+	case len(notes) > 1 || notes[0].Member != s.boundary.digest():
+		return errBoundaryMoved
+	}
+	return s.leaveNote(ctx)
+}

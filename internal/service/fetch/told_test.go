@@ -2,17 +2,22 @@ package fetch_test
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/git/gittest"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // twoBranches has a trunk and a topic that each have four commits of their own.
@@ -24,6 +29,35 @@ func twoBranches(t *testing.T) *world {
 		w.edit(topic, "notes", version)
 	}
 	return w
+}
+
+// agingIndex is an index whose entries expire as if more time had passed.
+type agingIndex struct {
+	index.Store
+	skipped atomic.Int64
+}
+
+func (a *agingIndex) Put(ctx context.Context, entries ...index.Entry) error {
+	entries = slices.Clone(entries)
+	for i := range entries {
+		entries[i].Stamp = entries[i].Stamp.Add(time.Duration(a.skipped.Load()))
+	}
+	return a.Store.Put(ctx, entries...)
+}
+
+func (a *agingIndex) Get(ctx context.Context, key index.Key, limit int) ([]index.Entry, error) {
+	entries, err := a.Store.Get(ctx, key, limit)
+	expired := func(e index.Entry) bool {
+		return e.TTL > 0 && time.Since(e.Stamp)+time.Duration(a.skipped.Load()) > e.TTL
+	}
+	return slices.DeleteFunc(entries, expired), err
+}
+
+// withAgingIndex returns a function that lets time pass for the index.
+func (w *world) withAgingIndex() (skip func(time.Duration)) {
+	aging := &agingIndex{Store: w.Index}
+	w.reconnect(w.Packs, aging)
+	return func(d time.Duration) { aging.skipped.Add(int64(d)) }
 }
 
 // cloneInVersion0 fetches each branch's tip over HTTP. Its next fetch waits for between, if that is not nil,
@@ -65,8 +99,20 @@ func deepenTrunk(client *gittest.Repo) error {
 	return err
 }
 
+func interrupt(r *http.Request, _ []byte) { r.URL.Scheme = "unreachable" }
+
+// sendAndLose sends a request whose answer never reaches the client.
+func (w *world) sendAndLose(r *http.Request, body []byte) (answer string) {
+	lost := must(http.NewRequestWithContext(w.t.Context(), r.Method, r.URL.String(), bytes.NewReader(body)))
+	lost.Header = r.Header
+	response := must(http.DefaultClient.Do(lost))
+	defer response.Body.Close()
+	return string(must(io.ReadAll(response.Body)))
+}
+
 func TestADeepenInVersion0IsRefusedIfItsBoundaryMovesAndCanBeRunAgain(t *testing.T) {
 	w := twoBranches(t)
+	skip := w.withAgingIndex()
 	if err := deepenTrunk(w.cloneInVersion0(nil)); err != nil {
 		t.Fatal(err)
 	}
@@ -74,6 +120,7 @@ func TestADeepenInVersion0IsRefusedIfItsBoundaryMovesAndCanBeRunAgain(t *testing
 	if err := deepenTrunk(client); err == nil || !strings.Contains(err.Error(), "moved the shallow boundary") {
 		t.Errorf("with a branch deleted between its requests, the fetch ended in %v", err)
 	}
+	skip(10 * time.Minute)
 	if err := deepenTrunk(client); err != nil || client.Run("rev-list", "--count", "origin/main") != "2" {
 		t.Errorf("the next fetch did not deepen trunk: %v", err)
 	}
@@ -94,16 +141,58 @@ func TestALikeDeepenInVersion0DoesNotHideThatTheBoundaryHasMoved(t *testing.T) {
 
 // Git's curl sends a request again if its connection dies before any answer, and so do some load balancers.
 func TestADeepenInVersion0IsCheckedThoughItsLastRequestIsSentTwice(t *testing.T) {
+	for _, steps := range []string{"send move", "send move twin", "move send twin"} {
+		t.Run(steps, func(t *testing.T) {
+			w := twoBranches(t)
+			twin := w.cloneThrough(interrupt)
+			client := w.cloneThrough(func(r *http.Request, body []byte) {
+				for step := range strings.FieldsSeq(steps) {
+					switch step {
+					case "send":
+						w.sendAndLose(r, body)
+					case "move":
+						w.push(topic, object.ID{})
+					case "twin":
+						_, _ = twin.Try(nil, "fetch", "--quiet", "--deepen=1", "origin", "main")
+					}
+				}
+			})
+			if err := deepenTrunk(client); err == nil || !strings.Contains(err.Error(), "moved the shallow boundary") {
+				t.Errorf("the fetch ended in %v", err)
+			}
+			client.Run("config", "protocol.version", "2")
+			if err := deepenTrunk(client); err != nil {
+				t.Errorf("the next fetch ended in %v", err)
+			}
+		})
+	}
+}
+
+func TestADeepenInVersion0MayTakeLongIfItsRequestsKeepComing(t *testing.T) {
 	w := twoBranches(t)
+	skip := w.withAgingIndex()
 	client := w.cloneThrough(func(r *http.Request, body []byte) {
-		lost := must(http.NewRequestWithContext(t.Context(), r.Method, r.URL.String(), bytes.NewReader(body)))
-		lost.Header = r.Header
-		answer := must(http.DefaultClient.Do(lost))
-		must(io.Copy(io.Discard, answer.Body))
-		answer.Body.Close()
-		w.push(topic, object.ID{})
+		for range 3 {
+			w.sendAndLose(r, body)
+			skip(6 * time.Minute)
+		}
 	})
-	if err := deepenTrunk(client); err == nil || !strings.Contains(err.Error(), "moved the shallow boundary") {
+	if err := deepenTrunk(client); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestADeepenInVersion0IsRefusedOnceItsNoteHasExpired(t *testing.T) {
+	w := twoBranches(t)
+	skip := w.withAgingIndex()
+	client := w.cloneThrough(func(r *http.Request, body []byte) {
+		w.push(topic, object.ID{})
+		skip(10 * time.Minute)
+		if library := bytes.Replace(body, []byte("agent=git/"), []byte("agent=lib/"), 1); !strings.Contains(w.sendAndLose(r, library), "PACK") {
+			t.Error("a library that asks for its pack at once is sent none")
+		}
+	})
+	if err := deepenTrunk(client); err == nil || !strings.Contains(err.Error(), "run the command again") {
 		t.Errorf("the fetch ended in %v", err)
 	}
 	if err := deepenTrunk(client); err != nil {
@@ -111,10 +200,22 @@ func TestADeepenInVersion0IsCheckedThoughItsLastRequestIsSentTwice(t *testing.T)
 	}
 }
 
+func TestADeepenInVersion0ThatStandsStillIsNotTakenForALaterOne(t *testing.T) {
+	knownbug.Expect(t, "stalled-deepen-taken-for-another", "git log --all")
+	w := twoBranches(t)
+	skip := w.withAgingIndex()
+	twin := w.cloneInVersion0(nil)
+	_ = deepenTrunk(w.cloneInVersion0(func() {
+		w.push(topic, object.ID{})
+		skip(10 * time.Minute)
+		_, _ = twin.Try(nil, "fetch", "--quiet", "--deepen=1", "origin", "main")
+	}))
+}
+
 // The server cannot tell a fetch that was interrupted from one that is slow, and may yet ask for its pack.
 func TestADeepenInVersion0AfterAnInterruptedOneIsToldWhatWillWork(t *testing.T) {
 	w := twoBranches(t)
-	client := w.cloneThrough(func(r *http.Request, _ []byte) { r.URL.Scheme = "unreachable" })
+	client := w.cloneThrough(interrupt)
 	if err := deepenTrunk(client); err == nil {
 		t.Fatal("the fetch was not interrupted")
 	}

@@ -50,7 +50,7 @@ func (f *Fetcher) ServeV0(
 type negotiation struct {
 	*exchange
 	stateless, boundaryDue bool
-	// told is the digest of the boundary that the client goes by, if that is known and could move (told.go).
+	// told is the digest of the boundary that this conversation has sent, if that could move (told.go).
 	told string
 	// common are the haves acknowledged so far, which toldOf has been offered.
 	common []object.ID
@@ -86,10 +86,8 @@ func (n *negotiation) round(ctx context.Context, s *session) error {
 		}
 	}
 	last := s.Args.Done || ready && s.Args.Capabilities.Has("no-done")
-	if last {
-		if err := n.checkBoundary(ctx, s); err != nil {
-			return err
-		}
+	if err := n.checkBoundary(ctx, s); err != nil {
+		return err
 	}
 	n.writeBoundary(s)
 	n.acknowledge(s.Args, found, common, ready, last)
