@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -364,6 +365,52 @@ func TestADamagedLeaderIsNotCopied(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Such a copy would end the receiver's process, and after each restart the leader would send another.
+func TestACopyThatEtcdCannotLoadIsRefused(t *testing.T) {
+	s := begin(t, 1)
+	grouptest.Await(t, "etcd to store its version", func() bool { return len(s.rows(0, schema.Cluster)) > 0 })
+	tx := s.etcd(0).Backend().BatchTx()
+	tx.Lock()
+	tx.UnsafePut(schema.MembersRemoved, []byte("c0ffee"), []byte("removed"))
+	tx.UnsafePut(schema.Alarm, []byte("\x08\x7f\x10\x01"), nil)
+	tx.Unlock()
+	s.Stop(0)
+	sound, err := os.ReadFile(s.database(0))
+	s.must(err)
+	accepts := func(data []byte) bool {
+		dir := t.TempDir()
+		s.must(os.MkdirAll(datadir.ToSnapDir(dir), 0o700))
+		s.must(os.WriteFile(filepath.Join(datadir.ToSnapDir(dir), fmt.Sprintf("%016x.snap.db", 1)), data, 0o600))
+		return etcdgroup.InspectCopy(dir, 1) == nil
+	}
+	if !accepts(sound) {
+		t.Fatal("a sound copy is refused")
+	}
+	for _, flip := range [][2]string{
+		{"clusterVersion3.", "clusterVersion7."},
+		{"clusterVersion3.", "clusterVersion3/"},
+		{"c0ffee", "c0ffeg"},
+		{"\x08\x7f\x10\x01", "\x08\x7f\x10\x81"},
+		{"members_removed", "members_removee"},
+	} {
+		if accepts(bytes.ReplaceAll(sound, []byte(flip[0]), []byte(flip[1]))) {
+			t.Errorf("a copy is accepted with %q for %q", flip[1], flip[0])
+		}
+	}
+	s.viewDatabase(0, func(tx *bolt.Tx) error {
+		const countAt = 8 + 2 // after the page's number and kind
+		at := int(tx.Cursor().Bucket().Root())*tx.DB().Info().PageSize + countAt
+		for count := range binary.NativeEndian.Uint16(sound[at:]) {
+			hollow := bytes.Clone(sound)
+			binary.NativeEndian.PutUint16(hollow[at:], count)
+			if accepts(hollow) {
+				t.Errorf("a copy is accepted whose root page shows %d buckets", count)
+			}
+		}
+		return nil
+	})
 }
 
 func TestDamageThatHasBeenReplacedIsHarmless(t *testing.T) {

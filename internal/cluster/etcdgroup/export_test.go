@@ -119,6 +119,7 @@ func RaftField[T any](name string) { raftField[T](name) }
 
 var (
 	Inspect        = inspect
+	InspectCopy    = inspectCopy
 	KnowsCommitted = knowsCommitted
 	RecoverAt      = recoverAt
 )

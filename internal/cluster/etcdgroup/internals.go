@@ -21,9 +21,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/coreos/go-semver/semver"
 	bolt "go.etcd.io/bbolt"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/version"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
@@ -358,13 +361,14 @@ func finishCopy(dir string) error {
 }
 
 // inspectCopy reads all of a copy that has come from the leader, and removes it if it is damaged. This assumes that etcd
-// stores a copy before it passes on the message that came with it.
+// stores a copy before it passes on the message that came with it. A start makes any bucket that is missing, but a copy
+// must have them all.
 func inspectCopy(dir string, index uint64) error {
 	received, err := snap.New(zap.NewNop(), datadir.ToSnapDir(dir)).DBFilePath(index)
 	if err != nil {
 		return nil //nolint:nilerr // An earlier message has put the same copy in place.
 	}
-	if err := withoutFaults(func() error { return new(Progress).readDatabaseAt(received) }); err != nil {
+	if err := withoutFaults(func() error { return new(Progress).readDatabaseAt(received, schema.AllBuckets) }); err != nil {
 		return errors.Join(err, os.Remove(received))
 	}
 	return nil
@@ -416,10 +420,10 @@ func lastChangeIn(entries []*raftpb.Entry) (index uint64) {
 }
 
 func (p *Progress) readDatabase(dir string) error {
-	return p.readDatabaseAt(datadir.ToBackendFileName(dir))
+	return p.readDatabaseAt(datadir.ToBackendFileName(dir), nil)
 }
 
-func (p *Progress) readDatabaseAt(path string) error {
+func (p *Progress) readDatabaseAt(path string, required []backend.Bucket) error {
 	db, err := bolt.Open(path, 0, &bolt.Options{ReadOnly: true, Timeout: time.Second})
 	if err != nil {
 		return fmt.Errorf("opening the database: %w", err)
@@ -435,6 +439,11 @@ func (p *Progress) readDatabaseAt(path string) error {
 		pages := newPageWalk(file, tx)
 		if err := pages.check(tx.Cursor().Bucket()); err != nil {
 			return err
+		}
+		for _, bucket := range required {
+			if tx.Bucket(bucket.Name()) == nil {
+				return fmt.Errorf("the database lacks the bucket %q", bucket.Name())
+			}
 		}
 		return tx.ForEach(func(name []byte, bucket *bolt.Bucket) error {
 			if err := pages.check(bucket); err != nil {
@@ -482,6 +491,26 @@ func (c *contents) readRow(bucket, key, value []byte) error {
 		c.storedTally = tally(binary.BigEndian.Uint64(value))
 	case inMeta(compactionKey), inMeta(schema.FinishedCompactKeyName):
 		c.compacted = max(c.compacted, mvcc.BytesToRev(value).Main)
+	default:
+		return decodeOwnRow(bucket, key, value)
+	}
+	return nil
+}
+
+// decodeOwnRow fails for a row of etcd's own, which has no checksum, if etcd would end the process on finding it in a copy.
+func decodeOwnRow(bucket, key, value []byte) error {
+	switch {
+	case bytes.Equal(bucket, schema.Alarm.Name()):
+		return proto.Unmarshal(key, new(pb.AlarmMember))
+	case bytes.Equal(bucket, schema.MembersRemoved.Name()):
+		_, err := types.IDFromString(string(key))
+		return err
+	case bytes.Equal(bucket, schema.Cluster.Name()) && bytes.Equal(key, schema.ClusterClusterVersionKeyName):
+		stored, err := semver.NewVersion(string(value))
+		own := semver.New(version.Version)
+		if err != nil || (semver.Version{Major: own.Major, Minor: own.Minor}).LessThan(*stored) {
+			return fmt.Errorf("the database names %q as etcd's version", value)
+		}
 	}
 	return nil
 }
