@@ -51,9 +51,16 @@ func (n *node) checkFolder(context.Context) (err error) {
 	if n.identity, err = readIdentity(n.path(identityFile)); err != nil {
 		return badKey("dir", "%w", err)
 	}
-	if own := n.identity; own.Cluster != "" && own.Format != folderFormat {
+	format := n.identity.Format
+	if n.identity.Cluster == "" { // The folder is new, or has lost its identity.
+		format = folderFormat
+		if catalog.CachedInFirstFormat(n.path(catalogFile)) {
+			format = 0
+		}
+	}
+	if format != folderFormat {
 		return badKey("dir", "%s is in format %d, and has not been touched: this release reads only format %d, so run the "+
-			"release that wrote it, and import its repositories into a new cluster", n.cfg.Dir, own.Format, folderFormat)
+			"release that wrote it, and import its repositories into a new cluster", n.cfg.Dir, format, folderFormat)
 	}
 	if own := n.identity; own.Name != "" && (own.Name != n.cfg.Name || own.Addr != n.cfg.Advertise) {
 		return badKey("dir", "%s belongs to node %s at %s, and has not been touched: a node keeps its name and "+

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -57,6 +58,19 @@ func TestAFolderInAnotherFormatIsRefused(t *testing.T) {
 		}
 		if err := n.checkFolder(t.Context()); refused != (err != nil) {
 			t.Errorf("in format %d: %v", format, err)
+		}
+	}
+}
+
+func TestAnOlderFolderIsRefusedThoughItHasLostItsIdentity(t *testing.T) {
+	for catalogFormat, refused := range map[int]bool{1: true, 2: false} {
+		n := &node{cfg: &Config{Dir: t.TempDir()}}
+		cache := identityLine(fmt.Appendf(nil, `{"Format":%d,"Revision":1,"Whole":true}`, catalogFormat)) // Their lines are alike.
+		if err := os.WriteFile(n.path(catalogFile), cache, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if err := n.checkFolder(t.Context()); refused != (err != nil) {
+			t.Errorf("with a catalog in format %d: %v", catalogFormat, err)
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // format is the version of the rows, in the catalog group and in each node's cache.
-const format = 1
+const format = 2
 
 // The keys of rows. Each node, shard, repository and credential has its own, so that a change to
 // one costs no copy of the others. The rest of the State is the settings.
