@@ -7,8 +7,11 @@ longer exists".
 **Cause.** The copy was stamped when it was written, and in the index the later stamp wins.
 
 **Fix.** A copy is stamped as its swap begins, which is before any later swap of the record can. A worker that renews
-trunk's copy stamps it a second early, so that it still loses to a swap which is under way.
+trunk's copy stamps it a second early, so that it still loses to a swap which is under way. That was not enough if the compactor's
+copy was lost: the old copy was renewed only if it named the packs itself, and only trunk's got a recent stamp. Now any
+copy from before a compaction gets one, before the packs are deleted.
 
 **Cost.** None.
 
-**Test.** `TestAWriterThatWasPausedAfterItsSwapPutsNoOldCopyOfTrunkBack` in `internal/maintain`.
+**Test.** `TestAWriterThatWasPausedAfterItsSwapPutsNoOldCopyOfTrunkBack` and
+`TestNoLateCopyNamesDeletedPacksThoughTheCompactorsCopyWasLost` in `internal/maintain`.

@@ -89,7 +89,7 @@ func (s *shardOwner) actOn(ctx context.Context, scan *shardScan) int {
 		}
 		return nil
 	})
-	s.renewCopies(ctx, scan.shared.items)
+	s.renewCopies(ctx, scan.shared.items, false)
 	s.unindexed = s.rebuildIndex(ctx, scan)
 	return deleted
 }

@@ -206,7 +206,7 @@ func (t *retirement) markUnused(ctx context.Context, u *uses) (err error) {
 		return ctx.Err()
 	}
 	// A push must be able to borrow trunk even if trunk's shard fails just after this.
-	if watermark.Lines > 0 && !t.renewCopies(ctx, u.shared) {
+	if watermark.Lines > 0 && !t.renewCopies(ctx, u.shared, false) {
 		return errors.New("shared lines are not retired while a copy of one cannot be renewed")
 	}
 	if watermark.Names > 0 {

@@ -2,9 +2,11 @@ package maintain
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
+	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
@@ -106,4 +108,40 @@ func TestAWriterThatWasPausedAfterItsSwapPutsNoOldCopyOfTrunkBack(t *testing.T) 
 		time.Sleep(time.Second)
 		w.branchWithoutTrunksShard()
 	})
+}
+
+func TestNoLateCopyNamesDeletedPacksThoughTheCompactorsCopyWasLost(t *testing.T) {
+	const develop = "refs/heads/develop"
+	for name, kept := range map[string]int{"AllIsCompacted": 0, "OnlyTheLateWritersPackIs": 1} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(t *testing.T, w *world) {
+				w.grow(develop, 1)
+				w.share(develop)
+				time.Sleep(time.Second)
+				refs, second := frozenAfterSwap{w.Refs, make(chan struct{})}, w.client.Commit(pushtest.Files{"second": "file"}, w.tips[develop])
+				go w.Gateway(refs, w.Packs).Try(develop, second, w.client.Pack(second, w.tips[develop]))
+				time.Sleep(100 * time.Millisecond)
+				l := w.Record(develop).Line
+				if _, err := w.storeWith(readOnly{w.Index}).Compact(t.Context(), l.Name, l.Packs[kept:], w.Packs); err != nil {
+					t.Fatal(err)
+				}
+				time.Sleep(grace)
+				replaced := l.Packs[1].Location
+				if !w.reclaims(replaced, w.Index) {
+					t.Error("a replaced pack is kept past its grace")
+				}
+				close(refs.thaw)
+				time.Sleep(time.Second)
+				copies, err := w.Store.RefDB.SharedLines(t.Context(), w.Repo.ID)
+				if len(copies) != 2 {
+					t.Fatalf("the index has %d copies (%v)", len(copies), err)
+				}
+				for _, r := range copies {
+					if slices.ContainsFunc(r.Line.Packs, func(k line.Pack) bool { return k.Name == replaced.Name }) {
+						t.Errorf("the copy of %s names a deleted pack", r.Ref())
+					}
+				}
+			})
+		})
+	}
 }
