@@ -10,7 +10,10 @@ and `Stuck` goes by the same list. To ask this only of a minority of the plan is
 five, two can be old and the third cut off throughout.
 
 **Cost.** A group that is short of voters after a recovery, and loses its quorum, needs its planned nodes or `recover` again.
+So does a group of one that restarts while it is being moved, if its successor is dead. That cannot be helped: its disk reads
+just like one that was put back after the successor had taken over. If the disk is sound, `recover` loses nothing.
 A report carries the plan.
 
-**Test.** `TestOldDisksOfAGroupThatHasGrownWaitForItsPlan` in `internal/cluster/etcdgroup/former_test.go`;
+**Test.** `TestOldDisksOfAGroupThatHasGrownWaitForItsPlan` and `TestAGroupOfOneThatIsBeingMovedWaitsForItsSuccessor` in
+`internal/cluster/etcdgroup/former_test.go`;
 `TestAFolderFromJustAfterARecoveryDoesNotResumeAlone` in `test/operations/trust_test.go`.

@@ -177,6 +177,46 @@ func TestOldDisksOfAGroupThatHasGrownWaitForItsPlan(t *testing.T) {
 	}
 }
 
+// A group of one is moved by way of a plan that has its successor too. Its disk from then may be sound, with the successor
+// dead. Or it may have been put back after the successor took over.
+func TestAGroupOfOneThatIsBeingMovedWaitsForItsSuccessor(t *testing.T) {
+	t.Parallel()
+	for _, tookOver := range []bool{false, true} {
+		t.Run(fmt.Sprint("it took over: ", tookOver), func(t *testing.T) {
+			s := begin(t, 1)
+			s.Stop(0)
+			rollBack, first := s.copyDisk(0), s.Plan()
+			successor := s.Replace(0)
+			s.Stop(successor)
+			last, both := s.Plan(), s.Plan()
+			both.Peers = slices.Concat(first.Peers, last.Peers)
+			last.Revision++
+			s.SetPlan(both)
+			if tookOver {
+				s.launch(0, successor)
+				s.awaitVoters(2)
+				s.SetPlan(last)
+				<-s.Nodes[0].Member.Done()
+				s.write(3)
+				s.stop(0, successor)
+				rollBack()
+				s.SetPlan(both)
+			}
+
+			s.Launch(0)
+			s.staysDown(0)
+			if tookOver {
+				s.SetPlan(last)
+				s.Launch(successor)
+				s.check(successor)
+			} else {
+				s.recoverAt(time.Now(), 0)
+				s.check(0)
+			}
+		})
+	}
+}
+
 // A log from before a recovery would be caught up through the time when its member was the only voter.
 func TestALogFromBeforeARecoveryWaitsForALeader(t *testing.T) {
 	s := begin(t, 3)
