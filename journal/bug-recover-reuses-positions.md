@@ -10,11 +10,12 @@ already there.
 slot's watermarks. A line that was born earlier never grows again, and a borrower checks its length. The watermarks
 travel with the shard's inquiries, since another shard that is recovering takes no other call. The epoch is begun once,
 and not at each try. At first a worker with an old catalog could still rebuild a ref onto a lost position, so now every
-swap checks the length of every base.
+swap checks that every base is long enough, and still shared.
 
 **Cost.** Each ref begins one new line after a recovery. A recovered shard serves nothing without the catalog group. The
 catalog and the inquiry have new fields.
 
 **Test.** `TestWhatARecoveryLostFromTrunkCanBePushedAndLandedAgain` in `test/operations`,
 `TestNoPushRestsOnWhatAnotherShardHasLost` in `test/operations`, and
-`TestAnUpdateThatWasBuiltBeforeARecoveryTakesNoLostPosition` in `internal/repo/refdb`.
+`TestAnUpdateThatWasBuiltBeforeARecoveryTakesNoLostPosition` and `TestNoWriterBorrowsALineThatARecoveryHasMadePrivateAgain`
+in `internal/repo/refdb`.

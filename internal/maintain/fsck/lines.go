@@ -106,7 +106,7 @@ func (k *check) verifyBase(ctx context.Context, base line.Base) error {
 		switch {
 		case err != nil:
 			return err
-		case r.Line.Rank != base.Rank:
+		case !k.hasRank(r.Line, base.Rank):
 			return fmt.Errorf("that line has rank %d, and should have rank %d", r.Line.Rank, base.Rank)
 		case r.Line.Len() < base.Position:
 			return refdb.ErrNoLine
@@ -117,6 +117,12 @@ func (k *check) verifyBase(ctx context.Context, base line.Base) error {
 			return err
 		}
 	}
+}
+
+// hasRank reports whether a line has the rank that its borrower noted. A recovery may have made it private again, and
+// taken some of its bases, so that it has since been shared at a lower rank. That still puts it before the borrower.
+func (k *check) hasRank(l *line.Line, noted line.Rank) bool {
+	return l.Rank == noted || l.Shared() && l.Rank < noted && k.objects.RefDB.Ended(l)
 }
 
 // verifyPrefix reports whether a base is sound, though a later part of its line is lost.
@@ -138,7 +144,7 @@ func (k *check) verifyPrefix(ctx context.Context, base line.Base) bool {
 // verifyUnsevered reports whether a base is sound, though a later part of its line is severed.
 func (k *check) verifyUnsevered(ctx context.Context, base line.Base) bool {
 	r, err := k.line(ctx, base.Name)
-	if err != nil || r.Line.Rank != base.Rank {
+	if err != nil || !k.hasRank(r.Line, base.Rank) {
 		return false
 	}
 	sound, err := k.objects.NewReader(k.repo).Open(r.Line).Unsevered(ctx)

@@ -2,11 +2,14 @@ package mend_test
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/maintain/mend"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -77,5 +80,41 @@ func TestNoPushRestsOnTheOrderOfAMendThatARecoveryHasUndone(t *testing.T) {
 		}
 		w.push(topic, w.commit(w.tips[topic]))
 		w.Check(w.client, topic)
+	})
+}
+
+// Develop borrows topic as far as y. A recovery makes topic private again, so its mend takes no notice of develop.
+//
+//	pushed   y p r m
+//	mended   p r y m
+func TestNoPushRestsOnASeveredLineWhoseBaseHasSinceBeenMended(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const beside = "refs/heads/beside"
+		w := newWorld(t)
+		large := make([]byte, 2<<20) // too much to copy
+		rand.NewChaCha8([32]byte{}).Read(large)
+		a := w.tips[trunk]
+		y := w.client.Commit(pushtest.Files{"large": string(large)}, a)
+		w.push(topic, y)
+		w.push(topic, w.commit(w.commit(w.commit(a)), y))
+		kept, severed := w.Record(topic), w.commit(y)
+		w.pushOnto(develop, severed, y)
+		w.share(develop)
+		w.setBack(kept)
+
+		w.lose(kept.Line.Packs...)
+		clone := bytes.NewReader(w.client.PackOf(w.client.Reachable(kept.Tip)...))
+		if _, err := mend.New(w.Store, t.TempDir()).Mend(t.Context(), w.Repo, kept.Line.Name, clone); err != nil {
+			t.Fatal(err)
+		}
+		w.pushOnto(beside, w.commit(kept.Tip), kept.Tip)
+		w.Check(w.client, beside)
+		if w.try(develop, w.commit(severed)) == nil {
+			w.Check(w.client, develop)
+		}
+		w.Push(develop, object.ID{}, nil)
+		w.pushOnto(develop, severed, y)
+		w.expectSound()
 	})
 }

@@ -70,11 +70,10 @@ func (db *DB) relyOnOrder(
 		if base.Position == 0 {
 			continue
 		}
-		r, err := db.recentLine(ctx, repo, base.Name, func(r *Record) bool {
-			return r.shared() && r.Seen >= since && r.Line.Mends == base.Mends && r.Line.Len() >= base.Position
-		})
+		fits := func(r *Record) bool { return r.shared() && r.Line.Mends == base.Mends && r.Line.Len() >= base.Position }
+		r, err := db.recentLine(ctx, repo, base.Name, func(r *Record) bool { return r.Seen >= since && fits(r) })
 		switch {
-		case errors.Is(err, ErrNoLine), err == nil && (r.Line.Mends != base.Mends || r.Line.Len() < base.Position):
+		case errors.Is(err, ErrNoLine), err == nil && !fits(r):
 			return ErrOutdated
 		case err != nil:
 			return asUnavailable(err)

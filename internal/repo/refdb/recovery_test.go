@@ -64,3 +64,21 @@ func TestADirectoryWhoseMarkerARecoveryLostKeepsItsName(t *testing.T) {
 		t.Errorf("the marker is not back: %v", got.Err)
 	}
 }
+
+func TestNoWriterBorrowsALineThatARecoveryHasMadePrivateAgain(t *testing.T) {
+	const stacked = "refs/heads/stacked"
+	c, git := pushtest.NewCluster(t), pushtest.NewClient()
+	tip := git.Commit(pushtest.Files{"a": "kept"})
+	kept := c.Push(topic, tip, git.Pack(tip))
+	shared, err := c.Store.RefDB.Share(t.Context(), c.Repo.ID, kept.Line.Name)
+	must(t, err)
+	built, _ := line.New(stacked).Borrow(shared.Line, shared.Line.Needs(), shared.Line.Covers())
+	c.Recover(refstore.Entry{Key: kept.Key, Value: kept.Encode()})
+
+	for _, db := range []*refdb.DB{c.Store.RefDB, refdb.New(c.Refs, c.Index, unaware{c})} {
+		_, err := db.Update(t.Context(), refdb.Update{From: c.Record(stacked), Tip: tip, Line: built})
+		if !errors.Is(err, refdb.ErrOutdated) {
+			t.Errorf("borrowing it gave %v", err)
+		}
+	}
+}

@@ -208,6 +208,9 @@ func (db *DB) Share(ctx context.Context, repo cluster.RepoID, name line.Name) (*
 		if r.shared() {
 			return nil, nil
 		}
+		if !db.MayShare(r.Line) {
+			return nil, ErrOutdated
+		}
 		r.Line = r.Line.Share()
 		return &refstore.Txn{}, nil
 	})

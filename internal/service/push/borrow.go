@@ -103,7 +103,7 @@ func (pl *plan) borrow(ctx context.Context, n *node) (bool, error) {
 	}
 	from := n.on.Line
 	if !from.Shared() {
-		if pl.affordsCopy(from, n.Position) {
+		if !pl.reader.RefDB.MayShare(from) || pl.affordsCopy(from, n.Position) {
 			return false, nil
 		}
 		if next, err := pl.borrowing(ctx, from.Share(), n); next == nil {

@@ -391,3 +391,34 @@ func TestWhatARecoveryHasSeveredHarmsNoOtherRefAndCanBePushedAgain(t *testing.T)
 	c.Check(git, topic)
 	check()
 }
+
+// Topic is shared while it borrows side. A recovery takes it back to before both, so it is shared again at a lower rank.
+func TestABranchIsSoundAgainOnceItsBaseIsSharedAgain(t *testing.T) {
+	const stacked, side, beside = "refs/heads/stacked", "refs/heads/side", "refs/heads/beside"
+	c, git, first := start(t)
+	commit := func(ref string, change Files, parents ...object.ID) object.ID {
+		tip := git.Commit(change, parents...)
+		c.Push(ref, tip, git.Pack(tip, parents...))
+		return tip
+	}
+	early := commit(topic, Files{"large": noise(1, 2<<20)}, first)
+	kept := c.Record(topic)
+	commit(topic, nil, early, commit(side, Files{"side": noise(2, 2<<20)}, first))
+	commit(stacked, Files{"stacked": "1"}, early)
+	rank := c.Record(topic).Line.Rank
+	c.Recover(refstore.Entry{Key: kept.Key, Value: kept.Encode()})
+	if report := fsck.New(c.Store, nil, c).Check(t.Context(), c.Repo, func(fsck.Report) {}); report.OK {
+		t.Error("fsck accepts a base on a private line")
+	}
+
+	commit(beside, Files{"beside": "1"}, early)
+	if again := c.Record(topic).Line; !again.Shared() || again.Rank >= rank {
+		t.Fatalf("topic had rank %d, and has rank %d", rank, again.Rank)
+	}
+	c.Push(topic, object.ID{}, nil) // So fsck comes to its line only by way of stacked.
+	c.Push(beside, object.ID{}, nil)
+	c.Check(git, stacked)
+	if report := fsck.New(c.Store, nil, c).Check(t.Context(), c.Repo, func(fsck.Report) {}); !report.OK {
+		t.Errorf("fsck names %+v", report.Failures)
+	}
+}
