@@ -8,11 +8,12 @@ pack as lost. The nodes still had the packs that it had replaced, and a grace pe
 **Fix.** The pin names its successor, if that is in the bucket, and stays until the successor has been read back again.
 A lost successor is made again from the pin's packs, which are read in full first. To swap the old packs back in unread
 was tried, and destroys a pack that is only absent for a while, if the old copies are gone.
-A scan and the pin's expiry could make the pack at once, and leave an orphan, so a worker reads a pack back once at a time.
+A scan and the pin's expiry could make the pack at once, and leave an orphan, so a worker reads a pack back once at a time,
+and looks at its line again before it makes it.
 
 **Cost.** Each upload is downloaded once more. Replaced packs stay on the nodes while the bucket is out of order. Such a
 pin is written in format 3, which an older binary refuses to read.
 
 **Test.** `TestAPackThatTheBucketLosesSoonIsMadeAgainFromThoseThatItReplaced`,
-`TestATrimmedPackThatTheBucketLosesSoonIsMadeAgain` and
+`TestATrimmedPackThatTheBucketLosesSoonIsMadeAgain`, `TestALostPackIsMadeAgainOnlyOnce` and
 `TestAPackThatIsAbsentForAWhileIsNotGivenUpForPredecessorsThatAreGone` in `internal/maintain`.

@@ -283,6 +283,27 @@ func TestAPackThatTheBucketLosesSoonIsMadeAgainFromThoseThatItReplaced(t *testin
 	}
 }
 
+// A scan may read the record while another task is making the pack again, and come to it afterwards.
+func TestALostPackIsMadeAgainOnlyOnce(t *testing.T) {
+	t.Parallel()
+	inTieredWorld(t, func(w tieredWorld) {
+		const topic = "refs/heads/topic"
+		w.grow(topic, 2)
+		at := w.awaitBucket(topic)
+		w.stopWorker()
+		w.bucket.Delete(w.t.Context(), at)
+		w.check()
+		l, before := w.Record(topic).Line, len(w.nodes.Names())
+		worker := New(Config{Catalog: w.world, Refs: w.Refs, ObjectDB: w.Store})
+		for range 2 {
+			worker.readBack(w.t.Context(), linePack{l.Name, l.Packs[0]})
+		}
+		if made := len(w.nodes.Names()) - before; made != 1 || !l.Packs[0].Lost {
+			w.t.Errorf("%d packs were made in the place of %+v", made, l.Packs[0])
+		}
+	})
+}
+
 // That is how a pack looks in a move of the bucket, if the nodes that had its predecessors have been removed.
 func TestAPackThatIsAbsentForAWhileIsNotGivenUpForPredecessorsThatAreGone(t *testing.T) {
 	t.Parallel()

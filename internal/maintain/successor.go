@@ -110,6 +110,9 @@ func (w *Worker) remake(ctx context.Context, p linePack) error {
 	if replaced[p.pack.Name] == nil {
 		return err
 	}
+	if named, err := w.isNamed(ctx, p); !named { // Another task has made it again since the caller looked.
+		return err
+	}
 	sources, err := w.openSound(ctx, replaced[p.pack.Name], replaced)
 	if err != nil {
 		return err
@@ -129,6 +132,17 @@ func (w *Worker) remake(ctx context.Context, p linePack) error {
 		slog.WarnContext(ctx, "the bucket lost a pack, which was made again from those that it replaced", "ref", p.line.Ref)
 	}
 	return err
+}
+
+// isNamed reports whether a pack is still in its line.
+func (w *Worker) isNamed(ctx context.Context, p linePack) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	r, err := w.ObjectDB.RefDB.Line(ctx, p.pack.Name.Repo, p.line)
+	if err != nil {
+		return false, err
+	}
+	return slices.ContainsFunc(r.Line.Packs, func(k line.Pack) bool { return k.Name == p.pack.Name }), nil
 }
 
 // openSound opens some packs, having read them in full. In the place of one that is lost, it opens its predecessors.
