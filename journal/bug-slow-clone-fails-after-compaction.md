@@ -9,7 +9,7 @@ failed at every try.
 covers a branch which is deleted or forced during a mirror too. To lease all that was replaced since some time would be
 simpler, but any reader could then keep a day of the whole repository's churn. A pin that stays is hidden
 instead, at first only 50,000 in a round, so a slow mirror could keep the rest fetchable past two grace periods. A round
-that hides so many is now repeated at once.
+that hides so many is now repeated at once, and takes first the lines that are still shown.
 
 **Cost.** A slow reader keeps its packs for up to 24 grace periods, and writes an entry for each four times in a period.
 A worker reads one set for each repository with pins that are due, and one for each slot while there are leases. It

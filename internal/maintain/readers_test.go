@@ -102,26 +102,31 @@ func TestAllThatASlowMirrorKeepsIsHiddenInTwoGracePeriods(t *testing.T) {
 	const branches = 40
 	defer func(usual int) { maxFindings = usual }(maxFindings)
 	maxFindings = branches / 5
-	inWorldWithReaders(t, func(t *testing.T, w *world) {
-		wants := []object.ID{w.growLarge(trunk, w.root)}
-		for i := range branches {
-			wants = append(wants, w.grow(fmt.Sprint("refs/heads/topic-", i), 1))
-		}
-		client := newSlowClient(func() {
+	for _, shared := range []bool{false, true} {
+		inWorldWithReaders(t, func(t *testing.T, w *world) {
+			wants := []object.ID{w.growLarge(trunk, w.root)}
 			for i := range branches {
-				w.remove(fmt.Sprint("refs/heads/topic-", i))
-			}
-			time.Sleep(2 * grace)
-			for i, dropped := range wants[1:] {
-				if err := w.fetch(t.Context(), io.Discard, protocol.FetchRequest{Wants: []object.ID{dropped}}); err == nil {
-					t.Errorf("after two grace periods, a new fetch is given topic-%d", i)
+				wants = append(wants, w.grow(fmt.Sprint("refs/heads/topic-", i), 1))
+				if shared {
+					w.share(fmt.Sprint("refs/heads/topic-", i))
 				}
 			}
+			client := newSlowClient(func() {
+				for i := range branches {
+					w.remove(fmt.Sprint("refs/heads/topic-", i))
+				}
+				time.Sleep(2 * grace)
+				for i, dropped := range wants[1:] {
+					if err := w.fetch(t.Context(), io.Discard, protocol.FetchRequest{Wants: []object.ID{dropped}}); err == nil {
+						t.Errorf("after two grace periods, a new fetch is given topic-%d", i)
+					}
+				}
+			})
+			if err := w.fetch(t.Context(), client, protocol.FetchRequest{Wants: wants}); err != nil {
+				t.Error(err)
+			}
 		})
-		if err := w.fetch(t.Context(), client, protocol.FetchRequest{Wants: wants}); err != nil {
-			t.Error(err)
-		}
-	})
+	}
 }
 
 func TestASlowDownloadOfALinkOutlastsCompaction(t *testing.T) {
