@@ -3,6 +3,7 @@ package mergequeue
 import (
 	"cmp"
 	"context"
+	"iter"
 	"slices"
 
 	"coppice.dev/coppice/internal/git/merge"
@@ -67,14 +68,29 @@ var errLandedConflict = &push.Refusal{Reason: push.Conflict, Message: "commits u
 // other, so it brought back whatever the branch had undone by then. That is not the change's own work, and must not land
 // again. But where the two disagreed the author had to choose, and what was chosen is the change's own. And Git did follow
 // what the branch undid between two of the author's merges, so each merge is repeated in turn.
+//
+// Authors who merge each other's work make several paths from that commit. The change is refused if the outermost two disagree.
 func (l *landing) withOvertaken(ctx context.Context, base, id, checkedOut object.ID) (object.ID, error) {
+	first, last := l.mergesSince(id, slices.All), l.mergesSince(id, slices.Backward)
+	tree, err := l.repeatMerges(ctx, base, id, first, checkedOut)
+	if err != nil || slices.EqualFunc(first, last, func(a, b commit) bool { return a.id == b.id }) {
+		return tree, err
+	}
+	other, err := l.repeatMerges(ctx, base, id, last, checkedOut)
+	if err == nil && other != tree {
+		err = errLandedConflict
+	}
+	return tree, err
+}
+
+func (l *landing) repeatMerges(ctx context.Context, base, id object.ID, merges []commit, checkedOut object.ID) (object.ID, error) {
 	landed, err := l.commit(ctx, id)
 	if err != nil {
 		return base, err
 	}
 	var forks, versions []object.ID
 	seen := map[object.ID]bool{}
-	for _, pushed := range append([]commit{landed}, l.mergesSince(id)...) {
+	for _, pushed := range append([]commit{landed}, merges...) {
 		if forks, err = l.addForks(ctx, forks, pushed, seen); err != nil {
 			return base, err
 		}
@@ -95,8 +111,9 @@ func (l *landing) withOvertaken(ctx context.Context, base, id, checkedOut object
 	return tree, err
 }
 
-// mergesSince returns the merges on one path from a landed commit to the change's tip, oldest first.
-func (l *landing) mergesSince(landed object.ID) (merges []commit) {
+// mergesSince returns the merges on one path from a landed commit to the change's tip, oldest first. The path takes the
+// first parent that will do, in some order.
+func (l *landing) mergesSince(landed object.ID, inOrder func([]object.ID) iter.Seq2[int, object.ID]) (merges []commit) {
 	descends := map[object.ID]bool{landed: true}
 	onPath := func(id object.ID) bool { return descends[id] }
 	for _, pushed := range l.todo {
@@ -110,7 +127,11 @@ func (l *landing) mergesSince(landed object.ID) (merges []commit) {
 		if len(pushed.Parents) > 1 {
 			merges = append(merges, pushed)
 		}
-		next = pushed.Parents[slices.IndexFunc(pushed.Parents, onPath)]
+		for _, next = range inOrder(pushed.Parents) {
+			if onPath(next) {
+				break
+			}
+		}
 	}
 	slices.Reverse(merges)
 	return merges
