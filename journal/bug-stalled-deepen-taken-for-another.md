@@ -13,4 +13,4 @@ asks for its pack at once.
 longer would refuse honest fetches for as long, and a longer pause would outlast them too. A pack that fits every boundary would send
 history that was dropped.
 
-**Test.** `TestADeepenInVersion0ThatStandsStillIsNotTakenForALaterOne` in `internal/service/fetch`, which is expected to fail.
+**Test.** `TestAStalledDeepenInVersion0IsNotTakenForALaterOne` in `internal/service/fetch`, which is expected to fail.

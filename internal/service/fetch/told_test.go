@@ -200,7 +200,7 @@ func TestADeepenInVersion0IsRefusedOnceItsNoteHasExpired(t *testing.T) {
 	}
 }
 
-func TestADeepenInVersion0ThatStandsStillIsNotTakenForALaterOne(t *testing.T) {
+func TestAStalledDeepenInVersion0IsNotTakenForALaterOne(t *testing.T) {
 	knownbug.Expect(t, "stalled-deepen-taken-for-another", "git log --all")
 	w := twoBranches(t)
 	skip := w.withAgingIndex()
