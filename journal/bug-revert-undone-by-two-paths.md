@@ -13,5 +13,5 @@ fix would repeat every merge of the change with its own merge bases.
 
 **Cost.** Such a change costs twice the merges, and may be refused, as were 5 of 10,000 landings in those histories.
 
-**Test.** `landing-after-a-revert-by-two-paths.txtar` in `test/scenarios/testdata`, and `landing-after-a-revert-and-a-peer.txtar`,
+**Test.** `landing-after-a-revert-by-two-paths.txtar` in `test/scenarios/testdata`, and `revert-undone-by-a-peer.txtar`,
 which is expected to fail.
