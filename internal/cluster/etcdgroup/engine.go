@@ -47,6 +47,10 @@ type engine struct {
 	// refusedCopies has the sender of a damaged copy.
 	refusedCopies chan uint64
 
+	// changingMembers is held during a change of membership. Raft drops one that is proposed while another is
+	// under way, and tells no one.
+	changingMembers chan struct{}
+
 	// inUse is held by long reads, which end once stopping is set.
 	inUse    sync.RWMutex
 	stopping atomic.Bool
@@ -77,7 +81,7 @@ func (m *Member) startEngine(how startOptions) (e *engine, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
-	e = &engine{EtcdServer: server, refusedCopies: make(chan uint64, 1)}
+	e = &engine{EtcdServer: server, refusedCopies: make(chan uint64, 1), changingMembers: make(chan struct{}, 1)}
 	if e.store, err = interceptDatabase(server); err != nil {
 		server.Cleanup()
 		return nil, fmt.Errorf("reading the database: %w", err)

@@ -156,3 +156,14 @@ const (
 	NewsProbes      = newsProbes
 	WALSegmentBytes = walSegmentBytes
 )
+
+// MayResume says whether a member may start with no leader to admit it.
+func (s Reports) MayResume(self string) error { return s.mayResume(self) }
+
+// AddLearner has a leader add a member that does not vote.
+func (m *Member) AddLearner(ctx context.Context, addr string) error {
+	if e := m.engine.Load(); e != nil {
+		return e.addLearner(ctx, addr)
+	}
+	return errNotRunning
+}

@@ -98,7 +98,7 @@ func (m *Member) forgetProgress(ctx context.Context, e *engine, member MemberInf
 	m.log.Warn("a member is back with less than it acknowledged", "member", member.Addr)
 	var err error
 	if member.Learner {
-		_, err = e.RemoveMember(ctx, member.ID)
+		err = changeMembers(ctx, e, e.RemoveMember, member.ID)
 	} else {
 		err = m.handOver(ctx, e)
 	}
@@ -106,11 +106,24 @@ func (m *Member) forgetProgress(ctx context.Context, e *engine, member MemberInf
 }
 
 func (e *engine) addLearner(ctx context.Context, addr string) error {
-	_, err := e.AddMember(ctx, membership.Member{
+	return changeMembers(ctx, e, e.AddMember, membership.Member{
 		ID:             newMemberID(e.appliedTerm()),
 		RaftAttributes: membership.RaftAttributes{PeerURLs: []string{peerURL(addr)}, IsLearner: true},
 		Attributes:     membership.Attributes{Name: addr},
 	})
+}
+
+// changeMembers makes one change of membership, in its turn.
+func changeMembers[T any](
+	ctx context.Context, e *engine, change func(context.Context, T) ([]*membership.Member, error), whom T,
+) error {
+	select {
+	case e.changingMembers <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	defer func() { <-e.changingMembers }()
+	_, err := change(ctx, whom)
 	return err
 }
 
@@ -147,12 +160,10 @@ func (m *Member) reconcile(ctx context.Context, e *engine) error {
 		switch {
 		case wanted && member.Learner && m.canVote(ctx, e, member) && e.adopt(ctx, plan):
 			m.log.Info("giving a new member its vote", "member", member.Addr)
-			_, err := e.PromoteMember(ctx, member.ID)
-			return err
+			return changeMembers(ctx, e, e.PromoteMember, member.ID)
 		case !wanted && member.Addr != m.host.addr && (member.Learner || complete && e.canSpare(member)) && e.adopt(ctx, plan):
 			m.log.Info("removing a member", "member", member.Addr)
-			_, err := e.RemoveMember(ctx, member.ID)
-			return err
+			return changeMembers(ctx, e, e.RemoveMember, member.ID)
 		}
 	}
 	return nil

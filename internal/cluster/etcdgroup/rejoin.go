@@ -84,6 +84,7 @@ func (m *Member) tryRejoin(ctx context.Context) (how startOptions, err error) {
 	founding := reports.unborn() && reports.absent(plan.Addrs()) == nil && plan.has(self) && plan.MayFound
 	switch {
 	case reports.Leader() != "":
+		m.resumable = time.Time{}
 		return m.askAdmission(ctx, reports.Leader())
 	case founding && reports[self].empty():
 		how, err = startOptions{addrs: plan.Addrs(), found: true}, discard(m.dir)
@@ -187,10 +188,24 @@ func (s Reports) mayResume(self string) error {
 		return err
 	case !s.MajorityHasLogs():
 		return errLost
-	case s.Leader() != "" || !s.hasLogAt(self):
+	case s.Leader() != "" || !s.hasLogAt(self) || s.runsWithout(self):
 		return errAwaitElection
 	}
 	return nil
+}
+
+// runsWithout reports whether a quorum from another recovery is running, and so is only between leaders. Whichever
+// recovery the clock called the later, that quorum's is the one in use.
+func (s Reports) runsWithout(self string) bool {
+	for _, report := range s {
+		running := slices.DeleteFunc(report.Members.Voters(), func(member MemberInfo) bool {
+			return member.Addr == self || !s.ownsLog(member) || !s[member.Addr].running() || s[member.Addr].RecoveryEpoch != report.RecoveryEpoch
+		})
+		if report.RecoveryEpoch != s[self].RecoveryEpoch && len(running) >= report.Members.quorum() {
+			return true
+		}
+	}
+	return false
 }
 
 func (s Reports) absent(addrs []string) error {
