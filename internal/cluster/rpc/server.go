@@ -171,10 +171,10 @@ func (s *Server) serveConn(conn net.Conn) {
 	l.close(in.serve())
 }
 
-// turnAway hangs up on a node of another cluster.
+// turnAway hangs up on a node of another cluster. This node may have joined that very cluster since the handshake.
 func (s *Server) turnAway(l *link, caller Identity) {
 	l.close(errClosed)
-	if own := s.creds.cluster(); own != "" && caller.Cluster != "" {
+	if own := s.creds.cluster(); own != "" && caller.Cluster != "" && caller.Cluster != own {
 		s.stranger.Store(&visit{caller, time.Now()})
 		misdirected.Inc()
 		s.warning.Do(func() {
