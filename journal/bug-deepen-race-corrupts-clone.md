@@ -14,9 +14,9 @@ went by no note, or by a like fetch's. Over SSH, a fetch that plans again is che
 the wants reach would be wrong, since Git wants only the branches that have moved.
 
 **Cost.** A write and a read of the index in each round of a `--deepen`, `--unshallow` or `--shallow-exclude` in version
-0 over HTTP, which now needs a quorum of it. If like requests of one user straddle a change, even one that has ended or
-was refused, that request is refused for up to 10 minutes, and is told so. A fetch that stands still for longer is
-refused, [with one exception](bug-stalled-deepen-taken-for-another.md).
+0 over HTTP, which now needs a quorum of it, unless the wants reach the whole boundary. If like requests of one user
+straddle a change, even one that has ended or was refused, that request is refused, and is told so.
+[A later fix](bug-stalled-deepen-taken-for-another.md) says for how long.
 
 **Test.** `TestADeepenInVersion0IsRefusedIfItsBoundaryMovesAndCanBeRunAgain` and the tests beside it, in
 `internal/service/fetch`.

@@ -1,16 +1,16 @@
-# In version 0, a `--deepen` that stands still can be taken for a later one
-
-This bug is open.
+# In version 0, a `--deepen` that stood still was taken for a later one
 
 **How it showed.** A shallow clone's `--deepen` over HTTP was held for 10 minutes between two requests. Meanwhile a branch was
 deleted, and then the same user ran the same fetch in an identical clone. The first fetch succeeded, and `git log --all` failed.
 
-**Cause.** Its [note](bug-deepen-race-corrupts-clone.md) had expired, and it went by the later fetch's. The requests of the two are
-the same, byte for byte. A client that does not name itself as Git needs no later fetch: with no note, it is taken for a library that
-asks for its pack at once.
+**Cause.** Its [note](bug-deepen-race-corrupts-clone.md) had expired, and it went by the later fetch's.
 
-**What was tried.** Notes are now renewed in each round, and Git is refused if it has none, which leaves only this. Notes that last
-longer would refuse honest fetches for as long, and a longer pause would outlast them too. A pack that fits every boundary would send
-history that was dropped.
+**Fix.** The last requests of the two are the same, byte for byte, and the deleted history may be gone. So either both are
+refused, or one clone is broken. A note now lasts for ever if its boundary lifts a commit that the wants do not reach, or
+lifts any under `--shallow-exclude`. No other can break a clone. A fetch whose wants reach its whole boundary needs no note, so a
+clone of one branch is no longer refused for a pause, or for want of the index.
 
-**Test.** `TestAStalledDeepenInVersion0IsNotTakenForALaterOne` in `internal/service/fetch`, which is expected to fail.
+**Cost.** A request whose boundary has moved is refused in version 0 over HTTP until its wants, its boundary or its depth
+differ. That was 10 minutes. Each different request of that kind leaves an entry in the index for good.
+
+**Test.** `TestAStalledDeepenInVersion0IsNotTakenForALaterOne` in `internal/service/fetch`.

@@ -22,15 +22,16 @@ import (
 // Over HTTP each round is a request of its own, to any node, and nothing in it says which answer it follows. So the
 // first leaves a note of its boundary in the index, under a hash of all that every round repeats. A later round goes on
 // only if no note names another boundary, and then renews the note. Where like requests were told different
-// boundaries, none can be shown to be safe, and all are refused until the older notes expire. A note must outlast even
-// its fetch's last round, since a request is sent again if its connection dies before any answer.
+// boundaries, none can be shown to be safe, and all are refused. A note must outlast even its fetch's last round, since
+// a request is sent again if its connection dies before any answer. And a client may stand still for any time, so the
+// note of a boundary that could break its clone never expires.
 
-// toldTTL is how long a note of a boundary waits for its fetch's next round.
+// toldTTL is how long any other note waits for its fetch's next round.
 const toldTTL = 10 * time.Minute
 
 var (
-	errBoundaryMoved = refuse("a ref has moved the shallow boundary since this fetch, or one like it, began; "+
-		"run the command with protocol.version=2, or again in %.0f minutes", toldTTL.Minutes())
+	errBoundaryMoved = refuse("a ref has moved the shallow boundary since this fetch, or one like it, began; " +
+		"run the command with protocol.version=2")
 	errBoundaryForgotten = refuse("the server no longer knows which shallow boundary this fetch was told; run the command again")
 )
 
@@ -85,7 +86,11 @@ func (n *negotiation) tellBoundary(ctx context.Context, s *session) error {
 	if n.boundaryDue && dependsOnRefs(s.Args) {
 		n.told = s.boundary.digest()
 		if n.stateless {
-			if err := s.leaveNote(ctx); err != nil {
+			note, needed, err := s.boundaryNote(ctx)
+			if needed {
+				err = s.reader.Index.Put(ctx, note)
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -107,12 +112,30 @@ func (n *negotiation) checkBoundary(ctx context.Context, s *session) error {
 	return nil
 }
 
-func (s *session) leaveNote(ctx context.Context) error {
-	return s.reader.Index.Put(ctx, index.Entry{Key: s.toldKey(), Member: s.boundary.digest(), Stamp: clock.Now(), TTL: toldTTL})
+// boundaryNote returns the note of the session's boundary. What the wants reach never changes, so a commit that is
+// lifted for their sake is lifted by every like request. If that goes for all of the client's, no note is needed.
+func (s *session) boundaryNote(ctx context.Context) (note index.Entry, needed bool, _ error) {
+	note = index.Entry{Key: s.toldKey(), Member: s.boundary.digest(), Stamp: clock.Now()}
+	tips, err := s.wantedCommits(ctx)
+	if err != nil {
+		return note, false, err
+	}
+	excludes, wanted := len(s.Args.DeepenNot) > 0, newAncestry(tips, nil)
+	for _, root := range s.boundary.lifted {
+		if reached, err := wanted.reaches(ctx, root); !reached || excludes {
+			return note, err == nil, err
+		}
+	}
+	note.TTL = toldTTL
+	return note, excludes || len(s.boundary.lifted) < len(s.boundary.before), nil
 }
 
 func (s *session) checkNotes(ctx context.Context) error {
-	notes, err := s.reader.Index.Get(ctx, s.toldKey(), 2)
+	note, needed, err := s.boundaryNote(ctx)
+	if !needed {
+		return err
+	}
+	notes, err := s.reader.Index.Get(ctx, note.Key, 2)
 	agent, _ := s.Args.Capabilities.Value("agent")
 	switch {
 	case err != nil:
@@ -121,8 +144,8 @@ func (s *session) checkNotes(ctx context.Context) error {
 		return errBoundaryForgotten
 	case len(notes) == 0:
 		return nil
-	case len(notes) > 1 || notes[0].Member != s.boundary.digest():
+	case len(notes) > 1 || notes[0].Member != note.Member:
 		return errBoundaryMoved
 	}
-	return s.leaveNote(ctx)
+	return s.reader.Index.Put(ctx, note)
 }

@@ -17,7 +17,6 @@ import (
 	"coppice.dev/coppice/internal/git/gittest"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/store/index"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 // twoBranches has a trunk and a topic that each have four commits of their own.
@@ -112,7 +111,6 @@ func (w *world) sendAndLose(r *http.Request, body []byte) (answer string) {
 
 func TestADeepenInVersion0IsRefusedIfItsBoundaryMovesAndCanBeRunAgain(t *testing.T) {
 	w := twoBranches(t)
-	skip := w.withAgingIndex()
 	if err := deepenTrunk(w.cloneInVersion0(nil)); err != nil {
 		t.Fatal(err)
 	}
@@ -120,8 +118,8 @@ func TestADeepenInVersion0IsRefusedIfItsBoundaryMovesAndCanBeRunAgain(t *testing
 	if err := deepenTrunk(client); err == nil || !strings.Contains(err.Error(), "moved the shallow boundary") {
 		t.Errorf("with a branch deleted between its requests, the fetch ended in %v", err)
 	}
-	skip(10 * time.Minute)
-	if err := deepenTrunk(client); err != nil || client.Run("rev-list", "--count", "origin/main") != "2" {
+	w.edit(trunk, "README", "later")
+	if err := deepenTrunk(client); err != nil || client.Run("rev-list", "--count", "origin/main") != "3" {
 		t.Errorf("the next fetch did not deepen trunk: %v", err)
 	}
 }
@@ -177,17 +175,17 @@ func TestADeepenInVersion0MayTakeLongIfItsRequestsKeepComing(t *testing.T) {
 			skip(6 * time.Minute)
 		}
 	})
+	w.push(topic, object.ID{}) // Only trunk's boundary moves, so the note is one that expires.
 	if err := deepenTrunk(client); err != nil {
 		t.Error(err)
 	}
 }
 
-func TestADeepenInVersion0IsRefusedOnceItsNoteHasExpired(t *testing.T) {
+func TestADeepenInVersion0IsRefusedIfItsNoteIsLost(t *testing.T) {
 	w := twoBranches(t)
-	skip := w.withAgingIndex()
 	client := w.cloneThrough(func(r *http.Request, body []byte) {
 		w.push(topic, object.ID{})
-		skip(10 * time.Minute)
+		w.reconnect(w.Packs, index.NewMemory())
 		if library := bytes.Replace(body, []byte("agent=git/"), []byte("agent=lib/"), 1); !strings.Contains(w.sendAndLose(r, library), "PACK") {
 			t.Error("a library that asks for its pack at once is sent none")
 		}
@@ -200,16 +198,45 @@ func TestADeepenInVersion0IsRefusedOnceItsNoteHasExpired(t *testing.T) {
 	}
 }
 
+const decade = 10 * 365 * 24 * time.Hour
+
 func TestAStalledDeepenInVersion0IsNotTakenForALaterOne(t *testing.T) {
-	knownbug.Expect(t, "stalled-deepen-taken-for-another", "git log --all")
+	for _, option := range []string{"--deepen=1", "--unshallow"} {
+		t.Run(option, func(t *testing.T) {
+			w := twoBranches(t)
+			skip := w.withAgingIndex()
+			twin := w.cloneInVersion0(nil)
+			client := w.cloneInVersion0(func() {
+				w.push(topic, object.ID{})
+				w.reclaim(topic)
+				skip(decade)
+				_, _ = twin.Try(nil, "fetch", "--quiet", option, "origin", "main")
+			})
+			_, err := client.Try(nil, "fetch", "--quiet", option, "origin", "main")
+			client.Run("log", "--all")
+			client.Run("fsck", "--full")
+			if err == nil || !strings.Contains(err.Error(), "moved the shallow boundary") {
+				t.Errorf("the fetch ended in %v", err)
+			}
+		})
+	}
+}
+
+func TestADeepenInVersion0MayStandStillIfItsBoundaryDoes(t *testing.T) {
 	w := twoBranches(t)
 	skip := w.withAgingIndex()
-	twin := w.cloneInVersion0(nil)
-	_ = deepenTrunk(w.cloneInVersion0(func() {
-		w.push(topic, object.ID{})
-		skip(10 * time.Minute)
-		_, _ = twin.Try(nil, "fetch", "--quiet", "--deepen=1", "origin", "main")
-	}))
+	if err := deepenTrunk(w.cloneInVersion0(func() { skip(decade) })); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestADeepenInVersion0OfOnlyWhatItWantsNeedsNoNote(t *testing.T) {
+	for _, option := range []string{"--deepen=1", "--unshallow"} {
+		w := twoBranches(t)
+		client := w.cloneInVersion0(func() { w.reconnect(w.Packs, index.NewMemory()) })
+		client.Run("fetch", "--quiet", option, "origin")
+		client.Run("fsck", "--full")
+	}
 }
 
 // The server cannot tell a fetch that was interrupted from one that is slow, and may yet ask for its pack.
@@ -220,7 +247,7 @@ func TestADeepenInVersion0AfterAnInterruptedOneIsToldWhatWillWork(t *testing.T) 
 		t.Fatal("the fetch was not interrupted")
 	}
 	w.push(topic, object.ID{})
-	if err := deepenTrunk(client); err == nil || !strings.Contains(err.Error(), "protocol.version=2, or again in 10 minutes") {
+	if err := deepenTrunk(client); err == nil || !strings.Contains(err.Error(), "with protocol.version=2") {
 		t.Errorf("the next fetch ended in %v", err)
 	}
 	client.Run("config", "protocol.version", "2")

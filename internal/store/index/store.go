@@ -42,7 +42,7 @@ const (
 	KindServed Kind = 'u'
 	// KindChecksum maps a run of packs to the checksum of the Git pack that they make.
 	KindChecksum Kind = 'k'
-	// KindBoundary maps a request to deepen, in version 0, to the boundaries that it was lately told.
+	// KindBoundary maps a request to deepen, in version 0, to the boundaries that it was told.
 	KindBoundary Kind = 'b'
 	// KindFetched maps a credential or a user name to the refs that it has fetched with a filter or a depth.
 	KindFetched Kind = 'f'
