@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,6 +34,8 @@ const (
 	// must overfill the node: only pushes that wait for its permits make an overload reach the advertisements.
 	shardSixteenths = 9
 	refPermits      = 4
+	// Pushes that span shards have a share of their own, since a dead shard would have them take a live one's.
+	spanningSixteenths = 4
 
 	uploadPermits       = 256
 	callerUploadPermits = 64
@@ -81,8 +84,10 @@ type admission struct {
 	shards        *admit.Queues[cluster.ShardID]
 	callerUploads *admit.Queues[admit.Caller]
 
-	node, uploads, downloads, bucket, api *admit.Queues[struct{}]
+	spanning, node, uploads, downloads, bucket, api *admit.Queues[struct{}]
 
+	// heat counts only the pushes of several refs.
+	heat    admit.Heat[refstore.Key]
 	streams *admit.Queues[string]
 	buffers *semaphore.Weighted
 }
@@ -93,6 +98,7 @@ func newAdmission() *admission {
 	return &admission{
 		refs:          admit.NewQueues[refstore.Key]("ref", refPermits, maxRefWaiting),
 		shards:        admit.NewSubqueues[cluster.ShardID]("shard", node, shardSixteenths),
+		spanning:      admit.NewSubqueues[struct{}]("shards", node, spanningSixteenths),
 		node:          node,
 		callerUploads: admit.NewQueues[admit.Caller]("caller_upload", callerUploadPermits, maxWaiting),
 		uploads:       admit.NewQueues[struct{}]("upload", uploadPermits, maxWaiting),
@@ -124,11 +130,15 @@ type ticket struct {
 func enter[K comparable](ctx context.Context, t *ticket, queues *admit.Queues[K], key K, stage admit.Stage) error {
 	leave, err := queues.Enter(ctx, key, t.call.caller(), stage)
 	if err == nil {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		t.leaves = append(t.leaves, leave)
+		t.onEnd(leave)
 	}
 	return err
+}
+
+func (t *ticket) onEnd(leave func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.leaves = append(t.leaves, leave)
 }
 
 // startBudget gives the request its budget. Whenever that has it wait, the request is long.
@@ -196,12 +206,30 @@ func (t *ticket) enterShard(ctx context.Context, ref string, stage admit.Stage) 
 	return t.enterNode(ctx, stage)
 }
 
-// enterRef is enterNode for a push.
-func (t *ticket) enterRef(ctx context.Context, ref string) error {
-	if err := enter(ctx, t, t.gateway.admission.refs, t.key(ref), admit.Begun); err != nil {
+// enterRefs is enterNode for a push. One of several refs passes only the queue of the hottest, since it would
+// otherwise keep one ref's permit while it waited for another's.
+func (t *ticket) enterRefs(ctx context.Context, refs []string) error {
+	keys := make([]refstore.Key, len(refs))
+	for i, ref := range refs {
+		keys[i] = t.key(ref)
+	}
+	hottest := keys[0]
+	if len(keys) > 1 {
+		var leave func()
+		hottest, leave = t.gateway.admission.heat.Join(keys)
+		t.onEnd(leave)
+	}
+	if err := enter(ctx, t, t.gateway.admission.refs, hottest, admit.Begun); err != nil {
 		return err
 	}
-	return t.enterShard(ctx, ref, admit.Begun)
+	owners := &t.gateway.Catalog.State().Owners
+	if !slices.ContainsFunc(keys, func(key refstore.Key) bool { return owners[key.Slot()] != owners[hottest.Slot()] }) {
+		return t.enterShard(ctx, hottest.Name, admit.Begun)
+	}
+	if err := enter(ctx, t, t.gateway.admission.spanning, struct{}{}, admit.Begun); err != nil {
+		return err
+	}
+	return t.enterNode(ctx, admit.Begun)
 }
 
 func (t *ticket) key(ref string) refstore.Key {

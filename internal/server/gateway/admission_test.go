@@ -181,7 +181,7 @@ func TestClientsThatDoNotReadHoldUpNoOne(t *testing.T) {
 	})
 }
 
-// slowRefs takes as long over a read as delay says.
+// slowRefs takes as long over a read as delay says of its slowest key.
 type slowRefs struct {
 	refstore.Store
 	delay *atomic.Pointer[func(refstore.Key) time.Duration]
@@ -189,7 +189,11 @@ type slowRefs struct {
 
 func (s slowRefs) Read(ctx context.Context, queries ...refstore.Query) []refstore.Result {
 	if delay := s.delay.Load(); delay != nil {
-		time.Sleep((*delay)(queries[0].Key))
+		var longest time.Duration
+		for _, query := range queries {
+			longest = max(longest, (*delay)(query.Key))
+		}
+		time.Sleep(longest)
 	}
 	return s.Store.Read(ctx, queries...)
 }
@@ -237,6 +241,47 @@ func TestContendingClientsAreToldToFetchSlowlyAndCostNoWrites(t *testing.T) {
 	})
 }
 
+// Promise 5, by count: however many push to a hot ref, only a few of them work at once, and the rest hold no permit.
+func TestAHotRefTakesOnlyAFewPermitsHoweverItIsPushedTo(t *testing.T) {
+	const hot = "refs/heads/hot"
+	for name, form := range map[string]struct {
+		refs      func(own string) []protocol.Update
+		mostAhead int64
+	}{
+		"alone": {func(string) []protocol.Update { return []protocol.Update{{Ref: hot}} }, 4},
+		// The first of these cannot know which of its refs will be hot.
+		"after a ref of one's own": {func(own string) []protocol.Update { return []protocol.Update{{Ref: own}, {Ref: hot}} }, 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var ahead atomic.Int64
+			withSlowRefs(t, func(key refstore.Key) time.Duration {
+				if key.Name != hot {
+					return 0
+				}
+				ahead.Add(1)
+				return time.Second
+			}, func(t *testing.T, s *site) {
+				tokens := []string{s.Token(auth.Write), s.Token(auth.Write), s.Token(auth.Write)}
+				var contenders sync.WaitGroup
+				for i := range 1500 { // more than a node has permits
+					body := s.pushOfAll("contender", form.refs(fmt.Sprint("refs/heads/", i))...)
+					contenders.Go(func() { s.push(fmt.Sprint(i), tokens[i%len(tokens)], bytes.NewReader(body)) })
+				}
+				synctest.Wait()
+				if n := ahead.Load(); n == 0 || n > form.mostAhead {
+					t.Errorf("%d pushes to the hot ref are ahead of a bystander's", n)
+				}
+				s.servesAtOnce("refs/heads/topic")
+				two := s.pushOfAll("bystander", protocol.Update{Ref: "refs/heads/a"}, protocol.Update{Ref: "refs/heads/b"})
+				if start := time.Now(); s.push("bystander", s.writer, bytes.NewReader(two)) != "ok" || time.Since(start) > 0 {
+					t.Error("a push of two other refs was kept waiting")
+				}
+				contenders.Wait()
+			})
+		})
+	}
+}
+
 // splitInTwo puts the slots of one parity on shard 1, and the rest on shard 2.
 func (s *site) splitInTwo(parity cluster.Slot) {
 	s.Catalog.Update(s.t.Context(), func(state *cluster.State) error {
@@ -268,6 +313,29 @@ func TestDeadShardTakesOnlyItsShareOfTheNode(t *testing.T) {
 			}
 			synctest.Wait()
 			s.servesAtOnce(bystander)
+			stuck.Wait()
+		})
+}
+
+func TestPushesThatNeedADeadShardForTheirSecondRefLeaveTheFirstRefsShardFree(t *testing.T) {
+	trunkParity := refstore.Key{Repo: 1, Name: pushtest.Trunk}.Slot() % 2
+	parity := func(ref string) cluster.Slot { return refstore.Key{Repo: 1, Name: ref}.Slot()%2 ^ trunkParity }
+	withSlowRefs(t, func(k refstore.Key) time.Duration { return time.Duration(parity(k.Name)) * 4 * time.Second },
+		func(t *testing.T, s *site) {
+			s.splitInTwo(trunkParity)
+			var refs [2][]string // on the live shard, and on the dead one
+			for i := range 3000 {
+				ref := fmt.Sprint("refs/heads/", i)
+				refs[parity(ref)] = append(refs[parity(ref)], ref)
+			}
+			tokens := []string{s.Token(auth.Write), s.Token(auth.Write), s.Token(auth.Write)}
+			var stuck sync.WaitGroup
+			for i := range 1200 {
+				body := s.pushOfAll("stuck", protocol.Update{Ref: refs[0][i]}, protocol.Update{Ref: refs[1][i]})
+				stuck.Go(func() { s.push(fmt.Sprint(i), tokens[i%len(tokens)], bytes.NewReader(body)) })
+			}
+			synctest.Wait()
+			s.servesAtOnce(refs[0][1200])
 			stuck.Wait()
 		})
 }

@@ -106,7 +106,7 @@ func (g *Gateway) updatePermitted(ctx context.Context, t *ticket, ch change, res
 	if err := ch.charge(account, int64(len(open))); err != nil {
 		return err
 	}
-	if err := ch.admit(ctx, t, results[open[0]].Ref); err != nil {
+	if err := ch.admit(ctx, t, results); err != nil {
 		return err
 	}
 	if t.call.Who.Access != auth.Admin {
@@ -184,11 +184,15 @@ func (ch *change) checkOptions(landing bool) error {
 	return nil
 }
 
-func (ch *change) admit(ctx context.Context, t *ticket, ref string) error {
+func (ch *change) admit(ctx context.Context, t *ticket, results []push.Result) error {
 	if ch.upload != nil {
 		return t.upload(ctx)
 	}
-	return t.enterRef(ctx, ref)
+	var refs []string
+	for _, i := range unrefused(results) {
+		refs = append(refs, results[i].Ref)
+	}
+	return t.enterRefs(ctx, refs)
 }
 
 // pushRequest returns the part of a request that a plain push and a change for the merge queue have in common.

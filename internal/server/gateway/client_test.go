@@ -103,11 +103,19 @@ const (
 
 // pushOf is the body of a push that moves a ref from old to a new child of trunk's first commit.
 func (s *site) pushOf(ref string, old object.ID, content string) []byte {
+	return s.pushOfAll(content, protocol.Update{Ref: ref, Old: old})
+}
+
+// pushOfAll is pushOf for several refs.
+func (s *site) pushOfAll(content string, updates ...protocol.Update) []byte {
 	commit := s.Client.Commit(pushtest.Files{"file": content}, s.First)
+	for i := range updates {
+		updates[i].New = commit
+	}
 	var body bytes.Buffer
 	w := protocol.NewWriter(&body)
 	request := protocol.PushRequest{
-		Updates:      []protocol.Update{{Ref: ref, Old: old, New: commit}},
+		Updates:      updates,
 		Capabilities: protocol.Capabilities{"report-status", "side-band-64k"},
 	}
 	request.Write(w)

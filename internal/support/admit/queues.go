@@ -1,7 +1,8 @@
 // Package admit is admission control: it decides whose work goes next, and whose is refused.
 //
 // Its main type is Queues, a semaphore for each key with fair queueing in front of it. Pacer is a rate limiter,
-// Retries detects clients that retry in a loop, and MeasureCores detects that the node is short of CPU.
+// Heat finds the key that is most in demand, Retries detects clients that retry in a loop, and MeasureCores detects
+// that the node is short of CPU.
 //
 // Every queue is bounded in length and in time (I7). Callers are served round-robin, so one who asks for much waits
 // only behind their own requests.
