@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -10,11 +11,15 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster/catalog"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
+	"coppice.dev/coppice/internal/git/gittest"
 	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/test/devcluster"
 )
@@ -141,12 +146,66 @@ func TestANodeWithAnOldDiskIsNotReadyUntilItHasCopiedItsPacks(t *testing.T) {
 
 	p.setRoundTrip(timeouts.MaxRoundTrip)
 	must(t, n.Restart())
-	for deadline := time.Now().Add(3 * time.Minute); !n.Ready(); time.Sleep(100 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("the node is never ready")
-		}
-	}
+	await(t, "the node is ready", n.Ready)
 	if packs, _ := filepath.Glob(filepath.Join(n.Dir, "packs", "files", "*", "*")); len(packs) == 0 {
 		t.Error("the node says that it is ready, and lacks the pack of an acknowledged push")
+	}
+}
+
+// The nodes expect 20 ms, and one of them 300. The links swing between no delay and more than any node waits for a peer.
+func TestARoundTripThatIsSetWronglyLosesNoPush(t *testing.T) {
+	t.Parallel()
+	c := devcluster.Start(t, "--drain=0s")
+	c.Nodes[1].Command = append(c.Nodes[1].Command, "--round-trip="+timeouts.MaxRoundTrip.String())
+	p := restartBehindProxy(t, c, 0)
+	var pushes atomic.Int64
+	var pushers sync.WaitGroup
+	ctx, stop := context.WithCancel(t.Context())
+	t.Cleanup(pushers.Wait)
+	acknowledged := make([][]string, len(c.Nodes))
+	for i := range c.Nodes {
+		author, url := gittest.New(t), c.GitURL(i, fmt.Sprint("author", i), devcluster.Repo)
+		pushers.Go(func() {
+			for n := 0; ctx.Err() == nil; n++ {
+				branch := fmt.Sprintf("refs/heads/from-%d-%d", i, n)
+				author.Write("file", []byte(branch))
+				commit := author.Commit()
+				if author.Command("push", url, "HEAD:"+branch).Run() == nil {
+					acknowledged[i] = append(acknowledged[i], fmt.Sprintf("%v\t%s\n", commit, branch))
+					pushes.Add(1)
+				}
+				time.Sleep(100 * time.Millisecond)
+			}
+		})
+	}
+	for _, roundTrip := range []time.Duration{200 * time.Millisecond, 400 * time.Millisecond, time.Second} {
+		p.setRoundTrip(roundTrip)
+		time.Sleep(5 * time.Second)
+		p.setRoundTrip(0)
+		goal := pushes.Load() + 6
+		await(t, "pushes are acknowledged again", func() bool { return pushes.Load() >= goal })
+	}
+	stop()
+	pushers.Wait()
+
+	mirror := gittest.New(t)
+	await(t, "everything is fetched", func() bool {
+		return mirror.Command("fetch", c.GitURL(0, "mirror", devcluster.Repo)+"/~", "refs/heads/from-*:refs/heads/from-*").Run() == nil
+	})
+	mirror.Run("fsck", "--full")
+	fetched := mirror.Run("for-each-ref", "--format=%(objectname)%09%(refname)")
+	for _, line := range slices.Concat(acknowledged...) {
+		if !strings.Contains(fetched+"\n", line) {
+			t.Errorf("lost %s", line)
+		}
+	}
+}
+
+func await(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(3 * time.Minute); !done(); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out waiting until %s", what)
+		}
 	}
 }
