@@ -47,7 +47,7 @@ type sharedSearch struct {
 // askSharedSearch returns a refusal if a shared search shows that something wanted does not exist. Otherwise
 // the search must go on by itself.
 func (s *search) askSharedSearch(ctx context.Context) error {
-	if len(s.missing) > fewIDs || s.fetcher.cursors.get(s.cursorKey()) != (cursor{}) {
+	if len(s.missing) > fewIDs || s.fetcher.unfinished.get(s.progressKey()) != nil {
 		return nil
 	}
 	batch := s.fetcher.joinSharedSearch(s.Repo, s.remaining())

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -27,8 +28,8 @@ import (
 const (
 	// A node runs maxExhaustiveSearches at once, and remembers where the unfinished ones stopped.
 	maxExhaustiveSearches = 2
-	maxCursors            = 1024
-	cursorTTL             = 10 * time.Minute
+	maxProgressBytes      = 8 << 20
+	progressTTL           = 10 * time.Minute
 	// A search for wants counts as exhaustive once it has opened freeLines on the off chance.
 	freeLines = 128
 )
@@ -76,23 +77,39 @@ type cursor struct {
 	after string
 }
 
-// cursorKey names a search by what it has still to find.
-type cursorKey struct {
-	repo    cluster.RepoID
-	missing [sha256.Size]byte
+// progress is how far the earlier requests for some objects have searched, and the lines on which they found any.
+type progress struct {
+	at      cursor
+	holders []line.Name
 }
 
-func (s *search) cursorKey() cursorKey {
+func (p *progress) bytes() int {
+	const overheadBytes = 256
+	n := overheadBytes + len(p.at.after)
+	for _, name := range p.holders {
+		n += len(name.ID) + len(name.Ref)
+	}
+	return n
+}
+
+// progressKey names a search by what was asked of it.
+type progressKey struct {
+	repo  cluster.RepoID
+	wants [sha256.Size]byte
+}
+
+func (s *search) progressKey() progressKey {
 	hash := sha256.New()
-	for _, id := range slices.SortedFunc(slices.Values(s.remaining()), object.ID.Compare) {
+	for _, id := range slices.SortedFunc(slices.Values(s.Args.Wants), object.ID.Compare) {
 		hash.Write(id[:])
 	}
-	return cursorKey{s.Repo.ID, [sha256.Size]byte(hash.Sum(nil))}
+	return progressKey{s.Repo.ID, [sha256.Size]byte(hash.Sum(nil))}
 }
 
 // exhaustively is the last resort of a search for wants. It scans every record and does not rely on the index, so it
 // alone may say "not our ref". If a store fails it says that instead. If the repository is too large for one request
-// it says so, and the next request for the same ids goes on from there.
+// it says so, and the next request for the same ids goes on from there. That one cannot see what has been pushed behind
+// the cursor meanwhile, so it never says that an object does not exist.
 func (s *search) exhaustively(ctx context.Context) error {
 	if s.bucketFailed() {
 		return s.unanswered()
@@ -101,10 +118,17 @@ func (s *search) exhaustively(ctx context.Context) error {
 		return err
 	}
 	exhaustiveSearches.Inc()
-	at := s.fetcher.cursors.get(s.cursorKey())
+	key := s.progressKey()
+	earlier := cmp.Or(s.fetcher.unfinished.get(key), &progress{})
+	now := &progress{at: earlier.at}
 	s.failure = nil // Whatever an earlier step missed is tried again.
-	s.indexWhatIsFound(ctx)
-	if err := s.scanFrom(ctx, &at); err != nil {
+	s.noteHolders(ctx, now)
+	for batch := range slices.Chunk(earlier.holders, batchPacks) {
+		if err := s.onNamedLines(ctx, batch, s.on); err != nil {
+			return err
+		}
+	}
+	if err := s.scanFrom(ctx, &now.at); err != nil {
 		return err
 	}
 	_ = s.flushIndex(ctx) // Without the entries, the next search scans again.
@@ -113,13 +137,16 @@ func (s *search) exhaustively(ctx context.Context) error {
 		return nil
 	case s.failure != nil:
 		return s.unanswered()
-	case at.kind == len(scannedKinds):
-		s.fetcher.cursors.put(s.cursorKey(), cursor{})
+	case now.at.kind < len(scannedKinds):
+		s.fetcher.unfinished.put(key, now)
+		return refuse("%s is not in the index of commits, and this repository is too large to search in one request: "+
+			"check the id, fetch its branch by name, or try again to search further", s.remaining()[0])
+	case earlier.at == cursor{}:
 		return errNotOurRef(s.remaining()[0])
 	}
-	s.fetcher.cursors.put(s.cursorKey(), at)
-	return refuse("%s is not in the index of commits, and this repository is too large to search in one request: "+
-		"check the id, fetch its branch by name, or try again to search further", s.remaining()[0])
+	s.fetcher.unfinished.delete(key)
+	return refuse("%s was not found by a search of the whole repository, which took several requests: "+
+		"check the id, or if it was pushed since the first of them, try again", s.remaining()[0])
 }
 
 var errClosing = fmt.Errorf("%w: this node is stopping, and cannot search the whole repository", admit.ErrOverloaded)
@@ -183,12 +210,12 @@ func (s *search) unanswered() error {
 	return fmt.Errorf("a store did not answer the search for %s: %w", s.remaining()[0], s.failure)
 }
 
-// indexWhatIsFound mends the index, with one entry for each line that turns out to hold missing objects.
-func (s *search) indexWhatIsFound(ctx context.Context) {
+// noteHolders adds to p each line that turns out to hold missing objects, and mends the index with one entry for it.
+func (s *search) noteHolders(ctx context.Context, p *progress) {
 	accept, indexed := s.accept, map[line.ID]bool{}
 	s.accept = func(w want) (bool, error) {
 		if !indexed[w.line.ID] {
-			indexed[w.line.ID] = true
+			p.holders, indexed[w.line.ID] = append(p.holders, w.line.Name), true
 			_ = s.index(ctx, objectdb.RootEntry(s.Repo.ID, w.id, w.line.Name, clock.Now())) // It only saves a search.
 		}
 		return accept(w)

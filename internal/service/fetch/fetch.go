@@ -87,7 +87,8 @@ type Fetcher struct {
 	named    recent[tipKey, string]
 	records  recent[tipKey, *refdb.Record]
 	bundles  recent[refKey, *Bundle]
-	cursors  recent[cursorKey, cursor]
+
+	unfinished recent[progressKey, *progress]
 
 	signer     signer
 	packOrigin string
@@ -101,15 +102,15 @@ type Fetcher struct {
 func New(store *objectdb.Store, config Config) *Fetcher {
 	return &Fetcher{
 		store: store, encoder: newEncoder(store, config.ScratchDir), scratchDir: config.ScratchDir,
-		closing:  config.Closing,
-		planners: admit.NewCappedQueue("large_plan", maxLargePlanners, maxLargePlanners-1, maxWaiting),
-		searches: admit.NewQueues[struct{}]("search", maxExhaustiveSearches, maxWaiting),
-		shared:   sharedSearches{running: make(chan struct{}, 1), next: map[cluster.RepoID]*sharedSearch{}},
-		named:    recent[tipKey, string]{ttl: namedTTL, size: maxNamed},
-		records:  recent[tipKey, *refdb.Record]{ttl: listedTTL, size: maxListedRecords},
-		bundles:  recent[refKey, *Bundle]{ttl: listedTTL, size: maxBundledBytes, weigh: (*Bundle).Bytes},
-		cursors:  recent[cursorKey, cursor]{ttl: cursorTTL, size: maxCursors},
-		signer:   newSigner(config.Secret), packOrigin: strings.TrimSuffix(config.PackOrigin, "/"), mirror: config.Mirror,
+		closing:    config.Closing,
+		planners:   admit.NewCappedQueue("large_plan", maxLargePlanners, maxLargePlanners-1, maxWaiting),
+		searches:   admit.NewQueues[struct{}]("search", maxExhaustiveSearches, maxWaiting),
+		shared:     sharedSearches{running: make(chan struct{}, 1), next: map[cluster.RepoID]*sharedSearch{}},
+		named:      recent[tipKey, string]{ttl: namedTTL, size: maxNamed},
+		records:    recent[tipKey, *refdb.Record]{ttl: listedTTL, size: maxListedRecords},
+		bundles:    recent[refKey, *Bundle]{ttl: listedTTL, size: maxBundledBytes, weigh: (*Bundle).Bytes},
+		unfinished: recent[progressKey, *progress]{ttl: progressTTL, size: maxProgressBytes, weigh: (*progress).bytes},
+		signer:     newSigner(config.Secret), packOrigin: strings.TrimSuffix(config.PackOrigin, "/"), mirror: config.Mirror,
 		checksums: otter.Must(&otter.Options[string, checksum]{MaximumSize: maxChecksums}),
 		downloads: admit.NewQueues[struct{}]("pack_url", maxDownloads, 0),
 	}

@@ -88,6 +88,17 @@ func TestASecondExhaustiveSearchReadsNoShortLineAndStillFindsWhatTheyHold(t *tes
 	}
 }
 
+// insist asks for some objects for as long as it is told that the search will go further.
+func (w *world) insist(wants ...object.ID) (tries int, err error) {
+	for tries = 1; tries < 20; tries++ {
+		_, err = w.ask(&protocol.FetchRequest{Wants: wants, Done: true})
+		if err == nil || !strings.Contains(err.Error(), "try again to search further") {
+			break
+		}
+	}
+	return tries, err
+}
+
 func TestAnExhaustiveSearchThatIsCutShortSaysSoAndTheNextGoesOn(t *testing.T) {
 	fetch.SetMaxScannedKeys(t, 10)
 	w := newWorld(t, 0)
@@ -98,23 +109,50 @@ func TestAnExhaustiveSearchThatIsCutShortSaysSoAndTheNextGoesOn(t *testing.T) {
 	}
 	w.push(agents+"00", object.ID{})
 	w.reconnect(w.Packs, index.NewMemory())
-	insist := func(wants ...object.ID) (tries int, err error) {
-		for tries = 1; tries < 20; tries++ {
-			_, err = w.ask(&protocol.FetchRequest{Wants: wants, Done: true})
-			if err == nil || !strings.Contains(err.Error(), "try again to search further") {
-				break
-			}
-		}
-		return tries, err
-	}
 	// One is found at the first try, one at the second, and the one in a hold at the fourth.
-	if tries, err := insist(tips[5], tips[15], tips[0]); tries != 4 || err != nil {
+	if tries, err := w.insist(tips[5], tips[15], tips[0]); tries != 4 || err != nil {
 		t.Errorf("try %d ended with %v", tries, err)
 	}
 	for range 2 {
-		if tries, err := insist(object.ID{1}); tries != 4 || !strings.Contains(fmt.Sprint(err), "not our ref") {
+		if tries, err := w.insist(object.ID{1}); tries != 4 || !strings.Contains(fmt.Sprint(err), "was not found") {
 			t.Errorf("try %d for what does not exist ended with %v", tries, err)
 		}
+	}
+}
+
+// The index is asked for only so many ids that it lacks, so it does not find again all that an earlier try found.
+func TestAnExhaustiveSearchForHundredsOfBlobsGoesOnFromWhereItStopped(t *testing.T) {
+	w := newWorld(t, 0)
+	base := w.edit(trunk, "README", 0)
+	w.crowd()
+	var wants []object.ID
+	for _, ref := range []string{"z", "a"} {
+		files := pushtest.Files{}
+		for i := range 300 {
+			files[fmt.Sprint(i)] = fmt.Sprint(ref, i)
+			wants = append(wants, w.author.Add(object.TypeBlob, fmt.Append(nil, ref, i)))
+		}
+		w.commit(agents+ref+"-files", files, base)
+	}
+	if tries, err := w.insist(wants...); tries != 3 || err != nil {
+		t.Errorf("try %d ended with %v", tries, err)
+	}
+}
+
+func TestNotOurRefIsNeverSaidOfWhatWasPushedBehindASearch(t *testing.T) {
+	w := newWorld(t, 0)
+	base := w.edit(trunk, "README", 0)
+	w.crowd()
+	blob := w.author.Add(object.TypeBlob, []byte("late"))
+	if _, err := w.ask(&protocol.FetchRequest{Wants: []object.ID{blob}, Done: true}); err == nil {
+		t.Fatal("the blob was sent before it was pushed")
+	}
+	w.commit(agents+"0", pushtest.Files{"file": "late"}, base)
+	if _, err := w.insist(blob); strings.Contains(fmt.Sprint(err), "not our ref") {
+		t.Errorf("the client was told: %v", err)
+	}
+	if _, err := w.insist(blob); err != nil {
+		t.Errorf("the next search ended with %v", err)
 	}
 }
 
