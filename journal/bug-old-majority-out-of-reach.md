@@ -5,14 +5,24 @@ disks from before that, and the third with an empty folder, while every present 
 group, serve old refs, and take pushes that the real group never has. A present member that then finds their leader
 joins it. Two old disks are enough if both are from when `trust-disks` was on, as a removed node's and a restored one's can be.
 
-**Cause.** Their disks and reports are exactly those of a group in which one disk was emptied during a power cut, or of a group
-that trusts disks and has lost a member. The only
-word of the move was on the disk that was emptied.
+**Cause.** The only word of the move is on disks that are emptied, rolled back or out of reach.
 
-**Fix.** This is open. No rule can tell the two apart, and the second must resume by itself. What can be done [is
-done](bug-old-majority-resumes.md): the present members keep calling, [with or without a leader](bug-waiting-members-unheard.md), the old ones wait a moment for that, and after a
-recovery they stop when the two meet. To need an operator whenever a voter is empty would close it, and break the promise
-that a node may come back with an empty disk.
+**Why it is open.** A member acts on its disk and on the messages that it gets. Each row has two pasts that leave the same bytes on
+every disk within reach, and in which nothing else answers. So any rule, and any new thing that it stores, acts alike in both.
+
+| Within reach | In this past it must resume | In this past it must not |
+|---|---|---|
+| B and C as of time *t*, and A empty | The power failed at *t*, and A's disk was lost. | B and C stopped at *t*. The group was recovered from A and moved, and A was emptied. |
+| A and C as of *t*, with `trust-disks` on | The power failed at *t*, and B is dead. | C stopped at *t*, and was replaced. A was put back from a snapshot taken at *t*. |
+
+The middle column is two promises: a minority may come back empty with no operator, and `trust-disks` lets a majority resume. No
+clock helps, since a power cut may last as long as a move. A mark that a copy would lack, such as an inode's number, does not
+outlast a snapshot of the device, and does nothing for the first row. Only a witness outside the group's disks would do: an
+operator at every such start, which breaks those promises, or a service that Coppice does not have.
+
+**Fix.** What can be done [is done](bug-old-majority-resumes.md): the present members keep calling, [with or without a
+leader](bug-waiting-members-unheard.md), the old ones wait a moment for that, and after a recovery they stop when the two meet.
+Whichever history gives way is [set aside, and not deleted](bug-forgetful-group-deletes-a-disk.md).
 
 **Cost.** None.
 

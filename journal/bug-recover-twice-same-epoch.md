@@ -7,8 +7,8 @@ was deleted and not set aside. After a power cut its history won instead, and B 
 
 **Fix.** The epoch is at least the time in seconds, which orders recoveries that know nothing of each other. Deletion
 does not rest on that clock. A member's ID is random and shows the epoch in which it was given, and a disk is deleted
-only if it names a member that joined the leader's history since the recovery. If the first recovery's clock was ahead,
-its history can still win after a power cut, and the second is then set aside.
+only if it names a member that joined the leader's history since the recovery. A clock that has gone back
+[is another bug](bug-recovery-under-a-wrong-clock.md).
 
 **Cost.** The request to recover carries the epoch. A member ID has 31 random bits, and not 63.
 

@@ -1,17 +1,31 @@
-# Open: a recovery that was given up can win, if its clock was ahead
+# A recovery that was given up could win, if its clock was ahead (open for a lone survivor)
 
 **How it showed.** A group is recovered from A, which fails too, and then from B and C, by a clock that is behind the first. A
-returns with its folder during a power cut. Its history wins, and B and C set aside the writes that they have acknowledged since.
-On a loaded machine it once won without a power cut.
+returned with its folder during a power cut. Its history won, and B and C set aside the writes that they had acknowledged since.
+It also won if it had only been out of reach, and once while B and C were between leaders.
 
-**Cause.** Two recoveries that know nothing of each other [are ordered by the clock](bug-recover-twice-same-epoch.md). A running
-group wins whatever the clock said, but it went unseen while it was between leaders.
+**Cause.** Two recoveries that know nothing of each other [were ordered by the clock](bug-recover-twice-same-epoch.md) alone.
 
-**Fix.** A survivor now also waits for a running quorum that has no leader. After a power cut nothing is running, and the clock
-still decides. To stop for an operator there would need proof that the two histories have parted, which no report carries yet.
+**Fix.** Each member keeps its lineage, the list of its history's recoveries, and reports it. Two histories of which neither
+descends from the other are rivals. Neither resumes, both stop if both run, and `status` and `recover` tell the operator to stop
+the nodes of one. A survivor also waits for a running quorum that has no leader.
 
-**Cost.** None.
+**What is open.** The clock is still believed if it favours a majority of the plan over a minority. These two pasts leave the
+same bytes on every disk, so a rule must treat them alike:
 
-**Test.** `TestASurvivorDoesNotResumeWhileAnotherRecoveryIsBetweenLeaders`, and
-`TestTheLaterRecoveryWinsAfterAPowerCutThoughTheClockWentBack`, which is expected to fail. Both are in
-`internal/cluster/etcdgroup`.
+| First recovery | Second recovery | Should win |
+|---|---|---|
+| A alone, at 09:00 | B and C, at 10:00 | B and C |
+| B and C, at "10:00" | A alone, at "09:00" | A |
+
+The first has no fault but crashes, and there Coppice promises that the nodes resume by themselves once all are back, and that
+the old one sets its data aside. So in the second, A's writes are set aside, and not deleted. To drop `givesWay` from
+`Reports.Rivals` closes this, and breaks those promises. Copies of the catalog carry no lineage either, so a later recovery
+takes the one with the highest revision on any running node.
+
+**Cost.** With right clocks too, two recoveries from different nodes now need an operator when they meet, but for that exception.
+A member's folder has one more small file, and a report has two more fields.
+
+**Test.** `TestOfTwoRecoveriesTheLaterWinsAndNoClockGetsEitherDeleted`, `TestARunningGroupDoesNotJoinARivalWhoseClockWasAhead` and
+`TestALoneSurvivorOutlastsAnEarlierRecoveryThoughTheClockWentBack`, which is expected to fail, in `internal/cluster/etcdgroup`;
+`TestAnOperatorChoosesBetweenRivalCatalogs` in `internal/cluster/catalog`.

@@ -127,6 +127,8 @@ func describeLoss(group catalog.GroupStatus) string {
 			"new nodes, shards, repositories and tokens may vanish, and revoked tokens and old policies may return."
 	}
 	switch {
+	case group.Rivals != nil:
+		return group.DescribeRivals()
 	case len(present) == 0:
 		return group.Name + " cannot be recovered: no member that answers has its data. Bring one back, or restore a backup. " +
 			"Failing those, --accept-loss tries any former member that has kept its data, however old."

@@ -44,7 +44,7 @@ func (a *Agent) Recover(ctx context.Context, group string) (string, error) {
 		awaitIntroductions(ctx)
 		var err error
 		if latest, err = a.survey(ctx, latest); err == nil && group == etcdgroup.Name(etcdgroup.Catalog) {
-			err = a.keepIfLater(latest.whole())
+			err = a.keepUnlessDisputed(ctx, latest)
 		}
 		if err != nil {
 			return "", err
@@ -68,6 +68,15 @@ func (a *Agent) Recover(ctx context.Context, group string) (string, error) {
 		err = a.origin.sync(ctx)
 	}
 	return nameAt(state, survivor), err
+}
+
+// keepUnlessDisputed is keepIfLater, unless the copy may be of a history that the operator has yet to give up.
+func (a *Agent) keepUnlessDisputed(ctx context.Context, latest *replica) error {
+	members := slices.Concat(latest.State().CatalogMembers, a.State().CatalogMembers)
+	if rivals := etcdgroup.Poll(ctx, a.cfg.Client, etcdgroup.Catalog, members).Rivals(); rivals != nil {
+		return rivals
+	}
+	return a.keepIfLater(latest.whole())
 }
 
 // NoteRecovery begins the epoch that follows a shard's recovery, and returns a State that records it.

@@ -173,6 +173,44 @@ func TestACopyOfAHistoryThatWasGivenUpReplacesNoOther(t *testing.T) {
 	}
 }
 
+// Two nodes are recovered, and then the third alone. No disk shows which came last, and the operator keeps the first.
+func TestAnOperatorChoosesBetweenRivalCatalogs(t *testing.T) {
+	nodes := startCluster(t, 3)
+	kept, givenUp := nodes[1:], nodes[0]
+	stop(givenUp, kept[1])
+	kept[0].awaitStuck(1)
+	must(kept[0].Recover(t.Context(), "catalog"))
+	kept[1].start()
+	awaitVoters(kept...)
+	must(kept[0].CreateRepo(t.Context(), cluster.NewRepo("kept")))
+	stop(kept...)
+	givenUp.start()
+	givenUp.awaitStuck(1)
+	must(givenUp.Recover(t.Context(), "catalog"))
+	must(givenUp.CreateRepo(t.Context(), cluster.NewRepo("given-up")))
+	givenUp.stop()
+
+	each(nodes, (*testNode).start)
+	kept[0].awaitStuck(3)
+	if advice := kept[0].Status(t.Context()).Advice; !strings.Contains(strings.Join(advice, " "), "has two histories") {
+		t.Errorf("the advice is %q", advice)
+	}
+	if from, err := kept[0].Recover(t.Context(), "catalog"); err == nil || kept[0].State().Repos["kept"] == nil {
+		t.Fatalf("it recovered from %q (%v), and has the repositories %v", from, err, kept[0].State().Repos)
+	}
+	givenUp.stop()
+	kept[0].awaitStuck(2)
+	must(kept[0].Recover(t.Context(), "catalog"))
+	givenUp.start()
+	awaitVoters(nodes...)
+	for _, n := range nodes {
+		must(0, n.Sync(t.Context()))
+		if repos := n.State().Repos; len(repos) != 1 || repos["kept"] == nil {
+			t.Errorf("%s has the repositories %v", n.name, repos)
+		}
+	}
+}
+
 // The only node that has the latest copy falls silent as soon as the group runs, so the new leader cannot ask it.
 func TestARecoveryKeepsTheCopyThatItFoundAsItBegan(t *testing.T) {
 	nodes := startCluster(t, 4)

@@ -86,6 +86,8 @@ type GroupStatus struct {
 	Members []MemberStatus `json:"members"`
 	// MajorityHasData means that a recovery would lose nothing, unless a disk has been rolled back.
 	MajorityHasData bool `json:"majority_has_data"`
+	// Rivals names the nodes of two histories, if the group is stuck until an operator gives one up.
+	Rivals [][]string `json:"rivals,omitempty"`
 }
 
 // MemberStatus is one member of a group. State is an etcdgroup.Phase, or unreachable.
@@ -298,7 +300,7 @@ func (a *Agent) groupStatus(ctx context.Context, state *cluster.State, g etcdgro
 	case leader != "":
 		status.Health = Degraded
 	case reports.Stuck() && !plan.MayFound:
-		status.Health = Stuck
+		status.Health, status.Rivals = Stuck, nameRivals(state, reports.Rivals())
 	default:
 		status.Health = Down
 	}
@@ -333,6 +335,26 @@ func nameAt(s *cluster.State, addr string) string {
 	return addr
 }
 
+func nameRivals(s *cluster.State, rivals *etcdgroup.Rivals) [][]string {
+	if rivals == nil {
+		return nil
+	}
+	names := make([][]string, len(rivals))
+	for i, addrs := range rivals {
+		for _, addr := range addrs {
+			names[i] = append(names[i], nameAt(s, addr))
+		}
+	}
+	return names
+}
+
+// DescribeRivals says what to do about a group that has Rivals.
+func (g GroupStatus) DescribeRivals() string {
+	return fmt.Sprintf("%s has two histories, from two recoveries: one on %s, and one on %s. Stop every node that ran with the "+
+		"one that you give up, and recover the group if it is then still stuck. Start those nodes again only once it runs.",
+		g.Name, list(g.Rivals[0], "and"), list(g.Rivals[1], "and"))
+}
+
 func adviseOnCalls(node cluster.Node, err error) string {
 	advice := fmt.Sprintf("%s cannot be called at %s, since %v.", node.Name, node.Addr, err)
 	if errors.Is(err, rpc.ErrMisdirected) {
@@ -343,6 +365,9 @@ func adviseOnCalls(node cluster.Node, err error) string {
 
 // adviseOnStuck puts waiting first, since a group also looks stuck while its nodes are starting one by one.
 func adviseOnStuck(group GroupStatus) string {
+	if group.Rivals != nil {
+		return group.DescribeRivals()
+	}
 	var missing []string
 	for _, member := range group.Members {
 		if !member.HasData {

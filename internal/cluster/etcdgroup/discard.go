@@ -46,32 +46,11 @@ func discard(dir string) error {
 // cleared disk may have been the only one within reach to know: the others could be old disks and former members.
 func rebuildNote(dir string) string { return dir + ".refilling" }
 
-func noteLine(body []byte) []byte { return fmt.Appendf(nil, "%08x %s", crc32.ChecksumIEEE(body), body) }
-
-// writeNote replaces the note in one step, as a crash sees it.
-func writeNote(dir string, known Membership) error {
-	body, err := json.Marshal(known)
-	if err != nil {
-		return err
-	}
-	file, err := os.OpenFile(rebuildNote(dir)+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(noteLine(body))
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return errors.Join(os.Rename(file.Name(), rebuildNote(dir)), syncFolders(filepath.Dir(dir)))
-}
+func writeNote(dir string, known Membership) error { return writeChecked(rebuildNote(dir), known) }
 
 // readNote reports whether there is a note, and returns its membership unless that is damaged.
 func readNote(dir string) (known Membership, exists bool) {
-	text, err := os.ReadFile(rebuildNote(dir))
-	if _, body, _ := bytes.Cut(text, []byte(" ")); !bytes.Equal(text, noteLine(body)) || json.Unmarshal(body, &known) != nil {
-		known = Membership{}
-	}
-	return known, !errors.Is(err, fs.ErrNotExist)
+	return readChecked[Membership](rebuildNote(dir))
 }
 
 // removeNote cannot fail, since a note that stays costs only a wait for every voter.
@@ -79,4 +58,34 @@ func removeNote(dir string) {
 	if os.Remove(rebuildNote(dir)) == nil {
 		_ = syncFolders(filepath.Dir(dir))
 	}
+}
+
+func checkedLine(body []byte) []byte {
+	return fmt.Appendf(nil, "%08x %s", crc32.ChecksumIEEE(body), body)
+}
+
+// writeChecked replaces a file in one step, as a crash sees it, with a value and its checksum.
+func writeChecked(path string, value any) error {
+	body, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(checkedLine(body))
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(file.Name(), path), syncFolders(filepath.Dir(path)))
+}
+
+// readChecked reports whether there is such a file, and returns its value unless that is damaged.
+func readChecked[T any](path string) (value T, exists bool) {
+	text, err := os.ReadFile(path)
+	if _, body, _ := bytes.Cut(text, []byte(" ")); !bytes.Equal(text, checkedLine(body)) || json.Unmarshal(body, &value) != nil {
+		value = *new(T)
+	}
+	return value, !errors.Is(err, fs.ErrNotExist)
 }

@@ -34,6 +34,7 @@ type Membership struct {
 	RecoveryEpoch uint64 `json:"Era"`
 	Applied       uint64
 	Members       Members `json:"Seats"`
+	Lineage       lineage `json:",omitempty"`
 }
 
 // latest returns whichever of two memberships is the later. Before any entry, one with members is.
@@ -65,6 +66,7 @@ func inspect(dir string) (p Progress, err error) {
 		// can do this. The entries are safe in the database, and etcd skips them when they return.
 		p.Applied = p.Last.Index
 	}
+	p.Lineage = readLineage(dir, p.RecoveryEpoch)
 	return p, nil
 }
 

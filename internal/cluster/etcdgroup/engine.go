@@ -43,6 +43,8 @@ type engine struct {
 	peers  http.Handler
 	public *Server
 	store  *checkedStore
+	// lineage does not change during a run, since a recovery stops its survivor and removes every other member.
+	lineage lineage
 
 	// refusedCopies has the sender of a damaged copy.
 	refusedCopies chan uint64
@@ -62,8 +64,9 @@ type startOptions struct {
 	addrs []string
 	found bool
 	// alone makes the member the whole group, at an operator's command.
-	alone bool
-	mark  watermark
+	alone   bool
+	mark    watermark
+	lineage lineage
 }
 
 func (m *Member) startEngine(how startOptions) (e *engine, err error) {
@@ -81,7 +84,7 @@ func (m *Member) startEngine(how startOptions) (e *engine, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}
-	e = &engine{EtcdServer: server, refusedCopies: make(chan uint64, 1), changingMembers: make(chan struct{}, 1)}
+	e = &engine{EtcdServer: server, lineage: how.lineage, refusedCopies: make(chan uint64, 1), changingMembers: make(chan struct{}, 1)}
 	if e.store, err = interceptDatabase(server); err != nil {
 		server.Cleanup()
 		return nil, fmt.Errorf("reading the database: %w", err)
@@ -163,7 +166,7 @@ func (e *engine) isOnlyVoter() bool { return e.members().hasOnlyVoter(uint64(e.M
 func (e *engine) members() Members { return membersOf(e.Cluster().Members()) }
 
 func (e *engine) membership() Membership {
-	return Membership{recoveryEpoch(e.raft.Status().GetTerm()), e.AppliedIndex(), e.members()}
+	return Membership{recoveryEpoch(e.raft.Status().GetTerm()), e.AppliedIndex(), e.members(), e.lineage}
 }
 
 func membersOf(etcds []*membership.Member) Members {

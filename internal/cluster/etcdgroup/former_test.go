@@ -418,18 +418,34 @@ func TestMembersThatNothingCanTellOfARecoveryDoNotResume(t *testing.T) {
 // nothing tells these two from a group that does, and has lost its third member.
 func TestAFormerMemberAndAnOldDiskThatNothingCanReachDoNotResumeOnTrust(t *testing.T) {
 	knownbug.Expect(t, "old-majority-out-of-reach", "has resumed the old group")
+	replacedOnTrust(t).neverResumes(2)
+}
+
+func replacedOnTrust(t *testing.T) *story {
 	s := begin(t, 3)
 	rollBack, first := s.backUp(0), s.Plan()
 	s.Stop(2)
 	successor := s.Replace(2)
 	grouptest.Await(t, "the replacement", func() bool { return s.reports(successor).Matches(s.Plan()) })
 	s.write(5)
+	s.catchUp(1)
 	s.stop(0, 1, successor)
 	rollBack()
 	s.SetPlan(first)
 	s.TrustDisks()
 	s.launch(0, 2)
-	s.neverResumes(2)
+	return s
+}
+
+// Those two have resumed. Node 1, which they still count, has writes that they lack, and names a member that they never had.
+func TestAGroupThatHasForgottenAMemberHasNoDiskDeleted(t *testing.T) {
+	s := replacedOnTrust(t)
+	s.AwaitServing(2)
+	s.Launch(1)
+	s.AwaitServing(1)
+	if len(s.aside(1)) == 0 {
+		t.Error("node 1 has deleted acknowledged writes that the group lacks")
+	}
 }
 
 func (s *story) neverResumes(i int) {

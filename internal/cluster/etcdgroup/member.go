@@ -29,6 +29,7 @@ type Member struct {
 	serving atomic.Pointer[engine] // while it may answer
 	leader  atomic.Pointer[knownLeader]
 	leaving atomic.Bool
+	inUse   atomic.Bool // see Report.InUse
 	// refounding asks the next rejoin to start this member as the whole group.
 	refounding atomic.Pointer[refounding]
 	// resumable is when the rejoin found that every witness had reported. Only the rejoin uses it.
@@ -201,10 +202,11 @@ func (m *Member) report() Report {
 	report := m.whileStopped
 	m.mu.Unlock()
 	if e == nil {
+		report.InUse = m.inUse.Load()
 		return report
 	}
 	report = Report{
-		Phase: CatchingUp, Problem: report.Problem, Leads: e.leads(), Stopping: m.leaving.Load(),
+		Phase: CatchingUp, Problem: report.Problem, Leads: e.leads(), Stopping: m.leaving.Load(), InUse: m.inUse.Load(),
 		Progress: Progress{
 			MemberID: uint64(e.MemberID()), Term: e.raft.Status().GetTerm(), Last: e.lastEntry(), LastChange: e.sender.guard.lastChange(),
 			Membership: latest(e.membership(), report.Membership), // It may have yet to apply what it knew when it rejoined.

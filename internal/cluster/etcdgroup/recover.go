@@ -21,7 +21,7 @@ const electionBits = 32
 func recoveryEpoch(term uint64) uint64 { return term >> electionBits }
 
 // epochAt is the least recovery epoch for a recovery at a time. No disk can order two recoveries that know nothing
-// of each other, so the clock does. A wrong one can let the earlier history win, but gets neither deleted: see holds.
+// of each other, so the clock does. lineage.go says when that order is believed, and holds sees to it that neither is deleted.
 func epochAt(now time.Time) uint64 {
 	const latestSecond = 1<<(64-electionBits) - 1<<20 // This leaves room for recoveries that add one.
 	if second := now.Unix(); second > 0 && second < latestSecond {
@@ -36,11 +36,15 @@ func newMemberID(term uint64) types.ID {
 }
 
 // holds reports whether the group has all that was ever committed on an applicant's disk. Two recoveries may
-// share an epoch, so after one the disk must also name a member that joined this history since.
+// share an epoch, so after one the disk must also name a member that joined this history since. A disk that names
+// a member of whom the group has never heard shows that it is the group which has forgotten.
 func (e *engine) holds(a applicant) bool {
 	epoch := recoveryEpoch(e.appliedTerm())
 	known := func(id uint64) bool { return e.Cluster().Member(types.ID(id)) != nil || e.IsIDRemoved(id) }
 	joinedSince := func(member MemberInfo) bool { return known(member.ID) && recoveryEpoch(member.ID) == epoch }
+	if slices.ContainsFunc(a.Members, func(member MemberInfo) bool { return !known(member.ID) }) {
+		return false
+	}
 	named := a.Members
 	if a.Doubtful { // Its membership may be a rebuild note's, and not the disk's.
 		named = Members{{ID: a.MemberID}}
@@ -69,7 +73,7 @@ func (s Reports) Stuck() bool {
 			running++
 		}
 	}
-	return running < voters.quorum() && (s.absent(s.witnesses()) != nil || !s.MajorityHasLogs())
+	return running < voters.quorum() && (s.absent(s.witnesses()) != nil || !s.MajorityHasLogs() || s.Rivals() != nil)
 }
 
 // Recover restarts a stuck group from the most up-to-date member that can be reached, and returns
@@ -82,9 +86,11 @@ func Recover(ctx context.Context, client *rpc.Client, g Group, addrs []string) (
 func recoverAt(ctx context.Context, client *rpc.Client, g Group, addrs []string, now time.Time) (string, error) {
 	reports := Examine(ctx, client, g, addrs)
 	candidates := slices.DeleteFunc(reports.Members().Voters(), func(voter MemberInfo) bool { return !reports.ownsLog(voter) })
-	switch {
+	switch rivals := reports.Rivals(); {
 	case !reports.Stuck():
 		return "", ErrNotStuck
+	case rivals != nil:
+		return "", rivals
 	case len(candidates) == 0:
 		return "", ErrNoSurvivor
 	}

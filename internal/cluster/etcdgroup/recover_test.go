@@ -2,14 +2,16 @@ package etcdgroup_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"os"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"golang.org/x/sync/errgroup"
 
@@ -41,69 +43,139 @@ func (s *story) catchUp(nodes ...int) {
 	}
 }
 
-// The group is recovered from node 0, which works alone and then fails too. It is then recovered from the other
-// two, which know nothing of that. Node 0 returns with a history that the operator gave up.
+// The group is recovered from some nodes, which work on and then fail too. It is then recovered from the others, which
+// know nothing of that. The first return with a history that the operator gave up.
 func TestOfTwoRecoveriesTheLaterWinsAndNoClockGetsEitherDeleted(t *testing.T) {
 	t.Parallel()
-	now := time.Now()
+	now, one, two := time.Now(), []int{0}, []int{1, 2}
+	later, earlier := now.Add(time.Minute), now.Add(-time.Hour)
 	for name, c := range map[string]twoRecoveries{
-		"it returns to a running group":         {first: now, second: now.Add(time.Minute)},
-		"it returns after a power cut":          {first: now, second: now.Add(time.Minute), powerCut: true},
-		"the clock stands still":                {first: now, second: now},
-		"the clock is out of range":             {first: now.AddDate(-100, 0, 0), second: now.AddDate(200, 0, 0)},
-		"the clock goes back":                   {first: now, second: now.Add(-time.Hour)},
-		"the clock goes back, with a power cut": {first: now, second: now.Add(-time.Hour), powerCut: true, firstWins: true},
+		"it returns to a running group":            {first: recovery{one, now}, second: recovery{two, later}},
+		"it returns after a power cut":             {first: recovery{one, now}, second: recovery{two, later}, powerCut: true},
+		"the clock stands still":                   {first: recovery{one, now}, second: recovery{two, now}},
+		"the clock is out of range":                {first: recovery{one, now.AddDate(-100, 0, 0)}, second: recovery{two, now.AddDate(200, 0, 0)}},
+		"the clock goes back":                      {first: recovery{one, now}, second: recovery{two, earlier}},
+		"the clock goes back, with a power cut":    {first: recovery{one, now}, second: recovery{two, earlier}, powerCut: true, rivals: true},
+		"the clock stands still, with a power cut": {first: recovery{one, now}, second: recovery{two, now}, powerCut: true, rivals: true},
+		"a majority returns after a power cut":     {first: recovery{two, now}, second: recovery{one, later}, powerCut: true, rivals: true},
 	} {
 		t.Run(name, c.play)
 	}
 }
 
-func TestTheLaterRecoveryWinsAfterAPowerCutThoughTheClockWentBack(t *testing.T) {
+// These disks are the same as when a lone survivor returns after a power cut, and the clock is right.
+func TestALoneSurvivorOutlastsAnEarlierRecoveryThoughTheClockWentBack(t *testing.T) {
 	knownbug.Expect(t, "recovery-under-a-wrong-clock", "holds 3 of 8 acknowledged writes")
-	twoRecoveries{first: time.Now(), second: time.Now().Add(-time.Hour), powerCut: true}.play(t)
+	twoRecoveries{first: recovery{[]int{1, 2}, time.Now()}, second: recovery{[]int{0}, time.Now().Add(-time.Hour)}, powerCut: true}.play(t)
 }
 
-// twoRecoveries is what the clock said at each recovery, and how the first survivor returns.
+// recovery is the nodes that were up for one, and what the clock said.
+type recovery struct {
+	nodes []int
+	clock time.Time
+}
+
+// twoRecoveries says how the nodes of the first return, and whether an operator must then choose.
 type twoRecoveries struct {
-	first, second       time.Time
-	powerCut, firstWins bool
+	first, second    recovery
+	powerCut, rivals bool
+}
+
+// part leaves the second history running, and the nodes of the first stopped.
+func (c twoRecoveries) part(t *testing.T) *story {
+	s := begin(t, 3)
+	s.catchUp(0, 1, 2)
+	s.stop(slices.Concat(c.second.nodes, c.first.nodes[1:])...)
+	s.launch(c.first.nodes[1:]...)
+	s.recoverAt(c.first.clock, c.first.nodes...)
+	for range 100 {
+		s.put([]byte("given up"), nil)
+	}
+	s.catchUp(c.first.nodes...)
+	s.stop(c.first.nodes...)
+	s.launch(c.second.nodes...)
+	s.recoverAt(c.second.clock, c.second.nodes...)
+	s.write(5)
+	s.catchUp(c.second.nodes...)
+	return s
 }
 
 func (c twoRecoveries) play(t *testing.T) {
-	s := begin(t, 3)
-	s.catchUp(0, 1, 2)
-	s.stop(1, 2)
-	s.recoverAt(c.first, 0)
-	for range 100 {
-		_, err := s.etcd(0).Put(t.Context(), &pb.PutRequest{Key: []byte("given up")})
-		s.must(err)
+	s, kept, aside := c.part(t), c.second.nodes, map[int]int{}
+	for _, i := range c.first.nodes {
+		aside[i] = len(s.aside(i))
 	}
-	s.Stop(0)
-	s.launch(1, 2)
-	s.recoverAt(c.second, 1, 2)
-	common, aside := s.acked, len(s.aside(1))+len(s.aside(2))
-	s.write(5)
-	s.catchUp(1, 2)
-
 	if c.powerCut {
-		s.stop(1, 2)
-		s.launchAlone(1)
+		s.stop(kept...)
+		s.launchAlone(kept[0])
 	}
-	s.Launch(0)
+	s.launch(c.first.nodes...)
 	if c.powerCut {
-		s.Launch(2)
+		s.launch(kept[1:]...)
 	}
-	if c.firstWins {
-		s.acked = common
-		grouptest.Await(t, "the second history to be set aside", func() bool {
-			return len(s.aside(1))+len(s.aside(2)) == aside+2
-		})
+	if c.rivals {
+		c.choose(s)
 	}
 	s.catchUp(0, 1, 2)
 	s.check(0, 1, 2)
-	if !c.firstWins && len(s.aside(0)) == 0 {
-		t.Error("the first survivor had the only copy of 100 acknowledged writes, and has deleted it")
+	for i, before := range aside {
+		if len(s.aside(i)) == before {
+			t.Errorf("node %d had 100 acknowledged writes that the group lacks, and has deleted them", i)
+		}
 	}
+}
+
+// choose requires the group to wait for the operator, who keeps the second history.
+func (c twoRecoveries) choose(s *story) {
+	s.staysDown(0, 1, 2)
+	_, err := etcdgroup.Recover(s.t.Context(), s.Nodes[0].Client, s.ID, s.Plan().Addrs())
+	if rivals, ok := errors.AsType[*etcdgroup.Rivals](err); !ok || len(rivals[0])*len(rivals[1]) != 2 {
+		s.t.Fatalf("a recovery that would have to choose says %v", err)
+	}
+	s.stop(c.first.nodes...)
+	s.recoverAt(c.second.clock, c.second.nodes...)
+	s.launch(c.first.nodes...)
+}
+
+// The first survivor was only out of reach, and has led all along.
+func TestARunningGroupDoesNotJoinARivalWhoseClockWasAhead(t *testing.T) {
+	c := twoRecoveries{first: recovery{[]int{0}, time.Now()}, second: recovery{[]int{1, 2}, time.Now().Add(-time.Hour)}}
+	s := c.part(t)
+	s.stop(1, 2)
+	s.launch(0)
+	s.recoverAt(c.first.clock, 0)
+	first := s.reports(0)[s.Nodes[0].Addr]
+	s.Stop(0)
+	s.launch(1, 2)
+	s.recoverAt(c.second.clock, 1, 2)
+	s.catchUp(1, 2)
+
+	silence := s.impersonate(0, first)
+	grouptest.Await(t, "both members to name the rival", func() bool {
+		reports := s.reports(1)
+		return !slices.ContainsFunc(s.Nodes[1:], func(n *grouptest.Node) bool {
+			return reports[n.Addr].Phase != etcdgroup.Waiting || !strings.Contains(reports[n.Addr].Problem, "two recoveries")
+		})
+	})
+	silence()
+	s.recoverAt(c.second.clock, 1, 2)
+	s.Launch(0)
+	s.check(0, 1, 2)
+}
+
+// The group is recovered twice from node 0. Those that joined it in between have no rival history, but an earlier one.
+func TestTheMembersOfAnEarlierRecoveryOfOneHistoryRejoinByThemselves(t *testing.T) {
+	s := begin(t, 3)
+	for _, clock := range []time.Time{time.Now(), time.Now().Add(-time.Hour)} {
+		s.stop(1, 2)
+		s.recoverAt(clock, 0)
+		s.write(3)
+		s.Stop(0)
+		s.launch(0, 1, 2)
+		s.awaitVoters(3)
+		s.catchUp(0, 1, 2)
+	}
+	s.check(0, 1, 2)
 }
 
 func TestASurvivorDoesNotResumeWhileAnotherRecoveryIsBetweenLeaders(t *testing.T) {

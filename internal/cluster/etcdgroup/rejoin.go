@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -47,7 +48,8 @@ func (m *Member) rejoin(ctx context.Context) (startOptions, error) {
 	for pause := time.Duration(0); wait.For(ctx, pause); pause = min(max(pause*5/4, minRejoinPause), maxRejoinPause) {
 		if request := m.refounding.Swap(nil); request != nil {
 			m.setPhase(Entering, nil)
-			return startOptions{alone: true}, beginRecoveryEpoch(m.dir, request.LeastEpoch)
+			err := beginRecoveryEpoch(m.dir, request.LeastEpoch)
+			return startOptions{alone: true, lineage: readLineage(m.dir, math.MaxUint64)}, err
 		}
 		how, err := m.tryRejoin(ctx)
 		if err == nil || errors.Is(err, errRemoved) {
@@ -82,10 +84,13 @@ func (m *Member) tryRejoin(ctx context.Context) (how startOptions, err error) {
 	plan, self := m.plan(), m.host.addr
 	reports := m.collectReports(ctx)
 	founding := reports.unborn() && reports.absent(plan.Addrs()) == nil && plan.has(self) && plan.MayFound
-	switch {
-	case reports.Leader() != "":
+	switch leader := reports.Leader(); {
+	case leader != "":
 		m.resumable = time.Time{}
-		return m.askAdmission(ctx, reports.Leader())
+		if rivals := m.rivalsInUse(leader, reports[leader]); rivals != nil {
+			return startOptions{}, rivals
+		}
+		return m.askAdmission(ctx, leader)
 	case founding && reports[self].empty():
 		how, err = startOptions{addrs: plan.Addrs(), found: true}, discard(m.dir)
 	case founding:
@@ -103,7 +108,7 @@ func (m *Member) tryRejoin(ctx context.Context) (how startOptions, err error) {
 		}
 	}
 	if err == nil {
-		m.setPhase(Entering, nil)
+		how.lineage = m.setPhase(Entering, nil).Lineage
 	}
 	return how, err
 }
@@ -148,7 +153,7 @@ func (m *Member) askAdmission(ctx context.Context, leader string) (startOptions,
 		}
 		return startOptions{}, errors.Join(errRemoved, m.clear(own, verdict.Redundant))
 	case verdict.KeepDisk:
-		return startOptions{mark: verdict.Mark}, nil
+		return startOptions{mark: verdict.Mark, lineage: own.Lineage}, nil
 	}
 	m.log.Info("taking a fresh copy of the group's data")
 	if err := writeNote(m.dir, verdict.Membership); err != nil {
@@ -157,11 +162,15 @@ func (m *Member) askAdmission(ctx context.Context, leader string) (startOptions,
 	if err := m.clear(own, verdict.Redundant); err != nil {
 		return startOptions{}, err
 	}
+	m.inUse.Store(false)
+	if err := verdict.Lineage.store(m.dir); err != nil {
+		return startOptions{}, err
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.distrusted = false
 	m.whileStopped = Report{Phase: Entering, Progress: Progress{Membership: verdict.Membership}, Rebuilding: true}
-	return startOptions{addrs: verdict.Members.addrs(), mark: verdict.Mark}, nil
+	return startOptions{addrs: verdict.Members.addrs(), mark: verdict.Mark, lineage: verdict.Lineage}, nil
 }
 
 // unborn reports whether no node that answered knows of an election. Founding is term 1.
@@ -178,12 +187,14 @@ func (s Reports) unborn() bool {
 // latest plan, and only once so many members have reported that one of their disks is sound.
 func (s Reports) trusted() bool {
 	plan, logs := s.plan(), len(s.withLogs())
-	return plan.TrustDisks && logs >= s.Members().quorum() && logs > len(plan.Peers)/2
+	return plan.TrustDisks && logs >= s.Members().quorum() && logs > len(plan.Peers)/2 && s.Rivals() == nil
 }
 
 // mayResume says whether a member may start with no leader to admit it.
 func (s Reports) mayResume(self string) error {
-	switch err := s.absent(s.witnesses()); {
+	switch rivals, err := s.Rivals(), s.absent(s.witnesses()); {
+	case rivals != nil:
+		return rivals
 	case err != nil:
 		return err
 	case !s.MajorityHasLogs():

@@ -40,18 +40,23 @@ func value(n int) []byte { return fmt.Appendf(nil, "value-%04d-of-the-story", n)
 func (s *story) write(count int) {
 	s.t.Helper()
 	for range count {
-		grouptest.Await(s.t, "a write", func() bool {
-			ctx, cancel := context.WithTimeout(s.t.Context(), time.Second)
-			defer cancel()
-			server := s.Nodes[s.Leader()].Member.Server()
-			if server == nil {
-				return false
-			}
-			_, err := server.InternalsForTest().Put(ctx, &pb.PutRequest{Key: key(s.acked), Value: value(s.acked)})
-			return err == nil
-		})
+		s.put(key(s.acked), value(s.acked))
 		s.acked++
 	}
+}
+
+func (s *story) put(key, value []byte) {
+	s.t.Helper()
+	grouptest.Await(s.t, "a write", func() bool {
+		ctx, cancel := context.WithTimeout(s.t.Context(), time.Second)
+		defer cancel()
+		server := s.Nodes[s.Leader()].Member.Server()
+		if server == nil {
+			return false
+		}
+		_, err := server.InternalsForTest().Put(ctx, &pb.PutRequest{Key: key, Value: value})
+		return err == nil
+	})
 }
 
 // check requires these nodes to hold every acknowledged write from the moment that they serve.

@@ -36,6 +36,8 @@ type Report struct {
 	Leads bool `json:",omitempty"`
 	// Stopping members should not be given the lead.
 	Stopping bool `json:",omitempty"`
+	// InUse means that the member has served from this disk since its node started.
+	InUse bool `json:",omitempty"`
 	Progress
 	// Plan is what the node's copy of the catalog says of the group. It may be as old as the node's disk.
 	Plan Plan

@@ -115,6 +115,7 @@ func (m *Member) serve(ctx context.Context, e *engine) {
 		default:
 			_ = os.Remove(unprovenMark(m.dir)) // A mark that stays costs only a copy.
 			removeNote(m.dir)
+			m.inUse.Store(true)
 			m.serving.Store(e)
 			notServing.Dec()
 			m.notify()
@@ -153,6 +154,7 @@ func (m *Member) maintainMembership(ctx context.Context, e *engine) {
 
 // yieldToRecovery has a leader rejoin if a planned node leads a later recovery of the group. Members that a recovery left
 // behind can resume by themselves behind a partition, and would otherwise go on beside the real group for ever.
+// If the two are rivals, both stop.
 func (m *Member) yieldToRecovery(ctx context.Context, e *engine) {
 	for wait.For(ctx, timeouts.LeftBehind) {
 		if !e.leads() {
@@ -165,8 +167,12 @@ func (m *Member) yieldToRecovery(ctx context.Context, e *engine) {
 		})
 		later := func(r Report) bool { return r.Leads && recoveryEpoch(r.Term) > recoveryEpoch(e.appliedTerm()) }
 		reports := poll(ctx, m.host.client, m.group, strangers, timeouts.Probe, later)
-		if later(reports[reports.Leader()]) {
-			m.interrupt(errors.New("the group has been recovered without it"))
+		for addr, report := range reports {
+			if rivals := m.rivalsInUse(addr, report); rivals != nil {
+				m.interrupt(rivals)
+			} else if later(report) && report.InUse {
+				m.interrupt(errors.New("the group has been recovered without it"))
+			}
 		}
 	}
 }

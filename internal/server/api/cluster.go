@@ -116,10 +116,11 @@ func (s *server) recoverGroup(ctx context.Context, r request) (Recovered, error)
 	}
 	group := r.http.PathValue("group")
 	survivor, err := s.Cluster.Recover(ctx, group)
+	_, disputed := errors.AsType[*etcdgroup.Rivals](err)
 	switch {
 	case errors.Is(err, catalog.ErrNotFound):
 		return Recovered{}, notFound("there is no group %.100q; `coppice status` lists them", group)
-	case errors.Is(err, etcdgroup.ErrNotStuck), errors.Is(err, etcdgroup.ErrNoSurvivor):
+	case errors.Is(err, etcdgroup.ErrNotStuck), errors.Is(err, etcdgroup.ErrNoSurvivor), disputed:
 		return Recovered{}, conflict("%v", err)
 	}
 	audit.Record(ctx, "recover", "group", group, err, "survivor", survivor)

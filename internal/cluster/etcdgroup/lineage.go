@@ -1,0 +1,94 @@
+package etcdgroup
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// Two recoveries that know nothing of each other part a group's history in two, and each part may have acknowledged writes.
+// Only the operator knows which came last: a clock may have gone back in between.
+//
+//	        +-- recovered from A, at "10:00" -------- A
+//	A, B, C |
+//	        +-- recovered from B, at "09:00" -------- B, C
+//
+// So each member keeps its lineage, which shows that two histories have parted. They are then rivals, and neither resumes
+// until the operator has stopped the other's nodes. There is one exception, so that a lone survivor which was given up
+// cannot keep a group down: the clock is believed if it favours a majority of the plan over a minority.
+
+// lineage names the recoveries that a history has been through, in order. Each name is a recovery epoch and a random
+// number, in the halves of a term. It is also empty if its file was damaged, and then parts from no other.
+type lineage []uint64
+
+func (l lineage) descendsFrom(other lineage) bool {
+	return len(other) == 0 || slices.Contains(l, other[len(other)-1])
+}
+
+func (l lineage) hasPartedFrom(other lineage) bool {
+	return !l.descendsFrom(other) && !other.descendsFrom(l)
+}
+
+// after returns the lineage that follows a recovery.
+func (l lineage) after(epoch uint64) lineage {
+	return append(slices.Clone(l), epoch<<electionBits|uint64(rand.Uint32()))
+}
+
+func lineageFile(dir string) string { return filepath.Join(dir, "lineage") }
+
+// store must come before the log has the last recovery's epoch.
+func (l lineage) store(dir string) error {
+	if len(l) == 0 {
+		return nil
+	}
+	return errors.Join(os.MkdirAll(dir, 0o700), writeChecked(lineageFile(dir), l))
+}
+
+// readLineage leaves out a recovery that a crash kept from reaching the log, which is in the given epoch.
+func readLineage(dir string, epoch uint64) lineage {
+	stored, _ := readChecked[lineage](lineageFile(dir))
+	return slices.DeleteFunc(stored, func(name uint64) bool { return recoveryEpoch(name) > epoch })
+}
+
+// Rivals is the addresses of the members of two histories between which only an operator can choose.
+type Rivals [2][]string
+
+func (r *Rivals) Error() string {
+	return fmt.Sprintf("two recoveries have left one history on %s and another on %s; stop the nodes of the one to give up",
+		strings.Join(r[0], " and "), strings.Join(r[1], " and "))
+}
+
+// Rivals returns nil unless some history has parted from the latest, and does not have to give way to it.
+func (s Reports) Rivals() *Rivals {
+	best, half := s.membership(), len(s.plan().Peers)/2
+	for _, report := range s {
+		givesWay := best.RecoveryEpoch > report.RecoveryEpoch && len(best.Members.Voters()) > half && len(report.Members) <= half
+		if best.Lineage.hasPartedFrom(report.Lineage) && !givesWay {
+			return &Rivals{s.partedFrom(report.Lineage), s.partedFrom(best.Lineage)}
+		}
+	}
+	return nil
+}
+
+func (s Reports) partedFrom(l lineage) (addrs []string) {
+	for addr, report := range s {
+		if report.Lineage.hasPartedFrom(l) {
+			addrs = append(addrs, addr)
+		}
+	}
+	slices.Sort(addrs)
+	return addrs
+}
+
+// rivalsInUse is Rivals for this member and another, if both have served since their nodes started. Otherwise the history
+// that is running is the operator's choice, and the other joins it.
+func (m *Member) rivalsInUse(addr string, other Report) *Rivals {
+	if own := m.report(); own.InUse && other.InUse {
+		return Reports{m.host.addr: own, addr: other}.Rivals()
+	}
+	return nil
+}
