@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/support/admit"
+	"coppice.dev/coppice/internal/support/panics"
 )
 
 // maxQueuedLines bounds a queue (I7). A line that does not fit is found again by its next push, or
@@ -70,7 +71,7 @@ func (q *queue) serve(ctx context.Context, width int, visit func(lineKey) (again
 					if len(q.waiting) < maxYieldingLines {
 						admit.Yield(ctx)
 					}
-					if visit(key) {
+					if visitSafely(visit, key) {
 						q.waiting <- key
 					} else {
 						q.forget(key)
@@ -82,4 +83,10 @@ func (q *queue) serve(ctx context.Context, width int, visit func(lineKey) (again
 		})
 	}
 	running.Wait()
+}
+
+// visitSafely fails one visit if it meets a bug. A client chose the line's objects, and every worker would meet the same.
+func visitSafely(visit func(lineKey) bool, key lineKey) (again bool) {
+	defer panics.Catch(nil)
+	return visit(key)
 }

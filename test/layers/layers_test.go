@@ -1,5 +1,5 @@
 // Package layers checks the architecture: each folder of internal/ imports only from those before it,
-// and only one package imports etcd.
+// only one package imports etcd, and no request's goroutine lets a panic end the node.
 package layers
 
 import (

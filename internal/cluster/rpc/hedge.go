@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"coppice.dev/coppice/internal/support/panics"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
@@ -138,8 +139,10 @@ func Hedge[T any](ctx context.Context, timing *Timing, n int, try func(ctx conte
 	defer cancel()
 	start := func(i int, results chan<- result) {
 		go func() {
-			value, err := try(ctx, i)
-			results <- result{value, err}
+			var r result
+			defer func() { results <- r }()
+			defer panics.Catch(&r.err)
+			r.value, r.err = try(ctx, i)
 		}()
 	}
 	var last result

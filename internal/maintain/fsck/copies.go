@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/panics"
 )
 
 var errSilent = errors.New("does not answer")
@@ -28,6 +29,7 @@ func (k *check) checkCopies(ctx context.Context, l *line.Line, p *verification) 
 			k.reading <- struct{}{}
 			checking.Go(func() {
 				defer func() { <-k.reading }()
+				defer panics.Catch(&errs[i])
 				errs[i] = k.checkPack(ctx, l.Name, pack)
 			})
 		}
@@ -81,7 +83,10 @@ func (k *check) verify(ctx context.Context, at packstore.Location) (sound int, f
 	errs := make([]error, len(at.Nodes))
 	var asking sync.WaitGroup
 	for i, id := range at.Nodes {
-		asking.Go(func() { errs[i] = k.verifyOn(ctx, id, at) })
+		asking.Go(func() {
+			defer panics.Catch(&errs[i])
+			errs[i] = k.verifyOn(ctx, id, at)
+		})
 	}
 	asking.Wait()
 	for i, err := range errs {

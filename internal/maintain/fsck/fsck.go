@@ -26,6 +26,7 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/panics"
 )
 
 const (
@@ -90,7 +91,7 @@ func (c *Checker) Check(ctx context.Context, repo *cluster.Repo, progress func(R
 	k, done := c.begin(repo), make(chan struct{})
 	go func() {
 		defer close(done)
-		if err := k.run(ctx); err != nil {
+		if err := panics.Guard(func() error { return k.run(ctx) }); err != nil {
 			k.tally.fail("", fmt.Errorf("the check did not finish: %w", err))
 		}
 		if k.tally.lostPacks.Load() > 0 {
@@ -130,7 +131,12 @@ func (k *check) run(ctx context.Context) error {
 			if with := names.add(tip.Ref); with != "" {
 				k.checkClash(ctx, with, tip.Ref)
 			}
-			refs.Go(func() error { k.checkRef(ctx, tip.Ref); return nil })
+			refs.Go(func() error {
+				if err := panics.Guard(func() error { k.checkRef(ctx, tip.Ref); return nil }); err != nil {
+					k.tally.fail(tip.Ref, err)
+				}
+				return nil
+			})
 			after = tip.Ref
 		}
 		if len(page) < size {

@@ -1,8 +1,10 @@
 package fsck
 
 import (
+	"context"
 	"io"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"coppice.dev/coppice/internal/git/object"
@@ -10,6 +12,7 @@ import (
 	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
@@ -175,5 +178,25 @@ func TestClashesAreFoundAcrossNamesThatSortBetween(t *testing.T) {
 	}
 	if strings.Join(got, ",") != ",,,x," {
 		t.Errorf("found %q", got)
+	}
+}
+
+// buggyPacks panics at its first read.
+type buggyPacks struct {
+	packstore.Store
+	met *atomic.Bool
+}
+
+func (b buggyPacks) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	if !b.met.Swap(true) {
+		panic("a bug")
+	}
+	return b.Store.ReadBlocks(ctx, at, first, count)
+}
+
+func TestAPanicFailsTheCheckAndNotTheNode(t *testing.T) {
+	c := sample(t)
+	if report := run(t, c.Gateway(c.Refs, buggyPacks{c.Packs, new(atomic.Bool)})); report.OK {
+		t.Errorf("the report is %+v", report)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/panics"
 )
 
 // stretchPositions is how many positions of a long line one goroutine verifies at a time.
@@ -181,7 +182,8 @@ func (k *check) extend(ctx context.Context, p *verification, r *refdb.Record, bo
 	stretches, ctx := errgroup.WithContext(ctx)
 	for after := p.upTo; after < end && ctx.Err() == nil; after += stretchPositions {
 		k.hashing <- struct{}{}
-		stretches.Go(func() error {
+		stretches.Go(func() (err error) {
+			defer panics.Catch(&err)
 			defer func() { <-k.hashing }()
 			return k.verifyStretch(ctx, r, after, min(after+stretchPositions, end), borrowed)
 		})

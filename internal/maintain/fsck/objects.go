@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
+	"coppice.dev/coppice/internal/support/panics"
 )
 
 // maxHeldBlobBytes is the size beyond which a whole blob is hashed as it streams.
@@ -137,7 +138,9 @@ func hashStream(ctx context.Context, e objectdb.Entry) error {
 	var copying sync.WaitGroup
 	defer copying.Wait()
 	defer stream.Close()
-	copying.Go(func() { fill.CloseWithError(e.Pack.Copy(ctx, fill, e.Offset+int64(n), e.End)) })
+	copying.Go(func() {
+		fill.CloseWithError(panics.Guard(func() error { return e.Pack.Copy(ctx, fill, e.Offset+int64(n), e.End) }))
+	})
 
 	var hasher object.Hasher
 	hasher.Reset(header.Type, header.Size)

@@ -18,6 +18,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/support/panics"
 	"coppice.dev/coppice/internal/support/space"
 )
 
@@ -158,7 +159,10 @@ func removeFiles(path string) {
 // discard gives back the disk of the entries at once. A clone that is still being sent some gets them from the packs.
 func (g *generation) discard() {
 	removeFiles(g.path)
-	go func() { _, _ = g.rows.Close(), g.entries.Close() }() // which may free gigabytes
+	go func() {
+		defer panics.Catch(nil)
+		_, _ = g.rows.Close(), g.entries.Close() // which may free gigabytes
+	}()
 }
 
 // end is the address of the next row.

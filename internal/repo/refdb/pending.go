@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/panics"
 )
 
 // RenewEvery is how soon a pending pack takes a WriteLease, and how often it renews it. Watermarks must lag the
@@ -50,6 +51,7 @@ func CommittedElsewhere(at packstore.Location, shortfall packstore.Shortfall) *P
 func (p *PendingPack) Location() packstore.Location { return p.at }
 
 func (db *DB) renew(ctx context.Context, p *PendingPack, name packstore.Name, key refstore.Key) {
+	defer panics.Catch(nil)
 	lease := Record{Key: key, Kind: WriteLease, Time: clock.Now(), Packs: []packstore.Location{{Name: name}}}
 	p.mu.Lock()
 	if p.lease != nil {

@@ -15,6 +15,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc"
+	"coppice.dev/coppice/internal/support/panics"
 )
 
 const (
@@ -81,6 +82,7 @@ func (m *Monitor) Report(ctx context.Context) Report {
 			continue
 		}
 		asking.Go(func() error {
+			defer panics.Catch(nil)
 			s, err := rpc.CallJSON[sample](ctx, m.client, node.Addr, methodSample, struct{}{})
 			mu.Lock()
 			defer mu.Unlock()

@@ -18,6 +18,7 @@ import (
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/limit"
+	"coppice.dev/coppice/internal/support/panics"
 	"coppice.dev/coppice/internal/support/wait"
 )
 
@@ -160,6 +161,8 @@ func (t *ticket) startBudget(ctx context.Context, limits budget.Limits) (_ conte
 // token could never finish a clone. It also looks for a client that has left, which net/http notices only
 // after the last of the body has been read.
 func (t *ticket) watch(ctx context.Context, cancel context.CancelCauseFunc) {
+	defer cancel(panics.ErrPanic) // Otherwise the loop ends only once ctx has.
+	defer panics.Catch(nil)
 	for ok := true; ok; ok = wait.For(ctx, recheckInterval) {
 		if err := t.revoked(); err != nil {
 			cancel(err)

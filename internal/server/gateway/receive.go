@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/mergequeue"
 	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/support/panics"
 )
 
 const (
@@ -147,6 +148,7 @@ func (k *keepAlive) start() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.timer = time.AfterFunc(keepAliveInterval, func() {
+		defer panics.Catch(nil)
 		k.mu.Lock()
 		defer k.mu.Unlock()
 		if k.timer != nil && k.band.KeepAlive() == nil && k.out.send() == nil {

@@ -10,6 +10,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/panics"
 	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -75,6 +76,7 @@ func (v *Views) whileUp(ctx context.Context, repo cluster.RepoID, refs []string)
 	ctx, cancel := context.WithCancel(ctx)
 	down := func(ref string) bool { return v.isDown(shardOf(v.catalog.State(), repo, ref)) }
 	watch := time.AfterFunc(timeouts.Listing, func() {
+		defer panics.Catch(nil)
 		for inARow := 0; inARow < downProbes && wait.For(ctx, probeInterval); {
 			inARow++
 			if !slices.ContainsFunc(refs, down) {
@@ -118,6 +120,7 @@ func (v *Views) skipUntilBack(shardOrSlot any, repo cluster.RepoID, ref string, 
 		return
 	}
 	go func() {
+		defer panics.Catch(nil)
 		defer v.skipped.Delete(shardOrSlot)
 		for until := time.Now().Add(maxSkip); time.Now().Before(until) && down(); time.Sleep(probeInterval) {
 			ctx, cancel := detached(readTimeout)

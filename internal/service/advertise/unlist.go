@@ -238,13 +238,15 @@ func (v *Views) created(ctx context.Context, s *repoState, updates []protocol.Up
 	}
 	s.uncounted.Add(-uncounted)
 	recount := func(ctx context.Context) {
-		defer panics.Catch(nil)
 		l, err := v.refresh(s).wait(ctx)
 		v.outgrown(ctx, s, l, err)
 	}
 	if n > 1 && n >= limit/recountShare {
 		recount(ctx)
 	} else {
-		go recount(context.WithoutCancel(ctx))
+		go func() {
+			defer panics.Catch(nil)
+			recount(context.WithoutCancel(ctx))
+		}()
 	}
 }

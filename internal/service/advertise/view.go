@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/support/panics"
 	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -240,6 +241,7 @@ func (v *Views) change(w *view, entries []index.Entry, consistency index.Consist
 }
 
 func (v *Views) flush(w *view) {
+	defer panics.Catch(nil)
 	w.mu.Lock()
 	change := Change{views: v, entries: w.pending}
 	w.pending, w.flushing = nil, false

@@ -38,6 +38,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/internal/support/panics"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
@@ -260,6 +261,7 @@ func (l *Lander) offer(ctx context.Context, node cluster.Node, message []byte) *
 	o := &offer{done: make(chan struct{})}
 	go func() {
 		defer close(o.done)
+		defer panics.Catch(&o.result.Err)
 		ctx, stop := rpc.WhileHealthy(ctx, l.config.Client.Alive, node.Addr, timeouts.SilentQueue+transferTime(message))
 		defer stop()
 		switch reply, err := l.config.Client.Call(ctx, node.Addr, methodLand, message); {

@@ -151,12 +151,14 @@ func (s *Pusher) Push(ctx context.Context, req Request) []Result {
 // apply builds and commits one update. If the ref or what the change rests on moves meanwhile, it starts again
 // from fresh records, which is also how a loser learns that it is stale.
 func (p *push) apply(ctx context.Context, u *update) {
+	defer func() { u.finished = true }()
+	defer panics.Catch(&u.err)
 	if err := budget.Work(ctx, swapWorkBytes); err != nil {
 		u.finish(err)
 	}
 	for attempt := 1; !u.finished; attempt++ {
 		reader := p.store.NewReader(p.Repo)
-		err := panics.Guard(func() error { return p.buildAndCommit(ctx, reader, u) })
+		err := p.buildAndCommit(ctx, reader, u)
 		switch {
 		case errors.Is(err, packstore.ErrGone), errors.Is(err, refdb.ErrOutdated):
 			reader.Restart() // This node's copies of the records that the build read are out of date.

@@ -6,12 +6,14 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 	"weak"
 
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/packstore/storetest"
+	"coppice.dev/coppice/internal/support/panics"
 )
 
 func newCache(t testing.TB, store packstore.Store, memory, disk int64) *packstore.Cache {
@@ -151,4 +153,28 @@ func TestACachedBlockDoesNotKeepItsNeighboursInMemory(t *testing.T) {
 			t.Fatal("the cache keeps the whole buffer for as long as it keeps any block of it")
 		}
 	}
+}
+
+// buggy is a Store whose reads panic while it is armed.
+type buggy struct {
+	*packstore.Memory
+	armed *atomic.Bool
+}
+
+func (b buggy) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
+	if b.armed.Load() {
+		panic("a bug")
+	}
+	return b.Memory.ReadBlocks(ctx, at, first, count)
+}
+
+func TestAPanicInASharedReadFailsThatReadAlone(t *testing.T) {
+	store, data := buggy{packstore.NewMemory(), new(atomic.Bool)}, storetest.Random(packstore.BlockBytes)
+	at, cache := storetest.Put(t, store, data), newCache(t, store, 16<<20, 0)
+	store.armed.Store(true)
+	if _, err := cache.ReadBlocks(t.Context(), at, 0, 1); !errors.Is(err, panics.ErrPanic) {
+		t.Errorf("got %v", err)
+	}
+	store.armed.Store(false)
+	storetest.Expect(t, cache, at, data)
 }

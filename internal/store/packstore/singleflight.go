@@ -6,6 +6,7 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
+	"coppice.dev/coppice/internal/support/panics"
 	"coppice.dev/coppice/internal/support/stack"
 )
 
@@ -74,7 +75,10 @@ func (c *Cache) join(
 
 func (c *Cache) run(ctx context.Context, r *sharedRead, at Location, tier *otter.Cache[blockID, []byte]) {
 	stack.Grow()
-	r.blocks, r.err = c.load(ctx, at, r.first, int(r.end-r.first))
+	r.err = panics.Guard(func() (err error) {
+		r.blocks, err = c.load(ctx, at, r.first, int(r.end-r.first))
+		return err
+	})
 	for i, block := range r.blocks {
 		if len(r.blocks) > 1 {
 			block = bytes.Clone(block) // Or one cached block would keep all its neighbours in memory.

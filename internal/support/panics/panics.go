@@ -1,7 +1,7 @@
 // Package panics makes a bug fail the one request that met it, loudly, and not the whole node.
 //
-// Every goroutine that works for a request defers Catch. The stores' own loops do not: if one of them
-// panics its state is in doubt, and a restart is the safe way on.
+// Every goroutine that works for a request defers Catch, or does its work in Guard, and test/layers checks that. The
+// stores' own loops do not: if one of them panics its state is in doubt, and a restart is the safe way on.
 package panics
 
 import (

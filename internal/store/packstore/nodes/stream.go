@@ -9,6 +9,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/panics"
 )
 
 const (
@@ -55,7 +56,7 @@ func (c *Client) newStream(ctx context.Context, name packstore.Name) *stream {
 		f := &feed{node: node, chunks: make(chan []byte, windowChunks), drop: drop, done: make(chan struct{})}
 		s.feeds = append(s.feeds, f)
 		go func() {
-			f.err = s.pump(ctx, f)
+			f.err = panics.Guard(func() error { return s.pump(ctx, f) })
 			close(f.done)
 			if f.err != nil {
 				// If this fails too, the node expires the upload by itself.

@@ -13,6 +13,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/support/panics"
 )
 
 const (
@@ -89,7 +90,7 @@ func (w *writer) startPart() error {
 	}
 	part, sent := w.takePart(), make(chan error, 1)
 	w.sent = sent
-	go func() { sent <- w.sendPart(part) }()
+	go func() { sent <- panics.Guard(func() error { return w.sendPart(part) }) }()
 	return nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/conn"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/panics"
 	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -121,6 +122,8 @@ func (c *Client) Raise(ctx context.Context, watermark refstore.Fence) error {
 }
 
 func (s *shard) askForPart(ctx context.Context, m proto.Method, body []byte, answers chan<- partialResult) {
-	p, err := s.Page(ctx, m, body)
-	answers <- partialResult{shard: s, page: p, err: err}
+	answer := partialResult{shard: s}
+	defer func() { answers <- answer }()
+	defer panics.Catch(&answer.err)
+	answer.page, answer.err = s.Page(ctx, m, body)
 }

@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
+	"coppice.dev/coppice/internal/support/panics"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
 
@@ -40,7 +41,7 @@ func (p *Pool) Touch(ctx context.Context) error {
 		if age < touchSpan/2 {
 			return nil
 		}
-		asked := p.touches.flight.DoChan("", func() (any, error) { return nil, p.askAnyShard() })
+		asked := p.touches.flight.DoChan("", func() (any, error) { return nil, panics.Guard(p.askAnyShard) })
 		if age < touchSpan {
 			return nil
 		}

@@ -1,0 +1,114 @@
+package layers
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"go/types"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// requestFolders hold the code that works for requests, on what clients have chosen.
+var requestFolders = []string{"git/...", "repo/...", "service/...", "server/...", "maintain/fsck", "maintain/mend"}
+
+// harmless names the functions that may start goroutines with no guard, since those only cancel or discard,
+// or begin with the node.
+var harmless = []string{"checkout.Open", "gateway.serveConnection", "gateway.serveSession", "mergequeue.addWithin"}
+
+func TestEveryGoroutineOfARequestCatchesItsPanics(t *testing.T) {
+	args := []string{"list", "-f", "{{.Dir}}"}
+	for _, folder := range requestFolders {
+		args = append(args, internal+folder)
+	}
+	out, err := exec.Command("go", args...).Output()
+	if err != nil {
+		t.Fatalf("go list: %v", err)
+	}
+	files, started := token.NewFileSet(), 0
+	for dir := range strings.Lines(string(out)) {
+		if dir = strings.TrimSpace(dir); strings.HasSuffix(dir, "test") {
+			continue
+		}
+		functions := functionsIn(t, files, dir)
+		for _, f := range functions {
+			for node := range ast.Preorder(f) {
+				work := startedBy(node)
+				if work == nil {
+					continue
+				}
+				started++
+				if !isGuarded(work, functions, 2) && !slices.Contains(harmless, path.Base(dir)+"."+f.Name.Name) {
+					t.Errorf("%s: a panic in this goroutine would end the node; see package panics", files.Position(node.Pos()))
+				}
+			}
+		}
+	}
+	if started == 0 {
+		t.Error("no goroutine was found")
+	}
+}
+
+func functionsIn(t *testing.T, files *token.FileSet, dir string) (functions []*ast.FuncDecl) {
+	names, _ := filepath.Glob(filepath.Join(dir, "*.go"))
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, "_test.go") }) {
+		file, err := parser.ParseFile(files, name, nil, parser.SkipObjectResolution)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, declared := range file.Decls {
+			if f, ok := declared.(*ast.FuncDecl); ok {
+				functions = append(functions, f)
+			}
+		}
+	}
+	return functions
+}
+
+// startedBy returns the work that a node of syntax gives to another goroutine, if any.
+func startedBy(node ast.Node) ast.Node {
+	switch node := node.(type) {
+	case *ast.GoStmt:
+		return node.Call
+	case *ast.CallExpr:
+		switch calleeOf(node) {
+		case "Go", "TryGo", "DoChan":
+			return node.Args[len(node.Args)-1]
+		case "AfterFunc": // A context's callback only ends some work, as does a timer's that is given by name.
+			if work, ok := node.Args[1].(*ast.FuncLit); ok && types.ExprString(node.Fun) == "time.AfterFunc" {
+				return work
+			}
+		}
+	}
+	return nil
+}
+
+func calleeOf(call *ast.CallExpr) string {
+	switch callee := call.Fun.(type) {
+	case *ast.Ident:
+		return callee.Name
+	case *ast.SelectorExpr:
+		return callee.Sel.Name
+	}
+	return ""
+}
+
+// isGuarded reports whether some work has a guard, itself or within so many calls to functions of its package.
+func isGuarded(work ast.Node, functions []*ast.FuncDecl, calls int) bool {
+	for node := range ast.Preorder(work) {
+		call, ok := node.(*ast.CallExpr)
+		if !ok {
+			continue
+		}
+		name := calleeOf(call)
+		leadsToGuard := func(f *ast.FuncDecl) bool { return f.Name.Name == name && isGuarded(f, functions, calls-1) }
+		if name == "Catch" || name == "Guard" || calls > 0 && slices.ContainsFunc(functions, leadsToGuard) {
+			return true
+		}
+	}
+	return false
+}
