@@ -11,7 +11,7 @@ old base at any conflict was considered: it still lands a revert that comes in t
 
 To merge only with the latest trunk was wrong too, as random histories showed. Git follows a revert that comes between two of the
 author's merges, so the change then seemed to remove the patch: it undid a later landing of that patch, and lost the author's own.
-Each of the author's merges is repeated in turn.
+Each of the author's merges is [repeated in turn](bug-revert-undone-by-two-paths.md).
 
 **Cost.** Such a change costs one more merge for each of its own. It is refused if the landed commit and trunk moved the same files in different ways.
 

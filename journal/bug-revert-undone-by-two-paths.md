@@ -1,17 +1,19 @@
-# Open: a reverted commit can land again if two authors have merged the branch around the revert
+# A reverted commit landed again if two authors had merged the branch around the revert
 
-**How it showed.** Random histories had two authors build on one landed commit. One merged trunk before trunk reverted that commit,
-and one after. They merged each other's work, and the commit's patch landed again, as it would with Git.
+**How it showed.** Random histories had two authors build on one landed commit. One merged trunk before trunk reverted that
+commit, and one after. They merged each other's work, and the commit's patch landed again, as it would with Git. An author who
+made a reverted edit again, and then merged the commit that first made it, was told "Landed" and lost the edit.
 
-**Cause.** The queue [repeats an author's merges](bug-landing-after-a-revert.md) to learn what Git brought back, but did so along
-one path only. On that path Git had followed the revert, and on the other it had not.
+**Cause.** The queue [repeated an author's merges](bug-landing-after-a-revert.md) to learn what Git brought back, but along one
+path only. Nor did it look for a copy once the branch had the commit as itself.
 
-**Fix.** Only in part. The queue repeats the outermost two paths, and refuses the change if they disagree. Neither can simply win,
-since Git's result depends on the paths' own merge bases. A path between those two is not repeated. Nor is any, once the first
-author's work has landed with `-o merge`: the branch then has the commit as itself, and the queue does not look for its copy. A whole
-fix would repeat every merge of the change with its own merge bases.
+**Fix.** The queue repeats every merge of the change, each with its own merge bases. It goes by the result if it has copied any
+ancestor of the change, and refuses the change if a merge brought back an edit that the author had also made. An earlier fix
+repeated the outermost two paths, and missed those between them.
 
-**Cost.** Such a change costs twice the merges, and may be refused, as were 5 of 10,000 landings in those histories.
+**Cost.** A change with merges costs a few lookups for each commit. Where a merge joins two lines of the branch's history, the
+queue walks back to where they forked, even if a later merge has both.
 
-**Test.** `landing-after-a-revert-by-two-paths.txtar` in `test/scenarios/testdata`, and `revert-undone-by-a-peer.txtar`,
-which is expected to fail.
+**Test.** `TestARevertedCommitStaysAwayHoweverAuthorsMerge` and `TestAnEditThatIsMadeAgainIsNotTakenForOneThatAMergeBroughtBack`
+in `internal/service/mergequeue`; `revert-undone-by-a-peer.txtar` and `landing-after-a-revert-by-two-paths.txtar` in
+`test/scenarios/testdata`.

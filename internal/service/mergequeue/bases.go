@@ -1,209 +1,180 @@
 package mergequeue
 
 import (
-	"cmp"
 	"context"
-	"iter"
 	"slices"
 
 	"coppice.dev/coppice/internal/git/merge"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/service/push"
-	"coppice.dev/coppice/internal/support/budget"
 )
 
-var errBasesConflict = &push.Refusal{Reason: push.Conflict,
-	Message: "this change and its branch have several merge bases, which conflict; pull and push again"}
+var (
+	errBasesConflict = &push.Refusal{Reason: push.Conflict,
+		Message: "this change and its branch have several merge bases, which conflict; pull and push again"}
+	errLandedConflict = &push.Refusal{Reason: push.Conflict, Message: "commits under this change have landed, and its merges " +
+		"leave it unclear which edits are its own; cherry-pick its new commits onto the branch's tip, and push again"}
+)
 
 // maxCrossings bounds how often the merge bases of merge bases may again be several, and so the depth of a recursion.
 var maxCrossings = 4096
 
-// baseTree returns the tree that a merge compares its sides with. Where there are several merge bases, that
-// is their own merge, oldest first, as in Git. Git carries on if they conflict, and Coppice does not.
-func (b *batch) baseTree(ctx context.Context, ids []object.ID, checkedOut object.ID) (object.ID, error) {
-	return b.mergeOfBases(ctx, ids, checkedOut, 0)
+// baseTree returns the tree that a merge compares its sides with. As in Git, that is the merge of the merge bases.
+// Git carries on if they conflict, and Coppice does not.
+//
+// But Git does not know that the queue's copy stands for a pushed commit. So a merge of the one with the other brings
+// back whatever the branch has undone by then, while a later merge follows what the branch undid in between. None of
+// that is the change's own work. Where there are such copies, the base is therefore the change's bare tree: what its
+// merges would have made if its new commits had all been empty.
+func (l *landing) baseTree(ctx context.Context, checkedOut object.ID) (base object.ID, err error) {
+	if !slices.ContainsFunc(l.todo, commit.isMerge) {
+		only, err := l.commit(ctx, l.bases[0])
+		return only.Tree, err
+	}
+	r := &replay{checkedOut: checkedOut, bare: map[object.ID]object.ID{}, merged: map[string]object.ID{}}
+	if r.ancestry, err = l.newAncestry(ctx); err != nil {
+		return base, err
+	}
+	if base, err = r.merge(ctx, l.bases, 0); err != nil {
+		return base, err
+	}
+	if r.conflicted {
+		return base, errBasesConflict
+	}
+	for _, pushed := range l.todo {
+		if r.bare[pushed.id], err = r.merge(ctx, pushed.Parents, 0); err != nil {
+			return base, err
+		}
+	}
+	bare := r.bare[l.last().id]
+	if bare == base {
+		return base, nil
+	}
+	if copied, err := r.metCopies(ctx); !copied || err != nil {
+		return base, err
+	}
+	return bare, r.checkClear(ctx)
 }
 
-func (b *batch) mergeOfBases(ctx context.Context, ids []object.ID, checkedOut object.ID, crossings int) (tree object.ID, err error) {
+// replay repeats the merges of a change, each with its own merge bases.
+type replay struct {
+	*ancestry
+	checkedOut object.ID
+	// bare has the bare trees of the commits that are still to land. That of any other is its own tree.
+	bare map[object.ID]object.ID
+	// merged has the results of merge, by the commits' ids.
+	merged map[string]object.ID
+	// conflicted is set by any conflict, and unclear by one that could not be settled.
+	conflicted, unclear bool
+}
+
+// merge merges the bare trees of some commits, oldest first.
+func (r *replay) merge(ctx context.Context, ids []object.ID, crossings int) (tree object.ID, err error) {
 	if crossings > maxCrossings {
 		return tree, errTooCostly
 	}
-	bases := make([]commit, len(ids))
+	commits := make([]commit, len(ids))
 	for i, id := range ids {
-		if bases[i], err = b.commit(ctx, id); err != nil {
+		if commits[i], err = r.commit(ctx, id); err != nil {
 			return tree, err
 		}
 	}
-	slices.SortStableFunc(bases, byTime)
-	for i, next := range bases {
-		if i == 0 {
-			tree = next.Tree
-			continue
-		}
-		common, err := b.mergeBases(ctx, bases[:i], next)
-		if err != nil {
+	slices.SortStableFunc(commits, byTime)
+	var sides []object.ID
+	var key []byte
+	for _, next := range commits {
+		sides, key = append(sides, next.id), append(key, next.id[:]...)
+		if len(sides) == 1 {
+			tree = r.bareTree(next)
+		} else if known, ok := r.merged[string(key)]; ok {
+			tree = known
+		} else if tree, err = r.mergeLast(ctx, sides, tree, r.bareTree(next), crossings); err != nil {
 			return tree, err
-		}
-		ancestor, err := b.mergeOfBases(ctx, common, checkedOut, crossings+1)
-		if err != nil {
-			return tree, err
-		}
-		var conflicts []merge.Conflict
-		if tree, conflicts, err = merge.Trees(ctx, b, ancestor, tree, next.Tree, checkedOut); err != nil {
-			return tree, err
-		}
-		if len(conflicts) > 0 {
-			return tree, errBasesConflict
+		} else {
+			r.merged[string(key)] = tree
 		}
 	}
 	return tree, nil
 }
 
-var errLandedConflict = &push.Refusal{Reason: push.Conflict, Message: "commits under this change have landed, " +
-	"and conflict with what the branch has since made of them; pull, git reset --soft to the branch's tip, commit and push again"}
+func (r *replay) bareTree(c commit) object.ID {
+	if tree, ok := r.bare[c.id]; ok {
+		return tree
+	}
+	return c.Tree
+}
 
-// withOvertaken adds to a base what a landed commit still brings to the change.
-//
-// The author has merged the branch, which had the queue's copy of that commit. Git did not know that the one stood for the
-// other, so it brought back whatever the branch had undone by then. That is not the change's own work, and must not land
-// again. But where the two disagreed the author had to choose, and what was chosen is the change's own. And Git did follow
-// what the branch undid between two of the author's merges, so each merge is repeated in turn.
-//
-// Authors who merge each other's work make several paths from that commit. The change is refused if the outermost two disagree.
-func (l *landing) withOvertaken(ctx context.Context, base, id, checkedOut object.ID) (object.ID, error) {
-	first, last := l.mergesSince(id, slices.All), l.mergesSince(id, slices.Backward)
-	tree, err := l.repeatMerges(ctx, base, id, first, checkedOut)
-	if err != nil || slices.EqualFunc(first, last, func(a, b commit) bool { return a.id == b.id }) {
+// mergeLast merges the last of some commits into the others, given the bare tree of each side. The side with more of
+// the branch wins a conflict. If the author chose otherwise, that choice is then the change's own work.
+func (r *replay) mergeLast(ctx context.Context, sides []object.ID, ours, theirs object.ID, crossings int) (object.ID, error) {
+	m, err := r.meet(ctx, sides)
+	if err != nil {
+		return ours, err
+	}
+	base, err := r.merge(ctx, m.bases, crossings+1)
+	if err != nil {
+		return ours, err
+	}
+	tree, conflicts, err := merge.Trees(ctx, r, base, ours, theirs, r.checkedOut)
+	if len(conflicts) == 0 {
 		return tree, err
 	}
-	other, err := l.repeatMerges(ctx, base, id, last, checkedOut)
-	if err == nil && other != tree {
-		err = errLandedConflict
+	r.conflicted = true
+	if m.theirsCurrent {
+		ours, theirs = theirs, ours
 	}
-	return tree, err
+	if m.oursCurrent != m.theirsCurrent {
+		if tree, conflicts, err = merge.TreesFavouringOurs(ctx, r, base, ours, theirs, r.checkedOut); len(conflicts) == 0 {
+			return tree, err
+		}
+	}
+	r.unclear = true
+	return ours, nil
 }
 
-func (l *landing) repeatMerges(ctx context.Context, base, id object.ID, merges []commit, checkedOut object.ID) (object.ID, error) {
-	landed, err := l.commit(ctx, id)
-	if err != nil {
-		return base, err
-	}
-	var forks, versions []object.ID
-	seen := map[object.ID]bool{}
-	for _, pushed := range append([]commit{landed}, merges...) {
-		if forks, err = l.addForks(ctx, forks, pushed, seen); err != nil {
-			return base, err
+// metCopies reports whether the queue has copied an ancestor of the change. The branch may have that ancestor as itself
+// too, and then the copy is on the other side of some merge.
+func (r *replay) metCopies(ctx context.Context) (bool, error) {
+	for id, on := range r.met {
+		if on != nil && on.id != id {
+			return true, nil
 		}
-		version, err := l.baseTree(ctx, forks, checkedOut)
+	}
+	for id := range r.walked {
+		root, _, err := r.stored.FindRoot(ctx, id)
 		if err != nil {
-			return base, err
+			return false, err
 		}
-		versions = append(versions, version)
-	}
-	versions = append(versions, base)
-	tree := landed.Tree
-	for i := 1; i < len(versions) && err == nil; i++ {
-		var conflicts []merge.Conflict
-		if tree, conflicts, err = merge.TreesFavouringOurs(ctx, l, versions[i-1], versions[i], tree, checkedOut); len(conflicts) > 0 {
-			err = errLandedConflict
+		for _, original := range root.Landed {
+			if past, err := r.builtOn(ctx, original); past || err != nil {
+				return past, err
+			}
 		}
 	}
-	return tree, err
+	return false, nil
 }
 
-// mergesSince returns the merges on one path from a landed commit to the change's tip, oldest first. The path takes the
-// first parent that will do, in some order.
-func (l *landing) mergesSince(landed object.ID, inOrder func([]object.ID) iter.Seq2[int, object.ID]) (merges []commit) {
-	descends := map[object.ID]bool{landed: true}
-	onPath := func(id object.ID) bool { return descends[id] }
-	for _, pushed := range l.todo {
-		descends[pushed.id] = slices.ContainsFunc(pushed.Parents, onPath)
+// checkClear refuses a change whose bare tree is a guess. That is also so if a merge brought back an edit which one of
+// its parents had made again by itself, since the edit would then be lost.
+func (r *replay) checkClear(ctx context.Context) error {
+	if r.unclear {
+		return errLandedConflict
 	}
-	next := l.last().id
-	for _, pushed := range slices.Backward(l.todo) {
-		if pushed.id != next {
-			continue
-		}
-		if len(pushed.Parents) > 1 {
-			merges = append(merges, pushed)
-		}
-		for _, next = range inOrder(pushed.Parents) {
-			if onPath(next) {
-				break
+	for _, pushed := range r.todo {
+		for i := 0; i < len(pushed.Parents) && pushed.isMerge(); i++ {
+			parent, err := r.commit(ctx, pushed.Parents[i])
+			if err != nil {
+				return err
+			}
+			bare := r.bare[pushed.id]
+			undone, _, err := merge.TreesFavouringOurs(ctx, r, parent.Tree, bare, r.bareTree(parent), r.checkedOut)
+			if err != nil {
+				return err
+			}
+			if undone != bare {
+				return errLandedConflict
 			}
 		}
 	}
-	slices.Reverse(merges)
-	return merges
-}
-
-// addForks adds the latest ancestors of a pushed commit that the branch has as themselves, and passes over those that it
-// has seen. Unlike mergeBases, it walks none of the branch's own history.
-func (l *landing) addForks(ctx context.Context, forks []object.ID, from commit, seen map[object.ID]bool) (_ []object.ID, err error) {
-	for stack := slices.Clone(from.Parents); len(stack) > 0 && err == nil; {
-		id := stack[len(stack)-1]
-		stack = stack[:len(stack)-1]
-		if seen[id] {
-			continue
-		}
-		seen[id] = true
-		if _, met := l.met[id]; !met {
-			if l.met[id], err = l.find(ctx, id, nil); err != nil {
-				return nil, err
-			}
-		}
-		if on := l.met[id]; on != nil && on.id == id {
-			forks, err = l.met.latest(ctx, forks, id)
-			continue
-		}
-		from, err = l.commit(ctx, id)
-		stack = append(stack, from.Parents...)
-	}
-	return forks, err
-}
-
-func byTime(a, b commit) int { return cmp.Compare(a.Time, b.Time) }
-
-// mergeBases returns the latest commits that are ancestors both of one of ours and of theirs. It marks
-// ancestors from each side, newest first, until all that are left lie behind a common one. If their times
-// are out of order it may also return an ancestor of a base, which merges into that base trivially.
-func (b *batch) mergeBases(ctx context.Context, ours []commit, theirs commit) ([]object.ID, error) {
-	const fromOurs, fromTheirs, behindCommon = 1, 2, 4
-	marks := map[object.ID]byte{}
-	var queue []commit // the newest is last
-	visit := func(c commit, mark byte) {
-		marks[c.id] |= mark
-		at, _ := slices.BinarySearchFunc(queue, c, byTime)
-		queue = slices.Insert(queue, at, commit{Commit: object.Commit{Parents: c.Parents, Time: c.Time}, id: c.id})
-	}
-	for _, c := range ours {
-		visit(c, fromOurs)
-	}
-	visit(theirs, fromTheirs)
-
-	var common []object.ID
-	for slices.ContainsFunc(queue, func(c commit) bool { return marks[c.id]&behindCommon == 0 }) {
-		if err := budget.Work(ctx, 32*len(queue)); err != nil {
-			return nil, err
-		}
-		c := queue[len(queue)-1]
-		queue = queue[:len(queue)-1]
-		mark := marks[c.id]
-		if mark == fromOurs|fromTheirs {
-			mark |= behindCommon
-			if !slices.Contains(common, c.id) {
-				common = append(common, c.id)
-			}
-		}
-		for _, id := range c.Parents {
-			if marks[id]&mark != mark {
-				parent, err := b.commit(ctx, id)
-				if err != nil {
-					return nil, err
-				}
-				visit(parent, mark)
-			}
-		}
-	}
-	return slices.DeleteFunc(common, func(id object.ID) bool { return marks[id]&behindCommon != 0 }), nil
+	return nil
 }

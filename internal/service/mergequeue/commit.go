@@ -31,6 +31,8 @@ func (b *batch) commit(ctx context.Context, id object.ID) (commit, error) {
 	return c, err
 }
 
+func (c commit) isMerge() bool { return len(c.Parents) > 1 }
+
 // firstParent is zero if the commit has none.
 func (c commit) firstParent() object.ID {
 	if len(c.Parents) == 0 {

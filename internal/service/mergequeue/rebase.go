@@ -22,12 +22,10 @@ type landing struct {
 	*batch
 	// met is what the change's commits and their parents are on the branch.
 	met sightings
-	// todo are the change's commits that have not landed, parents first.
-	todo []commit
+	// sent are the change's commits, parents first, and todo are those that have not landed.
+	sent, todo []commit
 	// bases are the latest ancestors of the change that have. There are several only if it has merges.
 	bases []object.ID
-	// overtaken are ancestors that would be bases, if a base did not reach the queue's copies of them.
-	overtaken []object.ID
 
 	// These join the batch's own only if the whole change applies.
 	tip     object.ID
@@ -105,7 +103,7 @@ func (l *landing) rebase(ctx context.Context) error {
 	merges := false
 	for _, pushed := range l.todo {
 		switch {
-		case len(pushed.Parents) > 1:
+		case pushed.isMerge():
 			merges = true
 		case taken[pushed.id]:
 		case pushed.firstParent() == l.tip:
@@ -182,10 +180,7 @@ func (l *landing) mergeWhole(ctx context.Context) (tree object.ID, changed bool,
 	if err != nil {
 		return tree, false, err
 	}
-	base, err := l.baseTree(ctx, l.bases, onto.Tree)
-	for i := 0; i < len(l.overtaken) && err == nil; i++ {
-		base, err = l.withOvertaken(ctx, base, l.overtaken[i], onto.Tree)
-	}
+	base, err := l.baseTree(ctx, onto.Tree)
 	if err != nil {
 		return tree, false, err
 	}

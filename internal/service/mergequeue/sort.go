@@ -62,7 +62,7 @@ func (s sightings) itself(id object.ID) *objectdb.Root {
 // landed before, it returns what its tip became.
 func (l *landing) sort(ctx context.Context, c *change) (*onBranch, error) {
 	commits, met, err := l.lookUp(ctx, c)
-	l.met = met
+	l.sent, l.met = commits, met
 	if err != nil || met[c.tip] != nil {
 		return met[c.tip], err
 	}
@@ -123,16 +123,10 @@ func (l *landing) lookUp(ctx context.Context, c *change) ([]commit, sightings, e
 
 // addBase takes a landed commit as a base.
 func (l *landing) addBase(ctx context.Context, id object.ID) (err error) {
-	candidates := append(slices.Clone(l.bases), id)
 	if l.bases, err = l.met.latest(ctx, l.bases, id); err != nil {
 		return err
 	}
-	for _, id := range candidates {
-		if l.met[id].id != id && !slices.Contains(l.bases, id) && !slices.Contains(l.overtaken, id) {
-			l.overtaken = append(l.overtaken, id)
-		}
-	}
-	if len(l.bases)+len(l.overtaken) > maxBases {
+	if len(l.bases) > maxBases {
 		return &push.Refusal{Reason: push.Conflict, Message: fmt.Sprintf(
 			"this change merges over %d others that have landed; pull and push again", maxBases)}
 	}
