@@ -49,7 +49,9 @@ type replica struct {
 	readCache readCache
 	writers   keyLocks
 	commits   batch.Batcher[*plan]
+	// full is set once the database has more than fullBytes in use.
 	full      atomic.Bool
+	fullBytes atomic.Int64
 	// signature is the write to proto.WriterKey that goes with each commit, until one has been applied.
 	signature atomic.Pointer[pb.RequestOp]
 
@@ -68,6 +70,7 @@ func newReplica(id cluster.ShardID, member Member, etcd *etcdgroup.Server, serve
 		writers:  keyLocks{locks: map[refstore.Key]*keyLock{}},
 		scanning: make(chan struct{}, 1), wake: make(chan struct{}, 1),
 	}
+	r.fullBytes.Store(etcdgroup.QuotaBytes / 4 * 3)
 	r.signature.Store(put(proto.WriterKey, proto.AddChecksum(proto.WriterKey, binary.BigEndian.AppendUint64(nil, rand.Uint64()))))
 	r.commits = batch.Batcher[*plan]{
 		MaxInFlight: batch.PipelineDepth, MinGap: minCommitGap,

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -100,7 +101,7 @@ func (r *replica) plan(req refstore.Txn) (p *plan, refusal proto.SwapReply, err 
 		p, refusal, err = v.plan(req)
 		return err
 	})
-	if p != nil && onlyCreates(req) && r.full.Load() {
+	if p != nil && slices.ContainsFunc(req.Steps, createsName) && r.full.Load() {
 		return nil, proto.SwapReply{Verdict: proto.Full}, nil
 	}
 	return p, refusal, err
@@ -145,14 +146,8 @@ func writes(txn refstore.Txn, generation uint32) []*pb.RequestOp {
 	return ops
 }
 
-// onlyCreates reports whether a transaction adds keys, and leaves alone every key that exists.
-func onlyCreates(txn refstore.Txn) bool {
-	creates := false
-	for _, step := range txn.Steps {
-		if step.Expect != refstore.Absent && (step.Put != nil || step.Delete) {
-			return false
-		}
-		creates = creates || step.Put != nil
-	}
-	return creates
+// createsName reports whether a step adds a ref or a directory marker. A full shard goes on taking pins, since they
+// expire, and a slow push to an old ref cannot do without its lease.
+func createsName(step refstore.Step) bool {
+	return step.Expect == refstore.Absent && step.Put != nil && (step.Key.Kind == refstore.KindRef || step.Key.Kind == refstore.KindMarker)
 }

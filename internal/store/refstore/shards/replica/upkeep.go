@@ -142,10 +142,11 @@ func (p *pins) oldest() int64 {
 	return oldest
 }
 
-// checkQuota refuses new keys well before etcd would refuse everything, and lifts etcd's alarm if
+// checkQuota refuses new refs well before etcd would refuse everything, and lifts etcd's alarm if
 // this member has room.
 func (r *replica) checkQuota(ctx context.Context) error {
-	const fullBytes, roomBytes = etcdgroup.QuotaBytes / 4 * 3, etcdgroup.QuotaBytes / 10 * 9
+	const roomBytes = etcdgroup.QuotaBytes / 10 * 9
+	fullBytes := r.fullBytes.Load()
 	used, file := r.etcd.Size()
 	r.full.Store(used > fullBytes)
 	if !r.etcd.OverQuota() {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"math"
 	"strings"
@@ -10,6 +11,10 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/store/refstore/shards/proto"
 )
@@ -70,22 +75,87 @@ func TestFollowersTakeTurnsToGiveSpaceBack(t *testing.T) {
 	f.Same(f.List(f.Range()), kept, 0)
 }
 
+func (r *rig) setFullBytes(of *replica, bytes int64) {
+	of.fullBytes.Store(bytes)
+	if err := of.checkQuota(r.T.Context()); err != nil {
+		r.T.Fatal(err)
+	}
+}
+
 func TestAFullShardTakesNoNewKeysButStillChangesAndDeletes(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 1, 1)
 	f := r.NewFixture()
 	f.Set(f.Key("x"), "one")
 	leader, create := r.leader(1), refstore.Txn{Steps: []refstore.Step{{Key: f.Key("y"), Put: []byte("y")}}}
-	leader.full.Store(true)
+	r.setFullBytes(leader, 0)
 	if _, err := f.Store.Swap(t.Context(), create); !errors.Is(err, refstore.ErrUnavailable) {
 		t.Errorf("a create: %v", err)
 	}
 	f.Set(f.Key("x"), "two")
 	f.Set(f.Key("x"), "")
-	if err := leader.checkQuota(t.Context()); err != nil {
-		t.Fatal(err)
-	}
+	r.setFullBytes(leader, math.MaxInt64)
 	f.Set(f.Key("y"), "room again")
+}
+
+// slowPacks calls a function before it commits a pack.
+type slowPacks struct {
+	packstore.Store
+	holdUp func(packstore.Name)
+}
+
+type slowWriter struct {
+	packstore.Writer
+	holdUp func()
+}
+
+func (s slowPacks) Create(ctx context.Context, name packstore.Name) packstore.Writer {
+	return slowWriter{s.Store.Create(ctx, name), func() { s.holdUp(name) }}
+}
+
+func (w slowWriter) Commit() (packstore.Location, error) {
+	w.holdUp()
+	return w.Writer.Commit()
+}
+
+func TestAFullShardTakesSlowPushesAndDeletionsButNoNewRefs(t *testing.T) {
+	t.Parallel()
+	const topic, fresh = "refs/heads/topic", "refs/heads/fresh"
+	r, memory, client := newRig(t, 1, 1, 1), pushtest.NewCluster(t), pushtest.NewClient()
+	refs, leader := r.NewFixture().Store, r.leader(1)
+	quick := memory.Gateway(refs, memory.Packs)
+	root := client.Commit(pushtest.Files{"file": "root"})
+	quick.Push(pushtest.Trunk, root, client.Pack(root))
+	quick.Push(topic, root, client.Pack(root, root))
+	r.setFullBytes(leader, 0)
+
+	// Each of this gateway's writes is so slow that the watermark passes its epoch, as it does within a minute.
+	slow := memory.Gateway(refs, slowPacks{memory.Packs, func(name packstore.Name) {
+		grouptest.Await(t, "a write lease", func() bool {
+			for pin := range quick.Store.RefDB.Pins(t.Context(), name.Repo, "") {
+				if pin != nil && pin.Kind == refdb.WriteLease && pin.Packs[0].Name == name {
+					return true
+				}
+			}
+			return false
+		})
+		if err := refs.Raise(t.Context(), refstore.Fence{Packs: name.Epoch + 1}); err != nil {
+			t.Error(err)
+		}
+	}})
+	for _, change := range []string{"a fast-forward", "a force-push"} {
+		tip := client.Commit(pushtest.Files{"file": change}, root)
+		if err := slow.Try(topic, tip, client.Pack(tip, root)); err != nil {
+			t.Errorf("%s: %v", change, err)
+		}
+	}
+	for name, gateway := range map[string]*pushtest.Cluster{"quick": quick, "slow": slow} {
+		tip := client.Commit(pushtest.Files{"file": name}, root)
+		if err := gateway.Try(fresh, tip, client.Pack(tip, root)); err == nil || !strings.Contains(err.Error(), "is full") {
+			t.Errorf("a %s creation: %v", name, err)
+		}
+	}
+	quick.Push(topic, object.ID{}, nil)
 }
 
 func TestAShardTakesWritesAgainWhateverBecomesOfTheMemberThatWasOverItsQuota(t *testing.T) {
