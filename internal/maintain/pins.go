@@ -33,7 +33,7 @@ func (s *shardOwner) expirePins(ctx context.Context) (time.Duration, error) {
 			return nil
 		}
 		pins++
-		if err == nil && pace.served(r) && s.needsBucket(r) == s.inBucket && !isBeingRead(ctx, leases, r.Locations()) {
+		if err == nil && pace.served(r) && s.needsBucket(r) == s.inBucket && !isBeingRead(ctx, leases, r) {
 			due.add(r)
 		}
 		return nil
@@ -95,9 +95,9 @@ func (p pace) served(r *refdb.Record) bool {
 	return clock.Since(r.Time) >= p.grace && (r.Line == nil || !r.Line.Shared())
 }
 
-// isBeingRead reports whether a slow reader may still need any of some packs.
-func isBeingRead(ctx context.Context, leases *refdb.ReadLeases, packs []packstore.Location) bool {
-	leased, err := leases.Cover(ctx, packs)
+// isBeingRead reports whether a pin may have to stay for a slow reader.
+func isBeingRead(ctx context.Context, leases *refdb.ReadLeases, pin *refdb.Record) bool {
+	leased, err := leases.Keep(ctx, pin)
 	return leased || err != nil
 }
 

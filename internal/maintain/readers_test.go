@@ -45,6 +45,13 @@ func (w *world) growLarge(ref string, parent object.ID) object.ID {
 	return w.tips[ref]
 }
 
+// outgrow pushes enough to a ref to have its large pack replaced.
+func (w *world) outgrow(ref string) {
+	for range 8 {
+		w.growLarge(ref, w.tips[ref])
+	}
+}
+
 // fetch goes through a gateway that has nothing cached.
 func (w *world) fetch(ctx context.Context, out io.Writer, args protocol.FetchRequest) error {
 	args.Done = true
@@ -64,26 +71,18 @@ func inWorldWithReaders(t *testing.T, test func(t *testing.T, w *world)) {
 	})
 }
 
-func TestASlowCloneOutlastsCompactionsAndDeletionsAndKeepsOnlyItsOwnPacks(t *testing.T) {
+func TestASlowCloneOutlastsCompactionsAndKeepsOnlyItsOwnPacks(t *testing.T) {
 	inWorldWithReaders(t, func(t *testing.T, w *world) {
-		const private, shared, other = "refs/heads/private", "refs/heads/shared", "refs/heads/other"
+		const private, other = "refs/heads/private", "refs/heads/other"
 		w.growLarge(trunk, w.root)
-		wants := []object.ID{w.grow(trunk, 2), w.growLarge(private, w.root), w.growLarge(shared, w.root)}
-		w.share(shared)
+		wants := []object.ID{w.grow(trunk, 2), w.growLarge(private, w.root)}
 		w.grow(other, 1)
 		unread := w.Record(other).Line.Packs[0].Location
 		client := newSlowClient(func() {
 			w.grow(trunk, 40)
-			for _, ref := range []string{private, shared, other} {
-				w.remove(ref)
-			}
-			time.Sleep(2 * grace)
-			for _, dropped := range wants[1:] {
-				if err := w.fetch(t.Context(), io.Discard, protocol.FetchRequest{Wants: []object.ID{dropped}}); err == nil {
-					t.Error("after two grace periods, a new fetch is given dropped history")
-				}
-			}
-			time.Sleep(ages)
+			w.outgrow(private)
+			w.grow(other, 40)
+			time.Sleep(2*grace + ages)
 			if _, err := w.Packs.ReadBlocks(t.Context(), unread, 0, 1); !errors.Is(err, packstore.ErrGone) {
 				t.Errorf("a pack that the clone does not read is kept: %v", err)
 			}
@@ -97,50 +96,79 @@ func TestASlowCloneOutlastsCompactionsAndDeletionsAndKeepsOnlyItsOwnPacks(t *tes
 	})
 }
 
-// Pins that stay must be hidden instead, and a slow mirror may keep more of them than one scan takes on.
-func TestAllThatASlowMirrorKeepsIsHiddenInTwoGracePeriods(t *testing.T) {
-	const branches = 40
-	defer func(usual int) { maxFindings = usual }(maxFindings)
-	maxFindings = branches / 5
-	for _, shared := range []bool{false, true} {
+func TestASlowReaderKeepsNoDroppedHistory(t *testing.T) {
+	const ref = "refs/heads/topic"
+	for _, c := range []struct{ shared, compacted bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
 		inWorldWithReaders(t, func(t *testing.T, w *world) {
-			wants := []object.ID{w.growLarge(trunk, w.root)}
-			for i := range branches {
-				wants = append(wants, w.grow(fmt.Sprint("refs/heads/topic-", i), 1))
-				if shared {
-					w.share(fmt.Sprint("refs/heads/topic-", i))
-				}
+			before := len(w.Packs.Names())
+			wants := []object.ID{w.growLarge(ref, w.root)}
+			if c.shared {
+				w.share(ref)
 			}
 			client := newSlowClient(func() {
-				for i := range branches {
-					w.remove(fmt.Sprint("refs/heads/topic-", i))
+				if c.compacted {
+					w.outgrow(ref)
 				}
 				time.Sleep(2 * grace)
-				for i, dropped := range wants[1:] {
-					if err := w.fetch(t.Context(), io.Discard, protocol.FetchRequest{Wants: []object.ID{dropped}}); err == nil {
-						t.Errorf("after two grace periods, a new fetch is given topic-%d", i)
-					}
+				w.remove(ref)
+				time.Sleep(2 * grace)
+				if kept := len(w.Packs.Names()) - before; kept > 0 {
+					t.Errorf("%+v: %d packs are kept two grace periods after they were dropped", c, kept)
 				}
 			})
-			if err := w.fetch(t.Context(), client, protocol.FetchRequest{Wants: wants}); err != nil {
-				t.Error(err)
+			if err := w.fetch(t.Context(), client, protocol.FetchRequest{Wants: wants}); err == nil {
+				t.Errorf("%+v: a fetch is sent history that was dropped two grace periods before", c)
 			}
 		})
 	}
 }
 
-func TestASlowDownloadOfALinkOutlastsCompaction(t *testing.T) {
+// link clones trunk as a client that takes packfile-uris, and returns the link that it is given.
+func (w *world) link() string {
+	var answer bytes.Buffer
+	clone := protocol.FetchRequest{Wants: []object.ID{w.tips[trunk]}, URIProtocols: []string{"http"}}
+	if err := w.fetch(w.t.Context(), &answer, clone); err != nil {
+		w.t.Fatal(err)
+	}
+	return regexp.MustCompile(`/-/packs/[\w-]+\.pack`).FindString(answer.String())
+}
+
+// The gateway has the packs in its cache, and so may a CDN.
+func TestALinkGivesOutNoHistoryTwoGracePeriodsAfterItWasDropped(t *testing.T) {
 	inWorldWithReaders(t, func(t *testing.T, w *world) {
-		var answer bytes.Buffer
-		clone := protocol.FetchRequest{Wants: []object.ID{w.growLarge(trunk, w.root)}, URIProtocols: []string{"http"}}
-		if err := w.fetch(t.Context(), &answer, clone); err != nil {
+		w.growLarge(trunk, w.root)
+		cached, err := packstore.NewCache(w.Packs, packstore.CacheConfig{MemoryBytes: 64 << 20})
+		if err != nil {
 			t.Fatal(err)
 		}
-		link, linked := regexp.MustCompile(`/-/packs/[\w-]+\.pack`).FindString(answer.String()), w.Record(trunk).Line.Packs[1]
-		client := newSlowClient(func() {
-			for range 8 {
-				w.growLarge(trunk, w.tips[trunk])
+		link, gateway := w.link(), fetch.New(w.Gateway(w.Refs, cached).Store, fetch.Config{Secret: "a secret"})
+		w.commit(trunk, w.root)
+		dropped, served := time.Now(), 0
+		for ; time.Since(dropped) < 3*grace; time.Sleep(time.Second) {
+			response := httptest.NewRecorder()
+			gateway.Download(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, link, nil))
+			if response.Code != http.StatusOK {
+				continue
 			}
+			served++
+			var maxAge int
+			_, _ = fmt.Sscanf(response.Header().Get("Cache-Control"), "public, immutable, max-age=%d", &maxAge)
+			if until := time.Since(dropped) + time.Duration(maxAge)*time.Second; until > 2*grace {
+				t.Fatalf("history can be downloaded %v after it was dropped", until)
+			}
+		}
+		if served < int(grace/time.Second) {
+			t.Errorf("the link held for only %d seconds", served)
+		}
+	})
+}
+
+func TestASlowDownloadOfALinkOutlastsCompaction(t *testing.T) {
+	inWorldWithReaders(t, func(t *testing.T, w *world) {
+		w.growLarge(trunk, w.root)
+		link, linked := w.link(), w.Record(trunk).Line.Packs[1]
+		client := newSlowClient(func() {
+			w.outgrow(trunk)
 			time.Sleep(ages)
 		})
 		w.fetcher().Download(client, httptest.NewRequestWithContext(t.Context(), http.MethodGet, link, nil))
@@ -154,7 +182,7 @@ func TestAReaderThatNeverEndsKeepsNoPackForEver(t *testing.T) {
 	inWorldWithReaders(t, func(t *testing.T, w *world) {
 		const ref = "refs/heads/topic"
 		client := newSlowClient(func() {
-			w.remove(ref)
+			w.outgrow(ref)
 			time.Sleep(24*grace + ages)
 			w.expectClean()
 		})

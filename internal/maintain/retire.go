@@ -14,7 +14,6 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -30,8 +29,6 @@ type retirement struct {
 	// marked were seen to be retiring before epoch began.
 	marked []*refdb.Record
 	epoch  cluster.Epoch
-	// hidden is how many lines the last round began to hide.
-	hidden int
 	// copiedIn and copiedAt say when the markers were last copied to the index.
 	copiedIn cluster.Epoch
 	copiedAt time.Time
@@ -71,9 +68,6 @@ func (t *retirement) round(ctx context.Context) (time.Duration, error) {
 		t.copyMarkers(ctx, u)
 	}
 	err = errors.Join(t.rebuildStranded(ctx, u), t.markUnused(ctx, u))
-	if t.hidden > maxFindings/2 {
-		return 0, err
-	}
 	return rest - time.Since(scanned), err
 }
 
@@ -156,14 +150,14 @@ func (t *retirement) removeMarked(ctx context.Context, u *uses) {
 	}
 	var groups [][]*refdb.Record
 	var cuts []*refdb.Record
-	removing, leases := map[refstore.Key]bool{}, t.ObjectDB.RefDB.ReadLeases()
+	removing := map[refstore.Key]bool{}
 	for _, r := range t.marked {
 		fenced := namesFenced
 		if r.Kind != refdb.DirMarker {
 			fenced = linesFenced
 		}
 		switch {
-		case !fenced || u.include(r) || isBeingRead(ctx, leases, hiddenPacks(r)):
+		case !fenced || u.include(r):
 		case r.Line != nil && r.Line.Visible() > 0:
 			cuts, removing[r.Key] = append(cuts, r), true
 		case unrepeatable(r, u.watermarks[r.Key.Slot()]):
@@ -174,14 +168,6 @@ func (t *retirement) removeMarked(ctx context.Context, u *uses) {
 	u.idle = slices.DeleteFunc(u.idle, func(r *refdb.Record) bool { return removing[r.Key] })
 	t.reclaim(ctx, groups)
 	each(ctx, "cut", cuts, t.cut)
-}
-
-// hiddenPacks returns the packs that would go with a marked record's hidden part.
-func hiddenPacks(r *refdb.Record) []packstore.Location {
-	if r.Line == nil || r.Line.Visible() == 0 {
-		return r.Locations()
-	}
-	return r.Locations()[r.Line.PackAt(r.Line.Visible())+1:]
 }
 
 // markUnused marks the next batch, and fences the writers that have not seen the marks.
@@ -244,10 +230,8 @@ func (t *retirement) copyMarkers(ctx context.Context, u *uses) {
 func (t *retirement) mark(ctx context.Context, u *uses) (marked []*refdb.Record) {
 	var unused findings[*refdb.Record]
 	before := t.unused
-	t.unused, t.hidden = map[refstore.Key]bool{}, 0
-	// Lines that are still shown go first, or leased ones that are hidden already could fill every batch.
-	shown := slices.DeleteFunc(slices.Clone(u.idle), func(r *refdb.Record) bool { return !isShown(r) })
-	for _, r := range append(shown, slices.DeleteFunc(slices.Clone(u.idle), isShown)...) {
+	t.unused = map[refstore.Key]bool{}
+	for _, r := range u.idle {
 		if r.Kind != refdb.DirMarker {
 			if _, due := u.keeps(r); due {
 				unused.add(r)
@@ -264,27 +248,18 @@ func (t *retirement) mark(ctx context.Context, u *uses) (marked []*refdb.Record)
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		var err error
-		wasShown := isShown(r)
 		if r.Kind == refdb.DirMarker {
 			r, err = t.ObjectDB.RefDB.MarkRetiring(ctx, r)
 		} else {
 			upTo, _ := u.keeps(r)
 			r, err = t.hide(ctx, r, upTo)
 		}
-		if err != nil {
-			return err
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		if wasShown {
-			t.hidden++
-		}
-		if r.Line == nil || r.Line.Shared() { // a private line needs no fence
+		if err == nil && (r.Line == nil || r.Line.Shared()) { // a private line needs no fence
+			mu.Lock()
+			defer mu.Unlock()
 			marked = append(marked, r)
 		}
-		return nil
+		return err
 	})
 	return marked
 }
-
-func isShown(r *refdb.Record) bool { return r.Line != nil && !r.Retiring }

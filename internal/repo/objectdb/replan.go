@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/store/packstore"
 )
 
@@ -43,13 +44,13 @@ func (r *Reader) Restart() {
 }
 
 // LeaseIfSlow keeps the packs of the lines that are open from being deleted, for a request that can no longer plan
-// again. It leaves out what is hidden, so that no chain of readers can keep that for ever.
+// again.
 func (r *Reader) LeaseIfSlow(ctx context.Context) (end func()) {
 	opened := r.opened
-	return r.RefDB.LeaseIfSlow(ctx, r.Repo.ID, func(yield func(packstore.Name) bool) {
+	return r.RefDB.LeaseIfSlow(ctx, r.Repo.ID, func(yield func(packstore.Name, line.ID) bool) {
 		for _, l := range opened {
 			for _, k := range l.Packs {
-				if k.After < l.Visible() && !yield(k.Name) {
+				if !yield(k.Name, l.ID) {
 					return
 				}
 			}

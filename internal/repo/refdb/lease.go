@@ -2,13 +2,14 @@ package refdb
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"log/slog"
-	"slices"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/limit"
@@ -17,11 +18,12 @@ import (
 )
 
 // The grace period protects a reader for only so long, and a clone may take hours. So a slow reader takes a read
-// lease on its packs, and workers put off deleting them. A lease hides nothing and keeps nothing visible: it only
-// delays the last step, for packs that no new request can find. It is in the index, since its loss can do no more than
-// fail that reader, loudly.
+// lease on its packs, and workers put off deleting those that compaction has replaced. A lease keeps no history that
+// has been dropped: it ends a grace period after its line has lost its ref. It is in the index, since its loss can do
+// no more than fail that reader, loudly.
 //
-// Each slot has a set of its leased packs. One more set for each repository says whether there are any at all.
+// Each slot has a set of its leased packs, each with the id of its line. One more set for each repository says whether
+// there are any at all.
 
 // maxLeaseGraces is for how many grace periods one reader can keep space from being reclaimed (I7).
 const maxLeaseGraces = 24
@@ -36,9 +38,12 @@ func leaseKey(repo cluster.RepoID, slot cluster.Slot) index.Key {
 	return index.Key{Kind: index.KindReadLease, Repo: repo, Name: string([]byte{byte(slot >> 8), byte(slot)})}
 }
 
+// LeasedPacks yields packs, each with its line.
+type LeasedPacks = iter.Seq2[packstore.Name, line.ID]
+
 // LeaseIfSlow has some packs of a repository kept until the caller ends the lease. It does nothing for a quarter of a
 // grace period, and then ranges over packs on another goroutine.
-func (db *DB) LeaseIfSlow(ctx context.Context, repo cluster.RepoID, packs iter.Seq[packstore.Name]) (end func()) {
+func (db *DB) LeaseIfSlow(ctx context.Context, repo cluster.RepoID, packs LeasedPacks) (end func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	began, grace := time.Now(), db.Grace()
 	timer := time.AfterFunc(grace/4, func() {
@@ -56,47 +61,76 @@ func (db *DB) LeaseIfSlow(ctx context.Context, repo cluster.RepoID, packs iter.S
 	}
 }
 
-func (db *DB) renewLease(ctx context.Context, repo cluster.RepoID, packs iter.Seq[packstore.Name], ttl time.Duration) error {
+func (db *DB) renewLease(ctx context.Context, repo cluster.RepoID, packs LeasedPacks, ttl time.Duration) error {
 	entries := []index.Entry{{Key: anyLeaseKey(repo), Stamp: clock.Now(), TTL: ttl}}
-	for name := range packs {
+	for name, of := range packs {
 		if len(entries) == leasesPerPut {
 			if err := db.index.Put(ctx, entries...); err != nil {
 				return err
 			}
 			entries = nil
 		}
-		entries = append(entries, index.Entry{Key: leaseKey(repo, name.Slot), Member: string(name.Nonce[:]), Stamp: clock.Now(), TTL: ttl})
+		entries = append(entries, index.Entry{
+			Key: leaseKey(repo, name.Slot), Member: string(name.Nonce[:]), Value: of[:], Stamp: clock.Now(), TTL: ttl,
+		})
 	}
 	return db.index.Put(ctx, entries...)
 }
 
-// ReadLeases is the leases as one pass of a worker sees them. It reads each set once, and is for one goroutine.
+// ReadLeases is the leases as one pass of a worker sees them. It reads each set and each line once, and is for one
+// goroutine.
 type ReadLeases struct {
-	db      *DB
-	sets    map[index.Key]map[string]bool
+	db   *DB
+	sets map[index.Key]map[string]line.ID
+	// dropped says of a line whether it lost its ref over a grace period ago.
+	dropped map[line.ID]bool
 	failure error
 }
 
 // ReadLeases reads nothing until it is asked.
 func (db *DB) ReadLeases() *ReadLeases {
-	return &ReadLeases{db: db, sets: map[index.Key]map[string]bool{}}
+	return &ReadLeases{db: db, sets: map[index.Key]map[string]line.ID{}, dropped: map[line.ID]bool{}}
 }
 
-// Cover reports whether a reader has leased any of some packs. After a failure it asks the index no more.
-func (l *ReadLeases) Cover(ctx context.Context, packs []packstore.Location) (bool, error) {
-	leased := slices.ContainsFunc(packs, func(at packstore.Location) bool {
-		return len(l.set(ctx, anyLeaseKey(at.Name.Repo))) > 0 && l.set(ctx, leaseKey(at.Name.Repo, at.Name.Slot))[string(at.Name.Nonce[:])]
-	})
-	return leased, l.failure
+// Keep reports whether a lease keeps a pin. After a failure it reads nothing more.
+func (l *ReadLeases) Keep(ctx context.Context, pin *Record) (bool, error) {
+	repo := pin.Key.Repo
+	if pin.Kind != ReplacedPacks {
+		return false, nil
+	}
+	if len(l.set(ctx, anyLeaseKey(repo))) == 0 {
+		return false, l.failure
+	}
+	leased := l.set(ctx, leaseKey(repo, pin.Key.Slot()))
+	for _, at := range pin.Packs {
+		if id, ok := leased[string(at.Name.Nonce[:])]; ok {
+			kept := !l.isDropped(ctx, repo, line.Name{Ref: pin.Ref(), ID: id})
+			return kept, l.failure
+		}
+	}
+	return false, l.failure
 }
 
-func (l *ReadLeases) set(ctx context.Context, key index.Key) map[string]bool {
+func (l *ReadLeases) isDropped(ctx context.Context, repo cluster.RepoID, name line.Name) bool {
+	if _, known := l.dropped[name.ID]; !known && l.failure == nil {
+		r, err := l.db.Line(ctx, repo, name)
+		if err != nil && !errors.Is(err, ErrNoLine) {
+			l.failure = err
+		}
+		l.dropped[name.ID] = err != nil || !r.Exists() && clock.Since(r.Time) >= l.db.Grace()
+	}
+	return l.dropped[name.ID]
+}
+
+func (l *ReadLeases) set(ctx context.Context, key index.Key) map[string]line.ID {
 	if l.sets[key] == nil && l.failure == nil {
 		var entries []index.Entry
 		entries, l.failure = l.db.index.Get(ctx, key, index.MaxMembers)
-		l.sets[key] = make(map[string]bool, len(entries))
+		l.sets[key] = make(map[string]line.ID, len(entries))
 		for _, entry := range entries {
-			l.sets[key][entry.Member] = true
+			var id line.ID
+			copy(id[:], entry.Value)
+			l.sets[key][entry.Member] = id
 		}
 	}
 	return l.sets[key]

@@ -24,9 +24,13 @@ var windowBytes = limit.Of[int64](1<<20, 1<<10)
 type bulk struct {
 	packs    []packstore.Location
 	checksum checksum
+	// line is the one that had the packs, and last is the position with which they end.
+	line line.Name
+	last line.Position
 }
 
-func newBulk(packs []line.Pack) (b bulk) {
+func newBulk(of line.Name, packs []line.Pack) bulk {
+	b := bulk{line: of, last: packs[len(packs)-1].Last}
 	for _, p := range packs {
 		b.packs = append(b.packs, p.Location)
 	}
@@ -44,9 +48,9 @@ func (b bulk) name() string {
 	return string(hash.Sum(nil))
 }
 
-func (b bulk) packNames(yield func(packstore.Name) bool) {
+func (b bulk) packNames(yield func(packstore.Name, line.ID) bool) {
 	for _, at := range b.packs {
-		if !yield(at.Name) {
+		if !yield(at.Name, b.line.ID) {
 			return
 		}
 	}

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"context"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
@@ -15,6 +16,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/wire"
@@ -27,7 +29,7 @@ const (
 	// All links to a bulk that are made within one linkWindow are the same, so that a CDN can cache
 	// them, and they last until the end of the next.
 	linkWindow = time.Hour
-	linkFormat = 1
+	linkFormat = 2
 
 	maxDownloads = 64
 	// downloadStall is how long a client may take to accept one write.
@@ -60,6 +62,9 @@ func (s signer) link(b bulk, now time.Time) string {
 	w.Fixed(b.checksum[:])
 	w.Uint(uint64(b.packs[0].Name.Repo))
 	w.Uint(uint64(b.packs[0].Name.Slot))
+	w.Text(b.line.Ref)
+	w.Fixed(b.line.ID[:])
+	w.Uint(uint64(b.last))
 	w.Len(len(b.packs))
 	for _, at := range b.packs {
 		line.EncodeLocation(&w, at)
@@ -81,10 +86,29 @@ func (s signer) check(path string) (b bulk, expires time.Time, ok bool) {
 	expires = time.Unix(in.Int(), 0)
 	in.Fixed(b.checksum[:])
 	repo, slot := cluster.RepoID(in.Uint()), cluster.Slot(in.Uint())
+	b.line.Ref = in.Text()
+	in.Fixed(b.line.ID[:])
+	b.last = line.Position(in.Uint())
 	for range in.Len() {
 		b.packs = append(b.packs, line.DecodeLocation(in, repo, slot))
 	}
 	return b, expires, in.Done() == nil
+}
+
+// mayBeCopiedFor returns for how long a CDN or a mirror may give out a bulk without asking again, so that none does so
+// two grace periods after the history was dropped. It fails with packstore.ErrGone if the bulk's line hides any of it.
+func (f *Fetcher) mayBeCopiedFor(ctx context.Context, b bulk) (time.Duration, error) {
+	r, err := f.store.RefDB.Line(ctx, b.packs[0].Name.Repo, b.line)
+	switch grace := f.store.RefDB.Grace(); {
+	case errors.Is(err, refdb.ErrNoLine), err == nil && r.Line.Visible() < b.last:
+		return 0, packstore.ErrGone
+	case err != nil:
+		return 0, err
+	case r.Exists():
+		return 2 * grace, nil
+	default:
+		return grace / 4, nil // It may have been dropped already, and be about to be hidden.
+	}
 }
 
 // Download answers a GET or HEAD of a link that a fetch gave out, whole or one range of it.
@@ -105,7 +129,11 @@ func (f *Fetcher) Download(w http.ResponseWriter, r *http.Request) {
 	defer leave()
 	control := http.NewResponseController(w)
 	_ = control.SetWriteDeadline(time.Now().Add(downloadStall))
-	content, err := b.open(r.Context(), f.store.Packs)
+	var content *bulkReader
+	maxAge, err := f.mayBeCopiedFor(r.Context(), b)
+	if err == nil {
+		content, err = b.open(r.Context(), f.store.Packs)
+	}
 	if errors.Is(err, packstore.ErrGone) {
 		http.Error(w, "this pack has been replaced; fetch again", http.StatusGone)
 		return
@@ -118,7 +146,7 @@ func (f *Fetcher) Download(w http.ResponseWriter, r *http.Request) {
 	header := w.Header()
 	header.Set("Content-Type", "application/x-git-packed-objects")
 	header.Set("ETag", `"`+b.hash()+`"`)
-	header.Set("Cache-Control", fmt.Sprintf("public, immutable, max-age=%d", expires.Sub(clock.Now())/time.Second))
+	header.Set("Cache-Control", fmt.Sprintf("public, immutable, max-age=%d", min(maxAge, expires.Sub(clock.Now()))/time.Second))
 	downloadsServed.Inc()
 	// Git asks for one range at most, and HTTP lets a server answer several with the whole. ServeContent would read
 	// several on a goroutine that can outlive the response.

@@ -29,6 +29,7 @@ import (
 	"io"
 	"iter"
 	"strings"
+	"time"
 
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/singleflight"
@@ -70,8 +71,8 @@ type Config struct {
 
 // Mirror serves copies of downloads in place of the gateways. *s3.Downloads is one.
 type Mirror interface {
-	// Link returns "" until it has copied the content, which it may start to do from open.
-	Link(ctx context.Context, repo cluster.RepoID, hash []byte, open func(context.Context) (io.Reader, error)) string
+	// Link returns "" until it has copied the content, which it may start to do from open. A link expires after life.
+	Link(ctx context.Context, repo cluster.RepoID, hash []byte, life time.Duration, open func(context.Context) (io.Reader, error)) string
 }
 
 // Fetcher serves fetches of every repository. It is safe for concurrent use.

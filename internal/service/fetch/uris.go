@@ -26,6 +26,9 @@ const (
 	checksumTTL     = 7 * 24 * time.Hour
 	maxChecksums    = 256
 
+	// minMirrorLife is the shortest time for which a mirror's link is worth giving. A gateway's lasts longer.
+	minMirrorLife = time.Minute
+
 	// treeBytesPerEarned is how many bytes of a tree count as one that the client has read.
 	treeBytesPerEarned = 16
 )
@@ -54,7 +57,7 @@ func (f *Fetcher) offerBulk(ctx context.Context, s *session) (string, error) {
 	if len(packs) == 0 {
 		return "", nil
 	}
-	b := newBulk(packs)
+	b := newBulk(spans[0].Line.Name, packs)
 	var known bool
 	if b.checksum, known = f.checksumOf(ctx, b); !known {
 		return "", nil
@@ -62,7 +65,7 @@ func (f *Fetcher) offerBulk(ctx context.Context, s *session) (string, error) {
 	if err := s.includeTagsOfGap(ctx); err != nil {
 		return "", err
 	}
-	s.linked = objectdb.Span{Line: spans[0].Line, Last: packs[len(packs)-1].Last}
+	s.linked = objectdb.Span{Line: spans[0].Line, Last: b.last}
 	s.gap.cover(line.Frontier{{Line: s.linked.Line.ID, Position: s.linked.Last}})
 	s.thin = false
 	return b.hash() + " " + cmp.Or(f.mirrorLink(ctx, s, b), origin+f.signer.link(b, clock.Now())), nil
@@ -137,7 +140,11 @@ func (f *Fetcher) mirrorLink(ctx context.Context, s *session, b bulk) string {
 	if f.mirror == nil {
 		return ""
 	}
-	link := f.mirror.Link(ctx, s.Repo.ID, b.checksum[:], func(ctx context.Context) (io.Reader, error) {
+	life, err := f.mayBeCopiedFor(ctx, b)
+	if err != nil || life < minMirrorLife {
+		return ""
+	}
+	link := f.mirror.Link(ctx, s.Repo.ID, b.checksum[:], min(life, 2*linkWindow), func(ctx context.Context) (io.Reader, error) {
 		return b.open(ctx, f.store.Packs)
 	})
 	if scheme, _, _ := strings.Cut(link, ":"); !slices.Contains(s.Args.URIProtocols, scheme) {

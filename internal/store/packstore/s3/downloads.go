@@ -17,7 +17,6 @@ import (
 const (
 	// A download is offered during one period, and deleted after the next.
 	downloadPeriod = 24 * time.Hour
-	linkLife       = 2 * time.Hour
 	pruneEvery     = time.Hour
 	// lookTimeout is how long a clone waits to learn whether the bucket has its download.
 	lookTimeout = time.Second
@@ -55,10 +54,10 @@ func period(t time.Time) cluster.Epoch {
 	return cluster.Epoch(max(t.Unix(), 0) / int64(downloadPeriod/time.Second))
 }
 
-// Link returns a presigned URL for the content that has a hash, if the bucket has it. If not, it
+// Link returns a presigned URL, good for life, of the content that has a hash, if the bucket has it. If not, it
 // returns "", and unless Run is busy has it copy the content there from open.
 func (d *Downloads) Link(
-	ctx context.Context, repo cluster.RepoID, hash []byte, open func(context.Context) (io.Reader, error),
+	ctx context.Context, repo cluster.RepoID, hash []byte, life time.Duration, open func(context.Context) (io.Reader, error),
 ) string {
 	store, err := d.open()
 	if err != nil {
@@ -70,7 +69,7 @@ func (d *Downloads) Link(
 	defer cancel()
 	switch err := store.get(ctx, store.key(name), 0, make([]byte, 1)); {
 	case err == nil:
-		link, _ := store.presign(ctx, name, linkLife) // The caller has other ways.
+		link, _ := store.presign(ctx, name, life) // The caller has other ways.
 		return link
 	case errors.Is(err, packstore.ErrGone):
 		select {

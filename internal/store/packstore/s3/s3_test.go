@@ -154,7 +154,7 @@ func aDownloadIsMadeSignedAndPruned(t *testing.T, engine *seaweed.Engine, _ *s3.
 	go downloads.Run(t.Context())
 	data, signed := storetest.Random(long), ""
 	rpctest.Eventually(t, "the download is made", func() bool {
-		signed = downloads.Link(t.Context(), 1, data, func(context.Context) (io.Reader, error) {
+		signed = downloads.Link(t.Context(), 1, data, 2*time.Hour, func(context.Context) (io.Reader, error) {
 			return bytes.NewReader(data), nil
 		})
 		return signed != ""
