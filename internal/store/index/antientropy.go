@@ -21,7 +21,8 @@ const (
 	compareEvery = time.Hour
 	// After a round a node rests restFactor times as long as it took, up to a limit. A round may be long
 	// only because it waited for others, so the limit starts at firstRest, and doubles up to maxRest
-	// for as long as each round leaves work for the next. A change of nodes cuts any rest short.
+	// for as long as each round leaves work for the next. A change of nodes cuts any rest short, and work that
+	// others are waiting for cuts it to firstRest.
 	restFactor         = 10
 	firstRest, maxRest = 500 * time.Millisecond, time.Minute
 
@@ -36,8 +37,8 @@ type unheard map[partition][]cluster.Node
 
 // rest spaces out a node's rounds.
 type rest struct {
-	limit time.Duration
-	until time.Time
+	limit, length time.Duration
+	began         time.Time
 }
 
 // after begins the rest that follows a round.
@@ -46,20 +47,30 @@ func (r *rest) after(start time.Time, backOff bool) {
 	if !backOff {
 		r.limit = firstRest
 	}
-	r.until = time.Now().Add(min(restFactor*time.Since(start), r.limit))
+	r.began, r.length = time.Now(), min(restFactor*time.Since(start), r.limit)
+}
+
+func (r *rest) isOver(urgent bool) bool {
+	rested := time.Since(r.began)
+	return rested >= r.length || urgent && rested >= firstRest
 }
 
 // runAntiEntropy brings this node the entries that it should have, and rids it of the others.
 func (s *Server) runAntiEntropy(ctx context.Context) {
 	var last *placement
 	var compared time.Time
+	var missed bool
 	left, resting := unheard{}, rest{limit: firstRest}
 	for pause := time.Duration(0); wait.For(ctx, pause); pause = checkEvery {
 		start, p := time.Now(), s.peers.placer.current()
-		if !s.startOver() && p == last && start.Before(resting.until) {
+		// The cluster's health waits for a node that is not drained, and readers for one that has missed writes.
+		// But one that misses them round after round is overloaded.
+		urgent := !s.Drained() || s.missed.Load() && !missed
+		if !s.startOver() && p == last && !resting.isOver(urgent) {
 			continue
 		}
-		missed, routine := s.missed.Load(), start.Sub(compared) >= compareEvery
+		missed = s.missed.Load()
+		routine := start.Sub(compared) >= compareEvery
 		if routine {
 			compared = start
 		}
@@ -68,8 +79,7 @@ func (s *Server) runAntiEntropy(ctx context.Context) {
 		}
 		late := s.late.Load()
 		misplaced := s.misplaced.Swap(false) || p != last
-		// A node that is not drained has mostly absent nodes left to try, which costs little.
-		backOff := (len(left) > 0 || misplaced) && (s.Drained() || missed)
+		backOff := (len(left) > 0 || misplaced) && s.Drained()
 		s.syncWith(ctx, p, left)
 		if misplaced && !s.moveMisplaced(ctx, p) {
 			s.misplaced.Store(true)

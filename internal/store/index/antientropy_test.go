@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
@@ -113,5 +115,43 @@ func TestEntriesAreWrittenWhileAZoneIsDown(t *testing.T) {
 	store := client(a.Cluster)
 	for range 3 { // The first shows the writer who is down.
 		put(t, store, many()...)
+	}
+}
+
+// A node that is always handing entries on rests for longer and longer, and for a minute after a round that has stalled.
+func TestANodeThatTheClusterIsWaitingForDoesNotRest(t *testing.T) {
+	for name, rouse := range map[string]func(a *filled, n *nodestest.Node, entry index.Entry){
+		"it takes an entry during a redundancy check": func(a *filled, n *nodestest.Node, entry index.Entry) {
+			a.Update(func(s *cluster.State) { s.Redundancy.Pending.Add(0) })
+			putOnly(a.t, a.Cluster, n, entry)
+		},
+		"it has missed writes": func(a *filled, n *nodestest.Node, entry index.Entry) {
+			putOnly(a.t, a.Cluster, n, entry)
+			index.TellOfMissedWrites(a.server(n))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, entry := startIndex(t, "abcabc"), many()[0]
+			ranking := index.Ranking(client(a.Cluster), entry.Key)
+			owner, fallback := a.Node(ranking[0].ID), a.Node(ranking[len(ranking)-1].ID)
+			awaitMoved := func() { awaitSets(t, 3*keys, a.Nodes...) }
+			for began := time.Now(); time.Since(began) < 4*time.Second; time.Sleep(20 * time.Millisecond) {
+				putOnly(t, a.Cluster, fallback, entry)
+			}
+			owner.Freeze()
+			for began := time.Now(); time.Since(began) < 8*time.Second; time.Sleep(20 * time.Millisecond) {
+				putOnly(t, a.Cluster, fallback, entry)
+			}
+			owner.Thaw()
+			time.Sleep(time.Second) // Let the round that stalled end.
+
+			roused := time.Now()
+			rouse(a, fallback, entry)
+			awaitMoved()
+			a.awaitDrained(fallback)
+			if time.Since(roused) > 45*time.Second {
+				t.Error("it finished its rest first")
+			}
+		})
 	}
 }

@@ -27,3 +27,6 @@ func WithholdHandoff(c *Client, id cluster.NodeID) {
 func Ranking(c *Client, key Key) []cluster.Node {
 	return c.placer.current().ranking(partitionOf(key.encode()))
 }
+
+// TellOfMissedWrites does to a node what a writer does that has forgotten entries which the node missed.
+func TellOfMissedWrites(s *Server) { s.missed.Store(true) }
