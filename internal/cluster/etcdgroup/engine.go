@@ -63,6 +63,8 @@ type startOptions struct {
 	// addrs is the membership, for a member with no disk: of a group to found, or to join.
 	addrs []string
 	found bool
+	// seat, if it is set, lets a member join without asking the others.
+	seat *seat
 	// alone makes the member the whole group, at an operator's command.
 	alone   bool
 	mark    watermark
@@ -80,7 +82,7 @@ func (m *Member) startEngine(how startOptions) (e *engine, err error) {
 	if err != nil {
 		return nil, err
 	}
-	server, err := etcdserver.NewServer(cfg)
+	server, err := newServer(cfg, how.seat)
 	if err != nil {
 		return nil, fmt.Errorf("starting etcd: %w", err)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/http"
 
 	dto "github.com/prometheus/client_model/go"
 	bolt "go.etcd.io/bbolt"
@@ -166,4 +167,9 @@ func (m *Member) AddLearner(ctx context.Context, addr string) error {
 		return e.addLearner(ctx, addr)
 	}
 	return errNotRunning
+}
+
+// AnswerAsPeer has a server answer what etcd asks of another member.
+func AnswerAsPeer(server *rpc.Server, addr string, handler http.HandlerFunc) (stop func()) {
+	return servePeers(server, addr, func(string) http.Handler { return handler }).close
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -42,6 +43,9 @@ type admission struct {
 	KeepDisk bool
 	// Redundant means that the group has all that was ever committed on the applicant's disk.
 	Redundant bool
+	// GroupID is etcd's id of the group, and Version that of the etcd which its members have agreed on.
+	GroupID uint64
+	Version string
 }
 
 // admit makes it safe for a stopped member to start, whatever it has forgotten.
@@ -75,7 +79,11 @@ func (m *Member) admit(ctx context.Context, a applicant) (admission, error) {
 		return admission{}, m.forgetProgress(ctx, e, member)
 	}
 	mark := watermark{term, entryID{term, status.GetCommit()}}
-	return admission{Membership: current, Mark: mark, KeepDisk: keep, Redundant: redundant}, nil
+	verdict := admission{Membership: current, Mark: mark, KeepDisk: keep, Redundant: redundant, GroupID: uint64(e.Cluster().ID())}
+	if agreed := e.ClusterVersion(); agreed != nil {
+		verdict.Version = version.Cluster(agreed.String())
+	}
+	return verdict, nil
 }
 
 // commitBarrier gives up when this member stops leading, as it will if it needs the applicant for a quorum.

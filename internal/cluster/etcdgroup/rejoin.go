@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/version"
+
 	"coppice.dev/coppice/internal/support/timeouts"
 	"coppice.dev/coppice/internal/support/wait"
 )
@@ -170,7 +172,11 @@ func (m *Member) askAdmission(ctx context.Context, leader string) (startOptions,
 	defer m.mu.Unlock()
 	m.distrusted = false
 	m.whileStopped = Report{Phase: Entering, Progress: Progress{Membership: verdict.Membership}, Rebuilding: true}
-	return startOptions{addrs: verdict.Members.addrs(), mark: verdict.Mark, lineage: verdict.Lineage}, nil
+	how := startOptions{addrs: verdict.Members.addrs(), mark: verdict.Mark, lineage: verdict.Lineage}
+	if verdict.Version == version.Cluster(version.Version) { // Otherwise etcd finds out whether the two go together.
+		how.seat = &seat{verdict.GroupID, verdict.Members}
+	}
+	return how, nil
 }
 
 // unborn reports whether no node that answered knows of an election. Founding is term 1.

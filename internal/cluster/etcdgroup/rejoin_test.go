@@ -5,12 +5,14 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -434,4 +436,31 @@ func TestAnAcknowledgementFromALostDiskArrivesAfterTheAdmission(t *testing.T) {
 		found, err := server.Range(t.Context(), &pb.RangeRequest{Key: key(s.acked - 1), Serializable: true})
 		return err == nil && len(found.Kvs) == 1
 	})
+}
+
+// A member that is frozen would hold up whoever asks it. This one would turn them away.
+func TestAMemberWithNoDiskAsksOnlyTheLeaderBeforeItJoins(t *testing.T) {
+	s := begin(t, 5)
+	leader := s.Leader()
+	hostile, wiped := (leader+1)%5, (leader+2)%5
+	s.stop(hostile, wiped)
+	creds, err := rpc.NewCredentials(grouptest.Secret)
+	s.must(err)
+	listener, err := net.Listen("tcp", s.Nodes[hostile].Addr)
+	s.must(err)
+	server := rpc.NewServer(creds)
+	t.Cleanup(server.Close)
+	t.Cleanup(etcdgroup.AnswerAsPeer(server, s.Nodes[hostile].Addr, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/version" {
+			fmt.Fprintf(w, `{"etcdserver": %q, "etcdcluster": "99.0.0"}`, version.Version)
+		} else {
+			http.NotFound(w, r)
+		}
+	}))
+	go server.Serve(listener)
+
+	s.wipe(wiped)
+	s.write(5)
+	s.Launch(wiped)
+	s.check(wiped)
 }
