@@ -24,16 +24,21 @@ func (r *run) broke(rule string, err error) error {
 	return errBroken
 }
 
-// await polls until check passes, and returns its last complaint if its time runs out first.
+// await polls until check passes, and returns its last complaint if its time runs out first. It tells of a long wait.
 func (r *run) await(timeout time.Duration, check func() error) error {
-	for deadline := time.Now().Add(timeout); ; time.Sleep(pollInterval) {
+	began := time.Now()
+	for last := error(nil); ; time.Sleep(pollInterval) {
 		err := check()
+		if took := time.Since(began); err == nil && took > timeout/3 {
+			r.say("  that took %.0f s of %.0f; the last complaint: %.300q", took.Seconds(), timeout.Seconds(), fmt.Sprint(last))
+		}
 		if err == nil || r.ctx.Err() != nil {
 			return err
 		}
-		if time.Now().After(deadline) {
+		if time.Since(began) > timeout {
 			return fmt.Errorf("after %v: %w", timeout, err)
 		}
+		last = err
 	}
 }
 

@@ -76,6 +76,10 @@ func found(config Config) (*Cluster, error) {
 	if c.Token, err = c.Coppice(context.Background(), nil, "node", "token"); err != nil {
 		return nil, err
 	}
+	// With this, whoever studies a run can ask its nodes for their status, metrics and profiles.
+	if err := os.WriteFile(filepath.Join(c.Dir, "token"), []byte(c.Token), 0o600); err != nil {
+		return nil, err
+	}
 	for i := range c.Config.Nodes {
 		zone := Zone(i % c.Replicas)
 		if c.OneZone {
