@@ -140,13 +140,13 @@ func (k *check) run(ctx context.Context) error {
 			after = tip.Ref
 		}
 		if len(page) < size {
-			return k.checkArchives(ctx)
+			return k.checkArchives(ctx, &refs)
 		}
 	}
 }
 
-// checkArchives checks the copies of the packs that hold the ref log.
-func (k *check) checkArchives(ctx context.Context) error {
+// checkArchives has a group check the copies of the packs that hold the ref log. There may be an archive for each slot.
+func (k *check) checkArchives(ctx context.Context, group *errgroup.Group) error {
 	var archives []*refdb.Record
 	err := k.retrying(ctx, func() error {
 		archives = nil
@@ -161,13 +161,20 @@ func (k *check) checkArchives(ctx context.Context) error {
 		return nil
 	})
 	for _, r := range archives {
-		checked := &verification{packs: map[packstore.Name]bool{}}
-		err := k.onLine(ctx, r, func(_ *objectdb.Reader, open *objectdb.Line) error { return k.checkCopies(ctx, open.Line, checked) })
-		if err != nil && !errors.Is(err, errReclaimed) && ctx.Err() == nil {
-			k.tally.fail(r.Ref(), fmt.Errorf("the ref log: %w", err))
-		}
+		group.Go(func() error {
+			err := panics.Guard(func() error { return k.checkArchive(ctx, r) })
+			if err != nil && !errors.Is(err, errReclaimed) && ctx.Err() == nil {
+				k.tally.fail(r.Ref(), fmt.Errorf("the ref log: %w", err))
+			}
+			return nil
+		})
 	}
-	return cmp.Or(err, ctx.Err())
+	return cmp.Or(err, group.Wait(), ctx.Err())
+}
+
+func (k *check) checkArchive(ctx context.Context, r *refdb.Record) error {
+	checked := &verification{packs: map[packstore.Name]bool{}}
+	return k.onLine(ctx, r, func(_ *objectdb.Reader, open *objectdb.Line) error { return k.checkCopies(ctx, open.Line, checked) })
 }
 
 func (k *check) page(ctx context.Context, after string, size int) (page []refdb.Tip, err error) {

@@ -8,7 +8,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/packstore"
 )
@@ -46,6 +48,40 @@ func TestThePacksOfALineAreReadOnceAndSideBySide(t *testing.T) {
 			t.Errorf("%d reads, %d in a row, and the report is %+v", reads, trips, report)
 		}
 	})
+}
+
+func TestTheArchivesOfTheRefLogAreReadSideBySide(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const archives = 20
+		c := pushtest.NewCluster(t)
+		for slot := range cluster.Slot(archives) {
+			archiveOnePack(t, c, slot)
+		}
+		began := time.Now()
+		report := run(t, c.Gateway(c.Refs, farBucket{c.Packs}))
+		if trips := time.Since(began) / trip; !report.OK || report.Packs != archives || trips != 1 {
+			t.Errorf("%d reads in a row, and the report is %+v", trips, report)
+		}
+	})
+}
+
+func archiveOnePack(t *testing.T, c *pushtest.Cluster, slot cluster.Slot) {
+	from, err := c.Store.RefDB.Archive(t.Context(), c.Repo.ID, slot)
+	if err != nil {
+		t.Fatal(err)
+	}
+	pending := c.Store.RefDB.NewPendingPack(t.Context(), c.Packs, c.Repo.ID, from.Ref())
+	defer pending.Close()
+	fmt.Fprint(pending, "entries")
+	at, err := pending.Commit()
+	if err == nil {
+		to := *from
+		to.Line = from.Line.Append(at, 1)
+		err = c.Store.RefDB.SwapArchive(t.Context(), refdb.Archiving{From: from, To: &to, PendingPack: pending})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestAPackThatOnlyTheCacheHasIsAFailure(t *testing.T) {
