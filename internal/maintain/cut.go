@@ -133,8 +133,9 @@ func (u lineUses) keeps(r *refdb.Record) (upTo line.Position, due bool) {
 	return min(u.kept[l.ID], l.Visible()), u.kept[l.ID] == 0 || slices.ContainsFunc(l.Needs(), unkept)
 }
 
-// hide marks a line as retiring, with all after a position hidden.
-func (w *Worker) hide(ctx context.Context, r *refdb.Record, after line.Position) (*refdb.Record, error) {
+// hide marks a line as retiring, with all hidden that nothing keeps.
+func (w *Worker) hide(ctx context.Context, r *refdb.Record, u lineUses) (*refdb.Record, error) {
+	after, _ := u.keeps(r)
 	if r.Retiring && r.Line.Visible() == after {
 		return r, nil
 	}
@@ -145,12 +146,41 @@ func (w *Worker) hide(ctx context.Context, r *refdb.Record, after line.Position)
 			return nil, err
 		}
 		root, err := open.Root(ctx, after)
-		if err != nil {
+		if errors.Is(err, line.ErrLost) && after <= r.Line.Visible() {
+			return w.hideBesideLoss(ctx, r, after, u)
+		} else if err != nil {
 			return nil, err
 		}
 		needs = root.Needs
 	}
 	return w.ObjectDB.RefDB.Hide(ctx, r, needs)
+}
+
+// hideBesideLoss is hide for a position in a lost pack, whose needs are unknown.
+//
+// If refs reach all up to there, they have whatever that needs, and can tell a mend what it held. Otherwise it may take
+// the dropped history to mend the pack. So only what follows the lost packs is hidden, and an error keeps that from being cut.
+func (w *Worker) hideBesideLoss(ctx context.Context, r *refdb.Record, after line.Position, u lineUses) (*refdb.Record, error) {
+	l := r.Line
+	var needs line.Frontier
+	if u.reached[l.ID] >= after {
+		for _, base := range l.Bases {
+			needs = needs.With(base.ID, min(base.Position, u.kept[base.ID]))
+		}
+		return w.ObjectDB.RefDB.Hide(ctx, r, needs.With(l.ID, after))
+	}
+	for i := l.PackAt(after); i < len(l.Packs) && l.Packs[i].Lost; i++ {
+		after = l.Packs[i].Last
+	}
+	if after < l.Visible() {
+		for _, base := range l.Bases {
+			needs = needs.With(base.ID, base.Position)
+		}
+		if _, err := w.ObjectDB.RefDB.Hide(ctx, r, needs.With(l.ID, after)); err != nil {
+			return nil, err
+		}
+	}
+	return nil, l.Intact(after)
 }
 
 func (w *Worker) open(r *refdb.Record) (*objectdb.Line, error) {

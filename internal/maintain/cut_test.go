@@ -12,6 +12,8 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/packfile"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/maintain/fsck"
+	"coppice.dev/coppice/internal/maintain/mend"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/repo/refdb"
@@ -182,6 +184,49 @@ func TestWhatIsForcedOffTrunkGoesInTwoGracePeriodsForTheCostOfOnePack(t *testing
 			}
 		}
 	})
+}
+
+// loseUntilMended loses a pack of trunk's line, and returns a function that mends that line from a clone of some tips.
+func (w *world) loseUntilMended(index int) (mendFrom func(tips ...object.ID)) {
+	l := w.Record(trunk).Line
+	w.Packs.Delete(w.t.Context(), l.Packs[index].Location)
+	fsck.New(w.Gateway(w.Refs, w.Packs).Store, nil, w).Check(w.t.Context(), w.Repo, func(fsck.Report) {})
+	return func(tips ...object.ID) {
+		w.t.Helper()
+		clone := bytes.NewReader(w.client.PackOf(w.client.Reachable(tips...)...))
+		if _, err := mend.New(w.Gateway(w.Refs, w.Packs).Store, w.t.TempDir()).Mend(w.t.Context(), w.Repo, l.Name, clone); err != nil {
+			w.t.Fatal(err)
+		}
+	}
+}
+
+func TestDroppedHistoryIsHiddenThoughTheCutFallsInALostPack(t *testing.T) {
+	for _, surplus := range []bool{false, true} {
+		inWorld(t, func(t *testing.T, w *world) {
+			side := w.client.Commit(pushtest.Files{"side": pushtest.Text("work")}, w.root)
+			merge := w.client.Commit(nil, side)
+			if surplus {
+				merge = w.client.Commit(nil, w.client.Commit(pushtest.Files{"dropped": "too"}, w.root), side)
+			}
+			w.Push(trunk, merge, w.client.Pack(merge, w.root))
+			w.commit("refs/heads/topic", side)
+			secret, blob := w.commitSecret(trunk, merge)
+			mendFrom := w.loseUntilMended(1)
+			w.point(trunk, w.root)
+			w.startWorker(&process{})
+			time.Sleep(2 * grace)
+			w.expectNoLeak(secret, blob)
+
+			time.Sleep(ages)
+			if surplus { // The branch cannot be rebuilt until the whole pack is back.
+				mendFrom(merge)
+			} else {
+				mendFrom(side)
+			}
+			time.Sleep(ages)
+			w.expectOnlyReachableStored()
+		})
+	}
 }
 
 // mergeSideBranch leaves trunk with a secret, then a side commit that does not have it, then their merge.

@@ -251,8 +251,7 @@ func (t *retirement) mark(ctx context.Context, u *uses) (marked []*refdb.Record)
 		if r.Kind == refdb.DirMarker {
 			r, err = t.ObjectDB.RefDB.MarkRetiring(ctx, r)
 		} else {
-			upTo, _ := u.keeps(r)
-			r, err = t.hide(ctx, r, upTo)
+			r, err = t.hide(ctx, r, u.lineUses)
 		}
 		if err == nil && (r.Line == nil || r.Line.Shared()) { // a private line needs no fence
 			mu.Lock()

@@ -93,12 +93,16 @@ func (g *gap) readClaims(ctx context.Context, l *objectdb.Line, r *refdb.Record)
 		}
 		return err
 	}
+	last := l.Visible()
+	if l.ID == g.line.ID && r.Retiring && last == g.last { // What is hidden may be all that reaches some of the gap.
+		last = l.Len()
+	}
 	for _, k := range l.Packs {
 		if k.Lost || l.ID == g.line.ID && k.Last <= g.after {
 			continue
 		}
 		var previous objectdb.Root
-		for at := k.After + 1; at <= min(k.Last, l.Visible()); at++ {
+		for at := k.After + 1; at <= min(k.Last, last); at++ {
 			root, err := l.Root(ctx, at)
 			if err == nil && (g.mayHaveLoans(root) || !g.merelyFollows(root, previous)) {
 				err = examine(root)

@@ -11,8 +11,8 @@ import "slices"
 // Visible is the last position that is not hidden.
 func (l *Line) Visible() Position { return l.Len() - l.Hidden }
 
-// Hide returns the line with only needs left visible, of itself and of its bases. That must be the
-// needs of one of its roots, or nothing. A base that is no longer needed stays listed, at position 0.
+// Hide returns the line with only needs left visible, of itself and of its bases. That must
+// include the needs of one of its roots, or be nothing. A base that is no longer needed stays listed, at position 0.
 func (l *Line) Hide(needs Frontier) *Line {
 	next := *l
 	next.Hidden, next.Bases = l.Len()-needs.At(l.ID), slices.Clone(l.Bases)
