@@ -4,4 +4,5 @@ package push
 var (
 	MaxChainBytes, FirstClassBytes             = &maxChainBytes, &firstClassBytes
 	MaxCopyBytes, MuchCopyBytes, HugeLineBytes = &maxCopyBytes, &muchCopyBytes, &hugeLineBytes
+	MaxScannedPins                             = &maxScannedPins
 )

@@ -422,3 +422,38 @@ func TestABranchIsSoundAgainOnceItsBaseIsSharedAgain(t *testing.T) {
 		t.Errorf("fsck names %+v", report.Failures)
 	}
 }
+
+// A shallow client, or one with bitmaps, leaves out a blob that any tip which it was shown has.
+func TestAPushMayLeaveOutWhatARefHadUntilAMomentAgo(t *testing.T) {
+	const other, mine = "refs/heads/other", "refs/heads/mine"
+	for _, fate := range []string{"kept", "deleted", "forced", "deleted among a crowd"} {
+		t.Run(fate, func(t *testing.T) {
+			c, git, first := start(t)
+			shared, shown := Files{"picked": "only the other branch has this"}, []string{other}
+			theirs := git.Commit(shared, first)
+			c.Push(other, theirs, git.Pack(theirs, first))
+			switch fate {
+			case "deleted": // A small repository shows all its refs, and then no longer names this one.
+				c.Push(other, object.ID{}, nil)
+				shown = nil
+			case "forced":
+				c.Push(other, first, nil)
+			case "deleted among a crowd":
+				shrink(t, push.MaxScannedPins, 2)
+				for _, ref := range []string{"refs/heads/a", "refs/heads/b", "refs/heads/c"} {
+					tip := edits(git, first, ref, 1)
+					c.Push(ref, tip, git.Pack(tip, first))
+					c.Push(ref, object.ID{}, nil)
+				}
+				c.Push(other, object.ID{}, nil)
+			}
+			tip := git.Commit(shared, edits(git, first, "mine", 1))
+			request := c.Request(mine, object.ID{}, tip, git.Pack(tip, theirs))
+			request.Nearby = func(context.Context) []string { return shown }
+			if err := c.Gateway(c.Refs, c.Packs).Pusher.Push(t.Context(), request)[0].Err; err != nil {
+				t.Fatal(err)
+			}
+			c.Check(git, mine)
+		})
+	}
+}

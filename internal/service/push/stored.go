@@ -15,6 +15,9 @@ import (
 // maxStoredLines bounds each source of the lines that a push may build on (I7).
 const maxStoredLines = 256
 
+// maxScannedPins bounds the pins that a push reads in search of those (I7).
+var maxScannedPins int64 = 4096
+
 // stored is the lines in which a push looks for what it did not send. It starts with the ref's own
 // and trunk, which nearly always do, and takes in more only when something is missing.
 type stored struct {
@@ -26,7 +29,7 @@ type stored struct {
 	own   *line.Line
 
 	// These say which further lines have been taken in.
-	hasTrunks, hasParents, widened bool
+	hasTrunks, hasParents, widened, hasFormerLines bool
 	// fixed keeps findEntry to the lines at hand.
 	fixed bool
 	// failure is why some line could not be opened. It matters only if something is missing.
@@ -140,6 +143,48 @@ func (s *stored) widen(ctx context.Context) bool {
 	return true
 }
 
+// addFormerLines takes in the lines that refs have left most lately, since the caller may have been shown one of those
+// refs just before. If there are too many pins to read, it also reads those of the refs that the caller is still shown.
+// No failure counts, since a client that pushes again is not shown those tips. It reports false if it did so before.
+func (s *stored) addFormerLines(ctx context.Context) bool {
+	if s.hasFormerLines {
+		return false
+	}
+	s.hasFormerLines = true
+	pins, all := s.formerLines(ctx, "")
+	if !all && s.push.Nearby != nil {
+		refs := s.push.Nearby(ctx)
+		for _, ref := range refs[:min(len(refs), maxStoredLines)] {
+			more, _ := s.formerLines(ctx, ref)
+			pins = append(pins, more...)
+		}
+	}
+	slices.SortFunc(pins, func(a, b *refdb.Record) int { return b.Time.Compare(a.Time) })
+	failure := s.failure
+	for _, pin := range pins[:min(len(pins), maxStoredLines)] {
+		_ = s.add(ctx, pin.Line)
+	}
+	s.failure = failure
+	s.scope.OpenPacks(ctx)
+	return true
+}
+
+// formerLines returns the pins from which a ref, or any ref if that is empty, could be restored. It reports whether it
+// read them all.
+func (s *stored) formerLines(ctx context.Context, ref string) (pins []*refdb.Record, all bool) {
+	left := maxScannedPins
+	for pin, err := range s.reader.RefDB.Pins(ctx, s.push.Repo.ID, ref) {
+		left--
+		if err != nil || left < 0 || budget.Work(ctx, budget.StepBytes) != nil {
+			return pins, false
+		}
+		if pin.Kind == refdb.FormerLine && !pin.Tip.IsZero() && pin.Line.Intact(pin.Line.Len()) == nil {
+			pins = append(pins, pin)
+		}
+	}
+	return pins, true
+}
+
 // addParents takes in the lines of all the commits that the pack builds on. Git leaves out whatever those
 // hold, even where it is another ref of the push that needs it. It reports false if it did so before.
 func (s *stored) addParents(ctx context.Context) bool {
@@ -207,7 +252,8 @@ func (s *stored) findRoot(ctx context.Context, id object.ID) (objectdb.Root, boo
 	return objectdb.Root{}, false, s.failure
 }
 
-// findEntry looks for any object: on the lines at hand, then on those of the pack's parents, then widely.
+// findEntry looks for any object: on the lines at hand, then on those of the pack's parents, then widely, and last on
+// those that refs have left.
 func (s *stored) findEntry(ctx context.Context, id object.ID) (objectdb.Entry, bool, error) {
 	e, found, err := s.scope.FindEntry(ctx, id)
 	if s.fixed {
@@ -221,6 +267,9 @@ func (s *stored) findEntry(ctx context.Context, id object.ID) (objectdb.Entry, b
 	}
 	if !found && err == nil && s.push.Scope != "" {
 		s.note(s.addHolder(ctx, id))
+		e, found, err = s.scope.FindEntry(ctx, id)
+	}
+	if !found && err == nil && s.addFormerLines(ctx) {
 		e, found, err = s.scope.FindEntry(ctx, id)
 	}
 	if !found && err == nil {
