@@ -219,6 +219,9 @@ func (m *Mender) Mend(ctx context.Context, repo *cluster.Repo, name line.Name, u
 	if roots, err = g.order(ctx, roots); err != nil {
 		return false, err
 	}
+	if err := g.recallLanded(ctx, roots); err != nil {
+		return false, err
+	}
 	r, err := m.fill(ctx, g, roots)
 	if err != nil {
 		return false, err

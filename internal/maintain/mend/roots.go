@@ -4,10 +4,13 @@ import (
 	"context"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/pack"
+	"coppice.dev/coppice/internal/support/panics"
 )
 
 // object returns an object of the gap, or of what that rests on, which the clone leaves out.
@@ -169,4 +172,22 @@ func (g *gap) load(ctx context.Context, id object.ID) (*root, error) {
 	default:
 		return r, nil
 	}
+}
+
+// lookupsAtOnce bounds the calls to the index that a mend has under way.
+const lookupsAtOnce = 64
+
+// recallLanded gives each root the pushed commits that the merge queue made it from. Without those the queue would
+// land a change again, or take an edit that undoes one for no change at all.
+func (g *gap) recallLanded(ctx context.Context, roots []*root) error {
+	lookups, ctx := errgroup.WithContext(ctx)
+	lookups.SetLimit(lookupsAtOnce)
+	for _, r := range roots {
+		lookups.Go(func() (err error) {
+			defer panics.Catch(&err)
+			r.Landed, err = g.store.IndexedLanded(ctx, g.record.Key.Repo, r.ID)
+			return err
+		})
+	}
+	return lookups.Wait()
 }

@@ -3,11 +3,14 @@ package mergequeue
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/maintain/fsck"
 	"coppice.dev/coppice/internal/maintain/mend"
 	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
 )
@@ -81,4 +84,55 @@ func TestARevertedPatchIsLeftOutThoughARecoveryHasUndoneAMend(t *testing.T) {
 
 	s.land(s.git.Commit(files{"c": "1"}, s.git.Commit(files{"a": "1"}, y)), Rebase)
 	s.want(5, files{"a": "0", "c": "1", "y": "1"})
+}
+
+func TestWhatHasLandedIsRememberedThoughItsPackIsMended(t *testing.T) {
+	for style, commits := range map[Style]int{Rebase: 4, Squash: 3} {
+		s, ctx := newSite(t, files{"a": "0"}), t.Context()
+		s.land(s.git.Commit(files{"b": "1"}, s.first), Rebase)
+		tip := s.git.Commit(files{"a": "2"}, s.git.Commit(files{"a": "1"}, s.first))
+		s.land(tip, style)
+
+		lost, clone := s.Record(pushtest.Trunk).Line, s.cloneOfTrunk()
+		s.Packs.Delete(ctx, lost.Packs[2].Location)
+		fresh := s.Gateway(s.Refs, s.Packs)
+		fsck.New(fresh.Store, nil, s).Check(ctx, s.Repo, func(fsck.Report) {})
+		if _, err := mend.New(fresh.Store, t.TempDir()).Mend(ctx, s.Repo, lost.Name, bytes.NewReader(clone)); err != nil {
+			t.Fatal(err)
+		}
+		s.lander = New(Config{Store: fresh.Store, Pusher: fresh.Pusher})
+
+		s.land(s.git.Commit(files{"a": "0"}, tip), style)
+		s.want(commits+1, files{"a": "0", "b": "1"})
+		if again := s.try(tip, style); again.Err != nil || again.Old != again.New {
+			t.Errorf("style %d landed again: %+v", style, again)
+		}
+		s.want(commits+1, files{"a": "0", "b": "1"})
+	}
+}
+
+// cloneOfTrunk returns a pack of trunk, which has no folders, with the objects that the queue has made.
+func (s *site) cloneOfTrunk() []byte {
+	ctx := s.t.Context()
+	scope := objectdb.Scope{s.Store.NewReader(s.Repo).Open(s.Record(pushtest.Trunk).Line).Whole()}
+	var ids []object.ID
+	add := func(t object.Type, id object.ID) []byte {
+		data, err := scope.Load(ctx, id)
+		if err != nil {
+			s.t.Fatal(err)
+		}
+		if !slices.Contains(ids, id) {
+			ids = append(ids, s.git.Add(t, data))
+		}
+		return data
+	}
+	for at := range scope[0].Last {
+		root, _ := scope[0].Line.Root(ctx, at+1)
+		add(object.TypeCommit, root.ID)
+		_ = object.Added(add(object.TypeTree, root.Tree), nil, func(e object.TreeEntry, _ []object.TreeEntry) error {
+			add(object.TypeBlob, e.ID)
+			return nil
+		})
+	}
+	return s.git.PackOf(ids...)
 }

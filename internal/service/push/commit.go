@@ -60,8 +60,22 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 		watch.lap(stageSwap)
 		p.cacheKept(b)
 		p.store.Tidy(ctx, record)
+		p.indexLanded(ctx, b)
 	}
 	return nil
+}
+
+// indexLanded copies to the index what the merge queue made a build's roots from.
+func (p *push) indexLanded(ctx context.Context, b *build) {
+	var entries []index.Entry
+	for _, id := range b.roots {
+		for _, pushed := range p.Landed[id] {
+			entries = append(entries, objectdb.LandedEntry(p.Repo.ID, id, pushed, clock.Now()))
+		}
+	}
+	if len(entries) > 0 {
+		_ = p.store.Index.Put(ctx, entries...) // The pack has them too.
+	}
 }
 
 // startIndexing begins to write the index entries of a build's roots, and returns the function that waits for them.

@@ -30,6 +30,8 @@ const (
 	KindRoot Kind = 'c'
 	// KindTree maps the id of a root tree that a treeless clone was not sent to commits that have it.
 	KindTree Kind = 'e'
+	// KindLanded maps a commit that the merge queue made to the pushed commits that it stands for.
+	KindLanded Kind = 'l'
 	// KindShared has recent copies of the records of a repository's most recently used shared lines.
 	KindShared Kind = 's'
 	// KindSharedName names many more of those lines.
