@@ -6,8 +6,10 @@ tag `v1`.
 **Cause.** Git guesses at each side of a refspec.
 
 **Fix.** The source is written `ID^{object}`, which no ref can be called. A destination that Git would take for another of the
-server's refs is refused before it is pushed.
+server's refs is refused before it is pushed. Of two such names the shorter goes first, so a mirror that has both can be restored.
+To push by a glob was tried, but over HTTP Git expands the glob and then guesses at each name.
 
-**Cost.** Such a pair of names cannot be imported one after the other.
+**Cost.** Once the server has the longer name, the shorter cannot be imported or brought up to date.
 
-**Test.** `TestAnImportIsExactWhateverItsBranchesAreNamed` in `test/operations`.
+**Test.** `TestAnImportIsExactWhateverItsBranchesAreNamed` in `test/operations`, and `import-is-exact.txtar` in
+`test/scenarios/testdata`.

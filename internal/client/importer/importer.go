@@ -76,12 +76,14 @@ func Import(ctx context.Context, source *Source, target Target, progress io.Writ
 		}
 		due = slices.Delete(due, i, i+1)
 	}
+	// Once there is a refs/heads/refs/tags/v1, Git cannot push refs/tags/v1.
+	slices.SortStableFunc(due, func(a, b Ref) int { return strings.Count(a.Name, "/refs/") - strings.Count(b.Name, "/refs/") })
 	for batch := range slices.Chunk(due, maxBatchRefs) {
 		if err := im.pushBatch(ctx, batch); err != nil {
 			return err
 		}
 	}
-	return nil
+	return source.checkRefs(ctx)
 }
 
 func (im *importer) pushBatch(ctx context.Context, refs []Ref) error {
@@ -188,9 +190,9 @@ func (im *importer) push(ctx context.Context, refs ...Ref) error {
 
 // takenFor returns another ref of the server's that Git would push to in place of the one named, if there is one.
 func (im *importer) takenFor(name string) string {
-	for _, prefix := range []string{"refs/", "refs/heads/", "refs/tags/", "refs/remotes/"} {
-		if im.there[prefix+name] != "" {
-			return prefix + name
+	for _, rule := range []string{"refs/%s", "refs/heads/%s", "refs/tags/%s", "refs/remotes/%s", "refs/remotes/%s/HEAD"} {
+		if other := fmt.Sprintf(rule, name); im.there[other] != "" {
+			return other
 		}
 	}
 	return ""

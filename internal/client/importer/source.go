@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -49,6 +50,15 @@ func Open(ctx context.Context, path string) (*Source, error) {
 	return s, err
 }
 
+// checkRefs fails if a branch or a tag is damaged, since Git lists the others as if they were all.
+func (s *Source) checkRefs(ctx context.Context) error {
+	_, err := s.git(ctx, []string{"GIT_REF_PARANOIA=1"}, "", "rev-list", "--max-count=0", "--glob=refs/heads", "--glob=refs/tags")
+	if err != nil {
+		return fmt.Errorf("%s has a damaged ref, which was left out; repair or delete it: %w", s.path, err)
+	}
+	return nil
+}
+
 // git runs a command in the repository, and returns the lines that it printed.
 func (s *Source) git(ctx context.Context, env []string, input string, args ...string) ([]string, error) {
 	var out bytes.Buffer
@@ -59,8 +69,9 @@ func (s *Source) git(ctx context.Context, env []string, input string, args ...st
 func (s *Source) run(ctx context.Context, env []string, input string, out io.Writer, args ...string) error {
 	var complaint bytes.Buffer
 	cmd := exec.CommandContext(ctx, "git", append([]string{"-C", s.path}, args...)...)
-	// History goes in as it is stored, and not as replacements would have it.
-	cmd.Env = append(append(os.Environ(), "GIT_NO_REPLACE_OBJECTS=1", "GIT_TERMINAL_PROMPT=0"), env...)
+	// History goes in as it is stored, and not as replacements or grafts would have it.
+	cmd.Env = append(slices.DeleteFunc(os.Environ(), namesARepository), "GIT_NO_REPLACE_OBJECTS=1", "GIT_GRAFT_FILE=", "GIT_TERMINAL_PROMPT=0")
+	cmd.Env = append(cmd.Env, env...)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = strings.NewReader(input), out, &complaint
 	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, time.Second
 	err := cmd.Run()
@@ -68,6 +79,12 @@ func (s *Source) run(ctx context.Context, env []string, input string, out io.Wri
 		err = fmt.Errorf("git %s: %s", args[0], strings.TrimSpace(complaint.String()))
 	}
 	return err
+}
+
+// namesARepository reports whether Git would go by a variable, and not by the path that it is given. Hooks are run with some.
+func namesARepository(variable string) bool {
+	name, _, _ := strings.Cut(variable, "=")
+	return slices.Contains([]string{"GIT_DIR", "GIT_COMMON_DIR", "GIT_WORK_TREE", "GIT_OBJECT_DIRECTORY", "GIT_SHALLOW_FILE"}, name)
 }
 
 // revList lists what tips reach and stops do not. A stop that the repository lacks is ignored.
