@@ -1,21 +1,33 @@
-# Open: a push that prunes by a narrow glob can miss a ref, or delete one unseen
+# Open in part: a push that prunes by a narrow glob deleted a ref unseen, and can still miss one
 
-**How it showed.** In a large repository `git push --prune origin 'refs/tags/v1*:refs/tags/v1*'` exits with 0, and
-leaves a tag that the push was not shown. And a glob with a suffix, such as `agents/*/fix`, deletes an unlisted ref that
-has joined the view since the clone was made.
+**How it showed.** A glob with a suffix, such as `agents/*/fix`, deleted an unlisted ref that had joined the view since the
+clone was made. And in a large repository `git push --prune origin 'refs/tags/v1*:refs/tags/v1*'` exited with 0, and left a
+tag that the push was not shown.
 
-**Cause.** If a glob matches nothing that is shown, Git sends no request at all. The request for the advertisement is
-the same as any push's.
+**Cause.** The glob matched no [canary](../docs/design/listings.md#canaries). If it matches nothing that is shown, Git sends
+no request at all.
 
-**Fix.** None is complete. A glob can be so narrow that it matches one ref's name and no other name that we could
-invent, so only an advertisement with a line for every ref would do, and that is 237 MB at three million.
-[Canaries](../docs/design/listings.md#canaries) catch `--mirror` and the globs of whole folders. They miss part of a
-folder, the folders beyond the outermost few dozen, a folder below an unlisted prefix with none of the caller's refs,
-and a folder that the node has yet to see: one that is seconds old, or all on a shard that has been down since the node
-started. A glob with a suffix can be told from a deletion by name only by a canary with that suffix, and a ref's name
-has hundreds of ways to be cut in two. `coppice ref restore` undoes such a deletion within the grace period.
+**Fix.** A ref's canary now ends with the ref's name as well as beginning with it, so it matches every glob that the ref does.
+That ends the deletions. Against the misses, each unlisted ref of a small repository has a canary, and so has each known ref
+that could not be read. A push to a large repository is shown the listed refs, or the listed branches or tags, if they are at
+most 1,000 and the cluster has at most 16 shards.
 
-**Cost.** None. The remedy is to push to the `/~/PREFIX` URL.
+**What is left has no fix within I7.** These send the same request, `GET info/refs?service=git-receive-pack`:
 
-**Test.** `prune-part-of-a-folder.txtar` and `prune-by-a-suffix.txtar` in `test/scenarios/testdata`, which are expected
-to fail.
+| Command | Needs |
+|---|---|
+| `git push origin topic` | An answer whose size and fan-out do not grow with the refs (I7), though a shard is down. |
+| `git push --prune origin 'R*:R*'`, for any ref `R` | A line that begins with `R`, or a failure. |
+
+No ref's name followed by a slash begins another's, so to serve every `R` takes a line for each ref, read from every shard. That
+is 237 MB at three million. Left over, therefore, are globs that match no folder's canary, when the refs are unlisted in a large
+repository, or among over 1,000 listed ones, or on over 16 shards, or were made on a shard that is down since the node last looked.
+
+**Cost.** An unlisted ref takes three times its name in an advertisement, so a push is shown all 128 refs of a full view only if
+their names have under 68 bytes on average. A small repository's advertisement has a canary of about 150 bytes for each unlisted
+ref. On up to 16 shards, a push to a large repository is shown up to 1,000 more refs, and waits for a refresh from every shard that
+is up. No ref's name may contain `NOT_ALL_REFS_ARE_SHOWN`.
+
+**Test.** `prune-by-a-suffix.txtar` and `prune-part-of-a-folder.txtar` in `test/scenarios/testdata`, and in
+`internal/service/advertise` `TestEveryGlobThatMatchesAnUnlistedRefOfTheViewMatchesACanary` and the two tests after it.
+`prune-part-of-a-crowd.txtar` is expected to fail.

@@ -6,7 +6,7 @@ deleted a branch that had joined the caller's view since the clone. The reposito
 **Cause.** As [with `--mirror`](bug-mirror-push-deletes-unlisted.md), but the glob matched no folder's canary.
 
 **Fix.** Each unlisted ref that a push is shown has a canary of its own, `NAME/NOT_ALL_REFS_ARE_SHOWN`, which every
-glob matches that ends in `*` and matches the ref. [A glob with a suffix](bug-narrow-prune.md) does not.
+glob matches that ends in `*` and matches the ref. [A glob with a suffix](bug-narrow-prune.md) needed a longer name.
 
 **Cost.** An unlisted ref takes two lines of an advertisement. The bound is the same, so a push is shown all 128 refs of
 a full view only if their names have under 100 bytes on average.

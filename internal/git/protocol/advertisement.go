@@ -59,6 +59,15 @@ func (a *Advertiser) Ref(ref Ref) {
 	}
 }
 
+// Absent tells a pusher of a name that no ref has. Some clients take a zero id in the first line for the end of the
+// list, so that line is then a Have of no object.
+func (a *Advertiser) Absent(name string) {
+	if !a.started {
+		a.Have(object.ID{0: 1})
+	}
+	a.line(object.ID{}, name, "")
+}
+
 // Have tells a pusher that it need not send what is reachable from id.
 func (a *Advertiser) Have(id object.ID) { a.line(id, ".have", "") }
 

@@ -72,17 +72,21 @@ func (g *Gateway) advertisePush(ctx context.Context, x *exchange, w *protocol.Wr
 		return err
 	}
 	advertiser := protocol.NewAdvertiser(w, pushCapabilities)
+	for _, commit := range listing.Haves {
+		advertiser.Have(commit)
+	}
 	for tip, err := range listing.Refs {
-		if err != nil {
+		switch {
+		case err != nil:
 			return err
+		case tip.ID.IsZero():
+			advertiser.Absent(tip.Ref)
+		default:
+			advertiser.Ref(protocol.Ref{Name: tip.Ref, ID: tip.ID})
 		}
-		advertiser.Ref(protocol.Ref{Name: tip.Ref, ID: tip.ID})
 		if w.Err() != nil {
 			return w.Err()
 		}
-	}
-	for _, commit := range listing.Haves {
-		advertiser.Have(commit)
 	}
 	g.contention.afterAdvertising(x.Call)
 	advertiser.End()

@@ -2,40 +2,41 @@ package advertise
 
 import (
 	"cmp"
-	"context"
 	"iter"
 	"slices"
 	"strings"
-	"time"
 
-	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/refdb"
-	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // With --mirror or --prune, Git deletes each ref that the push is shown and that the clone lacks. That is right only
 // if the push and the clone were both shown everything. Otherwise it spares a ref that was to go, or deletes one that
 // the clone never saw. Neither option is on the wire.
 //
-// So an advertisement that is not complete has *canaries*: refs that do not exist, and that no clone has. Only a
-// pruning push asks to delete one, and the gateway then refuses all of that push's deletions. A glob such as
-// refs/heads/stale/* matches only what is in its folder, so each folder has a canary of its own. So has each
-// unlisted ref that is shown, since the clone may lack it: any glob that ends in * and matches NAME matches NAME/x too.
+// So an advertisement that is not complete has *canaries*: refs that do not exist, and that no clone has. Their ids
+// are zero. Only a pruning push asks to delete one, and the gateway then refuses all of that push's deletions.
+//
+// Git prunes only what its glob matches, and a glob is a prefix, one * and a suffix. A ref's own canary begins and ends
+// with the ref's name, so it matches every glob that the ref does. Each unlisted ref that is shown has one, since the
+// clone may lack it. Refs that are too many to have one each make do with that of their folder.
+//
+//	of a ref      refs/heads/a/fix/NOT_ALL_REFS_ARE_SHOWN/refs/heads/a/fix
+//	of a folder   refs/heads/a/NOT_ALL_REFS_ARE_SHOWN
 
 const (
-	// canaryName is the last part of every canary's name. No ref may have it.
+	// canaryName is in every canary's name. No ref may have it.
 	canaryName = "NOT_ALL_REFS_ARE_SHOWN"
 	// maxCanaryBytes bounds the canaries of the repository's folders, and again those of the folders that a push is shown.
 	maxCanaryBytes = 3 << 10
-
-	// A node looks for new folders once in foldersTTL, or in foldersTTLPerShard for each shard that it has to ask.
-	foldersTTL, foldersTTLPerShard = time.Second, 50 * time.Millisecond
 )
 
 // IsCanary reports whether a name is of the kind that is kept for canaries.
-func IsCanary(ref string) bool { return strings.HasSuffix(ref, "/"+canaryName) }
+func IsCanary(ref string) bool { return strings.Contains(ref, canaryName) }
 
-// folders are prefixes of ref names that end with a slash, such as refs/heads/ and refs/heads/agents/.
+func canaryOf(ref string) string { return ref + "/" + canaryName + "/" + ref }
+
+// folders are prefixes of ref names, such as refs/heads/ and refs/heads/agents/. Only an unlisted prefix may end
+// without a slash.
 type folders []string
 
 // add appends the folders that a name is in. Names that are added in order add each folder once.
@@ -73,40 +74,30 @@ func (f folders) widest(others folders) (kept folders) {
 	return kept
 }
 
-// knownFolders returns the folders in which this node has seen listed refs. One that has been emptied is not
-// forgotten, since it is likely to fill again.
-func (v *Views) knownFolders(ctx context.Context, s *repoState) folders {
-	shards := v.catalog.State().Shards
-	ttl := min(max(foldersTTL, foldersTTLPerShard*time.Duration(len(shards))), sizeTTL)
-	return s.folders.get(ctx, ttl, func(ctx context.Context, old folders) (folders, error) {
-		for shard := range shards {
-			if v.isDown(shard) {
-				return nil, refstore.ErrUnavailable // A push must not wait for a shard that it does not need.
-			}
-		}
-		listed, err := v.refresh(s).wait(ctx)
-		if err != nil {
-			return nil, err
-		}
-		var found folders
-		for _, run := range listed.runs(allRefs) {
-			found = found.addTips(run.Tips)
-		}
-		return found.widest(old), nil
-	})
+// sight is what was read for a push's advertisement, and what may be missing from that.
+type sight struct {
+	// shown are in name order.
+	shown []refdb.Tip
+	// known are refs that exist, or lately did. Those that are not shown get a canary each.
+	known []refdb.Tip
+	// doubtful are the folders that may have refs which are neither.
+	doubtful folders
 }
 
 // doubtfulFolders returns the folders that get a canary if some refs were not read, of which any may be anywhere.
-func (v *Views) doubtfulFolders(ctx context.Context, s *repoState, read []refdb.Tip) folders {
+func (s *repoState) doubtfulFolders(read []refdb.Tip, known folders) folders {
 	certain := folders{branches, tags}
 	for _, u := range s.Listing.Unlisted {
 		certain = certain.add(u.Prefix)
+		if !strings.HasSuffix(u.Prefix, "/") {
+			certain = append(certain, u.Prefix)
+		}
 	}
-	return append(certain.addTips(read).widest(nil), v.knownFolders(ctx, s)...)
+	return append(certain.addTips(read).widest(nil), known...)
 }
 
-// unlistedFolders returns the folders that get a canary if all refs were read. A ref that is in the view counts, since it
-// may not have been there when the clone was made.
+// unlistedFolders returns the folders that get a canary if all refs were read. Their refs have one each as well, but a
+// negative refspec may exclude those.
 func (s *repoState) unlistedFolders(all []refdb.Tip, scope string) (found folders) {
 	for _, tip := range all {
 		if s.unlisted.Contains(tip.Ref) && !inScope(tip.Ref, scope) {
@@ -118,48 +109,42 @@ func (s *repoState) unlistedFolders(all []refdb.Tip, scope string) (found folder
 
 func inScope(name, scope string) bool { return scope != "" && strings.HasPrefix(name, scope) }
 
-// addUnlisted appends a folder that is named after each unlisted ref.
-func (f folders) addUnlisted(s *repoState, shown []refdb.Tip) folders {
-	for _, tip := range shown {
-		if s.unlisted.Contains(tip.Ref) {
-			f = append(f, tip.Ref+"/")
-		}
-	}
-	return f
-}
-
 // shownBytes is the room that a ref takes in an advertisement, with any canary of its own.
 func (s *repoState) shownBytes(ref string) int {
 	if s.unlisted.Contains(ref) {
-		return 2*(refLineBytes+len(ref)) + len("/"+canaryName)
+		return 2*refLineBytes + 3*len(ref) + len("/"+canaryName+"/")
 	}
 	return refLineBytes + len(ref)
 }
 
-// canaries returns, in name order, a canary for each folder that the URL's scope does not list in full. Some clients
-// look up the ids that they are shown, so a canary has one that is shown anyway, if there is any.
-func (f folders) canaries(scope string, tips []refdb.Tip, haves []object.ID) (canaries []refdb.Tip) {
-	id := object.ID{0: 1}
-	if len(tips) > 0 {
-		id = tips[0].ID
-	} else if len(haves) > 0 {
-		id = haves[0]
-	}
-	for _, folder := range f {
+// canaries returns the canaries of a sight in name order, but for what the URL's scope lists in full.
+func (s *repoState) canaries(of sight, scope string) (names []string) {
+	for _, folder := range of.doubtful {
 		if !inScope(folder, scope) {
-			canaries = append(canaries, refdb.Tip{Ref: folder + canaryName, ID: id})
+			names = append(names, folder+canaryName)
 		}
 	}
-	return existing(canaries)
+	for _, tip := range of.shown {
+		if s.unlisted.Contains(tip.Ref) && !inScope(tip.Ref, scope) {
+			names = append(names, canaryOf(tip.Ref))
+		}
+	}
+	for _, tip := range of.known {
+		if _, shown := search(of.shown, tip.Ref); !shown && !inScope(tip.Ref, scope) {
+			names = append(names, canaryOf(tip.Ref))
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // withCanaries yields some refs, and some canaries in their places among them.
-func withCanaries(refs iter.Seq2[refdb.Tip, error], canaries []refdb.Tip) iter.Seq2[refdb.Tip, error] {
+func withCanaries(refs iter.Seq2[refdb.Tip, error], canaries []string) iter.Seq2[refdb.Tip, error] {
 	return func(yield func(refdb.Tip, error) bool) {
 		rest := canaries
 		for tip, err := range refs {
-			for ; len(rest) > 0 && rest[0].Ref < tip.Ref; rest = rest[1:] {
-				if !yield(rest[0], nil) {
+			for ; len(rest) > 0 && rest[0] < tip.Ref; rest = rest[1:] {
+				if !yield(refdb.Tip{Ref: rest[0]}, nil) {
 					return
 				}
 			}
@@ -167,7 +152,7 @@ func withCanaries(refs iter.Seq2[refdb.Tip, error], canaries []refdb.Tip) iter.S
 				return
 			}
 		}
-		for ; len(rest) > 0 && yield(rest[0], nil); rest = rest[1:] {
+		for ; len(rest) > 0 && yield(refdb.Tip{Ref: rest[0]}, nil); rest = rest[1:] {
 		}
 	}
 }

@@ -27,9 +27,9 @@ const (
 // haves returns commits that the caller may own. Each is on trunk's line, and so stays stored for as
 // long as trunk is not rewritten, which is what a ".have" line promises.
 func (v *Views) haves(ctx context.Context, s *repoState, seen *servedSets, listed []refdb.Tip) []object.ID {
-	whileUp, stop := v.whileUp(ctx, s.ID, []string{s.Trunk})
+	up, stop := whileUp(ctx, v.anyDown(s.ID, []string{s.Trunk}))
 	defer stop()
-	trunk, err := v.refDB.Trunk(whileUp, s.Repo)
+	trunk, err := v.refDB.Trunk(up, s.Repo)
 	if err != nil || !trunk.Exists() {
 		return nil
 	}

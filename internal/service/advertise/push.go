@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// maxListedBytes keeps a push advertisement under 64 KiB, with its haves and canaries, however long its names are.
+	// maxListedBytes keeps the advertisement of a view under 64 KiB, with its haves and canaries, however long its names are.
 	maxListedBytes = 46<<10 - 2*maxCanaryBytes
 	refLineBytes   = 46
 	// absentTTL is how long a view keeps a ref that does not exist, as its push may still be under way.
@@ -28,38 +28,35 @@ const (
 
 // PushListing is what a pusher is shown.
 type PushListing struct {
-	// Refs are in name order, canaries included. They end with an error if the URL's scope could not be listed in full.
+	// Refs are in name order, with the canaries, whose ids are zero. They end with an error if the URL's scope could not be listed in full.
 	Refs iter.Seq2[refdb.Tip, error]
 	// Haves are commits that the pusher need not send, nor anything that they reach.
 	Haves []object.ID
 }
 
 // ForPush returns the advertisement for a push. In a large repository it costs one read of the
-// view, and one trip to the shards of the refs in it.
+// view, and one trip to the shards of the refs in it, or to every shard if they are few.
 func (v *Views) ForPush(ctx context.Context, c Caller) (PushListing, error) {
 	s, seen := v.stateOf(c.Repo), &servedSets{views: v, caller: c, view: v.viewOf(c)}
-	var tips []refdb.Tip
+	var got sight
 	var scope []string
-	var doubtful folders
 	if c.Scope != "" {
 		scope = []string{c.Scope}
 	}
 	if c.Scope != allRefs {
 		var err error
-		if tips, doubtful, err = v.pushTips(ctx, s, seen); err == nil && v.reachesNoShard() {
+		if got, err = v.pushSight(ctx, s, seen); err == nil && v.reachesNoShard() {
 			// Shards are left out so that pushes to the others can go on. If there are no others, wait as any read does.
 			if _, err = v.refDB.Read(ctx, s.ID, s.Trunk); err == nil {
-				tips, doubtful, err = v.pushTips(ctx, s, seen)
+				got, err = v.pushSight(ctx, s, seen)
 			}
 		}
 		if err != nil {
 			return PushListing{}, err
 		}
 	}
-	haves := v.haves(ctx, s, seen, tips)
-	refs := tipsOf(v.merged(ctx, s.ID, interleave(nil, tips), scope))
-	canaries := doubtful.addUnlisted(s, tips).canaries(c.Scope, tips, haves)
-	return PushListing{Refs: withCanaries(refs, canaries), Haves: haves}, nil
+	refs := tipsOf(v.merged(ctx, s.ID, interleave(nil, got.shown), scope))
+	return PushListing{Refs: withCanaries(refs, s.canaries(got, c.Scope)), Haves: v.haves(ctx, s, seen, got.shown)}, nil
 }
 
 func (v *Views) reachesNoShard() bool {
@@ -72,30 +69,29 @@ func (v *Views) reachesNoShard() bool {
 	return len(shards) > 0
 }
 
-// pushTips returns the refs that a push is shown whatever its URL's scope, and the folders that need a canary.
-func (v *Views) pushTips(ctx context.Context, s *repoState, seen *servedSets) (tips []refdb.Tip, doubtful folders, err error) {
-	err = errLarge
-	if !v.isLarge(ctx, s, sizeTTL) {
-		seen.read(ctx)
-		tips, err = v.allTips(ctx, s, true)
-	}
-	switch {
-	case errors.Is(err, errLarge):
-		if tips, err = v.viewTips(ctx, s, seen); err != nil {
-			return nil, nil, err
-		}
-		return tips, v.doubtfulFolders(ctx, s, tips), nil
-	case errors.Is(err, refstore.ErrPartial):
-		doubtful = v.doubtfulFolders(ctx, s, tips)
-	case err != nil:
-		return nil, nil, err
-	default:
-		doubtful = s.unlistedFolders(tips, seen.caller.Scope)
+// pushSight reads the refs that a push is shown whatever its URL's scope.
+func (v *Views) pushSight(ctx context.Context, s *repoState, seen *servedSets) (sight, error) {
+	if v.isLarge(ctx, s, sizeTTL) {
+		return v.largeSight(ctx, s, seen)
 	}
 	members, _ := seen.read(ctx)
-	return slices.DeleteFunc(tips, func(tip refdb.Tip) bool {
+	tips, err := v.allTips(ctx, s, true)
+	got := sight{known: tips}
+	switch {
+	case errors.Is(err, errLarge):
+		return v.largeSight(ctx, s, seen)
+	case errors.Is(err, refstore.ErrPartial):
+		last := v.lastSurvey(ctx, s)
+		got.known, got.doubtful = slices.Concat(tips, last.refs), s.doubtfulFolders(tips, last.folders)
+	case err != nil:
+		return sight{}, err
+	default:
+		got.doubtful = s.unlistedFolders(tips, seen.caller.Scope)
+	}
+	got.shown = slices.DeleteFunc(slices.Clone(tips), func(tip refdb.Tip) bool {
 		return s.unlisted.Contains(tip.Ref) && !slices.ContainsFunc(members, func(e index.Entry) bool { return e.Member == tip.Ref })
-	}), doubtful, nil
+	})
+	return got, nil
 }
 
 // viewTips reads trunk and the refs of a view, and returns in name order the ones that exist. It starts on
@@ -201,10 +197,13 @@ func (v *Views) Nearby(ctx context.Context, c Caller) (refs []string) {
 	members, _, _ := v.read(ctx, v.viewOf(c), index.FromQuorum) // The push will say what it could not find.
 	refs, older := listed(members, false)
 	refs = append(refs, refsOf(older)...)
+	var tips []refdb.Tip
 	if v.isLarge(ctx, s, sizeTTL) {
-		return append(refs, s.Trunk)
+		refs = append(refs, s.Trunk)
+		_, tips = v.awaitSmallPart(ctx, v.refreshForPush(s))
+	} else {
+		tips, _ = v.allTips(ctx, s, true)
 	}
-	tips, _ := v.allTips(ctx, s, true)
 	for _, tip := range tips {
 		refs = append(refs, tip.Ref)
 	}

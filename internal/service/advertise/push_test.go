@@ -283,7 +283,7 @@ func (w *world) wantCanaries(v *Views, c Caller, folders ...string) {
 	shown, _ := w.advertised(v, c)
 	var got []string
 	for _, ref := range shown {
-		if folder, ok := strings.CutSuffix(ref, canaryName); ok {
+		if folder, _, ok := strings.Cut(ref, canaryName); ok {
 			got = append(got, folder)
 		}
 	}
@@ -300,7 +300,7 @@ func TestEachFolderThatAPushMayNotSeeInFullHasACanary(t *testing.T) {
 		w.wantCanaries(v, alice)
 
 		w.fail("refs/heads/others/0")
-		w.wantCanaries(v, alice, "", "agents/", "others/", tags)
+		w.wantCanaries(v, alice, "", "agents/", "others/0/", "others/", tags)
 		w.fail("")
 
 		w.create("refs/heads/agents/7/task")
@@ -316,5 +316,101 @@ func TestEachFolderThatAPushMayNotSeeInFullHasACanary(t *testing.T) {
 		w.wantCanaries(w.gateway(), scoped, "", "others/", "refs/notes/", tags)
 		scoped.Scope = allRefs
 		w.wantCanaries(v, scoped)
+	})
+}
+
+// onFewShards moves every slot to one of the first few shards.
+func (w *world) onFewShards() {
+	for slot, shard := range w.state.Owners {
+		if shard > fewShards {
+			w.state.Owners[slot] = 1 + shard%fewShards
+			delete(w.state.Shards, shard)
+		}
+	}
+}
+
+// wantNoSilentPrune checks that no glob could prune a ref unseen. Either the ref is shown, or it has a canary that
+// matches the glob too. A ref that a clone may lack needs the canary in any case.
+func (w *world) wantNoSilentPrune(v *Views, c Caller, ref string, mayBeShown bool) {
+	w.t.Helper()
+	names, _ := w.advertised(v, c)
+	for i, name := range names {
+		if !strings.HasPrefix(name, allRefs) {
+			names[i] = branches + name
+		}
+	}
+	if mayBeShown && slices.Contains(names, ref) {
+		return
+	}
+	for from := range len(ref) + 1 {
+		for to := from; to <= len(ref); to++ {
+			prefix, suffix := ref[:from], ref[to:]
+			if !slices.ContainsFunc(names, func(name string) bool {
+				return IsCanary(name) && strings.HasPrefix(name, prefix) && strings.HasSuffix(name[from:], suffix)
+			}) {
+				w.t.Fatalf("%s*%s matches %s, and no canary", prefix, suffix, ref)
+			}
+		}
+	}
+}
+
+func TestEveryGlobThatMatchesAnUnlistedRefOfTheViewMatchesACanary(t *testing.T) {
+	const ref = "refs/heads/agents/7/fix"
+	for _, others := range []int{2, 30} {
+		inWorld(t, others, func(w *world) {
+			w.setPolicy(func(l *cluster.Listing) { l.Unlist(cluster.Unlisted{Prefix: "refs/heads/agents/"}) })
+			w.create(ref)
+			v, alice := w.gateway(), w.user("alice")
+			v.Use(alice, []string{ref}).Save()
+			w.wantNoSilentPrune(v, alice, ref, false)
+			alice.Scope = ref + "/"
+			w.wantNoSilentPrune(v, alice, ref, false)
+		})
+	}
+}
+
+func TestNoGlobMissesARefOfASmallRepository(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		w.setPolicy(func(l *cluster.Listing) { l.Unlist(cluster.Unlisted{Prefix: "refs/heads/agents/"}) })
+		w.create("refs/heads/agents/7/fix")
+		v, alice := w.gateway(), w.user("alice")
+		w.wantNoSilentPrune(v, alice, "refs/heads/agents/7/fix", false)
+		w.fail("refs/heads/others/0")
+		w.wantNoSilentPrune(v, alice, "refs/heads/others/0", false)
+	})
+}
+
+func TestOnFewShardsAPushIsShownTheSmallPartOfTheListing(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		w.onFewShards()
+		w.setPolicy(func(l *cluster.Listing) {
+			*l = cluster.Listing{Limit: 20, Unlisted: []cluster.Unlisted{{Prefix: branches + "others/"}}}
+		})
+		v, alice := w.gateway(), w.user("alice")
+		w.create("refs/tags/v1")
+		w.wantPush(v, alice, "main", "refs/tags/v1")
+		w.create("refs/heads/new/1")
+		w.wantPush(v, alice, "main", "new/1", "refs/tags/v1")
+		w.wantCanaries(v, alice, "", "others/")
+		if nearby := v.Nearby(w.t.Context(), alice); !slices.Contains(nearby, "refs/heads/new/1") {
+			t.Errorf("a push may rest only on %v", nearby)
+		}
+
+		time.Sleep(2 * surveyTTL)
+		w.forPush(v, alice)
+		w.fail("refs/heads/new/1")
+		start := time.Now()
+		w.wantNoSilentPrune(v, alice, "refs/heads/new/1", false)
+		if took := time.Since(start); took > 0 {
+			t.Errorf("a push waited %v for a shard that is down", took)
+		}
+		w.fail("")
+
+		for i := range smallRefs {
+			w.create(fmt.Sprint("refs/tags/many/", i))
+		}
+		time.Sleep(2 * surveyTTL)
+		w.wantPush(v, alice, "main", "new/1")
+		w.wantCanaries(v, alice, "", "others/", tags, "refs/tags/many/")
 	})
 }

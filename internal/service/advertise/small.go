@@ -12,8 +12,8 @@ import (
 	"coppice.dev/coppice/internal/store/refstore"
 )
 
-// A push's advertisement has bounds of its own, since every push waits for it. It shows the listed refs
-// only while the whole repository is small, and otherwise trunk and the caller's view.
+// A push's advertisement has bounds of its own, since every push waits for it. It is made from every ref
+// only while the whole repository is small. Past that, see large.go.
 const (
 	smallRefs = 1000
 	// sizeTTL is how often a repository is measured, if no advertisement has done so.
@@ -25,7 +25,7 @@ const (
 // errLarge means that a repository has more refs than a push is shown.
 var errLarge = errors.New("the repository is large")
 
-// allTips reads every ref of a repository that is thought to be small. If it may be partial it leaves
+// allTips reads every ref of a repository that is thought to be small. Callers share them. If it may be partial it leaves
 // out the refs of slow shards, unless the cluster has no others, and returns the rest with refstore.ErrPartial.
 func (v *Views) allTips(ctx context.Context, s *repoState, partial bool) ([]refdb.Tip, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
@@ -55,7 +55,7 @@ func (v *Views) allTips(ctx context.Context, s *repoState, partial bool) ([]refd
 		s.lastCount.Store(int64(len(tips)))
 	}
 	if short == nil {
-		s.folders.set(folders{}.addTips(tips).widest(s.folders.cached()))
+		s.survey.set(survey{folders: folders{}.addTips(tips).widest(s.survey.cached().folders), refs: tips})
 	}
 	return tips, short
 }

@@ -48,9 +48,9 @@ func (v *Views) tips(ctx context.Context, repo cluster.RepoID, refs []string) ([
 		if len(refs) == 0 {
 			break
 		}
-		whileUp, stop := v.whileUp(ctx, repo, refs)
-		answers, again := v.refDB.Tips(whileUp, repo, refs), []string(nil)
-		interrupted := whileUp.Err() != nil
+		up, stop := whileUp(ctx, v.anyDown(repo, refs))
+		answers, again := v.refDB.Tips(up, repo, refs), []string(nil)
+		interrupted := up.Err() != nil
 		stop()
 		for _, tip := range answers {
 			if tip.Err != nil && ctx.Err() == nil {
@@ -71,15 +71,21 @@ func (v *Views) tips(ctx context.Context, repo cluster.RepoID, refs []string) ([
 	return tips, ctx.Err()
 }
 
-// whileUp returns a context that ends, once timeouts.Listing has passed, if the shard of one of some refs stays down.
-func (v *Views) whileUp(ctx context.Context, repo cluster.RepoID, refs []string) (context.Context, context.CancelFunc) {
+// anyDown returns a function that reports whether the shard of one of some refs is down.
+func (v *Views) anyDown(repo cluster.RepoID, refs []string) func() bool {
+	return func() bool {
+		return slices.ContainsFunc(refs, func(ref string) bool { return v.isDown(shardOf(v.catalog.State(), repo, ref)) })
+	}
+}
+
+// whileUp returns a context that ends, once timeouts.Listing has passed, if something stays down.
+func whileUp(ctx context.Context, down func() bool) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
-	down := func(ref string) bool { return v.isDown(shardOf(v.catalog.State(), repo, ref)) }
 	watch := time.AfterFunc(timeouts.Listing, func() {
 		defer panics.Catch(nil)
 		for inARow := 0; inARow < downProbes && wait.For(ctx, probeInterval); {
 			inARow++
-			if !slices.ContainsFunc(refs, down) {
+			if !down() {
 				inARow = 0
 			}
 		}

@@ -6,7 +6,7 @@
 // refs, encoded, and brings them up to date by their changes (refresh.go). When they outgrow their limit, the crowd
 // of refs that took them there is unlisted (unlist.go, crowd.go).
 //
-// A push is shown trunk and the view, or the listed refs if the repository is small (push.go). It is also shown some
+// A push is shown trunk and the view, and the listed refs if they are few (push.go, large.go). It is also shown some
 // trunk commits that the caller may have, so that it uploads little (haves.go, served.go). Where it is not
 // shown every ref, a canary gives away a push that would prune (canary.go).
 //
@@ -106,7 +106,7 @@ type repoState struct {
 
 	large     memo[bool]
 	lastCount atomic.Int64
-	folders   memo[folders]
+	survey    memo[survey]
 	// denseSamples are built only for callers who share a user name.
 	samples, denseSamples memo[haveSamples]
 }

@@ -1,0 +1,119 @@
+package advertise
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+const (
+	// A refresh asks every shard. Up to fewShards, that is no more than the refs of a view may need.
+	fewShards = baseRefs
+	// A node takes a survey once in surveyTTL, or in surveyTTLPerShard for each shard that it has to ask.
+	surveyTTL, surveyTTLPerShard = time.Second, 50 * time.Millisecond
+)
+
+// survey is what a node last saw of a repository's names. It chooses canaries, and never a tip.
+type survey struct {
+	// folders have had listed refs. One that has been emptied is not forgotten, since it is likely to fill again.
+	folders folders
+	// refs are at most smallRefs: all of a small repository's, or the small part of a large one's listing.
+	refs []refdb.Tip
+	// noSmallPart says that there is no such part.
+	noSmallPart bool
+}
+
+// smallPart returns the listed refs with a prefix, if they are few enough to show to a push: all of them, or
+// else the branches, or else the tags. Otherwise the prefix is "".
+func (l *listing) smallPart() (prefix string, tips []refdb.Tip) {
+	for _, prefix := range []string{allRefs, branches, tags} {
+		runs, refs := l.runs(prefix), 0
+		for _, run := range runs {
+			refs += len(run.Tips)
+		}
+		if refs <= smallRefs {
+			for _, run := range runs {
+				tips = append(tips, run.Tips...)
+			}
+			return prefix, tips
+		}
+	}
+	return "", nil
+}
+
+func (v *Views) lastSurvey(ctx context.Context, s *repoState) survey {
+	ttl := min(max(surveyTTL, surveyTTLPerShard*time.Duration(len(v.catalog.State().Shards))), sizeTTL)
+	return s.survey.get(ctx, ttl, func(ctx context.Context, old survey) (survey, error) {
+		if v.lacksAShard() {
+			return old, refstore.ErrUnavailable // A push must not wait for a shard that it does not need.
+		}
+		listed, err := v.refresh(s).wait(ctx)
+		if err != nil {
+			return old, err
+		}
+		var found folders
+		for _, run := range listed.runs(allRefs) {
+			found = found.addTips(run.Tips)
+		}
+		prefix, refs := listed.smallPart()
+		return survey{folders: found.widest(old.folders), refs: refs, noSmallPart: prefix == ""}, nil
+	})
+}
+
+func (v *Views) lacksAShard() bool {
+	for shard := range v.catalog.State().Shards {
+		if v.isDown(shard) {
+			return true
+		}
+	}
+	return false
+}
+
+func (v *Views) hasFewShards() bool { return len(v.catalog.State().Shards) <= fewShards }
+
+// largeSight reads trunk and the caller's view. In a cluster of few shards it reads the small part of the listing
+// too, so that a push behaves there as on stock Git.
+func (v *Views) largeSight(ctx context.Context, s *repoState, seen *servedSets) (sight, error) {
+	refresh := v.refreshForPush(s) // Its trip overlaps the reads below.
+	tips, err := v.viewTips(ctx, s, seen)
+	if err != nil {
+		return sight{}, err
+	}
+	last := v.lastSurvey(ctx, s)
+	got := sight{shown: tips, doubtful: s.doubtfulFolders(tips, last.folders)}
+	if prefix, part := v.awaitSmallPart(ctx, refresh); prefix != "" {
+		got.shown = existing(append(tips, part...))
+		got.doubtful = slices.DeleteFunc(got.doubtful, func(folder string) bool {
+			return strings.HasPrefix(folder, prefix) && !s.hidesAny(folder)
+		})
+	} else if v.hasFewShards() {
+		got.known = last.refs
+	}
+	return got, nil
+}
+
+// refreshForPush returns the next refresh of the listing, or nil if a push is not to wait for one.
+func (v *Views) refreshForPush(s *repoState) *refresh {
+	if !v.hasFewShards() || s.survey.cached().noSmallPart || v.lacksAShard() {
+		return nil
+	}
+	return v.refresh(s)
+}
+
+// awaitSmallPart is smallPart of the listing that a refresh makes, if there is one and every shard answers it.
+func (v *Views) awaitSmallPart(ctx context.Context, f *refresh) (prefix string, tips []refdb.Tip) {
+	if f == nil || v.lacksAShard() {
+		return "", nil
+	}
+	ctx, stop := whileUp(ctx, v.lacksAShard)
+	defer stop()
+	listed, err := f.wait(ctx)
+	if err != nil {
+		return "", nil
+	}
+	return listed.smallPart()
+}
