@@ -1,13 +1,16 @@
-# A protected ref and its namesake can both be made at the same moment
+# A protected ref and its namesake could both be made at the same moment
 
-**How it showed.** This bug is open. A writer's tag and a protected branch of the same name are created at once, and both pushes
-succeed.
+**How it showed.** A writer's tag and a protected branch of the same name were created at once, and both pushes succeeded. So
+did a tag whose push had begun before the rule was made.
 
-**Cause.** Each creation [reads the other's record](bug-tag-before-protected-branch.md) just before its own swap. The two are in
-different slots, so no one swap can check both.
+**Cause.** Each creation [read the other's record](bug-tag-before-protected-branch.md) before its own swap, and by the rules with
+which its push began.
 
-**Fix.** None yet. It needs a claim on the name, as directory markers have.
+**Fix.** The refs that one short name may mean share a slot, so the swap itself now requires the others to be absent, by the rules
+that fence it. A name such as `refs/tags/origin/X` is in another slot. A claim there would need a fence of its own, so instead only an
+administrator may create such a ref where a rule would protect the branch `X`.
 
-**Cost.** None.
+**Cost.** That refusal, which also meets a writer's `refs/remotes/origin/X`. A creation reads fewer records than before.
 
-**Test.** `TestOfTwoNamesakesThatAreMadeAtOnceOneIsRefused` in `internal/service/push`, which is expected to fail.
+**Test.** `TestOfTwoNamesakesThatAreMadeAtOnceOneIsRefused` and `TestANamesakeIsRefusedByARuleThatCameWhileItsPushWasOpen` in
+`internal/service/push`.

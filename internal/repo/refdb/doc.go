@@ -26,17 +26,18 @@
 //
 // # Files
 //
-//	record.go   the kinds of record, and their stored form
-//	db.go       reading and listing
-//	update.go   creating, moving and deleting a ref
-//	resolve.go  finding out what became of a swap whose reply was lost
-//	pending.go  a pack that no record names yet, and the pin that keeps it (a WriteLease)
-//	shared.go   copies of shared lines' records, so that a push need not wait for trunk's shard
-//	markers.go  keeping x and x/y apart
-//	seal.go     the tag seal
-//	recovery.go what may no longer be believed once a shard has been recovered
-//	rewrite.go  changing a line's packs, for compaction and repair
-//	mend.go     keeping writers off the positions that mending is to rebuild
-//	retire.go   the steps by which a worker removes a record
-//	archive.go  the records of the ref log's archives
+//	record.go    the kinds of record, and their stored form
+//	db.go        reading and listing
+//	update.go    creating, moving and deleting a ref
+//	resolve.go   finding out what became of a swap whose reply was lost
+//	pending.go   a pack that no record names yet, and the pin that keeps it (a WriteLease)
+//	shared.go    copies of shared lines' records, so that a push need not wait for trunk's shard
+//	markers.go   keeping x and x/y apart
+//	namesakes.go keeping a protected branch and a tag of its name apart
+//	seal.go      the tag seal
+//	recovery.go  what may no longer be believed once a shard has been recovered
+//	rewrite.go   changing a line's packs, for compaction and repair
+//	mend.go      keeping writers off the positions that mending is to rebuild
+//	retire.go    the steps by which a worker removes a record
+//	archive.go   the records of the ref log's archives
 package refdb

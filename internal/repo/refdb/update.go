@@ -47,6 +47,8 @@ type Update struct {
 	// Permit, if not nil, is asked before each transaction. It checks the update against a catalog that is at least
 	// as new as watermark, and returns that catalog's revision.
 	Permit func(ctx context.Context, watermark int64) (revision int64, _ error)
+	// Namesakes, if not nil, is asked after Permit if the ref is to be created. It returns refs that must not exist.
+	Namesakes func() ([]string, error)
 }
 
 // Update changes a ref if its tip is still From's, and returns the new record. Maintenance that
@@ -93,6 +95,9 @@ func (db *DB) Update(ctx context.Context, u Update) (*Record, error) {
 		case found != nil:
 			if current = found[0]; !sameUpdates(current, u.From) {
 				return nil, ErrMoved
+			}
+			if err := refuseNamesakes(current.Key, found); err != nil {
+				return nil, err
 			}
 			if last := found[len(found)-1]; last.Key == marker.Key {
 				marker = last
@@ -168,6 +173,9 @@ func (db *DB) prepare(ctx context.Context, u Update, op Op, current, marker *Rec
 		// An absent key can recur, so a late duplicate of this transaction could bring a deleted ref
 		// back with packs that are being reclaimed. The line's pin stops it, until the watermark does.
 		txn.Steps = append(txn.Steps, refstore.Step{Key: pinKey(repo, ref, built.ID)})
+		if err := db.guardNamesakes(ctx, u, &txn); err != nil {
+			return txn, nil, err
+		}
 		txn.Steps = append(txn.Steps, refstore.Step{Key: marker.Key, Expect: marker.Version, Delete: marker.Kind == DirMarker})
 		if err = db.checkUnmarked(ctx, marker); err == nil {
 			txn.Relies.Names, err = db.claimDirectories(ctx, repo, ref)

@@ -22,11 +22,6 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 	if err := b.indexed(); err != nil {
 		return err
 	}
-	if !u.current.Exists() && !u.New.IsZero() {
-		if err := p.refuseNamesake(ctx, u.Ref); err != nil {
-			return err
-		}
-	}
 	if u.claimed != nil {
 		u.claimed()
 	}
@@ -41,11 +36,14 @@ func (p *push) commit(ctx context.Context, u *update, b *build) error {
 		}
 		change.Log = reflog.Of(p.Repo, change, via...)
 	}
+	rules := p.Repo // as they are just before the swap, since a client can hold a push open
 	if p.Recheck != nil {
-		change.Permit = func(ctx context.Context, watermark int64) (int64, error) {
-			return p.permitAgain(ctx, u, b.Forced, watermark)
+		change.Permit = func(ctx context.Context, watermark int64) (revision int64, err error) {
+			rules, revision, err = p.permitAgain(ctx, u, b.Forced, watermark)
+			return revision, err
 		}
 	}
+	change.Namesakes = func() ([]string, error) { return p.namesakes(rules, u.Ref) }
 	if u.current.Exists() && (b.Line == nil || b.Line.ID != u.current.Line.ID) {
 		p.incoming.leave(u.current.Line.Name)
 	}

@@ -103,24 +103,24 @@ func (p *push) permit(repo *cluster.Repo, u *update) error {
 	return MayPush(repo, u.Ref, p.Pusher)
 }
 
-// permitAgain is the last word on a built change. It goes by the catalog as it is now, and returns that
-// catalog's revision, which the shard refuses if the rules have been changed since.
-func (p *push) permitAgain(ctx context.Context, u *update, forced bool, watermark int64) (revision int64, _ error) {
+// permitAgain is the last word on a built change. It goes by the catalog as it is now, and returns the repository
+// there and that catalog's revision, which the shard refuses if the rules have been changed since.
+func (p *push) permitAgain(ctx context.Context, u *update, forced bool, watermark int64) (_ *cluster.Repo, revision int64, _ error) {
 	state, err := p.Recheck(ctx, watermark)
 	if err != nil {
-		return 0, err
+		return nil, 0, err
 	}
 	repo := state.Repos[p.Repo.Name]
 	if repo == nil || repo.ID != p.Repo.ID {
-		return 0, refuse(Policy, "the repository no longer exists")
+		return nil, 0, refuse(Policy, "the repository no longer exists")
 	}
 	if repo == p.Repo {
-		return state.Revision, nil // These rules have been applied.
+		return repo, state.Revision, nil // These rules have been applied.
 	}
 	if rule := repo.RuleFor(u.Ref); forced && rule.NoForce {
-		return 0, p.refuseForce(rule)
+		return nil, 0, p.refuseForce(rule)
 	}
-	return state.Revision, p.permit(repo, u)
+	return repo, state.Revision, p.permit(repo, u)
 }
 
 func (p *push) refuseForce(rule cluster.Rule) error {

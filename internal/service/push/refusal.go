@@ -62,6 +62,10 @@ func refuseInvalid(err error) error {
 	if clash, ok := errors.AsType[*refdb.ClashError](err); ok {
 		return &Refusal{BadName, clash.Error()}
 	}
+	if namesake, ok := errors.AsType[*refdb.NamesakeError](err); ok {
+		return refuse(Policy, "%v, and Git would confuse the two, of which one is protected; "+
+			"choose another name, or have that one deleted", namesake)
+	}
 	switch {
 	case errors.Is(err, refstore.ErrUnknown):
 		return err

@@ -1,13 +1,11 @@
 package push
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"strings"
 
 	"coppice.dev/coppice/internal/cluster"
-	"coppice.dev/coppice/internal/repo/refdb"
 )
 
 // RefuseReserved gives an error to each result that has none, if only an administrator may change its ref.
@@ -76,9 +74,8 @@ func shadowed(repo *cluster.Repo, ref string) (string, bool) {
 	if strings.HasPrefix(ref, headsPrefix) || strings.HasPrefix(ref, QueuePrefix) {
 		return "", false
 	}
-	name := strings.TrimPrefix(strings.TrimPrefix(ref, "refs/"), "tags/")
 	for _, alias := range branchAliases {
-		rest, ok := strings.CutPrefix(name, alias)
+		rest, ok := strings.CutPrefix(shortName(ref), alias)
 		if branch := headsPrefix + rest; ok && strings.EqualFold(branch, repo.Trunk) {
 			return repo.Trunk, true
 		} else if ok && repo.RuleFor(branch).Protects() {
@@ -88,27 +85,26 @@ func shadowed(repo *cluster.Repo, ref string) (string, bool) {
 	return "", false
 }
 
-// refuseNamesake refuses to create a ref if Git could take it for a protected one that exists, or the other way round.
-// An administrator may give a protected ref a namesake, but may not overlook one that is there first.
+// namesakes returns the refs that must not exist if a ref is to be created, since Git could confuse the two and one is
+// protected. An administrator may give a protected ref a namesake, but may not overlook one that is there first.
 //
-// It comes just before the swap, since a client can hold a push open for as long as it likes.
-func (p *push) refuseNamesake(ctx context.Context, ref string) error {
-	others := standIns(p.Repo, ref)
+// A swap can check only its own slot, and a name such as origin/X is not in the slot of the branch X. So no one
+// else may make such a ref where a rule would protect that branch, whether or not the branch exists.
+func (p *push) namesakes(repo *cluster.Repo, ref string) ([]string, error) {
+	others := standIns(repo, ref)
 	if !p.Admin {
-		others = append(others, stoodInFor(p.Repo, ref)...)
+		if branch, ok := shadowed(repo, ref); ok && branch != headsPrefix+shortName(ref) {
+			return nil, errShadows(branch)
+		}
+		others = append(others, stoodInFor(repo, ref)...)
 	}
-	if len(others) == 0 {
-		return nil
-	}
-	records, errs := p.store.RefDB.ReadAll(ctx, p.Repo.ID, append(others, ref))
-	if err := cmp.Or(errs...); err != nil || records[len(others)].Exists() {
-		return err
-	}
-	if at := slices.IndexFunc(records, (*refdb.Record).Exists); at >= 0 {
-		return refuse(Policy, "%s exists, and Git would confuse the two, of which one is protected; "+
-			"choose another name, or have that one deleted", others[at])
-	}
-	return nil
+	slices.Sort(others)
+	return slices.DeleteFunc(slices.Compact(others), func(other string) bool { return other == ref }), nil
+}
+
+// shortName is what a ref that is no branch may be called.
+func shortName(ref string) string {
+	return strings.TrimPrefix(strings.TrimPrefix(ref, "refs/"), "tags/")
 }
 
 // standIns returns the refs that Git may take for a ref, if that is protected. Only an administrator can have made trunk's.

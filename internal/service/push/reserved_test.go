@@ -2,24 +2,56 @@ package push_test
 
 import (
 	"context"
+	"errors"
+	"sync"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/service/push"
 	"coppice.dev/coppice/internal/store/refstore"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 func TestOfTwoNamesakesThatAreMadeAtOnceOneIsRefused(t *testing.T) {
-	knownbug.Expect(t, "namesakes-made-at-once", "both exist")
-	const branch, tag = "refs/heads/release-1", "refs/tags/release-1"
+	const branch = "refs/heads/release/1"
+	for _, other := range []string{"refs/tags/release/1", "refs/release/1", "refs/tags/origin/release/1", "refs/tags/heads/release/1"} {
+		for _, order := range [][2]string{{branch, other}, {other, branch}} {
+			for _, loseReply := range []bool{false, true} {
+				c, git, first := start(t)
+				c.Repo.Rules = []cluster.Rule{{Refs: "refs/heads/release/*", NoForce: true}}
+				rival := sync.OnceFunc(func() { _ = c.Try(order[0], first, git.PackOf()) }) // Either may be refused.
+				slow := c.Gateway(swapsThrough{c.Refs, func(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+					if txn.Steps[0].Key.Name != order[1] {
+						return c.Refs.Swap(ctx, txn)
+					}
+					rival()
+					if loseReply {
+						loseReply = false
+						return 0, refstore.ErrUnknown
+					}
+					return c.Refs.Swap(ctx, txn)
+				}}, c.Packs)
+				err := slow.Try(order[1], first, git.PackOf())
+				rival()
+				if refusal, ok := errors.AsType[*push.Refusal](err); err != nil && (!ok || refusal.Reason != push.Policy) {
+					t.Errorf("%s ended with %v", order[1], err)
+				}
+				if c.Record(branch).Exists() == c.Record(other).Exists() {
+					t.Errorf("%v both exist: %v", order, c.Record(other).Exists())
+				}
+			}
+		}
+	}
+}
+
+func TestANamesakeIsRefusedByARuleThatCameWhileItsPushWasOpen(t *testing.T) {
 	c, git, first := start(t)
-	c.Repo.Rules = []cluster.Rule{{Refs: "refs/heads/release-*", NoForce: true}}
-	slow := c.Gateway(swapsThrough{c.Refs, func(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
-		_ = c.Try(branch, first, git.PackOf()) // Either may be refused.
-		return c.Refs.Swap(ctx, txn)
-	}}, c.Packs)
-	_ = slow.Try(tag, first, git.PackOf())
-	if c.Record(branch).Exists() == c.Record(tag).Exists() {
-		t.Errorf("the protected branch and the tag both exist: %v", c.Record(tag).Exists())
+	before := *c.Repo
+	c.Repo.Rules = []cluster.Rule{{Refs: "refs/heads/release/*", NoForce: true}}
+	c.Push("refs/heads/release/1", first, git.PackOf())
+	req := c.Request("refs/tags/release/1", object.ID{}, first, git.PackOf())
+	req.Repo, req.Recheck = &before, func(context.Context, int64) (*cluster.State, error) { return c.State(), nil }
+	if err := c.Pusher.Push(t.Context(), req)[0].Err; err == nil {
+		t.Error("the tag was made")
 	}
 }

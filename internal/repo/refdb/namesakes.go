@@ -1,0 +1,55 @@
+package refdb
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"coppice.dev/coppice/internal/store/refstore"
+)
+
+// NamesakeError reports that a ref was not created, because one of its Update's Namesakes exists.
+type NamesakeError struct{ With string }
+
+func (e *NamesakeError) Error() string { return fmt.Sprintf("%s exists", e.With) }
+
+// guardNamesakes has a creation require that its namesakes are absent. The refs that one short name may mean share a
+// slot, so of two that are made at once, one fails. A namesake in another slot can only be read.
+func (db *DB) guardNamesakes(ctx context.Context, u Update, txn *refstore.Txn) error {
+	if u.Namesakes == nil {
+		return nil
+	}
+	refs, err := u.Namesakes()
+	if err != nil {
+		return err
+	}
+	var elsewhere []refstore.Key
+	for _, ref := range refs {
+		if key := refKey(u.From.Key.Repo, ref); key.Slot() == u.From.Key.Slot() {
+			txn.Steps = append(txn.Steps, refstore.Step{Key: key})
+		} else {
+			elsewhere = append(elsewhere, key)
+		}
+	}
+	if len(elsewhere) == 0 {
+		return nil
+	}
+	records, errs := db.read(ctx, append(elsewhere, u.From.Key)...)
+	if err := cmp.Or(errs...); err != nil {
+		return err
+	}
+	if records[len(elsewhere)].Exists() {
+		return ErrMoved // It is no creation after all.
+	}
+	return refuseNamesakes(u.From.Key, records)
+}
+
+// refuseNamesakes returns a *NamesakeError if some records show any ref but one.
+func refuseNamesakes(own refstore.Key, records []*Record) error {
+	for _, r := range records {
+		if r.Key.Kind == refstore.KindRef && r.Key != own && r.Exists() {
+			return &NamesakeError{With: r.Key.Name}
+		}
+	}
+	return nil
+}
