@@ -133,7 +133,7 @@ func (f *Fetcher) findAbsent(ctx context.Context, repo *cluster.Repo, ids []obje
 	defer panics.Catch(nil)
 	session := &session{Request: Request{Repo: repo}, fetcher: f, reader: f.store.NewReader(repo), usage: &usage{}}
 	s := session.newSearch(ids, func(want) (bool, error) { return true, nil })
-	s.content, s.releasePermit = true, func() {}
+	s.content, s.shared, s.releasePermit = true, true, func() {}
 	exhaustiveSearches.Inc()
 	var at cursor
 	err := s.reader.Replan(maxSearchRestarts, func() error {

@@ -34,7 +34,8 @@ const (
 	freeLines = 128
 )
 
-// maxFilteredIDs is the number of missing ids past which a line is cheaper to read than to rule out.
+// maxFilteredIDs is the number of missing ids past which a line is cheaper to read than to rule out. It does not bind
+// a shared search, whose ids have a bound of their own.
 var maxFilteredIDs = limit.Of(256, 2)
 
 // maxScannedKeys is how many refs and pins one request scans (I7).
@@ -311,7 +312,7 @@ func (s *search) onFiltered(ctx context.Context, record *refdb.Record) error {
 
 // ruledOut reports whether a line filter shows that its tip reaches nothing that is missing.
 func (s *search) ruledOut(o *objectdb.LineFilter) bool {
-	if o == nil || len(s.missing) > maxFilteredIDs {
+	if o == nil || len(s.missing) > maxFilteredIDs && !s.shared {
 		return false
 	}
 	unsearched := func(base line.Mark) bool { return s.searched[base.Line] < base.Position }

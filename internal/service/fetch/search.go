@@ -36,6 +36,8 @@ type search struct {
 	content bool
 	// optional says that the request can do without what is not found.
 	optional bool
+	// shared says that it is a shared search (absent.go).
+	shared bool
 	// failure is the last error that left part of a step undone.
 	failure error
 	// searched holds how much of each line has been tried.

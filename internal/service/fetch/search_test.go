@@ -267,6 +267,39 @@ func TestASharedSearchRunsToItsEndHoweverSlowItIs(t *testing.T) {
 	})
 }
 
+func TestAFullSharedSearchReadsNoLineThatHasAFilter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const branches, requests = 100, 131
+		w := newWorld(t, 0)
+		base := w.edit(trunk, "README", 0)
+		for i := range branches {
+			w.commit(fmt.Sprint(agents, i), pushtest.Files{"file": fmt.Sprint(i)}, base)
+		}
+		w.fetcher = fetch.New(w.Gateway(stalledLists{w.Refs}, w.Packs).Store, fetch.Config{})
+		ask := func(wants ...object.ID) {
+			request := w.request(&protocol.FetchRequest{Wants: wants, Done: true})
+			request.Listed = nil
+			if _, err := w.fetcher.ServeV2(t.Context(), io.Discard, request); !strings.Contains(fmt.Sprint(err), "not our ref") {
+				t.Errorf("the client was told: %v", err)
+			}
+		}
+		ask(object.ID{1})
+		// The first searches alone, and the second has a shared search to itself. The last takes the next past its bound.
+		var all sync.WaitGroup
+		for i := range requests {
+			wants := []object.ID{{2, byte(i)}, {3, byte(i)}}
+			all.Go(func() { ask(wants[:min(max(i-1, 1), 2)]...) })
+			synctest.Wait()
+		}
+		before := w.Refs.Counts().Keys
+		all.Wait()
+		if keys := w.Refs.Counts().Keys - before; keys >= branches {
+			t.Errorf("the searches read %d records", keys)
+		}
+		time.Sleep(time.Hour) // The shared search has its rest.
+	})
+}
+
 // stalledLists takes a minute over each listing.
 type stalledLists struct{ refstore.Store }
 
