@@ -371,3 +371,26 @@ func TestWhatIsBorrowedAsItIsHiddenIsKeptAndShownAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestMoreSharedLinesThanOneRoundTakesOnAreHiddenInTwoGracePeriods(t *testing.T) {
+	const branches = 40
+	defer func(usual int) { maxFindings = usual }(maxFindings)
+	maxFindings = branches / 5
+	inWorldWithReaders(t, func(t *testing.T, w *world) {
+		tips := map[string]object.ID{}
+		for i := range branches {
+			ref := fmt.Sprint("refs/heads/topic-", i)
+			tips[ref] = w.grow(ref, 1)
+			w.share(ref)
+		}
+		for ref := range tips {
+			w.remove(ref)
+		}
+		time.Sleep(2 * grace)
+		for ref, tip := range tips {
+			if err := w.fetch(t.Context(), io.Discard, protocol.FetchRequest{Wants: []object.ID{tip}}); err == nil {
+				t.Errorf("after two grace periods, a fetch is given %s", ref)
+			}
+		}
+	})
+}

@@ -29,6 +29,8 @@ type retirement struct {
 	// marked were seen to be retiring before epoch began.
 	marked []*refdb.Record
 	epoch  cluster.Epoch
+	// hidden is how many lines the last round began to hide.
+	hidden int
 	// copiedIn and copiedAt say when the markers were last copied to the index.
 	copiedIn cluster.Epoch
 	copiedAt time.Time
@@ -68,6 +70,9 @@ func (t *retirement) round(ctx context.Context) (time.Duration, error) {
 		t.copyMarkers(ctx, u)
 	}
 	err = errors.Join(t.rebuildStranded(ctx, u), t.markUnused(ctx, u))
+	if t.hidden > maxFindings/2 {
+		return 0, err
+	}
 	return rest - time.Since(scanned), err
 }
 
@@ -230,7 +235,7 @@ func (t *retirement) copyMarkers(ctx context.Context, u *uses) {
 func (t *retirement) mark(ctx context.Context, u *uses) (marked []*refdb.Record) {
 	var unused findings[*refdb.Record]
 	before := t.unused
-	t.unused = map[refstore.Key]bool{}
+	t.unused, t.hidden = map[refstore.Key]bool{}, 0
 	for _, r := range u.idle {
 		if r.Kind != refdb.DirMarker {
 			if _, due := u.keeps(r); due {
@@ -248,17 +253,24 @@ func (t *retirement) mark(ctx context.Context, u *uses) (marked []*refdb.Record)
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		var err error
+		wasShown := r.Line != nil && !r.Retiring
 		if r.Kind == refdb.DirMarker {
 			r, err = t.ObjectDB.RefDB.MarkRetiring(ctx, r)
 		} else {
 			r, err = t.hide(ctx, r, u.lineUses)
 		}
-		if err == nil && (r.Line == nil || r.Line.Shared()) { // a private line needs no fence
-			mu.Lock()
-			defer mu.Unlock()
+		if err != nil {
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if wasShown {
+			t.hidden++
+		}
+		if r.Line == nil || r.Line.Shared() { // a private line needs no fence
 			marked = append(marked, r)
 		}
-		return err
+		return nil
 	})
 	return marked
 }
