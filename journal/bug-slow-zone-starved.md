@@ -8,7 +8,9 @@ that could make the pack durable, and a write stops after nine tries.
 
 **Fix.** While a pack is in too few zones, a node that would add one comes before all that would not, unless it is down
 or full. A fallback replica is chosen by the zones that have confirmed, so one silent node does not stand for its zone.
+A write still spent all its tries on a large zone that had just failed, so a slow node now comes before a zone that has failed two.
 
 **Cost.** None.
 
-**Test.** `TestAPackAndItsRepairReachASecondZoneWhoseNodesAreAllSlow` in `internal/store/packstore/nodes`.
+**Test.** `TestAPackAndItsRepairReachASecondZoneWhoseNodesAreAllSlow` and `TestAPackReachesASlowZoneThoughALargeOneHasJustFailed` in
+`internal/store/packstore/nodes`.

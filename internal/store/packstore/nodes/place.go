@@ -80,21 +80,20 @@ func (l *layout) durable(confirmed []cluster.Node) bool {
 // the holders. Among equals this node comes first, and then any other.
 //
 // Sure are the holders that are counted on. While they are in too few zones, a node that would add one comes before
-// all that would not, even if it is slow: no number of those could make the pack durable.
+// all that would not, even if it is slow: no number of those could make the pack durable. A slow
+// node also comes before a zone in which two tries have brought nothing, since all of that zone may have just failed.
 func (c *Client) next(l *layout, taken, holders, sure []cluster.Node) (best cluster.Node, ok bool) {
-	const unwell, useless = 1 << 10, 1 << 11
+	const unwell, doubtful, useless = 1 << 10, 1 << 11, 1 << 12
 	bestCost, narrow := math.MaxInt, cluster.CountZones(sure) < l.minZones
 	consider := func(n cluster.Node) {
 		if bestCost == 0 || slices.ContainsFunc(taken, func(m cluster.Node) bool { return m.ID == n.ID }) {
 			return
 		}
-		cost := 0
-		for _, h := range holders {
-			if h.Zone == n.Zone {
-				cost++
-			}
+		cost := countIn(n.Zone, holders)
+		if countIn(n.Zone, taken)-countIn(n.Zone, sure) >= 2 {
+			cost += doubtful
 		}
-		if narrow && slices.ContainsFunc(sure, func(m cluster.Node) bool { return m.Zone == n.Zone }) {
+		if narrow && countIn(n.Zone, sure) > 0 {
 			cost += useless
 		}
 		if cost < bestCost && !c.willing(n) {
@@ -118,6 +117,15 @@ func (c *Client) next(l *layout, taken, holders, sure []cluster.Node) (best clus
 		consider(n)
 	}
 	return best, ok
+}
+
+func countIn(zone string, nodes []cluster.Node) (count int) {
+	for _, n := range nodes {
+		if n.Zone == zone {
+			count++
+		}
+	}
+	return count
 }
 
 // willing reports whether a node is a good choice for a copy.

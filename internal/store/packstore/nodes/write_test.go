@@ -321,3 +321,21 @@ func TestAPackAndItsRepairReachASecondZoneWhoseNodesAreAllSlow(t *testing.T) {
 		})
 	}
 }
+
+func TestAPackReachesASlowZoneThoughALargeOneHasJustFailed(t *testing.T) {
+	c := start(t, "a"+strings.Repeat("b", 10)+"cc", 3)
+	slow := c.Nodes[0]
+	go slow.Server.TimeDisk(func() { <-t.Context().Done() })
+	rpctest.Eventually(t, "the lone node is judged slow", func() bool {
+		for _, n := range c.Nodes {
+			c.Calls.Probe(n.Addr)
+		}
+		return c.Calls.Slow(slow.Addr)
+	})
+	for _, n := range c.Nodes[1:11] {
+		n.Freeze()
+	}
+	if at := storetest.Put(t, c.Packs, storetest.Random(small)); !slices.Contains(at.Nodes, slow.ID) {
+		t.Errorf("the pack is on %v", at.Nodes)
+	}
+}
