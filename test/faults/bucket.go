@@ -56,7 +56,7 @@ func lies() (all []fault) {
 	for _, lie := range []lyingbucket.Fault{
 		lyingbucket.Drop, lyingbucket.Flip, lyingbucket.Cut, lyingbucket.Hang, lyingbucket.Slow, lyingbucket.Refuse,
 	} {
-		all = append(all, fault{"bucket-" + string(lie), func(r *run) error { return r.lie(lie) }, lyingBucket})
+		all = append(all, fault{name: "bucket-" + string(lie), play: func(r *run) error { return r.lie(lie) }, needs: lyingBucket})
 	}
 	return all
 }

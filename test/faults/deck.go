@@ -11,6 +11,8 @@ type fault struct {
 	play func(*run) error
 	// needs says which runs can play it. If it is nil, all can.
 	needs func(Config) bool
+	// loses says that it may undo what was acknowledged, which no story allows for.
+	loses bool
 }
 
 func ownDisks(c Config) bool       { return c.Cluster.Disks }
@@ -24,7 +26,7 @@ func (c Config) has(needs func(Config) bool) bool { return needs == nil || needs
 // faults lists every fault: each harm to a minority alone, two harms together, and the scenarios.
 func faults() (all []fault) {
 	for _, h := range slices.Concat(networkHarms, machineHarms, slips) {
-		all = append(all, fault{h.name, func(r *run) error { return r.harmMinority(h) }, h.needs})
+		all = append(all, h.alone())
 	}
 	return append(slices.Concat(all, bucketFaults, lies()),
 		fault{name: "combined", play: (*run).combine},
@@ -49,8 +51,12 @@ func faults() (all []fault) {
 	)
 }
 
-// byNameOnly are the faults that need a cluster of their own, and so are in no deck unless they are named.
-var byNameOnly = []fault{{name: "outages", play: (*run).outages}}
+func (h harm) alone() fault {
+	return fault{name: h.name, play: func(r *run) error { return r.harmMinority(h) }, needs: h.needs}
+}
+
+// byNameOnly are the faults that need a cluster of their own, or take long, and so are in no deck unless they are named.
+var byNameOnly = slices.Concat([]fault{{name: "outages", play: (*run).outages}}, disasters, wear)
 
 // Names lists the faults that Config.Faults may name.
 func Names() (names []string) {

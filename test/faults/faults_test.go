@@ -45,6 +45,7 @@ func TestEveryFault(t *testing.T) {
 			t.Error("no configuration has that name")
 		}
 	}()
+	disasters := []string{"recover", "recover-behind", "recover-wiped", "recover-majority", "mend"}
 	for _, c := range []struct {
 		name            string
 		nodes, replicas int
@@ -54,6 +55,8 @@ func TestEveryFault(t *testing.T) {
 		logRate      float64
 		only         []string
 		replaceAfter time.Duration
+		// light is for those that look for losses rather than delays. They have a quarter of the load, and thrice the time.
+		light bool
 	}{
 		{name: "three", nodes: 3, replicas: 3},
 		{name: "usual-limits", nodes: 3, replicas: 3, usualLimits: true},
@@ -67,6 +70,11 @@ func TestEveryFault(t *testing.T) {
 		}},
 		{name: "one-zone", nodes: 3, replicas: 3, oneZone: true, only: []string{"wrong-zone", "wipe-in-turn"}},
 		{name: "outages", nodes: 9, replicas: 3, only: []string{"outages"}, replaceAfter: time.Hour},
+		{name: "disasters", nodes: 3, replicas: 3, only: disasters, replaceAfter: time.Hour, light: true},
+		{name: "disasters-six", nodes: 6, replicas: 3, only: disasters, replaceAfter: time.Hour, light: true},
+		{name: "wear", nodes: 6, replicas: 3, light: true, only: []string{
+			"flipped-rows", "flipped-rows", "flipped-rows", "short-packs", "short-packs", "flap", "wipe-beside-slow",
+		}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			played = true
@@ -77,6 +85,10 @@ func TestEveryFault(t *testing.T) {
 				Seed: seed, Grace: 2 * time.Second, Timeout: 30 * time.Second,
 			}
 			config.Load.LogRate = cmp.Or(c.logRate, config.Load.LogRate)
+			if c.light {
+				config.Load.Rate, config.Load.TrunkRate, config.Load.LogRate, config.Load.Stock = 40, 4, 2, 2
+				config.Timeout = 90 * time.Second
+			}
 			if !c.usualLimits {
 				config.Cluster.Env = []string{faults.TinyLimits}
 			}

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -69,7 +70,8 @@ type run struct {
 	// load works on repo, and rewriter on rewrittenRepo.
 	load, rewriter *workload.Load
 	stories        workload.Stories
-	played         int // how many faults are over
+	idle           []*workload.Load // repositories that faults have made
+	played         int              // how many faults are over
 	log            *record.Writer
 	// excused nodes have a disk so bad that they may stop.
 	excused map[*rig.Node]bool
@@ -133,7 +135,9 @@ func (r *run) play(deck []fault) error {
 	var loads sync.WaitGroup
 	loads.Go(func() { r.load.Run(loading) })
 	loads.Go(func() { r.rewriter.Run(loading) })
-	loads.Go(func() { r.stories.Run(loading) })
+	if !slices.ContainsFunc(deck, func(f fault) bool { return f.loses }) {
+		loads.Go(func() { r.stories.Run(loading) })
+	}
 	err := r.deal(deck)
 	stop()
 	if err != nil { // whatever went wrong, see what survived it

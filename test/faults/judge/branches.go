@@ -80,6 +80,12 @@ func (j *judge) families() map[string]*family {
 			f.ops, refs[op.Ref] = append(f.ops, op), true
 		}
 	}
+	for _, l := range j.losses {
+		for _, op := range l.steps() {
+			f := join(op.Ref)
+			f.ops = append(f.ops, op)
+		}
+	}
 	sorted := slices.Sorted(maps.Keys(refs))
 	for _, op := range j.Ops {
 		if op.Kind != record.List || op.Outcome != record.OK {

@@ -15,6 +15,7 @@ type judge struct {
 	commits map[object.ID]*record.Commit
 	// generations puts every commit above its parents.
 	generations map[object.ID]int
+	losses      []*loss
 	found       []*record.Violation
 }
 
@@ -28,7 +29,10 @@ func Violations(r *record.Record) []*record.Violation {
 	for _, c := range r.Commits {
 		j.number(c.ID)
 	}
+	j.losses = lossesOf(r)
+	j.Record = j.withoutLostLogs()
 	j.checkBranches()
+	j.checkSevered()
 	j.checkTrunk()
 	j.checkRefused()
 	j.checkLogs()

@@ -16,7 +16,8 @@ import (
 //	KIND REF OLD NEW OUTCOME
 //
 // A commit is a word whose parent is that word less its last letter, and whose change is that letter.
-// "a+b" is a merge of a and b. "-" is no commit. The last read of main is the final one.
+// "a+b" is a merge of a and b. "-" is no commit. The last read of main is the final one. The words kept, stuck,
+// accepted and served mark the moments of a record.Loss, and "give-up" is a push that gives a ref up.
 var histories = []struct{ name, want, ops string }{
 	{"pushes and reads in order", "", `
 		push x - a ok; read x - a ok; push x a ab ok; push x a ac stale; push x ab - ok; read x - - ok`},
@@ -50,6 +51,26 @@ var histories = []struct{ name, want, ops string }{
 	{"a change lands twice", "once", `land main ta - unknown; land main tb tab ok; read main - taba ok`},
 	{"a refused change lands", "invisible", `land main tb - refused; read main - tb ok`},
 	{"trunk goes back", "linearizable", `land main ta ta ok; read main - t ok; read main - ta ok`},
+	{"a recovery undoes the last pushes", "", `
+		push x - a ok; kept; push x a ab ok; push x ab abc ok; stuck; accepted; served; read x - ab ok`},
+	{"a recovery undoes nothing", "", `kept; push x - a ok; stuck; accepted; served; read x - a ok`},
+	{"a recovery undoes what its survivor had", "linearizable", `
+		push x - a ok; kept; push x a ab ok; stuck; accepted; served; read x - - ok`},
+	{"a recovery undoes a push to another shard", "linearizable", `
+		kept; push x - a ok; stuck; read x - a ok; accepted; served; read x - - ok`},
+	{"a recovery undoes a later push", "linearizable", `
+		kept; push x - a ok; stuck; accepted; push x - b ok; served; read x - - ok`},
+	{"what a recovery undid comes back", "linearizable", `
+		kept; push x - a ok; stuck; accepted; read x - - ok; served; read x - a ok`},
+	{"a recovery leaves two names that clash", "", `
+		push x - a ok; kept; push x a - ok; push x/y - b ok; stuck; accepted; served; push x a - ok; read x/y - b ok`},
+	{"names clash after a recovery", "linearizable", `kept; push x/y - b ok; stuck; accepted; served; push x - a ok; read x/y - b ok`},
+	{"a recovery undoes a landing", "", `kept; land main ta ta ok; stuck; accepted; served; land main tb tb ok; read main - tb ok`},
+	{"a recovery undoes a landing that its survivor had", "saved", `
+		land main ta ta ok; kept; land main tb tab ok; stuck; accepted; served; read main - t ok`},
+	{"a ref that a recovery broke is given up", "", `kept; push x - a ok; stuck; accepted; served; give-up x a - ok`},
+	{"a later push is given up", "saved", `kept; stuck; accepted; served; push x - a ok; give-up x a - ok`},
+	{"a ref is given up for a lost pack", "mended", `push x - a ok; kept; give-up x a - ok`},
 }
 
 func TestHistories(t *testing.T) {
@@ -128,6 +149,15 @@ func id(word string) (id object.ID) {
 	return id
 }
 
+func mark(r *record.Record, moment string, now time.Duration) {
+	if len(r.Faults) == 0 {
+		r.Faults = []*record.Fault{{Start: now, Loss: &record.Loss{}}}
+	}
+	f := r.Faults[0]
+	f.End = now
+	*map[string]*time.Duration{"kept": &f.Loss.Kept, "stuck": &f.Loss.Stuck, "accepted": &f.Loss.Accepted, "served": &f.Loss.Served}[moment] = now
+}
+
 func parse(history string) *record.Record {
 	r := &record.Record{}
 	var now time.Duration
@@ -138,9 +168,16 @@ func parse(history string) *record.Record {
 			now += 2
 		}
 		f := strings.Fields(line)
+		if len(f) == 1 {
+			mark(r, f[0], now)
+			continue
+		}
 		op := &record.Op{
 			Kind: record.Kind(f[0]), Ref: "refs/heads/test/group/" + f[1], Old: id(f[2]), New: id(f[3]),
 			Outcome: record.Outcome(f[4]), Node: "n1", Start: now, End: now + 1, Final: f[0] == "list",
+		}
+		if f[0] == "give-up" {
+			op.Kind, op.Severed = record.Push, true
 		}
 		if f[1] == "main" {
 			op.Ref = record.Trunk

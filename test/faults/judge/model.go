@@ -11,13 +11,19 @@ import (
 	"coppice.dev/coppice/test/faults/record"
 )
 
-// tips is where the refs of a family are.
-type tips [maxFamilyRefs]object.ID
+// tips is where the refs of a family are, and then where each is on the disk that a recovery will start from.
+type tips [2 * maxFamilyRefs]object.ID
 
 // apply is the specification: it says whether op can happen with the refs at t, and where that leaves them.
 func (j *judge) apply(f *family, t tips, op *record.Op) (bool, tips) {
 	i := slices.Index(f.refs, op.Ref)
 	switch {
+	case op.Kind == keep:
+		t[maxFamilyRefs+i] = t[i]
+		return true, t
+	case op.Kind == undo:
+		t[i], t[maxFamilyRefs+i] = t[maxFamilyRefs+i], object.ID{}
+		return true, t
 	case op.Kind != record.Push:
 		return t[i] == op.New, t
 	case op.Outcome == record.Stale:
@@ -29,7 +35,7 @@ func (j *judge) apply(f *family, t tips, op *record.Op) (bool, tips) {
 	}
 	for k, other := range f.refs {
 		clash := strings.HasPrefix(other, op.Ref+"/") || strings.HasPrefix(op.Ref, other+"/")
-		if clash && !t[k].IsZero() {
+		if clash && !t[k].IsZero() && t[i].IsZero() { // only an undo can have left both
 			return false, t
 		}
 	}
@@ -41,6 +47,10 @@ func (j *judge) apply(f *family, t tips, op *record.Op) (bool, tips) {
 // sends no old id, and may then only extend it. Tags have no such exception.
 func (j *judge) fastForwardsUnseen(op *record.Op, tip object.ID) bool {
 	return op.Old.IsZero() && !op.CreateOnly && !strings.HasPrefix(op.Ref, "refs/tags/") && j.reaches(op.New, tip)
+}
+
+func changesNothing(op *record.Op) bool {
+	return op.Kind != keep && op.Kind != undo && (op.Kind != record.Push || op.Outcome == record.Stale)
 }
 
 // An outage makes hundreds of operations overlap, and a plain search would try every subset of them.
@@ -75,7 +85,7 @@ func (j *judge) model(f *family) (porcupine.Model, []porcupine.Operation) {
 		}
 		s := &state{tips: t, placed: placed, next: -1, over: horizon == math.MaxInt64}
 		for i, op := range f.ops {
-			if !placed[i] && history[i].Call <= horizon && (op.Kind != record.Push || op.Outcome == record.Stale) {
+			if !placed[i] && history[i].Call <= horizon && changesNothing(op) {
 				if ok, _ := j.apply(f, t, op); ok {
 					s.next = i
 					break

@@ -49,6 +49,7 @@ func (j *judge) checkTrunk() {
 			}
 		}
 		switch {
+		case j.mayBeUndone(op):
 		case op.Outcome == record.Stale && t.positions[op.Old] == len(t.positions)-1:
 			j.report("linearizable", "trunk never moved on, and yet %v", op)
 		case op.Outcome != record.OK:

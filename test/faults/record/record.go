@@ -66,6 +66,8 @@ type Op struct {
 	Repeat     bool `json:",omitzero"`
 	Stock      bool `json:",omitzero"`
 	SSH        bool `json:",omitzero"`
+	// Severed marks an operator's deletion of a ref that, by `coppice fsck`, needs what a recovery has undone.
+	Severed bool `json:",omitzero"`
 	// Final marks the reads that were made after the last write.
 	Final bool `json:",omitzero"`
 }
@@ -110,6 +112,15 @@ type Fault struct {
 	CutOff bool `json:",omitzero"`
 	// Gentle says that no push to a ready node was allowed to fail.
 	Gentle bool `json:",omitzero"`
+	// Loss is set if more was destroyed than Coppice promises to survive. Some of the ref log may then be gone.
+	Loss *Loss `json:",omitzero"`
+}
+
+// Loss bounds what `coppice recover` may undo. It is zero if only packs were lost, so that no ref may move.
+type Loss struct {
+	// The survivors had every update from before Kept. Their shards had no majority from Stuck on. The operator
+	// gave the command at Accepted, and by Served every shard had answered again.
+	Kept, Stuck, Accepted, Served time.Duration
 }
 
 // Spares reports whether an operation began during the fault, at a node that was not its victim.

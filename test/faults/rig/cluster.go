@@ -182,7 +182,8 @@ func (c *Cluster) Coppice(ctx context.Context, through *Node, args ...string) (s
 	}
 	out, err := cmd.Output()
 	if err != nil {
-		err = fmt.Errorf("coppice %s: %w\n%.1500s%.500s", strings.Join(args, " "), err, out, stderr.String())
+		words := stderr.String() // its last lines say why it failed
+		err = fmt.Errorf("coppice %s: %w\n%.1500s%s", strings.Join(args, " "), err, out, words[max(0, len(words)-3000):])
 	}
 	return strings.TrimSpace(string(out)), err
 }

@@ -3,11 +3,13 @@ package rig
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"time"
 
@@ -159,4 +161,45 @@ func (d *Disk) FlipBits(random *rand.Rand) (damaged []string) {
 		return nil
 	})
 	return damaged
+}
+
+// FlipRows flips a bit near some of the places where the databases of the node's members have any of the words.
+func (d *Disk) FlipRows(random *rand.Rand, words ...string) {
+	const flipsPerWord, bytesBefore, bytesAround = 4, 48, 160
+	paths, _ := filepath.Glob(filepath.Join(d.Dir(), "groups", "*", "member", "snap", "db")) // the pattern is sound
+	for _, path := range paths {
+		file, err := os.OpenFile(path, os.O_RDWR, 0)
+		if err != nil {
+			continue // the node is running, so the file may be gone
+		}
+		data, _ := io.ReadAll(file)
+		for _, word := range words {
+			places := regexp.MustCompile(regexp.QuoteMeta(word)).FindAllIndex(data, -1)
+			for range min(len(places), flipsPerWord) {
+				at, b := int64(places[random.IntN(len(places))][0]-bytesBefore+random.IntN(bytesAround)), []byte{0}
+				if _, err := file.ReadAt(b, at); err == nil {
+					_, _ = file.WriteAt([]byte{b[0] ^ 1<<random.IntN(8)}, at) // there will be more
+				}
+			}
+		}
+		file.Close()
+	}
+}
+
+// ShortenPacks deletes a third of the pack files of a node that is down, and cuts a third short.
+func (d *Disk) ShortenPacks(random *rand.Rand) (err error) {
+	segments, _ := filepath.Glob(filepath.Join(d.Dir(), "packs", "segments", "*")) // the patterns are sound
+	files, _ := filepath.Glob(filepath.Join(d.Dir(), "packs", "files", "*", "*"))
+	for _, path := range append(segments, files...) {
+		info, statErr := os.Stat(path)
+		switch draw := random.IntN(3); {
+		case statErr != nil:
+			return statErr
+		case draw == 0:
+			err = errors.Join(err, os.Remove(path))
+		case draw == 1:
+			err = errors.Join(err, os.Truncate(path, random.Int64N(1+info.Size())))
+		}
+	}
+	return err
 }

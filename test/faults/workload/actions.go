@@ -194,6 +194,10 @@ func (l *Load) trunkChange(base *commit) *commit {
 
 // advanceTrunk lands a change from a stale clone, or pushes to trunk directly. Then it fetches trunk.
 func (c client) advanceTrunk(ctx context.Context) {
+	if !c.landing.TryRLock() {
+		return
+	}
+	defer c.landing.RUnlock()
 	w := write{ref: queue, base: c.trunk.Load().back(rand.N(20)), mishap: drawMishap()}
 	if _, err := c.advertised(ctx, record.Trunk); err != nil {
 		c.end(c.begin(record.Land, record.Trunk), err)

@@ -3,6 +3,7 @@ package workload
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -104,6 +105,33 @@ func (bs *branches) any() *family {
 		return bs.found(false)
 	}
 	return oneOf(bs.all)
+}
+
+// recent returns the names that are in use, and the last to be dealt out.
+func (bs *branches) recent(families int) (refs []string) {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	for _, f := range slices.Concat(bs.active, bs.all[max(0, len(bs.all)-families):]) {
+		if f == nil {
+			continue
+		}
+		for _, b := range f.branches {
+			refs = append(refs, b.ref)
+		}
+	}
+	slices.Sort(refs)
+	return slices.Compact(refs)
+}
+
+// moveTo tells every branch where a listing showed it.
+func (bs *branches) moveTo(tip func(ref string) *commit) {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	for _, f := range bs.all {
+		for _, b := range f.branches {
+			b.tip.Store(tip(b.ref))
+		}
+	}
 }
 
 // refs returns every name that was dealt out, whether or not it exists.

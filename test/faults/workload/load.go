@@ -69,6 +69,8 @@ type Load struct {
 	changes        atomic.Int64
 	nodes          atomic.Pointer[[]*node]
 	watch          atomic.Pointer[progress]
+	landing        sync.RWMutex       // read-locked for each landing, so that HoldLandings can stop them
+	cloned         map[object.ID]bool // what Clone has written
 
 	mu      sync.Mutex
 	refused []object.ID // a sample

@@ -110,7 +110,8 @@ func (s stock) act(ctx context.Context) {
 	}
 	w := write{ref: b.ref, old: tip, base: tip}
 	switch {
-	case chance(0.15) && s.TrunkRate > 0 && !s.Rewrites:
+	case chance(0.15) && s.TrunkRate > 0 && !s.Rewrites && s.landing.TryRLock():
+		defer s.landing.RUnlock()
 		w = write{ref: queue, base: trunk, new: s.trunkChange(trunk)}
 	case tip == nil, !b.steady && chance(0.15):
 		w.base, w.new = trunk, s.work(trunk)

@@ -28,6 +28,7 @@ type write struct {
 	base, merged *commit
 	// forbidden says that a rule has been acknowledged that the write breaks.
 	forbidden bool
+	severed   bool // see record.Op
 
 	// These hold for a whole POST, and are taken from its first write.
 	option string
@@ -98,6 +99,7 @@ func (w write) op(c client) *record.Op {
 		op.Old = w.new.id
 	}
 	op.CreateOnly, op.Repeat, op.Tampered = w.option == createOnly, w.repeat, w.mishap != none
+	op.Severed = w.severed
 	return op
 }
 
