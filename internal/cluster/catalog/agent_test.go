@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -267,5 +268,37 @@ func TestWipedFormerFoundersDoNotFoundAgain(t *testing.T) {
 	each(nodes[:2], (*testNode).join)
 	if got := nodes[0].State().ID; got != id {
 		t.Errorf("it is in cluster %s, not %s", got, id)
+	}
+}
+
+// Otherwise a node that lacks more than fits in a message could never follow again.
+func TestANodeThatIsFarBehindIsAnsweredInParts(t *testing.T) {
+	nodes := startCluster(t, 4)
+	n, before := nodes[3], nodes[3].position()
+	n.stop()
+	const repos = 4
+	for i := range repos {
+		repo := cluster.NewRepo(fmt.Sprint("large-", i))
+		repo.Rules = []cluster.Rule{{Refs: cluster.Pattern(strings.Repeat("x", replyBytes*2/3))}}
+		grouptest.Await(t, "a change", func() bool {
+			_, err := nodes[0].propose(t.Context(), proposal{Rows: []row{{repoPrefix + repo.Name, encode(repo)}}})
+			return err == nil
+		})
+	}
+	for way, from := range map[string]head{"the log": before, "a whole copy": {}} {
+		behind := &follower{
+			client: nodes[0].cfg.Client, seeds: n.peers, replica: must(replicaOf(change{head: from})),
+			uncalled: func() bool { return false }, cache: cache{path: filepath.Join(t.TempDir(), "cache")},
+		}
+		defer behind.cache.close()
+		var first answer
+		must(0, behind.withLeader(t.Context(), func(leader string) (err error) {
+			first, err = behind.ask(t.Context(), leader, question{From: from})
+			return err
+		}))
+		must(0, behind.sync(t.Context()))
+		if size, got := len(encode(first)), len(behind.replica.State().Repos); size > 2*replyBytes || got != repos {
+			t.Errorf("by %s, the first answer has %d bytes, and all have %d repositories", way, size, got)
+		}
 	}
 }

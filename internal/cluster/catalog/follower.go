@@ -186,7 +186,7 @@ func (f *follower) fetch(ctx context.Context, leader string, wait bool) error {
 			return err
 		}
 		applied, err := f.apply(from, got.Change)
-		if applied || err != nil || !got.Change.Whole && f.replica.position().Revision >= got.Change.Revision {
+		if err != nil || !got.More && (applied || !got.Change.Whole && f.replica.position().Revision >= got.Change.Revision) {
 			return err
 		}
 	}

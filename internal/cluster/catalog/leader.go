@@ -37,7 +37,9 @@ type question struct {
 
 type answer struct {
 	Change change
-	Rest   *cursor `json:",omitempty"`
+	// Rest is set if the rows of a whole copy go on, and More if there are later changes.
+	Rest *cursor `json:",omitempty"`
+	More bool    `json:",omitempty"`
 }
 
 // leader serves the catalog, for as long as this node leads the catalog group.
@@ -92,14 +94,10 @@ func (l *leader) write(ctx context.Context, p proposal) (change, error) {
 			return change{}, err
 		}
 		// An earlier try may have been applied, and its reply lost.
-		recent, err := s.log(ctx, p.Base+1)
-		if err != nil {
-			return change{}, err
-		}
-		for _, made := range recent {
-			if made.Stamp == p.Stamp {
-				return made, nil
-			}
+		var made change
+		_, err = s.log(ctx, p.Base+1, func(c change) bool { made = c; return c.Stamp != p.Stamp })
+		if err != nil || made.Revision > 0 && made.Stamp == p.Stamp {
+			return made, err
 		}
 		// The write is conditional on the head, which a revocation would move.
 		if err := s.requireStanding(ctx, p.By); err != nil {
@@ -123,7 +121,7 @@ func (l *leader) follow(ctx context.Context, q question) (answer, error) {
 	questions.Inc()
 	if q.Rest != nil {
 		rows, rest, err := s.page(ctx, *q.Rest)
-		return answer{change{Rows: rows}, rest}, err
+		return answer{Change: change{Rows: rows}, Rest: rest}, err
 	}
 	if q.Wait {
 		deposed, news := member.Changed(), l.followers.hear(q.Addr, q.From.Revision, q.Uncalled)
@@ -141,8 +139,8 @@ func (l *leader) follow(ctx context.Context, q question) (answer, error) {
 		if s, _, err = l.store(ctx); err != nil {
 			return answer{}, err
 		}
-		if c, ok, err := s.since(ctx, q.From); ok || err != nil {
-			return answer{Change: c}, err
+		if next, ok, err := s.since(ctx, q.From); ok || err != nil {
+			return next, err
 		}
 	}
 	return freshAnswer(ctx, s, q.From)
@@ -154,9 +152,9 @@ func freshAnswer(ctx context.Context, s store, from head) (answer, error) {
 	if err != nil || at == from {
 		return answer{Change: change{head: at}}, err
 	}
-	if c, ok, err := s.since(ctx, from); ok || err != nil {
-		return answer{Change: c}, err
+	if next, ok, err := s.since(ctx, from); ok || err != nil {
+		return next, err
 	}
 	rows, rest, err := s.page(ctx, cursor{Version: version})
-	return answer{change{head: at, Whole: true, Rows: rows}, rest}, err
+	return answer{Change: change{head: at, Whole: true, Rows: rows}, Rest: rest}, err
 }

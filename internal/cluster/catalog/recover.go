@@ -272,10 +272,10 @@ func (c change) leap(recoveryEpoch uint64) (change, error) {
 func batches(rows []row) (all [][]row) {
 	first, size := 0, 0
 	for i, r := range rows {
-		size += len(r.Key) + len(r.Value)
+		size += r.size()
 		if i > first && (size > batchBytes || i-first == batchRows) {
 			all = append(all, rows[first:i])
-			first, size = i, len(r.Key)+len(r.Value)
+			first, size = i, r.size()
 		}
 	}
 	return append(all, rows[first:])

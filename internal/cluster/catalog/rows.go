@@ -30,6 +30,8 @@ type row struct {
 	Value json.RawMessage `json:",omitempty"`
 }
 
+func (r row) size() int { return len(r.Key) + len(r.Value) }
+
 // head identifies one moment of the catalog.
 type head struct {
 	Format   int

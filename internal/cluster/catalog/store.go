@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -23,6 +24,8 @@ const (
 	logChanges = 4096
 	// pageRows bounds the rows in one part of a whole copy.
 	pageRows = 4096
+	// replyBytes is the size of rows at which a reply takes no more (I7).
+	replyBytes = 1 << 20
 )
 
 func logKey(revision int64) []byte { return fmt.Appendf(nil, "log/%020d", max(revision, 0)) }
@@ -42,32 +45,54 @@ func (s store) head(ctx context.Context, fresh bool) (h head, version int64, err
 	return h, reply.Kvs[0].ModRevision, err
 }
 
-// log returns the changes from a revision on.
-func (s store) log(ctx context.Context, from int64) ([]change, error) {
-	reply, err := s.etcd.Range(ctx, &pb.RangeRequest{Key: logKey(from), RangeEnd: []byte(logEnd), Serializable: true})
-	if err != nil {
-		return nil, err
-	}
-	changes := make([]change, len(reply.Kvs))
-	for i, kv := range reply.Kvs {
-		if err := json.Unmarshal(kv.Value, &changes[i]); err != nil {
-			return nil, fmt.Errorf("decoding %s: %w", kv.Key, err)
+// scan visits the keys of a range as of one version, or of the latest, until visit returns false. It reports whether
+// it left any. It reads few keys at first, since their values may be large.
+func (s store) scan(ctx context.Context, from, end []byte, version int64, visit func(key, value []byte) bool) (more bool, _ error) {
+	for limit := int64(4); ; limit = min(2*limit, pageRows) {
+		reply, err := s.etcd.Range(ctx, &pb.RangeRequest{Key: from, RangeEnd: end, Revision: version, Limit: limit, Serializable: true})
+		if err != nil {
+			return false, err
 		}
+		for i, kv := range reply.Kvs {
+			if !visit(kv.Key, kv.Value) {
+				return reply.More || i+1 < len(reply.Kvs), nil
+			}
+		}
+		if !reply.More {
+			return false, nil
+		}
+		from, version = append(reply.Kvs[len(reply.Kvs)-1].Key, 0), cmp.Or(version, reply.Header.Revision)
 	}
-	return changes, nil
 }
 
-// since returns the changes after a head as one, or false if the log does not lead on from there.
-func (s store) since(ctx context.Context, from head) (change, bool, error) {
-	changes, err := s.log(ctx, from.Revision)
-	if err != nil || len(changes) == 0 || changes[0].head != from {
-		return change{}, false, err
-	}
-	merged := change{head: from}
-	for _, next := range changes[1:] {
-		merged.head, merged.Rows = next.head, append(merged.Rows, next.Rows...)
-	}
-	return merged, true, nil
+// log is scan for the changes from a revision on.
+func (s store) log(ctx context.Context, from int64, visit func(change) bool) (more bool, err error) {
+	var undecodable error
+	more, err = s.scan(ctx, logKey(from), []byte(logEnd), 0, func(key, value []byte) bool {
+		var c change
+		if err := json.Unmarshal(value, &c); err != nil {
+			undecodable = fmt.Errorf("decoding %s: %w", key, err)
+		}
+		return undecodable == nil && visit(c)
+	})
+	return more, cmp.Or(err, undecodable)
+}
+
+// since answers with the first changes after a head as one, or returns false if the log does not lead on from there.
+func (s store) since(ctx context.Context, from head) (next answer, leadsOn bool, err error) {
+	size := 0
+	next.More, err = s.log(ctx, from.Revision, func(c change) bool {
+		next.Change.head = c.head
+		if !leadsOn {
+			leadsOn = c.head == from
+			return leadsOn
+		}
+		for _, r := range c.Rows {
+			next.Change.Rows, size = append(next.Change.Rows, r), size+r.size()
+		}
+		return size < replyBytes
+	})
+	return next, leadsOn, err
 }
 
 // requireStanding fails with ErrRevoked if a credential is given, and its row is gone.
@@ -94,20 +119,15 @@ type cursor struct {
 }
 
 // page returns the rows after a cursor, and the cursor for the rest if there may be more.
-func (s store) page(ctx context.Context, at cursor) ([]row, *cursor, error) {
-	reply, err := s.etcd.Range(ctx, &pb.RangeRequest{
-		Key: []byte(rowPrefix + at.After + "\x00"), RangeEnd: []byte(rowsEnd),
-		Revision: at.Version, Limit: pageRows, Serializable: true,
+func (s store) page(ctx context.Context, at cursor) (rows []row, _ *cursor, _ error) {
+	size := 0
+	more, err := s.scan(ctx, []byte(rowPrefix+at.After+"\x00"), []byte(rowsEnd), at.Version, func(key, value []byte) bool {
+		r := row{strings.TrimPrefix(string(key), rowPrefix), value}
+		rows, size = append(rows, r), size+r.size()
+		return len(rows) < pageRows && size < replyBytes
 	})
-	if err != nil {
-		return nil, nil, err
-	}
-	rows := make([]row, len(reply.Kvs))
-	for i, kv := range reply.Kvs {
-		rows[i] = row{strings.TrimPrefix(string(kv.Key), rowPrefix), kv.Value}
-	}
-	if !reply.More {
-		return rows, nil, nil
+	if !more {
+		return rows, nil, err
 	}
 	return rows, &cursor{at.Version, rows[len(rows)-1].Key}, nil
 }
