@@ -5,9 +5,10 @@
 
 **Cause.** Only that file said which format a folder is in, and a node may lose it and go on.
 
-**Fix.** The catalog's format is raised too, so the node's cache of the catalog is a second witness. A folder that has
-lost both files is still opened.
+**Fix.** A folder gets an empty file that is named for its format, before any data. One that has data, but neither that mark nor
+an identity, is refused. At first the cache of the catalog was the second witness, but a folder could lack that too.
 
-**Cost.** The catalog is in format 2. So the older release now refuses a newer folder as well.
+**Cost.** The catalog is in format 2, so the older release refuses a newer folder as well. A folder that has lost both its identity
+and its mark is refused, and must be emptied.
 
 **Test.** `TestAnOlderFolderIsRefusedThoughItHasLostItsIdentity` in `internal/node/identity_test.go`.

@@ -52,11 +52,8 @@ func (n *node) checkFolder(context.Context) (err error) {
 		return badKey("dir", "%w", err)
 	}
 	format := n.identity.Format
-	if n.identity.Cluster == "" { // The folder is new, or has lost its identity.
-		format = folderFormat
-		if catalog.CachedInFirstFormat(n.path(catalogFile)) {
-			format = 0
-		}
+	if n.identity.Cluster == "" {
+		format = n.markedFormat()
 	}
 	if format != folderFormat {
 		return badKey("dir", "%s is in format %d, and has not been touched: this release reads only format %d, so run the "+
@@ -67,7 +64,26 @@ func (n *node) checkFolder(context.Context) (err error) {
 			"address for life, so set name and advertise to those, or give %s another folder",
 			n.cfg.Dir, own.Name, own.Addr, n.cfg.Name)
 	}
+	if !n.has(formatMark) {
+		return errors.Join(os.WriteFile(n.path(formatMark), nil, 0o600), syncPath(n.cfg.Dir))
+	}
 	return nil
+}
+
+// formatMark is an empty file that a folder gets before any data. It tells the format of one that has lost its identity.
+var formatMark = fmt.Sprint("format-", folderFormat)
+
+// markedFormat returns zero for a folder that has data, and lacks this release's mark.
+func (n *node) markedFormat() int {
+	if !n.has(formatMark) && slices.ContainsFunc([]string{catalogFile, "groups", "packs"}, n.has) {
+		return 0
+	}
+	return folderFormat
+}
+
+func (n *node) has(name string) bool {
+	_, err := os.Stat(n.path(name))
+	return err == nil
 }
 
 // checkAddress refuses to start a second copy of a running node, whose votes and copies of packs would count

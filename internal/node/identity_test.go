@@ -1,7 +1,6 @@
 package node
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -63,14 +62,18 @@ func TestAFolderInAnotherFormatIsRefused(t *testing.T) {
 }
 
 func TestAnOlderFolderIsRefusedThoughItHasLostItsIdentity(t *testing.T) {
-	for catalogFormat, refused := range map[int]bool{1: true, 2: false} {
-		n := &node{cfg: &Config{Dir: t.TempDir()}}
-		cache := identityLine(fmt.Appendf(nil, `{"Format":%d,"Revision":1,"Whole":true}`, catalogFormat)) // Their lines are alike.
-		if err := os.WriteFile(n.path(catalogFile), cache, 0o600); err != nil {
-			t.Fatal(err)
-		}
-		if err := n.checkFolder(t.Context()); refused != (err != nil) {
-			t.Errorf("with a catalog in format %d: %v", catalogFormat, err)
+	for _, data := range []string{catalogFile, "groups", "packs"} {
+		for _, older := range []bool{true, false} {
+			n := &node{cfg: &Config{Dir: t.TempDir()}}
+			if !older {
+				_ = n.checkFolder(t.Context()) // as at its first start
+			}
+			if err := os.WriteFile(n.path(data), nil, 0o600); err != nil {
+				t.Fatal(err)
+			}
+			if err := n.checkFolder(t.Context()); older != (err != nil) || older == n.has(formatMark) {
+				t.Errorf("with only %s, and older: %v, it says %v", data, older, err)
+			}
 		}
 	}
 }

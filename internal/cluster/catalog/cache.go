@@ -35,13 +35,6 @@ func Cached(path string) (*cluster.State, error) {
 	return m.State(), err
 }
 
-// CachedInFirstFormat reports whether the cache at path is from a release whose folders this one cannot read.
-func CachedInFirstFormat(path string) bool {
-	m := newReplica()
-	_ = (&cache{path: path}).load(m) // Cached reports the error.
-	return m.position().Format == 1
-}
-
 func (c *cache) load(m *replica) error {
 	text, err := os.ReadFile(c.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
