@@ -19,7 +19,7 @@ import (
 // and swap the record if no writer has taken the mark off.
 
 // SealTTL is how long anyone goes by what they learned from a seal. No promise rests on it: it only
-// bounds the confusion after a recovery that lost writes.
+// bounds the confusion of a node that has not heard of a recovery which lost writes.
 const SealTTL = 10 * time.Second
 
 // sealKey shares a slot with the usual trunk, which the same fetches read.

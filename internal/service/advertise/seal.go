@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/limit"
@@ -23,9 +24,11 @@ type sealedTags struct {
 	// version is that of the latest seal that was read, and since is when it was first.
 	version refstore.Version
 	since   time.Time
-	// listing, if not nil, was refreshed under that seal, at the time copied. Only its tags are current.
+	// listing, if not nil, was refreshed under that seal, at the time copied, and in the epoch seen or a later one. Only
+	// its tags are current, and only until a recovery, which may bring back a seal that has been broken.
 	listing *listing
 	copied  time.Time
+	seen    cluster.Epoch
 }
 
 // refreshTags is refresh for a request that needs only the tags and trunk. While the tags are sealed it asks
@@ -76,7 +79,7 @@ func (v *Views) underSeal(s *repoState, seal *refdb.Record) *listing {
 	case seal.Kind == refdb.Unsealed && time.Since(t.since) > sealAfter:
 		t.since = time.Now()
 		go v.seal(seal)
-	case time.Since(t.copied) < refdb.SealTTL:
+	case time.Since(t.copied) < refdb.SealTTL && t.seen >= v.refDB.Recovered():
 		return t.listing
 	}
 	return nil
@@ -87,7 +90,7 @@ func (t *sealedTags) keep(seal *refdb.Record, l *listing) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if seal.Kind != refdb.Unsealed && seal.Version == t.version {
-		t.listing, t.copied = l, time.Now()
+		t.listing, t.copied, t.seen = l, time.Now(), seal.Seen
 	}
 }
 

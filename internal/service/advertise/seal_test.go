@@ -132,3 +132,20 @@ func TestNoSealHidesATagFromAWriterThatWasPaused(t *testing.T) {
 		reading.Wait()
 	})
 }
+
+// The tag is on another shard than the seal, and outlives the recovery.
+func TestNoTagIsHiddenByASealWhoseBreakingARecoveryHasUndone(t *testing.T) {
+	inWorld(t, 0, func(w *world) {
+		v := w.gateway()
+		w.listedTags(v)
+		seal, _, err := w.Store.RefDB.ReadSeal(w.t.Context(), w.Repo)
+		if err != nil || seal.Kind != refdb.Absent {
+			w.t.Fatal(seal, err)
+		}
+		w.create("refs/tags/v1")
+		w.Recover(refstore.Entry{Key: seal.Key})
+		if got := w.listedTags(v); !slices.Contains(got, "refs/tags/v1") {
+			t.Errorf("the tags are %v", got)
+		}
+	})
+}
