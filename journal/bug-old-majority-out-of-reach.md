@@ -21,7 +21,7 @@ outlast a snapshot of the device, and does nothing for the first row. Only a wit
 operator at every such start, which breaks those promises, or a service that Coppice does not have.
 
 **Fix.** What can be done [is done](bug-old-majority-resumes.md): the present members keep calling, [with or without a
-leader](bug-waiting-members-unheard.md), the old ones wait a moment for that, and after a recovery they stop when the two meet.
+leader](bug-waiting-members-unheard.md), the old ones wait a moment for that, and after a recovery they [stop when the two meet](bug-survivor-joins-the-old-group.md).
 Whichever history gives way is [set aside, and not deleted](bug-forgetful-group-deletes-a-disk.md).
 
 **Cost.** None.

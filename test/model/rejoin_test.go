@@ -336,7 +336,7 @@ func (d *design) survey(w *world, heard memberSet) survey {
 		m := &w.members[j]
 		outgrown := m.term>>electionBits < epoch ||
 			m.stopped && m.log.length < m.noted ||
-			d.votersOf(m).count() == 1 && m.log.length < latest.applied
+			d.votersOf(m) == 1<<j && m.log.length < latest.applied
 		if (s.voters & heard).has(j) && !m.empty && !outgrown {
 			s.withLogs |= 1 << j
 		}

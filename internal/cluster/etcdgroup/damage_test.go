@@ -546,3 +546,37 @@ func TestADatabaseIsSoundWhereverACompactionIsCutShort(t *testing.T) {
 		}
 	}
 }
+
+// One of the two has gone astray, and neither can tell which.
+func TestTwoMembersThatDifferStopServingUntilAThirdDecides(t *testing.T) {
+	s := begin(t, 3)
+	s.catchUp(0, 1, 2)
+	s.Stop(2)
+	s.catchUp(0, 1)
+	damages["database that has gone astray"](s, 1)
+	s.write(1)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	s.Nodes[1].Member.Scrub(ctx)
+	if ctx.Err() != nil {
+		t.Fatal("the member goes on serving")
+	}
+	grouptest.Await(t, "the member to stop", func() bool { return s.Nodes[1].Member.Server() == nil })
+	s.Launch(2)
+	s.check(0, 1, 2)
+}
+
+// A leader whose revisions differ from its followers' acknowledges swaps that they do not apply.
+func TestADamagedPlanMakesNoMemberDecideOtherwise(t *testing.T) {
+	s := begin(t, 3)
+	leader := s.Leader()
+	member, damaged, follower := s.Nodes[leader].Member, s.etcd(leader).KV(), (leader+1)%3
+	grouptest.Await(t, "a plan", func() bool { return member.Adopt(t.Context(), 77773) })
+	s.flipRunning(leader, []byte("00077773"))
+	member.Adopt(t.Context(), 5)
+	revision := damaged.Rev()
+	s.catchUp(follower)
+	if others := s.etcd(follower).KV().Rev(); others < revision {
+		t.Errorf("the damaged member is at revision %d, and the others at %d", revision, others)
+	}
+}

@@ -93,19 +93,28 @@ func (m *Member) startEngine(how startOptions) (e *engine, err error) {
 	}
 	e.interceptElections(how.mark)
 	e.sender = interceptMessages(server, m.host.creds, how.mark, m.interrupt, e.refusedCopies)
-	e.public = &Server{e}
+	e.public = &Server{e: e}
 	server.Start()
-	e.peers = e.listingOnlyAsLeader(etcdhttp.NewPeerHandler(cfg.Logger, server))
+	e.peers = e.guardPeerHandler(etcdhttp.NewPeerHandler(cfg.Logger, server))
 	return e, nil
 }
 
-// listingOnlyAsLeader keeps a follower from listing the members. etcd has one that joins believe the first
-// list that it gets, so a follower that is behind could keep it out for ever.
-func (e *engine) listingOnlyAsLeader(peers http.Handler) http.Handler {
+// guardPeerHandler refuses two requests that etcd would answer badly.
+func (e *engine) guardPeerHandler(peers http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/members" && !e.leads() {
-			http.Error(w, errNotLeader.Error(), http.StatusServiceUnavailable)
-			return
+		switch r.URL.Path {
+		case "/members": // One that joins believes the first list that it gets, so a follower that is behind could keep it out for ever.
+			if !e.leads() {
+				http.Error(w, errNotLeader.Error(), http.StatusServiceUnavailable)
+				return
+			}
+		case "/version": // etcd reads that from its database, even one that it has closed.
+			release, ok := e.public.KeepOpen()
+			if !ok {
+				http.Error(w, errNotRunning.Error(), http.StatusServiceUnavailable)
+				return
+			}
+			defer release()
 		}
 		peers.ServeHTTP(w, r)
 	})

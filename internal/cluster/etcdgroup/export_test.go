@@ -87,6 +87,17 @@ func (m *Member) PauseBeforeGuard(pause func()) (leader uint64, err error) {
 	return leader, nil
 }
 
+// Adopt has a leader follow a plan, unless its group has seen a later one.
+func (m *Member) Adopt(ctx context.Context, revision int64) bool {
+	return m.engine.Load().adopt(ctx, Plan{Revision: revision})
+}
+
+// Scrub has a serving member compare its data with the others' now, and until ctx ends.
+func (m *Member) Scrub(ctx context.Context) { m.serve(ctx, m.engine.Load()) }
+
+// PeerHandler returns what answers etcd's own requests to the member's present run.
+func (m *Member) PeerHandler() http.Handler { return m.engine.Load().peers }
+
 // Suspicions counts those of all members in the process.
 func Suspicions() int {
 	var m dto.Metric

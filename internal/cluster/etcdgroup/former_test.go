@@ -217,6 +217,29 @@ func TestAGroupOfOneThatIsBeingMovedWaitsForItsSuccessor(t *testing.T) {
 	}
 }
 
+// An only voter needs no one to give a learner its vote. The power is cut before the learner has heard of that.
+func TestAGroupOfOneResumesWithASuccessorThatMissedItsPromotion(t *testing.T) {
+	s := begin(t, 1)
+	s.Stop(0)
+	first := s.Plan()
+	successor := s.Replace(0)
+	s.Nodes[successor].Host.ClaimCatchingUp() // So it gets no vote yet.
+	both := s.Plan()
+	both.Peers = slices.Concat(first.Peers, both.Peers)
+	s.SetPlan(both)
+	s.Launch(0)
+	s.catchUp(successor)
+	learner := s.etcd(successor).MemberID()
+	s.Stop(successor)
+	grouptest.Await(t, "the promotion", func() bool {
+		_, _ = s.etcd(0).PromoteMember(t.Context(), uint64(learner))
+		return len(s.reports(0).Members().Voters()) == 2
+	})
+	s.Stop(0)
+	s.launch(0, successor)
+	s.check(0, successor)
+}
+
 // A log from before a recovery would be caught up through the time when its member was the only voter.
 func TestALogFromBeforeARecoveryWaitsForALeader(t *testing.T) {
 	s := begin(t, 3)
@@ -278,9 +301,9 @@ func TestAMemberThatIsTheOnlyVoterOfAPastStretchDoesNotStand(t *testing.T) {
 	s.check(0, 1, 2)
 }
 
-// Two members that a recovery left behind resume the old group while its survivor is away.
-func TestAGroupThatARecoveryLeftBehindYieldsToIt(t *testing.T) {
-	s := begin(t, 3)
+// leaveBehind has two members that a recovery left behind resume the old group while its survivor is away. It returns
+// that survivor's last report.
+func (s *story) leaveBehind() etcdgroup.Report {
 	s.catchUp(0, 1, 2)
 	s.stop(1, 2)
 	s.recoverAt(time.Now(), 0)
@@ -291,7 +314,12 @@ func TestAGroupThatARecoveryLeftBehindYieldsToIt(t *testing.T) {
 	s.launch(1, 2)
 	s.AwaitServing(1)
 	s.AwaitServing(2)
+	return recovered
+}
 
+func TestAGroupThatARecoveryLeftBehindYieldsToIt(t *testing.T) {
+	s := begin(t, 3)
+	recovered := s.leaveBehind()
 	recovered.Phase, recovered.Leads = etcdgroup.Serving, true
 	silence := s.impersonate(0, recovered)
 	grouptest.Await(t, "the old group to stop", func() bool {
@@ -300,6 +328,16 @@ func TestAGroupThatARecoveryLeftBehindYieldsToIt(t *testing.T) {
 	s.DistrustDisks()
 	silence()
 	s.Launch(0)
+	s.check(0, 1, 2)
+}
+
+// The same two have a leader when the survivor starts again.
+func TestASurvivorDoesNotJoinTheGroupThatItsRecoveryLeftBehind(t *testing.T) {
+	s := begin(t, 3)
+	s.leaveBehind()
+	s.Launch(0)
+	s.catchUp(0)
+	grouptest.Await(t, "the old members to join", func() bool { return s.reports(0).Matches(s.Plan()) })
 	s.check(0, 1, 2)
 }
 

@@ -196,6 +196,7 @@ func (c *sender) Resume() { c.Transporter.(rafthttp.Pausable).Resume() }
 func (s *Server) Term() uint64 { return s.e.sender.term.Load() }
 
 // appliedTerm returns the term of the last entry applied. Leadership relies on its rising no sooner.
+// A copy of the leader's data does not count as an entry, so a follower that serves may still have zero.
 func (e *engine) appliedTerm() uint64 { return e.Term() }
 
 // 4. The store, without etcd's request path.

@@ -5,6 +5,8 @@ package etcdgroup_test
 import (
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -249,5 +251,19 @@ func TestARecoveryKeepsAnUncommittedEntryAndRaisesTheTerm(t *testing.T) {
 	s.write(1)
 	if epoch := s.Nodes[leader].Member.Server().RecoveryEpoch(); epoch != uint64(now.Unix()) {
 		t.Errorf("the recovery epoch is %d", epoch)
+	}
+}
+
+// A request may have found the member running just before it stopped.
+func TestAStoppedMemberIsAskedForItsVersion(t *testing.T) {
+	s := begin(t, 1)
+	handler := s.Nodes[0].Member.PeerHandler()
+	for _, want := range []int{http.StatusOK, http.StatusServiceUnavailable} {
+		answer := httptest.NewRecorder()
+		handler.ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "/version", nil))
+		if answer.Code != want {
+			t.Errorf("the status is %d, and not %d", answer.Code, want)
+		}
+		s.Stop(0)
 	}
 }

@@ -1,6 +1,7 @@
 package etcdgroup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/raft/v3/tracker"
@@ -24,7 +26,10 @@ const (
 	promoteWithinEntries = 1000
 )
 
-var errNotLeader = errors.New("that member no longer leads")
+var (
+	errNotLeader = errors.New("that member no longer leads")
+	errRecovered = errors.New("the group has been recovered without it")
+)
 
 // applicant is a stopped member that asks the leader to let it rejoin.
 type applicant struct {
@@ -53,6 +58,10 @@ func (m *Member) admit(ctx context.Context, a applicant) (admission, error) {
 	e := m.engine.Load()
 	if e == nil || !e.leads() {
 		return admission{}, errNotLeader
+	}
+	if a.supersedes(e.membership()) {
+		m.interrupt(errRecovered)
+		return admission{}, errRecovered
 	}
 	// The applicant is stopped, so this commits only once a quorum of the others has the whole log.
 	if err := e.commitBarrier(ctx); err != nil {
@@ -135,19 +144,27 @@ func changeMembers[T any](
 	return err
 }
 
-// adopt records that the group follows this plan, and reports false if it has seen a later one.
+// adopt records that the group follows this plan, and reports false if it has seen a later one. The write is conditional
+// on a revision and not on the value, since a member whose row is damaged would decide that otherwise than the rest.
 func (e *engine) adopt(ctx context.Context, plan Plan) bool {
 	key, revision := []byte(planKey), fmt.Appendf(nil, "%020d", plan.Revision)
-	reply, err := e.Txn(ctx, &pb.TxnRequest{
-		Compare: []*pb.Compare{{
-			Key: key, Target: pb.Compare_VALUE, Result: pb.Compare_GREATER,
-			TargetUnion: &pb.Compare_Value{Value: revision},
-		}},
-		Failure: []*pb.RequestOp{{
-			Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: revision}},
-		}},
-	})
-	return err == nil && !reply.Succeeded
+	for {
+		found, err := e.Range(ctx, &pb.RangeRequest{Key: key})
+		last := new(mvccpb.KeyValue)
+		if len(found.GetKvs()) > 0 {
+			last = found.Kvs[0]
+		}
+		if err != nil || bytes.Compare(last.Value, revision) > 0 {
+			return false
+		}
+		reply, err := e.Txn(ctx, &pb.TxnRequest{
+			Compare: []*pb.Compare{{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: last.ModRevision}}},
+			Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: revision}}}},
+		})
+		if err != nil || reply.Succeeded {
+			return err == nil
+		}
+	}
 }
 
 // reconcile takes one step towards the plan. A newcomer becomes a learner when it asks for admission,

@@ -54,6 +54,12 @@ func readLineage(dir string, epoch uint64) lineage {
 	return slices.DeleteFunc(stored, func(name uint64) bool { return recoveryEpoch(name) > epoch })
 }
 
+// supersedes reports whether a history is what an operator has recovered from another. No clock is involved.
+func (m Membership) supersedes(other Membership) bool {
+	known := other.RecoveryEpoch == 0 || len(other.Lineage) > 0
+	return known && m.RecoveryEpoch > other.RecoveryEpoch && m.Lineage.descendsFrom(other.Lineage)
+}
+
 // Rivals is the addresses of the members of two histories between which only an operator can choose.
 type Rivals [2][]string
 

@@ -243,3 +243,23 @@ func TestAGroupIsRecoveredFromAMemberWhoseDatabaseIsAheadOfItsLog(t *testing.T) 
 		})
 	}
 }
+
+// etcd takes its term from the entries that it applies, and a copy of the leader's data may be all that a member has had.
+func TestAMemberKnowsOfARecoveryAsSoonAsItServes(t *testing.T) {
+	s := begin(t, 3)
+	s.stop(1, 2)
+	s.recoverAt(time.Now(), 0)
+	s.write(120) // A shorter log is sent as it is.
+	want := s.Nodes[0].Member.Server().RecoveryEpoch()
+	for range 6 {
+		s.Launch(1)
+		s.Nodes[1].Host.ClaimCatchingUp() // So it gets no vote.
+		var server *etcdgroup.Server
+		grouptest.Await(t, "the member to serve", func() bool { server = s.Nodes[1].Member.Server(); return server != nil })
+		if got := server.RecoveryEpoch(); got != want {
+			t.Errorf("it serves in recovery epoch %d, and not %d", got, want)
+		}
+		s.Stop(1)
+		s.wipe(1)
+	}
+}

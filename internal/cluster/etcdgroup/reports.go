@@ -203,7 +203,7 @@ func (s Reports) outgrown(report Report) bool {
 	case report.Rebuilding && report.Last.Index < report.Applied:
 		return true // It reports the members in its note, and its log may have others.
 	}
-	return len(report.Members.Voters()) == 1 && report.Last.Index < known.Applied
+	return report.Members.hasOnlyVoter(report.MemberID) && report.Last.Index < known.Applied
 }
 
 // withLogs returns the voters that have their logs.

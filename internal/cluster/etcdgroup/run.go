@@ -108,6 +108,9 @@ func (m *Member) serve(ctx context.Context, e *engine) {
 		case errors.Is(err, errDiffers):
 			m.Distrust(err)
 			return
+		case m.serving.Load() == e && errors.Is(err, errUndecided):
+			m.interrupt(err)
+			return
 		case m.serving.Load() == e:
 		case err != nil:
 			m.setPhase(CatchingUp, err)
@@ -115,6 +118,7 @@ func (m *Member) serve(ctx context.Context, e *engine) {
 		default:
 			_ = os.Remove(unprovenMark(m.dir)) // A mark that stays costs only a copy.
 			removeNote(m.dir)
+			e.public.recoveryEpoch = e.membership().RecoveryEpoch
 			m.inUse.Store(true)
 			m.serving.Store(e)
 			notServing.Dec()
@@ -171,7 +175,7 @@ func (m *Member) yieldToRecovery(ctx context.Context, e *engine) {
 			if rivals := m.rivalsInUse(addr, report); rivals != nil {
 				m.interrupt(rivals)
 			} else if later(report) && report.InUse {
-				m.interrupt(errors.New("the group has been recovered without it"))
+				m.interrupt(errRecovered)
 			}
 		}
 	}

@@ -44,7 +44,11 @@ var (
 // etcd's stable API, passed through without a copy. The methods that go beyond that API are in internals.go.
 //
 // A Server may stop at any time, and the member's next run has a new one.
-type Server struct{ e *engine }
+type Server struct {
+	e *engine
+	// recoveryEpoch is that of Raft's term as the member began to serve. See appliedTerm for why etcd's will not do.
+	recoveryEpoch uint64
+}
 
 // ID returns this member's ID.
 func (s *Server) ID() uint64 { return uint64(s.e.MemberID()) }
@@ -92,7 +96,7 @@ func (s *Server) KeepOpen() (release func(), ok bool) {
 }
 
 // RecoveryEpoch names the last recovery that the member's data has been through. It rises with each, from zero.
-func (s *Server) RecoveryEpoch() uint64 { return recoveryEpoch(s.e.appliedTerm()) }
+func (s *Server) RecoveryEpoch() uint64 { return s.recoveryEpoch }
 
 // Txn puts a transaction through the log, and returns once this member has applied it.
 func (s *Server) Txn(ctx context.Context, txn *pb.TxnRequest) (*pb.TxnResponse, error) {

@@ -17,7 +17,10 @@ const (
 	digestTimeout  = time.Minute
 )
 
-var errDiffers = errors.New("this member's data differs from that of the others")
+var (
+	errDiffers   = errors.New("this member's data differs from that of the others")
+	errUndecided = errors.New("waiting for a third to decide")
+)
 
 // digest sums up a member's data as of one revision.
 type digest struct {
@@ -26,7 +29,8 @@ type digest struct {
 }
 
 // verify compares this member's data with the others', because no checksum shows a member that has gone astray.
-// One that agrees is proof enough. Two that differ from it, but agree with each other, condemn it.
+// One that agrees is proof enough. Two that differ from it, but agree with each other, condemn it. If only one
+// can be reached, and it differs, then either may be wrong.
 func (m *Member) verify(ctx context.Context, e *engine) error {
 	ctx, cancel := context.WithTimeout(ctx, digestTimeout)
 	defer cancel()
@@ -55,7 +59,7 @@ func (m *Member) verify(ctx context.Context, e *engine) error {
 			return errDiffers
 		}
 		dissent[theirs.Sum] = true
-		err = fmt.Errorf("this member's data differs from that of %s; waiting for a third to decide", addr)
+		err = fmt.Errorf("this member's data differs from that of %s; %w", addr, errUndecided)
 	}
 	return err
 }
