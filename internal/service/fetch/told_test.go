@@ -159,8 +159,8 @@ func TestADeepenInVersion0IsCheckedThoughItsLastRequestIsSentTwice(t *testing.T)
 				t.Errorf("the fetch ended in %v", err)
 			}
 			client.Run("config", "protocol.version", "2")
-			if err := deepenTrunk(client); err != nil {
-				t.Errorf("the next fetch ended in %v", err)
+			if err := deepenTrunk(client); err != nil || client.Run("rev-list", "--count", "origin/main") != "2" {
+				t.Errorf("the next fetch did not deepen trunk: %v", err)
 			}
 		})
 	}
@@ -251,8 +251,8 @@ func TestADeepenInVersion0AfterAnInterruptedOneIsToldWhatWillWork(t *testing.T) 
 		t.Errorf("the next fetch ended in %v", err)
 	}
 	client.Run("config", "protocol.version", "2")
-	if err := deepenTrunk(client); err != nil {
-		t.Error(err)
+	if err := deepenTrunk(client); err != nil || client.Run("rev-list", "--count", "origin/main") != "2" {
+		t.Errorf("the fetch that was advised did not deepen trunk: %v", err)
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 
 // listener stands in for a node's index server, and notes what it is sent.
 type listener struct {
-	deaf, toldToCatchUp, gotLost atomic.Bool
+	deaf, ignoredResync, toldToCatchUp, gotLost atomic.Bool
 }
 
 var lost = index.Entry{Key: key(0), Member: "the lost one"}
@@ -27,12 +27,13 @@ func listen(t *testing.T) (c *nodestest.Cluster, listeners [3]*listener, gets *a
 		l := new(listener)
 		listeners[i] = l
 		n.Server.Handle("index.put", func(_ context.Context, req []byte) ([]byte, error) {
-			if l.deaf.Load() {
-				return nil, errors.New("deaf")
-			}
 			var resync bool
 			if err := message.Decode(req, func(c *message.Codec) { message.Bool(c, 1, &resync) }); err != nil {
 				t.Error(err)
+			}
+			if l.deaf.Load() {
+				l.ignoredResync.CompareAndSwap(false, resync)
+				return nil, errors.New("deaf")
 			}
 			l.toldToCatchUp.CompareAndSwap(false, resync)
 			l.gotLost.CompareAndSwap(false, bytes.Contains(req, []byte(lost.Member)))
@@ -80,7 +81,11 @@ func TestANodeThatMissedTooMuchIsToldToCatchUp(t *testing.T) {
 	for range 16 {
 		put(t, store, entries...)
 	}
-	store.Flush(t.Context())
+	// Those calls may still be on their way, and a node that heard them would have missed nothing.
+	rpctest.Eventually(t, "the writer gives up on the node", func() bool {
+		put(t, store, lost)
+		return listeners[0].ignoredResync.Load()
+	})
 	listeners[0].deaf.Store(false)
 	rpctest.Eventually(t, "the node is told", func() bool {
 		put(t, store, lost)
