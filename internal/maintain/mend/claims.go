@@ -186,6 +186,12 @@ func (g *gap) bearsOnOrder(c *claim) bool {
 	return !c.certain && (c.needs.At(g.line.ID) < g.last || c.covers > 0)
 }
 
+// leadsToEnd reports whether a claim that comes by way of another gap may be all that is known of how this one ends.
+// That is so for a line that has been cut, which has no tip.
+func (g *gap) leadsToEnd(c *claim) bool {
+	return !c.certain && len(g.followers) == 0 && c.needs.At(g.line.ID) >= g.last
+}
+
 func (g *gap) orphans(of func(*claim) bool) (ids []object.ID) {
 	seen := map[object.ID]bool{}
 	for _, c := range g.claims {

@@ -183,7 +183,7 @@ func (m *Mender) Wanted(ctx context.Context, repo *cluster.Repo, name line.Name)
 	if g == nil || err != nil {
 		return o, err
 	}
-	o.Wants, o.Extras = g.wants(), g.orphans(g.bearsOnOrder)
+	o.Wants, o.Extras = g.wants(), g.orphans(func(c *claim) bool { return g.bearsOnOrder(c) || g.leadsToEnd(c) })
 	if g.after > 0 {
 		o.Haves = append(o.Haves, g.before.ID)
 	}

@@ -61,6 +61,9 @@ func (g *gap) findRoots(ctx context.Context) ([]*root, error) {
 				return nil, err
 			}
 		}
+		if err := w.guessEnd(ctx, size); err != nil {
+			return nil, err
+		}
 		switch {
 		case len(w.roots) == size:
 			return w.roots, nil
@@ -132,6 +135,23 @@ func (w *walk) descend(ctx context.Context, id object.ID) error {
 		w.met[id], top.inside = parent, append(top.inside, parent)
 		stack = append(stack, frame{root: parent})
 	}
+}
+
+// guessEnd makes up the number of roots from the oldest commits of the borrowers that lead to the gap's end. Some may
+// have been a borrower's own. But it reaches them all the same, and has as many left for its own gap.
+func (w *walk) guessEnd(ctx context.Context, size int) error {
+	found := len(w.roots)
+	for _, ofTrunk := range []bool{true, false} {
+		for _, id := range w.orphans(func(c *claim) bool { return w.leadsToEnd(c) && c.ofTrunk == ofTrunk }) {
+			if _, sent := w.sent.Find(id); sent && len(w.roots) < size {
+				if err := w.descend(ctx, id); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	w.roots = w.roots[:min(len(w.roots), max(found, size))]
+	return nil
 }
 
 // survivor looks for a parent that is not in the gap. A line holds each object once, so a parent that the line
