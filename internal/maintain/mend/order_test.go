@@ -28,18 +28,46 @@ import (
 // expectClosedFetch fetches a ref for a client that has another. It reports false if that needs a lost pack.
 func (w *world) expectClosedFetch(gateway *pushtest.Cluster, want, have string) (served bool) {
 	w.t.Helper()
+	had := w.client.Reachable(w.tips[have])
+	due := slices.DeleteFunc(w.client.Reachable(w.tips[want]), func(id object.ID) bool { return slices.Contains(had, id) })
+	return w.expectSent(gateway, want, protocol.FetchRequest{Haves: []object.ID{w.tips[have]}}, due)
+}
+
+// expectClosedClones makes shallow and partial clones of a ref. Each may be refused only for a lost pack.
+func (w *world) expectClosedClones(gateway *pushtest.Cluster, ref string) {
+	w.t.Helper()
+	level, due := []object.ID{w.tips[ref]}, []object.ID(nil)
+	for depth := 1; depth <= 3; depth++ {
+		var next []object.ID
+		for _, id := range level {
+			commit, _ := object.ParseCommit(w.client.Object(id).Data)
+			due, next = slices.Concat(due, []object.ID{id}, w.client.Reachable(commit.Tree)), append(next, commit.Parents...)
+		}
+		level = next
+		w.expectSent(gateway, ref, protocol.FetchRequest{Depth: depth}, due)
+	}
+	isBlob := func(id object.ID) bool { return w.client.Object(id).Type == object.TypeBlob }
+	due = slices.DeleteFunc(w.client.Reachable(w.tips[ref]), isBlob)
+	for _, filter := range []string{"blob:none", "blob:limit=1m"} {
+		w.expectSent(gateway, ref, protocol.FetchRequest{Filter: filter}, due)
+	}
+}
+
+// expectSent fetches a ref, and fails unless some objects come. It reports false if that needs a lost pack.
+func (w *world) expectSent(gateway *pushtest.Cluster, want string, args protocol.FetchRequest, due []object.ID) (served bool) {
+	w.t.Helper()
 	ctx, fetcher := w.t.Context(), fetch.New(gateway.Store, fetch.Config{})
 	if _, err := fetcher.ReadNamed(ctx, w.Repo, []string{want}); err != nil {
 		w.t.Fatal(err)
 	}
 	var answer bytes.Buffer
-	args := &protocol.FetchRequest{Done: true, Wants: []object.ID{w.tips[want]}, Haves: []object.ID{w.tips[have]}}
-	if _, err := fetcher.ServeV2(ctx, &answer, fetch.Request{Repo: w.Repo, Args: args}); objectdb.NoCopy(err) {
+	args.Done, args.Wants = true, []object.ID{w.tips[want]}
+	if _, err := fetcher.ServeV2(ctx, &answer, fetch.Request{Repo: w.Repo, Args: &args}); objectdb.NoCopy(err) {
 		return false
 	} else if err != nil {
-		w.t.Fatalf("a fetch of %s onto %s: %v", want, have, err)
+		w.t.Fatalf("a fetch of %s with %+v: %v", want, args, err)
 	}
-	answer.Next(len("000dpackfile\n"))
+	answer.Next(bytes.Index(answer.Bytes(), []byte("packfile\n")) + len("packfile\n"))
 	sent, err := packfile.Receive(protocol.NewSidebandReader(protocol.NewReader(&answer), io.Discard), packfile.DefaultLimits, "")
 	if err != nil {
 		w.t.Fatal(err)
@@ -49,10 +77,9 @@ func (w *world) expectClosedFetch(gateway *pushtest.Cluster, want, have string) 
 	if err := sent.Resolve(ctx, noBases); err != nil {
 		w.t.Fatal(err)
 	}
-	had := w.client.Reachable(w.tips[have])
-	for _, id := range w.client.Reachable(w.tips[want]) {
-		if _, found := sent.Find(id); !found && !slices.Contains(had, id) {
-			w.t.Fatalf("a fetch of %s onto %s lacks %s %s", want, have, w.client.Object(id).Type, id)
+	for _, id := range due {
+		if _, found := sent.Find(id); !found {
+			w.t.Fatalf("a fetch of %s with %+v lacks %s %s", want, args, w.client.Object(id).Type, id)
 		}
 	}
 	return true
@@ -116,6 +143,7 @@ func TestABranchThatTheCloneLackedMisleadsNoFetch(t *testing.T) {
 							if !w.expectClosedFetch(w.Gateway(w.Refs, w.Packs), trunk, ref) {
 								t.Errorf("whoever has %s cannot fetch trunk", ref)
 							}
+							w.expectClosedClones(w.Gateway(w.Refs, w.Packs), ref)
 						}
 					}
 
@@ -202,6 +230,7 @@ func TestABranchStaysInDoubtIfABlobThatItUsesHasMoved(t *testing.T) {
 		if served := w.expectClosedFetch(w.Gateway(w.Refs, w.Packs), topic, ""); served != found {
 			w.t.Errorf("whether the branch is served: %v", served)
 		}
+		w.expectClosedClones(w.Gateway(w.Refs, w.Packs), topic)
 	})
 }
 
@@ -277,6 +306,11 @@ func TestNoGuessOfMendingMisleadsAFetch(t *testing.T) {
 					gateway := w.Gateway(w.Refs, w.Packs)
 					for range 12 {
 						w.expectClosedFetch(gateway, refs[random.IntN(len(refs))], refs[random.IntN(len(refs))])
+					}
+					for _, ref := range []string{develop, release, topic} {
+						if !w.tips[ref].IsZero() {
+							w.expectClosedClones(gateway, ref)
+						}
 					}
 				}
 				damaged := slices.DeleteFunc(slices.Clone(refs), func(ref string) bool {

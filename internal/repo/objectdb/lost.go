@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/pack"
 	"coppice.dev/coppice/internal/store/packstore"
 )
 
@@ -50,6 +51,15 @@ func (s Scope) Intact() error {
 		}
 	}
 	return nil
+}
+
+// missing is the error for something that the scope was sure to hold. While it has a pack that is marked as lost, that
+// is no damage: a mend may have moved the object beyond what the pack's roots are said to need (order.go).
+func (s Scope) missing(what string) error {
+	if err := s.Intact(); err != nil {
+		return fmt.Errorf("%s is missing: %w", what, err)
+	}
+	return fmt.Errorf("%w: %s is missing", pack.ErrDamaged, what)
 }
 
 // Dated returns some bases, each with the count of mends that its line has in the scope.

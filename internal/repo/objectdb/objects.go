@@ -103,7 +103,7 @@ func (e Entry) FindBase(ctx context.Context, id object.ID) (Entry, error) {
 		return Entry{}, err
 	}
 	if base, found, err = scope[1:].findBase(ctx, e, id); err == nil && !found {
-		err = fmt.Errorf("%w: base %s of %s is missing", pack.ErrDamaged, id, e.ID)
+		err = scope.missing(fmt.Sprintf("base %s of %s", id, e.ID))
 	}
 	return base, err
 }
@@ -193,7 +193,7 @@ func (s Scope) Object(ctx context.Context, id object.ID) (Object, error) {
 func (s Scope) Entry(ctx context.Context, id object.ID) (Entry, error) {
 	e, found, err := s.FindEntry(ctx, id)
 	if err == nil && !found {
-		err = fmt.Errorf("%w: object %s is missing", pack.ErrDamaged, id)
+		err = s.missing("object " + id.String())
 	}
 	return e, err
 }

@@ -200,7 +200,7 @@ func (r Root) ParentRoots(ctx context.Context) ([]Root, error) {
 		if parents[i], found, err = scope.FindRoot(ctx, id); err != nil {
 			return nil, err
 		} else if !found {
-			return nil, fmt.Errorf("%w: parent %s of %s is missing", pack.ErrDamaged, id, r.ID)
+			return nil, scope.missing(fmt.Sprintf("parent %s of %s", id, r.ID))
 		}
 	}
 	return parents, nil
