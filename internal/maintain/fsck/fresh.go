@@ -8,18 +8,19 @@ import (
 	"coppice.dev/coppice/internal/store/packstore"
 )
 
+// maxFreshPackBytes is the largest pack that a check keeps as it reads it back.
+var maxFreshPackBytes int64 = 8 << 20
+
 const (
-	// freshBytes is how much of what it has read a check keeps. Of what it reads back, it keeps only packs
-	// of up to maxFreshPackBytes.
-	freshBytes, maxFreshPackBytes = 64 << 20, 8 << 20
+	// freshBytes is how much of what it has read a check keeps.
+	freshBytes = 64 << 20
 	// blockOverheadBytes is more than it takes to remember a block, which may be only a few hundred bytes.
 	blockOverheadBytes = 256
 )
 
 // fresh is a Store that keeps the blocks last used: those just read back, for the verifications that follow at
-// once, and those of trunk, which every verification searches. A verification holds one of a few cores, so its waits
-// would set the pace of the whole check. The gateway's cache will not do: once full, it turns away what has been
-// read only once.
+// once, and those of trunk, which every verification searches. The gateway's cache will not do: once full, it turns away
+// what has been read only once.
 type fresh struct {
 	packstore.Store
 	*freshBlocks
@@ -54,6 +55,10 @@ func (f *fresh) Uncached() packstore.Store { return packstore.Uncached(f.Store) 
 func (f *fresh) ReadBlocks(ctx context.Context, at packstore.Location, first int64, count int) ([][]byte, error) {
 	if blocks := f.kept(at.Name, first, count); blocks != nil {
 		return blocks, nil
+	}
+	if c, ok := ctx.Value(coreKey{}).(*core); ok {
+		c.giveUp()
+		defer c.take()
 	}
 	blocks, err := f.Store.ReadBlocks(ctx, at, first, count)
 	if err == nil {

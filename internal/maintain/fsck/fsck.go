@@ -36,6 +36,8 @@ const (
 	refsAtOnce = 128
 	// packsAtOnce leaves pushes half of the connections to a bucket.
 	packsAtOnce = 128
+	// waitingStretches may be under way beside those that have a core. Each holds an object or two.
+	waitingStretches = 24
 )
 
 // Each page of refs is twice the last, since one with fewer than refsAtOnce leaves the check waiting for the next.
@@ -70,19 +72,21 @@ type check struct {
 	tally   tally
 	// verifications holds a *verification for each shared line, and silent each node that has failed to answer.
 	verifications, silent sync.Map
-	// hashing bounds the cores that the check takes from pushes, and reading the packs that it waits for.
-	hashing, reading chan struct{}
-	minZones         cluster.Memo[int]
+	// hashing bounds the cores that the check takes from pushes, verifying the stretches that are under way, and
+	// reading the packs that it reads back.
+	hashing, verifying, reading chan struct{}
+	minZones                    cluster.Memo[int]
 	// exhausted is set once an outage has outlasted the check's timeout.
 	exhausted atomic.Bool
 }
 
 func (c *Checker) begin(repo *cluster.Repo) *check {
-	packs := newFresh(c.store.Packs)
+	packs, cores := newFresh(c.store.Packs), (runtime.GOMAXPROCS(0)+1)/2
 	return &check{
 		Checker: c, repo: repo, packs: packs,
 		objects: objectdb.NewStore(c.store.RefDB, packs, c.store.Index, objectCacheBytes),
-		hashing: make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2), reading: make(chan struct{}, packsAtOnce),
+		hashing: make(chan struct{}, cores), verifying: make(chan struct{}, cores+waitingStretches),
+		reading: make(chan struct{}, packsAtOnce),
 	}
 }
 

@@ -181,11 +181,13 @@ func (k *check) extend(ctx context.Context, p *verification, r *refdb.Record, bo
 	}
 	stretches, ctx := errgroup.WithContext(ctx)
 	for after := p.upTo; after < end && ctx.Err() == nil; after += stretchPositions {
-		k.hashing <- struct{}{}
+		k.verifying <- struct{}{}
 		stretches.Go(func() (err error) {
 			defer panics.Catch(&err)
-			defer func() { <-k.hashing }()
-			return k.verifyStretch(ctx, r, after, min(after+stretchPositions, end), borrowed)
+			defer func() { <-k.verifying }()
+			return k.onCore(ctx, func(ctx context.Context) error {
+				return k.verifyStretch(ctx, r, after, min(after+stretchPositions, end), borrowed)
+			})
 		})
 	}
 	p.upTo, p.err = end, stretches.Wait()

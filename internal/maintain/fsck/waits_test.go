@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -82,6 +83,31 @@ func archiveOnePack(t *testing.T, c *pushtest.Cluster, slot cluster.Slot) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestAVerificationThatWaitsForAPackHoldsNoCore(t *testing.T) {
+	defer func(usual int64) { maxFreshPackBytes = usual }(maxFreshPackBytes)
+	maxFreshPackBytes = 0
+	synctest.Test(t, func(t *testing.T) {
+		c, client := pushtest.NewCluster(t), pushtest.NewClient()
+		k := New(c.Gateway(c.Refs, farBucket{c.Packs}).Store, nil, c).begin(c.Repo)
+		k.hashing = make(chan struct{}, 1)
+		began := time.Now()
+		var verifying sync.WaitGroup
+		for i := range 8 {
+			tip := client.Commit(pushtest.Files{"file": pushtest.Text(i)})
+			r := c.Push(fmt.Sprint("refs/heads/topic", i), tip, client.Pack(tip))
+			verifying.Go(func() {
+				if err := k.verifyRef(t.Context(), r); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		verifying.Wait()
+		if trips := time.Since(began) / trip; trips != 2 {
+			t.Errorf("%d reads in a row", trips)
+		}
+	})
 }
 
 func TestAPackThatOnlyTheCacheHasIsAFailure(t *testing.T) {
