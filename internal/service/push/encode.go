@@ -181,7 +181,7 @@ func (en *encoder) store(ctx context.Context, a *addition, entry []byte) error {
 // chargeFor returns how many of the bytes that are stored for an object count against the budget.
 func (en *encoder) chargeFor(a *addition, bytes int64) int64 {
 	switch {
-	case en.outOfBases && !a.sent: // Trunk takes each object once.
+	case en.copiesFreely && !a.sent:
 		return 0
 	case bytes > a.entryBytes && a.sent && !a.base.IsZero() && en.push.expansionBytes.Add(-a.size) >= 0:
 		return a.entryBytes

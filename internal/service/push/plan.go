@@ -36,8 +36,9 @@ type plan struct {
 	rootBytes int64
 	// spare lets the line pass its bound on bases.
 	spare bool
-	// outOfBases says that the line is trunk's and has too little room for more bases, so that it has no choice but to copy.
-	outOfBases bool
+	// copiesFreely exempts what is copied from the limit on bytes written. The line is then trunk's, and either is out of
+	// bases, or goes on for good and so takes each object once.
+	copiesFreely bool
 }
 
 // An approach is one way to plan a change. A line copies what it may not borrow, and that may be more than a push can write.
@@ -93,7 +94,10 @@ func (g *graph) planBy(ctx context.Context, u *update, how approach) (*plan, err
 func (pl *plan) take(ctx context.Context, how approach, u *update) error {
 	pl.wary = how != copyAll
 	pl.spare = how == borrowMore || how == copyAll && !pl.line.Shared()
-	pl.outOfBases = pl.trunk && how == copyAll && u.current.Exists() && len(u.current.Line.Bases) > spareBases
+	if pl.trunk && u.current.Exists() {
+		outOfBases := how == copyAll && len(u.current.Line.Bases) > spareBases
+		pl.copiesFreely = outOfBases || pl.push.Repo.RuleFor(u.Ref).NoForce
+	}
 	if how != borrowMore || !pl.line.Shared() {
 		return nil
 	}

@@ -17,6 +17,7 @@ import (
 	. "coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // noise returns a file that does not compress.
@@ -298,6 +299,33 @@ func TestTrunkCanMergeAnyNumberOfLargeBranches(t *testing.T) {
 	if l := mustPush(topic, next, git.Pack(next, tip)); l.Len() != 1 {
 		t.Errorf("a branch of trunk has %d positions", l.Len())
 	}
+}
+
+// squashOnto pushes a large branch, and then its squash. A Git that has bitmaps sends only the commit.
+func squashOnto(t *testing.T, ref string) {
+	c, git, tip := start(t)
+	c.Repo.Rules = []cluster.Rule{{Refs: Trunk, NoForce: true}}
+	files := git.Tree(Files{"asset": noise(0, largeBytes)})
+	side, squash := git.CommitTree(files, git.Commit(Files{"asset": "a draft"}, tip)), git.CommitTree(files, tip)
+	c.Push(topic, side, git.Pack(side, tip))
+
+	limits := budget.Push
+	limits.WrittenBytes, limits.WrittenRatio = largeBytes/2, 2
+	ctx, spending := budget.Start(t.Context(), budget.Request{Limits: limits})
+	defer spending.End()
+	request := c.Request(ref, c.Record(ref).Tip, squash, git.PackOf(squash))
+	request.Nearby = func(context.Context) []string { return []string{topic} }
+	if err := c.Pusher.Push(ctx, request)[0].Err; err != nil {
+		t.Fatal(err)
+	}
+	c.Check(git, ref)
+}
+
+func TestTrunkCanTakeTheSquashOfALargeBranch(t *testing.T) { squashOnto(t, Trunk) }
+
+func TestAnyBranchCanTakeTheSquashOfALargeOne(t *testing.T) {
+	knownbug.Expect(t, "squash-of-large-branch", "far more than it sent")
+	squashOnto(t, "refs/heads/release")
 }
 
 // Each merge leaves a line behind that is small enough to copy, though all of them together are not.
