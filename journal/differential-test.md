@@ -84,6 +84,6 @@ on a busy machine of 32 cores, and 135 s on two of them. It has since been cut f
 
 ## Not covered
 
-SSH, a bucket, pack links, and repositories of over 1,000 refs. A push from a shallow clone is never raced. These sizes
+SSH, a bucket, and repositories of over 1,000 refs. A push from a shallow clone is never raced. These sizes
 have no tiny value: the 1 MiB from which a pack is streamed to a file, since it decides the layout on disk; the bound of
 64 packs on a line; and the pages and batches of the ref store and the index.

@@ -5,6 +5,7 @@
 // server. Every step runs in both twins, with the same dates, so they make the same commits and must stay alike.
 //
 //	generate_test.go   draws steps from a seed
+//	wide_test.go       draws the further steps of a wide game
 //	step_test.go       the language of steps, which is also that of transcripts
 //	game_test.go       plays a step on both sides
 //	compare_test.go    what must be alike afterwards
@@ -56,19 +57,22 @@ func (c configuration) start(t *testing.T) *devcluster.Cluster {
 
 // TestRandomGames plays a few short games, or many long ones from COPPICE_DIFFERENTIAL_SEED.
 func TestRandomGames(t *testing.T) {
-	seed, games, moves, chosen := uint64(0), 4, 25, configurations[1:3]
+	seed, games, moves, chosen := uint64(0), []int{0, 1, 2, 3}, 25, configurations[1:3]
 	if text := os.Getenv("COPPICE_DIFFERENTIAL_SEED"); text != "" {
 		var err error
 		if seed, err = strconv.ParseUint(text, 10, 32); err != nil {
 			t.Fatal(err)
 		}
-		games, moves, chosen = 8, 250, configurations
+		games, moves, chosen = append(games, 4, 5, 6, 7), 250, configurations
+		for n := range 4 {
+			games = append(games, firstWideGame+n)
+		}
 	}
 	total := &tally{counts: map[string]int{}}
 	for i, c := range chosen {
 		t.Run(c.name, func(t *testing.T) {
 			cluster := c.start(t)
-			for n := range games {
+			for _, n := range games {
 				seed := seed*1000 + uint64(i*100+n)
 				t.Run(fmt.Sprint(seed), func(t *testing.T) {
 					t.Parallel()

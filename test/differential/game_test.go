@@ -42,7 +42,7 @@ func both[T any](g *game, do func(*side) T) (p pair[T]) {
 
 func newGame(t *testing.T, cluster *devcluster.Cluster, seed uint64, total *tally) *game {
 	g := &game{t: t, cluster: cluster, repo: fmt.Sprint("game", seed), tally: total, dropped: set{}, landed: set{}}
-	g.coppice, g.stock = newCoppiceSide(t, cluster, g.repo, seed), newStockSide(t)
+	g.coppice, g.stock = newCoppiceSide(t, cluster, g.repo, seed, total), newStockSide(t)
 	return g
 }
 
@@ -56,7 +56,7 @@ func (g *game) play(line string) bool {
 		g.coppice.changeFile(s)
 		g.stock.changeFile(s)
 	case "land":
-		return g.land(s.clone, s.args[0], s.args[1])
+		return g.land(s.clone, s.args[0], s.args[1], s.args[2:]...)
 	case "probe":
 		g.probe(uint64(s.number(0)))
 	case "clock":
@@ -101,6 +101,11 @@ func (g *game) playGit(s step) bool {
 		return on.runGit(s, began.Add(g.skew))
 	})
 	g.tally.add("git " + command)
+	if at := slices.Index(s.args, plainURL); at > 0 && command == "push" && g.coppice.listsAll.Load() &&
+		mentions(results.coppice.stderr, "NOT_ALL_REFS_ARE_SHOWN", "run the same command again") {
+		g.tally.add("pushes that were refused for unlisted refs, and repeated with the URL that lists them")
+		results.coppice = g.coppice.git(s.clone, began, slices.Concat(s.args[:at-1], s.args[at+1:])...)
+	}
 
 	if s.rival != nil {
 		g.tally.add("git push, racing a " + command)

@@ -38,14 +38,28 @@ type generator struct {
 	// largeBytes is the size of a file that makes a branch's line too large to copy from.
 	largeBytes int
 	serial     int
+
+	wide                  bool
+	branchNames, tagNames []string
 }
 
-func newGenerator(g *game, seed uint64, tiny bool) *generator {
-	return &generator{game: g, Rand: rand.New(rand.NewPCG(seed, 1)), largeBytes: map[bool]int{true: 14 << 10, false: 1500 << 10}[tiny]}
+// weighted is a move, and how often it is drawn.
+type weighted struct {
+	weight int
+	move   func()
+}
+
+func newGenerator(played *game, seed uint64, tiny bool) *generator {
+	g := &generator{game: played, Rand: rand.New(rand.NewPCG(seed, 1)), largeBytes: map[bool]int{true: 14 << 10, false: 1500 << 10}[tiny]}
+	g.wide, g.branchNames, g.tagNames = seed%100 >= firstWideGame, branchNames, tagNames
+	if g.wide {
+		g.branchNames, g.tagNames = slices.Concat(branchNames, wideBranchNames), slices.Concat(tagNames, wideTagNames)
+	}
+	return g
 }
 
 func (g *generator) play(moves int) {
-	if g.oneIn(4) {
+	if g.oneIn(4) || g.wide && g.oneIn(3) {
 		g.do("server unlist stack/,x,refs/tags/rel/")
 	}
 	g.do("alice git clone server: .")
@@ -56,11 +70,7 @@ func (g *generator) play(moves int) {
 	g.do("alice git push origin HEAD:refs/heads/main")
 	g.do("bob git clone -c transfer.fsckObjects=true server: .")
 
-	var deck []func()
-	for _, m := range []struct {
-		weight int
-		move   func()
-	}{
+	kinds := []weighted{
 		{26, func() { g.do("%s", g.preparePush(g.author())) }},
 		{5, g.racePushes},
 		{8, func() { g.propose(g.author()) }},
@@ -69,7 +79,12 @@ func (g *generator) play(moves int) {
 		{3, g.cloneOnce},
 		{3, func() { g.do("server probe %d", g.Uint32()) }},
 		{1, func() { g.do("server reclaim") }},
-	} {
+	}
+	if g.wide {
+		kinds = append(kinds, g.wideMoves()...)
+	}
+	var deck []func()
+	for _, m := range kinds {
 		deck = append(deck, slices.Repeat([]func(){m.move}, m.weight)...)
 	}
 	if g.oneIn(2) { // Dates are then no guide to ancestry.
@@ -231,7 +246,7 @@ func (g *generator) preparePush(clone string) string {
 
 // prepareUpdate returns the halves of one refspec. If it makes an object, it leaves that in the local ref given.
 func (g *generator) prepareUpdate(clone, local string) (source, ref string) {
-	branch, force := pick(g, branchNames), g.oneOf("+", "+", "+", "")
+	branch, force := pick(g, g.branchNames), g.oneOf("+", "+", "+", "")
 	switch n := g.IntN(40); {
 	case n < 15: // a fast-forward
 		branch, force = g.branch(), ""
@@ -253,7 +268,7 @@ func (g *generator) prepareUpdate(clone, local string) (source, ref string) {
 			return "", ref
 		}
 	default:
-		return force + g.makeTag(clone, local), g.oneOf("refs/tags/", "refs/tags/", "refs/tags/", "refs/other/") + pick(g, tagNames)
+		return force + g.makeTag(clone, local), g.oneOf("refs/tags/", "refs/tags/", "refs/tags/", "refs/other/") + pick(g, g.tagNames)
 	}
 	g.develop(clone)
 	g.do("%s git update-ref refs/work/%s HEAD", clone, local)
@@ -348,7 +363,7 @@ func (g *generator) read() {
 	what := ""
 	branch := g.branch()
 	if clone != "mirror" && g.oneIn(3) {
-		what = g.oneOf(fmt.Sprintf("+%s:refs/remotes/origin/%[1]s", branch), branch, "tag "+pick(g, tagNames),
+		what = g.oneOf(fmt.Sprintf("+%s:refs/remotes/origin/%[1]s", branch), branch, "tag "+pick(g, g.tagNames),
 			"id:"+g.near(stockRepo, "refs/heads/"+branch)+":refs/remotes/origin/pinned")
 	}
 	g.sometimesRaced("%s %s fetch %s origin %s", clone, g.git(), options, what)
@@ -394,5 +409,5 @@ func (g *generator) contribute() {
 		g.do("%s land %s %s", clone, g.oneOf("rebase", "merge", "squash"), branch)
 		return
 	}
-	g.do("%s git %s origin %s", clone, g.push(), g.oneOf("HEAD:refs/heads/"+branch, "+HEAD:refs/heads/"+pick(g, branchNames)))
+	g.do("%s git %s origin %s", clone, g.push(), g.oneOf("HEAD:refs/heads/"+branch, "+HEAD:refs/heads/"+pick(g, g.branchNames)))
 }

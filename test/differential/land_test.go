@@ -22,13 +22,20 @@ var refusals = []string{
 
 // land pushes a clone's HEAD to Coppice's queue, and compares the outcome with Git's own rebase or merge. The
 // commits that landed have dates of their own, so they are then copied to the stock server.
-func (g *game) land(clone, style, branch string) bool {
+//
+// Unlike Git, the queue remembers what it has landed. A change that builds on such commits is compared only if the step
+// says which are done with.
+func (g *game) land(clone, style, branch string, done ...string) bool {
 	ref := "refs/heads/" + branch
 	before, change := g.ask(g.stock, stockRepo, "rev-parse", ref), g.ask(g.stock, clone, "rev-parse", "HEAD")
 	// To the stock server this is a ref like any other. It only carries the objects there.
 	g.ask(g.stock, clone, "push", "origin", "HEAD:refs/for/"+branch)
 	g.ask(g.stock, stockRepo, "update-ref", "-d", "refs/for/"+branch)
-	verdict := g.landWithGit(style, before, change)
+	onto := before
+	for _, rev := range done { // Git is given the branch's files in a commit that it knows to come after those.
+		onto = g.ask(g.stock, stockRepo, "commit-tree", "-m", "done", "-p", g.ask(g.stock, clone, "rev-parse", rev), before+"^{tree}")
+	}
+	verdict := g.landWithGit(style, onto, change)
 
 	push := []string{"push", "origin", "HEAD:refs/for/" + branch}
 	if style != "rebase" {
@@ -49,16 +56,15 @@ func (g *game) land(clone, style, branch string) bool {
 	list := func(args ...string) set {
 		return setOf(g.ask(g.stock, referee, append([]string{"rev-list"}, args...)...))
 	}
-	commits := list(change).without(list(before))
+	commits := list(change).without(list(onto))
 	switch {
 	case !outcome.ok() && g.ask(g.stock, referee, "rev-parse", "refs/landed") != before:
 		g.failf("a refused change moved the branch: %v", outcome)
 	case !outcome.ok() && (outcome.rejections() == 0 || mentions(outcome.stderr, "outcome unknown")):
 		g.failf("the landing failed, and was not refused: %v", outcome)
-	case style == "rebase" && len(list("--right-only", before+"..."+change)) != len(commits):
+	case style == "rebase" && len(list("--right-only", onto+"..."+change)) != len(commits):
 		g.tally.add("excused: wrong dates made git rebase pick commits that the branch has")
 	case slices.ContainsFunc(commits, func(id string) bool { return g.landed[id] }):
-		// Unlike Git, the queue remembers what it has landed.
 		g.tally.add("landings of commits that had landed before, not compared")
 	case !outcome.ok() && !verdict.ok() && mentions(outcome.stderr, "conflict"):
 		g.tally.add("landings refused as Git would")
@@ -66,6 +72,9 @@ func (g *game) land(clone, style, branch string) bool {
 		g.tally.add("excused: a landing refused for a documented reason")
 	case !outcome.ok() || !verdict.ok():
 		g.failf("the landing ended differently\nwith Coppice: %v\nwith git %s: %v", outcome, style, verdict)
+	case onto != before:
+		g.tally.add("landings on commits that had landed before")
+		g.compareLanded("squash", before, change)
 	default:
 		g.tally.add("landings by " + style)
 		g.compareLanded(style, before, change)

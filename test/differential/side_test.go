@@ -107,7 +107,7 @@ func movesPack(r *http.Request, body []byte) bool {
 }
 
 // newCoppiceSide creates a repository, and sends each request for it to a node drawn at random.
-func newCoppiceSide(t *testing.T, cluster *devcluster.Cluster, repo string, seed uint64) *side {
+func newCoppiceSide(t *testing.T, cluster *devcluster.Cluster, repo string, seed uint64, total *tally) *side {
 	var token string
 	for _, command := range []string{"repo create %s", "policy set %s main --allow-force", "token create --repo %s --write"} {
 		var err error
@@ -124,7 +124,11 @@ func newCoppiceSide(t *testing.T, cluster *devcluster.Cluster, repo string, seed
 		node := cluster.Nodes[random.IntN(len(cluster.Nodes))]
 		mu.Unlock()
 		target, _ := url.Parse(node.URL + "/" + repo + ".git") // The node is listening there.
-		if s.listsAll.Load() {
+		switch {
+		case clone == "-": // A pack link has the proxy's host, and no clone's name.
+			target.Path = "/-"
+			total.add("packs downloaded through a link")
+		case s.listsAll.Load() && r.Header.Get("Plain-Url") == "":
 			target.Path += "/~"
 		}
 		r.SetBasicAuth(clone, token)

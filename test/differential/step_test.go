@@ -19,6 +19,7 @@ import (
 //	CLONE write PATH SEED BYTES   write a file of random lines
 //	CLONE edit PATH SEED          change one line of a file, or add one
 //	CLONE land STYLE BRANCH       push HEAD to refs/for/BRANCH, as a rebase, a merge or a squash
+//	CLONE land STYLE BRANCH DONE  the same, where DONE and its ancestors have landed or are clean merges
 //	clones clock SECONDS          date commits so far from now
 //	server probe SEED             ask by id for some objects that refs reach
 //	server unlist PREFIXES        unlist some refs, and from now on use the URL that lists them all the same
@@ -28,6 +29,9 @@ type step struct {
 	args        []string
 	rival       *step
 }
+
+// plainURL is a setting that has one command use the plain URL, though some refs are unlisted.
+const plainURL = "http.extraHeader=Plain-Url:yes"
 
 func parseStep(line string) step {
 	line, rival, raced := strings.Cut(line, " | ")
