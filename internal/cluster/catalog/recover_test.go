@@ -211,6 +211,31 @@ func TestAnOperatorChoosesBetweenRivalCatalogs(t *testing.T) {
 	}
 }
 
+// The node with the latest copy is off throughout the recovery, which has never heard of it.
+func TestANodeThatMissedARecoveryTakesItsCatalogAndJoinsAgain(t *testing.T) {
+	nodes := startCluster(t, 3)
+	survivor := nodes[0]
+	survivor.stop()
+	absent := nodes[1].add("absent")
+	lost := must(absent.CreateRepo(t.Context(), cluster.NewRepo("lost")))
+	before, _ := absent.Self()
+	stop(absent, nodes[1], nodes[2])
+	survivor.start()
+	survivor.awaitStuck(1)
+	must(survivor.Recover(t.Context(), "catalog"))
+	kept := must(survivor.CreateRepo(t.Context(), cluster.NewRepo("kept")))
+
+	absent.start()
+	grouptest.Await(t, "the node to learn that it is forgotten", func() bool { return errors.Is(absent.Join(t.Context()), ErrStaleID) })
+	absent.stop()
+	absent.start()
+	absent.join()
+	after, _ := absent.Self()
+	if repos := absent.State().Repos; len(repos) != 1 || repos["kept"] == nil || kept.ID == lost.ID || after.ID == before.ID {
+		t.Errorf("it is node %d, and has the repositories %v", after.ID, repos)
+	}
+}
+
 // The only node that has the latest copy falls silent as soon as the group runs, so the new leader cannot ask it.
 func TestARecoveryKeepsTheCopyThatItFoundAsItBegan(t *testing.T) {
 	nodes := startCluster(t, 4)

@@ -30,3 +30,5 @@ func Ranking(c *Client, key Key) []cluster.Node {
 
 // TellOfMissedWrites does to a node what a writer does that has forgotten entries which the node missed.
 func TellOfMissedWrites(s *Server) { s.missed.Store(true) }
+
+const MaxHandoffAge = maxHandoffAge

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster/message"
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
@@ -78,6 +79,7 @@ func TestANodeThatMissedTooMuchIsToldToCatchUp(t *testing.T) {
 		entries[i].Value = make([]byte, 4<<10)
 	}
 	listeners[0].deaf.Store(true)
+	began := time.Now()
 	for range 16 {
 		put(t, store, entries...)
 	}
@@ -86,6 +88,9 @@ func TestANodeThatMissedTooMuchIsToldToCatchUp(t *testing.T) {
 		put(t, store, lost)
 		return listeners[0].ignoredResync.Load()
 	})
+	if time.Since(began) >= index.MaxHandoffAge {
+		t.Error("it may have given up for the age of the entries, and not for their size")
+	}
 	listeners[0].deaf.Store(false)
 	rpctest.Eventually(t, "the node is told", func() bool {
 		put(t, store, lost)
