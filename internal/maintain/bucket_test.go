@@ -356,3 +356,46 @@ func TestATrimmedPackThatTheBucketLosesSoonIsMadeAgain(t *testing.T) {
 		}
 	})
 }
+
+// The packs from before both of the lost ones go on past the cut.
+func TestAPackIsMadeAgainThoughTheBucketLosesBothATrimAndACompaction(t *testing.T) {
+	t.Parallel()
+	const topic = "refs/heads/topic"
+	inTieredWorld(t, func(w tieredWorld) {
+		w.stopWorker()
+		w.grow(topic, 1)
+		// The second pack has two commits, and the cut falls between them.
+		second := w.client.Commit(pushtest.Files{"file": "kept"}, w.tips[topic])
+		third := w.client.Commit(pushtest.Files{"file": "dropped"}, second)
+		w.Push(topic, third, w.client.Pack(third, w.tips[topic]))
+		w.tips[topic] = third
+		w.grow(topic, 1)
+		w.share(topic)
+		w.point("refs/tags/v1", second)
+		l := w.Record(topic).Line
+		w.remove(topic)
+		ctx, worker := w.t.Context(), New(Config{Catalog: w.world, Refs: w.Refs, ObjectDB: w.Store})
+		r, err := w.Store.Compact(ctx, l.Name, l.Packs, w.bucket)
+		if err != nil {
+			w.t.Fatal(err)
+		}
+		compacted := r.Line.Packs[0].Location
+		if r, err = w.Store.RefDB.Hide(ctx, r, w.Record("refs/tags/v1").Line.Needs()); err == nil {
+			_, err = w.Store.RefDB.Cut(ctx, r)
+		}
+		if err == nil {
+			r, err = w.Store.RefDB.Line(ctx, w.Repo.ID, l.Name)
+		}
+		if err == nil {
+			r, err = worker.trim(ctx, r, rewriteTask{run: r.Line.Packs, to: w.bucket})
+		}
+		if err != nil {
+			w.t.Fatal(err)
+		}
+		w.bucket.Delete(ctx, compacted, r.Line.Packs[0].Location)
+		err = worker.readBack(ctx, linePack{l.Name, r.Line.Packs[0]})
+		if report := w.check(); err != nil || !report.OK {
+			w.t.Errorf("making it again gave %v, and fsck says %+v", err, report.Failures)
+		}
+	})
+}

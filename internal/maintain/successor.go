@@ -117,21 +117,41 @@ func (w *Worker) remake(ctx context.Context, p linePack) error {
 	if err != nil {
 		return err
 	}
+	prefix := w.ObjectDB.RefDB.NewPendingPack(ctx, w.ObjectDB.Packs, p.pack.Name.Repo, p.line.Ref)
+	defer prefix.Close()
+	if sources, err = w.endAt(ctx, p, sources, prefix); err != nil {
+		return err
+	}
 	rewrite := refdb.Rewrite{Line: p.line, Run: []line.Pack{p.pack}}
-	_, err = w.ObjectDB.Rewrite(ctx, rewrite, w.ObjectDB.Packs, func(out io.Writer) error {
-		switch _, last := sources[len(sources)-1].Positions(); {
-		case last == p.pack.Last:
-			return pack.Merge(ctx, out, sources)
-		case len(sources) == 1:
-			return sources[0].WritePrefix(ctx, out, p.pack.Last) // The lost pack was trimmed.
-		default:
-			return fmt.Errorf("the packs that %s was made from go on to position %d", p.pack.Name, last)
-		}
-	})
+	_, err = w.ObjectDB.Rewrite(ctx, rewrite, w.ObjectDB.Packs, func(out io.Writer) error { return pack.Merge(ctx, out, sources) })
 	if err == nil {
 		slog.WarnContext(ctx, "the bucket lost a pack, which was made again from those that it replaced", "ref", p.line.Ref)
 	}
 	return err
+}
+
+// endAt has a lost pack's sources end where it did, since the line may have been trimmed after they were replaced. The
+// source in which that falls is copied up to there, to prefix, which is never published and so goes as an orphan.
+func (w *Worker) endAt(ctx context.Context, p linePack, sources []*pack.Reader, prefix *refdb.PendingPack) ([]*pack.Reader, error) {
+	i := slices.IndexFunc(sources, func(r *pack.Reader) bool {
+		_, last := r.Positions()
+		return last >= p.pack.Last
+	})
+	if i < 0 {
+		return nil, fmt.Errorf("the packs that %s was made from end before position %d", p.pack.Name, p.pack.Last)
+	}
+	if _, last := sources[i].Positions(); last == p.pack.Last {
+		return sources[:i+1], nil
+	}
+	if err := sources[i].WritePrefix(ctx, prefix, p.pack.Last); err != nil {
+		return nil, err
+	}
+	at, err := prefix.Commit()
+	if err != nil {
+		return nil, err
+	}
+	sources[i], err = pack.Open(ctx, packstore.Uncached(w.ObjectDB.Packs), at)
+	return sources[:i+1], err
 }
 
 // isNamed reports whether a pack is still in its line.
