@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -22,6 +23,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster/etcdgroup"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
+	"coppice.dev/coppice/test/knownbug"
 )
 
 // rows returns the rows of a running node's bucket, each as its file holds it: the key, and then the value.
@@ -579,4 +581,25 @@ func TestADamagedPlanMakesNoMemberDecideOtherwise(t *testing.T) {
 	if others := s.etcd(follower).KV().Rev(); others < revision {
 		t.Errorf("the damaged member is at revision %d, and the others at %d", revision, others)
 	}
+}
+
+func TestADamagedNameOfABucketStopsARunningMemberAndNotItsProcess(t *testing.T) {
+	const inChild = "COPPICE_TEST_MAY_CRASH"
+	if os.Getenv(inChild) == "" {
+		knownbug.Expect(t, "damage-ends-the-process", "has ended with exit status 2")
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), inChild+"=1", "TMPDIR="+t.TempDir())
+		if output, err := child.CombinedOutput(); err != nil && bytes.Contains(output, []byte("storage/backend")) {
+			t.Fatalf("the process has ended with %v", err)
+		} else if err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+		return
+	}
+	s := begin(t, 3)
+	s.catchUp(1)
+	s.flipRunning(1, schema.MembersRemoved.Name())
+	s.write(3)
+	s.Restart(1)
+	s.check(0, 1, 2)
 }
