@@ -1,14 +1,18 @@
-# Open: a view that was written by a clock that was ahead stays wrong until that time has come
+# A view that was written by a clock that was ahead stayed wrong until that time had come
 
 **How it showed.** A ref that was pushed and deleted while cluster time was a day ahead could not join its pusher's view
-again for a day.
+again for a day. And 128 refs from that time kept every later one out.
 
 **Cause.** While only two nodes answer and their clocks differ, cluster time is the later of the two. In a view the later
-stamp wins, so a removal from that time beats each addition since. Refs from that time also keep the top places.
+stamp wins, so a removal from that time beat each addition since. Refs from that time also kept the top places, and made the view hot.
 
-**Fix.** None yet. To stamp with the earlier clock would put every new ref at the bottom of its view whenever a clock is
-behind. A writer could outbid the removal only if it read that first, and a read of the index returns no removals.
+**Fix.** A view keeps a hybrid logical clock: a ref is stamped just after the view's top, if that is later than the time. A read
+returns no removals, so the top is not removed until its time has certainly come. Stamps from the future make no view hot. To stamp
+with the earlier clock would instead put every new ref at the bottom whenever a clock is behind.
 
-**Cost.** None. Another user name has another view, and a `/~` URL needs none.
+**Cost.** Adding an unlisted ref reads the view, unless the node has done so within a second. For a push the advertisement has usually
+done that. For a fetch by name it is one more read of the index, beside the read of the tip. Until the time has come, such a view
+shows up to 128 refs and not 16.
 
-**Test.** `TestAViewRecoversFromAClockThatWasAhead` in `internal/service/advertise`, which is expected to fail.
+**Test.** `TestAViewRecoversFromAClockThatWasAhead` and `TestRefsFromAClockThatWasAheadKeepNoLaterOneOutOfTheView` in
+`internal/service/advertise`.

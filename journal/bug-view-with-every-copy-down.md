@@ -1,16 +1,18 @@
-# Open: a listing lacks a ref while every node that took its addition to the view is down
+# A listing lacked a ref while every node that took its addition to the view was down
 
-**How it showed.** Two of a view's three replicas are paused, so a push's entry goes to the third and to a fallback
-replica. Those both go down, and its writer too, before the first two are back. A fetch's listing then lacks the ref.
+**How it showed.** Two of a view's three replicas were paused, so a push's entry went to the third and to a fallback
+replica. Those both went down, and its writer too, before the first two were back. A fetch's listing then lacked the ref.
 
-**Cause.** The two that are back make a quorum, and nothing tells them that they missed a write.
+**Cause.** The two that were back made a quorum, and nothing told them that they had missed a write.
 
-**Fix.** A fetch's listing now asks the fallback replicas too, so it is no longer enough for the third replica to be
-down. A complete fix needs writes and reads that always meet. With a strict quorum, the loss of one shard's three nodes
-would stop some users' pushes to every other shard. With a read that fails whenever the nodes that it has not heard could
-be a quorum, two crashes in different groups would stop most listings. Each breaks a promise about fewer faults than this.
+**Fix.** Writes and reads now always meet. A write that no quorum of the replicas takes needs a *wide quorum*: half of the replicas and
+fallback replicas together. A fetch's listing fails if the nodes that it has not heard could be one. With a strict quorum, the loss of
+one shard's three nodes would stop some users' pushes to every other shard. With a read that fails whenever any two are silent, two
+crashes in different groups would stop most listings.
 
-**Cost.** A writer's listing of all branches, where some are unlisted, reads up to nine nodes of the index and not three.
+**Cost.** A writer's listing of all branches, where some are unlisted, reads up to nine nodes of the index and not three. It fails while
+half of those are down, across zones: 2 of 4, 3 of 5 or 6, 4 of 7 or 8, 5 of 9. While two of a view's replicas are down, a write takes one
+more trip, and a push of an unlisted ref fails unless that many nodes are up.
 
-**Test.** `TestAReadOfAllSeesWhatOnlyAFallbackReplicaCanShow` in `internal/store/index`, and beside it
-`TestAReadOfAViewFailsIfEveryCopyOfAWriteIsDown`, which is expected to fail.
+**Test.** `TestAReadOfAViewFailsIfEveryCopyOfAWriteIsDown` and `TestAReadOfAllSeesWhatOnlyAFallbackReplicaCanShow` in
+`internal/store/index`.

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster/clock"
@@ -12,6 +13,7 @@ import (
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/budget"
+	"coppice.dev/coppice/internal/support/panics"
 )
 
 const (
@@ -117,7 +119,15 @@ func (v *Views) useNamed(ctx context.Context, c Caller, q *query, hooks FetchHoo
 	if likely := q.likelyRef(); likely != "" && hooks.ReadNamed != nil {
 		read = func(refs []string) ([]refdb.Tip, error) { return hooks.ReadNamed(ctx, likely, refs) }
 	}
+	var reading sync.WaitGroup // The read that the write needs overlaps that of the tips.
+	if likely := q.likelyRef(); likely != "" && v.stateOf(c.Repo).unlisted.Contains(likely) {
+		reading.Go(func() {
+			defer panics.Catch(nil)
+			v.freshen(ctx, v.viewOf(c))
+		})
+	}
 	tips, err := namedTips(ctx, q, read)
+	reading.Wait()
 	if err != nil {
 		return nil, err
 	}
@@ -174,11 +184,11 @@ func (v *Views) ownTips(ctx context.Context, c Caller, s *repoState, prefixes []
 	if !hasAnyPrefix(branches, prefixes) || !slices.ContainsFunc(prefixes, s.hidesAny) {
 		return nil, nil
 	}
-	members, hot, err := v.readWhole(ctx, v.viewOf(c))
+	members, err := v.readWhole(ctx, v.viewOf(c))
 	if err != nil {
 		return nil, err
 	}
-	tips, _, err := shownTips(members, hot, func(refs []string) ([]refdb.Tip, error) {
+	tips, _, err := shownTips(members, false, func(refs []string) ([]refdb.Tip, error) {
 		refs = slices.DeleteFunc(refs, func(ref string) bool { return !hasAnyPrefix(ref, prefixes) || !s.unlisted.Contains(ref) })
 		if len(refs) == 0 {
 			return nil, nil

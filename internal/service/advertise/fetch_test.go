@@ -20,8 +20,9 @@ func TestFetchByNameAsksOneShardAndJoinsTheView(t *testing.T) {
 	inWorld(t, 300, func(w *world) {
 		v, alice := w.gateway(), w.user("alice")
 		for name, ref := range map[string]string{"others/1": "others/1", "refs/heads/others/2": "others/2"} {
+			time.Sleep(copyTTL)
 			got := w.costOf(func() { w.wantFetch(v, alice, byName(name), ref) })
-			if want := (cost{reads: 1, shards: 1, puts: 1}); got != want {
+			if want := (cost{reads: 1, shards: 1, gets: 1, puts: 1}); got != want {
 				t.Errorf("%s costs %+v, want %+v", name, got, want)
 			}
 		}

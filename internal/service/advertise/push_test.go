@@ -236,6 +236,7 @@ func TestHavesHoldWhatWasServedAndSamples(t *testing.T) {
 func TestSharedUserNameIsNoHotSpot(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		gateways, agent := []*Views{w.gateway(), w.gateway(), w.gateway()}, w.user("agent")
+		w.setPolicy(func(l *cluster.Listing) { l.Always = []string{"refs/heads/task/"} }) // An unlisted ref is written at once.
 		pushes := 0
 		pushFor := func(span time.Duration) {
 			for range span / time.Millisecond {

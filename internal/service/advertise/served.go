@@ -92,7 +92,7 @@ func (v *Views) serve(ctx context.Context, c Caller, w *view, value []byte, clon
 	if w.has(own, baseRefs/2) {
 		return nil
 	}
-	return v.change(w, []index.Entry{own, named}, index.Unhurried)
+	return v.change(w, []index.Entry{own, named}, index.Unhurried, false)
 }
 
 // serveReader notes a commit in the name's set alone. A fleet of readers under one name is served the

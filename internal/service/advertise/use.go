@@ -11,44 +11,37 @@ import (
 	"coppice.dev/coppice/internal/support/wait"
 )
 
-const (
-	// promoteSpan is how long a refused ref stays at the top of a hot view.
-	promoteSpan = 10 * time.Second
-	// The stamps of one request's refs are rankStep apart, which keeps them in order.
-	rankStep = time.Nanosecond
-	// maxSkew is how far apart two nodes' clocks may be, and still count as agreeing.
-	maxSkew = 100 * time.Millisecond
-)
-
 // Use adds refs that exist to the caller's view, the first on top. The Change must be saved before the client is
 // answered, so that its next command finds them listed through any gateway.
 func (v *Views) Use(c Caller, refs []string) *Change {
 	return v.use(c, refs, clock.Now(), index.Quorum)
 }
 
-func (v *Views) use(c Caller, refs []string, stamp time.Time, consistency index.Consistency) *Change {
-	var w *view
-	var entries []index.Entry
-	for _, ref := range refs {
-		if ref == c.Repo.Trunk || len(entries) == maxRefs {
-			continue
-		}
-		if w == nil {
-			if w = v.viewOf(c); w == nil {
-				break
-			}
-		}
-		entries = append(entries, index.Entry{Key: w.key, Member: ref, Stamp: stamp, TTL: viewTTL})
-		stamp = stamp.Add(-rankStep)
-	}
-	if len(entries) == 0 {
+func (v *Views) use(c Caller, refs []string, now time.Time, consistency index.Consistency) *Change {
+	return v.addRefs(c, refs, index.Entry{Stamp: now, Consistency: consistency}, 0)
+}
+
+// addRefs adds an entry like first for each ref, some time ahead of the view's clock.
+func (v *Views) addRefs(c Caller, refs []string, first index.Entry, ahead time.Duration) *Change {
+	refs = slices.DeleteFunc(slices.Clone(refs[:min(len(refs), maxRefs+1)]), func(ref string) bool { return ref == c.Repo.Trunk })
+	if refs = refs[:min(len(refs), maxRefs)]; len(refs) == 0 {
 		return nil
 	}
-	change := v.change(w, entries, consistency)
-	if change != nil {
-		change.needed = slices.ContainsFunc(refs, v.stateOf(c.Repo).unlisted.Contains)
+	w := v.viewOf(c)
+	if w == nil {
+		return nil
 	}
-	return change
+	needed := slices.ContainsFunc(refs, v.stateOf(c.Repo).unlisted.Contains)
+	if needed {
+		v.freshen(context.Background(), w)
+	}
+	first.Key, first.Stamp, first.TTL = w.key, w.outbid(first.Stamp).Add(ahead), viewTTL
+	entries := make([]index.Entry, len(refs))
+	for i, ref := range refs {
+		entries[i] = first
+		entries[i].Member, entries[i].Stamp = ref, first.Stamp.Add(-time.Duration(i)*rankStep)
+	}
+	return v.change(w, entries, first.Consistency, needed)
 }
 
 // UseWith adds the ref of an update that is about to be made to the caller's view, in the same calls as some other
@@ -75,12 +68,11 @@ func (v *Views) Drop(ctx context.Context, c Caller, refs []string, began time.Ti
 		return
 	}
 	slices.Sort(refs)
-	change := Change{views: v}
-	for _, e := range members {
-		if _, deleted := slices.BinarySearch(refs, e.Member); deleted && e.Stamp.Before(began) {
-			change.entries = append(change.entries, w.removal(e))
-		}
-	}
+	gone := slices.DeleteFunc(slices.Clone(members), func(e index.Entry) bool {
+		_, deleted := slices.BinarySearch(refs, e.Member)
+		return !deleted || !e.Stamp.Before(began)
+	})
+	change := Change{views: v, entries: w.removals(gone, members)}
 	if len(change.entries) == 0 {
 		return
 	}
@@ -103,7 +95,7 @@ func (v *Views) Promote(c Caller, refs []string) bool {
 	hot := clock.Now().Before(w.hotUntil)
 	w.mu.Unlock()
 	if hot {
-		_ = v.use(c, refs, clock.Now().Add(promoteSpan), index.Quorum).Save() // The next try would be refused too.
+		_ = v.addRefs(c, refs, index.Entry{Stamp: clock.Now(), Value: promoted}, promoteSpan).Save() // The next try would be refused too.
 	}
 	return hot
 }

@@ -37,8 +37,8 @@ const (
 	stampTTL = time.Minute
 
 	// A view is hot when hotRequests requests have each added to it within hotSpan: many
-	// clients share its name, and it cannot serve them anyway. Each gateway then reads and writes it
-	// once per hotInterval, and lists few of its refs, so that it overloads no node.
+	// clients share its name, and it cannot serve them anyway. For pushes each gateway then reads it once per
+	// hotInterval and shows few of its refs, so that it overloads no node. Writes that no fetch needs wait as long.
 	hotRequests = 120
 	hotSpan     = 750 * time.Millisecond
 	hotInterval = 250 * time.Millisecond
@@ -53,7 +53,7 @@ const (
 //
 // An advertisement reads the set, and so replaces the copy. A push or a fetch by name adds to both. The copy serves
 // to skip a write that would change nothing, and to predict which refs the next read will name. Only while the view
-// is hot does the copy stand in for a read, and are writes batched in pending.
+// is hot does the copy stand in for a push's read, and are writes batched in pending.
 type view struct {
 	key index.Key
 	// named is the set of what was served under the caller's user name, which is read along with the view.
@@ -99,7 +99,7 @@ func (v *Views) read(ctx context.Context, w *view, width index.Width) (members [
 	}
 	w.mu.Lock()
 	now := clock.Now()
-	if members, hot = w.members, now.Before(w.hotUntil); hot && now.Sub(w.readAt) < hotInterval {
+	if members, hot = w.members, now.Before(w.hotUntil); hot && now.Sub(w.readAt) < hotInterval && width != index.FromAll {
 		w.mu.Unlock()
 		return members, true, nil
 	}
@@ -131,13 +131,14 @@ func (v *Views) read(ctx context.Context, w *view, width index.Width) (members [
 }
 
 // readWhole is read for a fetch's listing, which must not lack a member. It waits a while for an index that is catching up.
-func (v *Views) readWhole(ctx context.Context, w *view) (members []index.Entry, hot bool, err error) {
+func (v *Views) readWhole(ctx context.Context, w *view) ([]index.Entry, error) {
 	for until := time.Now().Add(timeouts.ShardCall); ; {
-		if members, hot, err = v.read(ctx, w, index.FromAll); err == nil {
-			return members, hot, nil
+		members, _, err := v.read(ctx, w, index.FromAll)
+		if err == nil {
+			return members, nil
 		}
 		if time.Now().After(until) || !wait.For(ctx, probeInterval) {
-			return nil, false, incomplete(err)
+			return nil, incomplete(err)
 		}
 	}
 }
@@ -161,7 +162,7 @@ func (w *view) add(entries []index.Entry) {
 func (w *view) checkHot(now time.Time) bool {
 	requests := 0
 	for i := 0; i < len(w.members) && now.Sub(w.members[i].Stamp) < hotSpan; i++ {
-		if i == 0 || w.members[i-1].Stamp.Sub(w.members[i].Stamp) > rankStep {
+		if stamp := w.members[i].Stamp; stamp.Sub(now) < maxSkew && (i == 0 || w.members[i-1].Stamp.Sub(stamp) > rankStep) {
 			requests++
 		}
 	}
@@ -217,16 +218,20 @@ func (c *Change) Save() error {
 
 // change adds entries to the copy of a view, and returns what has to be saved now, if anything. Entries for
 // other sets are saved or put off along with the view's own.
-func (v *Views) change(w *view, entries []index.Entry, consistency index.Consistency) *Change {
+func (v *Views) change(w *view, entries []index.Entry, consistency index.Consistency, needed bool) *Change {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	defer w.count()
+	w.add(entries)
+	hot := w.checkHot(clock.Now())
+	if hot {
+		consistency = index.Unhurried // Many requests then share each call.
+	}
 	for i := range entries {
 		entries[i].Consistency = consistency
 	}
-	w.add(entries)
 	batch := append(w.pending[max(0, len(w.pending)-maxMembers):], entries...)
-	if w.checkHot(clock.Now()) {
+	if hot && !needed {
 		viewWrites.deferred.Inc()
 		w.pending = batch
 		if !w.flushing {
@@ -237,7 +242,7 @@ func (v *Views) change(w *view, entries []index.Entry, consistency index.Consist
 	}
 	viewWrites.sent.Inc()
 	w.pending = nil
-	return &Change{views: v, entries: batch}
+	return &Change{views: v, entries: batch, needed: needed}
 }
 
 func (v *Views) flush(w *view) {
@@ -333,18 +338,6 @@ func (w *view) discard(members []index.Entry) {
 	if w.flushing {
 		return
 	}
-	w.pending = make([]index.Entry, len(members))
-	for i, e := range members {
-		w.pending[i] = w.removal(e)
-	}
+	w.pending = w.removals(members, w.members)
 	w.count()
-}
-
-// removal is stamped just after what it removes, so that it loses to any later use of the ref, whatever
-// the clocks say.
-func (w *view) removal(e index.Entry) index.Entry {
-	return index.Entry{
-		Key: w.key, Member: e.Member, Removed: true, Consistency: index.Unhurried,
-		Stamp: e.Stamp.Add(time.Nanosecond), TTL: clock.Now().Sub(e.Stamp) + tombstoneTTL,
-	}
 }

@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/store/index"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 // lameIndex has no quorum: a write fails though it reaches one node, and a read has only that node's answer.
@@ -91,7 +91,6 @@ func TestARefThatIsMadeAgainByASlowerClockIsInTheView(t *testing.T) {
 
 // While only two nodes answer, and one's clock is a day ahead, cluster time is a day ahead.
 func TestAViewRecoversFromAClockThatWasAhead(t *testing.T) {
-	knownbug.Expect(t, "view-stamped-ahead", `lists \[main\]`)
 	inWorld(t, 30, func(w *world) {
 		alice, refs, ahead := w.user("alice"), []string{"refs/heads/others/1"}, time.Now().Add(24*time.Hour)
 		w.gateway().use(alice, refs, ahead, index.Quorum).Save()
@@ -99,6 +98,51 @@ func TestAViewRecoversFromAClockThatWasAhead(t *testing.T) {
 		time.Sleep(time.Hour)
 		w.gateway().Use(alice, refs).Save()
 		w.wantFetch(w.gateway(), alice, []string{branches}, "main", "others/1")
+	})
+}
+
+func TestRefsFromAClockThatWasAheadKeepNoLaterOneOutOfTheView(t *testing.T) {
+	inWorld(t, 2*maxMembers, func(w *world) {
+		v, alice, ahead := w.gateway(), w.user("alice"), time.Now().Add(24*time.Hour)
+		for i := range 2 * maxMembers {
+			v.use(alice, []string{fmt.Sprint("refs/heads/others/", i)}, ahead.Add(time.Duration(i)*time.Second), index.Quorum).Save()
+		}
+		v.Drop(w.t.Context(), alice, []string{"refs/heads/others/500"}, ahead.Add(time.Hour))
+		time.Sleep(time.Hour)
+
+		// One is new, one far down the view, one has been removed from it, and one is only fetched.
+		w.create("refs/heads/new")
+		for _, name := range []string{"new", "others/1", "others/500"} {
+			w.gateway().Use(alice, []string{branches + name}).Save()
+		}
+		w.wantFetch(w.gateway(), alice, byName("others/2"), "others/2")
+		fetched, _ := w.forFetch(w.gateway(), alice, branches)
+		pushed, _ := w.forPush(w.gateway(), alice)
+		for _, name := range []string{"new", "others/1", "others/500", "others/2"} {
+			if !slices.Contains(fetched, name) || !slices.Contains(pushed, name) {
+				t.Errorf("%s is not in the view", name)
+			}
+		}
+		if len(pushed) != 1+maxRefs {
+			t.Errorf("a push is shown %d refs, as if the view were hot", len(pushed))
+		}
+	})
+}
+
+func TestAFetchListsWhatWasPushedWhileTheViewWasHot(t *testing.T) {
+	inWorld(t, 2*hotRequests, func(w *world) {
+		writer, reader, agent := w.gateway(), w.gateway(), w.user("agent")
+		for i := range 2 * hotRequests {
+			time.Sleep(time.Millisecond)
+			name := fmt.Sprint("others/", i)
+			writer.Use(agent, []string{branches + name}).Save()
+			if got, _ := w.forFetch(reader, agent, branches); !slices.Contains(got, name) || len(got) != 1+min(i+1, maxRefs) {
+				t.Fatalf("after %s, a fetch is shown %v", name, got)
+			}
+		}
+		if !writer.Promote(agent, nil) {
+			t.Error("the view is not hot")
+		}
 	})
 }
 

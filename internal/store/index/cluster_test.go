@@ -18,7 +18,6 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
-	"coppice.dev/coppice/test/knownbug"
 )
 
 const keys = 200
@@ -235,13 +234,10 @@ func TestAReadOfAllOwnersSeesWhatOnlyOneHasAndSaysSo(t *testing.T) {
 }
 
 // strandView leaves an entry where a write does while two of its owners are paused: on the third, and on a fallback
-// replica, which it returns. The third owner has since gone down, so nothing is handed back.
-func strandView(t *testing.T, c *nodestest.Cluster, entry index.Entry) *nodestest.Node {
-	ranking := index.Ranking(client(c), entry.Key)
-	ranked := func(at int) *nodestest.Node {
-		return c.Nodes[slices.IndexFunc(c.Nodes, func(n *nodestest.Node) bool { return n.ID == ranking[at].ID })]
-	}
-	third, fallback := ranked(2), ranked(len(ranking)-1)
+// replica. The third owner has since gone down, so nothing is handed back.
+func strandView(t *testing.T, c *nodestest.Cluster, entry index.Entry) {
+	nodes := ranked(c, entry.Key)
+	third, fallback := nodes[2], nodes[len(nodes)-1]
 	putOnly(t, c, third, entry)
 	third.Stop()
 	rpctest.Eventually(t, "the owner is found down", func() bool {
@@ -249,7 +245,6 @@ func strandView(t *testing.T, c *nodestest.Cluster, entry index.Entry) *nodestes
 		return err != nil && !fallback.Calls.Alive(third.Addr)
 	})
 	putOnly(t, c, fallback, entry)
-	return fallback
 }
 
 func TestAReadOfAllSeesWhatOnlyAFallbackReplicaCanShow(t *testing.T) {
@@ -268,15 +263,46 @@ func TestAReadOfAllSeesWhatOnlyAFallbackReplicaCanShow(t *testing.T) {
 	})
 }
 
-func TestAReadOfAViewFailsIfEveryCopyOfAWriteIsDown(t *testing.T) {
-	knownbug.Expect(t, "view-with-every-copy-down", "passed for the whole view")
-	c, entry := startIndex(t, "abcabc").Cluster, views(0, index.Quorum)[0]
-	strandView(t, c, entry).Stop()
-	for range 20 { // On a busy machine a read may fail by chance.
-		if got, err := client(c).GetTagged(t.Context(), index.FromAll, 1, entry.Key); err == nil {
-			t.Fatalf("%d members passed for the whole view", len(got))
-		}
+// ranked returns a set's owners, and after them its fallback replicas.
+func ranked(c *nodestest.Cluster, key index.Key) (nodes []*nodestest.Node) {
+	for _, node := range index.Ranking(client(c), key) {
+		nodes = append(nodes, c.Nodes[slices.IndexFunc(c.Nodes, func(n *nodestest.Node) bool { return n.ID == node.ID })])
 	}
+	return nodes
+}
+
+// A write that most owners miss needs half of the nodes, and a read fails without half. So the two always meet.
+func TestAReadOfAViewFailsIfEveryCopyOfAWriteIsDown(t *testing.T) {
+	entry := views(0, index.Quorum)[0]
+	t.Run("the write", func(t *testing.T) {
+		c := startIndex(t, "abcabc").Cluster
+		nodes := ranked(c, entry.Key)
+		zone := func(n *nodestest.Node) string { return c.State().Nodes[n.ID].Zone }
+		fallbacks := nodes[3:]
+		twin := slices.IndexFunc(fallbacks, func(n *nodestest.Node) bool { return zone(n) == zone(nodes[2]) })
+		for _, n := range []*nodestest.Node{nodes[0], nodes[1], fallbacks[twin]} {
+			n.Stop()
+		}
+		rpctest.Eventually(t, "three nodes take it", func() bool { return client(c).Put(t.Context(), entry) == nil })
+		fallbacks[(twin+1)%len(fallbacks)].Stop() // The two that are left are in different zones.
+		if err := client(c).Put(t.Context(), entry); !errors.Is(err, index.ErrUnavailable) {
+			t.Errorf("with two nodes left, the write ended with %v", err)
+		}
+	})
+	t.Run("the read", func(t *testing.T) {
+		c := startIndex(t, "abcabc").Cluster
+		nodes := ranked(c, entry.Key)
+		nodes[2].Stop()
+		nodes[3].Stop()
+		putOnly(t, c, nodes[4], entry)
+		requireView(t, client(c), index.FromAll, entry.Key, entry.Member)
+		nodes[4].Stop()
+		for range 20 { // On a busy machine a read may fail by chance.
+			if got, err := client(c).GetTagged(t.Context(), index.FromAll, 1, entry.Key); err == nil {
+				t.Fatalf("%d members passed for the whole view", len(got))
+			}
+		}
+	})
 }
 
 func TestARestartedNodeCountsWithoutTheThirdOnlyIfItsDiskIsTrusted(t *testing.T) {

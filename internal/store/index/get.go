@@ -29,7 +29,9 @@ type poll struct {
 	// A node that may lack entries, such as one back with an old disk, answers but is not synced (I8).
 	answered, synced int
 	// wanted are the nodes that are waited for while they are healthy, even once there is a quorum.
-	wanted  []cluster.Node
+	wanted []cluster.Node
+	// missing are those of them that have given no answer.
+	missing []cluster.Node
 	began   time.Time
 	hedges  int
 	failure error
@@ -65,6 +67,7 @@ func (c *Client) get(
 	defer tries.Stop()
 	answers := tries.Answers
 	poll := poll{limit: max(limit, 0), unheard: slices.Clone(unasked), sets: make([][]Entry, len(keys)), wanted: wanted, began: tries.Began}
+	poll.missing = slices.Clone(wanted)
 	for !c.enough(&poll, quorum) {
 		width := max(quorum+poll.hedges, len(wanted))
 		for len(unasked) > 0 && poll.synced+len(poll.unheard)-len(unasked) < width {
@@ -89,6 +92,9 @@ func (c *Client) get(
 	}
 	if kind := keys[0].Kind; (kind == KindRoot || kind == KindBoundary || kind.tagged()) && poll.synced < quorum {
 		// A push would take a missing entry for proof that no ref has the commit, and a listing would leave out a ref.
+		return poll.members(keys, quorum), ErrIncomplete
+	}
+	if c.placer.current().couldBeWideQuorum(poll.missing) {
 		return poll.members(keys, quorum), ErrIncomplete
 	}
 	return poll.members(keys, quorum), nil
@@ -148,6 +154,7 @@ func (p *poll) note(a answer) {
 		return
 	}
 	p.sets = sets
+	p.missing = slices.DeleteFunc(p.missing, func(n cluster.Node) bool { return n.ID == a.from })
 	p.answered++
 	if reply.synced {
 		p.synced++
@@ -156,15 +163,17 @@ func (p *poll) note(a answer) {
 
 func (c *Client) enough(p *poll, quorum int) bool {
 	awaited := func(n cluster.Node) bool { return slices.Contains(p.unheard, n) && !c.unhealthy(n) }
+	alive := func(n cluster.Node) bool { return !c.down(n) }
 	switch {
 	case len(p.unheard) == 0:
 		return true
+	case p.synced >= quorum && c.placer.current().couldBeWideQuorum(p.missing):
+		return !slices.ContainsFunc(p.unheard, alive)
 	case p.synced >= quorum:
 		return !slices.ContainsFunc(p.wanted, awaited) || time.Since(p.began) >= timeouts.IndexSlow
 	case p.answered == 0 || p.answered < quorum && time.Since(p.began) < timeouts.IndexDown:
 		return false
 	}
-	alive := func(n cluster.Node) bool { return !c.down(n) }
 	return time.Since(p.began) >= timeouts.IndexSlow || !slices.ContainsFunc(p.unheard, alive)
 }
 

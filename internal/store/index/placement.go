@@ -76,6 +76,14 @@ func (p *placement) couldBeQuorum(nodes []cluster.Node) bool {
 	return len(nodes) >= p.quorum() && cluster.CountZones(nodes) >= p.minZones
 }
 
+// wideQuorum is how many nodes must take a view's entry if no quorum of its owners does: half of those that may.
+func (p *placement) wideQuorum() int { return max(p.quorum(), (len(p.ranking(0))+1)/2) }
+
+// couldBeWideQuorum reports whether some nodes may be all that such a write reached.
+func (p *placement) couldBeWideQuorum(nodes []cluster.Node) bool {
+	return len(nodes) >= p.wideQuorum() && cluster.CountZones(nodes) >= p.minZones
+}
+
 // placer keeps a placement in step with the catalog.
 type placer struct {
 	catalog cluster.Source

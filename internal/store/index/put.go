@@ -31,10 +31,13 @@ type item struct {
 	// owners is set for an entry whose readers count only those, and atOwners is how many of them have confirmed.
 	owners   []cluster.Node
 	atOwners int
+	// wide is how many copies it needs without a quorum of those, and copies is how many it has, in any zones.
+	wide, copies int
 }
 
 // confirm counts a node's copy, unless that would let a quorum be made in too few zones.
 func (it *item) confirm(node cluster.Node) {
+	it.copies++
 	if slices.Contains(it.owners, node) {
 		it.atOwners++
 	}
@@ -83,6 +86,9 @@ func (c *Client) newItem(p *placement, entry Entry) *item {
 	if entry.Key.Kind.tagged() {
 		it.owners = p.owners(s)
 	}
+	if entry.Key.Kind == KindView && entry.Consistency != Async {
+		it.wide = p.wideQuorum()
+	}
 	c.reachPassedOver(p, s, it.untried[:min(len(it.untried), p.replicas)], it.encoded)
 	return it
 }
@@ -119,7 +125,7 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 	failure := errNoNodes
 	var awaited []*delivery
 	for width, start := 0, tries.Began; ; {
-		items = slices.DeleteFunc(items, func(it *item) bool { return c.arrived(it, awaited, start) })
+		items = slices.DeleteFunc(items, func(it *item) bool { return c.arrived(p, it, awaited, start) })
 		if len(items) == 0 {
 			if rest == 0 {
 				c.puts.Observe(time.Since(start))
@@ -157,11 +163,20 @@ func (c *Client) put(ctx context.Context, p *placement, items []*item) error {
 }
 
 // arrived reports whether an item has got as far as its writer waits for. If its readers count only owners, a
-// fallback replica stands in only for one that is down, or has had timeouts.IndexSlow.
-func (c *Client) arrived(it *item, awaited []*delivery, start time.Time) bool {
+// fallback replica stands in only for one that is down, or has had timeouts.IndexSlow. A view's entry then needs a
+// wide quorum, which a read from all cannot miss.
+func (c *Client) arrived(p *placement, it *item, awaited []*delivery, start time.Time) bool {
 	toOwner := func(d *delivery) bool { return slices.Contains(it.owners, d.node) && !c.down(d.node) }
-	return it.confirmed >= it.needed &&
-		(it.atOwners >= it.needed || !slices.ContainsFunc(awaited, toOwner) || time.Since(start) >= timeouts.IndexSlow)
+	switch {
+	case len(it.zones) >= it.minZones && it.atOwners >= p.quorum():
+		return true
+	case it.confirmed < it.needed:
+		return false
+	case it.needed > 0 && slices.ContainsFunc(awaited, toOwner) && time.Since(start) < timeouts.IndexSlow:
+		return false
+	}
+	it.needed, it.confirmed = max(it.needed, it.wide), it.copies
+	return it.confirmed >= it.needed
 }
 
 // postpone leaves each item to be sent later to the rest of its nodes.

@@ -112,7 +112,7 @@ const (
 	// FromQuorum meets every write that a quorum of the owners took.
 	FromQuorum Width = iota
 	// FromAll waits for the other healthy owners too, and for the healthy fallback replicas. So it also meets a write
-	// that those took, before they have handed it back.
+	// that those took, before they have handed it back. It is incomplete if the others could have every copy of one.
 	FromAll
 )
 
