@@ -12,7 +12,7 @@ acknowledged. Demotion, and the consistency `One`, are gone. With `trust-disks` 
 restart, as its groups do.
 
 **Cost.** An advertisement makes two reads of the index and a fetch's listing three, where each made one. A writer's
-listing of all branches fails while two of its view's three replicas are down. [A miss remains
+listing of all branches fails while two of its view's three replicas are down. [A miss remained
 possible](bug-view-with-every-copy-down.md) after four faults.
 
 **Test.** `TestAViewIsSeenThoughAnOwnerMissedItAndItsWriterIsGone` and the tests beside it in `internal/store/index`,

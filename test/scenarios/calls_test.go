@@ -28,14 +28,14 @@ func TestCallsOfAPushAndAFetch(t *testing.T) {
 		{
 			nodes: 3,
 			push:  calls{"index.get": 2, "refs.refresh": 1, "packs.put": 3, "index.put": 3, "refs.swap": 1},
-			fetch: calls{"refs.read": 3, "index.put": 3},
+			fetch: calls{"refs.read": 3, "index.get": 2, "index.put": 3},
 		},
 		{
 			nodes: 4,
 			push: calls{
 				"index.get": 2, "refs.refresh": 1, "refs.terms": 1, "push.build": 1, "packs.put": 3, "index.put": 3, "refs.swap": 1,
 			},
-			fetch: calls{"refs.read": 3, "refs.terms": 2, "fetch.list": 1, "index.put": 3},
+			fetch: calls{"refs.read": 3, "refs.terms": 2, "fetch.list": 1, "index.get": 2, "index.put": 3},
 		},
 	} {
 		t.Run(fmt.Sprint(want.nodes, " nodes"), func(t *testing.T) {
