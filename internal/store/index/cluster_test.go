@@ -18,6 +18,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
 	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/packstore/nodes/nodestest"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 const keys = 200
@@ -231,6 +232,15 @@ func TestAReadOfAllOwnersSeesWhatOnlyOneHasAndSaysSo(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAReadOfAViewWaitsForOwnersThatAreOnlySlow(t *testing.T) {
+	a, entry := startIndex(t, "abc"), views(0, index.Quorum)[0]
+	for _, n := range a.Nodes[:2] {
+		putOnly(t, a.Cluster, n, entry)
+		index.DelayReads(n.Server, a.server(n), timeouts.IndexSlow+timeouts.IndexSlow/4)
+	}
+	requireView(t, client(a.Cluster), index.FromQuorum, entry.Key, entry.Member)
 }
 
 // strandView leaves an entry where a write does while two of its owners are paused: on the third, and on a fallback

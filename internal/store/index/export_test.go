@@ -1,9 +1,11 @@
 package index
 
 import (
+	"context"
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/rpc"
 )
 
 // JudgeSlow has a client find one node slow, and no other.
@@ -21,6 +23,14 @@ func WithholdHandoff(c *Client, id cluster.NodeID) {
 			return
 		}
 	}
+}
+
+// DelayReads has a node answer each read late, as under overload.
+func DelayReads(calls *rpc.Server, s *Server, by time.Duration) {
+	calls.Handle(methodGet, func(ctx context.Context, body []byte) ([]byte, error) {
+		time.Sleep(by)
+		return s.get(ctx, body)
+	})
 }
 
 // Ranking returns the nodes that should keep a set, and after them its fallback replicas.

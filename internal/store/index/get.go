@@ -3,6 +3,7 @@ package index
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -32,6 +33,8 @@ type poll struct {
 	wanted []cluster.Node
 	// missing are those of them that have given no answer.
 	missing []cluster.Node
+	// patient is set for a view, whose reader waits for a node that is only slow.
+	patient bool
 	began   time.Time
 	hedges  int
 	failure error
@@ -67,7 +70,7 @@ func (c *Client) get(
 	defer tries.Stop()
 	answers := tries.Answers
 	poll := poll{limit: max(limit, 0), unheard: slices.Clone(unasked), sets: make([][]Entry, len(keys)), wanted: wanted, began: tries.Began}
-	poll.missing = slices.Clone(wanted)
+	poll.missing, poll.patient = slices.Clone(wanted), keys[0].Kind == KindView
 	for !c.enough(&poll, quorum) {
 		width := max(quorum+poll.hedges, len(wanted))
 		for len(unasked) > 0 && poll.synced+len(poll.unheard)-len(unasked) < width {
@@ -78,6 +81,8 @@ func (c *Client) get(
 			unasked = unasked[1:]
 		}
 		switch a, overdue, err := tries.Next(ctx); {
+		case errors.Is(err, errSlow) && poll.answered > 0:
+			return poll.members(keys, quorum), ErrIncomplete
 		case err != nil:
 			return nil, err
 		case overdue:
@@ -174,7 +179,7 @@ func (c *Client) enough(p *poll, quorum int) bool {
 	case p.answered == 0 || p.answered < quorum && time.Since(p.began) < timeouts.IndexDown:
 		return false
 	}
-	return time.Since(p.began) >= timeouts.IndexSlow || !slices.ContainsFunc(p.unheard, alive)
+	return !p.patient && time.Since(p.began) >= timeouts.IndexSlow || !slices.ContainsFunc(p.unheard, alive)
 }
 
 // selfFirst is candidates, with this node ahead of the other owners.
