@@ -4,11 +4,10 @@
 
 **Cause.** For a commit on a shared line that had lost its ref, the gateway asked only whether a listed ref reached it.
 
-**Fix.** It asks the refs that the caller has fetched with a depth, which are noted in the index, then the caller's
-listing, and then all the refs, up to 32,768 in all (I7). In any other order a crowd could hide the ones that matter.
+**Fix.** It asks the refs that shallow clones have fetched, which are noted in the index, then the caller's
+listing, and then all the refs, up to 32,768 (I7). In any other order a crowd could hide the ones that matter.
 
-**Cost.** Up to two index entries, which no one waits for, for each ref but trunk that a fetch with a depth wants. Such
-a `--deepen` may read 32,768 records. In a larger repository it still passes over an unlisted branch that it does not
-want, if the clone's token and user name have both changed, or have since fetched 4,096 other refs.
+**Cost.** Index entries, which no one waits for, for each ref but trunk that a shallow fetch wants. Such
+a `--deepen` may read tens of thousands of records. In a larger repository [one case remains](bug-clone-under-new-names.md).
 
 **Test.** `TestDeepeningMovesTheBoundaryOfABranchThatWasStackedOnADeletedOne` in `internal/service/fetch`.

@@ -7,6 +7,7 @@ lines had been shared since, or the file's shared line was gone and only a priva
 
 **Fix.** A fetch with a filter notes its refs in the index, under its credential and its user name, and a search for
 wants tries those. To index each omitted blob would cost far more, and a checkout from the cache never lists its blobs.
+At first the fetch failed if the index could not take the note. It now goes on without.
 
 **Cost.** Up to two index entries, on a quorum, for each ref but trunk that a fetch with a filter wants. A forwarded
 fetch carries its caller. A clone is left with the old search if both its names have changed, or have since fetched

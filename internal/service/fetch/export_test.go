@@ -7,6 +7,9 @@ import "testing"
 // SetMaxScannedKeys sets how many refs and pins one request scans.
 func SetMaxScannedKeys(t *testing.T, keys int) { setLimit(t, &maxScannedKeys, keys) }
 
+// SetMaxNotedFiles sets how many entries of a line are noted for partial clones.
+func SetMaxNotedFiles(t *testing.T, entries int) { setLimit(t, &maxNotedFiles, entries) }
+
 // SetWalkMemory sets how many ids a walk may hold, and has it forget long before that.
 func SetWalkMemory(t *testing.T, ids int) {
 	setLimit(t, &maxPicks, ids)

@@ -223,11 +223,9 @@ func (s *session) plan(ctx context.Context) (p *plan, err error) {
 	if err != nil {
 		return nil, err
 	}
-	err = s.noteWantedRefs(ctx)
+	err = s.flushIndex(ctx)
 	if err == nil {
-		err = s.flushIndex(ctx)
-	}
-	if err == nil {
+		s.leaveNotes(ctx)
 		err = p.spillIfLarge(ctx, s.usage, s.fetcher.scratchDir)
 	}
 	if err == nil {

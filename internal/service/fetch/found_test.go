@@ -1,6 +1,7 @@
 package fetch_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -114,6 +115,7 @@ func TestPartialCloneOfACrowdedRepositoryFindsTheFilesOfAQuietSharedBranch(t *te
 	}
 	must(0, w.Index.Put(t.Context(), others...))
 	for _, asker := range []admit.Caller{{Credential: "old", User: "other"}, {Credential: "renewed", User: "ci"}} {
+		fetch.SetMaxNotedFiles(t, 0) // as if the line were long
 		c := w.newClone()
 		c.filter, w.caller = "blob:none", admit.Caller{Credential: "old", User: "ci"}
 		c.fetchRefs(quiet)
@@ -143,16 +145,66 @@ func cloneOfAnOrphanedStack(t *testing.T, filter string) (c *clone, trees []obje
 
 func TestPartialCloneOfACrowdedRepositoryFindsWhatADeletedTopicLeftToAnotherBranch(t *testing.T) {
 	for _, filter := range []string{"blob:none", "tree:0"} {
+		fetch.SetMaxNotedFiles(t, 0)
 		c, trees := cloneOfAnOrphanedStack(t, filter)
 		c.fill(trees...)
 	}
 }
 
-func TestPartialCloneAmongACrowdFindsItsFilesUnderNewNames(t *testing.T) {
-	knownbug.Expect(t, "clone-under-new-names", "is not in the index of commits")
-	c, trees := cloneOfAnOrphanedStack(t, "blob:none")
+func fillUnderNewNames(t *testing.T, filter string) {
+	c, trees := cloneOfAnOrphanedStack(t, filter)
 	c.caller = admit.Caller{Credential: "renewed", User: "renamed"}
 	c.fill(trees...)
+}
+
+func TestPartialCloneAmongACrowdFindsItsFilesUnderNewNames(t *testing.T) {
+	fillUnderNewNames(t, "blob:none")
+	fillUnderNewNames(t, "tree:0")
+}
+
+func TestPartialCloneAmongACrowdFindsTheFilesOfALongLineUnderNewNames(t *testing.T) {
+	knownbug.Expect(t, "clone-under-new-names", "is not in the index of commits")
+	fetch.SetMaxNotedFiles(t, 0)
+	fillUnderNewNames(t, "blob:none")
+}
+
+// writesOf counts the entries that are written to an index, and fails to write them if it is full.
+type writesOf struct {
+	index.Store
+	full    bool
+	entries int
+}
+
+func (w *writesOf) Put(ctx context.Context, entries ...index.Entry) error {
+	if w.full {
+		return index.ErrUnavailable
+	}
+	w.entries += len(entries)
+	return w.Store.Put(ctx, entries...)
+}
+
+func TestTheFilesOfASharedLineAreNotedOnceAndNoFetchDependsOnThat(t *testing.T) {
+	w, files := newWorld(t, 0), pushtest.Files{}
+	for i := range 20 {
+		files[fmt.Sprint(i)] = fmt.Sprint(i)
+	}
+	w.commit(topic, files, w.edit(trunk, "README", 0))
+	w.share(topic)
+	writes := &writesOf{Store: w.Index}
+	w.reconnect(w.Packs, writes)
+	clone := func(full bool) (entries int) {
+		writes.full, writes.entries = full, 0
+		c := w.newClone()
+		c.filter = "blob:none"
+		c.fetchRefs(topic)
+		return writes.entries
+	}
+	clone(true)
+	first := clone(false)
+	w.edit(topic, "notes", 0)
+	if next := clone(false); first < 20 || next > 5 {
+		t.Errorf("two clones wrote %d and %d entries", first, next)
+	}
 }
 
 func TestUnlistedCommitIsFoundThoughItsIndexEntryIsLost(t *testing.T) {
@@ -238,21 +290,34 @@ func TestDeepeningLeavesTheBoundaryOfADeletedBranch(t *testing.T) {
 	}
 }
 
-// deepenAnOrphanedStack has a shallow clone of a branch, which was stacked on one that is gone, deepen by way of trunk.
-func deepenAnOrphanedStack(t *testing.T, stacked string, crowded, sameCaller bool) {
+// orphanedStack is a branch that was stacked on one that is gone, and a shallow clone of it.
+type orphanedStack struct {
+	ref string
+	// crowded, renamed and pushed say that the repository has too many refs to scan, that the clone has since changed
+	// its names, and that it has pushed the branch and never fetched it.
+	crowded, renamed, pushed bool
+}
+
+// deepen has the clone deepen by way of trunk.
+func (s orphanedStack) deepen(t *testing.T) {
 	w := newWorld(t, 0)
 	base := w.edit(trunk, "README", 0)
-	if crowded {
+	if s.crowded {
 		w.crowd()
 	}
 	w.push(topic, base, base)
 	next, edge := w.edit(topic, "notes", 0), w.edit(topic, "notes", 1)
 	w.share(topic)
-	w.commit(stacked, pushtest.Files{"more": "1"}, edge)
-	w.push(topic, object.ID{})
 	c := w.newClone()
-	c.fetch(protocol.FetchRequest{Wants: w.listed(stacked), Depth: 2})
-	if !sameCaller {
+	if s.pushed {
+		c.fetch(protocol.FetchRequest{Wants: w.listed(topic), Depth: 1})
+	}
+	w.commit(s.ref, pushtest.Files{"more": "1"}, edge)
+	w.push(topic, object.ID{})
+	if !s.pushed {
+		c.fetch(protocol.FetchRequest{Wants: w.listed(s.ref), Depth: 2})
+	}
+	if s.renamed {
 		w.caller = admit.Caller{Credential: "renewed", User: "renamed"}
 	}
 	c.fetch(protocol.FetchRequest{Wants: w.listed(trunk), Depth: 1, DeepenRelative: true})
@@ -262,21 +327,22 @@ func deepenAnOrphanedStack(t *testing.T, stacked string, crowded, sameCaller boo
 }
 
 func TestDeepeningMovesTheBoundaryOfABranchThatWasStackedOnADeletedOne(t *testing.T) {
-	for name, test := range map[string]struct {
-		stacked             string
-		crowded, sameCaller bool
-	}{
-		"unlisted":                    {stacked: agents + "stacked"},
-		"listed, behind a crowd":      {stacked: "refs/heads/stacked", crowded: true},
-		"the caller's, among a crowd": {stacked: agents + "stacked", crowded: true, sameCaller: true},
+	for name, stack := range map[string]orphanedStack{
+		"unlisted":               {ref: agents + "stacked", renamed: true, pushed: true},
+		"listed, behind a crowd": {ref: "refs/heads/stacked", crowded: true, renamed: true, pushed: true},
+		"fetched, among a crowd": {ref: agents + "stacked", crowded: true},
 	} {
-		t.Run(name, func(t *testing.T) { deepenAnOrphanedStack(t, test.stacked, test.crowded, test.sameCaller) })
+		t.Run(name, stack.deepen)
 	}
 }
 
 func TestShallowCloneAmongACrowdIsDeepenedUnderNewNames(t *testing.T) {
+	orphanedStack{ref: agents + "stacked", crowded: true, renamed: true}.deepen(t)
+}
+
+func TestShallowCloneAmongACrowdDeepensWhatItPushedUnderOtherNames(t *testing.T) {
 	knownbug.Expect(t, "clone-under-new-names", "was not deepened")
-	deepenAnOrphanedStack(t, agents+"stacked", true, false)
+	orphanedStack{ref: agents + "stacked", crowded: true, renamed: true, pushed: true}.deepen(t)
 }
 
 func TestExclusionsCostOneReadHoweverOftenTheyAreRepeated(t *testing.T) {

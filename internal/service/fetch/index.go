@@ -160,7 +160,12 @@ func treeKey(s *session, tree object.ID) index.Key {
 
 // indexTree lets the client ask later for the tree of a commit on a private line.
 func (s *session) indexTree(ctx context.Context, commit objectdb.Root) error {
-	return s.index(ctx, index.Entry{Key: treeKey(s, commit.Tree), Member: string(commit.ID[:]), Stamp: clock.Now()})
+	return s.indexContent(ctx, commit.Tree, commit.ID)
+}
+
+// indexContent writes which commit has a tree or a blob.
+func (s *session) indexContent(ctx context.Context, id, commit object.ID) error {
+	return s.index(ctx, index.Entry{Key: treeKey(s, id), Member: string(commit[:]), Stamp: clock.Now()})
 }
 
 // indexTrees is indexTree for the commits of the private lines among some spans. It returns the lines

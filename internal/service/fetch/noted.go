@@ -2,72 +2,142 @@ package fetch
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/repo/line"
+	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/store/index"
+	"coppice.dev/coppice/internal/support/limit"
 )
 
 // A partial clone later asks for a file by its id alone, and a shallow one asks to deepen commits that it does not say
 // which refs reach. A large repository has too many refs to search them all, but only those that the clone has fetched
-// matter. So such a fetch notes its refs in the index, under its credential and under its user name, since either may
-// have changed by the time of the later request.
-
-// cloneKind keeps the notes of shallow clones, which are many, from crowding out those of partial ones.
-type cloneKind string
+// matter. So such a fetch leaves notes in the index. The clone may have another credential and user name by the time of
+// its later request, so the notes are kept under what that request will name, as far as that can be afforded:
+//
+//	a shallow clone   the refs that it fetched, under the place where each leaves each of its bases
+//	a partial clone   the commit of each file that it may lack, for the start of each shared line but trunk's
+//	                  and the refs that it fetched, under its credential and under its user name
 
 const (
-	partialClone cloneKind = "partial"
-	shallowClone cloneKind = "shallow"
+	// maxNotedRefs is the most wants for which one fetch leaves notes. More than that come from a listing, whose refs are
+	// searched anyway, and would crowd the others out.
+	maxNotedRefs = index.MaxMembers / 4
+	// maxNotedLines is the most lines whose files one fetch notes.
+	maxNotedLines = 16
+	// forkPositions is how many positions of a base share one set of notes.
+	forkPositions = 1024
 )
 
-// maxNotedRefs is the most wants whose refs one fetch notes. More than that come from a listing, whose refs are
-// searched anyway, and would crowd the others out.
-const maxNotedRefs = index.MaxMembers / 4
+// maxNotedFiles is how many entries of one line are noted. It is more than a push copies from a line.
+var maxNotedFiles = limit.Of(1<<14, 64)
 
-func (s *session) noteKeys(kind cloneKind) []index.Key {
-	keys := []index.Key{{Kind: index.KindFetched, Repo: s.Repo.ID, Name: string(kind) + " credential " + s.Caller.Credential}}
+// leaveNotes waits for the notes of a partial clone, whose next request comes at once and may need them. A note only
+// shortens a search, so the fetch goes on without any that cannot be written.
+func (s *session) leaveNotes(ctx context.Context) {
+	if len(s.wants) > maxNotedRefs {
+		return
+	}
+	for _, w := range s.wants {
+		if !w.content && w.line.Ref != s.Repo.Trunk && s.noteRef(ctx, w) != nil {
+			return
+		}
+	}
+	if s.filter.blobs && slices.ContainsFunc(s.wants, func(w want) bool { return !w.content }) {
+		spans := slices.DeleteFunc(slices.Clone(s.gap.needed), func(span objectdb.Span) bool {
+			return !span.Line.Shared() || span.Line.Ref == s.Repo.Trunk || span.Last == 0
+		})
+		for _, span := range spans[:min(len(spans), maxNotedLines)] {
+			if s.noteFiles(ctx, span) != nil {
+				break
+			}
+		}
+	}
+	_ = s.flushIndex(ctx)
+}
+
+func (s *session) noteKey(format string, args ...any) index.Key {
+	return index.Key{Kind: index.KindFetched, Repo: s.Repo.ID, Name: fmt.Sprintf(format, args...)}
+}
+
+func (s *session) callerKeys() []index.Key {
+	keys := []index.Key{s.noteKey("partial credential %s", s.Caller.Credential)}
 	if s.Caller.User != "" {
-		keys = append(keys, index.Key{Kind: index.KindFetched, Repo: s.Repo.ID, Name: string(kind) + " user " + s.Caller.User})
+		keys = append(keys, s.noteKey("partial user %s", s.Caller.User))
 	}
 	return keys
 }
 
-// noteWantedRefs waits for the notes of a partial clone, whose next request comes at once and may need them.
-func (s *session) noteWantedRefs(ctx context.Context) error {
-	if s.filter != (filter{}) {
-		if err := s.noteRefs(ctx, partialClone, index.Quorum); err != nil {
-			return err
-		}
-	}
-	if s.Args.Deepens() {
-		return s.noteRefs(ctx, shallowClone, index.Async)
-	}
-	return nil
+func (s *session) forkKey(m line.Mark) index.Key {
+	return s.noteKey("fork %s %d", m.Line, m.Position/forkPositions)
 }
 
-func (s *session) noteRefs(ctx context.Context, kind cloneKind, consistency index.Consistency) error {
-	if len(s.wants) > maxNotedRefs {
+func (s *session) noteRef(ctx context.Context, w want) (err error) {
+	note := func(key index.Key, consistency index.Consistency) {
+		if err == nil {
+			err = s.index(ctx, index.Entry{Key: key, Member: w.line.Ref, Value: w.line.ID[:], Stamp: clock.Now(), Consistency: consistency})
+		}
+	}
+	if s.filter != (filter{}) {
+		for _, key := range s.callerKeys() {
+			note(key, index.Quorum)
+		}
+	}
+	for _, m := range w.needs {
+		if s.boundary != nil && m.Line != w.line.ID && m.Position > 0 {
+			note(s.forkKey(m), index.Async)
+		}
+	}
+	return err
+}
+
+// noteFiles notes the commit of each tree and blob at the start of a span. A last note, which is believed for half as
+// long as those are kept, tells the next fetch how far that has been done.
+func (s *session) noteFiles(ctx context.Context, span objectdb.Span) error {
+	done := index.Entry{Key: s.noteKey("files %s %d", span.Line.ID, span.Line.Mends), Stamp: clock.Now()}
+	earlier, err := s.reader.Index.Get(ctx, done.Key, 1)
+	if err != nil {
+		return err
+	}
+	noted := 0
+	if len(earlier) > 0 && clock.Since(earlier[0].Stamp) < entryTTL/2 {
+		_, _ = fmt.Sscan(string(earlier[0].Value), &span.After, &noted)
+		done.Stamp = earlier[0].Stamp.Add(time.Millisecond)
+	}
+	if span.After >= span.Last || noted >= maxNotedFiles {
 		return nil
 	}
-	for _, w := range s.wants {
-		if w.content || w.line.Ref == s.Repo.Trunk {
-			continue
+	for ; span.After < span.Last && noted < maxNotedFiles; span.After++ {
+		root, err := span.Line.Root(ctx, span.After+1)
+		if err != nil {
+			return err
 		}
-		for _, key := range s.noteKeys(kind) {
-			note := index.Entry{Key: key, Member: w.line.Ref, Value: w.line.ID[:], Stamp: clock.Now(), Consistency: consistency}
-			if err := s.index(ctx, note); err != nil {
+		for e, err := range allEntries(ctx, objectdb.Span{Line: span.Line, After: span.After, Last: root.Position}) {
+			if err == nil && e.ID != root.ID {
+				err = s.indexContent(ctx, e.ID, root.ID)
+			}
+			if err != nil {
 				return err
+			}
+			noted++
+			if noted >= maxNotedFiles {
+				break
 			}
 		}
 	}
-	return nil
+	if err := s.flushIndex(ctx); err != nil {
+		return err
+	}
+	done.Value, done.Consistency = fmt.Append(nil, span.After, noted), index.Async
+	return s.index(ctx, done)
 }
 
-// notedLines returns the lines that the caller's clones of one kind have fetched, latest first in each set.
-func (s *session) notedLines(ctx context.Context, kind cloneKind) (names []line.Name, _ error) {
-	for _, key := range s.noteKeys(kind) {
+// notedLines returns the lines that are noted under some keys, latest first in each set.
+func (s *session) notedLines(ctx context.Context, keys ...index.Key) (names []line.Name, _ error) {
+	for _, key := range keys {
 		notes, err := s.reader.Index.Get(ctx, key, index.MaxMembers)
 		if err != nil {
 			return names, err
@@ -81,12 +151,31 @@ func (s *session) notedLines(ctx context.Context, kind cloneKind) (names []line.
 	return names, nil
 }
 
+// notedBorrowers names the refs that shallow clones have fetched, and that may have left a root's line after it. The
+// nearest come first.
+func (s *session) notedBorrowers(ctx context.Context, root objectdb.Root) (refs []string, _ error) {
+	m := line.Mark{Line: root.Line.ID, Position: root.Position - root.Position%forkPositions}
+	for ; m.Position <= root.Line.Len() && len(refs) < maxScannedKeys; m.Position += forkPositions {
+		if err := s.usage.work(ctx, stepsPerCall); err != nil {
+			return nil, err
+		}
+		names, err := s.notedLines(ctx, s.forkKey(m))
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range names {
+			refs = append(refs, name.Ref)
+		}
+	}
+	return refs, nil
+}
+
 // onNotedRefs searches what the caller has fetched with a filter.
 func (s *search) onNotedRefs(ctx context.Context) error {
 	if s.Args.Filter == "" {
 		return nil
 	}
-	noted, err := s.notedLines(ctx, partialClone)
+	noted, err := s.notedLines(ctx, s.callerKeys()...)
 	if err := s.tolerate(ctx, err); err != nil {
 		return err
 	}

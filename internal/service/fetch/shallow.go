@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/objectdb"
 	"coppice.dev/coppice/internal/repo/refdb"
+	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/budget"
 )
@@ -71,7 +72,7 @@ func (s *session) findBoundary(ctx context.Context) (*boundary, error) {
 	case args.Depth > 0 && args.DeepenRelative:
 		// The client may own all that lies behind the boundary of a branch that is gone. A new boundary
 		// drawn from there would cut its other branches short.
-		live := liveness{session: s, pinned: map[line.ID]bool{}}
+		live := liveness{session: s, pinned: map[line.ID]bool{}, noted: map[index.Key]*ancestry{}}
 		starts, err := s.shallowRoots(ctx, func(root objectdb.Root) (bool, error) { return live.reaches(ctx, root) })
 		if err != nil {
 			return nil, err
@@ -237,6 +238,8 @@ type liveness struct {
 	// pinned says of each line that was asked about whether its ref has left it.
 	pinned       map[line.ID]bool
 	wanted, live *ancestry
+	// noted holds the history of the refs that were noted as borrowers, from each place that was asked about.
+	noted map[index.Key]*ancestry
 }
 
 func (l *liveness) reaches(ctx context.Context, root objectdb.Root) (bool, error) {
@@ -261,12 +264,27 @@ func (l *liveness) reaches(ctx context.Context, root objectdb.Root) (bool, error
 	if pinned := l.pinned[root.Line.ID]; !pinned || !root.Line.Shared() {
 		return !pinned, nil
 	}
-	if l.live == nil {
-		tips, err := l.tipRoots(ctx)
+	key := l.forkKey(root.Mark())
+	if l.noted[key] == nil {
+		refs, err := l.notedBorrowers(ctx, root)
+		if err == nil {
+			l.noted[key], err = l.historyOf(ctx, refs)
+		}
 		if err != nil {
 			return false, err
 		}
-		l.live = newAncestry(tips, nil)
+	}
+	if reached, err := l.noted[key].reaches(ctx, root); reached || err != nil {
+		return reached, err
+	}
+	if l.live == nil {
+		refs, err := l.someRefs(ctx)
+		if err == nil {
+			l.live, err = l.historyOf(ctx, refs)
+		}
+		if err != nil {
+			return false, err
+		}
 	}
 	return l.live.reaches(ctx, root)
 }
@@ -280,23 +298,12 @@ func (s *session) isPinned(ctx context.Context, l *objectdb.Line) (bool, error) 
 	return err == nil && !record.Exists(), err
 }
 
-// someRefs names as many refs as one request scans. Those that the caller has fetched or is listed come first,
-// so that no crowd hides them.
+// someRefs names as many refs as one request scans. Those that the caller is listed come first, so that no crowd
+// hides them.
 func (s *session) someRefs(ctx context.Context) (refs []string, _ error) {
-	noted, err := s.notedLines(ctx, shallowClone)
-	if err != nil {
-		return nil, err
-	}
-	fetched := func(yield func(refdb.Tip, error) bool) {
-		for _, name := range noted {
-			if !yield(refdb.Tip{Ref: name.Ref}, nil) {
-				return
-			}
-		}
-	}
 	named := map[string]bool{}
 	all := s.reader.RefDB.List(ctx, refstore.Range{Repo: s.Repo.ID, Limit: maxScannedKeys})
-	for _, tips := range []iter.Seq2[refdb.Tip, error]{fetched, s.listing(ctx), all} {
+	for _, tips := range []iter.Seq2[refdb.Tip, error]{s.listing(ctx), all} {
 		for tip, err := range tips {
 			if err != nil {
 				return nil, err
@@ -312,11 +319,7 @@ func (s *session) someRefs(ctx context.Context) (refs []string, _ error) {
 	return refs, nil
 }
 
-func (s *session) tipRoots(ctx context.Context) ([]objectdb.Root, error) {
-	refs, err := s.someRefs(ctx)
-	if err != nil {
-		return nil, err
-	}
+func (s *session) historyOf(ctx context.Context, refs []string) (*ancestry, error) {
 	var roots []objectdb.Root
 	for record, err := range s.records(ctx, refs) {
 		if err != nil {
@@ -330,7 +333,7 @@ func (s *session) tipRoots(ctx context.Context) ([]objectdb.Root, error) {
 			}
 		}
 	}
-	return roots, nil
+	return newAncestry(roots, nil), nil
 }
 
 // excludedHistory resolves the names of --shallow-exclude, which come as the user typed them.

@@ -28,7 +28,7 @@ type Kind byte
 const (
 	// KindRoot maps the id of a commit or tag to lines that hold it.
 	KindRoot Kind = 'c'
-	// KindTree maps the id of a root tree that a treeless clone was not sent to commits that have it.
+	// KindTree maps the id of a tree or a blob that a partial clone was not sent to commits that have it.
 	KindTree Kind = 'e'
 	// KindLanded maps a commit that the merge queue made to the pushed commits that it stands for.
 	KindLanded Kind = 'l'
@@ -46,7 +46,7 @@ const (
 	KindChecksum Kind = 'k'
 	// KindBoundary maps a request to deepen, in version 0, to the boundaries that it was told.
 	KindBoundary Kind = 'b'
-	// KindFetched maps a credential or a user name to the refs that it has fetched with a filter or a depth.
+	// KindFetched has the other notes that partial and shallow clones leave of what they have fetched.
 	KindFetched Kind = 'f'
 	// KindReadLease maps a slot to the packs that slow fetches are reading.
 	KindReadLease Kind = 'r'
