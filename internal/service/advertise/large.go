@@ -2,6 +2,7 @@ package advertise
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -52,7 +53,9 @@ func (v *Views) lastSurvey(ctx context.Context, s *repoState) survey {
 			return old, refstore.ErrUnavailable // A push must not wait for a shard that it does not need.
 		}
 		listed, err := v.refresh(s).wait(ctx)
-		if err != nil {
+		if errors.Is(err, ErrTooMany) {
+			return survey{folders: old.folders, noSmallPart: true}, nil
+		} else if err != nil {
 			return old, err
 		}
 		var found folders

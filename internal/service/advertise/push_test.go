@@ -415,3 +415,18 @@ func TestOnFewShardsAPushIsShownTheSmallPartOfTheListing(t *testing.T) {
 		w.wantCanaries(v, alice, "", "others/", tags, "refs/tags/many/")
 	})
 }
+
+func TestAPushDoesNotWaitForAListingThatIsPastItsCeiling(t *testing.T) {
+	inWorld(t, 19, func(w *world) {
+		w.onFewShards()
+		v, alice := w.gateway(), w.user("alice")
+		v.minCeiling = 0
+		for i := range ceilingFactor * w.Repo.Listing.Limit {
+			w.create(fmt.Sprint("refs/heads/more/", i))
+		}
+		w.wantPush(v, alice, "main")
+		if v.refreshForPush(v.stateOf(w.Repo)) != nil {
+			t.Error("the next push would wait for another scan")
+		}
+	})
+}
