@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -293,4 +294,33 @@ func TestAQueueDoesNotWidenForOneUser(t *testing.T) {
 			t.Errorf("beside %d users, another credential got no permit: %v", users, err)
 		}
 	}
+}
+
+func TestInventedUserNamesCannotFillAQueueAgainstAnotherCredential(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const maxWaiting = 8
+		queues := NewQueues[string]("test", 1, maxWaiting)
+		var all sync.WaitGroup
+		ask := func(count int, who func(i int) Caller) (admitted *atomic.Int64) {
+			admitted = new(atomic.Int64)
+			for i := range count {
+				all.Go(func() {
+					if leave, err := queues.Enter(t.Context(), "", who(i), Begun); err == nil {
+						admitted.Add(1)
+						time.Sleep(time.Millisecond)
+						leave()
+					}
+				})
+			}
+			synctest.Wait()
+			return admitted
+		}
+		greedy := ask(100, func(i int) Caller { return Caller{"greedy", strconv.Itoa(i)} })
+		modest := ask(3, func(int) Caller { return Caller{"modest", "git"} })
+		crowd := ask(100, func(i int) Caller { return Caller{Credential: strconv.Itoa(i)} })
+		all.Wait()
+		if greedy.Load() != 1+maxWaiting || modest.Load() != 3 || crowd.Load() != maxWaiting-3 {
+			t.Errorf("%d, %d and %d were admitted", greedy.Load(), modest.Load(), crowd.Load())
+		}
+	})
 }

@@ -17,6 +17,8 @@ type flow struct {
 	place  *list.Element // in parent.order
 	order  list.List     // of *flow, or of *waiter in a user's flow
 	byName map[string]*flow
+	// waiters is counted in a credential's flow.
+	waiters int
 }
 
 type waiter struct {
@@ -37,6 +39,14 @@ func (f *flow) child(name string) *flow {
 		f.byName[name] = child
 	}
 	return child
+}
+
+// lenOf counts a credential's waiters.
+func (t *fairQueue) lenOf(credential string) int {
+	if f := t.root.byName[credential]; f != nil {
+		return f.waiters
+	}
+	return 0
 }
 
 func (t *fairQueue) has(who Caller) bool {
@@ -60,6 +70,7 @@ func (t *fairQueue) push(who Caller, stage Stage) *waiter {
 	w := &waiter{who: who, admitted: make(chan struct{}), flow: staged.child(who.User)}
 	w.place = w.flow.order.PushBack(w)
 	t.len++
+	staged.parent.waiters++
 	return w
 }
 
@@ -84,6 +95,7 @@ func (f *flow) first() *flow { return f.order.Front().Value.(*flow) }
 
 func (t *fairQueue) remove(w *waiter) {
 	t.len--
+	t.root.byName[w.who.Credential].waiters--
 	w.flow.order.Remove(w.place)
 	for f := w.flow; f.parent != nil && f.order.Len() == 0; f = f.parent {
 		f.parent.order.Remove(f.place)

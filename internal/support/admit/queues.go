@@ -116,8 +116,8 @@ func (at *queue) next() *waiter {
 	return at.fetches.pop()
 }
 
-// NewQueues returns queues that each have so many permits, and room for about maxWaiting waiters. The name labels
-// their metrics.
+// NewQueues returns queues that each have so many permits, and room for maxWaiting waiters of one credential and
+// twice as many in all. The name labels their metrics.
 func NewQueues[K comparable](name string, permits, maxWaiting int) *Queues[K] {
 	return NewWideningQueues[K](name, permits, permits, maxWaiting)
 }
@@ -207,9 +207,10 @@ func (l *Queues[K]) join(key K, who Caller, stage Stage) (_ *waiter, timeout tim
 	if at.reserve.take(who, l.permits) {
 		return nil, 0, true, nil
 	}
-	// Half of the queue is kept for callers who have no one in it.
+	// One credential may fill half of the queue, and half of that is kept for its users who have no one in it.
 	waiting := at.waitList(stage)
-	if n := waiting.len; n >= l.maxWaiting || n >= l.maxWaiting/2 && waiting.has(who) {
+	own := waiting.lenOf(who.Credential)
+	if waiting.len >= 2*l.maxWaiting || own >= l.maxWaiting || own >= l.maxWaiting/2 && waiting.has(who) {
 		waiting.overloadedUntil = time.Now().Add(overloadMemory)
 		l.metrics.refused.Inc()
 		return nil, 0, false, ErrOverloaded
