@@ -73,6 +73,7 @@ func (g *Gateway) Swap(ctx context.Context, c *Call, update protocol.Update) (pr
 func (g *Gateway) update(ctx context.Context, t *ticket, ch change) []push.Result {
 	c, results := t.call, make([]push.Result, len(ch.updates))
 	prunes := slices.ContainsFunc(ch.updates, func(u protocol.Update) bool { return u.New.IsZero() && advertise.IsCanary(u.Ref) })
+	ch.options = slices.Compact(slices.Sorted(slices.Values(ch.options))) // Each update looks through them.
 	for i, u := range ch.updates {
 		results[i] = push.Result{Ref: u.Ref, Err: ch.permit(c, u)}
 		if prunes && u.New.IsZero() {

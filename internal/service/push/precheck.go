@@ -7,6 +7,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/protocol"
+	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/limit"
@@ -19,8 +20,12 @@ const (
 	QueuePrefix = "refs/for/"
 )
 
-// precheckBatchRefs is how many records are read at a time.
-var precheckBatchRefs = limit.Of(1024, 2)
+// precheckBatchRefs is how many records are read at a time. A push keeps about keptRecordsBytes of them for its builds,
+// which read the others again.
+var precheckBatchRefs, keptRecordsBytes = limit.Of(1024, 2), limit.Of(1<<20, 2<<10)
+
+// largeRecordBytes is the memory that it takes to read the record of a busy ref.
+const largeRecordBytes = 16 << 10
 
 // precheck finishes the updates that need no build.
 //
@@ -61,27 +66,63 @@ func (p *push) readAndCompare(ctx context.Context, updates []*update) {
 			u.finish(err)
 		}
 	}
+	keptBytes := 0
 	for batch := range slices.Chunk(unfinished(updates), precheckBatchRefs) {
-		refs := make([]string, len(batch))
-		for i, u := range batch {
-			refs[i] = u.Ref
-		}
-		if err := budget.Work(ctx, len(refs)*budget.ReadBytes); err != nil {
-			for _, u := range batch {
-				u.finish(err)
-			}
-			continue
-		}
-		records, errs := p.store.RefDB.ReadAll(ctx, p.Repo.ID, refs)
-		for i, u := range batch {
-			u.current = records[i]
-			if errs[i] != nil {
-				u.finish(errs[i])
-			} else {
-				p.compare(ctx, u)
+		p.compareBatch(ctx, batch)
+		for _, u := range batch {
+			switch {
+			case u.finished || !u.current.Exists():
+			case keptBytes < keptRecordsBytes:
+				keptBytes += roughBytes(u.current)
+			default:
+				u.current = nil
 			}
 		}
 	}
+}
+
+// compareBatch reads some records in one trip, and compares each with its update.
+func (p *push) compareBatch(ctx context.Context, batch []*update) {
+	refs := make([]string, len(batch))
+	for i, u := range batch {
+		refs[i] = u.Ref
+	}
+	err := budget.Work(ctx, len(refs)*budget.ReadBytes)
+	if err == nil {
+		err = budget.Hold(ctx, len(refs)*largeRecordBytes)
+	}
+	if err != nil {
+		for _, u := range batch {
+			u.finish(err)
+		}
+		return
+	}
+	defer budget.Release(ctx, len(refs)*largeRecordBytes)
+	records, errs := p.store.RefDB.ReadAll(ctx, p.Repo.ID, refs)
+	for i, u := range batch {
+		u.current = records[i]
+		if errs[i] != nil {
+			u.finish(errs[i])
+		} else {
+			p.compare(ctx, u)
+		}
+	}
+}
+
+// roughBytes is about the memory that a ref's record takes.
+func roughBytes(r *refdb.Record) int {
+	const fixedBytes, partBytes = 512, 128
+	bytes := fixedBytes + len(r.LogTail) + partBytes*len(r.Line.Packs)
+	for _, base := range r.Line.Bases {
+		bytes += partBytes + len(base.Ref)
+	}
+	return bytes
+}
+
+// isStrict asks Strict once, since that may look at every ref of the push.
+func (p *push) isStrict(ctx context.Context) bool {
+	p.askedStrict.Do(func() { p.strict = p.Strict == nil || p.Strict(ctx) })
+	return p.strict
 }
 
 // permit applies the rules that do not depend on the ref's state.
@@ -152,7 +193,7 @@ func (p *push) compare(ctx context.Context, u *update) {
 	case u.current.Tip == u.Old:
 	case !exists:
 		u.finish(errStaleInfo)
-	case !u.Old.IsZero() || p.Strict == nil || p.Strict(ctx):
+	case !u.Old.IsZero() || p.isStrict(ctx):
 		u.finish(errFetchFirst)
 	case u.New.IsZero():
 		u.finish(errUnlisted)

@@ -1,10 +1,15 @@
 package push_test
 
 import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
 	"testing"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/push"
 	. "coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
@@ -81,4 +86,61 @@ func TestALocalReadSparesAPushNoRule(t *testing.T) {
 	req.CreateOnly = false
 	c.Repo.Rules = []cluster.Rule{{Refs: topic, Pushers: []cluster.Pattern{"release-*"}}}
 	wantRefusal(t, gateway.Pusher.Push(t.Context(), req)[0].Err, push.Policy)
+}
+
+// heapAtSwap measures the live heap at the first swap.
+type heapAtSwap struct {
+	refstore.Store
+	measure func() int64
+}
+
+func (s heapAtSwap) Swap(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+	s.measure()
+	return s.Store.Swap(ctx, txn)
+}
+
+func liveHeap() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+// A request is charged for the length of its commands, and each can name a record that is far larger.
+func TestAPushKeepsFewRecordsHoweverManyCommandsItHas(t *testing.T) {
+	const commands, chargedBytes = 10_000, 800
+	for _, stale := range []bool{true, false} {
+		c, git, tip := start(t)
+		for range 40 {
+			next := edits(git, tip, "src/a", 1)
+			c.Push(topic, next, git.Pack(next, tip))
+			tip = next
+		}
+		req := c.Request(topic, tip, zero, nil)
+		again := req.Commands[0]
+		if stale {
+			again.Old = object.ID{1}
+		}
+		req.Commands = append(req.Commands, slices.Repeat([]protocol.Update{again}, commands)...)
+		atSwap := sync.OnceValue(liveHeap)
+		gateway, before := c.Gateway(heapAtSwap{c.Refs, atSwap}, c.Packs), liveHeap()
+		results := gateway.Pusher.Push(t.Context(), req)
+		if each := (atSwap() - before) / commands; each > chargedBytes {
+			t.Errorf("stale=%v: each command kept %d bytes", stale, each)
+		}
+		if last := results[commands]; c.Record(topic).Exists() || (last.Err != nil) != stale || stale && last.Old != tip {
+			t.Errorf("stale=%v: the last command got %+v", stale, last)
+		}
+	}
+}
+
+func TestAPushAsksOnceWhetherItsRefsWereShown(t *testing.T) {
+	c, git, first := start(t)
+	c.Push(topic, first, git.PackOf())
+	req, asked := c.Request(topic, zero, object.ID{1}, git.PackOf()), 0
+	req.Commands = slices.Repeat(req.Commands, 100)
+	req.Strict = func(context.Context) bool { asked++; return true } // It looks at every ref of the push.
+	if c.Pusher.Push(t.Context(), req); asked != 1 {
+		t.Errorf("it asked %d times", asked)
+	}
 }

@@ -29,6 +29,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"coppice.dev/coppice/internal/git/packfile"
@@ -92,6 +93,9 @@ type push struct {
 	expansionBytes atomic.Int64
 	// unneeded and unneededBytes count the objects of the pack, less those that new commits have been found to add.
 	unneeded, unneededBytes atomic.Int64
+	// strict is what Strict said, once askedStrict is done.
+	strict      bool
+	askedStrict sync.Once
 }
 
 func (s *Pusher) begin(req Request) *push {
@@ -104,7 +108,8 @@ func (p *push) alone() bool { return len(p.Commands) == 1 && p.Upload == nil }
 // update is one ref's part of a push.
 type update struct {
 	protocol.Update
-	// current is the ref's record, as last read. It is nil if the precheck left the read to the build.
+	// current is the ref's record, as last read. It is nil if the precheck left the read to the build, or had no room
+	// to keep the record, and once the update is finished.
 	current *refdb.Record
 	// optimistic is set for the first attempt of a push that is alone. That attempt saves three trips: it builds
 	// on a local read, at the branch's owner, and commits its pack early. Any later one takes the plain path.
@@ -116,7 +121,13 @@ type update struct {
 	err      error
 }
 
-func (u *update) finish(err error) { u.finished, u.err = true, err }
+// finish leaves in Old the tip that was last read.
+func (u *update) finish(err error) {
+	if u.current != nil {
+		u.Old = u.current.Tip
+	}
+	u.current, u.finished, u.err = nil, true, err
+}
 
 // Push applies each command on its own, and returns a Result for each, in order.
 func (s *Pusher) Push(ctx context.Context, req Request) []Result {
@@ -137,9 +148,6 @@ func (s *Pusher) Push(ctx context.Context, req Request) []Result {
 	results := make([]Result, len(updates))
 	for i, u := range updates {
 		results[i] = Result{Ref: u.Ref, Old: u.Old, New: u.New, Err: refuseInvalid(u.err)}
-		if u.current != nil {
-			results[i].Old = u.current.Tip
-		}
 		count(results[i].Err)
 	}
 	if !slices.ContainsFunc(results, func(r Result) bool { return r.Err != nil }) {
@@ -151,10 +159,12 @@ func (s *Pusher) Push(ctx context.Context, req Request) []Result {
 // apply builds and commits one update. If the ref or what the change rests on moves meanwhile, it starts again
 // from fresh records, which is also how a loser learns that it is stale.
 func (p *push) apply(ctx context.Context, u *update) {
-	defer func() { u.finished = true }()
+	defer func() { u.finish(u.err) }()
 	defer panics.Catch(&u.err)
 	if err := budget.Work(ctx, swapWorkBytes); err != nil {
 		u.finish(err)
+	} else if u.current == nil && !u.optimistic {
+		p.readAndCompare(ctx, []*update{u})
 	}
 	for attempt := 1; !u.finished; attempt++ {
 		reader := p.store.NewReader(p.Repo)

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/support/budget"
 )
 
 // RefuseReserved gives an error to each result that has none, if only an administrator may change its ref.
@@ -38,11 +39,16 @@ func (s *Pusher) RefuseReserved(ctx context.Context, repo *cluster.Repo, results
 		for i, result := range batch {
 			branches[i], _ = shadowed(repo, result.Ref)
 		}
-		records, errs := s.store.RefDB.ReadAll(ctx, repo.ID, branches)
-		for i, result := range batch {
-			result.Err = errs[i]
-			if result.Err == nil && records[i].Exists() {
-				result.Err = errShadows(branches[i])
+		if err := budget.Work(ctx, len(batch)*budget.ReadBytes); err != nil {
+			for _, result := range batch {
+				result.Err = err
+			}
+			continue
+		}
+		for i, tip := range s.store.RefDB.Tips(ctx, repo.ID, branches) {
+			batch[i].Err = tip.Err
+			if !tip.ID.IsZero() {
+				batch[i].Err = errShadows(branches[i])
 			}
 		}
 	}
