@@ -55,7 +55,7 @@ func (s *server) streamEvents(w http.ResponseWriter, r request) error {
 	if err != nil {
 		return err
 	}
-	leave, err := s.streams.Enter(r.http.Context(), struct{}{}, admit.Caller{Credential: r.Who.ID, User: r.Who.User}, admit.New)
+	leave, err := s.streams.Enter(r.http.Context(), struct{}{}, admit.Caller{Credential: r.Who.ID, User: r.Who.Person()}, admit.New)
 	if err != nil {
 		return gateway.Problemf(http.StatusServiceUnavailable, "this node has too many watchers; try another")
 	}

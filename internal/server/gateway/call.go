@@ -34,6 +34,8 @@ type Call struct {
 	op    string
 	from  string
 	start time.Time
+	// token is what the caller presented, if they came by HTTP.
+	token string
 }
 
 // NewCall starts a request. The op labels its metrics, so it must not come from the client.
@@ -131,7 +133,8 @@ func (c *Call) log(ctx context.Context, level slog.Level, outcome string, err er
 // quote ends a message with the means of finding it in the log.
 func (c *Call) quote(message string) string { return message + " (request " + c.ID + ")" }
 
-func (c *Call) caller() admit.Caller { return admit.Caller{Credential: c.Who.ID, User: c.Who.User} }
+// caller is who waits in the queues. An issuer's tokens are told apart by their subjects, which their holders cannot invent.
+func (c *Call) caller() admit.Caller { return admit.Caller{Credential: c.Who.ID, User: c.Who.Person()} }
 
 // maxUserBytes bounds the part of a user name that selects a view.
 const maxUserBytes = 128
@@ -156,7 +159,7 @@ func (g *Gateway) Authenticate(c *Call, r *http.Request) (err error) {
 		return Problemf(http.StatusForbidden, "another site's page may not use a password that the browser remembers")
 	}
 	c.Who, err = g.tokens.Check(r.Context(), userName(user), token)
-	c.Who.Subject = userName(c.Who.Subject)
+	c.Who.Subject, c.token = userName(c.Who.Subject), token
 	return unauthorized(err)
 }
 
@@ -173,8 +176,14 @@ func userName(given string) string {
 	}, given[:min(len(given), maxUserBytes)])
 }
 
-// Recheck fails once the call's credential has expired or been revoked.
-func (g *Gateway) Recheck(c *Call) error { return unauthorized(auth.Recheck(g.Catalog, c.Who)) }
+// Recheck fails once the call's credential has expired or been revoked, or its issuer has withdrawn the key that signed it.
+func (g *Gateway) Recheck(c *Call) error {
+	err := auth.Recheck(g.Catalog, c.Who)
+	if err == nil && c.token != "" {
+		_, err = g.tokens.Check(context.Background(), c.Who.User, c.token) // A call to an issuer has its own timeout.
+	}
+	return unauthorized(err)
+}
 
 var errBehind = Problemf(http.StatusServiceUnavailable,
 	"this node has yet to hear of a change of policy, and nothing was changed; try again shortly")

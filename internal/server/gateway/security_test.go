@@ -339,3 +339,21 @@ func TestAGzippedPushEarnsNothingByWhatItInflatesTo(t *testing.T) {
 		}
 	})
 }
+
+func TestARequestThatIsHeldOpenPastItsTokensExpiryReadsNothing(t *testing.T) {
+	for _, life := range []time.Duration{time.Hour, time.Second} {
+		onSite(t, func(t *testing.T, s *site) {
+			s.writer = s.Token(auth.Read, func(c *auth.Credential) { c.Expires = time.Now().Add(life) })
+			const request = "0014command=ls-refs\n0000"
+			conn := s.open(uploadPack, fmt.Sprint("Content-Length: ", len(request)))
+			defer conn.Close()
+			time.Sleep(10 * time.Second)
+			s.Cluster.Push("refs/heads/later", s.First, nil)
+			io.WriteString(conn, request)
+			answer, _ := io.ReadAll(conn)
+			if shown := bytes.Contains(answer, []byte("refs/heads/later")); shown != (life == time.Hour) {
+				t.Errorf("a token that lasted %v got %s", life, answer)
+			}
+		})
+	}
+}

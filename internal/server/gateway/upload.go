@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -26,14 +27,18 @@ func (g *Gateway) serveCommand(ctx context.Context, x *exchange) error {
 		if err != nil {
 			return cutShort(err)
 		}
-		x.finishReading()
+		if err := g.endRequest(x); err != nil {
+			return err
+		}
 		return g.listRefs(ctx, x, req)
 	case "fetch":
 		args, err := command.Fetch()
 		if err != nil {
 			return cutShort(err)
 		}
-		x.finishReading()
+		if err := g.endRequest(x); err != nil {
+			return err
+		}
 		if err := g.BeginRead(ctx); err != nil {
 			return err
 		}
@@ -50,6 +55,12 @@ func (g *Gateway) serveCommand(ctx context.Context, x *exchange) error {
 	return Problemf(http.StatusBadRequest, "there is no command %.32q", command.Name)
 }
 
+// endRequest follows the last of a command. A client can put that off for hours, so its credential is checked again.
+func (g *Gateway) endRequest(x *exchange) error {
+	x.finishReading()
+	return g.Recheck(x.Call)
+}
+
 // uploadPackV0 serves a fetch in version 0, whose negotiation package fetch reads for itself.
 func (g *Gateway) uploadPackV0(ctx context.Context, x *exchange) error {
 	in := x.metered(ctx, memoryPerIDByte).packets()
@@ -57,7 +68,7 @@ func (g *Gateway) uploadPackV0(ctx context.Context, x *exchange) error {
 	if err != nil || len(args.Wants) == 0 {
 		return ignoreEOF(cutShort(err))
 	}
-	if err := g.BeginRead(ctx); err != nil {
+	if err := cmp.Or(g.Recheck(x.Call), g.BeginRead(ctx)); err != nil {
 		return err
 	}
 	if x.buffered {

@@ -1,0 +1,97 @@
+package gateway_test
+
+import (
+	"bytes"
+	"crypto/rand"
+	"crypto/rsa"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/coreos/go-oidc/v3/oidc/oidctest"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/server/gateway"
+)
+
+const issuerURL = "https://issuer.example.com"
+
+// issuer signs tokens, and answers the gateway's calls with no network.
+type issuer struct{ key *rsa.PrivateKey }
+
+// trust returns an issuer whose tokens may write.
+func (s *site) trust() *issuer {
+	i, usual := new(issuer), http.DefaultTransport
+	i.replaceKey()
+	http.DefaultTransport = i
+	s.t.Cleanup(func() { http.DefaultTransport = usual })
+	trust := auth.Trust{Issuer: issuerURL, Audience: "coppice", Claims: map[string]cluster.Pattern{"sub": "*"}}
+	record, _ := auth.NewTrust(trust, "ci", auth.Grant{Access: auth.Write, Repo: s.Cluster.Repo.ID})
+	if err := s.Catalog.PutCredential(s.t.Context(), record); err != nil {
+		s.t.Fatal(err)
+	}
+	return i
+}
+
+func (i *issuer) replaceKey() { i.key, _ = rsa.GenerateKey(rand.Reader, 2048) }
+
+func (i *issuer) RoundTrip(r *http.Request) (*http.Response, error) {
+	server := oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: i.key.Public(), KeyID: "k", Algorithm: oidc.RS256}}}
+	server.SetIssuer(issuerURL)
+	answer := httptest.NewRecorder()
+	server.ServeHTTP(answer, r)
+	return answer.Result(), nil
+}
+
+func (i *issuer) sign(subject string) string {
+	claims := fmt.Sprintf(`{"iss":%q,"aud":"coppice","sub":%q,"exp":%d}`, issuerURL, subject, time.Now().AddDate(1, 0, 0).Unix())
+	return oidctest.SignIDToken(i.key, "k", oidc.RS256, claims)
+}
+
+// A stream of events and a push both go by Recheck. Whoever has stolen a key chooses when their token expires.
+func TestAnOpenRequestDoesNotOutliveTheKeyThatSignedItsToken(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		issuer, call := s.trust(), gateway.NewCall("api", "")
+		request := httptest.NewRequest(http.MethodGet, "/", nil)
+		request.SetBasicAuth("job", issuer.sign("thief"))
+		if err := s.Authenticate(call, request); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Hour)
+		if err := s.Recheck(call); err != nil {
+			t.Errorf("while the key stands: %v", err)
+		}
+		issuer.replaceKey()
+		time.Sleep(21 * time.Minute)
+		if s.Recheck(call) == nil {
+			t.Error("the request outlived the key")
+		}
+	})
+}
+
+func TestOneOfAnIssuersTokensCannotShutTheOthersOut(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		issuer := s.trust()
+		greedy := issuer.sign("greedy")
+		var requests sync.WaitGroup
+		defer requests.Wait()
+		for i := range 900 {
+			never, end := io.Pipe()
+			defer end.Close()
+			requests.Go(func() { s.do(fmt.Sprint("invented", i), greedy, uploadPack, never, "Git-Protocol", "version=2") })
+		}
+		synctest.Wait()
+		began, streamed := time.Now(), io.MultiReader(bytes.NewReader(s.pushOf("refs/heads/x", object.ID{}, "x")))
+		if outcome := s.push("job", issuer.sign("modest"), streamed); outcome != "ok" || time.Since(began) > 0 {
+			t.Errorf("another's streamed push got %q, after %v", outcome, time.Since(began))
+		}
+	})
+}
