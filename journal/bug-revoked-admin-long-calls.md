@@ -9,4 +9,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAnAdministratorsLongCallEndsWithItsToken` in `internal/server/api`.
+**Test.** `TestAnAdministratorsLongCallEndsWithItsToken` and `TestACheckTellsARevokedAdministratorNothing` in `internal/server/api`.

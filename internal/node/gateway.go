@@ -43,7 +43,7 @@ func (n *node) startGateway(context.Context) error {
 		Touch:           n.refs.Touch,
 		Forwarder:       forwarder,
 		Lander: mergequeue.New(mergequeue.Config{
-			Store: n.objectDB, Pusher: pusher, Catalog: n.catalog, Policy: n.catalog, Client: n.client, Server: n.server,
+			Store: n.objectDB, Pusher: pusher, Catalog: n.catalog, Policy: n.catalog, Quotas: quotas, Client: n.client, Server: n.server,
 		}),
 		Fetcher: fetch.New(n.objectDB, fetch.Config{
 			Secret: n.cfg.Secret, PackOrigin: n.cfg.PackURL, Mirror: n.mirror, ScratchDir: n.path(scratchDir),

@@ -19,6 +19,7 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
+	"coppice.dev/coppice/internal/maintain/fsck"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 )
 
@@ -146,6 +147,26 @@ func TestAnAdministratorsLongCallEndsWithItsToken(t *testing.T) {
 		s.serve(route{"PUT /", auth.Admin, handle}, answer, asked)
 		if (bodyErr != nil) != revoked || strings.Contains(answer.Body.String(), "read since") == revoked {
 			t.Errorf("revoked=%v: the body was read with %v, and the answer is %s", revoked, bodyErr, answer.Body)
+		}
+	}
+}
+
+func TestACheckTellsARevokedAdministratorNothing(t *testing.T) {
+	n := start(t, nil)
+	for _, revoked := range []bool{false, true} {
+		s := &server{Config: Config{Catalog: n.Catalog, Gateway: n.Gateway.Gateway, Checker: fsck.New(n.Cluster.Store, nil, n.Cluster)}}
+		handle := func(w http.ResponseWriter, r request) error {
+			if revoked {
+				n.Catalog.DeleteCredential(t.Context(), r.Who.ID)
+			}
+			return s.checkRepo(w, r)
+		}
+		asked, answer := httptest.NewRequest(http.MethodPost, "/", nil), httptest.NewRecorder()
+		asked.Header.Set("Authorization", "Bearer "+n.Token(auth.Admin))
+		asked.SetPathValue("repo", "demo")
+		s.serve(route{"POST /{repo}/fsck", auth.Admin, handle}, answer, asked)
+		if strings.Contains(answer.Body.String(), `"refs"`) == revoked {
+			t.Errorf("revoked=%v: the answer is %s", revoked, answer.Body)
 		}
 	}
 }

@@ -129,3 +129,29 @@ func TestEachRefOfAPushCountsAgainstAQuota(t *testing.T) {
 		})
 	}
 }
+
+// The queue writes each commit's folder again, which may have grown wide since the change forked.
+func TestWhatTheMergeQueueMakesCountsAgainstAQuota(t *testing.T) {
+	for commits, want := range map[int]string{2: "ok", 120: "try again"} {
+		onSite(t, func(t *testing.T, s *site) {
+			files := pushtest.Files{}
+			for range 1500 {
+				files[rand.Text()] = rand.Text()
+			}
+			wide, tip := s.Client.Commit(files, s.First), s.First
+			s.Cluster.Push(pushtest.Trunk, wide, s.Client.Pack(wide, s.First))
+			for i := range commits {
+				tip = s.Client.Commit(pushtest.Files{"file": fmt.Sprint(i)}, tip)
+			}
+			s.limit(cluster.Quota{BytesPerDay: 100_000})
+			change := bodyOf(s.Client.Pack(tip, s.First), protocol.Update{Ref: "refs/for/main", New: tip})
+			if outcome := s.push("agent", s.writer, change); outcome != "ok" {
+				t.Fatalf("a change of %d commits got %q", commits, outcome)
+			}
+			next := s.pushOf("refs/heads/next", object.ID{}, "small")
+			if outcome := s.push("agent", s.writer, bytes.NewReader(next)); !strings.Contains(outcome, want) {
+				t.Errorf("trunk has %d bytes, and the next push got %q", line.Size(s.Cluster.Record(pushtest.Trunk).Line.Packs), outcome)
+			}
+		})
+	}
+}

@@ -52,9 +52,11 @@ func (l *Lander) landBatch(tickets []*ticket) (taken int, err error) {
 	}
 	defer b.close()
 	var failures error
+	var bill bill
 	for ; taken < len(tickets) && b.madeBytes < maxMadeBytes; taken++ {
-		t := tickets[taken]
+		t, before := tickets[taken], b.madeBytes
 		t.result = l.addTicket(b, t)
+		bill.add(t, b.madeBytes-before)
 		failures = errors.Join(failures, t.result.Err)
 	}
 	reader.RestartIfGone(failures) // Each ticket has its own error, and the queue will try it again.
@@ -70,7 +72,7 @@ func (l *Lander) landBatch(tickets []*ticket) (taken int, err error) {
 	req := push.Request{
 		Repo: repo, Pusher: last.Pusher, User: last.User, Steps: b.steps[:len(b.steps)-1], Landed: b.landed,
 		Commands: []protocol.Update{{Ref: ref, Old: b.start.ID, New: b.tip}},
-		Pack:     pack, Known: b.wideTrees(),
+		Pack:     pack, Known: b.wideTrees(), Quota: &bill,
 	}
 	if l.config.Policy != nil {
 		req.Recheck = func(ctx context.Context, watermark int64) (*cluster.State, error) {
@@ -79,6 +81,9 @@ func (l *Lander) landBatch(tickets []*ticket) (taken int, err error) {
 	}
 	if err = l.pushWithin(ctx, req, b.madeBytes, tickets[0].allowance()); err == nil {
 		swaps.Inc()
+	}
+	if l.config.Quotas != nil && (err == nil || inDoubt(err)) {
+		bill.charge(l.config.Quotas)
 	}
 	return taken, err
 }

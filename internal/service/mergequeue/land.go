@@ -10,6 +10,7 @@
 //	queue.go      gather changes into batches, and answer each change
 //	allowance.go  bound what one change can cost the others
 //	batch.go      stack a batch's changes on the branch, in memory (objects.go), and push them
+//	bill.go       charge what a batch stores to its senders' quotas
 //	sort.go       find which commits of a change are still to land
 //	rebase.go     make the commits that Git's rebase, merge or squash would
 //	upstream.go   find the patches that the branch has taken already
@@ -31,6 +32,7 @@ import (
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/quota"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
@@ -106,6 +108,8 @@ type Config struct {
 	Catalog cluster.Source
 	// Policy, if not nil, has the last word on each change, just before the swap that lands it.
 	Policy Policy
+	// Quotas, if not nil, is charged for what the queue stores beyond what it was sent.
+	Quotas *quota.Meter
 	// Client and Server connect the gateways. Without them, every change queues on this node.
 	Client *rpc.Client
 	Server *rpc.Server
@@ -147,7 +151,7 @@ func (l *Lander) Land(ctx context.Context, req push.Request, style Style, checke
 	start := time.Now()
 	target, _ := Target(req.Commands[0].Ref)
 	c := &change{repo: req.Repo, ref: target, style: style, pusher: req.Pusher, user: req.User, tip: req.Commands[0].New}
-	c.caller, c.issued = budget.CallerOf(ctx), req.Credential.Created
+	c.caller, c.issued, c.limited = budget.CallerOf(ctx), req.Credential.Created, req.Quota != nil
 	result := push.Result{Err: l.check(ctx, req, c)}
 	checked()
 	if result.Err == nil {
@@ -320,6 +324,8 @@ type change struct {
 	// commits are those that the branch lacked, parents first, and pack is what they add to it.
 	commits []object.ID
 	pack    []byte
+	// limited is set if the credential has a quota, which has been charged for pack.
+	limited bool
 	// large is set once the change has spent the usual allowance.
 	large bool
 }

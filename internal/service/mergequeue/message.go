@@ -26,6 +26,7 @@ func (c *change) fields(m *message.Codec, repo *string) {
 	message.List(m, 11, &c.commits, func(id *object.ID, m *message.Codec) { message.Fixed(m, 1, id[:]) })
 	message.Bytes(m, 12, &c.pack)
 	message.Int(m, 13, &c.issued)
+	message.Bool(m, 14, &c.limited)
 }
 
 func (c *change) encode() []byte {

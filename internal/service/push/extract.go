@@ -28,7 +28,7 @@ func (s *Pusher) Extract(ctx context.Context, req Request) ([]object.ID, []byte,
 		return p.extract(ctx, reader, u, out)
 	}, nil)
 	if err == nil {
-		err = p.chargeQuota(int64(len(out.data))) // The merge queue will store about as much.
+		err = p.chargeQuota(int64(len(out.data))) // The merge queue charges for whatever it stores beyond that.
 	}
 	if err != nil {
 		return nil, nil, refuseInvalid(err)

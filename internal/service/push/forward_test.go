@@ -1,6 +1,7 @@
 package push_test
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
@@ -168,4 +169,31 @@ func TestAnOwnerDoesNotBuildInAnotherRepositoryOfTheSameName(t *testing.T) {
 	tip := git.Commit(Files{"unrelated": "history"})
 	gateway.Push(topic, tip, git.Pack(tip))
 	gateway.Check(git, topic)
+}
+
+// An owner's budget earns nothing and belongs to no credential, so only the gateway may let a small push store much.
+func TestAnOwnerStoresLittleMoreThanItIsSent(t *testing.T) {
+	shrink(t, push.MaxCopyBytes, 4<<10)
+	owner, git, first := start(t)
+	noise := make([]byte, 100<<10)
+	rand.Read(noise)
+	tree := git.Tree(Files{"large": string(noise)})
+	stored := git.CommitTree(tree, first)
+	owner.Push(Trunk, stored, git.Pack(stored, first))
+	blind := owner.Gateway(owner.Refs, packstore.NewMemory()) // It cannot build, so a push succeeds only at the owner.
+	connect(t, blind, owner)
+	builds := func(ref string, tip object.ID) bool {
+		for range 50 { // The owner may be too slow to be waited for.
+			if blind.Try(ref, tip, git.PackOf(tip)) == nil {
+				return true
+			}
+		}
+		return false
+	}
+	if !builds(topic, git.CommitTree(tree, stored)) {
+		t.Error("the owner did not build a commit that borrows the file")
+	}
+	if builds(topic+"2", git.CommitTree(tree)) {
+		t.Error("the owner built a commit that has no parent, and so copies the file")
+	}
 }

@@ -29,12 +29,13 @@ type Gateway struct {
 // New returns a Gateway over a cluster.
 func New(t testing.TB, c *pushtest.Cluster) *Gateway {
 	registry := catalog.NewMemory(*c.State())
+	quotas := quota.NewMeter(registry)
 	g := &Gateway{Cluster: c, Client: pushtest.NewClient(), t: t, Gateway: gateway.New(gateway.Config{
 		Catalog: registry,
-		Quotas:  quota.NewMeter(registry),
+		Quotas:  quotas,
 		Views:   advertise.New(c.Store, registry, func(cluster.ShardID) bool { return false }),
 		Pusher:  c.Pusher,
-		Lander:  mergequeue.New(mergequeue.Config{Store: c.Store, Pusher: c.Pusher, Catalog: registry}),
+		Lander:  mergequeue.New(mergequeue.Config{Store: c.Store, Pusher: c.Pusher, Catalog: registry, Quotas: quotas}),
 		Fetcher: fetch.New(c.Store, fetch.Config{}),
 	})}
 	g.First = g.Client.Commit(pushtest.Files{"README": "hello"})

@@ -1,0 +1,42 @@
+package mergequeue
+
+import (
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/quota"
+)
+
+// bill shares out what a batch stores beyond what its changes brought, in proportion to what each one's merges made.
+// The queue's own node charges it, since a sender need not wait for the answer. It is the push.Quota of the batch.
+type bill struct {
+	items                             []billItem
+	sentBytes, madeBytes, storedBytes int64
+}
+
+type billItem struct {
+	*change
+	madeBytes int64
+}
+
+func (b *bill) add(t *ticket, madeBytes int) {
+	if t.result.Err != nil || madeBytes == 0 && t.result.Old == t.result.New {
+		return
+	}
+	b.sentBytes += int64(len(t.pack))
+	b.madeBytes += int64(madeBytes)
+	if t.limited && madeBytes > 0 {
+		b.items = append(b.items, billItem{t.change, int64(madeBytes)})
+	}
+}
+
+// MayStore refuses nothing: each change was admitted by its own gateway.
+func (b *bill) MayStore() error { return nil }
+
+// Stored keeps the size of the last attempt's pack, as no record names the others.
+func (b *bill) Stored(bytes int64) { b.storedBytes = bytes }
+
+func (b *bill) charge(quotas *quota.Meter) {
+	for _, item := range b.items {
+		account := quotas.Account(auth.Identity{ID: item.caller.Credential, Name: item.pusher})
+		account.Overdraw(quota.Bytes, (b.storedBytes-b.sentBytes)*item.madeBytes/b.madeBytes)
+	}
+}
