@@ -70,6 +70,8 @@ const (
 	// indexBudgetBytes is for the records of entries. A push that does not fit fails with ErrBusy: if
 	// it waited, two half-read pushes could wait for each other.
 	indexBudgetBytes = 1 << 30
+	// SenderIndexBytes is as much of that as a Meter should let one sender keep. It fits two packs of the most objects.
+	SenderIndexBytes = indexBudgetBytes * 3 / 4
 	// cacheBudgetBytes is for inflated objects. A push that gets no more makes do with what it has.
 	cacheBudgetBytes = 96 << 20
 

@@ -6,3 +6,6 @@ var (
 	MaxCopyBytes, MuchCopyBytes, HugeLineBytes = &maxCopyBytes, &muchCopyBytes, &hugeLineBytes
 	MaxScannedPins                             = &maxScannedPins
 )
+
+// ShareIndexes sets how much memory the indexes of one credential's packs may take.
+func (s *Pusher) ShareIndexes(bytes int64) { s.indexes.Most = bytes }

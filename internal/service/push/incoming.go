@@ -21,6 +21,8 @@ import (
 // incoming is the pack that came with a push, if one did. The refs of the push share it.
 type incoming struct {
 	pack *packfile.Received
+	// indexBytes is what the pack has of its credential's share.
+	indexBytes int64
 	// A pack can be read only once, so err is kept for any later attempt.
 	once sync.Once
 	err  error
@@ -52,7 +54,7 @@ func (p *push) readPack(ctx context.Context, own *line.Line) error {
 	} else {
 		return nil
 	}
-	limits, metered := p.pusher.config.Limits, &meteredPack{ctx, sent}
+	limits, metered := p.pusher.config.Limits, &meteredPack{ctx, p, sent}
 	limits.Meter = metered
 	received, err := packfile.Receive(metered, limits, p.pusher.config.ScratchDir)
 	if err != nil {
@@ -104,6 +106,7 @@ func planningBytes(sent *packfile.Received) (bytes int) {
 // meteredPack adds to a request's budget as its pack arrives, and draws on it as the pack is decoded.
 type meteredPack struct {
 	ctx  context.Context
+	push *push
 	sent io.Reader
 }
 
@@ -117,7 +120,17 @@ func (m *meteredPack) Read(p []byte) (int, error) {
 }
 
 func (m *meteredPack) Work(bytes int64) error { return budget.Work(m.ctx, bytes) }
-func (m *meteredPack) Keep(bytes int64) error { return budget.Keep(m.ctx, bytes) }
+
+func (m *meteredPack) Keep(bytes int64) error {
+	if err := budget.Keep(m.ctx, bytes); err != nil {
+		return err
+	}
+	m.push.incoming.indexBytes += bytes
+	if !m.push.pusher.indexes.Add(m.push.Credential.ID, bytes) {
+		return packfile.ErrBusy
+	}
+	return nil
+}
 
 // close unlocks the push's ref and frees its pack, as far as it has either.
 func (p *push) close() {
@@ -126,6 +139,9 @@ func (p *push) close() {
 	}
 	if p.incoming.pack != nil {
 		_ = p.incoming.pack.Close() // it was only read
+	}
+	if p.incoming.indexBytes > 0 {
+		p.pusher.indexes.Add(p.Credential.ID, -p.incoming.indexBytes)
 	}
 }
 

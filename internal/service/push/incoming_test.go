@@ -3,8 +3,11 @@ package push_test
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"fmt"
+	"io"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -78,5 +81,47 @@ func TestACachedBaseMayAgeOrGoWhileItsPackIsResolved(t *testing.T) {
 				time.Sleep(time.Hour) // Background work ends.
 			})
 		})
+	}
+}
+
+// stalled is the end of an upload that goes no further.
+type stalled struct {
+	reach    func()
+	released chan struct{}
+}
+
+func (s stalled) Read([]byte) (int, error) {
+	s.reach()
+	<-s.released
+	return 0, io.ErrUnexpectedEOF
+}
+
+// A push that finds no room for its pack's index is refused, so one credential must not have it all.
+func TestOneCredentialLeavesRoomForOthersPacks(t *testing.T) {
+	const objects = 5000
+	c, _, first := start(t)
+	c.Pusher.ShareIndexes(500 << 10)
+	var pack bytes.Buffer
+	w := packfile.NewWriter(&pack, objects)
+	w.Write(bytes.Repeat(packfile.AppendWhole(nil, object.TypeBlob, nil), objects))
+	w.Close()
+	try := func(credential string, upload io.Reader) error {
+		req := c.Request("refs/heads/"+rand.Text(), zero, first, nil)
+		req.Credential.ID, req.Upload = credential, upload
+		return c.Pusher.Push(t.Context(), req)[0].Err
+	}
+	var unfinished sync.WaitGroup
+	reached := make(chan struct{})
+	end := stalled{sync.OnceFunc(func() { close(reached) }), make(chan struct{})}
+	unfinished.Go(func() { try("greedy", io.MultiReader(bytes.NewReader(pack.Bytes()[:pack.Len()-100]), end)) })
+	<-reached
+	wantRefusal(t, try("greedy", bytes.NewReader(pack.Bytes())), push.Busy)
+	if err := try("modest", bytes.NewReader(pack.Bytes())); err != nil {
+		t.Errorf("another got %v", err)
+	}
+	close(end.released)
+	unfinished.Wait()
+	if err := try("greedy", bytes.NewReader(pack.Bytes())); err != nil {
+		t.Errorf("once its first push had ended, it got %v", err)
 	}
 }

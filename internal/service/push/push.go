@@ -39,6 +39,7 @@ import (
 	"coppice.dev/coppice/internal/service/forward"
 	"coppice.dev/coppice/internal/store/packstore"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/budget"
 	"coppice.dev/coppice/internal/support/panics"
 )
@@ -64,6 +65,8 @@ type Pusher struct {
 	store  *objectdb.Store
 	config Config
 	locks  refLocks
+	// indexes counts the memory for the indexes of the packs that are being received.
+	indexes admit.Shares
 }
 
 // New returns a Pusher.
@@ -71,7 +74,7 @@ func New(store *objectdb.Store, config Config) *Pusher {
 	if config.Limits == (packfile.Limits{}) {
 		config.Limits = packfile.DefaultLimits
 	}
-	s := &Pusher{store: store, config: config}
+	s := &Pusher{store: store, config: config, indexes: admit.Shares{Most: packfile.SenderIndexBytes}}
 	config.Forwarder.Serve(methodBuild, s.serveBuild)
 	return s
 }
