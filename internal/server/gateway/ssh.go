@@ -14,6 +14,7 @@ import (
 	"golang.org/x/crypto/ssh"
 
 	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/support/admit"
 	"coppice.dev/coppice/internal/support/panics"
 )
 
@@ -33,6 +34,8 @@ type SSHServer struct {
 	draining, open context.Context
 	drain, close   context.CancelFunc
 	connections    sync.WaitGroup
+	// unread sums the backlogs of each key's connections.
+	unread admit.Shares
 }
 
 // NewSSHServer derives its host key from the cluster's secret, so that every node has the same one
@@ -47,6 +50,7 @@ func (g *Gateway) NewSSHServer(secret string) (*SSHServer, error) {
 		return nil, err
 	}
 	s := &SSHServer{gateway: g, Fingerprint: ssh.FingerprintSHA256(hostKey.PublicKey())}
+	s.unread.Most = maxUnreadBytes
 	s.open, s.close = context.WithCancel(context.Background())
 	s.draining, s.drain = context.WithCancel(s.open)
 	s.config = ssh.ServerConfig{ServerVersion: "SSH-2.0-Coppice", PublicKeyCallback: s.checkKey}
@@ -57,6 +61,10 @@ func (g *Gateway) NewSSHServer(secret string) (*SSHServer, error) {
 // identityKey finds the caller in the permissions of the key that was proved, and not in those of
 // one that was only offered.
 type identityKey struct{}
+
+func identityOf(conn *ssh.ServerConn) auth.Identity {
+	return conn.Permissions.ExtraData[identityKey{}].(auth.Identity)
+}
 
 func (s *SSHServer) checkKey(conn ssh.ConnMetadata, key ssh.PublicKey) (*ssh.Permissions, error) {
 	who, err := auth.CheckKey(s.gateway.Catalog, userName(conn.User()), key)
@@ -101,13 +109,16 @@ func (s *SSHServer) serveConnection(raw net.Conn) {
 	defer hangUp()
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
 	_ = raw.SetDeadline(time.Now().Add(headerTimeout)) // It fails only if the handshake will.
-	conn, channels, requests, err := ssh.NewServerConn(raw, &s.config)
+	backlog := &backlog{Conn: raw, shares: &s.unread}
+	conn, channels, requests, err := ssh.NewServerConn(backlog, &s.config)
 	if err != nil {
 		slog.Log(ctx, strangerLog.level(slog.LevelInfo), "an SSH client was refused", "from", raw.RemoteAddr().String(), "err", err)
 		return
 	}
 	_ = raw.SetDeadline(time.Time{})
 	go ssh.DiscardRequests(requests)
+	key := identityOf(conn).ID
+	defer backlog.restart("")
 
 	ended := make(chan struct{}, maxSessionsPerConnection)
 	for sessions := 0; ; {
@@ -115,6 +126,7 @@ func (s *SSHServer) serveConnection(raw net.Conn) {
 		var idle <-chan time.Time
 		var draining <-chan struct{}
 		if sessions == 0 {
+			backlog.restart(key)
 			idle, draining = time.After(idleTimeout), s.draining.Done()
 		}
 		select {
@@ -128,7 +140,7 @@ func (s *SSHServer) serveConnection(raw net.Conn) {
 			}
 			sessions++
 			s.connections.Go(func() {
-				s.serveSession(ctx, conn, offer, hangUp)
+				s.serveSession(ctx, conn, backlog, offer, hangUp)
 				ended <- struct{}{}
 			})
 		case <-ended:

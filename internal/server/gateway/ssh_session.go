@@ -29,17 +29,17 @@ type session struct {
 	version       int
 }
 
-func (s *SSHServer) serveSession(ctx context.Context, conn *ssh.ServerConn, offer ssh.NewChannel, hangUp func()) {
+func (s *SSHServer) serveSession(ctx context.Context, conn *ssh.ServerConn, backlog *backlog, offer ssh.NewChannel, hangUp func()) {
 	defer panics.Catch(nil)
 	channel, requests, err := offer.Accept()
 	if err != nil {
 		return
 	}
-	defer channel.Close()
+	defer closeChannel(channel, requests, hangUp)
 	c := &session{
-		Gateway: s.gateway, who: conn.Permissions.ExtraData[identityKey{}].(auth.Identity),
+		Gateway: s.gateway, who: identityOf(conn),
 		from: conn.RemoteAddr().String(),
-		in:   bufio.NewReader(&pacedReader{allowance: sshAllowance(hangUp), r: channel}),
+		in:   bufio.NewReader(&pacedReader{allowance: sshAllowance(hangUp), r: backlogReader{channel, backlog}}),
 		out:  &pacedWriter{sshAllowance(hangUp), channel.Write},
 	}
 	silent := time.AfterFunc(headerTimeout, hangUp)
@@ -62,6 +62,14 @@ func (s *SSHServer) serveSession(ctx context.Context, conn *ssh.ServerConn, offe
 		_, _ = io.CopyN(io.Discard, c.in, maxDiscardedBytes)
 	}
 	_, _ = channel.SendRequest("exit-status", false, ssh.Marshal(&exit))
+}
+
+// closeChannel returns once the client has closed the channel too. Until then it can send more, which is kept.
+func closeChannel(channel ssh.Channel, requests <-chan *ssh.Request, hangUp func()) {
+	stalled := time.AfterFunc(sshStallLimit, hangUp)
+	defer stalled.Stop()
+	_ = channel.Close() // It fails only if the connection has ended.
+	ssh.DiscardRequests(requests)
 }
 
 // sshAllowance hangs up on a client that runs out of time, as a channel has no deadlines of its own.

@@ -1,0 +1,81 @@
+package gateway
+
+import (
+	"crypto/ed25519"
+	"io"
+	"net"
+	"testing"
+
+	"golang.org/x/crypto/ssh"
+
+	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
+	"coppice.dev/coppice/internal/cluster/catalog"
+)
+
+// sshSite serves SSH, and lets each key have so much unread. It returns the function that connects with a new key.
+func sshSite(t *testing.T, unreadBytes int64) (connect func() *ssh.Client) {
+	registry := catalog.NewMemory(cluster.State{})
+	server, _ := New(Config{Catalog: registry}).NewSSHServer("a secret for this test")
+	server.unread.Most = unreadBytes
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	go server.Serve(listener)
+	t.Cleanup(func() { server.Shutdown(t.Context()) })
+	return func() *ssh.Client {
+		_, private, _ := ed25519.GenerateKey(nil)
+		signer, _ := ssh.NewSignerFromKey(private)
+		name := auth.NewSecret()[4:]
+		record, err := auth.NewKey(string(ssh.MarshalAuthorizedKey(signer.PublicKey())), name, auth.Grant{Access: auth.Admin})
+		if err == nil {
+			err = registry.PutCredential(t.Context(), record)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		client, err := ssh.Dial("tcp", listener.Addr().String(), &ssh.ClientConfig{
+			User: "git", Auth: []ssh.AuthMethod{ssh.PublicKeys(signer)}, HostKeyCallback: ssh.InsecureIgnoreHostKey(), //nolint:gosec
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { client.Close() })
+		return client
+	}
+}
+
+// SSH keeps whatever a session is sent, within a window that counts neither the packets nor the sessions.
+func TestAnSSHKeyHasABoundOnWhatItHasSentThatIsUnread(t *testing.T) {
+	const unreadBytes = 4 << 20
+	connect := sshSite(t, unreadBytes)
+	// survives sends a session some writes, on the stream that is read or on the one that never is.
+	survives := func(client *ssh.Client, read bool, writes, size int) bool {
+		channel, requests, err := client.OpenChannel("session", nil)
+		if err != nil {
+			return false
+		}
+		go ssh.DiscardRequests(requests)
+		channel.SendRequest("exec", true, ssh.Marshal(struct{ Command string }{"git-receive-pack '/absent.git'"}))
+		var stream io.Writer = channel.Stderr()
+		if read {
+			stream = channel // The push is refused, and what follows is discarded.
+		}
+		for data := make([]byte, size); writes > 0 && err == nil; writes-- {
+			_, err = stream.Write(data)
+		}
+		_, _, err = client.SendRequest("ping", true, nil)
+		return err == nil
+	}
+	if survives(connect(), false, unreadBytes/20, 1) {
+		t.Error("a session could be sent any number of tiny packets")
+	}
+	client := connect()
+	if !survives(client, false, 1, 1<<20) || survives(client, false, 1, 2<<20) && survives(client, false, 1, 2<<20) {
+		t.Error("the bound is not on the sum of the sessions")
+	}
+	if !survives(connect(), true, 4*unreadBytes>>20, 1<<20) {
+		t.Error("what had been read was counted")
+	}
+}
