@@ -47,7 +47,7 @@ func (n *node) startGateway(context.Context) error {
 		}),
 		Fetcher: fetch.New(n.objectDB, fetch.Config{
 			Secret: n.cfg.Secret, PackOrigin: n.cfg.PackURL, Mirror: n.mirror, ScratchDir: n.path(scratchDir),
-			Closing: n.front.closing,
+			Keyring: n.catalog, Closing: n.front.closing,
 		}),
 		Activity: activity.New(n.catalog, n.client, n.server),
 	})

@@ -3,13 +3,16 @@ package attacks
 import (
 	"bytes"
 	"crypto/ed25519"
+	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
 	"golang.org/x/crypto/ssh"
 
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/test/devcluster"
@@ -74,5 +77,34 @@ func TestAnOpenSSHConnectionLosesTheRightsOfItsRevokedKey(t *testing.T) {
 				t.Errorf("a key that now has only %v moved trunk of %s", test.again, s.repo)
 			}
 		})
+	}
+}
+
+func TestAPackLinkEndsWithTheTokenThatGotIt(t *testing.T) {
+	s := newSite(t, devcluster.Start(t, "--nodes=1", "--replicas=1"), "linked")
+	tip := s.Commit(pushtest.Files{"large": noise(3 << 19)}, s.first)
+	s.mustPush(trunk, s.first, tip, s.Pack(tip, s.first))
+	clone := encode((&protocol.FetchRequest{Wants: []object.ID{tip}, Done: true, URIProtocols: []string{"http"}}).Write)
+	linkFor := func(name string) (link []byte) {
+		for reader := s.as("--read", "--name", name); link == nil; { // A clone does not wait long for the checksum.
+			answer, err := reader.ask(t.Context(), 0, "git-upload-pack", clone)
+			if err != nil {
+				t.Fatal(err)
+			}
+			link = regexp.MustCompile(`http://\S+\.pack`).Find(answer)
+		}
+		return link
+	}
+	links := map[int][]byte{http.StatusOK: linkFor("kept"), http.StatusForbidden: linkFor("revoked")}
+	s.admin("token", "revoke", "revoked")
+	for want, link := range links {
+		answer, err := http.Get(string(link))
+		if err != nil {
+			t.Fatal(err)
+		}
+		answer.Body.Close()
+		if answer.StatusCode != want {
+			t.Errorf("got %d, want %d", answer.StatusCode, want)
+		}
 	}
 }

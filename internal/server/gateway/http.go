@@ -29,11 +29,20 @@ func (g *Gateway) Handler(rest http.Handler) http.Handler {
 		if route, ok := routeOf(r); ok {
 			g.serveHTTP(w, r, route)
 		} else if strings.HasPrefix(r.URL.Path, fetch.DownloadPath) {
-			g.Fetcher.Download(w, r)
+			g.download(w, r)
 		} else {
 			rest.ServeHTTP(w, r)
 		}
 	})
+}
+
+// download serves a pack link, unless this node is cut off and so cannot know whose links have been revoked.
+func (g *Gateway) download(w http.ResponseWriter, r *http.Request) {
+	if g.BeginRead(r.Context()) != nil {
+		http.Error(w, "this node reaches no shard; fetch again", http.StatusServiceUnavailable)
+		return
+	}
+	g.Fetcher.Download(w, r)
 }
 
 // route is what an HTTP request asks for: a service's advertisement, or the service itself.

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/cluster/clock"
 	"coppice.dev/coppice/internal/repo/line"
 	"coppice.dev/coppice/internal/repo/refdb"
@@ -26,7 +28,7 @@ const (
 	// DownloadPath starts the path of every link. No repository's name can.
 	DownloadPath = "/-/packs/"
 
-	// All links to a bulk that are made within one linkWindow are the same, so that a CDN can cache
+	// A holder's links to a bulk that are made within one linkWindow are the same, so that a CDN can cache
 	// them, and they last until the end of the next.
 	linkWindow = time.Hour
 	linkFormat = 2
@@ -54,11 +56,21 @@ func (s signer) sign(payload []byte) []byte {
 	return mac.Sum(nil)
 }
 
+// grant is what a link allows.
+type grant struct {
+	bulk
+	expires time.Time
+	// holder is the credential that got the link, or zero if the link is everyone's.
+	holder auth.Issue
+}
+
 // link names the packs themselves, so it holds for a grace period after compaction has replaced them.
-func (s signer) link(b bulk, now time.Time) string {
+func (s signer) link(b grant) string {
 	var w wire.Writer
 	w.Byte(linkFormat)
-	w.Int(now.Truncate(linkWindow).Add(2 * linkWindow).Unix())
+	w.Int(b.expires.Unix())
+	w.Text(b.holder.ID)
+	w.Int(b.holder.Created)
 	w.Fixed(b.checksum[:])
 	w.Uint(uint64(b.packs[0].Name.Repo))
 	w.Uint(uint64(b.packs[0].Name.Slot))
@@ -72,18 +84,19 @@ func (s signer) link(b bulk, now time.Time) string {
 	return DownloadPath + linkEncoding.EncodeToString(append(s.sign(w), w...)) + ".pack"
 }
 
-// check returns the bulk that a link names, and when the link expires.
-func (s signer) check(path string) (b bulk, expires time.Time, ok bool) {
+// check is the inverse of link.
+func (s signer) check(path string) (b grant, ok bool) {
 	signed, err := linkEncoding.DecodeString(strings.TrimSuffix(strings.TrimPrefix(path, DownloadPath), ".pack"))
 	if s == nil || err != nil || len(signed) < sha256.Size {
-		return bulk{}, time.Time{}, false
+		return grant{}, false
 	}
 	signature, payload := signed[:sha256.Size], signed[sha256.Size:]
 	in := wire.NewReader(payload)
 	if !hmac.Equal(signature, s.sign(payload)) || in.Byte() != linkFormat {
-		return bulk{}, time.Time{}, false
+		return grant{}, false
 	}
-	expires = time.Unix(in.Int(), 0)
+	b.expires = time.Unix(in.Int(), 0)
+	b.holder = auth.Issue{ID: in.Text(), Created: in.Int()}
 	in.Fixed(b.checksum[:])
 	repo, slot := cluster.RepoID(in.Uint()), cluster.Slot(in.Uint())
 	b.line.Ref = in.Text()
@@ -92,7 +105,7 @@ func (s signer) check(path string) (b bulk, expires time.Time, ok bool) {
 	for range in.Len() {
 		b.packs = append(b.packs, line.DecodeLocation(in, repo, slot))
 	}
-	return b, expires, in.Done() == nil
+	return b, in.Done() == nil
 }
 
 // mayBeCopiedFor returns for how long a CDN or a mirror may give out a bulk without asking again, so that none does so
@@ -113,14 +126,15 @@ func (f *Fetcher) mayBeCopiedFor(ctx context.Context, b bulk) (time.Duration, er
 
 // Download answers a GET or HEAD of a link that a fetch gave out, whole or one range of it.
 func (f *Fetcher) Download(w http.ResponseWriter, r *http.Request) {
-	b, expires, ok := f.signer.check(r.URL.Path)
-	if !ok || clock.Now().After(expires) {
-		http.Error(w, "this link is wrong or has expired; fetch again", http.StatusForbidden)
+	b, ok := f.signer.check(r.URL.Path)
+	revoked := func() bool { return b.holder.ID != "" && f.keyring != nil && b.holder.Revoked(f.keyring) }
+	if !ok || clock.Now().After(b.expires) || revoked() {
+		http.Error(w, "this link is wrong or has expired, or its token was revoked; fetch again", http.StatusForbidden)
 		return
 	}
-	// A link names no credential, so clients are told apart by address.
+	// Those who share a link are told apart by address.
 	host, _, _ := net.SplitHostPort(r.RemoteAddr)
-	leave, err := f.downloads.Enter(r.Context(), struct{}{}, admit.Caller{Credential: host}, admit.New)
+	leave, err := f.downloads.Enter(r.Context(), struct{}{}, admit.Caller{Credential: cmp.Or(b.holder.ID, host), User: host}, admit.New)
 	if err != nil {
 		w.Header().Set("Retry-After", "10")
 		http.Error(w, "this node is serving too many downloads; fetch again", http.StatusServiceUnavailable)
@@ -130,7 +144,7 @@ func (f *Fetcher) Download(w http.ResponseWriter, r *http.Request) {
 	control := http.NewResponseController(w)
 	_ = control.SetWriteDeadline(time.Now().Add(downloadStall))
 	var content *bulkReader
-	maxAge, err := f.mayBeCopiedFor(r.Context(), b)
+	maxAge, err := f.mayBeCopiedFor(r.Context(), b.bulk)
 	if err == nil {
 		content, err = b.open(r.Context(), f.store.Packs)
 	}
@@ -146,7 +160,7 @@ func (f *Fetcher) Download(w http.ResponseWriter, r *http.Request) {
 	header := w.Header()
 	header.Set("Content-Type", "application/x-git-packed-objects")
 	header.Set("ETag", `"`+b.hash()+`"`)
-	header.Set("Cache-Control", fmt.Sprintf("public, immutable, max-age=%d", min(maxAge, expires.Sub(clock.Now()))/time.Second))
+	header.Set("Cache-Control", fmt.Sprintf("public, immutable, max-age=%d", min(maxAge, b.expires.Sub(clock.Now()))/time.Second))
 	downloadsServed.Inc()
 	// Git asks for one range at most, and HTTP lets a server answer several with the whole. ServeContent would read
 	// several on a goroutine that can outlive the response.
@@ -154,17 +168,21 @@ func (f *Fetcher) Download(w http.ResponseWriter, r *http.Request) {
 		r = r.Clone(r.Context())
 		r.Header.Del("Range")
 	}
-	http.ServeContent(w, r, "", time.Time{}, pacedContent{content, control})
+	http.ServeContent(w, r, "", time.Time{}, pacedContent{content, control, revoked})
 }
 
 // pacedContent renews the deadline of a response whenever more of it is read, so that a client
-// that has stalled gives up its place.
+// that has stalled gives up its place. It ends once the link's holder has been revoked.
 type pacedContent struct {
 	io.ReadSeeker
 	control *http.ResponseController
+	revoked func() bool
 }
 
 func (c pacedContent) Read(p []byte) (int, error) {
+	if c.revoked() {
+		return 0, auth.ErrUnrecognised
+	}
 	n, err := c.ReadSeeker.Read(p)
 	_ = c.control.SetWriteDeadline(time.Now().Add(downloadStall)) // it fails only if the write will
 	return n, err

@@ -35,6 +35,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"coppice.dev/coppice/internal/cluster"
+	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/repo/line"
@@ -61,6 +62,8 @@ type Config struct {
 	Secret string
 	// PackOrigin is the scheme and host of those links, such as a CDN's. It defaults to each Request's.
 	PackOrigin string
+	// Keyring, if set, ends a link when the credential that got it is revoked.
+	Keyring auth.Keyring
 	// Mirror, if set, is asked first for a link of its own.
 	Mirror Mirror
 	// ScratchDir takes large plans and entries while they are sent. It defaults to the system's.
@@ -93,6 +96,7 @@ type Fetcher struct {
 
 	signer     signer
 	packOrigin string
+	keyring    auth.Keyring
 	mirror     Mirror
 	checksums  *otter.Cache[string, checksum]
 	summing    singleflight.Group
@@ -112,6 +116,7 @@ func New(store *objectdb.Store, config Config) *Fetcher {
 		bundles:    recent[refKey, *Bundle]{ttl: listedTTL, size: maxBundledBytes, weigh: (*Bundle).Bytes},
 		unfinished: recent[progressKey, *progress]{ttl: progressTTL, size: maxProgressBytes, weigh: (*progress).bytes},
 		signer:     newSigner(config.Secret), packOrigin: strings.TrimSuffix(config.PackOrigin, "/"), mirror: config.Mirror,
+		keyring:   config.Keyring,
 		checksums: otter.Must(&otter.Options[string, checksum]{MaximumSize: maxChecksums}),
 		downloads: admit.NewQueues[struct{}]("pack_url", maxDownloads, 0),
 	}
@@ -125,6 +130,8 @@ type Request struct {
 	Args *protocol.FetchRequest
 	// Caller is who waits in the queues for what a node does little of at once.
 	Caller admit.Caller
+	// Credential is the caller's, for a link to name.
+	Credential auth.Issue
 	// Notice is shown in the user's terminal before the pack.
 	Notice string
 	// Listed yields every ref that the caller's URL lists. It is asked when many ids are wanted, or when

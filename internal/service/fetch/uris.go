@@ -68,7 +68,11 @@ func (f *Fetcher) offerBulk(ctx context.Context, s *session) (string, error) {
 	s.linked = objectdb.Span{Line: spans[0].Line, Last: b.last}
 	s.gap.cover(line.Frontier{{Line: s.linked.Line.ID, Position: s.linked.Last}})
 	s.thin = false
-	return b.hash() + " " + cmp.Or(f.mirrorLink(ctx, s, b), origin+f.signer.link(b, clock.Now())), nil
+	granted := grant{bulk: b, expires: clock.Now().Truncate(linkWindow).Add(2 * linkWindow)}
+	if f.packOrigin == "" { // A CDN keeps one copy for all its clients, and hears of no revocation.
+		granted.holder = s.Credential
+	}
+	return b.hash() + " " + cmp.Or(f.mirrorLink(ctx, s, b), origin+f.signer.link(granted)), nil
 }
 
 // repeatAttributes adds to the plan each .gitattributes of the bulk that a tree of some spans names. A client that

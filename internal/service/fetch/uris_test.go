@@ -11,17 +11,20 @@ import (
 	"testing/synctest"
 	"time"
 
+	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 )
 
 // askForLink clones trunk as a client that takes packfile-uris.
-func (w *world) askForLink() (hash, link string, inline []byte) {
+func (w *world) askForLink() (hash, link string, inline []byte) { return w.askForLinkAs(auth.Issue{}) }
+
+func (w *world) askForLinkAs(credential auth.Issue) (hash, link string, inline []byte) {
 	request := w.request(&protocol.FetchRequest{
 		Wants: w.listed(trunk), Done: true, ThinPack: true, URIProtocols: []string{"https"},
 	})
-	request.Origin = "https://git.example.com"
+	request.Origin, request.Credential = "https://git.example.com", credential
 	var out bytes.Buffer
 	must(w.fetcher.ServeV2(w.t.Context(), &out, request))
 	r := must(readReply(&out))
@@ -124,6 +127,22 @@ func TestOneAddressCannotTakeEveryDownload(t *testing.T) {
 		synctest.Wait()
 		if code := w.download(link, "").Code; code != http.StatusOK {
 			t.Errorf("another's download was answered with %d", code)
+		}
+	})
+}
+
+func TestOneCredentialCannotTakeEveryDownloadFromManyAddresses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := linkedWorld(t)
+		_, greedy, _ := w.askForLinkAs(auth.Issue{ID: "greedy"})
+		for i := range 200 {
+			request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, greedy, nil)
+			request.RemoteAddr = fmt.Sprintf("198.51.100.%d:1", i)
+			go w.fetcher.Download(stalledResponse{httptest.NewRecorder(), t.Context()}, request)
+		}
+		synctest.Wait()
+		if _, link, _ := w.askForLinkAs(auth.Issue{ID: "modest"}); w.download(link, "").Code != http.StatusOK {
+			t.Error("another's download was refused")
 		}
 	})
 }
