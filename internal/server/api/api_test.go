@@ -11,7 +11,9 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/getkin/kin-openapi/openapi3"
@@ -20,6 +22,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/maintain/fsck"
+	"coppice.dev/coppice/internal/server/gateway/gatewaytest"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 )
 
@@ -169,6 +172,28 @@ func TestACheckTellsARevokedAdministratorNothing(t *testing.T) {
 			t.Errorf("revoked=%v: the answer is %s", revoked, answer.Body)
 		}
 	}
+}
+
+// Each scrape gathers every metric afresh, and any token may ask for one.
+func TestOneTokenHasFewScrapesUnderWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, running := gatewaytest.New(t, pushtest.NewCluster(t)), new(atomic.Int64)
+		s, token := &server{Config: Config{Catalog: g.Catalog, Gateway: g.Gateway}}, g.Token(auth.Read)
+		slow := plain(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+			running.Add(1)
+			time.Sleep(time.Minute)
+		}))
+		for range 200 {
+			asked := httptest.NewRequest(http.MethodGet, "/metrics", nil)
+			asked.Header.Set("Authorization", "Bearer "+token)
+			go s.serve(route{"GET /metrics", auth.Read, slow}, httptest.NewRecorder(), asked)
+		}
+		synctest.Wait()
+		if running.Load() != 64 {
+			t.Errorf("%d are under way", running.Load())
+		}
+		time.Sleep(time.Hour)
+	})
 }
 
 func TestPolicyIsReplacedByCompareAndSwap(t *testing.T) {

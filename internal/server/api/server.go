@@ -158,11 +158,13 @@ func document[T any](answer func(context.Context, request) (T, error)) handler {
 	}
 }
 
-// plain makes a handler of one that knows nothing of callers.
+// plain makes a handler of one that knows nothing of callers, and has them take turns at it.
 func plain(h http.Handler) handler {
 	return func(w http.ResponseWriter, r request) error {
-		h.ServeHTTP(w, r.http)
-		return nil
+		return r.gateway.Admit(r.http.Context(), r.Call, func(context.Context) error {
+			h.ServeHTTP(w, r.http)
+			return nil
+		})
 	}
 }
 
