@@ -164,12 +164,18 @@ func (t *ticket) watch(ctx context.Context, cancel context.CancelCauseFunc) {
 	defer cancel(panics.ErrPanic) // Otherwise the loop ends only once ctx has.
 	defer panics.Catch(nil)
 	for ok := true; ok; ok = wait.For(ctx, recheckInterval) {
-		if err := t.revoked(); err != nil {
+		if err := t.abandoned(ctx); err != nil {
 			cancel(err)
-		} else if hasHungUp(connOf(ctx)) {
-			cancel(nil)
 		}
 	}
+}
+
+// abandoned returns an error if the request's client has left, or its credential has been revoked.
+func (t *ticket) abandoned(ctx context.Context) error {
+	if hasHungUp(connOf(ctx)) {
+		return context.Canceled
+	}
+	return t.revoked()
 }
 
 // revoked returns an error if the request's credential has been revoked.

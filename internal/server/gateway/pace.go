@@ -39,14 +39,14 @@ func (a *allowance) transfer(move func([]byte) (int, error), p []byte) (int, err
 type pacedReader struct {
 	allowance
 	r io.Reader
-	// revoked, if not nil, returns an error once the client's credential has been revoked.
-	revoked func() error
-	err     error
+	// ended, if not nil, returns an error once the rest is not worth reading.
+	ended func() error
+	err   error
 }
 
 func (r *pacedReader) Read(p []byte) (n int, err error) {
-	if r.err == nil && r.revoked != nil {
-		if r.err = r.revoked(); r.err != nil {
+	if r.err == nil && r.ended != nil {
+		if r.err = r.ended(); r.err != nil {
 			_ = r.setDeadline(time.Now()) // as for a client that has stalled
 		}
 	}

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -58,5 +60,32 @@ func TestWorkEndsWhenAClientLeavesWithItsUploadUnread(t *testing.T) {
 	case <-refs.events:
 	case <-time.After(20 * time.Second):
 		t.Error("the work goes on")
+	}
+}
+
+// The kernels hold megabytes of each request that waits, and deliver them though its client has left.
+func TestWhatAClientHasLeftBehindIsNotRead(t *testing.T) {
+	g, read := gatewaytest.New(t, pushtest.NewCluster(t)), make(chan int)
+	listener, _ := net.Listen("tcp", "127.0.0.1:0")
+	server := gateway.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		for !gateway.HasHungUp(r) {
+			time.Sleep(time.Millisecond)
+		}
+		var body bytes.Buffer
+		r.Body = io.NopCloser(io.TeeReader(r.Body, &body))
+		g.Handler(http.NotFoundHandler()).ServeHTTP(w, r)
+		read <- body.Len()
+	}))
+	go server.Serve(listener)
+	defer server.Close()
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: coppice\r\nAuthorization: Bearer %s\r\nContent-Length: 9999999\r\n\r\n%s",
+		uploadPack, g.Token(auth.Read), strings.Repeat("0032want "+g.First.String()+"\n", 100))
+	conn.Close()
+	if n := <-read; n > 0 {
+		t.Errorf("%d bytes were read", n)
 	}
 }

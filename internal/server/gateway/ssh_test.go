@@ -72,7 +72,7 @@ func TestAnSSHKeyHasABoundOnWhatItHasSentThatIsUnread(t *testing.T) {
 		t.Error("a session could be sent any number of tiny packets")
 	}
 	client := connect()
-	if !survives(client, false, 1, 1<<20) || survives(client, false, 1, 2<<20) && survives(client, false, 1, 2<<20) {
+	if !survives(client, false, 1, 1<<20) || survives(client, false, 1, 2<<20) && survives(client, false, 2, 1<<20) {
 		t.Error("the bound is not on the sum of the sessions")
 	}
 	if !survives(connect(), true, 4*unreadBytes>>20, 1<<20) {
