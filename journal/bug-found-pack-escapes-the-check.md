@@ -11,8 +11,12 @@ swap after the other had looked. And a compaction that had never seen the mark t
 to keep trunk's marked would stop every push. The finder stops a mend that began earlier by raising that line's count,
 and a later mend's fence stops the finder. A rewritten pack keeps the mark, and then is found like any other.
 
+A borrower with no pack cannot take the mark, so the found pack keeps it, and `coppice fsck` names the ref to delete and push
+again. At first that ref's pin then kept the mark on for a grace period more. What a pin's record covers is no longer checked.
+
 **Cost.** To take the mark off needs the shards of the line's bases. For a shared line it needs every shard, and a scan
 of the repository's records. `coppice mend` says to try again if such a pack comes back while it runs.
 
-**Test.** `TestAPackThatComesBackIsCheckedAgainstTheOtherBasesOfItsBorrowers` and
+**Test.** `TestAPackThatComesBackIsCheckedAgainstTheOtherBasesOfItsBorrowers`,
+`TestAPackThatComesBackWaitsForNoBorrowerThatHasBeenDeleted` and
 `TestNoMarkComesOffUncheckedWhileABaseIsBeingMended` in `internal/maintain/mend/found_test.go`.

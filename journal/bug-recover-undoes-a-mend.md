@@ -8,6 +8,8 @@ patch that trunk had taken and reverted.
 
 **Fix.** The queue's cache has the last recovery in its key. A push copies from a line whose base has a lower count than
 the line knew. Packs stay marked as lost while such a line borrows them, since to find them would raise the count.
+At first the count could still be raised by finding a pack that rested on those, and the next push again lacked objects.
+Such a pack now stays marked too, until the line is mended.
 
 **Cost.** To find a lost pack of a shared line from before a recovery takes one more scan of the repository's refs.
 

@@ -3,7 +3,9 @@ package mend_test
 import (
 	"errors"
 	"math/rand/v2"
+	"strings"
 	"testing"
+	"testing/synctest"
 
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/refdb"
@@ -136,5 +138,40 @@ func TestOneCheckFindsAllThePacksThatComeBackTogether(t *testing.T) {
 		}
 		w.expectFsckToPass()
 		w.expectSound()
+	})
+}
+
+// As in the first of these tests, but staging has no commit of its own, and so no pack that the mark could move to.
+func TestAPackThatComesBackWaitsForNoBorrowerThatHasBeenDeleted(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const staging = "refs/heads/staging"
+		w := newWorld(t)
+		a := w.tips[trunk]
+		d2 := w.commit(w.commit(a))
+		w.push(develop, d2)
+		w.share(develop)
+		w.pushOnto(staging, d2, d2)
+		w.push(trunk, w.commit(w.commit(a), d2))
+		w.push(staging, w.tips[trunk])
+		w.push(develop, w.commit(w.commit(a), d2))
+
+		bringBack := w.loseForNow(w.Record(trunk).Line.Packs[1:]...)
+		w.lose(w.Record(develop).Line.Packs...)
+		if err := w.mendThrough(w.Gateway(w.Refs, w.Packs), develop, w.tips[develop]); err != nil {
+			t.Fatal(err)
+		}
+		bringBack()
+		if report := w.check(); report.OK || !strings.Contains(report.Failures[0].Message, staging+": it does not fit") {
+			t.Fatalf("fsck says %+v", report)
+		}
+
+		w.Push(staging, object.ID{}, nil)
+		w.expectFsckToPass()
+		w.Cluster = w.Gateway(w.Refs, w.Packs)
+		w.pushOnto(staging, w.tips[staging], a)
+		w.push(trunk, w.commit(w.tips[trunk]))
+		w.expectSound()
+		w.expectClosedFetch(w.Gateway(w.Refs, w.Packs), develop, staging)
 	})
 }

@@ -49,7 +49,7 @@ func TestABranchThatARecoveryHasSeveredStopsNoMend(t *testing.T) {
 //	mended   a p r y m
 func TestNoPushRestsOnTheOrderOfAMendThatARecoveryHasUndone(t *testing.T) {
 	t.Parallel()
-	eitherWay(t, "the packs are still marked as lost", func(w *world, marked bool) {
+	scene := func(w *world, marked, interrupted bool) {
 		ctx, a := w.t.Context(), w.tips[trunk]
 		p, y := w.commit(a), w.commit(a)
 		w.push(trunk, y)
@@ -74,13 +74,25 @@ func TestNoPushRestsOnTheOrderOfAMendThatARecoveryHasUndone(t *testing.T) {
 		w.pushOnto(topic, w.commit(p), p)
 		w.share(topic)
 		w.setBack(earlier)
+		if interrupted { // To find the branch's own pack raises trunk's count of mends.
+			l := w.Record(topic).Line
+			if err := w.Store.RefDB.MarkLost(ctx, l.Name, l.Packs[0]); err != nil {
+				w.t.Fatal(err)
+			}
+			_, _ = w.Store.NoteReadBack(ctx, l.Name, w.Record(topic).Line.Packs[0], nil)
+		}
 
 		if w.check(); w.Record(trunk).Line.FirstLost() != nil {
 			mendTrunk()
 		}
+		if interrupted {
+			w.check()
+		}
 		w.push(topic, w.commit(w.tips[topic]))
 		w.Check(w.client, topic)
-	})
+	}
+	eitherWay(t, "the packs are still marked as lost", func(w *world, marked bool) { scene(w, marked, false) })
+	eitherWay(t, "the branch's pack is found first", func(w *world, interrupted bool) { scene(w, true, interrupted) })
 }
 
 // Develop borrows topic as far as y. A recovery makes topic private again, so its mend takes no notice of develop.

@@ -36,7 +36,7 @@ func (s *Store) unmark(ctx context.Context, name line.Name, k line.Pack) (*refdb
 	// The first check spares a mend of the damaged lines from being interrupted for nothing, scan after scan.
 	damaged, err := s.checkFound(ctx, &trial, k.After)
 	if err == nil && len(damaged) > 0 {
-		if err = s.RefDB.InterruptMends(ctx, damaged); err == nil {
+		if err = s.interruptMends(ctx, damaged); err == nil {
 			_, err = s.checkFound(ctx, &trial, k.After)
 		}
 	}
@@ -44,6 +44,16 @@ func (s *Store) unmark(ctx context.Context, name line.Name, k line.Pack) (*refdb
 		return nil, err
 	}
 	return s.RefDB.MarkFound(ctx, r, k)
+}
+
+// interruptMends raises the counts of some damaged lines, unless that would hide that a recovery has undone a mend.
+func (s *Store) interruptMends(ctx context.Context, damaged []*refdb.Record) error {
+	for _, r := range damaged {
+		if err := s.checkUndoneMend(ctx, r); err != nil {
+			return err
+		}
+	}
+	return s.RefDB.InterruptMends(ctx, damaged)
 }
 
 // checkFound checks all that rests on a record's line after some position, and that may not fit a mended line. It

@@ -217,7 +217,7 @@ func (s *Store) CheckOrder(ctx context.Context, r *refdb.Record, after line.Posi
 // checkOrder checks a record's roots after some position, and its tip. With an error it returns how far it got, which
 // is zero for a line that has no root.
 func (r *Reader) checkOrder(ctx context.Context, record *refdb.Record, after line.Position) (line.Position, error) {
-	at, err := r.Open(record.Line).checkOrder(ctx, after, record.Tip)
+	at, err := r.Open(record.Line).checkOrder(ctx, after, record)
 	if errors.Is(err, ErrReordered) && !record.Exists() {
 		return at, fmt.Errorf("an earlier history of %s, kept for a grace period: %w", record.Ref(), err)
 	} else if err != nil {
@@ -226,7 +226,8 @@ func (r *Reader) checkOrder(ctx context.Context, record *refdb.Record, after lin
 	return 0, nil
 }
 
-func (l *Line) checkOrder(ctx context.Context, after line.Position, tip object.ID) (line.Position, error) {
+func (l *Line) checkOrder(ctx context.Context, after line.Position, record *refdb.Record) (line.Position, error) {
+	tip := record.Tip
 	if sound, err := l.Unsevered(ctx); err != nil {
 		return 0, err
 	} else if sound != l {
@@ -249,7 +250,11 @@ func (l *Line) checkOrder(ctx context.Context, after line.Position, tip object.I
 			return at, err
 		}
 	}
-	if err := l.AsRoot(tip).CheckOrder(ctx); !errors.Is(err, line.ErrLost) {
+	end := l.AsRoot(tip)
+	if !record.Exists() { // Only the ref's next push would have gone by what the record covers.
+		end.Covers = nil
+	}
+	if err := end.CheckOrder(ctx); !errors.Is(err, line.ErrLost) {
 		return l.Visible(), err
 	}
 	return 0, nil
