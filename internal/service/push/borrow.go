@@ -176,10 +176,13 @@ func (pl *plan) maxBases(from *line.Line, upTo line.Position) int {
 	if !pl.trunk && !pl.line.Shared() {
 		bound, spare = maxPrivateBases, spare || from.Ref == pl.push.Repo.Trunk // whatever bases trunk has
 	}
-	if spare || pl.spare {
-		return bound + spareBases
+	switch {
+	case !spare && !pl.spare:
+		return bound
+	case pl.copiesFreely: // It leaves room for the branches that are made from it.
+		return maxSharedBases + spareBases
 	}
-	return bound
+	return bound + spareBases
 }
 
 // mayCarry reports whether the line may take a base that has surplus, which it may if another ref reaches

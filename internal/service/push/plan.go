@@ -36,8 +36,8 @@ type plan struct {
 	rootBytes int64
 	// spare lets the line pass its bound on bases.
 	spare bool
-	// copiesFreely exempts what is copied from the limit on bytes written. The line is then trunk's, and either is out of
-	// bases, or goes on for good and so takes each object once.
+	// copiesFreely exempts what is copied from the limit on bytes written. The line is then trunk's and out of
+	// bases, or else is one of a few that go on for good, and so take each object once.
 	copiesFreely bool
 }
 
@@ -94,9 +94,11 @@ func (g *graph) planBy(ctx context.Context, u *update, how approach) (*plan, err
 func (pl *plan) take(ctx context.Context, how approach, u *update) error {
 	pl.wary = how != copyAll
 	pl.spare = how == borrowMore || how == copyAll && !pl.line.Shared()
-	if pl.trunk && u.current.Exists() {
+	if u.current.Exists() {
+		rule := pl.push.Repo.RuleFor(u.Ref)
 		outOfBases := how == copyAll && len(u.current.Line.Bases) > spareBases
-		pl.copiesFreely = outOfBases || pl.push.Repo.RuleFor(u.Ref).NoForce
+		lasts := rule.NoForce && (pl.trunk || rule.NoDelete && string(rule.Refs) == u.Ref)
+		pl.copiesFreely = pl.trunk && outOfBases || lasts
 	}
 	if how != borrowMore || !pl.line.Shared() {
 		return nil

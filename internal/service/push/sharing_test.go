@@ -328,6 +328,32 @@ func TestAnyBranchCanTakeTheSquashOfALargeOne(t *testing.T) {
 	squashOnto(t, "refs/heads/release")
 }
 
+// mergeLargeBranchesInto makes more merges than a branch may have bases.
+func mergeLargeBranchesInto(t *testing.T, ref string, rules ...cluster.Rule) {
+	c, git, tip := start(t)
+	c.Repo.Rules = rules
+	mustPush := withLittleToWrite(t, c)
+	mustPush(ref, tip, nil)
+	for i := range 90 {
+		tree := git.Tree(Files{"asset": noise(byte(i), largeBytes)})
+		side := git.CommitTree(tree, tip)
+		mustPush(fmt.Sprint(topic, i), side, git.Pack(side, tip))
+		tip = git.CommitTree(tree, tip, side)
+		mustPush(ref, tip, git.PackOf(tip))
+	}
+	c.Check(git, ref)
+}
+
+func TestABranchThatARuleKeepsForGoodCanMergeAnyNumberOfLargeOnes(t *testing.T) {
+	const develop = "refs/heads/develop"
+	mergeLargeBranchesInto(t, develop, cluster.Rule{Refs: develop, NoForce: true, NoDelete: true})
+}
+
+func TestAnyBranchCanMergeAnyNumberOfLargeOnes(t *testing.T) {
+	knownbug.Expect(t, "branch-out-of-bases", "far more than it sent")
+	mergeLargeBranchesInto(t, "refs/heads/develop")
+}
+
 // Each merge leaves a line behind that is small enough to copy, though all of them together are not.
 func TestABranchThatHasMergedLargeOnesCanStillTakeANewLine(t *testing.T) {
 	for _, test := range []struct {
