@@ -1,12 +1,13 @@
-# A canary was advertised as a ref that had a tip
+# A push that pruned under --force-with-lease got past its canaries
 
-**How it showed.** A check of what clients were shown found a ref at a commit that no one had ever pushed to it.
+**How it showed.** `git push --prune --force-with-lease` deleted a branch although it had not been shown every ref. And a check of what
+clients were shown found a ref at a commit that no one had ever pushed to it.
 
-**Cause.** A canary borrowed the id of some ref that was shown. Git also holds a canary to `--force-with-lease`, so one with an id
-was refused by the client as stale, and never gave its push away.
+**Cause.** A canary borrowed the id of some ref that was shown. Git holds a canary to the lease too, and the clone has no tracking ref for
+it. So Git refused its deletion as stale, never sent it, and sent the others.
 
-**Fix.** A canary's id is zero, which is what the protocol says of a ref that does not exist. The have lines now come first,
-since go-git takes a zero id in the first line for an empty repository.
+**Fix.** A canary's id is zero, which is what the protocol says of a ref that does not exist, and what such a lease expects. The have lines
+now come first, since go-git takes a zero id in the first line for an empty repository.
 
 **Cost.** None.
 
