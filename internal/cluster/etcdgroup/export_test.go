@@ -92,6 +92,9 @@ func (m *Member) Adopt(ctx context.Context, revision int64) bool {
 	return m.engine.Load().adopt(ctx, Plan{Revision: revision})
 }
 
+// Remove has a leader remove a member.
+func (m *Member) Remove(ctx context.Context, id uint64) error { return m.engine.Load().remove(ctx, id) }
+
 // Scrub has a serving member compare its data with the others' now, and until ctx ends.
 func (m *Member) Scrub(ctx context.Context) { m.serve(ctx, m.engine.Load()) }
 

@@ -240,6 +240,42 @@ func TestAGroupOfOneResumesWithASuccessorThatMissedItsPromotion(t *testing.T) {
 	s.check(0, successor)
 }
 
+// A group of one is moved to node 1, whose disk stalls as it removes node 0. Then the power is cut.
+func TestAGroupResumesAfterAPowerCutInTheRemovalOfAMember(t *testing.T) {
+	s := begin(t, 1)
+	s.Stop(0)
+	first := s.Plan()
+	s.Replace(0)
+	last, both := s.Plan(), s.Plan()
+	both.Peers = slices.Concat(first.Peers, last.Peers)
+	s.SetPlan(both)
+	s.Launch(0)
+	s.awaitVoters(2)
+	s.catchUp(0, 1)
+	former, successor := s.etcd(0), s.etcd(1)
+	grouptest.Await(t, "the successor to lead", func() bool {
+		former.Raft.TransferLeadership(t.Context(), uint64(former.MemberID()), uint64(successor.MemberID()))
+		return s.Nodes[1].Member.Leads()
+	})
+	s.write(1)
+
+	release, before := s.holdCommits(1), successor.Raft.Status()
+	go s.Nodes[1].Member.Remove(t.Context(), uint64(former.MemberID()))
+	time.Sleep(time.Second) // for node 0 to hear all that it will
+	rollBack := s.copyDisk(1)
+	s.Stop(0)
+	release()
+	if before.Lead != before.ID || successor.Raft.Status().GetTerm() != before.GetTerm() {
+		t.Skip("the machine is so busy that there was an election")
+	}
+	s.Stop(1)
+	rollBack()
+	last.Revision++
+	s.SetPlan(last)
+	s.launch(0, 1)
+	s.check(1)
+}
+
 // A log from before a recovery would be caught up through the time when its member was the only voter.
 func TestALogFromBeforeARecoveryWaitsForALeader(t *testing.T) {
 	s := begin(t, 3)

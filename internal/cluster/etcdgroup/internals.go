@@ -114,7 +114,7 @@ func (s *Server) InternalsForTest() Internals {
 //
 // etcd has no hook for them, so its transport is wrapped in both directions. This assumes that every vote and
 // acknowledgement passes through Send, and every incoming message through Process. It also assumes that a
-// heartbeat's commit index may be lowered, since Raft never moves its own back.
+// message's commit index may be lowered, since Raft never moves its own back.
 //
 // etcd starts its transport before it can be wrapped. Messages come in by the peer handler, which is not served until
 // then, and by the streams that the transport dials. So a stream is granted only if it is dialled with guardedHeader.
@@ -136,7 +136,7 @@ func interceptMessages(
 			transport.AddPeer(member.ID, member.PeerURLs)
 		}
 	}
-	out := &sender{Transporter: transport, guard: guard, mark: mark, held: map[uint64]*raftpb.Message{}}
+	out := &sender{Transporter: transport, guard: guard, mark: mark, applied: server.AppliedIndex, held: map[uint64]*raftpb.Message{}}
 	*slot = out
 	return out
 }

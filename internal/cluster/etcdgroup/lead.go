@@ -130,6 +130,13 @@ func (e *engine) addLearner(ctx context.Context, addr string) error {
 	})
 }
 
+// remove keeps a member from applying its own removal before this one has. It could not start again after that, and if the
+// power were cut, the others would still need its vote.
+func (e *engine) remove(ctx context.Context, id uint64) error {
+	e.sender.leaving.Store(id)
+	return changeMembers(ctx, e, e.RemoveMember, id)
+}
+
 // changeMembers makes one change of membership, in its turn.
 func changeMembers[T any](
 	ctx context.Context, e *engine, change func(context.Context, T) ([]*membership.Member, error), whom T,
@@ -188,7 +195,7 @@ func (m *Member) reconcile(ctx context.Context, e *engine) error {
 			return changeMembers(ctx, e, e.PromoteMember, member.ID)
 		case !wanted && member.Addr != m.host.addr && (member.Learner || complete && e.canSpare(member)) && e.adopt(ctx, plan):
 			m.log.Info("removing a member", "member", member.Addr)
-			return changeMembers(ctx, e, e.RemoveMember, member.ID)
+			return e.remove(ctx, member.ID)
 		}
 	}
 	return nil

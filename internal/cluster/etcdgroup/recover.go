@@ -73,7 +73,21 @@ func (s Reports) Stuck() bool {
 			running++
 		}
 	}
-	return running < voters.quorum() && (s.absent(s.witnesses()) != nil || !s.MajorityHasLogs() || s.Rivals() != nil)
+	if running >= voters.quorum() {
+		return s.needsFormerVoter()
+	}
+	return s.absent(s.witnesses()) != nil || !s.MajorityHasLogs() || s.Rivals() != nil
+}
+
+// needsFormerVoter reports whether no voter can be elected without a member that has applied its own removal, and so never
+// starts again. The leader that removes it sees to it that this does not happen, but a later leader may commit the entry.
+func (s Reports) needsFormerVoter() bool {
+	voters := s.withLogs()
+	return len(voters) > 0 && !slices.ContainsFunc(voters, func(voter MemberInfo) bool {
+		own := s[voter.Addr]
+		able := slices.DeleteFunc(own.Members.Voters(), func(member MemberInfo) bool { return !slices.Contains(voters, member) })
+		return !own.running() || len(able) >= own.Members.quorum() || slices.Equal(own.Members, s.Members())
+	})
 }
 
 // Recover restarts a stuck group from the most up-to-date member that can be reached, and returns

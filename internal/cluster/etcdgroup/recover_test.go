@@ -195,6 +195,21 @@ func TestASurvivorDoesNotResumeWhileAnotherRecoveryIsBetweenLeaders(t *testing.T
 	}
 }
 
+// A group of one has been moved from A to B. The power was cut when only A had applied its own removal.
+func TestAGroupThatNeedsTheVoteOfAMemberThatHasLeftIsStuck(t *testing.T) {
+	before := etcdgroup.Members{{ID: 1, Addr: "a"}, {ID: 2, Addr: "b"}}
+	former, successor := etcdgroup.Report{Phase: etcdgroup.Waiting}, etcdgroup.Report{Phase: etcdgroup.CatchingUp}
+	former.MemberID, former.Last.Index, former.Applied, former.Members = 1, 9, 9, before[1:]
+	successor.MemberID, successor.Last.Index, successor.Applied, successor.Members = 2, 9, 8, before
+	if reports := (etcdgroup.Reports{"a": former, "b": successor}); !reports.Stuck() || !reports.MajorityHasLogs() {
+		t.Error("an operator could not recover the group, or would be told of a loss")
+	}
+	successor.Membership = former.Membership
+	if (etcdgroup.Reports{"a": former, "b": successor}).Stuck() {
+		t.Error("it is stuck though B needs no other vote")
+	}
+}
+
 func TestNoneOfSeveralChangesOfMembershipAtOnceIsDropped(t *testing.T) {
 	s := begin(t, 3)
 	var ports atomic.Int32

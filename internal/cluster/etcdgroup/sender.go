@@ -27,6 +27,9 @@ type sender struct {
 	answered atomic.Bool
 	// term is that of the latest message. It rises before the message leaves.
 	term atomic.Uint64
+	// leaving is the last member that this one has set out to remove. It is told of no commit until applied has reached that.
+	leaving atomic.Uint64
+	applied func() uint64
 
 	mu sync.Mutex
 	// held has the notice that waits for each follower. timer is running if any does.
@@ -42,6 +45,9 @@ func (c *sender) Send(messages []*raftpb.Message) {
 		// A pre-vote binds no one, and names a term that may never begin.
 		if kind := m.GetType(); kind != raftpb.MsgPreVote && kind != raftpb.MsgPreVoteResp {
 			c.term.Store(max(c.term.Load(), m.GetTerm()))
+		}
+		if m.GetTo() == c.leaving.Load() && (m.GetType() == raftpb.MsgApp || m.GetType() == raftpb.MsgHeartbeat) {
+			m.Commit = new(min(m.GetCommit(), c.applied()))
 		}
 		switch {
 		case c.mark.forbids(m):
