@@ -5,7 +5,8 @@
 **Cause.** Git looks for a destination under all its rules, even one that is given in full. Two of the four namespaces were not
 reserved.
 
-**Fix.** `refs/refs` and `refs/remotes/refs` are reserved too.
+**Fix.** `refs/refs` and `refs/remotes/refs` are reserved too. So is a branch `heads/X` if X is trunk or is protected, since
+it made everyone's `git push origin HEAD:heads/X` fail as ambiguous.
 
 **Cost.** None.
 

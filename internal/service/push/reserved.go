@@ -77,6 +77,10 @@ func shadowed(repo *cluster.Repo, ref string) (string, bool) {
 	if ref != repo.Trunk && strings.EqualFold(ref, repo.Trunk) {
 		return repo.Trunk, true
 	}
+	if name, ok := strings.CutPrefix(ref, headsPrefix+"heads/"); ok { // It makes a push to heads/X ambiguous.
+		branch := headsPrefix + name
+		return branch, branch == repo.Trunk || repo.RuleFor(branch).Protects()
+	}
 	if strings.HasPrefix(ref, headsPrefix) || strings.HasPrefix(ref, QueuePrefix) {
 		return "", false
 	}
