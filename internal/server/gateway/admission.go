@@ -57,6 +57,9 @@ const (
 	// connections, and do not count, so that slow clients cannot use up what they need.
 	freeBufferedBytes = 64 << 10
 	bufferBudgetBytes = 128 << 20
+	// One connection can carry hundreds of the smallest, so one credential's have openBudgetBytes in all. Each counts as
+	// openRequestBytes, and its body.
+	openBudgetBytes, openRequestBytes = 512 << 20, 32 << 10
 )
 
 // maxBufferedBytes is the size of the largest request that is read whole before it gets a permit.
@@ -91,6 +94,7 @@ type admission struct {
 	heat    admit.Heat[refstore.Key]
 	streams *admit.Queues[string]
 	buffers *semaphore.Weighted
+	open    admit.Shares
 }
 
 func newAdmission() *admission {
@@ -108,6 +112,7 @@ func newAdmission() *admission {
 		api:           admit.NewQueues[struct{}]("api", apiPermits, maxWaiting),
 		streams:       admit.NewQueues[string]("credential_stream", streamPermits, maxWaiting),
 		buffers:       semaphore.NewWeighted(bufferBudgetBytes),
+		open:          admit.Shares{Most: openBudgetBytes},
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"coppice.dev/coppice/internal/cluster/auth"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/fetch"
+	"coppice.dev/coppice/internal/support/admit"
 )
 
 const (
@@ -90,6 +91,13 @@ func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request, route route)
 	}
 	if err == nil && route.service != servicePush && route.service != serviceFetch {
 		err = Problemf(http.StatusForbidden, "this server speaks only Git's smart protocol")
+	}
+	if err == nil {
+		bytes := openRequestBytes + min(max(r.ContentLength, 0), freeBufferedBytes)
+		if !g.admission.open.Add(call.Who.ID, bytes) {
+			err = admit.ErrOverloaded
+		}
+		defer g.admission.open.Add(call.Who.ID, -bytes)
 	}
 	if err != nil {
 		if r.ContentLength != 0 {

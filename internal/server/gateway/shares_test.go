@@ -2,8 +2,10 @@ package gateway_test
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -82,5 +84,34 @@ func TestOneCredentialHasABoundedNumberOfStreamedRequestsOpen(t *testing.T) {
 			conn.Close()
 		}
 		sending.Wait()
+	})
+}
+
+func TestOneCredentialHasABoundedNumberOfShortRequestsOpen(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		const bound, bodyBytes = 10, 64 << 10
+		s.ShareOpenRequests(bound * (bodyBytes + 32<<10))
+		status := func(token string) int {
+			synctest.Wait()
+			defer synctest.Wait() // A request counts until just after its answer.
+			status, _ := s.do("", token, advertiseFetch, nil)
+			return status
+		}
+		var conns []net.Conn
+		for range bound {
+			if got := status(s.writer); got != http.StatusOK {
+				t.Errorf("beside %d open requests, another got %d", len(conns), got)
+			}
+			conns = append(conns, s.open(uploadPack, fmt.Sprint("Content-Length: ", bodyBytes)))
+		}
+		if own, others := status(s.writer), status(s.Token(auth.Read)); own != http.StatusServiceUnavailable || others != http.StatusOK {
+			t.Errorf("past the bound, the credential got %d, and another %d", own, others)
+		}
+		for _, conn := range conns {
+			conn.Close()
+		}
+		if got := status(s.writer); got != http.StatusOK {
+			t.Errorf("once they had ended, it got %d", got)
+		}
 	})
 }
