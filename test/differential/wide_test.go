@@ -2,7 +2,6 @@ package differential
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 )
 
@@ -172,39 +171,41 @@ func (g *generator) fetchGlob() {
 		clone, g.oneOf(g.git(), g.plainGit()), glob, g.oneOf("", "", "main", g.branch()))
 }
 
-// release puts an annotated tag on a branch, at its tip or behind it.
-func (g *generator) release(branch string) {
-	clone, tag := g.freshAuthor(), pick(g, g.tagNames)
-	g.do("%s git tag --force --message=tag-%d %s %s", clone, len(g.transcript), tag, g.near(clone, "origin/"+branch))
+// release pushes an annotated tag.
+func (g *generator) release(clone, rev string) {
+	tag := pick(g, g.tagNames)
+	g.do("%s git tag --force --message=tag-%d %s %s", clone, len(g.transcript), tag, rev)
 	g.do("%s git push origin +refs/tags/%s", clone, tag)
 }
 
 // cloneThroughLink makes a clone that takes pack links. Trunk gets a link only once it has a large pack.
 func (g *generator) cloneThroughLink() {
-	if clone := g.freshAuthor(); g.oneIn(2) && g.startFrom(clone, "origin/main") {
+	clone := g.freshAuthor()
+	if g.oneIn(2) && g.startFrom(clone, "origin/main") {
 		g.do("%s write .gitattributes %d 1", clone, g.IntN(2))
 		g.addFile(clone, g.largeBytes)
 		g.do("%s git push origin HEAD:refs/heads/main", clone)
 	}
 	if g.oneIn(2) {
-		g.release("main")
+		g.release(clone, g.near(clone, "origin/main"))
 	}
-	clone := g.oneOf("full", "single")
-	g.clone(clone, "-c fetch.uriProtocols=http "+readers[slices.IndexFunc(readers, func(r [2]string) bool { return r[0] == clone })][1])
+	reader := g.oneOf("full", "single")
+	g.clone(reader, "-c fetch.uriProtocols=http "+map[string]string{"single": "--single-branch"}[reader])
 }
 
 // cloneWithReference makes a clone that borrows from another, and so says what it has as a fetch would.
+//
+// A clone of one branch gets the tags of whatever it is sent, and either server may send again what the lender has. So the
+// lender first takes every tag, and the only new one is of a commit that it lacks.
 func (g *generator) cloneWithReference() {
+	clone, branch := g.freshAuthor(), g.branch()
 	lender := g.oneOf("alice", "bob", "full", "mirror")
-	if !g.exists(lender) {
+	if lender == clone || !g.exists(lender) || !g.do("%s git fetch --prune --force --tags", lender) || !g.startFrom(clone, "origin/"+branch) {
 		return
 	}
-	branch := g.branch()
-	if clone := g.freshAuthor(); clone != lender && g.startFrom(clone, "origin/"+branch) {
-		g.changeFiles(clone)
-		g.do("%s git push origin HEAD:refs/heads/%s", clone, branch)
-	}
-	g.release(branch)
+	g.changeFiles(clone)
+	g.do("%s git push origin HEAD:refs/heads/%s", clone, branch)
+	g.release(clone, "HEAD")
 	g.sometimesRaced("once %s clone --reference=../%s --dissociate %s --branch=%s server: .",
 		g.git(), lender, g.oneOf("", "--single-branch", "--single-branch", "--bare"), branch)
 }
