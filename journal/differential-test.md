@@ -79,8 +79,27 @@ Seed 11 then ran whole on 1cba6a3: 32 games and 55,838 commands. Three games sto
 error. In two, wrong dates misled stock Git: it cloned all of an excluded tag, and it deepened less than a search of the graph says that
 it should. In the third, a tag followed a commit that had been sent unasked, and `--depth` made that a boundary. The test now knows all three.
 
+Seed 28 failed two games and skipped one. In both failures stock Git died of "error in object: unshallow", while Coppice's twin was served and
+then rejected a ref by itself: once a tag, and once `x/y` beside a stale `x`. The test now knows both. In the
+skipped game, Git's merge crashed in both twins.
+
 Most games had tiny limits, since one with the usual limits writes hundreds of megabytes. The short run took 64 s with the race detector
 on a busy machine of 32 cores, and 135 s on two of them. It has since been cut from 30 moves a game to 25.
+
+## Wide games
+
+Several wrong answers that were later found by hand lay in requests which no game made: a fast-forward onto another branch's commit, an
+edit that is landed, undone and landed again, pruning and mirror pushes, globs, pack links and `--reference`. Games from number 50 make
+those too. The earlier numbers draw as they did, so old seeds and transcripts still play.
+
+On bd82da2, which had those defects, all four wide games of seed 1 with tiny limits failed within 900 steps. Three landed the wrong tree,
+and one could not clone through a link. The same four pass now.
+
+- **A landing on landed commits is compared** if its step says which those are. Git is then given the branch's files in a child of the last of them.
+- **A push that is refused for unlisted refs is repeated** with the `/~` URL, as the guide says, and the servers must then agree.
+- **A clone with a reference is not asked for the tags of what its lender has.** Such a tag comes only if the server sends its target again,
+  which either may do. One game each way showed that.
+- **No game makes a request that is a known issue,** such as a glob in last place, so none needs an excuse.
 
 ## Not covered
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -23,8 +24,7 @@ func (g *game) excuse(s step, owned, before set, r pair[result]) string {
 		return "misjudged --shallow-exclude because of wrong dates"
 	}
 	// The stock twin dies before it updates any ref, so it cannot show a ref that the client itself rejects.
-	served := r.coppice.ok() || r.coppice.code == 1 && r.coppice.rejections() > 0 && !mentions(r.coppice.stderr, "fatal:", "error:")
-	if strings.Contains(r.stock.stderr, "error in object: unshallow") && served {
+	if strings.Contains(r.stock.stderr, "error in object: unshallow") && r.coppice.served() {
 		return "unshallowed a commit that the client lacks"
 	}
 	if !r.coppice.ok() && r.coppice.code != r.stock.code {
@@ -58,6 +58,15 @@ func (g *game) excuse(s step, owned, before set, r pair[result]) string {
 		}
 	}
 	return ""
+}
+
+// nameInTheWay is how a fetch without --prune rejects x/y while the clone still tracks x, or the reverse.
+var nameInTheWay = regexp.MustCompile(`(?m)^error: cannot lock ref '\S+': '\S+' exists; cannot create '\S+'$`)
+
+// served reports whether a fetch succeeded, but for refs that the client itself rejected.
+func (r result) served() bool {
+	rejected := r.rejections() > 0 || nameInTheWay.MatchString(r.stderr)
+	return r.ok() || r.code == 1 && rejected && !mentions(nameInTheWay.ReplaceAllString(r.stderr, ""), "fatal:", "error:")
 }
 
 // excludedByDate reports whether stock Git, whose walk stops by dates, took an excluded commit for one to send, and
