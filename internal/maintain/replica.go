@@ -56,7 +56,7 @@ func (b *ReplicaRebuild) Patience() time.Duration {
 func (b *ReplicaRebuild) Run(ctx context.Context) (copied int64, err error) {
 	unfinished := b.fence(ctx)
 	for more := true; more && err == nil; {
-		var short findings[lineKey]
+		var short findings[shortLine]
 		var silent findings[*refdb.Record]
 		_, err = scanAllShards(ctx, b.Refs, b.Catalog.State(), func(r *refdb.Record) error {
 			if b.fenced && r.Kind == refdb.WriteLease && r.Packs[0].Name.Epoch < b.epoch {
@@ -67,7 +67,7 @@ func (b *ReplicaRebuild) Run(ctx context.Context) (copied int64, err error) {
 			}
 			lacking, err := b.lacking(ctx, r.Line)
 			if len(lacking) > 0 {
-				short.add(lineKey{r.Key.Repo, r.Line.Name})
+				short.add(shortLine{lineKey{r.Key.Repo, r.Line.Name}, lacking})
 			}
 			return err
 		})
@@ -125,23 +125,22 @@ func (b *ReplicaRebuild) lacking(ctx context.Context, l *line.Line) ([]packstore
 	}), nil
 }
 
-// fill gives this node its share of a line as that is now. A pack that no node has was either reclaimed
-// or lost, and only the record can tell which.
-func (b *ReplicaRebuild) fill(ctx context.Context, key lineKey) error {
+// shortLine is a line, and those of its packs that this node lacked.
+type shortLine struct {
+	lineKey
+	lacking []packstore.Location
+}
+
+// fill gives this node its share of a line. A pack that no node has was either reclaimed or lost, and only the
+// record as it is now can tell which.
+func (b *ReplicaRebuild) fill(ctx context.Context, short shortLine) error {
 	failures := map[packstore.Name]error{}
-	for {
-		r, err := b.RefDB.Line(ctx, key.repo, key.Name)
-		if errors.Is(err, refdb.ErrNoLine) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		lacking, err := b.lacking(ctx, r.Line)
+	for lacking := short.lacking; ; {
 		var lost error
 		known := len(failures)
 		for _, at := range lacking {
 			if failure := failures[at.Name]; failure != nil {
-				lost = fmt.Errorf("pack %s of %s: %w", at.Name, key.Ref, failure)
+				lost = fmt.Errorf("pack %s of %s: %w", at.Name, short.Ref, failure)
 			} else if failure = b.Disks.CopyTo(ctx, b.Self, at); failure != nil {
 				failures[at.Name] = failure
 			} else if at.Name.Epoch < b.epoch {
@@ -149,7 +148,16 @@ func (b *ReplicaRebuild) fill(ctx context.Context, key lineKey) error {
 			}
 		}
 		if len(failures) == known {
-			return cmp.Or(err, lost)
+			return lost
+		}
+		r, err := b.RefDB.Line(ctx, short.repo, short.Name)
+		if err == nil {
+			lacking, err = b.lacking(ctx, r.Line)
+		}
+		if errors.Is(err, refdb.ErrNoLine) {
+			return nil
+		} else if err != nil {
+			return err
 		}
 	}
 }

@@ -26,8 +26,8 @@ const (
 	restFactor         = 10
 	firstRest, maxRest = 500 * time.Millisecond, time.Minute
 
-	// One more peer is compared at a time for each peersPerComparison, up to maxComparisons.
-	peersPerComparison, maxComparisons = 3, 8
+	// maxComparisons bounds the peers that are compared with at a time.
+	maxComparisons = 8
 
 	readyPoll = 20 * time.Millisecond
 )
@@ -102,6 +102,7 @@ func (s *Server) startOver() bool {
 	s.damaged.Store(false)
 	s.ready.Store(false)
 	s.table.noteReady(false)
+	s.table.forgetDigests()
 	s.missed.Store(true)
 	return true
 }
@@ -170,7 +171,7 @@ func (s *Server) syncWith(ctx context.Context, p *placement, left unheard) {
 func (s *Server) compareAll(ctx context.Context, byPeer map[cluster.Node][]partition) (answered []cluster.Node) {
 	var mu sync.Mutex
 	var peers errgroup.Group
-	peers.SetLimit(min(1+len(byPeer)/peersPerComparison, maxComparisons))
+	peers.SetLimit(min(disjointPeers(byPeer), maxComparisons))
 	for peer, shared := range byPeer {
 		peers.Go(func() error {
 			if err := s.compare(ctx, peer, shared); err != nil {
@@ -185,6 +186,13 @@ func (s *Server) compareAll(ctx context.Context, byPeer map[cluster.Node][]parti
 	}
 	_ = peers.Wait() // A peer that fails is left for the next round.
 	return answered
+}
+
+// disjointPeers returns about how many peers it takes to cover their partitions once.
+func disjointPeers(byPeer map[cluster.Node][]partition) int {
+	shares := slices.Concat(slices.Collect(maps.Values(byPeer))...)
+	slices.Sort(shares)
+	return max(len(byPeer)*len(slices.Compact(shares))/max(len(shares), 1), 1)
 }
 
 // AwaitReady returns once this node has what every other owner of its partitions had, or has gone for

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"coppice.dev/coppice/internal/cluster/clock"
+	"coppice.dev/coppice/internal/support/wire"
 )
 
 // Merger must be the merge operator of a Server's Pebble. It lets an entry be written without reading
@@ -24,20 +26,36 @@ var Merger = &pebble.Merger{
 type setMerger struct {
 	kind    Kind
 	encoded []byte
+	// mixed is set once there are two operands. One alone is a set already: a single entry, or what Finish once made.
+	mixed bool
 }
 
 func (m *setMerger) MergeOlder(value []byte) error { return m.MergeNewer(value) }
 
 func (m *setMerger) MergeNewer(value []byte) error {
-	m.encoded = append(m.encoded, value...)
+	m.encoded, m.mixed = append(m.encoded, value...), true
 	return nil
 }
 
 func (m *setMerger) Finish(includesBase bool) ([]byte, io.Closer, error) {
+	now := clock.Earliest()
+	if !m.mixed && isSoundAndUnexpired(m.encoded, now) {
+		return m.encoded, nil, nil
+	}
 	encoded, err := recode(m.encoded, func(entries []Entry) []Entry {
-		set, now := trim(m.kind, merge(entries)), clock.Earliest()
+		set := trim(m.kind, merge(entries))
 		// Until the whole set is in view, an expired entry may still be hiding an earlier one.
 		return slices.DeleteFunc(set, func(e Entry) bool { return includesBase && e.expired(now) })
 	})
 	return encoded, nil, err
+}
+
+func isSoundAndUnexpired(encoded []byte, now time.Time) bool {
+	r := wire.NewReader(encoded)
+	for r.More() {
+		if readEntry(r).expired(now) {
+			return false
+		}
+	}
+	return r.Done() == nil
 }

@@ -34,13 +34,16 @@ func decodeSets(b []byte, fields message.Fields, sets *[]encodedSet) error {
 type putRequest struct {
 	// resync tells the node that it has missed earlier ones.
 	resync, sync bool
-	sets         []encodedSet
+	// whole says that each set is all that its sender had, so the node may well have the same.
+	whole bool
+	sets  []encodedSet
 }
 
 func (r *putRequest) fields(c *message.Codec) {
 	message.Bool(c, 1, &r.resync)
 	message.Bool(c, 2, &r.sync)
 	message.List(c, 3, &r.sets, (*encodedSet).fields)
+	message.Bool(c, 4, &r.whole)
 }
 
 // encode leaves room for so many bytes of entries.

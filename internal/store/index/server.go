@@ -93,7 +93,7 @@ func (s *Server) put(_ context.Context, body []byte) ([]byte, error) {
 	if req.resync {
 		s.missed.Store(true)
 	}
-	err := s.table.add(req.sets, req.sync)
+	err := s.store(req)
 	// The placement is read last, so that an entry which arrives as its partition leaves is moved to its owners.
 	p := s.peers.placer.current()
 	if slices.ContainsFunc(req.sets, func(e encodedSet) bool { return !p.owns(s.peers.self, partitionOf(e.key)) }) {
@@ -103,6 +103,16 @@ func (s *Server) put(_ context.Context, body []byte) ([]byte, error) {
 		}
 	}
 	return nil, err
+}
+
+func (s *Server) store(req putRequest) error {
+	if !req.whole {
+		return s.table.add(req.sets, req.sync)
+	}
+	if _, err := s.table.addNews(slices.Clone(req.sets)); err != nil {
+		return err
+	}
+	return s.table.sync() // What it had already may not have been synced either.
 }
 
 func (s *Server) get(_ context.Context, body []byte) ([]byte, error) {

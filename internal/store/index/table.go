@@ -33,7 +33,12 @@ type table struct {
 	// writing counts the writes to each partition that are on their way into Pebble. It rises under the lock.
 	writing  [partitions]atomic.Int32
 	unsynced atomic.Bool
+	// A partition's version rises after each change to it, and its digest is kept until then.
+	versions [partitions]atomic.Uint64
+	digested [partitions]atomic.Pointer[versionedDigest]
 }
+
+type versionedDigest struct{ version, digest uint64 }
 
 func newTable(db *pebble.DB) *table {
 	return &table{db: db, cache: otter.Must(&otter.Options[string, cachedSet]{
@@ -78,6 +83,7 @@ func (t *table) commit(batch *pebble.Batch, sets []encodedSet, sync bool) error 
 	}
 	err := batch.Commit(&pebble.WriteOptions{Sync: sync})
 	for _, e := range sets {
+		t.versions[partitionOf(e.key)].Add(1)
 		t.writing[partitionOf(e.key)].Add(-1)
 	}
 	return err
@@ -157,24 +163,20 @@ func (t *table) stored(key []byte) ([]byte, error) {
 	return bytes.Clone(encoded), nil
 }
 
-// news keeps, in place, those of some sets that differ from what is stored. They must be in order, so that
-// one iterator serves for all.
-func (t *table) news(sets []encodedSet) ([]encodedSet, error) {
-	iter, err := t.db.NewIter(&pebble.IterOptions{
-		LowerBound: sets[0].key,
-		UpperBound: append(bytes.Clone(sets[len(sets)-1].key), 0),
-	})
+// addNews adds those of some whole sets that differ from what is stored, and returns how many those were.
+// They are usually in order, so one iterator serves for all.
+func (t *table) addNews(sets []encodedSet) (int, error) {
+	iter, err := t.all()
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
-	iter.First()
 	sets = slices.DeleteFunc(sets, func(e encodedSet) bool {
-		for iter.Valid() && bytes.Compare(iter.Key(), e.key) < 0 {
-			iter.Next()
-		}
-		return iter.Valid() && bytes.Equal(iter.Key(), e.key) && bytes.Equal(iter.Value(), e.entries)
+		return iter.SeekGE(e.key) && bytes.Equal(iter.Key(), e.key) && bytes.Equal(iter.Value(), e.entries)
 	})
-	return sets, iter.Close()
+	if err := iter.Close(); err != nil {
+		return 0, err
+	}
+	return len(sets), t.add(sets, false)
 }
 
 // scan visits the sets on a key's partition that come after it, until visit returns false. A set is
@@ -199,19 +201,32 @@ func (t *table) all() (*pebble.Iterator, error) {
 // digests returns a number for each partition, which is the same on two nodes if their partitions are, and
 // zero for an empty one.
 func (t *table) digests(of []partition) ([]uint64, error) {
-	iter, err := t.all()
-	if err != nil {
-		return nil, err
-	}
 	digests := make([]uint64, len(of))
-	for i := 0; i < len(of) && iter.Error() == nil; i++ {
-		for iter.SeekGE(of[i].firstKey()); iter.Valid() && partitionOf(iter.Key()) == of[i]; iter.Next() {
-			if len(iter.Value()) > 0 {
-				digests[i] += xxhash.Sum64(iter.Key()) ^ xxhash.Sum64(iter.Value())
+	for i, on := range of {
+		known, version := t.digested[on].Load(), t.versions[on].Load()
+		if known == nil || known.version != version {
+			known = &versionedDigest{version: version}
+			err := t.scan(on.firstKey(), func(e encodedSet) bool {
+				if len(e.entries) > 0 {
+					known.digest += xxhash.Sum64(e.key) ^ xxhash.Sum64(e.entries)
+				}
+				return true
+			})
+			if err != nil {
+				return nil, err
 			}
+			t.digested[on].Store(known)
 		}
+		digests[i] = known.digest
 	}
-	return digests, iter.Close()
+	return digests, nil
+}
+
+// forgetDigests is for when Pebble has lost some of what it held.
+func (t *table) forgetDigests() {
+	for on := range t.versions {
+		t.versions[on].Add(1)
+	}
 }
 
 // occupied returns the partitions that are not empty.
@@ -235,6 +250,7 @@ func (t *table) drop(sets []encodedSet) error {
 		stored, err := t.stored(e.key)
 		if err == nil && quiet && bytes.Equal(stored, e.entries) {
 			err = t.db.Delete(e.key, pebble.NoSync)
+			t.versions[partitionOf(e.key)].Add(1)
 			t.cache.Invalidate(string(e.key))
 		}
 		mu.Unlock()

@@ -93,13 +93,10 @@ func (s *Server) fetch(ctx context.Context, peer cluster.Node, on partition) err
 			return err
 		}
 		after = p.sets[len(p.sets)-1].key
-		sets, err := s.table.news(p.sets)
-		if err != nil {
-			return err
-		}
-		fetchedSets.Add(float64(len(sets)))
+		added, err := s.table.addNews(p.sets)
+		fetchedSets.Add(float64(added))
 		s.fetched.Store(new(time.Now()))
-		if err := s.table.add(sets, false); err != nil || !p.more {
+		if err != nil || !p.more {
 			return err
 		}
 	}
@@ -163,7 +160,7 @@ func (s *Server) moveSets(ctx context.Context, p *placement, sets []encodedSet) 
 	var calls errgroup.Group
 	for owner, theirs := range byOwner {
 		calls.Go(func() error {
-			_, err := s.bulkCall(ctx, owner, methodPut, putRequest{sync: true, sets: theirs}.encode(0))
+			_, err := s.bulkCall(ctx, owner, methodPut, putRequest{sync: true, whole: true, sets: theirs}.encode(0))
 			return err
 		})
 	}
