@@ -95,11 +95,12 @@ func (b *batch) addWithin(ctx context.Context, c *change, a allowance) (result p
 }
 
 // pushWithin pushes a batch, which checks that its commits are connected and fit to check out. That too is bounded:
-// by the allowance of one of its changes, and a multiple of its size.
+// by the allowance of one of its changes, a multiple of its size, and a little for each change. However small a change
+// is, its objects must be looked for in every pack of the branch.
 func (l *Lander) pushWithin(ctx context.Context, req push.Request, madeBytes int, a allowance) error {
-	const ratio = 16
+	const ratio, lookupBytes = 16, 1 << 20
 	limits := budget.Push
-	limits.WorkBytes, limits.WorkRatio = a.workBytes+ratio*int64(madeBytes), ratio
+	limits.WorkBytes, limits.WorkRatio = a.workBytes+int64(ratio*madeBytes+lookupBytes*(len(req.Steps)+1)), ratio
 	ctx, spending := budget.Start(ctx, budget.Request{Limits: limits})
 	defer spending.End()
 	err := l.config.Pusher.Push(ctx, req)[0].Err

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	dto "github.com/prometheus/client_model/go"
+
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/repo/reflog"
 	"coppice.dev/coppice/internal/service/push"
@@ -242,5 +244,34 @@ func TestAnEditThatIsLandedAndUndoneLandsAgain(t *testing.T) {
 		}
 		s.together(requests...)
 		s.want(6, files{"flag": "on", "ahead": "1", "b": "1"})
+	}
+}
+
+func batchesLanded() float64 {
+	var metric dto.Metric
+	swaps.Write(&metric)
+	return metric.GetCounter().GetValue()
+}
+
+func TestAFullBatchOfSmallChangesLandsInOneSwapHoweverManyPacksTheBranchHas(t *testing.T) {
+	was := usualAllowance
+	defer func() { usualAllowance = was }()
+	usualAllowance.workBytes = 1 << 20
+	s := newSite(t, files{"a": "0"})
+	for i := range 50 {
+		s.land(s.git.Commit(files{fmt.Sprint("earlier/", i): fmt.Sprint(i)}, s.first), Rebase)
+	}
+	var requests []push.Request
+	for i := range maxBatchChanges {
+		requests = append(requests, s.request(s.git.Commit(files{fmt.Sprint("later/", i): fmt.Sprint("new ", i)}, s.first)))
+	}
+	before := batchesLanded()
+	for i, result := range s.together(requests...) {
+		if result.Err != nil {
+			t.Fatalf("change %d: %v", i, result.Err)
+		}
+	}
+	if pushes := batchesLanded() - before; pushes != 2 {
+		t.Errorf("the batch and the change ahead of it took %v pushes", pushes)
 	}
 }
