@@ -46,14 +46,16 @@ import (
 )
 
 const (
-	methodLand rpc.Method = "land.submit"
+	methodLand   rpc.Method = "land.submit"
+	methodMoving rpc.Method = "land.moving"
 
 	// landWithin bounds a change's wait, in all the queues that it is sent to.
 	landWithin = time.Minute
 	// maxQueuesTried is how many nodes a change is offered to before its own gateway queues it.
 	maxQueuesTried = 3
 	// A queue that has not answered after timeouts.Queue, and some more for a large change, is passed
-	// over for distrustSpan. One whose node answers nothing at all gets only timeouts.SilentQueue.
+	// over for distrustSpan, unless it shows that it is moving. One whose node answers nothing at all gets only
+	// timeouts.SilentQueue.
 	slowestBytesPerSecond = 4 << 20
 	distrustSpan          = 10 * time.Second
 	// lateTimeout is how long a refusal waits for the queues that were passed over, which may yet land
@@ -139,6 +141,7 @@ func New(config Config) *Lander {
 	l.wasteful = otter.Must(&otter.Options[string, time.Time]{MaximumSize: maxQueuedChanges})
 	if config.Server != nil {
 		config.Server.Handle(methodLand, l.serve)
+		config.Server.Handle(methodMoving, l.serveMoving)
 	}
 	return l
 }
@@ -232,53 +235,112 @@ func (l *Lander) offerInTurn(ctx context.Context, c *change) (_ push.Result, may
 	return result, mayLand
 }
 
-// firstVerdict returns the first landing or refusal, and the offers before it, which may still be open.
-func (l *Lander) firstVerdict(ctx context.Context, c *change) (_ push.Result, passedOver []*offer) {
-	message, timeout := c.encode(), timeouts.Queue
+// firstVerdict returns the first landing or refusal, and the other offers, which may still be open.
+//
+// Of two queues that race for a branch, the last to win begins its next batch first, and so wins again. So a change
+// that is kept waiting is always offered to the first queue that is trusted now, where the others will go too.
+func (l *Lander) firstVerdict(ctx context.Context, c *change) (_ push.Result, others []*offer) {
+	message, timeout, nodes := c.encode(), timeouts.Queue, l.queueNodes(c)
+	if len(nodes) == 0 || len(message) > rpc.MaxMessageBytes {
+		return l.enqueue(ctx, c), nil
+	}
 	if c.large {
 		timeout = landWithin
 	}
-	for _, node := range l.queueNodes(c) {
-		if len(message) > rpc.MaxMessageBytes || !l.trusts(node) {
-			continue
+	open, ended := map[cluster.NodeID]*offer{}, make(chan *offer)
+	for ctx.Err() == nil {
+		node := ownQueue
+		if i := slices.IndexFunc(nodes, l.trusts); i >= 0 {
+			node = nodes[i]
 		}
-		o := l.offer(ctx, node, message)
+		if open[node.ID] == nil {
+			open[node.ID] = l.offer(ctx, node, c, message, ended)
+			others = append(others, open[node.ID])
+		}
 		select {
-		case <-o.done:
-			if err := o.result.Err; err == nil || reasonOf(err) != "" || ctx.Err() != nil {
-				return o.result, passedOver
+		case o := <-ended:
+			if err := o.result.Err; err == nil || reasonOf(err) != "" || o.node == ownQueue || ctx.Err() != nil {
+				return o.result, slices.DeleteFunc(others, func(other *offer) bool { return other == o })
+			}
+			delete(open, o.node.ID)
+			if !errors.Is(o.result.Err, context.Canceled) { // A node that fell silent is trusted as soon as it answers.
+				l.queueFailures.Store(o.node.ID, time.Now())
 			}
 		case <-time.After(timeout + transferTime(message)):
+			if node != ownQueue && !l.isMoving(ctx, node, c) && ctx.Err() == nil {
+				l.queueFailures.Store(node.ID, time.Now())
+			}
+		case <-ctx.Done():
 		}
-		passedOver = append(passedOver, o)
-		l.queueFailures.Store(node.ID, time.Now())
 	}
-	return l.enqueue(ctx, c), passedOver
+	return push.Result{Err: refstore.ErrUnknown}, others
 }
+
+// isMoving asks a node whether its queue for a change's branch is only slow. If so, another would be no quicker: the two
+// would race for the branch, and so both be slow for good.
+func (l *Lander) isMoving(ctx context.Context, node cluster.Node, c *change) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Queue)
+	defer cancel()
+	_, err := l.config.Client.Call(ctx, node.Addr, methodMoving, (&change{repo: c.repo, ref: c.ref}).encode())
+	return err == nil
+}
+
+// serveMoving fails if a branch's queue has stalled, or this node cannot read the branch.
+func (l *Lander) serveMoving(ctx context.Context, message []byte) ([]byte, error) {
+	c, err := decodeChange(message, l.config.Catalog.State())
+	if err != nil {
+		return nil, err
+	}
+	if l.queues.hasStalled(c.key()) {
+		return nil, errors.New("the queue has stalled")
+	}
+	_, err = l.config.Store.RefDB.Read(ctx, c.repo.ID, c.ref)
+	return nil, err
+}
+
+// ownQueue stands for the queue of the gateway that took a change, which is the last resort.
+var ownQueue cluster.Node
 
 // offer is a change that was sent to one queue. Its result is set once done is closed.
 type offer struct {
+	node   cluster.Node
 	done   chan struct{}
 	result push.Result
 }
 
-func (l *Lander) offer(ctx context.Context, node cluster.Node, message []byte) *offer {
-	o := &offer{done: make(chan struct{})}
+// offer returns at once, and sends the offer to ended when it has its result.
+func (l *Lander) offer(ctx context.Context, node cluster.Node, c *change, message []byte, ended chan<- *offer) *offer {
+	o := &offer{node: node, done: make(chan struct{})}
 	go func() {
-		defer close(o.done)
-		defer panics.Catch(&o.result.Err)
-		ctx, stop := rpc.WhileHealthy(ctx, l.config.Client.Alive, node.Addr, timeouts.SilentQueue+transferTime(message))
-		defer stop()
-		switch reply, err := l.config.Client.Call(ctx, node.Addr, methodLand, message); {
-		case err == nil:
-			o.result = decodeResult(reply)
-		case errors.Is(err, rpc.ErrNotSent):
-			o.result.Err = err
-		default: // Only a result can say that a queue which got the change did not land it.
-			o.result.Err = fmt.Errorf("%w: %w", refstore.ErrUnknown, err)
+		o.result.Err = panics.Guard(func() error {
+			if node == ownQueue {
+				o.result = l.enqueue(ctx, c)
+			} else {
+				o.result = l.call(ctx, node, message)
+			}
+			return o.result.Err
+		})
+		close(o.done)
+		select {
+		case ended <- o:
+		case <-ctx.Done():
 		}
 	}()
 	return o
+}
+
+// call waits for another node's queue, for as long as that node answers at all.
+func (l *Lander) call(ctx context.Context, node cluster.Node, message []byte) push.Result {
+	ctx, stop := rpc.WhileHealthy(ctx, l.config.Client.Alive, node.Addr, timeouts.SilentQueue+transferTime(message))
+	defer stop()
+	switch reply, err := l.config.Client.Call(ctx, node.Addr, methodLand, message); {
+	case err == nil:
+		return decodeResult(reply)
+	case errors.Is(err, rpc.ErrNotSent):
+		return push.Result{Err: err}
+	default: // Only a result can say that a queue which got the change did not land it.
+		return push.Result{Err: fmt.Errorf("%w: %w", refstore.ErrUnknown, err)}
+	}
 }
 
 func transferTime(message []byte) time.Duration {
@@ -286,10 +348,10 @@ func transferTime(message []byte) time.Duration {
 }
 
 // trusts reports whether a node's queue is worth trying. One that answers calls may yet be unable to
-// land anything, as when its own calls get no replies.
+// land anything, as when its own calls get no replies. One that is merely slow will do, since gateways disagree about that.
 func (l *Lander) trusts(node cluster.Node) bool {
 	when, failed := l.queueFailures.Load(node.ID)
-	return (!failed || time.Since(when.(time.Time)) > distrustSpan) && l.config.Client.Healthy(node.Addr)
+	return (!failed || time.Since(when.(time.Time)) > distrustSpan) && l.config.Client.Alive(node.Addr)
 }
 
 // queueNodes returns the gateways that may queue for a change's branch, in an order that all agree on.
@@ -329,3 +391,5 @@ type change struct {
 	// large is set once the change has spent the usual allowance.
 	large bool
 }
+
+func (c *change) key() refstore.Key { return refstore.Key{Repo: c.repo.ID, Name: c.ref} }

@@ -24,6 +24,8 @@ const (
 	maxBatchBytes   = 8 << 20
 	// maxFailures is how often a change is tried again after the stores have failed it.
 	maxFailures = 3
+	// A queue has stalled once a try at one batch has taken this long.
+	stalledAfter = 10 * time.Second
 )
 
 var errQueueFull = &push.Refusal{Reason: push.Busy, Message: "the landing queue is full; try again shortly"}
@@ -52,6 +54,8 @@ type queue struct {
 	usual, large []*ticket
 	// largeIsNext is set after a usual batch.
 	largeIsNext bool
+	// moved is when it began, or last began a try at a batch.
+	moved time.Time
 }
 
 // ticket is a change's place in a queue.
@@ -85,7 +89,7 @@ func (l *Lander) enqueue(ctx context.Context, c *change) push.Result {
 // await joins the queue, and returns the ticket's result.
 func (l *Lander) await(ctx context.Context, c *change, tried bool) push.Result {
 	t := &ticket{change: c, ctx: ctx, tried: tried, done: make(chan struct{})}
-	key := refstore.Key{Repo: c.repo.ID, Name: c.ref}
+	key := c.key()
 	first, err := l.queues.join(key, t)
 	if err != nil {
 		return push.Result{Err: err}
@@ -110,7 +114,7 @@ func (qs *queues) join(key refstore.Key, t *ticket) (first bool, err error) {
 	}
 	q := qs.byRef[key]
 	if q == nil {
-		q, first = &queue{}, true
+		q, first = &queue{moved: time.Now()}, true
 		qs.byRef[key] = q
 	}
 	if t.large {
@@ -128,6 +132,19 @@ func (qs *queues) leave(t *ticket) {
 	defer qs.mu.Unlock()
 	qs.count(t, -1)
 	close(t.done)
+}
+
+func (qs *queues) noteMoving(key refstore.Key) {
+	qs.mu.Lock()
+	defer qs.mu.Unlock()
+	qs.byRef[key].moved = time.Now()
+}
+
+func (qs *queues) hasStalled(key refstore.Key) bool {
+	qs.mu.Lock()
+	defer qs.mu.Unlock()
+	q := qs.byRef[key]
+	return q != nil && time.Since(q.moved) > stalledAfter
 }
 
 func (qs *queues) count(t *ticket, sign int) {
@@ -173,6 +190,7 @@ func (l *Lander) drain(key refstore.Key) {
 // its changes are recognised, or the next swap rules it out.
 func (l *Lander) landAll(tickets []*ticket) {
 	for len(tickets) > 0 {
+		l.queues.noteMoving(tickets[0].key())
 		taken := len(tickets)
 		for _, t := range tickets {
 			t.result = push.Result{}

@@ -2,6 +2,7 @@ package mergequeue
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"testing"
 	"time"
@@ -9,9 +10,12 @@ import (
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/rpc"
 	"coppice.dev/coppice/internal/cluster/rpc/rpctest"
+	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/service/push"
+	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/timeouts"
+	"coppice.dev/coppice/internal/support/wait"
 )
 
 func TestAChangeLeavesAFrozenQueueBeforeItsTimeoutIsOver(t *testing.T) {
@@ -24,10 +28,8 @@ func TestAChangeLeavesAFrozenQueueBeforeItsTimeoutIsOver(t *testing.T) {
 	defer port.Thaw()
 	ctx, cancel := context.WithTimeout(t.Context(), timeouts.Queue)
 	defer cancel()
-	o := New(Config{Client: client}).offer(ctx, cluster.Node{Addr: port.Addr}, nil)
-	<-o.done
-	if !errors.Is(o.result.Err, context.Canceled) {
-		t.Errorf("the call ended in %v", o.result.Err)
+	if err := New(Config{Client: client}).call(ctx, cluster.Node{Addr: port.Addr}, nil).Err; !errors.Is(err, context.Canceled) {
+		t.Errorf("the call ended in %v", err)
 	}
 }
 
@@ -68,4 +70,99 @@ func TestAQueueThatFailsWithAnUnknownErrorMayHaveLandedTheChange(t *testing.T) {
 	if !errors.Is(err, refstore.ErrUnknown) {
 		t.Errorf("got %v", err)
 	}
+}
+
+// gateways is a catalog with these gateways, and one repository.
+type gateways struct {
+	repo  *cluster.Repo
+	addrs []string
+}
+
+func (g gateways) State() *cluster.State {
+	state := &cluster.State{Nodes: map[cluster.NodeID]cluster.Node{}, Repos: map[string]*cluster.Repo{g.repo.Name: g.repo}}
+	for i, addr := range g.addrs {
+		id := cluster.NodeID(i + 1)
+		state.Nodes[id] = cluster.Node{ID: id, Roles: cluster.RoleGateway, Addr: addr}
+	}
+	return state
+}
+
+// remoteQueue is another gateway, whose Lander says how its queue is. A test decides what becomes of each change.
+type remoteQueue struct {
+	*rpctest.Port
+	server *rpc.Server
+	lander *Lander
+}
+
+// sendToOthers gives the site two other gateways, and returns them in the order that they are tried.
+func (s *site) sendToOthers() (first, second remoteQueue) {
+	creds, catalog, byAddr := rpctest.Credentials(s.t), &gateways{repo: s.Repo}, map[string]remoteQueue{}
+	for range 2 {
+		q := remoteQueue{Port: rpctest.NewPort(s.t), server: rpc.NewServer(creds)}
+		q.lander = New(Config{Store: s.Store, Pusher: s.Pusher, Catalog: catalog, Server: q.server})
+		s.t.Cleanup(q.server.Close)
+		catalog.addrs, byAddr[q.Addr] = append(catalog.addrs, q.Addr), q
+	}
+	for _, q := range byAddr {
+		go q.server.Serve(q.Listen())
+	}
+	client := rpc.NewClient(creds, "", nil)
+	s.t.Cleanup(client.Close)
+	s.lander = New(Config{Store: s.Store, Pusher: s.Pusher, Catalog: catalog, Client: client})
+	nodes := s.lander.queueNodes(&change{repo: s.Repo, ref: pushtest.Trunk})
+	return byAddr[nodes[0].Addr], byAddr[nodes[1].Addr]
+}
+
+// landsAs has a queue say, after a while, that each change became one commit.
+func (q remoteQueue) landsAs(id object.ID, after time.Duration) {
+	q.server.Handle(methodLand, func(ctx context.Context, _ []byte) ([]byte, error) {
+		wait.For(ctx, after)
+		return encodeResult(push.Result{New: id}), ctx.Err()
+	})
+}
+
+// landsThrough reports whether a new change became a certain commit. On a busy machine any node may seem silent, and
+// then the change goes elsewhere.
+func (s *site) landsThrough(id object.ID) bool {
+	return s.try(s.git.Commit(files{rand.Text(): "1"}, s.first), Rebase).New == id
+}
+
+func TestAChangeStaysWithAQueueThatIsSlowButMoving(t *testing.T) {
+	rpctest.Eventually(t, "a change stays", func() bool {
+		s := newSite(t, files{"a": "0"})
+		first, second := s.sendToOthers()
+		first.landsAs(object.ID{1}, 2*timeouts.Queue)
+		second.landsAs(object.ID{2}, 0)
+		return s.landsThrough(object.ID{1})
+	})
+}
+
+func TestAChangeLeavesAQueueThatHasStalled(t *testing.T) {
+	rpctest.Eventually(t, "a change leaves", func() bool {
+		s := newSite(t, files{"a": "0"})
+		first, second := s.sendToOthers()
+		first.lander.queues.mu.Lock()
+		first.lander.queues.byRef[refstore.Key{Repo: s.Repo.ID, Name: pushtest.Trunk}] = &queue{moved: time.Now().Add(-stalledAfter)}
+		first.lander.queues.mu.Unlock()
+		first.landsAs(object.ID{1}, time.Hour)
+		second.landsAs(object.ID{2}, 0)
+		return s.landsThrough(object.ID{2})
+	})
+}
+
+// The second queue stands for one that loses every race.
+func TestAChangeThatIsKeptWaitingReturnsToTheFirstQueue(t *testing.T) {
+	rpctest.Eventually(t, "a change returns", func() bool {
+		s := newSite(t, files{"a": "0"})
+		first, second := s.sendToOthers()
+		first.Freeze()
+		defer first.Thaw()
+		first.landsAs(object.ID{1}, 0)
+		second.server.Handle(methodLand, func(ctx context.Context, _ []byte) ([]byte, error) {
+			first.Thaw()
+			<-ctx.Done()
+			return nil, ctx.Err()
+		})
+		return s.landsThrough(object.ID{1})
+	})
 }
