@@ -8,7 +8,7 @@ owner then wrote all its sets to every owner, who had them already. And every re
 
 **Fix.** A digest is kept until its partition changes. Peers are compared with at once only as far as their partitions differ. A set that is handed over is
 written only if it is news, and one part is not merged. A wiped node also no longer reads each record a second time before it copies that record's packs.
-Digests fell to a few percent. No run compared the time to health at the same age of cluster.
+Answering for digests fell from 4.9% of the cores to 2.1%. No run compared the time to health at the same age of cluster.
 
 **Cost.** A new field in `index.put`, which an older node ignores.
 

@@ -1,6 +1,6 @@
 # Once a merge queue had been slow for 2 s, every gateway ran its own, and they raced for minutes
 
-**How it showed.** On ten nodes with full cores, the median landing took 50 to 60 s for five minutes on end, and half ended as "unknown".
+**How it showed.** On six to ten nodes with full cores, the median landing took 50 to 60 s for five minutes on end, and half ended as "unknown".
 Each node that was looked at had a queue for trunk, and nearly every batch lost its race.
 
 **Cause.** A gateway passed over a queue that had kept a change for 2 s, or whose node it judged slow or had once found silent. The next queue then
