@@ -92,7 +92,20 @@ func giveUpLog(cmd *cobra.Command, client *api.Client, repo string) (int, error)
 	return len(given.UpTo), nil
 }
 
+// maxMendTries is how often a line is tried while packs keep being moved or lost under it.
+const maxMendTries = 4
+
+// mendLine does not leave an overtaken mend for the next round, since the lines that follow may rest on this one.
 func mendLine(ctx context.Context, client *api.Client, path string, source *importer.Source) error {
+	for try := 1; ; try++ {
+		err := mendGaps(ctx, client, path, source)
+		if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Status != http.StatusConflict || try == maxMendTries {
+			return err
+		}
+	}
+}
+
+func mendGaps(ctx context.Context, client *api.Client, path string, source *importer.Source) error {
 	for done := (api.Mended{More: true}); done.More; {
 		var wanted api.Wanted
 		if err := client.Do(ctx, http.MethodGet, path, nil, &wanted); err != nil {
