@@ -185,9 +185,7 @@ func (k *check) extend(ctx context.Context, p *verification, r *refdb.Record, bo
 		stretches.Go(func() (err error) {
 			defer panics.Catch(&err)
 			defer func() { <-k.verifying }()
-			return k.onCore(ctx, func(ctx context.Context) error {
-				return k.verifyStretch(ctx, r, after, min(after+stretchPositions, end), borrowed)
-			})
+			return k.verifyStretch(ctx, r, after, min(after+stretchPositions, end), borrowed)
 		})
 	}
 	p.upTo, p.err = end, stretches.Wait()
@@ -208,17 +206,20 @@ func (k *check) verifyStretch(ctx context.Context, r *refdb.Record, after, last,
 			}
 			before = root.Needs
 		}
-		for ; after < last; after++ {
-			root, err := open.Root(ctx, after+1)
-			if err == nil {
-				err = k.verifyRoot(ctx, reader, root, before)
+		_, _ = open.Closure(ctx) // Its bases are read before it takes a core. A root that needs one meets any error again.
+		return k.onCore(ctx, func(ctx context.Context) error {
+			for ; after < last; after++ {
+				root, err := open.Root(ctx, after+1)
+				if err == nil {
+					err = k.verifyRoot(ctx, reader, root, before)
+				}
+				if err != nil {
+					return fmt.Errorf("position %d: %w", after+1, err)
+				}
+				before = root.Needs
 			}
-			if err != nil {
-				return fmt.Errorf("position %d: %w", after+1, err)
-			}
-			before = root.Needs
-		}
-		return nil
+			return nil
+		})
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/packstore"
+	"coppice.dev/coppice/internal/store/refstore"
 )
 
 // trip is how long a read of the bucket takes, on the fake clock of package synctest.
@@ -105,6 +106,44 @@ func TestAVerificationThatWaitsForAPackHoldsNoCore(t *testing.T) {
 		}
 		verifying.Wait()
 		if trips := time.Since(began) / trip; trips != 2 {
+			t.Errorf("%d reads in a row", trips)
+		}
+	})
+}
+
+type farShard struct{ *refstore.Memory }
+
+func (s farShard) Read(_ context.Context, queries ...refstore.Query) []refstore.Result {
+	time.Sleep(trip)
+	return s.Memory.Read(context.Background(), queries...)
+}
+
+func TestAVerificationThatWaitsForItsBasesHoldsNoCore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, client := pushtest.NewCluster(t), pushtest.NewClient()
+		k := New(c.Gateway(farShard{c.Refs}, c.Packs).Store, nil, c).begin(c.Repo)
+		k.hashing = make(chan struct{}, 1)
+		var borrowers []*refdb.Record
+		for i := range 8 {
+			root, topic := client.Commit(pushtest.Files{"file": pushtest.Text(i)}), fmt.Sprint("refs/heads/topic", i)
+			lender := c.Push(fmt.Sprint("refs/heads/lender", i), root, client.Pack(root))
+			if _, err := c.Store.RefDB.Share(t.Context(), c.Repo.ID, lender.Line.Name); err != nil {
+				t.Fatal(err)
+			}
+			grow(c, client, topic, root, 1)
+			borrowers = append(borrowers, c.Record(topic))
+		}
+		began := time.Now()
+		var verifying sync.WaitGroup
+		for _, r := range borrowers {
+			verifying.Go(func() {
+				if err := k.extend(t.Context(), &verification{}, r, 0); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		verifying.Wait()
+		if trips := time.Since(began) / trip; trips != 1 {
 			t.Errorf("%d reads in a row", trips)
 		}
 	})
