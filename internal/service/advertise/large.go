@@ -32,13 +32,13 @@ type survey struct {
 // else the branches, or else the tags. Otherwise the prefix is "".
 func (l *listing) smallPart() (prefix string, tips []refdb.Tip) {
 	for _, prefix := range []string{allRefs, branches, tags} {
-		runs, refs := l.runs(prefix), 0
-		for _, run := range runs {
-			refs += len(run.Tips)
+		chunks, refs := l.chunksOf(prefix), 0
+		for i := 0; i < len(chunks) && refs <= smallRefs; i++ {
+			refs += len(chunks[i].tips)
 		}
 		if refs <= smallRefs {
-			for _, run := range runs {
-				tips = append(tips, run.Tips...)
+			for _, c := range chunks {
+				tips = append(tips, c.tips...)
 			}
 			return prefix, tips
 		}

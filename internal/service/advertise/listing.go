@@ -3,6 +3,7 @@ package advertise
 import (
 	"maps"
 	"slices"
+	"sort"
 	"strings"
 	"sync"
 
@@ -110,19 +111,18 @@ func (l *listing) with(c *policy, changes []refdb.Tip) *listing {
 		latest[tip.Ref] = tip
 	}
 	rest := slices.SortedFunc(maps.Values(latest), byRef)
-	next := &listing{chunks: make([]*chunk, 0, len(l.chunks)+1), annotated: l.annotated}
-	for i, old := range l.chunks {
-		n := len(rest)
-		if i+1 < len(l.chunks) {
-			n, _ = search(rest, l.chunks[i+1].tips[0].Ref)
+	next := &listing{chunks: make([]*chunk, 0, len(l.chunks)+len(rest)), refs: l.refs, annotated: l.annotated}
+	old := l.chunks
+	for len(rest) > 0 && len(old) > 0 {
+		i, n := chunkFor(old, rest[0].Ref), len(rest)
+		if i+1 < len(old) {
+			n, _ = search(rest, old[i+1].tips[0].Ref)
 		}
-		if n == 0 {
-			next.chunks, next.refs = append(next.chunks, old), next.refs+len(old.tips)
-			continue
-		}
-		next.add(c, existing(slices.Concat(rest[:n], old.tips)))
-		rest = rest[n:]
+		next.chunks, next.refs = append(next.chunks, old[:i]...), next.refs-len(old[i].tips)
+		next.add(c, existing(slices.Concat(rest[:n], old[i].tips)))
+		old, rest = old[i+1:], rest[n:]
 	}
+	next.chunks = append(next.chunks, old...)
 	next.add(c, existing(rest)) // These are left only if there was no chunk.
 
 	if fewest := next.refs/chunkRefs + len(c.borders); len(next.chunks) > 4*fewest {
@@ -138,9 +138,24 @@ func (l *listing) with(c *policy, changes []refdb.Tip) *listing {
 	return next
 }
 
-// runs returns the branches, the tags or all refs, as the prefixes say.
+// chunkFor returns the place of the chunk in which a ref is, or would be.
+func chunkFor(chunks []*chunk, ref string) int {
+	return max(sort.Search(len(chunks), func(i int) bool { return chunks[i].tips[0].Ref > ref })-1, 0)
+}
+
+// chunksOf returns the chunks of the branches, the tags or all refs, as the prefix says.
+func (l *listing) chunksOf(prefix string) []*chunk {
+	rest := l.chunks[sort.Search(len(l.chunks), func(i int) bool { return l.chunks[i].tips[0].Ref >= prefix }):]
+	return rest[:sort.Search(len(rest), func(i int) bool { return !strings.HasPrefix(rest[i].tips[0].Ref, prefix) })]
+}
+
+// runs is chunksOf for any number of prefixes.
 func (l *listing) runs(prefixes ...string) (runs []Run) {
-	for _, c := range l.chunks {
+	chunks := l.chunks
+	if len(prefixes) == 1 {
+		chunks = l.chunksOf(prefixes[0])
+	}
+	for _, c := range chunks {
 		if hasAnyPrefix(c.tips[0].Ref, prefixes) {
 			runs = append(runs, Run{c.tips, c})
 		}
@@ -150,8 +165,8 @@ func (l *listing) runs(prefixes ...string) (runs []Run) {
 
 // tip returns the tip of a listed ref, whose ID is zero if it does not exist.
 func (l *listing) tip(ref string) refdb.Tip {
-	for _, c := range l.chunks {
-		if tip, ok := (Run{Tips: c.tips}).Find(ref); ok {
+	if len(l.chunks) > 0 {
+		if tip, ok := (Run{Tips: l.chunks[chunkFor(l.chunks, ref)].tips}).Find(ref); ok {
 			return tip
 		}
 	}
