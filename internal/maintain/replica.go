@@ -73,6 +73,7 @@ func (b *ReplicaRebuild) Run(ctx context.Context) (copied int64, err error) {
 		})
 		// Workers would wait a minute for these, whose writer may well have been this node.
 		each(ctx, "remove", silent.items, func(ctx context.Context, r *refdb.Record) error { return b.RefDB.Remove(ctx, r) })
+		b.gather(ctx, short.items)
 		// Copies share their fsyncs, and a node that is not ready has nothing better to do.
 		if failed := len(short.items) - eachAtMost(ctx, smallRepairLines, "replica_rebuild", short.items, b.fill); failed > 0 {
 			err = cmp.Or(err, ctx.Err(), fmt.Errorf("%d lines have a pack that no node can give", failed))
@@ -131,6 +132,27 @@ type shortLine struct {
 	lacking []packstore.Location
 }
 
+// gather fetches most small packs in a few calls, and strikes them off their lines.
+func (b *ReplicaRebuild) gather(ctx context.Context, lines []shortLine) {
+	var lacking []packstore.Location
+	for _, short := range lines {
+		lacking = append(lacking, short.lacking...)
+	}
+	got := b.Disks.Gather(ctx, lacking)
+	for name := range got {
+		b.count(name)
+	}
+	for i := range lines {
+		lines[i].lacking = slices.DeleteFunc(lines[i].lacking, func(at packstore.Location) bool { return got[at.Name] })
+	}
+}
+
+func (b *ReplicaRebuild) count(fetched packstore.Name) {
+	if fetched.Epoch < b.epoch {
+		b.copied.Add(1)
+	}
+}
+
 // fill gives this node its share of a line. A pack that no node has was either reclaimed or lost, and only the
 // record as it is now can tell which.
 func (b *ReplicaRebuild) fill(ctx context.Context, short shortLine) error {
@@ -143,8 +165,8 @@ func (b *ReplicaRebuild) fill(ctx context.Context, short shortLine) error {
 				lost = fmt.Errorf("pack %s of %s: %w", at.Name, short.Ref, failure)
 			} else if failure = b.Disks.CopyTo(ctx, b.Self, at); failure != nil {
 				failures[at.Name] = failure
-			} else if at.Name.Epoch < b.epoch {
-				b.copied.Add(1)
+			} else {
+				b.count(at.Name)
 			}
 		}
 		if len(failures) == known {

@@ -58,10 +58,11 @@ func TestAReplicaRebuildScansOnceAndFetchesWhatReplacedAReclaimedPack(t *testing
 	for _, moment := range []string{"after the scan", "after the record is read"} {
 		t.Run(moment, func(t *testing.T) {
 			f, scans := newFarm(t, "abc"), 0
-			compact := sync.OnceFunc(func() { f.compactAway("refs/heads/topic") })
-			refs := eventful{f.Refs, func() { scans++ }, compact}
-			if moment == "after the scan" {
-				refs.scanned = func() { scans++; compact() }
+			compact := func() { f.compactAway("refs/heads/topic") }
+			first := sync.OnceFunc(compact) // Only a pack that is gone makes it read the record.
+			refs := eventful{f.Refs, func() { scans++; first() }, func() {}}
+			if moment == "after the record is read" {
+				refs.read = sync.OnceFunc(compact)
 			}
 			_, err := f.wipe(refs).Run(t.Context())
 			if report := f.check(); err != nil || scans != 1 || !report.OK || report.ShortPacks > 0 {

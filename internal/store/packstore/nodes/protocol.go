@@ -27,6 +27,7 @@ const (
 	methodFinish rpc.Method = "packs.finish" // request: upload, size
 	methodAbort  rpc.Method = "packs.abort"  // request: upload
 	methodRead   rpc.Method = "packs.read"   // request: size, first, count; readReply
+	methodGather rpc.Method = "packs.gather" // copyList; gatherReply
 	methodList   rpc.Method = "packs.list"   // listRequest; copyList
 	methodStat   rpc.Method = "packs.stat"   // nameList; copyList
 	methodDelete rpc.Method = "packs.delete" // nameList

@@ -33,6 +33,7 @@ func Serve(calls *rpc.Server, disk *Disk, peers *Client) {
 	calls.Handle(methodFinish, decoded(s.finish))
 	calls.Handle(methodAbort, decoded(s.abort))
 	calls.Handle(methodRead, decoded(s.read))
+	calls.Handle(methodGather, s.gather)
 	calls.Handle(methodList, s.list)
 	calls.Handle(methodStat, s.stat)
 	calls.Handle(methodDelete, s.delete)

@@ -344,3 +344,35 @@ func TestANodeThatHasLeftHasNoCopyButOneThatIsNotKnownYetMay(t *testing.T) {
 		}
 	}
 }
+
+func TestGatherGetsTheSmallPacksThatSomeNodeHasSoundAndNoOthers(t *testing.T) {
+	c := start(t, "abc", 3)
+	var packs []packstore.Location
+	var contents [][]byte
+	for _, size := range append([]int{small, small, small, large}, slices.Repeat([]int{100}, 300)...) {
+		contents = append(contents, storetest.Random(size))
+		packs = append(packs, putEverywhere(t, c, contents[len(contents)-1]))
+	}
+	wiped, onlyOnOne, damagedOnOne, gone, tooLarge := c.Nodes[0], packs[0], packs[1], packs[2], packs[3]
+	c.Packs.DeleteOn(t.Context(), c.Nodes[1].ID, onlyOnOne.Name)
+	c.Packs.Delete(t.Context(), gone)
+	flip(t, c.Nodes[2], contents[1][small-40:small-10])
+	wiped.Wipe()
+
+	// On a busy machine a source may seem down.
+	var got map[packstore.Name]bool
+	rpctest.Eventually(t, "the packs are gathered", func() bool {
+		got = wiped.Packs.Gather(t.Context(), packs)
+		return len(got) >= len(packs)-2
+	})
+	if got[gone.Name] || got[tooLarge.Name] || !got[damagedOnOne.Name] {
+		t.Fatal("it got the wrong ones")
+	}
+	wiped.Stop()
+	wiped.Start()
+	for i, at := range packs {
+		if at.Nodes = []cluster.NodeID{wiped.ID}; got[at.Name] {
+			storetest.Expect(t, wiped.Packs, at, contents[i])
+		}
+	}
+}
