@@ -8,7 +8,8 @@ It also won if it had only been out of reach, and once while B and C were betwee
 
 **Fix.** Each member keeps its lineage, the list of its history's recoveries, and reports it. Two histories of which neither
 descends from the other are rivals. Neither resumes, both stop if both run, and `status` and `recover` tell the operator to stop
-the nodes of one. A survivor also waits for a running quorum that has no leader.
+the nodes of one. A survivor also waits for a running quorum that has no leader. One that has lost its lineage begins the next with
+its log's epoch: at first it did not, and was then taken for a rival of its own former peers.
 
 **What is open.** The clock is still believed if it favours a majority of the plan over a minority. These two pasts leave the
 same bytes on every disk, so a rule must treat them alike:

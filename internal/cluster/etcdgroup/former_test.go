@@ -1,6 +1,7 @@
 package etcdgroup_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -375,6 +376,29 @@ func TestASurvivorDoesNotJoinTheGroupThatItsRecoveryLeftBehind(t *testing.T) {
 	s.catchUp(0)
 	grouptest.Await(t, "the old members to join", func() bool { return s.reports(0).Matches(s.Plan()) })
 	s.check(0, 1, 2)
+}
+
+// Four of five have resumed the old group while the survivor was out of their reach. Any three are a quorum, so each
+// leader that the survivor stops has a successor, which would admit it again.
+func TestAnOldGroupThatCanSpareItsLeaderStopsForARecovery(t *testing.T) {
+	s := begin(t, 5)
+	s.catchUp(0, 1, 2, 3, 4)
+	s.stop(1, 2, 3, 4)
+	s.recoverAt(time.Now(), 0)
+	s.write(5)
+	s.Stop(0)
+	s.TrustDisks()
+	s.Launch(0)
+	s.staysDown(0) // By now it tries to rejoin at its slowest.
+	reached, reach := context.WithCancel(t.Context())
+	defer reach()
+	s.Nodes[0].Host.DelayReports(func() { <-reached.Done() })
+	s.launch(1, 2, 3, 4)
+	grouptest.Await(t, "the old group to elect a leader", func() bool { return s.Nodes[1].Member.Leader() != 0 })
+	reach()
+	s.catchUp(0)
+	grouptest.Await(t, "the old members to join", func() bool { return s.reports(0).Matches(s.Plan()) })
+	s.check(0, 1, 2, 3, 4)
 }
 
 // The leader A gave C its vote, and committed with C. B and C have the change in their logs, but have not applied it.

@@ -607,7 +607,7 @@ func beginRecoveryEpoch(dir string, leastEpoch uint64) error {
 		}
 	}
 	epoch := max(recoveryEpoch(p.Term)+1, leastEpoch)
-	if err := readLineage(dir, p.RecoveryEpoch).after(epoch).store(dir); err != nil {
+	if err := readLineage(dir, p.RecoveryEpoch).after(p.RecoveryEpoch, epoch).store(dir); err != nil {
 		return fmt.Errorf("recording the recovery: %w", err)
 	}
 	return log.Save(&raftpb.HardState{Term: new(epoch << electionBits), Commit: &p.Last.Index}, nil)

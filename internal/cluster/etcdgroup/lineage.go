@@ -23,19 +23,28 @@ import (
 
 // lineage names the recoveries that a history has been through, in order. Each name is a recovery epoch and a random
 // number, in the halves of a term. It is also empty if its file was damaged, and then parts from no other.
+// A name with no number stands for any recovery of its epoch.
 type lineage []uint64
 
 func (l lineage) descendsFrom(other lineage) bool {
-	return len(other) == 0 || slices.Contains(l, other[len(other)-1])
+	return len(other) == 0 || slices.ContainsFunc(l, func(name uint64) bool { return sameRecovery(name, other[len(other)-1]) })
+}
+
+func sameRecovery(a, b uint64) bool {
+	return a == b || recoveryEpoch(a) == recoveryEpoch(b) && (uint32(a) == 0 || uint32(b) == 0)
 }
 
 func (l lineage) hasPartedFrom(other lineage) bool {
 	return !l.descendsFrom(other) && !other.descendsFrom(l)
 }
 
-// after returns the lineage that follows a recovery.
-func (l lineage) after(epoch uint64) lineage {
-	return append(slices.Clone(l), epoch<<electionBits|uint64(rand.Uint32()))
+// after returns the lineage that follows a recovery from one epoch to another. If the earlier names were lost, it
+// begins with what the log still tells, so that the survivor's own former peers are no rivals.
+func (l lineage) after(from, to uint64) lineage {
+	if len(l) == 0 && from > 0 {
+		l = lineage{from << electionBits}
+	}
+	return append(slices.Clone(l), to<<electionBits|uint64(rand.Uint32())|1)
 }
 
 func lineageFile(dir string) string { return filepath.Join(dir, "lineage") }
@@ -59,6 +68,9 @@ func (m Membership) supersedes(other Membership) bool {
 	known := other.RecoveryEpoch == 0 || len(other.Lineage) > 0
 	return known && m.RecoveryEpoch > other.RecoveryEpoch && m.Lineage.descendsFrom(other.Lineage)
 }
+
+// supersede reports whether any node knows of a history that was recovered from that of the member at addr.
+func (s Reports) supersede(addr string) bool { return s.membership().supersedes(s[addr].Membership) }
 
 // Rivals is the addresses of the members of two histories between which only an operator can choose.
 type Rivals [2][]string

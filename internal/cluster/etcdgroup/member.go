@@ -34,6 +34,8 @@ type Member struct {
 	refounding atomic.Pointer[refounding]
 	// resumable is when the rejoin found that every witness had reported. Only the rejoin uses it.
 	resumable time.Time
+	// superseded means that the last run ended on word of a later recovery. Only the rejoin reads it.
+	superseded bool
 
 	cancel       context.CancelFunc
 	done         chan struct{}
@@ -161,6 +163,7 @@ func (m *Member) live(ctx context.Context) {
 		}
 		if err == nil {
 			err = m.run(ctx, how)
+			m.superseded = errors.Is(err, errRecovered)
 		}
 		if ctx.Err() == nil {
 			m.log.Warn("this member stopped, and will rejoin", "reason", err)

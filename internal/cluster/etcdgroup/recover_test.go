@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -165,17 +166,25 @@ func TestARunningGroupDoesNotJoinARivalWhoseClockWasAhead(t *testing.T) {
 
 // The group is recovered twice from node 0. Those that joined it in between have no rival history, but an earlier one.
 func TestTheMembersOfAnEarlierRecoveryOfOneHistoryRejoinByThemselves(t *testing.T) {
-	s := begin(t, 3)
-	for _, clock := range []time.Time{time.Now(), time.Now().Add(-time.Hour)} {
-		s.stop(1, 2)
-		s.recoverAt(clock, 0)
-		s.write(3)
-		s.Stop(0)
-		s.launch(0, 1, 2)
-		s.awaitVoters(3)
-		s.catchUp(0, 1, 2)
+	t.Parallel()
+	for name, forgets := range map[string]bool{"the survivor has its lineage": false, "the survivor has lost its lineage": true} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, 3)
+			for _, clock := range []time.Time{time.Now(), time.Now().Add(-time.Hour)} {
+				s.stop(1, 2)
+				if forgets {
+					s.must(os.RemoveAll(filepath.Join(s.dir(0), "lineage")))
+				}
+				s.recoverAt(clock, 0)
+				s.write(3)
+				s.Stop(0)
+				s.launch(0, 1, 2)
+				s.awaitVoters(3)
+				s.catchUp(0, 1, 2)
+			}
+			s.check(0, 1, 2)
+		})
 	}
-	s.check(0, 1, 2)
 }
 
 func TestASurvivorDoesNotResumeWhileAnotherRecoveryIsBetweenLeaders(t *testing.T) {

@@ -92,6 +92,9 @@ func (m *Member) tryRejoin(ctx context.Context) (how startOptions, err error) {
 		if rivals := m.rivalsInUse(leader, reports[leader]); rivals != nil {
 			return startOptions{}, rivals
 		}
+		if m.superseded && reports.supersede(leader) {
+			return startOptions{}, errRecovered
+		}
 		return m.askAdmission(ctx, leader)
 	case founding && reports[self].empty():
 		how, err = startOptions{addrs: plan.Addrs(), found: true}, discard(m.dir)
@@ -133,9 +136,11 @@ func (m *Member) awaitNews(reports Reports, refusal error) error {
 	return nil
 }
 
-// collectReports ends at once if it finds a leader.
+// collectReports ends at once if it finds a leader. A member that has stopped for a later recovery hears everyone, since
+// the first leader to answer may be its own successor in the old group.
 func (m *Member) collectReports(ctx context.Context) Reports {
-	return poll(ctx, m.host.client, m.group, append(m.plan().Addrs(), m.host.addr), timeouts.Probe, leads)
+	enough := func(r Report) bool { return r.Leads && !m.superseded }
+	return poll(ctx, m.host.client, m.group, append(m.plan().Addrs(), m.host.addr), timeouts.Probe, enough)
 }
 
 func (m *Member) askAdmission(ctx context.Context, leader string) (startOptions, error) {
