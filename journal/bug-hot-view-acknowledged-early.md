@@ -12,4 +12,5 @@ advertisement still uses the copy, since a ref that it is not shown cannot be ov
 **Cost.** A fleet that shares one name writes to the same three nodes for each push of an unlisted ref, though many share a call. Each of
 its listings of all branches reads the view, and up to 128 tips.
 
-**Test.** `TestAFetchListsWhatWasPushedWhileTheViewWasHot` in `internal/service/advertise`.
+**Test.** `TestAFetchListsWhatWasPushedWhileTheViewWasHot` and `TestASharedUserNameCostsAPushOfAnUnlistedRefOneUnhurriedWrite` in
+`internal/service/advertise`.

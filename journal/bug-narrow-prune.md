@@ -26,8 +26,9 @@ repository, or among over 1,000 listed ones, or on over 16 shards, or were made 
 **Cost.** An unlisted ref takes three times its name in an advertisement, so a push is shown all 128 refs of a full view only if
 their names have under 68 bytes on average. A small repository's advertisement has a canary of about 150 bytes for each unlisted
 ref. On up to 16 shards, a push to a large repository is shown up to 1,000 more refs, and waits for a refresh from every shard that
-is up. No ref's name may contain `NOT_ALL_REFS_ARE_SHOWN`.
+is up, so one shard's failover delays them all. While a slot had no owner, each push at first waited 4 s in vain. Now only the first do, and the
+rest wait 250 ms. No ref's name may contain `NOT_ALL_REFS_ARE_SHOWN`.
 
 **Test.** `prune-by-a-suffix.txtar` and `prune-part-of-a-folder.txtar` in `test/scenarios/testdata`, and in
-`internal/service/advertise` `TestEveryGlobThatMatchesAnUnlistedRefOfTheViewMatchesACanary` and the two tests after it.
+`internal/service/advertise` `TestEveryGlobThatMatchesAnUnlistedRefOfTheViewMatchesACanary` and the tests after it.
 `prune-part-of-a-crowd.txtar` is expected to fail.

@@ -52,7 +52,7 @@ func (v *Views) lastSurvey(ctx context.Context, s *repoState) survey {
 		if v.lacksAShard() {
 			return old, refstore.ErrUnavailable // A push must not wait for a shard that it does not need.
 		}
-		listed, err := v.refresh(s).wait(ctx)
+		listed, err := v.waitIfUseful(ctx, s, v.refresh(s))
 		if errors.Is(err, ErrTooMany) {
 			return survey{folders: old.folders, noSmallPart: true}, nil
 		} else if err != nil {
@@ -88,7 +88,7 @@ func (v *Views) largeSight(ctx context.Context, s *repoState, seen *servedSets) 
 	}
 	last := v.lastSurvey(ctx, s)
 	got := sight{shown: tips, doubtful: s.doubtfulFolders(tips, last.folders)}
-	if prefix, part := v.awaitSmallPart(ctx, refresh); prefix != "" {
+	if prefix, part := v.awaitSmallPart(ctx, s, refresh); prefix != "" {
 		got.shown = existing(append(tips, part...))
 		got.doubtful = slices.DeleteFunc(got.doubtful, func(folder string) bool {
 			return strings.HasPrefix(folder, prefix) && !s.hidesAny(folder)
@@ -108,13 +108,11 @@ func (v *Views) refreshForPush(s *repoState) *refresh {
 }
 
 // awaitSmallPart is smallPart of the listing that a refresh makes, if there is one and every shard answers it.
-func (v *Views) awaitSmallPart(ctx context.Context, f *refresh) (prefix string, tips []refdb.Tip) {
-	if f == nil || v.lacksAShard() {
+func (v *Views) awaitSmallPart(ctx context.Context, s *repoState, f *refresh) (prefix string, tips []refdb.Tip) {
+	if f == nil {
 		return "", nil
 	}
-	ctx, stop := whileUp(ctx, v.lacksAShard)
-	defer stop()
-	listed, err := f.wait(ctx)
+	listed, err := v.waitIfUseful(ctx, s, f)
 	if err != nil {
 		return "", nil
 	}

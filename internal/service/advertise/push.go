@@ -200,7 +200,7 @@ func (v *Views) Nearby(ctx context.Context, c Caller) (refs []string) {
 	var tips []refdb.Tip
 	if v.isLarge(ctx, s, sizeTTL) {
 		refs = append(refs, s.Trunk)
-		_, tips = v.awaitSmallPart(ctx, v.refreshForPush(s))
+		_, tips = v.awaitSmallPart(ctx, s, v.refreshForPush(s))
 	} else {
 		tips, _ = v.allTips(ctx, s, true)
 	}

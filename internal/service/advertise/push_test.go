@@ -14,6 +14,7 @@ import (
 	"coppice.dev/coppice/internal/git/object"
 	"coppice.dev/coppice/internal/git/protocol"
 	"coppice.dev/coppice/internal/service/push/pushtest"
+	"coppice.dev/coppice/internal/store/index"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/timeouts"
 )
@@ -266,6 +267,33 @@ func TestSharedUserNameIsNoHotSpot(t *testing.T) {
 	})
 }
 
+// Each unlisted ref must be written before its push is answered. That is all that such a push costs the view's nodes.
+func TestASharedUserNameCostsAPushOfAnUnlistedRefOneUnhurriedWrite(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		gateways, agent := []*Views{w.gateway(), w.gateway(), w.gateway()}, w.user("agent")
+		hurried := 0
+		push := func(from, to int) {
+			for i := from; i < to; i++ {
+				v := gateways[i%len(gateways)]
+				w.forPush(v, agent)
+				change := v.Use(agent, []string{fmt.Sprint("refs/heads/task/", i)})
+				if len(change.entries) != 1 || change.entries[0].Consistency != index.Unhurried {
+					hurried++
+				}
+				change.Save()
+				time.Sleep(time.Millisecond)
+			}
+		}
+		push(0, 1000)
+		hurried = 0
+		keys := w.Refs.Counts().Keys
+		got := w.costOf(func() { push(1000, 3000) })
+		if keys = w.Refs.Counts().Keys - keys; got.gets > 30 || got.puts > 2000 || hurried > 0 || keys > 2000*(2+hotRefs) {
+			t.Errorf("2000 pushes cost %+v, of which %d share no call, and read %d refs", got, hurried, keys)
+		}
+	})
+}
+
 func TestReadOnlyTokenKeepsNoView(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		v, reader := w.gateway(), w.user("ci")
@@ -413,6 +441,29 @@ func TestOnFewShardsAPushIsShownTheSmallPartOfTheListing(t *testing.T) {
 		time.Sleep(2 * surveyTTL)
 		w.wantPush(v, alice, "main", "new/1")
 		w.wantCanaries(v, alice, "", "others/", tags, "refs/tags/many/")
+	})
+}
+
+func TestPushesStopWaitingForAListingThatLacksASlot(t *testing.T) {
+	inWorld(t, 30, func(w *world) {
+		w.onFewShards()
+		w.create("refs/tags/v1")
+		v, alice := w.gateway(), w.user("alice")
+		w.wantPush(v, alice, "main", "refs/tags/v1")
+
+		w.migrating.Store(true)
+		w.wantPush(v, alice, "main")
+		for range 30 {
+			start := time.Now()
+			w.wantNoSilentPrune(v, alice, "refs/tags/v1", false)
+			if took := time.Since(start); took > timeouts.Listing {
+				t.Fatalf("a push waited %v", took)
+			}
+			time.Sleep(time.Second)
+		}
+		w.migrating.Store(false)
+		time.Sleep(2 * timeouts.ShardCall)
+		w.wantPush(v, alice, "main", "refs/tags/v1")
 	})
 }
 

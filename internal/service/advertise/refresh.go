@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/store/refstore"
 	"coppice.dev/coppice/internal/support/panics"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 const (
@@ -36,6 +38,8 @@ type refresher struct {
 	mu      sync.Mutex
 	next    *refresh
 	running bool
+	// failing says that the last refresh failed though no shard was down, as one does while a slot has no owner.
+	failing atomic.Bool
 
 	// The rest belongs to the refresh under way. If listing is nil the next one must scan.
 	listing    *listing
@@ -69,6 +73,7 @@ func (v *Views) runRefreshes(s *repoState) {
 	for f := s.refresher.take(); f != nil; f = s.refresher.take() {
 		refreshes.Inc()
 		f.err = panics.Guard(func() error { return v.catchUp(s) })
+		s.refresher.failing.Store(errors.Is(f.err, ErrIncomplete) && !v.lacksAShard())
 		if f.err == nil {
 			f.listing = s.refresher.listing
 			f.trunk = f.listing.tip(s.Trunk)
@@ -94,6 +99,22 @@ func (f *refresh) wait(ctx context.Context) (*listing, error) {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+}
+
+// waitIfUseful is wait for a push, which can do without a refresh. It outwaits a shard that is only slow. It gives up
+// on one that is down, and soon on a refresh that follows a failure.
+func (v *Views) waitIfUseful(ctx context.Context, s *repoState, f *refresh) (*listing, error) {
+	if v.lacksAShard() {
+		return nil, incomplete(refstore.ErrUnavailable)
+	}
+	if s.refresher.failing.Load() {
+		brief, cancel := context.WithTimeout(ctx, timeouts.Optional)
+		defer cancel()
+		return f.wait(brief)
+	}
+	ctx, stop := whileUp(ctx, func() bool { return v.lacksAShard() || s.refresher.failing.Load() })
+	defer stop()
+	return f.wait(ctx)
 }
 
 // catchUp brings the copy up to date by its changes, or else makes it afresh.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"coppice.dev/coppice/internal/repo/refdb"
 	"coppice.dev/coppice/internal/service/push/pushtest"
 	"coppice.dev/coppice/internal/store/refstore"
+	"coppice.dev/coppice/internal/support/timeouts"
 )
 
 const trunk = pushtest.Trunk
@@ -35,6 +37,8 @@ type world struct {
 	mu    sync.Mutex
 	down  cluster.ShardID
 	asked map[cluster.ShardID]bool
+	// migrating says that some slot has no owner, though every shard is up.
+	migrating atomic.Bool
 }
 
 // inWorld runs a test on a repository with one commit and some branches. Past 20 of those, it is too
@@ -195,6 +199,10 @@ func (s shardedStore) List(ctx context.Context, r refstore.Range) iter.Seq2[refs
 func (s shardedStore) Changes(
 	ctx context.Context, r refstore.Range, since refstore.Checkpoint,
 ) ([]refstore.Entry, refstore.Checkpoint, error) {
+	if s.w.migrating.Load() {
+		time.Sleep(timeouts.ShardCall)
+		return nil, nil, refstore.ErrUnavailable
+	}
 	changes, next, err := s.Store.Changes(ctx, r, since)
 	time.Sleep(tripTime)
 	s.w.mu.Lock()
