@@ -10,7 +10,10 @@ which its push began.
 that fence it. A name such as `refs/tags/origin/X` is in another slot. A claim there would need a fence of its own, so instead only an
 administrator may create such a ref where a rule would protect the branch `X`.
 
-**Cost.** That refusal, which also meets a writer's `refs/remotes/origin/X`. A creation reads fewer records than before.
+The same goes for `refs/tags/X` and a protected branch `tags/X`, which at first nothing kept apart, and likewise for `heads/` and `remotes/`. There
+the branch is refused. An import may bring one in, so the creation of the other ref still reads it.
 
-**Test.** `TestOfTwoNamesakesThatAreMadeAtOnceOneIsRefused` and `TestANamesakeIsRefusedByARuleThatCameWhileItsPushWasOpen` in
-`internal/service/push`.
+**Cost.** Those refusals, of which the first also meets a writer's `refs/remotes/origin/X`. Under a rule such as `*`, the creation of a tag
+needs one more shard. Other creations read fewer records than before.
+
+**Test.** `TestOfTwoNamesakesThatAreMadeAtOnceOneIsRefused` and the two tests after it, in `internal/service/push`.

@@ -99,8 +99,12 @@ func shadowed(repo *cluster.Repo, ref string) (string, bool) {
 // protected. An administrator may give a protected ref a namesake, but may not overlook one that is there first.
 //
 // A swap can check only its own slot, and a name such as origin/X is not in the slot of the branch X. So no one
-// else may make such a ref where a rule would protect that branch, whether or not the branch exists.
+// else may make such a ref where a rule would protect that branch, whether or not the branch exists. Nor is
+// refs/tags/X in the slot of the branch tags/X. There it is the branch that is refused, unless it is being imported.
 func (p *push) namesakes(repo *cluster.Repo, ref string) ([]string, error) {
+	if name, ok := strings.CutPrefix(ref, headsPrefix); ok && namesAnotherRef(name) && protected(repo, ref) && !p.Lenient {
+		return nil, refuse(Policy, "this branch would be protected, but Git would take its name for refs/%s; choose another name", name)
+	}
 	others := standIns(repo, ref)
 	if !p.Admin {
 		if branch, ok := shadowed(repo, ref); ok && branch != headsPrefix+shortName(ref) {
@@ -112,6 +116,15 @@ func (p *push) namesakes(repo *cluster.Repo, ref string) ([]string, error) {
 	return slices.DeleteFunc(slices.Compact(others), func(other string) bool { return other == ref }), nil
 }
 
+// namesAnotherRef reports whether a short name is also how people spell some branch, tag or tracking ref.
+func namesAnotherRef(name string) bool {
+	folder, _, ok := strings.Cut(name, "/")
+	return ok && (folder == "heads" || folder == "tags" || folder == "remotes")
+}
+
+// protected reports whether a rule protects a ref other than trunk.
+func protected(repo *cluster.Repo, ref string) bool { return ref != repo.Trunk && repo.RuleFor(ref).Protects() }
+
 // shortName is what a ref that is no branch may be called.
 func shortName(ref string) string {
 	return strings.TrimPrefix(strings.TrimPrefix(ref, "refs/"), "tags/")
@@ -119,7 +132,7 @@ func shortName(ref string) string {
 
 // standIns returns the refs that Git may take for a ref, if that is protected. Only an administrator can have made trunk's.
 func standIns(repo *cluster.Repo, ref string) (others []string) {
-	if ref == repo.Trunk || !repo.RuleFor(ref).Protects() {
+	if !protected(repo, ref) {
 		return nil
 	}
 	if name, ok := strings.CutPrefix(ref, tagsPrefix); ok {
@@ -137,6 +150,9 @@ func standIns(repo *cluster.Repo, ref string) (others []string) {
 func stoodInFor(repo *cluster.Repo, ref string) (others []string) {
 	if branch, ok := shadowed(repo, ref); ok {
 		others = append(others, branch)
+	}
+	if name := strings.TrimPrefix(ref, "refs/"); namesAnotherRef(name) && protected(repo, headsPrefix+name) {
+		others = append(others, headsPrefix+name)
 	}
 	for _, prefix := range []string{headsPrefix, "refs/"} {
 		if name, ok := strings.CutPrefix(ref, prefix); ok && ref != repo.Trunk && repo.RuleFor(tagsPrefix+name).Protects() {

@@ -44,6 +44,36 @@ func TestOfTwoNamesakesThatAreMadeAtOnceOneIsRefused(t *testing.T) {
 	}
 }
 
+// Git takes tags/1 for refs/tags/1 before it tries the branch, and the two are in different slots.
+func TestAProtectedBranchThatIsNamedLikeAFullRefGetsNoStandIn(t *testing.T) {
+	for _, name := range []string{"tags/1", "heads/1", "remotes/up/1"} {
+		branch, other := "refs/heads/"+name, "refs/"+name
+		c, git, first := start(t)
+		c.Repo.Rules = []cluster.Rule{{Refs: cluster.Pattern(branch), NoForce: true}}
+		rival := sync.OnceFunc(func() { _ = c.Try(branch, first, git.PackOf()) })
+		slow := c.Gateway(swapsThrough{c.Refs, func(ctx context.Context, txn refstore.Txn) (refstore.Version, error) {
+			if txn.Steps[0].Key.Name == other {
+				rival()
+			}
+			return c.Refs.Swap(ctx, txn)
+		}}, c.Packs)
+		if err := slow.Try(other, first, git.PackOf()); err != nil || c.Record(branch).Exists() {
+			t.Errorf("%s ended with %v, and the branch was made too: %v", other, err, c.Record(branch).Exists())
+		}
+
+		c, git, first = start(t)
+		c.Repo.Rules = []cluster.Rule{{Refs: cluster.Pattern(branch), NoForce: true}}
+		imported := c.Request(branch, object.ID{}, first, git.PackOf())
+		imported.Admin, imported.Lenient = true, true
+		if err := c.Pusher.Push(t.Context(), imported)[0].Err; err != nil {
+			t.Fatal(err)
+		}
+		if c.Try(other, first, git.PackOf()) == nil {
+			t.Errorf("%s was made after the branch", other)
+		}
+	}
+}
+
 func TestANamesakeIsRefusedByARuleThatCameWhileItsPushWasOpen(t *testing.T) {
 	c, git, first := start(t)
 	before := *c.Repo
