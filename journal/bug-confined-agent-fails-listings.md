@@ -6,7 +6,7 @@
 **Cause.** The first token's refs counted as another's, and had to stay listed as exceptions. Their names did not fit in
 the policy, so the crowd was not unlisted.
 
-**Fix.** Past the ceiling, exceptions that a confined maker could as well delete get half of the free room, and the rest
+**Fix.** [Near the ceiling](bug-writer-fails-listings.md), exceptions that a confined maker could as well delete get half of the free room, and the rest
 are unlisted and counted in the policy's reason. Exceptions and narrow prefixes also leave some room free, so that one
 crowd cannot keep a later one out of the policy.
 

@@ -6,7 +6,8 @@ each pushed a ref of their own and a shared one. With the second ref on a dead s
 **Cause.** A push passed the queues of its first ref and of that ref's shard, whatever else it needed.
 
 **Fix.** A push of several refs passes the queue of the one that most such pushes name. If its refs are on several shards, it then
-passes a queue for such pushes. A first attempt sent those through the queue of listings, and so had plain fetches refused.
+passes a queue for such pushes. A ref that a push names twice counts once.
+A first attempt sent those through the queue of listings, and so had plain fetches refused.
 
 **Cost.** Pushes that span shards can take only a quarter of a node's permits. While a shard is dead, those that span live shards
 wait behind those that need it.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -251,6 +252,9 @@ func TestAHotRefTakesOnlyAFewPermitsHoweverItIsPushedTo(t *testing.T) {
 		"alone": {func(string) []protocol.Update { return []protocol.Update{{Ref: hot}} }, 4},
 		// The first of these cannot know which of its refs will be hot.
 		"after a ref of one's own": {func(own string) []protocol.Update { return []protocol.Update{{Ref: own}, {Ref: hot}} }, 5},
+		"after one that is named many times": {func(own string) []protocol.Update {
+			return append(slices.Repeat([]protocol.Update{{Ref: own}}, 8), protocol.Update{Ref: hot})
+		}, 5},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var ahead atomic.Int64

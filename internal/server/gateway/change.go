@@ -193,7 +193,8 @@ func (ch *change) admit(ctx context.Context, t *ticket, results []push.Result) e
 	for _, i := range unrefused(results) {
 		refs = append(refs, results[i].Ref)
 	}
-	return t.enterRefs(ctx, refs)
+	slices.Sort(refs) // so that neither their order nor a repeat decides which is the hottest
+	return t.enterRefs(ctx, slices.Compact(refs))
 }
 
 // pushRequest returns the part of a request that a plain push and a change for the merge queue have in common.
@@ -219,6 +220,9 @@ func (g *Gateway) apply(ctx context.Context, c *Call, ch change) []push.Result {
 	req.CreateOnly = slices.Contains(ch.options, optionCreateOnly)
 	req.Lenient = slices.Contains(ch.options, optionLenient) && c.Who.Access == auth.Admin
 	req.Strict = func(ctx context.Context) bool { return ch.exact || g.Views.Strict(ctx, c.Caller, refs) }
+	if !req.Admin {
+		req.MayCreate = func(ctx context.Context, ref string) error { return g.Views.MayCreate(ctx, c.Caller, ref) }
+	}
 	began, inView := clock.Now(), false
 	if len(refs) == 1 {
 		req.PutIndex = func(ctx context.Context, entries ...index.Entry) error {

@@ -1,6 +1,7 @@
 package advertise
 
 import (
+	"context"
 	"crypto/sha1"
 	"errors"
 	"fmt"
@@ -237,6 +238,42 @@ func TestListingWithNoCrowdIsWholeUpToItsCeilingAndThenFails(t *testing.T) {
 		w.setPolicy(func(l *cluster.Listing) { l.Forget("refs/heads/kept/") })
 		w.wantFetch(v, w.user("carol"), []string{branches}, "main")
 	})
+}
+
+func TestNoOneCredentialTakesAListingToItsCeiling(t *testing.T) {
+	long := strings.Repeat("/"+strings.Repeat("n", 220), 2)
+	for _, always := range []string{"people/", strings.Repeat("x", cluster.MaxListingBytes-reservedBytes-4<<10)} {
+		inSmallWorld(t, func(w *world) {
+			w.setPolicy(func(l *cluster.Listing) { l.ListAlways(branches + always) })
+			honest := w.push(nil, batch{"alice", "people/%[1]d" + long, 90})
+			gateways := []*Views{w.gateway(), w.gateway(), w.gateway()}
+			create := func(v *Views, b batch) (made int) {
+				c := w.user("")
+				c.Who.Name = b.maker
+				request := push.Request{Repo: w.Repo, Pusher: b.maker}
+				request.MayCreate = func(ctx context.Context, ref string) error { return v.MayCreate(ctx, c, ref) }
+				for i := range b.refs {
+					request.Commands = append(request.Commands, protocol.Update{Ref: b.ref(i).name, New: w.commits[0]})
+				}
+				return len(slices.DeleteFunc(w.Pusher.Push(w.t.Context(), request), func(r push.Result) bool { return r.Err != nil }))
+			}
+			for i, v := range gateways {
+				v.minCeiling = 0
+				create(v, batch{"mallory", "people/%[1]d" + fmt.Sprint(i), 1100})
+			}
+			if create(gateways[0], batch{"alice", "people/new", 1}) != 1 {
+				t.Error("another credential is refused")
+			}
+			got, err := w.forFetch(gateways[1], w.user("bob"), branches)
+			if err != nil || len(got) < 750 || slices.ContainsFunc(honest, func(ref string) bool { return !slices.Contains(got, ref) }) {
+				t.Errorf("%d refs are listed: %v", len(got), err)
+			}
+			w.setPolicy(func(l *cluster.Listing) { l.Limit *= 2 })
+			if create(gateways[0], batch{"mallory", "people/more", 1}) != 1 {
+				t.Error("a higher limit makes no room")
+			}
+		})
+	}
 }
 
 // A token that is now revoked left refs with long names, and its successor makes a crowd among them.

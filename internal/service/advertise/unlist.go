@@ -38,6 +38,8 @@ type reviews struct {
 	// refs is the length of the listing at the last review, and rested is when another may follow it.
 	refs   int
 	rested time.Time
+	// byPusher counts the refs of the last review that found no crowd.
+	byPusher map[string]int
 }
 
 // outgrown sees to it that a listing over its limit is reviewed, given the result of a refresh. It waits
@@ -81,8 +83,8 @@ func (v *Views) startReview(s *repoState, refs int) <-chan struct{} {
 func (v *Views) runReview(s *repoState) {
 	ctx, cancel := detached(reviewTimeout)
 	defer cancel()
-	began := time.Now()
-	err := panics.Guard(func() error { return v.review(ctx, s) })
+	began, byPusher := time.Now(), map[string]int{}
+	err := panics.Guard(func() error { return v.review(ctx, s, byPusher) })
 	r := &s.reviews
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -91,7 +93,9 @@ func (v *Views) runReview(s *repoState) {
 			slog.Warn("a listing is over its limit; unlist a prefix, or raise the limit, with `coppice policy config`",
 				"repo", s.Name, "refs", r.refs, "limit", s.Listing.Limit, "err", err)
 		}
-		if !errors.Is(err, errNoCrowd) {
+		if errors.Is(err, errNoCrowd) {
+			r.byPusher = byPusher
+		} else {
 			r.refs++ // The same listing deserves another try.
 		}
 	}
@@ -104,14 +108,16 @@ var (
 	errPolicyFull = fmt.Errorf("%w, within the room that a policy has for prefixes and exceptions", errNoCrowd)
 )
 
-// review reads who last pushed each listed ref and when, and records the crowds among them in the policy.
-func (v *Views) review(ctx context.Context, s *repoState) error {
+// review reads who last pushed each listed ref and when, and records the crowds among them in the policy. It also
+// counts each credential's refs.
+func (v *Views) review(ctx context.Context, s *repoState, byPusher map[string]int) error {
 	c := crowdFinder{limit: s.Listing.Limit, prefixes: len(s.Listing.Unlisted), patterns: v.patterns(s)}
 	for record, err := range v.refDB.Records(ctx, s.listedRange(allRefs)) {
 		if err != nil {
 			return err
 		}
 		c.refs = append(c.refs, s.counted(record))
+		byPusher[credentialOf(record)]++
 		if len(c.refs) > s.ceiling {
 			break
 		}
@@ -127,7 +133,7 @@ func (v *Views) review(ctx context.Context, s *repoState) error {
 	for _, found := range c.crowds() {
 		draft.Unlist(cluster.Unlisted{Prefix: found.prefix})
 		room := cluster.MaxListingBytes - reservedBytes - draft.Bytes()
-		mayHide := func(ref string) bool { return len(c.refs) > s.ceiling && c.atMercyOf(found, ref) }
+		mayHide := func(ref string) bool { return len(c.refs) > s.brim() && c.atMercyOf(found, ref) }
 		u, err := v.unlisting(ctx, s, found, room, mayHide)
 		if err != nil {
 			return err
@@ -144,9 +150,14 @@ func (v *Views) review(ctx context.Context, s *repoState) error {
 func (s *repoState) counted(record *refdb.Record) countedRef {
 	ref := countedRef{name: record.Key.Name, time: record.Time, version: record.Version}
 	if _, always := s.ruling(ref.name); !always {
-		ref.maker, _, _ = strings.Cut(record.Pusher, ":")
+		ref.maker = credentialOf(record)
 	}
 	return ref
+}
+
+func credentialOf(record *refdb.Record) string {
+	name, _, _ := strings.Cut(record.Pusher, ":")
+	return name
 }
 
 // patterns returns the refs that each credential may change, by its name.
@@ -163,7 +174,7 @@ func (v *Views) patterns(s *repoState) map[string][]cluster.Pattern {
 // unlisting returns the rule for a crowd, with an exception for each ref that merely shares its prefix, within so many
 // bytes of room. It reads those refs itself, since a review stops at the ceiling.
 //
-// Past the ceiling every listing fails until the crowd is unlisted. So a ref that the crowd's makers could as well
+// Past the brim the crowd's makers can add no ref until it is unlisted. So a ref that they could as well
 // delete may then be hidden, if half the room is not enough for all such refs.
 func (v *Views) unlisting(
 	ctx context.Context, s *repoState, found crowd, room int, mayHide func(ref string) bool,

@@ -4,7 +4,7 @@
 // A fetch is shown every ref, except under the prefixes that a repository's policy unlists (fetch.go). There it is
 // shown the caller's view: the refs that they lately pushed or fetched by name (view.go). Each node keeps the listed
 // refs, encoded, and brings them up to date by their changes (refresh.go). When they outgrow their limit, the crowd
-// of refs that took them there is unlisted (unlist.go, crowd.go).
+// of refs that took them there is unlisted (unlist.go, crowd.go). If it cannot be, its maker is stopped (brim.go).
 //
 // A push is shown trunk and the view, and the listed refs if they are few (push.go, large.go). It is also shown some
 // trunk commits that the caller may have, so that it uploads little (haves.go, served.go). Where it is not
@@ -103,6 +103,8 @@ type repoState struct {
 	reviews   reviews
 	// listedRefs is the length of the last listing, and uncounted how many refs this node has added since.
 	listedRefs, uncounted atomic.Int64
+	// unchecked is how many listed refs this node has been asked to create since it last saw that there was room.
+	unchecked atomic.Int64
 
 	large     memo[bool]
 	lastCount atomic.Int64

@@ -16,6 +16,11 @@ import (
 // since that is how they are found by id, and the gateway may not outlive its swap.
 func (p *push) commit(ctx context.Context, u *update, b *build) error {
 	watch := startWatch()
+	if p.MayCreate != nil && !u.current.Exists() && !u.New.IsZero() {
+		if err := p.MayCreate(ctx, u.Ref); err != nil {
+			return refuse(Policy, "%v", err)
+		}
+	}
 	if b.indexed == nil {
 		b.indexed = p.startIndexing(ctx, u, b)
 	}

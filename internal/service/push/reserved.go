@@ -123,7 +123,9 @@ func namesAnotherRef(name string) bool {
 }
 
 // protected reports whether a rule protects a ref other than trunk.
-func protected(repo *cluster.Repo, ref string) bool { return ref != repo.Trunk && repo.RuleFor(ref).Protects() }
+func protected(repo *cluster.Repo, ref string) bool {
+	return ref != repo.Trunk && repo.RuleFor(ref).Protects()
+}
 
 // shortName is what a ref that is no branch may be called.
 func shortName(ref string) string {
