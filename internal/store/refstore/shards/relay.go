@@ -3,6 +3,7 @@ package shards
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -62,7 +63,11 @@ func (s *shard) askByRelay(ctx context.Context, queries []refstore.Query) ([]ref
 		if try > 0 {
 			return s.ask(ctx, queries)
 		}
-		return s.askRelay(ctx, r.nodes[relay].Addr, queries)
+		results, err := s.askRelay(ctx, r.nodes[relay].Addr, queries)
+		if err != nil { // Only the text of the relay's error has come.
+			return nil, fmt.Errorf("%w: through %s: %w", refstore.ErrUnavailable, r.nodes[relay].Name, err)
+		}
+		return results, nil
 	})
 }
 

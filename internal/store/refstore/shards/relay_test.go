@@ -2,11 +2,13 @@ package shards_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"coppice.dev/coppice/internal/cluster"
 	"coppice.dev/coppice/internal/cluster/etcdgroup/grouptest"
@@ -70,5 +72,28 @@ func TestARelayThatIsKnownToBeSilentIsNotTried(t *testing.T) {
 	defer heal()
 	if shards.PicksRelay(client, 1) {
 		t.Error("a silent relay was picked")
+	}
+}
+
+func TestAShardThatIsDownIsUnavailableThoughItsRelayAnswersLast(t *testing.T) {
+	t.Parallel()
+	r := shardtest.Start(t, replica.NewServer, 2, 1, 1)
+	f, client := r.NewFixture(), r.NewClient()
+	addGateways(r, r.Groups[2].Nodes[0].Addr)
+	hot := refstore.Query{Key: f.Set(f.Key("trunk"), "first").Key, Hot: true}
+	r.MeddleWith(func(ctx context.Context, m rpc.Method, send shardtest.Sender) ([]byte, error) {
+		if m == shards.RelayMethod {
+			defer time.Sleep(time.Second)
+		}
+		return send(ctx)
+	})
+	r.Groups[1].Stop(0)
+	var err error
+	grouptest.Await(t, "both to know that the shard is down", func() bool {
+		err = client.Read(t.Context(), hot)[0].Err
+		return !errors.Is(err, context.DeadlineExceeded)
+	})
+	if !errors.Is(err, refstore.ErrUnavailable) {
+		t.Errorf("the read ended in %T: %v", err, err)
 	}
 }
